@@ -1,0 +1,101 @@
+package wire
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/ranges"
+)
+
+// A Kind says which fields of a Message are set.
+type Kind uint8
+
+const (
+	// KindRaft carries Raft, and Extra.
+	KindRaft Kind = iota + 1
+	// KindSeek says that the sender has no leader, and will lead no term up to
+	// Extra.Term. It is how a replica that cannot campaign frees its followers.
+	KindSeek
+	// KindAbsent says that the addressee has neither been born nor been removed.
+	KindAbsent
+	// KindRemoved carries Desc as proof that the addressee has been removed.
+	KindRemoved
+
+	// The other kinds pass between nodes, and name no replica.
+
+	KindBeat    // Carries Beat.
+	KindForward // Carries Forward, with a Request.
+	KindAnswer  // Carries Forward, with a Response.
+)
+
+// A Message goes from one node to another. The connection vouches for both
+// NodeIDs. Messages may be lost, late or repeated, and are immutable once sent.
+type Message struct {
+	Kind     Kind
+	Range    ranges.RangeID
+	From, To ranges.ReplicaID
+	Raft     *raftpb.Message // Its From and To equal the ones above.
+	Extra    Extra
+	Desc     *ranges.Descriptor
+	Beat     *Beat
+	Forward  *Forward
+}
+
+// Extra is what replicas must tell each other that Raft's messages leave out.
+type Extra struct {
+	// Hold is the last entry that every replica has, so that those after it
+	// should be kept. Leaders send it and followers repeat it.
+	Hold ranges.Index
+
+	// From followers: their progress, and the promise that they stand under.
+	Applied ranges.Index
+	Epoch   Epoch
+
+	// With votes and seeks: the sender's true term, and its last committed entry.
+	Term       ranges.Term
+	Commit     ranges.Index
+	CommitTerm ranges.Term
+}
+
+// A Boot counts the starts of one store.
+type Boot uint32
+
+// An Epoch names one unbroken stretch of one node's support for another. Epochs
+// only grow, also across restarts. Zero means no support.
+type Epoch uint64
+
+// A Beat is all that two idle nodes say to each other, however many ranges they
+// share. It asks for support, and gives it.
+type Beat struct {
+	Boot    Boot
+	Sent    clock.Time // The sender's clock. Greater in each beat of one boot.
+	Healthy bool       // The sender's disk is moving, so it deserves support.
+	Urgent  bool       // Answer now, not at the next interval.
+
+	// Synced is how far the sender's log is durable. Peers remember it, to tell
+	// later whether the sender has come back with an older disk.
+	Synced uint64
+
+	// The latest beat heard from the receiver, and the support given for it.
+	EchoBoot Boot
+	Echo     clock.Time
+	Epoch    Epoch
+}
+
+// A Forward is a client's request passed on to the leader, or its answer.
+type Forward struct {
+	Boot       Boot   // Of the node that forwards.
+	Token      uint64 // Greater in each forward of one boot.
+	LeaderBoot Boot   // The boot whose clock Request.Deadline is on.
+	Request    *Request
+	Response   *Response
+}
+
+// An Offer asks a node to take a snapshot of a range, as replica To.
+type Offer struct {
+	Desc     *ranges.Descriptor // The sender's. It lists both replicas.
+	From, To ranges.Replica
+	Applied  ranges.Index // The snapshot will be at least this recent.
+	Bytes    int64        // An estimate.
+	Priority ranges.Priority
+}
