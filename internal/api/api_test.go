@@ -1,0 +1,61 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"net/http/httptest"
+	"testing"
+	"unicode/utf8"
+)
+
+func FuzzKeySurvivesJSON(f *testing.F) {
+	for _, seed := range []string{"", "a\"b\\", "\xff\x00\x80", `\udc80`, "📦\U0001F080", "<\u2028"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, key string) {
+		var back Key
+		_ = back.UnmarshalJSON([]byte(key)) // Must not panic.
+		text, err := json.Marshal(Key(key))
+		if err != nil || json.Unmarshal(text, &back) != nil || back != Key(key) {
+			t.Fatalf("%q came back as %q through %s (%v)", key, back, text, err)
+		}
+		var plain string
+		if json.Unmarshal(text, &plain) != nil || (utf8.ValidString(key) && plain != key) {
+			t.Fatalf("an ordinary decoder reads %q as %q", key, plain)
+		}
+	})
+}
+
+func TestKeyReadsSurrogatePairs(t *testing.T) {
+	var k Key
+	if err := json.Unmarshal([]byte(`"\ud83c\udc80\udc80"`), &k); err != nil || k != "\U0001F080\x80" {
+		t.Fatalf("got %q, %v", k, err)
+	}
+}
+
+type echo struct{ Cluster }
+
+func (echo) Ranges(_ context.Context, q RangeQuery) ([]Range, error) {
+	return []Range{{ID: q.ID, Start: *q.Key}}, nil
+}
+
+func (echo) Drain(_ context.Context, d DrainRequest) error {
+	return Errorf(Refused, "not %v", d.Node)
+}
+
+func TestClientSkipsDeadAddressAndKeepsErrors(t *testing.T) {
+	dead := httptest.NewServer(nil)
+	live := httptest.NewServer(Handler(echo{}))
+	defer live.Close()
+	dead.Close()
+	c := NewClient([]string{dead.Listener.Addr().String(), live.Listener.Addr().String()}, nil)
+	defer c.Close()
+
+	if err := c.Drain(t.Context(), DrainRequest{Node: 4}); CodeOf(err) != Refused || err.Error() != "not n4" {
+		t.Errorf("drain: %v", err)
+	}
+	got, err := c.Ranges(t.Context(), RangeQuery{ID: 7, Key: new(Key("\xfe&k"))})
+	if err != nil || got[0].ID != 7 || got[0].Start != "\xfe&k" {
+		t.Errorf("ranges: %+v, %v", got, err)
+	}
+}

@@ -1,0 +1,236 @@
+package api
+
+import (
+	"time"
+
+	"github.com/drover-kv/drover/internal/ranges"
+)
+
+// Founded is the outcome of Init.
+type Founded struct {
+	Cluster string `json:"cluster"`
+	Nodes   int    `json:"nodes"`
+}
+
+// Status is the whole cluster at a glance.
+type Status struct {
+	Cluster string `json:"cluster"`
+	// Even is true only from a complete and current view. Uneven says why not.
+	Even   bool   `json:"even"`
+	Uneven string `json:"uneven,omitempty"`
+	// Stale says why the figures may be old or partial; empty when they are not.
+	Stale string `json:"stale,omitempty"`
+
+	// Ranges counts user ranges, and so do the figures of Nodes. Unavailable and
+	// UnderReplicated also count the system range.
+	Ranges          int `json:"ranges"`
+	Unavailable     int `json:"unavailable"`      // No leader, or no live majority.
+	UnderReplicated int `json:"under_replicated"` // Fewer than three voters on nodes that are up.
+
+	Planner     ranges.NodeID `json:"planner"` // Zero when there is none.
+	SystemRange *Range        `json:"system_range,omitempty"`
+	Moves       MoveCounts    `json:"moves"`
+	Nodes       []Node        `json:"nodes"` // By ID.
+}
+
+// Settled reports whether every range is known to have a leader and three voters.
+func (s Status) Settled() bool {
+	return s.Stale == "" && s.Ranges > 0 && s.Unavailable == 0 && s.UnderReplicated == 0
+}
+
+// MoveCounts is the progress of replica moves. Done and Abandoned count from
+// the founding of the cluster.
+type MoveCounts struct {
+	Running     int     `json:"running"`
+	Remaining   int     `json:"remaining"` // An estimate of those not yet begun.
+	Done        int     `json:"done"`
+	Abandoned   int     `json:"abandoned"`
+	Stuck       int     `json:"stuck"`
+	Paused      bool    `json:"paused"`
+	PerS        float64 `json:"per_s"`
+	SecondsLeft float64 `json:"seconds_left"` // Zero when nothing remains, or nothing is advancing.
+}
+
+// A NodeState is the planner's opinion of a node.
+type NodeState string
+
+const (
+	Live     NodeState = "live"
+	Suspect  NodeState = "suspect" // Silent, but for less than dead-after.
+	Dead     NodeState = "dead"    // Its replicas are being replaced.
+	Draining NodeState = "draining"
+	Removed  NodeState = "removed" // Holds nothing, and will be given nothing.
+)
+
+// A Node is one store and its share of the work.
+type Node struct {
+	ID    ranges.NodeID `json:"id"`
+	Addr  string        `json:"addr"`
+	RESP  string        `json:"resp,omitempty"`
+	HTTP  string        `json:"http,omitempty"`
+	Zone  string        `json:"zone"`
+	State NodeState     `json:"state"`
+
+	Replicas   int     `json:"replicas"`
+	Leaders    int     `json:"leaders"`
+	Bytes      int64   `json:"bytes"`
+	WritesPerS float64 `json:"writes_per_s"` // Of the ranges that it leads.
+	ReadsPerS  float64 `json:"reads_per_s"`
+
+	Garbage    int     `json:"garbage"` // Removed replicas whose data is not yet deleted.
+	Slow       bool    `json:"slow"`
+	Full       bool    `json:"full"` // Its disk is nearly full, so it takes no more replicas.
+	DiskFree   int64   `json:"disk_free"`
+	DiskTotal  int64   `json:"disk_total"`
+	CPU        float64 `json:"cpu"` // Cores in use.
+	Cores      int     `json:"cores"`
+	WriteP99Ms float64 `json:"write_p99_ms"`
+	ReadP99Ms  float64 `json:"read_p99_ms"`
+}
+
+// A Range is one range, as its leader last reported it.
+type Range struct {
+	ID         ranges.RangeID    `json:"id"`
+	Start      Key               `json:"start"`
+	End        Key               `json:"end"` // Empty for no bound.
+	Generation ranges.Generation `json:"generation"`
+	Leader     ranges.NodeID     `json:"leader"` // Zero when there is none.
+	Bytes      int64             `json:"bytes"`
+	WritesPerS float64           `json:"writes_per_s"`
+	ReadsPerS  float64           `json:"reads_per_s"`
+	Replicas   []Replica         `json:"replicas"`
+}
+
+// A Replica is one copy of a range.
+type Replica struct {
+	ID   ranges.ReplicaID `json:"id"`
+	Node ranges.NodeID    `json:"node"`
+	Role string           `json:"role"` // voter, learner, incoming or outgoing.
+}
+
+// RangeOf returns the JSON form of a report.
+func RangeOf(r ranges.Report) Range {
+	replicas := make([]Replica, len(r.Desc.Replicas))
+	for i, rep := range r.Desc.Replicas {
+		replicas[i] = Replica{ID: rep.ID, Node: rep.Node, Role: rep.Role.String()}
+	}
+	return Range{
+		ID: r.Desc.ID, Start: Key(r.Desc.Span.Start), End: Key(r.Desc.Span.End),
+		Generation: r.Desc.Generation, Leader: r.Leader, Replicas: replicas,
+		Bytes: r.Bytes, WritesPerS: r.WritesPerS, ReadsPerS: r.ReadsPerS,
+	}
+}
+
+// A RangeQuery picks ranges. The zero query picks every user range.
+type RangeQuery struct {
+	Key *Key           // Only the range that holds this key.
+	ID  ranges.RangeID // Only this range, which may be the system range.
+}
+
+// A Band is a run of neighbouring ranges.
+type Band struct {
+	Start      Key     `json:"start"`
+	End        Key     `json:"end"`
+	Ranges     int     `json:"ranges"`
+	Moving     int     `json:"moving"`
+	Bytes      int64   `json:"bytes"`
+	WritesPerS float64 `json:"writes_per_s"`
+	ReadsPerS  float64 `json:"reads_per_s"`
+}
+
+// A Sample is one second of the whole cluster, with latency as nodes measure it.
+type Sample struct {
+	Time         time.Time `json:"time"`
+	WritesPerS   float64   `json:"writes_per_s"`
+	ReadsPerS    float64   `json:"reads_per_s"`
+	WriteP50Ms   float64   `json:"write_p50_ms"`
+	WriteP99Ms   float64   `json:"write_p99_ms"`
+	ReadP50Ms    float64   `json:"read_p50_ms"`
+	ReadP99Ms    float64   `json:"read_p99_ms"`
+	MovesRunning int       `json:"moves_running"`
+	MovesDone    int       `json:"moves_done"` // In this second.
+}
+
+// An Event is one line of the cluster's history.
+type Event struct {
+	Time time.Time `json:"time"`
+	// Kind is move-started, move-done, move-abandoned, split, node, setting or planner.
+	Kind   string         `json:"kind"`
+	Range  ranges.RangeID `json:"range,omitempty"`
+	Node   ranges.NodeID  `json:"node,omitempty"`
+	From   ranges.NodeID  `json:"from,omitempty"`
+	To     ranges.NodeID  `json:"to,omitempty"`
+	Reason string         `json:"reason"`
+}
+
+// An EventQuery picks events. Zero fields pick all.
+type EventQuery struct {
+	Range ranges.RangeID
+	Node  ranges.NodeID // As Node, From or To.
+	Limit int           // The newest so many; 200 if zero.
+}
+
+// Moves is what is moving, what is stuck, and why.
+type Moves struct {
+	MoveCounts
+	Moves []Move `json:"moves"` // Stuck ones first, then oldest first.
+	// Blocked says why moves that are needed cannot begin.
+	Blocked []string `json:"blocked"`
+}
+
+// A Move is one replica on its way.
+type Move struct {
+	Range    ranges.RangeID `json:"range"`
+	From     ranges.NodeID  `json:"from"` // Zero when it only adds a replica.
+	To       ranges.NodeID  `json:"to"`
+	Priority string         `json:"priority"` // balance, manual, drain or repair.
+	Step     string         `json:"step"`     // What it is doing now.
+	Bytes    int64          `json:"bytes"`
+	Seconds  float64        `json:"seconds"`
+	Reason   string         `json:"reason"` // Why it was begun.
+	Stuck    string         `json:"stuck,omitempty"`
+}
+
+// A MoveRequest asks for one replica to move.
+type MoveRequest struct {
+	Range ranges.RangeID `json:"range"`
+	From  ranges.NodeID  `json:"from"`
+	To    ranges.NodeID  `json:"to"`
+	Wait  bool           `json:"wait"`
+}
+
+// A DrainRequest asks for a node to be emptied, or no longer.
+type DrainRequest struct {
+	Node ranges.NodeID `json:"node"`
+	Undo bool          `json:"undo"`
+}
+
+// SplitResult is the outcome of Split.
+type SplitResult struct {
+	Created int `json:"created"` // Keys at which no range started before.
+}
+
+// A Setting is one cluster-wide setting.
+type Setting struct {
+	Name    string `json:"name"`
+	Value   string `json:"value"`
+	Default string `json:"default,omitempty"`
+	Help    string `json:"help,omitempty"`
+}
+
+// A Verification is the outcome of Verify.
+type Verification struct {
+	Ranges     int       `json:"ranges"` // Compared in full, the system range included.
+	Replicas   int       `json:"replicas"`
+	Mismatches []Finding `json:"mismatches"` // Replicas differ.
+	Unchecked  []Finding `json:"unchecked"`  // Not every voter could be compared.
+}
+
+// OK reports whether every range was compared, and none differed.
+func (v Verification) OK() bool { return len(v.Mismatches) == 0 && len(v.Unchecked) == 0 }
+
+// A Finding is what Verify has to say about one range.
+type Finding struct {
+	Range  ranges.RangeID `json:"range"`
+	Detail string         `json:"detail"`
+}
