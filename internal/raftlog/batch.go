@@ -1,0 +1,157 @@
+package raftlog
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// Writes are padded to a page. Otherwise the first write to each page of a
+	// recycled file would wait for the rest of that page to be read.
+	pageBytes = 4096
+
+	// A buffer that a burst made larger than this is not kept.
+	maxIdleBufferBytes = 4 << 20
+)
+
+// A frame collects the records for one sync.
+type frame struct {
+	start   Position
+	bytes   []byte // Empty, or room for the header and then records.
+	entries []int  // Where in bytes each entry begins.
+}
+
+func (f *frame) end() Position { return f.start + Position(len(f.bytes)) }
+
+// open makes sure that the frame will be written, even if no record follows.
+func (f *frame) open() {
+	if len(f.bytes) == 0 {
+		f.bytes = append(f.bytes, make([]byte, headerBytes)...)
+	}
+}
+
+// addEntry returns where it put e.
+func (f *frame) addEntry(e *raftpb.Entry) Position {
+	at := f.end()
+	f.entries = append(f.entries, len(f.bytes))
+	f.bytes = appendEntry(f.bytes, e)
+	return at
+}
+
+// A Batch is the work of one sync.
+type Batch struct {
+	fs       FS
+	markFile File
+	frame    frame
+	segment  *segment // For the loop alone.
+	file     file
+	offset   int64
+	next     fileNumber // If the frame is its segment's last.
+	mark     mark
+	released []file
+	failure  error
+	written  bool
+}
+
+// Seal returns all that is unsynced as a Batch, to be written and then passed
+// to Finish. It returns nil if there is nothing, or if a Batch is still out.
+func (l *Log) Seal() *Batch {
+	if l.writing != nil || len(l.pending.bytes) == 0 {
+		return nil
+	}
+	head, oldest, end := l.head(), l.segments[0], l.pending.end()
+	b := &Batch{
+		fs: l.fs, markFile: l.markFile, failure: l.failure,
+		frame: l.pending, segment: head, file: head.file, offset: int64(l.pending.start - head.start),
+		mark:     mark{salt: l.salt, firstFile: oldest.number, first: oldest.start, synced: end},
+		released: l.released,
+	}
+	l.writing, l.released = b, nil
+	l.pending, l.idle = l.idle, frame{}
+	l.pending.start = frameStart(end)
+	if l.full(head) {
+		b.next = l.roll()
+	}
+	return b
+}
+
+// full reports whether the next frame should go to another segment. Frames are
+// never split, as that would cost a second sync, so a segment ends a little
+// before its file does. A frame that overruns it merely extends the file.
+func (l *Log) full(head *segment) bool {
+	capacity := l.maxSegmentBytes()
+	switch {
+	case head.prepared:
+		capacity = min(capacity, head.size)
+	case len(l.spares) > 0:
+		return true
+	}
+	return int64(l.pending.start-head.start) >= capacity-capacity/32
+}
+
+// roll starts a segment, in a spare file if there is one. Without, it appends
+// to a new file: that is slower than overwriting, but faster than waiting.
+func (l *Log) roll() fileNumber {
+	s := &segment{start: l.pending.start, prepared: len(l.spares) > 0}
+	if s.prepared {
+		s.file = l.spares[0]
+		l.spares = slices.Delete(l.spares, 0, 1)
+	} else {
+		s.file = l.newFile()
+	}
+	l.segments = append(l.segments, s)
+	return s.number
+}
+
+// Write makes the batch durable. It blocks, and may run on any goroutine.
+func (b *Batch) Write() error {
+	err := b.failure
+	if err == nil {
+		err = b.write()
+	}
+	if err != nil {
+		return fmt.Errorf("writing the raft log: %w", err)
+	}
+	b.written = true
+	return nil
+}
+
+func (b *Batch) write() (err error) {
+	if b.file.File == nil {
+		if b.file.File, err = b.fs.Open(b.file.number.name()); err != nil {
+			return err
+		}
+		if err := b.fs.Sync(); err != nil {
+			return err
+		}
+	}
+	// Meanwhile the loop may read entries here, but never their checksums.
+	bytes := b.frame.bytes
+	for _, offset := range b.frame.entries {
+		readEntry(bytes[offset:]).seal(b.mark.salt, b.frame.start+Position(offset))
+	}
+	b.mark.salt.sealFrame(bytes, b.frame.start, b.next)
+	bytes = append(bytes, make([]byte, -(b.offset+int64(len(bytes)))&(pageBytes-1))...)
+	if err := writeSynced(b.file, bytes, b.offset); err != nil {
+		return err
+	}
+	b.file.size = max(b.file.size, b.offset+int64(len(bytes)))
+	_, err = b.markFile.WriteAt(b.mark.encode(), 0)
+	return err
+}
+
+// Finish takes back a Batch whose Write succeeded, and advances Synced.
+func (l *Log) Finish(b *Batch) {
+	if b != l.writing || !b.written {
+		panic("raftlog: finished a batch that was not written")
+	}
+	l.diskBytes += b.file.size - b.segment.size
+	b.segment.file = b.file
+	l.writing, l.synced = nil, b.mark.synced
+	l.retired = append(l.retired, b.released...)
+	if cap(b.frame.bytes) <= maxIdleBufferBytes {
+		l.idle = frame{bytes: b.frame.bytes[:0], entries: b.frame.entries[:0]}
+	}
+}

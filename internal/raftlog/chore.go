@@ -1,0 +1,150 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+)
+
+const (
+	// Zeros are synced in steps this small, so that the log's own sync never
+	// queues behind much.
+	fillStepBytes = 256 << 10
+
+	// The smallest segment, and the traffic that earns a log its first spare, as
+	// parts of Options.SegmentBytes.
+	smallestShare   = 16
+	firstSpareShare = 256
+)
+
+// maxSegmentBytes keeps segments well below the retention, since the log can
+// only shrink by whole segments.
+func (l *Log) maxSegmentBytes() int64 {
+	return min(l.opts.SegmentBytes, max(l.opts.RetentionBytes/4, l.opts.SegmentBytes/smallestShare))
+}
+
+// spareBytes returns the size that a spare should have now. It grows with the
+// log, so that a quiet node takes little room.
+func (l *Log) spareBytes() int64 {
+	return min(l.maxSegmentBytes(), max(2*l.liveBytes(), l.opts.SegmentBytes/smallestShare))
+}
+
+// A Chore is slow file work that no record waits for.
+type Chore struct {
+	fs       FS
+	markFile File
+	spares   []file // Become spares.
+	surplus  []file // Are deleted.
+	fill     file   // If it has a number, is created full of zeros.
+	noSpace  bool
+	done     bool
+}
+
+// Chore returns work to be done and then passed to FinishChore. It returns nil
+// if there is none, or if a Chore is still out.
+func (l *Log) Chore() *Chore {
+	wantSpare := len(l.spares) == 0 && l.synced >= l.fillAfter
+	if l.chore != nil || (len(l.retired) == 0 && !wantSpare) {
+		return nil
+	}
+	c := &Chore{fs: l.fs, markFile: l.markFile}
+	// Segments are freed in bursts, so more than one is worth keeping.
+	size := l.spareBytes()
+	room := int(l.opts.RetentionBytes/(2*size+1)) + 2 - len(l.spares)
+	for _, f := range l.retired {
+		if len(c.spares) < room && f.size >= size-size/4 && f.size <= 2*l.opts.SegmentBytes+pageBytes {
+			c.spares = append(c.spares, f)
+		} else {
+			c.surplus = append(c.surplus, f)
+		}
+	}
+	if wantSpare && len(c.spares) == 0 {
+		c.fill = l.newFile()
+		c.fill.size = size
+	}
+	l.chore, l.retired = c, nil
+	return c
+}
+
+// Do does the work. It blocks, and may run on any goroutine. Having no room for
+// a spare is not an error, since the log can do without.
+func (c *Chore) Do() error {
+	err := c.recycle()
+	if err == nil && c.fill.number != 0 {
+		err = c.makeSpare()
+	}
+	if err != nil {
+		return fmt.Errorf("preparing raft log segments: %w", err)
+	}
+	c.done = true
+	return nil
+}
+
+func (c *Chore) recycle() error {
+	if len(c.spares)+len(c.surplus) == 0 {
+		return nil
+	}
+	// A restart that found an older mark would look for these files' content.
+	if err := c.markFile.Sync(); err != nil {
+		return err
+	}
+	for i := range c.surplus {
+		if err := c.remove(&c.surplus[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Chore) makeSpare() error {
+	f := c.fill
+	err := c.writeZeros(&f)
+	if err == nil {
+		c.spares = append(c.spares, f)
+		return nil
+	}
+	if c.noSpace = errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT); c.noSpace {
+		err = nil
+	}
+	if f.File != nil {
+		err = errors.Join(err, c.remove(&f))
+	}
+	return err
+}
+
+// writeZeros really writes them: blocks that are only reserved would still
+// change metadata at their first sync.
+func (c *Chore) writeZeros(f *file) (err error) {
+	if f.File, err = c.fs.Open(f.number.name()); err != nil {
+		return err
+	}
+	zeros := make([]byte, min(f.size, fillStepBytes))
+	for offset := int64(0); offset < f.size; offset += fillStepBytes {
+		if err := writeSynced(f, zeros[:min(fillStepBytes, f.size-offset)], offset); err != nil {
+			return err
+		}
+	}
+	return c.fs.Sync()
+}
+
+func (c *Chore) remove(f *file) error {
+	err := f.Close()
+	f.File = nil
+	return errors.Join(err, c.fs.Remove(f.number.name()))
+}
+
+// FinishChore takes back a Chore whose Do succeeded.
+func (l *Log) FinishChore(c *Chore) {
+	if c != l.chore || !c.done {
+		panic("raftlog: finished a chore that was not done")
+	}
+	l.chore, l.spares = nil, append(l.spares, c.spares...)
+	for _, f := range c.surplus {
+		l.diskBytes -= f.size
+	}
+	if c.noSpace {
+		l.fillAfter = l.synced + Position(c.fill.size)
+	} else {
+		l.diskBytes += c.fill.size
+	}
+}

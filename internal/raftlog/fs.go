@@ -1,0 +1,89 @@
+package raftlog
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+)
+
+// An FS is the one directory that a Log owns. A Batch, a Chore and the loop may
+// all use it at once.
+type FS interface {
+	// List names the files, in order.
+	List() ([]string, error)
+	// Open opens a file for reading and writing, and creates it if it is absent.
+	Open(name string) (File, error)
+	Remove(name string) error
+	// Sync makes earlier creations and removals durable.
+	Sync() error
+}
+
+// A File may lose any unsynced sectors in a crash, but never part of a sector.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	// Sync makes the content and the size durable.
+	Sync() error
+}
+
+// Dir is a directory of the operating system. It is created if it is absent.
+type Dir string
+
+// List implements FS.
+func (d Dir) List() ([]string, error) {
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return nil, err
+	}
+	// The directory's own name must be as durable as what will be put in it.
+	if err := Dir(filepath.Dir(filepath.Clean(string(d)))).Sync(); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(string(d))
+	names := make([]string, len(entries))
+	for i, e := range entries {
+		names[i] = e.Name()
+	}
+	return names, err
+}
+
+// Open implements FS.
+func (d Dir) Open(name string) (File, error) {
+	f, err := os.OpenFile(filepath.Join(string(d), name), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{f}, nil
+}
+
+// Remove implements FS.
+func (d Dir) Remove(name string) error { return os.Remove(filepath.Join(string(d), name)) }
+
+// Sync implements FS.
+func (d Dir) Sync() error {
+	f, err := os.Open(string(d))
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// writeSynced makes b durable at offset.
+func writeSynced(f File, b []byte, offset int64) error {
+	if _, err := f.WriteAt(b, offset); err != nil {
+		return err
+	}
+	return f.Sync()
+}
