@@ -10,7 +10,11 @@
 // caller replays them from the Raft log; Durable says how far that can reach.
 package storage
 
-import "github.com/drover-kv/drover/internal/ranges"
+import (
+	"cmp"
+
+	"github.com/drover-kv/drover/internal/ranges"
+)
 
 // A Space is a key space of its own within one node's storage.
 type Space uint32
@@ -27,10 +31,16 @@ type Home struct {
 	Range ranges.RangeID
 }
 
+// Compare orders homes by space, then by range.
+func (h Home) Compare(other Home) int {
+	return cmp.Or(cmp.Compare(h.Space, other.Space), cmp.Compare(h.Range, other.Range))
+}
+
 // An Engine is storage as a store uses it. DB is the real one; the simulator has
 // another. Only Load, Get, Scan and a View's methods may wait for the disk.
 type Engine interface {
-	// Load visits every home that has records, in order. It is for start-up.
+	// Load visits every home that has records, in order, with its records in
+	// order of name. The visitor may keep them. It is for start-up.
 	Load(visit func(Home, []Record) error) error
 
 	// Write applies b atomically, after all earlier batches, and takes it over.
@@ -79,6 +89,7 @@ type Stage interface {
 	// Add takes the next pair. Keys must ascend.
 	Add(key, value []byte) error
 	// Commit makes the pairs and records durable and visible, all or nothing.
+	// No two records may share a name. If it fails, the stage is aborted.
 	Commit(records []Record) (Home, error)
 	Abort()
 }

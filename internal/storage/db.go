@@ -1,0 +1,210 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrClosed is returned by reads and stages that outlive their DB.
+var ErrClosed = errors.New("storage is closed")
+
+// IsDamaged reports whether err says that the files are not what was written.
+// A store with damaged files must not serve or vote again.
+func IsDamaged(err error) bool {
+	return errors.Is(err, pebble.ErrCorruption) || pebble.IsCorruptionError(err)
+}
+
+// A DB is the Engine on Pebble.
+//
+// Pebble makes a writer wait for every ingestion's manifest sync and for every
+// new memtable. So writes go behind: Write puts them in an overlay, which reads
+// consult first, and a goroutine commits them in order. See journal/spaces.md.
+type DB struct {
+	dir          string
+	opts         Options
+	fs           vfs.FS
+	cache        *pebble.Cache
+	pebble       *pebble.DB
+	tableOptions sstable.WriterOptions
+
+	queue queue
+	views map[*view]struct{} // The committer's.
+
+	base         uint64 // The marker at Open.
+	durableMu    sync.Mutex
+	durable      atomic.Uint64
+	flushThrough atomic.Uint64
+	flushWanted  signal
+	flushed      signal
+
+	lastSpace  atomic.Uint64
+	ingestions chan *ingestion
+
+	reshaped signal
+	sample   atomic.Pointer[Metrics]
+	stalled  atomic.Bool
+	stalls   atomic.Int64
+
+	workers sync.WaitGroup
+	callers atomic.Int64 // Calls that are using Pebble.
+	closing atomic.Bool
+	cause   atomic.Pointer[error] // Why the DB stopped; set before stopped closes.
+	stopped chan struct{}
+	wedge   sync.Once
+	wedged  chan struct{} // Closed once Pebble has given up while holding its locks.
+}
+
+var _ Engine = (*DB)(nil)
+
+// Open opens the storage in dir, creating it if there is none.
+func Open(dir string, opts Options) (*DB, error) {
+	opts = opts.withDefaults()
+	db := &DB{
+		dir: dir, opts: opts, cache: pebble.NewCache(opts.MemoryBytes),
+		views: map[*view]struct{}{}, ingestions: make(chan *ingestion),
+		flushWanted: newSignal(), flushed: newSignal(), reshaped: newSignal(),
+		stopped: make(chan struct{}), wedged: make(chan struct{}),
+	}
+	defer db.cache.Unref() // Pebble holds its own reference.
+	db.fs = carefulFS{opts.FS, db.fail}
+	db.queue.init()
+	if err := db.unlessWedged(db.open); err != nil {
+		return nil, fmt.Errorf("open storage in %s: %w", dir, err)
+	}
+	for _, work := range []func(){db.commitLayers, db.flushOnRequest, db.watchFlushes, db.ingestStages, db.watchHealth} {
+		db.workers.Go(work)
+	}
+	return db, nil
+}
+
+func (db *DB) open() (err error) {
+	options := db.pebbleOptions()
+	if db.pebble, err = pebble.Open(db.dir, options); err != nil {
+		return err
+	}
+	db.tableOptions = options.MakeWriterOptions(0, db.pebble.TableFormat())
+	db.sample.Store(summarize(db.pebble.Metrics()))
+
+	var markerErr error
+	db.base, markerErr = db.readMarker()
+	highest, spaceErr := db.highestSpace()
+	db.lastSpace.Store(uint64(highest))
+	staging := db.fs.PathJoin(db.dir, stagingDir)
+	if err := errors.Join(markerErr, spaceErr, db.fs.RemoveAll(staging), db.fs.MkdirAll(staging, 0o755)); err != nil {
+		return errors.Join(err, db.pebble.Close())
+	}
+	return nil
+}
+
+// Close makes all batches durable, waits for the calls under way, and closes
+// the files. It returns the error that stopped the DB, if one did.
+func (db *DB) Close() error {
+	if db.closing.Swap(true) {
+		return ErrClosed
+	}
+	return db.unlessWedged(func() error {
+		var err error
+		if db.queue.written.Load() > db.durable.Load() {
+			err = db.flush()
+		}
+		for db.callers.Load() > 0 {
+			time.Sleep(time.Millisecond)
+		}
+		if !db.stop(ErrClosed) {
+			err = db.Err()
+		}
+		db.workers.Wait()
+		for v := range db.views {
+			v.release()
+		}
+		return errors.Join(err, db.pebble.Close())
+	})
+}
+
+// Err returns why the DB has stopped, or nil while it runs.
+func (db *DB) Err() error {
+	if cause := db.cause.Load(); cause != nil {
+		return *cause
+	}
+	return nil
+}
+
+func (db *DB) stop(cause error) (first bool) {
+	if first = db.cause.CompareAndSwap(nil, &cause); first {
+		close(db.stopped)
+	}
+	return first
+}
+
+// fail stops the DB for good, and returns err.
+func (db *DB) fail(err error) error {
+	if db.stop(err) {
+		go db.opts.OnFatal(err)
+	}
+	return err
+}
+
+// unlessWedged runs f, and gives up on it if Pebble will never return.
+func (db *DB) unlessWedged(f func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- f() }()
+	select {
+	case err := <-result:
+		return err
+	case <-db.wedged:
+		return db.Err()
+	}
+}
+
+// enter keeps Pebble, which panics once closed, open until leave.
+func (db *DB) enter() error {
+	db.callers.Add(1)
+	err := db.Err()
+	if err == nil && db.closing.Load() {
+		err = ErrClosed
+	}
+	if err != nil {
+		db.leave()
+	}
+	return err
+}
+
+func (db *DB) leave() { db.callers.Add(-1) }
+
+// await waits for done, and returns an error if the DB has stopped.
+func (db *DB) await(done <-chan struct{}) error {
+	select {
+	case <-done:
+	case <-db.stopped:
+	}
+	return db.Err()
+}
+
+// next waits for s, and reports whether the DB still runs.
+func (db *DB) next(s signal) bool { return db.await(s) == nil }
+
+func (db *DB) sleep(d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-db.stopped:
+	}
+}
+
+// A signal wakes one goroutine, once however often it was raised.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,142 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// sliceBytes is how much of a table is handed to the disk at a time. A sync
+	// of the Raft log queues behind at most one slice for each open table.
+	sliceBytes = 256 << 10
+
+	// retryPause slows Pebble, which retries a failed flush at once and for ever.
+	retryPause = 100 * time.Millisecond
+)
+
+var sliceBuffers = sync.Pool{New: func() any { return new([sliceBytes]byte) }}
+
+// A carefulFS writes tables back slice by slice, and reports every failed sync.
+// After one, the kernel may have dropped the data and will say nothing of it.
+type carefulFS struct {
+	vfs.FS
+	fail func(error) error
+}
+
+func (fs carefulFS) Unwrap() vfs.FS { return fs.FS }
+
+func (fs carefulFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err != nil {
+		time.Sleep(retryPause)
+		return nil, err
+	}
+	checked := checkedFile{file, name, fs.fail}
+	if strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob") {
+		return &slicedFile{checkedFile: checked, buf: sliceBuffers.Get().(*[sliceBytes]byte)}, nil
+	}
+	return checked, nil
+}
+
+func (fs carefulFS) OpenDir(name string) (vfs.File, error) {
+	dir, err := fs.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return checkedFile{dir, name, fs.fail}, nil
+}
+
+type checkedFile struct {
+	vfs.File
+	name string
+	fail func(error) error
+}
+
+func (f checkedFile) Sync() error     { return f.check(f.File.Sync()) }
+func (f checkedFile) SyncData() error { return f.check(f.File.SyncData()) }
+
+func (f checkedFile) SyncTo(length int64) (fullSync bool, err error) {
+	fullSync, err = f.File.SyncTo(length)
+	return fullSync, f.check(err)
+}
+
+func (f checkedFile) check(err error) error {
+	if err != nil {
+		err = f.fail(fmt.Errorf("sync %s: %w", f.name, err))
+		time.Sleep(retryPause)
+	}
+	return err
+}
+
+// A slicedFile is a table being written. Left to itself, Pebble makes a system
+// call for each block and leaves the last megabyte for the final sync.
+type slicedFile struct {
+	checkedFile
+	buf      *[sliceBytes]byte
+	buffered int
+	written  int64
+}
+
+func (f *slicedFile) Write(p []byte) (int, error) {
+	for done := 0; done < len(p); {
+		n := copy(f.buf[f.buffered:], p[done:])
+		done, f.buffered = done+n, f.buffered+n
+		if f.buffered < sliceBytes {
+			break
+		}
+		if err := f.drain(); err != nil {
+			return 0, err
+		}
+		// This waits for the slice before, and only starts on this one.
+		if _, err := f.SyncTo(f.written); err != nil {
+			return 0, err
+		}
+	}
+	return len(p), nil
+}
+
+func (f *slicedFile) drain() error {
+	if f.buffered == 0 {
+		return nil
+	}
+	n, err := f.File.Write(f.buf[:f.buffered])
+	f.written += int64(n)
+	f.buffered = copy(f.buf[:], f.buf[n:f.buffered])
+	if isDiskFull(err) {
+		time.Sleep(retryPause)
+	}
+	return err
+}
+
+func (f *slicedFile) Sync() error {
+	if err := f.drain(); err != nil {
+		return err
+	}
+	return f.checkedFile.Sync()
+}
+
+func (f *slicedFile) SyncData() error {
+	if err := f.drain(); err != nil {
+		return err
+	}
+	return f.checkedFile.SyncData()
+}
+
+func (f *slicedFile) Close() error {
+	err := f.drain()
+	if f.buf != nil {
+		sliceBuffers.Put(f.buf)
+		f.buf, f.buffered = nil, 0
+	}
+	return errors.Join(err, f.File.Close())
+}
+
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}

@@ -1,0 +1,85 @@
+package storage
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// sampleGap is the least time between two looks at Pebble's state, which take
+// its main lock. An idle DB takes none.
+const sampleGap = 250 * time.Millisecond
+
+// Health says whether storage keeps up. These signs rise well before requests
+// slow down, so whoever adds optional work should heed them.
+type Health struct {
+	Sublevels    int   // Of L0. Reads pay for each.
+	DebtBytes    int64 // Compaction that is due.
+	LiveBytes    int64 // Tables and values on disk, which gives DebtBytes a scale.
+	BacklogBytes int64 // See Engine.Backlog.
+	Stalled      bool  // Pebble is taking no writes.
+}
+
+// Metrics are figures for operators. Totals count from Open.
+type Metrics struct {
+	Health
+	DiskBytes      int64 // Including files that wait to be deleted.
+	Tables         int64
+	MemtableBytes  int64
+	CacheBytes     int64
+	CacheHits      int64
+	CacheMisses    int64
+	Flushes        int64
+	Compactions    int64
+	Ingestions     int64
+	Stalls         int64
+	FlushedBytes   int64
+	CompactedBytes int64 // Written by compactions.
+	IngestedBytes  int64
+}
+
+// Health never waits, and costs next to nothing.
+func (db *DB) Health() Health {
+	h := db.sample.Load().Health
+	h.BacklogBytes, h.Stalled = db.Backlog(), db.stalled.Load()
+	return h
+}
+
+// Metrics never waits for the disk.
+func (db *DB) Metrics() Metrics {
+	m := *db.sample.Load()
+	cache := db.cache.Metrics()
+	m.CacheBytes, m.CacheHits, m.CacheMisses = cache.Size, cache.Hits, cache.Misses
+	m.Health, m.Stalls = db.Health(), db.stalls.Load()
+	return m
+}
+
+func (db *DB) watchHealth() {
+	for db.next(db.reshaped) {
+		db.sample.Store(summarize(db.pebble.Metrics()))
+		db.sleep(sampleGap)
+	}
+}
+
+func summarize(m *pebble.Metrics) *Metrics {
+	s := &Metrics{
+		Health: Health{
+			Sublevels: int(m.Levels[0].Sublevels),
+			DebtBytes: int64(m.Compact.EstimatedDebt),
+			LiveBytes: int64(m.BlobFiles.LiveSize),
+		},
+		DiskBytes:     int64(m.DiskSpaceUsage()),
+		MemtableBytes: int64(m.MemTable.Size),
+		Flushes:       m.Flush.Count,
+		Compactions:   m.Compact.Count,
+		Ingestions:    int64(m.Ingest.Count),
+	}
+	for _, level := range m.Levels {
+		s.LiveBytes += level.TablesSize
+		s.Tables += level.TablesCount
+		s.FlushedBytes += int64(level.TableBytesFlushed + level.BlobBytesFlushed)
+		s.CompactedBytes += int64(level.TableBytesCompacted + level.BlobBytesCompacted)
+		s.IngestedBytes += int64(level.TableBytesIngested)
+	}
+	return s
+}

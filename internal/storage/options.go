@@ -1,0 +1,151 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Options are what differs between nodes. The zero value works.
+type Options struct {
+	// FS is the real file system unless set.
+	FS vfs.FS
+
+	// MemoryBytes bounds the block cache and the memtables together; 256 MiB
+	// unless set. They are on Go's heap, and are taken only as they fill.
+	MemoryBytes int64
+
+	// OnFatal is told, once and on a goroutine of its own, that the DB has
+	// stopped for good: a sync failed, or data is damaged (see IsDamaged). The
+	// node must stop, since nothing that it writes will become durable.
+	OnFatal func(error)
+
+	// Logger gets the trouble that the DB can outlast.
+	Logger *slog.Logger
+}
+
+func (o Options) withDefaults() Options {
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.MemoryBytes <= 0 {
+		o.MemoryBytes = 256 << 20
+	}
+	if o.OnFatal == nil {
+		o.OnFatal = func(error) {}
+	}
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	return o
+}
+
+func always() bool { return true }
+
+// pebbleOptions tunes Pebble for random overwrites of values of about 1 KB. The
+// measurements behind it are in journal/values.md.
+func (db *DB) pebbleOptions() *pebble.Options {
+	memtableBytes := min(max(db.opts.MemoryBytes/8, 1<<20), 128<<20)
+	o := &pebble.Options{
+		FS:                 db.fs,
+		Cache:              db.cache,
+		Logger:             pebbleLogger{db},
+		EventListener:      db.eventListener(),
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		DisableWAL:         true,
+		MaxOpenFiles:       openFileBudget(),
+		BytesPerSync:       math.MaxInt32, // A slicedFile does this instead.
+
+		MemTableSize:                uint64(memtableBytes),
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       8,
+		L0StopWritesThreshold:       64,
+		LBaseMaxBytes:               8 * memtableBytes,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+
+		// A drop frees nothing until it is flushed, and slows reads until then.
+		FlushDelayDeleteRange:  10 * time.Second,
+		TargetByteDeletionRate: 64 << 20,
+	}
+	o.TargetFileSizes[0] = 4 << 20
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	o.Levels[0].IndexBlockSize = 256 << 10 // One level of index for any table.
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+
+	x := &o.Experimental
+	x.IngestSplit = always
+	x.DisableIngestAsFlushable = always // With no WAL, that kind is not durable on return.
+	x.EnableColumnarBlocks = always
+	x.ReadSamplingMultiplier = -1 // Reads must not cause writes.
+	x.FileCacheShards = 8
+	x.CompactionGarbageFractionForMaxConcurrency = func() float64 { return 0 } // Nor drops a burst.
+	x.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		return pebble.ValueSeparationPolicy{
+			Enabled:               true,
+			MinimumSize:           256,
+			MaxBlobReferenceDepth: 32,
+			RewriteMinimumAge:     time.Minute,
+			TargetGarbageRatio:    0.3,
+		}
+	}
+	o.EnsureDefaults()
+	return o
+}
+
+// openFileBudget leaves half of the process's descriptors for connections.
+func openFileBudget() int {
+	var limit syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+		return 0
+	}
+	return int(min(limit.Cur/2, 16384))
+}
+
+// eventListener's functions run under Pebble's lock, so they only raise flags.
+func (db *DB) eventListener() *pebble.EventListener {
+	return &pebble.EventListener{
+		FlushEnd:        func(pebble.FlushInfo) { db.flushed.raise(); db.reshaped.raise() },
+		CompactionEnd:   func(pebble.CompactionInfo) { db.reshaped.raise() },
+		TableIngested:   func(pebble.TableIngestInfo) { db.reshaped.raise() },
+		TableDeleted:    func(pebble.TableDeleteInfo) { db.reshaped.raise() },
+		BlobFileDeleted: func(pebble.BlobFileDeleteInfo) { db.reshaped.raise() },
+		WriteStallBegin: func(pebble.WriteStallBeginInfo) { db.stalled.Store(true); db.stalls.Add(1) },
+		WriteStallEnd:   func() { db.stalled.Store(false) },
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			_ = db.fail(fmt.Errorf("%w in %s: %w", pebble.ErrCorruption, info.Path, info.Details))
+		},
+		BackgroundError: func(err error) {
+			switch {
+			case errors.Is(err, pebble.ErrCancelledCompaction):
+			case isDiskFull(err), errors.Is(err, syscall.EMFILE):
+				db.opts.Logger.Warn("storage cannot write a file, and will try again", "err", err)
+			default:
+				_ = db.fail(err)
+			}
+		},
+	}
+}
+
+type pebbleLogger struct{ db *DB }
+
+func (l pebbleLogger) Infof(format string, args ...any) {
+	l.db.opts.Logger.Debug(fmt.Sprintf(format, args...))
+}
+
+func (l pebbleLogger) Errorf(format string, args ...any) {
+	l.db.opts.Logger.Warn(fmt.Sprintf(format, args...))
+}
+
+// Fatalf must not return, as Pebble would carry on as if the write had worked.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	_ = l.db.fail(fmt.Errorf(format, args...))
+	l.db.wedge.Do(func() { close(l.db.wedged) })
+	select {}
+}

@@ -1,0 +1,80 @@
+package storage
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/drover-kv/drover/internal/ranges"
+)
+
+// iteratorLife bounds how long a view keeps one iterator. An iterator pins the
+// memtables and files of the whole store, and a paced snapshot can take minutes.
+const iteratorLife = time.Second
+
+// A view is a Pebble snapshot that the committer takes in its turn. That is
+// safe from drops because they are range tombstones: an excise would ignore it.
+type view struct {
+	db       *DB
+	space    Space
+	span     ranges.Span
+	taken    chan struct{}
+	snapshot *pebble.Snapshot
+}
+
+// View implements Engine.
+func (db *DB) View(space Space, span ranges.Span) View {
+	v := &view{db: db, space: space, span: span, taken: make(chan struct{})}
+	db.queue.then(func() {
+		v.snapshot = db.pebble.NewSnapshot()
+		db.views[v] = struct{}{}
+		close(v.taken)
+	})
+	return v
+}
+
+func (v *view) Scan(visit func(key, value []byte) bool) error {
+	if err := v.db.enter(); err != nil {
+		return err
+	}
+	defer v.db.leave()
+	err := v.db.await(v.taken)
+	lower, upper := dataBounds(v.space, v.span)
+	for lower != nil && err == nil {
+		lower, err = v.scanAWhile(lower, upper, visit)
+	}
+	return err
+}
+
+// scanAWhile returns the key at which to go on, or nil at the end.
+func (v *view) scanAWhile(lower, upper []byte, visit func(key, value []byte) bool) ([]byte, error) {
+	it, err := v.snapshot.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return nil, err
+	}
+	opened := time.Now()
+	for it.First(); it.Valid(); it.Next() {
+		value, err := it.ValueAndErr()
+		if err != nil || !visit(it.Key()[prefixBytes:], value) {
+			return nil, closeIter(it, err)
+		}
+		if time.Since(opened) > iteratorLife {
+			successor := append(append([]byte(nil), it.Key()...), 0)
+			return successor, closeIter(it, v.db.Err())
+		}
+	}
+	return nil, it.Close()
+}
+
+// Close does not wait: releasing a snapshot takes Pebble's main lock.
+func (v *view) Close() error {
+	v.db.queue.then(v.release)
+	return nil
+}
+
+func (v *view) release() {
+	if _, open := v.db.views[v]; open {
+		delete(v.db.views, v)
+		_ = v.snapshot.Close() // It always returns nil.
+	}
+}

@@ -1,0 +1,210 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// A layer takes writes for this long, or until it is this large. Nobody waits
+	// for it, and a key or record that is overwritten meanwhile costs Pebble
+	// nothing.
+	layerLinger = 50 * time.Millisecond
+	layerBytes  = 4 << 20
+)
+
+// A queue is the write-behind state of a DB.
+//
+// Invariant: every batch is in overlay, or in Pebble, or in both; and Pebble has
+// nothing of the overlay's last layer.
+type queue struct {
+	overlay atomic.Pointer[overlay]
+	visible atomic.Uint64 // The tick of the last Op of the last whole batch.
+	backlog atomic.Int64
+	written atomic.Uint64 // The last Seq given out.
+
+	mu     sync.Mutex // Never held during a call to Pebble.
+	active *layer
+	filled signal // The active layer is no longer empty.
+	sealed signal // There is a sealed layer.
+}
+
+func (q *queue) init() {
+	q.active, q.filled, q.sealed = &layer{}, newSignal(), newSignal()
+	q.overlay.Store(&overlay{q.active})
+}
+
+// Write implements Engine. It only indexes b, and never waits for Pebble.
+func (db *DB) Write(b *Batch) Seq {
+	q := &db.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	l := q.active
+	before := l.bytes
+	q.visible.Store(uint64(l.add(b, tick(q.visible.Load()))))
+	q.backlog.Add(l.bytes - before)
+	seq := Seq(q.written.Add(1))
+	l.last = seq
+	if l.bytes >= layerBytes {
+		q.seal()
+	} else if len(l.batches) == 1 {
+		q.filled.raise()
+	}
+	return seq
+}
+
+// Backlog implements Engine.
+func (db *DB) Backlog() int64 { return db.queue.backlog.Load() }
+
+// seal hands the active layer to the committer. The caller holds mu.
+func (q *queue) seal() {
+	q.active = &layer{start: tick(q.visible.Load())}
+	next := append(slices.Clip(*q.overlay.Load()), q.active)
+	q.overlay.Store(&next)
+	q.sealed.raise()
+}
+
+// then runs f on the committer, when Pebble holds exactly the batches so far.
+func (q *queue) then(f func()) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	// An empty layer is not sealed: each layer costs every read a search.
+	if o := *q.overlay.Load(); len(q.active.batches) == 0 && len(o) > 1 {
+		l := o[len(o)-2]
+		l.then = append(l.then, f)
+		return
+	}
+	q.active.then = append(q.active.then, f)
+	q.seal()
+}
+
+// retire forgets the oldest layer, which Pebble now holds.
+func (q *queue) retire() (then []func()) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	o := *q.overlay.Load()
+	rest := slices.Clone(o[1:])
+	q.overlay.Store(&rest)
+	q.backlog.Add(-o[0].bytes)
+	return o[0].then
+}
+
+// catchUp waits until Pebble holds all the batches so far.
+func (db *DB) catchUp() error {
+	done := make(chan struct{})
+	db.queue.then(func() { close(done) })
+	return db.await(done)
+}
+
+// commitLayers is the committer: the only goroutine that writes to Pebble.
+func (db *DB) commitLayers() {
+	q := &db.queue
+	c := committer{batch: db.pebble.NewBatch(pebble.WithMaxRetainedSizeBytes(2 * layerBytes))}
+	var due <-chan time.Time
+	for {
+		select {
+		case <-db.stopped:
+			return
+		case <-q.filled:
+			due = time.After(layerLinger)
+		case <-due:
+			q.then(func() {})
+		case <-q.sealed:
+		}
+		for o := *q.overlay.Load(); len(o) > 1; o = *q.overlay.Load() {
+			if err := c.commit(o[0], db.base); err != nil {
+				db.fail(fmt.Errorf("commit: %w", err))
+				return
+			}
+			for _, f := range q.retire() {
+				f()
+			}
+		}
+	}
+}
+
+// A committer turns layers into Pebble batches, leaving out what a layer itself
+// overwrites or drops. It emits keys in order, which a memtable takes fastest.
+type committer struct {
+	batch   *pebble.Batch
+	key     []byte
+	records []recordOp
+}
+
+type recordOp struct {
+	home Home
+	at   tick
+	op   *Op
+}
+
+func (c *committer) commit(l *layer, base uint64) error {
+	if len(l.batches) == 0 {
+		return nil
+	}
+	defer c.batch.Reset()
+	// Adding to a batch without an index cannot fail, so errors are not checked.
+	_ = c.batch.Set(markerKey, binary.BigEndian.AppendUint64(nil, base+uint64(l.last)), nil)
+	drops := l.dropped()
+	for _, d := range drops {
+		if lower, upper := dataBounds(d.Home.Space, *d.Span); !bytes.Equal(lower, upper) {
+			_ = c.batch.DeleteRange(lower, upper, nil)
+		}
+		lower, upper := recordBounds(d.Home)
+		_ = c.batch.DeleteRange(lower, upper, nil)
+	}
+	for n := l.head.next[0].Load(); n != nil; n = n.nextKey() {
+		if !slices.ContainsFunc(drops, func(d drop) bool {
+			return d.at > n.at && d.Home.Space == n.space && d.Span.Contains(n.key)
+		}) {
+			c.key = appendDataKey(c.key[:0], n.space, n.key)
+			c.emit(n.op)
+		}
+	}
+	for _, r := range c.latestRecords(l) {
+		if !slices.ContainsFunc(drops, func(d drop) bool { return d.at > r.at && d.Home == r.home }) {
+			c.key = appendRecordKey(c.key[:0], r.home, r.op.Key)
+			c.emit(r.op)
+		}
+	}
+	clear(c.records)
+	return c.batch.Commit(pebble.NoSync)
+}
+
+func (c *committer) emit(op *Op) {
+	if op.Kind == PutData || op.Kind == PutRecord {
+		_ = c.batch.Set(c.key, op.Value, nil)
+	} else {
+		_ = c.batch.Delete(c.key, nil)
+	}
+}
+
+// latestRecords returns l's last change of each record, in key order.
+func (c *committer) latestRecords(l *layer) []recordOp {
+	c.records = c.records[:0]
+	at := l.start
+	for _, b := range l.batches {
+		for i := range b.Ops {
+			at++
+			if op := &b.Ops[i]; op.Kind == PutRecord || op.Kind == DeleteRecord {
+				c.records = append(c.records, recordOp{op.Home, at, op})
+			}
+		}
+	}
+	slices.SortFunc(c.records, func(a, b recordOp) int {
+		if a.home != b.home {
+			return a.home.Compare(b.home)
+		}
+		return cmp.Or(bytes.Compare(a.op.Key, b.op.Key), cmp.Compare(b.at, a.at))
+	})
+	return slices.CompactFunc(c.records, func(a, b recordOp) bool {
+		return a.home == b.home && bytes.Equal(a.op.Key, b.op.Key)
+	})
+}
