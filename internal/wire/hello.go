@@ -1,0 +1,86 @@
+package wire
+
+import (
+	"fmt"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/codec"
+	"github.com/drover-kv/drover/internal/ranges"
+)
+
+// Version numbers every encoding in this package. It is sent once on each
+// connection, ahead of the Hello.
+const Version = 1
+
+// A ClusterID is drawn at random when a cluster is founded. Zero means none.
+type ClusterID uint64
+
+func (id ClusterID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// A Lane is what a connection is for. Traffic that must not wait behind other
+// traffic has a lane of its own.
+type Lane uint8
+
+const (
+	LaneClient   Lane = iota + 1 // Requests and Locates.
+	LaneRaft                     // Messages other than beats.
+	LaneBeat                     // Beats.
+	LaneSnapshot                 // An Offer, and the data that follows it.
+	LaneControl                  // HTTP.
+)
+
+// BetweenNodes reports whether only members of the cluster may use l.
+func (l Lane) BetweenNodes() bool { return l == LaneRaft || l == LaneBeat || l == LaneSnapshot }
+
+// A Hello opens a connection. Clients leave zero the IDs that they do not know.
+type Hello struct {
+	Lane     Lane
+	Cluster  ClusterID
+	From, To ranges.NodeID
+}
+
+// Append appends h's encoding to b.
+func (h Hello) Append(b []byte) []byte {
+	b = codec.AppendUint(b, h.Lane)
+	b = codec.AppendUint(b, h.Cluster)
+	return codec.AppendUint(codec.AppendUint(b, h.From), h.To)
+}
+
+// ReadHello reads a hello.
+func ReadHello(r *codec.Reader) Hello {
+	h := Hello{
+		Lane:    codec.Uint[Lane](r),
+		Cluster: codec.Uint[ClusterID](r),
+		From:    codec.Uint[ranges.NodeID](r),
+		To:      codec.Uint[ranges.NodeID](r),
+	}
+	if h.Lane < LaneClient || h.Lane > LaneControl {
+		r.Fail()
+	}
+	return h
+}
+
+// A Welcome answers a Hello.
+type Welcome struct {
+	Refusal string // Why the connection is about to close; empty if it is accepted.
+	Cluster ClusterID
+	Node    ranges.NodeID
+	Clock   clock.Time // A reading to derive Request.Deadline from.
+}
+
+// Append appends w's encoding to b.
+func (w Welcome) Append(b []byte) []byte {
+	b = codec.AppendBytes(b, w.Refusal)
+	b = codec.AppendUint(b, w.Cluster)
+	return codec.AppendInt(codec.AppendUint(b, w.Node), w.Clock)
+}
+
+// ReadWelcome reads a welcome.
+func ReadWelcome(r *codec.Reader) Welcome {
+	return Welcome{
+		Refusal: string(r.Bytes()),
+		Cluster: codec.Uint[ClusterID](r),
+		Node:    codec.Uint[ranges.NodeID](r),
+		Clock:   clock.Time(r.Int()),
+	}
+}
