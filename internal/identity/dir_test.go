@@ -1,0 +1,79 @@
+package identity
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// booted returns a closed directory in which n3 has booted and written its log.
+func booted(t *testing.T) string {
+	d := must(Open(t.TempDir()))
+	defer d.Close()
+	err := errors.Join(
+		os.WriteFile(filepath.Join(must(d.Part("log")), "segment"), []byte("promises"), 0o600),
+		d.Update(func(id *Identity) { id.Cluster, id.Node, id.History = 9, 3, id.History.Begin(1) }),
+	)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return d.Path()
+}
+
+func TestADirectoryHasOneUser(t *testing.T) {
+	d := must(Open(booted(t)))
+	defer d.Close()
+	if _, err := Open(d.Path()); err == nil || !strings.Contains(err.Error(), "in use") {
+		t.Fatal(err)
+	}
+	if aside := must(d.SetAside()); aside != "" || d.Identity().Node != 3 {
+		t.Fatalf("a sound store became %+v, set aside in %q", d.Identity(), aside)
+	}
+}
+
+func TestRetiringSurvivesACrashAndDeletesNothing(t *testing.T) {
+	d := must(Open(booted(t)))
+	if err := errors.Join(d.Retire(false), d.Close()); err != nil {
+		t.Fatal(err)
+	}
+	d = must(Open(d.Path()))
+	defer d.Close()
+	if id := d.Identity(); id.Node != 0 || id.Retired != 3 || id.Cluster != 9 {
+		t.Errorf("retired as %+v", id)
+	}
+	must(os.Stat(filepath.Join(must(d.SetAside()), "log", "segment")))
+	if files := must(os.ReadDir(must(d.Part("log")))); len(files) > 0 {
+		t.Errorf("the new store inherits %v", files)
+	}
+}
+
+func TestAMissingPartIsDamage(t *testing.T) {
+	d := must(Open(booted(t)))
+	defer d.Close()
+	os.Remove(filepath.Join(must(d.Part("log")), "segment"))
+	for _, part := range []string{"log", "data"} {
+		if _, err := d.Part(part); !errors.Is(err, ErrDamaged) {
+			t.Errorf("%s: %v", part, err)
+		}
+	}
+}
+
+func TestARottenIdentityIsNotTakenForAnother(t *testing.T) {
+	file := filepath.Join(booted(t), identityFile)
+	os.WriteFile(file, bytes.Replace(must(os.ReadFile(file)), []byte(`"node":3`), []byte(`"node":2`), 1), 0o600)
+	d := must(Open(filepath.Dir(file)))
+	defer d.Close()
+	if d.Identity().Node != 0 || must(d.SetAside()) == "" {
+		t.Fatalf("it goes on as %+v", d.Identity())
+	}
+}

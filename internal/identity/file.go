@@ -1,0 +1,78 @@
+package identity
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+)
+
+// ErrDamaged reports a file of a data directory that is missing or has changed.
+var ErrDamaged = errors.New("the data directory is damaged")
+
+// formatVersion covers the layout of a data directory, and the files kept here.
+const formatVersion = 1
+
+// An envelope is a file that people can read, and that shows when it has rotted.
+type envelope struct {
+	Format   int             `json:"format"`
+	Checksum uint32          `json:"checksum"`
+	Body     json.RawMessage `json:"body"`
+}
+
+func (e envelope) sum() uint32 {
+	compact := bytes.NewBuffer(fmt.Append(nil, e.Format))
+	_ = json.Compact(compact, e.Body) // What is not JSON fails the comparison.
+	return crc32.ChecksumIEEE(compact.Bytes())
+}
+
+func readFile(path string, body any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var e envelope
+	if json.Unmarshal(text, &e) != nil || e.Checksum != e.sum() {
+		return fmt.Errorf("%w: %s fails its checksum", ErrDamaged, path)
+	}
+	if e.Format != formatVersion {
+		return fmt.Errorf("%s has format %d, and this program reads format %d; run the version that wrote it", path, e.Format, formatVersion)
+	}
+	return json.Unmarshal(e.Body, body)
+}
+
+// writeFile replaces a file durably. A crash leaves the old one or the new.
+func writeFile(path string, body any) (err error) {
+	e := envelope{Format: formatVersion}
+	if e.Body, err = json.Marshal(body); err != nil {
+		return err
+	}
+	e.Checksum = e.sum()
+	text, err := json.Marshal(e)
+	if err != nil {
+		return err
+	}
+	f, err := os.Create(path + ".new")
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(append(text, '\n'))
+	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(f.Name(), path); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(path))
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
