@@ -37,7 +37,7 @@ type Position uint64
 type Options struct {
 	SegmentBytes   int64 // The size that segment files grow to: 16 MiB.
 	RetentionBytes int64 // This much is kept even if nobody needs it: 128 MiB.
-	LimitBytes     int64 // Beyond this, Reclaim forces truncation: 4 GiB.
+	LimitBytes     int64 // Beyond this and twice the retention, Reclaim forces: 4 GiB.
 	CacheBytes     int64 // Bounds the entries kept in memory: 64 MiB.
 }
 

@@ -66,7 +66,7 @@ func (l *Log) overdue() bool {
 func (l *Log) dislodge(g *Group, truncateThrough func(*Group, bool) ranges.Index) (moved int, ok bool) {
 	oldest, end := l.segments[0], l.segments[1].start
 	if held := sort.Search(len(g.slots), func(i int) bool { return g.slots[i].at >= end }); held > 0 {
-		force := l.liveBytes() > l.opts.LimitBytes
+		force := l.liveBytes() > max(l.opts.LimitBytes, 2*l.opts.RetentionBytes)
 		needed, allowed := g.truncated+ranges.Index(held), truncateThrough(g, force)
 		g.truncate(min(needed, allowed))
 		if allowed < needed {
