@@ -1,0 +1,202 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/ranges"
+)
+
+// Once counts are even, bytes and load are put right by exchanges, which leave
+// counts alone: two nodes swap a heavy range for a light one. Sizes and rates
+// are noisy, so a node must be off for a while, and a swap must be worth it.
+const (
+	bytesPatience = 5 * time.Second
+	// A node that was beyond the trigger in bytes is worked on until within this.
+	bytesGoal = 0.015
+
+	// A node this much above the mean load for so long swaps leaders...
+	leaderLoadTrigger  = 0.10
+	leaderLoadPatience = 10 * time.Second
+	// ...and replicas too, if that was not enough.
+	replicaLoadTrigger  = 0.20
+	replicaLoadPatience = 60 * time.Second
+
+	// Below this load, no node is busy enough to be worth relieving.
+	leastLoad = 1000
+	// A range that was swapped for its load stays for this long.
+	loadRest = 2 * time.Minute
+
+	maxPartners    = 4
+	exchangeSample = 1024
+)
+
+// A trade says what an exchange is to even out.
+type trade struct {
+	reason  string
+	leaders bool                             // Swap leaderships, not replicas.
+	surplus func(*node) float64              // What a node has too much of.
+	amount  func(s *shard, on *node) float64 // How much of that goes with s.
+	least   float64                          // A swap must shift this much.
+	rest    time.Duration
+}
+
+func (p *Planner) bytesSurplus(n *node) float64 {
+	return float64(n.planned.bytes) - n.share*p.meanBytes
+}
+
+// exchange evens out bytes, and then load as far as that leaves bytes even.
+func (p *Planner) exchange() {
+	nodes := p.where((*node).welcomes)
+	var meanLoad float64
+	for _, n := range nodes {
+		meanLoad += float64(n.planned.load) / float64(len(nodes))
+	}
+	for _, n := range nodes {
+		fraction := trigger
+		if n.bytesOffSince != 0 {
+			fraction = bytesGoal
+		}
+		p.note(&n.bytesOffSince, math.Abs(p.bytesSurplus(n)) > p.bytesAllowance(n, fraction))
+		p.note(&n.loadOffSince, float64(n.planned.load) > max(meanLoad*(1+leaderLoadTrigger), leastLoad))
+	}
+	if p.spreading.active || p.promised+p.queues[repairing].Len()+p.queues[draining].Len() > 0 {
+		return
+	}
+	for _, n := range nodes {
+		if p.now >= n.nextExchange && n.bytesOffSince|n.loadOffSince != 0 && !p.tired() && !p.relieve(n, nodes, meanLoad) {
+			n.nextExchange = p.now.Add(searchPause)
+		}
+	}
+}
+
+// bytesAllowance returns how far n's bytes may be from its share.
+func (p *Planner) bytesAllowance(n *node, fraction float64) float64 {
+	return max(fraction*n.share, 0.75) * p.meanBytes
+}
+
+// note keeps since at the time when off became true, or at zero.
+func (p *Planner) note(since *clock.Time, off bool) {
+	if !off {
+		*since = 0
+	} else if *since == 0 {
+		*since = p.now
+	}
+}
+
+// relieve makes the exchange that n is due, if there is one.
+func (p *Planner) relieve(n *node, nodes []*node, meanLoad float64) bool {
+	lasted := func(since clock.Time, d time.Duration) bool { return since != 0 && p.now.Sub(since) >= d }
+	if lasted(n.bytesOffSince, bytesPatience) && p.barter(n, nodes, trade{
+		reason: "evening out bytes", surplus: p.bytesSurplus, least: p.meanBytes / 8,
+		amount: func(s *shard, _ *node) float64 { return float64(s.Bytes) },
+	}) {
+		return true
+	}
+	load := trade{
+		reason: "evening out load", leaders: true, least: meanLoad / 500, rest: loadRest,
+		surplus: func(n *node) float64 { return float64(n.planned.load) - meanLoad },
+		amount:  func(s *shard, _ *node) float64 { return float64(s.leaderLoad) },
+	}
+	if lasted(n.loadOffSince, leaderLoadPatience) && p.barter(n, nodes, load) {
+		return true
+	}
+	load.leaders, load.least = false, meanLoad/50
+	load.amount = func(s *shard, on *node) float64 { return float64(s.loadOn(on)) }
+	return lasted(n.loadOffSince, replicaLoadPatience) && load.surplus(n) > replicaLoadTrigger*meanLoad && p.barter(n, nodes, load)
+}
+
+// barter tries a swap between n and those that are furthest off the other way.
+func (p *Planner) barter(n *node, nodes []*node, t trade) bool {
+	sign := math.Copysign(1, t.surplus(n))
+	partners := slices.DeleteFunc(slices.Clone(nodes), func(other *node) bool {
+		if t.leaders {
+			return !n.knows(other) || !other.takesLeaders(p.now) || !n.takesLeaders(p.now)
+		}
+		return !p.connected(n, other)
+	})
+	p.visits += len(nodes)
+	slices.SortStableFunc(partners, func(a, b *node) int { return cmp.Compare(sign*t.surplus(a), sign*t.surplus(b)) })
+	for _, other := range partners[:min(len(partners), maxPartners)] {
+		h := hop{n, other}
+		if sign < 0 {
+			h = hop{other, n}
+		}
+		if p.swap(h, t) {
+			return true
+		}
+	}
+	return false
+}
+
+// swap sends a heavy range along h and a light one back, if that closes a fair
+// part of the gap between the nodes.
+func (p *Planner) swap(h hop, t trade) bool {
+	back := hop{h.to, h.from}
+	gap := t.surplus(h.from) - t.surplus(h.to)
+	if gap < 2*t.least {
+		return false
+	}
+	// Half the gap is ideal. Each range is fitted to the other in turn.
+	heavy := p.nearest(h, t, gap/2, nil)
+	if heavy == nil {
+		return false
+	}
+	light := p.nearest(back, t, t.amount(heavy, h.from)-gap/2, heavy)
+	if light == nil {
+		return false
+	}
+	miss := func(s *shard) float64 { return math.Abs(t.amount(s, h.from) - t.amount(light, h.to) - gap/2) }
+	if other := p.nearest(h, t, t.amount(light, h.to)+gap/2, light); other != nil && miss(other) < miss(heavy) {
+		heavy = other
+	}
+	// Shifting nearly the whole gap would only make the nodes change places.
+	if shift := t.amount(heavy, h.from) - t.amount(light, h.to); shift < t.least || shift > min(0.75*gap, gap-t.least) {
+		return false
+	}
+	heavy.restUntil = p.now.Add(t.rest)
+	if t.leaders {
+		p.orderTransfer(heavy, h.to, t.reason)
+		p.orderTransfer(light, h.from, t.reason)
+	} else {
+		p.orderMove(heavy, ranges.Balance, t.reason, h)
+		p.orderMove(light, ranges.Balance, t.reason, back)
+	}
+	return true
+}
+
+// nearest returns the range that can go along h whose amount is nearest to want,
+// or nil. If it is to be swapped for another, bytes must not become uneven.
+func (p *Planner) nearest(h hop, t trade, want float64, other *shard) (best *shard) {
+	least := math.Inf(1)
+	p.sample(h.from, exchangeSample, func(s *shard) bool {
+		miss := math.Abs(t.amount(s, h.from) - want)
+		if miss >= least {
+			return true
+		}
+		var ok bool
+		if t.leaders {
+			ok = s.leader == h.from && s.nodes.has(h.to) && p.idle(s) && p.now >= s.restUntil && h.from.transfers < transferWindow
+		} else {
+			ok = p.movable(s, h) && s.room(h, ranges.Balance) && (other == nil || t.rest == 0 || p.keepsBytes(h, s.Bytes-other.Bytes))
+		}
+		if ok {
+			best, least = s, miss
+		}
+		return true
+	})
+	return best
+}
+
+// keepsBytes reports whether shifting bytes along h leaves both nodes inside the
+// trigger, or no worse. If not, bytes and load would undo each other's swaps.
+func (p *Planner) keepsBytes(h hop, bytes int64) bool {
+	ok := func(n *node, change int64) bool {
+		was := p.bytesSurplus(n)
+		return math.Abs(was+float64(change)) <= max(math.Abs(was), p.bytesAllowance(n, trigger))
+	}
+	return ok(h.from, -bytes) && ok(h.to, bytes)
+}

@@ -1,0 +1,121 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// Leaders stay put for this long after a node falls silent. If it returns,
+	// it takes back from its peers what they would have passed on.
+	silenceGrace = 5 * time.Second
+
+	leaderReason = "evening out leaders"
+)
+
+// spreadLeaders hands leaderships from nodes above their shares to nodes below.
+func (p *Planner) spreadLeaders() {
+	nodes := p.where((*node).leads)
+	surplus := func(n *node) (float64, float64) { return n.leaderSurplus(), n.leaderShare }
+	if !p.handing.review(p.now, nodes, p.transfers > 0, surplus) ||
+		p.lastSilent != 0 && p.now.Sub(p.lastSilent) < silenceGrace {
+		return
+	}
+	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(b.leaderSurplus(), a.leaderSurplus()) })
+	deadEnds := map[*node]bool{}
+	for _, from := range nodes {
+		// While replicas move they carry leaders along, and will put small
+		// differences right at no cost.
+		if p.now < from.nextHandOver || p.running > 0 && !beyond(from.leaderSurplus(), from.leaderShare, trigger) {
+			continue
+		}
+		for from.leaderSurplus() > slack && from.transfers < transferWindow && !p.tired() {
+			if !p.handOver(from) && !p.relay(from, deadEnds) {
+				if p.transfers == 0 || p.running > 0 {
+					from.nextHandOver = p.now.Add(searchPause)
+				}
+				break
+			}
+			p.handing.lastOrder = p.now
+		}
+	}
+}
+
+// relieves reports whether to is below its share, and a leader of from's would
+// bring the two closer.
+func (p *Planner) relieves(from, to *node) bool {
+	return to.takesLeaders(p.now) && to.leaderSurplus() < 0 && narrows(from.leaderSurplus(), to.leaderSurplus())
+}
+
+// handOver passes one of from's leaderships straight to a node that lacks one:
+// the one that does most for load, as they all do the same for the count.
+func (p *Planner) handOver(from *node) bool {
+	if !slices.ContainsFunc(from.peers, func(to peer) bool { return p.relieves(from, to.node) }) {
+		return false
+	}
+	var best *shard
+	var heir *node
+	var bestGain float64
+	seen := 0
+	p.sample(from, maxSample, func(s *shard) bool {
+		if s.leader != from || !p.idle(s) {
+			return true
+		}
+		for _, to := range s.nodes.all() {
+			if !p.relieves(from, to) || to.transfers >= transferWindow {
+				continue
+			}
+			gain := float64(s.leaderLoad) * float64(from.planned.load-to.planned.load-s.leaderLoad)
+			if best == nil || gain > bestGain || gain == bestGain && to.leaderSurplus() < heir.leaderSurplus() {
+				best, heir, bestGain = s, to, gain
+			}
+			seen++
+		}
+		return seen < choices
+	})
+	if best != nil {
+		p.orderTransfer(best, heir, leaderReason)
+	}
+	return best != nil
+}
+
+// relay is for a node whose peers all have enough. It finds the shortest chain
+// of transfers that ends at a node that has not; each node in between gains one
+// leader and loses another. Nodes that a failed search reached are dead ends for
+// later ones too, because those start from nodes with less to give.
+func (p *Planner) relay(from *node, deadEnds map[*node]bool) bool {
+	if p.running > 0 || deadEnds[from] {
+		return false
+	}
+	via := map[*node]*shard{from: nil} // The range by which each node was reached.
+	var end *node
+	for reached := []*node{from}; len(reached) > 0 && end == nil && !p.tired(); reached = reached[1:] {
+		p.sample(reached[0], maxSample/4, func(s *shard) bool {
+			if s.leader != reached[0] || !p.idle(s) {
+				return true
+			}
+			for _, n := range s.nodes.all() {
+				if _, seen := via[n]; seen || deadEnds[n] || !n.takesLeaders(p.now) || n.transfers >= transferWindow {
+					continue
+				}
+				via[n], reached = s, append(reached, n)
+				if p.relieves(from, n) {
+					end = n
+					return false
+				}
+			}
+			return true
+		})
+	}
+	if end == nil {
+		for n := range via {
+			deadEnds[n] = true
+		}
+		return false
+	}
+	for n := end; n != from; n = via[n].leader {
+		p.orderTransfer(via[n], n, leaderReason)
+	}
+	return true
+}

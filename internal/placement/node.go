@@ -1,0 +1,125 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/clock"
+)
+
+const (
+	// A move takes up its range's size of a window, and at least leastMoveBytes.
+	// So a node receives 48 small ranges at a time, or three of 256 MiB. The
+	// receiver sets the pace; the window only has to keep its queue from running
+	// dry between two reports, without pinning logs for moves that must wait.
+	receiveWindowBytes = 768 << 20
+	sendWindowBytes    = 2 * receiveWindowBytes
+	leastMoveBytes     = 16 << 20
+
+	// Leader transfers in flight at one node: for balance, and to flee it.
+	transferWindow = 16
+	fleeWindow     = 512
+
+	// A node gets no leaders until it has had time to catch up. One that was
+	// slow waits longer, since it may only look well because it leads nothing.
+	afterSuspect = 2 * time.Second
+	afterSlow    = 15 * time.Second
+
+	// A node that is slow for less than this keeps its share of replicas.
+	// Otherwise others would take that share, only to hand it back.
+	slowGrace = 30 * time.Second
+)
+
+// A weight is an amount of each thing that is evened out.
+type weight struct{ replicas, leaders, bytes, load int64 }
+
+// A node is a Node, with what it holds and what it should hold.
+type node struct {
+	Node
+	known     bool       // SetNode has named it.
+	zone      *zone      // Nil unless it is a member.
+	slowSince clock.Time // Meaningful while Slow.
+	leadsFrom clock.Time // It gets no leaders before this.
+
+	shards []*shard // The ranges whose descriptors name it, in no order.
+	cursor int      // Where sampling goes on in shards.
+	stale  int      // shards[:stale] have not been classified since it changed.
+
+	held          weight // As reported.
+	writes, reads int64  // Per 1,000 s, so that sums do not drift.
+	planned       weight // Once everything in flight or promised is done.
+	peers         []peer // By planned replicas.
+
+	share       float64 // Of replicas.
+	leaderShare float64
+	capped      bool // Its share is what it has, because it can take no more.
+
+	receiving, sending, promised int64 // Window bytes.
+	incoming, outgoing           int   // Moves.
+	transfers                    int
+
+	// A search that found nothing is not repeated before these times.
+	nextFill, nextHandOver, nextExchange clock.Time
+	// Since when bytes and load have been off, or zero.
+	bytesOffSince, loadOffSince clock.Time
+}
+
+// A peer is a node with which another has ranges in common.
+type peer struct {
+	node   *node
+	shared int
+}
+
+// member reports whether n is meant to hold replicas.
+func (n *node) member() bool { return n.known && n.Health != Dead && !n.Draining }
+
+// accepts reports whether n can take a replica that has to go somewhere.
+func (n *node) accepts() bool { return n.member() && n.Health == Live && !n.Full }
+
+// welcomes reports whether n should take a replica for the sake of balance.
+func (n *node) welcomes() bool { return n.accepts() && !n.Slow }
+
+// leads reports whether n is meant to hold leaders.
+func (n *node) leads() bool { return n.member() && n.Health == Live && !n.Slow }
+
+func (n *node) takesLeaders(now clock.Time) bool { return n.leads() && now >= n.leadsFrom }
+
+func (n *node) surplus() float64       { return float64(n.planned.replicas) - n.share }
+func (n *node) leaderSurplus() float64 { return float64(n.planned.leaders) - n.leaderShare }
+
+func (n *node) peerIndex(other *node) int {
+	return slices.IndexFunc(n.peers, func(p peer) bool { return p.node == other })
+}
+
+func (n *node) knows(other *node) bool { return n.peerIndex(other) >= 0 }
+
+// link counts delta more ranges in common with other.
+func (n *node) link(other *node, delta int) {
+	i := n.peerIndex(other)
+	if i < 0 {
+		i, n.peers = len(n.peers), append(n.peers, peer{node: other})
+	}
+	if n.peers[i].shared += delta; n.peers[i].shared == 0 {
+		n.peers = slices.Delete(n.peers, i, i+1)
+	}
+}
+
+// fits reports whether a window has room. An empty one takes a range of any size.
+func fits(used, cost, window int64) bool { return used == 0 || used+cost <= window }
+
+// sample shows visit up to limit of n's ranges, until it returns false.
+//
+// It strides through them, because neighbouring keys get hot together and must
+// not all be sent to one node. The stride is a prime above any length, so
+// successive calls reach every range before they repeat one.
+func (p *Planner) sample(n *node, limit int, visit func(*shard) bool) {
+	const stride = 2654435761
+	size := len(n.shards)
+	for range min(limit, size) {
+		n.cursor = int((int64(n.cursor) + stride) % int64(size))
+		p.visits++
+		if !visit(n.shards[n.cursor]) {
+			return
+		}
+	}
+}

@@ -1,0 +1,194 @@
+package placement
+
+import (
+	"cmp"
+	"container/list"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/ranges"
+)
+
+const (
+	// Plan stops searching once it has looked at this many ranges, and as many
+	// again for each 128 nodes.
+	visitsPerPlan = 32 << 10
+
+	// A search that found nothing waits this long.
+	searchPause = time.Second
+
+	// How long a new leader takes to measure its range's rates.
+	rateWarmUp = 10 * time.Second
+)
+
+// A Planner holds a view of the cluster, and the orders that are in flight.
+type Planner struct {
+	nodes  []*node // By ID.
+	byID   map[ranges.NodeID]*node
+	shards map[ranges.RangeID]*shard
+	queues [queueCount]list.List // Of *shard.
+	unpark int                   // How many parked shards deserve another try.
+
+	zones     []*zone
+	members   int
+	zoneLimit int // The most replicas of a range that belong in one zone.
+
+	// gaps is the sum of the hashes of all starts, less that of all ends. They
+	// cancel when the spans tile the key space.
+	gaps        uint64
+	wasComplete bool // Until then, totals are too partial to balance on.
+	paused      bool
+
+	sizes                sizes
+	meanBytes, meanLoad  float64 // Of a replica.
+	lastJoin, lastSilent clock.Time
+	spreading, handing   campaign // Of replicas, and of leaders.
+
+	running, promised, transfers int
+	unavailable, short           int
+	done, abandoned              int
+
+	// Of the current call of Plan.
+	now    clock.Time
+	visits int
+	orders []Order
+}
+
+// New returns a planner that knows nothing yet.
+func New() *Planner {
+	return &Planner{
+		byID:      map[ranges.NodeID]*node{},
+		shards:    map[ranges.RangeID]*shard{},
+		zoneLimit: ranges.Copies,
+	}
+}
+
+// node returns the record of a node, which it creates if need be.
+func (p *Planner) node(id ranges.NodeID) *node {
+	n := p.byID[id]
+	if n == nil {
+		n = &node{Node: Node{ID: id, Health: Suspect}}
+		at, _ := slices.BinarySearchFunc(p.nodes, id, func(n *node, id ranges.NodeID) int { return cmp.Compare(n.ID, id) })
+		p.nodes, p.byID[id] = slices.Insert(p.nodes, at, n), n
+	}
+	return n
+}
+
+// SetNode adds a node or updates it. It is cheap if nothing changed. A node
+// that is named by a range but was never set counts as Suspect. What the change
+// means for the node's ranges is worked out by the following calls of Plan.
+func (p *Planner) SetNode(now clock.Time, to Node) {
+	n := p.node(to.ID)
+	was := *n
+	if n.known && n.Node == to {
+		return
+	}
+	n.Node, n.known = to, true
+	if was.known && was.Health != Live && n.Health == Live {
+		n.leadsFrom = max(n.leadsFrom, now.Add(afterSuspect))
+	}
+	if was.Health == Live && n.Health != Live {
+		p.lastSilent = now
+	}
+	if was.Slow && !n.Slow {
+		n.leadsFrom = now.Add(afterSlow)
+	}
+	if n.Slow && !was.Slow {
+		n.slowSince = now
+	}
+	if n.member() && !was.member() {
+		p.lastJoin = now
+	}
+	if n.member() != was.member() || n.Zone != was.Zone {
+		p.groupZones()
+	}
+	n.stale, p.unpark = len(n.shards), p.queues[parked].Len()
+}
+
+// SetRange adds a range or updates it. Reports may come late, twice or out of
+// order: older descriptors and leaders are ignored.
+func (p *Planner) SetRange(now clock.Time, r ranges.Report) {
+	s := p.shard(r.Desc.ID)
+	p.change(s, func() {
+		p.learn(now, s, r.Route)
+		if r.Desc.Generation == s.Desc.Generation && r.Leader == s.Leader {
+			s.Bytes, s.Stuck = max(r.Bytes, 0), r.Stuck
+			s.WritesPerS, s.ReadsPerS = r.WritesPerS, r.ReadsPerS
+			s.weighLoad(now)
+		}
+	})
+}
+
+// SetRoute is SetRange for news without sizes or rates, which stay as they were.
+func (p *Planner) SetRoute(now clock.Time, r ranges.Route) {
+	s := p.shard(r.Desc.ID)
+	p.change(s, func() { p.learn(now, s, r) })
+}
+
+func (p *Planner) shard(id ranges.RangeID) *shard {
+	s := p.shards[id]
+	if s == nil {
+		s = &shard{}
+		p.shards[id] = s
+	}
+	return s
+}
+
+// learn merges a route into s.
+func (p *Planner) learn(now clock.Time, s *shard, r ranges.Route) {
+	was := s.Route
+	s.Route, _ = was.Merge(r)
+	if s.Desc != was.Desc {
+		p.gaps += gap(s.Desc) - gap(was.Desc)
+		p.enlist(s)
+		p.followMove(now, s, was.Desc)
+	}
+	if s.leader = p.byID[s.Leader]; !s.nodes.has(s.leader) {
+		s.leader = nil
+	}
+	if was.Leader != 0 && s.Leader != was.Leader {
+		s.ratesFrom = now.Add(rateWarmUp)
+		if f := s.flight; f != nil && f.kind == TransferLeader {
+			s.flight, s.failures, s.failedOn = nil, 0, nil
+		}
+	}
+}
+
+func gap(d *ranges.Descriptor) uint64 {
+	if d == nil {
+		return 0
+	}
+	return xxhash.Sum64String(d.Span.Start) - xxhash.Sum64String(d.Span.End)
+}
+
+func (p *Planner) complete() bool { return p.gaps == 0 && p.shards[ranges.FirstRange] != nil }
+
+// SetPaused stops or resumes balancing. Repair and drains go on, and moves that
+// have begun finish.
+func (p *Planner) SetPaused(paused bool) { p.paused = paused }
+
+// Plan returns the orders to send now, which the caller may keep. Urgent work
+// goes first, and so has the first claim on the windows.
+func (p *Planner) Plan(now clock.Time) []Order {
+	p.now, p.visits, p.orders = now, 0, nil
+	p.wasComplete = p.wasComplete || p.complete()
+	p.reclassify()
+	p.watchFlights()
+	p.divideShares()
+	p.serve(fleeing, p.flee)
+	p.serve(repairing, p.replace)
+	p.serve(draining, p.replace)
+	p.serve(travelling, p.travelOn)
+	if p.wasComplete && !p.paused {
+		p.spreadReplicas()
+		p.spreadLeaders()
+		p.exchange()
+	}
+	return p.orders
+}
+
+// tired reports whether this call of Plan has searched enough.
+func (p *Planner) tired() bool { return p.visits > visitsPerPlan*(1+len(p.nodes)/128) }

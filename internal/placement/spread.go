@@ -1,0 +1,191 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/ranges"
+)
+
+const (
+	// For this long after a join, nodes are filled to only half their shares.
+	// More may be about to join, and what they leave over would move twice.
+	joinWindow = 6 * time.Second
+
+	// A choice is the best of this many suitable ranges, out of at most maxSample.
+	choices   = 16
+	maxSample = 512
+
+	// How many sources are tried for one replica.
+	maxSources = 8
+
+	spreadReason = "evening out replicas"
+)
+
+// spreadReplicas moves replicas from nodes above their shares to nodes below.
+// No node both gives and takes, so the moves are as few as can be.
+func (p *Planner) spreadReplicas() {
+	members := p.where((*node).member)
+	if !p.spreading.review(p.now, members, p.running > 0, func(n *node) (float64, float64) { return n.surplus(), n.share }) {
+		return
+	}
+	takers := p.where(p.wants)
+	slices.SortStableFunc(takers, func(a, b *node) int { return cmp.Compare(a.surplus(), b.surplus()) })
+	givers := p.where(func(n *node) bool { return n.member() && n.Health == Live && n.surplus() > 0 })
+	// One replica each in turn, so that no taker uses up the givers' windows.
+	for turn := slices.Clone(takers); len(turn) > 0; {
+		turn = slices.DeleteFunc(turn, func(to *node) bool {
+			return p.tired() || p.now < to.nextFill || !p.wants(to) || !p.fill(to, givers, takers)
+		})
+	}
+	if p.running+p.promised == 0 && p.now.Sub(p.lastJoin) >= joinWindow {
+		p.detour(members)
+	}
+}
+
+// wants reports whether n should be given a replica for the sake of balance.
+func (p *Planner) wants(n *node) bool {
+	if p.now.Sub(p.lastJoin) < joinWindow {
+		return n.welcomes() && float64(n.planned.replicas+1) <= n.share/2
+	}
+	return n.welcomes() && n.surplus() < -slack
+}
+
+// fill orders a move to a node, if it can, from the giver that has most to spare.
+func (p *Planner) fill(to *node, givers, takers []*node) bool {
+	if !fits(to.receiving, max(int64(p.meanBytes), leastMoveBytes), receiveWindowBytes) {
+		return false
+	}
+	tried := make([]*node, 0, maxSources)
+	for len(tried) < maxSources {
+		var from *node
+		for _, n := range givers {
+			if (from == nil || n.surplus() > from.surplus()) && p.connected(n, to) &&
+				fits(n.sending, leastMoveBytes, sendWindowBytes) && !slices.Contains(tried, n) {
+				from = n
+			}
+		}
+		if from == nil || from.surplus() <= 0 || !narrows(from.surplus(), to.surplus()) {
+			break
+		}
+		h, together := hop{from, to}, p.members > meshNodes && len(takers) >= leastCompany
+		if s := p.choose(h, together); s != nil {
+			return p.send(s, h, together, takers)
+		}
+		tried = append(tried, from)
+	}
+	if len(tried) > 0 && p.running == 0 {
+		to.nextFill = p.now.Add(searchPause)
+	}
+	return false
+}
+
+// send orders h, if its target has room, and promises the moves that go with it.
+func (p *Planner) send(s *shard, h hop, together bool, takers []*node) bool {
+	if !s.room(h, ranges.Balance) {
+		return false
+	}
+	var onward []hop
+	if together {
+		var ok bool
+		if onward, ok = p.company(s, h, takers); !ok {
+			return false
+		}
+	}
+	p.orderMove(s, ranges.Balance, spreadReason, h, onward...)
+	p.spreading.lastOrder = p.now
+	return true
+}
+
+// detour is for when zones leave no range that can go straight from a giver to a
+// taker. A node that is far off trades with one that is not, which in turn has
+// other ranges to offer or other room.
+func (p *Planner) detour(members []*node) {
+	for _, far := range members {
+		if !beyond(far.surplus(), far.share, trigger) || p.now < far.nextExchange {
+			continue
+		}
+		far.nextExchange = p.now.Add(searchPause)
+		for _, other := range members {
+			h := hop{far, other}
+			if far.surplus() < 0 {
+				h = hop{other, far}
+			}
+			if p.tired() || !h.to.welcomes() || !p.connected(far, other) || !narrows(h.from.surplus(), h.to.surplus()) {
+				continue
+			}
+			if s := p.choose(h, false); s != nil && p.send(s, h, false, nil) {
+				break
+			}
+		}
+	}
+}
+
+// idle reports whether s may be disturbed for the sake of balance. While one of
+// its nodes is silent it has no replica to spare, and is left alone.
+func (p *Planner) idle(s *shard) bool {
+	return s.queue == settled && !s.short && !s.unavailable && p.now >= s.retryAt
+}
+
+func (p *Planner) movable(s *shard, h hop) bool {
+	return p.idle(s) && p.now >= s.restUntil && p.allows(&s.nodes, h)
+}
+
+// choose returns the range that is best sent along h, or nil. If its replicas
+// are to go together, it prefers one whose nodes can all spare theirs.
+func (p *Planner) choose(h hop, together bool) (best *shard) {
+	var bestGain float64
+	var bestStaying, seen int
+	p.sample(h.from, maxSample, func(s *shard) bool {
+		if !p.movable(s, h) || !s.canSend(h.from, ranges.Balance) {
+			return true
+		}
+		staying := 0
+		for _, n := range s.nodes.all() {
+			if together && n != h.from && !spares(n) {
+				staying++
+			}
+		}
+		gain := p.gain(s, h)
+		if best == nil || staying < bestStaying || staying == bestStaying && gain > bestGain {
+			best, bestGain, bestStaying = s, gain, staying
+		}
+		seen++
+		return seen < choices
+	})
+	return best
+}
+
+// gain scores sending s along h by what it does to bytes, load and leaders. Each
+// is judged against the number of replicas that the node has, since that number
+// is being put right anyway: a node with too many bytes for its replicas should
+// give large ranges and take small ones.
+func (p *Planner) gain(s *shard, h hop) float64 {
+	const leadersPerReplica = 1.0 / ranges.Copies
+	extraLoad := func(n *node) float64 { return float64(n.planned.load) - float64(n.planned.replicas)*p.meanLoad }
+	extraLeaders := func(n *node) float64 {
+		return float64(n.planned.leaders) - float64(n.planned.replicas)*leadersPerReplica
+	}
+	leaders := 0.0
+	if s.leader == h.from {
+		leaders = 1
+	}
+	// Only moves can even out bytes. The others have leader transfers too.
+	return closer(p.extraBytes(h.from)-p.extraBytes(h.to), float64(s.Bytes), p.meanBytes) +
+		closer(extraLoad(h.from)-extraLoad(h.to), float64(s.loadOn(h.from)), p.meanLoad)/8 +
+		closer(extraLeaders(h.from)-extraLeaders(h.to), leaders, leadersPerReplica)/16
+}
+
+func (p *Planner) extraBytes(n *node) float64 {
+	return float64(n.planned.bytes) - float64(n.planned.replicas)*p.meanBytes
+}
+
+// closer returns how much the sum of two nodes' squared errors falls, in units
+// of the mean, when they are gap apart and amount passes in place of the mean.
+func closer(gap, amount, mean float64) float64 {
+	if mean <= 0 {
+		return 0
+	}
+	return (amount - mean) * (gap - (amount - mean)) / mean / mean
+}
