@@ -37,13 +37,18 @@ type Hello struct {
 	Lane     Lane
 	Cluster  ClusterID
 	From, To ranges.NodeID
+
+	// History is a node's account of its disk's past, for the other to check.
+	// It is a string so that a Hello owns it and can be compared.
+	History string
 }
 
 // Append appends h's encoding to b.
 func (h Hello) Append(b []byte) []byte {
 	b = codec.AppendUint(b, h.Lane)
 	b = codec.AppendUint(b, h.Cluster)
-	return codec.AppendUint(codec.AppendUint(b, h.From), h.To)
+	b = codec.AppendUint(codec.AppendUint(b, h.From), h.To)
+	return codec.AppendBytes(b, h.History)
 }
 
 // ReadHello reads a hello.
@@ -53,6 +58,7 @@ func ReadHello(r *codec.Reader) Hello {
 		Cluster: codec.Uint[ClusterID](r),
 		From:    codec.Uint[ranges.NodeID](r),
 		To:      codec.Uint[ranges.NodeID](r),
+		History: string(r.Bytes()),
 	}
 	if h.Lane < LaneClient || h.Lane > LaneControl {
 		r.Fail()
@@ -66,13 +72,18 @@ type Welcome struct {
 	Cluster ClusterID
 	Node    ranges.NodeID
 	Clock   clock.Time // A reading to derive Request.Deadline from.
+
+	// Disowned says that the refusal is of Hello.History: the dialer's disk has
+	// forgotten something that this node has seen it do.
+	Disowned bool
 }
 
 // Append appends w's encoding to b.
 func (w Welcome) Append(b []byte) []byte {
 	b = codec.AppendBytes(b, w.Refusal)
 	b = codec.AppendUint(b, w.Cluster)
-	return codec.AppendInt(codec.AppendUint(b, w.Node), w.Clock)
+	b = codec.AppendInt(codec.AppendUint(b, w.Node), w.Clock)
+	return codec.AppendBool(b, w.Disowned)
 }
 
 // ReadWelcome reads a welcome.
@@ -82,5 +93,7 @@ func ReadWelcome(r *codec.Reader) Welcome {
 		Cluster: codec.Uint[ClusterID](r),
 		Node:    codec.Uint[ranges.NodeID](r),
 		Clock:   clock.Time(r.Int()),
+
+		Disowned: r.Bool(),
 	}
 }
