@@ -1,0 +1,106 @@
+package transfer
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"net"
+	"time"
+)
+
+// A frame is [checksum, 4 bytes][kind][length, 4 bytes][payload]. The checksum
+// covers the rest, and continues that of the frame before in the same direction,
+// so a lost or repeated frame is caught as surely as a changed one.
+type kind byte
+
+const (
+	kindOffer     kind = iota + 1 // The offer, and the sender's normal latencies.
+	kindWait                      // Alive, but held up. From either end.
+	kindAccept                    // The sender may open its data.
+	kindGrant                     // The sender may send one more chunk.
+	kindChunk                     // The next bytes of the snapshot.
+	kindEnd                       // All chunks have been sent.
+	kindInstalled                 // The snapshot is durable and in use.
+	kindDeclined                  // The receiver has no need of it.
+	kindRefused                   // Why not, for people. The connection then closes.
+)
+
+const (
+	headerBytes = 9
+
+	// chunkBytes holds up other traffic on a 1 Gbit/s link for half a millisecond.
+	chunkBytes = 64 << 10
+
+	// windowChunks is how far grants may run ahead of the receiver's disk.
+	windowChunks = 8
+)
+
+var (
+	errChecksum = errors.New("a frame of the snapshot was damaged on its way")
+	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// A link frames one connection. One goroutine may read while another writes.
+type link struct {
+	conn          net.Conn
+	reader        *bufio.Reader
+	in, out       []byte
+	inSum, outSum uint32
+}
+
+func newLink(conn net.Conn) *link { return &link{conn: conn, reader: bufio.NewReader(conn)} }
+
+func (l *link) write(k kind, payload []byte) error {
+	l.out = append(l.out[:0], 0, 0, 0, 0, byte(k))
+	l.out = append(binary.BigEndian.AppendUint32(l.out, uint32(len(payload))), payload...)
+	l.outSum = crc32.Update(l.outSum, castagnoli, l.out[4:])
+	binary.BigEndian.PutUint32(l.out, l.outSum)
+	if err := l.conn.SetWriteDeadline(time.Now().Add(patience)); err != nil {
+		return err
+	}
+	_, err := l.conn.Write(l.out)
+	return err
+}
+
+func (l *link) sayWait() error { return l.write(kindWait, nil) }
+
+// read returns the next frame. The payload lasts until the next call.
+func (l *link) read() (kind, []byte, error) {
+	if err := l.conn.SetReadDeadline(time.Now().Add(patience)); err != nil {
+		return 0, nil, err
+	}
+	var header [headerBytes]byte
+	if err := l.fill(header[:]); err != nil {
+		return 0, nil, err
+	}
+	length := binary.BigEndian.Uint32(header[5:])
+	if length > chunkBytes {
+		return 0, nil, errChecksum
+	}
+	if int(length) > cap(l.in) {
+		l.in = make([]byte, length)
+	}
+	payload := l.in[:length]
+	if err := l.fill(payload); err != nil {
+		return 0, nil, err
+	}
+	l.inSum = crc32.Update(crc32.Update(l.inSum, castagnoli, header[4:]), castagnoli, payload)
+	if l.inSum != binary.BigEndian.Uint32(header[:]) {
+		return 0, nil, errChecksum
+	}
+	return kind(header[4]), payload, nil
+}
+
+// fill never returns io.EOF, which would pass for the end of a snapshot.
+func (l *link) fill(b []byte) error {
+	_, err := io.ReadFull(l.reader, b)
+	if err == io.EOF {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
+func unexpected(k kind) error { return fmt.Errorf("a frame of kind %d came out of turn", k) }

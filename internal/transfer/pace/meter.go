@@ -1,0 +1,55 @@
+package pace
+
+import (
+	"math/bits"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	stepBits     = 4 // Sixteen buckets to each doubling: at most 6% apart.
+	longest      = 1<<26 - 1
+	bucketCount  = (26 - stepBits + 1) << stepBits
+	leastSamples = 8 // Fewer say nothing of a window.
+)
+
+// A Meter gathers one window's latencies. Any goroutine may use it, at the cost
+// of one atomic addition and no lock.
+type Meter struct {
+	counts [signals][bucketCount]atomic.Uint32
+}
+
+// Observe records one sample.
+func (m *Meter) Observe(s Signal, d time.Duration) {
+	micros := uint64(min(max(d.Microseconds(), 0), longest))
+	shift := max(bits.Len64(micros)-stepBits-1, 0)
+	m.counts[s][shift<<stepBits+int(micros>>shift)].Add(1)
+}
+
+func upperBound(bucket int) time.Duration {
+	shift := max(bucket>>stepBits-1, 0)
+	return time.Duration(bucket-shift<<stepBits+1) << shift * time.Microsecond
+}
+
+// Take ends the window.
+func (m *Meter) Take() (p99 Latencies) {
+	for s := range m.counts {
+		var counts [bucketCount]int
+		total := 0
+		for i := range counts {
+			if m.counts[s][i].Load() != 0 {
+				counts[i] = int(m.counts[s][i].Swap(0))
+				total += counts[i]
+			}
+		}
+		if total < leastSamples {
+			continue
+		}
+		i := bucketCount - 1
+		for above := counts[i]; above <= total/100; above += counts[i] {
+			i--
+		}
+		p99[s] = upperBound(i)
+	}
+	return p99
+}

@@ -1,0 +1,221 @@
+package transfer
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/storage"
+	"github.com/drover-kv/drover/internal/transfer/pace"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+const (
+	maxQueuedOffers = 1024
+
+	// roomCheckChunks is how often a running stream looks at the disk again.
+	roomCheckChunks = 256
+)
+
+var (
+	errDiskFull  = errors.New("the disk is nearly full")
+	errQueueFull = errors.New("too many snapshots are waiting")
+)
+
+// Serve receives the snapshots that another node sends on conn, one after
+// another, until conn fails or stays idle. The caller then closes it.
+func (t *Transfers) Serve(from ranges.NodeID, conn net.Conn) {
+	if !t.begin() {
+		return
+	}
+	defer t.running.Done()
+	stop := context.AfterFunc(t.ctx, func() { conn.Close() })
+	defer stop()
+	l := newLink(conn)
+	for {
+		k, payload, err := l.read()
+		if err != nil || k != kindOffer {
+			return
+		}
+		answer := kindInstalled
+		switch err := t.receive(from, l, payload); {
+		case err == nil:
+			t.counters.received.Add(1)
+		case errors.Is(err, t.cfg.NotNeeded):
+			answer = kindDeclined
+		default:
+			t.counters.refused.Add(1)
+			t.cfg.Log.Debug("snapshot not received", "from", from, "err", err)
+			_ = l.write(kindRefused, []byte(err.Error())) // The sender may be gone.
+			return
+		}
+		if l.write(answer, nil) != nil {
+			return
+		}
+	}
+}
+
+func (t *Transfers) receive(from ranges.NodeID, l *link, payload []byte) error {
+	o, normal, err := readOffer(payload)
+	if err != nil {
+		return err
+	} else if o.From.Node != from {
+		return fmt.Errorf("%v made an offer in the name of %v", from, o.From.Node)
+	} else if o.Bytes > t.cfg.Room() {
+		return errDiskFull
+	} else if _, queued := t.slots.count(); queued >= maxQueuedOffers*int(1+o.Priority) {
+		return errQueueFull
+	}
+	t.steer(func(c *pace.Controller) { c.Hear(normal) })
+
+	slot := t.slots.request(o.Priority, o.Bytes)
+	defer t.slots.release(slot)
+	if err := await(t.ctx, slot.granted, l.sayWait); err != nil {
+		return err
+	}
+	defer t.reservedBytes.Add(-o.Bytes)
+	if t.reservedBytes.Add(o.Bytes) > t.cfg.Room() {
+		return errDiskFull
+	}
+	if err := t.ask(func(s Store) error { return s.Admit(o) }); err != nil {
+		return err
+	}
+	home, records, err := t.download(l, o)
+	if err != nil {
+		t.cfg.Do(func(s Store) { s.Release(o) })
+		return err
+	}
+	return t.ask(func(s Store) error { return s.Install(o, home, records) })
+}
+
+// ask runs f on the protocol loop and returns its error.
+func (t *Transfers) ask(f func(Store) error) error {
+	var answer error
+	if err := t.onLoop(func(s Store) { answer = f(s) }); err != nil {
+		return err
+	}
+	return answer
+}
+
+// download makes the snapshot durable in a fresh space, or leaves nothing.
+func (t *Transfers) download(l *link, o wire.Offer) (storage.Home, []storage.Record, error) {
+	if err := l.write(kindAccept, nil); err != nil {
+		return storage.Home{}, nil, err
+	}
+	in := t.startInflow(l, o.Priority)
+	stage := t.cfg.Engine.Stage(o.Desc.ID)
+	records, err := t.fill(stage, o, &snapshotReader{r: bufio.NewReader(in)})
+	in.stop()
+	if err != nil {
+		stage.Abort()
+		return storage.Home{}, nil, err
+	}
+	home, err := stage.Commit(records)
+	return home, records, err
+}
+
+func (t *Transfers) fill(stage storage.Stage, o wire.Offer, snapshot *snapshotReader) ([]storage.Record, error) {
+	records, err := snapshot.records()
+	if err == nil {
+		err = t.cfg.CheckRecords(o, records)
+	}
+	for err == nil {
+		var key, value []byte
+		switch key, value, err = snapshot.pair(); {
+		case err == io.EOF:
+			return records, nil
+		case err != nil:
+		case !o.Desc.Span.Contains(key):
+			err = fmt.Errorf("key %q is outside %v", key, o.Desc)
+		default:
+			err = stage.Add(key, value)
+		}
+	}
+	return nil, err
+}
+
+// An inflow reads one snapshot's chunks, while a goroutine grants them. A chunk
+// is paid for before it is granted, so whatever is sent is read at once, and the
+// pace never shows as a queue in the network.
+type inflow struct {
+	*Transfers
+	link   *link
+	window chan struct{} // Holds one item for each chunk granted and not yet read.
+	rest   []byte
+	chunks int
+	ended  bool
+	stop   func() // Ends the granting, after which the caller may write again.
+}
+
+func (t *Transfers) startInflow(l *link, priority ranges.Priority) *inflow {
+	in := &inflow{Transfers: t, link: l, window: make(chan struct{}, windowChunks)}
+	ctx, cancel := context.WithCancel(t.ctx)
+	paid := make(chan int)
+	go func() { paid <- in.grant(ctx, priority) }()
+	in.stop = func() {
+		cancel()
+		t.inbound.refund(max(<-paid-in.chunks, 0) * chunkBytes)
+	}
+	return in
+}
+
+// grant returns how many chunks it has paid for.
+func (in *inflow) grant(ctx context.Context, priority ranges.Priority) (paid int) {
+	for {
+		select {
+		case in.window <- struct{}{}:
+		case <-ctx.Done():
+			return paid
+		}
+		if in.inbound.spend(ctx, chunkBytes, priority, in.link.sayWait) != nil {
+			return paid
+		}
+		paid++
+		if in.link.write(kindGrant, nil) != nil {
+			return paid // The reader will find the connection broken too.
+		}
+	}
+}
+
+func (in *inflow) Read(p []byte) (int, error) {
+	for len(in.rest) == 0 {
+		if in.ended {
+			return 0, io.EOF
+		}
+		k, payload, err := in.link.read()
+		switch {
+		case err != nil:
+			return 0, err
+		case k == kindEnd:
+			in.ended = true
+		case k == kindChunk:
+			if err := in.take(payload); err != nil {
+				return 0, err
+			}
+		case k != kindWait:
+			return 0, unexpected(k)
+		}
+	}
+	n := copy(p, in.rest)
+	in.rest = in.rest[n:]
+	return n, nil
+}
+
+func (in *inflow) take(chunk []byte) error {
+	select {
+	case <-in.window:
+	default:
+		return unexpected(kindChunk)
+	}
+	// The offer's size was only an estimate, and others write to the disk too.
+	if in.chunks++; in.chunks%roomCheckChunks == 0 && in.cfg.Room() < 0 {
+		return errDiskFull
+	}
+	in.rest = chunk
+	in.counters.bytesReceived.Add(int64(len(chunk)))
+	return nil
+}

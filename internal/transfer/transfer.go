@@ -1,0 +1,216 @@
+// Package transfer carries snapshots between nodes, no faster than the nodes'
+// other work can bear.
+//
+// A sender makes an offer and waits. The receiver grants it a slot, by priority,
+// and then grants each chunk; only after the first grant does the sender open
+// its data. Both ends spend from a budget that package pace sets.
+//
+//	sender                       receiver
+//	offer                  →
+//	                       ←     wait…, then accept, declined or refused
+//	chunk…, end            ⇄     grant…
+//	                       ←     installed, declined or refused
+//
+// No transfer has a deadline. An end that is held up by a queue or a budget says
+// "wait" every second, and only silence ends a transfer.
+package transfer
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/storage"
+	"github.com/drover-kv/drover/internal/transfer/pace"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+const (
+	keepAlive = time.Second
+	patience  = 15 * time.Second // For one frame to be sent or to arrive.
+)
+
+// ErrClosed ends the transfers that are under way at Close.
+var ErrClosed = errors.New("the node is stopping")
+
+// Store is the snapshot side of a store. Its methods run on the protocol loop.
+type Store interface {
+	OpenSnapshot(o wire.Offer) (records []storage.Record, data storage.View, ok bool)
+	SnapshotProgress(o wire.Offer) (wanted bool)
+	SnapshotEnded(o wire.Offer, err error)
+
+	Admit(o wire.Offer) error
+	Install(o wire.Offer, home storage.Home, records []storage.Record) error
+	Release(o wire.Offer)
+}
+
+// Config connects transfers to the rest of a node.
+type Config struct {
+	// Do runs f on the protocol loop, in order, and is never called from it. It
+	// may drop f once the loop has stopped; Close then frees whoever waits.
+	Do func(f func(Store))
+
+	// NotNeeded is the error by which Admit or Install says that the store is
+	// already as far on as the snapshot. The sender takes that for success.
+	NotNeeded error
+
+	// CheckRecords vets a snapshot's records before anything is stored.
+	CheckRecords func(wire.Offer, []storage.Record) error
+
+	Engine storage.Engine
+	Dial   func(ctx context.Context, to ranges.NodeID) (net.Conn, error)
+
+	// The rest may be nil. The functions are called from any goroutine.
+	Health func() storage.Health
+	Room   func() (bytes int64) // Until the disk is nearly full; negative past that.
+	Log    *slog.Logger
+}
+
+// Transfers is all the snapshots that one node sends and receives.
+type Transfers struct {
+	cfg   Config
+	meter pace.Meter
+
+	outbound, inbound budget
+	slots             slots        // For snapshots being received.
+	reservedBytes     atomic.Int64 // Of the disk, for the same.
+	counters          counters
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	mu         sync.Mutex
+	controller *pace.Controller
+	targets    map[ranges.NodeID]*target
+}
+
+// New starts the pacing of a node's transfers. Close stops it.
+func New(cfg Config) *Transfers {
+	if cfg.Health == nil {
+		cfg.Health = func() storage.Health { return storage.Health{} }
+	}
+	if cfg.Room == nil {
+		cfg.Room = func() int64 { return math.MaxInt64 }
+	}
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	t := &Transfers{cfg: cfg, controller: pace.NewController(), targets: map[ranges.NodeID]*target{}}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.steer(func(*pace.Controller) {})
+	t.running.Go(t.keepPace)
+	return t
+}
+
+// Close breaks off all transfers and waits for them. Call it before closing the
+// engine, and not from the protocol loop.
+func (t *Transfers) Close() {
+	t.mu.Lock()
+	t.cancel()
+	t.mu.Unlock()
+	t.running.Wait()
+	t.closeIdle(0)
+}
+
+// begin counts a transfer that Close must wait for, unless it is too late.
+func (t *Transfers) begin() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.ctx.Err() != nil {
+		return false
+	}
+	t.running.Add(1)
+	return true
+}
+
+// ObserveWrite takes how long a client's write took on this node. Like the other
+// two, it must be fed also while nothing moves, and is cheap on any goroutine.
+func (t *Transfers) ObserveWrite(d time.Duration) { t.meter.Observe(pace.Write, d) }
+
+// ObserveSync takes how long one write and sync of the Raft log took.
+func (t *Transfers) ObserveSync(d time.Duration) { t.meter.Observe(pace.Sync, d) }
+
+// ObserveLag takes how long ready work waited for the protocol loop.
+func (t *Transfers) ObserveLag(d time.Duration) { t.meter.Observe(pace.Lag, d) }
+
+// SetRate fixes this node's bytes a second in each direction; zero is automatic.
+func (t *Transfers) SetRate(bytesPerS int64) {
+	t.steer(func(c *pace.Controller) { c.Fix(pace.Rate(max(bytesPerS, 0))) })
+}
+
+// steer runs f on the controller, and applies the resulting rate.
+func (t *Transfers) steer(f func(*pace.Controller)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f(t.controller)
+	rate, _ := t.controller.Rate()
+	t.outbound.setRate(rate)
+	t.inbound.setRate(rate)
+}
+
+func (t *Transfers) keepPace() {
+	ticker := time.NewTicker(pace.Period)
+	defer ticker.Stop()
+	for start := time.Now(); ; {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		elapsed := time.Since(start)
+		start = start.Add(elapsed)
+		w := pace.Window{
+			Latencies: t.meter.Take(),
+			Health:    t.cfg.Health(),
+			Moved:     pace.Rate(max(t.outbound.takeSpent(), t.inbound.takeSpent()) / max(elapsed, time.Millisecond).Seconds()),
+		}
+		t.steer(func(c *pace.Controller) { c.Step(w) })
+		t.closeIdle(idleLife)
+	}
+}
+
+// onLoop runs f on the protocol loop and waits for it. After an error f may yet
+// run, so the caller must not read what f writes.
+func (t *Transfers) onLoop(f func(Store)) error {
+	done := make(chan struct{})
+	t.cfg.Do(func(s Store) {
+		f(s)
+		close(done)
+	})
+	select {
+	case <-done:
+		return nil
+	case <-t.ctx.Done():
+		return ErrClosed
+	}
+}
+
+// await waits for ready, and calls meanwhile every second until then.
+func await(ctx context.Context, ready <-chan struct{}, meanwhile func() error) error {
+	select {
+	case <-ready:
+		return nil
+	default:
+	}
+	ticker := time.NewTicker(keepAlive)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ready:
+			return nil
+		case <-ctx.Done():
+			return ErrClosed
+		case <-ticker.C:
+			if err := meanwhile(); err != nil {
+				return err
+			}
+		}
+	}
+}
