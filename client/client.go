@@ -1,0 +1,177 @@
+// Package client is the Go client of Drover.
+//
+// A Client sends each request straight to the leader of the key's range, batches
+// whatever its callers have ready for the same node, and retries through leader
+// changes, splits, moves and node failures. One Client serves any number of
+// goroutines; make one for each cluster and keep it.
+//
+// # Consistency
+//
+// Operations on one key are linearizable, and a write applies at most once
+// however often it is retried. There are no transactions: MultiGet, MultiPut and
+// Scan are atomic for each key, not across keys.
+//
+// # Errors
+//
+// An operation that got no answer fails in one of two ways, which errors.Is
+// tells apart. After [ErrNotApplied] nothing has changed and nothing will, so
+// trying again is safe. After [ErrUnknown] the write may have applied, or may
+// still: read the key before repeating a write that is not idempotent.
+//
+// The client retries a write of unknown outcome until its context ends, or for
+// 60 seconds. Anything else that the cluster keeps refusing, as it does when a
+// range has lost its majority, fails with ErrNotApplied after about 4 seconds.
+// An error caused by the context also wraps the context's error.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+
+	"github.com/drover-kv/drover/internal/router"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+// The largest key and value. Both may hold any bytes.
+const (
+	MaxKeyBytes   = wire.MaxKeyBytes
+	MaxValueBytes = wire.MaxValueBytes
+)
+
+var (
+	// ErrNotApplied means that the operation had no effect and never will.
+	// It is safe to retry.
+	ErrNotApplied = router.ErrNotApplied
+
+	// ErrUnknown means that a write may or may not take effect. Reads never
+	// fail this way.
+	ErrUnknown = router.ErrUnknown
+
+	// ErrClosed accompanies ErrNotApplied or ErrUnknown after Close.
+	ErrClosed = router.ErrClosed
+
+	// The remaining errors changed nothing, and a retry would get them again.
+
+	// ErrInvalid reports a key or value that is too large.
+	ErrInvalid = errors.New("invalid request")
+
+	// ErrDenied reports an operation that the client's certificate does not allow.
+	ErrDenied = errors.New("permission denied")
+
+	// ErrNotInteger reports an Increment of a value that is not a decimal
+	// int64, or one that would overflow.
+	ErrNotInteger = errors.New("value is not an integer, or would overflow")
+)
+
+// A Pair is a key and its value.
+type Pair struct{ Key, Value []byte }
+
+// An Option changes how Dial connects.
+type Option func(*options)
+
+type options struct{ tls *tls.Config }
+
+// WithTLS connects with TLS. The configuration needs the cluster's CA in RootCAs
+// and the client's own certificate in Certificates.
+func WithTLS(config *tls.Config) Option { return func(o *options) { o.tls = config } }
+
+// A Client is a handle on one cluster. It is safe for concurrent use. It keeps
+// no slice that it is given, and the slices that it returns are the caller's.
+type Client struct{ router *router.Router }
+
+// Dial connects to a cluster, given the --listen address of one or more of its
+// nodes; it finds the others by itself. It waits a few seconds for nodes that
+// are still starting. ctx bounds only that wait.
+func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) {
+	var o options
+	for _, opt := range opts {
+		opt(&o)
+	}
+	r := router.New(router.Config{Seeds: addrs, TLS: o.tls})
+	if err := r.Connect(ctx); err != nil {
+		r.Close()
+		return nil, err
+	}
+	return &Client{router: r}, nil
+}
+
+// Close ends the operations in progress and closes all connections.
+func (c *Client) Close() error {
+	c.router.Close()
+	return nil
+}
+
+// Get returns the value of key, and whether it has one.
+func (c *Client) Get(ctx context.Context, key []byte) (value []byte, found bool, err error) {
+	resp, found, err := c.do(ctx, wire.Request{Op: wire.Get, Key: key})
+	return resp.Value, found, err
+}
+
+// Put sets key to value. It returns once a majority of replicas have it on disk.
+func (c *Client) Put(ctx context.Context, key, value []byte) error {
+	_, _, err := c.do(ctx, wire.Request{Op: wire.Put, Key: key, Value: value})
+	return err
+}
+
+// Delete removes key. A key that is already missing is not an error.
+func (c *Client) Delete(ctx context.Context, key []byte) error {
+	_, _, err := c.do(ctx, wire.Request{Op: wire.Delete, Key: key})
+	return err
+}
+
+// DeleteIfPresent is Delete, and reports whether the key existed. It costs a read.
+func (c *Client) DeleteIfPresent(ctx context.Context, key []byte) (deleted bool, err error) {
+	_, deleted, err = c.do(ctx, wire.Request{Op: wire.DeleteIfPresent, Key: key})
+	return deleted, err
+}
+
+// PutIfAbsent sets key to value only if it has none, and reports whether it did.
+func (c *Client) PutIfAbsent(ctx context.Context, key, value []byte) (stored bool, err error) {
+	_, stored, err = c.do(ctx, wire.Request{Op: wire.PutIfAbsent, Key: key, Value: value})
+	return stored, err
+}
+
+// PutIfPresent sets key to value only if it has one, and reports whether it did.
+func (c *Client) PutIfPresent(ctx context.Context, key, value []byte) (stored bool, err error) {
+	_, stored, err = c.do(ctx, wire.Request{Op: wire.PutIfPresent, Key: key, Value: value})
+	return stored, err
+}
+
+// CompareAndSet sets key to value only if its value is expected, and reports
+// whether it did. A missing key equals nothing, not even the empty value.
+func (c *Client) CompareAndSet(ctx context.Context, key, expected, value []byte) (swapped bool, err error) {
+	_, swapped, err = c.do(ctx, wire.Request{Op: wire.CompareAndSet, Key: key, Expected: expected, Value: value})
+	return swapped, err
+}
+
+// Increment adds delta, which may be negative, to the decimal integer at key and
+// returns the sum. A missing key counts as 0.
+func (c *Client) Increment(ctx context.Context, key []byte, delta int64) (int64, error) {
+	resp, _, err := c.do(ctx, wire.Request{Op: wire.Increment, Key: key, Delta: delta})
+	return resp.Number, err
+}
+
+func (c *Client) do(ctx context.Context, req wire.Request) (resp wire.Response, ok bool, err error) {
+	resp, err = c.router.Do(ctx, req)
+	if err = failure(resp, err); err != nil {
+		return wire.Response{}, false, err
+	}
+	return resp, resp.Code == wire.OK, nil
+}
+
+// failure returns the error that a caller should see for the router's result.
+func failure(resp wire.Response, err error) error {
+	switch {
+	case err != nil:
+		return err
+	case resp.Code == wire.NotInteger:
+		return ErrNotInteger
+	case resp.Code == wire.Invalid:
+		return fmt.Errorf("%w: %s", ErrInvalid, resp.Detail)
+	case resp.Code == wire.Denied:
+		return fmt.Errorf("%w: %s", ErrDenied, resp.Detail)
+	}
+	return nil
+}

@@ -1,0 +1,129 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+// fanOut is how many keys of one multi-key operation are in flight at once. At
+// the largest value, that many still fit what the router allows one range.
+const fanOut = 48
+
+// MultiGet returns the values of keys, in the same order. A missing key's value
+// is nil; an empty value is empty but not nil.
+func (c *Client) MultiGet(ctx context.Context, keys ...[]byte) ([][]byte, error) {
+	values := make([][]byte, len(keys))
+	_, errs := each(len(keys), func(i int) error {
+		value, found, err := c.Get(ctx, keys[i])
+		if found && value == nil {
+			value = []byte{}
+		}
+		values[i] = value
+		return err
+	})
+	if len(errs) > 0 {
+		return nil, errs[0]
+	}
+	return values, nil
+}
+
+// MultiPut sets many keys, each on its own. If a key is repeated, its last value
+// counts. The error is ErrNotApplied only if no key was or will be set, and
+// ErrUnknown if some may have been.
+func (c *Client) MultiPut(ctx context.Context, pairs ...Pair) error {
+	last := make(map[string]int, len(pairs))
+	for i, p := range pairs {
+		if err := (&wire.Request{Op: wire.Put, Key: p.Key, Value: p.Value}).CheckSizes(); err != nil {
+			return fmt.Errorf("%w: pair %d: %v", ErrInvalid, i, err)
+		}
+		last[string(p.Key)] = i
+	}
+	distinct := make([]Pair, 0, len(last))
+	for i, p := range pairs {
+		if last[string(p.Key)] == i {
+			distinct = append(distinct, p)
+		}
+	}
+	applied, errs := each(len(distinct), func(i int) error { return c.Put(ctx, distinct[i].Key, distinct[i].Value) })
+	for _, err := range errs {
+		if errors.Is(err, ErrUnknown) {
+			return err
+		}
+	}
+	switch {
+	case len(errs) == 0:
+		return nil
+	case applied == 0:
+		return errs[0]
+	}
+	// The cause is not wrapped: it says "not applied", which is true of one key only.
+	partial := fmt.Errorf("%w: %d of %d keys were set; one that was not: %v", ErrUnknown, applied, len(distinct), errs[0])
+	if err := ctx.Err(); err != nil {
+		return fmt.Errorf("%w: %w", partial, err)
+	}
+	return partial
+}
+
+// each runs do(0) to do(n-1) concurrently, and starts no more after a failure.
+func each(n int, do func(i int) error) (succeeded int, errs []error) {
+	var (
+		workers sync.WaitGroup
+		next    atomic.Int64
+		mu      sync.Mutex
+	)
+	for range min(n, fanOut) {
+		workers.Go(func() {
+			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+				err := do(i)
+				mu.Lock()
+				if err == nil {
+					succeeded++
+				} else {
+					errs = append(errs, err)
+					next.Store(int64(n))
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	workers.Wait()
+	return succeeded, errs
+}
+
+// Scan yields the pairs from start up to but not including end, in key order,
+// fetching a page at a time. An empty end means no upper bound, and a limit of
+// zero or less means no limit. A failure is yielded once, and ends the scan.
+//
+// Each value was its key's latest at some moment of the scan, but the scan as a
+// whole is not a snapshot.
+func (c *Client) Scan(ctx context.Context, start, end []byte, limit int) iter.Seq2[Pair, error] {
+	return func(yield func(Pair, error) bool) {
+		req := wire.Request{Op: wire.Scan, Key: start, End: end}
+		for seen := 0; len(end) == 0 || string(req.Key) < string(end); {
+			if limit > 0 {
+				req.Limit = uint32(min(limit-seen, math.MaxInt32))
+			}
+			page, _, err := c.do(ctx, req)
+			if err != nil {
+				yield(Pair{}, err)
+				return
+			}
+			for _, p := range page.Pairs {
+				if seen++; !yield(Pair(p), nil) || seen == limit {
+					return
+				}
+			}
+			if len(page.Resume) == 0 {
+				return
+			}
+			req.Key = page.Resume
+		}
+	}
+}

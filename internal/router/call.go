@@ -1,0 +1,285 @@
+package router
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/transport"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+// maxHops is how often a call is retried at once, before it backs off.
+const maxHops = 3
+
+// A Call is one operation, over all its attempts.
+//
+// Invariants:
+//  1. Until it ends, a call is in exactly one place, which will move it on: in
+//     flight, or waiting for a dial, for a lookup, or in its range's queue.
+//  2. open counts the attempts that were sent and not refused.
+//  3. req's slices are not touched once the call has ended.
+//
+// Methods marked "unlocks" are entered with mu held and release it, since done
+// and other calls must run without it.
+type Call struct {
+	router *Router
+	done   func(wire.Response, error)
+	size   int64
+	until  clock.Time
+	system bool
+	ended  atomic.Bool // Set under mu.
+
+	mu        sync.Mutex // Taken before any other lock.
+	req       wire.Request
+	home      *rangeState // The range that it counts against.
+	first     attempt     // Saves most calls an allocation.
+	open      int
+	hops      int           // Since it last backed off.
+	refuser   ranges.NodeID // The last node to let it down.
+	setback   error         // Why it is taking long; nil if nothing went wrong.
+	alarm     *time.Timer
+	lastAlarm bool // The next alarm is the deadline, not the end of patience.
+	impatient bool
+}
+
+// An attempt is one sending of a call's request.
+type attempt struct {
+	call    *Call
+	home    *rangeState
+	target  target
+	settled bool // The call has moved on, so only a final answer still matters.
+}
+
+// Cancel ends the call now, unless it has ended. Its error will wrap cause.
+func (c *Call) Cancel(cause error) {
+	if c.lock() {
+		c.fail(cause)
+	}
+}
+
+// lock takes mu and returns true, unless the call has ended.
+func (c *Call) lock() bool {
+	c.mu.Lock()
+	if c.ended.Load() {
+		c.mu.Unlock()
+		return false
+	}
+	return true
+}
+
+// resume is how a place where the call has waited moves it on.
+func (c *Call) resume() {
+	if c.lock() {
+		c.attempt()
+	}
+}
+
+// key returns a copy of the key, unless the call has ended.
+func (c *Call) key() ([]byte, bool) {
+	if !c.lock() {
+		return nil, false
+	}
+	defer c.mu.Unlock()
+	return bytes.Clone(c.req.Key), true
+}
+
+// attempt sends the request, or leaves the call waiting until it can. Unlocks.
+func (c *Call) attempt() {
+	r := c.router
+	if r.ctx.Err() != nil {
+		c.fail(ErrClosed)
+		return
+	}
+	home, ok := r.table.find(c.req.Key, c.system)
+	if !ok {
+		c.setback = errNoRoute
+		if !r.lookups.wait(gap{after: home, system: c.system}, c) {
+			c.fail(ErrOverloaded)
+			return
+		}
+		c.mu.Unlock()
+		return
+	}
+	if home != c.home && !c.moveTo(home) {
+		c.fail(ErrOverloaded)
+		return
+	}
+	switch t := home.choose(c.refuser); {
+	case t.conn != nil:
+		c.send(t)
+	case t.node != nil:
+		c.setback = errUnreachable
+		c.mu.Unlock()
+		t.node.afterDial(c.resume)
+	default:
+		c.retry(errUnreachable, false)
+	}
+}
+
+// moveTo counts the call against home. Only a new call can be turned away.
+func (c *Call) moveTo(home *rangeState) bool {
+	if c.home != nil {
+		c.home.leave(c.size, wire.WriteID{})
+		home.adopt(c.size)
+	} else if id, ok := home.admit(c.size, c.req.Op.Writes()); ok {
+		c.req.ID = id
+	} else {
+		return false
+	}
+	c.home, c.req.Range = home, home.id
+	return true
+}
+
+// send makes one attempt. Unlocks.
+func (c *Call) send(t target) {
+	a := &c.first
+	if a.call != nil {
+		a = new(attempt)
+	} else {
+		c.setback = nil // Waiting for a route or a dial was no failure after all.
+	}
+	*a = attempt{call: c, home: c.home, target: t}
+	c.req.Forward = t.forward
+	if err := t.conn.Send(&c.req, c.until, a); err != nil {
+		c.retry(err, !errors.Is(err, transport.ErrBusy))
+		return
+	}
+	c.open++
+	c.mu.Unlock()
+}
+
+// Unanswered implements transport.Waiter. The attempt stays open.
+func (a *attempt) Unanswered() {
+	c := a.call
+	if !c.lock() {
+		return
+	}
+	if a.settled {
+		c.mu.Unlock()
+		return
+	}
+	a.settled, c.refuser = true, a.target.node.id
+	c.retry(refusal{node: c.refuser, id: a.home.id, code: wire.Unknown}, true)
+}
+
+// Answered implements transport.Waiter.
+func (a *attempt) Answered(resp wire.Response) {
+	freed, news := a.home.learn(a.target, &resp)
+	if a.call.lock() {
+		a.conclude(resp, news)
+	}
+	resumeAll(freed)
+}
+
+// conclude acts on the attempt's answer. Unlocks.
+func (a *attempt) conclude(resp wire.Response, news bool) {
+	c := a.call
+	if resp.Code != wire.Unknown {
+		c.open--
+	}
+	// These two come from the door, not the log, so say nothing of other attempts.
+	turnedAway := resp.Code == wire.Invalid || resp.Code == wire.Denied
+	if resp.Code.Final() && !(turnedAway && c.mayApply()) {
+		c.finish(resp, nil)
+		return
+	}
+	if a.settled {
+		c.mu.Unlock()
+		return
+	}
+	a.settled, c.refuser = true, a.target.node.id
+	why := refusal{node: c.refuser, id: a.home.id, code: resp.Code, detail: resp.Detail}
+	if news {
+		c.hops = 0
+	}
+	switch {
+	case turnedAway, resp.Code == wire.DiskFull && !c.mayApply():
+		c.setback = why
+		c.fail(nil)
+	case resp.Code == wire.Expired && clock.Now() >= c.until:
+		c.fail(context.DeadlineExceeded) // The machine slept, and the alarm with it.
+	case resp.Code == wire.Overloaded, resp.Code == wire.DiskFull:
+		c.retry(why, false)
+	case resp.Code == wire.NotLeader && resp.Route != nil && resp.Route.Leader == c.refuser:
+		c.retry(why, false) // It is about to serve.
+	default:
+		c.retry(why, true)
+	}
+}
+
+// retry follows a setback with another attempt: at once if that may help and the
+// range is not known to be in trouble, or else from the range's queue. Unlocks.
+func (c *Call) retry(setback error, atOnce bool) {
+	c.setback = setback
+	switch {
+	case c.impatient && !c.mayApply():
+		c.fail(nil)
+	case atOnce && (c.hops == 0 || (c.hops < maxHops && !c.home.troubled())):
+		c.hops++
+		c.attempt()
+	default:
+		c.hops = 0
+		c.home.park(c)
+		c.mu.Unlock()
+	}
+}
+
+// mayApply reports whether a write may have applied, or may still.
+func (c *Call) mayApply() bool { return c.open > 0 && c.req.Op.Writes() }
+
+// ring is the alarm. A write that may have applied outlasts patience, because an
+// outcome is worth more to its caller than an early "unknown".
+func (c *Call) ring() {
+	switch {
+	case !c.lock():
+	case c.lastAlarm:
+		c.fail(context.DeadlineExceeded)
+	case c.setback != nil && !c.mayApply():
+		c.fail(nil)
+	default:
+		c.impatient, c.lastAlarm = true, true
+		c.alarm.Reset(c.until.Sub(clock.Now()))
+		c.mu.Unlock()
+	}
+}
+
+// fail ends the call without an answer. Unlocks.
+func (c *Call) fail(cause error) {
+	err := &callError{outcome: ErrNotApplied, cause: cause, setback: c.setback}
+	if c.mayApply() {
+		err.outcome = ErrUnknown
+		c.req.ID = wire.WriteID{} // Its write is still outstanding, so the session is spent.
+	}
+	if c.setback == errNoRoute && !c.router.nodes.anyConnected() {
+		err.setback = c.router.nodes.trouble()
+	}
+	c.finish(wire.Response{}, err)
+}
+
+// finish ends the call. Unlocks.
+func (c *Call) finish(resp wire.Response, err error) {
+	c.ended.Store(true)
+	c.alarm.Stop()
+	if c.home != nil {
+		c.home.leave(c.size, c.req.ID)
+	}
+	// A silent connection may hold on to the call for long.
+	done := c.done
+	c.req, c.done = wire.Request{}, nil
+	c.mu.Unlock()
+	c.router.calls.Add(-1)
+	c.router.bytes.Add(-c.size)
+	done(resp, err)
+}
+
+func resumeAll(calls []*Call) {
+	for _, c := range calls {
+		c.resume()
+	}
+}

@@ -1,0 +1,154 @@
+package router
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+const (
+	// routesPerLookup fills a cold table quickly, yet is cheap after a split.
+	routesPerLookup = 128
+
+	lookupTimeout = time.Second
+
+	// maxLookups bounds each of the three kinds of lookup in flight.
+	maxLookups = 8
+)
+
+// A gap is a stretch of keys whose range is not known.
+type gap struct {
+	after  *rangeState // The last known range before it, if any.
+	system bool
+}
+
+// lookups asks nodes for routes. All calls in one gap share one lookup.
+type lookups struct {
+	router *Router
+
+	// Fresh lookups can be slow, so they do not share their limit with the others.
+	first, fresh, background chan struct{}
+
+	mu      sync.Mutex
+	waiting map[gap][]*Call // A gap is present exactly while fill runs for it.
+}
+
+func newLookups(r *Router) *lookups {
+	return &lookups{
+		router:     r,
+		first:      make(chan struct{}, maxLookups),
+		fresh:      make(chan struct{}, maxLookups),
+		background: make(chan struct{}, maxLookups),
+		waiting:    make(map[gap][]*Call),
+	}
+}
+
+// wait resumes c after the next lookup in g, unless too many are waiting there.
+func (l *lookups) wait(g gap, c *Call) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	calls, running := l.waiting[g]
+	if len(calls) >= maxRangeCalls {
+		return false
+	}
+	l.waiting[g] = append(calls, c)
+	if !running {
+		go l.fill(g)
+	}
+	return true
+}
+
+// fill looks up keys in g until no call is waiting there. Every lookup resumes
+// them all; those that it did not help come back, here or to a smaller gap.
+func (l *lookups) fill(g gap) {
+	for misses := 0; ; {
+		c := l.pick(g)
+		if c == nil {
+			return
+		}
+		if key, ok := c.key(); ok {
+			if l.lookUp(g, key, misses > 0) {
+				misses = 0
+			} else {
+				misses++
+			}
+		}
+		l.mu.Lock()
+		calls := l.waiting[g]
+		l.waiting[g] = nil
+		l.mu.Unlock()
+		resumeAll(calls)
+		if misses > 1 {
+			_ = l.router.sleep(context.Background(), backoff(misses-2)) // Once closed, resuming ends the calls.
+		}
+	}
+}
+
+// pick returns a call at random, so that a key which nobody can place does not
+// stand in the way of the rest. If there is none, the gap is forgotten.
+func (l *lookups) pick(g gap) *Call {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	calls := l.waiting[g]
+	if len(calls) == 0 {
+		delete(l.waiting, g)
+		return nil
+	}
+	return calls[rand.N(len(calls))]
+}
+
+func (l *lookups) lookUp(g gap, key []byte, fresh bool) (found bool) {
+	slots, informant := l.fresh, ranges.NodeID(0)
+	if !fresh {
+		slots = l.first
+		if g.after != nil {
+			informant = g.after.knownLeader() // If the gap is a split, it knows first.
+		}
+	}
+	slots <- struct{}{}
+	defer func() { <-slots }()
+	if _, found = l.router.table.find(key, g.system); !found {
+		l.ask(l.router.ctx, wire.Locate{System: g.system, Key: key, Limit: routesPerLookup, Fresh: fresh}, informant)
+		_, found = l.router.table.find(key, g.system)
+	}
+	return found
+}
+
+// askLater starts ask in the background, unless too many such are running.
+func (l *lookups) askLater(q wire.Locate) bool {
+	select {
+	case l.background <- struct{}{}:
+		go func() {
+			l.ask(l.router.ctx, q, 0)
+			<-l.background
+		}()
+		return true
+	default:
+		return false
+	}
+}
+
+// ask puts q to one node, preferably informant, and takes in what it says. A
+// failure is like an empty answer: the table tells the caller whether to go on.
+func (l *lookups) ask(ctx context.Context, q wire.Locate, informant ranges.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	conn := l.router.nodes.informant(ctx, informant, q.Fresh)
+	if conn == nil {
+		return
+	}
+	found, err := conn.Locate(ctx, q)
+	if err != nil {
+		return
+	}
+	for _, address := range found.Nodes {
+		l.router.nodes.get(address.Node).setAddress(address.Addr)
+	}
+	for _, route := range found.Routes {
+		l.router.table.add(route)
+	}
+}

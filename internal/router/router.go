@@ -1,0 +1,192 @@
+// Package router takes a request to the leader of its range, and sees it through.
+// It is the engine of the public client and of the Redis door.
+//
+// What it knows of ranges and nodes is only ever a hint, repaired by the refusals
+// that stale hints earn. What it promises does not rest on them:
+//
+//   - All attempts at a write carry one WriteID, and none can enter the log after
+//     the call's time is up, which is at most wire.RetryWindow.
+//   - A call fails with ErrNotApplied only if every attempt was refused or never
+//     sent. Otherwise a write fails with ErrUnknown.
+//   - A range in trouble delays no other, and cannot use up the router's limits.
+package router
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+const (
+	// patience is how long a call that can still be withdrawn puts up with
+	// refusals. It is long enough for an election, or a few.
+	patience = 4 * time.Second
+
+	minBackoff = time.Millisecond
+	maxBackoff = 100 * time.Millisecond
+
+	// Calls beyond these limits fail at once. One range may have a quarter.
+	maxCalls      = 1 << 17
+	maxBytes      = 256 << 20
+	maxRangeCalls = maxCalls / 4
+	maxRangeBytes = maxBytes / 4
+)
+
+// backoff returns how long to wait after some failures in a row.
+func backoff(failures int) time.Duration {
+	d := min(minBackoff<<min(failures, 20), maxBackoff)
+	return d/2 + rand.N(d/2)
+}
+
+// A Config says how to reach a cluster.
+type Config struct {
+	Seeds   []string       // The --listen addresses of some nodes.
+	TLS     *tls.Config    // Nil for none.
+	Cluster wire.ClusterID // Zero accepts the first cluster to answer, and then no other.
+}
+
+// A Router is safe for concurrent use.
+type Router struct {
+	ctx     context.Context
+	stop    context.CancelFunc
+	table   *table
+	nodes   *nodes
+	lookups *lookups
+
+	calls, bytes atomic.Int64 // Outstanding.
+}
+
+// New returns a Router, which dials nodes as it needs them.
+func New(cfg Config) *Router {
+	r := &Router{}
+	r.ctx, r.stop = context.WithCancel(context.Background())
+	r.table, r.nodes, r.lookups = newTable(r), newNodes(r.ctx, cfg), newLookups(r)
+	return r
+}
+
+// Close closes all connections. Calls in progress end shortly after.
+func (r *Router) Close() { r.stop() }
+
+// Connect waits a few seconds for any seed to answer. Calls do not need it; it is
+// for finding out about a wrong address early.
+func (r *Router) Connect(ctx context.Context) error {
+	if len(r.nodes.seeds) == 0 {
+		return errors.New("no node address was given")
+	}
+	start := time.Now()
+	for round := 0; ; round++ {
+		for _, seed := range r.nodes.seeds {
+			if conn, _ := seed.reach(); conn != nil {
+				return nil
+			}
+		}
+		if err := r.sleep(ctx, backoff(round)); err != nil {
+			return fmt.Errorf("%w: %w", err, r.nodes.trouble())
+		}
+		if time.Since(start) > patience {
+			return r.nodes.trouble()
+		}
+	}
+}
+
+// Warm loads the route of every range and dials every node, so that no request
+// has to wait for either. It tries until ctx ends.
+func (r *Router) Warm(ctx context.Context) error {
+	key := ""
+	for round := 0; ; {
+		if state, ok := r.table.find([]byte(key), false); ok {
+			if key, round = state.end(), 0; key == "" {
+				break
+			}
+			continue
+		}
+		if round > 0 {
+			if err := r.sleep(ctx, backoff(round)); err != nil {
+				return fmt.Errorf("%w: no node knows the range of %q", err, key)
+			}
+		}
+		r.lookups.ask(ctx, wire.Locate{Key: []byte(key), Limit: wire.MaxLocateRoutes, Fresh: round > 0}, 0)
+		round++
+	}
+	for _, n := range r.nodes.all() {
+		n.reach()
+	}
+	for _, n := range r.nodes.all() {
+		n.connect(ctx)
+	}
+	return nil
+}
+
+func (r *Router) sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-r.ctx.Done():
+		return ErrClosed
+	}
+}
+
+// Start begins a call and never blocks. The router fills in req's ID, Deadline,
+// Forward and Range; set Range to ranges.SystemRange to address that. req's slices
+// must not change until done is called. A Scan yields one page.
+//
+// done is called exactly once, on any goroutine and perhaps before Start returns,
+// and must not block. Its error is nil exactly when the response's Code is final.
+// The call ends within timeout; zero or less means wire.RetryWindow.
+func (r *Router) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) *Call {
+	if timeout <= 0 || timeout > wire.RetryWindow {
+		timeout = wire.RetryWindow
+	}
+	c := &Call{router: r, done: done, req: req, size: int64(req.Size()), system: req.Range == ranges.SystemRange}
+	c.until, c.lastAlarm = clock.Now().Add(timeout), timeout <= patience
+	calls, bytes := r.calls.Add(1), r.bytes.Add(c.size)
+	c.mu.Lock()
+	c.alarm = time.AfterFunc(min(timeout, patience), c.ring)
+	if err := req.CheckSizes(); err != nil {
+		c.finish(wire.Response{Code: wire.Invalid, Detail: err.Error()}, nil)
+	} else if calls > maxCalls || bytes > maxBytes {
+		c.fail(ErrOverloaded)
+	} else {
+		c.attempt()
+	}
+	return c
+}
+
+// Do makes a call and waits for it.
+func (r *Router) Do(ctx context.Context, req wire.Request) (wire.Response, error) {
+	if err := ctx.Err(); err != nil {
+		return wire.Response{}, &callError{outcome: ErrNotApplied, cause: err}
+	}
+	var timeout time.Duration
+	if deadline, ok := ctx.Deadline(); ok {
+		if timeout = time.Until(deadline); timeout <= 0 {
+			return wire.Response{}, &callError{outcome: ErrNotApplied, cause: context.DeadlineExceeded}
+		}
+	}
+	var result struct {
+		resp wire.Response
+		err  error
+	}
+	done := make(chan struct{})
+	c := r.Start(req, timeout, func(resp wire.Response, err error) {
+		result.resp, result.err = resp, err
+		close(done)
+	})
+	select {
+	case <-done:
+	case <-ctx.Done():
+		c.Cancel(ctx.Err())
+		<-done
+	}
+	return result.resp, result.err
+}

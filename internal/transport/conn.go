@@ -1,0 +1,274 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/codec"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+// A node is judged by its connection, not by each request: a slow range says
+// nothing about the node, and a paused node need not be found out once for each
+// request. The watch counts ticks rather than time, so that a pause of the client
+// itself is not blamed on the node.
+const (
+	watchTick   = 50 * time.Millisecond
+	pingTicks   = 2
+	silentTicks = 6
+)
+
+// Reasons why nothing was sent.
+var (
+	ErrSilent = errors.New("the node has stopped answering")
+	ErrClosed = errors.New("the connection is closed")
+	ErrBusy   = errors.New("the connection has too much outstanding")
+)
+
+// A Waiter hears what became of a request. Each method is called at most once,
+// and at least one of them is. Neither may block.
+type Waiter interface {
+	// Answered may keep resp's slices.
+	Answered(resp wire.Response)
+
+	// Unanswered says that the connection broke or fell silent, so the request
+	// may or may not have arrived. A silent node may still answer, even while
+	// Unanswered is running.
+	Unanswered()
+}
+
+// A Conn is a client's connection to one node. It is safe for concurrent use.
+type Conn struct {
+	conn   net.Conn
+	remote Identity
+	out    *outbox
+	done   chan struct{}
+	heard  atomic.Bool // Bytes have come since the last tick.
+	silent atomic.Bool
+
+	mu       sync.Mutex // Taken before out's.
+	pending  map[uint64]pending
+	lastID   uint64
+	closed   bool
+	watch    *time.Timer
+	watching bool
+	quiet    int // Ticks without a byte.
+
+	// The node's clock had passed reading when this machine's read readAt.
+	reading, readAt clock.Time
+}
+
+type pending struct {
+	waiter Waiter
+	told   bool // Unanswered has been called.
+}
+
+// Dial connects to a node, which must match whatever is not zero in want.
+func Dial(ctx context.Context, addr string, tlsConfig *tls.Config, want Identity) (*Conn, error) {
+	conn, welcome, err := dial(ctx, addr, tlsConfig, wire.Hello{Lane: wire.LaneClient, Cluster: want.Cluster, To: want.Node})
+	if err != nil {
+		return nil, err
+	}
+	c := &Conn{
+		conn:    conn,
+		remote:  Identity{Cluster: welcome.Cluster, Node: welcome.Node},
+		out:     newOutbox(conn, false),
+		done:    make(chan struct{}),
+		pending: make(map[uint64]pending),
+		reading: welcome.Clock,
+		readAt:  clock.Now(),
+	}
+	c.watch = time.AfterFunc(math.MaxInt64, c.tick)
+	go c.out.run(c.done)
+	go c.read()
+	return c, nil
+}
+
+// Remote returns who answered.
+func (c *Conn) Remote() Identity { return c.remote }
+
+// Silent reports whether the node has ignored a ping, and said nothing since.
+func (c *Conn) Silent() bool { return c.silent.Load() }
+
+// Done is closed once the connection is.
+func (c *Conn) Done() <-chan struct{} { return c.done }
+
+// Close ends the connection. Waiters are told shortly after.
+func (c *Conn) Close() { socket(c.conn).Close() }
+
+// Send copies req into the next write, and never blocks or calls w itself. After
+// an error nothing was sent. It sets req.Deadline to a moment on the node's clock
+// that comes no later than until does on this machine's.
+func (c *Conn) Send(req *wire.Request, until clock.Time, w Waiter) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	req.Deadline = c.reading.Add(clock.AtLeast(until.Sub(c.readAt)))
+	if until < c.readAt {
+		req.Deadline = 0 // Drift shortens a negative duration, which would be later.
+	}
+	return c.send(itemCall, req.Append, w)
+}
+
+func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, w Waiter) error {
+	switch {
+	case c.closed:
+		return ErrClosed
+	case c.silent.Load():
+		return ErrSilent
+	case len(c.pending) >= maxOpenCalls:
+		return ErrBusy
+	}
+	c.lastID++
+	if _, ok := c.out.put(kind, c.lastID, maxUnsentBytes, appendBody); !ok {
+		return ErrBusy
+	}
+	c.pending[c.lastID] = pending{waiter: w}
+	if !c.watching {
+		c.watching, c.quiet = true, 0
+		c.watch.Reset(watchTick)
+	}
+	c.out.kick()
+	return nil
+}
+
+// A locateWaiter has room for an answer and for nil, which stands for silence.
+type locateWaiter chan *wire.Located
+
+func (w locateWaiter) Answered(wire.Response) { w <- nil }
+func (w locateWaiter) Unanswered()            { w <- nil }
+
+// Locate asks the node for routes, and waits.
+func (c *Conn) Locate(ctx context.Context, q wire.Locate) (wire.Located, error) {
+	w := make(locateWaiter, 2)
+	c.mu.Lock()
+	err := c.send(itemLocate, q.Append, w)
+	c.mu.Unlock()
+	if err != nil {
+		return wire.Located{}, err
+	}
+	select {
+	case found := <-w:
+		if found == nil {
+			return wire.Located{}, ErrSilent
+		}
+		return *found, nil
+	case <-ctx.Done():
+		return wire.Located{}, ctx.Err()
+	}
+}
+
+// tick runs only while an answer is owed, so an idle connection costs nothing.
+func (c *Conn) tick() {
+	c.mu.Lock()
+	if c.quiet++; c.heard.Swap(false) {
+		c.quiet = 0
+	}
+	var unanswered []Waiter
+	c.watching = len(c.pending) > 0 && c.quiet < silentTicks
+	if c.watching {
+		c.watch.Reset(watchTick)
+	} else if len(c.pending) > 0 {
+		c.silent.Store(true)
+		unanswered = c.giveUp()
+	}
+	// The second ping is what ends the silence if the first was only just answered.
+	if c.quiet == pingTicks || c.quiet == silentTicks {
+		c.out.put(itemPing, 0, math.MaxInt, noBody)
+		c.out.kick()
+	}
+	c.mu.Unlock()
+	for _, w := range unanswered {
+		w.Unanswered()
+	}
+}
+
+// giveUp returns the waiters yet to be told. They stay pending: on a link slower
+// than the watch, late answers are the only kind.
+func (c *Conn) giveUp() (unanswered []Waiter) {
+	for id, p := range c.pending {
+		if !p.told {
+			c.pending[id] = pending{waiter: p.waiter, told: true}
+			unanswered = append(unanswered, p.waiter)
+		}
+	}
+	return unanswered
+}
+
+// A listeningReader counts any bytes as a sign of life, even in mid-frame.
+type listeningReader struct{ *Conn }
+
+func (r listeningReader) Read(b []byte) (int, error) {
+	n, err := r.conn.Read(b)
+	if n > 0 {
+		r.heard.Store(true)
+		r.silent.Store(false)
+	}
+	return n, err
+}
+
+func (c *Conn) read() {
+	in := frameReader{from: bufio.NewReaderSize(listeningReader{c}, readBufferBytes), limit: maxResponseFrame}
+	for {
+		if body, err := in.read(); err != nil || c.receive(codec.NewReader(body)) != nil {
+			break
+		}
+	}
+	c.Close()
+	c.mu.Lock()
+	unanswered := c.giveUp()
+	c.closed, c.pending = true, nil
+	c.watch.Stop()
+	c.mu.Unlock()
+	close(c.done)
+	for _, w := range unanswered {
+		w.Unanswered()
+	}
+}
+
+func (c *Conn) receive(r *codec.Reader) error {
+	reading, now := clock.Time(r.Int()), clock.Now()
+	c.mu.Lock()
+	c.reading, c.readAt = reading, now
+	c.mu.Unlock()
+	for r.More() {
+		switch kind, id := codec.Uint[itemKind](r), codec.Uint[uint64](r); kind {
+		case itemCall:
+			if resp := wire.ReadResponse(r); r.Err() == nil {
+				c.take(id).Answered(resp)
+			}
+		case itemLocate:
+			if found := wire.ReadLocated(r); r.Err() == nil {
+				w := c.take(id)
+				if located, ok := w.(locateWaiter); ok {
+					located <- &found
+				} else {
+					w.Answered(wire.Response{Code: wire.Unknown, Detail: "the node answered another question"})
+				}
+			}
+		case itemPing:
+		default:
+			r.Fail()
+		}
+	}
+	return r.Err()
+}
+
+// take removes and returns id's waiter, or one that nobody is listening to.
+func (c *Conn) take(id uint64) Waiter {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p, ok := c.pending[id]
+	if !ok {
+		return make(locateWaiter, 1)
+	}
+	delete(c.pending, id)
+	return p.waiter
+}

@@ -1,0 +1,139 @@
+package transport
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"sync"
+)
+
+// A frame is a length, a CRC-32C of the body, and a body of whole items. TCP's
+// own checksum misses enough that a log entry cannot be trusted to it.
+const (
+	headerBytes = 8
+
+	// fullFrameBytes ends a frame; the item that crosses it is included.
+	fullFrameBytes = 256 << 10
+
+	// The limits leave room for that, and the largest item of each direction.
+	maxHelloFrame    = 1 << 10
+	maxRequestFrame  = 4 << 20
+	maxResponseFrame = 16 << 20
+	maxPeerFrame     = 64 << 20
+
+	readBufferBytes = 32 << 10
+)
+
+var (
+	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
+	errBadFrame = errors.New("bad frame")
+)
+
+// frames is the bytes of one write. Items are appended to buf, each after a call
+// to next.
+type frames struct {
+	buf    []byte
+	starts []int
+}
+
+// Connections borrow their frames for each write, so that idle ones hold none.
+var framePool = sync.Pool{New: func() any { return new(frames) }}
+
+func newFrames() *frames { return framePool.Get().(*frames) }
+
+// next makes room for an item, and reports whether it is the first of its frame.
+func (f *frames) next() (first bool) {
+	if n := len(f.starts); n > 0 && len(f.buf)-f.starts[n-1] < fullFrameBytes {
+		return false
+	}
+	f.starts = append(f.starts, len(f.buf))
+	f.buf = append(f.buf, make([]byte, headerBytes)...)
+	return true
+}
+
+// writeTo fills in the headers, writes everything at once, and gives f back.
+func (f *frames) writeTo(w io.Writer) error {
+	end := len(f.buf)
+	for _, start := range slices.Backward(f.starts) {
+		body := f.buf[start+headerBytes : end]
+		binary.LittleEndian.PutUint32(f.buf[start:], uint32(len(body)))
+		binary.LittleEndian.PutUint32(f.buf[start+4:], crc32.Checksum(body, castagnoli))
+		end = start
+	}
+	_, err := w.Write(f.buf)
+	if cap(f.buf) <= maxRequestFrame {
+		f.buf, f.starts = f.buf[:0], f.starts[:0]
+		framePool.Put(f)
+	}
+	return err
+}
+
+// A frameReader reads frames of at most limit bytes, and not a byte beyond them
+// unless from is buffered.
+type frameReader struct {
+	from   io.Reader
+	limit  int
+	header [headerBytes]byte
+}
+
+// read returns the next frame's body, which is the caller's to keep.
+func (r *frameReader) read() ([]byte, error) {
+	size, err := r.readHeader()
+	if err != nil {
+		return nil, err
+	}
+	return r.readBody(size)
+}
+
+// borrow is read for a caller that is done with the body before its next call.
+func (r *frameReader) borrow() ([]byte, error) {
+	size, err := r.readHeader()
+	if err != nil {
+		return nil, err
+	}
+	buffered, ok := r.from.(*bufio.Reader)
+	if !ok || size > buffered.Size() {
+		return r.readBody(size)
+	}
+	body, err := buffered.Peek(size)
+	if err != nil {
+		return nil, err
+	}
+	_, _ = buffered.Discard(size) // It cannot fail after Peek.
+	return body, r.check(body)
+}
+
+func (r *frameReader) readHeader() (size int, err error) {
+	if _, err := io.ReadFull(r.from, r.header[:]); err != nil {
+		return 0, err
+	}
+	claimed := binary.LittleEndian.Uint32(r.header[:])
+	if claimed > uint32(r.limit) {
+		return 0, fmt.Errorf("%w: length %d is over the limit of %d", errBadFrame, claimed, r.limit)
+	}
+	return int(claimed), nil
+}
+
+// readBody grows its buffer as bytes arrive, so a length alone costs little memory.
+func (r *frameReader) readBody(size int) ([]byte, error) {
+	var body []byte
+	for len(body) < size {
+		grown := make([]byte, min(size, max(2*fullFrameBytes, 4*len(body))))
+		if _, err := io.ReadFull(r.from, grown[copy(grown, body):]); err != nil {
+			return nil, err
+		}
+		body = grown
+	}
+	return body, r.check(body)
+}
+
+func (r *frameReader) check(body []byte) error {
+	if crc32.Checksum(body, castagnoli) != binary.LittleEndian.Uint32(r.header[4:]) {
+		return fmt.Errorf("%w: checksum does not match", errBadFrame)
+	}
+	return nil
+}

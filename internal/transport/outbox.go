@@ -1,0 +1,95 @@
+package transport
+
+import (
+	"net"
+	"sync"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/codec"
+)
+
+// An item of the native protocol is its kind, an ID that the client picks and the
+// answer repeats, and a body. Each frame from the server starts with its clock.
+type itemKind uint8
+
+const (
+	itemCall   itemKind = iota + 1 // A Request, answered by a Response.
+	itemLocate                     // A Locate, answered by a Located.
+	itemPing                       // No body either way.
+)
+
+// An outbox gathers the items that many goroutines have for one connection.
+// Whatever gathers during one write leaves in the next, so batches grow with load.
+type outbox struct {
+	conn    net.Conn
+	stamped bool          // Frames start with a clock reading.
+	wake    chan struct{} // Holds at most one signal.
+	writing sync.Mutex    // Keeps writes in order. Taken before mu.
+
+	mu     sync.Mutex
+	queued *frames // Nil when empty.
+}
+
+func newOutbox(conn net.Conn, stamped bool) *outbox {
+	return &outbox{conn: conn, stamped: stamped, wake: make(chan struct{}, 1)}
+}
+
+// put queues an item unless limit bytes are queued already, and returns how many
+// are. It never waits for the network. The caller must see to a flush or a kick.
+func (o *outbox) put(kind itemKind, id uint64, limit int, appendBody func([]byte) []byte) (queued int, ok bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.queued == nil {
+		o.queued = newFrames()
+	}
+	f := o.queued
+	if len(f.buf) >= limit {
+		return len(f.buf), false
+	}
+	if f.next() && o.stamped {
+		f.buf = codec.AppendInt(f.buf, clock.Now())
+	}
+	f.buf = appendBody(codec.AppendUint(codec.AppendUint(f.buf, kind), id))
+	return len(f.buf), true
+}
+
+func noBody(b []byte) []byte { return b }
+
+func (o *outbox) queuedBytes() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.queued == nil {
+		return 0
+	}
+	return len(o.queued.buf)
+}
+
+// kick has run flush soon.
+func (o *outbox) kick() { signal(o.wake) }
+
+// flush writes what is queued. A failure closes the connection, which its reader
+// then reports.
+func (o *outbox) flush() {
+	o.writing.Lock()
+	defer o.writing.Unlock()
+	o.mu.Lock()
+	f := o.queued
+	o.queued = nil
+	o.mu.Unlock()
+	if f != nil && f.writeTo(o.conn) != nil {
+		socket(o.conn).Close()
+	}
+}
+
+// run flushes after each kick, until done. To linger would be to wait here,
+// between the two.
+func (o *outbox) run(done <-chan struct{}) {
+	for {
+		select {
+		case <-o.wake:
+			o.flush()
+		case <-done:
+			return
+		}
+	}
+}
