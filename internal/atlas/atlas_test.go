@@ -105,6 +105,7 @@ func TestARangeCostsUnder150Bytes(t *testing.T) {
 	}
 	runtime.GC()
 	runtime.ReadMemStats(&after)
+	runtime.KeepAlive(parts)
 	each := (after.HeapAlloc - before.HeapAlloc) / uint64(a.Len())
 	t.Logf("%d bytes a range, in %d objects", each, after.HeapObjects-before.HeapObjects)
 	if each > 150 || a.Len() != len(parts) {
