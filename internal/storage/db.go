@@ -73,7 +73,7 @@ func Open(dir string, opts Options) (*DB, error) {
 		stopped: make(chan struct{}), wedged: make(chan struct{}),
 	}
 	defer db.cache.Unref() // Pebble holds its own reference.
-	db.fs = carefulFS{opts.FS, db.fail}
+	db.fs = &carefulFS{opts.FS, db.fail}
 	db.queue.init()
 	if err := db.unlessWedged(db.open); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", dir, err)

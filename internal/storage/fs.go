@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/drover-kv/drover/internal/tether"
 )
 
 const (
@@ -29,9 +31,9 @@ type carefulFS struct {
 	fail func(error) error
 }
 
-func (fs carefulFS) Unwrap() vfs.FS { return fs.FS }
+func (fs *carefulFS) Unwrap() vfs.FS { return fs.FS }
 
-func (fs carefulFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fs *carefulFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
 	if err != nil {
 		time.Sleep(retryPause)
@@ -44,7 +46,7 @@ func (fs carefulFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	return checked, nil
 }
 
-func (fs carefulFS) OpenDir(name string) (vfs.File, error) {
+func (fs *carefulFS) OpenDir(name string) (vfs.File, error) {
 	dir, err := fs.FS.OpenDir(name)
 	if err != nil {
 		return nil, err
@@ -67,6 +69,7 @@ func (f checkedFile) SyncTo(length int64) (fullSync bool, err error) {
 }
 
 func (f checkedFile) check(err error) error {
+	tether.AwaitDisk()
 	if err != nil {
 		err = f.fail(fmt.Errorf("sync %s: %w", f.name, err))
 		time.Sleep(retryPause)
