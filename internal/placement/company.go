@@ -26,9 +26,8 @@ const (
 // spares reports whether n can give a replica without having to take one back.
 func spares(n *node) bool { return n.surplus() > 1-slack }
 
-// company returns the moves by which s's other replicas follow the first. It
-// is not ok if they should go to nodes that have been promised enough for now.
-func (p *Planner) company(s *shard, first hop, takers []*node) (onward []hop, ok bool) {
+// company returns the moves by which s's other replicas follow the first.
+func (p *Planner) company(s *shard, first hop, takers []*node) (onward []hop) {
 	nodes := s.nodes.after(first)
 	staying := []*node{first.to}
 	for _, n := range s.nodes.all() {
@@ -44,15 +43,13 @@ func (p *Planner) company(s *shard, first hop, takers []*node) (onward []hop, ok
 		if to == nil {
 			break
 		}
-		if overbooked(to) {
-			return nil, false
-		}
 		h := hop{from, to}
 		onward, nodes, staying = append(onward, h), nodes.after(h), append(staying, to)
 	}
-	return onward, true
+	return onward
 }
 
+// overbooked reports whether n has been promised enough for now.
 func overbooked(n *node) bool { return n.promised >= 2*receiveWindowBytes }
 
 // companion returns the taker that best joins the nodes that stay, or nil.

@@ -28,9 +28,13 @@ const (
 	// Below this load, no node is busy enough to be worth relieving.
 	leastLoad = 1000
 	// A range that was swapped for its load stays for this long.
-	loadRest = 2 * time.Minute
+	loadRest = 30 * time.Second
 
-	maxPartners    = 4
+	// After this many searches in vain, a node bears its load until that grows.
+	// Otherwise one with a very hot range would chase every flicker for ever.
+	maxFruitless = 5
+
+	maxPartners    = 8
 	exchangeSample = 1024
 )
 
@@ -41,7 +45,7 @@ type trade struct {
 	surplus func(*node) float64              // What a node has too much of.
 	amount  func(s *shard, on *node) float64 // How much of that goes with s.
 	least   float64                          // A swap must shift this much.
-	rest    time.Duration
+	forLoad bool
 }
 
 func (p *Planner) bytesSurplus(n *node) float64 {
@@ -61,7 +65,11 @@ func (p *Planner) exchange() {
 			fraction = bytesGoal
 		}
 		p.note(&n.bytesOffSince, math.Abs(p.bytesSurplus(n)) > p.bytesAllowance(n, fraction))
-		p.note(&n.loadOffSince, float64(n.planned.load) > max(meanLoad*(1+leaderLoadTrigger), leastLoad))
+		load := float64(n.planned.load)
+		if load < meanLoad*(1+leaderLoadTrigger) {
+			n.borne, n.fruitless = 0, 0
+		}
+		p.note(&n.loadOffSince, load > max(meanLoad*(1+max(leaderLoadTrigger, n.borne+leaderLoadTrigger/2)), leastLoad))
 	}
 	if p.spreading.active || p.promised+p.queues[repairing].Len()+p.queues[draining].Len() > 0 {
 		return
@@ -97,7 +105,7 @@ func (p *Planner) relieve(n *node, nodes []*node, meanLoad float64) bool {
 		return true
 	}
 	load := trade{
-		reason: "evening out load", leaders: true, least: meanLoad / 500, rest: loadRest,
+		reason: "evening out load", leaders: true, least: meanLoad / 500, forLoad: true,
 		surplus: func(n *node) float64 { return float64(n.planned.load) - meanLoad },
 		amount:  func(s *shard, _ *node) float64 { return float64(s.leaderLoad) },
 	}
@@ -106,7 +114,16 @@ func (p *Planner) relieve(n *node, nodes []*node, meanLoad float64) bool {
 	}
 	load.leaders, load.least = false, meanLoad/50
 	load.amount = func(s *shard, on *node) float64 { return float64(s.loadOn(on)) }
-	return lasted(n.loadOffSince, replicaLoadPatience) && load.surplus(n) > replicaLoadTrigger*meanLoad && p.barter(n, nodes, load)
+	if !lasted(n.loadOffSince, replicaLoadPatience) {
+		return false
+	}
+	n.shedding = (n.shedding || load.surplus(n) > replicaLoadTrigger*meanLoad) && p.barter(n, nodes, load)
+	if n.fruitless++; n.shedding {
+		n.fruitless = 0
+	} else if n.fruitless >= maxFruitless {
+		n.borne, n.fruitless = load.surplus(n)/meanLoad, 0
+	}
+	return n.shedding
 }
 
 // barter tries a swap between n and those that are furthest off the other way.
@@ -145,6 +162,13 @@ func (p *Planner) swap(h hop, t trade) bool {
 	if heavy == nil {
 		return false
 	}
+	// Shifting nearly the whole gap would only make the nodes change places.
+	worthwhile := func(shift float64) bool { return shift >= t.least && shift <= min(0.75*gap, gap-t.least) }
+	// With few ranges, a node may have one to spare and the other none to return.
+	if !t.forLoad && h.from.surplus() > 0 && h.to.surplus() < 0 && h.from.surplus()-h.to.surplus() > 1-slack && worthwhile(t.amount(heavy, h.from)) {
+		p.orderMove(heavy, ranges.Balance, t.reason, h)
+		return true
+	}
 	light := p.nearest(back, t, t.amount(heavy, h.from)-gap/2, heavy)
 	if light == nil {
 		return false
@@ -153,11 +177,12 @@ func (p *Planner) swap(h hop, t trade) bool {
 	if other := p.nearest(h, t, t.amount(light, h.to)+gap/2, light); other != nil && miss(other) < miss(heavy) {
 		heavy = other
 	}
-	// Shifting nearly the whole gap would only make the nodes change places.
-	if shift := t.amount(heavy, h.from) - t.amount(light, h.to); shift < t.least || shift > min(0.75*gap, gap-t.least) {
+	if !worthwhile(t.amount(heavy, h.from) - t.amount(light, h.to)) {
 		return false
 	}
-	heavy.restUntil = p.now.Add(t.rest)
+	if t.forLoad {
+		heavy.restUntil = p.now.Add(loadRest)
+	}
 	if t.leaders {
 		p.orderTransfer(heavy, h.to, t.reason)
 		p.orderTransfer(light, h.from, t.reason)
@@ -181,7 +206,7 @@ func (p *Planner) nearest(h hop, t trade, want float64, other *shard) (best *sha
 		if t.leaders {
 			ok = s.leader == h.from && s.nodes.has(h.to) && p.idle(s) && p.now >= s.restUntil && h.from.transfers < transferWindow
 		} else {
-			ok = p.movable(s, h) && s.room(h, ranges.Balance) && (other == nil || t.rest == 0 || p.keepsBytes(h, s.Bytes-other.Bytes))
+			ok = p.movable(s, h) && s.room(h, ranges.Balance) && (other == nil || !t.forLoad || p.keepsBytes(h, s.Bytes-other.Bytes))
 		}
 		if ok {
 			best, least = s, miss

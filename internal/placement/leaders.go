@@ -16,6 +16,7 @@ const (
 
 // spreadLeaders hands leaderships from nodes above their shares to nodes below.
 func (p *Planner) spreadLeaders() {
+	p.divideLeaders() // The moves just ordered have changed the shares.
 	nodes := p.where((*node).leads)
 	surplus := func(n *node) (float64, float64) { return n.leaderSurplus(), n.leaderShare }
 	if !p.handing.review(p.now, nodes, p.transfers > 0, surplus) ||
@@ -27,7 +28,7 @@ func (p *Planner) spreadLeaders() {
 	for _, from := range nodes {
 		// While replicas move they carry leaders along, and will put small
 		// differences right at no cost.
-		if p.now < from.nextHandOver || p.running > 0 && !beyond(from.leaderSurplus(), from.leaderShare, trigger) {
+		if p.now < from.nextHandOver || p.running > 0 && from.leaderSurplus() < trigger*float64(len(p.shards))/float64(len(nodes)) {
 			continue
 		}
 		for from.leaderSurplus() > slack && from.transfers < transferWindow && !p.tired() {

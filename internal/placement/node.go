@@ -62,6 +62,10 @@ type node struct {
 	nextFill, nextHandOver, nextExchange clock.Time
 	// Since when bytes and load have been off, or zero.
 	bytesOffSince, loadOffSince clock.Time
+
+	shedding  bool    // Its last exchange swapped replicas for load.
+	fruitless int     // Searches in a row that found no way to shed load.
+	borne     float64 // Load that it could not shed, as a fraction of the mean.
 }
 
 // A peer is a node with which another has ranges in common.

@@ -29,6 +29,7 @@ type Planner struct {
 	nodes  []*node // By ID.
 	byID   map[ranges.NodeID]*node
 	shards map[ranges.RangeID]*shard
+	system *shard
 	queues [queueCount]list.List // Of *shard.
 	unpark int                   // How many parked shards deserve another try.
 
@@ -99,7 +100,7 @@ func (p *Planner) SetNode(now clock.Time, to Node) {
 	if n.Slow && !was.Slow {
 		n.slowSince = now
 	}
-	if n.member() && !was.member() {
+	if n.member() && !was.member() && p.wasComplete {
 		p.lastJoin = now
 	}
 	if n.member() != was.member() || n.Zone != was.Zone {
@@ -133,6 +134,9 @@ func (p *Planner) shard(id ranges.RangeID) *shard {
 	if s == nil {
 		s = &shard{}
 		p.shards[id] = s
+		if id == ranges.SystemRange {
+			p.system = s
+		}
 	}
 	return s
 }
@@ -174,7 +178,13 @@ func (p *Planner) SetPaused(paused bool) { p.paused = paused }
 // goes first, and so has the first claim on the windows.
 func (p *Planner) Plan(now clock.Time) []Order {
 	p.now, p.visits, p.orders = now, 0, nil
-	p.wasComplete = p.wasComplete || p.complete()
+	if !p.wasComplete && p.complete() {
+		p.wasComplete = true
+		// To a new planner every node is new. Only an empty one has just joined.
+		if slices.ContainsFunc(p.nodes, func(n *node) bool { return n.member() && len(n.shards) == 0 }) {
+			p.lastJoin = now
+		}
+	}
 	p.reclassify()
 	p.watchFlights()
 	p.divideShares()

@@ -69,9 +69,9 @@ func (p *Planner) fill(to *node, givers, takers []*node) bool {
 		if from == nil || from.surplus() <= 0 || !narrows(from.surplus(), to.surplus()) {
 			break
 		}
-		h, together := hop{from, to}, p.members > meshNodes && len(takers) >= leastCompany
-		if s := p.choose(h, together); s != nil {
-			return p.send(s, h, together, takers)
+		h := hop{from, to}
+		if s, onward := p.choose(h, takers); s != nil {
+			return p.send(s, h, onward)
 		}
 		tried = append(tried, from)
 	}
@@ -82,16 +82,9 @@ func (p *Planner) fill(to *node, givers, takers []*node) bool {
 }
 
 // send orders h, if its target has room, and promises the moves that go with it.
-func (p *Planner) send(s *shard, h hop, together bool, takers []*node) bool {
-	if !s.room(h, ranges.Balance) {
+func (p *Planner) send(s *shard, h hop, onward []hop) bool {
+	if !s.room(h, ranges.Balance) || slices.ContainsFunc(onward, func(h hop) bool { return overbooked(h.to) }) {
 		return false
-	}
-	var onward []hop
-	if together {
-		var ok bool
-		if onward, ok = p.company(s, h, takers); !ok {
-			return false
-		}
 	}
 	p.orderMove(s, ranges.Balance, spreadReason, h, onward...)
 	p.spreading.lastOrder = p.now
@@ -99,62 +92,90 @@ func (p *Planner) send(s *shard, h hop, together bool, takers []*node) bool {
 }
 
 // detour is for when zones leave no range that can go straight from a giver to a
-// taker. A node that is far off trades with one that is not, which in turn has
-// other ranges to offer or other room.
+// taker. A node that is far off gives or takes through a chain of others, each
+// of which gains one replica and loses another.
 func (p *Planner) detour(members []*node) {
 	for _, far := range members {
-		if !beyond(far.surplus(), far.share, trigger) || p.now < far.nextExchange {
+		if !beyond(far.surplus(), far.share, trigger) || p.now < far.nextExchange || p.tired() {
 			continue
 		}
 		far.nextExchange = p.now.Add(searchPause)
-		for _, other := range members {
-			h := hop{far, other}
-			if far.surplus() < 0 {
-				h = hop{other, far}
-			}
-			if p.tired() || !h.to.welcomes() || !p.connected(far, other) || !narrows(h.from.surplus(), h.to.surplus()) {
-				continue
-			}
-			if s := p.choose(h, false); s != nil && p.send(s, h, false, nil) {
+		for _, h := range p.chain(far, members) {
+			if s, _ := p.choose(h, nil); s == nil || !p.send(s, h, nil) {
 				break
 			}
 		}
 	}
 }
 
+// chain returns the fewest hops that bring far nearer to its share, if any do.
+func (p *Planner) chain(far *node, members []*node) (hops []hop) {
+	outwards := func(near, next *node) hop {
+		if far.surplus() < 0 {
+			return hop{next, near}
+		}
+		return hop{near, next}
+	}
+	via := map[*node]*node{far: nil}
+	for reached := []*node{far}; len(reached) > 0; reached = reached[1:] {
+		for _, next := range members {
+			h := outwards(reached[0], next)
+			if _, seen := via[next]; seen || p.tired() || !h.to.welcomes() || !p.connected(h.from, h.to) {
+				continue
+			}
+			if s, _ := p.choose(h, nil); s == nil {
+				continue
+			}
+			via[next], reached = reached[0], append(reached, next)
+			if whole := outwards(far, next); narrows(whole.from.surplus(), whole.to.surplus()) {
+				for n := next; n != far; n = via[n] {
+					hops = append(hops, outwards(via[n], n))
+				}
+				return hops
+			}
+		}
+	}
+	return nil
+}
+
 // idle reports whether s may be disturbed for the sake of balance. While one of
-// its nodes is silent it has no replica to spare, and is left alone.
+// its nodes is silent it has no replica to spare, and is left alone. So is the
+// system range if there are plenty of others: the planner runs on its leader.
 func (p *Planner) idle(s *shard) bool {
-	return s.queue == settled && !s.short && !s.unavailable && p.now >= s.retryAt
+	return s.queue == settled && !s.short && !s.unavailable && p.now >= s.retryAt &&
+		(s != p.system || len(p.shards) < choices*p.members)
 }
 
 func (p *Planner) movable(s *shard, h hop) bool {
 	return p.idle(s) && p.now >= s.restUntil && p.allows(&s.nodes, h)
 }
 
-// choose returns the range that is best sent along h, or nil. If its replicas
-// are to go together, it prefers one whose nodes can all spare theirs.
-func (p *Planner) choose(h hop, together bool) (best *shard) {
+// choose returns the range that is best sent along h, or nil, and the moves by
+// which its other replicas should follow to takers: the more of them the better.
+func (p *Planner) choose(h hop, takers []*node) (best *shard, bestOnward []hop) {
+	together := p.members > meshNodes && len(takers) >= leastCompany
 	var bestGain float64
-	var bestStaying, seen int
+	seen := 0
 	p.sample(h.from, maxSample, func(s *shard) bool {
 		if !p.movable(s, h) || !s.canSend(h.from, ranges.Balance) {
 			return true
 		}
-		staying := 0
-		for _, n := range s.nodes.all() {
-			if together && n != h.from && !spares(n) {
-				staying++
-			}
+		var onward []hop
+		if together {
+			onward = p.company(s, h, takers)
+			seen += len(onward) // These cost more to judge, so fewer are.
 		}
 		gain := p.gain(s, h)
-		if best == nil || staying < bestStaying || staying == bestStaying && gain > bestGain {
-			best, bestGain, bestStaying = s, gain, staying
+		for _, next := range onward {
+			gain += p.gain(s, next)
+		}
+		if best == nil || len(onward) > len(bestOnward) || len(onward) == len(bestOnward) && gain > bestGain {
+			best, bestOnward, bestGain = s, onward, gain
 		}
 		seen++
 		return seen < choices
 	})
-	return best
+	return best, bestOnward
 }
 
 // gain scores sending s along h by what it does to bytes, load and leaders. Each
@@ -174,7 +195,7 @@ func (p *Planner) gain(s *shard, h hop) float64 {
 	// Only moves can even out bytes. The others have leader transfers too.
 	return closer(p.extraBytes(h.from)-p.extraBytes(h.to), float64(s.Bytes), p.meanBytes) +
 		closer(extraLoad(h.from)-extraLoad(h.to), float64(s.loadOn(h.from)), p.meanLoad)/8 +
-		closer(extraLeaders(h.from)-extraLeaders(h.to), leaders, leadersPerReplica)/16
+		closer(extraLeaders(h.from)-extraLeaders(h.to), leaders, leadersPerReplica)
 }
 
 func (p *Planner) extraBytes(n *node) float64 {
