@@ -25,6 +25,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -106,7 +107,8 @@ func (c *Client) Close() error {
 // Get returns the value of key, and whether it has one.
 func (c *Client) Get(ctx context.Context, key []byte) (value []byte, found bool, err error) {
 	resp, found, err := c.do(ctx, wire.Request{Op: wire.Get, Key: key})
-	return resp.Value, found, err
+	// Uncopied, a small value would keep alive the whole batch that it came in.
+	return bytes.Clone(resp.Value), found, err
 }
 
 // Put sets key to value. It returns once a majority of replicas have it on disk.

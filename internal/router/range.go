@@ -43,7 +43,8 @@ type rangeState struct {
 
 	mu     sync.Mutex
 	leader ranges.NodeID // Zero when unknown.
-	term   ranges.Term   // The highest heard of.
+	term   ranges.Term   // The term that leader was said to lead.
+	newest ranges.Term   // The highest term ever heard of.
 	relay  ranges.NodeID // The last node to forward with success.
 
 	calls, bytes int64
@@ -59,7 +60,7 @@ type rangeState struct {
 }
 
 func newRangeState(r *Router, route ranges.Route) *rangeState {
-	s := &rangeState{router: r, id: route.Desc.ID, leader: route.Leader, term: route.Term}
+	s := &rangeState{router: r, id: route.Desc.ID, leader: route.Leader, term: route.Term, newest: route.Term}
 	s.desc.Store(route.Desc)
 	return s
 }
@@ -215,9 +216,9 @@ func (s *rangeState) update(route ranges.Route) (freed []*Call) {
 func (s *rangeState) merge(route ranges.Route) (news bool) {
 	old := s.desc.Load()
 	merged, _ := ranges.Route{Desc: old, Leader: s.leader, Term: s.term}.Merge(route)
-	news = merged.Desc != old || merged.Term > s.term
+	news = merged.Desc != old || merged.Term > s.newest
 	s.desc.Store(merged.Desc)
-	s.leader, s.term = merged.Leader, max(s.term, merged.Term)
+	s.leader, s.term, s.newest = merged.Leader, merged.Term, max(s.newest, merged.Term)
 	return news
 }
 

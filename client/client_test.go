@@ -1,0 +1,150 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/drover-kv/drover/client"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/router/routertest"
+	"github.com/drover-kv/drover/internal/transport"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+func dial(t *testing.T) (*routertest.Cluster, *client.Client) {
+	cluster := routertest.New(t, 3)
+	c, err := client.Dial(t.Context(), cluster.Addrs(2))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { c.Close() })
+	return cluster, c
+}
+
+func pair(key, value string) client.Pair { return client.Pair{Key: []byte(key), Value: []byte(value)} }
+
+func TestOperations(t *testing.T) {
+	_, c := dial(t)
+	ctx, k, a, b := t.Context(), []byte("k"), []byte("a"), []byte("b")
+	want := func(want string) func(...any) {
+		return func(results ...any) {
+			t.Helper()
+			if got := fmt.Sprint(results); got != "["+want+"]" {
+				t.Fatalf("got %s, want [%s]", got, want)
+			}
+		}
+	}
+	want("[] false <nil>")(c.Get(ctx, k))
+	want("false <nil>")(c.PutIfPresent(ctx, k, a))
+	want("true <nil>")(c.PutIfAbsent(ctx, k, a))
+	want("false <nil>")(c.PutIfAbsent(ctx, k, b))
+	want("false <nil>")(c.CompareAndSet(ctx, k, b, a))
+	want("true <nil>")(c.CompareAndSet(ctx, k, a, b))
+	want("[98] true <nil>")(c.Get(ctx, k))
+	want("0 " + client.ErrNotInteger.Error())(c.Increment(ctx, k, 1))
+	want("<nil>")(c.Delete(ctx, k))
+	want("-5 <nil>")(c.Increment(ctx, k, -5))
+	want("true <nil>")(c.DeleteIfPresent(ctx, k))
+	want("false <nil>")(c.DeleteIfPresent(ctx, k))
+}
+
+func TestSizeLimits(t *testing.T) {
+	cluster, c := dial(t)
+	key, value := make([]byte, client.MaxKeyBytes+1), make([]byte, client.MaxValueBytes+1)
+	for _, err := range []error{
+		c.Put(t.Context(), key, nil),
+		c.Put(t.Context(), nil, value),
+		c.MultiPut(t.Context(), pair("fine", ""), client.Pair{Value: value}),
+	} {
+		if attempts, _ := cluster.Seen(); !errors.Is(err, client.ErrInvalid) || len(attempts) > 0 {
+			t.Fatalf("got %v after %d attempts", err, len(attempts))
+		}
+	}
+	if err := c.Put(t.Context(), key[1:], value[1:]); err != nil {
+		t.Fatal(err)
+	}
+	if swapped, err := c.CompareAndSet(t.Context(), key[1:], value[1:], value[1:]); !swapped {
+		t.Fatal(err)
+	}
+}
+
+func TestMultiKeyOperations(t *testing.T) {
+	cluster, c := dial(t)
+	cluster.Split("b", "c")
+	if err := c.MultiPut(t.Context(), pair("a", "old"), pair("b", ""), pair("a", "new")); err != nil {
+		t.Fatal(err)
+	}
+	got, err := c.MultiGet(t.Context(), []byte("c"), []byte("b"), []byte("a"))
+	if want := [][]byte{nil, {}, []byte("new")}; err != nil || !reflect.DeepEqual(got, want) {
+		t.Fatalf("got %#v, %v", got, err)
+	}
+}
+
+func TestMultiPutIsNotAppliedOnlyIfNoneOfItIs(t *testing.T) {
+	cluster, c := dial(t)
+	cluster.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		full := call.Request.Key[0] == 'x'
+		if full {
+			call.Answer(wire.Response{Code: wire.DiskFull})
+		}
+		return full
+	})
+	err := c.MultiPut(t.Context(), pair("x1", ""), pair("x2", ""))
+	if !errors.Is(err, client.ErrNotApplied) || errors.Is(err, client.ErrUnknown) {
+		t.Fatalf("with none applied: %v", err)
+	}
+	err = c.MultiPut(t.Context(), pair("a", ""), pair("x", ""))
+	if errors.Is(err, client.ErrNotApplied) || !errors.Is(err, client.ErrUnknown) {
+		t.Fatalf("with some applied: %v", err)
+	}
+}
+
+func TestScanCrossesPagesAndRanges(t *testing.T) {
+	cluster, c := dial(t)
+	for _, key := range strings.Split("abcdefghixyz", "") {
+		if err := c.Put(t.Context(), []byte(key), []byte(key)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	cluster.Split("b", "m", "n", "y")
+	for _, test := range []struct {
+		start, end string
+		limit      int
+		want       string
+	}{
+		{"", "", 0, "abcdefghixyz"},
+		{"c", "y", 0, "cdefghix"},
+		{"", "", 5, "abcde"},
+		{"h", "", 3, "hix"},
+		{"j", "w", 0, ""},
+		{"z", "a", 0, ""},
+	} {
+		got := ""
+		for p, err := range c.Scan(t.Context(), []byte(test.start), []byte(test.end), test.limit) {
+			if err != nil || string(p.Key) != string(p.Value) {
+				t.Fatalf("got %q, %v", p, err)
+			}
+			got += string(p.Key)
+		}
+		if got != test.want {
+			t.Errorf("%+v: got %q", test, got)
+		}
+	}
+}
+
+func TestScanYieldsItsFailure(t *testing.T) {
+	_, c := dial(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	var errs []error
+	for _, err := range c.Scan(ctx, nil, nil, 0) {
+		errs = append(errs, err)
+	}
+	if len(errs) != 1 || !errors.Is(errs[0], context.Canceled) || !errors.Is(errs[0], client.ErrNotApplied) {
+		t.Fatalf("got %v", errs)
+	}
+}
