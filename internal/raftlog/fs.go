@@ -5,6 +5,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"github.com/drover-kv/drover/internal/tether"
 )
 
 // An FS is the one directory that a Log owns. A Batch, a Chore and the loop may
@@ -71,6 +73,13 @@ func (d Dir) Sync() error {
 }
 
 type osFile struct{ *os.File }
+
+func (f osFile) WriteAt(b []byte, offset int64) (int, error) {
+	if len(b) != markBytes { // A mark is not synced, so no disk is waited for.
+		tether.AwaitDisk()
+	}
+	return f.File.WriteAt(b, offset)
+}
 
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()

@@ -28,7 +28,7 @@ var sliceBuffers = sync.Pool{New: func() any { return new([sliceBytes]byte) }}
 // After one, the kernel may have dropped the data and will say nothing of it.
 type carefulFS struct {
 	vfs.FS
-	fail func(error) error
+	db *DB
 }
 
 func (fs *carefulFS) Unwrap() vfs.FS { return fs.FS }
@@ -39,8 +39,8 @@ func (fs *carefulFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 		time.Sleep(retryPause)
 		return nil, err
 	}
-	checked := checkedFile{file, name, fs.fail}
-	if strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".blob") {
+	checked := checkedFile{file, name, fs.db}
+	if strings.HasSuffix(name, ".sst") || checked.isBlob() {
 		return &slicedFile{checkedFile: checked, buf: sliceBuffers.Get().(*[sliceBytes]byte)}, nil
 	}
 	return checked, nil
@@ -51,13 +51,13 @@ func (fs *carefulFS) OpenDir(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return checkedFile{dir, name, fs.fail}, nil
+	return checkedFile{dir, name, fs.db}, nil
 }
 
 type checkedFile struct {
 	vfs.File
 	name string
-	fail func(error) error
+	db   *DB
 }
 
 func (f checkedFile) Sync() error     { return f.check(f.File.Sync()) }
@@ -70,11 +70,22 @@ func (f checkedFile) SyncTo(length int64) (fullSync bool, err error) {
 
 func (f checkedFile) check(err error) error {
 	tether.AwaitDisk()
-	if err != nil {
-		err = f.fail(fmt.Errorf("sync %s: %w", f.name, err))
-		time.Sleep(retryPause)
+	if err == nil {
+		return nil
 	}
-	return err
+	return f.fatal(fmt.Errorf("sync %s: %w", f.name, err))
+}
+
+// isBlob reports whether f holds separated values. Pebble 2.1 dereferences nil
+// when it fails to finish such a file, so no error of one may be returned to it.
+func (f checkedFile) isBlob() bool { return strings.HasSuffix(f.name, ".blob") }
+
+func (f checkedFile) fatal(err error) error {
+	if f.isBlob() {
+		f.db.halt(err)
+	}
+	defer time.Sleep(retryPause)
+	return f.db.fail(err)
 }
 
 // A slicedFile is a table being written. Left to itself, Pebble makes a system
@@ -105,16 +116,22 @@ func (f *slicedFile) Write(p []byte) (int, error) {
 }
 
 func (f *slicedFile) drain() error {
-	if f.buffered == 0 {
-		return nil
+	for f.buffered > 0 {
+		n, err := f.File.Write(f.buf[:f.buffered])
+		f.written += int64(n)
+		f.buffered = copy(f.buf[:], f.buf[n:f.buffered])
+		if err == nil {
+			continue
+		}
+		// A full disk can be outlasted, but Close must not wait for that.
+		if !isDiskFull(err) || f.db.closing.Load() {
+			return f.fatal(fmt.Errorf("write %s: %w", f.name, err))
+		}
+		if time.Sleep(retryPause); !f.isBlob() {
+			return err
+		}
 	}
-	n, err := f.File.Write(f.buf[:f.buffered])
-	f.written += int64(n)
-	f.buffered = copy(f.buf[:], f.buf[n:f.buffered])
-	if isDiskFull(err) {
-		time.Sleep(retryPause)
-	}
-	return err
+	return nil
 }
 
 func (f *slicedFile) Sync() error {
@@ -131,13 +148,13 @@ func (f *slicedFile) SyncData() error {
 	return f.checkedFile.SyncData()
 }
 
+// Close discards what was not synced: Pebble does that only to a file it gives up.
 func (f *slicedFile) Close() error {
-	err := f.drain()
 	if f.buf != nil {
 		sliceBuffers.Put(f.buf)
 		f.buf, f.buffered = nil, 0
 	}
-	return errors.Join(err, f.File.Close())
+	return f.File.Close()
 }
 
 func isDiskFull(err error) bool {

@@ -1,0 +1,134 @@
+// Package tether lets the process that started a node cut its links, slow its
+// disk and watch its replicas, with no privileges. It is the only hook for
+// faults that a node has, and does nothing unless the environment names a Post.
+//
+// The node opens TCP connections to its Post, each beginning with one JSON line.
+package tether
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/ranges"
+)
+
+const envName = "DROVER_TETHER"
+
+var postAddr = os.Getenv(envName)
+
+// A greeting says what a connection is for. With an address to dial, the Post
+// answers with one byte once it has reached that. Without, it sends Disk values
+// and takes Reports.
+type greeting struct{ Dial string }
+
+// Disk is how the node's disk behaves.
+type Disk struct {
+	Delay   time.Duration // Added to every write of the log, and sync of the data.
+	Stalled bool          // None of them proceeds.
+}
+
+// A Report is what one replica believed when something happened to it.
+type Report struct {
+	Node    ranges.NodeID
+	Replica ranges.ReplicaID
+	Term    ranges.Term
+	Elected bool   // It has just become the leader of Term.
+	Desc    []byte // Its descriptor, encoded.
+}
+
+// Dial is dialer.DialContext, through the Post if there is one.
+func Dial(ctx context.Context, dialer *net.Dialer, addr string) (net.Conn, error) {
+	if postAddr == "" {
+		return dialer.DialContext(ctx, "tcp", addr)
+	}
+	return dialThrough(ctx, dialer, postAddr, addr)
+}
+
+func dialThrough(ctx context.Context, dialer *net.Dialer, post, addr string) (net.Conn, error) {
+	conn, err := dialer.DialContext(ctx, "tcp", post)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialer.Timeout)
+	defer cancel()
+	keep := context.AfterFunc(ctx, func() { conn.Close() })
+	if err = json.NewEncoder(conn).Encode(greeting{Dial: addr}); err == nil {
+		_, err = conn.Read(make([]byte, 1))
+	}
+	if !keep() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		conn.Close()
+		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
+	}
+	return conn, nil
+}
+
+// AwaitDisk takes as long as the Post wants an operation of the disk to take.
+// The log calls it before it writes, so a node that is killed meanwhile loses
+// the write, as it would in a power cut.
+func AwaitDisk() {
+	if postAddr != "" {
+		shared().awaitDisk()
+	}
+}
+
+// Tell reports an event of a replica, and does not return before it has left
+// this process.
+func Tell(node ranges.NodeID, replica ranges.ReplicaID, term ranges.Term, elected bool, desc *ranges.Descriptor) {
+	if postAddr != "" && desc != nil {
+		shared().tell(Report{Node: node, Replica: replica, Term: term, Elected: elected, Desc: desc.Append(nil)})
+	}
+}
+
+// A line is the node's lasting connection to its Post.
+type line struct {
+	disk atomic.Pointer[Disk]
+	mu   sync.Mutex
+	out  *json.Encoder
+}
+
+var shared = sync.OnceValue(func() *line { return connect(postAddr) })
+
+// connect panics if it fails: a test must not pass for want of its faults.
+func connect(post string) *line {
+	conn, err := net.Dial("tcp", post)
+	if err != nil {
+		panic(envName + ": " + err.Error())
+	}
+	l, in := &line{out: json.NewEncoder(conn)}, json.NewDecoder(conn)
+	next := func() bool {
+		disk := new(Disk) // A line that breaks leaves a sound disk.
+		err := in.Decode(disk)
+		l.disk.Store(disk)
+		return err == nil
+	}
+	_ = l.out.Encode(greeting{}) // If this fails, so does the read.
+	if !next() {
+		panic(envName + ": no answer from " + post)
+	}
+	go func() {
+		for next() {
+		}
+	}()
+	return l
+}
+
+func (l *line) awaitDisk() {
+	time.Sleep(l.disk.Load().Delay)
+	for l.disk.Load().Stalled {
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
+func (l *line) tell(r Report) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_ = l.out.Encode(r) // Fails only once nobody is watching.
+}
