@@ -1,0 +1,82 @@
+package liveness
+
+import (
+	"sync/atomic"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+// A Peer is this node's standing with one other. Backs and Confirms may be called
+// from any goroutine; the rest belongs to the tracker's.
+type Peer struct {
+	Node   ranges.NodeID
+	shared int
+
+	last   wire.Beat // The newest beat heard,
+	lastAt clock.Time
+
+	// What we give. Invariant: given is cleared no sooner than givenUntil, unless
+	// the peer has restarted, and a cleared epoch never returns.
+	given      wire.Epoch
+	givenFor   clock.Time // On the peer's clock.
+	givenUntil clock.Time
+
+	// What we get.
+	support atomic.Pointer[support]
+	live    bool
+
+	owed   bool       // Listed in Tracker.owed.
+	wanted bool       // Someone waits for a beat that has not left yet.
+	asked  clock.Time // When the last urgent beat left.
+}
+
+// support is a peer's word that epoch still stood when it heard the beat that we
+// sent at echo.
+type support struct {
+	epoch wire.Epoch
+	echo  clock.Time
+}
+
+func (s *support) holds(now clock.Time) bool {
+	return s.epoch != 0 && now < s.echo.Add(clock.AtLeast(Promise))
+}
+
+// Given returns the epoch in which we support p, or zero.
+func (p *Peer) Given() wire.Epoch { return p.given }
+
+// Epoch returns the latest epoch in which p has supported us.
+func (p *Peer) Epoch() wire.Epoch { return p.support.Load().epoch }
+
+// Live reports whether beats have lately made the round trip.
+func (p *Peer) Live() bool { return p.live }
+
+// Fit reports whether p is live and its disk is moving.
+func (p *Peer) Fit() bool { return p.live && p.last.Healthy }
+
+// Backs reports whether a promise that p made in epoch still binds it now.
+func (p *Peer) Backs(epoch wire.Epoch, now clock.Time) bool {
+	s := p.support.Load()
+	return s.epoch == epoch && s.holds(now)
+}
+
+// Confirms reports whether a promise that p made in epoch still bound it at some
+// moment after Tracker.Round returned round. It assumes nothing about clocks.
+func (p *Peer) Confirms(epoch wire.Epoch, round clock.Time) bool {
+	s := p.support.Load()
+	return epoch != 0 && s.epoch == epoch && s.echo > round
+}
+
+// Translate returns a reading of p's clock that it reaches no later than ours
+// reaches t, and the boot that the reading belongs to.
+func (p *Peer) Translate(t clock.Time) (clock.Time, wire.Boot) {
+	if t < p.lastAt {
+		return 0, p.last.Boot
+	}
+	return p.last.Sent.Add(clock.AtLeast(t.Sub(p.lastAt))), p.last.Boot
+}
+
+// Prompt reports whether p is live and has missed no beat. It notices a failure
+// sooner than Live does, and is more often wrong.
+func (p *Peer) Prompt(now clock.Time) bool { return p.live && now.Sub(p.lastAt) < 3*Interval/2 }
