@@ -113,3 +113,10 @@ func (r *Reader) Close() error {
 	}
 	return r.Err()
 }
+
+// Rest reads all the input that is left. The result aliases it.
+func (r *Reader) Rest() []byte {
+	rest := r.rest
+	r.rest = nil
+	return rest
+}

@@ -1,0 +1,108 @@
+package machine
+
+import (
+	"math"
+	"reflect"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/storage"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+func newState() *State { return New(1, ranges.Founding(2, 1, 2, 3)) }
+
+func write(s *State, values Values, elapsed time.Duration, req wire.Request) (result Result) {
+	c, _ := DecodeWrites(EncodeWrites(elapsed, []*wire.Request{&req}))
+	s.Write(c, values, &storage.Batch{}, func(r Result) { result = r })
+	return result
+}
+
+func incr(session wire.SessionID, seq uint64) wire.Request {
+	return wire.Request{Op: wire.Increment, Key: []byte("n"), Delta: 1, ID: wire.WriteID{Session: session, Seq: seq}}
+}
+
+func TestRetryAppliesOnce(t *testing.T) {
+	for name, between := range map[string]func(*State) *State{
+		"at once": func(s *State) *State { return s },
+		"after a split": func(s *State) *State {
+			return s.Split(Split{Generation: 1, FirstID: 10, Keys: []string{"m"}}, &storage.Batch{})[0]
+		},
+		"after a snapshot": func(s *State) *State {
+			loaded, err := Load(s.Home, s.Records())
+			if err != nil || !reflect.DeepEqual(loaded, s) {
+				t.Fatalf("loaded %+v (%v), want %+v", loaded, err, s)
+			}
+			return loaded
+		},
+	} {
+		s, values := newState(), Values{"n": {}}
+		write(s, values, 0, incr(7, 1))
+		write(s, values, 0, incr(8, 1))
+		if got := write(between(s), values, wire.RetryWindow, incr(7, 1)); got.Number != 1 || string(values["n"].Bytes) != "2" {
+			t.Errorf("%s: the retry got %+v and left %s", name, got, values["n"].Bytes)
+		}
+	}
+}
+
+func TestOvertakenWriteNeverApplies(t *testing.T) {
+	s, values := newState(), Values{"n": {}}
+	write(s, values, 0, incr(7, 2))
+	if got := write(s, values, 0, incr(7, 1)); got.Code.Final() || string(values["n"].Bytes) != "1" {
+		t.Fatalf("got %+v and left %s", got, values["n"].Bytes)
+	}
+}
+
+func TestIdleSessionsAreForgotten(t *testing.T) {
+	s, values := newState(), Values{"n": {}}
+	for i := range 1000 {
+		write(s, values, time.Second, incr(wire.SessionID(i+1), 1))
+	}
+	if n, life := len(s.sessions), int(sessionLife.Seconds()); n < life || n > 2*life {
+		t.Fatalf("%d sessions after one a second, with a life of %d s", n, life)
+	}
+}
+
+func TestIncrementRefusesWhatIsNoInteger(t *testing.T) {
+	for _, old := range []string{"", "x", "+1", "01", " 1", strconv.Itoa(math.MaxInt64)} {
+		values := Values{"n": {Bytes: []byte(old), Found: true}}
+		if got := write(newState(), values, 0, incr(7, 1)); got.Code != wire.NotInteger || string(values["n"].Bytes) != old {
+			t.Errorf("%q: got %+v", old, got)
+		}
+	}
+}
+
+func TestOverwritesDoNotGrowTheEstimate(t *testing.T) {
+	s, seq := newState(), uint64(0)
+	fill := func() {
+		for range 100 {
+			seq++
+			write(s, nil, 0, wire.Request{Op: wire.Put, Key: []byte("k"), Value: make([]byte, 999), ID: wire.WriteID{Session: 1, Seq: seq}})
+		}
+	}
+	for range 2 {
+		if fill(); !s.Size.Stale() {
+			t.Fatal("no scan is due")
+		}
+		s.Measured(Measured{Bytes: 100_000, Keys: 100, Mark: s.Size.Mark()})
+	}
+	if fill(); s.Size.Bytes() != 100_000 {
+		t.Fatalf("estimated %d bytes", s.Size.Bytes())
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(EncodeWrites(time.Second, []*wire.Request{new(incr(7, 1))}))
+	f.Add(Split{Generation: 1, FirstID: 10, Keys: []string{"m"}}.Encode())
+	f.Add(MoveStep{Step: ranges.Abandon, Desc: ranges.Founding(2, 1)}.Encode())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if writes, ok := DecodeWrites(b); ok {
+			for range writes.All() {
+			}
+		}
+		_, _ = Decode(b)
+		_, _ = Load(storage.Home{}, []storage.Record{{Name: progressName, Value: b}, {Name: b, Value: b}})
+	})
+}

@@ -1,0 +1,77 @@
+package machine
+
+import "github.com/drover-kv/drover/internal/codec"
+
+// A Size estimates a range's live bytes.
+//
+// A put does not read what it overwrites, so it cannot know how much it adds. The
+// leader therefore scans the range whenever a quarter of it may have changed, and
+// between scans the range is assumed to grow as it did before the last one.
+type Size struct {
+	bytes, keys int64 // At the last scan.
+	scanned     Mark
+	now         Mark
+	growth      int64 // The share of the bytes written that were new, of allGrowth.
+	guessed     bool  // A split has divided the figures evenly.
+}
+
+const allGrowth = 256
+
+// A Mark is a running total of a range's writes.
+type Mark struct{ bytes, changes int64 }
+
+// Bytes returns the estimate.
+func (s Size) Bytes() int64 { return s.bytes + (s.now.bytes-s.scanned.bytes)*s.growth/allGrowth }
+
+// Keys returns how many keys the last scan found.
+func (s Size) Keys() int64 { return s.keys }
+
+// Mark returns the total so far.
+func (s Size) Mark() Mark { return s.now }
+
+// Stale reports whether the range is due a scan.
+func (s Size) Stale() bool {
+	const fewBytes, fewKeys = 16 << 10, 16 // Not worth a scan, however small the range.
+	return s.guessed ||
+		s.now.bytes-s.scanned.bytes > max(s.bytes/4, fewBytes) ||
+		s.now.changes-s.scanned.changes > max(s.keys/4, fewKeys)
+}
+
+func (s *Size) note(key []byte, v Value) {
+	s.now.changes++
+	if v.Found {
+		s.now.bytes += int64(len(key) + len(v.Bytes))
+	}
+}
+
+func (s Size) share(parts int) Size {
+	return Size{bytes: s.Bytes() / int64(parts), growth: s.growth, guessed: s.guessed || s.Bytes() > 0}
+}
+
+// Measured applies c.
+func (s *State) Measured(c Measured) {
+	if c.End != s.Desc.Span.End {
+		return
+	}
+	size := &s.Size
+	if written := c.Mark.bytes - size.scanned.bytes; written > 0 && !size.guessed {
+		size.growth = min(max((c.Bytes-size.bytes)*allGrowth/written, 0), allGrowth)
+	}
+	size.bytes, size.keys, size.scanned, size.guessed = c.Bytes, c.Keys, c.Mark, false
+}
+
+func (m Mark) append(b []byte) []byte {
+	return codec.AppendInt(codec.AppendInt(b, m.bytes), m.changes)
+}
+
+func readMark(r *codec.Reader) Mark { return Mark{bytes: r.Int(), changes: r.Int()} }
+
+func (s Size) append(b []byte) []byte {
+	b = codec.AppendInt(codec.AppendInt(b, s.bytes), s.keys)
+	b = s.now.append(s.scanned.append(b))
+	return codec.AppendBool(codec.AppendInt(b, s.growth), s.guessed)
+}
+
+func readSize(r *codec.Reader) Size {
+	return Size{bytes: r.Int(), keys: r.Int(), scanned: readMark(r), now: readMark(r), growth: r.Int(), guessed: r.Bool()}
+}

@@ -1,0 +1,156 @@
+// Package machine is the state machine that each range's log drives: what the
+// entries mean, and what applying them does to the data.
+//
+// Everything here is deterministic and free of I/O. Changes go into a batch that
+// the caller writes, and the values that conditional writes need are passed in.
+// Replicas that have applied the same entries have the same State, apart from
+// Home and Term.
+package machine
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/drover-kv/drover/internal/codec"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/storage"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+// A new range's log starts as if truncated. A replica with no data can then never
+// be caught up from the log alone, and miss what its range inherited.
+const (
+	birthIndex ranges.Index = 1
+	birthTerm  ranges.Term  = 1
+)
+
+// A State is all that a replica has applied, apart from the data itself.
+type State struct {
+	Home storage.Home
+	Desc *ranges.Descriptor
+
+	Applied     ranges.Index
+	AppliedTerm ranges.Term
+
+	// Term is no lower than the term in which entry Applied committed. A replica
+	// that starts from this state must not fall below it: it would tell a deposed
+	// leader that their logs agree up to Applied, and help it commit over them.
+	Term ranges.Term
+
+	Size Size
+
+	// clock is the sum of the time that leaders measured between their entries.
+	// It may lag real time, but never gains on it by more than clocks drift.
+	clock    time.Duration
+	sessions map[wire.SessionID]outcome
+}
+
+// New returns the state of a range that has applied nothing yet.
+func New(space storage.Space, desc *ranges.Descriptor) *State {
+	return &State{
+		Home:    storage.Home{Space: space, Range: desc.ID},
+		Desc:    desc,
+		Applied: birthIndex, AppliedTerm: birthTerm, Term: birthTerm,
+		Size: Size{growth: allGrowth},
+	}
+}
+
+// Names of records. Their first byte doubles as the format's version.
+var (
+	descriptorName = []byte{'d'}
+	progressName   = []byte{'p'}
+)
+
+const sessionPrefix = 's'
+
+// SetDescriptor replaces the descriptor by its next generation.
+func (s *State) SetDescriptor(desc *ranges.Descriptor, b *storage.Batch) {
+	if desc.Generation != s.Desc.Generation+1 || desc.Validate() != nil {
+		panic(fmt.Sprintf("%v cannot follow %v", desc, s.Desc))
+	}
+	s.Desc = desc
+	b.Add(storage.PutRecord, s.Home, descriptorName, desc.Append(nil))
+}
+
+// Split applies c, and returns the states of the new ranges. There are none if the
+// range has changed since c was proposed. Each part inherits the sessions, since a
+// retry may come to any of them.
+func (s *State) Split(c Split, b *storage.Batch) []*State {
+	if c.Generation != s.Desc.Generation {
+		return nil
+	}
+	descs, err := s.Desc.Split(c.Keys, c.FirstID)
+	if err != nil {
+		return nil
+	}
+	s.SetDescriptor(descs[0], b)
+	s.Size = s.Size.share(len(descs))
+	var parts []*State
+	for _, desc := range descs[1:] {
+		part := New(s.Home.Space, desc)
+		part.Size, part.clock, part.sessions = s.Size, s.clock, maps.Clone(s.sessions)
+		for _, r := range part.Records() {
+			b.Add(storage.PutRecord, part.Home, r.Name, r.Value)
+		}
+		parts = append(parts, part)
+	}
+	return parts
+}
+
+// SaveProgress must end every batch, so that the data and the log position that
+// it reflects survive a crash together.
+func (s *State) SaveProgress(b *storage.Batch) {
+	b.Add(storage.PutRecord, s.Home, progressName, s.appendProgress(make([]byte, 0, 32)))
+}
+
+func (s *State) appendProgress(b []byte) []byte {
+	b = codec.AppendUint(b, s.Applied)
+	b = codec.AppendUint(b, s.AppliedTerm)
+	b = codec.AppendUint(b, s.Term)
+	b = codec.AppendInt(b, s.clock.Milliseconds())
+	return s.Size.append(b)
+}
+
+// Records returns the whole state, as storage keeps it and snapshots carry it.
+func (s *State) Records() []storage.Record {
+	records := []storage.Record{
+		{Name: descriptorName, Value: s.Desc.Append(nil)},
+		{Name: progressName, Value: s.appendProgress(nil)},
+	}
+	for _, id := range s.sessionIDs() {
+		records = append(records, sessionRecord(id, s.sessions[id]))
+	}
+	return records
+}
+
+// Load is the inverse of Records. It keeps none of their bytes.
+func Load(home storage.Home, records []storage.Record) (*State, error) {
+	s := &State{Home: home}
+	for _, record := range records {
+		r := codec.NewReader(record.Value)
+		switch name := record.Name; {
+		case string(name) == string(descriptorName):
+			s.Desc = ranges.ReadDescriptor(r)
+		case string(name) == string(progressName):
+			s.Applied = codec.Uint[ranges.Index](r)
+			s.AppliedTerm = codec.Uint[ranges.Term](r)
+			s.Term = codec.Uint[ranges.Term](r)
+			s.clock = time.Duration(r.Int()) * time.Millisecond
+			s.Size = readSize(r)
+		case len(name) == 9 && name[0] == sessionPrefix:
+			s.remember(wire.SessionID(binary.BigEndian.Uint64(name[1:])), readOutcome(r))
+		default:
+			r.Fail()
+		}
+		if err := r.Close(); err != nil {
+			return nil, fmt.Errorf("record %q of %v: %w", record.Name, home.Range, err)
+		}
+	}
+	if s.Desc == nil || s.Desc.ID != home.Range || s.Applied == 0 || s.AppliedTerm == 0 || s.Term < s.AppliedTerm {
+		return nil, errors.New("incomplete records of " + home.Range.String())
+	}
+	return s, nil
+}

@@ -1,0 +1,102 @@
+package machine
+
+import (
+	"bytes"
+	"strconv"
+
+	"github.com/drover-kv/drover/internal/storage"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+// A Value is what a key holds, if anything.
+type Value struct {
+	Bytes []byte
+	Found bool
+}
+
+// Values are the current values of the keys that conditional writes are about to
+// test. Applying writes keeps them current.
+type Values map[string]Value
+
+// Write applies c's writes in order, and passes each one's result to report.
+// The values must include the key of every conditional write.
+func (s *State) Write(c Writes, values Values, b *storage.Batch, report func(Result)) {
+	s.advanceClock(c.Elapsed, b)
+	for w := range c.All() {
+		report(s.writeOnce(&w, values, b))
+	}
+}
+
+func (s *State) writeOnce(w *Write, values Values, b *storage.Batch) Result {
+	if !s.Desc.Span.Contains(w.Key) {
+		return Result{Code: wire.WrongRange} // A split overtook it.
+	}
+	switch last := s.sessions[w.ID.Session]; {
+	case w.ID.Seq == last.seq:
+		return last.Result
+	case w.ID.Seq < last.seq:
+		return Result{Code: wire.Unknown} // Its client has moved on.
+	}
+
+	old, watched := values[string(w.Key)]
+	if w.Op.Conditional() && !watched {
+		panic("conditional write without its key's value")
+	}
+	value, result := evaluate(w, old)
+	if result.Code == wire.OK {
+		kind := storage.PutData
+		if !value.Found {
+			kind = storage.DeleteData
+		}
+		b.Add(kind, s.Home, w.Key, value.Bytes)
+		s.Size.note(w.Key, value)
+		if watched {
+			values[string(w.Key)] = value
+		}
+	}
+
+	o := outcome{Result: result, seq: w.ID.Seq, at: s.clock}
+	s.remember(w.ID.Session, o)
+	record := sessionRecord(w.ID.Session, o)
+	b.Add(storage.PutRecord, s.Home, record.Name, record.Value)
+	return result
+}
+
+// evaluate returns what w makes of a key that holds old.
+func evaluate(w *Write, old Value) (Value, Result) {
+	value, holds := Value{Bytes: w.Value, Found: true}, true
+	switch w.Op {
+	case wire.Delete:
+		value = Value{}
+	case wire.DeleteIfPresent:
+		value, holds = Value{}, old.Found
+	case wire.PutIfAbsent:
+		holds = !old.Found
+	case wire.PutIfPresent:
+		holds = old.Found
+	case wire.CompareAndSet:
+		holds = old.Found && bytes.Equal(old.Bytes, w.Expected)
+	case wire.Increment:
+		return increment(old, w.Delta)
+	}
+	if !holds {
+		return old, Result{Code: wire.No}
+	}
+	return value, Result{Code: wire.OK}
+}
+
+func increment(old Value, delta int64) (Value, Result) {
+	var n int64
+	if old.Found {
+		var err error
+		// As in Redis, only the plain spelling is a number: not "+1" or "01".
+		if n, err = strconv.ParseInt(string(old.Bytes), 10, 64); err != nil || strconv.FormatInt(n, 10) != string(old.Bytes) {
+			return old, Result{Code: wire.NotInteger}
+		}
+	}
+	sum := n + delta
+	if (sum > n) != (delta > 0) {
+		return old, Result{Code: wire.NotInteger}
+	}
+	return Value{Bytes: strconv.AppendInt(nil, sum, 10), Found: true}, Result{Code: wire.OK, Number: sum}
+}
