@@ -1,0 +1,110 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/machine"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+const (
+	// callPatience is how long a request waits here for an election, a handover or
+	// a lease. Those are quicker to wait out than to retry around.
+	callPatience = 500 * time.Millisecond
+
+	// What unanswered requests may hold, counted with callOverhead each. One range
+	// in trouble must not be able to use up its node's share.
+	maxRangeBytes = 16 << 20
+	maxNodeBytes  = 128 << 20
+	callOverhead  = 1 << 10
+)
+
+// A call is a request that has not been answered.
+type call struct {
+	req     *wire.Request
+	reply   func(wire.Response)
+	arrived clock.Time
+	round   clock.Time // For a read: only beats after this can confirm it.
+}
+
+func (c call) bytes() int64 { return int64(machine.WriteBytes(c.req) + callOverhead) }
+
+// A callQueue is calls in order of arrival.
+type callQueue struct {
+	calls []call
+	bytes int64 // Also of calls that have left the queue but are not answered.
+}
+
+// Submit takes a request, and sees that reply is called exactly once.
+func (r *Replica) Submit(req *wire.Request, reply func(wire.Response)) {
+	c := call{req: req, reply: reply, arrived: r.node.Now(), round: r.node.Peers.Round()}
+	q := r.queueOf(c)
+	switch {
+	case r.life != alive || !r.state.Desc.Span.Contains(req.Key):
+		reply(r.refusal(req, wire.WrongRange))
+	case q.bytes > maxRangeBytes || r.node.PendingBytes > maxNodeBytes:
+		reply(wire.Response{Code: wire.Overloaded})
+	default:
+		q.calls = append(q.calls, c)
+		q.bytes += c.bytes()
+		r.node.PendingBytes += c.bytes()
+		r.schedule()
+	}
+}
+
+func (r *Replica) queueOf(c call) *callQueue {
+	if c.req.Op.Writes() {
+		return &r.writes
+	}
+	return &r.reads
+}
+
+func (r *Replica) answer(c call, resp wire.Response) {
+	r.queueOf(c).bytes -= c.bytes()
+	r.node.PendingBytes -= c.bytes()
+	c.reply(resp)
+}
+
+func (r *Replica) refuse(c call, code wire.Code) { r.answer(c, r.refusal(c.req, code)) }
+
+// refusal says no, and where the client might do better.
+func (r *Replica) refusal(req *wire.Request, code wire.Code) wire.Response {
+	route, known := r.Route(), r.life == alive
+	if code == wire.WrongRange && !r.state.Desc.Span.Contains(req.Key) {
+		if holder, ok := r.node.Locate(req.Key); ok {
+			route, known = holder, true
+		}
+	}
+	if !known {
+		return wire.Response{Code: code}
+	}
+	return wire.Response{Code: code, Route: &route}
+}
+
+func (r *Replica) refuseCalls(code wire.Code) { r.refuseOlder(clock.Never, code) }
+
+func (r *Replica) expireCalls() {
+	code := wire.Unavailable
+	if r.lead != nil && r.lead.move.throttled {
+		code = wire.Overloaded
+	}
+	r.refuseOlder(r.node.Now().Add(-callPatience), code)
+	for _, q := range [...]*callQueue{&r.reads, &r.writes} {
+		if len(q.calls) > 0 {
+			r.due(q.calls[0].arrived.Add(callPatience))
+		}
+	}
+}
+
+func (r *Replica) refuseOlder(than clock.Time, code wire.Code) {
+	for _, q := range [...]*callQueue{&r.reads, &r.writes} {
+		n := 0
+		for ; n < len(q.calls) && q.calls[n].arrived <= than; n++ {
+			r.refuse(q.calls[n], code)
+		}
+		if n > 0 {
+			q.calls = dropFront(q.calls, n)
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+const (
+	// electionTime is what a healthy election is allowed before another starts.
+	electionTime = 200 * time.Millisecond
+	// learnerCheck is how often a learner asks whether it is still wanted.
+	learnerCheck = 5 * time.Second
+)
+
+// An election is a replica's search for a leader.
+type election struct {
+	at       clock.Time // When to act next. Zero while there is a leader.
+	tries    uint8
+	slotted  bool // at is a slot that the node has reserved for a campaign.
+	stranded bool // The last try found that this replica could not stand.
+
+	lastChange ranges.Index // No change of membership is later in the log.
+	checkAt    clock.Time   // For learners.
+}
+
+func (e *election) restart() { e.at, e.tries, e.slotted, e.stranded = 0, 0, false, false }
+
+// follow does the duties of a replica that does not lead.
+func (r *Replica) follow() {
+	e := &r.election
+	if !r.bound() {
+		if !r.majorityLive() {
+			r.refuseCalls(wire.Unavailable)
+		}
+		r.seekLeader()
+		return
+	}
+	e.restart()
+	r.refuseCalls(wire.NotLeader)
+	// The notice that ends a learner is sent only once.
+	if r.self().Role == ranges.Learner && r.due(e.checkAt) {
+		if e.checkAt != 0 {
+			r.checkLeader()
+		}
+		e.checkAt = r.node.Now().Add(learnerCheck)
+		r.due(e.checkAt)
+	}
+}
+
+func (r *Replica) seekLeader() {
+	e, now := &r.election, r.node.Now()
+	if e.at == 0 {
+		e.at = now.Add(r.turnToStand())
+	}
+	if !r.due(e.at) {
+		return
+	}
+	e.stranded = r.self().Role == ranges.Learner || r.node.Resigning || !r.majorityLive()
+	switch {
+	case r.disk.needed > r.node.Log.Synced() && len(r.disk.held) > 0:
+		return // The last try has not left yet. The sync will bring us back.
+	case e.stranded && r.role != raft.StateCandidate:
+		for _, other := range r.state.Desc.Replicas {
+			if other.ID != r.id {
+				r.disclaim(other.ID)
+			}
+		}
+		r.releaseSynced()
+	case !r.due(r.node.Peers.VotesFrom()):
+		return
+	case !e.slotted:
+		e.at, e.slotted = r.node.ElectionSlot(), true
+		r.seekLeader()
+		return
+	default:
+		_ = r.raft.Campaign()
+	}
+	// Only a change in liveness can help a stranded replica, and that wakes it.
+	doublings := min(e.tries, 2)
+	if e.stranded {
+		doublings = min(e.tries, 6)
+	}
+	e.at, e.slotted, e.tries = now.Add(r.jitter(electionTime<<doublings)), false, min(e.tries+1, 100)
+	r.due(e.at)
+}
+
+// turnToStand returns how long to wait before campaigning. The voters that are up
+// take turns, in an order that differs by range: so votes rarely split, and the
+// ranges of a lost node spread over the others.
+func (r *Replica) turnToStand() time.Duration {
+	var standing, place uint64
+	for _, other := range r.state.Desc.Replicas {
+		if other.ID == r.id {
+			place = standing
+		} else if other.Role == ranges.Learner || r.node.Peers.Peer(other.Node).Given() == 0 {
+			continue
+		}
+		standing++
+	}
+	turn := (place + uint64(r.Range())) % standing
+	// Even the first waits a moment, for the others' promises to run out too.
+	return r.jitter(electionTime/10) + time.Duration(turn)*electionTime
+}
+
+// jitter returns between one and one and a half times d.
+func (r *Replica) jitter(d time.Duration) time.Duration {
+	return d + time.Duration(r.node.Rand.Int64N(int64(d/2)))
+}
+
+// standBack leaves time for an election that is under way.
+func (r *Replica) standBack() {
+	if soonest := r.node.Now().Add(electionTime); r.election.at < soonest {
+		r.election.at, r.election.slotted = r.node.Now().Add(r.jitter(3*electionTime/2)), false
+	}
+}
+
+// Newborn sets when a part that has just split off campaigns: at once where the
+// whole was led, and elsewhere only if that fails.
+func (r *Replica) Newborn(lead bool) {
+	if lead {
+		r.election.at = r.node.Now()
+	} else {
+		r.election.at = r.election.at.Add(3 * electionTime)
+	}
+}
+
+func (r *Replica) majorityLive() bool {
+	return r.state.Desc.Quorum(func(other ranges.Replica) bool {
+		return other.ID == r.id || r.node.Peers.Peer(other.Node).Live()
+	})
+}
+
+func (r *Replica) commitHint() wire.Extra {
+	term, _ := r.log.Term(r.commit)
+	return wire.Extra{Term: r.term, Commit: r.commit, CommitTerm: term}
+}
+
+// adoptCommit learns from a replica that does not lead how far the log committed.
+//
+// Without it a range can deadlock with all but its leader up: only a demoted voter
+// knows that the joint configuration ended, so it cannot stand, while the others
+// still need its vote and have a shorter log.
+func (r *Replica) adoptCommit(from ranges.ReplicaID, hint wire.Extra) {
+	if hint.Commit <= r.commit || r.commit >= r.election.lastChange {
+		return
+	}
+	r.handleReady()
+	if term, ok := r.log.Term(hint.Commit); !ok || term != hint.CommitTerm || r.lead != nil || r.bound() {
+		return
+	}
+	// Raft takes a commit index only from a leader, so pose as one. The term rises
+	// with it, for the reason given on machine.State.Term.
+	r.step(&raftpb.Message{
+		Type:   raftpb.MsgHeartbeat.Enum(),
+		From:   new(uint64(from)),
+		To:     new(uint64(r.id)),
+		Term:   new(uint64(max(r.term, hint.Term))),
+		Commit: new(uint64(hint.Commit)),
+	})
+	_ = r.raft.ForgetLeader()
+	r.handleReady()
+}

@@ -1,0 +1,127 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/ranges"
+)
+
+// A handover passes the leadership on. It is best effort, and each phase has a
+// deadline, since Raft would wait for a tick that never comes.
+type handover struct {
+	phase    handoverPhase
+	to       ranges.ReplicaID
+	deadline clock.Time
+}
+
+type handoverPhase uint8
+
+const (
+	none      handoverPhase = iota
+	preparing               // Writes go on while the successor catches up.
+	draining                // Writes wait while the log empties.
+	// The successor has been told to campaign, and its votes override all
+	// promises. That message may arrive at any time, so the lease is over for
+	// this term, and the only way on is a new one.
+	sent
+)
+
+var phaseLimit = [...]time.Duration{preparing: time.Second, draining: 150 * time.Millisecond, sent: 250 * time.Millisecond}
+
+// handoverRest is how long a replica leaves off after a handover that failed, so
+// that a successor that never takes over cannot keep the range from working.
+const handoverRest = 3 * time.Second
+
+// TransferLeader starts to hand the leadership to the replica on node to.
+func (r *Replica) TransferLeader(to ranges.NodeID) error {
+	if err := r.mayPropose(); err != nil {
+		return err
+	}
+	successor, ok := r.state.Desc.On(to)
+	switch {
+	case !ok || !successor.Role.InNewSet():
+		return fmt.Errorf("%v has no voter of %v", to, r.Range())
+	case successor.ID != r.id && !r.handOver(successor.ID):
+		return ErrBusy
+	}
+	return nil
+}
+
+// Resign starts to hand the leadership to anyone, and reports whether anyone is
+// there to take it.
+func (r *Replica) Resign() bool {
+	if r.lead == nil {
+		return false
+	}
+	r.schedule()
+	return r.lead.handover.phase != none || !r.lead.serving || r.handOverToAny(0)
+}
+
+// handOverToAny picks a successor: the one on node wish, or else the newest replica
+// of a range that is moving, or else one that differs by range.
+func (r *Replica) handOverToAny(wish ranges.NodeID) bool {
+	d := r.state.Desc
+	if wished, ok := d.On(wish); (ok && r.handOver(wished.ID)) || r.handOver(d.Move.Target) {
+		return true
+	}
+	followers := r.lead.followers
+	for i := range followers {
+		if r.handOver(followers[(uint64(i)+uint64(d.ID))%uint64(len(followers))].id) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Replica) handOver(to ranges.ReplicaID) bool {
+	l := r.lead
+	successor, _ := r.state.Desc.Replica(to)
+	f := l.follower(to)
+	if f == nil || !successor.Role.InNewSet() || !f.node.Fit() || l.handover.phase != none || r.node.Now() < r.noHandoverTil {
+		return false
+	}
+	l.handover.to = to
+	r.enterPhase(preparing)
+	r.schedule()
+	return true
+}
+
+func (r *Replica) enterPhase(phase handoverPhase) {
+	h := &r.lead.handover
+	h.phase, h.deadline = phase, r.node.Now().Add(phaseLimit[phase])
+}
+
+func (r *Replica) driveHandover() {
+	l := r.lead
+	h := &l.handover
+	if h.phase == none {
+		return
+	}
+	successor, _ := r.state.Desc.Replica(h.to)
+	f := l.follower(h.to)
+	if f == nil || !successor.Role.InNewSet() {
+		*h = handover{}
+		return
+	}
+	// A successor that has not applied its own promotion would ignore the call.
+	if h.phase == preparing && f.applied >= l.change && r.caughtUp(f) {
+		r.enterPhase(draining)
+	}
+	if h.phase == draining && f.applied >= l.change && f.match == l.last && r.state.Applied == l.last {
+		r.enterPhase(sent)
+		r.publishLease()
+		r.raft.TransferLeader(uint64(h.to))
+	}
+	if !r.due(h.deadline) {
+		return
+	}
+	r.noHandoverTil = r.node.Now().Add(handoverRest)
+	if h.phase == sent {
+		r.stepDown()
+		r.election.at = r.node.Now()
+	} else {
+		*h = handover{}
+	}
+}

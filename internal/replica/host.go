@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"errors"
+	"math/rand/v2"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/liveness"
+	"github.com/drover-kv/drover/internal/machine"
+	"github.com/drover-kv/drover/internal/raftlog"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/storage"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+var (
+	// ErrNotLeader refuses what only a range's leader can do.
+	ErrNotLeader = errors.New("this node does not lead the range")
+	// ErrBusy refuses what may well succeed in a moment.
+	ErrBusy = errors.New("the range is busy with another change")
+)
+
+// A Node is what all the replicas on one node share.
+type Node struct {
+	Host
+	ID          ranges.NodeID
+	Log         *raftlog.Log
+	Engine      storage.Engine
+	Peers       *liveness.Tracker
+	Rand        *rand.Rand
+	QuorumReads bool
+
+	Settings  Settings
+	Resigning bool // The node is shutting down, and wants to lead nothing.
+
+	Leaders      int
+	PendingBytes int64 // In requests not yet answered.
+
+	// Scratch space, so that replicas need not each keep their own.
+	requests []*wire.Request
+	answers  []answer
+}
+
+// Settings are what an operator or the disk may change while a node runs.
+type Settings struct {
+	RangeBytes  int64 // Ranges larger than this split. Zero means never.
+	SplitByLoad bool
+	KeepWhole   []ranges.RangeID // Never split unasked.
+	DiskFull    bool
+}
+
+// A Host does for replicas all that reaches beyond one range. No method blocks.
+type Host interface {
+	// Now may be a little old, but not older than the call into the replica.
+	Now() clock.Time
+	// Clock is the exact time. Any goroutine may call it.
+	Clock() clock.Time
+
+	// These ask for a call of Advance: soon, at a time, once the log is durable
+	// through a position, or when the next beat arrives.
+	Schedule(*Replica)
+	WakeAt(*Replica, clock.Time)
+	AwaitSync(*Replica, raftlog.Position)
+	AwaitBeat(*Replica)
+	// Touched is Schedule for other goroutines, and need not hurry.
+	Touched(*Replica)
+
+	Send(ranges.NodeID, wire.Message)
+	Offer(wire.Offer)
+
+	// Read runs work where it may wait for the disk, and then done back here.
+	Read(work func() error, done func())
+	// WantScan asks for a call of Scan when the disk has time.
+	WantScan(*Replica)
+	// Hash computes and keeps a checksum.
+	Hash(id ranges.RangeID, nonce uint64, at ranges.Index, hash func() (uint64, error))
+
+	// ElectionSlot reserves a time at which one replica may campaign.
+	ElectionSlot() clock.Time
+	NewRangeIDs(n int) (first ranges.RangeID, ok bool)
+
+	// Receiving reports whether a snapshot of the range is on its way in.
+	Receiving(ranges.RangeID) bool
+	// Born hands over a part that split off, in batch written. With lead, this
+	// node led the whole, and the part should campaign at once.
+	Born(part *machine.State, written storage.Seq, lead bool)
+	// Removed says that the replica wants to be retired.
+	Removed(*Replica)
+	// Locate returns the route of some replica on this node that holds key.
+	Locate(key []byte) (ranges.Route, bool)
+
+	// Rerouted and Metered say that a leader's Route, or its Report, is new.
+	Rerouted(*Replica)
+	Metered(*Replica)
+	Notify(Event)
+}
+
+// A Checksum is the hash of a replica's state and data at one log position.
+type Checksum struct {
+	Index ranges.Index
+	Sum   uint64
+}
+
+// An EventKind says what an Event is about.
+type EventKind uint8
+
+const (
+	Elected EventKind = iota
+	SteppedDown
+	Stepped       // A step of a move was applied. Every replica says so.
+	MoveDone      // Only the leader says so.
+	MoveAbandoned // Likewise.
+	DidSplit
+	Installed
+	Removed
+	Zombie // A removed replica, on node From, was heard and told so.
+)
+
+func (k EventKind) String() string {
+	return [...]string{"elected", "stepped-down", "stepped", "move-done", "move-abandoned", "split", "installed", "removed", "zombie"}[k]
+}
+
+// An Event is something that happened to a replica, for logs, metrics and checks.
+type Event struct {
+	Kind    EventKind
+	Desc    *ranges.Descriptor // As it is afterwards.
+	Replica ranges.ReplicaID
+	Term    ranges.Term
+	Leader  bool // Whether the replica leads.
+	Reason  string
+
+	// For the steps and the end of a move.
+	Step     ranges.Step
+	Move     ranges.Move
+	From, To ranges.NodeID
+}
+
+// Event returns an event about r, to be filled in.
+func (r *Replica) Event(kind EventKind) Event {
+	return Event{Kind: kind, Desc: r.state.Desc, Replica: r.id, Term: r.term, Leader: r.lead != nil}
+}

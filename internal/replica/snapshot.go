@@ -1,0 +1,100 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/machine"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/storage"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+// A snapshot is a copy of applied state, and so of committed entries only. It is
+// therefore true whoever sends it and whenever it arrives, and needs no leader: a
+// voter that missed a split can be seeded by the very candidate that needs its
+// vote. Raft never sees it. The receiver starts a new Replica from it, which the
+// leader's next probe finds to be further along.
+
+// offerRest is the pause between two offers to the same replica.
+const offerRest = 200 * time.Millisecond
+
+// An offer is a snapshot that is under way, or has only just ended.
+type offer struct {
+	to   ranges.ReplicaID
+	ends clock.Time // Never while it is under way.
+}
+
+func (r *Replica) offering(to ranges.ReplicaID) bool {
+	return slices.Contains(r.offers, offer{to: to, ends: clock.Never})
+}
+
+func (r *Replica) offerSnapshot(id ranges.ReplicaID) {
+	r.offers = slices.DeleteFunc(r.offers, func(o offer) bool { return o.ends <= r.node.Now() })
+	d := r.state.Desc
+	to, isMember := d.Replica(id)
+	if !isMember || slices.ContainsFunc(r.offers, func(o offer) bool { return o.to == id }) {
+		return
+	}
+	priority := ranges.Repair // A voter without data is a copy short.
+	if to.Role == ranges.Learner {
+		if r.lead == nil || id != d.Move.Target {
+			return
+		}
+		priority = d.Move.Priority
+	}
+	r.offers = append(r.offers, offer{to: id, ends: clock.Never})
+	r.node.Offer(wire.Offer{Desc: d, From: r.self(), To: to, Applied: r.state.Applied, Bytes: r.state.Size.Bytes(), Priority: priority})
+}
+
+// SnapshotProgress notes that o is getting on, and reports whether it still should.
+func (r *Replica) SnapshotProgress(o wire.Offer) bool {
+	if r.lead != nil && o.To.ID == r.state.Desc.Move.Target {
+		r.lead.move.progressAt = r.node.Now()
+	}
+	_, isMember := r.state.Desc.Replica(o.To.ID)
+	return isMember && r.life == alive
+}
+
+// OpenSnapshot freezes the applied state for o.
+func (r *Replica) OpenSnapshot(o wire.Offer) ([]storage.Record, storage.View, bool) {
+	if !r.SnapshotProgress(o) {
+		return nil, nil, false
+	}
+	return r.state.Records(), r.node.Engine.View(r.state.Home.Space, r.state.Desc.Span), true
+}
+
+// SnapshotEnded notes the end of o, good or bad. A replica that still needs a
+// snapshot will say so when it is next probed.
+func (r *Replica) SnapshotEnded(o wire.Offer, err error) {
+	if i := slices.Index(r.offers, offer{to: o.To.ID, ends: clock.Never}); i >= 0 {
+		r.offers[i].ends = r.node.Now().Add(offerRest)
+	}
+	if r.lead == nil {
+		return
+	}
+	if o.To.ID == r.state.Desc.Move.Target {
+		r.lead.move.snapshotErr = err
+	}
+	r.recheck(o.To.ID)
+	r.schedule()
+}
+
+// CheckRecords reports whether records are a state that o could have promised.
+func CheckRecords(o wire.Offer, records []storage.Record) error {
+	state, err := machine.Load(storage.Home{Range: o.Desc.ID}, records)
+	if err != nil {
+		return err
+	}
+	if to, ok := state.Desc.On(o.To.Node); !ok || to.ID != o.To.ID || state.Applied < o.Applied {
+		return errors.New("the snapshot is not the one that was offered")
+	}
+	return nil
+}
+
+// Succeed takes over the promise of the incarnation that a snapshot has replaced.
+func (r *Replica) Succeed(previous *Replica) {
+	r.promise, r.hold = previous.promise, max(r.hold, previous.hold)
+}

@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/machine"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+const (
+	// maxEntryBytes ends a batch of writes. The write that crosses it is included.
+	maxEntryBytes = 256 << 10
+
+	// maxUnappliedBytes bounds the log of a leader whose followers take nothing.
+	maxUnappliedBytes = 32 << 20
+
+	// proposalPatience is how long a write may be in the log before its client is
+	// told that the outcome is unknown.
+	proposalPatience = 3 * time.Second
+)
+
+// A proposal is an entry of this term whose clients are waiting.
+type proposal struct {
+	index ranges.Index
+	at    clock.Time
+	calls []call // One for each write of the entry, in order.
+}
+
+// proposeWrites packs the waiting writes into as few entries as it can.
+func (r *Replica) proposeWrites() {
+	for q := &r.writes; len(q.calls) > 0; {
+		budget := r.writeBudget()
+		if budget <= 0 {
+			return
+		}
+		var calls []call
+		n, bytes := 0, 0
+		for ; n < len(q.calls) && bytes < budget; n++ {
+			if c := q.calls[n]; r.admit(c) {
+				calls = append(calls, c)
+				bytes += machine.WriteBytes(c.req)
+			}
+		}
+		q.calls = dropFront(q.calls, n)
+		if len(calls) > 0 {
+			r.lead.move.credit -= int64(bytes)
+			r.proposeBatch(calls)
+		}
+	}
+}
+
+// admit refuses a write that must not enter the log, and reports whether it may.
+func (r *Replica) admit(c call) bool {
+	var code wire.Code
+	switch op := c.req.Op; {
+	case c.req.Deadline < r.node.Now():
+		code = wire.Expired
+	case !r.state.Desc.Span.Contains(c.req.Key):
+		code = wire.WrongRange
+	case r.node.Settings.DiskFull && op != wire.Delete && op != wire.DeleteIfPresent && r.Range() != ranges.SystemRange:
+		code = wire.DiskFull
+	case r.log.BytesAfter(r.state.Applied) > maxUnappliedBytes || r.node.Engine.Backlog() > maxBacklogBytes:
+		code = wire.Overloaded
+	default:
+		return true
+	}
+	r.refuse(c, code)
+	return false
+}
+
+func (r *Replica) proposeBatch(calls []call) {
+	l, now := r.lead, r.node.Now()
+	if l.clockedAt == 0 {
+		l.clockedAt = now // The time between two leaders is not counted: nobody measured it.
+	}
+	elapsed := now.Sub(l.clockedAt).Truncate(time.Millisecond)
+	l.clockedAt = l.clockedAt.Add(elapsed)
+
+	requests := r.node.requests[:0]
+	for _, c := range calls {
+		requests = append(requests, c.req)
+		r.traffic.offer(c.req.Key)
+	}
+	index := r.propose(machine.EncodeWrites(elapsed, requests))
+	clear(requests)
+	r.node.requests = requests
+
+	l.meter.writes += int64(len(calls))
+	l.proposals = append(l.proposals, proposal{index: index, at: now, calls: calls})
+	r.due(l.proposals[0].at.Add(proposalPatience))
+}
+
+// claim returns the calls that wait for entry index, if this replica proposed it.
+func (r *Replica) claim(index ranges.Index) []call {
+	l := r.lead
+	if l == nil || len(l.proposals) == 0 || l.proposals[0].index != index {
+		return nil
+	}
+	calls := l.proposals[0].calls
+	l.proposals = dropFront(l.proposals, 1)
+	return calls
+}
+
+func (r *Replica) expireProposals() {
+	for l := r.lead; len(l.proposals) > 0 && r.due(l.proposals[0].at.Add(proposalPatience)); {
+		r.giveUp(l.proposals[0])
+		l.proposals = dropFront(l.proposals, 1)
+	}
+}
+
+func (r *Replica) giveUp(p proposal) {
+	for _, c := range p.calls {
+		r.answer(c, wire.Response{Code: wire.Unknown})
+	}
+}
