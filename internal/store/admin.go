@@ -1,0 +1,132 @@
+package store
+
+import (
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/replica"
+)
+
+// Orders go to a range's leader. They fail with replica.ErrNotLeader, with
+// replica.ErrBusy, or with a reason for people. Accepted does not mean done.
+
+func (s *Store) order(id ranges.RangeID, give func(*replica.Replica) error) error {
+	if r := s.replicas[id]; r != nil {
+		return give(r)
+	}
+	return replica.ErrNotLeader
+}
+
+// Move starts to move the replica on node from to node to, if the range is still at
+// generation gen. A zero gen is any; a zero from only adds a replica; a zero leader
+// means that it does not matter who leads afterwards.
+func (s *Store) Move(id ranges.RangeID, gen ranges.Generation, from, to ranges.NodeID, p ranges.Priority, leader ranges.NodeID) error {
+	return s.order(id, func(r *replica.Replica) error { return r.Move(gen, from, to, p, leader) })
+}
+
+// CancelMove abandons a range's move.
+func (s *Store) CancelMove(id ranges.RangeID) error {
+	return s.order(id, (*replica.Replica).CancelMove)
+}
+
+// TransferLeader tries to have node to lead the range.
+func (s *Store) TransferLeader(id ranges.RangeID, to ranges.NodeID) error {
+	return s.order(id, func(r *replica.Replica) error { return r.TransferLeader(to) })
+}
+
+// Split cuts a range at ascending keys, and calls done with the parts.
+func (s *Store) Split(id ranges.RangeID, keys []string, done func(parts []*ranges.Descriptor, err error)) {
+	if err := s.order(id, func(r *replica.Replica) error { r.Split(keys, done); return nil }); err != nil {
+		done(nil, err)
+	}
+}
+
+// StartChecksum has all replicas of a range hash themselves at one log position.
+func (s *Store) StartChecksum(id ranges.RangeID, nonce uint64) error {
+	return s.order(id, func(r *replica.Replica) error { return r.StartChecksum(nonce) })
+}
+
+// Checksum returns this node's result of StartChecksum, once there is one.
+func (s *Store) Checksum(id ranges.RangeID, nonce uint64) (replica.Checksum, bool) {
+	sum, ok := s.sums.byID[checksumID{id, nonce}]
+	return sum, ok
+}
+
+// Resign stops the node from campaigning, and starts to hand over some of its
+// leaderships. Call it until it returns 0: the rest have nobody to go to.
+func (s *Store) Resign() (handingOver int) {
+	const atOnce = 256 // More would hold each range's writes for longer.
+	s.node.Resigning = true
+	s.each(func(r *replica.Replica) {
+		if handingOver < atOnce && r.Resign() {
+			handingOver++
+		}
+	})
+	return handingOver
+}
+
+// Changed returns the ranges led here whose route has changed since the last call.
+func (s *Store) Changed() []ranges.Route {
+	var routes []ranges.Route
+	for _, id := range s.changed.drain() {
+		if r := s.replicas[id]; r != nil {
+			routes = append(routes, r.Route())
+		}
+	}
+	return routes
+}
+
+// Active returns the ranges whose Report has changed since the last call.
+func (s *Store) Active() []ranges.RangeID { return s.active.drain() }
+
+// Report returns what this node's replica knows of a range.
+func (s *Store) Report(id ranges.RangeID) (ranges.Report, bool) {
+	if r := s.replicas[id]; r != nil && r.Alive() {
+		return r.Report(), true
+	}
+	return ranges.Report{}, false
+}
+
+// Status returns where this node's replica of a range stands, even one that has been
+// removed and is not yet retired.
+func (s *Store) Status(id ranges.RangeID) (replica.Status, bool) {
+	if r := s.replicas[id]; r != nil {
+		return r.Status(), true
+	}
+	return replica.Status{}, false
+}
+
+// Ranges lists the ranges that have a replica here.
+func (s *Store) Ranges() []ranges.RangeID {
+	ids := make([]ranges.RangeID, 0, len(s.replicas))
+	s.each(func(r *replica.Replica) { ids = append(ids, r.Range()) })
+	return ids
+}
+
+// Leads reports whether this node leads the range and can serve it.
+func (s *Store) Leads(id ranges.RangeID) (ranges.Term, bool) {
+	if r := s.replicas[id]; r != nil {
+		return r.Leads()
+	}
+	return 0, false
+}
+
+// A rangeSet keeps the order in which its members came.
+type rangeSet struct {
+	members map[ranges.RangeID]bool
+	order   []ranges.RangeID
+}
+
+func (s *rangeSet) add(id ranges.RangeID) {
+	if s.members == nil {
+		s.members = map[ranges.RangeID]bool{}
+	}
+	if !s.members[id] {
+		s.members[id] = true
+		s.order = append(s.order, id)
+	}
+}
+
+func (s *rangeSet) drain() []ranges.RangeID {
+	order := s.order
+	*s = rangeSet{}
+	return order
+}

@@ -1,0 +1,184 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/drover-kv/drover/internal/machine"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/replica"
+	"github.com/drover-kv/drover/internal/storage"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+// A replica comes from one of four places: the founding of the cluster, this node's
+// disk, a split, or a snapshot. In each case it starts from applied state, so no
+// replica ever votes without data.
+
+// ErrNotNeeded declines a snapshot that would bring the replica nothing.
+var ErrNotNeeded = errors.New("the replica does not need a snapshot")
+
+var errFenced = errors.New("the replica has been removed from this node")
+
+// Found writes the first, empty replica of a range, before the store is opened.
+func Found(engine storage.Engine, desc *ranges.Descriptor) error {
+	_, err := engine.Stage(desc.ID).Commit(machine.New(0, desc).Records())
+	return err
+}
+
+// load opens the replicas that storage holds. A crash may have left several states
+// of one range, of which the newest is the replica and the rest are garbage.
+func (s *Store) load() error {
+	newest := map[ranges.RangeID]*machine.State{}
+	err := s.node.Engine.Load(func(home storage.Home, records []storage.Record) error {
+		state, err := machine.Load(home, records)
+		if err != nil {
+			return err
+		}
+		self, ok := state.Desc.On(s.node.ID)
+		if !ok {
+			return fmt.Errorf("%v does not belong on %v: is this another node's data?", state.Desc, s.node.ID)
+		}
+		// Replicas of one range share one history, so a later ID has applied more.
+		if other := newest[home.Range]; !s.fenced(home.Range, self.ID) && (other == nil || other.Applied < state.Applied) {
+			newest[home.Range], state = state, other
+		}
+		if state != nil {
+			s.discard(state.Home, state.Desc.Span)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, id := range slices.Sorted(maps.Keys(newest)) {
+		s.add(newest[id], 0)
+	}
+	return nil
+}
+
+func (s *Store) add(state *machine.State, written storage.Seq) *replica.Replica {
+	r := replica.Open(&s.node, state, written)
+	s.replicas[r.Range()] = r
+	s.readable.Store(r.Range(), r)
+	if r.Range() != ranges.SystemRange {
+		s.byStart.Set(r.Desc().Span.Start, r)
+	}
+	return r
+}
+
+// adopt gives a new replica the messages that came before it.
+func (s *Store) adopt(r *replica.Replica) {
+	for _, o := range s.orphans.take(r.Range()) {
+		s.deliver(o.from, &o.msg)
+	}
+}
+
+// born takes a part that has split off. This node may be so far behind that the part
+// has been removed since, or has come by snapshot; then only its data is left.
+func (s *Store) born(part *machine.State, written storage.Seq, lead bool) {
+	id := part.Desc.ID
+	if self, _ := part.Desc.On(s.node.ID); s.replicas[id] != nil || s.fenced(id, self.ID) {
+		s.discard(part.Home, part.Desc.Span)
+		return
+	}
+	r := s.add(part, written)
+	r.Newborn(lead)
+	s.adopt(r)
+}
+
+// Admit decides whether to take the snapshot that o offers. After nil, exactly one
+// of Install and Release must follow; until then the range applies nothing.
+func (s *Store) Admit(o wire.Offer) error {
+	id := o.Desc.ID
+	if listed, ok := o.Desc.On(s.node.ID); !ok || listed.ID != o.To.ID || o.To.Node != s.node.ID {
+		return errors.New("the offer is for another node")
+	}
+	if s.receiving[id] {
+		return replica.ErrBusy
+	}
+	if s.fenced(id, o.To.ID) {
+		return errFenced
+	}
+	s.Learn(o.Desc)
+	s.retireRemoved()
+	if r := s.replicas[id]; r != nil {
+		if r.Alive() && r.Committed() >= o.Applied {
+			return ErrNotNeeded
+		}
+		if !r.Alive() || !r.Retirable() {
+			return replica.ErrBusy
+		}
+	}
+	s.receiving[id] = true
+	return nil
+}
+
+// Release ends an admitted snapshot that did not arrive.
+func (s *Store) Release(o wire.Offer) {
+	delete(s.receiving, o.Desc.ID)
+	if r := s.replicas[o.Desc.ID]; r != nil {
+		r.Wake()
+	}
+}
+
+// Install makes a replica of an admitted snapshot, which is durable at home.
+func (s *Store) Install(o wire.Offer, home storage.Home, records []storage.Record) error {
+	defer s.Release(o)
+	state, err := machine.Load(home, records)
+	if err != nil {
+		return err
+	}
+	old := s.replicas[o.Desc.ID]
+	same := old != nil && old.ID() == o.To.ID
+	if s.fenced(o.Desc.ID, o.To.ID) || (same && !old.Alive()) {
+		s.discard(home, state.Desc.Span)
+		return errFenced
+	}
+	if same && old.Applied() >= state.Applied {
+		s.discard(home, state.Desc.Span)
+		return nil
+	}
+	if old != nil {
+		old.Close()
+		s.discard(old.Home(), old.Desc().Span)
+	}
+	r := s.add(state, 0)
+	if same {
+		r.Succeed(old)
+	}
+	s.env.Notify(r.Event(replica.Installed))
+	s.adopt(r)
+	return nil
+}
+
+// sender returns the replica that made offer o, if it is still here.
+func (s *Store) sender(o wire.Offer) *replica.Replica {
+	if r := s.replicas[o.Desc.ID]; r != nil && r.ID() == o.From.ID {
+		return r
+	}
+	return nil
+}
+
+// OpenSnapshot freezes what o offered. The caller must close the view.
+func (s *Store) OpenSnapshot(o wire.Offer) (records []storage.Record, data storage.View, ok bool) {
+	if r := s.sender(o); r != nil {
+		return r.OpenSnapshot(o)
+	}
+	return nil, nil, false
+}
+
+// SnapshotProgress notes that o is getting on, and reports whether it still should.
+func (s *Store) SnapshotProgress(o wire.Offer) (wanted bool) {
+	r := s.sender(o)
+	return r != nil && r.SnapshotProgress(o)
+}
+
+// SnapshotEnded says that the transfer of o is over, for whatever reason.
+func (s *Store) SnapshotEnded(o wire.Offer, err error) {
+	if r := s.sender(o); r != nil {
+		r.SnapshotEnded(o, err)
+	}
+}

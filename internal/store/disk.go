@@ -1,0 +1,139 @@
+package store
+
+import (
+	"time"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/raftlog"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/replica"
+	"github.com/drover-kv/drover/internal/storage"
+)
+
+const (
+	// maxUnsyncedBytes is how far the log may fall behind before appends are dropped.
+	maxUnsyncedBytes = 64 << 20
+
+	// stalledAfter is how long the disk may stand still before the node stops
+	// asking for support, and so loses its leaderships.
+	stalledAfter = 500 * time.Millisecond
+
+	// upkeepEvery is how often the log is reclaimed, and records that nobody waits
+	// for are synced.
+	upkeepEvery = 50 * time.Millisecond
+
+	// flushAfter is how long the log waits for storage to flush by itself.
+	flushAfter = 10 * time.Second
+)
+
+// disk shares the log among the replicas, and watches that the disk moves.
+type disk struct {
+	waiters      []syncWaiter
+	syncingSince clock.Time // Zero unless a sync is in flight.
+	stalled      bool
+
+	backlog   int64
+	backlogAt clock.Time // When storage last had little to do, or got some done.
+
+	upkeepAt      clock.Time
+	upkeptThrough raftlog.Position
+	choring       bool
+	unflushedAt   clock.Time  // Since when the log has waited for a flush, or zero.
+	awaited       storage.Seq // What was durable then.
+}
+
+type syncWaiter struct {
+	through raftlog.Position
+	replica *replica.Replica
+}
+
+func (s *Store) tendDisk(now clock.Time) clock.Time {
+	d, log := &s.disk, s.node.Log
+	upkeep := now >= d.upkeepAt
+	if upkeep {
+		s.reclaimLog(now)
+	}
+	if len(d.waiters) > 0 || upkeep {
+		s.syncLog(now)
+	}
+
+	// Storage that is far behind makes the replicas wait, so its backlog stops
+	// growing. Only a fall shows that it is moving.
+	const littleBacklog = 16 << 20
+	backlog := s.node.Engine.Backlog()
+	if backlog < littleBacklog || backlog < d.backlog {
+		d.backlogAt = now
+	}
+	d.backlog = backlog
+	d.stalled = now.Sub(d.backlogAt) > 4*stalledAfter || (d.syncingSince != 0 && now.Sub(d.syncingSince) > stalledAfter)
+
+	if log.Appended() == d.upkeptThrough && log.Unsynced() == 0 && d.upkeepAt > now {
+		return clock.Never // The turns that beats cause are enough for an idle log.
+	}
+	return d.upkeepAt
+}
+
+// syncLog starts a sync of all that has been appended. What arrives during one sync
+// shares the next, so batches grow with the load and need no tuning.
+func (s *Store) syncLog(now clock.Time) {
+	d, log := &s.disk, s.node.Log
+	batch := log.Seal()
+	if batch == nil {
+		return
+	}
+	d.syncingSince = now
+	s.env.Run(SyncLog, batch.Write, func() {
+		log.Finish(batch)
+		d.syncingSince = 0
+		waiting := d.waiters[:0]
+		for _, w := range d.waiters {
+			if w.through <= log.Synced() {
+				w.replica.Wake()
+			} else {
+				waiting = append(waiting, w)
+			}
+		}
+		clear(d.waiters[len(waiting):])
+		d.waiters = waiting
+	})
+}
+
+func (s *Store) reclaimLog(now clock.Time) {
+	d, log := &s.disk, s.node.Log
+	var wantsFlush, forced bool
+	result := log.Reclaim(func(g *raftlog.Group, force bool) ranges.Index {
+		r := s.replicas[g.ID()]
+		if r == nil {
+			return 0 // It may be born again, from a split that a crash undid.
+		}
+		through, unflushed := r.TruncateThrough(force)
+		wantsFlush, forced = wantsFlush || unflushed, forced || force
+		return through
+	})
+	d.upkeepAt, d.upkeptThrough = now.Add(upkeepEvery), log.Appended()
+	if result.More {
+		d.upkeepAt = now.Add(time.Millisecond)
+	}
+
+	// A busy node flushes soon enough by itself, and in larger pieces.
+	switch {
+	case wantsFlush && d.unflushedAt == 0:
+		d.unflushedAt, d.awaited = now, s.node.Engine.Durable()
+	case d.awaited != s.node.Engine.Durable():
+		d.unflushedAt = 0
+	}
+	if (wantsFlush && forced) || (d.unflushedAt != 0 && now.Sub(d.unflushedAt) > flushAfter) {
+		d.unflushedAt = 0
+		s.node.Engine.Flush()
+	}
+
+	if !d.choring {
+		if chore := log.Chore(); chore != nil {
+			d.choring = true
+			s.env.Run(Background, chore.Do, func() {
+				log.FinishChore(chore)
+				d.choring = false
+			})
+		}
+	}
+}

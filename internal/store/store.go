@@ -1,0 +1,153 @@
+// Package store is all the replicas of one node: it gives them their turns, routes
+// to them, shares the disk among them, and sees to their births and ends.
+//
+// One goroutine, the loop, owns a Store. It makes any number of calls, and then
+// calls Turn, which does the work that they caused in a batch: one log sync and one
+// send per peer. Only TryRead may be called from elsewhere. A Store never blocks
+// and starts no goroutine; the world reaches it through Env, so the simulator runs
+// the same code that ships.
+package store
+
+import (
+	"math/rand/v2"
+	"sync"
+
+	"github.com/tidwall/btree"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/liveness"
+	"github.com/drover-kv/drover/internal/raftlog"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/replica"
+	"github.com/drover-kv/drover/internal/storage"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+// Config is what a store is started with.
+type Config struct {
+	Node        ranges.NodeID
+	Boot        wire.Boot // From 1, and greater at every start.
+	QuorumReads bool
+	Rand        *rand.Rand
+}
+
+// Settings are what may change while it runs.
+type Settings = replica.Settings
+
+// A Job is a kind of work that waits for the disk.
+type Job uint8
+
+const (
+	SyncLog    Job = iota // One at a time, and every write waits for it.
+	Read                  // Short, and many at once.
+	Background            // Long, and few at once.
+)
+
+// Env is the world outside a store. No method blocks, or calls the store back
+// before it returns.
+type Env interface {
+	// Now reads the node's clock. Any goroutine may call it.
+	Now() clock.Time
+	// Send takes msgs over, and may lose them. A beat always comes alone.
+	Send(to ranges.NodeID, msgs []wire.Message)
+	// Run runs work off the loop and then done on it. If work fails, the node stops.
+	Run(job Job, work func() error, done func())
+	// OfferSnapshot starts a transfer, which ends in one call of SnapshotEnded.
+	OfferSnapshot(wire.Offer)
+	// NewRangeIDs returns n consecutive IDs that the cluster has never used.
+	NewRangeIDs(n int) (first ranges.RangeID, ok bool)
+	Notify(replica.Event)
+}
+
+// A Store is one node's replicas.
+//
+// Invariant: replicas, readable and byStart hold the same replicas (byStart
+// without the system range), at most one for each range, and none that its range's
+// log fences.
+type Store struct {
+	env  Env
+	boot wire.Boot
+	node replica.Node
+	now  clock.Time // Zero when it must be read afresh.
+
+	replicas map[ranges.RangeID]*replica.Replica
+	readable sync.Map // The same, for TryRead.
+	byStart  btree.Map[string, *replica.Replica]
+
+	turns    turns
+	disk     disk
+	outbox   outbox
+	orphans  orphans
+	forwards forwards
+	cleanup  cleanup
+	scans    scans
+	sums     checksums
+
+	receiving       map[ranges.RangeID]bool
+	changed, active rangeSet
+}
+
+// Open starts a store from what its log and its storage hold.
+func Open(cfg Config, env Env, log *raftlog.Log, engine storage.Engine) (*Store, error) {
+	s := &Store{
+		env:       env,
+		boot:      cfg.Boot,
+		replicas:  map[ranges.RangeID]*replica.Replica{},
+		receiving: map[ranges.RangeID]bool{},
+	}
+	s.node = replica.Node{
+		Host:        (*host)(s),
+		ID:          cfg.Node,
+		Log:         log,
+		Engine:      engine,
+		Peers:       liveness.New(cfg.Boot, env.Now(), (*watcher)(s)),
+		Rand:        cfg.Rand,
+		QuorumReads: cfg.QuorumReads,
+	}
+	if err := s.load(); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// Configure changes the settings.
+func (s *Store) Configure(settings Settings) {
+	before := s.node.Settings
+	s.node.Settings = settings
+	if settings.RangeBytes != before.RangeBytes || len(settings.KeepWhole) != len(before.KeepWhole) {
+		s.each((*replica.Replica).Wake) // Some may now be too large.
+	}
+}
+
+// each visits every replica, in the same order in every run. It is for rare events.
+func (s *Store) each(visit func(*replica.Replica)) {
+	if system := s.replicas[ranges.SystemRange]; system != nil {
+		visit(system)
+	}
+	for _, r := range s.byStart.Values() {
+		visit(r)
+	}
+}
+
+// Stats is a summary of a store.
+type Stats struct {
+	Replicas, Leaders int
+	Garbage           int   // Removed replicas whose data is not yet deleted.
+	Receiving         int   // Snapshots on their way in.
+	PendingBytes      int64 // In requests not yet answered.
+	Stalled           bool  // The disk is not moving, so the node asks for no support.
+	MessagesSent      uint64
+}
+
+// Stats returns a summary, at no cost.
+func (s *Store) Stats() Stats {
+	return Stats{
+		Replicas:     len(s.replicas),
+		Leaders:      s.node.Leaders,
+		Garbage:      len(s.cleanup.removed) + len(s.cleanup.garbage),
+		Receiving:    len(s.receiving),
+		PendingBytes: s.node.PendingBytes,
+		Stalled:      s.disk.stalled,
+		MessagesSent: s.outbox.sent,
+	}
+}
