@@ -58,7 +58,7 @@ type DB struct {
 	cause   atomic.Pointer[error] // Why the DB stopped; set before stopped closes.
 	stopped chan struct{}
 	wedge   sync.Once
-	wedged  chan struct{} // Closed once Pebble has given up while holding its locks.
+	wedged  chan struct{} // Closed by halt, after which Pebble cannot be closed.
 }
 
 var _ Engine = (*DB)(nil)
@@ -73,7 +73,7 @@ func Open(dir string, opts Options) (*DB, error) {
 		stopped: make(chan struct{}), wedged: make(chan struct{}),
 	}
 	defer db.cache.Unref() // Pebble holds its own reference.
-	db.fs = &carefulFS{opts.FS, db.fail}
+	db.fs = &carefulFS{opts.FS, db}
 	db.queue.init()
 	if err := db.unlessWedged(db.open); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", dir, err)
@@ -149,6 +149,13 @@ func (db *DB) fail(err error) error {
 		go db.opts.OnFatal(err)
 	}
 	return err
+}
+
+// halt is fail for a goroutine that must not go back into Pebble.
+func (db *DB) halt(err error) {
+	_ = db.fail(err)
+	db.wedge.Do(func() { close(db.wedged) })
+	select {}
 }
 
 // unlessWedged runs f, and gives up on it if Pebble will never return.

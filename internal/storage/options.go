@@ -27,6 +27,9 @@ type Options struct {
 	// node must stop, since nothing that it writes will become durable.
 	OnFatal func(error)
 
+	// InlineValues keeps all values beside their keys, to compare the layouts.
+	InlineValues bool
+
 	// Logger gets the trouble that the DB can outlast.
 	Logger *slog.Logger
 }
@@ -88,7 +91,7 @@ func (db *DB) pebbleOptions() *pebble.Options {
 	x.CompactionGarbageFractionForMaxConcurrency = func() float64 { return 0 } // Nor drops a burst.
 	x.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
-			Enabled:               true,
+			Enabled:               !db.opts.InlineValues,
 			MinimumSize:           256,
 			MaxBlobReferenceDepth: 32,
 			RewriteMinimumAge:     time.Minute,
@@ -145,7 +148,5 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 
 // Fatalf must not return, as Pebble would carry on as if the write had worked.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
-	_ = l.db.fail(fmt.Errorf(format, args...))
-	l.db.wedge.Do(func() { close(l.db.wedged) })
-	select {}
+	l.db.halt(fmt.Errorf(format, args...))
 }

@@ -34,12 +34,12 @@ func (db *DB) Get(space Space, key, buf []byte) ([]byte, bool, error) {
 	if errors.Is(err, pebble.ErrNotFound) {
 		return buf, false, nil
 	} else if err != nil {
-		return buf, false, err
+		return buf, false, db.noteDamage(err)
 	}
 	result := append(buf, value...)
 	// Pebble reports a value that it could not fetch only here.
 	if err := closer.Close(); err != nil {
-		return buf, false, err
+		return buf, false, db.noteDamage(err)
 	}
 	return result, true, nil
 }
@@ -101,7 +101,7 @@ func (db *DB) merge(space Space, span ranges.Span, visit pairVisitor) error {
 			stored = it.Next()
 		}
 	}
-	return closeIter(it, err)
+	return db.noteDamage(closeIter(it, err))
 }
 
 // freeze returns an iterator over span, and the writes that it may lack.
@@ -129,6 +129,15 @@ func (db *DB) freeze(space Space, span ranges.Span) (*pebble.Iterator, cursor, e
 			return nil, cursor{}, err
 		}
 	}
+}
+
+// noteDamage stops the DB if err is damage, and returns err. Pebble's own
+// listener is not told of damage in separated values.
+func (db *DB) noteDamage(err error) error {
+	if err != nil && IsDamaged(err) {
+		return db.fail(err)
+	}
+	return err
 }
 
 // closeIter returns err, or else the error that ended it early.
@@ -166,7 +175,7 @@ func (db *DB) Load(visit func(Home, []Record) error) error {
 			err = visit(home, records)
 		}
 	}
-	return closeIter(it, err)
+	return db.noteDamage(closeIter(it, err))
 }
 
 // readHome reads the records of the home that it has reached, and moves past.

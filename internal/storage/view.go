@@ -43,7 +43,7 @@ func (v *view) Scan(visit func(key, value []byte) bool) error {
 	for lower != nil && err == nil {
 		lower, err = v.scanAWhile(lower, upper, visit)
 	}
-	return err
+	return v.db.noteDamage(err)
 }
 
 // scanAWhile returns the key at which to go on, or nil at the end.

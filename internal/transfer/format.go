@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/codec"
-	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/storage"
 	"github.com/drover-kv/drover/internal/transfer/pace"
 	"github.com/drover-kv/drover/internal/wire"
@@ -24,11 +23,7 @@ import (
 const maxRecordBytes = 256 << 20
 
 func appendOffer(b []byte, o wire.Offer, normal pace.Latencies) []byte {
-	b = o.Desc.Append(b)
-	for _, r := range []ranges.Replica{o.From, o.To} {
-		b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, r.ID), r.Node), r.Role)
-	}
-	b = codec.AppendUint(codec.AppendInt(codec.AppendUint(b, o.Applied), o.Bytes), o.Priority)
+	b = o.Append(b)
 	for _, latency := range normal {
 		b = codec.AppendInt(b, latency)
 	}
@@ -37,17 +32,10 @@ func appendOffer(b []byte, o wire.Offer, normal pace.Latencies) []byte {
 
 func readOffer(payload []byte) (o wire.Offer, normal pace.Latencies, err error) {
 	r := codec.NewReader(payload)
-	o.Desc = ranges.ReadDescriptor(r)
-	for _, replica := range []*ranges.Replica{&o.From, &o.To} {
-		*replica = ranges.Replica{ID: codec.Uint[ranges.ReplicaID](r), Node: codec.Uint[ranges.NodeID](r), Role: codec.Uint[ranges.Role](r)}
-	}
-	o.Applied, o.Bytes, o.Priority = codec.Uint[ranges.Index](r), r.Int(), codec.Uint[ranges.Priority](r)
+	o = wire.ReadOffer(r)
 	o.Bytes = min(max(o.Bytes, 0), 1<<50) // An estimate may be anything; sums of them must not overflow.
 	for s := range normal {
 		normal[s] = min(time.Duration(r.Int()), patience)
-	}
-	if o.Priority > ranges.Repair || max(o.From.Role, o.To.Role) > ranges.Outgoing {
-		r.Fail()
 	}
 	return o, normal, r.Close()
 }

@@ -81,15 +81,31 @@ func (t *Transfers) receive(from ranges.NodeID, l *link, payload []byte) error {
 	if t.reservedBytes.Add(o.Bytes) > t.cfg.Room() {
 		return errDiskFull
 	}
-	if err := t.ask(func(s Store) error { return s.Admit(o) }); err != nil {
+	return t.admitAndInstall(l, o)
+}
+
+func (t *Transfers) admitAndInstall(l *link, o wire.Offer) error {
+	admitted := false // Only the loop touches it, as Close may end our wait for Admit.
+	defer t.cfg.Do(func(s Store) {
+		if admitted {
+			s.Release(o)
+		}
+	})
+	if err := t.ask(func(s Store) error {
+		err := s.Admit(o)
+		admitted = err == nil
+		return err
+	}); err != nil {
 		return err
 	}
 	home, records, err := t.download(l, o)
 	if err != nil {
-		t.cfg.Do(func(s Store) { s.Release(o) })
 		return err
 	}
-	return t.ask(func(s Store) error { return s.Install(o, home, records) })
+	return t.ask(func(s Store) error {
+		admitted = false
+		return s.Install(o, home, records)
+	})
 }
 
 // ask runs f on the protocol loop and returns its error.

@@ -53,11 +53,11 @@ func (t *Transfers) send(o wire.Offer) error {
 	defer s.to.slots.release(slot)
 	defer func() { t.releaseTarget(s.to, s.link) }()
 
-	heard := s.to.heard.Load()
+	signs := s.to.signsOfLife.Load()
 	if err := await(t.ctx, slot.granted, func() error {
-		// Waiting is progress only while the receiver is alive.
-		before := heard
-		if heard = s.to.heard.Load(); heard == before {
+		// Waiting is progress only while the streams ahead are alive.
+		before := signs
+		if signs = s.to.signsOfLife.Load(); signs == before {
 			return nil
 		}
 		return s.reportProgress()
@@ -119,6 +119,11 @@ func (s *sender) stream() error {
 		ok      bool
 	)
 	if err := s.onLoop(func(st Store) { records, data, ok = st.OpenSnapshot(s.offer) }); err != nil {
+		s.cfg.Do(func(Store) {
+			if ok {
+				data.Close()
+			}
+		})
 		return err
 	} else if !ok {
 		return ErrUnwanted
@@ -172,6 +177,7 @@ func (s *sender) takeGrant() error {
 }
 
 func (s *sender) stayAlive() error {
+	s.to.signsOfLife.Add(1)
 	if err := s.reportProgress(); err != nil {
 		return err
 	}
@@ -199,7 +205,7 @@ func (s *sender) hear() (kind, error) {
 		return 0, err
 	}
 	s.answered = true
-	s.to.heard.Add(1)
+	s.to.signsOfLife.Add(1)
 	switch k {
 	case kindRefused:
 		return 0, fmt.Errorf("refused: %s", payload)

@@ -15,8 +15,8 @@ const idleLife = 5 * time.Second
 
 // A target is a node that offers are being made to.
 type target struct {
-	slots slots         // Offers past these wait here, without a connection.
-	heard atomic.Uint64 // Frames, over all connections.
+	slots       slots         // Offers past these wait here, without a connection.
+	signsOfLife atomic.Uint64 // From any of the streams that hold the slots.
 
 	// Under Transfers.mu.
 	offers int

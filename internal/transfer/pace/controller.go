@@ -33,7 +33,8 @@ const (
 	brake    = 0.5
 
 	memoryWindows = 240 // Normal is learned from the last minute of quiet,
-	leastWindows  = 8   // and from no less than this.
+	leastWindows  = 8   // and from no less than this,
+	recentWindows = 24  // or from only this much, if most of it was above normal.
 	settleWindows = 2   // The effects of moving outlast it by this much.
 )
 
@@ -139,11 +140,11 @@ func (c *Controller) Step(w Window) {
 	}
 }
 
-// learn updates what is normal. Time at the floor counts as quiet: latency that
+// learn updates what is normal. Time near the floor counts as quiet: latency that
 // backing off did not cure is not ours, and would otherwise hold moves at the
 // floor for as long as the load that causes it lasts.
 func (c *Controller) learn(w Window) {
-	if w.Moved > 0 && c.rate > Floor {
+	if w.Moved > 0 && c.rate > Floor*3/2 {
 		c.quietFor = 0
 		return
 	}
@@ -154,14 +155,21 @@ func (c *Controller) learn(w Window) {
 		if latency == 0 {
 			continue
 		}
-		if len(c.quiet[s]) == memoryWindows {
-			c.quiet[s] = slices.Delete(c.quiet[s], 0, 1)
+		quiet := append(c.quiet[s], latency)
+		keep := memoryWindows
+		recent := quiet[max(len(quiet)-recentWindows, 0):]
+		if quantile(recent, 0.25) > c.own[s] && len(recent) == recentWindows {
+			keep = recentWindows // The load has risen, and older windows mislead.
 		}
-		c.quiet[s] = append(c.quiet[s], latency)
-		if n := len(c.quiet[s]); n >= leastWindows {
-			c.own[s] = slices.Sorted(slices.Values(c.quiet[s]))[n*4/5]
+		c.quiet[s] = slices.Delete(quiet, 0, max(len(quiet)-keep, 0))
+		if len(c.quiet[s]) >= leastWindows {
+			c.own[s] = quantile(c.quiet[s], 0.8)
 		}
 	}
+}
+
+func quantile(samples []time.Duration, q float64) time.Duration {
+	return slices.Sorted(slices.Values(samples))[int(q*float64(len(samples)))]
 }
 
 // judge returns what w says the rate should be multiplied by.

@@ -1,0 +1,129 @@
+package pace
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/storage"
+)
+
+const mb Rate = 1 << 20
+
+// A plant is a node whose write latency doubles for each 20% by which moves
+// exceed what it has to spare.
+type plant struct {
+	*Controller
+	rng    *rand.Rand
+	normal time.Duration
+	spare  Rate
+	health storage.Health
+}
+
+// newPlant has been quiet for a minute.
+func newPlant(spare Rate) *plant {
+	p := &plant{Controller: NewController(), rng: rand.New(rand.NewPCG(1, 2)), normal: 3 * time.Millisecond, spare: spare}
+	p.run(time.Minute, 0)
+	return p
+}
+
+// run moves as much of demand as is allowed, and returns the mean rate.
+func (p *plant) run(d time.Duration, demand Rate) (mean Rate) {
+	windows := int(d / Period)
+	for range windows {
+		moved := min(p.rate, demand)
+		factor := (0.8 + 0.4*p.rng.Float64()) * math.Pow(2, max(float64(moved/p.spare)-1, 0)*5)
+		if p.rng.IntN(10) == 0 {
+			factor *= 4 // A flush or a collection, whatever moves.
+		}
+		p.Step(Window{Latencies{Write: time.Duration(float64(p.normal) * factor)}, p.health, moved})
+		mean += moved / Rate(windows)
+	}
+	return mean
+}
+
+func within(t *testing.T, what string, got, least, most Rate) {
+	t.Helper()
+	if got < least || got > most {
+		t.Errorf("%s: %.1f MiB/s, want %.1f to %.1f", what, got/mb, least/mb, most/mb)
+	}
+}
+
+func TestFindsTheSpareCapacityDespiteNoise(t *testing.T) {
+	for _, spare := range []Rate{15 * mb, 80 * mb, 400 * mb} {
+		p := newPlant(spare)
+		p.run(30*time.Second, ceiling)
+		within(t, "settled", p.run(5*time.Minute, ceiling), spare*0.8, spare*1.1)
+	}
+}
+
+func TestBacksOffWhenCapacityFalls(t *testing.T) {
+	p := newPlant(100 * mb)
+	p.run(time.Minute, ceiling)
+	p.spare = 20 * mb
+	p.run(3*time.Second, ceiling)
+	within(t, "after 3 s", p.rate, Floor, 25*mb)
+}
+
+func TestLatencyThatIsNotOursBecomesNormal(t *testing.T) {
+	p := newPlant(80 * mb)
+	p.normal *= 5
+	within(t, "at first", p.run(10*time.Second, ceiling), Floor, 12*mb)
+	p.run(30*time.Second, ceiling)
+	within(t, "later", p.run(time.Minute, ceiling), 50*mb, 90*mb)
+}
+
+func TestUnusedRateIsNotRaised(t *testing.T) {
+	p := newPlant(ceiling)
+	p.run(time.Minute, 20*mb)
+	within(t, "rate", p.rate, Floor, 33*mb)
+}
+
+func TestEachSignOfTroubleLeadsToTheFloor(t *testing.T) {
+	for _, w := range []Window{
+		{Latencies: Latencies{Write: time.Second}},
+		{Latencies: Latencies{Sync: time.Second}},
+		{Latencies: Latencies{Lag: time.Second}},
+		{Health: storage.Health{Sublevels: 15}},
+		{Health: storage.Health{DebtBytes: 8 << 30}},
+		{Health: storage.Health{BacklogBytes: 64 << 20}},
+		{Health: storage.Health{Stalled: true}},
+	} {
+		c := NewController()
+		for range 8 {
+			w.Moved = c.rate
+			c.Step(w)
+		}
+		if rate, reason := c.Rate(); rate != Floor || reason == "" {
+			t.Errorf("%+v: %v, %q", w, rate, reason)
+		}
+	}
+}
+
+func TestFixedRateYieldsOnlyToStorage(t *testing.T) {
+	p := newPlant(16 * mb)
+	p.Fix(32 * mb)
+	within(t, "with high latency", p.run(time.Minute, ceiling), 31.9*mb, 32.1*mb)
+	p.health.Stalled = true
+	p.run(time.Second, ceiling)
+	within(t, "stalled", p.rate, Floor, Floor)
+	p.Fix(mb)
+	within(t, "below the floor", p.run(time.Minute, ceiling), 0.99*mb, 1.01*mb)
+}
+
+func TestMeterReportsTheNinetyNinthPercentile(t *testing.T) {
+	var m Meter
+	for _, slow := range []time.Duration{20 * time.Microsecond, 3 * time.Millisecond, 7 * time.Second} {
+		for i := range 1000 {
+			m.Observe(Write, map[bool]time.Duration{true: slow, false: -1}[i < 8])
+		}
+		for range 5 {
+			m.Observe(Write, time.Hour)
+		}
+		m.Observe(Sync, slow) // Too few to say anything.
+		if got := m.Take(); got[Write] < slow || got[Write] > slow+slow/16 || got[Sync] != 0 {
+			t.Errorf("%v for %v", got, slow)
+		}
+	}
+}

@@ -1,0 +1,288 @@
+package transfer
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/storage"
+	"github.com/drover-kv/drover/internal/transfer/pace"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+// scenario runs f on a fake clock, with node 1 to send and node 2 to receive.
+func scenario(t *testing.T, f func(t *testing.T, n *network, from, to *peer)) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		f(t, n, n.add(1), n.add(2))
+	})
+}
+
+func succeeds(t testing.TB, sends ...*send) {
+	t.Helper()
+	for _, s := range sends {
+		if err := <-s.ended; err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func fails(t *testing.T, s *send, with string) {
+	t.Helper()
+	if err := <-s.ended; err == nil || !strings.Contains(err.Error(), with) {
+		t.Fatalf("ended with %v, want %q", err, with)
+	}
+}
+
+func between(t *testing.T, start time.Time, least, most time.Duration) {
+	t.Helper()
+	if took := time.Since(start); took < least || took > most {
+		t.Errorf("took %v of the fake clock, want %v to %v", took, least, most)
+	}
+}
+
+func TestSnapshotsOfAnyShapeShareAConnection(t *testing.T) {
+	scenario(t, func(t *testing.T, n *network, from, to *peer) {
+		for i, data := range []pattern{{}, {pairs: 9000}, {pairs: 570, valueBytes: 1000}, {pairs: 3, valueBytes: wire.MaxValueBytes}} {
+			id := ranges.RangeID(i + 2)
+			succeeds(t, from.offer(id, 2, data, ranges.Balance))
+			to.holds(id, data)
+		}
+		if n.dials != 1 {
+			t.Errorf("%d connections", n.dials)
+		}
+		n.cut() // As when the receiver restarts.
+		succeeds(t, from.offer(9, 2, megabytes(1), ranges.Balance))
+	})
+}
+
+func TestDataIsOpenedOnlyAfterTheGrant(t *testing.T) {
+	scenario(t, func(t *testing.T, _ *network, from, to *peer) {
+		to.refusal = errNotNeeded
+		declined := from.offer(2, 2, megabytes(1), ranges.Balance)
+		succeeds(t, declined)
+		to.do(func() { to.refusal = errors.New("busy splitting") })
+		refused := from.offer(3, 2, megabytes(1), ranges.Balance)
+		fails(t, refused, "busy splitting")
+		if declined.opened || refused.opened {
+			t.Error("opened")
+		}
+		fails(t, from.offer(4, 7, megabytes(1), ranges.Balance), "snapshot to n7")
+	})
+}
+
+func TestNearlyFullDiskTakesNothing(t *testing.T) {
+	scenario(t, func(t *testing.T, _ *network, from, to *peer) {
+		to.room.Store(30 << 20)
+		fails(t, from.offer(2, 2, megabytes(40), ranges.Repair), "nearly full")
+		first := from.offer(3, 2, megabytes(20), ranges.Balance)
+		synctest.Wait()
+		fails(t, from.offer(4, 2, megabytes(20), ranges.Balance), "nearly full") // The room is spoken for.
+		to.room.Store(-1)
+		fails(t, first, "nearly full")
+		to.holdsNothing()
+	})
+}
+
+func TestBadSnapshotIsNeverStored(t *testing.T) {
+	at := func(target int, change func([]byte) []byte) func(bool, int, []byte) []byte {
+		return func(toReceiver bool, offset int, b []byte) []byte {
+			if toReceiver && offset <= target && target < offset+len(b) {
+				return change(b)
+			}
+			return b
+		}
+	}
+	for name, tamper := range map[string]func(bool, int, []byte) []byte{
+		"flipped bit":    at(300_000, func(b []byte) []byte { b[len(b)/2] ^= 1; return b }),
+		"lost frame":     at(300_000, func([]byte) []byte { return nil }),
+		"repeated frame": at(300_000, func(b []byte) []byte { return append(b, b...) }),
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(t *testing.T, n *network, from, to *peer) {
+				n.tamper = tamper
+				fails(t, from.offer(2, 2, megabytes(2), ranges.Balance), "damaged")
+				to.holdsNothing()
+			})
+		})
+	}
+	scenario(t, func(t *testing.T, _ *network, from, to *peer) {
+		// The chunks before the error end exactly with a pair, and look complete.
+		torn := pattern{pairs: 1, valueBytes: chunkBytes - 21, err: errors.New("bad block")}
+		fails(t, from.offer(2, 2, torn, ranges.Balance), "bad block")
+		narrow := newOffer(3, 1, 2, 0, ranges.Balance)
+		narrow.Desc.Span.End = "k000000005"
+		fails(t, from.start(narrow, func() storage.View { return megabytes(1) }), "outside")
+		fails(t, from.start(newOffer(4, 9, 2, 0, ranges.Balance), nil), "in the name of")
+		synctest.Wait()
+		to.holdsNothing()
+	})
+}
+
+func TestEitherEndSetsThePace(t *testing.T) {
+	for _, atSender := range []bool{true, false} {
+		scenario(t, func(t *testing.T, n *network, from, to *peer) {
+			slow := to
+			if atSender {
+				slow = from
+			}
+			slow.SetRate(2 << 20)
+			start := time.Now()
+			succeeds(t, from.offer(2, 2, megabytes(10), ranges.Balance), from.offer(3, 2, megabytes(10), ranges.Balance))
+			between(t, start, 9900*time.Millisecond, 10500*time.Millisecond)
+		})
+	}
+}
+
+func TestOnlySilenceEndsATransfer(t *testing.T) {
+	for _, atSender := range []bool{true, false} {
+		scenario(t, func(t *testing.T, n *network, from, to *peer) {
+			map[bool]*peer{true: from, false: to}[atSender].SetRate(2 << 10) // A chunk in 32 s.
+			other := n.add(3)
+			other.SetRate(2 << 10)
+			var sends []*send
+			for id := range ranges.RangeID(3 * maxStreams) { // They queue at both ends.
+				sender := []*peer{from, from, other}[id%3]
+				sends = append(sends, sender.offer(id+2, 2, pattern{pairs: 100, valueBytes: 1000}, ranges.Balance))
+			}
+			succeeds(t, sends...)
+			for _, s := range sends {
+				if s.longest > 3*keepAlive {
+					t.Errorf("the store heard of no progress for %v", s.longest)
+				}
+			}
+			if to.mostAdmit != maxStreams {
+				t.Errorf("%d streams at once", to.mostAdmit)
+			}
+		})
+	}
+	scenario(t, func(t *testing.T, n *network, from, to *peer) {
+		var silent atomic.Bool
+		n.tamper = func(_ bool, offset int, b []byte) []byte {
+			if silent.Load() || offset > 1<<20 {
+				silent.Store(true)
+				return nil
+			}
+			return b
+		}
+		start := time.Now()
+		if err := <-from.offer(2, 2, megabytes(4), ranges.Balance).ended; !errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, io.ErrUnexpectedEOF) {
+			t.Error(err)
+		}
+		between(t, start, patience, patience+time.Second)
+		to.holdsNothing()
+	})
+}
+
+func TestRepairOvertakesASlowRebalance(t *testing.T) {
+	scenario(t, func(t *testing.T, _ *network, from, to *peer) {
+		to.SetRate(4 << 20)
+		var balancing []*send
+		for id := range ranges.RangeID(maxStreams + 2) {
+			balancing = append(balancing, from.offer(id+10, 2, megabytes(20), ranges.Balance))
+		}
+		time.Sleep(time.Second)
+		if stats := to.Stats(); stats.Receiving != maxLargeStreams {
+			t.Errorf("%+v", stats)
+		}
+		start := time.Now()
+		succeeds(t, from.offer(2, 2, megabytes(20), ranges.Repair))
+		between(t, start, 5*time.Second, 5500*time.Millisecond) // Alone, it would take 5 s.
+
+		from.do(func() {
+			for _, s := range balancing {
+				s.cancelled = true
+			}
+		})
+		start = time.Now()
+		for _, s := range balancing {
+			fails(t, s, ErrUnwanted.Error())
+		}
+		between(t, start, 0, 2*keepAlive)
+	})
+}
+
+func TestQueueIsInOrderOfPriority(t *testing.T) {
+	var s slots
+	var running, queued []*slot
+	for range maxStreams {
+		running = append(running, s.request(ranges.Repair, 0))
+	}
+	for _, p := range []ranges.Priority{ranges.Balance, ranges.Drain, ranges.Manual, ranges.Repair} {
+		queued = append(queued, s.request(p, 0))
+	}
+	for i, next := range []int{3, 1, 2, 0} {
+		s.release(running[i])
+		if held, _ := s.count(); held != maxStreams || s.holders[held-1] != queued[next] {
+			t.Fatalf("%v was not next, or not alone", queued[next].priority)
+		}
+	}
+}
+
+func TestLatencySlowsAStreamThatStillEnds(t *testing.T) {
+	scenario(t, func(t *testing.T, _ *network, from, to *peer) {
+		observe := func(p *peer, latency, during time.Duration) {
+			for range during / (10 * time.Millisecond) {
+				p.ObserveWrite(latency)
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+		// The receiver is new. It learns from the sender that 2 ms is normal.
+		observe(from, 2*time.Millisecond, 5*time.Second)
+		s := from.offer(2, 2, megabytes(40), ranges.Balance)
+		observe(to, 4*time.Millisecond, 2*time.Second)
+		if stats := to.Stats(); stats.RateBytesPerS != int64(pace.Floor) || stats.SlowedBy != "write latency" {
+			t.Errorf("%+v", stats)
+		}
+		succeeds(t, s)
+	})
+}
+
+func TestCloseEndsEverything(t *testing.T) {
+	for _, closeSender := range []bool{true, false} {
+		scenario(t, func(t *testing.T, _ *network, from, to *peer) {
+			to.SetRate(1 << 20)
+			var sends []*send
+			for id := range ranges.RangeID(2 * maxStreams) {
+				sends = append(sends, from.offer(id+2, 2, megabytes(20), ranges.Balance))
+			}
+			time.Sleep(time.Second)
+			start := time.Now()
+			map[bool]*peer{true: from, false: to}[closeSender].Close()
+			for _, s := range sends {
+				fails(t, s, "snapshot to n2")
+			}
+			between(t, start, 0, 0)
+			to.holdsNothing()
+		})
+	}
+}
+
+func FuzzDecoders(f *testing.F) {
+	var snapshot bytes.Buffer
+	w := bufio.NewWriter(&snapshot)
+	_ = errors.Join(writeSnapshot(w, []storage.Record{{Name: []byte("d")}}, pattern{pairs: 3, valueBytes: 5}), w.Flush())
+	f.Add(snapshot.Bytes())
+	f.Add(appendOffer(nil, newOffer(2, 1, 2, 99, ranges.Drain), pace.Latencies{1, 2, 3}))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		if o, _, err := readOffer(input); err == nil && (o.Desc.Validate() != nil || o.Priority > ranges.Repair) {
+			t.Errorf("accepted %+v", o)
+		}
+		s := &snapshotReader{r: bufio.NewReader(bytes.NewReader(input))}
+		_, err := s.records()
+		if err == io.EOF {
+			t.Error("records that were cut short passed for the end")
+		}
+		for err == nil {
+			_, _, err = s.pair()
+		}
+	})
+}
