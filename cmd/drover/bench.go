@@ -1,0 +1,153 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/drover-kv/drover/internal/bench"
+	"github.com/drover-kv/drover/internal/workload"
+)
+
+func init() { register(benchCommand()) }
+
+func benchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "bench RUN",
+		GroupID: groupTest,
+		Short:   "Measure latency and time until even, with every answer checked",
+		Long: `Measure latency and time until even, with every answer checked.
+
+A run starts its own cluster on this machine, and is sized for 32 cores; --scale
+makes it smaller. The last line printed is JSON. It exits 0 if every check passed,
+however slow the figures are.
+
+For a cluster of many machines, put a run together from preload, load, watch and report.`,
+		Example: "  drover bench grow\n  drover bench grow --short --scale 0.05",
+		Args:    cobra.ArbitraryArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return usageError(cmd, errors.New("name a run, such as grow"))
+		},
+	}
+	for _, kind := range bench.Kinds() {
+		cmd.AddCommand(benchRunCommand(kind))
+	}
+	cmd.AddCommand(benchPreloadCommand(), benchLoadCommand(), benchWatchCommand(), benchReportCommand())
+	return cmd
+}
+
+func benchRunCommand(kind bench.Kind) *cobra.Command {
+	cmd := &cobra.Command{Use: kind.Spec.Run + " [-- NODE FLAGS]", Short: kind.Summary}
+	flags, spec := cmd.Flags(), kind.Spec
+	specFlags(flags, &spec)
+	short := flags.Bool("short", false, "end within 8 minutes: 60 s before, at most 4 minutes of moves, no hold")
+	scale := flags.Float64("scale", 1, "multiply the ranges, the data and the rates by this")
+	settings := flags.StringToString("set", nil, "cluster settings, as `name=value`")
+	out := outputFlags(flags)
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
+			return usageError(cmd, fmt.Errorf("unexpected argument %q", args[0]))
+		}
+		given := spec
+		if spec.Scale(*scale); *short {
+			spec.Shorten()
+		}
+		// Lengths of time that were given win over --short.
+		for name, restore := range map[string]func(){
+			"before": func() { spec.Before = given.Before }, "patience": func() { spec.Patience = given.Patience },
+			"hold": func() { spec.Hold = given.Hold }, "linger": func() { spec.Linger = given.Linger },
+		} {
+			if flags.Changed(name) {
+				restore()
+			}
+		}
+		spec.NodeFlags, spec.Settings = args, map[string]string{}
+		maps.Copy(spec.Settings, given.Settings)
+		maps.Copy(spec.Settings, *settings)
+		if spec.Dir == "" {
+			if spec.Dir, err = os.MkdirTemp("", "drover-bench-"); err != nil {
+				return err
+			}
+		}
+		fmt.Fprintf(os.Stderr, "Logs and each second's figures go to %s.\n", spec.Dir)
+		progress := bench.NewProgress(os.Stderr)
+		report, err := bench.Run(cmd.Context(), spec, progress.Show)
+		progress.Close()
+		return out.print(report, err)
+	}
+	return cmd
+}
+
+// specFlags binds flags to spec, with what it holds as their defaults.
+func specFlags(flags *pflag.FlagSet, spec *bench.Spec) {
+	flags.Uint64Var(&spec.Seed, "seed", 1, "decides the data and the requests")
+	flags.IntVar(&spec.Nodes, "nodes", spec.Nodes, "nodes at the start")
+	if spec.NodesEnd != spec.Nodes {
+		flags.IntVar(&spec.NodesEnd, "to", spec.NodesEnd, "nodes at the end")
+	}
+	flags.IntVar(&spec.Ranges, "ranges", spec.Ranges, "how many ranges")
+	if spec.Bytes > 0 {
+		flags.Var((*sizeFlag)(&spec.Bytes), "bytes", "how much data")
+		rateFlags(flags, &spec.Rates)
+	}
+	flags.DurationVar(&spec.Before, "before", spec.Before, "how long to measure before anything changes")
+	timingFlags(flags, &spec.Timing)
+	flags.StringVar(&spec.Dir, "dir", "", "an empty `directory` for logs, figures and the nodes' data (default: a temporary one)")
+	flags.StringVar(&spec.Binary, "binary", "", "the `program` that the nodes run (default: this one)")
+	flags.BoolVar(&spec.Profile, "profile", false, "save CPU profiles of the nodes and of the load into --dir")
+}
+
+func rateFlags(flags *pflag.FlagSet, rates *workload.Rates) {
+	flags.Float64Var(&rates.Writes, "writes", rates.Writes, "writes a second")
+	flags.Float64Var(&rates.Hot, "hot", rates.Hot, "how many of the writes go to the hot range")
+	flags.Float64Var(&rates.Reads, "reads", rates.Reads, "reads a second")
+}
+
+func timingFlags(flags *pflag.FlagSet, t *bench.Timing) {
+	flags.DurationVar(&t.Patience, "patience", t.Patience, "how long the cluster may take to get even")
+	flags.DurationVar(&t.Hold, "hold", t.Hold, "how long it must then stay even")
+	flags.DurationVar(&t.Linger, "linger", t.Linger, "how long after that to go on counting moves")
+}
+
+// A benchOutput prints reports.
+type benchOutput struct {
+	jsonOnly bool
+	commit   string
+}
+
+func outputFlags(flags *pflag.FlagSet) *benchOutput {
+	out := new(benchOutput)
+	flags.BoolVar(&out.jsonOnly, "json", false, "print only the JSON")
+	flags.StringVar(&out.commit, "commit", builtFrom(), "the commit to name in the report")
+	return out
+}
+
+func (out *benchOutput) print(report *bench.Report, err error) error {
+	if err != nil {
+		return err
+	}
+	if report.Commit = out.commit; !out.jsonOnly {
+		report.Print(os.Stdout)
+	}
+	return errors.Join(printJSON(os.Stdout, report), report.Err())
+}
+
+// builtFrom returns the commit that this program was built from.
+func builtFrom() string {
+	commit, dirty := "unknown", ""
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, s := range info.Settings {
+			if s.Key == "vcs.revision" {
+				commit = s.Value[:min(12, len(s.Value))]
+			} else if s.Key == "vcs.modified" && s.Value == "true" {
+				dirty = "-dirty"
+			}
+		}
+	}
+	return commit + dirty
+}

@@ -1,0 +1,143 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/drover-kv/drover/internal/bench"
+	"github.com/drover-kv/drover/internal/router"
+	"github.com/drover-kv/drover/internal/workload"
+)
+
+// remoteCommand completes cmd as a piece of a run on someone else's cluster.
+func remoteCommand(cmd *cobra.Command, run func(context.Context, bench.Remote) (*bench.Report, error)) *cobra.Command {
+	t, out := targetFlags(cmd), outputFlags(cmd.Flags())
+	cmd.Args = argCount(0)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		admin, err := t.admin()
+		if err != nil {
+			return err
+		}
+		defer admin.Close()
+		if _, err := ask(cmd.Context(), admin.Status); err != nil {
+			return err
+		}
+		addrs, err := t.addresses()
+		if err != nil {
+			return err
+		}
+		progress := bench.NewProgress(os.Stderr)
+		remote := bench.Remote{Admin: admin, Router: router.New(router.Config{Seeds: addrs}), Show: progress.Show}
+		defer remote.Router.Close()
+		report, err := run(cmd.Context(), remote)
+		if progress.Close(); report == nil {
+			return err
+		}
+		return out.print(report, err)
+	}
+	return cmd
+}
+
+// A partFlag is written as 0/16 to 15/16.
+type partFlag workload.Part
+
+func (f *partFlag) Type() string   { return "I/N" }
+func (f *partFlag) String() string { return fmt.Sprintf("%d/%d", f.Index, f.Of) }
+
+func (f *partFlag) Set(text string) error {
+	if _, err := fmt.Sscanf(text, "%d/%d", &f.Index, &f.Of); err != nil || f.Index < 0 || f.Index >= f.Of {
+		return fmt.Errorf("%q is not a part, such as 0/4 to 3/4", text)
+	}
+	return nil
+}
+
+func benchPreloadCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "preload",
+		Short: "Split an empty cluster and fill it, from one machine or several",
+		Long: `Split an empty cluster and fill it. Each of N load machines runs this at the same
+time, with its own --part and otherwise the same flags.`,
+		Example: "  drover bench preload --addr node0:7000 --part 3/16 --ranges 70000 --bytes 180GB",
+	}
+	spec, part, flags := bench.Kinds()[0].Spec, workload.Whole, cmd.Flags()
+	flags.Var((*partFlag)(&part), "part", "this machine's part of the keys, counting from 0")
+	flags.Uint64Var(&spec.Seed, "seed", 1, "decides the data and the requests")
+	flags.IntVar(&spec.Ranges, "ranges", spec.Ranges, "how many ranges")
+	flags.Var((*sizeFlag)(&spec.Bytes), "bytes", "how much data, in all parts together")
+	flags.Var((*sizeFlag)(&spec.HotBytes), "hot-bytes", "the least size of the hot range")
+	flags.DurationVar(&spec.Patience, "patience", spec.Patience, "how long the ranges may take to spread")
+	return remoteCommand(cmd, func(ctx context.Context, remote bench.Remote) (*bench.Report, error) {
+		layout, err := workload.NewLayout(spec.Seed, spec.Ranges, spec.Bytes, spec.HotBytes)
+		if err != nil {
+			return nil, err
+		}
+		return nil, remote.Preload(ctx, layout, part, spec.Patience)
+	})
+}
+
+func benchLoadCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "load",
+		Short: "Send traffic to a preloaded cluster, from one machine or several",
+		Long: `Send traffic to a preloaded cluster, check every answer, and read all data back.
+
+Rates are those of all parts together. SIGINT or SIGTERM ends the traffic early,
+and the checks still run; a second one ends the command. On data that has seen a
+load before, this first reads its whole part, so allow for that before timing.`,
+		Example: "  drover bench load --addr node0:7000 --part 3/16 --writes 400000 --reads 1500000 --for 15m --out load-3.json",
+	}
+	rates, part, flags := bench.Kinds()[0].Spec.Rates, workload.Whole, cmd.Flags()
+	flags.Var((*partFlag)(&part), "part", "this machine's part of the keys, as it was preloaded")
+	rateFlags(flags, &rates)
+	length := flags.Duration("for", time.Minute, "how long to send, after 5 s of warming up")
+	path := flags.String("out", "load.json", "the `file` for bench report")
+	return remoteCommand(cmd, func(ctx context.Context, remote bench.Remote) (*bench.Report, error) {
+		return remote.Load(context.WithoutCancel(ctx), part, rates, *length, ctx.Done(), *path)
+	})
+}
+
+func benchWatchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "watch --to NODES",
+		Short: "Time a cluster from its next join or drain until it is even",
+		Long: `Time a cluster from its next join or drain until it is even, and then verify it.
+Start this under load, before the nodes join. It has a replica of the hot range moved.`,
+		Example: "  drover bench watch --addr node0:7000 --to 80 --out watch.json",
+	}
+	timing, flags := bench.Kinds()[0].Spec.Timing, cmd.Flags()
+	nodes := flags.Int("to", 0, "how many live nodes there will be")
+	timingFlags(flags, &timing)
+	path := flags.String("out", "watch.json", "the `file` for bench report")
+	cobra.CheckErr(cmd.MarkFlagRequired("to"))
+	return remoteCommand(cmd, func(ctx context.Context, remote bench.Remote) (*bench.Report, error) {
+		return remote.Watch(ctx, *nodes, timing, *path)
+	})
+}
+
+func benchReportCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "report FILE...",
+		Short:   "Merge the files of load and watch into one report",
+		Example: "  drover bench report --run full load-*.json watch.json",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	flags := cmd.Flags()
+	run := flags.String("run", "full", "the `name` to give the run")
+	began := flags.Int64("began", 0, "the Unix `time` at which \"during\" starts (default: what watch saw)")
+	ended := flags.Int64("ended", 0, "the Unix `time` at which it ends (default: what watch saw)")
+	dir := flags.String("series", "", "a `directory` to write each second's figures to")
+	out := outputFlags(flags)
+	cmd.RunE = func(_ *cobra.Command, paths []string) error {
+		report, err := bench.Merge(paths, *began, *ended, *dir)
+		if err != nil {
+			return err
+		}
+		report.Run = *run
+		return out.print(report, nil)
+	}
+	return cmd
+}

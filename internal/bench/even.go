@@ -1,0 +1,128 @@
+package bench
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/drover-kv/drover/internal/api"
+	"github.com/drover-kv/drover/internal/ranges"
+)
+
+// This file decides whether a cluster is even. It shares nothing with the
+// planner, and takes none of its sums: it counts from the list of ranges.
+
+// A holding is what one node holds.
+type holding struct {
+	api.Node
+	replicas, leaders, bytes float64
+	writes, requests         float64 // A second, on the ranges that it leads.
+	share                    float64 // Of replicas.
+}
+
+// whyUneven returns the first reason that the cluster is not even, or nothing.
+// With excuseWeak, slow and nearly full nodes may hold any amount.
+func whyUneven(nodes []api.Node, list []api.Range, excuseWeak bool) string {
+	held := map[ranges.NodeID]*holding{}
+	for _, n := range nodes {
+		held[n.ID] = &holding{Node: n}
+	}
+	largest, reason := count(list, held)
+	if reason != "" {
+		return reason
+	}
+	var counted []*holding
+	for _, n := range nodes {
+		switch h := held[n.ID]; {
+		case n.State != api.Live && h.replicas > 0:
+			return fmt.Sprintf("%v is %s, and has %.0f replicas", n.ID, n.State, h.replicas)
+		case n.Garbage > 0 && (n.State == api.Live || n.State == api.Draining):
+			return fmt.Sprintf("%v has not deleted %d removed replicas", n.ID, n.Garbage)
+		case n.State == api.Live && !(excuseWeak && (n.Slow || n.Full)):
+			counted = append(counted, h)
+		}
+	}
+	divide(counted, float64(len(list)))
+	return whyUnfair(counted, largest)
+}
+
+// count adds the ranges to their nodes' holdings, unless one is not at rest.
+func count(list []api.Range, held map[ranges.NodeID]*holding) (largest float64, reason string) {
+	if len(list) == 0 || list[0].Start != "" || list[len(list)-1].End != "" {
+		return 0, "the list of ranges does not cover all keys"
+	}
+	for i, r := range list {
+		if i > 0 && r.Start != list[i-1].End {
+			return 0, fmt.Sprintf("%v does not start where %v ends", r.ID, list[i-1].ID)
+		}
+		if len(r.Replicas) != ranges.Copies || held[r.Leader] == nil {
+			return 0, fmt.Sprintf("%v has %d replicas, and leader %v", r.ID, len(r.Replicas), r.Leader)
+		}
+		for _, replica := range r.Replicas {
+			if replica.Role != "voter" || held[replica.Node] == nil {
+				return 0, fmt.Sprintf("%v has a %s on %v", r.ID, replica.Role, replica.Node)
+			}
+			held[replica.Node].replicas++
+			held[replica.Node].bytes += float64(r.Bytes)
+		}
+		leader := held[r.Leader]
+		leader.leaders++
+		leader.writes += r.WritesPerS
+		leader.requests += r.WritesPerS + r.ReadsPerS
+		largest = max(largest, float64(r.Bytes))
+	}
+	return largest, ""
+}
+
+// divide shares out the replicas that nodes hold: equally, except that no zone
+// takes more of a range's copies than it must. Large zones fill up first.
+func divide(nodes []*holding, rangeCount float64) {
+	var zones [][]*holding
+	var left float64
+	for _, h := range nodes {
+		i := slices.IndexFunc(zones, func(z []*holding) bool { return z[0].Zone == h.Zone })
+		if i < 0 {
+			i, zones = len(zones), append(zones, nil)
+		}
+		zones[i] = append(zones[i], h)
+		left += h.replicas
+	}
+	slices.SortFunc(zones, func(a, b []*holding) int { return len(b) - len(a) })
+	room, open := rangeCount*math.Ceil(ranges.Copies/float64(len(zones))), len(nodes)
+	for _, zone := range zones {
+		share := min(left/float64(open), room/float64(len(zone)))
+		for _, h := range zone {
+			h.share = share
+		}
+		left, open = left-share*float64(len(zone)), open-len(zone)
+	}
+}
+
+func whyUnfair(nodes []*holding, largestRange float64) string {
+	var mean holding
+	for _, h := range nodes {
+		n := float64(len(nodes))
+		mean.replicas += h.replicas / n
+		mean.bytes += h.bytes / n
+		mean.leaders += h.leaders / n
+		mean.writes += h.writes / n
+		mean.requests += h.requests / n
+	}
+	off := func(has, share, oneRange float64) bool {
+		return math.Abs(has-share) > max(0.05*share, oneRange)+1e-6
+	}
+	for _, h := range nodes {
+		// Leaders may be uneven where evening them would make the load less even.
+		leaders := h.leaders - mean.leaders
+		forLoad := leaders*(h.requests-mean.requests) < 0 || leaders*(h.writes-mean.writes) < 0
+		switch bytes := mean.bytes * h.share / mean.replicas; {
+		case off(h.replicas, h.share, 1):
+			return fmt.Sprintf("%v has %.0f replicas for a share of %.0f", h.ID, h.replicas, h.share)
+		case off(h.bytes, bytes, largestRange):
+			return fmt.Sprintf("%v has %.0f MB for a share of %.0f", h.ID, h.bytes/1e6, bytes/1e6)
+		case off(h.leaders, mean.leaders, 1) && !forLoad:
+			return fmt.Sprintf("%v has %.0f leaders for a share of %.0f", h.ID, h.leaders, mean.leaders)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,77 @@
+// Package load sends the workload to a cluster: the preload, the open loop, and
+// the read-back. It knows nothing of nodes or moves.
+package load
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/router"
+	"github.com/drover-kv/drover/internal/wire"
+	"github.com/drover-kv/drover/internal/workload"
+)
+
+// A Sender starts requests, with the contract of router.Router.
+type Sender interface {
+	Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) *router.Call
+}
+
+// A Driver sends one part of the workload.
+type Driver struct {
+	send     Sender
+	workload *workload.Workload
+	part     workload.Part
+	start    time.Time
+	failure  atomic.Pointer[error] // The first in the open loop.
+}
+
+// NewDriver returns a driver, and sends nothing.
+func NewDriver(send Sender, layout workload.Layout, part workload.Part) (*Driver, error) {
+	w, err := workload.New(layout, part)
+	if err != nil {
+		return nil, err
+	}
+	return &Driver{send: send, workload: w, part: part, start: time.Now()}, nil
+}
+
+func (d *Driver) now() time.Duration { return time.Since(d.start) }
+
+// A call takes one request through all its pages and retries.
+type call struct {
+	d        *Driver
+	req      wire.Request
+	deadline time.Duration
+	pairs    []wire.Pair
+	// done gets a final answer, or else wire.Unavailable or wire.Unknown and the reason.
+	done func(*wire.Response, error)
+}
+
+func (c *call) try() {
+	if left := c.deadline - c.d.now(); left > 0 {
+		c.d.send.Start(c.req, left, c.answered)
+	} else {
+		c.done(&wire.Response{Code: wire.Unavailable}, errors.New("its time ran out before it could be sent"))
+	}
+}
+
+func (c *call) answered(resp wire.Response, err error) {
+	const pause = 10 * time.Millisecond
+	switch {
+	case errors.Is(err, router.ErrUnknown):
+		c.done(&wire.Response{Code: wire.Unknown}, err)
+	case errors.Is(err, router.ErrClosed), err != nil && c.d.now()+2*pause > c.deadline:
+		c.done(&wire.Response{Code: wire.Unavailable}, err)
+	case err != nil:
+		time.AfterFunc(pause, c.try)
+	case len(resp.Resume) > 0 && (c.req.Limit == 0 || len(resp.Pairs) < int(c.req.Limit)):
+		c.pairs, c.req.Key = append(c.pairs, resp.Pairs...), resp.Resume
+		c.req.Limit -= min(c.req.Limit, uint32(len(resp.Pairs)))
+		c.try()
+	default:
+		if c.pairs != nil {
+			resp.Pairs = append(c.pairs, resp.Pairs...)
+		}
+		c.done(&resp, nil)
+	}
+}

@@ -1,0 +1,101 @@
+package load
+
+import (
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/bench/tally"
+	"github.com/drover-kv/drover/internal/wire"
+	"github.com/drover-kv/drover/internal/workload"
+)
+
+const (
+	// writerRate keeps each writer's thread mostly asleep, so that it catches up
+	// at once after a delay.
+	writerRate = 40_000
+	// shortestNap is how long a writer sleeps at the least. What falls due
+	// meanwhile leaves together, and its wait counts as latency.
+	shortestNap = 40 * time.Microsecond
+)
+
+// A Loop is a running open loop: requests fall due on a fixed schedule, whatever
+// became of the earlier ones. So a stall counts against every request it delays.
+type Loop struct {
+	d        *Driver
+	rates    workload.Rates
+	recorder *tally.Recorder
+
+	stopAt atomic.Int64 // A time.Duration.
+	active sync.WaitGroup
+}
+
+// Start starts the open loop.
+func (d *Driver) Start(rates workload.Rates) *Loop {
+	l := &Loop{d: d, rates: rates, recorder: tally.NewRecorder(d.start, d.workload.Layout().Ranges)}
+	l.stopAt.Store(math.MaxInt64)
+	writers := max(2, int(math.Ceil(rates.Total()/writerRate)))
+	first, gap := d.now()+10*time.Millisecond, float64(time.Second)/rates.Total()
+	for i := range writers {
+		g := d.workload.Generator(i, rates)
+		l.active.Go(func() {
+			l.write(g, func(n int) time.Duration { return first + time.Duration(gap*float64(n*writers+i)) })
+		})
+	}
+	l.active.Go(func() {
+		for n := 1; d.now() < time.Duration(l.stopAt.Load()); n++ {
+			if time.Sleep(100 * time.Millisecond); n%20 == 0 {
+				l.recorder.Collect()
+			}
+		}
+	})
+	return l
+}
+
+func (l *Loop) write(g *workload.Generator, schedule func(n int) time.Duration) {
+	preparePacing()
+	for n := 0; ; n++ {
+		due := schedule(n)
+		for now := l.d.now(); now < due; now = l.d.now() {
+			nap(max(due-now, shortestNap))
+		}
+		if due >= time.Duration(l.stopAt.Load()) {
+			return
+		}
+		l.send(g.Next(due))
+	}
+}
+
+func (l *Loop) send(op *workload.Op) {
+	l.active.Add(1)
+	l.recorder.Begin(op)
+	sent := l.d.now()
+	c := &call{d: l.d, req: op.Request, deadline: op.Due + tally.GiveUp, done: func(resp *wire.Response, err error) {
+		now := l.d.now()
+		l.d.workload.Finish(op, resp, now)
+		l.recorder.End(op, sent, now, err != nil)
+		if err != nil && l.d.failure.Load() == nil {
+			first := fmt.Errorf("%s, due at %s: %w", op.Request.Key, l.d.start.Add(op.Due).Format(time.TimeOnly), err)
+			l.d.failure.CompareAndSwap(nil, &first)
+		}
+		l.active.Done()
+	}}
+	c.try()
+}
+
+// Recent sums up the last whole second.
+func (l *Loop) Recent() tally.Window {
+	last := time.Now().Unix() - 1
+	return l.recorder.Series(last).Window(last, last+1)
+}
+
+// Stop ends the schedule with the current second, and waits for every request
+// that was due. It may be called again.
+func (l *Loop) Stop() tally.Series {
+	end := time.Now().Truncate(time.Second).Add(time.Second)
+	l.stopAt.CompareAndSwap(math.MaxInt64, int64(end.Sub(l.d.start)))
+	l.active.Wait()
+	return l.recorder.Series(0)
+}

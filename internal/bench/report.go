@@ -1,0 +1,198 @@
+package bench
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/drover-kv/drover/internal/bench/load"
+	"github.com/drover-kv/drover/internal/bench/tally"
+)
+
+// A Report is the outcome of a run. Scripts read its JSON, so fields may be added
+// but not renamed.
+type Report struct {
+	Run    string `json:"run"`
+	Commit string `json:"commit"`
+	Seed   uint64 `json:"seed"`
+	Change
+
+	WritesPerS float64 `json:"writes_per_s"` // Offered, and so also answered unless Failed.
+	ReadsPerS  float64 `json:"reads_per_s"`
+	Failed     int64   `json:"failed"`
+	Violations int     `json:"violations"`
+	SharedKeys int     `json:"porcupine_keys"`
+	SharedOps  int     `json:"porcupine_ops"`
+
+	CPUBefore CPU          `json:"cpu_before,omitzero"`
+	Figures   Figures      `json:"figures,omitempty"`
+	Faults    []*Fault     `json:"faults,omitempty"`
+	Before    tally.Window `json:"before,omitzero"`
+	During    tally.Window `json:"during,omitzero"`
+
+	after tally.Window
+}
+
+// Figures are a run's own numbers, by name.
+type Figures map[string]float64
+
+// A Fault is the stretch of a run from a deliberate fault until its repair.
+// Requests may fail in it without failing the run.
+type Fault struct {
+	Name    string  `json:"name"`
+	Figures Figures `json:"figures"`
+
+	from, to int64
+}
+
+// setChange takes c in, if there is one.
+func (r *Report) setChange(c *Change) {
+	if c != nil {
+		earlier := r.Problems
+		r.Change = *c
+		r.Problems = slices.Concat(earlier, c.Problems)
+	}
+}
+
+// addLoads merges the load machines' results. "Before" starts at steadyFrom.
+func (r *Report) addLoads(steadyFrom int64, results ...*load.Result) {
+	series, firstFailure := mergeSeries(results), ""
+	for _, result := range results {
+		r.WritesPerS += result.Rates.Writes
+		r.ReadsPerS += result.Rates.Reads
+		r.Violations += result.Violations
+		r.SharedKeys += result.SharedKeys
+		r.SharedOps += result.SharedOps
+		r.Problems = append(r.Problems, result.Problems...)
+		firstFailure = cmp.Or(firstFailure, result.FirstFailure)
+	}
+	first, end := series.Bounds()
+	r.Failed = series.Window(first, end).Failed
+	r.Before = series.Window(steadyFrom, cmp.Or(r.Began, end))
+	if r.Began != 0 {
+		r.During = series.Window(r.Began, r.Ended)
+		if len(r.Faults) == 0 && r.HeldSeconds >= 2 {
+			r.after = series.Window(r.Ended, min(end, r.Ended+int64(r.HeldSeconds)))
+		}
+	}
+	unexcused := r.Failed
+	for _, f := range r.Faults {
+		if w := series.Window(f.from, f.to); f.from < end {
+			f.Figures["failed"], f.Figures["write_p99_ms"], f.Figures["longest_stall_ms"] = float64(w.Failed), w.WriteP99Ms, w.StallMs
+			if f.Name != gracefulStop {
+				unexcused -= w.Failed
+			}
+		}
+	}
+	if unexcused > 0 {
+		r.Problems = append(r.Problems, fmt.Sprintf("%d requests failed with no fault to explain it; the run's first failure: %s", unexcused, firstFailure))
+	}
+}
+
+func mergeSeries(results []*load.Result) tally.Series {
+	series := tally.Series{}
+	for _, result := range results {
+		series.Merge(result.Series)
+	}
+	return series
+}
+
+// Err returns nil if the run's figures count: every check was made, and passed.
+func (r *Report) Err() error {
+	if len(r.Problems) > 0 {
+		first, _, _ := strings.Cut(r.Problems[0], "\n")
+		return fmt.Errorf("%s did not pass: %s", r.Run, first)
+	}
+	return nil
+}
+
+// Print writes the report for people.
+func (r *Report) Print(w io.Writer) {
+	fmt.Fprintf(w, "\n%s at %s, seed %d", r.Run, r.Commit, r.Seed)
+	if r.Ranges > 0 {
+		fmt.Fprintf(w, ": %d to %d nodes, %d ranges, %.2f GB", r.Nodes[0], r.Nodes[1], r.Ranges, float64(r.Bytes)/1e9)
+	}
+	fmt.Fprint(w, "\n\n")
+	if r.Before.Seconds > 0 {
+		r.printWindows(w)
+	}
+	if r.Began != 0 {
+		r.printChange(w)
+	}
+	if len(r.Figures) > 0 {
+		fmt.Fprintf(w, "%v\n", r.Figures)
+	}
+	for _, f := range r.Faults {
+		fmt.Fprintf(w, "%s: %v\n", f.Name, f.Figures)
+	}
+	if r.SharedKeys > 0 {
+		fmt.Fprintf(w, "%d requests failed. %d violations, with every answer checked, all data read back, and %d operations on %d keys through Porcupine.\n",
+			r.Failed, r.Violations, r.SharedOps, r.SharedKeys)
+	}
+	for _, problem := range r.Problems {
+		fmt.Fprintf(w, "PROBLEM: %s\n", problem)
+	}
+}
+
+func (r *Report) printWindows(w io.Writer) {
+	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(t, "ms\tseconds\twrites/s\treads/s\twrite p50\tp99\tp99.9\tmax\tworst 10 s\thot p99\tread p50\tp99\tstall\tlag p99\t")
+	for i, x := range []tally.Window{r.Before, r.During, r.after} {
+		if x.Seconds > 0 {
+			fmt.Fprintf(t, "%s\t%d\t%.0f\t%.0f\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t\n", []string{"before", "during", "after"}[i],
+				x.Seconds, x.WritesPerS, x.ReadsPerS, x.WriteP50Ms, x.WriteP99Ms, x.WriteP999Ms, x.WriteMaxMs,
+				x.Worst10sMs, x.HotP99Ms, x.ReadP50Ms, x.ReadP99Ms, x.StallMs, x.LagP99Ms)
+		}
+	}
+	t.Flush()
+	fmt.Fprintln(w)
+}
+
+func (r *Report) printChange(w io.Writer) {
+	if r.Before.WriteP99Ms > 0 {
+		fmt.Fprintf(w, "Write p99 during the change: %v ms, %.2f times that before.\n", r.During.WriteP99Ms, r.During.WriteP99Ms/r.Before.WriteP99Ms)
+	}
+	if r.Even {
+		fmt.Fprintf(w, "Even after %v s and %d moves (%d abandoned; the least possible is %d), then %d more in %.0f s.\n",
+			r.SecondsToEven, r.Moves, r.Abandoned, r.LeastMoves, r.FurtherMoves, r.HeldSeconds)
+	}
+	if r.NewNodeMBPerS > 0 {
+		fmt.Fprintf(w, "Each new node took in %v MB/s.\n", r.NewNodeMBPerS)
+	}
+	for i, cpu := range []CPU{r.CPUBefore, r.CPUDuring, r.CPUAfter} {
+		if len(cpu.Cores) > 0 {
+			fmt.Fprintf(w, "Cores per node %s: %v", []string{"before", "during", "after"}[i], cpu.Cores)
+			if cpu.Imbalance > 0 {
+				fmt.Fprintf(w, "; busiest/mean %v without the hot range's", cpu.Imbalance)
+			}
+			fmt.Fprintln(w)
+		}
+	}
+}
+
+func (f Figures) String() string {
+	var texts []string
+	for _, name := range slices.Sorted(maps.Keys(f)) {
+		texts = append(texts, fmt.Sprintf("%s %v", name, f[name]))
+	}
+	return strings.Join(texts, ", ")
+}
+
+// saveSeries writes each second's figures, for plotting.
+func saveSeries(dir string, series tally.Series) error {
+	var csv bytes.Buffer
+	csv.WriteString("unix,writes,reads,failed,write_p50_ms,write_p99_ms,write_max_ms,hot_p99_ms,read_p50_ms,read_p99_ms,stall_ms,stall_range,lag_p99_ms\n")
+	for _, unix := range slices.Sorted(maps.Keys(series)) {
+		x := series.Window(unix, unix+1)
+		fmt.Fprintf(&csv, "%d,%.0f,%.0f,%d,%v,%v,%v,%v,%v,%v,%v,%d,%v\n", unix, x.WritesPerS, x.ReadsPerS, x.Failed,
+			x.WriteP50Ms, x.WriteP99Ms, x.WriteMaxMs, x.HotP99Ms, x.ReadP50Ms, x.ReadP99Ms, x.StallMs, x.StallRange, x.LagP99Ms)
+	}
+	return os.WriteFile(filepath.Join(dir, "series.csv"), csv.Bytes(), 0o644)
+}

@@ -1,0 +1,197 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"os"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/drover-kv/drover/internal/api"
+	"github.com/drover-kv/drover/internal/bench/load"
+	"github.com/drover-kv/drover/internal/local"
+	"github.com/drover-kv/drover/internal/router"
+	"github.com/drover-kv/drover/internal/transport"
+	"github.com/drover-kv/drover/internal/workload"
+)
+
+// warmUp is load that is checked but not timed, while connections and caches fill.
+const warmUp = 5 * time.Second
+
+// A rig is a cluster on this machine, and the load on it.
+type rig struct {
+	watcher
+	spec    Spec
+	cluster *local.Cluster
+	router  *router.Router
+	layout  workload.Layout
+	driver  *load.Driver
+	loop    *load.Loop
+
+	steadyFrom int64 // Unix time at which "before" began.
+	profiles   sync.WaitGroup
+}
+
+func runOnThisMachine(ctx context.Context, spec Spec, show func(Frame), run func(*rig, context.Context, *Report) error) (*Report, error) {
+	r := &rig{spec: spec, watcher: watcher{monitor: startMonitor(ctx, show)}}
+	defer r.stop()
+	if err := r.start(ctx); err != nil {
+		return nil, err
+	}
+	defer r.close()
+
+	report := &Report{Run: spec.Run, Seed: spec.Seed}
+	watched, cancel := r.untilCrash(ctx)
+	defer cancel()
+	err := run(r, watched, report)
+	if err != nil {
+		err = cmp.Or(context.Cause(watched), err)
+	}
+	if ctx.Err() != nil || (err != nil && r.loop == nil) {
+		return nil, cmp.Or(ctx.Err(), err)
+	}
+	if err != nil {
+		report.Problems = append(report.Problems, err.Error())
+	}
+	if r.loop != nil {
+		r.stage("reading everything back")
+		r.followLoad(nil)
+		result := r.loop.Finish(watched, spec.Dir, r.progress)
+		report.addLoads(r.steadyFrom, result)
+		if err := saveSeries(spec.Dir, result.Series); err != nil {
+			return nil, err
+		}
+	}
+	report.Problems = append(report.Problems, r.verify(watched)...)
+	if crash := context.Cause(watched); crash != nil && !errors.Is(err, crash) {
+		report.Problems = append(report.Problems, crash.Error())
+	}
+	r.profiles.Wait()
+	return report, ctx.Err()
+}
+
+func (r *rig) start(ctx context.Context) (err error) {
+	if entries, _ := os.ReadDir(r.spec.Dir); len(entries) > 0 {
+		return fmt.Errorf("%s is not empty; a run needs a directory of its own", r.spec.Dir)
+	}
+	r.stage(fmt.Sprintf("starting %d nodes", r.spec.Nodes))
+	starting, cancel := context.WithTimeout(ctx, 3*time.Minute)
+	defer cancel()
+	r.cluster, err = local.Start(starting, local.Options{
+		Binary: r.spec.Binary, Dir: r.spec.Dir, Nodes: r.spec.Nodes, Peak: r.spec.NodesEnd, Flags: r.spec.NodeFlags,
+	})
+	if err != nil {
+		return err
+	}
+	r.admin = api.NewClient(r.cluster.Addrs(), func(ctx context.Context, addr string) (net.Conn, error) {
+		return transport.DialControl(ctx, addr, nil)
+	})
+	r.router = router.New(router.Config{Seeds: r.cluster.Addrs()})
+	r.followCluster(r.admin)
+	return nil
+}
+
+// close keeps the logs, and deletes the data.
+func (r *rig) close() {
+	r.router.Close()
+	if r.loop != nil {
+		r.loop.Stop()
+	}
+	_ = r.cluster.Close() // It fails only to delete a directory of its own, and has none.
+	for _, n := range r.cluster.Nodes() {
+		os.RemoveAll(n.Dir)
+	}
+}
+
+// untilCrash returns a context that ends, with the cause, when a node crashes.
+func (r *rig) untilCrash(ctx context.Context) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for sleep(ctx, pollEvery) == nil {
+			for _, n := range r.cluster.Nodes() {
+				if err := n.Crashed(); err != nil {
+					cancel(fmt.Errorf("%w (see %s)", err, n.LogFile))
+				}
+			}
+		}
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
+func (r *rig) configure(ctx context.Context, settings map[string]string) error {
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		if err := retry(ctx, answerIn, func(ctx context.Context) error { return r.admin.Set(ctx, name, settings[name]) }); err != nil {
+			return fmt.Errorf("set %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// settle waits until the cluster is even with the nodes that it started with.
+func (r *rig) settle(ctx context.Context, stage string) (view, error) {
+	r.stage(stage)
+	v, err := r.awaitEven(ctx, goal{live: r.spec.Nodes, Timing: Timing{Patience: r.spec.Patience}})
+	if err != nil {
+		return v, fmt.Errorf("%s: %w", stage, err)
+	}
+	return v, nil
+}
+
+// steady fills the cluster, starts the load, and lets "before" go by. It returns
+// the cluster as it then is, on the stroke of a second.
+func (r *rig) steady(ctx context.Context) (view, time.Time, error) {
+	if err := errors.Join(r.spec.Rates.Validate(), r.fill(ctx)); err != nil {
+		return view{}, time.Time{}, err
+	}
+	r.loop = startLoop(r.driver, r.spec.Rates)
+	r.followLoad(r.loop)
+	r.steadyFrom = time.Now().Add(warmUp).Unix()
+	r.profile(ctx, "before", warmUp, r.spec.Before)
+	if err := r.pass(ctx, "steady load", warmUp+r.spec.Before); err != nil {
+		return view{}, time.Time{}, err
+	}
+	return r.lookOnTheSecond(ctx)
+}
+
+// lookOnTheSecond lets a change begin exactly where a histogram does.
+func (r *rig) lookOnTheSecond(ctx context.Context) (view, time.Time, error) {
+	v, err := r.look(ctx)
+	began := nextSecond()
+	return v, began, cmp.Or(err, sleepUntil(ctx, began))
+}
+
+func (r *rig) fill(ctx context.Context) (err error) {
+	s := r.spec
+	if r.layout, err = workload.NewLayout(s.Seed, s.Ranges, s.Bytes, s.HotBytes); err != nil {
+		return err
+	}
+	if r.driver, err = load.NewDriver(r.router, r.layout, workload.Whole); err != nil {
+		return err
+	}
+	if err := r.layOut(ctx, r.layout); err != nil {
+		return err
+	}
+	if _, err := r.settle(ctx, "spreading the ranges"); err != nil {
+		return err
+	}
+	r.stage("preloading")
+	if err := r.driver.Preload(ctx, r.progress); err != nil {
+		return err
+	}
+	if _, err := r.settle(ctx, "evening out the data"); err != nil {
+		return err
+	}
+	return cmp.Or(r.configure(ctx, s.Settings), r.router.Warm(ctx))
+}
+
+// startLoop makes collections rare, since each adds to the latency measured.
+func startLoop(d *load.Driver, rates workload.Rates) *load.Loop {
+	debug.SetGCPercent(400)
+	return d.Start(rates)
+}
