@@ -151,10 +151,19 @@ type Sample struct {
 	MovesDone    int       `json:"moves_done"` // In this second.
 }
 
+// The kinds of Event.
+const (
+	EventMoveDone      = "move-done"
+	EventMoveAbandoned = "move-abandoned"
+	EventSplit         = "split"
+	EventNode          = "node"
+	EventSetting       = "setting"
+	EventPlanner       = "planner"
+)
+
 // An Event is one line of the cluster's history.
 type Event struct {
-	Time time.Time `json:"time"`
-	// Kind is move-started, move-done, move-abandoned, split, node, setting or planner.
+	Time   time.Time      `json:"time"`
 	Kind   string         `json:"kind"`
 	Range  ranges.RangeID `json:"range,omitempty"`
 	Node   ranges.NodeID  `json:"node,omitempty"`

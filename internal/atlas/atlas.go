@@ -33,23 +33,14 @@ type stamp uint64
 // atlas, so that one's cursors are not taken for another's, and is not zero.
 func New(epoch uint64) *Atlas { return &Atlas{epoch: epoch, pages: []*page{{}}} }
 
-// Learned says what was new in a route.
-type Learned uint8
-
-const (
-	Nothing Learned = iota
-	Leader
-	Descriptor // And perhaps the leader too.
-)
-
-// Merge adds what route knows to the atlas, and returns the two combined.
-func (a *Atlas) Merge(route ranges.Route) (ranges.Route, Learned) {
+// Merge adds what route knows to the atlas, returns the two combined, and
+// reports whether that was news.
+func (a *Atlas) Merge(route ranges.Route) (merged ranges.Route, learned bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if route.Desc.ID == ranges.SystemRange {
-		merged, learned := merge(a.system, route)
-		a.system = merged
-		return merged, learned
+		a.system, learned = a.system.Merge(route)
+		return a.system, learned
 	}
 
 	at, exact := a.seek(route.Desc.Span.Start)
@@ -57,12 +48,11 @@ func (a *Atlas) Merge(route ranges.Route) (ranges.Route, Learned) {
 	var old ranges.Route
 	if exact {
 		if old = p.route(at.slot); old.Desc.ID != route.Desc.ID {
-			return route, Nothing // It can only be from another cluster.
+			return route, false // It can only be from another cluster.
 		}
 	}
-	merged, learned := merge(old, route)
-	if learned == Nothing {
-		return merged, Nothing
+	if merged, learned = old.Merge(route); !learned {
+		return merged, false
 	}
 	a.latest++
 	if exact {
@@ -73,17 +63,6 @@ func (a *Atlas) Merge(route ranges.Route) (ranges.Route, Learned) {
 		a.splitIfFull(at.page)
 	}
 	return merged, learned
-}
-
-func merge(old, route ranges.Route) (ranges.Route, Learned) {
-	merged, learned := old.Merge(route)
-	switch {
-	case merged.Desc != old.Desc:
-		return merged, Descriptor
-	case learned:
-		return merged, Leader
-	}
-	return merged, Nothing
 }
 
 // A place is the position of a route. Slot -1 lies before a page's first.

@@ -41,18 +41,18 @@ func TestLaterRangeWinsAndLeavesAGap(t *testing.T) {
 	}
 }
 
-func TestMergeSaysWhatWasNew(t *testing.T) {
+func TestMergeKeepsTheNewerOfEachPart(t *testing.T) {
 	for _, id := range []ranges.RangeID{ranges.SystemRange, ranges.FirstRange} {
 		old := ranges.Founding(id, 1, 2, 3)
 		moving, _ := old.BeginMove(1, 4, ranges.Balance)
 		a := New(1)
 		for i, step := range []struct {
 			route ranges.Route
-			want  Learned
+			want  bool
 		}{
-			{ranges.Route{Desc: moving, Leader: 1, Term: 2}, Descriptor},
-			{ranges.Route{Desc: old, Leader: 3, Term: 1}, Nothing},
-			{ranges.Route{Desc: old, Leader: 2, Term: 3}, Leader},
+			{ranges.Route{Desc: moving, Leader: 1, Term: 2}, true},
+			{ranges.Route{Desc: old, Leader: 3, Term: 1}, false},
+			{ranges.Route{Desc: old, Leader: 2, Term: 3}, true},
 		} {
 			if merged, got := a.Merge(step.route); got != step.want || merged.Desc.Generation != moving.Generation {
 				t.Errorf("%v step %d: learned %v, and has %v", id, i, got, merged.Desc)

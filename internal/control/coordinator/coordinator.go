@@ -1,0 +1,270 @@
+// Package coordinator is the planner's seat: the part of the control plane that
+// runs only on the node that leads the system range. It turns the nodes'
+// reports into a view for package placement, sends out the resulting orders,
+// and is the only writer of the system range.
+//
+// Nothing here is needed for safety, and two coordinators may briefly overlap:
+// the roster changes only by compare-and-set, and an order is only advice.
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/drover-kv/drover/internal/api"
+	"github.com/drover-kv/drover/internal/atlas"
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/control/latency"
+	"github.com/drover-kv/drover/internal/control/report"
+	"github.com/drover-kv/drover/internal/control/roster"
+	"github.com/drover-kv/drover/internal/placement"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+const (
+	planInterval = 100 * time.Millisecond
+
+	// FeedBytes bounds the atlas news in one reply. A new planner sends every
+	// node a whole copy, which must not crowd out client traffic.
+	FeedBytes = 64 << 10
+)
+
+// An Env is the world outside a Coordinator. Any goroutine may call it.
+type Env interface {
+	Now() clock.Time
+	// Submit runs one request on this node's replica of the system range.
+	Submit(ctx context.Context, req *wire.Request) (wire.Response, error)
+	// Order delivers orders to a node, and returns for each why it was refused,
+	// or the empty string.
+	Order(ctx context.Context, to ranges.NodeID, orders []placement.Order) ([]string, error)
+	// Announce tries once to give a node the roster.
+	Announce(ctx context.Context, to ranges.NodeID, r *roster.Roster)
+	// Hello asks who listens at an address.
+	Hello(ctx context.Context, addr string) (Hello, error)
+}
+
+// Config is what a Coordinator shares with the node that hosts it.
+type Config struct {
+	Self    ranges.NodeID
+	Env     Env
+	Atlas   *atlas.Atlas
+	History *History
+	Log     *slog.Logger
+	// Roster is the node's own copy, which an empty system range starts from.
+	Roster *roster.Roster
+}
+
+// A Coordinator serves for one tenure. It is safe for concurrent use.
+type Coordinator struct {
+	Config
+	tenure report.Tenure
+	system system
+
+	mu       sync.Mutex
+	roster   *roster.Roster // As last read from or written to the system range.
+	planner  *placement.Planner
+	nodes    map[ranges.NodeID]*node // One for each member of the roster.
+	began    clock.Time
+	lastTick clock.Time
+	warm     bool // Every node has reported in full, or has had the time to.
+
+	vacancies map[ranges.RangeID]vacancy
+	reasons   map[ranges.RangeID]string // Why each move in flight was ordered.
+	ledger    ledger
+
+	write, read latency.Histogram // Since the last sample.
+	sampledDone int
+}
+
+// Start loads the system range and returns a coordinator that is ready to take
+// reports, and to Run.
+func Start(ctx context.Context, cfg Config) (*Coordinator, error) {
+	c := &Coordinator{
+		Config:    cfg,
+		tenure:    report.Tenure(rand.Uint64() | 1),
+		system:    system{env: cfg.Env, id: wire.WriteID{Session: wire.SessionID(rand.Uint64() | 1)}},
+		planner:   placement.New(),
+		nodes:     map[ranges.NodeID]*node{},
+		vacancies: map[ranges.RangeID]vacancy{},
+		reasons:   map[ranges.RangeID]string{},
+	}
+	if err := c.updateRoster(ctx, func(*roster.Roster) error { return nil }); err != nil {
+		return nil, err
+	}
+	if err := c.system.load(ctx, ledgerKey, &c.ledger); err != nil {
+		return nil, err
+	}
+	c.sampledDone = c.ledger.Total.Done
+
+	// The atlas supplies the ranges that no one will report because all their
+	// nodes are down. Its leaders may be long gone, so they must speak again.
+	now := c.Env.Now()
+	for route := range c.Atlas.All {
+		c.planner.SetRoute(now, ranges.Route{Desc: route.Desc})
+	}
+	c.began, c.lastTick = now, now
+	c.record(api.Event{Kind: api.EventPlanner, Node: c.Self, Reason: "became the planner"})
+	return c, nil
+}
+
+// Run plans and keeps the system range up to date until ctx ends.
+func (c *Coordinator) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { every(ctx, report.Interval, c.sample) })
+	tasks.Go(func() { every(ctx, 2*planInterval, func() { c.persist(ctx) }) })
+	every(ctx, planInterval, func() {
+		for via, orders := range c.plan() {
+			tasks.Go(func() { c.deliver(ctx, via, orders) })
+		}
+	})
+}
+
+func every(ctx context.Context, interval time.Duration, f func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			f()
+		}
+	}
+}
+
+// plan returns the orders that are due, by the node that should get them.
+func (c *Coordinator) plan() map[ranges.NodeID][]placement.Order {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.Env.Now()
+	c.judgeNodes(now)
+	if !c.warm {
+		return nil
+	}
+	batches := map[ranges.NodeID][]placement.Order{}
+	for _, o := range c.planner.Plan(now) {
+		batches[o.Via] = append(batches[o.Via], o)
+		if o.Kind == placement.Move {
+			c.reasons[o.Range] = o.Reason
+		}
+	}
+	return batches
+}
+
+func (c *Coordinator) deliver(ctx context.Context, via ranges.NodeID, orders []placement.Order) {
+	refusals, err := c.Env.Order(ctx, via, orders)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.Env.Now()
+	for i, o := range orders {
+		if err != nil {
+			c.planner.Refused(now, o, err.Error())
+		} else if i < len(refusals) && refusals[i] != "" {
+			c.planner.Refused(now, o, refusals[i])
+		}
+	}
+}
+
+// Report takes in a node's report.
+func (c *Coordinator) Report(r report.Report) report.Reply {
+	for _, route := range r.Routes {
+		c.Atlas.Merge(route)
+	}
+	reply := c.absorb(&r)
+	reply.Atlas = c.Atlas.Changes(r.Atlas, FeedBytes)
+	return reply
+}
+
+func (c *Coordinator) absorb(r *report.Report) report.Reply {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.Env.Now()
+	reply := report.Reply{Tenure: c.tenure}
+	if r.Roster < c.roster.Version {
+		reply.Roster = c.roster.Encode()
+	}
+	n := c.nodes[r.Node]
+	if n == nil {
+		return reply
+	}
+	n.hear(now, r, c.tenure)
+	for _, route := range r.Routes {
+		c.planner.SetRoute(now, route)
+	}
+	for _, load := range r.Loads {
+		c.setLoad(now, n, load)
+	}
+	for _, e := range r.Events {
+		c.record(c.explain(e))
+	}
+	if r.Vitals != nil {
+		c.write.Add(&r.Vitals.Write)
+		c.read.Add(&r.Vitals.Read)
+	}
+	c.ledger.enter(r.Node, r.Run, r.Counts.Moves)
+	reply.Survey = n.wantsSurvey(now, c.planner.Totals(n.id))
+	return reply
+}
+
+// A vacancy records that the last known leader of a range has said that it no
+// longer leads. It lapses when any later leader is heard of.
+type vacancy struct {
+	term ranges.Term
+	from clock.Time // When it stops being an ordinary handover.
+}
+
+// handoverTime is how long a range may seem leaderless because its old leader
+// reported before its new one did.
+const handoverTime = report.Interval + report.Interval/2
+
+func (c *Coordinator) setLoad(now clock.Time, from *node, load report.Load) {
+	r, known := c.planner.Report(load.Range)
+	if !known || r.Leader != from.id {
+		return
+	}
+	if load.Leads {
+		delete(c.vacancies, load.Range)
+		r.Bytes, r.WritesPerS, r.ReadsPerS, r.Stuck = load.Bytes, load.WritesPerS, load.ReadsPerS, load.Stuck
+		c.planner.SetRange(now, r)
+	} else if v, ok := c.vacancies[load.Range]; !ok || v.term != r.Term {
+		v = vacancy{term: r.Term, from: now.Add(handoverTime)}
+		if now.Sub(from.started) < handoverTime {
+			v.from = now // It lost the range by restarting.
+		}
+		c.vacancies[load.Range] = v
+	}
+}
+
+func (c *Coordinator) vacant(now clock.Time, r ranges.Route) bool {
+	v, ok := c.vacancies[r.Desc.ID]
+	return ok && v.term == r.Term && v.from <= now
+}
+
+// explain adds to the end of a move the reason for which it was ordered.
+func (c *Coordinator) explain(e api.Event) api.Event {
+	if e.Kind != api.EventMoveDone && e.Kind != api.EventMoveAbandoned {
+		return e
+	}
+	if why, ordered := c.reasons[e.Range]; ordered {
+		delete(c.reasons, e.Range)
+		if e.Reason != "" {
+			why += "; " + e.Reason
+		}
+		e.Reason = why
+	}
+	return e
+}
+
+// record adds to the history, and logs what is rare enough to be worth a line.
+func (c *Coordinator) record(e api.Event) {
+	e.Time = time.Now()
+	c.History.add(e)
+	if e.Range == 0 {
+		c.Log.Info(e.Reason, "event", e.Kind, "about", e.Node)
+	}
+}

@@ -1,0 +1,210 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/api"
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/control/report"
+	"github.com/drover-kv/drover/internal/control/roster"
+	"github.com/drover-kv/drover/internal/placement"
+	"github.com/drover-kv/drover/internal/ranges"
+)
+
+const (
+	// suspectAfter lets a node miss two reports.
+	suspectAfter = 3 * report.Interval
+	// surveyTime is the longest that planning waits for nodes that are still
+	// sending their full reports.
+	surveyTime = 10 * time.Second
+
+	// A node whose replica count disagrees with the view for this long is asked
+	// to go through its replicas. The wait doubles while that does not help.
+	firstDoubt = 3 * time.Second
+	lastDoubt  = time.Minute
+
+	// A node is slow when its syncs take slowFactor times as long as its peers',
+	// and at least slowSync, in slowReports reports in a row. It has recovered
+	// after recoverAfter without one that took half of that.
+	slowFactor   = 5
+	slowSync     = 20 * time.Millisecond
+	slowReports  = 2
+	recoverAfter = 20 * time.Second
+)
+
+// A node is what this coordinator has heard from one member.
+type node struct {
+	id      ranges.NodeID
+	run     report.Run // Zero until it has reported.
+	started clock.Time // When that run was first heard.
+	heard   clock.Time // Its last report or, before that, when the wait began.
+	silent  bool
+
+	surveyed bool // This run has reported all its replicas.
+	backlog  bool
+	counts   report.Counts
+	vitals   report.Vitals
+
+	agreed   clock.Time // When its counts last raised no doubt.
+	patience time.Duration
+
+	unjudged bool // Its vitals are newer than the verdict below.
+	strikes  int
+	slow     bool
+	slowAt   clock.Time
+}
+
+func (n *node) hear(now clock.Time, r *report.Report, tenure report.Tenure) {
+	if n.run != r.Run {
+		n.run, n.started, n.agreed, n.patience = r.Run, now, now, firstDoubt
+	}
+	n.heard, n.surveyed, n.backlog, n.counts = now, r.Surveyed == tenure, r.Backlog, r.Counts
+	if r.Vitals != nil {
+		n.vitals, n.unjudged = *r.Vitals, true
+	}
+}
+
+// wantsSurvey finds replicas that no news will ever reach, such as one that was
+// installed just after its removal had been announced.
+func (n *node) wantsSurvey(now clock.Time, t placement.Totals) bool {
+	if n.counts.Replicas == t.Replicas || t.Incoming+t.Outgoing > 0 || !n.surveyed || n.backlog {
+		n.agreed = now
+		if n.counts.Replicas == t.Replicas {
+			n.patience = firstDoubt
+		}
+		return false
+	}
+	if now.Sub(n.agreed) < n.patience {
+		return false
+	}
+	n.agreed, n.patience = now, min(2*n.patience, lastDoubt)
+	return true
+}
+
+func (n *node) health(m roster.Member) placement.Health {
+	switch {
+	case m.Dead:
+		return placement.Dead
+	case n.silent || n.run == 0:
+		return placement.Suspect
+	}
+	return placement.Live
+}
+
+// StateOf returns what people are told of a member.
+func StateOf(m roster.Member, answers bool) api.NodeState {
+	switch {
+	case m.Removed:
+		return api.Removed
+	case m.Dead:
+		return api.Dead
+	case !answers:
+		return api.Suspect
+	case m.Draining:
+		return api.Draining
+	}
+	return api.Live
+}
+
+// live reports whether a node is up and not given up on.
+func (c *Coordinator) live(id ranges.NodeID) bool {
+	m, listed := c.roster.Member(id)
+	return listed && c.nodes[id].health(m) == placement.Live
+}
+
+// judgeNodes brings the planner's opinion of each node up to date.
+func (c *Coordinator) judgeNodes(now clock.Time) {
+	// While this process was paused it could hear no one, through no fault of theirs.
+	var deaf time.Duration
+	if gap := now.Sub(c.lastTick); gap > report.Interval && c.lastTick != 0 {
+		deaf = gap
+	}
+	c.lastTick = now
+	c.judgeSpeed(now)
+
+	waiting := false
+	for _, m := range c.roster.Members {
+		n := c.nodes[m.ID]
+		n.heard = min(n.heard.Add(deaf), now)
+		silent := now.Sub(n.heard) > suspectAfter
+		if silent != n.silent && !m.Dead && !m.Removed {
+			reason := "node reports again"
+			if silent {
+				reason = fmt.Sprintf("node is suspect: no report for %v", suspectAfter)
+			}
+			c.record(api.Event{Kind: api.EventNode, Node: m.ID, Reason: reason})
+		}
+		n.silent = silent
+		waiting = waiting || (!n.surveyed && !silent && !m.Dead && !m.Removed)
+		c.planner.SetNode(now, placement.Node{
+			ID: m.ID, Zone: m.Zone, Health: n.health(m),
+			Draining: m.Draining, Slow: n.slow, Full: n.vitals.Disk.NearlyFull,
+		})
+	}
+	c.warm = c.warm || (c.began != 0 && (!waiting || now.Sub(c.began) > surveyTime))
+}
+
+// judgeSpeed compares nodes with their peers, not with a fixed figure: if all
+// disks are slow, moving leaders among them gains nothing.
+func (c *Coordinator) judgeSpeed(now clock.Time) {
+	var syncs []time.Duration
+	for _, n := range c.nodes {
+		if n.vitals.Sync > 0 && !n.silent {
+			syncs = append(syncs, n.vitals.Sync)
+		}
+	}
+	slices.Sort(syncs)
+	for _, m := range c.roster.Members {
+		n := c.nodes[m.ID]
+		if !n.unjudged {
+			continue
+		}
+		n.unjudged = false
+		if n.vitals.Sync > 0 && len(syncs) > 0 {
+			usual := syncs[(len(syncs)-1)/2]
+			limit := max(slowFactor*usual, slowSync)
+			if n.strikes++; n.vitals.Sync <= limit {
+				n.strikes = 0
+			}
+			if n.vitals.Sync > limit/2 {
+				n.slowAt = now
+			}
+			if n.strikes >= slowReports && !n.slow {
+				n.slow = true
+				reason := fmt.Sprintf("node is slow: a sync takes %v, against its peers' %v", n.vitals.Sync, usual)
+				c.record(api.Event{Kind: api.EventNode, Node: n.id, Reason: reason})
+			}
+		}
+		if n.slow && now.Sub(n.slowAt) > recoverAfter {
+			n.slow, n.strikes = false, 0
+			c.record(api.Event{Kind: api.EventNode, Node: n.id, Reason: "node is no longer slow"})
+		}
+	}
+}
+
+// A verdict is a change in a member that only the system range can make last.
+type verdict struct{ dead, removed bool }
+
+func (c *Coordinator) verdicts() map[ranges.NodeID]verdict {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now, deadAfter := c.Env.Now(), max(c.roster.Settings().DeadAfter, suspectAfter)
+	if !c.warm || now.Sub(c.lastTick) > report.Interval {
+		return nil
+	}
+	verdicts := map[ranges.NodeID]verdict{}
+	for _, m := range c.roster.Members {
+		n, t := c.nodes[m.ID], c.planner.Totals(m.ID)
+		empty := t.Replicas+t.Incoming == 0 && (n.silent || m.Dead || (n.surveyed && n.counts.Replicas+n.counts.Garbage == 0))
+		v := verdict{
+			dead:    !m.Dead && now.Sub(n.heard) > deadAfter,
+			removed: !m.Removed && m.Leaving() && empty && c.planner.Summary().Complete,
+		}
+		if v != (verdict{}) {
+			verdicts[m.ID] = v
+		}
+	}
+	return verdicts
+}

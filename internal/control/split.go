@@ -1,0 +1,184 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/drover-kv/drover/internal/api"
+	"github.com/drover-kv/drover/internal/control/rpc"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/replica"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+const (
+	// keysPerCall bounds the ranges that one node is asked to create at a time.
+	keysPerCall = 1024
+	cutTimeout  = 20 * time.Second
+
+	// splitPatience is how long Split goes on without creating a range. A range
+	// does not split in mid-move, and a large one takes a while to move.
+	splitPatience = time.Minute
+
+	// spreadTime bounds the wait for one stage's ranges to spread, which is only
+	// an economy. The wait also ends if no move does for spreadStall.
+	spreadTime  = 30 * time.Second
+	spreadStall = 4 * time.Second
+)
+
+// stages are how many ranges a node should lead after each coarse cut.
+//
+// New ranges stay where their parent was, so cutting one range into 70,000 on 3
+// nodes of 48 would take 200,000 moves to even out. Instead a few ranges spread
+// and are cut again. The first stage gets them off the 3 nodes, so that all
+// nodes share in the second. That one is fine enough for a range more or less
+// to be within the planner's tolerance, so the last cut needs no moves at all.
+var stages = []int{2, 40}
+
+// Split implements api.Cluster.
+func (c *Control) Split(ctx context.Context, given []api.Key) (api.SplitResult, error) {
+	var keys []string
+	for _, key := range given {
+		if len(key) > wire.MaxKeyBytes {
+			return api.SplitResult{}, api.Errorf(api.Invalid, "a key of %d bytes is too long: the most is %d", len(key), wire.MaxKeyBytes)
+		}
+		keys = append(keys, string(key))
+	}
+	if err := c.ready(); err != nil {
+		return api.SplitResult{}, err
+	}
+	slices.Sort(keys)
+	s := &splitter{c: c}
+	keys = s.uncut(slices.Compact(keys))
+
+	nodes := len(c.someMembers(len(c.Roster().Members))) + 1
+	for _, perNode := range stages {
+		if stride := len(keys) / (perNode * nodes); stride >= 2 && nodes >= ranges.Copies && c.atlas.Len() < perNode*nodes/2 {
+			if err := s.cutAll(ctx, everyNth(keys, stride)); err != nil {
+				return api.SplitResult{Created: s.created}, err
+			}
+			c.awaitSpread(ctx)
+		}
+	}
+	err := s.cutAll(ctx, keys)
+	return api.SplitResult{Created: s.created}, err
+}
+
+func everyNth(keys []string, n int) (picked []string) {
+	for i := n - 1; i < len(keys); i += n {
+		picked = append(picked, keys[i])
+	}
+	return picked
+}
+
+// awaitSpread waits for the cluster to even out, as long as it is getting there.
+func (c *Control) awaitSpread(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, spreadTime)
+	defer cancel()
+	for done, advanced := -1, time.Now(); time.Since(advanced) < spreadStall && sleep(ctx, 2*pollInterval); {
+		s, err := c.Status(ctx)
+		if err != nil || s.Even || s.Planner == 0 || s.Moves.Paused {
+			return
+		}
+		if s.Moves.Done != done {
+			done, advanced = s.Moves.Done, time.Now()
+		}
+	}
+}
+
+// A splitter carries out one call of Split.
+type splitter struct {
+	c *Control
+
+	mu       sync.Mutex
+	created  int
+	obstacle error // Why the last cut that failed did.
+}
+
+// uncut returns those of keys at which no range is known to start.
+func (s *splitter) uncut(keys []string) []string {
+	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+		route, holds := s.c.atlas.Lookup([]byte(key))
+		return key == "" || (holds && route.Desc.Span.Start == key)
+	})
+}
+
+// cutAll returns when a range starts at each of the sorted keys, and the planner
+// knows it.
+func (s *splitter) cutAll(ctx context.Context, keys []string) error {
+	s.obstacle = errors.New("a range has no leader")
+	for advanced := time.Now(); ; {
+		before := len(keys)
+		if keys = s.uncut(keys); len(keys) == 0 {
+			return s.c.publish(ctx, nil)
+		}
+		if len(keys) < before {
+			advanced = time.Now()
+		} else if time.Since(advanced) > splitPatience {
+			return api.Errorf(api.Unavailable, "%d keys are not split at yet: %v; see `drover status`, and run this again", len(keys), s.obstacle)
+		}
+		created := s.created
+		if s.round(ctx, keys); s.created == created {
+			s.c.outbox.wake.raise() // For the planner's latest routes.
+			if !sleep(ctx, 2*pollInterval) {
+				return ctx.Err()
+			}
+			s.c.refresh(ctx, keys[0])
+		}
+	}
+}
+
+// round asks each range that holds some of keys to split once, at as many of
+// them as one log entry takes. Leaders work at the same time.
+func (s *splitter) round(ctx context.Context, keys []string) {
+	cuts := map[ranges.NodeID][]cut{}
+	for len(keys) > 0 {
+		route, holds := s.c.atlas.Lookup([]byte(keys[0]))
+		n := 1
+		for holds && n < len(keys) && route.Desc.Span.Contains([]byte(keys[n])) {
+			n++
+		}
+		if holds && route.Leader != 0 {
+			stride := (n + replica.MaxSplitKeys - 1) / replica.MaxSplitKeys
+			cuts[route.Leader] = append(cuts[route.Leader], newCut(route.Desc.ID, everyNth(keys[:n], stride)))
+		}
+		keys = keys[n:]
+	}
+	var leaders sync.WaitGroup
+	for leader, cuts := range cuts {
+		leaders.Go(func() {
+			for len(cuts) > 0 {
+				n := 0
+				for size := 0; n < len(cuts) && size < keysPerCall; n++ {
+					size += len(cuts[n].Keys)
+				}
+				if !s.send(ctx, leader, cuts[:n]) {
+					return
+				}
+				cuts = cuts[n:]
+			}
+		})
+	}
+	leaders.Wait()
+}
+
+// send reports whether the leader answered.
+func (s *splitter) send(ctx context.Context, leader ranges.NodeID, cuts []cut) bool {
+	result, err := rpc.Call(ctx, s.c.rpc, s.c.peer(leader), callCut, cuts, cutTimeout)
+	for _, route := range result.routes {
+		s.c.atlas.Merge(route)
+	}
+	s.c.outbox.add(parcel{routes: result.routes})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.created += result.created
+	if err != nil {
+		s.obstacle = err
+	} else if result.obstacle != "" {
+		s.obstacle = errors.New(result.obstacle)
+	}
+	return err == nil
+}
