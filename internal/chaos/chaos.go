@@ -1,0 +1,264 @@
+// Package chaos runs real node processes under load while ranges split and move
+// and nodes come and go, injects faults drawn from a seed, and then holds what
+// clients saw against each of Drover's promises.
+//
+// A seed fixes the faults, their order and their length, and the requests. It
+// cannot fix how processes interleave: for an exact replay, use the simulator.
+package chaos
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/drover-kv/drover/internal/history"
+)
+
+// Options describe a run.
+type Options struct {
+	Seed   uint64
+	For    time.Duration // How long new faults keep coming.
+	Faults []string      // Which of FaultNames to inject; all if empty.
+	Flags  []string      // More flags for every node.
+	Binary string        // The drover program; this one if empty.
+	Dir    string        // Where the run's own directory goes; the temporary one if empty.
+	Log    io.Writer     // Is told of each fault as it happens.
+
+	// AnswerWithin is how long a range with a majority may be silent. It is the
+	// promised 5 s unless set, which only a machine too busy to keep time needs.
+	AnswerWithin time.Duration
+}
+
+// A Promise is one thing that a run checks.
+type Promise string
+
+// The promises, as docs/guarantees.md states them.
+const (
+	Durable      Promise = "nothing acknowledged is lost, reordered or applied twice"
+	Linearizable Promise = "each key's history is linearizable"
+	Available    Promise = "a range that can reach its majorities answers in time"
+	Refuses      Promise = "a range that cannot refuses with a retryable error"
+	Fenced       Promise = "no removed replica leads or serves, and no replica ID comes back"
+	Heals        Promise = "when faults stop, load evens out and all replicas are equal"
+	Survives     Promise = "no node crashes, and only spoiled disks are given up"
+)
+
+// Promises lists them all.
+var Promises = []Promise{Durable, Linearizable, Available, Refuses, Fenced, Heals, Survives}
+
+// A Violation is one breach of a promise, at times counted from the run's start.
+type Violation struct {
+	Promise  Promise
+	From, To time.Duration
+	Detail   string
+}
+
+func (v Violation) String() string {
+	return fmt.Sprintf("%.1fs-%.1fs: %s", v.From.Seconds(), v.To.Seconds(), v.Detail)
+}
+
+// A Result is the verdict on a run, and how much the run had to go on.
+type Result struct {
+	Seed       uint64
+	Violations []Violation
+	Evidence   string // The directory that a failed run leaves behind.
+
+	Faults, Ranges, Moves         int
+	Elections, JointElections     int
+	Answered, NotApplied, Unknown int
+	DirectReads, HopelessRequests int
+	LongestSilenceDespiteMajority time.Duration
+}
+
+func (r Result) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "Seed %d: %d faults, %d ranges, %d moves, %d elections (%d in a joint configuration).\n",
+		r.Seed, r.Faults, r.Ranges, r.Moves, r.Elections, r.JointElections)
+	fmt.Fprintf(&b, "Requests: %d answered, %d not applied, %d unknown; %d read straight from a node, %d judged without a majority.\n",
+		r.Answered, r.NotApplied, r.Unknown, r.DirectReads, r.HopelessRequests)
+	fmt.Fprintf(&b, "The longest that a range with a majority was silent: %.1fs.\n\n", r.LongestSilenceDespiteMajority.Seconds())
+	for _, p := range Promises {
+		var broken []Violation
+		for _, v := range r.Violations {
+			if v.Promise == p {
+				broken = append(broken, v)
+			}
+		}
+		if len(broken) == 0 {
+			fmt.Fprintf(&b, "ok    %s\n", p)
+			continue
+		}
+		fmt.Fprintf(&b, "FAIL  %s (%d)\n", p, len(broken))
+		for _, v := range broken[:min(len(broken), 5)] {
+			fmt.Fprintf(&b, "        %v\n", v)
+		}
+	}
+	return b.String()
+}
+
+// A journal keeps a run's clock, its story and its violations.
+type journal struct {
+	began time.Time
+	out   io.Writer
+
+	mu         sync.Mutex
+	story      []string
+	violations []Violation
+}
+
+func (j *journal) now() time.Duration { return time.Since(j.began) }
+
+func (j *journal) note(format string, args ...any) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	line := fmt.Sprintf("%7.1fs  %s", j.now().Seconds(), fmt.Sprintf(format, args...))
+	j.story = append(j.story, time.Now().Format("15:04:05.000 ")+line)
+	fmt.Fprintln(j.out, line)
+}
+
+// violate records that p was broken between from and now.
+func (j *journal) violate(p Promise, from time.Duration, format string, args ...any) {
+	j.record(Violation{p, from, j.now(), fmt.Sprintf(format, args...)})
+}
+
+func (j *journal) record(violations ...Violation) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.violations = append(j.violations, violations...)
+}
+
+func (j *journal) failed() bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return len(j.violations) > 0
+}
+
+// A run is everything that lasts from the first fault to the verdict.
+type run struct {
+	*world
+	opts   Options
+	load   *load
+	result Result
+}
+
+// Run makes one run. An error means that no verdict was reached.
+func Run(ctx context.Context, opts Options) (Result, error) {
+	deck, err := chooseFaults(opts.Faults)
+	if err != nil {
+		return Result{}, err
+	}
+	opts.AnswerWithin = cmp.Or(opts.AnswerWithin, 5*time.Second)
+	dir, err := os.MkdirTemp(opts.Dir, fmt.Sprintf("drover-chaos-%d-", opts.Seed))
+	if err != nil {
+		return Result{}, err
+	}
+	r := &run{opts: opts, result: Result{Seed: opts.Seed}}
+	if r.world, err = newWorld(opts, dir); err == nil {
+		err = errors.Join(r.play(ctx, deck), ctx.Err(), r.close())
+	}
+	if ctx.Err() != nil {
+		return Result{}, errors.Join(ctx.Err(), os.RemoveAll(dir))
+	} else if err != nil {
+		return Result{}, fmt.Errorf("%w (the nodes' logs are in %s)", err, dir)
+	}
+	ops := r.load.record.Ops()
+	findings := r.judge(ops)
+	if r.result.Violations = r.violations; !r.failed() {
+		return r.result, os.RemoveAll(dir)
+	}
+	r.result.Evidence = dir
+	return r.result, r.leaveEvidence(dir, ops, findings)
+}
+
+// play founds the cluster, troubles it, and lets it heal.
+func (r *run) play(ctx context.Context, deck []fault) (err error) {
+	if err := r.found(ctx); err != nil {
+		return err
+	}
+	if r.load, err = startLoad(ctx, r.world, r.random(streamLoad)); err != nil {
+		return err
+	}
+	defer r.load.close()
+	stopChurn := r.startChurn(ctx)
+	err = r.injectFaults(ctx, deck)
+	stopChurn()
+	if err != nil {
+		return err
+	}
+	if err := r.heal(ctx); err != nil {
+		return err
+	}
+	r.load.stop()
+	r.verify(ctx)
+	r.load.readEverything(ctx)
+	return nil
+}
+
+// judge makes the checks that need the whole record.
+func (r *run) judge(ops []history.Op) []history.Finding {
+	r.note("checking %d requests", len(ops))
+	for i := range ops {
+		switch ops[i].Outcome {
+		case history.Answered:
+			r.result.Answered++
+		case history.NotApplied:
+			r.result.NotApplied++
+		case history.Unknown:
+			r.result.Unknown++
+		}
+	}
+	findings := history.Check(ops, time.Minute).Findings
+	for _, f := range findings {
+		r.violate(Linearizable, 0, "%v", &f)
+	}
+	if final := r.load.final; final != nil {
+		r.record(checkDurable(ops, final)...)
+	}
+	r.record(r.trace.check(r.load.served)...)
+	a := availability{scenes: r.scenes, trace: r.trace, within: r.opts.AnswerWithin}
+	for _, p := range r.load.probes {
+		r.record(a.check(p)...)
+	}
+	r.result.LongestSilenceDespiteMajority, r.result.HopelessRequests = a.longest, a.hopeless
+	r.result.DirectReads = len(r.load.served)
+	r.trace.count(&r.result)
+	if r.result.Elections == 0 || r.result.DirectReads == 0 {
+		r.violate(Fenced, 0, "not checked: no node reported an election, or none answered a direct read")
+	}
+	return findings
+}
+
+// Each activity draws from a stream of its own, so that what one happens to
+// find does not change what the others do.
+const (
+	streamLoad = iota
+	streamDeck
+	streamSplits
+	streamMovers        // And up, one for each.
+	streamFaults = 1000 // And up, one for each.
+)
+
+func (r *run) random(stream int) *rand.Rand {
+	return rand.New(rand.NewPCG(r.opts.Seed, uint64(stream)))
+}
+
+func between(rng *rand.Rand, lo, hi time.Duration) time.Duration {
+	return lo + time.Duration(rng.Int64N(int64(hi-lo)))
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
