@@ -38,7 +38,7 @@ type Watcher interface {
 	// frees the followers of its leaders.
 	Withdrawn(ranges.NodeID)
 	// Changed says that the peer's support for this node has lapsed, returned,
-	// or begun a new epoch.
+	// or begun a new epoch, or that its disk has filled or has room again.
 	Changed(ranges.NodeID)
 }
 
@@ -133,7 +133,11 @@ func (t *Tracker) Receive(from ranges.NodeID, b *wire.Beat, now clock.Time) {
 	if b.Boot > p.last.Boot {
 		t.withdraw(p) // The process that held the leases is gone.
 	}
+	wasFull := p.last.Full
 	p.last, p.lastAt = *b, now
+	if b.Full != wasFull {
+		t.watcher.Changed(from)
+	}
 	if b.Healthy {
 		if p.given == 0 {
 			t.lastEpoch++

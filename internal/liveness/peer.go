@@ -55,6 +55,9 @@ func (p *Peer) Live() bool { return p.live }
 // Fit reports whether p is live and its disk is moving.
 func (p *Peer) Fit() bool { return p.live && p.last.Healthy }
 
+// Full reports whether p has said that its disk is full.
+func (p *Peer) Full() bool { return p.last.Full }
+
 // Backs reports whether a promise that p made in epoch still binds it now.
 func (p *Peer) Backs(epoch wire.Epoch, now clock.Time) bool {
 	s := p.support.Load()

@@ -79,7 +79,7 @@ func (r *Replica) handOver(to ranges.ReplicaID) bool {
 	l := r.lead
 	successor, _ := r.state.Desc.Replica(to)
 	f := l.follower(to)
-	if f == nil || !successor.Role.InNewSet() || !f.node.Fit() || l.handover.phase != none || r.node.Now() < r.noHandoverTil {
+	if f == nil || !successor.Role.InNewSet() || !f.node.Fit() || r.full(f) || l.handover.phase != none || r.node.Now() < r.noHandoverTil {
 		return false
 	}
 	l.handover.to = to

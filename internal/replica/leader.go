@@ -185,10 +185,14 @@ func (r *Replica) proposed(err error) ranges.Index {
 
 // worthSending drops the empty appends with which Raft announces each commit. They
 // and their answers are half its messages, and the next write brings the same news.
-func (l *leadership) worthSending(m *raftpb.Message) bool {
+func (r *Replica) worthSending(m *raftpb.Message) bool {
+	l := r.lead
 	f := l.follower(ranges.ReplicaID(m.GetTo()))
 	if f == nil || m.GetType() != raftpb.MsgApp {
 		return true
+	}
+	if r.spare(f) {
+		return false
 	}
 	probing := f.probing
 	f.probing = false
@@ -234,7 +238,11 @@ func (r *Replica) tendFollowers() {
 		switch {
 		case !f.node.Live() || r.offering(f.id):
 			continue
-		case f.match < l.last || f.epoch != f.node.Epoch():
+		case f.epoch != f.node.Epoch():
+			patience = lostAfter
+		case r.spare(f):
+			continue
+		case f.match < l.last:
 			patience = lostAfter
 		case f.applied >= r.commit && f.hold >= r.hold:
 			continue

@@ -147,7 +147,7 @@ func (r *Replica) send(m *raftpb.Message) {
 	out := wire.Message{Kind: wire.KindRaft, Raft: m}
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		if r.lead != nil && !r.lead.worthSending(m) {
+		if r.lead != nil && !r.worthSending(m) {
 			return
 		}
 		out.Extra.Hold = r.hold

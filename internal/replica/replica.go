@@ -188,17 +188,17 @@ func (r *Replica) Advance() {
 	r.releaseSynced()
 	r.handleReady()
 	r.apply()
-	if r.life != alive {
-		return
+	if r.life == alive {
+		if r.lead != nil {
+			r.rule()
+		} else {
+			r.follow()
+		}
+		r.expireCalls()
+		r.handleReady()
 	}
-	if r.lead != nil {
-		r.rule()
-	} else {
-		r.follow()
-	}
-	r.expireCalls()
-	r.handleReady()
-	if r.raft.HasReady() {
+	// A removed replica too: it is not retired until it has applied what committed.
+	if r.life < spent && r.raft.HasReady() {
 		r.schedule()
 	}
 }

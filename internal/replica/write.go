@@ -30,6 +30,9 @@ type proposal struct {
 
 // proposeWrites packs the waiting writes into as few entries as it can.
 func (r *Replica) proposeWrites() {
+	if len(r.writes.calls) > 0 && r.leaveFullDisk() {
+		return
+	}
 	for q := &r.writes; len(q.calls) > 0; {
 		budget := r.writeBudget()
 		if budget <= 0 {
@@ -59,7 +62,7 @@ func (r *Replica) admit(c call) bool {
 		code = wire.Expired
 	case !r.state.Desc.Span.Contains(c.req.Key):
 		code = wire.WrongRange
-	case r.node.Settings.DiskFull && op != wire.Delete && op != wire.DeleteIfPresent && r.Range() != ranges.SystemRange:
+	case op != wire.Delete && op != wire.DeleteIfPresent && !r.hasRoom():
 		code = wire.DiskFull
 	case r.log.BytesAfter(r.state.Applied) > maxUnappliedBytes || r.node.Engine.Backlog() > maxBacklogBytes:
 		code = wire.Overloaded

@@ -130,6 +130,7 @@ func (t *Beat) append(b []byte) []byte {
 	b = codec.AppendUint(b, t.Boot)
 	b = codec.AppendInt(b, t.Sent)
 	b = codec.AppendBool(b, t.Healthy)
+	b = codec.AppendBool(b, t.Full)
 	b = codec.AppendBool(b, t.Urgent)
 	b = codec.AppendUint(b, t.Synced)
 	b = codec.AppendUint(b, t.EchoBoot)
@@ -142,6 +143,7 @@ func readBeat(r *codec.Reader) *Beat {
 		Boot:     codec.Uint[Boot](r),
 		Sent:     clock.Time(r.Int()),
 		Healthy:  r.Bool(),
+		Full:     r.Bool(),
 		Urgent:   r.Bool(),
 		Synced:   codec.Uint[uint64](r),
 		EchoBoot: codec.Uint[Boot](r),

@@ -1,0 +1,33 @@
+package replica
+
+import "github.com/drover-kv/drover/internal/ranges"
+
+// A full disk is treated like a failed one for as long as a majority has room: it
+// leads nothing and is sent nothing. Without such a majority the range takes only
+// deletes, which go to full disks too, out of their reserve. The system range is
+// small, and needed to move data off a full node, so it ignores all this.
+
+func (r *Replica) full(f *follower) bool {
+	if f == nil {
+		return r.node.Settings.DiskFull && r.Range() != ranges.SystemRange
+	}
+	return f.node.Full() && r.Range() != ranges.SystemRange
+}
+
+func (r *Replica) majorityHasRoom() bool {
+	return r.state.Desc.Quorum(func(other ranges.Replica) bool {
+		f := r.lead.follower(other.ID)
+		return !r.full(f) && (f == nil || f.node.Live())
+	})
+}
+
+// hasRoom reports whether the range may take writes that add data.
+func (r *Replica) hasRoom() bool { return !r.full(nil) && r.majorityHasRoom() }
+
+// spare reports whether f is full, and the range can do without it.
+func (r *Replica) spare(f *follower) bool { return r.full(f) && r.majorityHasRoom() }
+
+// leaveFullDisk reports whether writes should wait for a leader that has room.
+func (r *Replica) leaveFullDisk() bool {
+	return r.full(nil) && r.majorityHasRoom() && (r.lead.handover.phase != none || r.handOverToAny(0))
+}
