@@ -66,7 +66,7 @@ func Open(path string) (*Dir, error) {
 func (d *Dir) load() (err error) {
 	d.id, err = Read(d.path)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) {
-		if err = d.Update(func(id *Identity) { *id = Identity{Token: rand.Uint64()} }); err == nil {
+		if err = d.Update(func(id *Identity) { *id = Identity{Token: rand.Uint64() | 1} }); err == nil {
 			err = syncDir(filepath.Dir(filepath.Clean(d.path)))
 		}
 	}
@@ -103,7 +103,7 @@ func (d *Dir) Update(change func(*Identity)) error {
 // If the store lives on in another copy, the cluster is not told that it is gone.
 func (d *Dir) Retire(livesOn bool) error {
 	return d.Update(func(id *Identity) {
-		next := Identity{Cluster: id.Cluster, Token: rand.Uint64(), Retired: id.Node}
+		next := Identity{Cluster: id.Cluster, Token: rand.Uint64() | 1, Retired: id.Node}
 		if livesOn {
 			next.Retired = 0
 		}
