@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -86,7 +87,9 @@ func Open(dir string, opts Options) (*DB, error) {
 
 func (db *DB) open() (err error) {
 	options := db.pebbleOptions()
-	if db.pebble, err = pebble.Open(db.dir, options); err != nil {
+	if db.pebble, err = pebble.Open(db.dir, options); errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", pebble.ErrCorruption, err)
+	} else if err != nil {
 		return err
 	}
 	db.tableOptions = options.MakeWriterOptions(0, db.pebble.TableFormat())

@@ -30,6 +30,10 @@ type Options struct {
 	// InlineValues keeps all values beside their keys, to compare the layouts.
 	InlineValues bool
 
+	// MustExist says that the storage has been opened before, so that to find
+	// none, or only some of its files, is damage.
+	MustExist bool
+
 	// Logger gets the trouble that the DB can outlast.
 	Logger *slog.Logger
 }
@@ -63,6 +67,7 @@ func (db *DB) pebbleOptions() *pebble.Options {
 		EventListener:      db.eventListener(),
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
+		ErrorIfNotExists:   db.opts.MustExist,
 		MaxOpenFiles:       openFileBudget(),
 		BytesPerSync:       math.MaxInt32, // A slicedFile does this instead.
 

@@ -20,6 +20,10 @@ import (
 // ErrNotNeeded declines a snapshot that would bring the replica nothing.
 var ErrNotNeeded = errors.New("the replica does not need a snapshot")
 
+// ErrDamaged reports storage that does not belong with the log: part of the data
+// directory has been lost, or put back from an older copy.
+var ErrDamaged = errors.New("the data does not fit the log")
+
 var errFenced = errors.New("the replica has been removed from this node")
 
 // Found writes the first, empty replica of a range, before the store is opened.
@@ -54,7 +58,12 @@ func (s *Store) load() error {
 		return err
 	}
 	for _, id := range slices.Sorted(maps.Keys(newest)) {
-		s.add(newest[id], 0)
+		state := newest[id]
+		self, _ := state.Desc.On(s.node.ID)
+		if log := s.node.Log.Lookup(id); log != nil && log.State().Replica == self.ID && log.Truncated() > state.Applied {
+			return fmt.Errorf("%w: %v has applied %d, and its log begins after %d", ErrDamaged, id, state.Applied, log.Truncated())
+		}
+		s.add(state, 0)
 	}
 	return nil
 }
