@@ -1,0 +1,120 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/drover-kv/drover/internal/api"
+	"github.com/drover-kv/drover/internal/local"
+	"github.com/drover-kv/drover/internal/transport"
+)
+
+const (
+	// startupWait is how long a command waits for a node that is still starting.
+	startupWait = 5 * time.Second
+	// answerWait is how long a question may take before another node is asked.
+	answerWait = 15 * time.Second
+)
+
+// A target is the cluster that a command talks to.
+type target struct{ addrs []string }
+
+// targetFlags adds the flags that say where the cluster is.
+func targetFlags(cmd *cobra.Command) *target {
+	t := new(target)
+	cmd.Flags().StringSliceVar(&t.addrs, "addr", nil, "the --listen `addresses` of some nodes (default: the cluster of drover up)")
+	return t
+}
+
+// addresses returns the nodes to try, or an error if one is no address.
+func (t *target) addresses() ([]string, error) {
+	if len(t.addrs) == 0 {
+		return local.FixedAddrs(3), nil
+	}
+	for _, addr := range t.addrs {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return nil, fmt.Errorf("--addr %q is not HOST:PORT", addr)
+		}
+	}
+	return t.addrs, nil
+}
+
+// admin returns a client of the cluster's administrative interface.
+func (t *target) admin() (*api.Client, error) {
+	addrs, err := t.addresses()
+	if err != nil {
+		return nil, err
+	}
+	return api.NewClient(addrs, func(ctx context.Context, addr string) (net.Conn, error) {
+		return transport.DialControl(ctx, addr, nil)
+	}), nil
+}
+
+// adminCommand completes cmd as one that operates a cluster.
+func adminCommand(cmd *cobra.Command, run func(context.Context, api.Cluster, []string) error) *cobra.Command {
+	t := targetFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		c, err := t.admin()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		return run(cmd.Context(), c, args)
+	}
+	return cmd
+}
+
+// ask puts a question that changes nothing, and repeats it for a few seconds
+// while the cluster is starting or between leaders.
+func ask[T any](ctx context.Context, question func(context.Context) (T, error)) (T, error) {
+	for began := time.Now(); ; {
+		attempt, cancel := context.WithTimeout(ctx, answerWait)
+		answer, err := question(attempt)
+		cancel()
+		if code := api.CodeOf(err); code != api.Unavailable && code != api.Unfounded {
+			return answer, err
+		}
+		if time.Since(began) > startupWait || !sleep(ctx, 50*time.Millisecond) {
+			if _, fromNode := errors.AsType[*api.Error](err); !fromNode {
+				err = unreachable(err)
+			}
+			return answer, err
+		}
+	}
+}
+
+// change waits for the cluster to answer, and then makes a change once. A
+// failed change may have happened, so repeating it is left to the operator.
+func change(ctx context.Context, c api.Cluster, doing string, do func() error) error {
+	defer startSpinner(doing).stop()
+	for began := time.Now(); ; {
+		status, err := ask(ctx, c.Status)
+		if err != nil {
+			return err
+		}
+		if status.Stale == "" || time.Since(began) > startupWait || !sleep(ctx, 50*time.Millisecond) {
+			return cmp.Or(ctx.Err(), do())
+		}
+	}
+}
+
+func unreachable(err error) error {
+	return fmt.Errorf("no node answers (%s); start a cluster with `drover up`, or give --addr", strings.TrimPrefix(err.Error(), "drover: "))
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

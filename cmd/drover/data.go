@@ -1,0 +1,127 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/drover-kv/drover/client"
+)
+
+func init() { register(getCommand(), putCommand(), delCommand(), scanCommand()) }
+
+// requestWait bounds one get, put or delete.
+const requestWait = 10 * time.Second
+
+// dataCommand completes cmd as one that reads or writes keys.
+func dataCommand(cmd *cobra.Command, run func(context.Context, *client.Client, []string) error) *cobra.Command {
+	t := targetFlags(cmd)
+	cmd.GroupID = groupData
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		addrs, err := t.addresses()
+		if err != nil {
+			return err
+		}
+		c, err := client.Dial(cmd.Context(), addrs)
+		if err != nil {
+			return unreachable(err)
+		}
+		defer c.Close()
+		switch err := run(cmd.Context(), c, args); {
+		case errors.Is(err, client.ErrUnknown):
+			return fmt.Errorf("%w; get the key to see whether it changed", err)
+		case errors.Is(err, client.ErrNotApplied):
+			return fmt.Errorf("%w; see `drover status`, and try again", err)
+		default:
+			return err
+		}
+	}
+	return cmd
+}
+
+func getCommand() *cobra.Command {
+	return dataCommand(&cobra.Command{
+		Use:   "get KEY",
+		Short: "Print a key's value; fail if it has none",
+		Args:  argCount(1),
+	}, func(ctx context.Context, c *client.Client, args []string) error {
+		ctx, cancel := context.WithTimeout(ctx, requestWait)
+		defer cancel()
+		value, found, err := c.Get(ctx, []byte(args[0]))
+		if err != nil {
+			return err
+		}
+		if !found {
+			return fmt.Errorf("key %q not found", args[0])
+		}
+		_, err = os.Stdout.Write(append(value, '\n'))
+		return err
+	})
+}
+
+func putCommand() *cobra.Command {
+	return dataCommand(&cobra.Command{
+		Use:     "put KEY [VALUE]",
+		Short:   "Set a key's value, durably",
+		Example: "  drover put greeting hello\n  drover put -- balance -5\n  drover put photo < photo.jpg",
+		Args:    argCount(1, 2),
+	}, func(ctx context.Context, c *client.Client, args []string) (err error) {
+		var value []byte
+		if len(args) == 2 {
+			value = []byte(args[1])
+		} else if isTerminal(os.Stdin) {
+			return errors.New("give a VALUE, or send one to standard input")
+		} else if value, err = io.ReadAll(io.LimitReader(os.Stdin, client.MaxValueBytes+1)); err != nil {
+			return err
+		} else if len(value) == 0 {
+			// More likely a script that forgot an argument than a wish to blank the key.
+			return errors.New(`give a VALUE ("" for an empty one), or send one to standard input`)
+		}
+		ctx, cancel := context.WithTimeout(ctx, requestWait)
+		defer cancel()
+		return c.Put(ctx, []byte(args[0]), value)
+	})
+}
+
+func delCommand() *cobra.Command {
+	return dataCommand(&cobra.Command{
+		Use:   "del KEY",
+		Short: "Delete a key",
+		Args:  argCount(1),
+	}, func(ctx context.Context, c *client.Client, args []string) error {
+		ctx, cancel := context.WithTimeout(ctx, requestWait)
+		defer cancel()
+		return c.Delete(ctx, []byte(args[0]))
+	})
+}
+
+func scanCommand() *cobra.Command {
+	var limit uint32
+	cmd := dataCommand(&cobra.Command{
+		Use:   "scan START END",
+		Short: "Print keys and values in order, from START up to but not including END",
+		Long: `Print keys and values in order, from START up to but not including END.
+
+Each line is a key, a tab and a value. Text that would break the line is quoted.
+An empty END means no bound. A scan across ranges is not one snapshot.`,
+		Example: "  drover scan user/ user0\n  drover scan '' '' --limit 10",
+		Args:    argCount(2),
+	}, func(ctx context.Context, c *client.Client, args []string) error {
+		out := bufio.NewWriter(os.Stdout)
+		for pair, err := range c.Scan(ctx, []byte(args[0]), []byte(args[1]), int(limit)) {
+			if err != nil {
+				return errors.Join(err, out.Flush())
+			}
+			fmt.Fprintf(out, "%s\t%s\n", printable(string(pair.Key)), printable(string(pair.Value)))
+		}
+		return out.Flush()
+	})
+	cmd.Flags().Uint32Var(&limit, "limit", 0, "print at most `N` pairs")
+	return cmd
+}

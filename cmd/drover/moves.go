@@ -1,0 +1,182 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/drover-kv/drover/internal/api"
+	"github.com/drover-kv/drover/internal/ranges"
+)
+
+func init() { register(moveCommand(), movesCommand(), drainCommand()) }
+
+func moveCommand() *cobra.Command {
+	var m api.MoveRequest
+	cmd := &cobra.Command{
+		Use:     "move RANGE --from NODE --to NODE",
+		Short:   "Move one replica of a range to another node",
+		Long:    "Move one replica of a range to another node.\n\nBalancing may later move it again, unless you run `drover moves pause`.",
+		Example: "  drover move r2 --from n1 --to n4 --wait",
+		Args:    argCount(1),
+	}
+	cmd.Flags().Var(nodeFlag(&m.From), "from", "the node that gives up its replica")
+	cmd.Flags().Var(nodeFlag(&m.To), "to", "the node that gets it")
+	cmd.Flags().BoolVar(&m.Wait, "wait", false, "return when the move is done, not when it has begun")
+	return adminCommand(cmd, func(ctx context.Context, c api.Cluster, args []string) error {
+		if err := rangeFlag(&m.Range).Set(args[0]); err != nil {
+			return err
+		}
+		if m.From == 0 || m.To == 0 {
+			return usageError(cmd, errors.New("give both --from and --to"))
+		}
+		what := fmt.Sprintf("%v from %v to %v", m.Range, m.From, m.To)
+		if err := change(ctx, c, "moving "+what, func() error { return c.Move(ctx, m) }); err != nil {
+			return err
+		}
+		if m.Wait {
+			fmt.Printf("Moved %s.\n", what)
+		} else {
+			fmt.Printf("Moving %s; follow it with `drover moves`.\n", what)
+		}
+		return nil
+	})
+}
+
+func movesCommand() *cobra.Command {
+	var asJSON bool
+	cmd := adminCommand(&cobra.Command{
+		Use:   "moves",
+		Short: "Show what is moving, what is stuck and why; or pause, resume or cancel",
+		Args:  argCount(0),
+	}, func(ctx context.Context, c api.Cluster, _ []string) error {
+		moves, err := ask(ctx, c.Moves)
+		if err != nil {
+			return err
+		}
+		if asJSON {
+			return printJSON(os.Stdout, moves)
+		}
+		return printMoves(moves)
+	})
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	cmd.AddCommand(
+		pauseCommand("pause", "Stop balancing; repair goes on", true, "Balancing is paused. Repair goes on."),
+		pauseCommand("resume", "Start balancing again", false, "Balancing has resumed."),
+		cancelCommand(),
+	)
+	return cmd
+}
+
+func printMoves(moves api.Moves) error {
+	fmt.Println("Moves:", moveSummary(moves.MoveCounts))
+	for _, why := range moves.Blocked {
+		fmt.Println("Blocked:", why)
+	}
+	if len(moves.Moves) == 0 {
+		return nil
+	}
+	fmt.Println()
+	t := newTable(os.Stdout, "RANGE", "FROM", "TO", "KIND", "STEP", "DATA", "AGE", "WHY")
+	for _, m := range moves.Moves {
+		why := m.Reason
+		if m.Stuck != "" {
+			why = "STUCK: " + m.Stuck
+		}
+		t.row(m.Range, nodeName(m.From), m.To, m.Priority, m.Step, size(m.Bytes), seconds(m.Seconds), why)
+	}
+	return t.Flush()
+}
+
+func moveSummary(m api.MoveCounts) string {
+	text := fmt.Sprintf("%d running, %d to go, %d done, %d abandoned", m.Running, m.Remaining, m.Done, m.Abandoned)
+	if m.Stuck > 0 {
+		text += fmt.Sprintf(", %d stuck", m.Stuck)
+	}
+	if m.SecondsLeft > 0 {
+		text += fmt.Sprintf("; about %v left", seconds(m.SecondsLeft))
+	}
+	if m.Paused {
+		text += "; paused"
+	}
+	return text
+}
+
+func pauseCommand(name, short string, paused bool, done string) *cobra.Command {
+	return adminCommand(&cobra.Command{Use: name, Short: short, Args: argCount(0)},
+		func(ctx context.Context, c api.Cluster, _ []string) error {
+			if err := change(ctx, c, "telling the planner", func() error { return c.PauseMoves(ctx, paused) }); err != nil {
+				return err
+			}
+			fmt.Println(done)
+			return nil
+		})
+}
+
+func cancelCommand() *cobra.Command {
+	return adminCommand(&cobra.Command{Use: "cancel RANGE", Short: "Abandon a range's move", Args: argCount(1)},
+		func(ctx context.Context, c api.Cluster, args []string) error {
+			var id ranges.RangeID
+			if err := rangeFlag(&id).Set(args[0]); err != nil {
+				return err
+			}
+			if err := change(ctx, c, "cancelling", func() error { return c.CancelMove(ctx, id) }); err != nil {
+				return err
+			}
+			fmt.Printf("Cancelled the move of %v.\n", id)
+			return nil
+		})
+}
+
+func drainCommand() *cobra.Command {
+	var d api.DrainRequest
+	var wait bool
+	cmd := adminCommand(&cobra.Command{
+		Use:     "drain NODE",
+		Short:   "Move everything off a node, so that it can be switched off",
+		Example: "  drover drain n4 --wait",
+		Args:    argCount(1),
+	}, func(ctx context.Context, c api.Cluster, args []string) error {
+		if err := nodeFlag(&d.Node).Set(args[0]); err != nil {
+			return err
+		}
+		if err := change(ctx, c, "telling the planner", func() error { return c.Drain(ctx, d) }); err != nil {
+			return err
+		}
+		switch {
+		case d.Undo:
+			fmt.Printf("%v takes replicas again.\n", d.Node)
+		case !wait:
+			fmt.Printf("Draining %v; `drover status` shows it as removed once it is empty.\n", d.Node)
+		default:
+			if err := awaitStatus(ctx, c, 0, drained(d.Node)); err != nil {
+				return err
+			}
+			fmt.Printf("%v is empty, and can be switched off.\n", d.Node)
+		}
+		return nil
+	})
+	cmd.Flags().BoolVar(&wait, "wait", false, "return when the node is empty")
+	cmd.Flags().BoolVar(&d.Undo, "undo", false, "stop draining, and let the node take replicas again")
+	cmd.MarkFlagsMutuallyExclusive("wait", "undo")
+	return cmd
+}
+
+func drained(id ranges.NodeID) func(api.Status) (string, error) {
+	return func(s api.Status) (string, error) {
+		i := slices.IndexFunc(s.Nodes, func(n api.Node) bool { return n.ID == id })
+		switch {
+		case s.Stale != "":
+			return s.Stale, nil
+		case i < 0 || s.Nodes[i].State == api.Removed:
+			return "", nil
+		case s.Nodes[i].State == api.Live:
+			return "", fmt.Errorf("someone undid the drain of %v; see `drover events`", id)
+		}
+		return fmt.Sprintf("%v holds %d replicas; moves: %s", id, s.Nodes[i].Replicas, moveSummary(s.Moves)), nil
+	}
+}

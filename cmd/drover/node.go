@@ -1,0 +1,103 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/drover-kv/drover/internal/api"
+	"github.com/drover-kv/drover/internal/local"
+	"github.com/drover-kv/drover/internal/node"
+)
+
+func init() { register(nodeCommand(), initCommand()) }
+
+func nodeCommand() *cobra.Command {
+	var (
+		cfg           node.Config
+		memory        = sizeFlag(4 << 30)
+		reads         string
+		level         slog.Level
+		exitWithStdin bool
+	)
+	cmd := &cobra.Command{
+		Use:     "node --dir D [--join H:P,...]",
+		GroupID: groupRun,
+		Short:   "Run one node",
+		Long: `Run one node.
+
+Start every node alike, with the same --join list. A new cluster then needs
+"drover init", once. A node added later joins by itself and takes its share.
+SIGTERM or Ctrl-C hands over the node's leaderships, and then it exits.`,
+		Example: "  drover node --dir /var/lib/drover --listen 10.0.0.4:7400 --insecure \\\n" +
+			"    --join 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400",
+		Args: argCount(0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if reads != "lease" && reads != "quorum" {
+				return usageError(cmd, fmt.Errorf("--reads must be lease or quorum, not %q", reads))
+			}
+			if cfg.Dir == "" {
+				return usageError(cmd, errors.New("give --dir, the directory for this node's data"))
+			}
+			if exitWithStdin {
+				go func() {
+					_, _ = io.Copy(io.Discard, os.Stdin)
+					os.Exit(1)
+				}()
+			}
+			cfg.Memory, cfg.QuorumReads = int64(memory), reads == "quorum"
+			cfg.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
+			return node.Run(cmd.Context(), cfg)
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringVar(&cfg.Dir, "dir", "", "the `directory` for this node's data")
+	f.StringVar(&cfg.Listen, "listen", local.DefaultAddr, "the `address` for other nodes, the Go client and these commands")
+	f.StringVar(&cfg.RESP, "resp", local.DefaultRESP, "the `address` for Redis clients; empty for none")
+	f.StringVar(&cfg.HTTP, "http", local.DefaultHTTP, "the `address` for the dashboard, metrics and JSON; empty for none")
+	f.StringSliceVar(&cfg.Join, "join", nil, "the --listen `addresses` of a few nodes, which may include this one")
+	f.StringVar(&cfg.Advertise, "advertise", "", "the `address` at which others reach --listen, if it differs")
+	f.StringVar(&cfg.Zone, "zone", "", "the rack or `zone`; a range's replicas are kept in different ones")
+	f.Var(&memory, "memory", "how much memory to use")
+	f.StringVar(&reads, "reads", "lease", "lease, or quorum: slower, but assumes nothing about clocks")
+	f.BoolVar(&cfg.Insecure, "insecure", false, "allow addresses beyond loopback without TLS: anyone who reaches them has full control")
+	f.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
+	f.BoolVar(&exitWithStdin, "exit-with-stdin", false, "exit at once when standard input closes, so as not to outlive a parent")
+	_ = f.MarkHidden("exit-with-stdin") // Fails only for a flag that does not exist.
+	return cmd
+}
+
+func initCommand() *cobra.Command {
+	return adminCommand(&cobra.Command{
+		Use:     "init",
+		GroupID: groupRun,
+		Short:   "Found a new cluster, once, on one of its waiting nodes",
+		Example: "  drover init --addr 10.0.0.1:7400",
+		Args:    argCount(0),
+	}, func(ctx context.Context, c api.Cluster, _ []string) error {
+		defer startSpinner("founding the cluster").stop()
+		_, err := ask(ctx, func(ctx context.Context) (api.Status, error) {
+			status, err := c.Status(ctx)
+			if api.CodeOf(err) == api.Unfounded {
+				return status, nil
+			} else if err == nil {
+				err = api.Errorf(api.Refused, "cluster %s is already founded; to add a node, start it with --join", status.Cluster)
+			}
+			return status, err
+		})
+		if err != nil {
+			return err
+		}
+		founded, err := c.Init(ctx)
+		if err == nil {
+			fmt.Printf("Founded cluster %s. Nodes so far: %d.\n", founded.Cluster, founded.Nodes)
+		}
+		return err
+	})
+}

@@ -1,0 +1,129 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/drover-kv/drover/internal/api"
+)
+
+func init() { register(splitCommand(), setCommand(), verifyCommand()) }
+
+func splitCommand() *cobra.Command {
+	var file string
+	cmd := &cobra.Command{
+		Use:     "split KEY... | --file F",
+		Short:   "Start a new range at each key",
+		Example: "  drover split m t\n  seq -f 'user/%04g' 1 9999 | drover split --file -",
+	}
+	cmd.Flags().StringVar(&file, "file", "", "read the keys from this `file`, one a line; - for standard input")
+	return adminCommand(cmd, func(ctx context.Context, c api.Cluster, args []string) error {
+		keys, err := readKeys(file)
+		if err != nil {
+			return err
+		}
+		for _, arg := range args {
+			keys = append(keys, api.Key(arg))
+		}
+		if len(keys) == 0 {
+			return usageError(cmd, errors.New("give at least one key"))
+		}
+		var result api.SplitResult
+		err = change(ctx, c, fmt.Sprintf("splitting at %d keys", len(keys)), func() (err error) {
+			result, err = c.Split(ctx, keys)
+			return err
+		})
+		if err == nil {
+			fmt.Printf("New ranges: %d.\n", result.Created)
+		}
+		return err
+	})
+}
+
+func readKeys(file string) (keys []api.Key, err error) {
+	if file == "" {
+		return nil, nil
+	}
+	in := os.Stdin
+	if file != "-" {
+		if in, err = os.Open(file); err != nil {
+			return nil, err
+		}
+		defer in.Close()
+	}
+	lines := bufio.NewScanner(in)
+	for lines.Scan() {
+		if key := api.Key(lines.Text()); key != "" {
+			keys = append(keys, key)
+		}
+	}
+	if err := lines.Err(); err != nil {
+		return nil, fmt.Errorf("read keys from %s: %w", file, err)
+	}
+	return keys, nil
+}
+
+func setCommand() *cobra.Command {
+	var asJSON bool
+	cmd := adminCommand(&cobra.Command{
+		Use:     "set [NAME VALUE]",
+		Short:   "List the cluster's settings, or change one",
+		Example: "  drover set\n  drover set move-rate 50MB",
+		Args:    argCount(0, 2),
+	}, func(ctx context.Context, c api.Cluster, args []string) error {
+		if len(args) == 2 {
+			return change(ctx, c, "setting "+args[0], func() error { return c.Set(ctx, args[0], args[1]) })
+		}
+		settings, err := ask(ctx, c.Settings)
+		if err != nil {
+			return err
+		}
+		if asJSON {
+			return printJSON(os.Stdout, settings)
+		}
+		t := newTable(os.Stdout, "NAME", "VALUE", "DEFAULT", "MEANING")
+		for _, s := range settings {
+			t.row(s.Name, s.Value, s.Default, s.Help)
+		}
+		return t.Flush()
+	})
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print the list as JSON")
+	return cmd
+}
+
+func verifyCommand() *cobra.Command {
+	return adminCommand(&cobra.Command{
+		Use:   "verify",
+		Short: "Check that all replicas of each range hold the same data",
+		Long:  "Check that all replicas of each range hold the same data.\n\nThey are compared at equal log positions, so it is safe under load.",
+		Args:  argCount(0),
+	}, func(ctx context.Context, c api.Cluster, _ []string) error {
+		var v api.Verification
+		err := change(ctx, c, "comparing replicas", func() (err error) {
+			v, err = c.Verify(ctx)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		for _, f := range v.Mismatches {
+			fmt.Printf("%v DIFFERS: %s\n", f.Range, f.Detail)
+		}
+		for _, f := range v.Unchecked {
+			fmt.Printf("%v was not checked: %s\n", f.Range, f.Detail)
+		}
+		switch {
+		case len(v.Mismatches) > 0:
+			return fmt.Errorf("the replicas of %d ranges differ; keep the nodes' directories, and move the odd replicas away", len(v.Mismatches))
+		case !v.OK():
+			return fmt.Errorf("%d ranges could not be checked; run `drover wait`, then verify again", len(v.Unchecked))
+		}
+		fmt.Printf("All %d replicas of %d ranges agree.\n", v.Replicas, v.Ranges)
+		return nil
+	})
+}

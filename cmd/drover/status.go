@@ -1,0 +1,224 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/drover-kv/drover/internal/api"
+)
+
+func init() { register(statusCommand(), rangesCommand(), eventsCommand(), waitCommand()) }
+
+func statusCommand() *cobra.Command {
+	var asJSON, watch bool
+	cmd := adminCommand(&cobra.Command{
+		Use:   "status",
+		Short: "Show the cluster's health, its nodes and the progress of moves",
+		Args:  argCount(0),
+	}, func(ctx context.Context, c api.Cluster, _ []string) error {
+		for {
+			var page bytes.Buffer
+			if watch && !asJSON && isTerminal(os.Stdout) {
+				page.WriteString("\x1b[H\x1b[2J")
+			}
+			status, err := ask(ctx, c.Status)
+			switch {
+			case watch && ctx.Err() != nil:
+				return nil
+			case err != nil && !watch:
+				return err
+			case err != nil:
+				fmt.Fprintln(os.Stderr, "drover:", err)
+			case asJSON:
+				_ = printJSON(&page, status) // A buffer cannot fail.
+			default:
+				printStatus(&page, status)
+			}
+			if _, err := page.WriteTo(os.Stdout); err != nil || !watch || !sleep(ctx, time.Second) {
+				return err
+			}
+		}
+	})
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	cmd.Flags().BoolVar(&watch, "watch", false, "refresh every second, until Ctrl-C")
+	return cmd
+}
+
+func printStatus(w io.Writer, s api.Status) {
+	health := "healthy"
+	if !s.Settled() {
+		health = unsettled(s)
+	}
+	balance := "even"
+	if !s.Even {
+		balance = strings.TrimSuffix("uneven: "+s.Uneven, ": ")
+	}
+	fmt.Fprintf(w, "Cluster  %s, planned by %s\n", s.Cluster, nodeName(s.Planner))
+	fmt.Fprintf(w, "Ranges   %d, %s\n", s.Ranges, health)
+	fmt.Fprintf(w, "Load     %s\n", balance)
+	fmt.Fprintf(w, "Moves    %s\n\n", moveSummary(s.Moves))
+
+	t := newTable(w, "NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADERS", "DATA", "WRITES/S", "READS/S")
+	for _, n := range s.Nodes {
+		state := string(n.State)
+		if n.Slow {
+			state += ", slow"
+		}
+		if n.Full {
+			state += ", nearly full"
+		}
+		t.row(n.ID, n.Addr, cmp.Or(n.Zone, "-"), state, n.Replicas, n.Leaders, size(n.Bytes), rate(n.WritesPerS), rate(n.ReadsPerS))
+	}
+	t.Flush()
+}
+
+func unsettled(s api.Status) string {
+	text := fmt.Sprintf("%d unavailable, %d short of replicas", s.Unavailable, s.UnderReplicated)
+	if s.Stale != "" {
+		text += " (" + s.Stale + ")"
+	}
+	return text
+}
+
+func rangesCommand() *cobra.Command {
+	var asJSON bool
+	var key string
+	cmd := &cobra.Command{
+		Use:     "ranges",
+		Short:   "List the ranges, and where their replicas are",
+		Example: "  drover ranges --key shipment/42",
+		Args:    argCount(0),
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	cmd.Flags().StringVar(&key, "key", "", "show only the range that holds this `key`")
+	return adminCommand(cmd, func(ctx context.Context, c api.Cluster, _ []string) error {
+		var query api.RangeQuery
+		if cmd.Flags().Changed("key") {
+			query.Key = new(api.Key(key))
+		}
+		list, err := ask(ctx, func(ctx context.Context) ([]api.Range, error) { return c.Ranges(ctx, query) })
+		if err != nil {
+			return err
+		}
+		if asJSON {
+			return printJSON(os.Stdout, list)
+		}
+		t := newTable(os.Stdout, "RANGE", "START", "END", "LEADER", "REPLICAS", "DATA", "WRITES/S", "READS/S")
+		for _, r := range list {
+			t.row(r.ID, cmp.Or(printable(string(r.Start)), "(first)"), cmp.Or(printable(string(r.End)), "(last)"),
+				nodeName(r.Leader), replicaList(r.Replicas), size(r.Bytes), rate(r.WritesPerS), rate(r.ReadsPerS))
+		}
+		return t.Flush()
+	})
+}
+
+func replicaList(replicas []api.Replica) string {
+	names := make([]string, len(replicas))
+	for i, r := range replicas {
+		names[i] = strings.TrimSuffix(r.Node.String()+":"+r.Role, ":voter")
+	}
+	return strings.Join(names, " ")
+}
+
+func eventsCommand() *cobra.Command {
+	var asJSON bool
+	var query api.EventQuery
+	cmd := adminCommand(&cobra.Command{
+		Use:     "events",
+		Short:   "Show the recent history of moves, splits and nodes, with reasons",
+		Example: "  drover events --range r1000000007    why did this range move?",
+		Args:    argCount(0),
+	}, func(ctx context.Context, c api.Cluster, _ []string) error {
+		events, err := ask(ctx, func(ctx context.Context) ([]api.Event, error) { return c.Events(ctx, query) })
+		if err != nil {
+			return err
+		}
+		if asJSON {
+			return printJSON(os.Stdout, events)
+		}
+		t := newTable(os.Stdout, "TIME", "EVENT", "ABOUT", "REASON")
+		for _, e := range events {
+			t.row(e.Time.Local().Format(time.DateTime), e.Kind, eventSubject(e), e.Reason)
+		}
+		return t.Flush()
+	})
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	cmd.Flags().Var(rangeFlag(&query.Range), "range", "show only events of this range")
+	cmd.Flags().Var(nodeFlag(&query.Node), "node", "show only events of this node")
+	cmd.Flags().IntVar(&query.Limit, "limit", 50, "show the newest so many")
+	return cmd
+}
+
+func eventSubject(e api.Event) string {
+	switch {
+	case e.To != 0:
+		return fmt.Sprintf("%v %s -> %v", e.Range, nodeName(e.From), e.To)
+	case e.Range != 0:
+		return e.Range.String()
+	}
+	return nodeName(e.Node)
+}
+
+func waitCommand() *cobra.Command {
+	var even bool
+	var timeout time.Duration
+	cmd := adminCommand(&cobra.Command{
+		Use:     "wait",
+		Short:   "Wait until every range has a leader and three voters",
+		Example: "  drover wait --even --timeout 2h    after adding nodes",
+		Args:    argCount(0),
+	}, func(ctx context.Context, c api.Cluster, _ []string) error {
+		return awaitStatus(ctx, c, timeout, func(s api.Status) (string, error) {
+			switch {
+			case !s.Settled():
+				return "ranges: " + unsettled(s), nil
+			case even && !s.Even:
+				return fmt.Sprintf("not even: %s; moves: %s", s.Uneven, moveSummary(s.Moves)), nil
+			}
+			return "", nil
+		})
+	})
+	cmd.Flags().BoolVar(&even, "even", false, "also wait until load is even")
+	cmd.Flags().DurationVar(&timeout, "timeout", 0, "give up after this long (default: never)")
+	return cmd
+}
+
+// awaitStatus polls until pending has nothing left to name. A cluster that has
+// never answered is probably a wrong address, and is not awaited for ever.
+func awaitStatus(ctx context.Context, c api.Cluster, timeout time.Duration, pending func(api.Status) (string, error)) error {
+	limited := ctx
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		limited, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	what, reached := "no answer from the cluster", false
+	spin := startSpinner(what)
+	defer spin.stop()
+	for pause := 20 * time.Millisecond; ; pause = min(pause*3/2, 250*time.Millisecond) {
+		status, err := ask(limited, c.Status)
+		switch {
+		case err == nil:
+			if what, err = pending(status); what == "" || err != nil {
+				return err
+			}
+			reached = true
+		case api.CodeOf(err) == api.Denied, !reached && timeout == 0:
+			return err
+		case limited.Err() == nil || !reached:
+			what = err.Error()
+		}
+		spin.set(what)
+		if !sleep(limited, pause) {
+			return cmp.Or(ctx.Err(), fmt.Errorf("gave up after %v: %s; see `drover status` and `drover moves`", timeout, what))
+		}
+	}
+}

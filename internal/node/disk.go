@@ -1,0 +1,45 @@
+package node
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// diskInterval is short enough that a busy node cannot write through its
+// reserve between two looks.
+const diskInterval = 250 * time.Millisecond
+
+// diskRoom is the state of the file system that holds the data directory.
+type diskRoom struct {
+	free, total int64
+	full        bool
+}
+
+// reserve is the room kept for what makes more room: deletes need the log, and
+// compaction writes before it frees.
+func (r diskRoom) reserve() int64 { return min(max(r.total/100, 256<<20), 4<<30, r.total/4) }
+
+// spare is the room before the disk is nearly full, and takes no more replicas.
+func (r diskRoom) spare() int64 { return r.free - max(2*r.reserve(), min(r.total/10, 16<<30)) }
+
+// with returns r after a new reading. A full disk needs some margin to stop
+// being full, or writes would be taken and refused by turns.
+func (r diskRoom) with(free, total int64) diskRoom {
+	r.free, r.total = free, total
+	need := r.reserve()
+	if r.full {
+		need += need / 4
+	}
+	r.full = free < need
+	return r
+}
+
+// measured returns r after looking at dir, or unchanged if that fails.
+func (r diskRoom) measured(dir string) diskRoom {
+	var fs unix.Statfs_t
+	if unix.Statfs(dir, &fs) != nil {
+		return r
+	}
+	return r.with(int64(fs.Bavail)*int64(fs.Bsize), int64(fs.Blocks)*int64(fs.Bsize))
+}

@@ -1,0 +1,95 @@
+package node
+
+import (
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/drover-kv/drover/internal/store"
+)
+
+// scrapeWait keeps a stuck loop from hiding the metrics that would explain it.
+const scrapeWait = time.Second
+
+// A gauge reports one figure. A name that ends in _total makes it a counter.
+type gauge func(name, help string, value int64)
+
+// Describe implements prometheus.Collector. It promises nothing, since what a
+// scrape holds depends on whether the loop answers.
+func (w *worker) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector, with the figures that cost nothing
+// until someone asks.
+func (w *worker) Collect(out chan<- prometheus.Metric) {
+	var report gauge = func(name, help string, value int64) {
+		kind := prometheus.GaugeValue
+		if strings.HasSuffix(name, "_total") {
+			kind = prometheus.CounterValue
+		}
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("drover_"+name, help, nil, nil), kind, float64(value))
+	}
+	disk := w.disk.Load()
+	report("node_id", "The ID of this node's store.", int64(w.id.Node))
+	report("disk_free_bytes", "Room on the data disk.", disk.free)
+	report("disk_size_bytes", "Size of the data disk.", disk.total)
+	report("disk_full", "Whether writes are refused for lack of room.", oneIf(disk.full))
+	report("requests_open", "Requests that the store has yet to answer.", w.loop.open.Load())
+	w.collectStore(report)
+	w.collectStorage(report)
+	w.collectTransfers(report)
+}
+
+func (w *worker) collectStore(report gauge) {
+	type figures struct {
+		store.Stats
+		logBytes int64
+	}
+	f, ok := ask(w, scrapeWait, func(s *store.Store) figures { return figures{s.Stats(), w.raftLog.DiskBytes()} })
+	if !ok {
+		return
+	}
+	report("replicas", "Replicas on this node.", int64(f.Replicas))
+	report("leaders", "Ranges that this node leads.", int64(f.Leaders))
+	report("garbage_replicas", "Removed replicas whose data is not yet deleted.", int64(f.Garbage))
+	report("pending_bytes", "Writes that are accepted and not yet applied.", int64(f.PendingBytes))
+	report("stalled", "Whether this node's disk has stopped moving.", oneIf(f.Stalled))
+	report("log_disk_bytes", "Size of the Raft log's files.", f.logBytes)
+}
+
+func (w *worker) collectStorage(report gauge) {
+	m := w.db.Metrics()
+	report("storage_disk_bytes", "Size of the data's files.", m.DiskBytes)
+	report("storage_l0_sublevels", "Sublevels of L0; reads pay for each.", int64(m.Sublevels))
+	report("storage_debt_bytes", "Compaction that is due.", m.DebtBytes)
+	report("storage_backlog_bytes", "Applied writes that Pebble has yet to take.", m.BacklogBytes)
+	report("storage_memtable_bytes", "Size of the memtables.", m.MemtableBytes)
+	report("storage_cache_bytes", "Size of the block cache.", m.CacheBytes)
+	report("storage_cache_hits_total", "Blocks found in the cache.", m.CacheHits)
+	report("storage_cache_misses_total", "Blocks read from files.", m.CacheMisses)
+	report("storage_stalls_total", "Times that Pebble stopped taking writes.", m.Stalls)
+	report("storage_flushed_bytes_total", "Bytes written by flushes.", m.FlushedBytes)
+	report("storage_compacted_bytes_total", "Bytes written by compactions.", m.CompactedBytes)
+	report("storage_ingested_bytes_total", "Bytes of snapshots ingested as tables.", m.IngestedBytes)
+}
+
+func (w *worker) collectTransfers(report gauge) {
+	s := w.transfers.Stats()
+	report("snapshot_budget_bytes_per_second", "The pace that snapshots are allowed, in each direction.", s.RateBytesPerS)
+	report("snapshots_sending", "Snapshots being sent, or offered and waiting.", int64(s.Sending))
+	report("snapshots_receiving", "Snapshots being received.", int64(s.Receiving))
+	report("snapshots_queued", "Offers that wait here for a slot.", int64(s.Queued))
+	report("snapshots_sent_total", "Snapshots sent.", s.Sent)
+	report("snapshots_failed_total", "Snapshots that could not be sent.", s.SendsFailed)
+	report("snapshots_received_total", "Snapshots received.", s.Received)
+	report("snapshots_refused_total", "Snapshots refused, or broken off while being received.", s.Refused)
+	report("snapshot_sent_bytes_total", "Bytes of snapshots sent.", s.BytesSent)
+	report("snapshot_received_bytes_total", "Bytes of snapshots received.", s.BytesReceived)
+}
+
+func oneIf(condition bool) int64 {
+	if condition {
+		return 1
+	}
+	return 0
+}

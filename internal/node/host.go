@@ -1,0 +1,100 @@
+package node
+
+import (
+	"log/slog"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/control"
+	"github.com/drover-kv/drover/internal/control/roster"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/replica"
+	"github.com/drover-kv/drover/internal/store"
+	"github.com/drover-kv/drover/internal/tether"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+// env is the world as the store sees it. It implements store.Env.
+type env struct{ *worker }
+
+func (env) Now() clock.Time { return clock.Now() }
+
+func (e env) Send(to ranges.NodeID, msgs []wire.Message) { e.peers.Send(to, msgs) }
+
+func (e env) OfferSnapshot(o wire.Offer) { e.transfers.Offer(o) }
+
+func (e env) NewRangeIDs(n int) (ranges.RangeID, bool) { return e.rangeIDs.take(n) }
+
+func (e env) Run(job store.Job, work func() error, done func()) {
+	workers := e.reads
+	switch job {
+	case store.SyncLog:
+		workers = e.syncs
+	case store.Background:
+		workers = e.chores
+	}
+	workers.add(func() {
+		began := sinceStart()
+		if err := work(); err != nil {
+			e.fail(err)
+			return
+		}
+		took := sinceStart() - began
+		e.loop.inbox.post(done)
+		if job == store.SyncLog {
+			e.meter.sync.record(took)
+		}
+	})
+}
+
+// Notify logs only when asked to, since a write to the log may block the loop.
+func (e env) Notify(event replica.Event) {
+	if counter := e.meter.events[event.Kind]; counter != nil {
+		counter.Inc()
+	}
+	if e.cfg.Log.Enabled(e.failed, slog.LevelDebug) {
+		e.cfg.Log.Debug(eventNames[event.Kind], "range", event.Desc, "replica", event.Replica, "term", event.Term, "reason", event.Reason)
+	}
+	tether.Tell(e.id.Node, event.Replica, event.Term, event.Kind == replica.Elected, event.Desc)
+	tether.Tell(e.id.Node, event.Replica, event.Term, event.Kind == replica.Elected, event.Desc)
+	e.control.Notify(event)
+}
+
+// Do implements control.Host.
+func (w *worker) Do(f func(*store.Store)) { w.loop.inbox.post(func() { f(w.store) }) }
+
+// Disk implements control.Host.
+func (w *worker) Disk() control.Disk {
+	room := w.disk.Load()
+	return control.Disk{Free: room.free, Total: room.total, NearlyFull: room.spare() < 0}
+}
+
+// Adopt implements control.Host.
+func (w *worker) Adopt(r *roster.Roster) {
+	set := r.Settings()
+	w.transfers.SetRate(set.MoveBytesPerS)
+	w.Do(func(s *store.Store) {
+		w.raftLog.SetRetention(set.LogRetention)
+		w.settings = store.Settings{RangeBytes: set.RangeBytes, SplitByLoad: set.SplitByLoad, KeepWhole: set.KeepWhole}
+		w.configure(s)
+	})
+}
+
+func (w *worker) configure(s *store.Store) {
+	w.settings.DiskFull = w.disk.Load().full
+	s.Configure(w.settings)
+}
+
+func (w *worker) watchDisk() {
+	before := *w.disk.Load()
+	room := before.measured(w.dir.Path())
+	w.disk.Store(&room)
+	if room.full == before.full {
+		return
+	}
+	w.Do(w.configure)
+	if room.full {
+		w.cfg.Log.Error("the disk is full: refusing writes until there is room", "free_bytes", room.free)
+	} else {
+		w.cfg.Log.Info("the disk has room again", "free_bytes", room.free)
+	}
+}

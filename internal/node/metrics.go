@@ -1,0 +1,96 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/drover-kv/drover/internal/replica"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+var started = time.Now()
+
+// sinceStart is the clock for measuring. It is far cheaper than clock.Now, which
+// is a system call, and it is unfit for leases.
+func sinceStart() time.Duration { return time.Since(started) }
+
+var refusalNames = map[wire.Code]string{
+	wire.Invalid: "invalid", wire.Denied: "denied", wire.NotLeader: "not_leader", wire.WrongRange: "wrong_range",
+	wire.Unavailable: "unavailable", wire.Overloaded: "overloaded", wire.DiskFull: "disk_full",
+	wire.Expired: "expired", wire.Unknown: "unknown",
+}
+
+var eventNames = map[replica.EventKind]string{
+	replica.Elected: "elected", replica.SteppedDown: "stepped_down", replica.Stepped: "move_step",
+	replica.MoveDone: "move_done", replica.MoveAbandoned: "move_abandoned", replica.DidSplit: "split",
+	replica.Installed: "installed", replica.Removed: "removed", replica.Zombie: "zombie",
+}
+
+// A timing passes each duration to all who want it: Prometheus, the planner, and
+// the pacing of moves.
+type timing []func(time.Duration)
+
+func (t timing) record(d time.Duration) {
+	for _, observe := range t {
+		observe(d)
+	}
+}
+
+// A meter takes a node's measurements, from any goroutine. Its timings are
+// complete before the loop starts.
+type meter struct {
+	write, read, sync, loopLag timing
+	loopBusy                   atomic.Int64 // Nanoseconds.
+
+	unserved map[wire.Code]prometheus.Counter
+	events   map[replica.EventKind]prometheus.Counter
+}
+
+func newMeter(registry prometheus.Registerer) *meter {
+	factory := promauto.With(registry)
+	histogram := func(name, help string, labels prometheus.Labels) timing {
+		h := factory.NewHistogram(prometheus.HistogramOpts{
+			Name: name, Help: help, ConstLabels: labels, Buckets: prometheus.ExponentialBuckets(25e-6, 2, 20),
+		})
+		return timing{func(d time.Duration) { h.Observe(d.Seconds()) }}
+	}
+	const request, requestHelp = "drover_request_duration_seconds", "Requests served, from arrival to answer."
+	m := &meter{
+		write:   histogram(request, requestHelp, prometheus.Labels{"kind": "write"}),
+		read:    histogram(request, requestHelp, prometheus.Labels{"kind": "read"}),
+		sync:    histogram("drover_log_sync_duration_seconds", "Writes and syncs of the Raft log.", nil),
+		loopLag: histogram("drover_loop_lag_seconds", "How long work waited for the protocol loop.", nil),
+
+		unserved: counters(factory, "drover_requests_unserved_total", "Attempts that were refused, or ended unknown.", "reason", refusalNames),
+		events:   counters(factory, "drover_replica_events_total", "What has happened to this node's replicas.", "kind", eventNames),
+	}
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "drover_loop_busy_seconds_total", Help: "Time that the protocol loop worked."},
+		func() float64 { return time.Duration(m.loopBusy.Load()).Seconds() })
+	return m
+}
+
+func counters[K comparable](f promauto.Factory, name, help, label string, values map[K]string) map[K]prometheus.Counter {
+	vec := f.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
+	byKey := make(map[K]prometheus.Counter, len(values))
+	for key, value := range values {
+		byKey[key] = vec.WithLabelValues(value)
+	}
+	return byKey
+}
+
+// served leaves refusals out of the latencies, which they would flatter.
+func (m *meter) served(op wire.Op, code wire.Code, took time.Duration) {
+	switch {
+	case code > wire.NotInteger:
+		if counter := m.unserved[code]; counter != nil {
+			counter.Inc()
+		}
+	case op.Writes():
+		m.write.record(took)
+	default:
+		m.read.record(took)
+	}
+}

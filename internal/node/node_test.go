@@ -1,0 +1,178 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/identity"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/transport"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+func TestJudge(t *testing.T) {
+	id := identity.Identity{Cluster: 7, Node: 2}
+	history := identity.History{{Boot: 1, Nonce: 11, End: 100}}
+	later := identity.Sighting{Boot: 2}
+	for name, c := range map[string]struct {
+		heard map[string]testimony
+		want  string
+	}{
+		"no one is up":     {nil, ""},
+		"a crash":          {map[string]testimony{"a": {Cluster: 7, Seen: identity.Sighting{Boot: 1, Nonce: 11, Synced: 100}}}, ""},
+		"one witness":      {map[string]testimony{"a": {Cluster: 7}, "b": {Cluster: 7, Seen: later}, "c": {Cluster: 7}}, "old or duplicated"},
+		"a running twin":   {map[string]testimony{"a": {Cluster: 7, Seen: later}, "c": {Cluster: 7, Node: 2, Running: true}}, "already running"},
+		"another cluster":  {map[string]testimony{"a": {Cluster: 8}}, "belongs to cluster"},
+		"a reused address": {map[string]testimony{"a": {Cluster: 8, Node: 2, Running: true, Seen: later}, "b": {Cluster: 7}}, ""},
+	} {
+		err := judge(id, history, []string{"a", "b"}, c.heard)
+		if (err == nil) != (c.want == "") || (err != nil && !strings.Contains(err.Error(), c.want)) {
+			t.Errorf("%s: %v", name, err)
+		}
+		if name == "another cluster" && untrustworthy(err) {
+			t.Error("a wrong --join would retire a sound disk")
+		}
+	}
+}
+
+func TestANewBootCutsOffTheOneBefore(t *testing.T) {
+	dir, err := identity.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer dir.Close()
+	w := newWitness(dir, nil)
+	first := identity.History{}.Begin(1)
+	before, _ := w.vouch(3, string(first.Append(nil)))
+	after, _ := w.vouch(3, string(first.Begin(2).Append(nil)))
+	if before.Err() == nil || after.Err() != nil {
+		t.Errorf("the first boot's trust: %v; the second's: %v", before.Err(), after.Err())
+	}
+	stopped, stop := context.WithCancel(t.Context())
+	stop()
+	w.keep(stopped)
+	if _, err := newWitness(dir, nil).vouch(3, string(first.Append(nil))); !errors.Is(err, identity.ErrOutdated) {
+		t.Errorf("after a restart, the first boot gets %v", err)
+	}
+}
+
+func TestRangeIDsStayBelowWhatIsDurable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ids, saves := newRangeIDs(2, 0, rangeIDsAhead), make(chan error)
+		go ids.refill(t.Context(), func(uint64) error { return <-saves })
+		if first, ok := ids.take(rangeIDsAhead); !ok || first != 2*rangeIDsPerNode {
+			t.Fatalf("got %v, %v", first, ok)
+		}
+		for _, err := range []error{errors.New("disk full"), nil} {
+			if first, ok := ids.take(1); ok {
+				t.Fatalf("gave out %v, which a restart would give out again", first)
+			}
+			saves <- err
+			synctest.Wait()
+		}
+		if first, ok := ids.take(1); !ok || first != 2*rangeIDsPerNode+rangeIDsAhead {
+			t.Fatalf("got %v, %v", first, ok)
+		}
+		close(saves)
+	})
+}
+
+func TestAFullDiskRecoversWithAMargin(t *testing.T) {
+	const total = 100 << 30
+	var room diskRoom
+	for _, step := range []struct {
+		free int64
+		full bool
+	}{{2 << 30, false}, {1<<30 - 1, true}, {1<<30 + 1, true}, {2 << 30, false}} {
+		if room = room.with(step.free, total); room.full != step.full || room.spare() >= 0 {
+			t.Errorf("%+v: %+v", step, room)
+		}
+	}
+}
+
+func TestHeapPacerGivesRoomUnderLoadAndTakesItBackOnce(t *testing.T) {
+	p := heapPacer{maxHeadroom: 1 << 30, percent: 100}
+	if percent, _ := p.step(100<<20, 128<<20); percent != 800 {
+		t.Errorf("under load, GOGC is %d", percent)
+	}
+	releases := 0
+	for range time.Minute / heapInterval {
+		if _, release := p.step(1000, 128<<20); release {
+			releases++
+		}
+	}
+	if releases != 1 || p.percent != idlePercent {
+		t.Errorf("idle, it released %d times and GOGC is %d", releases, p.percent)
+	}
+}
+
+func TestAStuckJobHoldsUpNoOther(t *testing.T) {
+	p, stuck := newPool(2), make(chan struct{})
+	var others sync.WaitGroup
+	p.add(func() { <-stuck })
+	for range 100 {
+		others.Add(1)
+		p.add(others.Done)
+	}
+	others.Wait()
+	close(stuck)
+	p.close()
+}
+
+func TestAFullInboxHoldsPeersAndRefusesClientsButTakesBeats(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in := newInbox(itemBytes)
+		call := []submission{{call: new(transport.Call)}}
+		if !in.submit(call) || in.submit(call) {
+			t.Error("it should take one call, and refuse the next")
+		}
+		in.deliver(1, []wire.Message{{Kind: wire.KindSeek}})
+		go in.deliver(2, []wire.Message{{Kind: wire.KindSeek}})
+		in.deliver(2, []wire.Message{{Kind: wire.KindBeat}})
+		for _, want := range []ranges.NodeID{1, 2} {
+			synctest.Wait()
+			var mail bulkMail
+			if in.swapBulk(&mail); len(mail.deliveries) != 1 || mail.deliveries[0].from != want {
+				t.Errorf("got %+v, want only what came from %v", mail.deliveries, want)
+			}
+		}
+	})
+}
+
+// A recorder is a store that notes what it hears.
+type recorder struct {
+	kinds   []wire.Kind
+	turns   int
+	onFirst func()
+}
+
+func (r *recorder) Receive(_ ranges.NodeID, m *wire.Message) {
+	if r.kinds = append(r.kinds, m.Kind); len(r.kinds) == 1 {
+		r.onFirst()
+	}
+}
+func (r *recorder) Submit(*wire.Request, func(wire.Response)) {}
+func (r *recorder) Turn() clock.Time                          { r.turns++; return clock.Never }
+
+func TestABeatOvertakesABacklogAndTheLoopThenSleeps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in := newInbox(1 << 30)
+		heard := &recorder{onFirst: func() { in.deliver(2, []wire.Message{{Kind: wire.KindBeat}}) }}
+		in.deliver(1, slices.Repeat([]wire.Message{{Kind: wire.KindSeek}}, 10*turnItems))
+		go (&loop{inbox: in, store: heard, meter: new(meter)}).run(t.Context().Done())
+		synctest.Wait()
+		if at := slices.Index(heard.kinds, wire.KindBeat); at != turnItems || len(heard.kinds) != 10*turnItems+1 {
+			t.Errorf("the beat came at %d of %d", at, len(heard.kinds))
+		}
+		if heard.turns > 12 {
+			t.Errorf("it took %d turns", heard.turns)
+		}
+	})
+}

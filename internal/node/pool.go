@@ -1,0 +1,71 @@
+package node
+
+import "sync"
+
+// A pool runs jobs that wait for the disk, in order, on goroutines that it
+// starts as they are needed. Adding a job never blocks, so each caller must
+// bound what it has outstanding.
+type pool struct {
+	mu      sync.Mutex
+	ready   sync.Cond
+	jobs    []func()
+	idle    int // Workers that wait and have not been signalled.
+	spare   int // Workers not yet started.
+	closed  bool
+	running sync.WaitGroup
+}
+
+func newPool(workers int) *pool {
+	p := &pool{spare: workers}
+	p.ready.L = &p.mu
+	return p
+}
+
+func (p *pool) add(job func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed {
+		return
+	}
+	p.jobs = append(p.jobs, job)
+	if p.idle > 0 {
+		p.idle--
+		p.ready.Signal()
+	} else if p.spare > 0 {
+		p.spare--
+		p.running.Go(p.work)
+	}
+}
+
+// waiting returns how many jobs have not begun.
+func (p *pool) waiting() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.jobs)
+}
+
+func (p *pool) work() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for !p.closed {
+		if len(p.jobs) == 0 {
+			p.idle++
+			p.ready.Wait()
+			continue
+		}
+		job := p.jobs[0]
+		p.jobs[0], p.jobs = nil, p.jobs[1:]
+		p.mu.Unlock()
+		job()
+		p.mu.Lock()
+	}
+}
+
+// close drops the jobs that have not begun, and waits for the others.
+func (p *pool) close() {
+	p.mu.Lock()
+	p.closed = true
+	p.ready.Broadcast()
+	p.mu.Unlock()
+	p.running.Wait()
+}

@@ -1,0 +1,146 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/transport"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+const (
+	// A Get that takes longer than slowGet has probably been to the disk. Each
+	// adds slowCost to a score from which each fast one takes 1, so Gets leave
+	// the connection's goroutine when more than about one in 16 is slow.
+	slowGet      = 200 * time.Microsecond
+	slowCost     = 16
+	offloadScore = 64
+	maxScore     = 256
+
+	// inlineBudget is the most that one batch of Gets may hold up a connection.
+	inlineBudget = time.Millisecond
+
+	maxWaitingReads = 8192
+	maxPooledValue  = 64 << 10
+)
+
+var valueBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// A door serves the native protocol. Reads under a lease never touch the loop:
+// fast ones run where they arrive, and slow ones in a pool, so that they do not
+// hold up the connection. All else goes to the loop, a batch at a time.
+type door struct {
+	inbox   *inbox
+	readers *pool
+	meter   *meter
+	tryRead func(*wire.Request, []byte) (wire.Response, bool, error)
+	locate  func(context.Context, wire.Locate) wire.Located
+	fail    func(error)
+
+	score atomic.Int32
+}
+
+// Locate implements transport.Handler.
+func (d *door) Locate(ctx context.Context, q wire.Locate) wire.Located { return d.locate(ctx, q) }
+
+// Serve implements transport.Handler.
+func (d *door) Serve(who transport.Principal, calls []transport.Call) {
+	arrived := sinceStart()
+	var writeSpace, readSpace [32]submission
+	writes, reads := writeSpace[:0], readSpace[:0]
+	for i := range calls {
+		switch s := (submission{&calls[i], arrived}); {
+		case !allowed(who, &s.call.Request):
+			d.finish(s, wire.Response{Code: wire.Denied, Detail: "only nodes may use the system range"}, (*transport.Call).Answer)
+		case s.call.Request.Op.Writes():
+			writes = append(writes, s)
+		default:
+			reads = append(reads, s)
+		}
+	}
+	d.submit(writes)
+
+	unleased, now := writeSpace[:0], arrived
+	for _, s := range reads {
+		if s.call.Request.Op == wire.Scan || now-arrived > inlineBudget || d.score.Load() >= offloadScore {
+			d.offload(s)
+			continue
+		}
+		var served bool
+		if now, served = d.read(s, now, (*transport.Call).Answer); !served {
+			unleased = append(unleased, s)
+		}
+	}
+	d.submit(unleased)
+}
+
+// allowed keeps clients that have a role out of the system range. Without TLS
+// there are no roles, and a client cannot be told from a node.
+func allowed(who transport.Principal, req *wire.Request) bool {
+	return req.Range != ranges.SystemRange || who == transport.Principal{} || who.Role == transport.RoleNode
+}
+
+func (d *door) submit(batch []submission) {
+	if len(batch) > 0 && !d.inbox.submit(batch) {
+		for _, s := range batch {
+			d.refuse(s)
+		}
+	}
+}
+
+func (d *door) offload(s submission) {
+	if d.readers.waiting() >= maxWaitingReads {
+		d.refuse(s)
+		return
+	}
+	d.readers.add(func() {
+		if _, served := d.read(s, sinceStart(), (*transport.Call).Reply); !served {
+			d.submit([]submission{s})
+		}
+	})
+}
+
+// read serves s if its range holds a lease, and returns the time.
+func (d *door) read(s submission, began time.Duration, respond func(*transport.Call, wire.Response)) (time.Duration, bool) {
+	buf := valueBuffers.Get().(*[]byte)
+	defer valueBuffers.Put(buf)
+	resp, served, err := d.tryRead(&s.call.Request, (*buf)[:0])
+	if err != nil {
+		d.fail(err)
+		resp, served = wire.Response{Code: wire.Unavailable, Detail: "this node cannot read its disk"}, true
+	}
+	now := sinceStart()
+	if !served {
+		return now, false
+	}
+	if s.call.Request.Op == wire.Get {
+		d.noteGet(now - began)
+	}
+	d.meter.served(s.call.Request.Op, resp.Code, now-s.arrived)
+	respond(s.call, resp)
+	if cap(resp.Value) > cap(*buf) && cap(resp.Value) <= maxPooledValue {
+		*buf = make([]byte, 0, 2*cap(resp.Value))
+	}
+	return now, true
+}
+
+// noteGet may lose an update to a race, which a rough score can afford.
+func (d *door) noteGet(took time.Duration) {
+	if score := d.score.Load(); took > slowGet {
+		d.score.Store(min(score+slowCost, maxScore))
+	} else if score > 0 {
+		d.score.Store(score - 1)
+	}
+}
+
+func (d *door) refuse(s submission) {
+	d.finish(s, wire.Response{Code: wire.Overloaded, Detail: "the node is behind"}, (*transport.Call).Reply)
+}
+
+func (d *door) finish(s submission, resp wire.Response, respond func(*transport.Call, wire.Response)) {
+	d.meter.served(s.call.Request.Op, resp.Code, sinceStart()-s.arrived)
+	respond(s.call, resp)
+}

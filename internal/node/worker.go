@@ -1,0 +1,245 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/identity"
+	"github.com/drover-kv/drover/internal/raftlog"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/replica"
+	"github.com/drover-kv/drover/internal/resp"
+	"github.com/drover-kv/drover/internal/router"
+	"github.com/drover-kv/drover/internal/storage"
+	"github.com/drover-kv/drover/internal/store"
+	"github.com/drover-kv/drover/internal/transfer"
+	"github.com/drover-kv/drover/internal/transport"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+const (
+	readWorkers       = 32 // Enough to keep a fast disk's queue full.
+	backgroundWorkers = 2
+
+	// Handing over ends when no leadership has left for resignStall: the other
+	// replicas may be stopping too.
+	resignStall = time.Second
+	resignWait  = 10 * time.Second
+	resignPoll  = 10 * time.Millisecond
+)
+
+// A worker is the part of a life that has a store.
+type worker struct {
+	*life
+	id     identity.Identity
+	budget budget
+
+	db        *storage.DB
+	raftLog   *raftlog.Log // The loop's, once that runs.
+	store     *store.Store // Likewise, apart from TryRead.
+	settings  store.Settings
+	loop      *loop
+	meter     *meter
+	peers     *transport.Peers
+	transfers *transfer.Transfers
+	rangeIDs  *rangeIDs
+	disk      atomic.Pointer[diskRoom]
+	stopRESP  func()
+
+	syncs, reads, chores, clientReads *pool
+}
+
+// openWorker opens the store. Nothing has been said to a peer when it returns.
+func (l *life) openWorker(ctx context.Context) (*worker, error) {
+	w := &worker{life: l, budget: newBudget(l.cfg.Memory), meter: newMeter(l.registry), stopRESP: func() {}}
+	w.disk.Store(new(diskRoom{}.measured(l.dir.Path())))
+	if err := w.openFiles(ctx); err != nil {
+		return nil, err
+	}
+	w.loop = &loop{inbox: newInbox(w.budget.inbox), meter: w.meter}
+	w.syncs, w.reads, w.chores, w.clientReads = newPool(1), newPool(readWorkers), newPool(backgroundWorkers), newPool(readWorkers)
+	for _, p := range []*pool{w.syncs, w.reads, w.chores, w.clientReads} {
+		l.onClose(p.close)
+	}
+	w.connect()
+
+	var err error
+	w.store, err = store.Open(store.Config{
+		Node: w.id.Node, Boot: w.id.History.Latest().Boot, QuorumReads: l.cfg.QuorumReads,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	}, env{w}, w.raftLog, w.db)
+	w.loop.store = w.store
+	return w, err
+}
+
+// openFiles proves the disk, and only then records a new boot.
+func (w *worker) openFiles(ctx context.Context) error {
+	logDir, err := w.dir.Part("log")
+	if err != nil {
+		return err
+	}
+	dataDir, err := w.dir.Part("data")
+	if err != nil {
+		return err
+	}
+	logOptions := raftlog.Options{CacheBytes: w.budget.logCache, LimitBytes: w.budget.logLimit(*w.disk.Load())}
+	if w.raftLog, err = raftlog.Open(raftlog.Dir(logDir), logOptions); err != nil {
+		return err
+	}
+	w.closers = append(w.closers, w.raftLog.Close)
+
+	before := w.dir.Identity()
+	history, err := before.History.EndedAt(uint64(w.raftLog.Synced()))
+	if err == nil {
+		err = w.prove(ctx, history)
+	}
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return err
+	}
+
+	dataOptions := storage.Options{MemoryBytes: w.budget.storage, MustExist: len(history) > 0, OnFatal: w.fail, Logger: w.cfg.Log}
+	if w.db, err = storage.Open(dataDir, dataOptions); err != nil {
+		return err
+	}
+	w.closers = append(w.closers, w.db.Close)
+	if before.Founder && len(history) == 0 {
+		for _, id := range []ranges.RangeID{ranges.SystemRange, ranges.FirstRange} {
+			if err := store.Found(w.db, ranges.Founding(id, before.Node)); err != nil {
+				return fmt.Errorf("found the cluster: %w", err)
+			}
+		}
+	}
+	err = w.dir.Update(func(id *identity.Identity) {
+		id.History, id.Addr = history.Begin(rand.Uint64()), w.ports.advertised
+		id.RangeIDs += rangeIDsAhead
+	})
+	w.id = w.dir.Identity()
+	w.rangeIDs = newRangeIDs(w.id.Node, before.RangeIDs, w.id.RangeIDs)
+	return err
+}
+
+// connect sets up what the store sends through.
+func (w *worker) connect() {
+	w.peers = transport.NewPeers(transport.PeerConfig{
+		Self: w.self(), Log: w.cfg.Log, Address: w.control.Address, Deliver: w.deliver,
+		Unreachable: func(node ranges.NodeID) { w.Do(func(s *store.Store) { s.Unreachable(node) }) },
+		History:     string(w.id.History.Append(nil)),
+		Vouch:       w.witness.vouch,
+		Disowned: func(by ranges.NodeID, reason error) {
+			w.fail(fmt.Errorf("%w, says %v: %v", identity.ErrOutdated, by, reason))
+		},
+	})
+	w.onClose(w.peers.Close)
+	// The server waits for snapshots being received, so it closes after transfers.
+	w.onClose(w.closeServer)
+	w.transfers = transfer.New(transfer.Config{
+		Do:        func(f func(transfer.Store)) { w.Do(func(s *store.Store) { f(s) }) },
+		NotNeeded: store.ErrNotNeeded, CheckRecords: replica.CheckRecords,
+		Engine: w.db, Dial: w.peers.DialSnapshot, Health: w.db.Health, Log: w.cfg.Log,
+		Room: func() int64 { return w.disk.Load().spare() },
+	})
+	w.onClose(w.transfers.Close)
+
+	m, planner := w.meter, &w.control.Meters
+	m.write = append(m.write, planner.Write.Observe, w.transfers.ObserveWrite)
+	m.read = append(m.read, planner.Read.Observe)
+	m.sync = append(m.sync, planner.Sync.Observe, w.transfers.ObserveSync)
+	m.loopLag = append(m.loopLag, w.transfers.ObserveLag)
+}
+
+func (w *worker) self() transport.Identity {
+	return transport.Identity{Cluster: w.id.Cluster, Node: w.id.Node}
+}
+
+func (w *worker) deliver(from ranges.NodeID, msgs []wire.Message) {
+	if len(msgs) > 0 && msgs[0].Kind == wire.KindBeat {
+		for i := range msgs {
+			if beat := msgs[i].Beat; beat != nil {
+				w.witness.Observe(from, beat.Boot, beat.Synced)
+			}
+		}
+	}
+	w.loop.inbox.deliver(from, msgs)
+}
+
+// start sets the store to work, and opens the doors.
+func (w *worker) start() {
+	w.spawn(w.witness.keep)
+	w.spawn(func(ctx context.Context) {
+		w.rangeIDs.refill(ctx, func(reserved uint64) error {
+			return w.dir.Update(func(id *identity.Identity) { id.RangeIDs = reserved })
+		})
+	})
+	w.spawn(func(ctx context.Context) { every(ctx, diskInterval, w.watchDisk) })
+	w.Adopt(w.control.Roster())
+	w.spawn(func(ctx context.Context) {
+		// After a failure the store must fall silent at once, not in its turn.
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(w.failed, cancel)()
+		w.loop.run(ctx.Done())
+	})
+	w.spawn(func(ctx context.Context) {
+		if err := w.control.Run(ctx, w); err != nil {
+			w.fail(err)
+		}
+	})
+	w.registry.MustRegister(w)
+	w.witness.running.Store(true)
+	w.server.Activate(transport.Services{Self: w.self(), Peers: w.peers, Snapshots: w.transfers.Serve, Clients: &door{
+		inbox: w.loop.inbox, readers: w.clientReads, meter: w.meter,
+		tryRead: w.store.TryRead, locate: w.control.Locate, fail: w.fail,
+	}})
+	if w.ports.resp != nil {
+		w.stopRESP = w.spawn(w.serveRESP)
+	}
+}
+
+func (w *worker) serveRESP(ctx context.Context) {
+	backend := router.New(router.Config{Seeds: []string{w.ports.native.Addr().String()}, Cluster: w.id.Cluster})
+	defer backend.Close()
+	if err := resp.Serve(ctx, w.ports.resp, resp.Config{Backend: backend, MemoryBytes: w.budget.total / 8}); err != nil {
+		w.fail(fmt.Errorf("serve Redis clients: %w", err))
+	}
+}
+
+// handOver gives away every leadership and answers what has been asked, so that
+// clients see no failure when the node then stops.
+func (w *worker) handOver() {
+	began := time.Now()
+	least, advanced := math.MaxInt, began
+	for time.Since(advanced) < resignStall && time.Since(began) < resignWait {
+		leading, ok := ask(w, resignStall, (*store.Store).Resign)
+		if ok && leading < least {
+			least, advanced = leading, time.Now()
+		}
+		if least == 0 || !sleep(w.failed, resignPoll) {
+			break
+		}
+	}
+	w.stopRESP()
+	// The pause also lets the last answers and messages leave their queues.
+	for began = time.Now(); sleep(w.failed, 5*resignPoll); {
+		if w.loop.open.Load() == 0 || time.Since(began) > resignStall {
+			break
+		}
+	}
+	w.cfg.Log.Info("stopping", "leaderships_left", least)
+}
+
+// ask runs f on the loop, and waits a while for its result.
+func ask[T any](w *worker, wait time.Duration, f func(*store.Store) T) (result T, ok bool) {
+	answer := make(chan T, 1)
+	w.Do(func(s *store.Store) { answer <- f(s) })
+	select {
+	case result = <-answer:
+		return result, true
+	case <-time.After(wait):
+		return result, false
+	}
+}
