@@ -1,0 +1,140 @@
+package sim
+
+import (
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/raftlog/memfs"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/storage"
+	"github.com/drover-kv/drover/internal/storage/memengine"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+// An engine gives a memengine the timing of a disk.
+type engine struct {
+	*memengine.Engine
+	p        *process
+	flushing bool
+
+	// suspend, if set, lets the world go on in the middle of the next read.
+	suspend func()
+}
+
+// Flush implements storage.Engine.
+func (e *engine) Flush() {
+	e.Engine.Flush()
+	if e.flushing {
+		return
+	}
+	e.flushing = true
+	through := e.Written()
+	e.p.onDisk(e.p.c.around(e.p.c.profile.flush), func() {
+		e.Persist(through)
+		if e.flushing = false; e.FlushWanted() {
+			e.Flush()
+		}
+	})
+}
+
+// flushUnasked does what Pebble does when its memory fills up.
+func (e *engine) flushUnasked() {
+	if every := e.p.c.profile.flushEvery; every > 0 {
+		e.p.when(e.p.c.around(every), func() {
+			e.Flush()
+			e.flushUnasked()
+		})
+	}
+}
+
+// Backlog implements storage.Engine.
+func (e *engine) Backlog() int64 {
+	if e.p.clogged {
+		return 1 << 30
+	}
+	return 0
+}
+
+// Write implements storage.Engine.
+func (e *engine) Write(b *storage.Batch) storage.Seq {
+	for _, op := range b.Ops {
+		e.p.noteSpace(op.Home.Space)
+	}
+	return e.Engine.Write(b)
+}
+
+func (n *node) noteSpace(space storage.Space) {
+	if !slices.Contains(n.spaces, space) {
+		n.spaces = append(n.spaces, space)
+	}
+}
+
+// Get implements storage.Engine.
+func (e *engine) Get(space storage.Space, key, buf []byte) ([]byte, bool, error) {
+	e.dawdle()
+	return e.Engine.Get(space, key, buf)
+}
+
+// Scan implements storage.Engine.
+func (e *engine) Scan(space storage.Space, span ranges.Span, visit func(key, value []byte) bool) error {
+	e.dawdle()
+	return e.Engine.Scan(space, span, visit)
+}
+
+func (e *engine) dawdle() {
+	if suspend := e.suspend; suspend != nil {
+		e.suspend = nil
+		suspend()
+	}
+}
+
+// tryRead calls TryRead as another goroutine would: if lasting is not zero, the
+// loop runs for that long between the store's first look and the engine's read.
+// A coroutine does that without giving up determinism.
+func (p *process) tryRead(req *wire.Request, lasting time.Duration, then func(resp wire.Response, ok bool)) {
+	var (
+		resp wire.Response
+		ok   bool
+		err  error
+	)
+	finish := func() {
+		must(err)
+		then(resp, ok)
+	}
+	if lasting == 0 {
+		resp, ok, err = p.store.TryRead(req, nil)
+		finish()
+		return
+	}
+	resume, stop := iter.Pull(func(yield func(struct{}) bool) {
+		p.engine.suspend = func() { yield(struct{}{}) }
+		resp, ok, err = p.store.TryRead(req, nil)
+	})
+	p.c.coroutines = append(p.c.coroutines, stop)
+	_, suspended := resume()
+	if p.engine.suspend = nil; !suspended {
+		finish()
+		return
+	}
+	p.post(lasting, func() {
+		if resume(); !ok {
+			p.c.count("read-overtaken")
+		}
+		finish()
+	})
+}
+
+// tearSync runs a log write that the process does not live to finish.
+func (n *node) tearSync(write func() error) {
+	left := n.c.IntN(3)
+	n.files.SetHook(func(op memfs.Op, _ string) error {
+		if left--; left < 0 || op == memfs.SyncFile {
+			return errors.New("the process is dead")
+		}
+		return nil
+	})
+	_ = write() // It fails by design.
+	n.files.SetHook(nil)
+}

@@ -1,0 +1,190 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/ranges"
+)
+
+// A fault is one way of hurting a node. Applying it returns the cure.
+type fault struct {
+	name  string
+	apply func(n *node) (cure func())
+}
+
+func (f fault) String() string { return f.name }
+
+var allFaults = []fault{
+	{"crash", crash},
+	{"kill", func(n *node) func() { n.stop(false); return n.start }},
+	{"blackout", blackout},
+	{"pause", pause},
+	{"stall", stall},
+	{"slow", slow},
+	{"clog", clog},
+	{"isolate", isolate},
+	{"halve", halve},
+	{"sever", func(n *node) func() { return n.c.cutBetween([]*node{n}, n.someOthers(), true) }},
+	{"mute", func(n *node) func() { return n.c.cutBetween([]*node{n}, n.someOthers(), false) }},
+	{"deafen", func(n *node) func() { return n.c.cutBetween(n.someOthers(), []*node{n}, false) }},
+	{"hide", hide},
+}
+
+func crash(n *node) func() { n.stop(true); return n.start }
+func pause(n *node) func() { n.pause(); return n.resume }
+func stall(n *node) func() { n.stalled = true; return n.unstall }
+
+func isolate(n *node) func() { return n.c.cutBetween([]*node{n}, n.others(), true) }
+
+func slow(n *node) func() {
+	n.slow = n.c.between(20*ms, 500*ms)
+	return func() { n.slow = 0 }
+}
+
+func clog(n *node) func() {
+	n.clogged = true
+	return func() { n.clogged = false }
+}
+
+func hide(n *node) func() {
+	n.hidden = true
+	return func() { n.hidden = false }
+}
+
+func blackout(n *node) func() {
+	victims := append(n.someOthers(), n)
+	for _, victim := range victims {
+		victim.stop(true)
+	}
+	return func() {
+		for _, victim := range victims {
+			victim.start()
+		}
+	}
+}
+
+func halve(n *node) func() {
+	far := subset(n.c.dice, n.others(), 0.6)
+	near := slices.DeleteFunc(slices.Clone(n.c.nodes), func(o *node) bool { return slices.Contains(far, o) })
+	return n.c.cutBetween(near, far, true)
+}
+
+func (n *node) others() []*node {
+	return slices.DeleteFunc(slices.Clone(n.c.nodes), func(o *node) bool { return o == n })
+}
+
+func (n *node) someOthers() []*node { return subset(n.c.dice, n.others(), oneOf(n.c.dice, 0.3, 1)) }
+
+func (c *cluster) cutBetween(senders, receivers []*node, bothWays bool) (mend func()) {
+	var mends []func()
+	for _, from := range senders {
+		for _, to := range receivers {
+			c.tracef("%v cannot reach %v; both ways: %v", from.id, to.id, bothWays)
+			mends = append(mends, c.net.cut(from.id, to.id))
+			if bothWays {
+				mends = append(mends, c.net.cut(to.id, from.id))
+			}
+		}
+	}
+	return func() {
+		for _, mend := range mends {
+			mend()
+		}
+	}
+}
+
+// A nemesis applies the profile's faults, at random times and at the worst ones.
+type nemesis struct {
+	c      *cluster
+	load   *workload
+	active []*wound
+}
+
+type wound struct {
+	fault
+	victim *node
+	cure   func()
+	until  time.Duration
+}
+
+// maxWounds keeps enough of the cluster alive for something to happen in it.
+const maxWounds = 3
+
+func (c *cluster) startNemesis(load *workload) *nemesis {
+	n := &nemesis{c: c, load: load}
+	c.every(c.profile.faultGap, func() {
+		if c.noisy {
+			n.strike(pick(c.dice, c.nodes))
+		}
+	})
+	c.watch = n.ambush
+	return n
+}
+
+// ambush aims faults at states that last a millisecond, which faults at random
+// times would hardly ever meet.
+func (n *nemesis) ambush(m moment) {
+	c := n.c
+	if !c.noisy {
+		return
+	}
+	if m.leader && c.chance(0.5) {
+		n.load.flurry(slices.DeleteFunc(slices.Clone(n.load.keys), func(key []byte) bool { return !holds(m.desc, key) }))
+	}
+	if !c.chance(c.profile.ambush) {
+		return
+	}
+	for range 1 + c.IntN(2) {
+		victim := m.node
+		if c.chance(0.5) {
+			victim = pick(c.dice, m.desc.Replicas).Node
+		}
+		c.after(sometimes(c.dice, 0.6, c.between(10*us, 4*(c.profile.latency+c.profile.sync))), func() {
+			if c.noisy {
+				n.strike(c.node(victim))
+			}
+		})
+	}
+}
+
+func (n *nemesis) strike(victim *node) {
+	c := n.c
+	if len(n.active) >= maxWounds {
+		return
+	}
+	w := &wound{fault: pick(c.dice, c.profile.faults), victim: victim}
+	// Most faults should outlast a lease. The rest test a quick return.
+	length := c.between(time.Second, c.profile.longest)
+	if c.chance(0.35) {
+		length = c.between(ms, time.Second)
+	}
+	c.tracef("FAULT %s %v for %v", w.name, victim.id, length)
+	c.count("fault-" + w.name)
+	w.cure, w.until = w.apply(victim), c.now+length
+	n.active = append(n.active, w)
+	c.after(length, n.cureDue)
+}
+
+// cureDue ends the faults whose time is up. In quiet times all faults stay.
+func (n *nemesis) cureDue() {
+	if n.c.noisy {
+		n.cureUntil(n.c.now)
+	}
+}
+
+func (n *nemesis) cureUntil(t time.Duration) {
+	n.active = slices.DeleteFunc(n.active, func(w *wound) bool {
+		if w.until <= t {
+			n.c.tracef("CURE %s %v", w.name, w.victim.id)
+			w.cure()
+		}
+		return w.until <= t
+	})
+}
+
+// holds reports whether key belongs to the range that desc describes.
+func holds(desc *ranges.Descriptor, key []byte) bool {
+	system := len(key) > 0 && key[0] == systemPrefix
+	return system == (desc.ID == ranges.SystemRange) && desc.Span.Contains(key)
+}

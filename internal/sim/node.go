@@ -1,0 +1,268 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/raftlog"
+	"github.com/drover-kv/drover/internal/raftlog/memfs"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/storage"
+	"github.com/drover-kv/drover/internal/storage/memengine"
+	"github.com/drover-kv/drover/internal/store"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+// A node is a machine: a clock and a disk, and at times a process.
+type node struct {
+	c       *cluster
+	id      ranges.NodeID
+	process *process // Nil while it is down.
+	boot    wire.Boot
+
+	// The clock reads origin at true time zero, and gains gainPPM on it.
+	origin  clock.Time
+	gainPPM int64
+
+	files   *memfs.FS
+	data    *memengine.Engine
+	spaces  []storage.Space // All that have ever held data.
+	stalled bool
+	clogged bool          // The log moves, but storage takes nothing in.
+	slow    time.Duration // Added to all disk work.
+
+	hidden    bool // Clients cannot reach it.
+	draining  bool
+	destroyed bool // It never comes back.
+}
+
+// A process is one boot of a node. It is the store's Env.
+type process struct {
+	*node
+	store  *store.Store
+	log    *raftlog.Log
+	engine *engine
+
+	dead   bool
+	paused bool
+	held   []func() // Fell due during the pause.
+	queued []func() // Wait for the disk to move again.
+
+	turnAt    time.Duration // When the next turn is due. Earlier schedules are void.
+	afterTurn []func()      // Looks at the store, so it cannot run inside a call to it.
+	syncing   func() error  // The log write that is under way.
+
+	witness
+}
+
+func (c *cluster) addNode() *node {
+	n := &node{c: c, id: ranges.NodeID(len(c.nodes) + 1), files: memfs.New(), data: memengine.New()}
+	if c.profile.drift {
+		n.gainPPM = oneOf(c.dice, -10_000, 10_000, c.Int64N(20_001)-10_000)
+	}
+	n.resetClock()
+	c.nodes = append(c.nodes, n)
+	return n
+}
+
+// resetClock is what a reboot does: the clock may now read less than before.
+func (n *node) resetClock() {
+	n.origin = 0
+	n.origin = clock.Time(n.c.between(time.Second, 1000*time.Hour)) - n.Now()
+}
+
+// Now implements store.Env.
+func (n *node) Now() clock.Time {
+	return n.origin.Add(n.c.now + n.c.now/1000*time.Duration(n.gainPPM)/1000)
+}
+
+func (n *node) running() bool { return n.process != nil && !n.process.paused }
+
+func (n *node) start() {
+	if n.process != nil || n.destroyed {
+		return
+	}
+	c := n.c
+	n.boot++
+	c.tracef("%v starts, boot %d", n.id, n.boot)
+	p := &process{node: n, turnAt: forever, witness: newWitness()}
+	p.engine = &engine{Engine: n.data, p: p}
+	var err error
+	p.log, err = raftlog.Open(n.files, c.profile.log)
+	if err != nil {
+		c.violated(Durable, "%v cannot open its log after an ordinary crash: %v", n.id, err)
+	}
+	cfg := store.Config{Node: n.id, Boot: n.boot, QuorumReads: c.profile.quorumReads, Rand: rand.New(rand.NewPCG(c.Uint64(), 0))}
+	n.process = p
+	c.ledger.logContents(p)() // All that Open found is durable.
+	if p.store, err = store.Open(cfg, p, p.log, p.engine); err != nil {
+		c.violated(Durable, "%v cannot start after an ordinary crash: %v", n.id, err)
+	}
+	p.store.Configure(c.profile.settings)
+	p.turn()
+	p.engine.flushUnasked()
+	for _, peer := range c.nodes {
+		c.net.reconnect(peer.id, n.id)
+	}
+}
+
+// stop ends the process. Unless the power fails too, the operating system keeps
+// what the log wrote, synced or not. Unflushed data is lost either way.
+func (n *node) stop(powerFails bool) {
+	c, p := n.c, n.process
+	if p == nil {
+		return
+	}
+	c.tracef("%v dies, power fails: %v", n.id, powerFails)
+	p.dead, n.process = true, nil
+	if p.syncing != nil && c.noisy && c.chance(0.5) {
+		c.count("crash-in-mid-sync")
+		n.tearSync(p.syncing)
+	}
+	if powerFails {
+		n.files.Crash(c.Rand)
+		n.resetClock()
+	}
+	n.data = n.data.Crash(c.Rand)
+}
+
+func (n *node) pause() {
+	if n.running() {
+		n.c.tracef("%v is paused", n.id)
+		n.process.paused = true
+	}
+}
+
+func (n *node) resume() {
+	c, p := n.c, n.process
+	if p == nil || !p.paused {
+		return
+	}
+	c.tracef("%v resumes", n.id)
+	p.paused = false
+	if p.holdsZombie() {
+		c.count("zombie-wakes")
+	}
+	if c.noisy && c.chance(0.5) {
+		c.Shuffle(len(p.held), func(i, j int) { p.held[i], p.held[j] = p.held[j], p.held[i] })
+	}
+	for _, f := range p.held {
+		p.when(0, f)
+	}
+	p.held = nil
+}
+
+func (n *node) unstall() {
+	n.stalled = false
+	if p := n.process; p != nil {
+		for _, f := range p.queued {
+			p.onDisk(0, f)
+		}
+		p.queued = nil
+	}
+}
+
+// when runs f after d, or after the pause that the process is then in, or never.
+func (p *process) when(d time.Duration, f func()) {
+	p.c.after(d, func() { p.asSoonAsAwake(f) })
+}
+
+func (p *process) asSoonAsAwake(f func()) {
+	switch {
+	case p.dead:
+	case p.paused:
+		p.held = append(p.held, f)
+	default:
+		f()
+	}
+}
+
+// post is when, for a call into the store. A turn follows.
+func (p *process) post(d time.Duration, call func()) {
+	p.when(d, func() {
+		call()
+		p.turnIn(p.lag())
+	})
+}
+
+// lag is how long the loop takes to get round to something.
+func (p *process) lag() time.Duration { return time.Duration(p.c.Int64N(int64(p.c.profile.turn))) }
+
+func (p *process) turnIn(d time.Duration) {
+	at := p.c.now + d
+	if at >= p.turnAt {
+		return
+	}
+	p.turnAt = at
+	p.when(d, func() {
+		if p.turnAt == at {
+			p.turn()
+		}
+	})
+}
+
+func (p *process) turn() {
+	wait := min(p.store.Turn().Sub(p.Now()), time.Minute)
+	p.turnAt = forever
+	p.turnIn(max(wait*1000/time.Duration(1000+p.gainPPM/1000+1), 0) + 5*us)
+	p.c.ledger.observe(p)
+	pending := p.afterTurn
+	p.afterTurn = nil
+	for _, f := range pending {
+		f()
+	}
+}
+
+// onDisk runs f once the disk has spent d on it.
+func (p *process) onDisk(d time.Duration, f func()) {
+	if p.slow > 0 {
+		d += p.c.around(p.slow)
+	}
+	p.when(d, func() {
+		if p.stalled {
+			p.queued = append(p.queued, f)
+			return
+		}
+		f()
+	})
+}
+
+// Run implements store.Env.
+func (p *process) Run(job store.Job, work func() error, done func()) {
+	c := p.c
+	cost, synced := c.around(c.profile.sync), func() {}
+	switch job {
+	case store.SyncLog:
+		p.syncing, synced = work, c.ledger.logContents(p)
+	case store.Read:
+		cost = c.between(10*us, 2*ms)
+	default:
+		cost = c.between(100*us, 50*ms)
+	}
+	p.onDisk(cost, func() {
+		if job == store.SyncLog {
+			p.syncing = nil
+		}
+		must(work())
+		synced()
+		// Other events come between the work and the news of it, pauses among them.
+		wait := p.lag()
+		if c.noisy && c.chance(c.profile.late/4) {
+			wait = c.between(ms, 300*ms)
+		}
+		p.post(wait, done)
+	})
+}
+
+// NewRangeIDs implements store.Env.
+func (p *process) NewRangeIDs(n int) (ranges.RangeID, bool) {
+	c := p.c
+	if c.noisy && c.chance(0.05) {
+		return 0, false
+	}
+	c.nextRange += ranges.RangeID(n)
+	return c.nextRange - ranges.RangeID(n), true
+}
+
+const forever = time.Duration(1<<63 - 1)

@@ -1,0 +1,381 @@
+package sim
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+var traceScripts = flag.Bool("trace", false, "print the trace of scripts and of the move table")
+
+// TestScripts plays the scenarios in testdata/scripts. Every check of a random run
+// is on throughout, and each scenario ends by healing and tidying the cluster.
+//
+// A file starts with "cluster nodes=N", which founds r1 and r2 on n1 to n3 and has
+// n1 lead both. The lines of a "run" block are the keys of the commands map.
+func TestScripts(t *testing.T) {
+	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
+		var s *script
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			if d.Cmd == "cluster" {
+				var nodes int
+				d.ScanArgs(t, "nodes", &nodes)
+				s = newScript(t, plainProfile(nodes))
+			}
+			return s.run(d.Input)
+		})
+		s.run("settle")
+	})
+}
+
+type script struct {
+	*cluster
+	t      *testing.T
+	client *client
+	out    strings.Builder
+	cures  []func()
+	holds  []args
+	held   []func()
+}
+
+func newScript(t *testing.T, p profile) *script {
+	var trace io.Writer
+	if *traceScripts {
+		trace = os.Stdout
+	}
+	s := &script{cluster: newCluster(newDice(1), p, trace), t: t}
+	t.Cleanup(s.close)
+	s.client, s.net.intercept = s.newClient(), s.intercept
+	s.run("start\nlead r1 n1\nlead r2 n1\nwait 1s\nmark")
+	return s
+}
+
+func (s *script) run(lines string) string {
+	s.t.Helper()
+	s.out.Reset()
+	for line := range strings.Lines(lines) {
+		words := strings.Fields(line)
+		if len(words) == 0 || words[0] == "#" {
+			continue
+		}
+		s.tracef("SCRIPT %s", strings.TrimSpace(line))
+		if v := s.catch(func() { commands[words[0]](s, parseArgs(words)) }); v != nil {
+			s.t.Fatalf("%s: %v", strings.TrimSpace(line), v)
+		}
+	}
+	return s.out.String()
+}
+
+func (s *script) printf(format string, args ...any) { fmt.Fprintf(&s.out, format+"\n", args...) }
+
+// args are the words of a line, sorted by their looks.
+type args struct {
+	verb  string
+	rng   ranges.RangeID
+	nodes []ranges.NodeID
+	named map[string]string
+	words []string
+}
+
+func parseArgs(words []string) args {
+	a := args{verb: words[0], rng: ranges.FirstRange, named: map[string]string{}}
+	for _, word := range words[1:] {
+		name, value, named := strings.Cut(word, "=")
+		number, err := strconv.Atoi(word[1:])
+		switch {
+		case named:
+			a.named[name] = value
+		case err == nil && word[0] == 'n':
+			a.nodes = append(a.nodes, ranges.NodeID(number))
+		case err == nil && word[0] == 'r':
+			a.rng = ranges.RangeID(number)
+		default:
+			a.words = append(a.words, word)
+		}
+	}
+	return a
+}
+
+func nodeNamed(name string) ranges.NodeID {
+	id, _ := strconv.Atoi(strings.TrimPrefix(name, "n"))
+	return ranges.NodeID(id)
+}
+
+func duration(text string) time.Duration {
+	d, err := time.ParseDuration(text)
+	must(err)
+	return d
+}
+
+// onNodes makes a command that acts on the nodes named, or on all.
+func onNodes(f func(*node)) func(*script, args) {
+	return func(s *script, a args) {
+		for _, n := range s.nodes {
+			if a.nodes == nil || slices.Contains(a.nodes, n.id) {
+				f(n)
+			}
+		}
+	}
+}
+
+func hurting(f func(*node) func()) func(*script, args) {
+	return func(s *script, a args) { onNodes(func(n *node) { s.cures = append(s.cures, f(n)) })(s, a) }
+}
+
+var commands = map[string]func(*script, args){
+	// Faults, on the nodes named. "heal" ends them all.
+	"crash":   hurting(crash),
+	"pause":   hurting(pause),
+	"stall":   hurting(stall),
+	"isolate": hurting(isolate),
+	"hide":    hurting(hide), // From clients.
+	"start":   onNodes((*node).start),
+	"resume":  onNodes((*node).resume),
+	"unstall": onNodes((*node).unstall),
+	"cut": func(s *script, a args) { // The first node from the others.
+		for _, other := range a.nodes[1:] {
+			s.cures = append(s.cures, s.net.cut(a.nodes[0], other), s.net.cut(other, a.nodes[0]))
+		}
+	},
+	"heal": (*script).heal,
+
+	// "hold" keeps back the messages that match all of from=, to=, range=, type= and
+	// entries=, until "release"; "drop" loses them. "pass" lets later ones through.
+	"hold": func(s *script, a args) { s.holds = append(s.holds, a) },
+	"drop": func(s *script, a args) { s.holds = append(s.holds, a) },
+	"pass": func(s *script, _ args) { s.holds = nil },
+	"release": func(s *script, _ args) {
+		for _, deliver := range s.held {
+			s.after(0, deliver)
+		}
+		s.held = nil
+	},
+	"hold-snapshots": func(s *script, _ args) { s.snapshotsHeld = true },
+	"pass-snapshots": func(s *script, _ args) { s.snapshotsHeld = false },
+
+	// Requests. With at=, only that node is asked, and only briefly. With "&", the
+	// script goes on without the answer.
+	"get":       request(wire.Get),
+	"put":       request(wire.Put),
+	"increment": request(wire.Increment),
+	"fill":      (*script).fill,
+
+	// Orders, for r2 unless another range is named.
+	"lead": (*script).lead,
+	"move": ordering(func(p *process, a args) error {
+		return p.store.Move(a.rng, 0, nodeNamed(a.named["from"]), nodeNamed(a.named["to"]), ranges.Manual, 0)
+	}),
+	"learn": func(s *script, a args) { // As from the atlas.
+		p := s.node(a.nodes[0]).process
+		p.post(0, func() { p.store.Learn(s.ledger.byID[a.rng].latest()) })
+	},
+	"cancel":   ordering(func(p *process, a args) error { return p.store.CancelMove(a.rng) }),
+	"transfer": ordering(func(p *process, a args) error { return p.store.TransferLeader(a.rng, a.nodes[0]) }),
+	"split": ordering(func(p *process, a args) error {
+		p.store.Split(a.rng, a.words, func(_ []*ranges.Descriptor, err error) { p.c.tracef("split: %v", err) })
+		return nil
+	}),
+
+	// Time.
+	"wait":   func(s *script, a args) { s.runFor(duration(a.words[0])) },
+	"until":  (*script).until,
+	"settle": (*script).settle,
+
+	// Looking. "count" says how often things have happened since "mark".
+	"show":    (*script).show,
+	"replica": (*script).replica,
+	"log": func(s *script, a args) {
+		onNodes(func(n *node) {
+			s.printf("%v's log is within twice its limit: %v", n.id, n.process.log.DiskBytes() <= 2*s.profile.log.LimitBytes)
+		})(s, a)
+	},
+	"mark": func(s *script, _ args) { clear(s.counts) },
+	"count": func(s *script, a args) {
+		for _, name := range a.words {
+			s.printf("%s: %d", name, s.counts[name])
+		}
+	},
+}
+
+func (s *script) heal(args) {
+	for _, cure := range s.cures {
+		cure()
+	}
+	s.cures, s.holds, s.snapshotsHeld = nil, nil, false
+}
+
+func (s *script) intercept(from, to ranges.NodeID, m *wire.Message, deliver func()) bool {
+	facts := map[string]string{
+		"from": from.String(), "to": to.String(), "range": m.Range.String(), "type": messageType(m),
+		"entries": strconv.Itoa(len(m.Raft.GetEntries())),
+	}
+	for _, hold := range s.holds {
+		matches, keep := true, hold.verb == "hold"
+		for name, want := range hold.named {
+			matches = matches && slices.Contains(strings.Split(want, ","), facts[name])
+		}
+		if matches {
+			if keep {
+				s.held = append(s.held, deliver)
+				s.announce(moment{name: "held", node: from})
+			}
+			return true
+		}
+	}
+	return false
+}
+
+func request(op wire.Op) func(*script, args) {
+	return func(s *script, a args) {
+		req := wire.Request{Op: op, Key: []byte(a.words[0])}
+		switch op {
+		case wire.Put:
+			req.Value = []byte(a.words[1])
+		case wire.Increment:
+			req.Delta = 1
+		}
+		cl, patience, where, done := s.newClient(), answerWithin, "", false
+		if at := a.named["at"]; at != "" {
+			cl.only, patience, where = nodeNamed(at), 100*ms, " at "+at
+		}
+		if lasting := a.named["lasting"]; lasting != "" {
+			cl.readTime, patience = duration(lasting), 2*duration(lasting)
+		}
+		background := slices.Contains(a.words, "&")
+		cl.do(req, patience, func(resp wire.Response) {
+			done = true
+			answer := describeResponse(op, &resp)
+			if !resp.Code.Final() && resp.Code != wire.Unknown {
+				answer = "refused"
+			}
+			s.printf("%s %s%s: %s", a.verb, req.Key, where, answer)
+		})
+		s.runUntil(2*answerWithin, func() bool { return done || background })
+	}
+}
+
+// fill writes so many KiB to a key, to make the log roll.
+func (s *script) fill(a args) {
+	kib, err := strconv.Atoi(a.named["kib"])
+	must(err)
+	for range kib {
+		done := false
+		req := wire.Request{Op: wire.Put, Key: []byte(a.words[0]), Value: bytes.Repeat([]byte{'.'}, 1<<10)}
+		s.client.do(req, answerWithin, func(resp wire.Response) {
+			if done = true; resp.Code != wire.OK {
+				s.violated(Available, "a write ends as %s", codeNames[resp.Code])
+			}
+		})
+		s.runUntil(2*answerWithin, func() bool { return done })
+		s.runFor(20 * ms)
+	}
+}
+
+// leader waits until some running node leads a range in its latest term.
+func (s *script) leader(id ranges.RangeID) (p *process) {
+	if !s.runUntil(10*time.Second, func() bool {
+		r := s.ledger.byID[id]
+		if r == nil || r.leader.Node == 0 || !s.node(r.leader.Node).running() {
+			return false
+		}
+		p = s.node(r.leader.Node).process
+		_, leads := p.store.Leads(id)
+		return leads
+	}) {
+		s.violated(Available, "%v has no leader", id)
+	}
+	return p
+}
+
+func ordering(give func(*process, args) error) func(*script, args) {
+	return func(s *script, a args) {
+		p := s.leader(a.rng)
+		if err := give(p, a); err != nil {
+			s.printf("%s: %v", a.verb, err)
+		}
+		p.turnIn(0)
+	}
+}
+
+func (s *script) lead(a args) {
+	for range 20 {
+		p := s.leader(a.rng)
+		if p.id == a.nodes[0] {
+			return
+		}
+		p.post(0, func() { s.tracef("transfer: %v", p.store.TransferLeader(a.rng, a.nodes[0])) })
+		s.runFor(250 * ms)
+	}
+	s.violated(Available, "%v never comes to lead %v", a.nodes[0], a.rng)
+}
+
+// until stops right after a moment, on one of the nodes named if any are.
+func (s *script) until(a args) {
+	reached := false
+	s.watch = func(m moment) {
+		reached = reached || (m.name == a.words[0] && (m.desc == nil || m.desc.ID == a.rng) &&
+			(a.nodes == nil || slices.Contains(a.nodes, m.node)))
+	}
+	if !s.runUntil(2*time.Minute, func() bool { return reached }) {
+		s.violated(Available, "%s never happens", a.words[0])
+	}
+	s.watch = nil
+}
+
+func (s *script) settle(a args) {
+	s.heal(a)
+	s.await(s.untidy)
+	var keys [][]byte
+	for _, op := range s.history {
+		if !slices.ContainsFunc(keys, func(key []byte) bool { return string(key) == op.Key }) {
+			keys = append(keys, []byte(op.Key))
+		}
+	}
+	s.readAll(keys)
+	s.await(s.untidy, s.talking)
+	s.checkData()
+	s.checkHistory()
+}
+
+func (s *script) show(a args) {
+	r := s.ledger.byID[a.rng]
+	line := fmt.Sprint(r.id, " ", r.latest().Replicas)
+	if slices.Contains(a.words, "leader") {
+		line += fmt.Sprintf(" leader=%v", r.leader.Node)
+	}
+	if slices.Contains(a.words, "term") {
+		var highest ranges.Term
+		for _, disk := range r.disks {
+			highest = max(highest, disk.state.Term)
+		}
+		line += fmt.Sprintf(" term=%d", highest)
+	}
+	s.printf("%s", line)
+}
+
+// replica prints a range as each node named believes it to be.
+func (s *script) replica(a args) {
+	onNodes(func(n *node) {
+		status, ok := n.process.store.Status(a.rng)
+		switch g := n.process.log.Lookup(a.rng); {
+		case ok:
+			s.printf("%v has %v as %v", n.id, a.rng, status.Desc.Replicas)
+		case g != nil && g.State().Removed:
+			s.printf("%v has a tombstone for replica %d of %v", n.id, g.State().Replica, a.rng)
+		default:
+			s.printf("%v knows nothing of %v", n.id, a.rng)
+		}
+	})(s, a)
+}

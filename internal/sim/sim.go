@@ -1,0 +1,124 @@
+// Package sim runs the shipped store, log and planner on a simulated clock,
+// network and disk, hurts them, and checks Drover's promises.
+//
+// A run is one goroutine working through a heap of events, and all its chance
+// comes from one seed, so a failure can be replayed and traced. It has storms, in
+// which faults come and go under load while ranges split and move; lulls, in which
+// the faults of the moment stay and every range that can answer must; and an end,
+// in which all faults stop and the cluster must tidy itself up and fall silent.
+//
+// The checks do not wait for a client to notice damage. They keep a ledger of what
+// has committed and of what each disk holds, and stop the run at the first step
+// that could lose a write or serve a stale read.
+//
+// Real sockets, Pebble, package transfer and package control are not in here. Small
+// stand-ins make the same calls on the store, with worse timing.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
+)
+
+// A Promise is something that a run checks.
+type Promise string
+
+const (
+	Linearizable Promise = "linearizable" // Each key acts as one register, and each write applies once.
+	Durable      Promise = "durable"      // What is acknowledged or voted is on a majority's disks.
+	OneLeader    Promise = "one-leader"   // A term has one leader, and a key one server.
+	Equal        Promise = "equal"        // Replicas agree on entries, descriptors and data.
+	Removed      Promise = "removed"      // A removed replica never votes, leads, serves or returns.
+	Available    Promise = "available"    // A range with a majority answers, and one without refuses.
+	Settles      Promise = "settles"      // When faults stop, load evens out and nothing is left over.
+	Invariant    Promise = "invariant"    // The code's own assertions hold.
+)
+
+// A Violation is a broken promise.
+type Violation struct {
+	Promise Promise
+	At      time.Duration
+	Detail  string
+}
+
+func (v *Violation) Error() string {
+	return fmt.Sprintf("%s broken at %.6fs: %s", v.Promise, v.At.Seconds(), v.Detail)
+}
+
+// Counts says how often each noteworthy thing happened, by name.
+type Counts map[string]int
+
+// A Result is how a run went.
+type Result struct {
+	Violation *Violation // Nil if every promise held.
+	Counts    Counts
+	Elapsed   time.Duration // Simulated.
+	Digest    uint64        // Of every message and answer, with their times.
+}
+
+// Run plays the run that seed stands for. If trace is not nil, it tells the story
+// there, which does not change the run.
+func Run(seed uint64, trace io.Writer) Result {
+	d := newDice(seed)
+	c := newCluster(d, drawProfile(d), trace)
+	defer c.close()
+	c.tracef("seed %d: %v", seed, c.profile)
+	v := c.catch(c.play)
+	return Result{Violation: v, Counts: c.counts, Elapsed: c.now, Digest: c.digest}
+}
+
+func (c *cluster) play() {
+	for _, n := range c.nodes {
+		n.start()
+	}
+	load := c.startWorkload()
+	enemy := c.startNemesis(load)
+	stopOperator := c.startOperator()
+	c.startAtlas()
+	if c.profile.planning {
+		c.startPlanner()
+	}
+	for range 1 + c.IntN(3) {
+		c.tracef("STORM")
+		c.noisy = true
+		enemy.cureDue()
+		c.runFor(c.between(3*time.Second, 12*time.Second))
+		c.tracef("LULL with %d faults", len(enemy.active))
+		c.noisy = false
+		c.checkAvailable()
+		c.runFor(c.profile.lull)
+		c.checkAvailable()
+	}
+	c.tracef("END")
+	enemy.cureUntil(forever)
+	stopOperator()
+	c.checkAvailable()
+	load.stopped = true
+	c.finish(load.keys)
+}
+
+// violated ends the run.
+func (c *cluster) violated(p Promise, format string, args ...any) {
+	panic(&Violation{Promise: p, At: c.now, Detail: fmt.Sprintf(format, args...)})
+}
+
+// catch runs f, and turns any panic into a Violation.
+func (c *cluster) catch(f func()) (v *Violation) {
+	defer func() {
+		switch r := recover().(type) {
+		case nil:
+			return
+		case *Violation:
+			v = r
+		default:
+			v = &Violation{Promise: Invariant, At: c.now, Detail: fmt.Sprintf("%v\n%s", r, debug.Stack())}
+		}
+		if c.tracing() {
+			c.tracef("VIOLATION %v\n%s", v, c.dump())
+		}
+	}()
+	f()
+	return nil
+}
