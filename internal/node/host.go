@@ -55,7 +55,6 @@ func (e env) Notify(event replica.Event) {
 		e.cfg.Log.Debug(eventNames[event.Kind], "range", event.Desc, "replica", event.Replica, "term", event.Term, "reason", event.Reason)
 	}
 	tether.Tell(e.id.Node, event.Replica, event.Term, event.Kind == replica.Elected, event.Desc)
-	tether.Tell(e.id.Node, event.Replica, event.Term, event.Kind == replica.Elected, event.Desc)
 	e.control.Notify(event)
 }
 
