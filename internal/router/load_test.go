@@ -33,7 +33,7 @@ func (instant) Locate(context.Context, wire.Locate) wire.Located { return wire.L
 // BenchmarkSteadyLoad sends 240 requests each millisecond, a fifth of them writes,
 // to 70,000 ranges on 6 nodes. Latency runs from Start to the callback.
 func BenchmarkSteadyLoad(b *testing.B) {
-	const nodes, rangeCount, perMillisecond = 6, 70_000, 240
+	const nodes, rangeCount, perMillisecond, senders = 6, 70_000, 240, 4
 	r, value := New(Config{}), make([]byte, 1024)
 	defer r.Close()
 	for id := ranges.NodeID(1); id <= nodes; id++ {
@@ -58,20 +58,24 @@ func BenchmarkSteadyLoad(b *testing.B) {
 	var calls sync.WaitGroup
 	calls.Add(b.N)
 	b.ResetTimer()
-	for i, start := 0, time.Now(); i < b.N; i++ {
-		if i%perMillisecond == 0 {
-			time.Sleep(time.Until(start.Add(time.Duration(i/perMillisecond) * time.Millisecond)))
-		}
-		req, began := wire.Request{Op: wire.Get, Key: keys[rand.N(rangeCount)]}, time.Now()
-		if i%5 == 0 {
-			req.Op, req.Value = wire.Put, value
-		}
-		r.Start(req, 0, func(_ wire.Response, err error) {
-			if took[i] = time.Since(began); err != nil {
-				b.Error(err)
+	for sender := range senders {
+		go func() {
+			for i, start := sender, time.Now(); i < len(took); i += senders {
+				if i%perMillisecond == sender {
+					time.Sleep(time.Until(start.Add(time.Duration(i/perMillisecond) * time.Millisecond)))
+				}
+				req, began := wire.Request{Op: wire.Get, Key: keys[rand.N(rangeCount)]}, time.Now()
+				if i%5 == 0 {
+					req.Op, req.Value = wire.Put, value
+				}
+				r.Start(req, 0, func(_ wire.Response, err error) {
+					if took[i] = time.Since(began); err != nil {
+						b.Error(err)
+					}
+					calls.Done()
+				})
 			}
-			calls.Done()
-		})
+		}()
 	}
 	calls.Wait()
 	b.StopTimer()

@@ -68,7 +68,7 @@ type Router struct {
 func New(cfg Config) *Router {
 	r := &Router{}
 	r.ctx, r.stop = context.WithCancel(context.Background())
-	r.table, r.nodes, r.lookups = newTable(r), newNodes(r.ctx, cfg), newLookups(r)
+	r.table, r.nodes, r.lookups = &table{router: r}, newNodes(r.ctx, cfg), newLookups(r)
 	return r
 }
 

@@ -2,9 +2,6 @@ package router
 
 import (
 	"sync"
-	"unsafe"
-
-	"github.com/google/btree"
 
 	"github.com/drover-kv/drover/internal/ranges"
 )
@@ -17,17 +14,8 @@ type table struct {
 	router *Router
 
 	mu     sync.RWMutex
-	user   *btree.BTreeG[tableEntry]
+	user   index
 	system *rangeState
-}
-
-type tableEntry struct {
-	start string
-	state *rangeState
-}
-
-func newTable(r *Router) *table {
-	return &table{router: r, user: btree.NewG(16, func(a, b tableEntry) bool { return a.start < b.start })}
 }
 
 // find returns the range that holds key. If none is known to, it returns false
@@ -38,13 +26,11 @@ func (t *table) find(key []byte, system bool) (state *rangeState, ok bool) {
 	if system {
 		return t.system, t.system != nil
 	}
-	// The string does not outlive the search, so the key need not be copied.
-	pivot := tableEntry{start: unsafe.String(unsafe.SliceData(key), len(key))}
-	t.user.DescendLessOrEqual(pivot, func(e tableEntry) bool {
-		state = e.state
-		return false
-	})
-	return state, state != nil && state.desc.Load().Span.Contains(key)
+	if state = t.user.floor(key); state == nil {
+		return nil, false
+	}
+	end := state.end()
+	return state, end == "" || string(key) < end
 }
 
 // add merges a route in, and moves on any calls that were waiting for it.
@@ -63,10 +49,11 @@ func (t *table) stateFor(route ranges.Route) *rangeState {
 		}
 		return t.system
 	}
-	entry, ok := t.user.Get(tableEntry{start: route.Desc.Span.Start})
-	if !ok {
-		entry = tableEntry{start: route.Desc.Span.Start, state: newRangeState(t.router, route)}
-		t.user.ReplaceOrInsert(entry)
+	start := route.Desc.Span.Start
+	state := t.user.floor([]byte(start))
+	if state == nil || state.desc.Load().Span.Start != start {
+		state = newRangeState(t.router, route)
+		t.user.add(start, state)
 	}
-	return entry.state
+	return state
 }

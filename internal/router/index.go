@@ -1,0 +1,89 @@
+package router
+
+import (
+	"slices"
+	"sort"
+	"strings"
+)
+
+const maxLeafEntries = 128
+
+// An index orders ranges by their start.
+//
+// A search is on the way of every request, and its time goes on cache misses. A
+// B-tree of strings takes one for each comparison, so here each level packs its
+// keys into one string, and is rewritten to add one.
+type index struct {
+	leaves level[*level[*rangeState]] // Each under the least key that it may hold.
+}
+
+// A level is a sorted list of keys, each with a value.
+type level[V any] struct {
+	packed string
+	ends   []uint32 // Where in packed each key ends.
+	values []V
+}
+
+func (l *level[V]) key(i int) string {
+	if i == 0 {
+		return l.packed[:l.ends[0]]
+	}
+	return l.packed[l.ends[i-1]:l.ends[i]]
+}
+
+// floor returns the position of the last key that is not after key, or -1.
+func (l *level[V]) floor(key []byte) int {
+	return sort.Search(len(l.ends), func(i int) bool { return l.key(i) > string(key) }) - 1
+}
+
+func (l *level[V]) keys() []string {
+	keys := make([]string, len(l.ends), len(l.ends)+1)
+	for i := range keys {
+		keys[i] = l.key(i)
+	}
+	return keys
+}
+
+func pack[V any](keys []string, values []V) level[V] {
+	l := level[V]{packed: strings.Join(keys, ""), ends: make([]uint32, len(keys)), values: values}
+	end := 0
+	for i, key := range keys {
+		end += len(key)
+		l.ends[i] = uint32(end)
+	}
+	return l
+}
+
+func (l *level[V]) insert(i int, key string, value V) {
+	*l = pack(slices.Insert(l.keys(), i, key), slices.Insert(l.values, i, value))
+}
+
+// floor returns the last range that starts at or before key, or nil.
+func (x *index) floor(key []byte) *rangeState {
+	i := x.leaves.floor(key)
+	if i < 0 {
+		return nil
+	}
+	leaf := x.leaves.values[i]
+	if j := leaf.floor(key); j >= 0 {
+		return leaf.values[j]
+	}
+	return nil
+}
+
+// add takes a start that is not there yet.
+func (x *index) add(start string, state *rangeState) {
+	if len(x.leaves.values) == 0 {
+		// The first leaf stands under the least key, so that every key has a leaf.
+		x.leaves.insert(0, "", new(level[*rangeState]))
+	}
+	i := x.leaves.floor([]byte(start))
+	leaf := x.leaves.values[i]
+	leaf.insert(leaf.floor([]byte(start))+1, start, state)
+	if len(leaf.values) > maxLeafEntries {
+		keys, half := leaf.keys(), maxLeafEntries/2
+		right := pack(keys[half:], slices.Clone(leaf.values[half:]))
+		*leaf = pack(keys[:half], slices.Clone(leaf.values[:half]))
+		x.leaves.insert(i+1, keys[half], &right)
+	}
+}
