@@ -61,7 +61,7 @@ func (a *availability) check(p *probe) (found []Violation) {
 		from, to := a.inexcusable(p, line, p.attempts[first].call, at.end)
 		if a.longest = max(a.longest, to-from); to-from > a.within {
 			found = append(found, Violation{Available, from, to, fmt.Sprintf("%v got no answer from %v; last error: %v",
-				p, inForce(line, from, to), p.attempts[max(first, i-1)].err)})
+				p, inForce(line, from, from), p.attempts[max(first, i-1)].err)})
 		}
 		first = i + 1
 	}
@@ -132,5 +132,5 @@ func (a *availability) checkRefusal(p *probe, line []version, at attempt) (v Vio
 	default:
 		return v, false
 	}
-	return Violation{Refuses, at.call, end, fmt.Sprintf("%v %s by %v, which had no majority (error: %v)", p, what, descs, at.err)}, true
+	return Violation{Refuses, at.call, end, fmt.Sprintf("%v %s by %v, which had no majority (error: %v)", p, what, descs[0], at.err)}, true
 }
