@@ -17,7 +17,6 @@ import (
 var (
 	loadFor    = flag.Duration("load.for", 10*time.Second, "how long BenchmarkNodeLoad measures")
 	loadRanges = flag.Int("load.ranges", 400, "replicas in BenchmarkNodeLoad; a node of the grow run has 4375")
-	loadInline = flag.Bool("load.inline", false, "keep values inline in BenchmarkNodeLoad")
 	loadMoves  = flag.Int("load.moves", 0, "snapshots that BenchmarkNodeLoad copies each second")
 )
 
@@ -120,7 +119,7 @@ func cpuTime() time.Duration {
 
 // BenchmarkNodeLoad runs once, whatever b.N is: use -benchtime 1x.
 func BenchmarkNodeLoad(b *testing.B) {
-	db, err := storage.Open(b.TempDir(), storage.Options{MemoryBytes: 1 << 30, InlineValues: *loadInline})
+	db, err := storage.Open(b.TempDir(), storage.Options{MemoryBytes: 1 << 30})
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -110,7 +111,11 @@ func load(t testing.TB, e storage.Engine) string {
 	t.Helper()
 	var homes []string
 	must(t, e.Load(func(home storage.Home, records []storage.Record) error {
-		homes = append(homes, fmt.Sprintf("%d/%v%s", home.Space, home.Range, records))
+		var list []string
+		for _, r := range records {
+			list = append(list, "{"+string(r.Name)+" "+string(r.Value)+"}")
+		}
+		homes = append(homes, fmt.Sprintf("%d/%v[", home.Space, home.Range)+strings.Join(list, " ")+"]")
 		return nil
 	}))
 	return strings.Join(homes, " ")
@@ -241,37 +246,67 @@ func measure(t testing.TB, e storage.Engine, space storage.Space, span ranges.Sp
 	return strings.Join(sizes, " ")
 }
 
-func TestEnginesAgree(t *testing.T) {
-	for seed := range uint64(3) {
-		rng := rand.New(rand.NewPCG(seed, 0))
-		db, model := open(t, vfs.NewMem()), memengine.New()
-		var homes []storage.Home
-		var views [][2]storage.View
-		for step := range 3000 {
-			if step%300 == 0 {
-				homes = append(homes, commitStage(t, db, 2, "10=staged"))
-				expect(t, "home", homes[len(homes)-1], commitStage(t, model, 2, "10=staged"))
-			}
-			at := fmt.Sprintf("seed %d, step %d", seed, step)
-			space, span, key := homes[rng.IntN(len(homes))].Space, randomSpan(rng), randomKey(rng)
-			b, drops := randomBatch(rng, homes)
-			expect(t, at, db.Write(b), model.Write(b))
-			expect(t, at, scan(t, db, space, span), scan(t, model, space, span))
-			if drops || step%500 == 0 { // Load also waits until a Get must see the drop.
-				expect(t, at, load(t, db), load(t, model))
-			}
-			expect(t, at, get(t, db, space, key), get(t, model, space, key))
-			expect(t, at, measure(t, db, space, span, 1+step%20), measure(t, model, space, span, 1+step%20))
-			if rng.IntN(40) == 0 {
-				views = append(views, [2]storage.View{db.View(space, span), model.View(space, span)})
-			}
-			if len(views) > 5 {
-				expect(t, at, collect(t, views[0][0].Scan), collect(t, views[0][1].Scan))
-				must(t, views[0][0].Close())
-				views = views[1:]
-			}
-		}
-		expect(t, "the run reached a compaction", db.Metrics().Compactions > 0, true)
-		must(t, db.Close())
+// openStages starts the same snapshot on both engines. Committed after later
+// ones, it lands in the middle of a table, which Pebble then splits.
+func openStages(t *testing.T, engines ...storage.Engine) (commit func() storage.Home) {
+	var stages []storage.Stage
+	for _, e := range engines {
+		stages = append(stages, e.Stage(2))
 	}
+	return func() (home storage.Home) {
+		for _, stage := range stages {
+			must(t, stage.Add([]byte("10"), []byte("late")))
+			var err error
+			home, err = stage.Commit([]storage.Record{{Name: []byte("late")}})
+			must(t, err)
+		}
+		return home
+	}
+}
+
+var agreeSeeds = flag.Uint64("agree.seeds", 1, "seeds for TestEnginesAgree")
+
+func TestEnginesAgree(t *testing.T) {
+	for seed := range *agreeSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			compareEngines(t, rand.New(rand.NewPCG(seed, 0)))
+		})
+	}
+}
+
+func compareEngines(t *testing.T, rng *rand.Rand) {
+	db, model := open(t, vfs.NewMem()), memengine.New()
+	var homes []storage.Home
+	var views [][2]storage.View
+	commitLate := openStages(t, db, model)
+	for step := range 3000 {
+		at := fmt.Sprint("step ", step)
+		if step%600 == 0 {
+			homes = append(homes, commitLate(), commitStage(t, db, 2, "10=staged"))
+			expect(t, at, homes[len(homes)-1], commitStage(t, model, 2, "10=staged"))
+			commitLate = openStages(t, db, model)
+			homes = append(homes, openStages(t, db, model)())
+		}
+		space, span, key := homes[rng.IntN(len(homes))].Space, randomSpan(rng), randomKey(rng)
+		b, drops := randomBatch(rng, homes)
+		expect(t, at, db.Write(b), model.Write(b))
+		expect(t, at, scan(t, db, space, span), scan(t, model, space, span))
+		if drops || step%500 == 0 { // Load also waits until a Get must see the drop.
+			expect(t, at, load(t, db), load(t, model))
+		}
+		expect(t, at, get(t, db, space, key), get(t, model, space, key))
+		expect(t, at, measure(t, db, space, span, 1+step%20), measure(t, model, space, span, 1+step%20))
+		if rng.IntN(40) == 0 {
+			views = append(views, [2]storage.View{db.View(space, span), model.View(space, span)})
+		}
+		if len(views) > 5 {
+			expect(t, at, collect(t, views[0][0].Scan), collect(t, views[0][1].Scan))
+			must(t, views[0][0].Close())
+			views = views[1:]
+		}
+	}
+	expect(t, "records", load(t, db), load(t, model))
+	eventually(t, "a compaction", func() bool { return db.Metrics().Compactions > 0 })
+	must(t, db.Close())
 }

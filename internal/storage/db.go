@@ -16,12 +16,6 @@ import (
 // ErrClosed is returned by reads and stages that outlive their DB.
 var ErrClosed = errors.New("storage is closed")
 
-// IsDamaged reports whether err says that the files are not what was written.
-// A store with damaged files must not serve or vote again.
-func IsDamaged(err error) bool {
-	return errors.Is(err, pebble.ErrCorruption) || pebble.IsCorruptionError(err)
-}
-
 // A DB is the Engine on Pebble.
 //
 // Pebble makes a writer wait for every ingestion's manifest sync and for every
@@ -100,8 +94,8 @@ func (db *DB) open() (err error) {
 	highest, spaceErr := db.highestSpace()
 	db.lastSpace.Store(uint64(highest))
 	staging := db.fs.PathJoin(db.dir, stagingDir)
-	if err := errors.Join(markerErr, spaceErr, db.fs.RemoveAll(staging), db.fs.MkdirAll(staging, 0o755)); err != nil {
-		return errors.Join(err, db.pebble.Close())
+	if err := errors.Join(markerErr, spaceErr, db.checkBlobsExist(), db.fs.RemoveAll(staging), db.fs.MkdirAll(staging, 0o755)); err != nil {
+		return errors.Join(err, db.closePebble())
 	}
 	return nil
 }
@@ -127,8 +121,19 @@ func (db *DB) Close() error {
 		for v := range db.views {
 			v.release()
 		}
-		return errors.Join(err, db.pebble.Close())
+		return errors.Join(err, db.closePebble())
 	})
+}
+
+// closePebble survives the leak check that Pebble fails after it could not open
+// a file. By then it has released its lock, and the node has files to set aside.
+func (db *DB) closePebble() (err error) {
+	defer func() {
+		if r := recover(); r != nil {
+			err = fmt.Errorf("close: %v", r)
+		}
+	}()
+	return db.pebble.Close()
 }
 
 // Err returns why the DB has stopped, or nil while it runs.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -171,13 +172,13 @@ func TestFullDiskIsOutlasted(t *testing.T) {
 	}
 }
 
-// damage flips a bit of text wherever a file holds it.
-func damage(t *testing.T, fs vfs.FS, text string) {
+// damage flips a bit of text, in the one file of the given kinds that holds it.
+func damage(t *testing.T, fs vfs.FS, text string, kinds ...string) {
 	names, err := fs.List("db")
 	must(t, err)
 	flipped := 0
 	for _, name := range names {
-		if !strings.HasSuffix(name, ".sst") && !strings.HasSuffix(name, ".blob") {
+		if !slices.ContainsFunc(kinds, func(kind string) bool { return strings.Contains(name, kind) }) {
 			continue
 		}
 		file, err := fs.OpenReadWrite("db/"+name, vfs.WriteCategoryUnspecified)
@@ -217,7 +218,7 @@ func TestDamageIsNeverServed(t *testing.T) {
 				}
 				write(db, storage.Home{Space: 1}, "k=victim"+strings.Repeat(".", padding))
 				must(t, db.Close())
-				damage(t, fs, "victim")
+				damage(t, fs, "victim", ".sst", ".blob")
 				fatal := make(chan error, 1)
 				db, err := storage.Open("db", storage.Options{FS: fs, OnFatal: func(err error) { fatal <- err }})
 				must(t, err)
@@ -229,12 +230,64 @@ func TestDamageIsNeverServed(t *testing.T) {
 	}
 }
 
+func TestLostOrTornFileIsDamage(t *testing.T) {
+	tear := func(fs vfs.FS, name string) error {
+		file, err := fs.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+		must(t, err)
+		defer file.Close()
+		info, err := file.Stat()
+		must(t, err)
+		_, err = file.WriteAt([]byte("torn"), info.Size()-20)
+		return err
+	}
+	for i, c := range []struct {
+		kind string
+		harm func(vfs.FS, string) error
+	}{
+		{".sst", vfs.FS.Remove}, {".blob", vfs.FS.Remove}, {"MANIFEST", vfs.FS.Remove}, {"marker.manifest", vfs.FS.Remove},
+		{".sst", tear}, {".blob", tear},
+	} {
+		t.Run(fmt.Sprint(i, c.kind), func(t *testing.T) {
+			fs := vfs.NewMem()
+			db := open(t, fs)
+			write(db, storage.Home{Space: 1}, "k="+strings.Repeat(".", 1000))
+			must(t, db.Close())
+			names, err := fs.List("db")
+			must(t, err)
+			for _, name := range names {
+				if strings.Contains(name, c.kind) {
+					must(t, c.harm(fs, "db/"+name))
+				}
+			}
+			if db, err = storage.Open("db", storage.Options{FS: fs, MustExist: true}); err == nil {
+				defer db.Close()
+				_, _, err = db.Get(1, []byte("k"), nil)
+			}
+			if !storage.IsDamaged(err) {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+func TestDamagedManifestIsNotTakenForATornOne(t *testing.T) {
+	fs := vfs.NewMem()
+	db := open(t, fs)
+	for _, key := range []string{"first", "victim", "last"} {
+		commitStage(t, db, 2, key+"=1") // The manifest holds each table's first key.
+	}
+	must(t, db.Close())
+	damage(t, fs, "victim", "MANIFEST")
+	_, err := storage.Open("db", storage.Options{FS: fs})
+	expect(t, "Open finds damage", storage.IsDamaged(err), true)
+}
+
 func TestMeasureFetchesNoSeparatedValue(t *testing.T) {
 	fs := vfs.NewMem()
 	db := open(t, fs)
 	write(db, storage.Home{Space: 1}, "k=victim"+strings.Repeat(".", 994))
 	must(t, db.Close())
-	damage(t, fs, "victim")
+	damage(t, fs, "victim", ".sst", ".blob")
 	expect(t, "sizes", measure(t, open(t, fs), 1, everything, 10), "k:1000")
 }
 

@@ -40,11 +40,13 @@ func (fs *carefulFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 		return nil, err
 	}
 	checked := checkedFile{file, name, fs.db}
-	if strings.HasSuffix(name, ".sst") || checked.isBlob() {
+	if strings.HasSuffix(name, ".sst") || isBlob(name) {
 		return &slicedFile{checkedFile: checked, buf: sliceBuffers.Get().(*[sliceBytes]byte)}, nil
 	}
 	return checked, nil
 }
+
+func isBlob(name string) bool { return strings.HasSuffix(name, ".blob") }
 
 func (fs *carefulFS) OpenDir(name string) (vfs.File, error) {
 	dir, err := fs.FS.OpenDir(name)
@@ -76,12 +78,10 @@ func (f checkedFile) check(err error) error {
 	return f.fatal(fmt.Errorf("sync %s: %w", f.name, err))
 }
 
-// isBlob reports whether f holds separated values. Pebble 2.1 dereferences nil
-// when it fails to finish such a file, so no error of one may be returned to it.
-func (f checkedFile) isBlob() bool { return strings.HasSuffix(f.name, ".blob") }
-
+// fatal does not return for a file of separated values: Pebble 2.1 dereferences
+// nil when it fails to finish one.
 func (f checkedFile) fatal(err error) error {
-	if f.isBlob() {
+	if isBlob(f.name) {
 		f.db.halt(err)
 	}
 	defer time.Sleep(retryPause)
@@ -127,7 +127,7 @@ func (f *slicedFile) drain() error {
 		if !isDiskFull(err) || f.db.closing.Load() {
 			return f.fatal(fmt.Errorf("write %s: %w", f.name, err))
 		}
-		if time.Sleep(retryPause); !f.isBlob() {
+		if time.Sleep(retryPause); !isBlob(f.name) {
 			return err
 		}
 	}

@@ -78,7 +78,8 @@ func summarize(m *pebble.Metrics) *Metrics {
 		s.LiveBytes += level.TablesSize
 		s.Tables += level.TablesCount
 		s.FlushedBytes += int64(level.TableBytesFlushed + level.BlobBytesFlushed)
-		s.CompactedBytes += int64(level.TableBytesCompacted + level.BlobBytesCompacted)
+		// Pebble counts flushed values as compacted too.
+		s.CompactedBytes += int64(level.TableBytesCompacted + level.BlobBytesCompacted - level.BlobBytesFlushed)
 		s.IngestedBytes += int64(level.TableBytesIngested)
 	}
 	return s

@@ -27,9 +27,6 @@ type Options struct {
 	// node must stop, since nothing that it writes will become durable.
 	OnFatal func(error)
 
-	// InlineValues keeps all values beside their keys, to compare the layouts.
-	InlineValues bool
-
 	// MustExist says that the storage has been opened before, so that to find
 	// none, or only some of its files, is damage.
 	MustExist bool
@@ -54,6 +51,10 @@ func (o Options) withDefaults() Options {
 	return o
 }
 
+// blobRewriteAge spares a file of values from being rewritten while it is young
+// and still losing many of them. Tests shorten it.
+var blobRewriteAge = time.Minute
+
 func always() bool { return true }
 
 // pebbleOptions tunes Pebble for random overwrites of values of about 1 KB. The
@@ -61,15 +62,16 @@ func always() bool { return true }
 func (db *DB) pebbleOptions() *pebble.Options {
 	memtableBytes := min(max(db.opts.MemoryBytes/8, 1<<20), 128<<20)
 	o := &pebble.Options{
-		FS:                 db.fs,
-		Cache:              db.cache,
-		Logger:             pebbleLogger{db},
-		EventListener:      db.eventListener(),
-		FormatMajorVersion: pebble.FormatValueSeparation,
-		DisableWAL:         true,
-		ErrorIfNotExists:   db.opts.MustExist,
-		MaxOpenFiles:       openFileBudget(),
-		BytesPerSync:       math.MaxInt32, // A slicedFile does this instead.
+		FS:                  db.fs,
+		Cache:               db.cache,
+		Logger:              pebbleLogger{db},
+		EventListener:       db.eventListener(),
+		FormatMajorVersion:  pebble.FormatValueSeparation,
+		DisableWAL:          true,
+		ErrorIfNotExists:    db.opts.MustExist,
+		MaxOpenFiles:        openFileBudget(),
+		MaxManifestFileSize: 4 << 20,       // A restart replays all of it.
+		BytesPerSync:        math.MaxInt32, // A slicedFile does this instead.
 
 		MemTableSize:                uint64(memtableBytes),
 		MemTableStopWritesThreshold: 4,
@@ -79,8 +81,11 @@ func (db *DB) pebbleOptions() *pebble.Options {
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 
 		// A drop frees nothing until it is flushed, and slows reads until then.
-		FlushDelayDeleteRange:  10 * time.Second,
-		TargetByteDeletionRate: 64 << 20,
+		FlushDelayDeleteRange: 10 * time.Second,
+
+		// Deleting many files at once stalls a disk, but they must not pile up.
+		TargetByteDeletionRate: 128 << 20,
+		ObsoleteBytesTimeframe: 20 * time.Second,
 	}
 	o.TargetFileSizes[0] = 4 << 20
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
@@ -96,10 +101,10 @@ func (db *DB) pebbleOptions() *pebble.Options {
 	x.CompactionGarbageFractionForMaxConcurrency = func() float64 { return 0 } // Nor drops a burst.
 	x.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
-			Enabled:               !db.opts.InlineValues,
+			Enabled:               true,
 			MinimumSize:           256,
-			MaxBlobReferenceDepth: 32,
-			RewriteMinimumAge:     time.Minute,
+			MaxBlobReferenceDepth: 100,
+			RewriteMinimumAge:     blobRewriteAge,
 			TargetGarbageRatio:    0.3,
 		}
 	}

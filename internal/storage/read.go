@@ -131,15 +131,6 @@ func (db *DB) freeze(space Space, span ranges.Span) (*pebble.Iterator, cursor, e
 	}
 }
 
-// noteDamage stops the DB if err is damage, and returns err. Pebble's own
-// listener is not told of damage in separated values.
-func (db *DB) noteDamage(err error) error {
-	if err != nil && IsDamaged(err) {
-		return db.fail(err)
-	}
-	return err
-}
-
 // closeIter returns err, or else the error that ended it early.
 func closeIter(it *pebble.Iterator, err error) error {
 	if closeErr := it.Close(); err == nil {

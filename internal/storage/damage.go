@@ -1,0 +1,120 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/blob"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// IsDamaged reports whether err says that the files are not what was written.
+// A store with damaged files must not serve or vote again.
+func IsDamaged(err error) bool {
+	return errors.Is(err, pebble.ErrCorruption) || pebble.IsCorruptionError(err)
+}
+
+// noteDamage stops the DB if a read met damage, and returns the read's best
+// explanation. Pebble's own listener is not told of damage in separated values.
+func (db *DB) noteDamage(err error) error {
+	if err == nil {
+		return nil
+	} else if IsDamaged(err) {
+		return db.fail(err)
+	}
+	return cmp.Or(db.Err(), err)
+}
+
+// checkBlobsExist does for files of separated values what Pebble does only for
+// tables. Its first read from a missing one would panic.
+func (db *DB) checkBlobsExist() error {
+	before := db.pebble.DebugCurrentVersion()
+	present := map[uint64]bool{}
+	for _, object := range db.pebble.ObjProvider().List() {
+		present[uint64(object.DiskFileNum)] = true
+	}
+	after := db.pebble.DebugCurrentVersion() // A compaction may have ended meanwhile.
+	for blob := range before.BlobFiles.All() {
+		file := blob.Physical.FileNum
+		if live, _ := after.BlobFiles.Lookup(blob.FileID); live == file && !present[uint64(file)] {
+			return fmt.Errorf("%w: %v.blob is missing", pebble.ErrCorruption, file)
+		}
+	}
+	return nil
+}
+
+// Open looks for the damage that Pebble would overlook or panic at.
+func (fs *carefulFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasPrefix(fs.PathBase(name), "MANIFEST-") {
+		if err := fs.vet(name, vetManifest); err != nil {
+			return nil, err
+		}
+	} else if isBlob(name) {
+		if err := fs.vet(name, vetBlobFooter); IsDamaged(err) || errors.Is(err, os.ErrNotExist) {
+			_ = fs.db.fail(fmt.Errorf("%w in %s: %w", pebble.ErrCorruption, name, err))
+			// Pebble 2.1 panics if this error is one that it knows for damage.
+			return nil, fmt.Errorf("%s is unusable", name)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return fs.FS.Open(name, opts...)
+}
+
+func (fs *carefulFS) vet(name string, check func(vfs.File) error) error {
+	file, err := fs.FS.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return check(file)
+}
+
+func vetBlobFooter(file vfs.File) error {
+	readable, err := sstable.NewSimpleReadable(file)
+	if err == nil {
+		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
+	}
+	return err
+}
+
+// vetManifest tells damage from a torn tail. Pebble stops at the first bad record
+// without a word, which would undo durable batches and snapshots. Each record is
+// synced before the next is written, so no good one can follow a torn one.
+func vetManifest(file vfs.File) error {
+	content, err := io.ReadAll(file)
+	if err != nil {
+		return err
+	}
+	var good int64
+	for records := record.NewReader(bytes.NewReader(content), 0); readRecord(records); {
+		good = records.Offset()
+	}
+	// A record that fits one chunk is [checksum, 4 bytes][length, 2][1][payload].
+	const headerBytes, wholeRecord = 7, 1
+	for rest := content[good:]; len(rest) > headerBytes; rest = rest[1:] {
+		end := headerBytes + int(binary.LittleEndian.Uint16(rest[4:]))
+		if rest[6] == wholeRecord && end <= len(rest) && readRecord(record.NewReader(bytes.NewReader(rest[:end]), 0)) {
+			return fmt.Errorf("%w: the manifest has a bad record after byte %d, and good ones after it", pebble.ErrCorruption, good)
+		}
+	}
+	return nil
+}
+
+func readRecord(records *record.Reader) (ok bool) {
+	r, err := records.Next()
+	if err == nil {
+		_, err = io.Copy(io.Discard, r)
+	}
+	return err == nil
+}
