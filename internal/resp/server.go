@@ -1,11 +1,19 @@
 // Package resp is the Redis door: it serves RESP2, and carries out each command
 // through the router, wherever its keys are.
+//
+// Commands of one connection run concurrently, except that each waits for the
+// earlier ones with which it shares a key. Replies go out in order. An error that
+// starts with UNKNOWN means that the command may have been applied, in whole or
+// in part; any other means that none of it was, or will be.
 package resp
 
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/internal/router"
@@ -44,14 +52,75 @@ type Config struct {
 	Version string        // Drover's, for INFO.
 
 	// MemoryBytes bounds the commands and replies held for all connections
-	// together. Zero means 256 MiB.
+	// together, beyond a small allowance for each, and sets how many connections
+	// there may be. Zero means 256 MiB.
 	MemoryBytes int64
+}
+
+// limits are the bounds that tests shrink.
+type limits struct {
+	budget  time.Duration // For carrying out a command. Common clients give up at 3 s.
+	stall   time.Duration // For a client to log in, finish a command, or take a reply.
+	idle    time.Duration // Between commands.
+	maxConn int64
+}
+
+type server struct {
+	Config
+	limits
+	memory        atomic.Int64 // Held by connections beyond their allowances.
+	conns, lastID atomic.Int64
 }
 
 // Serve serves l until ctx ends, and closes it. It then answers the commands
 // that it has begun, closes every connection, and returns nil. It returns an
 // error only if l fails for good.
 func Serve(ctx context.Context, l net.Listener, cfg Config) error {
-	<-ctx.Done()
-	return l.Close()
+	return newServer(cfg).serve(ctx, l)
+}
+
+func newServer(cfg Config) *server {
+	if cfg.MemoryBytes <= 0 {
+		cfg.MemoryBytes = 256 << 20
+	}
+	return &server{Config: cfg, limits: limits{
+		budget: 2500 * time.Millisecond, stall: 30 * time.Second, idle: time.Hour,
+		maxConn: min(max(cfg.MemoryBytes/(2*allowanceBytes), 1024), 10_000),
+	}}
+}
+
+func (s *server) serve(ctx context.Context, l net.Listener) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	defer l.Close()
+	context.AfterFunc(ctx, func() { l.Close() })
+	for {
+		socket, err := l.Accept()
+		switch {
+		case err == nil && s.conns.Load() < s.maxConn:
+			s.conns.Add(1)
+			running.Go(func() {
+				defer s.conns.Add(-1)
+				s.serveConn(ctx, socket)
+			})
+		case err == nil:
+			s.turnAway(socket)
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			time.Sleep(50 * time.Millisecond) // Out of file descriptors, most likely.
+		}
+	}
+}
+
+// turnAway refuses a connection. A few bytes to a new socket never block.
+func (s *server) turnAway(socket net.Conn) {
+	if s.TLS == nil {
+		socket.Write(appendError(nil, "ERR max number of clients reached"))
+	}
+	socket.Close()
 }

@@ -1,0 +1,185 @@
+package resp
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"time"
+)
+
+const (
+	// A client that has not logged in may send no larger command than this.
+	maxGuestBytes = 8 << 10
+
+	// A client must take this much of its replies within each stall limit.
+	writeChunkBytes = 256 << 10
+
+	// A reply buffer that grew past this is not kept for the next replies.
+	keptBufferBytes = 16 << 10
+
+	// How long to wait for the client to hang up first.
+	lingerTime = 200 * time.Millisecond
+)
+
+// A conn is one client's connection. One goroutine reads it and owns the fields
+// below; another writes it. They meet in the pipeline.
+type conn struct {
+	server *server
+	ctx    context.Context
+	socket net.Conn
+	pipe   *pipeline
+	id     int64
+
+	access   Access
+	name     []byte
+	inMulti  bool
+	quitting bool
+
+	reserved   int       // For the command being read.
+	midCommand bool      // Some of a command has come.
+	readBy     time.Time // When all of it must have; zero until it is waited for.
+	loginBy    time.Time
+	backlog    bool // The last read was so long that more was probably waiting.
+}
+
+func (s *server) serveConn(ctx context.Context, raw net.Conn) {
+	defer raw.Close()
+	c := &conn{server: s, ctx: ctx, socket: raw, pipe: newPipeline(s), id: s.lastID.Add(1), loginBy: time.Now().Add(s.stall)}
+	if err := c.greet(); err != nil {
+		return
+	}
+	// At shutdown, stop reading at once, and writing when every command is due.
+	defer context.AfterFunc(ctx, func() {
+		c.pipe.close()
+		raw.SetReadDeadline(time.Now())
+		time.AfterFunc(s.budget+lingerTime, func() { raw.Close() })
+	})()
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		c.writeReplies()
+	}()
+	err := c.readCommands()
+	c.pipe.release(c.reserved)
+	c.pipe.endInput()
+	<-written
+	if half, ok := c.socket.(interface{ CloseWrite() error }); ok && !errors.Is(err, io.EOF) {
+		// Closing with input unread resets the connection, which can destroy
+		// replies that the client has not read yet.
+		raw.SetDeadline(time.Now().Add(lingerTime))
+		half.CloseWrite()
+		io.Copy(io.Discard, raw)
+	}
+}
+
+// greet shakes hands, and finds out what the client may do.
+func (c *conn) greet() error {
+	var state *tls.ConnectionState
+	if c.server.TLS != nil {
+		secure := tls.Server(c.socket, c.server.TLS)
+		ctx, cancel := context.WithDeadline(c.ctx, c.loginBy)
+		defer cancel()
+		if err := secure.HandshakeContext(ctx); err != nil {
+			return err
+		}
+		c.socket, state = secure, new(secure.ConnectionState())
+	}
+	if c.access = ReadWrite; c.server.Auth != nil {
+		c.access = c.server.Auth.Connect(state)
+	}
+	return nil
+}
+
+func (c *conn) readCommands() error {
+	p := parser{in: bufio.NewReaderSize(c, readBufferBytes), reserve: c.reserve}
+	for !c.quitting && c.pipe.awaitRoom() {
+		c.midCommand, c.readBy = p.in.Buffered() > 0, time.Time{}
+		args, err := p.next()
+		if err == nil && len(args) > 0 {
+			c.submit(c.build(args))
+			continue
+		}
+		switch err.(type) {
+		case nil:
+			c.submit(replying(nil))
+		case refusal:
+			c.submit(refusing(err.Error()))
+		case protocolError:
+			c.submit(refusing(err.Error()))
+			return err
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *conn) submit(cmd *command) {
+	cmd.held, c.reserved = c.reserved, 0
+	c.pipe.submit(cmd)
+}
+
+// reserve grants the parser memory, or refuses the command.
+func (c *conn) reserve(bytes int) error {
+	switch {
+	case c.access == NoAccess && c.reserved+bytes > maxGuestBytes:
+		return errNoAuth
+	case !c.pipe.reserve(bytes):
+		return refusal("TRYAGAIN " + noMemory)
+	}
+	c.reserved += bytes
+	return nil
+}
+
+// Read reads the socket for the parser, and puts a limit on every wait.
+func (c *conn) Read(b []byte) (int, error) {
+	began := time.Now()
+	deadline := began.Add(c.server.idle)
+	if c.midCommand {
+		if c.readBy.IsZero() {
+			c.readBy = began.Add(c.server.stall)
+		}
+		deadline = c.readBy
+	}
+	if c.access == NoAccess {
+		deadline = c.loginBy
+	}
+	c.socket.SetReadDeadline(deadline)
+	if err := c.ctx.Err(); err != nil {
+		return 0, err // That may have undone the deadline by which shutdown wakes us.
+	}
+	n, err := c.socket.Read(b)
+	if !c.midCommand {
+		quiet := time.Since(began) >= quietTime
+		c.pipe.forgetDoubts(quiet, c.backlog)
+		c.inMulti = c.inMulti && c.backlog && !quiet
+	}
+	c.midCommand, c.backlog = true, n >= min(len(b), readBufferBytes/16)
+	return n, err
+}
+
+func (c *conn) writeReplies() {
+	var buffer []byte
+	broken := false
+	for {
+		replies, ok := c.pipe.takeReplies(buffer)
+		if !ok {
+			return
+		}
+		for rest := replies; len(rest) > 0 && !broken; {
+			c.socket.SetWriteDeadline(time.Now().Add(c.server.stall))
+			n, err := c.socket.Write(rest[:min(len(rest), writeChunkBytes)])
+			if rest, broken = rest[n:], err != nil; broken {
+				c.pipe.abandon()
+				c.socket.Close()
+			}
+		}
+		c.pipe.release(len(replies))
+		if buffer = replies[:0]; cap(buffer) > keptBufferBytes {
+			buffer = nil
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package resp
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/clock"
+)
+
+// A write that ended as UNKNOWN may still apply, after anything that follows it.
+// So commands on its keys that the client sent before it could know are refused.
+// Those may still be in the socket, and nothing marks where they end. They have
+// ended once the client has been told, and then any one of these holds:
+const (
+	// The socket was empty for this long before more came.
+	quietTime = 10 * time.Millisecond
+	// A client that is never quiet has had this long, and is not behind.
+	doubtTime = time.Second
+	// It has had this long.
+	maxDoubtTime = 30 * time.Second
+)
+
+// doubts is the keys of a connection's writes that ended as UNKNOWN.
+type doubts struct {
+	keys   map[string]*doubt
+	untold []*doubt // Their replies are about to be written.
+}
+
+type doubt struct {
+	write  *command   // Nil once it has been answered.
+	toldAt clock.Time // Zero until then.
+}
+
+// add records c's keys, and fails the later commands that have any of them.
+func (d *doubts) add(c *command) {
+	if d.keys == nil {
+		d.keys = map[string]*doubt{}
+	}
+	for _, part := range c.parts {
+		d.keys[string(part.key)] = &doubt{write: c}
+	}
+	for later := c.next; later != nil; later = later.next {
+		if !later.started && !later.finished {
+			d.check(later)
+		}
+	}
+}
+
+// check fails c if it has a key that is in doubt.
+func (d *doubts) check(c *command) {
+	if len(d.keys) == 0 {
+		return
+	}
+	hit := slices.ContainsFunc(c.parts, func(p part) bool { return d.keys[string(p.key)] != nil })
+	if c.scan != nil {
+		for key := range d.keys {
+			if hit = c.scan.covers([]byte(key)); hit {
+				break
+			}
+		}
+	}
+	if hit {
+		c.fail(tryAgain, "an earlier command on the same key has an unknown outcome")
+	}
+}
+
+// answered notes that c's reply is among those to be written next.
+func (d *doubts) answered(c *command) {
+	for _, part := range c.parts {
+		if doubt := d.keys[string(part.key)]; doubt != nil && doubt.write == c {
+			doubt.write, d.untold = nil, append(d.untold, doubt)
+		}
+	}
+}
+
+// told notes that those replies are being written.
+func (d *doubts) told() {
+	for _, doubt := range d.untold {
+		doubt.toldAt = clock.Now()
+	}
+	d.untold = nil
+}
+
+// forgetDoubts is called when input comes between commands: quiet if it had to
+// be waited for, and backlog if it was probably waiting.
+func (p *pipeline) forgetDoubts(quiet, backlog bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.doubts.keys) == 0 {
+		return
+	}
+	now := clock.Now()
+	maps.DeleteFunc(p.doubts.keys, func(_ string, d *doubt) bool {
+		age := now.Sub(d.toldAt)
+		return d.toldAt != 0 && (quiet || !backlog && age >= doubtTime || age >= maxDoubtTime)
+	})
+}

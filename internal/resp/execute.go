@@ -1,0 +1,131 @@
+package resp
+
+import (
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/router"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+const (
+	tryAgain = "TRYAGAIN"
+
+	// maxReplyBytes bounds the values of one MGET or RANGE.
+	maxReplyBytes = 32 << 20
+)
+
+// start sends the commands' requests. The lock must not be held: an answer may
+// come before Start returns.
+func (p *pipeline) start(due []*command) {
+	for _, c := range due {
+		if c.scan != nil {
+			p.startPage(c, c.scan.start)
+			continue
+		}
+		left, delta := c.timeLeft(), c.number
+		for i := range c.parts {
+			part := &c.parts[i]
+			req := wire.Request{Op: c.op, Key: part.key, Value: part.value, Expected: c.expected, Delta: delta}
+			p.server.Backend.Start(req, left, func(r wire.Response, err error) {
+				p.mu.Lock()
+				if c.note(&r, err) {
+					p.keep(c, part, &r)
+				}
+				p.requestEnded(c)
+			})
+		}
+	}
+}
+
+// timeLeft is never zero, which the router takes for no limit.
+func (c *command) timeLeft() time.Duration { return max(c.deadline.Sub(clock.Now()), 1) }
+
+// note records how a request ended, and reports whether it was with OK.
+func (c *command) note(r *wire.Response, err error) bool {
+	switch {
+	case err != nil:
+		c.unknown = c.unknown || c.op.Writes() && !errors.Is(err, router.ErrNotApplied)
+		// The reply's first word gives the outcome of the command as a whole.
+		why := strings.TrimPrefix(err.Error(), router.ErrNotApplied.Error()+": ")
+		c.fail(tryAgain, strings.TrimPrefix(why, router.ErrUnknown.Error()+": "))
+	case r.Code == wire.OK:
+		c.oks++
+		return true
+	case r.Code == wire.NotInteger:
+		c.fail("ERR", "value is not an integer or out of range")
+	case r.Code == wire.Denied:
+		c.fail("NOPERM", r.Detail)
+	case r.Code != wire.No:
+		c.fail("ERR", r.Detail)
+	}
+	return false
+}
+
+// keep takes from a response what the reply needs.
+func (p *pipeline) keep(c *command, part *part, r *wire.Response) {
+	part.ok = true
+	if c.shape == newNumber {
+		c.number = r.Number
+	}
+	if c.op == wire.Get {
+		p.observe(len(r.Value))
+	}
+	if (c.shape == oneValue || c.shape == manyValues) && p.makeRoom(c, len(r.Value)) {
+		part.value = r.Value
+	}
+}
+
+func (p *pipeline) observe(valueBytes int) { p.valueSize = max(valueBytes, p.valueSize-p.valueSize/16) }
+
+// makeRoom holds bytes for a read's reply, or else fails the read.
+func (p *pipeline) makeRoom(c *command, bytes int) bool {
+	switch c.replySize += bytes; {
+	case c.failed != "":
+	case c.replySize > maxReplyBytes:
+		c.fail("ERR", "the reply would be longer than 32 MiB; ask for fewer keys, or use LIMIT")
+	case !p.hold(bytes, true):
+		c.fail(tryAgain, noMemory)
+	default:
+		c.held += bytes
+	}
+	return c.failed == ""
+}
+
+// requestEnded finishes c if that was its last request, and starts what that
+// frees. It is entered with the lock held, and releases it.
+func (p *pipeline) requestEnded(c *command) {
+	var due []*command
+	if c.waitsFor--; c.waitsFor == 0 {
+		due = p.advance(p.finish(c, nil))
+		p.room.Signal()
+	}
+	p.mu.Unlock()
+	p.start(due)
+}
+
+// startPage asks for the next page of a scan.
+func (p *pipeline) startPage(c *command, from []byte) {
+	s := c.scan
+	req := wire.Request{Op: wire.Scan, Key: from, End: s.end, Limit: uint32(s.limit - s.pairs)}
+	p.server.Backend.Start(req, c.timeLeft(), func(r wire.Response, err error) {
+		// Until the scan finishes, only its one outstanding request touches these.
+		before := len(c.text)
+		c.text, s.pairs = appendPairs(c.text, r.Pairs), s.pairs+len(r.Pairs)
+		p.mu.Lock()
+		more := c.note(&r, err) && p.makeRoom(c, len(c.text)-before) && s.pairs < s.limit && len(r.Resume) > 0 && s.covers(r.Resume)
+		if more && clock.Now() >= c.deadline {
+			c.fail(tryAgain, "time ran out; a scan with a LIMIT, or of fewer ranges, takes less")
+		} else if more {
+			p.mu.Unlock()
+			p.startPage(c, r.Resume)
+			return
+		}
+		if p.observe(len(c.text)); c.failed != "" {
+			c.text = nil
+		}
+		p.requestEnded(c)
+	})
+}

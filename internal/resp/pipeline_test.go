@@ -1,0 +1,241 @@
+package resp
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/router"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+func randomCommands(rng *rand.Rand, count int) (lines []string) {
+	key := func() string { return fmt.Sprintf("k%02d", rng.IntN(30)) }
+	for i := range count {
+		lines = append(lines, []string{
+			"GET " + key(), "INCR " + key(), fmt.Sprint("SET ", key(), " ", i), "SET " + key() + " 0 NX",
+			"MGET " + key() + " " + key(), "DEL " + key() + " " + key(), "EXISTS " + key() + " " + key(),
+			fmt.Sprint("MSET ", key(), " ", i, " ", key(), " ", -i), "RANGE " + key() + " " + key(), "PING",
+		}[rng.IntN(10)])
+	}
+	return lines
+}
+
+// wantSerialReplies checks that a pipeline gets from c the replies that it would
+// get if each command finished before the next began.
+func wantSerialReplies(t *testing.T, c *client) {
+	lines := randomCommands(rand.New(rand.NewPCG(1, 2)), 3000)
+	serial := open(t, nil).dial()
+	serial.send(lines...)
+	c.send(lines...)
+	for i, line := range lines {
+		if got, want := c.reply(), serial.reply(); got != want {
+			t.Fatalf("command %d: %s => %s, want %s", i, line, got, want)
+		}
+	}
+}
+
+func TestAPipelineActsAsIfRunInOrder(t *testing.T) {
+	wantSerialReplies(t, open(t, func(d *door) {
+		d.fake.before = func(wire.Request, time.Duration) error {
+			time.Sleep(rand.N(300 * time.Microsecond))
+			return nil
+		}
+	}).dial())
+}
+
+func TestCommandsOnOtherKeysRunConcurrently(t *testing.T) {
+	var all sync.WaitGroup
+	all.Add(5)
+	c := open(t, func(d *door) {
+		d.fake.before = func(wire.Request, time.Duration) error {
+			all.Done()
+			all.Wait()
+			return nil
+		}
+	}).dial()
+	c.script(`
+		SET a 1 => OK
+		MSET b 1 c 1 => OK
+		RANGE d e => []
+		GET e => nil`)
+}
+
+// fickle fails writes of the values "lost" and "refused", and all on the key
+// "down". Like the router, it takes a while to give up on a write.
+func fickle(d *door) {
+	d.fake.before = func(req wire.Request, _ time.Duration) error {
+		switch {
+		case string(req.Value) == "lost":
+			time.Sleep(5 * quietTime)
+			return router.ErrUnknown
+		case string(req.Value) == "refused" || string(req.Key) == "down":
+			return router.ErrNotApplied
+		}
+		return nil
+	}
+}
+
+func TestErrorsSayWhetherAnythingWasApplied(t *testing.T) {
+	open(t, fickle).dial().script(`
+		SET a refused => -TRYAGAIN
+		SET a 1 => OK
+		MSET b refused c refused => -TRYAGAIN
+		MGET a down => -TRYAGAIN
+		RANGE down e => -TRYAGAIN
+		DEL missing down => -TRYAGAIN
+		MSET b 1 c refused => -UNKNOWN
+		DEL a down => -UNKNOWN
+		SET e lost => -UNKNOWN`)
+}
+
+func TestAfterUnknownPipelinedCommandsOnTheKeyAreRefused(t *testing.T) {
+	c := open(t, fickle).dial()
+	c.script(`
+		SET a lost => -UNKNOWN
+		SET a 1 => -TRYAGAIN
+		GET a => -TRYAGAIN
+		MSET b 1 a 1 => -TRYAGAIN
+		RANGE a c => -TRYAGAIN
+		GET b => nil
+		RANGE b c => []`)
+	time.Sleep(2 * quietTime)
+	c.script("SET a 2 => OK")
+}
+
+func TestAfterUnknownCommandsStillInTheSocketAreRefused(t *testing.T) {
+	c := open(t, fickle).dial()
+	c.script("SET a lost => -UNKNOWN\n" + strings.Repeat("PING => PONG\n", 8*maxPipelineRequests) + "SET a 1 => -TRYAGAIN")
+}
+
+func TestTheBudgetCountsFailuresAheadButNotSuccesses(t *testing.T) {
+	const budget = 300 * time.Millisecond
+	var tries atomic.Int32
+	c := open(t, func(d *door) {
+		d.budget = budget
+		d.fake.before = func(req wire.Request, timeout time.Duration) error {
+			if timeout <= 0 || timeout > budget {
+				t.Errorf("a request was given %v", timeout)
+			}
+			if string(req.Key) != "down" {
+				time.Sleep(budget / 10)
+				return nil
+			}
+			tries.Add(1)
+			time.Sleep(timeout)
+			return router.ErrNotApplied
+		}
+	}).dial()
+	c.script(strings.Repeat("SET down 1 => -TRYAGAIN\n", 20) + strings.Repeat("SET up 1 => OK\n", 20))
+	if tries.Load() > 2 {
+		t.Errorf("%d commands in a row each had time of their own", tries.Load())
+	}
+}
+
+func TestAClientMaySendALongPipelineBeforeItReads(t *testing.T) {
+	const count = 20_000
+	value := strings.Repeat("v", 1000)
+	c := open(t, nil).dial()
+	c.sendRaw(strings.Repeat(encode("SET", "a", value)+encode("GET", "a"), count))
+	c.Conn.(*net.TCPConn).CloseWrite()
+	c.expect(append(slices.Repeat([]string{"OK", "'" + value + "'"}, count), "closed")...)
+}
+
+func TestManyLargeReadsAreSlowedNotRefused(t *testing.T) {
+	value := strings.Repeat("v", wire.MaxValueBytes)
+	var lines []string
+	c := open(t, func(d *door) {
+		d.MemoryBytes = 24 << 20
+		d.fake.before = func(wire.Request, time.Duration) error { time.Sleep(5 * time.Millisecond); return nil }
+		for i := range 100 {
+			d.fake.data[strconv.Itoa(i)], lines = []byte(value), append(lines, fmt.Sprint("GET ", i))
+		}
+	}).dial()
+	c.send("MGET 0 1")
+	c.reply()
+	c.send(lines...)
+	c.expect(slices.Repeat([]string{"'" + value + "'"}, len(lines))...)
+}
+
+func TestClientsThatDoNotReadAreBoundedAndDropped(t *testing.T) {
+	d := open(t, func(d *door) {
+		d.MemoryBytes, d.stall = 8<<20, time.Second
+		d.fake.data["big"] = make([]byte, wire.MaxValueBytes)
+	})
+	for range 20 {
+		d.dial().sendRaw(strings.Repeat("GET big\r\n", 500))
+	}
+	var most int64
+	for deadline := time.Now().Add(time.Minute); most == 0 || d.conns.Load() > 0 && d.memory.Load() > 0; time.Sleep(time.Millisecond) {
+		if most = max(most, d.memory.Load()); time.Now().After(deadline) {
+			t.Fatal("they were not dropped")
+		}
+		modest := d.dial()
+		modest.script("SET a 1 => OK")
+		modest.Close()
+	}
+	if most > 2*d.MemoryBytes {
+		t.Errorf("%d bytes were held", most)
+	}
+}
+
+func TestSlowIdleAndExcessConnectionsAreDropped(t *testing.T) {
+	const short = 50 * time.Millisecond
+	open(t, func(d *door) { d.idle = short }).dial().expect("closed")
+	open(t, func(d *door) { d.stall, d.Auth = short, passwords{} }).dial().expect("closed")
+
+	c := open(t, func(d *door) { d.stall = short }).dial()
+	c.sendRaw("*2\r\n$3\r\nGET\r\n$1000000\r\n")
+	go func() {
+		for err := error(nil); err == nil; time.Sleep(short / 10) {
+			_, err = c.Write([]byte("k"))
+		}
+	}()
+	c.expect("closed")
+
+	d := open(t, func(d *door) { d.maxConn = 1 })
+	d.dial().script("PING => PONG")
+	d.dial().expect("-ERR", "closed")
+}
+
+func TestShutdownAnswersWhatHasBegun(t *testing.T) {
+	begun, proceed := make(chan bool), make(chan bool)
+	d := open(t, func(d *door) {
+		d.fake.before = func(wire.Request, time.Duration) error {
+			close(begun)
+			<-proceed
+			return nil
+		}
+	})
+	busy, idle := d.dial(), d.dial()
+	idle.script("PING => PONG")
+	busy.send("SET a 1")
+	<-begun
+	go d.stop()
+	idle.expect("closed")
+	close(proceed)
+	busy.expect("OK", "closed")
+}
+
+// BenchmarkPipeline measures the door alone: its backend answers at once.
+func BenchmarkPipeline(b *testing.B) {
+	const depth = 20
+	value := strings.Repeat("v", 1000)
+	batch := []byte(strings.Repeat(encode("SET", "key", value)+strings.Repeat(encode("GET", "key"), 4), depth/5))
+	size := depth / 5 * (len(okReply) + 4*len(appendBulk(nil, value)))
+	c := open(b, nil).dial()
+	b.ReportAllocs()
+	for i := 0; i < b.N; i += depth {
+		c.Write(batch)
+		if _, err := c.in.Discard(size); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
