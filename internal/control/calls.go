@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"time"
 
 	"github.com/drover-kv/drover/internal/api"
 	"github.com/drover-kv/drover/internal/control/coordinator"
@@ -37,6 +38,7 @@ const (
 	callSettings rpc.Method[rpc.None, []api.Setting]                 = "settings"
 	callSet      rpc.Method[api.Setting, rpc.None]                   = "set"
 	callPause    rpc.Method[bool, rpc.None]                          = "pause"
+	callHold     rpc.Method[time.Duration, rpc.None]                 = "hold"
 	callDrain    rpc.Method[api.DrainRequest, rpc.None]              = "drain"
 )
 
@@ -83,6 +85,10 @@ func (c *Control) servePlanner() {
 	})
 	asPlanner(c, callPause, func(p planner, ctx context.Context, paused bool) (rpc.None, error) {
 		return rpc.None{}, p.Pause(ctx, paused)
+	})
+	asPlanner(c, callHold, func(p planner, _ context.Context, d time.Duration) (rpc.None, error) {
+		p.Hold(d)
+		return rpc.None{}, nil
 	})
 	asPlanner(c, callDrain, func(p planner, ctx context.Context, d api.DrainRequest) (rpc.None, error) {
 		return rpc.None{}, p.Drain(ctx, d)

@@ -19,6 +19,9 @@ const (
 	keysPerCall = 1024
 	cutTimeout  = 20 * time.Second
 
+	// bulkKeys are enough to unbalance the cluster for a moment.
+	bulkKeys = 32
+
 	// splitPatience is how long Split goes on without creating a range. A range
 	// does not split in mid-move, and a large one takes a while to move.
 	splitPatience = time.Minute
@@ -56,8 +59,8 @@ func (c *Control) Split(ctx context.Context, given []api.Key) (api.SplitResult, 
 
 	nodes := len(c.someMembers(len(c.Roster().Members))) + 1
 	for _, perNode := range stages {
-		if stride := len(keys) / (perNode * nodes); stride >= 2 && nodes >= ranges.Copies && c.atlas.Len() < perNode*nodes/2 {
-			if err := s.cutAll(ctx, everyNth(keys, stride)); err != nil {
+		if parts := perNode * nodes; len(keys) >= 2*parts && c.atlas.Len() < parts/2 && nodes >= ranges.Copies {
+			if err := s.cutAll(ctx, dividers(keys, parts)); err != nil {
 				return api.SplitResult{Created: s.created}, err
 			}
 			c.awaitSpread(ctx)
@@ -67,11 +70,37 @@ func (c *Control) Split(ctx context.Context, given []api.Key) (api.SplitResult, 
 	return api.SplitResult{Created: s.created}, err
 }
 
-func everyNth(keys []string, n int) (picked []string) {
-	for i := n - 1; i < len(keys); i += n {
-		picked = append(picked, keys[i])
+// dividers returns the keys that divide the ranges between all keys into the
+// given number of equal groups. Those for a multiple of that number include them.
+func dividers(keys []string, groups int) (picked []string) {
+	all := len(keys) + 1
+	groups = min(groups, all)
+	for i := 1; i < groups; i++ {
+		picked = append(picked, keys[i*all/groups-1])
 	}
 	return picked
+}
+
+// holdBalancing stops the planner from balancing until release is called.
+// Halfway through a bulk split, the nodes that were quickest seem overloaded.
+func (c *Control) holdBalancing(ctx context.Context) (release func()) {
+	const lease = 2 * time.Second
+	hold := func(d time.Duration) {
+		_, _ = callPlanner(ctx, c, c.plannerPeer(), callHold, d, lease/4) // It only saves moves.
+	}
+	hold(lease)
+	held, cancel := context.WithCancel(ctx)
+	var renewing sync.WaitGroup
+	renewing.Go(func() {
+		for sleep(held, lease/4) {
+			hold(lease)
+		}
+	})
+	return func() {
+		cancel()
+		renewing.Wait()
+		hold(0)
+	}
 }
 
 // awaitSpread waits for the cluster to even out, as long as it is getting there.
@@ -109,6 +138,9 @@ func (s *splitter) uncut(keys []string) []string {
 // cutAll returns when a range starts at each of the sorted keys, and the planner
 // knows it.
 func (s *splitter) cutAll(ctx context.Context, keys []string) error {
+	if len(keys) >= bulkKeys {
+		defer s.c.holdBalancing(ctx)()
+	}
 	s.obstacle = errors.New("a range has no leader")
 	for advanced := time.Now(); ; {
 		before := len(keys)
@@ -142,8 +174,7 @@ func (s *splitter) round(ctx context.Context, keys []string) {
 			n++
 		}
 		if holds && route.Leader != 0 {
-			stride := (n + replica.MaxSplitKeys - 1) / replica.MaxSplitKeys
-			cuts[route.Leader] = append(cuts[route.Leader], newCut(route.Desc.ID, everyNth(keys[:n], stride)))
+			cuts[route.Leader] = append(cuts[route.Leader], newCut(route.Desc.ID, dividers(keys[:n], replica.MaxSplitKeys+1)))
 		}
 		keys = keys[n:]
 	}

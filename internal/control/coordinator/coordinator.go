@@ -64,13 +64,14 @@ type Coordinator struct {
 	tenure report.Tenure
 	system system
 
-	mu       sync.Mutex
-	roster   *roster.Roster // As last read from or written to the system range.
-	planner  *placement.Planner
-	nodes    map[ranges.NodeID]*node // One for each member of the roster.
-	began    clock.Time
-	lastTick clock.Time
-	warm     bool // Every node has reported in full, or has had the time to.
+	mu        sync.Mutex
+	roster    *roster.Roster // As last read from or written to the system range.
+	planner   *placement.Planner
+	nodes     map[ranges.NodeID]*node // One for each member of the roster.
+	began     clock.Time
+	lastTick  clock.Time
+	heldUntil clock.Time
+	warm      bool // Every node has reported in full, or has had the time to.
 
 	vacancies map[ranges.RangeID]vacancy
 	reasons   map[ranges.RangeID]string // Why each move in flight was ordered.
@@ -146,6 +147,7 @@ func (c *Coordinator) plan() map[ranges.NodeID][]placement.Order {
 	if !c.warm {
 		return nil
 	}
+	c.planner.SetPaused(c.roster.Paused || now < c.heldUntil)
 	batches := map[ranges.NodeID][]placement.Order{}
 	for _, o := range c.planner.Plan(now) {
 		batches[o.Via] = append(batches[o.Via], o)
@@ -154,6 +156,13 @@ func (c *Coordinator) plan() map[ranges.NodeID][]placement.Order {
 		}
 	}
 	return batches
+}
+
+// Hold suspends balancing for d, in place of any earlier Hold.
+func (c *Coordinator) Hold(d time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.heldUntil = c.Env.Now().Add(d)
 }
 
 func (c *Coordinator) deliver(ctx context.Context, via ranges.NodeID, orders []placement.Order) {

@@ -195,7 +195,6 @@ func (c *Coordinator) adopt(r *roster.Roster) {
 	if old != nil {
 		c.recordChanges(old, r)
 	}
-	c.planner.SetPaused(r.Paused)
 	c.judgeNodes(now)
 }
 
