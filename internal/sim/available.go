@@ -17,7 +17,8 @@ const answerWithin = 5 * time.Second
 func (c *cluster) checkAvailable() {
 	open := 0
 	for _, r := range c.ledger.all {
-		key, owed := firstKey(r.latest()), c.hasMajority(r)
+		key, since := firstKey(r.latest()), r.latest().Generation
+		owed := c.hasMajority(r, since)
 		for _, req := range []wire.Request{{Op: wire.Increment, Key: key, Delta: 1}, {Op: wire.Get, Key: key}} {
 			open++
 			c.newClient().do(req, answerWithin, func(resp wire.Response) {
@@ -25,7 +26,7 @@ func (c *cluster) checkAvailable() {
 				switch {
 				case resp.Code.Final():
 					c.count("probe-answered")
-				case owed && c.hasMajority(r):
+				case owed && c.hasMajority(r, since):
 					c.violated(Available, "%v has a majority, but ends a %s of %q as %s", r.latest(), opNames[req.Op], key, codeNames[resp.Code])
 				default:
 					c.count("probe-without-majority")
@@ -58,9 +59,9 @@ func (n *node) sound() bool {
 }
 
 // hasMajority reports whether some sound nodes that all reach each other make a
-// majority of every voter set that the range needs. That includes sets which it
-// has left, for as long as none of these nodes knows it.
-func (c *cluster) hasMajority(r *rangeLedger) bool {
+// majority of every voter set that the range has needed since a generation. That
+// includes sets which it left earlier, for as long as none of these nodes knows it.
+func (c *cluster) hasMajority(r *rangeLedger, since ranges.Generation) bool {
 	sound := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !n.sound() })
 	for members := 1<<len(sound) - 1; members > 0; members-- {
 		var group []*node
@@ -69,7 +70,7 @@ func (c *cluster) hasMajority(r *rangeLedger) bool {
 				group = append(group, n)
 			}
 		}
-		if c.allConnected(group) && suffices(group, r) {
+		if c.allConnected(group) && suffices(group, r, since) {
 			return true
 		}
 	}
@@ -87,7 +88,7 @@ func (c *cluster) allConnected(group []*node) bool {
 	return true
 }
 
-func suffices(group []*node, r *rangeLedger) bool {
+func suffices(group []*node, r *rangeLedger, since ranges.Generation) bool {
 	var known ranges.Generation
 	for _, n := range group {
 		if s, ok := n.process.store.Status(r.id); ok {
@@ -97,5 +98,5 @@ func suffices(group []*node, r *rangeLedger) bool {
 	inGroup := func(rep ranges.Replica) bool {
 		return slices.ContainsFunc(group, func(n *node) bool { return n.id == rep.Node })
 	}
-	return !slices.ContainsFunc(r.descs, func(d *ranges.Descriptor) bool { return d.Generation >= known && !d.Quorum(inGroup) })
+	return !slices.ContainsFunc(r.descs, func(d *ranges.Descriptor) bool { return d.Generation >= min(known, since) && !d.Quorum(inGroup) })
 }

@@ -61,6 +61,7 @@ func (cl *client) do(req wire.Request, patience time.Duration, then func(wire.Re
 	}
 	op := &operation{client: cl, req: req, start: c.now, patience: patience, then: then, index: len(c.history)}
 	c.history = append(c.history, history.Begin(cl.id, &req, c.now))
+	c.writeIDs = append(c.writeIDs, req.ID)
 	op.attempt()
 }
 

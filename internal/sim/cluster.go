@@ -35,10 +35,11 @@ type cluster struct {
 	noisy         bool
 	snapshotsHeld bool // Transfers stay alive but send nothing.
 
-	ledger  ledger
-	history []history.Op
-	counts  Counts
-	watch   func(moment)
+	ledger   ledger
+	history  []history.Op
+	writeIDs []wire.WriteID // Of each operation in history.
+	counts   Counts
+	watch    func(moment)
 
 	trace  io.Writer
 	digest uint64

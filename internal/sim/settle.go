@@ -208,7 +208,15 @@ func (n *node) pairs(space storage.Space, span ranges.Span) (pairs []string) {
 	return pairs
 }
 
+// checkHistory holds the clients' record to more than they could know: a write of
+// unknown outcome that is in no committed entry must have had no effect. That also
+// spares the checker from trying every subset of such writes.
 func (c *cluster) checkHistory() {
+	for i, id := range c.writeIDs {
+		if op := &c.history[i]; op.Outcome == history.Unknown && !c.ledger.committed[id] {
+			op.Outcome = history.NotApplied
+		}
+	}
 	if err := history.Check(c.history, time.Minute).Err(); err != nil {
 		c.violated(Linearizable, "%v", err)
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -11,8 +12,11 @@ import (
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-// transferPatience is how long one end of a transfer waits for a silent other.
-const transferPatience = 2 * time.Second
+// As in package transfer.
+const (
+	transferPatience = 15 * time.Second // With a silent other end.
+	watchPeriod      = 500 * ms
+)
 
 var (
 	errBroken   = errors.New("the connection broke")
@@ -25,8 +29,8 @@ type transfer struct {
 	c                *cluster
 	offer            wire.Offer
 	sender, receiver *process
-	hops             int  // So that a timeout can tell whether anything moved.
-	broken           bool // The connection is gone. Each end cleans up when it notices.
+	heardAt          time.Duration // When anything last got through.
+	broken           bool          // One end has closed the connection.
 
 	// The sender's half.
 	view  storage.View
@@ -42,13 +46,15 @@ type transfer struct {
 // OfferSnapshot implements store.Env.
 func (p *process) OfferSnapshot(o wire.Offer) {
 	c := p.c
-	t := &transfer{c: c, offer: o, sender: p, receiver: c.node(o.To.Node).process}
+	t := &transfer{c: c, offer: o, sender: p, receiver: c.node(o.To.Node).process, heardAt: c.now}
 	c.transfers = append(c.transfers, t)
 	t.reached("offered", p)
 	if t.receiver == nil {
-		t.abort(errBroken)
+		t.hangUp(p, errBroken)
 		return
 	}
+	contact := p.store.Contact(o)
+	t.watch(p, contact, contact)
 	t.hop(t.receiver, t.admit)
 }
 
@@ -56,27 +62,44 @@ func (t *transfer) reached(stage string, at *process) {
 	t.c.announce(moment{name: "snapshot-" + stage, node: at.id, desc: t.offer.Desc})
 }
 
-// hop runs the next step at one end, if the connection lasts that long.
+// hop runs the next step at one end, once the connection carries it there.
 func (t *transfer) hop(at *process, step func()) {
 	c := t.c
-	t.hops++
-	hops, delay := t.hops, c.around(c.profile.latency)
+	delay := c.around(c.profile.latency)
 	if c.noisy {
 		delay += c.between(100*us, c.profile.transferStep)
 	}
-	c.after(delay+transferPatience, func() {
-		if t.hops == hops {
-			t.abort(errBroken)
-		}
-	})
 	at.post(delay, func() {
 		switch {
-		case t.broken || !c.net.connected(t.sender.id, t.receiver.id):
-		case t.sender.dead || t.receiver.dead || (c.noisy && c.chance(c.profile.transferFailure)):
-			t.abort(errBroken)
+		case t.broken || t.sender.dead || t.receiver.dead:
+		case !c.net.connected(t.sender.id, t.receiver.id):
+			c.after(200*ms, func() { t.hop(at, step) })
+		case c.noisy && c.chance(c.profile.transferFailure):
+			t.hangUp(at, errBroken)
 		default:
+			t.heardAt = c.now
 			step()
 		}
+	})
+}
+
+// watch has one end give up on the other, which may have lost its power or its
+// network without a word.
+func (t *transfer) watch(end *process, proven, last wire.Epoch) {
+	end.when(watchPeriod, func() {
+		if (end == t.sender && t.ended) || (end == t.receiver && (!t.admitted || t.received)) {
+			return
+		}
+		silence, now := t.c.now-t.heardAt, end.store.Contact(t.offer)
+		heard := silence < watchPeriod
+		if silence >= transferPatience || (!heard && (now == 0 || (proven != 0 && now != proven))) {
+			t.hangUp(end, errBroken)
+			return
+		}
+		if heard || proven == 0 {
+			proven = cmp.Or(last, now)
+		}
+		t.watch(end, proven, now)
 	})
 }
 
@@ -84,6 +107,8 @@ func (t *transfer) admit() {
 	err := t.receiver.store.Admit(t.offer)
 	if err == nil {
 		t.admitted = true
+		contact := t.receiver.store.Contact(t.offer)
+		t.watch(t.receiver, contact, contact)
 		t.reached("admitted", t.receiver)
 		t.hop(t.sender, t.open)
 		return
@@ -98,7 +123,7 @@ func (t *transfer) admit() {
 func (t *transfer) open() {
 	records, view, ok := t.sender.store.OpenSnapshot(t.offer)
 	if !ok {
-		t.abort(errUnwanted)
+		t.hangUp(t.sender, errUnwanted)
 		return
 	}
 	t.records, t.view = records, view
@@ -112,8 +137,10 @@ func (t *transfer) stream() {
 	c := t.c
 	switch {
 	case !t.sender.store.SnapshotProgress(t.offer):
-		t.abort(errUnwanted)
-	case t.sender.stalled || c.snapshotsHeld:
+		t.hangUp(t.sender, errUnwanted)
+	case t.sender.stalled:
+		t.sender.onDisk(0, func() { t.hop(t.sender, t.stream) })
+	case c.snapshotsHeld:
 		c.after(100*ms, func() { t.hop(t.sender, t.stream) })
 	case c.noisy && c.chance(0.5):
 		t.hop(t.sender, t.stream)
@@ -130,7 +157,7 @@ func (t *transfer) stream() {
 func (t *transfer) fill(pairs []wire.Pair) {
 	if err := replica.CheckRecords(t.offer, t.records); err != nil {
 		t.c.tracef("%v rejects a snapshot of %v: %v", t.receiver.id, t.offer.Desc.ID, err)
-		t.abort(err)
+		t.hangUp(t.receiver, err)
 		return
 	}
 	t.stage = t.receiver.engine.Stage(t.offer.Desc.ID)
@@ -157,24 +184,32 @@ func (t *transfer) commit() {
 	})
 }
 
-// abort breaks the connection.
-func (t *transfer) abort(err error) {
-	if t.broken || (t.ended && !t.admitted) {
-		return
+// hangUp closes the connection at one end. The other hears of it if it can.
+func (t *transfer) hangUp(end *process, err error) {
+	c := t.c
+	if !t.broken {
+		t.broken = true
+		c.count("snapshot-broken")
 	}
-	t.broken = true
-	t.c.count("snapshot-broken")
-	t.sender.post(t.c.around(t.c.profile.latency), func() { t.end(err) })
+	delay := c.around(c.profile.latency)
+	heard := t.receiver != nil && c.net.connected(t.sender.id, t.receiver.id)
+	if end == t.sender || heard {
+		t.sender.post(delay, func() { t.end(err) })
+	}
+	if end == t.receiver || heard {
+		t.receiver.post(delay, t.release)
+	}
+}
+
+func (t *transfer) release() {
 	if !t.admitted || t.received {
 		return
 	}
-	t.receiver.post(t.c.around(t.c.profile.latency), func() {
-		if t.stage != nil {
-			t.stage.Abort()
-		}
-		t.admitted = false
-		t.receiver.store.Release(t.offer)
-	})
+	if t.stage != nil {
+		t.stage.Abort()
+	}
+	t.admitted = false
+	t.receiver.store.Release(t.offer)
 }
 
 func (t *transfer) end(err error) {

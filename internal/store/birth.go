@@ -122,12 +122,14 @@ func (s *Store) Admit(o wire.Offer) error {
 		}
 	}
 	s.receiving[id] = true
+	s.node.Peers.Share(o.From.Node, +1) // For Contact.
 	return nil
 }
 
 // Release ends an admitted snapshot that did not arrive.
 func (s *Store) Release(o wire.Offer) {
 	delete(s.receiving, o.Desc.ID)
+	s.node.Peers.Share(o.From.Node, -1)
 	if r := s.replicas[o.Desc.ID]; r != nil {
 		r.Wake()
 	}
@@ -161,6 +163,21 @@ func (s *Store) Install(o wire.Offer, home storage.Home, records []storage.Recor
 	s.env.Notify(r.Event(replica.Installed))
 	s.adopt(r)
 	return nil
+}
+
+// Contact returns the epoch in which the node at the other end of o supports this
+// one, or zero if it does not or is a sender whose disk has stopped. A transfer that
+// is silent while this falls to zero or changes should end: until it does, its
+// receiver applies nothing and takes no other snapshot, and a majority may need it.
+func (s *Store) Contact(o wire.Offer) wire.Epoch {
+	if o.To.Node == s.node.ID {
+		if sender := s.node.Peers.Peer(o.From.Node); sender.Fit() {
+			return sender.Epoch()
+		}
+	} else if receiver := s.node.Peers.Peer(o.To.Node); receiver.Live() {
+		return receiver.Epoch()
+	}
+	return 0
 }
 
 // sender returns the replica that made offer o, if it is still here.

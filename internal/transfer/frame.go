@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 )
 
@@ -49,6 +50,7 @@ type link struct {
 	reader        *bufio.Reader
 	in, out       []byte
 	inSum, outSum uint32
+	heard         atomic.Bool // A frame has arrived since the watch last looked.
 }
 
 func newLink(conn net.Conn) *link { return &link{conn: conn, reader: bufio.NewReader(conn)} }
@@ -91,6 +93,7 @@ func (l *link) read() (kind, []byte, error) {
 	if l.inSum != binary.BigEndian.Uint32(header[:]) {
 		return 0, nil, errChecksum
 	}
+	l.heard.Store(true)
 	return kind(header[4]), payload, nil
 }
 

@@ -28,6 +28,7 @@ type peer struct {
 	id     ranges.NodeID
 	engine storage.Engine
 	room   atomic.Int64
+	lapses atomic.Uint64 // How often it has lost contact with the other end.
 
 	// On the loop, which is a lock.
 	loop      sync.Mutex
@@ -244,6 +245,8 @@ func (p *peer) Install(o wire.Offer, home storage.Home, _ []storage.Record) erro
 	p.installed[o.Desc.ID] = home
 	return nil
 }
+
+func (p *peer) Contact(wire.Offer) wire.Epoch { return wire.Epoch(1 + p.lapses.Load()) }
 
 func (p *peer) Release(o wire.Offer) {
 	if !p.admitted[o.Desc.ID] {

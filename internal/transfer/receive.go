@@ -124,7 +124,9 @@ func (t *Transfers) download(l *link, o wire.Offer) (storage.Home, []storage.Rec
 	}
 	in := t.startInflow(l, o.Priority)
 	stage := t.cfg.Engine.Stage(o.Desc.ID)
+	stopWatching := t.watch(l, o)
 	records, err := t.fill(stage, o, &snapshotReader{r: bufio.NewReader(in)})
+	stopWatching()
 	in.stop()
 	if err != nil {
 		stage.Abort()

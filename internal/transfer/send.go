@@ -82,7 +82,9 @@ func (s *sender) sendOn(l *link) error {
 	s.link = l
 	stop := context.AfterFunc(s.ctx, func() { l.conn.Close() })
 	defer stop()
+	stopWatching := s.watch(l, s.offer)
 	err := s.converse()
+	stopWatching()
 	if err != nil {
 		l.conn.Close()
 		s.link = nil

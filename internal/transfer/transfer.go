@@ -12,7 +12,8 @@
 //	                       ←     installed, declined or refused
 //
 // No transfer has a deadline. An end that is held up by a queue or a budget says
-// "wait" every second, and only silence ends a transfer.
+// "wait" every second, and only silence ends a transfer: a long one, or a short
+// one from a node that has stopped answering beats as well.
 package transfer
 
 import (
@@ -48,6 +49,8 @@ type Store interface {
 	Admit(o wire.Offer) error
 	Install(o wire.Offer, home storage.Home, records []storage.Record) error
 	Release(o wire.Offer)
+
+	Contact(o wire.Offer) wire.Epoch
 }
 
 // Config connects transfers to the rest of a node.

@@ -182,6 +182,26 @@ func TestOnlySilenceEndsATransfer(t *testing.T) {
 	})
 }
 
+func TestSilenceOfALostNodeEndsATransferSoon(t *testing.T) {
+	for _, atSender := range []bool{true, false} {
+		scenario(t, func(t *testing.T, n *network, from, to *peer) {
+			n.tamper = func(toReceiver bool, offset int, b []byte) []byte {
+				if toReceiver && offset > 1<<20 {
+					return nil
+				}
+				return b
+			}
+			s := from.offer(2, 2, megabytes(4), ranges.Balance)
+			time.Sleep(3 * time.Second)
+			lost := time.Now()
+			map[bool]*peer{true: from, false: to}[atSender].lapses.Add(1)
+			if err := <-s.ended; err == nil || time.Since(lost) > 2*watchPeriod {
+				t.Errorf("ended %v after the loss, with %v", time.Since(lost), err)
+			}
+		})
+	}
+}
+
 func TestRepairOvertakesASlowRebalance(t *testing.T) {
 	scenario(t, func(t *testing.T, _ *network, from, to *peer) {
 		to.SetRate(4 << 20)
