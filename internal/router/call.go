@@ -127,6 +127,7 @@ func (c *Call) moveTo(home *rangeState) bool {
 	if c.home != nil {
 		c.home.leave(c.size, wire.WriteID{})
 		home.adopt(c.size)
+		c.hops, c.refuser = 0, 0
 	} else if id, ok := home.admit(c.size, c.req.Op.Writes()); ok {
 		c.req.ID = id
 	} else {
@@ -170,6 +171,9 @@ func (a *attempt) Unanswered() {
 
 // Answered implements transport.Waiter.
 func (a *attempt) Answered(resp wire.Response) {
+	if resp.Route != nil && resp.Route.Desc.ID != a.home.id {
+		a.call.router.table.add(*resp.Route) // The range that a split gave the key to.
+	}
 	freed, news := a.home.learn(a.target, &resp)
 	if a.call.lock() {
 		a.conclude(resp, news)
