@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -11,6 +12,7 @@ import (
 	"github.com/drover-kv/drover/internal/bench/tally"
 	"github.com/drover-kv/drover/internal/local"
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/tether"
 )
 
 // An outage is one way to take a node away, and to bring it back.
@@ -22,39 +24,72 @@ type outage struct {
 // gracefulStop is the one outage in which no request may fail.
 const gracefulStop = "stop"
 
-func outages() []outage {
-	always := func(do func(*local.Node)) func(*local.Node, context.Context) error {
-		return func(n *local.Node, _ context.Context) error { do(n); return nil }
-	}
-	return []outage{
-		{gracefulStop, (*local.Node).Stop, (*local.Node).Restart},
-		{"kill", always((*local.Node).Kill), (*local.Node).Restart},
-		{"pause", always((*local.Node).Pause), always((*local.Node).Resume)},
-	}
+func always(do func(*local.Node)) func(*local.Node, context.Context) error {
+	return func(n *local.Node, _ context.Context) error { do(n); return nil }
 }
 
 // failover takes nodes away one at a time, under load and then without.
 func (r *rig) failover(ctx context.Context, report *Report) error {
+	stop := outage{gracefulStop, (*local.Node).Stop, (*local.Node).Restart}
+	kill := outage{"kill", always((*local.Node).Kill), (*local.Node).Restart}
+	pause := outage{"pause", always((*local.Node).Pause), always((*local.Node).Resume)}
 	from, began, err := r.steady(ctx)
 	if err != nil {
 		return err
 	}
-	for _, o := range outages() {
-		if err := r.suffer(ctx, report, o); err != nil {
-			return fmt.Errorf("%s: %w", o.name, err)
-		}
+	if err := r.sufferEach(ctx, report, "", stop, kill, pause); err != nil {
+		return err
+	}
+	cutOff, slowDisk, err := r.tetherAll(ctx)
+	if err != nil {
+		return err
+	}
+	if err := r.sufferEach(ctx, report, "", cutOff, slowDisk); err != nil {
+		return err
 	}
 	r.stage("evening out")
 	change, err := r.follow(ctx, from, began, r.goal(r.spec.Nodes))
 	if report.setChange(change); err != nil {
 		return err
 	}
-
 	r.followLoad(nil)
 	r.loop.Stop()
-	for _, o := range outages()[1:] {
-		o.name += ", idle"
-		if err := cmp.Or(r.pass(ctx, "coming to rest", r.spec.Before/12), r.suffer(ctx, report, o)); err != nil {
+	return r.sufferEach(ctx, report, ", idle", kill, pause, cutOff)
+}
+
+// tetherAll restarts the nodes in turn so that their links and disks obey this
+// process. That comes late in the run because all their traffic then passes
+// through it, which adds to every latency.
+func (r *rig) tetherAll(ctx context.Context) (cutOff, slowDisk outage, err error) {
+	var isolated atomic.Pointer[local.Node]
+	for _, n := range r.cluster.Nodes() {
+		post, err := tether.NewPost(func(addr string) tether.Link {
+			victim := isolated.Load()
+			cut := victim != nil && (victim == n) != (victim.Listen == addr)
+			return tether.Link{CutOut: cut, CutIn: cut, Lossy: true}
+		}, func(tether.Report) {})
+		if err != nil {
+			return cutOff, slowDisk, err
+		}
+		r.posts, n.Env = append(r.posts, post), append(n.Env, post.Env())
+		r.stage("restarting " + n.String() + " on a tether")
+		restarting, cancel := context.WithTimeout(ctx, r.spec.Patience)
+		err = cmp.Or(n.Restart(restarting), sleep(ctx, time.Second))
+		if cancel(); err != nil {
+			return cutOff, slowDisk, err
+		}
+	}
+	disk := func(delay time.Duration) func(*local.Node, context.Context) error {
+		return always(func(n *local.Node) { r.posts[n.Index].SetDisk(tether.Disk{Delay: delay}) })
+	}
+	return outage{"cut off", always(isolated.Store), always(func(*local.Node) { isolated.Store(nil) })},
+		outage{"slow disk", disk(100 * time.Millisecond), disk(0)}, nil
+}
+
+func (r *rig) sufferEach(ctx context.Context, report *Report, suffix string, outages ...outage) error {
+	for _, o := range outages {
+		o.name += suffix
+		if err := r.suffer(ctx, report, o); err != nil {
 			return fmt.Errorf("%s: %w", o.name, err)
 		}
 	}
@@ -64,6 +99,9 @@ func (r *rig) failover(ctx context.Context, report *Report) error {
 // suffer measures one outage, of the next node in turn, until the cluster is even again.
 func (r *rig) suffer(ctx context.Context, report *Report, o outage) error {
 	if _, err := r.settle(ctx, "evening out"); err != nil {
+		return err
+	}
+	if err := r.pass(ctx, "calm", r.calm()); err != nil {
 		return err
 	}
 	snapshots := r.counter(ctx, metricSnapshots)
@@ -83,10 +121,10 @@ func (r *rig) suffer(ctx context.Context, report *Report, o outage) error {
 		return err
 	}
 	answered := time.Since(began)
-	if err := r.pass(ctx, stage, r.spec.Before/6-answered); err != nil {
+	if err := r.pass(ctx, stage, 2*r.calm()-answered); err != nil {
 		return err
 	}
-	away := time.Since(began)
+	healed := time.Now()
 	if err := o.end(victim, ctx); err != nil {
 		return err
 	}
@@ -95,13 +133,18 @@ func (r *rig) suffer(ctx context.Context, report *Report, o outage) error {
 		return err
 	}
 	sent, err := snapshots()
-	report.Faults = append(report.Faults, &Fault{Name: o.name, from: began.Unix(), to: back.at.Unix() + 1, Figures: Figures{
-		"all_answer_s": tally.Round(answered.Seconds()), "ranges_led": float64(len(led)), "away_s": tally.Round(away.Seconds()),
+	fault := &Fault{Name: o.name, calm: began.Add(-r.calm()).Unix(), from: began.Unix(), healed: healed.Unix(), to: back.at.Unix() + 1}
+	fault.Figures = Figures{
+		"all_answer_s": tally.Round(answered.Seconds()),
 		// Each move takes a snapshot of its own, which the outage did not make necessary.
 		"snapshots": max(0, sent-float64(back.moves()-from.moves())),
-	}})
+	}
+	report.Faults = append(report.Faults, fault)
 	return err
 }
+
+// calm is the time before each outage, and half the length of one.
+func (r *rig) calm() time.Duration { return max(r.spec.Before/12, 2*time.Second) }
 
 // ledBy returns the ranges of the layout whose watch key a node leads.
 func (r *rig) ledBy(v view, id ranges.NodeID) (led []int) {

@@ -23,7 +23,7 @@ const (
 	metricMemory    = "process_resident_memory_bytes"
 	metricMessages  = "drover_messages_sent_total"
 	metricSnapshots = "drover_snapshots_sent_total"
-	metricLogBytes  = "drover_log_bytes"
+	metricLogBytes  = "drover_log_disk_bytes"
 )
 
 func fetch(ctx context.Context, n *local.Node, path string) ([]byte, error) {

@@ -49,7 +49,30 @@ type Fault struct {
 	Name    string  `json:"name"`
 	Figures Figures `json:"figures"`
 
-	from, to int64
+	// Unix times: from calm on nothing happened, until from. The fault itself
+	// ended at healed, which is zero if it never did.
+	calm, from, healed, to int64
+}
+
+// measure adds what clients saw, and returns how many of their requests failed.
+func (f *Fault) measure(series tally.Series) (failed int64) {
+	w := series.Window(f.from, f.to)
+	f.Figures["failed"], f.Figures["write_p99_ms"], f.Figures["longest_stall_ms"] = float64(w.Failed), w.WriteP99Ms, w.StallMs
+	if f.healed == 0 {
+		return w.Failed
+	}
+	// Write p99 is back when it stays within twice the usual for three seconds.
+	const stretch, never = 3, -1
+	usual := series.Window(f.calm, f.from).WriteP99Ms
+	f.Figures["p99_back_s"] = never
+	for unix, good := f.from, int64(0); unix < f.healed && good < stretch; unix++ {
+		if good++; series.Window(unix, unix+1).WriteP99Ms > 2*usual {
+			good = 0
+		} else if good == stretch {
+			f.Figures["p99_back_s"] = float64(unix + 1 - stretch - f.from)
+		}
+	}
+	return w.Failed
 }
 
 // setChange takes c in, if there is one.
@@ -84,11 +107,11 @@ func (r *Report) addLoads(steadyFrom int64, results ...*load.Result) {
 	}
 	unexcused := r.Failed
 	for _, f := range r.Faults {
-		if w := series.Window(f.from, f.to); f.from < end {
-			f.Figures["failed"], f.Figures["write_p99_ms"], f.Figures["longest_stall_ms"] = float64(w.Failed), w.WriteP99Ms, w.StallMs
-			if f.Name != gracefulStop {
-				unexcused -= w.Failed
-			}
+		if f.from >= end {
+			continue // The load had stopped.
+		}
+		if failed := f.measure(series); f.Name != gracefulStop {
+			unexcused -= failed
 		}
 	}
 	if unexcused > 0 {

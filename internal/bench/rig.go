@@ -17,6 +17,7 @@ import (
 	"github.com/drover-kv/drover/internal/bench/load"
 	"github.com/drover-kv/drover/internal/local"
 	"github.com/drover-kv/drover/internal/router"
+	"github.com/drover-kv/drover/internal/tether"
 	"github.com/drover-kv/drover/internal/transport"
 	"github.com/drover-kv/drover/internal/workload"
 )
@@ -33,6 +34,7 @@ type rig struct {
 	layout  workload.Layout
 	driver  *load.Driver
 	loop    *load.Loop
+	posts   []*tether.Post // By node, once they are tethered.
 
 	steadyFrom int64 // Unix time at which "before" began.
 	profiles   sync.WaitGroup
@@ -106,6 +108,9 @@ func (r *rig) close() {
 	_ = r.cluster.Close() // It fails only to delete a directory of its own, and has none.
 	for _, n := range r.cluster.Nodes() {
 		os.RemoveAll(n.Dir)
+	}
+	for _, post := range r.posts {
+		post.Close()
 	}
 }
 

@@ -80,7 +80,7 @@ func Kinds() []Kind {
 		{"Add nodes to a cluster of few, large ranges", flood, (*rig).grow},
 		{"Move all replicas of one large, hot range", chase, (*rig).chase},
 		{"Drain nodes under traffic, then lose one for good", shrink, (*rig).shrink},
-		{"Kill, pause and restart nodes, under traffic and without", failover, (*rig).failover},
+		{"Stop, kill, pause, cut off and slow one node at a time", failover, (*rig).failover},
 		{"Measure what many ranges cost when nothing happens", idle, (*rig).idle},
 	}
 }

@@ -43,6 +43,7 @@ type call struct {
 	req      wire.Request
 	deadline time.Duration
 	pairs    []wire.Pair
+	pause    time.Duration // Before the next retry.
 	// done gets a final answer, or else wire.Unavailable or wire.Unknown and the reason.
 	done func(*wire.Response, error)
 }
@@ -56,17 +57,18 @@ func (c *call) try() {
 }
 
 func (c *call) answered(resp wire.Response, err error) {
-	const pause = 10 * time.Millisecond
+	c.pause = min(max(2*c.pause, 10*time.Millisecond), time.Second)
 	switch {
 	case errors.Is(err, router.ErrUnknown):
 		c.done(&wire.Response{Code: wire.Unknown}, err)
-	case errors.Is(err, router.ErrClosed), err != nil && c.d.now()+2*pause > c.deadline:
+	case errors.Is(err, router.ErrClosed), err != nil && c.d.now()+c.pause > c.deadline:
 		c.done(&wire.Response{Code: wire.Unavailable}, err)
 	case err != nil:
-		time.AfterFunc(pause, c.try)
+		time.AfterFunc(c.pause, c.try)
 	case len(resp.Resume) > 0 && (c.req.Limit == 0 || len(resp.Pairs) < int(c.req.Limit)):
 		c.pairs, c.req.Key = append(c.pairs, resp.Pairs...), resp.Resume
 		c.req.Limit -= min(c.req.Limit, uint32(len(resp.Pairs)))
+		c.pause = 0
 		c.try()
 	default:
 		if c.pairs != nil {
