@@ -54,6 +54,7 @@ func (w *worker) collectStore(report gauge) {
 	report("garbage_replicas", "Removed replicas whose data is not yet deleted.", int64(f.Garbage))
 	report("pending_bytes", "Writes that are accepted and not yet applied.", int64(f.PendingBytes))
 	report("stalled", "Whether this node's disk has stopped moving.", oneIf(f.Stalled))
+	report("messages_sent_total", "Messages to other nodes, beats included.", int64(f.MessagesSent))
 	report("log_disk_bytes", "Size of the Raft log's files.", f.logBytes)
 }
 
