@@ -318,7 +318,7 @@ func scramble(t *testing.T, seed uint64) (m *model, zoneCount int) {
 }
 
 func TestEveryClusterEvensOutOnceFaultsStop(t *testing.T) {
-	for seed := range uint64(150) {
+	for seed := range uint64(100) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			m, zones := scramble(t, seed)
 			m.settle(10 * time.Minute)

@@ -152,11 +152,9 @@ func (c *conn) Read(b []byte) (int, error) {
 		return 0, err // That may have undone the deadline by which shutdown wakes us.
 	}
 	n, err := c.socket.Read(b)
-	if !c.midCommand {
-		quiet := time.Since(began) >= quietTime
-		c.pipe.forgetDoubts(quiet, c.backlog)
-		c.inMulti = c.inMulti && c.backlog && !quiet
-	}
+	quiet, behind := !c.midCommand && time.Since(began) >= quietTime, c.midCommand || c.backlog
+	c.pipe.forgetDoubts(quiet, behind)
+	c.inMulti = c.inMulti && behind && !quiet
 	c.midCommand, c.backlog = true, n >= min(len(b), readBufferBytes/16)
 	return n, err
 }

@@ -82,9 +82,9 @@ func (d *doubts) told() {
 	d.untold = nil
 }
 
-// forgetDoubts is called when input comes between commands: quiet if it had to
-// be waited for, and backlog if it was probably waiting.
-func (p *pipeline) forgetDoubts(quiet, backlog bool) {
+// forgetDoubts is called when input comes: quiet if it had to be waited for, and
+// behind if it was probably sent along with what came before.
+func (p *pipeline) forgetDoubts(quiet, behind bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.doubts.keys) == 0 {
@@ -93,6 +93,6 @@ func (p *pipeline) forgetDoubts(quiet, backlog bool) {
 	now := clock.Now()
 	maps.DeleteFunc(p.doubts.keys, func(_ string, d *doubt) bool {
 		age := now.Sub(d.toldAt)
-		return d.toldAt != 0 && (quiet || !backlog && age >= doubtTime || age >= maxDoubtTime)
+		return d.toldAt != 0 && (quiet || !behind && age >= doubtTime || age >= maxDoubtTime)
 	})
 }

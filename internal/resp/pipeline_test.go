@@ -112,7 +112,8 @@ func TestAfterUnknownPipelinedCommandsOnTheKeyAreRefused(t *testing.T) {
 
 func TestAfterUnknownCommandsStillInTheSocketAreRefused(t *testing.T) {
 	c := open(t, fickle).dial()
-	c.script("SET a lost => -UNKNOWN\n" + strings.Repeat("PING => PONG\n", 8*maxPipelineRequests) + "SET a 1 => -TRYAGAIN")
+	// Each line is a multiple of eight bytes, so that reads end between commands.
+	c.script("SET plums lost => -UNKNOWN\n" + strings.Repeat("ECHO a => 'a'\n", 16*maxPipelineRequests) + "SET plums 1 => -TRYAGAIN")
 }
 
 func TestTheBudgetCountsFailuresAheadButNotSuccesses(t *testing.T) {

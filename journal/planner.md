@@ -1,0 +1,56 @@
+# The planner
+
+The figures here come from the model cluster in `internal/placement`'s tests, where every step of a move takes 100 ms.
+They count moves and CPU. They say nothing about how fast real nodes move data.
+
+## The shape
+The planner keeps totals for each node as they will be when everything in flight is done, and compares them with shares.
+Replicas go only from nodes above their share to nodes below, so the number of moves is the least possible. Bytes, load
+and leaders are evened by *which* range goes: the best of 16 sampled, scored by how much it lowers the two nodes' squared
+errors. Nothing is sorted or scanned. What is left over is put right by swaps, which leave the counts alone.
+
+| Growth | Moves ÷ least | Leader changes ÷ least | Worst node: bytes, leaders, load | Time in the planner |
+|---|---|---|---|---|
+| 6 → 10, 8,750 ranges | 1.0000 | 1.004 | 0.0%, 0.0%, +0.5% | |
+| 48 → 80, 70,000 ranges | 1.0000 | 1.006 | 0.1%, 0.3%, +4.4% | 1.3 s |
+| 600 → 1,000, 1,000,000 ranges | 1.0000 | 1.05 | 0.1%, 0.0%, +9.7% | 27 s |
+
+The time includes taking in the report of every step. With nothing to do, `Plan` took 11 µs at 80 nodes and 48 µs at
+1,000. `go test -bench . ./internal/placement` repeats the last two rows.
+
+## Few peers
+A node batches by peer, and the floor used a third less CPU with 6 peers than with 47. At 48 → 80:
+
+| | Peers before (median) | After (median, most) | Busiest node's load |
+|---|---|---|---|
+| Each replica goes to whichever node lacks most | 47 | 79, 79 | +1.7% |
+| A range's three replicas go together, to new nodes that already share ranges | 8 | 8, 13 | +4.4% |
+
+Both take 84,000 moves, so we move whole ranges, one replica at a time. All three moves are promised at the start;
+otherwise the ranges under way when the shares fill would be left straddling old and new nodes. Up to 12 nodes, or with
+fewer than 6 joining, replicas go singly. The price: a failed node's leaders and repairs fall on about 8 peers, and
+leaders must be relayed along chains to get further. Without the relay, a node back from an outage stayed at 159 leaders
+of its 208. The gain on real machines has not been measured.
+
+## Not oscillating
+- Counts: balancing starts 3% off and runs to the share itself. Each step lowers the sum of squared errors.
+- For 6 s after a join, a node is filled to half its share at most, in case more are joining. That costs a large growth
+  no time, as it takes longer than that to get half way.
+- A silent node keeps its share, and a slow one keeps it for 30 s.
+- Bytes must be off for 5 s. Load must be 10% over for 10 s to swap leaders, and 20% over for a minute to swap replicas,
+  which may not make bytes uneven. Rates above 2,000/s count as their square root, and a node that finds no swap bears
+  its load until it grows. These thresholds, and a write's weight (3 reads on each replica, 2 more on the leader), are
+  estimates and have not been tuned.
+
+## What went wrong
+- 6 → 10 changed leaders 7,475 times where 3,500 would do. Leader shares follow replicas, but were worked out before
+  each batch of moves, so every batch looked like a surplus and was handed back. We first blamed the score's weights,
+  and changing them did nothing.
+- Scoring a whole-range move by its first replica alone left the busiest node 20% over at 80 nodes and 27% at 1,000.
+- With uneven zones, a node can be a replica over while no range of its may go to any node that is under. Random
+  clusters found this; such a node now trades along a chain. They also found nodes with two ranges whose bytes only a
+  one-way move could even. 6,000 seeds now converge and come to rest; the tests run the first 100.
+
+## Left out
+A range keeps a slow leader until its move ends. Nodes are taken to be of one size. Ranges do not move only to cut peers,
+so growing a large cluster a node or two at a time gives those nodes many.
