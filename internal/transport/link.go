@@ -56,13 +56,6 @@ func newLink(p *Peers, id linkID) *link {
 	return l
 }
 
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
-
 func (l *link) enqueue(msgs []wire.Message) {
 	size := 0
 	for i := range msgs {

@@ -75,18 +75,22 @@ func (o *outbox) flush() {
 	o.mu.Lock()
 	f := o.queued
 	o.queued = nil
+	drain(o.wake) // Every kick so far was for something in f.
 	o.mu.Unlock()
 	if f != nil && f.writeTo(o.conn) != nil {
 		socket(o.conn).Close()
 	}
 }
 
-// run flushes after each kick, until done. To linger would be to wait here,
-// between the two.
-func (o *outbox) run(done <-chan struct{}) {
+// run flushes after each kick, until done. In between it calls linger, if there
+// is one, which may wait for more to gather.
+func (o *outbox) run(done <-chan struct{}, linger func()) {
 	for {
 		select {
 		case <-o.wake:
+			if linger != nil {
+				linger()
+			}
 			o.flush()
 		case <-done:
 			return
