@@ -12,6 +12,7 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/drover-kv/drover/internal/codec"
 	"github.com/drover-kv/drover/internal/ranges"
 )
 
@@ -122,6 +123,19 @@ func (a *Atlas) From(key []byte, limit int) []ranges.Route {
 		}
 	}
 	return routes
+}
+
+// IDs returns every user range's ID, in key order, at a fraction of All's cost.
+func (a *Atlas) IDs() []ranges.RangeID {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	ids := make([]ranges.RangeID, 0, a.count)
+	for _, p := range a.pages {
+		for i := range p.slots {
+			ids = append(ids, codec.Uint[ranges.RangeID](codec.NewReader(p.encoded(i))))
+		}
+	}
+	return ids
 }
 
 // All yields every user range's route once, in key order. It holds no lock

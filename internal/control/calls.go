@@ -19,7 +19,7 @@ const (
 	callAnnounce  rpc.Method[[]byte, rpc.None]                        = "announce"
 	callOrders    rpc.Method[[]placement.Order, []string]             = "orders"
 	callLocate    rpc.Method[inquiry, report.Routes]                  = "locate"
-	callGossip    rpc.Method[gossipAsk, gossipAnswer]                 = "gossip"
+	callGossip    rpc.Method[gossipAsk, report.Reply]                 = "gossip"
 	callHistory   rpc.Method[rpc.None, coordinator.Past]              = "history"
 	callCut       rpc.Method[[]cut, cutResult]                        = "cut"
 	callChecksum  rpc.Method[checksumAsk, []checksumAnswer]           = "checksum"

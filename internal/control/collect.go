@@ -124,6 +124,9 @@ func (c *Control) collect(ctx context.Context, vitals *report.Vitals) error {
 		_, leads = s.Leads(ranges.SystemRange)
 		if vitals != nil {
 			measure = s.Active()
+			if stats.Stalled { // A sync that never ends is never measured.
+				vitals.Sync = max(vitals.Sync, report.Interval)
+			}
 		}
 		n := &c.news
 		n.mu.Lock()

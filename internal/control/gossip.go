@@ -36,10 +36,8 @@ func (g *gossipAsk) Read(r *codec.Reader) {
 	*g = gossipAsk{codec.Uint[ranges.NodeID](r), string(r.Bytes()), codec.Uint[uint64](r), atlas.ReadCursor(r)}
 }
 
-type gossipAnswer = report.Reply
-
-func (c *Control) answerGossip(_ context.Context, g gossipAsk) (gossipAnswer, error) {
-	answer := gossipAnswer{Atlas: c.atlas.Changes(g.atlas, coordinator.FeedBytes)}
+func (c *Control) answerGossip(_ context.Context, g gossipAsk) (report.Reply, error) {
+	answer := report.Reply{Atlas: c.atlas.Changes(g.atlas, coordinator.FeedBytes)}
 	r := c.Roster()
 	if r.Version > g.roster {
 		answer.Roster = r.Encode()

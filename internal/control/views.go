@@ -119,7 +119,7 @@ func (c *Control) ownRanges(ctx context.Context, q api.RangeQuery) ([]ranges.Rep
 	}
 	up := c.rollCall(ctx)
 	var reports []ranges.Report
-	for _, route := range coordinator.Pick(c.atlas, q) {
+	for _, route := range c.pick(q) {
 		if !up[route.Leader] || !route.Desc.Quorum(func(r ranges.Replica) bool { return up[r.Node] }) {
 			route.Leader = 0
 		}
@@ -129,6 +129,28 @@ func (c *Control) ownRanges(ctx context.Context, q api.RangeQuery) ([]ranges.Rep
 		return nil, errNoRange(q.ID)
 	}
 	return reports, nil
+}
+
+// pick returns the routes in the atlas that q picks.
+func (c *Control) pick(q api.RangeQuery) (routes []ranges.Route) {
+	if q.ID == ranges.SystemRange {
+		if route, known := c.atlas.System(); known {
+			routes = append(routes, route)
+		}
+		return routes
+	}
+	if q.Key != nil {
+		if route, holds := c.atlas.Lookup([]byte(*q.Key)); holds {
+			routes = append(routes, route)
+		}
+		return routes
+	}
+	for route := range c.atlas.All {
+		if q.ID == 0 || q.ID == route.Desc.ID {
+			routes = append(routes, route)
+		}
+	}
+	return routes
 }
 
 func errNoRange(id ranges.RangeID) error {

@@ -175,6 +175,9 @@ func (c *Coordinator) deliver(ctx context.Context, via ranges.NodeID, orders []p
 			c.planner.Refused(now, o, err.Error())
 		} else if i < len(refusals) && refusals[i] != "" {
 			c.planner.Refused(now, o, refusals[i])
+			if o.Kind == placement.Move {
+				delete(c.reasons, o.Range)
+			}
 		}
 	}
 }

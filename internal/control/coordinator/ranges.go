@@ -2,9 +2,9 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 
 	"github.com/drover-kv/drover/internal/api"
-	"github.com/drover-kv/drover/internal/atlas"
 	"github.com/drover-kv/drover/internal/ranges"
 )
 
@@ -13,28 +13,28 @@ func (c *Coordinator) Ranges(ctx context.Context, q api.RangeQuery) ([]ranges.Re
 	if err := c.awaitWarm(ctx); err != nil {
 		return nil, err
 	}
+	var ids []ranges.RangeID
 	if q.ID != 0 {
-		return c.describe([]ranges.Route{{Desc: &ranges.Descriptor{ID: q.ID}}}, nil), nil
+		ids = append(ids, q.ID)
+	} else if q.Key == nil {
+		ids = c.Atlas.IDs()
+	} else if route, holds := c.Atlas.Lookup([]byte(*q.Key)); holds {
+		ids = append(ids, route.Desc.ID)
 	}
-	routes := Pick(c.Atlas, q)
-	reports := make([]ranges.Report, 0, len(routes))
+	reports := make([]ranges.Report, 0, len(ids))
 	// In batches, so that reports and orders do not wait for the whole list.
-	for len(routes) > 0 {
-		n := min(len(routes), 1024)
-		reports, routes = c.describe(routes[:n], reports), routes[n:]
+	for batch := range slices.Chunk(ids, 1024) {
+		reports = c.describe(batch, reports)
 	}
 	return reports, nil
 }
 
-func (c *Coordinator) describe(routes []ranges.Route, reports []ranges.Report) []ranges.Report {
+func (c *Coordinator) describe(ids []ranges.RangeID, reports []ranges.Report) []ranges.Report {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.Env.Now()
-	for _, route := range routes {
-		if r, known := c.planner.Report(route.Desc.ID); known {
-			if route.Desc.Generation > r.Desc.Generation {
-				r.Desc = route.Desc
-			}
+	for _, id := range ids {
+		if r, known := c.planner.Report(id); known {
 			if !c.live(r.Leader) || c.vacant(now, r.Route) {
 				r.Leader = 0
 			}
@@ -42,28 +42,6 @@ func (c *Coordinator) describe(routes []ranges.Route, reports []ranges.Report) [
 		}
 	}
 	return reports
-}
-
-// Pick returns the routes in an atlas that q picks.
-func Pick(a *atlas.Atlas, q api.RangeQuery) (routes []ranges.Route) {
-	if q.ID == ranges.SystemRange {
-		if route, known := a.System(); known {
-			routes = append(routes, route)
-		}
-		return routes
-	}
-	if q.Key != nil {
-		if route, holds := a.Lookup([]byte(*q.Key)); holds {
-			routes = append(routes, route)
-		}
-		return routes
-	}
-	for route := range a.All {
-		if q.ID == 0 || q.ID == route.Desc.ID {
-			routes = append(routes, route)
-		}
-	}
-	return routes
 }
 
 const defaultBands = 256
