@@ -326,7 +326,7 @@ func TestStalledIngestionHoldsUpNobody(t *testing.T) {
 
 func TestReadersSeeWholeBatchesInOrder(t *testing.T) {
 	db := open(t, vfs.NewMem())
-	home := commitStage(t, db, 2, "a=0", "b=0", "c=0")
+	home := commitStage(t, db, 2, "a=0", "b=0", "c=0", "token0=")
 	var written atomic.Int64
 	var readers sync.WaitGroup
 	const batches = 30_000
@@ -337,14 +337,15 @@ func TestReadersSeeWholeBatchesInOrder(t *testing.T) {
 				pairs := scan(t, db, home.Space, everything)
 				_, scanErr := fmt.Sscanf(pairs, "a=%d b=%d c=%d", &a, &b, &c)
 				_, getErr := fmt.Sscanf(get(t, db, home.Space, "c"), ">%d", &got)
-				if scanErr != nil || getErr != nil || a != b || b != c || a < least || got < c {
+				if scanErr != nil || getErr != nil || a != b || b != c || a < least || got < c || strings.Count(pairs, "token") != 1 {
 					t.Errorf("after batch %d, scanned %q and then got c=%d", least, pairs, got)
 				}
 			}
 		})
 	}
 	for i := int64(1); i <= batches; i++ {
-		write(db, home, fmt.Sprint("a=", i), "b", fmt.Sprint("b=", i), fmt.Sprint("c=", i))
+		write(db, home, fmt.Sprint("a=", i), "b", fmt.Sprint("b=", i), fmt.Sprint("c=", i),
+			fmt.Sprint("token", (i-1)%16), fmt.Sprint("token", i%16, "=")) // Old batches do not hide a later token.
 		written.Store(i)
 		if i%7 == 0 {
 			must(t, db.View(home.Space, everything).Close()) // Ends a layer.
