@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -94,9 +95,9 @@ func startSettled(ctx context.Context, opts local.Options) (*local.Cluster, erro
 
 func printUp(c *local.Cluster, fixedPorts bool) {
 	fmt.Printf("Drover is up, with its data and logs in %s.\n\n", c.Dir())
-	t := newTable(os.Stdout, "NODE", "PID", "ADDRESS", "REDIS", "HTTP")
+	t := newTable(os.Stdout, "NODE", "PID", "ADDRESS", "REDIS", "HTTP", "LOG")
 	for _, n := range c.Nodes() {
-		t.row(n.ID(), n.PID(), n.Listen, n.RESP, "http://"+n.HTTP)
+		t.row(n.ID(), n.PID(), n.Listen, n.RESP, "http://"+n.HTTP, filepath.Base(n.LogFile))
 	}
 	t.Flush()
 	fmt.Println("\nIn another terminal, try:")

@@ -125,7 +125,7 @@ func (c *Control) checkNodes(ctx context.Context, m api.MoveRequest) error {
 	}
 	for _, id := range []ranges.NodeID{m.From, m.To} {
 		if _, listed := nodes[id]; !listed {
-			return api.Errorf(api.NotFound, "there is no node %d: `drover status` lists them", id)
+			return api.Errorf(api.NotFound, "there is no node %v: `drover status` lists them", id)
 		}
 	}
 	if to := nodes[m.To]; to.State != api.Live {

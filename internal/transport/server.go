@@ -177,6 +177,11 @@ func (s *Server) readHello(raw net.Conn) (net.Conn, wire.Hello, error) {
 
 var errNotReady = errors.New("this node is not serving yet: it is starting, or waiting for `drover init` or to join")
 
+// wrongNode is no news to this end: an address outlives the store that had it.
+type wrongNode struct{ is, wanted ranges.NodeID }
+
+func (e wrongNode) Error() string { return fmt.Sprintf("this is node %v, not %v", e.is, e.wanted) }
+
 func (s *Server) admit(hello wire.Hello, open int32, who Principal, services *Services) error {
 	betweenNodes := hello.Lane.BetweenNodes()
 	switch {
@@ -191,7 +196,7 @@ func (s *Server) admit(hello wire.Hello, open int32, who Principal, services *Se
 	case hello.Cluster != services.Self.Cluster && (betweenNodes || hello.Cluster != 0):
 		return fmt.Errorf("this node belongs to cluster %v, not %v", services.Self.Cluster, hello.Cluster)
 	case hello.To != services.Self.Node && (betweenNodes || hello.To != 0):
-		return fmt.Errorf("this is node %v, not %v", services.Self.Node, hello.To)
+		return wrongNode{is: services.Self.Node, wanted: hello.To}
 	case betweenNodes && (hello.From == 0 || hello.From == hello.To):
 		return fmt.Errorf("%v is not a peer of %v", hello.From, hello.To)
 	}
@@ -202,7 +207,7 @@ func (s *Server) refuse(conn net.Conn, reason error) {
 	if errors.Is(reason, io.EOF) || errors.Is(reason, net.ErrClosed) {
 		return // A port check, or shutdown.
 	}
-	if reason != errNotReady {
+	if _, ordinary := reason.(wrongNode); !ordinary && reason != errNotReady {
 		s.complain(conn.RemoteAddr(), reason)
 	}
 	if writeOpening(conn, wire.Welcome{Refusal: reason.Error(), Disowned: errors.Is(reason, errDisowned)}.Append) != nil {

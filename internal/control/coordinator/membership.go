@@ -68,7 +68,7 @@ func (c *Coordinator) Drain(ctx context.Context, d api.DrainRequest) error {
 	return c.updateRoster(ctx, func(r *roster.Roster) error {
 		m := r.Edit(d.Node)
 		if m == nil {
-			return api.Errorf(api.NotFound, "there is no node %d: `drover status` lists them", d.Node)
+			return api.Errorf(api.NotFound, "there is no node %v: `drover status` lists them", d.Node)
 		}
 		if !d.Undo && !m.Draining && !m.Removed {
 			c.mu.Lock()
