@@ -23,8 +23,8 @@ func TestGarbageOnEveryPortHarmsNothing(t *testing.T) {
 	inputs := [][]byte{
 		noise,
 		bytes.Repeat([]byte{0xff}, 1<<16),
-		append([]byte("DRVR\x01\xff\xff\xff\x7f"), noise...),
-		append([]byte("DRVR\x63"), noise...),
+		append([]byte("DRV\n\x01\xff\xff\xff\x7f"), noise...),
+		append([]byte("DRV\n\x63"), noise...),
 		[]byte("*2147483647\r\n$2147483647\r\n"),
 		[]byte("*3\r\n$3\r\nSET\r\n$5\r\nkey01\r\n$99999999999\r\nx"),
 		[]byte("POST /api/split HTTP/1.1\r\nHost: x\r\nContent-Length: 99999999999\r\n\r\n{\"keys\":["),

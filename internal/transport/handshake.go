@@ -17,7 +17,8 @@ import (
 
 const (
 	// Each side opens with magic, one byte of wire.Version, and one frame.
-	magic = "DRVR"
+	// It ends a line so that an HTTP or Redis port, dialed by mistake, answers.
+	magic = "DRV\n"
 
 	// connectTimeout allows TCP one retransmission. Its later ones are so far
 	// apart that dialing again notices a healed network sooner.
