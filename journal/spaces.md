@@ -47,9 +47,10 @@ and for each new memtable. The protocol loop would have waited with it, dozens o
 | A bad block of values | An error, but its listener is not told | Every read reports it |
 | A file of values is missing, or its footer is bad | Panics | Damage |
 | A bad record in the middle of the manifest | Opens an older state, silently (read in its source) | Damage, if a good record follows |
+| The manifest's last record is bad, or its end is cut off | Opens an older state, silently | Damage: a file beside it says how much was synced |
+| A table is cut short | An error, but not one of corruption | Damage. Before, the node exited at every start; `drover chaos` found it |
 
-Damage to the manifest's very last record still looks like a torn write. The store notices only if the Raft log has
-been truncated past what is left.
+That file is not itself synced, so just after a power loss, damage to the last record can still look like a torn write.
 
 ## Idle cost
 

@@ -24,6 +24,14 @@ func IsDamaged(err error) bool {
 	return errors.Is(err, pebble.ErrCorruption) || pebble.IsCorruptionError(err)
 }
 
+// lostFiles reports whether Pebble failed to open because a file is missing, or
+// a table is not the size that it was. It marks neither as corruption, and gives
+// the second nothing but its text.
+func lostFiles(err error) bool {
+	return errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, os.ErrNotExist) ||
+		(err != nil && strings.Contains(err.Error(), "object size mismatch"))
+}
+
 // noteDamage stops the DB if a read met damage, and returns the read's best
 // explanation. Pebble's own listener is not told of damage in separated values.
 func (db *DB) noteDamage(err error) error {
@@ -55,8 +63,12 @@ func (db *DB) checkBlobsExist() error {
 
 // Open looks for the damage that Pebble would overlook or panic at.
 func (fs *carefulFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	if strings.HasPrefix(fs.PathBase(name), "MANIFEST-") {
-		if err := fs.vet(name, vetManifest); err != nil {
+	if isManifest(fs, name) {
+		synced, err := fs.syncedBytes(name)
+		if err != nil {
+			return nil, err
+		}
+		if err := fs.vet(name, func(file vfs.File) error { return vetManifest(file, synced) }); err != nil {
 			return nil, err
 		}
 	} else if isBlob(name) {
@@ -91,7 +103,7 @@ func vetBlobFooter(file vfs.File) error {
 // vetManifest tells damage from a torn tail. Pebble stops at the first bad record
 // without a word, which would undo durable batches and snapshots. Each record is
 // synced before the next is written, so no good one can follow a torn one.
-func vetManifest(file vfs.File) error {
+func vetManifest(file vfs.File, synced int64) error {
 	content, err := io.ReadAll(file)
 	if err != nil {
 		return err
@@ -99,6 +111,9 @@ func vetManifest(file vfs.File) error {
 	var good int64
 	for records := record.NewReader(bytes.NewReader(content), 0); readRecord(records); {
 		good = records.Offset()
+	}
+	if good < synced {
+		return fmt.Errorf("%w: the manifest is good up to byte %d, but was synced up to %d", pebble.ErrCorruption, good, synced)
 	}
 	// A record that fits one chunk is [checksum, 4 bytes][length, 2][1][payload].
 	const headerBytes, wholeRecord = 7, 1

@@ -3,7 +3,6 @@ package storage
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -81,7 +80,7 @@ func Open(dir string, opts Options) (*DB, error) {
 
 func (db *DB) open() (err error) {
 	options := db.pebbleOptions()
-	if db.pebble, err = pebble.Open(db.dir, options); errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, fs.ErrNotExist) {
+	if db.pebble, err = pebble.Open(db.dir, options); lostFiles(err) {
 		return fmt.Errorf("%w: %w", pebble.ErrCorruption, err)
 	} else if err != nil {
 		return err

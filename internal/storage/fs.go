@@ -40,6 +40,9 @@ func (fs *carefulFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 		return nil, err
 	}
 	checked := checkedFile{file, name, fs.db}
+	if isManifest(fs, name) {
+		return fs.trackManifest(checked)
+	}
 	if strings.HasSuffix(name, ".sst") || isBlob(name) {
 		return &slicedFile{checkedFile: checked, buf: sliceBuffers.Get().(*[sliceBytes]byte)}, nil
 	}
