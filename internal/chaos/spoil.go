@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -31,13 +32,15 @@ func (r *run) spoil(ctx context.Context, rng *rand.Rand, what string, harm func(
 	repaired, err := r.await(ctx, healTime, func() bool {
 		failure = r.advanceDrains(ctx)
 		c := r.scene().nodes[victim]
-		return failure != nil || (r.trace.votingOn(id) == nil && (!c.member || (c.id != 0 && c.id != id)))
+		return failure != nil || r.failed() || (r.trace.votingOn(id) == nil && (!c.member || (c.id != 0 && c.id != id)))
 	})
 	if err == nil && !repaired {
 		r.violate(Heals, began, "%v was %v before its disk was spoiled, and is %v now; that one votes in %v",
 			r.nodes[victim], id, r.scene().nodes[victim].id, r.trace.votingOn(id))
 	}
-	r.note("%v has been replaced: %v", id, repaired)
+	if r.trace.votingOn(id) == nil {
+		r.note("%v has been replaced", id)
+	}
 	r.set(func(c *condition) { c.spoiled = false }, victim)
 	return errors.Join(err, failure)
 }
@@ -103,20 +106,21 @@ func (r *run) corruptDisk(ctx context.Context, rng *rand.Rand) error {
 
 // damageFile flips bits in, cuts short or deletes one of the files under dir.
 func (r *run) damageFile(rng *rand.Rand, dir string) error {
-	var paths []string
+	byKind := map[string][]string{} // Or tables would be nearly all that is hit.
 	err := filepath.WalkDir(dir, func(path string, e fs.DirEntry, err error) error {
 		if err != nil || e.IsDir() {
 			return err
 		}
 		info, err := e.Info()
 		if err == nil && info.Size() > 0 {
-			paths = append(paths, path)
+			byKind[filepath.Ext(path)] = append(byKind[filepath.Ext(path)], path)
 		}
 		return err
 	})
-	if err != nil || len(paths) == 0 {
+	if err != nil || len(byKind) == 0 {
 		return err
 	}
+	paths := byKind[slices.Sorted(maps.Keys(byKind))[rng.IntN(len(byKind))]]
 	path := paths[rng.IntN(len(paths))]
 	content, err := os.ReadFile(path)
 	if err != nil {

@@ -155,9 +155,8 @@ func (w *world) tend(ctx context.Context) error {
 			continue
 		}
 		if !n.Running() {
-			if !c.spoiled {
-				w.violate(Survives, w.now(), "%v ended by itself: %s", n, n.LastWords())
-			}
+			// Not even a spoiled disk is an excuse: the node must rejoin unaided.
+			w.violate(Survives, w.now(), "%v ended by itself: %s", n, n.LastWords())
 			w.note("%v ended by itself: %s", n, n.LastWords())
 			w.kill(i)
 			if err := w.start(ctx, i); err != nil {
