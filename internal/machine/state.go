@@ -58,6 +58,9 @@ func New(space storage.Space, desc *ranges.Descriptor) *State {
 	}
 }
 
+// Newborn reports whether the range has applied nothing of its own.
+func (s *State) Newborn() bool { return s.Applied == birthIndex }
+
 // Names of records. Their first byte doubles as the format's version.
 var (
 	descriptorName = []byte{'d'}

@@ -84,6 +84,9 @@ type Host interface {
 	// Born hands over a part that split off, in batch written. With lead, this
 	// node led the whole, and the part should campaign at once.
 	Born(part *machine.State, written storage.Seq, lead bool)
+	// SeedParts offers to node each part split from whole that may still be Alone,
+	// and reports whether there was one.
+	SeedParts(whole *Replica, node ranges.NodeID) bool
 	// Removed says that the replica wants to be retired.
 	Removed(*Replica)
 	// Locate returns the route of some replica on this node that holds key.

@@ -58,6 +58,7 @@ type Replica struct {
 	promise  promise
 	election election
 	offers   []offer
+	copied   bool // Another replica has taken a snapshot from this one, or needed none.
 	// strangers are senders that joined the range after our descriptor.
 	strangers []ranges.Replica
 

@@ -58,9 +58,24 @@ func (r *Replica) SnapshotProgress(o wire.Offer) bool {
 	return isMember && r.life == alive
 }
 
+// Alone reports whether this may be the only replica that a split has yet produced.
+func (r *Replica) Alone() bool { return r.life == alive && r.state.Newborn() && !r.copied }
+
+// Seed offers a snapshot to the replica on node, and reports whether there is one.
+func (r *Replica) Seed(node ranges.NodeID) bool {
+	to, isMember := r.state.Desc.On(node)
+	r.offerSnapshot(to.ID)
+	return isMember
+}
+
 // OpenSnapshot freezes the applied state for o.
+//
+// A snapshot carries its receiver past a split without giving it the other parts.
+// With that receiver the range could go on to drop the third replica, which has the
+// split in its log but has not heard that it committed, and so leave the parts with
+// one copy. Hence the parts go first.
 func (r *Replica) OpenSnapshot(o wire.Offer) ([]storage.Record, storage.View, bool) {
-	if !r.SnapshotProgress(o) {
+	if !r.SnapshotProgress(o) || (!r.state.Newborn() && r.node.SeedParts(r, o.To.Node)) {
 		return nil, nil, false
 	}
 	return r.state.Records(), r.node.Engine.View(r.state.Home.Space, r.state.Desc.Span), true
@@ -72,6 +87,7 @@ func (r *Replica) SnapshotEnded(o wire.Offer, err error) {
 	if i := slices.Index(r.offers, offer{to: o.To.ID, ends: clock.Never}); i >= 0 {
 		r.offers[i].ends = r.node.Now().Add(offerRest)
 	}
+	r.copied = r.copied || err == nil
 	if r.lead == nil {
 		return
 	}

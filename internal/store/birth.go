@@ -75,7 +75,17 @@ func (s *Store) add(state *machine.State, written storage.Seq) *replica.Replica 
 	if r.Range() != ranges.SystemRange {
 		s.byStart.Set(r.Desc().Span.Start, r)
 	}
+	if len(s.alone) > 2*len(s.replicas) {
+		s.pruneAlone()
+	}
+	if r.Alone() {
+		s.alone = append(s.alone, r)
+	}
 	return r
+}
+
+func (s *Store) pruneAlone() {
+	s.alone = slices.DeleteFunc(s.alone, func(r *replica.Replica) bool { return !r.Alone() })
 }
 
 // adopt gives a new replica the messages that came before it.
@@ -109,7 +119,7 @@ func (s *Store) Admit(o wire.Offer) error {
 		return replica.ErrBusy
 	}
 	if s.fenced(id, o.To.ID) {
-		return errFenced
+		return ErrNotNeeded
 	}
 	s.Learn(o.Desc)
 	s.retireRemoved()

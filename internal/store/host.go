@@ -66,6 +66,17 @@ func (h *host) Born(part *machine.State, written storage.Seq, lead bool) {
 	(*Store)(h).born(part, written, lead)
 }
 
+func (h *host) SeedParts(whole *replica.Replica, node ranges.NodeID) (seeding bool) {
+	(*Store)(h).pruneAlone()
+	for _, part := range h.alone {
+		// Its parts are among those to its right, and seeding others does no harm.
+		if part.Desc().Span.Start > whole.Desc().Span.Start && whole.Range() != ranges.SystemRange {
+			seeding = part.Seed(node) || seeding
+		}
+	}
+	return seeding
+}
+
 func (h *host) Removed(r *replica.Replica) { h.cleanup.removed = append(h.cleanup.removed, r) }
 
 func (h *host) Locate(key []byte) (route ranges.Route, ok bool) {

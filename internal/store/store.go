@@ -83,6 +83,7 @@ type Store struct {
 	scans    scans
 	sums     checksums
 
+	alone           []*replica.Replica // All that are Alone, and some that were.
 	receiving       map[ranges.RangeID]bool
 	changed, active rangeSet
 }
