@@ -27,7 +27,8 @@ func (r *Replica) hasRoom() bool { return !r.full(nil) && r.majorityHasRoom() }
 // spare reports whether f is full, and the range can do without it.
 func (r *Replica) spare(f *follower) bool { return r.full(f) && r.majorityHasRoom() }
 
-// leaveFullDisk reports whether writes should wait for a leader that has room.
+// leaveFullDisk reports whether writes should wait for a leader that has room. That
+// one may also reach a majority with room where this one does not.
 func (r *Replica) leaveFullDisk() bool {
-	return r.full(nil) && r.majorityHasRoom() && (r.lead.handover.phase != none || r.handOverToAny(0))
+	return r.full(nil) && (r.lead.handover.phase != none || r.handOverToAny(0))
 }
