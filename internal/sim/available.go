@@ -55,7 +55,7 @@ func (c *cluster) checkNobodyWaits(since time.Duration) {
 }
 
 func (n *node) sound() bool {
-	return n.running() && !n.stalled && !n.clogged && n.slow == 0 && !n.hidden
+	return n.running() && !n.process.resigning && !n.stalled && !n.clogged && !n.full && n.slow == 0 && !n.hidden
 }
 
 // hasMajority reports whether some sound nodes that all reach each other make a
@@ -98,5 +98,5 @@ func suffices(group []*node, r *rangeLedger, since ranges.Generation) bool {
 	inGroup := func(rep ranges.Replica) bool {
 		return slices.ContainsFunc(group, func(n *node) bool { return n.id == rep.Node })
 	}
-	return !slices.ContainsFunc(r.descs, func(d *ranges.Descriptor) bool { return d.Generation >= min(known, since) && !d.Quorum(inGroup) })
+	return !slices.ContainsFunc(r.descs, func(d *ranges.Descriptor) bool { return d.Generation >= min(known, since) && !majorities(d, inGroup) })
 }

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -19,13 +21,12 @@ var (
 var (
 	patchedFile = regexp.MustCompile(`(?m)^\+\+\+ b/(\S+)`)
 	breaks      = regexp.MustCompile(`(?m)^Breaks: (.+)$`)
-	failedCase  = regexp.MustCompile(`--- FAIL: TestScripts/(\S+)`)
 	violation   = regexp.MustCompile(`(seed \d+: )?([a-z-]+) broken at .*`)
 )
 
 // TestDeliberateBugs shows that the checks can fail. It builds the simulator with
 // each patch of testdata/bugs laid over the source, which stays as it is, and
-// requires that the random runs or a script report a promise that the patch names.
+// requires that a random run or a script fail, and for a reason that the patch names.
 //
 //	go test ./internal/sim -run DeliberateBugs -v -timeout 0 -bugs
 func TestDeliberateBugs(t *testing.T) {
@@ -36,32 +37,40 @@ func TestDeliberateBugs(t *testing.T) {
 	must(err)
 	for _, patch := range patches {
 		t.Run(strings.TrimSuffix(filepath.Base(patch), ".patch"), func(t *testing.T) {
-			binary, promises := buildWith(t, patch)
-			caught := false
-			for _, by := range [][]string{{"-test.run=TestScripts"}, {"-test.run=TestSeeds", "-failures=1", "-seeds=" + *bugSeeds}} {
-				out, _ := exec.Command(binary, by...).CombinedOutput() // It is meant to fail.
-				for _, at := range violation.FindAllSubmatchIndex(out, -1) {
-					if strings.Contains(promises, string(out[at[4]:at[5]])) {
-						where := ""
-						if cases := failedCase.FindAllSubmatch(out[:at[0]], -1); cases != nil {
-							where = "script " + string(cases[len(cases)-1][1]) + ": "
-						}
-						t.Logf("caught by %s%s", where, out[at[0]:at[1]])
-						caught = true
-						break
-					}
-				}
+			binary, broken := buildWith(t, patch)
+			scripts, _ := exec.Command(binary, "-test.run=TestScripts").CombinedOutput() // These are meant to fail.
+			runs, _ := exec.Command(binary, "-test.run=TestSeeds", "-failures=3", "-seeds="+*bugSeeds).CombinedOutput()
+			byScript, bySeed := catchingScript(string(scripts), broken), catchingSeed(string(runs), broken)
+			if byScript == "" && bySeed == "" {
+				t.Fatalf("survived: nothing reported %s", broken)
 			}
-			if !caught {
-				t.Errorf("survived: nothing reported %s", promises)
-			}
+			t.Logf("\n%s\n%s", cmp.Or(byScript, "no script"), cmp.Or(bySeed, "no seed"))
 		})
 	}
 }
 
-// buildWith returns the test binary with a patch in it, and the promises that the
-// patch says it breaks.
-func buildWith(t *testing.T, patch string) (binary, promises string) {
+func catchingSeed(output string, broken []string) string {
+	for _, match := range violation.FindAllStringSubmatch(output, -1) {
+		if slices.Contains(broken, match[2]) {
+			return match[0]
+		}
+	}
+	return ""
+}
+
+func catchingScript(output string, broken []string) string {
+	for _, failure := range strings.Split(output, "--- FAIL: TestScripts/")[1:] {
+		name, _, _ := strings.Cut(failure, " ")
+		if why := catchingSeed(failure, broken); why != "" || slices.Contains(broken, name) {
+			return "script " + name + ": " + cmp.Or(why, "wrong output")
+		}
+	}
+	return ""
+}
+
+// buildWith returns the test binary with a patch in it, and the promises and scripts that
+// the patch says it breaks.
+func buildWith(t *testing.T, patch string) (binary string, broken []string) {
 	text, err := os.ReadFile(patch)
 	must(err)
 	root, err := filepath.Abs("../..")
@@ -87,5 +96,5 @@ func buildWith(t *testing.T, patch string) (binary, promises string) {
 	if out, err := exec.Command("go", "test", "-c", "-vet=off", "-overlay", filepath.Join(dir, "overlay.json"), "-o", binary).CombinedOutput(); err != nil {
 		t.Fatalf("the patched code does not build: %v\n%s", err, out)
 	}
-	return binary, breaks.FindStringSubmatch(string(text))[1]
+	return binary, strings.Fields(breaks.FindStringSubmatch(string(text))[1])
 }

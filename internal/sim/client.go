@@ -28,6 +28,8 @@ type client struct {
 	only ranges.NodeID
 	// How long a node's engine takes over this client's reads.
 	readTime time.Duration
+	// How long the network holds up its first attempts.
+	firstDelay time.Duration
 }
 
 func (c *cluster) newClient() *client {
@@ -42,7 +44,8 @@ type operation struct {
 	start    time.Duration
 	patience time.Duration
 	then     func(wire.Response)
-	index    int // In the cluster's history.
+	record   history.Op
+	served   []*service // The attempts that reached a store.
 
 	attempts  int
 	awaited   int             // The attempt that is not yet given up on, or zero.
@@ -52,6 +55,12 @@ type operation struct {
 	finished  bool
 }
 
+// A service is one attempt as the store saw it.
+type service struct {
+	from, until time.Duration
+	refused     bool
+}
+
 // do starts req, and calls then with a response that sums up all attempts.
 func (cl *client) do(req wire.Request, patience time.Duration, then func(wire.Response)) {
 	c := cl.c
@@ -59,9 +68,8 @@ func (cl *client) do(req wire.Request, patience time.Duration, then func(wire.Re
 		cl.last.Seq++
 		req.ID = cl.last
 	}
-	op := &operation{client: cl, req: req, start: c.now, patience: patience, then: then, index: len(c.history)}
-	c.history = append(c.history, history.Begin(cl.id, &req, c.now))
-	c.writeIDs = append(c.writeIDs, req.ID)
+	op := &operation{client: cl, req: req, start: c.now, patience: patience, then: then, record: history.Begin(cl.id, &req, c.now)}
+	c.operations = append(c.operations, op)
 	op.attempt()
 }
 
@@ -88,13 +96,20 @@ func (op *operation) attempt() {
 	if c.noisy && c.chance(0.1) {
 		readTime = c.between(ms, 3*time.Second)
 	}
-	p.post(c.clientDelay(), func() {
+	delay := c.clientDelay()
+	if attempt == 1 {
+		delay += op.firstDelay
+	}
+	p.post(delay, func() {
+		s := &service{from: c.now}
+		op.served = append(op.served, s)
 		p.serve(&req, readTime, func(resp wire.Response) {
+			s.until, s.refused = c.now, !resp.Code.Final() && resp.Code != wire.Unknown
 			if c.tracing() {
 				c.tracef("%v answers client %d: %s -> %s", p.id, op.id, describeRequest(&req), describeResponse(req.Op, &resp))
 			}
 			if !target.hidden && !(c.noisy && c.chance(c.profile.lostAnswers)) {
-				c.after(c.clientDelay(), func() { op.answered(attempt, resp) })
+				c.after(c.clientDelay(), func() { op.answered(attempt, s, resp) })
 			}
 		})
 	})
@@ -132,7 +147,7 @@ func (op *operation) route() (id ranges.RangeID, target *node, forward bool) {
 	return route.Desc.ID, c.node(pick(c.dice, untried).Node), forward
 }
 
-func (op *operation) answered(attempt int, resp wire.Response) {
+func (op *operation) answered(attempt int, s *service, resp wire.Response) {
 	if op.finished {
 		return
 	}
@@ -141,6 +156,9 @@ func (op *operation) answered(attempt int, resp wire.Response) {
 			op.c.count("write-answered-after-unknown")
 		}
 		op.finish(resp)
+		if op.record.Return = s.until; !op.req.Op.Writes() {
+			op.record.Call = s.from
+		}
 		return
 	}
 	if resp.Code != wire.Unknown {
@@ -176,8 +194,8 @@ func (op *operation) retry(code wire.Code, wait time.Duration) {
 func (op *operation) finish(resp wire.Response) {
 	c := op.c
 	op.finished = true
-	c.history[op.index].Finish(&resp, c.now)
-	c.hash(uint64(op.index), uint64(resp.Code))
+	op.record.Finish(&resp, c.now)
+	c.hash(uint64(op.id), uint64(resp.Code))
 	switch {
 	case resp.Code.Final():
 		c.count("op-answered")

@@ -5,7 +5,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/drover-kv/drover/internal/history"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/store"
 	"github.com/drover-kv/drover/internal/wire"
@@ -35,11 +34,10 @@ type cluster struct {
 	noisy         bool
 	snapshotsHeld bool // Transfers stay alive but send nothing.
 
-	ledger   ledger
-	history  []history.Op
-	writeIDs []wire.WriteID // Of each operation in history.
-	counts   Counts
-	watch    func(moment)
+	ledger     ledger
+	operations []*operation
+	counts     Counts
+	watch      func(moment)
 
 	trace  io.Writer
 	digest uint64

@@ -23,6 +23,8 @@ var allFaults = []fault{
 	{"stall", stall},
 	{"slow", slow},
 	{"clog", clog},
+	{"fill", fill},
+	{"shutdown", shutDown},
 	{"isolate", isolate},
 	{"halve", halve},
 	{"sever", func(n *node) func() { return n.c.cutBetween([]*node{n}, n.someOthers(), true) }},
@@ -45,6 +47,42 @@ func slow(n *node) func() {
 func clog(n *node) func() {
 	n.clogged = true
 	return func() { n.clogged = false }
+}
+
+func fill(n *node) func() {
+	set := func(full bool) {
+		if n.full = full; n.process != nil {
+			n.process.post(0, n.process.configure)
+		}
+	}
+	set(true)
+	return func() { set(false) }
+}
+
+// shutDown stops a node as SIGTERM does: it first hands over what it can.
+func shutDown(n *node) func() {
+	p := n.process
+	if p == nil {
+		return func() {}
+	}
+	var resign func(tries int)
+	resign = func(tries int) {
+		p.post(20*ms, func() {
+			if p.store.Resign() > 0 && tries > 0 {
+				resign(tries - 1)
+			} else {
+				p.when(0, func() { n.stop(false) })
+			}
+		})
+	}
+	p.resigning = true
+	resign(25)
+	return func() {
+		if !p.dead {
+			n.stop(false)
+		}
+		n.start()
+	}
 }
 
 func hide(n *node) func() {

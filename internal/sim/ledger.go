@@ -239,7 +239,7 @@ func (l *ledger) noteWrites(e *raftpb.Entry) {
 func (l *ledger) checkDurable(p *process, r *rangeLedger, since ranges.Generation, index ranges.Index, term ranges.Term) {
 	has := func(rep ranges.Replica) bool { return r.disk(rep.ID).through[term] >= index }
 	for _, d := range r.descs {
-		if d.Generation >= since && d.Quorum(has) {
+		if d.Generation >= since && majorities(d, has) {
 			if d.Joint() {
 				l.c.count("commit-while-joint")
 			}
@@ -248,6 +248,25 @@ func (l *ledger) checkDurable(p *process, r *rangeLedger, since ranges.Generatio
 	}
 	holders := slices.DeleteFunc(slices.Clone(r.latest().Replicas), func(rep ranges.Replica) bool { return !has(rep) })
 	l.c.violated(Durable, "%v commits entry %d of %v, which only %v have synced", p.id, index, r.latest(), holders)
+}
+
+// majorities is Descriptor.Quorum written again, so that a mistake in that one
+// cannot excuse itself.
+func majorities(d *ranges.Descriptor, counts func(ranges.Replica) bool) bool {
+	for _, alone := range []ranges.Role{ranges.Outgoing, ranges.Incoming} {
+		members, counted := 0, 0
+		for _, rep := range d.Replicas {
+			if rep.Role == ranges.Voter || rep.Role == alone {
+				if members++; counts(rep) {
+					counted++
+				}
+			}
+		}
+		if 2*counted <= members {
+			return false
+		}
+	}
+	return true
 }
 
 // holdsZombie reports whether p has a replica that its range has removed.

@@ -32,6 +32,7 @@ type node struct {
 	clogged bool          // The log moves, but storage takes nothing in.
 	slow    time.Duration // Added to all disk work.
 
+	full      bool
 	hidden    bool // Clients cannot reach it.
 	draining  bool
 	destroyed bool // It never comes back.
@@ -44,10 +45,11 @@ type process struct {
 	log    *raftlog.Log
 	engine *engine
 
-	dead   bool
-	paused bool
-	held   []func() // Fell due during the pause.
-	queued []func() // Wait for the disk to move again.
+	dead      bool
+	resigning bool
+	paused    bool
+	held      []func() // Fell due during the pause.
+	queued    []func() // Wait for the disk to move again.
 
 	turnAt    time.Duration // When the next turn is due. Earlier schedules are void.
 	afterTurn []func()      // Looks at the store, so it cannot run inside a call to it.
@@ -58,9 +60,8 @@ type process struct {
 
 func (c *cluster) addNode() *node {
 	n := &node{c: c, id: ranges.NodeID(len(c.nodes) + 1), files: memfs.New(), data: memengine.New()}
-	if c.profile.drift {
-		n.gainPPM = oneOf(c.dice, -10_000, 10_000, c.Int64N(20_001)-10_000)
-	}
+	most := c.profile.driftPPM
+	n.gainPPM = oneOf(c.dice, -most, most, c.Int64N(2*most+1)-most)
 	n.resetClock()
 	c.nodes = append(c.nodes, n)
 	return n
@@ -99,12 +100,18 @@ func (n *node) start() {
 	if p.store, err = store.Open(cfg, p, p.log, p.engine); err != nil {
 		c.violated(Durable, "%v cannot start after an ordinary crash: %v", n.id, err)
 	}
-	p.store.Configure(c.profile.settings)
+	p.configure()
 	p.turn()
 	p.engine.flushUnasked()
 	for _, peer := range c.nodes {
 		c.net.reconnect(peer.id, n.id)
 	}
+}
+
+func (p *process) configure() {
+	settings := p.c.profile.settings
+	settings.DiskFull = p.full
+	p.store.Configure(settings)
 }
 
 // stop ends the process. Unless the power fails too, the operating system keeps

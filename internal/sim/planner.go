@@ -103,7 +103,7 @@ func (pl *planner) plan() {
 	c := pl.c
 	for _, n := range c.nodes {
 		at, heard := pl.heard[n.id]
-		view := placement.Node{ID: n.id, Zone: n.zone(), Draining: n.draining}
+		view := placement.Node{ID: n.id, Zone: n.zone(), Draining: n.draining, Full: n.full}
 		switch silence := c.now - max(at, pl.started); {
 		case silence > deadAfter:
 			view.Health = placement.Dead

@@ -23,7 +23,7 @@ type profile struct {
 	flush      time.Duration // From a request to flush the data until it is durable.
 	flushEvery time.Duration // Without a request; zero for never.
 	turn       time.Duration // The longest that a loop gathers input before a turn.
-	drift      bool
+	driftPPM   int64         // The most that a clock gains or loses, in a million.
 
 	// Noise: the shares of messages that are lost, late and repeated.
 	loss, late, repeat float64
@@ -77,7 +77,7 @@ func drawProfile(d dice) profile {
 		flush:      d.between(ms, 500*ms),
 		flushEvery: sometimes(d, 0.7, 200*ms, 2*time.Second),
 		turn:       d.between(10*us, 2*ms),
-		drift:      d.chance(0.8),
+		driftPPM:   sometimes[int64](d, 0.8, 10_000),
 
 		loss:            sometimes(d, 0.5, 0.002, 0.02, 0.1),
 		late:            sometimes(d, 0.5, 0.002, 0.02, 0.1),
@@ -104,11 +104,17 @@ func drawProfile(d dice) profile {
 	p.planning = p.planning || p.founders == 1
 	if d.chance(0.02) { // Long enough for ranges to forget the writes that they have seen.
 		p.longest, p.lull, p.think = 200*time.Second, 70*time.Second, time.Second
+	} else if p.quorumReads && d.chance(0.5) { // These reads promise to need no clocks.
+		p.driftPPM = 200_000
 	}
 	return p
 }
 
 func (p profile) String() string {
-	type fields profile // Without this method.
-	return fmt.Sprintf("%+v", fields(p))
+	return fmt.Sprintf("nodes=%d founders=%d zones=%d quorum-reads=%v %+v log=%+v\n"+
+		"\tlatency=%v sync=%v flush=%v/%v turn=%v drift=%dppm loss=%v late=%v repeat=%v longest=%v\n"+
+		"\tfaults=%v orders=%v planning=%v",
+		p.nodes, p.founders, p.zones, p.quorumReads, p.settings, p.log,
+		p.latency, p.sync, p.flush, p.flushEvery, p.turn, p.driftPPM, p.loss, p.late, p.repeat, p.longest,
+		p.faults, p.orders, p.planning)
 }

@@ -48,6 +48,8 @@ type script struct {
 	cures  []func()
 	holds  []args
 	held   []func()
+
+	markedTerm ranges.Term
 }
 
 func newScript(t *testing.T, p profile) *script {
@@ -193,7 +195,7 @@ var commands = map[string]func(*script, args){
 	"until":  (*script).until,
 	"settle": (*script).settle,
 
-	// Looking. "count" says how often things have happened since "mark".
+	// Looking. "count" and "term" are about the time since "mark".
 	"show":    (*script).show,
 	"replica": (*script).replica,
 	"log": func(s *script, a args) {
@@ -201,7 +203,8 @@ var commands = map[string]func(*script, args){
 			s.printf("%v's log is within twice its limit: %v", n.id, n.process.log.DiskBytes() <= 2*s.profile.log.LimitBytes)
 		})(s, a)
 	},
-	"mark": func(s *script, _ args) { clear(s.counts) },
+	"mark": func(s *script, _ args) { clear(s.counts); s.markedTerm = s.highestTerm() },
+	"term": func(s *script, _ args) { s.printf("the term has risen by %d", s.highestTerm()-s.markedTerm) },
 	"count": func(s *script, a args) {
 		for _, name := range a.words {
 			s.printf("%s: %d", name, s.counts[name])
@@ -247,11 +250,17 @@ func request(op wire.Op) func(*script, args) {
 			req.Delta = 1
 		}
 		cl, patience, where, done := s.newClient(), answerWithin, "", false
+		if r := s.ledger.owner(req.Key); r.leader.Node != 0 {
+			cl.routes[a.words[0]] = ranges.Route{Desc: r.latest(), Leader: r.leader.Node}
+		}
 		if at := a.named["at"]; at != "" {
 			cl.only, patience, where = nodeNamed(at), 100*ms, " at "+at
 		}
 		if lasting := a.named["lasting"]; lasting != "" {
 			cl.readTime, patience = duration(lasting), 2*duration(lasting)
+		}
+		if delay := a.named["first-delayed"]; delay != "" {
+			cl.firstDelay = duration(delay)
 		}
 		background := slices.Contains(a.words, "&")
 		cl.do(req, patience, func(resp wire.Response) {
@@ -338,11 +347,11 @@ func (s *script) settle(a args) {
 	s.heal(a)
 	s.await(s.untidy)
 	var keys [][]byte
-	for _, op := range s.history {
-		if !slices.ContainsFunc(keys, func(key []byte) bool { return string(key) == op.Key }) {
-			keys = append(keys, []byte(op.Key))
-		}
+	for _, op := range s.operations {
+		keys = append(keys, op.req.Key)
 	}
+	slices.SortFunc(keys, bytes.Compare)
+	keys = slices.CompactFunc(keys, bytes.Equal)
 	s.readAll(keys)
 	s.await(s.untidy, s.talking)
 	s.checkData()
@@ -355,14 +364,14 @@ func (s *script) show(a args) {
 	if slices.Contains(a.words, "leader") {
 		line += fmt.Sprintf(" leader=%v", r.leader.Node)
 	}
-	if slices.Contains(a.words, "term") {
-		var highest ranges.Term
-		for _, disk := range r.disks {
-			highest = max(highest, disk.state.Term)
-		}
-		line += fmt.Sprintf(" term=%d", highest)
-	}
 	s.printf("%s", line)
+}
+
+func (s *script) highestTerm() (highest ranges.Term) {
+	for _, disk := range s.ledger.byID[ranges.FirstRange].disks {
+		highest = max(highest, disk.state.Term)
+	}
+	return highest
 }
 
 // replica prints a range as each node named believes it to be.

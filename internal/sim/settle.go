@@ -95,7 +95,7 @@ func (c *cluster) untidyRange(r *rangeLedger) string {
 	return ""
 }
 
-// uneven counts replicas for itself, and leaves bytes and leaders to the planner.
+// uneven counts user ranges' replicas for itself, and leaves bytes and leaders to the planner.
 func (c *cluster) uneven() string {
 	staying, held, zones := c.stayingNodes(), map[ranges.NodeID]int{}, map[string]int{}
 	for _, n := range staying {
@@ -108,7 +108,9 @@ func (c *cluster) uneven() string {
 			if !slices.Contains(staying, n) {
 				return fmt.Sprintf("%v has not left %v", d, n.id)
 			}
-			held[n.id]++
+			if r.id != ranges.SystemRange {
+				held[n.id]++
+			}
 			used[n.zone()] = true
 		}
 		if len(d.Replicas) != ranges.Copies || len(used) != len(zones) {
@@ -116,7 +118,7 @@ func (c *cluster) uneven() string {
 		}
 	}
 	for _, n := range staying {
-		fair := float64(ranges.Copies*len(c.ledger.all)) / float64(len(zones)*zones[n.zone()])
+		fair := float64(ranges.Copies*(len(c.ledger.all)-1)) / float64(len(zones)*zones[n.zone()])
 		if len(zones) != 2 && math.Abs(float64(held[n.id])-fair) > 1 {
 			return fmt.Sprintf("%v holds %d replicas, where %.1f would be fair", n.id, held[n.id], fair)
 		}
@@ -208,16 +210,24 @@ func (n *node) pairs(space storage.Space, span ranges.Span) (pairs []string) {
 	return pairs
 }
 
-// checkHistory holds the clients' record to more than they could know: a write of
-// unknown outcome that is in no committed entry must have had no effect. That also
-// spares the checker from trying every subset of such writes.
+// checkHistory holds the record to more than the clients could know. An operation
+// must take effect while a store is at work on an attempt that it does not refuse,
+// and a write that is in no committed entry must take none. That also spares the
+// checker from trying every order of all the requests that waited out a fault.
 func (c *cluster) checkHistory() {
-	for i, id := range c.writeIDs {
-		if op := &c.history[i]; op.Outcome == history.Unknown && !c.ledger.committed[id] {
-			op.Outcome = history.NotApplied
+	var ops []history.Op
+	for _, op := range c.operations {
+		record := op.record
+		if op.req.Op.Writes() {
+			if i := slices.IndexFunc(op.served, func(s *service) bool { return !s.refused }); i >= 0 && c.ledger.committed[op.req.ID] {
+				record.Call = op.served[i].from
+			} else {
+				record.Outcome = history.NotApplied
+			}
 		}
+		ops = append(ops, record)
 	}
-	if err := history.Check(c.history, time.Minute).Err(); err != nil {
+	if err := history.Check(ops, time.Minute).Err(); err != nil {
 		c.violated(Linearizable, "%v", err)
 	}
 }
@@ -234,7 +244,7 @@ func (c *cluster) dump() string {
 			fmt.Fprintf(&b, "%v is down\n", n.id)
 			continue
 		}
-		fmt.Fprintf(&b, "%v paused=%v stalled=%v clogged=%v slow=%v hidden=%v draining=%v\n", n.id, p.paused, n.stalled, n.clogged, n.slow, n.hidden, n.draining)
+		fmt.Fprintf(&b, "%v paused=%v stalled=%v clogged=%v full=%v slow=%v hidden=%v draining=%v\n", n.id, p.paused, n.stalled, n.clogged, n.full, n.slow, n.hidden, n.draining)
 		for _, r := range c.ledger.all {
 			if s, ok := p.store.Status(r.id); ok {
 				report, _ := p.store.Report(r.id)
