@@ -1,11 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"runtime/debug"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -123,7 +126,7 @@ type benchOutput struct {
 func outputFlags(flags *pflag.FlagSet) *benchOutput {
 	out := new(benchOutput)
 	flags.BoolVar(&out.jsonOnly, "json", false, "print only the JSON")
-	flags.StringVar(&out.commit, "commit", builtFrom(), "the commit to name in the report")
+	flags.StringVar(&out.commit, "commit", "", "the commit to name in the report (default: this build's, or else the current directory's)")
 	return out
 }
 
@@ -131,15 +134,18 @@ func (out *benchOutput) print(report *bench.Report, err error) error {
 	if err != nil {
 		return err
 	}
-	if report.Commit = out.commit; !out.jsonOnly {
+	if report.Commit = out.commit; report.Commit == "" {
+		report.Commit = cmp.Or(builtFrom(), checkedOut(), "unknown")
+	}
+	if !out.jsonOnly {
 		report.Print(os.Stdout)
 	}
 	return errors.Join(printJSON(os.Stdout, report), report.Err())
 }
 
-// builtFrom returns the commit that this program was built from.
+// builtFrom returns the commit that this program was built from, if it knows.
 func builtFrom() string {
-	commit, dirty := "unknown", ""
+	var commit, dirty string
 	if info, ok := debug.ReadBuildInfo(); ok {
 		for _, s := range info.Settings {
 			if s.Key == "vcs.revision" {
@@ -150,4 +156,10 @@ func builtFrom() string {
 		}
 	}
 	return commit + dirty
+}
+
+// checkedOut returns the commit of the current directory, if it has one.
+func checkedOut() string {
+	out, _ := exec.Command("git", "describe", "--always", "--dirty", "--abbrev=12", "--exclude=*").Output()
+	return strings.TrimSpace(string(out))
 }

@@ -118,7 +118,8 @@ func (r *rig) chase(ctx context.Context, report *Report) error {
 		}
 	}
 	cancel()
-	report.Figures = Figures{"seconds_to_move": tally.Round(time.Since(began).Seconds())}
+	moved := time.Now()
+	report.Figures = Figures{"seconds_to_move": tally.Round(moved.Sub(began).Seconds())}
 	sent, err := snapshots()
 	logBytes, logErr := longestLog()
 	if err := cmp.Or(err, logErr, r.admin.PauseMoves(ctx, false)); err != nil {
@@ -128,6 +129,7 @@ func (r *rig) chase(ctx context.Context, report *Report) error {
 	r.stage("evening out")
 	change, err := r.follow(ctx, from, began, r.goal(r.spec.Nodes))
 	report.setChange(change)
-	report.LeastMoves = ranges.Copies
+	// The quiet seconds until even would thin out the hot range's worst ones.
+	report.Ended, report.LeastMoves = moved.Unix()+1, ranges.Copies
 	return err
 }

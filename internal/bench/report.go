@@ -101,7 +101,7 @@ func (r *Report) addLoads(steadyFrom int64, results ...*load.Result) {
 	r.Before = series.Window(steadyFrom, cmp.Or(r.Began, end))
 	if r.Began != 0 {
 		r.During = series.Window(r.Began, r.Ended)
-		if len(r.Faults) == 0 && r.HeldSeconds >= 2 {
+		if r.Even && len(r.Figures)+len(r.Faults) == 0 && r.HeldSeconds >= 2 {
 			r.after = series.Window(r.Ended, min(end, r.Ended+int64(r.HeldSeconds)))
 		}
 	}

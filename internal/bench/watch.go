@@ -179,7 +179,11 @@ func (w *watcher) inspect(ctx context.Context, v *view) (reason string) {
 		return err.Error()
 	}
 	v.at = time.Now()
-	return whyUneven(v.status.Nodes, v.ranges, w.excuseWeak)
+	reason = whyUneven(v.status.Nodes, v.ranges, w.excuseWeak)
+	if i := slices.IndexFunc(v.status.Nodes, func(n api.Node) bool { return n.Slow || n.Full }); i >= 0 && reason != "" {
+		reason += fmt.Sprintf(" (%v counts as slow or full)", v.status.Nodes[i].ID)
+	}
+	return reason
 }
 
 // CPU is the nodes' use of cores over some time.

@@ -63,7 +63,7 @@ func summarize(out io.Writer, r *bench.Report) {
 	fmt.Fprintf(out, "  write p99   %6.1f ms   %6.1f ms\n", r.Before.WriteP99Ms, r.During.WriteP99Ms)
 	fmt.Fprintf(out, "  read p99    %6.1f ms   %6.1f ms\n\n", r.Before.ReadP99Ms, r.During.ReadP99Ms)
 	fmt.Fprintf(out, "  %d requests failed, and %d answers were wrong.\n", r.Failed, r.Violations)
-	fmt.Fprintf(out, "  All %.0f MB were read back, and the replicas of all %d ranges are equal.\n", float64(r.Bytes)/1e6, r.Ranges)
+	fmt.Fprintf(out, "  Every key was read back, and the replicas of all %d ranges are equal.\n", r.Ranges)
 	fmt.Fprintf(out, "  The history of %d contended keys is linearizable.\n\n", r.SharedKeys)
 	fmt.Fprintln(out, "The nodes and their data are gone. For a cluster to keep, run `drover up`.")
 }
