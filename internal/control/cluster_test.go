@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/drover-kv/drover/internal/local"
 	"github.com/drover-kv/drover/internal/local/localtest"
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/storage"
 	"github.com/drover-kv/drover/internal/transport"
 )
 
@@ -113,6 +115,36 @@ func TestWhatHasJustReturnedIsListed(t *testing.T) {
 	}
 	if _, err := c.admin.Init(c.ctx); api.CodeOf(err) != api.Refused {
 		t.Errorf("a second init: %v", err)
+	}
+}
+
+func TestVerifyFindsAStrayKeyAndAMissingNode(t *testing.T) {
+	c := start(t, 3, 4)
+	spoiled := c.Node(0)
+	c.must(spoiled.Stop(c.ctx))
+	c.await("led", func(s api.Status) bool { return s.UnderReplicated == 5 && s.Unavailable == 0 && s.Stale == "" })
+	if v, err := c.admin.Verify(c.ctx); err != nil || len(v.Unchecked) != 5 || v.Ranges != 0 {
+		t.Errorf("with a node down: %+v, %v", v, err)
+	}
+
+	db, err := storage.Open(filepath.Join(spoiled.Dir, "store", "data"), storage.Options{MustExist: true})
+	c.must(err)
+	var stray storage.Batch
+	c.must(db.Load(func(home storage.Home, _ []storage.Record) error {
+		if home.Range == ranges.FirstRange {
+			stray.Add(storage.PutData, home, []byte("a"), []byte("only here"))
+		}
+		return nil
+	}))
+	for seq := db.Write(&stray); db.Durable() < seq; time.Sleep(time.Millisecond) {
+		db.Flush()
+	}
+	c.must(db.Close())
+	c.must(spoiled.Restart(c.ctx))
+	c.await("even", func(s api.Status) bool { return s.Even })
+	v, err := c.admin.Verify(c.ctx)
+	if err != nil || len(v.Mismatches) != 1 || v.Mismatches[0].Range != ranges.FirstRange || v.Ranges != 4 {
+		t.Errorf("with a stray key: %+v, %v", v, err)
 	}
 }
 

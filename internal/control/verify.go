@@ -73,7 +73,8 @@ type check struct {
 	ranges.Report
 	sums    map[ranges.NodeID]replica.Checksum
 	waiting []ranges.NodeID
-	failure string // Why not every voter was compared.
+	failure string        // Why a voter that is up was not compared.
+	down    ranges.NodeID // A voter that is not up, which trying again will not mend.
 }
 
 // fail gives up on one voter.
@@ -100,8 +101,9 @@ func (k *check) mismatch() string {
 
 // Verify implements api.Cluster.
 func (c *Control) Verify(ctx context.Context) (api.Verification, error) {
-	v := api.Verification{Mismatches: []api.Finding{}}
+	v := api.Verification{Mismatches: []api.Finding{}, Unchecked: []api.Finding{}}
 	settled := map[ranges.RangeID]bool{}
+	var failures []api.Finding // Of the latest round.
 	for round := range verifyRounds {
 		if !sleep(ctx, time.Duration(round)*2*retryGap) {
 			return v, ctx.Err()
@@ -111,20 +113,23 @@ func (c *Control) Verify(ctx context.Context) (api.Verification, error) {
 			return v, err
 		}
 		c.runChecks(ctx, checks)
-		v.Unchecked = []api.Finding{}
+		failures = nil
 		for _, k := range checks {
-			if detail := k.mismatch(); detail != "" {
-				settled[k.Desc.ID] = true
-				v.Mismatches = append(v.Mismatches, api.Finding{Range: k.Desc.ID, Detail: detail})
-			} else if k.failure != "" {
-				v.Unchecked = append(v.Unchecked, api.Finding{Range: k.Desc.ID, Detail: k.failure})
-			} else {
-				settled[k.Desc.ID] = true
+			switch mismatch := k.mismatch(); {
+			case mismatch != "":
+				v.Mismatches = append(v.Mismatches, api.Finding{Range: k.Desc.ID, Detail: mismatch})
+			case k.failure != "":
+				failures = append(failures, api.Finding{Range: k.Desc.ID, Detail: k.failure})
+				continue
+			case k.down != 0:
+				v.Unchecked = append(v.Unchecked, api.Finding{Range: k.Desc.ID, Detail: fmt.Sprintf("%v: does not answer", k.down)})
+			default:
 				v.Ranges, v.Replicas = v.Ranges+1, v.Replicas+len(k.sums)
 			}
+			settled[k.Desc.ID] = true
 		}
 		if !whole {
-			v.Unchecked = append(v.Unchecked, api.Finding{Detail: "some ranges are not known to this node"})
+			failures = append(failures, api.Finding{Detail: "some ranges are not known to this node"})
 		}
 		// It takes a round with nothing to do to show that no range split
 		// just before its check, and hid half its keys from it.
@@ -132,6 +137,7 @@ func (c *Control) Verify(ctx context.Context) (api.Verification, error) {
 			break
 		}
 	}
+	v.Unchecked = append(v.Unchecked, failures...)
 	return v, ctx.Err()
 }
 
@@ -155,7 +161,7 @@ func (c *Control) unsettled(ctx context.Context, settled map[ranges.RangeID]bool
 			if rep.Role != ranges.Learner && up[rep.Node] {
 				k.waiting = append(k.waiting, rep.Node)
 			} else if rep.Role != ranges.Learner {
-				k.fail(rep.Node, "does not answer")
+				k.down = rep.Node
 			}
 		}
 		if !up[r.Leader] {

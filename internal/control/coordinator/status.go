@@ -84,6 +84,7 @@ func leaveOut(s *api.Status, system ranges.Report) {
 		}
 		if n.ID == system.Leader {
 			n.Leaders--
+			n.WritesPerS, n.ReadsPerS = max(n.WritesPerS-system.WritesPerS, 0), max(n.ReadsPerS-system.ReadsPerS, 0)
 		}
 	}
 }
