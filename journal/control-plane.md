@@ -16,7 +16,7 @@ random tenure. A node that sees one goes through all its replicas, holding the l
 all have done so, or have been silent for 3 s, the planner neither plans nor answers `status`.
 
 - 6 → 10 nodes, 8,750 ranges, about 25,000 writes/s: 10,502 moves (the least is 10,500), even after 11 s. Serving
-  reports and planning took 0.36 s of CPU in 8 s on the planner's node.
+  reports, planning and sending orders took 0.44 s of CPU in 8 s on the planner's node.
 - 48 nodes, 70,000 ranges: `status` 16 ms, `ranges --json` 1.7 s, `verify` 6.4 s. After `kill -9` of the planner, the
   first `status` took 4.2 s and was complete.
 
