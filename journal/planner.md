@@ -11,12 +11,13 @@ errors. Nothing is sorted or scanned. What is left over is put right by swaps, w
 
 | Growth | Moves ÷ least | Leader changes ÷ least | Worst node: bytes, leaders, load | Time in the planner |
 |---|---|---|---|---|
-| 6 → 10, 8,750 ranges | 1.0000 | 1.004 | 0.0%, 0.0%, +0.5% | |
-| 48 → 80, 70,000 ranges | 1.0000 | 1.006 | 0.1%, 0.3%, +4.4% | 1.3 s |
-| 600 → 1,000, 1,000,000 ranges | 1.0000 | 1.05 | 0.1%, 0.0%, +9.7% | 27 s |
+| 6 → 10, 8,750 ranges | 1.0000 | 1.000 | 0.0%, 0.0%, +0.6% | |
+| 48 → 80, 70,000 ranges | 1.0000 | 1.006 | 0.4%, 0.0%, +2.7% | 1.0 s |
+| 600 → 1,000, 1,000,000 ranges | 1.0000 | 1.05 | 0.1%, 0.1%, +9.7% | 20 s |
 
-The time includes taking in the report of every step. With nothing to do, `Plan` took 11 µs at 80 nodes and 48 µs at
-1,000. `go test -bench . ./internal/placement` repeats the last two rows.
+The time includes taking in the report of every step. With nothing to do, `Plan` took 4 µs at 80 nodes and 49 µs at
+1,000. On real processes, 6 → 10 with 2,000 ranges took exactly the least, 2,400 moves.
+`go test -bench . ./internal/placement` repeats the last two rows.
 
 ## Few peers
 A node batches by peer, and the floor used a third less CPU with 6 peers than with 47. At 48 → 80:
@@ -24,7 +25,7 @@ A node batches by peer, and the floor used a third less CPU with 6 peers than wi
 | | Peers before (median) | After (median, most) | Busiest node's load |
 |---|---|---|---|
 | Each replica goes to whichever node lacks most | 47 | 79, 79 | +1.7% |
-| A range's three replicas go together, to new nodes that already share ranges | 8 | 8, 13 | +4.4% |
+| A range's three replicas go together, to new nodes that already share ranges | 8 | 8, 17 | +2.7% |
 
 Both take 84,000 moves, so we move whole ranges, one replica at a time. All three moves are promised at the start;
 otherwise the ranges under way when the shares fill would be left straddling old and new nodes. Up to 12 nodes, or with
@@ -37,7 +38,8 @@ of its 208. The gain on real machines has not been measured.
 - For 6 s after a join, a node is filled to half its share at most, in case more are joining. That costs a large growth
   no time, as it takes longer than that to get half way.
 - A silent node keeps its share, and a slow one keeps it for 30 s.
-- Bytes must be off for 5 s. Load must be 10% over for 10 s to swap leaders, and 20% over for a minute to swap replicas,
+- Bytes must be off for 5 s in which their total held steady: on a real cluster, loading data caused 35 needless moves.
+  Load must be 10% over for 10 s to swap leaders, and 20% over for a minute to swap replicas,
   which may not make bytes uneven. Rates above 2,000/s count as their square root, and a node that finds no swap bears
   its load until it grows. These thresholds, and a write's weight (3 reads on each replica, 2 more on the leader), are
   estimates and have not been tuned.
@@ -49,8 +51,12 @@ of its 208. The gain on real machines has not been measured.
 - Scoring a whole-range move by its first replica alone left the busiest node 20% over at 80 nodes and 27% at 1,000.
 - With uneven zones, a node can be a replica over while no range of its may go to any node that is under. Random
   clusters found this; such a node now trades along a chain. They also found nodes with two ranges whose bytes only a
-  one-way move could even. 6,000 seeds now converge and come to rest; the tests run the first 100.
+  one-way move could even.
+- Two seeds in 6,000 never came to rest: a swap for load carried a leadership one way, evening the leaders sent a busy
+  one after it, and the swap was undone. Such a swap now keeps the number of leaders. 20,000 seeds converge and come to
+  rest; the tests run those two and the first 100.
 
 ## Left out
+The system range is repaired and drained, but not balanced or counted in shares: moving its leader restarts the planner.
 A range keeps a slow leader until its move ends. Nodes are taken to be of one size. Ranges do not move only to cut peers,
 so growing a large cluster a node or two at a time gives those nodes many.

@@ -59,12 +59,17 @@ func (p *Planner) exchange() {
 	for _, n := range nodes {
 		meanLoad += float64(n.planned.load) / float64(len(nodes))
 	}
+	// While data pours in or out, sizes say little about how they will end up.
+	steady := math.Abs(p.meanBytes-p.steadyMeanBytes) <= tolerance*p.steadyMeanBytes
+	if !steady {
+		p.steadyMeanBytes = p.meanBytes
+	}
 	for _, n := range nodes {
 		fraction := trigger
 		if n.bytesOffSince != 0 {
 			fraction = bytesGoal
 		}
-		p.note(&n.bytesOffSince, math.Abs(p.bytesSurplus(n)) > p.bytesAllowance(n, fraction))
+		p.note(&n.bytesOffSince, steady && math.Abs(p.bytesSurplus(n)) > p.bytesAllowance(n, fraction))
 		load := float64(n.planned.load)
 		if load < meanLoad*(1+leaderLoadTrigger) {
 			n.borne, n.fruitless = 0, 0
@@ -194,7 +199,7 @@ func (p *Planner) swap(h hop, t trade) bool {
 }
 
 // nearest returns the range that can go along h whose amount is nearest to want,
-// or nil. If it is to be swapped for another, bytes must not become uneven.
+// or nil. If it is to be swapped for another for load, that must be harmless.
 func (p *Planner) nearest(h hop, t trade, want float64, other *shard) (best *shard) {
 	least := math.Inf(1)
 	p.sample(h.from, exchangeSample, func(s *shard) bool {
@@ -206,7 +211,7 @@ func (p *Planner) nearest(h hop, t trade, want float64, other *shard) (best *sha
 		if t.leaders {
 			ok = s.leader == h.from && s.nodes.has(h.to) && p.idle(s) && p.now >= s.restUntil && h.from.transfers < transferWindow
 		} else {
-			ok = p.movable(s, h) && s.room(h, ranges.Balance) && (other == nil || !t.forLoad || p.keepsBytes(h, s.Bytes-other.Bytes))
+			ok = p.movable(s, h) && s.room(h, ranges.Balance) && (other == nil || !t.forLoad || p.harmless(h, s, other))
 		}
 		if ok {
 			best, least = s, miss
@@ -216,9 +221,14 @@ func (p *Planner) nearest(h hop, t trade, want float64, other *shard) (best *sha
 	return best
 }
 
-// keepsBytes reports whether shifting bytes along h leaves both nodes inside the
-// trigger, or no worse. If not, bytes and load would undo each other's swaps.
-func (p *Planner) keepsBytes(h hop, bytes int64) bool {
+// harmless reports whether sending s along h and other back keeps both nodes'
+// numbers of leaders, and leaves their bytes inside the trigger or no worse. If
+// not, putting those right would upset the load again, and so on for ever.
+func (p *Planner) harmless(h hop, s, other *shard) bool {
+	if (s.leader == h.from) != (other.leader == h.to) {
+		return false
+	}
+	bytes := s.Bytes - other.Bytes
 	ok := func(n *node, change int64) bool {
 		was := p.bytesSurplus(n)
 		return math.Abs(was+float64(change)) <= max(math.Abs(was), p.bytesAllowance(n, trigger))

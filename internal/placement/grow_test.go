@@ -10,7 +10,7 @@ import (
 
 func (m *model) wantFewMoves(joined int, excess float64) {
 	m.Helper()
-	least := float64(ranges.Copies*len(m.ranges)*joined) / float64(len(m.nodes))
+	least := float64(ranges.Copies*(len(m.ranges)-1)*joined) / float64(len(m.nodes))
 	m.Logf("%d moves, %.4f times the least; %d changes of leader", m.moves, float64(m.moves)/least, m.transfers)
 	if float64(m.moves) > least*(1+excess) {
 		m.Error("too many moves")

@@ -28,7 +28,7 @@ func (p *Planner) spreadLeaders() {
 	for _, from := range nodes {
 		// While replicas move they carry leaders along, and will put small
 		// differences right at no cost.
-		if p.now < from.nextHandOver || p.running > 0 && from.leaderSurplus() < trigger*float64(len(p.shards))/float64(len(nodes)) {
+		if p.now < from.nextHandOver || p.running > 0 && from.leaderSurplus() < trigger*p.userRanges()/float64(len(nodes)) {
 			continue
 		}
 		for from.leaderSurplus() > slack && from.transfers < transferWindow && !p.tired() {

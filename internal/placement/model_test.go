@@ -85,15 +85,16 @@ func (m *model) elect(r *ranges.Report, wish ranges.NodeID) {
 	}
 }
 
-// create makes ranges of uneven size and heavy-tailed load on the nodes that place gives.
+// create makes the system range and count others, of uneven size and heavy-tailed
+// load, on the nodes that place gives.
 func (m *model) create(count int, meanBytes int64, place func(i int) []ranges.NodeID) {
 	key := func(i int) string {
-		if i <= 1 || i == count {
+		if i <= 1 || i > count {
 			return ""
 		}
 		return fmt.Sprintf("%08d", i)
 	}
-	for i := range count {
+	for i := range count + 1 {
 		nodes := place(i)
 		r := &ranges.Report{Route: ranges.Route{Desc: ranges.Founding(ranges.RangeID(i+1), nodes...), Leader: nodes[0], Term: 1}}
 		if i > 0 {
@@ -241,9 +242,9 @@ func (m *model) settle(limit time.Duration) time.Duration {
 }
 
 // tally counts what each node holds, without the planner's help.
-func (m *model) tally() (totals []Totals, loads []float64) {
+func (m *model) tally(list []*ranges.Report) (totals []Totals, loads []float64) {
 	totals, loads = make([]Totals, len(m.nodes)), make([]float64, len(m.nodes))
-	for _, r := range m.ranges {
+	for _, r := range list {
 		for _, replica := range r.Desc.Replicas {
 			totals[replica.Node-1].Replicas++
 			totals[replica.Node-1].Bytes += r.Bytes
@@ -258,10 +259,11 @@ func (m *model) tally() (totals []Totals, loads []float64) {
 // audit checks the planner's running totals against a recount.
 func (m *model) audit() {
 	m.Helper()
-	totals, _ := m.tally()
+	totals, _ := m.tally(m.ranges)
 	for i, want := range totals {
 		n := m.byID[m.nodes[i].ID]
-		got := Totals{Replicas: int(n.held.replicas), Leaders: int(n.held.leaders), Bytes: n.held.bytes}
+		all := m.Totals(n.ID)
+		got := Totals{Replicas: all.Replicas, Leaders: all.Leaders, Bytes: all.Bytes}
 		if got != want || len(n.shards) != want.Replicas {
 			m.Fatalf("%v: the planner counts %+v in %d ranges, not %+v", n.ID, got, len(n.shards), want)
 		}
@@ -274,7 +276,7 @@ func (m *model) audit() {
 // spread returns how far the worst of some nodes is from their mean, as a
 // fraction; for load, only upwards. With no IDs it takes all nodes.
 func (m *model) spread(ids ...ranges.NodeID) (replicas, bytes, leaders, load float64) {
-	totals, loads := m.tally()
+	totals, loads := m.tally(m.ranges[1:])
 	if len(ids) == 0 {
 		for _, n := range m.nodes {
 			ids = append(ids, n.ID)

@@ -29,7 +29,7 @@ type Planner struct {
 	nodes  []*node // By ID.
 	byID   map[ranges.NodeID]*node
 	shards map[ranges.RangeID]*shard
-	system *shard
+	system *shard                // It is repaired and drained, but has no part in shares or balance.
 	queues [queueCount]list.List // Of *shard.
 	unpark int                   // How many parked shards deserve another try.
 
@@ -45,6 +45,7 @@ type Planner struct {
 
 	sizes                sizes
 	meanBytes, meanLoad  float64 // Of a replica.
+	steadyMeanBytes      float64 // meanBytes when it last changed much.
 	lastJoin, lastSilent clock.Time
 	spreading, handing   campaign // Of replicas, and of leaders.
 
@@ -166,6 +167,14 @@ func gap(d *ranges.Descriptor) uint64 {
 		return 0
 	}
 	return xxhash.Sum64String(d.Span.Start) - xxhash.Sum64String(d.Span.End)
+}
+
+// userRanges returns how many ranges there are to share out.
+func (p *Planner) userRanges() float64 {
+	if p.system != nil {
+		return float64(len(p.shards) - 1)
+	}
+	return float64(len(p.shards))
 }
 
 func (p *Planner) complete() bool { return p.gaps == 0 && p.shards[ranges.FirstRange] != nil }

@@ -25,7 +25,7 @@ func (m *model) wantProblem(text string) {
 func TestAFoundedClusterGainsReplicasAsNodesJoin(t *testing.T) {
 	m := newModel(t, 1)
 	m.join(1)
-	m.create(2, 0, on(1))
+	m.create(1, 0, on(1))
 	m.run(time.Second)
 	m.wantProblem("too few replicas")
 	m.join(2)
@@ -196,6 +196,19 @@ func TestBytesAreEvenedWhenCountsAlreadyAre(t *testing.T) {
 	m.wantEven()
 }
 
+func TestBytesAreLeftAloneWhileDataPoursIn(t *testing.T) {
+	m := even(t, 6, 600, 0)
+	for i, r := range m.ranges {
+		r.Bytes = 1 << 20
+		if m.report(r); i%2 == 0 {
+			m.step()
+		}
+	}
+	if m.run(time.Minute); m.moves > 0 {
+		t.Errorf("%d moves for ranges that all end up alike", m.moves)
+	}
+}
+
 func TestBusyRangesOnTheSameNodesAreParted(t *testing.T) {
 	for id := range ranges.NodeID(10) {
 		m := even(t, 10, 2000, 1<<20)
@@ -253,6 +266,18 @@ func TestNothingIsBalancedOnAPartialView(t *testing.T) {
 	m.settle(time.Hour)
 }
 
+// Counted among the rest, it could leave its nodes two user ranges short.
+func TestTheSystemRangeIsNoPartOfAShare(t *testing.T) {
+	m := even(t, 10, 100, 1<<20)
+	totals, _ := m.tally(m.ranges[1:])
+	if slices.ContainsFunc(totals, func(n Totals) bool { return n.Replicas != 30 || n.Leaders < 9 || n.Leaders > 11 }) {
+		t.Error(totals)
+	}
+	if system := m.ranges[0]; system.Desc.Generation != 1 || system.Term != 1 {
+		t.Errorf("balancing disturbed %v", system.Route)
+	}
+}
+
 func TestStaleReportsAreIgnored(t *testing.T) {
 	m := even(t, 4, 10, 1<<20)
 	r := m.ranges[5]
@@ -284,7 +309,7 @@ func scramble(t *testing.T, seed uint64) (m *model, zoneCount int) {
 	for range m.rng.IntN(1 << m.rng.IntN(6)) {
 		grow()
 	}
-	m.create(2+m.rng.IntN(4<<m.rng.IntN(8)), 1<<m.rng.IntN(28), m.anywhere)
+	m.create(1+m.rng.IntN(4<<m.rng.IntN(8)), 1<<m.rng.IntN(28), m.anywhere)
 	m.trouble = 0.2
 	spare := len(m.nodes) // Nodes that join later may be lost; one at a time, so that majorities last.
 	for range 20 {
@@ -318,7 +343,11 @@ func scramble(t *testing.T, seed uint64) (m *model, zoneCount int) {
 }
 
 func TestEveryClusterEvensOutOnceFaultsStop(t *testing.T) {
+	seeds := []uint64{1691, 4911} // Swaps for load and transfers of leaders once undid each other.
 	for seed := range uint64(100) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			m, zones := scramble(t, seed)
 			m.settle(10 * time.Minute)

@@ -145,13 +145,15 @@ func (p *Planner) account(s *shard, sign int64) nodeSet {
 		return nodeSet{}
 	}
 	goal, leader := s.goal()
-	s.addTo(s.nodes, s.leader, sign, func(n *node) *weight { return &n.held })
-	s.addTo(goal, leader, sign, func(n *node) *weight { return &n.planned })
+	if s != p.system {
+		s.addTo(s.nodes, s.leader, sign, func(n *node) *weight { return &n.held })
+		s.addTo(goal, leader, sign, func(n *node) *weight { return &n.planned })
+		p.sizes.add(s.Bytes, sign)
+	}
 	if s.leader != nil {
 		s.leader.writes += sign * int64(1000*s.WritesPerS)
 		s.leader.reads += sign * int64(1000*s.ReadsPerS)
 	}
-	p.sizes.add(s.Bytes, sign)
 	for _, h := range s.onward {
 		h.to.promised += sign * s.cost()
 		p.promised += int(sign)
@@ -203,12 +205,10 @@ func (p *Planner) enlist(s *shard) {
 // sizes is a histogram of range sizes, with 16 buckets to each doubling.
 type sizes struct {
 	counts [64 * 16]int32
-	total  int64
 }
 
 func (z *sizes) add(bytes, sign int64) {
 	z.counts[int(16*math.Log2(float64(bytes)+1))] += int32(sign)
-	z.total += sign * bytes
 }
 
 // largest returns the size of the largest range, rounded up by at most 5%.

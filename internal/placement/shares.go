@@ -109,7 +109,7 @@ func (p *Planner) divideShares() {
 // pour shares out the replicas among the members that are not capped, to one
 // level, except in zones that are full below it.
 func (p *Planner) pour() {
-	count := float64(len(p.shards))
+	count := p.userRanges()
 	for _, z := range p.zones {
 		z.full = false
 	}
@@ -166,7 +166,7 @@ func (p *Planner) divideLeaders() {
 		replicas := float64(n.planned.replicas)
 		switch {
 		case n.capped:
-			n.leaderShare = min(1, replicas*float64(p.members)/float64(ranges.Copies*max(len(p.shards), 1)))
+			n.leaderShare = min(1, replicas*float64(p.members)/(ranges.Copies*max(p.userRanges(), 1)))
 		case n.share > 0 && beyond(n.surplus(), n.share, tolerance):
 			n.leaderShare = replicas / n.share
 		default:

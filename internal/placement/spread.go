@@ -140,10 +140,9 @@ func (p *Planner) chain(far *node, members []*node) (hops []hop) {
 
 // idle reports whether s may be disturbed for the sake of balance. While one of
 // its nodes is silent it has no replica to spare, and is left alone. So is the
-// system range if there are plenty of others: the planner runs on its leader.
+// system range: the planner runs on its leader.
 func (p *Planner) idle(s *shard) bool {
-	return s.queue == settled && !s.short && !s.unavailable && p.now >= s.retryAt &&
-		(s != p.system || len(p.shards) < choices*p.members)
+	return s.queue == settled && !s.short && !s.unavailable && p.now >= s.retryAt && s != p.system
 }
 
 func (p *Planner) movable(s *shard, h hop) bool {

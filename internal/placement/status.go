@@ -11,7 +11,7 @@ import (
 
 // Even reports whether nothing is moving or needs to, and every node that is
 // not draining, slow or full is within 5% of its fair share of replicas, bytes
-// and leaders, or within one range.
+// and leaders, or within one range. Shares are of user ranges only.
 func (p *Planner) Even() bool {
 	if !p.complete() || p.unavailable+p.short > 0 {
 		return false
@@ -64,14 +64,18 @@ func (p *Planner) Summary() Summary {
 	}
 }
 
-// Totals returns what a node holds.
+// Totals returns what a node holds, the system range included.
 func (p *Planner) Totals(id ranges.NodeID) Totals {
 	n := p.byID[id]
 	if n == nil {
 		return Totals{}
 	}
+	held := n.held
+	if s := p.system; s != nil && s.nodes.has(n) {
+		s.addTo(nodeSet{n}, s.leader, +1, func(*node) *weight { return &held })
+	}
 	return Totals{
-		Replicas: int(n.held.replicas), Leaders: int(n.held.leaders), Bytes: n.held.bytes,
+		Replicas: int(held.replicas), Leaders: int(held.leaders), Bytes: held.bytes,
 		WritesPerS: float64(n.writes) / 1000, ReadsPerS: float64(n.reads) / 1000,
 		Incoming: n.incoming, Outgoing: n.outgoing,
 	}
