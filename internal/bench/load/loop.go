@@ -12,14 +12,9 @@ import (
 	"github.com/drover-kv/drover/internal/workload"
 )
 
-const (
-	// writerRate keeps each writer's thread mostly asleep, so that it catches up
-	// at once after a delay.
-	writerRate = 40_000
-	// shortestNap is how long a writer sleeps at the least. What falls due
-	// meanwhile leaves together, and its wait counts as latency.
-	shortestNap = 40 * time.Microsecond
-)
+// writerRate keeps each writer mostly asleep, so that it catches up at once after
+// a delay.
+const writerRate = 60_000
 
 // A Loop is a running open loop: requests fall due on a fixed schedule, whatever
 // became of the earlier ones. So a stall counts against every request it delays.
@@ -55,11 +50,10 @@ func (d *Driver) Start(rates workload.Rates) *Loop {
 }
 
 func (l *Loop) write(g *workload.Generator, schedule func(n int) time.Duration) {
-	preparePacing()
 	for n := 0; ; n++ {
 		due := schedule(n)
 		for now := l.d.now(); now < due; now = l.d.now() {
-			nap(max(due-now, shortestNap))
+			nap(due - now)
 		}
 		if due >= time.Duration(l.stopAt.Load()) {
 			return

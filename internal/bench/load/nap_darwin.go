@@ -2,6 +2,4 @@ package load
 
 import "time"
 
-func preparePacing() {}
-
 func nap(d time.Duration) { time.Sleep(d) }

@@ -1,21 +1,19 @@
 package load
 
 import (
-	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// preparePacing gives the calling goroutine a thread that wakes on time. By
-// default the kernel lets a sleep run 50 µs over.
-func preparePacing() {
-	runtime.LockOSThread()
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0) // Without it the lag is a little larger, and is reported.
-}
+// timerSlack is how long the kernel lets a sleep run over. A thread may ask for
+// less, but a goroutine tied to its thread waits for the kernel's scheduler at
+// every contended lock, and on a busy machine falls seconds behind.
+const timerSlack = 50 * time.Microsecond
 
-// nap may end early. Go's own sleep would round up to a millisecond.
+// nap sleeps for about d, and at least timerSlack. What falls due meanwhile leaves
+// together, and its wait counts as latency. Go's own sleep would round up to 1 ms.
 func nap(d time.Duration) {
-	length := unix.NsecToTimespec(d.Nanoseconds())
-	_ = unix.Nanosleep(&length, nil)
+	length := unix.NsecToTimespec(max(d-timerSlack, time.Microsecond).Nanoseconds())
+	_ = unix.Nanosleep(&length, nil) // If a signal ends it early, the caller naps again.
 }
