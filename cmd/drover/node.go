@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -52,7 +53,7 @@ SIGTERM or Ctrl-C hands over the node's leaderships, and then it exits.`,
 			}
 			cfg.Memory, cfg.QuorumReads = int64(memory), reads == "quorum"
 			cfg.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
-			return node.Run(cmd.Context(), cfg)
+			return runNode(cmd.Context(), cfg)
 		},
 	}
 	f := cmd.Flags()
@@ -71,6 +72,18 @@ SIGTERM or Ctrl-C hands over the node's leaderships, and then it exits.`,
 	f.BoolVar(&exitWithStdin, "exit-with-stdin", false, "exit at once when standard input closes, so as not to outlive a parent")
 	_ = f.MarkHidden("exit-with-stdin") // Fails only for a flag that does not exist.
 	return cmd
+}
+
+// runNode restarts in place, keeping the process ID that a supervisor watches.
+func runNode(ctx context.Context, cfg node.Config) error {
+	if err := node.Run(ctx, cfg); !errors.Is(err, node.ErrRestart) {
+		return err
+	}
+	self, err := os.Executable()
+	if err == nil {
+		err = syscall.Exec(self, os.Args, os.Environ())
+	}
+	return fmt.Errorf("%w, and could not do so itself: %w", node.ErrRestart, err)
 }
 
 func initCommand() *cobra.Command {

@@ -171,3 +171,23 @@ func TestACloneLeavesItsRunningOriginalAlone(t *testing.T) {
 		t.Errorf("the original is %v and the clone %v:\n%s", original.ID(), added[0].ID(), c.run("status"))
 	}
 }
+
+// A snapshot of a running machine has the right boot, and only its log is short.
+func TestACopyFromTheSameBootIsCaught(t *testing.T) {
+	c := start(t, local.Options{})
+	l, n := c.load(), c.Node(1)
+	old := n.ID()
+	n.Pause()
+	l.advances() // By now its last writes have reached the files.
+	restore := backUp(t, n.Dir)
+	n.Resume()
+	c.sound()
+	c.Node(0).Kill()
+	l.advances() // The third node has now had beats from n that report these writes.
+	n.Kill()
+	restore()
+	check(t, n.Start())
+	c.startNodes(c.Node(0))
+	c.replaced(n, old)
+	l.finish()
+}

@@ -35,6 +35,12 @@ func (r diskRoom) with(free, total int64) diskRoom {
 	return r
 }
 
+// exhausted reports whether dir's disk has used up most of its reserve as well.
+func exhausted(dir string) bool {
+	room := diskRoom{}.measured(dir)
+	return room.free < min(room.reserve()/4, 64<<20)
+}
+
 // measured returns r after looking at dir, or unchanged if that fails.
 func (r diskRoom) measured(dir string) diskRoom {
 	var fs unix.Statfs_t

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,8 +23,11 @@ import (
 	"github.com/drover-kv/drover/internal/transport"
 )
 
-// closeWait is how long a life may take to close its files.
-const closeWait = 15 * time.Second
+// How long a life may take to close its files. Not closing them loses nothing.
+const (
+	closeWait   = 15 * time.Second
+	abandonWait = 500 * time.Millisecond // After a failure, when they may never close.
+)
 
 // A life is one stretch of a process as one store: it opens its ports, joins if
 // it must, proves its disk, and works until it is stopped or something fails.
@@ -56,19 +60,18 @@ func live(ctx context.Context, cfg Config, dir *identity.Dir) error {
 	l.notReady("starting")
 	l.openPorts()
 
-	ctx, cancel := context.WithCancel(ctx)
+	working, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(l.failed, cancel)()
-	if err := l.work(ctx); err != nil && ctx.Err() == nil {
+	if err := l.work(working); err != nil && working.Err() == nil {
 		l.fail(err)
 	}
-	closeErr := l.close()
-	if cause := context.Cause(l.failed); cause != nil && !errors.Is(closeErr, errStuck) {
-		return cause // Closing may only have repeated it.
-	} else if cause != nil {
-		return fmt.Errorf("%w, and %w", cause, closeErr)
+	wait := closeWait
+	if l.failed.Err() != nil {
+		wait = abandonWait
 	}
-	return closeErr
+	err = l.close(wait)
+	return cmp.Or(context.Cause(l.failed), err)
 }
 
 func (l *life) work(ctx context.Context) error {
@@ -87,7 +90,9 @@ func (l *life) work(ctx context.Context) error {
 
 	<-ctx.Done()
 	l.notReady("stopping")
-	if l.failed.Err() == nil {
+	if cause := context.Cause(l.failed); cause != nil {
+		l.cfg.Log.Error("this store cannot go on", "node", w.id.Node, "reason", cause)
+	} else {
 		w.handOver()
 	}
 	return nil
@@ -182,7 +187,7 @@ func (l *life) spawn(f func(context.Context)) (stop func()) {
 	return stop
 }
 
-func (l *life) close() error {
+func (l *life) close(wait time.Duration) error {
 	done := make(chan error, 1)
 	go func() {
 		var err error
@@ -194,7 +199,7 @@ func (l *life) close() error {
 	select {
 	case err := <-done:
 		return err
-	case <-time.After(closeWait):
-		return errStuck
+	case <-time.After(wait):
+		return errors.New("could not close its files in time; the disk may be stalled or full")
 	}
 }

@@ -2,9 +2,8 @@
 // clock, disk and network meet the logic.
 //
 // One goroutine, the loop, owns the store, and everything reaches it through its
-// inbox. Whatever waits for the disk runs in pools. A process normally lives
-// once; one whose disk proves old or damaged retires that store, and begins a
-// second life as a new one.
+// inbox. Whatever waits for the disk runs in pools. A node whose disk proves old
+// or damaged retires that store, and starts again as a new one.
 package node
 
 import (
@@ -22,8 +21,9 @@ import (
 	"github.com/drover-kv/drover/internal/store"
 )
 
-// errStuck ends the process, since parts of the last life may still be running.
-var errStuck = errors.New("could not close its files in time; the disk may have stalled")
+// ErrRestart asks for Run to be called again, in a fresh process: after a fatal
+// error Pebble cannot be closed, and keeps its lock and its memory.
+var ErrRestart = errors.New("the node must start again")
 
 // Run runs a node until ctx ends, when it hands over its leaderships and returns
 // nil, or until it cannot go on. It sets the process's memory limits.
@@ -43,18 +43,28 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stop()
 	governor.Go(func() { governHeap(governing, newBudget(cfg.Memory)) })
 
-	for {
-		err := live(ctx, cfg, dir)
-		if err == nil {
-			return nil
-		}
-		if err := recoverFrom(ctx, cfg, dir, err); err != nil || ctx.Err() != nil {
-			return err
-		}
+	if !awaitRoom(ctx, cfg) {
+		return nil
 	}
+	if err := live(ctx, cfg, dir); err != nil {
+		return recoverFrom(ctx, cfg, dir, err)
+	}
+	return nil
 }
 
-// recoverFrom returns nil if another life can follow one that ended in cause.
+// awaitRoom waits while the disk is too full even to open a store, and reports
+// whether ctx is still going.
+func awaitRoom(ctx context.Context, cfg Config) bool {
+	for warned := false; ctx.Err() == nil && exhausted(cfg.Dir); warned = true {
+		if !warned {
+			cfg.Log.Error("the disk is full; this node will start when there is room", "dir", cfg.Dir)
+		}
+		sleep(ctx, diskInterval)
+	}
+	return ctx.Err() == nil
+}
+
+// recoverFrom returns ErrRestart if another life can follow one that ended in cause.
 func recoverFrom(ctx context.Context, cfg Config, dir *identity.Dir, cause error) error {
 	id := dir.Identity()
 	switch {
@@ -64,18 +74,16 @@ func recoverFrom(ctx context.Context, cfg Config, dir *identity.Dir, cause error
 		if err := dir.Retire(errors.Is(cause, errTwin)); err != nil {
 			return fmt.Errorf("retire %v, because %w: %w", id.Node, cause, err)
 		}
-	case errors.Is(cause, syscall.ENOSPC) && !errors.Is(cause, errStuck):
-		cfg.Log.Error("the disk is full, so this node has stopped; it will start again when there is room", "reason", cause)
-		for room := (diskRoom{full: true}); room.full && sleep(ctx, time.Second); {
-			room = room.measured(dir.Path())
-		}
+	case errors.Is(cause, syscall.ENOSPC) || exhausted(cfg.Dir):
+		cfg.Log.Error("stopped for lack of room on the disk, and will start again", "reason", cause)
+		sleep(ctx, time.Second)
 	default:
 		return cause
 	}
-	if errors.Is(cause, errStuck) {
+	if ctx.Err() != nil {
 		return cause
 	}
-	return nil
+	return ErrRestart
 }
 
 // untrustworthy reports whether err shows that the store must never run again.
