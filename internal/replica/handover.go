@@ -60,15 +60,17 @@ func (r *Replica) Resign() bool {
 }
 
 // handOverToAny picks a successor: the one on node wish, or else the newest replica
-// of a range that is moving, or else one that differs by range.
+// of a range that is moving, or else one that differs by range. It passes over one
+// that has failed to win: reaching only this replica, it would depose it for ever.
 func (r *Replica) handOverToAny(wish ranges.NodeID) bool {
 	d := r.state.Desc
-	if wished, ok := d.On(wish); (ok && r.handOver(wished.ID)) || r.handOver(d.Move.Target) {
+	try := func(to ranges.ReplicaID) bool { return to != r.untaken && r.handOver(to) }
+	if wished, ok := d.On(wish); (ok && try(wished.ID)) || try(d.Move.Target) {
 		return true
 	}
 	followers := r.lead.followers
 	for i := range followers {
-		if r.handOver(followers[(uint64(i)+uint64(d.ID))%uint64(len(followers))].id) {
+		if try(followers[(uint64(i)+uint64(d.ID))%uint64(len(followers))].id) {
 			return true
 		}
 	}
@@ -110,6 +112,10 @@ func (r *Replica) driveHandover() {
 		r.enterPhase(draining)
 	}
 	if h.phase == draining && f.applied >= l.change && f.match == l.last && r.state.Applied == l.last {
+		if r.untaken != 0 {
+			r.noHandoverTil = r.node.Now().Add(handoverRest)
+		}
+		r.untaken = h.to
 		r.enterPhase(sent)
 		r.publishLease()
 		r.raft.TransferLeader(uint64(h.to))

@@ -31,6 +31,7 @@ func (r *Replica) bound() bool {
 // bind promises to follow the leader of term.
 func (r *Replica) bind(leader ranges.Replica, term ranges.Term) {
 	p := &r.promise
+	r.untaken = 0
 	if p.leader != leader.ID {
 		p.leader, p.node = leader.ID, r.node.Peers.Peer(leader.Node)
 	}

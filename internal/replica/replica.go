@@ -64,6 +64,7 @@ type Replica struct {
 
 	lead          *leadership // Nil unless this replica leads.
 	noHandoverTil clock.Time
+	untaken       ranges.ReplicaID // Was told to take over, and no leader has been heard since.
 	reads, writes callQueue
 
 	lease   atomic.Pointer[lease]

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -44,7 +45,7 @@ func TestDeliberateBugs(t *testing.T) {
 			if byScript == "" && bySeed == "" {
 				t.Fatalf("survived: nothing reported %s", broken)
 			}
-			t.Logf("\n%s\n%s", cmp.Or(byScript, "no script"), cmp.Or(bySeed, "no seed"))
+			t.Logf("caught by %s; %.150s", cmp.Or(byScript, "no script"), cmp.Or(bySeed, "no seed"))
 		})
 	}
 }
@@ -59,13 +60,17 @@ func catchingSeed(output string, broken []string) string {
 }
 
 func catchingScript(output string, broken []string) string {
+	var names []string
 	for _, failure := range strings.Split(output, "--- FAIL: TestScripts/")[1:] {
 		name, _, _ := strings.Cut(failure, " ")
-		if why := catchingSeed(failure, broken); why != "" || slices.Contains(broken, name) {
-			return "script " + name + ": " + cmp.Or(why, "wrong output")
+		if slices.Contains(broken, name) || catchingSeed(failure, broken) != "" {
+			names = append(names, name)
 		}
 	}
-	return ""
+	if len(names) > 3 {
+		return fmt.Sprintf("%d scripts", len(names))
+	}
+	return strings.Join(names, ", ")
 }
 
 // buildWith returns the test binary with a patch in it, and the promises and scripts that

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/wire"
 )
 
 // A fault is one way of hurting a node. Applying it returns the cure.
@@ -31,6 +32,7 @@ var allFaults = []fault{
 	{"mute", func(n *node) func() { return n.c.cutBetween([]*node{n}, n.someOthers(), false) }},
 	{"deafen", func(n *node) func() { return n.c.cutBetween(n.someOthers(), []*node{n}, false) }},
 	{"hide", hide},
+	{"muffle", muffle},
 }
 
 func crash(n *node) func() { n.stop(true); return n.start }
@@ -83,6 +85,20 @@ func shutDown(n *node) func() {
 		}
 		n.start()
 	}
+}
+
+// muffle loses one sort of message while beats go on arriving, as they do on a
+// connection of their own. The node then lags without anyone thinking it gone.
+func muffle(n *node) func() {
+	c := n.c
+	one := pick(c.dice, c.ledger.all).id
+	n.deafTo = oneOf(c.dice,
+		func(m *wire.Message) bool { return m.Kind != wire.KindBeat },
+		func(m *wire.Message) bool { return m.Range == one },
+		func(m *wire.Message) bool { return m.Range > one },
+		func(m *wire.Message) bool { return m.Raft.GetCommit() > 0 && len(m.Raft.GetEntries()) == 0 },
+	)
+	return func() { n.deafTo = nil }
 }
 
 func hide(n *node) func() {

@@ -74,7 +74,7 @@ func (n *network) send(from, to ranges.NodeID, m *wire.Message) {
 		return
 	}
 	l := &n.links[from][to]
-	if l.cuts > 0 || (c.noisy && c.chance(c.profile.loss)) {
+	if deafTo := c.node(to).deafTo; l.cuts > 0 || (c.noisy && (c.chance(c.profile.loss) || (deafTo != nil && deafTo(m)))) {
 		return
 	}
 	if c.noisy && c.chance(c.profile.repeat) {

@@ -33,7 +33,8 @@ type node struct {
 	slow    time.Duration // Added to all disk work.
 
 	full      bool
-	hidden    bool // Clients cannot reach it.
+	deafTo    func(*wire.Message) bool // In noisy times these messages do not reach it.
+	hidden    bool                     // Clients cannot reach it.
 	draining  bool
 	destroyed bool // It never comes back.
 }
@@ -100,6 +101,7 @@ func (n *node) start() {
 	if p.store, err = store.Open(cfg, p, p.log, p.engine); err != nil {
 		c.violated(Durable, "%v cannot start after an ordinary crash: %v", n.id, err)
 	}
+	c.checkNothingLost(p)
 	p.configure()
 	p.turn()
 	p.engine.flushUnasked()
@@ -131,7 +133,11 @@ func (n *node) stop(powerFails bool) {
 		n.files.Crash(c.Rand)
 		n.resetClock()
 	}
-	n.data = n.data.Crash(c.Rand)
+	if c.noisy {
+		n.data = n.data.Crash(c.Rand)
+	} else {
+		n.data = n.data.Crash(nil) // All that was not flushed, so that a script can count on it.
+	}
 }
 
 func (n *node) pause() {

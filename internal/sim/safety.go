@@ -51,6 +51,24 @@ func (p *process) Notify(e replica.Event) {
 	c.announce(m)
 }
 
+// checkNothingLost requires that a node wake with every replica that it has voted or
+// stored entries for, or else be about to apply the split that makes it.
+func (c *cluster) checkNothingLost(p *process) {
+	for _, r := range c.ledger.all {
+		g := p.log.Lookup(r.id)
+		if _, present := p.store.Status(r.id); present || g == nil || g.State().Removed {
+			continue
+		}
+		_, member := r.latest().Replica(g.State().Replica)
+		if member && !slices.ContainsFunc(p.store.Ranges(), func(id ranges.RangeID) bool {
+			whole, _ := p.store.Status(id)
+			return whole.Applied < whole.Commit && holds(whole.Desc, firstKey(r.latest()))
+		}) {
+			c.violated(Durable, "%v wakes with a log for %v, but without its data", p.id, r.latest())
+		}
+	}
+}
+
 // checkElected judges an election. Votes can arrive after a later term has begun;
 // a leader that they elect can do nothing, so it need not be up to date.
 func (c *cluster) checkElected(p *process, r *rangeLedger, e replica.Event) {
