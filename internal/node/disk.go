@@ -47,5 +47,12 @@ func (r diskRoom) measured(dir string) diskRoom {
 	if unix.Statfs(dir, &fs) != nil {
 		return r
 	}
-	return r.with(int64(fs.Bavail)*int64(fs.Bsize), int64(fs.Blocks)*int64(fs.Bsize))
+	return r.with(usable(&fs))
+}
+
+// usable leaves out the blocks that are reserved for root, as df does. Counted
+// in the total, a large reserve makes an empty disk look nearly full.
+func usable(fs *unix.Statfs_t) (free, total int64) {
+	used := fs.Blocks - fs.Bfree
+	return int64(fs.Bavail) * int64(fs.Bsize), int64(used+fs.Bavail) * int64(fs.Bsize)
 }

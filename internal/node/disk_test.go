@@ -1,0 +1,15 @@
+package node
+
+import (
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestBlocksReservedForRootDoNotMakeADiskNearlyFull(t *testing.T) {
+	const gib = 1 << 30 / 4096
+	fs := unix.Statfs_t{Bsize: 4096, Blocks: 252 * gib, Bfree: 219 * gib, Bavail: 11 * gib}
+	if room := (diskRoom{}).with(usable(&fs)); room.spare() <= 0 {
+		t.Errorf("with 11 GiB of 44 free, the room to spare is %d", room.spare())
+	}
+}
