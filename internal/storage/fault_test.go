@@ -36,6 +36,19 @@ type crash struct {
 	stages  int
 }
 
+// linksUnder keeps a link apart from a CrashClone. MemFS.Link takes one read lock
+// twice, and deadlocks with a clone that starts in between.
+type linksUnder struct {
+	vfs.FS
+	mu *sync.Mutex
+}
+
+func (fs linksUnder) Link(oldname, newname string) error {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	return fs.FS.Link(oldname, newname)
+}
+
 // TestCrashKeepsAPrefix cuts the power just before syncs, in the middle of
 // flushes, compactions and ingestions, and keeps some of what was not synced.
 func TestCrashKeepsAPrefix(t *testing.T) {
@@ -47,7 +60,7 @@ func TestCrashKeepsAPrefix(t *testing.T) {
 		crashes []crash
 		luck    = rand.New(rand.NewPCG(1, 1))
 	)
-	db := open(t, hooked(fs, func(op errorfs.Op) error {
+	db := open(t, hooked(linksUnder{fs, &mu}, func(op errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
 		if db := running.Load(); db != nil && isSync(op) && luck.IntN(8) == 0 && len(crashes) < 60 {
