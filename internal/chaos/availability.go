@@ -19,7 +19,7 @@ const (
 	refuseWithin = 5 * time.Second
 )
 
-// A probe is one client that keeps asking for one key, a request at a time.
+// A probe is the attempts on one key through one door.
 type probe struct {
 	key      string
 	door     slot // The node whose Redis door it uses; noSlot for the Go client.
@@ -49,12 +49,20 @@ type availability struct {
 	hopeless int           // Attempts that had to be refused.
 }
 
-func (a *availability) check(p *probe) (found []Violation) {
-	line, first := a.trace.lineage(p.key), 0
-	for i, at := range p.attempts {
+func (a *availability) checkRefusals(p *probe) (found []Violation) {
+	line := a.trace.lineage(p.key)
+	for _, at := range p.attempts {
 		if v, bad := a.checkRefusal(p, line, at); bad {
 			found = append(found, v)
 		}
+	}
+	return found
+}
+
+// check takes a probe that kept asking, a request at a time.
+func (a *availability) check(p *probe) []Violation {
+	line, first, found := a.trace.lineage(p.key), 0, a.checkRefusals(p)
+	for i, at := range p.attempts {
 		if at.outcome != history.Answered && i < len(p.attempts)-1 {
 			continue
 		}
@@ -118,7 +126,8 @@ func (a *availability) checkRefusal(p *probe, line []version, at attempt) (v Vio
 	}
 	a.hopeless++
 	// What is sent to a node that says nothing may be waiting there still.
-	mute := p.door != noSlot || len(s.where(func(c condition) bool { return c.paused || c.stalled })) > 0
+	mute := len(s.where(func(c condition) bool { return c.paused || c.stalled })) > 0 ||
+		(p.door != noSlot && !s.linkedToAll(p.door, s.where(func(c condition) bool { return c.member })))
 	var what string
 	switch {
 	case end-at.call > refuseWithin && !mute:

@@ -226,6 +226,9 @@ func (r *run) judge(ops []history.Op) []history.Finding {
 	for _, p := range r.load.probes {
 		r.record(a.check(p)...)
 	}
+	for _, p := range r.load.knocks {
+		r.record(a.checkRefusals(p)...)
+	}
 	r.result.LongestSilenceDespiteMajority, r.result.HopelessRequests = a.longest, a.hopeless
 	r.result.DirectReads = len(r.load.served)
 	r.trace.count(&r.result)

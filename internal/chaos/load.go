@@ -15,9 +15,10 @@ import (
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-// There are three kinds of key, interleaved so that every range has some.
+// There are four kinds of key, interleaved so that every range has some.
 // Registers are fought over. Receipts are written once, so that the loss of any
-// acknowledged write stays visible. Counters belong to one probe each.
+// acknowledged write stays visible. Counters belong to one probe each, and
+// knockers take the writes that ask whether a range refuses as it should.
 const (
 	registers    = 256
 	probeSpacing = 4
@@ -27,12 +28,14 @@ const (
 	maxPerKey     = 4 // In flight; more would only slow the checker down.
 
 	probeInterval  = 250 * time.Millisecond
+	knockInterval  = 50 * time.Millisecond
 	requestTimeout = 8 * time.Second
 	goClients      = 3 // Each has stale routes of its own.
 )
 
 func register(i int) string     { return fmt.Sprintf("k%03d", i) }
 func counter(i int) string      { return register(i) + "#" }
+func knocker(i int) string      { return register(i) + "!" }
 func receipt(i, n int) string   { return fmt.Sprintf("%s/%d", register(i), n) }
 func isReceipt(key string) bool { return strings.Contains(key, "/") }
 
@@ -64,6 +67,7 @@ type load struct {
 		lastSeen atomic.Pointer[string]
 	}
 	probes []*probe
+	knocks []*probe    // Their attempts overlap, and are added under mu.
 	final  *history.Op // A scan of everything, after all else.
 
 	mu     sync.Mutex
@@ -88,12 +92,9 @@ func startLoad(ctx context.Context, w *world, rng *rand.Rand) (*load, error) {
 		l.tasks.Go(func() { l.readDirectly(running, i) })
 	}
 	for i := range registers / probeSpacing {
-		p, through := &probe{key: counter(i * probeSpacing), door: noSlot}, door(l.native[i%goClients])
-		if i%2 == 1 {
-			p.door = slot(i % slots)
-			through = l.redis[p.door]
-		}
-		l.probes = append(l.probes, p)
+		at, through := l.doorOf(i)
+		p := &probe{key: counter(i * probeSpacing), door: at}
+		l.probes, l.knocks = append(l.probes, p), append(l.knocks, &probe{key: knocker(i * probeSpacing), door: at})
 		l.tasks.Go(func() {
 			for sleep(running, probeInterval/2+rand.N(probeInterval)) {
 				l.ask(ctx, p, through)
@@ -105,7 +106,20 @@ func startLoad(ctx context.Context, w *world, rng *rand.Rand) (*load, error) {
 			l.burst(ctx, rng, n)
 		}
 	})
+	l.tasks.Go(func() {
+		for n := 0; sleep(running, knockInterval); n++ {
+			l.tasks.Go(func() { l.knock(ctx, n) })
+		}
+	})
 	return l, nil
+}
+
+// doorOf deals the doors out to the probes.
+func (l *load) doorOf(i int) (slot, door) {
+	if i%2 == 0 {
+		return noSlot, l.native[i%goClients]
+	}
+	return slot(i % slots), l.redis[i%slots]
 }
 
 func (l *load) stop() {
@@ -156,6 +170,20 @@ func (l *load) ask(ctx context.Context, p *probe, d door) {
 			return
 		}
 	}
+}
+
+// knock makes a write that waits for no other. When a range loses its majority,
+// its probes are mostly left waiting on requests from before, which prove nothing.
+func (l *load) knock(ctx context.Context, n int) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	i := n % len(l.knocks)
+	p, op := l.knocks[i], history.Op{Kind: wire.Put, Key: l.knocks[i].key, Value: fmt.Sprint("n", n)}
+	_, through := l.doorOf(i)
+	err := l.send(ctx, through, &op)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	p.attempts = append(p.attempts, attempt{op.Call, op.Return, op.Outcome, err})
 }
 
 var mix = []wire.Op{
