@@ -39,8 +39,10 @@ const (
 	// requests while it marks, and that should be well under 1% of the time.
 	collectEvery = 20 * time.Second
 
-	// A node is idle when it has allocated next to nothing for idleAfter.
+	// A node is idle when it has allocated next to nothing for idleAfter. A
+	// burst, such as a scrape of its metrics, does not count as work.
 	idleBytesPerS = 1 << 20
+	idleBurst     = 4 << 20
 	idleAfter     = 5 * time.Second
 	idlePercent   = 25
 )
@@ -51,6 +53,7 @@ type heapPacer struct {
 	maxHeadroom float64
 	percent     int           // As GOGC.
 	bytesPerS   float64       // Rises at once, and falls slowly.
+	burst       float64       // Recent bytes beyond the idle rate.
 	quiet       time.Duration // How long it has been idle.
 }
 
@@ -59,8 +62,9 @@ type heapPacer struct {
 func (p *heapPacer) step(allocated, live uint64) (percent int, release bool) {
 	rate := float64(allocated) / heapInterval.Seconds()
 	p.bytesPerS = max(rate, p.bytesPerS*0.99)
-	if p.quiet += heapInterval; rate > idleBytesPerS {
-		p.quiet = 0
+	p.burst = max(0, p.burst+(rate-idleBytesPerS)*heapInterval.Seconds())
+	if p.quiet += heapInterval; p.burst > idleBurst {
+		p.quiet, p.burst = 0, idleBurst
 	}
 	if p.quiet >= idleAfter {
 		release = p.percent != idlePercent

@@ -103,8 +103,12 @@ func TestHeapPacerGivesRoomUnderLoadAndTakesItBackOnce(t *testing.T) {
 		t.Errorf("under load, GOGC is %d", percent)
 	}
 	releases := 0
-	for range time.Minute / heapInterval {
-		if _, release := p.step(1000, 128<<20); release {
+	for i := range time.Minute / heapInterval {
+		allocated := uint64(1000)
+		if i%40 == 0 {
+			allocated = 1 << 20 // A scrape of the metrics, which is no load.
+		}
+		if _, release := p.step(allocated, 128<<20); release {
 			releases++
 		}
 	}
