@@ -30,9 +30,13 @@ const (
 
 var phaseLimit = [...]time.Duration{preparing: time.Second, draining: 150 * time.Millisecond, sent: 250 * time.Millisecond}
 
-// handoverRest is how long a replica leaves off after a handover that failed, so
-// that a successor that never takes over cannot keep the range from working.
-const handoverRest = 3 * time.Second
+// How long a replica leaves off after a handover that failed, so that a successor
+// that never takes over cannot keep the range from working. One that failed early
+// cost little, and a leader whose disk is full must soon try another.
+const (
+	handoverRest      = 3 * time.Second
+	earlyHandoverRest = time.Second
+)
 
 // TransferLeader starts to hand the leadership to the replica on node to.
 func (r *Replica) TransferLeader(to ranges.NodeID) error {
@@ -123,11 +127,12 @@ func (r *Replica) driveHandover() {
 	if !r.due(h.deadline) {
 		return
 	}
-	r.noHandoverTil = r.node.Now().Add(handoverRest)
 	if h.phase == sent {
+		r.noHandoverTil = r.node.Now().Add(handoverRest)
 		r.stepDown()
 		r.election.at = r.node.Now()
 	} else {
+		r.noHandoverTil = r.node.Now().Add(earlyHandoverRest)
 		*h = handover{}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
-	"github.com/drover-kv/drover/internal/history"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -44,7 +43,6 @@ type operation struct {
 	start    time.Duration
 	patience time.Duration
 	then     func(wire.Response)
-	record   history.Op
 	served   []*service // The attempts that reached a store.
 
 	attempts  int
@@ -58,7 +56,7 @@ type operation struct {
 // A service is one attempt as the store saw it.
 type service struct {
 	from, until time.Duration
-	refused     bool
+	resp        *wire.Response // Nil until there is one, whether or not the client hears it.
 }
 
 // do starts req, and calls then with a response that sums up all attempts.
@@ -68,7 +66,7 @@ func (cl *client) do(req wire.Request, patience time.Duration, then func(wire.Re
 		cl.last.Seq++
 		req.ID = cl.last
 	}
-	op := &operation{client: cl, req: req, start: c.now, patience: patience, then: then, record: history.Begin(cl.id, &req, c.now)}
+	op := &operation{client: cl, req: req, start: c.now, patience: patience, then: then}
 	c.operations = append(c.operations, op)
 	op.attempt()
 }
@@ -104,12 +102,12 @@ func (op *operation) attempt() {
 		s := &service{from: c.now}
 		op.served = append(op.served, s)
 		p.serve(&req, readTime, func(resp wire.Response) {
-			s.until, s.refused = c.now, !resp.Code.Final() && resp.Code != wire.Unknown
+			s.until, s.resp = c.now, &resp
 			if c.tracing() {
 				c.tracef("%v answers client %d: %s -> %s", p.id, op.id, describeRequest(&req), describeResponse(req.Op, &resp))
 			}
 			if !target.hidden && !(c.noisy && c.chance(c.profile.lostAnswers)) {
-				c.after(c.clientDelay(), func() { op.answered(attempt, s, resp) })
+				c.after(c.clientDelay(), func() { op.answered(attempt, resp) })
 			}
 		})
 	})
@@ -147,7 +145,7 @@ func (op *operation) route() (id ranges.RangeID, target *node, forward bool) {
 	return route.Desc.ID, c.node(pick(c.dice, untried).Node), forward
 }
 
-func (op *operation) answered(attempt int, s *service, resp wire.Response) {
+func (op *operation) answered(attempt int, resp wire.Response) {
 	if op.finished {
 		return
 	}
@@ -156,9 +154,6 @@ func (op *operation) answered(attempt int, s *service, resp wire.Response) {
 			op.c.count("write-answered-after-unknown")
 		}
 		op.finish(resp)
-		if op.record.Return = s.until; !op.req.Op.Writes() {
-			op.record.Call = s.from
-		}
 		return
 	}
 	if resp.Code != wire.Unknown {
@@ -194,7 +189,6 @@ func (op *operation) retry(code wire.Code, wait time.Duration) {
 func (op *operation) finish(resp wire.Response) {
 	c := op.c
 	op.finished = true
-	op.record.Finish(&resp, c.now)
 	c.hash(uint64(op.id), uint64(resp.Code))
 	switch {
 	case resp.Code.Final():

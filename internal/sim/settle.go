@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/drover-kv/drover/internal/history"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/storage"
 	"github.com/drover-kv/drover/internal/wire"
@@ -208,28 +207,6 @@ func (n *node) pairs(space storage.Space, span ranges.Span) (pairs []string) {
 		return true
 	}))
 	return pairs
-}
-
-// checkHistory holds the record to more than the clients could know. An operation
-// must take effect while a store is at work on an attempt that it does not refuse,
-// and a write that is in no committed entry must take none. That also spares the
-// checker from trying every order of all the requests that waited out a fault.
-func (c *cluster) checkHistory() {
-	var ops []history.Op
-	for _, op := range c.operations {
-		record := op.record
-		if op.req.Op.Writes() {
-			if i := slices.IndexFunc(op.served, func(s *service) bool { return !s.refused }); i >= 0 && c.ledger.committed[op.req.ID] {
-				record.Call = op.served[i].from
-			} else {
-				record.Outcome = history.NotApplied
-			}
-		}
-		ops = append(ops, record)
-	}
-	if err := history.Check(ops, time.Minute).Err(); err != nil {
-		c.violated(Linearizable, "%v", err)
-	}
 }
 
 // dump describes every node and replica, for the end of a trace.

@@ -53,7 +53,7 @@ func (p *process) OfferSnapshot(o wire.Offer) {
 		t.hangUp(p, errBroken)
 		return
 	}
-	contact := p.store.Contact(o)
+	contact, _ := p.store.Contact(o)
 	t.watch(p, contact, contact)
 	t.hop(t.receiver, t.admit)
 }
@@ -90,9 +90,10 @@ func (t *transfer) watch(end *process, proven, last wire.Epoch) {
 		if (end == t.sender && t.ended) || (end == t.receiver && (!t.admitted || t.received)) {
 			return
 		}
-		silence, now := t.c.now-t.heardAt, end.store.Contact(t.offer)
+		now, there := end.store.Contact(t.offer)
+		silence := t.c.now - t.heardAt
 		heard := silence < watchPeriod
-		if silence >= transferPatience || (!heard && (now == 0 || (proven != 0 && now != proven))) {
+		if silence >= transferPatience || (!heard && (!there || (proven != 0 && now != proven))) {
 			t.hangUp(end, errBroken)
 			return
 		}
@@ -107,7 +108,7 @@ func (t *transfer) admit() {
 	err := t.receiver.store.Admit(t.offer)
 	if err == nil {
 		t.admitted = true
-		contact := t.receiver.store.Contact(t.offer)
+		contact, _ := t.receiver.store.Contact(t.offer)
 		t.watch(t.receiver, contact, contact)
 		t.reached("admitted", t.receiver)
 		t.hop(t.sender, t.open)

@@ -175,19 +175,17 @@ func (s *Store) Install(o wire.Offer, home storage.Home, records []storage.Recor
 	return nil
 }
 
-// Contact returns the epoch in which the node at the other end of o supports this
-// one, or zero if it does not or is a sender whose disk has stopped. A transfer that
-// is silent while this falls to zero or changes should end: until it does, its
-// receiver applies nothing and takes no other snapshot, and a majority may need it.
-func (s *Store) Contact(o wire.Offer) wire.Epoch {
+// Contact reports whether the node at the other end of o is there, and if it is the
+// sender, whether its disk moves. The epoch changes if it has been away. A transfer
+// that is silent through either should end: until it does, its receiver applies
+// nothing and takes no other snapshot, and a majority may need it.
+func (s *Store) Contact(o wire.Offer) (epoch wire.Epoch, there bool) {
 	if o.To.Node == s.node.ID {
-		if sender := s.node.Peers.Peer(o.From.Node); sender.Fit() {
-			return sender.Epoch()
-		}
-	} else if receiver := s.node.Peers.Peer(o.To.Node); receiver.Live() {
-		return receiver.Epoch()
+		sender := s.node.Peers.Peer(o.From.Node)
+		return sender.Given(), sender.Fit()
 	}
-	return 0
+	receiver := s.node.Peers.Peer(o.To.Node)
+	return receiver.Epoch(), receiver.Live()
 }
 
 // sender returns the replica that made offer o, if it is still here.

@@ -246,7 +246,7 @@ func (p *peer) Install(o wire.Offer, home storage.Home, _ []storage.Record) erro
 	return nil
 }
 
-func (p *peer) Contact(wire.Offer) wire.Epoch { return wire.Epoch(1 + p.lapses.Load()) }
+func (p *peer) Contact(wire.Offer) (wire.Epoch, bool) { return wire.Epoch(1 + p.lapses.Load()), true }
 
 func (p *peer) Release(o wire.Offer) {
 	if !p.admitted[o.Desc.ID] {

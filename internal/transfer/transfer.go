@@ -50,7 +50,7 @@ type Store interface {
 	Install(o wire.Offer, home storage.Home, records []storage.Record) error
 	Release(o wire.Offer)
 
-	Contact(o wire.Offer) wire.Epoch
+	Contact(o wire.Offer) (epoch wire.Epoch, there bool)
 }
 
 // Config connects transfers to the rest of a node.

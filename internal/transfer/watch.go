@@ -22,10 +22,11 @@ func (t *Transfers) watch(l *link, o wire.Offer) (stop func()) {
 		var proven, last wire.Epoch
 		for heard := true; ; heard = l.heard.Swap(false) {
 			var now wire.Epoch
-			if t.onLoop(func(s Store) { now = s.Contact(o) }) != nil || ctx.Err() != nil {
+			var there bool
+			if t.onLoop(func(s Store) { now, there = s.Contact(o) }) != nil || ctx.Err() != nil {
 				return
 			}
-			if !heard && (now == 0 || (proven != 0 && now != proven)) {
+			if !heard && (!there || (proven != 0 && now != proven)) {
 				l.conn.Close()
 				return
 			}
