@@ -31,6 +31,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/drover-kv/drover/internal/certs"
 	"github.com/drover-kv/drover/internal/router"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -72,7 +73,19 @@ type Pair struct{ Key, Value []byte }
 // An Option changes how Dial connects.
 type Option func(*options)
 
-type options struct{ tls *tls.Config }
+type options struct {
+	tls *tls.Config
+	err error
+}
+
+// WithCerts connects with TLS, as the holder of a directory that `drover certs
+// client` made. Later connections pick up renewed files. An empty dir means no TLS.
+func WithCerts(dir string) Option {
+	return func(o *options) {
+		keys, err := certs.Open(dir, nil)
+		o.tls, o.err = keys.Dialing(), err
+	}
+}
 
 // WithTLS connects with TLS. The configuration needs the cluster's CA in RootCAs
 // and the client's own certificate in Certificates.
@@ -89,6 +102,9 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 	var o options
 	for _, opt := range opts {
 		opt(&o)
+	}
+	if o.err != nil {
+		return nil, o.err
 	}
 	r := router.New(router.Config{Seeds: addrs, TLS: o.tls})
 	if err := r.Connect(ctx); err != nil {

@@ -102,6 +102,7 @@ func specFlags(flags *pflag.FlagSet, spec *bench.Spec) {
 	timingFlags(flags, &spec.Timing)
 	flags.StringVar(&spec.Dir, "dir", "", "an empty `directory` for logs, figures and the nodes' data (default: a temporary one)")
 	flags.StringVar(&spec.Binary, "binary", "", "the `program` that the nodes run (default: this one)")
+	flags.BoolVar(&spec.TLS, "tls", false, "secure every connection, with certificates that are made in --dir")
 	flags.BoolVar(&spec.Profile, "profile", false, "save CPU profiles of the nodes and of the load into --dir")
 }
 

@@ -31,7 +31,7 @@ func remoteCommand(cmd *cobra.Command, run func(context.Context, bench.Remote) (
 			return err
 		}
 		progress := bench.NewProgress(os.Stderr)
-		remote := bench.Remote{Admin: admin, Router: router.New(router.Config{Seeds: addrs}), Show: progress.Show}
+		remote := bench.Remote{Admin: admin, Router: router.New(router.Config{Seeds: addrs, TLS: t.tls}), Show: progress.Show}
 		defer remote.Router.Close()
 		report, err := run(cmd.Context(), remote)
 		if progress.Close(); report == nil {

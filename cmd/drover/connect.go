@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/drover-kv/drover/internal/api"
+	"github.com/drover-kv/drover/internal/certs"
 	"github.com/drover-kv/drover/internal/local"
 	"github.com/drover-kv/drover/internal/transport"
 )
@@ -24,17 +26,27 @@ const (
 )
 
 // A target is the cluster that a command talks to.
-type target struct{ addrs []string }
+type target struct {
+	addrs []string
+	certs string
+	tls   *tls.Config // Set by addresses.
+}
 
 // targetFlags adds the flags that say where the cluster is.
 func targetFlags(cmd *cobra.Command) *target {
 	t := new(target)
 	cmd.Flags().StringSliceVar(&t.addrs, "addr", nil, "the --listen `addresses` of some nodes (default: the cluster of drover up)")
+	cmd.Flags().StringVar(&t.certs, "certs", "", "your `directory` from drover certs client, if the cluster uses TLS")
 	return t
 }
 
-// addresses returns the nodes to try, or an error if one is no address.
+// addresses checks the flags, and returns the nodes to try.
 func (t *target) addresses() ([]string, error) {
+	keys, err := certs.Open(t.certs, nil)
+	if err != nil {
+		return nil, fmt.Errorf("--certs: %w", err)
+	}
+	t.tls = keys.Dialing()
 	if len(t.addrs) == 0 {
 		return local.FixedAddrs(3), nil
 	}
@@ -53,7 +65,7 @@ func (t *target) admin() (*api.Client, error) {
 		return nil, err
 	}
 	return api.NewClient(addrs, func(ctx context.Context, addr string) (net.Conn, error) {
-		return transport.DialControl(ctx, addr, nil)
+		return transport.DialControl(ctx, addr, t.tls)
 	}), nil
 }
 
@@ -106,6 +118,10 @@ func change(ctx context.Context, c api.Cluster, doing string, do func() error) e
 }
 
 func unreachable(err error) error {
+	// The router reports each node's failure as text, so there is no type to test.
+	if strings.Contains(err.Error(), "certificate") {
+		return fmt.Errorf("%w; check --certs, which needs a directory from this cluster's `drover certs client`", err)
+	}
 	return fmt.Errorf("no node answers (%s); start a cluster with `drover up`, or give --addr", strings.TrimPrefix(err.Error(), "drover: "))
 }
 

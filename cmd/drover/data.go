@@ -28,7 +28,7 @@ func dataCommand(cmd *cobra.Command, run func(context.Context, *client.Client, [
 		if err != nil {
 			return err
 		}
-		c, err := client.Dial(cmd.Context(), addrs)
+		c, err := client.Dial(cmd.Context(), addrs, client.WithTLS(t.tls))
 		if err != nil {
 			return unreachable(err)
 		}

@@ -102,6 +102,16 @@ func argCount(counts ...int) cobra.PositionalArgs {
 	}
 }
 
+// argsAtLeast accepts that many arguments or more.
+func argsAtLeast(count int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error { return argCount(max(count, len(args)))(cmd, args) }
+}
+
+// offer gives the shell a flag's values to complete.
+func offer(cmd *cobra.Command, flag string, values ...string) {
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc(flag, cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp)))
+}
+
 func version() string {
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
 		return info.Main.Version

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/drover-kv/drover/internal/api"
+	"github.com/drover-kv/drover/internal/certs"
 	"github.com/drover-kv/drover/internal/local"
 	"github.com/drover-kv/drover/internal/node"
 )
@@ -20,11 +21,11 @@ func init() { register(nodeCommand(), initCommand()) }
 
 func nodeCommand() *cobra.Command {
 	var (
-		cfg           node.Config
-		memory        = sizeFlag(4 << 30)
-		reads         string
-		level         slog.Level
-		exitWithStdin bool
+		cfg             node.Config
+		memory          = sizeFlag(4 << 30)
+		reads, certsDir string
+		level           slog.Level
+		exitWithStdin   bool
 	)
 	cmd := &cobra.Command{
 		Use:     "node --dir D [--join H:P,...]",
@@ -35,10 +36,10 @@ func nodeCommand() *cobra.Command {
 Start every node alike, with the same --join list. A new cluster then needs
 "drover init", once. A node added later joins by itself and takes its share.
 SIGTERM or Ctrl-C hands over the node's leaderships, and then it exits.`,
-		Example: "  drover node --dir /var/lib/drover --listen 10.0.0.4:7400 --insecure \\\n" +
+		Example: "  drover node --dir /var/lib/drover --listen 10.0.0.4:7400 --certs /etc/drover/certs \\\n" +
 			"    --join 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400",
 		Args: argCount(0),
-		RunE: func(cmd *cobra.Command, _ []string) error {
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if reads != "lease" && reads != "quorum" {
 				return usageError(cmd, fmt.Errorf("--reads must be lease or quorum, not %q", reads))
 			}
@@ -53,6 +54,9 @@ SIGTERM or Ctrl-C hands over the node's leaderships, and then it exits.`,
 			}
 			cfg.Memory, cfg.QuorumReads = int64(memory), reads == "quorum"
 			cfg.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
+			if cfg.Keys, err = certs.Open(certsDir, cfg.Log); err != nil {
+				return fmt.Errorf("--certs: %w", err)
+			}
 			return runNode(cmd.Context(), cfg)
 		},
 	}
@@ -67,10 +71,13 @@ SIGTERM or Ctrl-C hands over the node's leaderships, and then it exits.`,
 	f.StringVar(&cfg.Zone, "zone", "", "the rack or `zone`; a range's replicas are kept in different ones")
 	f.Var(&memory, "memory", "how much memory to use")
 	f.StringVar(&reads, "reads", "lease", "lease, or quorum: slower, but assumes nothing about clocks")
+	offer(cmd, "reads", "lease", "quorum")
+	f.StringVar(&certsDir, "certs", "", "this node's `directory` from drover certs node; every port then uses TLS")
 	f.BoolVar(&cfg.Insecure, "insecure", false, "allow addresses beyond loopback without TLS: anyone who reaches them has full control")
 	f.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	f.BoolVar(&exitWithStdin, "exit-with-stdin", false, "exit at once when standard input closes, so as not to outlive a parent")
 	_ = f.MarkHidden("exit-with-stdin") // Fails only for a flag that does not exist.
+	cmd.MarkFlagsMutuallyExclusive("certs", "insecure")
 	return cmd
 }
 

@@ -41,6 +41,7 @@ Run again, it has its data. Run again with more nodes, it grows.`,
 	cmd.Flags().IntVar(&opts.Nodes, "nodes", 3, "how many nodes to run; all that --dir already holds run too")
 	cmd.Flags().StringVar(&opts.Dir, "dir", "drover-data", "the `directory` for the nodes' data and logs")
 	cmd.Flags().StringSliceVar(&opts.Zones, "zones", nil, "`zones` to deal to the nodes in turn")
+	cmd.Flags().BoolVar(&opts.TLS, "tls", false, "secure every port, with certificates that are made in --dir")
 	cmd.Flags().BoolVar(&freePorts, "free-ports", false, "use any free ports, so as to run beside another cluster")
 	return cmd
 }
@@ -95,14 +96,21 @@ func startSettled(ctx context.Context, opts local.Options) (*local.Cluster, erro
 
 func printUp(c *local.Cluster, fixedPorts bool) {
 	fmt.Printf("Drover is up, with its data and logs in %s.\n\n", c.Dir())
-	t := newTable(os.Stdout, "NODE", "PID", "ADDRESS", "REDIS", "HTTP", "LOG")
+	t := newTable(os.Stdout, "NODE", "PID", "ADDRESS", "REDIS", "DASHBOARD", "LOG")
 	for _, n := range c.Nodes() {
-		t.row(n.ID(), n.PID(), n.Listen, n.RESP, "http://"+n.HTTP, filepath.Base(n.LogFile))
+		t.row(n.ID(), n.PID(), n.Listen, n.RESP, n.URL(), filepath.Base(n.LogFile))
 	}
 	t.Flush()
 	fmt.Println("\nIn another terminal, try:")
 	if !fixedPorts {
 		fmt.Printf("  export DROVER_ADDR=%s\n", c.Node(0).Listen)
 	}
-	fmt.Printf("  drover put greeting hello\n  redis-cli -u redis://%s get greeting\n  drover status\n\nCtrl-C stops it.\n", c.Node(0).RESP)
+	redis := "redis-cli -u redis://" + c.Node(0).RESP
+	if dir := c.AdminCerts(); dir != "" {
+		fmt.Printf("  export DROVER_CERTS=%s\n", dir)
+		fmt.Printf("  drover certs password me --role read-only --ca %s    # for the dashboard\n", c.AuthorityDir())
+		redis += " --tls --cacert $DROVER_CERTS/ca.crt --cert $DROVER_CERTS/tls.crt --key $DROVER_CERTS/tls.key"
+	}
+	fmt.Printf("  drover put greeting hello\n  %s get greeting\n  drover status\n\n", redis)
+	fmt.Printf("The dashboard is at %s. Ctrl-C stops the cluster.\n", c.Node(0).URL())
 }

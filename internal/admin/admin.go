@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/drover-kv/drover/internal/api"
+	"github.com/drover-kv/drover/internal/certs"
 )
 
 // Config is what a node shows over HTTP.
@@ -24,24 +25,26 @@ type Config struct {
 	// Ready returns nil if the node should be sent requests, or else why not.
 	Ready   func() error
 	Metrics prometheus.Gatherer
+	// Keys decide who may do what. Without them, anyone may do anything.
+	Keys *certs.Keyring
 }
 
-// Handler routes every public path.
+// Handler routes every public path. Only the health checks are open to all.
 func Handler(cfg Config) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle(api.Prefix, cfg.API)
-	mux.Handle("GET /metrics", promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	mux.Handle("GET /healthz", check(func() error { return nil }))
 	mux.Handle("GET /readyz", check(cfg.Ready))
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintln(w, "Drover: see /api/status, /api/ranges, /metrics, /healthz, /readyz and /debug/pprof/.")
-	})
-	// Without this, any page open in an operator's browser could post to the API.
-	return http.NewCrossOriginProtection().Handler(mux)
+	route := func(pattern string, least certs.Role, h http.Handler) {
+		mux.Handle(pattern, Require(cfg.Keys, least, h))
+	}
+	route("GET /metrics", certs.ReadOnly, promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
+	route("GET "+api.Prefix, certs.ReadOnly, cfg.API)
+	route(api.Prefix, certs.Admin, cfg.API)
+	route("/debug/pprof/", certs.Admin, http.HandlerFunc(pprof.Index))
+	route("/debug/pprof/profile", certs.Admin, http.HandlerFunc(pprof.Profile))
+	route("/debug/pprof/symbol", certs.Admin, http.HandlerFunc(pprof.Symbol))
+	route("/debug/pprof/trace", certs.Admin, http.HandlerFunc(pprof.Trace))
+	return distrustBrowsers(mux)
 }
 
 // check also names the process, so that whoever started it can tell it from
@@ -62,7 +65,9 @@ func check(test func() error) http.HandlerFunc {
 func NewServer(handler http.Handler, log *slog.Logger) *http.Server {
 	return &http.Server{
 		Handler:           handler,
+		ConnContext:       withConn,
 		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       time.Minute,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    64 << 10,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),

@@ -27,11 +27,7 @@ const (
 )
 
 func fetch(ctx context.Context, n *local.Node, path string) ([]byte, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.HTTP+path, nil)
-	if err != nil {
-		return nil, err
-	}
-	resp, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(req)
+	resp, err := n.Get(ctx, path)
 	if err != nil {
 		return nil, err
 	}

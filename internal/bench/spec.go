@@ -30,6 +30,7 @@ type Spec struct {
 	Dir       string // Takes the logs, the series, and the nodes' data while they run.
 	Binary    string // Empty for this program.
 	NodeFlags []string
+	TLS       bool
 	Profile   bool // Save CPU profiles. Taking them costs a little latency.
 }
 

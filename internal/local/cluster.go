@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/drover-kv/drover/internal/certs"
 	"github.com/drover-kv/drover/internal/ranges"
 )
 
@@ -33,6 +34,9 @@ type Options struct {
 
 	// FixedPorts puts the nodes on DefaultAddr and the ports after it.
 	FixedPorts bool
+
+	// TLS secures every port, with certificates that are made in Dir.
+	TLS bool
 
 	Zones []string // Dealt to the nodes in turn.
 	Flags []string // More flags for every node.
@@ -51,6 +55,9 @@ type Options struct {
 type Cluster struct {
 	opts      Options
 	temporary bool
+
+	nodeCerts, adminCerts string // Empty without TLS.
+	keys                  *certs.Keyring
 
 	mu    sync.Mutex
 	nodes []*Node
@@ -85,6 +92,11 @@ func New(opts Options) (c *Cluster, err error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if opts.TLS {
+		if err := c.secure(); err != nil {
+			return nil, errors.Join(err, c.Close())
+		}
 	}
 	if opts.Nodes == 0 {
 		c.opts.Nodes = 3
@@ -198,7 +210,7 @@ func (c *Cluster) Run(ctx context.Context, args ...string) (string, error) {
 func (c *Cluster) run(ctx context.Context, addrs, args []string) (string, error) {
 	var stdout, stderr bytes.Buffer
 	cmd := exec.CommandContext(ctx, c.opts.Binary, args...)
-	cmd.Env = append(append(os.Environ(), c.opts.Env...), "DROVER_ADDR="+strings.Join(addrs, ","))
+	cmd.Env = append(append(os.Environ(), c.opts.Env...), "DROVER_ADDR="+strings.Join(addrs, ","), "DROVER_CERTS="+c.adminCerts)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	if err := cmd.Run(); err != nil {
 		return stdout.String(), fmt.Errorf("%s: %s (%w)", args[0], strings.TrimSpace(stderr.String()), err)

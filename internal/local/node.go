@@ -51,7 +51,8 @@ func (n *Node) ID() ranges.NodeID {
 // Start starts the process, and does not wait for it to serve.
 func (n *Node) Start() error {
 	cmd := exec.Command(n.cluster.opts.Binary, n.args()...)
-	cmd.Env = append(append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(n.cluster.procs())), n.Env...)
+	cmd.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(n.cluster.procs()), "DROVER_CERTS="+n.cluster.nodeCerts)
+	cmd.Env = append(cmd.Env, n.Env...)
 	// In a group of its own, the node does not see the terminal's Ctrl-C. And
 	// if it is paused when this process dies, the kernel wakes it to hang up.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -115,11 +116,7 @@ func (n *Node) waitFor(ctx context.Context, path string) error {
 func (n *Node) answers(ctx context.Context, path string) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.HTTP+path, nil)
-	if err != nil {
-		return false
-	}
-	resp, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(req)
+	resp, err := n.Get(ctx, path)
 	if err != nil {
 		return false
 	}

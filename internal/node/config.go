@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"net"
 	"syscall"
+
+	"github.com/drover-kv/drover/internal/certs"
 )
 
 // minMemory is the least in which the caches and queues leave room to work.
@@ -25,7 +27,8 @@ type Config struct {
 
 	Memory      int64 // Bytes.
 	QuorumReads bool
-	Insecure    bool // Allows addresses beyond loopback without TLS.
+	Keys        *certs.Keyring // Nil for no TLS.
+	Insecure    bool           // Allows addresses beyond loopback without TLS.
 	Log         *slog.Logger
 }
 
@@ -41,7 +44,7 @@ func (c Config) validate() error {
 	if _, _, err := net.SplitHostPort(c.Advertise); err != nil && c.Advertise != "" {
 		return fmt.Errorf("--advertise %q is not HOST:PORT", c.Advertise)
 	}
-	return nil
+	return checkKeys(c.Keys)
 }
 
 // ports are a node's listeners. Those not asked for are nil.
@@ -79,7 +82,7 @@ func (c Config) listen(flag, addr string) (net.Listener, error) {
 	if err != nil || addr == "" {
 		return nil, fmt.Errorf("%s %q is not a HOST:PORT of this machine", flag, addr)
 	}
-	if !resolved.IP.IsLoopback() && !c.Insecure {
+	if !resolved.IP.IsLoopback() && c.Keys == nil && !c.Insecure {
 		return nil, fmt.Errorf("%s %s can be reached from other machines; give --certs, or --insecure to let anyone there in", flag, addr)
 	}
 	l, err := net.Listen("tcp", resolved.String())

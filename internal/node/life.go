@@ -16,7 +16,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/drover-kv/drover/internal/admin"
-	"github.com/drover-kv/drover/internal/api"
 	"github.com/drover-kv/drover/internal/control"
 	"github.com/drover-kv/drover/internal/control/roster"
 	"github.com/drover-kv/drover/internal/identity"
@@ -101,7 +100,7 @@ func (l *life) work(ctx context.Context) error {
 // openPorts starts all that a node offers before it has a store.
 func (l *life) openPorts() {
 	l.onClose(l.ports.close)
-	l.server = transport.NewServer(l.ports.native, nil, l.cfg.Log)
+	l.server = transport.NewServer(l.ports.native, l.cfg.Keys.Serving(), l.cfg.Log)
 	l.onClose(l.closeServer)
 	l.control = control.New(control.Config{
 		Dir: l.dir.Path(), Join: l.cfg.Join, Dial: l.dial, Log: l.cfg.Log,
@@ -110,16 +109,7 @@ func (l *life) openPorts() {
 		},
 	})
 	l.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-
-	public := admin.Handler(admin.Config{API: api.Handler(l.control), Ready: l.ready, Metrics: l.registry})
-	private := http.NewServeMux()
-	private.Handle("/", public)
-	private.Handle(control.Prefix, l.control.Handler())
-	private.Handle("GET "+testimonyPath, l.witness)
-	l.serveHTTP(l.server.Control(), private)
-	if l.ports.http != nil {
-		l.serveHTTP(l.ports.http, public)
-	}
+	l.openHTTP()
 }
 
 func (l *life) serveHTTP(listener net.Listener, handler http.Handler) {
@@ -136,7 +126,7 @@ func (l *life) serveHTTP(listener net.Listener, handler http.Handler) {
 func (l *life) closeServer() { _ = l.server.Close() }
 
 func (l *life) dial(ctx context.Context, addr string) (net.Conn, error) {
-	return transport.DialControl(ctx, addr, nil)
+	return transport.DialControl(ctx, addr, l.cfg.Keys.Dialing())
 }
 
 // join gives the directory an identity if it has none, and takes that on.

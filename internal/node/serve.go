@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/transport"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -14,7 +13,8 @@ import (
 const (
 	// A Get that takes longer than slowGet has probably been to the disk. Each
 	// adds slowCost to a score from which each fast one takes 1, so Gets leave
-	// the connection's goroutine when more than about one in 16 is slow.
+	// the connection's goroutine when more than about one in 16 is slow. A very
+	// slow one adds more, and at 10 ms is enough by itself.
 	slowGet      = 200 * time.Microsecond
 	slowCost     = 16
 	offloadScore = 64
@@ -52,9 +52,10 @@ func (d *door) Serve(who transport.Principal, calls []transport.Call) {
 	var writeSpace, readSpace [32]submission
 	writes, reads := writeSpace[:0], readSpace[:0]
 	for i := range calls {
-		switch s := (submission{&calls[i], arrived}); {
-		case !allowed(who, &s.call.Request):
-			d.finish(s, wire.Response{Code: wire.Denied, Detail: "only nodes may use the system range"}, (*transport.Call).Answer)
+		s := submission{&calls[i], arrived}
+		switch why := denial(who, &s.call.Request); {
+		case why != "":
+			d.finish(s, wire.Response{Code: wire.Denied, Detail: why}, (*transport.Call).Answer)
 		case s.call.Request.Op.Writes():
 			writes = append(writes, s)
 		default:
@@ -75,12 +76,6 @@ func (d *door) Serve(who transport.Principal, calls []transport.Call) {
 		}
 	}
 	d.submit(unleased)
-}
-
-// allowed keeps clients that have a role out of the system range. Without TLS
-// there are no roles, and a client cannot be told from a node.
-func allowed(who transport.Principal, req *wire.Request) bool {
-	return req.Range != ranges.SystemRange || who == transport.Principal{} || who.Role == transport.RoleNode
 }
 
 func (d *door) submit(batch []submission) {
@@ -130,7 +125,7 @@ func (d *door) read(s submission, began time.Duration, respond func(*transport.C
 // noteGet may lose an update to a race, which a rough score can afford.
 func (d *door) noteGet(took time.Duration) {
 	if score := d.score.Load(); took > slowGet {
-		d.score.Store(min(score+slowCost, maxScore))
+		d.score.Store(int32(min(int64(score)+slowCost+int64(took/slowGet), maxScore)))
 	} else if score > 0 {
 		d.score.Store(score - 1)
 	}

@@ -126,7 +126,7 @@ func (w *worker) openFiles(ctx context.Context) error {
 // connect sets up what the store sends through.
 func (w *worker) connect() {
 	w.peers = transport.NewPeers(transport.PeerConfig{
-		Self: w.self(), Log: w.cfg.Log, Address: w.control.Address, Deliver: w.deliver,
+		Self: w.self(), TLS: w.cfg.Keys.Dialing(), Log: w.cfg.Log, Address: w.control.Address, Deliver: w.deliver,
 		Unreachable: func(node ranges.NodeID) { w.Do(func(s *store.Store) { s.Unreachable(node) }) },
 		History:     string(w.id.History.Append(nil)),
 		Vouch:       w.witness.vouch,
@@ -201,9 +201,11 @@ func (w *worker) start() {
 }
 
 func (w *worker) serveRESP(ctx context.Context) {
-	backend := router.New(router.Config{Seeds: []string{w.ports.native.Addr().String()}, Cluster: w.id.Cluster})
+	keys := w.cfg.Keys
+	backend := router.New(router.Config{Seeds: []string{w.ports.native.Addr().String()}, TLS: keys.Dialing(), Cluster: w.id.Cluster})
 	defer backend.Close()
-	if err := resp.Serve(ctx, w.ports.resp, resp.Config{Backend: backend, MemoryBytes: w.budget.total / 8}); err != nil {
+	cfg := resp.Config{Backend: backend, TLS: keys.ServingGuests(), Auth: redisAccess(keys), MemoryBytes: w.budget.total / 8}
+	if err := resp.Serve(ctx, w.ports.resp, cfg); err != nil {
 		w.fail(fmt.Errorf("serve Redis clients: %w", err))
 	}
 }

@@ -104,9 +104,11 @@ func serveClient(ctx context.Context, conn net.Conn, handler Handler) error {
 	defer socket(conn).Close()
 	defer cancel()
 	c.helpers.Go(func() { c.out.run(ctx.Done()) })
+	var guard stallGuard
+	c.helpers.Go(func() { guard.watch(ctx, socket(conn)) })
 	in := frameReader{from: bufio.NewReaderSize(conn, readBufferBytes), limit: maxRequestFrame}
 	for {
-		body, err := in.read()
+		body, err := guard.read(&in)
 		if err != nil {
 			return err
 		}

@@ -185,7 +185,7 @@ func (e wrongNode) Error() string { return fmt.Sprintf("this is node %v, not %v"
 func (s *Server) admit(hello wire.Hello, open int32, who Principal, services *Services) error {
 	betweenNodes := hello.Lane.BetweenNodes()
 	switch {
-	case open > maxConnsPerLane:
+	case open > maxConnsPerLane && who.Role != RoleNode: // Nodes share two lanes with clients.
 		return errors.New("too many connections")
 	case hello.Lane == wire.LaneControl:
 		return nil

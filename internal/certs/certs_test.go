@@ -1,0 +1,140 @@
+package certs
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func (a *Authority) keyring(name string, role Role) *Keyring {
+	return must(Open(must(a.Issue(name, role, nil, Lifetime)), nil))
+}
+
+// shake returns what the two ends made of each other.
+func shake(client, server *tls.Config) error {
+	a, b := net.Pipe()
+	served := make(chan error)
+	go func() {
+		// An alert may cross the rest of the other's flight, and a pipe has no buffer.
+		_ = b.SetDeadline(time.Now().Add(time.Millisecond))
+		err := tls.Server(b, server).Handshake()
+		b.Close()
+		served <- err
+	}()
+	conn := tls.Client(a, client)
+	err := conn.Handshake()
+	_, _ = io.Copy(io.Discard, conn)
+	return errors.Join(err, <-served)
+}
+
+func TestHandshakes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ca, other := must(NewAuthority(t.TempDir())), must(NewAuthority(t.TempDir()))
+		node, admin := ca.keyring("n", Node), ca.keyring("a", Admin)
+		showing := func(dir string) *tls.Config {
+			pair := must(tls.LoadX509KeyPair(filepath.Join(dir, certFile), filepath.Join(dir, keyFile)))
+			return &tls.Config{InsecureSkipVerify: true, GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil }}
+		}
+		guest := &tls.Config{InsecureSkipVerify: true}
+		for name, c := range map[string]struct {
+			client, server *tls.Config
+			want           string
+		}{
+			"a client":              {admin.Dialing(), node.Serving(), ""},
+			"a guest, if welcome":   {guest, node.ServingGuests(), ""},
+			"a guest":               {guest, node.Serving(), "didn't provide a certificate"},
+			"a stranger":            {showing(other.keyring("n", Node).dir), node.ServingGuests(), "unknown authority"},
+			"expired":               {showing(must(ca.Issue("old", Admin, nil, -time.Minute))), node.Serving(), "expired"},
+			"no role":               {showing(must(ca.Issue("odd", "", nil, Lifetime))), node.Serving(), "no role"},
+			"a client that serves":  {node.Dialing(), admin.Serving(), "key usage"},
+			"a stranger that waits": {admin.Dialing(), other.keyring("n2", Node).ServingGuests(), "unknown authority"},
+		} {
+			if err := shake(c.client, c.server); (err == nil) != (c.want == "") || err != nil && !strings.Contains(err.Error(), c.want) {
+				t.Errorf("%s: %v", name, err)
+			}
+		}
+	})
+}
+
+func TestReloadTakesGoodFilesAndSurvivesBadOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old, next := must(NewAuthority(t.TempDir())), must(NewAuthority(t.TempDir()))
+		node, oldClient, nextClient := old.keyring("n", Node), old.keyring("c", Admin), next.keyring("c", Admin)
+		serving, dialing, fresh := node.Serving(), node.Dialing(), next.keyring("n", Node)
+		replace := func(from string, files ...string) {
+			for _, file := range files {
+				if err := os.WriteFile(filepath.Join(node.dir, file), must(os.ReadFile(filepath.Join(from, file))), 0o600); err != nil {
+					t.Fatal(err)
+				}
+			}
+			time.Sleep(recheckAfter)
+		}
+		replace(fresh.dir, certFile)
+		if err := shake(oldClient.Dialing(), serving); err != nil {
+			t.Errorf("with the files half copied: %v", err)
+		}
+		replace(nextClient.dir, certFile, keyFile, caFile)
+		if role := RoleOf(node.Certificate()); role != Node {
+			t.Errorf("a client's directory, copied by mistake, made the node %s", role)
+		}
+		replace(fresh.dir, certFile, keyFile, caFile)
+		if err := errors.Join(shake(nextClient.Dialing(), serving), shake(dialing, fresh.Serving())); err != nil {
+			t.Errorf("with the new authority: %v", err)
+		}
+		if shake(oldClient.Dialing(), serving) == nil {
+			t.Error("the old authority still counts")
+		}
+	})
+}
+
+func TestPasswords(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ca := must(NewAuthority(t.TempDir()))
+		early := must(ca.SetPassword("shop", ReadWrite))
+		node := ca.keyring("n", Node)
+		late := must(ca.SetPassword("viewer", ReadOnly))
+		time.Sleep(recheckAfter)
+		for login, want := range map[[2]string]Role{
+			{"shop", early}: ReadWrite, {anyUser, early}: ReadWrite, {"viewer", late}: ReadOnly,
+			{"shop", late}: "", {anyUser, ""}: "", {"shop", digestOf(early)}: "",
+		} {
+			if got := node.Login(login[0], login[1]); got != want {
+				t.Errorf("%v: got %q", login, got)
+			}
+		}
+		must(ca.SetPassword("shop", ""))
+		if time.Sleep(recheckAfter); node.Login("shop", early) != "" {
+			t.Error("a removed password still works")
+		}
+		if _, err := NewAuthority(ca.dir); !errors.Is(err, fs.ErrExist) {
+			t.Errorf("a second authority: %v", err)
+		}
+	})
+}
+
+func FuzzAccounts(f *testing.F) {
+	f.Add([]byte(account{"a", Admin, digestOf("")}.String() + account{"b", Node, digestOf("")}.String()))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		accounts, _ := parseAccounts(text)
+		for _, a := range accounts {
+			if a.role.Includes(Node) {
+				t.Errorf("%v", a)
+			}
+		}
+	})
+}

@@ -1,0 +1,204 @@
+package certs
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// The files of a holder's directory. The first three are named as in a
+// Kubernetes TLS secret.
+const (
+	caFile        = "ca.crt" // May hold several, while one replaces another.
+	certFile      = "tls.crt"
+	keyFile       = "tls.key"
+	passwordsFile = "passwords" // Optional, and only for nodes.
+)
+
+// recheckAfter is the longest that a Keyring uses files that have been replaced.
+const recheckAfter = time.Second
+
+// A Keyring is one holder's directory. It looks at the files again when a new
+// connection needs them, and keeps the last good ones if they are broken or half
+// copied. Connections that are already open are not judged again.
+//
+// A nil Keyring stands for no TLS: its configurations are nil.
+type Keyring struct {
+	dir    string
+	log    *slog.Logger
+	loaded atomic.Pointer[contents]
+
+	rechecking sync.Mutex
+	checked    time.Time
+	complaint  string // The last, which is not repeated.
+}
+
+type contents struct {
+	cert     tls.Certificate
+	roots    *x509.CertPool
+	accounts []account
+}
+
+// Open reads dir, or returns nil if dir is empty. log may be nil.
+func Open(dir string, log *slog.Logger) (*Keyring, error) {
+	if dir == "" {
+		return nil, nil
+	}
+	c, err := read(dir, "")
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w; give a directory that `drover certs node` or `drover certs client` made", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("the certificates in %s: %w", dir, err)
+	}
+	if log == nil {
+		log = slog.New(slog.DiscardHandler)
+	}
+	k := &Keyring{dir: dir, log: log, checked: time.Now()}
+	k.loaded.Store(c)
+	return k, nil
+}
+
+// read refuses a certificate whose role does not include least.
+func read(dir string, least Role) (*contents, error) {
+	cert, err := tls.LoadX509KeyPair(filepath.Join(dir, certFile), filepath.Join(dir, keyFile))
+	if err != nil {
+		return nil, err
+	}
+	authorities, err := os.ReadFile(filepath.Join(dir, caFile))
+	if err != nil {
+		return nil, err
+	}
+	c := &contents{cert: cert, roots: x509.NewCertPool()}
+	c.roots.AppendCertsFromPEM(authorities)
+	var chain []*x509.Certificate
+	for _, der := range cert.Certificate {
+		link, err := x509.ParseCertificate(der)
+		if err != nil {
+			return nil, err
+		}
+		chain = append(chain, link)
+	}
+	if err := c.verify(chain, x509.ExtKeyUsageClientAuth, least); err != nil {
+		return nil, err
+	}
+	passwords, err := os.ReadFile(filepath.Join(dir, passwordsFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	c.accounts, err = parseAccounts(passwords)
+	return c, err
+}
+
+func (c *contents) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage, least Role) error {
+	intermediates := x509.NewCertPool()
+	for _, link := range chain[1:] {
+		intermediates.AddCert(link)
+	}
+	_, err := chain[0].Verify(x509.VerifyOptions{Roots: c.roots, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage}})
+	if err != nil {
+		return err
+	}
+	return checkRole(chain[0], least)
+}
+
+func checkRole(cert *x509.Certificate, least Role) error {
+	switch role := RoleOf(cert); {
+	case role == "":
+		return fmt.Errorf("the certificate of %q has no role as its first organizational unit", cert.Subject.CommonName)
+	case !role.Includes(least):
+		return fmt.Errorf("the certificate of %q has the role %s, not %s", cert.Subject.CommonName, role, least)
+	}
+	return nil
+}
+
+func (k *Keyring) current() *contents {
+	// Whoever finds the lock taken goes on, so a stalled disk holds up one caller.
+	if k.rechecking.TryLock() {
+		defer k.rechecking.Unlock()
+		if time.Since(k.checked) >= recheckAfter {
+			k.checked = time.Now()
+			k.reload()
+		}
+	}
+	return k.loaded.Load()
+}
+
+func (k *Keyring) reload() {
+	old := k.loaded.Load()
+	c, err := read(k.dir, RoleOf(old.cert.Leaf))
+	if err != nil {
+		if err.Error() != k.complaint {
+			k.log.Warn("cannot reload the certificates, so the old ones stay in use", "dir", k.dir, "reason", err)
+		}
+		k.complaint = err.Error()
+		return
+	}
+	k.complaint = ""
+	if k.loaded.Store(c); !c.cert.Leaf.Equal(old.cert.Leaf) {
+		k.log.Info("using a new certificate", "expires", c.cert.Leaf.NotAfter)
+	}
+}
+
+// Certificate returns the holder's own.
+func (k *Keyring) Certificate() *x509.Certificate { return k.current().cert.Leaf }
+
+func baseConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS12,
+		// A resumed session would skip the check against a changed authority.
+		SessionTicketsDisabled: true,
+		// Small records help a browser's first paint, and cost a send each.
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// Dialing returns the configuration for connecting to a node's --listen port.
+// It accepts any node's certificate at any address: each has full control anyway,
+// and the hello that follows says which node of which cluster has answered.
+func (k *Keyring) Dialing() *tls.Config {
+	if k == nil {
+		return nil
+	}
+	cfg := baseConfig()
+	cfg.InsecureSkipVerify = true // The built-in check cannot follow a changing authority.
+	cfg.VerifyConnection = func(s tls.ConnectionState) error {
+		if err := k.current().verify(s.PeerCertificates, x509.ExtKeyUsageServerAuth, Node); err != nil {
+			return &tls.CertificateVerificationError{UnverifiedCertificates: s.PeerCertificates, Err: err}
+		}
+		return nil
+	}
+	cfg.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &k.current().cert, nil }
+	return cfg
+}
+
+// Serving returns a configuration that admits only certificates with a role.
+func (k *Keyring) Serving() *tls.Config { return k.serving(tls.RequireAndVerifyClientCert) }
+
+// ServingGuests is Serving, but also admits those who show no certificate, so
+// that they can give a password.
+func (k *Keyring) ServingGuests() *tls.Config { return k.serving(tls.VerifyClientCertIfGiven) }
+
+func (k *Keyring) serving(auth tls.ClientAuthType) *tls.Config {
+	if k == nil {
+		return nil
+	}
+	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		c, cfg := k.current(), baseConfig()
+		cfg.Certificates, cfg.ClientCAs, cfg.ClientAuth = []tls.Certificate{c.cert}, c.roots, auth
+		cfg.VerifyConnection = func(s tls.ConnectionState) error {
+			if len(s.PeerCertificates) == 0 {
+				return nil
+			}
+			return checkRole(s.PeerCertificates[0], ReadOnly)
+		}
+		return cfg, nil
+	}}
+}

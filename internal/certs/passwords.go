@@ -1,0 +1,57 @@
+package certs
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"strings"
+)
+
+// anyUser is the name under which Redis clients send a bare password.
+const anyUser = "default"
+
+// An account is one line of the passwords file: a name, a role and a digest.
+// Passwords are 128 random bits and never chosen by people, so a fast hash is
+// enough, and a flood of wrong guesses cannot burn a node's CPU.
+type account struct {
+	name   string
+	role   Role
+	digest string
+}
+
+func digestOf(password string) string {
+	sum := sha256.Sum256([]byte(password))
+	return hex.EncodeToString(sum[:])
+}
+
+func (a account) String() string { return fmt.Sprintf("%s %s %s\n", a.name, a.role, a.digest) }
+
+func parseAccounts(text []byte) (accounts []account, err error) {
+	for i, line := range strings.Split(string(text), "\n") {
+		fields := strings.Fields(line)
+		if len(fields) == 0 {
+			continue
+		}
+		if len(fields) != 3 || len(fields[2]) != 2*sha256.Size {
+			return nil, fmt.Errorf("line %d of %s is not NAME ROLE DIGEST", i+1, passwordsFile)
+		}
+		role, err := ParseClientRole(fields[1])
+		if err != nil {
+			return nil, fmt.Errorf("line %d of %s: %w", i+1, passwordsFile, err)
+		}
+		accounts = append(accounts, account{fields[0], role, fields[2]})
+	}
+	return accounts, nil
+}
+
+// Login returns the role that a password grants, or the zero Role.
+func (k *Keyring) Login(user, password string) Role {
+	// Timing can reveal only a digest's prefix, which is no help with the password.
+	digest := digestOf(password)
+	for _, a := range k.current().accounts {
+		if a.digest == digest && (user == a.name || user == anyUser) {
+			return a.role
+		}
+	}
+	return ""
+}

@@ -1,0 +1,46 @@
+// Package certs says who is who: it issues certificates and passwords, and turns
+// a directory of them into TLS configurations that follow changes to its files.
+//
+// A certificate's role is its first organizational unit. Whatever the authority
+// signs is believed, so a cluster needs an authority of its own.
+package certs
+
+import (
+	"crypto/x509"
+	"fmt"
+	"slices"
+)
+
+// A Role is what its holder may do. The zero Role may do nothing.
+type Role string
+
+// Each role may do all that those before it may.
+const (
+	ReadOnly  Role = "read-only"  // Read keys, and look at the cluster.
+	ReadWrite Role = "read-write" // Write keys.
+	Admin     Role = "admin"      // Change the cluster, and take profiles.
+	Node      Role = "node"       // Replicate.
+)
+
+var byRank = []Role{ReadOnly, ReadWrite, Admin, Node}
+
+// Includes reports whether r may do all that other may.
+func (r Role) Includes(other Role) bool {
+	return slices.Index(byRank, r) >= slices.Index(byRank, other)
+}
+
+// ParseClientRole reads a role that a client may be given.
+func ParseClientRole(text string) (Role, error) {
+	if r := Role(text); r != Node && r.Includes(ReadOnly) {
+		return r, nil
+	}
+	return "", fmt.Errorf("%q is not a client's role: choose %s, %s or %s", text, ReadOnly, ReadWrite, Admin)
+}
+
+// RoleOf returns the role that cert claims, or the zero Role.
+func RoleOf(cert *x509.Certificate) Role {
+	if units := cert.Subject.OrganizationalUnit; len(units) > 0 && Role(units[0]).Includes(ReadOnly) {
+		return Role(units[0])
+	}
+	return ""
+}
