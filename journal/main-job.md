@@ -45,6 +45,16 @@ and `chase` (one of them at 20,000 writes a second), besides `shrink`, `failover
 - **The hot range** takes 20,000 of the writes, on 1,000 keys, and has its own histogram. `bench` has its leader's
   replica moved as soon as the nodes have joined, and the cluster is not even until one has moved.
 
+### Keeping the generator out of the figures
+Writers pace themselves with `nanosleep`, since Go's own sleep rounds up to 1 ms. Two mistakes, both found at the full
+237,500 requests a second on a machine busy with other work (load average 50 to 80 on 32 cores):
+- Each writer was tied to a thread, to ask for exact timers. It fell 6.7 s behind in 25 s; untied, in the next run, its
+  lag was 7 ms at p99. A later run untied fell behind too, so starved of CPU it is marginal either way.
+- The live heap is about 20 MB and the garbage 800 MB a second, so the collector ran every 110 ms, even at `GOGC=400`.
+  A ballast of four seconds' garbage now spaces collections out, at 3.3 GB of memory.
+
+The lag is in every report, with a warning above 0.5 ms. A run with that warning measured the machine, not the store.
+
 ## The workload, larchmont
 The keys are a row of depots, each with 52 shipment records, 4 stock counters and a queue of time-ordered events.
 Values are noise with a mean of 1 KB and a Pareto tail to 512 KB. Of the traffic outside the hot range, 30% goes to 16

@@ -23,8 +23,9 @@ type Change struct {
 	Ranges        int     `json:"ranges"`
 	Bytes         int64   `json:"bytes"`
 	Even          bool    `json:"even"`
-	SecondsToEven float64 `json:"seconds_to_even"` // If not Even, how long it was waited for.
-	Moves         int     `json:"moves"`           // Abandoned ones included.
+	SecondsToEven float64 `json:"seconds_to_even"`       // If not Even, how long it was waited for.
+	FirstEven     float64 `json:"seconds_to_first_even"` // Less than that, if the hold had to start again.
+	Moves         int     `json:"moves"`                 // Abandoned ones included.
 	Abandoned     int     `json:"abandoned"`
 	LeastMoves    int     `json:"least_moves"`
 	FurtherMoves  int     `json:"further_moves"` // In the HeldSeconds after it was even.
@@ -35,13 +36,17 @@ type Change struct {
 	CPUDuring CPU `json:"cpu_during,omitzero"`
 	CPUAfter  CPU `json:"cpu_after,omitzero"`
 
-	Problems []string `json:"problems,omitempty"`
+	Mismatches int      `json:"mismatches,omitempty"` // Ranges whose replicas differed at the end.
+	Problems   []string `json:"problems,omitempty"`
 }
 
 // follow watches a change that began with the cluster as in from.
 func (w *watcher) follow(ctx context.Context, from view, began time.Time, g goal) (*Change, error) {
 	c := &Change{Began: began.Unix(), Even: true}
-	end, err := w.awaitEven(ctx, g)
+	end, first, err := w.awaitEven(ctx, g)
+	if !first.IsZero() {
+		c.FirstEven = tally.Round(first.Sub(began).Seconds())
+	}
 	if uneven, ok := errors.AsType[*unevenError](err); ok {
 		c.Even, c.Problems = false, []string{uneven.Error()}
 		end, err = w.look(ctx)

@@ -66,7 +66,10 @@ func (r Remote) Preload(ctx context.Context, layout workload.Layout, part worklo
 		return err
 	}
 	w.stage("preloading")
-	return cmp.Or(r.Router.Warm(ctx), driver.Preload(ctx, w.progress))
+	if err := r.Router.Warm(ctx); err != nil {
+		return err
+	}
+	return driver.Preload(ctx, w.progress)
 }
 
 // Load offers one part's share of rates for some time, reads the part back, and
@@ -88,7 +91,7 @@ func (r Remote) Load(ctx context.Context, part workload.Part, rates workload.Rat
 	if err != nil {
 		return nil, err
 	}
-	loop := startLoop(driver, rates.Times(1/float64(part.Of)))
+	loop := driver.Start(rates.Times(1 / float64(part.Of)))
 	m.followLoad(loop)
 	steadyFrom := time.Now().Add(warmUp).Unix()
 	loading, cancel := context.WithCancel(ctx)
@@ -140,8 +143,8 @@ func (r Remote) Watch(ctx context.Context, nodes int, timing Timing, path string
 	if err != nil {
 		return nil, err
 	}
-	change.Problems = append(change.Problems, w.verify(ctx)...)
-	return &Report{Run: "watch", Change: *change}, saveRecord(path, Record{Change: change})
+	w.verify(ctx, change)
+	return &Report{Run: "watch", Change: *change, Violations: change.Mismatches}, saveRecord(path, Record{Change: change})
 }
 
 // awaitChange returns the last time that the cluster was seen with the live nodes
@@ -216,6 +219,7 @@ func Merge(paths []string, began, ended int64, dir string) (*Report, error) {
 		report.Problems = append(report.Problems, fmt.Sprintf("all parts were under load from %d to %d, but the change ran from %d to %d", from, to, report.Began, report.Ended))
 	}
 	report.addLoads(from, results...)
+	report.Violations += report.Mismatches
 	if report.Began == 0 {
 		report.Before = mergeSeries(results).Window(from, to)
 	}

@@ -22,6 +22,7 @@ type Report struct {
 	Run    string `json:"run"`
 	Commit string `json:"commit"`
 	Seed   uint64 `json:"seed"`
+	TLS    bool   `json:"tls,omitempty"`
 	Change
 
 	WritesPerS float64 `json:"writes_per_s"` // Offered, and so also answered unless Failed.
@@ -31,11 +32,12 @@ type Report struct {
 	SharedKeys int     `json:"porcupine_keys"`
 	SharedOps  int     `json:"porcupine_ops"`
 
-	CPUBefore CPU          `json:"cpu_before,omitzero"`
-	Figures   Figures      `json:"figures,omitempty"`
-	Faults    []*Fault     `json:"faults,omitempty"`
-	Before    tally.Window `json:"before,omitzero"`
-	During    tally.Window `json:"during,omitzero"`
+	MovesBefore int          `json:"moves_before,omitempty"` // Any make "before" look worse than it is.
+	CPUBefore   CPU          `json:"cpu_before,omitzero"`
+	Figures     Figures      `json:"figures,omitempty"`
+	Faults      []*Fault     `json:"faults,omitempty"`
+	Before      tally.Window `json:"before,omitzero"`
+	During      tally.Window `json:"during,omitzero"`
 
 	after tally.Window
 }
@@ -175,6 +177,9 @@ func (r *Report) printWindows(w io.Writer) {
 		}
 	}
 	t.Flush()
+	if lag := max(r.Before.LagP99Ms, r.During.LagP99Ms); lag > 0.5 {
+		fmt.Fprintf(w, "\nThe load generator itself was up to %v ms late at p99, and that is in every figure. Is the machine busy?\n", lag)
+	}
 	fmt.Fprintln(w)
 }
 
@@ -185,6 +190,12 @@ func (r *Report) printChange(w io.Writer) {
 	if r.Even {
 		fmt.Fprintf(w, "Even after %v s and %d moves (%d abandoned; the least possible is %d), then %d more in %.0f s.\n",
 			r.SecondsToEven, r.Moves, r.Abandoned, r.LeastMoves, r.FurtherMoves, r.HeldSeconds)
+	}
+	if r.FirstEven > 0 && r.FirstEven < r.SecondsToEven {
+		fmt.Fprintf(w, "It was first even after %v s, but did not stay so.\n", r.FirstEven)
+	}
+	if r.MovesBefore > 0 {
+		fmt.Fprintf(w, "%d moves ran before the change.\n", r.MovesBefore)
 	}
 	if r.NewNodeMBPerS > 0 {
 		fmt.Fprintf(w, "Each new node took in %v MB/s.\n", r.NewNodeMBPerS)

@@ -6,19 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"os"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/drover-kv/drover/internal/api"
 	"github.com/drover-kv/drover/internal/bench/load"
 	"github.com/drover-kv/drover/internal/local"
 	"github.com/drover-kv/drover/internal/router"
 	"github.com/drover-kv/drover/internal/tether"
-	"github.com/drover-kv/drover/internal/transport"
 	"github.com/drover-kv/drover/internal/workload"
 )
 
@@ -36,8 +32,9 @@ type rig struct {
 	loop    *load.Loop
 	posts   []*tether.Post // By node, once they are tethered.
 
-	steadyFrom int64 // Unix time at which "before" began.
-	profiles   sync.WaitGroup
+	steadyFrom  int64 // Unix time at which "before" began.
+	movesBefore int
+	profiles    sync.WaitGroup
 }
 
 func runOnThisMachine(ctx context.Context, spec Spec, show func(Frame), run func(*rig, context.Context, *Report) error) (*Report, error) {
@@ -48,7 +45,7 @@ func runOnThisMachine(ctx context.Context, spec Spec, show func(Frame), run func
 	}
 	defer r.close()
 
-	report := &Report{Run: spec.Run, Seed: spec.Seed}
+	report := &Report{Run: spec.Run, Seed: spec.Seed, TLS: spec.TLS}
 	watched, cancel := r.untilCrash(ctx)
 	defer cancel()
 	err := run(r, watched, report)
@@ -70,7 +67,8 @@ func runOnThisMachine(ctx context.Context, spec Spec, show func(Frame), run func
 			return nil, err
 		}
 	}
-	report.Problems = append(report.Problems, r.verify(watched)...)
+	r.verify(watched, &report.Change)
+	report.Violations, report.MovesBefore = report.Violations+report.Mismatches, r.movesBefore
 	if crash := context.Cause(watched); crash != nil && !errors.Is(err, crash) {
 		report.Problems = append(report.Problems, crash.Error())
 	}
@@ -86,15 +84,13 @@ func (r *rig) start(ctx context.Context) (err error) {
 	starting, cancel := context.WithTimeout(ctx, 3*time.Minute)
 	defer cancel()
 	r.cluster, err = local.Start(starting, local.Options{
-		Binary: r.spec.Binary, Dir: r.spec.Dir, Nodes: r.spec.Nodes, Peak: r.spec.NodesEnd, Flags: r.spec.NodeFlags,
+		Binary: r.spec.Binary, Dir: r.spec.Dir, Nodes: r.spec.Nodes, Peak: r.spec.NodesEnd, Flags: r.spec.NodeFlags, TLS: r.spec.TLS,
 	})
 	if err != nil {
 		return err
 	}
-	r.admin = api.NewClient(r.cluster.Addrs(), func(ctx context.Context, addr string) (net.Conn, error) {
-		return transport.DialControl(ctx, addr, nil)
-	})
-	r.router = router.New(router.Config{Seeds: r.cluster.Addrs()})
+	r.admin = r.cluster.Admin()
+	r.router = router.New(router.Config{Seeds: r.cluster.Addrs(), TLS: r.cluster.Keys().Dialing()})
 	r.followCluster(r.admin)
 	return nil
 }
@@ -141,7 +137,7 @@ func (r *rig) configure(ctx context.Context, settings map[string]string) error {
 // settle waits until the cluster is even with the nodes that it started with.
 func (r *rig) settle(ctx context.Context, stage string) (view, error) {
 	r.stage(stage)
-	v, err := r.awaitEven(ctx, goal{live: r.spec.Nodes, Timing: Timing{Patience: r.spec.Patience}})
+	v, _, err := r.awaitEven(ctx, goal{live: r.spec.Nodes, Timing: Timing{Patience: r.spec.Patience}})
 	if err != nil {
 		return v, fmt.Errorf("%s: %w", stage, err)
 	}
@@ -151,17 +147,23 @@ func (r *rig) settle(ctx context.Context, stage string) (view, error) {
 // steady fills the cluster, starts the load, and lets "before" go by. It returns
 // the cluster as it then is, on the stroke of a second.
 func (r *rig) steady(ctx context.Context) (view, time.Time, error) {
-	if err := errors.Join(r.spec.Rates.Validate(), r.fill(ctx)); err != nil {
+	if err := r.fill(ctx); err != nil {
 		return view{}, time.Time{}, err
 	}
-	r.loop = startLoop(r.driver, r.spec.Rates)
+	start, err := r.look(ctx)
+	if err != nil {
+		return view{}, time.Time{}, err
+	}
+	r.loop = r.driver.Start(r.spec.Rates)
 	r.followLoad(r.loop)
 	r.steadyFrom = time.Now().Add(warmUp).Unix()
 	r.profile(ctx, "before", warmUp, r.spec.Before)
 	if err := r.pass(ctx, "steady load", warmUp+r.spec.Before); err != nil {
 		return view{}, time.Time{}, err
 	}
-	return r.lookOnTheSecond(ctx)
+	end, began, err := r.lookOnTheSecond(ctx)
+	r.movesBefore = end.moves() - start.moves()
+	return end, began, err
 }
 
 // lookOnTheSecond lets a change begin exactly where a histogram does.
@@ -173,6 +175,9 @@ func (r *rig) lookOnTheSecond(ctx context.Context) (view, time.Time, error) {
 
 func (r *rig) fill(ctx context.Context) (err error) {
 	s := r.spec
+	if err := s.Rates.Validate(); err != nil {
+		return err
+	}
 	if r.layout, err = workload.NewLayout(s.Seed, s.Ranges, s.Bytes, s.HotBytes); err != nil {
 		return err
 	}
@@ -193,10 +198,4 @@ func (r *rig) fill(ctx context.Context) (err error) {
 		return err
 	}
 	return cmp.Or(r.configure(ctx, s.Settings), r.router.Warm(ctx))
-}
-
-// startLoop makes collections rare, since each adds to the latency measured.
-func startLoop(d *load.Driver, rates workload.Rates) *load.Loop {
-	debug.SetGCPercent(400)
-	return d.Start(rates)
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -100,54 +101,58 @@ type unevenError struct {
 func (e *unevenError) Error() string { return fmt.Sprintf("not even after %v: %s", e.after, e.reason) }
 
 // awaitEven returns the view that began a stretch of g.Hold in which the cluster
-// was even, and no move ran. A move during the hold starts it afresh.
-func (w *watcher) awaitEven(ctx context.Context, g goal) (view, error) {
-	var since view
+// was even, and no move ran. A move during the hold starts it afresh. first is
+// when the cluster was even for the first time, however briefly.
+func (w *watcher) awaitEven(ctx context.Context, g goal) (since view, first time.Time, err error) {
 	var listed time.Time
-	began, first := time.Now(), -1
-	for reason := ""; ; {
-		if err := sleep(ctx, pollEvery); err != nil {
-			return since, err
-		}
+	began, doneBefore := time.Now(), -1
+	for reason := ""; sleep(ctx, pollEvery) == nil; {
+		holding := !since.at.IsZero()
 		attempt, cancel := context.WithTimeout(ctx, answerIn)
 		now, busy := w.glance(attempt, g)
-		if !since.at.IsZero() && now.moves() != since.moves() && busy == "" {
+		if holding && busy == "" && now.moves() != since.moves() {
 			busy = "a move ran during the hold"
-		}
-		// Listing every range is dear, and would itself disturb what is measured.
-		gap := time.Duration(1+now.status.Ranges/20_000) * time.Second
-		if !since.at.IsZero() {
-			gap *= 3
 		}
 		if busy != "" {
 			reason = busy
-		} else if time.Since(listed) >= gap {
+		} else if time.Since(listed) >= listEvery(now.status.Ranges, holding) {
 			reason, listed = w.inspect(attempt, &now), time.Now()
 		}
 		cancel()
 
-		if w.waiting(reason); reason != "" {
-			since = view{}
-		} else if since.at.IsZero() && now.ranges != nil {
-			since = now
-		}
-		if since.at.IsZero() {
+		if reason != "" {
 			if moves := now.status.Moves; now.status.Nodes != nil {
-				if first < 0 {
-					first = moves.Done
+				if doneBefore < 0 {
+					doneBefore = moves.Done
 				}
-				w.progress(moves.Done-first, moves.Done-first+moves.Running+moves.Remaining)
+				w.progress(moves.Done-doneBefore, moves.Done-doneBefore+moves.Running+moves.Remaining)
 			}
-			if time.Since(began) > g.Patience {
-				return since, &unevenError{g.Patience, reason}
+			w.waiting(reason)
+			if since = (view{}); time.Since(began) > g.Patience {
+				return since, first, &unevenError{g.Patience, reason}
 			}
-		} else if now.ranges != nil && now.at.Sub(since.at) >= g.Hold {
-			return since, nil
-		} else {
-			w.progress(int(time.Since(since.at).Seconds()), int(g.Hold.Seconds()))
-			w.waiting("even; it must stay so")
+			continue
 		}
+		// A stretch begins and ends only with a look at every range.
+		if !holding {
+			since, first = now, cmp.Or(first, now.at)
+		}
+		if now.ranges != nil && now.at.Sub(since.at) >= g.Hold {
+			return since, first, nil
+		}
+		w.progress(int(time.Since(since.at).Seconds()), int(g.Hold.Seconds()))
+		w.waiting("even; it must stay so")
 	}
+	return since, first, ctx.Err()
+}
+
+// listEvery spaces out lists of all ranges, which would disturb what is measured.
+func listEvery(rangeCount int, holding bool) time.Duration {
+	gap := time.Duration(1+rangeCount/20_000) * time.Second
+	if holding {
+		return 3 * gap
+	}
+	return gap
 }
 
 // glance says why the cluster cannot be even, if the status alone shows that.
@@ -219,17 +224,19 @@ func (m *monitor) cpuBetween(from, to int64, apart []ranges.NodeID) CPU {
 	return cpu
 }
 
-// verify returns what is wrong with the replicas' checksums, if anything.
-func (w *watcher) verify(ctx context.Context) (problems []string) {
+// verify compares the replicas' checksums, and adds what is wrong to c.
+func (w *watcher) verify(ctx context.Context, c *Change) {
 	w.stage("comparing replicas")
 	v, err := w.admin.Verify(ctx)
 	if err != nil {
-		return []string{"verify: " + err.Error()}
+		c.Problems = append(c.Problems, "verify: "+err.Error())
 	}
-	for what, found := range map[string][]api.Finding{"differ": v.Mismatches, "could not be compared": v.Unchecked} {
+	c.Mismatches = len(v.Mismatches)
+	note := func(what string, found []api.Finding) {
 		if len(found) > 0 {
-			problems = append(problems, fmt.Sprintf("the replicas of %d ranges %s; %v: %s", len(found), what, found[0].Range, found[0].Detail))
+			c.Problems = append(c.Problems, fmt.Sprintf("the replicas of %d ranges %s; %v: %s", len(found), what, found[0].Range, found[0].Detail))
 		}
 	}
-	return problems
+	note("differ", v.Mismatches)
+	note("could not be compared", v.Unchecked)
 }

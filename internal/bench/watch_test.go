@@ -34,7 +34,7 @@ func timeToEven(t *testing.T, script func(time.Duration, *api.Status)) (took tim
 		w := &watcher{monitor: startMonitor(t.Context(), func(Frame) {}), admin: c}
 		defer w.stop()
 		var v view
-		v, err = w.awaitEven(t.Context(), goal{live: 5, Timing: Timing{Patience: 5 * time.Minute, Hold: time.Minute}})
+		v, _, err = w.awaitEven(t.Context(), goal{live: 5, Timing: Timing{Patience: 5 * time.Minute, Hold: time.Minute}})
 		took = v.at.Sub(c.began)
 	})
 	return took, err

@@ -3,6 +3,8 @@ package load
 import (
 	"fmt"
 	"math"
+	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,14 +25,16 @@ type Loop struct {
 	rates    workload.Rates
 	recorder *tally.Recorder
 
-	stopAt atomic.Int64 // A time.Duration.
-	active sync.WaitGroup
+	stopAt  atomic.Int64 // A time.Duration.
+	active  sync.WaitGroup
+	ballast []byte
 }
 
 // Start starts the open loop.
 func (d *Driver) Start(rates workload.Rates) *Loop {
 	l := &Loop{d: d, rates: rates, recorder: tally.NewRecorder(d.start, d.workload.Layout().Ranges)}
 	l.stopAt.Store(math.MaxInt64)
+	l.ballast = makeRoom(rates)
 	writers := max(2, int(math.Ceil(rates.Total()/writerRate)))
 	first, gap := d.now()+10*time.Millisecond, float64(time.Second)/rates.Total()
 	for i := range writers {
@@ -47,6 +51,22 @@ func (d *Driver) Start(rates workload.Rates) *Loop {
 		}
 	})
 	return l
+}
+
+// makeRoom puts collections seconds apart, for as long as the ballast that it
+// returns is kept. The live heap is small, so they would otherwise come ten times
+// a second, and their pauses would be the tail that is measured.
+func makeRoom(rates workload.Rates) (ballast []byte) {
+	const garbagePerOp, seconds = 3500, 4
+	size := int(rates.Total() * garbagePerOp * seconds)
+	ballast = make([]byte, size) // Never touched, so it takes no memory.
+	// The room that it earns is touched now, as first touches are slow.
+	room := make([]byte, size)
+	for i := 0; i < size; i += os.Getpagesize() {
+		room[i] = 1
+	}
+	runtime.GC()
+	return ballast
 }
 
 func (l *Loop) write(g *workload.Generator, schedule func(n int) time.Duration) {
