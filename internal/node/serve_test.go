@@ -1,0 +1,66 @@
+package node
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/transport"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+type answers chan string
+
+func (a answers) Answered(resp wire.Response) { a <- string(resp.Value) }
+func (a answers) Unanswered()                 {}
+
+func TestAStuckReadHoldsUpNoOther(t *testing.T) {
+	stuck := make(chan struct{})
+	d := &door{inbox: newInbox(1 << 20), readers: newPool(4), meter: newMeter(prometheus.NewRegistry())}
+	d.tryRead = func(req *wire.Request, _ []byte) (wire.Response, bool, error) {
+		switch string(req.Key) {
+		case "slow":
+			time.Sleep(offloadScore * slowGet)
+		case "stuck":
+			<-stuck
+		}
+		return wire.Response{Value: req.Key}, true, nil
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := transport.NewServer(listener, nil, nil)
+	server.Activate(transport.Services{Self: transport.Identity{Cluster: 1, Node: 1}, Clients: d})
+	conn, err := transport.Dial(t.Context(), listener.Addr().String(), nil, transport.Identity{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer d.readers.close()
+	defer server.Close()
+	defer conn.Close()
+	defer close(stuck)
+
+	got := make(answers, 8)
+	for _, step := range []struct {
+		op  wire.Op
+		key string
+	}{{wire.Scan, "stuck"}, {wire.Get, "fast"}, {wire.Get, "slow"}, {wire.Get, "stuck"}, {wire.Get, "fast"}} {
+		req := &wire.Request{Op: step.op, Range: ranges.FirstRange, Key: []byte(step.key)}
+		if err := conn.Send(req, clock.Now().Add(time.Minute), got); err != nil {
+			t.Fatal(err)
+		}
+		if step.key == "stuck" {
+			continue
+		}
+		select {
+		case <-got:
+		case <-time.After(time.Minute):
+			t.Fatalf("%+v waits behind a stuck read", step)
+		}
+	}
+}
