@@ -62,7 +62,11 @@ func TestAPausedLeaderGivesNoStaleRead(t *testing.T) {
 			c := start(t, local.Options{Flags: []string{"--reads", reads}})
 			l := c.load()
 			leader := c.leaderOf(key(1))
-			ask := directReader(t, leader, c.ranges("--key", key(1))[0].ID)
+			// Each connection is a runner in the race with the leader's own loop.
+			asks, id := make([]func(string) func() wire.Response, 64), c.ranges("--key", key(1))[0].ID
+			for i := range asks {
+				asks[i] = directReader(t, leader, id)
+			}
 			leader.Pause()
 			until := time.Now().Add(*pause)
 			l.advances()
@@ -72,13 +76,14 @@ func TestAPausedLeaderGivesNoStaleRead(t *testing.T) {
 			// it sees on waking, before any news that it has been replaced.
 			var answers []func() wire.Response
 			called := time.Since(l.began)
-			for k := range loadKeys / loadRanges {
-				answers = append(answers, ask(key(k)))
+			const keys = loadKeys / loadRanges
+			for i, ask := range asks {
+				answers = append(answers, ask(key(i%keys)))
 			}
 			time.Sleep(20 * time.Millisecond)
 			leader.Resume()
-			for k, answer := range answers {
-				op := history.Begin(loadClients, &wire.Request{Op: wire.Get, Key: []byte(key(k))}, called)
+			for i, answer := range answers {
+				op := history.Begin(loadClients, &wire.Request{Op: wire.Get, Key: []byte(key(i % keys))}, called)
 				op.Finish(new(answer()), time.Since(l.began))
 				l.record.Add(op)
 			}
