@@ -50,6 +50,7 @@ type Conn struct {
 	conn   net.Conn
 	remote Identity
 	out    *outbox
+	pacer  *pacer
 	done   chan struct{}
 	heard  atomic.Bool // Bytes have come since the last tick.
 	silent atomic.Bool
@@ -81,13 +82,14 @@ func Dial(ctx context.Context, addr string, tlsConfig *tls.Config, want Identity
 		conn:    conn,
 		remote:  Identity{Cluster: welcome.Cluster, Node: welcome.Node},
 		out:     newOutbox(conn, false),
+		pacer:   newPacer(),
 		done:    make(chan struct{}),
 		pending: make(map[uint64]pending),
 		reading: welcome.Clock,
 		readAt:  clock.Now(),
 	}
 	c.watch = time.AfterFunc(math.MaxInt64, c.tick)
-	go c.out.run(c.done)
+	go c.out.run(c.done, c.pacer.linger)
 	go c.read()
 	return c, nil
 }
@@ -113,6 +115,9 @@ func (c *Conn) Send(req *wire.Request, until clock.Time, w Waiter) error {
 	req.Deadline = c.reading.Add(clock.AtLeast(until.Sub(c.readAt)))
 	if until < c.readAt {
 		req.Deadline = 0 // Drift shortens a negative duration, which would be later.
+	}
+	if req.Op == wire.Get {
+		c.pacer.expectAnswer()
 	}
 	return c.send(itemCall, req.Append, w)
 }
@@ -220,6 +225,7 @@ func (c *Conn) read() {
 		if body, err := in.read(); err != nil || c.receive(codec.NewReader(body)) != nil {
 			break
 		}
+		c.pacer.answered()
 	}
 	c.Close()
 	c.mu.Lock()

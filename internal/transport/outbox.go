@@ -82,12 +82,15 @@ func (o *outbox) flush() {
 	}
 }
 
-// run flushes after each kick, until done. To linger would be to wait between
-// the two.
-func (o *outbox) run(done <-chan struct{}) {
+// run flushes after each kick, until done. In between it calls linger, if there
+// is one, which may wait for more to gather.
+func (o *outbox) run(done <-chan struct{}, linger func()) {
 	for {
 		select {
 		case <-o.wake:
+			if linger != nil {
+				linger()
+			}
 			o.flush()
 		case <-done:
 			return

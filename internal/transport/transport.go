@@ -8,7 +8,8 @@
 //   - The snapshot and control lanes are handed to their users as they are.
 //
 // The cost of the network is in the sends, not the bytes, so whatever has queued
-// up for a connection leaves in one write. Nothing waits for company.
+// up for a connection leaves in one write. Only a client ever waits for company,
+// and only while an answer is already on its way.
 //
 // Callers supply TLS configurations, or nil for none. A server's must require
 // and verify client certificates if roles are to mean anything.
@@ -73,10 +74,12 @@ func signal(c chan<- struct{}) {
 	}
 }
 
-// drain takes the wake-up from c, if there is one.
-func drain(c <-chan struct{}) {
+// drain takes the wake-up from c, and reports whether there was one.
+func drain(c <-chan struct{}) bool {
 	select {
 	case <-c:
+		return true
 	default:
+		return false
 	}
 }
