@@ -39,7 +39,7 @@ type Options struct {
 // A Promise is one thing that a run checks.
 type Promise string
 
-// The promises, as docs/guarantees.md states them.
+// The promises, each checked and reported under its own name.
 const (
 	Durable      Promise = "nothing acknowledged is lost, reordered or applied twice"
 	Linearizable Promise = "each key's history is linearizable"

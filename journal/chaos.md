@@ -1,0 +1,41 @@
+# Faults on real processes
+
+## The problem
+The simulator runs the protocol, but not Pebble, TCP, the Redis door, the control plane or a node's start-up. `drover chaos`
+runs all of them. It must work without root, and it must know enough to say when a range *had* to answer.
+
+## How faults get in
+A proxy in front of each node (`--advertise`) was the first idea. It cannot partition: control and client connections do
+not say which node dialled them, so the planner and the Redis door would reach across every cut. Instead each node dials
+*out* through a post of its own (`internal/tether`), if `DROVER_TETHER` names one. The same tether slows the disk and
+reports each replica's descriptors and elections. It costs the node four calls, and nothing when the variable is unset.
+
+The log waits for the tether *before* it writes. Stalling the disk and then killing the node therefore loses the unsynced
+batch, as a power cut would. Other unsynced files survive, so this is no substitute for cutting real power.
+
+## How the promises are read
+- **Answers in 5 s**: a probe's silence counts only while one set of sound, mutually linked nodes is a majority of every
+  voter set that the range had around then. A slow disk is no excuse.
+- **Refuses**: judged from 3 s after the last way to a majority was lost. "Unknown" is allowed only if some node is
+  paused or stalled, or the door is cut off from one, since the request may be waiting there.
+- **Removed replicas**: every node is also read directly, because a real client soon stops asking a zombie. Votes are not
+  observed; one that mattered would show as two leaders of a term, or as a lost write.
+- Cuts are between nodes. The run's own clients reach every node.
+
+## Can it fail?
+`go test ./internal/chaos -run DeliberateBugs -bugs` builds nine broken programs, and each is caught under a promise that
+it breaks. Two survived the first attempt:
+- *Refuse with "unknown".* Each probe was still waiting on a request from before the fault, so none was judged. Writes
+  that wait for no other were added, and catch it.
+- *Report a stalled disk as healthy.* The longest silence was 0.8 s: a leader commits on its followers' syncs alone, so no
+  promise is broken. It was dropped from the list.
+
+## What it found
+- **A table cut short stopped its node at every start** (seeds 11 and 12, disk faults only), instead of being taken for
+  damage. The run itself passed, since it forgave a spoiled node for exiting; it no longer does.
+- The test written for that, which harms every file in ten ways, showed that **a manifest that had lost its end silently
+  undid durable batches**. See spaces.md.
+
+After those fixes, seeds 21 to 24 ran for seven minutes each with every fault, on a machine that was busy with other work:
+236 faults, 7,448 moves, 2,061 elections in a joint configuration and 2.0 million answered requests, with no violation.
+The longest silence of a range with a majority was 2.7 s.
