@@ -103,13 +103,9 @@ func serveClient(ctx context.Context, conn net.Conn, handler Handler) error {
 	defer c.helpers.Wait()
 	defer socket(conn).Close()
 	defer cancel()
-<<<<<<< HEAD
-	c.helpers.Go(func() { c.out.run(ctx.Done()) })
+	c.helpers.Go(func() { c.out.run(ctx.Done(), nil) })
 	var guard stallGuard
 	c.helpers.Go(func() { guard.watch(ctx, socket(conn)) })
-=======
-	c.helpers.Go(func() { c.out.run(ctx.Done(), nil) })
->>>>>>> parent of 144c067 (Send at once again: pacing saved CPU, but cost median latency and showed no gain at p99)
 	in := frameReader{from: bufio.NewReaderSize(conn, readBufferBytes), limit: maxRequestFrame}
 	for {
 		body, err := guard.read(&in)
