@@ -16,7 +16,7 @@ import (
 
 // writerRate keeps each writer mostly asleep, so that it catches up at once after
 // a delay.
-const writerRate = 60_000
+const writerRate = 40_000
 
 // A Loop is a running open loop: requests fall due on a fixed schedule, whatever
 // became of the earlier ones. So a stall counts against every request it delays.
