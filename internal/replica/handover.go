@@ -64,8 +64,8 @@ func (r *Replica) Resign() bool {
 }
 
 // handOverToAny picks a successor: the one on node wish, or else the newest replica
-// of a range that is moving, or else one that differs by range. It passes over one
-// that has failed to win: reaching only this replica, it would depose it for ever.
+// of a range that is moving, or else one that differs by range. One that has failed to win
+// comes last: it may reach only this replica, and do nothing but depose it again.
 func (r *Replica) handOverToAny(wish ranges.NodeID) bool {
 	d := r.state.Desc
 	try := func(to ranges.ReplicaID) bool { return to != r.untaken && r.handOver(to) }
@@ -78,7 +78,7 @@ func (r *Replica) handOverToAny(wish ranges.NodeID) bool {
 			return true
 		}
 	}
-	return false
+	return r.handOver(r.untaken)
 }
 
 func (r *Replica) handOver(to ranges.ReplicaID) bool {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -159,10 +160,14 @@ func (r *Replica) rule() {
 	r.tendFollowers()
 }
 
-// majorityBehind is majorityLive, without the lookups.
+// majorityBehind reports whether to go on leading. A majority with stalled disks in
+// it commits nothing, and a voter out of our reach may have a better one.
 func (r *Replica) majorityBehind() bool {
-	return r.state.Desc.Quorum(func(other ranges.Replica) bool {
-		return other.ID == r.id || r.lead.follower(other.ID).node.Live()
+	d := r.state.Desc
+	return d.Quorum(func(other ranges.Replica) bool {
+		return other.ID == r.id || r.lead.follower(other.ID).node.Fit()
+	}) || !slices.ContainsFunc(d.Replicas, func(other ranges.Replica) bool {
+		return other.ID != r.id && other.Role != ranges.Learner && !r.lead.follower(other.ID).node.Live()
 	})
 }
 

@@ -233,6 +233,11 @@ func (r *Replica) applyMoveStep(e *raftpb.Entry) {
 	r.store(&batch)
 	r.share(+1)
 	r.raft.ApplyConfChange(&cc)
+	if c.Step == ranges.LeaveJoint {
+		// No entry may follow to record this commit. If a power cut made everyone forget
+		// it, the range would need the old set's majority again, however much later.
+		r.log.Append(r.hardState(), nil)
+	}
 	r.strangers = nil
 	r.election.checkAt = 0
 

@@ -1,63 +1,140 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/drover-kv/drover/internal/history"
+	"github.com/drover-kv/drover/internal/machine"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/storage"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-// checkHistory checks the operations as the stores saw them, which asks more than
-// the clients could: the times are tighter, and answers that were lost count too.
-// It also spares the checker from trying every order of all the requests that
-// waited out a fault.
+// checkHistory asks more of the operations than their clients could. The times are
+// the stores', which are tighter; answers that were lost count too; and a write that
+// nobody answered must have done what the committed logs say. That also spares the
+// checker from trying every subset of the writes that waited out a fault.
 func (c *cluster) checkHistory() {
 	var ops []history.Op
+	writes := map[wire.WriteID]*operation{}
 	for _, op := range c.operations {
 		if op.req.Op.Writes() {
-			ops = append(ops, op.asWrite())
-			continue
-		}
-		for _, s := range op.served {
-			if s.resp != nil && s.resp.Code.Final() {
-				read := history.Begin(op.id, &op.req, s.from)
-				read.Finish(s.resp, s.until)
-				ops = append(ops, read)
-			}
+			writes[op.req.ID] = op
+		} else if s := op.firstAnswer(); s != nil {
+			read := history.Begin(op.id, &op.req, s.from)
+			read.Finish(s.resp, s.until)
+			ops = append(ops, read)
 		}
 	}
-	if err := history.Check(ops, time.Minute).Err(); err != nil {
+	reads, nextEnds := len(ops), map[string]time.Duration{}
+	for _, e := range slices.Backward(c.ledger.replay()) {
+		op := writes[e.id]
+		delete(writes, e.id)
+		end, overwritten := nextEnds[string(op.req.Key)]
+		if !overwritten {
+			end = c.now
+		}
+		write := op.applied(&e.resp, end)
+		ops, nextEnds[write.Key] = append(ops, write), write.Return
+	}
+	slices.Reverse(ops[reads:])
+	for _, op := range c.operations {
+		if writes[op.req.ID] == op && op.firstAnswer() != nil {
+			c.violated(Durable, "%s was acknowledged, but no log applies it", describeRequest(&op.req))
+		}
+	}
+	if err := history.Check(ops, 20*time.Second).Err(); err != nil {
 		c.violated(Linearizable, "%v", err)
 	}
 }
 
-// asWrite sums up the attempts at a write. It takes effect after the arrival of the
-// first that was not refused, before the first answer, and only if it has committed.
-func (op *operation) asWrite() history.Op {
-	var first, answered *service
+func (op *operation) firstAnswer() (first *service) {
 	for _, s := range op.served {
-		final := s.resp != nil && s.resp.Code.Final()
-		if first == nil && (s.resp == nil || final || s.resp.Code == wire.Unknown) {
+		if s.resp != nil && s.resp.Code.Final() && (first == nil || s.until < first.until) {
 			first = s
 		}
-		if !final {
+	}
+	return first
+}
+
+// applied sums up the attempts at a write that the log applies with result, and
+// that is over by end because a later one is.
+func (op *operation) applied(result *wire.Response, end time.Duration) history.Op {
+	call := forever
+	for _, s := range op.served {
+		switch {
+		case s.resp == nil || s.resp.Code == wire.Unknown:
+		case !s.resp.Code.Final():
 			continue
+		case s.resp.Code != result.Code || s.resp.Number != result.Number:
+			op.c.violated(Linearizable, "%s first applies as %q, but is answered %q",
+				describeRequest(&op.req), describeResponse(op.req.Op, result), describeResponse(op.req.Op, s.resp))
+		default:
+			end = min(end, s.until)
 		}
-		if answered != nil && (s.resp.Code != answered.resp.Code || s.resp.Number != answered.resp.Number) {
-			op.c.violated(Linearizable, "%s is answered %q and also %q",
-				describeRequest(&op.req), describeResponse(op.req.Op, answered.resp), describeResponse(op.req.Op, s.resp))
-		}
-		if answered == nil || s.until < answered.until {
-			answered = s
-		}
+		call = min(call, s.from)
 	}
-	write := history.Begin(op.id, &op.req, op.start)
-	if first == nil || !op.c.ledger.committed[op.req.ID] {
-		write.Outcome = history.NotApplied
-		return write
+	if call == forever {
+		op.c.violated(Linearizable, "%s applies, although every attempt was refused", describeRequest(&op.req))
 	}
-	if write.Call = first.from; answered != nil {
-		write.Finish(answered.resp, answered.until)
-	}
+	write := history.Begin(op.id, &op.req, call)
+	write.Finish(result, end)
 	return write
+}
+
+// An effect is the first time that a write applies.
+type effect struct {
+	id   wire.WriteID
+	resp wire.Response
+}
+
+// replay applies the committed logs, and returns the effects, in order for each key.
+// It uses the store's own state machine, so it is no judge: it only makes claims,
+// which the checker then holds against its own model and against what reads saw.
+func (l *ledger) replay() (effects []effect) {
+	states, values, seen := map[ranges.RangeID]*machine.State{}, machine.Values{}, map[wire.WriteID]bool{}
+	for _, r := range l.all { // A whole comes before its parts.
+		state := states[r.id]
+		if state == nil {
+			state = machine.New(0, r.descs[0])
+		}
+		for i := state.Applied + 1; i <= r.last; i++ {
+			e := r.entries[i]
+			if e.GetType() != raftpb.EntryNormal || len(e.Data) == 0 {
+				continue
+			}
+			if writes, ok := machine.DecodeWrites(e.Data); ok {
+				effects = replayWrites(effects, state, writes, values, seen)
+			} else if command, _ := machine.Decode(e.Data); command != nil {
+				if split, ok := command.(machine.Split); ok {
+					split.Generation = state.Desc.Generation // Moves are not replayed.
+					for _, part := range state.Split(split, &storage.Batch{}) {
+						states[part.Desc.ID] = part
+					}
+				}
+			}
+		}
+	}
+	return effects
+}
+
+func replayWrites(effects []effect, state *machine.State, writes machine.Writes, values machine.Values, seen map[wire.WriteID]bool) []effect {
+	var ids []wire.WriteID
+	for w := range writes.All() {
+		ids = append(ids, w.ID)
+		if _, watched := values[string(w.Key)]; !watched {
+			values[string(w.Key)] = machine.Value{}
+		}
+	}
+	state.Write(writes, values, &storage.Batch{}, func(result machine.Result) {
+		id := ids[0]
+		if ids = ids[1:]; result.Code.Final() && !seen[id] {
+			seen[id] = true
+			effects = append(effects, effect{id, wire.Response{Code: result.Code, Number: result.Number}})
+		}
+	})
+	return effects
 }

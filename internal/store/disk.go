@@ -32,6 +32,9 @@ type disk struct {
 	syncingSince clock.Time // Zero unless a sync is in flight.
 	stalled      bool
 
+	reading int        // Jobs in flight.
+	readAt  clock.Time // When there were last none, or one ended; zero for just now.
+
 	backlog   int64
 	backlogAt clock.Time // When storage last had little to do, or got some done.
 
@@ -65,12 +68,27 @@ func (s *Store) tendDisk(now clock.Time) clock.Time {
 		d.backlogAt = now
 	}
 	d.backlog = backlog
-	d.stalled = now.Sub(d.backlogAt) > 4*stalledAfter || (d.syncingSince != 0 && now.Sub(d.syncingSince) > stalledAfter)
+	if d.reading == 0 || d.readAt == 0 {
+		d.readAt = now
+	}
+	d.stalled = now.Sub(d.backlogAt) > 4*stalledAfter || now.Sub(d.readAt) > 2*stalledAfter ||
+		(d.syncingSince != 0 && now.Sub(d.syncingSince) > stalledAfter)
 
 	if log.Appended() == d.upkeptThrough && log.Unsynced() == 0 && d.upkeepAt > now {
 		return clock.Never // The turns that beats cause are enough for an idle log.
 	}
 	return d.upkeepAt
+}
+
+// read runs a Read job. These are watched too: a new leader that is stuck in one
+// proposes nothing, so no sync would ever show that its disk has stopped.
+func (s *Store) read(work func() error, done func()) {
+	d := &s.disk
+	d.reading++
+	s.env.Run(Read, work, func() {
+		d.reading, d.readAt = d.reading-1, 0
+		done()
+	})
 }
 
 // syncLog starts a sync of all that has been appended. What arrives during one sync
