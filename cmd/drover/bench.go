@@ -31,7 +31,7 @@ makes it smaller. The last line printed is JSON. It exits 0 if every check passe
 however slow the figures are.
 
 For a cluster of many machines, put a run together from preload, load, watch and report.`,
-		Example: "  drover bench grow\n  drover bench grow --short --scale 0.05",
+		Example: "  drover bench grow\n  drover bench grow --short --scale 0.05 --html grow.html",
 		Args:    cobra.ArbitraryArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return usageError(cmd, errors.New("name a run, such as grow"))
@@ -122,11 +122,13 @@ func timingFlags(flags *pflag.FlagSet, t *bench.Timing) {
 type benchOutput struct {
 	jsonOnly bool
 	commit   string
+	page     string
 }
 
 func outputFlags(flags *pflag.FlagSet) *benchOutput {
 	out := new(benchOutput)
 	flags.BoolVar(&out.jsonOnly, "json", false, "print only the JSON")
+	flags.StringVar(&out.page, "html", "", "also write the report, with charts, to this `file`")
 	flags.StringVar(&out.commit, "commit", "", "the commit to name in the report (default: this build's, or else the current directory's)")
 	return out
 }
@@ -141,7 +143,10 @@ func (out *benchOutput) print(report *bench.Report, err error) error {
 	if !out.jsonOnly {
 		report.Print(os.Stdout)
 	}
-	return errors.Join(printJSON(os.Stdout, report), report.Err())
+	if out.page != "" {
+		err = report.SavePage(out.page)
+	}
+	return errors.Join(printJSON(os.Stdout, report), report.Err(), err)
 }
 
 // builtFrom returns the commit that this program was built from, if it knows.

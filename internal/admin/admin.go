@@ -1,5 +1,6 @@
-// Package admin is a node's HTTP face: the JSON API, metrics, health checks and
-// profiles. It serves from the moment the node starts, before it has joined.
+// Package admin is a node's HTTP face: the dashboard, the JSON API, metrics, health
+// checks and profiles, each for those whose role allows it.
+// It serves from the moment the node starts, before it has joined.
 package admin
 
 import (
@@ -16,6 +17,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/api"
 	"github.com/drover-kv/drover/internal/certs"
+	"github.com/drover-kv/drover/internal/dashboard"
 )
 
 // Config is what a node shows over HTTP.
@@ -37,6 +39,8 @@ func Handler(cfg Config) http.Handler {
 	route := func(pattern string, least certs.Role, h http.Handler) {
 		mux.Handle(pattern, Require(cfg.Keys, least, h))
 	}
+	route("GET /{$}", certs.ReadOnly, dashboard.Handler())
+	route("GET "+dashboard.AssetPrefix, certs.ReadOnly, dashboard.Handler())
 	route("GET /metrics", certs.ReadOnly, promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
 	route("GET "+api.Prefix, certs.ReadOnly, cfg.API)
 	route(api.Prefix, certs.Admin, cfg.API)

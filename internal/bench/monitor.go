@@ -15,6 +15,7 @@ type Frame struct {
 	Stage       string
 	Done, Total int    // Of the stage. Total is zero when nobody knows.
 	Waiting     string // What the stage is waiting for.
+	Dashboard   string // Its URL, once a cluster of the run's own is up.
 	Status      api.Status
 	Load        *tally.Window // The last whole second; nil when no load runs.
 }

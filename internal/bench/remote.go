@@ -29,8 +29,9 @@ type Remote struct {
 
 // A Record is the file that Load or Watch leaves.
 type Record struct {
-	Load   *load.Result `json:"load,omitempty"`
-	Change *Change      `json:"change,omitempty"`
+	Load     *load.Result `json:"load,omitempty"`
+	Change   *Change      `json:"change,omitempty"`
+	Holdings Holdings     `json:"holdings,omitempty"`
 }
 
 func (r Remote) watcher(ctx context.Context) *watcher {
@@ -144,7 +145,7 @@ func (r Remote) Watch(ctx context.Context, nodes int, timing Timing, path string
 		return nil, err
 	}
 	w.verify(ctx, change)
-	return &Report{Run: "watch", Change: *change, Violations: change.Mismatches}, saveRecord(path, Record{Change: change})
+	return &Report{Run: "watch", Change: *change, Violations: change.Mismatches}, saveRecord(path, Record{Change: change, Holdings: w.holdings()})
 }
 
 // awaitChange returns the last time that the cluster was seen with the live nodes
@@ -200,11 +201,14 @@ func Merge(paths []string, began, ended int64, dir string) (*Report, error) {
 		if err == nil {
 			err = json.Unmarshal(text, &record)
 		}
-		if err == nil && record == (Record{}) {
+		if err == nil && record.Load == nil && record.Change == nil {
 			err = errors.New("the command that wrote it did not finish")
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		if record.Holdings != nil {
+			report.holdings = record.Holdings
 		}
 		if report.setChange(record.Change); record.Load != nil {
 			results = append(results, record.Load)

@@ -40,6 +40,11 @@ type Report struct {
 	During      tally.Window `json:"during,omitzero"`
 
 	after tally.Window
+
+	// For SavePage.
+	series     tally.Series
+	steadyFrom int64
+	holdings   Holdings
 }
 
 // Figures are a run's own numbers, by name.
@@ -98,6 +103,7 @@ func (r *Report) addLoads(steadyFrom int64, results ...*load.Result) {
 		r.Problems = append(r.Problems, result.Problems...)
 		firstFailure = cmp.Or(firstFailure, result.FirstFailure)
 	}
+	r.series, r.steadyFrom = series, steadyFrom
 	first, end := series.Bounds()
 	r.Failed = series.Window(first, end).Failed
 	r.Before = series.Window(steadyFrom, cmp.Or(r.Began, end))

@@ -72,6 +72,7 @@ func runOnThisMachine(ctx context.Context, spec Spec, show func(Frame), run func
 	if crash := context.Cause(watched); crash != nil && !errors.Is(err, crash) {
 		report.Problems = append(report.Problems, crash.Error())
 	}
+	report.holdings = r.holdings()
 	r.profiles.Wait()
 	return report, ctx.Err()
 }
@@ -92,6 +93,7 @@ func (r *rig) start(ctx context.Context) (err error) {
 	r.admin = r.cluster.Admin()
 	r.router = router.New(router.Config{Seeds: r.cluster.Addrs(), TLS: r.cluster.Keys().Dialing()})
 	r.followCluster(r.admin)
+	r.update(func(f *Frame) { f.Dashboard = r.cluster.Node(0).URL() })
 	return nil
 }
 

@@ -28,6 +28,12 @@ func TestGrowOnRealNodes(t *testing.T) {
 	if report.Err() != nil || !report.Even || report.Nodes != [2]int{3, 4} || report.LeastMoves != 15 || report.Moves < 14 || report.During.WriteP99Ms == 0 {
 		t.Errorf("got %+v", report)
 	}
+	if seconds, charts := report.charts(); len(charts) != 4 || len(charts[3].Lines) != 4 || len(charts[0].Lines[0].Values) != len(seconds) {
+		t.Errorf("the page would plot %+v", charts)
+	}
+	if err := report.SavePage(filepath.Join(t.TempDir(), "grow.html")); err != nil {
+		t.Error(err)
+	}
 	line, _ := json.Marshal(report)
 	for name := range strings.FieldsSeq(`run commit seed nodes ranges bytes writes_per_s reads_per_s moves
 		seconds_to_even failed violations during write_p99_ms read_p99_ms`) {

@@ -29,6 +29,9 @@ type view struct {
 }
 
 func (v *view) show(f bench.Frame) {
+	if v.width == 0 && f.Dashboard != v.last.Dashboard {
+		fmt.Fprintln(v.out, "dashboard:", f.Dashboard)
+	}
 	if f.Load != nil && f.Load != v.last.Load {
 		v.writes, v.reads = remember(v.writes, f.Load.WriteP99Ms), remember(v.reads, f.Load.ReadP99Ms)
 	}
@@ -88,6 +91,9 @@ func (v *view) lines(f bench.Frame) []string {
 	}
 	if f.Load != nil {
 		lines = append(lines, "", fmt.Sprintf("  %.0f writes/s, %.0f reads/s, %d replicas on the move", f.Load.WritesPerS, f.Load.ReadsPerS, f.Status.Moves.Running))
+	}
+	if f.Dashboard != "" {
+		lines = append(lines, "", "  dashboard: "+f.Dashboard)
 	}
 	return lines
 }

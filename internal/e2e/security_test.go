@@ -172,6 +172,7 @@ func (s secured) http(t *testing.T) {
 	for call, want := range map[string][4]int{ // For nobody, and then for each role.
 		"GET /healthz":            {200, 200, 200, 200},
 		"GET /readyz":             {200, 200, 200, 200},
+		"GET /":                   {401, 200, 200, 200},
 		"GET /metrics":            {401, 200, 200, 200},
 		"GET /api/status":         {401, 200, 200, 200},
 		"POST /api/moves/pause":   {401, 403, 403, 200},

@@ -1,0 +1,97 @@
+// Is anything wrong, and how even is the cluster?
+'use strict';
+
+const nodeName = id => id ? 'n' + id : '–';
+const isMember = n => n.state !== 'removed' && !(n.state === 'dead' && n.replicas === 0);
+const isDown = n => n.state === 'suspect' || n.state === 'dead';
+const toneOf = n => isDown(n) ? 'bad' : n.slow || n.full ? 'warn' : n.state === 'live' ? '' : 'leaving';
+
+// troubles lists what is wrong, worst first, as a headline and what to know.
+function troubles(status, blocked) {
+  const list = [], members = status.nodes.filter(isMember);
+  const add = (when, tone, headline, detail) => when && list.push({tone, headline, detail});
+  const addNodes = (test, what, detail) => {
+    const nodes = members.filter(test), names = nodes.slice(0, 8).map(n => nodeName(n.id)).join(', ');
+    add(nodes.length, 'warn', `${plural(nodes.length, 'node')} ${what}`, `${names}${nodes.length > 8 ? ' and more' : ''}: ${detail}`);
+  };
+  add(status.unavailable, 'bad', `${plural(status.unavailable, 'range')} unavailable`, 'no leader or no majority; bring the silent nodes back');
+  add(status.stale, 'warn', 'These figures may be old or partial', status.stale);
+  addNodes(n => n.state === 'dead', 'dead', 'replicas are being replaced');
+  addNodes(n => n.state === 'suspect', 'silent', 'replicas are replaced after dead-after');
+  add(status.under_replicated, 'warn', `${plural(status.under_replicated, 'range')} short of replicas`, 'fewer than three voters are up');
+  addNodes(n => n.full, 'nearly full', 'add nodes or disk');
+  addNodes(n => n.slow, 'slow', 'log syncs take far longer than on the others');
+  add(status.moves.stuck, 'warn', `${plural(status.moves.stuck, 'move')} stuck`, 'the reasons are under Moves');
+  add(blocked.length && !status.moves.paused, 'warn', 'Some moves cannot begin', blocked[0]);
+  return list;
+}
+
+function showVerdict(list, calm) {
+  const [worst, ...others] = list;
+  $('verdict').classList.remove('good', 'warn', 'bad');
+  $('verdict').classList.add(worst?.tone ?? 'good');
+  $('headline').textContent = worst?.headline ?? 'All is well';
+  document.title = `${$('headline').textContent} · Drover`;
+  const lines = worst ? [worst.detail, ...others.map(t => `${t.headline} (${t.detail})`)] : [calm];
+  $('troubles').replaceChildren(...lines.map(line => el('li', line.replace(/^[a-z](?!\d)/, first => first.toUpperCase()))));
+}
+
+function showFigures(status, latest) {
+  const members = status.nodes.filter(isMember), up = members.filter(n => !isDown(n));
+  const figures = {
+    'Nodes': up.length === members.length ? count(up.length) : `${up.length} of ${members.length}`,
+    'Ranges': count(status.ranges),
+    'Stored': bytes(sum(members, n => n.bytes)),
+    'Writes/s': brief(sum(up, n => n.writes_per_s)),
+    'Reads/s': brief(sum(up, n => n.reads_per_s)),
+    'Write p99': millis(latest?.write_p99_ms),
+    'Read p99': millis(latest?.read_p99_ms),
+  };
+  $('figures').replaceChildren(...Object.entries(figures).map(([name, value]) => el('div', el('dt', name), el('dd', value))));
+}
+
+const shares = [
+  ['Replicas', n => n.replicas, count],
+  ['Leaders', n => n.leaders, count],
+  ['Data', n => n.bytes, bytes],
+  ['Requests/s', n => n.writes_per_s + n.reads_per_s, brief],
+].map(([name, of, show]) => {
+  const [spread, bars, names] = [el('span.muted'), el('div.bars'), el('div.names')];
+  $('shares').append(el('div', el('h3', name, spread), bars, names));
+  return {of, show, spread, bars, names};
+});
+
+// showShares draws a bar for each node, and a dashed line at an even share. Bars
+// are kept between calls, so that they glide.
+function showShares(status) {
+  const members = status.nodes.filter(isMember), few = members.length <= 12;
+  const staying = members.filter(n => n.state === 'live' || n.state === 'suspect').length || 1;
+  $('shares').style.setProperty('--gap', few ? '6px' : members.length <= 100 ? '1px' : '0px');
+  for (const {of, show, spread, bars, names} of shares) {
+    const values = members.map(of), top = Math.max(...values, 1);
+    const [least, most] = [Math.min(...values), Math.max(...values)].map(show);
+    spread.textContent = least === most ? `${most} each` : `${least} to ${most}`;
+    while (bars.children.length < members.length) bars.append(el('i'));
+    while (bars.children.length > members.length) bars.lastChild.remove();
+    members.forEach((n, i) => {
+      const bar = Object.assign(bars.children[i], {className: toneOf(n), title: `${nodeName(n.id)}: ${show(values[i])}, ${n.state}`});
+      bar.style.height = `${100 * values[i] / top}%`;
+    });
+    bars.style.setProperty('--mean', `${Math.min(100, 100 * sum(values, v => v) / staying / top)}%`);
+    names.classList.toggle('all', few);
+    names.replaceChildren(...(few ? members : [members[0], members.at(-1)]).map(n => el('span', nodeName(n.id))));
+  }
+}
+
+function showNodes(status) {
+  const urgency = n => ['bad', 'warn', 'leaving', ''].indexOf(toneOf(n)) + (isMember(n) ? 0 : 9);
+  const state = n => el(`span.${isMember(n) ? toneOf(n) : ''}-text`, [n.state, n.slow && 'slow', n.full && 'nearly full'].filter(Boolean).join(', '));
+  const numbers = ['Replicas', 'Leaders', 'Data', 'Disk free', 'Cores in use', 'Writes/s', 'Reads/s', 'Write p99', 'Read p99'];
+  const rows = status.nodes.toSorted((a, b) => urgency(a) - urgency(b)).map(n => [
+    nodeName(n.id), n.addr, n.zone || '–', state(n), count(n.replicas), count(n.leaders), bytes(n.bytes),
+    // What a silent node last said of itself is no longer news.
+    ...[bytes(n.disk_free), n.cpu.toFixed(2), count(n.writes_per_s), count(n.reads_per_s), millis(n.write_p99_ms), millis(n.read_p99_ms)]
+      .map(text => isDown(n) || !n.disk_total ? '–' : text),
+  ]);
+  $('nodes').replaceChildren(table(['Node', 'Address', 'Zone', 'State', ...numbers.map(name => name + '.number')], rows));
+}
