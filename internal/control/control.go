@@ -164,6 +164,9 @@ func (c *Control) Run(ctx context.Context, host Host) error {
 // nil before Assume.
 func (c *Control) Roster() *roster.Roster { return c.members.current.Load() }
 
+// Plans reports whether this node is the planner.
+func (c *Control) Plans() bool { return c.seat.holder.Load() != nil }
+
 // Address returns where a node listens. It never blocks.
 func (c *Control) Address(id ranges.NodeID) (string, bool) { return c.members.address(id) }
 

@@ -38,6 +38,7 @@ func (w *worker) Collect(out chan<- prometheus.Metric) {
 	w.collectStore(report)
 	w.collectStorage(report)
 	w.collectTransfers(report)
+	w.collectCluster(report, out)
 }
 
 func (w *worker) collectStore(report gauge) {
