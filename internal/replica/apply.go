@@ -138,7 +138,7 @@ func (r *Replica) applyEntries(n int, values machine.Values) {
 		return
 	}
 	r.store(batch)
-	r.log.Evict(r.state.Applied)
+	r.log.Evict(min(r.state.Applied, r.learnerHas()))
 	r.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})
 }
 

@@ -153,6 +153,16 @@ func (r *Replica) setStuck(why string) {
 	}
 }
 
+// learnerHas returns the last entry that the leader will not have to send to a new
+// replica. Later ones should stay in memory: they lie scattered through the log, and
+// after a long snapshot each would cost the whole node's loop a read from disk.
+func (r *Replica) learnerHas() ranges.Index {
+	if d := r.state.Desc; r.lead != nil && d.NextStep() == ranges.EnterJoint {
+		return r.lead.follower(d.Move.Target).match
+	}
+	return r.log.Last()
+}
+
 // lag returns the committed bytes that f has yet to store and apply.
 func (r *Replica) lag(f *follower) int64 {
 	return r.log.BytesAfter(min(f.match, f.applied)) - r.log.BytesAfter(r.commit)
