@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -87,6 +88,11 @@ func (db *DB) pebbleOptions() *pebble.Options {
 		TargetByteDeletionRate: 128 << 20,
 		ObsoleteBytesTimeframe: 20 * time.Second,
 	}
+	// Left to itself Pebble has the kernel read ahead, which on cloud disks takes
+	// up to 16 MB at a time. Gets then queue behind that. This takes 256 KB.
+	o.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	o.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
+
 	o.TargetFileSizes[0] = 4 << 20
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.Levels[0].IndexBlockSize = 256 << 10 // One level of index for any table.
