@@ -165,7 +165,7 @@ func (r *Replica) rule() {
 func (r *Replica) majorityBehind() bool {
 	d := r.state.Desc
 	return d.Quorum(func(other ranges.Replica) bool {
-		return other.ID == r.id || r.lead.follower(other.ID).node.Fit()
+		return other.ID == r.id || r.lead.follower(other.ID).node.Writing()
 	}) || !slices.ContainsFunc(d.Replicas, func(other ranges.Replica) bool {
 		return other.ID != r.id && other.Role != ranges.Learner && !r.lead.follower(other.ID).node.Live()
 	})

@@ -18,13 +18,14 @@ import (
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-var traceScripts = flag.Bool("trace", false, "print the trace of scripts and of the move table")
+var traceScripts = flag.Bool("story", false, "print the trace of scripts and of the move table")
 
 // TestScripts plays the scenarios in testdata/scripts. Every check of a random run
 // is on throughout, and each scenario ends by healing and tidying the cluster.
 //
-// A file starts with "cluster nodes=N", which founds r1 and r2 on n1 to n3 and has
-// n1 lead both. The lines of a "run" block are the keys of the commands map.
+// A file starts with "cluster nodes=N", which founds r1 and r2 on n1 to n3 (or on
+// "founders=N") and has n1 lead both.
+// The lines of a "run" block are the keys of the commands map.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
 		var s *script
@@ -32,7 +33,9 @@ func TestScripts(t *testing.T) {
 			if d.Cmd == "cluster" {
 				var nodes int
 				d.ScanArgs(t, "nodes", &nodes)
-				s = newScript(t, plainProfile(nodes))
+				p := plainProfile(nodes)
+				d.MaybeScanArgs(t, "founders", &p.founders)
+				s = newScript(t, p)
 			}
 			return s.run(d.Input)
 		})

@@ -108,6 +108,12 @@ func (s *Store) born(part *machine.State, written storage.Seq, lead bool) {
 	s.adopt(r)
 }
 
+// An inbound is an admitted snapshot.
+type inbound struct {
+	from    ranges.NodeID
+	dropped bool // Its sender has made a new offer, so it has given this one up.
+}
+
 // Admit decides whether to take the snapshot that o offers. After nil, exactly one
 // of Install and Release must follow; until then the range applies nothing.
 func (s *Store) Admit(o wire.Offer) error {
@@ -115,7 +121,8 @@ func (s *Store) Admit(o wire.Offer) error {
 	if listed, ok := o.Desc.On(s.node.ID); !ok || listed.ID != o.To.ID || o.To.Node != s.node.ID {
 		return errors.New("the offer is for another node")
 	}
-	if s.receiving[id] {
+	if in := s.receiving[id]; in != nil {
+		in.dropped = in.dropped || in.from == o.From.Node
 		return replica.ErrBusy
 	}
 	if s.fenced(id, o.To.ID) {
@@ -131,7 +138,7 @@ func (s *Store) Admit(o wire.Offer) error {
 			return replica.ErrBusy
 		}
 	}
-	s.receiving[id] = true
+	s.receiving[id] = &inbound{from: o.From.Node}
 	s.node.Peers.Share(o.From.Node, +1) // For Contact.
 	return nil
 }
@@ -181,8 +188,8 @@ func (s *Store) Install(o wire.Offer, home storage.Home, records []storage.Recor
 // nothing and takes no other snapshot, and a majority may need it.
 func (s *Store) Contact(o wire.Offer) (epoch wire.Epoch, there bool) {
 	if o.To.Node == s.node.ID {
-		sender := s.node.Peers.Peer(o.From.Node)
-		return sender.Given(), sender.Fit()
+		sender, in := s.node.Peers.Peer(o.From.Node), s.receiving[o.Desc.ID]
+		return sender.Given(), sender.Fit() && in != nil && !in.dropped
 	}
 	receiver := s.node.Peers.Peer(o.To.Node)
 	return receiver.Epoch(), receiver.Live()

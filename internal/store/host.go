@@ -60,7 +60,7 @@ func (h *host) ElectionSlot() clock.Time {
 
 func (h *host) NewRangeIDs(n int) (ranges.RangeID, bool) { return h.env.NewRangeIDs(n) }
 
-func (h *host) Receiving(id ranges.RangeID) bool { return h.receiving[id] }
+func (h *host) Receiving(id ranges.RangeID) bool { return h.receiving[id] != nil }
 
 func (h *host) Born(part *machine.State, written storage.Seq, lead bool) {
 	(*Store)(h).born(part, written, lead)

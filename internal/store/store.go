@@ -84,7 +84,7 @@ type Store struct {
 	sums     checksums
 
 	alone           []*replica.Replica // All that are Alone, and some that were.
-	receiving       map[ranges.RangeID]bool
+	receiving       map[ranges.RangeID]*inbound
 	changed, active rangeSet
 }
 
@@ -94,7 +94,7 @@ func Open(cfg Config, env Env, log *raftlog.Log, engine storage.Engine) (*Store,
 		env:       env,
 		boot:      cfg.Boot,
 		replicas:  map[ranges.RangeID]*replica.Replica{},
-		receiving: map[ranges.RangeID]bool{},
+		receiving: map[ranges.RangeID]*inbound{},
 	}
 	s.node = replica.Node{
 		Host:        (*host)(s),

@@ -50,7 +50,7 @@ func (s *Store) Turn() clock.Time {
 
 	next := min(s.tendOrphans(now), s.tendForwards(now), s.tendCleanup(now), s.tendScans(now), s.tendDisk(now))
 	s.flushOutbox()
-	own := wire.Beat{Healthy: !s.disk.stalled, Full: s.node.Settings.DiskFull, Synced: uint64(s.node.Log.Synced())}
+	own := wire.Beat{Healthy: !s.disk.stalled, Stalled: s.disk.stalled, Full: s.node.Settings.DiskFull, Synced: uint64(s.node.Log.Synced())}
 	next = min(next, s.node.Peers.Tick(now, own, s.sendBeat))
 	if len(t.alarms) > 0 {
 		next = min(next, t.alarms[0].at+alarmGrain)

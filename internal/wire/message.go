@@ -70,6 +70,7 @@ type Beat struct {
 	Boot    Boot
 	Sent    clock.Time // The sender's clock. Greater in each beat of one boot.
 	Healthy bool       // The sender's disk is moving, so it deserves support.
+	Stalled bool       // It is not. A sender that wants no support says neither.
 	Full    bool       // The sender's disk has no room for more data.
 	Urgent  bool       // Answer now, not at the next interval.
 

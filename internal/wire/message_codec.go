@@ -130,6 +130,7 @@ func (t *Beat) append(b []byte) []byte {
 	b = codec.AppendUint(b, t.Boot)
 	b = codec.AppendInt(b, t.Sent)
 	b = codec.AppendBool(b, t.Healthy)
+	b = codec.AppendBool(b, t.Stalled)
 	b = codec.AppendBool(b, t.Full)
 	b = codec.AppendBool(b, t.Urgent)
 	b = codec.AppendUint(b, t.Synced)
@@ -143,6 +144,7 @@ func readBeat(r *codec.Reader) *Beat {
 		Boot:     codec.Uint[Boot](r),
 		Sent:     clock.Time(r.Int()),
 		Healthy:  r.Bool(),
+		Stalled:  r.Bool(),
 		Full:     r.Bool(),
 		Urgent:   r.Bool(),
 		Synced:   codec.Uint[uint64](r),
