@@ -38,6 +38,8 @@ type DB struct {
 	flushWanted  signal
 	flushed      signal
 
+	spreader spreader
+
 	lastSpace  atomic.Uint64
 	ingestions chan *ingestion
 

@@ -44,7 +44,7 @@ func (fs *carefulFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 		return fs.trackManifest(checked)
 	}
 	if strings.HasSuffix(name, ".sst") || isBlob(name) {
-		return &slicedFile{checkedFile: checked, buf: sliceBuffers.Get().(*[sliceBytes]byte)}, nil
+		return &slicedFile{checkedFile: checked, lane: fs.db.spreader.laneFor(category), buf: sliceBuffers.Get().(*[sliceBytes]byte)}, nil
 	}
 	return checked, nil
 }
@@ -95,6 +95,7 @@ func (f checkedFile) fatal(err error) error {
 // call for each block and leaves the last megabyte for the final sync.
 type slicedFile struct {
 	checkedFile
+	lane     *lane
 	buf      *[sliceBytes]byte
 	buffered int
 	written  int64
@@ -113,6 +114,9 @@ func (f *slicedFile) Write(p []byte) (int, error) {
 		// This waits for the slice before, and only starts on this one.
 		if _, err := f.SyncTo(f.written); err != nil {
 			return 0, err
+		}
+		if db := f.db; f.lane != nil && !db.closing.Load() {
+			time.Sleep(db.spreader.delay(f.lane, db.Health(), time.Now()))
 		}
 	}
 	return len(p), nil

@@ -124,6 +124,7 @@ func (db *DB) commitLayers() {
 				db.fail(fmt.Errorf("commit: %w", err))
 				return
 			}
+			db.spreader.took(o[0].bytes, time.Now())
 			for _, f := range q.retire() {
 				f()
 			}
