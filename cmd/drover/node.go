@@ -52,7 +52,7 @@ SIGTERM or Ctrl-C hands over the node's leaderships, and then it exits.`,
 					os.Exit(1)
 				}()
 			}
-			cfg.Memory, cfg.QuorumReads = int64(memory), reads == "quorum"
+			cfg.Memory, cfg.QuorumReads, cfg.Version = int64(memory), reads == "quorum", version()
 			cfg.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
 			if cfg.Keys, err = certs.Open(certsDir, cfg.Log); err != nil {
 				return fmt.Errorf("--certs: %w", err)

@@ -24,6 +24,7 @@ type Config struct {
 	Advertise string   // How others reach Listen; empty if that is how.
 	Join      []string // Other nodes' advertised addresses. May include this one's.
 	Zone      string
+	Version   string // This program's.
 
 	Memory      int64 // Bytes.
 	QuorumReads bool

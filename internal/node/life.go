@@ -84,7 +84,7 @@ func (l *life) work(ctx context.Context) error {
 	}
 	w.start()
 	l.unready.Store(nil)
-	l.cfg.Log.Info("serving", "node", w.id.Node, "cluster", w.id.Cluster, "boot", w.id.History.Latest().Boot,
+	l.cfg.Log.Info("serving", "version", l.cfg.Version, "node", w.id.Node, "cluster", w.id.Cluster, "boot", w.id.History.Latest().Boot,
 		"listen", l.ports.advertised, "resp", l.ports.public(l.ports.resp), "http", l.ports.public(l.ports.http))
 
 	<-ctx.Done()

@@ -204,7 +204,10 @@ func (w *worker) serveRESP(ctx context.Context) {
 	keys := w.cfg.Keys
 	backend := router.New(router.Config{Seeds: []string{w.ports.native.Addr().String()}, TLS: keys.Dialing(), Cluster: w.id.Cluster})
 	defer backend.Close()
-	cfg := resp.Config{Backend: backend, TLS: keys.ServingGuests(), Auth: redisAccess(keys), MemoryBytes: w.budget.total / 8}
+	cfg := resp.Config{
+		Backend: backend, TLS: keys.ServingGuests(), Auth: redisAccess(keys),
+		Version: w.cfg.Version, MemoryBytes: w.budget.total / 8,
+	}
 	if err := resp.Serve(ctx, w.ports.resp, cfg); err != nil {
 		w.fail(fmt.Errorf("serve Redis clients: %w", err))
 	}

@@ -138,5 +138,5 @@ func TestTLS(t *testing.T) {
 	newClient(t, tls.Client(d.dial().Conn, &tls.Config{InsecureSkipVerify: true})).script(`
 		GET a => nil
 		SET a 1 => -NOPERM`)
-	d.dial().script("GET a => closed")
+	d.dial().script("GET a => -ERR\nGET a => closed")
 }

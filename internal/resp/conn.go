@@ -83,6 +83,9 @@ func (c *conn) greet() error {
 		ctx, cancel := context.WithDeadline(c.ctx, c.loginBy)
 		defer cancel()
 		if err := secure.HandshakeContext(ctx); err != nil {
+			if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+				plain.Conn.Write(appendError(nil, "ERR this port needs TLS"))
+			}
 			return err
 		}
 		c.socket, state = secure, new(secure.ConnectionState())

@@ -78,7 +78,7 @@ func (l *link) enqueue(msgs []wire.Message) {
 
 func (l *link) run() {
 	ctx, log := l.peers.ctx, l.peers.cfg.Log.With("peer", l.to, "beats", l.lane == wire.LaneBeat)
-	backoff, idleDials, complained := minRedial, 0, false
+	backoff, idleDials, complained, met := minRedial, 0, false, false
 	for ctx.Err() == nil {
 		conn, err := l.peers.dial(ctx, l.linkID)
 		if err == nil {
@@ -86,12 +86,14 @@ func (l *link) run() {
 				log.Info("reached a peer again")
 			}
 			connected := time.Now()
+			met = true
 			err = l.stream(ctx, conn)
 			if idleDials, complained = 0, false; time.Since(connected) > maxRedial {
 				backoff = minRedial
 			}
 		}
-		if !complained && ctx.Err() == nil {
+		// Word of a new node often comes just before its address, which is no news.
+		if !complained && ctx.Err() == nil && (met || backoff == maxRedial) {
 			log.Info("cannot reach a peer", "reason", err)
 			complained = true
 		}

@@ -276,7 +276,9 @@ func (c *Coordinator) explain(e api.Event) api.Event {
 func (c *Coordinator) record(e api.Event) {
 	e.Time = time.Now()
 	c.History.add(e)
-	if e.Range == 0 {
+	if e.Range == 0 && e.Node == 0 {
+		c.Log.Info(e.Reason, "event", e.Kind)
+	} else if e.Range == 0 {
 		c.Log.Info(e.Reason, "event", e.Kind, "about", e.Node)
 	}
 }
