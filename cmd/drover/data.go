@@ -47,9 +47,10 @@ func dataCommand(cmd *cobra.Command, run func(context.Context, *client.Client, [
 
 func getCommand() *cobra.Command {
 	return dataCommand(&cobra.Command{
-		Use:   "get KEY",
-		Short: "Print a key's value; fail if it has none",
-		Args:  argCount(1),
+		Use:     "get KEY",
+		Short:   "Print a key's value; fail if it has none",
+		Example: "  drover get greeting\n  drover get greeting --addr 10.0.0.1:7400 --certs certs/alice",
+		Args:    argCount(1),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		ctx, cancel := context.WithTimeout(ctx, requestWait)
 		defer cancel()
@@ -91,9 +92,10 @@ func putCommand() *cobra.Command {
 
 func delCommand() *cobra.Command {
 	return dataCommand(&cobra.Command{
-		Use:   "del KEY",
-		Short: "Delete a key",
-		Args:  argCount(1),
+		Use:     "del KEY",
+		Short:   "Delete a key",
+		Example: "  drover del greeting",
+		Args:    argCount(1),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		ctx, cancel := context.WithTimeout(ctx, requestWait)
 		defer cancel()

@@ -50,9 +50,10 @@ func moveCommand() *cobra.Command {
 func movesCommand() *cobra.Command {
 	var asJSON bool
 	cmd := adminCommand(&cobra.Command{
-		Use:   "moves",
-		Short: "Show what is moving, what is stuck and why; or pause, resume or cancel",
-		Args:  argCount(0),
+		Use:     "moves",
+		Short:   "Show what is moving, what is stuck and why; or pause, resume or cancel",
+		Example: "  drover moves\n  drover moves pause\n  drover moves cancel r42",
+		Args:    argCount(0),
 	}, func(ctx context.Context, c api.Cluster, _ []string) error {
 		moves, err := ask(ctx, c.Moves)
 		if err != nil {
@@ -65,7 +66,7 @@ func movesCommand() *cobra.Command {
 	})
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.AddCommand(
-		pauseCommand("pause", "Stop balancing; repair goes on", true, "Balancing is paused. Repair goes on."),
+		pauseCommand("pause", "Stop balancing; repair and drains go on", true, "Balancing is paused. Moves under way finish; repair and drains go on."),
 		pauseCommand("resume", "Start balancing again", false, "Balancing has resumed."),
 		cancelCommand(),
 	)

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/drover-kv/drover/internal/api"
+	"github.com/drover-kv/drover/internal/control/roster"
 )
 
 func init() { register(splitCommand(), setCommand(), verifyCommand()) }
@@ -71,10 +72,11 @@ func readKeys(file string) (keys []api.Key, err error) {
 func setCommand() *cobra.Command {
 	var asJSON bool
 	cmd := adminCommand(&cobra.Command{
-		Use:     "set [NAME VALUE]",
-		Short:   "List the cluster's settings, or change one",
-		Example: "  drover set\n  drover set move-rate 50MB",
-		Args:    argCount(0, 2),
+		Use:               "set [NAME VALUE]",
+		Short:             "List the cluster's settings, or change one",
+		Example:           "  drover set\n  drover set move-rate 50MB",
+		Args:              argCount(0, 2),
+		ValidArgsFunction: completeSetting,
 	}, func(ctx context.Context, c api.Cluster, args []string) error {
 		if len(args) == 2 {
 			return change(ctx, c, "setting "+args[0], func() error { return c.Set(ctx, args[0], args[1]) })
@@ -94,6 +96,15 @@ func setCommand() *cobra.Command {
 	})
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the list as JSON")
 	return cmd
+}
+
+func completeSetting(_ *cobra.Command, args []string, _ string) (names []string, _ cobra.ShellCompDirective) {
+	if len(args) == 0 {
+		for _, s := range new(roster.Roster).List() {
+			names = append(names, cobra.CompletionWithDesc(s.Name, s.Help))
+		}
+	}
+	return names, cobra.ShellCompDirectiveNoFileComp
 }
 
 func verifyCommand() *cobra.Command {

@@ -20,9 +20,10 @@ func init() { register(statusCommand(), rangesCommand(), eventsCommand(), waitCo
 func statusCommand() *cobra.Command {
 	var asJSON, watch bool
 	cmd := adminCommand(&cobra.Command{
-		Use:   "status",
-		Short: "Show the cluster's health, its nodes and the progress of moves",
-		Args:  argCount(0),
+		Use:     "status",
+		Short:   "Show the cluster's health, its nodes and the progress of moves",
+		Example: "  drover status --watch\n  drover status --json | jq .moves",
+		Args:    argCount(0),
 	}, func(ctx context.Context, c api.Cluster, _ []string) error {
 		for {
 			var page bytes.Buffer

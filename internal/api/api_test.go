@@ -3,7 +3,9 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"unicode/utf8"
 )
@@ -58,4 +60,25 @@ func TestClientSkipsDeadAddressAndKeepsErrors(t *testing.T) {
 	if err != nil || got[0].ID != 7 || got[0].Start != "\xfe&k" {
 		t.Errorf("ranges: %+v, %v", got, err)
 	}
+}
+
+// parseOnly takes whatever request the handler has made sense of.
+type parseOnly struct{ Cluster }
+
+func (parseOnly) Ranges(context.Context, RangeQuery) ([]Range, error) { return nil, nil }
+func (parseOnly) Split(context.Context, []Key) (SplitResult, error)   { return SplitResult{}, nil }
+
+func FuzzHandler(f *testing.F) {
+	f.Add("key=%ff&id=7", `{"keys":["a","\udcff\ud83d\ude00"]}`)
+	f.Add("id=-1&limit=1e99", `{"keys":[null,1,"\u12"`)
+	handler := Handler(parseOnly{})
+	f.Fuzz(func(t *testing.T, query, body string) {
+		for method, path := range map[string]string{"GET": "ranges", "POST": "split"} {
+			req, rec := httptest.NewRequest(method, Prefix+path, strings.NewReader(body)), httptest.NewRecorder()
+			req.URL.RawQuery = query
+			if handler.ServeHTTP(rec, req); rec.Code != http.StatusOK && rec.Code != http.StatusBadRequest || !json.Valid(rec.Body.Bytes()) {
+				t.Errorf("%s: %d %q", path, rec.Code, rec.Body)
+			}
+		}
+	})
 }
