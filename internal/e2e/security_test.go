@@ -45,6 +45,7 @@ func TestSecurity(t *testing.T) {
 	t.Run("commands", s.commands)
 	t.Run("http", s.http)
 	t.Run("redis", s.redis)
+	t.Run("alert rules name real metrics", s.alerts)
 
 	s.prints("kept", "get", "k")
 	added, err := s.Add(patient(t), 1)
@@ -202,7 +203,7 @@ func (s secured) redis(t *testing.T) {
 		opts     redis.Options
 		get, set string
 	}{
-		"no TLS":           {redis.Options{Password: s.passwords["admin"]}, "EOF|reset", "EOF|reset"},
+		"no TLS":           {redis.Options{Password: s.passwords["admin"]}, "needs TLS|EOF|reset", "needs TLS|EOF|reset"},
 		"a guest":          {redis.Options{TLSConfig: s.as(t, "")}, "NOAUTH", "NOAUTH"},
 		"a wrong password": {redis.Options{TLSConfig: s.as(t, ""), Password: "guess"}, "WRONGPASS", "WRONGPASS"},
 		"a reader's word":  {redis.Options{TLSConfig: s.as(t, ""), Password: s.passwords["read-only"]}, "<nil>", "NOPERM"},
