@@ -35,7 +35,8 @@ type leadership struct {
 	urgent  ranges.Index // The last entry whose commit followers must hear of at once.
 	serving bool
 
-	cutOffAt clock.Time // Since when no majority has been live, or zero.
+	cutOffAt  clock.Time   // Since when no majority has been live, or zero.
+	committed ranges.Index // As of the last look at that.
 
 	awaitedBeat uint64 // The count of beats heard when reads last began to wait for one.
 
@@ -160,15 +161,17 @@ func (r *Replica) rule() {
 	r.tendFollowers()
 }
 
-// majorityBehind reports whether to go on leading. A majority with stalled disks in
-// it commits nothing, and a voter out of our reach may have a better one.
+// majorityBehind reports whether to go on leading. That takes a live majority. If it
+// has stalled disks in it and commits nothing, while some voter is out of our reach,
+// the others may well have a better one.
 func (r *Replica) majorityBehind() bool {
-	d := r.state.Desc
-	return d.Quorum(func(other ranges.Replica) bool {
-		return other.ID == r.id || r.lead.follower(other.ID).node.Writing()
-	}) || !slices.ContainsFunc(d.Replicas, func(other ranges.Replica) bool {
-		return other.ID != r.id && other.Role != ranges.Learner && !r.lead.follower(other.ID).node.Live()
-	})
+	l, d := r.lead, r.state.Desc
+	stuck := r.commit < l.last && r.commit == l.committed
+	l.committed = r.commit
+	if stuck && slices.ContainsFunc(l.followers, func(f follower) bool { return !f.node.Live() }) {
+		return d.Quorum(func(other ranges.Replica) bool { return other.ID == r.id || l.follower(other.ID).node.Writing() })
+	}
+	return d.Quorum(func(other ranges.Replica) bool { return other.ID == r.id || l.follower(other.ID).node.Live() })
 }
 
 // propose appends an entry with the given payload, and returns its index.
