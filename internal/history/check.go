@@ -15,10 +15,11 @@ import (
 
 // A Result is the verdict on a history.
 type Result struct {
-	Keys     int
-	Ops      int       // Those that say something about a key; a scan counts once for each.
-	Unknown  int       // How many of those were writes of unknown outcome.
-	Findings []Finding // In key order, and empty if the history passes.
+	Keys      int
+	Ops       int       // Those that say something about a key; a scan counts once for each.
+	Unknown   int       // How many of those were writes of unknown outcome.
+	Findings  []Finding // The undecided last, and otherwise in key order. Empty if the history passes.
+	Undecided int       // How many of the findings.
 }
 
 // Err returns nil if the history was shown to be linearizable.
@@ -52,12 +53,17 @@ func Check(ops []Op, timeout time.Duration) Result {
 		})
 	}
 	_ = group.Wait() // No member returns an error.
+	var undecided []Finding
 	for _, f := range findings {
-		if f != nil {
+		if f != nil && f.Undecided {
+			undecided = append(undecided, *f)
+		} else if f != nil {
 			result.Findings = append(result.Findings, *f)
 		}
 	}
 	slices.SortStableFunc(result.Findings, func(a, b Finding) int { return cmp.Compare(a.Key, b.Key) })
+	result.Findings = append(result.Findings, undecided...)
+	result.Undecided = len(undecided)
 	return result
 }
 

@@ -197,6 +197,31 @@ func TestAgreesWithThePlainCheck(t *testing.T) {
 	}
 }
 
+// Here most operations overlap, which is where the search leaves orders out. Each
+// history is a right one with a single answer changed.
+func TestAgreesWithThePlainCheckWhenAllOverlap(t *testing.T) {
+	rng := rand.New(rand.NewPCG(5, 6))
+	value := func() string { return []string{"1", "2", "3", "a", "b"}[rng.IntN(5)] }
+	verdicts := map[bool]int{}
+	for range 5000 {
+		ops := randomHistory(rng, 11, value)
+		for i := range ops {
+			ops[i].Call -= time.Duration(rng.IntN(60))
+			ops[i].Return += time.Duration(rng.IntN(60))
+		}
+		op := &ops[rng.IntN(len(ops))]
+		op.Got, op.Number, op.Code = value(), rng.Int64N(5), wire.Code(rng.IntN(2))
+		want, err := plainCheck(ops), Check(ops, time.Minute).Err()
+		if (err == nil) != want {
+			t.Fatalf("want pass=%v, got %v for %+v", want, err, ops)
+		}
+		verdicts[want]++
+	}
+	if verdicts[true] < 500 || verdicts[false] < 500 {
+		t.Errorf("the histories are one-sided: %v", verdicts)
+	}
+}
+
 func TestHundredsOfUnknownWritesOnOneKey(t *testing.T) {
 	for seed := range uint64(5) {
 		rng := rand.New(rand.NewPCG(3, 4+seed))

@@ -110,11 +110,11 @@ func (m *model) search(from []world, ops []*Op, deadline time.Time) ([]world, po
 	}
 	// Porcupine does not return its final state, so a last step hands it out.
 	final := make(chan []world, 1)
-	spec := m.spec(from)
+	spec := m.spec(from, ops)
 	step := spec.StepContext
 	spec.StepContext = func(ctx context.Context, state, input, output any) (bool, any) {
 		if input == nil {
-			final <- state.([]world)
+			final <- state.(*position).worlds
 			return true, state
 		}
 		return step(ctx, state, input, output)
@@ -128,16 +128,26 @@ func (m *model) search(from []world, ops []*Op, deadline time.Time) ([]world, po
 	return <-final, verdict
 }
 
-func (m *model) spec(from []world) porcupine.Model {
+func (m *model) spec(from []world, ops []*Op) porcupine.Model {
 	return porcupine.Model{
-		Init: func() any { return from },
+		Init: func() any { return newPosition(from, nil, ops) },
 		StepContext: func(ctx context.Context, state, input, _ any) (bool, any) {
-			next := m.step(ctx, state.([]world), input.(*Op))
-			return len(next) > 0, next
+			p, op := state.(*position), input.(*Op)
+			if p.forced != nil && p.forced != op {
+				return false, nil
+			}
+			next := m.step(ctx, p.worlds, op)
+			if len(next) == 0 {
+				return false, nil
+			}
+			return true, p.after(op, next)
 		},
-		Equal:             func(a, b any) bool { return slices.EqualFunc(a.([]world), b.([]world), world.equal) },
+		// Porcupine compares only states that have placed the same operations.
+		Equal: func(a, b any) bool {
+			return slices.EqualFunc(a.(*position).worlds, b.(*position).worlds, world.equal)
+		},
 		DescribeOperation: func(input, _ any) string { return input.(*Op).String() },
-		DescribeState:     func(state any) string { return describeWorlds(state.([]world)) },
+		DescribeState:     func(state any) string { return describeWorlds(state.(*position).worlds) },
 	}
 }
 
@@ -176,7 +186,7 @@ func describeWorlds(worlds []world) string {
 // describe explains a part that did not pass.
 func (m *model) describe(key string, from []world, ops []*Op, undecided bool) *Finding {
 	const patience = 2 * time.Second
-	f := &Finding{Key: key, Undecided: undecided, model: m.spec(from), Reason: "not linearizable"}
+	f := &Finding{Key: key, Undecided: undecided, model: m.spec(from, ops), Reason: "not linearizable"}
 	if undecided {
 		f.Reason = "the check ran out of time"
 	}
