@@ -35,6 +35,7 @@ type FS struct {
 	durable map[string]*inode // The directory as last synced.
 	boot    int               // Files opened before a crash are dead after it.
 	hook    func(Op, string) error
+	reads   int
 }
 
 type inode struct {
@@ -47,6 +48,13 @@ type inode struct {
 
 // New returns an empty directory.
 func New() *FS { return &FS{files: map[string]*inode{}, durable: map[string]*inode{}} }
+
+// Reads returns how many times any file has been read.
+func (m *FS) Reads() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.reads
+}
 
 // SetHook has hook called before every change, with the file's name. If it
 // returns an error, the change fails with that. It may call the FS.
@@ -208,6 +216,7 @@ func (h *handle) ReadAt(b []byte, offset int64) (int, error) {
 	if err := h.check(); err != nil {
 		return 0, err
 	}
+	h.fs.reads++
 	n := copy(b, h.inode.data[min(int(offset), len(h.inode.data)):])
 	if n < len(b) {
 		return n, io.EOF
