@@ -61,7 +61,7 @@ func benchPreloadCommand() *cobra.Command {
 		Short: "Split an empty cluster and fill it, from one machine or several",
 		Long: `Split an empty cluster and fill it. Each of N load machines runs this at the same
 time, with its own --part and otherwise the same flags.`,
-		Example: "  drover bench preload --addr node0:7000 --part 3/16 --ranges 70000 --bytes 180GB",
+		Example: "  drover bench preload --addr 10.0.0.1:7400 --part 3/16 --ranges 70000 --bytes 180GB",
 	}
 	spec, part, flags := bench.Kinds()[0].Spec, workload.Whole, cmd.Flags()
 	flags.Var((*partFlag)(&part), "part", "this machine's part of the keys, counting from 0")
@@ -88,7 +88,7 @@ func benchLoadCommand() *cobra.Command {
 Rates are those of all parts together. SIGINT or SIGTERM ends the traffic early,
 and the checks still run; a second one ends the command. On data that has seen a
 load before, this first reads its whole part, so allow for that before timing.`,
-		Example: "  drover bench load --addr node0:7000 --part 3/16 --writes 400000 --reads 1500000 --for 15m --out load-3.json",
+		Example: "  drover bench load --addr 10.0.0.1:7400 --part 3/16 --writes 400000 --reads 1500000 --for 15m --out load-3.json",
 	}
 	rates, part, flags := bench.Kinds()[0].Spec.Rates, workload.Whole, cmd.Flags()
 	flags.Var((*partFlag)(&part), "part", "this machine's part of the keys, as it was preloaded")
@@ -106,7 +106,7 @@ func benchWatchCommand() *cobra.Command {
 		Short: "Time a cluster from its next join or drain until it is even",
 		Long: `Time a cluster from its next join or drain until it is even, and then verify it.
 Start this under load, before the nodes join. It has a replica of the hot range moved.`,
-		Example: "  drover bench watch --addr node0:7000 --to 80 --out watch.json",
+		Example: "  drover bench watch --addr 10.0.0.1:7400 --to 80 --out watch.json",
 	}
 	timing, flags := bench.Kinds()[0].Spec.Timing, cmd.Flags()
 	nodes := flags.Int("to", 0, "how many live nodes there will be")
