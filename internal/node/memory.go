@@ -11,12 +11,12 @@ import (
 // A budget shares out --memory. What is left is for replicas, requests in
 // flight and garbage.
 type budget struct {
-	total, storage, logCache int64
-	inbox                    int
+	total, storage, rows, logCache int64
+	inbox                          int
 }
 
 func newBudget(total int64) budget {
-	return budget{total: total, storage: total * 3 / 8, logCache: min(total/16, 512<<20), inbox: int(min(total/64, 32<<20))}
+	return budget{total: total, storage: total / 4, rows: total * 3 / 8, logCache: min(total/16, 512<<20), inbox: int(min(total/64, 32<<20))}
 }
 
 // logLimit is how far the log may grow for the sake of a replica that is away.
@@ -25,7 +25,7 @@ func (b budget) logLimit(disk diskRoom) int64 { return min(b.total, disk.total/8
 
 // goLimit leaves room for what the Go runtime does not count.
 func (b budget) goLimit() int64 {
-	limit := b.total - b.total/16
+	limit := b.total - b.total/16 - b.rows
 	if storageOffHeap {
 		limit -= b.storage
 	}

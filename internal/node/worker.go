@@ -102,7 +102,7 @@ func (w *worker) openFiles(ctx context.Context) error {
 		return err
 	}
 
-	dataOptions := storage.Options{MemoryBytes: w.budget.storage, MustExist: len(history) > 0, OnFatal: w.fail, Logger: w.cfg.Log}
+	dataOptions := storage.Options{MemoryBytes: w.budget.storage, RowCacheBytes: w.budget.rows, MustExist: len(history) > 0, OnFatal: w.fail, Logger: w.cfg.Log}
 	if w.db, err = storage.Open(dataDir, dataOptions); err != nil {
 		return err
 	}

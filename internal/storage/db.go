@@ -28,6 +28,7 @@ type DB struct {
 	pebble       *pebble.DB
 	tableOptions sstable.WriterOptions
 
+	rows  *rows
 	queue queue
 	views map[*view]struct{} // The committer's.
 
@@ -63,7 +64,7 @@ var _ Engine = (*DB)(nil)
 func Open(dir string, opts Options) (*DB, error) {
 	opts = opts.withDefaults()
 	db := &DB{
-		dir: dir, opts: opts, cache: pebble.NewCache(opts.MemoryBytes),
+		dir: dir, opts: opts, cache: pebble.NewCache(opts.MemoryBytes), rows: newRows(opts.RowCacheBytes),
 		views: map[*view]struct{}{}, ingestions: make(chan *ingestion),
 		flushWanted: newSignal(), flushed: newSignal(), reshaped: newSignal(),
 		stopped: make(chan struct{}), wedged: make(chan struct{}),
@@ -119,6 +120,7 @@ func (db *DB) Close() error {
 			err = db.Err()
 		}
 		db.workers.Wait()
+		db.rows.close()
 		for v := range db.views {
 			v.release()
 		}

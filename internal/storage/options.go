@@ -23,6 +23,10 @@ type Options struct {
 	// unless set. They are on Go's heap, and are taken only as they fill.
 	MemoryBytes int64
 
+	// RowCacheBytes is for whole values, besides MemoryBytes. It is off Go's heap,
+	// and also taken only as it fills. Unless set, there is no such cache.
+	RowCacheBytes int64
+
 	// OnFatal is told, once and on a goroutine of its own, that the DB has
 	// stopped for good: a sync failed, or data is damaged (see IsDamaged). The
 	// node must stop, since nothing that it writes will become durable.

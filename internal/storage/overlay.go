@@ -59,6 +59,8 @@ type layer struct {
 	head  node
 	drops atomic.Pointer[[]drop]
 
+	refreshing atomic.Bool // The row cache has begun to take this layer's writes.
+
 	// The rest is the writer's until the layer is sealed, then the committer's.
 	slab    []node
 	batches []*Batch

@@ -30,6 +30,9 @@ func (db *DB) Get(space Space, key, buf []byte) ([]byte, bool, error) {
 	full := keyBuffers.Get().(*[]byte)
 	defer keyBuffers.Put(full)
 	*full = appendDataKey((*full)[:0], space, key)
+	if result, ok := db.rows.get(*full, buf); ok {
+		return result, true, nil
+	}
 	value, closer, err := db.pebble.Get(*full)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return buf, false, nil
@@ -41,6 +44,7 @@ func (db *DB) Get(space Space, key, buf []byte) ([]byte, bool, error) {
 	if err := closer.Close(); err != nil {
 		return buf, false, db.noteDamage(err)
 	}
+	db.rows.fill(*full, result[len(buf):], &o[len(o)-1].refreshing)
 	return result, true, nil
 }
 

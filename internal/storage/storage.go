@@ -45,7 +45,7 @@ type Engine interface {
 
 	// Write applies b atomically, after all earlier batches, and takes it over.
 	// Every Get, Scan and View that begins after Write returns sees it, except
-	// that a Get may see dropped data for a while longer.
+	// that a Get may go on seeing dropped data, which is no longer anyone's to read.
 	Write(b *Batch) Seq
 
 	// Backlog returns the bytes that Write has accepted but not yet absorbed.

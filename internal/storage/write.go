@@ -125,6 +125,7 @@ func (db *DB) commitLayers() {
 				return
 			}
 			db.spreader.took(o[0].bytes, time.Now())
+			db.rows.refresh(o[0])
 			for _, f := range q.retire() {
 				f()
 			}

@@ -1,0 +1,53 @@
+package storage_test
+
+import (
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/drover-kv/drover/internal/storage"
+)
+
+// Readers keep filling the row cache while their key is rewritten, and now and then
+// deleted or made too large for it, with a commit after every write.
+func TestCachedRowsAreNeverStale(t *testing.T) {
+	db, err := storage.Open("db", storage.Options{FS: vfs.NewMem(), RowCacheBytes: 32 << 20})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	const versions, key = 20_000, "k"
+	home := storage.Home{Space: 1, Range: 2}
+	var written atomic.Uint64
+	var readers sync.WaitGroup
+	for range 4 {
+		readers.Go(func() {
+			for least := written.Load(); least < versions; least = written.Load() {
+				value, found, err := db.Get(home.Space, []byte(key), nil)
+				if err != nil || (found && binary.BigEndian.Uint64(value) < least) {
+					t.Errorf("read %x (%v) after version %d was written", value[:min(len(value), 8)], err, least)
+					return
+				}
+			}
+		})
+	}
+	for version := uint64(1); version <= versions; version++ {
+		kind, value := storage.PutData, binary.BigEndian.AppendUint64(nil, version)
+		if version%100 == 0 {
+			value = append(value, make([]byte, 64<<10)...)
+		} else if version%3 == 0 {
+			kind, value = storage.DeleteData, nil
+		}
+		var b storage.Batch
+		b.Add(kind, home, []byte(key), value)
+		db.Write(&b)
+		written.Store(version)
+		if err := db.Load(func(storage.Home, []storage.Record) error { return nil }); err != nil { // Waits for the commit.
+			t.Error(err)
+		}
+	}
+	readers.Wait()
+}
