@@ -98,7 +98,7 @@ func argCount(counts ...int) cobra.PositionalArgs {
 				return nil
 			}
 		}
-		return fmt.Errorf("usage: %s", cmd.UseLine())
+		return usageError(cmd, fmt.Errorf("usage: %s", cmd.UseLine()))
 	}
 }
 

@@ -76,7 +76,11 @@ func printStatus(w io.Writer, s api.Status) {
 		if n.Full {
 			state += ", nearly full"
 		}
-		t.row(n.ID, n.Addr, cmp.Or(n.Zone, "-"), state, n.Replicas, n.Leaders, size(n.Bytes), rate(n.WritesPerS), rate(n.ReadsPerS))
+		data, writes, reads := size(n.Bytes), rate(n.WritesPerS), rate(n.ReadsPerS)
+		if s.Planner == 0 {
+			data, writes, reads = "?", "?", "?" // In an outage, "0 B" would look like a loss.
+		}
+		t.row(n.ID, n.Addr, cmp.Or(n.Zone, "-"), state, n.Replicas, n.Leaders, data, writes, reads)
 	}
 	t.Flush()
 }
@@ -160,6 +164,8 @@ func eventsCommand() *cobra.Command {
 
 func eventSubject(e api.Event) string {
 	switch {
+	case e.To != 0 && e.From == 0:
+		return fmt.Sprintf("%v -> %v", e.Range, e.To)
 	case e.To != 0:
 		return fmt.Sprintf("%v %s -> %v", e.Range, nodeName(e.From), e.To)
 	case e.Range != 0:

@@ -53,7 +53,7 @@ func NewClient(addrs []string, dial Dialer) *Client {
 			defer cancel()
 			conn, err := dial(ctx, addr)
 			if err != nil {
-				return nil, fmt.Errorf("%w to %s: %w", errNotSent, addr, err)
+				return nil, fmt.Errorf("%w: %w", errNotSent, err)
 			}
 			return conn, nil
 		},

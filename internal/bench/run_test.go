@@ -65,10 +65,13 @@ func recordFile(t *testing.T, record Record) string {
 func TestMerge(t *testing.T) {
 	const never = -1
 	first, second := loadFile(t, workload.Part{Of: 2}, never), loadFile(t, workload.Part{Index: 1, Of: 2}, never)
-	watch := recordFile(t, Record{Change: &Change{Began: 120, Ended: 128, Even: true}})
+	watch := recordFile(t, Record{Change: &Change{Began: 120, Ended: 128, Even: true}, Holdings: Holdings{121: {7: 40}}})
 	r, err := Merge([]string{first, second, watch}, 0, 0, "")
 	if err != nil || r.Err() != nil || r.Before.WriteP99Ms != 0.1 || r.During.WriteP50Ms != 0.2 || r.During.WritesPerS != 2 {
 		t.Fatalf("got %+v, %v", r, err)
+	}
+	if seconds, charts := r.charts(); len(charts) != 4 || *charts[3].Lines[0].Values[121-seconds[0]] != 40 {
+		t.Errorf("the page would plot %+v", charts)
 	}
 	failing := loadFile(t, workload.Part{Index: 1, Of: 2}, time.Second)
 	for name, tc := range map[string]struct {

@@ -38,12 +38,13 @@ function showVerdict(list, calm) {
 
 function showFigures(status, latest) {
   const members = status.nodes.filter(isMember), up = members.filter(n => !isDown(n));
+  const known = text => status.planner ? text : '–'; // Only the planner has sizes and rates.
   const figures = {
     'Nodes': up.length === members.length ? count(up.length) : `${up.length} of ${members.length}`,
     'Ranges': count(status.ranges),
-    'Stored': bytes(sum(members, n => n.bytes)),
-    'Writes/s': brief(sum(up, n => n.writes_per_s)),
-    'Reads/s': brief(sum(up, n => n.reads_per_s)),
+    'Stored': known(bytes(sum(members, n => n.bytes))),
+    'Writes/s': known(brief(sum(up, n => n.writes_per_s))),
+    'Reads/s': known(brief(sum(up, n => n.reads_per_s))),
     'Write p99': millis(latest?.write_p99_ms),
     'Read p99': millis(latest?.read_p99_ms),
   };
@@ -70,7 +71,7 @@ function showShares(status) {
   for (const {of, show, spread, bars, names} of shares) {
     const values = members.map(of), top = Math.max(...values, 1);
     const [least, most] = [Math.min(...values), Math.max(...values)].map(show);
-    spread.textContent = least === most ? `${most} each` : `${least} to ${most}`;
+    spread.textContent = !status.planner && !values.some(Boolean) ? 'unknown' : least === most ? `${most} each` : `${least} to ${most}`;
     while (bars.children.length < members.length) bars.append(el('i'));
     while (bars.children.length > members.length) bars.lastChild.remove();
     members.forEach((n, i) => {
@@ -88,7 +89,7 @@ function showNodes(status) {
   const state = n => el(`span.${isMember(n) ? toneOf(n) : ''}-text`, [n.state, n.slow && 'slow', n.full && 'nearly full'].filter(Boolean).join(', '));
   const numbers = ['Replicas', 'Leaders', 'Data', 'Disk free', 'Cores in use', 'Writes/s', 'Reads/s', 'Write p99', 'Read p99'];
   const rows = status.nodes.toSorted((a, b) => urgency(a) - urgency(b)).map(n => [
-    nodeName(n.id), n.addr, n.zone || '–', state(n), count(n.replicas), count(n.leaders), bytes(n.bytes),
+    nodeName(n.id), n.addr, n.zone || '–', state(n), count(n.replicas), count(n.leaders), status.planner ? bytes(n.bytes) : '–',
     // What a silent node last said of itself is no longer news.
     ...[bytes(n.disk_free), n.cpu.toFixed(2), count(n.writes_per_s), count(n.reads_per_s), millis(n.write_p99_ms), millis(n.read_p99_ms)]
       .map(text => isDown(n) || !n.disk_total ? '–' : text),

@@ -41,12 +41,12 @@ function showHeat(fresh) {
       ctx.globalAlpha = value > 0 ? Math.min(1, 0.08 + 0.92 * value / strongest) : 0; // A hair over 1 would be ignored.
       ctx.fillRect(i, 0, 1, 1);
     });
-    scale.textContent = top ? `peak ${show(peak)} in ${plural(peak.ranges, 'range')}` : 'none';
+    scale.textContent = top ? `peak ${show(peak)} in ${plural(peak.ranges, 'range')}` : '–';
   }
 }
 
 function eventTable(events) {
-  const subject = e => e.to ? `r${e.range} ${nodeName(e.from)} → ${nodeName(e.to)}` : e.range ? `r${e.range}` : nodeName(e.node);
+  const subject = e => e.to ? `r${e.range} ${e.from ? nodeName(e.from) : ''} → ${nodeName(e.to)}` : e.range ? `r${e.range}` : nodeName(e.node);
   if (!events?.length) return el('p.muted', 'Nothing has happened lately.');
   return table(['Time', 'Event', 'About', 'Why.wide'], events.toReversed().map(e => [clock(e.time), e.kind.replace('-', ' '), subject(e), e.reason]));
 }
