@@ -55,9 +55,9 @@ func (p *Peer) Live() bool { return p.live }
 // Fit reports whether p is live and its disk is moving.
 func (p *Peer) Fit() bool { return p.live && p.last.Healthy }
 
-// Writing is Fit, but true also of a peer that does not know that it shares a range
-// with us, and so has no reason to call itself healthy.
-func (p *Peer) Writing() bool { return p.live && !p.last.Stalled }
+// Stalled reports whether p has said that its disk has stopped. Fit cannot tell: a
+// peer that does not know that it shares a range with us never calls itself healthy.
+func (p *Peer) Stalled() bool { return p.last.Stalled }
 
 // Full reports whether p has said that its disk is full.
 func (p *Peer) Full() bool { return p.last.Full }

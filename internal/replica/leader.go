@@ -168,10 +168,11 @@ func (r *Replica) majorityBehind() bool {
 	l, d := r.lead, r.state.Desc
 	stuck := r.commit < l.last && r.commit == l.committed
 	l.committed = r.commit
-	if stuck && slices.ContainsFunc(l.followers, func(f follower) bool { return !f.node.Live() }) {
-		return d.Quorum(func(other ranges.Replica) bool { return other.ID == r.id || l.follower(other.ID).node.Writing() })
-	}
-	return d.Quorum(func(other ranges.Replica) bool { return other.ID == r.id || l.follower(other.ID).node.Live() })
+	choosy := stuck && slices.ContainsFunc(l.followers, func(f follower) bool { return !f.node.Live() })
+	return d.Quorum(func(other ranges.Replica) bool {
+		f := l.follower(other.ID)
+		return f == nil || (f.node.Live() && !(choosy && f.node.Stalled()))
+	})
 }
 
 // propose appends an entry with the given payload, and returns its index.
@@ -244,7 +245,7 @@ func (r *Replica) tendFollowers() {
 		f := &l.followers[i]
 		patience := noticeAfter
 		switch {
-		case !f.node.Live() || r.offering(f.id):
+		case !f.node.Live() || (r.offering(f.id) && f.match < r.log.Truncated()):
 			continue
 		case f.epoch != f.node.Epoch():
 			patience = lostAfter

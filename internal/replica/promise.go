@@ -16,7 +16,8 @@ import (
 // Invariant: a promise ends only when
 //  1. this node's support for the leader's node ends,
 //  2. the leader itself says that it has given up that term, or
-//  3. a leader of a later term is heard, whose election one of these allowed.
+//  3. a leader of a later term, whose election one of these allowed, is heard or
+//     has left an entry in a candidate's log.
 type promise struct {
 	leader ranges.ReplicaID
 	node   *liveness.Peer
@@ -60,6 +61,9 @@ func (r *Replica) releaseFrom(leader ranges.ReplicaID, term ranges.Term) {
 func (r *Replica) mayVote(candidate ranges.ReplicaID, m *raftpb.Message) bool {
 	given := ranges.Term(m.GetTerm()) - 1 // The candidate leads no term up to this.
 	r.releaseFrom(candidate, given)
+	if ranges.Term(m.GetLogTerm()) > r.promise.term {
+		r.promise = promise{} // The old leader may be removed, and out of our reach.
+	}
 	if string(m.Context) == transferContext {
 		// The leader of the term before asked for this, and its lease has ended.
 		r.releaseFrom(r.promise.leader, given)

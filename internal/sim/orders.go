@@ -131,11 +131,20 @@ func (c *cluster) stayingNodes() []*node {
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.draining || n.destroyed })
 }
 
-// canLoseANode reports whether every range would keep its majorities.
+// canLoseANode reports whether every range would keep its majorities, under any
+// descriptor that one of its replicas might wake with.
 func (c *cluster) canLoseANode() bool {
-	return !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.destroyed }) &&
-		!slices.ContainsFunc(c.ledger.all, func(r *rangeLedger) bool {
-			d := r.latest()
-			return len(d.Replicas) < ranges.Copies || (d.Move.Active() && len(d.Replicas) == ranges.Copies)
-		})
+	short := func(d *ranges.Descriptor) bool {
+		return len(d.Replicas) < ranges.Copies || (d.Move.Active() && len(d.Replicas) == ranges.Copies)
+	}
+	for _, n := range c.nodes {
+		p := n.process
+		if n.destroyed || (c.profile.founders < ranges.Copies && (p == nil || p.log.Unsynced() > 0)) {
+			return false
+		}
+		if p != nil && slices.ContainsFunc(p.store.Ranges(), func(id ranges.RangeID) bool { s, _ := p.store.Status(id); return short(s.Desc) }) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(c.ledger.all, func(r *rangeLedger) bool { return short(r.latest()) })
 }

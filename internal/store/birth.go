@@ -128,6 +128,9 @@ func (s *Store) Admit(o wire.Offer) error {
 	if s.fenced(id, o.To.ID) {
 		return ErrNotNeeded
 	}
+	if s.node.Peers.Peer(o.From.Node).Stalled() {
+		return errors.New("the sender's disk has stopped") // It would keep out one that works.
+	}
 	s.Learn(o.Desc)
 	s.retireRemoved()
 	if r := s.replicas[id]; r != nil {

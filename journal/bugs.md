@@ -1,0 +1,40 @@
+# Bugs, and what found them
+
+A seed stands for one run of one commit, so it stops showing a bug as soon as the code changes. The scripts, in
+`internal/sim/testdata/scripts`, stay.
+
+**A split could leave its new part with one copy.** Only the leader applied the split; the second replica had it in its
+log without knowing that it had committed; the third took a snapshot of the left half. The left half could then move the
+second replica away, which deleted the only other copy of the right half's data. Now a snapshot is not opened while a
+part on the same node may be alone: the parts go first. Found by reading the store for ways to skip a split, and shown by
+`split_applied_by_one`. No random run has found it, even with the fix taken out.
+
+**A removed replica could stay for ever.** It must apply what has committed before it is retired, but stopped asking Raft
+for more once it knew that it was removed. It also blocked the range's return to that node. Found by the first 30 seeds
+(seed 18), by `paused_zombie` and by the table of move steps.
+
+**A snapshot whose other end fell silent held up a range for 15 s.** Until a transfer ends, its receiver takes no other
+snapshot and its sender does not probe, and a majority may need that receiver. Both ends now give up on silence when the
+other node's beats stop or start afresh. Found by seed 3759; `seeder_falls_silent`. It took three more seeds to get right:
+a restart between two looks (292), a restart before the first (16093), and a sender that hung up on a paused receiver,
+unheard (53196; its next offer now ends the old one, and no script covers that).
+
+**A handover could depose its leader for ever.** An outgoing leader handed over to a replica that reached nobody else, was
+elected again, and handed over again, never leaving the joint state. Now that successor comes last, and a second failure
+in a row earns a rest. Seed 2373; `successor_cannot_win`. The first fix never tried it again, which stranded a full
+leader whose other follower was out of reach (2549).
+
+**A power cut could put a range back into the joint state.** When a move only adds a replica, no entry follows the one
+that leaves the joint state, so nothing recorded its commit. After all nodes had restarted, losing one of the two old
+voters stopped the range for good, with two of three replicas up. Seed 54617; `leaving_joint_is_remembered`.
+
+**A leader kept a range that it could not write.** Its majority included a stalled disk, while the voters that it could
+not reach had a sound one. Seeds 28199 and 34132; `leader_behind_stalled_majority`. Two fixes were wrong, and seeds showed
+both within minutes: one took a lagging voter that asks for no support for a stalled one (60 of 16,792 seeds), and one
+stepped down behind a follower whose log was in fact moving (74899).
+
+**A stalled disk went unnoticed under a new leader.** Stuck in a read before it could serve, it proposed nothing, and only
+syncs were watched. Seeds 37709 and 45467.
+
+**A full leader refused writes that another could have taken,** because it handed over only if it saw a majority with room
+itself. Seed 1997.
