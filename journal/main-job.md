@@ -92,3 +92,14 @@ Each load machine owns every Nth depot, so each touches all ranges and can check
 
 Send SIGINT to the loads once `watch` has ended. Wall clocks decide which seconds were "during", so they must agree to
 well within one. Keys are not shared between machines, since Porcupine needs one clock. A stall is what one machine saw.
+
+## Through the Redis door, and with awkward traffic
+`bench grow --door redis` sends the same requests as Redis commands, with the same checks, to a node chosen at random.
+New nodes get their share once they have joined. Replies on a connection come in order, so reads and writes have
+connections of their own, 8 each to every node; a write that waits behind a slower one is charged for that. `TRYAGAIN` is
+tried again, and counted among the refusals.
+
+`--mix` adds, each second at full size, 20 puts and 40 gets of 1 MiB, 4 scans of 5,000 keys of 1 KiB, and 2,000 appends
+to ever higher keys. They have 13 ranges of their own, are checked, and are timed apart. The question is whether the
+workload's figures differ from those of a run without them. Natively the mix shares the workload's client and its
+connections. Through the Redis door it has its own, since the protocol itself would make small replies wait.

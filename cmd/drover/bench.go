@@ -40,7 +40,7 @@ For a cluster of many machines, put a run together from preload, load, watch and
 	for _, kind := range bench.Kinds() {
 		cmd.AddCommand(benchRunCommand(kind))
 	}
-	cmd.AddCommand(benchPreloadCommand(), benchLoadCommand(), benchWatchCommand(), benchReportCommand())
+	cmd.AddCommand(benchPeakCommand(), benchPreloadCommand(), benchLoadCommand(), benchWatchCommand(), benchReportCommand())
 	return cmd
 }
 
@@ -51,10 +51,18 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 	short := flags.Bool("short", false, "end within 8 minutes: 60 s before, at most 4 minutes of moves, no hold")
 	scale := flags.Float64("scale", 1, "multiply the ranges, the data and the rates by this")
 	settings := flags.StringToString("set", nil, "cluster settings, as `name=value`")
+	if spec.NodesEnd > spec.Nodes {
+		flags.StringVar(&spec.Door, "door", bench.DoorNative, "how the load comes in: native or redis")
+		offer(cmd, "door", bench.DoorNative, bench.DoorRedis)
+		flags.BoolVar(&spec.Mix, "mix", false, "add large values, long scans and append-only keys, on ranges of their own and timed apart")
+	}
 	out := outputFlags(flags)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
 			return usageError(cmd, fmt.Errorf("unexpected argument %q", args[0]))
+		}
+		if spec.Door != "" && spec.Door != bench.DoorNative && spec.Door != bench.DoorRedis {
+			return usageError(cmd, fmt.Errorf("there is no door %q", spec.Door))
 		}
 		given := spec
 		if spec.Scale(*scale); *short {

@@ -28,7 +28,11 @@ func (r *rig) grow(ctx context.Context, report *Report) error {
 	r.stage(fmt.Sprintf("growing from %d to %d nodes", r.spec.Nodes, r.spec.NodesEnd))
 	joining, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	if _, err := r.cluster.Add(joining, added); err != nil {
+	joined, err := r.cluster.Add(joining, added)
+	if err != nil {
+		return err
+	}
+	if err := openDoors(joining, joined, r.doors...); err != nil {
 		return err
 	}
 	r.profile(ctx, "during", 2*time.Second, r.spec.Patience)

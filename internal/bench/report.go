@@ -23,6 +23,7 @@ type Report struct {
 	Commit string `json:"commit"`
 	Seed   uint64 `json:"seed"`
 	TLS    bool   `json:"tls,omitempty"`
+	Door   string `json:"door,omitempty"`
 	Change
 
 	WritesPerS float64 `json:"writes_per_s"` // Offered, and so also answered unless Failed.
@@ -35,6 +36,7 @@ type Report struct {
 	MovesBefore int          `json:"moves_before,omitempty"` // Any make "before" look worse than it is.
 	CPUBefore   CPU          `json:"cpu_before,omitzero"`
 	Figures     Figures      `json:"figures,omitempty"`
+	Mix         []Strand     `json:"mix,omitempty"`
 	Faults      []*Fault     `json:"faults,omitempty"`
 	Before      tally.Window `json:"before,omitzero"`
 	During      tally.Window `json:"during,omitzero"`
@@ -154,6 +156,7 @@ func (r *Report) Print(w io.Writer) {
 	if r.Before.Seconds > 0 {
 		r.printWindows(w)
 	}
+	r.printAside(w)
 	if r.Began != 0 {
 		r.printChange(w)
 	}

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/drover-kv/drover/internal/bench/door"
 	"github.com/drover-kv/drover/internal/bench/load"
 	"github.com/drover-kv/drover/internal/local"
 	"github.com/drover-kv/drover/internal/router"
@@ -30,6 +31,8 @@ type rig struct {
 	layout  workload.Layout
 	driver  *load.Driver
 	loop    *load.Loop
+	mix     *load.Mix // Nil without Spec.Mix. It runs when loop does.
+	doors   []*door.Pool
 	posts   []*tether.Post // By node, once they are tethered.
 
 	steadyFrom  int64 // Unix time at which "before" began.
@@ -45,7 +48,7 @@ func runOnThisMachine(ctx context.Context, spec Spec, show func(Frame), run func
 	}
 	defer r.close()
 
-	report := &Report{Run: spec.Run, Seed: spec.Seed, TLS: spec.TLS}
+	report := &Report{Run: spec.Run, Seed: spec.Seed, TLS: spec.TLS, Door: spec.Door}
 	watched, cancel := r.untilCrash(ctx)
 	defer cancel()
 	err := run(r, watched, report)
@@ -61,8 +64,14 @@ func runOnThisMachine(ctx context.Context, spec Spec, show func(Frame), run func
 	if r.loop != nil {
 		r.stage("reading everything back")
 		r.followLoad(nil)
+		if r.mix != nil {
+			r.mix.Stop()
+		}
 		result := r.loop.Finish(watched, spec.Dir, r.progress)
 		report.addLoads(r.steadyFrom, result)
+		if r.mix != nil {
+			report.addMix(r.mix.Finish(watched, r.progress))
+		}
 		if err := saveSeries(spec.Dir, result.Series); err != nil {
 			return nil, err
 		}
@@ -100,6 +109,12 @@ func (r *rig) start(ctx context.Context) (err error) {
 // close keeps the logs, and deletes the data.
 func (r *rig) close() {
 	r.router.Close()
+	for _, pool := range r.doors {
+		pool.Close()
+	}
+	if r.mix != nil {
+		r.mix.Stop()
+	}
 	if r.loop != nil {
 		r.loop.Stop()
 	}
@@ -158,6 +173,9 @@ func (r *rig) steady(ctx context.Context) (view, time.Time, error) {
 	}
 	r.loop = r.driver.Start(r.spec.Rates)
 	r.followLoad(r.loop)
+	if r.mix != nil {
+		r.mix.Start(r.spec.Seed)
+	}
 	r.steadyFrom = time.Now().Add(warmUp).Unix()
 	r.profile(ctx, "before", warmUp, r.spec.Before)
 	if err := r.pass(ctx, "steady load", warmUp+r.spec.Before); err != nil {
@@ -194,6 +212,9 @@ func (r *rig) fill(ctx context.Context) (err error) {
 	}
 	r.stage("preloading")
 	if err := r.driver.Preload(ctx, r.progress); err != nil {
+		return err
+	}
+	if err := cmp.Or(r.useDoor(ctx), r.fillMix(ctx)); err != nil {
 		return err
 	}
 	if _, err := r.settle(ctx, "evening out the data"); err != nil {

@@ -24,6 +24,10 @@ type Spec struct {
 	Rates    workload.Rates
 	Settings map[string]string
 
+	// Only for runs without faults.
+	Door string // How the load comes in.
+	Mix  bool   // Add a load.Mix.
+
 	Before time.Duration // Steady load, measured, before anything changes.
 	Timing
 

@@ -1,0 +1,118 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"text/tabwriter"
+
+	"github.com/drover-kv/drover/internal/bench/door"
+	"github.com/drover-kv/drover/internal/bench/load"
+	"github.com/drover-kv/drover/internal/bench/tally"
+	"github.com/drover-kv/drover/internal/local"
+	"github.com/drover-kv/drover/internal/workload"
+)
+
+// This file has the two ways to vary a run that adds nodes: the Redis door, and the mix.
+
+// The values of Spec.Door. Empty means DoorNative.
+const (
+	DoorNative = "native"
+	DoorRedis  = "redis"
+)
+
+// connect returns a new way in for requests. Natively there is only one, so the
+// mix shares its connections with the workload, as in an application with one client.
+func (r *rig) connect(ctx context.Context, perNode int) (load.Sender, error) {
+	if r.spec.Door != DoorRedis {
+		return r.router, nil
+	}
+	pool := door.NewPool(perNode, r.cluster.Keys().Dialing())
+	r.doors = append(r.doors, pool)
+	return pool, openDoors(ctx, r.cluster.Nodes(), pool)
+}
+
+func openDoors(ctx context.Context, nodes []*local.Node, pools ...*door.Pool) error {
+	for _, pool := range pools {
+		for _, n := range nodes {
+			if err := pool.Add(ctx, n.RESP); err != nil {
+				return fmt.Errorf("the Redis port of %v: %w", n, err)
+			}
+		}
+	}
+	return nil
+}
+
+// useDoor has the workload, which has been preloaded natively, go through the spec's door.
+func (r *rig) useDoor(ctx context.Context) error {
+	if r.spec.Door != DoorRedis {
+		return nil
+	}
+	send, err := r.connect(ctx, 8)
+	if err == nil {
+		r.driver, err = load.Open(ctx, send, workload.Whole, r.progress)
+	}
+	return err
+}
+
+// fillMix makes the mix's ranges and data, if the spec has one.
+func (r *rig) fillMix(ctx context.Context) error {
+	if !r.spec.Mix {
+		return nil
+	}
+	send, err := r.connect(ctx, 2)
+	if err != nil {
+		return err
+	}
+	r.mix = load.NewMix(send, r.spec.Seed, r.spec.Rates)
+	if err := r.split(ctx, r.mix.SplitKeys()); err != nil {
+		return err
+	}
+	r.stage("preloading the mix")
+	return r.mix.Preload(ctx, r.progress)
+}
+
+// A Strand is one kind of the mix's requests. None is in the report's other figures.
+type Strand struct {
+	Name   string       `json:"name"`
+	Before tally.Window `json:"before"`
+	During tally.Window `json:"during,omitzero"`
+}
+
+// addMix comes after addLoads.
+func (r *Report) addMix(result load.MixResult) {
+	r.Violations += result.Violations
+	r.Problems = append(r.Problems, result.Problems...)
+	for _, name := range slices.Sorted(maps.Keys(result.Series)) {
+		series := result.Series[name]
+		first, end := series.Bounds()
+		r.Failed += series.Window(first, end).Failed
+		s := Strand{Name: name, Before: series.Window(r.steadyFrom, cmp.Or(r.Began, end))}
+		if r.Began != 0 {
+			s.During = series.Window(r.Began, r.Ended)
+		}
+		r.Mix = append(r.Mix, s)
+	}
+}
+
+func (r *Report) printAside(w io.Writer) {
+	if r.Door == DoorRedis {
+		fmt.Fprint(w, "All requests went through the nodes' Redis ports.\n\n")
+	}
+	if len(r.Mix) == 0 {
+		return
+	}
+	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(t, "mixed in, ms\ta second\tbefore p50\tp99\tduring p50\tp99\t")
+	for _, s := range r.Mix {
+		// A strand has only reads, or only writes.
+		b, d := s.Before, s.During
+		fmt.Fprintf(t, "%s\t%.0f\t%v\t%v\t%v\t%v\t\n", s.Name, b.WritesPerS+b.ReadsPerS,
+			b.WriteP50Ms+b.ReadP50Ms, b.WriteP99Ms+b.ReadP99Ms, d.WriteP50Ms+d.ReadP50Ms, d.WriteP99Ms+d.ReadP99Ms)
+	}
+	t.Flush()
+	fmt.Fprintln(w)
+}

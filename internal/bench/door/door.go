@@ -1,0 +1,184 @@
+// Package door sends the load's requests as Redis commands, so that a run through
+// the Redis port has the same workload and the same checks as any other.
+//
+// It behaves as a pipelining client behind a load balancer: it knows nothing of
+// ranges, and never resends. Replies come in order, so reads, writes and bulky
+// requests should not share a connection, and here they do not. A connection that
+// breaks stays broken, which suits only runs without faults.
+package door
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/router"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+// A Pool is connections to some nodes' Redis ports. It is safe for concurrent use.
+type Pool struct {
+	tls     *tls.Config
+	perNode int
+
+	mu            sync.Mutex
+	reads, writes atomic.Pointer[[]*conn]
+}
+
+// NewPool returns a pool that opens perNode connections to each node for reads,
+// and as many for writes. A nil config means no TLS.
+func NewPool(perNode int, config *tls.Config) *Pool {
+	p := &Pool{tls: config, perNode: perNode}
+	p.reads.Store(new([]*conn))
+	p.writes.Store(new([]*conn))
+	return p
+}
+
+// Add connects to a node, which gets its share of requests from then on.
+func (p *Pool) Add(ctx context.Context, addr string) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	dial := new(net.Dialer).DialContext
+	if p.tls != nil {
+		dial = (&tls.Dialer{Config: p.tls}).DialContext
+	}
+	for range p.perNode {
+		for _, lane := range []*atomic.Pointer[[]*conn]{&p.reads, &p.writes} {
+			socket, err := dial(ctx, "tcp", addr)
+			if err != nil {
+				return err
+			}
+			c := &conn{socket: socket, wake: make(chan struct{}, 1), replies: make(chan awaited, maxAwaited)}
+			go c.writeLoop()
+			go c.readLoop()
+			lane.Store(new(append(slices.Clone(*lane.Load()), c)))
+		}
+	}
+	return nil
+}
+
+// Close ends all requests.
+func (p *Pool) Close() {
+	for _, c := range slices.Concat(*p.reads.Load(), *p.writes.Load()) {
+		c.fail(router.ErrClosed)
+	}
+}
+
+// Start has the contract of router.Router's, but a scan comes in one page, and
+// there is no call to cancel. Some node must have been added.
+func (p *Pool) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) *router.Call {
+	lane := *p.reads.Load()
+	if req.Op.Writes() {
+		lane = *p.writes.Load()
+	}
+	// The shorter of two queues, as one with a slow reply at its head is long.
+	c, other := lane[rand.IntN(len(lane))], lane[rand.IntN(len(lane))]
+	if len(other.replies) < len(c.replies) {
+		c = other
+	}
+	if err := c.send(&req, awaited{req.Op, time.Now().Add(timeout), done}); err != nil {
+		done(wire.Response{}, fmt.Errorf("%w: %w", router.ErrNotApplied, err))
+	}
+	return nil
+}
+
+const maxAwaited = 4096
+
+type awaited struct {
+	op       wire.Op
+	deadline time.Time
+	done     func(wire.Response, error)
+}
+
+// A conn is one pipeline.
+//
+// Invariant: replies is in the order of the commands. It and wake are closed when
+// broken is set.
+type conn struct {
+	socket  net.Conn
+	wake    chan struct{}
+	replies chan awaited
+
+	mu     sync.Mutex
+	unsent []byte
+	broken error
+}
+
+func (c *conn) send(req *wire.Request, a awaited) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.broken != nil {
+		return c.broken
+	}
+	select {
+	case c.replies <- a:
+	default:
+		return router.ErrOverloaded
+	}
+	c.unsent = appendCommand(c.unsent, req)
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+// fail returns the first reason that the connection was given.
+func (c *conn) fail(err error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.broken == nil {
+		c.broken = err
+		c.socket.Close()
+		close(c.wake)
+		close(c.replies)
+	}
+	return c.broken
+}
+
+func (c *conn) writeLoop() {
+	var batch []byte
+	for range c.wake {
+		c.mu.Lock()
+		batch, c.unsent = c.unsent, batch[:0]
+		c.mu.Unlock()
+		if len(batch) == 0 {
+			continue
+		}
+		if _, err := c.socket.Write(batch); err != nil {
+			c.fail(err)
+		}
+	}
+}
+
+func (c *conn) readLoop() {
+	in := bufio.NewReaderSize(c.socket, 64<<10)
+	var broken error
+	for a := range c.replies {
+		if broken == nil {
+			_ = c.socket.SetReadDeadline(a.deadline) // If it fails, so does the read.
+			r, err := readReply(in)
+			if err == nil {
+				a.done(r.response(a.op))
+				continue
+			}
+			broken = c.fail(err)
+		}
+		a.done(wire.Response{}, fmt.Errorf("%w: %w", doubtOf(a.op), broken))
+	}
+}
+
+// doubtOf returns what it means that an operation may have run.
+func doubtOf(op wire.Op) error {
+	if op.Writes() {
+		return router.ErrUnknown
+	}
+	return router.ErrNotApplied
+}

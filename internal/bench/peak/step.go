@@ -1,0 +1,148 @@
+package peak
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// giveUp is how long requests may go on after their step.
+const giveUp = 10 * time.Second
+
+// A Step is some callers, each sending its next request when the last is answered.
+// So latency here is mostly queueing, and says little about a store below its peak.
+type Step struct {
+	Callers      int     `json:"callers"`
+	PerS         float64 `json:"per_s"` // Failures are not counted.
+	P50Ms        float64 `json:"p50_ms"`
+	P99Ms        float64 `json:"p99_ms"`
+	ServerMicros float64 `json:"server_cpu_us_per_op"` // Of all nodes together.
+	DriverMicros float64 `json:"driver_cpu_us_per_op"` // The client library included.
+	Failed       int64   `json:"failed"`               // While warming up, too.
+	FirstFailure string  `json:"first_failure,omitempty"`
+}
+
+func (d *driver) step(ctx context.Context, callers int, do request) (Step, error) {
+	c := d.start(ctx, callers, do)
+	before, err := d.sampleAfter(ctx, d.plan.WarmUp)
+	c.measuring.Store(true)
+	after, laterErr := d.sampleAfter(ctx, d.plan.Measure)
+	c.measuring.Store(false)
+	c.stop()
+
+	h := c.latencies()
+	step := Step{Callers: callers, Failed: c.failed.Load()}
+	if failure := c.failure.Load(); failure != nil {
+		step.FirstFailure = *failure
+	}
+	if answers := float64(h.TotalCount()); answers > 0 {
+		perOp := func(seconds float64) float64 { return math.Round(seconds*1e8/answers) / 100 }
+		step.PerS = math.Round(answers / after.at.Sub(before.at).Seconds())
+		step.P50Ms, step.P99Ms = float64(h.ValueAtPercentile(50))/1000, float64(h.ValueAtPercentile(99))/1000
+		step.ServerMicros, step.DriverMicros = perOp(after.servers-before.servers), perOp(after.driver-before.driver)
+	}
+	return step, cmp.Or(err, laterErr)
+}
+
+// A sample is the CPU seconds used up to some time.
+type sample struct {
+	at              time.Time
+	servers, driver float64
+}
+
+func (d *driver) sampleAfter(ctx context.Context, wait time.Duration) (sample, error) {
+	if err := sleep(ctx, wait); err != nil {
+		return sample{}, err
+	}
+	servers, err := d.CPUSeconds(ctx)
+	var usage syscall.Rusage
+	err = cmp.Or(err, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return sample{time.Now(), servers, time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()}, err
+}
+
+// A crowd is running callers.
+type crowd struct {
+	measuring, stopping atomic.Bool
+	cancel              func()
+	running             sync.WaitGroup
+
+	shards [256]struct {
+		mu     sync.Mutex
+		micros *hdrhistogram.Histogram
+		_      [48]byte // Keeps the locks on separate cache lines.
+	}
+	failed  atomic.Int64
+	failure atomic.Pointer[string] // The first.
+}
+
+func newHistogram() *hdrhistogram.Histogram { return hdrhistogram.New(1, giveUp.Microseconds(), 2) }
+
+func (d *driver) start(ctx context.Context, callers int, do request) *crowd {
+	c := new(crowd)
+	for i := range c.shards {
+		c.shards[i].micros = newHistogram()
+	}
+	ctx, c.cancel = context.WithCancel(ctx)
+	d.steps++
+	for i := range callers {
+		rng, client := rand.New(rand.NewPCG(d.plan.Seed, d.steps<<32|uint64(i))), d.Clients[i%len(d.Clients)]
+		c.running.Go(func() {
+			// With one context for all, callers would queue for its lock.
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			for !c.stopping.Load() {
+				sent := time.Now()
+				c.record(i, sent, do(ctx, client, rng.IntN(d.plan.Keys)))
+			}
+		})
+	}
+	return c
+}
+
+func (c *crowd) record(caller int, sent time.Time, err error) {
+	switch {
+	case err == nil && c.measuring.Load():
+		shard := &c.shards[caller%len(c.shards)]
+		shard.mu.Lock()
+		_ = shard.micros.RecordValue(min(time.Since(sent), giveUp).Microseconds()) // Fails only out of range.
+		shard.mu.Unlock()
+	case err != nil && !errors.Is(err, errBusy):
+		if c.failed.Add(1) == 1 {
+			c.failure.Store(new(err.Error()))
+		}
+		time.Sleep(20 * time.Millisecond) // Refusing a spinning caller would eat the store's CPU.
+	}
+}
+
+func (c *crowd) stop() {
+	c.stopping.Store(true)
+	defer c.cancel()
+	defer time.AfterFunc(giveUp, c.cancel).Stop()
+	c.running.Wait()
+}
+
+// latencies may be called after stop.
+func (c *crowd) latencies() *hdrhistogram.Histogram {
+	sum := newHistogram()
+	for i := range c.shards {
+		sum.Merge(c.shards[i].micros)
+	}
+	return sum
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
