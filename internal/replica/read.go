@@ -157,23 +157,32 @@ func (r *Replica) confirm(l *lease, c call) {
 	}
 }
 
+// readAll serves calls that l has cleared, a few megabytes at a time: thousands may
+// have waited together, each for a large value.
 func (r *Replica) readAll(l *lease, calls []call) {
-	responses := make([]wire.Response, 0, len(calls))
+	const mostBytes = 4 << 20
+	responses, held := make([]wire.Response, 0, len(calls)), 0
 	r.node.Read(func() error {
-		for _, c := range calls {
-			resp, ok, err := r.read(l, c.req, nil)
+		for i := 0; i < len(calls) && held < mostBytes; i++ {
+			resp, ok, err := r.read(l, calls[i].req, nil)
 			if !ok {
 				return err
 			}
-			responses = append(responses, resp)
+			responses, held = append(responses, resp), held+len(resp.Value)
+			for _, pair := range resp.Pairs {
+				held += len(pair.Key) + len(pair.Value)
+			}
 		}
 		return nil
 	}, func() {
 		for i, resp := range responses {
 			r.answer(calls[i], resp)
 		}
-		// The lease changed under the rest, which is no reason to refuse them.
-		if rest := calls[len(responses):]; len(rest) > 0 {
+		switch rest := calls[len(responses):]; {
+		case len(rest) == 0:
+		case held >= mostBytes:
+			r.readAll(l, rest)
+		default: // The lease changed under the rest, which is no reason to refuse them.
 			r.reads.calls = slices.Concat(rest, r.reads.calls)
 			if r.schedule(); r.life != alive {
 				r.refuseCalls(wire.WrongRange)
