@@ -20,12 +20,11 @@ import (
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-// A new range's log starts as if truncated. A replica with no data can then never
-// be caught up from the log alone, and miss what its range inherited.
-const (
-	birthIndex ranges.Index = 1
-	birthTerm  ranges.Term  = 1
-)
+// BirthIndex is where a new range's log starts, as if truncated. A replica with no
+// data can then never be caught up from the log alone, and miss what its range inherited.
+const BirthIndex ranges.Index = 1
+
+const birthTerm ranges.Term = 1
 
 // A State is all that a replica has applied, apart from the data itself.
 type State struct {
@@ -53,13 +52,13 @@ func New(space storage.Space, desc *ranges.Descriptor) *State {
 	return &State{
 		Home:    storage.Home{Space: space, Range: desc.ID},
 		Desc:    desc,
-		Applied: birthIndex, AppliedTerm: birthTerm, Term: birthTerm,
+		Applied: BirthIndex, AppliedTerm: birthTerm, Term: birthTerm,
 		Size: Size{growth: allGrowth},
 	}
 }
 
 // Newborn reports whether the range has applied nothing of its own.
-func (s *State) Newborn() bool { return s.Applied == birthIndex }
+func (s *State) Newborn() bool { return s.Applied == BirthIndex }
 
 // Names of records. Their first byte doubles as the format's version.
 var (

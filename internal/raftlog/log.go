@@ -21,6 +21,7 @@ package raftlog
 import (
 	"cmp"
 	"errors"
+	"iter"
 	"slices"
 
 	"github.com/drover-kv/drover/internal/ranges"
@@ -111,6 +112,9 @@ func (l *Log) Group(id ranges.RangeID) *Group {
 
 // Lookup is like Group, but returns nil rather than create one.
 func (l *Log) Lookup(id ranges.RangeID) *Group { return l.byID[id] }
+
+// Groups yields every range's log, in order of creation.
+func (l *Log) Groups() iter.Seq[*Group] { return slices.Values(l.groups) }
 
 // Appended returns the Position of the latest record.
 func (l *Log) Appended() Position {

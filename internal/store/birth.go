@@ -57,6 +57,12 @@ func (s *Store) load() error {
 	if err != nil {
 		return err
 	}
+	// A crash can undo a birth, but a log is truncated only behind durable data.
+	for g := range s.node.Log.Groups() {
+		if newest[g.ID()] == nil && !g.State().Removed && g.Truncated() > machine.BirthIndex {
+			return fmt.Errorf("%w: %v has no data, and its log begins after %d", ErrDamaged, g.ID(), g.Truncated())
+		}
+	}
 	for _, id := range slices.Sorted(maps.Keys(newest)) {
 		state := newest[id]
 		self, _ := state.Desc.On(s.node.ID)

@@ -1,0 +1,127 @@
+package store
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/machine"
+	"github.com/drover-kv/drover/internal/raftlog"
+	"github.com/drover-kv/drover/internal/raftlog/memfs"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/replica"
+	"github.com/drover-kv/drover/internal/storage"
+	"github.com/drover-kv/drover/internal/storage/memengine"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+// These tests are for what the simulator leaves out: damaged disks and memory.
+
+// A lone is the world of a node that has the only replica of the first range.
+type lone struct {
+	Env // What it never needs is left nil.
+	*memengine.Engine
+	t         *testing.T
+	log       *raftlog.Log
+	now       clock.Time
+	jobs      []func()
+	readBytes int
+}
+
+func newLone(t *testing.T) *lone {
+	log, err := raftlog.Open(memfs.New(), raftlog.Options{})
+	l := &lone{Engine: memengine.New(), t: t, log: log, now: clock.Time(time.Hour)}
+	l.must(err)
+	l.must(Found(l, ranges.Founding(ranges.FirstRange, 1)))
+	return l
+}
+
+func (l *lone) must(err error) {
+	if l.t.Helper(); err != nil {
+		l.t.Fatal(err)
+	}
+}
+
+func (l *lone) Now() clock.Time    { return l.now }
+func (*lone) Notify(replica.Event) {}
+
+func (l *lone) Run(_ Job, work func() error, done func()) {
+	l.jobs = append(l.jobs, func() { l.must(work()); done() })
+}
+
+func (l *lone) Get(space storage.Space, key, buf []byte) ([]byte, bool, error) {
+	value, found, err := l.Engine.Get(space, key, buf)
+	l.readBytes += len(value)
+	return value, found, err
+}
+
+func (l *lone) open() (*Store, error) {
+	return Open(Config{Node: 1, Boot: 1, Rand: rand.New(rand.NewPCG(1, 1))}, l, l.log, l)
+}
+
+func (l *lone) run(s *Store, d time.Duration) {
+	for end := l.now.Add(d); l.now < end; l.now = l.now.Add(time.Millisecond) {
+		for s.Turn(); len(l.jobs) > 0; l.jobs = l.jobs[1:] {
+			l.jobs[0]()
+		}
+	}
+}
+
+// Storage is from before a split, and the log says how far the part had got.
+func TestAPartThatStorageHasLostIsDamage(t *testing.T) {
+	const part = ranges.FirstRange + 1
+	for name, c := range map[string]struct {
+		truncated ranges.Index
+		removed   bool
+		want      error
+	}{
+		"a crash undid its birth":    {truncated: 1},
+		"it was removed":             {removed: true},
+		"it had become durable":      {truncated: 2, want: ErrDamaged},
+		"it had taken in a snapshot": {truncated: 50, want: ErrDamaged},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLone(t)
+			whole, split := l.log.Group(ranges.FirstRange), machine.Split{Generation: 1, FirstID: part, Keys: []string{"m"}}
+			whole.Reset(raftlog.State{Replica: 1, Term: 1}, 1, 1)
+			whole.Append(raftlog.State{Replica: 1, Term: 1, Commit: 2}, []*raftpb.Entry{{Index: new(uint64(2)), Term: new(uint64(1)), Data: split.Encode()}})
+			l.log.Group(part).Reset(raftlog.State{Replica: 1, Term: 1, Removed: c.removed}, c.truncated, 1)
+			s, err := l.open()
+			if err == nil {
+				l.run(s, time.Second)
+			}
+			if !errors.Is(err, c.want) {
+				t.Errorf("got %v, want %v", err, c.want)
+			}
+		})
+	}
+}
+
+// A read is small to queue, whatever it fetches, so thousands may wait together.
+func TestWaitingReadsAreFetchedAFewAtATime(t *testing.T) {
+	const reads, most = 100, 8 << 20
+	l := newLone(t)
+	s, err := l.open()
+	l.must(err)
+	l.run(s, time.Second)
+	put := wire.Request{Op: wire.Put, Range: ranges.FirstRange, Key: []byte("k"), Value: make([]byte, wire.MaxValueBytes)}
+	put.ID, put.Deadline = wire.WriteID{Session: 1, Seq: 1}, clock.Never
+	s.Submit(&put, func(wire.Response) {})
+	l.run(s, time.Second)
+
+	answeredBytes, heldBytes := 0, 0
+	for range reads {
+		s.Submit(&wire.Request{Op: wire.Get, Range: put.Range, Key: put.Key}, func(resp wire.Response) {
+			heldBytes = max(heldBytes, l.readBytes-answeredBytes)
+			answeredBytes += len(resp.Value)
+		})
+	}
+	l.run(s, time.Second)
+	if answeredBytes != reads*len(put.Value) || heldBytes > most {
+		t.Errorf("answered %d MiB, and held %d MiB at once", answeredBytes>>20, heldBytes>>20)
+	}
+}
