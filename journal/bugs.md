@@ -38,3 +38,17 @@ syncs were watched. Seeds 37709 and 45467.
 
 **A full leader refused writes that another could have taken,** because it handed over only if it saw a majority with room
 itself. Seed 1997.
+
+**Storage that had lost a whole replica made its node panic at every start.** Start-up compared each replica that it found
+with its log, but not each log with storage. With data from before a split, the split was applied again, and its part
+opened at position 1 over a log that began later. A snapshot from a lagging voter could do the same, once. Nothing
+acknowledged was lost, since the log is kept, but the node never retired. Now a live log that has been truncated, and has
+no data, is damage. Found by review; `TestAPartThatStorageHasLostIsDamage`.
+
+**Waiting reads could take 16 GB.** A range queues up to 16 MB of requests at about 1 KB each, and fetched all their
+values before it answered any. That is the way of every read during an election, and always with `--reads=quorum`: 100
+reads of a 1 MiB value held 100 MiB. They now go 4 MiB at a time. Found by review; `TestWaitingReadsAreFetchedAFewAtATime`.
+
+**A log entry that rotted under a running node was a panic.** Raft panics at any error from its log, so the process ended
+without retiring its store, and stayed down unless something restarted it. The loop now ends with that one error, and the
+node retires as for any other damage. Found by review; `TestAnEntryThatRotsUnderARunningNodeRetiresIt`.

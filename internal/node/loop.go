@@ -1,11 +1,13 @@
 package node
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/replica"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -33,8 +35,15 @@ type loop struct {
 	items  int // Since the last turn.
 }
 
-func (l *loop) run(stop <-chan struct{}) {
+// run returns at stop, or with the reason why the log cannot be read.
+func (l *loop) run(stop <-chan struct{}) (err error) {
 	defer l.inbox.close()
+	defer func() {
+		r := recover()
+		if err, _ = r.(error); r != nil && !errors.Is(err, replica.ErrUnreadable) {
+			panic(r)
+		}
+	}()
 	timer, armed := time.NewTimer(time.Hour), clock.Never
 	defer timer.Stop()
 	for {
@@ -48,7 +57,7 @@ func (l *loop) run(stop <-chan struct{}) {
 		if next <= now || !l.inbox.doze() {
 			select {
 			case <-stop:
-				return
+				return nil
 			default:
 				continue
 			}
@@ -64,7 +73,7 @@ func (l *loop) run(stop <-chan struct{}) {
 		case <-timer.C:
 			armed = clock.Never
 		case <-stop:
-			return
+			return nil
 		}
 	}
 }

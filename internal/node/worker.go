@@ -182,7 +182,9 @@ func (w *worker) start() {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(w.failed, cancel)()
-		w.loop.run(ctx.Done())
+		if err := w.loop.run(ctx.Done()); err != nil {
+			w.fail(err)
+		}
 	})
 	w.spawn(func(ctx context.Context) {
 		if err := w.control.Run(ctx, w); err != nil {

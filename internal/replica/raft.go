@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -10,6 +11,10 @@ import (
 
 	"github.com/drover-kv/drover/internal/ranges"
 )
+
+// ErrUnreadable is wrapped by the panic of any call that needs an entry which the
+// disk will not give back. Raft has no other way out, and cannot be used afterwards.
+var ErrUnreadable = errors.New("the log cannot be read")
 
 // The context with which Raft marks the votes of a leadership transfer.
 const transferContext = "CampaignTransfer"
@@ -58,7 +63,11 @@ func (s *raftStorage) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) 
 	if ranges.Index(lo) <= s.log.Truncated() {
 		return nil, raft.ErrCompacted
 	}
-	return s.log.Entries(ranges.Index(lo), ranges.Index(hi), maxBytes)
+	entries, err := s.log.Entries(ranges.Index(lo), ranges.Index(hi), maxBytes)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err) // Raft panics with it.
+	}
+	return entries, nil
 }
 
 func (s *raftStorage) Term(i uint64) (uint64, error) {
