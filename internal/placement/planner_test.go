@@ -344,7 +344,7 @@ func scramble(t *testing.T, seed uint64) (m *model, zoneCount int) {
 
 func TestEveryClusterEvensOutOnceFaultsStop(t *testing.T) {
 	seeds := []uint64{1691, 4911} // Swaps for load and transfers of leaders once undid each other.
-	for seed := range uint64(100) {
+	for seed := range uint64(150) {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {

@@ -23,10 +23,15 @@ func (c *cluster) checkHistory() {
 	for _, op := range c.operations {
 		if op.req.Op.Writes() {
 			writes[op.req.ID] = op
-		} else if s := op.firstAnswer(); s != nil {
-			read := history.Begin(op.id, &op.req, s.from)
-			read.Finish(s.resp, s.until)
-			ops = append(ops, read)
+			continue
+		}
+		// Every answer counts: the stale one may well be the last, from a leader that wakes.
+		for _, s := range op.served {
+			if s.resp != nil && s.resp.Code.Final() {
+				read := history.Begin(op.id, &op.req, s.from)
+				read.Finish(s.resp, s.until)
+				ops = append(ops, read)
+			}
 		}
 	}
 	reads, nextEnds := len(ops), map[string]time.Duration{}

@@ -264,7 +264,7 @@ func openStages(t *testing.T, engines ...storage.Engine) (commit func() storage.
 	}
 }
 
-var agreeSeeds = flag.Uint64("agree.seeds", 1, "seeds for TestEnginesAgree")
+var agreeSeeds = flag.Uint64("agree.seeds", 3, "seeds for TestEnginesAgree")
 
 func TestEnginesAgree(t *testing.T) {
 	for seed := range *agreeSeeds {
