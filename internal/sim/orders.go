@@ -3,6 +3,10 @@ package sim
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/drover-kv/drover/internal/machine"
 	"github.com/drover-kv/drover/internal/ranges"
 )
 
@@ -118,7 +122,7 @@ func orderResize(p *process, _ *ranges.Descriptor) error {
 		c.tracef("%v drains", n.id)
 		c.count("node-drains")
 		n.draining = true
-	case c.canLoseANode():
+	case c.canLose(n):
 		c.tracef("%v is destroyed", n.id)
 		c.count("node-destroyed")
 		n.destroyed = true
@@ -131,20 +135,36 @@ func (c *cluster) stayingNodes() []*node {
 	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.draining || n.destroyed })
 }
 
-// canLoseANode reports whether every range would keep its majorities, under any
-// descriptor that one of its replicas might wake with.
-func (c *cluster) canLoseANode() bool {
-	short := func(d *ranges.Descriptor) bool {
-		return len(d.Replicas) < ranges.Copies || (d.Move.Active() && len(d.Replicas) == ranges.Copies)
+// canLose reports whether every range would keep its majorities without victim. One
+// that began with too few replicas needs them all, until some other node has it on
+// disk that the range has grown.
+func (c *cluster) canLose(victim *node) bool {
+	if slices.ContainsFunc(c.nodes, func(n *node) bool { return n.destroyed }) {
+		return false
 	}
-	for _, n := range c.nodes {
-		p := n.process
-		if n.destroyed || (c.profile.founders < ranges.Copies && (p == nil || p.log.Unsynced() > 0)) {
-			return false
-		}
-		if p != nil && slices.ContainsFunc(p.store.Ranges(), func(id ranges.RangeID) bool { s, _ := p.store.Status(id); return short(s.Desc) }) {
-			return false
+	return !slices.ContainsFunc(c.ledger.all, func(r *rangeLedger) bool {
+		grown := r.grownAt()
+		return short(r.latest()) || !slices.ContainsFunc(r.latest().Replicas, func(rep ranges.Replica) bool {
+			return rep.Node != victim.id && r.disk(rep.ID).state.Commit >= grown
+		})
+	})
+}
+
+// short reports whether d has a voter set that can spare nobody.
+func short(d *ranges.Descriptor) bool {
+	return len(d.Replicas) < ranges.Copies || (d.Move.Active() && len(d.Replicas) == ranges.Copies)
+}
+
+// grownAt returns the entry with which r ceased to be short, or zero if there is none.
+func (r *rangeLedger) grownAt() ranges.Index {
+	for i := machine.BirthIndex + 1; i <= r.last && short(r.descs[0]); i++ {
+		if e := r.entries[i]; e.GetType() == raftpb.EntryConfChangeV2 {
+			var change raftpb.ConfChangeV2
+			must(proto.Unmarshal(e.Data, &change))
+			if step, _ := machine.Decode(change.Context); !short(step.(machine.MoveStep).Desc) {
+				return i
+			}
 		}
 	}
-	return !slices.ContainsFunc(c.ledger.all, func(r *rangeLedger) bool { return short(r.latest()) })
+	return 0
 }
