@@ -1,0 +1,35 @@
+# Changes to fault tests, checked
+
+When a fault test fails, the system is fixed and not the test. A test that is itself wrong is replaced by one as strict,
+and someone who did not write the change checks it. This is an independent check of every commit up to 44b56d6 that
+changed an existing fault test, checker, script, limit, workload or seed.
+
+## Weaker, and restored
+| Commit | What was lost | Now |
+|---|---|---|
+| 0f1863e | The simulator checked only the first answer to each read. A leader that wakes and answers late is where a stale read would be. Its checks of writes became stricter. | Every answer is checked again. |
+| c29d6e1 | No node was destroyed in a young cluster while any node was down or had anything unsynced: 31 losses in 497 runs, down from 45. The old rule was wrong, since it could destroy the only node that knew that a range had outgrown two voters. | Only that case is left out, and the guarantees state it. 45 losses again; 1,880 such runs pass. |
+| 62ffba0 | The script `sender_hangs_up_unheard` was deleted. It passed even without the fix that it was written for. | It is back. `TestASendersNextOfferEndsItsLast` fails without the fix. |
+| c4aeec5 | `TestEnginesAgree` went from 3 seeds to 1. | 3, which pass. |
+| cce8fe7 | `TestEveryClusterEvensOutOnceFaultsStop` went from 150 seeds to 100. | 150, which pass. |
+
+## Looser, and rightly
+- **bdafda6.** A probe is no longer owed an answer if its range passed meanwhile through a voter set that had no sound
+  majority. The promise is about every set that a range needs, so the old check asked for more than is promised. It is
+  rare: 1,000 seeds pass under the old check too. The rest is stricter: transfers now wait as long as real ones, and an
+  unknown write that no log holds must have had no effect.
+- **5e287d9, c9c0e01.** Fair shares leave out the system range, as the planner's do, with the same tolerance. Full and
+  stopping nodes, both new faults, do not count as sound. Majorities are now counted without the store's own code.
+
+## As strict, or stricter
+- **0c88584** adds a lock around links in the test's file system. Seeds, load and checks are the same.
+- **3027aee** asks for the same 4 keys, 64 times where it asked 4.
+- **389b9ab** takes away the excuse for a node that exits over a spoiled disk. Damage is spread over kinds of file.
+- **958ab13** adds probes, and excuses a Redis door's silence only when that door is cut off.
+- **706c9ca** only rules out orders in the history checker, so it can reject more but never accept more. Running out of
+  time still fails, and a new test compares it with the plain search.
+- **219347a** checks answers that were lost, too. **d16640f** adds a fault and a check; outside noisy times a crash now
+  loses all that was unflushed, and random prefixes remain in noisy ones. `late_handover` keeps its expectations.
+- **b628737, a93f14a, 828a6d2, f0d6857** only add. **1412b40** moves tests to another file, line for line. **144c067**
+  removes a test with its feature, and e376a55 brings both back. **ddaea01, 523f322, 7b0587c, 9a83356, 96557d7, 5b01a63,
+  712ad46** follow changes of wording or of an interface.
