@@ -52,7 +52,8 @@ func (p *portPool) assign(n *Node, fixed bool) (err error) {
 }
 
 func (p *portPool) take() (string, error) {
-	const low, high = 12000, 32000
+	// Linux's outgoing ports usually begin at 32768, but on some VMs at 16384.
+	const low, high = 10000, 16384
 	for range 1000 {
 		addr := loopback(low + rand.IntN(high-low))
 		claim, err := net.ListenPacket("udp", addr)
