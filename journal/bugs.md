@@ -52,3 +52,15 @@ reads of a 1 MiB value held 100 MiB. They now go 4 MiB at a time. Found by revie
 **A log entry that rotted under a running node was a panic.** Raft panics at any error from its log, so the process ended
 without retiring its store, and stayed down unless something restarted it. The loop now ends with that one error, and the
 node retires as for any other damage. Found by review; `TestAnEntryThatRotsUnderARunningNodeRetiresIt`.
+
+**A power cut, and then a snapshot, could lose a replica's data.** The cut undid two splits in a row. Before the first was
+applied again, its part took a snapshot, so the second split, which was in that part's log, never was; its part woke with
+acknowledged entries and no data. Now a replica that a crash has undone takes no snapshot and no tombstone until it is
+back. Seed 19016, through the check that a node wakes with all that it has voted for, which was added only because a
+deliberate bug had survived. No script covers it yet.
+
+**A follower stayed loyal to a leader that had been removed,** because it heard that node's beats but could not reach it
+to ask. A candidate with an entry of a later term now frees it. Seeds 21617 and 64050; `removed_leader_out_of_reach`.
+
+**A snapshot that was over in all but name silenced a follower's heartbeats,** so one lost answer stopped the range
+(20911). **A stalled node could take a receiver's only place for a snapshot,** again and again (39036).

@@ -137,6 +137,9 @@ func (s *Store) Admit(o wire.Offer) error {
 	if s.node.Peers.Peer(o.From.Node).Stalled() {
 		return errors.New("the sender's disk has stopped") // It would keep out one that works.
 	}
+	if s.unborn(id) {
+		return replica.ErrBusy
+	}
 	s.Learn(o.Desc)
 	s.retireRemoved()
 	if r := s.replicas[id]; r != nil {

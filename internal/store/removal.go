@@ -43,6 +43,14 @@ func (s *Store) fenced(rangeID ranges.RangeID, id ranges.ReplicaID) bool {
 	return id < state.Replica || (id == state.Replica && state.Removed)
 }
 
+// unborn reports whether a crash has undone the split that made a replica, which is
+// about to be applied again. Until then the replica's log must be left alone: it may
+// hold a split of its own, and that is the only way back for the parts of that one.
+func (s *Store) unborn(id ranges.RangeID) bool {
+	g := s.node.Log.Lookup(id)
+	return s.replicas[id] == nil && g != nil && g.State().Replica != 0 && !g.State().Removed
+}
+
 // Learn takes any committed descriptor, and removes what it proves removed. Nothing
 // is ever removed for want of news.
 func (s *Store) Learn(desc *ranges.Descriptor) {
@@ -53,6 +61,9 @@ func (s *Store) Learn(desc *ranges.Descriptor) {
 
 // remove acts on proof that replica id is removed, and so any before it on this node.
 func (s *Store) remove(rangeID ranges.RangeID, id ranges.ReplicaID) {
+	if s.unborn(rangeID) {
+		return // It will hear again once it is there.
+	}
 	if r := s.replicas[rangeID]; r == nil {
 		s.bury(rangeID, id) // Its snapshot or its split may still be on the way.
 	} else if r.ID() <= id {
