@@ -64,3 +64,17 @@ to ask. A candidate with an entry of a later term now frees it. Seeds 21617 and 
 
 **A snapshot that was over in all but name silenced a follower's heartbeats,** so one lost answer stopped the range
 (20911). **A stalled node could take a receiver's only place for a snapshot,** again and again (39036).
+
+**A plain refusal could end as "unknown".** The Redis door retried a write to a range without a majority right up to its
+2.5 s deadline, and an attempt that was in flight just then left the write in doubt. Nothing was lost, but the client could
+not safely retry. A write that has only been refused is no longer resent in its last 100 ms. Found by `drover chaos`, seed
+44 at `b36884d`, once in 532 judged requests; the cause was read from the code and that request's 2,501 ms, not traced.
+`TestRefusedWriteIsNotResentAtTheLastMoment`.
+
+**A third-full disk counted as nearly full,** so its node would take no replicas. Blocks reserved for root were counted in
+the disk's size, and on a cloud VM that was 208 of 252 GB. Found by the first flood preload;
+`TestBlocksReservedForRootDoNotMakeADiskNearlyFull`.
+
+**Local nodes could find their own ports taken.** They were picked from 12000 to 32000, and on some VMs outgoing
+connections get theirs from 16384 up. That ended two hour-long `drover chaos` runs after 20 minutes, and kept four more
+from starting. They are now picked below 16384.

@@ -1,0 +1,30 @@
+# Faults on real machines
+
+What one machine cannot show: power loss that drops unsynced writes, real partitions, and wall clocks that disagree.
+[docs/many-machines.md](../docs/many-machines.md) says how to repeat it.
+
+## Growing from 6 to 10 under faults
+2 GB in 1,000 ranges, 10,000 writes and 30,000 reads a second with every answer checked, and `move-rate` at 4MB so that
+the growth outlasts the faults. The load's machine reached every node throughout. Nodes are numbered as they were started.
+
+| At, s | Fault |
+|---|---|
+| 12 | Nodes 7 to 10 join. Wall clocks are set from 15 minutes behind to 12 ahead, 3 minutes apart |
+| 25, 40 | Node 2 loses power for 6 s; then the new node 7, for 3 s |
+| 55 | All ten lose power, for 5 s |
+| 80 | Nodes 1, 3 and 8 are cut off from the others, for 15 s |
+| 103 | Nobody hears nodes 4 and 9, for 12 s |
+| 120 | Nodes 5 and 10 hear nobody, for 12 s |
+| 136, 150 | Node 3 is paused for 30 s, and meanwhile node 8 for 8 s |
+| 145 | The wall clocks jump again, by up to 20 minutes either way; they end up as much as 56 minutes apart |
+| 175 | All ten lose power, for 3 s |
+| 195 | `move-rate` goes back to auto |
+
+**At `cc92417`, on 11 cloud VMs** (ten of 2 cores, and one of 4 for the load): no violation, with all data read back and
+55,585 operations through Porcupine. Even after 188 s and 1,435 moves, 236 of them abandoned (the least is 1,200). All 3,003
+replicas agreed. Every node came back as itself at each of its 3 or 4 boots. 121,135 of about 11 million requests failed.
+The longest stall was 12.9 s; the faults left some ranges without a majority for 15 s. This run does not judge the 5 s
+promise range by range, as `drover chaos` does.
+
+**Is the power loss real?** The same setup with the log's `fdatasync` taken out of `96557d7`, and one loss of all power:
+all six nodes found their logs damaged and retired their stores, and no request was answered again.
