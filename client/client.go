@@ -21,6 +21,7 @@
 // The client retries a write of unknown outcome until its context ends, or for
 // 60 seconds. Anything else that the cluster keeps refusing, as it does when a
 // range has lost its majority, fails with ErrNotApplied after about 4 seconds.
+// Under lasting overload the excess fails at once, with [ErrOverloaded] as well.
 // An error caused by the context also wraps the context's error.
 package client
 
@@ -50,6 +51,10 @@ var (
 	// ErrUnknown means that a write may or may not take effect. Reads never
 	// fail this way.
 	ErrUnknown = router.ErrUnknown
+
+	// ErrOverloaded accompanies ErrNotApplied when the cluster has been sent more
+	// than it can serve for over a second. Trying again at once makes that worse.
+	ErrOverloaded = router.ErrOverloaded
 
 	// ErrClosed accompanies ErrNotApplied or ErrUnknown after Close.
 	ErrClosed = router.ErrClosed

@@ -1,6 +1,12 @@
 package node
 
-import "sync"
+import (
+	"runtime"
+	"sync"
+)
+
+// crowd is a backlog that means a pool is short of CPU, or of disk.
+const crowd = 32
 
 // A pool runs jobs that wait for the disk, in order, on goroutines that it
 // starts as they are needed. Adding a job never blocks, so each caller must
@@ -55,8 +61,14 @@ func (p *pool) work() {
 		}
 		job := p.jobs[0]
 		p.jobs[0], p.jobs = nil, p.jobs[1:]
+		crowded := len(p.jobs) >= crowd
 		p.mu.Unlock()
 		job()
+		if crowded {
+			// Go lets a goroutine that never blocks run for 10 ms. The loop and the
+			// log's sync would wait that long for each worker, at each step of a write.
+			runtime.Gosched()
+		}
 		p.mu.Lock()
 	}
 }

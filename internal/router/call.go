@@ -107,10 +107,12 @@ func (c *Call) attempt() {
 		return
 	}
 	if home != c.home && !c.moveTo(home) {
-		c.fail(ErrOverloaded)
+		c.turnAway()
 		return
 	}
 	switch t := home.choose(c.refuser); {
+	case t.conn != nil && !c.mayApply() && !t.conn.Admits():
+		c.shed(errShed)
 	case t.conn != nil:
 		c.send(t)
 	case t.node != nil:
@@ -120,6 +122,17 @@ func (c *Call) attempt() {
 	default:
 		c.retry(errUnreachable, false)
 	}
+}
+
+// turnAway ends a new call for which there is no room. The connection that it would
+// have taken is told, since its backlog has now stopped growing by itself. Unlocks.
+func (c *Call) turnAway() {
+	if home, ok := c.router.table.find(c.req.Key, c.system); ok && home.knownLeader() != 0 {
+		if conn := c.router.nodes.get(home.knownLeader()).connected(); conn != nil {
+			conn.Press()
+		}
+	}
+	c.fail(ErrOverloaded)
 }
 
 // moveTo counts the call against home. Only a new call can be turned away.
@@ -153,6 +166,13 @@ func (c *Call) send(t target) {
 	}
 	c.open++
 	c.mu.Unlock()
+}
+
+// shed ends a call that overload has turned away, since retries would only add to
+// it. It is not for a write that may have applied, whose outcome is owed. Unlocks.
+func (c *Call) shed(setback error) {
+	c.setback = setback
+	c.fail(ErrOverloaded)
 }
 
 // Unanswered implements transport.Waiter. The attempt stays open.
@@ -208,6 +228,8 @@ func (a *attempt) conclude(resp wire.Response, news bool) {
 		c.fail(nil)
 	case resp.Code == wire.Expired && clock.Now() >= c.until:
 		c.fail(context.DeadlineExceeded) // The machine slept, and the alarm with it.
+	case resp.Code == wire.Overloaded && a.target.node.keepsRefusing(clock.Now()) && !c.mayApply():
+		c.shed(why)
 	case resp.Code == wire.Overloaded, resp.Code == wire.DiskFull:
 		c.retry(why, false)
 	case resp.Code == wire.NotLeader && resp.Route != nil && resp.Route.Leader == c.refuser:

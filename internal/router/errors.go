@@ -22,6 +22,7 @@ var (
 
 var (
 	errNoRoute     = errors.New("no node has said where the key is")
+	errShed        = errors.New("the node is being sent more than it can serve")
 	errUnreachable = errors.New("no replica of the range can be reached")
 )
 

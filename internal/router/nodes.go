@@ -24,6 +24,11 @@ const (
 
 	// doubtInterval is how often an unreachable node's address is looked up.
 	doubtInterval = time.Second
+
+	// A node that has said "overloaded" for this long, with no lull, is not just
+	// waiting for a flush or a handover. Lulls must outlast the longest backoff.
+	refusalGrace = 2 * time.Second
+	refusalLull  = 3 * maxBackoff
 )
 
 // nodes is every node that the router has heard of.
@@ -153,6 +158,8 @@ type node struct {
 	dialError error
 	nextDial  clock.Time
 	nextDoubt clock.Time
+
+	firstRefusal, lastRefusal clock.Time // Of the latest run of wire.Overloaded.
 }
 
 // connected returns the node's connection, if it is fit for use.
@@ -250,6 +257,17 @@ func (n *node) setAddress(addr string) {
 	if addr != n.addr && addr != "" {
 		n.addr, n.failures, n.nextDial = addr, 0, 0
 	}
+}
+
+// keepsRefusing notes a wire.Overloaded, and reports whether its grace is over.
+func (n *node) keepsRefusing(now clock.Time) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if now.Sub(n.lastRefusal) > refusalLull {
+		n.firstRefusal = now
+	}
+	n.lastRefusal = now
+	return now.Sub(n.firstRefusal) > refusalGrace
 }
 
 // doubtAddress reports whether it is time to look up an unreachable node again.

@@ -9,6 +9,7 @@
 //   - A call fails with ErrNotApplied only if every attempt was refused or never
 //     sent. Otherwise a write fails with ErrUnknown.
 //   - A range in trouble delays no other, and cannot use up the router's limits.
+//   - Overload that lasts ends calls at once, with ErrOverloaded, and is not retried.
 package router
 
 import (
@@ -155,7 +156,7 @@ func (r *Router) Start(req wire.Request, timeout time.Duration, done func(wire.R
 	if err := req.CheckSizes(); err != nil {
 		c.finish(wire.Response{Code: wire.Invalid, Detail: err.Error()}, nil)
 	} else if calls > maxCalls || bytes > maxBytes {
-		c.fail(ErrOverloaded)
+		c.turnAway()
 	} else {
 		c.attempt()
 	}

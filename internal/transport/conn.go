@@ -47,13 +47,14 @@ type Waiter interface {
 
 // A Conn is a client's connection to one node. It is safe for concurrent use.
 type Conn struct {
-	conn   net.Conn
-	remote Identity
-	out    *outbox
-	pacer  *pacer
-	done   chan struct{}
-	heard  atomic.Bool // Bytes have come since the last tick.
-	silent atomic.Bool
+	conn    net.Conn
+	remote  Identity
+	out     *outbox
+	pacer   *pacer
+	done    chan struct{}
+	heard   atomic.Bool // Bytes have come since the last tick.
+	silent  atomic.Bool
+	limited atomic.Bool // window has a limit.
 
 	mu       sync.Mutex // Taken before out's.
 	pending  map[uint64]pending
@@ -62,6 +63,7 @@ type Conn struct {
 	watch    *time.Timer
 	watching bool
 	quiet    int // Ticks without a byte.
+	window   window
 
 	// The node's clock had passed reading when this machine's read readAt.
 	reading, readAt clock.Time
@@ -69,6 +71,7 @@ type Conn struct {
 
 type pending struct {
 	waiter Waiter
+	write  bool
 	told   bool // Unanswered has been called.
 }
 
@@ -119,10 +122,32 @@ func (c *Conn) Send(req *wire.Request, until clock.Time, w Waiter) error {
 	if req.Op == wire.Get {
 		c.pacer.expectAnswer()
 	}
-	return c.send(itemCall, req.Append, w)
+	err := c.send(itemCall, req.Append, pending{waiter: w, write: req.Op.Writes()})
+	if err == ErrBusy {
+		c.window.pressed = true
+	}
+	return err
 }
 
-func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, w Waiter) error {
+// Admits reports whether there is room for new work. Only lasting overload says no,
+// and then a retry is no use. Send does not ask, so work once begun can be finished.
+func (c *Conn) Admits() bool {
+	if !c.limited.Load() {
+		return true
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.window.full(len(c.pending))
+}
+
+// Press says that a request for this node was turned away for lack of room.
+func (c *Conn) Press() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.window.pressed = true
+}
+
+func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, p pending) error {
 	switch {
 	case c.closed:
 		return ErrClosed
@@ -135,7 +160,7 @@ func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, w Waiter) err
 	if _, ok := c.out.put(kind, c.lastID, maxUnsentBytes, appendBody); !ok {
 		return ErrBusy
 	}
-	c.pending[c.lastID] = pending{waiter: w}
+	c.pending[c.lastID] = p
 	if !c.watching {
 		c.watching, c.quiet = true, 0
 		c.watch.Reset(watchTick)
@@ -154,7 +179,7 @@ func (w locateWaiter) Unanswered()            { w <- nil }
 func (c *Conn) Locate(ctx context.Context, q wire.Locate) (wire.Located, error) {
 	w := make(locateWaiter, 2)
 	c.mu.Lock()
-	err := c.send(itemLocate, q.Append, w)
+	err := c.send(itemLocate, q.Append, pending{waiter: w})
 	c.mu.Unlock()
 	if err != nil {
 		return wire.Located{}, err
@@ -180,10 +205,12 @@ func (c *Conn) tick() {
 	c.watching = len(c.pending) > 0 && c.quiet < silentTicks
 	if c.watching {
 		c.watch.Reset(watchTick)
-	} else if len(c.pending) > 0 {
+		c.window.tick(c.lastID, len(c.pending))
+	} else if c.window.rest(); len(c.pending) > 0 {
 		c.silent.Store(true)
 		unanswered = c.giveUp()
 	}
+	c.limited.Store(c.window.limit > 0)
 	// The second ping is what ends the silence if the first was only just answered.
 	if c.quiet == pingTicks || c.quiet == silentTicks {
 		c.out.put(itemPing, 0, math.MaxInt, noBody)
@@ -200,7 +227,7 @@ func (c *Conn) tick() {
 func (c *Conn) giveUp() (unanswered []Waiter) {
 	for id, p := range c.pending {
 		if !p.told {
-			c.pending[id] = pending{waiter: p.waiter, told: true}
+			c.pending[id] = pending{waiter: p.waiter, write: p.write, told: true}
 			unanswered = append(unanswered, p.waiter)
 		}
 	}
@@ -248,11 +275,11 @@ func (c *Conn) receive(r *codec.Reader) error {
 		switch kind, id := codec.Uint[itemKind](r), codec.Uint[uint64](r); kind {
 		case itemCall:
 			if resp := wire.ReadResponse(r); r.Err() == nil {
-				c.take(id).Answered(resp)
+				c.take(id, resp.Code).Answered(resp)
 			}
 		case itemLocate:
 			if found := wire.ReadLocated(r); r.Err() == nil {
-				w := c.take(id)
+				w := c.take(id, wire.Unknown)
 				if located, ok := w.(locateWaiter); ok {
 					located <- &found
 				} else {
@@ -268,7 +295,7 @@ func (c *Conn) receive(r *codec.Reader) error {
 }
 
 // take removes and returns id's waiter, or one that nobody is listening to.
-func (c *Conn) take(id uint64) Waiter {
+func (c *Conn) take(id uint64, code wire.Code) Waiter {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	p, ok := c.pending[id]
@@ -276,5 +303,10 @@ func (c *Conn) take(id uint64) Waiter {
 		return make(locateWaiter, 1)
 	}
 	delete(c.pending, id)
+	if code.Final() {
+		c.window.served(id, p.write)
+	} else if code == wire.Overloaded {
+		c.window.pressed = true
+	}
 	return p.waiter
 }
