@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/api"
+	"github.com/drover-kv/drover/internal/control/latency"
 	"github.com/drover-kv/drover/internal/control/report"
 	"github.com/drover-kv/drover/internal/control/roster"
 	"github.com/drover-kv/drover/internal/ranges"
@@ -85,6 +86,19 @@ func TestAPausedPlannerBlamesNoOne(t *testing.T) {
 		if n.State != api.Live {
 			t.Errorf("%v is %s", n.ID, n.State)
 		}
+	}
+}
+
+func TestNoNodeIsSlowWhileAllAreOverloaded(t *testing.T) {
+	r := newRig(t)
+	r.reports[3].Vitals.Sync = 100 * time.Millisecond
+	for _, rep := range r.reports {
+		var writes latency.Recorder
+		writes.Observe(300 * time.Millisecond)
+		rep.Vitals.Write = writes.Take()
+	}
+	if r.pass(5 * time.Second); r.status().Nodes[2].Slow {
+		t.Error("its leaders would go to nodes that serve no faster")
 	}
 }
 

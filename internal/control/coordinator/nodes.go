@@ -147,15 +147,19 @@ func (c *Coordinator) judgeNodes(now clock.Time) {
 }
 
 // judgeSpeed compares nodes with their peers, not with a fixed figure: if all
-// disks are slow, moving leaders among them gains nothing.
+// disks are slow, moving leaders among them gains nothing. Nor does it if the
+// peers take longer over a write than this node over a sync, as under overload,
+// when a busy node's syncs end late for lack of CPU.
 func (c *Coordinator) judgeSpeed(now clock.Time) {
-	var syncs []time.Duration
+	var syncs, writes []time.Duration
 	for _, n := range c.nodes {
 		if n.vitals.Sync > 0 && !n.silent {
 			syncs = append(syncs, n.vitals.Sync)
+			writes = append(writes, n.vitals.Write.Quantile(0.5))
 		}
 	}
 	slices.Sort(syncs)
+	slices.Sort(writes)
 	for _, m := range c.roster.Members {
 		n := c.nodes[m.ID]
 		if !n.unjudged {
@@ -164,7 +168,7 @@ func (c *Coordinator) judgeSpeed(now clock.Time) {
 		n.unjudged = false
 		if n.vitals.Sync > 0 && len(syncs) > 0 {
 			usual := syncs[(len(syncs)-1)/2]
-			limit := max(slowFactor*usual, slowSync)
+			limit := max(slowFactor*usual, slowSync, writes[(len(writes)-1)/2])
 			if n.strikes++; n.vitals.Sync <= limit {
 				n.strikes = 0
 			}
