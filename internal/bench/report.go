@@ -29,7 +29,9 @@ type Report struct {
 	WritesPerS float64 `json:"writes_per_s"` // Offered, and so also answered unless Failed.
 	ReadsPerS  float64 `json:"reads_per_s"`
 	Failed     int64   `json:"failed"`
+	Refusals   int64   `json:"refusals"` // As overload. Only the load's retries kept them from being failures.
 	Violations int     `json:"violations"`
+	Undecided  int     `json:"undecided,omitempty"` // Violations that are only a check that ran out of time.
 	SharedKeys int     `json:"porcupine_keys"`
 	SharedOps  int     `json:"porcupine_ops"`
 
@@ -38,6 +40,7 @@ type Report struct {
 	Figures     Figures      `json:"figures,omitempty"`
 	Mix         []Strand     `json:"mix,omitempty"`
 	Faults      []*Fault     `json:"faults,omitempty"`
+	Phases      []Phase      `json:"phases,omitempty"`
 	Before      tally.Window `json:"before,omitzero"`
 	During      tally.Window `json:"during,omitzero"`
 
@@ -100,6 +103,8 @@ func (r *Report) addLoads(steadyFrom int64, results ...*load.Result) {
 		r.WritesPerS += result.Rates.Writes
 		r.ReadsPerS += result.Rates.Reads
 		r.Violations += result.Violations
+		r.Refusals += result.Refusals
+		r.Undecided += result.Undecided
 		r.SharedKeys += result.SharedKeys
 		r.SharedOps += result.SharedOps
 		r.Problems = append(r.Problems, result.Problems...)
@@ -153,7 +158,9 @@ func (r *Report) Print(w io.Writer) {
 		fmt.Fprintf(w, ": %d to %d nodes, %d ranges, %.2f GB", r.Nodes[0], r.Nodes[1], r.Ranges, float64(r.Bytes)/1e9)
 	}
 	fmt.Fprint(w, "\n\n")
-	if r.Before.Seconds > 0 {
+	if len(r.Phases) > 0 {
+		printPhases(w, r.Phases)
+	} else if r.Before.Seconds > 0 {
 		r.printWindows(w)
 	}
 	r.printAside(w)
@@ -169,6 +176,12 @@ func (r *Report) Print(w io.Writer) {
 	if r.SharedKeys > 0 {
 		fmt.Fprintf(w, "%d requests failed. %d violations, with every answer checked, all data read back, and %d operations on %d keys through Porcupine.\n",
 			r.Failed, r.Violations, r.SharedOps, r.SharedKeys)
+	}
+	if r.Refusals > 0 {
+		fmt.Fprintf(w, "%d times a request was refused as overload, and the load tried it again.\n", r.Refusals)
+	}
+	if r.Undecided > 0 {
+		fmt.Fprintf(w, "%d of the violations are keys that Porcupine could not decide in time, and may be innocent.\n", r.Undecided)
 	}
 	for _, problem := range r.Problems {
 		fmt.Fprintf(w, "PROBLEM: %s\n", problem)
@@ -231,11 +244,11 @@ func (f Figures) String() string {
 // saveSeries writes each second's figures, for plotting.
 func saveSeries(dir string, series tally.Series) error {
 	var csv bytes.Buffer
-	csv.WriteString("unix,writes,reads,failed,write_p50_ms,write_p99_ms,write_max_ms,hot_p99_ms,read_p50_ms,read_p99_ms,stall_ms,stall_range,lag_p99_ms\n")
+	csv.WriteString("unix,writes,reads,failed,write_p50_ms,write_p99_ms,write_max_ms,hot_p99_ms,read_p50_ms,read_p99_ms,stall_ms,stall_range,lag_p99_ms,refused\n")
 	for _, unix := range slices.Sorted(maps.Keys(series)) {
 		x := series.Window(unix, unix+1)
-		fmt.Fprintf(&csv, "%d,%.0f,%.0f,%d,%v,%v,%v,%v,%v,%v,%v,%d,%v\n", unix, x.WritesPerS, x.ReadsPerS, x.Failed,
-			x.WriteP50Ms, x.WriteP99Ms, x.WriteMaxMs, x.HotP99Ms, x.ReadP50Ms, x.ReadP99Ms, x.StallMs, x.StallRange, x.LagP99Ms)
+		fmt.Fprintf(&csv, "%d,%.0f,%.0f,%d,%v,%v,%v,%v,%v,%v,%v,%d,%v,%.0f\n", unix, x.WritesPerS, x.ReadsPerS, x.Failed,
+			x.WriteP50Ms, x.WriteP99Ms, x.WriteMaxMs, x.HotP99Ms, x.ReadP50Ms, x.ReadP99Ms, x.StallMs, x.StallRange, x.LagP99Ms, x.RefusedPerS)
 	}
 	return os.WriteFile(filepath.Join(dir, "series.csv"), csv.Bytes(), 0o644)
 }

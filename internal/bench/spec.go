@@ -78,6 +78,10 @@ func Kinds() []Kind {
 	failover := grow
 	failover.Run, failover.NodesEnd = "failover", 6
 
+	overload := failover
+	overload.Run, overload.Before = "overload", 30*time.Second
+	overload.Rates = grow.Rates.Times(0.3) // Where the search for the peak starts.
+
 	idle := Spec{Run: "idle", Nodes: 48, NodesEnd: 48, Ranges: 70_000, Before: 30 * time.Second, Timing: Timing{Patience: 15 * time.Minute}}
 
 	return []Kind{
@@ -86,6 +90,7 @@ func Kinds() []Kind {
 		{"Move all replicas of one large, hot range", chase, (*rig).chase},
 		{"Drain nodes under traffic, then lose one for good", shrink, (*rig).shrink},
 		{"Stop, kill, pause, cut off and slow one node at a time", failover, (*rig).failover},
+		{"Find the peak rate, offer twice that, and fall back", overload, (*rig).overload},
 		{"Measure what many ranges cost when nothing happens", idle, (*rig).idle},
 	}
 }

@@ -34,6 +34,7 @@ func (w *worker) Collect(out chan<- prometheus.Metric) {
 	report("disk_free_bytes", "Room on the data disk.", disk.free)
 	report("disk_size_bytes", "Size of the data disk.", disk.total)
 	report("disk_full", "Whether writes are refused for lack of room.", oneIf(disk.full))
+	report("memory_budget_bytes", "What --memory allows.", w.budget.total)
 	report("requests_open", "Requests that the store has yet to answer.", w.loop.open.Load())
 	w.collectStore(report)
 	w.collectStorage(report)
@@ -52,6 +53,7 @@ func (w *worker) collectStore(report gauge) {
 	}
 	report("replicas", "Replicas on this node.", int64(f.Replicas))
 	report("leaders", "Ranges that this node leads.", int64(f.Leaders))
+	report("elections_total", "Elections won because a leader was missed. Handovers and splits do not count.", f.Elections)
 	report("garbage_replicas", "Removed replicas whose data is not yet deleted.", int64(f.Garbage))
 	report("pending_bytes", "Writes that are accepted and not yet applied.", int64(f.PendingBytes))
 	report("stalled", "Whether this node's disk has stopped moving.", oneIf(f.Stalled))

@@ -24,12 +24,15 @@ type election struct {
 	tries    uint8
 	slotted  bool // at is a slot that the node has reserved for a campaign.
 	stranded bool // The last try found that this replica could not stand.
+	newborn  bool // The range has not had a leader yet.
 
 	lastChange ranges.Index // No change of membership is later in the log.
 	checkAt    clock.Time   // For learners.
 }
 
-func (e *election) restart() { e.at, e.tries, e.slotted, e.stranded = 0, 0, false, false }
+func (e *election) restart() {
+	e.at, e.tries, e.slotted, e.stranded, e.newborn = 0, 0, false, false, false
+}
 
 // follow does the duties of a replica that does not lead.
 func (r *Replica) follow() {
@@ -123,7 +126,7 @@ func (r *Replica) standBack() {
 // Newborn sets when a part that has just split off campaigns: at once where the
 // whole was led, and elsewhere only if that fails.
 func (r *Replica) Newborn(lead bool) {
-	if lead {
+	if r.election.newborn = true; lead {
 		r.election.at = r.node.Now()
 	} else {
 		r.election.at = r.election.at.Add(3 * electionTime)

@@ -34,6 +34,7 @@ type Node struct {
 	Resigning bool // The node is shutting down, and wants to lead nothing.
 
 	Leaders      int
+	Elections    int64 // Won to replace a leader that was missed; not after a handover or a split.
 	PendingBytes int64 // In requests not yet answered.
 
 	// Scratch space, so that replicas need not each keep their own.

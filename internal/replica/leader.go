@@ -75,6 +75,9 @@ func (r *Replica) takeOffice() {
 	r.lead = &leadership{first: last, last: last, change: last}
 	r.lead.move.progressAt = now
 	r.promise = promise{}
+	if r.election.tries > 0 && !r.election.newborn {
+		r.node.Elections++
+	}
 	r.election.restart()
 	r.listFollowers()
 	r.node.Leaders++

@@ -133,6 +133,7 @@ func (s *Store) each(visit func(*replica.Replica)) {
 // Stats is a summary of a store.
 type Stats struct {
 	Replicas, Leaders int
+	Elections         int64 // Won to replace a leader that was missed.
 	Garbage           int   // Removed replicas whose data is not yet deleted.
 	Receiving         int   // Snapshots on their way in.
 	PendingBytes      int64 // In requests not yet answered.
@@ -145,6 +146,7 @@ func (s *Store) Stats() Stats {
 	return Stats{
 		Replicas:     len(s.replicas),
 		Leaders:      s.node.Leaders,
+		Elections:    s.node.Elections,
 		Garbage:      len(s.cleanup.removed) + len(s.cleanup.garbage),
 		Receiving:    len(s.receiving),
 		PendingBytes: s.node.PendingBytes,

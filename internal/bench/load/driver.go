@@ -24,6 +24,7 @@ type Driver struct {
 	part     workload.Part
 	start    time.Time
 	failure  atomic.Pointer[error] // The first in the open loop.
+	refusals atomic.Int64          // Calls that overload ended, and that were tried again.
 }
 
 // NewDriver returns a driver, and sends nothing.
@@ -44,7 +45,9 @@ type call struct {
 	deadline time.Duration
 	pairs    []wire.Pair
 	pause    time.Duration // Before the next retry.
-	// done gets a final answer, or else wire.Unavailable or wire.Unknown and the reason.
+	meek     bool          // It takes a refusal as overload for its answer.
+	// done gets a final answer, or else wire.Unavailable, wire.Overloaded or
+	// wire.Unknown and the reason.
 	done func(*wire.Response, error)
 }
 
@@ -61,9 +64,14 @@ func (c *call) answered(resp wire.Response, err error) {
 	switch {
 	case errors.Is(err, router.ErrUnknown):
 		c.done(&wire.Response{Code: wire.Unknown}, err)
+	case c.meek && errors.Is(err, router.ErrOverloaded):
+		c.done(&wire.Response{Code: wire.Overloaded}, err)
 	case errors.Is(err, router.ErrClosed), err != nil && c.d.now()+c.pause > c.deadline:
 		c.done(&wire.Response{Code: wire.Unavailable}, err)
 	case err != nil:
+		if errors.Is(err, router.ErrOverloaded) {
+			c.d.refusals.Add(1)
+		}
 		time.AfterFunc(c.pause, c.try)
 	case len(resp.Resume) > 0 && (c.req.Limit == 0 || len(resp.Pairs) < int(c.req.Limit)):
 		c.pairs, c.req.Key = append(c.pairs, resp.Pairs...), resp.Resume

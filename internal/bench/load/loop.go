@@ -28,6 +28,9 @@ type Loop struct {
 	stopAt  atomic.Int64 // A time.Duration.
 	active  sync.WaitGroup
 	ballast []byte
+
+	writers  int           // Started so far.
+	changeAt *atomic.Int64 // When the latest of them are to end.
 }
 
 // Start starts the open loop.
@@ -35,14 +38,7 @@ func (d *Driver) Start(rates workload.Rates) *Loop {
 	l := &Loop{d: d, rates: rates, recorder: tally.NewRecorder(d.start, d.workload.Layout().Ranges)}
 	l.stopAt.Store(math.MaxInt64)
 	l.ballast = makeRoom(rates)
-	writers := max(2, int(math.Ceil(rates.Total()/writerRate)))
-	first, gap := d.now()+10*time.Millisecond, float64(time.Second)/rates.Total()
-	for i := range writers {
-		g := d.workload.Generator(i, rates)
-		l.active.Go(func() {
-			l.write(g, func(n int) time.Duration { return first + time.Duration(gap*float64(n*writers+i)) })
-		})
-	}
+	l.startWriters(rates, d.now()+10*time.Millisecond)
 	l.active.Go(func() {
 		for n := 1; d.now() < time.Duration(l.stopAt.Load()); n++ {
 			if time.Sleep(100 * time.Millisecond); n%20 == 0 {
@@ -51,6 +47,28 @@ func (d *Driver) Start(rates workload.Rates) *Loop {
 		}
 	})
 	return l
+}
+
+// Offer changes the rates from the next second on, and returns when that is. The
+// requests at these rates are not tried again if they are refused as overload.
+func (l *Loop) Offer(rates workload.Rates) time.Time {
+	at := time.Now().Add(10 * time.Millisecond).Truncate(time.Second).Add(time.Second)
+	l.changeAt.Store(int64(at.Sub(l.d.start)))
+	l.startWriters(rates, at.Sub(l.d.start))
+	return at
+}
+
+func (l *Loop) startWriters(rates workload.Rates, first time.Duration) {
+	writers, gap := max(2, int(math.Ceil(rates.Total()/writerRate))), float64(time.Second)/rates.Total()
+	meek, end := l.writers > 0, new(atomic.Int64)
+	end.Store(math.MaxInt64)
+	for i := range writers {
+		g := l.d.workload.Generator(l.writers+i, rates)
+		l.active.Go(func() {
+			l.write(g, meek, end, func(n int) time.Duration { return first + time.Duration(gap*float64(n*writers+i)) })
+		})
+	}
+	l.writers, l.changeAt = l.writers+writers, end
 }
 
 // makeRoom puts collections seconds apart, for as long as the ballast that it
@@ -69,26 +87,31 @@ func makeRoom(rates workload.Rates) (ballast []byte) {
 	return ballast
 }
 
-func (l *Loop) write(g *workload.Generator, schedule func(n int) time.Duration) {
+func (l *Loop) write(g *workload.Generator, meek bool, end *atomic.Int64, schedule func(n int) time.Duration) {
 	for n := 0; ; n++ {
 		due := schedule(n)
 		for now := l.d.now(); now < due; now = l.d.now() {
 			nap(due - now)
 		}
-		if due >= time.Duration(l.stopAt.Load()) {
+		if due >= time.Duration(min(l.stopAt.Load(), end.Load())) {
 			return
 		}
-		l.send(g.Next(due))
+		l.send(g.Next(due), meek)
 	}
 }
 
-func (l *Loop) send(op *workload.Op) {
+func (l *Loop) send(op *workload.Op, meek bool) {
 	l.active.Add(1)
 	l.recorder.Begin(op)
 	sent := l.d.now()
-	c := &call{d: l.d, req: op.Request, deadline: op.Due + tally.GiveUp, done: func(resp *wire.Response, err error) {
+	c := &call{d: l.d, req: op.Request, meek: meek, deadline: op.Due + tally.GiveUp, done: func(resp *wire.Response, err error) {
 		now := l.d.now()
 		l.d.workload.Finish(op, resp, now)
+		if resp.Code == wire.Overloaded {
+			l.recorder.Refuse(op, sent, now)
+			l.active.Done()
+			return
+		}
 		l.recorder.End(op, sent, now, err != nil)
 		if err != nil && l.d.failure.Load() == nil {
 			first := fmt.Errorf("%s, due at %s: %w", op.Request.Key, l.d.start.Add(op.Due).Format(time.TimeOnly), err)
@@ -104,6 +127,9 @@ func (l *Loop) Recent() tally.Window {
 	last := time.Now().Unix() - 1
 	return l.recorder.Series(last).Window(last, last+1)
 }
+
+// Served returns how many writes and reads have been answered so far.
+func (l *Loop) Served() (writes, reads int64) { return l.recorder.Served() }
 
 // Stop ends the schedule with the current second, and waits for every request
 // that was due. It may be called again.

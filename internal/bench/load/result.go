@@ -20,9 +20,11 @@ type Result struct {
 	Part   workload.Part   `json:"part"`
 	Rates  workload.Rates  `json:"rates"`
 
-	Violations   int      `json:"violations"` // A key that Porcupine could not decide counts as one.
-	Problems     []string `json:"problems"`   // Some violations, and checks that could not be made.
+	Violations   int      `json:"violations"`          // A key that Porcupine could not decide counts as one.
+	Undecided    int      `json:"undecided,omitempty"` // How many of them are such keys.
+	Problems     []string `json:"problems"`            // Some violations, and checks that could not be made.
 	FirstFailure string   `json:"first_failure,omitempty"`
+	Refusals     int64    `json:"refusals,omitempty"` // As overload. Those requests were tried again.
 	SharedKeys   int      `json:"porcupine_keys"`
 	SharedOps    int      `json:"porcupine_ops"`
 
@@ -34,6 +36,7 @@ type Result struct {
 func (l *Loop) Finish(ctx context.Context, dir string, progress Progress) *Result {
 	d := l.d
 	r := &Result{Layout: d.workload.Layout(), Part: d.part, Rates: l.rates, Series: l.Stop()}
+	r.Refusals = d.refusals.Load()
 	if err := d.failure.Load(); err != nil {
 		r.FirstFailure = (*err).Error()
 	}
@@ -42,6 +45,7 @@ func (l *Loop) Finish(ctx context.Context, dir string, progress Progress) *Resul
 	}
 	online, shared := d.workload.Violations(), history.Check(d.workload.History(), 30*time.Second)
 	r.Violations, r.SharedKeys, r.SharedOps = online.Count+len(shared.Findings), shared.Keys, shared.Ops
+	r.Undecided = shared.Undecided
 	r.Problems = append(r.Problems, online.Examples...)
 	const shown = 3
 	for i, f := range shared.Findings[:min(shown, len(shared.Findings))] {

@@ -16,9 +16,10 @@ type Recorder struct {
 	// Requests are spread over shards, so that few wait when a thread that holds
 	// a lock loses its core.
 	shards [16]struct {
-		mu     sync.Mutex
-		recent Series
-		_      [48]byte // Keeps the locks on separate cache lines.
+		mu            sync.Mutex
+		recent        Series
+		writes, reads int64    // Answered.
+		_             [32]byte // Keeps the locks on separate cache lines.
 	}
 
 	mu     sync.Mutex
@@ -63,7 +64,7 @@ func (r *Recorder) End(op *workload.Op, sent, now time.Duration, failed bool) {
 	if op.Class != workload.Read {
 		stalled = r.stalls[op.Range].end(now, failed)
 	}
-	shard := &r.shards[uint64(op.Due)*0x9e3779b97f4a7c15>>60]
+	shard := &r.shards[shardOf(op)]
 	shard.mu.Lock()
 	defer shard.mu.Unlock()
 	s := shard.recent.at(r.start.Add(op.Due).Unix())
@@ -78,10 +79,41 @@ func (r *Recorder) End(op *workload.Op, sent, now time.Duration, failed bool) {
 	s.Lag.record(sent - op.Due)
 	if failed {
 		s.Failed++
+	} else if op.Class == workload.Read {
+		shard.reads++
+	} else {
+		shard.writes++
 	}
 	if stalled > s.Stall {
 		s.Stall, s.StallRange = stalled, op.Range
 	}
+}
+
+// Refuse is End for an op that was turned away as overload, and not tried again.
+func (r *Recorder) Refuse(op *workload.Op, sent, now time.Duration) {
+	if op.Class != workload.Read {
+		r.stalls[op.Range].end(now, true)
+	}
+	shard := &r.shards[shardOf(op)]
+	shard.mu.Lock()
+	defer shard.mu.Unlock()
+	s := shard.recent.at(r.start.Add(op.Due).Unix())
+	s.Refused.record(now - op.Due)
+	s.Lag.record(sent - op.Due)
+}
+
+func shardOf(op *workload.Op) uint64 { return uint64(op.Due) * 0x9e3779b97f4a7c15 >> 60 }
+
+// Served returns how many writes and reads have been answered so far. A Series
+// cannot tell a throughput, since it files each request under when it was due.
+func (r *Recorder) Served() (writes, reads int64) {
+	for i := range r.shards {
+		shard := &r.shards[i]
+		shard.mu.Lock()
+		writes, reads = writes+shard.writes, reads+shard.reads
+		shard.mu.Unlock()
+	}
+	return writes, reads
 }
 
 func (s *stall) end(now time.Duration, failed bool) (length time.Duration) {

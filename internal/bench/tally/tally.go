@@ -78,6 +78,8 @@ type Second struct {
 	Lag    Histogram `json:"lag,omitzero"` // From when a request was due until it was handed to the client.
 	Failed int64     `json:"failed,omitempty"`
 
+	Refused Histogram `json:"refused,omitzero"` // As overload. They are in none of the above but Lag.
+
 	Stall      time.Duration `json:"stall_ns,omitempty"` // The longest that one of the writes ended.
 	StallRange int           `json:"stall_range,omitempty"`
 }
@@ -87,6 +89,7 @@ func (s *Second) merge(other *Second) {
 	s.Writes.merge(other.Writes)
 	s.Hot.merge(other.Hot)
 	s.Lag.merge(other.Lag)
+	s.Refused.merge(other.Refused)
 	s.Failed += other.Failed
 	if other.Stall > s.Stall {
 		s.Stall, s.StallRange = other.Stall, other.StallRange
@@ -142,6 +145,9 @@ type Window struct {
 	StallMs    float64 `json:"longest_stall_ms"`
 	StallRange int     `json:"stall_range"` // Counting from 0 in key order, as preloaded.
 	LagP99Ms   float64 `json:"lag_p99_ms"`
+
+	RefusedPerS  float64 `json:"refused_per_s,omitempty"`
+	RefusalP99Ms float64 `json:"refusal_p99_ms,omitempty"`
 }
 
 // Window sums up the seconds from from up to but not including to.
@@ -161,6 +167,7 @@ func (s Series) Window(from, to int64) Window {
 		Worst10sMs: s.worstWriteP99(from, to), HotP99Ms: sum.Hot.ms(99),
 		ReadP50Ms: sum.Reads.ms(50), ReadP99Ms: sum.Reads.ms(99), ReadP999Ms: sum.Reads.ms(99.9),
 		StallMs: Round(sum.Stall.Seconds() * 1000), StallRange: sum.StallRange, LagP99Ms: sum.Lag.ms(99),
+		RefusedPerS: math.Ceil(float64(sum.Refused.count()) / length), RefusalP99Ms: sum.Refused.ms(99),
 	}
 }
 
