@@ -37,7 +37,8 @@ do not: stand-ins make the same calls. Old and damaged disks are left to `drover
 5,071 splits racing a snapshot and 11,938 zombies waking. Five failed, four through the store's fault; all five are dealt
 with. A second run was cut short after some 33,000 seeds, with two failures: the lost replica of bugs.md, and seed 32642.
 
-Open: in seed 32642 a snapshot's sender waits out its 15 s on a receiver that is alive, and that the range needs.
+That one was the stand-in's fault: it lost a receiver's hang-up on a link that was cut only the other way. But if a hang-up
+is really lost, and the beats never lapse, a sender still waits 15 s. Since those two fixes only 5,000 seeds have been run.
 
 Of 29 deliberate bugs, random runs have caught 24, the slowest at seed 1,236. Five are caught only by scripts: the two about
 keeping the log, a write past its deadline, votes without a commit index, and a whole seeded before its parts.

@@ -193,7 +193,11 @@ func (t *transfer) hangUp(end *process, err error) {
 		c.count("snapshot-broken")
 	}
 	delay := c.around(c.profile.latency)
-	heard := t.receiver != nil && c.net.connected(t.sender.id, t.receiver.id)
+	other := t.sender
+	if end == t.sender {
+		other = t.receiver
+	}
+	heard := other != nil && c.net.links[end.id][other.id].cuts == 0
 	if end == t.sender || heard {
 		t.sender.post(delay, func() { t.end(err) })
 	}
