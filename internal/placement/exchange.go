@@ -76,7 +76,7 @@ func (p *Planner) exchange() {
 		}
 		p.note(&n.loadOffSince, load > max(meanLoad*(1+max(leaderLoadTrigger, n.borne+leaderLoadTrigger/2)), leastLoad))
 	}
-	if p.spreading.active || p.promised+p.queues[repairing].Len()+p.queues[draining].Len() > 0 {
+	if p.swamped || p.spreading.active || p.promised+p.queues[repairing].Len()+p.queues[draining].Len() > 0 {
 		return
 	}
 	for _, n := range nodes {

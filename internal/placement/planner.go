@@ -42,6 +42,7 @@ type Planner struct {
 	gaps        uint64
 	wasComplete bool // Until then, totals are too partial to balance on.
 	paused      bool
+	swamped     bool
 
 	sizes                sizes
 	meanBytes, meanLoad  float64 // Of a replica.
@@ -182,6 +183,11 @@ func (p *Planner) complete() bool { return p.gaps == 0 && p.shards[ranges.FirstR
 // SetPaused stops or resumes balancing. Repair and drains go on, and moves that
 // have begun finish.
 func (p *Planner) SetPaused(paused bool) { p.paused = paused }
+
+// SetSwamped says whether most nodes are overloaded. Swaps then wait: none has room
+// to relieve another, and a handover that times out costs an election. New nodes
+// are still filled, since they are the cure.
+func (p *Planner) SetSwamped(swamped bool) { p.swamped = swamped }
 
 // Plan returns the orders to send now, which the caller may keep. Urgent work
 // goes first, and so has the first claim on the windows.

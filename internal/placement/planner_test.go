@@ -196,6 +196,24 @@ func TestBytesAreEvenedWhenCountsAlreadyAre(t *testing.T) {
 	m.wantEven()
 }
 
+func TestASwampedClusterSwapsNothingButStillGrows(t *testing.T) {
+	m := even(t, 10, 2000, 1<<20)
+	m.SetSwamped(true)
+	for _, r := range m.ranges {
+		if _, ok := r.Desc.On(1); ok {
+			r.Bytes *= 2
+			m.report(r)
+		}
+	}
+	if m.run(time.Minute); len(m.history) > 0 {
+		t.Fatal(m.history[0])
+	}
+	m.join(2)
+	if m.run(time.Minute); m.moves == 0 {
+		t.Error("the new nodes got nothing")
+	}
+}
+
 func TestBytesAreLeftAloneWhileDataPoursIn(t *testing.T) {
 	m := even(t, 6, 600, 0)
 	for i, r := range m.ranges {

@@ -64,14 +64,15 @@ type Coordinator struct {
 	tenure report.Tenure
 	system system
 
-	mu        sync.Mutex
-	roster    *roster.Roster // As last read from or written to the system range.
-	planner   *placement.Planner
-	nodes     map[ranges.NodeID]*node // One for each member of the roster.
-	began     clock.Time
-	lastTick  clock.Time
-	heldUntil clock.Time
-	warm      bool // Every node has reported in full, or has had the time to.
+	mu           sync.Mutex
+	roster       *roster.Roster // As last read from or written to the system range.
+	planner      *placement.Planner
+	nodes        map[ranges.NodeID]*node // One for each member of the roster.
+	began        clock.Time
+	lastTick     clock.Time
+	heldUntil    clock.Time
+	swampedUntil clock.Time
+	warm         bool // Every node has reported in full, or has had the time to.
 
 	vacancies map[ranges.RangeID]vacancy
 	reasons   map[ranges.RangeID]string // Why each move in flight was ordered.
@@ -148,6 +149,7 @@ func (c *Coordinator) plan() map[ranges.NodeID][]placement.Order {
 		return nil
 	}
 	c.planner.SetPaused(c.roster.Paused || now < c.heldUntil)
+	c.planner.SetSwamped(now < c.swampedUntil)
 	batches := map[ranges.NodeID][]placement.Order{}
 	for _, o := range c.planner.Plan(now) {
 		batches[o.Via] = append(batches[o.Via], o)

@@ -32,6 +32,11 @@ const (
 	slowSync     = 20 * time.Millisecond
 	slowReports  = 2
 	recoverAfter = 20 * time.Second
+
+	// The cluster is swamped when most nodes usually take this long over a write,
+	// and for swampedFor after.
+	swampedWrite = 100 * time.Millisecond
+	swampedFor   = 5 * time.Second
 )
 
 // A node is what this coordinator has heard from one member.
@@ -160,6 +165,13 @@ func (c *Coordinator) judgeSpeed(now clock.Time) {
 	}
 	slices.Sort(syncs)
 	slices.Sort(writes)
+	var usualWrite time.Duration
+	if len(writes) > 0 {
+		usualWrite = writes[(len(writes)-1)/2]
+	}
+	if usualWrite > swampedWrite {
+		c.swampedUntil = now.Add(swampedFor)
+	}
 	for _, m := range c.roster.Members {
 		n := c.nodes[m.ID]
 		if !n.unjudged {
@@ -168,7 +180,7 @@ func (c *Coordinator) judgeSpeed(now clock.Time) {
 		n.unjudged = false
 		if n.vitals.Sync > 0 && len(syncs) > 0 {
 			usual := syncs[(len(syncs)-1)/2]
-			limit := max(slowFactor*usual, slowSync, writes[(len(writes)-1)/2])
+			limit := max(slowFactor*usual, slowSync, usualWrite)
 			if n.strikes++; n.vitals.Sync <= limit {
 				n.strikes = 0
 			}
