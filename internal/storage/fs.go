@@ -115,9 +115,7 @@ func (f *slicedFile) Write(p []byte) (int, error) {
 		if _, err := f.SyncTo(f.written); err != nil {
 			return 0, err
 		}
-		if db := f.db; f.lane != nil && !db.closing.Load() {
-			time.Sleep(db.spreader.delay(f.lane, db.Health(), time.Now()))
-		}
+		f.db.rest(f.lane)
 	}
 	return len(p), nil
 }

@@ -58,6 +58,14 @@ func (s *spreader) took(bytes int64, now time.Time) {
 	}
 }
 
+// rest follows a slice. Open and Close wait for compactions, and so are not slowed;
+// nor is there any Health before Open has taken the first sample.
+func (db *DB) rest(l *lane) {
+	if l != nil && db.sample.Load() != nil && !db.closing.Load() {
+		time.Sleep(db.spreader.delay(l, db.Health(), time.Now()))
+	}
+}
+
 // delay returns how long l must rest after writing a slice.
 func (s *spreader) delay(l *lane, h Health, now time.Time) time.Duration {
 	if h.Stalled {

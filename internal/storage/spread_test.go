@@ -3,6 +3,8 @@ package storage
 import (
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 func TestBackgroundWritesKeepAheadOfTheIntake(t *testing.T) {
@@ -34,5 +36,40 @@ func TestBackgroundWritesKeepAheadOfTheIntake(t *testing.T) {
 				t.Errorf("%s: a wait of %v while writes are stalled", c.name, d)
 			}
 		}
+	}
+}
+
+// Pebble finishes the compactions that are due before its Open returns.
+func TestOpeningWithACompactionDue(t *testing.T) {
+	dir := t.TempDir()
+	db, err := Open(dir, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := db.Close(); err != nil {
+		t.Fatal(err)
+	}
+	raw, err := pebble.Open(dir, &pebble.Options{DisableWAL: true, DisableAutomaticCompactions: true, L0StopWritesThreshold: 100})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for table := range byte(12) {
+		for key := range byte(64) {
+			if err := raw.Set(appendDataKey(nil, 1, []byte{key, table}), make([]byte, 4096), pebble.NoSync); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := raw.Flush(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := raw.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if db, err = Open(dir, Options{}); err != nil {
+		t.Fatal(err)
+	}
+	if err := db.Close(); err != nil {
+		t.Fatal(err)
 	}
 }
