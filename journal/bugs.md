@@ -78,3 +78,7 @@ the disk's size, and on a cloud VM that was 208 of 252 GB. Found by the first fl
 **Local nodes could find their own ports taken.** They were picked from 12000 to 32000, and on some VMs outgoing
 connections get theirs from 16384 up. That ended two hour-long `drover chaos` runs after 20 minutes, and kept four more
 from starting. They are now picked below 16384.
+
+**A node with a compaction due crashed at every start.** Spreading compactions (`a7d0433`) asked for storage's health,
+which has no first sample until Pebble's `Open` returns, and that waits for compactions. No data was harmed. Found by
+`drover chaos`, seed 245 at `aad676d`, in under five minutes; `TestOpeningWithACompactionDue`.
