@@ -82,3 +82,12 @@ from starting. They are now picked below 16384.
 **A node with a compaction due crashed at every start.** Spreading compactions (`a7d0433`) asked for storage's health,
 which has no first sample until Pebble's `Open` returns, and that waits for compactions. No data was harmed. Found by
 `drover chaos`, seed 245 at `aad676d`, in under five minutes; `TestOpeningWithACompactionDue`.
+
+**`bench` charged a correct store with violations.** A `grow` starved of CPU, with queues of 7 to 10 s, ended with "4
+violations", and their text was lost. Two smaller runs of that commit, on two cores each, gave 5 and 1. The online
+checks found nothing; every finding shown was a key on which Porcupine had used up its 30 s. Behind such queues dozens
+of operations on a key overlap, and it tried every subset of them. Most change nothing, so the search now takes one of
+those at once whenever its answer fits (`history.position`). That only rules orders out: a pass is still a real order,
+and a timeout still fails the run, though the report now says which violations are only that. The same two histories
+pass in 0.8 and 0.06 s. `TestLongQueuesAreDecided` failed before, on an in-memory store. That the first four were of
+this kind is inferred, from the same symptoms and the same slow end.

@@ -80,7 +80,8 @@ The usual way to give Porcupine such a write is to leave it open for ever, which
 The first version kept every way to spend them, and ran out of its 60 s on one key with 307 unknown writes among 1,200
 operations. Now it follows two ways, and widens only if it finds no order: five such histories take 0.08 s together.
 A pass is always a real order, and a violation is reported only from a search that left nothing out. On 5,000 small
-random histories, right and wrong, it agrees with the usual way.
+random histories, right and wrong, it agrees with the usual way. Behind long queues it needed one more rule: see
+[bugs.md](bugs.md).
 
 ## On many machines
 Each load machine owns every Nth depot, so each touches all ranges and can check all its own answers.
