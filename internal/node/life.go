@@ -37,6 +37,7 @@ type life struct {
 	server   *transport.Server
 	control  *control.Control
 	witness  *witness
+	redis    *redisDoor
 	registry *prometheus.Registry
 	unready  atomic.Pointer[string] // Why not; nil when it is ready.
 
@@ -110,6 +111,7 @@ func (l *life) openPorts() {
 	})
 	l.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	l.openHTTP()
+	l.openRedis()
 }
 
 func (l *life) serveHTTP(listener net.Listener, handler http.Handler) {

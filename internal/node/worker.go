@@ -13,8 +13,6 @@ import (
 	"github.com/drover-kv/drover/internal/raftlog"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/replica"
-	"github.com/drover-kv/drover/internal/resp"
-	"github.com/drover-kv/drover/internal/router"
 	"github.com/drover-kv/drover/internal/storage"
 	"github.com/drover-kv/drover/internal/store"
 	"github.com/drover-kv/drover/internal/transfer"
@@ -49,14 +47,13 @@ type worker struct {
 	transfers *transfer.Transfers
 	rangeIDs  *rangeIDs
 	disk      atomic.Pointer[diskRoom]
-	stopRESP  func()
 
 	syncs, reads, chores, clientReads *pool
 }
 
 // openWorker opens the store. Nothing has been said to a peer when it returns.
 func (l *life) openWorker(ctx context.Context) (*worker, error) {
-	w := &worker{life: l, budget: newBudget(l.cfg.Memory), meter: newMeter(l.registry), stopRESP: func() {}}
+	w := &worker{life: l, budget: newBudget(l.cfg.Memory), meter: newMeter(l.registry)}
 	w.disk.Store(new(diskRoom{}.measured(l.dir.Path())))
 	if err := w.openFiles(ctx); err != nil {
 		return nil, err
@@ -197,22 +194,7 @@ func (w *worker) start() {
 		inbox: w.loop.inbox, readers: w.clientReads, meter: w.meter,
 		tryRead: w.store.TryRead, locate: w.control.Locate, fail: w.fail,
 	}})
-	if w.ports.resp != nil {
-		w.stopRESP = w.spawn(w.serveRESP)
-	}
-}
-
-func (w *worker) serveRESP(ctx context.Context) {
-	keys := w.cfg.Keys
-	backend := router.New(router.Config{Seeds: []string{w.ports.native.Addr().String()}, TLS: keys.Dialing(), Cluster: w.id.Cluster})
-	defer backend.Close()
-	cfg := resp.Config{
-		Backend: backend, TLS: keys.ServingGuests(), Auth: redisAccess(keys),
-		Version: w.cfg.Version, MemoryBytes: w.budget.total / 8,
-	}
-	if err := resp.Serve(ctx, w.ports.resp, cfg); err != nil {
-		w.fail(fmt.Errorf("serve Redis clients: %w", err))
-	}
+	w.routeRedis()
 }
 
 // handOver gives away every leadership and answers what has been asked, so that
@@ -229,7 +211,7 @@ func (w *worker) handOver() {
 			break
 		}
 	}
-	w.stopRESP()
+	w.redis.stop()
 	// The pause also lets the last answers and messages leave their queues.
 	for began = time.Now(); sleep(w.failed, 5*resignPoll); {
 		if w.loop.open.Load() == 0 || time.Since(began) > resignStall {

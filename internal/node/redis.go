@@ -1,0 +1,64 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/resp"
+	"github.com/drover-kv/drover/internal/router"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+// A redisDoor serves the --resp port for the whole of a life, and refuses commands
+// until it has a router. Were the port left unread until then, commands would wait
+// in their sockets, to be applied long after their clients had given up.
+type redisDoor struct {
+	router atomic.Pointer[router.Router]
+	ready  func() error
+	stop   func() // Answers the commands that have begun. It may be called twice.
+}
+
+// Start implements resp.Backend.
+func (d *redisDoor) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) *router.Call {
+	if r := d.router.Load(); r != nil {
+		return r.Start(req, timeout, done)
+	}
+	why := cmp.Or(d.ready(), errors.New("this node is starting"))
+	done(wire.Response{}, fmt.Errorf("%w: %w", router.ErrNotApplied, why))
+	return nil
+}
+
+// openRedis starts answering Redis clients.
+func (l *life) openRedis() {
+	l.redis = &redisDoor{ready: l.ready, stop: func() {}}
+	if l.ports.resp == nil {
+		return
+	}
+	cfg := resp.Config{
+		Backend: l.redis, TLS: l.cfg.Keys.ServingGuests(), Auth: redisAccess(l.cfg.Keys),
+		Version: l.cfg.Version, MemoryBytes: newBudget(l.cfg.Memory).total / 8,
+	}
+	l.redis.stop = l.spawn(func(ctx context.Context) {
+		if err := resp.Serve(ctx, l.ports.resp, cfg); err != nil {
+			l.fail(fmt.Errorf("serve Redis clients: %w", err))
+		}
+	})
+}
+
+// routeRedis starts carrying out their commands.
+func (w *worker) routeRedis() {
+	if w.ports.resp == nil {
+		return
+	}
+	r := router.New(router.Config{Seeds: []string{w.ports.native.Addr().String()}, TLS: w.cfg.Keys.Dialing(), Cluster: w.id.Cluster})
+	w.redis.router.Store(r)
+	// The door now closes ahead of the store, which its last commands need.
+	w.onClose(func() {
+		w.redis.stop()
+		r.Close()
+	})
+}
