@@ -1,0 +1,35 @@
+# An independent check
+
+## What it was
+Our own tests share our assumptions. So someone who saw only the brief, the docs and the binary listed what they promise,
+recorded every request and answer while nodes failed, and checked the record against each promise.
+
+About 1.9 million operations went through both doors, in four runs: at 505e7e4, at 47f0fe1, and two at 44b56d6. The faults
+came during splits and moves: kills, 30 s pauses, full, one-way and partial partitions, more than 50 power losses, and
+wiped, old, cloned, corrupt and full disks. It did not cover TLS, clock drift, added network delay or scale.
+
+## What held
+No acknowledged write was lost, and no answer was wrong. In three runs, the longest wait while a range had a majority was
+2.1 s, against the 5 s promised.
+
+The other run, at 44b56d6, missed that bound: 625 probes were late, one taking 20 s, and two of its five
+scenarios did not finish. Everything stalled for 105 s, the check's own harness included, exactly while a benchmark on the
+same machine was wrongly run at real-time priority. The three scenarios that finished lost nothing and answered nothing
+wrongly. The next run, of the same commit and seed, waited 2.1 s at worst.
+
+## What broke
+**A refusal came back as `UNKNOWN`.** Of about 1,250 requests a run sent to ranges without a majority, 11 to 50 got
+`UNKNOWN` in place of `TRYAGAIN`. The router kept resending a refused write, and the deadline sometimes found an attempt
+in flight. Since 5142635, a write that has only been refused ends instead, if its backoff ends within 100 ms of its
+deadline. With two of three nodes killed, 5 of 400 `SET`s got `UNKNOWN` before, and 0 of 1,200 after. An attempt that a
+node holds until the deadline is still `UNKNOWN`, as it must be.
+Test: `TestRefusedWriteIsNotResentAtTheLastMoment`.
+
+**A node that had not joined, or was rejoining, held Redis commands without limit.** It bound the port at once but read it
+only when its store was open, so the kernel accepted connections and kept their commands. One `SET` was applied after
+`init`, although its client had gone. Since 8a02d18 the door is served from the start, and says `TRYAGAIN` and why until
+there is a store. Binding late was the other way, but a port in use would then show only after joining, and joining
+announces the port.
+Test: `TestANodeThatHasNotJoinedRefusesRedisCommands`.
+
+Both fixes were checked with the check's own reproductions. The four runs above came before them.
