@@ -42,7 +42,7 @@ with a write p99 of 655 ms. Every report counts refusals, since the load's own r
 - *Load and nodes on the same cores.* The load fell 10 s behind and the nodes never saw twice the peak. So the run gives
   the nodes a third of the cores, and fails if the load lags by a second.
 - *The least wait, as in CoDel.* A node has many queues side by side and one is always short. With 25,000 requests
-  outstanding on each, only one of the four connections looked at was ever limited. The mean works.
+  outstanding on the others, only one of the four connections looked at was ever limited. The mean works.
 - *A window each for reads and writes.* Reads took the CPU that writes gave up: 1.29 of the peak was kept, but 0.78 of
   its writes. Now they share one, so a slow log costs reads too.
 - *Ending the climb at the first refusal.* One node refuses while others have room, so 1.3 of that "peak" was kept.
@@ -50,8 +50,8 @@ with a write p99 of 655 ms. Every report counts refusals, since the load's own r
   leaders: 215 changes of leader, and 35 elections. Comparing with the peers' writes left 57 and 9.
 
 ## Still open
-- The first two seconds of an overload are queued, not refused, and that is most of the p99 above.
+- The first two seconds of an overload are queued, not refused, which is in the p99 above.
 - Elections are not always zero. The likely cause is a handover that outlasts its 250 ms.
-- Refusals begin at 70 to 85% of the most that can be served.
+- Refusals began at 50 to 85% of the most that was served, over three runs; with refusal off, 63% was still served whole.
 - Nodes have only their fixed bounds. Thousands of clients with a few requests each would stay under the least window
   of 32. Several clients have been tried only in a model (`window_test.go`), and nothing here at full size.
