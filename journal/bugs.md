@@ -57,7 +57,8 @@ node retires as for any other damage. Found by review; `TestAnEntryThatRotsUnder
 applied again, its part took a snapshot, so the second split, which was in that part's log, never was; its part woke with
 acknowledged entries and no data. Now a replica that a crash has undone takes no snapshot and no tombstone until it is
 back. Seed 19016, through the check that a node wakes with all that it has voted for, which was added only because a
-deliberate bug had survived. No script covers it yet.
+deliberate bug had survived. That fix would have left a replica waiting for ever if storage had lost it, so it waits only
+while the node has something left to apply. Found by review; `TestAPartWithoutDataWaitsOnlyForASplitThatMayCome` covers both.
 
 **A follower stayed loyal to a leader that had been removed,** because it heard that node's beats but could not reach it
 to ask. A candidate with an entry of a later term now frees it. Seeds 21617 and 64050; `removed_leader_out_of_reach`.

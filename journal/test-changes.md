@@ -1,7 +1,7 @@
 # Changes to fault tests, checked
 
 When a fault test fails, the system is fixed and not the test. A test that is itself wrong is replaced by one as strict,
-and someone who did not write the change checks it. This is an independent check of every commit up to 44b56d6 that
+and someone who did not write the change checks it. This is an independent check of every commit up to 18dc49b that
 changed an existing fault test, checker, script, limit, workload or seed.
 
 ## Weaker, and restored
@@ -18,6 +18,9 @@ changed an existing fault test, checker, script, limit, workload or seed.
   majority. The promise is about every set that a range needs, so the old check asked for more than is promised. It is
   rare: 1,000 seeds pass under the old check too. The rest is stricter: transfers now wait as long as real ones, and an
   unknown write that no log holds must have had no effect.
+- **4593343.** A simulated hang-up now crosses a link that is cut only the other way, as a packet does. It is still lost
+  when its own way is cut. This is what ended the failure of seed 32642, and the store did not change: a sender whose
+  receiver's hang-up is really lost, while beats go on, still waits 15 s. See [simulator.md](simulator.md).
 - **5e287d9, c9c0e01.** Fair shares leave out the system range, as the planner's do, with the same tolerance. Full and
   stopping nodes, both new faults, do not count as sound. Majorities are now counted without the store's own code.
 
@@ -28,8 +31,10 @@ changed an existing fault test, checker, script, limit, workload or seed.
 - **958ab13** adds probes, and excuses a Redis door's silence only when that door is cut off.
 - **706c9ca** only rules out orders in the history checker, so it can reject more but never accept more. Running out of
   time still fails, and a new test compares it with the plain search.
+- **1ef6311** names undecided keys, and still counts them as violations.
 - **219347a** checks answers that were lost, too. **d16640f** adds a fault and a check; outside noisy times a crash now
   loses all that was unflushed, and random prefixes remain in noisy ones. `late_handover` keeps its expectations.
-- **b628737, a93f14a, 828a6d2, f0d6857** only add. **1412b40** moves tests to another file, line for line. **144c067**
+- **b628737, a93f14a, 828a6d2, f0d6857, 936b086, d44a20c, ad83c1d** only add.
+  **1412b40** moves tests to another file, line for line. **144c067**
   removes a test with its feature, and e376a55 brings both back. **ddaea01, 523f322, 7b0587c, 9a83356, 96557d7, 5b01a63,
   712ad46** follow changes of wording or of an interface.

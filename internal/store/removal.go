@@ -46,9 +46,12 @@ func (s *Store) fenced(rangeID ranges.RangeID, id ranges.ReplicaID) bool {
 // unborn reports whether a crash has undone the split that made a replica, which is
 // about to be applied again. Until then the replica's log must be left alone: it may
 // hold a split of its own, and that is the only way back for the parts of that one.
-func (s *Store) unborn(id ranges.RangeID) bool {
-	g := s.node.Log.Lookup(id)
-	return s.replicas[id] == nil && g != nil && g.State().Replica != 0 && !g.State().Removed
+func (s *Store) unborn(id ranges.RangeID) (expected bool) {
+	if g := s.node.Log.Lookup(id); s.replicas[id] == nil && g != nil && g.State().Replica != 0 && !g.State().Removed {
+		// With nothing left to apply, no split is coming: storage has lost the replica.
+		s.each(func(r *replica.Replica) { expected = expected || r.Applied() < r.Committed() })
+	}
+	return expected
 }
 
 // Learn takes any committed descriptor, and removes what it proves removed. Nothing

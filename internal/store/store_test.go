@@ -71,6 +71,13 @@ func (l *lone) run(s *Store, d time.Duration) {
 	}
 }
 
+// commitSplit leaves a split in the log that storage knows nothing of.
+func (l *lone) commitSplit(part ranges.RangeID) {
+	whole, split := l.log.Group(ranges.FirstRange), machine.Split{Generation: 1, FirstID: part, Keys: []string{"m"}}
+	whole.Reset(raftlog.State{Replica: 1, Term: 1}, 1, 1)
+	whole.Append(raftlog.State{Replica: 1, Term: 1, Commit: 2}, []*raftpb.Entry{{Index: new(uint64(2)), Term: new(uint64(1)), Data: split.Encode()}})
+}
+
 // Storage is from before a split, and the log says how far the part had got.
 func TestAPartThatStorageHasLostIsDamage(t *testing.T) {
 	const part = ranges.FirstRange + 1
@@ -86,9 +93,7 @@ func TestAPartThatStorageHasLostIsDamage(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newLone(t)
-			whole, split := l.log.Group(ranges.FirstRange), machine.Split{Generation: 1, FirstID: part, Keys: []string{"m"}}
-			whole.Reset(raftlog.State{Replica: 1, Term: 1}, 1, 1)
-			whole.Append(raftlog.State{Replica: 1, Term: 1, Commit: 2}, []*raftpb.Entry{{Index: new(uint64(2)), Term: new(uint64(1)), Data: split.Encode()}})
+			l.commitSplit(part)
 			l.log.Group(part).Reset(raftlog.State{Replica: 1, Term: 1, Removed: c.removed}, c.truncated, 1)
 			s, err := l.open()
 			if err == nil {
@@ -139,6 +144,21 @@ func TestASendersNextOfferEndsItsLast(t *testing.T) {
 		busy := s.Admit(wire.Offer{Desc: d, To: o.To, From: from, Applied: 1})
 		if _, there := s.Contact(o); busy == nil || there != (from != o.From) {
 			t.Errorf("an offer from %v got %v, and the first is awaited: %v", from, busy, there)
+		}
+	}
+}
+
+func TestAPartWithoutDataWaitsOnlyForASplitThatMayCome(t *testing.T) {
+	for coming, want := range map[bool]error{true: replica.ErrBusy, false: nil} {
+		l, d := newLone(t), ranges.Founding(ranges.FirstRange+1, 1, 2, 3)
+		if coming {
+			l.commitSplit(d.ID)
+		}
+		l.log.Group(d.ID).Reset(raftlog.State{Replica: 1, Term: 1}, machine.BirthIndex, 1)
+		s, err := l.open()
+		l.must(err)
+		if err := s.Admit(wire.Offer{Desc: d, To: d.Replicas[0], From: d.Replicas[1], Applied: 1}); !errors.Is(err, want) {
+			t.Errorf("with a split to come: %v; a snapshot gets %v", coming, err)
 		}
 	}
 }
