@@ -1,0 +1,4 @@
+package hugepage
+
+// Advise covers memory that begins on a page.
+func Advise([]byte) {}
