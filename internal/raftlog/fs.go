@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/drover-kv/drover/internal/erode"
 	"github.com/drover-kv/drover/internal/tether"
 )
 
@@ -61,7 +62,7 @@ func (d Dir) Open(name string) (File, error) {
 }
 
 // Remove implements FS.
-func (d Dir) Remove(name string) error { return os.Remove(filepath.Join(string(d), name)) }
+func (d Dir) Remove(name string) error { return erode.Remove(filepath.Join(string(d), name)) }
 
 // Sync implements FS.
 func (d Dir) Sync() error {

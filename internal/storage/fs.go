@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/drover-kv/drover/internal/erode"
 	"github.com/drover-kv/drover/internal/tether"
 )
 
@@ -47,6 +48,15 @@ func (fs *carefulFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 		return &slicedFile{checkedFile: checked, lane: fs.db.spreader.laneFor(category), buf: sliceBuffers.Get().(*[sliceBytes]byte)}, nil
 	}
 	return checked, nil
+}
+
+// Remove frees obsolete tables gradually. Pebble calls it for them on a goroutine
+// that nothing waits for.
+func (fs *carefulFS) Remove(name string) error {
+	if fs.FS == vfs.Default && !fs.db.closing.Load() && (strings.HasSuffix(name, ".sst") || isBlob(name)) {
+		return erode.Remove(name)
+	}
+	return fs.FS.Remove(name)
 }
 
 func isBlob(name string) bool { return strings.HasSuffix(name, ".blob") }
