@@ -182,6 +182,7 @@ func (r *Replica) store(batch *storage.Batch) storage.Seq {
 		return d.latest.seq
 	}
 	r.state.SaveProgress(batch)
+	batch.ReadHere = r.lead != nil
 	seq := r.node.Engine.Write(batch)
 	d.wrote(r.state.Applied, seq, r.node.Engine.Durable())
 

@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/drover-kv/drover/internal/storage/rowcache"
 )
 
 // ErrClosed is returned by reads and stages that outlive their DB.
@@ -28,7 +30,7 @@ type DB struct {
 	pebble       *pebble.DB
 	tableOptions sstable.WriterOptions
 
-	rows  *rows
+	rows  *rowcache.Cache // Nil if there is no memory for one.
 	queue queue
 	views map[*view]struct{} // The committer's.
 
@@ -64,7 +66,7 @@ var _ Engine = (*DB)(nil)
 func Open(dir string, opts Options) (*DB, error) {
 	opts = opts.withDefaults()
 	db := &DB{
-		dir: dir, opts: opts, cache: pebble.NewCache(opts.MemoryBytes), rows: newRows(opts.RowCacheBytes),
+		dir: dir, opts: opts, cache: pebble.NewCache(opts.MemoryBytes),
 		views: map[*view]struct{}{}, ingestions: make(chan *ingestion),
 		flushWanted: newSignal(), flushed: newSignal(), reshaped: newSignal(),
 		stopped: make(chan struct{}), wedged: make(chan struct{}),
@@ -82,6 +84,11 @@ func Open(dir string, opts Options) (*DB, error) {
 }
 
 func (db *DB) open() (err error) {
+	if size := db.opts.RowCacheBytes; size > 0 {
+		if db.rows, err = rowcache.New(size); err != nil {
+			return err
+		}
+	}
 	options := db.pebbleOptions()
 	if db.pebble, err = pebble.Open(db.dir, options); lostFiles(err) {
 		return fmt.Errorf("%w: %w", pebble.ErrCorruption, err)
@@ -120,7 +127,9 @@ func (db *DB) Close() error {
 			err = db.Err()
 		}
 		db.workers.Wait()
-		db.rows.close()
+		if db.rows != nil {
+			err = errors.Join(err, db.rows.Close())
+		}
 		for v := range db.views {
 			v.release()
 		}

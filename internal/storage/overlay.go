@@ -19,11 +19,12 @@ const (
 
 // A node is one write of a key. Nodes are ordered by key, then latest first.
 type node struct {
-	space Space
-	key   []byte
-	at    tick
-	op    *Op
-	next  [maxHeight]atomic.Pointer[node]
+	space    Space
+	readHere bool
+	key      []byte
+	at       tick
+	op       *Op
+	next     [maxHeight]atomic.Pointer[node]
 }
 
 func (n *node) before(space Space, key []byte) bool {
@@ -80,7 +81,7 @@ func (l *layer) add(b *Batch, at tick) tick {
 		l.bytes += int64(opOverheadBytes + len(op.Key) + len(op.Value))
 		switch op.Kind {
 		case PutData, DeleteData:
-			l.insert(op, at)
+			l.insert(op, at, b.ReadHere)
 		case Drop:
 			drops := append(l.dropped(), drop{op, at})
 			l.drops.Store(&drops)
@@ -89,13 +90,13 @@ func (l *layer) add(b *Batch, at tick) tick {
 	return at
 }
 
-func (l *layer) insert(op *Op, at tick) {
+func (l *layer) insert(op *Op, at tick, readHere bool) {
 	if len(l.slab) == cap(l.slab) {
 		l.slab = make([]node, 0, min(2*cap(l.slab)+4, maxSlabSize))
 	}
 	l.slab = l.slab[:len(l.slab)+1]
 	n := &l.slab[len(l.slab)-1]
-	n.space, n.key, n.at, n.op = op.Home.Space, op.Key, at, op
+	n.space, n.key, n.at, n.op, n.readHere = op.Home.Space, op.Key, at, op, readHere
 
 	var path [maxHeight]*node
 	l.seek(n.space, n.key, &path)

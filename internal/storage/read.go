@@ -30,7 +30,7 @@ func (db *DB) Get(space Space, key, buf []byte) ([]byte, bool, error) {
 	full := keyBuffers.Get().(*[]byte)
 	defer keyBuffers.Put(full)
 	*full = appendDataKey((*full)[:0], space, key)
-	if result, ok := db.rows.get(*full, buf); ok {
+	if result, ok := db.cachedRow(*full, buf); ok {
 		return result, true, nil
 	}
 	value, closer, err := db.pebble.Get(*full)
@@ -44,7 +44,7 @@ func (db *DB) Get(space Space, key, buf []byte) ([]byte, bool, error) {
 	if err := closer.Close(); err != nil {
 		return buf, false, db.noteDamage(err)
 	}
-	db.rows.fill(*full, result[len(buf):], &o[len(o)-1].refreshing)
+	db.fillRow(o, *full, result[len(buf):])
 	return result, true, nil
 }
 

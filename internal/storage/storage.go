@@ -114,7 +114,11 @@ type Op struct {
 }
 
 // A Batch is changes that apply in order and survive a crash together.
-type Batch struct{ Ops []Op }
+type Batch struct {
+	Ops []Op
+	// ReadHere hints that this node serves the reads of these keys.
+	ReadHere bool
+}
 
 // Add appends one change of a key or a record.
 func (b *Batch) Add(kind OpKind, home Home, key, value []byte) {

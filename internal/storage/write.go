@@ -125,7 +125,7 @@ func (db *DB) commitLayers() {
 				return
 			}
 			db.spreader.took(o[0].bytes, time.Now())
-			db.rows.refresh(o[0])
+			db.refreshRows(o[0])
 			for _, f := range q.retire() {
 				f()
 			}
