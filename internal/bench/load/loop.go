@@ -10,9 +10,14 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/bench/tally"
+	"github.com/drover-kv/drover/internal/hugepage"
 	"github.com/drover-kv/drover/internal/wire"
 	"github.com/drover-kv/drover/internal/workload"
 )
+
+// leastNap spares the machine a wake-up for every few requests. The wait that it
+// adds counts as latency.
+const leastNap = 250 * time.Microsecond
 
 // writerRate keeps each writer mostly asleep, so that it catches up at once after
 // a delay.
@@ -77,6 +82,7 @@ func (l *Loop) startWriters(rates workload.Rates, first time.Duration) {
 func makeRoom(rates workload.Rates) (ballast []byte) {
 	const garbagePerOp, seconds = 3500, 4
 	size := int(rates.Total() * garbagePerOp * seconds)
+	hugepage.Prefer(int64(2*size + size/4))
 	ballast = make([]byte, size) // Never touched, so it takes no memory.
 	// The room that it earns is touched now, as first touches are slow.
 	room := make([]byte, size)
@@ -91,7 +97,7 @@ func (l *Loop) write(g *workload.Generator, meek bool, end *atomic.Int64, schedu
 	for n := 0; ; n++ {
 		due := schedule(n)
 		for now := l.d.now(); now < due; now = l.d.now() {
-			nap(due - now)
+			nap(max(due-now, leastNap))
 		}
 		if due >= time.Duration(min(l.stopAt.Load(), end.Load())) {
 			return
