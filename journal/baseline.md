@@ -106,4 +106,10 @@ was refused as overload 58.8 million times. Steady write p99 had settled at 11 t
 | Pause | The run ended here: a probe was still refused after about a minute | | | | |
 
 Cutting off, the slow disk and the idle faults were not reached, and replicas could not be compared with the paused
-node's. The other 2,792,434 failures came after the killed node was back and even.
+node's. The other 2,792,434 failures came after the killed node was back and even, the pause included.
+
+**Not fixed, and the cause is not proved.** The load generator itself fell behind, by 7.6 s at p99. With a node gone,
+the usual wait passed 300 ms for over a second, which is what makes a client start refusing
+([overload.md](overload.md)). The load tries each refusal again, which costs it CPU and keeps the window pressed, so
+the limit may never lift. `b36884d` had no such refusals, and lost one node of seven three times with no failed request;
+but that is a different run, and `failover` has not been tried with refusal off.
