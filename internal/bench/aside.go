@@ -84,7 +84,7 @@ type Strand struct {
 
 // addMix comes after addLoads.
 func (r *Report) addMix(result load.MixResult) {
-	r.Violations += result.Violations
+	r.Violations, r.Refusals = r.Violations+result.Violations, r.Refusals+result.Refusals
 	r.Problems = append(r.Problems, result.Problems...)
 	for _, name := range slices.Sorted(maps.Keys(result.Series)) {
 		series := result.Series[name]

@@ -214,6 +214,7 @@ func (m *Mix) Stop() {
 // A MixResult is all that a mix measured and checked.
 type MixResult struct {
 	Series     map[string]tally.Series // By strand.
+	Refusals   int64
 	Violations int
 	Problems   []string // Some violations, and any failure.
 }
@@ -221,7 +222,7 @@ type MixResult struct {
 // Finish stops a mix that was started, and reads everything back.
 func (m *Mix) Finish(ctx context.Context, progress Progress) MixResult {
 	m.Stop()
-	r := MixResult{Series: map[string]tally.Series{}}
+	r := MixResult{Series: map[string]tally.Series{}, Refusals: m.d.refusals.Load()}
 	for _, s := range m.strands {
 		r.Series[s.name] = s.recorder.Series(0)
 	}
