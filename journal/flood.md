@@ -24,3 +24,43 @@ Times in ms. The floor ran for 15 s on the same six VMs just before, with no lin
 All three ended even in 120 moves, the least possible, with no failed request, no violation and all replicas equal.
 The largest resident set was 1,938 MiB. (Note: a sixth of that floor's requests went unanswered, probably because its
 nodes' time ran out before its load's.)
+
+## What held writes up
+Second by second, the baseline had two kinds of spike, of 100 to 700 ms.
+
+- **Writes alone.** The loop lagged, on the senders only, while syncs stayed fast. A leader dropped entries from memory once
+  it had applied them, and after a snapshot read them back for the learner, one read each, on the loop, from a log that had
+  left the page cache. It now keeps them (`2c9322e`). A follower that was away is still served from disk, on the loop.
+- **Reads and writes.** Nodes read up to 46 MB in a tenth of a second, against a cap of 31. Pebble asks the kernel to read
+  ahead, and these disks' setting is 8 MB, doubled for a sequential file. It now reads ahead by 256 KB (`8c758fa`), and
+  flushes and compactions are spread out at four times the rate at which data comes in (`a7d0433`). On the old nodes the
+  busiest tenth of a second went from 34-46 MB read and 23-39 written to 13-21 and 6-12.
+
+The three were measured together, so their shares are not known. Spikes of 200 to 1,000 ms remain, also before any move.
+Most coincide with TCP timeouts on several nodes at once. One node had 493 retransmissions and 458 reports of a duplicate,
+so the packets were late, not lost, and the floor has had such a spike too. They are probably the VMs' network.
+
+Sending costs a node about 0.2 cores at 50 MB/s, four fifths of it in fetching values. That was left alone.
+
+## Other runs, and what did not help
+No floor was run with these, and even had to hold for only 5 s (20 s in the first). All ended even, with no failed request
+and no violation. The letter is the set of VMs.
+
+| Build | VMs | Write p99 before | During | Ratio | MB/s | Longest stall |
+|---|---|---|---|---|---|---|
+| `38a4bbe`, before the baseline | A | 12.7 | 28.0 | 2.20 | 48.7 | 783 |
+| `a7d0433`, the three changes | D | 11.6 | 14.9 | 1.28 | 56.8 | 948 |
+| `abccb20` | A | 17.7 | 17.0 | 0.96 | 66.2 | 505 |
+| with write latency tolerated to 1.1x, not 1.25x | B | 10.8 | 14.1 | 1.31 | 57.3 | 505 |
+| with that, and 1 ms of burst, not 4 | C | 10.5 | 15.1 | 1.44 | 43.2 | 925 |
+| with steps of +3% and -12%, not +8% and -20% | D | 16.1 | 12.9 | 0.80 | 35.9 | 1,009 |
+| `6d66977` | B | 11.0 | 13.8 | 1.25 | 48.4 | 482 |
+| with 4 large snapshots at once, not 2 | A | 17.9 | 22.8 | 1.27 | 60.1 | 528 |
+| the same | C | 11.1 | 16.8 | 1.51 | 57.8 | 203 |
+| `ad83c1d` with 4 at once, and 2 chunks in flight, not 8 | A | 20.6 | 29.3 | 1.42 | 50.1 | 275 |
+| with 4 at once, and 4 chunks | B | 14.4 | 22.1 | 1.53 | 43.4 | 291 |
+| with that, and a tolerance of 1.15x | C | 20.0 | 25.9 | 1.29 | 51.4 | 1,908 |
+
+Ratios under 1 come from spikes in "before". "Before" also starts with cold caches, and falls by a few ms as they fill, so
+every ratio here is somewhat flattering. In the last three runs read p99 during the moves was 19 to 68 ms, against 8 to 14
+in the others; the cause was not found.

@@ -28,3 +28,20 @@ promise range by range, as `drover chaos` does.
 
 **Is the power loss real?** The same setup with the log's `fdatasync` taken out of `96557d7`, and one loss of all power:
 all six nodes found their logs damaged and retired their stores, and no request was answered again.
+
+**Again at `2f20ede`**, on 11 new VMs of the same sizes and with a new seed for the data: no violation, with 55,756
+operations through Porcupine. Even after 189 s and 1,440 moves, 240 abandoned. All replicas agreed, every node kept its
+identity, and none logged a warning. 129,559 requests failed, and the longest stall was 10.9 s.
+
+## The simulator
+Seeds 1,000,001 to 1,100,000 at `2f20ede`, on 4 cloud VMs of 8 cores: 969 simulated hours in about two minutes. **One failed,
+and is not fixed:** 1036809, see [bugs.md](bugs.md). The rare states that were reached:
+
+| State | Times | State | Times |
+|---|---|---|---|
+| Moves done | 1,410,929 | A split racing a snapshot | 4,898 |
+| Moves abandoned | 418,891 | A zombie waking | 11,937 |
+| Elected while joint | 407,941 | A voter taking a snapshot | 63,415 |
+| Commits while joint | 1,971,599 | Two configurations behind | 80,512 |
+| Snapshots broken off | 635,175 | A crash in mid-sync | 30,928 |
+| Writes answered after "unknown" | 1,024,521 | Nodes destroyed | 17,929 |
