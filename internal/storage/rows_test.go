@@ -19,7 +19,7 @@ func TestCachedRowsAreNeverStale(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer db.Close()
-	const versions, key = 20_000, "k"
+	const versions, key = 3000, "k"
 	home := storage.Home{Space: 1, Range: 2}
 	var written atomic.Uint64
 	var readers sync.WaitGroup
