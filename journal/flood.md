@@ -25,6 +25,25 @@ All three ended even in 120 moves, the least possible, with no failed request, n
 The largest resident set was 1,938 MiB. (Note: a sixth of that floor's requests went unanswered, probably because its
 nodes' time ran out before its load's.)
 
+## At `2f20ede`
+An hour later, on the same three sets of VMs. They had become slower: the floor had risen by 45 to 96%, and the load
+generator's lag p99 from 0.15-0.46 ms to 0.41-5.5. So these times cannot be compared with the baseline's.
+
+| Seed | Floor write p99 | Write p99 before | During | Ratio | Read p99 before, during | Even after | MB/s into a new node | Longest stall |
+|---|---|---|---|---|---|---|---|---|
+| 11 | 7.01 | 21.2 | 24.6 | 1.16 | 12.7, 21.4 | 194 s | 42.3 | 295 |
+| 12 | 10.60 | 31.1 | 28.3 | 0.91 | 26.4, 28.0 | 225 s | 36.7 | 537 |
+| 13 | 8.42 | 14.3 | 17.8 | 1.24 | 10.5, 10.5 | 175 s | 47.2 | 996 |
+
+All three ended even in 120 moves, with no failed request and no violation. The largest resident set was 1,997 MiB.
+The ratio, the stall and memory meet their targets. **50 MB/s is missed in all three.** During ÷ the floor was 3.5, 2.7
+and 2.1, against the baseline's 4.8, 3.1 and 4.2.
+
+The limit is the pace, not the disk or the link: senders used at most 114 MB/s of the disk when sampled, and their budgets
+swung between 16 and 163 MB/s. Each window that the VMs slow down by themselves cuts a budget by a fifth. A sender also idles
+whenever none of the 8 running snapshots is its own. The nodes collected garbage every 3 s during the moves, where 20 s is
+the aim, since the caches leave little room in 2 GiB.
+
 ## What held writes up
 Second by second, the baseline had two kinds of spike, of 100 to 700 ms.
 
@@ -63,4 +82,4 @@ and no violation. The letter is the set of VMs.
 
 Ratios under 1 come from spikes in "before". "Before" also starts with cold caches, and falls by a few ms as they fill, so
 every ratio here is somewhat flattering. In the last three runs read p99 during the moves was 19 to 68 ms, against 8 to 14
-in the others; the cause was not found.
+in the others of this table; the cause was not found.

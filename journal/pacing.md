@@ -35,5 +35,6 @@ exactly at the floor ended at 9.5 MiB/s: one lucky window lifted the rate and st
 the floor reached 45. Also forgetting old windows when three quarters of the recent ones are above normal passes the
 test's bar of 50 to 90.
 
-**Not yet known.** The constants have been tried only on that model (`pace_test.go`), not tuned on a cluster. Where
+**Not yet known.** The constants come from that model (`pace_test.go`). On cloud VMs no other values did clearly better; see
+[flood.md](flood.md). Where
 nodes share a disk, a node that is moving nothing learns its neighbours' moves as normal.
