@@ -6,8 +6,6 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
-
-	"github.com/drover-kv/drover/internal/hugepage"
 )
 
 // A budget shares out --memory. What is left is for replicas, requests in
@@ -85,7 +83,6 @@ func (p *heapPacer) step(allocated, live uint64) (percent int, release bool) {
 // governHeap keeps the process within b until ctx ends. It leaves alone what an
 // operator has set through Go's own variables.
 func governHeap(ctx context.Context, b budget) {
-	hugepage.Prefer(b.goLimit())
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(b.goLimit())
 	}

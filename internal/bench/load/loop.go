@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/bench/tally"
-	"github.com/drover-kv/drover/internal/hugepage"
 	"github.com/drover-kv/drover/internal/wire"
 	"github.com/drover-kv/drover/internal/workload"
 )
@@ -82,7 +81,6 @@ func (l *Loop) startWriters(rates workload.Rates, first time.Duration) {
 func makeRoom(rates workload.Rates) (ballast []byte) {
 	const garbagePerOp, seconds = 3500, 4
 	size := int(rates.Total() * garbagePerOp * seconds)
-	hugepage.Prefer(int64(2*size + size/4))
 	ballast = make([]byte, size) // Never touched, so it takes no memory.
 	// The room that it earns is touched now, as first touches are slow.
 	room := make([]byte, size)

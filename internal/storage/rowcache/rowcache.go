@@ -16,8 +16,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/drover-kv/drover/internal/hugepage"
 )
 
 const (
@@ -65,7 +63,6 @@ func New(size int64) (*Cache, error) {
 		return nil, err
 	}
 	rings, indexes := memory[:shards*ringBytes], memory[shards*ringBytes:]
-	hugepage.Advise(rings) // The index is touched at random, so it would all be resident at once.
 	c := &Cache{seed: maphash.MakeSeed(), memory: memory}
 	for i := range c.shards {
 		s := &c.shards[i]
