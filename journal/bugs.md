@@ -93,9 +93,10 @@ and a timeout still fails the run, though the report now says which violations a
 pass in 0.8 and 0.06 s. `TestLongQueuesAreDecided` failed before, on an in-memory store. That the first four were of
 this kind is inferred, from the same symptoms and the same slow end.
 
-**Open: a sender can wait 15 s for a receiver that has hung up.** The sender was cut off for 0.6 s. The receiver gave up,
+**A sender could wait 15 s for a receiver that had hung up.** The sender was cut off for 0.6 s. The receiver gave up,
 and its hang-up was lost in the cut; the sender's own looks, half a second apart, saw no lapse. So it neither ended the
 snapshot nor probed that voter, which a joint range with another voter paused needed, and the range took no write for over
 5 s. Nothing was lost. Seed 1036809 at `2f20ede`, one in 100,000. Real TCP would resend the hang-up after so short a cut,
 and the simulator does not. Ending a transfer after 3 s of silence is not the fix, since a sender that waits for its own
-budget or disk hears nothing either. Probing the voter meanwhile, and having it say that it is receiving nothing, would be.
+budget or disk hears nothing either. The receiver now also says in messages, for 3 s, that it has hung up;
+`receiver_hangs_up_unheard`.

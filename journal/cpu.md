@@ -43,10 +43,9 @@ This changes the driver, not the store, and is part of any gain against the base
 - *Short scheduler slices* (`sched_setattr`, 100 µs): p99 27 against 48 ms while the machine was busy, and 10.6 against
   8.7 when it was quiet. Not committed.
 - *Fewer threads for the load generator:* its sleeps each hold one, and it fell seconds behind.
-
-## Not shown
-**Huge pages** for Go's heap went in with the row cache. The one comparison without them (p99 24 against 171 ms) was
-spoiled by other work on the machine, so they have not been shown to pay by themselves.
+- *Huge pages* (in `32cb440`, removed in `3677e12`). A trace showed readers waiting up to 13 ms for the row cache's lock
+  while the committer touched a fresh huge page; without them read p99 fell from about 5 ms to 3.3. For Go's heap, write
+  p99 was 7.8 ms before and 20.9 during the moves with them, and 11.7 and 17.7 without: no gain that one run could show.
 
 ## What is left
 Of a node's 2.0 cores before the moves: the loop 29%, network calls 12%, Go's scheduler 13%, gets and scans 15%,

@@ -34,8 +34,8 @@ operations through Porcupine. Even after 189 s and 1,440 moves, 240 abandoned. A
 identity, and none logged a warning. 129,559 requests failed, and the longest stall was 10.9 s.
 
 ## The simulator
-Seeds 1,000,001 to 1,100,000 at `2f20ede`, on 4 cloud VMs of 8 cores: 969 simulated hours in about two minutes. **One failed,
-and is not fixed:** 1036809, see [bugs.md](bugs.md). The rare states that were reached:
+Seeds 1,000,001 to 1,100,000 at `2f20ede`, on 4 cloud VMs of 8 cores: 969 simulated hours in about two minutes. **One failed,**
+and has since been fixed: 1036809, see [bugs.md](bugs.md). The rare states that were reached:
 
 | State | Times | State | Times |
 |---|---|---|---|

@@ -248,7 +248,7 @@ func (r *Replica) tendFollowers() {
 		f := &l.followers[i]
 		patience := noticeAfter
 		switch {
-		case !f.node.Live() || (r.offering(f.id) && f.match < r.log.Truncated()):
+		case !f.node.Live() || (r.Offering(f.id) && f.match < r.log.Truncated()):
 			continue
 		case f.epoch != f.node.Epoch():
 			patience = lostAfter

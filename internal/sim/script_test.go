@@ -169,6 +169,13 @@ var commands = map[string]func(*script, args){
 	},
 	"hold-snapshots": func(s *script, _ args) { s.snapshotsHeld = true },
 	"pass-snapshots": func(s *script, _ args) { s.snapshotsHeld = false },
+	"hang-up": func(s *script, a args) { // On every snapshot that a node is receiving.
+		for _, t := range s.transfers {
+			if t.admitted && t.receiver.id == a.nodes[0] {
+				t.hangUp(t.receiver, errBroken)
+			}
+		}
+	},
 
 	// Requests. With at=, only that node is asked, and only briefly. With "&", the
 	// script goes on without the answer.

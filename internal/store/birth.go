@@ -127,6 +127,7 @@ func (s *Store) Admit(o wire.Offer) error {
 	if listed, ok := o.Desc.On(s.node.ID); !ok || listed.ID != o.To.ID || o.To.Node != s.node.ID {
 		return errors.New("the offer is for another node")
 	}
+	s.hangUps.offeredAgain(o)
 	if in := s.receiving[id]; in != nil {
 		in.dropped = in.dropped || in.from == o.From.Node
 		return replica.ErrBusy
@@ -157,6 +158,11 @@ func (s *Store) Admit(o wire.Offer) error {
 
 // Release ends an admitted snapshot that did not arrive.
 func (s *Store) Release(o wire.Offer) {
+	s.hangUps.telling = append(s.hangUps.telling, hangUp{offer: o})
+	s.endReceiving(o)
+}
+
+func (s *Store) endReceiving(o wire.Offer) {
 	delete(s.receiving, o.Desc.ID)
 	s.node.Peers.Share(o.From.Node, -1)
 	if r := s.replicas[o.Desc.ID]; r != nil {
@@ -166,7 +172,7 @@ func (s *Store) Release(o wire.Offer) {
 
 // Install makes a replica of an admitted snapshot, which is durable at home.
 func (s *Store) Install(o wire.Offer, home storage.Home, records []storage.Record) error {
-	defer s.Release(o)
+	defer s.endReceiving(o)
 	state, err := machine.Load(home, records)
 	if err != nil {
 		return err
@@ -204,7 +210,7 @@ func (s *Store) Contact(o wire.Offer) (epoch wire.Epoch, there bool) {
 		return sender.Given(), sender.Fit() && in != nil && !in.dropped
 	}
 	receiver := s.node.Peers.Peer(o.To.Node)
-	return receiver.Epoch(), receiver.Live()
+	return receiver.Epoch(), receiver.Live() && !s.hangUps.heard[transferID{o.Desc.ID, o.To.ID}]
 }
 
 // sender returns the replica that made offer o, if it is still here.
@@ -231,6 +237,7 @@ func (s *Store) SnapshotProgress(o wire.Offer) (wanted bool) {
 
 // SnapshotEnded says that the transfer of o is over, for whatever reason.
 func (s *Store) SnapshotEnded(o wire.Offer, err error) {
+	delete(s.hangUps.heard, transferID{o.Desc.ID, o.To.ID})
 	if r := s.sender(o); r != nil {
 		r.SnapshotEnded(o, err)
 	}

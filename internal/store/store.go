@@ -79,6 +79,7 @@ type Store struct {
 	outbox   outbox
 	orphans  orphans
 	forwards forwards
+	hangUps  hangUps
 	cleanup  cleanup
 	scans    scans
 	sums     checksums

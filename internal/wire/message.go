@@ -26,6 +26,10 @@ const (
 	KindBeat    // Carries Beat.
 	KindForward // Carries Forward, with a Request.
 	KindAnswer  // Carries Forward, with a Response.
+
+	// KindHungUp, again between replicas, says that the sender has given up on the
+	// addressee's snapshot.
+	KindHungUp
 )
 
 // A Message goes from one node to another. The connection vouches for both
