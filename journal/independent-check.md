@@ -33,3 +33,18 @@ announces the port.
 Test: `TestANodeThatHasNotJoinedRefusesRedisCommands`.
 
 Both fixes were checked with the check's own reproductions. The four runs above came before them.
+
+## Repeated at bd97c65
+An independent check ran the same five scenarios once more, unchanged, with seed 3: 602,972 operations. **24 of its 25
+checks passed, and one failed.** Every promise of the brief that it checks held. All 150,428 acknowledged write-once keys
+were found, and no answer was wrong. The worst of 33,897 probes waited 2.2 s. All 1,337 requests to ranges without a
+majority were refused as retryable, and the slowest Redis answer with spoiled disks took 2.5 s.
+
+**Failed: a rolling restart showed a client an error.** [Operating](../docs/operating.md) says that with SIGTERM "clients
+see no errors". Over three restarts, one Redis `GET`, sent about 50 ms after its node was started again, got
+`TRYAGAIN this node is checking its disk`. The four earlier runs had none, so the likely cause is 8a02d18, which refuses
+what used to wait in the socket. The run was not repeated.
+
+Still not covered: TLS and roles, clock drift, added network delay, and the brief's failures at scale (snapshot floods,
+20,000 writes a second on one range, heartbeats of 70,000 groups). That a write is synced on both sets of a joint move,
+and that a removed replica does not vote, are seen only through what clients get back.

@@ -38,3 +38,16 @@ changed an existing fault test, checker, script, limit, workload or seed.
   **1412b40** moves tests to another file, line for line. **144c067**
   removes a test with its feature, and e376a55 brings both back. **ddaea01, 523f322, 7b0587c, 9a83356, 96557d7, 5b01a63,
   712ad46** follow changes of wording or of an interface.
+
+## Two later changes
+An independent check of these two, by reading only. The counts that their authors give were not repeated.
+
+- **4ab9ff5 is looser than the rule before c29d6e1, and rightly.** It spares a node only if no other replica has it on
+  disk that a range has outgrown two voters. Without that node the survivors still need the old set's majority, so they
+  must refuse. No checker changed, and the guarantees state the limit. One gap: they say "until another node has *heard*",
+  while the simulator waits until it has *synced* that. The time between is promised and not tested, so the guarantees
+  should say "has it on disk".
+- **468400e is weaker.** `TestCachedRowsAreNeverStale` makes 3,000 writes where it made 20,000, with the same readers and
+  checks, so a rare race has 15% of the chances to show. The commit says so, and its reason is time, not a failure. But
+  that reason holds only under the race detector, and catching one missing guard 5 times in 5 says little of rarer races.
+  It should keep 20,000 when the race detector is off.
