@@ -169,10 +169,10 @@ var commands = map[string]func(*script, args){
 	},
 	"hold-snapshots": func(s *script, _ args) { s.snapshotsHeld = true },
 	"pass-snapshots": func(s *script, _ args) { s.snapshotsHeld = false },
-	"hang-up": func(s *script, a args) { // On every snapshot that a node is receiving.
+	"hang-up": func(s *script, a args) { // On every snapshot that a node is an end of.
 		for _, t := range s.transfers {
-			if t.admitted && t.receiver.id == a.nodes[0] {
-				t.hangUp(t.receiver, errBroken)
+			if end := s.node(a.nodes[0]).process; t.admitted && (end == t.receiver || end == t.sender) {
+				t.hangUp(end, errBroken)
 			}
 		}
 	},

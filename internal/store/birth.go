@@ -127,7 +127,7 @@ func (s *Store) Admit(o wire.Offer) error {
 	if listed, ok := o.Desc.On(s.node.ID); !ok || listed.ID != o.To.ID || o.To.Node != s.node.ID {
 		return errors.New("the offer is for another node")
 	}
-	s.hangUps.offeredAgain(o)
+	s.hangUps.startAgain(o.Desc.ID, o.From.ID)
 	if in := s.receiving[id]; in != nil {
 		in.dropped = in.dropped || in.from == o.From.Node
 		return replica.ErrBusy
@@ -158,7 +158,7 @@ func (s *Store) Admit(o wire.Offer) error {
 
 // Release ends an admitted snapshot that did not arrive.
 func (s *Store) Release(o wire.Offer) {
-	s.hangUps.telling = append(s.hangUps.telling, hangUp{offer: o})
+	s.hangUps.telling = append(s.hangUps.telling, hangUp{id: o.Desc.ID, from: o.To, to: o.From})
 	s.endReceiving(o)
 }
 
@@ -238,6 +238,9 @@ func (s *Store) SnapshotProgress(o wire.Offer) (wanted bool) {
 // SnapshotEnded says that the transfer of o is over, for whatever reason.
 func (s *Store) SnapshotEnded(o wire.Offer, err error) {
 	delete(s.hangUps.heard, transferID{o.Desc.ID, o.To.ID})
+	if err != nil {
+		s.hangUps.telling = append(s.hangUps.telling, hangUp{id: o.Desc.ID, from: o.From, to: o.To})
+	}
 	if r := s.sender(o); r != nil {
 		r.SnapshotEnded(o, err)
 	}

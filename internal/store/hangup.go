@@ -9,10 +9,10 @@ import (
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-// A receiver that gives up on a snapshot closes the connection, but a cut too short
-// for the beats to notice can swallow that. Its sender would then wait out a long
-// patience before it offered another, while a majority may need the receiver. So the
-// receiver also says it in messages, for long enough to outlast any such cut.
+// An end that gives up on a snapshot closes the connection, but a cut too short for
+// the beats to notice can swallow that. The other would then wait out a long patience,
+// and meanwhile offer or take no other snapshot, while a majority may need the
+// receiver. So it is also said in messages, for long enough to outlast any such cut.
 const (
 	hangUpEvery = 400 * time.Millisecond
 	hangUpTimes = 8
@@ -25,8 +25,9 @@ type hangUps struct {
 }
 
 type hangUp struct {
-	offer wire.Offer
-	told  int
+	id       ranges.RangeID
+	from, to ranges.Replica
+	told     int
 }
 
 // A transferID names an outgoing transfer.
@@ -44,22 +45,25 @@ func (s *Store) tendHangUps(now clock.Time) clock.Time {
 		h.next = now.Add(hangUpEvery)
 		h.telling = slices.DeleteFunc(h.telling, func(t hangUp) bool { return t.told == hangUpTimes })
 		for i := range h.telling {
-			o := h.telling[i].offer
-			s.send(o.From.Node, wire.Message{Kind: wire.KindHungUp, Range: o.Desc.ID, From: o.To.ID, To: o.From.ID})
-			h.telling[i].told++
+			t := &h.telling[i]
+			s.send(t.to.Node, wire.Message{Kind: wire.KindHungUp, Range: t.id, From: t.from.ID, To: t.to.ID})
+			t.told++
 		}
 	}
 	return h.next
 }
 
-// offeredAgain stops telling o's sender, which has evidently heard.
-func (h *hangUps) offeredAgain(o wire.Offer) {
-	h.telling = slices.DeleteFunc(h.telling, func(t hangUp) bool { return t.offer.Desc.ID == o.Desc.ID && t.offer.From.ID == o.From.ID })
+// startAgain stops telling a replica that a new transfer is being arranged with.
+func (h *hangUps) startAgain(id ranges.RangeID, with ranges.ReplicaID) {
+	h.telling = slices.DeleteFunc(h.telling, func(t hangUp) bool { return t.id == id && t.to.ID == with })
 }
 
 // heardHangUp may be about an earlier transfer. That does little harm, since Contact
 // ends a transfer only if it is silent too.
-func (s *Store) heardHangUp(m *wire.Message) {
+func (s *Store) heardHangUp(from ranges.NodeID, m *wire.Message) {
+	if in := s.receiving[m.Range]; in != nil && in.from == from {
+		in.dropped = true
+	}
 	if r := s.replicas[m.Range]; r != nil && r.ID() == m.To && r.Offering(m.From) {
 		if s.hangUps.heard == nil {
 			s.hangUps.heard = map[transferID]bool{}

@@ -41,9 +41,13 @@ func (h *host) Touched(r *replica.Replica) {
 }
 
 func (h *host) Send(to ranges.NodeID, m wire.Message) { (*Store)(h).send(to, m) }
-func (h *host) Offer(o wire.Offer)                    { h.env.OfferSnapshot(o) }
 func (h *host) Read(work func() error, done func())   { (*Store)(h).read(work, done) }
 func (h *host) WantScan(r *replica.Replica)           { h.scans.queue = append(h.scans.queue, r) }
+
+func (h *host) Offer(o wire.Offer) {
+	h.hangUps.startAgain(o.Desc.ID, o.To.ID)
+	h.env.OfferSnapshot(o)
+}
 
 func (h *host) Hash(id ranges.RangeID, nonce uint64, at ranges.Index, hash func() (uint64, error)) {
 	sum := replica.Checksum{Index: at}

@@ -22,7 +22,7 @@ func (s *Store) Receive(from ranges.NodeID, m *wire.Message) {
 	case wire.KindAnswer:
 		s.answerForward(m.Forward)
 	case wire.KindHungUp:
-		s.heardHangUp(m)
+		s.heardHangUp(from, m)
 	case wire.KindRemoved:
 		if m.Desc.ID == m.Range && m.Desc.Removed(m.To) {
 			s.remove(m.Range, m.To)

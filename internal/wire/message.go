@@ -27,8 +27,8 @@ const (
 	KindForward // Carries Forward, with a Request.
 	KindAnswer  // Carries Forward, with a Response.
 
-	// KindHungUp, again between replicas, says that the sender has given up on the
-	// addressee's snapshot.
+	// KindHungUp, again between replicas, says that the sender has given up on
+	// a snapshot that was passing between them.
 	KindHungUp
 )
 
