@@ -13,11 +13,12 @@ import (
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-// A redisDoor serves the --resp port for the whole of a life, and refuses commands
-// until it has a router. Were the port left unread until then, commands would wait
-// in their sockets, to be applied long after their clients had given up.
+// A redisDoor serves the --resp port for the whole of a life, also before it has a
+// router. Were the port left unread until then, commands would wait in their sockets,
+// to be applied long after their clients had given up.
 type redisDoor struct {
 	router atomic.Pointer[router.Router]
+	routed chan struct{} // Closed once router is set.
 	ready  func() error
 	stop   func() // Answers the commands that have begun. It may be called twice.
 }
@@ -27,14 +28,26 @@ func (d *redisDoor) Start(req wire.Request, timeout time.Duration, done func(wir
 	if r := d.router.Load(); r != nil {
 		return r.Start(req, timeout, done)
 	}
-	why := cmp.Or(d.ready(), errors.New("this node is starting"))
-	done(wire.Response{}, fmt.Errorf("%w: %w", router.ErrNotApplied, why))
+	// A restart is usually over in a moment, and should fail nothing.
+	go func() {
+		began := time.Now()
+		select {
+		case <-d.routed:
+		case <-time.After(timeout / 2):
+		}
+		if r, left := d.router.Load(), timeout-time.Since(began); r != nil && left > 0 {
+			r.Start(req, left, done)
+			return
+		}
+		why := cmp.Or(d.ready(), errors.New("this node is starting"))
+		done(wire.Response{}, fmt.Errorf("%w: %w", router.ErrNotApplied, why))
+	}()
 	return nil
 }
 
 // openRedis starts answering Redis clients.
 func (l *life) openRedis() {
-	l.redis = &redisDoor{ready: l.ready, stop: func() {}}
+	l.redis = &redisDoor{routed: make(chan struct{}), ready: l.ready, stop: func() {}}
 	if l.ports.resp == nil {
 		return
 	}
@@ -56,6 +69,7 @@ func (w *worker) routeRedis() {
 	}
 	r := router.New(router.Config{Seeds: []string{w.ports.native.Addr().String()}, TLS: w.cfg.Keys.Dialing(), Cluster: w.id.Cluster})
 	w.redis.router.Store(r)
+	close(w.redis.routed)
 	// The door now closes ahead of the store, which its last commands need.
 	w.onClose(func() {
 		w.redis.stop()

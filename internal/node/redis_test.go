@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/identity"
+	"github.com/drover-kv/drover/internal/router"
+	"github.com/drover-kv/drover/internal/wire"
 )
 
 // A command left unread in the socket would be applied whenever the node joined,
@@ -32,6 +34,20 @@ func TestANodeThatHasNotJoinedRefusesRedisCommands(t *testing.T) {
 		if reply, err := replies.ReadString('\n'); !strings.HasPrefix(reply, "-TRYAGAIN this node is ") {
 			t.Fatalf("%s: %q, %v", command, reply, err)
 		}
+	}
+}
+
+func TestACommandWaitsForANodeThatIsAboutToServe(t *testing.T) {
+	d := &redisDoor{routed: make(chan struct{}), ready: func() error { return nil }}
+	answer := make(chan wire.Code, 1)
+	// The router answers an oversized key by itself, which shows that it got there.
+	d.Start(wire.Request{Op: wire.Get, Key: make([]byte, wire.MaxKeyBytes+1)}, time.Minute, func(r wire.Response, _ error) { answer <- r.Code })
+	r := router.New(router.Config{Seeds: []string{"127.0.0.1:1"}})
+	defer r.Close()
+	d.router.Store(r)
+	close(d.routed)
+	if code := <-answer; code != wire.Invalid {
+		t.Fatalf("code %d: the command never reached the router", code)
 	}
 }
 
