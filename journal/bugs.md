@@ -100,3 +100,16 @@ snapshot nor probed that voter, which a joint range with another voter paused ne
 and the simulator does not. Ending a transfer after 3 s of silence is not the fix, since a sender that waits for its own
 budget or disk hears nothing either. The receiver now also says in messages, for 3 s, that it has hung up;
 `receiver_hangs_up_unheard`.
+
+**The same, the other way round.** A sender hung up during a cut of one second and then stopped leading, so it made no next
+offer, and its receiver refused the new leader's snapshot for 15 s. Senders now say so too. Seed 1095388 at `bd97c65`;
+`hung_up_sender_stops_leading`.
+
+**A restarting node refused Redis commands for a moment,** a side effect of the fix that made a node that has not joined
+refuse them. It now holds each for up to half its time. Found by the repeated independent check.
+
+**Open: a leader with a very slow disk, that clients cannot reach, can keep a conditional write waiting over 5 s.** Its
+reads and syncs took 447 ms, just short of counting as stalled; each conditional write waits for a read on the leader, and
+the client gave up on each forwarded attempt first. Nothing was lost. Seed 1077000 at `bd97c65`, one in 100,000; at later
+commits that seed takes another path, which is no fix. The planner moves leaders off a slow node, but not within 5 s. The
+leader should notice that its own reads are what is slow, and hand over without first draining through them.

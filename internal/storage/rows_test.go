@@ -2,6 +2,8 @@ package storage_test
 
 import (
 	"encoding/binary"
+	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,7 +21,11 @@ func TestCachedRowsAreNeverStale(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer db.Close()
-	const versions, key = 3000, "k"
+	const key = "k"
+	versions := uint64(20_000)
+	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		versions = 3000 // The rest would take four minutes.
+	}
 	home := storage.Home{Space: 1, Range: 2}
 	var written atomic.Uint64
 	var readers sync.WaitGroup
