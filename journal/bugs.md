@@ -113,3 +113,7 @@ reads and syncs took 447 ms, just short of counting as stalled; each conditional
 the client gave up on each forwarded attempt first. Nothing was lost. Seed 1077000 at `bd97c65`, one in 100,000; at later
 commits that seed takes another path, which is no fix. The planner moves leaders off a slow node, but not within 5 s. The
 leader should notice that its own reads are what is slow, and hand over without first draining through them.
+
+**Open: two histories of 37 minutes were not shown to be linearizable.** `drover chaos`, seeds 245 (`--reads=quorum`; the
+check ran out of time) and 345 (cause not known) at `ad83c1d`. The histories were lost; see
+[real-machines.md](real-machines.md).

@@ -79,7 +79,13 @@ and no violation. The letter is the set of VMs.
 | `ad83c1d` with 4 at once, and 2 chunks in flight, not 8 | A | 20.6 | 29.3 | 1.42 | 50.1 | 275 |
 | with 4 at once, and 4 chunks | B | 14.4 | 22.1 | 1.53 | 43.4 | 291 |
 | with that, and a tolerance of 1.15x | C | 20.0 | 25.9 | 1.29 | 51.4 | 1,908 |
+| `f467346` with 4 at once | A | 12.6 | 21.4 | 1.70 | 50.5 | 603 |
+| the same | B | 13.4 | 24.7 | 1.84 | 41.2 | 274 |
+| the same | C | 21.1 | 36.6 | 1.73 | 58.8 | 595 |
+
+Four snapshots at once keep the senders busier, but missed the ratio of 1.5 in five runs of eight. Latency comes first, so
+it stays at two, and none of these variants was kept.
 
 Ratios under 1 come from spikes in "before". "Before" also starts with cold caches, and falls by a few ms as they fill, so
-every ratio here is somewhat flattering. In the last three runs read p99 during the moves was 19 to 68 ms, against 8 to 14
-in the others of this table; the cause was not found.
+every ratio here is somewhat flattering. From `ad83c1d` on, read p99 during the moves was 14 to 97 ms in this table, against
+8 to 14 before; the cause was not found.

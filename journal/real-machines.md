@@ -45,3 +45,23 @@ and has since been fixed: 1036809, see [bugs.md](bugs.md). The rare states that 
 | Commits while joint | 1,971,599 | Two configurations behind | 80,512 |
 | Snapshots broken off | 635,175 | A crash in mid-sync | 30,928 |
 | Writes answered after "unknown" | 1,024,521 | Nodes destroyed | 17,929 |
+
+## Hours of `drover chaos`
+On cloud VMs of 8 cores, one to three runs on each. **No run has yet lasted an hour, or made 10,000 moves.** All are listed;
+q marks `--reads=quorum`. [bugs.md](bugs.md) has the causes.
+
+| Commit | Seeds | Lasted | Moves | Result |
+|---|---|---|---|---|
+| `b36884d` | 44, 45q | 20 and 21 min | 4,190; 4,414 | Ended by a port that was taken. Seed 44 also left a refusal in doubt |
+| `abccb20` | 144, 244, 145, 245q | | | Did not start: ports taken |
+| `aad676d` | 44, 144, 244, 45q, 145, 245q | 5 to 31 min | 26,007 in all | Each ended by the crash at start. Seed 145 also left a refusal in doubt |
+| `ad83c1d` | 44, 344 | 37 min, as planned | 9,546; 9,519 | Passed: 316 and 309 faults; longest silence 2.4 and 2.5 s |
+| `ad83c1d` | 245q | 37 min | not kept | **Failed:** the check of one key's history ran out of time. All else passed |
+| `ad83c1d` | 345 | 37 min | not kept | **Failed,** on a key's history, as far as the end of its output shows |
+
+The last two are **open**. Their VMs were given up before their histories had been copied, so only the last lines of their
+output remain, and for seed 345 those do not say whether the check ran out of time or found a violation, nor how the check
+for lost writes went. It took as long as the other to check, and the operations that it listed fit one order if a write
+that was not among them took effect, so a timeout is likelier. That is a guess, and a timeout is not a pass either.
+
+All the runs on this page and in [flood.md](flood.md) took 289 core-hours.
