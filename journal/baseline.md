@@ -14,9 +14,42 @@ tools/floor/local.sh && ./drover bench chase --seed 102            # and 104, 10
 
 Latencies and stalls are in milliseconds. `a → b` is before the change, then during it.
 
-## grow
+## grow --short
 
-To be added.
+6 → 10 nodes, 8,750 ranges, 5.02 to 5.04 GB, 50,000 writes/s and 187,500 reads/s. These runs differ from the others in
+two ways: the build left `CGO_ENABLED` at its default, and the floor ran for 8 s. They alternated with runs of `32cb440`.
+
+```sh
+git checkout baseline && go build -o drover ./cmd/drover
+tools/floor/local.sh 6 50000 187500 8 && ./drover bench grow --short --seed 401   # and 403, 405
+```
+
+| Seed | 401 | 403 | 405 | Must |
+|---|---|---|---|---|
+| Floor: write p50, p99 | 1.54, 2.53 | 1.42, 2.28 | 1.48, 2.49 | |
+| Floor: read p50, p99 | 0.46, 1.17 | 0.43, 1.06 | 0.43, 1.17 | |
+| Write p50 | 16.8 → 14.1 | 13.4 → 11.1 | 17.8 → 12.9 | |
+| **Write p99** | 975 → 142 | 791 → 553 | 881 → 270 | |
+| The same, during ÷ before | 0.15 | 0.70 | 0.31 | ≤ 1.5, but see below |
+| The same, during ÷ the floor's | 56 | 243 | 108 | ≤ 6, **missed** |
+| Write p99.9 | 1,098 → 237 | 868 → 905 | 1,040 → 971 | ≤ 50, **missed** |
+| Write p99, worst 10 s | 1,073 → 229 | 852 → 893 | 987 → 922 | ≤ 20, **missed** |
+| Hot range's write p99 | 179 → 43.5 | 242 → 31.4 | 25.9 → 29.6 | ≤ 20, **missed** |
+| Read p50 | 12.4 → 7.26 | 9.22 → 5.76 | 13 → 6.69 | |
+| Read p99 | 958 → 131 | 782 → 590 | 885 → 260 | |
+| The same, during ÷ the floor's | 112 | 557 | 222 | ≤ 8, **missed** |
+| Longest stall | 1,169 → 341 | 898 → 990 | 1,161 → 1,088 | ≤ 500, **missed twice** |
+| Load generator's lag, p99 | 12.5 → 10.6 | 5.09 → 13.2 | 7.52 → 8.38 | |
+| Seconds until even | 84.9 | 70.4 | 77.5 | ≤ 300 |
+| Moves, of at least 10,500 | 10,500 | 10,500 | 10,500 | ≤ 1.15 times |
+| MB/s into each new node | 17.7 | 21.4 | 19.5 | |
+| Failed requests, violations, abandoned moves | 0 | 0 | 0 | 0 |
+
+Write p99 during the moves has a median of 270 and a worst of 553. The time until even has a median of 77.5 s and a
+worst of 84.9 s.
+
+During ÷ before is under 1 only because the minute before the change was worse still, at over 300 times the floor's p99.
+It does not show that moves are cheap. These short runs end once the cluster is even, so they say nothing about further moves.
 
 ## flood
 
