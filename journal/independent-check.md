@@ -48,3 +48,12 @@ what used to wait in the socket. The run was not repeated.
 Still not covered: TLS and roles, clock drift, added network delay, and the brief's failures at scale (snapshot floods,
 20,000 writes a second on one range, heartbeats of 70,000 groups). That a write is synced on both sets of a joint move,
 and that a removed replica does not vote, are seen only through what clients get back.
+
+## Repeated at 5286a3b
+After the fix in f280261, an independent check ran the same five scenarios once, unchanged, with seed 3 again: 589,005
+operations. **All 25 checks passed.** The rolling restart showed clients 0 errors over three restarts. All 151,640
+acknowledged write-once keys were found, and no answer was wrong. The worst of 33,744 probes waited 2.0 s. All 1,361
+requests to ranges without a majority were refused as retryable, and the slowest Redis answer with spoiled disks took 2.5 s.
+
+Timing is real, so the seed does not replay the earlier failure exactly, and three restarts are a small sample. A node that
+takes more than about a second to start still says `TRYAGAIN`. What was not covered above is still not covered.

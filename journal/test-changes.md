@@ -51,3 +51,12 @@ An independent check of these two, by reading only. The counts that their author
   checks, so a rare race has 15% of the chances to show. The commit says so, and its reason is time, not a failure. But
   that reason holds only under the race detector, and catching one missing guard 5 times in 5 says little of rarer races.
   It should keep 20,000 when the race detector is off.
+
+## From 8c73fc4 to 5286a3b
+An independent check of three commits, by reading only. **No existing test became less strict.**
+
+- **5286a3b is stricter.** `TestCachedRowsAreNeverStale` makes 20,000 writes again, and 3,000 only under the race detector.
+- **c87c535** adds a script, and lets `hang-up` act on a sender too. In its one earlier use, `receiver_hangs_up_unheard`,
+  the node only receives, so that test is as it was.
+- **f280261** only adds. Its test does not make sure that the command is already waiting when the router arrives, but it
+  would fail on the old refusal.
