@@ -117,3 +117,10 @@ leader should notice that its own reads are what is slow, and hand over without 
 **Open: two histories of 37 minutes were not shown to be linearizable.** `drover chaos`, seeds 245 (`--reads=quorum`; the
 check ran out of time) and 345 (cause not known) at `ad83c1d`. The histories were lost; see
 [real-machines.md](real-machines.md).
+
+**Open: two more ranges that were unavailable for over 5 s,** in seeds 1,000,001 to 1,100,000 at `5286a3b`. Neither lost
+anything. Each run of 100,000 has found one or two such cases, so there are likely more.
+- 1026754: a deposed leader never learns of it. One follower in its stale descriptor is a tombstone, which says nothing, and
+  the other is mute, but their nodes count as live. The replica that needs its vote joined later, so the leader neither
+  answers it nor heeds it. A vote request carries its sender's true term; a leader that sees a higher one should step down.
+- 1009588: a voter that missed a split declines its seed as busy while another node's disk is stalled. Not diagnosed.
