@@ -55,3 +55,7 @@ with a write p99 of 655 ms. Every report counts refusals, since the load's own r
 - Refusals began at 50 to 85% of the most that was served, over three runs; with refusal off, 63% was still served whole.
 - Nodes have only their fixed bounds. Thousands of clients with a few requests each would stay under the least window
   of 32. Several clients have been tried only in a model (`window_test.go`), and nothing here at full size.
+- **It may be part of why `failover` collapses at full size** ([figures](../docs/performance.md)). In the run at `5286a3b`,
+  write p99 was already 422 ms as the kill began. In the first second in which read p99 reached 10 s, the median was still
+  3 ms; it then rose to 80, 289, 815 and 1,253 ms. So some requests were starved for 10 s before the rest were slow. The
+  thing to try first is the same run with refusal off, noting which ranges those requests were for.
