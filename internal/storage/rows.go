@@ -1,7 +1,7 @@
 package storage
 
 // The row cache holds whole values. A Get in Pebble searches the memtables and
-// several tables, and costs some thirty times as much even when all is in memory.
+// several tables, which is dear even when all is in memory. See journal/cpu.md.
 //
 // Invariant: a cached value is its key's latest in Pebble, unless the overlay has a
 // later one or the key has been dropped. The committer refreshes a layer's keys
