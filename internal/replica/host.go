@@ -83,8 +83,9 @@ type Host interface {
 	// Receiving reports whether a snapshot of the range is on its way in.
 	Receiving(ranges.RangeID) bool
 	// Born hands over a part that split off, in batch written. With lead, this
-	// node led the whole, and the part should campaign at once.
-	Born(part *machine.State, written storage.Seq, lead bool)
+	// node led the whole, and the part should campaign at once. It returns the
+	// part's replica, or nil if this node no longer needs one.
+	Born(part *machine.State, written storage.Seq, lead bool) *Replica
 	// SeedParts offers to node each part split from whole that may still be Alone,
 	// and reports whether there was one.
 	SeedParts(whole *Replica, node ranges.NodeID) bool
@@ -93,7 +94,8 @@ type Host interface {
 	// Locate returns the route of some replica on this node that holds key.
 	Locate(key []byte) (ranges.Route, bool)
 
-	// Rerouted and Metered say that a leader's Route, or its Report, is new.
+	// Rerouted and Metered say that a leader's Route, or its Report, is new. A
+	// replica that knows of no leader is Rerouted too, as none may ever speak for it.
 	Rerouted(*Replica)
 	Metered(*Replica)
 	Notify(Event)

@@ -257,6 +257,8 @@ func (r *Replica) applyMoveStep(e *raftpb.Entry) {
 	r.node.Notify(event)
 	if r.lead != nil {
 		r.ledStep(before, event)
+	} else if r.unled() {
+		r.node.Rerouted(r)
 	}
 }
 

@@ -102,7 +102,12 @@ func (r *Replica) applySplit(c machine.Split) {
 	descs := []*ranges.Descriptor{r.state.Desc}
 	for _, part := range parts {
 		descs = append(descs, part.Desc)
-		r.node.Born(part, r.applying.lastSplit, r.lead != nil)
+		if born := r.node.Born(part, r.applying.lastSplit, r.lead != nil); born != nil && r.unled() {
+			r.node.Rerouted(born)
+		}
+	}
+	if r.unled() {
+		r.node.Rerouted(r)
 	}
 	event := r.Event(DidSplit)
 	if l := r.lead; l != nil {

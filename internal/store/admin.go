@@ -63,7 +63,8 @@ func (s *Store) Resign() (handingOver int) {
 	return handingOver
 }
 
-// Changed returns the ranges led here whose route has changed since the last call.
+// Changed returns the routes that have changed since the last call, of the ranges
+// that are led here or have no leader that this node knows of.
 func (s *Store) Changed() []ranges.Route {
 	var routes []ranges.Route
 	for _, id := range s.changed.drain() {

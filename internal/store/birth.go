@@ -103,15 +103,16 @@ func (s *Store) adopt(r *replica.Replica) {
 
 // born takes a part that has split off. This node may be so far behind that the part
 // has been removed since, or has come by snapshot; then only its data is left.
-func (s *Store) born(part *machine.State, written storage.Seq, lead bool) {
+func (s *Store) born(part *machine.State, written storage.Seq, lead bool) *replica.Replica {
 	id := part.Desc.ID
 	if self, _ := part.Desc.On(s.node.ID); s.replicas[id] != nil || s.fenced(id, self.ID) {
 		s.discard(part.Home, part.Desc.Span)
-		return
+		return nil
 	}
 	r := s.add(part, written)
 	r.Newborn(lead)
 	s.adopt(r)
+	return r
 }
 
 // An inbound is an admitted snapshot.

@@ -66,8 +66,8 @@ func (h *host) NewRangeIDs(n int) (ranges.RangeID, bool) { return h.env.NewRange
 
 func (h *host) Receiving(id ranges.RangeID) bool { return h.receiving[id] != nil }
 
-func (h *host) Born(part *machine.State, written storage.Seq, lead bool) {
-	(*Store)(h).born(part, written, lead)
+func (h *host) Born(part *machine.State, written storage.Seq, lead bool) *replica.Replica {
+	return (*Store)(h).born(part, written, lead)
 }
 
 func (h *host) SeedParts(whole *replica.Replica, node ranges.NodeID) (seeding bool) {

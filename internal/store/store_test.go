@@ -46,8 +46,9 @@ func (l *lone) must(err error) {
 	}
 }
 
-func (l *lone) Now() clock.Time    { return l.now }
-func (*lone) Notify(replica.Event) {}
+func (l *lone) Now() clock.Time                  { return l.now }
+func (*lone) Notify(replica.Event)               {}
+func (*lone) Send(ranges.NodeID, []wire.Message) {}
 
 func (l *lone) Run(_ Job, work func() error, done func()) {
 	l.jobs = append(l.jobs, func() { l.must(work()); done() })
@@ -103,6 +104,26 @@ func TestAPartThatStorageHasLostIsDamage(t *testing.T) {
 				t.Errorf("got %v, want %v", err, c.want)
 			}
 		})
+	}
+}
+
+// A range that has lost its majority elects no one, so whoever listed the replicas as
+// the node started would never hear of those that the log brings back.
+func TestWhatTheLogBringsBackIsNewsWithoutALeader(t *testing.T) {
+	const part = ranges.FirstRange + 1
+	l := newLone(t)
+	l.Engine = memengine.New()
+	l.must(Found(l, ranges.Founding(ranges.FirstRange, 1, 2, 3)))
+	l.commitSplit(part)
+	s, err := l.open()
+	l.must(err)
+	l.run(s, time.Second)
+	spans := map[ranges.RangeID]ranges.Span{}
+	for _, route := range s.Changed() {
+		spans[route.Desc.ID] = route.Desc.Span
+	}
+	if spans[ranges.FirstRange].End != "m" || spans[part].Start != "m" {
+		t.Errorf("the news is %v", spans)
 	}
 }
 
