@@ -61,8 +61,14 @@ func (r *Replica) releaseFrom(leader ranges.ReplicaID, term ranges.Term) {
 func (r *Replica) mayVote(candidate ranges.ReplicaID, m *raftpb.Message) bool {
 	given := ranges.Term(m.GetTerm()) - 1 // The candidate leads no term up to this.
 	r.releaseFrom(candidate, given)
-	if ranges.Term(m.GetLogTerm()) > r.promise.term {
+	// An entry of a later term proves that a later leader was elected, whoever holds it.
+	// A higher term alone does not, so a removed replica can unseat nobody by campaigning.
+	logTerm := ranges.Term(m.GetLogTerm())
+	if logTerm > r.promise.term {
 		r.promise = promise{} // The old leader may be removed, and out of our reach.
+	}
+	if r.lead != nil && logTerm > r.term {
+		r.stepDown() // The candidate may have joined since, and then no heartbeat would ask it.
 	}
 	if string(m.Context) == transferContext {
 		// The leader of the term before asked for this, and its lease has ended.
