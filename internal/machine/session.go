@@ -47,6 +47,12 @@ func readOutcome(r *codec.Reader) outcome {
 	}
 }
 
+// Recall returns the result of write id, if that is its session's latest.
+func (s *State) Recall(id wire.WriteID) (Result, bool) {
+	last, known := s.sessions[id.Session]
+	return last.Result, known && last.seq == id.Seq
+}
+
 func (s *State) remember(id wire.SessionID, o outcome) {
 	if s.sessions == nil {
 		s.sessions = map[wire.SessionID]outcome{}

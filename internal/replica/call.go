@@ -26,6 +26,10 @@ type call struct {
 	reply   func(wire.Response)
 	arrived clock.Time
 	round   clock.Time // For a read: only beats after this can confirm it.
+
+	// recalled is set for a write that has been applied already. It is answered like a
+	// read: in the log it would wait as long as the attempt that its client gave up on.
+	recalled *wire.Response
 }
 
 func (c call) bytes() int64 { return int64(machine.WriteBytes(c.req) + callOverhead) }
@@ -39,6 +43,11 @@ type callQueue struct {
 // Submit takes a request, and sees that reply is called exactly once.
 func (r *Replica) Submit(req *wire.Request, reply func(wire.Response)) {
 	c := call{req: req, reply: reply, arrived: r.node.Now(), round: r.node.Peers.Round()}
+	if req.Op.Writes() {
+		if result, applied := r.state.Recall(req.ID); applied {
+			c.recalled = &wire.Response{Code: result.Code, Number: result.Number}
+		}
+	}
 	q := r.queueOf(c)
 	switch {
 	case r.life != alive || !r.state.Desc.Span.Contains(req.Key):
@@ -54,7 +63,7 @@ func (r *Replica) Submit(req *wire.Request, reply func(wire.Response)) {
 }
 
 func (r *Replica) queueOf(c call) *callQueue {
-	if c.req.Op.Writes() {
+	if c.req.Op.Writes() && c.recalled == nil {
 		return &r.writes
 	}
 	return &r.reads

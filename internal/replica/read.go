@@ -138,7 +138,11 @@ func (r *Replica) serveReads() {
 			r.confirm(l, c)
 			break
 		}
-		cleared = append(cleared, c)
+		if c.recalled != nil {
+			r.answer(c, *c.recalled)
+		} else {
+			cleared = append(cleared, c)
+		}
 	}
 	q.calls = dropFront(q.calls, n)
 	if len(cleared) > 0 {

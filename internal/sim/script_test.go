@@ -154,6 +154,9 @@ var commands = map[string]func(*script, args){
 			s.cures = append(s.cures, s.net.cut(a.nodes[0], other), s.net.cut(other, a.nodes[0]))
 		}
 	},
+	"slow": func(s *script, a args) {
+		hurting(func(n *node) func() { n.slow = duration(a.named["by"]); return func() { n.slow = 0 } })(s, a)
+	},
 	"heal": (*script).heal,
 
 	// "hold" keeps back the messages that match all of from=, to=, range=, type= and
@@ -178,7 +181,7 @@ var commands = map[string]func(*script, args){
 	},
 
 	// Requests. With at=, only that node is asked, and only briefly. With "&", the
-	// script goes on without the answer.
+	// script goes on without the answer, and with "quietly" that is only counted.
 	"get":       request(wire.Get),
 	"put":       request(wire.Put),
 	"increment": request(wire.Increment),
@@ -279,7 +282,9 @@ func request(op wire.Op) func(*script, args) {
 			if !resp.Code.Final() && resp.Code != wire.Unknown {
 				answer = "refused"
 			}
-			s.printf("%s %s%s: %s", a.verb, req.Key, where, answer)
+			if !slices.Contains(a.words, "quietly") {
+				s.printf("%s %s%s: %s", a.verb, req.Key, where, answer)
+			}
 		})
 		s.runUntil(2*answerWithin, func() bool { return done || background })
 	}
