@@ -15,15 +15,18 @@ import (
 // are noisy, so a node must be off for a while, and a swap must be worth it.
 const (
 	bytesPatience = 5 * time.Second
-	// A node that was beyond the trigger in bytes is worked on until within this.
-	bytesGoal = 0.015
+	// Bytes are left alone until a node is about to be uneven. Then all are brought
+	// within the goal, so that they can drift a long way before the next time.
+	bytesTrigger = 0.045
+	bytesGoal    = 0.015
 
 	// A node this much above the mean load for so long swaps leaders...
 	leaderLoadTrigger  = 0.10
 	leaderLoadPatience = 10 * time.Second
-	// ...and replicas too, if that was not enough.
+	// ...and replicas too, if that was not enough, of ranges that have been busy for
+	// as long. A node may be busy for good while its busy ranges keep changing.
 	replicaLoadTrigger  = 0.20
-	replicaLoadPatience = 60 * time.Second
+	replicaLoadPatience = 2 * time.Minute
 
 	// Below this load, no node is busy enough to be worth relieving.
 	leastLoad = 1000
@@ -64,12 +67,10 @@ func (p *Planner) exchange() {
 	if !steady {
 		p.steadyMeanBytes = p.meanBytes
 	}
+	p.rangeBytes, _ = p.sizes.largest()
+	p.weighing = p.weighing && steady && p.running > 0
 	for _, n := range nodes {
-		fraction := trigger
-		if n.bytesOffSince != 0 {
-			fraction = bytesGoal
-		}
-		p.note(&n.bytesOffSince, steady && math.Abs(p.bytesSurplus(n)) > p.bytesAllowance(n, fraction))
+		p.note(&n.bytesOffSince, steady && p.bytesOff(n, bytesTrigger))
 		load := float64(n.planned.load)
 		if load < meanLoad*(1+leaderLoadTrigger) {
 			n.borne, n.fruitless = 0, 0
@@ -80,15 +81,21 @@ func (p *Planner) exchange() {
 		return
 	}
 	for _, n := range nodes {
-		if p.now >= n.nextExchange && n.bytesOffSince|n.loadOffSince != 0 && !p.tired() && !p.relieve(n, nodes, meanLoad) {
+		due := p.weighing || n.bytesOffSince|n.loadOffSince != 0
+		if due && p.now >= n.nextExchange && !p.tired() && !p.relieve(n, nodes, meanLoad) {
 			n.nextExchange = p.now.Add(searchPause)
 		}
 	}
 }
 
-// bytesAllowance returns how far n's bytes may be from its share.
+// bytesAllowance returns how far n's bytes may be from its share. One range cannot
+// be divided, and making up for a huge one would take swap after swap of small ones.
 func (p *Planner) bytesAllowance(n *node, fraction float64) float64 {
-	return max(fraction*n.share, 0.75) * p.meanBytes
+	return max(fraction*n.share*p.meanBytes, p.rangeBytes)
+}
+
+func (p *Planner) bytesOff(n *node, fraction float64) bool {
+	return math.Abs(p.bytesSurplus(n)) > p.bytesAllowance(n, fraction)
 }
 
 // note keeps since at the time when off became true, or at zero.
@@ -103,10 +110,11 @@ func (p *Planner) note(since *clock.Time, off bool) {
 // relieve makes the exchange that n is due, if there is one.
 func (p *Planner) relieve(n *node, nodes []*node, meanLoad float64) bool {
 	lasted := func(since clock.Time, d time.Duration) bool { return since != 0 && p.now.Sub(since) >= d }
-	if lasted(n.bytesOffSince, bytesPatience) && p.barter(n, nodes, trade{
+	if (lasted(n.bytesOffSince, bytesPatience) || p.weighing && p.bytesOff(n, bytesGoal)) && p.barter(n, nodes, trade{
 		reason: "evening out bytes", surplus: p.bytesSurplus, least: p.meanBytes / 8,
 		amount: func(s *shard, _ *node) float64 { return float64(s.Bytes) },
 	}) {
+		p.weighing = true
 		return true
 	}
 	load := trade{
@@ -118,7 +126,12 @@ func (p *Planner) relieve(n *node, nodes []*node, meanLoad float64) bool {
 		return true
 	}
 	load.leaders, load.least = false, meanLoad/50
-	load.amount = func(s *shard, on *node) float64 { return float64(s.loadOn(on)) }
+	load.amount = func(s *shard, on *node) float64 {
+		if on == n && p.now.Sub(s.busySince) < replicaLoadPatience {
+			return 0
+		}
+		return float64(s.loadOn(on))
+	}
 	if !lasted(n.loadOffSince, replicaLoadPatience) {
 		return false
 	}

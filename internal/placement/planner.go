@@ -47,6 +47,8 @@ type Planner struct {
 	sizes                sizes
 	meanBytes, meanLoad  float64 // Of a replica.
 	steadyMeanBytes      float64 // meanBytes when it last changed much.
+	rangeBytes           float64 // The largest range has at least this many.
+	weighing             bool    // Swaps for bytes are under way.
 	lastJoin, lastSilent clock.Time
 	spreading, handing   campaign // Of replicas, and of leaders.
 

@@ -21,6 +21,8 @@ type shard struct {
 
 	replicaLoad, leaderLoad int64      // What it costs each replica, and the leader on top.
 	ratesFrom               clock.Time // Before this, reported rates may be too low.
+	busySince               clock.Time // When its load last doubled,
+	leastLoad               int64      // and the least that it has been since.
 
 	flight *flight // Nil unless an order or a move is under way.
 	onward []hop   // Moves promised for afterwards.
@@ -105,6 +107,11 @@ func (s *shard) weighLoad(now clock.Time) {
 		replica, leader = max(replica, s.replicaLoad), max(leader, s.leaderLoad)
 	}
 	s.replicaLoad, s.leaderLoad = replica, leader
+	if load := replica + leader; load > 2*s.leastLoad {
+		s.leastLoad, s.busySince = load, now
+	} else {
+		s.leastLoad = min(s.leastLoad, load)
+	}
 }
 
 // damp discounts very high rates. No placement evens out a range that outweighs
@@ -211,11 +218,11 @@ func (z *sizes) add(bytes, sign int64) {
 	z.counts[int(16*math.Log2(float64(bytes)+1))] += int32(sign)
 }
 
-// largest returns the size of the largest range, rounded up by at most 5%.
-func (z *sizes) largest() float64 {
+// largest returns bounds on the size of the largest range, which are 5% apart.
+func (z *sizes) largest() (atLeast, atMost float64) {
 	top := len(z.counts) - 1
 	for top > 0 && z.counts[top] == 0 {
 		top--
 	}
-	return math.Exp2(float64(top+1) / 16)
+	return math.Exp2(float64(top)/16) - 1, math.Exp2(float64(top+1) / 16)
 }

@@ -23,7 +23,7 @@ func (p *Planner) Even() bool {
 		}
 	}
 	p.divideShares()
-	largest := p.sizes.largest()
+	_, largest := p.sizes.largest()
 	return !slices.ContainsFunc(p.nodes, func(n *node) bool { return n.stale > 0 || p.uneven(n, largest) != "" })
 }
 
@@ -132,7 +132,7 @@ func (p *Planner) Problems(limit int) []Problem {
 
 func (p *Planner) nodeProblems() (problems []Problem) {
 	p.divideShares()
-	largest := p.sizes.largest()
+	_, largest := p.sizes.largest()
 	quiet := p.running+p.transfers == 0 && p.now.Sub(p.lastJoin) >= joinWindow &&
 		p.now.Sub(max(p.spreading.lastOrder, p.handing.lastOrder)) >= campaignPatience
 	for _, n := range p.nodes {
