@@ -48,7 +48,7 @@ func Check(ops []Op, timeout time.Duration) Result {
 			}
 		}
 		group.Go(func() error {
-			findings[i] = checkKey(key, byKey[key], time.Now().Add(timeout))
+			findings[i] = checkKey(key, byKey[key], timeout)
 			return nil
 		})
 	}

@@ -114,12 +114,14 @@ func (w world) covers(other world) bool {
 //
 // Doubts can explain an answer in many ways, and nearly always any will do. So
 // the model follows only width of them. An order found like that is a real one,
-// but finding none proves something only if the model never narrowed.
+// but finding none proves something only if the model never narrowed. A model that
+// pools errs the other way: it keeps every explanation, and admits false ones.
 type model struct {
 	effects  []Op
 	read     []bool // By effect: some get returned its value, and may need it.
 	of       map[*Op]effect
 	width    int
+	pools    bool
 	narrowed atomic.Bool
 }
 
@@ -172,12 +174,43 @@ func (m *model) step(ctx context.Context, worlds []world, op *Op) []world {
 			next = m.spendDoubts(ctx, w, op, next)
 		}
 	}
-	if len(next) > m.width {
-		m.narrowed.Store(true)
-		slices.SortStableFunc(next, func(a, b world) int { return m.worth(b) - m.worth(a) })
-		next = next[:m.width]
-	}
 	return next
+}
+
+// narrow keeps the search within its width. It may reorder worlds.
+func (m *model) narrow(worlds []world) []world {
+	if len(worlds) <= m.width {
+		return worlds
+	}
+	m.narrowed.Store(true)
+	if m.pools {
+		return pool(worlds)
+	}
+	slices.SortStableFunc(worlds, func(a, b world) int { return m.worth(b) - m.worth(a) })
+	return worlds[:m.width]
+}
+
+// pool returns, for each register, the least world that covers all that have it.
+func pool(worlds []world) (pooled []world) {
+	for _, w := range worlds {
+		i := slices.IndexFunc(pooled, func(p world) bool { return p.register == w.register })
+		if i < 0 {
+			pooled = append(pooled, w)
+			continue
+		}
+		var doubts []effect
+		rest := w.doubts
+		for _, e := range pooled[i].doubts {
+			for ; len(rest) > 0 && rest[0] < e; rest = rest[1:] {
+				doubts = append(doubts, rest[0])
+			}
+			if doubts = append(doubts, e); len(rest) > 0 && rest[0] == e {
+				rest = rest[1:]
+			}
+		}
+		pooled[i].doubts = append(doubts, rest...)
+	}
+	return pooled
 }
 
 // worth guesses how much w's doubts will be needed.
@@ -196,7 +229,7 @@ func (m *model) spendDoubts(ctx context.Context, from world, op *Op, found []wor
 	reached := map[register][]world{from.register: {from}}
 	queue := []world{from}
 	for tried := 0; tried < len(queue) && ctx.Err() == nil; tried++ {
-		if tried > 4*m.width {
+		if tried > 4*m.width && !m.pools {
 			m.narrowed.Store(true)
 			break
 		}

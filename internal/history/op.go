@@ -38,18 +38,18 @@ type Op struct {
 
 	Kind     wire.Op
 	Key      string // For Scan, the first key.
-	Value    string
-	Expected string // CompareAndSet.
-	Delta    int64  // Increment.
-	End      string // Scan: the bound, exclusive; empty for none.
-	Limit    uint32 // Scan: the most pairs; zero for no limit.
+	Value    string `json:",omitzero"`
+	Expected string `json:",omitzero"` // CompareAndSet.
+	Delta    int64  `json:",omitzero"` // Increment.
+	End      string `json:",omitzero"` // Scan: the bound, exclusive; empty for none.
+	Limit    uint32 `json:",omitzero"` // Scan: the most pairs; zero for no limit.
 
 	Outcome Outcome
 	Code    wire.Code // OK, No or NotInteger, if Answered.
-	Got     string    // Get.
-	Number  int64     // Increment.
-	Pairs   []Pair    // Scan.
-	Resume  string    // Scan: where it stopped short of End and Limit, if it did.
+	Got     string    `json:",omitzero"` // Get.
+	Number  int64     `json:",omitzero"` // Increment.
+	Pairs   []Pair    `json:",omitzero"` // Scan.
+	Resume  string    `json:",omitzero"` // Scan: where it stopped short of End and Limit, if it did.
 }
 
 // Begin returns the operation that req asks for, with an Unknown outcome.

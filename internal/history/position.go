@@ -8,7 +8,8 @@ import (
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-// A position is how far a search has got. Positions are immutable.
+// A position is how far a search has got. Positions are immutable, once
+// they have left a frontier.
 //
 // Porcupine tries every subset of the operations that overlap, and behind a queue
 // of seconds there are dozens. But most of them change nothing. One of those that

@@ -22,11 +22,20 @@ type Finding struct {
 	Undecided bool   // The check ran out of time, so the key may be innocent.
 	Reason    string // For people: what no order of operations explains.
 
+	part  []*Op // Where the check stopped.
 	model porcupine.Model
 	info  porcupine.LinearizationInfo
 }
 
 func (f *Finding) String() string { return fmt.Sprintf("key %q: %s", f.Key, f.Reason) }
+
+// Span returns when the operations at which the check stopped were called.
+func (f *Finding) Span() (from, to time.Duration) {
+	if len(f.part) == 0 {
+		return 0, 0
+	}
+	return f.part[0].Call, f.part[len(f.part)-1].Call
+}
 
 // WritePicture writes a web page that shows the operations around the finding on
 // a time line, with the longest order that explains them.
@@ -43,9 +52,27 @@ type mark struct {
 	worlds []world
 }
 
-// checkKey returns nil if ops are linearizable.
-func checkKey(key string, ops []*Op, deadline time.Time) *Finding {
+// checkKey returns nil if ops are linearizable. Porcupine decides most keys at
+// once, and copes best when many operations overlap; a sweep copes best with a
+// long history that has many writes in doubt. Either one's verdict is final.
+func checkKey(key string, ops []*Op, timeout time.Duration) *Finding {
 	slices.SortStableFunc(ops, func(a, b *Op) int { return cmp.Compare(a.Call, b.Call) })
+	began := time.Now()
+	f := searchKey(key, ops, began.Add(timeout/32))
+	if f != nil && f.Undecided {
+		f = sweepKey(key, ops, began.Add(timeout/2))
+	}
+	if f != nil && f.Undecided {
+		f = searchKey(key, ops, began.Add(timeout))
+	}
+	if f != nil {
+		f.explain()
+	}
+	return f
+}
+
+// searchKey decides ops, which are in order of call, with Porcupine.
+func searchKey(key string, ops []*Op, deadline time.Time) *Finding {
 	for width := 2; ; width *= 4 {
 		m := newModel(ops, width)
 		from, part, verdict := m.searchParts(ops, deadline)
@@ -53,7 +80,7 @@ func checkKey(key string, ops []*Op, deadline time.Time) *Finding {
 			return nil
 		}
 		if verdict == porcupine.Unknown || !m.narrowed.Load() {
-			return m.describe(key, from, part, verdict == porcupine.Unknown)
+			return &Finding{Key: key, Undecided: verdict == porcupine.Unknown, model: m.spec(from, part), part: part}
 		}
 	}
 }
@@ -66,7 +93,7 @@ func (m *model) searchParts(ops []*Op, deadline time.Time) ([]world, []*Op, porc
 	marks := []mark{{worlds: []world{{}}}}
 	for marks[len(marks)-1].next < len(ops) {
 		last := marks[len(marks)-1]
-		end := partEnd(ops, last.next)
+		end := partEnd(ops, last.next, partOps)
 		for back := 1; ; back *= 2 {
 			from := marks[len(marks)-1]
 			worlds, verdict := m.search(from.worlds, ops[from.next:end], deadline)
@@ -83,10 +110,11 @@ func (m *model) searchParts(ops []*Op, deadline time.Time) ([]world, []*Op, porc
 	return nil, nil, porcupine.Ok
 }
 
-func partEnd(ops []*Op, start int) int {
+// partEnd returns the first place, least or more after start, with nothing open.
+func partEnd(ops []*Op, start, least int) int {
 	busyUntil := ops[start].Call
 	for i := start; i < len(ops); i++ {
-		if i-start >= partOps && ops[i].Call > busyUntil {
+		if i-start >= least && ops[i].Call > busyUntil {
 			return i
 		}
 		busyUntil = max(busyUntil, ops[i].closes())
@@ -136,7 +164,7 @@ func (m *model) spec(from []world, ops []*Op) porcupine.Model {
 			if p.forced != nil && p.forced != op {
 				return false, nil
 			}
-			next := m.step(ctx, p.worlds, op)
+			next := m.narrow(m.step(ctx, p.worlds, op))
 			if len(next) == 0 {
 				return false, nil
 			}
@@ -183,12 +211,13 @@ func describeWorlds(worlds []world) string {
 	return strings.Join(texts, " or ")
 }
 
-// describe explains a part that did not pass.
-func (m *model) describe(key string, from []world, ops []*Op, undecided bool) *Finding {
+// explain fills in the reason and the picture.
+func (f *Finding) explain() {
 	const patience = 2 * time.Second
-	f := &Finding{Key: key, Undecided: undecided, model: m.spec(from, ops), Reason: "not linearizable"}
-	if undecided {
-		f.Reason = "the check ran out of time"
+	ops := f.part
+	f.Reason = "VIOLATED: not linearizable"
+	if f.Undecided {
+		f.Reason = "UNDECIDED: the check ran out of time"
 	}
 	_, f.info = porcupine.CheckOperationsVerbose(f.model, layOut(ops), patience)
 	var longest []int
@@ -208,12 +237,11 @@ func (m *model) describe(key string, from []world, ops []*Op, undecided bool) *F
 		}
 	}
 	if stuck < 0 {
-		return f
+		return
 	}
 	const around = 8
 	f.Reason += fmt.Sprintf("; found no place for %v:", ops[stuck])
 	for i := max(0, stuck-around); i < min(len(ops), stuck+around/2); i++ {
 		f.Reason += fmt.Sprintf("\n\t[%v, %v] client %d: %v", ops[i].Call, ops[i].Return, ops[i].Client, ops[i])
 	}
-	return f
 }
