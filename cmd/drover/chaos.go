@@ -16,8 +16,9 @@ func init() { register(chaosCommand()) }
 
 func chaosCommand() *cobra.Command {
 	var (
-		opts  chaos.Options
-		reads string
+		opts           chaos.Options
+		reads, recheck string
+		patience       time.Duration
 	)
 	cmd := &cobra.Command{
 		Use:     "chaos [--seed N] [--for T]",
@@ -30,10 +31,14 @@ from the seed which of these to do next:
 
   ` + strings.Join(chaos.FaultNames(), "\n  ") + `
 
-A run that fails leaves its history, its logs and pictures in a directory.`,
+A run that fails leaves its history, its logs and pictures in a directory.
+--recheck judges such a history again, and runs nothing.`,
 		Example: "  drover chaos --for 10m\n  drover chaos --seed 7 --faults pause,one-way",
 		Args:    argCount(0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if recheck != "" {
+				return recheckChaos(recheck, patience)
+			}
 			if opts.Seed == 0 {
 				opts.Seed = 1 + rand.Uint64N(1e6)
 			}
@@ -44,7 +49,9 @@ A run that fails leaves its history, its logs and pictures in a directory.`,
 				return err
 			}
 			if fmt.Printf("\n%v", result); len(result.Violations) > 0 {
-				return fmt.Errorf("seed %d broke a promise; see verdict.txt and timeline.svg in %s", opts.Seed, result.Evidence)
+				return fmt.Errorf("seed %d %s; see verdict.txt and timeline.svg in %s", opts.Seed, chaosFailure(result), result.Evidence)
+			} else if opts.Keep {
+				fmt.Printf("The history and the logs are in %s.\n", result.Evidence)
 			}
 			return nil
 		},
@@ -55,5 +62,27 @@ A run that fails leaves its history, its logs and pictures in a directory.`,
 	f.StringSliceVar(&opts.Faults, "faults", nil, "inject only the faults with these `names`")
 	f.StringVar(&opts.Dir, "dir", "", "the `directory` to work under (default: the temporary one)")
 	f.StringVar(&reads, "reads", "lease", "how the nodes serve reads: lease or quorum")
+	f.BoolVar(&opts.Keep, "keep", false, "leave the history and the logs even if the run passes")
+	f.StringVar(&recheck, "recheck", "", "judge the history that a run left in this `directory`")
+	f.DurationVar(&patience, "patience", chaos.Patience, "with --recheck, how long to try each key")
 	return cmd
+}
+
+func recheckChaos(dir string, patience time.Duration) error {
+	result, err := chaos.Recheck(dir, patience)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Requests: %d answered, %d not applied, %d unknown.\n\n", result.Answered, result.NotApplied, result.Unknown)
+	if fmt.Print(result.Verdicts(chaos.Durable, chaos.Linearizable)); len(result.Violations) > 0 {
+		return fmt.Errorf("the run in %s %s", dir, chaosFailure(result))
+	}
+	return nil
+}
+
+func chaosFailure(result chaos.Result) string {
+	if result.Undecided == len(result.Violations) {
+		return "is undecided, which is not a pass"
+	}
+	return "broke a promise"
 }

@@ -14,6 +14,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -29,6 +30,7 @@ type Options struct {
 	Flags  []string      // More flags for every node.
 	Binary string        // The drover program; this one if empty.
 	Dir    string        // Where the run's own directory goes; the temporary one if empty.
+	Keep   bool          // Leave the evidence of a run that passes, too.
 	Log    io.Writer     // Is told of each fault as it happens.
 
 	// AnswerWithin is how long a range with a majority may be silent. It is the
@@ -68,7 +70,8 @@ func (v Violation) String() string {
 type Result struct {
 	Seed       uint64
 	Violations []Violation
-	Evidence   string // The directory that a failed run leaves behind.
+	Undecided  int    // How many of them are only a key whose check ran out of time.
+	Evidence   string // The directory that the run left behind, if it did.
 
 	Faults, Ranges, Moves         int
 	Elections, JointElections     int
@@ -84,7 +87,13 @@ func (r Result) String() string {
 	fmt.Fprintf(&b, "Requests: %d answered, %d not applied, %d unknown; %d read straight from a node, %d judged without a majority.\n",
 		r.Answered, r.NotApplied, r.Unknown, r.DirectReads, r.HopelessRequests)
 	fmt.Fprintf(&b, "The longest that a range with a majority was silent: %.1fs.\n\n", r.LongestSilenceDespiteMajority.Seconds())
-	for _, p := range Promises {
+	return b.String() + r.Verdicts(Promises...)
+}
+
+// Verdicts says of each promise whether it was kept.
+func (r Result) Verdicts(promises ...Promise) string {
+	var b strings.Builder
+	for _, p := range promises {
 		var broken []Violation
 		for _, v := range r.Violations {
 			if v.Promise == p {
@@ -95,7 +104,11 @@ func (r Result) String() string {
 			fmt.Fprintf(&b, "ok    %s\n", p)
 			continue
 		}
-		fmt.Fprintf(&b, "FAIL  %s (%d)\n", p, len(broken))
+		count := fmt.Sprint(len(broken))
+		if p == Linearizable {
+			count = fmt.Sprintf("%d violated, %d undecided", len(broken)-r.Undecided, r.Undecided)
+		}
+		fmt.Fprintf(&b, "FAIL  %s (%s)\n", p, count)
 		for _, v := range broken[:min(len(broken), 5)] {
 			fmt.Fprintf(&b, "        %v\n", v)
 		}
@@ -159,30 +172,37 @@ func Run(ctx context.Context, opts Options) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	record, err := history.Create(filepath.Join(dir, historyFile))
+	if err != nil {
+		return Result{}, err
+	}
 	r := &run{opts: opts, result: Result{Seed: opts.Seed}}
 	if r.world, err = newWorld(opts, dir); err == nil {
-		err = errors.Join(r.play(ctx, deck), ctx.Err(), r.close())
+		err = errors.Join(r.play(ctx, deck, record), ctx.Err(), r.close())
 	}
-	if ctx.Err() != nil {
+	var ops []history.Op
+	if err = errors.Join(err, record.Close()); err == nil {
+		ops, err = history.Load(filepath.Join(dir, historyFile))
+	}
+	if ctx.Err() != nil && !opts.Keep {
 		return Result{}, errors.Join(ctx.Err(), os.RemoveAll(dir))
 	} else if err != nil {
-		return Result{}, fmt.Errorf("%w (the nodes' logs are in %s)", err, dir)
+		return Result{}, fmt.Errorf("%w (the history and the nodes' logs are in %s)", err, dir)
 	}
-	ops := r.load.record.Ops()
 	findings := r.judge(ops)
-	if r.result.Violations = r.violations; !r.failed() {
+	if r.result.Violations = r.violations; !r.failed() && !opts.Keep {
 		return r.result, os.RemoveAll(dir)
 	}
 	r.result.Evidence = dir
-	return r.result, r.leaveEvidence(dir, ops, findings)
+	return r.result, r.leaveEvidence(dir, findings)
 }
 
 // play founds the cluster, troubles it, and lets it heal.
-func (r *run) play(ctx context.Context, deck []fault) (err error) {
+func (r *run) play(ctx context.Context, deck []fault, record *history.File) (err error) {
 	if err := r.found(ctx); err != nil {
 		return err
 	}
-	if r.load, err = startLoad(ctx, r.world, r.random(streamLoad)); err != nil {
+	if r.load, err = startLoad(ctx, r.world, record, r.random(streamLoad)); err != nil {
 		return err
 	}
 	defer r.load.close()
@@ -204,23 +224,9 @@ func (r *run) play(ctx context.Context, deck []fault) (err error) {
 // judge makes the checks that need the whole record.
 func (r *run) judge(ops []history.Op) []history.Finding {
 	r.note("checking %d requests", len(ops))
-	for i := range ops {
-		switch ops[i].Outcome {
-		case history.Answered:
-			r.result.Answered++
-		case history.NotApplied:
-			r.result.NotApplied++
-		case history.Unknown:
-			r.result.Unknown++
-		}
-	}
-	findings := history.Check(ops, time.Minute).Findings
-	for _, f := range findings {
-		r.violate(Linearizable, 0, "%v", &f)
-	}
-	if final := r.load.final; final != nil {
-		r.record(checkDurable(ops, final)...)
-	}
+	findings := r.result.judgeHistory(ops, r.load.final, Patience)
+	r.record(r.result.Violations...)
+	r.note("checked each key's history")
 	r.record(r.trace.check(r.load.served)...)
 	a := availability{scenes: r.scenes, trace: r.trace, within: r.opts.AnswerWithin}
 	for _, p := range r.load.probes {

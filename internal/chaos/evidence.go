@@ -2,7 +2,6 @@ package chaos
 
 import (
 	"bufio"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"html"
@@ -17,38 +16,42 @@ import (
 	"github.com/drover-kv/drover/internal/history"
 )
 
-const maxPictures = 5
+const (
+	historyFile = "history.jsonl"
+	maxPictures = 5
+)
 
-// leaveEvidence writes what explains a failure beside the nodes' logs and disks.
-func (r *run) leaveEvidence(dir string, ops []history.Op, findings []history.Finding) error {
+// leaveEvidence writes what explains a run beside its history, logs and disks.
+func (r *run) leaveEvidence(dir string, findings []history.Finding) error {
 	files := map[string]func(io.Writer) error{
 		"verdict.txt":  r.writeVerdict,
 		"ranges.txt":   r.trace.write,
 		"timeline.svg": r.drawTimeline,
-		"history.jsonl": func(w io.Writer) error {
-			out := json.NewEncoder(w)
-			for i := range ops {
-				if err := out.Encode(&ops[i]); err != nil {
-					return err
-				}
-			}
-			return nil
-		},
-	}
-	for i := range findings[:min(len(findings), maxPictures)] {
-		files[fmt.Sprintf("key-%d.html", i+1)] = findings[i].WritePicture
 	}
 	for name, write := range files {
-		f, err := os.Create(filepath.Join(dir, name))
-		if err != nil {
+		if err := writeFile(filepath.Join(dir, name), write); err != nil {
 			return err
 		}
-		w := bufio.NewWriter(f) // It keeps the first error for Flush.
-		if err := errors.Join(write(w), w.Flush(), f.Close()); err != nil {
+	}
+	return drawFindings(dir, findings)
+}
+
+func drawFindings(dir string, findings []history.Finding) error {
+	for i := range findings[:min(len(findings), maxPictures)] {
+		if err := writeFile(filepath.Join(dir, fmt.Sprintf("key-%d.html", i+1)), findings[i].WritePicture); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func writeFile(path string, write func(io.Writer) error) error {
+	f, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	w := bufio.NewWriter(f) // It keeps the first error for Flush.
+	return errors.Join(write(w), w.Flush(), f.Close())
 }
 
 func (r *run) writeVerdict(w io.Writer) error {

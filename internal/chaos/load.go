@@ -56,7 +56,7 @@ func shorten(value string) string {
 // A load is all the clients of a run. It does not slow down when ranges do.
 type load struct {
 	world  *world
-	record history.Record
+	record *history.File
 	native []nativeDoor
 	redis  [slots]redisDoor
 	tasks  sync.WaitGroup
@@ -74,8 +74,8 @@ type load struct {
 	served []served
 }
 
-func startLoad(ctx context.Context, w *world, rng *rand.Rand) (*load, error) {
-	l := &load{world: w}
+func startLoad(ctx context.Context, w *world, record *history.File, rng *rand.Rand) (*load, error) {
+	l := &load{world: w, record: record}
 	for range goClients {
 		c, err := client.Dial(ctx, w.cluster.Addrs())
 		if err != nil {
