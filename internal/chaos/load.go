@@ -28,6 +28,7 @@ const (
 	maxPerKey     = 4 // In flight; more would only slow the checker down.
 
 	probeInterval  = 250 * time.Millisecond
+	watchInterval  = 2 * time.Second
 	knockInterval  = 50 * time.Millisecond
 	requestTimeout = 8 * time.Second
 	goClients      = 3 // Each has stale routes of its own.
@@ -36,6 +37,7 @@ const (
 func register(i int) string     { return fmt.Sprintf("k%03d", i) }
 func counter(i int) string      { return register(i) + "#" }
 func knocker(i int) string      { return register(i) + "!" }
+func watched(i int) string      { return register(i) + "~" }
 func receipt(i, n int) string   { return fmt.Sprintf("%s/%d", register(i), n) }
 func isReceipt(key string) bool { return strings.Contains(key, "/") }
 
@@ -100,6 +102,11 @@ func startLoad(ctx context.Context, w *world, record *history.File, rng *rand.Ra
 				l.ask(ctx, p, through)
 			}
 		})
+	}
+	for i := range registers {
+		p := &probe{key: watched(i), door: noSlot}
+		l.probes = append(l.probes, p)
+		l.tasks.Go(func() { l.watch(ctx, running, p, l.native[i%goClients]) })
 	}
 	l.tasks.Go(func() {
 		for n := 0; sleep(running, burstInterval); n++ {
@@ -168,6 +175,17 @@ func (l *load) ask(ctx context.Context, p *probe, d door) {
 		cancel()
 		if p.attempts = append(p.attempts, attempt{op.Call, op.Return, op.Outcome, err}); err != nil {
 			return
+		}
+	}
+}
+
+// watch is a slow probe, of which there is one beside each register. A small range
+// may have no other, or only one whose Redis door belongs to a node that has left.
+func (l *load) watch(ctx, running context.Context, p *probe, d door) {
+	for rest := watchInterval; sleep(running, rest/2+rand.N(rest)); {
+		l.ask(ctx, p, d)
+		if rest = watchInterval; p.attempts[len(p.attempts)-1].err != nil {
+			rest = probeInterval // Time spent not asking would count as silence.
 		}
 	}
 }
