@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	kindNames = [...]string{"", "Raft", "Seek", "Absent", "Removed", "Beat", "Forward", "Answer", "HungUp"}
+	kindNames = [...]string{"", "Raft", "Seek", "Absent", "Removed", "Beat", "Forward", "Answer"}
 	opNames   = [...]string{"", "get", "scan", "put", "delete", "delete-if-present", "put-if-absent", "put-if-present", "compare-and-set", "increment"}
 	codeNames = [...]string{
 		"ok", "no", "not-integer", "invalid", "denied",

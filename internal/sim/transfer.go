@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"errors"
 	"time"
 
@@ -9,13 +8,8 @@ import (
 	"github.com/drover-kv/drover/internal/replica"
 	"github.com/drover-kv/drover/internal/storage"
 	"github.com/drover-kv/drover/internal/store"
+	shipped "github.com/drover-kv/drover/internal/transfer"
 	"github.com/drover-kv/drover/internal/wire"
-)
-
-// As in package transfer.
-const (
-	transferPatience = 15 * time.Second // With a silent other end.
-	watchPeriod      = 500 * ms
 )
 
 var (
@@ -29,8 +23,9 @@ type transfer struct {
 	c                *cluster
 	offer            wire.Offer
 	sender, receiver *process
-	heardAt          time.Duration // When anything last got through.
-	broken           bool          // One end has closed the connection.
+	broken           bool                       // One end has closed the connection.
+	heardAt          map[*process]time.Duration // When each end last heard the other.
+	diskSince        map[*process]time.Duration // Since when an end has waited for its disk, or zero.
 
 	// The sender's half.
 	view  storage.View
@@ -46,15 +41,17 @@ type transfer struct {
 // OfferSnapshot implements store.Env.
 func (p *process) OfferSnapshot(o wire.Offer) {
 	c := p.c
-	t := &transfer{c: c, offer: o, sender: p, receiver: c.node(o.To.Node).process, heardAt: c.now}
+	t := &transfer{c: c, offer: o, sender: p, receiver: c.node(o.To.Node).process}
+	t.heardAt, t.diskSince = map[*process]time.Duration{}, map[*process]time.Duration{}
 	c.transfers = append(c.transfers, t)
 	t.reached("offered", p)
 	if t.receiver == nil {
 		t.hangUp(p, errBroken)
 		return
 	}
-	contact, _ := p.store.Contact(o)
-	t.watch(p, contact, contact)
+	t.heardAt[p] = c.now
+	t.keepAlive(p, t.receiver)
+	t.keepAlive(t.receiver, p)
 	t.hop(t.receiver, t.admit)
 }
 
@@ -77,30 +74,38 @@ func (t *transfer) hop(at *process, step func()) {
 		case c.noisy && c.chance(c.profile.transferFailure):
 			t.hangUp(at, errBroken)
 		default:
-			t.heardAt = c.now
 			step()
 		}
 	})
 }
 
-// watch has one end give up on the other, which may have lost its power or its
-// network without a word.
-func (t *transfer) watch(end *process, proven, last wire.Epoch) {
-	end.when(watchPeriod, func() {
-		if (end == t.sender && t.ended) || (end == t.receiver && (!t.admitted || t.received)) {
+// keepAlive has one end say "wait" when a real one would, and hang up on silence.
+func (t *transfer) keepAlive(end, other *process) {
+	end.when(shipped.KeepAlive, func() {
+		c, sends := t.c, end == t.sender
+		if t.ended && (sends || !t.admitted) {
 			return
 		}
-		now, there := end.store.Contact(t.offer)
-		silence := t.c.now - t.heardAt
-		heard := silence < watchPeriod
-		if silence >= transferPatience || (!heard && (!there || (proven != 0 && now != proven))) {
+		onDisk := t.diskSince[end] != 0
+		stuck := onDisk && (sends || c.now-t.diskSince[end] > shipped.DiskPatience)
+		if !stuck && !t.broken && c.net.connected(end.id, other.id) {
+			t.heardAt[other] = c.now
+		}
+		if (sends || (t.admitted && !t.received)) && c.now-t.heardAt[end] >= shipped.Patience {
+			c.count("snapshot-silent")
 			t.hangUp(end, errBroken)
 			return
 		}
-		if heard || proven == 0 {
-			proven = cmp.Or(last, now)
-		}
-		t.watch(end, proven, now)
+		t.keepAlive(end, other)
+	})
+}
+
+// onDisk runs one end's next step once its disk has spent d on it.
+func (t *transfer) onDisk(end *process, d time.Duration, step func()) {
+	t.diskSince[end] = t.c.now
+	end.onDisk(d, func() {
+		t.diskSince[end] = 0
+		step()
 	})
 }
 
@@ -108,8 +113,7 @@ func (t *transfer) admit() {
 	err := t.receiver.store.Admit(t.offer)
 	if err == nil {
 		t.admitted = true
-		contact, _ := t.receiver.store.Contact(t.offer)
-		t.watch(t.receiver, contact, contact)
+		t.heardAt[t.receiver] = t.c.now
 		t.reached("admitted", t.receiver)
 		t.hop(t.sender, t.open)
 		return
@@ -140,7 +144,7 @@ func (t *transfer) stream() {
 	case !t.sender.store.SnapshotProgress(t.offer):
 		t.hangUp(t.sender, errUnwanted)
 	case t.sender.stalled:
-		t.sender.onDisk(0, func() { t.hop(t.sender, t.stream) })
+		t.onDisk(t.sender, 0, func() { t.hop(t.sender, t.stream) })
 	case c.snapshotsHeld:
 		c.after(100*ms, func() { t.hop(t.sender, t.stream) })
 	case c.noisy && c.chance(0.5):
@@ -172,7 +176,7 @@ func (t *transfer) fill(pairs []wire.Pair) {
 func (t *transfer) commit() {
 	t.received = true
 	p := t.receiver
-	p.onDisk(t.c.around(t.c.profile.sync), func() {
+	t.onDisk(p, t.c.around(t.c.profile.sync), func() {
 		home, err := t.stage.Commit(t.records)
 		must(err)
 		p.noteSpace(home.Space)
@@ -219,6 +223,10 @@ func (t *transfer) release() {
 
 func (t *transfer) end(err error) {
 	if t.ended {
+		return
+	}
+	if t.diskSince[t.sender] != 0 { // A read that is stuck cannot be called back.
+		t.sender.post(100*ms, func() { t.end(err) })
 		return
 	}
 	t.ended = true

@@ -115,12 +115,6 @@ func (s *Store) born(part *machine.State, written storage.Seq, lead bool) *repli
 	return r
 }
 
-// An inbound is an admitted snapshot.
-type inbound struct {
-	from    ranges.NodeID
-	dropped bool // Its sender has made a new offer, so it has given this one up.
-}
-
 // Admit decides whether to take the snapshot that o offers. After nil, exactly one
 // of Install and Release must follow; until then the range applies nothing.
 func (s *Store) Admit(o wire.Offer) error {
@@ -128,9 +122,7 @@ func (s *Store) Admit(o wire.Offer) error {
 	if listed, ok := o.Desc.On(s.node.ID); !ok || listed.ID != o.To.ID || o.To.Node != s.node.ID {
 		return errors.New("the offer is for another node")
 	}
-	s.hangUps.startAgain(o.Desc.ID, o.From.ID)
-	if in := s.receiving[id]; in != nil {
-		in.dropped = in.dropped || in.from == o.From.Node
+	if s.receiving[id] {
 		return replica.ErrBusy
 	}
 	if s.fenced(id, o.To.ID) {
@@ -152,20 +144,13 @@ func (s *Store) Admit(o wire.Offer) error {
 			return replica.ErrBusy
 		}
 	}
-	s.receiving[id] = &inbound{from: o.From.Node}
-	s.node.Peers.Share(o.From.Node, +1) // For Contact.
+	s.receiving[id] = true
 	return nil
 }
 
 // Release ends an admitted snapshot that did not arrive.
 func (s *Store) Release(o wire.Offer) {
-	s.hangUps.telling = append(s.hangUps.telling, hangUp{id: o.Desc.ID, from: o.To, to: o.From})
-	s.endReceiving(o)
-}
-
-func (s *Store) endReceiving(o wire.Offer) {
 	delete(s.receiving, o.Desc.ID)
-	s.node.Peers.Share(o.From.Node, -1)
 	if r := s.replicas[o.Desc.ID]; r != nil {
 		r.Wake()
 	}
@@ -173,7 +158,7 @@ func (s *Store) endReceiving(o wire.Offer) {
 
 // Install makes a replica of an admitted snapshot, which is durable at home.
 func (s *Store) Install(o wire.Offer, home storage.Home, records []storage.Record) error {
-	defer s.endReceiving(o)
+	defer s.Release(o)
 	state, err := machine.Load(home, records)
 	if err != nil {
 		return err
@@ -201,19 +186,6 @@ func (s *Store) Install(o wire.Offer, home storage.Home, records []storage.Recor
 	return nil
 }
 
-// Contact reports whether the node at the other end of o is there, and if it is the
-// sender, whether its disk moves. The epoch changes if it has been away. A transfer
-// that is silent through either should end: until it does, its receiver applies
-// nothing and takes no other snapshot, and a majority may need it.
-func (s *Store) Contact(o wire.Offer) (epoch wire.Epoch, there bool) {
-	if o.To.Node == s.node.ID {
-		sender, in := s.node.Peers.Peer(o.From.Node), s.receiving[o.Desc.ID]
-		return sender.Given(), sender.Fit() && in != nil && !in.dropped
-	}
-	receiver := s.node.Peers.Peer(o.To.Node)
-	return receiver.Epoch(), receiver.Live() && !s.hangUps.heard[transferID{o.Desc.ID, o.To.ID}]
-}
-
 // sender returns the replica that made offer o, if it is still here.
 func (s *Store) sender(o wire.Offer) *replica.Replica {
 	if r := s.replicas[o.Desc.ID]; r != nil && r.ID() == o.From.ID {
@@ -238,10 +210,6 @@ func (s *Store) SnapshotProgress(o wire.Offer) (wanted bool) {
 
 // SnapshotEnded says that the transfer of o is over, for whatever reason.
 func (s *Store) SnapshotEnded(o wire.Offer, err error) {
-	delete(s.hangUps.heard, transferID{o.Desc.ID, o.To.ID})
-	if err != nil {
-		s.hangUps.telling = append(s.hangUps.telling, hangUp{id: o.Desc.ID, from: o.From, to: o.To})
-	}
 	if r := s.sender(o); r != nil {
 		r.SnapshotEnded(o, err)
 	}

@@ -43,11 +43,7 @@ func (h *host) Touched(r *replica.Replica) {
 func (h *host) Send(to ranges.NodeID, m wire.Message) { (*Store)(h).send(to, m) }
 func (h *host) Read(work func() error, done func())   { (*Store)(h).read(work, done) }
 func (h *host) WantScan(r *replica.Replica)           { h.scans.queue = append(h.scans.queue, r) }
-
-func (h *host) Offer(o wire.Offer) {
-	h.hangUps.startAgain(o.Desc.ID, o.To.ID)
-	h.env.OfferSnapshot(o)
-}
+func (h *host) Offer(o wire.Offer)                    { h.env.OfferSnapshot(o) }
 
 func (h *host) Hash(id ranges.RangeID, nonce uint64, at ranges.Index, hash func() (uint64, error)) {
 	sum := replica.Checksum{Index: at}
@@ -64,7 +60,7 @@ func (h *host) ElectionSlot() clock.Time {
 
 func (h *host) NewRangeIDs(n int) (ranges.RangeID, bool) { return h.env.NewRangeIDs(n) }
 
-func (h *host) Receiving(id ranges.RangeID) bool { return h.receiving[id] != nil }
+func (h *host) Receiving(id ranges.RangeID) bool { return h.receiving[id] }
 
 func (h *host) Born(part *machine.State, written storage.Seq, lead bool) *replica.Replica {
 	return (*Store)(h).born(part, written, lead)

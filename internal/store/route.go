@@ -21,8 +21,6 @@ func (s *Store) Receive(from ranges.NodeID, m *wire.Message) {
 		s.serveForward(from, m.Forward)
 	case wire.KindAnswer:
 		s.answerForward(m.Forward)
-	case wire.KindHungUp:
-		s.heardHangUp(from, m)
 	case wire.KindRemoved:
 		if m.Desc.ID == m.Range && m.Desc.Removed(m.To) {
 			s.remove(m.Range, m.To)

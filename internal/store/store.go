@@ -79,13 +79,12 @@ type Store struct {
 	outbox   outbox
 	orphans  orphans
 	forwards forwards
-	hangUps  hangUps
 	cleanup  cleanup
 	scans    scans
 	sums     checksums
 
-	alone           []*replica.Replica // All that are Alone, and some that were.
-	receiving       map[ranges.RangeID]*inbound
+	alone           []*replica.Replica      // All that are Alone, and some that were.
+	receiving       map[ranges.RangeID]bool // Has admitted a snapshot.
 	changed, active rangeSet
 }
 
@@ -95,7 +94,7 @@ func Open(cfg Config, env Env, log *raftlog.Log, engine storage.Engine) (*Store,
 		env:       env,
 		boot:      cfg.Boot,
 		replicas:  map[ranges.RangeID]*replica.Replica{},
-		receiving: map[ranges.RangeID]*inbound{},
+		receiving: map[ranges.RangeID]bool{},
 	}
 	s.node = replica.Node{
 		Host:        (*host)(s),

@@ -19,7 +19,7 @@ import (
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-// These tests are for what the simulator leaves out: damage, memory and one rare race.
+// These tests are for what the simulator leaves out: damage and memory.
 
 // A lone is the world of a node that has the only replica of the first range.
 type lone struct {
@@ -149,23 +149,6 @@ func TestWaitingReadsAreFetchedAFewAtATime(t *testing.T) {
 	l.run(s, time.Second)
 	if answeredBytes != reads*len(put.Value) || heldBytes > most {
 		t.Errorf("answered %d MiB, and held %d MiB at once", answeredBytes>>20, heldBytes>>20)
-	}
-}
-
-// The sender's hanging up may never be heard, and its beats say that it is there.
-func TestASendersNextOfferEndsItsLast(t *testing.T) {
-	l := newLone(t)
-	s, err := l.open()
-	l.must(err)
-	s.Receive(2, &wire.Message{Kind: wire.KindBeat, Beat: &wire.Beat{Boot: 1, Sent: 1, Healthy: true, EchoBoot: 1, Echo: l.now, Epoch: 1}})
-	d := ranges.Founding(ranges.FirstRange+1, 1, 2, 3)
-	o := wire.Offer{Desc: d, To: d.Replicas[0], From: d.Replicas[1], Applied: 1}
-	l.must(s.Admit(o))
-	for _, from := range []ranges.Replica{d.Replicas[2], o.From} {
-		busy := s.Admit(wire.Offer{Desc: d, To: o.To, From: from, Applied: 1})
-		if _, there := s.Contact(o); busy == nil || there != (from != o.From) {
-			t.Errorf("an offer from %v got %v, and the first is awaited: %v", from, busy, there)
-		}
 	}
 }
 

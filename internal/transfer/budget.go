@@ -34,7 +34,7 @@ type claim struct {
 	met   chan struct{}
 }
 
-// spend waits until bytes may be moved, and calls meanwhile every second.
+// spend waits until bytes may be moved, and calls meanwhile every KeepAlive.
 func (b *budget) spend(ctx context.Context, bytes int, priority ranges.Priority, meanwhile func() error) error {
 	c := &claim{bytes: bytes, met: make(chan struct{})}
 	b.change(func() {
@@ -45,7 +45,7 @@ func (b *budget) spend(ctx context.Context, bytes int, priority ranges.Priority,
 		}
 		b.claims = slices.Insert(b.claims, i, c)
 	})
-	err := await(ctx, c.met, meanwhile)
+	_, err := await(ctx, c.met, meanwhile)
 	if err != nil {
 		b.change(func() {
 			if i := slices.Index(b.claims, c); i >= 0 {

@@ -35,7 +35,7 @@ func readOffer(payload []byte) (o wire.Offer, normal pace.Latencies, err error) 
 	o = wire.ReadOffer(r)
 	o.Bytes = min(max(o.Bytes, 0), 1<<50) // An estimate may be anything; sums of them must not overflow.
 	for s := range normal {
-		normal[s] = min(time.Duration(r.Int()), patience)
+		normal[s] = min(time.Duration(r.Int()), DiskPatience)
 	}
 	return o, normal, r.Close()
 }

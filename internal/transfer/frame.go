@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -44,23 +45,43 @@ var (
 	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
 )
 
-// A link frames one connection. One goroutine may read while another writes.
+// A link frames one connection. One goroutine may read while any others write.
 type link struct {
-	conn          net.Conn
-	reader        *bufio.Reader
-	in, out       []byte
-	inSum, outSum uint32
-	heard         atomic.Bool // A frame has arrived since the watch last looked.
+	conn     net.Conn
+	reader   *bufio.Reader
+	patience time.Duration // Of the read that is under way.
+	in       []byte
+	inSum    uint32
+	heard    atomic.Bool // Bytes have been read since keepAlive last looked.
+
+	writing sync.Mutex
+	out     []byte
+	outSum  uint32
 }
 
-func newLink(conn net.Conn) *link { return &link{conn: conn, reader: bufio.NewReader(conn)} }
+func newLink(conn net.Conn) *link {
+	l := &link{conn: conn}
+	l.reader = bufio.NewReader(l)
+	return l
+}
+
+// Read times silence and not whole frames, which a slow network may take long over.
+func (l *link) Read(p []byte) (int, error) {
+	if err := l.conn.SetReadDeadline(time.Now().Add(l.patience)); err != nil {
+		return 0, err
+	}
+	defer l.heard.Store(true)
+	return l.conn.Read(p)
+}
 
 func (l *link) write(k kind, payload []byte) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
 	l.out = append(l.out[:0], 0, 0, 0, 0, byte(k))
 	l.out = append(binary.BigEndian.AppendUint32(l.out, uint32(len(payload))), payload...)
 	l.outSum = crc32.Update(l.outSum, castagnoli, l.out[4:])
 	binary.BigEndian.PutUint32(l.out, l.outSum)
-	if err := l.conn.SetWriteDeadline(time.Now().Add(patience)); err != nil {
+	if err := l.conn.SetWriteDeadline(time.Now().Add(DiskPatience)); err != nil {
 		return err
 	}
 	_, err := l.conn.Write(l.out)
@@ -70,10 +91,8 @@ func (l *link) write(k kind, payload []byte) error {
 func (l *link) sayWait() error { return l.write(kindWait, nil) }
 
 // read returns the next frame. The payload lasts until the next call.
-func (l *link) read() (kind, []byte, error) {
-	if err := l.conn.SetReadDeadline(time.Now().Add(patience)); err != nil {
-		return 0, nil, err
-	}
+func (l *link) read(patience time.Duration) (kind, []byte, error) {
+	l.patience = patience
 	var header [headerBytes]byte
 	if err := l.fill(header[:]); err != nil {
 		return 0, nil, err
@@ -93,7 +112,6 @@ func (l *link) read() (kind, []byte, error) {
 	if l.inSum != binary.BigEndian.Uint32(header[:]) {
 		return 0, nil, errChecksum
 	}
-	l.heard.Store(true)
 	return kind(header[4]), payload, nil
 }
 

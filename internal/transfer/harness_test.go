@@ -28,7 +28,6 @@ type peer struct {
 	id     ranges.NodeID
 	engine storage.Engine
 	room   atomic.Int64
-	lapses atomic.Uint64 // How often it has lost contact with the other end.
 
 	// On the loop, which is a lock.
 	loop      sync.Mutex
@@ -246,8 +245,6 @@ func (p *peer) Install(o wire.Offer, home storage.Home, _ []storage.Record) erro
 	return nil
 }
 
-func (p *peer) Contact(wire.Offer) (wire.Epoch, bool) { return wire.Epoch(1 + p.lapses.Load()), true }
-
 func (p *peer) Release(o wire.Offer) {
 	if !p.admitted[o.Desc.ID] {
 		p.t.Errorf("%v ended without being admitted", o.Desc.ID)
@@ -271,6 +268,14 @@ func (p *peer) holds(id ranges.RangeID, want pattern) {
 	if home.Range != id || !slices.EqualFunc(flatten(p.engine.View(home.Space, ranges.Span{})), flatten(want), bytes.Equal) {
 		p.t.Errorf("%v did not arrive as it was sent", id)
 	}
+}
+
+func (p *peer) awaitsNothing() {
+	p.do(func() {
+		if len(p.admitted) > 0 {
+			p.t.Errorf("%v still waits for a snapshot", p.id)
+		}
+	})
 }
 
 func (p *peer) holdsNothing() {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"time"
 
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/storage"
@@ -37,7 +38,7 @@ func (t *Transfers) Serve(from ranges.NodeID, conn net.Conn) {
 	defer stop()
 	l := newLink(conn)
 	for {
-		k, payload, err := l.read()
+		k, payload, err := l.read(2 * idleLife)
 		if err != nil || k != kindOffer {
 			return
 		}
@@ -74,14 +75,35 @@ func (t *Transfers) receive(from ranges.NodeID, l *link, payload []byte) error {
 
 	slot := t.slots.request(o.Priority, o.Bytes)
 	defer t.slots.release(slot)
-	if err := await(t.ctx, slot.granted, l.sayWait); err != nil {
+	if _, err := await(t.ctx, slot.granted, l.sayWait); err != nil {
 		return err
 	}
 	defer t.reservedBytes.Add(-o.Bytes)
 	if t.reservedBytes.Add(o.Bytes) > t.cfg.Room() {
 		return errDiskFull
 	}
+	defer t.keepAlive(l)()
 	return t.admitAndInstall(l, o)
+}
+
+// keepAlive says "wait" until it is stopped, or nothing has been read for DiskPatience.
+func (t *Transfers) keepAlive(l *link) (stop func()) {
+	stopped, done, readAt := make(chan struct{}), make(chan struct{}), time.Now()
+	go func() {
+		defer close(done)
+		_, _ = await(t.ctx, stopped, func() error { // The reader will find a broken connection too.
+			if l.heard.Swap(false) {
+				readAt = time.Now()
+			} else if time.Since(readAt) > DiskPatience {
+				return nil
+			}
+			return l.sayWait()
+		})
+	}()
+	return func() {
+		close(stopped)
+		<-done
+	}
 }
 
 func (t *Transfers) admitAndInstall(l *link, o wire.Offer) error {
@@ -124,9 +146,7 @@ func (t *Transfers) download(l *link, o wire.Offer) (storage.Home, []storage.Rec
 	}
 	in := t.startInflow(l, o.Priority)
 	stage := t.cfg.Engine.Stage(o.Desc.ID)
-	stopWatching := t.watch(l, o)
 	records, err := t.fill(stage, o, &snapshotReader{r: bufio.NewReader(in)})
-	stopWatching()
 	in.stop()
 	if err != nil {
 		stage.Abort()
@@ -166,7 +186,7 @@ type inflow struct {
 	rest   []byte
 	chunks int
 	ended  bool
-	stop   func() // Ends the granting, after which the caller may write again.
+	stop   func() // Ends the granting.
 }
 
 func (t *Transfers) startInflow(l *link, priority ranges.Priority) *inflow {
@@ -189,7 +209,7 @@ func (in *inflow) grant(ctx context.Context, priority ranges.Priority) (paid int
 		case <-ctx.Done():
 			return paid
 		}
-		if in.inbound.spend(ctx, chunkBytes, priority, in.link.sayWait) != nil {
+		if in.inbound.spend(ctx, chunkBytes, priority, func() error { return nil }) != nil {
 			return paid
 		}
 		paid++
@@ -204,7 +224,7 @@ func (in *inflow) Read(p []byte) (int, error) {
 		if in.ended {
 			return 0, io.EOF
 		}
-		k, payload, err := in.link.read()
+		k, payload, err := in.link.read(Patience)
 		switch {
 		case err != nil:
 			return 0, err

@@ -2,10 +2,14 @@ package transfer
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/internal/storage"
@@ -43,8 +47,13 @@ type sender struct {
 	offer    wire.Offer
 	to       *target
 	link     *link
-	answered bool // The receiver has said something about this offer.
 	reported time.Time
+	unwanted atomic.Bool
+
+	// What listen has heard on link. The rest may be read once heard is closed.
+	heard    chan kind
+	answered bool // The receiver has said something about this offer.
+	err      error
 }
 
 func (t *Transfers) send(o wire.Offer) error {
@@ -54,7 +63,7 @@ func (t *Transfers) send(o wire.Offer) error {
 	defer func() { t.releaseTarget(s.to, s.link) }()
 
 	signs := s.to.signsOfLife.Load()
-	if err := await(t.ctx, slot.granted, func() error {
+	if _, err := await(t.ctx, slot.granted, func() error {
 		// Waiting is progress only while the streams ahead are alive.
 		before := signs
 		if signs = s.to.signsOfLife.Load(); signs == before {
@@ -82,14 +91,47 @@ func (s *sender) sendOn(l *link) error {
 	s.link = l
 	stop := context.AfterFunc(s.ctx, func() { l.conn.Close() })
 	defer stop()
-	stopWatching := s.watch(l, s.offer)
+	s.heard = make(chan kind, windowChunks+2) // The accept, the grants and the answer.
+	go s.listen()
 	err := s.converse()
-	stopWatching()
 	if err != nil {
 		l.conn.Close()
+	}
+	for range s.heard { // Until listen has ended.
+	}
+	if err != nil {
 		s.link = nil
 	}
+	if errors.Is(err, net.ErrClosed) || errors.Is(err, io.ErrClosedPipe) {
+		return cmp.Or(s.err, err) // It was listen that closed it, and knows why.
+	}
 	return err
+}
+
+// listen reads the receiver's frames up to its answer, whatever the sender is doing.
+// It hangs up on silence or a refusal, which also ends a write that is stuck.
+func (s *sender) listen() {
+	defer close(s.heard)
+	for s.err = nil; s.err == nil; {
+		k, payload, err := s.link.read(Patience)
+		if s.err = err; err != nil {
+			break
+		}
+		s.answered = true
+		s.to.signsOfLife.Add(1)
+		switch {
+		case k == kindWait:
+		case k == kindRefused:
+			s.err = fmt.Errorf("refused: %s", payload)
+		case len(s.heard) == cap(s.heard):
+			s.err = unexpected(k)
+		default:
+			if s.heard <- k; k == kindInstalled || k == kindDeclined {
+				return
+			}
+		}
+	}
+	s.link.conn.Close()
 }
 
 func (s *sender) converse() error {
@@ -145,8 +187,10 @@ func (s *sender) stream() error {
 func (s *sender) Write(p []byte) (written int, err error) {
 	for written < len(p) {
 		chunk := p[written:min(written+chunkBytes, len(p))]
-		if err := s.takeGrant(); err != nil {
+		if k, err := s.hear(s.stayAlive); err != nil {
 			return written, err
+		} else if k != kindGrant {
+			return written, unexpected(k)
 		}
 		// Even the smallest snapshot costs syncs, so a short chunk pays in full.
 		if err := s.outbound.spend(s.ctx, chunkBytes, s.offer.Priority, s.stayAlive); err != nil {
@@ -161,23 +205,6 @@ func (s *sender) Write(p []byte) (written int, err error) {
 	return written, nil
 }
 
-func (s *sender) takeGrant() error {
-	for {
-		switch k, err := s.hear(); {
-		case err != nil:
-			return err
-		case k == kindGrant:
-			return nil
-		case k != kindWait:
-			return unexpected(k)
-		}
-		// With no grant there is nothing else to show that this end is alive.
-		if err := s.link.sayWait(); err != nil {
-			return err
-		}
-	}
-}
-
 func (s *sender) stayAlive() error {
 	s.to.signsOfLife.Add(1)
 	if err := s.reportProgress(); err != nil {
@@ -189,44 +216,39 @@ func (s *sender) stayAlive() error {
 // awaitAnswer returns false with no error if the receiver needs no snapshot.
 func (s *sender) awaitAnswer(hoped kind) (bool, error) {
 	for {
-		switch k, err := s.hear(); {
+		switch k, err := s.hear(s.reportProgress); {
 		case err != nil || k == kindDeclined:
 			return false, err
 		case k == hoped:
 			return true, nil
-		case k != kindWait && k != kindGrant:
+		case k != kindGrant:
 			return false, unexpected(k)
 		}
 	}
 }
 
-// hear returns the kind of the next frame, or the refusal that it holds.
-func (s *sender) hear() (kind, error) {
-	k, payload, err := s.link.read()
-	if err != nil {
+// hear returns the kind of the next frame that is not a "wait".
+func (s *sender) hear(meanwhile func() error) (kind, error) {
+	switch k, err := await(s.ctx, s.heard, meanwhile); {
+	case err != nil:
 		return 0, err
-	}
-	s.answered = true
-	s.to.signsOfLife.Add(1)
-	switch k {
-	case kindRefused:
-		return 0, fmt.Errorf("refused: %s", payload)
-	case kindInstalled, kindDeclined:
+	case k == 0:
+		return 0, cmp.Or(s.err, unexpected(k))
+	case k == kindGrant:
+		return k, s.reportProgress()
+	default:
 		return k, nil
 	}
-	return k, s.reportProgress()
 }
 
-// reportProgress tells the store now and then that the transfer is alive.
+// reportProgress tells the store now and then that the transfer is alive. It does
+// not wait for the loop, or a busy one would make the stream fall silent.
 func (s *sender) reportProgress() error {
-	if time.Since(s.reported) < keepAlive/2 {
-		return nil
+	if time.Since(s.reported) >= KeepAlive {
+		s.reported = time.Now()
+		s.cfg.Do(func(st Store) { s.unwanted.Store(!st.SnapshotProgress(s.offer)) })
 	}
-	s.reported = time.Now()
-	var wanted bool
-	if err := s.onLoop(func(st Store) { wanted = st.SnapshotProgress(s.offer) }); err != nil {
-		return err
-	} else if !wanted {
+	if s.unwanted.Load() {
 		return ErrUnwanted
 	}
 	return nil

@@ -9,8 +9,8 @@ import (
 	"github.com/drover-kv/drover/internal/ranges"
 )
 
-// idleLife is how long a connection waits for another offer. It is well under
-// the receiver's patience.
+// idleLife is how long a connection waits for another offer. The receiver
+// keeps it for twice as long.
 const idleLife = 5 * time.Second
 
 // A target is a node that offers are being made to.
@@ -62,7 +62,7 @@ func (t *Transfers) takeIdle(to *target) *link {
 }
 
 func (t *Transfers) dial(node ranges.NodeID) (*link, error) {
-	ctx, cancel := context.WithTimeout(t.ctx, patience)
+	ctx, cancel := context.WithTimeout(t.ctx, Patience)
 	defer cancel()
 	conn, err := t.cfg.Dial(ctx, node)
 	if err != nil {

@@ -11,9 +11,8 @@
 //	chunk…, end            ⇄     grant…
 //	                       ←     installed, declined or refused
 //
-// No transfer has a deadline. An end that is held up by a queue or a budget says
-// "wait" every second, and only silence ends a transfer: a long one, or a short
-// one from a node that has stopped answering beats as well.
+// No transfer has a deadline, and one rule ends a dead one: each end hangs up once
+// it has heard nothing for Patience. An end that is merely held up says "wait".
 package transfer
 
 import (
@@ -33,8 +32,17 @@ import (
 )
 
 const (
-	keepAlive = time.Second
-	patience  = 15 * time.Second // For one frame to be sent or to arrive.
+	// Patience is how long either end bears silence. A machine that loses its power or
+	// its network closes no connection, and until the transfer ends its receiver applies
+	// nothing and takes no other snapshot, while a majority may need it.
+	Patience = 1500 * time.Millisecond
+
+	// KeepAlive is how often an end says "wait". A sender does not say it while it waits
+	// for its own disk, since another replica may have one that works.
+	KeepAlive = 250 * time.Millisecond
+
+	// DiskPatience is how long a receiver says it while it waits for its own disk.
+	DiskPatience = 15 * time.Second
 )
 
 // ErrClosed ends the transfers that are under way at Close.
@@ -49,8 +57,6 @@ type Store interface {
 	Admit(o wire.Offer) error
 	Install(o wire.Offer, home storage.Home, records []storage.Record) error
 	Release(o wire.Offer)
-
-	Contact(o wire.Offer) (epoch wire.Epoch, there bool)
 }
 
 // Config connects transfers to the rest of a node.
@@ -195,24 +201,24 @@ func (t *Transfers) onLoop(f func(Store)) error {
 	}
 }
 
-// await waits for ready, and calls meanwhile every second until then.
-func await(ctx context.Context, ready <-chan struct{}, meanwhile func() error) error {
+// await waits for a value from ready, and calls meanwhile every KeepAlive until then.
+func await[T any](ctx context.Context, ready <-chan T, meanwhile func() error) (got T, err error) {
 	select {
-	case <-ready:
-		return nil
+	case got = <-ready:
+		return got, nil
 	default:
 	}
-	ticker := time.NewTicker(keepAlive)
+	ticker := time.NewTicker(KeepAlive)
 	defer ticker.Stop()
 	for {
 		select {
-		case <-ready:
-			return nil
+		case got = <-ready:
+			return got, nil
 		case <-ctx.Done():
-			return ErrClosed
+			return got, ErrClosed
 		case <-ticker.C:
 			if err := meanwhile(); err != nil {
-				return err
+				return got, err
 			}
 		}
 	}

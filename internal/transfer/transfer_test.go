@@ -14,6 +14,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/storage"
+	"github.com/drover-kv/drover/internal/storage/memengine"
 	"github.com/drover-kv/drover/internal/transfer/pace"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -155,7 +156,7 @@ func TestOnlySilenceEndsATransfer(t *testing.T) {
 			}
 			succeeds(t, sends...)
 			for _, s := range sends {
-				if s.longest > 3*keepAlive {
+				if s.longest > 3*KeepAlive {
 					t.Errorf("the store heard of no progress for %v", s.longest)
 				}
 			}
@@ -177,29 +178,88 @@ func TestOnlySilenceEndsATransfer(t *testing.T) {
 		if err := <-from.offer(2, 2, megabytes(4), ranges.Balance).ended; !errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, io.ErrUnexpectedEOF) {
 			t.Error(err)
 		}
-		between(t, start, patience, patience+time.Second)
+		between(t, start, Patience, Patience+time.Second)
 		to.holdsNothing()
 	})
 }
 
-func TestSilenceOfALostNodeEndsATransferSoon(t *testing.T) {
-	for _, atSender := range []bool{true, false} {
+// A cut may be one way only, and swallows the other end's hanging up too.
+func TestEitherEndGivesUpOnSilenceByItself(t *testing.T) {
+	for _, toReceiver := range []bool{true, false} {
 		scenario(t, func(t *testing.T, n *network, from, to *peer) {
-			n.tamper = func(toReceiver bool, offset int, b []byte) []byte {
-				if toReceiver && offset > 1<<20 {
+			var silent atomic.Bool
+			n.tamper = func(direction bool, _ int, b []byte) []byte {
+				if silent.Load() && direction == toReceiver {
 					return nil
 				}
 				return b
 			}
-			s := from.offer(2, 2, megabytes(4), ranges.Balance)
+			to.SetRate(1 << 20)
+			s := from.offer(2, 2, megabytes(40), ranges.Balance)
 			time.Sleep(3 * time.Second)
+			silent.Store(true)
 			lost := time.Now()
-			map[bool]*peer{true: from, false: to}[atSender].lapses.Add(1)
-			if err := <-s.ended; err == nil || time.Since(lost) > 2*watchPeriod {
-				t.Errorf("ended %v after the loss, with %v", time.Since(lost), err)
-			}
+			fails(t, s, "timeout")
+			between(t, lost, Patience-KeepAlive, Patience)
+			synctest.Wait()
+			to.awaitsNothing()
 		})
 	}
+}
+
+// A stuck is a view whose disk stops.
+type stuck struct{ pattern }
+
+func (stuck) Scan(func(key, value []byte) bool) error {
+	time.Sleep(time.Minute)
+	return nil
+}
+
+func TestASenderStuckOnItsDiskLosesItsPlace(t *testing.T) {
+	scenario(t, func(t *testing.T, _ *network, from, to *peer) {
+		s := from.start(newOffer(2, 1, 2, 0, ranges.Repair), func() storage.View { return stuck{} })
+		time.Sleep(Patience + KeepAlive)
+		to.awaitsNothing()
+		fails(t, s, "snapshot to n2")
+		to.holdsNothing()
+	})
+}
+
+// A slowDisk takes long over the first pair of a snapshot, and again over its commit.
+type slowDisk struct {
+	storage.Engine
+	takes time.Duration
+}
+
+type slowStage struct {
+	storage.Stage
+	add, commit time.Duration
+}
+
+func (d slowDisk) Stage(id ranges.RangeID) storage.Stage {
+	return &slowStage{d.Engine.Stage(id), d.takes, d.takes}
+}
+
+func (s *slowStage) Add(key, value []byte) error {
+	time.Sleep(s.add)
+	s.add = 0
+	return s.Stage.Add(key, value)
+}
+
+func (s *slowStage) Commit(records []storage.Record) (storage.Home, error) {
+	time.Sleep(s.commit)
+	return s.Stage.Commit(records)
+}
+
+func TestAReceiversDiskMayBeSlowButNotStuck(t *testing.T) {
+	scenario(t, func(t *testing.T, n *network, from, _ *peer) {
+		n.peers[3] = newPeer(t, 3, slowDisk{memengine.New(), DiskPatience - time.Second}, nil)
+		n.peers[4] = newPeer(t, 4, slowDisk{memengine.New(), time.Minute}, nil)
+		succeeds(t, from.offer(2, 3, megabytes(4), ranges.Balance))
+		start := time.Now()
+		fails(t, from.offer(3, 4, megabytes(4), ranges.Balance), "timeout")
+		between(t, start, DiskPatience, DiskPatience+2*Patience)
+	})
 }
 
 func TestRepairOvertakesASlowRebalance(t *testing.T) {
@@ -226,7 +286,7 @@ func TestRepairOvertakesASlowRebalance(t *testing.T) {
 		for _, s := range balancing {
 			fails(t, s, ErrUnwanted.Error())
 		}
-		between(t, start, 0, 2*keepAlive)
+		between(t, start, 0, 2*time.Second)
 	})
 }
 

@@ -67,7 +67,6 @@ func messages() []Message {
 	return []Message{
 		{Kind: KindSeek, Range: 9, From: 1, To: 2, Extra: filled[Extra]()},
 		{Kind: KindAbsent, Range: 9, From: 1, To: 2},
-		{Kind: KindHungUp, Range: 9, From: 1, To: 2},
 		{Kind: KindRemoved, Range: 9, From: 1, To: 2, Desc: testDesc},
 		{Kind: KindBeat, Beat: new(filled[Beat]())},
 		{Kind: KindForward, Forward: &forward},

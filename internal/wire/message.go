@@ -26,10 +26,6 @@ const (
 	KindBeat    // Carries Beat.
 	KindForward // Carries Forward, with a Request.
 	KindAnswer  // Carries Forward, with a Response.
-
-	// KindHungUp, again between replicas, says that the sender has given up on
-	// a snapshot that was passing between them.
-	KindHungUp
 )
 
 // A Message goes from one node to another. The connection vouches for both
