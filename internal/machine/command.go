@@ -82,9 +82,6 @@ func (c Writes) All() iter.Seq[Write] {
 	}
 }
 
-// NeedsValues reports, without decoding it, whether data has conditional writes.
-func NeedsValues(data []byte) bool { return len(data) > 0 && data[0] == kindConditionalWrites }
-
 // A Split cuts the range at Keys.
 type Split struct {
 	Generation ranges.Generation

@@ -4,6 +4,7 @@ import (
 	"math"
 	"reflect"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,6 +63,47 @@ func TestIdleSessionsAreForgotten(t *testing.T) {
 	}
 	if n, life := len(s.sessions), int(sessionLife.Seconds()); n < life || n > 2*life {
 		t.Fatalf("%d sessions after one a second, with a life of %d s", n, life)
+	}
+}
+
+func TestSessionsAreBounded(t *testing.T) {
+	s, values := newState(), Values{"n": {}}
+	for id := range wire.SessionID(maxSessions) {
+		s.remember(id+1, outcome{seq: 1})
+	}
+	if got := write(s, values, 0, incr(maxSessions+1, 1)); got.Code != wire.Overloaded || values["n"].Found {
+		t.Errorf("one session too many got %+v", got)
+	}
+	if got := write(s, values, 0, incr(1, 2)); got.Number != 1 {
+		t.Errorf("a known session got %+v", got)
+	}
+	if got := write(s, values, 2*sessionLife, incr(maxSessions+1, 1)); got.Number != 2 {
+		t.Errorf("once the others were forgotten, a new session got %+v", got)
+	}
+}
+
+func TestAValueCutShortIsJudgedAsTheWhole(t *testing.T) {
+	least, long := strconv.Itoa(math.MinInt64), strings.Repeat("x", 100)
+	requests := []*wire.Request{
+		{Op: wire.CompareAndSet, Expected: []byte(long)},
+		{Op: wire.CompareAndSet, Expected: []byte(long[:50])},
+		{Op: wire.Increment, Delta: 1},
+		{Op: wire.PutIfAbsent},
+	}
+	for _, old := range []string{"", least, least + "0", long[:50], long, long + "x", long + long} {
+		for from := range requests {
+			var needs Needs
+			data := EncodeWrites(0, requests[from:])
+			needs.Add(data)
+			values, _ := needs.Fetch(func(_, buf []byte) ([]byte, bool, error) { return append(buf, old...), true, nil })
+			writes, _ := DecodeWrites(data)
+			for w := range writes.All() {
+				_, want := evaluate(&w, Value{Bytes: []byte(old), Found: true})
+				if _, got := evaluate(&w, values[""]); got != want {
+					t.Errorf("%+v on %q got %+v, want %+v", w, old, got, want)
+				}
+			}
+		}
 	}
 }
 

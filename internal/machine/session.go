@@ -16,6 +16,11 @@ import (
 // can arrive once it is forgotten.
 const sessionLife = 2 * wire.RetryWindow
 
+// maxSessions bounds what a range remembers, which a snapshot must carry in memory.
+// A new session beyond it is refused when its write is applied, and no sooner: only
+// entries move the clock by which old sessions are forgotten.
+const maxSessions = 1 << 20
+
 // A Result is what a write's client is told.
 type Result struct {
 	Code   wire.Code

@@ -8,16 +8,6 @@ import (
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-// A Value is what a key holds, if anything.
-type Value struct {
-	Bytes []byte
-	Found bool
-}
-
-// Values are the current values of the keys that conditional writes are about to
-// test. Applying writes keeps them current.
-type Values map[string]Value
-
 // Write applies c's writes in order, and passes each one's result to report.
 // The values must include the key of every conditional write.
 func (s *State) Write(c Writes, values Values, b *storage.Batch, report func(Result)) {
@@ -31,11 +21,13 @@ func (s *State) writeOnce(w *Write, values Values, b *storage.Batch) Result {
 	if !s.Desc.Span.Contains(w.Key) {
 		return Result{Code: wire.WrongRange} // A split overtook it.
 	}
-	switch last := s.sessions[w.ID.Session]; {
+	switch last, known := s.sessions[w.ID.Session]; {
 	case w.ID.Seq == last.seq:
 		return last.Result
 	case w.ID.Seq < last.seq:
 		return Result{Code: wire.Unknown} // Its client has moved on.
+	case !known && len(s.sessions) >= maxSessions:
+		return Result{Code: wire.Overloaded}
 	}
 
 	old, watched := values[string(w.Key)]

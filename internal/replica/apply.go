@@ -51,41 +51,28 @@ func (r *Replica) apply() {
 		r.due(r.node.Now().Add(5 * time.Millisecond))
 		return
 	}
-	var keys [][]byte
+	var needs machine.Needs
 	for _, e := range a.entries {
-		if e.GetType() == raftpb.EntryNormal && machine.NeedsValues(e.Data) {
-			writes, _ := machine.DecodeWrites(e.Data)
-			for w := range writes.All() {
-				if w.Op.Conditional() {
-					keys = append(keys, w.Key)
-				}
-			}
+		if e.GetType() == raftpb.EntryNormal {
+			needs.Add(e.Data)
 		}
 	}
-	if keys == nil {
+	if needs == nil {
 		r.applyEntries(len(a.entries), nil)
 	} else {
-		r.fetchAndApply(len(a.entries), keys)
+		r.fetchAndApply(len(a.entries), needs)
 	}
 }
 
 // fetchAndApply reads what conditional writes will test. That may take the disk,
 // so this range waits for it and the node does not. Nothing else writes its keys.
-func (r *Replica) fetchAndApply(n int, keys [][]byte) {
+func (r *Replica) fetchAndApply(n int, needs machine.Needs) {
 	r.applying.fetching = true
-	values, engine, space := make(machine.Values, len(keys)), r.node.Engine, r.state.Home.Space
-	r.node.Read(func() error {
-		for _, key := range keys {
-			if _, have := values[string(key)]; have {
-				continue
-			}
-			value, found, err := engine.Get(space, key, nil)
-			if err != nil {
-				return err
-			}
-			values[string(key)] = machine.Value{Bytes: value, Found: found}
-		}
-		return nil
+	engine, space := r.node.Engine, r.state.Home.Space
+	var values machine.Values
+	r.node.Read(func() (err error) {
+		values, err = needs.Fetch(func(key, buf []byte) ([]byte, bool, error) { return engine.Get(space, key, buf) })
+		return err
 	}, func() {
 		r.handleReady() // Raft may have stepped down since the last Advance.
 		r.applying.fetching = false

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"testing"
 	"time"
 
@@ -30,11 +31,12 @@ type lone struct {
 	now       clock.Time
 	jobs      []func()
 	readBytes int
+	afterWork func() // Between a job and the news of it.
 }
 
 func newLone(t *testing.T) *lone {
 	log, err := raftlog.Open(memfs.New(), raftlog.Options{})
-	l := &lone{Engine: memengine.New(), t: t, log: log, now: clock.Time(time.Hour)}
+	l := &lone{Engine: memengine.New(), t: t, log: log, now: clock.Time(time.Hour), afterWork: func() {}}
 	l.must(err)
 	l.must(Found(l, ranges.Founding(ranges.FirstRange, 1)))
 	return l
@@ -51,7 +53,7 @@ func (*lone) Notify(replica.Event)               {}
 func (*lone) Send(ranges.NodeID, []wire.Message) {}
 
 func (l *lone) Run(_ Job, work func() error, done func()) {
-	l.jobs = append(l.jobs, func() { l.must(work()); done() })
+	l.jobs = append(l.jobs, func() { l.must(work()); l.afterWork(); done() })
 }
 
 func (l *lone) Get(space storage.Space, key, buf []byte) ([]byte, bool, error) {
@@ -150,6 +152,41 @@ func TestWaitingReadsAreFetchedAFewAtATime(t *testing.T) {
 	if answeredBytes != reads*len(put.Value) || heldBytes > most {
 		t.Errorf("answered %d MiB, and held %d MiB at once", answeredBytes>>20, heldBytes>>20)
 	}
+}
+
+// A conditional write is small too, and tests a value of any size.
+func TestConditionalWritesDoNotHoldTheValuesThatTheyTest(t *testing.T) {
+	const keys, most = 64, 8 << 20
+	l := newLone(t)
+	s, err := l.open()
+	l.must(err)
+	l.run(s, time.Second)
+	answers := map[wire.Code]int{}
+	submit := func(op wire.Op, key byte, value []byte, reply func()) {
+		id := wire.WriteID{Session: wire.SessionID(op)<<8 + wire.SessionID(key), Seq: 1}
+		req := &wire.Request{Op: op, Range: ranges.FirstRange, Key: []byte{key}, Value: value, ID: id, Deadline: clock.Never}
+		s.Submit(req, func(resp wire.Response) { answers[resp.Code]++; reply() })
+	}
+	for key := range byte(keys) {
+		submit(wire.Put, key, make([]byte, wire.MaxValueBytes), func() {})
+		l.run(s, 10*time.Millisecond)
+	}
+	before, during := liveBytes(), int64(0)
+	for key := range byte(keys) {
+		submit(wire.PutIfAbsent, key, nil, func() {})
+	}
+	l.afterWork = func() { during = max(during, liveBytes()) }
+	l.run(s, 10*time.Millisecond)
+	if answers[wire.No] != keys || during-before > most {
+		t.Errorf("answered %v, and held %d MiB", answers, (during-before)>>20)
+	}
+}
+
+func liveBytes() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
 }
 
 func TestAPartWithoutDataWaitsOnlyForASplitThatMayCome(t *testing.T) {
