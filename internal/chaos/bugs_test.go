@@ -83,7 +83,9 @@ func TestDeliberateBugs(t *testing.T) {
 				Seed: 1, For: 2 * time.Minute, Faults: strings.Split(b.faults, ","), Binary: b.build(t), Dir: t.TempDir(),
 			})
 			check(t, err)
-			i := slices.IndexFunc(result.Violations, func(v Violation) bool { return slices.Contains(b.breaks, v.Promise) })
+			i := slices.IndexFunc(result.Violations, func(v Violation) bool {
+				return slices.Contains(b.breaks, v.Promise) && !strings.Contains(v.Detail, "UNDECIDED") // That catches nothing.
+			})
 			if i < 0 {
 				t.Fatalf("survived:\n%v", result)
 			}

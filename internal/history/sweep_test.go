@@ -148,3 +148,11 @@ func TestAFileHoldsWhatWasAdded(t *testing.T) {
 		t.Errorf("got %v, %v", got, err)
 	}
 }
+
+func TestAPoolCoversAllThatWentIntoIt(t *testing.T) {
+	x := register{true, "x"}
+	got := pool([]world{{x, []effect{1, 1, 3}}, {doubts: []effect{2}}, {x, []effect{0, 1, 3, 3, 4}}})
+	if want := []world{{x, []effect{0, 1, 1, 3, 3, 4}}, {doubts: []effect{2}}}; !slices.EqualFunc(got, want, world.equal) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
