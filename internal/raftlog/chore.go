@@ -48,12 +48,17 @@ func (l *Log) Chore() *Chore {
 		return nil
 	}
 	c := &Chore{fs: l.fs, markFile: l.markFile}
-	// Segments are freed in bursts, so more than one is worth keeping.
+	// Segments are freed in bursts, as storage flushes, and all will be needed again
+	// before the next. One that is deleted instead is written twice, and its discard
+	// stalls the disk. See journal/disk-tail.md.
 	size := l.spareBytes()
-	room := int(l.opts.RetentionBytes/(2*size+1)) + 2 - len(l.spares)
+	room := max(l.opts.RetentionBytes/2, l.opts.LimitBytes/4) + 2*size
+	for _, f := range l.spares {
+		room -= f.size
+	}
 	for _, f := range l.retired {
-		if len(c.spares) < room && f.size >= size-size/4 && f.size <= 2*l.opts.SegmentBytes+pageBytes {
-			c.spares = append(c.spares, f)
+		if room > 0 && f.size >= size-size/4 && f.size <= 2*l.opts.SegmentBytes+pageBytes {
+			c.spares, room = append(c.spares, f), room-f.size
 		} else {
 			c.surplus = append(c.surplus, f)
 		}

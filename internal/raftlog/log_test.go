@@ -114,6 +114,16 @@ func TestASteadyLogOnlyRecycles(t *testing.T) {
 	churn(t, l, 1000, everything)
 }
 
+func TestALogThatIsFreedInBurstsOnlyRecycles(t *testing.T) {
+	fs, opts := memfs.New(), small
+	opts.LimitBytes = 2 << 20
+	l := open(t, fs, opts)
+	atEachFlush := func(g *raftlog.Group, _ bool) ranges.Index { return g.Last() / 300 * 300 }
+	churn(t, l, 1000, atEachFlush)
+	fs.SetHook(failing(memfs.Create, errors.New("what one flush frees lasts until the next")))
+	churn(t, l, 1000, atEachFlush)
+}
+
 func TestAnIdleLogTakesLittleRoom(t *testing.T) {
 	l := open(t, memfs.New(), raftlog.Options{})
 	if churn(t, l, 10, everything); l.DiskBytes() > 16<<10 {
