@@ -33,6 +33,12 @@ const (
 	// A range that was swapped for its load stays for this long.
 	loadRest = 30 * time.Second
 
+	// Every node is told of every change of leader, and hot spots never stop moving.
+	// So that what a node hears does not grow with the cluster, swaps for load are
+	// this far apart in the long run, and the busiest nodes have them first.
+	loadSwapGap   = 200 * time.Millisecond
+	loadSwapBurst = 256
+
 	// After this many searches in vain, a node bears its load until that grows.
 	// Otherwise one with a very hot range would chase every flicker for ever.
 	maxFruitless = 5
@@ -80,9 +86,10 @@ func (p *Planner) exchange() {
 	if p.swamped || p.spreading.active || p.promised+p.queues[repairing].Len()+p.queues[draining].Len() > 0 {
 		return
 	}
-	for _, n := range nodes {
-		due := p.weighing || n.bytesOffSince|n.loadOffSince != 0
-		if due && p.now >= n.nextExchange && !p.tired() && !p.relieve(n, nodes, meanLoad) {
+	due := p.where(func(n *node) bool { return n.welcomes() && (p.weighing || n.bytesOffSince|n.loadOffSince != 0) })
+	slices.SortStableFunc(due, func(a, b *node) int { return cmp.Compare(b.planned.load, a.planned.load) })
+	for _, n := range due {
+		if p.now >= n.nextExchange && !p.tired() && !p.relieve(n, nodes, meanLoad) {
 			n.nextExchange = p.now.Add(searchPause)
 		}
 	}
@@ -116,6 +123,9 @@ func (p *Planner) relieve(n *node, nodes []*node, meanLoad float64) bool {
 	}) {
 		p.weighing = true
 		return true
+	}
+	if p.now < p.nextLoadSwap {
+		return false
 	}
 	load := trade{
 		reason: "evening out load", leaders: true, least: meanLoad / 500, forLoad: true,
@@ -200,6 +210,7 @@ func (p *Planner) swap(h hop, t trade) bool {
 	}
 	if t.forLoad {
 		heavy.restUntil = p.now.Add(loadRest)
+		p.nextLoadSwap = max(p.nextLoadSwap, p.now.Add(-loadSwapBurst*loadSwapGap)).Add(loadSwapGap)
 	}
 	if t.leaders {
 		p.orderTransfer(heavy, h.to, t.reason)

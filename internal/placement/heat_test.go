@@ -144,3 +144,16 @@ func TestMovingHotSpotsCauseNoMoves(t *testing.T) {
 }
 
 func (m *model) reseed(seed uint64) { m.rng = rand.New(rand.NewPCG(seed, 2)) }
+
+// Every node hears of each of them, however large the cluster is.
+func TestChangesOfLeaderForLoadAreRationed(t *testing.T) {
+	const d = 2 * time.Minute
+	m := even(t, 100, 10_000, 1<<20)
+	h := m.heat(500_000, 2_000_000, 160, 2, 20*time.Second, 100, 1100, 2100, 3100, 4100, 5100, 6100, 7100)
+	for range d / tick {
+		h.step()
+	}
+	if most := 2 * (loadSwapBurst + int(d/loadSwapGap)); m.transfers == 0 || m.transfers > most {
+		t.Errorf("%d changes of leader, of at most %d", m.transfers, most)
+	}
+}

@@ -28,6 +28,8 @@ type model struct {
 	trouble float64 // The chance that an order is lost or refused, or a move abandoned.
 	frozen  bool    // Moves begin but do not advance.
 
+	reported func(*ranges.Report) // If not nil, it sees what the planner is told.
+
 	moves, transfers int
 	history          []Order
 	planning         time.Duration
@@ -126,6 +128,9 @@ func (m *model) report(r *ranges.Report) {
 	start := time.Now()
 	m.SetRange(m.now, *r)
 	m.planning += time.Since(start)
+	if m.reported != nil {
+		m.reported(r)
+	}
 }
 
 // replacePlanner starts a planner that knows only what it is told afresh.

@@ -50,6 +50,7 @@ type Planner struct {
 	rangeBytes           float64 // The largest range has at least this many.
 	weighing             bool    // Swaps for bytes are under way.
 	lastJoin, lastSilent clock.Time
+	nextLoadSwap         clock.Time
 	spreading, handing   campaign // Of replicas, and of leaders.
 
 	running, promised, transfers int
