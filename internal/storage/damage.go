@@ -46,19 +46,26 @@ func (db *DB) noteDamage(err error) error {
 // checkBlobsExist does for files of separated values what Pebble does only for
 // tables. Its first read from a missing one would panic.
 func (db *DB) checkBlobsExist() error {
-	before := db.pebble.DebugCurrentVersion()
+	// Compactions have begun, and Pebble takes a version apart once it is replaced.
+	// Only an iterator holds one, with its files, and it does not say which.
+	version := db.pebble.DebugCurrentVersion()
+	hold, err := db.pebble.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	if db.pebble.DebugCurrentVersion() != version {
+		return errors.Join(hold.Close(), db.checkBlobsExist())
+	}
 	present := map[uint64]bool{}
 	for _, object := range db.pebble.ObjProvider().List() {
 		present[uint64(object.DiskFileNum)] = true
 	}
-	after := db.pebble.DebugCurrentVersion() // A compaction may have ended meanwhile.
-	for blob := range before.BlobFiles.All() {
-		file := blob.Physical.FileNum
-		if live, _ := after.BlobFiles.Lookup(blob.FileID); live == file && !present[uint64(file)] {
-			return fmt.Errorf("%w: %v.blob is missing", pebble.ErrCorruption, file)
+	for blob := range version.BlobFiles.All() {
+		if file := blob.Physical.FileNum; !present[uint64(file)] {
+			return closeIter(hold, fmt.Errorf("%w: %v.blob is missing", pebble.ErrCorruption, file))
 		}
 	}
-	return nil
+	return hold.Close()
 }
 
 // Open looks for the damage that Pebble would overlook or panic at.
