@@ -62,3 +62,29 @@ func BenchmarkOpen(b *testing.B) {
 		must(b, open(b, dir, raftlog.Options{}).Close())
 	}
 }
+
+// BenchmarkCatchUp reads, from the page cache, what a node missed of 1,000 groups, and
+// reports how little of that is left on the loop when another goroutine does the Fetch.
+func BenchmarkCatchUp(b *testing.B) {
+	const groups, missed = 1000, 100
+	l := open(b, raftlog.Dir(b.TempDir()), raftlog.Options{})
+	defer l.Close()
+	for range missed {
+		for id := range ranges.RangeID(groups) {
+			add(l.Group(id), 1000)
+			l.Group(id).Evict(missed)
+		}
+		flush(b, l)
+	}
+	var onLoop time.Duration
+	for b.Loop() {
+		for id := range ranges.RangeID(groups) {
+			start := time.Now()
+			fetch := l.Group(id).Fetch(1, missed+1, 256<<10)
+			onLoop += time.Since(start)
+			_, err := fetch.Do()
+			must(b, err)
+		}
+	}
+	b.ReportMetric(float64(onLoop)/float64(b.N), "loop-ns/op")
+}

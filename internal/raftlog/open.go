@@ -214,7 +214,7 @@ func (r *recovery) settle() error {
 	// The last frame may be only in the page cache, and after a failed sync not
 	// even dirty there, so it is written again.
 	if len(r.unsure.bytes) > 0 {
-		s, _ := r.locate(r.unsure.start)
+		s := r.locate(r.unsure.start)
 		if err := writeSynced(s, r.unsure.bytes, int64(r.unsure.start-s.start)); err != nil {
 			return err
 		}

@@ -23,27 +23,105 @@ const (
 // least one entry. It requires Truncated < lo < hi <= Last+1. The slice is the
 // caller's; the entries are shared and must not be changed.
 func (g *Group) Entries(lo, hi ranges.Index, maxBytes uint64) ([]*raftpb.Entry, error) {
+	hi = g.fit(lo, hi, maxBytes)
+	entries := make([]*raftpb.Entry, 0, hi-lo)
+	if g.onDisk(lo) {
+		loaded, err := g.plan(lo, hi).Do()
+		if err != nil {
+			return nil, err
+		}
+		entries, lo = append(entries, loaded...), lo+ranges.Index(len(loaded))
+	}
+	for uncached := g.uncached(); lo < hi; lo++ {
+		if lo > uncached {
+			return append(entries, g.cached[lo-uncached-1:hi-uncached-1]...), nil
+		}
+		entries = append(entries, new(loadedEntry).fill(lo, g.log.unsyncedEntry(g.slot(lo).at), slices.Clone))
+	}
+	return entries, nil
+}
+
+// Fetch returns the reads that Entries would have to make, or nil if it needs none.
+func (g *Group) Fetch(lo, hi ranges.Index, maxBytes uint64) *Fetch {
+	if !g.onDisk(lo) {
+		return nil
+	}
+	return g.plan(lo, g.fit(lo, hi, maxBytes))
+}
+
+// fit returns where the entries from lo on must end to fit maxBytes.
+func (g *Group) fit(lo, hi ranges.Index, maxBytes uint64) ranges.Index {
 	if lo <= g.truncated || hi <= lo || hi > g.Last()+1 {
 		panic(fmt.Sprintf("raftlog: %v has (%d, %d] and cannot read [%d, %d)", g.id, g.truncated, g.Last(), lo, hi))
 	}
 	before := g.slot(lo - 1).total
-	n := max(1, sort.Search(int(hi-lo), func(i int) bool {
+	return lo + ranges.Index(max(1, sort.Search(int(hi-lo), func(i int) bool {
 		return uint64(g.slot(lo+ranges.Index(i)).total-before)+uint64(i+1)*protoOverheadBytes > maxBytes
-	}))
-	entries := make([]*raftpb.Entry, n)
-	uncached := g.uncached()
-	for rest := entries; len(rest) > 0; {
-		if lo > uncached {
-			copy(rest, g.cached[lo-uncached-1:])
-			break
+	})))
+}
+
+// onDisk reports whether entry i is there and nowhere else. Such entries come first.
+func (g *Group) onDisk(i ranges.Index) bool { return i <= g.uncached() && g.slot(i).at < g.log.synced }
+
+// A Fetch is where some consecutive entries lie on disk. Any goroutine may Do it.
+// That may fail, but gives nothing wrong, once the log is truncated through First.
+type Fetch struct {
+	First   ranges.Index
+	group   ranges.RangeID
+	salt    salt
+	extents []extent
+}
+
+// An extent is one entry's encoding. Only the segment's file and start may be used
+// off the loop, as they never change.
+type extent struct {
+	segment    *segment
+	start, end Position
+}
+
+func (g *Group) plan(lo, hi ranges.Index) *Fetch {
+	f := &Fetch{First: lo, group: g.id, salt: g.log.salt, extents: make([]extent, 0, hi-lo)}
+	for i := lo; i < hi && g.onDisk(i); i++ {
+		start, end := g.extent(i)
+		f.extents = append(f.extents, extent{g.log.locate(start), start, end})
+	}
+	return f
+}
+
+// Do reads the entries.
+func (f *Fetch) Do() ([]*raftpb.Entry, error) {
+	entries, loaded := make([]*raftpb.Entry, len(f.extents)), make([]loadedEntry, len(f.extents))
+	var buf []byte
+	var read extent // What buf holds.
+	for i, x := range f.extents {
+		index, seg := f.First+ranges.Index(i), x.segment
+		if x.end > read.end {
+			read = together(f.extents[i:])
+			buf = make([]byte, read.end-read.start)
+			// A file that was cut short leaves zeros, which fail the checksum.
+			if _, err := seg.ReadAt(buf, int64(read.start-seg.start)); err != nil && !errors.Is(err, io.EOF) {
+				return nil, fmt.Errorf("reading entry %d of %v: %w", index, f.group, err)
+			}
 		}
-		loaded, err := g.load(lo, rest[:min(len(rest), int(uncached-lo)+1)])
-		if err != nil {
-			return nil, fmt.Errorf("reading entry %d of %v: %w", lo, g.id, err)
+		e := encodedEntry(buf[x.start-read.start : x.end-read.start])
+		if !e.intact(f.salt, x.start) {
+			return nil, fmt.Errorf("%w: entry %d of %v has a bad checksum, at byte %d of %s", ErrDamaged, index, f.group, x.start-seg.start, seg.number.name())
 		}
-		lo, rest = lo+ranges.Index(loaded), rest[loaded:]
+		entries[i] = loaded[i].fill(index, e, slices.Clip)
 	}
 	return entries, nil
+}
+
+// together returns as many of the first extents as one read should take, as one.
+func together(extents []extent) extent {
+	all := extents[0]
+	for _, x := range extents[1:] {
+		if x.segment != all.segment || x.start > all.end+maxGapBytes {
+			break
+		}
+		all.end = x.end
+	}
+	return all
 }
 
 // A loadedEntry is an entry and all that it points to, in one allocation.
@@ -51,40 +129,6 @@ type loadedEntry struct {
 	entry       raftpb.Entry
 	index, term uint64
 	kind        raftpb.EntryType
-}
-
-// load fills the front of into with the entries from lo on that one read yields.
-func (g *Group) load(lo ranges.Index, into []*raftpb.Entry) (int, error) {
-	start, end := g.extent(lo)
-	if start >= g.log.synced {
-		into[0] = new(loadedEntry).fill(lo, g.log.unsyncedEntry(start), slices.Clone)
-		return 1, nil
-	}
-	seg, limit := g.log.locate(start)
-	n := 1
-	for ; n < len(into); n++ {
-		from, to := g.extent(lo + ranges.Index(n))
-		if from > end+maxGapBytes || to > limit {
-			break
-		}
-		end = to
-	}
-	buf := make([]byte, end-start)
-	// A file that was cut short leaves zeros, which fail the checksum.
-	if _, err := seg.ReadAt(buf, int64(start-seg.start)); err != nil && !errors.Is(err, io.EOF) {
-		return 0, err
-	}
-	loaded := make([]loadedEntry, n)
-	for i := range loaded {
-		index := lo + ranges.Index(i)
-		from, to := g.extent(index)
-		e := encodedEntry(buf[from-start : to-start])
-		if !e.intact(g.log.salt, from) {
-			return 0, fmt.Errorf("%w: bad checksum at byte %d of %s", ErrDamaged, from-seg.start, seg.number.name())
-		}
-		into[i] = loaded[i].fill(index, e, slices.Clip)
-	}
-	return n, nil
 }
 
 // fill decodes e, and passes its payload through own.
@@ -106,11 +150,7 @@ func (l *Log) unsyncedEntry(at Position) encodedEntry {
 	return readEntry(f.bytes[at-f.start:])
 }
 
-// locate returns the segment that holds at, and where its synced part ends.
-func (l *Log) locate(at Position) (*segment, Position) {
-	next := sort.Search(len(l.segments), func(i int) bool { return l.segments[i].start > at })
-	if next == len(l.segments) {
-		return l.head(), l.synced
-	}
-	return l.segments[next-1], min(l.synced, l.segments[next].start)
+// locate returns the segment that holds at.
+func (l *Log) locate(at Position) *segment {
+	return l.segments[sort.Search(len(l.segments), func(i int) bool { return l.segments[i].start > at })-1]
 }

@@ -40,6 +40,7 @@ type Node struct {
 	// Scratch space, so that replicas need not each keep their own.
 	requests []*wire.Request
 	answers  []answer
+	inReady  bool // Raft is gathering entries to apply, and cannot be put off.
 }
 
 // Settings are what an operator or the disk may change while a node runs.

@@ -43,6 +43,7 @@ type leadership struct {
 	proposals []proposal
 	clockedAt clock.Time // How far the range's clock has been advanced.
 
+	backlog  backlog
 	move     moveProgress
 	handover handover
 	split    *splitRequest

@@ -155,7 +155,7 @@ func (r *Replica) setStuck(why string) {
 
 // learnerHas returns the last entry that the leader will not have to send to a new
 // replica. Later ones should stay in memory: they lie scattered through the log, and
-// after a long snapshot each would cost the whole node's loop a read from disk.
+// after a long snapshot each would cost a read from disk.
 func (r *Replica) learnerHas() ranges.Index {
 	if d := r.state.Desc; r.lead != nil && d.NextStep() == ranges.EnterJoint {
 		return r.lead.follower(d.Move.Target).match

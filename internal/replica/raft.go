@@ -63,6 +63,12 @@ func (s *raftStorage) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) 
 	if ranges.Index(lo) <= s.log.Truncated() {
 		return nil, raft.ErrCompacted
 	}
+	// Outside Ready, a leader reads entries only to send them.
+	if r := (*Replica)(s); r.lead != nil && !r.node.inReady {
+		if fetch := r.log.Fetch(ranges.Index(lo), ranges.Index(hi), maxBytes); fetch != nil && r.raft.BasicStatus().RaftState == raft.StateLeader {
+			return r.toSend(fetch)
+		}
+	}
 	entries, err := s.log.Entries(ranges.Index(lo), ranges.Index(hi), maxBytes)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err) // Raft panics with it.

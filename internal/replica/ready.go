@@ -32,7 +32,9 @@ func (r *Replica) handleReady() {
 	if r.life >= spent || !r.raft.HasReady() {
 		return
 	}
+	r.node.inReady = true
 	rd := r.raft.Ready()
+	r.node.inReady = false
 	r.persist(&rd)
 	if rd.SoftState != nil {
 		r.changeRole(rd.SoftState.RaftState)

@@ -2,7 +2,7 @@ package sim
 
 import "testing"
 
-// The log is read on the loop, so on a cold disk every read holds up all ranges.
+// The entries lie scattered, so on a cold disk each would cost a read.
 func TestLearnerCatchesUpFromMemory(t *testing.T) {
 	p := plainProfile(4)
 	p.log.RetentionBytes = p.log.LimitBytes / 2 // So that reclaiming reads nothing.
@@ -13,5 +13,22 @@ func TestLearnerCatchesUpFromMemory(t *testing.T) {
 	const stepsLeft = 3 // The ledger reads back each entry that commits.
 	if reads := s.node(1).files.Reads() - before; reads > stepsLeft {
 		t.Errorf("the leader read its log %d times", reads)
+	}
+}
+
+// A disk that is stalled does no jobs, so whatever is read from it is read on the loop.
+func TestAReturningFollowersEntriesAreReadOffTheLoop(t *testing.T) {
+	p := plainProfile(3)
+	p.log.RetentionBytes = p.log.LimitBytes / 2
+	s := newScript(t, p)
+	s.run("crash n3\nfill k kib=30\nwait 1s\nstall n1")
+	before := s.node(1).files.Reads()
+	s.run("start n3\nwait 900ms")
+	if reads := s.node(1).files.Reads() - before; reads > 0 {
+		t.Errorf("the leader's loop read its log %d times", reads)
+	}
+	want := "put k: ok\nvoter-takes-snapshot: 0\nthe term has risen by 0\n"
+	if got := s.run("unstall n1\ncrash n2\nput k one\ncount voter-takes-snapshot\nterm"); got != want {
+		t.Errorf("got %q", got)
 	}
 }

@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/drover-kv/drover/internal/raftlog"
+	"github.com/drover-kv/drover/internal/ranges"
+)
+
+// A backlog is the entries that followers lack and that only the disk still has. They
+// lie scattered, at one read each, and a node that returns lacks some of every range.
+// Raft would have the loop wait for them. So it is told that they are gone, and once
+// they have been read elsewhere it is made to ask again.
+type backlog struct {
+	reading []ranges.Index  // Where each read that is under way begins.
+	entries []*raftpb.Entry // Set only while Raft is asking again.
+}
+
+// toSend returns what it can of fetch, which is for a follower, without waiting.
+func (r *Replica) toSend(fetch *raftlog.Fetch) ([]*raftpb.Entry, error) {
+	l, b := r.lead, &r.lead.backlog
+	if len(b.entries) > 0 && ranges.Index(b.entries[0].GetIndex()) == fetch.First {
+		return slices.Clip(b.entries), nil
+	}
+	if len(b.reading) > len(l.followers) || slices.Contains(b.reading, fetch.First) {
+		return nil, raft.ErrCompacted // The follower's next heartbeat brings us back.
+	}
+	b.reading = append(b.reading, fetch.First)
+	var entries []*raftpb.Entry
+	var err error
+	r.node.Read(func() error {
+		entries, err = fetch.Do()
+		return nil // The error may mean only that the log has been truncated since.
+	}, func() {
+		b.reading = slices.DeleteFunc(b.reading, func(i ranges.Index) bool { return i == fetch.First })
+		r.handleReady() // Raft may have stepped down since the last Advance.
+		if r.lead != l || fetch.First <= r.log.Truncated() {
+			return
+		}
+		if err != nil {
+			panic(fmt.Errorf("%w: %w", ErrUnreadable, err))
+		}
+		b.entries = entries
+		r.resendFrom(fetch.First)
+		b.entries = nil
+	})
+	return nil, raft.ErrCompacted
+}
+
+// resendFrom has Raft send to the followers whose next entry is first. It does that
+// on any answer to a heartbeat.
+func (r *Replica) resendFrom(first ranges.Index) {
+	var askers []uint64
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == uint64(r.id) || ranges.Index(p.Next) != first {
+			return
+		}
+		if askers = append(askers, id); p.State == tracker.StateReplicate {
+			askers = append(askers, id) // The second time starts the next read.
+		}
+	})
+	for _, id := range askers {
+		answer := r.newMessage(raftpb.MsgHeartbeatResp, r.id)
+		answer.From = new(id)
+		r.step(answer)
+	}
+	r.schedule()
+}
