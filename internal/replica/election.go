@@ -34,6 +34,13 @@ func (e *election) restart() {
 	e.at, e.tries, e.slotted, e.stranded, e.newborn = 0, 0, false, false, false
 }
 
+// reconsider ends a stranded replica's long wait, as it may be able to stand now.
+func (e *election) reconsider() {
+	if e.stranded {
+		e.restart()
+	}
+}
+
 // follow does the duties of a replica that does not lead.
 func (r *Replica) follow() {
 	e := &r.election
@@ -84,7 +91,7 @@ func (r *Replica) seekLeader() {
 	default:
 		_ = r.raft.Campaign()
 	}
-	// Only a change in liveness can help a stranded replica, and that wakes it.
+	// Only a change in liveness or membership can help a stranded replica, and those wake it.
 	doublings := min(e.tries, 2)
 	if e.stranded {
 		doublings = min(e.tries, 6)

@@ -112,8 +112,8 @@ func (r *Replica) PeerChanged(node ranges.NodeID) {
 	}
 	if r.lead != nil {
 		r.recheck(member.ID)
-	} else if r.election.stranded {
-		r.election.restart()
+	} else {
+		r.election.reconsider()
 	}
 	r.schedule()
 }

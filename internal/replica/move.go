@@ -250,6 +250,7 @@ func (r *Replica) applyMoveStep(e *raftpb.Entry) {
 	}
 	r.strangers = nil
 	r.election.checkAt = 0
+	r.election.reconsider()
 
 	event := r.Event(Stepped)
 	event.Step, event.Move, event.Reason = c.Step, moveOf(before, c.Desc), c.Reason

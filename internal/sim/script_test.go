@@ -144,11 +144,13 @@ var commands = map[string]func(*script, args){
 	"crash":   hurting(crash),
 	"pause":   hurting(pause),
 	"stall":   hurting(stall),
+	"clog":    hurting(clog),
 	"isolate": hurting(isolate),
 	"hide":    hurting(hide), // From clients.
 	"start":   onNodes((*node).start),
 	"resume":  onNodes((*node).resume),
 	"unstall": onNodes((*node).unstall),
+	"unclog":  onNodes(func(n *node) { n.clogged = false }),
 	"cut": func(s *script, a args) { // The first node from the others.
 		for _, other := range a.nodes[1:] {
 			s.cures = append(s.cures, s.net.cut(a.nodes[0], other), s.net.cut(other, a.nodes[0]))
