@@ -50,9 +50,9 @@ func (l *Log) Chore() *Chore {
 	c := &Chore{fs: l.fs, markFile: l.markFile}
 	// Segments are freed in bursts, as storage flushes, and all will be needed again
 	// before the next. One that is deleted instead is written twice, and its discard
-	// stalls the disk. See journal/disk-tail.md.
+	// stalls the disk. See journal/disk-tail.md. But they must not take the log past its limit.
 	size := l.spareBytes()
-	room := max(l.opts.RetentionBytes/2, l.opts.LimitBytes/4) + 2*size
+	room := max(l.opts.RetentionBytes/2, min(l.opts.LimitBytes/4, l.opts.LimitBytes-l.liveBytes())) + 2*size
 	for _, f := range l.spares {
 		room -= f.size
 	}
