@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-kv/drover/internal/rawio"
 	"github.com/drover-kv/drover/internal/router"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -103,7 +104,7 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 			s.conns.Add(1)
 			running.Go(func() {
 				defer s.conns.Add(-1)
-				s.serveConn(ctx, socket)
+				s.serveConn(ctx, rawio.Wrap(socket))
 			})
 		case err == nil:
 			s.turnAway(socket)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/codec"
+	"github.com/drover-kv/drover/internal/rawio"
 	"github.com/drover-kv/drover/internal/tether"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -92,6 +93,7 @@ func dial(ctx context.Context, addr string, tlsConfig *tls.Config, hello wire.He
 	} else {
 		limitUnacknowledged(raw, shortAckTimeout)
 	}
+	raw = rawio.Wrap(raw)
 	conn := raw
 	if tlsConfig != nil {
 		if tlsConfig.ServerName == "" {

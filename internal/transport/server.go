@@ -17,6 +17,7 @@ import (
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/codec"
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/rawio"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -108,7 +109,7 @@ func (s *Server) accept() {
 		s.running.Go(func() {
 			defer raw.Close()
 			defer context.AfterFunc(s.ctx, func() { raw.Close() })()
-			s.serve(raw, func() { slot.CompareAndSwap(&raw, nil) })
+			s.serve(rawio.Wrap(raw), func() { slot.CompareAndSwap(&raw, nil) })
 		})
 	}
 }
@@ -214,7 +215,7 @@ func (s *Server) refuse(conn net.Conn, reason error) {
 		return
 	}
 	// Closing with input unread resets the connection, which can overtake the reason.
-	if tcp, ok := socket(conn).(*net.TCPConn); ok && tcp.CloseWrite() == nil {
+	if tcp, ok := socket(conn).(*rawio.Conn); ok && tcp.CloseWrite() == nil {
 		_ = tcp.SetDeadline(time.Now().Add(100 * time.Millisecond))
 		_, _ = io.CopyN(io.Discard, tcp, readBufferBytes)
 	}

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-kv/drover/internal/rawio"
 	"github.com/drover-kv/drover/internal/router"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -55,7 +56,7 @@ func (p *Pool) Add(ctx context.Context, addr string) error {
 			if err != nil {
 				return err
 			}
-			c := &conn{socket: socket, wake: make(chan struct{}, 1), replies: make(chan awaited, maxAwaited)}
+			c := &conn{socket: rawio.Wrap(socket), wake: make(chan struct{}, 1), replies: make(chan awaited, maxAwaited)}
 			go c.writeLoop()
 			go c.readLoop()
 			lane.Store(new(append(slices.Clone(*lane.Load()), c)))

@@ -1,0 +1,111 @@
+// Package rawio reads and writes TCP sockets without telling Go's scheduler.
+//
+// A socket call never blocks, yet package net announces each as one that might.
+// That wakes the runtime's monitor thread, which takes the processor away from any
+// call that lasts 20 µs, as a send often does, and wakes one more thread to hold it.
+// Waiting for a socket is still left to the runtime, deadlines included.
+package rawio
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+)
+
+// maxCallBytes keeps each call short, since no other goroutine can use its
+// processor meanwhile, and a collection cannot begin.
+const maxCallBytes = 128 << 10
+
+// A Conn is a TCP connection with cheaper Read and Write.
+type Conn struct {
+	*net.TCPConn
+	raw     syscall.RawConn
+	in, out transfer
+}
+
+// A transfer is the Read or Write in progress. It lives in the Conn so that a
+// call allocates nothing.
+type transfer struct {
+	mu      sync.Mutex
+	step    func(fd uintptr) (finished bool)
+	rest    []byte
+	patient bool // A write waits for room.
+	err     error
+}
+
+// Wrap returns a *Conn if conn is TCP, and otherwise conn.
+func Wrap(conn net.Conn) net.Conn {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return conn
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return conn
+	}
+	c := &Conn{TCPConn: tcp, raw: raw}
+	c.in.step, c.out.step = c.in.read, c.out.write
+	return c
+}
+
+// Read implements net.Conn.
+func (c *Conn) Read(b []byte) (int, error) {
+	if len(b) == 0 {
+		return 0, nil
+	}
+	return c.in.run(c.raw.Read, b, true)
+}
+
+// Write implements net.Conn.
+func (c *Conn) Write(b []byte) (int, error) { return c.out.run(c.raw.Write, b, true) }
+
+// Offer writes as much of b as the socket takes at once. It waits only for a
+// Write that is in progress.
+func (c *Conn) Offer(b []byte) (int, error) { return c.out.run(c.raw.Write, b, false) }
+
+func (t *transfer) run(poll func(func(uintptr) bool) error, b []byte, patient bool) (int, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.rest, t.patient, t.err = b, patient, nil
+	err := poll(t.step)
+	n := len(b) - len(t.rest)
+	if t.rest = nil; err == nil {
+		err = t.err
+	}
+	return n, err
+}
+
+func (t *transfer) read(fd uintptr) bool {
+	for {
+		switch n, err := read(fd, t.rest[:min(len(t.rest), maxCallBytes)]); {
+		case err == syscall.EINTR:
+			continue
+		case err == syscall.EAGAIN:
+			return false
+		case err != nil:
+			t.err = os.NewSyscallError("read", err)
+		case n == 0:
+			t.err = io.EOF
+		default:
+			t.rest = t.rest[n:]
+		}
+		return true
+	}
+}
+
+func (t *transfer) write(fd uintptr) bool {
+	for len(t.rest) > 0 {
+		switch n, err := write(fd, t.rest[:min(len(t.rest), maxCallBytes)]); {
+		case err == nil:
+			t.rest = t.rest[n:]
+		case err == syscall.EAGAIN:
+			return !t.patient
+		case err != syscall.EINTR:
+			t.err = os.NewSyscallError("write", err)
+			return true
+		}
+	}
+	return true
+}
