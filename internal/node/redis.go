@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/resp"
 	"github.com/drover-kv/drover/internal/router"
 	"github.com/drover-kv/drover/internal/wire"
@@ -17,10 +18,11 @@ import (
 // router. Were the port left unread until then, commands would wait in their sockets,
 // to be applied long after their clients had given up.
 type redisDoor struct {
-	router atomic.Pointer[router.Router]
-	routed chan struct{} // Closed once router is set.
-	ready  func() error
-	stop   func() // Answers the commands that have begun. It may be called twice.
+	router  atomic.Pointer[router.Router]
+	routed  chan struct{} // Closed once router is set.
+	courier resp.Courier
+	ready   func() error
+	stop    func() // Answers the commands that have begun. It may be called twice.
 }
 
 // Start implements resp.Backend.
@@ -45,6 +47,22 @@ func (d *redisDoor) Start(req wire.Request, timeout time.Duration, done func(wir
 	return nil
 }
 
+// Queue implements resp.Backend.
+func (d *redisDoor) Queue(req wire.Request, now clock.Time, timeout time.Duration, done func(wire.Response, error)) {
+	if r := d.router.Load(); r != nil {
+		r.Queue(req, now, timeout, done)
+	} else {
+		d.Start(req, timeout, done)
+	}
+}
+
+// Flush implements resp.Backend.
+func (d *redisDoor) Flush() {
+	if r := d.router.Load(); r != nil {
+		r.Flush()
+	}
+}
+
 // openRedis starts answering Redis clients.
 func (l *life) openRedis() {
 	l.redis = &redisDoor{routed: make(chan struct{}), ready: l.ready, stop: func() {}}
@@ -52,7 +70,7 @@ func (l *life) openRedis() {
 		return
 	}
 	cfg := resp.Config{
-		Backend: l.redis, TLS: l.cfg.Keys.ServingGuests(), Auth: redisAccess(l.cfg.Keys),
+		Backend: l.redis, Courier: &l.redis.courier, TLS: l.cfg.Keys.ServingGuests(), Auth: redisAccess(l.cfg.Keys),
 		Version: l.cfg.Version, MemoryBytes: newBudget(l.cfg.Memory).total / 8,
 	}
 	l.redis.stop = l.spawn(func(ctx context.Context) {
@@ -63,11 +81,14 @@ func (l *life) openRedis() {
 }
 
 // routeRedis starts carrying out their commands.
-func (w *worker) routeRedis() {
+func (w *worker) routeRedis(native *door) {
 	if w.ports.resp == nil {
 		return
 	}
-	r := router.New(router.Config{Seeds: []string{w.ports.native.Addr().String()}, TLS: w.cfg.Keys.Dialing(), Cluster: w.id.Cluster})
+	r := router.New(router.Config{
+		Seeds: []string{w.ports.native.Addr().String()}, TLS: w.cfg.Keys.Dialing(), Cluster: w.id.Cluster,
+		Self: w.id.Node, Get: native.get, Bracket: &w.redis.courier,
+	})
 	w.redis.router.Store(r)
 	close(w.redis.routed)
 	// The door now closes ahead of the store, which its last commands need.

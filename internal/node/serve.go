@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/transport"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -120,6 +121,26 @@ func (d *door) read(s submission, began time.Duration, respond func(*transport.C
 		*buf = make([]byte, 0, 2*cap(resp.Value))
 	}
 	return now, true
+}
+
+// get serves a Get of this node's own Redis door on the caller's goroutine, if its
+// range holds a lease and Gets have been fast.
+func (d *door) get(id ranges.RangeID, key []byte) (wire.Response, bool) {
+	if d.score.Load() >= offloadScore {
+		return wire.Response{}, false
+	}
+	began := sinceStart()
+	resp, served, err := d.tryRead(&wire.Request{Op: wire.Get, Range: id, Key: key}, nil)
+	if err != nil {
+		d.fail(err)
+	}
+	if err != nil || !served {
+		return wire.Response{}, false
+	}
+	took := sinceStart() - began
+	d.noteGet(took)
+	d.meter.served(wire.Get, resp.Code, took)
+	return resp, true
 }
 
 // noteGet may lose an update to a race, which a rough score can afford.

@@ -190,11 +190,12 @@ func (w *worker) start() {
 	})
 	w.registry.MustRegister(w)
 	w.witness.running.Store(true)
-	w.server.Activate(transport.Services{Self: w.self(), Peers: w.peers, Snapshots: w.transfers.Serve, Clients: &door{
+	clients := &door{
 		inbox: w.loop.inbox, readers: w.clientReads, meter: w.meter,
 		tryRead: w.store.TryRead, locate: w.control.Locate, fail: w.fail,
-	}})
-	w.routeRedis()
+	}
+	w.server.Activate(transport.Services{Self: w.self(), Peers: w.peers, Snapshots: w.transfers.Serve, Clients: clients})
+	w.routeRedis(clients)
 }
 
 // handOver gives away every leadership and answers what has been asked, so that

@@ -8,6 +8,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"github.com/drover-kv/drover/internal/rawio"
 )
 
 const (
@@ -17,15 +19,12 @@ const (
 	// A client must take this much of its replies within each stall limit.
 	writeChunkBytes = 256 << 10
 
-	// A reply buffer that grew past this is not kept for the next replies.
-	keptBufferBytes = 16 << 10
-
 	// How long to wait for the client to hang up first.
 	lingerTime = 200 * time.Millisecond
 )
 
 // A conn is one client's connection. One goroutine reads it and owns the fields
-// below; another writes it. They meet in the pipeline.
+// below; another writes whatever cannot be written at once. They meet in the pipeline.
 type conn struct {
 	server *server
 	ctx    context.Context
@@ -42,7 +41,8 @@ type conn struct {
 	midCommand bool      // Some of a command has come.
 	readBy     time.Time // When all of it must have; zero until it is waited for.
 	loginBy    time.Time
-	backlog    bool // The last read was so long that more was probably waiting.
+	deadline   time.Time // The socket's, for reading.
+	backlog    bool      // The last read was so long that more was probably waiting.
 }
 
 func (s *server) serveConn(ctx context.Context, raw net.Conn) {
@@ -51,6 +51,7 @@ func (s *server) serveConn(ctx context.Context, raw net.Conn) {
 	if err := c.greet(); err != nil {
 		return
 	}
+	c.pipe.raw, _ = c.socket.(*rawio.Conn)
 	// At shutdown, stop reading at once, and writing when every command is due.
 	defer context.AfterFunc(ctx, func() {
 		c.pipe.close()
@@ -63,6 +64,7 @@ func (s *server) serveConn(ctx context.Context, raw net.Conn) {
 		c.writeReplies()
 	}()
 	err := c.readCommands()
+	c.pipe.pause()
 	c.pipe.release(c.reserved)
 	c.pipe.endInput()
 	<-written
@@ -139,6 +141,7 @@ func (c *conn) reserve(bytes int) error {
 
 // Read reads the socket for the parser, and puts a limit on every wait.
 func (c *conn) Read(b []byte) (int, error) {
+	c.pipe.pause()
 	began := time.Now()
 	deadline := began.Add(c.server.idle)
 	if c.midCommand {
@@ -150,37 +153,52 @@ func (c *conn) Read(b []byte) (int, error) {
 	if c.access == NoAccess {
 		deadline = c.loginBy
 	}
-	c.socket.SetReadDeadline(deadline)
+	// Moving a timer for each command is dear, so the socket's may be a little late.
+	if slack := c.deadline.Sub(deadline); slack < 0 || slack > deadline.Sub(began)/8 {
+		c.deadline = deadline.Add(deadline.Sub(began) / 16)
+		c.socket.SetReadDeadline(c.deadline)
+	}
 	if err := c.ctx.Err(); err != nil {
 		return 0, err // That may have undone the deadline by which shutdown wakes us.
 	}
 	n, err := c.socket.Read(b)
 	quiet, behind := !c.midCommand && time.Since(began) >= quietTime, c.midCommand || c.backlog
-	c.pipe.forgetDoubts(quiet, behind)
+	c.pipe.resume(quiet, behind)
 	c.inMulti = c.inMulti && behind && !quiet
 	c.midCommand, c.backlog = true, n >= min(len(b), readBufferBytes/16)
 	return n, err
 }
 
 func (c *conn) writeReplies() {
-	var buffer []byte
 	broken := false
 	for {
-		replies, ok := c.pipe.takeReplies(buffer)
+		replies, written, ok := c.pipe.awaitReplies()
 		if !ok {
 			return
 		}
-		for rest := replies; len(rest) > 0 && !broken; {
-			c.socket.SetWriteDeadline(time.Now().Add(c.server.stall))
-			n, err := c.socket.Write(rest[:min(len(rest), writeChunkBytes)])
-			if rest, broken = rest[n:], err != nil; broken {
-				c.pipe.abandon()
-				c.socket.Close()
-			}
+		if !broken && c.write(replies[written:]) != nil {
+			broken = true
+			c.pipe.abandon()
+			c.socket.Close()
 		}
-		c.pipe.release(len(replies))
-		if buffer = replies[:0]; cap(buffer) > keptBufferBytes {
-			buffer = nil
+		c.pipe.wrote(replies, len(replies))
+	}
+}
+
+func (c *conn) write(b []byte) error {
+	if raw := c.pipe.raw; raw != nil {
+		n, err := raw.Offer(b)
+		if b = b[n:]; err != nil || len(b) == 0 {
+			return err
+		}
+		defer raw.SetWriteDeadline(time.Time{}) // Or it would fail a later Offer.
+	}
+	for len(b) > 0 {
+		c.socket.SetWriteDeadline(time.Now().Add(c.server.stall))
+		n, err := c.socket.Write(b[:min(len(b), writeChunkBytes)])
+		if b = b[n:]; err != nil {
+			return err
 		}
 	}
+	return nil
 }

@@ -83,16 +83,13 @@ func (d *doubts) told() {
 }
 
 // forgetDoubts is called when input comes: quiet if it had to be waited for, and
-// behind if it was probably sent along with what came before.
+// behind if it was probably sent along with what came before. The lock must be held.
 func (p *pipeline) forgetDoubts(quiet, behind bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	if len(p.doubts.keys) == 0 {
 		return
 	}
-	now := clock.Now()
 	maps.DeleteFunc(p.doubts.keys, func(_ string, d *doubt) bool {
-		age := now.Sub(d.toldAt)
+		age := p.now.Sub(d.toldAt)
 		return d.toldAt != 0 && (quiet || !behind && age >= doubtTime || age >= maxDoubtTime)
 	})
 }

@@ -25,18 +25,35 @@ func (p *pipeline) start(due []*command) {
 			p.startPage(c, c.scan.start)
 			continue
 		}
-		left, delta := c.timeLeft(), c.number
+		left := c.timeLeft()
 		for i := range c.parts {
-			part := &c.parts[i]
-			req := wire.Request{Op: c.op, Key: part.key, Value: part.value, Expected: c.expected, Delta: delta}
-			p.server.Backend.Start(req, left, func(r wire.Response, err error) {
-				p.mu.Lock()
-				if c.note(&r, err) {
-					p.keep(c, part, &r)
-				}
-				p.requestEnded(c)
-			})
+			req, done := p.request(c, &c.parts[i])
+			p.server.Backend.Start(req, left, done)
 		}
+	}
+}
+
+// queue is start for the reader, with a command that it read at now.
+func (p *pipeline) queue(c *command, now clock.Time) {
+	if c.scan != nil {
+		p.startPage(c, c.scan.start)
+		return
+	}
+	p.queued = true
+	for i := range c.parts {
+		req, done := p.request(c, &c.parts[i])
+		p.server.Backend.Queue(req, now, p.server.budget, done)
+	}
+}
+
+func (p *pipeline) request(c *command, part *part) (wire.Request, func(wire.Response, error)) {
+	req := wire.Request{Op: c.op, Key: part.key, Value: part.value, Expected: c.expected, Delta: c.number}
+	return req, func(r wire.Response, err error) {
+		p.mu.Lock()
+		if c.note(&r, err) {
+			p.keep(c, part, &r)
+		}
+		p.requestEnded(c)
 	}
 }
 

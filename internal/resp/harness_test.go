@@ -14,14 +14,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/router"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
 // A fake is a Backend with one map. Its scans return two pairs a page.
 type fake struct {
-	mu   sync.Mutex
-	data map[string][]byte
+	mu     sync.Mutex
+	data   map[string][]byte
+	queued []func()
 
 	// before, if set, runs on a goroutine of its own ahead of each request. If
 	// it returns an error, the request ends with that.
@@ -41,6 +43,23 @@ func (f *fake) Start(req wire.Request, timeout time.Duration, done func(wire.Res
 		}
 	}()
 	return nil
+}
+
+// Queue holds everything back, so that a door which forgets to flush hangs.
+func (f *fake) Queue(req wire.Request, _ clock.Time, timeout time.Duration, done func(wire.Response, error)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.queued = append(f.queued, func() { f.Start(req, timeout, done) })
+}
+
+func (f *fake) Flush() {
+	f.mu.Lock()
+	queued := f.queued
+	f.queued = nil
+	f.mu.Unlock()
+	for _, start := range queued {
+		start()
+	}
 }
 
 func (f *fake) apply(req wire.Request) (r wire.Response) {

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/rawio"
 )
 
 const (
@@ -34,17 +35,27 @@ const (
 //     has finished. It waits for the latest on each key, which waits for the rest.
 //  2. The queue's first command is unfinished: finished ones move to replies.
 //  3. The node's memory counter includes what held exceeds allowanceBytes by.
+//  4. If there are replies, someone is bound to write them: see announce.
 type pipeline struct {
 	server *server
 	seed   maphash.Seed
+	raw    *rawio.Conn // Nil if only the writer can write, as under TLS.
 
-	mu          sync.Mutex
-	room, ready sync.Cond // For the reader, and for the writer.
-	first, last *command
-	latest      map[uint64]*command // The last unfinished command on a key, by its hash.
-	scans       []*command          // Unfinished.
-	doubts      doubts
-	replies     []byte
+	// For the reader only.
+	now    clock.Time // When it last began to run.
+	queued bool       // It owes the backend a flush.
+
+	mu             sync.Mutex
+	room, ready    sync.Cond // For the reader, and for the writer.
+	first, last    *command
+	latest         map[uint64]*command // The last unfinished command on a key, by its hash.
+	scans          []*command          // Unfinished.
+	doubts         doubts
+	replies, spare []byte
+	written        int  // Of replies, by an offer that the socket took only in part.
+	reading        bool // The reader runs, and will offer the replies before it waits.
+	writing        bool // Someone has taken replies, and is writing them.
+	listed         bool // With the courier.
 
 	requests  int // Of the commands in the queue.
 	held      int // Bytes.
@@ -90,8 +101,14 @@ func (p *pipeline) release(bytes int) {
 func (p *pipeline) awaitRoom() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for !p.closed && p.full() {
-		p.room.Wait()
+	if !p.closed && p.full() {
+		p.mu.Unlock()
+		p.pause()
+		p.mu.Lock()
+		for !p.closed && p.full() {
+			p.room.Wait()
+		}
+		p.reading, p.now = true, clock.Now()
 	}
 	return !p.closed
 }
@@ -133,26 +150,9 @@ func (p *pipeline) endInput() {
 	p.ready.Signal()
 }
 
-// takeReplies waits for replies, and swaps them for an empty buffer. Their bytes
-// stay held until released. It returns false when no more will come.
-func (p *pipeline) takeReplies(empty []byte) ([]byte, bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for len(p.replies) == 0 {
-		if p.inputEnded && p.first == nil {
-			return nil, false
-		}
-		p.ready.Wait()
-	}
-	replies := p.replies
-	p.replies = empty
-	p.doubts.told()
-	return replies, true
-}
-
 // submit queues a command, and starts it unless it has to wait.
 func (p *pipeline) submit(c *command) {
-	c.deadline = clock.Now().Add(p.server.budget)
+	c.deadline = p.now.Add(p.server.budget)
 	p.mu.Lock()
 	if c.shape != literal {
 		p.doubts.check(c)
@@ -172,7 +172,9 @@ func (p *pipeline) submit(c *command) {
 		due = p.advance(append(due, c))
 	}
 	p.mu.Unlock()
-	p.start(due)
+	if len(due) > 0 {
+		p.queue(c, p.now) // Nothing follows c yet, so it is the only one.
+	}
 }
 
 // order makes c wait for the earlier commands with which it shares a key.
@@ -283,6 +285,6 @@ func (p *pipeline) collect() {
 			p.last = nil
 		}
 	}
-	p.ready.Signal()
+	p.announce()
 	p.room.Signal()
 }

@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/rawio"
 	"github.com/drover-kv/drover/internal/router"
 	"github.com/drover-kv/drover/internal/wire"
@@ -24,6 +25,8 @@ import (
 // A Backend carries out requests. *router.Router is one.
 type Backend interface {
 	Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) *router.Call
+	Queue(req wire.Request, now clock.Time, timeout time.Duration, done func(wire.Response, error))
+	Flush()
 }
 
 // Access is what a connection may do.
@@ -48,6 +51,7 @@ type Authenticator interface {
 // Config says how to serve. Only Backend is required.
 type Config struct {
 	Backend Backend
+	Courier *Courier      // Saves wake-ups, if it brackets the answers of Backend.
 	TLS     *tls.Config   // If set, every connection must use it.
 	Auth    Authenticator // If nil, everyone may read and write.
 	Version string        // Drover's, for INFO.
@@ -83,6 +87,9 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 func newServer(cfg Config) *server {
 	if cfg.MemoryBytes <= 0 {
 		cfg.MemoryBytes = 256 << 20
+	}
+	if cfg.Courier == nil {
+		cfg.Courier = new(Courier)
 	}
 	return &server{Config: cfg, limits: limits{
 		budget: 2500 * time.Millisecond, stall: 30 * time.Second, idle: time.Hour,

@@ -91,12 +91,18 @@ func (c *Call) key() ([]byte, bool) {
 
 // attempt sends the request, or leaves the call waiting until it can. Unlocks.
 func (c *Call) attempt() {
+	home, ok := c.router.table.find(c.req.Key, c.system)
+	c.attemptAt(home, ok, false)
+}
+
+// attemptAt is attempt, given what the table said. If queue is set, the caller
+// will call Flush. Unlocks.
+func (c *Call) attemptAt(home *rangeState, ok, queue bool) {
 	r := c.router
 	if r.ctx.Err() != nil {
 		c.fail(ErrClosed)
 		return
 	}
-	home, ok := r.table.find(c.req.Key, c.system)
 	if !ok {
 		c.setback = errNoRoute
 		if !r.lookups.wait(gap{after: home, system: c.system}, c) {
@@ -114,7 +120,7 @@ func (c *Call) attempt() {
 	case t.conn != nil && !c.mayApply() && !t.conn.Admits():
 		c.shed(errShed)
 	case t.conn != nil:
-		c.send(t)
+		c.send(t, queue)
 	case t.node != nil:
 		c.setback = errUnreachable
 		c.mu.Unlock()
@@ -151,7 +157,7 @@ func (c *Call) moveTo(home *rangeState) bool {
 }
 
 // send makes one attempt. Unlocks.
-func (c *Call) send(t target) {
+func (c *Call) send(t target, queue bool) {
 	a := &c.first
 	if a.call != nil {
 		a = new(attempt)
@@ -160,7 +166,14 @@ func (c *Call) send(t target) {
 	}
 	*a = attempt{call: c, home: c.home, target: t}
 	c.req.Forward = t.forward
-	if err := t.conn.Send(&c.req, c.until, a); err != nil {
+	var err error
+	if queue {
+		err = t.conn.Queue(&c.req, c.until, a)
+		c.router.unflushed.add(t.conn)
+	} else {
+		err = t.conn.Send(&c.req, c.until, a)
+	}
+	if err != nil {
 		c.retry(err, !errors.Is(err, transport.ErrBusy))
 		return
 	}

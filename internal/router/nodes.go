@@ -35,6 +35,7 @@ const (
 type nodes struct {
 	ctx     context.Context
 	tls     *tls.Config
+	bracket transport.Bracket
 	cluster atomic.Uint64 // A wire.ClusterID. Never changes once it is not zero.
 	seeds   []*node       // They have addresses but no IDs, and serve only lookups.
 	turn    atomic.Uint32
@@ -44,7 +45,7 @@ type nodes struct {
 }
 
 func newNodes(ctx context.Context, cfg Config) *nodes {
-	ns := &nodes{ctx: ctx, tls: cfg.TLS}
+	ns := &nodes{ctx: ctx, tls: cfg.TLS, bracket: cfg.Bracket}
 	ns.cluster.Store(uint64(cfg.Cluster))
 	ns.byID.Store(&map[ranges.NodeID]*node{})
 	for _, addr := range cfg.Seeds {
@@ -130,6 +131,9 @@ func (ns *nodes) dial(addr string, id ranges.NodeID) (*transport.Conn, error) {
 	if theirs, ours := conn.Remote().Cluster, wire.ClusterID(ns.cluster.Load()); theirs != ours {
 		conn.Close()
 		return nil, fmt.Errorf("%s belongs to cluster %v, not %v", addr, theirs, ours)
+	}
+	if ns.bracket != nil {
+		conn.SetBracket(ns.bracket)
 	}
 	go func() {
 		select {

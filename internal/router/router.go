@@ -23,6 +23,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/transport"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -52,6 +53,11 @@ type Config struct {
 	Seeds   []string       // The --listen addresses of some nodes.
 	TLS     *tls.Config    // Nil for none.
 	Cluster wire.ClusterID // Zero accepts the first cluster to answer, and then no other.
+
+	// For a router within a node. All are optional.
+	Self    ranges.NodeID
+	Get     func(ranges.RangeID, []byte) (wire.Response, bool) // Serves a Get that Self leads, if that is quick.
+	Bracket transport.Bracket                                  // Told of answers that come together.
 }
 
 // A Router is safe for concurrent use.
@@ -62,12 +68,16 @@ type Router struct {
 	nodes   *nodes
 	lookups *lookups
 
+	self      ranges.NodeID
+	get       func(ranges.RangeID, []byte) (wire.Response, bool)
+	unflushed unflushed
+
 	calls, bytes atomic.Int64 // Outstanding.
 }
 
 // New returns a Router, which dials nodes as it needs them.
 func New(cfg Config) *Router {
-	r := &Router{}
+	r := &Router{self: cfg.Self, get: cfg.Get}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.table, r.nodes, r.lookups = &table{router: r}, newNodes(r.ctx, cfg), newLookups(r)
 	return r
@@ -145,22 +155,36 @@ func (r *Router) sleep(ctx context.Context, d time.Duration) error {
 // and must not block. Its error is nil exactly when the response's Code is final.
 // The call ends within timeout; zero or less means wire.RetryWindow.
 func (r *Router) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) *Call {
+	c := r.begin(&req, clock.Now(), timeout, done)
+	if c.enter() {
+		c.attempt()
+	}
+	return c
+}
+
+// begin returns a new call, locked.
+func (r *Router) begin(req *wire.Request, now clock.Time, timeout time.Duration, done func(wire.Response, error)) *Call {
 	if timeout <= 0 || timeout > wire.RetryWindow {
 		timeout = wire.RetryWindow
 	}
-	c := &Call{router: r, done: done, req: req, size: int64(req.Size()), system: req.Range == ranges.SystemRange}
-	c.until, c.lastAlarm = clock.Now().Add(timeout), timeout <= patience
-	calls, bytes := r.calls.Add(1), r.bytes.Add(c.size)
+	c := &Call{router: r, done: done, req: *req, size: int64(req.Size()), system: req.Range == ranges.SystemRange}
+	c.until, c.lastAlarm = now.Add(timeout), timeout <= patience
 	c.mu.Lock()
 	c.alarm = time.AfterFunc(min(timeout, patience), c.ring)
-	if err := req.CheckSizes(); err != nil {
+	return c
+}
+
+// enter counts a new call. If that cannot go on, enter ends it, and unlocks.
+func (c *Call) enter() bool {
+	calls, bytes := c.router.calls.Add(1), c.router.bytes.Add(c.size)
+	if err := c.req.CheckSizes(); err != nil {
 		c.finish(wire.Response{Code: wire.Invalid, Detail: err.Error()}, nil)
 	} else if calls > maxCalls || bytes > maxBytes {
 		c.turnAway()
 	} else {
-		c.attempt()
+		return true
 	}
-	return c
+	return false
 }
 
 // Do makes a call and waits for it.

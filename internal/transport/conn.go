@@ -50,7 +50,7 @@ type Conn struct {
 	conn    net.Conn
 	remote  Identity
 	out     *outbox
-	pacer   *pacer
+	bracket atomic.Pointer[Bracket]
 	done    chan struct{}
 	heard   atomic.Bool // Bytes have come since the last tick.
 	silent  atomic.Bool
@@ -64,6 +64,10 @@ type Conn struct {
 	watching bool
 	quiet    int // Ticks without a byte.
 	window   window
+
+	pacer     pacer
+	linger    *time.Timer
+	lingering bool
 
 	// The node's clock had passed reading when this machine's read readAt.
 	reading, readAt clock.Time
@@ -85,14 +89,14 @@ func Dial(ctx context.Context, addr string, tlsConfig *tls.Config, want Identity
 		conn:    conn,
 		remote:  Identity{Cluster: welcome.Cluster, Node: welcome.Node},
 		out:     newOutbox(conn, false),
-		pacer:   newPacer(),
 		done:    make(chan struct{}),
 		pending: make(map[uint64]pending),
 		reading: welcome.Clock,
 		readAt:  clock.Now(),
 	}
 	c.watch = time.AfterFunc(math.MaxInt64, c.tick)
-	go c.out.run(c.done, c.pacer.linger)
+	c.linger, c.out.take = time.AfterFunc(math.MaxInt64, c.out.kick), c.takeQueued
+	go c.out.run(c.done)
 	go c.read()
 	return c, nil
 }
@@ -115,14 +119,26 @@ func (c *Conn) Close() { socket(c.conn).Close() }
 func (c *Conn) Send(req *wire.Request, until clock.Time, w Waiter) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	err := c.queue(req, until, w)
+	if c.schedule() {
+		c.out.kick()
+	}
+	return err
+}
+
+// Queue is Send for a caller that will soon call Flush.
+func (c *Conn) Queue(req *wire.Request, until clock.Time, w Waiter) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.queue(req, until, w)
+}
+
+func (c *Conn) queue(req *wire.Request, until clock.Time, w Waiter) error {
 	req.Deadline = c.reading.Add(clock.AtLeast(until.Sub(c.readAt)))
 	if until < c.readAt {
 		req.Deadline = 0 // Drift shortens a negative duration, which would be later.
 	}
-	if req.Op == wire.Get {
-		c.pacer.expectAnswer()
-	}
-	err := c.send(itemCall, req.Append, pending{waiter: w, write: req.Op.Writes()})
+	err := c.send(itemCall, req.Append, pending{waiter: w, write: req.Op.Writes()}, req.Op == wire.Get)
 	if err == ErrBusy {
 		c.window.pressed = true
 	}
@@ -147,7 +163,7 @@ func (c *Conn) Press() {
 	c.window.pressed = true
 }
 
-func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, p pending) error {
+func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, p pending, get bool) error {
 	switch {
 	case c.closed:
 		return ErrClosed
@@ -157,15 +173,16 @@ func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, p pending) er
 		return ErrBusy
 	}
 	c.lastID++
-	if _, ok := c.out.put(kind, c.lastID, maxUnsentBytes, appendBody); !ok {
+	queued, ok := c.out.put(kind, c.lastID, maxUnsentBytes, appendBody)
+	if !ok {
 		return ErrBusy
 	}
+	c.pacer.add(get, queued)
 	c.pending[c.lastID] = p
 	if !c.watching {
 		c.watching, c.quiet = true, 0
 		c.watch.Reset(watchTick)
 	}
-	c.out.kick()
 	return nil
 }
 
@@ -179,7 +196,8 @@ func (w locateWaiter) Unanswered()            { w <- nil }
 func (c *Conn) Locate(ctx context.Context, q wire.Locate) (wire.Located, error) {
 	w := make(locateWaiter, 2)
 	c.mu.Lock()
-	err := c.send(itemLocate, q.Append, pending{waiter: w})
+	err := c.send(itemLocate, q.Append, pending{waiter: w}, false)
+	c.out.kick()
 	c.mu.Unlock()
 	if err != nil {
 		return wire.Located{}, err
@@ -252,7 +270,6 @@ func (c *Conn) read() {
 		if body, err := in.read(); err != nil || c.receive(codec.NewReader(body)) != nil {
 			break
 		}
-		c.pacer.answered()
 	}
 	c.Close()
 	c.mu.Lock()
@@ -270,7 +287,13 @@ func (c *Conn) receive(r *codec.Reader) error {
 	reading, now := clock.Time(r.Int()), clock.Now()
 	c.mu.Lock()
 	c.reading, c.readAt = reading, now
+	c.pacer.heard()
 	c.mu.Unlock()
+	if b := c.bracket.Load(); b != nil {
+		(*b).Open()
+		defer (*b).Close()
+	}
+	defer c.Flush()
 	for r.More() {
 		switch kind, id := codec.Uint[itemKind](r), codec.Uint[uint64](r); kind {
 		case itemCall:

@@ -57,6 +57,13 @@ func (f *frames) next() (first bool) {
 
 // writeTo fills in the headers, writes everything at once, and gives f back.
 func (f *frames) writeTo(w io.Writer) error {
+	f.seal()
+	_, err := w.Write(f.buf)
+	f.free()
+	return err
+}
+
+func (f *frames) seal() {
 	end := len(f.buf)
 	for _, start := range slices.Backward(f.starts) {
 		body := f.buf[start+headerBytes : end]
@@ -64,12 +71,13 @@ func (f *frames) writeTo(w io.Writer) error {
 		binary.LittleEndian.PutUint32(f.buf[start+4:], crc32.Checksum(body, castagnoli))
 		end = start
 	}
-	_, err := w.Write(f.buf)
+}
+
+func (f *frames) free() {
 	if cap(f.buf) <= maxRequestFrame {
 		f.buf, f.starts = f.buf[:0], f.starts[:0]
 		framePool.Put(f)
 	}
-	return err
 }
 
 // A frameReader reads frames of at most limit bytes, and not a byte beyond them

@@ -103,7 +103,7 @@ func serveClient(ctx context.Context, conn net.Conn, handler Handler) error {
 	defer c.helpers.Wait()
 	defer socket(conn).Close()
 	defer cancel()
-	c.helpers.Go(func() { c.out.run(ctx.Done(), nil) })
+	c.helpers.Go(func() { c.out.run(ctx.Done()) })
 	var guard stallGuard
 	c.helpers.Go(func() { guard.watch(ctx, socket(conn)) })
 	in := frameReader{from: bufio.NewReaderSize(conn, readBufferBytes), limit: maxRequestFrame}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/codec"
+	"github.com/drover-kv/drover/internal/rawio"
 )
 
 // An item of the native protocol is its kind, an ID that the client picks and the
@@ -22,16 +23,19 @@ const (
 // Whatever gathers during one write leaves in the next, so batches grow with load.
 type outbox struct {
 	conn    net.Conn
-	stamped bool          // Frames start with a clock reading.
-	wake    chan struct{} // Holds at most one signal.
-	writing sync.Mutex    // Keeps writes in order. Taken before mu.
+	stamped bool           // Frames start with a clock reading.
+	wake    chan struct{}  // Holds at most one signal.
+	writing sync.Mutex     // Keeps writes in order. Taken before mu.
+	take    func() *frames // takeQueued, or something that calls it.
 
 	mu     sync.Mutex
 	queued *frames // Nil when empty.
 }
 
 func newOutbox(conn net.Conn, stamped bool) *outbox {
-	return &outbox{conn: conn, stamped: stamped, wake: make(chan struct{}, 1)}
+	o := &outbox{conn: conn, stamped: stamped, wake: make(chan struct{}, 1)}
+	o.take = o.takeQueued
+	return o
 }
 
 // put queues an item unless limit bytes are queued already, and returns how many
@@ -67,30 +71,56 @@ func (o *outbox) queuedBytes() int {
 // kick has run flush soon.
 func (o *outbox) kick() { signal(o.wake) }
 
+func (o *outbox) takeQueued() *frames {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	f := o.queued
+	o.queued = nil
+	drain(o.wake) // Every kick so far was for something in f.
+	return f
+}
+
 // flush writes what is queued. A failure closes the connection, which its reader
 // then reports.
 func (o *outbox) flush() {
 	o.writing.Lock()
 	defer o.writing.Unlock()
-	o.mu.Lock()
-	f := o.queued
-	o.queued = nil
-	drain(o.wake) // Every kick so far was for something in f.
-	o.mu.Unlock()
-	if f != nil && f.writeTo(o.conn) != nil {
+	if f := o.take(); f != nil && f.writeTo(o.conn) != nil {
 		socket(o.conn).Close()
 	}
 }
 
-// run flushes after each kick, until done. In between it calls linger, if there
-// is one, which may wait for more to gather.
-func (o *outbox) run(done <-chan struct{}, linger func()) {
+// offer is flush for a caller that must not block. Under TLS it can only kick.
+func (o *outbox) offer() {
+	raw, ok := o.conn.(*rawio.Conn)
+	if !ok || !o.writing.TryLock() {
+		o.kick()
+		return
+	}
+	f := o.take()
+	if f == nil {
+		o.writing.Unlock()
+		return
+	}
+	f.seal()
+	if n, _ := raw.Offer(f.buf); n < len(f.buf) {
+		go func() {
+			defer o.writing.Unlock()
+			if _, err := raw.Write(f.buf[n:]); err != nil { // Any error of Offer's comes again.
+				raw.Close()
+			}
+		}()
+		return
+	}
+	f.free()
+	o.writing.Unlock()
+}
+
+// run flushes after each kick, until done.
+func (o *outbox) run(done <-chan struct{}) {
 	for {
 		select {
 		case <-o.wake:
-			if linger != nil {
-				linger()
-			}
 			o.flush()
 		case <-done:
 			return

@@ -1,46 +1,44 @@
 package transport
 
-import (
-	"sync/atomic"
-	"time"
+import "time"
+
+const (
+	// maxLinger bounds a pacer's wait, for when the answer is slow after all.
+	maxLinger = time.Millisecond
+
+	// A write waits until it has one in this many of the open requests.
+	openPerQueued = 8
+
+	// smallWriteBytes is the most that is worth holding back, and the most that
+	// a goroutine with other work to do should send itself.
+	smallWriteBytes = 64 << 10
 )
 
-// maxLinger bounds a pacer's wait, for when the answer is slow after all.
-const maxLinger = time.Millisecond
-
-// A pacer holds a client's next write until the node has been heard from since
-// the last, if that one held a Get. A node answers a Get at once, so the wait is
-// under one round trip, and there is none at all on a quiet connection. It grows
-// by itself where the network or the node is slow, which is where batches pay.
-//
+// A pacer holds back a client's next write where that costs its requests little.
 // Without it, an idle core picks up each request as it is queued, and every one
-// costs a send and several wake-ups at both ends.
+// costs a send and several wake-ups at both ends. There is no wait at all on a
+// quiet connection, and none longer than maxLinger. It holds:
+//
+//   - Until the node has been heard from, if the last write had a Get. A node
+//     answers a Get at once, so the wait is under one round trip.
+//   - While the write would be a small share of what is open. Requests come as
+//     fast as they are answered, so the wait is that share of their latency.
 type pacer struct {
-	queuedGet atomic.Bool
-	heard     chan struct{}
-
-	// For the writing goroutine only.
-	holdUntil time.Time
-	timer     *time.Timer
+	queued, bytes int
+	queuedGet     bool
+	awaiting      bool // The answer to a Get is on its way.
 }
 
-func newPacer() *pacer { return &pacer{heard: make(chan struct{}, 1), timer: time.NewTimer(0)} }
-
-func (p *pacer) expectAnswer() { p.queuedGet.Store(true) }
-
-func (p *pacer) answered() { signal(p.heard) }
-
-// linger is called before each write.
-func (p *pacer) linger() {
-	if wait := time.Until(p.holdUntil); !drain(p.heard) && wait > 0 {
-		p.timer.Reset(wait)
-		select {
-		case <-p.heard:
-			p.timer.Stop()
-		case <-p.timer.C:
-		}
-	}
-	if p.holdUntil = (time.Time{}); p.queuedGet.Swap(false) {
-		p.holdUntil = time.Now().Add(maxLinger)
-	}
+// add notes a request, with which the outbox holds so many bytes.
+func (p *pacer) add(get bool, bytes int) {
+	p.queued, p.bytes, p.queuedGet = p.queued+1, bytes, p.queuedGet || get
 }
+
+// due reports whether to write now. The open requests include the queued.
+func (p *pacer) due(open int) bool {
+	return p.queued > 0 && (p.large() || !p.awaiting && p.queued*openPerQueued >= open)
+}
+
+func (p *pacer) large() bool { return p.bytes > smallWriteBytes }
+func (p *pacer) sent()       { *p = pacer{awaiting: p.queuedGet} }
+func (p *pacer) heard()      { p.awaiting = false }

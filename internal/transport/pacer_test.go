@@ -1,31 +1,30 @@
 package transport
 
-import (
-	"testing"
-	"testing/synctest"
-	"time"
-)
+import "testing"
 
-func TestPacerWaitsOnlyForAnAnswerThatIsDue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		p := newPacer()
-		write := func(get bool, want time.Duration) {
-			t.Helper()
-			if get {
-				p.expectAnswer()
-			}
-			start := time.Now()
-			if p.linger(); time.Since(start) != want {
-				t.Fatalf("waited %v, want %v", time.Since(start), want)
-			}
+func TestPacerWaitsOnlyWhereThatCostsLittle(t *testing.T) {
+	var p pacer
+	want := func(due bool, open int, when string) {
+		t.Helper()
+		if p.due(open) != due {
+			t.Fatalf("due is %v %s", !due, when)
 		}
-		write(false, 0)
-		write(true, 0) // A write's answer is slow, so nothing waits for it.
-		time.AfterFunc(maxLinger/10, p.answered)
-		write(true, maxLinger/10)
-		p.answered()
-		write(true, 0)
-		write(false, maxLinger)
-		write(false, 0)
-	})
+	}
+	want(false, 0, "with nothing queued")
+	p.add(false, 100)
+	want(true, 1, "on a quiet connection")
+	p.sent()
+	p.add(true, 100)
+	want(true, 2, "after a write, whose answer is slow")
+	p.sent()
+	p.add(false, 100)
+	want(false, 3, "after a Get")
+	p.heard()
+	want(true, 2, "once that is answered")
+	want(false, 2*openPerQueued, "with a small share of what is open")
+	p.add(true, 200)
+	want(true, 2*openPerQueued, "with enough of it")
+	p.sent()
+	p.add(false, smallWriteBytes+1)
+	want(true, 1000, "with much to send")
 }

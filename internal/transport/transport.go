@@ -9,7 +9,7 @@
 //
 // The cost of the network is in the sends, not the bytes, so whatever has queued
 // up for a connection leaves in one write. Only a client ever waits for company,
-// and only while an answer is already on its way.
+// and only while answers are on their way.
 //
 // Callers supply TLS configurations, or nil for none. A server's must require
 // and verify client certificates if roles are to mean anything.
