@@ -28,7 +28,9 @@ type command struct {
 	followers []*command // Later commands that wait for this one.
 	waitsFor  int        // Earlier commands, and afterwards its own requests.
 	deadline  clock.Time
-	started   bool
+	riders    []*command // Followers that its request carries.
+	alone     bool       // It may not ride.
+	started   bool       // Or is riding.
 	finished  bool
 	held      int // Bytes reserved for it.
 	forecast  int // Bytes that its reply is expected to take.

@@ -82,7 +82,7 @@ func (f *fake) apply(req wire.Request) (r wire.Response) {
 		return r
 	case wire.Increment:
 		n, err := strconv.ParseInt(string(old), 10, 64)
-		if exists && err != nil {
+		if exists && err != nil || (n+req.Delta > n) != (req.Delta > 0) {
 			return wire.Response{Code: wire.NotInteger}
 		}
 		r.Number = n + req.Delta

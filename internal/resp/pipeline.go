@@ -32,7 +32,8 @@ const (
 //
 // Invariants:
 //  1. A command starts only when every earlier one that shares a key with it
-//     has finished. It waits for the latest on each key, which waits for the rest.
+//     has finished, or as their rider. It waits for the latest on each key, which
+//     waits for the rest.
 //  2. The queue's first command is unfinished: finished ones move to replies.
 //  3. The node's memory counter includes what held exceeds allowanceBytes by.
 //  4. If there are replies, someone is bound to write them: see announce.
@@ -222,11 +223,12 @@ func (p *pipeline) advance(free []*command) (due []*command) {
 	due = free[:0]
 	for i := 0; i < len(free); i++ {
 		c := free[i]
-		if c.shape == literal || c.failed != "" {
+		if c.shape == literal || c.failed != "" || c.started { // A rider has its outcome by now.
 			free = p.finish(c, free)
 			continue
 		}
 		c.started, c.waitsFor = true, max(len(c.parts), 1)
+		c.gather()
 		due = append(due, c)
 	}
 	p.collect()
@@ -249,6 +251,10 @@ func (p *pipeline) finish(c *command, free []*command) []*command {
 		p.doubts.add(c)
 	}
 	for _, later := range c.followers {
+		if later.started {
+			free = append(free, later) // A rider, which waited only for c.
+			continue
+		}
 		// Waiting behind commands that succeed costs no time, or a long pipeline
 		// on one key would fail on a healthy cluster.
 		now := clock.Now()

@@ -134,7 +134,8 @@ func TestTheBudgetCountsFailuresAheadButNotSuccesses(t *testing.T) {
 			return router.ErrNotApplied
 		}
 	}).dial()
-	c.script(strings.Repeat("SET down 1 => -TRYAGAIN\n", 20) + strings.Repeat("SET up 1 => OK\n", 20))
+	c.script(strings.Repeat("SET down 1 => -TRYAGAIN\n", 20) + strings.Repeat("SET up 1 => OK\n", 20) +
+		strings.Repeat("SET up 1 XX => OK\n", 20)) // These cannot share a request.
 	if tries.Load() > 2 {
 		t.Errorf("%d commands in a row each had time of their own", tries.Load())
 	}

@@ -1,0 +1,97 @@
+package resp
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/router"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+// gated opens a door whose requests wait until one for the key "go" comes, by when
+// all that was sent ahead of that is in the pipeline. Writes of "lost" end unknown.
+func gated(t *testing.T) (_ *client, requests *atomic.Int32) {
+	gate, requests := make(chan struct{}), new(atomic.Int32)
+	return open(t, func(d *door) {
+		d.fake.before = func(req wire.Request, _ time.Duration) error {
+			if string(req.Key) == "go" {
+				close(gate)
+				return nil
+			}
+			<-gate
+			if requests.Add(1); string(req.Value) == "lost" {
+				return router.ErrUnknown
+			}
+			return nil
+		}
+	}).dial(), requests
+}
+
+func TestCommandsWaitingOnOneKeyShareARequest(t *testing.T) {
+	c, requests := gated(t)
+	c.script(`
+		SET a 0 => OK
+		SET a 1 => OK
+		GET a => '1'
+		SET a 2 => OK
+		EXISTS a => 1
+		SET a 10 => OK
+		INCR a => 11
+		INCRBY a 5 => 16
+		INCR a => 17
+		GET a => '17'
+		GET a => '17'
+		GET go => nil`)
+	if n := requests.Load(); n != 4 {
+		t.Errorf("%d requests, want one for the first command and one for each run", n)
+	}
+}
+
+func TestOnlyTheIncrementsThatOverflowFail(t *testing.T) {
+	c, _ := gated(t)
+	c.script(strings.NewReplacer("LESS2", fmt.Sprint(math.MaxInt64-2), "LESS1", fmt.Sprint(math.MaxInt64-1), "MAX", fmt.Sprint(math.MaxInt64)).Replace(`
+		SET a LESS2 => OK
+		INCR a => LESS1
+		INCRBY a 2 => -ERR
+		INCR a => MAX
+		INCR a => -ERR
+		DECR a => LESS1
+		GET go => nil`))
+}
+
+func TestRidersShareAnUnknownOutcome(t *testing.T) {
+	c, _ := gated(t)
+	c.script(`
+		SET a 0 => OK
+		SET a 1 => -UNKNOWN
+		GET a => -TRYAGAIN
+		SET a lost => -UNKNOWN
+		DEL a => -TRYAGAIN
+		SET a 2 => -TRYAGAIN
+		GET go => nil`)
+}
+
+func TestAPipelineOnFewKeysActsAsIfRunInOrder(t *testing.T) {
+	rng := rand.New(rand.NewPCG(3, 4))
+	c := open(t, func(d *door) {
+		d.fake.before = func(wire.Request, time.Duration) error { time.Sleep(rand.N(100 * time.Microsecond)); return nil }
+	}).dial()
+	serial := open(t, nil).dial()
+	var lines, want []string
+	for i := range 4000 {
+		key := fmt.Sprint("k", rng.IntN(2))
+		line := []string{
+			"GET " + key, "GET " + key, "INCR " + key, "INCRBY " + key + " 7", "DECR " + key, "DECRBY " + key + " 3", fmt.Sprint("SET ", key, " ", i),
+			fmt.Sprint("SET ", key, " ", -i), "SET " + key + " text", "SET " + key + " 0 NX", "DEL " + key, "MGET k0 k1", "RANGE k0 k2", "MGET " + key,
+		}[rng.IntN(14)]
+		serial.send(line)
+		lines, want = append(lines, line), append(want, serial.reply())
+	}
+	c.send(lines...)
+	c.expect(want...)
+}
