@@ -55,7 +55,7 @@ func sendAndHangUp(t *testing.T, conn net.Conn, input []byte) {
 	check(t, conn.SetDeadline(time.Now().Add(patience)))
 	go func() {
 		_, _ = conn.Write(input) // The node may hang up first.
-		_ = conn.(*net.TCPConn).CloseWrite()
+		_ = conn.(interface{ CloseWrite() error }).CloseWrite()
 	}()
 	if _, err := io.Copy(io.Discard, conn); os.IsTimeout(err) {
 		t.Errorf("%v kept the connection after %.20q", conn.RemoteAddr(), input)
