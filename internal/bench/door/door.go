@@ -2,18 +2,22 @@
 // the Redis port has the same workload and the same checks as any other.
 //
 // It behaves as a pipelining client behind a load balancer: it knows nothing of
-// ranges, and never resends. Replies come in order, so reads, writes and bulky
+// ranges, and never resends. Requests that fall due together go on one connection,
+// in one write. Replies come in order, so reads, writes and bulky
 // requests should not share a connection, and here they do not. A connection that
 // breaks stays broken, which suits only runs without faults.
 package door
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,7 +34,28 @@ type Pool struct {
 	perNode int
 
 	mu            sync.Mutex
-	reads, writes atomic.Pointer[[]*conn]
+	reads, writes lane
+}
+
+// A lane is the connections for one kind of request.
+type lane struct {
+	atomic.Pointer[[]*conn]
+	latest atomic.Pointer[conn]
+}
+
+// pick returns the connection that is about to write anyway. Failing that, it is
+// the shorter of two queues, as one with a slow reply at its head is long.
+func (l *lane) pick() *conn {
+	if c := l.latest.Load(); c != nil && c.gathering.Load() {
+		return c
+	}
+	conns := *l.Load()
+	c, other := conns[rand.IntN(len(conns))], conns[rand.IntN(len(conns))]
+	if len(other.replies) < len(c.replies) {
+		c = other
+	}
+	l.latest.Store(c)
+	return c
 }
 
 // NewPool returns a pool that opens perNode connections to each node for reads,
@@ -51,7 +76,7 @@ func (p *Pool) Add(ctx context.Context, addr string) error {
 		dial = (&tls.Dialer{Config: p.tls}).DialContext
 	}
 	for range p.perNode {
-		for _, lane := range []*atomic.Pointer[[]*conn]{&p.reads, &p.writes} {
+		for _, lane := range []*lane{&p.reads, &p.writes} {
 			socket, err := dial(ctx, "tcp", addr)
 			if err != nil {
 				return err
@@ -75,22 +100,21 @@ func (p *Pool) Close() {
 // Start has the contract of router.Router's, but a scan comes in one page, and
 // there is no call to cancel. Some node must have been added.
 func (p *Pool) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) *router.Call {
-	lane := *p.reads.Load()
+	lane := &p.reads
 	if req.Op.Writes() {
-		lane = *p.writes.Load()
+		lane = &p.writes
 	}
-	// The shorter of two queues, as one with a slow reply at its head is long.
-	c, other := lane[rand.IntN(len(lane))], lane[rand.IntN(len(lane))]
-	if len(other.replies) < len(c.replies) {
-		c = other
-	}
-	if err := c.send(&req, awaited{req.Op, time.Now().Add(timeout), done}); err != nil {
+	if err := lane.pick().send(&req, awaited{req.Op, time.Now().Add(timeout), done}); err != nil {
 		done(wire.Response{}, fmt.Errorf("%w: %w", router.ErrNotApplied, err))
 	}
 	return nil
 }
 
-const maxAwaited = 4096
+const (
+	maxAwaited    = 4096
+	maxGathered   = 32 // Commands in one write, before the next go elsewhere.
+	deadlineCheck = time.Second
+)
 
 type awaited struct {
 	op       wire.Op
@@ -107,9 +131,13 @@ type conn struct {
 	wake    chan struct{}
 	replies chan awaited
 
-	mu     sync.Mutex
-	unsent []byte
-	broken error
+	gathering atomic.Bool // unsent has commands, and room for more.
+	head      awaited     // The read loop's: whose reply is next, if done is set.
+
+	mu       sync.Mutex
+	unsent   []byte
+	commands int // In unsent.
+	broken   error
 }
 
 func (c *conn) send(req *wire.Request, a awaited) error {
@@ -124,6 +152,8 @@ func (c *conn) send(req *wire.Request, a awaited) error {
 		return router.ErrOverloaded
 	}
 	c.unsent = appendCommand(c.unsent, req)
+	c.commands++
+	c.gathering.Store(c.commands < maxGathered)
 	select {
 	case c.wake <- struct{}{}:
 	default:
@@ -137,6 +167,7 @@ func (c *conn) fail(err error) error {
 	defer c.mu.Unlock()
 	if c.broken == nil {
 		c.broken = err
+		c.gathering.Store(false)
 		c.socket.Close()
 		close(c.wake)
 		close(c.replies)
@@ -148,7 +179,8 @@ func (c *conn) writeLoop() {
 	var batch []byte
 	for range c.wake {
 		c.mu.Lock()
-		batch, c.unsent = c.unsent, batch[:0]
+		batch, c.unsent, c.commands = c.unsent, batch[:0], 0
+		c.gathering.Store(false)
 		c.mu.Unlock()
 		if len(batch) == 0 {
 			continue
@@ -159,20 +191,41 @@ func (c *conn) writeLoop() {
 	}
 }
 
+// readLoop waits on the socket, not on the queue, so that a request wakes it once.
 func (c *conn) readLoop() {
-	in := bufio.NewReaderSize(c.socket, 64<<10)
-	var broken error
-	for a := range c.replies {
-		if broken == nil {
-			_ = c.socket.SetReadDeadline(a.deadline) // If it fails, so does the read.
-			r, err := readReply(in)
-			if err == nil {
-				a.done(r.response(a.op))
-				continue
-			}
-			broken = c.fail(err)
+	in := bufio.NewReaderSize(c, 64<<10)
+	_ = c.socket.SetReadDeadline(time.Now()) // If it fails, so does the read.
+	r, err := readReply(in)
+	for ; err == nil && c.awaits(); r, err = readReply(in) {
+		a := c.head
+		c.head = awaited{}
+		a.done(r.response(a.op))
+	}
+	broken := c.fail(cmp.Or(err, errors.New("a reply to no command")))
+	for ; c.awaits(); c.head = (awaited{}) {
+		c.head.done(wire.Response{}, fmt.Errorf("%w: %w", doubtOf(c.head.op), broken))
+	}
+}
+
+// awaits reports whether a reply is owed, and if so sets head.
+func (c *conn) awaits() bool {
+	if c.head.done == nil {
+		select {
+		case c.head = <-c.replies:
+		default:
 		}
-		a.done(wire.Response{}, fmt.Errorf("%w: %w", doubtOf(a.op), broken))
+	}
+	return c.head.done != nil
+}
+
+// Read fails soon after the deadline of the oldest request.
+func (c *conn) Read(b []byte) (int, error) {
+	for {
+		n, err := c.socket.Read(b)
+		if n > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || c.awaits() && time.Now().After(c.head.deadline) {
+			return n, err
+		}
+		_ = c.socket.SetReadDeadline(time.Now().Add(deadlineCheck))
 	}
 }
 
