@@ -32,6 +32,7 @@ type transfer struct {
 	step    func(fd uintptr) (finished bool)
 	rest    []byte
 	patient bool // A write waits for room.
+	starved bool // A read has found the socket empty.
 	err     error
 }
 
@@ -56,6 +57,14 @@ func (c *Conn) Read(b []byte) (int, error) {
 		return 0, nil
 	}
 	return c.in.run(c.raw.Read, b, true)
+}
+
+// Waited reports whether a Read has found the socket empty since the last call. How
+// long one took does not tell: its goroutine may have been waiting for a processor.
+// Only the reader may call it.
+func (c *Conn) Waited() (waited bool) {
+	waited, c.in.starved = c.in.starved, false
+	return waited
 }
 
 // Write implements net.Conn.
@@ -83,6 +92,7 @@ func (t *transfer) read(fd uintptr) bool {
 		case err == syscall.EINTR:
 			continue
 		case err == syscall.EAGAIN:
+			t.starved = true
 			return false
 		case err != nil:
 			t.err = os.NewSyscallError("read", err)

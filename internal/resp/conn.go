@@ -29,6 +29,7 @@ type conn struct {
 	server *server
 	ctx    context.Context
 	socket net.Conn
+	tcp    waiter // Beneath any TLS; nil if the socket is of another kind.
 	pipe   *pipeline
 	id     int64
 
@@ -45,9 +46,13 @@ type conn struct {
 	backlog    bool      // The last read was so long that more was probably waiting.
 }
 
+// A waiter is a socket that knows whether it was empty. See rawio.Conn.Waited.
+type waiter interface{ Waited() bool }
+
 func (s *server) serveConn(ctx context.Context, raw net.Conn) {
 	defer raw.Close()
 	c := &conn{server: s, ctx: ctx, socket: raw, pipe: newPipeline(s), id: s.lastID.Add(1), loginBy: time.Now().Add(s.stall)}
+	c.tcp, _ = raw.(waiter)
 	if err := c.greet(); err != nil {
 		return
 	}
@@ -162,7 +167,8 @@ func (c *conn) Read(b []byte) (int, error) {
 		return 0, err // That may have undone the deadline by which shutdown wakes us.
 	}
 	n, err := c.socket.Read(b)
-	quiet, behind := !c.midCommand && time.Since(began) >= quietTime, c.midCommand || c.backlog
+	waited := c.tcp == nil || c.tcp.Waited()
+	quiet, behind := waited && !c.midCommand && time.Since(began) >= quietTime, c.midCommand || c.backlog
 	c.pipe.resume(quiet, behind)
 	c.inMulti = c.inMulti && behind && !quiet
 	c.midCommand, c.backlog = true, n >= min(len(b), readBufferBytes/16)

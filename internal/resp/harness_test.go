@@ -110,6 +110,7 @@ type door struct {
 	*server
 	fake *fake
 	addr string
+	port net.Listener
 	stop func() // Shuts down, and waits.
 }
 
@@ -119,14 +120,14 @@ func open(tb testing.TB, change func(*door)) *door {
 	if err != nil {
 		tb.Fatal(err)
 	}
-	d := &door{TB: tb, fake: &fake{data: map[string][]byte{}}, addr: l.Addr().String()}
+	d := &door{TB: tb, fake: &fake{data: map[string][]byte{}}, addr: l.Addr().String(), port: l}
 	d.server = newServer(Config{Backend: d.fake})
 	if change != nil {
 		change(d)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error)
-	go func() { ended <- d.serve(ctx, l) }()
+	go func() { ended <- d.serve(ctx, d.port) }()
 	d.stop = sync.OnceFunc(func() {
 		cancel()
 		if err := <-ended; err != nil || d.memory.Load() != 0 {

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-kv/drover/internal/rawio"
 	"github.com/drover-kv/drover/internal/router"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -113,6 +114,30 @@ func TestAfterUnknownPipelinedCommandsOnTheKeyAreRefused(t *testing.T) {
 func TestAfterUnknownCommandsStillInTheSocketAreRefused(t *testing.T) {
 	c := open(t, fickle).dial()
 	// Each line is a multiple of eight bytes, so that reads end between commands.
+	c.script("SET plums lost => -UNKNOWN\n" + strings.Repeat("ECHO a => 'a'\n", 16*maxPipelineRequests) + "SET plums 1 => -TRYAGAIN")
+}
+
+// The reads of a held socket take as long as if its node were short of CPU.
+type (
+	heldPort   struct{ net.Listener }
+	heldSocket struct{ *rawio.Conn }
+)
+
+func (p heldPort) Accept() (net.Conn, error) {
+	conn, err := p.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return heldSocket{rawio.Wrap(conn).(*rawio.Conn)}, nil
+}
+
+func (s heldSocket) Read(b []byte) (int, error) {
+	time.Sleep(2 * quietTime)
+	return s.Conn.Read(b)
+}
+
+func TestANodeThatIsHeldUpDoesNotTakeItsClientForQuiet(t *testing.T) {
+	c := open(t, func(d *door) { fickle(d); d.port = heldPort{d.port} }).dial()
 	c.script("SET plums lost => -UNKNOWN\n" + strings.Repeat("ECHO a => 'a'\n", 16*maxPipelineRequests) + "SET plums 1 => -TRYAGAIN")
 }
 
