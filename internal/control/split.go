@@ -61,13 +61,13 @@ func (c *Control) Split(ctx context.Context, given []api.Key) (api.SplitResult, 
 	for _, perNode := range stages {
 		if parts := perNode * nodes; len(keys) >= 2*parts && c.atlas.Len() < parts/2 && nodes >= ranges.Copies {
 			if err := s.cutAll(ctx, dividers(keys, parts)); err != nil {
-				return api.SplitResult{Created: s.created}, err
+				return s.result(keys), err
 			}
 			c.awaitSpread(ctx)
 		}
 	}
 	err := s.cutAll(ctx, keys)
-	return api.SplitResult{Created: s.created}, err
+	return s.result(keys), err
 }
 
 // dividers returns the keys that divide the ranges between all keys into the
@@ -125,6 +125,16 @@ type splitter struct {
 	mu       sync.Mutex
 	created  int
 	obstacle error // Why the last cut that failed did.
+	unsure   bool  // One has failed, and may have happened all the same.
+}
+
+// result counts the new ranges. The leaders know best, as the atlas may have lacked
+// a range that started at one of keys already; but they may not all have been heard.
+func (s *splitter) result(keys []string) api.SplitResult {
+	if s.unsure {
+		return api.SplitResult{Created: max(s.created, len(keys)-len(s.uncut(keys)))}
+	}
+	return api.SplitResult{Created: s.created}
 }
 
 // uncut returns those of keys at which no range is known to start.
@@ -206,6 +216,7 @@ func (s *splitter) send(ctx context.Context, leader ranges.NodeID, cuts []cut) b
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.created += result.created
+	s.unsure = s.unsure || err != nil || result.obstacle != ""
 	if err != nil {
 		s.obstacle = err
 	} else if result.obstacle != "" {
