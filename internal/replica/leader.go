@@ -34,6 +34,7 @@ type leadership struct {
 	change  ranges.Index // The last entry that may change the descriptor.
 	urgent  ranges.Index // The last entry whose commit followers must hear of at once.
 	serving bool
+	triedAt clock.Time // When it last wrote to its log while it could not serve.
 
 	cutOffAt  clock.Time   // Since when no majority has been live, or zero.
 	committed ranges.Index // As of the last look at that.
@@ -73,7 +74,7 @@ func (l *leadership) follower(id ranges.ReplicaID) *follower {
 
 func (r *Replica) takeOffice() {
 	now, last := r.node.Now(), r.log.Last()
-	r.lead = &leadership{first: last, last: last, change: last}
+	r.lead = &leadership{first: last, last: last, change: last, triedAt: now}
 	r.lead.move.progressAt = now
 	r.promise = promise{}
 	if r.election.tries > 0 && !r.election.newborn {
@@ -138,6 +139,7 @@ func (r *Replica) rule() {
 		l.serving = true
 		r.publishLease()
 	}
+	r.tryDisk()
 	r.expireProposals()
 	if !r.majorityBehind() {
 		if l.cutOffAt == 0 {
@@ -163,6 +165,16 @@ func (r *Replica) rule() {
 		}
 	}
 	r.tendFollowers()
+}
+
+// tryDisk has a leader that cannot serve yet keep writing. It proposes nothing, and may
+// be waiting for a snapshot that is stuck on its own disk. Only a sync would show that.
+func (r *Replica) tryDisk() {
+	if l := r.lead; !l.serving && r.due(l.triedAt.Add(lostAfter)) {
+		r.log.Append(r.hardState(), nil)
+		l.triedAt = r.node.Now()
+		r.due(l.triedAt.Add(lostAfter))
+	}
 }
 
 // majorityBehind reports whether to go on leading. That takes a live majority. If it
