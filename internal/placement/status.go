@@ -27,6 +27,19 @@ func (p *Planner) Even() bool {
 	return !slices.ContainsFunc(p.nodes, func(n *node) bool { return n.stale > 0 || p.uneven(n, largest) != "" })
 }
 
+// WhoIsUneven names a node that is off its share, if there is one, for people.
+func (p *Planner) WhoIsUneven() string {
+	_, largest := p.sizes.largest()
+	for _, n := range p.nodes {
+		if off := p.uneven(n, largest); off != "" && p.swamped {
+			return fmt.Sprintf("%v has %s, and swaps wait while the cluster is overloaded", n.ID, off)
+		} else if off != "" {
+			return fmt.Sprintf("%v has %s", n.ID, off)
+		}
+	}
+	return ""
+}
+
 // uneven says what n has too much or too little of, if anything.
 func (p *Planner) uneven(n *node, largestRange float64) string {
 	bytes := n.share * p.meanBytes

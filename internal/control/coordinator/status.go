@@ -140,7 +140,7 @@ func (c *Coordinator) whyUneven(now clock.Time, s api.Status) string {
 		}
 	}
 	if !c.planner.Even() {
-		return "replicas, bytes or leaders are not evenly spread"
+		return cmp.Or(c.planner.WhoIsUneven(), "replicas, bytes or leaders are not evenly spread")
 	}
 	return ""
 }
