@@ -14,7 +14,10 @@ import (
 // counts alone: two nodes swap a heavy range for a light one. Sizes and rates
 // are noisy, so a node must be off for a while, and a swap must be worth it.
 const (
-	bytesPatience = 5 * time.Second
+	// While data pours in or out, sizes say less about how they will end up. But
+	// it may never stop.
+	bytesPatience   = 5 * time.Second
+	pouringPatience = 30 * time.Second
 	// Bytes are left alone until a node is about to be uneven. Then all are brought
 	// within the goal, so that they can drift a long way before the next time.
 	bytesTrigger = 0.045
@@ -68,15 +71,13 @@ func (p *Planner) exchange() {
 	for _, n := range nodes {
 		meanLoad += float64(n.planned.load) / float64(len(nodes))
 	}
-	// While data pours in or out, sizes say little about how they will end up.
-	steady := math.Abs(p.meanBytes-p.steadyMeanBytes) <= tolerance*p.steadyMeanBytes
-	if !steady {
-		p.steadyMeanBytes = p.meanBytes
+	if math.Abs(p.meanBytes-p.steadyMeanBytes) > tolerance*p.steadyMeanBytes {
+		p.steadyMeanBytes, p.steadySince = p.meanBytes, p.now
 	}
 	p.rangeBytes, _ = p.sizes.largest()
-	p.weighing = p.weighing && steady && p.running > 0
+	p.weighing = p.weighing && p.running > 0
 	for _, n := range nodes {
-		p.note(&n.bytesOffSince, steady && p.bytesOff(n, bytesTrigger))
+		p.note(&n.bytesOffSince, p.bytesOff(n, bytesTrigger))
 		load := float64(n.planned.load)
 		if load < meanLoad*(1+leaderLoadTrigger) {
 			n.borne, n.fruitless = 0, 0
@@ -117,7 +118,8 @@ func (p *Planner) note(since *clock.Time, off bool) {
 // relieve makes the exchange that n is due, if there is one.
 func (p *Planner) relieve(n *node, nodes []*node, meanLoad float64) bool {
 	lasted := func(since clock.Time, d time.Duration) bool { return since != 0 && p.now.Sub(since) >= d }
-	if (lasted(n.bytesOffSince, bytesPatience) || p.weighing && p.bytesOff(n, bytesGoal)) && p.barter(n, nodes, trade{
+	off := lasted(n.bytesOffSince, pouringPatience) || lasted(n.bytesOffSince, bytesPatience) && p.now.Sub(p.steadySince) >= bytesPatience
+	if (off || p.weighing && p.bytesOff(n, bytesGoal)) && p.barter(n, nodes, trade{
 		reason: "evening out bytes", surplus: p.bytesSurplus, least: p.meanBytes / 8,
 		amount: func(s *shard, _ *node) float64 { return float64(s.Bytes) },
 	}) {

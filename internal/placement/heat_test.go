@@ -3,6 +3,7 @@ package placement
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -155,5 +156,26 @@ func TestChangesOfLeaderForLoadAreRationed(t *testing.T) {
 	}
 	if most := 2 * (loadSwapBurst + int(d/loadSwapGap)); m.transfers == 0 || m.transfers > most {
 		t.Errorf("%d changes of leader, of at most %d", m.transfers, most)
+	}
+}
+
+// Its total never holds steady, as in any young cluster that only inserts.
+func TestBytesAreEvenedWhileDataKeepsGrowing(t *testing.T) {
+	m := even(t, 6, 60, 0)
+	growth := make([]int64, len(m.ranges))
+	for i, r := range m.ranges {
+		if growth[i] = 1000; slices.ContainsFunc(r.Desc.Replicas, func(r ranges.Replica) bool { return r.Node == 1 }) {
+			growth[i] = 2000
+		}
+	}
+	for range time.Minute / tick {
+		for i, r := range m.ranges {
+			r.Bytes += growth[i]
+			m.report(r)
+		}
+		m.step()
+	}
+	if !m.Even() {
+		t.Error(m.WhoIsUneven())
 	}
 }

@@ -45,10 +45,11 @@ type Planner struct {
 	swamped     bool
 
 	sizes                sizes
-	meanBytes, meanLoad  float64 // Of a replica.
-	steadyMeanBytes      float64 // meanBytes when it last changed much.
-	rangeBytes           float64 // The largest range has at least this many.
-	weighing             bool    // Swaps for bytes are under way.
+	meanBytes, meanLoad  float64    // Of a replica.
+	steadyMeanBytes      float64    // meanBytes when it last changed much,
+	steadySince          clock.Time // and when that was.
+	rangeBytes           float64    // The largest range has at least this many.
+	weighing             bool       // Swaps for bytes are under way.
 	lastJoin, lastSilent clock.Time
 	nextLoadSwap         clock.Time
 	spreading, handing   campaign // Of replicas, and of leaders.
