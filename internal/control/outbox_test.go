@@ -37,19 +37,19 @@ func TestASurveyCountsOnlyOnceAllOfItIsDelivered(t *testing.T) {
 
 func TestEachStageOfASplitRefinesTheLastIntoEqualParts(t *testing.T) {
 	var keys []string
-	for i := 1; i < 8750; i++ {
+	for i := 1; i < 90_000; i++ {
 		keys = append(keys, fmt.Sprintf("%05d", i))
 	}
-	coarse, fine := dividers(keys, stages[0]*6), dividers(keys, stages[1]*6)
+	coarse, fine := dividers(keys, stages(500)[0]), dividers(keys, stages(500)[1])
 	for _, key := range coarse {
-		if !slices.Contains(fine, key) {
+		if _, found := slices.BinarySearch(fine, key); !found {
 			t.Errorf("%s would leave a sliver", key)
 		}
 	}
 	last := -1
 	for _, key := range fine {
-		at := slices.Index(keys, key)
-		if size := at - last; size != 36 && size != 37 {
+		at, _ := slices.BinarySearch(keys, key)
+		if size := at - last; size != 3 && size != 4 {
 			t.Errorf("a part of %d ranges ends at %s", size, key)
 		}
 		last = at

@@ -32,14 +32,27 @@ const (
 	spreadStall = 4 * time.Second
 )
 
-// stages are how many ranges a node should lead after each coarse cut.
+// stages returns how many ranges there should be after each coarse cut.
 //
 // New ranges stay where their parent was, so cutting one range into 70,000 on 3
-// nodes of 48 would take 200,000 moves to even out. Instead a few ranges spread
-// and are cut again. The first stage gets them off the 3 nodes, so that all
-// nodes share in the second. That one is fine enough for a range more or less
-// to be within the planner's tolerance, so the last cut needs no moves at all.
-var stages = []int{2, 40}
+// nodes of 48 would take 200,000 moves to even out. Instead fewer ranges spread
+// and are cut again. Only the first stage's are scattered, since the later cuts
+// are even as they are. So it is as fine as its 3 nodes can hand out in seconds:
+// neighbouring keys get hot together, and must not all be on the same nodes.
+func stages(nodes int) []int {
+	const (
+		mostScattered = 8192
+		mostPerNode   = 100
+		// With this many, a range more or less is within the planner's tolerance,
+		// and the last cut needs no moves at all.
+		finePerNode = 40
+	)
+	perNode := min(max(mostScattered/nodes, 2), mostPerNode)
+	if perNode >= finePerNode {
+		return []int{perNode * nodes}
+	}
+	return []int{perNode * nodes, perNode * nodes * (1 + finePerNode/perNode)}
+}
 
 // Split implements api.Cluster.
 func (c *Control) Split(ctx context.Context, given []api.Key) (api.SplitResult, error) {
@@ -58,8 +71,8 @@ func (c *Control) Split(ctx context.Context, given []api.Key) (api.SplitResult, 
 	keys = s.uncut(slices.Compact(keys))
 
 	nodes := len(c.someMembers(len(c.Roster().Members))) + 1
-	for _, perNode := range stages {
-		if parts := perNode * nodes; len(keys) >= 2*parts && c.atlas.Len() < parts/2 && nodes >= ranges.Copies {
+	for _, parts := range stages(nodes) {
+		if len(keys) >= 2*parts && c.atlas.Len() < parts/2 && nodes >= ranges.Copies {
 			if err := s.cutAll(ctx, dividers(keys, parts)); err != nil {
 				return s.result(keys), err
 			}
