@@ -135,6 +135,19 @@ func TestOverwritesDoNotGrowTheEstimate(t *testing.T) {
 	}
 }
 
+func TestAnOverdueScanDoesNotSwellARangeWithoutLimit(t *testing.T) {
+	s := newState()
+	for seq := range uint64(1000) {
+		if seq == 100 {
+			s.Measured(Measured{Bytes: 100_000, Keys: 100, Mark: s.Size.Mark()})
+		}
+		write(s, nil, 0, wire.Request{Op: wire.Put, Key: []byte("k"), Value: make([]byte, 999), ID: wire.WriteID{Session: 1, Seq: 1 + seq}})
+	}
+	if s.Size.Bytes() != 1_000_000 || s.Size.Credible() > 250_000 {
+		t.Fatalf("estimated %d bytes, and believed %d", s.Size.Bytes(), s.Size.Credible())
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	f.Add(EncodeWrites(time.Second, []*wire.Request{new(incr(7, 1))}))
 	f.Add(Split{Generation: 1, FirstID: 10, Keys: []string{"m"}}.Encode())

@@ -17,11 +17,19 @@ type Size struct {
 
 const allGrowth = 256
 
+// So little is not worth a scan, however small the range.
+const fewBytes, fewKeys = 16 << 10, 16
+
 // A Mark is a running total of a range's writes.
 type Mark struct{ bytes, changes int64 }
 
 // Bytes returns the estimate.
 func (s Size) Bytes() int64 { return s.bytes + (s.now.bytes-s.scanned.bytes)*s.growth/allGrowth }
+
+// Credible is Bytes for those who would move ranges because of it. A range that was
+// filled and is now overwritten seems to swell for as long as its scan is overdue,
+// so none is believed to have more than doubled.
+func (s Size) Credible() int64 { return min(s.Bytes(), 2*s.bytes+fewBytes) }
 
 // Keys returns how many keys the last scan found.
 func (s Size) Keys() int64 { return s.keys }
@@ -31,7 +39,6 @@ func (s Size) Mark() Mark { return s.now }
 
 // Stale reports whether the range is due a scan.
 func (s Size) Stale() bool {
-	const fewBytes, fewKeys = 16 << 10, 16 // Not worth a scan, however small the range.
 	return s.guessed ||
 		s.now.bytes-s.scanned.bytes > max(s.bytes/4, fewBytes) ||
 		s.now.changes-s.scanned.changes > max(s.keys/4, fewKeys)

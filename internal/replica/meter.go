@@ -68,7 +68,7 @@ func (r *Replica) countRead(key []byte) {
 
 // Report returns what the replica knows of its range. Only a leader knows rates.
 func (r *Replica) Report() ranges.Report {
-	report := ranges.Report{Route: r.Route(), Bytes: r.state.Size.Bytes()}
+	report := ranges.Report{Route: r.Route(), Bytes: r.state.Size.Credible()}
 	if l := r.lead; l != nil {
 		report.WritesPerS, report.ReadsPerS, report.Stuck = l.meter.now.writesPerS, l.meter.now.readsPerS, l.move.stuck
 	}
@@ -112,7 +112,7 @@ func smooth(old, latest float64) float64 {
 // reportLoad tells the planner only of changes that are more than noise.
 func (r *Replica) reportLoad() {
 	m := &r.lead.meter
-	m.now.bytes = float64(r.state.Size.Bytes())
+	m.now.bytes = float64(r.state.Size.Credible())
 	rateMoved := func(a, b float64) bool { return math.Abs(a-b) > 1+b/4 || (a == 0) != (b == 0) }
 	if rateMoved(m.now.writesPerS, m.reported.writesPerS) || rateMoved(m.now.readsPerS, m.reported.readsPerS) ||
 		math.Abs(m.now.bytes-m.reported.bytes) > m.reported.bytes/100 {
