@@ -19,6 +19,10 @@ const (
 	// repairs are shared among several.
 	wantedPeers = 6
 
+	// A node that has enough still obliges one that has not, up to this many. If
+	// it did not, the last three to choose would be left with only each other.
+	obligingPeers = 9
+
 	// Fewer takers than this would form an island too small for that.
 	leastCompany = 6
 )
@@ -26,27 +30,45 @@ const (
 // spares reports whether n can give a replica without having to take one back.
 func spares(n *node) bool { return n.surplus() > 1-slack }
 
-// company returns the moves by which s's other replicas follow the first.
-func (p *Planner) company(s *shard, first hop, takers []*node) (onward []hop) {
-	nodes := s.nodes.after(first)
-	staying := []*node{first.to}
-	for _, n := range s.nodes.all() {
-		if n != first.from && !spares(n) {
+// lonely reports whether one peer has most of n's ranges, and so would have to
+// take most of its leaders. The founders would stay so, if they only ever gave
+// whole ranges away.
+func lonely(n *node) bool {
+	return slices.ContainsFunc(n.peers, func(p peer) bool { return float64(int(n.planned.replicas)-p.shared) < n.share/2 })
+}
+
+// company completes c with the moves by which the range's other replicas follow.
+func (p *Planner) company(c *choice, takers []*node) {
+	staying := []*node{c.to}
+	for _, n := range c.nodes.all() {
+		if n != c.from && !spares(n) {
 			staying = append(staying, n)
 		}
 	}
-	for _, from := range s.nodes.all() {
-		if from == first.from || !spares(from) {
+	if n := c.find(func(n *node) bool { return n != c.from && lonely(n) && befriends(n, c.to) }); n != nil && len(staying) == 1 {
+		if p.follow(c, []*node{c.to, n}, takers); c.strangers == 0 {
+			return
+		}
+	}
+	p.follow(c, staying, takers)
+}
+
+// follow finds a taker for each replica that is not staying.
+func (p *Planner) follow(c *choice, staying, takers []*node) {
+	goal := c.nodes.after(c.hop)
+	c.onward = nil
+	for _, from := range c.nodes.all() {
+		if from == c.from || slices.Contains(staying, from) {
 			continue
 		}
-		to := p.companion(&nodes, from, staying, takers)
+		to := p.companion(&goal, from, staying, takers)
 		if to == nil {
 			break
 		}
 		h := hop{from, to}
-		onward, nodes, staying = append(onward, h), nodes.after(h), append(staying, to)
+		c.onward, goal, staying = append(c.onward, h), goal.after(h), append(staying, to)
 	}
-	return onward
+	c.strangers = p.strangers(goal)
 }
 
 // overbooked reports whether n has been promised enough for now.
@@ -86,13 +108,38 @@ func strangeness(n *node, others []*node) (cost int) {
 	for _, other := range others {
 		switch {
 		case other.knows(n):
-		case len(n.peers) < wantedPeers && len(other.peers) < wantedPeers:
+		case max(len(n.peers), len(other.peers)) < wantedPeers:
+			cost -= 2
+		case welcome(n, other):
 			cost--
 		default:
-			cost += ranges.Copies
+			cost += 2 * ranges.Copies
 		}
 	}
 	return cost
+}
+
+// welcome reports whether two nodes would do well to become peers.
+func welcome(a, b *node) bool {
+	return min(len(a.peers), len(b.peers)) < wantedPeers && max(len(a.peers), len(b.peers)) < obligingPeers
+}
+
+func befriends(a, b *node) bool { return welcome(a, b) || a.knows(b) }
+
+// strangers counts the pairs that a range on nodes would make peers against
+// their wishes.
+func (p *Planner) strangers(nodes nodeSet) (pairs int) {
+	if p.members <= meshNodes {
+		return 0
+	}
+	for i, a := range nodes.all() {
+		for _, b := range nodes[:i] {
+			if !befriends(a, b) {
+				pairs++
+			}
+		}
+	}
+	return pairs
 }
 
 // travelOn orders the next move that was promised to s, if it still makes sense.

@@ -48,11 +48,26 @@ func TestGrowthIsEvenInTheFewestMoves(t *testing.T) {
 			if peers[c.to/2] > c.maxPeers {
 				t.Errorf("want at most %d", c.maxPeers)
 			}
+			if c.from > meshNodes && min(before[0], peers[0]) < wantedPeers {
+				t.Errorf("a node has only %d peers, and before the growth one had %d", peers[0], before[0])
+			}
 			moves := m.moves
 			if m.run(5 * time.Minute); m.moves != moves || !m.Even() {
 				t.Errorf("%d more moves afterwards", m.moves-moves)
 			}
 		})
+	}
+}
+
+func TestNodesThatJoinInThreesDoNotMeetEveryone(t *testing.T) {
+	m := even(t, 48, 7000, 1<<20)
+	for range 8 {
+		m.join(3)
+		m.settle(time.Hour)
+	}
+	m.wantEven()
+	if peers := m.peerCounts(); peers[len(peers)/2] > 20 || peers[len(peers)-1] > 40 {
+		t.Errorf("peers: %v", peers)
 	}
 }
 

@@ -57,8 +57,9 @@ func (p *Planner) fill(to *node, givers, takers []*node) bool {
 	if !fits(to.receiving, max(int64(p.meanBytes), leastMoveBytes), receiveWindowBytes) {
 		return false
 	}
+	var best choice
 	tried := make([]*node, 0, maxSources)
-	for len(tried) < maxSources {
+	for len(tried) < maxSources && (best.shard == nil || best.strangers > 0) {
 		var from *node
 		for _, n := range givers {
 			if (from == nil || n.surplus() > from.surplus()) && p.connected(n, to) &&
@@ -69,11 +70,13 @@ func (p *Planner) fill(to *node, givers, takers []*node) bool {
 		if from == nil || from.surplus() <= 0 || !narrows(from.surplus(), to.surplus()) {
 			break
 		}
-		h := hop{from, to}
-		if s, onward := p.choose(h, takers); s != nil {
-			return p.send(s, h, onward)
+		if c := p.choose(hop{from, to}, takers); c.shard != nil && (best.shard == nil || c.strangers < best.strangers) {
+			best = c
 		}
 		tried = append(tried, from)
+	}
+	if best.shard != nil {
+		return p.send(best)
 	}
 	if len(tried) > 0 && p.running == 0 {
 		to.nextFill = p.now.Add(searchPause)
@@ -81,12 +84,12 @@ func (p *Planner) fill(to *node, givers, takers []*node) bool {
 	return false
 }
 
-// send orders h, if its target has room, and promises the moves that go with it.
-func (p *Planner) send(s *shard, h hop, onward []hop) bool {
-	if !s.room(h, ranges.Balance) || slices.ContainsFunc(onward, func(h hop) bool { return overbooked(h.to) }) {
+// send orders c's move, if its target has room, and promises those that go with it.
+func (p *Planner) send(c choice) bool {
+	if !c.room(c.hop, ranges.Balance) || slices.ContainsFunc(c.onward, func(h hop) bool { return overbooked(h.to) }) {
 		return false
 	}
-	p.orderMove(s, ranges.Balance, spreadReason, h, onward...)
+	p.orderMove(c.shard, ranges.Balance, spreadReason, c.hop, c.onward...)
 	p.spreading.lastOrder = p.now
 	return true
 }
@@ -101,7 +104,7 @@ func (p *Planner) detour(members []*node) {
 		}
 		far.nextExchange = p.now.Add(searchPause)
 		for _, h := range p.chain(far, members) {
-			if s, _ := p.choose(h, nil); s == nil || !p.send(s, h, nil) {
+			if c := p.choose(h, nil); c.shard == nil || !p.send(c) {
 				break
 			}
 		}
@@ -123,7 +126,7 @@ func (p *Planner) chain(far *node, members []*node) (hops []hop) {
 			if _, seen := via[next]; seen || p.tired() || !h.to.welcomes() || !p.connected(h.from, h.to) {
 				continue
 			}
-			if s, _ := p.choose(h, nil); s == nil {
+			if p.choose(h, nil).shard == nil {
 				continue
 			}
 			via[next], reached = reached[0], append(reached, next)
@@ -149,32 +152,55 @@ func (p *Planner) movable(s *shard, h hop) bool {
 	return p.idle(s) && p.now >= s.restUntil && p.allows(&s.nodes, h)
 }
 
-// choose returns the range that is best sent along h, or nil, and the moves by
-// which its other replicas should follow to takers: the more of them the better.
-func (p *Planner) choose(h hop, takers []*node) (best *shard, bestOnward []hop) {
+// A choice is a range to send, and the moves by which its other replicas follow.
+type choice struct {
+	*shard
+	hop
+	onward    []hop
+	strangers int
+	gain      float64
+}
+
+// beats puts few new peers first, and then the more replicas that go together.
+func (c *choice) beats(other *choice) bool {
+	return other.shard == nil ||
+		cmp.Or(other.strangers-c.strangers, len(c.onward)-len(other.onward), cmp.Compare(c.gain, other.gain)) > 0
+}
+
+// choose returns the range that is best sent along h, if any can be. Its other
+// replicas may follow to takers.
+func (p *Planner) choose(h hop, takers []*node) (best choice) {
 	together := p.members > meshNodes && len(takers) >= leastCompany
-	var bestGain float64
-	seen := 0
+	seen, heldUp := 0, false
 	p.sample(h.from, maxSample, func(s *shard) bool {
-		if !p.movable(s, h) || !s.canSend(h.from, ranges.Balance) {
+		if !p.movable(s, h) {
 			return true
 		}
-		var onward []hop
+		if !s.canSend(h.from, ranges.Balance) {
+			heldUp = true
+			return true
+		}
+		c := choice{shard: s, hop: h}
 		if together {
-			onward = p.company(s, h, takers)
-			seen += len(onward) // These cost more to judge, so fewer are.
+			p.company(&c, takers)
+			seen += len(c.onward) // These cost more to judge, so fewer are.
+		} else {
+			c.strangers = p.strangers(s.nodes.after(h))
 		}
-		gain := p.gain(s, h)
-		for _, next := range onward {
-			gain += p.gain(s, next)
+		c.gain = p.gain(s, h)
+		for _, next := range c.onward {
+			c.gain += p.gain(s, next)
 		}
-		if best == nil || len(onward) > len(bestOnward) || len(onward) == len(bestOnward) && gain > bestGain {
-			best, bestOnward, bestGain = s, onward, gain
+		if c.beats(&best) {
+			best = c
 		}
 		seen++
 		return seen < choices
 	})
-	return best, bestOnward
+	if heldUp && best.strangers > 0 {
+		return choice{} // Peers are for good, and a better range may soon be free.
+	}
+	return best
 }
 
 // gain scores sending s along h by what it does to bytes, load and leaders. Each

@@ -17,8 +17,9 @@ import (
 // found returns a cluster that was cut as a bulk split does it: coarsely, and again
 // each time that the parts have spread.
 func found(tb testing.TB, nodes, count int) *model {
-	m := even(tb, nodes, 2*nodes, 0)
-	for _, parts := range []int{40 * nodes, count} {
+	first := min(8192/nodes, 100) * nodes
+	m := even(tb, nodes, first, 0)
+	for _, parts := range []int{first * (1 + 40*nodes/first), count} {
 		wholes, bytes := m.ranges, int64(0)
 		if parts == count {
 			bytes = 1 << 20
