@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"sync"
+	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/codec"
@@ -27,13 +28,14 @@ type outbox struct {
 	wake    chan struct{}  // Holds at most one signal.
 	writing sync.Mutex     // Keeps writes in order. Taken before mu.
 	take    func() *frames // takeQueued, or something that calls it.
+	spacer  *spacer
 
 	mu     sync.Mutex
 	queued *frames // Nil when empty.
 }
 
 func newOutbox(conn net.Conn, stamped bool) *outbox {
-	o := &outbox{conn: conn, stamped: stamped, wake: make(chan struct{}, 1)}
+	o := &outbox{conn: conn, stamped: stamped, wake: make(chan struct{}, 1), spacer: newSpacer(conn)}
 	o.take = o.takeQueued
 	return o
 }
@@ -85,7 +87,11 @@ func (o *outbox) takeQueued() *frames {
 func (o *outbox) flush() {
 	o.writing.Lock()
 	defer o.writing.Unlock()
-	if f := o.take(); f != nil && f.writeTo(o.conn) != nil {
+	f := o.take()
+	if f == nil {
+		return
+	}
+	if o.spacer.sending(); f.writeTo(o.conn) != nil {
 		socket(o.conn).Close()
 	}
 }
@@ -93,7 +99,7 @@ func (o *outbox) flush() {
 // offer is flush for a caller that must not block. Under TLS it can only kick.
 func (o *outbox) offer() {
 	raw, ok := o.conn.(*rawio.Conn)
-	if !ok || !o.writing.TryLock() {
+	if !ok || o.spacer.wait() > 0 || !o.writing.TryLock() {
 		o.kick()
 		return
 	}
@@ -102,6 +108,7 @@ func (o *outbox) offer() {
 		o.writing.Unlock()
 		return
 	}
+	o.spacer.sending()
 	f.seal()
 	if n, _ := raw.Offer(f.buf); n < len(f.buf) {
 		go func() {
@@ -116,11 +123,12 @@ func (o *outbox) offer() {
 	o.writing.Unlock()
 }
 
-// run flushes after each kick, until done.
+// run flushes after each kick, as soon as the spacer allows, until done.
 func (o *outbox) run(done <-chan struct{}) {
 	for {
 		select {
 		case <-o.wake:
+			time.Sleep(o.spacer.wait())
 			o.flush()
 		case <-done:
 			return

@@ -8,8 +8,8 @@
 //   - The snapshot and control lanes are handed to their users as they are.
 //
 // The cost of the network is in the sends, not the bytes, so whatever has queued
-// up for a connection leaves in one write. Only a client ever waits for company,
-// and only while answers are on their way.
+// up for a connection leaves in one write. A quiet connection never waits for
+// company; pacer and spacer say when a busy one does.
 //
 // Callers supply TLS configurations, or nil for none. A server's must require
 // and verify client certificates if roles are to mean anything.
