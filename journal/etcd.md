@@ -12,7 +12,7 @@ let one process drive both was rejected without being built: its hop would be ch
 |---|---|
 | Data | 100,000 keys, chosen uniformly; 256 incompressible bytes. Drover cuts them into 1,000 ranges |
 | Connections | 24, spread over the three nodes |
-| Callers | 256, 1,024, 4,096 and 16,384, until a step falls 10% below the best. Each store's own best step counts |
+| Callers | 256, 1,024, 4,096, 16,384 and 32,768, until a step falls 10% below the best. Each store's own best step counts |
 | Cores | All, shared with the driver. Each server has the same `GOMAXPROCS` |
 | CPU per operation | `process_cpu_seconds_total` of the three servers, over the answers. The driver's is given apart |
 | Failures | Reported, and not counted as answers. They do not fail the run, since refusing is right at saturation |

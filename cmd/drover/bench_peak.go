@@ -31,7 +31,7 @@ that this is run in, which takes minutes the first time.`,
 	flags.IntVar(&plan.Keys, "keys", 100_000, "how many keys")
 	flags.IntVar(&spec.Ranges, "ranges", 1000, "how many ranges")
 	flags.IntVar(&plan.Connections, "connections", 24, "connections to each cluster, over all its nodes")
-	flags.IntSliceVar(&plan.Callers, "callers", []int{256, 1024, 4096, 16384}, "requests outstanding in each step")
+	flags.IntSliceVar(&plan.Callers, "callers", []int{256, 1024, 4096, 16384, 32768}, "requests outstanding in each step")
 	flags.DurationVar(&plan.Measure, "for", 20*time.Second, "how long to measure each step, after a quarter as long to warm up")
 	short := flags.Bool("short", false, "end within about 90 s, not counting the build of etcd: 3 s a step")
 	flags.StringVar(&spec.Etcd, "etcd", "", "the `program` built from tools/etcd, or \"none\" (default: build it)")

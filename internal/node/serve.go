@@ -21,6 +21,9 @@ const (
 	offloadScore = 64
 	maxScore     = 256
 
+	// Copying a large value is slow too, but says nothing about other Gets.
+	copyPerByte = time.Nanosecond
+
 	// inlineBudget is the most that one batch of Gets may hold up a connection.
 	inlineBudget = time.Millisecond
 
@@ -113,7 +116,7 @@ func (d *door) read(s submission, began time.Duration, respond func(*transport.C
 		return now, false
 	}
 	if s.call.Request.Op == wire.Get {
-		d.noteGet(now - began)
+		d.noteGet(now-began, len(resp.Value))
 	}
 	d.meter.served(s.call.Request.Op, resp.Code, now-s.arrived)
 	respond(s.call, resp)
@@ -138,13 +141,14 @@ func (d *door) get(id ranges.RangeID, key []byte) (wire.Response, bool) {
 		return wire.Response{}, false
 	}
 	took := sinceStart() - began
-	d.noteGet(took)
+	d.noteGet(took, len(resp.Value))
 	d.meter.served(wire.Get, resp.Code, took)
 	return resp, true
 }
 
 // noteGet may lose an update to a race, which a rough score can afford.
-func (d *door) noteGet(took time.Duration) {
+func (d *door) noteGet(took time.Duration, bytes int) {
+	took -= time.Duration(bytes) * copyPerByte
 	if score := d.score.Load(); took > slowGet {
 		d.score.Store(int32(min(int64(score)+slowCost+int64(took/slowGet), maxScore)))
 	} else if score > 0 {

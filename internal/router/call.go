@@ -116,7 +116,11 @@ func (c *Call) attemptAt(home *rangeState, ok, queue bool) {
 		c.turnAway()
 		return
 	}
-	switch t := home.choose(c.refuser); {
+	t := home.choose(c.refuser)
+	if t.conn != nil && home.bulky(&c.req) {
+		t.conn = t.node.forBulk(t.conn)
+	}
+	switch {
 	case t.conn != nil && !c.mayApply() && !t.conn.Admits():
 		c.shed(errShed)
 	case t.conn != nil:
@@ -207,6 +211,7 @@ func (a *attempt) Answered(resp wire.Response) {
 	if resp.Route != nil && resp.Route.Desc.ID != a.home.id {
 		a.call.router.table.add(*resp.Route) // The range that a split gave the key to.
 	}
+	a.home.weigh(&resp)
 	freed, news := a.home.learn(a.target, &resp)
 	if a.call.lock() {
 		a.conclude(resp, news)

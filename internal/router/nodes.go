@@ -62,7 +62,7 @@ func (ns *nodes) get(id ranges.NodeID) *node {
 	defer ns.adding.Unlock()
 	byID := maps.Clone(*ns.byID.Load())
 	if byID[id] == nil {
-		byID[id] = &node{nodes: ns, id: id}
+		byID[id] = &node{nodes: ns, id: id, bulk: &node{nodes: ns, id: id}}
 		ns.byID.Store(&byID)
 	}
 	return byID[id]
@@ -152,6 +152,7 @@ type node struct {
 	nodes *nodes
 	id    ranges.NodeID
 	conn  atomic.Pointer[transport.Conn] // The latest, which may have closed.
+	bulk  *node                          // The same again, for large calls. Nil for a seed.
 
 	mu        sync.Mutex
 	addr      string // Empty when unknown.
@@ -256,6 +257,9 @@ func (n *node) endWait() {
 }
 
 func (n *node) setAddress(addr string) {
+	if n.bulk != nil {
+		n.bulk.setAddress(addr)
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if addr != n.addr && addr != "" {

@@ -38,9 +38,10 @@ const (
 //
 // Invariant: if the queue is not empty, a tick is due.
 type rangeState struct {
-	router *Router
-	id     ranges.RangeID
-	desc   atomic.Pointer[ranges.Descriptor] // Set under mu.
+	router   *Router
+	id       ranges.RangeID
+	desc     atomic.Pointer[ranges.Descriptor] // Set under mu.
+	rowBytes atomic.Int64                      // A moving average of what reads have brought.
 
 	mu     sync.Mutex
 	leader ranges.NodeID // Zero when unknown.

@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -198,20 +199,33 @@ func (r *Router) Do(ctx context.Context, req wire.Request) (wire.Response, error
 			return wire.Response{}, &callError{outcome: ErrNotApplied, cause: context.DeadlineExceeded}
 		}
 	}
-	var result struct {
-		resp wire.Response
-		err  error
-	}
-	done := make(chan struct{})
-	c := r.Start(req, timeout, func(resp wire.Response, err error) {
-		result.resp, result.err = resp, err
-		close(done)
-	})
+	w := waiters.Get().(*waiter)
+	c := r.Start(req, timeout, w.done)
 	select {
-	case <-done:
+	case <-w.ended:
 	case <-ctx.Done():
 		c.Cancel(ctx.Err())
-		<-done
+		<-w.ended
 	}
-	return result.resp, result.err
+	resp, err := w.resp, w.err
+	w.resp, w.err = wire.Response{}, nil
+	waiters.Put(w)
+	return resp, err
 }
+
+// A waiter brings a call's result to Do.
+type waiter struct {
+	done  func(wire.Response, error)
+	ended chan struct{}
+	resp  wire.Response
+	err   error
+}
+
+var waiters = sync.Pool{New: func() any {
+	w := &waiter{ended: make(chan struct{}, 1)}
+	w.done = func(resp wire.Response, err error) {
+		w.resp, w.err = resp, err
+		w.ended <- struct{}{}
+	}
+	return w
+}}
