@@ -21,7 +21,7 @@ type command struct {
 	expected []byte  // SET IFEQ.
 	number   int64   // What to add, and afterwards the sum.
 	scan     *scan
-	text     []byte // A literal reply, or a scan's pairs so far.
+	text     []byte // A literal reply.
 
 	// The rest is guarded by the pipeline's lock.
 	next      *command   // In the order sent.
@@ -52,6 +52,7 @@ type scan struct {
 	start, end []byte // An empty end is no bound.
 	limit      int
 	pairs      int
+	pages      [][]byte // Encoded.
 }
 
 func (s *scan) covers(key []byte) bool {

@@ -178,16 +178,18 @@ func (c *conn) Read(b []byte) (int, error) {
 func (c *conn) writeReplies() {
 	broken := false
 	for {
-		replies, written, ok := c.pipe.awaitReplies()
+		replies, ok := c.pipe.awaitReplies()
 		if !ok {
 			return
 		}
-		if !broken && c.write(replies[written:]) != nil {
-			broken = true
-			c.pipe.abandon()
-			c.socket.Close()
+		for _, piece := range append(replies.pieces, replies.tail) {
+			if !broken && c.write(piece) != nil {
+				broken = true
+				c.pipe.abandon()
+				c.socket.Close()
+			}
 		}
-		c.pipe.wrote(replies, len(replies))
+		c.pipe.wrote(replies.len(), nil, replies.tail)
 	}
 }
 

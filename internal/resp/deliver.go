@@ -98,59 +98,56 @@ func (p *pipeline) resume(quiet, behind bool) {
 // offer writes what it can without blocking, and leaves the rest to the writer.
 // It is entered with the lock held, and releases it.
 func (p *pipeline) offer() {
-	if p.writing || p.raw == nil || p.written > 0 || len(p.replies) == 0 || len(p.replies) > maxOfferBytes {
+	if n := p.replies.len(); p.writing || p.raw == nil || p.replies.sealed > 0 || n == 0 || n > maxOfferBytes {
 		p.wakeWriter()
 		p.mu.Unlock()
 		return
 	}
 	replies := p.takeReplies()
 	p.mu.Unlock()
-	n, _ := p.raw.Offer(replies) // The writer will meet any error again.
-	p.wrote(replies, n)
+	n, _ := p.raw.Offer(replies.tail) // The writer will meet any error again.
+	p.wrote(n, replies.tail[n:], replies.tail)
 }
 
 func (p *pipeline) wakeWriter() {
-	if !p.writing && (len(p.replies) > 0 || p.inputEnded) {
+	if !p.writing && (p.replies.len() > 0 || p.inputEnded) {
 		p.ready.Signal()
 	}
 }
 
 // takeReplies must be followed by wrote. The bytes stay held until then.
-func (p *pipeline) takeReplies() []byte {
+func (p *pipeline) takeReplies() backlog {
 	replies := p.replies
-	p.replies, p.spare, p.written, p.writing = p.spare, nil, 0, true
+	p.replies, p.spare, p.writing = backlog{tail: p.spare}, nil, true
 	p.doubts.told()
 	return replies
 }
 
-// wrote ends a write that got as far as n.
-func (p *pipeline) wrote(replies []byte, n int) {
+// wrote ends a write of n bytes. It takes back the rest, or else the buffer.
+func (p *pipeline) wrote(n int, rest, buffer []byte) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if n < len(replies) {
-		p.replies, p.written = append(replies, p.replies...), n
-	} else {
-		if cap(replies) <= keptBufferBytes {
-			p.spare = replies[:0]
-		}
-		p.hold(-n, false)
-		p.room.Signal()
+	if len(rest) > 0 {
+		p.replies.putBack(rest)
+	} else if cap(buffer) <= keptBufferBytes {
+		p.spare = buffer[:0]
 	}
+	p.hold(-n, false)
+	p.room.Signal()
 	p.writing = false
 	p.wakeWriter()
 }
 
 // awaitReplies waits for replies that nobody else is writing, and takes them. It
-// also says how much of them has been written, or that no more will come.
-func (p *pipeline) awaitReplies() (replies []byte, written int, ok bool) {
+// returns false when no more will come.
+func (p *pipeline) awaitReplies() (backlog, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for p.writing || len(p.replies) == 0 {
+	for p.writing || p.replies.len() == 0 {
 		if !p.writing && p.inputEnded && p.first == nil {
-			return nil, 0, false
+			return backlog{}, false
 		}
 		p.ready.Wait()
 	}
-	written = p.written
-	return p.takeReplies(), written, true
+	return p.takeReplies(), true
 }

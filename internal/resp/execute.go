@@ -135,10 +135,10 @@ func (p *pipeline) startPage(c *command, from []byte) {
 	req := wire.Request{Op: wire.Scan, Key: from, End: s.end, Limit: uint32(s.limit - s.pairs)}
 	p.server.Backend.Start(req, c.timeLeft(), func(r wire.Response, err error) {
 		// Until the scan finishes, only its one outstanding request touches these.
-		before := len(c.text)
-		c.text, s.pairs = appendPairs(c.text, r.Pairs), s.pairs+len(r.Pairs)
+		page := encodePage(r.Pairs)
+		s.pages, s.pairs = append(s.pages, page), s.pairs+len(r.Pairs)
 		p.mu.Lock()
-		more := c.note(&r, err) && p.makeRoom(c, len(c.text)-before) && s.pairs < s.limit && len(r.Resume) > 0 && s.covers(r.Resume)
+		more := c.note(&r, err) && p.makeRoom(c, len(page)) && s.pairs < s.limit && len(r.Resume) > 0 && s.covers(r.Resume)
 		if more && clock.Now() >= c.deadline {
 			c.fail(tryAgain, "time ran out; a scan with a LIMIT, or of fewer ranges, takes less")
 		} else if more {
@@ -146,8 +146,8 @@ func (p *pipeline) startPage(c *command, from []byte) {
 			p.startPage(c, r.Resume)
 			return
 		}
-		if p.observe(len(c.text)); c.failed != "" {
-			c.text = nil
+		if p.observe(c.replySize); c.failed != "" {
+			s.pages = nil
 		}
 		p.requestEnded(c)
 	})

@@ -46,17 +46,17 @@ type pipeline struct {
 	now    clock.Time // When it last began to run.
 	queued bool       // It owes the backend a flush.
 
-	mu             sync.Mutex
-	room, ready    sync.Cond // For the reader, and for the writer.
-	first, last    *command
-	latest         map[uint64]*command // The last unfinished command on a key, by its hash.
-	scans          []*command          // Unfinished.
-	doubts         doubts
-	replies, spare []byte
-	written        int  // Of replies, by an offer that the socket took only in part.
-	reading        bool // The reader runs, and will offer the replies before it waits.
-	writing        bool // Someone has taken replies, and is writing them.
-	listed         bool // With the courier.
+	mu          sync.Mutex
+	room, ready sync.Cond // For the reader, and for the writer.
+	first, last *command
+	latest      map[uint64]*command // The last unfinished command on a key, by its hash.
+	scans       []*command          // Unfinished.
+	doubts      doubts
+	replies     backlog
+	spare       []byte // For the next tail of replies.
+	reading     bool   // The reader runs, and will offer the replies before it waits.
+	writing     bool   // Someone has taken replies, and is writing them.
+	listed      bool   // With the courier.
 
 	requests  int // Of the commands in the queue.
 	held      int // Bytes.
@@ -280,9 +280,9 @@ func (p *pipeline) collect() {
 		return
 	}
 	for c := p.first; c != nil && c.finished; c = p.first {
-		before := len(p.replies)
-		p.replies = c.appendReply(p.replies)
-		p.hold(len(p.replies)-before-c.held, false)
+		before := p.replies.len()
+		p.replies.addReply(c)
+		p.hold(p.replies.len()-before-c.held, false)
 		p.requests -= max(len(c.parts), 1)
 		if c.inDoubt() {
 			p.doubts.answered(c)

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"slices"
 	"strconv"
 
 	"github.com/drover-kv/drover/internal/wire"
@@ -56,44 +57,83 @@ const (
 	pairList                // RANGE
 )
 
-// appendReply appends the reply to a command that has finished.
-func (c *command) appendReply(b []byte) []byte {
-	switch {
-	case c.inDoubt():
-		return appendError(b, "UNKNOWN the command may have been applied: "+c.why)
-	case c.failed != "":
-		return appendError(b, c.failed+" "+c.why)
-	}
-	switch c.shape {
-	case manyValues:
-		b = appendArray(b, len(c.parts))
-		fallthrough
-	case oneValue:
-		for _, part := range c.parts {
-			if part.ok {
-				b = appendBulk(b, part.value)
-			} else {
-				b = append(b, nilReply...)
-			}
-		}
-		return b
-	case okOrNil:
-		if c.oks == 0 {
-			return append(b, nilReply...)
-		}
-		return append(b, okReply...)
-	case okCount:
-		return appendInt(b, int64(c.oks))
-	case newNumber:
-		return appendInt(b, c.number)
-	case pairList:
-		return append(appendArray(b, 2*c.scan.pairs), c.text...)
-	}
-	return append(b, c.text...)
+// A backlog is replies that have yet to be written. Long values and pages stay where
+// they are: to copy them would hold up the goroutine that brings others' answers.
+type backlog struct {
+	pieces [][]byte // These come first.
+	tail   []byte
+	sealed int // Bytes in pieces.
 }
 
-// appendPairs appends a page of a scan.
-func appendPairs(b []byte, pairs []wire.Pair) []byte {
+// leastPieceBytes is long enough that a piece keeps little else alive, when it is
+// part of a frame of answers.
+const leastPieceBytes = 128 << 10
+
+func (b *backlog) len() int { return b.sealed + len(b.tail) }
+
+// add may keep data.
+func (b *backlog) add(data []byte) {
+	if len(data) < leastPieceBytes {
+		b.tail = append(b.tail, data...)
+		return
+	}
+	b.pieces, b.sealed, b.tail = append(b.pieces, b.tail, data), b.len()+len(data), nil
+}
+
+// putBack puts data ahead of the rest, and keeps it.
+func (b *backlog) putBack(data []byte) {
+	b.pieces, b.sealed = slices.Insert(b.pieces, 0, data), b.sealed+len(data)
+}
+
+// addReply adds the reply to a command that has finished.
+func (b *backlog) addReply(c *command) {
+	switch {
+	case c.inDoubt():
+		b.tail = appendError(b.tail, "UNKNOWN the command may have been applied: "+c.why)
+	case c.failed != "":
+		b.tail = appendError(b.tail, c.failed+" "+c.why)
+	case c.shape == oneValue:
+		b.addValue(&c.parts[0])
+	case c.shape == manyValues:
+		b.tail = appendArray(b.tail, len(c.parts))
+		for i := range c.parts {
+			b.addValue(&c.parts[i])
+		}
+	case c.shape == okOrNil && c.oks == 0:
+		b.tail = append(b.tail, nilReply...)
+	case c.shape == okOrNil:
+		b.tail = append(b.tail, okReply...)
+	case c.shape == okCount:
+		b.tail = appendInt(b.tail, int64(c.oks))
+	case c.shape == newNumber:
+		b.tail = appendInt(b.tail, c.number)
+	case c.shape == pairList:
+		b.tail = appendArray(b.tail, 2*c.scan.pairs)
+		for _, page := range c.scan.pages {
+			b.add(page)
+		}
+	default:
+		b.add(c.text)
+	}
+}
+
+func (b *backlog) addValue(p *part) {
+	if !p.ok {
+		b.tail = append(b.tail, nilReply...)
+		return
+	}
+	b.tail = appendNumber(b.tail, '$', int64(len(p.value)))
+	b.add(p.value)
+	b.tail = append(b.tail, "\r\n"...)
+}
+
+// encodePage returns a page of a scan as its reply will have it.
+func encodePage(pairs []wire.Pair) []byte {
+	size := 0
+	for _, pair := range pairs {
+		size += len(pair.Key) + len(pair.Value) + len("$4096\r\n\r\n$1048576\r\n\r\n")
+	}
+	b := make([]byte, 0, size)
 	for _, pair := range pairs {
 		b = appendBulk(appendBulk(b, pair.Key), pair.Value)
 	}

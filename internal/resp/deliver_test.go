@@ -1,0 +1,72 @@
+package resp
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/router"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+// bracketed answers on one goroutine, within a bracket, as a node's connection does.
+type bracketed struct {
+	*fake
+	work chan func()
+}
+
+func (b bracketed) Start(req wire.Request, _ time.Duration, done func(wire.Response, error)) *router.Call {
+	b.work <- func() { done(b.apply(req), nil) }
+	return nil
+}
+
+func (b bracketed) Queue(req wire.Request, _ clock.Time, timeout time.Duration, done func(wire.Response, error)) {
+	b.Start(req, timeout, done)
+}
+
+func TestAClientThatDoesNotReadHoldsUpNoAnswersAndLosesNoBytes(t *testing.T) {
+	const count = 1000
+	work := make(chan func(), 2*count)
+	value := func(i int) string { return strings.Repeat(fmt.Sprintf("%04d", i), 5000) }
+	d := open(t, func(d *door) {
+		d.Backend = bracketed{d.fake, work}
+		for i := range count {
+			d.fake.data[fmt.Sprint(i)] = []byte(value(i))
+		}
+	})
+	go func() {
+		for answer := range work {
+			d.Courier.Open()
+			answer()
+			d.Courier.Close()
+		}
+	}()
+	defer close(work)
+	defer d.stop()
+	// Each reply is short enough to be offered, and all are more than the sockets hold.
+	slow, other := d.dial(), d.dial()
+	slow.Conn.(*net.TCPConn).SetReadBuffer(256 << 10)
+	for i := range count {
+		slow.send(fmt.Sprint("GET ", i))
+		other.script("GET missing => nil")
+	}
+	for i := range count {
+		slow.expect("'" + value(i) + "'")
+	}
+}
+
+func TestLongValuesAndPagesKeepTheirPlaceAmongShortOnes(t *testing.T) {
+	long := strings.Repeat("v", leastPieceBytes)
+	c := open(t, func(d *door) {
+		d.fake.data = map[string][]byte{"a": []byte("1"), "b": []byte(long), "c": []byte("3"), "d": []byte("4"), "e": []byte(long)}
+	}).dial()
+	c.script(strings.ReplaceAll(`
+		GET a => '1'
+		GET b => 'LONG'
+		MGET b a x e => ['LONG' '1' nil 'LONG']
+		RANGE a z => ['a' '1' 'b' 'LONG' 'c' '3' 'd' '4' 'e' 'LONG']
+		GET c => '3'`, "LONG", long))
+}
