@@ -88,7 +88,11 @@ func finish(t testing.TB, c *local.Cluster) {
 	for _, n := range c.Nodes() {
 		if log, err := os.ReadFile(n.LogFile); err == nil && t.Failed() {
 			lines := strings.SplitAfter(string(log), "\n")
-			t.Logf("the end of %v's log:\n%s", n, strings.Join(lines[max(0, len(lines)-60):], ""))
+			from := max(0, len(lines)-60)
+			if race := slices.Index(lines, "WARNING: DATA RACE\n"); race >= 0 {
+				from = min(from, race)
+			}
+			t.Logf("the end of %v's log:\n%s", n, strings.Join(lines[from:], ""))
 		}
 	}
 	if err := c.Close(); err != nil {
