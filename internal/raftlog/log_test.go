@@ -124,6 +124,26 @@ func TestALogThatIsFreedInBurstsOnlyRecycles(t *testing.T) {
 	churn(t, l, 1000, atEachFlush)
 }
 
+// It is the race detector that judges this.
+func TestAFetchSharesNothingWithTheLog(t *testing.T) {
+	fs := memfs.New()
+	l := open(t, fs, raftlog.Options{})
+	add(l.Group(1), 100)
+	flush(t, l)
+	must(t, l.Close())
+	l = open(t, fs, raftlog.Options{}) // So that the entry is only on disk.
+	fetch, done := l.Group(1).Fetch(1, 2, 1000), make(chan error)
+	add(l.Group(1), 100)
+	batch := l.Seal()
+	must(t, batch.Write())
+	go func() {
+		_, err := fetch.Do()
+		done <- err
+	}()
+	l.Finish(batch)
+	must(t, <-done)
+}
+
 func TestAnIdleLogTakesLittleRoom(t *testing.T) {
 	l := open(t, memfs.New(), raftlog.Options{})
 	if churn(t, l, 10, everything); l.DiskBytes() > 16<<10 {

@@ -72,10 +72,11 @@ type Fetch struct {
 	extents []extent
 }
 
-// An extent is one entry's encoding. Only the segment's file and start may be used
-// off the loop, as they never change.
+// An extent is one entry's encoding. It has a copy of what it needs of its segment,
+// which the loop changes at every sync.
 type extent struct {
-	segment    *segment
+	file       file
+	fileStart  Position
 	start, end Position
 }
 
@@ -83,7 +84,8 @@ func (g *Group) plan(lo, hi ranges.Index) *Fetch {
 	f := &Fetch{First: lo, group: g.id, salt: g.log.salt, extents: make([]extent, 0, hi-lo)}
 	for i := lo; i < hi && g.onDisk(i); i++ {
 		start, end := g.extent(i)
-		f.extents = append(f.extents, extent{g.log.locate(start), start, end})
+		seg := g.log.locate(start)
+		f.extents = append(f.extents, extent{seg.file, seg.start, start, end})
 	}
 	return f
 }
@@ -94,18 +96,18 @@ func (f *Fetch) Do() ([]*raftpb.Entry, error) {
 	var buf []byte
 	var read extent // What buf holds.
 	for i, x := range f.extents {
-		index, seg := f.First+ranges.Index(i), x.segment
+		index := f.First + ranges.Index(i)
 		if x.end > read.end {
 			read = together(f.extents[i:])
 			buf = make([]byte, read.end-read.start)
 			// A file that was cut short leaves zeros, which fail the checksum.
-			if _, err := seg.ReadAt(buf, int64(read.start-seg.start)); err != nil && !errors.Is(err, io.EOF) {
+			if _, err := x.file.ReadAt(buf, int64(read.start-x.fileStart)); err != nil && !errors.Is(err, io.EOF) {
 				return nil, fmt.Errorf("reading entry %d of %v: %w", index, f.group, err)
 			}
 		}
 		e := encodedEntry(buf[x.start-read.start : x.end-read.start])
 		if !e.intact(f.salt, x.start) {
-			return nil, fmt.Errorf("%w: entry %d of %v has a bad checksum, at byte %d of %s", ErrDamaged, index, f.group, x.start-seg.start, seg.number.name())
+			return nil, fmt.Errorf("%w: entry %d of %v has a bad checksum, at byte %d of %s", ErrDamaged, index, f.group, x.start-x.fileStart, x.file.number.name())
 		}
 		entries[i] = loaded[i].fill(index, e, slices.Clip)
 	}
@@ -116,7 +118,7 @@ func (f *Fetch) Do() ([]*raftpb.Entry, error) {
 func together(extents []extent) extent {
 	all := extents[0]
 	for _, x := range extents[1:] {
-		if x.segment != all.segment || x.start > all.end+maxGapBytes {
+		if x.fileStart != all.fileStart || x.start > all.end+maxGapBytes {
 			break
 		}
 		all.end = x.end
