@@ -133,8 +133,11 @@ func (c *Control) greet(ctx context.Context, addrs []string) map[string]coordina
 	return hellos
 }
 
-// Init implements api.Cluster.
+// Init implements api.Cluster. It usually follows right after the nodes' start, so it
+// gives this one and the others a while to read their disks.
 func (c *Control) Init(ctx context.Context) (api.Founded, error) {
+	for began := time.Now(); c.hello().Token == 0 && time.Since(began) < joinTimeout && sleep(ctx, pollInterval); {
+	}
 	if err := c.claimFounding(); err != nil {
 		return api.Founded{}, err
 	}
@@ -172,7 +175,7 @@ func (c *Control) claimFounding() error {
 // found hands Admit a new cluster, and returns the other nodes that are up.
 func (c *Control) found(ctx context.Context) (others map[roster.Token]bool, err error) {
 	others = map[roster.Token]bool{}
-	for addr, h := range c.greet(ctx, c.cfg.Join) {
+	for addr, h := range c.greetStarted(ctx) {
 		switch {
 		case h.Cluster != 0:
 			return nil, api.Errorf(api.Refused, "%s already belongs to cluster %v, and this node will join it: init is needed only once", addr, h.Cluster)
@@ -190,6 +193,19 @@ func (c *Control) found(ctx context.Context) (others map[roster.Token]bool, err 
 		return nil, api.Errorf(api.Refused, "this node is joining a cluster: see `drover status`")
 	case <-ctx.Done():
 		return nil, ctx.Err()
+	}
+}
+
+// greetStarted greets the join list, again and again while some are still starting.
+func (c *Control) greetStarted(ctx context.Context) map[string]coordinator.Hello {
+	for began := time.Now(); ; {
+		hellos, starting := c.greet(ctx, c.cfg.Join), false
+		for _, h := range hellos {
+			starting = starting || h.Token == 0
+		}
+		if !starting || time.Since(began) > joinTimeout || !sleep(ctx, pollInterval) {
+			return hellos
+		}
 	}
 }
 
