@@ -108,19 +108,44 @@ offer, and its receiver refused the new leader's snapshot for 15 s. Senders now 
 **A restarting node refused Redis commands for a moment,** a side effect of the fix that made a node that has not joined
 refuse them. It now holds each for up to half its time. Found by the repeated independent check.
 
-**Open: a leader with a very slow disk, that clients cannot reach, can keep a conditional write waiting over 5 s.** Its
-reads and syncs took 447 ms, just short of counting as stalled; each conditional write waits for a read on the leader, and
-the client gave up on each forwarded attempt first. Nothing was lost. Seed 1077000 at `bd97c65`, one in 100,000; at later
-commits that seed takes another path, which is no fix. The planner moves leaders off a slow node, but not within 5 s. The
-leader should notice that its own reads are what is slow, and hand over without first draining through them.
+**A leader with a very slow disk, that clients could not reach, kept a conditional write unanswered for over 5 s.** Its
+reads and syncs took 447 ms, just short of counting as stalled. The write applied, but each retry queued behind the same
+disk again, for longer than anybody waits for one attempt. A retry of an applied write is now answered from the session, under
+the lease, like a read. We first meant the leader to hand over; but that needs a threshold, and does nothing if all disks are
+slow. Seed 1077000 at `bd97c65`; `slow_leader_out_of_reach`.
 
 **Open: two histories of 37 minutes were not shown to be linearizable.** `drover chaos`, seeds 245 (`--reads=quorum`; the
 check ran out of time) and 345 (cause not known) at `ad83c1d`. The histories were lost; see
 [real-machines.md](real-machines.md).
 
-**Open: two more ranges that were unavailable for over 5 s,** in seeds 1,000,001 to 1,100,000 at `5286a3b`. Neither lost
-anything. Each run of 100,000 has found one or two such cases, so there are likely more.
-- 1026754: a deposed leader never learns of it. One follower in its stale descriptor is a tombstone, which says nothing, and
-  the other is mute, but their nodes count as live. The replica that needs its vote joined later, so the leader neither
-  answers it nor heeds it. A vote request carries its sender's true term; a leader that sees a higher one should step down.
-- 1009588: a voter that missed a split declines its seed as busy while another node's disk is stalled. Not diagnosed.
+**A deposed leader never learned of it.** One follower in its stale descriptor was a tombstone and the other was mute, but
+their nodes counted as live. The replica that needed its vote had joined later, so the leader neither answered nor heeded
+it. It now steps down if a candidate's log has an entry of a later term. A higher term alone would let a removed replica
+unseat a leader. Seed 1026754 at `5286a3b`; `deposed_leader_meets_stranger`.
+
+**A sender stuck on its own disk kept a voter from every other seed,** for 15 s. It had nothing to sync, so it did not know.
+Seed 1009588 at `5286a3b`; `seeder_stuck_on_its_disk`. One rule now replaces all the fixes above for silent snapshots and
+lost hang-ups; see [dead-streams.md](dead-streams.md). Their scripts stay.
+
+**A new leader stuck in that way kept its range.** It could serve only once a voter had its snapshot, so it proposed nothing,
+and no sync showed that its disk had stopped. Until it serves, a leader now writes to its log every 200 ms. Seed 2158030,
+just before `ef9e916`; `new_leader_stuck_in_snapshot`.
+
+**A replica that could not stand slept through its own promotion,** for up to 19 s. It tries ever more rarely, and only a
+change in liveness woke it, not one of membership that it applied late. Seed 47075, just before `7c09f6a`;
+`stranded_replica_applies_promotion`.
+
+**Conditional writes could fetch a whole range into memory.** A write of 30 bytes may test a megabyte: 64 of them held
+64 MiB. Only as much of a value is kept now as could pass the test. Found by review;
+`TestConditionalWritesDoNotHoldTheValuesThatTheyTest`.
+
+**Sessions had no bound,** and by arithmetic a range with some 3 million could not be copied. It now remembers 1,048,576,
+and refuses a new one beyond that as overload, until old ones expire. Found by review; `TestSessionsAreBounded`.
+
+**A returning follower's entries were read from disk on the leader's loop,** one read each. For 100 entries in each of 1,000
+ranges that is 101 to 173 ms even from the page cache, and 2 to 4 ms of it is now left on the loop (`BenchmarkCatchUp`, two
+cloud VMs). The first version could make Raft send to itself, which 9 of 100,000 seeds showed before it landed. Replay after
+a restart, and carrying a small log forward, still read on the loop. `TestAReturningFollowersEntriesAreReadOffTheLoop`.
+
+**Spare segments took the log past twice its limit,** once more of them were kept (`53391dc`). Near the limit it keeps
+fewer. Found by `log_not_kept_for_ever`.

@@ -49,7 +49,7 @@ Second by second, the baseline had two kinds of spike, of 100 to 700 ms.
 
 - **Writes alone.** The loop lagged, on the senders only, while syncs stayed fast. A leader dropped entries from memory once
   it had applied them, and after a snapshot read them back for the learner, one read each, on the loop, from a log that had
-  left the page cache. It now keeps them (`2c9322e`). A follower that was away is still served from disk, on the loop.
+  left the page cache. It now keeps them (`2c9322e`). A follower that was away was still served from disk, on the loop, until `4b5ab6e`.
 - **Reads and writes.** Nodes read up to 46 MB in a tenth of a second, against a cap of 31. Pebble asks the kernel to read
   ahead, and these disks' setting is 8 MB, doubled for a sequential file. It now reads ahead by 256 KB (`8c758fa`), and
   flushes and compactions are spread out at four times the rate at which data comes in (`a7d0433`). On the old nodes the

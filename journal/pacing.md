@@ -15,7 +15,7 @@ suits both.
 - The receiver pays for each 64 KB chunk before granting it. Leaving that to TCP would park megabytes in socket buffers,
   and the sender could not tell a slow receiver from a dead one. The sender pays from a budget of its own. Every
   snapshot pays for at least one chunk, which limits floods of empty ranges too.
-- Nothing has a deadline. An end that is queued or waiting for bytes says so every second; 15 s of silence ends a stream.
+- Nothing has a deadline. An end that is queued or waiting for bytes says so; only [silence](dead-streams.md) ends a stream.
 
 ## The controller
 

@@ -60,3 +60,14 @@ An independent check of three commits, by reading only. **No existing test becam
   the node only receives, so that test is as it was.
 - **f280261** only adds. Its test does not make sure that the command is already waiting when the router arrives, but it
   would fail on the old refusal.
+
+## With one rule for dead snapshot streams (6126481)
+Listed by their author, and **not yet checked** by anyone else. No checker, limit, seed or existing script changed.
+
+- **The simulator's stand-in for `transfer` follows the new rule.** It gives up after 1.5 s of silence, where it had a copy of
+  the watch and 15 s. A sender that is stuck on its disk does not end its offer until the disk moves, as a real one cannot.
+- **`TestSilenceOfALostNodeEndsATransferSoon` went with `Contact`.** It allowed 1 s after the beats had lapsed, which takes
+  1.2 s. `TestEitherEndGivesUpOnSilenceByItself` allows 1.5 s from the cut.
+- **`TestASendersNextOfferEndsItsLast` went with its mechanism.** The same new test shows that a receiver gives up unprompted.
+- **`TestOnlySilenceEndsATransfer` is stricter,** as its limits are the constants: 1.5 s for 15 s, and progress within 750 ms for 3 s.
+- Scripts gained the words `slow`, `clog`, `unclog` and `quietly`.
