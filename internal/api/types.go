@@ -78,8 +78,8 @@ type Node struct {
 	ReadsPerS  float64 `json:"reads_per_s"`
 
 	Garbage    int     `json:"garbage"` // Removed replicas whose data is not yet deleted.
-	Slow       bool    `json:"slow"`
-	Full       bool    `json:"full"` // Its disk is nearly full, so it takes no more replicas.
+	Slow       bool    `json:"slow"`    // It is spared some or all of its leaders.
+	Full       bool    `json:"full"`    // Its disk is nearly full, so it takes no more replicas.
 	DiskFree   int64   `json:"disk_free"`
 	DiskTotal  int64   `json:"disk_total"`
 	CPU        float64 `json:"cpu"` // Cores in use.

@@ -160,6 +160,9 @@ func (p *Planner) relieve(n *node, nodes []*node, meanLoad float64) bool {
 func (p *Planner) barter(n *node, nodes []*node, t trade) bool {
 	sign := math.Copysign(1, t.surplus(n))
 	partners := slices.DeleteFunc(slices.Clone(nodes), func(other *node) bool {
+		if t.forLoad && other.Relief > 0 {
+			return true
+		}
 		if t.leaders {
 			return !n.knows(other) || !other.takesLeaders(p.now) || !n.takesLeaders(p.now)
 		}

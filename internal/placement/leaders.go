@@ -44,9 +44,11 @@ func (p *Planner) spreadLeaders() {
 }
 
 // relieves reports whether to is below its share, and a leader of from's would
-// bring the two closer.
+// bring the two closer. A node that is owed relief cannot wait for a relay, so its
+// peers go above their shares, and pass the rest on.
 func (p *Planner) relieves(from, to *node) bool {
-	return to.takesLeaders(p.now) && to.leaderSurplus() < 0 && narrows(from.leaderSurplus(), to.leaderSurplus())
+	willing := to.leaderSurplus() < 0 || from.Relief > to.Relief
+	return to.takesLeaders(p.now) && willing && narrows(from.leaderSurplus(), to.leaderSurplus())
 }
 
 // handOver passes one of from's leaderships straight to a node that lacks one:
@@ -68,6 +70,9 @@ func (p *Planner) handOver(from *node) bool {
 				continue
 			}
 			gain := float64(s.leaderLoad) * float64(from.planned.load-to.planned.load-s.leaderLoad)
+			if from.Relief > 0 {
+				gain = 0 // Its load is meant to be low, and must not be kept up by giving idle ranges.
+			}
 			if best == nil || gain > bestGain || gain == bestGain && to.leaderSurplus() < heir.leaderSurplus() {
 				best, heir, bestGain = s, to, gain
 			}

@@ -34,6 +34,9 @@ type Node struct {
 	Draining bool // To be emptied.
 	Slow     bool // Gives up its leaders, and takes replicas only for repair.
 	Full     bool // Nearly out of disk: takes no replicas.
+
+	// Relief is the fraction of its leaders that it is spared, for lack of speed.
+	Relief float64
 }
 
 // An OrderKind says which call of the store an Order stands for.

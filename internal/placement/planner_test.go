@@ -163,6 +163,24 @@ func TestLeadersLeaveASlowNodeAndReplicasStay(t *testing.T) {
 	}
 }
 
+func TestAReliefIsQuickAndIsSharedByAll(t *testing.T) {
+	m := even(t, 25, 10_000, 1<<20)
+	m.set(9, func(n *Node) { n.Relief = 0.5 })
+	if m.run(2 * time.Second); m.Totals(9).Leaders > 220 {
+		t.Errorf("it still leads %d ranges of its 400", m.Totals(9).Leaders)
+	}
+	m.settle(time.Minute)
+	before := m.transfers
+	if m.run(3 * time.Minute); m.Totals(9).Leaders > 210 || m.transfers > before+40 {
+		t.Errorf("it leads %d ranges, after %d more changes", m.Totals(9).Leaders, m.transfers-before)
+	}
+	m.set(9, func(n *Node) { n.Relief = 0 })
+	m.settle(time.Minute)
+	if m.wantEven(); m.moves > 0 {
+		t.Errorf("%d moves", m.moves)
+	}
+}
+
 func TestFullNodesGiveButDoNotTake(t *testing.T) {
 	m := even(t, 3, 1000, 1<<20)
 	m.join(4)

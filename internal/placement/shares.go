@@ -154,7 +154,7 @@ func (z *zone) fill(level, room float64) {
 	}
 }
 
-// divideLeaders shares out the leaders equally. While a node is far from its
+// divideLeaders shares out the leaders equally, but for reliefs. While a node is far from its
 // share of replicas, its leaders keep in proportion to them: most arrive with
 // their replicas, and to hand them over sooner would be to do it twice.
 func (p *Planner) divideLeaders() {
@@ -172,6 +172,7 @@ func (p *Planner) divideLeaders() {
 		default:
 			n.leaderShare = 1
 		}
+		n.leaderShare *= 1 - n.Relief
 		leaders += float64(n.planned.leaders)
 		parts += n.leaderShare
 	}

@@ -102,6 +102,33 @@ func TestNoNodeIsSlowWhileAllAreOverloaded(t *testing.T) {
 	}
 }
 
+func TestANodeThatFallsBehindIsSparedLeadersForAWhile(t *testing.T) {
+	r := newRig(t)
+	serve := func(id ranges.NodeID, count int, took time.Duration) {
+		var writes latency.Recorder
+		writes.ObserveN(took, count)
+		r.reports[id].Vitals.Write = writes.Take()
+	}
+	want := func(d time.Duration, relief int) {
+		t.Helper()
+		if r.pass(d); r.nodes[3].strain.relief != relief || r.status().Nodes[2].Slow != (relief > 0) {
+			t.Fatalf("a relief of %d, want %d", r.nodes[3].strain.relief, relief)
+		}
+	}
+	for id := range r.reports {
+		serve(id, 5000, 6*time.Millisecond)
+	}
+	serve(3, 50, 40*time.Millisecond)
+	want(5*time.Second, 0)
+	serve(3, 5000, 40*time.Millisecond)
+	want(time.Second, 0)
+	want(2*time.Second, 2*reliefStep)
+	want(time.Minute, mostRelief)
+	serve(3, 5000, 7*time.Millisecond)
+	want(reliefLasts, mostRelief)
+	want(mostRelief*time.Second, 0)
+}
+
 func TestSlowIsRelativeToPeers(t *testing.T) {
 	r := newRig(t)
 	r.reports[3].Vitals.Sync = 100 * time.Millisecond

@@ -59,6 +59,7 @@ type node struct {
 	strikes  int
 	slow     bool
 	slowAt   clock.Time
+	strain   strain
 }
 
 func (n *node) hear(now clock.Time, r *report.Report, tenure report.Tenure) {
@@ -146,6 +147,7 @@ func (c *Coordinator) judgeNodes(now clock.Time) {
 		c.planner.SetNode(now, placement.Node{
 			ID: m.ID, Zone: m.Zone, Health: n.health(m),
 			Draining: m.Draining, Slow: n.slow, Full: n.vitals.Disk.NearlyFull,
+			Relief: float64(n.strain.relief) / 100,
 		})
 	}
 	c.warm = c.warm || (c.began != 0 && (!waiting || now.Sub(c.began) > surveyTime))
@@ -178,6 +180,7 @@ func (c *Coordinator) judgeSpeed(now clock.Time) {
 			continue
 		}
 		n.unjudged = false
+		c.judgeStrain(now, n, usualWrite)
 		if n.vitals.Sync > 0 && len(syncs) > 0 {
 			usual := syncs[(len(syncs)-1)/2]
 			limit := max(slowFactor*usual, slowSync, usualWrite)
@@ -197,6 +200,18 @@ func (c *Coordinator) judgeSpeed(now clock.Time) {
 			n.slow, n.strikes = false, 0
 			c.record(api.Event{Kind: api.EventNode, Node: n.id, Reason: "node is no longer slow"})
 		}
+	}
+}
+
+func (c *Coordinator) judgeStrain(now clock.Time, n *node, usualWrite time.Duration) {
+	was := n.strain.relief
+	if n.strain.judge(now, &n.vitals.Write, usualWrite); n.slow {
+		n.strain = strain{} // Its disk explains it, and that costs it all its leaders.
+	} else if was == 0 && n.strain.relief > 0 {
+		reason := fmt.Sprintf("node is behind, and will lead less: a write takes %v, against its peers' %v", n.vitals.Write.Quantile(0.5), usualWrite)
+		c.record(api.Event{Kind: api.EventNode, Node: n.id, Reason: reason})
+	} else if was > 0 && n.strain.relief == 0 {
+		c.record(api.Event{Kind: api.EventNode, Node: n.id, Reason: "node leads its full share again"})
 	}
 }
 
