@@ -47,14 +47,17 @@ func (d *redisDoor) Start(req wire.Request, timeout time.Duration, done func(wir
 	return nil
 }
 
-// Queue implements resp.Backend.
-func (d *redisDoor) Queue(req wire.Request, now clock.Time, timeout time.Duration, done func(wire.Response, error)) {
+// TryQueue implements resp.Backend.
+func (d *redisDoor) TryQueue(t *router.Turn, req wire.Request, now clock.Time, timeout time.Duration, done func(wire.Response, error)) bool {
 	if r := d.router.Load(); r != nil {
-		r.Queue(req, now, timeout, done)
-	} else {
-		d.Start(req, timeout, done)
+		return r.TryQueue(t, req, now, timeout, done)
 	}
+	d.Start(req, timeout, done)
+	return true
 }
+
+// Await implements resp.Backend. Only a router can have given cause for it.
+func (d *redisDoor) Await(t *router.Turn, limit time.Duration) { d.router.Load().Await(t, limit) }
 
 // Flush implements resp.Backend.
 func (d *redisDoor) Flush() {

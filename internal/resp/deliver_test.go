@@ -23,8 +23,9 @@ func (b bracketed) Start(req wire.Request, _ time.Duration, done func(wire.Respo
 	return nil
 }
 
-func (b bracketed) Queue(req wire.Request, _ clock.Time, timeout time.Duration, done func(wire.Response, error)) {
+func (b bracketed) TryQueue(_ *router.Turn, req wire.Request, _ clock.Time, timeout time.Duration, done func(wire.Response, error)) bool {
 	b.Start(req, timeout, done)
+	return true
 }
 
 func TestAClientThatDoesNotReadHoldsUpNoAnswersAndLosesNoBytes(t *testing.T) {
@@ -69,4 +70,13 @@ func TestLongValuesAndPagesKeepTheirPlaceAmongShortOnes(t *testing.T) {
 		MGET b a x e => ['LONG' '1' nil 'LONG']
 		RANGE a z => ['a' '1' 'b' 'LONG' 'c' '3' 'd' '4' 'e' 'LONG']
 		GET c => '3'`, "LONG", long))
+}
+
+func TestWhileACommandWaitsItsTurnEarlierOnesAreAnswered(t *testing.T) {
+	d := open(t, nil)
+	c := d.dial()
+	c.send("SET a 1", "MSET b 2 crowded 3", "GET crowded")
+	c.expect("OK")
+	d.dial().script("SET room 1 => OK")
+	c.expect("OK", "'3'")
 }

@@ -33,16 +33,22 @@ func (p *pipeline) start(due []*command) {
 	}
 }
 
-// queue is start for the reader, with a command that it read at now.
-func (p *pipeline) queue(c *command, now clock.Time) {
+// queue is start for the reader, with the command that it has just read. At a crowded
+// range it waits, and meanwhile reads no more: that is what slows a bulk load down.
+func (p *pipeline) queue(c *command) {
 	if c.scan != nil {
 		p.startPage(c, c.scan.start)
 		return
 	}
-	p.queued = true
+	backend, read := p.server.Backend, p.now
 	for i := range c.parts {
 		req, done := p.request(c, &c.parts[i])
-		p.server.Backend.Queue(req, now, p.server.budget, done)
+		for !backend.TryQueue(&p.turn, req, p.now, max(p.server.budget-p.now.Sub(read), 1), done) {
+			p.pause()
+			backend.Await(&p.turn, p.server.budget/2-p.now.Sub(read)) // The rest is for the answer.
+			p.resume(false, true)
+		}
+		p.queued = true
 	}
 }
 

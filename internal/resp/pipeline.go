@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/rawio"
+	"github.com/drover-kv/drover/internal/router"
 )
 
 const (
@@ -45,6 +46,7 @@ type pipeline struct {
 	// For the reader only.
 	now    clock.Time // When it last began to run.
 	queued bool       // It owes the backend a flush.
+	turn   router.Turn
 
 	mu          sync.Mutex
 	room, ready sync.Cond // For the reader, and for the writer.
@@ -174,7 +176,7 @@ func (p *pipeline) submit(c *command) {
 	}
 	p.mu.Unlock()
 	if len(due) > 0 {
-		p.queue(c, p.now) // Nothing follows c yet, so it is the only one.
+		p.queue(c) // Nothing follows c yet, so it is the only one.
 	}
 }
 

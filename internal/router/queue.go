@@ -16,15 +16,24 @@ import (
 // Config.Get. The timeout counts from now, a recent reading of the clock.
 func (r *Router) Queue(req wire.Request, now clock.Time, timeout time.Duration, done func(wire.Response, error)) {
 	home, ok := r.table.find(req.Key, req.Range == ranges.SystemRange)
-	if ok && req.Op == wire.Get && r.get != nil && home.knownLeader() == r.self {
-		if resp, served := r.get(home.id, req.Key); served {
-			done(resp, nil)
-			return
-		}
+	if ok && r.getHere(home, &req, done) {
+		return
 	}
 	if c := r.begin(&req, now, timeout, done); c.enter() {
 		c.attemptAt(home, ok, true)
 	}
+}
+
+// getHere reports whether it has served req through Config.Get.
+func (r *Router) getHere(home *rangeState, req *wire.Request, done func(wire.Response, error)) bool {
+	if req.Op != wire.Get || r.get == nil || home.knownLeader() != r.self {
+		return false
+	}
+	resp, served := r.get(home.id, req.Key)
+	if served {
+		done(resp, nil)
+	}
+	return served
 }
 
 // Flush sends what has been queued, by anyone. It never blocks.

@@ -52,6 +52,8 @@ type rangeState struct {
 	calls, bytes int64
 	sessions     []wire.WriteID // Idle ones, each with its last write. A stack, so that the range sees few.
 
+	line line
+
 	queue    []*Call
 	ticking  bool
 	backoffs int // Since the last answer.
@@ -112,6 +114,7 @@ func (s *rangeState) leave(size int64, id wire.WriteID) {
 	if id.Session != 0 {
 		s.sessions = append(s.sessions, id)
 	}
+	s.callNext()
 }
 
 // A target is where to send an attempt. With no conn, node is being dialed; with

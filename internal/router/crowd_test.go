@@ -1,0 +1,77 @@
+package router
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/transport"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+func TestCallersWhoTakeTurnsAreNotRefusedAndCrowdNoOtherRange(t *testing.T) {
+	c, r := start(t, 3, "m")
+	// Nothing in the first range is answered until every caller has been stopped.
+	const callers, each = 8, 16
+	var stopped, answered sync.WaitGroup
+	stopped.Add(callers)
+	answered.Add(callers * each)
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		if string(call.Request.Key) != "a" {
+			return false
+		}
+		go func() {
+			stopped.Wait()
+			call.Reply(wire.Response{})
+		}()
+		return true
+	})
+	put := wire.Request{Op: wire.Put, Key: []byte("a"), Value: make([]byte, wire.MaxValueBytes)}
+	if callers*each*put.Size() <= maxRangeBytes {
+		t.Fatal("this would not have been refused anyway")
+	}
+	var failed, otherCrowded atomic.Bool
+	for range callers {
+		go func() {
+			var turn Turn
+			stop := sync.OnceFunc(func() {
+				if !r.TryQueue(new(Turn), get("x"), clock.Now(), time.Minute, func(wire.Response, error) {}) {
+					otherCrowded.Store(true)
+				}
+				r.Flush()
+				stopped.Done()
+			})
+			done := func(_ wire.Response, err error) {
+				failed.CompareAndSwap(false, err != nil)
+				answered.Done()
+			}
+			for range each {
+				for !r.TryQueue(&turn, put, clock.Now(), time.Minute, done) {
+					stop()
+					r.Await(&turn, time.Hour)
+				}
+				r.Flush()
+			}
+		}()
+	}
+	if answered.Wait(); failed.Load() || otherCrowded.Load() {
+		t.Errorf("a call failed: %v; the other range was crowded: %v", failed.Load(), otherCrowded.Load())
+	}
+}
+
+func TestATurnIsTakenAnywayAfterTheLimit(t *testing.T) {
+	c, r := start(t, 3)
+	c.Intercept(func(ranges.NodeID, *transport.Call, func() wire.Response) bool { return true })
+	var turn Turn
+	try := func() bool {
+		return r.TryQueue(&turn, increment("k"), clock.Now(), time.Minute, func(wire.Response, error) {})
+	}
+	for try() {
+	}
+	if r.Await(&turn, time.Millisecond); !try() || len(turn.at.line.waiting) > 0 {
+		t.Error("it is still waiting")
+	}
+}
