@@ -165,19 +165,18 @@ func (t *Transfers) steer(f func(*pace.Controller)) {
 }
 
 func (t *Transfers) keepPace() {
-	ticker := time.NewTicker(pace.Period)
-	defer ticker.Stop()
 	for start := time.Now(); ; {
 		select {
 		case <-t.ctx.Done():
 			return
-		case <-ticker.C:
+		case <-time.After(pace.Period - time.Duration(time.Now().UnixNano())%pace.Period): // In step with other nodes.
 		}
 		elapsed := time.Since(start)
 		start = start.Add(elapsed)
 		w := pace.Window{
 			Latencies: t.meter.Take(),
 			Health:    t.cfg.Health(),
+			End:       start,
 			Moved:     pace.Rate(max(t.outbound.takeSpent(), t.inbound.takeSpent()) / max(elapsed, time.Millisecond).Seconds()),
 		}
 		t.steer(func(c *pace.Controller) { c.Step(w) })

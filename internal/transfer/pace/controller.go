@@ -7,7 +7,8 @@
 package pace
 
 import (
-	"slices"
+	"cmp"
+	"math"
 	"time"
 
 	"github.com/drover-kv/drover/internal/storage"
@@ -21,21 +22,38 @@ const (
 	Period = 250 * time.Millisecond
 
 	// Floor is allowed however bad things are, so that moves always finish.
-	Floor Rate = 8 << 20
+	Floor Rate = 10 << 20
 
-	initial Rate = 24 << 20
+	initial Rate = 16 << 20
 	ceiling Rate = 1 << 30
 
-	// The rate settles where about a quarter of the windows are too slow. It
-	// cannot aim for none: flushes make some windows slow with nothing moving.
-	speedUp  = 1.08
+	// A write may be slowed by a tenth for any moves at all, and by up to three
+	// tenths for fast ones. So where moving is dear it goes slowly.
+	leastTolerance      = 1.1
+	mostTolerance       = 1.3
+	fast           Rate = 64 << 20
+
+	// The rate is multiplied by (allowed ÷ seen) to the power of gain. It settles where
+	// latency is at the limit on average, however noisy single windows are.
+	gain = 0.25
+	// No window counts as more than this many times better or worse than expected.
+	outlier = 3
+
+	speedUp  = 1.08 // With no latency to go by.
 	slowDown = 0.8
 	brake    = 0.5
 
-	memoryWindows = 240 // Normal is learned from the last minute of quiet,
-	leastWindows  = 8   // and from no less than this,
-	recentWindows = 24  // or from only this much, if most of it was above normal.
-	settleWindows = 2   // The effects of moving outlast it by this much.
+	memoryWindows = 48  // Normal follows the quiet windows with this lag,
+	lullMemory    = 8   // or this in a lull, which is short.
+	staleWindows  = 240 // An unused rate returns to the initial one with this lag.
+
+	// A node that latency holds near the floor all but stops now and then, to see
+	// whether moves are the cause. Lulls go by the wall clock so that nodes take them
+	// together, since each feels the others' moves. Nothing else rests on that.
+	lullEvery        = 12 * time.Second
+	lullLength       = 1500 * time.Millisecond
+	lullRate    Rate = 1 << 20
+	heldWindows      = 12 // Of latency above the limit, near the floor, since the last lull.
 )
 
 // A Signal is a latency that moves must not disturb.
@@ -51,25 +69,19 @@ const (
 // Latencies holds a 99th percentile for each Signal; zero where it is unknown.
 type Latencies [signals]time.Duration
 
-// tolerances say how far above normal each signal may be. Writes are what users
-// see. The others matter on followers, and get more room because they are
-// noisier and only a part of a write's time.
-var tolerances = [signals]struct {
-	name    string
-	factor  float64
-	slack   time.Duration
-	assumed time.Duration // Normal, until something better is known.
-}{
-	Write: {"write latency", 1.25, 250 * time.Microsecond, 10 * time.Millisecond},
-	Sync:  {"log sync latency", 2, time.Millisecond, 5 * time.Millisecond},
-	Lag:   {"loop lag", 2, time.Millisecond, 5 * time.Millisecond},
-}
+var (
+	signalNames = [signals]string{"write latency", "log sync latency", "loop lag"}
+
+	// assumed is normal until something better is known.
+	assumed = Latencies{10 * time.Millisecond, 5 * time.Millisecond, 5 * time.Millisecond}
+)
 
 // A Window is what one node saw during one Period.
 type Window struct {
 	Latencies Latencies
 	Health    storage.Health
 	Moved     Rate // In the busier direction.
+	End       time.Time
 }
 
 // A Controller's zero value is not usable; call NewController.
@@ -80,10 +92,13 @@ type Controller struct {
 	fixed  Rate
 	reason string
 
-	quietFor int
-	quiet    [signals][]time.Duration // Oldest first.
-	own      Latencies
-	peers    Latencies
+	held    int  // See heldWindows.
+	lull    bool // The window under way is part of one.
+	settled bool // Nothing moved in the last window either, so its effects are over.
+
+	// Normal is the geometric mean of quiet windows, outliers clipped.
+	own, peers Latencies
+	samples    [signals]int
 }
 
 // NewController returns a controller that knows nothing yet.
@@ -91,7 +106,12 @@ func NewController() *Controller { return &Controller{rate: initial} }
 
 // Rate returns the current rate, and why it was last lowered if that was in the
 // latest window.
-func (c *Controller) Rate() (rate Rate, reason string) { return c.rate, c.reason }
+func (c *Controller) Rate() (rate Rate, reason string) {
+	if c.lull {
+		return lullRate, "measuring latency without moves"
+	}
+	return c.rate, c.reason
+}
 
 // Fix sets an operator's rate, which latency does not lower; only storage that
 // is falling behind does. Zero returns to feedback.
@@ -99,7 +119,7 @@ func (c *Controller) Fix(rate Rate) {
 	if rate == c.fixed {
 		return
 	}
-	c.fixed, c.rate = rate, rate
+	c.fixed, c.rate, c.lull, c.held = rate, rate, false, 0
 	if rate == 0 {
 		c.rate = initial
 	}
@@ -123,13 +143,26 @@ func (c *Controller) Hear(normal Latencies) {
 // Step takes the window that has just ended.
 func (c *Controller) Step(w Window) {
 	c.learn(w)
+	if !c.lull {
+		c.adjust(w)
+	}
+	due := w.End.Round(Period).UnixNano()%int64(lullEvery) < int64(lullLength)
+	if c.lull = due && (c.lull || c.held >= heldWindows); due {
+		c.held = 0
+	}
+}
+
+func (c *Controller) adjust(w Window) {
 	factor, reason := c.judge(w)
 	c.reason = ""
 	switch {
 	case c.fixed == 0 && w.Moved == 0:
-		c.rate += (initial - c.rate) / 16 // What was learned about the rate goes stale.
+		c.rate += (initial - c.rate) / staleWindows
 	case factor < 1:
 		c.rate, c.reason = c.rate*factor, reason
+		if c.fixed == 0 && c.rate < 2*Floor {
+			c.held++
+		}
 	case c.fixed != 0 || w.Moved > c.rate*2/3: // A rate that was not used was not tested.
 		c.rate *= factor
 	}
@@ -140,37 +173,30 @@ func (c *Controller) Step(w Window) {
 	}
 }
 
-// learn updates what is normal. Time near the floor counts as quiet: latency that
-// backing off did not cure is not ours, and would otherwise hold moves at the
-// floor for as long as the load that causes it lasts.
+// learn updates what is normal. It never learns while data moves, however slowly:
+// what the moves cost would become normal, and then allow more of them.
 func (c *Controller) learn(w Window) {
-	if w.Moved > 0 && c.rate > Floor*3/2 {
-		c.quietFor = 0
+	quiet, settled := w.Moved == 0 || c.lull, c.settled
+	if c.settled = quiet; !quiet || !settled {
 		return
 	}
-	if c.quietFor++; c.quietFor <= settleWindows {
-		return
+	memory := memoryWindows
+	if c.lull {
+		memory = lullMemory
 	}
 	for s, latency := range w.Latencies {
 		if latency == 0 {
 			continue
 		}
-		quiet := append(c.quiet[s], latency)
-		keep := memoryWindows
-		recent := quiet[max(len(quiet)-recentWindows, 0):]
-		if quantile(recent, 0.25) > c.own[s] && len(recent) == recentWindows {
-			keep = recentWindows // The load has risen, and older windows mislead.
+		if c.samples[s] = min(c.samples[s]+1, memoryWindows); c.samples[s] == 1 {
+			c.own[s] = latency
 		}
-		c.quiet[s] = slices.Delete(quiet, 0, max(len(quiet)-keep, 0))
-		if len(c.quiet[s]) >= leastWindows {
-			c.own[s] = quantile(c.quiet[s], 0.8)
-		}
+		weight := 1 / float64(min(c.samples[s], memory))
+		c.own[s] = time.Duration(float64(c.own[s]) * math.Pow(ratio(latency, c.own[s]), weight))
 	}
 }
 
-func quantile(samples []time.Duration, q float64) time.Duration {
-	return slices.Sorted(slices.Values(samples))[int(q*float64(len(samples)))]
-}
+func ratio(a, b time.Duration) float64 { return min(max(float64(a)/float64(b), 1.0/outlier), outlier) }
 
 // judge returns what w says the rate should be multiplied by.
 func (c *Controller) judge(w Window) (factor Rate, reason string) {
@@ -179,17 +205,29 @@ func (c *Controller) judge(w Window) (factor Rate, reason string) {
 		return brake, "storage is falling behind"
 	case h.Sublevels >= 12 || h.DebtBytes > max(4<<30, h.LiveBytes):
 		return slowDown, "compaction debt"
-	case c.fixed != 0:
+	case c.fixed != 0 || w.Latencies == Latencies{}:
 		return speedUp, ""
 	}
-	for s, t := range tolerances {
-		normal := max(c.own[s], c.peers[s])
-		if normal == 0 {
-			normal = t.assumed
-		}
-		if w.Latencies[s] > time.Duration(float64(normal)*t.factor)+t.slack {
-			return slowDown, t.name
+	room := float64(outlier)
+	for s, limit := range c.limits() {
+		if latency := w.Latencies[s]; latency > 0 && ratio(limit, latency) < room {
+			room, reason = ratio(limit, latency), signalNames[s]
 		}
 	}
-	return speedUp, ""
+	return Rate(math.Pow(room, gain)), reason
+}
+
+// limits returns how slow each signal may be. Writes are what users see. The others
+// stand in for them on followers, and matter once they are a good part of a write.
+func (c *Controller) limits() (limits Latencies) {
+	var normal Latencies
+	for s := range normal {
+		normal[s] = cmp.Or(max(c.own[s], c.peers[s]), assumed[s])
+	}
+	tolerance := leastTolerance + (mostTolerance-leastTolerance)*float64(min(c.rate/fast, 1))
+	limits[Write] = time.Duration(float64(normal[Write])*tolerance) + 250*time.Microsecond
+	for _, part := range []Signal{Sync, Lag} {
+		limits[part] = max(2*normal[part]+time.Millisecond, limits[Write]*3/4)
+	}
+	return limits
 }

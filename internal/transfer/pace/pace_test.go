@@ -19,11 +19,13 @@ type plant struct {
 	normal time.Duration
 	spare  Rate
 	health storage.Health
+	dear   Rate // If set, each so much that moves adds as much again to latency.
+	now    time.Time
 }
 
 // newPlant has been quiet for a minute.
 func newPlant(spare Rate) *plant {
-	p := &plant{Controller: NewController(), rng: rand.New(rand.NewPCG(1, 2)), normal: 3 * time.Millisecond, spare: spare}
+	p := &plant{Controller: NewController(), rng: rand.New(rand.NewPCG(1, 2)), normal: 3 * time.Millisecond, spare: spare, now: time.Unix(0, 0)}
 	p.run(time.Minute, 0)
 	return p
 }
@@ -32,12 +34,17 @@ func newPlant(spare Rate) *plant {
 func (p *plant) run(d time.Duration, demand Rate) (mean Rate) {
 	windows := int(d / Period)
 	for range windows {
-		moved := min(p.rate, demand)
+		allowed, _ := p.Rate()
+		moved := min(allowed, demand)
 		factor := (0.8 + 0.4*p.rng.Float64()) * math.Pow(2, max(float64(moved/p.spare)-1, 0)*5)
+		if p.dear > 0 {
+			factor *= float64(1 + moved/p.dear)
+		}
+		p.now = p.now.Add(Period)
 		if p.rng.IntN(10) == 0 {
 			factor *= 4 // A flush or a collection, whatever moves.
 		}
-		p.Step(Window{Latencies{Write: time.Duration(float64(p.normal) * factor)}, p.health, moved})
+		p.Step(Window{Latencies{Write: time.Duration(float64(p.normal) * factor)}, p.health, moved, p.now})
 		mean += moved / Rate(windows)
 	}
 	return mean
@@ -72,6 +79,21 @@ func TestLatencyThatIsNotOursBecomesNormal(t *testing.T) {
 	within(t, "at first", p.run(10*time.Second, ceiling), Floor, 12*mb)
 	p.run(30*time.Second, ceiling)
 	within(t, "later", p.run(time.Minute, ceiling), 50*mb, 90*mb)
+}
+
+func TestWhatMovesCostNeverBecomesNormal(t *testing.T) {
+	p := newPlant(ceiling)
+	p.dear = 25 * mb
+	within(t, "rate", p.run(3*time.Minute, ceiling), Floor*3/4, Floor*3/2)
+}
+
+func TestABulkLoadIsSoonForgotten(t *testing.T) {
+	p := newPlant(30 * mb)
+	p.normal *= 10
+	p.run(20*time.Second, 0)
+	p.normal /= 10
+	p.run(35*time.Second, 0)
+	within(t, "rate", p.run(time.Minute, ceiling), 24*mb, 34*mb)
 }
 
 func TestUnusedRateIsNotRaised(t *testing.T) {
