@@ -114,14 +114,20 @@ disk again, for longer than anybody waits for one attempt. A retry of an applied
 the lease, like a read. We first meant the leader to hand over; but that needs a threshold, and does nothing if all disks are
 slow. Seed 1077000 at `bd97c65`; `slow_leader_out_of_reach`.
 
-**Open: two histories of 37 minutes were not shown to be linearizable.** `drover chaos`, seeds 245 (`--reads=quorum`; the
-check ran out of time) and 345 (cause not known) at `ad83c1d`. The histories were lost; see
-[real-machines.md](real-machines.md).
+**Two histories of 37 minutes were not shown to be linearizable,** and were lost: `drover chaos`, seeds 245
+(`--reads=quorum`; the check ran out of time) and 345 (cause not known) at `ad83c1d`. Seed 345 failed again there, as a
+timeout on a history that is legal; see [long-histories.md](long-histories.md). `TestDoubtsThatAreNeededLateAreDecided`.
+A seed does not repeat a history, so that the two lost ones were legal too is likely, and cannot be shown.
 
 **A deposed leader never learned of it.** One follower in its stale descriptor was a tombstone and the other was mute, but
 their nodes counted as live. The replica that needed its vote had joined later, so the leader neither answered nor heeded
 it. It now steps down if a candidate's log has an entry of a later term. A higher term alone would let a removed replica
-unseat a leader. Seed 1026754 at `5286a3b`; `deposed_leader_meets_stranger`.
+unseat a leader. Seed 1026754 at `5286a3b`; `deposed_leader_meets_stranger`. It is worse than that seed showed: in `drover chaos`,
+seed 345 for 6 minutes at `ad83c1d`, the other follower's disk was gone, and the range stayed down until the run ended five
+minutes later. Its descriptors and elections went as in that script; the leader's own state was not inspected.
+
+**`chaos` did not count those five minutes as silence.** Only the checks at the end failed. The range's one probe used the
+Redis door of a node that was not in the cluster, and a smaller range might have had none. Every range is now watched.
 
 **A sender stuck on its own disk kept a voter from every other seed,** for 15 s. It had nothing to sync, so it did not know.
 Seed 1009588 at `5286a3b`; `seeder_stuck_on_its_disk`. One rule now replaces all the fixes above for silent snapshots and

@@ -15,9 +15,11 @@ batch, as a power cut would. Other unsynced files survive, so this is no substit
 
 ## How the promises are read
 - **Answers in 5 s**: a probe's silence counts only while one set of sound, mutually linked nodes is a majority of every
-  voter set that the range had around then. A slow disk is no excuse.
+  voter set that the range had around then. A slow disk is no excuse. Every range has a probe, but some ask only every 1 to
+  3 s, so a silence of up to 8 s can be missed there.
 - **Refuses**: judged from 3 s after the last way to a majority was lost. "Unknown" is allowed only if some node is
   paused or stalled, or the door is cut off from one, since the request may be waiting there.
+- **Linearizable**: a key is *violated* or *undecided*, and either fails the run. See [long-histories.md](long-histories.md).
 - **Removed replicas**: every node is also read directly, because a real client soon stops asking a zombie. Votes are not
   observed; one that mattered would show as two leaders of a term, or as a lost write.
 - Cuts are between nodes. The run's own clients reach every node.

@@ -71,3 +71,13 @@ Listed by their author, and **not yet checked** by anyone else. No checker, limi
 - **`TestASendersNextOfferEndsItsLast` went with its mechanism.** The same new test shows that a receiver gives up unprompted.
 - **`TestOnlySilenceEndsATransfer` is stricter,** as its limits are the constants: 1.5 s for 15 s, and progress within 750 ms for 3 s.
 - Scripts gained the words `slow`, `clog`, `unclog` and `quietly`.
+
+## With the sweep for long histories (8124d4c to bb76138)
+Listed by their author, and **not yet checked** by anyone else. No seed, fault or limit of a promise changed.
+
+- **8124d4c gives the history checker a second way to decide a key,** after a run had failed by a timeout. The model and each
+  key's time are the same, and a timeout still fails. Porcupine gets the first 1/32 of that time and the last half, so a key
+  that only it can decide may now time out sooner. See [long-histories.md](long-histories.md) for the evidence.
+- **99f5da7** has `chaos` write its history to a file and judge what it reads back. An error in either ends the run without a verdict.
+- **280409d adds load and checks:** a slow probe beside each of the 256 registers, judged like the other 64.
+- **bb76138 is stricter.** A deliberate bug no longer counts as caught by a key that was only undecided.
