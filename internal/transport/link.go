@@ -138,6 +138,7 @@ func (l *link) stream(ctx context.Context, conn net.Conn) error {
 		broken(fmt.Errorf("%w: %v", ErrClosed, err))
 	}()
 	var batches [][]wire.Message
+	spacer := newSpacer(conn)
 	for {
 		l.mu.Lock()
 		batches, l.queue = l.queue, batches[:0]
@@ -147,13 +148,16 @@ func (l *link) stream(ctx context.Context, conn net.Conn) error {
 		if lost && l.lane == wire.LaneRaft {
 			l.peers.cfg.Unreachable(l.to)
 		}
+		if len(batches) > 0 && l.lane == wire.LaneRaft {
+			spacer.sending()
+		}
 		if err := writeMessages(conn, batches); err != nil {
 			return err
 		}
 		clear(batches)
-		// To linger would be to wait after this, before taking the queue.
 		select {
 		case <-l.wake:
+			time.Sleep(spacer.wait())
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
