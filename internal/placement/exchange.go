@@ -26,10 +26,12 @@ const (
 	// A node this much above the mean load for so long swaps leaders...
 	leaderLoadTrigger  = 0.10
 	leaderLoadPatience = 10 * time.Second
-	// ...and replicas too, if that was not enough, of ranges that have been busy for
-	// as long. A node may be busy for good while its busy ranges keep changing.
+	// ...and replicas too, if that was not enough.
 	replicaLoadTrigger  = 0.20
-	replicaLoadPatience = 2 * time.Minute
+	replicaLoadPatience = time.Minute
+	// A node may be busy for good while its busy ranges keep changing. So a range is
+	// moved only for load that it has had for this long.
+	lastingLoad = 2 * time.Minute
 
 	// Below this load, no node is busy enough to be worth relieving.
 	leastLoad = 1000
@@ -139,7 +141,7 @@ func (p *Planner) relieve(n *node, nodes []*node, meanLoad float64) bool {
 	}
 	load.leaders, load.least = false, meanLoad/50
 	load.amount = func(s *shard, on *node) float64 {
-		if on == n && p.now.Sub(s.busySince) < replicaLoadPatience {
+		if on == n && p.now.Sub(s.busySince) < lastingLoad {
 			return 0
 		}
 		return float64(s.loadOn(on))
@@ -150,7 +152,7 @@ func (p *Planner) relieve(n *node, nodes []*node, meanLoad float64) bool {
 	n.shedding = (n.shedding || load.surplus(n) > replicaLoadTrigger*meanLoad) && p.barter(n, nodes, load)
 	if n.fruitless++; n.shedding {
 		n.fruitless = 0
-	} else if n.fruitless >= maxFruitless {
+	} else if n.fruitless >= maxFruitless && lasted(n.loadOffSince, lastingLoad) {
 		n.borne, n.fruitless = load.surplus(n)/meanLoad, 0
 	}
 	return n.shedding
@@ -169,7 +171,16 @@ func (p *Planner) barter(n *node, nodes []*node, t trade) bool {
 		return !p.connected(n, other)
 	})
 	p.visits += len(nodes)
-	slices.SortStableFunc(partners, func(a, b *node) int { return cmp.Compare(sign*t.surplus(a), sign*t.surplus(b)) })
+	// A zone that holds all that it may of every range has none to swap with another.
+	walled := func(other *node) int {
+		if !t.leaders && other.zone != n.zone && (other.zone.full || n.zone.full) {
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(partners, func(a, b *node) int {
+		return cmp.Or(walled(a)-walled(b), cmp.Compare(sign*t.surplus(a), sign*t.surplus(b)))
+	})
 	for _, other := range partners[:min(len(partners), maxPartners)] {
 		h := hop{n, other}
 		if sign < 0 {

@@ -380,6 +380,8 @@ func scramble(t *testing.T, seed uint64) (m *model, zoneCount int) {
 
 func TestEveryClusterEvensOutOnceFaultsStop(t *testing.T) {
 	seeds := []uint64{1691, 4911} // Swaps for load and transfers of leaders once undid each other.
+	seeds = append(seeds, 6595)   // A node sought swaps only in zones that were full.
+	seeds = append(seeds, 4284)   // Each round of swaps for load waited two minutes.
 	for seed := range uint64(150) {
 		seeds = append(seeds, seed)
 	}

@@ -23,6 +23,7 @@ type shard struct {
 	ratesFrom               clock.Time // Before this, reported rates may be too low.
 	busySince               clock.Time // When its load last doubled,
 	leastLoad               int64      // and the least that it has been since.
+	weighed                 bool
 
 	flight *flight // Nil unless an order or a move is under way.
 	onward []hop   // Moves promised for afterwards.
@@ -107,7 +108,9 @@ func (s *shard) weighLoad(now clock.Time) {
 		replica, leader = max(replica, s.replicaLoad), max(leader, s.leaderLoad)
 	}
 	s.replicaLoad, s.leaderLoad = replica, leader
-	if load := replica + leader; load > 2*s.leastLoad {
+	if load := replica + leader; !s.weighed {
+		s.weighed, s.leastLoad = true, load // A new planner must assume that it has lasted.
+	} else if load > 2*s.leastLoad {
 		s.leastLoad, s.busySince = load, now
 	} else {
 		s.leastLoad = min(s.leastLoad, load)
