@@ -246,7 +246,7 @@ func (a *attempt) conclude(resp wire.Response, news bool) {
 		c.fail(nil)
 	case resp.Code == wire.Expired && clock.Now() >= c.until:
 		c.fail(context.DeadlineExceeded) // The machine slept, and the alarm with it.
-	case resp.Code == wire.Overloaded && a.target.node.keepsRefusing(clock.Now()) && !c.mayApply():
+	case resp.Code == wire.Overloaded && a.target.node.keepsRefusing(clock.Now(), c.setback == error(why)) && !c.mayApply():
 		c.shed(why)
 	case resp.Code == wire.Overloaded, resp.Code == wire.DiskFull:
 		c.retry(why, false)

@@ -267,11 +267,12 @@ func (n *node) setAddress(addr string) {
 	}
 }
 
-// keepsRefusing notes a wire.Overloaded, and reports whether its grace is over.
-func (n *node) keepsRefusing(now clock.Time) bool {
+// keepsRefusing notes a wire.Overloaded, and reports whether its grace is over. With
+// again, the call's last answer was the same, so however long that took it was no lull.
+func (n *node) keepsRefusing(now clock.Time, again bool) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if now.Sub(n.lastRefusal) > refusalLull {
+	if !again && now.Sub(n.lastRefusal) > refusalLull {
 		n.firstRefusal = now
 	}
 	n.lastRefusal = now

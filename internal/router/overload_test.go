@@ -34,6 +34,18 @@ func TestLastingRefusalsAreNotRetried(t *testing.T) {
 	wantPath(t, c, "n1")
 }
 
+// A client that is short of CPU must not be the one that goes on retrying.
+func TestAClientsOwnDelayIsNoLull(t *testing.T) {
+	t.Parallel()
+	c, r := start(t, 3)
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		time.AfterFunc(refusalLull, func() { call.Reply(wire.Response{Code: wire.Overloaded}) })
+		return true
+	})
+	_, err := r.Do(t.Context(), increment("k"))
+	wantOutcome(t, err, ErrOverloaded)
+}
+
 func TestAGrowingQueueIsRefusedUnsent(t *testing.T) {
 	t.Parallel()
 	c, r := start(t, 3)
