@@ -62,6 +62,38 @@ first, so a mistyped `--advertise` evicts no one. The old store may still come b
 be some range's only way to a majority. A retired one may not. Dead is in the roster, so a new planner does not start
 the wait again, and a planner that was itself paused does not count that time against anyone.
 
+## Control traffic for each node
+What a mean node sends and receives in a second. The Must is at most twice as much at 1,000 nodes as at 80.
+
+| Nodes, ranges | 10, 8,750 | 80, 70,000 | 1,000, 1,000,000 | 1,000 ÷ 80 |
+|---|---|---|---|---|
+| Real processes, idle, at `fa8c010`: TCP payload, bytes | 3,138 | 3,033 | | |
+| The same: with all headers and acknowledgements; mean peers | 11,117; 7.0 | 10,402; 6.3 | | |
+| Simulated, at `599c48e`: median peers, and most | 9, 9 | 8, 23 | 9, 32 | |
+| Idle: messages; bytes | 92; 2,892 | 86; 2,702 | 97; 3,049 | **1.13** |
+| With moving hot spots: bytes | 3,013 | 3,126 | 3,478 | **1.11** |
+| Of those: beats, reports, the atlas's news | 2,790, 89, 133 | 2,596, 85, 445 | 2,943, 74, 461 | |
+
+The real figures are one minute of a loopback that nothing else used. The simulation is `go test ./internal/placement -run
+xxx -bench ControlTraffic`: the real planner founds and grows the cluster, and the real trackers, atlas and encodings make
+the messages. It leaves out frames, HTTP, latency histograms, and reports caused by noise in rates. None of those grows
+with the cluster. The Aim, 1, is missed because the larger cluster has a peer more.
+
+**The first measurement missed the Must, at 2.9.** Idle it was 1.04, but every node hears of every change of leader, and
+the planner made 132 a second at 1,000 nodes to follow hot spots. Swaps for load are now rationed to 5 a second in the
+whole cluster, busiest node first. Side by side, that took the ratio from 2.66 to 1.15, and the load of the node at the
+90th percentile from 1.13 times the median to 1.16.
+
+What still grows:
+- The planner's own node answers a report from every node each second. At 1,000 nodes, searching the atlas for their news
+  took 4.5% of a core, since it passes over every page. Every node also holds the whole atlas.
+- Beats follow peers, and peers follow history. A first real run at 80 nodes had 31 peers and 11,538 bytes. It split after a
+  fixed wait on a busy machine, probably before all nodes had joined, and took 2,713 moves where the second took 466.
+
+**No timer walks all replicas on the loop.** `Store.each` runs when a peer's support lapses or returns, a link is remade,
+a size setting changes, or the node is stopping. `Store.Ranges` runs at start, for a new planner, and when counts disagree,
+with a wait that doubles from 3 s to a minute. This is from reading the callers.
+
 ## Not done
 - History and the timeline are in the planner's memory. They are handed to its successor, but lost if it crashes.
 - With no planner, `status` and `ranges` have no sizes or rates.

@@ -38,11 +38,30 @@ of its 208. The gain on real machines has not been measured.
 - For 6 s after a join, a node is filled to half its share at most, in case more are joining. That costs a large growth
   no time, as it takes longer than that to get half way.
 - A silent node keeps its share, and a slow one keeps it for 30 s.
-- Bytes must be off for 5 s in which their total held steady: on a real cluster, loading data caused 35 needless moves.
-  Load must be 10% over for 10 s to swap leaders, and 20% over for a minute to swap replicas,
-  which may not make bytes uneven. Rates above 2,000/s count as their square root, and a node that finds no swap bears
+- Bytes must be off by 4.5%, and by more than the largest range; then all nodes are brought within 1.5%. That must last
+  5 s in which their total held steady, or else 30 s: on a real cluster, loading data caused 35 needless moves.
+- Load must be 10% over for 10 s to swap leaders, and 20% over for a minute to swap replicas, of ranges that have been
+  as busy for two. That may not make bytes uneven. Rates above 2,000/s count as their square root, and a node that finds no swap bears
   its load until it grows. These thresholds, and a write's weight (3 reads on each replica, 2 more on the leader), are
   estimates and have not been tuned.
+
+## At rest after even
+`bench chase` went on swapping replicas. We suspected its moving hot spots, but the model showed that it was bytes: the
+three nodes with the 256 MB range were far over their share, and made up for it half a megabyte at a time.
+
+| | Before | After |
+|---|---|---|
+| `chase --before 60s --linger 4m`, seed 1, one run each on a VM: moves until even (3 are asked for); in the next 5 min | 10; 16 | 3; 0 |
+| The model of `chase`, 12 runs: moves in the 5 min after even | 116 to 126 | 0 |
+
+`TestMovingHotSpotsCauseNoMoves` has spots that stay for 20 s, 1 min or 3 min. With 100 seeds in place of its 4, 890 of 900
+runs move nothing after even. Eight swap once for load, after 2,400 moves. Two swap twice, after 120 moves, which is over 1%;
+their spots stay 3 min. Making the node wait two minutes as well left only 1 of the 900, but then 10 of 20,000 random
+clusters were still swapping after three. Leaders do follow the spots, with up to two changes a second on 10 nodes.
+
+**A node that was slow gets its leaders back after about 35 s, and that is kept:** 20 s without a slow sync, and 15 s more.
+Waiting costs the others of 6 nodes a fifth more leaders. Being wrong costs a sixth of all writes a slow disk for the
+two reports that it takes to notice, each time that the disk relapses. This is a judgement, and was not measured.
 
 ## What went wrong
 - 6 → 10 changed leaders 7,475 times where 3,500 would do. Leader shares follow replicas, but were worked out before

@@ -1,0 +1,22 @@
+# Tests that failed now and then
+
+One test failed once in CI. So the whole suite was run again and again on two 8-core VMs: with and without the race
+detector, 32 packages at a time, beside busy loops, and on 2 cores. Every failure was the system's. No test was loosened.
+
+| What failed | Why | Now shown by |
+|---|---|---|
+| `TestWithNoPlannerARestartedNodeStillKnowsEveryRange` | A node lists its replicas once, while it is still applying its log. Only leaders announced later changes, so a range that a replayed split brought back, and that had no majority, was in no atlas. | `TestWhatTheLogBringsBackIsNewsWithoutALeader` |
+| `TestAfterUnknownCommandsStillInTheSocketAreRefused` | A read that took 10 ms for lack of CPU passed for a quiet client. A command pipelined behind an `UNKNOWN` write could then land before it. | `TestANodeThatIsHeldUpDoesNotTakeItsClientForQuiet` |
+| `TestAShortRunKeepsEveryPromise`: never even | Swaps for bytes waited for the total to hold steady, and this load never stops inserting. | `TestBytesAreEvenedWhileDataKeepsGrowing` |
+| The same: `init` failed | A listed node had not read its disk yet. `init` now waits for it. | `TestInitWaitsForAListedNodeThatIsStillStarting` |
+| `TestWhatHasJustReturnedIsListed` | `split` counted 549 of 590. It did not count cuts that failed and had happened all the same. That a leader was deposed is inferred. | `TestASplitThatWasNotAcknowledgedIsCounted` |
+| `TestLastingRefusalsAreNotRetried` | A client that is held up takes the gap for a lull in a node's refusals. Inferred from the error. | `TestAClientsOwnDelayIsNoLull` |
+| Five tests on real processes | A data race: a fetch read a segment that the loop rewrites at each sync. | `TestAFetchSharesNothingWithTheLog` |
+| `TestCrashKeepsAPrefix` | A data race: opening storage walked a version of Pebble's that a compaction was taking apart. | Nothing surer: 60 more runs did not show it, even unfixed |
+
+**The first one.** Its status showed 2 moves running, so we first suspected that the planner had moved replicas after
+"even". They were old descriptors, from before the replay. With the machine oversubscribed it failed 8 times in 108, and 0 in
+36 once fixed. With applying put off for 700 ms after a start, it failed 6 times in 6, and 0 in 6 once fixed.
+
+**The third.** Side by side on one loaded machine, before the fix three runs in ten took over 100 s and one of those gave up.
+After it, the longest of 22 took 62 s.
