@@ -81,3 +81,9 @@ Listed by their author, and **not yet checked** by anyone else. No seed, fault o
 - **99f5da7** has `chaos` write its history to a file and judge what it reads back. An error in either ends the run without a verdict.
 - **280409d adds load and checks:** a slow probe beside each of the 256 registers, judged like the other 64.
 - **bb76138 is stricter.** A deliberate bug no longer counts as caught by a key that was only undecided.
+
+## With the hunt for flaky tests ([flaky-tests.md](flaky-tests.md))
+Listed by their author. Every failure was fixed in the system, and no limit, timing, workload or checker changed.
+
+- **`TestEveryClusterEvensOutOnceFaultsStop` gains two seeds,** 4284 and 6595, and loses none.
+- **The deliberate bug `split-revives-removed`** follows a changed signature, and makes the same change.
