@@ -89,14 +89,17 @@ func (r *Replica) SnapshotEnded(o wire.Offer, err error) {
 		r.offers[i].ends = r.node.Now().Add(offerRest)
 	}
 	r.copied = r.copied || err == nil
+	r.schedule()
 	if r.lead == nil {
+		if r.election.tries > 0 {
+			r.election.restart() // The receiver can vote now, or must be asked again.
+		}
 		return
 	}
 	if o.To.ID == r.state.Desc.Move.Target {
 		r.lead.move.snapshotErr = err
 	}
 	r.recheck(o.To.ID)
-	r.schedule()
 }
 
 // CheckRecords reports whether records are a state that o could have promised.
