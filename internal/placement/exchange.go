@@ -18,6 +18,9 @@ const (
 	// it may never stop.
 	bytesPatience   = 5 * time.Second
 	pouringPatience = 30 * time.Second
+	// Ranges that were split ahead of a bulk load fill one after another, and that
+	// does stop. It is taken to go on while one in a hundred fills this often.
+	fillingGap = 10 * time.Second
 	// Bytes are left alone until a node is about to be uneven. Then all are brought
 	// within the goal, so that they can drift a long way before the next time.
 	bytesTrigger = 0.045
@@ -77,9 +80,10 @@ func (p *Planner) exchange() {
 		p.steadyMeanBytes, p.steadySince = p.meanBytes, p.now
 	}
 	p.rangeBytes, _ = p.sizes.largest()
+	filling := p.filling()
 	p.weighing = p.weighing && p.running > 0
 	for _, n := range nodes {
-		p.note(&n.bytesOffSince, p.bytesOff(n, bytesTrigger))
+		p.note(&n.bytesOffSince, !filling && p.bytesOff(n, bytesTrigger))
 		load := float64(n.planned.load)
 		if load < meanLoad*(1+leaderLoadTrigger) {
 			n.borne, n.fruitless = 0, 0
@@ -96,6 +100,16 @@ func (p *Planner) exchange() {
 			n.nextExchange = p.now.Add(searchPause)
 		}
 	}
+}
+
+// filling reports whether empty ranges are getting their first data.
+func (p *Planner) filling() bool {
+	empty := int(p.sizes.counts[0])
+	if p.emptyRanges-empty > len(p.shards)/100 {
+		p.emptyRanges, p.fillingUntil = empty, p.now.Add(fillingGap)
+	}
+	p.emptyRanges = max(p.emptyRanges, empty)
+	return p.now < p.fillingUntil
 }
 
 // bytesAllowance returns how far n's bytes may be from its share. One range cannot

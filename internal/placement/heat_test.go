@@ -159,6 +159,19 @@ func TestChangesOfLeaderForLoadAreRationed(t *testing.T) {
 	}
 }
 
+// A bulk load in key order fills some nodes first, but all alike in the end.
+func TestBytesAreLeftAloneWhileEmptyRangesFill(t *testing.T) {
+	m := even(t, 15, 1500, 0)
+	for _, r := range m.ranges[1:] {
+		r.Bytes = 1 << 20
+		m.report(r)
+		m.step()
+	}
+	if m.settle(time.Minute); m.moves > 0 {
+		t.Errorf("%d moves", m.moves)
+	}
+}
+
 // Its total never holds steady, as in any young cluster that only inserts.
 func TestBytesAreEvenedWhileDataKeepsGrowing(t *testing.T) {
 	m := even(t, 6, 60, 0)

@@ -48,8 +48,10 @@ type Planner struct {
 	meanBytes, meanLoad  float64    // Of a replica.
 	steadyMeanBytes      float64    // meanBytes when it last changed much,
 	steadySince          clock.Time // and when that was.
-	rangeBytes           float64    // The largest range has at least this many.
-	weighing             bool       // Swaps for bytes are under way.
+	emptyRanges          int        // How many there were when last many had filled.
+	fillingUntil         clock.Time
+	rangeBytes           float64 // The largest range has at least this many.
+	weighing             bool    // Swaps for bytes are under way.
 	lastJoin, lastSilent clock.Time
 	nextLoadSwap         clock.Time
 	spreading, handing   campaign // Of replicas, and of leaders.
