@@ -56,9 +56,6 @@ func (d *redisDoor) TryQueue(t *router.Turn, req wire.Request, now clock.Time, t
 	return true
 }
 
-// Await implements resp.Backend. Only a router can have given cause for it.
-func (d *redisDoor) Await(t *router.Turn, limit time.Duration) { d.router.Load().Await(t, limit) }
-
 // Flush implements resp.Backend.
 func (d *redisDoor) Flush() {
 	if r := d.router.Load(); r != nil {

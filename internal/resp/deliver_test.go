@@ -3,12 +3,16 @@ package resp
 import (
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/router"
+	"github.com/drover-kv/drover/internal/router/routertest"
+	"github.com/drover-kv/drover/internal/transport"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -72,11 +76,30 @@ func TestLongValuesAndPagesKeepTheirPlaceAmongShortOnes(t *testing.T) {
 		GET c => '3'`, "LONG", long))
 }
 
-func TestWhileACommandWaitsItsTurnEarlierOnesAreAnswered(t *testing.T) {
-	d := open(t, nil)
-	c := d.dial()
-	c.send("SET a 1", "MSET b 2 crowded 3", "GET crowded")
-	c.expect("OK")
-	d.dial().script("SET room 1 => OK")
-	c.expect("OK", "'3'")
+func TestABulkLoadIsSlowedNotRefused(t *testing.T) {
+	cluster := routertest.New(t, 3)
+	r := router.New(router.Config{Seeds: cluster.Addrs(1)})
+	defer r.Close()
+	cluster.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		time.AfterFunc(50*time.Millisecond, func() { call.Reply(wire.Response{}) })
+		return true
+	})
+	d := open(t, func(d *door) { d.Backend, d.budget = r, time.Minute })
+	defer d.stop()
+	// Together they have more than the router takes for one range.
+	const conns, depth = 40, 1000
+	var pipeline strings.Builder
+	for i := range depth {
+		pipeline.WriteString(encode("SET", fmt.Sprint(i), "v"))
+	}
+	var clients []*client
+	for range conns {
+		clients = append(clients, d.dial())
+	}
+	for _, c := range clients {
+		c.sendRaw(pipeline.String())
+	}
+	for _, c := range clients {
+		c.expect(slices.Repeat([]string{"OK"}, depth)...)
+	}
 }

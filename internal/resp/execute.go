@@ -33,8 +33,8 @@ func (p *pipeline) start(due []*command) {
 	}
 }
 
-// queue is start for the reader, with the command that it has just read. At a crowded
-// range it waits, and meanwhile reads no more: that is what slows a bulk load down.
+// queue is start for the reader, with the command that it has just read. In a
+// crowd it waits, and meanwhile reads no more: that is what slows a bulk load down.
 func (p *pipeline) queue(c *command) {
 	if c.scan != nil {
 		p.startPage(c, c.scan.start)
@@ -45,7 +45,7 @@ func (p *pipeline) queue(c *command) {
 		req, done := p.request(c, &c.parts[i])
 		for !backend.TryQueue(&p.turn, req, p.now, max(p.server.budget-p.now.Sub(read), 1), done) {
 			p.pause()
-			backend.Await(&p.turn, p.server.budget/2-p.now.Sub(read)) // The rest is for the answer.
+			p.turn.Await(p.server.budget/2 - p.now.Sub(read)) // The rest is for the answer.
 			p.resume(false, true)
 		}
 		p.queued = true

@@ -45,19 +45,13 @@ func (f *fake) Start(req wire.Request, timeout time.Duration, done func(wire.Res
 	return nil
 }
 
-// TryQueue holds everything back, so that a door which forgets to flush hangs. The
-// key "crowded" has to wait until the key "room" is there.
+// TryQueue holds everything back, so that a door which forgets to flush hangs.
 func (f *fake) TryQueue(_ *router.Turn, req wire.Request, _ clock.Time, timeout time.Duration, done func(wire.Response, error)) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if string(req.Key) == "crowded" && f.data["room"] == nil {
-		return false
-	}
 	f.queued = append(f.queued, func() { f.Start(req, timeout, done) })
 	return true
 }
-
-func (f *fake) Await(*router.Turn, time.Duration) { time.Sleep(time.Millisecond) }
 
 func (f *fake) Flush() {
 	f.mu.Lock()

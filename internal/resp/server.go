@@ -26,7 +26,6 @@ import (
 type Backend interface {
 	Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) *router.Call
 	TryQueue(t *router.Turn, req wire.Request, now clock.Time, timeout time.Duration, done func(wire.Response, error)) bool
-	Await(t *router.Turn, limit time.Duration)
 	Flush()
 }
 

@@ -319,6 +319,7 @@ func (c *Call) finish(resp wire.Response, err error) {
 	c.mu.Unlock()
 	c.router.calls.Add(-1)
 	c.router.bytes.Add(-c.size)
+	c.router.lineFor(c.size).leave(c.size)
 	done(resp, err)
 }
 

@@ -2,6 +2,8 @@ package router
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
@@ -10,40 +12,106 @@ import (
 )
 
 // Callers who send in bulk can have more outstanding than the router or a node will
-// take, and yet would rather be slowed than refused. They wait for their turn at a
-// range well before any such limit. A range with nothing outstanding is never
-// crowded, so one that is busy or in trouble keeps nobody from the others.
+// take, and yet would rather be slowed than refused. They wait in line well before
+// any such limit. Each range has a line, so that one which is busy or in trouble
+// keeps nobody from the others. The router has one for small calls and one for large.
 //
 // Weights are bytes, and callWeight more for each call.
 const (
 	callWeight = 1 << 10
 
-	// A range may have rangeCrowd, but only modestCrowd once the router has
-	// routerCrowd, and a single call once the router has three times that.
-	rangeCrowd  = 8 << 20
-	routerCrowd = 16 << 20
-	modestCrowd = 32 << 10
+	rangeCrowd  = 2 << 20
+	routerCrowd = 4 * rangeCrowd
+
+	// A caller who sends no more than this at a time skips the router's lines.
+	modestWeight = 8 << 10
 
 	// A turn is good for this much, so that a pipeline is not woken for each call.
 	turnWeight = 64 << 10
-
-	// routeCheck is how often a caller looks whether its key has a route yet.
-	routeCheck = 5 * time.Millisecond
 )
 
-// A Turn is one caller's leave to send without looking for crowds. The zero Turn
-// is ready for use. It is not safe for concurrent use.
+// A Turn follows one caller through the lines. The zero Turn is ready for use. It is
+// not safe for concurrent use.
 type Turn struct {
-	left int64
-	at   *rangeState // Where the caller was last stopped; nil for a key without a route.
+	sent int64 // Since the last End.
+	left int64 // What may be sent without a look at any line.
+	vain bool  // It has waited in vain, so is refused wherever it would have to wait.
+
+	at       *line // Where the caller was last stopped.
+	weight   int64 // What it waits for there.
+	promised bool  // That is counted until the turn ends, lest others be called in its place.
 }
 
-// A line is the callers who wait for a range. It is guarded by the range's lock.
+// TryQueue is Queue, unless the caller has to wait in line. Then it does nothing and
+// returns false; after t.Await, it will not.
+func (r *Router) TryQueue(t *Turn, req wire.Request, now clock.Time, timeout time.Duration, done func(wire.Response, error)) bool {
+	home, ok := r.table.find(req.Key, req.Range == ranges.SystemRange)
+	if ok && r.getHere(home, &req, done) {
+		return true
+	}
+	size := int64(req.Size())
+	if ok && req.Op == wire.Get {
+		size += home.rowBytes.Load() // Its answer takes room too.
+	}
+	weight := size + callWeight
+	switch t.sent += weight; {
+	case t.left > 0:
+		if t.left -= weight; t.left <= 0 {
+			defer t.giveBack()
+		}
+	case ok && home.line.crowded():
+		return t.stop(&home.line, weight, done)
+	case t.sent > modestWeight && r.lineFor(size).crowded():
+		return t.stop(r.lineFor(size), weight, done)
+	}
+	c := r.begin(&req, now, timeout, done)
+	if c.size = size; c.enter() {
+		c.attemptAt(home, ok, true)
+	}
+	return true
+}
+
+func (t *Turn) stop(at *line, weight int64, done func(wire.Response, error)) (refused bool) {
+	if t.at, t.weight = at, max(weight, turnWeight); t.vain {
+		done(wire.Response{}, &callError{outcome: ErrNotApplied, cause: ErrOverloaded})
+	}
+	return t.vain
+}
+
+// Await waits where TryQueue stopped, for at most limit.
+func (t *Turn) Await(limit time.Duration) {
+	if t.at.await(t.weight, limit) {
+		t.promised, t.left = true, turnWeight
+	} else {
+		t.vain = true
+	}
+}
+
+// End must be called before the caller waits for anything.
+func (t *Turn) End() {
+	t.sent, t.vain = 0, false
+	t.giveBack()
+}
+
+func (t *Turn) giveBack() {
+	if t.left = 0; t.promised {
+		t.promised = false
+		t.at.promised.Add(-t.weight)
+		t.at.moveOn()
+	}
+}
+
+// A line is callers who wait, in order, for a weight to fall below a limit.
 //
-// Invariant: if any wait, the range has calls or promised turns, whose end moves them on.
+// Invariant: if any wait, there is weight or a promise, whose end calls moveOn.
 type line struct {
-	waiting  []*place
-	promised int64 // To callers who have been woken, and have yet to run.
+	limit    int64
+	weight   atomic.Int64 // Of outstanding calls.
+	promised atomic.Int64 // To callers whose turn it is.
+	length   atomic.Int32
+
+	mu      sync.Mutex
+	waiting []*place
 }
 
 type place struct {
@@ -51,95 +119,60 @@ type place struct {
 	called chan struct{}
 }
 
-// TryQueue is Queue, unless the request's range is crowded. Then it does nothing and
-// returns false; after Await, it will not.
-func (r *Router) TryQueue(t *Turn, req wire.Request, now clock.Time, timeout time.Duration, done func(wire.Response, error)) bool {
-	home, ok := r.table.find(req.Key, req.Range == ranges.SystemRange)
-	if ok && r.getHere(home, &req, done) {
-		return true
+func (r *Router) lineFor(size int64) *line {
+	if size >= bulkBytes {
+		return &r.large
 	}
-	switch weight := callWeight + int64(req.Size()); {
-	case t.left > 0:
-		t.left -= weight
-	case ok && home.crowded():
-		t.at, t.left = home, -weight
-		return false
-	case !ok && r.weight() >= rangeCrowd:
-		t.at = nil
-		return false
-	}
-	if c := r.begin(&req, now, timeout, done); c.enter() {
-		c.attemptAt(home, ok, true)
-	}
-	return true
+	return &r.small
 }
 
-// Await waits for a turn where TryQueue was stopped. After limit, it takes one anyway.
-func (r *Router) Await(t *Turn, limit time.Duration) {
-	if t.at != nil {
-		t.at.await(max(-t.left, turnWeight), limit)
-		t.left = turnWeight
+func (l *line) full() bool    { return l.weight.Load()+l.promised.Load() >= l.limit }
+func (l *line) crowded() bool { return l.length.Load() > 0 || l.full() }
+
+func (l *line) enter(size int64) { l.weight.Add(size + callWeight) }
+
+func (l *line) leave(size int64) {
+	l.weight.Add(-size - callWeight)
+	l.moveOn()
+}
+
+// moveOn wakes those for whom there is room.
+func (l *line) moveOn() {
+	if l.length.Load() == 0 || l.full() {
 		return
 	}
-	for began := time.Now(); r.weight() >= rangeCrowd && time.Since(began) < limit; {
-		time.Sleep(routeCheck)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for len(l.waiting) > 0 && !l.full() {
+		l.promised.Add(l.waiting[0].weight)
+		close(l.waiting[0].called)
+		l.waiting[0], l.waiting = nil, l.waiting[1:]
+		l.length.Add(-1)
 	}
-	t.left = 1
 }
 
-func (r *Router) weight() int64 { return r.bytes.Load() + r.calls.Load()*callWeight }
-
-func (s *rangeState) crowded() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return len(s.line.waiting) > 0 || s.full()
-}
-
-// full counts a call as at least a row, since an answer may be one. mu must be held.
-func (s *rangeState) full() bool {
-	weight := s.bytes + s.calls*max(callWeight, s.rowBytes.Load()) + s.line.promised
-	if weight == 0 {
-		return false
-	}
-	all := s.router.weight()
-	return weight >= rangeCrowd || weight >= modestCrowd && all >= routerCrowd || all >= 3*routerCrowd
-}
-
-func (s *rangeState) await(weight int64, limit time.Duration) {
+// await reports whether weight has been promised.
+func (l *line) await(weight int64, limit time.Duration) bool {
 	p := &place{weight: weight, called: make(chan struct{})}
-	s.mu.Lock()
-	s.line.waiting = append(s.line.waiting, p)
-	s.callNext()
-	s.mu.Unlock()
+	l.mu.Lock()
+	l.waiting = append(l.waiting, p)
+	l.length.Add(1)
+	l.mu.Unlock()
+	l.moveOn()
 
 	timer := time.NewTimer(limit)
 	defer timer.Stop()
 	select {
 	case <-p.called:
+		return true
 	case <-timer.C:
 	}
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	select {
-	case <-p.called:
-		s.line.promised -= weight
-	default:
-		i := slices.Index(s.line.waiting, p)
-		s.line.waiting = slices.Delete(s.line.waiting, i, i+1)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	i := slices.Index(l.waiting, p)
+	if i >= 0 {
+		l.waiting = slices.Delete(l.waiting, i, i+1)
+		l.length.Add(-1)
 	}
-	if s.calls == 0 {
-		s.callNext() // Otherwise the end of a call will, by when this caller's are counted.
-	}
-}
-
-// callNext wakes those for whom there is room. mu must be held.
-func (s *rangeState) callNext() {
-	for l := &s.line; len(l.waiting) > 0 && !s.full(); {
-		l.promised += l.waiting[0].weight
-		close(l.waiting[0].called)
-		if l.waiting[0], l.waiting = nil, l.waiting[1:]; len(l.waiting) == 0 {
-			l.waiting = nil
-		}
-	}
+	return i < 0
 }

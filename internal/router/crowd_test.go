@@ -37,6 +37,7 @@ func TestCallersWhoTakeTurnsAreNotRefusedAndCrowdNoOtherRange(t *testing.T) {
 	for range callers {
 		go func() {
 			var turn Turn
+			defer turn.End()
 			stop := sync.OnceFunc(func() {
 				if !r.TryQueue(new(Turn), get("x"), clock.Now(), time.Minute, func(wire.Response, error) {}) {
 					otherCrowded.Store(true)
@@ -51,7 +52,7 @@ func TestCallersWhoTakeTurnsAreNotRefusedAndCrowdNoOtherRange(t *testing.T) {
 			for range each {
 				for !r.TryQueue(&turn, put, clock.Now(), time.Minute, done) {
 					stop()
-					r.Await(&turn, time.Hour)
+					turn.Await(time.Hour)
 				}
 				r.Flush()
 			}
@@ -62,16 +63,26 @@ func TestCallersWhoTakeTurnsAreNotRefusedAndCrowdNoOtherRange(t *testing.T) {
 	}
 }
 
-func TestATurnIsTakenAnywayAfterTheLimit(t *testing.T) {
+func TestACallerWhoWaitedInVainIsRefusedUntilItPauses(t *testing.T) {
 	c, r := start(t, 3)
 	c.Intercept(func(ranges.NodeID, *transport.Call, func() wire.Response) bool { return true })
 	var turn Turn
+	ended := make(chan error, rangeCrowd/callWeight+2)
 	try := func() bool {
-		return r.TryQueue(&turn, increment("k"), clock.Now(), time.Minute, func(wire.Response, error) {})
+		return r.TryQueue(&turn, increment("k"), clock.Now(), time.Minute, func(_ wire.Response, err error) { ended <- err })
 	}
 	for try() {
 	}
-	if r.Await(&turn, time.Millisecond); !try() || len(turn.at.line.waiting) > 0 {
-		t.Error("it is still waiting")
+	turn.Await(time.Millisecond)
+	for range 2 {
+		if !try() {
+			t.Fatal("it has to wait again")
+		}
+		err := <-ended
+		wantOutcome(t, err, ErrNotApplied)
+		wantOutcome(t, err, ErrOverloaded)
+	}
+	if turn.End(); try() || len(turn.at.waiting) > 0 {
+		t.Error("it may not wait afresh, or is still in line")
 	}
 }

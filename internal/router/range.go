@@ -43,6 +43,8 @@ type rangeState struct {
 	desc     atomic.Pointer[ranges.Descriptor] // Set under mu.
 	rowBytes atomic.Int64                      // A moving average of what reads have brought.
 
+	line line
+
 	mu     sync.Mutex
 	leader ranges.NodeID // Zero when unknown.
 	term   ranges.Term   // The term that leader was said to lead.
@@ -51,8 +53,6 @@ type rangeState struct {
 
 	calls, bytes int64
 	sessions     []wire.WriteID // Idle ones, each with its last write. A stack, so that the range sees few.
-
-	line line
 
 	queue    []*Call
 	ticking  bool
@@ -66,6 +66,7 @@ type rangeState struct {
 func newRangeState(r *Router, route ranges.Route) *rangeState {
 	s := &rangeState{router: r, id: route.Desc.ID, leader: route.Leader, term: route.Term, newest: route.Term}
 	s.desc.Store(route.Desc)
+	s.line.limit = rangeCrowd
 	return s
 }
 
@@ -85,6 +86,7 @@ func (s *rangeState) admit(size int64, write bool) (id wire.WriteID, ok bool) {
 		return id, false
 	}
 	s.calls, s.bytes = s.calls+1, s.bytes+size
+	s.line.enter(size)
 	if !write {
 		return id, true
 	}
@@ -102,6 +104,7 @@ func (s *rangeState) adopt(size int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.calls, s.bytes = s.calls+1, s.bytes+size
+	s.line.enter(size)
 }
 
 // leave undoes admit or adopt. Unless id is zero, its session is idle again.
@@ -114,7 +117,7 @@ func (s *rangeState) leave(size int64, id wire.WriteID) {
 	if id.Session != 0 {
 		s.sessions = append(s.sessions, id)
 	}
-	s.callNext()
+	s.line.leave(size)
 }
 
 // A target is where to send an attempt. With no conn, node is being dialed; with

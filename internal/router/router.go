@@ -74,11 +74,13 @@ type Router struct {
 	unflushed unflushed
 
 	calls, bytes atomic.Int64 // Outstanding.
+	small, large line
 }
 
 // New returns a Router, which dials nodes as it needs them.
 func New(cfg Config) *Router {
 	r := &Router{self: cfg.Self, get: cfg.Get}
+	r.small.limit, r.large.limit = routerCrowd, routerCrowd
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.table, r.nodes, r.lookups = &table{router: r}, newNodes(r.ctx, cfg), newLookups(r)
 	return r
@@ -178,6 +180,7 @@ func (r *Router) begin(req *wire.Request, now clock.Time, timeout time.Duration,
 // enter counts a new call. If that cannot go on, enter ends it, and unlocks.
 func (c *Call) enter() bool {
 	calls, bytes := c.router.calls.Add(1), c.router.bytes.Add(c.size)
+	c.router.lineFor(c.size).enter(c.size)
 	if err := c.req.CheckSizes(); err != nil {
 		c.finish(wire.Response{Code: wire.Invalid, Detail: err.Error()}, nil)
 	} else if calls > maxCalls || bytes > maxBytes {
