@@ -1,7 +1,8 @@
 # Tests that failed now and then
 
 One test failed once in CI. So the whole suite was run again and again on two 8-core VMs: with and without the race
-detector, 32 packages at a time, beside busy loops, and on 2 cores. Every failure was the system's. No test was loosened.
+detector, 32 packages at a time, beside busy loops, and on 2 cores. All but one of the failures were the system's.
+No test was loosened.
 
 | What failed | Why | Now shown by |
 |---|---|---|
@@ -13,6 +14,7 @@ detector, 32 packages at a time, beside busy loops, and on 2 cores. Every failur
 | `TestLastingRefusalsAreNotRetried` | A client that is held up takes the gap for a lull in a node's refusals. Inferred from the error. | `TestAClientsOwnDelayIsNoLull` |
 | Five tests on real processes | A data race: a fetch read a segment that the loop rewrites at each sync. | `TestAFetchSharesNothingWithTheLog` |
 | `TestCrashKeepsAPrefix` | A data race: opening storage walked a version of Pebble's that a compaction was taking apart. | Nothing surer: 60 more runs did not show it, even unfixed |
+| `TestANodeThatHasNotJoinedRefusesRedisCommands` | The test's own: it let go of a port, and something else took it. It now reserves one as local clusters do. | |
 
 **The first one.** Its status showed 2 moves running, so we first suspected that the planner had moved replicas after
 "even". They were old descriptors, from before the replay. With the machine oversubscribed it failed 8 times in 108, and 0 in

@@ -83,7 +83,8 @@ Listed by their author, and **not yet checked** by anyone else. No seed, fault o
 - **bb76138 is stricter.** A deliberate bug no longer counts as caught by a key that was only undecided.
 
 ## With the hunt for flaky tests ([flaky-tests.md](flaky-tests.md))
-Listed by their author. Every failure was fixed in the system, and no limit, timing, workload or checker changed.
+Listed by their author. No limit, timing, workload or checker changed.
 
+- **`TestANodeThatHasNotJoinedRefusesRedisCommands` reserves its port,** which it used to find free and then let go.
 - **`TestEveryClusterEvensOutOnceFaultsStop` gains two seeds,** 4284 and 6595, and loses none.
 - **The deliberate bug `split-revives-removed`** follows a changed signature, and makes the same change.

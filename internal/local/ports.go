@@ -37,6 +37,13 @@ func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 // machine to keep off.
 type portPool struct{ held []io.Closer }
 
+// ReserveAddr returns a loopback address that stays free until release is called.
+func ReserveAddr() (addr string, release func(), err error) {
+	var p portPool
+	addr, err = p.take()
+	return addr, p.release, err
+}
+
 func (p *portPool) assign(n *Node, fixed bool) (err error) {
 	if fixed && n.Index >= maxFixedNodes {
 		return fmt.Errorf("the fixed ports have room for %d nodes", maxFixedNodes)

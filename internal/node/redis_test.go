@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/identity"
+	"github.com/drover-kv/drover/internal/local"
 	"github.com/drover-kv/drover/internal/router"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -53,12 +54,12 @@ func TestACommandWaitsForANodeThatIsAboutToServe(t *testing.T) {
 
 // startUnjoined starts a node that waits for a cluster, and returns its Redis address.
 func startUnjoined(t *testing.T) string {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+	addr, release, err := local.ReserveAddr()
 	if err != nil {
 		t.Fatal(err)
 	}
-	free.Close()
-	cfg := Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", RESP: free.Addr().String(), Memory: 1 << 30, Log: slog.New(slog.DiscardHandler)}
+	t.Cleanup(release)
+	cfg := Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", RESP: addr, Memory: 1 << 30, Log: slog.New(slog.DiscardHandler)}
 	dir, err := identity.Open(cfg.Dir)
 	if err != nil {
 		t.Fatal(err)
