@@ -18,7 +18,7 @@ type env struct{ *worker }
 
 func (env) Now() clock.Time { return clock.Now() }
 
-func (e env) Send(to ranges.NodeID, msgs []wire.Message) { e.peers.Send(to, msgs) }
+func (e env) Send(to ranges.NodeID, msgs []wire.Message) { e.peers.Send(&e.loop.sends, to, msgs) }
 
 func (e env) OfferSnapshot(o wire.Offer) { e.transfers.Offer(o) }
 
@@ -38,11 +38,11 @@ func (e env) Run(job store.Job, work func() error, done func()) {
 			e.fail(err)
 			return
 		}
-		took := sinceStart() - began
-		e.loop.inbox.post(done)
 		if job == store.SyncLog {
-			e.meter.sync.record(took)
+			e.meter.sync.record(sinceStart() - began)
 		}
+		e.loop.inbox.post(done)
+		e.loop.attend()
 	})
 }
 
@@ -59,7 +59,7 @@ func (e env) Notify(event replica.Event) {
 }
 
 // Do implements control.Host.
-func (w *worker) Do(f func(*store.Store)) { w.loop.inbox.post(func() { f(w.store) }) }
+func (w *worker) Do(f func(*store.Store)) { w.loop.post(func() { f(w.store) }) }
 
 // Disk implements control.Host.
 func (w *worker) Disk() control.Disk {

@@ -41,8 +41,9 @@ type bulkMail struct {
 //
 // Peers that send too much are made to wait, and clients are refused. Beats and
 // functions are bounded by their senders.
+//
+// Whoever adds mail must then try to claim the loop. A new inbox is claimed already.
 type inbox struct {
-	wake      chan struct{}
 	hasUrgent atomic.Bool
 	limit     int // Bytes, for each kind of bulk mail.
 
@@ -51,26 +52,26 @@ type inbox struct {
 	urgent                     urgentMail
 	bulk                       bulkMail
 	deliveryBytes, clientBytes int
-	asleep, closed             bool
+	owned, closed              bool
 }
 
 // itemBytes is what a message or a call costs besides its payload.
 const itemBytes = 256
 
 func newInbox(limit int) *inbox {
-	in := &inbox{wake: make(chan struct{}, 1), limit: limit}
+	in := &inbox{owned: true, limit: limit}
 	in.room.L = &in.mu
 	return in
 }
 
-// post has the loop run f. It never blocks.
+// post adds f, for the loop to run. It never blocks.
 func (in *inbox) post(f func()) {
 	in.mu.Lock()
 	if !in.closed {
 		in.urgent.funcs = append(in.urgent.funcs, f)
 		in.hasUrgent.Store(true)
 	}
-	in.unlockAndWake()
+	in.mu.Unlock()
 }
 
 // deliver blocks while the loop is behind, unless msgs are beats.
@@ -81,7 +82,7 @@ func (in *inbox) deliver(from ranges.NodeID, msgs []wire.Message) {
 			in.urgent.beats = append(in.urgent.beats, delivery{from, msgs})
 			in.hasUrgent.Store(true)
 		}
-		in.unlockAndWake()
+		in.mu.Unlock()
 		return
 	}
 	size := 0
@@ -97,7 +98,7 @@ func (in *inbox) deliver(from ranges.NodeID, msgs []wire.Message) {
 		in.bulk.deliveries = append(in.bulk.deliveries, delivery{from, msgs})
 		in.deliveryBytes += size
 	}
-	in.unlockAndWake()
+	in.mu.Unlock()
 }
 
 // submit takes all of batch, or none if the loop is too far behind.
@@ -112,7 +113,7 @@ func (in *inbox) submit(batch []submission) (taken bool) {
 		in.bulk.submissions = append(in.bulk.submissions, batch...)
 		in.clientBytes += size
 	}
-	in.unlockAndWake()
+	in.mu.Unlock()
 	return taken
 }
 
@@ -123,18 +124,6 @@ func (in *inbox) markBulk() {
 }
 
 func (m *bulkMail) empty() bool { return len(m.deliveries) == 0 && len(m.submissions) == 0 }
-
-func (in *inbox) unlockAndWake() {
-	asleep := in.asleep
-	in.asleep = false
-	in.mu.Unlock()
-	if asleep {
-		select {
-		case in.wake <- struct{}{}:
-		default:
-		}
-	}
-}
 
 // swapUrgent exchanges mail that has been handled for what has come since.
 func (in *inbox) swapUrgent(m *urgentMail) {
@@ -157,13 +146,26 @@ func (in *inbox) swapBulk(m *bulkMail) {
 	in.deliveryBytes, in.clientBytes = 0, 0
 }
 
-// doze reports whether the inbox is empty. If so, the next mail signals wake.
-func (in *inbox) doze() bool {
+// claim makes the caller the loop's owner, if it has none and there is mail.
+func (in *inbox) claim() bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.asleep = in.bulk.empty() && !in.hasUrgent.Load()
-	return in.asleep
+	if in.owned || in.empty() {
+		return false
+	}
+	in.owned = true
+	return true
 }
+
+// release ends the caller's ownership, unless there is mail.
+func (in *inbox) release() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.owned = !in.empty()
+	return !in.owned
+}
+
+func (in *inbox) empty() bool { return in.bulk.empty() && !in.hasUrgent.Load() }
 
 // close frees all who wait. Later mail is dropped or refused.
 func (in *inbox) close() {

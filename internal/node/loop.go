@@ -2,12 +2,14 @@ package node
 
 import (
 	"errors"
+	"math"
 	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/replica"
+	"github.com/drover-kv/drover/internal/transport"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -22,60 +24,129 @@ type protocol interface {
 	Turn() clock.Time
 }
 
-// A loop is the one goroutine that owns the store. It never waits for anything
-// but its inbox and the time that the store asks to be woken.
+// A loop owns the store, and works in rounds: all the mail, and then a turn.
+//
+// It is a role, not a goroutine. Whoever brings mail to an idle loop does the round,
+// and then writes what the round has sent, so that a message gets through a node on
+// the one thread that it woke. If more mail has come by then, the loop's own
+// goroutine takes over until there is none. See journal/wake-ups.md.
+//
+// Invariant: there is one owner at a time (see inbox.claim), and only it uses the
+// store and the fields below wake.
 type loop struct {
 	inbox *inbox
-	store protocol
 	meter *meter
-	open  atomic.Int64 // Calls that the store has yet to answer.
+	open  atomic.Int64  // Calls that the store has yet to answer.
+	wake  chan struct{} // Makes the loop's own goroutine the owner.
 
-	urgent urgentMail
-	bulk   bulkMail
-	items  int // Since the last turn.
+	store   protocol
+	stop    <-chan struct{}
+	failure error
+	timer   *time.Timer
+	armed   clock.Time
+	urgent  urgentMail
+	bulk    bulkMail
+	sends   transport.Sends
+	items   int // Since the last turn.
 }
 
-// run returns at stop, or with the reason why the log cannot be read.
-func (l *loop) run(stop <-chan struct{}) (err error) {
-	defer l.inbox.close()
-	defer func() {
-		r := recover()
-		if err, _ = r.(error); r != nil && !errors.Is(err, replica.ErrUnreadable) {
-			panic(r)
-		}
-	}()
-	timer, armed := time.NewTimer(time.Hour), clock.Never
-	defer timer.Stop()
-	for {
-		began := sinceStart()
-		l.takeUrgent()
-		l.takeBulk(began)
-		next := l.turn()
-		l.meter.loopBusy.Add(int64(sinceStart() - began))
+// newLoop returns a loop that only collects mail until it is run.
+func newLoop(inboxBytes int, m *meter) *loop {
+	return &loop{inbox: newInbox(inboxBytes), meter: m, wake: make(chan struct{}, 1), armed: clock.Never}
+}
 
-		now := clock.Now()
-		if next <= now || !l.inbox.doze() {
-			select {
-			case <-stop:
-				return nil
-			default:
-				continue
-			}
-		}
-		// Waking too early costs one empty turn, which is less than moving the
-		// timer on every busy one.
-		if next < armed {
-			armed = next
-			timer.Reset(next.Sub(now))
+// run returns at stop, or with the reason why the log cannot be read. It never
+// gives up the ownership that it then has, so the store is silent from then on.
+func (l *loop) run(stop <-chan struct{}) error {
+	defer l.inbox.close()
+	l.stop, l.timer = stop, time.AfterFunc(math.MaxInt64, l.ring)
+	defer l.timer.Stop()
+	for !l.ended() {
+		if !l.round() || !l.release() {
+			l.sends.Kick()
+			continue
 		}
 		select {
-		case <-l.inbox.wake:
-		case <-timer.C:
-			armed = clock.Never
+		case <-l.wake:
 		case <-stop:
-			return nil
+			l.post(func() {}) // Whoever owns the loop then hands it back.
+			<-l.wake
 		}
 	}
+	return l.failure
+}
+
+// post has the loop run f, on another goroutine. It never blocks.
+func (l *loop) post(f func()) {
+	if l.inbox.post(f); l.inbox.claim() {
+		l.wake <- struct{}{}
+	}
+}
+
+// attend follows mail that a goroutine has added. The goroutine may have to do one
+// round, so it must hold no lock.
+func (l *loop) attend() {
+	if l.inbox.claim() && (l.ended() || !l.round() || !l.release()) {
+		sends := l.takeSends()
+		l.wake <- struct{}{}
+		sends.Offer()
+	}
+}
+
+// release gives up the loop and then writes, unless there is more mail.
+func (l *loop) release() bool {
+	sends := l.takeSends()
+	if !l.inbox.release() {
+		l.sends = sends
+		return false
+	}
+	sends.Offer()
+	return true
+}
+
+func (l *loop) takeSends() (sends transport.Sends) {
+	sends, l.sends = l.sends, transport.Sends{}
+	return sends
+}
+
+func (l *loop) ended() bool {
+	select {
+	case <-l.stop:
+		return true
+	default:
+		return l.failure != nil
+	}
+}
+
+// round reports whether the store is done until its timer or more mail.
+func (l *loop) round() (done bool) {
+	defer func() {
+		if r := recover(); r != nil {
+			if l.failure, _ = r.(error); !errors.Is(l.failure, replica.ErrUnreadable) {
+				panic(r)
+			}
+		}
+	}()
+	began := sinceStart()
+	l.takeUrgent()
+	l.takeBulk(began)
+	next := l.turn()
+	l.meter.loopBusy.Add(int64(sinceStart() - began))
+
+	// Waking too early costs one empty turn, which is less than moving the timer on
+	// every busy one.
+	now := clock.Now()
+	if now < next && next < l.armed {
+		l.armed = next
+		l.timer.Reset(next.Sub(now))
+	}
+	return next > now
+}
+
+// ring is the timer's.
+func (l *loop) ring() {
+	l.inbox.post(func() { l.armed = clock.Never })
+	l.attend()
 }
 
 func (l *loop) takeUrgent() {
@@ -110,7 +181,7 @@ func (l *loop) takeBulk(now time.Duration) {
 		l.open.Add(1)
 		l.store.Submit(&s.call.Request, func(resp wire.Response) {
 			l.meter.served(s.call.Request.Op, resp.Code, sinceStart()-s.arrived)
-			s.call.Reply(resp)
+			s.call.ReplyAmong(&l.sends, resp)
 			l.open.Add(-1)
 		})
 		l.count()
@@ -123,6 +194,7 @@ func (l *loop) count() {
 	if l.items++; l.items >= turnItems {
 		l.takeUrgent()
 		l.turn()
+		l.sends.Kick()
 	}
 }
 

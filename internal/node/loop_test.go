@@ -38,7 +38,8 @@ func TestAnEntryThatRotsUnderARunningNodeRetiresIt(t *testing.T) {
 
 	s, err := store.Open(store.Config{Node: 1, Boot: 1, Rand: rand.New(rand.NewPCG(1, 1))}, env{}, log, engine)
 	must(err)
-	l := &loop{inbox: newInbox(1 << 20), store: s, meter: new(meter)}
+	l := newLoop(1<<20, new(meter))
+	l.store = s
 	if err := l.run(t.Context().Done()); !untrustworthy(err) {
 		t.Errorf("the loop ended with %v", err)
 	}

@@ -1,7 +1,7 @@
 // Package node wires one node together. It is the only place where the real
 // clock, disk and network meet the logic.
 //
-// One goroutine, the loop, owns the store, and everything reaches it through its
+// The loop owns the store, and everything reaches it through its
 // inbox. Whatever waits for the disk runs in pools. A node whose disk proves old
 // or damaged retires that store, and starts again as a new one.
 package node

@@ -167,16 +167,51 @@ func (r *recorder) Turn() clock.Time                          { r.turns++; retur
 
 func TestABeatOvertakesABacklogAndTheLoopThenSleeps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		in := newInbox(1 << 30)
+		l := newLoop(1<<30, new(meter))
+		in := l.inbox
 		heard := &recorder{onFirst: func() { in.deliver(2, []wire.Message{{Kind: wire.KindBeat}}) }}
 		in.deliver(1, slices.Repeat([]wire.Message{{Kind: wire.KindSeek}}, 10*turnItems))
-		go (&loop{inbox: in, store: heard, meter: new(meter)}).run(t.Context().Done())
+		l.store = heard
+		go l.run(t.Context().Done())
 		synctest.Wait()
 		if at := slices.Index(heard.kinds, wire.KindBeat); at != turnItems || len(heard.kinds) != 10*turnItems+1 {
 			t.Errorf("the beat came at %d of %d", at, len(heard.kinds))
 		}
 		if heard.turns > 12 {
 			t.Errorf("it took %d turns", heard.turns)
+		}
+	})
+}
+
+// A soloist is a store that must have one owner at a time, as the race detector checks.
+type soloist struct {
+	recorder
+	heard int
+}
+
+func (s *soloist) Receive(ranges.NodeID, *wire.Message) { s.heard++ }
+
+func TestWhoeverBringsMailMayRunTheLoopButNotAfterItHasStopped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, s := newLoop(1<<30, new(meter)), new(soloist)
+		l.store = s
+		ctx, stop := context.WithCancel(t.Context())
+		go l.run(ctx.Done())
+		bring := func() {
+			for range 8 {
+				go func() {
+					for range 1000 {
+						l.inbox.deliver(1, []wire.Message{{Kind: wire.KindSeek}})
+						l.attend()
+					}
+				}()
+			}
+			synctest.Wait()
+		}
+		bring()
+		stop()
+		if bring(); s.heard != 8000 {
+			t.Errorf("the store heard %d messages of the 8,000 that came before it stopped", s.heard)
 		}
 	})
 }

@@ -37,7 +37,7 @@ var valueBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // fast ones run where they arrive, and slow ones in a pool, so that they do not
 // hold up the connection. All else goes to the loop, a batch at a time.
 type door struct {
-	inbox   *inbox
+	loop    *loop
 	readers *pool
 	meter   *meter
 	tryRead func(*wire.Request, []byte) (wire.Response, bool, error)
@@ -68,9 +68,10 @@ func (d *door) Serve(who transport.Principal, calls []transport.Call) {
 	}
 	d.submit(writes)
 
-	unleased, now := writeSpace[:0], arrived
+	began := sinceStart()
+	unleased, now := writeSpace[:0], began
 	for _, s := range reads {
-		if s.call.Request.Op == wire.Scan || now-arrived > inlineBudget || d.score.Load() >= offloadScore {
+		if s.call.Request.Op == wire.Scan || now-began > inlineBudget || d.score.Load() >= offloadScore {
 			d.offload(s)
 			continue
 		}
@@ -83,10 +84,15 @@ func (d *door) Serve(who transport.Principal, calls []transport.Call) {
 }
 
 func (d *door) submit(batch []submission) {
-	if len(batch) > 0 && !d.inbox.submit(batch) {
-		for _, s := range batch {
-			d.refuse(s)
-		}
+	if len(batch) == 0 {
+		return
+	}
+	if d.loop.inbox.submit(batch) {
+		d.loop.attend()
+		return
+	}
+	for _, s := range batch {
+		d.refuse(s)
 	}
 }
 

@@ -20,7 +20,7 @@ func (a answers) Unanswered()                 {}
 
 func TestAStuckReadHoldsUpNoOther(t *testing.T) {
 	stuck := make(chan struct{})
-	d := &door{inbox: newInbox(1 << 20), readers: newPool(4), meter: newMeter(prometheus.NewRegistry())}
+	d := &door{loop: newLoop(1<<20, nil), readers: newPool(4), meter: newMeter(prometheus.NewRegistry())}
 	d.tryRead = func(req *wire.Request, _ []byte) (wire.Response, bool, error) {
 		switch string(req.Key) {
 		case "slow":

@@ -59,7 +59,7 @@ func (l *life) openWorker(ctx context.Context) (*worker, error) {
 	if err := w.openFiles(ctx); err != nil {
 		return nil, err
 	}
-	w.loop = &loop{inbox: newInbox(w.budget.inbox), meter: w.meter}
+	w.loop = newLoop(w.budget.inbox, w.meter)
 	w.syncs, w.reads, w.chores, w.clientReads = newPool(1), newPool(readWorkers), newPool(backgroundWorkers), newPool(readWorkers)
 	for _, p := range []*pool{w.syncs, w.reads, w.chores, w.clientReads} {
 		l.onClose(p.close)
@@ -169,6 +169,7 @@ func (w *worker) deliver(from ranges.NodeID, msgs []wire.Message) {
 		}
 	}
 	w.loop.inbox.deliver(from, msgs)
+	w.loop.attend()
 }
 
 // start sets the store to work, and opens the doors.
@@ -198,7 +199,7 @@ func (w *worker) start() {
 	w.registry.MustRegister(w)
 	w.witness.running.Store(true)
 	clients := &door{
-		inbox: w.loop.inbox, readers: w.clientReads, meter: w.meter,
+		loop: w.loop, readers: w.clientReads, meter: w.meter,
 		tryRead: w.store.TryRead, locate: w.control.Locate, fail: w.fail,
 	}
 	w.server.Activate(transport.Services{Self: w.self(), Peers: w.peers, Snapshots: w.transfers.Serve, Clients: clients})

@@ -31,7 +31,7 @@ func TestBlackHoledLinkIsReplaced(t *testing.T) {
 	s, p := NewServer(tap, nil, nil), newPair(t)
 	defer s.Close()
 	raft, _ := p.receiveOn(t, s)
-	p.Send(1, numbered(1, nil))
+	p.send(numbered(1, nil))
 	<-raft
 
 	raw, _ := (<-tap.accepted).SyscallConn()
@@ -42,9 +42,9 @@ func TestBlackHoledLinkIsReplaced(t *testing.T) {
 	if err != nil {
 		t.Skipf("cannot filter a socket here: %v", err)
 	}
-	p.Send(1, numbered(2, nil))
+	p.send(numbered(2, nil))
 	<-p.unreachable
-	p.Send(1, numbered(3, nil))
+	p.send(numbered(3, nil))
 	if token := (<-raft).Forward.Token; token != 3 {
 		t.Fatalf("message %d got through", token)
 	}

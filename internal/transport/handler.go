@@ -34,7 +34,7 @@ const (
 type Handler interface {
 	// Serve is given valid requests that arrived together, and may keep calls.
 	// It runs on the connection's goroutine, so the connection waits for it.
-	// Each call must get exactly one Answer or Reply.
+	// Each call must get exactly one Answer, Reply or ReplyAmong.
 	Serve(who Principal, calls []Call)
 
 	// Locate runs on a goroutine of its own, and may block until ctx ends.
@@ -64,7 +64,15 @@ func (c *Call) Answer(resp wire.Response) {
 func (c *Call) Reply(resp wire.Response) {
 	if c.client.ctx.Err() == nil {
 		c.respond(&resp)
-		c.client.out.kick()
+		c.client.out.offer()
+	}
+}
+
+// ReplyAmong is Reply, but leaves the writing to sends.
+func (c *Call) ReplyAmong(sends *Sends, resp wire.Response) {
+	if c.client.ctx.Err() == nil {
+		c.respond(&resp)
+		sends.add(c.client.out)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/drover-kv/drover/internal/rawio"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -28,8 +29,8 @@ const (
 	maxIdleDials = 240
 )
 
-// A link is one lane to one peer. Its goroutine dials, encodes and writes, so
-// that the sender does none of these.
+// A link is one lane to one peer. Its goroutine dials, and writes whatever
+// the sender has no time for or would have to wait for.
 //
 // Invariant: every lost message is followed by a call of Unreachable, provided
 // that the peer can be reached again.
@@ -39,6 +40,11 @@ type link struct {
 	maxBytes int
 	wake     chan struct{} // Something was queued.
 	redial   chan struct{} // The peer has dialed this node.
+
+	writing sync.Mutex       // Keeps writes in order. Taken before mu.
+	raw     *rawio.Conn      // Nil unless there is a connection that takes offers.
+	spacer  *spacer          // raw's.
+	taken   [][]wire.Message // Empty, between writes.
 
 	mu     sync.Mutex
 	queue  [][]wire.Message
@@ -73,7 +79,55 @@ func (l *link) enqueue(msgs []wire.Message) {
 		l.queue, l.bytes = append(l.queue, msgs), l.bytes+size
 	}
 	l.mu.Unlock()
-	signal(l.wake)
+}
+
+func (l *link) kick() { signal(l.wake) }
+
+func (l *link) offer() {
+	if !l.writing.TryLock() {
+		l.kick()
+		return
+	}
+	l.mu.Lock()
+	simple := l.raw != nil && !l.down && !l.lost && l.bytes <= smallWriteBytes && l.spacer.wait() <= 0
+	if simple {
+		l.taken, l.queue, l.bytes = l.queue, l.taken, 0
+	}
+	l.mu.Unlock()
+	if !simple {
+		l.writing.Unlock()
+		l.kick()
+		return
+	}
+	f := l.beginWrite()
+	for m := range l.drain {
+		f.next()
+		f.buf = m.Append(f.buf)
+	}
+	f.offerTo(l.raw, &l.writing)
+}
+
+// beginWrite spaces all writes but beats.
+func (l *link) beginWrite() *frames {
+	if l.lane == wire.LaneRaft {
+		l.spacer.sending()
+	}
+	return newFrames()
+}
+
+// drain yields the taken messages, and forgets them. writing must be held.
+func (l *link) drain(yield func(*wire.Message) bool) {
+	defer func() {
+		clear(l.taken)
+		l.taken = l.taken[:0]
+	}()
+	for _, msgs := range l.taken {
+		for i := range msgs {
+			if !yield(&msgs[i]) {
+				return
+			}
+		}
+	}
 }
 
 func (l *link) run() {
@@ -137,24 +191,11 @@ func (l *link) stream(ctx context.Context, conn net.Conn) error {
 		_, err := conn.Read(make([]byte, 1))
 		broken(fmt.Errorf("%w: %v", ErrClosed, err))
 	}()
-	var batches [][]wire.Message
 	spacer := newSpacer(conn)
 	for {
-		l.mu.Lock()
-		batches, l.queue = l.queue, batches[:0]
-		lost := l.lost
-		l.bytes, l.down, l.lost = 0, false, false
-		l.mu.Unlock()
-		if lost && l.lane == wire.LaneRaft {
-			l.peers.cfg.Unreachable(l.to)
-		}
-		if len(batches) > 0 && l.lane == wire.LaneRaft {
-			spacer.sending()
-		}
-		if err := writeMessages(conn, batches); err != nil {
+		if err := l.flush(conn, spacer); err != nil {
 			return err
 		}
-		clear(batches)
 		select {
 		case <-l.wake:
 			time.Sleep(spacer.wait())
@@ -164,22 +205,32 @@ func (l *link) stream(ctx context.Context, conn net.Conn) error {
 	}
 }
 
-func writeMessages(conn net.Conn, batches [][]wire.Message) error {
-	if len(batches) == 0 {
+// flush writes the queue to conn, which takes offers from then until the link fails.
+func (l *link) flush(conn net.Conn, spacer *spacer) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	l.raw, _ = conn.(*rawio.Conn)
+	l.spacer = spacer
+	l.mu.Lock()
+	lost := l.lost
+	l.taken, l.queue, l.bytes, l.down, l.lost = l.queue, l.taken, 0, false, false
+	l.mu.Unlock()
+	if lost && l.lane == wire.LaneRaft {
+		l.peers.cfg.Unreachable(l.to)
+	}
+	if len(l.taken) == 0 {
 		return nil
 	}
-	f := newFrames()
-	for _, msgs := range batches {
-		for i := range msgs {
-			if len(f.buf) >= maxWriteBytes {
-				if err := f.writeTo(conn); err != nil {
-					return err
-				}
-				f = newFrames()
+	f := l.beginWrite()
+	for m := range l.drain {
+		if len(f.buf) >= maxWriteBytes {
+			if err := f.writeTo(conn); err != nil {
+				return err
 			}
-			f.next()
-			f.buf = msgs[i].Append(f.buf)
+			f = newFrames()
 		}
+		f.next()
+		f.buf = m.Append(f.buf)
 	}
 	return f.writeTo(conn)
 }

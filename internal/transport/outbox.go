@@ -99,7 +99,7 @@ func (o *outbox) flush() {
 // offer is flush for a caller that must not block. Under TLS it can only kick.
 func (o *outbox) offer() {
 	raw, ok := o.conn.(*rawio.Conn)
-	if !ok || o.spacer.wait() > 0 || !o.writing.TryLock() {
+	if !ok || o.spacer.wait() > 0 || o.queuedBytes() > smallWriteBytes || !o.writing.TryLock() {
 		o.kick()
 		return
 	}
@@ -109,18 +109,7 @@ func (o *outbox) offer() {
 		return
 	}
 	o.spacer.sending()
-	f.seal()
-	if n, _ := raw.Offer(f.buf); n < len(f.buf) {
-		go func() {
-			defer o.writing.Unlock()
-			if _, err := raw.Write(f.buf[n:]); err != nil { // Any error of Offer's comes again.
-				raw.Close()
-			}
-		}()
-		return
-	}
-	f.free()
-	o.writing.Unlock()
+	f.offerTo(raw, &o.writing)
 }
 
 // run flushes after each kick, as soon as the spacer allows, until done.

@@ -70,7 +70,7 @@ func NewPeers(cfg PeerConfig) *Peers {
 
 // Send takes msgs over and never blocks. It drops them if the peer cannot be
 // reached or is too far behind. A beat must come alone, to get its own lane.
-func (p *Peers) Send(to ranges.NodeID, msgs []wire.Message) {
+func (p *Peers) Send(among *Sends, to ranges.NodeID, msgs []wire.Message) {
 	if len(msgs) == 0 {
 		return
 	}
@@ -89,6 +89,7 @@ func (p *Peers) Send(to ranges.NodeID, msgs []wire.Message) {
 	}
 	p.mu.Unlock()
 	l.enqueue(msgs)
+	among.add(l)
 }
 
 // DialSnapshot opens a connection to a peer's Services.Snapshots.

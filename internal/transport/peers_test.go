@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -29,6 +30,16 @@ func newPair(t *testing.T) *pair {
 	})
 	t.Cleanup(p.Close)
 	return p
+}
+
+// send writes in either of the two ways, which must keep one order between them.
+func (p *pair) send(msgs []wire.Message) {
+	var sends Sends
+	if p.Send(&sends, 1, msgs); rand.N(2) == 0 {
+		sends.Offer()
+	} else {
+		sends.Kick()
+	}
 }
 
 // receiveOn makes s node 1. Each lane is held up until its messages are taken.
@@ -63,7 +74,7 @@ func TestMessagesArriveInOrderAndIntact(t *testing.T) {
 	raft, _ := p.receiveOn(t, s)
 	size := func(n int) int { return []int{10, 1000, 20_000, 300_000}[n%50%4] * min(n%3, 1) }
 	for n := range 200 {
-		p.Send(1, numbered(n, make([]byte, size(n))))
+		p.send(numbered(n, make([]byte, size(n))))
 	}
 	for n := range 200 {
 		if f := (<-raft).Forward; f.Token != uint64(n) || len(f.Response.Value) != size(n) {
@@ -82,9 +93,9 @@ func TestStuckPeerCostsBoundedMemoryAndDelaysNoBeat(t *testing.T) {
 	const sent = 200
 	value := make([]byte, wire.MaxValueBytes)
 	for n := range sent {
-		p.Send(1, numbered(n, value))
+		p.send(numbered(n, value))
 	}
-	p.Send(1, beat(1))
+	p.send(beat(1))
 	<-beats
 	received := 0
 	for lossReported := false; !lossReported; {
@@ -96,7 +107,7 @@ func TestStuckPeerCostsBoundedMemoryAndDelaysNoBeat(t *testing.T) {
 		}
 	}
 	for {
-		p.Send(1, numbered(sent, nil))
+		p.send(numbered(sent, nil))
 		if (<-raft).Forward.Token == sent {
 			break
 		}
@@ -110,7 +121,7 @@ func TestStuckPeerCostsBoundedMemoryAndDelaysNoBeat(t *testing.T) {
 func TestRestartedPeerIsFoundAndTheLossReported(t *testing.T) {
 	p := newPair(t)
 	for n := range 3 {
-		p.Send(1, numbered(99, nil)) // It has no address yet, or a dead one.
+		p.send(numbered(99, nil)) // It has no address yet, or a dead one.
 		time.Sleep(2 * minRedial)
 		s, _ := listen(t, nil)
 		raft, _ := p.receiveOn(t, s)
@@ -121,7 +132,7 @@ func TestRestartedPeerIsFoundAndTheLossReported(t *testing.T) {
 			}
 		case <-raft: // The first dial was slow enough to succeed.
 		}
-		p.Send(1, numbered(n, nil))
+		p.send(numbered(n, nil))
 		for (<-raft).Forward.Token != uint64(n) {
 		}
 		s.Close()
