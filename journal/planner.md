@@ -54,6 +54,10 @@ three nodes with the 256 MB range were far over their share, and made up for it 
 | `chase --before 60s --linger 4m`, seed 1, one run each on a VM: moves until even (3 are asked for); in the next 5 min | 10; 16 | 3; 0 |
 | The model of `chase`, 12 runs: moves in the 5 min after even | 116 to 126 | 0 |
 
+At `2c757f4`, on a VM that they shared with tests, `chase` again took 3 moves and `grow --scale 0.05` the least, 120, and
+neither moved anything in the next 5 min. That `grow` was first even after 11 s but stayed so only from 46 s, with no move in
+between; why is not known. `grow` at full size has not been watched for 5 min.
+
 `TestMovingHotSpotsCauseNoMoves` has spots that stay for 20 s, 1 min or 3 min. With 100 seeds in place of its 4, 890 of 900
 runs move nothing after even. Eight swap once for load, after 2,400 moves. Two swap twice, after 120 moves, which is over 1%;
 their spots stay 3 min. Making the node wait two minutes as well left only 1 of the 900, but then 10 of 20,000 random
