@@ -2,8 +2,8 @@ package local
 
 import "golang.org/x/sys/unix"
 
-// machineMemory returns the machine's bytes of memory, or zero if unknown.
-func machineMemory() int64 {
+// MachineMemory returns the machine's bytes of memory, or zero if unknown.
+func MachineMemory() int64 {
 	bytes, _ := unix.SysctlUint64("hw.memsize")
 	return int64(bytes)
 }

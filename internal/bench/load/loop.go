@@ -10,13 +10,19 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/bench/tally"
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/local"
 	"github.com/drover-kv/drover/internal/wire"
 	"github.com/drover-kv/drover/internal/workload"
 )
 
-// leastNap spares the machine a wake-up for every few requests. The wait that it
-// adds counts as latency.
-const leastNap = 250 * time.Microsecond
+// All writers wake on the same tick, and send what has fallen due since the last.
+// That spares the machine a send and its wake-ups for every few requests. The wait
+// that it adds counts as latency.
+const tick = 500 * time.Microsecond
+
+// maxUnflushed bounds what a writer that is behind holds back.
+const maxUnflushed = 256
 
 // writerRate keeps each writer mostly asleep, so that it catches up at once after
 // a delay.
@@ -75,12 +81,13 @@ func (l *Loop) startWriters(rates workload.Rates, first time.Duration) {
 	l.writers, l.changeAt = l.writers+writers, end
 }
 
-// makeRoom puts collections seconds apart, for as long as the ballast that it
+// makeRoom puts collections far apart, for as long as the ballast that it
 // returns is kept. The live heap is small, so they would otherwise come ten times
-// a second, and their pauses would be the tail that is measured.
+// a second. Each makes requests late for up to 50 ms, so even one every few seconds
+// would be the tail that is measured.
 func makeRoom(rates workload.Rates) (ballast []byte) {
-	const garbagePerOp, seconds = 3500, 4
-	size := int(rates.Total() * garbagePerOp * seconds)
+	const garbagePerOp, seconds = 3500, 15
+	size := min(int(rates.Total()*garbagePerOp*seconds), int(local.MachineMemory()/8))
 	ballast = make([]byte, size) // Never touched, so it takes no memory.
 	// The room that it earns is touched now, as first touches are slow.
 	room := make([]byte, size)
@@ -92,19 +99,26 @@ func makeRoom(rates workload.Rates) (ballast []byte) {
 }
 
 func (l *Loop) write(g *workload.Generator, meek bool, end *atomic.Int64, schedule func(n int) time.Duration) {
+	defer l.d.send.Flush()
+	var through time.Duration
+	var woke clock.Time
 	for n := 0; ; n++ {
 		due := schedule(n)
-		for now := l.d.now(); now < due; now = l.d.now() {
-			nap(max(due-now, leastNap))
+		if due > through || n%maxUnflushed == 0 {
+			l.d.send.Flush()
+			for through = l.d.now(); through < due; through = l.d.now() {
+				nap(due.Truncate(tick) + tick - through)
+			}
+			woke = clock.Now()
 		}
 		if due >= time.Duration(min(l.stopAt.Load(), end.Load())) {
 			return
 		}
-		l.send(g.Next(due), meek)
+		l.send(g.Next(due), meek, woke)
 	}
 }
 
-func (l *Loop) send(op *workload.Op, meek bool) {
+func (l *Loop) send(op *workload.Op, meek bool, woke clock.Time) {
 	l.active.Add(1)
 	l.recorder.Begin(op)
 	sent := l.d.now()
@@ -123,7 +137,11 @@ func (l *Loop) send(op *workload.Op, meek bool) {
 		}
 		l.active.Done()
 	}}
-	c.try()
+	if left := c.deadline - sent; left > 0 {
+		l.d.send.Queue(c.req, woke, left, c.answered)
+	} else {
+		c.try()
+	}
 }
 
 // Recent sums up the last whole second.
