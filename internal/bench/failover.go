@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 type outage struct {
 	name       string
 	begin, end func(*local.Node, context.Context) error
+	hot        bool // It strikes the hot range's leader, and not the next node in turn.
 }
 
 // gracefulStop is the one outage in which no request may fail.
@@ -30,14 +32,15 @@ func always(do func(*local.Node)) func(*local.Node, context.Context) error {
 
 // failover takes nodes away one at a time, under load and then without.
 func (r *rig) failover(ctx context.Context, report *Report) error {
-	stop := outage{gracefulStop, (*local.Node).Stop, (*local.Node).Restart}
-	kill := outage{"kill", always((*local.Node).Kill), (*local.Node).Restart}
-	pause := outage{"pause", always((*local.Node).Pause), always((*local.Node).Resume)}
+	stop := outage{name: gracefulStop, begin: (*local.Node).Stop, end: (*local.Node).Restart}
+	kill := outage{name: "kill", begin: always((*local.Node).Kill), end: (*local.Node).Restart}
+	pause := outage{name: "pause", begin: always((*local.Node).Pause), end: always((*local.Node).Resume)}
+	killHot := outage{name: "kill hot", begin: kill.begin, end: kill.end, hot: true}
 	from, began, err := r.steady(ctx)
 	if err != nil {
 		return err
 	}
-	if err := r.sufferEach(ctx, report, "", stop, kill, pause); err != nil {
+	if err := r.sufferEach(ctx, report, "", killHot, killHot, stop, kill, pause); err != nil {
 		return err
 	}
 	cutOff, slowDisk, err := r.tetherAll(ctx)
@@ -82,8 +85,8 @@ func (r *rig) tetherAll(ctx context.Context) (cutOff, slowDisk outage, err error
 	disk := func(delay time.Duration) func(*local.Node, context.Context) error {
 		return always(func(n *local.Node) { r.posts[n.Index].SetDisk(tether.Disk{Delay: delay}) })
 	}
-	return outage{"cut off", always(isolated.Store), always(func(*local.Node) { isolated.Store(nil) })},
-		outage{"slow disk", disk(100 * time.Millisecond), disk(0)}, nil
+	return outage{name: "cut off", begin: always(isolated.Store), end: always(func(*local.Node) { isolated.Store(nil) })},
+		outage{name: "slow disk", begin: disk(100 * time.Millisecond), end: disk(0)}, nil
 }
 
 func (r *rig) sufferEach(ctx context.Context, report *Report, suffix string, outages ...outage) error {
@@ -96,7 +99,7 @@ func (r *rig) sufferEach(ctx context.Context, report *Report, suffix string, out
 	return nil
 }
 
-// suffer measures one outage, of the next node in turn, until the cluster is even again.
+// suffer measures one outage, until the cluster is even again.
 func (r *rig) suffer(ctx context.Context, report *Report, o outage) error {
 	if _, err := r.settle(ctx, "evening out"); err != nil {
 		return err
@@ -111,6 +114,11 @@ func (r *rig) suffer(ctx context.Context, report *Report, o outage) error {
 	}
 	live := from.live()
 	id := live[(r.spec.Seed+uint64(len(report.Faults)))%uint64(len(live))]
+	for _, node := range live {
+		if o.hot && slices.Contains(r.ledBy(from, node), r.layout.HotRange()) {
+			id = node
+		}
+	}
 	victim, led := r.cluster.ByID(id), r.ledBy(from, id)
 	ctx, cancel := context.WithTimeout(ctx, r.spec.Patience)
 	defer cancel()

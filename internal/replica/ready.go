@@ -111,6 +111,16 @@ func (r *Replica) afterSync(m heldMessage) {
 	r.disk.held = append(r.disk.held, m)
 }
 
+// Synced says that the log is durable as far as AwaitSync was told. While a range
+// has a leader, only acknowledgements wait for that, and they need no Advance.
+func (r *Replica) Synced() {
+	if r.life == alive && !r.unled() {
+		r.releaseSynced()
+	} else {
+		r.schedule()
+	}
+}
+
 func (r *Replica) releaseSynced() {
 	held, synced := r.disk.held, r.node.Log.Synced()
 	n := 0
@@ -120,7 +130,9 @@ func (r *Replica) releaseSynced() {
 			r.sendSeek(m.seek, m.term)
 		case ranges.ReplicaID(m.raft.GetTo()) == r.id:
 			r.step(m.raft)
-			r.schedule()
+			if r.raft.HasReady() {
+				r.schedule()
+			}
 		default:
 			r.send(m.raft)
 		}

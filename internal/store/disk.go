@@ -106,7 +106,7 @@ func (s *Store) syncLog(now clock.Time) {
 		waiting := d.waiters[:0]
 		for _, w := range d.waiters {
 			if w.through <= log.Synced() {
-				w.replica.Wake()
+				w.replica.Synced()
 			} else {
 				waiting = append(waiting, w)
 			}
