@@ -17,6 +17,10 @@ import (
 // urgent mail and lets the store act. It is about a millisecond of work.
 const turnItems = 512
 
+// stint is how long a busy loop stays on one goroutine. A thread that never sleeps is
+// never moved, not even off a core that spends half its time on the disk's interrupts.
+const stint = 2 * time.Millisecond
+
 // A protocol is what the loop drives: the store, or a test's stand-in.
 type protocol interface {
 	Receive(from ranges.NodeID, m *wire.Message)
@@ -28,8 +32,8 @@ type protocol interface {
 //
 // It is a role, not a goroutine. Whoever brings mail to an idle loop does the round,
 // and then writes what the round has sent, so that a message gets through a node on
-// the one thread that it woke. If more mail has come by then, the loop's own
-// goroutine takes over until there is none. See journal/wake-ups.md.
+// the one thread that it woke. If more mail has come by then, the loop's two
+// goroutines take turns until there is none. See journal/wake-ups.md.
 //
 // Invariant: there is one owner at a time (see inbox.claim), and only it uses the
 // store and the fields below wake.
@@ -37,7 +41,7 @@ type loop struct {
 	inbox *inbox
 	meter *meter
 	open  atomic.Int64  // Calls that the store has yet to answer.
-	wake  chan struct{} // Makes the loop's own goroutine the owner.
+	wake  chan struct{} // Makes one of the loop's own goroutines the owner.
 
 	store   protocol
 	stop    <-chan struct{}
@@ -61,19 +65,33 @@ func (l *loop) run(stop <-chan struct{}) error {
 	defer l.inbox.close()
 	l.stop, l.timer = stop, time.AfterFunc(math.MaxInt64, l.ring)
 	defer l.timer.Stop()
-	for !l.ended() {
-		if !l.round() || !l.release() {
-			l.sends.Kick()
-			continue
-		}
-		select {
-		case <-l.wake:
-		case <-stop:
-			l.post(func() {}) // Whoever owns the loop then hands it back.
-			<-l.wake
-		}
+	ended := make(chan struct{})
+	go l.standBy(ended)
+	go l.standBy(ended)
+	l.wake <- struct{}{}
+	select {
+	case <-ended:
+	case <-stop:
+		l.post(func() {}) // Whoever owns the loop then hands it over.
+		<-ended
 	}
 	return l.failure
+}
+
+// standBy is one of the loop's own goroutines. It closes ended if the loop has.
+func (l *loop) standBy(ended chan struct{}) {
+	for {
+		select {
+		case <-l.wake:
+		case <-ended:
+			return
+		}
+		if l.ended() {
+			close(ended)
+			return
+		}
+		l.serve(stint)
+	}
 }
 
 // post has the loop run f, on another goroutine. It never blocks.
@@ -86,11 +104,24 @@ func (l *loop) post(f func()) {
 // attend follows mail that a goroutine has added. The goroutine may have to do one
 // round, so it must hold no lock.
 func (l *loop) attend() {
-	if l.inbox.claim() && (l.ended() || !l.round() || !l.release()) {
-		sends := l.takeSends()
-		l.wake <- struct{}{}
-		sends.Offer()
+	if l.inbox.claim() {
+		l.serve(0)
 	}
+}
+
+// serve does rounds until there is no more mail, or else hands over after a while.
+func (l *loop) serve(while time.Duration) {
+	for until := sinceStart() + while; !l.ended(); l.sends.Kick() {
+		if l.round() && l.release() {
+			return
+		}
+		if sinceStart() >= until {
+			break
+		}
+	}
+	sends := l.takeSends()
+	l.wake <- struct{}{}
+	sends.Offer() // This thread is busy meanwhile, so the loop goes on with another.
 }
 
 // release gives up the loop and then writes, unless there is more mail.
