@@ -141,6 +141,9 @@ just before `ef9e916`; `new_leader_stuck_in_snapshot`.
 change in liveness woke it, not one of membership that it applied late. Seed 47075, just before `7c09f6a`;
 `stranded_replica_applies_promotion`.
 
+**Short waits added up to over 5 s:** a restart, a seed that was put off for the range's parts, and twice a candidate's longest
+pause. It now stands again as soon as its seed ends. Seed 4068360 at `e0ce10c`; `seeder_stands_at_once`.
+
 **Conditional writes could fetch a whole range into memory.** A write of 30 bytes may test a megabyte: 64 of them held
 64 MiB. Only as much of a value is kept now as could pass the test. Found by review;
 `TestConditionalWritesDoNotHoldTheValuesThatTheyTest`.

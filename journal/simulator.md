@@ -37,8 +37,25 @@ do not: stand-ins make the same calls. Old and damaged disks are left to `drover
 5,071 splits racing a snapshot and 11,938 zombies waking. Five failed, four through the store's fault; all five are dealt
 with. A second run was cut short after some 33,000 seeds, with two failures: the lost replica of bugs.md, and seed 32642.
 
-That one was the stand-in's fault: it lost a receiver's hang-up on a link that was cut only the other way. But if a hang-up
-is really lost, and the beats never lapse, a sender still waits 15 s. Since those two fixes only 5,000 seeds have been run.
+That one was the stand-in's fault: it lost a receiver's hang-up on a link that was cut only the other way. Nothing
+[depends on a hang-up](dead-streams.md) any more.
 
-Of 29 deliberate bugs, random runs have caught 24, the slowest at seed 1,236. Five are caught only by scripts: the two about
-keeping the log, a write past its deadline, votes without a commit index, and a whole seeded before its parts.
+Seeds 1,000,001 to 1,100,000 at `5ca167f` all pass, in 963 simulated hours. So do 4,000,001 to 4,100,000. Of the 700,000 runs
+before them, since `6126481`, three found ranges that answered late, and nine a panic in a change that had not landed.
+
+| In the first 100,000 | Times |
+|---|---|
+| Requests answered | 19,608,506 |
+| Moves finished | 1,398,371 |
+| Commits, and elections, while joint | 1,950,920 and 403,116 |
+| A snapshot ended by silence | 251,652 |
+| A replica two configurations behind | 80,506 |
+| A voter takes a snapshot | 64,270 |
+| A crash in the middle of a sync | 31,044 |
+| A zombie wakes | 12,191 |
+| A split races a snapshot | 7,631 |
+
+All 31 deliberate bugs are caught at that commit, 27 by random runs, the slowest at seed 2,404. Four are caught only by
+scripts: the two about keeping the log, a write past its deadline, and a whole seeded before its parts. Counting one set
+of a joint configuration had been reported as surviving, because its first three failing seeds broke another promise than
+the one that it names. It has a script now.

@@ -88,3 +88,5 @@ Listed by their author. No limit, timing, workload or checker changed.
 - **`TestANodeThatHasNotJoinedRefusesRedisCommands` reserves its port,** which it used to find free and then let go.
 - **`TestEveryClusterEvensOutOnceFaultsStop` gains two seeds,** 4284 and 6595, and loses none.
 - **The deliberate bug `split-revives-removed`** follows a changed signature, and makes the same change.
+- The deliberate bug `joint-counts-one-set` may now also be caught by a new script, `joint_needs_both_majorities`, which it makes
+  acknowledge a write without the old voters. Its patch is the same.
