@@ -33,6 +33,7 @@ type Call struct {
 	size   int64
 	until  clock.Time
 	system bool
+	slowed bool        // Its caller is. See Turn.
 	ended  atomic.Bool // Set under mu.
 
 	mu        sync.Mutex // Taken before any other lock.
@@ -121,7 +122,7 @@ func (c *Call) attemptAt(home *rangeState, ok, queue bool) {
 		t.conn = t.node.forBulk(t.conn)
 	}
 	switch {
-	case t.conn != nil && !c.mayApply() && !t.conn.Admits():
+	case t.conn != nil && !c.mayApply() && !c.slowed && !t.conn.Admits():
 		c.shed(errShed)
 	case t.conn != nil:
 		c.send(t, queue)

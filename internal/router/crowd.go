@@ -36,6 +36,9 @@ type Turn struct {
 	sent int64 // Since the last End.
 	left int64 // What may be sent without a look at any line.
 	vain bool  // It has waited in vain, so is refused wherever it would have to wait.
+	// It has waited its turn, and has sent in bulk ever since. The lines bound what
+	// it has outstanding, so a connection's window need not refuse it as well.
+	slowed bool
 
 	at       *line // Where the caller was last stopped.
 	weight   int64 // What it waits for there.
@@ -65,7 +68,7 @@ func (r *Router) TryQueue(t *Turn, req wire.Request, now clock.Time, timeout tim
 		return t.stop(r.lineFor(size), weight, done)
 	}
 	c := r.begin(&req, now, timeout, done)
-	if c.size = size; c.enter() {
+	if c.size, c.slowed = size, t.slowed; c.enter() {
 		c.attemptAt(home, ok, true)
 	}
 	return true
@@ -81,7 +84,7 @@ func (t *Turn) stop(at *line, weight int64, done func(wire.Response, error)) (re
 // Await waits where TryQueue stopped, for at most limit.
 func (t *Turn) Await(limit time.Duration) {
 	if t.at.await(t.weight, limit) {
-		t.promised, t.left = true, turnWeight
+		t.promised, t.slowed, t.left = true, true, turnWeight
 	} else {
 		t.vain = true
 	}
@@ -89,6 +92,7 @@ func (t *Turn) Await(limit time.Duration) {
 
 // End must be called before the caller waits for anything.
 func (t *Turn) End() {
+	t.slowed = t.slowed && (t.promised || t.sent == 0 || t.sent > modestWeight)
 	t.sent, t.vain = 0, false
 	t.giveBack()
 }
