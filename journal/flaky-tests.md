@@ -1,8 +1,8 @@
 # Tests that failed now and then
 
 One test failed once in CI. So the whole suite was run again and again on two 8-core VMs: with and without the race
-detector, 32 packages at a time, beside busy loops, and on 2 cores. All but one of the failures were the system's.
-No test was loosened.
+detector, 32 packages at a time, beside busy loops, and on 2 cores. All but two of the failures were the system's.
+What changed in tests is in [test-changes.md](test-changes.md).
 
 | What failed | Why | Now shown by |
 |---|---|---|
@@ -15,6 +15,12 @@ No test was loosened.
 | Five tests on real processes | A data race: a fetch read a segment that the loop rewrites at each sync. | `TestAFetchSharesNothingWithTheLog` |
 | `TestCrashKeepsAPrefix` | A data race: opening storage walked a version of Pebble's that a compaction was taking apart. | Nothing surer: 60 more runs did not show it, even unfixed |
 | `TestANodeThatHasNotJoinedRefusesRedisCommands` | The test's own: it let go of a port, and something else took it. It now reserves one as local clusters do. | |
+| `TestLongQueuesAreDecided` | The test's own: 10 s of wall time, under the race detector, beside two other suites. | |
+| `TestABulkLoadIsSlowedNotRefused` | Short of CPU, the connection's overload window refused callers that were already waiting their turn. They are now let through. | **Not wholly fixed:** see below |
+
+**Open: a bulk load can still be refused on a starved machine,** in a connection's first burst, before it has waited.
+With five copies of the test on one core, under the race detector, 3 of 5 failed before and 1 of 20 after. Letting every
+pipeline past the window would end that, but would change how the Redis door meets overload, which was not measured.
 
 **The first one.** Its status showed 2 moves running, so we first suspected that the planner had moved replicas after
 "even". They were old descriptors, from before the replay. With the machine oversubscribed it failed 8 times in 108, and 0 in

@@ -83,8 +83,10 @@ Listed by their author, and **not yet checked** by anyone else. No seed, fault o
 - **bb76138 is stricter.** A deliberate bug no longer counts as caught by a key that was only undecided.
 
 ## With the hunt for flaky tests ([flaky-tests.md](flaky-tests.md))
-Listed by their author. No limit, timing, workload or checker changed.
+Listed by their author. **Not yet checked** by anyone else.
 
+- **`TestLongQueuesAreDecided` allows each key 100 s under the race detector,** for 10 s. Without the detector it is as it
+  was, on the same histories. It is the only limit that changed.
 - **`TestANodeThatHasNotJoinedRefusesRedisCommands` reserves its port,** which it used to find free and then let go.
 - **`TestEveryClusterEvensOutOnceFaultsStop` gains two seeds,** 4284 and 6595, and loses none.
 - **The deliberate bug `split-revives-removed`** follows a changed signature, and makes the same change.

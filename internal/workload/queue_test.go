@@ -3,6 +3,7 @@ package workload
 import (
 	"cmp"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"testing"
 	"time"
@@ -60,8 +61,12 @@ func behindQueues(t *testing.T, seed uint64, answer answerer) []history.Op {
 // Dozens of operations on a key then overlap. A search that tried them in every
 // order ran out of time, and a correct store was charged with violations.
 func TestLongQueuesAreDecided(t *testing.T) {
+	limit := 10 * time.Second
+	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		limit *= 10 // The search is the same, and its speed is judged without the detector.
+	}
 	for seed := range uint64(4) {
-		if err := history.Check(behindQueues(t, seed, (*fakeStore).apply), 10*time.Second).Err(); err != nil {
+		if err := history.Check(behindQueues(t, seed, (*fakeStore).apply), limit).Err(); err != nil {
 			t.Errorf("seed %d: %.100v", seed, err)
 		}
 	}
@@ -71,7 +76,7 @@ func TestLongQueuesAreDecided(t *testing.T) {
 		}
 		return s.apply(req)
 	}
-	findings := history.Check(behindQueues(t, 1, stale), 10*time.Second).Findings
+	findings := history.Check(behindQueues(t, 1, stale), limit).Findings
 	if len(findings) == 0 || findings[0].Undecided {
 		t.Errorf("stale reads were not proved wrong: %v", findings)
 	}
