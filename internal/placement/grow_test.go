@@ -71,6 +71,27 @@ func TestNodesThatJoinInThreesDoNotMeetEveryone(t *testing.T) {
 	}
 }
 
+func TestARepairHasSeveralSources(t *testing.T) {
+	for _, lost := range []ranges.NodeID{1, 20, 48} { // The first is a founder.
+		m := even(t, 48, 9000, 1<<20)
+		m.set(lost, func(n *Node) { n.Health = Dead })
+		began, sent, most := m.now, map[ranges.NodeID]int{}, 0
+		for m.step(); m.Summary().UnderReplicated > 0; {
+			m.step()
+		}
+		for _, o := range m.history {
+			if o.Kind == Move {
+				sent[o.Via]++
+				most = max(most, sent[o.Via])
+			}
+		}
+		t.Logf("%v: %d moves in %v from %d nodes, the busiest of which sent %d", lost, m.moves, m.now.Sub(began), len(sent), most)
+		if len(sent) < wantedPeers || most > m.moves/2 {
+			t.Error("too few nodes share the work")
+		}
+	}
+}
+
 func TestAFewLargeRangesAreEvenInFewMoves(t *testing.T) {
 	m := even(t, 6, 100, 200<<20)
 	m.join(4)
