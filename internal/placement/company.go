@@ -13,7 +13,7 @@ import (
 // ranges go, and the old nodes gain no peers at all.
 const (
 	// Up to this size, a cluster has few peers whatever it does.
-	meshNodes = 1 << 20
+	meshNodes = 12
 
 	// A node seeks this many peers, so that when it fails its leaders and its
 	// repairs are shared among several.
