@@ -13,10 +13,13 @@ const (
 	Manual                  // An operator asked for it.
 	Drain                   // Emptying a node.
 	Repair                  // The range is short of a copy.
+
+	// Rescue is for no move, but for a snapshot without which a range has no majority.
+	Rescue
 )
 
 func (p Priority) String() string {
-	return [...]string{"balance", "manual", "drain", "repair"}[p]
+	return [...]string{"balance", "manual", "drain", "repair", "rescue"}[p]
 }
 
 // A Move is the one change of membership that a range may have under way. It is

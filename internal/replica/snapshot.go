@@ -45,9 +45,22 @@ func (r *Replica) offerSnapshot(id ranges.ReplicaID) {
 			return
 		}
 		priority = d.Move.Priority
+	} else if !r.majorityWithout(id) {
+		priority = ranges.Rescue
 	}
 	r.offers = append(r.offers, offer{to: id, ends: clock.Never})
 	r.node.Offer(wire.Offer{Desc: d, From: r.self(), To: to, Applied: r.state.Applied, Bytes: r.state.Size.Bytes(), Priority: priority})
+}
+
+// majorityWithout reports whether the range could commit without replica id.
+func (r *Replica) majorityWithout(id ranges.ReplicaID) bool {
+	return r.state.Desc.Quorum(func(other ranges.Replica) bool {
+		if other.ID == r.id || other.ID == id {
+			return other.ID != id
+		}
+		peer := r.node.Peers.Peer(other.Node)
+		return peer.Live() && !peer.Stalled()
+	})
 }
 
 // SnapshotProgress notes that o is getting on, and reports whether it still should.

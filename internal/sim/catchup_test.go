@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/drover-kv/drover/internal/ranges"
+)
 
 // The entries lie scattered, so on a cold disk each would cost a read.
 func TestLearnerCatchesUpFromMemory(t *testing.T) {
@@ -30,5 +34,15 @@ func TestAReturningFollowersEntriesAreReadOffTheLoop(t *testing.T) {
 	want := "put k: ok\nvoter-takes-snapshot: 0\nthe term has risen by 0\n"
 	if got := s.run("unstall n1\ncrash n2\nput k one\ncount voter-takes-snapshot\nterm"); got != want {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestOnlyASnapshotThatAMajorityNeedsIsARescue(t *testing.T) {
+	for meanwhile, want := range map[string]ranges.Priority{"wait 2s": ranges.Repair, "crash n2\nwait 2s": ranges.Rescue} {
+		s := newScript(t, plainProfile(3))
+		s.run("crash n3\nfill k kib=400\n" + meanwhile + "\nhold-snapshots\nstart n3\nuntil snapshot-opened n1")
+		if got := s.transfers[len(s.transfers)-1].offer.Priority; got != want {
+			t.Errorf("after %q: got %v, want %v", meanwhile, got, want)
+		}
 	}
 }

@@ -35,7 +35,12 @@ type claim struct {
 }
 
 // spend waits until bytes may be moved, and calls meanwhile every KeepAlive.
+// A rescue is only counted: the pace guards latency, and its range is down.
 func (b *budget) spend(ctx context.Context, bytes int, priority ranges.Priority, meanwhile func() error) error {
+	if priority == ranges.Rescue {
+		b.change(func() { b.spent += float64(bytes) })
+		return nil
+	}
 	c := &claim{bytes: bytes, met: make(chan struct{})}
 	b.change(func() {
 		c.turn = b.turn + 1<<(2*(ranges.Repair-priority))

@@ -196,7 +196,9 @@ func (t *Transfers) startInflow(l *link, priority ranges.Priority) *inflow {
 	go func() { paid <- in.grant(ctx, priority) }()
 	in.stop = func() {
 		cancel()
-		t.inbound.refund(max(<-paid-in.chunks, 0) * chunkBytes)
+		if unused := <-paid - in.chunks; unused > 0 && priority != ranges.Rescue {
+			t.inbound.refund(unused * chunkBytes)
+		}
 	}
 	return in
 }

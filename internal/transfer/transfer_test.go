@@ -290,6 +290,28 @@ func TestRepairOvertakesASlowRebalance(t *testing.T) {
 	})
 }
 
+// With its share of the pace, behind these repairs, it would take over 10 s.
+func TestARescueWaitsNeitherForRepairsNorForThePace(t *testing.T) {
+	scenario(t, func(t *testing.T, _ *network, from, to *peer) {
+		from.SetRate(10 << 20)
+		to.SetRate(10 << 20)
+		var repairs []*send
+		for id := range ranges.RangeID(maxStreams + 2) {
+			repairs = append(repairs, from.offer(id+10, 2, megabytes(12), ranges.Repair))
+		}
+		time.Sleep(time.Second)
+		start := time.Now()
+		o := newOffer(2, 1, 2, 12<<20, ranges.Repair)
+		o.Priority = ranges.Rescue
+		succeeds(t, from.start(o, func() storage.View { return megabytes(12) }))
+		between(t, start, 0, 100*time.Millisecond)
+		for _, s := range repairs {
+			succeeds(t, s)
+		}
+		between(t, start, 10*time.Second, 12*time.Second) // They keep to the pace.
+	})
+}
+
 func TestQueueIsInOrderOfPriority(t *testing.T) {
 	var s slots
 	var running, queued []*slot
@@ -353,7 +375,7 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(snapshot.Bytes())
 	f.Add(appendOffer(nil, newOffer(2, 1, 2, 99, ranges.Drain), pace.Latencies{1, 2, 3}))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		if o, _, err := readOffer(input); err == nil && (o.Desc.Validate() != nil || o.Priority > ranges.Repair) {
+		if o, _, err := readOffer(input); err == nil && (o.Desc.Validate() != nil || o.Priority > ranges.Rescue) {
 			t.Errorf("accepted %+v", o)
 		}
 		s := &snapshotReader{r: bufio.NewReader(bytes.NewReader(input))}

@@ -280,7 +280,7 @@ func ReadOffer(r *codec.Reader) Offer {
 		}
 	}
 	o.Applied, o.Bytes, o.Priority = codec.Uint[ranges.Index](r), r.Int(), codec.Uint[ranges.Priority](r)
-	if o.From.ID == o.To.ID || o.Bytes < 0 || o.Priority > ranges.Repair {
+	if o.From.ID == o.To.ID || o.Bytes < 0 || o.Priority > ranges.Rescue {
 		r.Fail()
 	}
 	return o
