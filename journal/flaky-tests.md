@@ -1,7 +1,7 @@
 # Tests that failed now and then
 
 One test failed once in CI. So the whole suite was run again and again on two 8-core VMs: with and without the race
-detector, 32 packages at a time, beside busy loops, and on 2 cores. All but two of the failures were the system's.
+detector, 32 packages at a time, beside busy loops, and on 2 cores. All but three of the failures were the system's.
 What changed in tests is in [test-changes.md](test-changes.md).
 
 | What failed | Why | Now shown by |
@@ -16,6 +16,7 @@ What changed in tests is in [test-changes.md](test-changes.md).
 | `TestCrashKeepsAPrefix` | A data race: opening storage walked a version of Pebble's that a compaction was taking apart. | Nothing surer: 60 more runs did not show it, even unfixed |
 | `TestANodeThatHasNotJoinedRefusesRedisCommands` | The test's own: it let go of a port, and something else took it. It now reserves one as local clusters do. | |
 | `TestLongQueuesAreDecided` | The test's own: 10 s of wall time, under the race detector, beside two other suites. | |
+| `TestOneRangeCannotUseUpTheLimits` | The test's own: it filled a range with reads, which give up after 4 s of trouble and make room. With 12 copies on one core, 1 passed within 45 s; with writes, all do. | |
 | `TestABulkLoadIsSlowedNotRefused` | Short of CPU, the connection's overload window refused callers that were already waiting their turn. They are now let through. | **Not wholly fixed:** see below |
 
 **Open: a bulk load can still be refused on a starved machine,** in a connection's first burst, before it has waited.

@@ -87,6 +87,8 @@ Listed by their author. **Not yet checked** by anyone else.
 
 - **`TestLongQueuesAreDecided` allows each key 100 s under the race detector,** for 10 s. Without the detector it is as it
   was, on the same histories. It is the only limit that changed.
+- **`TestOneRangeCannotUseUpTheLimits` fills its range with writes,** as many as it had reads, and no longer reports each to a
+  channel that nothing read. Its checks are the same.
 - **`TestANodeThatHasNotJoinedRefusesRedisCommands` reserves its port,** which it used to find free and then let go.
 - **`TestEveryClusterEvensOutOnceFaultsStop` gains two seeds,** 4284 and 6595, and loses none.
 - **The deliberate bug `split-revives-removed`** follows a changed signature, and makes the same change.

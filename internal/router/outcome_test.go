@@ -160,9 +160,11 @@ func TestDeadlineFallsWithinTheCall(t *testing.T) {
 
 func TestOneRangeCannotUseUpTheLimits(t *testing.T) {
 	c, r := start(t, 3, "m")
-	hold(c, "a")
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		return string(call.Request.Key) == "a"
+	})
 	for range maxRangeCalls {
-		begin(r, get("a"), 0)
+		begin(r, increment("a"), 0) // A read would give up after a while, and make room.
 	}
 	_, err := r.Do(t.Context(), increment("a"))
 	wantOutcome(t, err, ErrOverloaded)
