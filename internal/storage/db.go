@@ -30,9 +30,10 @@ type DB struct {
 	pebble       *pebble.DB
 	tableOptions sstable.WriterOptions
 
-	rows  *rowcache.Cache // Nil if there is no memory for one.
-	queue queue
-	views map[*view]struct{} // The committer's.
+	rows      *rowcache.Cache // Nil if there is no memory for one.
+	queue     queue
+	committer committer
+	views     map[*view]struct{} // The committer's.
 
 	base         uint64 // The marker at Open.
 	durableMu    sync.Mutex
@@ -101,11 +102,15 @@ func (db *DB) open() (err error) {
 	var markerErr error
 	db.base, markerErr = db.readMarker()
 	highest, spaceErr := db.highestSpace()
-	db.lastSpace.Store(uint64(highest))
 	staging := db.fs.PathJoin(db.dir, stagingDir)
 	if err := errors.Join(markerErr, spaceErr, db.checkBlobsExist(), db.fs.RemoveAll(staging), db.fs.MkdirAll(staging, 0o755)); err != nil {
 		return errors.Join(err, db.closePebble())
 	}
+	journaled, err := db.committer.journal.recover(db.pebble)
+	if err != nil {
+		return errors.Join(db.noteDamage(err), db.closePebble())
+	}
+	db.lastSpace.Store(uint64(max(highest, journaled)))
 	return nil
 }
 

@@ -74,7 +74,7 @@ func (db *DB) advanceDurable() error {
 func (db *DB) readMarker() (marker uint64, err error) {
 	it, err := db.pebble.NewIter(&pebble.IterOptions{
 		LowerBound:                markerKey,
-		UpperBound:                appendPrefix(nil, 0, metaSection+1),
+		UpperBound:                pagePrefix,
 		OnlyReadGuaranteedDurable: true,
 	})
 	if err != nil {

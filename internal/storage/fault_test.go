@@ -243,6 +243,20 @@ func TestDamageIsNeverServed(t *testing.T) {
 	}
 }
 
+func TestDamagedJournalIsDamage(t *testing.T) {
+	for _, padding := range []int{0, 1000} { // Beside its key, and separated.
+		fs := vfs.NewMem()
+		db := open(t, fs)
+		b := &storage.Batch{}
+		b.Add(storage.PutRecord, storage.Home{Space: 1}, []byte("r"), []byte("victim"+strings.Repeat(".", padding)))
+		db.Write(b)
+		must(t, db.Close())
+		damage(t, fs, "victim", ".sst", ".blob")
+		_, err := storage.Open("db", storage.Options{FS: fs})
+		expect(t, "Open finds damage", storage.IsDamaged(err), true)
+	}
+}
+
 func TestLostOrTornFileIsDamage(t *testing.T) {
 	tear := func(fs vfs.FS, name string) error {
 		file, err := fs.OpenReadWrite(name, vfs.WriteCategoryUnspecified)

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/drover-kv/drover/internal/ranges"
 )
@@ -27,6 +28,11 @@ const (
 
 // markerKey's value counts all the batches ever written, and is part of each.
 var markerKey = append(appendPrefix(nil, 0, metaSection), "batches"...)
+
+// pagePrefix begins the keys of the journal's pages, which end the meta section.
+var pagePrefix = append(appendPrefix(nil, 0, metaSection), "journal"...)
+
+func pageKey(page uint32) []byte { return binary.BigEndian.AppendUint32(slices.Clip(pagePrefix), page) }
 
 func appendPrefix(b []byte, space Space, s section) []byte {
 	return append(binary.BigEndian.AppendUint32(b, uint32(space)), byte(s))

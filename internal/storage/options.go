@@ -59,6 +59,8 @@ func (o Options) withDefaults() Options {
 	return o
 }
 
+func (o Options) memtableBytes() int64 { return min(max(o.MemoryBytes/8, 1<<20), 128<<20) }
+
 // blobRewriteAge spares a file of values from being rewritten while it is young
 // and still losing many of them. Tests shorten it.
 var blobRewriteAge = time.Minute
@@ -68,7 +70,7 @@ func always() bool { return true }
 // pebbleOptions tunes Pebble for random overwrites of values of about 1 KB. The
 // measurements behind it are in journal/values.md.
 func (db *DB) pebbleOptions() *pebble.Options {
-	memtableBytes := min(max(db.opts.MemoryBytes/8, 1<<20), 128<<20)
+	memtableBytes := db.opts.memtableBytes()
 	o := &pebble.Options{
 		FS:                  db.fs,
 		Cache:               db.cache,

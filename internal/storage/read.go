@@ -149,6 +149,7 @@ func (db *DB) Load(visit func(Home, []Record) error) error {
 		return err
 	}
 	defer db.leave()
+	db.queue.then(db.fold)
 	if err := db.catchUp(); err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -106,8 +105,8 @@ func (db *DB) catchUp() error {
 
 // commitLayers is the committer: the only goroutine that writes to Pebble.
 func (db *DB) commitLayers() {
-	q := &db.queue
-	c := committer{batch: db.pebble.NewBatch(pebble.WithMaxRetainedSizeBytes(2 * layerBytes))}
+	q, c := &db.queue, &db.committer
+	c.batch = db.pebble.NewBatch(pebble.WithMaxRetainedSizeBytes(2 * layerBytes))
 	var due <-chan time.Time
 	for {
 		select {
@@ -119,7 +118,7 @@ func (db *DB) commitLayers() {
 			q.then(func() {})
 		case <-q.sealed:
 		}
-		for o := *q.overlay.Load(); len(o) > 1; o = *q.overlay.Load() {
+		for o := *q.overlay.Load(); len(o) > 1 && db.Err() == nil; o = *q.overlay.Load() {
 			if err := c.commit(o[0], db.base); err != nil {
 				db.fail(fmt.Errorf("commit: %w", err))
 				return
@@ -128,6 +127,9 @@ func (db *DB) commitLayers() {
 			db.refreshRows(o[0])
 			for _, f := range q.retire() {
 				f()
+			}
+			if c.journal.pages >= maxJournalPages || int64(len(c.journal.changes)) >= db.opts.memtableBytes()/journalShare {
+				db.fold()
 			}
 		}
 	}
@@ -138,13 +140,7 @@ func (db *DB) commitLayers() {
 type committer struct {
 	batch   *pebble.Batch
 	key     []byte
-	records []recordOp
-}
-
-type recordOp struct {
-	home Home
-	at   tick
-	op   *Op
+	journal journal
 }
 
 func (c *committer) commit(l *layer, base uint64) error {
@@ -170,13 +166,7 @@ func (c *committer) commit(l *layer, base uint64) error {
 			c.emit(n.op)
 		}
 	}
-	for _, r := range c.latestRecords(l) {
-		if !slices.ContainsFunc(drops, func(d drop) bool { return d.at > r.at && d.Home == r.home }) {
-			c.key = appendRecordKey(c.key[:0], r.home, r.op.Key)
-			c.emit(r.op)
-		}
-	}
-	clear(c.records)
+	c.journal.addPage(l, c.batch)
 	return c.batch.Commit(pebble.NoSync)
 }
 
@@ -186,27 +176,4 @@ func (c *committer) emit(op *Op) {
 	} else {
 		_ = c.batch.Delete(c.key, nil)
 	}
-}
-
-// latestRecords returns l's last change of each record, in key order.
-func (c *committer) latestRecords(l *layer) []recordOp {
-	c.records = c.records[:0]
-	at := l.start
-	for _, b := range l.batches {
-		for i := range b.Ops {
-			at++
-			if op := &b.Ops[i]; op.Kind == PutRecord || op.Kind == DeleteRecord {
-				c.records = append(c.records, recordOp{op.Home, at, op})
-			}
-		}
-	}
-	slices.SortFunc(c.records, func(a, b recordOp) int {
-		if a.home != b.home {
-			return a.home.Compare(b.home)
-		}
-		return cmp.Or(bytes.Compare(a.op.Key, b.op.Key), cmp.Compare(b.at, a.at))
-	})
-	return slices.CompactFunc(c.records, func(a, b recordOp) bool {
-		return a.home == b.home && bytes.Equal(a.op.Key, b.op.Key)
-	})
 }

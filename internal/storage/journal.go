@@ -1,0 +1,155 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/drover-kv/drover/internal/codec"
+	"github.com/drover-kv/drover/internal/ranges"
+)
+
+const (
+	// The journal is folded when it is this share of a memtable. Its pages are
+	// then mostly deleted before they are flushed.
+	journalShare    = 16
+	maxJournalPages = 1024
+)
+
+// A journal is the changes of records that are not yet under their own keys.
+//
+// Every write changes two records, which nothing reads until the next start, and a
+// memtable's cost is by the key. So a layer's changes go into its Pebble batch as
+// one page, and now and then the pages are folded: one batch writes the last change
+// of each record, and deletes them all. See journal/records.md.
+//
+// Invariant: Pebble has pages 0 to pages-1, and changes is their contents. The true
+// records are those under their own keys, with the puts and deletes in changes
+// applied in order. A drop has already deleted the first, and voids the changes
+// before it.
+type journal struct {
+	changes []byte
+	pages   uint32
+}
+
+func appendChange(b []byte, op *Op) []byte {
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, op.Kind), op.Home.Space), op.Home.Range)
+	return codec.AppendBytes(codec.AppendBytes(b, op.Key), op.Value)
+}
+
+// readChange returns an Op that aliases r's input. A drop has no span.
+func readChange(r *codec.Reader) Op {
+	op := Op{Kind: codec.Uint[OpKind](r)}
+	op.Home = Home{codec.Uint[Space](r), codec.Uint[ranges.RangeID](r)}
+	if op.Key, op.Value = r.Bytes(), r.Bytes(); !op.changesRecords() {
+		r.Fail()
+	}
+	return op
+}
+
+func (op *Op) changesRecords() bool {
+	return op.Kind == PutRecord || op.Kind == DeleteRecord || op.Kind == Drop
+}
+
+// addPage adds l's changes of records to the journal, and to b.
+func (j *journal) addPage(l *layer, b *pebble.Batch) {
+	start := len(j.changes)
+	for _, batch := range l.batches {
+		for i := range batch.Ops {
+			if op := &batch.Ops[i]; op.changesRecords() {
+				j.changes = appendChange(j.changes, op)
+			}
+		}
+	}
+	if len(j.changes) > start {
+		_ = b.Set(pageKey(j.pages), j.changes[start:], nil)
+		j.pages++
+	}
+}
+
+// latest returns the last change of each record that no drop voids, in key order.
+func (j *journal) latest() []Op {
+	type recordID struct {
+		home Home
+		name string
+	}
+	type change struct {
+		Op
+		at tick
+	}
+	var changes []change
+	places, dropped := map[recordID]int{}, map[Home]tick{}
+	for r, at := codec.NewReader(j.changes), tick(1); r.More(); at++ {
+		if op := readChange(r); op.Kind == Drop {
+			dropped[op.Home] = at
+		} else if i, seen := places[recordID{op.Home, string(op.Key)}]; seen {
+			changes[i] = change{op, at}
+		} else {
+			places[recordID{op.Home, string(op.Key)}] = len(changes)
+			changes = append(changes, change{op, at})
+		}
+	}
+	ops := make([]Op, 0, len(changes))
+	for _, c := range changes {
+		if c.at > dropped[c.Home] {
+			ops = append(ops, c.Op)
+		}
+	}
+	slices.SortFunc(ops, func(a, b Op) int {
+		return cmp.Or(a.Home.Compare(b.Home), bytes.Compare(a.Key, b.Key))
+	})
+	return ops
+}
+
+// fold empties the journal into the records' own keys. Only the committer may call it.
+func (db *DB) fold() {
+	c, j := &db.committer, &db.committer.journal
+	if j.pages == 0 {
+		return
+	}
+	defer c.batch.Reset()
+	for page := range j.pages {
+		_ = c.batch.Delete(pageKey(page), nil)
+	}
+	for _, op := range j.latest() {
+		c.key = appendRecordKey(c.key[:0], op.Home, op.Key)
+		c.emit(&op)
+	}
+	j.changes, j.pages = j.changes[:0], 0
+	if err := c.batch.Commit(pebble.NoSync); err != nil {
+		_ = db.fail(fmt.Errorf("fold: %w", err))
+	}
+}
+
+// recover reads the pages that the last run left. It returns the highest space that
+// they name, which may have no key of its own yet.
+func (j *journal) recover(p *pebble.DB) (highest Space, err error) {
+	it, err := p.NewIter(&pebble.IterOptions{LowerBound: pagePrefix, UpperBound: appendPrefix(nil, 0, metaSection+1)})
+	if err != nil {
+		return 0, err
+	}
+	for it.First(); it.Valid(); it.Next() {
+		page, err := it.ValueAndErr()
+		if err != nil {
+			return 0, closeIter(it, err)
+		}
+		space, err := vetPage(page)
+		if err != nil || !bytes.Equal(it.Key(), pageKey(j.pages)) {
+			return 0, closeIter(it, fmt.Errorf("%w: page %d of the journal is missing or malformed", pebble.ErrCorruption, j.pages))
+		}
+		highest = max(highest, space)
+		j.changes, j.pages = append(j.changes, page...), j.pages+1
+	}
+	return highest, it.Close()
+}
+
+func vetPage(page []byte) (highest Space, err error) {
+	r := codec.NewReader(page)
+	for r.More() {
+		highest = max(highest, readChange(r).Home.Space)
+	}
+	return highest, r.Close()
+}
