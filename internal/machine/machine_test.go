@@ -148,6 +148,43 @@ func TestAnOverdueScanDoesNotSwellARangeWithoutLimit(t *testing.T) {
 	}
 }
 
+func TestScansBackOffOnlyWhileTheSizeIsSteady(t *testing.T) {
+	s, seq := newState(), uint64(0)
+	var rest time.Duration
+	put := func(n int) {
+		for range n {
+			seq++
+			write(s, nil, 0, wire.Request{Op: wire.Put, Key: []byte("k"), Value: make([]byte, 999), ID: wire.WriteID{Session: 1, Seq: seq}})
+		}
+	}
+	for i, step := range []struct {
+		found  int64
+		rest   time.Duration
+		steady bool // After as many writes again.
+	}{
+		{100_000, 0, false},
+		{100_000, 250 * time.Millisecond, true},
+		{101_000, time.Second, true},
+		{100_000, 4 * time.Second, true},
+		{100_000, 10 * time.Second, true},
+		{150_000, 0, false},
+		{100_000, 0, true},
+	} {
+		if i == 0 {
+			put(100)
+		}
+		c := Measured{Bytes: step.found, Keys: 100, Mark: s.Size.Mark()}
+		rest = s.Size.Rest(c, rest)
+		s.Measured(c)
+		if put(100); rest != step.rest || s.Size.Steady(1<<20) != step.steady {
+			t.Errorf("scan %d: rest %v, steady %v", i, rest, s.Size.Steady(1<<20))
+		}
+		if s.Size.Steady(step.found + 99_999) {
+			t.Errorf("scan %d: the next is put off, though the range may be past its limit", i)
+		}
+	}
+}
+
 func FuzzDecode(f *testing.F) {
 	f.Add(EncodeWrites(time.Second, []*wire.Request{new(incr(7, 1))}))
 	f.Add(Split{Generation: 1, FirstID: 10, Keys: []string{"m"}}.Encode())

@@ -1,12 +1,17 @@
 package machine
 
-import "github.com/drover-kv/drover/internal/codec"
+import (
+	"time"
+
+	"github.com/drover-kv/drover/internal/codec"
+)
 
 // A Size estimates a range's live bytes.
 //
 // A put does not read what it overwrites, so it cannot know how much it adds. The
-// leader therefore scans the range whenever a quarter of it may have changed, and
-// between scans the range is assumed to grow as it did before the last one.
+// leader therefore scans the range whenever a quarter of it may have changed (but
+// see Rest), and between scans the range is assumed to grow as it did before the
+// last one.
 type Size struct {
 	bytes, keys int64 // At the last scan.
 	scanned     Mark
@@ -42,6 +47,27 @@ func (s Size) Stale() bool {
 	return s.guessed ||
 		s.now.bytes-s.scanned.bytes > max(s.bytes/4, fewBytes) ||
 		s.now.changes-s.scanned.changes > max(s.keys/4, fewKeys)
+}
+
+// steadyShare is the part by which a range may change and still be called steady.
+const steadyShare = 16
+
+// Steady reports whether a scan that is due can be put off: the range is thought to
+// have all but kept its size, and would be within limit if every write had been new.
+func (s Size) Steady(limit int64) bool {
+	return !s.guessed && s.Bytes()-s.bytes <= s.bytes/steadyShare && s.bytes+s.now.bytes-s.scanned.bytes <= limit
+}
+
+// Rest returns for how long a steady range is spared a scan after c, given the last
+// such rest. A small range that is overwritten fast is always stale, and dear to
+// scan, as storage steps over every version of each key. So the rest lengthens
+// while scans find nothing new. Its limit is how late a change of habit is seen.
+func (s Size) Rest(c Measured, last time.Duration) time.Duration {
+	const shortest, longest = 250 * time.Millisecond, 10 * time.Second
+	if s.guessed || max(c.Bytes-s.bytes, s.bytes-c.Bytes) > s.bytes/steadyShare {
+		return 0
+	}
+	return min(max(4*last, shortest), longest)
 }
 
 func (s *Size) note(key []byte, v Value) {

@@ -30,7 +30,9 @@ type meter struct {
 	busy int    // Periods in a row.
 	cut  string // The median key of the last period.
 
-	scanning bool // From asking for a scan until its result is applied.
+	scanning  bool          // From asking for a scan until its result is applied.
+	rest      time.Duration // After the last scan. It holds only while the size is steady.
+	restUntil clock.Time
 }
 
 type load struct{ writesPerS, readsPerS, bytes float64 }

@@ -21,7 +21,8 @@ func (r *Replica) watchSize() {
 	if l.meter.scanning || l.split != nil {
 		return
 	}
-	if size.Stale() || (size.Bytes() > r.node.Settings.RangeBytes && size.Bytes() > r.sizeLimit() && size.Keys() != 1) {
+	stale := size.Stale() && (!size.Steady(r.sizeLimit()) || r.due(l.meter.restUntil))
+	if stale || (size.Bytes() > r.node.Settings.RangeBytes && size.Bytes() > r.sizeLimit() && size.Keys() != 1) {
 		l.meter.scanning = true
 		r.node.WantScan(r)
 	}
@@ -59,9 +60,12 @@ func (r *Replica) Scan() (work func() error, done func(), wanted bool) {
 }
 
 func (r *Replica) applyMeasured(c machine.Measured) {
+	before := r.state.Size
 	r.state.Measured(c)
 	if r.lead != nil {
-		r.lead.meter.scanning = false
+		m := &r.lead.meter
+		m.scanning, m.rest = false, before.Rest(c, m.rest)
+		m.restUntil = r.node.Now().Add(m.rest)
 		r.reportLoad()
 	}
 }
