@@ -12,7 +12,7 @@ import (
 	"github.com/drover-kv/drover/internal/ranges"
 )
 
-var keyBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Get implements Engine.
 func (db *DB) Get(space Space, key, buf []byte) ([]byte, bool, error) {
@@ -27,8 +27,8 @@ func (db *DB) Get(space Space, key, buf []byte) ([]byte, bool, error) {
 		}
 		return append(buf, op.Value...), true, nil
 	}
-	full := keyBuffers.Get().(*[]byte)
-	defer keyBuffers.Put(full)
+	full := buffers.Get().(*[]byte)
+	defer buffers.Put(full)
 	*full = appendDataKey((*full)[:0], space, key)
 	if result, ok := db.cachedRow(*full, buf); ok {
 		return result, true, nil
@@ -50,10 +50,12 @@ func (db *DB) Get(space Space, key, buf []byte) ([]byte, bool, error) {
 
 // Scan implements Engine.
 func (db *DB) Scan(space Space, span ranges.Span, visit func(key, value []byte) bool) error {
+	open, buf := db.queue.openLayer(), buffers.Get().(*[]byte)
+	defer buffers.Put(buf)
 	return db.merge(space, span, func(key []byte, stored *pebble.Iterator, value []byte) (bool, error) {
 		if stored != nil {
 			var err error
-			if value, err = stored.ValueAndErr(); err != nil {
+			if value, err = db.scannedRow(stored, open, buf); err != nil {
 				return false, err
 			}
 		}

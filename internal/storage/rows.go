@@ -1,5 +1,7 @@
 package storage
 
+import "github.com/cockroachdb/pebble/v2"
+
 // The row cache holds whole values. A Get in Pebble searches the memtables and
 // several tables, which is dear even when all is in memory. See journal/cpu.md.
 //
@@ -13,6 +15,22 @@ func (db *DB) cachedRow(key, buf []byte) ([]byte, bool) {
 		return buf, false
 	}
 	return db.rows.Get(key, buf)
+}
+
+// scannedRow returns the value of a key that a scan found in Pebble and not in the
+// overlay. A separated value is dear to fetch, so it tries the cache, using buf.
+//
+// The scan began while open was taking writes. Any later write is in open or after
+// it, and reaches the cache only by way of a commit. So if open is still unsealed
+// after the lookup, the cached value is the one that the scan must see.
+func (db *DB) scannedRow(it *pebble.Iterator, open *layer, buf *[]byte) ([]byte, error) {
+	if it.LazyValue().Fetcher != nil && db.queue.openLayer() == open {
+		var found bool
+		if *buf, found = db.cachedRow(it.Key(), (*buf)[:0]); found && db.queue.openLayer() == open {
+			return *buf, nil
+		}
+	}
+	return it.ValueAndErr()
 }
 
 // fillRow caches what a Get found in Pebble. The Get saw no write of key in o, so

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -56,4 +57,38 @@ func TestCachedRowsAreNeverStale(t *testing.T) {
 		}
 	}
 	readers.Wait()
+}
+
+// openWithRows stores long values of a and b, which are then in a file and cached.
+func openWithRows(t *testing.T, fs vfs.FS, value string) *storage.DB {
+	db, err := storage.Open("db", storage.Options{FS: fs, RowCacheBytes: 32 << 20})
+	must(t, err)
+	t.Cleanup(func() { db.Close() })
+	b := &storage.Batch{ReadHere: true}
+	b.Add(storage.PutData, storage.Home{Space: 1}, []byte("a"), []byte("first"+value))
+	b.Add(storage.PutData, storage.Home{Space: 1}, []byte("b"), []byte("second"+value))
+	seq := db.Write(b)
+	db.Flush()
+	eventually(t, "the flush", func() bool { return db.Durable() == seq })
+	return db
+}
+
+func TestScanFetchesNoCachedValue(t *testing.T) {
+	fs, value := vfs.NewMem(), strings.Repeat(".", 1000)
+	db := openWithRows(t, fs, value)
+	damage(t, fs, "second", ".blob")
+	expect(t, "scan", scan(t, db, 1, everything), "a=first"+value+" b=second"+value)
+}
+
+func TestScanIgnoresRowsCachedAfterItBegan(t *testing.T) {
+	value := strings.Repeat(".", 1000)
+	db := openWithRows(t, vfs.NewMem(), value)
+	must(t, db.Scan(1, everything, func(key, got []byte) bool {
+		if string(key) == "b" {
+			expect(t, "b", string(got), "second"+value)
+		}
+		write(db, storage.Home{Space: 1}, "b=later"+value)
+		load(t, db) // Waits for the commit.
+		return true
+	}))
 }

@@ -63,6 +63,12 @@ func (db *DB) Write(b *Batch) Seq {
 // Backlog implements Engine.
 func (db *DB) Backlog() int64 { return db.queue.backlog.Load() }
 
+// openLayer returns the layer that takes writes, and of which Pebble has nothing.
+func (q *queue) openLayer() *layer {
+	o := *q.overlay.Load()
+	return o[len(o)-1]
+}
+
 // seal hands the active layer to the committer. The caller holds mu.
 func (q *queue) seal() {
 	q.active = &layer{start: tick(q.visible.Load())}
