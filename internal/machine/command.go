@@ -22,7 +22,11 @@ const (
 	kindMeasured
 	kindChecksum
 	kindMoveStep
+	kindDecidedWrites // Conditional writes, of which some or all are decided.
 )
+
+// decidedBit is set in the op of a write that its result follows.
+const decidedBit wire.Op = 0x40
 
 // Writes is a batch of client writes. It stays encoded, as most entries are one.
 type Writes struct {
@@ -36,6 +40,30 @@ type Write struct {
 	ID                   wire.WriteID
 	Key, Value, Expected []byte
 	Delta                int64
+
+	// A conditional write is decided if its leader has tested the key already. Value
+	// is then what the key is to hold, if the result is OK.
+	decided bool
+	result  Result
+}
+
+// tests reports whether applying w takes its key's value.
+func (w *Write) tests() bool { return w.Op.Conditional() && !w.decided }
+
+func (w *Write) append(b []byte) []byte {
+	op := w.Op
+	if w.decided {
+		op |= decidedBit
+	}
+	b = codec.AppendUint(b, op)
+	b = codec.AppendUint(b, w.ID.Session)
+	b = codec.AppendUint(b, w.ID.Seq)
+	b = codec.AppendBytes(b, w.Key)
+	b = codec.AppendBytes(b, w.Value)
+	if w.decided {
+		return codec.AppendInt(codec.AppendUint(b, w.result.Code), w.result.Number)
+	}
+	return codec.AppendInt(codec.AppendBytes(b, w.Expected), w.Delta)
 }
 
 // WriteBytes bounds how much req adds to an entry.
@@ -45,23 +73,23 @@ func WriteBytes(req *wire.Request) int {
 
 // EncodeWrites returns the command that carries the requests. Time is counted in
 // whole milliseconds, rounded down.
-func EncodeWrites(elapsed time.Duration, requests []*wire.Request) []byte {
-	kind, size := kindWrites, 16
+//
+// It decides the conditional writes whose keys are in known, which must be what they
+// hold just before this entry. It uses known up.
+func EncodeWrites(elapsed time.Duration, requests []*wire.Request, known Values) []byte {
+	size := 16
 	for _, req := range requests {
 		size += WriteBytes(req)
-		if req.Op.Conditional() {
-			kind = kindConditionalWrites
-		}
 	}
-	b := codec.AppendInt(append(make([]byte, 0, size), kind), elapsed.Milliseconds())
+	b := codec.AppendInt(append(make([]byte, 0, size), kindWrites), elapsed.Milliseconds())
 	for _, req := range requests {
-		b = codec.AppendUint(b, req.Op)
-		b = codec.AppendUint(b, req.ID.Session)
-		b = codec.AppendUint(b, req.ID.Seq)
-		b = codec.AppendBytes(b, req.Key)
-		b = codec.AppendBytes(b, req.Value)
-		b = codec.AppendBytes(b, req.Expected)
-		b = codec.AppendInt(b, req.Delta)
+		w := Write{Op: req.Op, ID: req.ID, Key: req.Key, Value: req.Value, Expected: req.Expected, Delta: req.Delta}
+		known.decide(&w)
+		if b = w.append(b); w.decided {
+			b[0] = kindDecidedWrites
+		} else if w.tests() && b[0] == kindWrites {
+			b[0] = kindConditionalWrites
+		}
 	}
 	return b
 }
@@ -73,7 +101,12 @@ func (c Writes) All() iter.Seq[Write] {
 			w := Write{
 				Op:  codec.Uint[wire.Op](r),
 				ID:  wire.WriteID{Session: codec.Uint[wire.SessionID](r), Seq: codec.Uint[uint64](r)},
-				Key: r.Bytes(), Value: r.Bytes(), Expected: r.Bytes(), Delta: r.Int(),
+				Key: r.Bytes(), Value: r.Bytes(),
+			}
+			if w.decided = w.Op&decidedBit != 0; w.decided {
+				w.Op, w.result = w.Op&^decidedBit, Result{Code: codec.Uint[wire.Code](r), Number: r.Int()}
+			} else {
+				w.Expected, w.Delta = r.Bytes(), r.Int()
 			}
 			if r.Err() != nil || !yield(w) {
 				return
@@ -132,7 +165,7 @@ func (c MoveStep) Encode() []byte {
 // DecodeWrites reads data if it is a batch of writes.
 func DecodeWrites(data []byte) (Writes, bool) {
 	r := codec.NewReader(data)
-	if kind := codec.Uint[uint8](r); kind != kindWrites && kind != kindConditionalWrites {
+	if kind := codec.Uint[uint8](r); kind != kindWrites && kind != kindConditionalWrites && kind != kindDecidedWrites {
 		return Writes{}, false
 	}
 	return Writes{Elapsed: time.Duration(r.Int()) * time.Millisecond, encoded: r.Rest()}, r.Err() == nil

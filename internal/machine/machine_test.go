@@ -16,7 +16,7 @@ import (
 func newState() *State { return New(1, ranges.Founding(2, 1, 2, 3)) }
 
 func write(s *State, values Values, elapsed time.Duration, req wire.Request) (result Result) {
-	c, _ := DecodeWrites(EncodeWrites(elapsed, []*wire.Request{&req}))
+	c, _ := DecodeWrites(EncodeWrites(elapsed, []*wire.Request{&req}, nil))
 	s.Write(c, values, &storage.Batch{}, func(r Result) { result = r })
 	return result
 }
@@ -93,7 +93,7 @@ func TestAValueCutShortIsJudgedAsTheWhole(t *testing.T) {
 	for _, old := range []string{"", least, least + "0", long[:50], long, long + "x", long + long} {
 		for from := range requests {
 			var needs Needs
-			data := EncodeWrites(0, requests[from:])
+			data := EncodeWrites(0, requests[from:], nil)
 			needs.Add(data)
 			values, _ := needs.Fetch(func(_, buf []byte) ([]byte, bool, error) { return append(buf, old...), true, nil })
 			writes, _ := DecodeWrites(data)
@@ -186,7 +186,7 @@ func TestScansBackOffOnlyWhileTheSizeIsSteady(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(EncodeWrites(time.Second, []*wire.Request{new(incr(7, 1))}))
+	f.Add(EncodeWrites(time.Second, []*wire.Request{new(incr(7, 1)), new(incr(8, 1))}, Values{"n": {}}))
 	f.Add(Split{Generation: 1, FirstID: 10, Keys: []string{"m"}}.Encode())
 	f.Add(MoveStep{Step: ranges.Abandon, Desc: ranges.Founding(2, 1)}.Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {

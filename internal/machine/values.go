@@ -1,6 +1,10 @@
 package machine
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/drover-kv/drover/internal/wire"
+)
 
 // longestInteger is the length of the least int64, written out.
 const longestInteger = 20
@@ -9,11 +13,31 @@ const longestInteger = 20
 type Value struct {
 	Bytes []byte
 	Found bool
+	cut   bool // Bytes are only its start.
 }
 
 // Values are the current values of the keys that conditional writes are about to
 // test, or as much of them as Needs asked for. Applying writes keeps them current.
 type Values map[string]Value
+
+// decide settles w, if it is conditional and v tells enough of its key. Either way
+// v then forgets the key: whether w takes effect depends on its session, which is
+// only looked at when it is applied, so no later decision may rest on it.
+func (v Values) decide(w *Write) {
+	old, known := v[string(w.Key)]
+	if !known {
+		return
+	}
+	delete(v, string(w.Key))
+	if !w.tests() || (old.cut && len(w.Expected) >= len(old.Bytes)) {
+		return
+	}
+	value, result := evaluate(w, old)
+	if result.Code != wire.OK {
+		value = Value{}
+	}
+	*w = Write{Op: w.Op, ID: w.ID, Key: w.Key, Value: value.Bytes, decided: true, result: result}
+}
 
 // Needs are the keys that conditional writes will test, each with the length of the
 // longest value that could pass.
@@ -21,18 +45,23 @@ type Needs map[string]int
 
 // Add notes what the entry with this payload needs.
 func (n *Needs) Add(data []byte) {
-	if len(data) == 0 || data[0] != kindConditionalWrites {
+	if len(data) == 0 || (data[0] != kindConditionalWrites && data[0] != kindDecidedWrites) {
 		return
-	}
-	if *n == nil {
-		*n = Needs{}
 	}
 	writes, _ := DecodeWrites(data)
 	for w := range writes.All() {
-		if w.Op.Conditional() {
-			(*n)[string(w.Key)] = max((*n)[string(w.Key)], len(w.Expected), longestInteger)
+		if w.tests() {
+			n.AddKey(w.Key, w.Expected)
 		}
 	}
+}
+
+// AddKey notes what one conditional write needs.
+func (n *Needs) AddKey(key, expected []byte) {
+	if *n == nil {
+		*n = Needs{}
+	}
+	(*n)[string(key)] = max((*n)[string(key)], len(expected), longestInteger)
 }
 
 // Fetch gets the values, in any order. One that is too long to pass is cut to a byte
@@ -46,7 +75,8 @@ func (n Needs) Fetch(get func(key, buf []byte) ([]byte, bool, error)) (Values, e
 		if err != nil {
 			return nil, err
 		}
-		if values[key] = (Value{Bytes: bytes.Clone(value[:min(len(value), longest+1)]), Found: found}); found {
+		kept := value[:min(len(value), longest+1)]
+		if values[key] = (Value{Bytes: bytes.Clone(kept), Found: found, cut: len(kept) < len(value)}); found {
 			buf = value
 		}
 	}

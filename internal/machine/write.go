@@ -9,7 +9,7 @@ import (
 )
 
 // Write applies c's writes in order, and passes each one's result to report.
-// The values must include the key of every conditional write.
+// The values must include the key of every conditional write that is not decided.
 func (s *State) Write(c Writes, values Values, b *storage.Batch, report func(Result)) {
 	s.advanceClock(c.Elapsed, b)
 	for w := range c.All() {
@@ -31,7 +31,7 @@ func (s *State) writeOnce(w *Write, values Values, b *storage.Batch) Result {
 	}
 
 	old, watched := values[string(w.Key)]
-	if w.Op.Conditional() && !watched {
+	if w.tests() && !watched {
 		panic("conditional write without its key's value")
 	}
 	value, result := evaluate(w, old)
@@ -56,6 +56,11 @@ func (s *State) writeOnce(w *Write, values Values, b *storage.Batch) Result {
 
 // evaluate returns what w makes of a key that holds old.
 func evaluate(w *Write, old Value) (Value, Result) {
+	if w.decided && w.Op == wire.DeleteIfPresent {
+		return Value{}, w.result
+	} else if w.decided {
+		return Value{Bytes: w.Value, Found: true}, w.result
+	}
 	value, holds := Value{Bytes: w.Value, Found: true}, true
 	switch w.Op {
 	case wire.Delete:

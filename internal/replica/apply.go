@@ -68,12 +68,7 @@ func (r *Replica) apply() {
 // so this range waits for it and the node does not. Nothing else writes its keys.
 func (r *Replica) fetchAndApply(n int, needs machine.Needs) {
 	r.applying.fetching = true
-	engine, space := r.node.Engine, r.state.Home.Space
-	var values machine.Values
-	r.node.Read(func() (err error) {
-		values, err = needs.Fetch(func(key, buf []byte) ([]byte, bool, error) { return engine.Get(space, key, buf) })
-		return err
-	}, func() {
+	r.fetch(needs, func(values machine.Values) {
 		r.handleReady() // Raft may have stepped down since the last Advance.
 		r.applying.fetching = false
 		if r.life < spent && !r.node.Receiving(r.Range()) {
@@ -81,6 +76,16 @@ func (r *Replica) fetchAndApply(n int, needs machine.Needs) {
 		}
 		r.schedule()
 	})
+}
+
+// fetch reads values off the loop, and hands them to done back on it.
+func (r *Replica) fetch(needs machine.Needs, done func(machine.Values)) {
+	engine, space := r.node.Engine, r.state.Home.Space
+	var values machine.Values
+	r.node.Read(func() (err error) {
+		values, err = needs.Fetch(func(key, buf []byte) ([]byte, bool, error) { return engine.Get(space, key, buf) })
+		return err
+	}, func() { done(values) })
 }
 
 func decode(data []byte) machine.Command {

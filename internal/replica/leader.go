@@ -41,6 +41,7 @@ type leadership struct {
 
 	awaitedBeat uint64 // The count of beats heard when reads last began to wait for one.
 
+	lookahead lookahead
 	proposals []proposal
 	clockedAt clock.Time // How far the range's clock has been advanced.
 

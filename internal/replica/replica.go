@@ -10,8 +10,8 @@
 // TryRead may be called from others.
 //
 // Each concern has a file: ready.go (the log and sending), message.go
-// (receiving), election.go, leader.go, backlog.go, write.go, read.go, apply.go,
-// move.go, handover.go, split.go, snapshot.go and meter.go.
+// (receiving), election.go, leader.go, backlog.go, write.go, lookahead.go, read.go,
+// apply.go, move.go, handover.go, split.go, snapshot.go and meter.go.
 package replica
 
 import (

@@ -38,6 +38,10 @@ func (r *Replica) proposeWrites() {
 		if budget <= 0 {
 			return
 		}
+		known, ready := r.lookAhead()
+		if !ready {
+			return
+		}
 		var calls []call
 		n, bytes := 0, 0
 		for ; n < len(q.calls) && bytes < budget; n++ {
@@ -49,7 +53,7 @@ func (r *Replica) proposeWrites() {
 		q.calls = dropFront(q.calls, n)
 		if len(calls) > 0 {
 			r.lead.move.credit -= int64(bytes)
-			r.proposeBatch(calls)
+			r.proposeBatch(calls, known)
 		}
 	}
 }
@@ -73,7 +77,7 @@ func (r *Replica) admit(c call) bool {
 	return false
 }
 
-func (r *Replica) proposeBatch(calls []call) {
+func (r *Replica) proposeBatch(calls []call, known machine.Values) {
 	l, now := r.lead, r.node.Now()
 	if l.clockedAt == 0 {
 		l.clockedAt = now // The time between two leaders is not counted: nobody measured it.
@@ -86,7 +90,7 @@ func (r *Replica) proposeBatch(calls []call) {
 		requests = append(requests, c.req)
 		r.traffic.offer(c.req.Key)
 	}
-	index := r.propose(machine.EncodeWrites(elapsed, requests))
+	index := r.propose(machine.EncodeWrites(elapsed, requests, known))
 	clear(requests)
 	r.node.requests = requests
 

@@ -182,6 +182,35 @@ func TestConditionalWritesDoNotHoldTheValuesThatTheyTest(t *testing.T) {
 	}
 }
 
+func TestAConditionalWriteIsReadForOnceAndWaitsLittleForThat(t *testing.T) {
+	l := newLone(t)
+	s, err := l.open()
+	l.must(err)
+	l.run(s, time.Second)
+	var last wire.Response
+	increment := func(seq uint64) {
+		req := &wire.Request{Op: wire.Increment, Range: ranges.FirstRange, Key: []byte("n"), Delta: 1, Deadline: clock.Never}
+		req.ID = wire.WriteID{Session: 1, Seq: seq}
+		s.Submit(req, func(resp wire.Response) { last = resp })
+	}
+	for seq := range uint64(2) {
+		increment(1 + seq)
+		l.run(s, 10*time.Millisecond)
+	}
+	if last.Number != 2 || l.readBytes != len("1") {
+		t.Errorf("got %+v by reading %d bytes", last, l.readBytes)
+	}
+
+	increment(3)
+	for range 700 { // No job ends, for longer than a write may wait outside the log.
+		s.Turn()
+		l.now = l.now.Add(time.Millisecond)
+	}
+	if l.run(s, 10*time.Millisecond); last.Number != 3 {
+		t.Errorf("on a slow disk, got %+v", last)
+	}
+}
+
 func liveBytes() int64 {
 	var stats runtime.MemStats
 	runtime.GC()
