@@ -40,7 +40,7 @@ func (r *rig) failover(ctx context.Context, report *Report) error {
 	if err != nil {
 		return err
 	}
-	if err := r.sufferEach(ctx, report, "", killHot, killHot, stop, kill, pause); err != nil {
+	if err := r.sufferEach(ctx, report, "", stop, kill, pause, killHot); err != nil {
 		return err
 	}
 	cutOff, slowDisk, err := r.tetherAll(ctx)
