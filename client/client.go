@@ -54,6 +54,8 @@ var (
 
 	// ErrOverloaded accompanies ErrNotApplied when the cluster has been sent more
 	// than it can serve for over a second. Trying again at once makes that worse.
+	// Limit how many calls retry together, too: a goroutine for each of a million
+	// refused calls leaves the process no time to read its answers.
 	ErrOverloaded = router.ErrOverloaded
 
 	// ErrClosed accompanies ErrNotApplied or ErrUnknown after Close.
