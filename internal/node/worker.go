@@ -86,12 +86,7 @@ func (w *worker) openFiles(ctx context.Context) error {
 		return err
 	}
 	logOptions := raftlog.Options{CacheBytes: w.budget.logCache, LimitBytes: w.budget.logLimit(*w.disk.Load())}
-	if os.Getenv("DROVER_LOG") == "pebble" {
-		w.raftLog, err = raftlog.OpenPebble(logDir, logOptions)
-	} else {
-		w.raftLog, err = raftlog.Open(raftlog.Dir(logDir), logOptions)
-	}
-	if err != nil {
+	if w.raftLog, err = raftlog.Open(raftlog.Dir(logDir), logOptions); err != nil {
 		return err
 	}
 	w.closers = append(w.closers, w.raftLog.Close)

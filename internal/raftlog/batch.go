@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -22,7 +21,6 @@ type frame struct {
 	start   Position
 	bytes   []byte // Empty, or room for the header and then records.
 	entries []int  // Where in bytes each entry begins.
-	trims   []trim
 }
 
 func (f *frame) end() Position { return f.start + Position(len(f.bytes)) }
@@ -44,7 +42,6 @@ func (f *frame) addEntry(e *raftpb.Entry) Position {
 
 // A Batch is the work of one sync.
 type Batch struct {
-	db       *pebble.DB
 	fs       FS
 	markFile File
 	frame    frame
@@ -66,7 +63,7 @@ func (l *Log) Seal() *Batch {
 	}
 	head, oldest, end := l.head(), l.segments[0], l.pending.end()
 	b := &Batch{
-		db: l.db, fs: l.fs, markFile: l.markFile, failure: l.failure,
+		fs: l.fs, markFile: l.markFile, failure: l.failure,
 		frame: l.pending, segment: head, file: head.file, offset: int64(l.pending.start - head.start),
 		mark:     mark{salt: l.salt, firstFile: oldest.number, first: oldest.start, synced: end},
 		released: l.released,
@@ -122,9 +119,6 @@ func (b *Batch) Write() error {
 }
 
 func (b *Batch) write() (err error) {
-	if b.db != nil {
-		return b.writePebble()
-	}
 	if b.file.File == nil {
 		if b.file.File, err = b.fs.Open(b.file.number.name()); err != nil {
 			return err
@@ -156,9 +150,7 @@ func (l *Log) Finish(b *Batch) {
 	l.diskBytes += b.file.size - b.segment.size
 	b.segment.file = b.file
 	l.writing, l.synced = nil, b.mark.synced
-	if l.db == nil {
-		l.retired = append(l.retired, b.released...)
-	}
+	l.retired = append(l.retired, b.released...)
 	if cap(b.frame.bytes) <= maxIdleBufferBytes {
 		l.idle = frame{bytes: b.frame.bytes[:0], entries: b.frame.entries[:0]}
 	}

@@ -44,7 +44,7 @@ type Chore struct {
 // if there is none, or if a Chore is still out.
 func (l *Log) Chore() *Chore {
 	wantSpare := len(l.spares) == 0 && l.synced >= l.fillAfter
-	if l.db != nil || l.chore != nil || (len(l.retired) == 0 && !wantSpare) {
+	if l.chore != nil || (len(l.retired) == 0 && !wantSpare) {
 		return nil
 	}
 	c := &Chore{fs: l.fs, markFile: l.markFile}

@@ -100,11 +100,6 @@ func (g *Group) Reset(s State, index ranges.Index, term ranges.Term) Position {
 func (g *Group) write(r record, entries []*raftpb.Entry) Position {
 	f := &g.log.pending
 	f.open()
-	if r.kind == appendRecord {
-		g.trim(r.prev, g.Last())
-	} else {
-		g.trim(g.truncated, g.Last())
-	}
 	start := f.end()
 	r.group, r.entries = g.id, uint32(len(entries))
 	f.bytes = r.append(f.bytes)
@@ -145,7 +140,6 @@ func (g *Group) truncate(i ranges.Index) {
 		return
 	}
 	g.Evict(i)
-	g.trim(g.truncated, i)
 	s := g.slot(i)
 	if g.slots = g.slots[i-g.truncated:]; len(g.slots) == 0 {
 		g.slots = nil

@@ -24,8 +24,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/drover-kv/drover/internal/ranges"
 )
 
@@ -54,7 +52,6 @@ const defaultRetentionBytes = 128 << 20
 //  3. A file is reused only once a synced mark begins the log after it, and a
 //     mark does so only once the records that replace the file are synced.
 type Log struct {
-	db       *pebble.DB // Nil, unless it stands in for all files.
 	fs       FS
 	opts     Options
 	salt     salt
@@ -147,9 +144,6 @@ func (l *Log) SetRetention(bytes int64) {
 // Close releases the files, and drops what is unsynced. No Batch or Chore may
 // still be running.
 func (l *Log) Close() error {
-	if l.db != nil {
-		return l.db.Close()
-	}
 	files := slices.Concat(l.released, l.retired, l.spares)
 	for _, s := range l.segments {
 		files = append(files, s.file)

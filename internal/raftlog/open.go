@@ -14,7 +14,13 @@ import (
 // Open recovers the log in fs, or creates one. It changes nothing in a log that
 // it finds damaged.
 func Open(fs FS, opts Options) (*Log, error) {
-	l := newLog(fs, opts)
+	opts.SegmentBytes = cmp.Or(opts.SegmentBytes, 16<<20)
+	opts.LimitBytes = cmp.Or(opts.LimitBytes, 4<<30)
+	opts.CacheBytes = cmp.Or(opts.CacheBytes, 64<<20)
+	l := &Log{fs: fs, opts: opts, byID: make(map[ranges.RangeID]*Group)}
+	l.SetRetention(opts.RetentionBytes)
+	l.fillAfter = Position(opts.SegmentBytes / firstSpareShare)
+
 	r := recovery{Log: l}
 	if err := r.run(); err != nil {
 		if l.markFile != nil {
@@ -23,16 +29,6 @@ func Open(fs FS, opts Options) (*Log, error) {
 		return nil, fmt.Errorf("opening the raft log: %w", err)
 	}
 	return l, nil
-}
-
-func newLog(fs FS, opts Options) *Log {
-	opts.SegmentBytes = cmp.Or(opts.SegmentBytes, 16<<20)
-	opts.LimitBytes = cmp.Or(opts.LimitBytes, 4<<30)
-	opts.CacheBytes = cmp.Or(opts.CacheBytes, 64<<20)
-	l := &Log{fs: fs, opts: opts, byID: make(map[ranges.RangeID]*Group)}
-	l.SetRetention(opts.RetentionBytes)
-	l.fillAfter = Position(opts.SegmentBytes / firstSpareShare)
-	return l
 }
 
 // A recovery is a Log being read back. Files start out as retired, and leave

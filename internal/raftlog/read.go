@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-kv/drover/internal/ranges"
@@ -67,7 +66,6 @@ func (g *Group) onDisk(i ranges.Index) bool { return i <= g.uncached() && g.slot
 // A Fetch is where some consecutive entries lie on disk. Any goroutine may Do it.
 // That may fail, but gives nothing wrong, once the log is truncated through First.
 type Fetch struct {
-	db      *pebble.DB
 	First   ranges.Index
 	group   ranges.RangeID
 	salt    salt
@@ -83,7 +81,7 @@ type extent struct {
 }
 
 func (g *Group) plan(lo, hi ranges.Index) *Fetch {
-	f := &Fetch{db: g.log.db, First: lo, group: g.id, salt: g.log.salt, extents: make([]extent, 0, hi-lo)}
+	f := &Fetch{First: lo, group: g.id, salt: g.log.salt, extents: make([]extent, 0, hi-lo)}
 	for i := lo; i < hi && g.onDisk(i); i++ {
 		start, end := g.extent(i)
 		seg := g.log.locate(start)
@@ -94,9 +92,6 @@ func (g *Group) plan(lo, hi ranges.Index) *Fetch {
 
 // Do reads the entries.
 func (f *Fetch) Do() ([]*raftpb.Entry, error) {
-	if f.db != nil {
-		return f.doPebble()
-	}
 	entries, loaded := make([]*raftpb.Entry, len(f.extents)), make([]loadedEntry, len(f.extents))
 	var buf []byte
 	var read extent // What buf holds.
