@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -101,7 +100,6 @@ func (w *worker) openFiles(ctx context.Context) error {
 	}
 
 	dataOptions := storage.Options{MemoryBytes: w.budget.storage, RowCacheBytes: w.budget.rows, MustExist: len(history) > 0, OnFatal: w.fail, Logger: w.cfg.Log}
-	dataOptions.BatchSmallStages = os.Getenv("DROVER_STAGE") == "batch"
 	if w.db, err = storage.Open(dataDir, dataOptions); err != nil {
 		return err
 	}

@@ -36,9 +36,6 @@ type Options struct {
 	// none, or only some of its files, is damage.
 	MustExist bool
 
-	// BatchSmallStages writes small snapshots as batches, not as tables, for comparison.
-	BatchSmallStages bool
-
 	// Logger gets the trouble that the DB can outlast.
 	Logger *slog.Logger
 }

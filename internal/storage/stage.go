@@ -48,9 +48,6 @@ func (db *DB) Stage(id ranges.RangeID) Stage {
 	if space > math.MaxUint32 {
 		return &stage{db: db, err: errors.New("this store has used up its spaces; replace it")}
 	}
-	if db.opts.BatchSmallStages {
-		return &batchedStage{db: db, home: Home{Space(space), id}, batch: Batch{ReadHere: db.rows != nil && !db.rows.Full()}}
-	}
 	return &stage{db: db, home: Home{Space(space), id}}
 }
 
