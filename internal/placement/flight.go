@@ -45,7 +45,7 @@ func (p *Planner) accountFlight(s *shard, sign int64) {
 	}
 	p.running += count
 	f.to.incoming += count
-	f.to.receiving += sign * s.cost()
+	f.to.receiving += sign * intake(s.cost())
 	if f.from != nil {
 		f.from.outgoing += count
 		f.from.sending += sign * s.cost()
@@ -57,7 +57,7 @@ func (p *Planner) accountFlight(s *shard, sign int64) {
 
 // room reports whether the windows allow h to begin.
 func (s *shard) room(h hop, priority ranges.Priority) bool {
-	return fits(h.to.receiving, s.cost(), widen(receiveWindowBytes, priority)) && s.canSend(h.from, priority)
+	return fits(h.to.receiving, intake(s.cost()), widen(receiveWindowBytes, priority)) && s.canSend(h.from, priority)
 }
 
 func (s *shard) canSend(from *node, priority ranges.Priority) bool {

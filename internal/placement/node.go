@@ -9,7 +9,7 @@ import (
 
 const (
 	// A move takes up its range's size of a window, and at least leastMoveBytes.
-	// So a node receives 48 small ranges at a time, or three of 256 MiB. The
+	// So a node receives 48 small ranges at a time, or three large ones. The
 	// receiver sets the pace; the window only has to keep its queue from running
 	// dry between two reports, without pinning logs for moves that must wait.
 	receiveWindowBytes = 768 << 20

@@ -89,6 +89,10 @@ func (s *shard) goal() (nodes nodeSet, leader *node) {
 // cost returns how much of a window a move of s takes up.
 func (s *shard) cost() int64 { return max(s.Bytes, leastMoveBytes) }
 
+// intake is cost at the receiver, which should have several senders however large the
+// ranges are: one of them may be slow.
+func intake(cost int64) int64 { return min(cost, receiveWindowBytes/3) }
+
 // loadOn returns the load that s puts on one of its nodes.
 func (s *shard) loadOn(n *node) int64 {
 	if n == s.leader {

@@ -54,7 +54,7 @@ func (p *Planner) wants(n *node) bool {
 
 // fill orders a move to a node, if it can, from the giver that has most to spare.
 func (p *Planner) fill(to *node, givers, takers []*node) bool {
-	if !fits(to.receiving, max(int64(p.meanBytes), leastMoveBytes), receiveWindowBytes) {
+	if !fits(to.receiving, intake(max(int64(p.meanBytes), leastMoveBytes)), receiveWindowBytes) {
 		return false
 	}
 	var best choice

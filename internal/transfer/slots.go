@@ -9,10 +9,11 @@ import (
 
 const (
 	// A small snapshot spends most of its time on round trips and syncs, so
-	// several run at once. Large ones only share the budget: more of them would
-	// each take longer, and each keeps its range's log from being truncated.
+	// several run at once. Large ones share the budget: more of them would each
+	// take longer, and each keeps its range's log from being truncated. But with
+	// only two, one slow sender often held both, and the receiver stood idle.
 	maxStreams      = 8
-	maxLargeStreams = 2
+	maxLargeStreams = 3
 	largeBytes      = 16 << 20
 )
 
@@ -80,4 +81,10 @@ func (s *slots) count() (held, queued int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return len(s.holders), len(s.queue)
+}
+
+func (s *slots) anyLarge() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(s.holders, func(held *slot) bool { return held.large })
 }

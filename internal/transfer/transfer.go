@@ -176,6 +176,7 @@ func (t *Transfers) keepPace() {
 		w := pace.Window{
 			Latencies: t.meter.Take(),
 			Health:    t.cfg.Health(),
+			Large:     t.slots.anyLarge(),
 			End:       start,
 			Moved:     pace.Rate(max(t.outbound.takeSpent(), t.inbound.takeSpent()) / max(elapsed, time.Millisecond).Seconds()),
 		}

@@ -47,13 +47,13 @@ const (
 	lullMemory    = 8   // or this in a lull, which is short.
 	staleWindows  = 240 // An unused rate returns to the initial one with this lag.
 
-	// A node that latency holds near the floor all but stops now and then, to see
+	// A node that latency holds down all but stops now and then, to see
 	// whether moves are the cause. Lulls go by the wall clock so that nodes take them
 	// together, since each feels the others' moves. Nothing else rests on that.
 	lullEvery        = 12 * time.Second
 	lullLength       = 1500 * time.Millisecond
 	lullRate    Rate = 1 << 20
-	heldWindows      = 12 // Of latency above the limit, near the floor, since the last lull.
+	heldWindows      = 12 // Of latency above the limit, at a low rate, since the last lull.
 )
 
 // A Signal is a latency that moves must not disturb.
@@ -81,6 +81,7 @@ type Window struct {
 	Latencies Latencies
 	Health    storage.Health
 	Moved     Rate // In the busier direction.
+	Large     bool // A large snapshot is being received.
 	End       time.Time
 }
 
@@ -160,7 +161,7 @@ func (c *Controller) adjust(w Window) {
 		c.rate += (initial - c.rate) / staleWindows
 	case factor < 1:
 		c.rate, c.reason = c.rate*factor, reason
-		if c.fixed == 0 && c.rate < 2*Floor {
+		if c.fixed == 0 && (c.rate < 2*Floor || w.Large && c.rate < fast*3/4) {
 			c.held++
 		}
 	case c.fixed != 0 || w.Moved > c.rate*2/3: // A rate that was not used was not tested.
@@ -209,7 +210,7 @@ func (c *Controller) judge(w Window) (factor Rate, reason string) {
 		return speedUp, ""
 	}
 	room := float64(outlier)
-	for s, limit := range c.limits() {
+	for s, limit := range c.limits(w.Large) {
 		if latency := w.Latencies[s]; latency > 0 && ratio(limit, latency) < room {
 			room, reason = ratio(limit, latency), signalNames[s]
 		}
@@ -219,12 +220,15 @@ func (c *Controller) judge(w Window) (factor Rate, reason string) {
 
 // limits returns how slow each signal may be. Writes are what users see. The others
 // stand in for them on followers, and matter once they are a good part of a write.
-func (c *Controller) limits() (limits Latencies) {
+func (c *Controller) limits(large bool) (limits Latencies) {
 	var normal Latencies
 	for s := range normal {
 		normal[s] = cmp.Or(max(c.own[s], c.peers[s]), assumed[s])
 	}
 	tolerance := leastTolerance + (mostTolerance-leastTolerance)*float64(min(c.rate/fast, 1))
+	if large { // It holds a slot and pins a log for as long as it crawls.
+		tolerance = mostTolerance
+	}
 	limits[Write] = time.Duration(float64(normal[Write])*tolerance) + 250*time.Microsecond
 	for _, part := range []Signal{Sync, Lag} {
 		limits[part] = max(2*normal[part]+time.Millisecond, limits[Write]*3/4)

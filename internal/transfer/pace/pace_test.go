@@ -20,6 +20,7 @@ type plant struct {
 	spare  Rate
 	health storage.Health
 	dear   Rate // If set, each so much that moves adds as much again to latency.
+	large  bool
 	now    time.Time
 }
 
@@ -44,7 +45,7 @@ func (p *plant) run(d time.Duration, demand Rate) (mean Rate) {
 		if p.rng.IntN(10) == 0 {
 			factor *= 4 // A flush or a collection, whatever moves.
 		}
-		p.Step(Window{Latencies{Write: time.Duration(float64(p.normal) * factor)}, p.health, moved, p.now})
+		p.Step(Window{Latencies{Write: time.Duration(float64(p.normal) * factor)}, p.health, moved, p.large, p.now})
 		mean += moved / Rate(windows)
 	}
 	return mean
@@ -94,6 +95,12 @@ func TestABulkLoadIsSoonForgotten(t *testing.T) {
 	p.normal /= 10
 	p.run(35*time.Second, 0)
 	within(t, "rate", p.run(time.Minute, ceiling), 24*mb, 34*mb)
+}
+
+func TestLargeSnapshotsAreAllowedMore(t *testing.T) {
+	p := newPlant(ceiling)
+	p.dear, p.large = 150*mb, true
+	within(t, "rate", p.run(3*time.Minute, ceiling), 40*mb, 90*mb)
 }
 
 func TestUnusedRateIsNotRaised(t *testing.T) {
