@@ -7,7 +7,7 @@ suits both.
 
 ## Slots and bytes
 
-- The receiver grants a slot before the sender opens its data: 8 at once, of which 2 may be over 16 MB. Small snapshots
+- The receiver grants a slot before the sender opens its data: 8 at once, of which 3 may be over 16 MB. Small snapshots
   wait mostly for syncs (an empty one took 3.6 ms alone, and 1.1 ms each with eight at once, sharing ingestions). More
   large ones would only share the same bytes, and each would pin its log for longer.
 - A stream counts only against slots of its own priority or lower, so a repair starts at once. For bytes, each priority
@@ -19,22 +19,40 @@ suits both.
 
 ## The controller
 
-Every 250 ms each node takes the p99 of write latency, log sync latency and loop lag, and compares it with *normal*:
-the 80th percentile of such windows over the last minute in which it moved nothing. Within 1.25x for writes (2x for the
-others) the rate rises 8%, if it was being used; otherwise it falls 20%. Storage that falls behind halves it. It never
-goes below 8 MiB/s. With `move-rate` set, the rate is that, and only storage lowers it.
+Every 250 ms each node takes the p99 of write latency, log sync latency and loop lag, and compares it with *normal*: the
+geometric mean of such windows while it moved nothing, with a memory of 12 s. The rate is multiplied by the fourth root of
+allowed ÷ seen, so it settles where latency is at the limit on average. No window counts as more than three times off. Storage that
+falls behind halves the rate. It never goes below 10 MiB/s. With `move-rate` set, the rate is that, and only storage lowers it.
 
-- A window's p99 is noisy, since flushes and collections happen anyway. So the steps are chosen to settle where a
-  quarter of the windows are slow, not none.
+- Writes may be 1.1 times normal, rising to 1.3 at 64 MiB/s: a slow-down must buy speed. A receiver of large snapshots has
+  1.3 at any rate. Syncs and lag count only once they are a good part of a write.
 - A new node gets data before traffic, and has no normal. Offers carry the sender's.
-- Latency that stays high near the floor is not ours, and becomes normal. Otherwise a rise in load would hold moves at
-  the floor for as long as it lasted.
+- Latency may rise for reasons that are not ours. A node that is held down takes a *lull*, 1.5 s in 12 at 1 MiB/s, and learns
+  from that. Lulls go by the wall clock, since each node feels the others' moves; clocks that disagree only blur the measurement.
 
-**What failed.** On a model whose latency rose fivefold for its own reasons, with 80 MiB/s to spare, learning only
-exactly at the floor ended at 9.5 MiB/s: one lucky window lifted the rate and stopped the learning. Learning up to 1.5x
-the floor reached 45. Also forgetting old windows when three quarters of the recent ones are above normal passes the
-test's bar of 50 to 90.
+## The first controller, and why it went
+Until `e27e1df` it raised the rate 8% or cut it 20%, against 1.25 times the 80th percentile of the last quiet minute, and it
+also learned from time near the floor. So what moves cost there became normal, and allowed more; and a preload in that
+minute set the percentile. On an 8-core VM it ran at 30 MB/s a receiver with write p99 at 36.9 ms, against 7.2 before. The present
+one, with fewer ranges, stayed near the floor: 10.8 to 15.2 ms against 4.4 to 8.0 ([moving-data.md](moving-data.md)).
 
-**Not yet known.** The constants come from that model (`pace_test.go`). On cloud VMs no other values did clearly better; see
-[flood.md](flood.md). Where
-nodes share a disk, a node that is moving nothing learns its neighbours' moves as normal.
+`drover bench grow --short` on 32 cores; every run made for this comparison that ended even. Times in ms; no request failed in these.
+
+| Pace, and the code around it | Write p99 before | During | Ratio | Worst 10 s | Until even, s |
+|---|---|---|---|---|---|
+| First, `00ab194`, on a host that took 3 to 6 cores | 23.3 | 136 | 5.84 | 234 | 80 |
+| First, on `e0ce10c` | 15.7 | 23.6 | 1.50 | 27.5 | 80 |
+| Present, `e0ce10c` | 16.4 | 22.9 | 1.40 | 27.8 | 79 |
+| Present, just before that, `--before 45s` | 25.1 | 24.1 | 0.96 | 31.5 | 90 |
+| Present, `f0ffb6b` | 16.4 | 21.8 | 1.33 | 32.8 | 90 |
+| Present, `1ae40df` | 34.8 | 22.5 | 0.65 | 48.1 | 84 |
+| `--set move-rate=10MiB`, `1ae40df` | 32.4 | 15.5 | 0.48 | 19.1 | 154 |
+
+The ratios under 1 are no merit: those runs had spikes before any move, the last two in their first 30 s, and their
+typical second was about 10 ms. One more run, at `00ab194` with `move-rate` 8MB, collapsed under the steady load before any move.
+
+**On this machine the new rule is not shown to be better than the first.** It took as long, and the rate still rose from
+about 12 to 25 MB/s a receiver as the run went on. Probably old nodes that have shed load see their own latency fall, lulls teach the
+rest that a fuller machine is normal, and no node sees the load generator waiting for a core. The one run held at the floor had
+the best p99 and the only worst window under 20 ms, in twice the time. A rule that looks at the cluster's latency, not each node's,
+is the next to try.

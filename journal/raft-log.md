@@ -4,7 +4,7 @@
 Every write is logged on three nodes before it is acknowledged, for tens of thousands of groups, on a disk that gives a
 few thousand syncs a second to one writer. All groups must share one sync, and what the loop does for an entry must be
 small. A Pebble set had been measured at 13-33 µs, about as much as Raft itself takes for a write, so the log is our own.
-A Pebble-backed log was not built; the comparison rests on that one figure.
+The other side was built later, and lost: see below.
 
 ## What it is
 One stream of frames, a frame per sync, in a chain of segment files. Memory holds 24 bytes per entry.
@@ -32,6 +32,25 @@ One stream of frames, a frame per sync, in a chain of segment files. Memory hold
 
 Opening 2 GB (2 million entries, 70,000 groups, from the page cache) takes 2.7-2.9 s, against an aim of 2 s. Reading,
 checksums and finding the group take about a quarter each. At the ordinary retention of 128 MiB it does not matter.
+
+## Against a second Pebble
+`e0ce10c` (`DROVER_LOG=pebble`; removed in `a5c358b`) keeps the same index, cache and work on the loop, and turns each frame
+into one synced Pebble batch off the loop. It was given every advantage that we knew: one Set an entry, with the group's state
+inside it; memtables of 256 MB, beyond `--memory`; no compression; point deletes for short truncations. Unlike our tables',
+its files were not deleted gradually, which is part of its tail. It was tested for reopening, not for crashes.
+
+Steady load of 9,000 writes and 35,000 reads a second on 3 nodes and 2,000 ranges, 45 s, once each on three VMs of 8 cores:
+
+| | Write p50, ms | Write p99, ms | Cores, all nodes |
+|---|---|---|---|
+| Segments | 1.57, 1.18, 1.70 | 5.0, 3.4, 5.9 | 4.0, 3.9, 4.1 |
+| Pebble | 2.75, 2.06, 2.53 | 12.5, 7.2, 10.1 | 4.0, 4.0, 4.2 |
+
+At `grow`'s full rate, one run each, the disk took 228-259 MB/s with segments and 398-559 with Pebble, and discarded 5 against
+160-207. Write p99 was 43 ms (on a host that took 3 to 5 cores) against 77 (on a quiet one).
+
+**Segments stay.** Our reason for them was CPU, and that was a wrong guess: the totals are the same. They win because every
+entry is written once, and no file is deleted.
 
 ## Traps
 - Two torn writes at one place can add up to the first, after a restart has declared it lost: the same entry is sent again
