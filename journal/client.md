@@ -46,7 +46,8 @@ Four alternating runs of 720,000 requests, GOGC=400; CPU is both ends, and inclu
 | Paced, machine saturated (GOGC=800) | 15-18 | 0.7-2.5 | 19-33 |
 
 Sending at once stays, because latency is the goal and p99 showed no gain. Pacing is worth another
-try on a quiet `grow` and on many machines, where a packet is dear: revert 144c067.
+try on a quiet `grow` and on many machines, where a packet is dear: revert 144c067. (It came back: see [cpu.md](cpu.md)
+and [sending.md](sending.md).)
 
 ## Wrong guesses
 - A B-tree would do for routes. Among 70,000 it took 5.4 µs a search, half of starting a call.

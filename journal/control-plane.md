@@ -54,7 +54,8 @@ spread, cuts to 40 a node, lets those spread, and then cuts the rest.
 The first try had two faults. The second stage's keys did not include the first's, which left slivers that counted as
 whole ranges. And the planner took the nodes that split first for overloaded, and moved replicas off them.
 
-70,000 ranges on 48 nodes now take 23 s and 377 moves.
+70,000 ranges on 48 nodes then took 23 s and 377 moves. That left hundreds of neighbours on the same three nodes, so the
+first stage is now up to 100 ranges a node: see [placement.md](placement.md).
 
 ## Who is dead
 A store that answers at a listed address with a new token replaces the old one at once. The planner calls the address

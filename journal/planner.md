@@ -31,7 +31,7 @@ Both take 84,000 moves, so we move whole ranges, one replica at a time. All thre
 otherwise the ranges under way when the shares fill would be left straddling old and new nodes. Up to 12 nodes, or with
 fewer than 6 joining, replicas go singly. The price: a failed node's leaders and repairs fall on about 8 peers, and
 leaders must be relayed along chains to get further. Without the relay, a node back from an outage stayed at 159 leaders
-of its 208. The gain on real machines has not been measured.
+of its 208. [placement.md](placement.md) has the gain on real machines, and later changes.
 
 ## Not oscillating
 - Counts: balancing starts 3% off and runs to the share itself. Each step lowers the sum of squared errors.
@@ -81,5 +81,5 @@ two reports that it takes to notice, each time that the disk relapses. This is a
 
 ## Left out
 The system range is repaired and drained, but not balanced or counted in shares: moving its leader restarts the planner.
-A range keeps a slow leader until its move ends. Nodes are taken to be of one size. Ranges do not move only to cut peers,
+A range keeps a slow leader until its move ends. Nodes are taken to be of one size, though one that falls behind leads less. Ranges do not move only to cut peers,
 so growing a large cluster a node or two at a time gives those nodes many.
