@@ -1,0 +1,55 @@
+# `full` at five sixteenths of its size
+
+15 → 25 nodes with the `full` run's ranges, data and rates for each node: 21,870 ranges, 58 GB, 125,000 writes and 469,000
+reads a second, the hot range included. Cloud VMs of 6 cores with `--memory 12GiB`, and five of 8 for the load; their
+tunnels take about a core of each node. **One run,** at `2da8346`, seed 4. [docs/many-machines.md](../docs/many-machines.md)
+has the commands, and [placement.md](placement.md) and [sending.md](sending.md) the smaller runs that led here.
+
+| ms | Seconds | Write p50 | p99 | p99.9 | Hot p99 | Read p99 | Longest stall |
+|---|---|---|---|---|---|---|---|
+| The floor, 2 ms and 6 peers | 8 | 6.6 | 9.8 | 12 | | 5.8 | |
+| Before | 123 | 7.8 | 36.6 | 105 | 40.7 | 8.6 | 739 |
+| Its last 60 s | 60 | 7.7 | 21.9 | 46 | 23.3 | 7.7 | 739 |
+| During | 89 | 8.0 | 28.2 | 63 | 21.8 | 9.0 | 564 |
+| After | 32 | 6.5 | 18.2 | 52 | 13.8 | 11.5 | 262 |
+
+No request failed, no answer was wrong, and all replicas agreed. It was even after 87 s, with no node left out as slow, in
+26,253 moves where the least is 26,244, and moved nothing in the next 32 s. Each new node took in 80 MB/s. The load's
+lag was 0.5 ms at p99, and the largest resident set 13.4 GiB.
+
+- **Write p99 during is 2.9 times the floor's, and the Must is 2.5.** Reads are at 1.6. A floor with a linger of 1 ms had
+  a median of 4.7 but a p99 of 25; it ran first, just after the last run's files were deleted, as did four others
+  with a p99 of 70 to 175 ms that we do not use.
+- **During ÷ before is 0.77, which flatters it.** The load began 4 s after the preload, and its first 50 s were slow, with
+  the disks twice as busy. Against the last minute it is 1.29.
+
+## Where the time goes
+A node used 2.5 cores before the moves, or 64 µs for each request. Gets are 26% of that (11% with 0.7 GB a node, which
+the row cache held), the loop 26%, the memtable 8%, Go's scheduler 7%, scans 5% and the log's syncs 4%. During the moves,
+sending snapshots adds 4%. On a new node, receiving them is 15%, nearly half of it in filling the row cache. In an earlier
+run the planner took 0.12 cores at about 900 moves a second.
+
+**The slowest writes are on the slowest machines, and wait for their loops.** For like loads, loops were 42 to 82% busy. The
+quickest node had a write p99 under 13 ms and a sync p99 under 0.8; the slowest, under 26 to 102 and 3.2. More cores would
+not help, since half of them were idle. Stalls of about 500 ms came mostly along with TCP retransmissions, and are
+probably the VMs' network. Three earlier runs had one of 1.3 to 1.5 s, which is the length of an election; a handover
+that timed out on a busy loop would explain it, but that was not shown.
+
+**The last moves can crawl.** In three of the runs with 15 GB, the last 5% took a third of the time or more. In two we
+looked: one slow new node, once it had its traffic, was above the latency that it had learned from its peers, and its pace fell to
+10 to 20 MB/s. That did not happen here, and is not fixed.
+
+Making the ranges took 10 s, and the preload 176 s: 21 MB/s for each node, before replication. It still caused 543 swaps
+for bytes, near its end.
+
+## Growth pays
+One run at `9d36b64`, with 8 GB. The rate was changed under a running load, by a patch to `bench`; the hot range stayed at
+20,000 writes a second. Each figure is of 63 s or more, and no request failed, though a few were refused at 1.25.
+
+| Rate, as a multiple of 125,000 writes and 469,000 reads | 1.1 | 1.25 | 1.4 | 1.55 | 1.7 |
+|---|---|---|---|---|---|
+| Write p99 on 15 nodes | 37.4 | 55.3 | 61.2 | | |
+| On 25 | | | | **23.9** | 38.9 |
+
+So the highest rate with a p99 of at most 30 ms was under 1.1 before and at least 1.55 after: **more than 1.41 times,** where
+the Must is 1.4. In other runs 15 nodes held 1.0. At 1.7 the load machines' own read latency rose, so they may be the limit.
