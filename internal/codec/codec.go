@@ -92,6 +92,9 @@ func (r *Reader) Bytes() []byte {
 	return v
 }
 
+// Len returns how much input is left.
+func (r *Reader) Len() int { return len(r.rest) }
+
 // More reports whether input is left.
 func (r *Reader) More() bool { return len(r.rest) > 0 }
 

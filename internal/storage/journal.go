@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -43,11 +42,15 @@ func appendChange(b []byte, op *Op) []byte {
 // readChange returns an Op that aliases r's input. A drop has no span.
 func readChange(r *codec.Reader) Op {
 	op := Op{Kind: codec.Uint[OpKind](r)}
-	op.Home = Home{codec.Uint[Space](r), codec.Uint[ranges.RangeID](r)}
-	if op.Key, op.Value = r.Bytes(), r.Bytes(); !op.changesRecords() {
+	op.Home, op.Key = readName(r)
+	if op.Value = r.Bytes(); !op.changesRecords() {
 		r.Fail()
 	}
 	return op
+}
+
+func readName(r *codec.Reader) (Home, []byte) {
+	return Home{codec.Uint[Space](r), codec.Uint[ranges.RangeID](r)}, r.Bytes()
 }
 
 func (op *Op) changesRecords() bool {
@@ -72,34 +75,31 @@ func (j *journal) addPage(l *layer, b *pebble.Batch) {
 
 // latest returns the last change of each record that no drop voids, in key order.
 func (j *journal) latest() []Op {
-	type recordID struct {
-		home Home
-		name string
-	}
-	type change struct {
-		Op
-		at tick
-	}
-	var changes []change
-	places, dropped := map[recordID]int{}, map[Home]tick{}
-	for r, at := codec.NewReader(j.changes), tick(1); r.More(); at++ {
-		if op := readChange(r); op.Kind == Drop {
-			dropped[op.Home] = at
-		} else if i, seen := places[recordID{op.Home, string(op.Key)}]; seen {
-			changes[i] = change{op, at}
+	// The offset of each record's last change, by the bytes that name it there.
+	text, last, dropped := string(j.changes), map[string]int{}, map[Home]int{}
+	for r := codec.NewReader(j.changes); r.More(); {
+		at := len(text) - r.Len()
+		kind := codec.Uint[OpKind](r)
+		start := len(text) - r.Len()
+		home, _ := readName(r)
+		if kind == Drop {
+			dropped[home] = at
 		} else {
-			places[recordID{op.Home, string(op.Key)}] = len(changes)
-			changes = append(changes, change{op, at})
+			last[text[start:len(text)-r.Len()]] = at
 		}
+		r.Bytes()
 	}
-	ops := make([]Op, 0, len(changes))
-	for _, c := range changes {
-		if c.at > dropped[c.Home] {
-			ops = append(ops, c.Op)
+	ops := make([]Op, 0, len(last))
+	for _, at := range last {
+		if op := readChange(codec.NewReader(j.changes[at:])); at >= dropped[op.Home] {
+			ops = append(ops, op)
 		}
 	}
 	slices.SortFunc(ops, func(a, b Op) int {
-		return cmp.Or(a.Home.Compare(b.Home), bytes.Compare(a.Key, b.Key))
+		if a.Home != b.Home {
+			return a.Home.Compare(b.Home)
+		}
+		return bytes.Compare(a.Key, b.Key)
 	})
 	return ops
 }

@@ -132,3 +132,18 @@ func FuzzPage(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkFold finds the latest of 8 MB of changes, as under `drover bench peak`.
+func BenchmarkFold(b *testing.B) {
+	var j journal
+	for len(j.changes) < 8<<20 {
+		home := Home{Space(rand.IntN(1000)), 1}
+		for range 4 {
+			j.changes = appendChange(j.changes, &Op{Kind: PutRecord, Home: home, Key: fmt.Appendf(nil, "s%08d", rand.IntN(32)), Value: make([]byte, 8)})
+		}
+		j.changes = appendChange(j.changes, &Op{Kind: PutRecord, Home: home, Key: []byte("p"), Value: make([]byte, 30)})
+	}
+	for b.Loop() {
+		j.latest()
+	}
+}
