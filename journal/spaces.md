@@ -19,7 +19,7 @@ reach a later owner of the same keys. The price is five bytes a key, and that a 
 
 **Numbers are never reused** while anything of the old space exists. There is no counter to persist: Pebble has no log
 here, so just after Open everything is in tables, and the next space is one above the highest table bound, tombstones
-included.
+included, or the highest space in the [journal of records](records.md).
 
 ## Writing behind
 
