@@ -44,6 +44,30 @@ swung between 16 and 163 MB/s. Each window that the VMs slow down by themselves 
 whenever none of the 8 running snapshots is its own. The nodes collected garbage every 3 s during the moves, where 20 s is
 the aim, since the caches leave little room in 2 GiB.
 
+## With the second controller
+One set of VMs, four builds, one run each; no floor was run, and even had to hold for 10 s. All ended even in 120 moves, with
+no failed request and no violation. **Only the last row is the code that was kept.**
+
+| Build | Seed | Write p99 before | During | Ratio | Even after | MB/s into a new node | Longest stall |
+|---|---|---|---|---|---|---|---|
+| `e0ce10c`: the [new pace](pacing.md), 2 large snapshots at once | 21 | 12.4 | 13.6 | 1.10 | 159 s | 51.7 | 474 |
+| 3 at once; a sender has up to 5 orders | 22 | 11.8 | 15.6 | 1.32 | 120 s | 68.2 | 496 |
+| 3 at once; up to 6 | 23 | 11.8 | 14.5 | 1.23 | 236 s | **35.0** | 287 |
+| `aeb47df`: 3 and 5, and more tolerance at the receiver | 24 | 9.79 | 12.4 | 1.27 | 113 s | 72.1 | 420 |
+
+Each node's budget, sampled every 2 s, showed two limits.
+- **One slow sender held the receivers' slots** (seed 21). Receivers that could take over 100 MB/s got 14, since orders pile up at
+  the sender that finishes none. The planner's window was meant for three ranges, but held two of 274 MB.
+- **One new node held itself down** (seed 23), under 25 MB/s for about half the run, while the other three took 60 to 100. It is judged
+  by its peers' normal, and its own load keeps rising. It now has the widest tolerance at any rate, and takes lulls sooner.
+  One run does not show that this is cured: seed 22 did not have the trouble either.
+
+The largest resident sets were 2,333 MiB (seed 22) and 2,556 (seed 23), the latter just within `--memory` + 25%, and well above the
+1,997 of before. The cause was not looked for.
+
+Two other ways to widen the window (1 GiB; and counting a range as at most a third of it at the sender too) each made
+`TestMovingHotSpotsCauseNoMoves` see 2 to 6 moves for load after even. So that test's rest depends on the order of moves.
+
 ## What held writes up
 Second by second, the baseline had two kinds of spike, of 100 to 700 ms.
 
@@ -84,7 +108,7 @@ and no violation. The letter is the set of VMs.
 | the same | C | 21.1 | 36.6 | 1.73 | 58.8 | 595 |
 
 Four snapshots at once keep the senders busier, but missed the ratio of 1.5 in five runs of eight. Latency comes first, so
-it stays at two, and none of these variants was kept.
+it stayed at two under the first controller, and none of these variants was kept.
 
 Ratios under 1 come from spikes in "before". "Before" also starts with cold caches, and falls by a few ms as they fill, so
 every ratio here is somewhat flattering. From `ad83c1d` on, read p99 during the moves was 14 to 97 ms in this table, against
