@@ -19,17 +19,19 @@ before, and keeps its pipeline.
 - *The format* is a new kind of command. Older logs are read as before; an older build that meets it stops and says so.
 
 **Measured** with `drover bench grow --short --scale 0.2 --before 30s --profile`, alternately with `67ec55f`, on two
-8-core VMs. The figures are of the six nodes before the moves; the first VM was the slower and noisier.
+8-core VMs, four runs each way on each. CPU is that of the six nodes before the moves. Both VMs drifted in speed.
 
 | | First VM, without | with | Second VM, without | with |
 |---|---|---|---|---|
-| Fetching for conditional writes, % of the profile | 4.0, 4.2 | 0.3 | 3.3, 4.0 | 0.3, 0.3 |
-| All of `storage.Get`, % | 9.3, 8.1 | 5.6 | 6.9, 6.7 | 3.6, 4.2 |
-| CPU in 15 s of profile, s | 59.6, 59.4 | 57.9 | 54.1, 54.8 | 51.1, 52.0 |
-| Cores, by the benchmark's own count | 4.76, 4.68 | 4.68 | 4.34, 4.36 | 4.32, 4.33 |
-| Write p99 before the moves, ms | 7.9, 12.6 | 8.1 | 3.6, 3.5 | 3.6, 3.5 |
-| Write p99 during them, ms | 26, 47 | 34 | 10.0, 9.5 | 9.9, 11.1 |
+| Fetching for conditional writes, % of the profile | 3.4 to 4.7 | 0.3 to 0.5 | 2.9 to 4.0 | 0.2 to 0.3 |
+| CPU in 15 s of profile, mean, s | 60.0 | 57.6 | 54.2 | 50.8 |
+| Cores by the benchmark's own count, mean | 4.74 | 4.65 | 4.36 | 4.21 |
+| Write p99 before the moves, ms | 5.7 to 14.5 | 6.4 to 13.2 | 2.5 to 4.0 | 2.5 to 3.6 |
+| Write p99 during them, ms | 26, 47, 16, 49 | 34, 53, 28, 37 | 10.0, 9.5, 6.3, 6.2 | 9.9, 11.1, 7.8, 5.4 |
 
-The reads are gone, and the profile is 3 to 5% smaller. The count of cores shows 1% at most, and latency no gain that
-these runs could tell. So little fetching is left that deciding on busy ranges too, by tracking the keys in flight, was
-not built.
+The reads are gone, which saves 2 to 6% of the CPU, depending on the count. Latency shows no gain: the mean p99 during
+the moves is 7 to 10% higher, well inside the spread of the runs. So little fetching is left that deciding on busy
+ranges too, by tracking the keys in flight, was not built.
+
+**Checked.** The simulator's seeds 7,000,001 to 7,100,000 pass at `80b5071`, and all 32 deliberate bugs are caught there.
+The new one, deciding behind unapplied entries, is caught by a script and at seed 3.
