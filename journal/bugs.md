@@ -158,3 +158,24 @@ a restart, and carrying a small log forward, still read on the loop. `TestARetur
 
 **Spare segments took the log past twice its limit,** once more of them were kept (`53391dc`). Near the limit it keeps
 fewer. Found by `log_not_kept_for_ever`.
+
+**A range stayed down for 5.6 s while its snapshot shared the pace with repairs.** Its new leader had itself come by snapshot,
+so the only other voter, back from a pause, needed one. Such a snapshot is now a *rescue*, which is neither paced nor queued
+behind others. Found by `drover chaos`, seed 446 with `--reads=quorum` at `280409d`; the cause was inferred from the
+descriptors. Staged on real processes with 11 MiB and `move-rate 1MB`, the first write took 14.3 and 14.4 s before, and 2.3
+and 2.2 s after. `TestARescueWaitsNeitherForRepairsNorForThePace`. A snapshot that was offered before the majority came to
+need it keeps its priority.
+
+**Open: a damaged file of values can crash its node at every start.** If Pebble's rewrite of that file meets the damage first,
+Pebble panics in `reportCorruption` ("unknown metadata type: <nil>") on its own goroutine, and tells no listener. So the node
+never retires. Nothing was lost. `drover chaos`, seed 245 with `--reads=quorum` at `599c48e`.
+
+**Open: a Go client did not find a range for 5.3 s,** while the range served others. It had moved twice in 2 s, and its one
+remaining old replica was on a node cut off from the cluster, but not from clients. The last error came from a node that
+the range had just left. That the stale replica misled the client is a guess. Seed 646 at `599c48e`.
+
+**Open: a range was down for all 10 s of a partition that began as it left a joint configuration.** Two of its three new voters
+were together, but only one of the old. If neither had heard of the commit, they rightly needed the old majority. The check
+allows for that only if a probe's first failure comes soon after the change, so it excused the fast probe and not the slow
+ones that `280409d` added. The check may thus be what is wrong; it is unchanged, and the run counts as failed. Seed 546 with
+`--reads=quorum` at `5db0990`.

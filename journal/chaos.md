@@ -41,3 +41,6 @@ it breaks. Two survived the first attempt:
 After those fixes, seeds 21 to 24 ran for seven minutes each with every fault, on a machine that was busy with other work:
 236 faults, 7,448 moves, 2,061 elections in a joint configuration and 2.0 million answered requests, with no violation.
 The longest silence of a range with a majority was 2.7 s.
+
+Runs of an hour found more: see [real-machines.md](real-machines.md). With the new history checker and probes, all nine
+deliberate bugs were caught at `280409d` and at `67ec55f`.

@@ -47,7 +47,7 @@ and has since been fixed: 1036809, see [bugs.md](bugs.md). The rare states that 
 | Writes answered after "unknown" | 1,024,521 | Nodes destroyed | 17,929 |
 
 ## Hours of `drover chaos`
-On cloud VMs of 8 cores, one to three runs on each. **No run has yet lasted an hour, or made 10,000 moves.** All are listed;
+On cloud VMs of 8 cores, one to three runs on each. All are listed;
 q marks `--reads=quorum`. [bugs.md](bugs.md) has the causes.
 
 | Commit | Seeds | Lasted | Moves | Result |
@@ -58,10 +58,19 @@ q marks `--reads=quorum`. [bugs.md](bugs.md) has the causes.
 | `ad83c1d` | 44, 344 | 37 min, as planned | 9,546; 9,519 | Passed: 316 and 309 faults; longest silence 2.4 and 2.5 s |
 | `ad83c1d` | 245q | 37 min | not kept | **Failed:** the check of one key's history ran out of time. All else passed |
 | `ad83c1d` | 345 | 37 min | not kept | **Failed,** on a key's history, as far as the end of its output shows |
+| `ad83c1d` | 245q, 245q, 345 | 37 min | 9,193; 9,082; 9,514 | Passed |
+| `ad83c1d` | 345 | 37 min | 9,553 | **Failed:** one key's check ran out of time. The history is [legal](long-histories.md) |
+| `ad83c1d` | 245q | 6 min | 1,738 | Passed |
+| `ad83c1d` | 345 | 6 min | 1,771 | **Failed:** a deposed leader kept its range down to the end |
+| `280409d` | 345, 245q, 445 | 1 hour | 13,408; 13,791; 13,476 | Passed; longest silence 4.3, 3.6 and 2.8 s |
+| `280409d` | 446q | 1 hour | 13,566 | **Failed:** a range was silent for 5.6 s, waiting for a paced snapshot |
+| `5db0990` | 545 | 1 hour | 14,153 | Passed; 3.1 s |
+| `5db0990` | 546q | 1 hour | 14,205 | **Failed:** a range was silent for 7.9 s, cut just as it left a joint configuration |
+| `599c48e` | 345, 645q | 1 hour | 13,583; 13,108 | Passed; 3.9 and 3.2 s |
+| `599c48e` | 245q | 58 min | 13,154 | **Failed:** a damaged file of values crashed its node at every start |
+| `599c48e` | 646 | 1 hour | 13,072 | **Failed:** one client did not find a range for 5.3 s |
 
-The last two are **open**. Their VMs were given up before their histories had been copied, so only the last lines of their
-output remain, and for seed 345 those do not say whether the check ran out of time or found a violation, nor how the check
-for lost writes went. It took as long as the other to check, and the operations that it listed fit one order if a write
-that was not among them took effect, so a timeout is likelier. That is a guess, and a timeout is not a pass either.
+The ten runs from `280409d` on made over 5 million requests each. Every one of those histories is linearizable, and lost nothing.
+The histories of the first two failures at `ad83c1d` were lost with their VMs, so those can never be decided.
 
-All the runs on this page and in [flood.md](flood.md) took 289 core-hours.
+The runs up to those two, on this page and in [flood.md](flood.md), took 289 core-hours.
