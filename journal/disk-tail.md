@@ -23,3 +23,13 @@ go through it. A file with another link is left whole: Pebble ingests a snapshot
 
 In the next run the syncs' p99 was 1.4 ms and p99.9 2.9, and write p99 8.7 ms. The machine was also quieter by then, and
 most of the files seen were under 17 MB, so not all of that is this change's.
+
+## The log was the one deleting
+Later, a trace of the block device under `grow` still showed it standing still for over 1.5 ms at a time during 2% of the
+time before the moves and 5% during them, mostly beside discards. Those came to 92 MB/s, and the synchronous writes were
+about as much above what the log needed.
+
+The log frees segments in bursts, when storage flushes, and kept only five of them as spares. It deleted the rest, and a
+moment later filled new files with zeros. Its test of recycling freed one segment at a time, and so passed. It now keeps
+spares up to a quarter of its limit (`53391dc`): discards fell to 11 MB/s, and synchronous writes from 287 to 205 MB/s (the
+second run had a third of the data). Eroding had treated the symptom. We should have asked why a log that recycles deleted anything.

@@ -55,7 +55,17 @@ with a write p99 of 655 ms. Every report counts refusals, since the load's own r
 - Refusals began at 50 to 85% of the most that was served, over three runs; with refusal off, 63% was still served whole.
 - Nodes have only their fixed bounds. Thousands of clients with a few requests each would stay under the least window
   of 32. Several clients have been tried only in a model (`window_test.go`), and nothing here at full size.
-- **It may be part of why `failover` collapses at full size** ([figures](../docs/performance.md)). In the run at `5286a3b`,
-  write p99 was already 422 ms as the kill began. In the first second in which read p99 reached 10 s, the median was still
-  3 ms; it then rose to 80, 289, 815 and 1,253 ms. So some requests were starved for 10 s before the rest were slow. The
-  thing to try first is the same run with refusal off, noting which ranges those requests were for.
+
+## Why `failover` collapsed
+Twice at full size, on a machine that was already short of CPU, killing a node led to 3 million failed requests and no
+recovery. On a quiet machine it did not recur, even when the hot range's leader was killed and everything had only 10 cores.
+It did, in all three tries, when the nodes were confined to 3 cores for 4 s and then given back their 12.
+
+- **The cause was in the load generator.** Long after the squeeze the six nodes used 3.2 cores between them, and the load 7.6,
+  on 400,000 retries a second. Each had a timer and a goroutine, tens of thousands of which stood ahead of the goroutines that
+  read answers. The window took that wait for the node's, and stayed shut, which made more retries.
+- *Tried first, in the client:* leave out of the wait the time that answers spend unread, which the node's clock in each frame
+  reveals. It still did not recover, since the retries alone took the CPU. With the fix below it made no difference. Not kept.
+- **The fix:** one goroutine sends all retries, with the same pauses and the same 10 s deadline. The backlog is gone 6 s
+  after the squeeze ends, in both runs. Any caller can make the same mistake, so `client.ErrOverloaded` now warns of it.
+- *Wrong guesses:* cold row caches on the new leaders, and one range's refusals closing a whole connection's window.

@@ -94,3 +94,12 @@ Listed by their author. **Not yet checked** by anyone else.
 - **The deliberate bug `split-revives-removed`** follows a changed signature, and makes the same change.
 - The deliberate bug `joint-counts-one-set` may now also be caught by a new script, `joint_needs_both_majorities`, which it makes
   acknowledge a write without the old voters. Its patch is the same.
+
+## With the fix of `bench failover`'s collapse ([overload.md](overload.md))
+Listed by their author.
+
+- **ac33ec6 changes how the load retries,** after that run had failed: from one goroutine, where each retry had its own. The
+  schedule, pauses, deadline and what counts as failed are the same. But under a storm it retries more slowly, so this is a
+  change of workload in a run that had failed, made because the fault was in the load. The product was not changed.
+- **The load's writers send every 500 µs,** not 250, and collect garbage less often. The wait counts as latency.
+- **`failover` gains an outage:** the hot range's leader is killed. The outages after it strike the next node in turn.
