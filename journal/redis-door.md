@@ -16,6 +16,8 @@ node led its range. With pipelines, reading the clock was 13%.
   TLS the writers still wake.
 - **A key that this node leads is read in place.** Writes still take the socket, which is little beside their cost in the node.
 - **Commands waiting on one key share a request** (`resp/combine.go`). They took a round trip, or a sync, each.
+  **Only GETs still do.** With writes sharing too (`49649ed`, and the last two rows below), a lost request made up to 48 of
+  them `UNKNOWN`, where the interface promises `TRYAGAIN` after the first. The independent check found that, and we gave up the 6x.
 
 Three nodes, 300 ranges, 256-byte values, one `redis-benchmark` for each node. Both clusters were up, and took turns; medians of three.
 

@@ -32,23 +32,19 @@ func gated(t *testing.T) (_ *client, requests *atomic.Int32) {
 	}).dial(), requests
 }
 
-func TestCommandsWaitingOnOneKeyShareARequest(t *testing.T) {
+func TestGetsWaitingOnOneKeyShareARequest(t *testing.T) {
 	c, requests := gated(t)
 	c.script(`
-		SET a 0 => OK
 		SET a 1 => OK
 		GET a => '1'
-		SET a 2 => OK
 		EXISTS a => 1
-		SET a 10 => OK
-		INCR a => 11
-		INCRBY a 5 => 16
-		INCR a => 17
-		GET a => '17'
-		GET a => '17'
+		GET a => '1'
+		INCR a => 2
+		GET a => '2'
+		GET a => '2'
 		GET go => nil`)
 	if n := requests.Load(); n != 4 {
-		t.Errorf("%d requests, want one for the first command and one for each run", n)
+		t.Errorf("%d requests, want one for each write and one for each run of reads", n)
 	}
 }
 
@@ -64,13 +60,15 @@ func TestOnlyTheIncrementsThatOverflowFail(t *testing.T) {
 		GET go => nil`))
 }
 
-func TestRidersShareAnUnknownOutcome(t *testing.T) {
+func TestOnlyOneWriteOfAPipelineOnAKeyIsUnknown(t *testing.T) {
 	c, _ := gated(t)
 	c.script(`
 		SET a 0 => OK
-		SET a 1 => -UNKNOWN
-		GET a => -TRYAGAIN
+		SET a 1 => OK
+		GET a => '1'
 		SET a lost => -UNKNOWN
+		SET a 3 => -TRYAGAIN
+		GET a => -TRYAGAIN
 		DEL a => -TRYAGAIN
 		SET a 2 => -TRYAGAIN
 		GET go => nil`)

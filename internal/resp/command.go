@@ -29,7 +29,6 @@ type command struct {
 	waitsFor  int        // Earlier commands, and afterwards its own requests.
 	deadline  clock.Time
 	riders    []*command // Followers that its request carries.
-	alone     bool       // It may not ride.
 	started   bool       // Or is riding.
 	finished  bool
 	held      int // Bytes reserved for it.

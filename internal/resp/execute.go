@@ -54,14 +54,9 @@ func (p *pipeline) queue(c *command) {
 
 func (p *pipeline) request(c *command, part *part) (wire.Request, func(wire.Response, error)) {
 	req := wire.Request{Op: c.op, Key: part.key, Value: part.value, Expected: c.expected, Delta: c.number}
-	c.load(&req)
 	return req, func(r wire.Response, err error) {
 		p.mu.Lock()
-		if len(c.riders) > 0 && !p.unload(c, &r, err) {
-			p.mu.Unlock()
-			p.start([]*command{c})
-			return
-		}
+		p.unload(c, &r, err)
 		if c.note(&r, err) {
 			p.keep(c, part, &r)
 		}

@@ -160,7 +160,7 @@ func TestTheBudgetCountsFailuresAheadButNotSuccesses(t *testing.T) {
 		}
 	}).dial()
 	c.script(strings.Repeat("SET down 1 => -TRYAGAIN\n", 20) + strings.Repeat("SET up 1 => OK\n", 20) +
-		strings.Repeat("SET up 1 XX => OK\n", 20)) // These cannot share a request.
+		strings.Repeat("SET up 1 XX => OK\n", 20))
 	if tries.Load() > 2 {
 		t.Errorf("%d commands in a row each had time of their own", tries.Load())
 	}
