@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -102,4 +103,35 @@ func TestABulkLoadIsSlowedNotRefused(t *testing.T) {
 	for _, c := range clients {
 		c.expect(slices.Repeat([]string{"OK"}, depth)...)
 	}
+}
+
+func TestWhileACommandWaitsItsTurnEarlierOnesAreAnswered(t *testing.T) {
+	cluster := routertest.New(t, 3)
+	cluster.Split("m")
+	r := router.New(router.Config{Seeds: cluster.Addrs(1)})
+	defer r.Close()
+	room := make(chan struct{})
+	cluster.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		if string(call.Request.Key) != "crowd" {
+			return false
+		}
+		go func() {
+			<-room
+			call.Reply(wire.Response{})
+		}()
+		return true
+	})
+	d := open(t, func(d *door) { d.Backend, d.budget = r, time.Hour })
+	defer d.stop()
+	makeRoom := sync.OnceFunc(func() { close(room) })
+	defer makeRoom()
+	c := d.dial()
+	c.script("SET a 0 => OK\nSET z 0 => OK") // So that the router knows both ranges.
+	for range 3 {
+		r.Start(wire.Request{Op: wire.Put, Key: []byte("crowd"), Value: make([]byte, wire.MaxValueBytes)}, time.Hour, func(wire.Response, error) {})
+	}
+	c.send("SET z 1", "MSET y 2 a 3", "GET a")
+	c.expect("OK")
+	makeRoom()
+	c.expect("OK", "'3'")
 }

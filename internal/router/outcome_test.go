@@ -172,6 +172,18 @@ func TestOneRangeCannotUseUpTheLimits(t *testing.T) {
 	mustDo(t, r, increment("z"))
 }
 
+func TestReadsCountTowardsARangesLimit(t *testing.T) {
+	var s rangeState
+	for range maxRangeCalls {
+		s.admit(1, false)
+	}
+	for _, write := range []bool{false, true} {
+		if _, ok := s.admit(1, write); ok {
+			t.Errorf("there was room for one more (a write: %v)", write)
+		}
+	}
+}
+
 func TestCloseEndsEveryCall(t *testing.T) {
 	c, r := start(t, 3, "m")
 	held := hold(c, "a")

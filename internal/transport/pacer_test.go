@@ -1,6 +1,9 @@
 package transport
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestPacerWaitsOnlyWhereThatCostsLittle(t *testing.T) {
 	var p pacer
@@ -27,4 +30,20 @@ func TestPacerWaitsOnlyWhereThatCostsLittle(t *testing.T) {
 	p.sent()
 	p.add(false, smallWriteBytes+1)
 	want(true, 1000, "with much to send")
+}
+
+func TestAnAnswerThatNeverComesHoldsNoRequestBack(t *testing.T) {
+	arrived := make(chan struct{}, 1)
+	_, c := serve(t, serveFunc(func(Principal, *Call) { arrived <- struct{}{} }))
+	c.mu.Lock()
+	c.watching = true // So that no ping takes the request along.
+	c.mu.Unlock()
+	for n := range 3 {
+		ask(t, c, "k")
+		select {
+		case <-arrived:
+		case <-time.After(10 * time.Second):
+			t.Fatalf("request %d was never sent", n)
+		}
+	}
 }
