@@ -166,9 +166,14 @@ descriptors. Staged on real processes with 11 MiB and `move-rate 1MB`, the first
 and 2.2 s after. `TestARescueWaitsNeitherForRepairsNorForThePace`. A snapshot that was offered before the majority came to
 need it keeps its priority.
 
-**Open: a damaged file of values can crash its node at every start.** If Pebble's rewrite of that file meets the damage first,
-Pebble panics in `reportCorruption` ("unknown metadata type: <nil>") on its own goroutine, and tells no listener. So the node
-never retires. Nothing was lost. `drover chaos`, seed 245 with `--reads=quorum` at `599c48e`.
+**A damaged file of values crashed its node at every start.** If Pebble's rewrite of that file met the damage first, Pebble
+panicked in `reportCorruption` ("unknown metadata type: <nil>") on its own goroutine, and told no listener. So the node never
+retired. Nothing was lost. To fail the read instead does not help: a plain read error panics too, in the rewrite's buffer
+pool. While a rewrite runs, the file system now checks each block of values that is read, and on a bad one or an error it
+stops the storage and holds the rewrite's goroutine for good. It knows that goroutine by its stack, so the tests must guard
+any upgrade of Pebble. A compaction that copies damaged values did not panic, nor did an ingestion, flush and compaction over
+a table damaged in each of 40 places. `drover chaos`, seed 245 with `--reads=quorum` at `599c48e`, which was not run again;
+`TestCopyingDamagedValuesIsDamage`, `TestAFailedReadStopsARewrite`.
 
 **Open: a Go client did not find a range for 5.3 s,** while the range served others. It had moved twice in 2 s, and its one
 remaining old replica was on a node cut off from the cluster, but not from clients. The last error came from a node that

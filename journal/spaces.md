@@ -45,6 +45,7 @@ and for each new memtable. The protocol loop would have waited with it, dozens o
 | A sync fails | Retries the flush | Fatal; `Durable` never advances again |
 | A file of values cannot be finished, as on a full disk | Dereferences nil | The write waits for room; other errors are fatal |
 | A bad block of values | An error, but its listener is not told | Every read reports it |
+| A bad block of values, or a read error, while their file is rewritten | Panics | Damage, or fatal; the read never returns |
 | A file of values is missing, or its footer is bad | Panics | Damage |
 | A bad record in the middle of the manifest | Opens an older state, silently (read in its source) | Damage, if a good record follows |
 | The manifest's last record is bad, or its end is cut off | Opens an older state, silently | Damage: a file beside it says how much was synced |

@@ -9,12 +9,14 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -87,7 +89,44 @@ func (fs *carefulFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error)
 			return nil, err
 		}
 	}
-	return fs.FS.Open(name, opts...)
+	file, err := fs.FS.Open(name, opts...)
+	if err == nil && isBlob(name) {
+		file = &blobFile{file, name, fs.db}
+	}
+	return file, err
+}
+
+// A blobFile is a file of separated values, open for reading. Pebble 2.1 panics
+// if its rewrite of one reads a bad block or gets an error, on a goroutine of its
+// own and before it tells a listener. So the rewrite never returns from that read.
+type blobFile struct {
+	vfs.File
+	name string
+	db   *DB
+}
+
+func (f *blobFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	if !f.db.rewriting.Load() {
+		return n, err
+	}
+	trouble := err
+	if err == nil && len(p) >= block.TrailerLen {
+		handle := block.Handle{Offset: uint64(offset), Length: uint64(len(p) - block.TrailerLen)}
+		trouble = block.ValidateChecksum(block.ChecksumTypeCRC32c, p, handle)
+	}
+	if trouble != nil && rewriteIsReadingBlock() {
+		f.db.halt(fmt.Errorf("rewrite %s: %w", f.name, trouble))
+	}
+	return n, err
+}
+
+// rewriteIsReadingBlock asks the stack, as nothing else tells who is reading.
+// Any other reader copes with an error, and has a caller that waits for it. The
+// rewrite also reads the footer, which is no block.
+func rewriteIsReadingBlock() bool {
+	stack := debug.Stack()
+	return bytes.Contains(stack, []byte("blob.(*FileRewriter).")) && bytes.Contains(stack, []byte("block.(*Reader).Read("))
 }
 
 func (fs *carefulFS) vet(name string, check func(vfs.File) error) error {

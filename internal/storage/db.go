@@ -42,7 +42,8 @@ type DB struct {
 	flushWanted  signal
 	flushed      signal
 
-	spreader spreader
+	spreader  spreader
+	rewriting atomic.Bool // Pebble is rewriting a file of values; it does one at a time.
 
 	lastSpace  atomic.Uint64
 	ingestions chan *ingestion

@@ -143,6 +143,10 @@ func (db *DB) eventListener() *pebble.EventListener {
 		BlobFileDeleted: func(pebble.BlobFileDeleteInfo) { db.reshaped.raise() },
 		WriteStallBegin: func(pebble.WriteStallBeginInfo) { db.stalled.Store(true); db.stalls.Add(1) },
 		WriteStallEnd:   func() { db.stalled.Store(false) },
+
+		BlobFileRewriteBegin: func(pebble.BlobFileRewriteInfo) { db.rewriting.Store(true) },
+		BlobFileRewriteEnd:   func(pebble.BlobFileRewriteInfo) { db.rewriting.Store(false) },
+
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			_ = db.fail(fmt.Errorf("%w in %s: %w", pebble.ErrCorruption, info.Path, info.Details))
 		},
