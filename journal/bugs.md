@@ -175,12 +175,24 @@ any upgrade of Pebble. A compaction that copies damaged values did not panic, no
 a table damaged in each of 40 places. `drover chaos`, seed 245 with `--reads=quorum` at `599c48e`, which was not run again;
 `TestCopyingDamagedValuesIsDamage`, `TestAFailedReadStopsARewrite`.
 
-**Open: a Go client did not find a range for 5.3 s,** while the range served others. It had moved twice in 2 s, and its one
-remaining old replica was on a node cut off from the cluster, but not from clients. The last error came from a node that
-the range had just left. That the stale replica misled the client is a guess. Seed 646 at `599c48e`.
+**A Go client did not find a range for 5.3 s,** while the range served others. It had moved twice in 2 s, and its one
+remaining old replica was on a node cut off from the cluster, but not from clients. Nodes took turns to be asked for routes,
+in order of ID, and those that had left kept their turns, which fell to the next live one. After an hour of faults some 100
+IDs had left, and the oldest live node, n107, was one of the two cut off: so it was asked about 100 times in a row. The client
+logs no lookups, so this is inferred from the IDs, but staged it gives the same error. The first guess, that the stale
+replica's hints misled the client, was not needed for that. Informants are now drawn at random, and a fresh lookup asks up to
+three at once. Seed 646 at `599c48e`; `TestNodesThatLeftGiveNoTurnsToOneThatIsCutOff`.
+
+**Ranges that were down held up the search for one that had moved.** Their lookups take half a second each and help nobody,
+and all ranges shared eight at a time. A range that a node has disowned now draws on eight others. Found by review of the
+above; `TestRangesThatAreDownDoNotHoldUpTheSearchForOneThatMoved`, which the fix above did not pass.
 
 **Open: a range was down for all 10 s of a partition that began as it left a joint configuration.** Two of its three new voters
-were together, but only one of the old. If neither had heard of the commit, they rightly needed the old majority. The check
-allows for that only if a probe's first failure comes soon after the change, so it excused the fast probe and not the slow
-ones that `280409d` added. The check may thus be what is wrong; it is unchanged, and the run counts as failed. Seed 546 with
-`--reads=quorum` at `5db0990`.
+were together, but only one of the old. The leader applied the change at 424.138 s. The step after it, which takes a
+millisecond or so, came only with the heal at 434.105 s, so the cut fell between the two, when the news of the commit was
+still to reach the others. A replica acts on a change only once it knows it committed, so they needed the old majority, and
+the promise did not apply. What they knew is inferred: the trace has only the first report of each descriptor. The check allows
+for this if a silence begins within 2 s of the change. The fast probe's began 0.2 s after it, and those of two slow probes
+(`280409d`) 1.0 and 1.6 s after; all three were excused. The four that failed first asked 2.1 to 2.8 s after it, in the same
+outage. So the check is probably what is wrong, and the narrowest correction would count a slow probe's 2 s from when a fast
+one would have asked. It is unchanged, and the run counts as failed. Seed 546 with `--reads=quorum` at `5db0990`.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/transport"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -16,8 +17,12 @@ const (
 
 	lookupTimeout = time.Second
 
-	// maxLookups bounds each of the three kinds of lookup in flight.
+	// maxLookups bounds each kind of lookup in flight.
 	maxLookups = 8
+
+	// secondOpinions is how many more nodes a fresh lookup asks at once. One that is
+	// cut off from its peers takes half a second to give an answer that is stale.
+	secondOpinions = 2
 )
 
 // A gap is a stretch of keys whose range is not known.
@@ -31,7 +36,11 @@ type lookups struct {
 	router *Router
 
 	// Fresh lookups can be slow, so they do not share their limit with the others.
-	first, fresh, background chan struct{}
+	first, fresh chan struct{}
+
+	// In the background, ranges that have moved do not compete with those that are
+	// only silent: in a partition there are many of these, and no lookup helps them.
+	moved, silent chan struct{}
 
 	mu      sync.Mutex
 	waiting map[gap][]*Call // A gap is present exactly while fill runs for it.
@@ -39,11 +48,12 @@ type lookups struct {
 
 func newLookups(r *Router) *lookups {
 	return &lookups{
-		router:     r,
-		first:      make(chan struct{}, maxLookups),
-		fresh:      make(chan struct{}, maxLookups),
-		background: make(chan struct{}, maxLookups),
-		waiting:    make(map[gap][]*Call),
+		router:  r,
+		first:   make(chan struct{}, maxLookups),
+		fresh:   make(chan struct{}, maxLookups),
+		moved:   make(chan struct{}, maxLookups),
+		silent:  make(chan struct{}, maxLookups),
+		waiting: make(map[gap][]*Call),
 	}
 }
 
@@ -118,13 +128,13 @@ func (l *lookups) lookUp(g gap, key []byte, fresh bool) (found bool) {
 	return found
 }
 
-// askLater starts ask in the background, unless too many such are running.
-func (l *lookups) askLater(q wire.Locate) bool {
+// askLater starts ask in the background, unless slots is full.
+func (l *lookups) askLater(q wire.Locate, slots chan struct{}) bool {
 	select {
-	case l.background <- struct{}{}:
+	case slots <- struct{}{}:
 		go func() {
 			l.ask(l.router.ctx, q, 0)
-			<-l.background
+			<-slots
 		}()
 		return true
 	default:
@@ -132,15 +142,40 @@ func (l *lookups) askLater(q wire.Locate) bool {
 	}
 }
 
-// ask puts q to one node, preferably informant, and takes in what it says. A
-// failure is like an empty answer: the table tells the caller whether to go on.
+// ask puts q to a node, preferably informant, and if q is fresh to a few more. It
+// returns once all have answered or one has had news. A failure is like an empty
+// answer: the table tells the caller whether to go on.
 func (l *lookups) ask(ctx context.Context, q wire.Locate, informant ranges.NodeID) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	conn := l.router.nodes.informant(ctx, informant, q.Fresh)
-	if conn == nil {
-		return
+	before := l.known(q)
+	hear := func(conn *transport.Conn) {
+		if l.hear(ctx, conn, q); l.known(q) != before {
+			cancel()
+		}
 	}
+	var others sync.WaitGroup
+	if q.Fresh {
+		for _, conn := range l.router.nodes.someConnected(secondOpinions) {
+			others.Go(func() { hear(conn) })
+		}
+	}
+	if conn := l.router.nodes.informant(ctx, informant, q.Fresh); conn != nil {
+		hear(conn)
+	}
+	others.Wait()
+}
+
+// known returns the descriptor that the table has for q, or nil.
+func (l *lookups) known(q wire.Locate) *ranges.Descriptor {
+	if state, ok := l.router.table.find(q.Key, q.System); ok {
+		return state.desc.Load()
+	}
+	return nil
+}
+
+// hear takes in what one node says to q.
+func (l *lookups) hear(ctx context.Context, conn *transport.Conn, q wire.Locate) {
 	found, err := conn.Locate(ctx, q)
 	if err != nil {
 		return

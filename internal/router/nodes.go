@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -38,7 +39,6 @@ type nodes struct {
 	bracket transport.Bracket
 	cluster atomic.Uint64 // A wire.ClusterID. Never changes once it is not zero.
 	seeds   []*node       // They have addresses but no IDs, and serve only lookups.
-	turn    atomic.Uint32
 
 	adding sync.Mutex
 	byID   atomic.Pointer[map[ranges.NodeID]*node] // Copied to be changed.
@@ -68,40 +68,52 @@ func (ns *nodes) get(id ranges.NodeID) *node {
 	return byID[id]
 }
 
-// all returns the nodes and the seeds, in a steady order.
+// all returns the seeds and the nodes.
 func (ns *nodes) all() []*node {
-	byID := *ns.byID.Load()
-	all := slices.Clone(ns.seeds)
-	for _, id := range slices.Sorted(maps.Keys(byID)) {
-		all = append(all, byID[id])
-	}
-	return all
+	return slices.AppendSeq(slices.Clone(ns.seeds), maps.Values(*ns.byID.Load()))
 }
 
 func (ns *nodes) anyConnected() bool {
 	return slices.ContainsFunc(ns.all(), func(n *node) bool { return n.connected() != nil })
 }
 
-// informant returns a connection to ask for routes, or nil. Nodes take turns. The
-// connected ones come first, unless it is they that have been of no help.
+// shuffled returns the nodes and the seeds in random order, so that the first to be
+// reached is any with equal chance. Taking turns would not do: the turns of all the
+// nodes that have left would fall, in a row, to the next one, which may be cut off.
+func (ns *nodes) shuffled() []*node {
+	all := ns.all()
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return all
+}
+
+// someConnected returns connections to up to limit different nodes, at random.
+func (ns *nodes) someConnected(limit int) (conns []*transport.Conn) {
+	for _, n := range ns.shuffled() {
+		conn := n.connected()
+		if conn == nil || slices.ContainsFunc(conns, func(c *transport.Conn) bool { return c.Remote() == conn.Remote() }) {
+			continue
+		}
+		if conns = append(conns, conn); len(conns) == limit {
+			break
+		}
+	}
+	return conns
+}
+
+// informant returns a connection to ask for routes, or nil. Connected nodes come
+// first, unless it is they that have been of no help.
 func (ns *nodes) informant(ctx context.Context, preferred ranges.NodeID, widely bool) *transport.Conn {
 	if preferred != 0 {
 		if conn := ns.get(preferred).connected(); conn != nil {
 			return conn
 		}
 	}
-	all := ns.all()
-	if len(all) == 0 {
-		return nil
-	}
-	first := int(ns.turn.Add(1) % uint32(len(all)))
-	all = slices.Concat(all[first:], all[:first])
-	for _, n := range all {
-		if conn := n.connected(); conn != nil && !widely {
-			return conn
+	if !widely {
+		if conns := ns.someConnected(1); len(conns) > 0 {
+			return conns[0]
 		}
 	}
-	for _, n := range all {
+	for _, n := range ns.shuffled() {
 		if conn := n.connect(ctx); conn != nil || ctx.Err() != nil {
 			return conn
 		}

@@ -166,7 +166,7 @@ func (s *rangeState) reach(id ranges.NodeID) target {
 		return target{node: n, conn: conn}
 	}
 	if n.doubtAddress() {
-		s.refresh()
+		s.refresh(s.router.lookups.silent)
 	}
 	return target{}
 }
@@ -189,7 +189,7 @@ func (s *rangeState) learn(from target, resp *wire.Response) (freed []*Call, new
 		s.leader = 0
 	}
 	if resp.Code == wire.WrongRange && resp.Route == nil {
-		s.refresh()
+		s.refresh(s.router.lookups.moved)
 	}
 	served := resp.Code == wire.OK || resp.Code == wire.No || resp.Code == wire.NotInteger
 	if served {
@@ -257,7 +257,7 @@ func (s *rangeState) tick() {
 	if s.router.ctx.Err() != nil {
 		freed = append(freed, s.pop(len(s.queue))...)
 	} else if len(freed) > 0 && s.backoffs >= doubtfulBackoffs {
-		s.refresh()
+		s.refresh(s.router.lookups.silent)
 	}
 	s.ticking = false
 	s.schedule()
@@ -294,13 +294,13 @@ func (s *rangeState) pop(n int) (freed []*Call) {
 }
 
 // refresh looks the route up again in the background, less and less often.
-func (s *rangeState) refresh() {
+func (s *rangeState) refresh(slots chan struct{}) {
 	now := clock.Now()
 	if now < s.nextRefresh {
 		return
 	}
 	q := wire.Locate{System: s.id == ranges.SystemRange, Key: []byte(s.desc.Load().Span.Start), Limit: 1, Fresh: s.refreshes > 0}
-	if s.router.lookups.askLater(q) {
+	if s.router.lookups.askLater(q, slots) {
 		s.nextRefresh = now.Add(min(minRefresh<<min(s.refreshes, 20), maxRefresh))
 		s.refreshes++
 	}

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/ranges"
@@ -21,6 +22,9 @@ import (
 
 // pagePairs is small, so that scans need many pages.
 const pagePairs = 3
+
+// vainInquiry is how long a node asks peers that do not answer.
+const vainInquiry = 500 * time.Millisecond
 
 // An Attempt is a request as a node received it.
 type Attempt struct {
@@ -41,6 +45,7 @@ type Cluster struct {
 	nodes     map[ranges.NodeID]*node
 	routes    []ranges.Route // The system range, then the others in key order.
 	stale     []ranges.Route // If set, what lookups get unless they are fresh.
+	parted    bool           // Some node is cut off.
 	data      map[bool]map[string][]byte
 	sessions  map[wire.SessionID]outcome
 	intercept Interceptor
@@ -59,6 +64,7 @@ type node struct {
 	addr   string
 	server *transport.Server
 	paused bool
+	frozen []ranges.Route // If set, it is cut off, and this is all that it knows.
 }
 
 // New starts nodes 1 to n, and stops them when the test ends.
@@ -111,6 +117,11 @@ func (c *Cluster) Kill(id ranges.NodeID) {
 func (c *Cluster) Pause(id ranges.NodeID, paused bool) {
 	c.locked(func() { c.nodes[id].paused = paused })
 	c.resumed.Broadcast()
+}
+
+// CutOff parts a node from the others, but not from clients. It learns nothing more.
+func (c *Cluster) CutOff(id ranges.NodeID) {
+	c.locked(func() { c.nodes[id].frozen, c.parted = slices.Clone(c.routes), true })
 }
 
 // Addrs returns where some nodes listen.
@@ -181,12 +192,25 @@ func (c *Cluster) Split(keys ...string) {
 	})
 }
 
-func (n *node) Locate(_ context.Context, q wire.Locate) (found wire.Located) {
+func (n *node) Locate(ctx context.Context, q wire.Locate) wire.Located {
+	found, slow := n.locate(q)
+	if slow {
+		select {
+		case <-time.After(vainInquiry):
+		case <-ctx.Done():
+		}
+	}
+	return found
+}
+
+func (n *node) locate(q wire.Locate) (found wire.Located, slow bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.locates++
 	routes := n.routes
-	if n.stale != nil && !q.Fresh {
+	if n.frozen != nil {
+		routes = n.frozen
+	} else if n.stale != nil && !q.Fresh {
 		routes = n.stale
 	}
 	if q.System {
@@ -198,7 +222,7 @@ func (n *node) Locate(_ context.Context, q wire.Locate) (found wire.Located) {
 	for id, other := range n.nodes {
 		found.Nodes = append(found.Nodes, wire.Address{Node: id, Addr: other.addr})
 	}
-	return found
+	return found, q.Fresh && (n.frozen != nil || (n.parted && routes[0].Leader == 0))
 }
 
 func (n *node) Serve(_ transport.Principal, calls []transport.Call) {
@@ -225,6 +249,8 @@ func (n *node) serve(q *wire.Request) wire.Response {
 	route := n.routes[slices.IndexFunc(n.routes, func(r ranges.Route) bool { return r.Desc.ID == q.Range })]
 	data := n.data[q.Range == ranges.SystemRange]
 	switch _, here := route.Desc.On(n.id); {
+	case n.frozen != nil:
+		return wire.Response{Code: wire.Unavailable}
 	case !here:
 		return wire.Response{Code: wire.WrongRange}
 	case !route.Desc.Span.Contains(q.Key):
