@@ -6,8 +6,8 @@
 // while something is owed. So an idle range costs memory and nothing else.
 //
 // Methods record what happened and schedule the replica; Advance then does all
-// that is due, in a batch. One goroutine owns all of a node's replicas. Only
-// TryRead may be called from others.
+// that is due, in a batch. One loop owns all of a node's replicas. Only TryRead
+// may be called from elsewhere.
 //
 // Each concern has a file: ready.go (the log and sending), message.go
 // (receiving), election.go, leader.go, backlog.go, write.go, lookahead.go, read.go,

@@ -1,7 +1,7 @@
 // Package store is all the replicas of one node: it gives them their turns, routes
 // to them, shares the disk among them, and sees to their births and ends.
 //
-// One goroutine, the loop, owns a Store. It makes any number of calls, and then
+// One goroutine at a time, the loop, owns a Store. It makes any number of calls, and then
 // calls Turn, which does the work that they caused in a batch: one log sync and one
 // send per peer. Only TryRead may be called from elsewhere. A Store never blocks
 // and starts no goroutine; the world reaches it through Env, so the simulator runs
