@@ -53,3 +53,5 @@ committing to the memtable 9%, the log's syncs 5%. No function of ours is above 
 follows Raft's pointers through replicas that nothing has touched for 100 ms. It is busy 55 to 65% of the time, so it is
 the next limit: sharding it, or fewer messages for each write, is the next design to try. Collections take 10 to 27 ms,
 every 10 s or so.
+
+Later work on the tail, which corrects some of this, is in [wake-ups.md](wake-ups.md).

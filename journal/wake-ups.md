@@ -48,3 +48,9 @@ idle time. So cores in use on an uncrowded machine say little about cost; [`peak
 The loop is one thread. It is about 60% busy on six nodes, and 50 to 90% on cloud VMs, whose slowest sets the cluster's
 p99. Its time is cache misses in Raft's structures and the allocations of its messages, with no function above 4%.
 Several loops a node would need a log and a liveness tracker that they can share, and was not built.
+
+It also bounds `peak`. With 1,024 callers each of three nodes uses 1.5 cores of 32, of which the loop is 0.92: 19 µs for
+each write on each replica. Raft's `Step` and `Ready` are two fifths of that, and applying a quarter.
+
+Through the Redis door the machine really is full at ten nodes: write p50 goes from 5 to 15 ms as they join. Holding each
+node-to-node request for at least 1 ms there left the median as it was, and took p99 from 30.6 to 26.2 ms. Not kept.
