@@ -62,7 +62,7 @@ An independent check of three commits, by reading only. **No existing test becam
   would fail on the old refusal.
 
 ## With one rule for dead snapshot streams (6126481)
-Listed by their author, and **not yet checked** by anyone else. No checker, limit, seed or existing script changed.
+Listed by their author, and checked below. No checker, limit, seed or existing script changed.
 
 - **The simulator's stand-in for `transfer` follows the new rule.** It gives up after 1.5 s of silence, where it had a copy of
   the watch and 15 s. A sender that is stuck on its disk does not end its offer until the disk moves, as a real one cannot.
@@ -73,7 +73,7 @@ Listed by their author, and **not yet checked** by anyone else. No checker, limi
 - Scripts gained the words `slow`, `clog`, `unclog` and `quietly`.
 
 ## With the sweep for long histories (8124d4c to bb76138)
-Listed by their author, and **not yet checked** by anyone else. No seed, fault or limit of a promise changed.
+Listed by their author, and checked below. No seed, fault or limit of a promise changed.
 
 - **8124d4c gives the history checker a second way to decide a key,** after a run had failed by a timeout. The model and each
   key's time are the same, and a timeout still fails. Porcupine gets the first 1/32 of that time and the last half, so a key
@@ -103,3 +103,48 @@ Listed by their author.
   change of workload in a run that had failed, made because the fault was in the load. The product was not changed.
 - **The load's writers send every 500 µs,** not 250, and collect garbage less often. The wait counts as latency.
 - **`failover` gains an outage:** the hot range's leader is killed. The outages after it strike the next node in turn.
+
+## From 00ab194 to fc74a1e
+An independent check of every change to tests, checkers, stand-ins and the benchmark, including those listed above by their
+authors. It was by reading, except where a run is named. No seed was dropped, and no existing script or simulator check changed.
+
+### Weaker, and restored (d25cd04)
+None of the three was on the authors' lists as a loss. Each new test passes 40 times under the race detector, and fails when
+the code that it guards is taken out.
+
+| Commit | What was lost | Now |
+|---|---|---|
+| b57e8fe | The pacer's test no longer showed that a held request leaves when no answer comes. | `TestAnAnswerThatNeverComesHoldsNoRequestBack`. It does not time the 1 ms. |
+| 6692877 | After failing on a starved machine, the test of a range's limit went from reads to writes. The test was wrong, but then nothing showed that reads count. | `TestReadsCountTowardsARangesLimit` |
+| 1b16fac | `TestWhileACommandWaitsItsTurnEarlierOnesAreAnswered` was deleted, though the behaviour stayed. | It is back, on a real router. |
+
+### Weaker, and still open
+- **5db0990 lets `bench watch` excuse more,** with no change to `bench`. A node that is behind is now reported as slow, and
+  `watch` lets a slow node hold any amount. Tried: five even nodes and an empty one that is slow pass as even. Being behind
+  should excuse leaders only, not replicas or bytes. The store itself says who is excused, and the report does not name them.
+  So "even" from `watch` holds only if no node was behind, or its share was checked by hand. Runs on one machine excuse
+  nobody, but their figure for the busiest node's CPU now leaves such nodes out.
+- **ac33ec6 changed the workload of a fault run that had failed.** It judges as strictly: the same schedule, pauses and deadline,
+  and latency from when a request was due. But it presses less, since retries now slow down when there are many. The load was
+  at fault for the CPU that it took, yet the client's window also stayed shut, and the client gained only a comment. So a pass
+  shows recovery for callers that bound their retries. For callers that each retry by themselves, the collapse is not fixed
+  and no longer tested. The cause was found by squeezing the nodes' CPU, not in the runs that first failed.
+- **e26d9df** looks at deadlines through the Redis door once a second. A reply after 10 to 11 s may count as served, at 10 s.
+
+### Looser, and rightly
+- **d57111d** raised a limit after a failure, from 10 s to 100 s, but only under the race detector. CI also runs it without.
+- **40758ec** lets a script catch `joint-counts-one-set`, after it was reported as surviving. The script shows that very bug.
+  It is no longer shown that random runs catch it as a lost write.
+
+### As strict, or stricter
+- **The sweep (8124d4c).** No way was found for it to accept a wrong history. It passes a key only on an order that it has
+  really followed, never on pooled doubts, and running out of time or room leaves the key undecided, which fails. It agreed
+  with the plain check on 150,000 histories, 47,810 of them illegal. Both share the model of one key.
+- **Dead streams (6126481).** The stand-in follows the shipped rule and takes its durations from it, and the bound on silent
+  ranges is the same. The two deleted tests went with their mechanisms, and the new one allows 1.5 s where they allowed 2.2.
+  The 2 s in `TestRepairOvertakesASlowRebalance` is the old value. Simulated keep-alives are lost only to a cut, never to noise.
+- **e3a70f8, e26d9df** send the load in larger batches, and the wait counts as latency. Figures from before and after do not compare.
+- **2301125** adds an outage, so for one seed the later outages strike other nodes than before.
+- **99f5da7, 280409d, bb76138, fc74a1e** are as strict or stricter. **979dec6, 2c710c0** follow the split's new stages with the same
+  tolerance. **a5c358b** removes a test with its feature. The other changes in placement, the log, storage and the rest only
+  add, or follow an interface.
