@@ -102,4 +102,4 @@ from 120 s on, against 100 to 250 at first. One of them was the only node to be 
   Next time, wait until `drover status` shows no slow node.
 
 A repeat needs larger disks, and time for the hold, five minutes more and `verify`. That compares only eight leaders' ranges at once, so
-from the rehearsal's 80 s we expect it to take about four minutes here.
+from the rehearsal's 70 s or so we expect it to take about four minutes here.
