@@ -148,3 +148,10 @@ the code that it guards is taken out.
 - **99f5da7, 280409d, bb76138, fc74a1e** are as strict or stricter. **979dec6, 2c710c0** follow the split's new stages with the same
   tolerance. **a5c358b** removes a test with its feature. The other changes in placement, the log, storage and the rest only
   add, or follow an interface.
+
+## Slow probes, after seed 546
+`chaos` now excuses a slow probe by the descriptors in force when a fast one would have met the fault ([bugs.md](bugs.md)).
+An independent check agreed that the test was wrong, and **rejected the first correction,** which counted from the probe's last
+answer and so could hide a real silence. The rule is the one that it proposed, and its counter-example is in
+`TestASlowProbeHasTheExcusesOfAFastOneAndNoMore`.
+A second independent check approved that version.

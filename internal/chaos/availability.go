@@ -17,6 +17,8 @@ const (
 
 	// refuseWithin is a second more than the Go client takes to give up.
 	refuseWithin = 5 * time.Second
+
+	longestProbeRest = probeInterval * 3 / 2
 )
 
 // A probe is the attempts on one key through one door.
@@ -66,7 +68,8 @@ func (a *availability) check(p *probe) []Violation {
 		if at.outcome != history.Answered && i < len(p.attempts)-1 {
 			continue
 		}
-		from, to := a.inexcusable(p, line, p.attempts[first].call, at.end)
+		descs := inForce(line, a.onset(p, first)-reportLag, at.end)
+		from, to := a.inexcusable(p, descs, p.attempts[first].call, at.end)
 		if a.longest = max(a.longest, to-from); to-from > a.within {
 			found = append(found, Violation{Available, from, to, fmt.Sprintf("%v got no answer from %v; last error: %v",
 				p, inForce(line, from, from), p.attempts[max(first, i-1)].err)})
@@ -76,20 +79,29 @@ func (a *availability) check(p *probe) []Violation {
 	return found
 }
 
+// onset returns when a fast probe would have met the silence that attempt i began. That
+// is earlier than the attempt only if a fault struck while a slow probe was resting.
+func (a *availability) onset(p *probe, i int) time.Duration {
+	asked := p.attempts[i].call
+	if i == 0 {
+		return asked
+	}
+	answered := p.attempts[i-1].end
+	return min(asked, max(answered+longestProbeRest, a.sceneEnd(a.sceneAt(answered))))
+}
+
 // sceneAt returns the index of the scene in force at t.
 func (a *availability) sceneAt(t time.Duration) int {
 	return max(0, sort.Search(len(a.scenes), func(i int) bool { return a.scenes[i].from > t })-1)
 }
 
 // inexcusable returns the longest part of a silence throughout which the same
-// majorities could be reached.
-func (a *availability) inexcusable(p *probe, line []version, began, ended time.Duration) (from, to time.Duration) {
+// majorities of descs could be reached. Those include the version before any change
+// that committed just before the fault, since survivors may not have heard of it.
+func (a *availability) inexcusable(p *probe, descs []*ranges.Descriptor, began, ended time.Duration) (from, to time.Duration) {
 	if ended-began <= min(a.longest, a.within) {
 		return 0, 0
 	}
-	// Survivors may not have heard of a change that committed just before the
-	// fault, and then still need the majorities of the version before it.
-	descs := inForce(line, began-reportLag, ended)
 	for first := a.sceneAt(began); first < len(a.scenes) && a.scenes[first].from < ended; first++ {
 		start, worst := max(began, a.scenes[first].from), a.scenes[first]
 		for i := first; i < len(a.scenes) && a.scenes[i].from < ended; i++ {

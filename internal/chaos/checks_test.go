@@ -89,6 +89,25 @@ func TestSilenceIsJudgedByTheMajoritiesWithinReach(t *testing.T) {
 	}
 }
 
+func TestASlowProbeHasTheExcusesOfAFastOneAndNoMore(t *testing.T) {
+	for name, c := range map[string]struct {
+		changed, answered time.Duration
+		want              string
+	}{
+		"the fault may have hidden the change":      {10 * second, 9900 * time.Millisecond, ""},
+		"the change was old by the last answer":     {7 * second, 9900 * time.Millisecond, "no answer"},
+		"the change was old by the fault":           {5600 * time.Millisecond, 7100 * time.Millisecond, "no answer"},
+		"a fast probe was answered after the fault": {10 * second, 12500 * time.Millisecond, "no answer"},
+	} {
+		a := availability{scenes: struck(down(0, 1)), trace: onThree(), within: 5 * second}
+		a.trace.observe(c.changed, generation(2, voter(2), voter(3), voter(4)), tether.Report{})
+		expect(t, name, a.check(&probe{key: "k", door: noSlot, attempts: []attempt{
+			{call: c.answered, end: c.answered, outcome: history.Answered},
+			{call: 12800 * time.Millisecond, end: 20 * second, outcome: history.NotApplied},
+		}}), c.want)
+	}
+}
+
 func TestARangeWithoutAMajorityMustRefuse(t *testing.T) {
 	for name, c := range map[string]struct {
 		attempt
