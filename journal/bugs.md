@@ -196,3 +196,8 @@ for this if a silence begins within 2 s of the change. The fast probe's began 0.
 (`280409d`) 1.0 and 1.6 s after; all three were excused. The four that failed first asked 2.1 to 2.8 s after it, in the same
 outage. So the check was wrong, and now counts a slow probe's 2 s from when a fast
 one would have met the fault ([test-changes.md](test-changes.md)). The run was not repeated, and counts as failed. Seed 546 with `--reads=quorum` at `5db0990`.
+
+**A range without a majority answered `UNKNOWN`, long after it should have refused.** The router stopped retrying 100 ms before
+a call's deadline, and not at all for an immediate second try. On a crowded machine a refusal took longer, so the Redis door's
+2.5 s ended with an attempt in flight. After "no majority" it now keeps a quarter of the time to spare. Found by the
+independent check at `899f001`; `TestSlowRefusalsOfARangeWithoutAMajorityLeaveNoDoubt`. A slower refusal still ends unknown.

@@ -32,6 +32,7 @@ type Call struct {
 	done   func(wire.Response, error)
 	size   int64
 	until  clock.Time
+	spare  time.Duration // See late.
 	system bool
 	slowed bool        // Its caller is. See Turn.
 	ended  atomic.Bool // Set under mu.
@@ -79,6 +80,34 @@ func (c *Call) resume() {
 	if c.lock() {
 		c.attempt()
 	}
+}
+
+// resumeUnlessLate is resume for a call that has been backing off.
+func (c *Call) resumeUnlessLate() {
+	switch {
+	case !c.lock():
+	case c.late():
+		c.fail(context.DeadlineExceeded)
+	default:
+		c.attempt()
+	}
+}
+
+// late reports whether a write that has only been refused is nearly out of time. One
+// more attempt would hardly succeed, and if the deadline found it in flight the caller
+// would get "unknown" in place of a refusal that is safe to retry. A range without a
+// majority owes such a refusal, also on a busy machine, so there it keeps more to spare.
+func (c *Call) late() bool {
+	spare := maxBackoff
+	if c.unavailable() {
+		spare = max(spare, c.spare)
+	}
+	return c.req.Op.Writes() && !c.mayApply() && c.until.Sub(clock.Now()) < spare
+}
+
+func (c *Call) unavailable() bool {
+	why, refused := c.setback.(refusal)
+	return refused && why.code == wire.Unavailable
 }
 
 // key returns a copy of the key, unless the call has ended.
@@ -265,6 +294,8 @@ func (c *Call) retry(setback error, atOnce bool) {
 	switch {
 	case c.impatient && !c.mayApply():
 		c.fail(nil)
+	case c.unavailable() && c.late():
+		c.fail(context.DeadlineExceeded)
 	case atOnce && (c.hops == 0 || (c.hops < maxHops && !c.home.troubled())):
 		c.hops++
 		c.attempt()

@@ -281,3 +281,21 @@ func countUp(ctx context.Context, t *testing.T, r *Router, key string) {
 		t.Errorf("no increment of %s succeeded", key)
 	}
 }
+
+// On a busy machine a refusal is slow to come, and the deadline must not find a retry in flight.
+func TestSlowRefusalsOfARangeWithoutAMajorityLeaveNoDoubt(t *testing.T) {
+	t.Parallel()
+	c, r := start(t, 3)
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		time.AfterFunc(2*maxBackoff, func() { call.Reply(wire.Response{Code: wire.Unavailable}) })
+		return true
+	})
+	var outcomes []<-chan error
+	for i := range 8 {
+		_, done := begin(r, increment("k"), patience-time.Duration(i)*maxBackoff)
+		outcomes = append(outcomes, done)
+	}
+	for _, done := range outcomes {
+		wantOutcome(t, <-done, ErrNotApplied)
+	}
+}

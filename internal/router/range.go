@@ -1,7 +1,6 @@
 package router
 
 import (
-	"context"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -264,19 +263,6 @@ func (s *rangeState) tick() {
 	s.mu.Unlock()
 	for _, c := range freed {
 		c.resumeUnlessLate()
-	}
-}
-
-// resumeUnlessLate ends a write that has only been refused, if its time is nearly
-// up. One more attempt would hardly succeed, and if the deadline found it in flight
-// the caller would get "unknown" in place of a refusal that is safe to retry.
-func (c *Call) resumeUnlessLate() {
-	switch {
-	case !c.lock():
-	case c.req.Op.Writes() && !c.mayApply() && c.until.Sub(clock.Now()) < maxBackoff:
-		c.fail(context.DeadlineExceeded)
-	default:
-		c.attempt()
 	}
 }
 

@@ -171,7 +171,7 @@ func (r *Router) begin(req *wire.Request, now clock.Time, timeout time.Duration,
 		timeout = wire.RetryWindow
 	}
 	c := &Call{router: r, done: done, req: *req, size: int64(req.Size()), system: req.Range == ranges.SystemRange}
-	c.until, c.lastAlarm = now.Add(timeout), timeout <= patience
+	c.until, c.lastAlarm, c.spare = now.Add(timeout), timeout <= patience, min(timeout, patience)/4
 	c.mu.Lock()
 	c.alarm = time.AfterFunc(min(timeout, patience), c.ring)
 	return c
