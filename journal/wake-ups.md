@@ -40,7 +40,7 @@ lines each behind a switch, and were never committed.
 
 ## The wrong guess
 We took the tail for a lack of CPU, since 22 of 32 cores were busy. But freeing four and a half of them did not lower it,
-and **the same load runs on 10 cores**, at a p99 of 30 to 40 ms; on 13 it is about 16, and on 20 about 7. Every queue here
+and **six nodes carry the same load on 10 cores**, at a p99 of 30 to 40 ms; on 13 it is about 16, and on 20 about 7. Every queue here
 batches by itself, so the system spends whatever it is given on smaller batches. A saving shows up as more rounds, not as
 idle time. So cores in use on an uncrowded machine say little about cost; [`peak`](etcd.md) says more.
 
