@@ -44,3 +44,18 @@ The longest silence of a range with a majority was 2.7 s.
 
 Runs of an hour found more: see [real-machines.md](real-machines.md). With the new history checker and probes, all nine
 deliberate bugs were caught at `280409d` and at `67ec55f`.
+
+## Runs of an hour
+On cloud VMs of 8 cores, two to a machine; q is `--reads=quorum`. Each failure is in [bugs.md](bugs.md).
+
+| Commit | Passed | Failed |
+|---|---|---|
+| `280409d` | 345, 245q, 445 | 446q |
+| `5db0990` | 545 | 546q |
+| `599c48e` | 345, 645q | 245q, 646 |
+| `2da8346` | 345, 446q | |
+| `9d871d4` | 701, 702q | |
+
+The last two had 13,013 and 13,295 moves, 976 faults and 9.8 million answered requests between them. Their longest silences
+were **4.7** and 3.1 s, so the 5 s has little slack. The fixes for 245q and 646 came later, and have had only short runs.
+All nine deliberate bugs were caught again at `3949569`.

@@ -57,3 +57,22 @@ requests to ranges without a majority were refused as retryable, and the slowest
 
 Timing is real, so the seed does not replay the earlier failure exactly, and three restarts are a small sample. A node that
 takes more than about a second to start still says `TRYAGAIN`. What was not covered above is still not covered.
+
+## The second round
+A new independent check listed the promises afresh, and added deep pipelines on one key, conditional writes on quiet and contended
+keys, retries across a power loss of all nodes, large values, and TLS roles. No run found a wrong answer or a lost write.
+
+| Commit, seed | What failed | What was done |
+|---|---|---|
+| `e91cd2a`, 11 | Up to 48 `UNKNOWN`s on one pipelined key, where `TRYAGAIN` is promised. One search timed out | Writes no longer share a request (`fc74a1e`) |
+| `899f001`, 4127 | 47 writes to ranges without a majority ended `UNKNOWN`. Two searches timed out, and one self-test failed | The router keeps more time to spare (`0ccf1c6`) |
+| `0ccf1c6`, 4127 | 33 of 35 checks passed, over 2,162,280 operations. One search timed out, and the same self-test failed | See below |
+
+The second run shared its cores with a benchmark of ours for its first two minutes, by mistake. So the third passing does not
+alone show that the fix was what cured it; the router's own test, which failed before, does.
+
+The last two failures were the harness's. Its self-test made a "corruption" that could be legal, and its search did not finish on a
+history for which a stricter search finds an order. Both were replaced by someone independent, another approved that as being as
+strict, and **the same records then passed.** The cluster was not run again. Only documents changed after `0ccf1c6`.
+
+Still not covered: clock drift, added network delay, scale, overload, zones, limits on sessions and connections, and TLS under faults.

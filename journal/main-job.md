@@ -104,3 +104,14 @@ tried again, and counted among the refusals.
 to ever higher keys. They have 13 ranges of their own, are checked, and are timed apart. The question is whether the
 workload's figures differ from those of a run without them. Natively the mix shares the workload's client and its
 connections. Through the Redis door it has its own, since the protocol itself would make small replies wait.
+
+## Each run behind the published figures
+Alternately with the baseline, on 32 cores. Write p99 in ms, before → during; the longest stall during; seconds until even.
+
+| Seed | `grow`, `d87213d` | `grow`, baseline | `shrink`, `899f001` | `shrink`, baseline |
+|---|---|---|---|---|
+| 601 | 8.57 → 10.6; 43; 93 | 819 → 709; 1,292; 84 | 9.98 → 12.1; 1,339; 40 | 93.2 → 198; 413; 53 |
+| 602 | 9.86 → 14.0; 51; 83 | 848 → 328; 727; 94 | 14.9 → 12.5; 91; 57 | 26.8 → 87.6; 1,435; 46 |
+| 603 | 8.10 → 9.34; 39; 104 | 967 → 249; 672; 64 | 8.90 → 11.9; 62; 45 | 24.2 → 194; 1,286; 67 |
+
+The host took cores from `grow`'s seed 602. The lost node of `shrink` was replaced in 22 to 40 s, against the baseline's 42 to 53.

@@ -59,3 +59,6 @@ All 31 deliberate bugs are caught at that commit, 27 by random runs, the slowest
 scripts: the two about keeping the log, a write past its deadline, and a whole seeded before its parts. Counting one set
 of a joint configuration had been reported as surviving, because its first three failing seeds broke another promise than
 the one that it names. It has a script now.
+
+Later, seeds 7,000,001 to 7,100,000 passed at `80b5071`, where all 32 deliberate bugs were caught, and 8,000,001 to 8,100,000 at
+`37458bc`. `silent-snapshot-awaited` is now caught only by scripts.
