@@ -73,6 +73,6 @@ alone show that the fix was what cured it; the router's own test, which failed b
 
 The last two failures were the harness's. Its self-test made a "corruption" that could be legal, and its search did not finish on a
 history for which a stricter search finds an order. Both were replaced by someone independent, another approved that as being as
-strict, and **the same records then passed.** The cluster was not run again. Only documents changed after `0ccf1c6`.
+strict, and **the same records then passed.** The cluster was not run again. After `0ccf1c6`, only documents and the benchmark's load changed.
 
 Still not covered: clock drift, added network delay, scale, overload, zones, limits on sessions and connections, and TLS under faults.

@@ -66,6 +66,7 @@ It did, in all three tries, when the nodes were confined to 3 cores for 4 s and 
   read answers. The window took that wait for the node's, and stayed shut, which made more retries.
 - *Tried first, in the client:* leave out of the wait the time that answers spend unread, which the node's clock in each frame
   reveals. It still did not recover, since the retries alone took the CPU. With the fix below it made no difference. Not kept.
-- **The fix:** one goroutine sends all retries, with the same pauses and the same 10 s deadline. The backlog is gone 6 s
+- **Tried, and undone** (`ac33ec6`): one goroutine sends all retries, with the same pauses and the same 10 s deadline. The backlog is gone 6 s
   after the squeeze ends, in both runs. Any caller can make the same mistake, so `client.ErrOverloaded` now warns of it.
+  But this eased the load of a fault run that had failed, and mended nothing in the store. **The collapse is still open.**
 - *Wrong guesses:* cold row caches on the new leaders, and one range's refusals closing a whole connection's window.

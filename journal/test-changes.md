@@ -155,3 +155,6 @@ An independent check agreed that the test was wrong, and **rejected the first co
 answer and so could hide a real silence. The rule is the one that it proposed, and its counter-example is in
 `TestASlowProbeHasTheExcusesOfAFastOneAndNoMore`.
 A second independent check approved that version.
+
+## The load's retries are as they were
+`ac33ec6` is undone, since the check above found it weaker. Each retry has its own timer again.

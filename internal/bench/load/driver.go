@@ -26,7 +26,6 @@ type Driver struct {
 	workload *workload.Workload
 	part     workload.Part
 	start    time.Time
-	retries  retries
 	failure  atomic.Pointer[error] // The first in the open loop.
 	refusals atomic.Int64          // Calls that overload ended, and that were tried again.
 }
@@ -76,7 +75,7 @@ func (c *call) answered(resp wire.Response, err error) {
 		if errors.Is(err, router.ErrOverloaded) {
 			c.d.refusals.Add(1)
 		}
-		c.d.retry(c, c.d.now()+c.pause)
+		time.AfterFunc(c.pause, c.try)
 	case len(resp.Resume) > 0 && (c.req.Limit == 0 || len(resp.Pairs) < int(c.req.Limit)):
 		c.pairs, c.req.Key = append(c.pairs, resp.Pairs...), resp.Resume
 		c.req.Limit -= min(c.req.Limit, uint32(len(resp.Pairs)))
