@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
-	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/replica"
 )
 
@@ -41,27 +40,4 @@ func (s *Store) tendScans(now clock.Time) clock.Time {
 		return clock.Never
 	}
 	return sc.next
-}
-
-// checksums keeps the latest results until whoever asked comes for them.
-type checksums struct {
-	byID  map[checksumID]replica.Checksum
-	order []checksumID
-}
-
-type checksumID struct {
-	id    ranges.RangeID
-	nonce uint64
-}
-
-func (c *checksums) add(id checksumID, sum replica.Checksum) {
-	const kept = 4096
-	if c.byID == nil {
-		c.byID = map[checksumID]replica.Checksum{}
-	}
-	c.byID[id], c.order = sum, append(c.order, id)
-	if len(c.order) > kept {
-		delete(c.byID, c.order[0])
-		c.order = c.order[1:]
-	}
 }

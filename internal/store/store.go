@@ -129,28 +129,3 @@ func (s *Store) each(visit func(*replica.Replica)) {
 		visit(r)
 	}
 }
-
-// Stats is a summary of a store.
-type Stats struct {
-	Replicas, Leaders int
-	Elections         int64 // Won to replace a leader that was missed.
-	Garbage           int   // Removed replicas whose data is not yet deleted.
-	Receiving         int   // Snapshots on their way in.
-	PendingBytes      int64 // In requests not yet answered.
-	Stalled           bool  // The disk is not moving, so the node asks for no support.
-	MessagesSent      uint64
-}
-
-// Stats returns a summary, at no cost.
-func (s *Store) Stats() Stats {
-	return Stats{
-		Replicas:     len(s.replicas),
-		Leaders:      s.node.Leaders,
-		Elections:    s.node.Elections,
-		Garbage:      len(s.cleanup.removed) + len(s.cleanup.garbage),
-		Receiving:    len(s.receiving),
-		PendingBytes: s.node.PendingBytes,
-		Stalled:      s.disk.stalled,
-		MessagesSent: s.outbox.sent,
-	}
-}

@@ -1,12 +1,10 @@
 package store
 
 import (
-	"container/heap"
 	"sync"
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
-	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/replica"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -85,67 +83,4 @@ func wakeAll(replicas []*replica.Replica) []*replica.Replica {
 	}
 	clear(replicas)
 	return replicas[:0]
-}
-
-type alarm struct {
-	at      clock.Time
-	replica *replica.Replica
-}
-
-// alarms is a heap. An alarm is never cancelled: waking for nothing is harmless.
-type alarms []alarm
-
-func (a alarms) Len() int           { return len(a) }
-func (a alarms) Less(i, j int) bool { return a[i].at < a[j].at }
-func (a alarms) Swap(i, j int)      { a[i], a[j] = a[j], a[i] }
-
-// Push and Pop only complete heap.Interface. Using them would allocate.
-func (a *alarms) Push(any) {}
-func (a *alarms) Pop() any { return nil }
-
-func (a *alarms) push(x alarm) {
-	*a = append(*a, x)
-	heap.Fix(a, len(*a)-1)
-}
-
-func (a *alarms) pop() {
-	last := len(*a) - 1
-	(*a)[0], (*a)[last] = (*a)[last], alarm{}
-	if *a = (*a)[:last]; last > 0 {
-		heap.Fix(a, 0)
-	}
-}
-
-// An outbox gathers one turn's messages by peer.
-type outbox struct {
-	batches map[ranges.NodeID][]wire.Message
-	order   []ranges.NodeID
-	sent    uint64
-}
-
-func (s *Store) send(to ranges.NodeID, m wire.Message) {
-	o := &s.outbox
-	if o.batches == nil {
-		o.batches = map[ranges.NodeID][]wire.Message{}
-	}
-	batch := o.batches[to]
-	if batch == nil {
-		o.order = append(o.order, to)
-	}
-	o.batches[to] = append(batch, m)
-}
-
-func (s *Store) flushOutbox() {
-	o := &s.outbox
-	for _, to := range o.order {
-		o.sent += uint64(len(o.batches[to]))
-		s.env.Send(to, o.batches[to])
-		o.batches[to] = nil
-	}
-	o.order = o.order[:0]
-}
-
-func (s *Store) sendBeat(to ranges.NodeID, beat *wire.Beat) {
-	s.outbox.sent++
-	s.env.Send(to, []wire.Message{{Kind: wire.KindBeat, Beat: beat}})
 }
