@@ -119,11 +119,11 @@ func (c *Control) collect(ctx context.Context, vitals *report.Vitals) error {
 	)
 	err := c.onLoop(ctx, func(s *store.Store) {
 		stats := s.Stats()
-		batch.routes = s.Changed()
+		batch.routes = s.TakeRerouted()
 		system, _ = s.Report(ranges.SystemRange)
 		_, leads = s.Leads(ranges.SystemRange)
 		if vitals != nil {
-			measure = s.Active()
+			measure = s.TakeMetered()
 			if stats.Stalled { // A sync that never ends is never measured.
 				vitals.Sync = max(vitals.Sync, report.Interval)
 			}

@@ -76,10 +76,10 @@ func (pl *planner) collect(p *process) {
 	if !known {
 		ids = p.store.Ranges()
 	}
-	for _, route := range p.store.Changed() {
+	for _, route := range p.store.TakeRerouted() {
 		ids = append(ids, route.Desc.ID)
 	}
-	ids = append(ids, p.store.Active()...)
+	ids = append(ids, p.store.TakeMetered()...)
 	slices.Sort(ids)
 	ids = slices.Compact(ids)
 	var reports []ranges.Report

@@ -7,6 +7,7 @@ import (
 	"github.com/drover-kv/drover/internal/replica"
 )
 
+// An alarm is a replica's wish to advance at a time.
 type alarm struct {
 	at      clock.Time
 	replica *replica.Replica

@@ -90,8 +90,8 @@ func (h *host) Locate(key []byte) (route ranges.Route, ok bool) {
 	return route, ok
 }
 
-func (h *host) Rerouted(r *replica.Replica) { h.changed.add(r.Range()); h.active.add(r.Range()) }
-func (h *host) Metered(r *replica.Replica)  { h.active.add(r.Range()) }
+func (h *host) Rerouted(r *replica.Replica) { h.rerouted.add(r.Range()); h.metered.add(r.Range()) }
+func (h *host) Metered(r *replica.Replica)  { h.metered.add(r.Range()) }
 func (h *host) Notify(e replica.Event)      { h.env.Notify(e) }
 
 // watcher is a Store as its liveness tracker sees it.

@@ -5,11 +5,11 @@ import (
 	"github.com/drover-kv/drover/internal/replica"
 )
 
-// Changed returns the routes that have changed since the last call, of the ranges
+// TakeRerouted returns the routes that have changed since the last call, of the ranges
 // that are led here or have no leader that this node knows of.
-func (s *Store) Changed() []ranges.Route {
+func (s *Store) TakeRerouted() []ranges.Route {
 	var routes []ranges.Route
-	for _, id := range s.changed.drain() {
+	for _, id := range s.rerouted.drain() {
 		if r := s.replicas[id]; r != nil {
 			routes = append(routes, r.Route())
 		}
@@ -17,8 +17,8 @@ func (s *Store) Changed() []ranges.Route {
 	return routes
 }
 
-// Active returns the ranges whose Report has changed since the last call.
-func (s *Store) Active() []ranges.RangeID { return s.active.drain() }
+// TakeMetered returns the ranges whose Report has changed since the last call.
+func (s *Store) TakeMetered() []ranges.RangeID { return s.metered.drain() }
 
 // Report returns what this node's replica knows of a range.
 func (s *Store) Report(id ranges.RangeID) (ranges.Report, bool) {
@@ -79,7 +79,6 @@ type Stats struct {
 	Replicas, Leaders int
 	Elections         int64 // Won to replace a leader that was missed.
 	Garbage           int   // Removed replicas whose data is not yet deleted.
-	Receiving         int   // Snapshots on their way in.
 	PendingBytes      int64 // In requests not yet answered.
 	Stalled           bool  // The disk is not moving, so the node asks for no support.
 	MessagesSent      uint64
@@ -92,7 +91,6 @@ func (s *Store) Stats() Stats {
 		Leaders:      s.node.Leaders,
 		Elections:    s.node.Elections,
 		Garbage:      len(s.cleanup.removed) + len(s.cleanup.garbage),
-		Receiving:    len(s.receiving),
 		PendingBytes: s.node.PendingBytes,
 		Stalled:      s.disk.stalled,
 		MessagesSent: s.outbox.sent,

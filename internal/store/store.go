@@ -83,9 +83,9 @@ type Store struct {
 	scans    scans
 	sums     checksums
 
-	alone           []*replica.Replica      // All that are Alone, and some that were.
-	receiving       map[ranges.RangeID]bool // Has admitted a snapshot.
-	changed, active rangeSet
+	alone             []*replica.Replica      // All that are Alone, and some that were.
+	receiving         map[ranges.RangeID]bool // Has admitted a snapshot.
+	rerouted, metered rangeSet
 }
 
 // Open starts a store from what its log and its storage hold.

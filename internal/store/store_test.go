@@ -121,7 +121,7 @@ func TestWhatTheLogBringsBackIsNewsWithoutALeader(t *testing.T) {
 	l.must(err)
 	l.run(s, time.Second)
 	spans := map[ranges.RangeID]ranges.Span{}
-	for _, route := range s.Changed() {
+	for _, route := range s.TakeRerouted() {
 		spans[route.Desc.ID] = route.Desc.Span
 	}
 	if spans[ranges.FirstRange].End != "m" || spans[part].Start != "m" {
