@@ -161,8 +161,7 @@ func (r *Replica) applyAlone(e *raftpb.Entry) {
 	case machine.Measured:
 		r.applyMeasured(c)
 	case machine.Checksum:
-		data := r.node.Engine.View(r.state.Home.Space, r.state.Desc.Span)
-		r.node.Hash(r.Range(), c.Nonce, r.state.Applied, r.state.Hasher(data))
+		r.applyChecksum(c)
 	}
 }
 
@@ -188,26 +187,4 @@ func (r *Replica) store(batch *storage.Batch) storage.Seq {
 	clear(r.node.answers)
 	r.node.answers = r.node.answers[:0]
 	return seq
-}
-
-// StartChecksum has every replica hash itself at the same point of the log.
-func (r *Replica) StartChecksum(nonce uint64) error {
-	if err := r.mayPropose(); err != nil {
-		return err
-	}
-	r.lead.urgent = r.propose(machine.Checksum{Nonce: nonce}.Encode())
-	return nil
-}
-
-// mayPropose is the check for proposals that come from outside Advance.
-func (r *Replica) mayPropose() error {
-	r.schedule()
-	r.handleReady()
-	switch {
-	case r.lead == nil:
-		return ErrNotLeader
-	case !r.lead.serving || r.lead.handover.phase >= draining:
-		return ErrBusy
-	}
-	return nil
 }

@@ -1,17 +1,3 @@
-// Package replica runs one copy of one range: a Raft group, and what Raft leaves
-// to its host.
-//
-// Raft is never ticked. A replica does nothing until a message, a request, the
-// disk or a change in some node's liveness gives it work, and it sets an alarm only
-// while something is owed. So an idle range costs memory and nothing else.
-//
-// Methods record what happened and schedule the replica; Advance then does all
-// that is due, in a batch. One loop owns all of a node's replicas. Only TryRead
-// may be called from elsewhere.
-//
-// Each concern has a file: ready.go (the log and sending), message.go
-// (receiving), election.go, leader.go, backlog.go, write.go, lookahead.go, read.go,
-// apply.go, move.go, handover.go, split.go, snapshot.go and meter.go.
 package replica
 
 import (

@@ -1,0 +1,30 @@
+// Package replica runs one copy of one range: a Raft group, and what Raft leaves
+// to its host.
+//
+// Raft is never ticked. A replica does nothing until a message, a request, the
+// disk or a change in some node's liveness gives it work, and it sets an alarm only
+// while something is owed. So an idle range costs memory and nothing else.
+//
+// Methods record what happened and schedule the replica; Advance then does all
+// that is due, in a batch. One loop owns all of a node's replicas. Only TryRead
+// may be called from elsewhere.
+//
+// Each concern has a file. A good order to read them in:
+//
+//	replica.go    a replica's life, and Advance
+//	host.go       what it needs of its node; event.go is what it tells
+//	raft.go       Raft's view of the log and the membership
+//	ready.go      appending and sending, and what must wait for the disk
+//	message.go    receiving
+//	promise.go    why a follower will not vote, which is what a lease rests on
+//	election.go   finding a leader
+//	leader.go     being one; followers.go keeps the others up to date
+//	call.go       requests that wait, for read.go or write.go
+//	apply.go      from committed entries to data
+//	move.go       the steps of a move, with snapshot.go and handover.go
+//	split.go      splits; size.go and meter.go say when one is due
+//	truncate.go   how much of the log is still needed
+//
+// The rest can wait: backlog.go and lookahead.go keep reads of the disk off the
+// loop, room.go copes with full disks, and checksum.go and status.go serve checks.
+package replica
