@@ -35,6 +35,9 @@ type call struct {
 func (c call) bytes() int64 { return int64(machine.WriteBytes(c.req) + callOverhead) }
 
 // A callQueue is calls in order of arrival.
+//
+// Invariant: Node.PendingBytes is the sum of bytes over all queues. So a call that
+// Submit has queued must end in answer, and nowhere else.
 type callQueue struct {
 	calls []call
 	bytes int64 // Also of calls that have left the queue but are not answered.

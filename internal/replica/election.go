@@ -130,9 +130,9 @@ func (r *Replica) standBack() {
 	}
 }
 
-// Newborn sets when a part that has just split off campaigns: at once where the
-// whole was led, and elsewhere only if that fails.
-func (r *Replica) Newborn(lead bool) {
+// PlanFirstElection sets when a part that has just split off campaigns: at once
+// where the whole was led, and elsewhere only if that fails.
+func (r *Replica) PlanFirstElection(lead bool) {
 	if r.election.newborn = true; lead {
 		r.election.at = r.node.Now()
 	} else {

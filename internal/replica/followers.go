@@ -23,8 +23,8 @@ type follower struct {
 	id   ranges.ReplicaID
 	node *liveness.Peer
 
-	match, applied, hold ranges.Index
-	epoch                wire.Epoch // Of its promise.
+	match, applied, hold ranges.Index // As it last said. Match never falls.
+	epoch                wire.Epoch   // Of its promise.
 
 	since   clock.Time // When it last answered, was asked, or began to owe an answer.
 	probing bool       // The next append matters even if it is empty.
@@ -105,7 +105,7 @@ func (r *Replica) tendFollowers() {
 		f := &l.followers[i]
 		patience := noticeAfter
 		switch {
-		case !f.node.Live() || (r.Offering(f.id) && f.match < r.log.Truncated()):
+		case !f.node.Live() || (r.offering(f.id) && f.match < r.log.Truncated()):
 			continue
 		case f.epoch != f.node.Epoch():
 			patience = lostAfter
@@ -144,8 +144,8 @@ func (r *Replica) heartbeat(f *follower) {
 	}
 }
 
-// recall answers a follower that has lost sight of its leader.
-func (r *Replica) recall(id ranges.ReplicaID) {
+// reassure answers a follower that has lost sight of its leader.
+func (r *Replica) reassure(id ranges.ReplicaID) {
 	if f := r.lead.follower(id); f != nil {
 		r.heartbeat(f)
 	}

@@ -85,7 +85,7 @@ func (r *Replica) handOver(to ranges.ReplicaID) bool {
 	l := r.lead
 	successor, _ := r.state.Desc.Replica(to)
 	f := l.follower(to)
-	if f == nil || !successor.Role.InNewSet() || !f.node.Fit() || r.full(f) || l.handover.phase != none || r.node.Now() < r.noHandoverTil {
+	if f == nil || !successor.Role.InNewSet() || !f.node.Fit() || r.full(f) || l.handover.phase != none || r.node.Now() < r.noHandoverUntil {
 		return false
 	}
 	l.handover.to = to
@@ -117,7 +117,7 @@ func (r *Replica) driveHandover() {
 	}
 	if h.phase == draining && f.applied >= l.change && f.match == l.last && r.state.Applied == l.last {
 		if r.untaken != 0 {
-			r.noHandoverTil = r.node.Now().Add(handoverRest)
+			r.noHandoverUntil = r.node.Now().Add(handoverRest)
 		}
 		r.untaken = h.to
 		r.enterPhase(sent)
@@ -128,11 +128,11 @@ func (r *Replica) driveHandover() {
 		return
 	}
 	if h.phase == sent {
-		r.noHandoverTil = r.node.Now().Add(handoverRest)
+		r.noHandoverUntil = r.node.Now().Add(handoverRest)
 		r.stepDown()
 		r.election.at = r.node.Now()
 	} else {
-		r.noHandoverTil = r.node.Now().Add(earlyHandoverRest)
+		r.noHandoverUntil = r.node.Now().Add(earlyHandoverRest)
 		*h = handover{}
 	}
 }

@@ -77,7 +77,7 @@ func (r *Replica) mayVote(candidate ranges.ReplicaID, m *raftpb.Message) bool {
 	}
 	switch {
 	case r.lead != nil:
-		r.recall(candidate)
+		r.reassure(candidate)
 		return false
 	case r.bound():
 		r.checkLeader()
@@ -110,7 +110,7 @@ func (r *Replica) sendSeek(to ranges.ReplicaID, term ranges.Term) {
 
 func (r *Replica) heardSeek(from ranges.ReplicaID, extra wire.Extra) {
 	if r.lead != nil {
-		r.recall(from)
+		r.reassure(from)
 		return
 	}
 	r.releaseFrom(from, extra.Term)

@@ -48,16 +48,16 @@ type Replica struct {
 	// strangers are senders that joined the range after our descriptor.
 	strangers []ranges.Replica
 
-	lead          *leadership // Nil unless this replica leads.
-	noHandoverTil clock.Time
-	untaken       ranges.ReplicaID // Was told to take over, and no leader has been heard since.
-	reads, writes callQueue
+	lead            *leadership // Nil unless this replica leads.
+	noHandoverUntil clock.Time
+	untaken         ranges.ReplicaID // Was told to take over, and no leader has been heard since.
+	reads, writes   callQueue
 
 	lease   atomic.Pointer[lease]
 	traffic traffic
 }
 
-// A life is how far a replica is from its end.
+// A life is how far a replica is from its end. It only ever rises.
 type life uint8
 
 const (

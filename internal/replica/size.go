@@ -22,6 +22,7 @@ func (r *Replica) watchSize() {
 		return
 	}
 	stale := size.Stale() && (!size.Steady(r.sizeLimit()) || r.due(l.meter.restUntil))
+	// The first comparison only spares most calls the second, which searches KeepWhole.
 	if stale || (size.Bytes() > r.node.Settings.RangeBytes && size.Bytes() > r.sizeLimit() && size.Keys() != 1) {
 		l.meter.scanning = true
 		r.node.WantScan(r)

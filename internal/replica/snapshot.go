@@ -27,8 +27,8 @@ type offer struct {
 	ends clock.Time // Never while it is under way.
 }
 
-// Offering reports whether a snapshot for replica to is under way.
-func (r *Replica) Offering(to ranges.ReplicaID) bool {
+// offering reports whether a snapshot for replica to is under way.
+func (r *Replica) offering(to ranges.ReplicaID) bool {
 	return slices.Contains(r.offers, offer{to: to, ends: clock.Never})
 }
 

@@ -21,7 +21,8 @@ const (
 	proposalPatience = 3 * time.Second
 )
 
-// A proposal is an entry of this term whose clients are waiting.
+// A proposal is an entry of this term whose clients are waiting. A leader keeps
+// them in order of index, so only the first can be the next to apply.
 type proposal struct {
 	index ranges.Index
 	at    clock.Time

@@ -110,7 +110,7 @@ func (s *Store) born(part *machine.State, written storage.Seq, lead bool) *repli
 		return nil
 	}
 	r := s.add(part, written)
-	r.Newborn(lead)
+	r.PlanFirstElection(lead)
 	s.adopt(r)
 	return r
 }
