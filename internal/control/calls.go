@@ -42,6 +42,7 @@ const (
 	callDrain    rpc.Method[api.DrainRequest, rpc.None]              = "drain"
 )
 
+// serve registers the handler of every call.
 func (c *Control) serve() {
 	rpc.Handle(c.rpc, callHello, func(context.Context, rpc.None) (coordinator.Hello, error) { return c.hello(), nil })
 	asMember(c, callRelayJoin, func(ctx context.Context, app coordinator.Application) (*roster.Roster, error) {

@@ -3,11 +3,8 @@ package control
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/drover-kv/drover/internal/api"
 	"github.com/drover-kv/drover/internal/control/report"
@@ -181,87 +178,4 @@ func (c *Control) loadOf(id ranges.RangeID, r ranges.Report) report.Load {
 		return report.Load{Range: id}
 	}
 	return report.Load{Range: id, Leads: true, Bytes: r.Bytes, WritesPerS: r.WritesPerS, ReadsPerS: r.ReadsPerS, Stuck: r.Stuck}
-}
-
-// survey goes through every local replica. The atlas learns from each, each
-// learns from the atlas whether it was removed, and the planner that asked, if
-// any, is told of all: a range that has no leader has no one else to speak for it.
-func (c *Control) survey(ctx context.Context, by report.Tenure) error {
-	var ids []ranges.RangeID
-	if err := c.onLoop(ctx, func(s *store.Store) { ids = s.Ranges() }); err != nil {
-		return err
-	}
-	reports, err := c.reports(ctx, ids)
-	if err != nil {
-		return err
-	}
-	batch := parcel{surveyed: by}
-	var newer []*ranges.Descriptor
-	for _, r := range reports {
-		if r.Desc == nil {
-			continue
-		}
-		if merged, _ := c.atlas.Merge(r.Route); merged.Desc.Generation > r.Desc.Generation {
-			newer = append(newer, merged.Desc)
-		}
-		if r.Leader != c.self() {
-			r.Route = ranges.Route{Desc: r.Desc} // Its leader may be long gone.
-		}
-		batch.routes = append(batch.routes, r.Route)
-		batch.loads = append(batch.loads, c.loadOf(r.Desc.ID, r))
-	}
-	if by != 0 {
-		c.outbox.add(batch)
-	}
-	return c.teach(ctx, newer)
-}
-
-// learn merges routes that came from other nodes, and reports whether any was news.
-func (c *Control) learn(ctx context.Context, routes func(yield func(ranges.Route) bool)) (news bool) {
-	var descs []*ranges.Descriptor
-	for route := range routes {
-		_, learned := c.atlas.Merge(route)
-		news = news || learned
-		// Even if it is no news to the atlas: the planner's own has seen it all.
-		if mayProveRemoval(route.Desc) {
-			descs = append(descs, route.Desc)
-		}
-	}
-	_ = c.teach(ctx, descs) // If it is cut short, the planner asks for a survey.
-	return news
-}
-
-// mayProveRemoval reports whether any replica has ever left d or its ancestors.
-func mayProveRemoval(d *ranges.Descriptor) bool {
-	return int(d.NextReplica)-1 > len(d.Replicas)
-}
-
-// teach shows descriptors to the store. A removed replica that slept through its
-// removal hears from no leader, and would otherwise keep its data for ever.
-func (c *Control) teach(ctx context.Context, descs []*ranges.Descriptor) error {
-	return c.eachOnLoop(ctx, len(descs), func(s *store.Store, i int) { s.Learn(descs[i]) })
-}
-
-func (c *Control) vitals(cpu *cpuMeter) *report.Vitals {
-	syncs := c.Meters.Sync.Take()
-	return &report.Vitals{
-		Disk: c.host.Disk(), CPU: cpu.cores(), Cores: runtime.NumCPU(), Sync: syncs.Quantile(0.5),
-		Write: c.Meters.Write.Take(), Read: c.Meters.Read.Take(),
-	}
-}
-
-type cpuMeter struct {
-	at   time.Time
-	used time.Duration
-}
-
-// cores returns how many cores this process has kept busy since the last call.
-func (m *cpuMeter) cores() float64 {
-	var usage unix.Rusage
-	if unix.Getrusage(unix.RUSAGE_SELF, &usage) != nil {
-		return 0
-	}
-	last := *m
-	*m = cpuMeter{at: time.Now(), used: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
-	return float64(m.used-last.used) / float64(m.at.Sub(last.at))
 }

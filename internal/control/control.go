@@ -93,7 +93,7 @@ type Control struct {
 	rpc   *rpc.Node
 	atlas *atlas.Atlas
 
-	door     door
+	lobby    lobby
 	identity atomic.Pointer[Identity] // Nil until Assume.
 	members  members
 	host     Host // Set before running is closed.
@@ -120,7 +120,7 @@ func New(cfg Config) *Control {
 		history: new(coordinator.History),
 	}
 	c.atlas = atlas.New(uint64(c.run))
-	c.door.init()
+	c.lobby.init()
 	c.members.init()
 	c.seat.init()
 	c.news.init()

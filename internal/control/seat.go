@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
-	"time"
 
 	"github.com/drover-kv/drover/internal/api"
 	"github.com/drover-kv/drover/internal/clock"
@@ -16,8 +15,6 @@ import (
 	"github.com/drover-kv/drover/internal/store"
 	"github.com/drover-kv/drover/internal/wire"
 )
-
-const orderTimeout = 2 * time.Second
 
 // A seat holds the coordinator, for as long as this node leads the system range.
 type seat struct {
@@ -117,29 +114,4 @@ func (w world) Announce(ctx context.Context, to ranges.NodeID, r *roster.Roster)
 
 func (w world) Hello(ctx context.Context, addr string) (coordinator.Hello, error) {
 	return w.c.helloAt(ctx, addr)
-}
-
-// obey passes orders to the store, and returns for each why it was refused.
-func (c *Control) obey(ctx context.Context, orders []placement.Order) ([]string, error) {
-	refusals := make([]string, len(orders))
-	err := c.eachOnLoop(ctx, len(orders), func(s *store.Store, i int) {
-		var err error
-		switch o := orders[i]; {
-		case o.Kind == placement.Move && o.Priority <= ranges.Repair:
-			err = s.Move(o.Range, o.Generation, o.From, o.To, o.Priority, o.Leader)
-		case o.Kind == placement.TransferLeader:
-			err = s.TransferLeader(o.Range, o.To)
-		case o.Kind == placement.Cancel:
-			err = s.CancelMove(o.Range)
-		default:
-			err = errors.New("this version does not know such an order")
-		}
-		if err != nil {
-			refusals[i] = err.Error()
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	return refusals, nil
 }

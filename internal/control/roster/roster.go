@@ -60,8 +60,8 @@ func (m Member) Leaving() bool { return m.Draining || m.Displaced || m.Retired }
 
 // A Roster is immutable once shared: change a copy, made by Next.
 //
-// Invariants, checked by Decode:
-//  1. Members is ordered by ID, and all IDs are below NextNode.
+// Invariants:
+//  1. Members is ordered by ID, and all IDs are below NextNode. Decode checks it.
 //  2. A store that was once listed and no longer is was Removed.
 type Roster struct {
 	Format   int               `json:"format"`

@@ -20,7 +20,7 @@ type Settings struct {
 	RangeBytes    int64
 	SplitByLoad   bool
 	DeadAfter     time.Duration
-	MoveBytesPerS int64 // Zero leaves the pace to feedback alone.
+	MoveBytesPerS int64 // A fixed pace, which latency does not lower. Zero leaves it to feedback.
 	KeepWhole     []ranges.RangeID
 	LogRetention  int64 // Bytes; zero for the log's own default.
 }
@@ -47,7 +47,7 @@ var settings = []setting{
 		}
 		return nil
 	}},
-	{"move-rate", "auto", "the most bytes a second that a node moves; auto follows latency alone", func(s *Settings, v string) (err error) {
+	{"move-rate", "auto", "the bytes a second that a node moves, whatever its latency; auto follows latency", func(s *Settings, v string) (err error) {
 		s.MoveBytesPerS, err = parseBytesOrAuto(strings.TrimSuffix(v, "/s"), 1<<10)
 		return err
 	}},

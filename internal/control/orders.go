@@ -1,0 +1,38 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/drover-kv/drover/internal/placement"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/store"
+)
+
+const orderTimeout = 2 * time.Second
+
+// obey passes orders to the store, and returns for each why it was refused.
+func (c *Control) obey(ctx context.Context, orders []placement.Order) ([]string, error) {
+	refusals := make([]string, len(orders))
+	err := c.eachOnLoop(ctx, len(orders), func(s *store.Store, i int) {
+		var err error
+		switch o := orders[i]; {
+		case o.Kind == placement.Move && o.Priority <= ranges.Repair:
+			err = s.Move(o.Range, o.Generation, o.From, o.To, o.Priority, o.Leader)
+		case o.Kind == placement.TransferLeader:
+			err = s.TransferLeader(o.Range, o.To)
+		case o.Kind == placement.Cancel:
+			err = s.CancelMove(o.Range)
+		default:
+			err = errors.New("this version does not know such an order")
+		}
+		if err != nil {
+			refusals[i] = err.Error()
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return refusals, nil
+}
