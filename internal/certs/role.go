@@ -1,8 +1,3 @@
-// Package certs says who is who: it issues certificates and passwords, and turns
-// a directory of them into TLS configurations that follow changes to its files.
-//
-// A certificate's role is its first organizational unit. Whatever the authority
-// signs is believed, so a cluster needs an authority of its own.
 package certs
 
 import (

@@ -1,5 +1,3 @@
-// Package wire defines what clients and nodes say to each other, and how it is
-// encoded. It does no I/O. Decoders return an error on any bad input.
 package wire
 
 import (
@@ -9,6 +7,7 @@ import (
 	"github.com/drover-kv/drover/internal/ranges"
 )
 
+// The limits that clients and nodes must agree on.
 const (
 	MaxKeyBytes   = 4 << 10
 	MaxValueBytes = 1 << 20

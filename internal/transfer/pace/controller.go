@@ -1,9 +1,3 @@
-// Package pace decides how fast a node may move data.
-//
-// A Controller is pure: it is told what happened in each window and returns a
-// rate. It has no target latency to tune. It learns what latency this node has
-// when nothing moves, speeds up while latency stays near that, and backs off
-// when it does not. See journal/pacing.md.
 package pace
 
 import (
@@ -85,7 +79,7 @@ type Window struct {
 	End       time.Time
 }
 
-// A Controller's zero value is not usable; call NewController.
+// A Controller sets one node's rate. Its zero value is not usable; call NewController.
 //
 // Invariant: Floor <= rate <= ceiling, unless a fixed rate is lower or higher.
 type Controller struct {
