@@ -15,7 +15,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
@@ -36,84 +35,6 @@ type Options struct {
 	// AnswerWithin is how long a range with a majority may be silent. It is the
 	// promised 5 s unless set, which only a machine too busy to keep time needs.
 	AnswerWithin time.Duration
-}
-
-// A Promise is one thing that a run checks.
-type Promise string
-
-// The promises, each checked and reported under its own name.
-const (
-	Durable      Promise = "nothing acknowledged is lost, reordered or applied twice"
-	Linearizable Promise = "each key's history is linearizable"
-	Available    Promise = "a range that can reach its majorities answers in time"
-	Refuses      Promise = "a range that cannot refuses with a retryable error"
-	Fenced       Promise = "no removed replica leads or serves, and no replica ID comes back"
-	Heals        Promise = "when faults stop, load evens out and all replicas are equal"
-	Survives     Promise = "no node crashes, and only spoiled disks are given up"
-)
-
-// Promises lists them all.
-var Promises = []Promise{Durable, Linearizable, Available, Refuses, Fenced, Heals, Survives}
-
-// A Violation is one breach of a promise, at times counted from the run's start.
-type Violation struct {
-	Promise  Promise
-	From, To time.Duration
-	Detail   string
-}
-
-func (v Violation) String() string {
-	return fmt.Sprintf("%.1fs-%.1fs: %s", v.From.Seconds(), v.To.Seconds(), v.Detail)
-}
-
-// A Result is the verdict on a run, and how much the run had to go on.
-type Result struct {
-	Seed       uint64
-	Violations []Violation
-	Undecided  int    // How many of them are only a key whose check ran out of time.
-	Evidence   string // The directory that the run left behind, if it did.
-
-	Faults, Ranges, Moves         int
-	Elections, JointElections     int
-	Answered, NotApplied, Unknown int
-	DirectReads, HopelessRequests int
-	LongestSilenceDespiteMajority time.Duration
-}
-
-func (r Result) String() string {
-	var b strings.Builder
-	fmt.Fprintf(&b, "Seed %d: %d faults, %d ranges, %d moves, %d elections (%d in a joint configuration).\n",
-		r.Seed, r.Faults, r.Ranges, r.Moves, r.Elections, r.JointElections)
-	fmt.Fprintf(&b, "Requests: %d answered, %d not applied, %d unknown; %d read straight from a node, %d judged without a majority.\n",
-		r.Answered, r.NotApplied, r.Unknown, r.DirectReads, r.HopelessRequests)
-	fmt.Fprintf(&b, "The longest that a range with a majority was silent: %.1fs.\n\n", r.LongestSilenceDespiteMajority.Seconds())
-	return b.String() + r.Verdicts(Promises...)
-}
-
-// Verdicts says of each promise whether it was kept.
-func (r Result) Verdicts(promises ...Promise) string {
-	var b strings.Builder
-	for _, p := range promises {
-		var broken []Violation
-		for _, v := range r.Violations {
-			if v.Promise == p {
-				broken = append(broken, v)
-			}
-		}
-		if len(broken) == 0 {
-			fmt.Fprintf(&b, "ok    %s\n", p)
-			continue
-		}
-		count := fmt.Sprint(len(broken))
-		if p == Linearizable {
-			count = fmt.Sprintf("%d violated, %d undecided", len(broken)-r.Undecided, r.Undecided)
-		}
-		fmt.Fprintf(&b, "FAIL  %s (%s)\n", p, count)
-		for _, v := range broken[:min(len(broken), 5)] {
-			fmt.Fprintf(&b, "        %v\n", v)
-		}
-	}
-	return b.String()
 }
 
 // A journal keeps a run's clock, its story and its violations.
