@@ -44,6 +44,6 @@ func (w *worker) collectCluster(report gauge, out chan<- prometheus.Metric) {
 	for state, count := range states {
 		out <- prometheus.MustNewConstMetric(nodesByState, prometheus.GaugeValue, count, string(state))
 	}
-	report("cluster_nodes_slow", "Live nodes whose disks are far slower than the others'.", slow)
+	report("cluster_nodes_slow", "Live nodes whose disks or writes are far slower than the others'.", slow)
 	report("cluster_nodes_nearly_full", "Live nodes that take no more replicas for lack of room.", full)
 }
