@@ -201,3 +201,6 @@ one would have met the fault ([test-changes.md](test-changes.md)). The run was n
 a call's deadline, and not at all for an immediate second try. On a crowded machine a refusal took longer, so the Redis door's
 2.5 s ended with an attempt in flight. After "no majority" it now keeps a quarter of the time to spare. Found by the
 independent check at `899f001`; `TestSlowRefusalsOfARangeWithoutAMajorityLeaveNoDoubt`. A slower refusal still ends unknown.
+
+**A range that was no longer kept whole did not split,** if it was idle and `keep-whole` had been set to another list of the
+same length. The store compared only the lengths. Found by review; `TestARangeSplitsOnceAnotherIsKeptWholeInItsPlace`.

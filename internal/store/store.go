@@ -10,6 +10,7 @@ package store
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/tidwall/btree"
@@ -115,7 +116,7 @@ func Open(cfg Config, env Env, log *raftlog.Log, engine storage.Engine) (*Store,
 func (s *Store) Configure(settings Settings) {
 	before := s.node.Settings
 	s.node.Settings = settings
-	if settings.RangeBytes != before.RangeBytes || len(settings.KeepWhole) != len(before.KeepWhole) {
+	if settings.RangeBytes != before.RangeBytes || !slices.Equal(settings.KeepWhole, before.KeepWhole) {
 		s.each((*replica.Replica).Wake) // Some may now be too large.
 	}
 }

@@ -20,7 +20,7 @@ import (
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-// These tests are for what the simulator leaves out: damage and memory.
+// These tests are for what the simulator leaves out: damage, memory and changes of settings.
 
 // A lone is the world of a node that has the only replica of the first range.
 type lone struct {
@@ -51,6 +51,9 @@ func (l *lone) must(err error) {
 func (l *lone) Now() clock.Time                  { return l.now }
 func (*lone) Notify(replica.Event)               {}
 func (*lone) Send(ranges.NodeID, []wire.Message) {}
+
+// NewRangeIDs is good for one split.
+func (*lone) NewRangeIDs(int) (ranges.RangeID, bool) { return ranges.FirstRange + 1, true }
 
 func (l *lone) Run(_ Job, work func() error, done func()) {
 	l.jobs = append(l.jobs, func() { l.must(work()); l.afterWork(); done() })
@@ -230,5 +233,30 @@ func TestAPartWithoutDataWaitsOnlyForASplitThatMayCome(t *testing.T) {
 		if err := s.Admit(wire.Offer{Desc: d, To: d.Replicas[0], From: d.Replicas[1], Applied: 1}); !errors.Is(err, want) {
 			t.Errorf("with a split to come: %v; a snapshot gets %v", coming, err)
 		}
+	}
+}
+
+// An idle range has no other reason to look at its size again.
+func TestARangeSplitsOnceAnotherIsKeptWholeInItsPlace(t *testing.T) {
+	const rangeBytes = 64 << 10
+	l := newLone(t)
+	s, err := l.open()
+	l.must(err)
+	s.Configure(Settings{RangeBytes: rangeBytes, KeepWhole: []ranges.RangeID{ranges.FirstRange}})
+	l.run(s, time.Second)
+	for i := range 4 {
+		put := wire.Request{Op: wire.Put, Range: ranges.FirstRange, Key: []byte{byte(i)}, Value: make([]byte, rangeBytes/2)}
+		put.ID, put.Deadline = wire.WriteID{Session: wire.SessionID(i + 1), Seq: 1}, clock.Never
+		s.Submit(&put, func(wire.Response) {})
+	}
+	l.run(s, time.Minute)
+	if n := len(s.Ranges()); n != 1 {
+		t.Fatalf("a range that is kept whole became %d", n)
+	}
+
+	s.Configure(Settings{RangeBytes: rangeBytes, KeepWhole: []ranges.RangeID{99}})
+	l.run(s, time.Minute)
+	if len(s.Ranges()) == 1 {
+		t.Error("the range is twice the limit, and did not split")
 	}
 }
