@@ -17,7 +17,7 @@ for more once it knew that it was removed. It also blocked the range's return to
 snapshot and its sender does not probe, and a majority may need that receiver. Both ends now give up on silence when the
 other node's beats stop or start afresh. Found by seed 3759; `seeder_falls_silent`. It took three more seeds to get right:
 a restart between two looks (292), a restart before the first (16093), and a sender that hung up on a paused receiver,
-unheard (53196; its next offer now ends the old one, see `TestASendersNextOfferEndsItsLast`).
+unheard (53196; its next offer then ended the old one). [One rule](dead-streams.md) has since replaced all of these.
 
 **A handover could depose its leader for ever.** An outgoing leader handed over to a replica that reached nobody else, was
 elected again, and handed over again, never leaving the joint state. Now that successor comes last, and a second failure

@@ -1,7 +1,7 @@
 # An independent check
 
 ## What it was
-Our own tests share our assumptions. So someone who saw only the brief, the docs and the binary listed what they promise,
+Our own tests share our assumptions. So someone who saw only the requirements, the docs and the binary listed what they promise,
 recorded every request and answer while nodes failed, and checked the record against each promise.
 
 About 1.9 million operations went through both doors, in four runs: at 505e7e4, at 47f0fe1, and two at 44b56d6. The faults
@@ -36,7 +36,7 @@ Both fixes were checked with the check's own reproductions. The four runs above 
 
 ## Repeated at bd97c65
 An independent check ran the same five scenarios once more, unchanged, with seed 3: 602,972 operations. **24 of its 25
-checks passed, and one failed.** Every promise of the brief that it checks held. All 150,428 acknowledged write-once keys
+checks passed, and one failed.** Every required promise that it checks held. All 150,428 acknowledged write-once keys
 were found, and no answer was wrong. The worst of 33,897 probes waited 2.2 s. All 1,337 requests to ranges without a
 majority were refused as retryable, and the slowest Redis answer with spoiled disks took 2.5 s.
 
@@ -45,7 +45,7 @@ see no errors". Over three restarts, one Redis `GET`, sent about 50 ms after its
 `TRYAGAIN this node is checking its disk`. The four earlier runs had none, so the likely cause is 8a02d18, which refuses
 what used to wait in the socket. The run was not repeated.
 
-Still not covered: TLS and roles, clock drift, added network delay, and the brief's failures at scale (snapshot floods,
+Still not covered: TLS and roles, clock drift, added network delay, and the failures of scale (snapshot floods,
 20,000 writes a second on one range, heartbeats of 70,000 groups). That a write is synced on both sets of a joint move,
 and that a removed replica does not vote, are seen only through what clients get back.
 

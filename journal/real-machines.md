@@ -72,5 +72,3 @@ q marks `--reads=quorum`. [bugs.md](bugs.md) has the causes.
 
 The ten runs from `280409d` on made over 5 million requests each. Every one of those histories is linearizable, and lost nothing.
 The histories of the first two failures at `ad83c1d` were lost with their VMs, so those can never be decided.
-
-The runs up to those two, on this page and in [flood.md](flood.md), took 289 core-hours.
