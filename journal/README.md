@@ -1,0 +1,23 @@
+# The journal
+
+Why Drover is built as it is. Each entry gives a problem, what was tried, the figures, and what failed. Entries describe the
+commit that they name, and are not kept up to date: for how things stand, read [docs/](../docs/architecture.md).
+
+## Start here
+1. [main-job](main-job.md): what Drover is for, and how that is measured.
+2. [liveness](liveness.md): how 70,000 Raft groups do without heartbeats, and what a lease rests on.
+3. [exactly-once](exactly-once.md): why a client may retry freely.
+4. [pacing](pacing.md): how moves keep out of the way of traffic.
+5. [simulator](simulator.md), and then [bugs](bugs.md): how it is tested, and what that found.
+6. [full-size](full-size.md): what happened on real machines.
+
+## By subject
+| Subject | Entries |
+|---|---|
+| Consensus | [raft-library](raft-library.md), [reads](reads.md), [conditional-writes](conditional-writes.md), [old-disks](old-disks.md) |
+| The disk | [raft-log](raft-log.md), [spaces](spaces.md), [values](values.md), [records](records.md) |
+| Moves | [planner](planner.md), [placement](placement.md), [control-plane](control-plane.md), [moving-data](moving-data.md), [dead-streams](dead-streams.md) |
+| Clients and the network | [client](client.md), [sending](sending.md), [redis-door](redis-door.md), [overload](overload.md), [security](security.md) |
+| The hunt for the tail, in order | [baseline](baseline.md), [cpu](cpu.md), [disk-tail](disk-tail.md), [wake-ups](wake-ups.md); also [heap](heap.md) |
+| Runs | [flood](flood.md), [rehearsal](rehearsal.md), [real-machines](real-machines.md), [etcd](etcd.md) |
+| Testing | [chaos](chaos.md), [long-histories](long-histories.md), [independent-check](independent-check.md), [test-changes](test-changes.md), [flaky-tests](flaky-tests.md) |
