@@ -23,6 +23,11 @@ What changed in tests is in [test-changes.md](test-changes.md).
 With five copies of the test on one core, under the race detector, 3 of 5 failed before and 1 of 20 after. Letting every
 pipeline past the window would end that, but would change how the Redis door meets overload, which was not measured.
 
+**Starved further, it fails for another reason.** At `49dfebe`, with ten copies on one core, 25 runs of 60 failed, and in none had
+the window refused anything. The router found no replica that it could reach, or no route, and gave up after its 4 s of
+patience, although the test allows a minute. We infer that the nodes, which share the test's process, passed for silent, as one does
+after 300 ms without a byte. Letting every pipeline past the window left it at 25 of 60. With five copies, 0 of 40 failed.
+
 **The first one.** Its status showed 2 moves running, so we first suspected that the planner had moved replicas after
 "even". They were old descriptors, from before the replay. With the machine oversubscribed it failed 8 times in 108, and 0 in
 36 once fixed. With applying put off for 700 ms after a start, it failed 6 times in 6, and 0 in 6 once fixed.
