@@ -67,6 +67,13 @@ clusters were still swapping after three. Leaders do follow the spots, with up t
 Waiting costs the others of 6 nodes a fifth more leaders. Being wrong costs a sixth of all writes a slow disk for the
 two reports that it takes to notice, each time that the disk relapses. This is a judgement, and was not measured.
 
+## Outsize ranges stay put
+At 80 nodes the hot range was swapped every 30 to 60 s ([full-size.md](full-size.md)). One replica of it counts as 27% of a
+mean node, so whoever had it was over the trigger, and some node was always idle enough, for the moment, to make a swap look
+good. A range whose replica alone is over 10% of the mean load now moves for load only if its node has two such. In the model,
+48 → 80 with that workload, 39 of 40 seeds had moved 2 to 14 replicas in the 5 min after even; now none moves any.
+The model also had to report every range now and then, as real noise does: a rate held over a change of leader stayed for ever.
+
 ## What went wrong
 - 6 → 10 changed leaders 7,475 times where 3,500 would do. Leader shares follow replicas, but were worked out before
   each batch of moves, so every batch looked like a surplus and was handed back. We first blamed the score's weights,

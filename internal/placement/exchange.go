@@ -153,23 +153,43 @@ func (p *Planner) relieve(n *node, nodes []*node, meanLoad float64) bool {
 	if lasted(n.loadOffSince, leaderLoadPatience) && p.barter(n, nodes, load) {
 		return true
 	}
-	load.leaders, load.least = false, meanLoad/50
-	load.amount = func(s *shard, on *node) float64 {
-		if on == n && p.now.Sub(s.busySince) < lastingLoad {
-			return 0
-		}
-		return float64(s.loadOn(on))
-	}
 	if !lasted(n.loadOffSince, replicaLoadPatience) {
 		return false
 	}
-	n.shedding = (n.shedding || load.surplus(n) > replicaLoadTrigger*meanLoad) && p.barter(n, nodes, load)
+	if n.shedding || load.surplus(n) > replicaLoadTrigger*meanLoad {
+		n.shedding = p.shed(n, nodes, load, meanLoad)
+	}
 	if n.fruitless++; n.shedding {
 		n.fruitless = 0
 	} else if n.fruitless >= maxFruitless && lasted(n.loadOffSince, lastingLoad) {
 		n.borne, n.fruitless = load.surplus(n)/meanLoad, 0
 	}
 	return n.shedding
+}
+
+// shed swaps one of n's replicas for a lighter one.
+//
+// A range that would overload a node of mean load is outsize. Whoever has it is
+// among the busiest, so passing it on lowers no maximum, however idle the taker
+// happens to be now. It moves only to be parted from another like it.
+func (p *Planner) shed(n *node, nodes []*node, load trade, meanLoad float64) bool {
+	lasting := func(s *shard) bool { return p.now.Sub(s.busySince) >= lastingLoad }
+	outsize := func(s *shard) bool { return float64(s.replicaLoad) > leaderLoadTrigger*meanLoad }
+	outsized := 0
+	p.sample(n, len(n.shards), func(s *shard) bool {
+		if outsize(s) && lasting(s) {
+			outsized++
+		}
+		return true
+	})
+	load.leaders, load.least = false, meanLoad/50
+	load.amount = func(s *shard, on *node) float64 {
+		if on == n && (!lasting(s) || outsize(s) && outsized < 2) {
+			return 0
+		}
+		return float64(s.loadOn(on))
+	}
+	return p.barter(n, nodes, load)
 }
 
 // barter tries a swap between n and those that are furthest off the other way.

@@ -71,6 +71,11 @@ func (h *heat) step() {
 		h.warm(turn%len(h.spots), -1)
 		h.land(turn % len(h.spots))
 	}
+	// Real rates are noisy, so that every range is reported again now and then.
+	const every = int(20 * time.Second / tick)
+	for i := int(h.elapsed/tick) % every; i < len(h.m.ranges); i += every {
+		h.m.report(h.m.ranges[i])
+	}
 	h.m.step()
 }
 
@@ -140,6 +145,42 @@ func TestMovingHotSpotsCauseNoMoves(t *testing.T) {
 				m.join(4)
 				h.wantRest()
 			})
+		}
+	}
+}
+
+// Among so many nodes, one replica of the hot range is a large part of a node's
+// load, and whichever node is given it becomes the busiest.
+func TestARangeThatNoNodeCanBearStaysPut(t *testing.T) {
+	for seed := range uint64(3) {
+		m := even(t, 48, 7000, 1<<20)
+		m.reseed(seed)
+		h := m.heat(380_000, 1_500_000, 16, 3.5, time.Minute, 7000)
+		for range 2 * time.Minute / tick {
+			h.step()
+		}
+		m.join(32)
+		h.wantRest()
+	}
+}
+
+func TestTwoSuchRangesAreParted(t *testing.T) {
+	m := newModel(t, 1)
+	m.join(20)
+	m.create(2000, 1<<20, func(i int) []ranges.NodeID {
+		if i >= 1999 {
+			return []ranges.NodeID{ranges.NodeID(i - 1997), ranges.NodeID(i - 1995), 1}
+		}
+		return m.anywhere(i)
+	})
+	h := m.heat(50_000, 187_500, 16, 1, time.Minute, 1999, 2000)
+	for range 5 * time.Minute / tick {
+		h.step()
+	}
+	a, b := m.ranges[1999].Desc, m.ranges[2000].Desc
+	for _, r := range a.Replicas {
+		if _, both := b.On(r.Node); both {
+			t.Errorf("%v has both %v and %v", r.Node, a, b)
 		}
 	}
 }
