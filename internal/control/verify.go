@@ -21,8 +21,9 @@ import (
 
 const (
 	// Verify reads all data three times over while the cluster serves, so each
-	// leader has one batch under way, and only so many leaders do.
-	verifyLeaders = 8
+	// leader has one batch under way. That is some three batches on each node, however
+	// many nodes there are. The limit on leaders only spares the node that asks.
+	verifyLeaders = 256
 	batchRanges   = 128
 	batchBytes    = 64 << 20
 
@@ -112,7 +113,9 @@ func (c *Control) Verify(ctx context.Context) (api.Verification, error) {
 		if err != nil {
 			return v, err
 		}
-		c.runChecks(ctx, checks)
+		inBatches(checks, func(leader ranges.NodeID, batch []*check, bytes int64) {
+			c.runBatch(ctx, leader, batch, checksumTime+time.Duration(bytes/slowBytesPerS)*time.Second)
+		})
 		failures = nil
 		for _, k := range checks {
 			switch mismatch := k.mismatch(); {
@@ -172,7 +175,8 @@ func (c *Control) unsettled(ctx context.Context, settled map[ranges.RangeID]bool
 	return checks, tiles(users), nil
 }
 
-func (c *Control) runChecks(ctx context.Context, checks []*check) {
+// inBatches runs each leader's checks a batch at a time, and leaders side by side.
+func inBatches(checks []*check, run func(leader ranges.NodeID, batch []*check, bytes int64)) {
 	byLeader := map[ranges.NodeID][]*check{}
 	for _, k := range checks {
 		if len(k.waiting) > 0 {
@@ -188,7 +192,7 @@ func (c *Control) runChecks(ctx context.Context, checks []*check) {
 				for ; n < min(len(checks), batchRanges) && bytes < batchBytes; n++ {
 					bytes += checks[n].Bytes
 				}
-				c.runBatch(ctx, leader, checks[:n], checksumTime+time.Duration(bytes/slowBytesPerS)*time.Second)
+				run(leader, checks[:n], bytes)
 				checks = checks[n:]
 			}
 			return nil
