@@ -25,7 +25,7 @@ allowed ÷ seen, so it settles where latency is at the limit on average. No wind
 falls behind halves the rate. It never goes below 10 MiB/s. With `move-rate` set, the rate is that, and only storage lowers it.
 
 - Writes may be 1.1 times normal, rising to 1.3 at 64 MiB/s: a slow-down must buy speed. A receiver of large snapshots has
-  1.3 at any rate. Syncs and lag count only once they are a good part of a write.
+  1.3 at any rate. The speed that counts is the best of the last two minutes or so (see the end). Syncs and lag count only once they are a good part of a write.
 - A new node gets data before traffic, and has no normal. Offers carry the sender's.
 - Latency may rise for reasons that are not ours. A node that is held down takes a *lull*, 1.5 s in 12 at 1 MiB/s, and learns
   from that. Lulls go by the wall clock, since each node feels the others' moves; clocks that disagree only blur the measurement.
@@ -56,3 +56,10 @@ about 12 to 25 MB/s a receiver as the run went on. Probably old nodes that have 
 rest that a fuller machine is normal, and no node sees the load generator waiting for a core. The one run held at the floor had
 the best p99 and the only worst window under 20 ms, in twice the time. A rule that looks at the cluster's latency, not each node's,
 is the next to try.
+
+## The trap at the floor
+In the first `full` run, two new nodes that had taken 80 to 110 MB/s fell to the floor and stayed near it for a minute, though their
+mean write was hardly quicker there (4.1 to 4.5 ms, against 4.2 to 5.7). The allowance followed the present rate, so a node that
+slowed grew stricter, and if any moves at all cost more than 13% it could never climb back. That this was the cause is a guess: the
+nodes do not export their reasons. In the tests' plant, with a toll of 20% for any moves, a 3 s bad spell left the rate at 9 MiB/s for
+good; with the allowance following the best recent pace it is back at 81. A toll of 35% still holds it down.

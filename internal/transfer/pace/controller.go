@@ -22,7 +22,8 @@ const (
 	ceiling Rate = 1 << 30
 
 	// A write may be slowed by a tenth for any moves at all, and by up to three
-	// tenths for fast ones. So where moving is dear it goes slowly.
+	// tenths for fast ones. So where moving is dear it goes slowly. What counts is the
+	// best pace of late: a node that grew stricter as it slowed would stay down.
 	leastTolerance      = 1.1
 	mostTolerance       = 1.3
 	fast           Rate = 64 << 20
@@ -40,6 +41,8 @@ const (
 	memoryWindows = 48  // Normal follows the quiet windows with this lag,
 	lullMemory    = 8   // or this in a lull, which is short.
 	staleWindows  = 240 // An unused rate returns to the initial one with this lag.
+	paceWindows   = 20  // A pace is a mean over about so many,
+	bestWindows   = 480 // and the best one fades with this lag.
 
 	// A node that latency holds down all but stops now and then, to see
 	// whether moves are the cause. Lulls go by the wall clock so that nodes take them
@@ -86,6 +89,8 @@ type Controller struct {
 	rate   Rate
 	fixed  Rate
 	reason string
+
+	pace, best Rate // Of what really moved.
 
 	held    int  // See heldWindows.
 	lull    bool // The window under way is part of one.
@@ -138,6 +143,8 @@ func (c *Controller) Hear(normal Latencies) {
 // Step takes the window that has just ended.
 func (c *Controller) Step(w Window) {
 	c.learn(w)
+	c.pace += (w.Moved - c.pace) / paceWindows
+	c.best = max(c.pace, c.best-c.best/bestWindows)
 	if !c.lull {
 		c.adjust(w)
 	}
@@ -219,7 +226,7 @@ func (c *Controller) limits(large bool) (limits Latencies) {
 	for s := range normal {
 		normal[s] = cmp.Or(max(c.own[s], c.peers[s]), assumed[s])
 	}
-	tolerance := leastTolerance + (mostTolerance-leastTolerance)*float64(min(c.rate/fast, 1))
+	tolerance := leastTolerance + (mostTolerance-leastTolerance)*float64(min(max(c.rate, c.best)/fast, 1))
 	if large { // It holds a slot and pins a log for as long as it crawls.
 		tolerance = mostTolerance
 	}

@@ -19,7 +19,8 @@ type plant struct {
 	normal time.Duration
 	spare  Rate
 	health storage.Health
-	dear   Rate // If set, each so much that moves adds as much again to latency.
+	dear   Rate    // If set, each so much that moves adds as much again to latency.
+	toll   float64 // What any moves at all add to latency, as a fraction.
 	large  bool
 	now    time.Time
 }
@@ -40,6 +41,9 @@ func (p *plant) run(d time.Duration, demand Rate) (mean Rate) {
 		factor := (0.8 + 0.4*p.rng.Float64()) * math.Pow(2, max(float64(moved/p.spare)-1, 0)*5)
 		if p.dear > 0 {
 			factor *= float64(1 + moved/p.dear)
+		}
+		if moved > lullRate {
+			factor *= 1 + p.toll
 		}
 		p.now = p.now.Add(Period)
 		if p.rng.IntN(10) == 0 {
@@ -80,6 +84,17 @@ func TestLatencyThatIsNotOursBecomesNormal(t *testing.T) {
 	within(t, "at first", p.run(10*time.Second, ceiling), Floor, 12*mb)
 	p.run(30*time.Second, ceiling)
 	within(t, "later", p.run(time.Minute, ceiling), 50*mb, 90*mb)
+}
+
+func TestAFastPaceComesBackAfterABadSpell(t *testing.T) {
+	p := newPlant(100 * mb)
+	p.normal = 12 * time.Millisecond
+	p.run(time.Minute, 0)
+	p.run(30*time.Second, ceiling)
+	p.toll, p.spare = 0.2, 14*mb
+	p.run(3*time.Second, ceiling)
+	p.spare = 100 * mb
+	within(t, "rate", p.run(time.Minute, ceiling), 30*mb, 100*mb)
 }
 
 func TestWhatMovesCostNeverBecomesNormal(t *testing.T) {
