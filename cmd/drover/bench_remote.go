@@ -130,11 +130,23 @@ func benchReportCommand() *cobra.Command {
 	began := flags.Int64("began", 0, "the Unix `time` at which \"during\" starts (default: what watch saw)")
 	ended := flags.Int64("ended", 0, "the Unix `time` at which it ends (default: what watch saw)")
 	dir := flags.String("series", "", "a `directory` to write each second's figures to")
+	faultsPath := flags.String("faults", "", "a `file` of the faults that you caused, as lines of \"FROM TO NAME\" in Unix time; every request must then be answered within 5 s")
 	out := outputFlags(flags)
 	cmd.RunE = func(_ *cobra.Command, paths []string) error {
 		report, err := bench.Merge(paths, *began, *ended, *dir)
 		if err != nil {
 			return err
+		}
+		if *faultsPath != "" {
+			text, err := os.ReadFile(*faultsPath)
+			if err != nil {
+				return err
+			}
+			faults, err := bench.ParseFaults(string(text))
+			if err != nil {
+				return fmt.Errorf("%s: %w", *faultsPath, err)
+			}
+			report.JudgeFaults(faults)
 		}
 		report.Run = *run
 		return out.print(report, nil)

@@ -171,6 +171,16 @@ func (s Series) Window(from, to int64) Window {
 	}
 }
 
+// SlowestMs returns the longest that any request of those seconds took.
+func (s Series) SlowestMs(from, to int64) (slowest float64) {
+	for unix := from; unix < to; unix++ {
+		if second := s[unix]; second != nil {
+			slowest = max(slowest, second.Reads.ms(100), second.Writes.ms(100), second.Hot.ms(100))
+		}
+	}
+	return slowest
+}
+
 // worstWriteP99 slides its window a second at a time, so that no boundary can
 // cut a bad spell in two.
 func (s Series) worstWriteP99(from, to int64) (worst float64) {
