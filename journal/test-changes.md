@@ -158,3 +158,8 @@ A second independent check approved that version.
 
 ## The load's retries are as they were
 `ac33ec6` is undone, since the check above found it weaker. Each retry has its own timer again.
+
+## For the runs at full size
+- **`bench watch` is stricter.** A node that is only behind used to be left out of "even" altogether. It is now held to its share of
+  replicas and bytes, and may only lead less. The report names every node that had any excuse during the hold.
+- **`bench report --faults` is new.** It fails a run in which any request took over 5 s. Failed requests are not excused either.

@@ -78,7 +78,8 @@ type Node struct {
 	ReadsPerS  float64 `json:"reads_per_s"`
 
 	Garbage    int     `json:"garbage"` // Removed replicas whose data is not yet deleted.
-	Slow       bool    `json:"slow"`    // It is spared some or all of its leaders.
+	Slow       bool    `json:"slow"`    // Its syncs take far longer than its peers', so it leads nothing.
+	Behind     bool    `json:"behind"`  // Its writes take longer than its peers', so it leads less.
 	Full       bool    `json:"full"`    // Its disk is nearly full, so it takes no more replicas.
 	DiskFree   int64   `json:"disk_free"`
 	DiskTotal  int64   `json:"disk_total"`

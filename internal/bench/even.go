@@ -18,14 +18,32 @@ type holding struct {
 	replicas, leaders, bytes float64
 	writes, requests         float64 // A second, on the ranges that it leads.
 	share                    float64 // Of replicas.
+	leadsLess                bool    // It is excused from its share of leaders.
+}
+
+// excuses says which nodes whyUneven would not hold to their shares, and why.
+func excuses(nodes []api.Node) (texts []string) {
+	for _, n := range nodes {
+		switch {
+		case n.State != api.Live:
+		case n.Slow:
+			texts = append(texts, fmt.Sprintf("%v is slow, and is left out", n.ID))
+		case n.Full:
+			texts = append(texts, fmt.Sprintf("%v is nearly full, and is left out", n.ID))
+		case n.Behind:
+			texts = append(texts, fmt.Sprintf("%v is behind, and may have fewer leaders", n.ID))
+		}
+	}
+	return texts
 }
 
 // whyUneven returns the first reason that the cluster is not even, or nothing.
-// With excuseWeak, slow and nearly full nodes may hold any amount.
+// With excuseWeak, slow and nearly full nodes may hold any amount, and one that is
+// only behind may lead less.
 func whyUneven(nodes []api.Node, list []api.Range, excuseWeak bool) string {
 	held := map[ranges.NodeID]*holding{}
 	for _, n := range nodes {
-		held[n.ID] = &holding{Node: n}
+		held[n.ID] = &holding{Node: n, leadsLess: excuseWeak && n.Behind}
 	}
 	largest, reason := count(list, held)
 	if reason != "" {
@@ -100,14 +118,18 @@ func divide(nodes []*holding, rangeCount float64) {
 
 func whyUnfair(nodes []*holding, largestRange float64) string {
 	var mean holding
+	var leading float64
 	for _, h := range nodes {
 		n := float64(len(nodes))
 		mean.replicas += h.replicas / n
 		mean.bytes += h.bytes / n
-		mean.leaders += h.leaders / n
 		mean.writes += h.writes / n
 		mean.requests += h.requests / n
+		if !h.leadsLess {
+			mean.leaders, leading = mean.leaders+h.leaders, leading+1
+		}
 	}
+	mean.leaders /= max(leading, 1)
 	off := func(has, share, oneRange float64) bool {
 		return math.Abs(has-share) > max(0.05*share, oneRange)+1e-6
 	}
@@ -120,7 +142,7 @@ func whyUnfair(nodes []*holding, largestRange float64) string {
 			return fmt.Sprintf("%v has %.0f replicas for a share of %.0f", h.ID, h.replicas, h.share)
 		case off(h.bytes, bytes, largestRange):
 			return fmt.Sprintf("%v has %.0f MB for a share of %.0f", h.ID, h.bytes/1e6, bytes/1e6)
-		case off(h.leaders, mean.leaders, 1) && !forLoad:
+		case off(h.leaders, mean.leaders, 1) && !forLoad && !(h.leadsLess && leaders < 0):
 			return fmt.Sprintf("%v has %.0f leaders for a share of %.0f", h.ID, h.leaders, mean.leaders)
 		}
 	}

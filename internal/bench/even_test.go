@@ -64,7 +64,16 @@ func TestWhyUneven(t *testing.T) {
 		"garbage":       {"not deleted", func(c *cluster) { c.nodes[0].Garbage = 1 }},
 		"draining":      {"n1 is draining", func(c *cluster) { c.nodes[0].State = api.Draining }},
 		"an empty node": {"replicas for a share", func(c *cluster) { c.nodes = append(c.nodes, api.Node{ID: 6, State: api.Live}) }},
-		"a full node":   {"", func(c *cluster) { c.nodes = append(c.nodes, api.Node{ID: 6, State: api.Live, Full: true}) }},
+		"behind, with few leaders": {"", func(c *cluster) {
+			c.nodes[0].Behind = true
+			onFirst(c, 8, handOver)
+			onFirst(c, 4, func(r *api.Range) { r.Leader = 3 })
+		}},
+		"behind, with few replicas": {"n3 has 284 replicas", func(c *cluster) {
+			c.nodes[2].Behind = true
+			onFirst(c, 16, shift)
+		}},
+		"a full node": {"", func(c *cluster) { c.nodes = append(c.nodes, api.Node{ID: 6, State: api.Live, Full: true}) }},
 	} {
 		var c cluster
 		c.nodes, c.list = evenCluster(5, 500)

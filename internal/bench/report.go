@@ -213,6 +213,9 @@ func (r *Report) printChange(w io.Writer) {
 		fmt.Fprintf(w, "Even after %v s and %d moves (%d abandoned; the least possible is %d), then %d more in %.0f s.\n",
 			r.SecondsToEven, r.Moves, r.Abandoned, r.LeastMoves, r.FurtherMoves, r.HeldSeconds)
 	}
+	for _, excuse := range r.Excused {
+		fmt.Fprintf(w, "Excused from being even: %s.\n", excuse)
+	}
 	if r.FirstEven > 0 && r.FirstEven < r.SecondsToEven {
 		fmt.Fprintf(w, "It was first even after %v s, but did not stay so.\n", r.FirstEven)
 	}

@@ -26,6 +26,8 @@ type view struct {
 	at     time.Time
 	status api.Status
 	ranges []api.Range
+
+	excused []string // In a view from awaitEven: at any time of the hold.
 }
 
 // hot returns the hot range, which is the last.
@@ -137,6 +139,9 @@ func (w *watcher) awaitEven(ctx context.Context, g goal) (since view, first time
 		if !holding {
 			since, first = now, cmp.Or(first, now.at)
 		}
+		if now.ranges != nil && w.excuseWeak {
+			since.excused = slices.Compact(slices.Sorted(slices.Values(append(since.excused, excuses(now.status.Nodes)...))))
+		}
 		if now.ranges != nil && now.at.Sub(since.at) >= g.Hold {
 			return since, first, nil
 		}
@@ -185,8 +190,8 @@ func (w *watcher) inspect(ctx context.Context, v *view) (reason string) {
 	}
 	v.at = time.Now()
 	reason = whyUneven(v.status.Nodes, v.ranges, w.excuseWeak)
-	if i := slices.IndexFunc(v.status.Nodes, func(n api.Node) bool { return n.Slow || n.Full }); i >= 0 && reason != "" {
-		reason += fmt.Sprintf(" (%v counts as slow or full)", v.status.Nodes[i].ID)
+	if i := slices.IndexFunc(v.status.Nodes, func(n api.Node) bool { return n.Slow || n.Behind || n.Full }); i >= 0 && reason != "" {
+		reason += fmt.Sprintf(" (%v counts as slow, behind or full)", v.status.Nodes[i].ID)
 	}
 	return reason
 }

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,20 +29,20 @@ func (c scriptedCluster) Ranges(context.Context, api.RangeQuery) ([]api.Range, e
 	return list, nil
 }
 
-func timeToEven(t *testing.T, script func(time.Duration, *api.Status)) (took time.Duration, err error) {
+func timeToEven(t *testing.T, script func(time.Duration, *api.Status)) (took time.Duration, excused []string, err error) {
 	synctest.Test(t, func(t *testing.T) {
 		c := scriptedCluster{began: time.Now(), script: script}
-		w := &watcher{monitor: startMonitor(t.Context(), func(Frame) {}), admin: c}
+		w := &watcher{monitor: startMonitor(t.Context(), func(Frame) {}), admin: c, excuseWeak: true}
 		defer w.stop()
 		var v view
 		v, _, err = w.awaitEven(t.Context(), goal{live: 5, Timing: Timing{Patience: 5 * time.Minute, Hold: time.Minute}})
-		took = v.at.Sub(c.began)
+		took, excused = v.at.Sub(c.began), v.excused
 	})
-	return took, err
+	return took, excused, err
 }
 
 func TestAMoveDuringTheHoldRestartsIt(t *testing.T) {
-	took, err := timeToEven(t, func(at time.Duration, s *api.Status) {
+	took, _, err := timeToEven(t, func(at time.Duration, s *api.Status) {
 		if at < 10*time.Second {
 			s.Moves.Running = 1
 		}
@@ -54,8 +55,18 @@ func TestAMoveDuringTheHoldRestartsIt(t *testing.T) {
 	}
 }
 
+func TestEveryExcuseDuringTheHoldIsNamed(t *testing.T) {
+	_, excused, err := timeToEven(t, func(at time.Duration, s *api.Status) {
+		s.Nodes[1].Behind = at > 20*time.Second && at < 30*time.Second
+		s.Nodes[3].Full = true
+	})
+	if want := []string{"n2 is behind, and may have fewer leaders", "n4 is nearly full, and is left out"}; err != nil || !slices.Equal(excused, want) {
+		t.Errorf("%q, %v", excused, err)
+	}
+}
+
 func TestTheClustersOwnWordIsNotEnough(t *testing.T) {
-	_, err := timeToEven(t, func(_ time.Duration, s *api.Status) { s.Even, s.Nodes[0].Garbage = true, 1 })
+	_, _, err := timeToEven(t, func(_ time.Duration, s *api.Status) { s.Even, s.Nodes[0].Garbage = true, 1 })
 	if _, uneven := errors.AsType[*unevenError](err); !uneven {
 		t.Errorf("got %v", err)
 	}

@@ -39,7 +39,7 @@ func (w *worker) collectCluster(report gauge, out chan<- prometheus.Metric) {
 	var slow, full int64
 	for _, n := range s.Nodes {
 		states[n.State]++
-		slow, full = slow+oneIf(n.Slow && n.State == api.Live), full+oneIf(n.Full && n.State == api.Live)
+		slow, full = slow+oneIf((n.Slow || n.Behind) && n.State == api.Live), full+oneIf(n.Full && n.State == api.Live)
 	}
 	for state, count := range states {
 		out <- prometheus.MustNewConstMetric(nodesByState, prometheus.GaugeValue, count, string(state))

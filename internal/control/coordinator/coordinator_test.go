@@ -111,7 +111,7 @@ func TestANodeThatFallsBehindIsSparedLeadersForAWhile(t *testing.T) {
 	}
 	want := func(d time.Duration, relief int) {
 		t.Helper()
-		if r.pass(d); r.nodes[3].strain.relief != relief || r.status().Nodes[2].Slow != (relief > 0) {
+		if r.pass(d); r.nodes[3].strain.relief != relief || r.status().Nodes[2].Behind != (relief > 0) {
 			t.Fatalf("a relief of %d, want %d", r.nodes[3].strain.relief, relief)
 		}
 	}

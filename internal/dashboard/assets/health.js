@@ -4,7 +4,7 @@
 const nodeName = id => id ? 'n' + id : '–';
 const isMember = n => n.state !== 'removed' && !(n.state === 'dead' && n.replicas === 0);
 const isDown = n => n.state === 'suspect' || n.state === 'dead';
-const toneOf = n => isDown(n) ? 'bad' : n.slow || n.full ? 'warn' : n.state === 'live' ? '' : 'leaving';
+const toneOf = n => isDown(n) ? 'bad' : n.slow || n.behind || n.full ? 'warn' : n.state === 'live' ? '' : 'leaving';
 
 // troubles lists what is wrong, worst first, as a headline and what to know.
 function troubles(status, blocked) {
@@ -21,6 +21,7 @@ function troubles(status, blocked) {
   add(status.under_replicated, 'warn', `${plural(status.under_replicated, 'range')} short of replicas`, 'fewer than three voters are up');
   addNodes(n => n.full, 'nearly full', 'add nodes or disk');
   addNodes(n => n.slow, 'slow', 'log syncs take far longer than on the others');
+  addNodes(n => n.behind, 'behind', 'writes take longer than on the others, so fewer ranges are led there');
   add(status.moves.stuck, 'warn', `${plural(status.moves.stuck, 'move')} stuck`, 'the reasons are under Moves');
   add(blocked.length && !status.moves.paused, 'warn', 'Some moves cannot begin', blocked[0]);
   return list;
@@ -86,7 +87,7 @@ function showShares(status) {
 
 function showNodes(status) {
   const urgency = n => ['bad', 'warn', 'leaving', ''].indexOf(toneOf(n)) + (isMember(n) ? 0 : 9);
-  const state = n => el(`span.${isMember(n) ? toneOf(n) : ''}-text`, [n.state, n.slow && 'slow', n.full && 'nearly full'].filter(Boolean).join(', '));
+  const state = n => el(`span.${isMember(n) ? toneOf(n) : ''}-text`, [n.state, n.slow && 'slow', n.behind && 'behind', n.full && 'nearly full'].filter(Boolean).join(', '));
   const numbers = ['Replicas', 'Leaders', 'Data', 'Disk free', 'Cores in use', 'Writes/s', 'Reads/s', 'Write p99', 'Read p99'];
   const rows = status.nodes.toSorted((a, b) => urgency(a) - urgency(b)).map(n => [
     nodeName(n.id), n.addr, n.zone || '–', state(n), count(n.replicas), count(n.leaders), status.planner ? bytes(n.bytes) : '–',
