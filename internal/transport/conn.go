@@ -96,6 +96,7 @@ func Dial(ctx context.Context, addr string, tlsConfig *tls.Config, want Identity
 	}
 	c.watch = time.AfterFunc(math.MaxInt64, c.tick)
 	c.linger, c.out.take = time.AfterFunc(math.MaxInt64, c.out.kick), c.takeQueued
+	c.out.spacer.turns = &clientTurns
 	go c.out.run(c.done)
 	go c.read()
 	return c, nil

@@ -30,6 +30,9 @@ const (
 	locateTimeout = 2 * time.Second
 )
 
+// A client whose frame has this many items is batching, so its next is close behind.
+const streamingItems = 3
+
 // A Handler answers the native protocol.
 type Handler interface {
 	// Serve is given valid requests that arrived together, and may keep calls.
@@ -120,8 +123,12 @@ func serveClient(ctx context.Context, conn net.Conn, handler Handler) error {
 		if err != nil {
 			return err
 		}
-		if err := c.serveFrame(codec.NewReader(body)); err != nil {
+		items, err := c.serveFrame(codec.NewReader(body))
+		if err != nil {
 			return err
+		}
+		if c.answered && items >= streamingItems {
+			c.out.spacer.expectAnother() // Answers to writes can leave with the next reads'.
 		}
 		// This blocks on a client that does not read, which is the back-pressure.
 		if c.answered || c.out.queuedBytes() >= fullFrameBytes {
@@ -131,8 +138,8 @@ func serveClient(ctx context.Context, conn net.Conn, handler Handler) error {
 	}
 }
 
-func (c *servedConn) serveFrame(r *codec.Reader) error {
-	for r.More() {
+func (c *servedConn) serveFrame(r *codec.Reader) (items int, err error) {
+	for ; r.More(); items++ {
 		switch kind, id := codec.Uint[itemKind](r), codec.Uint[uint64](r); kind {
 		case itemCall:
 			if req := wire.ReadRequest(r); r.Err() == nil {
@@ -150,7 +157,7 @@ func (c *servedConn) serveFrame(r *codec.Reader) error {
 		}
 	}
 	c.serveBatch()
-	return r.Err()
+	return items, r.Err()
 }
 
 func (c *servedConn) admit(id uint64, req *wire.Request) {

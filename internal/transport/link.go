@@ -198,7 +198,7 @@ func (l *link) stream(ctx context.Context, conn net.Conn) error {
 		}
 		select {
 		case <-l.wake:
-			time.Sleep(spacer.wait())
+			spacer.sleep()
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

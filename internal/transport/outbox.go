@@ -3,7 +3,6 @@ package transport
 import (
 	"net"
 	"sync"
-	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/codec"
@@ -117,7 +116,7 @@ func (o *outbox) run(done <-chan struct{}) {
 	for {
 		select {
 		case <-o.wake:
-			time.Sleep(o.spacer.wait())
+			o.spacer.sleep()
 			o.flush()
 		case <-done:
 			return

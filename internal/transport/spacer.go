@@ -18,6 +18,9 @@ const (
 	maxGap = 3 * time.Millisecond
 
 	sendsPerReading = 64
+
+	// ridePercent of a gap is how long a send waits for one that is bound to come.
+	ridePercent = 250
 )
 
 // A spacer keeps the sends on a busy connection a round trip apart. Between
@@ -27,10 +30,12 @@ const (
 type spacer struct {
 	measure func() (usual, least time.Duration)
 	next    atomic.Int64 // No send before this long after started. Zero while there is no gap.
+	turns   *turns       // Nil unless it shares a budget with other connections.
+	another atomic.Bool  // See expectAnother.
 
 	// For the one goroutine that is sending.
-	gap   time.Duration
-	sends uint
+	gap, least time.Duration
+	sends      uint
 }
 
 var started = time.Now()
@@ -55,14 +60,35 @@ func (s *spacer) wait() time.Duration {
 	return next - time.Since(started)
 }
 
+// sleep returns when the next send is due. A send meanwhile may put that off.
+func (s *spacer) sleep() {
+	for d := s.wait(); d > 0; d = s.wait() {
+		time.Sleep(d)
+	}
+}
+
+// expectAnother says that the coming send will soon be followed by one that does not
+// wait for the spacer. What is queued between the two had better ride with that: by
+// itself it would cost a packet, and a bare acknowledgement in return.
+func (s *spacer) expectAnother() { s.another.Store(true) }
+
 // sending is called before each send.
 func (s *spacer) sending() {
 	if s.sends%sendsPerReading == 0 {
 		usual, least := s.measure()
-		s.gap = min(usual, gapPerLeastTrip*least, maxGap)
+		s.gap, s.least = min(usual, gapPerLeastTrip*least, maxGap), least
 		s.next.Store(0)
 	}
-	if s.sends++; s.gap >= minGap {
-		s.next.Store(int64(time.Since(started) + s.gap))
+	if s.sends++; s.gap < minGap {
+		return
 	}
+	now := time.Since(started)
+	next := now + s.gap
+	if s.another.Swap(false) {
+		next = now + s.gap*ridePercent/100
+	}
+	if s.turns != nil {
+		next = max(next, s.turns.take(now, s.least))
+	}
+	s.next.Store(int64(next))
 }

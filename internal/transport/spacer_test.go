@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,6 +34,63 @@ func TestSendsAreSpacedByTheRoundTripOnlyBetweenMachines(t *testing.T) {
 			if time.Sleep(usual); s.wait() > 0 {
 				t.Errorf("%s: a caller that waited for its answer is held up", c.name)
 			}
+		}
+	})
+}
+
+func steadySpacer(usual, least time.Duration, shared *turns) *spacer {
+	return &spacer{turns: shared, measure: func() (time.Duration, time.Duration) { return usual, least }}
+}
+
+func TestManyBusyConnectionsShareABudget(t *testing.T) {
+	const µs, ms = time.Microsecond, time.Millisecond
+	for _, c := range []struct {
+		name              string
+		conns             int
+		usual, least, gap time.Duration
+	}{
+		{"few keep their own gap", 10, ms, 900 * µs, ms},
+		{"many take turns", 80, ms, 900 * µs, 3600 * µs},
+		{"a faster network has more turns", 80, 250 * µs, 200 * µs, 800 * µs},
+		{"a distant one has no fewer", 60, 80 * ms, 80 * ms, maxGap},
+		{"the wait is bounded", 1000, ms, 900 * µs, maxTurnWait},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var shared turns
+			var running sync.WaitGroup
+			var sends atomic.Int64
+			const length = 400 * ms
+			end := time.Now().Add(length)
+			for range c.conns {
+				running.Go(func() {
+					for s := steadySpacer(c.usual, c.least, &shared); time.Now().Before(end); s.sleep() {
+						s.sending()
+						sends.Add(1)
+					}
+				})
+			}
+			running.Wait()
+			if gap := length * time.Duration(c.conns) / time.Duration(sends.Load()); (gap - c.gap).Abs() > c.gap/20 {
+				t.Errorf("%s: a gap of %v, want %v", c.name, gap, c.gap)
+			}
+		})
+	}
+}
+
+func TestASendWaitsForOneThatIsBoundToCome(t *testing.T) {
+	const trip = time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		s, start := steadySpacer(trip, trip, nil), time.Now()
+		s.expectAnother()
+		s.sending()
+		time.AfterFunc(2*trip, s.sending)
+		if s.sleep(); time.Since(start) != 3*trip {
+			t.Errorf("the next send came after %v, want a usual gap after the one that was expected", time.Since(start))
+		}
+		local := steadySpacer(trip, 10*time.Microsecond, new(turns))
+		local.expectAnother()
+		if local.sending(); local.wait() > 0 {
+			t.Error("a send waits on loopback")
 		}
 	})
 }

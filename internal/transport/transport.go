@@ -9,7 +9,7 @@
 //
 // The cost of the network is in the sends, not the bytes, so whatever has queued
 // up for a connection leaves in one write. A quiet connection never waits for
-// company; pacer and spacer say when a busy one does.
+// company; pacer, spacer and turns say when a busy one does.
 //
 // Callers supply TLS configurations, or nil for none. A server's must require
 // and verify client certificates if roles are to mean anything.
