@@ -64,6 +64,7 @@ func (w *worker) collectStore(report gauge) {
 func (w *worker) collectStorage(report gauge) {
 	m := w.db.Metrics()
 	report("storage_disk_bytes", "Size of the data's files.", m.DiskBytes)
+	report("storage_reclaimable_bytes", "Of the data's files, what is known to be dead. An estimate.", m.DeadBytes)
 	report("storage_l0_sublevels", "Sublevels of L0; reads pay for each.", int64(m.Sublevels))
 	report("storage_debt_bytes", "Compaction that is due.", m.DebtBytes)
 	report("storage_backlog_bytes", "Applied writes that Pebble has yet to take.", m.BacklogBytes)

@@ -99,7 +99,10 @@ func (w *worker) openFiles(ctx context.Context) error {
 		return err
 	}
 
-	dataOptions := storage.Options{MemoryBytes: w.budget.storage, RowCacheBytes: w.budget.rows, MustExist: len(history) > 0, OnFatal: w.fail, Logger: w.cfg.Log}
+	dataOptions := storage.Options{
+		MemoryBytes: w.budget.storage, RowCacheBytes: w.budget.rows, MustExist: len(history) > 0,
+		Room: func() int64 { return w.disk.Load().spare() }, OnFatal: w.fail, Logger: w.cfg.Log,
+	}
 	if w.db, err = storage.Open(dataDir, dataOptions); err != nil {
 		return err
 	}

@@ -43,7 +43,9 @@ type DB struct {
 	flushed      signal
 
 	spreader  spreader
-	rewriting atomic.Bool // Pebble is rewriting a file of values; it does one at a time.
+	sweeper   sweeper
+	rewriting atomic.Bool  // Pebble is rewriting a file of values; it does one at a time.
+	rewritten atomic.Int64 // Bytes, which Pebble's own figures leave out.
 
 	lastSpace  atomic.Uint64
 	ingestions chan *ingestion
@@ -76,10 +78,11 @@ func Open(dir string, opts Options) (*DB, error) {
 	defer db.cache.Unref() // Pebble holds its own reference.
 	db.fs = &carefulFS{opts.FS, db}
 	db.queue.init()
+	db.sweeper.init(db.conditions())
 	if err := db.unlessWedged(db.open); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", dir, err)
 	}
-	for _, work := range []func(){db.commitLayers, db.flushOnRequest, db.watchFlushes, db.ingestStages, db.watchHealth} {
+	for _, work := range []func(){db.commitLayers, db.flushOnRequest, db.watchFlushes, db.ingestStages, db.watchHealth, db.sweep} {
 		db.workers.Go(work)
 	}
 	return db, nil

@@ -1,8 +1,25 @@
 package storage
 
-import "context"
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+)
 
-func init() { blobRewriteAge = 0 }
+var realWaits = [...]time.Duration{surveyGap, leavingFor, blobRewriteAge}
+
+func shortenWaits() {
+	surveyGap, leavingFor, blobRewriteAge = 50*time.Millisecond, 200*time.Millisecond, 0
+}
+
+func init() { shortenWaits() }
+
+// UseRealTimes undoes the shortening of waits until t ends.
+func UseRealTimes(t testing.TB) {
+	surveyGap, leavingFor, blobRewriteAge = realWaits[0], realWaits[1], realWaits[2]
+	t.Cleanup(shortenWaits)
+}
 
 // FlushNow flushes without the pause that Flush keeps, and waits for it.
 func (db *DB) FlushNow() error { return db.flush() }
@@ -10,4 +27,22 @@ func (db *DB) FlushNow() error { return db.flush() }
 // CompactNow moves everything to the lowest level.
 func (db *DB) CompactNow() error {
 	return db.pebble.Compact(context.Background(), []byte{0}, []byte{0xff}, false)
+}
+
+// Shape says where the bytes are, in MB.
+func (db *DB) Shape() (s string) {
+	m := db.pebble.Metrics()
+	for i, level := range m.Levels {
+		if level.TablesCount > 0 {
+			s += fmt.Sprintf("L%d %d ", i, (uint64(level.TablesSize)+level.EstimatedReferencesSize)/1e6)
+		}
+	}
+	return s + fmt.Sprintf("dead %d files %d obsolete %d rangedel %d rewrites %d", (m.BlobFiles.ValueSize-m.BlobFiles.ReferencedValueSize)/1e6, m.BlobFiles.LiveCount,
+		(m.BlobFiles.ObsoleteSize+m.BlobFiles.ZombieSize+m.Table.ObsoleteSize+m.Table.ZombieSize)/1e6, m.Table.Garbage.RangeDeletionsBytesEstimate/1e6, m.Compact.BlobFileRewriteCount)
+}
+
+// AllAtTheBottom reports whether only the lowest level has tables.
+func (db *DB) AllAtTheBottom() bool {
+	m := db.pebble.Metrics()
+	return m.Total().TablesCount == m.Levels[len(m.Levels)-1].TablesCount
 }

@@ -24,6 +24,7 @@ type Health struct {
 type Metrics struct {
 	Health
 	DiskBytes      int64 // Including files that wait to be deleted.
+	DeadBytes      int64 // Of those, what is known to be of no use. An overwrite is known once compacted.
 	Tables         int64
 	MemtableBytes  int64
 	CacheBytes     int64
@@ -36,6 +37,8 @@ type Metrics struct {
 	FlushedBytes   int64
 	CompactedBytes int64 // Written by compactions.
 	IngestedBytes  int64
+
+	deadShare float64 // Of the files of values.
 }
 
 // Health never waits, and costs next to nothing.
@@ -51,17 +54,22 @@ func (db *DB) Metrics() Metrics {
 	cache := db.cache.Metrics()
 	m.CacheBytes, m.CacheHits, m.CacheMisses = cache.Size, cache.Hits, cache.Misses
 	m.Health, m.Stalls = db.Health(), db.stalls.Load()
+	m.DeadBytes = min(m.DeadBytes+db.sweeper.buried.Load(), m.DiskBytes)
+	m.CompactedBytes += db.rewritten.Load()
 	return m
 }
 
 func (db *DB) watchHealth() {
 	for db.next(db.reshaped) {
 		db.sample.Store(summarize(db.pebble.Metrics()))
+		db.sweeper.due.raise()
 		db.sleep(sampleGap)
 	}
 }
 
 func summarize(m *pebble.Metrics) *Metrics {
+	values, tables := m.BlobFiles, m.Table
+	dead := max(int64(values.ValueSize)-int64(values.ReferencedValueSize), 0)
 	s := &Metrics{
 		Health: Health{
 			Sublevels: int(m.Levels[0].Sublevels),
@@ -69,6 +77,8 @@ func summarize(m *pebble.Metrics) *Metrics {
 			LiveBytes: int64(m.BlobFiles.LiveSize),
 		},
 		DiskBytes:     int64(m.DiskSpaceUsage()),
+		DeadBytes:     dead + int64(values.ObsoleteSize+values.ZombieSize+tables.ObsoleteSize+tables.ZombieSize),
+		deadShare:     float64(dead) / float64(max(values.ValueSize, 1)),
 		MemtableBytes: int64(m.MemTable.Size),
 		Flushes:       m.Flush.Count,
 		Compactions:   m.Compact.Count,

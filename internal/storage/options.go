@@ -27,6 +27,10 @@ type Options struct {
 	// and also taken only as it fills. Unless set, there is no such cache.
 	RowCacheBytes int64
 
+	// Room returns the bytes left until the disk is nearly full, and is negative past
+	// that. The less there is, the less dead data is kept. Unless set, there is plenty.
+	Room func() (bytes int64)
+
 	// OnFatal is told, once and on a goroutine of its own, that the DB has
 	// stopped for good: a sync failed, or data is damaged (see IsDamaged). The
 	// node must stop, since nothing that it writes will become durable.
@@ -47,6 +51,9 @@ func (o Options) withDefaults() Options {
 	if o.MemoryBytes <= 0 {
 		o.MemoryBytes = 256 << 20
 	}
+	if o.Room == nil {
+		o.Room = func() int64 { return math.MaxInt64 }
+	}
 	if o.OnFatal == nil {
 		o.OnFatal = func(error) {}
 	}
@@ -58,14 +65,10 @@ func (o Options) withDefaults() Options {
 
 func (o Options) memtableBytes() int64 { return min(max(o.MemoryBytes/8, 1<<20), 128<<20) }
 
-// blobRewriteAge spares a file of values from being rewritten while it is young
-// and still losing many of them. Tests shorten it.
-var blobRewriteAge = time.Minute
-
 func always() bool { return true }
 
 // pebbleOptions tunes Pebble for random overwrites of values of about 1 KB. The
-// measurements behind it are in journal/values.md.
+// measurements behind it are in journal/values.md and journal/disk-use.md.
 func (db *DB) pebbleOptions() *pebble.Options {
 	memtableBytes := db.opts.memtableBytes()
 	o := &pebble.Options{
@@ -105,6 +108,9 @@ func (db *DB) pebbleOptions() *pebble.Options {
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 
 	x := &o.Experimental
+	// Whatever lies above the bottom level hides as many dead bytes in it. With
+	// Pebble's 10, a third level comes at 12 GB, and the upper two hold 40% of it.
+	x.LevelMultiplier = 20
 	x.IngestSplit = always
 	x.DisableIngestAsFlushable = always // With no WAL, that kind is not durable on return.
 	x.EnableColumnarBlocks = always
@@ -117,7 +123,7 @@ func (db *DB) pebbleOptions() *pebble.Options {
 			MinimumSize:           256,
 			MaxBlobReferenceDepth: 100,
 			RewriteMinimumAge:     blobRewriteAge,
-			TargetGarbageRatio:    0.3,
+			TargetGarbageRatio:    math.Float64frombits(db.sweeper.deadShare.Load()),
 		}
 	}
 	o.EnsureDefaults()
@@ -145,7 +151,10 @@ func (db *DB) eventListener() *pebble.EventListener {
 		WriteStallEnd:   func() { db.stalled.Store(false) },
 
 		BlobFileRewriteBegin: func(pebble.BlobFileRewriteInfo) { db.rewriting.Store(true) },
-		BlobFileRewriteEnd:   func(pebble.BlobFileRewriteInfo) { db.rewriting.Store(false) },
+		BlobFileRewriteEnd: func(info pebble.BlobFileRewriteInfo) {
+			db.rewriting.Store(false)
+			db.rewritten.Add(int64(info.Output.Size))
+		},
 
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			_ = db.fail(fmt.Errorf("%w in %s: %w", pebble.ErrCorruption, info.Path, info.Details))

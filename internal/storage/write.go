@@ -130,6 +130,9 @@ func (db *DB) commitLayers() {
 				return
 			}
 			db.spreader.took(o[0].bytes, time.Now())
+			if len(o[0].dropped()) > 0 {
+				db.sweeper.droppedAt.Store(new(time.Now()))
+			}
 			db.refreshRows(o[0])
 			for _, f := range q.retire() {
 				f()

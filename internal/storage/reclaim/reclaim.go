@@ -1,0 +1,134 @@
+// Package reclaim decides what storage must do to get dead bytes off its disk.
+// It is pure: it is shown the tables, and names one to push down.
+//
+// A dead value goes in two steps. A compaction must bring whatever killed it down
+// onto its key; only then is it known to be dead, and its file can be rewritten.
+// Pebble compacts to keep its levels in proportion, not to free space, and never
+// while idle. So this package asks for the first step, and sets the target of the
+// second. See journal/disk-use.md.
+package reclaim
+
+import (
+	"bytes"
+	"sort"
+)
+
+const (
+	// The levels above the bottom may hide this share of it, or else what they hold
+	// in a small store: the eight memtables of the base level, and those of L0.
+	hiddenShare     = 1.0 / 8
+	hiddenMemtables = 14
+
+	// Dropped spans may keep this share, and a memtable.
+	droppedShare = 1.0 / 32
+	// While more are being dropped they may keep this: each table would otherwise be
+	// compacted again for each neighbour that leaves, and at the moves' expense.
+	droppedShareWhileLeaving = 1.0 / 2
+
+	// Files of values are rewritten while more than this share of them is dead. The
+	// second takes more than twice as much rewriting as the first.
+	deadShareWithRoom = 0.2
+	deadShareWhenFull = 0.1
+
+	// With room, and little to gain, a push is followed by this many times its length in rest.
+	longestRest = 3
+)
+
+// A Table is one sorted file of keys.
+type Table struct {
+	First, Last []byte
+	FileBytes   int64
+	Bytes       int64 // Of its keys and values, wherever those are stored.
+
+	// What its tombstones hide in lower levels. Pebble's figure for spans is in
+	// bytes of tables, and so leaves out separated values: nearly everything.
+	DeletedBytes     int64
+	DroppedFileBytes int64
+}
+
+// A Survey is where dead bytes may be hiding.
+type Survey struct {
+	BottomBytes  int64
+	UpperBytes   int64 // Any of which may have overwritten as much.
+	DeletedBytes int64
+	DroppedBytes int64
+
+	mostHidden, mostDropped choice
+}
+
+// A choice is the table that frees the most for the work of pushing it down.
+type choice struct {
+	table *Table
+	yield float64
+}
+
+func (c *choice) consider(t *Table, gain, work int64) {
+	if yield := float64(gain) / float64(max(work, 1)); yield > c.yield {
+		c.table, c.yield = t, yield
+	}
+}
+
+// Take surveys the tables of the bottom level, in order, and all those above it.
+func Take(upper, bottom []Table) (s Survey) {
+	// Sums of the tables before each.
+	sums, fileSums := make([]int64, len(bottom)+1), make([]int64, len(bottom)+1)
+	for i, t := range bottom {
+		sums[i+1], fileSums[i+1] = sums[i]+t.Bytes, fileSums[i]+t.FileBytes
+	}
+	s.BottomBytes = sums[len(bottom)]
+	for i := range upper {
+		t := &upper[i]
+		from := sort.Search(len(bottom), func(j int) bool { return bytes.Compare(bottom[j].Last, t.First) >= 0 })
+		to := sort.Search(len(bottom), func(j int) bool { return bytes.Compare(bottom[j].First, t.Last) > 0 })
+		beneath, files := t.Bytes+sums[to]-sums[from], t.FileBytes+fileSums[to]-fileSums[from]
+		dropped := int64(float64(t.DroppedFileBytes) * float64(beneath) / float64(max(files, 1)))
+
+		s.UpperBytes += t.Bytes
+		s.DeletedBytes += t.DeletedBytes
+		s.DroppedBytes += dropped
+		if bytes.Equal(t.First, t.Last) {
+			continue // It is pushed by naming a key after its first.
+		}
+		s.mostHidden.consider(t, t.Bytes+t.DeletedBytes+dropped, beneath)
+		s.mostDropped.consider(t, dropped, beneath)
+	}
+	return s
+}
+
+// Conditions are what decides how much waste is borne.
+type Conditions struct {
+	MemtableBytes int64
+	DiskBytes     int64 // All of storage's files.
+	RoomBytes     int64 // Until the disk is nearly full; negative past that.
+	Leaving       bool  // A replica was dropped a moment ago.
+}
+
+// ease is 1 while storage could grow by a quarter, and falls to 0 as the room goes.
+func (c Conditions) ease() float64 {
+	return min(max(4*float64(c.RoomBytes)/float64(max(c.DiskBytes, 1)), 0), 1)
+}
+
+// DeadShare returns how much of the files of values may be dead.
+func (c Conditions) DeadShare() float64 {
+	return deadShareWhenFull + (deadShareWithRoom-deadShareWhenFull)*c.ease()
+}
+
+// Next returns the table to push down, or nil if the waste is bearable. Afterwards
+// the caller should rest for rest times as long as that took.
+func (s Survey) Next(c Conditions) (push *Table, rest float64) {
+	bottom, hidden := float64(s.BottomBytes), float64(s.UpperBytes+s.DeletedBytes)
+	mayDrop := droppedShare
+	if c.Leaving {
+		mayDrop = max(mayDrop, droppedShareWhileLeaving*c.ease())
+	}
+	mayHide := max(hiddenShare*bottom, float64(hiddenMemtables*c.MemtableBytes))
+	switch {
+	case float64(s.DroppedBytes) > mayDrop*bottom+float64(c.MemtableBytes):
+		push = s.mostDropped.table
+	case hidden > mayHide:
+		push = s.mostHidden.table
+	}
+	// There is no rest once half as much again is hidden, or everything is dropped.
+	urgency := max(2*(hidden/mayHide-1), float64(s.DroppedBytes)/max(bottom, 1))
+	return push, longestRest * c.ease() * max(1-urgency, 0)
+}

@@ -1,0 +1,67 @@
+package reclaim
+
+import "testing"
+
+const gb = 1 << 30
+
+func table(first, last string, bytes int64) Table {
+	return Table{First: []byte(first), Last: []byte(last), FileBytes: bytes / 32, Bytes: bytes}
+}
+
+// dropping returns a table of tombstones over bytes of separated values.
+func dropping(first, last string, bytes int64) Table {
+	return Table{First: []byte(first), Last: []byte(last), DroppedFileBytes: bytes / 32}
+}
+
+var (
+	bottom = []Table{table("a", "f", 16*gb), table("g", "m", 16*gb)}
+	roomy  = Conditions{MemtableBytes: 128 << 20, DiskBytes: 40 * gb, RoomBytes: 100 * gb}
+)
+
+func TestWhatIsPushed(t *testing.T) {
+	leaving, full := roomy, roomy
+	leaving.Leaving = true
+	full.Leaving, full.RoomBytes = true, -1
+	for _, c := range []struct {
+		name       string
+		upper      []Table
+		conditions Conditions
+		want       string
+	}{
+		{"few overwrites", []Table{table("b", "c", 3*gb)}, roomy, ""},
+		{"many overwrites", []Table{table("b", "c", 2*gb), table("h", "i", 3*gb)}, roomy, "h"},
+		{"less lies beneath", []Table{table("b", "h", 3*gb), table("i", "j", 2*gb)}, roomy, "i"},
+		{"deleted keys", []Table{{First: []byte("b"), Last: []byte("c"), DeletedBytes: 5 * gb}}, roomy, "b"},
+		{"a small drop", []Table{dropping("b", "c", gb)}, roomy, ""},
+		{"large drops", []Table{table("b", "c", gb), dropping("h", "i", 2*gb)}, roomy, "h"},
+		{"more are leaving", []Table{dropping("h", "i", 12*gb)}, leaving, ""},
+		{"most have left", []Table{dropping("b", "c", 8*gb), dropping("h", "i", 12*gb)}, leaving, "h"},
+		{"leaving a full disk", []Table{dropping("h", "i", 2*gb)}, full, "h"},
+	} {
+		got := ""
+		if push, _ := Take(c.upper, bottom).Next(c.conditions); push != nil {
+			got = string(push.First)
+		}
+		if got != c.want {
+			t.Errorf("%s: pushed %q, want %q", c.name, got, c.want)
+		}
+	}
+}
+
+func TestItIsFirmerWithMoreWasteOrLessRoom(t *testing.T) {
+	rest := func(dropped int64, c Conditions) float64 {
+		_, rest := Take([]Table{dropping("b", "i", dropped)}, bottom).Next(c)
+		return rest
+	}
+	tight, full := roomy, roomy
+	tight.RoomBytes, full.RoomBytes = 5*gb, -gb
+	if little, much := rest(2*gb, roomy), rest(20*gb, roomy); little <= much {
+		t.Errorf("rests %v with little waste, and %v with much", little, much)
+	}
+	if a, b, c := rest(2*gb, roomy), rest(2*gb, tight), rest(2*gb, full); a <= b || b <= c || c != 0 {
+		t.Errorf("rests %v, %v and %v as the disk fills", a, b, c)
+	}
+	if a, b, c := roomy.DeadShare(), tight.DeadShare(), full.DeadShare(); a <= b || b <= c || c <= 0 {
+		t.Errorf("bears %v, %v and %v as the disk fills", a, b, c)
+	}
+}

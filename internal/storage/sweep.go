@@ -1,0 +1,115 @@
+package storage
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/storage/reclaim"
+)
+
+// Tests shorten these.
+var (
+	// surveyGap is the time between two looks at the tables that lead to nothing.
+	surveyGap = 2 * time.Second
+
+	// leavingFor is how long after a drop more of them are expected.
+	leavingFor = 15 * time.Second
+
+	// blobRewriteAge spares a file of values from being rewritten while it is young
+	// and still losing many of them.
+	blobRewriteAge = 15 * time.Second
+)
+
+// A sweeper does what package reclaim decides. It sleeps while no file changes and
+// no waste is waiting.
+type sweeper struct {
+	due       signal
+	droppedAt atomic.Pointer[time.Time]
+	deadShare atomic.Uint64 // A float's bits, for Pebble.
+	buried    atomic.Int64  // Bytes under tombstones, at the last survey.
+}
+
+func (s *sweeper) init(c reclaim.Conditions) {
+	s.deadShare.Store(math.Float64bits(c.DeadShare()))
+	s.due = newSignal()
+	s.due.raise() // The last run may have left work.
+}
+
+func (db *DB) conditions() reclaim.Conditions {
+	c := reclaim.Conditions{MemtableBytes: db.opts.memtableBytes(), RoomBytes: db.opts.Room()}
+	if m := db.sample.Load(); m != nil {
+		c.DiskBytes = m.DiskBytes
+	}
+	if at := db.sweeper.droppedAt.Load(); at != nil {
+		c.Leaving = time.Since(*at) < leavingFor
+	}
+	return c
+}
+
+func (db *DB) sweep() {
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() { <-db.stopped; cancel() }()
+	for db.next(db.sweeper.due) {
+		// Pebble works out what a new table's tombstones hide a moment after it appears.
+		db.sleep(surveyGap)
+		for db.Err() == nil && db.sweepOnce(ctx) {
+		}
+	}
+}
+
+// sweepOnce reports whether it pushed a table down.
+func (db *DB) sweepOnce(ctx context.Context) bool {
+	c := db.conditions()
+	db.sweeper.deadShare.Store(math.Float64bits(c.DeadShare()))
+	survey, complete := db.survey()
+	db.sweeper.buried.Store(survey.DeletedBytes + survey.DroppedBytes)
+	rewritesDue := db.sample.Load().deadShare > c.DeadShare()
+	if rewritesDue {
+		// Pebble does not notice that a file has come of age, or that its target has
+		// changed. Closing a snapshot makes it look for work.
+		_ = db.pebble.NewSnapshot().Close()
+	}
+	if rewritesDue || c.Leaving || !complete {
+		db.sweeper.due.raise()
+	}
+	table, rest := survey.Next(c)
+	if table == nil {
+		return false
+	}
+	// Naming any key of a table compacts all of it. Naming one that is in a memtable
+	// would force a flush too, so this names a gap between keys.
+	gap := append(slices.Clip(table.First), 0, 0)
+	began := time.Now()
+	if db.pebble.Compact(ctx, gap[:len(gap)-1], gap, false) != nil {
+		db.sweeper.due.raise() // The listener has dealt with the error.
+		return false
+	}
+	db.sleep(max(time.Duration(rest*float64(time.Since(began))), time.Millisecond))
+	return true
+}
+
+// survey is not complete if Pebble has yet to read some table's figures.
+func (db *DB) survey() (_ reclaim.Survey, complete bool) {
+	levels, err := db.pebble.SSTables()
+	var upper, bottom []reclaim.Table
+	complete = err == nil
+	for i, level := range levels {
+		tables := &upper
+		if i == len(levels)-1 {
+			tables = &bottom
+		}
+		for _, t := range level {
+			stats := t.TableStats
+			complete = complete && stats.NumEntries > 0
+			*tables = append(*tables, reclaim.Table{
+				First: t.Smallest.UserKey, Last: t.Largest.UserKey,
+				FileBytes: int64(t.Size), Bytes: int64(max(t.Size, stats.RawKeySize+stats.RawValueSize)),
+				DeletedBytes: int64(stats.PointDeletionsBytesEstimate), DroppedFileBytes: int64(stats.RangeDeletionsBytesEstimate),
+			})
+		}
+	}
+	return reclaim.Take(upper, bottom), complete
+}
