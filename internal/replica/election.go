@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -102,13 +103,14 @@ func (r *Replica) seekLeader() {
 
 // turnToStand returns how long to wait before campaigning. The voters that are up
 // take turns, in an order that differs by range: so votes rarely split, and the
-// ranges of a lost node spread over the others.
+// ranges of a lost node spread over the others. One that does not hear us has no turn:
+// it is often the leader that has just stepped down for that very reason.
 func (r *Replica) turnToStand() time.Duration {
 	var standing, place uint64
 	for _, other := range r.state.Desc.Replicas {
 		if other.ID == r.id {
 			place = standing
-		} else if other.Role == ranges.Learner || r.node.Peers.Peer(other.Node).Given() == 0 {
+		} else if peer := r.node.Peers.Peer(other.Node); other.Role == ranges.Learner || peer.Given() == 0 || !peer.Live() {
 			continue
 		}
 		standing++
@@ -116,6 +118,17 @@ func (r *Replica) turnToStand() time.Duration {
 	turn := (place + uint64(r.Range())) % standing
 	// Even the first waits a moment, for the others' promises to run out too.
 	return r.jitter(electionTime/10) + time.Duration(turn)*electionTime
+}
+
+// weighCandidate brings this replica's first turn forward if one that asks for its
+// pre-vote has a shorter log. That one's turn is wasted, and need not be waited out.
+func (r *Replica) weighCandidate(m *raftpb.Message) {
+	e, last := &r.election, r.log.Last()
+	term, _ := r.log.Term(last)
+	shorter := cmp.Or(cmp.Compare(ranges.Term(m.GetLogTerm()), term), cmp.Compare(ranges.Index(m.GetIndex()), last)) < 0
+	if shorter && e.tries == 0 && !e.slotted {
+		e.at = r.node.Now()
+	}
 }
 
 // jitter returns between one and one and a half times d.

@@ -85,6 +85,9 @@ func (r *Replica) receiveRaft(sender ranges.Replica, m *raftpb.Message, extra wi
 		if !r.mayVote(sender.ID, m) {
 			return
 		}
+		if m.GetType() == raftpb.MsgPreVote {
+			r.weighCandidate(m)
+		}
 		r.adoptCommit(sender.ID, extra)
 		_ = r.raft.ForgetLeader() // Raft would stay loyal for ever, as it is never ticked.
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
