@@ -34,8 +34,8 @@ type spacer struct {
 	another atomic.Bool  // See expectAnother.
 
 	// For the one goroutine that is sending.
-	gap, least time.Duration
-	sends      uint
+	gap   time.Duration
+	sends uint
 }
 
 var started = time.Now()
@@ -76,7 +76,7 @@ func (s *spacer) expectAnother() { s.another.Store(true) }
 func (s *spacer) sending() {
 	if s.sends%sendsPerReading == 0 {
 		usual, least := s.measure()
-		s.gap, s.least = min(usual, gapPerLeastTrip*least, maxGap), least
+		s.gap = min(usual, gapPerLeastTrip*least, maxGap)
 		s.next.Store(0)
 	}
 	if s.sends++; s.gap < minGap {
@@ -88,7 +88,7 @@ func (s *spacer) sending() {
 		next = now + s.gap*ridePercent/100
 	}
 	if s.turns != nil {
-		next = max(next, s.turns.take(now, s.least))
+		next = max(next, s.turns.take(now, s.gap))
 	}
 	s.next.Store(int64(next))
 }

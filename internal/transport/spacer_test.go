@@ -50,9 +50,8 @@ func TestManyBusyConnectionsShareABudget(t *testing.T) {
 		usual, least, gap time.Duration
 	}{
 		{"few keep their own gap", 10, ms, 900 * µs, ms},
-		{"many take turns", 80, ms, 900 * µs, 3600 * µs},
-		{"a faster network has more turns", 80, 250 * µs, 200 * µs, 800 * µs},
-		{"a distant one has no fewer", 60, 80 * ms, 80 * ms, maxGap},
+		{"many take turns", 90, ms, 900 * µs, 2 * ms},
+		{"turns slow down when packets queue", 90, 2 * ms, 900 * µs, 4 * ms},
 		{"the wait is bounded", 1000, ms, 900 * µs, maxTurnWait},
 	} {
 		synctest.Test(t, func(t *testing.T) {

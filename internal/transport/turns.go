@@ -6,11 +6,9 @@ import (
 )
 
 const (
-	// A process's clients send this often in a least round trip, which is the one
-	// measure that there is of how dear a packet is. A trip longer than farTrip
-	// tells only of distance.
-	turnsPerTrip = 20
-	farTrip      = time.Millisecond
+	// turnsPerTrip is how often a process's clients send in a round trip, and so about
+	// how many of their sends are on the way at once. If packets queue, turns slow down.
+	turnsPerTrip = 45
 
 	// maxTurnWait bounds the wait, however many connections there are.
 	maxTurnWait = 8 * time.Millisecond
@@ -29,9 +27,9 @@ type turns struct {
 var clientTurns turns
 
 // take returns when a connection that is sending now may next do so.
-func (t *turns) take(now, leastTrip time.Duration) time.Duration {
+func (t *turns) take(now, trip time.Duration) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.last = min(max(t.last, now)+min(leastTrip, farTrip)/turnsPerTrip, now+maxTurnWait)
+	t.last = min(max(t.last, now)+trip/turnsPerTrip, now+maxTurnWait)
 	return t.last
 }
