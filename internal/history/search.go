@@ -55,10 +55,15 @@ type mark struct {
 // checkKey returns nil if ops are linearizable. Porcupine decides most keys at
 // once, and copes best when many operations overlap; a sweep copes best with a
 // long history that has many writes in doubt. Either one's verdict is final.
+// Between them comes the order in which the writes were given, which can only pass.
 func checkKey(key string, ops []*Op, timeout time.Duration) *Finding {
+	given := slices.Clone(ops)
 	slices.SortStableFunc(ops, func(a, b *Op) int { return cmp.Compare(a.Call, b.Call) })
 	began := time.Now()
 	f := searchKey(key, ops, began.Add(timeout/32))
+	if f != nil && f.Undecided && followsAsGiven(given, began.Add(timeout/16)) {
+		return nil
+	}
 	if f != nil && f.Undecided {
 		f = sweepKey(key, ops, began.Add(timeout/2))
 	}
