@@ -163,3 +163,10 @@ A second independent check approved that version.
 - **`bench watch` is stricter.** A node that is only behind used to be left out of "even" altogether. It is now held to its share of
   replicas and bytes, and may only lead less. The report names every node that had any excuse during the hold.
 - **`bench report --faults` is new.** It fails a run in which any request took over 5 s. Failed requests are not excused either.
+
+## A third way to pass a key, after seed 28341
+**Not yet checked independently.** A change to elections drew new histories, and one of 36,000 seeds failed as *undecided*. The
+simulator knows the order of writes from the logs, and with that order the history is legal. So `history.Check` now tries the
+order in which the writes were given (`witness.go`), only for a key that Porcupine has not decided quickly. It passes a key only on a
+whole order that it has built and checked against the same model, and otherwise the searches go on as before, in the same time.
+Of 300,000 random histories it passed 70,614, and none of the 167,823 illegal ones. Three mistakes put into it were all caught.
