@@ -17,6 +17,7 @@ import (
 	"github.com/drover-kv/drover/internal/store"
 	"github.com/drover-kv/drover/internal/transfer"
 	"github.com/drover-kv/drover/internal/transport"
+	"github.com/drover-kv/drover/internal/transport/metronome"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -44,6 +45,7 @@ type worker struct {
 	loop      *loop
 	meter     *meter
 	peers     *transport.Peers
+	metronome *metronome.Metronome
 	transfers *transfer.Transfers
 	rangeIDs  *rangeIDs
 	disk      atomic.Pointer[diskRoom]
@@ -53,7 +55,7 @@ type worker struct {
 
 // openWorker opens the store. Nothing has been said to a peer when it returns.
 func (l *life) openWorker(ctx context.Context) (*worker, error) {
-	w := &worker{life: l, budget: newBudget(l.cfg.Memory), meter: newMeter(l.registry)}
+	w := &worker{life: l, budget: newBudget(l.cfg.Memory), meter: newMeter(l.registry), metronome: metronome.New()}
 	w.disk.Store(new(diskRoom{}.measured(l.dir.Path())))
 	if err := w.openFiles(ctx); err != nil {
 		return nil, err
@@ -129,6 +131,7 @@ func (w *worker) connect() {
 		Self: w.self(), TLS: w.cfg.Keys.Dialing(), Log: w.cfg.Log, Address: w.control.Address, Deliver: w.deliver,
 		Unreachable: func(node ranges.NodeID) { w.Do(func(s *store.Store) { s.Unreachable(node) }) },
 		History:     string(w.id.History.Append(nil)),
+		Metronome:   w.metronome,
 		Vouch:       w.witness.vouch,
 		Disowned: func(by ranges.NodeID, reason error) {
 			w.fail(fmt.Errorf("%w, says %v: %v", identity.ErrOutdated, by, reason))
@@ -171,6 +174,7 @@ func (w *worker) deliver(from ranges.NodeID, msgs []wire.Message) {
 // start sets the store to work, and opens the doors.
 func (w *worker) start() {
 	w.spawn(w.witness.keep)
+	w.spawn(w.metronome.Run)
 	w.spawn(func(ctx context.Context) {
 		w.rangeIDs.refill(ctx, func(reserved uint64) error {
 			return w.dir.Update(func(id *identity.Identity) { id.RangeIDs = reserved })

@@ -25,6 +25,7 @@ import (
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/transport"
+	"github.com/drover-kv/drover/internal/transport/metronome"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -56,9 +57,10 @@ type Config struct {
 	Cluster wire.ClusterID // Zero accepts the first cluster to answer, and then no other.
 
 	// For a router within a node. All are optional.
-	Self    ranges.NodeID
-	Get     func(ranges.RangeID, []byte) (wire.Response, bool) // Serves a Get that Self leads, if that is quick.
-	Bracket transport.Bracket                                  // Told of answers that come together.
+	Self      ranges.NodeID
+	Get       func(ranges.RangeID, []byte) (wire.Response, bool) // Serves a Get that Self leads, if that is quick.
+	Bracket   transport.Bracket                                  // Told of answers that come together.
+	Metronome *metronome.Metronome                               // May hold requests back.
 }
 
 // A Router is safe for concurrent use.

@@ -6,9 +6,11 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/internal/rawio"
+	"github.com/drover-kv/drover/internal/transport/metronome"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -38,8 +40,10 @@ type link struct {
 	linkID
 	peers    *Peers
 	maxBytes int
-	wake     chan struct{} // Something was queued.
-	redial   chan struct{} // The peer has dialed this node.
+	wake     chan struct{}     // Something was queued.
+	redial   chan struct{}     // The peer has dialed this node.
+	rounds   *metronome.Sender // Nil for beats.
+	spaced   atomic.Bool       // The latest write left a gap.
 
 	writing sync.Mutex       // Keeps writes in order. Taken before mu.
 	raw     *rawio.Conn      // Nil unless there is a connection that takes offers.
@@ -58,6 +62,8 @@ func newLink(p *Peers, id linkID) *link {
 	l := &link{linkID: id, peers: p, maxBytes: maxQueuedRaftBytes, wake: make(chan struct{}, 1), redial: make(chan struct{}, 1)}
 	if id.lane == wire.LaneBeat {
 		l.maxBytes = maxQueuedBeatBytes
+	} else {
+		l.rounds = p.cfg.Metronome.Sender(metronome.Raft, l.offer)
 	}
 	return l
 }
@@ -111,6 +117,7 @@ func (l *link) offer() {
 func (l *link) beginWrite() *frames {
 	if l.lane == wire.LaneRaft {
 		l.spacer.sending()
+		l.spaced.Store(l.spacer.spaces())
 	}
 	return newFrames()
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/codec"
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/transport/metronome"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -22,6 +23,9 @@ type PeerConfig struct {
 	Self Identity
 	TLS  *tls.Config
 	Log  *slog.Logger
+
+	// Metronome may hold back messages other than beats. It may be nil.
+	Metronome *metronome.Metronome
 
 	// Address is asked before each dial, since a node may restart elsewhere.
 	Address func(ranges.NodeID) (string, bool)
@@ -89,7 +93,9 @@ func (p *Peers) Send(among *Sends, to ranges.NodeID, msgs []wire.Message) {
 	}
 	p.mu.Unlock()
 	l.enqueue(msgs)
-	among.add(l)
+	if l.spaced.Load() || !l.rounds.Hold() {
+		among.add(l)
+	}
 }
 
 // DialSnapshot opens a connection to a peer's Services.Snapshots.

@@ -1,12 +1,17 @@
 package transport
 
+import "github.com/drover-kv/drover/internal/transport/metronome"
+
 // This file decides when a Conn's requests leave, and on which goroutine. Waking
 // the writer usually means waking a thread, which costs more than the send. So a
 // goroutine that is about to wait anyway does the send itself, if it cannot block.
 
-// schedule sees to it that what is queued leaves, if need be after maxLinger. It
-// reports whether that should be now. mu must be held.
+// schedule sees to it that what is queued leaves, if need be after maxLinger or
+// in the metronome's next round. It reports whether that should be now. mu must be held.
 func (c *Conn) schedule() (due bool) {
+	if c.pacer.queued > 0 && !c.pacer.large() && !c.out.spacer.spaces() && c.rounds.Hold() {
+		return false
+	}
 	due = c.pacer.due(len(c.pending))
 	if !due && c.pacer.queued > 0 && !c.lingering {
 		c.lingering = true
@@ -40,6 +45,13 @@ func (c *Conn) takeQueued() *frames {
 		c.pacer.sent()
 	}
 	return f
+}
+
+// SetMetronome lets m hold back the requests that are queued from now on.
+func (c *Conn) SetMetronome(m *metronome.Metronome) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.rounds = m.Sender(metronome.Requests, c.out.offer)
 }
 
 // A Bracket is told before and after the Waiters of answers that came together,

@@ -60,6 +60,9 @@ func (s *spacer) wait() time.Duration {
 	return next - time.Since(started)
 }
 
+// spaces reports whether the connection has a gap, which it has between most machines.
+func (s *spacer) spaces() bool { return s.next.Load() != 0 }
+
 // sleep returns when the next send is due. A send meanwhile may put that off.
 func (s *spacer) sleep() {
 	for d := s.wait(); d > 0; d = s.wait() {
