@@ -30,9 +30,6 @@ const (
 	locateTimeout = 2 * time.Second
 )
 
-// A client whose frame has this many items is batching, so its next is close behind.
-const streamingItems = 3
-
 // A Handler answers the native protocol.
 type Handler interface {
 	// Serve is given valid requests that arrived together, and may keep calls.
@@ -105,6 +102,7 @@ type servedConn struct {
 
 	// For the reading goroutine only.
 	batch    []Call
+	inflow   inflow
 	answered bool // It has queued something, and owes a flush.
 }
 
@@ -127,7 +125,7 @@ func serveClient(ctx context.Context, conn net.Conn, handler Handler) error {
 		if err != nil {
 			return err
 		}
-		if c.answered && items >= streamingItems {
+		if c.inflow.add(items); c.answered && c.inflow.streaming() {
 			c.out.spacer.expectAnother() // Answers to writes can leave with the next reads'.
 		}
 		// This blocks on a client that does not read, which is the back-pressure.
