@@ -170,3 +170,12 @@ simulator knows the order of writes from the logs, and with that order the histo
 order in which the writes were given (`witness.go`), only for a key that Porcupine has not decided quickly. It passes a key only on a
 whole order that it has built and checked against the same model, and otherwise the searches go on as before, in the same time.
 Of 300,000 random histories it passed 70,614, and none of the 167,823 illegal ones. Three mistakes put into it were all caught.
+
+## `shrink` waits a second before its kill
+Listed by its author. **Not yet checked** by anyone else.
+
+With `--short` there is no hold, so the kill came at the very instant that "during" ended. A request counts in the second when it
+was due, so those in flight to the killed node counted against the drain. One run showed it plainly: the drain's slowest write
+took 1,180 ms and its longest stall was 94; the kill's stall was 1,185. The kill now comes at least a second later. The drain's
+window, load and limits are the same, a write that the drain holds up is past its 500 ms by then, and a request that fails in that
+second has no excuse.

@@ -74,6 +74,11 @@ func (r *rig) loseOne(ctx context.Context, report *Report) error {
 	if err := r.configure(ctx, map[string]string{"dead-after": deadAfter.String()}); err != nil {
 		return err
 	}
+	// A request counts in the second when it was due. Those of the drain's last instant
+	// must not meet the kill, unless they have already stalled for a second.
+	if err := sleepUntil(ctx, time.Unix(report.Ended, 0)); err != nil {
+		return err
+	}
 	from, began, err := r.lookOnTheSecond(ctx)
 	if err != nil {
 		return err
