@@ -11,6 +11,10 @@ const (
 	// it takes back from its peers what they would have passed on.
 	silenceGrace = 5 * time.Second
 
+	// While the cluster is swamped, only a node with less than this much of its share,
+	// such as one that has just come back, is worth a handover.
+	swampedShare = 0.75
+
 	leaderReason = "evening out leaders"
 )
 
@@ -47,6 +51,9 @@ func (p *Planner) spreadLeaders() {
 // bring the two closer. A node that is owed relief cannot wait for a relay, so its
 // peers go above their shares, and pass the rest on.
 func (p *Planner) relieves(from, to *node) bool {
+	if p.swamped && float64(to.planned.leaders) >= to.leaderShare*swampedShare {
+		return false
+	}
 	willing := to.leaderSurplus() < 0 || from.Relief > to.Relief
 	return to.takesLeaders(p.now) && willing && narrows(from.leaderSurplus(), to.leaderSurplus())
 }

@@ -190,9 +190,9 @@ func (p *Planner) complete() bool { return p.gaps == 0 && p.shards[ranges.FirstR
 // have begun finish.
 func (p *Planner) SetPaused(paused bool) { p.paused = paused }
 
-// SetSwamped says whether most nodes are overloaded. Swaps then wait: none has room
-// to relieve another, and a handover that times out costs an election. New nodes
-// are still filled, since they are the cure.
+// SetSwamped says whether the cluster is overloaded. Swaps then wait, and leaders stay
+// put: no node has room to relieve another, and a handover that times out costs an
+// election. New and returning nodes are still filled, since they are the cure.
 func (p *Planner) SetSwamped(swamped bool) { p.swamped = swamped }
 
 // Plan returns the orders to send now, which the caller may keep. Urgent work

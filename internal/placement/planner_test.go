@@ -232,6 +232,23 @@ func TestASwampedClusterSwapsNothingButStillGrows(t *testing.T) {
 	}
 }
 
+func TestASwampedClusterHandsLeadersOnlyToANodeThatLacksMany(t *testing.T) {
+	m := even(t, 6, 600, 1<<20)
+	m.SetSwamped(true)
+	m.set(2, func(n *Node) { n.Relief = 0.3 })
+	if m.run(time.Minute); len(m.history) > 0 {
+		t.Fatal(m.history[0])
+	}
+	m.set(3, func(n *Node) { n.Slow = true })
+	if m.run(time.Minute); m.Totals(3).Leaders > 0 {
+		t.Fatalf("a slow disk still leads %d ranges", m.Totals(3).Leaders)
+	}
+	m.set(3, func(n *Node) { n.Slow = false })
+	if m.run(time.Minute); m.Totals(3).Leaders < 75 {
+		t.Errorf("it has only %d leaders back", m.Totals(3).Leaders)
+	}
+}
+
 func TestBytesAreLeftAloneWhileDataPoursIn(t *testing.T) {
 	m := even(t, 6, 600, 0)
 	for i, r := range m.ranges {

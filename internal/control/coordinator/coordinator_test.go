@@ -129,6 +129,28 @@ func TestANodeThatFallsBehindIsSparedLeadersForAWhile(t *testing.T) {
 	want(mostRelief*time.Second, 0)
 }
 
+func TestReliefStaysAsItIsUnderOverload(t *testing.T) {
+	r := newRig(t)
+	want := func(d time.Duration, relief int, ms ...time.Duration) {
+		t.Helper()
+		for i, took := range ms {
+			var writes latency.Recorder
+			writes.ObserveN(took*time.Millisecond, 5000)
+			r.reports[ranges.NodeID(i+1)].Vitals.Write = writes.Take()
+		}
+		if r.pass(d); r.nodes[3].strain.relief != relief {
+			t.Fatalf("after writes of %d ms, a relief of %d, want %d", ms, r.nodes[3].strain.relief, relief)
+		}
+	}
+	want(5*time.Second, 0, 60, 70, 250)
+	want(5*time.Second, 0, 150, 150, 900)
+	want(swampedFor/2, 0, 6, 6, 40) // The last to work off its backlog.
+	want(swampedFor, 0, 6, 6, 6)
+	want(2*time.Second, reliefStep, 6, 6, 40)
+	want(time.Minute, reliefStep, 150, 150, 150)
+	want(time.Minute, 0, 6, 6, 6)
+}
+
 func TestSlowIsRelativeToPeers(t *testing.T) {
 	r := newRig(t)
 	r.reports[3].Vitals.Sync = 100 * time.Millisecond

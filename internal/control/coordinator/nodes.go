@@ -33,10 +33,11 @@ const (
 	slowReports  = 2
 	recoverAfter = 20 * time.Second
 
-	// The cluster is swamped when most nodes usually take this long over a write,
-	// and for swampedFor after.
+	// The cluster is swamped when over a quarter of its nodes usually take this long
+	// over a write, and for swampedFor after. Clients hold an overloaded node's queue
+	// not far above it, so most nodes are often below.
 	swampedWrite = 100 * time.Millisecond
-	swampedFor   = 5 * time.Second
+	swampedFor   = 10 * time.Second
 )
 
 // A node is what this coordinator has heard from one member.
@@ -167,11 +168,11 @@ func (c *Coordinator) judgeSpeed(now clock.Time) {
 	}
 	slices.Sort(syncs)
 	slices.Sort(writes)
-	var usualWrite time.Duration
-	if len(writes) > 0 {
-		usualWrite = writes[(len(writes)-1)/2]
+	var usualWrite, longWrite time.Duration
+	if last := len(writes) - 1; last >= 0 {
+		usualWrite, longWrite = writes[last/2], writes[last*3/4]
 	}
-	if usualWrite > swampedWrite {
+	if longWrite > swampedWrite {
 		c.swampedUntil = now.Add(swampedFor)
 	}
 	for _, m := range c.roster.Members {
@@ -205,7 +206,7 @@ func (c *Coordinator) judgeSpeed(now clock.Time) {
 
 func (c *Coordinator) judgeStrain(now clock.Time, n *node, usualWrite time.Duration) {
 	was := n.strain.relief
-	if n.strain.judge(now, &n.vitals.Write, usualWrite); n.slow {
+	if n.strain.judge(now, &n.vitals.Write, usualWrite, now < c.swampedUntil); n.slow {
 		n.strain = strain{} // Its disk explains it, and that costs it all its leaders.
 	} else if was == 0 && n.strain.relief > 0 {
 		reason := fmt.Sprintf("node is behind, and will lead less: a write takes %v, against its peers' %v", n.vitals.Write.Quantile(0.5), usualWrite)

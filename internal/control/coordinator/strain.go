@@ -13,6 +13,10 @@ const (
 	behindBy   = 8 * time.Millisecond
 	busyWrites = 1000
 
+	// Peers whose usual write takes longer have queues of their own, and no room to
+	// relieve anyone. Under overload some node is always twice as slow as the rest.
+	roomyWrite = 30 * time.Millisecond
+
 	// Relief is in percent of a node's leaders. It grows with each report that finds
 	// the node still behind, and shrinks by one with each after reliefLasts without.
 	// Beyond mostRelief, its few peers would be the next to fall behind.
@@ -31,13 +35,14 @@ type strain struct {
 }
 
 // judge takes in one report's writes. usual is the median of all nodes' medians.
-func (s *strain) judge(now clock.Time, writes *latency.Histogram, usual time.Duration) {
+// While the cluster is swamped, relief stays as it is.
+func (s *strain) judge(now clock.Time, writes *latency.Histogram, usual time.Duration, swamped bool) {
 	was := s.behind
-	s.behind = writes.Count() >= busyWrites && writes.Quantile(0.5) > max(2*usual, usual+behindBy)
+	s.behind = !swamped && usual <= roomyWrite && writes.Count() >= busyWrites && writes.Quantile(0.5) > max(2*usual, usual+behindBy)
 	switch {
 	case s.behind && was:
 		s.relief, s.behindAt = min(s.relief+reliefStep, mostRelief), now
-	case !s.behind && now.Sub(s.behindAt) > reliefLasts:
+	case !s.behind && !swamped && now.Sub(s.behindAt) > reliefLasts:
 		s.relief = max(s.relief-1, 0)
 	}
 }
