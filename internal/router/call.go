@@ -48,6 +48,7 @@ type Call struct {
 	alarm     *time.Timer
 	lastAlarm bool // The next alarm is the deadline, not the end of patience.
 	impatient bool
+	notice    *notice // Set if it has ended, but its caller may not have been told.
 }
 
 // An attempt is one sending of a call's request.
@@ -62,6 +63,8 @@ type attempt struct {
 func (c *Call) Cancel(cause error) {
 	if c.lock() {
 		c.fail(cause)
+	} else if c.notice != nil {
+		c.notice.tell()
 	}
 }
 
@@ -258,6 +261,7 @@ func (a *attempt) conclude(resp wire.Response, news bool) {
 	// These two come from the door, not the log, so say nothing of other attempts.
 	turnedAway := resp.Code == wire.Invalid || resp.Code == wire.Denied
 	if resp.Code.Final() && !(turnedAway && c.mayApply()) {
+		c.router.teller.earn(refusalsPerAnswer)
 		c.finish(resp, nil)
 		return
 	}
@@ -335,24 +339,49 @@ func (c *Call) fail(cause error) {
 	if c.setback == errNoRoute && !c.router.nodes.anyConnected() {
 		err.setback = c.router.nodes.trouble()
 	}
-	c.finish(wire.Response{}, err)
+	if cause == ErrOverloaded {
+		c.refuse(err)
+	} else {
+		c.finish(wire.Response{}, err)
+	}
+}
+
+// refuse is finish for a call that overload has ended. See teller. Unlocks.
+func (c *Call) refuse(err error) {
+	r := c.router
+	defer r.teller.start(r.ctx.Done())
+	if r.teller.spend() {
+		c.finish(wire.Response{}, err)
+		return
+	}
+	now := clock.Now()
+	n := &notice{done: c.done, err: err, latest: now.Add(min(patience, c.until.Sub(now)) / 2)}
+	c.notice = n
+	if c.end(); !r.teller.withhold(n) {
+		n.tell()
+	}
 }
 
 // finish ends the call. Unlocks.
 func (c *Call) finish(resp wire.Response, err error) {
+	done := c.done
+	c.end()
+	done(resp, err)
+}
+
+// end gives up all that the call holds, and tells nobody. Unlocks.
+func (c *Call) end() {
 	c.ended.Store(true)
 	c.alarm.Stop()
 	if c.home != nil {
 		c.home.leave(c.size, c.req.ID)
 	}
 	// A silent connection may hold on to the call for long.
-	done := c.done
 	c.req, c.done = wire.Request{}, nil
 	c.mu.Unlock()
 	c.router.calls.Add(-1)
 	c.router.bytes.Add(-c.size)
 	c.router.lineFor(c.size).leave(c.size)
-	done(resp, err)
 }
 
 func resumeAll(calls []*Call) {

@@ -10,6 +10,7 @@
 //     sent. Otherwise a write fails with ErrUnknown.
 //   - A range in trouble delays no other, and cannot use up the router's limits.
 //   - Overload that lasts ends calls at once, with ErrOverloaded, and is not retried.
+//     Callers who retry it themselves cannot crowd out the answers: see teller.
 package router
 
 import (
@@ -77,12 +78,14 @@ type Router struct {
 
 	calls, bytes atomic.Int64 // Outstanding.
 	small, large line
+	teller       teller
 }
 
 // New returns a Router, which dials nodes as it needs them.
 func New(cfg Config) *Router {
 	r := &Router{self: cfg.Self, get: cfg.Get}
 	r.small.limit, r.large.limit = routerCrowd, routerCrowd
+	r.teller.credit.Store(freeRefusals)
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.table, r.nodes, r.lookups = &table{router: r}, newNodes(r.ctx, cfg), newLookups(r)
 	return r
