@@ -55,7 +55,11 @@ type Conn struct {
 	done    chan struct{}
 	heard   atomic.Bool // Bytes have come since the last tick.
 	silent  atomic.Bool
-	limited atomic.Bool // window has a limit.
+
+	// Admits takes no lock. Callers who are turned away come back in crowds, and
+	// the reader would wait behind all of them for each answer.
+	limit, open atomic.Int64 // window's limit, and len(pending).
+	pressed     atomic.Bool  // For window, at the next tick.
 
 	mu       sync.Mutex // Taken before out's.
 	pending  map[uint64]pending
@@ -151,19 +155,18 @@ func (c *Conn) queue(req *wire.Request, until clock.Time, w Waiter) error {
 // Admits reports whether there is room for new work. Only lasting overload says no,
 // and then a retry is no use. Send does not ask, so work once begun can be finished.
 func (c *Conn) Admits() bool {
-	if !c.limited.Load() {
+	if limit := c.limit.Load(); limit == 0 || c.open.Load() < limit {
 		return true
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return !c.window.full(len(c.pending))
+	c.Press()
+	return false
 }
 
 // Press says that a request for this node was turned away for lack of room.
 func (c *Conn) Press() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.window.pressed = true
+	if !c.pressed.Load() {
+		c.pressed.Store(true)
+	}
 }
 
 func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, p pending, get bool) error {
@@ -182,6 +185,7 @@ func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, p pending, ge
 	}
 	c.pacer.add(get, queued)
 	c.pending[c.lastID] = p
+	c.open.Add(1)
 	if !c.watching {
 		c.watching, c.quiet = true, 0
 		c.watch.Reset(watchTick)
@@ -222,6 +226,7 @@ func (c *Conn) tick() {
 	if c.quiet++; c.heard.Swap(false) {
 		c.quiet = 0
 	}
+	c.window.pressed = c.pressed.Swap(false) || c.window.pressed
 	var unanswered []Waiter
 	c.watching = len(c.pending) > 0 && c.quiet < silentTicks
 	if c.watching {
@@ -231,7 +236,7 @@ func (c *Conn) tick() {
 		c.silent.Store(true)
 		unanswered = c.giveUp()
 	}
-	c.limited.Store(c.window.limit > 0)
+	c.limit.Store(int64(c.window.limit))
 	// The second ping is what ends the silence if the first was only just answered.
 	if c.quiet == pingTicks || c.quiet == silentTicks {
 		c.out.put(itemPing, 0, math.MaxInt, noBody)
@@ -329,6 +334,7 @@ func (c *Conn) take(id uint64, code wire.Code) Waiter {
 		return make(locateWaiter, 1)
 	}
 	delete(c.pending, id)
+	c.open.Add(-1)
 	if code.Final() {
 		c.window.served(id, p.write)
 	} else if code == wire.Overloaded {

@@ -74,14 +74,6 @@ type window struct {
 	since  uint64 // Only IDs above this have felt the present limit.
 }
 
-func (w *window) full(open int) bool {
-	if w.limit == 0 || open < w.limit {
-		return false
-	}
-	w.pressed = true
-	return true
-}
-
 // served must not be told of refusals, which are quick however long the queue.
 func (w *window) served(id uint64, write bool) {
 	g := &w.reads

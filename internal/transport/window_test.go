@@ -43,11 +43,12 @@ func (m queueModel) run(length int) []modelSecond {
 			c := &clients[(i+ms)%len(clients)]
 			for range min(m.offered(ms), m.mostOpen-c.open) {
 				switch write := rng.IntN(5) == 0; {
-				case !c.full(c.open):
+				case c.limit == 0 || c.open < c.limit:
 					c.lastID++
 					c.open++
 					queue = append(queue, modelRequest{c, c.lastID, write, ms})
 				default:
+					c.pressed = true
 					s.refused++
 				}
 			}
