@@ -53,9 +53,9 @@ var (
 	ErrUnknown = router.ErrUnknown
 
 	// ErrOverloaded accompanies ErrNotApplied when the cluster has been sent more
-	// than it can serve for over a second. Trying again at once makes that worse.
-	// Limit how many calls retry together, too: a goroutine for each of a million
-	// refused calls leaves the process no time to read its answers.
+	// than it can serve for over a second. Pause before trying again. If refusals
+	// come to several times the answers, as they do when callers retry, calls wait
+	// their turn for up to 4 seconds before they fail this way.
 	ErrOverloaded = router.ErrOverloaded
 
 	// ErrClosed accompanies ErrNotApplied or ErrUnknown after Close.

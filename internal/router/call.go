@@ -21,7 +21,7 @@ const maxHops = 3
 //
 // Invariants:
 //  1. Until it ends, a call is in exactly one place, which will move it on: in
-//     flight, or waiting for a dial, for a lookup, or in its range's queue.
+//     flight, or waiting for a dial, for a lookup, in a lobby or in its range's queue.
 //  2. open counts the attempts that were sent and not refused.
 //  3. req's slices are not touched once the call has ended.
 //
@@ -36,9 +36,12 @@ type Call struct {
 	system bool
 	slowed bool        // Its caller is. See Turn.
 	ended  atomic.Bool // Set under mu.
+	next   *Call       // Its lobby's.
 
 	mu        sync.Mutex // Taken before any other lock.
 	req       wire.Request
+	counted   bool        // Against the router's limits. Not so in a lobby.
+	waited    bool        // It has been in a lobby, and need not go to the back of another.
 	home      *rangeState // The range that it counts against.
 	first     attempt     // Saves most calls an allocation.
 	open      int
@@ -48,7 +51,6 @@ type Call struct {
 	alarm     *time.Timer
 	lastAlarm bool // The next alarm is the deadline, not the end of patience.
 	impatient bool
-	notice    *notice // Set if it has ended, but its caller may not have been told.
 }
 
 // An attempt is one sending of a call's request.
@@ -63,8 +65,6 @@ type attempt struct {
 func (c *Call) Cancel(cause error) {
 	if c.lock() {
 		c.fail(cause)
-	} else if c.notice != nil {
-		c.notice.tell()
 	}
 }
 
@@ -146,18 +146,17 @@ func (c *Call) attemptAt(home *rangeState, ok, queue bool) {
 		return
 	}
 	if home != c.home && !c.moveTo(home) {
-		c.turnAway()
+		c.turnAway(&home.lobby, home)
 		return
 	}
 	t := home.choose(c.refuser)
+	via := t.node
 	if t.conn != nil && home.bulky(&c.req) {
-		t.conn = t.node.forBulk(t.conn)
+		via, t.conn = t.node.forBulk(t.conn)
 	}
 	switch {
-	case t.conn != nil && !c.mayApply() && !c.slowed && !t.conn.Admits():
-		c.shed(errShed)
 	case t.conn != nil:
-		c.send(t, queue)
+		c.sendIfRoom(t, via, queue)
 	case t.node != nil:
 		c.setback = errUnreachable
 		c.mu.Unlock()
@@ -167,15 +166,37 @@ func (c *Call) attemptAt(home *rangeState, ok, queue bool) {
 	}
 }
 
-// turnAway ends a new call for which there is no room. The connection that it would
+// sendIfRoom is send, unless overload stands in the way. via is whose connection t has.
+// A write that may have applied is always sent, since its outcome is owed. Unlocks.
+func (c *Call) sendIfRoom(t target, via *node, queue bool) {
+	unsent := c.first.call == nil
+	behindOthers := unsent && !c.waited && via.lobby.length.Load() > 0
+	switch {
+	case c.mayApply() || c.slowed || !behindOthers && t.conn.Admits():
+		c.send(t, queue)
+	case c.router.brake.refuses(clock.Now()):
+		c.shed(errShed)
+	case unsent:
+		c.setback = errShed
+		c.wait(&via.lobby, via)
+	default:
+		c.send(t, queue)
+	}
+}
+
+// turnAway is for a new call for which there is no room. The connection that it would
 // have taken is told, since its backlog has now stopped growing by itself. Unlocks.
-func (c *Call) turnAway() {
+func (c *Call) turnAway(l *lobby, full room) {
 	if home, ok := c.router.table.find(c.req.Key, c.system); ok && home.knownLeader() != 0 {
 		if conn := c.router.nodes.get(home.knownLeader()).connected(); conn != nil {
 			conn.Press()
 		}
 	}
-	c.fail(ErrOverloaded)
+	if c.router.brake.refuses(clock.Now()) {
+		c.fail(ErrOverloaded)
+	} else {
+		c.wait(l, full)
+	}
 }
 
 // moveTo counts the call against home. Only a new call can be turned away.
@@ -218,8 +239,8 @@ func (c *Call) send(t target, queue bool) {
 	c.mu.Unlock()
 }
 
-// shed ends a call that overload has turned away, since retries would only add to
-// it. It is not for a write that may have applied, whose outcome is owed. Unlocks.
+// shed ends a call that the brake lets overload refuse, since retries would only add
+// to it. It is not for a write that may have applied, whose outcome is owed. Unlocks.
 func (c *Call) shed(setback error) {
 	c.setback = setback
 	c.fail(ErrOverloaded)
@@ -261,7 +282,7 @@ func (a *attempt) conclude(resp wire.Response, news bool) {
 	// These two come from the door, not the log, so say nothing of other attempts.
 	turnedAway := resp.Code == wire.Invalid || resp.Code == wire.Denied
 	if resp.Code.Final() && !(turnedAway && c.mayApply()) {
-		c.router.teller.earn(refusalsPerAnswer)
+		c.router.brake.earn()
 		c.finish(resp, nil)
 		return
 	}
@@ -280,7 +301,8 @@ func (a *attempt) conclude(resp wire.Response, news bool) {
 		c.fail(nil)
 	case resp.Code == wire.Expired && clock.Now() >= c.until:
 		c.fail(context.DeadlineExceeded) // The machine slept, and the alarm with it.
-	case resp.Code == wire.Overloaded && a.target.node.keepsRefusing(clock.Now(), c.setback == error(why)) && !c.mayApply():
+	case resp.Code == wire.Overloaded && a.target.node.keepsRefusing(clock.Now(), c.setback == error(why)) &&
+		!c.mayApply() && c.router.brake.refuses(clock.Now()):
 		c.shed(why)
 	case resp.Code == wire.Overloaded, resp.Code == wire.DiskFull:
 		c.retry(why, false)
@@ -320,6 +342,8 @@ func (c *Call) ring() {
 	case !c.lock():
 	case c.lastAlarm:
 		c.fail(context.DeadlineExceeded)
+	case !c.counted:
+		c.fail(ErrOverloaded)
 	case c.setback != nil && !c.mayApply():
 		c.fail(nil)
 	default:
@@ -339,49 +363,32 @@ func (c *Call) fail(cause error) {
 	if c.setback == errNoRoute && !c.router.nodes.anyConnected() {
 		err.setback = c.router.nodes.trouble()
 	}
-	if cause == ErrOverloaded {
-		c.refuse(err)
-	} else {
-		c.finish(wire.Response{}, err)
-	}
-}
-
-// refuse is finish for a call that overload has ended. See teller. Unlocks.
-func (c *Call) refuse(err error) {
-	r := c.router
-	defer r.teller.start(r.ctx.Done())
-	if r.teller.spend() {
-		c.finish(wire.Response{}, err)
-		return
-	}
-	now := clock.Now()
-	n := &notice{done: c.done, err: err, latest: now.Add(min(patience, c.until.Sub(now)) / 2)}
-	c.notice = n
-	if c.end(); !r.teller.withhold(n) {
-		n.tell()
-	}
+	c.finish(wire.Response{}, err)
 }
 
 // finish ends the call. Unlocks.
 func (c *Call) finish(resp wire.Response, err error) {
+	c.ended.Store(true)
+	c.alarm.Stop()
+	c.leave()
+	// A silent connection may hold on to the call for long.
 	done := c.done
-	c.end()
+	c.req, c.done = wire.Request{}, nil
+	c.mu.Unlock()
+	c.router.lineFor(c.size).leave(c.size)
 	done(resp, err)
 }
 
-// end gives up all that the call holds, and tells nobody. Unlocks.
-func (c *Call) end() {
-	c.ended.Store(true)
-	c.alarm.Stop()
+// leave gives back the call's room, and its session.
+func (c *Call) leave() {
 	if c.home != nil {
 		c.home.leave(c.size, c.req.ID)
 	}
-	// A silent connection may hold on to the call for long.
-	c.req, c.done = wire.Request{}, nil
-	c.mu.Unlock()
-	c.router.calls.Add(-1)
-	c.router.bytes.Add(-c.size)
-	c.router.lineFor(c.size).leave(c.size)
+	if c.counted {
+		c.router.calls.Add(-1)
+		c.router.bytes.Add(-c.size)
+	}
+	c.home, c.counted = nil, false
 }
 
 func resumeAll(calls []*Call) {

@@ -168,6 +168,7 @@ type node struct {
 	id    ranges.NodeID
 	conn  atomic.Pointer[transport.Conn] // The latest, which may have closed.
 	bulk  *node                          // The same again, for large calls. Nil for a seed.
+	lobby lobby
 
 	mu        sync.Mutex
 	addr      string // Empty when unknown.

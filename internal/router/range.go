@@ -42,7 +42,8 @@ type rangeState struct {
 	desc     atomic.Pointer[ranges.Descriptor] // Set under mu.
 	rowBytes atomic.Int64                      // A moving average of what reads have brought.
 
-	line line
+	line  line
+	lobby lobby
 
 	mu     sync.Mutex
 	leader ranges.NodeID // Zero when unknown.
@@ -77,11 +78,15 @@ func (s *rangeState) knownLeader() ranges.NodeID {
 	return s.leader
 }
 
+func (s *rangeState) fits(size int64) bool {
+	return s.calls < maxRangeCalls && s.bytes+size <= maxRangeBytes
+}
+
 // admit counts a new call if there is room, and gives a write its ID.
 func (s *rangeState) admit(size int64, write bool) (id wire.WriteID, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.calls >= maxRangeCalls || s.bytes+size > maxRangeBytes {
+	if !s.fits(size) {
 		return id, false
 	}
 	s.calls, s.bytes = s.calls+1, s.bytes+size

@@ -10,7 +10,7 @@
 //     sent. Otherwise a write fails with ErrUnknown.
 //   - A range in trouble delays no other, and cannot use up the router's limits.
 //   - Overload that lasts ends calls at once, with ErrOverloaded, and is not retried.
-//     Callers who retry it themselves cannot crowd out the answers: see teller.
+//     If callers retry it themselves, calls wait their turn instead: see brake.
 package router
 
 import (
@@ -78,14 +78,15 @@ type Router struct {
 
 	calls, bytes atomic.Int64 // Outstanding.
 	small, large line
-	teller       teller
+	brake        brake
+	lobby        lobby
 }
 
 // New returns a Router, which dials nodes as it needs them.
 func New(cfg Config) *Router {
 	r := &Router{self: cfg.Self, get: cfg.Get}
 	r.small.limit, r.large.limit = routerCrowd, routerCrowd
-	r.teller.credit.Store(freeRefusals)
+	r.brake.credit.Store(mostCredit)
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.table, r.nodes, r.lookups = &table{router: r}, newNodes(r.ctx, cfg), newLookups(r)
 	return r
@@ -182,14 +183,16 @@ func (r *Router) begin(req *wire.Request, now clock.Time, timeout time.Duration,
 	return c
 }
 
-// enter counts a new call. If that cannot go on, enter ends it, and unlocks.
+// enter counts a new call. If that cannot go on, enter sees to it, and unlocks.
 func (c *Call) enter() bool {
 	calls, bytes := c.router.calls.Add(1), c.router.bytes.Add(c.size)
-	c.router.lineFor(c.size).enter(c.size)
+	if c.counted = true; !c.waited { // A call in a lobby still slows those who send in bulk.
+		c.router.lineFor(c.size).enter(c.size)
+	}
 	if err := c.req.CheckSizes(); err != nil {
 		c.finish(wire.Response{Code: wire.Invalid, Detail: err.Error()}, nil)
 	} else if calls > maxCalls || bytes > maxBytes {
-		c.turnAway()
+		c.turnAway(&c.router.lobby, c.router)
 	} else {
 		return true
 	}

@@ -1,0 +1,78 @@
+package router
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/clock"
+)
+
+const (
+	// refusalsPerAnswer lets all the excess be refused at once, up to four times
+	// the load that is served. mostCredit covers a moment with few answers.
+	refusalsPerAnswer = 3
+	mostCredit        = 1 << 18
+	freshCredit       = mostCredit / 8
+
+	// brakeReview is also time enough for the callers who were refused to come back.
+	brakeReview = time.Second
+
+	// maxWaiting bounds the calls in all lobbies.
+	maxWaiting = 1 << 20
+)
+
+// A brake decides whether a call for which there is no room is refused, or waits.
+//
+// A refusal is best for a caller who takes it. But many try again, and their retries
+// can take so much CPU that answers lie unread. That looks like more overload, and
+// goes on for ever, whatever began it. A call that waits costs nothing meanwhile.
+//
+// So answers earn the credit that refusals spend. Retries multiply refusals and so
+// use it up, and then the brake is on: calls wait in lobbies. It stays on while those
+// are emptying. If they are not, the load is too much even without retries, so
+// refusals get another try.
+type brake struct {
+	credit   atomic.Int64
+	waiting  atomic.Int64 // In all lobbies.
+	reviewAt atomic.Int64 // A clock.Time. Zero while the brake is off.
+
+	mu       sync.Mutex
+	reviewed int64 // What was waiting at the last review, or more than can if there was none.
+}
+
+// earn is for each answer. Unless there have been refusals, it writes nothing.
+func (b *brake) earn() {
+	if b.credit.Load() < mostCredit {
+		b.credit.Add(refusalsPerAnswer)
+	}
+}
+
+// refuses reports whether to refuse a call for which there is no room.
+func (b *brake) refuses(now clock.Time) bool {
+	reviewAt := b.reviewAt.Load()
+	if reviewAt == 0 && b.credit.Add(-1) >= 0 {
+		return true
+	}
+	if int64(now) >= reviewAt && b.mu.TryLock() {
+		b.review(now, reviewAt)
+		b.mu.Unlock()
+	}
+	return b.waiting.Load() >= maxWaiting
+}
+
+func (b *brake) review(now clock.Time, due int64) {
+	switch waiting := b.waiting.Load(); {
+	case b.reviewAt.Load() != due:
+		return // Another has just done it.
+	case due == 0:
+		b.reviewed = 2 * maxWaiting
+	case waiting > 0 && waiting < b.reviewed:
+		b.reviewed = waiting
+	default:
+		b.credit.Store(max(b.credit.Load(), freshCredit))
+		b.reviewAt.Store(0)
+		return
+	}
+	b.reviewAt.Store(int64(now.Add(brakeReview)))
+}
