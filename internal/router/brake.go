@@ -1,6 +1,7 @@
 package router
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,8 +19,12 @@ const (
 	// brakeReview is also time enough for the callers who were refused to come back.
 	brakeReview = time.Second
 
-	// maxWaiting bounds the calls in all lobbies.
-	maxWaiting = 1 << 20
+	// The gap between tries is two reviews, and doubles so often.
+	mostDoublings = 3
+
+	// maxWaiting bounds the calls in all lobbies. Each has a caller, whose own state
+	// is usually larger. Beyond it every refusal is quick again.
+	maxWaiting = 1 << 21
 )
 
 // A brake decides whether a call for which there is no room is refused, or waits.
@@ -31,14 +36,16 @@ const (
 // So answers earn the credit that refusals spend. Retries multiply refusals and so
 // use it up, and then the brake is on: calls wait in lobbies. It stays on while those
 // are emptying. If they are not, the load is too much even without retries, so
-// refusals get another try.
+// refusals get another try, though less and less often.
 type brake struct {
 	credit   atomic.Int64
 	waiting  atomic.Int64 // In all lobbies.
 	reviewAt atomic.Int64 // A clock.Time. Zero while the brake is off.
 
-	mu       sync.Mutex
-	reviewed int64 // What was waiting at the last review, or more than can if there was none.
+	mu          sync.Mutex
+	reviewed    int64      // What was waiting at the last review.
+	tryAt       clock.Time // Until then the brake stays on, unless nothing waits.
+	failedTries int        // In a row.
 }
 
 // earn is for each answer. Unless there have been refusals, it writes nothing.
@@ -62,15 +69,20 @@ func (b *brake) refuses(now clock.Time) bool {
 }
 
 func (b *brake) review(now clock.Time, due int64) {
-	switch waiting := b.waiting.Load(); {
+	waiting := b.waiting.Load()
+	switch {
 	case b.reviewAt.Load() != due:
 		return // Another has just done it.
 	case due == 0:
-		b.reviewed = 2 * maxWaiting
-	case waiting > 0 && waiting < b.reviewed:
+		// A try that ends with the lobbies still in use has only cost CPU.
+		if b.failedTries = min(b.failedTries+1, mostDoublings); waiting == 0 {
+			b.failedTries = 0
+		}
+		b.reviewed, b.tryAt = math.MaxInt64, now.Add(2*brakeReview<<b.failedTries)
+	case waiting > 0 && (waiting < b.reviewed || now < b.tryAt):
 		b.reviewed = waiting
 	default:
-		b.credit.Store(max(b.credit.Load(), freshCredit))
+		b.credit.Store(freshCredit)
 		b.reviewAt.Store(0)
 		return
 	}

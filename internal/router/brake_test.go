@@ -15,7 +15,7 @@ import (
 )
 
 // A stormModel is a client and a cluster that share cores, a millisecond at a time.
-// 200 calls come in each, and there is time to serve 250, or to refuse ten times that.
+// 200 calls come in each, and there is time to serve 250, or to retry five times that.
 type stormModel struct {
 	refuses func(*brake, clock.Time) bool
 	retries bool          // With pauses from 10 ms to 1 s, for 10 s.
@@ -27,20 +27,22 @@ type stormSecond struct{ served, refused, waited, failed int }
 type stormCall struct{ born, pause int }
 
 func (m stormModel) run(length int) []stormSecond {
-	const offered, capacity, refusalsPerCall = 200, 250, 10
+	const offered, capacity, retriesPerCall = 200, 250, 5
 	var b brake
 	b.credit.Store(mostCredit)
 	var lobby []stormCall
 	var since []int // When each came to the lobby.
 	seconds, due, spent := make([]stormSecond, length), map[int][]stormCall{}, 0
 	for ms := range 1000 * length {
-		s, room := &seconds[ms/1000], max(0, capacity*m.share(ms)/100-spent/refusalsPerCall)
+		s, room := &seconds[ms/1000], max(0, capacity*m.share(ms)/100-spent/retriesPerCall)
 		serve := func() { room, s.served = room-1, s.served+1; b.earn() }
 		refuse := func(c stormCall) {
-			spent, s.refused, c.pause = spent+1, s.refused+1, min(max(2*c.pause, 10), 1000)
-			if m.retries && ms+c.pause < c.born+10_000 {
+			if s.refused++; !m.retries {
+				return
+			}
+			if spent, c.pause = spent+1, min(max(2*c.pause, 10), 1000); ms+c.pause < c.born+10_000 {
 				due[ms+c.pause] = append(due[ms+c.pause], c)
-			} else if m.retries {
+			} else {
 				s.failed++
 			}
 		}
@@ -81,9 +83,9 @@ func squeezed(from, to, percent int) func(int) int {
 }
 
 func TestRetriesDoNotOutliveASqueeze(t *testing.T) {
-	m := stormModel{refuses: (*brake).refuses, retries: true, share: squeezed(1, 5, 25)}
-	for i, s := range m.run(25) {
-		if s.failed > 0 || i >= 22 && s.refused+s.waited > 0 {
+	m := stormModel{refuses: (*brake).refuses, retries: true, share: squeezed(1, 5, 10)}
+	for i, s := range m.run(28) {
+		if s.failed > 0 || i >= 25 && s.refused+s.waited > 0 {
 			t.Errorf("second %d: %+v", i, s)
 		}
 	}
@@ -102,7 +104,7 @@ func TestCallersWhoTakeRefusalsGetThemAtOnce(t *testing.T) {
 	// A stall puts the brake on, and a lasting overload must not keep it on.
 	stalled, lasting := squeezed(1, 4, 0), squeezed(1, 20, 40)
 	for i, s := range (stormModel{refuses: (*brake).refuses, share: func(ms int) int { return min(stalled(ms), lasting(ms)) }}).run(20) {
-		if i == 3 && s.waited == 0 || i >= 8 && s.waited > 0 {
+		if i == 3 && s.waited == 0 || i >= 10 && s.waited > 0 {
 			t.Errorf("after a stall, second %d: %+v", i, s)
 		}
 	}
