@@ -14,6 +14,7 @@ import (
 
 var (
 	diskShare  = flag.Float64("disk.share", 0.05, "BenchmarkDiskUse's data and memory, as a share of a node's in the full run")
+	diskStaged = flag.Bool("disk.staged", false, "whether the data comes as a snapshot, as on a new node")
 	diskSteady = flag.Duration("disk.steady", 20*time.Second, "how long it overwrites before replicas leave")
 	diskAfter  = flag.Duration("disk.after", 20*time.Second, "and after they have left")
 	diskIdle   = flag.Duration("disk.idle", 20*time.Second, "how long it then rests")
@@ -34,9 +35,13 @@ type diskLoad struct {
 
 const keysPerLargeRange = 2500
 
+// pair returns a value that begins with its key.
+func (l *diskLoad) pair(i int) (key, value []byte) {
+	return loadKey(i), append(loadKey(i), l.value()...)
+}
+
 func (l *diskLoad) put(b *storage.Batch, i int) {
-	key := loadKey(i)
-	value := append(bytes.Clone(key), l.value()...)
+	key, value := l.pair(i)
 	b.Add(storage.PutData, storage.Home{Space: l.space}, key, value)
 }
 
@@ -48,6 +53,26 @@ func (l *diskLoad) write(b *storage.Batch) {
 
 func (l *diskLoad) span(r int) ranges.Span {
 	return ranges.Span{Start: string(loadKey(r * keysPerLargeRange)), End: string(loadKey((r + 1) * keysPerLargeRange))}
+}
+
+func (l *diskLoad) preload() {
+	if *diskStaged {
+		stage := l.db.Stage(2)
+		for i := range len(l.held) * keysPerLargeRange {
+			l.check(stage.Add(l.pair(i)))
+		}
+		home, err := stage.Commit(nil)
+		l.check(err)
+		l.space = home.Space
+		return
+	}
+	for _, r := range l.held {
+		batch := &storage.Batch{}
+		for i := range keysPerLargeRange {
+			l.put(batch, r*keysPerLargeRange+i)
+		}
+		l.write(batch)
+	}
 }
 
 // phase writes for d at perS for the first replicas, and drops some of them meanwhile.
@@ -97,13 +122,7 @@ func BenchmarkDiskUse(b *testing.B) {
 	l := &diskLoad{nodeLoad: nodeLoad{b: b, db: db, noise: make([]byte, 16<<20)}, held: rand.Perm(int(4375 * *diskShare))}
 	l.space, l.initial, l.began, l.reportedAt = commitStage(b, db, 1).Space, len(l.held), time.Now(), time.Now()
 	_, _ = rand.NewChaCha8([32]byte{}).Read(l.noise)
-	for _, r := range l.held {
-		batch := &storage.Batch{}
-		for i := range keysPerLargeRange {
-			l.put(batch, r*keysPerLargeRange+i)
-		}
-		l.write(batch)
-	}
+	l.preload()
 	l.report("preload")
 	l.began = time.Now()
 	l.phase("steady", *diskSteady, 20_000, 0)

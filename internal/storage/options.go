@@ -20,7 +20,7 @@ type Options struct {
 	FS vfs.FS
 
 	// MemoryBytes bounds the block cache and the memtables together; 256 MiB
-	// unless set. They are on Go's heap, and are taken only as they fill.
+	// unless set. They are taken only as they fill, and without cgo are on Go's heap.
 	MemoryBytes int64
 
 	// RowCacheBytes is for whole values, besides MemoryBytes. It is off Go's heap,

@@ -65,7 +65,6 @@ type layer struct {
 	// The rest is the writer's until the layer is sealed, then the committer's.
 	slab    []node
 	batches []*Batch
-	start   tick // Of the Op before the first.
 	last    Seq
 	bytes   int64
 	then    []func() // To run when Pebble holds exactly this layer and those before.

@@ -71,7 +71,7 @@ func (q *queue) openLayer() *layer {
 
 // seal hands the active layer to the committer. The caller holds mu.
 func (q *queue) seal() {
-	q.active = &layer{start: tick(q.visible.Load())}
+	q.active = &layer{}
 	next := append(slices.Clip(*q.overlay.Load()), q.active)
 	q.overlay.Store(&next)
 	q.sealed.raise()
