@@ -15,6 +15,7 @@ const sampleGap = 250 * time.Millisecond
 type Health struct {
 	Sublevels    int   // Of L0. Reads pay for each.
 	DebtBytes    int64 // Compaction that is due.
+	OverdueBytes int64 // Dead values that should have been rewritten away by now.
 	LiveBytes    int64 // Tables and values on disk, which gives DebtBytes a scale.
 	BacklogBytes int64 // See Engine.Backlog.
 	Stalled      bool  // Pebble is taking no writes.
@@ -38,7 +39,7 @@ type Metrics struct {
 	CompactedBytes int64 // Written by compactions.
 	IngestedBytes  int64
 
-	deadShare float64 // Of the files of values.
+	valueBytes, deadValueBytes int64 // In the files of values.
 }
 
 // Health never waits, and costs next to nothing.
@@ -61,7 +62,9 @@ func (db *DB) Metrics() Metrics {
 
 func (db *DB) watchHealth() {
 	for db.next(db.reshaped) {
-		db.sample.Store(summarize(db.pebble.Metrics()))
+		m := summarize(db.pebble.Metrics())
+		m.OverdueBytes = db.conditions().Overdue(m.deadValueBytes, m.valueBytes)
+		db.sample.Store(m)
 		db.sweeper.due.raise()
 		db.sleep(sampleGap)
 	}
@@ -76,13 +79,14 @@ func summarize(m *pebble.Metrics) *Metrics {
 			DebtBytes: int64(m.Compact.EstimatedDebt),
 			LiveBytes: int64(m.BlobFiles.LiveSize),
 		},
-		DiskBytes:     int64(m.DiskSpaceUsage()),
-		DeadBytes:     dead + int64(values.ObsoleteSize+values.ZombieSize+tables.ObsoleteSize+tables.ZombieSize),
-		deadShare:     float64(dead) / float64(max(values.ValueSize, 1)),
-		MemtableBytes: int64(m.MemTable.Size),
-		Flushes:       m.Flush.Count,
-		Compactions:   m.Compact.Count,
-		Ingestions:    int64(m.Ingest.Count),
+		DiskBytes:      int64(m.DiskSpaceUsage()),
+		DeadBytes:      dead + int64(values.ObsoleteSize+values.ZombieSize+tables.ObsoleteSize+tables.ZombieSize),
+		valueBytes:     int64(values.ValueSize),
+		deadValueBytes: dead,
+		MemtableBytes:  int64(m.MemTable.Size),
+		Flushes:        m.Flush.Count,
+		Compactions:    m.Compact.Count,
+		Ingestions:     int64(m.Ingest.Count),
 	}
 	for _, level := range m.Levels {
 		s.LiveBytes += level.TablesSize

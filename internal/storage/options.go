@@ -88,7 +88,7 @@ func (db *DB) pebbleOptions() *pebble.Options {
 		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       64,
 		LBaseMaxBytes:               8 * memtableBytes,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		CompactionConcurrencyRange:  db.compactionSlots,
 
 		// A drop frees nothing until it is flushed, and slows reads until then.
 		FlushDelayDeleteRange: 10 * time.Second,

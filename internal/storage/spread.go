@@ -19,6 +19,9 @@ const (
 	calmSublevels = 8
 	debtStep      = 2 << 30
 
+	// On top of that, it gets the rate that would write the overdue bytes in this time.
+	overdueSeconds = 5
+
 	intakeWindow = 500 * time.Millisecond
 )
 
@@ -74,6 +77,7 @@ func (s *spreader) delay(l *lane, h Health, now time.Time) time.Duration {
 	rate := max(leastSpreadRate, spreadFactor*s.intake.Load())
 	if l == &s.compactions {
 		rate *= 1 + int64(max(h.Sublevels-calmSublevels, 0)) + h.DebtBytes/debtStep
+		rate += h.OverdueBytes / overdueSeconds
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -19,6 +19,7 @@ func TestBackgroundWritesKeepAheadOfTheIntake(t *testing.T) {
 		{"busy", 64 * mib, Health{}, 256, 256},
 		{"sublevels pile up", mib, Health{Sublevels: 11}, 32, 128},
 		{"in debt", mib, Health{DebtBytes: 2 << 30}, 32, 64},
+		{"dead values pile up", mib, Health{OverdueBytes: 480 * mib}, 32, 128},
 	} {
 		var s spreader
 		start := time.Now()

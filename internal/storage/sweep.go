@@ -49,6 +49,14 @@ func (db *DB) conditions() reclaim.Conditions {
 	return c
 }
 
+// compactionSlots returns the least and the most compactions that may run at once.
+func (db *DB) compactionSlots() (least, most int) {
+	if m := db.sample.Load(); m != nil && m.OverdueBytes > db.opts.memtableBytes() {
+		return 2, 3
+	}
+	return 1, 3
+}
+
 func (db *DB) sweep() {
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() { <-db.stopped; cancel() }()
@@ -66,7 +74,8 @@ func (db *DB) sweepOnce(ctx context.Context) bool {
 	db.sweeper.deadShare.Store(math.Float64bits(c.DeadShare()))
 	survey, complete := db.survey()
 	db.sweeper.buried.Store(survey.DeletedBytes + survey.DroppedBytes)
-	rewritesDue := db.sample.Load().deadShare > c.DeadShare()
+	m := db.sample.Load()
+	rewritesDue := float64(m.deadValueBytes) > c.DeadShare()*float64(m.valueBytes)
 	if rewritesDue {
 		// Pebble does not notice that a file has come of age, or that its target has
 		// changed. Closing a snapshot makes it look for work.

@@ -29,6 +29,8 @@ const (
 	// second takes more than twice as much rewriting as the first.
 	deadShareWithRoom = 0.2
 	deadShareWhenFull = 0.1
+	// Rewrites have fallen behind when this much more is dead.
+	overdueShare = 0.05
 
 	// With room, and little to gain, a push is followed by this many times its length in rest.
 	longestRest = 3
@@ -111,6 +113,12 @@ func (c Conditions) ease() float64 {
 // DeadShare returns how much of the files of values may be dead.
 func (c Conditions) DeadShare() float64 {
 	return deadShareWhenFull + (deadShareWithRoom-deadShareWhenFull)*c.ease()
+}
+
+// Overdue returns the dead bytes that show rewrites to be falling behind. Pebble
+// starts one only when no other compaction is due, so all must then go faster.
+func (c Conditions) Overdue(deadBytes, valueBytes int64) int64 {
+	return max(deadBytes-int64((c.DeadShare()+overdueShare)*float64(valueBytes)), 0)
 }
 
 // Next returns the table to push down, or nil if the waste is bearable. Afterwards

@@ -65,3 +65,9 @@ func TestItIsFirmerWithMoreWasteOrLessRoom(t *testing.T) {
 		t.Errorf("bears %v, %v and %v as the disk fills", a, b, c)
 	}
 }
+
+func TestRewritesAreOverdueOnlyWellPastTheirTarget(t *testing.T) {
+	if near, far := roomy.Overdue(22, 100), roomy.Overdue(40, 100); near != 0 || far != 15 {
+		t.Errorf("%d and %d bytes are overdue", near, far)
+	}
+}
