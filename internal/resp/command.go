@@ -238,7 +238,7 @@ func buildRange(_ *conn, args [][]byte) *command {
 		s.limit = int(min(limit, math.MaxInt32))
 	}
 	switch {
-	case max(len(s.start), len(s.end)) > wire.MaxKeyBytes:
+	case max(len(s.start), len(s.end)) > wire.MaxBoundBytes:
 		return refusing(errLongKey)
 	case s.limit == 0 || !s.covers(s.start):
 		return replying(appendArray(nil, 0))

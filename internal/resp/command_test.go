@@ -72,7 +72,7 @@ func TestTooLargeChangesNothingAndKeepsTheConnection(t *testing.T) {
 	}
 	c := open(t, nil).dial()
 	for _, args := range [][]string{
-		{"SET", "a", value + "v"}, {"MSET", "a", "1", key + "k", "1"}, {"RANGE", key + "k", ""},
+		{"SET", "a", value + "v"}, {"MSET", "a", "1", key + "k", "1"}, {"RANGE", key + "kk", ""},
 		tooManyBytes, strings.Fields("MSET" + strings.Repeat(" a 1", maxArgs/2)),
 	} {
 		c.sendRaw(encode(args...) + encode("GET", "a"))
@@ -82,6 +82,12 @@ func TestTooLargeChangesNothingAndKeepsTheConnection(t *testing.T) {
 	c.expect("OK", "'"+value+"'")
 	c.sendRaw(encode(strings.Fields("MGET" + strings.Repeat(" "+key, 33))...))
 	c.expect("-ERR")
+}
+
+func TestAScanCanGoOnAfterTheLongestKey(t *testing.T) {
+	c := open(t, nil).dial()
+	c.sendRaw(encode("SET", "z", "1") + encode("RANGE", strings.Repeat("k", wire.MaxKeyBytes)+"\x00", ""))
+	c.expect("OK", "['z' '1']")
 }
 
 func TestGarbageAndHTTPEndTheConnection(t *testing.T) {

@@ -26,7 +26,7 @@ func (l Locate) Append(b []byte) []byte {
 // ReadLocate reads a locate. Its Key aliases the input.
 func ReadLocate(r *codec.Reader) Locate {
 	l := Locate{System: r.Bool(), Key: r.Bytes(), Limit: codec.Uint[uint32](r), Fresh: r.Bool()}
-	if len(l.Key) > maxBoundBytes || l.Limit == 0 || l.Limit > MaxLocateRoutes {
+	if len(l.Key) > MaxBoundBytes || l.Limit == 0 || l.Limit > MaxLocateRoutes {
 		r.Fail()
 	}
 	return l

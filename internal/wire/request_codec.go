@@ -9,9 +9,9 @@ import (
 	"github.com/drover-kv/drover/internal/ranges"
 )
 
-// maxBoundBytes limits the bounds of a scan. The least key after a key is one
+// MaxBoundBytes limits the bounds of a scan. The least key after a key is one
 // byte longer, and a scan must be able to go on from there.
-const maxBoundBytes = MaxKeyBytes + 1
+const MaxBoundBytes = MaxKeyBytes + 1
 
 // Size is the number of bytes that q's slices hold.
 func (q *Request) Size() int { return len(q.Key) + len(q.Value) + len(q.Expected) + len(q.End) }
@@ -21,7 +21,7 @@ func (q *Request) Size() int { return len(q.Key) + len(q.Value) + len(q.Expected
 func (q *Request) CheckSizes() error {
 	keyLimit := MaxKeyBytes
 	if q.Op == Scan {
-		keyLimit = maxBoundBytes
+		keyLimit = MaxBoundBytes
 	}
 	switch key, value := max(len(q.Key), len(q.End)), max(len(q.Value), len(q.Expected)); {
 	case q.Op < Get || q.Op > Increment:
