@@ -53,3 +53,5 @@ There is no gap. In a small `grow` on four busy cores, peers' smoothed round tri
 wait for the reader to be scheduled, and that alone would have started a linger. Three times the least was 8 µs. That is
 the reason for the bound. A fast network, with a least round trip under 70 µs, gets no gap either; we had none to try.
 macOS does not report the least round trip, and always sends at once.
+
+With more than about 45 busy connections a gap for each is not enough: see [many-connections.md](many-connections.md).
