@@ -88,7 +88,8 @@ func (p *Planner) exchange() {
 		if load < meanLoad*(1+leaderLoadTrigger) {
 			n.borne, n.fruitless = 0, 0
 		}
-		p.note(&n.loadOffSince, load > max(meanLoad*(1+max(leaderLoadTrigger, n.borne+leaderLoadTrigger/2)), leastLoad))
+		// Under overload a node's load is what it could serve, not what it was sent.
+		p.note(&n.loadOffSince, !p.swamped && load > max(meanLoad*(1+max(leaderLoadTrigger, n.borne+leaderLoadTrigger/2)), leastLoad))
 	}
 	if p.swamped || p.spreading.active || p.promised+p.queues[repairing].Len()+p.queues[draining].Len() > 0 {
 		return

@@ -249,6 +249,25 @@ func TestASwampedClusterHandsLeadersOnlyToANodeThatLacksMany(t *testing.T) {
 	}
 }
 
+func TestLoadUnderOverloadIsNoReasonToSwapAfterIt(t *testing.T) {
+	m := even(t, 6, 600, 1<<20)
+	m.SetSwamped(true)
+	for _, r := range m.ranges {
+		if r.ReadsPerS = 200; r.Leader == 1 {
+			r.ReadsPerS = 400
+		}
+		m.report(r)
+	}
+	m.run(time.Minute)
+	m.SetSwamped(false)
+	if m.run(leaderLoadPatience / 2); len(m.history) > 0 {
+		t.Fatal(m.history[0])
+	}
+	if m.run(leaderLoadPatience); len(m.history) == 0 {
+		t.Error("a load that lasts was not evened out")
+	}
+}
+
 func TestBytesAreLeftAloneWhileDataPoursIn(t *testing.T) {
 	m := even(t, 6, 600, 0)
 	for i, r := range m.ranges {
