@@ -102,7 +102,6 @@ type servedConn struct {
 
 	// For the reading goroutine only.
 	batch    []Call
-	inflow   inflow
 	answered bool // It has queued something, and owes a flush.
 }
 
@@ -121,11 +120,11 @@ func serveClient(ctx context.Context, conn net.Conn, handler Handler) error {
 		if err != nil {
 			return err
 		}
-		items, err := c.serveFrame(codec.NewReader(body))
+		crowded, err := c.serveFrame(codec.NewReader(body))
 		if err != nil {
 			return err
 		}
-		if c.inflow.add(items); c.answered && c.inflow.streaming() {
+		if c.answered && crowded {
 			c.out.spacer.expectAnother() // Answers to writes can leave with the next reads'.
 		}
 		// This blocks on a client that does not read, which is the back-pressure.
@@ -136,8 +135,8 @@ func serveClient(ctx context.Context, conn net.Conn, handler Handler) error {
 	}
 }
 
-func (c *servedConn) serveFrame(r *codec.Reader) (items int, err error) {
-	for ; r.More(); items++ {
+func (c *servedConn) serveFrame(r *codec.Reader) (crowded bool, err error) {
+	for r.More() {
 		switch kind, id := codec.Uint[itemKind](r), codec.Uint[uint64](r); kind {
 		case itemCall:
 			if req := wire.ReadRequest(r); r.Err() == nil {
@@ -147,6 +146,8 @@ func (c *servedConn) serveFrame(r *codec.Reader) (items int, err error) {
 			if q := wire.ReadLocate(r); r.Err() == nil {
 				c.locate(id, q)
 			}
+		case itemCrowded:
+			crowded = true
 		case itemPing:
 			c.answered = true
 			c.out.put(itemPing, id, math.MaxInt, noBody)
@@ -155,7 +156,7 @@ func (c *servedConn) serveFrame(r *codec.Reader) (items int, err error) {
 		}
 	}
 	c.serveBatch()
-	return items, r.Err()
+	return crowded, r.Err()
 }
 
 func (c *servedConn) admit(id uint64, req *wire.Request) {

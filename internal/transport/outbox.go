@@ -17,6 +17,10 @@ const (
 	itemCall   itemKind = iota + 1 // A Request, answered by a Response.
 	itemLocate                     // A Locate, answered by a Located.
 	itemPing                       // No body either way.
+
+	// itemCrowded says that the client is waiting for turns to send, so that packets
+	// cost it more than delay does. It has no body and no answer.
+	itemCrowded
 )
 
 // An outbox gathers the items that many goroutines have for one connection.

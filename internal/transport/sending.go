@@ -1,6 +1,10 @@
 package transport
 
-import "github.com/drover-kv/drover/internal/transport/metronome"
+import (
+	"math"
+
+	"github.com/drover-kv/drover/internal/transport/metronome"
+)
 
 // This file decides when a Conn's requests leave, and on which goroutine. Waking
 // the writer usually means waking a thread, which costs more than the send. So a
@@ -39,6 +43,9 @@ func (c *Conn) takeQueued() *frames {
 	if c.lingering {
 		c.lingering = false
 		c.linger.Stop()
+	}
+	if c.out.spacer.crowded && c.pacer.queued > 0 {
+		c.out.put(itemCrowded, 0, math.MaxInt, noBody)
 	}
 	f := c.out.takeQueued()
 	if f != nil {

@@ -20,7 +20,7 @@ const (
 	sendsPerReading = 64
 
 	// ridePercent of a gap is how long a send waits for one that is bound to come.
-	ridePercent = 250
+	ridePercent = 350
 )
 
 // A spacer keeps the sends on a busy connection a round trip apart. Between
@@ -34,8 +34,9 @@ type spacer struct {
 	another atomic.Bool  // See expectAnother.
 
 	// For the one goroutine that is sending.
-	gap   time.Duration
-	sends uint
+	gap     time.Duration
+	sends   uint
+	crowded bool // Its turn comes later than its gap ends.
 }
 
 var started = time.Now()
@@ -81,6 +82,7 @@ func (s *spacer) sending() {
 		usual, least := s.measure()
 		s.gap = min(usual, gapPerLeastTrip*least, maxGap)
 		s.next.Store(0)
+		s.crowded = false
 	}
 	if s.sends++; s.gap < minGap {
 		return
@@ -91,7 +93,8 @@ func (s *spacer) sending() {
 		next = now + s.gap*ridePercent/100
 	}
 	if s.turns != nil {
-		next = max(next, s.turns.take(now, s.gap))
+		turn := s.turns.take(now, s.gap)
+		next, s.crowded = max(next, turn), turn > next
 	}
 	s.next.Store(int64(next))
 }

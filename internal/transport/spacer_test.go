@@ -82,8 +82,8 @@ func TestASendWaitsForOneThatIsBoundToCome(t *testing.T) {
 		s, start := steadySpacer(trip, trip, nil), time.Now()
 		s.expectAnother()
 		s.sending()
-		time.AfterFunc(2*trip, s.sending)
-		if s.sleep(); time.Since(start) != 3*trip {
+		time.AfterFunc(3*trip, s.sending)
+		if s.sleep(); time.Since(start) != 4*trip {
 			t.Errorf("the next send came after %v, want a usual gap after the one that was expected", time.Since(start))
 		}
 		local := steadySpacer(trip, 10*time.Microsecond, new(turns))
@@ -92,4 +92,29 @@ func TestASendWaitsForOneThatIsBoundToCome(t *testing.T) {
 			t.Error("a send waits on loopback")
 		}
 	})
+}
+
+func TestOnlyACrowdedClientsAnswersRide(t *testing.T) {
+	rides := make(chan bool, 1)
+	_, c := serve(t, serveFunc(func(who Principal, call *Call) {
+		rides <- call.client.out.spacer.another.Load() // Loopback has no gap, so it stays set.
+		echo(who, call)
+	}))
+	shared := new(turns)
+	c.out.writing.Lock()
+	c.out.spacer.measure, c.out.spacer.turns = steadySpacer(time.Millisecond, time.Millisecond, nil).measure, shared
+	c.out.writing.Unlock()
+	for _, crowded := range []bool{false, true} {
+		rode := false
+		for range 3 { // The client finds out, then says so, and then it shows.
+			if crowded {
+				shared.take(time.Since(started)+time.Hour, 0)
+			}
+			roundTrip(t, c, "k")
+			rode = <-rides
+		}
+		if rode != crowded {
+			t.Errorf("crowded is %v, but riding is %v", crowded, rode)
+		}
+	}
 }
