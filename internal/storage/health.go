@@ -73,13 +73,16 @@ func (db *DB) watchHealth() {
 func summarize(m *pebble.Metrics) *Metrics {
 	values, tables := m.BlobFiles, m.Table
 	dead := max(int64(values.ValueSize)-int64(values.ReferencedValueSize), 0)
+	// Pebble's count of local files of values starts from zero at Open, and so runs
+	// negative as old ones go. All our files are local.
+	disk := m.DiskSpaceUsage() - values.Local.LiveSize + values.LiveSize
 	s := &Metrics{
 		Health: Health{
 			Sublevels: int(m.Levels[0].Sublevels),
 			DebtBytes: int64(m.Compact.EstimatedDebt),
 			LiveBytes: int64(m.BlobFiles.LiveSize),
 		},
-		DiskBytes:      int64(m.DiskSpaceUsage()),
+		DiskBytes:      int64(disk),
 		DeadBytes:      dead + int64(values.ObsoleteSize+values.ZombieSize+tables.ObsoleteSize+tables.ZombieSize),
 		valueBytes:     int64(values.ValueSize),
 		deadValueBytes: dead,

@@ -108,6 +108,16 @@ func TestSpaceComesBackAfterARestart(t *testing.T) {
 	s.shrinks(1.5)
 }
 
+func TestDiskUseIsKnownAfterARestart(t *testing.T) {
+	s := newStock(t)
+	must(t, s.db.Close())
+	s.db = open(t, s.fs)
+	eventually(t, "disk use includes the values", func() bool {
+		m := s.db.Metrics()
+		return m.LiveBytes > 10<<20 && m.DiskBytes >= m.LiveBytes
+	})
+}
+
 func TestAViewKeepsWhatIsReclaimedAroundIt(t *testing.T) {
 	s := newStock(t)
 	view, compacted := s.db.View(stockHome.Space, stockSpan(0)), s.db.Metrics().Compactions
