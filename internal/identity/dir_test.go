@@ -2,6 +2,7 @@ package identity
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -75,5 +76,23 @@ func TestARottenIdentityIsNotTakenForAnother(t *testing.T) {
 	defer d.Close()
 	if d.Identity().Node != 0 || must(d.SetAside()) == "" {
 		t.Fatalf("it goes on as %+v", d.Identity())
+	}
+}
+
+// Damage would make the node start afresh, and an upgrade could then empty a cluster.
+func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
+	for _, format := range []int{formatVersion - 1, formatVersion + 1} {
+		file := filepath.Join(booted(t), identityFile)
+		e := envelope{Format: format, Body: []byte(`{"node":3}`)}
+		e.Checksum = e.sum()
+		text := must(json.Marshal(e))
+		os.WriteFile(file, text, 0o600)
+		_, err := Open(filepath.Dir(file))
+		if err == nil || errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "run the version that wrote it") {
+			t.Errorf("format %d: %v", format, err)
+		}
+		if after := must(os.ReadFile(file)); !bytes.Equal(after, text) {
+			t.Errorf("format %d: the file became %s", format, after)
+		}
 	}
 }

@@ -13,8 +13,11 @@ import (
 // ErrDamaged reports a file of a data directory that is missing or has changed.
 var ErrDamaged = errors.New("the data directory is damaged")
 
-// formatVersion covers the layout of a data directory, and the files kept here.
-const formatVersion = 1
+// formatVersion covers all of a data directory: its layout, the files kept here,
+// storage's keys and journal, and machine's entries and records. Those carry no
+// version of their own, and this one is read before any of them is opened. A test
+// of each pins its bytes, and says to raise this.
+const formatVersion = 2
 
 // An envelope is a file that people can read, and that shows when it has rotted.
 type envelope struct {
