@@ -71,7 +71,7 @@ rehearsal watched for only 32 s, so it may have had this too. We do not know whe
 when first even and 20.0 at 335 s, while their live data fell from 11.3 GB to 6.8. That is why 13 were nearly full. New nodes
 took 8.9 GB for the same data. Removed replicas count as deleted, but their space had not come back, and the growth had not
 slowed. **A longer run would probably have filled these disks,** so the 24 GB that the docs ask for is too little. We did not find
-the cause; dead values in Pebble's blob files are the first suspect.
+the cause; dead values in Pebble's blob files are the first suspect. (It has since been [found and fixed](disk-use.md).)
 
 **More nodes made clients slower.** Read p50 went from 4.1 ms to 7.0, and stayed there after the moves, although the median
 node's mean time for a read fell from 0.11 ms to 0.06, and for a write from 4.0 to 2.6. So the time is spent between
