@@ -10,33 +10,55 @@ waited 3 s in the log was answered "unknown" and sent again, so overload fed its
   quarter more outstanding at the end. A hiccup's backlog shrinks; a slow link's, or a bulk load's, stays level.
 - **Then a window** on each connection steers the usual wait to 150 ms. The excess fails at once as `ErrOverloaded`
   and not applied. A write that may have applied is never turned away. A second with no refusal lifts the window.
-- **No clock is read for a request.** IDs rise, so the connection's 50 ms watch notes the last ID sent. Unloaded, a
-  request costs one atomic load, and three integer updates under a lock that was already held.
-- **A node's own "overloaded"** is retried for 2 s, since a flush can cause it, and after that not at all.
-- **Busy read workers yield,** so that the loop and the log's sync do not wait behind 32 of them. Not measured alone.
-- **The planner holds still.** While most nodes take 100 ms over a write it swaps nothing, though it fills new nodes.
-  And no node is "slow" whose sync is quicker than its peers' writes.
+- **Callers who retry wait instead** (`router.brake`, `router.lobby`). Each answer pays for three refusals. When retries use
+  that up, calls wait in order, unsent, for at most 4 s. While the queues shrink nothing else is refused; if they do not,
+  refusals are tried again after 2, 4, 8 and then 16 s.
+- **No clock is read and no lock taken** to ask the window. IDs rise, so the connection's 50 ms watch notes the last ID sent.
+- **A node's own "overloaded"** is retried for 2 s, since a flush can cause it.
+- **Busy read workers yield,** so that the loop and the log's sync do not wait behind 32 of them.
+- **The planner holds still** while over a quarter of the nodes take 100 ms over a write, and for 10 s after. It swaps nothing,
+  forgets the loads that it saw, and hands leaders only to a node with under 75% of its share. It still fills new nodes. No node
+  is "behind" while its peers take over 30 ms, or "slow" if its sync is quicker than their writes.
 
-## Measured
-`drover bench overload` climbs until more load brings no more answers, then offers half, twice and half of that peak.
-Here six nodes share one core and the load has three (one, in the last column), on a machine busy with other work
-(load average 50 to 75 on 32 cores). One run each: `--writes 2400 --hot 960 --reads 9000 --bytes 150MB --ranges 800
---before 20s`. The first column has only the window and the 2 s rule taken out.
+## Twice the peak
+`drover bench overload` climbs until more load brings no more answers, then offers half, twice and half of that peak. Here on
+an 8-core cloud VM, of which six nodes share two, with `--scale 0.4 --bytes 1GiB`. The last column is seeds 1 to 3.
 
-| At twice the peak | No refusal | Now | Now, `--memory 256MiB` |
-|---|---|---|---|
-| Peak, a second | 31,290 | 28,897 | 33,908 |
-| Of it kept: all, writes | 0.95, 0.48 | 1.10, 0.97 | 0.98, 1.00 |
-| Given up on after 10 s | 131,900 | 0 | 0 |
-| Write p50, p99 (ms) | 4,063, 10,000 | 459, 1,982 | 471, 2,310 |
-| Read p50, p99 (ms) | 1,466, 10,000 | 66, 1,425 | 62, 1,409 |
-| Refusal p99 (ms) | 8,061 | 9 | 24 |
-| Elections; all changes of leader | 52; 71 | 2; 27 | 0; 34 |
-| Resident memory over `--memory` | 0.36 | 0.27 | 1.05 |
-| Recovered after (s) | 5 | 1 | 2 |
+| | The planner as it was, two runs | `08470c0` |
+|---|---|---|
+| Peak, thousands a second | 127, 102 | 97, 114, 135 |
+| Of it kept | 0.70, 1.01 | 1.08, 0.92, 0.98 |
+| Elections | 16, 13 | 0, 0, 0 |
+| All changes of leader | 523, 567 | 0, 35, 0 |
+| Write p50; p99 (ms) | 145, 137; 1,212, 1,114 | 164, 151, 148; 1,335, 1,597, 1,073 |
+| Refusal p99 (ms) | 651, 578 | 189, 463, 397 |
+| Resident memory over `--memory` | 0.64, 0.63 | 0.63, 0.64, 0.64 |
+| Recovered after (s) | not in 15, 4 | 1, 1, 3 |
 
-On two cores, `failover --scale 0.06` (its five faults under load) and `grow --scale 0.08` refused nothing, the latter
-with a write p99 of 655 ms. Every report counts refusals, since the load's own retries would hide them.
+Other work on sending landed in between, so not all of what is kept is owed to this. Where the elections were traced, they followed
+handovers that had outlasted their 250 ms. With no window at all, an earlier and smaller run kept 0.48 of its writes and gave up on
+131,900 requests.
+
+## Why `failover` collapsed
+Twice at full size, on a machine short of CPU, killing a node led to 3 million failed requests and no recovery. The load retries
+each refusal from a timer of its own, as an application would. The retries took the CPU that the nodes needed, and queued on
+the connection's lock ahead of its reader. The window took that for overload and stayed shut, which made more retries.
+
+To repeat it, run `grow --short --to 7 --ranges 2000 --bytes 1GiB` at `--scale` 0.6 to 0.9, which keeps 6 or 7 of a VM's 8 cores busy, and
+confine the nodes for 4 s. Below are the seconds from then until write p99 stays under 500 ms, and in brackets the thousands
+that failed. "No" is not within 26 s. The VMs' speed varied threefold by median latency, and the slow runs are the bad ones.
+
+| | Squeezed to two cores | To one |
+|---|---|---|
+| Before | No (1,171), no (663), 3 | No (335), 19 (3) |
+| No lock to ask the window | No (430), 19 (16), 17 (12), 4 | |
+| And refusals withheld beyond two for each answer (`6f74bea`) | No (362), 6, 4, 2 | |
+| Lobbies, with refusals tried every 2 s (`1a2bb41`) | 2, 2, 2, 2 | No (547), 7 (12) |
+| **Lobbies, with tries further and further apart** | 5, 2, 1, 1 | No (124), 7 |
+
+Withholding still left two retries for each answer, which is too many for a nearly full machine. A call that waits is not
+retried at all. `TestRetriesDoNotOutliveASqueeze` is a model of this, and collapses without the brake. Three runs of
+`failover --short --scale 0.35` refused nothing and failed nothing, and every range answered again within 1.43 s.
 
 ## What failed
 - *Load and nodes on the same cores.* The load fell 10 s behind and the nodes never saw twice the peak. So the run gives
@@ -48,25 +70,16 @@ with a write p99 of 655 ms. Every report counts refusals, since the load's own r
 - *Ending the climb at the first refusal.* One node refuses while others have room, so 1.3 of that "peak" was kept.
 - *Judging disks by their quickest tenth of syncs.* A node short of CPU still showed 47 ms against 3.7, and lost its
   leaders: 215 changes of leader, and 35 elections. Comparing with the peers' writes left 57 and 9.
+- *Leaving out of the wait the time that answers lie unread.* The retries alone still took the CPU.
+- *Bounding the load's own retries* (`ac33ec6`). It eased a fault run that had failed and mended nothing, so it was undone.
+- *Read workers that yield every 200 µs, and answer in batches.* No more was kept, and write p99 went from about 1 s to 7 and 9.
+- *Wrong guesses at the collapse:* cold row caches on the new leaders, and one range's refusals closing a whole connection's window.
 
 ## Still open
-- The first two seconds of an overload are queued, not refused, which is in the p99 above.
-- Elections are not always zero. The likely cause is a handover that outlasts its 250 ms.
-- Refusals began at 50 to 85% of the most that was served, over three runs; with refusal off, 63% was still served whole.
+- Waiting is not free: the load took 2.7 cores for its usual 1.5. So a machine with almost nothing to spare works off a backlog
+  slowly, as in the last row's "no". With over two million calls waiting, refusals are quick again and so are their retries.
+- Beyond four times what is served, refusals come late, even for callers who would not retry.
+- The first two seconds of an overload are queued, not refused, which is in the p99 above. The planner does not know of it
+  yet either, so a handover that it orders just then can still cost an election.
 - Nodes have only their fixed bounds. Thousands of clients with a few requests each would stay under the least window
-  of 32. Several clients have been tried only in a model (`window_test.go`), and nothing here at full size.
-
-## Why `failover` collapsed
-Twice at full size, on a machine that was already short of CPU, killing a node led to 3 million failed requests and no
-recovery. On a quiet machine it did not recur, even when the hot range's leader was killed and everything had only 10 cores.
-It did, in all three tries, when the nodes were confined to 3 cores for 4 s and then given back their 12.
-
-- **The cause was in the load generator.** Long after the squeeze the six nodes used 3.2 cores between them, and the load 7.6,
-  on 400,000 retries a second. Each had a timer and a goroutine, tens of thousands of which stood ahead of the goroutines that
-  read answers. The window took that wait for the node's, and stayed shut, which made more retries.
-- *Tried first, in the client:* leave out of the wait the time that answers spend unread, which the node's clock in each frame
-  reveals. It still did not recover, since the retries alone took the CPU. With the fix below it made no difference. Not kept.
-- **Tried, and undone** (`ac33ec6`): one goroutine sends all retries, with the same pauses and the same 10 s deadline. The backlog is gone 6 s
-  after the squeeze ends, in both runs. Any caller can make the same mistake, so `client.ErrOverloaded` now warns of it.
-  But this eased the load of a fault run that had failed, and mended nothing in the store. **The collapse is still open.**
-- *Wrong guesses:* cold row caches on the new leaders, and one range's refusals closing a whole connection's window.
+  of 32. Several clients have been tried only in a model (`window_test.go`).

@@ -178,4 +178,6 @@ With `--short` there is no hold, so the kill came at the very instant that "duri
 was due, so those in flight to the killed node counted against the drain. One run showed it plainly: the drain's slowest write
 took 1,180 ms and its longest stall was 94; the kill's stall was 1,185. The kill now comes at least a second later. The drain's
 window, load and limits are the same, a write that the drain holds up is past its 500 ms by then, and a request that fails in that
-second has no excuse.
+second has no excuse. In three runs since, the drain's slowest write took 42 to 69 ms.
+
+In `window_test.go` the model now compares with the limit itself, since `window.full` is gone. Its cases and checks are the same.
