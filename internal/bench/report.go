@@ -174,8 +174,12 @@ func (r *Report) Print(w io.Writer) {
 		fmt.Fprintf(w, "%s: %v\n", f.Name, f.Figures)
 	}
 	if r.SharedKeys > 0 {
-		fmt.Fprintf(w, "%d requests failed. %d violations, with every answer checked, all data read back, and %d operations on %d keys through Porcupine.\n",
-			r.Failed, r.Violations, r.SharedOps, r.SharedKeys)
+		readBack := " all data read back,"
+		if len(r.Problems) > 0 { // One of which may be that it was not.
+			readBack = ""
+		}
+		fmt.Fprintf(w, "%d requests failed. %d violations, with every answer checked,%s and %d operations on %d keys through Porcupine.\n",
+			r.Failed, r.Violations, readBack, r.SharedOps, r.SharedKeys)
 	}
 	if r.Refusals > 0 {
 		fmt.Fprintf(w, "%d times a request was refused as overload, and the load tried it again.\n", r.Refusals)
