@@ -83,7 +83,7 @@ Listed by their author, and checked below. No seed, fault or limit of a promise 
 - **bb76138 is stricter.** A deliberate bug no longer counts as caught by a key that was only undecided.
 
 ## With the hunt for flaky tests ([flaky-tests.md](flaky-tests.md))
-Listed by their author. **Not yet checked** by anyone else.
+Listed by their author, and checked below, from 00ab194 to fc74a1e.
 
 - **`TestLongQueuesAreDecided` allows each key 100 s under the race detector,** for 10 s. Without the detector it is as it
   was, on the same histories. It is the only limit that changed.
@@ -165,14 +165,14 @@ A second independent check approved that version.
 - **`bench report --faults` is new.** It fails a run in which any request took over 5 s. Failed requests are not excused either.
 
 ## A third way to pass a key, after seed 28341
-**Not yet checked independently.** A change to elections drew new histories, and one of 36,000 seeds failed as *undecided*. The
+Approved by an independent check, below. A change to elections drew new histories, and one of 36,000 seeds failed as *undecided*. The
 simulator knows the order of writes from the logs, and with that order the history is legal. So `history.Check` now tries the
 order in which the writes were given (`witness.go`), only for a key that Porcupine has not decided quickly. It passes a key only on a
 whole order that it has built and checked against the same model, and otherwise the searches go on as before, in the same time.
 Of 300,000 random histories it passed 70,614, and none of the 167,823 illegal ones. Three mistakes put into it were all caught.
 
 ## `shrink` waits a second before its kill
-Listed by its author. **Not yet checked** by anyone else.
+Listed by its author. An independent check, below, approved the wait and **rejected** the change to `window_test.go`.
 
 With `--short` there is no hold, so the kill came at the very instant that "during" ended. A request counts in the second when it
 was due, so those in flight to the killed node counted against the drain. One run showed it plainly: the drain's slowest write
@@ -181,3 +181,33 @@ window, load and limits are the same, a write that the drain holds up is past it
 second has no excuse. In three runs since, the drain's slowest write took 42 to 69 ms.
 
 In `window_test.go` the model now compares with the limit itself, since `window.full` is gone. Its cases and checks are the same.
+
+## From 0dde4ae to 19d9853
+An independent check of every change to tests, checkers and benchmarks. It was by reading, except where a run is named.
+
+### Weaker, and still open
+- **1874144: `window_test.go` no longer tests the rule that ships.** The model called `window.full`, and now has a copy of it.
+  Before, the window's tests failed if that rule did not set `pressed`, or admitted twice the limit. Now all tests of `transport` and
+  `router` pass with either mistake in `Conn.Admits`, and also if `Conn.tick` never hands `pressed` to the window. The model
+  should go through the shipped code, or a new test should catch all three.
+- **2e4c265: `bench watch` is stricter on a node that is behind, but looser on the others.** That node is left out of the mean of
+  leaders, yet counts in the means of load. So a node short of leaders can seem to be short for its load's sake. Tried: 500
+  equally busy ranges, led 40, 101, 120, 120 and 119, with the first node behind. That was "101 leaders for a share of 115",
+  and is now even. Taking all three means over the same nodes rejects it again. Runs on one machine are not affected.
+
+### As strict, or stricter
+- **The given order (788b1f2).** The old failure was the checker's: seed 28341 is undecided without it, and passes with it. It
+  places each operation once, only where the model explains it and nothing unplaced had returned before its call. Against a
+  separate model and a brute-force search, it passed 1,322,004 of 2,000,000 histories and none of the 347,695 illegal ones.
+- **`shrink`'s wait (f9c9657).** The old run charged the kill to the drain. A request of the drain still counts in full however
+  late it ends, and failures in the added second have no excuse. That second's latencies are in neither window, so the
+  *kill's* longest stall, which has no limit, may read a little low.
+- **`bench report --faults` (8b9551d)** only adds ways to fail. It takes the list of faults on trust, and accepts an empty one.
+- Not on their authors' lists:
+  - **9f8e1fa** has the model of heat report every range each 20 s. The old tests also pass on the old model. But it changes
+    `BenchmarkControlTraffic`, from 3,089 to 3,470 bytes a second at 80 busy nodes, so its figures from before and after do not compare.
+  - **5f9b254** makes the bound that `RANGE` must refuse a byte longer. The old test forbade the documented way to the next page.
+  - Storage's tests shorten the sweeper's new waits. The rest only add, move code or follow new names. Every deliberate bug still applies.
+
+The same check read the sweeper, the elections of 8cb543a, the brake, the metronome and turns. It found no way to lose data,
+answer wrongly, hang, or refuse a write that may apply.
