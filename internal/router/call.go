@@ -48,7 +48,7 @@ type Call struct {
 	hops      int           // Since it last backed off.
 	refuser   ranges.NodeID // The last node to let it down.
 	setback   error         // Why it is taking long; nil if nothing went wrong.
-	alarm     *time.Timer
+	alarm     alarm
 	lastAlarm bool // The next alarm is the deadline, not the end of patience.
 	impatient bool
 }
@@ -348,7 +348,7 @@ func (c *Call) ring() {
 		c.fail(nil)
 	default:
 		c.impatient, c.lastAlarm = true, true
-		c.alarm.Reset(c.until.Sub(clock.Now()))
+		c.alarm.timer.Reset(c.until.Sub(clock.Now()))
 		c.mu.Unlock()
 	}
 }
@@ -369,7 +369,7 @@ func (c *Call) fail(cause error) {
 // finish ends the call. Unlocks.
 func (c *Call) finish(resp wire.Response, err error) {
 	c.ended.Store(true)
-	c.alarm.Stop()
+	c.stopAlarm()
 	c.leave()
 	// A silent connection may hold on to the call for long.
 	done := c.done

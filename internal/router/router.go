@@ -79,6 +79,7 @@ type Router struct {
 	calls, bytes atomic.Int64 // Outstanding.
 	small, large line
 	brake        brake
+	wheels       [wheels]wheel
 	lobby        lobby
 }
 
@@ -179,7 +180,7 @@ func (r *Router) begin(req *wire.Request, now clock.Time, timeout time.Duration,
 	c := &Call{router: r, done: done, req: *req, size: int64(req.Size()), system: req.Range == ranges.SystemRange}
 	c.until, c.lastAlarm, c.spare = now.Add(timeout), timeout <= patience, min(timeout, patience)/4
 	c.mu.Lock()
-	c.alarm = time.AfterFunc(min(timeout, patience), c.ring)
+	c.setAlarm(now, min(timeout, patience))
 	return c
 }
 
