@@ -4,6 +4,9 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/wire"
 )
 
 // A queueModel is clients that share one node, a millisecond at a time. A fifth of
@@ -19,21 +22,18 @@ type queueModel struct {
 // A modelSecond is what happened in one second.
 type modelSecond struct{ served, refused, longestMs int }
 
-type modelClient struct {
-	window
-	open   int
-	lastID uint64
-}
-
 type modelRequest struct {
-	from  *modelClient
+	from  *Conn // With no socket.
 	id    uint64
 	write bool
 	sent  int
 }
 
 func (m queueModel) run(length int) []modelSecond {
-	clients, seconds := make([]modelClient, m.clients), make([]modelSecond, length)
+	clients, seconds := make([]Conn, m.clients), make([]modelSecond, length)
+	for i := range clients {
+		clients[i].pending, clients[i].watch = map[uint64]pending{}, time.AfterFunc(math.MaxInt64, func() {})
+	}
 	var queue, log []modelRequest
 	rng := rand.New(rand.NewPCG(1, 2))
 	answers := map[int][]modelRequest{}
@@ -41,19 +41,20 @@ func (m queueModel) run(length int) []modelSecond {
 		s := &seconds[ms/1000]
 		for i := range clients {
 			c := &clients[(i+ms)%len(clients)]
-			for range min(m.offered(ms), m.mostOpen-c.open) {
+			for range min(m.offered(ms), m.mostOpen-len(c.pending)) {
 				switch write := rng.IntN(5) == 0; {
-				case c.limit == 0 || c.open < c.limit:
+				case c.Admits():
 					c.lastID++
-					c.open++
+					c.open.Add(1)
+					c.pending[c.lastID] = pending{write: write}
 					queue = append(queue, modelRequest{c, c.lastID, write, ms})
 				default:
-					c.pressed = true
 					s.refused++
 				}
 			}
 			if ms%50 == 0 {
-				c.tick(c.lastID, c.open)
+				c.heard.Store(true)
+				c.tick()
 			}
 		}
 		at := ms + m.delay(ms)
@@ -67,8 +68,7 @@ func (m queueModel) run(length int) []modelSecond {
 		n := min(len(log), m.logTakes(ms))
 		answers[at], log = append(answers[at], log[:n]...), log[n:]
 		for _, r := range answers[ms] {
-			r.from.served(r.id, r.write)
-			r.from.open--
+			r.from.take(r.id, wire.OK)
 			s.served, s.longestMs = s.served+1, max(s.longestMs, ms-r.sent)
 		}
 		delete(answers, ms)
