@@ -123,13 +123,13 @@ func whyUnfair(nodes []*holding, largestRange float64) string {
 		n := float64(len(nodes))
 		mean.replicas += h.replicas / n
 		mean.bytes += h.bytes / n
-		mean.writes += h.writes / n
-		mean.requests += h.requests / n
 		if !h.leadsLess {
-			mean.leaders, leading = mean.leaders+h.leaders, leading+1
+			mean.leaders, mean.writes, mean.requests = mean.leaders+h.leaders, mean.writes+h.writes, mean.requests+h.requests
+			leading++
 		}
 	}
-	mean.leaders /= max(leading, 1)
+	leading = max(leading, 1)
+	mean.leaders, mean.writes, mean.requests = mean.leaders/leading, mean.writes/leading, mean.requests/leading
 	off := func(has, share, oneRange float64) bool {
 		return math.Abs(has-share) > max(0.05*share, oneRange)+1e-6
 	}

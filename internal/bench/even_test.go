@@ -69,6 +69,13 @@ func TestWhyUneven(t *testing.T) {
 			onFirst(c, 8, handOver)
 			onFirst(c, 4, func(r *api.Range) { r.Leader = 3 })
 		}},
+		"short of leaders, beside one that is behind": {"n2 has 101 leaders for a share of 115", func(c *cluster) {
+			c.nodes[0].Behind = true
+			for i := range 60 {
+				c.list[5*i].Leader = c.nodes[2+i%3].ID
+			}
+			c.list[10].Leader = 2
+		}},
 		"behind, with few replicas": {"n3 has 284 replicas", func(c *cluster) {
 			c.nodes[2].Behind = true
 			onFirst(c, 16, shift)
