@@ -118,7 +118,9 @@ the code that it guards is taken out.
 | 6692877 | After failing on a starved machine, the test of a range's limit went from reads to writes. The test was wrong, but then nothing showed that reads count. | `TestReadsCountTowardsARangesLimit` |
 | 1b16fac | `TestWhileACommandWaitsItsTurnEarlierOnesAreAnswered` was deleted, though the behaviour stayed. | It is back, on a real router. |
 
-### Weaker, and still open
+### Weaker, and since mended
+Both were mended as the check proposed. The model now drives a real `Conn`, and each of the three mistakes fails it. The example
+below is now a case of `TestWhyUneven`, which failed before the fix (`3e167ce`).
 - **5db0990 lets `bench watch` excuse more,** with no change to `bench`. A node that is behind is now reported as slow, and
   `watch` lets a slow node hold any amount. Tried: five even nodes and an empty one that is slow pass as even. Being behind
   should excuse leaders only, not replicas or bytes. The store itself says who is excused, and the report does not name them.

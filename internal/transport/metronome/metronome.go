@@ -3,7 +3,7 @@
 // Queues batch by themselves, but only once every core is busy, and by then each
 // thread that a request passes through waits milliseconds for one. The metronome
 // batches before that. It learns of the shortage from how often it wakes late, and
-// holds nothing back while it wakes on time. See journal/redis-door.md.
+// holds nothing back while it wakes on time. See journal/metronome.md.
 package metronome
 
 import (
