@@ -53,9 +53,9 @@ var (
 	ErrUnknown = router.ErrUnknown
 
 	// ErrOverloaded accompanies ErrNotApplied when the cluster has been sent more
-	// than it can serve for over a second. Pause before trying again. If refusals
-	// come to several times the answers, as they do when callers retry, calls wait
-	// their turn for up to 4 seconds before they fail this way.
+	// than it can serve for over a second. Pause before trying again. If many
+	// refused puts come again, or refusals come to several times the answers, calls
+	// wait their turn for up to 4 seconds before they fail this way.
 	ErrOverloaded = router.ErrOverloaded
 
 	// ErrClosed accompanies ErrNotApplied or ErrUnknown after Close.

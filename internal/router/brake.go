@@ -6,7 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/wire"
 )
 
 const (
@@ -15,6 +18,13 @@ const (
 	refusalsPerAnswer = 3
 	mostCredit        = 1 << 18
 	freshCredit       = mostCredit / 8
+
+	// One refused put in sampledPuts is remembered. If it comes again it costs enough
+	// that the brake goes on once retries are about a twentieth of what is served.
+	sampledPuts    = 16
+	rememberedPuts = 4096
+	repeatCost     = 256 * sampledPuts
+	printedBytes   = 256 // Of a value.
 
 	// brakeReview is also time enough for the callers who were refused to come back.
 	brakeReview = time.Second
@@ -34,13 +44,15 @@ const (
 // goes on for ever, whatever began it. A call that waits costs nothing meanwhile.
 //
 // So answers earn the credit that refusals spend. Retries multiply refusals and so
-// use it up, and then the brake is on: calls wait in lobbies. It stays on while those
-// are emptying. If they are not, the load is too much even without retries, so
-// refusals get another try, though less and less often.
+// use it up, the sooner if they can be recognised, and then the brake is on: calls
+// wait in lobbies. It stays on while those are emptying. If they are not, the load is
+// too much even without retries, so refusals get another try, though less and less often.
 type brake struct {
 	credit   atomic.Int64
 	waiting  atomic.Int64 // In all lobbies.
 	reviewAt atomic.Int64 // A clock.Time. Zero while the brake is off.
+
+	refused [rememberedPuts]atomic.Uint64 // Hashes.
 
 	mu          sync.Mutex
 	reviewed    int64      // What was waiting at the last review.
@@ -55,10 +67,23 @@ func (b *brake) earn() {
 	}
 }
 
-// refuses reports whether to refuse a call for which there is no room.
-func (b *brake) refuses(now clock.Time) bool {
+// cost returns what refusing req spends. Only a put can be known for a retry, by its
+// value: any other request may be as like the last one as a busy key makes it.
+func (b *brake) cost(req *wire.Request) int64 {
+	if req.Op != wire.Put {
+		return 1
+	}
+	hash := xxhash.Sum64(req.Key)*31 + xxhash.Sum64(req.Value[:min(len(req.Value), printedBytes)])
+	if hash%sampledPuts != 0 || b.refused[hash/sampledPuts%rememberedPuts].Swap(hash) != hash {
+		return 1
+	}
+	return repeatCost
+}
+
+// refuses reports whether to refuse req, for which there is no room.
+func (b *brake) refuses(req *wire.Request, now clock.Time) bool {
 	reviewAt := b.reviewAt.Load()
-	if reviewAt == 0 && b.credit.Add(-1) >= 0 {
+	if reviewAt == 0 && b.credit.Add(-b.cost(req)) >= 0 {
 		return true
 	}
 	if int64(now) >= reviewAt && b.mu.TryLock() {

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -72,6 +73,9 @@ func (m stormModel) run(length int) []stormSecond {
 	return seconds
 }
 
+// refusesAGet is the brake with no way to recognise a retry.
+func refusesAGet(b *brake, now clock.Time) bool { return b.refuses(&wire.Request{Op: wire.Get}, now) }
+
 // squeezed is a share of the cores that is whole, but for a stretch of seconds.
 func squeezed(from, to, percent int) func(int) int {
 	return func(ms int) int {
@@ -83,7 +87,7 @@ func squeezed(from, to, percent int) func(int) int {
 }
 
 func TestRetriesDoNotOutliveASqueeze(t *testing.T) {
-	m := stormModel{refuses: (*brake).refuses, retries: true, share: squeezed(1, 5, 10)}
+	m := stormModel{refuses: refusesAGet, retries: true, share: squeezed(1, 5, 10)}
 	for i, s := range m.run(28) {
 		if s.failed > 0 || i >= 25 && s.refused+s.waited > 0 {
 			t.Errorf("second %d: %+v", i, s)
@@ -96,16 +100,33 @@ func TestRetriesDoNotOutliveASqueeze(t *testing.T) {
 }
 
 func TestCallersWhoTakeRefusalsGetThemAtOnce(t *testing.T) {
-	for i, s := range (stormModel{refuses: (*brake).refuses, share: squeezed(1, 20, 30)}).run(20) {
+	for i, s := range (stormModel{refuses: refusesAGet, share: squeezed(1, 20, 30)}).run(20) {
 		if s.waited > 0 {
 			t.Errorf("at over three times what is served, second %d: %+v", i, s)
 		}
 	}
 	// A stall puts the brake on, and a lasting overload must not keep it on.
 	stalled, lasting := squeezed(1, 4, 0), squeezed(1, 20, 40)
-	for i, s := range (stormModel{refuses: (*brake).refuses, share: func(ms int) int { return min(stalled(ms), lasting(ms)) }}).run(20) {
+	for i, s := range (stormModel{refuses: refusesAGet, share: func(ms int) int { return min(stalled(ms), lasting(ms)) }}).run(20) {
 		if i == 3 && s.waited == 0 || i >= 10 && s.waited > 0 {
 			t.Errorf("after a stall, second %d: %+v", i, s)
+		}
+	}
+}
+
+// With one node of six overloaded, retries stay below what the others' answers pay for.
+func TestRetriesAreRecognisedWhileMostCallsAreAnswered(t *testing.T) {
+	for _, tries := range []int{1, 4} {
+		var b brake
+		b.credit.Store(mostCredit)
+		braked := false
+		for n := 0; n < 100_000 && !braked; n++ {
+			req := wire.Request{Op: wire.Put, Key: []byte("busy"), Value: fmt.Append(nil, n/tries)}
+			b.earn()
+			braked = !b.refuses(&req, clock.Time(time.Hour))
+		}
+		if braked != (tries > 1) {
+			t.Errorf("with %d tries of each put, the brake is on: %v", tries, braked)
 		}
 	}
 }

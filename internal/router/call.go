@@ -174,7 +174,7 @@ func (c *Call) sendIfRoom(t target, via *node, queue bool) {
 	switch {
 	case c.mayApply() || c.slowed || !behindOthers && t.conn.Admits():
 		c.send(t, queue)
-	case c.router.brake.refuses(clock.Now()):
+	case c.router.brake.refuses(&c.req, clock.Now()):
 		c.shed(errShed)
 	case unsent:
 		c.setback = errShed
@@ -192,7 +192,7 @@ func (c *Call) turnAway(l *lobby, full room) {
 			conn.Press()
 		}
 	}
-	if c.router.brake.refuses(clock.Now()) {
+	if c.router.brake.refuses(&c.req, clock.Now()) {
 		c.fail(ErrOverloaded)
 	} else {
 		c.wait(l, full)
@@ -302,7 +302,7 @@ func (a *attempt) conclude(resp wire.Response, news bool) {
 	case resp.Code == wire.Expired && clock.Now() >= c.until:
 		c.fail(context.DeadlineExceeded) // The machine slept, and the alarm with it.
 	case resp.Code == wire.Overloaded && a.target.node.keepsRefusing(clock.Now(), c.setback == error(why)) &&
-		!c.mayApply() && c.router.brake.refuses(clock.Now()):
+		!c.mayApply() && c.router.brake.refuses(&c.req, clock.Now()):
 		c.shed(why)
 	case resp.Code == wire.Overloaded, resp.Code == wire.DiskFull:
 		c.retry(why, false)
