@@ -76,3 +76,13 @@ history for which a stricter search finds an order. Both were replaced by someon
 strict, and **the same records then passed.** The cluster was not run again. After `0ccf1c6`, only documents and the benchmark's load changed.
 
 Still not covered: clock drift, added network delay, scale, overload, zones, limits on sessions and connections, and TLS under faults.
+
+## The third round
+A third independent check listed the promises afresh. It added paging under splits and faults, overload, disk space, a range
+taking 20,000 writes a second, idle traffic, zones, TLS under faults and 16 claims of `operating.md`. **No run failed:** `57f073c`, `909e0cf`,
+`19d9853` and `588c192`, each with a new seed. The last had 20 scenarios and 9,987,361 operations, through 353 kills (156 with a true
+loss of power), 61 pauses, partitions and spoiled disks, and about 6,100 moves. The worst of 94,442 probes waited 3.14 s. It caught all 193
+deliberate corruptions of its own records. One key passed by the stricter search, after the main one had timed out.
+
+It noticed that deleting keys had freed no disk 20 s later, and that a drained node keeps about 170 MiB of log files.
+Not covered: full size, clock drift, added delay, slow disks, the limit on sessions, and real Redis libraries.

@@ -60,6 +60,30 @@ Withholding still left two retries for each answer, which is too many for a near
 retried at all. `TestRetriesDoNotOutliveASqueeze` is a model of this, and collapses without the brake. Three runs of
 `failover --short --scale 0.35` refused nothing and failed nothing, and every range answered again within 1.43 s.
 
+## It collapsed again at full size
+On 32 cores, on a day when the host was slow, `failover --short` did not pass three times running. The brake had been tested
+by squeezing all nodes. Here it was one: a node just restarted reads from Pebble until its row cache fills, at 60 µs a get, and
+then took a dead node's leaders too. Its refusals stayed below what the five others' answers paid for, so the brake stayed off.
+
+| Build | Outcome |
+|---|---|
+| `c39a3c7` | Fell behind after the fourth fault, and had not recovered when we stopped it 170 s later |
+| The same, to look at it, with a squeeze of our own first | 62,919 failed; 4.7 million refusals. A fifth of the load's CPU was the runtime's timers |
+| No timer until a call's alarm is near (`588c192`) | 210,775 failed; 12.9 million refusals |
+| Never refusing, as an experiment; its first four faults | No lasting backlog |
+| Retried puts are recognised (`f7247c6`) | Passed: no failure or refusal, and every range back within 1.6 s. **But the host had become quick again** |
+
+So the last row proves little, and we compared the two commits side by side, each on 14 cores, changing sides each time:
+`grow --short --to 7 --bytes 1GiB --ranges 4000 --before 35s`, with two nodes confined to one shared core for 8 s.
+
+| | Thousands failed | Thousands of refusals | Write p99 under 500 ms again, after the squeeze |
+|---|---|---|---|
+| `588c192` | 1,597; 473; 27 | 5,047; 8,360; 4,384 | Not in 26 s; not in 26 s; 12 s |
+| `f7247c6` | 116; 68; 7 | 554; 328; 241 | 24 s; 12 s; 8 s |
+
+The router remembers a hash of one refused put in 16, and one that comes again spends 4,096 refusals' credit. Only puts can be told
+apart, by their values, so a storm of gets or increments must still run the credit down. Callers who do not retry are refused at once, as before.
+
 ## What failed
 - *Load and nodes on the same cores.* The load fell 10 s behind and the nodes never saw twice the peak. So the run gives
   the nodes a third of the cores, and fails if the load lags by a second.
@@ -73,9 +97,10 @@ retried at all. `TestRetriesDoNotOutliveASqueeze` is a model of this, and collap
 - *Leaving out of the wait the time that answers lie unread.* The retries alone still took the CPU.
 - *Bounding the load's own retries* (`ac33ec6`). It eased a fault run that had failed and mended nothing, so it was undone.
 - *Read workers that yield every 200 µs, and answer in batches.* No more was kept, and write p99 went from about 1 s to 7 and 9.
-- *Wrong guesses at the collapse:* cold row caches on the new leaders, and one range's refusals closing a whole connection's window.
+- *Wrong guesses at the first collapse:* cold row caches on the new leaders (right, the second time), and one range's refusals closing a whole connection's window.
 
 ## Still open
+- A restarted node is cold for about a minute, yet gets its leaders back in ten seconds. Filling its row cache by scans would be far cheaper.
 - Waiting is not free: the load took 2.7 cores for its usual 1.5. So a machine with almost nothing to spare works off a backlog
   slowly, as in the last row's "no". With over two million calls waiting, refusals are quick again and so are their retries.
 - Beyond four times what is served, refusals come late, even for callers who would not retry.

@@ -2,7 +2,7 @@
 
 All figures are from 8-core cloud VMs that held the nodes and the load together. **Their speed varied up to 2x within
 minutes**, so only runs that took turns are compared. "Before" is `00ab194`, and "after" `1b16fac` unless said.
-Nothing here was run at full size.
+Nothing here was run at full size; [metronome.md](metronome.md) goes on from there.
 
 ## What a request cost
 With 51 connections and no pipelining, a GET's profile was a quarter sends, a quarter switching threads, and 7% the
