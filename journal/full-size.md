@@ -1,105 +1,101 @@
 # `full` at full size
 
-48 → 80 nodes, 70,000 ranges, 181 GB, 400,000 writes (20,000 on the hot range) and 1,500,000 reads a second, without faults.
-**One run,** at `7ac4dbb`, seed 1, as in [docs/many-machines.md](../docs/many-machines.md). The report is
-[full-1.json](../docs/results/full-1.json), unedited. Times below are seconds from the first join.
+48 → 80 nodes, 70,000 ranges, 181 GB, 400,000 writes (20,000 on the hot range) and 1,500,000 reads a second, as in
+[docs/many-machines.md](../docs/many-machines.md). **Four runs were made, and all are here.** None gave a wrong answer or lost a write.
+The one with faults passed. Of the two final runs, **one passed `bench` and one failed:** a host took half of one node's cores,
+and the cluster did not route around it. Neither met every Must.
 
-![Latency and replicas on each node](../docs/results/full-1.png)
+![Seed 3](../docs/results/full-3.png)
 
-**It carried the load with no failed request and no wrong answer, but `bench` did not pass it.** The cluster never stayed
-even for 60 s under load, and we ran out of machine time: we stopped the load at 338 s, and `verify` as it began.
-So **the replicas were not compared.**
+| Times in ms | Must | [Seed 1](../docs/results/full-1.json) | [Seed 2, faults](../docs/results/faults-2.json) | [Seed 3](../docs/results/full-3.json) | [Seed 4](../docs/results/full-4.json) |
+|---|---|---|---|---|---|
+| Commit; a node's cores | | `7ac4dbb`; 6 | `85affff`; 6 | `19d9853`; 8 | `19d9853`; 8 |
+| Failed requests | 0 | 0 | 0 | 0 | **10,009** |
+| Refused as overload, and retried | | 0 | 0 | 304,133 | 3,031,967 |
+| Violations; replicas that differ | 0 | 0; **not compared** | 0; 0 | 0; 0 | 0; 0 |
+| The floor's p99: write, read | | 11.8, 8.2 | 10.0, 6.1 | 11.9, 7.6 | 12.8, 7.9 |
+| Write p99 before; in its last minute | | 34.0; 23.6 | 38.4; 31.7 | 41.5; 32.8 | 156; 99.3 |
+| **Write p99 during** | | 26.1 | 26.5 | **25.7** | **32.6** |
+| ÷ before; ÷ its last minute | ≤ 1.5 | 0.77; 1.1 | 0.69; 0.84 | 0.62; 0.78 | 0.21; 0.33 |
+| ÷ the floor's | ≤ 2.5 | 2.2 | 2.6, with faults | 2.15 | **2.54** |
+| Until nine tenths had moved | | 28.8 | 27.5 | 33.5 | 44.5 |
+| After even | | 24.2 | 21.0 | 21.8 | 27.0 |
+| Read p99 during; ÷ the floor's | ≤ 2.5 | 20.9; **2.56** | 16.8; 2.7, with faults | 14.7; 1.9 | 17.0; 2.2 |
+| Longest stall: before; during | ≤ 2,000 | 1,033; 1,823 | 1,185; 1,501 | **3,295**; 1,082 | **19,110; 3,288** |
+| Seconds until nine tenths had moved | | 86 | 160 | 56 | 46 |
+| Seconds until even, held for 60 | ≤ 600 | **never under load** | 267 | 260 | 124 |
+| Moves ÷ the least | ≤ 1.15 | 1.0001 | 1.011 | 1.0000 | 1.0000 |
+| Further moves; in seconds | < 1% in 300 | 6; 154 | 0; 140 | 4; 305 | 0; 64 |
+| Nodes excused as behind, from leading only | | none needed | 1 | 1 | 3 |
+| Busiest node's CPU ÷ the mean: during; after | ≤ 1.25 | 1.16 | 1.25; 1.21 | 1.23; **1.26** | **1.28**; 1.25 |
+| Most memory, in GiB, with `--memory 12GiB` | ≤ 15 | 12.5 | 14.7 | 14.1 | 13.0 |
 
-## The figures
-| ms | Seconds | Write p50 | p99 | p99.9 | Hot p99 | Read p50 | p99 | Longest stall |
-|---|---|---|---|---|---|---|---|---|
-| The floor, 2 ms and 6 peers | 8 | 7.0 | 11.8 | 48 | | 4.1 | 8.2 | 1,091 (slowest write) |
-| Before | 124 | 8.9 | 34.0 | 137 | 22.0 | 4.1 | 14.0 | 1,033 |
-| Its last 60 s | 60 | 8.8 | 23.6 | 60 | 18.2 | 4.1 | 12.5 | 1,033 |
-| **During, as reported** | 349 | 11.4 | **26.1** | 73 | 28.0 | 7.5 | **20.9** | **1,823** |
-| Until first even | 185 | 12.1 | 27.3 | 67 | 29.2 | 8.0 | 21.6 | 1,823 |
-| Its first 89 s, with nine tenths of the moves | 89 | 12.5 | 28.8 | 59 | 29.7 | 7.7 | 22.0 | 1,061 |
-| From first even until the load stopped | 153 | 10.6 | 24.2 | 85 | 26.5 | 7.0 | 20.0 | 1,722 |
+Two ratios look better than they are. "Before" is slow, as 48 of these machines barely carry the load. And seed 3's "during" is
+mostly a quiet wait for one node: while nine tenths of the replicas moved, write p99 was 2.8 times the floor's.
 
-The floor ran on the first 48 nodes. It keeps no histogram, so its figures are the median of the 14 load machines' own, whose
-p99s were 9.6 to 19.0 ms for writes and 5.7 to 15.6 for reads. A linger of 1 ms was worse (14.8 and 11.9); we tried nothing else.
-The reported "during" ends with 10 s without load, which lowers its rates and changes none of its latencies.
+The floor keeps no histogram, so its figure is the median of the load machines' p99s, at the best of two to five settings. A linger
+of 2 or 2.5 ms with 2 or 6 peers was best; 1, 1.5 and 3 ms, and 16 peers, were worse. No node was slow, nearly full or left out of "even".
 
-| Figure | Must | Measured | |
-|---|---|---|---|
-| Failed or unknown requests | 0 | 0, and none refused as overload | Met |
-| Violations | 0 | 0: every answer checked, all data read back, 3.8 million operations through Porcupine | Met, without `verify` |
-| Write p99 during ÷ before | ≤ 1.5 | 0.77, which a slow start flatters. Until first even ÷ the last minute before: 1.16 | Met |
-| Write p99 during ÷ the floor's | ≤ 2.5 | 2.2; until first even, 2.3; in the first 89 s, 2.45 | Met, by less than the floor's spread |
-| Read p99 during ÷ the floor's | ≤ 2.5 | 2.56; until first even, 2.65 | **Missed** |
-| Longest stall | ≤ 2 s | 1.82 s; the slowest write took 2.08 s | Met, barely |
-| Time until even, held for 60 s | ≤ 10 min | First even at 184 s. The hold that lasted began at 348 s, with the load off | **Not shown under load** |
-| Moves ÷ the least | ≤ 1.15 | 1.0001: 84,010, none abandoned | Met |
-| Further moves in 5 minutes | < 1% | 6 in the 154 s of load after first even, which is 0.007% | Only half measured |
-| Busiest node's CPU ÷ the mean | ≤ 1.25 | 1.16 during | Met |
-| Memory, with `--memory 12GiB` | ≤ 15 GiB | 12.5 GiB at most, sampled every 5 s | Met |
-| Growth pays | ≥ 1.4 | Not run here; see [rehearsal.md](rehearsal.md) | |
+## With faults
+One node was down at a time, and `dead-after` was 45 s. No request failed, and the slowest took 1.8 s, where 5 are allowed.
+A rehearsal at 6 → 10 had passed too, with 1.9 s. The run was not repeated at the later commits.
 
-No Aim for latency or time was reached. `watch` may leave slow or nearly full nodes out of "even". When the load stopped, none
-was slow and 13 were nearly full, but none needed excusing: all 80 had 2,625 replicas, 875 leaders and 6.76 to 6.79 GB.
+| Seconds after the join | Fault | Longest stall | Slowest request | Write p99 |
+|---|---|---|---|---|
+| 5 | A node killed, and started 5 s later | 1,501 | 1,769 | 45.8 |
+| 20 | The same for the planner's | 1,461 | 1,524 | 37.1 |
+| 35 | A source paused for 30 s | 1,363 | 1,638 | 29.8 |
+| 71 | No node hears one of them, for 12 s | 1,409 | 1,409 | 25.6 |
+| 89 | A new machine destroyed | 1,290 | 1,294 | 21.6 |
 
-## The machines
-Cloud VMs (AMD EPYC), with 4 GiB a core and 32 GiB of disk. Their traffic goes through tunnels that run on their own cores,
-and equal VMs differ up to twice in speed. Cores in use, as the mean (and the range) over machines:
-
-| | Before | Until first even | After it |
-|---|---|---|---|
-| 48 old nodes of 6 cores: `drover` | 2.2 (1.9–2.6) | 1.8 (1.5–2.2) | 1.6 (1.4–1.8) |
-| The whole machine | 3.6 (3.1–4.0) | 3.2 (2.8–3.7) | 2.9 (2.5–3.3) |
-| 32 new nodes of 6 cores: `drover` | | 1.8 (1.4–2.1) | 1.7 (1.4–2.0) |
-| The whole machine | | 3.1 (2.5–3.5) | 3.0 (2.6–3.5) |
-| 14 load machines of 8 cores, whole | 3.5 (2.4–5.6) | 3.4 (2.2–5.5) | 3.4 (2.2–5.5) |
-
-The JSON has each node's figure; its `cpu_after` is of a cluster without load. The load's own lag was about 1 ms at p99. Two
-load machines lost 0.2 and 0.5 cores to their hosts. Without the worse one, p99 during is 22.8 ms for writes and 16.9 for
-reads, but every figure above includes it.
+Moves ran at about 260 a second while the faults came, and at up to 1,500 afterwards. The run also showed that a restarted node's disk use
+was counted wrongly, which `f64d4fd` fixed.
 
 ## What only full size showed
-None of this is fixed.
+**Not fixed: one starved node can fail requests.** In seed 4, from 45 s into the load, a node lost 3.6 of its 8 cores to its host for two
+minutes. Its loop was 98% busy and its writes took 2.6 s. It was found to be behind, but such a node gives up at most 60% of its
+leaders, so it kept 680; and with syncs of 6 ms it did not count as slow. Requests failed for 16 s, and stalls of 2 to 9 s went on until
+18 s after the join. A node that is still far behind at the limit should probably lose all its leaders, as a slow one does.
 
-**The planner keeps moving the hot range.** At 169, 203, 263 and 294 s it swapped one of that range's replicas for another
-range's, "evening out load", and a fifth pair moved at 342 s. Each swap after the first started the hold afresh. Whoever gets a replica of a
-range with 20,000 writes a second is probably the next node to be far above the mean, which at 80 nodes is 5,000. The
-rehearsal watched for only 32 s, so it may have had this too. We do not know whether the swaps would have stopped.
+**Not fixed: the first half minute of load is rough.** In seeds 3 and 4, some 20 nodes fell behind together after about 25 s, with stalls of 3 to
+4 s. Seeds 1 and 2 had a smaller spike. Each node's memory grows by 4 GB in that time, which is a suspect; it was not traced.
 
-**Old nodes' disks grow while they give data away.** Their median store took 11.8 GB after the preload, 15.0 at the join, 17.9
-when first even and 20.0 at 335 s, while their live data fell from 11.3 GB to 6.8. That is why 13 were nearly full. New nodes
-took 8.9 GB for the same data. Removed replicas count as deleted, but their space had not come back, and the growth had not
-slowed. **A longer run would probably have filled these disks,** so the 24 GB that the docs ask for is too little. We did not find
-the cause; dead values in Pebble's blob files are the first suspect. (It has since been [found and fixed](disk-use.md).)
+**Not fixed: the slowest new machine sets the time until even.** In seed 3, 31 new nodes were full within 95 s. The last, which lost
+2.2 cores to its host, took 250, mostly near the lowest pace. Seeds 1 and 2 ended likewise. The change in [pacing.md](pacing.md) did not cure it.
 
-**More nodes made clients slower.** Read p50 went from 4.1 ms to 7.0, and stayed there after the moves, although the median
-node's mean time for a read fell from 0.11 ms to 0.06, and for a write from 4.0 to 2.6. So the time is spent between
-client and node. Each load machine had 80 busy connections instead of 48, and sent 42,000 packets a second instead of 31,000.
-Its tunnel, and the [spacing of sends](sending.md) that follows the round trip, are the likely cause. The floor's read p50 also
-rose, from 4.1 to 6.3, when a shorter linger had it send more often. A floor on all 80 would tell, and we did not run one.
+**The planner kept moving the hot range** in seed 1, every 30 to 60 s. It [no longer does](planner.md). Seeds 3 and 4 still swapped 4 and 2
+other replicas for load, and in seed 4 that started the hold afresh: it was first even at 106 s.
 
-**Stalls of 1.3 to 1.8 s came six times** after the join and never before it, four of them after the cluster was first even. The
-floor's writes also waited 1 s, on every load machine, so the network explains a part; the rest was not traced. Under load, nodes
-answered `unknown` 4,338 times, and retries settled every one.
+**Old nodes' disks grew without end** in seed 1, and are now [bounded](disk-use.md). The rewriting probably explains part of the slower "before".
 
-**The last moves crawl, as in the smaller runs.** Half were done at 51 s, 90% at 86, 99% at 121 and all at 178; the best rate
-was 1,280 a second. By 100 s, 25 of the 32 new nodes had all but a few of their replicas. The last two had paces of mostly 10 to 15 MB/s
-from 120 s on, against 100 to 250 at first. One of them was the only node to be called behind after the join, for 30 s.
+| The median old node's store, in GB | After the preload | At the join | When even | Later | Any node's peak |
+|---|---|---|---|---|---|
+| Live data | 11.3 | 11.3 | 6.8 | 6.8 | |
+| Seed 1 | 11.8 | 15.0 | 17.9 | 20.0, and rising | 21.6 |
+| Seed 2 | 11.8 | 15.7 | 12.6 | 10.2 | 17.0 |
+| Seed 3 | | 15.5, level for 4 min | about 12 | 10.1 | 16.9 |
+| Seed 4 | 12.1 | 15.7 | 13.7 | 10.2, with the load off | 18.5 |
 
-## What held
-- **The planner** used 0.01 cores before the join and 0.16 during it (0.23 with all control work), in a profile taken at
-  about 870 moves a second, with 1,400 running. It never changed nodes.
-- **A node's profile is as at 15 nodes** (seven nodes, 10 s each): the loop 25%, gets 22%, Go's scheduler 10%, the memtable 5%,
-  socket writes 5%, compaction 4% and scans 3%. Sending snapshots adds 6%. On a new node, receiving them is 30% early in the
-  moves, over half of it in filling the row cache.
-- **The slowest nodes are still those with the busiest loops.** Before the join, loops were 41 to 81% busy (median 58), and a
-  write took a mean of 2.9 ms on the idlest and 8.5 on the busiest. After it they were 26 to 58% busy.
-- **Peers:** the median node shared ranges with 28 others before, and with 19 after; the most was 44.
-- **Making and spreading 70,000 ranges** took 21 s, and **the preload** 145 s: 26 MB/s for each node, before replication. Together they
-  caused 14,654 moves. At its end 28 of the 48 nodes counted as behind, and led less. We waited about a minute, and some still
-  were: the load began with uneven leaders, and one 10 s window had a write p99 of 138 ms. None was behind at the join.
-  Next time, wait until `drover status` shows no slow node.
+**More nodes made clients slower** in seed 1: read p50 went from 4.1 ms to 7.0. After [a fix](many-connections.md) it stays within 0.6 ms of
+what it was. Seed 1's six stalls of 1.3 to 1.8 s came from [links that pause](paused-links.md).
 
-A repeat needs larger disks, and time for the hold, five minutes more and `verify`. That compares only eight leaders' ranges at once, so
-from the rehearsal's 70 s or so we expect it to take about four minutes here.
+**`verify` would have taken four minutes.** With all leaders at once it takes 27 to 39 s. At 6 → 10 it raised the median second's write p99 under load from 9.1 to 11.5 ms.
+
+**What held:** in seed 1 the planner used 0.16 cores at about 870 moves a second. Later runs reached 2,000 a second. Making and spreading
+70,000 ranges takes 21 s, and the preload 2.5 to 3 minutes.
+
+## The machines
+Cloud VMs (AMD EPYC) with 4 GiB a core and 24 GB of free disk. Their traffic goes through tunnels that run on their own cores. Seeds 3 and 4
+used the same machines, which were slower than seed 2's although larger. Cores in use, as the mean (and range) over machines:
+
+| | Seed 1 | Seed 2 | Seed 3 | Seed 4 |
+|---|---|---|---|---|
+| Old nodes before: `drover`; the whole machine | 2.2; 3.6 (3.1–4.0) | 2.4; 3.7 (3.2–4.1) | 2.9; 4.2 (3.8–4.7) | 3.1; 4.4 (3.4–4.9) |
+| Old nodes during, whole | 3.2 (2.8–3.7) | 3.2 (2.5–3.6) | 3.4 (2.9–4.0) | 3.7 (3.0–4.4) |
+| New nodes during, whole | 3.1 (2.5–3.5) | 2.7 (2.5–3.1) | 3.3 (2.8–4.0) | 3.5 (2.8–4.0) |
+| 14 load machines of 8 cores during, whole | 3.4 (2.2–5.5) | 3.3 (2.3–5.5) | 3.9 (2.7–5.4) | 4.0 (2.8–5.5) |
+| The most that a host took from a node, over a phase | | 0.5 | 2.2 | 3.7 |
+
+Load machines were chosen before a run. For seed 2, the two of 16 that lost most to their hosts in the floor were left out. For seeds 3 and 4, three of 18 were
+left out for that, and one for its p99 in the floor. Nodes were not chosen, but one that others could not reach was replaced beforehand. Seed 3's
+"before" lasted 393 s because the new machines' links were slow to come up. "Growth pays" was measured [at a smaller size](rehearsal.md).

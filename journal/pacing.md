@@ -63,3 +63,6 @@ mean write was hardly quicker there (4.1 to 4.5 ms, against 4.2 to 5.7). The all
 slowed grew stricter, and if any moves at all cost more than 13% it could never climb back. That this was the cause is a guess: the
 nodes do not export their reasons. In the tests' plant, with a toll of 20% for any moves, a 3 s bad spell left the rate at 9 MiB/s for
 good; with the allowance following the best recent pace it is back at 81. A toll of 35% still holds it down.
+
+**It was not the cure.** Two of the three later runs still ended with one node near the floor, for about 60 and 140 s, and both nodes were
+losing cores to their hosts ([full-size.md](full-size.md)). There was no run side by side, so what the change gains or costs on real machines is not known.
