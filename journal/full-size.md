@@ -52,13 +52,18 @@ Moves ran at about 260 a second while the faults came, and at up to 1,500 afterw
 was counted wrongly, which `f64d4fd` fixed.
 
 ## What only full size showed
-**Not fixed: one starved node can fail requests.** In seed 4, from 45 s into the load, a node lost 3.6 of its 8 cores to its host for two
-minutes. Its loop was 98% busy and its writes took 2.6 s. It was found to be behind, but such a node gives up at most 60% of its
+**One starved node can fail requests.** In seed 4, from 45 s into the load, a node lost 3.6 of its 8 cores to its host for two
+minutes. Its loop was 98% busy and its writes took 2.6 s. It was found to be behind, but such a node gave up at most 60% of its
 leaders, so it kept 680; and with syncs of 6 ms it did not count as slow. Requests failed for 16 s, and stalls of 2 to 9 s went on until
-18 s after the join. A node that is still far behind at the limit should probably lose all its leaders, as a slow one does.
+18 s after the join. A node whose writes still take over 100 ms at that limit now gives up 90%. **That has not been run at full size.** On one machine,
+with one node of six stopped for 12 ms in every 20 and the two builds side by side, write p99 was 254 and 205 ms against 6,521 and 643, and no
+request failed, against 28,902 and none. Two earlier pairs shared the machine with another benchmark by mistake. Both builds collapsed there, and the new
+one failed more requests: relief is no help where the peers have no room.
 
 **Not fixed: the first half minute of load is rough.** In seeds 3 and 4, some 20 nodes fell behind together after about 25 s, with stalls of 3 to
-4 s. Seeds 1 and 2 had a smaller spike. Each node's memory grows by 4 GB in that time, which is a suspect; it was not traced.
+4 s. Seeds 1 and 2 had a smaller spike. In seed 3 the median loop was then 79% busy and the busiest 97%, while
+syncs and compaction were quiet. Each node's memory grew by 4 GB in that time, so first touches of new pages probably tipped them over. The loops stayed
+70 to 90% busy until the join: **the one loop of a node is what limits `full`,** and several to a node is the next design to build.
 
 **Not fixed: the slowest new machine sets the time until even.** In seed 3, 31 new nodes were full within 95 s. The last, which lost
 2.2 cores to its host, took 250, mostly near the lowest pace. Seeds 1 and 2 ended likewise. The change in [pacing.md](pacing.md) did not cure it.

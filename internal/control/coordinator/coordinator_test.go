@@ -129,6 +129,24 @@ func TestANodeThatFallsBehindIsSparedLeadersForAWhile(t *testing.T) {
 	want(mostRelief*time.Second, 0)
 }
 
+func TestANodeThatIsStillSwampedAtTheLimitIsSparedMore(t *testing.T) {
+	r := newRig(t)
+	for _, took := range []time.Duration{2 * time.Second, 40 * time.Millisecond} {
+		for id := range r.reports {
+			var writes latency.Recorder
+			if id == 3 {
+				writes.ObserveN(took, 5000)
+			} else {
+				writes.ObserveN(6*time.Millisecond, 5000)
+			}
+			r.reports[id].Vitals.Write = writes.Take()
+		}
+		if r.pass(time.Minute); r.nodes[3].strain.relief != starvedRelief {
+			t.Fatalf("with writes of %v, a relief of %d, want %d", took, r.nodes[3].strain.relief, starvedRelief)
+		}
+	}
+}
+
 func TestReliefStaysAsItIsUnderOverload(t *testing.T) {
 	r := newRig(t)
 	want := func(d time.Duration, relief int, ms ...time.Duration) {

@@ -19,10 +19,12 @@ const (
 
 	// Relief is in percent of a node's leaders. It grows with each report that finds
 	// the node still behind, and shrinks by one with each after reliefLasts without.
-	// Beyond mostRelief, its few peers would be the next to fall behind.
-	reliefStep  = 10
-	mostRelief  = 60
-	reliefLasts = 20 * time.Second
+	// Beyond mostRelief, its few peers would be the next to fall behind. That is the
+	// lesser evil only if the node is swamped even then, and so failing its requests.
+	reliefStep    = 10
+	mostRelief    = 60
+	starvedRelief = 90
+	reliefLasts   = 20 * time.Second
 )
 
 // A strain finds how many of its leaders a node should be spared. Machines that
@@ -41,7 +43,11 @@ func (s *strain) judge(now clock.Time, writes *latency.Histogram, usual time.Dur
 	s.behind = !swamped && usual <= roomyWrite && writes.Count() >= busyWrites && writes.Quantile(0.5) > max(2*usual, usual+behindBy)
 	switch {
 	case s.behind && was:
-		s.relief, s.behindAt = min(s.relief+reliefStep, mostRelief), now
+		most := mostRelief
+		if writes.Quantile(0.5) > swampedWrite {
+			most = starvedRelief
+		}
+		s.relief, s.behindAt = max(s.relief, min(s.relief+reliefStep, most)), now
 	case !s.behind && !swamped && now.Sub(s.behindAt) > reliefLasts:
 		s.relief = max(s.relief-1, 0)
 	}
