@@ -9,11 +9,11 @@ Three replicas make 54 TB: 1,125 GB on each of 48 nodes, and 675 GB on each of 8
 
 | What | Measured | So it needs |
 |---|---|---|
-| Disk | About 1.4 times live data ([disk-use](disk-use.md)) | 1.6 TB in use on an old node, so a disk of 2 TB |
+| Disk | 1.4 to 1.5 times live data ([disk-use](disk-use.md)) | 1.7 TB in use on an old node, so a disk of 2.5 TB |
 | The afternoon | 72 MB/s into a new node on a 1 Gbit/s link; other builds had 35 to 68 | 2.6 hours, or 5.4 at the worst. Four hours take 47 MB/s, and the pace's floor would take 18 hours |
 | Senders | 0.2 cores at 50 MB/s | Each old node sends 450 GB, at two thirds of a receiver's rate |
 | Links | 25,000 writes of 1 KB on a node's replicas, and 31,250 reads, a second | About 50 MB/s out of an old node before any move. With 48 more for moves, 1 Gbit/s is four fifths full: use 10 |
-| CPU | 2.2 cores a node, nearly all reads from memory; a get from Pebble takes 46 µs | 1.4 cores more for gets, and more for compaction. Eight would do |
+| CPU | 2.2 to 3.1 cores a node, nearly all reads from memory; a get from Pebble takes 46 µs | 1.4 cores more for gets, and more for compaction. Eight would do |
 | Memory | 11 KB a replica | 48 MB for the protocol. The rest is cache |
 
 **What breaks first is reads.** In `full` a node's row cache was as large as all the ranges that it led. At 18 TB a node leads

@@ -45,6 +45,10 @@ that ticks make. Connections that have a [spacer](sending.md)'s gap are left to 
 It saved about a core. **These runs do not prove the rest of the gain:** p99 ranks exactly as the time that the host kept the
 machine's cores from it, and that was less in each of the later commit's runs.
 
+At half the size and load (`--scale 0.5`, seeds 901 to 903) it gained nothing, and may have lost a little. Without it p99 went 47.1 → 19.5
+(on a starved machine), 7.2 → 10.2 and 6.6 → 9.5; with it, at `f7247c6`, 7.8 → 13.6, 6.6 → 9.3 and 6.3 → 11.8. The nodes took 20 cores there
+too, so it may start to hold sooner than it should. It stays for what it does when the machine is really full.
+
 **The cost.** Three nodes and three `redis-benchmark`s saturating 8 cores, three turns each: 300 connections made 112,000 GETs a second
 for 133,000, and pipelines 242,000 for 288,000. SETs, 51 plain connections, and all five loads on 4 cores were within 10%.
 
