@@ -57,5 +57,18 @@ On cloud VMs of 8 cores, two to a machine; q is `--reads=quorum`. Each failure i
 | `9d871d4` | 701, 702q | |
 
 The last two had 13,013 and 13,295 moves, 976 faults and 9.8 million answered requests between them. Their longest silences
-were **4.7** and 3.1 s, so the 5 s has little slack. The fixes for 245q and 646 came later, and have had only short runs.
+were **4.7** and 3.1 s, so the 5 s has little slack. The fixes for 245q and 646 came later, and are in the runs below.
 All nine deliberate bugs were caught again at `3949569`.
+
+These ran after the changes to elections, reclaiming, the planner and sending, each once and on a VM of its own. All passed.
+
+| Commit | Seed | Minutes | Answered | Moves | Faults | Longest silence |
+|---|---|---|---|---|---|---|
+| `57f073c` | 2101 | 5 | 422,358 | 1,303 | 43 | 2.2 s |
+| `57f073c` | 2102q | 5 | 431,044 | 1,306 | 44 | 1.8 s |
+| `19d9853` | 2201 | 60 | 4,939,276 | 13,944 | 515 | 2.8 s |
+| `19d9853` | 2202q | 60 | 4,951,406 | 13,308 | 496 | 2.9 s |
+| `588c192` | 2203q | 45 | 3,726,889 | 10,808 | 394 | 2.6 s |
+
+All nine deliberate bugs were caught at `19d9853` and at `588c192`. None of these runs has the later changes to the router's
+brake (`f7247c6`) or to a swamped node's relief (`000da06`).

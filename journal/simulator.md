@@ -62,3 +62,6 @@ the one that it names. It has a script now.
 
 Later, seeds 7,000,001 to 7,100,000 passed at `80b5071`, where all 32 deliberate bugs were caught, and 8,000,001 to 8,100,000 at
 `37458bc`. `silent-snapshot-awaited` is now caught only by scripts.
+
+Seeds 21,000,001 to 21,030,000 passed at `57f073c`, and 22,000,001 to 22,100,000 at `19d9853`: 968 simulated hours, 19.6 million
+answered requests and 1.4 million finished moves. All 32 deliberate bugs were caught there, 28 by random runs, the slowest at seed 1,896.
