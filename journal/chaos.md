@@ -69,6 +69,8 @@ These ran after the changes to elections, reclaiming, the planner and sending, e
 | `19d9853` | 2201 | 60 | 4,939,276 | 13,944 | 515 | 2.8 s |
 | `19d9853` | 2202q | 60 | 4,951,406 | 13,308 | 496 | 2.9 s |
 | `588c192` | 2203q | 45 | 3,726,889 | 10,808 | 394 | 2.6 s |
+| `588c192` | 3301 | 60 | 4,986,976 | not kept | not kept | 2.6 s |
+| `f7247c6` | 3302 | 30 | 2,631,199 | 7,463 | 252 | 3.1 s |
 
-All nine deliberate bugs were caught at `19d9853` and at `588c192`. None of these runs has the later changes to the router's
-brake (`f7247c6`) or to a swamped node's relief (`000da06`).
+All nine deliberate bugs were caught at `19d9853` and at `588c192`. None of these runs has the later change to a swamped
+node's relief (`000da06`).

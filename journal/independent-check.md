@@ -84,5 +84,8 @@ taking 20,000 writes a second, idle traffic, zones, TLS under faults and 16 clai
 loss of power), 61 pauses, partitions and spoiled disks, and about 6,100 moves. The worst of 94,442 probes waited 3.14 s. It caught all 193
 deliberate corruptions of its own records. One key passed by the stricter search, after the main one had timed out.
 
+Two more fixes followed, and someone independent ran the same check again after each: at `f7247c6` (seed 64871) and at `000da06` (seed 97350),
+the last change to the code. All 20 scenarios passed both times. None of them asserts that retried puts are made to wait.
+
 It noticed that deleting keys had freed no disk 20 s later, and that a drained node keeps about 170 MiB of log files.
 Not covered: full size, clock drift, added delay, slow disks, the limit on sessions, and real Redis libraries.
