@@ -67,8 +67,8 @@ then took a dead node's leaders too. Its refusals stayed below what the five oth
 
 | Build | Outcome |
 |---|---|
-| `c39a3c7` | Fell behind after the fourth fault, and had not recovered when we stopped it 170 s later |
-| The same, to look at it, with a squeeze of our own first | 62,919 failed; 4.7 million refusals. A fifth of the load's CPU was the runtime's timers |
+| `e67c66e` | Fell behind after the fourth fault, and had not recovered when we stopped it 170 s later. Builds shared the machine for part of that |
+| `19d9853`, to look at it, with a squeeze of our own first | 62,919 failed; 4.7 million refusals. A fifth of the load's CPU was the runtime's timers |
 | No timer until a call's alarm is near (`588c192`) | 210,775 failed; 12.9 million refusals |
 | Never refusing, as an experiment; its first four faults | No lasting backlog |
 | Retried puts are recognised (`f7247c6`) | Passed: no failure or refusal, and every range back within 1.6 s. **But the host had become quick again** |
