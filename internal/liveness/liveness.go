@@ -15,6 +15,7 @@
 package liveness
 
 import (
+	"sync"
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
@@ -43,11 +44,15 @@ type Watcher interface {
 }
 
 // A Tracker keeps one node's standing with all its peers.
+//
+// Replicas may call Peer, Share and Ask side by side, but not during Receive or Tick.
 type Tracker struct {
 	boot    wire.Boot
 	watcher Watcher
-	peers   map[ranges.NodeID]*Peer
-	order   []*Peer // For visiting the peers the same way in every run.
+
+	mu    sync.Mutex // Keeps those three apart.
+	peers map[ranges.NodeID]*Peer
+	order []*Peer // For visiting the peers the same way in every run.
 
 	votesFrom clock.Time
 	lastEpoch wire.Epoch
@@ -78,6 +83,8 @@ func (t *Tracker) VotesFrom() clock.Time { return t.votesFrom }
 
 // Peer returns the standing with node. The result stays valid for ever.
 func (t *Tracker) Peer(node ranges.NodeID) *Peer {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	p := t.peers[node]
 	if p == nil {
 		p = &Peer{Node: node}
@@ -92,6 +99,8 @@ func (t *Tracker) Peer(node ranges.NodeID) *Peer {
 // share a range ask each other for support.
 func (t *Tracker) Share(node ranges.NodeID, delta int) {
 	p := t.Peer(node)
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	if p.shared == 0 {
 		t.owe(p)
 	}
@@ -107,6 +116,8 @@ func (t *Tracker) Heard() uint64 { return t.heard }
 // Ask has p promptly answer a beat that is later than round. At most one such
 // question is in flight, so all who ask meanwhile share the next.
 func (t *Tracker) Ask(p *Peer, round clock.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	if p.asked > round {
 		return
 	}

@@ -20,6 +20,8 @@ func (env) Now() clock.Time { return clock.Now() }
 
 func (e env) Send(to ranges.NodeID, msgs []wire.Message) { e.peers.Send(&e.loop.sends, to, msgs) }
 
+func (e env) Spread(tasks, load int, do func(int)) { e.crew.spread(tasks, load, do) }
+
 func (e env) OfferSnapshot(o wire.Offer) { e.transfers.Offer(o) }
 
 func (e env) NewRangeIDs(n int) (ranges.RangeID, bool) { return e.rangeIDs.take(n) }

@@ -151,17 +151,13 @@ func (l *loop) ended() bool {
 
 // round reports whether the store is done until its timer or more mail.
 func (l *loop) round() (done bool) {
-	defer func() {
-		if r := recover(); r != nil {
-			if l.failure, _ = r.(error); !errors.Is(l.failure, replica.ErrUnreadable) {
-				panic(r)
-			}
-		}
-	}()
 	began := sinceStart()
-	l.takeUrgent()
-	l.takeBulk(began)
-	next := l.turn()
+	var next clock.Time
+	l.failure = unlessUnreadable(func() {
+		l.takeUrgent()
+		l.takeBulk(began)
+		next = l.turn()
+	})
 	l.meter.loopBusy.Add(int64(sinceStart() - began))
 
 	// Waking too early costs one empty turn, which is less than moving the timer on
@@ -172,6 +168,19 @@ func (l *loop) round() (done bool) {
 		l.timer.Reset(next.Sub(now))
 	}
 	return next > now
+}
+
+// unlessUnreadable calls f, and returns the error if it panics with replica.ErrUnreadable.
+func unlessUnreadable(f func()) (err error) {
+	defer func() {
+		if r := recover(); r != nil {
+			if err, _ = r.(error); !errors.Is(err, replica.ErrUnreadable) {
+				panic(r)
+			}
+		}
+	}()
+	f()
+	return nil
 }
 
 // ring is the timer's.

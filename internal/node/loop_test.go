@@ -27,6 +27,7 @@ func TestAnEntryThatRotsUnderARunningNodeRetiresIt(t *testing.T) {
 	g := log.Group(ranges.FirstRange)
 	g.Reset(raftlog.State{Replica: 1, Term: 1}, 1, 1)
 	g.Append(raftlog.State{Replica: 1, Term: 1, Commit: 2}, []*raftpb.Entry{{Index: new(uint64(2)), Term: new(uint64(1)), Data: []byte("victim")}})
+	log.TrimCache()
 	batch := log.Seal()
 	must(batch.Write())
 	log.Finish(batch)
@@ -36,7 +37,7 @@ func TestAnEntryThatRotsUnderARunningNodeRetiresIt(t *testing.T) {
 		files.Corrupt(name, func(content []byte) []byte { return bytes.ReplaceAll(content, []byte("victim"), []byte("rotten")) })
 	}
 
-	s, err := store.Open(store.Config{Node: 1, Boot: 1, Rand: rand.New(rand.NewPCG(1, 1))}, env{}, log, engine)
+	s, err := store.Open(store.Config{Node: 1, Boot: 1, Rand: rand.New(rand.NewPCG(1, 1))}, env{&worker{crew: newCrew()}}, log, engine)
 	must(err)
 	l := newLoop(1<<20, new(meter))
 	l.store = s

@@ -43,6 +43,7 @@ type worker struct {
 	store     *store.Store // Likewise, apart from TryRead.
 	settings  store.Settings
 	loop      *loop
+	crew      *crew
 	meter     *meter
 	peers     *transport.Peers
 	metronome *metronome.Metronome
@@ -60,7 +61,7 @@ func (l *life) openWorker(ctx context.Context) (*worker, error) {
 	if err := w.openFiles(ctx); err != nil {
 		return nil, err
 	}
-	w.loop = newLoop(w.budget.inbox, w.meter)
+	w.loop, w.crew = newLoop(w.budget.inbox, w.meter), newCrew()
 	w.syncs, w.reads, w.chores, w.clientReads = newPool(1), newPool(readWorkers), newPool(backgroundWorkers), newPool(readWorkers)
 	for _, p := range []*pool{w.syncs, w.reads, w.chores, w.clientReads} {
 		l.onClose(p.close)
@@ -182,6 +183,9 @@ func (w *worker) start() {
 	})
 	w.spawn(func(ctx context.Context) { every(ctx, diskInterval, w.watchDisk) })
 	w.Adopt(w.control.Roster())
+	for range w.crew.size() {
+		w.spawn(w.crew.standBy)
+	}
 	w.spawn(func(ctx context.Context) {
 		// After a failure the store must fall silent at once, not in its turn.
 		ctx, cancel := context.WithCancel(ctx)

@@ -1,6 +1,8 @@
 package raftlog
 
 import (
+	"sync/atomic"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-kv/drover/internal/ranges"
@@ -17,7 +19,7 @@ const (
 // The cache holds each group's newest entries until they are evicted. If that
 // takes too long, the groups that have been caching for longest lose theirs.
 type cache struct {
-	bytes int64
+	bytes atomic.Int64
 	queue []*Group // Includes every group with cached entries, once.
 }
 
@@ -50,7 +52,7 @@ func (g *Group) uncacheAfter(i ranges.Index) {
 }
 
 func (g *Group) release(entries []*raftpb.Entry) {
-	g.log.cache.bytes -= cacheCost(entries)
+	g.log.cache.bytes.Add(-cacheCost(entries))
 	clear(entries)
 }
 
@@ -58,11 +60,17 @@ func (g *Group) release(entries []*raftpb.Entry) {
 func (g *Group) cache(entries []*raftpb.Entry) {
 	c := &g.log.cache
 	g.cached = append(g.cached, entries...)
-	c.bytes += cacheCost(entries)
+	c.bytes.Add(cacheCost(entries))
 	if !g.queued {
+		g.log.mu.Lock()
+		defer g.log.mu.Unlock()
 		g.queued, c.queue = true, append(c.queue, g)
 	}
-	for c.bytes > g.log.opts.CacheBytes {
+}
+
+// TrimCache brings the cache back within its bound. Append cannot, as that touches other Groups.
+func (l *Log) TrimCache() {
+	for c := &l.cache; c.bytes.Load() > l.opts.CacheBytes; {
 		victim := c.queue[0]
 		victim.queued, c.queue = false, c.queue[1:]
 		victim.Evict(victim.Last())

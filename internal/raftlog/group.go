@@ -98,6 +98,8 @@ func (g *Group) Reset(s State, index ranges.Index, term ranges.Term) Position {
 
 // write adds a record to the pending frame and to the index.
 func (g *Group) write(r record, entries []*raftpb.Entry) Position {
+	g.log.mu.Lock()
+	defer g.log.mu.Unlock()
 	f := &g.log.pending
 	f.open()
 	start := f.end()

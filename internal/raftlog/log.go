@@ -1,7 +1,9 @@
 // Package raftlog keeps the Raft logs of all of a node's ranges in one stream,
 // so that one sync serves them all.
 //
-// A Log belongs to one loop. It starts no goroutine and reads no clock: what
+// A Log belongs to one loop, which may lend its Groups out: different ones can be used
+// side by side, while the Log itself is asked only for Synced.
+// It starts no goroutine and reads no clock: what
 // waits for the disk is handed out as a Batch or a Chore, to be run elsewhere
 // and handed back. The exception is reading entries that have left the cache.
 //
@@ -23,6 +25,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/drover-kv/drover/internal/ranges"
 )
@@ -57,6 +60,10 @@ type Log struct {
 	salt     salt
 	markFile File
 	failure  error // A failed read in Reclaim, for the next Batch to report.
+
+	// mu guards what Groups change of the Log: the pending frame, the head segment's
+	// accounts and the cache's queue.
+	mu sync.Mutex
 
 	groups []*Group // In order of creation.
 	byID   map[ranges.RangeID]*Group

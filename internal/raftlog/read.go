@@ -36,7 +36,7 @@ func (g *Group) Entries(lo, hi ranges.Index, maxBytes uint64) ([]*raftpb.Entry, 
 		if lo > uncached {
 			return append(entries, g.cached[lo-uncached-1:hi-uncached-1]...), nil
 		}
-		entries = append(entries, new(loadedEntry).fill(lo, g.log.unsyncedEntry(g.slot(lo).at), slices.Clone))
+		entries = append(entries, g.log.unsyncedEntry(lo, g.slot(lo).at))
 	}
 	return entries, nil
 }
@@ -143,13 +143,15 @@ func (d *loadedEntry) fill(index ranges.Index, e encodedEntry, own func([]byte) 
 	return &d.entry
 }
 
-// unsyncedEntry returns an entry from a buffer that will be reused.
-func (l *Log) unsyncedEntry(at Position) encodedEntry {
+// unsyncedEntry copies an entry out of a buffer that will be reused.
+func (l *Log) unsyncedEntry(index ranges.Index, at Position) *raftpb.Entry {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	f := &l.pending
 	if at < f.start {
 		f = &l.writing.frame
 	}
-	return readEntry(f.bytes[at-f.start:])
+	return new(loadedEntry).fill(index, readEntry(f.bytes[at-f.start:]), slices.Clone)
 }
 
 // locate returns the segment that holds at.

@@ -36,7 +36,7 @@ func (c call) bytes() int64 { return int64(machine.WriteBytes(c.req) + callOverh
 
 // A callQueue is calls in order of arrival.
 //
-// Invariant: Node.PendingBytes is the sum of bytes over all queues. So a call that
+// Invariant: Shared.PendingBytes is the sum of bytes over all queues. So a call that
 // Submit has queued must end in answer, and nowhere else.
 type callQueue struct {
 	calls []call
@@ -54,13 +54,13 @@ func (r *Replica) Submit(req *wire.Request, reply func(wire.Response)) {
 	q := r.queueOf(c)
 	switch {
 	case r.life != alive || !r.state.Desc.Span.Contains(req.Key):
-		reply(r.refusal(req, wire.WrongRange))
-	case q.bytes > maxRangeBytes || r.node.PendingBytes > maxNodeBytes:
-		reply(wire.Response{Code: wire.Overloaded})
+		r.node.Reply(req, reply, r.refusal(wire.WrongRange))
+	case q.bytes > maxRangeBytes || r.node.PendingBytes.Load() > maxNodeBytes:
+		r.node.Reply(req, reply, wire.Response{Code: wire.Overloaded})
 	default:
 		q.calls = append(q.calls, c)
 		q.bytes += c.bytes()
-		r.node.PendingBytes += c.bytes()
+		r.node.PendingBytes.Add(c.bytes())
 		r.schedule()
 	}
 }
@@ -74,24 +74,18 @@ func (r *Replica) queueOf(c call) *callQueue {
 
 func (r *Replica) answer(c call, resp wire.Response) {
 	r.queueOf(c).bytes -= c.bytes()
-	r.node.PendingBytes -= c.bytes()
-	c.reply(resp)
+	r.node.PendingBytes.Add(-c.bytes())
+	r.node.Reply(c.req, c.reply, resp)
 }
 
-func (r *Replica) refuse(c call, code wire.Code) { r.answer(c, r.refusal(c.req, code)) }
+func (r *Replica) refuse(c call, code wire.Code) { r.answer(c, r.refusal(code)) }
 
 // refusal says no, and where the client might do better.
-func (r *Replica) refusal(req *wire.Request, code wire.Code) wire.Response {
-	route, known := r.Route(), r.life == alive
-	if code == wire.WrongRange && !r.state.Desc.Span.Contains(req.Key) {
-		if holder, ok := r.node.Locate(req.Key); ok {
-			route, known = holder, true
-		}
-	}
-	if !known {
+func (r *Replica) refusal(code wire.Code) wire.Response {
+	if r.life != alive {
 		return wire.Response{Code: code}
 	}
-	return wire.Response{Code: code, Route: &route}
+	return wire.Response{Code: code, Route: new(r.Route())}
 }
 
 func (r *Replica) refuseCalls(code wire.Code) { r.refuseOlder(clock.Never, code) }

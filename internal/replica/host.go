@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/liveness"
@@ -20,28 +21,44 @@ var (
 	ErrBusy = errors.New("the range is busy with another change")
 )
 
-// A Node is what all the replicas on one node share.
+// A Node is the node as some of its replicas see it. Those that have the same Node
+// run one at a time; others may run beside them.
 type Node struct {
 	Host
-	ID          ranges.NodeID
-	Log         *raftlog.Log
-	Engine      storage.Engine
-	Peers       *liveness.Tracker
-	Rand        *rand.Rand
-	QuorumReads bool
-
-	Settings  Settings
-	Resigning bool // The node is shutting down, and wants to lead nothing.
-
-	Leaders      int
-	Elections    int64 // Won to replace a leader that was missed; not after a handover or a split.
-	PendingBytes int64 // In requests not yet answered.
+	*Shared
+	Rand *rand.Rand
 
 	// Scratch space, so that replicas need not each keep their own.
 	requests []*wire.Request
 	answers  []answer
 	inReady  bool // Raft is gathering entries to apply, and cannot be put off.
 }
+
+// Shared is what all the replicas on one node share. They change it only through
+// methods that are safe side by side, and the host only while none of them runs.
+type Shared struct {
+	ID          ranges.NodeID
+	Log         *raftlog.Log
+	Engine      storage.Engine
+	Peers       *liveness.Tracker
+	QuorumReads bool
+
+	Settings  Settings
+	Resigning bool // The node is shutting down, and wants to lead nothing.
+
+	Leaders      atomic.Int64
+	Elections    atomic.Int64 // Won to replace a leader that was missed; not after a handover or a split.
+	PendingBytes atomic.Int64 // In requests not yet answered.
+}
+
+// A Standing is how a replica stands to its range's leader.
+type Standing uint8
+
+const (
+	Unled Standing = iota // It knows of none, as when it applies its log again after a restart.
+	Following
+	Leading
+)
 
 // Settings are what an operator or the disk may change while a node runs.
 type Settings struct {
@@ -52,6 +69,7 @@ type Settings struct {
 }
 
 // A Host does for replicas all that reaches beyond one range. No method blocks.
+// Those without a result may take effect only after the call into the replica.
 type Host interface {
 	// Now may be a little old, but not older than the call into the replica.
 	Now() clock.Time
@@ -69,6 +87,8 @@ type Host interface {
 
 	Send(ranges.NodeID, wire.Message)
 	Offer(wire.Offer)
+	// Reply answers req. To WrongRange it adds where the key is, if the node knows.
+	Reply(req *wire.Request, to func(wire.Response), resp wire.Response)
 
 	// Read runs work where it may wait for the disk, and then done back here.
 	Read(work func() error, done func())
@@ -83,17 +103,13 @@ type Host interface {
 
 	// Receiving reports whether a snapshot of the range is on its way in.
 	Receiving(ranges.RangeID) bool
-	// Born hands over a part that split off, in batch written. With lead, this
-	// node led the whole, and the part should campaign at once. It returns the
-	// part's replica, or nil if this node no longer needs one.
-	Born(part *machine.State, written storage.Seq, lead bool) *Replica
+	// Born hands over a part that split off, in batch written.
+	Born(part *machine.State, written storage.Seq, whole Standing)
 	// SeedParts offers to node each part split from whole that may still be Alone,
 	// and reports whether there was one.
 	SeedParts(whole *Replica, node ranges.NodeID) bool
 	// Removed says that the replica wants to be retired.
 	Removed(*Replica)
-	// Locate returns the route of some replica on this node that holds key.
-	Locate(key []byte) (ranges.Route, bool)
 
 	// Rerouted and Metered say that a leader's Route, or its Report, is new. A
 	// replica that knows of no leader is Rerouted too, as none may ever speak for it.

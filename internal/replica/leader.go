@@ -49,11 +49,11 @@ func (r *Replica) takeOffice() {
 	r.lead.move.progressAt = now
 	r.promise = promise{}
 	if r.election.tries > 0 && !r.election.newborn {
-		r.node.Elections++
+		r.node.Elections.Add(1)
 	}
 	r.election.restart()
 	r.listFollowers()
-	r.node.Leaders++
+	r.node.Leaders.Add(1)
 	r.node.Notify(r.Event(Elected))
 	r.node.Rerouted(r)
 	r.schedule()
@@ -66,7 +66,7 @@ func (r *Replica) abdicate() {
 	r.lease.Store(nil)
 	r.traffic.sample.Store(nil)
 	r.lead = nil
-	r.node.Leaders--
+	r.node.Leaders.Add(-1)
 	for _, p := range l.proposals {
 		r.giveUp(p)
 	}

@@ -156,9 +156,17 @@ func (r *Replica) Route() ranges.Route {
 	return route
 }
 
-// unled reports whether the replica knows of no leader, as when it applies its log
-// again after a restart.
-func (r *Replica) unled() bool { return r.lead == nil && !r.bound() }
+func (r *Replica) standing() Standing {
+	switch {
+	case r.lead != nil:
+		return Leading
+	case r.bound():
+		return Following
+	}
+	return Unled
+}
+
+func (r *Replica) unled() bool { return r.standing() == Unled }
 
 func (r *Replica) String() string { return fmt.Sprintf("%v %v/%d", r.Range(), r.node.ID, r.id) }
 

@@ -102,9 +102,7 @@ func (r *Replica) applySplit(c machine.Split) {
 	descs := []*ranges.Descriptor{r.state.Desc}
 	for _, part := range parts {
 		descs = append(descs, part.Desc)
-		if born := r.node.Born(part, r.applying.lastSplit, r.lead != nil); born != nil && r.unled() {
-			r.node.Rerouted(born)
-		}
+		r.node.Born(part, r.applying.lastSplit, r.standing())
 	}
 	if r.unled() {
 		r.node.Rerouted(r)

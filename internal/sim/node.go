@@ -268,6 +268,13 @@ func (p *process) Run(job store.Job, work func() error, done func()) {
 	})
 }
 
+// Spread implements store.Env. Any order must do.
+func (p *process) Spread(tasks, _ int, do func(int)) {
+	for _, task := range p.c.Perm(tasks) {
+		do(task)
+	}
+}
+
 // NewRangeIDs implements store.Env.
 func (p *process) NewRangeIDs(n int) (ranges.RangeID, bool) {
 	c := p.c

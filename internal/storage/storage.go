@@ -38,6 +38,7 @@ func (h Home) Compare(other Home) int {
 
 // An Engine is storage as a store uses it. DB is the real one; the simulator has
 // another. Only Load, Get, Scan and a View's methods may wait for the disk.
+// Replicas of different ranges may call it side by side.
 type Engine interface {
 	// Load visits every home that has records, in order, with its records in
 	// order of name. The visitor may keep them. It is for start-up.

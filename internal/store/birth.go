@@ -75,7 +75,7 @@ func (s *Store) load() error {
 }
 
 func (s *Store) add(state *machine.State, written storage.Seq) *replica.Replica {
-	r := replica.Open(&s.node, state, written)
+	r := replica.Open(&s.shardOf(state.Desc.ID).node, state, written)
 	s.replicas[r.Range()] = r
 	s.readable.Store(r.Range(), r)
 	if r.Range() != ranges.SystemRange {
@@ -103,16 +103,18 @@ func (s *Store) adopt(r *replica.Replica) {
 
 // born takes a part that has split off. This node may be so far behind that the part
 // has been removed since, or has come by snapshot; then only its data is left.
-func (s *Store) born(part *machine.State, written storage.Seq, lead bool) *replica.Replica {
+func (s *Store) born(part *machine.State, written storage.Seq, whole replica.Standing) {
 	id := part.Desc.ID
 	if self, _ := part.Desc.On(s.node.ID); s.replicas[id] != nil || s.fenced(id, self.ID) {
 		s.discard(part.Home, part.Desc.Span)
-		return nil
+		return
 	}
 	r := s.add(part, written)
-	r.PlanFirstElection(lead)
+	r.PlanFirstElection(whole == replica.Leading)
 	s.adopt(r)
-	return r
+	if whole == replica.Unled {
+		s.reroute(id)
+	}
 }
 
 // Admit decides whether to take the snapshot that o offers. After nil, exactly one

@@ -1,12 +1,12 @@
 package store
 
 import (
+	"slices"
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/raftlog"
 	"github.com/drover-kv/drover/internal/ranges"
-	"github.com/drover-kv/drover/internal/replica"
 	"github.com/drover-kv/drover/internal/storage"
 )
 
@@ -28,7 +28,6 @@ const (
 
 // disk shares the log among the replicas, and watches that the disk moves.
 type disk struct {
-	waiters      []syncWaiter
 	syncingSince clock.Time // Zero unless a sync is in flight.
 	stalled      bool
 
@@ -45,18 +44,14 @@ type disk struct {
 	awaited       storage.Seq // What was durable then.
 }
 
-type syncWaiter struct {
-	through raftlog.Position
-	replica *replica.Replica
-}
-
 func (s *Store) tendDisk(now clock.Time) clock.Time {
 	d, log := &s.disk, s.node.Log
+	log.TrimCache()
 	upkeep := now >= d.upkeepAt
 	if upkeep {
 		s.reclaimLog(now)
 	}
-	if len(d.waiters) > 0 || upkeep {
+	if upkeep || slices.ContainsFunc(s.shards[:], func(sh *shard) bool { return len(sh.waiters) > 0 }) {
 		s.syncLog(now)
 	}
 
@@ -103,16 +98,6 @@ func (s *Store) syncLog(now clock.Time) {
 	s.env.Run(SyncLog, batch.Write, func() {
 		log.Finish(batch)
 		d.syncingSince = 0
-		waiting := d.waiters[:0]
-		for _, w := range d.waiters {
-			if w.through <= log.Synced() {
-				w.replica.Synced()
-			} else {
-				waiting = append(waiting, w)
-			}
-		}
-		clear(d.waiters[len(waiting):])
-		d.waiters = waiting
 	})
 }
 

@@ -38,7 +38,7 @@ type forwardID struct {
 // forward passes req to r's leader, and reports whether it did.
 func (s *Store) forward(r *replica.Replica, req *wire.Request, reply func(wire.Response)) bool {
 	f, leader := &s.forwards, r.Route().Leader
-	if leader == 0 || leader == s.node.ID || len(f.sent) >= maxForwards || !s.node.Peers.Peer(leader).Prompt(s.node.Now()) {
+	if leader == 0 || leader == s.node.ID || len(f.sent) >= maxForwards || !s.node.Peers.Peer(leader).Prompt(s.clock()) {
 		return false
 	}
 	onward := *req
@@ -46,7 +46,7 @@ func (s *Store) forward(r *replica.Replica, req *wire.Request, reply func(wire.R
 	m := &wire.Forward{Boot: s.boot, Token: f.lastToken, Request: &onward}
 	onward.Forward = false
 	onward.Deadline, m.LeaderBoot = s.node.Peers.Peer(leader).Translate(req.Deadline)
-	f.sent = append(f.sent, forwarded{reply: reply, writes: req.Op.Writes(), at: s.node.Now()})
+	f.sent = append(f.sent, forwarded{reply: reply, writes: req.Op.Writes(), at: s.clock()})
 	s.send(leader, wire.Message{Kind: wire.KindForward, Forward: m})
 	return true
 }

@@ -34,7 +34,10 @@ func (s *Store) TransferLeader(id ranges.RangeID, to ranges.NodeID) error {
 
 // Split cuts a range at ascending keys, and calls done with the parts.
 func (s *Store) Split(id ranges.RangeID, keys []string, done func(parts []*ranges.Descriptor, err error)) {
-	if err := s.order(id, func(r *replica.Replica) error { r.Split(keys, done); return nil }); err != nil {
+	afterwards := func(parts []*ranges.Descriptor, err error) {
+		s.shardOf(id).afterwards(func(*Store) { done(parts, err) })
+	}
+	if err := s.order(id, func(r *replica.Replica) error { r.Split(keys, afterwards); return nil }); err != nil {
 		done(nil, err)
 	}
 }

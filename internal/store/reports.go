@@ -17,6 +17,11 @@ func (s *Store) TakeRerouted() []ranges.Route {
 	return routes
 }
 
+func (s *Store) reroute(id ranges.RangeID) {
+	s.rerouted.add(id)
+	s.metered.add(id)
+}
+
 // TakeMetered returns the ranges whose Report has changed since the last call.
 func (s *Store) TakeMetered() []ranges.RangeID { return s.metered.drain() }
 
@@ -88,10 +93,10 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	return Stats{
 		Replicas:     len(s.replicas),
-		Leaders:      s.node.Leaders,
-		Elections:    s.node.Elections,
+		Leaders:      int(s.node.Leaders.Load()),
+		Elections:    s.node.Elections.Load(),
 		Garbage:      len(s.cleanup.removed) + len(s.cleanup.garbage),
-		PendingBytes: s.node.PendingBytes,
+		PendingBytes: s.node.PendingBytes.Load(),
 		Stalled:      s.disk.stalled,
 		MessagesSent: s.outbox.sent,
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-// Receive takes a message from another node. The store does not keep m itself.
+// Receive takes a message from another node, for the next turn. It does not keep m itself.
 func (s *Store) Receive(from ranges.NodeID, m *wire.Message) {
 	switch m.Kind {
 	case wire.KindBeat:
@@ -18,25 +18,34 @@ func (s *Store) Receive(from ranges.NodeID, m *wire.Message) {
 		s.serveForward(from, m.Forward)
 	case wire.KindAnswer:
 		s.answerForward(m.Forward)
-	case wire.KindRemoved:
-		if m.Desc.ID == m.Range && m.Desc.Removed(m.To) {
-			s.remove(m.Range, m.To)
-		}
 	default:
-		s.deliver(from, m)
+		if s.node.Log.Unsynced() > maxUnsyncedBytes && m.Kind == wire.KindRaft && len(m.Raft.Entries) > 0 {
+			return // The leader will send it again.
+		}
+		sh := s.shardOf(m.Range)
+		sh.mail = append(sh.mail, letter{from, *m})
 	}
 }
 
-// deliver passes m to its replica. No message ever creates one.
-func (s *Store) deliver(from ranges.NodeID, m *wire.Message) {
-	if m.Kind == wire.KindRaft && len(m.Raft.Entries) > 0 && s.node.Log.Unsynced() > maxUnsyncedBytes {
-		return // The leader will send it again.
+// addressee returns the replica that should see m, if there is one.
+func (s *Store) addressee(m *wire.Message) *replica.Replica {
+	if r := s.replicas[m.Range]; r != nil && r.ID() == m.To && m.Kind != wire.KindRemoved {
+		return r
 	}
-	switch r := s.replicas[m.Range]; {
-	case r != nil && r.ID() == m.To:
+	return nil
+}
+
+// deliver acts on a message about a range. No message ever creates a replica.
+func (s *Store) deliver(from ranges.NodeID, m *wire.Message) {
+	switch r := s.addressee(m); {
+	case r != nil:
 		r.Receive(from, m)
+	case m.Kind == wire.KindRemoved:
+		if m.Desc.ID == m.Range && m.Desc.Removed(m.To) {
+			s.remove(m.Range, m.To)
+		}
 	case !s.fenced(m.Range, m.To):
-		s.orphans.add(from, *m, s.node.Now())
+		s.orphans.add(from, *m, s.clock())
 	case m.Kind == wire.KindRaft && m.Raft.GetType() == raftpb.MsgHeartbeatResp:
 		// The sender still follows a replica that is gone for good.
 		term := ranges.Term(m.Raft.GetTerm())
@@ -61,6 +70,34 @@ func (s *Store) Submit(req *wire.Request, reply func(wire.Response)) {
 	default:
 		r.Submit(req, reply)
 	}
+}
+
+// A reply is a replica's answer to a request.
+type reply struct {
+	req  *wire.Request
+	to   func(wire.Response)
+	resp wire.Response
+}
+
+func (s *Store) reply(r reply) {
+	if r.resp.Code == wire.WrongRange && r.req.Range != ranges.SystemRange {
+		if holder, ok := s.locate(r.req.Key); ok {
+			r.resp.Route = &holder
+		}
+	}
+	r.to(r.resp)
+}
+
+// locate returns the route of some replica on this node that holds key.
+func (s *Store) locate(key []byte) (route ranges.Route, ok bool) {
+	s.byStart.Descend(string(key), func(_ string, r *replica.Replica) bool {
+		route, ok = r.Route(), r.Alive() && r.Desc().Span.Contains(key)
+		return false
+	})
+	if route.Leader == 0 {
+		route.Leader = s.node.ID // A guess, in no term: parts campaign where the whole was led.
+	}
+	return route, ok
 }
 
 // TryRead serves a Get or a Scan under the range's lease, waiting for the disk if

@@ -3,9 +3,9 @@
 //
 // One goroutine at a time, the loop, owns a Store. It makes any number of calls, and then
 // calls Turn, which does the work that they caused in a batch: one log sync and one
-// send per peer. Only TryRead may be called from elsewhere. A Store never blocks
-// and starts no goroutine; the world reaches it through Env, so the simulator runs
-// the same code that ships.
+// send per peer. Within a turn, shards of the replicas may work side by side. Only
+// TryRead may be called from elsewhere. A Store never blocks and starts no goroutine;
+// the world reaches it through Env, so the simulator runs the same code that ships.
 package store
 
 import (
@@ -44,8 +44,8 @@ const (
 	Background            // Long, and few at once.
 )
 
-// Env is the world outside a store. No method blocks, or calls the store back
-// before it returns.
+// Env is the world outside a store. No method but Spread blocks, or calls the store
+// back before it returns.
 type Env interface {
 	// Now reads the node's clock. Any goroutine may call it.
 	Now() clock.Time
@@ -53,9 +53,13 @@ type Env interface {
 	Send(to ranges.NodeID, msgs []wire.Message)
 	// Run runs work off the loop and then done on it. If work fails, the node stops.
 	Run(job Job, work func() error, done func())
+	// Spread calls do with each number below tasks, in any order or side by side, and
+	// returns when all have. Together they will visit about load replicas.
+	Spread(tasks, load int, do func(task int))
 	// OfferSnapshot starts a transfer, which ends in one call of SnapshotEnded.
 	OfferSnapshot(wire.Offer)
 	// NewRangeIDs returns n consecutive IDs that the cluster has never used.
+	// Spread's tasks may call it.
 	NewRangeIDs(n int) (first ranges.RangeID, ok bool)
 	Notify(replica.Event)
 }
@@ -68,8 +72,11 @@ type Env interface {
 type Store struct {
 	env  Env
 	boot wire.Boot
-	node replica.Node
+	node replica.Shared
 	now  clock.Time // Zero when it must be read afresh.
+
+	shards   [shardCount]*shard
+	turnBusy func(int) // For Env.Spread, made once.
 
 	replicas map[ranges.RangeID]*replica.Replica
 	readable sync.Map // The same, for TryRead.
@@ -96,16 +103,19 @@ func Open(cfg Config, env Env, log *raftlog.Log, engine storage.Engine) (*Store,
 		boot:      cfg.Boot,
 		replicas:  map[ranges.RangeID]*replica.Replica{},
 		receiving: map[ranges.RangeID]bool{},
+		outbox:    outbox{batches: map[ranges.NodeID][]wire.Message{}},
 	}
-	s.node = replica.Node{
-		Host:        (*host)(s),
+	s.node = replica.Shared{
 		ID:          cfg.Node,
 		Log:         log,
 		Engine:      engine,
 		Peers:       liveness.New(cfg.Boot, env.Now(), (*watcher)(s)),
-		Rand:        cfg.Rand,
 		QuorumReads: cfg.QuorumReads,
 	}
+	for i := range s.shards {
+		s.shards[i] = newShard(s, cfg.Rand.Uint64())
+	}
+	s.turnBusy = func(i int) { s.turns.busy[i].turn() }
 	if err := s.load(); err != nil {
 		return nil, err
 	}

@@ -52,6 +52,12 @@ func (l *lone) Now() clock.Time                  { return l.now }
 func (*lone) Notify(replica.Event)               {}
 func (*lone) Send(ranges.NodeID, []wire.Message) {}
 
+func (*lone) Spread(tasks, _ int, do func(int)) {
+	for task := range tasks {
+		do(task)
+	}
+}
+
 // NewRangeIDs is good for one split.
 func (*lone) NewRangeIDs(int) (ranges.RangeID, bool) { return ranges.FirstRange + 1, true }
 

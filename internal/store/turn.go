@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// turnSize is how many replicas advance before their messages leave.
-	turnSize = 256
-
 	// alarmGrain lets alarms that are close share one wake-up.
 	alarmGrain = clock.Time(time.Millisecond)
 
@@ -22,42 +19,52 @@ const (
 	electionBurst = 64
 )
 
-// turns decides which replicas advance next.
+// turns is what the shards share in deciding which replicas advance next.
 type turns struct {
-	ready        []*replica.Replica
-	alarms       alarms
+	busy         []*shard // Those with a part in this turn.
 	awaitingBeat []*replica.Replica
-	nextElection clock.Time
 
-	mu      sync.Mutex
-	touched []*replica.Replica // By readers.
+	mu           sync.Mutex
+	touched      []*replica.Replica // By readers.
+	nextElection clock.Time
 }
 
 // Turn does the work that is due, and returns when to call it next at the latest.
 func (s *Store) Turn() clock.Time {
 	now := s.refreshNow()
-	s.wakeDue(now)
-	t := &s.turns
-	n := 0
-	for ; n < len(t.ready) && n < turnSize; n++ { // Advancing one may ready others.
-		t.ready[n].Advance()
-	}
-	rest := copy(t.ready, t.ready[n:])
-	clear(t.ready[rest:])
-	t.ready = t.ready[:rest]
-
+	s.wakeTouched()
+	s.turnShards()
 	next := min(s.tendOrphans(now), s.tendForwards(now), s.tendCleanup(now), s.tendScans(now), s.tendDisk(now))
 	s.flushOutbox()
 	own := wire.Beat{Healthy: !s.disk.stalled, Stalled: s.disk.stalled, Full: s.node.Settings.DiskFull, Synced: uint64(s.node.Log.Synced())}
 	next = min(next, s.node.Peers.Tick(now, own, s.sendBeat))
-	if len(t.alarms) > 0 {
-		next = min(next, t.alarms[0].at+alarmGrain)
-	}
-	if len(t.ready) > 0 {
-		next = now
+	for _, sh := range s.shards {
+		next = min(next, sh.next())
 	}
 	s.now = 0
 	return next
+}
+
+func (s *Store) turnShards() {
+	t, load := &s.turns, 0
+	t.busy = t.busy[:0]
+	for _, sh := range s.shards {
+		if n := sh.load(); n > 0 {
+			t.busy, load = append(t.busy, sh), load+n
+		}
+	}
+	s.env.Spread(len(t.busy), load, s.turnBusy)
+	for _, sh := range t.busy {
+		sh.rejoin()
+	}
+}
+
+// clock returns the time of this turn, or of the first call since the last.
+func (s *Store) clock() clock.Time {
+	if s.now == 0 {
+		return s.refreshNow()
+	}
+	return s.now
 }
 
 func (s *Store) refreshNow() clock.Time {
@@ -65,15 +72,19 @@ func (s *Store) refreshNow() clock.Time {
 	return s.now
 }
 
-func (s *Store) wakeDue(now clock.Time) {
+func (s *Store) wakeTouched() {
 	t := &s.turns
-	for n := 0; n < turnSize/2 && len(t.alarms) > 0 && t.alarms[0].at <= now; n++ {
-		t.alarms[0].replica.Wake()
-		t.alarms.pop()
-	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.touched = wakeAll(t.touched)
+}
+
+// electionSlot may be called by shards that are apart.
+func (t *turns) electionSlot(now clock.Time) clock.Time {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.nextElection = max(t.nextElection, now.Add(-electionBurst*electionGap)).Add(electionGap)
+	return t.nextElection
 }
 
 // wakeAll wakes the replicas, and returns the emptied list.
@@ -81,6 +92,5 @@ func wakeAll(replicas []*replica.Replica) []*replica.Replica {
 	for _, r := range replicas {
 		r.Wake()
 	}
-	clear(replicas)
-	return replicas[:0]
+	return emptied(replicas)
 }

@@ -1,0 +1,160 @@
+package store
+
+import (
+	"math/rand/v2"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/raftlog"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/replica"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+const (
+	// shardCount is a few times the cores that a turn may use, so that they finish together.
+	shardCount = 16
+
+	// shardTurn is how many of a shard's replicas advance before their messages leave.
+	shardTurn = 24
+)
+
+// A shard is the replicas of some ranges, which take their turns one after another.
+// Different shards may take theirs on different cores. See journal/cores.md.
+//
+// Invariant: while it is apart, a shard changes only itself, its own replicas and what
+// replica.Shared allows, and nothing changes the rest of the store. All else that it has
+// to do goes through afterwards.
+type shard struct {
+	store *Store
+	node  replica.Node
+
+	mail    []letter
+	waiters []syncWaiter
+	synced  raftlog.Position // As of the last look at waiters.
+	alarms  alarms
+	ready   []*replica.Replica
+
+	apart    bool
+	deferred []func(*Store)
+	replies  []reply
+	sent     []letter
+}
+
+// A letter is a message, and the node at its other end.
+type letter struct {
+	peer ranges.NodeID
+	msg  wire.Message
+}
+
+type syncWaiter struct {
+	through raftlog.Position
+	replica *replica.Replica
+}
+
+func newShard(s *Store, seed uint64) *shard {
+	sh := &shard{store: s}
+	sh.node = replica.Node{Host: (*host)(sh), Shared: &s.node, Rand: rand.New(rand.NewPCG(seed, 0))}
+	return sh
+}
+
+func (s *Store) shardOf(id ranges.RangeID) *shard { return s.shards[id%shardCount] }
+
+// load estimates how many replicas the shard's next turn will visit.
+func (sh *shard) load() int {
+	n := len(sh.mail) + min(len(sh.ready), shardTurn)
+	if sh.synced != sh.node.Log.Synced() {
+		n += (len(sh.waiters) + 1) / 2 // Most only send an answer that is ready.
+	}
+	if sh.alarmed() {
+		n++
+	}
+	return n
+}
+
+func (sh *shard) alarmed() bool { return len(sh.alarms) > 0 && sh.alarms[0].at <= sh.store.now }
+
+// turn does the shard's part of Store.Turn.
+func (sh *shard) turn() {
+	sh.apart = true
+	sh.releaseSynced()
+	for i := range sh.mail {
+		sh.open(&sh.mail[i])
+	}
+	sh.mail = emptied(sh.mail)
+	for n := 0; n < shardTurn/2 && sh.alarmed(); n++ {
+		sh.alarms[0].replica.Wake()
+		sh.alarms.pop()
+	}
+	n := 0
+	for ; n < len(sh.ready) && n < shardTurn; n++ { // Advancing one may ready it again.
+		sh.ready[n].Advance()
+	}
+	rest := copy(sh.ready, sh.ready[n:])
+	clear(sh.ready[rest:])
+	sh.ready = sh.ready[:rest]
+	sh.apart = false
+}
+
+func (sh *shard) releaseSynced() {
+	if sh.synced == sh.node.Log.Synced() {
+		return
+	}
+	sh.synced = sh.node.Log.Synced()
+	waiting := sh.waiters[:0]
+	for _, w := range sh.waiters {
+		if w.through <= sh.synced {
+			w.replica.Synced()
+		} else {
+			waiting = append(waiting, w)
+		}
+	}
+	clear(sh.waiters[len(waiting):])
+	sh.waiters = waiting
+}
+
+func (sh *shard) open(l *letter) {
+	if r := sh.store.addressee(&l.msg); r != nil {
+		r.Receive(l.peer, &l.msg)
+		return
+	}
+	kept := *l
+	sh.afterwards(func(s *Store) { s.deliver(kept.peer, &kept.msg) })
+}
+
+// afterwards runs f as soon as it can have the whole store to itself, and in order.
+func (sh *shard) afterwards(f func(*Store)) {
+	if sh.apart || len(sh.deferred) > 0 {
+		sh.deferred = append(sh.deferred, f)
+	} else {
+		f(sh.store)
+	}
+}
+
+// rejoin follows turn, once no shard is apart.
+func (sh *shard) rejoin() {
+	for i := 0; i < len(sh.deferred); i++ {
+		sh.deferred[i](sh.store)
+	}
+	sh.deferred = emptied(sh.deferred)
+	for _, r := range sh.replies {
+		sh.store.reply(r)
+	}
+	sh.replies = emptied(sh.replies)
+}
+
+// next returns when the shard will need another turn.
+func (sh *shard) next() clock.Time {
+	switch {
+	case len(sh.ready) > 0:
+		return sh.store.now
+	case len(sh.alarms) > 0:
+		return sh.alarms[0].at + alarmGrain
+	}
+	return clock.Never
+}
+
+// emptied returns list with nothing in it, for use again.
+func emptied[T any](list []T) []T {
+	clear(list)
+	return list[:0]
+}
