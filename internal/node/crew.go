@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// loadPerHand is the least work that is worth waking a thread for: a few hundred
+	// loadPerHand is the least work that is worth waking a thread for: some hundred
 	// microseconds' worth. So a loop that keeps up works alone.
-	loadPerHand = 24
+	loadPerHand = 12
 
 	// maxHands is where the work that only the loop can do becomes the limit.
 	maxHands = 4
