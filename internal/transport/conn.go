@@ -147,7 +147,7 @@ func (c *Conn) queue(req *wire.Request, until clock.Time, w Waiter) error {
 	}
 	err := c.send(itemCall, req.Append, pending{waiter: w, write: req.Op.Writes()}, req.Op == wire.Get)
 	if err == ErrBusy {
-		c.window.pressed = true
+		c.Press()
 	}
 	return err
 }
@@ -226,12 +226,12 @@ func (c *Conn) tick() {
 	if c.quiet++; c.heard.Swap(false) {
 		c.quiet = 0
 	}
-	c.window.pressed = c.pressed.Swap(false) || c.window.pressed
+	pressed := c.pressed.Swap(false)
 	var unanswered []Waiter
 	c.watching = len(c.pending) > 0 && c.quiet < silentTicks
 	if c.watching {
 		c.watch.Reset(watchTick)
-		c.window.tick(c.lastID, len(c.pending))
+		c.window.tick(c.lastID, len(c.pending), pressed)
 	} else if c.window.rest(); len(c.pending) > 0 {
 		c.silent.Store(true)
 		unanswered = c.giveUp()
@@ -338,7 +338,7 @@ func (c *Conn) take(id uint64, code wire.Code) Waiter {
 	if code.Final() {
 		c.window.served(id, p.write)
 	} else if code == wire.Overloaded {
-		c.window.pressed = true
+		c.Press()
 	}
 	return p.waiter
 }

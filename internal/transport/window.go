@@ -83,7 +83,9 @@ func (w *window) served(id uint64, write bool) {
 	g.served, g.newest, g.sum = g.served+1, max(g.newest, id), g.sum+id
 }
 
-func (w *window) tick(lastID uint64, open int) {
+// tick is told whether anything was turned away since the last one.
+func (w *window) tick(lastID uint64, open int, pressed bool) {
+	w.pressed = w.pressed || pressed
 	w.rate += (float64(w.reads.served+w.writes.served) - w.rate) / 8
 	worst, oldest, heard := 0, lastID, false
 	for _, g := range [...]*gauge{&w.reads, &w.writes} {
