@@ -26,9 +26,10 @@ type redisDoor struct {
 }
 
 // Start implements resp.Backend.
-func (d *redisDoor) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) *router.Call {
+func (d *redisDoor) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) {
 	if r := d.router.Load(); r != nil {
-		return r.Start(req, timeout, done)
+		r.Start(req, timeout, done)
+		return
 	}
 	// A restart is usually over in a moment, and should fail nothing.
 	go func() {
@@ -44,7 +45,6 @@ func (d *redisDoor) Start(req wire.Request, timeout time.Duration, done func(wir
 		why := cmp.Or(d.ready(), errors.New("this node is starting"))
 		done(wire.Response{}, fmt.Errorf("%w: %w", router.ErrNotApplied, why))
 	}()
-	return nil
 }
 
 // TryQueue implements resp.Backend.

@@ -23,9 +23,8 @@ type bracketed struct {
 	work chan func()
 }
 
-func (b bracketed) Start(req wire.Request, _ time.Duration, done func(wire.Response, error)) *router.Call {
+func (b bracketed) Start(req wire.Request, _ time.Duration, done func(wire.Response, error)) {
 	b.work <- func() { done(b.apply(req), nil) }
-	return nil
 }
 
 func (b bracketed) TryQueue(_ *router.Turn, req wire.Request, _ clock.Time, timeout time.Duration, done func(wire.Response, error)) bool {

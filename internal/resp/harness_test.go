@@ -30,10 +30,10 @@ type fake struct {
 	before func(req wire.Request, timeout time.Duration) error
 }
 
-func (f *fake) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) *router.Call {
+func (f *fake) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) {
 	if f.before == nil {
 		done(f.apply(req), nil)
-		return nil
+		return
 	}
 	go func() {
 		if err := f.before(req, timeout); err != nil {
@@ -42,7 +42,6 @@ func (f *fake) Start(req wire.Request, timeout time.Duration, done func(wire.Res
 			done(f.apply(req), nil)
 		}
 	}()
-	return nil
 }
 
 // TryQueue holds everything back, so that a door which forgets to flush hangs.

@@ -24,7 +24,7 @@ import (
 
 // A Backend carries out requests. *router.Router is one.
 type Backend interface {
-	Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) *router.Call
+	Start(req wire.Request, timeout time.Duration, done func(wire.Response, error))
 	TryQueue(t *router.Turn, req wire.Request, now clock.Time, timeout time.Duration, done func(wire.Response, error)) bool
 	Flush()
 }

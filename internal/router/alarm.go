@@ -26,7 +26,7 @@ const (
 // given one by turn. If any is in a slot, a turn is due.
 type wheel struct {
 	mu      sync.Mutex // Taken after a call's.
-	slots   [slots][]*Call
+	slots   [slots][]*call
 	calls   int
 	turning bool
 	emptied int64 // The latest grain whose slot has been.
@@ -39,24 +39,24 @@ type alarm struct {
 	wheel *wheel
 
 	// Under the wheel's lock.
-	slot  *[]*Call // Nil unless the call is in one.
+	slot  *[]*call // Nil unless the call is in one.
 	index int
 }
 
 func grainOf(t clock.Time) int64 { return int64(t) / int64(grain) }
 
 // setAlarm has c ring a while after now. c must be locked.
-func (c *Call) setAlarm(now clock.Time, while time.Duration) {
+func (c *call) setAlarm(now clock.Time, while time.Duration) {
 	c.alarm.due, c.alarm.wheel = now.Add(while), &c.router.wheels[rand.IntN(wheels)]
 	if !c.alarm.wheel.add(c, now) {
 		c.startTimer()
 	}
 }
 
-func (c *Call) startTimer() { c.alarm.timer = time.AfterFunc(c.alarm.due.Sub(clock.Now()), c.ring) }
+func (c *call) startTimer() { c.alarm.timer = time.AfterFunc(c.alarm.due.Sub(clock.Now()), c.ring) }
 
 // stopAlarm is for a locked call that has ended.
-func (c *Call) stopAlarm() {
+func (c *call) stopAlarm() {
 	if c.alarm.timer != nil {
 		c.alarm.timer.Stop()
 	} else {
@@ -65,7 +65,7 @@ func (c *Call) stopAlarm() {
 }
 
 // add returns false if c's alarm is too near.
-func (w *wheel) add(c *Call, now clock.Time) bool {
+func (w *wheel) add(c *call, now clock.Time) bool {
 	at := grainOf(c.alarm.due) - 2 // A turn may come a grain late, and then take a while.
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -83,7 +83,7 @@ func (w *wheel) add(c *Call, now clock.Time) bool {
 	return true
 }
 
-func (w *wheel) remove(c *Call) {
+func (w *wheel) remove(c *call) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	slot := c.alarm.slot
@@ -101,7 +101,7 @@ func (w *wheel) remove(c *Call) {
 // turn empties the slots whose time has come. After a long pause it may meet calls
 // that are a whole revolution early, and their timers are right all the same.
 func (w *wheel) turn() {
-	var near []*Call
+	var near []*call
 	now := grainOf(clock.Now())
 	w.mu.Lock()
 	for w.emptied = max(w.emptied, now-slots); w.emptied < now; {

@@ -16,7 +16,7 @@ func TestEveryAlarmRingsAndNoneEarly(t *testing.T) {
 	r := New(Config{})
 	defer r.Close()
 	var ended sync.WaitGroup
-	var cancelled []*Call
+	var cancelled []*call
 	for i := range 3000 {
 		began, timeout, cancel := clock.Now(), time.Duration(1+i%600)*time.Millisecond, i%7 < 3
 		if cancel {
@@ -35,7 +35,7 @@ func TestEveryAlarmRingsAndNoneEarly(t *testing.T) {
 		}
 	}
 	for _, c := range cancelled {
-		c.Cancel(context.Canceled)
+		c.cancel(context.Canceled)
 	}
 	ended.Wait()
 	for i := range r.wheels {

@@ -180,7 +180,8 @@ func TestCallsThatWaitApplyOnceOrNotAtAll(t *testing.T) {
 	var calls sync.WaitGroup
 	for i := range 3000 {
 		calls.Add(1)
-		call := r.Start(increment("b"), 0, func(_ wire.Response, err error) {
+		req := increment("b")
+		call := r.start(&req, 0, func(_ wire.Response, err error) {
 			if err == nil {
 				applied.Add(1)
 			} else if !errors.Is(err, ErrNotApplied) {
@@ -189,7 +190,7 @@ func TestCallsThatWaitApplyOnceOrNotAtAll(t *testing.T) {
 			calls.Done()
 		})
 		if i%3 == 0 {
-			call.Cancel(context.Canceled)
+			call.cancel(context.Canceled)
 		}
 	}
 	began := time.Now()

@@ -17,7 +17,7 @@ import (
 // maxHops is how often a call is retried at once, before it backs off.
 const maxHops = 3
 
-// A Call is one operation, over all its attempts.
+// A call is one operation, over all its attempts.
 //
 // Invariants:
 //  1. Until it ends, a call is in exactly one place, which will move it on: in
@@ -27,7 +27,7 @@ const maxHops = 3
 //
 // Methods marked "unlocks" are entered with mu held and release it, since done
 // and other calls must run without it.
-type Call struct {
+type call struct {
 	router *Router
 	done   func(wire.Response, error)
 	size   int64
@@ -36,7 +36,7 @@ type Call struct {
 	system bool
 	slowed bool        // Its caller is. See Turn.
 	ended  atomic.Bool // Set under mu.
-	next   *Call       // Its lobby's.
+	next   *call       // Its lobby's.
 
 	mu        sync.Mutex // Taken before any other lock.
 	req       wire.Request
@@ -55,21 +55,21 @@ type Call struct {
 
 // An attempt is one sending of a call's request.
 type attempt struct {
-	call    *Call
+	call    *call
 	home    *rangeState
 	target  target
 	settled bool // The call has moved on, so only a final answer still matters.
 }
 
-// Cancel ends the call now, unless it has ended. Its error will wrap cause.
-func (c *Call) Cancel(cause error) {
+// cancel ends the call now, unless it has ended. Its error will wrap cause.
+func (c *call) cancel(cause error) {
 	if c.lock() {
 		c.fail(cause)
 	}
 }
 
 // lock takes mu and returns true, unless the call has ended.
-func (c *Call) lock() bool {
+func (c *call) lock() bool {
 	c.mu.Lock()
 	if c.ended.Load() {
 		c.mu.Unlock()
@@ -79,14 +79,14 @@ func (c *Call) lock() bool {
 }
 
 // resume is how a place where the call has waited moves it on.
-func (c *Call) resume() {
+func (c *call) resume() {
 	if c.lock() {
 		c.attempt()
 	}
 }
 
 // resumeUnlessLate is resume for a call that has been backing off.
-func (c *Call) resumeUnlessLate() {
+func (c *call) resumeUnlessLate() {
 	switch {
 	case !c.lock():
 	case c.late():
@@ -100,7 +100,7 @@ func (c *Call) resumeUnlessLate() {
 // more attempt would hardly succeed, and if the deadline found it in flight the caller
 // would get "unknown" in place of a refusal that is safe to retry. A range without a
 // majority owes such a refusal, also on a busy machine, so there it keeps more to spare.
-func (c *Call) late() bool {
+func (c *call) late() bool {
 	spare := maxBackoff
 	if c.unavailable() {
 		spare = max(spare, c.spare)
@@ -108,13 +108,13 @@ func (c *Call) late() bool {
 	return c.req.Op.Writes() && !c.mayApply() && c.until.Sub(clock.Now()) < spare
 }
 
-func (c *Call) unavailable() bool {
+func (c *call) unavailable() bool {
 	why, refused := c.setback.(refusal)
 	return refused && why.code == wire.Unavailable
 }
 
 // key returns a copy of the key, unless the call has ended.
-func (c *Call) key() ([]byte, bool) {
+func (c *call) key() ([]byte, bool) {
 	if !c.lock() {
 		return nil, false
 	}
@@ -123,14 +123,14 @@ func (c *Call) key() ([]byte, bool) {
 }
 
 // attempt sends the request, or leaves the call waiting until it can. Unlocks.
-func (c *Call) attempt() {
+func (c *call) attempt() {
 	home, ok := c.router.table.find(c.req.Key, c.system)
 	c.attemptAt(home, ok, false)
 }
 
 // attemptAt is attempt, given what the table said. If queue is set, the caller
 // will call Flush. Unlocks.
-func (c *Call) attemptAt(home *rangeState, ok, queue bool) {
+func (c *call) attemptAt(home *rangeState, ok, queue bool) {
 	r := c.router
 	if r.ctx.Err() != nil {
 		c.fail(ErrClosed)
@@ -168,7 +168,7 @@ func (c *Call) attemptAt(home *rangeState, ok, queue bool) {
 
 // sendIfRoom is send, unless overload stands in the way. via is whose connection t has.
 // A write that may have applied is always sent, since its outcome is owed. Unlocks.
-func (c *Call) sendIfRoom(t target, via *node, queue bool) {
+func (c *call) sendIfRoom(t target, via *node, queue bool) {
 	unsent := c.first.call == nil
 	behindOthers := unsent && !c.waited && via.lobby.length.Load() > 0
 	switch {
@@ -186,7 +186,7 @@ func (c *Call) sendIfRoom(t target, via *node, queue bool) {
 
 // turnAway is for a new call for which there is no room. The connection that it would
 // have taken is told, since its backlog has now stopped growing by itself. Unlocks.
-func (c *Call) turnAway(l *lobby, full room) {
+func (c *call) turnAway(l *lobby, full room) {
 	if home, ok := c.router.table.find(c.req.Key, c.system); ok && home.knownLeader() != 0 {
 		if conn := c.router.nodes.get(home.knownLeader()).connected(); conn != nil {
 			conn.Press()
@@ -200,7 +200,7 @@ func (c *Call) turnAway(l *lobby, full room) {
 }
 
 // moveTo counts the call against home. Only a new call can be turned away.
-func (c *Call) moveTo(home *rangeState) bool {
+func (c *call) moveTo(home *rangeState) bool {
 	if c.home != nil {
 		c.home.leave(c.size, wire.WriteID{})
 		home.adopt(c.size)
@@ -215,7 +215,7 @@ func (c *Call) moveTo(home *rangeState) bool {
 }
 
 // send makes one attempt. Unlocks.
-func (c *Call) send(t target, queue bool) {
+func (c *call) send(t target, queue bool) {
 	a := &c.first
 	if a.call != nil {
 		a = new(attempt)
@@ -241,7 +241,7 @@ func (c *Call) send(t target, queue bool) {
 
 // shed ends a call that the brake lets overload refuse, since retries would only add
 // to it. It is not for a write that may have applied, whose outcome is owed. Unlocks.
-func (c *Call) shed(setback error) {
+func (c *call) shed(setback error) {
 	c.setback = setback
 	c.fail(ErrOverloaded)
 }
@@ -315,7 +315,7 @@ func (a *attempt) conclude(resp wire.Response, news bool) {
 
 // retry follows a setback with another attempt: at once if that may help and the
 // range is not known to be in trouble, or else from the range's queue. Unlocks.
-func (c *Call) retry(setback error, atOnce bool) {
+func (c *call) retry(setback error, atOnce bool) {
 	c.setback = setback
 	switch {
 	case c.impatient && !c.mayApply():
@@ -333,11 +333,11 @@ func (c *Call) retry(setback error, atOnce bool) {
 }
 
 // mayApply reports whether a write may have applied, or may still.
-func (c *Call) mayApply() bool { return c.open > 0 && c.req.Op.Writes() }
+func (c *call) mayApply() bool { return c.open > 0 && c.req.Op.Writes() }
 
 // ring is the alarm. A write that may have applied outlasts patience, because an
 // outcome is worth more to its caller than an early "unknown".
-func (c *Call) ring() {
+func (c *call) ring() {
 	switch {
 	case !c.lock():
 	case c.lastAlarm:
@@ -354,7 +354,7 @@ func (c *Call) ring() {
 }
 
 // fail ends the call without an answer. Unlocks.
-func (c *Call) fail(cause error) {
+func (c *call) fail(cause error) {
 	err := &callError{outcome: ErrNotApplied, cause: cause, setback: c.setback}
 	if c.mayApply() {
 		err.outcome = ErrUnknown
@@ -367,7 +367,7 @@ func (c *Call) fail(cause error) {
 }
 
 // finish ends the call. Unlocks.
-func (c *Call) finish(resp wire.Response, err error) {
+func (c *call) finish(resp wire.Response, err error) {
 	c.ended.Store(true)
 	c.stopAlarm()
 	c.leave()
@@ -380,7 +380,7 @@ func (c *Call) finish(resp wire.Response, err error) {
 }
 
 // leave gives back the call's room, and its session.
-func (c *Call) leave() {
+func (c *call) leave() {
 	if c.home != nil {
 		c.home.leave(c.size, c.req.ID)
 	}
@@ -391,7 +391,7 @@ func (c *Call) leave() {
 	c.home, c.counted = nil, false
 }
 
-func resumeAll(calls []*Call) {
+func resumeAll(calls []*call) {
 	for _, c := range calls {
 		c.resume()
 	}

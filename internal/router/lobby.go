@@ -22,7 +22,7 @@ const (
 // Invariant: one usher is running exactly while length is not zero.
 type lobby struct {
 	length atomic.Int32
-	latest atomic.Pointer[Call] // Those that the usher has yet to take, linked by next.
+	latest atomic.Pointer[call] // Those that the usher has yet to take, linked by next.
 }
 
 // A room is what a lobby is for: a node's window, a range's limit or the router's.
@@ -44,7 +44,7 @@ func (r *Router) hasRoom(size int64) bool {
 }
 
 // wait leaves a call that has never been sent in l, the lobby of to. Unlocks.
-func (c *Call) wait(l *lobby, to room) {
+func (c *call) wait(l *lobby, to room) {
 	c.leave()
 	c.waited = true
 	c.router.brake.waiting.Add(1)
@@ -61,7 +61,7 @@ func (c *Call) wait(l *lobby, to room) {
 // usher moves each call on when there is room for it.
 func (l *lobby) usher(r *Router, to room) {
 	defer r.Flush()
-	var head *Call
+	var head *call
 	for n := 1; ; n++ {
 		if head == nil {
 			head = l.take()
@@ -84,14 +84,14 @@ func (l *lobby) usher(r *Router, to room) {
 }
 
 // take returns the first of the calls that have come since the last time.
-func (l *lobby) take() (first *Call) {
+func (l *lobby) take() (first *call) {
 	for c := l.latest.Swap(nil); c != nil; {
 		c.next, first, c = first, c, c.next
 	}
 	return first
 }
 
-func (c *Call) reenter() {
+func (c *call) reenter() {
 	switch {
 	case !c.lock():
 	case c.late():

@@ -43,7 +43,7 @@ type lookups struct {
 	moved, silent chan struct{}
 
 	mu      sync.Mutex
-	waiting map[gap][]*Call // A gap is present exactly while fill runs for it.
+	waiting map[gap][]*call // A gap is present exactly while fill runs for it.
 }
 
 func newLookups(r *Router) *lookups {
@@ -53,12 +53,12 @@ func newLookups(r *Router) *lookups {
 		fresh:   make(chan struct{}, maxLookups),
 		moved:   make(chan struct{}, maxLookups),
 		silent:  make(chan struct{}, maxLookups),
-		waiting: make(map[gap][]*Call),
+		waiting: make(map[gap][]*call),
 	}
 }
 
 // wait resumes c after the next lookup in g, unless too many are waiting there.
-func (l *lookups) wait(g gap, c *Call) bool {
+func (l *lookups) wait(g gap, c *call) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	calls, running := l.waiting[g]
@@ -100,7 +100,7 @@ func (l *lookups) fill(g gap) {
 
 // pick returns a call at random, so that a key which nobody can place does not
 // stand in the way of the rest. If there is none, the gap is forgotten.
-func (l *lookups) pick(g gap) *Call {
+func (l *lookups) pick(g gap) *call {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	calls := l.waiting[g]

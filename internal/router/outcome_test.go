@@ -134,7 +134,7 @@ func TestSessionsAreReusedOnlyOnceSettled(t *testing.T) {
 		t.Fatalf("%+v followed %+v", id, first[0].ID)
 	}
 	mustDo(t, r, increment("a"))
-	call.Cancel(context.Canceled)
+	call.cancel(context.Canceled)
 	wantOutcome(t, <-done, ErrUnknown)
 	mustDo(t, r, increment("a"))
 	later, _ := c.Seen()

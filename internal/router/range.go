@@ -54,7 +54,7 @@ type rangeState struct {
 	calls, bytes int64
 	sessions     []wire.WriteID // Idle ones, each with its last write. A stack, so that the range sees few.
 
-	queue    []*Call
+	queue    []*call
 	ticking  bool
 	backoffs int // Since the last answer.
 
@@ -177,7 +177,7 @@ func (s *rangeState) reach(id ranges.NodeID) target {
 
 // learn updates the route from an answer. It returns the calls that should leave
 // the queue, and whether the answer told of a new term or descriptor.
-func (s *rangeState) learn(from target, resp *wire.Response) (freed []*Call, news bool) {
+func (s *rangeState) learn(from target, resp *wire.Response) (freed []*call, news bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	node := from.node.id
@@ -214,7 +214,7 @@ func (s *rangeState) learn(from target, resp *wire.Response) (freed []*Call, new
 }
 
 // update merges in a route from a lookup, and returns the calls that it frees.
-func (s *rangeState) update(route ranges.Route) (freed []*Call) {
+func (s *rangeState) update(route ranges.Route) (freed []*call) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.merge(route) {
@@ -240,7 +240,7 @@ func (s *rangeState) troubled() bool {
 	return len(s.queue) > 0
 }
 
-func (s *rangeState) park(c *Call) {
+func (s *rangeState) park(c *call) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.queue = append(s.queue, c)
@@ -272,7 +272,7 @@ func (s *rangeState) tick() {
 }
 
 // pop takes the n oldest calls that have not ended from the queue.
-func (s *rangeState) pop(n int) (freed []*Call) {
+func (s *rangeState) pop(n int) (freed []*call) {
 	for len(s.queue) > 0 && len(freed) < n {
 		if c := s.queue[0]; !c.ended.Load() {
 			freed = append(freed, c)

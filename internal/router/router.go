@@ -164,8 +164,12 @@ func (r *Router) sleep(ctx context.Context, d time.Duration) error {
 // done is called exactly once, on any goroutine and perhaps before Start returns,
 // and must not block. Its error is nil exactly when the response's Code is final.
 // The call ends within timeout; zero or less means wire.RetryWindow.
-func (r *Router) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) *Call {
-	c := r.begin(&req, clock.Now(), timeout, done)
+func (r *Router) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) {
+	r.start(&req, timeout, done)
+}
+
+func (r *Router) start(req *wire.Request, timeout time.Duration, done func(wire.Response, error)) *call {
+	c := r.begin(req, clock.Now(), timeout, done)
 	if c.enter() {
 		c.attempt()
 	}
@@ -173,11 +177,11 @@ func (r *Router) Start(req wire.Request, timeout time.Duration, done func(wire.R
 }
 
 // begin returns a new call, locked.
-func (r *Router) begin(req *wire.Request, now clock.Time, timeout time.Duration, done func(wire.Response, error)) *Call {
+func (r *Router) begin(req *wire.Request, now clock.Time, timeout time.Duration, done func(wire.Response, error)) *call {
 	if timeout <= 0 || timeout > wire.RetryWindow {
 		timeout = wire.RetryWindow
 	}
-	c := &Call{router: r, done: done, req: *req, size: int64(req.Size()), system: req.Range == ranges.SystemRange}
+	c := &call{router: r, done: done, req: *req, size: int64(req.Size()), system: req.Range == ranges.SystemRange}
 	c.until, c.lastAlarm, c.spare = now.Add(timeout), timeout <= patience, min(timeout, patience)/4
 	c.mu.Lock()
 	c.setAlarm(now, min(timeout, patience))
@@ -185,7 +189,7 @@ func (r *Router) begin(req *wire.Request, now clock.Time, timeout time.Duration,
 }
 
 // enter counts a new call. If that cannot go on, enter sees to it, and unlocks.
-func (c *Call) enter() bool {
+func (c *call) enter() bool {
 	calls, bytes := c.router.calls.Add(1), c.router.bytes.Add(c.size)
 	if c.counted = true; !c.waited { // A call in a lobby still slows those who send in bulk.
 		c.router.lineFor(c.size).enter(c.size)
@@ -212,11 +216,11 @@ func (r *Router) Do(ctx context.Context, req wire.Request) (wire.Response, error
 		}
 	}
 	w := waiters.Get().(*waiter)
-	c := r.Start(req, timeout, w.done)
+	c := r.start(&req, timeout, w.done)
 	select {
 	case <-w.ended:
 	case <-ctx.Done():
-		c.Cancel(ctx.Err())
+		c.cancel(ctx.Err())
 		<-w.ended
 	}
 	resp, err := w.resp, w.err

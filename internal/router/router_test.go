@@ -43,9 +43,9 @@ func mustDo(t *testing.T, r *Router, req wire.Request) wire.Response {
 	return resp
 }
 
-func begin(r *Router, req wire.Request, timeout time.Duration) (*Call, <-chan error) {
+func begin(r *Router, req wire.Request, timeout time.Duration) (*call, <-chan error) {
 	done := make(chan error, 1)
-	return r.Start(req, timeout, func(_ wire.Response, err error) { done <- err }), done
+	return r.start(&req, timeout, func(_ wire.Response, err error) { done <- err }), done
 }
 
 // wantPath checks where attempts went. A star marks one sent to be forwarded.

@@ -27,11 +27,12 @@ const (
 	silentTicks = 6
 )
 
-// Reasons why nothing was sent.
+// ErrBusy says that nothing was sent, although the connection is sound.
+var ErrBusy = errors.New("the connection has too much outstanding")
+
 var (
-	ErrSilent = errors.New("the node has stopped answering")
-	ErrClosed = errors.New("the connection is closed")
-	ErrBusy   = errors.New("the connection has too much outstanding")
+	errSilent = errors.New("the node has stopped answering")
+	errClosed = errors.New("the connection is closed")
 )
 
 // A Waiter hears what became of a request. Each method is called at most once,
@@ -172,9 +173,9 @@ func (c *Conn) Press() {
 func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, p pending, get bool) error {
 	switch {
 	case c.closed:
-		return ErrClosed
+		return errClosed
 	case c.silent.Load():
-		return ErrSilent
+		return errSilent
 	case len(c.pending) >= maxOpenCalls:
 		return ErrBusy
 	}
@@ -212,7 +213,7 @@ func (c *Conn) Locate(ctx context.Context, q wire.Locate) (wire.Located, error) 
 	select {
 	case found := <-w:
 		if found == nil {
-			return wire.Located{}, ErrSilent
+			return wire.Located{}, errSilent
 		}
 		return *found, nil
 	case <-ctx.Done():

@@ -123,7 +123,7 @@ func TestSilenceIsReportedOnceAndEndsWithTheNextByte(t *testing.T) {
 	first := <-w
 	err := c.Send(&wire.Request{}, 0, w)
 	close(resume)
-	if late := <-w; first.Code != wire.Unknown || !errors.Is(err, ErrSilent) || string(late.Value) != "late" {
+	if late := <-w; first.Code != wire.Unknown || !errors.Is(err, errSilent) || string(late.Value) != "late" {
 		t.Fatalf("got %+v, then %v, then %+v", first, err, late)
 	}
 	roundTrip(t, c, "k")
@@ -134,7 +134,7 @@ func TestBrokenConnectionLeavesRequestsUnanswered(t *testing.T) {
 	w := ask(t, c, "k")
 	s.Close()
 	<-c.Done()
-	if resp, err := <-w, c.Send(&wire.Request{}, 0, w); resp.Code != wire.Unknown || !errors.Is(err, ErrClosed) {
+	if resp, err := <-w, c.Send(&wire.Request{}, 0, w); resp.Code != wire.Unknown || !errors.Is(err, errClosed) {
 		t.Fatalf("got %+v, then %v", resp, err)
 	}
 }

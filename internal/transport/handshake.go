@@ -35,8 +35,8 @@ const (
 )
 
 var (
-	// ErrRefused means that the other end is a node, and will not talk to this one.
-	ErrRefused = errors.New("refused")
+	// errRefused means that the other end is a node, and will not talk to this one.
+	errRefused = errors.New("refused")
 
 	// errDisowned is a refusal of the dialer's history. See PeerConfig.Vouch.
 	errDisowned = errors.New("disowned")
@@ -66,7 +66,7 @@ func readOpening[T any](from io.Reader, read func(*codec.Reader) T) (opening T, 
 		return opening, errNotDrover
 	}
 	if version := preamble[len(magic)]; version != wire.Version {
-		return opening, fmt.Errorf("%w: protocol version %d cannot talk to version %d", ErrRefused, version, wire.Version)
+		return opening, fmt.Errorf("%w: protocol version %d cannot talk to version %d", errRefused, version, wire.Version)
 	}
 	body, err := (&frameReader{from: from, limit: maxHelloFrame}).read()
 	if err != nil {
@@ -119,15 +119,15 @@ func dial(ctx context.Context, addr string, tlsConfig *tls.Config, hello wire.He
 func greet(conn net.Conn, hello wire.Hello) (wire.Welcome, error) {
 	if err := writeOpening(conn, hello.Append); err != nil {
 		if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && string(notTLS.RecordHeader[:len(magic)]) == magic {
-			err = fmt.Errorf("%w: the node does not use TLS; connect without certificates", ErrRefused)
+			err = fmt.Errorf("%w: the node does not use TLS; connect without certificates", errRefused)
 		}
 		return wire.Welcome{}, err
 	}
 	welcome, err := readOpening(conn, wire.ReadWelcome)
 	if err == nil && welcome.Disowned {
-		err = disowned{fmt.Errorf("%w: %s", ErrRefused, welcome.Refusal)}
+		err = disowned{fmt.Errorf("%w: %s", errRefused, welcome.Refusal)}
 	} else if err == nil && welcome.Refusal != "" {
-		err = fmt.Errorf("%w: %s", ErrRefused, welcome.Refusal)
+		err = fmt.Errorf("%w: %s", errRefused, welcome.Refusal)
 	}
 	return welcome, err
 }

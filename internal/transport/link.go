@@ -196,7 +196,7 @@ func (l *link) stream(ctx context.Context, conn net.Conn) error {
 	go func() {
 		// The peer never writes. Reading is how an idle link learns of a close.
 		_, err := conn.Read(make([]byte, 1))
-		broken(fmt.Errorf("%w: %v", ErrClosed, err))
+		broken(fmt.Errorf("%w: %v", errClosed, err))
 	}()
 	spacer := newSpacer(conn)
 	for {

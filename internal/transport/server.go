@@ -186,11 +186,11 @@ func (e wrongNode) Error() string { return fmt.Sprintf("this is node %v, not %v"
 func (s *Server) admit(hello wire.Hello, open int32, who Principal, services *Services) error {
 	betweenNodes := hello.Lane.BetweenNodes()
 	switch {
-	case open > maxConnsPerLane && who.Role != RoleNode: // Nodes share two lanes with clients.
+	case open > maxConnsPerLane && who.Role != roleNode: // Nodes share two lanes with clients.
 		return errors.New("too many connections")
 	case hello.Lane == wire.LaneControl:
 		return nil
-	case betweenNodes && s.tls != nil && who.Role != RoleNode:
+	case betweenNodes && s.tls != nil && who.Role != roleNode:
 		return fmt.Errorf("%q does not have a node's certificate", who.Name)
 	case services == nil:
 		return errNotReady

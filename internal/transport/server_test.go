@@ -35,7 +35,7 @@ func listen(t testing.TB, tlsConfig *tls.Config) (*Server, string) {
 
 func wantRefusal(t *testing.T, err error, text string) {
 	t.Helper()
-	if !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), text) {
+	if !errors.Is(err, errRefused) || !strings.Contains(err.Error(), text) {
 		t.Errorf("got %v, want a refusal with %q", err, text)
 	}
 }
@@ -86,7 +86,7 @@ func TestGarbageGetsAReasonAndHarmsNobody(t *testing.T) {
 
 func TestControlLaneCarriesHTTPBeforeActivation(t *testing.T) {
 	ca := newAuthority(t)
-	s, addr := listen(t, ca.config("n1", RoleNode))
+	s, addr := listen(t, ca.config("n1", roleNode))
 	go http.Serve(s.Control(), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "hello") }))
 	client := http.Client{Transport: &http.Transport{DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
 		return DialControl(ctx, addr, ca.config("alice", "admin"))
@@ -117,7 +117,7 @@ func TestSnapshotLaneLosesNoByteToTheHello(t *testing.T) {
 
 func TestTLS(t *testing.T) {
 	ca := newAuthority(t)
-	s, addr := listen(t, ca.config("n1", RoleNode))
+	s, addr := listen(t, ca.config("n1", roleNode))
 	s.Activate(Services{Self: self, Snapshots: func(ranges.NodeID, net.Conn) {}, Clients: serveFunc(func(who Principal, c *Call) {
 		c.Answer(wire.Response{Value: []byte(who.Name + " " + who.Role)})
 	})})
@@ -126,7 +126,7 @@ func TestTLS(t *testing.T) {
 	snapshot := wire.Hello{Lane: wire.LaneSnapshot, Cluster: 7, From: 2, To: 1}
 	_, _, err := dial(t.Context(), addr, ca.config("alice", "admin"), snapshot)
 	wantRefusal(t, err, "node's certificate")
-	if conn, _, err := dial(t.Context(), addr, ca.config("n2", RoleNode), snapshot); err != nil {
+	if conn, _, err := dial(t.Context(), addr, ca.config("n2", roleNode), snapshot); err != nil {
 		t.Error(err)
 	} else {
 		conn.Close()
@@ -138,7 +138,7 @@ func TestTLS(t *testing.T) {
 	_, err = Dial(t.Context(), plain, ca.config("alice", "reader"), self)
 	wantRefusal(t, err, "does not use TLS")
 
-	forged := newAuthority(t).config("mallory", RoleNode)
+	forged := newAuthority(t).config("mallory", roleNode)
 	forged.RootCAs = ca.pool
 	if _, err := Dial(t.Context(), addr, forged, self); err == nil {
 		t.Error("another authority's certificate was accepted")

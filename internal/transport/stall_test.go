@@ -30,7 +30,7 @@ func TestStalledAndIdleClientsAreDropped(t *testing.T) {
 
 func TestOnlyNodesExceedALanesLimit(t *testing.T) {
 	s, _ := listen(t, nil)
-	for role, admitted := range map[string]bool{"": false, "admin": false, RoleNode: true} {
+	for role, admitted := range map[string]bool{"": false, "admin": false, roleNode: true} {
 		if err := s.admit(wire.Hello{Lane: wire.LaneControl}, maxConnsPerLane+1, Principal{Role: role}, nil); (err == nil) != admitted {
 			t.Errorf("%q: %v", role, err)
 		}

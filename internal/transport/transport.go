@@ -34,8 +34,8 @@ type Identity struct {
 // and its first organizational unit. Without one, the Principal is zero.
 type Principal struct{ Name, Role string }
 
-// RoleNode is the only role that TLS admits to the lanes between nodes.
-const RoleNode = "node"
+// roleNode is the only role that TLS admits to the lanes between nodes.
+const roleNode = "node"
 
 // PrincipalOf returns who is at the other end of a connection from this package.
 func PrincipalOf(conn net.Conn) Principal {

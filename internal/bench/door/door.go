@@ -100,7 +100,7 @@ func (p *Pool) Close() {
 
 // Start has the contract of router.Router's, but a scan comes in one page, and
 // there is no call to cancel. Some node must have been added.
-func (p *Pool) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) *router.Call {
+func (p *Pool) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) {
 	lane := &p.reads
 	if req.Op.Writes() {
 		lane = &p.writes
@@ -108,7 +108,6 @@ func (p *Pool) Start(req wire.Request, timeout time.Duration, done func(wire.Res
 	if err := lane.pick().send(&req, awaited{req.Op, time.Now().Add(timeout), done}); err != nil {
 		done(wire.Response{}, fmt.Errorf("%w: %w", router.ErrNotApplied, err))
 	}
-	return nil
 }
 
 // Queue is Start: each connection gathers its commands by itself.

@@ -15,7 +15,7 @@ import (
 
 // A Sender starts requests, with the contract of router.Router.
 type Sender interface {
-	Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) *router.Call
+	Start(req wire.Request, timeout time.Duration, done func(wire.Response, error))
 	Queue(req wire.Request, now clock.Time, timeout time.Duration, done func(wire.Response, error))
 	Flush()
 }

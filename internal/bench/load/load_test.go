@@ -23,9 +23,8 @@ func quiet(int, int) {}
 
 type senderFunc func(wire.Request, time.Duration, func(wire.Response, error))
 
-func (f senderFunc) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) *router.Call {
+func (f senderFunc) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) {
 	f(req, timeout, done)
-	return nil
 }
 
 func (f senderFunc) Queue(req wire.Request, _ clock.Time, timeout time.Duration, done func(wire.Response, error)) {
