@@ -13,7 +13,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/codec"
-	"github.com/drover-kv/drover/internal/transport/metronome"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -74,7 +73,6 @@ type Conn struct {
 	pacer     pacer
 	linger    *time.Timer
 	lingering bool
-	rounds    *metronome.Sender
 
 	// The node's clock had passed reading when this machine's read readAt.
 	reading, readAt clock.Time

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/internal/rawio"
@@ -40,14 +39,12 @@ type link struct {
 	linkID
 	peers    *Peers
 	maxBytes int
-	wake     chan struct{}     // Something was queued.
-	redial   chan struct{}     // The peer has dialed this node.
-	rounds   *metronome.Sender // Nil for beats.
-	spaced   atomic.Bool       // The latest write left a gap.
+	wake     chan struct{} // Something was queued.
+	redial   chan struct{} // The peer has dialed this node.
+	spacer   spacer        // Never told of beats, so it holds none back.
 
 	writing sync.Mutex       // Keeps writes in order. Taken before mu.
 	raw     *rawio.Conn      // Nil unless there is a connection that takes offers.
-	spacer  *spacer          // raw's.
 	taken   [][]wire.Message // Empty, between writes.
 
 	mu     sync.Mutex
@@ -63,7 +60,7 @@ func newLink(p *Peers, id linkID) *link {
 	if id.lane == wire.LaneBeat {
 		l.maxBytes = maxQueuedBeatBytes
 	} else {
-		l.rounds = p.cfg.Metronome.Sender(metronome.Raft, l.offer)
+		l.spacer.rounds = p.cfg.Metronome.Sender(metronome.Raft, l.offer)
 	}
 	return l
 }
@@ -89,6 +86,8 @@ func (l *link) enqueue(msgs []wire.Message) {
 
 func (l *link) kick() { signal(l.wake) }
 
+// offer is flush for a caller that must not block. It leaves to the link's goroutine
+// whatever takes more than one small write, or owes a call of Unreachable.
 func (l *link) offer() {
 	if !l.writing.TryLock() {
 		l.kick()
@@ -117,7 +116,6 @@ func (l *link) offer() {
 func (l *link) beginWrite() *frames {
 	if l.lane == wire.LaneRaft {
 		l.spacer.sending()
-		l.spaced.Store(l.spacer.spaces())
 	}
 	return newFrames()
 }
@@ -198,26 +196,31 @@ func (l *link) stream(ctx context.Context, conn net.Conn) error {
 		_, err := conn.Read(make([]byte, 1))
 		broken(fmt.Errorf("%w: %v", errClosed, err))
 	}()
-	spacer := newSpacer(conn)
+	l.attach(conn)
 	for {
-		if err := l.flush(conn, spacer); err != nil {
+		if err := l.flush(conn); err != nil {
 			return err
 		}
 		select {
 		case <-l.wake:
-			spacer.sleep()
+			l.spacer.sleep()
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
 	}
 }
 
-// flush writes the queue to conn, which takes offers from then until the link fails.
-func (l *link) flush(conn net.Conn, spacer *spacer) error {
+func (l *link) attach(conn net.Conn) {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	l.raw, _ = conn.(*rawio.Conn)
-	l.spacer = spacer
+	l.spacer.follow(conn)
+}
+
+// flush writes the queue to conn, which takes offers from then until the link fails.
+func (l *link) flush(conn net.Conn) error {
+	l.writing.Lock()
+	defer l.writing.Unlock()
 	l.mu.Lock()
 	lost := l.lost
 	l.taken, l.queue, l.bytes, l.down, l.lost = l.queue, l.taken, 0, false, false

@@ -31,14 +31,15 @@ type outbox struct {
 	wake    chan struct{}  // Holds at most one signal.
 	writing sync.Mutex     // Keeps writes in order. Taken before mu.
 	take    func() *frames // takeQueued, or something that calls it.
-	spacer  *spacer
+	spacer  spacer
 
 	mu     sync.Mutex
 	queued *frames // Nil when empty.
 }
 
 func newOutbox(conn net.Conn, stamped bool) *outbox {
-	o := &outbox{conn: conn, stamped: stamped, wake: make(chan struct{}, 1), spacer: newSpacer(conn)}
+	o := &outbox{conn: conn, stamped: stamped, wake: make(chan struct{}, 1)}
+	o.spacer.follow(conn)
 	o.take = o.takeQueued
 	return o
 }

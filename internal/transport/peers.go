@@ -93,7 +93,7 @@ func (p *Peers) Send(among *Sends, to ranges.NodeID, msgs []wire.Message) {
 	}
 	p.mu.Unlock()
 	l.enqueue(msgs)
-	if l.spaced.Load() || !l.rounds.Hold() {
+	if !l.spacer.leaveToRound() {
 		among.add(l)
 	}
 }

@@ -13,7 +13,7 @@ import (
 // schedule sees to it that what is queued leaves, if need be after maxLinger or
 // in the metronome's next round. It reports whether that should be now. mu must be held.
 func (c *Conn) schedule() (due bool) {
-	if c.pacer.queued > 0 && !c.pacer.large() && !c.out.spacer.spaces() && c.rounds.Hold() {
+	if c.pacer.queued > 0 && !c.pacer.large() && c.out.spacer.leaveToRound() {
 		return false
 	}
 	due = c.pacer.due(len(c.pending))
@@ -58,7 +58,7 @@ func (c *Conn) takeQueued() *frames {
 func (c *Conn) SetMetronome(m *metronome.Metronome) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.rounds = m.Sender(metronome.Requests, c.out.offer)
+	c.out.spacer.rounds = m.Sender(metronome.Requests, c.out.offer)
 }
 
 // A Bracket is told before and after the Waiters of answers that came together,

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/drover-kv/drover/internal/transport/metronome"
 )
 
 const (
@@ -27,13 +29,16 @@ const (
 // machines each packet costs both ends far more than the requests in it, and once
 // packets queue, the round trip grows and so do the batches. A connection that
 // sends no faster than it could be answered never waits.
+//
+// Within a machine there is no gap to keep, and it leaves the sends to the metronome.
 type spacer struct {
-	measure func() (usual, least time.Duration)
-	next    atomic.Int64 // No send before this long after started. Zero while there is no gap.
-	turns   *turns       // Nil unless it shares a budget with other connections.
-	another atomic.Bool  // See expectAnother.
+	next    atomic.Int64      // No send before this long after started. Zero while there is no gap.
+	turns   *turns            // Nil unless it shares a budget with other connections.
+	rounds  *metronome.Sender // Nil unless a metronome may hold its sends.
+	another atomic.Bool       // See expectAnother.
 
 	// For the one goroutine that is sending.
+	measure func() (usual, least time.Duration)
 	gap     time.Duration
 	sends   uint
 	crowded bool // Its turn comes later than its gap ends.
@@ -41,15 +46,17 @@ type spacer struct {
 
 var started = time.Now()
 
-func newSpacer(conn net.Conn) *spacer {
-	return &spacer{measure: func() (usual, least time.Duration) {
+// follow takes the gap from conn's round trips, from the next send on.
+func (s *spacer) follow(conn net.Conn) {
+	s.sends = 0
+	s.measure = func() (usual, least time.Duration) {
 		if sock, ok := socket(conn).(syscall.Conn); ok {
 			if raw, err := sock.SyscallConn(); err == nil {
 				_ = raw.Control(func(fd uintptr) { usual, least = roundTrips(int(fd)) }) // It fails only once closed.
 			}
 		}
 		return usual, least
-	}}
+	}
 }
 
 // wait returns how long the next send should be held back, if that is positive.
@@ -61,8 +68,9 @@ func (s *spacer) wait() time.Duration {
 	return next - time.Since(started)
 }
 
-// spaces reports whether the connection has a gap, which it has between most machines.
-func (s *spacer) spaces() bool { return s.next.Load() != 0 }
+// leaveToRound follows the queueing of something. It reports whether the metronome's
+// next round will send that; if not, the caller must see to it.
+func (s *spacer) leaveToRound() bool { return s.next.Load() == 0 && s.rounds.Hold() }
 
 // sleep returns when the next send is due. A send meanwhile may put that off.
 func (s *spacer) sleep() {
@@ -81,8 +89,10 @@ func (s *spacer) sending() {
 	if s.sends%sendsPerReading == 0 {
 		usual, least := s.measure()
 		s.gap = min(usual, gapPerLeastTrip*least, maxGap)
-		s.next.Store(0)
-		s.crowded = false
+		if s.gap < minGap {
+			s.next.Store(0)
+			s.crowded = false
+		}
 	}
 	if s.sends++; s.gap < minGap {
 		return
