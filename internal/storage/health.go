@@ -33,7 +33,6 @@ type Metrics struct {
 	CacheMisses    int64
 	Flushes        int64
 	Compactions    int64
-	Ingestions     int64
 	Stalls         int64
 	FlushedBytes   int64
 	CompactedBytes int64 // Written by compactions.
@@ -89,7 +88,6 @@ func summarize(m *pebble.Metrics) *Metrics {
 		MemtableBytes:  int64(m.MemTable.Size),
 		Flushes:        m.Flush.Count,
 		Compactions:    m.Compact.Count,
-		Ingestions:     int64(m.Ingest.Count),
 	}
 	for _, level := range m.Levels {
 		s.LiveBytes += level.TablesSize

@@ -75,7 +75,7 @@ func (db *DB) sweepOnce(ctx context.Context) bool {
 	survey, complete := db.survey()
 	db.sweeper.buried.Store(survey.DeletedBytes + survey.DroppedBytes)
 	m := db.sample.Load()
-	rewritesDue := float64(m.deadValueBytes) > c.DeadShare()*float64(m.valueBytes)
+	rewritesDue := c.RewritesDue(m.deadValueBytes, m.valueBytes)
 	if rewritesDue {
 		// Pebble does not notice that a file has come of age, or that its target has
 		// changed. Closing a snapshot makes it look for work.

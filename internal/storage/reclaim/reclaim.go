@@ -115,6 +115,11 @@ func (c Conditions) DeadShare() float64 {
 	return deadShareWhenFull + (deadShareWithRoom-deadShareWhenFull)*c.ease()
 }
 
+// RewritesDue reports whether more than that is.
+func (c Conditions) RewritesDue(deadBytes, valueBytes int64) bool {
+	return float64(deadBytes) > c.DeadShare()*float64(valueBytes)
+}
+
 // Overdue returns the dead bytes that show rewrites to be falling behind. Pebble
 // starts one only when no other compaction is due, so all must then go faster.
 func (c Conditions) Overdue(deadBytes, valueBytes int64) int64 {

@@ -70,4 +70,7 @@ func TestRewritesAreOverdueOnlyWellPastTheirTarget(t *testing.T) {
 	if near, far := roomy.Overdue(22, 100), roomy.Overdue(40, 100); near != 0 || far != 15 {
 		t.Errorf("%d and %d bytes are overdue", near, far)
 	}
+	if roomy.RewritesDue(18, 100) || !roomy.RewritesDue(22, 100) {
+		t.Error("they are not due just past it")
+	}
 }
