@@ -141,7 +141,6 @@ func (p *Planner) endMove(now clock.Time, s *shard) {
 			s.restUntil = now.Add(operatorRest)
 		}
 	case s.Desc.Removed(f.target):
-		p.abandoned++
 		s.fail(now)
 		s.restUntil = now.Add(operatorRest)
 	default:

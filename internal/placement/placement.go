@@ -78,8 +78,7 @@ type Summary struct {
 	UnderReplicated int  // Ranges with fewer than three voters on live nodes.
 	Running         int  // Moves ordered or under way.
 	Remaining       int  // An estimate of the moves still to finish, Running included.
-	RemainingBytes  int64
-	Done, Abandoned int // Moves that this planner has seen end.
+	Done            int  // Moves that this planner has seen succeed.
 }
 
 // Totals is what one node holds now, as reported.
@@ -104,6 +103,5 @@ type Running struct {
 // A Problem is something that should happen and cannot.
 type Problem struct {
 	Range  ranges.RangeID // Zero unless it is about one range.
-	Node   ranges.NodeID  // Zero unless it is about one node.
 	Reason string
 }

@@ -58,7 +58,7 @@ type Planner struct {
 
 	running, promised, transfers int
 	unavailable, short           int
-	done, abandoned              int
+	done                         int
 
 	// Of the current call of Plan.
 	now    clock.Time

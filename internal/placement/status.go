@@ -72,8 +72,7 @@ func (p *Planner) Summary() Summary {
 	remaining := p.running + p.promised + waiting
 	return Summary{
 		Ranges: len(p.shards), Complete: p.complete(), Unavailable: p.unavailable, UnderReplicated: p.short,
-		Running: p.running, Remaining: remaining, RemainingBytes: int64(float64(remaining) * p.meanBytes),
-		Done: p.done, Abandoned: p.abandoned,
+		Running: p.running, Remaining: remaining, Done: p.done,
 	}
 }
 
@@ -160,7 +159,7 @@ func (p *Planner) nodeProblems() (problems []Problem) {
 		default:
 			continue
 		}
-		problems = append(problems, Problem{Node: n.ID, Reason: n.ID.String() + " " + reason})
+		problems = append(problems, Problem{Reason: n.ID.String() + " " + reason})
 	}
 	return problems
 }
