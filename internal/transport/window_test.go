@@ -149,3 +149,21 @@ func TestDelayAloneRefusesNothing(t *testing.T) {
 		}
 	}
 }
+
+// A backlog that some fixed bound holds down does not grow, so the window must be told.
+func TestAFixedBoundPressesOnTheWindow(t *testing.T) {
+	refused := &Conn{pending: map[uint64]pending{1: {}, 2: {}}}
+	if refused.take(1, wire.NotLeader); refused.pressed.Load() {
+		t.Error("an ordinary refusal presses")
+	}
+	if refused.take(2, wire.Overloaded); !refused.pressed.Load() {
+		t.Error("the node's bound does not")
+	}
+	full := &Conn{pending: map[uint64]pending{}}
+	for id := range uint64(maxOpenCalls) {
+		full.pending[id] = pending{}
+	}
+	if err := full.Queue(&wire.Request{}, 0, nil); err != ErrBusy || !full.pressed.Load() {
+		t.Errorf("the connection's bound does not: %v", err)
+	}
+}
