@@ -53,14 +53,6 @@ type call struct {
 	impatient bool
 }
 
-// An attempt is one sending of a call's request.
-type attempt struct {
-	call    *call
-	home    *rangeState
-	target  target
-	settled bool // The call has moved on, so only a final answer still matters.
-}
-
 // cancel ends the call now, unless it has ended. Its error will wrap cause.
 func (c *call) cancel(cause error) {
 	if c.lock() {
@@ -166,39 +158,6 @@ func (c *call) attemptAt(home *rangeState, ok, queue bool) {
 	}
 }
 
-// sendIfRoom is send, unless overload stands in the way. via is whose connection t has.
-// A write that may have applied is always sent, since its outcome is owed. Unlocks.
-func (c *call) sendIfRoom(t target, via *node, queue bool) {
-	unsent := c.first.call == nil
-	behindOthers := unsent && !c.waited && via.lobby.length.Load() > 0
-	switch {
-	case c.mayApply() || c.slowed || !behindOthers && t.conn.Admits():
-		c.send(t, queue)
-	case c.router.brake.refuses(&c.req, clock.Now()):
-		c.shed(errShed)
-	case unsent:
-		c.setback = errShed
-		c.wait(&via.lobby, via)
-	default:
-		c.send(t, queue)
-	}
-}
-
-// turnAway is for a new call for which there is no room. The connection that it would
-// have taken is told, since its backlog has now stopped growing by itself. Unlocks.
-func (c *call) turnAway(l *lobby, full room) {
-	if home, ok := c.router.table.find(c.req.Key, c.system); ok && home.knownLeader() != 0 {
-		if conn := c.router.nodes.get(home.knownLeader()).connected(); conn != nil {
-			conn.Press()
-		}
-	}
-	if c.router.brake.refuses(&c.req, clock.Now()) {
-		c.fail(ErrOverloaded)
-	} else {
-		c.wait(l, full)
-	}
-}
-
 // moveTo counts the call against home. Only a new call can be turned away.
 func (c *call) moveTo(home *rangeState) bool {
 	if c.home != nil {
@@ -237,80 +196,6 @@ func (c *call) send(t target, queue bool) {
 	}
 	c.open++
 	c.mu.Unlock()
-}
-
-// shed ends a call that the brake lets overload refuse, since retries would only add
-// to it. It is not for a write that may have applied, whose outcome is owed. Unlocks.
-func (c *call) shed(setback error) {
-	c.setback = setback
-	c.fail(ErrOverloaded)
-}
-
-// Unanswered implements transport.Waiter. The attempt stays open.
-func (a *attempt) Unanswered() {
-	c := a.call
-	if !c.lock() {
-		return
-	}
-	if a.settled {
-		c.mu.Unlock()
-		return
-	}
-	a.settled, c.refuser = true, a.target.node.id
-	c.retry(refusal{node: c.refuser, id: a.home.id, code: wire.Unknown}, true)
-}
-
-// Answered implements transport.Waiter.
-func (a *attempt) Answered(resp wire.Response) {
-	if resp.Route != nil && resp.Route.Desc.ID != a.home.id {
-		a.call.router.table.add(*resp.Route) // The range that a split gave the key to.
-	}
-	a.home.weigh(&resp)
-	freed, news := a.home.learn(a.target, &resp)
-	if a.call.lock() {
-		a.conclude(resp, news)
-	}
-	resumeAll(freed)
-}
-
-// conclude acts on the attempt's answer. Unlocks.
-func (a *attempt) conclude(resp wire.Response, news bool) {
-	c := a.call
-	if resp.Code != wire.Unknown {
-		c.open--
-	}
-	// These two come from the door, not the log, so say nothing of other attempts.
-	turnedAway := resp.Code == wire.Invalid || resp.Code == wire.Denied
-	if resp.Code.Final() && !(turnedAway && c.mayApply()) {
-		c.router.brake.earn()
-		c.finish(resp, nil)
-		return
-	}
-	if a.settled {
-		c.mu.Unlock()
-		return
-	}
-	a.settled, c.refuser = true, a.target.node.id
-	why := refusal{node: c.refuser, id: a.home.id, code: resp.Code, detail: resp.Detail}
-	if news {
-		c.hops = 0
-	}
-	switch {
-	case turnedAway, resp.Code == wire.DiskFull && !c.mayApply():
-		c.setback = why
-		c.fail(nil)
-	case resp.Code == wire.Expired && clock.Now() >= c.until:
-		c.fail(context.DeadlineExceeded) // The machine slept, and the alarm with it.
-	case resp.Code == wire.Overloaded && a.target.node.keepsRefusing(clock.Now(), c.setback == error(why)) &&
-		!c.mayApply() && c.router.brake.refuses(&c.req, clock.Now()):
-		c.shed(why)
-	case resp.Code == wire.Overloaded, resp.Code == wire.DiskFull:
-		c.retry(why, false)
-	case resp.Code == wire.NotLeader && resp.Route != nil && resp.Route.Leader == c.refuser:
-		c.retry(why, false) // It is about to serve.
-	default:
-		c.retry(why, true)
-	}
 }
 
 // retry follows a setback with another attempt: at once if that may help and the

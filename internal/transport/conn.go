@@ -16,16 +16,6 @@ import (
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-// A node is judged by its connection, not by each request: a slow range says
-// nothing about the node, and a paused node need not be found out once for each
-// request. The watch counts ticks rather than time, so that a pause of the client
-// itself is not blamed on the node.
-const (
-	watchTick   = 50 * time.Millisecond
-	pingTicks   = 2
-	silentTicks = 6
-)
-
 // ErrBusy says that nothing was sent, although the connection is sound.
 var ErrBusy = errors.New("the connection has too much outstanding")
 
@@ -217,58 +207,6 @@ func (c *Conn) Locate(ctx context.Context, q wire.Locate) (wire.Located, error) 
 	case <-ctx.Done():
 		return wire.Located{}, ctx.Err()
 	}
-}
-
-// tick runs only while an answer is owed, so an idle connection costs nothing.
-func (c *Conn) tick() {
-	c.mu.Lock()
-	if c.quiet++; c.heard.Swap(false) {
-		c.quiet = 0
-	}
-	pressed := c.pressed.Swap(false)
-	var unanswered []Waiter
-	c.watching = len(c.pending) > 0 && c.quiet < silentTicks
-	if c.watching {
-		c.watch.Reset(watchTick)
-		c.window.tick(c.lastID, len(c.pending), pressed)
-	} else if c.window.rest(); len(c.pending) > 0 {
-		c.silent.Store(true)
-		unanswered = c.giveUp()
-	}
-	c.limit.Store(int64(c.window.limit))
-	// The second ping is what ends the silence if the first was only just answered.
-	if c.quiet == pingTicks || c.quiet == silentTicks {
-		c.out.put(itemPing, 0, math.MaxInt, noBody)
-		c.out.kick()
-	}
-	c.mu.Unlock()
-	for _, w := range unanswered {
-		w.Unanswered()
-	}
-}
-
-// giveUp returns the waiters yet to be told. They stay pending: on a link slower
-// than the watch, late answers are the only kind.
-func (c *Conn) giveUp() (unanswered []Waiter) {
-	for id, p := range c.pending {
-		if !p.told {
-			c.pending[id] = pending{waiter: p.waiter, write: p.write, told: true}
-			unanswered = append(unanswered, p.waiter)
-		}
-	}
-	return unanswered
-}
-
-// A listeningReader counts any bytes as a sign of life, even in mid-frame.
-type listeningReader struct{ *Conn }
-
-func (r listeningReader) Read(b []byte) (int, error) {
-	n, err := r.conn.Read(b)
-	if n > 0 {
-		r.heard.Store(true)
-		r.silent.Store(false)
-	}
-	return n, err
 }
 
 func (c *Conn) read() {

@@ -1,0 +1,83 @@
+package router
+
+import (
+	"context"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+// An attempt is one sending of a call's request.
+type attempt struct {
+	call    *call
+	home    *rangeState
+	target  target
+	settled bool // The call has moved on, so only a final answer still matters.
+}
+
+// Unanswered implements transport.Waiter. The attempt stays open.
+func (a *attempt) Unanswered() {
+	c := a.call
+	if !c.lock() {
+		return
+	}
+	if a.settled {
+		c.mu.Unlock()
+		return
+	}
+	a.settled, c.refuser = true, a.target.node.id
+	c.retry(refusal{node: c.refuser, id: a.home.id, code: wire.Unknown}, true)
+}
+
+// Answered implements transport.Waiter.
+func (a *attempt) Answered(resp wire.Response) {
+	if resp.Route != nil && resp.Route.Desc.ID != a.home.id {
+		a.call.router.table.add(*resp.Route) // The range that a split gave the key to.
+	}
+	a.home.weigh(&resp)
+	freed, news := a.home.learn(a.target, &resp)
+	if a.call.lock() {
+		a.conclude(resp, news)
+	}
+	resumeAll(freed)
+}
+
+// conclude acts on the attempt's answer. Unlocks.
+func (a *attempt) conclude(resp wire.Response, news bool) {
+	c := a.call
+	if resp.Code != wire.Unknown {
+		c.open--
+	}
+	// These two come from the door, not the log, so say nothing of other attempts.
+	turnedAway := resp.Code == wire.Invalid || resp.Code == wire.Denied
+	if resp.Code.Final() && !(turnedAway && c.mayApply()) {
+		c.router.brake.earn()
+		c.finish(resp, nil)
+		return
+	}
+	if a.settled {
+		c.mu.Unlock()
+		return
+	}
+	a.settled, c.refuser = true, a.target.node.id
+	why := refusal{node: c.refuser, id: a.home.id, code: resp.Code, detail: resp.Detail}
+	if news {
+		c.hops = 0
+	}
+	switch {
+	case turnedAway, resp.Code == wire.DiskFull && !c.mayApply():
+		c.setback = why
+		c.fail(nil)
+	case resp.Code == wire.Expired && clock.Now() >= c.until:
+		c.fail(context.DeadlineExceeded) // The machine slept, and the alarm with it.
+	case resp.Code == wire.Overloaded && a.target.node.keepsRefusing(clock.Now(), c.setback == error(why)) &&
+		!c.mayApply() && c.router.brake.refuses(&c.req, clock.Now()):
+		c.shed(why)
+	case resp.Code == wire.Overloaded, resp.Code == wire.DiskFull:
+		c.retry(why, false)
+	case resp.Code == wire.NotLeader && resp.Route != nil && resp.Route.Leader == c.refuser:
+		c.retry(why, false) // It is about to serve.
+	default:
+		c.retry(why, true)
+	}
+}
