@@ -19,11 +19,11 @@ const (
 	shipments  = 52
 	counters   = 4
 
-	// HotKeys is how many keys the hot range's writes go to.
-	HotKeys = 1000
+	// hotKeys is how many keys the hot range's writes go to.
+	hotKeys = 1000
 
-	// DepotBytes is the mean size of a depot's keys and values.
-	DepotBytes = (2*liveEvents+1)*(meanValueBytes+29)/2 + shipments*(meanValueBytes+22) + counters*23
+	// depotBytes is the mean size of a depot's keys and values.
+	depotBytes = (2*liveEvents+1)*(meanValueBytes+29)/2 + shipments*(meanValueBytes+22) + counters*23
 )
 
 // A Layout says what the data is. Preload and load must agree on it.
@@ -37,13 +37,13 @@ type Layout struct {
 // NewLayout returns a layout of about bytes in all, of which the hot range
 // holds at least hotBytes.
 func NewLayout(seed uint64, ranges int, bytes, hotBytes int64) (Layout, error) {
-	ballast := max(0, hotBytes-HotKeys*meanValueBytes) / DepotBytes
-	l := Layout{Seed: seed, Ranges: ranges, Ballast: int(ballast), Depots: int(bytes/DepotBytes - ballast)}
+	ballast := max(0, hotBytes-hotKeys*meanValueBytes) / depotBytes
+	l := Layout{Seed: seed, Ranges: ranges, Ballast: int(ballast), Depots: int(bytes/depotBytes - ballast)}
 	if ranges < 2 {
 		return l, errors.New("the workload needs at least 2 ranges")
 	}
 	if l.Depots < ranges-1 {
-		return l, fmt.Errorf("%d ranges need at least %d MB", ranges, (int64(ranges)+ballast)*DepotBytes/1e6+1)
+		return l, fmt.Errorf("%d ranges need at least %d MB", ranges, (int64(ranges)+ballast)*depotBytes/1e6+1)
 	}
 	return l, nil
 }

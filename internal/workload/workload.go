@@ -49,13 +49,13 @@ type Violations struct {
 
 // New returns the workload for data that has just been preloaded.
 func New(layout Layout, part Part) (*Workload, error) {
-	if part.Index < 0 || part.Index >= part.Of || part.Of > min(layout.Depots, HotKeys) {
+	if part.Index < 0 || part.Index >= part.Of || part.Of > min(layout.Depots, hotKeys) {
 		return nil, fmt.Errorf("there is no part %d of %d", part.Index, part.Of)
 	}
 	w := &Workload{
 		layout: layout, part: part,
 		depots: make([]depot, part.count(layout.Depots+layout.Ballast)),
-		hot:    make([]hotKey, part.count(HotKeys)),
+		hot:    make([]hotKey, part.count(hotKeys)),
 		doubts: doubts{of: map[item]map[version]bool{}},
 	}
 	w.shared.keys = min(sharedKeyCount, part.count(layout.Depots))

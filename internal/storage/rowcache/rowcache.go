@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// MaxRowBytes keeps one large row from pushing out dozens of small ones.
-	MaxRowBytes = 16 << 10
+	// maxRowBytes keeps one large row from pushing out dozens of small ones.
+	maxRowBytes = 16 << 10
 
 	shards       = 8
 	bytesPerSlot = 256 // Of the ring, for each slot of the index.
@@ -55,7 +55,7 @@ type shard struct {
 // New returns a cache of about the given size, which takes memory only as it fills.
 func New(size int64) (*Cache, error) {
 	const page = 4096
-	ringBytes := max(int(size/shards)/page*page, 16*MaxRowBytes)
+	ringBytes := max(int(size/shards)/page*page, 16*maxRowBytes)
 	buckets := ringBytes / bytesPerSlot / len(bucket{})
 	indexBytes := buckets * int(unsafe.Sizeof(bucket{}))
 	memory, err := unix.Mmap(-1, 0, shards*(ringBytes+indexBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
@@ -158,7 +158,7 @@ func (c *Cache) store(p place, key, value []byte) {
 	switch size := headerBytes + len(key) + len(value); {
 	case p.slot != nil && size <= field(p.row, room):
 		setValue(p.row, len(key), value)
-	case size <= MaxRowBytes:
+	case size <= maxRowBytes:
 		c.append(p, key, value)
 	case p.slot != nil:
 		*p.slot = 0

@@ -27,7 +27,7 @@ func TestAHitIsAlwaysTheLatestValue(t *testing.T) {
 		case 1, 2, 3:
 			size := rng.IntN(200)
 			if rng.IntN(100) == 0 {
-				size = rng.IntN(2 * MaxRowBytes)
+				size = rng.IntN(2 * maxRowBytes)
 			}
 			latest[string(key)] = bytes.Repeat([]byte{byte(i)}, size)
 			c.Set(key, latest[string(key)], rng.IntN(4) > 0)
