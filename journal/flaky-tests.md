@@ -23,10 +23,13 @@ What changed in tests is in [test-changes.md](test-changes.md).
 With five copies of the test on one core, under the race detector, 3 of 5 failed before and 1 of 20 after. Letting every
 pipeline past the window would end that, but would change how the Redis door meets overload, which was not measured.
 
-**Starved further, it fails for another reason.** At `49dfebe`, with ten copies on one core, 25 runs of 60 failed, and in none had
-the window refused anything. The router found no replica that it could reach, or no route, and gave up after its 4 s of
-patience, although the test allows a minute. We infer that the nodes, which share the test's process, passed for silent, as one does
-after 300 ms without a byte. Letting every pipeline past the window left it at 25 of 60. With five copies, 0 of 40 failed.
+**Starved further, it failed for another reason, which was the test's.** At `49dfebe`, with ten copies on one core, 25 runs of 60 failed,
+and in none had the window refused anything. We inferred that the nodes passed for silent, which was wrong. In 14 failures that we traced, the
+first calls to fail had never been sent, and were still waiting for the first route or dial when the router's 4 s of patience ended. The
+door takes in 8,000 commands before it has a route, and the lookup shares their core. A real door never meets that limit, since its
+budget is 2.5 s. The test had stretched the budget to a minute so as not to time the machine, and so met the next limit, which did.
+Its calls now end at their deadlines only. With ten copies on a core, under the race detector, side by side: 10 of 40 were refused before, and
+none of 40 after. But 10 of those 40, all on one core that ran at half the other's pace, outlasted the test's minute. With five copies, 30 of 30 pass.
 
 **The first one.** Its status showed 2 moves running, so we first suspected that the planner had moved replicas after
 "even". They were old descriptors, from before the replay. With the machine oversubscribed it failed 8 times in 108, and 0 in

@@ -119,8 +119,6 @@ the code that it guards is taken out.
 | 1b16fac | `TestWhileACommandWaitsItsTurnEarlierOnesAreAnswered` was deleted, though the behaviour stayed. | It is back, on a real router. |
 
 ### Weaker, and since mended
-Both were mended as the check proposed. The model now drives a real `Conn`, and each of the three mistakes fails it. The example
-below is now a case of `TestWhyUneven`, which failed before the fix (`3e167ce`).
 - **5db0990 lets `bench watch` excuse more,** with no change to `bench`. A node that is behind is now reported as slow, and
   `watch` lets a slow node hold any amount. Tried: five even nodes and an empty one that is slow pass as even. Being behind
   should excuse leaders only, not replicas or bytes. The store itself says who is excused, and the report does not name them.
@@ -187,7 +185,7 @@ In `window_test.go` the model now compares with the limit itself, since `window.
 ## From 0dde4ae to 19d9853
 An independent check of every change to tests, checkers and benchmarks. It was by reading, except where a run is named.
 
-### Weaker, and still open
+### Weaker, and since mended (7b118ec, 3e167ce)
 - **1874144: `window_test.go` no longer tests the rule that ships.** The model called `window.full`, and now has a copy of it.
   Before, the window's tests failed if that rule did not set `pressed`, or admitted twice the limit. Now all tests of `transport` and
   `router` pass with either mistake in `Conn.Admits`, and also if `Conn.tick` never hands `pressed` to the window. The model
@@ -213,3 +211,23 @@ An independent check of every change to tests, checkers and benchmarks. It was b
 
 The same check read the sweeper, the elections of 8cb543a, the brake, the metronome and turns. It found no way to lose data,
 answer wrongly, hang, or refuse a write that may apply.
+
+## The two mends, checked
+An independent check of 7b118ec and 3e167ce, by reading and by putting mistakes in. **Each is as strict as what was lost.**
+
+- **The window's model (7b118ec)** has the same loads, seed and limits, and now goes through `Admits`, `tick` and `take`. It fails if
+  `Admits` does not press or admits twice the limit, if `tick` does not hand on the pressure or publish the limit, and if `take` does not
+  count an answer. It still copies the lines of `send` that count a request, but `TestAGrowingQueueIsRefusedUnsent` fails without those.
+  One gap is older than the mend: nothing failed if `ErrBusy`, or a node's `Overloaded`, did not press. `TestAFixedBoundPressesOnTheWindow` now does.
+- **`bench watch`'s means (3e167ce).** Its new case fails with the old means. The other nodes' leaders are now judged by the same
+  figures as before 2e4c265, and with nobody behind nothing changes. It is not stricter than 2e4c265 in every case, since the means
+  move for both sides: a node with too many leaders, whose load lies between the old mean and the new, is now excused. That is the rule as meant.
+
+## The bulk load no longer times the machine
+Listed by its author, and **not yet checked by anyone else.** `TestABulkLoadIsSlowedNotRefused` failed when short of CPU
+([flaky-tests.md](flaky-tests.md)), and the test was wrong: it required 8,000 commands to be read, and their route found, within 4 s.
+
+**One limit changed:** its calls end at the test's own minute, and no longer also at the router's 4 s of patience, which a real door's
+calls never reach. The load, the cold start and the check, that all 40,000 answers are `OK`, are the same. Old and new were each run five times with
+five mistakes. Both fail with no lines, and with lines that refuse at once. Both pass with only one of the two kinds of line, and when
+the window may refuse callers that have waited.
