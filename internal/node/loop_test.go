@@ -27,7 +27,6 @@ func TestAnEntryThatRotsUnderARunningNodeRetiresIt(t *testing.T) {
 	g := log.Group(ranges.FirstRange)
 	g.Reset(raftlog.State{Replica: 1, Term: 1}, 1, 1)
 	g.Append(raftlog.State{Replica: 1, Term: 1, Commit: 2}, []*raftpb.Entry{{Index: new(uint64(2)), Term: new(uint64(1)), Data: []byte("victim")}})
-	log.TrimCache()
 	batch := log.Seal()
 	must(batch.Write())
 	log.Finish(batch)

@@ -57,7 +57,9 @@ type Batch struct {
 
 // Seal returns all that is unsynced as a Batch, to be written and then passed
 // to Finish. It returns nil if there is nothing, or if a Batch is still out.
+// Either way, it brings the cache back within its bound.
 func (l *Log) Seal() *Batch {
+	l.trimCache()
 	if l.writing != nil || len(l.pending.bytes) == 0 {
 		return nil
 	}

@@ -68,8 +68,8 @@ func (g *Group) cache(entries []*raftpb.Entry) {
 	}
 }
 
-// TrimCache brings the cache back within its bound. Append cannot, as that touches other Groups.
-func (l *Log) TrimCache() {
+// trimCache touches any Group, and so cannot be part of Append.
+func (l *Log) trimCache() {
 	for c := &l.cache; c.bytes.Load() > l.opts.CacheBytes; {
 		victim := c.queue[0]
 		victim.queued, c.queue = false, c.queue[1:]

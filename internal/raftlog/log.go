@@ -1,11 +1,10 @@
 // Package raftlog keeps the Raft logs of all of a node's ranges in one stream,
 // so that one sync serves them all.
 //
-// A Log belongs to one loop, which may lend its Groups out: different ones can be used
-// side by side, while the Log itself is asked only for Synced.
-// It starts no goroutine and reads no clock: what
+// A Log belongs to one loop. It starts no goroutine and reads no clock: what
 // waits for the disk is handed out as a Batch or a Chore, to be run elsewhere
 // and handed back. The exception is reading entries that have left the cache.
+// Different Groups may be used side by side, while the Log is asked only for Synced.
 //
 // It promises that:
 //   - Open finds a prefix of the records that were appended, which reaches at

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/drover-kv/drover/internal/ranges"
@@ -33,6 +34,11 @@ type cluster struct {
 	// faults that are in force get in the way.
 	noisy         bool
 	snapshotsHeld bool // Transfers stay alive but send nothing.
+
+	// sideBySide gives each shard's turn a goroutine, for the race detector to watch.
+	// The seed then no longer decides the run.
+	sideBySide bool
+	inShards   sync.Mutex // Guards what shards reach of the cluster.
 
 	ledger     ledger
 	operations []*operation

@@ -59,6 +59,8 @@ func (e *engine) Backlog() int64 {
 
 // Write implements storage.Engine.
 func (e *engine) Write(b *storage.Batch) storage.Seq {
+	e.p.c.inShards.Lock()
+	defer e.p.c.inShards.Unlock()
 	for _, op := range b.Ops {
 		e.p.noteSpace(op.Home.Space)
 	}

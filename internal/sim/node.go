@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
@@ -270,14 +271,22 @@ func (p *process) Run(job store.Job, work func() error, done func()) {
 
 // Spread implements store.Env. Any order must do.
 func (p *process) Spread(tasks, _ int, do func(int)) {
+	var running sync.WaitGroup
 	for _, task := range p.c.Perm(tasks) {
-		do(task)
+		if p.c.sideBySide {
+			running.Go(func() { do(task) })
+		} else {
+			do(task)
+		}
 	}
+	running.Wait()
 }
 
 // NewRangeIDs implements store.Env.
 func (p *process) NewRangeIDs(n int) (ranges.RangeID, bool) {
 	c := p.c
+	c.inShards.Lock()
+	defer c.inShards.Unlock()
 	if c.noisy && c.chance(0.05) {
 		return 0, false
 	}

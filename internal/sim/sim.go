@@ -60,9 +60,12 @@ type Result struct {
 
 // Run plays the run that seed stands for. If trace is not nil, it tells the story
 // there, which does not change the run.
-func Run(seed uint64, trace io.Writer) Result {
+func Run(seed uint64, trace io.Writer) Result { return run(seed, trace, false) }
+
+func run(seed uint64, trace io.Writer, sideBySide bool) Result {
 	d := newDice(seed)
 	c := newCluster(d, drawProfile(d), trace)
+	c.sideBySide = sideBySide
 	defer c.close()
 	c.tracef("seed %d: %v", seed, c.profile)
 	v := c.catch(c.play)

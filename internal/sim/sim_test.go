@@ -79,6 +79,19 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// With -race this shows that a store's shards keep to themselves, also through splits,
+// moves and faults, which real load seldom brings into one turn.
+func TestShardsSideBySide(t *testing.T) {
+	for i := range *seeds / 4 {
+		t.Run(fmt.Sprint(*firstSeed+i), func(t *testing.T) {
+			t.Parallel()
+			if r := run(*firstSeed+i, nil, true); r.Violation != nil {
+				t.Error(r.Violation)
+			}
+		})
+	}
+}
+
 func table(counts Counts) (s string) {
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		s += fmt.Sprintf("%12d %s\n", counts[name], name)

@@ -46,7 +46,6 @@ type disk struct {
 
 func (s *Store) tendDisk(now clock.Time) clock.Time {
 	d, log := &s.disk, s.node.Log
-	log.TrimCache()
 	upkeep := now >= d.upkeepAt
 	if upkeep {
 		s.reclaimLog(now)
