@@ -37,6 +37,7 @@ type shard struct {
 	apart    bool
 	deferred []func(*Store)
 	replies  []reply
+	strays   []letter // Mail that no replica was there to take.
 	sent     []letter
 }
 
@@ -115,10 +116,9 @@ func (sh *shard) releaseSynced() {
 func (sh *shard) open(l *letter) {
 	if r := sh.store.addressee(&l.msg); r != nil {
 		r.Receive(l.peer, &l.msg)
-		return
+	} else {
+		sh.strays = append(sh.strays, *l)
 	}
-	kept := *l
-	sh.afterwards(func(s *Store) { s.deliver(kept.peer, &kept.msg) })
 }
 
 // afterwards runs f as soon as it can have the whole store to itself, and in order.
@@ -140,6 +140,15 @@ func (sh *shard) rejoin() {
 		sh.store.reply(r)
 	}
 	sh.replies = emptied(sh.replies)
+}
+
+// deliverStrays follows the rejoining of every shard. Until then a split may have been
+// applied whose parts are not yet born, and a removal would take one for lost: see unborn.
+func (sh *shard) deliverStrays() {
+	for i := range sh.strays {
+		sh.store.deliver(sh.strays[i].peer, &sh.strays[i].msg)
+	}
+	sh.strays = emptied(sh.strays)
 }
 
 // next returns when the shard will need another turn.

@@ -266,3 +266,29 @@ func TestARangeSplitsOnceAnotherIsKeptWholeInItsPlace(t *testing.T) {
 		t.Error("the range is twice the limit, and did not split")
 	}
 }
+
+// A crash undid two splits. The part's log holds the second, and is the only way back for
+// what that made. The part's shard may rejoin before the whole's, be the same, or come after.
+func TestARemovalDoesNotOvertakeABirthOfTheSameTurn(t *testing.T) {
+	const grandchild = ranges.RangeID(100)
+	for part := ranges.FirstRange + 1; part <= ranges.FirstRange+shardCount; part++ {
+		l := newLone(t)
+		l.Engine = memengine.New()
+		l.must(Found(l, ranges.Founding(ranges.FirstRange, 1, 2, 3)))
+		l.commitSplit(part)
+		split, log := machine.Split{Generation: 2, FirstID: grandchild, Keys: []string{"t"}}, l.log.Group(part)
+		log.Reset(raftlog.State{Replica: 1, Term: 1}, machine.BirthIndex, 1)
+		entry := &raftpb.Entry{Index: new(uint64(machine.BirthIndex + 1)), Term: new(uint64(1)), Data: split.Encode()}
+		log.Append(raftlog.State{Replica: 1, Term: 1, Commit: machine.BirthIndex + 1}, []*raftpb.Entry{entry})
+		s, err := l.open()
+		l.must(err)
+
+		without := ranges.Founding(part, 1, 2, 3)
+		without.Replicas = without.Replicas[1:]
+		s.Receive(2, &wire.Message{Kind: wire.KindRemoved, Range: part, From: 2, To: 1, Desc: without})
+		l.run(s, time.Second)
+		if _, ok := s.Status(grandchild); !ok {
+			t.Errorf("%v was removed before it had brought back %v: the node has %v", part, grandchild, s.Ranges())
+		}
+	}
+}

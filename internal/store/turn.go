@@ -57,6 +57,9 @@ func (s *Store) turnShards() {
 	for _, sh := range t.busy {
 		sh.rejoin()
 	}
+	for _, sh := range t.busy {
+		sh.deliverStrays()
+	}
 }
 
 // clock returns the time of this turn, or of the first call since the last.
