@@ -66,7 +66,7 @@ syncs and compaction were quiet. Each node's memory grew by 4 GB in that time, s
 70 to 90% busy until the join: **the one loop of a node is what limits `full`,** and several to a node is the next design to build.
 
 **Not fixed: the slowest new machine sets the time until even.** In seed 3, 31 new nodes were full within 95 s. The last, which lost
-2.2 cores to its host, took 250, mostly near the lowest pace. Seeds 1 and 2 ended likewise. The change in [pacing.md](pacing.md) did not cure it.
+2.2 cores to its host, took 250, mostly near the lowest pace. Seeds 1 and 2 ended likewise. [pacing.md](pacing.md) has the causes, and two changes that do not cure it.
 
 **The planner kept moving the hot range** in seed 1, every 30 to 60 s. It [no longer does](planner.md). Seeds 3 and 4 still swapped 4 and 2
 other replicas for load, and in seed 4 that started the hold afresh: it was first even at 106 s.

@@ -25,10 +25,11 @@ allowed ÷ seen, so it settles where latency is at the limit on average. No wind
 falls behind halves the rate. It never goes below 10 MiB/s. With `move-rate` set, the rate is that, and only storage lowers it.
 
 - Writes may be 1.1 times normal, rising to 1.3 at 64 MiB/s: a slow-down must buy speed. A receiver of large snapshots has
-  1.3 at any rate. The speed that counts is the best of the last two minutes or so (see the end). Syncs and lag count only once they are a good part of a write.
+  1.3 at any rate. The speed that counts is the best of the last two minutes or so (see below). Syncs and lag count only once they are a good part of a write.
 - A new node gets data before traffic, and has no normal. Offers carry the sender's.
 - Latency may rise for reasons that are not ours. A node that is held down takes a *lull*, 1.5 s in 12 at 1 MiB/s, and learns
-  from that. Lulls go by the wall clock, since each node feels the others' moves; clocks that disagree only blur the measurement.
+  from that. Normal then lies between the lull's quickest and slowest windows, and a lull that moved it by a tenth is repeated
+  (neither for a receiver of large snapshots). Lulls go by the wall clock, since each node feels the others' moves; clocks that disagree only blur the measurement.
 
 ## The first controller, and why it went
 Until `e27e1df` it raised the rate 8% or cut it 20%, against 1.25 times the 80th percentile of the last quiet minute, and it
@@ -66,3 +67,43 @@ good; with the allowance following the best recent pace it is back at 81. A toll
 
 **It was not the cure.** Two of the three later runs still ended with one node near the floor, for about 60 and 140 s, and both nodes were
 losing cores to their hosts ([full-size.md](full-size.md)). There was no run side by side, so what the change gains or costs on real machines is not known.
+
+## Why the last node crawled
+From every node's metrics in the `full` runs, 5 s apart. It was the pace: the slow node's 8 slots were full and about 40 offers waited,
+and it took in what its own budget allowed. Storage was never behind. A fit of its mean write to its replicas, intake and collections:
+
+| | Each 10 MB/s adds | Each 1,000 replicas add | At the floor, for | Clients' write p99 in the median second |
+|---|---|---|---|---|
+| Seed 2, from 101 s | 0.1 ± 1.0% | 23% | 30 s, and 45 s | |
+| Seed 3, from 137 s | 4.5 ± 0.8% | 45% | about 100 s | 22.1 ms at 12 MB/s, 21.6 at 30, 22.1 afterwards |
+
+- **In seed 2 slowing bought nothing.** The host took 0.8 cores while the node filled, and writes went from 2.2 to 4.9 ms, where they stayed at 10 and at 50 MB/s.
+  A lull closed only half the gap between normal and the truth, and there is one in 12 s.
+- **In seed 3 it bought the node a little, and clients nothing that shows,** as the node led 0.4% of the writes. Its normal rose as it
+  filled, and lulls lagged about 5% behind; moves at the floor cost as much again. That explains about two thirds of a tolerance of 15%.
+- No toll for any moves at all was found, so the guess above is not borne out.
+
+Looking for a cure showed a worse fault. **A passing bad spell that met a lull stayed normal until the moves ended,** since a node that
+is no longer held down takes no more lulls. So learning faster, alone, costs latency. In models (means of 300 to 1,000 seeds, with 30% noise a window):
+
+| | Before | Believe a lull that is 1.5 times off | Repeat a lull that changed normal | **Repeat, and keep normal within the lull's windows** |
+|---|---|---|---|---|
+| Seed 2's node replayed: seconds under 20 MiB/s | 40 | 23 | 40 | 32 |
+| Seed 3's node replayed: the same | 60 | 57 | 70 | 67 |
+| Four receivers on one machine: latency ÷ normal; seconds | 1.30; 99 | 1.30; 99 | 1.29; 105 | 1.29; 103 |
+| Latency ÷ normal in the minute after a 10 s spell at 3 times | 1.68 | about 2.2 | 1.43 | 1.46 |
+
+The last was kept. Repeating with the second column's rule did a little better (24; 68; 1.29; 1.41), but spikes can fool it, and
+`TestWhatMovesCostNeverBecomesNormal` failed. In the tests' plant, a machine that turns four times slower is back at 30 MiB/s after 42 s, not 65;
+and after a spell the pace is 39 MiB/s, not 122, where 29 is right. Large snapshots are left as they were: repeats cost them up to 15%
+in a model, and `flood` has no speed to spare.
+
+**A crawl like seed 3's is not cured,** and the replays crawl for only half as long as the real nodes did. One pair of runs on real processes
+(3 → 4 nodes, the new one stopped for 14 ms in 30) crawled in both builds and took 63 and 62 s; the machine was too busy to compare latency.
+Nodes now export their reason and their limit. Curing it would lower no write's latency, and would *raise* "p99 during", which the quiet wait dilutes.
+
+## The first minute at full size
+In seed 3 the median second's write p99 was 30.8 ms in the minute before the join, 32.7 in the first 30 s and 31.2 in the next 28. In seed 4 it
+only fell. So neither the first pace, nor cold caches, nor handovers showed, and nothing was changed for them. But **new nodes borrow their normal from
+overloaded old ones.** They took 150 MB/s with their own write p99 near 19 ms, against 6 once full, and clients saw 31 ms until the moves stopped and 22
+straight after. A normal that also falls while data moves might trade some of that minute's speed for latency. It has not been tried.

@@ -41,7 +41,7 @@ func (w *worker) Collect(out chan<- prometheus.Metric) {
 	report("raft_hold_microseconds", "The same for Raft's messages.", w.metronome.Period(metronome.Raft).Microseconds())
 	w.collectStore(report)
 	w.collectStorage(report)
-	w.collectTransfers(report)
+	w.collectTransfers(report, out)
 	w.collectCluster(report, out)
 }
 
@@ -81,9 +81,15 @@ func (w *worker) collectStorage(report gauge) {
 	report("storage_ingested_bytes_total", "Bytes of snapshots ingested as tables.", m.IngestedBytes)
 }
 
-func (w *worker) collectTransfers(report gauge) {
+var slowedBy = prometheus.NewDesc("drover_snapshot_slowed", "What is lowering the pace of snapshots. Absent if nothing is.", []string{"reason"}, nil)
+
+func (w *worker) collectTransfers(report gauge, out chan<- prometheus.Metric) {
 	s := w.transfers.Stats()
 	report("snapshot_budget_bytes_per_second", "The pace that snapshots are allowed, in each direction.", s.RateBytesPerS)
+	report("snapshot_write_limit_microseconds", "The p99 of writes above which snapshots are slowed.", s.WriteLimit.Microseconds())
+	if s.SlowedBy != "" {
+		out <- prometheus.MustNewConstMetric(slowedBy, prometheus.GaugeValue, 1, s.SlowedBy)
+	}
 	report("snapshots_sending", "Snapshots being sent, or offered and waiting.", int64(s.Sending))
 	report("snapshots_receiving", "Snapshots being received.", int64(s.Receiving))
 	report("snapshots_queued", "Offers that wait here for a slot.", int64(s.Queued))

@@ -343,6 +343,8 @@ func TestLatencySlowsAStreamThatStillEnds(t *testing.T) {
 		observe(to, 4*time.Millisecond, 2*time.Second)
 		if stats := to.Stats(); stats.RateBytesPerS != int64(pace.Floor) || stats.SlowedBy != "write latency" {
 			t.Errorf("%+v", stats)
+		} else if stats.WriteLimit <= 2*time.Millisecond || stats.WriteLimit >= 4*time.Millisecond {
+			t.Errorf("writes may take %v", stats.WriteLimit)
 		}
 		succeeds(t, s)
 	})

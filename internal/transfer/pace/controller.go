@@ -43,14 +43,6 @@ const (
 	staleWindows  = 240 // An unused rate returns to the initial one with this lag.
 	paceWindows   = 20  // A pace is a mean over about so many,
 	bestWindows   = 480 // and the best one fades with this lag.
-
-	// A node that latency holds down all but stops now and then, to see
-	// whether moves are the cause. Lulls go by the wall clock so that nodes take them
-	// together, since each feels the others' moves. Nothing else rests on that.
-	lullEvery        = 12 * time.Second
-	lullLength       = 1500 * time.Millisecond
-	lullRate    Rate = 1 << 20
-	heldWindows      = 12 // Of latency above the limit, at a low rate, since the last lull.
 )
 
 // A Signal is a latency that moves must not disturb.
@@ -92,8 +84,7 @@ type Controller struct {
 
 	pace, best Rate // Of what really moved.
 
-	held    int  // See heldWindows.
-	lull    bool // The window under way is part of one.
+	lull    lull
 	settled bool // Nothing moved in the last window either, so its effects are over.
 
 	// Normal is the geometric mean of quiet windows, outliers clipped.
@@ -107,7 +98,7 @@ func NewController() *Controller { return &Controller{rate: initial} }
 // Rate returns the current rate, and why it was last lowered if that was in the
 // latest window.
 func (c *Controller) Rate() (rate Rate, reason string) {
-	if c.lull {
+	if c.lull.on {
 		return lullRate, "measuring latency without moves"
 	}
 	return c.rate, c.reason
@@ -119,7 +110,7 @@ func (c *Controller) Fix(rate Rate) {
 	if rate == c.fixed {
 		return
 	}
-	c.fixed, c.rate, c.lull, c.held = rate, rate, false, 0
+	c.fixed, c.rate, c.lull = rate, rate, lull{}
 	if rate == 0 {
 		c.rate = initial
 	}
@@ -127,6 +118,9 @@ func (c *Controller) Fix(rate Rate) {
 
 // Normal returns this node's latencies when nothing moves.
 func (c *Controller) Normal() Latencies { return c.own }
+
+// WriteLimit returns the write latency above which moves are slowed.
+func (c *Controller) WriteLimit(large bool) time.Duration { return c.limits(large)[Write] }
 
 // Hear takes another node's Normal. A new node gets data before it gets any
 // traffic, so it has no other way to know what to expect.
@@ -145,13 +139,10 @@ func (c *Controller) Step(w Window) {
 	c.learn(w)
 	c.pace += (w.Moved - c.pace) / paceWindows
 	c.best = max(c.pace, c.best-c.best/bestWindows)
-	if !c.lull {
+	if !c.lull.on {
 		c.adjust(w)
 	}
-	due := w.End.Round(Period).UnixNano()%int64(lullEvery) < int64(lullLength)
-	if c.lull = due && (c.lull || c.held >= heldWindows); due {
-		c.held = 0
-	}
+	c.own[Write] = c.lull.advance(w, c.own[Write], c.peers[Write])
 }
 
 func (c *Controller) adjust(w Window) {
@@ -163,7 +154,7 @@ func (c *Controller) adjust(w Window) {
 	case factor < 1:
 		c.rate, c.reason = c.rate*factor, reason
 		if c.fixed == 0 && (c.rate < 2*Floor || w.Large && c.rate < fast*3/4) {
-			c.held++
+			c.lull.held++
 		}
 	case c.fixed != 0 || w.Moved > c.rate*2/3: // A rate that was not used was not tested.
 		c.rate *= factor
@@ -178,12 +169,13 @@ func (c *Controller) adjust(w Window) {
 // learn updates what is normal. It never learns while data moves, however slowly:
 // what the moves cost would become normal, and then allow more of them.
 func (c *Controller) learn(w Window) {
-	quiet, settled := w.Moved == 0 || c.lull, c.settled
+	quiet, settled := w.Moved == 0 || c.lull.on, c.settled
 	if c.settled = quiet; !quiet || !settled {
 		return
 	}
+	c.lull.observe(w.Latencies[Write])
 	memory := memoryWindows
-	if c.lull {
+	if c.lull.on {
 		memory = lullMemory
 	}
 	for s, latency := range w.Latencies {
@@ -194,9 +186,11 @@ func (c *Controller) learn(w Window) {
 			c.own[s] = latency
 		}
 		weight := 1 / float64(min(c.samples[s], memory))
-		c.own[s] = time.Duration(float64(c.own[s]) * math.Pow(ratio(latency, c.own[s]), weight))
+		c.own[s] = scale(c.own[s], math.Pow(ratio(latency, c.own[s]), weight))
 	}
 }
+
+func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
 
 func ratio(a, b time.Duration) float64 { return min(max(float64(a)/float64(b), 1.0/outlier), outlier) }
 
@@ -230,7 +224,7 @@ func (c *Controller) limits(large bool) (limits Latencies) {
 	if large { // It holds a slot and pins a log for as long as it crawls.
 		tolerance = mostTolerance
 	}
-	limits[Write] = time.Duration(float64(normal[Write])*tolerance) + 250*time.Microsecond
+	limits[Write] = scale(normal[Write], tolerance) + 250*time.Microsecond
 	for _, part := range []Signal{Sync, Lag} {
 		limits[part] = max(2*normal[part]+time.Millisecond, limits[Write]*3/4)
 	}

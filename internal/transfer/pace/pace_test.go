@@ -86,6 +86,26 @@ func TestLatencyThatIsNotOursBecomesNormal(t *testing.T) {
 	within(t, "later", p.run(time.Minute, ceiling), 50*mb, 90*mb)
 }
 
+// A new node that learnt its normal while empty, and whose host then takes its cores.
+func TestOneLullTeachesMostOfALargeChange(t *testing.T) {
+	p := newPlant(80 * mb)
+	p.normal *= 4
+	p.run(lullEvery+lullLength, ceiling)
+	if got := p.Normal()[Write]; got < p.normal*3/4 || got > p.normal*5/4 {
+		t.Errorf("normal is %v, and writes take %v", got, p.normal)
+	}
+}
+
+func TestABadSpellThatMeetsALullDoesNotStayNormal(t *testing.T) {
+	p := newPlant(ceiling)
+	p.dear = 100 * mb
+	p.normal *= 3
+	p.run(lullEvery+lullLength, ceiling)
+	p.normal /= 3
+	p.run(30*time.Second, ceiling)
+	within(t, "rate", p.run(time.Minute, ceiling), Floor, 45*mb)
+}
+
 func TestAFastPaceComesBackAfterABadSpell(t *testing.T) {
 	p := newPlant(100 * mb)
 	p.normal = 12 * time.Millisecond
