@@ -148,6 +148,9 @@ func (c *Controller) Step(w Window) {
 func (c *Controller) adjust(w Window) {
 	factor, reason := c.judge(w)
 	c.reason = ""
+	if c.fixed == 0 && w.Moved > 0 && w.Latencies[Write] > 0 && !w.Large {
+		c.lull.moving++
+	}
 	switch {
 	case c.fixed == 0 && w.Moved == 0:
 		c.rate += (initial - c.rate) / staleWindows

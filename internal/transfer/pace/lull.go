@@ -13,6 +13,10 @@ const (
 	lullRate    Rate = 1 << 20
 	heldWindows      = 12 // Of latency above the limit, at a low rate, since the last lull.
 
+	// After this many windows of moves beside writes, normal is old. Moves take load off a
+	// node, and by its old normal they would be allowed to use up all that they had gained.
+	movingWindows = 32
+
 	// A lull with fewer windows of writes than this is only averaged in.
 	leastWindows = 4
 
@@ -26,6 +30,7 @@ const (
 type lull struct {
 	on      bool // The window under way is part of one.
 	held    int  // See heldWindows.
+	moving  int  // See movingWindows.
 	doubted bool // See doubt.
 
 	was               time.Duration // The node's own normal when it began.
@@ -46,10 +51,10 @@ func (l *lull) observe(latency time.Duration) {
 func (l *lull) advance(w Window, own, peers time.Duration) time.Duration {
 	due := w.End.Round(Period).UnixNano()%int64(lullEvery) < int64(lullLength)
 	switch {
-	case due && !l.on && (l.doubted || l.held >= heldWindows):
+	case due && !l.on && (l.doubted || l.held >= heldWindows || l.moving >= movingWindows):
 		*l = lull{on: true, was: own}
 	case due:
-		l.held = 0
+		l.held, l.moving = 0, 0
 	case l.on:
 		l.on = false
 		// Large snapshots pin logs through every lull, so they are given no second one.

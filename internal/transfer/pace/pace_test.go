@@ -3,6 +3,7 @@ package pace
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,8 +27,10 @@ type plant struct {
 }
 
 // newPlant has been quiet for a minute.
-func newPlant(spare Rate) *plant {
-	p := &plant{Controller: NewController(), rng: rand.New(rand.NewPCG(1, 2)), normal: 3 * time.Millisecond, spare: spare, now: time.Unix(0, 0)}
+func newPlant(spare Rate) *plant { return newSeededPlant(1, spare) }
+
+func newSeededPlant(seed uint64, spare Rate) *plant {
+	p := &plant{Controller: NewController(), rng: rand.New(rand.NewPCG(seed, 2)), normal: 3 * time.Millisecond, spare: spare, now: time.Unix(0, 0)}
 	p.run(time.Minute, 0)
 	return p
 }
@@ -53,6 +56,16 @@ func (p *plant) run(d time.Duration, demand Rate) (mean Rate) {
 		mean += moved / Rate(windows)
 	}
 	return mean
+}
+
+// overSeeds is for rates that noise moves too far for one run to say much.
+func overSeeds(measure func(*plant) Rate) (least, median, most Rate) {
+	rates := make([]Rate, 101)
+	for seed := range rates {
+		rates[seed] = measure(newSeededPlant(uint64(seed), ceiling))
+	}
+	slices.Sort(rates)
+	return rates[0], rates[len(rates)/2], rates[len(rates)-1]
 }
 
 func within(t *testing.T, what string, got, least, most Rate) {
@@ -97,13 +110,31 @@ func TestOneLullTeachesMostOfALargeChange(t *testing.T) {
 }
 
 func TestABadSpellThatMeetsALullDoesNotStayNormal(t *testing.T) {
-	p := newPlant(ceiling)
-	p.dear = 100 * mb
-	p.normal *= 3
-	p.run(lullEvery+lullLength, ceiling)
-	p.normal /= 3
-	p.run(30*time.Second, ceiling)
-	within(t, "rate", p.run(time.Minute, ceiling), Floor, 45*mb)
+	least, median, most := overSeeds(func(p *plant) Rate {
+		p.dear = 100 * mb
+		p.normal *= 3
+		p.run(lullEvery+lullLength, ceiling)
+		p.normal /= 3
+		p.run(30*time.Second, ceiling)
+		return p.run(time.Minute, ceiling)
+	})
+	within(t, "least", least, Floor, 45*mb)
+	within(t, "median", median, Floor, 45*mb)
+	within(t, "most", most, Floor, 75*mb)
+}
+
+// An old node that was near its limit, and whose load leaves with its replicas.
+func TestMovesDoNotUseUpTheReliefThatTheyBring(t *testing.T) {
+	_, median, most := overSeeds(func(p *plant) Rate {
+		p.dear, p.normal = 200*mb, 12*time.Millisecond
+		p.run(time.Minute, 0)
+		p.run(12*time.Second, ceiling)
+		p.normal /= 2
+		p.run(30*time.Second, ceiling)
+		return p.run(time.Minute, ceiling)
+	})
+	within(t, "median", median, 45*mb, 80*mb)
+	within(t, "most", most, Floor, 130*mb)
 }
 
 func TestAFastPaceComesBackAfterABadSpell(t *testing.T) {
@@ -139,9 +170,13 @@ func TestLargeSnapshotsAreAllowedMore(t *testing.T) {
 }
 
 func TestUnusedRateIsNotRaised(t *testing.T) {
-	p := newPlant(ceiling)
-	p.run(time.Minute, 20*mb)
-	within(t, "rate", p.rate, Floor, 33*mb)
+	least, median, most := overSeeds(func(p *plant) Rate {
+		p.run(time.Minute, 20*mb)
+		return p.rate
+	})
+	within(t, "least", least, Floor, 33*mb)
+	within(t, "median", median, Floor, 33*mb)
+	within(t, "most", most, Floor, 36*mb)
 }
 
 func TestEachSignOfTroubleLeadsToTheFloor(t *testing.T) {
