@@ -28,7 +28,7 @@ const (
 
 	// spreadTime bounds the wait for one stage's ranges to spread, which is only
 	// an economy. The wait also ends if no move does for spreadStall.
-	spreadTime  = 30 * time.Second
+	spreadTime  = time.Minute
 	spreadStall = 4 * time.Second
 )
 
@@ -37,12 +37,12 @@ const (
 // New ranges stay where their parent was, so cutting one range into 70,000 on 3
 // nodes of 48 would take 200,000 moves to even out. Instead fewer ranges spread
 // and are cut again. Only the first stage's are scattered, since the later cuts
-// are even as they are. So it is as fine as its 3 nodes can hand out in seconds:
+// are even as they are. So it is as fine as its 3 nodes can hand out in half a minute:
 // neighbouring keys get hot together, and must not all be on the same nodes.
 func stages(nodes int) []int {
 	const (
-		mostScattered = 8192
-		mostPerNode   = 100
+		mostScattered = 12_000
+		mostPerNode   = 250
 		// With this many, a range more or less is within the planner's tolerance,
 		// and the last cut needs no moves at all.
 		finePerNode = 40
