@@ -231,3 +231,10 @@ Listed by its author, and **not yet checked by anyone else.** `TestABulkLoadIsSl
 calls never reach. The load, the cold start and the check, that all 40,000 answers are `OK`, are the same. Old and new were each run five times with
 five mistakes. Both fail with no lines, and with lines that refuse at once. Both pass with only one of the two kinds of line, and when
 the window may refuse callers that have waited.
+
+## Shards, and two tests of the pace
+- **The simulator lost a state, and has it back.** With [shards](cores.md), a message is taken in the turn that also advances its replica. A busy node can still
+  leave the replica waiting, with an order or a disk's answer coming between; the simulator's few ranges never filled a turn, as an independent check noticed. Each seed now
+  draws how many shards there are and how large a turn is. This, and the shards' random order, changed what every seed plays. No limit changed.
+- **`TestABadSpellThatMeetsALullDoesNotStayNormal` and `TestUnusedRateIsNotRaised`** failed after 95a8028. Over 300 seeds, the code before it also broke their bounds (45 and 33 MiB/s) in
+  some, and the new code's rates were no higher. Each now runs 101 seeds, with the old bounds on the median and new ones, 75 and 36, on the worst.

@@ -9,7 +9,7 @@ import (
 )
 
 // A Peer is this node's standing with one other. Backs and Confirms may be called
-// from any goroutine; the rest belongs to the tracker's.
+// from any goroutine; the rest only while the tracker is in neither Receive nor Tick.
 type Peer struct {
 	Node   ranges.NodeID
 	shared int

@@ -204,7 +204,8 @@ func (l *loop) takeUrgent() {
 	}
 }
 
-// takeBulk hears peers before clients: finishing work comes before taking more.
+// takeBulk passes on peers' mail first. If it takes several turns, finishing work then
+// comes before taking more.
 func (l *loop) takeBulk(now time.Duration) {
 	l.inbox.swapBulk(&l.bulk)
 	if l.bulk.empty() {

@@ -18,6 +18,9 @@ type profile struct {
 	settings        store.Settings
 	log             raftlog.Options
 
+	// Small ones leave replicas waiting after a turn, as a busy node does. Zero is the store's default.
+	shards, shardTurn int
+
 	latency    time.Duration // One way.
 	sync       time.Duration
 	flush      time.Duration // From a request to flush the data until it is durable.
@@ -100,6 +103,9 @@ func drawProfile(d dice) profile {
 		keys:       oneOf(d, 2, 4, 8, 12),
 		valueBytes: oneOf(d, 8, 200, 600),
 		think:      d.between(100*ms, 600*ms),
+
+		shards:    oneOf(d, 0, 1, 2),
+		shardTurn: oneOf(d, 0, 1, 2),
 	}
 	p.planning = p.planning || p.founders == 1
 	if d.chance(0.02) { // Long enough for ranges to forget the writes that they have seen.

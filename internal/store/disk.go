@@ -50,7 +50,7 @@ func (s *Store) tendDisk(now clock.Time) clock.Time {
 	if upkeep {
 		s.reclaimLog(now)
 	}
-	if upkeep || slices.ContainsFunc(s.shards[:], func(sh *shard) bool { return len(sh.waiters) > 0 }) {
+	if upkeep || slices.ContainsFunc(s.shards, func(sh *shard) bool { return len(sh.waiters) > 0 }) {
 		s.syncLog(now)
 	}
 

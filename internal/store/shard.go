@@ -11,11 +11,8 @@ import (
 )
 
 const (
-	// shardCount is a few times the cores that a turn may use, so that they finish together.
-	shardCount = 16
-
-	// shardTurn is how many of a shard's replicas advance before their messages leave.
-	shardTurn = 24
+	defaultShards    = 16 // A few times the cores that a turn may use, so that they finish together.
+	defaultShardTurn = 24
 )
 
 // A shard is the replicas of some ranges, which take their turns one after another.
@@ -58,11 +55,11 @@ func newShard(s *Store, seed uint64) *shard {
 	return sh
 }
 
-func (s *Store) shardOf(id ranges.RangeID) *shard { return s.shards[id%shardCount] }
+func (s *Store) shardOf(id ranges.RangeID) *shard { return s.shards[uint64(id)%uint64(len(s.shards))] }
 
 // load estimates how many replicas the shard's next turn will visit.
 func (sh *shard) load() int {
-	n := len(sh.mail) + min(len(sh.ready), shardTurn)
+	n := len(sh.mail) + min(len(sh.ready), sh.store.shardTurn)
 	if sh.synced != sh.node.Log.Synced() {
 		n += (len(sh.waiters) + 1) / 2 // Most only send an answer that is ready.
 	}
@@ -82,12 +79,12 @@ func (sh *shard) turn() {
 		sh.open(&sh.mail[i])
 	}
 	sh.mail = emptied(sh.mail)
-	for n := 0; n < shardTurn/2 && sh.alarmed(); n++ {
+	for n := 0; n <= sh.store.shardTurn/2 && sh.alarmed(); n++ {
 		sh.alarms[0].replica.Wake()
 		sh.alarms.pop()
 	}
 	n := 0
-	for ; n < len(sh.ready) && n < shardTurn; n++ { // Advancing one may ready it again.
+	for ; n < len(sh.ready) && n < sh.store.shardTurn; n++ { // Advancing one may ready it again.
 		sh.ready[n].Advance()
 	}
 	rest := copy(sh.ready, sh.ready[n:])
@@ -121,7 +118,8 @@ func (sh *shard) open(l *letter) {
 	}
 }
 
-// afterwards runs f as soon as it can have the whole store to itself, and in order.
+// afterwards runs f as soon as it can have the whole store to itself. That keeps the
+// order of one shard's calls, but not of different shards'.
 func (sh *shard) afterwards(f func(*Store)) {
 	if sh.apart || len(sh.deferred) > 0 {
 		sh.deferred = append(sh.deferred, f)

@@ -9,6 +9,7 @@
 package store
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -30,6 +31,10 @@ type Config struct {
 	Boot        wire.Boot // From 1, and greater at every start.
 	QuorumReads bool
 	Rand        *rand.Rand
+
+	// ShardTurn is how many replicas of each shard advance before their messages leave.
+	// Zero is the default for both. A simulator's few ranges need less to fill a turn.
+	Shards, ShardTurn int
 }
 
 // Settings are what may change while it runs.
@@ -75,8 +80,9 @@ type Store struct {
 	node replica.Shared
 	now  clock.Time // Zero when it must be read afresh.
 
-	shards   [shardCount]*shard
-	turnBusy func(int) // For Env.Spread, made once.
+	shards    []*shard
+	shardTurn int
+	turnBusy  func(int) // For Env.Spread, made once.
 
 	replicas map[ranges.RangeID]*replica.Replica
 	readable sync.Map // The same, for TryRead.
@@ -101,6 +107,8 @@ func Open(cfg Config, env Env, log *raftlog.Log, engine storage.Engine) (*Store,
 	s := &Store{
 		env:       env,
 		boot:      cfg.Boot,
+		shards:    make([]*shard, cmp.Or(cfg.Shards, defaultShards)),
+		shardTurn: cmp.Or(cfg.ShardTurn, defaultShardTurn),
 		replicas:  map[ranges.RangeID]*replica.Replica{},
 		receiving: map[ranges.RangeID]bool{},
 		outbox:    outbox{batches: map[ranges.NodeID][]wire.Message{}},

@@ -271,7 +271,7 @@ func TestARangeSplitsOnceAnotherIsKeptWholeInItsPlace(t *testing.T) {
 // what that made. The part's shard may rejoin before the whole's, be the same, or come after.
 func TestARemovalDoesNotOvertakeABirthOfTheSameTurn(t *testing.T) {
 	const grandchild = ranges.RangeID(100)
-	for part := ranges.FirstRange + 1; part <= ranges.FirstRange+shardCount; part++ {
+	for part := ranges.FirstRange + 1; part <= ranges.FirstRange+defaultShards; part++ {
 		l := newLone(t)
 		l.Engine = memengine.New()
 		l.must(Found(l, ranges.Founding(ranges.FirstRange, 1, 2, 3)))
