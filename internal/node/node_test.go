@@ -97,23 +97,17 @@ func TestAFullDiskRecoversWithAMargin(t *testing.T) {
 	}
 }
 
-func TestHeapPacerGivesRoomUnderLoadAndTakesItBackOnce(t *testing.T) {
-	p := heapPacer{maxHeadroom: 1 << 30, percent: 100}
-	if percent, _ := p.step(100<<20, 128<<20); percent != 800 {
-		t.Errorf("under load, GOGC is %d", percent)
+func TestHeapPacerGivesRoomUnderLoadAndNoneWhenIdle(t *testing.T) {
+	var p heapPacer
+	if headroom, idle := p.step(10 << 20); headroom != 800<<20 || idle {
+		t.Errorf("under load, the headroom is %d", headroom)
 	}
-	releases := 0
-	for i := range time.Minute / heapInterval {
-		allocated := uint64(1000)
-		if i%40 == 0 {
-			allocated = 1 << 20 // A scrape of the metrics, which is no load.
-		}
-		if _, release := p.step(allocated, 128<<20); release {
-			releases++
-		}
+	var idle bool
+	for range time.Minute / heapInterval {
+		_, idle = p.step(1000)
 	}
-	if releases != 1 || p.percent != idlePercent {
-		t.Errorf("idle, it released %d times and GOGC is %d", releases, p.percent)
+	if !idle {
+		t.Error("it never went idle")
 	}
 }
 
