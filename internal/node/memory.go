@@ -2,6 +2,9 @@ package node
 
 import (
 	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
 	"time"
 )
 
@@ -27,6 +30,85 @@ func (b budget) goLimit() int64 {
 		limit -= b.storage
 	}
 	return limit
+}
+
+// headroom is the most garbage to allow. When load begins, all of it goes into fresh
+// pages, and on a VM the first touch of one can take 15 µs. Gigabytes of those hold
+// up the loop for seconds, on every node at once. See journal/first-touches.md.
+func (b budget) headroom() int64 { return min(b.total/2, 1<<30) }
+
+const (
+	heapInterval = 250 * time.Millisecond
+
+	// collectEvery is the gap between collections to aim for. Each one slows
+	// requests while it marks, and that should be well under 1% of the time.
+	collectEvery = 20 * time.Second
+
+	// A node is idle when it has allocated next to nothing for idleAfter. A
+	// burst, such as a scrape of its metrics, does not count as work.
+	idleBytesPerS = 1 << 20
+	idleBurst     = 4 << 20
+	idleAfter     = 5 * time.Second
+	idlePercent   = 25
+)
+
+// A heapPacer decides how much garbage to allow: plenty under load, because
+// collections show in p99, and little when idle, when memory is all a node costs.
+type heapPacer struct {
+	maxHeadroom float64
+	percent     int           // As GOGC.
+	bytesPerS   float64       // Rises at once, and falls slowly.
+	burst       float64       // Recent bytes beyond the idle rate.
+	quiet       time.Duration // How long it has been idle.
+}
+
+// step takes one interval's figures. It returns the GOGC to use, and whether to
+// give memory back now.
+func (p *heapPacer) step(allocated, live uint64) (percent int, release bool) {
+	rate := float64(allocated) / heapInterval.Seconds()
+	p.bytesPerS = max(rate, p.bytesPerS*0.99)
+	p.burst = max(0, p.burst+(rate-idleBytesPerS)*heapInterval.Seconds())
+	if p.quiet += heapInterval; p.burst > idleBurst {
+		p.quiet, p.burst = 0, idleBurst
+	}
+	if p.quiet >= idleAfter {
+		release = p.percent != idlePercent
+		p.percent, p.bytesPerS = idlePercent, 0
+		return p.percent, release
+	}
+	headroom := min(p.bytesPerS*collectEvery.Seconds(), p.maxHeadroom)
+	// Changing it stops the world, so small differences are let be.
+	want := max(100, int(100*headroom/float64(max(live, 4<<20))))
+	if want > p.percent*5/4 || want < p.percent*3/4 {
+		p.percent = want
+	}
+	return p.percent, false
+}
+
+// governHeap keeps the process within b until ctx ends. It leaves alone what an
+// operator has set through Go's own variables.
+func governHeap(ctx context.Context, b budget) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(b.goLimit())
+	}
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	pacer := heapPacer{maxHeadroom: float64(b.headroom()), percent: 100}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	var allocated uint64
+	every(ctx, heapInterval, func() {
+		metrics.Read(samples)
+		before := pacer.percent
+		percent, release := pacer.step(samples[0].Value.Uint64()-allocated, samples[1].Value.Uint64())
+		allocated = samples[0].Value.Uint64()
+		if percent != before {
+			debug.SetGCPercent(percent)
+		}
+		if release {
+			debug.FreeOSMemory()
+		}
+	})
 }
 
 func every(ctx context.Context, interval time.Duration, do func()) {

@@ -97,17 +97,33 @@ func TestAFullDiskRecoversWithAMargin(t *testing.T) {
 	}
 }
 
-func TestHeapPacerGivesRoomUnderLoadAndNoneWhenIdle(t *testing.T) {
-	var p heapPacer
-	if headroom, idle := p.step(10 << 20); headroom != 800<<20 || idle {
-		t.Errorf("under load, the headroom is %d", headroom)
+func TestHeapPacerGivesRoomUnderLoadAndTakesItBackOnce(t *testing.T) {
+	p := heapPacer{maxHeadroom: 1 << 30, percent: 100}
+	if percent, _ := p.step(100<<20, 128<<20); percent != 800 {
+		t.Errorf("under load, GOGC is %d", percent)
 	}
-	var idle bool
-	for range time.Minute / heapInterval {
-		_, idle = p.step(1000)
+	releases := 0
+	for i := range time.Minute / heapInterval {
+		allocated := uint64(1000)
+		if i%40 == 0 {
+			allocated = 1 << 20 // A scrape of the metrics, which is no load.
+		}
+		if _, release := p.step(allocated, 128<<20); release {
+			releases++
+		}
 	}
-	if !idle {
-		t.Error("it never went idle")
+	if releases != 1 || p.percent != idlePercent {
+		t.Errorf("idle, it released %d times and GOGC is %d", releases, p.percent)
+	}
+}
+
+func TestALargeBudgetDoesNotBecomeGigabytesOfFreshPages(t *testing.T) {
+	const live = 64 << 20
+	for total, want := range map[int64]int{1 << 30: 512 << 20, 12 << 30: 1 << 30} {
+		p := heapPacer{maxHeadroom: float64(newBudget(total).headroom()), percent: 100}
+		if percent, _ := p.step(50<<20, live); percent*live/100 != want {
+			t.Errorf("with %d bytes of memory, GOGC is %d", total, percent)
+		}
 	}
 }
 
