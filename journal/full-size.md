@@ -60,9 +60,9 @@ with one node of six stopped for 12 ms in every 20 and the two builds side by si
 request failed, against 28,902 and none. Two earlier pairs shared the machine with another benchmark by mistake. Both builds collapsed there, and the new
 one failed more requests: relief is no help where the peers have no room.
 
-**Not fixed: the first half minute of load is rough.** In seeds 3 and 4, some 20 nodes fell behind together after about 25 s, with stalls of 3 to
+**The first half minute of load was rough.** In seeds 3 and 4, some 20 nodes fell behind together after about 25 s, with stalls of 3 to
 4 s. Seeds 1 and 2 had a smaller spike. In seed 3 the median loop was then 79% busy and the busiest 97%, while
-syncs and compaction were quiet. Each node's memory grew by 4 GB in that time, so first touches of new pages probably tipped them over. The loops stayed
+syncs and compaction were quiet. Each node's memory grew by 4 GB in that time, and [first touches of new pages](first-touches.md) tipped them over; nodes now take fewer. The loops stayed
 70 to 90% busy until the join: **the one loop of a node is what limits `full`,** and several to a node is the next design to build.
 
 **Not fixed: the slowest new machine sets the time until even.** In seed 3, 31 new nodes were full within 95 s. The last, which lost

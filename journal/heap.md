@@ -5,7 +5,7 @@ load that is many times a second, and each collection takes cores from requests.
 that memory when the node is idle, and idle memory per replica is a target too.
 
 So the node sets GOGC from its own allocation rate, four times a second: room for 20 s of garbage, up to half of
-`--memory`, under a GOMEMLIMIT. After 5 s without work it collects once, returns the memory, and runs at GOGC=25.
+`--memory` or [1 GiB](first-touches.md), under a GOMEMLIMIT. After 5 s without work it collects once, returns the memory, and runs at GOGC=25.
 
 Three nodes with `--memory 1GiB` and 4,002 ranges; 15 s of 1 KB `SET`s through one node, which is the one measured:
 
