@@ -58,7 +58,7 @@ The same 330 s, with one rule on each node:
 | At 100 while compactions write under twice what flushes do, or else at 200 | 111 | 63 | 53 | 15.9 |
 | The same, under once | 84 | 47 | 56 | 16.0 |
 
-Putting it off only spreads the work, as files of values must then be rewritten for their dead bytes, and it left twice as many files. That would move cost from "before"
+Putting it off only spreads the work, as files of values must then be rewritten for their dead bytes, and it left up to twice as many files. That would move cost from "before"
 into the moves. Nor did it help to measure compaction's debt against the store's size, so that bursts are slower: in three pairs of 40 s, latency followed the hosts and not the rule.
 Both were a few lines behind a switch, and were not committed.
 
