@@ -204,3 +204,7 @@ independent check at `899f001`; `TestSlowRefusalsOfARangeWithoutAMajorityLeaveNo
 
 **A range that was no longer kept whole did not split,** if it was idle and `keep-whole` had been set to another list of the
 same length. The store compared only the lengths. Found by review; `TestARangeSplitsOnceAnotherIsKeptWholeInItsPlace`.
+
+**A follower waited out its back-off after the leader that caused it had stepped down.** A leader whose storage had stopped answered each pre-vote with a heartbeat,
+which ended the try and doubled the wait. With a slow clock, and a third replica not yet born, the range was down for just over 5 s. Word from that leader that
+it has given up now restarts the search. Seed 95828 at `5da1f4f`, one of 100,000.

@@ -113,6 +113,10 @@ func (r *Replica) heardSeek(from ranges.ReplicaID, extra wire.Extra) {
 		r.reassure(from)
 		return
 	}
+	followed := r.promise.leader == from
 	r.releaseFrom(from, extra.Term)
+	if followed && r.promise.leader == 0 && r.role == raft.StateFollower && r.election.tries > 0 {
+		r.election.restart() // Its heartbeats ended our tries, so they are no reason to wait longer.
+	}
 	r.adoptCommit(from, extra)
 }
