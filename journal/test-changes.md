@@ -224,7 +224,7 @@ An independent check of 7b118ec and 3e167ce, by reading and by putting mistakes 
   move for both sides: a node with too many leaders, whose load lies between the old mean and the new, is now excused. That is the rule as meant.
 
 ## The bulk load no longer times the machine
-Listed by its author, and **not yet checked by anyone else.** `TestABulkLoadIsSlowedNotRefused` failed when short of CPU
+Listed by its author, and checked below. `TestABulkLoadIsSlowedNotRefused` failed when short of CPU
 ([flaky-tests.md](flaky-tests.md)), and the test was wrong: it required 8,000 commands to be read, and their route found, within 4 s.
 
 **One limit changed:** its calls end at the test's own minute, and no longer also at the router's 4 s of patience, which a real door's
@@ -238,3 +238,32 @@ the window may refuse callers that have waited.
   draws how many shards there are and how large a turn is. This, and the shards' random order, changed what every seed plays. No limit changed.
 - **`TestABadSpellThatMeetsALullDoesNotStayNormal` and `TestUnusedRateIsNotRaised`** failed after 95a8028. Over 300 seeds, the code before it also broke their bounds (45 and 33 MiB/s) in
   some, and the new code's rates were no higher. Each now runs 101 seeds, with the old bounds on the median and new ones, 75 and 36, on the worst.
+
+## From a4abce5 to 7665ca7
+An independent check of the last two sections, and of every other change to tests and the simulator. It was by reading, and for the pace by putting mistakes in.
+
+### Weaker, and not yet mended
+- **95a8028: nothing now fails if a lull that changed normal is not repeated** (`l.doubted` taken out of `lull.advance`). The bad spell's test was written for
+  that rule, and without it gave 185 MiB/s against its 45. The cause is not the new bounds: steady moves now bring a lull anyway, so the test's rates are the same
+  with the rule and without. The rule still matters where moves come and go. To mend it, add this test, which passes, and fails without the rule:
+
+      p := newPlant(ceiling)
+      p.normal *= 3
+      p.run(lullEvery+lullLength, ceiling)
+      p.run(lullEvery-lullLength-time.Second, 0) // Too few moves to call for a lull of their own.
+      p.run(time.Second+Period, ceiling)
+      if rate, _ := p.Rate(); rate != lullRate {
+          t.Errorf("no second lull: %v", rate)
+      }
+
+### As strict, or stricter
+- **The pace's bounds over 101 seeds (95a8028).** The old seed does break the old bounds now, with 51.7 and 34.9 MiB/s, so its own limits were raised. But those tests
+  were wrong: of 300 seeds, 102 and 22 broke them without the change, and 52 and 16 with it. The new ones fail if an unused rate is always raised, or raised at 0.6
+  or 0.64 of it in place of two thirds, if the tolerance is 1.45, and if neither kind of further lull is taken. So did the old seed. They also fail without 95a8028's lulls,
+  which it passed. Both pass with a least tolerance of 1.2. The 75 fits these seeds and is no promise: the worst of 300 is 81.
+- **The bulk load (d6871a2).** A door gives a command 2.5 s, so its calls never meet the router's 4 s of patience. The deadline, the load and the check are the same, and a
+  refusal still fails it. What went is a limit on the machine's speed. The wrapper also moves the call's idea of now, and cuts its `spare` from 1 s to 250 ms.
+- **The simulator (7698fa8).** No checker, limit or count of seeds changed, and the states that some seed must reach are the same. But one seed in nine has both of the
+  shipped sizes, and a seed's number from before no longer names the same run. `TestShardsSideBySide` only adds.
+- Not on any list: new tests, new checks in two old ones, and new names. `split-revives-removed.patch` follows the code and makes the same mistake. All 32 deliberate bugs
+  still apply; this check did not run them. The benchmarks' loads and counting are unchanged.
