@@ -7,28 +7,28 @@ and the cluster did not route around it. Neither met every Must.
 
 ![Seed 3](../docs/results/full-3.png)
 
-| Times in ms | Must | [Seed 1](../docs/results/full-1.json) | [Seed 2, faults](../docs/results/faults-2.json) | [Seed 3](../docs/results/full-3.json) | [Seed 4](../docs/results/full-4.json) |
-|---|---|---|---|---|---|
-| Commit; a node's cores | | `7ac4dbb`; 6 | `85affff`; 6 | `19d9853`; 8 | `19d9853`; 8 |
-| Failed requests | 0 | 0 | 0 | 0 | **10,009** |
-| Refused as overload, and retried | | 0 | 0 | 304,133 | 3,031,967 |
-| Violations; replicas that differ | 0 | 0; **not compared** | 0; 0 | 0; 0 | 0; 0 |
-| The floor's p99: write, read | | 11.8, 8.2 | 10.0, 6.1 | 11.9, 7.6 | 12.8, 7.9 |
-| Write p99 before; in its last minute | | 34.0; 23.6 | 38.4; 31.7 | 41.5; 32.8 | 156; 99.3 |
-| **Write p99 during** | | 26.1 | 26.5 | **25.7** | **32.6** |
-| ÷ before; ÷ its last minute | ≤ 1.5 | 0.77; 1.1 | 0.69; 0.84 | 0.62; 0.78 | 0.21; 0.33 |
-| ÷ the floor's | ≤ 2.5 | 2.2 | 2.6, with faults | 2.15 | **2.54** |
-| Until nine tenths had moved | | 28.8 | 27.5 | 33.5 | 44.5 |
-| After even | | 24.2 | 21.0 | 21.8 | 27.0 |
-| Read p99 during; ÷ the floor's | ≤ 2.5 | 20.9; **2.56** | 16.8; 2.7, with faults | 14.7; 1.9 | 17.0; 2.2 |
-| Longest stall: before; during | ≤ 2,000 | 1,033; 1,823 | 1,185; 1,501 | **3,295**; 1,082 | **19,110; 3,288** |
-| Seconds until nine tenths had moved | | 86 | 160 | 56 | 46 |
-| Seconds until even, held for 60 | ≤ 600 | **never under load** | 267 | 260 | 124 |
-| Moves ÷ the least | ≤ 1.15 | 1.0001 | 1.011 | 1.0000 | 1.0000 |
-| Further moves; in seconds | < 1% in 300 | 6; 154 | 0; 140 | 4; 305 | 0; 64 |
-| Nodes excused as behind, from leading only | | none needed | 1 | 1 | 3 |
-| Busiest node's CPU ÷ the mean: during; after | ≤ 1.25 | 1.16 | 1.25; 1.21 | 1.23; **1.26** | **1.28**; 1.25 |
-| Most memory, in GiB, with `--memory 12GiB` | ≤ 15 | 12.5 | 14.7 | 14.1 | 13.0 |
+| Times in ms | Must | [Seed 1](../docs/results/full-1.json) | [Seed 2, faults](../docs/results/faults-2.json) | [Seed 3](../docs/results/full-3.json) | [Seed 4](../docs/results/full-4.json) | [Seed 5](../docs/results/full-5.json) |
+|---|---|---|---|---|---|---|
+| Commit; a node's cores | | `7ac4dbb`; 6 | `85affff`; 6 | `19d9853`; 8 | `19d9853`; 8 | `7665ca7`; 8 |
+| Failed requests | 0 | 0 | 0 | 0 | **10,009** | 0 |
+| Refused as overload, and retried | | 0 | 0 | 304,133 | 3,031,967 | 0 |
+| Violations; replicas that differ | 0 | 0; **not compared** | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+| The floor's p99: write, read | | 11.8, 8.2 | 10.0, 6.1 | 11.9, 7.6 | 12.8, 7.9 | 13.9, 9.4 |
+| Write p99 before; in its last minute | | 34.0; 23.6 | 38.4; 31.7 | 41.5; 32.8 | 156; 99.3 | 25.5; 20.2 |
+| **Write p99 during** | | 26.1 | 26.5 | **25.7** | **32.6** | **23.9** |
+| ÷ before; ÷ its last minute | ≤ 1.5 | 0.77; 1.1 | 0.69; 0.84 | 0.62; 0.78 | 0.21; 0.33 | 0.94; 1.18 |
+| ÷ the floor's | ≤ 2.5 | 2.2 | 2.6, with faults | 2.15 | **2.54** | 1.72 |
+| Until nine tenths had moved | | 28.8 | 27.5 | 33.5 | 44.5 | 23.3 |
+| After even | | 24.2 | 21.0 | 21.8 | 27.0 | 22.7 |
+| Read p99 during; ÷ the floor's | ≤ 2.5 | 20.9; **2.56** | 16.8; 2.7, with faults | 14.7; 1.9 | 17.0; 2.2 | 16.3; 1.7 |
+| Longest stall: before; during | ≤ 2,000 | 1,033; 1,823 | 1,185; 1,501 | **3,295**; 1,082 | **19,110; 3,288** | 455; 206 |
+| Seconds until nine tenths had moved | | 86 | 160 | 56 | 46 | 99 |
+| Seconds until even, held for 60 | ≤ 600 | **never under load** | 267 | 260 | 124 | 197 |
+| Moves ÷ the least | ≤ 1.15 | 1.0001 | 1.011 | 1.0000 | 1.0000 | 1.0000 |
+| Further moves; in seconds | < 1% in 300 | 6; 154 | 0; 140 | 4; 305 | 0; 64 | 0; 65 |
+| Nodes excused as behind, from leading only | | none needed | 1 | 1 | 3 | 2 |
+| Busiest node's CPU ÷ the mean: during; after | ≤ 1.25 | 1.16 | 1.25; 1.21 | 1.23; **1.26** | **1.28**; 1.25 | **1.30**; 1.20 |
+| Most memory, in GiB, with `--memory 12GiB` | ≤ 15 | 12.5 | 14.7 | 14.1 | 13.0 | 11.4 |
 
 Two ratios look better than they are. "Before" is slow, as 48 of these machines barely carry the load. And seed 3's "during" is
 mostly a quiet wait for one node: while nine tenths of the replicas moved, write p99 was 2.8 times the floor's.
@@ -93,13 +93,13 @@ what it was. Seed 1's six stalls of 1.3 to 1.8 s came from [links that pause](pa
 Cloud VMs (AMD EPYC) with 4 GiB a core and 24 GB of free disk. Their traffic goes through tunnels that run on their own cores. Seeds 3 and 4
 used the same machines, which were slower than seed 2's although larger. Cores in use, as the mean (and range) over machines:
 
-| | Seed 1 | Seed 2 | Seed 3 | Seed 4 |
-|---|---|---|---|---|
-| Old nodes before: `drover`; the whole machine | 2.2; 3.6 (3.1–4.0) | 2.4; 3.7 (3.2–4.1) | 2.9; 4.2 (3.8–4.7) | 3.1; 4.4 (3.4–4.9) |
-| Old nodes during, whole | 3.2 (2.8–3.7) | 3.2 (2.5–3.6) | 3.4 (2.9–4.0) | 3.7 (3.0–4.4) |
-| New nodes during, whole | 3.1 (2.5–3.5) | 2.7 (2.5–3.1) | 3.3 (2.8–4.0) | 3.5 (2.8–4.0) |
-| 14 load machines of 8 cores during, whole | 3.4 (2.2–5.5) | 3.3 (2.3–5.5) | 3.9 (2.7–5.4) | 4.0 (2.8–5.5) |
-| The most that a host took from a node, over a phase | | 0.5 | 2.2 | 3.7 |
+| | Seed 1 | Seed 2 | Seed 3 | Seed 4 | Seed 5 |
+|---|---|---|---|---|---|
+| Old nodes before: `drover`; the whole machine | 2.2; 3.6 (3.1–4.0) | 2.4; 3.7 (3.2–4.1) | 2.9; 4.2 (3.8–4.7) | 3.1; 4.4 (3.4–4.9) | 2.9; 4.2 (3.8–5.1) |
+| Old nodes during, whole | 3.2 (2.8–3.7) | 3.2 (2.5–3.6) | 3.4 (2.9–4.0) | 3.7 (3.0–4.4) | 3.4 (2.9–4.0) |
+| New nodes during, whole | 3.1 (2.5–3.5) | 2.7 (2.5–3.1) | 3.3 (2.8–4.0) | 3.5 (2.8–4.0) | 3.1 (2.8–3.6) |
+| 14 load machines of 8 cores during, whole | 3.4 (2.2–5.5) | 3.3 (2.3–5.5) | 3.9 (2.7–5.4) | 4.0 (2.8–5.5) | 3.6 (2.7–5.4) |
+| The most that a host took from a node, over a phase | | 0.5 | 2.2 | 3.7 | 3.5 |
 
 Load machines were chosen before a run. For seed 2, the two of 16 that lost most to their hosts in the floor were left out. For seeds 3 and 4, three of 18 were
 left out for that, and one for its p99 in the floor. Nodes were not chosen, but one that others could not reach was replaced beforehand. Seed 3's
