@@ -48,3 +48,12 @@ log's lock or liveness's is taken out, and if only births are not deferred. The 
 **What went wrong.** An independent check found a bug that 3,000 seeds had not. Mail for a replica that was not there was delivered as each shard
 rejoined, and so could come between a split's being applied again after a crash and its part's birth. A removal then buried the part's log, which was
 this node's only way back to the part's own parts. Such mail now waits for all births (`6663252`).
+
+## What else was seen
+`bench peak --short`, one run of each: 190,000 writes a second became 234,000, and with 1,024 callers 77,000 became 117,000. The nodes' CPU for each rose from 29 to 41 µs, and from 65 to 78.
+[first-touches.md](first-touches.md) has a comparison on cloud VMs. **Whether sharing helps or hurts while a host takes cores away is not known:** a thread that loses its core in
+mid-shard holds up the turn. The one run there that switched it by the second met quiet hosts, and its record was lost.
+
+**Tried for reads, and dropped.** A client's connection serves Gets on one goroutine, for up to 1 ms of each batch, so with cold caches it may fall behind for good. Passing Gets
+to the pool whenever another batch waited made it worse: side by side, read p50 was 4.8 ms against 1.4, on half as many cores again. Doing so only after 20 ms behind, at a higher rate, gave a p99 of
+1,147 ms against 24 in the one look that we had. Probably that is because each answer from the pool leaves in a send of its own. Neither was committed. Several connections to a node, or answers in batches, are left to try.

@@ -106,4 +106,11 @@ Nodes now export their reason and their limit. Curing it would lower no write's 
 In seed 3 the median second's write p99 was 30.8 ms in the minute before the join, 32.7 in the first 30 s and 31.2 in the next 28. In seed 4 it
 only fell. So neither the first pace, nor cold caches, nor handovers showed, and nothing was changed for them. But **new nodes borrow their normal from
 overloaded old ones.** They took 150 MB/s with their own write p99 near 19 ms, against 6 once full, and clients saw 31 ms until the moves stopped and 22
-straight after. A normal that also falls while data moves might trade some of that minute's speed for latency. It has not been tried.
+straight after. The budgets were not even in use: about 250 MB/s were allowed. Few nodes were held down, so few took a lull.
+
+**So a node that has moved small snapshots beside writes for 8 s now takes the next lull anyway** (`95a8028`). In the plant, when latency without moves halves, the median pace
+over 300 seeds is 62 MiB/s where it was 324, and 60 is right. Lulls take an eighth of the time. At full size nine tenths of the moves then took 99 s, not 56, at a write p99
+of 23.3, against 20.2 in the minute before and 22.7 afterwards. Other things changed too, and there was no run side by side.
+
+*Considered and not built:* moving the busiest ranges first, so that relief comes sooner. As it is, load follows replicas exactly. But this workload's heat moves every minute, so
+it could show no gain; where heat stays put, it should.
