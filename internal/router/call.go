@@ -190,6 +190,12 @@ func (c *call) send(t target, queue bool) {
 	} else {
 		err = t.conn.Send(&c.req, c.until, a)
 	}
+	if errors.Is(err, transport.ErrStale) {
+		if err = t.conn.Ping(c.resume); err == nil {
+			c.mu.Unlock()
+			return
+		}
+	}
 	if err != nil {
 		c.retry(err, !errors.Is(err, transport.ErrBusy))
 		return

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/liveness"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/router/routertest"
 	"github.com/drover-kv/drover/internal/transport"
@@ -297,5 +298,31 @@ func TestSlowRefusalsOfARangeWithoutAMajorityLeaveNoDoubt(t *testing.T) {
 	}
 	for _, done := range outcomes {
 		wantOutcome(t, <-done, ErrNotApplied)
+	}
+}
+
+// The client was idle, or paused, while the leader went, so its connection still looks good.
+func TestAWriteToALeaderThatIsLongGoneLeavesNoDoubt(t *testing.T) {
+	t.Parallel()
+	c, r := start(t, 3)
+	gone := make(chan struct{})
+	back := sync.OnceFunc(func() { close(gone) })
+	defer back()
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, serve func() wire.Response) bool {
+		call.Reply(serve())
+		<-gone // It reads no more, not even pings.
+		return true
+	})
+	mustDo(t, r, increment("k"))
+	c.Intercept(refuseAll(wire.Unavailable))
+	time.Sleep(liveness.Promise)
+	_, done := begin(r, increment("k"), patience)
+	wantOutcome(t, <-done, ErrNotApplied)
+
+	c.Intercept(nil)
+	back()
+	time.Sleep(liveness.Promise)
+	if n := mustDo(t, r, increment("k")).Number; n != 2 {
+		t.Errorf("the counter is %d after two increments", n)
 	}
 }

@@ -19,6 +19,10 @@ import (
 // ErrBusy says that nothing was sent, although the connection is sound.
 var ErrBusy = errors.New("the connection has too much outstanding")
 
+// ErrStale declines a write to a node that has not been heard for a while. It may be long
+// gone, and the write's outcome would then be unknown for nothing. Ping it first.
+var ErrStale = errors.New("the node has not been heard of late")
+
 var (
 	errSilent = errors.New("the node has stopped answering")
 	errClosed = errors.New("the connection is closed")
@@ -130,6 +134,9 @@ func (c *Conn) Queue(req *wire.Request, until clock.Time, w Waiter) error {
 }
 
 func (c *Conn) queue(req *wire.Request, until clock.Time, w Waiter) error {
+	if req.Op.Writes() && clock.Now().Sub(c.readAt) > staleAfter {
+		return ErrStale
+	}
 	req.Deadline = c.reading.Add(clock.AtLeast(until.Sub(c.readAt)))
 	if until < c.readAt {
 		req.Deadline = 0 // Drift shortens a negative duration, which would be later.
@@ -255,6 +262,9 @@ func (c *Conn) receive(r *codec.Reader) error {
 				}
 			}
 		case itemPing:
+			if id != 0 { // The watch's own pings have no waiter.
+				c.take(id, wire.Unknown).Answered(wire.Response{})
+			}
 		default:
 			r.Fail()
 		}

@@ -2,7 +2,10 @@ package transport
 
 import (
 	"math"
+	"sync"
 	"time"
+
+	"github.com/drover-kv/drover/internal/wire"
 )
 
 // A node is judged by its connection, not by each request: a slow range says
@@ -13,7 +16,24 @@ const (
 	watchTick   = 50 * time.Millisecond
 	pingTicks   = 2
 	silentTicks = 6
+
+	// staleAfter is less than a lease, after which a range without a majority owes a refusal.
+	staleAfter = time.Second
 )
+
+// Ping calls then once the node has answered, or the connection has broken or fallen silent.
+// It never blocks or calls then itself, and after an error nothing will.
+func (c *Conn) Ping(then func()) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	defer c.out.kick()
+	return c.send(itemPing, noBody, pending{waiter: pingWaiter(sync.OnceFunc(then))}, false)
+}
+
+type pingWaiter func()
+
+func (w pingWaiter) Answered(wire.Response) { w() }
+func (w pingWaiter) Unanswered()            { w() }
 
 // tick runs only while an answer is owed, so an idle connection costs nothing.
 func (c *Conn) tick() {
