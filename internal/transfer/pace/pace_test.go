@@ -123,6 +123,18 @@ func TestABadSpellThatMeetsALullDoesNotStayNormal(t *testing.T) {
 	within(t, "most", most, Floor, 75*mb)
 }
 
+// It moves too little in between for that to bring a lull.
+func TestALullThatChangedNormalIsRepeated(t *testing.T) {
+	p := newPlant(ceiling)
+	p.normal *= 3
+	p.run(lullEvery+lullLength, ceiling)
+	p.run(lullEvery-lullLength-time.Second, 0)
+	p.run(time.Second+Period, ceiling)
+	if rate, _ := p.Rate(); rate != lullRate {
+		t.Errorf("no second lull: the rate is %v", rate)
+	}
+}
+
 // An old node that was near its limit, and whose load leaves with its replicas.
 func TestMovesDoNotUseUpTheReliefThatTheyBring(t *testing.T) {
 	_, median, most := overSeeds(func(p *plant) Rate {
