@@ -53,3 +53,38 @@ One run at `9d36b64`, with 8 GB. The rate was changed under a running load, by a
 
 So the highest rate with a p99 of at most 30 ms was under 1.1 before and at least 1.55 after: **more than 1.41 times,** where
 the Must is 1.4. In other runs 15 nodes held 1.0. At 1.7 the load machines' own read latency rose, so they may be the limit.
+
+### Again, with several cores to a loop
+One run at `7665ca7`, unpatched, with the public commands: 9 → 15 nodes of 4 cores, five load machines of 8, 13,125 ranges and 2 GB, which
+fits in the caches. Two nodes of 17 and one load machine of six were left out beforehand, for what their hosts took during the floor.
+A rate of 1 is 75,000 writes and 281,250 reads a second; the hot range stayed at 20,000, and is not in "write p99".
+
+The method was fixed first: warm up for 20 s, rise by a fifth until a step misses, bisect, and repeat no rate. The last step on 9 nodes
+checks that the miss was not chance. Every step is here, in order. None had a failure, a refusal or a wrong answer, and the load's lag was at most 0.7 ms at p99.
+
+| Nodes | Rate | Seconds | Write p99 | Hot p99 | Read p99 | Cores in use on a node; the most that a host took | The same on a load machine |
+|---|---|---|---|---|---|---|---|
+| 9 | 0.8 | 57 | 14.5 | 13.3 | 6.2 | 2.3–2.6; 0.03 | 1.1–2.8; 0.14 |
+| 9 | 0.96 | 62 | 18.6 | 18.3 | 6.6 | 2.3–2.6; 0.07 | 1.0–1.6; 0.06 |
+| 9 | 1.15 | 67 | 30.3 | 21.0 | 8.6 | 2.4–2.8; 0.18 | 1.1–1.5; 0.18 |
+| 9 | 1.05 | 67 | 22.0 | 24.3 | 6.8 | 2.4–2.7; 0.03 | 1.1–1.8; 0.05 |
+| 9 | 1.1 | 66 | **21.5** | 23.0 | 8.9 | 2.5–2.6; 0.02 | 1.1–1.5; 0.75 |
+| 9 | 1.265 | 60 | 36.6 | 58.6 | 8.4 | 2.5–2.7; 0.02 | 1.0–3.1; 0.11 |
+| 15 | 1.61 | 65 | 24.6 | 20.1 | 7.8 | 2.2–2.6; 0.12 | 1.4–2.7; 0.02 |
+| 15 | 1.93 | 65 | **29.7** | 42.8 | 8.4 | 2.3–2.8; 0.04 | 1.6–4.4; 0.20 |
+| 15 | 2.32 | 62 | 52.7 | 36.6 | 9.5 | 2.4–2.9; 0.03 | 1.5–4.9; 0.10 |
+| 15 | 2.12 | 65 | 35.1 | 26.4 | 8.8 | 2.4–2.8; 0.02 | 1.4–3.9; 0.07 |
+
+**1.93 ÷ 1.1 is 1.75,** where the Must is 1.4 and the Aim 1.6. The steps at 1.15 and 1.93 are both within 0.3 ms of the limit, so either could fall the
+other way. The clear passes and misses (1.1 and 1.265; 1.61 and 2.12) only put it between 1.27 and 1.93, and the nodes grew by 1.67. Two more steps planned
+on 15 nodes were not run. A load first reads its part, so the parts began up to 21 s apart; `--for` went from 65 to 80 s to leave them 60 in common.
+
+## Growth with faults at `7665ca7`: failed
+6 → 10 nodes of 6 cores, with the `full` run's data and rates for each node, and the five faults as documented. One run, seed 12.
+No request failed, the slowest took 1.4 s, no answer was wrong, and all data was read back. **But it was not even after 10 minutes: the hot range
+was never repaired.** It had a replica on the machine that was destroyed, and stayed on two voters, even in the 80 s that we watched after the load had stopped. The other 8,749
+ranges were done 150 s after the join, and their replicas agreed.
+
+From the moment that the node counted as dead, every move of that range was abandoned, 68 times and more, as "written faster than it can be copied". It holds 1 MB.
+By the code, `awaitLearner` gives up when more than 768 MiB of log follow the range's hold, while the learner has nothing yet. But it is the dead voter that keeps
+the hold back, and 20 MB/s for `dead-after`'s 45 s is already more. The rule is old: a run meets it only if the lost machine has a replica of the hot range.
