@@ -43,6 +43,8 @@ type Shared struct {
 	Peers       *liveness.Tracker
 	QuorumReads bool
 
+	MaxPinnedBytes int64 // Zero for the default.
+
 	Settings  Settings
 	Resigning bool // The node is shutting down, and wants to lead nothing.
 

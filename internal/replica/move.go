@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -132,8 +133,11 @@ func (r *Replica) awaitLearner() {
 		r.takeStep(ranges.EnterJoint, "")
 		return
 	}
+	// Log from before the move is kept for some other replica, often the lost one that
+	// this move replaces. Held against the learner, it would end every repair.
+	pinned := r.log.BytesAfter(max(r.lead.change, f.match))
 	switch {
-	case r.log.BytesAfter(max(r.hold, f.match)) > maxPinnedBytes:
+	case pinned > cmp.Or(r.node.MaxPinnedBytes, maxPinnedBytes):
 		r.takeStep(ranges.Abandon, "the range is written faster than it can be copied")
 	case !f.node.Live() && r.due(m.progressAt.Add(lostTargetAfter)), r.due(m.progressAt.Add(stuckAfter)):
 		r.takeStep(ranges.Abandon, "no progress: "+stuck)

@@ -46,3 +46,18 @@ func TestOnlyASnapshotThatAMajorityNeedsIsARescue(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveIsChargedOnlyForTheLogWrittenSinceItBegan(t *testing.T) {
+	for _, c := range []struct{ steps, want string }{
+		{"crash n3\nfill k kib=60\nmove from=n3 to=n4\nwait 3s", "move-abandoned: 0\nmove-done: 1\n"},
+		{"hold-snapshots\nmove from=n3 to=n4\nuntil snapshot-opened\nfill k kib=60\nwait 1s", "move-abandoned: 1\nmove-done: 0\n"},
+	} {
+		p := plainProfile(4)
+		p.maxPinnedBytes = 30 << 10
+		s := newScript(t, p)
+		s.run(c.steps)
+		if got := s.run("count move-abandoned\ncount move-done"); got != c.want {
+			t.Errorf("after %q: got %q, want %q", c.steps, got, c.want)
+		}
+	}
+}

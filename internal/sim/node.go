@@ -97,7 +97,7 @@ func (n *node) start() {
 		c.violated(Durable, "%v cannot open its log after an ordinary crash: %v", n.id, err)
 	}
 	cfg := store.Config{Node: n.id, Boot: n.boot, QuorumReads: c.profile.quorumReads, Rand: rand.New(rand.NewPCG(c.Uint64(), 0))}
-	cfg.Shards, cfg.ShardTurn = c.profile.shards, c.profile.shardTurn
+	cfg.Shards, cfg.ShardTurn, cfg.MaxPinnedBytes = c.profile.shards, c.profile.shardTurn, c.profile.maxPinnedBytes
 	n.process = p
 	c.ledger.logContents(p)() // All that Open found is durable.
 	if p.store, err = store.Open(cfg, p, p.log, p.engine); err != nil {

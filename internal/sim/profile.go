@@ -20,6 +20,7 @@ type profile struct {
 
 	// Small ones leave replicas waiting after a turn, as a busy node does. Zero is the store's default.
 	shards, shardTurn int
+	maxPinnedBytes    int64
 
 	latency    time.Duration // One way.
 	sync       time.Duration

@@ -33,8 +33,10 @@ type Config struct {
 	Rand        *rand.Rand
 
 	// ShardTurn is how many replicas of each shard advance before their messages leave.
-	// Zero is the default for both. A simulator's few ranges need less to fill a turn.
+	// MaxPinnedBytes is how much log a move may keep. Zero is the default for all three,
+	// which a simulator's few, small ranges would never reach.
 	Shards, ShardTurn int
+	MaxPinnedBytes    int64
 }
 
 // Settings are what may change while it runs.
@@ -119,6 +121,8 @@ func Open(cfg Config, env Env, log *raftlog.Log, engine storage.Engine) (*Store,
 		Engine:      engine,
 		Peers:       liveness.New(cfg.Boot, env.Now(), (*watcher)(s)),
 		QuorumReads: cfg.QuorumReads,
+
+		MaxPinnedBytes: cfg.MaxPinnedBytes,
 	}
 	for i := range s.shards {
 		s.shards[i] = newShard(s, cfg.Rand.Uint64())
