@@ -208,3 +208,8 @@ same length. The store compared only the lengths. Found by review; `TestARangeSp
 **A follower waited out its back-off after the leader that caused it had stepped down.** A leader whose storage had stopped answered each pre-vote with a heartbeat,
 which ended the try and doubled the wait. With a slow clock, and a third replica not yet born, the range was down for just over 5 s. Word from that leader that
 it has given up now restarts the search. Seed 95828 at `5da1f4f`, one of 100,000.
+
+**A client that had been paused or idle ended a write as unknown, long after its range had lost its majority.** Its connection to the leader still looked good, so it sent the write
+there, and could then never know. A write now waits for a ping if the node has not been heard for a second. That costs a rare writer one round trip, and a busy one nothing.
+An independent check met it once in 7,676 requests, at a paused node's Redis door, at `7665ca7`; `TestAWriteToALeaderThatIsLongGoneLeavesNoDoubt`. Asking the socket whether it
+had closed would have been free, but cannot see a partition.

@@ -267,3 +267,5 @@ An independent check of the last two sections, and of every other change to test
   shipped sizes, and a seed's number from before no longer names the same run. `TestShardsSideBySide` only adds.
 - Not on any list: new tests, new checks in two old ones, and new names. `split-revives-removed.patch` follows the code and makes the same mistake. All 32 deliberate bugs
   still apply; this check did not run them. The benchmarks' loads and counting are unchanged.
+
+The test that this check proposed is in as it wrote it: `TestALullThatChangedNormalIsRepeated` (8b07c10).
