@@ -213,3 +213,8 @@ it has given up now restarts the search. Seed 95828 at `5da1f4f`, one of 100,000
 there, and could then never know. A write now waits for a ping if the node has not been heard for a second. That costs a rare writer one round trip, and a busy one nothing.
 An independent check met it once in 7,676 requests, at a paused node's Redis door, at `7665ca7`; `TestAWriteToALeaderThatIsLongGoneLeavesNoDoubt`. Asking the socket whether it
 had closed would have been free, but cannot see a partition.
+
+**A hot range that lost a node was never repaired.** A move gives up when 768 MiB of log are kept for its learner. But the lost voter pins the log too, and at 20 MB/s it had pinned more
+before `dead-after` ran out, so every repair was abandoned at once. With the default of five minutes, 2.7 MB/s would do. The rule was as old as moves; the simulator never wrote that much, and earlier
+runs with faults happened to lose nodes without the hot range. A move is now charged only for what was written since it began, or since its leader took office. Found by
+[growth with faults](rehearsal.md) at `7665ca7`; `TestAMoveIsChargedOnlyForTheLogWrittenSinceItBegan`.

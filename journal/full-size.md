@@ -39,7 +39,7 @@ of 2 or 2.5 ms with 2 or 6 peers was best; 1, 1.5 and 3 ms, and 16 peers, were w
 
 ## With faults
 One node was down at a time, and `dead-after` was 45 s. No request failed, and the slowest took 1.8 s, where 5 are allowed.
-A rehearsal at 6 → 10 had passed too, with 1.9 s. The run was not repeated at the later commits.
+A rehearsal at 6 → 10 had passed too, with 1.9 s. The run was not repeated at this size. At 6 → 10 it was, and [found a bug](rehearsal.md) that this one had missed by luck: a hot range on the lost machine was never repaired.
 
 | Seconds after the join | Fault | Longest stall | Slowest request | Write p99 |
 |---|---|---|---|---|
