@@ -89,3 +89,15 @@ the last change to the code. All 20 scenarios passed both times. None of them as
 
 It noticed that deleting keys had freed no disk 20 s later, and that a drained node keeps about 170 MiB of log files.
 Not covered: full size, clock drift, added delay, slow disks, the limit on sessions, and real Redis libraries.
+
+## The fourth round
+It added three heavy scenarios, so that [turns are shared among cores](cores.md): 16 cores, 5,000 to 11,800 ranges and 40,000 writes a second in the background. All runs used seed 58213.
+
+| Commit | What ran | Found |
+|---|---|---|
+| `7665ca7` | The 20 scenarios, and the three | No lost, doubled or stale answer. **One write in 7,676 to ranges without a majority ended `UNKNOWN`** ([bugs.md](bugs.md)). One self-test made a legal "corruption", and one check saw no requests |
+| `8b07c10` | The 20, and two of the three, that one among them | Nothing. In a direct reproduction, 7,045 of 16,578 writes had ended `UNKNOWN`, and now 0 of 88,038 did |
+| `7917456`, the last change to the code | The 20, with 3,122,179 operations | Nothing |
+
+The two faults of the harness were mended by its author, and someone else found the mends as strict. **No round found the hot range that was never repaired;** a run of growth with faults did.
+Not covered: clock drift, added delay, slow disks, the limit on sessions, and heavy load with TLS, quorum reads or spoiled disks.

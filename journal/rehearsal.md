@@ -88,3 +88,6 @@ ranges were done 150 s after the join, and their replicas agreed.
 From the moment that the node counted as dead, every move of that range was abandoned, 68 times and more, as "written faster than it can be copied". It holds 1 MB.
 By the code, `awaitLearner` gives up when more than 768 MiB of log follow the range's hold, while the learner has nothing yet. But it is the dead voter that keeps
 the hold back, and 20 MB/s for `dead-after`'s 45 s is already more. The rule is old: a run meets it only if the lost machine has a replica of the hot range.
+
+**After the fix** (`6c59e47`), the same run with the same seed passed. The machine destroyed again had a voter of the hot range, whose new replica voted 2 s after `dead-after` ran out. No request
+failed, the slowest took 1.5 s, and it was even after 167 s, in 9,760 moves with 48 abandoned. Write p99 was 15.8 ms before, 33.5 during and 13.4 after.
