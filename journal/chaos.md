@@ -74,3 +74,13 @@ These ran after the changes to elections, reclaiming, the planner and sending, e
 
 All nine deliberate bugs were caught at `19d9853` and at `588c192`. None of these runs has the later change to a swamped
 node's relief (`000da06`).
+
+These ran after [turns were shared among cores](cores.md), side by side on one machine. All passed. Two earlier starts, of seeds 41 and 42, were stopped after a few minutes because the code had changed.
+
+| Commit | Seed | Minutes | Answered | Moves | Faults | Longest silence |
+|---|---|---|---|---|---|---|
+| `7665ca7` | 41 | 60 | 4,992,735 | 13,903 | 478 | 4.0 s |
+| `7917456` | 42 | 33 | 2,752,046 | 7,695 | 286 | 3.1 s |
+| `7917456` | 43q | 30 | 2,415,292 | 6,021 | 241 | 3.5 s |
+
+At `7917456`, the last change to the code, these nine deliberate bugs and the simulator's 32 were all caught, and its seeds 1 to 100,000 passed.
