@@ -216,5 +216,5 @@ had closed would have been free, but cannot see a partition.
 
 **A hot range that lost a node was never repaired.** A move gives up when 768 MiB of log are kept for its learner. But the lost voter pins the log too, and at 20 MB/s it had pinned more
 before `dead-after` ran out, so every repair was abandoned at once. With the default of five minutes, 2.7 MB/s would do. The rule was as old as moves; the simulator never wrote that much, and earlier
-runs with faults happened to lose nodes without the hot range. A move is now charged only for what was written since it began, or since its leader took office. Found by
+runs with faults happened to lose nodes without the hot range. A move is now charged only for what was written since it began, or since its leader took office; so across changes of leader, only the node's own limit bounds that log. Found by
 [growth with faults](rehearsal.md) at `7665ca7`; `TestAMoveIsChargedOnlyForTheLogWrittenSinceItBegan`.

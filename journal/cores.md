@@ -11,9 +11,9 @@ slowest machine's queue was the cluster's p99, and a node that lost part of one 
 | A batch from a peer | Wakes several threads, and its answers leave in several sends | One wake-up, one send, one sync |
 | At light load | Smaller batches and more wake-ups | Exactly as before |
 | The simulator | Needs a scheduler inside each node | Takes the shards in a random order |
-| What stays serial | Little | Taking calls, answering them and sorting messages: about a tenth |
+| What stays serial | Little | Taking calls, answering them and sorting messages: a tenth or so, estimated from the old loop's profile |
 
-Only the second was built. The first loses on every row but the last, which matters beyond about four cores' worth of Raft on a node.
+Only the second was built. By reasoning alone, the first loses on every row but the last, which matters beyond about four cores' worth of Raft on a node.
 
 **Kept.** A store's replicas fall into 16 shards by range ID (`store/shard.go`). Messages wait in their shard until the turn. A shard then
 takes its mail and advances its replicas, and keeps to itself all that would touch the rest of the store: births, removals, answers, sends. That

@@ -91,3 +91,7 @@ the hold back, and 20 MB/s for `dead-after`'s 45 s is already more. The rule is 
 
 **After the fix** (`6c59e47`), the same run with the same seed passed. The machine destroyed again had a voter of the hot range, whose new replica voted 2 s after `dead-after` ran out. No request
 failed, the slowest took 1.5 s, and it was even after 167 s, in 9,760 moves with 48 abandoned. Write p99 was 15.8 ms before, 33.5 during and 13.4 after.
+
+## The rehearsal for seed 5
+6 → 10 nodes of 6 cores at `5da1f4f`, without faults, while hosts took up to 1.2 cores from a node. Write p99 was 62 ms before, **51.2 during (3.7 times the floor's)** and 22.9 after.
+It was even in 113 s with the least moves, and no request failed.
