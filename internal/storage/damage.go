@@ -20,30 +20,64 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// IsDamaged reports whether err says that the files are not what was written.
-// A store with damaged files must not serve or vote again.
+// IsDamaged reports whether err says that the files are not what was written, or
+// can no longer be read. A store with damaged files must not serve or vote again.
 func IsDamaged(err error) bool {
-	return errors.Is(err, pebble.ErrCorruption) || pebble.IsCorruptionError(err)
+	return isReported(err) || errors.Is(err, pebble.ErrCorruption) || pebble.IsCorruptionError(err)
+}
+
+// A damageError is damage that has been through reportDamage. Pebble does not know
+// it for corruption unless the cause is, which matters because Pebble 2.1 panics at
+// corruption in a blob file that it is opening.
+type damageError struct {
+	path  string
+	cause error
+}
+
+func (e *damageError) Error() string {
+	return fmt.Sprintf("%s is damaged: %v", cmp.Or(e.path, "a file"), e.cause)
+}
+
+func (e *damageError) Unwrap() error { return e.cause }
+
+func isReported(err error) bool {
+	_, reported := errors.AsType[*damageError](err)
+	return reported
+}
+
+// reportDamage stops the DB because a file is damaged, and returns an error for which
+// IsDamaged is true. All damage is reported here, before any caller learns of it. The
+// path is empty if Pebble does not say which file it is, as for a bad block of a blob
+// file. It may be called under Pebble's lock, and more than once for one file.
+func (db *DB) reportDamage(path string, cause error) error {
+	return db.fail(&damageError{path, cause})
 }
 
 // lostFiles reports whether Pebble failed to open because a file is missing, or
 // a table is not the size that it was. It marks neither as corruption, and gives
 // the second nothing but its text.
 func lostFiles(err error) bool {
-	return errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, os.ErrNotExist) ||
+	return errors.Is(err, pebble.ErrDBDoesNotExist) || isMissing(err) ||
 		(err != nil && strings.Contains(err.Error(), "object size mismatch"))
 }
 
-// noteDamage stops the DB if a read met damage, and returns the read's best
-// explanation. Pebble's own listener is not told of damage in separated values.
+// noteDamage reports the damage that an error from Pebble shows, if that is still to
+// be done, and returns the best explanation of the error. Pebble's own listener is not
+// told of damage in blob files.
 func (db *DB) noteDamage(err error) error {
-	if err == nil {
-		return nil
-	} else if IsDamaged(err) {
-		return db.fail(err)
+	if err == nil || isReported(err) {
+		return err
 	}
-	return cmp.Or(db.Err(), err)
+	if !IsDamaged(err) {
+		return cmp.Or(db.Err(), err)
+	}
+	if info := pebble.ExtractDataCorruptionInfo(err); info != nil {
+		return db.reportDamage(info.Path, err)
+	}
+	return db.reportDamage("", err)
 }
+
+func isMissing(err error) bool { return errors.Is(err, os.ErrNotExist) }
 
 // checkBlobsExist does for files of separated values what Pebble does only for
 // tables. Its first read from a missing one would panic.
@@ -64,7 +98,7 @@ func (db *DB) checkBlobsExist() error {
 	}
 	for blob := range version.BlobFiles.All() {
 		if file := blob.Physical.FileNum; !present[uint64(file)] {
-			return closeIter(hold, fmt.Errorf("%w: %v.blob is missing", pebble.ErrCorruption, file))
+			return closeIter(hold, db.reportDamage(db.fs.PathJoin(db.dir, fmt.Sprintf("%v.blob", file)), os.ErrNotExist))
 		}
 	}
 	return hold.Close()
@@ -81,15 +115,14 @@ func (fs *carefulFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error)
 			return nil, err
 		}
 	} else if isBlob(name) {
-		if err := fs.vet(name, vetBlobFooter); IsDamaged(err) || errors.Is(err, os.ErrNotExist) {
-			_ = fs.db.fail(fmt.Errorf("%w in %s: %w", pebble.ErrCorruption, name, err))
-			// Pebble 2.1 panics if this error is one that it knows for damage.
-			return nil, fmt.Errorf("%s is unusable", name)
+		if err := fs.vet(name, vetBlobFooter); IsDamaged(err) {
+			// Pebble 2.1 panics if this error wraps one that it knows for corruption.
+			return nil, &damageError{name, errors.New("it cannot be opened")}
 		} else if err != nil {
 			return nil, err
 		}
 	}
-	file, err := fs.FS.Open(name, opts...)
+	file, err := fs.openForReading(name, opts...)
 	if err == nil && isBlob(name) {
 		file = &blobFile{file, name, fs.db}
 	}
@@ -116,7 +149,10 @@ func (f *blobFile) ReadAt(p []byte, offset int64) (int, error) {
 		trouble = block.ValidateChecksum(block.ChecksumTypeCRC32c, p, handle)
 	}
 	if trouble != nil && rewriteIsReadingBlock() {
-		f.db.halt(fmt.Errorf("rewrite %s: %w", f.name, trouble))
+		if err == nil {
+			trouble = f.db.reportDamage(f.name, trouble)
+		}
+		f.db.halt(trouble)
 	}
 	return n, err
 }
@@ -129,13 +165,17 @@ func rewriteIsReadingBlock() bool {
 	return bytes.Contains(stack, []byte("blob.(*FileRewriter).")) && bytes.Contains(stack, []byte("block.(*Reader).Read("))
 }
 
+// vet checks a file that must exist, and reports any damage.
 func (fs *carefulFS) vet(name string, check func(vfs.File) error) error {
-	file, err := fs.FS.Open(name)
-	if err != nil {
-		return err
+	file, err := fs.openForReading(name)
+	if err == nil {
+		defer file.Close()
+		err = check(file)
 	}
-	defer file.Close()
-	return check(file)
+	if isMissing(err) || (IsDamaged(err) && !isReported(err)) {
+		return fs.db.reportDamage(name, err)
+	}
+	return err
 }
 
 func vetBlobFooter(file vfs.File) error {

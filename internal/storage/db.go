@@ -59,6 +59,7 @@ type DB struct {
 	callers atomic.Int64 // Calls that are using Pebble.
 	closing atomic.Bool
 	cause   atomic.Pointer[error] // Why the DB stopped; set before stopped closes.
+	failure atomic.Pointer[error] // The first that fail was given, even during Close.
 	stopped chan struct{}
 	wedge   sync.Once
 	wedged  chan struct{} // Closed by halt, after which Pebble cannot be closed.
@@ -95,10 +96,11 @@ func (db *DB) open() (err error) {
 		}
 	}
 	options := db.pebbleOptions()
-	if db.pebble, err = pebble.Open(db.dir, options); lostFiles(err) {
-		return fmt.Errorf("%w: %w", pebble.ErrCorruption, err)
+	db.pebble, err = pebble.Open(db.dir, options)
+	if lostFiles(err) && !isReported(err) {
+		return db.reportDamage("", err)
 	} else if err != nil {
-		return err
+		return db.noteDamage(err)
 	}
 	db.tableOptions = options.MakeWriterOptions(0, db.pebble.TableFormat())
 	db.sample.Store(summarize(db.pebble.Metrics()))
@@ -108,7 +110,7 @@ func (db *DB) open() (err error) {
 	highest, spaceErr := db.highestSpace()
 	staging := db.fs.PathJoin(db.dir, stagingDir)
 	if err := errors.Join(markerErr, spaceErr, db.checkBlobsExist(), db.fs.RemoveAll(staging), db.fs.MkdirAll(staging, 0o755)); err != nil {
-		return errors.Join(err, db.closePebble())
+		return errors.Join(db.noteDamage(err), db.closePebble())
 	}
 	journaled, err := db.committer.journal.recover(db.pebble)
 	if err != nil {
@@ -174,6 +176,7 @@ func (db *DB) stop(cause error) (first bool) {
 
 // fail stops the DB for good, and returns err.
 func (db *DB) fail(err error) error {
+	db.failure.CompareAndSwap(nil, &err)
 	if db.stop(err) {
 		go db.opts.OnFatal(err)
 	}
@@ -195,7 +198,7 @@ func (db *DB) unlessWedged(f func() error) error {
 	case err := <-result:
 		return err
 	case <-db.wedged:
-		return db.Err()
+		return *db.failure.Load()
 	}
 }
 

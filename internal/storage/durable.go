@@ -62,7 +62,7 @@ func (db *DB) advanceDurable() error {
 	defer db.durableMu.Unlock()
 	marker, err := db.readMarker()
 	if err != nil {
-		return db.fail(err)
+		return db.fail(db.noteDamage(err))
 	}
 	if err := db.Err(); err != nil {
 		return err // After a failed sync, the files prove nothing.

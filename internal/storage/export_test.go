@@ -13,7 +13,10 @@ func shortenWaits() {
 	surveyGap, leavingFor, blobRewriteAge = 50*time.Millisecond, 200*time.Millisecond, 0
 }
 
-func init() { shortenWaits() }
+func init() {
+	shortenWaits()
+	readPauses = make([]time.Duration, len(readPauses))
+}
 
 // UseRealTimes undoes the shortening of waits until t ends.
 func UseRealTimes(t testing.TB) {
@@ -26,7 +29,7 @@ func (db *DB) FlushNow() error { return db.flush() }
 
 // CompactNow moves everything to the lowest level.
 func (db *DB) CompactNow() error {
-	return db.pebble.Compact(context.Background(), []byte{0}, []byte{0xff}, false)
+	return db.unlessWedged(func() error { return db.pebble.Compact(context.Background(), []byte{0}, []byte{0xff}, false) })
 }
 
 // Shape says where the bytes are, in MB.

@@ -44,7 +44,7 @@ func (fs *carefulFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	if isManifest(fs, name) {
 		return fs.trackManifest(checked)
 	}
-	if strings.HasSuffix(name, ".sst") || isBlob(name) {
+	if isTable(name) || isBlob(name) {
 		return &slicedFile{checkedFile: checked, lane: fs.db.spreader.laneFor(category), buf: sliceBuffers.Get().(*[sliceBytes]byte)}, nil
 	}
 	return checked, nil
@@ -53,13 +53,14 @@ func (fs *carefulFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 // Remove frees obsolete tables gradually. Pebble calls it for them on a goroutine
 // that nothing waits for.
 func (fs *carefulFS) Remove(name string) error {
-	if fs.FS == vfs.Default && !fs.db.closing.Load() && (strings.HasSuffix(name, ".sst") || isBlob(name)) {
+	if fs.FS == vfs.Default && !fs.db.closing.Load() && (isTable(name) || isBlob(name)) {
 		return erode.Remove(name)
 	}
 	return fs.FS.Remove(name)
 }
 
-func isBlob(name string) bool { return strings.HasSuffix(name, ".blob") }
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
+func isBlob(name string) bool  { return strings.HasSuffix(name, ".blob") }
 
 func (fs *carefulFS) OpenDir(name string) (vfs.File, error) {
 	dir, err := fs.FS.OpenDir(name)

@@ -52,7 +52,12 @@ func (fs *carefulFS) trackManifest(file checkedFile) (vfs.File, error) {
 	return f, nil
 }
 
+// Write does not return once the DB has failed. The edit may rest on a read that went
+// wrong without Pebble noticing, and would make the loss of keys permanent.
 func (f *manifestFile) Write(p []byte) (int, error) {
+	if err := f.db.failure.Load(); err != nil {
+		f.db.halt(*err)
+	}
 	n, err := f.checkedFile.Write(p)
 	f.written += uint64(n)
 	return n, err

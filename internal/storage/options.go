@@ -156,16 +156,14 @@ func (db *DB) eventListener() *pebble.EventListener {
 			db.rewritten.Add(int64(info.Output.Size))
 		},
 
-		DataCorruption: func(info pebble.DataCorruptionInfo) {
-			_ = db.fail(fmt.Errorf("%w in %s: %w", pebble.ErrCorruption, info.Path, info.Details))
-		},
+		DataCorruption: func(info pebble.DataCorruptionInfo) { _ = db.reportDamage(info.Path, info.Details) },
 		BackgroundError: func(err error) {
 			switch {
 			case errors.Is(err, pebble.ErrCancelledCompaction):
 			case isDiskFull(err), errors.Is(err, syscall.EMFILE):
 				db.opts.Logger.Warn("storage cannot write a file, and will try again", "err", err)
 			default:
-				_ = db.fail(err)
+				_ = db.fail(db.noteDamage(err))
 			}
 		},
 	}

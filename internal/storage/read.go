@@ -161,7 +161,7 @@ func (db *DB) Load(visit func(Home, []Record) error) error {
 	}
 	for it.First(); it.Valid() && err == nil; {
 		if len(it.Key()) < prefixBytes {
-			return closeIter(it, foreignKey(it.Key()))
+			return db.noteDamage(closeIter(it, foreignKey(it.Key())))
 		}
 		if space, s := splitPrefix(it.Key()); s < recordSection {
 			it.SeekGE(appendPrefix(nil, space, recordSection))

@@ -1,0 +1,68 @@
+package storage_test
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/drover-kv/drover/internal/storage"
+)
+
+// overtaken returns a stage whose space lies between those of two replicas. Both
+// have taken writes since it began, and those are in the lowest level.
+func overtaken(t *testing.T, db *storage.DB, keys int, value string) (first storage.Home, arriving storage.Stage, last storage.Home) {
+	first, arriving, last = commitStage(t, db, 1), db.Stage(2), commitStage(t, db, 3)
+	for i := range keys {
+		pair := fmt.Sprintf("k%05d=%s", i, value)
+		write(db, first, pair)
+		write(db, last, pair)
+	}
+	must(t, db.FlushNow())
+	must(t, db.CompactNow())
+	must(t, arriving.Add([]byte("k"), []byte("v")))
+	return first, arriving, last
+}
+
+// If Pebble cuts a table to make room for a snapshot, it takes a failed seek for the
+// end of the table, and drops the keys beyond it. That needs the cut to fall on the
+// edge of a block, which the number of keys decides.
+func TestAFailedReadDuringAnIngestionLosesNoKey(t *testing.T) {
+	for try := range 40 * 6 {
+		keys, failingRead := 500+try/6, int64(1+try%6)
+		t.Run(fmt.Sprintf("%d keys, read %d", keys, failingRead), func(t *testing.T) {
+			t.Parallel()
+			var failing atomic.Bool
+			var reads atomic.Int64
+			var badSector atomic.Pointer[errorfs.Op]
+			disk := vfs.NewCrashableMem()
+			db, err := storage.Open("db", storage.Options{FS: hooked(disk, func(op errorfs.Op) error {
+				if op.Kind != errorfs.OpFileReadAt || !failing.Load() || strings.Contains(op.Path, "staging") {
+					return nil
+				}
+				if reads.Add(1) == failingRead {
+					badSector.Store(&op)
+				}
+				if bad := badSector.Load(); bad != nil && *bad == op {
+					return syscall.EIO
+				}
+				return nil
+			})})
+			must(t, err)
+			first, arriving, last := overtaken(t, db, keys, strings.Repeat("v", 100))
+			failing.Store(true)
+			_, _ = arriving.Commit(nil) // It may fail, and may stop the DB.
+			failing.Store(false)
+			_ = db.Close()
+
+			db = open(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+			for _, home := range []storage.Home{first, last} {
+				expect(t, "keys after a restart", strings.Count(scan(t, db, home.Space, everything), "="), keys)
+			}
+		})
+	}
+}
