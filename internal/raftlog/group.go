@@ -57,6 +57,10 @@ func (g *Group) Truncated() ranges.Index { return g.truncated }
 // Last returns the index of the last entry, or Truncated if there is none.
 func (g *Group) Last() ranges.Index { return g.truncated + ranges.Index(len(g.slots)) }
 
+// Lost returns the highest index after Truncated whose payload is known to be
+// unreadable, or 0. The entry keeps its place and its term.
+func (g *Group) Lost() ranges.Index { return 0 }
+
 // Term returns the term of entry i, if Truncated <= i <= Last.
 func (g *Group) Term(i ranges.Index) (ranges.Term, bool) {
 	if i < g.truncated || i > g.Last() {
@@ -136,8 +140,9 @@ func (g *Group) extend(at Position, term ranges.Term, payloadBytes int) {
 	g.slots = append(g.slots, slot{at: at, term: term, total: g.slot(g.Last()).total + int64(payloadBytes)})
 }
 
-// truncate forgets the entries through i, which must not be beyond Last.
-func (g *Group) truncate(i ranges.Index) {
+// Truncate forgets the entries through i, which must not be beyond Last. It writes
+// nothing, so the entries may be back after the next Open.
+func (g *Group) Truncate(i ranges.Index) {
 	if i <= g.truncated {
 		return
 	}

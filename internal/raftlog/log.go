@@ -32,6 +32,10 @@ import (
 // ErrDamaged reports that something that was synced is missing or has changed.
 var ErrDamaged = errors.New("raft log is damaged")
 
+// ErrLostEntry reports that an entry's payload fails its checksum or stays
+// unreadable. The rest of the log is sound. See Group.Lost.
+var ErrLostEntry = errors.New("a raft log entry is lost")
+
 // A Position is a count of bytes since the log was created. A record is durable
 // once Synced has reached the Position that its append returned.
 type Position uint64

@@ -68,7 +68,7 @@ func (l *Log) dislodge(g *Group, truncateThrough func(*Group, bool) ranges.Index
 	if held := sort.Search(len(g.slots), func(i int) bool { return g.slots[i].at >= end }); held > 0 {
 		force := l.liveBytes() > max(l.opts.LimitBytes, 2*l.opts.RetentionBytes)
 		needed, allowed := g.truncated+ranges.Index(held), truncateThrough(g, force)
-		g.truncate(min(needed, allowed))
+		g.Truncate(min(needed, allowed))
 		if allowed < needed {
 			bytes := g.BytesAfter(g.truncated) + int64(len(g.slots))*entryHeaderBytes
 			if !force && oldest.movedBytes+bytes > l.maxSegmentBytes()/movedShare {
