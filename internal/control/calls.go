@@ -52,7 +52,7 @@ func (c *Control) serve() {
 		c.members.offerEncoded(encoded)
 		return rpc.None{}, nil
 	})
-	asMember(c, callOrders, c.obey)
+	asMember(c, callOrders, c.reporter.Obey)
 	asMember(c, callLocate, c.answerInquiry)
 	asMember(c, callGossip, c.answerGossip)
 	asMember(c, callHistory, func(context.Context, rpc.None) (coordinator.Past, error) { return c.history.Surrender(), nil })

@@ -29,9 +29,11 @@ import (
 
 	"github.com/drover-kv/drover/internal/api"
 	"github.com/drover-kv/drover/internal/atlas"
+	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/control/coordinator"
 	"github.com/drover-kv/drover/internal/control/latency"
 	"github.com/drover-kv/drover/internal/control/report"
+	"github.com/drover-kv/drover/internal/control/reporter"
 	"github.com/drover-kv/drover/internal/control/roster"
 	"github.com/drover-kv/drover/internal/control/rpc"
 	"github.com/drover-kv/drover/internal/ranges"
@@ -99,10 +101,9 @@ type Control struct {
 	host     Host // Set before running is closed.
 	running  chan struct{}
 
-	news   news   // From the loop, for the collector.
-	outbox outbox // From the collector, for the planner.
-	link   link
-	finder finder
+	reporter *reporter.Reporter
+	link     link
+	finder   finder
 
 	seat    seat
 	history *coordinator.History
@@ -123,9 +124,12 @@ func New(cfg Config) *Control {
 	c.lobby.init()
 	c.members.init()
 	c.seat.init()
-	c.news.init()
-	c.outbox.init()
+	c.link.init()
 	c.finder.init()
+	c.reporter = reporter.New(reporter.Config{
+		Self: c.self, Run: c.run, Atlas: c.atlas, Now: clock.Now, OnLoop: c.eachOnLoop,
+		WakeCollector: c.link.news.raise, WakeSender: c.link.outbox.raise, SystemTermChanged: c.seat.changed.raise,
+	})
 	c.serve()
 	return c
 }

@@ -113,7 +113,7 @@ func (c cut) inside(span ranges.Span) []string {
 // patience has run out.
 func (c *Control) routesOf(ctx context.Context, ids []ranges.RangeID, patience time.Duration) (routes []ranges.Route, err error) {
 	for began := time.Now(); len(ids) > 0; {
-		reports, err := c.reports(ctx, ids)
+		reports, err := c.reporter.Reports(ctx, ids)
 		if err != nil {
 			return nil, err
 		}

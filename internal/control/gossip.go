@@ -8,13 +8,12 @@ import (
 	"github.com/drover-kv/drover/internal/codec"
 	"github.com/drover-kv/drover/internal/control/coordinator"
 	"github.com/drover-kv/drover/internal/control/report"
+	"github.com/drover-kv/drover/internal/control/reporter"
 	"github.com/drover-kv/drover/internal/control/rpc"
 	"github.com/drover-kv/drover/internal/ranges"
 )
 
 const (
-	// gossipAfter leaves time for an ordinary election of a new planner.
-	gossipAfter   = time.Second
 	gossipGap     = 250 * time.Millisecond
 	gossipTimeout = 500 * time.Millisecond
 )
@@ -53,11 +52,11 @@ func (c *Control) answerGossip(_ context.Context, g gossipAsk) (report.Reply, er
 // rounds that grows with the logarithm of the cluster's size.
 func (c *Control) gossipLoop(ctx context.Context) {
 	cursors := map[ranges.NodeID]atlas.Cursor{}
-	for sleep(ctx, gossipAfter/2) {
-		for c.link.lostFor() > gossipAfter && ctx.Err() == nil {
+	for sleep(ctx, reporter.GossipAfter/2) {
+		for c.reporter.LostFor() > reporter.GossipAfter && ctx.Err() == nil {
 			c.meetJoinList(ctx)
 			for _, id := range c.someMembers(strangers) {
-				if c.link.lostFor() == 0 {
+				if c.reporter.LostFor() == 0 {
 					break
 				}
 				cursors[id] = c.gossipWith(ctx, id, cursors[id])
@@ -90,9 +89,9 @@ func (c *Control) gossipWith(ctx context.Context, id ranges.NodeID, cursor atlas
 			return cursor
 		}
 		c.members.offerEncoded(answer.Roster)
-		c.learn(ctx, answer.Atlas.Routes)
+		c.reporter.Learn(ctx, answer.Atlas.Routes)
 		cursor = answer.Atlas.Next
-		if !sleep(ctx, reportGap) || !answer.Atlas.More() || c.link.lostFor() == 0 {
+		if !sleep(ctx, reporter.ReportGap) || !answer.Atlas.More() || c.reporter.LostFor() == 0 {
 			return cursor
 		}
 	}

@@ -7,21 +7,15 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/api"
-	"github.com/drover-kv/drover/internal/atlas"
-	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/control/report"
+	"github.com/drover-kv/drover/internal/control/reporter"
 	"github.com/drover-kv/drover/internal/control/rpc"
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/replica"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
 const (
-	// reportGap is the least time between reports, unless there is a backlog.
-	// It also paces a whole copy of the atlas.
-	reportGap     = 40 * time.Millisecond
-	reportTimeout = 1500 * time.Millisecond
-	retryGap      = 100 * time.Millisecond
-
 	// plannerPatience is how long a caller waits for a planner to be elected.
 	plannerPatience = 4 * time.Second
 	plannerTimeout  = 15 * time.Second
@@ -29,74 +23,74 @@ const (
 
 var errNoPlanner = api.Errorf(api.Unavailable, "there is no planner: check that most of the system range's nodes are up, and try again")
 
-// A link is the state of this node's contact with the planner.
+// A link is the state of the goroutines that drive this node's reporter.
 type link struct {
-	lost    atomic.Int64  // The clock.Time of the first of a run of failures; zero if none.
+	news    signal        // Wakes the collector.
+	outbox  signal        // Wakes the sender.
 	planner atomic.Uint32 // The last other node that answered as the planner.
 }
 
-// lostFor returns how long reports have been failing.
-func (l *link) lostFor() time.Duration {
-	if since := l.lost.Load(); since != 0 {
-		return clock.Now().Sub(clock.Time(since))
+func (l *link) init() { l.news, l.outbox = newSignal(), newSignal() }
+
+// Notify tells c of an event in the store, so that it need not poll. It is
+// called on the loop, and does not block.
+func (c *Control) Notify(e replica.Event) { c.reporter.Notify(e) }
+
+// collectLoop is the reporter's collector.
+func (c *Control) collectLoop(ctx context.Context) {
+	ticker := time.NewTicker(report.Interval)
+	defer ticker.Stop()
+	var cpu cpuMeter
+	if c.reporter.Survey(ctx, 0) != nil {
+		return
 	}
-	return 0
+	for periodic := true; ; {
+		var vitals *report.Vitals
+		if periodic {
+			vitals = c.vitals(&cpu)
+		}
+		if c.reporter.Collect(ctx, vitals) != nil || !sleep(ctx, reporter.CollectGap) {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			periodic = true
+		case <-c.link.news:
+			periodic = false
+		}
+	}
 }
 
-// reportLoop sends the outbox to the planner, and takes in its replies.
+// reportLoop is the reporter's sender.
 func (c *Control) reportLoop(ctx context.Context) {
-	var (
-		cursor atlas.Cursor
-		tenure report.Tenure
-	)
 	for ctx.Err() == nil {
-		to, began := c.plannerPeer(), clock.Now()
-		r, through := c.outbox.take()
-		r.Node, r.Run, r.Roster, r.Atlas = c.self(), c.run, c.Roster().Version, cursor
-		reply, err := callPlanner(ctx, c, to, callReport, r, reportTimeout)
+		to, draft := c.plannerPeer(), c.reporter.Draft(c.Roster().Version)
+		reply, err := callPlanner(ctx, c, to, callReport, draft.Report, reporter.ReportTimeout)
 		if err != nil {
-			c.outbox.putBack(&r)
-			c.link.lost.CompareAndSwap(0, int64(began))
-			c.seekPlanner(ctx, to.Node)
+			pause := c.reporter.Failed(draft)
+			c.inquire(ctx, wire.Locate{System: true, Limit: 1})
+			if c.reporter.Planner() == to.Node {
+				sleep(ctx, pause)
+			}
 			continue
 		}
-		c.outbox.done(&r, through)
-		if c.link.lost.Store(0); to.Node != c.self() {
+		if to.Node != c.self() {
 			c.link.planner.Store(uint32(to.Node))
 		}
-		cursor = reply.Atlas.Next
-		if reply.Survey || reply.Tenure != tenure {
-			tenure = reply.Tenure
-			c.news.requestSurvey(tenure)
-		}
 		c.members.offerEncoded(reply.Roster)
-		c.learn(ctx, reply.Atlas.Routes)
-
-		if !r.Backlog && sleep(ctx, reportGap) && !reply.Atlas.More() {
-			// Only the collector starts a report, and it needs the store's
-			// loop: so a node whose loop is stuck falls silent, as it should.
+		pause, idle := c.reporter.Delivered(ctx, draft, &reply)
+		if sleep(ctx, pause) && idle {
 			select {
 			case <-ctx.Done():
-			case <-c.outbox.wake:
+			case <-c.link.outbox:
 			}
 		}
 	}
 }
 
-// seekPlanner returns when another planner than failed is worth trying, or after
-// a pause that grows with the outage.
-func (c *Control) seekPlanner(ctx context.Context, failed ranges.NodeID) {
-	c.news.wake.raise() // A replica of the system range here knows best.
-	c.inquire(ctx, wire.Locate{System: true, Limit: 1})
-	if c.plannerPeer().Node == failed {
-		sleep(ctx, min(retryGap+c.link.lostFor()/10, report.Interval/2))
-	}
-}
-
-func (c *Control) plannerPeer() rpc.Peer {
-	system, _ := c.atlas.System()
-	return c.peer(system.Leader)
-}
+func (c *Control) plannerPeer() rpc.Peer { return c.peer(c.reporter.Planner()) }
 
 func callPlanner[In, Out any](ctx context.Context, c *Control, to rpc.Peer, m rpc.Method[In, Out], in In, timeout time.Duration) (out Out, err error) {
 	if to.Node == 0 {
@@ -119,11 +113,11 @@ func onPlanner[In, Out any](ctx context.Context, c *Control, m rpc.Method[In, Ou
 		if api.CodeOf(err) != api.Unavailable {
 			return out, err
 		}
-		if c.link.lostFor() > plannerPatience || time.Since(began) > 2*plannerPatience {
+		if c.reporter.LostFor() > plannerPatience || time.Since(began) > 2*plannerPatience {
 			return out, errNoPlanner
 		}
-		c.outbox.wake.raise() // An idle node may not have noticed yet.
-		if !sleep(ctx, retryGap/2) {
+		c.link.outbox.raise() // An idle node may not have noticed yet.
+		if !sleep(ctx, reporter.RetryGap/2) {
 			return out, ctx.Err()
 		}
 	}
@@ -136,7 +130,7 @@ func (c *Control) whilePlanner(ctx context.Context, planner ranges.NodeID) (cont
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
-		for sleep(ctx, 2*retryGap) && c.plannerPeer().Node == planner && c.link.lostFor() < plannerPatience {
+		for sleep(ctx, 2*reporter.RetryGap) && c.plannerPeer().Node == planner && c.reporter.LostFor() < plannerPatience {
 		}
 	}()
 	return ctx, cancel
@@ -147,7 +141,7 @@ func (c *Control) whilePlanner(ctx context.Context, planner ranges.NodeID) (cont
 func (c *Control) publish(ctx context.Context, routes []ranges.Route) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, plannerTimeout, errNoPlanner)
 	defer cancel()
-	for n := c.outbox.add(parcel{routes: routes}); !c.outbox.hasDelivered(n) && c.link.lostFor() < plannerPatience; {
+	for n := c.reporter.Publish(routes); !c.reporter.HasDelivered(n) && c.reporter.LostFor() < plannerPatience; {
 		if !sleep(ctx, pollInterval/5) {
 			break
 		}

@@ -136,7 +136,7 @@ func (c *Control) inquire(ctx context.Context, q wire.Locate) {
 // and the planner.
 func (c *Control) likely(q wire.Locate) []ranges.NodeID {
 	var nodes []ranges.NodeID
-	if c.link.lostFor() == 0 {
+	if c.reporter.LostFor() == 0 {
 		nodes = append(nodes, c.plannerPeer().Node)
 	}
 	if route, _ := c.nearest(q); route.Desc != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/api"
+	"github.com/drover-kv/drover/internal/control/reporter"
 	"github.com/drover-kv/drover/internal/control/rpc"
 	"github.com/drover-kv/drover/internal/placement"
 	"github.com/drover-kv/drover/internal/ranges"
@@ -60,7 +61,7 @@ func (c *Control) insist(ctx context.Context, route ranges.Route, next func(*ran
 			return route, err
 		}
 		if route.Leader != 0 && time.Since(accepted) > reorderAfter {
-			switch refusals, err := rpc.Call(ctx, c.rpc, c.peer(route.Leader), callOrders, []placement.Order{*order}, orderTimeout); {
+			switch refusals, err := rpc.Call(ctx, c.rpc, c.peer(route.Leader), callOrders, []placement.Order{*order}, reporter.OrderTimeout); {
 			case err != nil:
 				obstacle = err
 			case len(refusals) > 0 && refusals[0] != "":
@@ -137,7 +138,7 @@ func (c *Control) checkNodes(ctx context.Context, m api.MoveRequest) error {
 }
 
 func (c *Control) whyAbandoned(ctx context.Context, id ranges.RangeID) string {
-	sleep(ctx, 2*(collectGap+reportGap)) // For its leader to report.
+	sleep(ctx, 2*(reporter.CollectGap+reporter.ReportGap)) // For its leader to report.
 	events, _ := c.Events(ctx, api.EventQuery{Range: id, Limit: 1})
 	if len(events) == 1 && events[0].Kind == api.EventMoveAbandoned && events[0].Reason != "" {
 		return events[0].Reason

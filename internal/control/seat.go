@@ -3,14 +3,17 @@ package control
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 
 	"github.com/drover-kv/drover/internal/api"
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/control/coordinator"
+	"github.com/drover-kv/drover/internal/control/report"
+	"github.com/drover-kv/drover/internal/control/reporter"
 	"github.com/drover-kv/drover/internal/control/roster"
 	"github.com/drover-kv/drover/internal/control/rpc"
-	"github.com/drover-kv/drover/internal/placement"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/store"
 	"github.com/drover-kv/drover/internal/wire"
@@ -18,26 +21,11 @@ import (
 
 // A seat holds the coordinator, for as long as this node leads the system range.
 type seat struct {
-	term    atomic.Uint64 // In which this node leads it; zero if it does not.
-	changed signal
+	changed signal // The reporter's SystemTerm has.
 	holder  atomic.Pointer[coordinator.Coordinator]
 }
 
 func (s *seat) init() { s.changed = newSignal() }
-
-// observe takes in the state of the local replica of the system range, and
-// reports whether it is about to serve, so that it is worth looking again soon.
-// A lease that lapses does not empty the seat: a new coordinator is dear.
-func (s *seat) observe(system ranges.Report, self ranges.NodeID, serves bool) (soon bool) {
-	term := uint64(system.Term)
-	if system.Leader != self || (!serves && s.term.Load() != term) {
-		term = 0
-	}
-	if s.term.Swap(term) != term {
-		s.changed.raise()
-	}
-	return system.Leader == self && term == 0
-}
 
 // seatLoop runs one coordinator for each term that this node leads.
 func (c *Control) seatLoop(ctx context.Context) {
@@ -49,7 +37,7 @@ func (c *Control) seatLoop(ctx context.Context) {
 			if leads {
 				c.coordinate(tenure)
 			}
-		}(c.seat.term.Load() != 0)
+		}(c.reporter.SystemTerm() != 0)
 		select {
 		case <-ctx.Done():
 		case <-c.seat.changed:
@@ -60,7 +48,7 @@ func (c *Control) seatLoop(ctx context.Context) {
 }
 
 func (c *Control) coordinate(ctx context.Context) {
-	for ; ctx.Err() == nil; sleep(ctx, retryGap) {
+	for ; ctx.Err() == nil; sleep(ctx, reporter.RetryGap) {
 		co, err := coordinator.Start(ctx, coordinator.Config{
 			Self: c.self(), Env: world{c}, Atlas: c.atlas, History: c.history, Log: c.cfg.Log, Roster: c.Roster(),
 		})
@@ -72,11 +60,27 @@ func (c *Control) coordinate(ctx context.Context) {
 			continue
 		}
 		c.seat.holder.Store(co)
-		c.outbox.wake.raise()
+		c.link.outbox.raise()
 		go c.inheritHistory(ctx)
-		co.Run(ctx)
+		c.runCoordinator(ctx, co)
 		c.seat.holder.Store(nil)
 	}
+}
+
+// runCoordinator does co's periodic work until ctx ends.
+func (c *Control) runCoordinator(ctx context.Context, co *coordinator.Coordinator) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { every(ctx, report.Interval, co.Sample) })
+	tasks.Go(func() { every(ctx, coordinator.PersistInterval, func() { co.Persist(ctx) }) })
+	every(ctx, coordinator.PlanInterval, func() {
+		for via, orders := range co.Plan() {
+			tasks.Go(func() {
+				refusals, err := rpc.Call(ctx, c.rpc, c.peer(via), callOrders, orders, reporter.OrderTimeout)
+				co.Ordered(orders, refusals, err)
+			})
+		}
+	})
 }
 
 // inheritHistory fetches the last planner's history, which is lost if it is down.
@@ -93,7 +97,11 @@ type world struct{ c *Control }
 
 func (world) Now() clock.Time { return clock.Now() }
 
+func (world) Random() uint64 { return rand.Uint64() }
+
 func (w world) Submit(ctx context.Context, req *wire.Request) (wire.Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, coordinator.SystemTimeout)
+	defer cancel()
 	answer := make(chan wire.Response, 1)
 	w.c.host.Do(func(s *store.Store) { s.Submit(req, func(resp wire.Response) { answer <- resp }) })
 	select {
@@ -104,12 +112,12 @@ func (w world) Submit(ctx context.Context, req *wire.Request) (wire.Response, er
 	}
 }
 
-func (w world) Order(ctx context.Context, to ranges.NodeID, orders []placement.Order) ([]string, error) {
-	return rpc.Call(ctx, w.c.rpc, w.c.peer(to), callOrders, orders, orderTimeout)
-}
-
-func (w world) Announce(ctx context.Context, to ranges.NodeID, r *roster.Roster) {
-	_, _ = rpc.Call(ctx, w.c.rpc, w.c.peer(to), callAnnounce, r.Encode(), helloTimeout)
+func (w world) Announce(ctx context.Context, to []ranges.NodeID, r *roster.Roster) {
+	var calls sync.WaitGroup
+	for _, id := range to {
+		calls.Go(func() { _, _ = rpc.Call(ctx, w.c.rpc, w.c.peer(id), callAnnounce, r.Encode(), helloTimeout) })
+	}
+	calls.Wait()
 }
 
 func (w world) Hello(ctx context.Context, addr string) (coordinator.Hello, error) {

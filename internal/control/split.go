@@ -177,7 +177,7 @@ func (s *splitter) cutAll(ctx context.Context, keys []string) error {
 		}
 		created := s.created
 		if s.round(ctx, keys); s.created == created {
-			s.c.outbox.wake.raise() // For the planner's latest routes.
+			s.c.link.outbox.raise() // For the planner's latest routes.
 			if !sleep(ctx, 2*pollInterval) {
 				return ctx.Err()
 			}
@@ -225,7 +225,7 @@ func (s *splitter) send(ctx context.Context, leader ranges.NodeID, cuts []cut) b
 	for _, route := range result.routes {
 		s.c.atlas.Merge(route)
 	}
-	s.c.outbox.add(parcel{routes: result.routes})
+	s.c.reporter.Publish(result.routes)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.created += result.created

@@ -2,10 +2,13 @@ package control
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 
 	"github.com/drover-kv/drover/internal/api"
+	"github.com/drover-kv/drover/internal/control/reporter"
 	"github.com/drover-kv/drover/internal/control/rpc"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/replica"
@@ -18,7 +21,7 @@ func TestASplitThatWasNotAcknowledgedIsCounted(t *testing.T) {
 		t.Fatal(err)
 	}
 	close(c.running)
-	c.link.lost.Store(1) // There is no planner to wait for.
+	c.reporter.Failed(reporter.Draft{Began: 1}) // There is no planner to wait for.
 	whole := ranges.Founding(ranges.FirstRange, 1)
 	c.atlas.Merge(ranges.Route{Desc: whole, Leader: 1, Term: 1})
 	rpc.Handle(c.rpc, callCut, func(context.Context, []cut) (cutResult, error) {
@@ -30,5 +33,29 @@ func TestASplitThatWasNotAcknowledgedIsCounted(t *testing.T) {
 	})
 	if result, err := c.Split(t.Context(), []api.Key{"m", "t"}); err != nil || result.Created != 2 {
 		t.Errorf("created %d: %v", result.Created, err)
+	}
+}
+
+func TestEachStageOfASplitRefinesTheLastIntoEqualParts(t *testing.T) {
+	var keys []string
+	for i := 1; i < 90_000; i++ {
+		keys = append(keys, fmt.Sprintf("%05d", i))
+	}
+	coarse, fine := dividers(keys, stages(500)[0]), dividers(keys, stages(500)[1])
+	for _, key := range coarse {
+		if _, found := slices.BinarySearch(fine, key); !found {
+			t.Errorf("%s would leave a sliver", key)
+		}
+	}
+	last := -1
+	for _, key := range fine {
+		at, _ := slices.BinarySearch(keys, key)
+		if size := at - last; size != 3 && size != 4 {
+			t.Errorf("a part of %d ranges ends at %s", size, key)
+		}
+		last = at
+	}
+	if few := keys[:3]; !slices.Equal(dividers(few, 257), few) {
+		t.Error("a few keys are not all used")
 	}
 }

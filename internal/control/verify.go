@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/drover-kv/drover/internal/api"
+	"github.com/drover-kv/drover/internal/control/reporter"
 	"github.com/drover-kv/drover/internal/control/rpc"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/replica"
@@ -106,7 +107,7 @@ func (c *Control) Verify(ctx context.Context) (api.Verification, error) {
 	settled := map[ranges.RangeID]bool{}
 	var failures []api.Finding // Of the latest round.
 	for round := range verifyRounds {
-		if !sleep(ctx, time.Duration(round)*2*retryGap) {
+		if !sleep(ctx, time.Duration(round)*2*reporter.RetryGap) {
 			return v, ctx.Err()
 		}
 		checks, whole, err := c.unsettled(ctx, settled)
@@ -209,7 +210,7 @@ func (c *Control) runBatch(ctx context.Context, leader ranges.NodeID, batch []*c
 			batch[i].fail(leader, a.Failure)
 		}
 	}
-	for advanced, pause := time.Now(), pollInterval/5; ; pause = min(2*pause, retryGap) {
+	for advanced, pause := time.Now(), pollInterval/5; ; pause = min(2*pause, reporter.RetryGap) {
 		byNode := map[ranges.NodeID][]*check{}
 		for _, k := range batch {
 			for _, node := range k.waiting {

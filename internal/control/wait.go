@@ -38,6 +38,20 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
+// every calls f once in each interval, until ctx ends.
+func every(ctx context.Context, interval time.Duration, f func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			f()
+		}
+	}
+}
+
 // onLoop runs f on the store's loop. After an error f may still run, so the
 // caller must then leave alone whatever f touches.
 func (c *Control) onLoop(ctx context.Context, f func(*store.Store)) error {

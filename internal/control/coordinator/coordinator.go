@@ -5,12 +5,14 @@
 //
 // Nothing here is needed for safety, and two coordinators may briefly overlap:
 // the roster changes only by compare-and-set, and an order is only advice.
+//
+// The package starts no goroutine, and reaches the world only through its Env, so
+// that the simulator can run it.
 package coordinator
 
 import (
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -26,7 +28,9 @@ import (
 )
 
 const (
-	planInterval = 100 * time.Millisecond
+	// How often the host calls Plan and Persist.
+	PlanInterval    = 100 * time.Millisecond
+	PersistInterval = 2 * PlanInterval
 
 	// FeedBytes bounds the atlas news in one reply. A new planner sends every
 	// node a whole copy, which must not crowd out client traffic.
@@ -36,13 +40,12 @@ const (
 // An Env is the world outside a Coordinator. Any goroutine may call it.
 type Env interface {
 	Now() clock.Time
-	// Submit runs one request on this node's replica of the system range.
+	Random() uint64
+	// Submit runs one request on this node's replica of the system range. It gives
+	// up after SystemTimeout.
 	Submit(ctx context.Context, req *wire.Request) (wire.Response, error)
-	// Order delivers orders to a node, and returns for each why it was refused,
-	// or the empty string.
-	Order(ctx context.Context, to ranges.NodeID, orders []placement.Order) ([]string, error)
-	// Announce tries once to give a node the roster.
-	Announce(ctx context.Context, to ranges.NodeID, r *roster.Roster)
+	// Announce tries once to give each of some nodes the roster.
+	Announce(ctx context.Context, to []ranges.NodeID, r *roster.Roster)
 	// Hello asks who listens at an address.
 	Hello(ctx context.Context, addr string) (Hello, error)
 }
@@ -83,12 +86,12 @@ type Coordinator struct {
 }
 
 // Start loads the system range and returns a coordinator that is ready to take
-// reports, and to Run.
+// reports. Its host must then call Plan, Persist and Sample, each at its interval.
 func Start(ctx context.Context, cfg Config) (*Coordinator, error) {
 	c := &Coordinator{
 		Config:    cfg,
-		tenure:    report.Tenure(rand.Uint64() | 1),
-		system:    system{env: cfg.Env, id: wire.WriteID{Session: wire.SessionID(rand.Uint64() | 1)}},
+		tenure:    report.Tenure(cfg.Env.Random() | 1),
+		system:    system{env: cfg.Env, id: wire.WriteID{Session: wire.SessionID(cfg.Env.Random() | 1)}},
 		planner:   placement.New(),
 		nodes:     map[ranges.NodeID]*node{},
 		vacancies: map[ranges.RangeID]vacancy{},
@@ -113,34 +116,9 @@ func Start(ctx context.Context, cfg Config) (*Coordinator, error) {
 	return c, nil
 }
 
-// Run plans and keeps the system range up to date until ctx ends.
-func (c *Coordinator) Run(ctx context.Context) {
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	tasks.Go(func() { every(ctx, report.Interval, c.sample) })
-	tasks.Go(func() { every(ctx, 2*planInterval, func() { c.persist(ctx) }) })
-	every(ctx, planInterval, func() {
-		for via, orders := range c.plan() {
-			tasks.Go(func() { c.deliver(ctx, via, orders) })
-		}
-	})
-}
-
-func every(ctx context.Context, interval time.Duration, f func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			f()
-		}
-	}
-}
-
-// plan returns the orders that are due, by the node that should get them.
-func (c *Coordinator) plan() map[ranges.NodeID][]placement.Order {
+// Plan returns the orders that are due, by the node that should get them. The host
+// delivers them, and passes the outcome to Ordered.
+func (c *Coordinator) Plan() map[ranges.NodeID][]placement.Order {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.Env.Now()
@@ -167,8 +145,9 @@ func (c *Coordinator) Hold(d time.Duration) {
 	c.heldUntil = c.Env.Now().Add(d)
 }
 
-func (c *Coordinator) deliver(ctx context.Context, via ranges.NodeID, orders []placement.Order) {
-	refusals, err := c.Env.Order(ctx, via, orders)
+// Ordered takes in the outcome of one node's orders: an error if that is unknown, and
+// otherwise for each order why it was refused, or the empty string.
+func (c *Coordinator) Ordered(orders []placement.Order, refusals []string, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.Env.Now()

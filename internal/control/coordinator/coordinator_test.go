@@ -41,7 +41,7 @@ func TestANewPlannerSaysNothingUntilAllHaveReported(t *testing.T) {
 	for _, rep := range r.reports {
 		r.Report(*rep) // Surveyed for its predecessor.
 	}
-	r.plan()
+	r.Plan()
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	if s, err := r.Status(ctx); api.CodeOf(err) != api.Unavailable {
@@ -79,9 +79,9 @@ func TestASilentNodeIsSuspectThenDeadUntilItRegisters(t *testing.T) {
 func TestAPausedPlannerBlamesNoOne(t *testing.T) {
 	r := newRig(t)
 	r.now = r.now.Add(time.Hour)
-	r.persist(t.Context())
-	r.plan()
-	r.persist(t.Context())
+	r.Persist(t.Context())
+	r.Plan()
+	r.Persist(t.Context())
 	for _, n := range r.status().Nodes {
 		if n.State != api.Live {
 			t.Errorf("%v is %s", n.ID, n.State)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"sync"
 
 	"github.com/drover-kv/drover/internal/api"
 	"github.com/drover-kv/drover/internal/control/report"
@@ -95,16 +94,16 @@ func (c *Coordinator) Set(ctx context.Context, name, value string) error {
 // announce sends the roster to the live nodes now. Those that miss it get it in
 // the reply to their next report.
 func (c *Coordinator) announce(ctx context.Context) {
-	var calls sync.WaitGroup
-	defer calls.Wait()
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	r := c.roster
-	for id := range c.nodes {
-		if c.live(id) {
-			calls.Go(func() { c.Env.Announce(ctx, id, r) })
+	var live []ranges.NodeID
+	for _, m := range r.Members {
+		if c.live(m.ID) {
+			live = append(live, m.ID)
 		}
 	}
+	c.mu.Unlock()
+	c.Env.Announce(ctx, live, r)
 }
 
 // Pause stops or resumes balancing.
@@ -124,8 +123,8 @@ func (c *Coordinator) currentRoster() *roster.Roster {
 	return c.roster
 }
 
-// persist writes to the system range what must outlast this coordinator.
-func (c *Coordinator) persist(ctx context.Context) {
+// Persist writes to the system range what must outlast this coordinator.
+func (c *Coordinator) Persist(ctx context.Context) {
 	c.saveLedger(ctx)
 	c.system.rosterMu.Lock()
 	doubt := c.system.doubt

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -14,7 +15,6 @@ import (
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/control/report"
 	"github.com/drover-kv/drover/internal/control/roster"
-	"github.com/drover-kv/drover/internal/placement"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -68,8 +68,8 @@ func (r *rig) pass(d time.Duration) {
 			rep.Surveyed = r.tenure
 			r.Report(*rep)
 		}
-		r.plan()
-		r.persist(r.t.Context())
+		r.Plan()
+		r.Persist(r.t.Context())
 	}
 }
 
@@ -93,6 +93,8 @@ type env struct{ *rig }
 
 func (e env) Now() clock.Time { return e.now }
 
+func (env) Random() uint64 { return rand.Uint64() }
+
 func (e env) Submit(_ context.Context, req *wire.Request) (wire.Response, error) {
 	old, exists := e.stored[string(req.Key)]
 	switch {
@@ -107,11 +109,7 @@ func (e env) Submit(_ context.Context, req *wire.Request) (wire.Response, error)
 	return wire.Response{}, nil
 }
 
-func (env) Order(context.Context, ranges.NodeID, []placement.Order) ([]string, error) {
-	return nil, nil
-}
-
-func (env) Announce(context.Context, ranges.NodeID, *roster.Roster) {}
+func (env) Announce(context.Context, []ranges.NodeID, *roster.Roster) {}
 
 func (e env) Hello(_ context.Context, addr string) (Hello, error) {
 	if h, ok := e.listeners[addr]; ok {

@@ -34,7 +34,7 @@ func (c *Coordinator) awaitWarm(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return api.Errorf(api.Unavailable, "a new planner is still collecting reports: try again")
-		case <-time.After(planInterval / 4):
+		case <-time.After(PlanInterval / 4):
 		}
 	}
 }
@@ -198,8 +198,9 @@ func (c *Coordinator) Moves(ctx context.Context) (api.Moves, error) {
 	return moves, nil
 }
 
-// sample adds a second to the timeline, and forgets what has lapsed.
-func (c *Coordinator) sample() {
+// Sample adds a second to the timeline, and forgets what has lapsed. It is called
+// once in each report.Interval.
+func (c *Coordinator) Sample() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := api.Sample{

@@ -17,7 +17,8 @@ const (
 	ledgerKey = "moves"
 )
 
-const systemTimeout = 3 * time.Second
+// SystemTimeout bounds one request to the system range.
+const SystemTimeout = 3 * time.Second
 
 // system reads and writes the system range through this node's own replica,
 // which is its leader for as long as the coordinator has any business running.
@@ -33,14 +34,12 @@ type system struct {
 
 // do returns a response that is OK or No.
 func (s *system) do(ctx context.Context, req wire.Request) (wire.Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, systemTimeout)
-	defer cancel()
 	req.Range = ranges.SystemRange
 	if req.Op.Writes() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.id.Seq++
-		req.ID, req.Deadline = s.id, s.env.Now().Add(systemTimeout)
+		req.ID, req.Deadline = s.id, s.env.Now().Add(SystemTimeout)
 	}
 	resp, err := s.env.Submit(ctx, &req)
 	if err != nil || resp.Code > wire.No {

@@ -1,7 +1,6 @@
-package control
+package reporter
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -11,7 +10,7 @@ import (
 
 func TestASurveyCountsOnlyOnceAllOfItIsDelivered(t *testing.T) {
 	var o outbox
-	o.init()
+	o.init(func() {})
 	survey := parcel{surveyed: 7}
 	for id := range ranges.RangeID(routesPerReport + 1) {
 		survey.routes = append(survey.routes, ranges.Route{Desc: ranges.Founding(id+1, 1)})
@@ -32,29 +31,5 @@ func TestASurveyCountsOnlyOnceAllOfItIsDelivered(t *testing.T) {
 	}
 	if !slices.Contains(last.Loads, report.Load{Range: 1, Bytes: 2}) {
 		t.Error("a load that was put back replaced a newer one")
-	}
-}
-
-func TestEachStageOfASplitRefinesTheLastIntoEqualParts(t *testing.T) {
-	var keys []string
-	for i := 1; i < 90_000; i++ {
-		keys = append(keys, fmt.Sprintf("%05d", i))
-	}
-	coarse, fine := dividers(keys, stages(500)[0]), dividers(keys, stages(500)[1])
-	for _, key := range coarse {
-		if _, found := slices.BinarySearch(fine, key); !found {
-			t.Errorf("%s would leave a sliver", key)
-		}
-	}
-	last := -1
-	for _, key := range fine {
-		at, _ := slices.BinarySearch(keys, key)
-		if size := at - last; size != 3 && size != 4 {
-			t.Errorf("a part of %d ranges ends at %s", size, key)
-		}
-		last = at
-	}
-	if few := keys[:3]; !slices.Equal(dividers(few, 257), few) {
-		t.Error("a few keys are not all used")
 	}
 }

@@ -1,6 +1,8 @@
-package control
+package reporter
 
 import (
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/drover-kv/drover/internal/api"
@@ -27,7 +29,7 @@ type parcel struct {
 // An outbox holds what the planner has not acknowledged. It keeps only the
 // latest of each range, so it stays bounded however long there is no planner.
 type outbox struct {
-	wake signal
+	wake func()
 
 	mu       sync.Mutex
 	routes   map[ranges.RangeID]ranges.Route
@@ -42,8 +44,8 @@ type outbox struct {
 	added, delivered uint64
 }
 
-func (o *outbox) init() {
-	o.wake, o.routes, o.loads = newSignal(), map[ranges.RangeID]ranges.Route{}, map[ranges.RangeID]report.Load{}
+func (o *outbox) init(wake func()) {
+	o.wake, o.routes, o.loads = wake, map[ranges.RangeID]ranges.Route{}, map[ranges.RangeID]report.Load{}
 }
 
 // add returns the parcel's number.
@@ -65,7 +67,7 @@ func (o *outbox) add(p parcel) uint64 {
 		o.pending = p.surveyed
 	}
 	o.added++
-	o.wake.raise()
+	o.wake()
 	return o.added
 }
 
@@ -97,19 +99,20 @@ func (o *outbox) take() (r report.Report, through uint64) {
 	return r, o.added
 }
 
-func takeSome[T any](m *map[ranges.RangeID]T, limit int) []T {
+// takeSome removes up to limit values, those of the lowest ranges first, so that the
+// order of a map never reaches the planner.
+func takeSome[T any](m *map[ranges.RangeID]T, limit int) (some []T) {
 	if len(*m) == 0 {
 		return nil
 	}
-	some := make([]T, 0, min(len(*m), limit))
-	for id, v := range *m {
-		if len(some) == limit {
-			return some
-		}
-		some = append(some, v)
+	ids := slices.Sorted(maps.Keys(*m))
+	for _, id := range ids[:min(len(ids), limit)] {
+		some = append(some, (*m)[id])
 		delete(*m, id)
 	}
-	*m = map[ranges.RangeID]T{} // An emptied map keeps its memory.
+	if len(*m) == 0 {
+		*m = map[ranges.RangeID]T{} // An emptied map keeps its memory.
+	}
 	return some
 }
 

@@ -1,4 +1,4 @@
-package control
+package reporter
 
 import (
 	"context"
@@ -10,12 +10,13 @@ import (
 	"github.com/drover-kv/drover/internal/store"
 )
 
-const orderTimeout = 2 * time.Second
+// OrderTimeout is how long the sender of orders waits for their outcome.
+const OrderTimeout = 2 * time.Second
 
-// obey passes orders to the store, and returns for each why it was refused.
-func (c *Control) obey(ctx context.Context, orders []placement.Order) ([]string, error) {
+// Obey passes orders to the store, and returns for each why it was refused.
+func (rp *Reporter) Obey(ctx context.Context, orders []placement.Order) ([]string, error) {
 	refusals := make([]string, len(orders))
-	err := c.eachOnLoop(ctx, len(orders), func(s *store.Store, i int) {
+	err := rp.OnLoop(ctx, len(orders), func(s *store.Store, i int) {
 		var err error
 		switch o := orders[i]; {
 		case o.Kind == placement.Move && o.Priority <= ranges.Repair:

@@ -1,10 +1,11 @@
-package control
+package reporter
 
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
-	"time"
 
 	"github.com/drover-kv/drover/internal/api"
 	"github.com/drover-kv/drover/internal/control/report"
@@ -13,18 +14,11 @@ import (
 	"github.com/drover-kv/drover/internal/store"
 )
 
-const (
-	// collectGap is the least time between two visits to the store for news.
-	collectGap = 25 * time.Millisecond
-
-	// maxEvents bounds the events that wait for a planner. The rest are dropped.
-	maxEvents = 4096
-)
+// maxEvents bounds the events that wait for a planner. The rest are dropped.
+const maxEvents = 4096
 
 // news is what waits for the collector.
 type news struct {
-	wake signal
-
 	mu      sync.Mutex
 	deposed map[ranges.RangeID]struct{}
 	events  []api.Event
@@ -32,19 +26,18 @@ type news struct {
 	survey  report.Tenure // Not zero: this planner wants every replica reported.
 }
 
-func (n *news) init() { n.wake, n.deposed = newSignal(), map[ranges.RangeID]struct{}{} }
-
-func (n *news) requestSurvey(by report.Tenure) {
+func (rp *Reporter) requestSurvey(by report.Tenure) {
+	n := &rp.news
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.survey = by
-	n.wake.raise()
+	rp.WakeCollector()
 }
 
-// Notify tells c of an event in the store, so that it need not poll. It is
+// Notify tells rp of an event in the store, so that it need not poll. It is
 // called on the loop, and does not block.
-func (c *Control) Notify(e replica.Event) {
-	n := &c.news
+func (rp *Reporter) Notify(e replica.Event) {
+	n := &rp.news
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	entry := api.Event{From: e.From, To: e.To, Reason: e.Reason}
@@ -73,40 +66,14 @@ func (c *Control) Notify(e replica.Event) {
 		}
 		n.events = append(n.events, entry)
 	}
-	n.wake.raise()
+	rp.WakeCollector()
 }
 
-// collectLoop carries news from the store to the atlas and the outbox. It never
-// waits for the network, so that with no planner this node can still tell
-// clients and peers about the ranges that it leads.
-func (c *Control) collectLoop(ctx context.Context) {
-	ticker := time.NewTicker(report.Interval)
-	defer ticker.Stop()
-	var cpu cpuMeter
-	if c.survey(ctx, 0) != nil {
-		return
-	}
-	for periodic := true; ; {
-		var vitals *report.Vitals
-		if periodic {
-			vitals = c.vitals(&cpu)
-		}
-		if c.collect(ctx, vitals) != nil || !sleep(ctx, collectGap) {
-			return
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			periodic = true
-		case <-c.news.wake:
-			periodic = false
-		}
-	}
-}
-
-// collect gathers what changed and, along with vitals, the ranges' sizes and rates.
-func (c *Control) collect(ctx context.Context, vitals *report.Vitals) error {
+// Collect carries what changed from the store to the atlas and the outbox. If vitals
+// is not nil, the ranges' sizes and rates go along with it. It never waits for the
+// network, so that with no planner this node can still tell clients and peers about
+// the ranges that it leads.
+func (rp *Reporter) Collect(ctx context.Context, vitals *report.Vitals) error {
 	var (
 		batch    = parcel{vitals: vitals}
 		measure  []ranges.RangeID
@@ -114,7 +81,7 @@ func (c *Control) collect(ctx context.Context, vitals *report.Vitals) error {
 		leads    bool
 		surveyBy report.Tenure
 	)
-	err := c.onLoop(ctx, func(s *store.Store) {
+	err := rp.OnLoop(ctx, 1, func(s *store.Store, _ int) {
 		stats := s.Stats()
 		batch.routes = s.TakeRerouted()
 		system, _ = s.Report(ranges.SystemRange)
@@ -125,14 +92,12 @@ func (c *Control) collect(ctx context.Context, vitals *report.Vitals) error {
 				vitals.Sync = max(vitals.Sync, report.Interval)
 			}
 		}
-		n := &c.news
+		n := &rp.news
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		batch.counts = &report.Counts{Replicas: stats.Replicas, Garbage: stats.Garbage, Moves: n.moves}
 		batch.events, surveyBy, n.events, n.survey = n.events, n.survey, nil, 0
-		for id := range n.deposed {
-			measure = append(measure, id)
-		}
+		measure = slices.AppendSeq(measure, maps.Keys(n.deposed))
 		if len(n.deposed) > 0 {
 			n.deposed = map[ranges.RangeID]struct{}{} // Clearing would keep its size.
 		}
@@ -141,40 +106,58 @@ func (c *Control) collect(ctx context.Context, vitals *report.Vitals) error {
 		return err
 	}
 	if system.Desc != nil {
-		c.atlas.Merge(system.Route)
+		rp.Atlas.Merge(system.Route)
 	}
-	if c.seat.observe(system, c.self(), leads) {
-		c.news.wake.raise() // Elected, but not yet able to serve.
-	}
+	rp.observeSystem(system, leads)
 	for _, route := range batch.routes {
-		c.atlas.Merge(route)
+		rp.Atlas.Merge(route)
 		measure = append(measure, route.Desc.ID)
 	}
-	reports, err := c.reports(ctx, measure)
+	reports, err := rp.Reports(ctx, measure)
 	if err != nil {
 		return err
 	}
 	for i, r := range reports {
-		batch.loads = append(batch.loads, c.loadOf(measure[i], r))
+		batch.loads = append(batch.loads, rp.loadOf(measure[i], r))
 	}
-	c.outbox.add(batch)
+	rp.outbox.add(batch)
 	if surveyBy != 0 {
-		return c.survey(ctx, surveyBy)
+		return rp.Survey(ctx, surveyBy)
 	}
 	return nil
 }
 
-// reports returns the store's report on each range: the zero one if it has none.
-func (c *Control) reports(ctx context.Context, ids []ranges.RangeID) ([]ranges.Report, error) {
+// observeSystem takes in the state of the local replica of the system range. A lease
+// that lapses does not end the coordinator, because starting a new one is expensive.
+func (rp *Reporter) observeSystem(system ranges.Report, serves bool) {
+	term, elected := system.Term, system.Leader == rp.Self()
+	if !elected || (!serves && rp.SystemTerm() != term) {
+		term = 0
+	}
+	if term != rp.SystemTerm() {
+		rp.systemTerm.Store(uint64(term))
+		rp.SystemTermChanged()
+	}
+	if elected && term == 0 {
+		rp.WakeCollector() // The replica is about to serve, so look again soon.
+	}
+}
+
+// SystemTerm returns the term in which this node leads the system range, or zero if
+// it does not. The node runs one coordinator for each such term.
+func (rp *Reporter) SystemTerm() ranges.Term { return ranges.Term(rp.systemTerm.Load()) }
+
+// Reports returns the store's report on each range: the zero one if it has none.
+func (rp *Reporter) Reports(ctx context.Context, ids []ranges.RangeID) ([]ranges.Report, error) {
 	reports := make([]ranges.Report, len(ids))
-	if err := c.eachOnLoop(ctx, len(ids), func(s *store.Store, i int) { reports[i], _ = s.Report(ids[i]) }); err != nil {
+	if err := rp.OnLoop(ctx, len(ids), func(s *store.Store, i int) { reports[i], _ = s.Report(ids[i]) }); err != nil {
 		return nil, err
 	}
 	return reports, nil
 }
 
-func (c *Control) loadOf(id ranges.RangeID, r ranges.Report) report.Load {
-	if r.Leader != c.self() {
+func (rp *Reporter) loadOf(id ranges.RangeID, r ranges.Report) report.Load {
+	if r.Leader != rp.Self() {
 		return report.Load{Range: id}
 	}
 	return report.Load{Range: id, Leads: true, Bytes: r.Bytes, WritesPerS: r.WritesPerS, ReadsPerS: r.ReadsPerS, Stuck: r.Stuck}
