@@ -24,6 +24,9 @@ rates), but 5 peers instead of 47 and one shared disk. Only the full run support
 | Moves over the least possible | 1.15 | 1.02 |
 | Failed requests, wrong answers | 0 | 0 |
 
+Those were the first limits. `bench` now judges each run against stricter ones, which are in
+[docs/performance.md](../docs/performance.md), and fails a run that misses one. Before that it printed "every check passed" however slow the run was.
+
 The floor (`tools/floor/local.sh`) makes the same hops, bytes and syncs with no database. Run it just before, on the
 same idle machine. A figure is the median and the worst of three runs with different seeds.
 
@@ -38,7 +41,8 @@ and `chase` (one of them at 20,000 writes a second), besides `shrink`, `failover
 - **During** starts before the new processes do, and ends when the cluster is even, clean-up included.
 - **Even** is counted by `bench` from the list of ranges, with no code or sum of the planner's: replicas, bytes and
   leaders within 5% of a fair share or within one range, only voters, no undeleted replica. A node may have too few
-  leaders only if its load is above the mean, and too many only if it is below. It must then hold for 60 s, and a
+  leaders only if its requests are above the mean, and too many only if they are below it, and then no more than the busier nodes gave up.
+  (The first rule also accepted *writes* below the mean. The hot range puts every other node there, so 1,417 leaders for a share of 875 passed.) It must then hold for 60 s, and a
   single move starts that again. On one machine a node that calls itself slow is not excused.
 - **A stall** is the longest time that a range had a write outstanding and none succeeding. Ranges are those of the
   preload, so a later split could hide a stall of one half; the slowest write, also reported, bounds that.

@@ -27,11 +27,12 @@ func benchCommand() *cobra.Command {
 		Long: `Measure latency and time until even, with every answer checked.
 
 A run starts its own cluster on this machine, and is sized for 32 cores; --scale
-makes it smaller. The last line printed is JSON. It exits 0 if every check passed,
-however slow the figures are.
+makes it smaller. The last line printed is JSON. A run fails if an answer was wrong,
+or if it missed one of its limits on latency, stalls, time, moves or failed requests.
+With --report-only it lists the limits that it missed, and they do not fail it.
 
 For a cluster of many machines, put a run together from preload, load, watch and report.`,
-		Example: "  drover bench grow\n  drover bench grow --short --scale 0.05 --html grow.html",
+		Example: "  drover bench grow\n  drover bench grow --short --scale 0.05 --report-only --html grow.html",
 		Args:    cobra.ArbitraryArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return usageError(cmd, errors.New("name a run, such as grow"))
@@ -128,14 +129,18 @@ func timingFlags(flags *pflag.FlagSet, t *bench.Timing) {
 
 // A benchOutput prints reports.
 type benchOutput struct {
-	jsonOnly bool
-	commit   string
-	page     string
+	jsonOnly   bool
+	reportOnly bool
+	commit     string
+	page       string
 }
+
+const reportOnlyUsage = "list missed limits but exit 0, for comparing commits; a wrong answer still fails"
 
 func outputFlags(flags *pflag.FlagSet) *benchOutput {
 	out := new(benchOutput)
 	flags.BoolVar(&out.jsonOnly, "json", false, "print only the JSON")
+	flags.BoolVar(&out.reportOnly, "report-only", false, reportOnlyUsage)
 	flags.StringVar(&out.page, "html", "", "also write the report, with charts, to this `file`")
 	flags.StringVar(&out.commit, "commit", "", "the commit to name in the report (default: this build's, or else the current directory's)")
 	return out
@@ -148,13 +153,24 @@ func (out *benchOutput) print(report *bench.Report, err error) error {
 	if report.Commit = out.commit; report.Commit == "" {
 		report.Commit = cmp.Or(builtFrom(), checkedOut(), "unknown")
 	}
+	report.Judge()
 	if !out.jsonOnly {
 		report.Print(os.Stdout)
 	}
 	if out.page != "" {
 		err = report.SavePage(out.page)
 	}
-	return errors.Join(printJSON(os.Stdout, report), report.Err(), err)
+	err = errors.Join(printJSON(os.Stdout, report), err)
+	return errors.Join(forgiveMisses(report.Err(), out.reportOnly), err)
+}
+
+// forgiveMisses returns a run's verdict, or nil if that is only of missed limits and
+// reportOnly is set.
+func forgiveMisses(verdict error, reportOnly bool) error {
+	if reportOnly && errors.Is(verdict, bench.ErrMissed) {
+		return nil
+	}
+	return verdict
 }
 
 // builtFrom returns the commit that this program was built from, if it knows.

@@ -41,6 +41,7 @@ that this is run in, which takes minutes the first time.`,
 	flags.StringVar(&spec.Binary, "binary", "", "the `program` that the nodes run (default: this one)")
 	flags.BoolVar(&spec.Profile, "profile", false, "save CPU profiles of each of Drover's steps into --dir")
 	jsonOnly := flags.Bool("json", false, "print only the JSON")
+	reportOnly := flags.Bool("report-only", false, reportOnlyUsage)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
 			return usageError(cmd, fmt.Errorf("unexpected argument %q", args[0]))
@@ -56,10 +57,12 @@ that this is run in, which takes minutes the first time.`,
 		if err != nil {
 			return err
 		}
-		if report.Commit = cmp.Or(builtFrom(), checkedOut(), "unknown"); !*jsonOnly {
+		report.Commit = cmp.Or(builtFrom(), checkedOut(), "unknown")
+		report.Judge()
+		if !*jsonOnly {
 			report.Print(os.Stdout)
 		}
-		return errors.Join(printJSON(os.Stdout, report), report.Err())
+		return errors.Join(printJSON(os.Stdout, report), forgiveMisses(report.Err(), *reportOnly))
 	}
 	return cmd
 }

@@ -38,8 +38,11 @@ type Change struct {
 	CPUDuring CPU `json:"cpu_during,omitzero"`
 	CPUAfter  CPU `json:"cpu_after,omitzero"`
 
-	Mismatches int      `json:"mismatches,omitempty"` // Ranges whose replicas differed at the end.
-	Problems   []string `json:"problems,omitempty"`
+	Mismatches int `json:"mismatches,omitempty"` // Ranges whose replicas differed at the end.
+	// Problems are wrong answers, and checks that could not be made. They void the figures.
+	Problems []string `json:"problems,omitempty"`
+	// Misses are limits that the run did not keep. Its figures are still true.
+	Misses []string `json:"misses,omitempty"`
 }
 
 // follow watches a change that began with the cluster as in from.
@@ -50,7 +53,7 @@ func (w *watcher) follow(ctx context.Context, from view, began time.Time, g goal
 		c.FirstEven = tally.Round(first.Sub(began).Seconds())
 	}
 	if uneven, ok := errors.AsType[*unevenError](err); ok {
-		c.Even, c.Problems = false, []string{uneven.Error()}
+		c.Even, c.Misses = false, []string{uneven.Error()}
 		end, err = w.look(ctx)
 	} else if err == nil && g.Linger > 0 {
 		err = w.pass(ctx, "counting further moves", g.Linger)

@@ -16,7 +16,7 @@ import (
 type holding struct {
 	api.Node
 	replicas, leaders, bytes float64
-	writes, requests         float64 // A second, on the ranges that it leads.
+	requests                 float64 // A second, on the ranges that it leads.
 	share                    float64 // Of replicas.
 	leadsLess                bool    // It is excused from its share of leaders.
 }
@@ -85,7 +85,6 @@ func count(list []api.Range, held map[ranges.NodeID]*holding) (largest float64, 
 		}
 		leader := held[r.Leader]
 		leader.leaders++
-		leader.writes += r.WritesPerS
 		leader.requests += r.WritesPerS + r.ReadsPerS
 		largest = max(largest, float64(r.Bytes))
 	}
@@ -124,19 +123,27 @@ func whyUnfair(nodes []*holding, largestRange float64) string {
 		mean.replicas += h.replicas / n
 		mean.bytes += h.bytes / n
 		if !h.leadsLess {
-			mean.leaders, mean.writes, mean.requests = mean.leaders+h.leaders, mean.writes+h.writes, mean.requests+h.requests
+			mean.leaders, mean.requests = mean.leaders+h.leaders, mean.requests+h.requests
 			leading++
 		}
 	}
 	leading = max(leading, 1)
-	mean.leaders, mean.writes, mean.requests = mean.leaders/leading, mean.writes/leading, mean.requests/leading
+	mean.leaders, mean.requests = mean.leaders/leading, mean.requests/leading
+
+	// Leaders may be uneven by as much as evens out requests. A node that is busier
+	// than the mean may shed some, and one that is less busy may take those, but no more.
+	var shed float64
+	for _, h := range nodes {
+		if h.requests > mean.requests && !h.leadsLess {
+			shed += max(mean.leaders-h.leaders, 0)
+		}
+	}
 	off := func(has, share, oneRange float64) bool {
 		return math.Abs(has-share) > max(0.05*share, oneRange)+1e-6
 	}
 	for _, h := range nodes {
-		// Leaders may be uneven where evening them would make the load less even.
 		leaders := h.leaders - mean.leaders
-		forLoad := leaders*(h.requests-mean.requests) < 0 || leaders*(h.writes-mean.writes) < 0
+		forLoad := leaders*(h.requests-mean.requests) < 0 && leaders <= shed+1e-6
 		switch bytes := mean.bytes * h.share / mean.replicas; {
 		case off(h.replicas, h.share, 1):
 			return fmt.Sprintf("%v has %.0f replicas for a share of %.0f", h.ID, h.replicas, h.share)

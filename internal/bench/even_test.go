@@ -103,3 +103,35 @@ func TestSharesFollowZones(t *testing.T) {
 		}
 	}
 }
+
+// One range's writes pull the mean of writes above every other node's. That must not
+// excuse a node whose extra leaders give it half as many requests again as the mean.
+func TestAHotRangeExcusesOnlyTheLeadersThatItsNodeGaveUp(t *testing.T) {
+	for _, hotWrites := range []float64{20_000, 2_000_000} {
+		nodes, list := evenCluster(10, 8750)
+		for i := range list {
+			list[i].WritesPerS, list[i].ReadsPerS = 30_000.0/8750, 187_500.0/8750
+		}
+		list[8740].WritesPerS += hotWrites // Led by n1.
+		transfer := func(from, to ranges.NodeID, count int) {
+			for i := 0; count > 0; i++ {
+				if list[i].Leader == from {
+					list[i].Leader = to
+					count--
+				}
+			}
+		}
+		for to := ranges.NodeID(2); to <= 10; to++ {
+			transfer(1, to, 50)
+		}
+		if why := whyUneven(nodes, list, false); why != "" {
+			t.Errorf("with %v hot writes, and n1's leaders shared out: %s", hotWrites, why)
+		}
+		for from := ranges.NodeID(3); from <= 10; from++ {
+			transfer(from, 2, 62)
+		}
+		if why := whyUneven(nodes, list, false); !strings.Contains(why, "n2 has 1421 leaders") {
+			t.Errorf("with %v hot writes, and 1,421 leaders on n2 for a share of 875: got %q", hotWrites, why)
+		}
+	}
+}

@@ -26,6 +26,8 @@ type outage struct {
 // gracefulStop is the one outage in which no request may fail.
 const gracefulStop = "stop"
 
+const slowDiskOutage = "slow disk"
+
 func always(do func(*local.Node)) func(*local.Node, context.Context) error {
 	return func(n *local.Node, _ context.Context) error { do(n); return nil }
 }
@@ -86,7 +88,7 @@ func (r *rig) tetherAll(ctx context.Context) (cutOff, slowDisk outage, err error
 		return always(func(n *local.Node) { r.posts[n.Index].SetDisk(tether.Disk{Delay: delay}) })
 	}
 	return outage{name: "cut off", begin: always(isolated.Store), end: always(func(*local.Node) { isolated.Store(nil) })},
-		outage{name: "slow disk", begin: disk(100 * time.Millisecond), end: disk(0)}, nil
+		outage{name: slowDiskOutage, begin: disk(100 * time.Millisecond), end: disk(0)}, nil
 }
 
 func (r *rig) sufferEach(ctx context.Context, report *Report, suffix string, outages ...outage) error {

@@ -90,7 +90,7 @@ func (r *rig) loseOne(ctx context.Context, report *Report) error {
 	if err != nil {
 		return err
 	}
-	report.Problems = append(report.Problems, change.Problems...)
+	report.Misses = append(report.Misses, change.Misses...)
 	report.Faults = append(report.Faults, &Fault{Name: "lose a node", from: change.Began, to: change.Ended, Figures: Figures{
 		"dead_after_s": deadAfter.Seconds(), "seconds_to_even": change.SecondsToEven,
 		"moves": float64(change.Moves), "least_moves": float64(change.LeastMoves),

@@ -51,7 +51,7 @@ func (r *Report) SavePage(path string) error {
 	r.Print(&text)
 	page := dashboard.Run{
 		Title: r.Run, Subtitle: fmt.Sprintf("commit %s, seed %d; latency as clients saw it", r.Commit, r.Seed),
-		Problems: r.Problems, Figures: r.headlines(), Text: strings.TrimSpace(text.String()),
+		Problems: slices.Concat(r.Problems, r.Misses), Figures: r.headlines(), Text: strings.TrimSpace(text.String()),
 	}
 	if r.Began != 0 {
 		page.Title = fmt.Sprintf("%s: %d to %d nodes", r.Run, r.Nodes[0], r.Nodes[1])

@@ -41,10 +41,12 @@ type Report struct {
 	Mix         []Strand     `json:"mix,omitempty"`
 	Faults      []*Fault     `json:"faults,omitempty"`
 	Phases      []Phase      `json:"phases,omitempty"`
-	Before      tally.Window `json:"before,omitzero"`
+	ColdStart   tally.Window `json:"cold_start,omitzero"` // The steady load ahead of Before.
+	Before      tally.Window `json:"before,omitzero"`     // At most the last minute before the change.
 	During      tally.Window `json:"during,omitzero"`
 
-	after tally.Window
+	after      tally.Window
+	oneMachine bool
 
 	// For SavePage.
 	series     tally.Series
@@ -90,13 +92,17 @@ func (f *Fault) measure(series tally.Series) (failed int64) {
 // setChange takes c in, if there is one.
 func (r *Report) setChange(c *Change) {
 	if c != nil {
-		earlier := r.Problems
+		problems, misses := slices.Concat(r.Problems, c.Problems), slices.Concat(r.Misses, c.Misses)
 		r.Change = *c
-		r.Problems = slices.Concat(earlier, c.Problems)
+		r.Problems, r.Misses = problems, misses
 	}
 }
 
-// addLoads merges the load machines' results. "Before" starts at steadyFrom.
+// beforeSeconds is the longest that "before" lasts. The first minute of load is slower
+// than the rest, and would flatter "during" if it counted.
+const beforeSeconds = 60
+
+// addLoads merges the load machines' results. The load is timed from steadyFrom.
 func (r *Report) addLoads(steadyFrom int64, results ...*load.Result) {
 	series, firstFailure := mergeSeries(results), ""
 	for _, result := range results {
@@ -114,6 +120,9 @@ func (r *Report) addLoads(steadyFrom int64, results ...*load.Result) {
 	first, end := series.Bounds()
 	r.Failed = series.Window(first, end).Failed
 	r.Before = series.Window(steadyFrom, cmp.Or(r.Began, end))
+	if warm := r.Began - beforeSeconds; warm > steadyFrom {
+		r.ColdStart, r.Before = series.Window(steadyFrom, warm), series.Window(warm, r.Began)
+	}
 	if r.Began != 0 {
 		r.During = series.Window(r.Began, r.Ended)
 		if r.Even && len(r.Figures)+len(r.Faults) == 0 && r.HeldSeconds >= 2 {
@@ -130,7 +139,7 @@ func (r *Report) addLoads(steadyFrom int64, results ...*load.Result) {
 		}
 	}
 	if unexcused > 0 {
-		r.Problems = append(r.Problems, fmt.Sprintf("%d requests failed with no fault to explain it; the run's first failure: %s", unexcused, firstFailure))
+		r.Misses = append(r.Misses, fmt.Sprintf("%d requests failed with no fault to explain it; the run's first failure: %s", unexcused, firstFailure))
 	}
 }
 
@@ -142,14 +151,8 @@ func mergeSeries(results []*load.Result) tally.Series {
 	return series
 }
 
-// Err returns nil if the run's figures count: every check was made, and passed.
-func (r *Report) Err() error {
-	if len(r.Problems) > 0 {
-		first, _, _ := strings.Cut(r.Problems[0], "\n")
-		return fmt.Errorf("%s did not pass: %s", r.Run, first)
-	}
-	return nil
-}
+// Err returns nil if the run has neither problems nor misses.
+func (r *Report) Err() error { return verdict(r.Run, r.Problems, r.Misses) }
 
 // Print writes the report for people.
 func (r *Report) Print(w io.Writer) {
@@ -190,14 +193,15 @@ func (r *Report) Print(w io.Writer) {
 	for _, problem := range r.Problems {
 		fmt.Fprintf(w, "PROBLEM: %s\n", problem)
 	}
+	printMisses(w, r.Misses)
 }
 
 func (r *Report) printWindows(w io.Writer) {
 	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(t, "ms\tseconds\twrites/s\treads/s\twrite p50\tp99\tp99.9\tmax\tworst 10 s\thot p99\tread p50\tp99\tstall\tlag p99\t")
-	for i, x := range []tally.Window{r.Before, r.During, r.after} {
+	for i, x := range []tally.Window{r.ColdStart, r.Before, r.During, r.after} {
 		if x.Seconds > 0 {
-			fmt.Fprintf(t, "%s\t%d\t%.0f\t%.0f\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t\n", []string{"before", "during", "after"}[i],
+			fmt.Fprintf(t, "%s\t%d\t%.0f\t%.0f\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t\n", []string{"cold start", "before", "during", "after"}[i],
 				x.Seconds, x.WritesPerS, x.ReadsPerS, x.WriteP50Ms, x.WriteP99Ms, x.WriteP999Ms, x.WriteMaxMs,
 				x.Worst10sMs, x.HotP99Ms, x.ReadP50Ms, x.ReadP99Ms, x.StallMs, x.LagP99Ms)
 		}

@@ -48,7 +48,7 @@ func runOnThisMachine(ctx context.Context, spec Spec, show func(Frame), run func
 	}
 	defer r.close()
 
-	report := &Report{Run: spec.Run, Seed: spec.Seed, TLS: spec.TLS, Door: spec.Door}
+	report := &Report{Run: spec.Run, Seed: spec.Seed, TLS: spec.TLS, Door: spec.Door, oneMachine: true}
 	watched, cancel := r.untilCrash(ctx)
 	defer cancel()
 	err := run(r, watched, report)

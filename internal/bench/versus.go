@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -50,6 +49,7 @@ type PeakReport struct {
 	ReadsOverEtcd  float64 `json:"reads_over_etcd,omitempty"`
 
 	Problems []string `json:"problems,omitempty"`
+	Misses   []string `json:"misses,omitempty"`
 }
 
 // Peak does the peak run.
@@ -176,13 +176,8 @@ func BuildEtcd(ctx context.Context, source, dir string) (program string, err err
 	return program, nil
 }
 
-// Err returns nil if every check was made, and passed.
-func (p *PeakReport) Err() error {
-	if len(p.Problems) > 0 {
-		return errors.New("peak did not pass: " + p.Problems[0])
-	}
-	return nil
-}
+// Err returns nil if the run has neither problems nor misses.
+func (p *PeakReport) Err() error { return verdict(p.Run, p.Problems, p.Misses) }
 
 // Print writes the report for people.
 func (p *PeakReport) Print(w io.Writer) {
@@ -209,6 +204,7 @@ func (p *PeakReport) Print(w io.Writer) {
 	for _, problem := range p.Problems {
 		fmt.Fprintf(w, "PROBLEM: %s\n", problem)
 	}
+	printMisses(w, p.Misses)
 }
 
 func printSteps(w io.Writer, name string, steps peak.Steps) (notes []string) {
