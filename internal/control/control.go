@@ -76,8 +76,7 @@ type Host interface {
 	Adopt(*roster.Roster)
 }
 
-// Disk is the room on a node's disk. NearlyFull keeps new replicas away, so it
-// must turn true well before the store refuses writes.
+// Disk is the room on a node's disk.
 type Disk = report.Disk
 
 // Meters are the latencies that the node should feed, from any goroutine.

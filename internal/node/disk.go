@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/drover-kv/drover/internal/ranges"
 )
 
 // diskInterval is short enough that a busy node cannot write through its
@@ -20,8 +22,13 @@ type diskRoom struct {
 // compaction writes before it frees.
 func (r diskRoom) reserve() int64 { return min(max(r.total/100, 256<<20), 4<<30, r.total/4) }
 
-// spare is the room before the disk is nearly full, and takes no more replicas.
-func (r diskRoom) spare() int64 { return r.free - max(2*r.reserve(), min(r.total/10, 16<<30)) }
+// levels returns the free space, with the levels by which snapshots are accepted.
+func (r diskRoom) levels() ranges.Room {
+	return ranges.Room{Free: r.free, Margin: max(2*r.reserve(), min(r.total/10, 16<<30)), Reserve: r.reserve()}
+}
+
+// spare is the room before the disk is nearly full.
+func (r diskRoom) spare() int64 { return r.free - r.levels().Margin }
 
 // with returns r after a new reading. A full disk needs some margin to stop
 // being full, or writes would be taken and refused by turns.

@@ -66,7 +66,7 @@ func (w *worker) Do(f func(*store.Store)) { w.loop.post(func() { f(w.store) }) }
 // Disk implements control.Host.
 func (w *worker) Disk() control.Disk {
 	room := w.disk.Load()
-	return control.Disk{Free: room.free, Total: room.total, NearlyFull: room.spare() < 0}
+	return control.Disk{Room: room.levels(), Total: room.total}
 }
 
 // Adopt implements control.Host.

@@ -145,7 +145,7 @@ func (w *worker) connect() {
 		Do:        func(f func(transfer.Store)) { w.Do(func(s *store.Store) { f(s) }) },
 		NotNeeded: store.ErrNotNeeded, CheckRecords: replica.CheckRecords,
 		Engine: w.db, Dial: w.peers.DialSnapshot, Health: w.db.Health, Log: w.cfg.Log,
-		Room: func() int64 { return w.disk.Load().spare() },
+		Room: func() ranges.Room { return w.disk.Load().levels() },
 	})
 	w.onClose(w.transfers.Close)
 

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/drover-kv/drover/internal/transfer/flow"
 )
 
 // A frame is [checksum, 4 bytes][kind][length, 4 bytes][payload]. The checksum
@@ -32,9 +34,7 @@ const (
 
 const (
 	headerBytes = 9
-
-	// chunkBytes holds up other traffic on a 1 Gbit/s link for half a millisecond.
-	chunkBytes = 64 << 10
+	chunkBytes  = flow.ChunkBytes
 
 	// windowChunks is how far grants may run ahead of the receiver's disk.
 	windowChunks = 8

@@ -135,7 +135,8 @@ func newPeer(t testing.TB, id ranges.NodeID, engine storage.Engine, dial func(co
 	p.room.Store(1 << 40)
 	p.Transfers = New(Config{
 		Do:        func(f func(Store)) { p.do(func() { f(p) }) },
-		NotNeeded: errNotNeeded, Engine: engine, Dial: dial, Room: p.room.Load,
+		NotNeeded: errNotNeeded, Engine: engine, Dial: dial,
+		Room: func() ranges.Room { return ranges.Room{Free: p.room.Load()} },
 		CheckRecords: func(o wire.Offer, records []storage.Record) error {
 			if len(records) != 1 || string(records[0].Value) != o.Desc.ID.String() {
 				return errors.New("wrong records")

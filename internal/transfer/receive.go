@@ -11,21 +11,12 @@ import (
 
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/storage"
-	"github.com/drover-kv/drover/internal/transfer/pace"
+	"github.com/drover-kv/drover/internal/transfer/flow"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-const (
-	maxQueuedOffers = 1024
-
-	// roomCheckChunks is how often a running stream looks at the disk again.
-	roomCheckChunks = 256
-)
-
-var (
-	errDiskFull  = errors.New("the disk is nearly full")
-	errQueueFull = errors.New("too many snapshots are waiting")
-)
+// roomCheckChunks is how often a running stream looks at the disk again.
+const roomCheckChunks = 256
 
 // Serve receives the snapshots that another node sends on conn, one after
 // another, until conn fails or stays idle. The caller then closes it.
@@ -66,21 +57,21 @@ func (t *Transfers) receive(from ranges.NodeID, l *link, payload []byte) error {
 		return err
 	} else if o.From.Node != from {
 		return fmt.Errorf("%v made an offer in the name of %v", from, o.From.Node)
-	} else if o.Bytes > t.cfg.Room() {
-		return errDiskFull
-	} else if _, queued := t.slots.count(); queued >= maxQueuedOffers*int(1+o.Priority) {
-		return errQueueFull
 	}
-	t.steer(func(c *pace.Controller) { c.Hear(normal) })
-
-	slot := t.slots.request(o.Priority, o.Bytes)
-	defer t.slots.release(slot)
-	if _, err := await(t.ctx, slot.granted, l.sayWait); err != nil {
+	var intake *flow.Intake
+	granted, room := make(chan struct{}), t.cfg.Room()
+	t.regulate(func() { intake, err = t.flow.Accept(o, normal, room, func() { close(granted) }) })
+	if err != nil {
 		return err
 	}
-	defer t.reservedBytes.Add(-o.Bytes)
-	if t.reservedBytes.Add(o.Bytes) > t.cfg.Room() {
-		return errDiskFull
+	defer t.regulate(func() { t.flow.Finish(intake) })
+	if _, err := await(t.ctx, granted, l.sayWait); err != nil {
+		return err
+	}
+	room = t.cfg.Room()
+	t.regulate(func() { err = t.flow.Start(intake, o, room) })
+	if err != nil {
+		return err
 	}
 	defer t.keepAlive(l)()
 	return t.admitAndInstall(l, o)
@@ -144,7 +135,7 @@ func (t *Transfers) download(l *link, o wire.Offer) (storage.Home, []storage.Rec
 	if err := l.write(kindAccept, nil); err != nil {
 		return storage.Home{}, nil, err
 	}
-	in := t.startInflow(l, o.Priority)
+	in := t.startInflow(l, o)
 	stage := t.cfg.Engine.Stage(o.Desc.ID)
 	records, err := t.fill(stage, o, &snapshotReader{r: bufio.NewReader(in)})
 	in.stop()
@@ -181,6 +172,7 @@ func (t *Transfers) fill(stage storage.Stage, o wire.Offer, snapshot *snapshotRe
 // pace never shows as a queue in the network.
 type inflow struct {
 	*Transfers
+	offer  wire.Offer
 	link   *link
 	window chan struct{} // Holds one item for each chunk granted and not yet read.
 	rest   []byte
@@ -189,29 +181,29 @@ type inflow struct {
 	stop   func() // Ends the granting.
 }
 
-func (t *Transfers) startInflow(l *link, priority ranges.Priority) *inflow {
-	in := &inflow{Transfers: t, link: l, window: make(chan struct{}, windowChunks)}
+func (t *Transfers) startInflow(l *link, o wire.Offer) *inflow {
+	in := &inflow{Transfers: t, offer: o, link: l, window: make(chan struct{}, windowChunks)}
 	ctx, cancel := context.WithCancel(t.ctx)
 	paid := make(chan int)
-	go func() { paid <- in.grant(ctx, priority) }()
+	go func() { paid <- in.grant(ctx) }()
 	in.stop = func() {
 		cancel()
-		if unused := <-paid - in.chunks; unused > 0 && priority != ranges.Rescue {
-			t.inbound.refund(unused * chunkBytes)
+		if unused := <-paid - in.chunks; unused > 0 {
+			t.regulate(func() { t.flow.In.Refund(o.Priority, unused) })
 		}
 	}
 	return in
 }
 
 // grant returns how many chunks it has paid for.
-func (in *inflow) grant(ctx context.Context, priority ranges.Priority) (paid int) {
+func (in *inflow) grant(ctx context.Context) (paid int) {
 	for {
 		select {
 		case in.window <- struct{}{}:
 		case <-ctx.Done():
 			return paid
 		}
-		if in.inbound.spend(ctx, chunkBytes, priority, func() error { return nil }) != nil {
+		if in.spend(ctx, &in.flow.In, in.offer.Priority, func() error { return nil }) != nil {
 			return paid
 		}
 		paid++
@@ -252,8 +244,9 @@ func (in *inflow) take(chunk []byte) error {
 		return unexpected(kindChunk)
 	}
 	// The offer's size was only an estimate, and others write to the disk too.
-	if in.chunks++; in.chunks%roomCheckChunks == 0 && in.cfg.Room() < 0 {
-		return errDiskFull
+	in.chunks++
+	if in.chunks%roomCheckChunks == 0 && flow.RoomFor(in.offer, in.cfg.Room()) < 0 {
+		return flow.ErrNoRoom
 	}
 	in.rest = chunk
 	in.counters.bytesReceived.Add(int64(len(chunk)))

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/storage"
+	"github.com/drover-kv/drover/internal/transfer/flow"
 	"github.com/drover-kv/drover/internal/transfer/pace"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -58,12 +59,14 @@ type sender struct {
 
 func (t *Transfers) send(o wire.Offer) error {
 	s := &sender{Transfers: t, offer: o, to: t.holdTarget(o.To.Node), reported: time.Now()}
-	slot := s.to.slots.request(o.Priority, 0)
-	defer s.to.slots.release(slot)
+	var slot *flow.Slot
+	granted := make(chan struct{})
+	t.regulate(func() { slot = s.to.slots.Request(o.Priority, 0, func() { close(granted) }) })
+	defer t.regulate(func() { s.to.slots.Release(slot) })
 	defer func() { t.releaseTarget(s.to, s.link) }()
 
 	signs := s.to.signsOfLife.Load()
-	if _, err := await(t.ctx, slot.granted, func() error {
+	if _, err := await(t.ctx, granted, func() error {
 		// Waiting is progress only while the streams ahead are alive.
 		before := signs
 		if signs = s.to.signsOfLife.Load(); signs == before {
@@ -136,7 +139,7 @@ func (s *sender) listen() {
 
 func (s *sender) converse() error {
 	var normal pace.Latencies
-	s.steer(func(c *pace.Controller) { normal = c.Normal() })
+	s.regulate(func() { normal = s.flow.Normal() })
 	if err := s.link.write(kindOffer, appendOffer(nil, s.offer, normal)); err != nil {
 		return err
 	}
@@ -192,8 +195,7 @@ func (s *sender) Write(p []byte) (written int, err error) {
 		} else if k != kindGrant {
 			return written, unexpected(k)
 		}
-		// Even the smallest snapshot costs syncs, so a short chunk pays in full.
-		if err := s.outbound.spend(s.ctx, chunkBytes, s.offer.Priority, s.stayAlive); err != nil {
+		if err := s.spend(s.ctx, &s.flow.Out, s.offer.Priority, s.stayAlive); err != nil {
 			return written, err
 		}
 		if err := s.link.write(kindChunk, chunk); err != nil {

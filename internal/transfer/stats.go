@@ -2,18 +2,14 @@ package transfer
 
 import (
 	"sync/atomic"
-	"time"
+
+	"github.com/drover-kv/drover/internal/transfer/flow"
 )
 
 // Stats are figures for operators. Totals count from New.
 type Stats struct {
-	RateBytesPerS int64         // The budget in each direction.
-	SlowedBy      string        // What is lowering it, if anything.
-	WriteLimit    time.Duration // The p99 of writes above which it is lowered.
-
-	Sending   int // Including offers that are waiting.
-	Receiving int
-	Queued    int // Offers that wait here for a slot.
+	flow.Status
+	Sending int // Including offers that are waiting.
 
 	Sent          int64
 	SendsFailed   int64
@@ -29,16 +25,11 @@ type counters struct {
 
 // Stats never waits.
 func (t *Transfers) Stats() Stats {
-	large := t.slots.anyLarge()
-	t.mu.Lock()
-	rate, reason := t.controller.Rate()
-	limit := t.controller.WriteLimit(large)
-	t.mu.Unlock()
-	receiving, queued := t.slots.count()
+	var status flow.Status
+	t.regulate(func() { status = t.flow.Status() })
 	c := &t.counters
 	return Stats{
-		RateBytesPerS: int64(rate), SlowedBy: reason, WriteLimit: limit,
-		Sending: int(c.sending.Load()), Receiving: receiving, Queued: queued,
+		Status: status, Sending: int(c.sending.Load()),
 		Sent: c.sent.Load(), SendsFailed: c.sendsFailed.Load(),
 		Received: c.received.Load(), Refused: c.refused.Load(),
 		BytesSent: c.bytesSent.Load(), BytesReceived: c.bytesReceived.Load(),

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/transfer/flow"
 )
 
 // idleLife is how long a connection waits for another offer. The receiver
@@ -15,10 +16,10 @@ const idleLife = 5 * time.Second
 
 // A target is a node that offers are being made to.
 type target struct {
-	slots       slots         // Offers past these wait here, without a connection.
 	signsOfLife atomic.Uint64 // From any of the streams that hold the slots.
 
 	// Under Transfers.mu.
+	slots  flow.Slots // Offers past these wait here, without a connection.
 	offers int
 	idle   []idleLink
 }

@@ -3,7 +3,8 @@
 //
 // A sender makes an offer and waits. The receiver grants it a slot, by priority,
 // and then grants each chunk; only after the first grant does the sender open
-// its data. Both ends spend from a budget that package pace sets.
+// its data. Both ends spend from a budget that package pace sets. These rules are in
+// package flow; this package gives them connections, goroutines and a clock.
 //
 //	sender                       receiver
 //	offer                  →
@@ -22,11 +23,11 @@ import (
 	"math"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/storage"
+	"github.com/drover-kv/drover/internal/transfer/flow"
 	"github.com/drover-kv/drover/internal/transfer/pace"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -77,27 +78,24 @@ type Config struct {
 
 	// The rest may be nil. The functions are called from any goroutine.
 	Health func() storage.Health
-	Room   func() (bytes int64) // Until the disk is nearly full; negative past that.
+	Room   func() ranges.Room
 	Log    *slog.Logger
 }
 
 // Transfers is all the snapshots that one node sends and receives.
 type Transfers struct {
-	cfg   Config
-	meter pace.Meter
-
-	outbound, inbound budget
-	slots             slots        // For snapshots being received.
-	reservedBytes     atomic.Int64 // Of the disk, for the same.
-	counters          counters
+	cfg      Config
+	meter    pace.Meter
+	counters counters
 
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
-	mu         sync.Mutex
-	controller *pace.Controller
-	targets    map[ranges.NodeID]*target
+	mu        sync.Mutex
+	flow      *flow.Control // Used only through regulate.
+	nextClaim *time.Timer   // Fires when a claim on a budget is due.
+	targets   map[ranges.NodeID]*target
 }
 
 // New starts the pacing of a node's transfers. Close stops it.
@@ -106,14 +104,13 @@ func New(cfg Config) *Transfers {
 		cfg.Health = func() storage.Health { return storage.Health{} }
 	}
 	if cfg.Room == nil {
-		cfg.Room = func() int64 { return math.MaxInt64 }
+		cfg.Room = func() ranges.Room { return ranges.Room{Free: math.MaxInt64} }
 	}
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	t := &Transfers{cfg: cfg, controller: pace.NewController(), targets: map[ranges.NodeID]*target{}}
+	t := &Transfers{cfg: cfg, flow: flow.New(time.Now()), targets: map[ranges.NodeID]*target{}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	t.steer(func(*pace.Controller) {})
 	t.running.Go(t.keepPace)
 	return t
 }
@@ -150,37 +147,50 @@ func (t *Transfers) ObserveSync(d time.Duration) { t.meter.Observe(pace.Sync, d)
 func (t *Transfers) ObserveLag(d time.Duration) { t.meter.Observe(pace.Lag, d) }
 
 // SetRate fixes this node's bytes a second in each direction; zero is automatic.
-func (t *Transfers) SetRate(bytesPerS int64) {
-	t.steer(func(c *pace.Controller) { c.Fix(pace.Rate(max(bytesPerS, 0))) })
-}
+func (t *Transfers) SetRate(bytesPerS int64) { t.regulate(func() { t.flow.SetRate(bytesPerS) }) }
 
-// steer runs f on the controller, and applies the resulting rate.
-func (t *Transfers) steer(f func(*pace.Controller)) {
+// regulate runs f, which may use package flow, and gives that package the time.
+func (t *Transfers) regulate(f func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	f(t.controller)
-	rate, _ := t.controller.Rate()
-	t.outbound.setRate(rate)
-	t.inbound.setRate(rate)
+	now := time.Now()
+	t.flow.Advance(now)
+	f()
+	wait := t.flow.Advance(now)
+	switch {
+	case wait == 0:
+	case t.nextClaim == nil:
+		t.nextClaim = time.AfterFunc(wait, func() { t.regulate(func() {}) })
+	default:
+		t.nextClaim.Reset(wait)
+	}
+}
+
+// spend waits until b lets one chunk move, and calls meanwhile every KeepAlive.
+func (t *Transfers) spend(ctx context.Context, b *flow.Budget, priority ranges.Priority, meanwhile func() error) error {
+	var claim *flow.Claim
+	met := make(chan struct{})
+	t.regulate(func() { claim = b.Claim(priority, func() { close(met) }) })
+	_, err := await(ctx, met, meanwhile)
+	if err != nil {
+		t.regulate(func() {
+			if !b.Withdraw(claim) {
+				b.Refund(priority, 1)
+			}
+		})
+	}
+	return err
 }
 
 func (t *Transfers) keepPace() {
-	for start := time.Now(); ; {
+	for {
 		select {
 		case <-t.ctx.Done():
 			return
-		case <-time.After(pace.Period - time.Duration(time.Now().UnixNano())%pace.Period): // In step with other nodes.
+		case <-time.After(flow.NextWindow(time.Now())):
 		}
-		elapsed := time.Since(start)
-		start = start.Add(elapsed)
-		w := pace.Window{
-			Latencies: t.meter.Take(),
-			Health:    t.cfg.Health(),
-			Large:     t.slots.anyLarge(),
-			End:       start,
-			Moved:     pace.Rate(max(t.outbound.takeSpent(), t.inbound.takeSpent()) / max(elapsed, time.Millisecond).Seconds()),
-		}
-		t.steer(func(c *pace.Controller) { c.Step(w) })
+		w := pace.Window{End: time.Now(), Latencies: t.meter.Take(), Health: t.cfg.Health()}
+		t.regulate(func() { t.flow.EndWindow(w) })
 		t.closeIdle(idleLife)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/storage"
 	"github.com/drover-kv/drover/internal/storage/memengine"
+	"github.com/drover-kv/drover/internal/transfer/flow"
 	"github.com/drover-kv/drover/internal/transfer/pace"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -80,16 +81,26 @@ func TestDataIsOpenedOnlyAfterTheGrant(t *testing.T) {
 	})
 }
 
-func TestNearlyFullDiskTakesNothing(t *testing.T) {
+func TestADiskTakesNoSnapshotThatItHasNoRoomFor(t *testing.T) {
 	scenario(t, func(t *testing.T, _ *network, from, to *peer) {
 		to.room.Store(30 << 20)
-		fails(t, from.offer(2, 2, megabytes(40), ranges.Repair), "nearly full")
+		fails(t, from.offer(2, 2, megabytes(40), ranges.Repair), "no room")
 		first := from.offer(3, 2, megabytes(20), ranges.Balance)
 		synctest.Wait()
-		fails(t, from.offer(4, 2, megabytes(20), ranges.Balance), "nearly full") // The room is spoken for.
+		fails(t, from.offer(4, 2, megabytes(20), ranges.Balance), "no room") // The room is spoken for.
 		to.room.Store(-1)
-		fails(t, first, "nearly full")
+		fails(t, first, "no room")
 		to.holdsNothing()
+	})
+}
+
+func TestANearlyFullDiskTakesASnapshotForItsOwnVoter(t *testing.T) {
+	scenario(t, func(t *testing.T, _ *network, from, to *peer) {
+		to.cfg.Room = func() ranges.Room { return ranges.Room{Free: 300 << 20, Margin: 512 << 20, Reserve: 256 << 20} }
+		fails(t, from.offer(2, 2, megabytes(20), ranges.Balance), "no room")
+		desc := ranges.Founding(3, 1, 2, 3)
+		o := wire.Offer{Desc: desc, From: desc.Replicas[0], To: desc.Replicas[1], Bytes: 20 << 20, Priority: ranges.Repair}
+		succeeds(t, from.start(o, func() storage.View { return megabytes(20) }))
 	})
 }
 
@@ -150,7 +161,7 @@ func TestOnlySilenceEndsATransfer(t *testing.T) {
 			other := n.add(3)
 			other.SetRate(2 << 10)
 			var sends []*send
-			for id := range ranges.RangeID(3 * maxStreams) { // They queue at both ends.
+			for id := range ranges.RangeID(3 * flow.MaxStreams) { // They queue at both ends.
 				sender := []*peer{from, from, other}[id%3]
 				sends = append(sends, sender.offer(id+2, 2, pattern{pairs: 100, valueBytes: 1000}, ranges.Balance))
 			}
@@ -160,7 +171,7 @@ func TestOnlySilenceEndsATransfer(t *testing.T) {
 					t.Errorf("the store heard of no progress for %v", s.longest)
 				}
 			}
-			if to.mostAdmit != maxStreams {
+			if to.mostAdmit != flow.MaxStreams {
 				t.Errorf("%d streams at once", to.mostAdmit)
 			}
 		})
@@ -266,11 +277,11 @@ func TestRepairOvertakesASlowRebalance(t *testing.T) {
 	scenario(t, func(t *testing.T, _ *network, from, to *peer) {
 		to.SetRate(4 << 20)
 		var balancing []*send
-		for id := range ranges.RangeID(maxStreams + 2) {
+		for id := range ranges.RangeID(flow.MaxStreams + 2) {
 			balancing = append(balancing, from.offer(id+10, 2, megabytes(20), ranges.Balance))
 		}
 		time.Sleep(time.Second)
-		if stats := to.Stats(); stats.Receiving != maxLargeStreams {
+		if stats := to.Stats(); stats.Receiving != flow.MaxLargeStreams {
 			t.Errorf("%+v", stats)
 		}
 		start := time.Now()
@@ -296,7 +307,7 @@ func TestARescueWaitsNeitherForRepairsNorForThePace(t *testing.T) {
 		from.SetRate(10 << 20)
 		to.SetRate(10 << 20)
 		var repairs []*send
-		for id := range ranges.RangeID(maxStreams + 2) {
+		for id := range ranges.RangeID(flow.MaxStreams + 2) {
 			repairs = append(repairs, from.offer(id+10, 2, megabytes(12), ranges.Repair))
 		}
 		time.Sleep(time.Second)
@@ -310,23 +321,6 @@ func TestARescueWaitsNeitherForRepairsNorForThePace(t *testing.T) {
 		}
 		between(t, start, 10*time.Second, 12*time.Second) // They keep to the pace.
 	})
-}
-
-func TestQueueIsInOrderOfPriority(t *testing.T) {
-	var s slots
-	var running, queued []*slot
-	for range maxStreams {
-		running = append(running, s.request(ranges.Repair, 0))
-	}
-	for _, p := range []ranges.Priority{ranges.Balance, ranges.Drain, ranges.Manual, ranges.Repair} {
-		queued = append(queued, s.request(p, 0))
-	}
-	for i, next := range []int{3, 1, 2, 0} {
-		s.release(running[i])
-		if held, _ := s.count(); held != maxStreams || s.holders[held-1] != queued[next] {
-			t.Fatalf("%v was not next, or not alone", queued[next].priority)
-		}
-	}
 }
 
 func TestLatencySlowsAStreamThatStillEnds(t *testing.T) {
@@ -355,7 +349,7 @@ func TestCloseEndsEverything(t *testing.T) {
 		scenario(t, func(t *testing.T, _ *network, from, to *peer) {
 			to.SetRate(1 << 20)
 			var sends []*send
-			for id := range ranges.RangeID(2 * maxStreams) {
+			for id := range ranges.RangeID(2 * flow.MaxStreams) {
 				sends = append(sends, from.offer(id+2, 2, megabytes(20), ranges.Balance))
 			}
 			time.Sleep(time.Second)

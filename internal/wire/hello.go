@@ -10,7 +10,7 @@ import (
 
 // Version numbers every encoding in this package. It is sent once on each
 // connection, ahead of the Hello.
-const Version = 2
+const Version = 3
 
 // A ClusterID is drawn at random when a cluster is founded. Zero means none.
 type ClusterID uint64

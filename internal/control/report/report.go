@@ -70,8 +70,8 @@ type Tally struct{ Done, Abandoned int }
 
 // Disk is the room on a node's disk, in bytes.
 type Disk struct {
-	Free, Total int64
-	NearlyFull  bool
+	ranges.Room
+	Total int64
 }
 
 // Vitals are a node's health over the last Interval.
@@ -151,14 +151,16 @@ func readLoad(in *codec.Reader) Load {
 }
 
 func (v *Vitals) append(b []byte) []byte {
-	b = codec.AppendBool(codec.AppendInt(codec.AppendInt(b, v.Disk.Free), v.Disk.Total), v.Disk.NearlyFull)
+	for _, bytes := range [...]int64{v.Disk.Free, v.Disk.Margin, v.Disk.Reserve, v.Disk.Total} {
+		b = codec.AppendInt(b, bytes)
+	}
 	b = codec.AppendInt(codec.AppendInt(appendRate(b, v.CPU), v.Cores), v.Sync)
 	return v.Read.Append(v.Write.Append(b))
 }
 
 func readVitals(in *codec.Reader) *Vitals {
 	return &Vitals{
-		Disk: Disk{Free: in.Int(), Total: in.Int(), NearlyFull: in.Bool()},
+		Disk: Disk{Room: ranges.Room{Free: in.Int(), Margin: in.Int(), Reserve: in.Int()}, Total: in.Int()},
 		CPU:  readRate(in), Cores: int(in.Int()), Sync: time.Duration(in.Int()),
 		Write: latency.Read(in), Read: latency.Read(in),
 	}

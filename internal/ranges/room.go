@@ -1,0 +1,35 @@
+package ranges
+
+// Room is the free space on a node's disk, and the two levels at which the node
+// becomes more careful with it. All are in bytes. The planner and the receiver of a
+// snapshot both judge by it, so that no move is ordered only to be refused.
+//
+// Invariant: 0 <= Reserve <= Margin.
+type Room struct {
+	Free    int64
+	Margin  int64 // With less than this free, the disk is nearly full.
+	Reserve int64 // With less than this free, it is full, and takes only deletes.
+}
+
+// NearlyFull reports whether the node should be given no replica that can wait.
+func (r Room) NearlyFull() bool { return r.Free < r.Margin }
+
+// ForMove returns how large a replica a move may bring to the node. A repair may use
+// half of the space between nearly full and full. If it could use all of it, losing
+// one node of a nearly full cluster would fill the others, and stop every write.
+func (r Room) ForMove(p Priority) int64 {
+	if p >= Repair {
+		return r.Free - (r.Margin+r.Reserve)/2
+	}
+	return r.Free - r.Margin
+}
+
+// ForVoter returns how large a snapshot the node may take for a voter that it already
+// has. The snapshot replaces the voter's old data, so most of the space comes back.
+// A rescue may use half of the reserve, as its range cannot even delete without it.
+func (r Room) ForVoter(p Priority) int64 {
+	if p == Rescue {
+		return r.Free - r.Reserve/2
+	}
+	return r.Free - r.Reserve
+}
