@@ -49,3 +49,6 @@ func (db *DB) AllAtTheBottom() bool {
 	m := db.pebble.Metrics()
 	return m.Total().TablesCount == m.Levels[len(m.Levels)-1].TablesCount
 }
+
+// DeadValueBytes returns what rewrites of blob files have yet to free.
+func (db *DB) DeadValueBytes() int64 { return summarize(db.pebble.Metrics()).deadValueBytes }

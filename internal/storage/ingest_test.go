@@ -66,3 +66,18 @@ func TestAFailedReadDuringAnIngestionLosesNoKey(t *testing.T) {
 		})
 	}
 }
+
+// A rewrite of a blob file keeps every value that a table refers to, even in a part
+// that has been cut off and dropped. It would free nothing, and be due again at once.
+func TestAnIdleStoreStopsRewritingAfterAnIngestion(t *testing.T) {
+	db, err := storage.Open("db", storage.Options{FS: vfs.NewMem()})
+	must(t, err)
+	defer db.Close()
+	first, arriving, _ := overtaken(t, db, 1500, separatedValue)
+	_, err = arriving.Commit(nil)
+	must(t, err)
+	drop(db, first, everything)
+	must(t, db.FlushNow())
+	must(t, db.CompactNow())
+	eventually(t, "no dead value is left to rewrite", func() bool { return db.DeadValueBytes() == 0 })
+}

@@ -111,7 +111,8 @@ func (db *DB) pebbleOptions() *pebble.Options {
 	// Whatever lies above the bottom level hides as many dead bytes in it. With
 	// Pebble's 10, a third level comes at 12 GB, and the upper two hold 40% of it.
 	x.LevelMultiplier = 20
-	x.IngestSplit = always
+	// IngestSplit must stay off. Its cut of a table takes a failed read for the table's
+	// end, and the values of a cut table can be rewritten for ever.
 	x.DisableIngestAsFlushable = always // With no WAL, that kind is not durable on return.
 	x.EnableColumnarBlocks = always
 	x.ReadSamplingMultiplier = -1 // Reads must not cause writes.
