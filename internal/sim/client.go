@@ -23,8 +23,9 @@ type client struct {
 
 	// A careless client also asks replicas that it has no reason to trust.
 	careless bool
-	// If set, the client asks only this node, and never has it forward.
-	only ranges.NodeID
+	// If set, the client asks only this node, and has it forward only if forwards is set.
+	only     ranges.NodeID
+	forwards bool
 	// How long a node's engine takes over this client's reads.
 	readTime time.Duration
 	// How long the network holds up its first attempts.
@@ -127,7 +128,7 @@ func (op *operation) route() (id ranges.RangeID, target *node, forward bool) {
 	route, known := op.routes[string(op.req.Key)]
 	switch owner := c.ledger.owner(op.req.Key); {
 	case op.only != 0:
-		return owner.id, c.node(op.only), false
+		return owner.id, c.node(op.only), op.forwards
 	case op.careless && c.noisy && c.chance(0.2):
 		return owner.id, c.node(pick(c.dice, pick(c.dice, owner.descs).Replicas).Node), c.chance(0.5)
 	case known && !slices.Contains(op.failed, route.Leader):

@@ -75,6 +75,13 @@ func (n *node) resetClock() {
 	n.origin = clock.Time(n.c.between(time.Second, 1000*time.Hour)) - n.Now()
 }
 
+// setClockRate changes how much the clock gains, without making it jump.
+func (n *node) setClockRate(gainPPM int64) {
+	before := n.Now()
+	n.gainPPM = gainPPM
+	n.origin += before - n.Now()
+}
+
 // Now implements store.Env.
 func (n *node) Now() clock.Time {
 	return n.origin.Add(n.c.now + n.c.now/1000*time.Duration(n.gainPPM)/1000)

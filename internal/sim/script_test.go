@@ -24,22 +24,33 @@ var traceScripts = flag.Bool("story", false, "print the trace of scripts and of 
 // is on throughout, and each scenario ends by healing and tidying the cluster.
 //
 // A file starts with "cluster nodes=N", which founds r1 and r2 on n1 to n3 (or on
-// "founders=N") and has n1 lead both.
+// "founders=N") and has n1 lead both. It may add "quorum-reads", and "flush=D" for
+// how long storage takes to make its writes durable.
 // The lines of a "run" block are the keys of the commands map.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
 		var s *script
+		defer func() { // Also after unexpected output, to learn whether a promise broke.
+			if s != nil && !s.broken {
+				s.run("settle")
+			}
+		}()
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			if d.Cmd == "cluster" {
 				var nodes int
 				d.ScanArgs(t, "nodes", &nodes)
 				p := plainProfile(nodes)
 				d.MaybeScanArgs(t, "founders", &p.founders)
+				if d.HasArg("flush") {
+					var flush string
+					d.ScanArgs(t, "flush", &flush)
+					p.flush = duration(flush)
+				}
+				p.quorumReads = d.HasArg("quorum-reads")
 				s = newScript(t, p)
 			}
 			return s.run(d.Input)
 		})
-		s.run("settle")
 	})
 }
 
@@ -53,6 +64,7 @@ type script struct {
 	held   []func()
 
 	markedTerm ranges.Term
+	broken     bool // A promise has broken, so the cluster may be in any state.
 }
 
 func newScript(t *testing.T, p profile) *script {
@@ -77,6 +89,7 @@ func (s *script) run(lines string) string {
 		}
 		s.tracef("SCRIPT %s", strings.TrimSpace(line))
 		if v := s.catch(func() { commands[words[0]](s, parseArgs(words)) }); v != nil {
+			s.broken = true
 			s.t.Fatalf("%s: %v", strings.TrimSpace(line), v)
 		}
 	}
@@ -159,13 +172,16 @@ var commands = map[string]func(*script, args){
 	"slow": func(s *script, a args) {
 		hurting(func(n *node) func() { n.slow = duration(a.named["by"]); return func() { n.slow = 0 } })(s, a)
 	},
-	"heal": (*script).heal,
+	"slow-clock": onNodes(func(n *node) { n.setClockRate(-800_000) }), // To a fifth of its speed, for good.
+	"heal":       (*script).heal,
 
 	// "hold" keeps back the messages that match all of from=, to=, range=, type= and
-	// entries=, until "release"; "drop" loses them. "pass" lets later ones through.
-	"hold": func(s *script, a args) { s.holds = append(s.holds, a) },
-	"drop": func(s *script, a args) { s.holds = append(s.holds, a) },
-	"pass": func(s *script, _ args) { s.holds = nil },
+	// entries=, until "release"; "drop" loses them, and "repeat" delivers them now and
+	// again at "release". "pass" lets later ones through.
+	"repeat": func(s *script, a args) { s.holds = append(s.holds, a) },
+	"hold":   func(s *script, a args) { s.holds = append(s.holds, a) },
+	"drop":   func(s *script, a args) { s.holds = append(s.holds, a) },
+	"pass":   func(s *script, _ args) { s.holds = nil },
 	"release": func(s *script, _ args) {
 		for _, deliver := range s.held {
 			s.after(0, deliver)
@@ -182,8 +198,9 @@ var commands = map[string]func(*script, args){
 		}
 	},
 
-	// Requests. With at=, only that node is asked, and only briefly. With "&", the
-	// script goes on without the answer, and with "quietly" that is only counted.
+	// Requests. With at=, only that node is asked, and only briefly; via= is the same,
+	// but lets it forward. With "&", the script goes on without the answer, and with
+	// "quietly" that is only counted.
 	"get":       request(wire.Get),
 	"put":       request(wire.Put),
 	"increment": request(wire.Increment),
@@ -240,7 +257,7 @@ func (s *script) intercept(from, to ranges.NodeID, m *wire.Message, deliver func
 		"entries": strconv.Itoa(len(m.Raft.GetEntries())),
 	}
 	for _, hold := range s.holds {
-		matches, keep := true, hold.verb == "hold"
+		matches, keep := true, hold.verb != "drop"
 		for name, want := range hold.named {
 			matches = matches && slices.Contains(strings.Split(want, ","), facts[name])
 		}
@@ -249,7 +266,7 @@ func (s *script) intercept(from, to ranges.NodeID, m *wire.Message, deliver func
 				s.held = append(s.held, deliver)
 				s.announce(moment{name: "held", node: from})
 			}
-			return true
+			return hold.verb != "repeat"
 		}
 	}
 	return false
@@ -270,6 +287,9 @@ func request(op wire.Op) func(*script, args) {
 		}
 		if at := a.named["at"]; at != "" {
 			cl.only, patience, where = nodeNamed(at), 100*ms, " at "+at
+		}
+		if via := a.named["via"]; via != "" {
+			cl.only, cl.forwards, patience, where = nodeNamed(via), true, 100*ms, " via "+via
 		}
 		if lasting := a.named["lasting"]; lasting != "" {
 			cl.readTime, patience = duration(lasting), 2*duration(lasting)
