@@ -2,6 +2,9 @@ package node
 
 import (
 	"log/slog"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/control"
@@ -18,7 +21,12 @@ type env struct{ *worker }
 
 func (env) Now() clock.Time { return clock.Now() }
 
-func (e env) Send(to ranges.NodeID, msgs []wire.Message) { e.peers.Send(&e.loop.sends, to, msgs) }
+func (e env) Send(to ranges.NodeID, msgs []wire.Message) {
+	if tether.LosesAppends() {
+		msgs = slices.DeleteFunc(msgs, func(m wire.Message) bool { return m.Raft.GetType() == raftpb.MsgApp })
+	}
+	e.peers.Send(&e.loop.sends, to, msgs)
+}
 
 func (e env) Spread(tasks, load int, do func(int)) { e.crew.spread(tasks, load, do) }
 

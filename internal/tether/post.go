@@ -34,9 +34,9 @@ type Post struct {
 	stop     context.CancelFunc
 	tasks    sync.WaitGroup
 
-	mu    sync.Mutex
-	disk  Disk
-	lines map[net.Conn]bool
+	mu     sync.Mutex
+	faults faults
+	lines  map[net.Conn]bool
 }
 
 // NewPost listens on loopback. It asks link about every address that the node
@@ -63,12 +63,18 @@ func NewPost(link func(addr string) Link, report func(Report)) (*Post, error) {
 func (p *Post) Env() string { return envName + "=" + p.listener.Addr().String() }
 
 // SetDisk changes the node's disk, now and after restarts.
-func (p *Post) SetDisk(d Disk) {
+func (p *Post) SetDisk(d Disk) { p.change(func(f *faults) { f.Disk = d }) }
+
+// LoseAppends says whether the node drops the Raft appends that it sends, now and after
+// restarts. Its other messages pass, as where the network loses only large packets.
+func (p *Post) LoseAppends(lose bool) { p.change(func(f *faults) { f.LoseAppends = lose }) }
+
+func (p *Post) change(edit func(*faults)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.disk = d
+	edit(&p.faults)
 	for conn := range p.lines {
-		_ = json.NewEncoder(conn).Encode(d) // Fails only if the node is gone.
+		_ = json.NewEncoder(conn).Encode(p.faults) // Fails only if the node is gone.
 	}
 }
 
@@ -94,7 +100,7 @@ func (p *Post) serve(ctx context.Context, conn net.Conn) {
 	}
 	p.mu.Lock()
 	p.lines[conn] = true
-	err := json.NewEncoder(conn).Encode(p.disk)
+	err := json.NewEncoder(conn).Encode(p.faults)
 	p.mu.Unlock()
 	for reports := json.NewDecoder(in); err == nil; {
 		var r Report

@@ -22,7 +22,7 @@ const envName = "DROVER_TETHER"
 var postAddr = os.Getenv(envName)
 
 // A greeting says what a connection is for. With an address to dial, the Post
-// answers with one byte once it has reached that. Without, it sends Disk values
+// answers with one byte once it has reached that. Without, it sends faults
 // and takes Reports.
 type greeting struct{ Dial string }
 
@@ -30,6 +30,12 @@ type greeting struct{ Dial string }
 type Disk struct {
 	Delay   time.Duration // Added to every write of the log, and sync of the data.
 	Stalled bool          // None of them proceeds.
+}
+
+// faults are those that the node must bring about itself.
+type faults struct {
+	Disk        Disk
+	LoseAppends bool
 }
 
 // A Report is what one replica believed when something happened to it.
@@ -79,6 +85,9 @@ func AwaitDisk() {
 	}
 }
 
+// LosesAppends reports whether the node should drop the Raft appends that it sends.
+func LosesAppends() bool { return postAddr != "" && shared().faults.Load().LoseAppends }
+
 // Tell reports an event of a replica, and does not return before it has left
 // this process.
 func Tell(node ranges.NodeID, replica ranges.ReplicaID, term ranges.Term, elected bool, desc *ranges.Descriptor) {
@@ -89,9 +98,9 @@ func Tell(node ranges.NodeID, replica ranges.ReplicaID, term ranges.Term, electe
 
 // A line is the node's lasting connection to its Post.
 type line struct {
-	disk atomic.Pointer[Disk]
-	mu   sync.Mutex
-	out  *json.Encoder
+	faults atomic.Pointer[faults]
+	mu     sync.Mutex
+	out    *json.Encoder
 }
 
 var shared = sync.OnceValue(func() *line { return connect(postAddr) })
@@ -104,9 +113,9 @@ func connect(post string) *line {
 	}
 	l, in := &line{out: json.NewEncoder(conn)}, json.NewDecoder(conn)
 	next := func() bool {
-		disk := new(Disk) // A line that breaks leaves a sound disk.
-		err := in.Decode(disk)
-		l.disk.Store(disk)
+		f := new(faults) // A line that breaks leaves a sound node.
+		err := in.Decode(f)
+		l.faults.Store(f)
 		return err == nil
 	}
 	_ = l.out.Encode(greeting{}) // If this fails, so does the read.
@@ -121,8 +130,8 @@ func connect(post string) *line {
 }
 
 func (l *line) awaitDisk() {
-	time.Sleep(l.disk.Load().Delay)
-	for l.disk.Load().Stalled {
+	time.Sleep(l.faults.Load().Disk.Delay)
+	for l.faults.Load().Disk.Stalled {
 		time.Sleep(5 * time.Millisecond)
 	}
 }
