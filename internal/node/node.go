@@ -18,7 +18,6 @@ import (
 	"github.com/drover-kv/drover/internal/identity"
 	"github.com/drover-kv/drover/internal/raftlog"
 	"github.com/drover-kv/drover/internal/storage"
-	"github.com/drover-kv/drover/internal/store"
 )
 
 // ErrRestart asks for Run to be called again, in a fresh process: after a fatal
@@ -89,7 +88,7 @@ func recoverFrom(ctx context.Context, cfg Config, dir *identity.Dir, cause error
 // untrustworthy reports whether err shows that the store must never run again.
 func untrustworthy(err error) bool {
 	return errors.Is(err, identity.ErrOutdated) || errors.Is(err, identity.ErrDamaged) ||
-		errors.Is(err, raftlog.ErrDamaged) || storage.IsDamaged(err) || errors.Is(err, store.ErrDamaged) ||
+		errors.Is(err, raftlog.ErrDamaged) || storage.IsDamaged(err) ||
 		errors.Is(err, control.ErrRetired)
 }
 

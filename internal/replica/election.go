@@ -164,13 +164,21 @@ func (r *Replica) commitHint() wire.Extra {
 	return wire.Extra{Term: r.term, Commit: r.commit, CommitTerm: term}
 }
 
-// adoptCommit learns from a replica that does not lead how far the log committed.
+// adoptChange is adoptCommit, if the log may hold a change of membership that this
+// replica does not know to have committed.
 //
 // Without it a range can deadlock with all but its leader up: only a demoted voter
 // knows that the joint configuration ended, so it cannot stand, while the others
 // still need its vote and have a shorter log.
+func (r *Replica) adoptChange(from ranges.ReplicaID, hint wire.Extra) {
+	if r.commit < r.election.lastChange {
+		r.adoptCommit(from, hint)
+	}
+}
+
+// adoptCommit learns from a replica that does not lead how far the log committed.
 func (r *Replica) adoptCommit(from ranges.ReplicaID, hint wire.Extra) {
-	if hint.Commit <= r.commit || r.commit >= r.election.lastChange {
+	if hint.Commit <= r.commit {
 		return
 	}
 	r.handleReady()

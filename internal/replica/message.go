@@ -32,7 +32,7 @@ func (r *Replica) Receive(from ranges.NodeID, m *wire.Message) {
 	case wire.KindSeek:
 		r.heardSeek(sender.ID, m.Extra)
 	case wire.KindAbsent:
-		r.offerSnapshot(sender.ID)
+		r.heardAbsent(sender.ID, m.Extra)
 	}
 }
 
@@ -51,13 +51,13 @@ func (r *Replica) routine(m *wire.Message) bool {
 // heardZombie tells a removed replica so. Raft must not see its message: it would
 // weigh the vote request of a candidate that is no member.
 func (r *Replica) heardZombie(sender ranges.Replica, m *wire.Message) {
+	r.tellRemoved(sender)
 	if m.Kind == wire.KindAbsent {
 		return
 	}
 	if m.Kind == wire.KindSeek {
 		r.releaseFrom(sender.ID, m.Extra.Term)
 	}
-	r.tellRemoved(sender)
 	e := r.Event(Zombie)
 	e.From = sender.Node
 	r.node.Notify(e)
@@ -88,10 +88,10 @@ func (r *Replica) receiveRaft(sender ranges.Replica, m *raftpb.Message, extra wi
 		if m.GetType() == raftpb.MsgPreVote {
 			r.weighCandidate(m)
 		}
-		r.adoptCommit(sender.ID, extra)
+		r.adoptChange(sender.ID, extra)
 		_ = r.raft.ForgetLeader() // Raft would stay loyal for ever, as it is never ticked.
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
-		r.adoptCommit(sender.ID, extra)
+		r.adoptChange(sender.ID, extra)
 	case raftpb.MsgTimeoutNow:
 		if term != r.term || r.node.Resigning {
 			return

@@ -118,5 +118,5 @@ func (r *Replica) heardSeek(from ranges.ReplicaID, extra wire.Extra) {
 	if followed && r.promise.leader == 0 && r.role == raft.StateFollower && r.election.tries > 0 {
 		r.election.restart() // Its heartbeats ended our tries, so they are no reason to wait longer.
 	}
-	r.adoptCommit(from, extra)
+	r.adoptChange(from, extra)
 }

@@ -36,6 +36,8 @@ type Replica struct {
 	role   raft.StateType
 	hold   ranges.Index // Entries after this are kept for replicas that lack them.
 
+	replayThrough ranges.Index // What its log knew to have committed when it was opened.
+
 	scheduled bool
 	alarm     clock.Time
 
@@ -77,7 +79,7 @@ func Open(node *Node, state *machine.State, written storage.Seq) *Replica {
 	}
 	r := &Replica{node: node, id: self.ID, state: state, log: node.Log.Group(state.Desc.ID), alarm: clock.Never}
 	r.reconcileLog()
-	r.hold = r.log.Truncated()
+	r.hold, r.replayThrough = r.log.Truncated(), r.commit
 	r.disk.needed = node.Log.Appended()
 	r.applying.durability.wrote(state.Applied, written, node.Engine.Durable())
 	r.election.lastChange = r.log.Last()
@@ -88,12 +90,24 @@ func Open(node *Node, state *machine.State, written storage.Seq) *Replica {
 	return r
 }
 
+// Continues reports whether log can take over from a state of its own replica that has
+// applied the entry at index and term. However old that state is, it will do if no
+// entry is missing between it and the log.
+func Continues(log *raftlog.Group, index ranges.Index, term ranges.Term) bool {
+	if lost := log.Lost(); index < lost {
+		// An earlier entry with a later term shows that the lost one can never commit.
+		lostTerm, _ := log.Term(lost)
+		return term > lostTerm
+	}
+	return index >= log.Truncated()
+}
+
 // reconcileLog makes the log agree with the applied state. The two are on
 // different disks' schedules, so either may be ahead. A log that exists before its
 // replica does is one whose birth a crash undid: its vote and entries still count.
 func (r *Replica) reconcileLog() {
 	saved := r.log.State()
-	if saved.Replica > r.id || (saved.Replica == r.id && (saved.Removed || r.log.Truncated() > r.state.Applied)) {
+	if saved.Replica > r.id || (saved.Replica == r.id && (saved.Removed || !Continues(r.log, r.state.Applied, r.state.AppliedTerm))) {
 		panic(fmt.Sprintf("%v at %d opened over log %+v, truncated at %d", r, r.state.Applied, saved, r.log.Truncated()))
 	}
 	ours := saved.Replica == r.id
@@ -105,6 +119,10 @@ func (r *Replica) reconcileLog() {
 	}
 	if term, ok := r.log.Term(r.state.Applied); ours && ok && term == r.state.AppliedTerm {
 		r.commit = max(r.commit, r.state.Applied)
+		r.log.Truncate(r.log.Lost())
+		if r.term > saved.Term {
+			r.log.Append(r.hardState(), nil) // The log must vouch for the term, should the data be lost.
+		}
 		return
 	}
 	// What follows a conflicting entry can never commit, so nothing is lost.
@@ -143,6 +161,10 @@ func (r *Replica) Applied() ranges.Index { return r.state.Applied }
 
 // Committed returns the last entry known to have committed.
 func (r *Replica) Committed() ranges.Index { return r.commit }
+
+// Replaying reports whether the replica has yet to apply entries that its log knew to
+// have committed when it was opened.
+func (r *Replica) Replaying() bool { return r.life < spent && r.state.Applied < r.replayThrough }
 
 // Route returns the descriptor, and the leader if one is known.
 func (r *Replica) Route() ranges.Route {

@@ -32,13 +32,26 @@ func (r *Replica) offering(to ranges.ReplicaID) bool {
 	return slices.Contains(r.offers, offer{to: to, ends: clock.Never})
 }
 
-func (r *Replica) offerSnapshot(id ranges.ReplicaID) {
-	r.offers = slices.DeleteFunc(r.offers, func(o offer) bool { return o.ends <= r.node.Now() })
-	d := r.state.Desc
-	to, isMember := d.Replica(id)
-	if !isMember || slices.ContainsFunc(r.offers, func(o offer) bool { return o.to == id }) {
-		return
+// heardAbsent answers a replica that has no data. If that one has kept its log, a
+// snapshot must reach the start of it, which hint names as committed.
+func (r *Replica) heardAbsent(id ranges.ReplicaID, hint wire.Extra) {
+	r.handleReady()
+	if r.lead != nil && hint.Commit > r.commit {
+		r.stepDown() // It might never find a majority with data to tell it that.
 	}
+	r.adoptCommit(id, hint)
+	if hasLog := hint.Term != 0; hasLog && r.unled() {
+		// Even what this replica takes for a learner may have become a voter that the range needs.
+		r.makeOffer(id, ranges.Rescue)
+	} else {
+		r.offerSnapshot(id)
+	}
+}
+
+// offerSnapshot offers a snapshot to replica id, unless that is for another replica to do.
+func (r *Replica) offerSnapshot(id ranges.ReplicaID) {
+	d := r.state.Desc
+	to, _ := d.Replica(id)
 	priority := ranges.Repair // A voter without data is a copy short.
 	if to.Role == ranges.Learner {
 		if r.lead == nil || id != d.Move.Target {
@@ -48,8 +61,22 @@ func (r *Replica) offerSnapshot(id ranges.ReplicaID) {
 	} else if !r.majorityWithout(id) {
 		priority = ranges.Rescue
 	}
+	r.makeOffer(id, priority)
+}
+
+// makeOffer offers a snapshot to a member that has not just been offered one.
+func (r *Replica) makeOffer(id ranges.ReplicaID, priority ranges.Priority) {
+	r.offers = slices.DeleteFunc(r.offers, func(o offer) bool { return o.ends <= r.node.Now() })
+	d := r.state.Desc
+	to, isMember := d.Replica(id)
+	if !isMember || slices.ContainsFunc(r.offers, func(o offer) bool { return o.to == id }) {
+		return
+	}
 	r.offers = append(r.offers, offer{to: id, ends: clock.Never})
-	r.node.Offer(wire.Offer{Desc: d, From: r.self(), To: to, Applied: r.state.Applied, Bytes: r.state.Size.Bytes(), Priority: priority})
+	r.node.Offer(wire.Offer{
+		Desc: d, From: r.self(), To: to, Applied: r.state.Applied, AppliedTerm: r.state.AppliedTerm,
+		Bytes: r.state.Size.Bytes(), Priority: priority,
+	})
 }
 
 // majorityWithout reports whether the range could commit without replica id.
@@ -59,7 +86,7 @@ func (r *Replica) majorityWithout(id ranges.ReplicaID) bool {
 			return other.ID != id
 		}
 		peer := r.node.Peers.Peer(other.Node)
-		return peer.Live() && !peer.Stalled()
+		return peer.Live() && !peer.Stalled() && !r.offering(other.ID)
 	})
 }
 

@@ -55,7 +55,7 @@ func (c *cluster) checkNobodyWaits(since time.Duration) {
 }
 
 func (n *node) sound() bool {
-	return n.running() && !n.process.resigning && !n.stalled && !n.clogged && !n.full && n.slow == 0 && !n.hidden
+	return n.running() && !n.process.resigning && !n.stalled && !n.clogged && !n.full && n.slow == 0 && !n.hidden && !n.unreadable
 }
 
 // hasMajority reports whether some sound nodes that all reach each other make a
@@ -89,6 +89,10 @@ func (c *cluster) allConnected(group []*node) bool {
 }
 
 func suffices(group []*node, r *rangeLedger, since ranges.Generation) bool {
+	group, reach := r.revivable(group)
+	if reach == 0 && slices.ContainsFunc(group, func(n *node) bool { return len(n.losses) > 0 }) {
+		return false // The range would have to be split from one whose data is lost.
+	}
 	var known ranges.Generation
 	for _, n := range group {
 		if s, ok := n.process.store.Status(r.id); ok {

@@ -76,13 +76,38 @@ func (n *node) noteSpace(space storage.Space) {
 // Get implements storage.Engine.
 func (e *engine) Get(space storage.Space, key, buf []byte) ([]byte, bool, error) {
 	e.dawdle()
+	if err := e.p.readError(); err != nil {
+		return buf, false, err
+	}
 	return e.Engine.Get(space, key, buf)
 }
 
 // Scan implements storage.Engine.
 func (e *engine) Scan(space storage.Space, span ranges.Span, visit func(key, value []byte) bool) error {
 	e.dawdle()
-	return e.Engine.Scan(space, span, visit)
+	return e.View(space, span).Scan(visit)
+}
+
+// Measure implements storage.Engine.
+func (e *engine) Measure(space storage.Space, span ranges.Span, visit func(key []byte, valueBytes int) bool) error {
+	return e.View(space, span).Scan(func(key, value []byte) bool { return visit(key, len(value)) })
+}
+
+// View implements storage.Engine.
+func (e *engine) View(space storage.Space, span ranges.Span) storage.View {
+	return view{e.Engine.View(space, span), e.p.node}
+}
+
+// A view fails part of the way through if its node's disk is unreadable.
+type view struct {
+	storage.View
+	n *node
+}
+
+func (v view) Scan(visit func(key, value []byte) bool) error {
+	err := v.n.readError()
+	must(v.View.Scan(func(key, value []byte) bool { return visit(key, value) && err == nil }))
+	return err
 }
 
 func (e *engine) dawdle() {
@@ -102,8 +127,9 @@ func (p *process) tryRead(req *wire.Request, lasting time.Duration, then func(re
 		err  error
 	)
 	finish := func() {
-		must(err)
-		then(resp, ok)
+		if !p.failed(err) {
+			then(resp, ok)
+		}
 	}
 	if lasting == 0 {
 		resp, ok, err = p.store.TryRead(req, nil)

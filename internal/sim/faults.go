@@ -33,6 +33,8 @@ var allFaults = []fault{
 	{"deafen", func(n *node) func() { return n.c.cutBetween(n.someOthers(), []*node{n}, false) }},
 	{"hide", hide},
 	{"muffle", muffle},
+	{"rot", rot},
+	{"fail-read", failRead},
 }
 
 func crash(n *node) func() { n.stop(true); return n.start }

@@ -33,6 +33,10 @@ type node struct {
 	clogged bool          // The log moves, but storage takes nothing in.
 	slow    time.Duration // Added to all disk work.
 
+	unreadable bool   // The next read of its data fails,
+	rotten     bool   // and costs it some replicas.
+	losses     []loss // Replicas whose data it has lost and not yet got back.
+
 	full      bool
 	deafTo    func(*wire.Message) bool // In noisy times these messages do not reach it.
 	hidden    bool                     // Clients cannot reach it.
@@ -229,6 +233,7 @@ func (p *process) turn() {
 	p.turnAt = forever
 	p.turnIn(max(wait*1000/time.Duration(1000+p.gainPPM/1000+1), 0) + 5*us)
 	p.c.ledger.observe(p)
+	p.forgetHealed()
 	pending := p.afterTurn
 	p.afterTurn = nil
 	for _, f := range pending {
@@ -266,7 +271,9 @@ func (p *process) Run(job store.Job, work func() error, done func()) {
 		if job == store.SyncLog {
 			p.syncing = nil
 		}
-		must(work())
+		if p.failed(work()) {
+			return
+		}
 		synced()
 		// Other events come between the work and the news of it, pauses among them.
 		wait := p.lag()

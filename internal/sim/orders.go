@@ -139,7 +139,7 @@ func (c *cluster) stayingNodes() []*node {
 // that began with too few replicas needs them all, until some other node has it on
 // disk that the range has grown.
 func (c *cluster) canLose(victim *node) bool {
-	if slices.ContainsFunc(c.nodes, func(n *node) bool { return n.destroyed }) {
+	if c.damaged() || slices.ContainsFunc(c.nodes, func(n *node) bool { return n.destroyed }) {
 		return false
 	}
 	return !slices.ContainsFunc(c.ledger.all, func(r *rangeLedger) bool {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -52,7 +53,7 @@ func (p *process) Notify(e replica.Event) {
 }
 
 // checkNothingLost requires that a node wake with every replica that it has voted or
-// stored entries for, or else be about to apply the split that makes it.
+// stored entries for, or else be about to apply the split that makes it, damage aside.
 func (c *cluster) checkNothingLost(p *process) {
 	for _, r := range c.ledger.all {
 		g := p.log.Lookup(r.id)
@@ -60,7 +61,7 @@ func (c *cluster) checkNothingLost(p *process) {
 			continue
 		}
 		_, member := r.latest().Replica(g.State().Replica)
-		if member && !slices.ContainsFunc(p.store.Ranges(), func(id ranges.RangeID) bool {
+		if _, damaged := p.lossOf(r); member && !damaged && !slices.ContainsFunc(p.store.Ranges(), func(id ranges.RangeID) bool {
 			whole, _ := p.store.Status(id)
 			return whole.Applied < whole.Commit && holds(whole.Desc, firstKey(r.latest()))
 		}) {
@@ -129,8 +130,7 @@ func (c *cluster) checkOnlyServer(leader *process, desc *ranges.Descriptor) {
 				continue
 			}
 			_, served, err := p.store.TryRead(&wire.Request{Op: wire.Get, Range: id, Key: key}, nil)
-			must(err)
-			if served {
+			if served || errors.Is(err, errUnreadable) {
 				c.violated(OneLeader, "%v still serves %q from %v, while %v commits to %v", n.id, key, id, leader.id, desc)
 			}
 		}

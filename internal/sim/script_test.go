@@ -173,7 +173,13 @@ var commands = map[string]func(*script, args){
 		hurting(func(n *node) func() { n.slow = duration(a.named["by"]); return func() { n.slow = 0 } })(s, a)
 	},
 	"slow-clock": onNodes(func(n *node) { n.setClockRate(-800_000) }), // To a fifth of its speed, for good.
-	"heal":       (*script).heal,
+	"damage": func(s *script, a args) { // Restarts them without their data of the range.
+		onNodes(func(n *node) {
+			n.restartWithout(func(stored storedReplica, _ []*rangeLedger) bool { return stored.home.Range == a.rng })
+		})(s, a)
+	},
+	"stall-flushes": onNodes(func(n *node) { n.process.engine.flushing = true }), // Until the node restarts.
+	"heal":          (*script).heal,
 
 	// "hold" keeps back the messages that match all of from=, to=, range=, type= and
 	// entries=, until "release"; "drop" loses them, and "repeat" delivers them now and
@@ -418,6 +424,8 @@ func (s *script) replica(a args) {
 		switch g := n.process.log.Lookup(a.rng); {
 		case ok:
 			s.printf("%v has %v as %v", n.id, a.rng, status.Desc.Replicas)
+		case slices.Contains(n.process.store.Waiting(), a.rng):
+			s.printf("%v waits for a snapshot of %v", n.id, a.rng)
 		case g != nil && g.State().Removed:
 			s.printf("%v has a tombstone for replica %d of %v", n.id, g.State().Replica, a.rng)
 		default:

@@ -56,6 +56,8 @@ func (c *cluster) untidy() string {
 		case p == nil:
 		case p.holdsZombie():
 			return fmt.Sprintf("%v keeps a removed replica", n.id)
+		case p.store.Stats().Waiting > 0:
+			return fmt.Sprintf("%v waits for snapshots of %v", n.id, p.store.Waiting())
 		case p.store.Stats().Garbage > 0:
 			return fmt.Sprintf("%v keeps garbage", n.id)
 		case len(p.waiting) > 0:

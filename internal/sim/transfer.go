@@ -151,10 +151,13 @@ func (t *transfer) stream() {
 		t.hop(t.sender, t.stream)
 	default:
 		var pairs []wire.Pair
-		must(t.view.Scan(func(key, value []byte) bool {
+		err := t.view.Scan(func(key, value []byte) bool {
 			pairs = append(pairs, wire.Pair{Key: []byte(string(key)), Value: []byte(string(value))})
 			return true
-		}))
+		})
+		if t.sender.failed(err) {
+			return
+		}
 		t.hop(t.receiver, func() { t.fill(pairs) })
 	}
 }

@@ -15,14 +15,10 @@ import (
 
 // A replica comes from one of four places: the founding of the cluster, this node's
 // disk, a split, or a snapshot. In each case it starts from applied state, so no
-// replica ever votes without data.
+// replica ever votes without data. One that has lost its data waits: see waiting.go.
 
 // ErrNotNeeded declines a snapshot that would bring the replica nothing.
 var ErrNotNeeded = errors.New("the replica does not need a snapshot")
-
-// ErrDamaged reports storage that does not belong with the log: part of the data
-// directory has been lost, or put back from an older copy.
-var ErrDamaged = errors.New("the data does not fit the log")
 
 var errFenced = errors.New("the replica has been removed from this node")
 
@@ -57,27 +53,37 @@ func (s *Store) load() error {
 	if err != nil {
 		return err
 	}
-	// A crash can undo a birth, but a log is truncated only behind durable data.
 	for g := range s.node.Log.Groups() {
-		if newest[g.ID()] == nil && !g.State().Removed && g.Truncated() > machine.BirthIndex {
-			return fmt.Errorf("%w: %v has no data, and its log begins after %d", ErrDamaged, g.ID(), g.Truncated())
+		if state := g.State(); state.Replica != 0 && !state.Removed {
+			s.waiting.byRange[g.ID()] = &waitingReplica{log: g} // Until it is added below.
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(newest)) {
-		state := newest[id]
-		self, _ := state.Desc.On(s.node.ID)
-		if log := s.node.Log.Lookup(id); log != nil && log.State().Replica == self.ID && log.Truncated() > state.Applied {
-			return fmt.Errorf("%w: %v has applied %d, and its log begins after %d", ErrDamaged, id, state.Applied, log.Truncated())
+		if state := newest[id]; s.fits(state.Desc, state.Applied, state.AppliedTerm) {
+			s.add(state, 0)
+		} else {
+			s.keepStale(state)
 		}
-		s.add(state, 0)
 	}
 	return nil
+}
+
+// fits reports whether this node's replica in desc can start from a state that has
+// applied the entry at index and term. Only a waiting replica can find one too old.
+func (s *Store) fits(desc *ranges.Descriptor, index ranges.Index, term ranges.Term) bool {
+	w := s.waiting.byRange[desc.ID]
+	self, _ := desc.On(s.node.ID)
+	return w == nil || w.log.State().Replica != self.ID || replica.Continues(w.log, index, term)
 }
 
 func (s *Store) add(state *machine.State, written storage.Seq) *replica.Replica {
 	r := replica.Open(&s.shardOf(state.Desc.ID).node, state, written)
 	s.replicas[r.Range()] = r
 	s.readable.Store(r.Range(), r)
+	s.endWait(r.Range())
+	if len(s.waiting.byRange) > 0 && r.Replaying() {
+		s.waiting.replaying = append(s.waiting.replaying, r)
+	}
 	if r.Range() != ranges.SystemRange {
 		s.byStart.Set(r.Desc().Span.Start, r)
 	}
@@ -109,6 +115,10 @@ func (s *Store) born(part *machine.State, written storage.Seq, whole replica.Sta
 		s.discard(part.Home, part.Desc.Span)
 		return
 	}
+	if !s.fits(part.Desc, part.Applied, part.AppliedTerm) {
+		s.keepStale(part)
+		return
+	}
 	r := s.add(part, written)
 	r.PlanFirstElection(whole == replica.Leading)
 	s.adopt(r)
@@ -138,6 +148,9 @@ func (s *Store) Admit(o wire.Offer) error {
 	}
 	s.Learn(o.Desc)
 	s.retireRemoved()
+	if !s.fits(o.Desc, o.Applied, o.AppliedTerm) {
+		return ErrNotNeeded
+	}
 	if r := s.replicas[id]; r != nil {
 		if r.Alive() && r.Committed() >= o.Applied {
 			return ErrNotNeeded
@@ -171,7 +184,7 @@ func (s *Store) Install(o wire.Offer, home storage.Home, records []storage.Recor
 		s.discard(home, state.Desc.Span)
 		return errFenced
 	}
-	if same && old.Applied() >= state.Applied {
+	if (same && old.Applied() >= state.Applied) || !s.fits(state.Desc, state.Applied, state.AppliedTerm) {
 		s.discard(home, state.Desc.Span)
 		return nil
 	}

@@ -43,22 +43,14 @@ func (s *Store) fenced(rangeID ranges.RangeID, id ranges.ReplicaID) bool {
 	return id < state.Replica || (id == state.Replica && state.Removed)
 }
 
-// unborn reports whether a crash has undone the split that made a replica, which is
-// about to be applied again. Until then the replica's log must be left alone: it may
-// hold a split of its own, and that is the only way back for the parts of that one.
-func (s *Store) unborn(id ranges.RangeID) (expected bool) {
-	if g := s.node.Log.Lookup(id); s.replicas[id] == nil && g != nil && g.State().Replica != 0 && !g.State().Removed {
-		// With nothing left to apply, no split is coming: storage has lost the replica.
-		s.each(func(r *replica.Replica) { expected = expected || r.Applied() < r.Committed() })
-	}
-	return expected
-}
-
 // Learn takes any committed descriptor, and removes what it proves removed. Nothing
-// is ever removed for want of news.
+// is ever removed for want of news. A waiting replica learns from it whom to ask.
 func (s *Store) Learn(desc *ranges.Descriptor) {
 	if g := s.node.Log.Lookup(desc.ID); g != nil && g.State().Replica != 0 && desc.Removed(g.State().Replica) {
 		s.remove(desc.ID, g.State().Replica)
+	}
+	if w := s.waiting.byRange[desc.ID]; w != nil {
+		s.addSources(w, desc.Replicas...)
 	}
 }
 
@@ -77,6 +69,7 @@ func (s *Store) remove(rangeID ranges.RangeID, id ranges.ReplicaID) {
 func (s *Store) bury(rangeID ranges.RangeID, id ranges.ReplicaID) {
 	if !s.fenced(rangeID, id) {
 		s.node.Log.Group(rangeID).Reset(raftlog.State{Replica: id, Removed: true}, 0, 0)
+		s.endWait(rangeID)
 	}
 }
 

@@ -83,6 +83,7 @@ func (s *rangeSet) drain() []ranges.RangeID {
 type Stats struct {
 	Replicas, Leaders int
 	Elections         int64 // Won to replace a leader that was missed.
+	Waiting           int   // Replicas that have lost their data, and wait for a snapshot.
 	Garbage           int   // Removed replicas whose data is not yet deleted.
 	PendingBytes      int64 // In requests not yet answered.
 	Stalled           bool  // The disk is not moving, so the node asks for no support.
@@ -95,6 +96,7 @@ func (s *Store) Stats() Stats {
 		Replicas:     len(s.replicas),
 		Leaders:      int(s.node.Leaders.Load()),
 		Elections:    s.node.Elections.Load(),
+		Waiting:      len(s.waiting.byRange),
 		Garbage:      len(s.cleanup.removed) + len(s.cleanup.garbage),
 		PendingBytes: s.node.PendingBytes.Load(),
 		Stalled:      s.disk.stalled,

@@ -37,13 +37,15 @@ func (s *Store) addressee(m *wire.Message) *replica.Replica {
 
 // deliver acts on a message about a range. No message ever creates a replica.
 func (s *Store) deliver(from ranges.NodeID, m *wire.Message) {
-	switch r := s.addressee(m); {
+	switch r, w := s.addressee(m), s.waiting.byRange[m.Range]; {
 	case r != nil:
 		r.Receive(from, m)
 	case m.Kind == wire.KindRemoved:
 		if m.Desc.ID == m.Range && m.Desc.Removed(m.To) {
 			s.remove(m.Range, m.To)
 		}
+	case w != nil && w.log.State().Replica == m.To && !s.unborn(m.Range):
+		s.addSources(w, ranges.Replica{ID: m.From, Node: from})
 	case !s.fenced(m.Range, m.To):
 		s.orphans.add(from, *m, s.clock())
 	case m.Kind == wire.KindRaft && m.Raft.GetType() == raftpb.MsgHeartbeatResp:
@@ -64,6 +66,8 @@ func (s *Store) peerChanged(node ranges.NodeID) {
 func (s *Store) Submit(req *wire.Request, reply func(wire.Response)) {
 	r := s.replicas[req.Range]
 	switch {
+	case r == nil && s.waiting.byRange[req.Range] != nil:
+		reply(wire.Response{Code: wire.Unavailable, Detail: "this node's copy of the range was damaged, and it waits for another"})
 	case r == nil:
 		reply(wire.Response{Code: wire.WrongRange})
 	case req.Forward && s.forward(r, req, reply):

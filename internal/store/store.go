@@ -94,6 +94,7 @@ type Store struct {
 	disk     disk
 	outbox   outbox
 	orphans  orphans
+	waiting  waitingReplicas
 	forwards forwards
 	cleanup  cleanup
 	scans    scans
@@ -113,6 +114,7 @@ func Open(cfg Config, env Env, log *raftlog.Log, engine storage.Engine) (*Store,
 		shardTurn: cmp.Or(cfg.ShardTurn, defaultShardTurn),
 		replicas:  map[ranges.RangeID]*replica.Replica{},
 		receiving: map[ranges.RangeID]bool{},
+		waiting:   waitingReplicas{byRange: map[ranges.RangeID]*waitingReplica{}},
 		outbox:    outbox{batches: map[ranges.NodeID][]wire.Message{}},
 	}
 	s.node = replica.Shared{

@@ -91,28 +91,31 @@ func (l *lone) commitSplit(part ranges.RangeID) {
 }
 
 // Storage is from before a split, and the log says how far the part had got.
-func TestAPartThatStorageHasLostIsDamage(t *testing.T) {
+func TestAPartThatStorageHasLostWaitsWithItsLog(t *testing.T) {
 	const part = ranges.FirstRange + 1
 	for name, c := range map[string]struct {
-		truncated ranges.Index
-		removed   bool
-		want      error
+		truncated      ranges.Index
+		removed, waits bool
 	}{
 		"a crash undid its birth":    {truncated: 1},
 		"it was removed":             {removed: true},
-		"it had become durable":      {truncated: 2, want: ErrDamaged},
-		"it had taken in a snapshot": {truncated: 50, want: ErrDamaged},
+		"it had become durable":      {truncated: 2, waits: true},
+		"it had taken in a snapshot": {truncated: 50, waits: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := newLone(t)
 			l.commitSplit(part)
-			l.log.Group(part).Reset(raftlog.State{Replica: 1, Term: 1, Removed: c.removed}, c.truncated, 1)
+			saved := raftlog.State{Replica: 1, Term: 1, Removed: c.removed}
+			l.log.Group(part).Reset(saved, c.truncated, 1)
 			s, err := l.open()
-			if err == nil {
-				l.run(s, time.Second)
+			l.must(err)
+			l.run(s, time.Second)
+			_, runs := s.Status(part)
+			if waits := len(s.Waiting()) > 0; waits != c.waits || runs != (!c.waits && !c.removed) {
+				t.Errorf("the part waits: %v, and runs: %v", waits, runs)
 			}
-			if !errors.Is(err, c.want) {
-				t.Errorf("got %v, want %v", err, c.want)
+			if log := l.log.Lookup(part); c.waits && (log.State() != saved || log.Truncated() != c.truncated) {
+				t.Errorf("the log has become %+v, truncated at %d", log.State(), log.Truncated())
 			}
 		})
 	}

@@ -34,7 +34,7 @@ func (s *Store) Turn() clock.Time {
 	now := s.refreshNow()
 	s.wakeTouched()
 	s.turnShards()
-	next := min(s.tendOrphans(now), s.tendForwards(now), s.tendCleanup(now), s.tendScans(now), s.tendDisk(now))
+	next := min(s.tendOrphans(now), s.tendWaiting(now), s.tendForwards(now), s.tendCleanup(now), s.tendScans(now), s.tendDisk(now))
 	s.flushOutbox()
 	own := wire.Beat{Healthy: !s.disk.stalled, Stalled: s.disk.stalled, Full: s.node.Settings.DiskFull, Synced: uint64(s.node.Log.Synced())}
 	next = min(next, s.node.Peers.Tick(now, own, s.sendBeat))

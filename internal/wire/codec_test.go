@@ -35,7 +35,7 @@ var (
 		{Resume: []byte("m")},
 		{Code: Unknown, Detail: "why", Route: &testRoute},
 	}
-	offers   = []Offer{{Desc: testDesc, From: testDesc.Replicas[0], To: testDesc.Replicas[2], Applied: 8, Bytes: 99, Priority: ranges.Repair}}
+	offers   = []Offer{{Desc: testDesc, From: testDesc.Replicas[0], To: testDesc.Replicas[2], Applied: 8, AppliedTerm: 3, Bytes: 99, Priority: ranges.Repair}}
 	locates  = []Locate{{System: true, Key: []byte("k"), Limit: 5, Fresh: true}}
 	locateds = []Located{{}, {Routes: []ranges.Route{testRoute}, Nodes: []Address{{Node: 4, Addr: "h:1"}}}}
 	hellos   = []Hello{filled[Hello]()}

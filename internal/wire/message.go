@@ -16,7 +16,8 @@ const (
 	// KindSeek says that the sender has no leader, and will lead no term up to
 	// Extra.Term. It is how a replica that cannot campaign frees its followers.
 	KindSeek
-	// KindAbsent says that the addressee has neither been born nor been removed.
+	// KindAbsent says that the sender has no data and has not been removed, and so asks
+	// for a snapshot. If it has a log, Extra has its term and where that log begins.
 	KindAbsent
 	// KindRemoved carries Desc as proof that the addressee has been removed.
 	KindRemoved
@@ -95,9 +96,10 @@ type Forward struct {
 
 // An Offer asks a node to take a snapshot of a range, as replica To.
 type Offer struct {
-	Desc     *ranges.Descriptor // The sender's. It lists both replicas.
-	From, To ranges.Replica
-	Applied  ranges.Index // The snapshot will be at least this recent.
-	Bytes    int64        // An estimate.
-	Priority ranges.Priority
+	Desc        *ranges.Descriptor // The sender's. It lists both replicas.
+	From, To    ranges.Replica
+	Applied     ranges.Index // The snapshot will be at least this recent.
+	AppliedTerm ranges.Term  // Of that entry.
+	Bytes       int64        // An estimate.
+	Priority    ranges.Priority
 }

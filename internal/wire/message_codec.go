@@ -265,6 +265,7 @@ func (o Offer) Append(b []byte) []byte {
 		b = codec.AppendUint(b, replica.Role)
 	}
 	b = codec.AppendUint(b, o.Applied)
+	b = codec.AppendUint(b, o.AppliedTerm)
 	return codec.AppendUint(codec.AppendInt(b, o.Bytes), o.Priority)
 }
 
@@ -279,7 +280,8 @@ func ReadOffer(r *codec.Reader) Offer {
 			r.Fail()
 		}
 	}
-	o.Applied, o.Bytes, o.Priority = codec.Uint[ranges.Index](r), r.Int(), codec.Uint[ranges.Priority](r)
+	o.Applied, o.AppliedTerm = codec.Uint[ranges.Index](r), codec.Uint[ranges.Term](r)
+	o.Bytes, o.Priority = r.Int(), codec.Uint[ranges.Priority](r)
 	if o.From.ID == o.To.ID || o.Bytes < 0 || o.Priority > ranges.Rescue {
 		r.Fail()
 	}

@@ -46,21 +46,14 @@ func (rp *Reporter) Learn(ctx context.Context, routes func(yield func(ranges.Rou
 	var descs []*ranges.Descriptor
 	for route := range routes {
 		rp.Atlas.Merge(route)
-		// Even if it is no news to the atlas: the planner's own has seen it all.
-		if mayProveRemoval(route.Desc) {
-			descs = append(descs, route.Desc)
-		}
+		descs = append(descs, route.Desc) // Even if it is no news to the atlas: the planner's own has seen it all.
 	}
 	_ = rp.teach(ctx, descs) // If it is cut short, the planner asks for a survey.
 }
 
-// mayProveRemoval reports whether any replica has ever left d or its ancestors.
-func mayProveRemoval(d *ranges.Descriptor) bool {
-	return int(d.NextReplica)-1 > len(d.Replicas)
-}
-
 // teach shows descriptors to the store. A removed replica that slept through its
-// removal hears from no leader, and would otherwise keep its data for ever.
+// removal hears from no leader, and would otherwise keep its data for ever. One that
+// has lost its data may have no other way to learn whom to ask for a snapshot.
 func (rp *Reporter) teach(ctx context.Context, descs []*ranges.Descriptor) error {
 	return rp.OnLoop(ctx, len(descs), func(s *store.Store, i int) { s.Learn(descs[i]) })
 }
