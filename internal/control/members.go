@@ -116,7 +116,7 @@ func (c *Control) enrolLoop(ctx context.Context) error {
 		if (!listed && id.Node < r.NextNode) || (me.Retired && me.Removed) {
 			return ErrRetired
 		}
-		if listed && !me.Retired && (me.Dead || me.Contact != c.cfg.Contact) {
+		if r.MustRegister(id.Node, c.cfg.Contact) {
 			err = errors.Join(err, c.register(ctx, id.Token))
 		}
 

@@ -24,7 +24,7 @@ type cluster struct {
 	nodes     []*node // Node i is at i-1.
 	net       network
 	transfers []*transfer
-	planner   *planner
+	commands  []*command // Those that have not succeeded yet.
 	nextRange ranges.RangeID
 	clients   int
 

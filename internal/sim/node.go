@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/control/roster"
 	"github.com/drover-kv/drover/internal/raftlog"
 	"github.com/drover-kv/drover/internal/raftlog/memfs"
 	"github.com/drover-kv/drover/internal/ranges"
@@ -21,6 +22,7 @@ type node struct {
 	id      ranges.NodeID
 	process *process // Nil while it is down.
 	boot    wire.Boot
+	roster  *roster.Roster // Nil in a script that runs no control plane.
 
 	// The clock reads origin at true time zero, and gains gainPPM on it.
 	origin  clock.Time
@@ -47,9 +49,10 @@ type node struct {
 // A process is one boot of a node. It is the store's Env.
 type process struct {
 	*node
-	store  *store.Store
-	log    *raftlog.Log
-	engine *engine
+	store   *store.Store
+	log     *raftlog.Log
+	engine  *engine
+	control *control // Nil if the node has no roster.
 
 	dead      bool
 	resigning bool
@@ -61,6 +64,7 @@ type process struct {
 	afterTurn []func()      // Looks at the store, so it cannot run inside a call to it.
 	syncing   func() error  // The log write that is under way.
 
+	meters
 	witness
 }
 
@@ -115,6 +119,9 @@ func (n *node) start() {
 		c.violated(Durable, "%v cannot start after an ordinary crash: %v", n.id, err)
 	}
 	c.checkNothingLost(p)
+	if n.roster != nil {
+		p.startControl()
+	}
 	p.configure()
 	p.turn()
 	p.engine.flushUnasked()
@@ -267,8 +274,10 @@ func (p *process) Run(job store.Job, work func() error, done func()) {
 	default:
 		cost = c.between(100*us, 50*ms)
 	}
+	began := c.now
 	p.onDisk(cost, func() {
 		if job == store.SyncLog {
+			p.syncs.Observe(c.now - began)
 			p.syncing = nil
 		}
 		if p.failed(work()) {

@@ -115,13 +115,12 @@ func orderResize(p *process, _ *ranges.Descriptor) error {
 	switch {
 	case !c.noisy || c.chance(0.6):
 	case c.chance(0.4) && len(c.nodes) < 7:
-		c.count("node-joins")
-		c.addNode().start()
+		c.join()
 	case len(staying) <= ranges.Copies || !slices.Contains(staying, n):
 	case c.chance(0.6):
 		c.tracef("%v drains", n.id)
 		c.count("node-drains")
-		n.draining = true
+		n.drain()
 	case c.canLose(n):
 		c.tracef("%v is destroyed", n.id)
 		c.count("node-destroyed")

@@ -41,9 +41,10 @@ type profile struct {
 	ambush   float64       // The chance that a moment draws a fault.
 	lull     time.Duration // How long faults then stay as they are.
 
-	orders   []order
-	orderGap time.Duration
-	planning bool // The planner runs during the faults too, not only after them.
+	orders    []order
+	orderGap  time.Duration
+	planning  bool // The planner moves replicas during the faults too, not only after them.
+	deadAfter time.Duration
 
 	clients, keys, valueBytes int
 	think                     time.Duration
@@ -96,9 +97,10 @@ func drawProfile(d dice) profile {
 		ambush:   sometimes(d, 0.8, 0.02, 0.05, 0.15),
 		lull:     d.between(500*ms, 5*time.Second),
 
-		orders:   subset(d, allOrders, 0.5),
-		orderGap: d.between(100*ms, time.Second),
-		planning: d.chance(0.5),
+		orders:    subset(d, allOrders, 0.5),
+		orderGap:  d.between(100*ms, time.Second),
+		planning:  d.chance(0.5),
+		deadAfter: oneOf(d, 3*time.Second, 6*time.Second),
 
 		clients:    2 + d.IntN(4),
 		keys:       oneOf(d, 2, 4, 8, 12),
@@ -120,8 +122,8 @@ func drawProfile(d dice) profile {
 func (p profile) String() string {
 	return fmt.Sprintf("nodes=%d founders=%d zones=%d quorum-reads=%v %+v log=%+v\n"+
 		"\tlatency=%v sync=%v flush=%v/%v turn=%v drift=%dppm loss=%v late=%v repeat=%v longest=%v\n"+
-		"\tfaults=%v orders=%v planning=%v",
+		"\tfaults=%v orders=%v planning=%v dead-after=%v",
 		p.nodes, p.founders, p.zones, p.quorumReads, p.settings, p.log,
 		p.latency, p.sync, p.flush, p.flushEvery, p.turn, p.driftPPM, p.loss, p.late, p.repeat, p.longest,
-		p.faults, p.orders, p.planning)
+		p.faults, p.orders, p.planning, p.deadAfter)
 }

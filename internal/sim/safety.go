@@ -15,6 +15,9 @@ import (
 // Notify implements store.Env.
 func (p *process) Notify(e replica.Event) {
 	c := p.c
+	if p.control != nil {
+		p.control.Notify(e)
+	}
 	r := c.ledger.describe(e.Desc)
 	m := moment{node: p.id, desc: e.Desc, leader: e.Leader}
 	switch e.Kind {
@@ -169,6 +172,9 @@ func (c *cluster) expectAnswer(p *process, req *wire.Request) func(*wire.Respons
 			c.violated(Invariant, "%v answers %s twice", p.id, describeRequest(req))
 		}
 		p.waiting = slices.Delete(p.waiting, i, i+1)
+		if req.Op.Writes() {
+			p.writes.Observe(c.now - a.at)
+		}
 		if resp.Code.Final() {
 			c.checkAnswer(p, a, resp)
 		}

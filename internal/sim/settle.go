@@ -19,11 +19,10 @@ const (
 
 // finish makes the checks that are due once all faults have stopped.
 func (c *cluster) finish(keys [][]byte) {
-	c.startPlanner()
-	c.await(c.untidy, c.uneven)
+	c.await(c.commandPending, c.untidy, c.uneven)
 	c.readAll(keys)
 	c.checkChecksums()
-	c.await(c.untidy, c.uneven, c.talking)
+	c.await(c.untidy, c.uneven, c.talking, c.misreported)
 	c.checkData()
 	c.checkHistory()
 }
@@ -96,7 +95,7 @@ func (c *cluster) untidyRange(r *rangeLedger) string {
 	return ""
 }
 
-// uneven counts user ranges' replicas for itself, and leaves bytes and leaders to the planner.
+// uneven counts user ranges' replicas for itself, and leaves bytes and leaders to the status.
 func (c *cluster) uneven() string {
 	staying, held, zones := c.stayingNodes(), map[ranges.NodeID]int{}, map[string]int{}
 	for _, n := range staying {
@@ -123,9 +122,6 @@ func (c *cluster) uneven() string {
 		if len(zones) != 2 && math.Abs(float64(held[n.id])-fair) > 1 {
 			return fmt.Sprintf("%v holds %d replicas, where %.1f would be fair", n.id, held[n.id], fair)
 		}
-	}
-	if pl := c.planner; pl.Planner == nil || !pl.Even() {
-		return "the planner is not content"
 	}
 	return ""
 }
@@ -231,8 +227,11 @@ func (c *cluster) dump() string {
 			}
 		}
 	}
-	if pl := c.planner; pl != nil && pl.Planner != nil {
-		fmt.Fprintf(&b, "planner: %+v %+v %+v\n", pl.Summary(), pl.Problems(5), pl.Moves())
+	if p := c.planner(); p != nil {
+		status, _ := p.coordinator().Status(noWait)
+		moves, _ := p.coordinator().Moves(noWait)
+		status.SystemRange = nil // It is listed above, and would print as an address.
+		fmt.Fprintf(&b, "status: %+v\nmoves: %+v\n", status, moves)
 	}
 	return b.String()
 }

@@ -73,16 +73,18 @@ func run(seed uint64, trace io.Writer, sideBySide bool) Result {
 }
 
 func (c *cluster) play() {
+	if c.profile.planning {
+		c.startControlPlane(c.profile.deadAfter, false)
+	} else {
+		c.startControlPlane(time.Hour, true)
+	}
 	for _, n := range c.nodes {
 		n.start()
 	}
 	load := c.startWorkload()
 	enemy := c.startNemesis(load)
 	stopOperator := c.startOperator()
-	c.startAtlas()
-	if c.profile.planning {
-		c.startPlanner()
-	}
+	c.startStaleNews()
 	for range 1 + c.IntN(3) {
 		c.tracef("STORM")
 		c.noisy = true
@@ -97,6 +99,7 @@ func (c *cluster) play() {
 	c.tracef("END")
 	enemy.cureUntil(forever)
 	stopOperator()
+	c.resumePlanning(c.profile.deadAfter)
 	c.checkAvailable()
 	load.stopped = true
 	c.finish(load.keys)

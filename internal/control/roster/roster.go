@@ -132,6 +132,13 @@ func (r *Roster) Register(token Token, contact Contact) ranges.NodeID {
 	return known.ID
 }
 
+// MustRegister reports whether a store that is running at contact should register again,
+// to correct what r says of it.
+func (r *Roster) MustRegister(id ranges.NodeID, contact Contact) bool {
+	m, listed := r.Member(id)
+	return listed && !m.Retired && (m.Dead || m.Contact != contact)
+}
+
 // Retire gives up on a store for good.
 func (r *Roster) Retire(id ranges.NodeID) {
 	if m := r.Edit(id); m != nil {
