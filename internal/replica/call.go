@@ -91,11 +91,7 @@ func (r *Replica) refusal(code wire.Code) wire.Response {
 func (r *Replica) refuseCalls(code wire.Code) { r.refuseOlder(clock.Never, code) }
 
 func (r *Replica) expireCalls() {
-	code := wire.Unavailable
-	if r.lead != nil && r.lead.move.throttled {
-		code = wire.Overloaded
-	}
-	r.refuseOlder(r.node.Now().Add(-callPatience), code)
+	r.refuseOlder(r.node.Now().Add(-callPatience), wire.Unavailable)
 	for _, q := range [...]*callQueue{&r.reads, &r.writes} {
 		if len(q.calls) > 0 {
 			r.due(q.calls[0].arrived.Add(callPatience))

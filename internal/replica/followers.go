@@ -28,6 +28,9 @@ type follower struct {
 
 	since   clock.Time // When it last answered, was asked, or began to owe an answer.
 	probing bool       // The next append matters even if it is empty.
+
+	snapshotAt ranges.Index // The position of the snapshot that is being sent to it, or zero.
+	outrun     bool         // Its last snapshot was too slow for the range's writes.
 }
 
 func (l *leadership) follower(id ranges.ReplicaID) *follower {

@@ -16,35 +16,45 @@ import (
 )
 
 const (
-	// A move is abandoned when its target is unreachable, or gets nowhere, this long.
+	// A move is abandoned when its target is unfit, or gets nowhere, this long.
 	lostTargetAfter = 5 * time.Second
 	stuckAfter      = 30 * time.Second
 
-	// maxPinnedBytes bounds the log that one learner may have kept for it.
+	// A move that has got nowhere for this long is reported as stuck.
+	slowAfter = 2 * time.Second
+
+	// maxPinnedBytes bounds the log that may be kept for the sake of a paced snapshot.
 	maxPinnedBytes = 768 << 20
 
 	// caughtUpBytes is how far behind a replica may be and yet be relied on.
 	caughtUpBytes = 1 << 20
-
-	// A learner that has not gained for gainWindow has its range slowed. Writes
-	// then still trickle, in case it has stopped altogether.
-	gainWindow = 2 * time.Second
-	trickle    = 20 * time.Millisecond
 )
 
 // moveProgress is the leader's own notes on a move. The move itself is in the
 // descriptor, and a new leader takes it up with blank notes.
+//
+// No move slows its range's writes. A learner that cannot keep up with them could not
+// keep up as a voter either, so nothing lasting would be gained.
 type moveProgress struct {
-	progressAt  clock.Time
-	match       ranges.Index  // The learner's, as of progressAt.
+	progressAt  clock.Time    // When the snapshot last advanced, or the learner last gained.
+	applied     ranges.Index  // What the learner has both stored and applied.
+	leastLag    int64         // The nearest that the learner has come to the leader.
 	wish        ranges.NodeID // Who should lead afterwards.
 	stuck       string
 	snapshotErr error // Why the last one failed.
+}
 
-	gainAt    clock.Time
-	lag       int64 // As of gainAt.
-	throttled bool
-	credit    int64 // Bytes that may be proposed while throttled.
+// noteLearner takes how far the learner is, and reports whether it has advanced. That
+// is progress only if it has also gained on the range.
+func (m *moveProgress) noteLearner(now clock.Time, applied ranges.Index, lag int64) (advanced bool) {
+	if applied <= m.applied {
+		return false
+	}
+	if m.applied == 0 || lag < m.leastLag {
+		m.leastLag, m.progressAt = lag, now
+	}
+	m.applied = applied
+	return true
 }
 
 // Move starts to replace the replica on node from by one on node to. Afterwards
@@ -112,42 +122,56 @@ func (r *Replica) driveMove() {
 func (r *Replica) awaitLearner() {
 	d, m, now := r.state.Desc, &r.lead.move, r.node.Now()
 	f := r.lead.follower(d.Move.Target)
-	if f.match > m.match {
-		m.credit += (r.log.BytesAfter(m.match) - r.log.BytesAfter(f.match)) / 2
-		m.match, m.progressAt = f.match, now
-	}
+	advanced := m.noteLearner(now, min(f.match, f.applied), r.lag(f))
+	caughtUp := r.caughtUp(f) && f.applied >= r.log.Truncated()
+	// A repair settles for a learner that follows the log without gaining. As a voter it
+	// lets the range survive another failure, and as a learner it does not.
+	goodEnough := advanced && now.Sub(m.progressAt) >= slowAfter && r.repairing()
 	var stuck string
 	switch {
 	case !f.node.Live():
 		stuck = fmt.Sprintf("%v does not answer", f.node.Node)
+	case f.node.Stalled():
+		stuck = fmt.Sprintf("the disk of %v has stopped", f.node.Node)
 	case f.match == 0 && m.snapshotErr != nil:
 		stuck = "the snapshot failed: " + m.snapshotErr.Error()
 	case f.match == 0:
 		stuck = "waiting for a snapshot"
-	case !r.caughtUp(f):
-		stuck = "catching up"
-		r.watchGain(f)
+	case !caughtUp && !goodEnough:
+		stuck = fmt.Sprintf("%v does not keep up with the range's writes", f.node.Node)
 	case !d.After(ranges.EnterJoint).Quorum(r.dependable):
 		stuck = "the new voters would have no healthy majority"
 	default:
 		r.takeStep(ranges.EnterJoint, "")
 		return
 	}
-	// Log from before the move is kept for some other replica, often the lost one that
-	// this move replaces. Held against the learner, it would end every repair.
-	pinned := r.log.BytesAfter(max(r.lead.change, f.match))
+	// Log from before the move is kept for some other replica, and is not held against
+	// the learner. Drains and repairs have to finish, so they are hurried instead: see
+	// snapshotPriority.
+	outrun := f.outrun || r.pinsTooMuch(max(r.lead.change, f.match))
+	lost := !f.node.Live() || f.node.Stalled()
 	switch {
-	case pinned > cmp.Or(r.node.MaxPinnedBytes, maxPinnedBytes):
+	case outrun && d.Move.Priority < ranges.Drain:
 		r.takeStep(ranges.Abandon, "the range is written faster than it can be copied")
-	case !f.node.Live() && r.due(m.progressAt.Add(lostTargetAfter)), r.due(m.progressAt.Add(stuckAfter)):
+	case lost && r.due(m.progressAt.Add(lostTargetAfter)), r.due(m.progressAt.Add(stuckAfter)):
 		r.takeStep(ranges.Abandon, "no progress: "+stuck)
-	case m.throttled:
-		r.setStuck("slowing writes, so that the new replica can catch up")
-	case r.due(m.progressAt.Add(gainWindow)):
+	case r.due(m.progressAt.Add(slowAfter)):
 		r.setStuck(stuck)
 	default:
 		r.setStuck("")
 	}
+}
+
+// repairing reports whether the move makes up for a voter that is missing or of no use.
+func (r *Replica) repairing() bool {
+	d := r.state.Desc
+	source, replaces := d.Replica(d.Move.Source)
+	return d.Move.Priority == ranges.Repair && !(replaces && r.dependable(source))
+}
+
+// pinsTooMuch reports whether the log after index is more than one replica may have kept for it.
+func (r *Replica) pinsTooMuch(index ranges.Index) bool {
+	return r.log.BytesAfter(index) > cmp.Or(r.node.MaxPinnedBytes, maxPinnedBytes)
 }
 
 func (r *Replica) setStuck(why string) {
@@ -182,34 +206,7 @@ func (r *Replica) dependable(other ranges.Replica) bool {
 	return f == nil || (f.node.Fit() && f.epoch == f.node.Epoch() && r.caughtUp(f))
 }
 
-// watchGain slows the range if its learner is not gaining on it.
-func (r *Replica) watchGain(f *follower) {
-	m, now := &r.lead.move, r.node.Now()
-	if m.throttled || now < m.gainAt.Add(gainWindow) {
-		return
-	}
-	lag := r.lag(f)
-	m.throttled = m.gainAt != 0 && lag >= m.lag
-	m.gainAt, m.lag, m.credit = now, lag, 0
-}
-
-// writeBudget returns how many bytes the next entry may take. A throttled range
-// writes one byte for every two that its learner takes, so the learner must gain.
-func (r *Replica) writeBudget() int {
-	switch m := &r.lead.move; {
-	case !m.throttled:
-		m.credit = 0
-		return maxEntryBytes
-	case m.credit > 0:
-		return int(min(m.credit, maxEntryBytes))
-	case r.due(r.lead.clockedAt.Add(trickle)):
-		return 1
-	}
-	return 0
-}
-
 func (r *Replica) takeStep(step ranges.Step, reason string) {
-	r.lead.move.throttled = false
 	r.setStuck("")
 	r.proposeStep(machine.MoveStep{Step: step, Desc: r.state.Desc.After(step), Reason: reason})
 }

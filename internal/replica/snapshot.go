@@ -51,17 +51,11 @@ func (r *Replica) heardAbsent(id ranges.ReplicaID, hint wire.Extra) {
 // offerSnapshot offers a snapshot to replica id, unless that is for another replica to do.
 func (r *Replica) offerSnapshot(id ranges.ReplicaID) {
 	d := r.state.Desc
-	to, _ := d.Replica(id)
-	priority := ranges.Repair // A voter without data is a copy short.
-	if to.Role == ranges.Learner {
-		if r.lead == nil || id != d.Move.Target {
-			return
-		}
-		priority = d.Move.Priority
-	} else if !r.majorityWithout(id) {
-		priority = ranges.Rescue
+	to, isMember := d.Replica(id)
+	if !isMember || (to.Role == ranges.Learner && (r.lead == nil || id != d.Move.Target)) {
+		return
 	}
-	r.makeOffer(id, priority)
+	r.makeOffer(id, r.snapshotPriority(to))
 }
 
 // makeOffer offers a snapshot to a member that has not just been offered one.
@@ -75,28 +69,64 @@ func (r *Replica) makeOffer(id ranges.ReplicaID, priority ranges.Priority) {
 	r.offers = append(r.offers, offer{to: id, ends: clock.Never})
 	r.node.Offer(wire.Offer{
 		Desc: d, From: r.self(), To: to, Applied: r.state.Applied, AppliedTerm: r.state.AppliedTerm,
-		Bytes: r.state.Size.Bytes(), Priority: priority,
+		Bytes: r.state.Size.Credible(), Priority: priority,
 	})
 }
 
-// majorityWithout reports whether the range could commit without replica id.
-func (r *Replica) majorityWithout(id ranges.ReplicaID) bool {
+// snapshotPriority returns how urgently a replica needs a snapshot now.
+//
+// One that has to arrive is not paced again after the range's writes have outrun it. It
+// would fail in the same way for ever. Nor would the pace save anything: the log that is
+// written meanwhile has to be sent too, and that is not paced.
+func (r *Replica) snapshotPriority(to ranges.Replica) ranges.Priority {
+	priority := ranges.Repair // A voter without data is a copy short.
+	if to.Role == ranges.Learner {
+		priority = r.state.Desc.Move.Priority
+	} else if !r.majorityWithout(to) {
+		return ranges.Rescue
+	}
+	if f := r.followerIfLeading(to.ID); f != nil && f.outrun && priority >= ranges.Drain {
+		return ranges.Rescue
+	}
+	return priority
+}
+
+func (r *Replica) followerIfLeading(id ranges.ReplicaID) *follower {
+	if r.lead == nil {
+		return nil
+	}
+	return r.lead.follower(id)
+}
+
+// majorityWithout reports whether the range could commit writes without a replica.
+func (r *Replica) majorityWithout(absent ranges.Replica) bool {
+	absentHasRoom := !r.node.Peers.Peer(absent.Node).Full()
 	return r.state.Desc.Quorum(func(other ranges.Replica) bool {
-		if other.ID == r.id || other.ID == id {
-			return other.ID != id
+		if other.ID == r.id || other.ID == absent.ID {
+			return other.ID != absent.ID
 		}
 		peer := r.node.Peers.Peer(other.Node)
-		return peer.Live() && !peer.Stalled() && !r.offering(other.ID)
+		return peer.Live() && !peer.Stalled() && !(peer.Full() && absentHasRoom) && !r.offering(other.ID)
 	})
 }
 
 // SnapshotProgress notes that o is getting on, and reports whether it still should.
+// A paced snapshot that has become a rescue should not: it is offered again as one.
 func (r *Replica) SnapshotProgress(o wire.Offer) bool {
-	if r.lead != nil && o.To.ID == r.state.Desc.Move.Target {
-		r.lead.move.progressAt = r.node.Now()
+	to, isMember := r.state.Desc.Replica(o.To.ID)
+	if !isMember || r.life != alive {
+		return false
 	}
-	_, isMember := r.state.Desc.Replica(o.To.ID)
-	return isMember && r.life == alive
+	if f := r.followerIfLeading(to.ID); f != nil {
+		if to.ID == r.state.Desc.Move.Target {
+			r.lead.move.progressAt = r.node.Now()
+		}
+		has := max(f.snapshotAt, f.match)
+		if f.snapshotAt != 0 && (has < r.log.Truncated() || r.pinsTooMuch(has)) {
+			f.outrun = true
+		}
+	}
+	return o.Priority == ranges.Rescue || r.snapshotPriority(to) != ranges.Rescue
 }
 
 // Alone reports whether this may be the only replica that a split has yet produced.
@@ -119,6 +149,9 @@ func (r *Replica) OpenSnapshot(o wire.Offer) ([]storage.Record, storage.View, bo
 	if !r.SnapshotProgress(o) || (!r.state.Newborn() && r.node.SeedParts(r, o.To.Node)) {
 		return nil, nil, false
 	}
+	if f := r.followerIfLeading(o.To.ID); f != nil {
+		f.snapshotAt = r.state.Applied
+	}
 	return r.state.Records(), r.node.Engine.View(r.state.Home.Space, r.state.Desc.Span), true
 }
 
@@ -138,6 +171,9 @@ func (r *Replica) SnapshotEnded(o wire.Offer, err error) {
 	}
 	if o.To.ID == r.state.Desc.Move.Target {
 		r.lead.move.snapshotErr = err
+	}
+	if f := r.lead.follower(o.To.ID); f != nil {
+		f.snapshotAt, f.outrun = 0, f.outrun && err != nil
 	}
 	r.recheck(o.To.ID)
 }

@@ -35,17 +35,13 @@ func (r *Replica) proposeWrites() {
 		return
 	}
 	for q := &r.writes; len(q.calls) > 0; {
-		budget := r.writeBudget()
-		if budget <= 0 {
-			return
-		}
 		known, ready := r.lookAhead()
 		if !ready {
 			return
 		}
 		var calls []call
 		n, bytes := 0, 0
-		for ; n < len(q.calls) && bytes < budget; n++ {
+		for ; n < len(q.calls) && bytes < maxEntryBytes; n++ {
 			if c := q.calls[n]; r.admit(c) {
 				calls = append(calls, c)
 				bytes += machine.WriteBytes(c.req)
@@ -53,7 +49,6 @@ func (r *Replica) proposeWrites() {
 		}
 		q.calls = dropFront(q.calls, n)
 		if len(calls) > 0 {
-			r.lead.move.credit -= int64(bytes)
 			r.proposeBatch(calls, known)
 		}
 	}

@@ -284,12 +284,3 @@ func (c *cluster) startStaleNews() {
 		}
 	})
 }
-
-// room returns the space on the node's disk.
-func (n *node) room() ranges.Room {
-	room := ranges.Room{Free: 8 << 30, Margin: 1 << 30, Reserve: 256 << 20}
-	if n.full {
-		room.Free = 200 << 20
-	}
-	return room
-}

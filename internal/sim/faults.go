@@ -25,6 +25,8 @@ var allFaults = []fault{
 	{"slow", slow},
 	{"clog", clog},
 	{"fill", fill},
+	{"nearly-full", nearlyFill},
+	{"slow-moves", slowMoves},
 	{"shutdown", shutDown},
 	{"isolate", isolate},
 	{"halve", halve},
@@ -229,13 +231,20 @@ func (n *nemesis) cureDue() {
 	}
 }
 
-func (n *nemesis) cureUntil(t time.Duration) {
+func (n *nemesis) cureUntil(t time.Duration) { n.cure(func(w *wound) bool { return w.until <= t }) }
+
+// cureHarsh ends all faults but those under which every repair must still finish.
+func (n *nemesis) cureHarsh() {
+	n.cure(func(w *wound) bool { return w.name != "nearly-full" && w.name != "slow-moves" })
+}
+
+func (n *nemesis) cure(due func(*wound) bool) {
 	n.active = slices.DeleteFunc(n.active, func(w *wound) bool {
-		if w.until <= t {
+		if due(w) {
 			n.c.tracef("CURE %s %v", w.name, w.victim.id)
 			w.cure()
 		}
-		return w.until <= t
+		return due(w)
 	})
 }
 

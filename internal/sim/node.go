@@ -13,6 +13,7 @@ import (
 	"github.com/drover-kv/drover/internal/storage"
 	"github.com/drover-kv/drover/internal/storage/memengine"
 	"github.com/drover-kv/drover/internal/store"
+	"github.com/drover-kv/drover/internal/transfer/pace"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -39,11 +40,13 @@ type node struct {
 	rotten     bool   // and costs it some replicas.
 	losses     []loss // Replicas whose data it has lost and not yet got back.
 
-	full      bool
-	deafTo    func(*wire.Message) bool // In noisy times these messages do not reach it.
-	hidden    bool                     // Clients cannot reach it.
-	draining  bool
-	destroyed bool // It never comes back.
+	full       bool
+	nearlyFull bool
+	moveRate   int64                    // Bytes a second, or zero for the automatic pace.
+	deafTo     func(*wire.Message) bool // In noisy times these messages do not reach it.
+	hidden     bool                     // Clients cannot reach it.
+	draining   bool
+	destroyed  bool // It never comes back.
 }
 
 // A process is one boot of a node. It is the store's Env.
@@ -65,6 +68,7 @@ type process struct {
 	syncing   func() error  // The log write that is under way.
 
 	meters
+	pacing
 	witness
 }
 
@@ -123,6 +127,7 @@ func (n *node) start() {
 		p.startControl()
 	}
 	p.configure()
+	p.startPacing()
 	p.turn()
 	p.engine.flushUnasked()
 	for _, peer := range c.nodes {
@@ -279,6 +284,7 @@ func (p *process) Run(job store.Job, work func() error, done func()) {
 		if job == store.SyncLog {
 			p.syncs.Observe(c.now - began)
 			p.syncing = nil
+			p.meter.Observe(pace.Sync, c.now-began)
 		}
 		if p.failed(work()) {
 			return

@@ -109,6 +109,8 @@ func drawProfile(d dice) profile {
 
 		shards:    oneOf(d, 0, 1, 2),
 		shardTurn: oneOf(d, 0, 1, 2),
+
+		maxPinnedBytes: sometimes[int64](d, 0.3, 200, 2<<10),
 	}
 	p.planning = p.planning || p.founders == 1
 	if d.chance(0.02) { // Long enough for ranges to forget the writes that they have seen.
@@ -122,8 +124,8 @@ func drawProfile(d dice) profile {
 func (p profile) String() string {
 	return fmt.Sprintf("nodes=%d founders=%d zones=%d quorum-reads=%v %+v log=%+v\n"+
 		"\tlatency=%v sync=%v flush=%v/%v turn=%v drift=%dppm loss=%v late=%v repeat=%v longest=%v\n"+
-		"\tfaults=%v orders=%v planning=%v dead-after=%v",
+		"\tfaults=%v orders=%v planning=%v dead-after=%v pin-limit=%d",
 		p.nodes, p.founders, p.zones, p.quorumReads, p.settings, p.log,
 		p.latency, p.sync, p.flush, p.flushEvery, p.turn, p.driftPPM, p.loss, p.late, p.repeat, p.longest,
-		p.faults, p.orders, p.planning, p.deadAfter)
+		p.faults, p.orders, p.planning, p.deadAfter, p.maxPinnedBytes)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/transfer/flow"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -26,6 +27,8 @@ var traceScripts = flag.Bool("story", false, "print the trace of scripts and of 
 // A file starts with "cluster nodes=N", which founds r1 and r2 on n1 to n3 (or on
 // "founders=N") and has n1 lead both. It may add "quorum-reads", and "flush=D" for
 // how long storage takes to make its writes durable.
+// "pin-limit=BYTES" and "log-limit=BYTES" change
+// how much log a snapshot may hold back, and how much a node may keep.
 // The lines of a "run" block are the keys of the commands map.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
@@ -47,6 +50,8 @@ func TestScripts(t *testing.T) {
 					p.flush = duration(flush)
 				}
 				p.quorumReads = d.HasArg("quorum-reads")
+				d.MaybeScanArgs(t, "pin-limit", &p.maxPinnedBytes)
+				d.MaybeScanArgs(t, "log-limit", &p.log.LimitBytes)
 				s = newScript(t, p)
 			}
 			return s.run(d.Input)
@@ -126,6 +131,22 @@ func parseArgs(words []string) args {
 	return a
 }
 
+func (a args) number(name string) int {
+	n, err := strconv.Atoi(a.named[name])
+	must(err)
+	return n
+}
+
+// priority returns the one that the line names, or Manual.
+func (a args) priority() ranges.Priority {
+	for p := range ranges.Rescue {
+		if slices.Contains(a.words, p.String()) {
+			return p
+		}
+	}
+	return ranges.Manual
+}
+
 func nodeNamed(name string) ranges.NodeID {
 	id, _ := strconv.Atoi(strings.TrimPrefix(name, "n"))
 	return ranges.NodeID(id)
@@ -179,7 +200,11 @@ var commands = map[string]func(*script, args){
 		})(s, a)
 	},
 	"stall-flushes": onNodes(func(n *node) { n.process.engine.flushing = true }), // Until the node restarts.
-	"heal":          (*script).heal,
+	"nearly-fill":   hurting(nearlyFill),
+	"limit-moves": func(s *script, a args) { // To "chunks=N" a second.
+		hurting(func(n *node) func() { return n.limitMoves(int64(a.number("chunks")) * flow.ChunkBytes) })(s, a)
+	},
+	"heal": (*script).heal,
 
 	// "hold" keeps back the messages that match all of from=, to=, range=, type= and
 	// entries=, until "release"; "drop" loses them, and "repeat" delivers them now and
@@ -211,11 +236,12 @@ var commands = map[string]func(*script, args){
 	"put":       request(wire.Put),
 	"increment": request(wire.Increment),
 	"fill":      (*script).fill,
+	"load":      (*script).load,
 
 	// Orders, for r2 unless another range is named.
 	"lead": (*script).lead,
 	"move": ordering(func(p *process, a args) error {
-		return p.store.Move(a.rng, 0, nodeNamed(a.named["from"]), nodeNamed(a.named["to"]), ranges.Manual, 0)
+		return p.store.Move(a.rng, 0, nodeNamed(a.named["from"]), nodeNamed(a.named["to"]), a.priority(), 0)
 	}),
 	"learn": func(s *script, a args) { // As from the atlas.
 		p := s.node(a.nodes[0]).process
@@ -320,9 +346,7 @@ func request(op wire.Op) func(*script, args) {
 
 // fill writes so many KiB to a key, to make the log roll.
 func (s *script) fill(a args) {
-	kib, err := strconv.Atoi(a.named["kib"])
-	must(err)
-	for range kib {
+	for range a.number("kib") {
 		done := false
 		req := wire.Request{Op: wire.Put, Key: []byte(a.words[0]), Value: bytes.Repeat([]byte{'.'}, 1<<10)}
 		s.client.do(req, answerWithin, func(resp wire.Response) {
@@ -333,6 +357,30 @@ func (s *script) fill(a args) {
 		s.runUntil(2*answerWithin, func() bool { return done })
 		s.runFor(20 * ms)
 	}
+}
+
+// load writes kib=N to a key every 10 ms, without waiting for answers, until "heal".
+// A write that fails, or takes half a second, ends the script.
+func (s *script) load(a args) {
+	stopped, writes := false, 0
+	s.cures = append(s.cures, func() { stopped = true })
+	var write func()
+	write = func() {
+		if stopped {
+			return
+		}
+		writes++
+		value := append(fmt.Appendf(nil, "w%d", writes), bytes.Repeat([]byte{'.'}, a.number("kib")<<10)...)
+		cl, r, began := s.newClient(), s.ledger.owner([]byte(a.words[0])), s.now
+		cl.routes[a.words[0]] = ranges.Route{Desc: r.latest(), Leader: r.leader.Node}
+		cl.do(wire.Request{Op: wire.Put, Key: []byte(a.words[0]), Value: value}, answerWithin, func(resp wire.Response) {
+			if resp.Code != wire.OK || s.now-began >= 500*ms {
+				s.violated(Available, "a write ends as %s after %v", codeNames[resp.Code], s.now-began)
+			}
+		})
+		s.after(10*ms, write)
+	}
+	write()
 }
 
 // leader waits until some running node leads a range in its latest term.

@@ -43,6 +43,30 @@ func (c *cluster) await(checks ...func() (complaint string)) {
 	}
 }
 
+// checkRepairs requires that every range get back three voters that have all that it
+// has committed so far, and answer meanwhile. Clients go on writing.
+func (c *cluster) checkRepairs() {
+	c.count("repairs-checked")
+	c.checkAvailable()
+	for _, r := range c.ledger.all {
+		committed := r.last
+		c.await(func() string {
+			sound := 0
+			for _, rep := range r.latest().Replicas {
+				if p := c.node(rep.Node).process; p != nil && rep.Role.InNewSet() {
+					if s, ok := p.store.Status(r.id); ok && s.ID == rep.ID && s.Applied >= committed {
+						sound++
+					}
+				}
+			}
+			if sound < ranges.Copies {
+				return fmt.Sprintf("%v is not repaired", r.latest())
+			}
+			return ""
+		})
+	}
+}
+
 // untidy names something that a move, a split or a fault has left behind.
 func (c *cluster) untidy() string {
 	for _, r := range c.ledger.all {

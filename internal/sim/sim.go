@@ -11,7 +11,7 @@
 // has committed and of what each disk holds, and stop the run at the first step
 // that could lose a write or serve a stale read.
 //
-// Real sockets, Pebble, package transfer and package control are not in here. Small
+// Real sockets, Pebble, the streams of package transfer and package control are not in here. Small
 // stand-ins make the same calls on the store, with worse timing.
 package sim
 
@@ -97,9 +97,13 @@ func (c *cluster) play() {
 		c.checkAvailable()
 	}
 	c.tracef("END")
-	enemy.cureUntil(forever)
 	stopOperator()
 	c.resumePlanning(c.profile.deadAfter)
+	enemy.cureHarsh()
+	if len(enemy.active) > 0 || c.profile.maxPinnedBytes > 0 {
+		c.checkRepairs()
+	}
+	enemy.cureUntil(forever)
 	c.checkAvailable()
 	load.stopped = true
 	c.finish(load.keys)

@@ -26,7 +26,8 @@ var (
 // rareStates are those that a large run must reach, or it shows little.
 var rareStates = []string{
 	"commit-while-joint", "crash-in-mid-sync", "elected-while-joint", "handover", "move-abandoned", "move-done",
-	"node-destroyed", "node-drains", "node-joins", "probe-without-majority", "read-failed", "replica-damaged", "snapshot-broken", "split-many",
+	"node-destroyed", "node-drains", "node-joins", "probe-without-majority", "read-failed", "repairs-checked",
+	"replica-damaged", "snapshot-broken", "snapshot-without-room", "split-many",
 	"split-races-snapshot", "two-configs-behind", "voter-takes-snapshot", "write-answered-after-unknown",
 	"zombie-told", "zombie-wakes",
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/drover-kv/drover/internal/storage"
 	"github.com/drover-kv/drover/internal/store"
 	shipped "github.com/drover-kv/drover/internal/transfer"
+	"github.com/drover-kv/drover/internal/transfer/flow"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -17,8 +18,9 @@ var (
 	errUnwanted = errors.New("the snapshot is no longer wanted")
 )
 
-// A transfer stands in for package transfer: it makes the same calls on the two
-// stores, in the same order, with room for a delay or a failure between any two.
+// A transfer stands in for the connections and goroutines of package transfer. It makes
+// the same calls on the two stores and on their flow control, in the same order, with
+// room for a delay or a failure between any two.
 type transfer struct {
 	c                *cluster
 	offer            wire.Offer
@@ -28,10 +30,12 @@ type transfer struct {
 	diskSince        map[*process]time.Duration // Since when an end has waited for its disk, or zero.
 
 	// The sender's half.
-	view  storage.View
-	ended bool
+	view   storage.View
+	unpaid int // Chunks that the two budgets have yet to allow.
+	ended  bool
 
 	// The receiver's half.
+	intake   *flow.Intake // From its acceptance until the receiver is done.
 	records  []storage.Record
 	stage    storage.Stage
 	admitted bool
@@ -52,7 +56,7 @@ func (p *process) OfferSnapshot(o wire.Offer) {
 	t.heardAt[p] = c.now
 	t.keepAlive(p, t.receiver)
 	t.keepAlive(t.receiver, p)
-	t.hop(t.receiver, t.admit)
+	t.hop(t.receiver, t.accept)
 }
 
 func (t *transfer) reached(stage string, at *process) {
@@ -83,7 +87,7 @@ func (t *transfer) hop(at *process, step func()) {
 func (t *transfer) keepAlive(end, other *process) {
 	end.when(shipped.KeepAlive, func() {
 		c, sends := t.c, end == t.sender
-		if t.ended && (sends || !t.admitted) {
+		if t.ended && (sends || t.intake == nil) {
 			return
 		}
 		onDisk := t.diskSince[end] != 0
@@ -94,6 +98,10 @@ func (t *transfer) keepAlive(end, other *process) {
 		if (sends || (t.admitted && !t.received)) && c.now-t.heardAt[end] >= shipped.Patience {
 			c.count("snapshot-silent")
 			t.hangUp(end, errBroken)
+			return
+		}
+		if sends && t.unpaid > 0 && !t.broken && !end.store.SnapshotProgress(t.offer) {
+			t.hangUp(end, errUnwanted)
 			return
 		}
 		t.keepAlive(end, other)
@@ -109,8 +117,36 @@ func (t *transfer) onDisk(end *process, d time.Duration, step func()) {
 	})
 }
 
+// accept puts the offer in the receiver's queue for a slot.
+func (t *transfer) accept() {
+	p, granted, queued := t.receiver, false, false
+	var err error
+	p.regulate(func() {
+		t.intake, err = p.flow.Accept(t.offer, t.sender.flow.Normal(), p.room(), func() {
+			granted = true
+			if queued {
+				p.post(0, t.admit)
+			}
+		})
+	})
+	switch {
+	case err != nil:
+		t.decline(err)
+	case granted:
+		t.admit()
+	default:
+		queued = true
+	}
+}
+
 func (t *transfer) admit() {
-	err := t.receiver.store.Admit(t.offer)
+	if t.intake == nil { // The connection broke while the offer waited.
+		return
+	}
+	err := t.receiver.flow.Start(t.intake, t.offer, t.receiver.room())
+	if err == nil {
+		err = t.receiver.store.Admit(t.offer)
+	}
 	if err == nil {
 		t.admitted = true
 		t.heardAt[t.receiver] = t.c.now
@@ -118,7 +154,15 @@ func (t *transfer) admit() {
 		t.hop(t.sender, t.open)
 		return
 	}
+	t.decline(err)
+}
+
+func (t *transfer) decline(err error) {
 	t.c.tracef("%v declines a snapshot of %v: %v", t.receiver.id, t.offer.Desc.ID, err)
+	t.finishIntake()
+	if errors.Is(err, flow.ErrNoRoom) {
+		t.c.count("snapshot-without-room")
+	}
 	if errors.Is(err, store.ErrNotNeeded) {
 		err = nil
 	}
@@ -133,7 +177,32 @@ func (t *transfer) open() {
 	}
 	t.records, t.view = records, view
 	t.reached("opened", t.sender)
-	t.hop(t.sender, t.stream)
+	t.unpaid = 1 + int(t.offer.Bytes/bytesPerChunk)
+	t.pay()
+}
+
+// pay has the receiver and then the sender allow each chunk.
+func (t *transfer) pay() {
+	from, to, priority := t.sender, t.receiver, t.offer.Priority
+	switch {
+	case t.broken || to.dead:
+	case t.unpaid == 0:
+		t.hop(from, t.stream)
+	default:
+		to.spend(&to.flow.In, priority, func() {
+			from.spend(&from.flow.Out, priority, func() {
+				t.unpaid--
+				t.pay()
+			})
+		})
+	}
+}
+
+func (t *transfer) finishIntake() {
+	if t.intake != nil {
+		t.receiver.flow.Finish(t.intake)
+		t.intake = nil
+	}
 }
 
 // stream reads the view as late as it can, when the replica may have moved on,
@@ -186,6 +255,7 @@ func (t *transfer) commit() {
 		t.reached("committed", p)
 		p.post(p.lag(), func() {
 			t.admitted = false
+			t.finishIntake()
 			err := p.store.Install(t.offer, home, t.records)
 			t.hop(t.sender, func() { t.end(err) })
 		})
@@ -214,7 +284,11 @@ func (t *transfer) hangUp(end *process, err error) {
 }
 
 func (t *transfer) release() {
-	if !t.admitted || t.received {
+	if t.received {
+		return
+	}
+	t.finishIntake()
+	if !t.admitted {
 		return
 	}
 	if t.stage != nil {
@@ -242,7 +316,7 @@ func (t *transfer) end(err error) {
 
 // over reports whether neither end has anything left to do.
 func (t *transfer) over() bool {
-	return (t.ended || t.sender.dead) && (!t.admitted || t.receiver.dead)
+	return (t.ended || t.sender.dead) && (t.intake == nil || t.receiver.dead)
 }
 
 // transferring reports whether a snapshot of a range is on its way.
