@@ -66,8 +66,8 @@ func movesCommand() *cobra.Command {
 	})
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.AddCommand(
-		pauseCommand("pause", "Stop balancing; repair and drains go on", true, "Balancing is paused. Moves under way finish; repair and drains go on."),
-		pauseCommand("resume", "Start balancing again", false, "Balancing has resumed."),
+		pauseCommand("pause", "Stop balancing and drains; repair goes on", true, "Balancing and drains are paused. Moves under way finish, and repair goes on."),
+		pauseCommand("resume", "Start balancing and drains again", false, "Balancing and drains have resumed."),
 		cancelCommand(),
 	)
 	return cmd
@@ -147,6 +147,9 @@ func drainCommand() *cobra.Command {
 		}
 		if err := change(ctx, c, "telling the planner", func() error { return c.Drain(ctx, d) }); err != nil {
 			return err
+		}
+		if s, err := c.Status(ctx); err == nil && s.Moves.Paused && !d.Undo {
+			fmt.Println("Moves are paused, so the drain waits for `drover moves resume`.")
 		}
 		switch {
 		case d.Undo:

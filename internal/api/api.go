@@ -41,7 +41,7 @@ type Cluster interface {
 	// is abandoned while the caller waits, that is a Refused error.
 	Move(ctx context.Context, m MoveRequest) error
 	CancelMove(ctx context.Context, id ranges.RangeID) error
-	// PauseMoves stops or resumes balancing. Repair goes on regardless.
+	// PauseMoves stops or resumes balancing and drains. Repair goes on regardless.
 	PauseMoves(ctx context.Context, paused bool) error
 	// Drain marks a node to be emptied, or takes the mark back, and returns at
 	// once. The node's state becomes Removed when it holds nothing.

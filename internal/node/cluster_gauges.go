@@ -31,7 +31,7 @@ func (w *worker) collectCluster(report gauge, out chan<- prometheus.Metric) {
 	report("cluster_moves_running", "Replicas on the move.", int64(s.Moves.Running))
 	report("cluster_moves_remaining", "An estimate of the moves not yet begun.", int64(s.Moves.Remaining))
 	report("cluster_moves_stuck", "Moves that are getting nowhere.", int64(s.Moves.Stuck))
-	report("cluster_moves_paused", "Whether an operator has paused balancing.", oneIf(s.Moves.Paused))
+	report("cluster_moves_paused", "Whether an operator has paused balancing and drains.", oneIf(s.Moves.Paused))
 	report("cluster_moves_done_total", "Moves done since the cluster was founded.", int64(s.Moves.Done))
 	report("cluster_moves_abandoned_total", "Moves abandoned since the cluster was founded.", int64(s.Moves.Abandoned))
 

@@ -91,7 +91,7 @@ func (p *Planner) exchange() {
 		// Under overload a node's load is what it could serve, not what it was sent.
 		p.note(&n.loadOffSince, !p.swamped && load > max(meanLoad*(1+max(leaderLoadTrigger, n.borne+leaderLoadTrigger/2)), leastLoad))
 	}
-	if p.swamped || p.spreading.active || p.promised+p.queues[repairing].Len()+p.queues[draining].Len() > 0 {
+	if p.swamped || p.spreading.active || p.promised+p.misplaced() > 0 {
 		return
 	}
 	due := p.where(func(n *node) bool { return n.welcomes() && (p.weighing || n.bytesOffSince|n.loadOffSince != 0) })

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
@@ -133,7 +134,7 @@ func (p *Planner) endMove(now clock.Time, s *shard) {
 	switch {
 	case arrived:
 		p.done++
-		s.flight, s.failures, s.failedOn = nil, 0, nil
+		s.flight, s.failures, s.failedOn, s.abandoned = nil, 0, nil, nil
 		if target.Node != f.to.ID || s.nodes.has(f.from) || s.Desc.NextReplica != f.target+1 {
 			s.onward = nil // Not only our move happened.
 		}
@@ -141,11 +142,23 @@ func (p *Planner) endMove(now clock.Time, s *shard) {
 			s.restUntil = now.Add(operatorRest)
 		}
 	case s.Desc.Removed(f.target):
+		if f.priority >= ranges.Drain {
+			s.noteAbandoned(f.to)
+		}
 		s.fail(now)
 		s.restUntil = now.Add(operatorRest)
 	default:
 		s.flight, s.onward = nil, nil // A split came first, so the order is void.
 	}
+}
+
+// noteAbandoned remembers a target that did not work, so that all others are tried before
+// it is again. A second failure on one target shows that they have been.
+func (s *shard) noteAbandoned(target *node) {
+	if slices.Contains(s.abandoned, target) {
+		s.abandoned = nil
+	}
+	s.abandoned = append(s.abandoned, target)
 }
 
 func (s *shard) fail(now clock.Time) {

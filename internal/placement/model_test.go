@@ -28,6 +28,8 @@ type model struct {
 	trouble float64 // The chance that an order is lost or refused, or a move abandoned.
 	frozen  bool    // Moves begin but do not advance.
 
+	hopeless []ranges.NodeID // Every move to these is abandoned.
+
 	reported func(*ranges.Report) // If not nil, it sees what the planner is told.
 
 	moves, transfers int
@@ -166,7 +168,7 @@ func (m *model) step() {
 func (m *model) advance(r *ranges.Report) {
 	step := r.Desc.NextStep()
 	target, _ := r.Desc.Replica(r.Desc.Move.Target)
-	if step == ranges.EnterJoint && (!m.live(target.Node) || m.rng.Float64() < m.trouble) {
+	if step == ranges.EnterJoint && (!m.live(target.Node) || slices.Contains(m.hopeless, target.Node) || m.rng.Float64() < m.trouble) {
 		step = ranges.Abandon
 	}
 	r.Desc = r.Desc.After(step)
@@ -191,7 +193,7 @@ func (m *model) obey(o Order) {
 	}
 	switch o.Kind {
 	case Move:
-		if to := m.nodes[o.To-1]; to.Health != Live || to.Full || to.Draining {
+		if to := m.nodes[o.To-1]; to.Health != Live || to.Room.ForMove(o.Priority) < 0 || to.Draining {
 			m.Fatalf("%v goes to %+v", o, to)
 		}
 		m.begin(r, o.From, o.To, o.Priority)

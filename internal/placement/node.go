@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/ranges"
 )
 
 const (
@@ -40,6 +41,7 @@ type node struct {
 	zone      *zone      // Nil unless it is a member.
 	slowSince clock.Time // Meaningful while Slow.
 	leadsFrom clock.Time // It gets no leaders before this.
+	lacksRoom bool       // Some range would have been sent to it, had it fitted.
 
 	shards []*shard // The ranges whose descriptors name it, in no order.
 	cursor int      // Where sampling goes on in shards.
@@ -77,8 +79,13 @@ type peer struct {
 // member reports whether n is meant to hold replicas.
 func (n *node) member() bool { return n.known && n.Health != Dead && !n.Draining }
 
-// accepts reports whether n can take a replica that has to go somewhere.
-func (n *node) accepts() bool { return n.member() && n.Health == Live && !n.Full }
+// accepts reports whether n can take replicas other than for repair.
+func (n *node) accepts() bool { return n.member() && n.Health == Live && !n.Room.NearlyFull() }
+
+// hasRoom reports whether n's disk would accept a move of s.
+func (n *node) hasRoom(s *shard, priority ranges.Priority) bool {
+	return n.Room == ranges.Room{} || s.Bytes <= n.Room.ForMove(priority)
+}
 
 // welcomes reports whether n should take a replica for the sake of balance.
 func (n *node) welcomes() bool { return n.accepts() && !n.Slow }

@@ -33,7 +33,10 @@ type Node struct {
 	Health   Health
 	Draining bool // To be emptied.
 	Slow     bool // Gives up its leaders, and takes replicas only for repair.
-	Full     bool // Nearly out of disk: takes no replicas.
+
+	// Room is the state of its disk, or zero if that is not known. A nearly full node takes
+	// replicas only for repair.
+	Room ranges.Room
 
 	// Relief is the fraction of its leaders that it is spared, for lack of speed.
 	Relief float64

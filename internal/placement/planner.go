@@ -33,9 +33,12 @@ type Planner struct {
 	queues [queueCount]list.List // Of *shard.
 	unpark int                   // How many parked shards deserve another try.
 
-	zones     []*zone
+	zones     []*zone // Largest first.
 	members   int
 	zoneLimit int // The most replicas of a range that belong in one zone.
+
+	// crowded[n] counts the ranges that have at most n replicas in any zone, and n in one.
+	crowded [ranges.Copies + 1]int
 
 	// gaps is the sum of the hashes of all starts, less that of all ends. They
 	// cancel when the spans tile the key space.
@@ -92,7 +95,12 @@ func (p *Planner) node(id ranges.NodeID) *node {
 func (p *Planner) SetNode(now clock.Time, to Node) {
 	n := p.node(to.ID)
 	was := *n
-	if n.known && n.Node == to {
+	// Free space changes all the time, and alone is no reason to visit the node's ranges.
+	n.Room = to.Room
+	if n.lacksRoom && n.Room.Free > was.Room.Free {
+		n.lacksRoom, p.unpark = false, p.queues[parked].Len()
+	}
+	if n.known && n.Node == to && n.Room.NearlyFull() == was.Room.NearlyFull() {
 		return
 	}
 	n.Node, n.known = to, true
@@ -186,8 +194,8 @@ func (p *Planner) userRanges() float64 {
 
 func (p *Planner) complete() bool { return p.gaps == 0 && p.shards[ranges.FirstRange] != nil }
 
-// SetPaused stops or resumes balancing. Repair and drains go on, and moves that
-// have begun finish.
+// SetPaused stops or resumes all moves but repairs. Moves that have begun finish, and
+// leaders still leave slow and draining nodes.
 func (p *Planner) SetPaused(paused bool) { p.paused = paused }
 
 // SetSwamped says whether the cluster is overloaded. Swaps then wait, and leaders stay
@@ -207,13 +215,17 @@ func (p *Planner) Plan(now clock.Time) []Order {
 		}
 	}
 	p.reclassify()
+	p.chooseZoneLimit()
 	p.watchFlights()
 	p.divideShares()
 	p.serve(fleeing, p.flee)
 	p.serve(repairing, p.replace)
-	p.serve(draining, p.replace)
+	if !p.paused {
+		p.serve(draining, p.replace)
+	}
 	p.serve(travelling, p.travelOn)
 	if p.wasComplete && !p.paused {
+		p.serve(crowding, p.replace)
 		p.spreadReplicas()
 		p.spreadLeaders()
 		p.exchange()

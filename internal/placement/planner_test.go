@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -83,7 +84,7 @@ func TestLeadersEvenOutAroundAnOutageInALargeCluster(t *testing.T) {
 	m.wantEven()
 }
 
-func TestPauseStopsBalancingButNotRepairOrDrain(t *testing.T) {
+func TestPauseStopsEverythingButRepair(t *testing.T) {
 	m := even(t, 6, 1000, 1<<20)
 	m.SetPaused(true)
 	m.join(2)
@@ -93,13 +94,16 @@ func TestPauseStopsBalancingButNotRepairOrDrain(t *testing.T) {
 	m.wantProblem("paused")
 	m.set(1, dead)
 	m.set(2, drained)
-	m.run(time.Minute)
-	m.wantZonesApart(3)
-	if i := slices.IndexFunc(m.history, func(o Order) bool { return o.Kind == Move && o.Priority < ranges.Drain }); i >= 0 {
+	if m.run(time.Minute); m.Summary().UnderReplicated > 0 {
+		t.Fatalf("%+v", m.Summary())
+	}
+	if i := slices.IndexFunc(m.history, func(o Order) bool { return o.Kind == Move && o.Priority != ranges.Repair }); i >= 0 {
 		t.Fatal(m.history[i])
 	}
+	m.wantProblem("is draining, and moves are paused")
 	m.SetPaused(false)
 	m.settle(time.Hour)
+	m.wantZonesApart(3)
 	m.wantEven(3, 4, 5, 6, 7, 8)
 }
 
@@ -142,7 +146,7 @@ func TestCanDrainSaysWhyNot(t *testing.T) {
 	}
 	want(9, "no node n9")
 	want(1, "<nil>")
-	m.set(4, func(n *Node) { n.Full = true })
+	m.set(4, free(999))
 	want(1, "no live node with room")
 	m.set(4, drained)
 	want(1, "only 2 nodes")
@@ -185,7 +189,7 @@ func TestFullNodesGiveButDoNotTake(t *testing.T) {
 	m := even(t, 3, 1000, 1<<20)
 	m.join(4)
 	for _, id := range []ranges.NodeID{1, 2, 3, 4} {
-		m.set(id, func(n *Node) { n.Full = true })
+		m.set(id, free(999))
 	}
 	m.settle(time.Hour)
 	m.wantEven(1, 2, 3, 5, 6, 7)
@@ -373,8 +377,8 @@ func TestAnIdlePlanVisitsNoRange(t *testing.T) {
 }
 
 // scramble builds a random cluster and then troubles it.
-func scramble(t *testing.T, seed uint64) (m *model, zoneCount int) {
-	m = newModel(t, seed)
+func scramble(t *testing.T, seed uint64) *model {
+	m := newModel(t, seed)
 	zones := []string{"a", "b", "c", "d", "e"}[:1+m.rng.IntN(5)]
 	m.join(len(zones)+3, zones...)
 	grow := func() { m.join(1, zones[m.rng.IntN(len(zones))]) }
@@ -392,7 +396,12 @@ func scramble(t *testing.T, seed uint64) (m *model, zoneCount int) {
 		case 2:
 			m.set(id, func(n *Node) { n.Draining = int(id) > spare })
 		case 3:
-			m.set(id, func(n *Node) { n.Slow, n.Full = m.rng.IntN(2) == 0, m.rng.IntN(2) == 0 })
+			m.set(id, func(n *Node) {
+				n.Slow, n.Room = m.rng.IntN(2) == 0, ranges.Room{}
+				if m.rng.IntN(2) == 0 {
+					free(500)(n)
+				}
+			})
 		case 4:
 			m.replacePlanner()
 		case 5:
@@ -409,9 +418,33 @@ func scramble(t *testing.T, seed uint64) (m *model, zoneCount int) {
 	}
 	m.trouble = 0
 	for _, n := range m.nodes {
-		m.set(n.ID, func(n *Node) { n.Slow, n.Full = false, false })
+		m.set(n.ID, func(n *Node) { n.Slow, n.Room = false, ranges.Room{} })
 	}
-	return m, len(zones)
+	return m
+}
+
+// owedZoneLimit returns the most replicas of a range that the promise allows in one zone.
+func (m *model) owedZoneLimit() int {
+	byZone := map[string]int{}
+	for _, n := range m.nodes {
+		if !n.Draining {
+			byZone[n.Zone]++
+		}
+	}
+	sizes := append(slices.Collect(maps.Values(byZone)), 0, 0)
+	slices.Sort(sizes)
+	slices.Reverse(sizes)
+	rest := 0
+	for _, size := range sizes[2:] {
+		rest += size
+	}
+	switch all := sizes[0] + sizes[1] + rest; {
+	case 6*rest >= all:
+		return 1
+	case 3*(rest+sizes[1]) >= all:
+		return 2
+	}
+	return 3
 }
 
 func TestEveryClusterEvensOutOnceFaultsStop(t *testing.T) {
@@ -423,9 +456,9 @@ func TestEveryClusterEvensOutOnceFaultsStop(t *testing.T) {
 	}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			m, zones := scramble(t, seed)
+			m := scramble(t, seed)
 			m.settle(10 * time.Minute)
-			m.wantZonesApart([]int{3, 2, 1, 1, 1}[zones-1])
+			m.wantZonesApart(m.owedZoneLimit())
 			m.run(3 * time.Minute) // Long enough for any swap for the sake of load.
 			m.history = nil
 			if m.run(3 * time.Minute); len(m.history) > 0 || !m.Even() {
@@ -437,8 +470,8 @@ func TestEveryClusterEvensOutOnceFaultsStop(t *testing.T) {
 
 func TestTheSameInputsGiveTheSameOrders(t *testing.T) {
 	for seed := range uint64(10) {
-		a, _ := scramble(t, seed)
-		if b, _ := scramble(t, seed); !slices.Equal(a.history, b.history) {
+		a := scramble(t, seed)
+		if b := scramble(t, seed); !slices.Equal(a.history, b.history) {
 			t.Errorf("seed %d", seed)
 		}
 	}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"math"
+	"slices"
 
 	"github.com/drover-kv/drover/internal/ranges"
 )
@@ -14,8 +15,9 @@ const (
 	settled    queueID = iota
 	flying             // An order or a move is under way.
 	fleeing            // Its leader is on a slow or draining node.
-	repairing          // It lacks a replica, or has too many in one zone.
+	repairing          // It lacks a replica.
 	draining           // It has a replica on a draining node.
+	crowding           // It has too many replicas in one zone.
 	travelling         // It has moves promised.
 	parked             // It needs a move that is impossible until it or a node changes.
 	queueCount
@@ -36,6 +38,7 @@ func (p *Planner) classify(s *shard) {
 	quorum := voters == ranges.Copies && !s.Desc.Joint() || s.Desc.Quorum(live)
 	recount(&p.unavailable, &s.unavailable, s.leader == nil || s.leader.Health != Live || !quorum)
 	recount(&p.short, &s.short, voters < ranges.Copies)
+	p.countCrowding(s)
 
 	_, priority, reason := p.need(s)
 	switch {
@@ -45,13 +48,20 @@ func (p *Planner) classify(s *shard) {
 		p.enqueue(s, fleeing) // But transfers that fail must not hold up a move.
 	case reason != "" && priority == ranges.Repair:
 		p.enqueue(s, repairing)
-	case reason != "":
+	case reason != "" && priority == ranges.Drain:
 		p.enqueue(s, draining)
+	case reason != "":
+		p.enqueue(s, crowding)
 	case len(s.onward) > 0:
 		p.enqueue(s, travelling)
 	default:
 		p.enqueue(s, settled)
 	}
+}
+
+// misplaced returns how many ranges wait for their turn at a move that they need.
+func (p *Planner) misplaced() int {
+	return p.queues[repairing].Len() + p.queues[draining].Len() + p.queues[crowding].Len()
 }
 
 func recount(total *int, counted *bool, counts bool) {
@@ -93,7 +103,7 @@ func (p *Planner) need(s *shard) (from *node, priority ranges.Priority, reason s
 			from, reason = n, "too many replicas in one zone"
 		}
 	}
-	return from, ranges.Repair, reason
+	return from, ranges.Balance, reason
 }
 
 // reclassify catches up with changes of nodes. It goes down each node's ranges,
@@ -160,7 +170,7 @@ func (p *Planner) replace(s *shard) {
 		p.enqueue(s, parked)
 		return
 	}
-	if !s.canSend(from, priority) {
+	if !s.canSend(from, priority) || priority == ranges.Balance && p.now < s.restUntil {
 		return
 	}
 	to := p.refuge(s, from, priority)
@@ -181,7 +191,11 @@ func (p *Planner) refuge(s *shard, from *node, priority ranges.Priority) (best *
 	least := math.Inf(1)
 	for _, n := range p.nodes {
 		h := hop{from, n}
-		if !n.accepts() || s.nodes.has(n) || !missing && !p.allows(&s.nodes, h) {
+		if !n.member() || n.Health != Live || s.nodes.has(n) || !missing && !p.allows(&s.nodes, h) {
+			continue
+		}
+		if !n.hasRoom(s, priority) {
+			n.lacksRoom = true
 			continue
 		}
 		// Each objection outweighs all later ones. A drain would rather wait for
@@ -189,6 +203,7 @@ func (p *Planner) refuge(s *shard, from *node, priority ranges.Priority) (best *
 		// would not.
 		busy := !s.room(h, priority)
 		objections := [...]bool{
+			slices.Contains(s.abandoned, n), n.Room.NearlyFull(),
 			!p.allows(&s.nodes, h), n == s.failedOn, n.Slow, busy && missing, n.surplus() >= 0, busy,
 			p.members > meshNodes && s.find(func(m *node) bool { return m != from && !m.knows(n) }) != nil,
 		}

@@ -30,10 +30,12 @@ type shard struct {
 
 	failures  uint8      // Orders in a row that came to nothing.
 	failedOn  *node      // The target of the last of them.
+	abandoned []*node    // The targets on which its repair or drain has come to nothing.
 	retryAt   clock.Time // No order before this.
 	restUntil clock.Time // No order for the sake of balance before this.
 
-	unavailable, short bool // As counted in the Summary.
+	unavailable, short bool  // As counted in the Summary.
+	crowding           uint8 // As counted in Planner.crowded, or zero.
 	queue              queueID
 	element            *list.Element
 }

@@ -19,61 +19,10 @@ const (
 	campaignPatience = 3 * time.Second
 )
 
-// A zone is the members that may fail together.
-type zone struct {
-	nodes []*node
-	full  bool // While shares are divided: it holds as much of every range as it may.
-}
-
-// groupZones sorts the members into zones.
-func (p *Planner) groupZones() {
-	byName := map[string]*zone{}
-	p.zones, p.members = nil, 0
-	for _, n := range p.nodes {
-		if n.zone = nil; !n.member() {
-			continue
-		}
-		if byName[n.Zone] == nil {
-			byName[n.Zone] = &zone{}
-			p.zones = append(p.zones, byName[n.Zone])
-		}
-		n.zone = byName[n.Zone]
-		n.zone.nodes = append(n.zone.nodes, n)
-		p.members++
-	}
-	if limit := zoneLimit(len(p.zones)); limit != p.zoneLimit {
-		p.zoneLimit = limit
-		for _, n := range p.nodes {
-			n.stale = len(n.shards)
-		}
-	}
-}
-
-// zoneLimit returns the most replicas of a range that belong in one zone.
-func zoneLimit(zones int) int {
-	zones = max(zones, 1)
-	return (ranges.Copies + zones - 1) / zones
-}
-
-// allows reports whether h is possible for a range on nodes, and keeps zones apart.
-func (p *Planner) allows(nodes *nodeSet, h hop) bool {
-	return !nodes.has(h.to) && neighbours(nodes, h) < p.zoneLimit
-}
-
-// neighbours counts the members that stay in the zone that h goes to.
-func neighbours(nodes *nodeSet, h hop) (count int) {
-	for _, n := range nodes.all() {
-		if n != h.from && n.zone == h.to.zone {
-			count++
-		}
-	}
-	return count
-}
-
-// connected reports whether any range at all could go from a to b. With a zone
-// for each copy, replicas never leave their zones.
+// connected reports whether any range at all could go from a to b. With each copy
+// kept to a zone of its own, and no zone to spare, replicas never leave their zones.
 func (p *Planner) connected(a, b *node) bool {
-	return a != b && (a.zone == b.zone || len(p.zones) != ranges.Copies)
+	return a != b && (a.zone == b.zone || len(p.zones) != ranges.Copies || p.zoneLimit > 1)
 }
 
 // divideShares works out what each node should hold. Shares are equal, except
@@ -87,7 +36,7 @@ func (p *Planner) divideShares() {
 		p.pour()
 		again = false
 		for _, n := range p.nodes {
-			stunted := n.Full || n.Slow && p.now.Sub(n.slowSince) >= slowGrace
+			stunted := n.Room.NearlyFull() || n.Slow && p.now.Sub(n.slowSince) >= slowGrace
 			if stunted && !n.capped && n.surplus() < 0 {
 				n.share, n.capped, again = float64(n.planned.replicas), true, true
 			}

@@ -149,7 +149,7 @@ func (p *Planner) idle(s *shard) bool {
 }
 
 func (p *Planner) movable(s *shard, h hop) bool {
-	return p.idle(s) && p.now >= s.restUntil && p.allows(&s.nodes, h)
+	return p.idle(s) && p.now >= s.restUntil && p.allows(&s.nodes, h) && h.to.hasRoom(s, ranges.Balance)
 }
 
 // A choice is a range to send, and the moves by which its other replicas follow.

@@ -65,7 +65,7 @@ func (p *Planner) Summary() Summary {
 		lacking += max(-n.surplus(), 0)
 		far = far || beyond(n.surplus(), n.share, trigger)
 	}
-	waiting := p.queues[repairing].Len() + p.queues[draining].Len() + p.queues[parked].Len()
+	waiting := p.misplaced() + p.queues[parked].Len()
 	if far || p.spreading.active {
 		waiting = max(waiting, int(lacking+slack))
 	}
@@ -129,8 +129,11 @@ func (p *Planner) Problems(limit int) []Problem {
 	if !p.complete() {
 		problems = append(problems, Problem{Reason: "some ranges have not been reported yet"})
 	}
+	if reason := p.whyCrowded(); reason != "" {
+		problems = append(problems, Problem{Reason: reason})
+	}
 	problems = append(problems, p.nodeProblems()...)
-	for _, id := range []queueID{parked, flying, repairing, draining, fleeing} {
+	for _, id := range []queueID{parked, flying, repairing, draining, crowding, fleeing} {
 		e := p.queues[id].Front()
 		for seen := 0; e != nil && len(problems) < limit && (id == flying || seen < maxWaits); e, seen = e.Next(), seen+1 {
 			s := e.Value.(*shard)
@@ -173,6 +176,8 @@ func (p *Planner) whyStuck(s *shard) string {
 		return need + ", but no live node with room, in a suitable zone, lacks this range; add a node"
 	case s.Desc.Move.Active():
 		return s.Stuck
+	case p.paused && (s.queue == draining || s.queue == crowding):
+		return need + ", and moves are paused"
 	case s.failures >= 3:
 		return fmt.Sprintf("%d orders in a row came to nothing: %s", s.failures, cmp.Or(s.Stuck, "no reason was given"))
 	}
@@ -202,7 +207,7 @@ func (p *Planner) CanDrain(id ranges.NodeID) error {
 			return fmt.Errorf("%v has no majority on live nodes, so it cannot move; bring its nodes back first", s.Desc.ID)
 		}
 		if !slices.ContainsFunc(rest, func(n *node) bool {
-			return n.accepts() && !s.nodes.has(n) && neighbours(&s.nodes, hop{leaving, n}) < zoneLimit(zones)
+			return n.accepts() && !s.nodes.has(n) && neighbours(&s.nodes, hop{leaving, n}) < max(p.zoneLimit, leastZoneLimit(zones))
 		}) {
 			return fmt.Errorf("no live node with room, in a suitable zone, can take %v; add a node first", s.Desc.ID)
 		}

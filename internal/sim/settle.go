@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -125,6 +126,8 @@ func (c *cluster) uneven() string {
 	for _, n := range staying {
 		zones[n.zone()]++
 	}
+	// Of two zones, one that has less than a third of the nodes need not hold every range.
+	lopsided := len(zones) == 2 && ranges.Copies*slices.Min(slices.Collect(maps.Values(zones))) < len(staying)
 	for _, r := range c.ledger.all {
 		d, used := r.latest(), map[string]bool{}
 		for _, rep := range d.Replicas {
@@ -137,7 +140,7 @@ func (c *cluster) uneven() string {
 			}
 			used[n.zone()] = true
 		}
-		if len(d.Replicas) != ranges.Copies || len(used) != len(zones) {
+		if len(d.Replicas) != ranges.Copies || (len(used) != len(zones) && !lopsided) {
 			return fmt.Sprintf("%v is short of replicas or zones", d)
 		}
 	}

@@ -138,7 +138,7 @@ func (c *Coordinator) Plan() map[ranges.NodeID][]placement.Order {
 	return batches
 }
 
-// Hold suspends balancing for d, in place of any earlier Hold.
+// Hold suspends balancing and drains for d, in place of any earlier Hold.
 func (c *Coordinator) Hold(d time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -147,7 +147,7 @@ func (c *Coordinator) judgeNodes(now clock.Time) {
 		waiting = waiting || (!n.surveyed && !silent && !m.Dead && !m.Removed)
 		c.planner.SetNode(now, placement.Node{
 			ID: m.ID, Zone: m.Zone, Health: n.health(m),
-			Draining: m.Draining, Slow: n.slow, Full: n.vitals.Disk.NearlyFull(),
+			Draining: m.Draining, Slow: n.slow, Room: n.vitals.Disk.Room,
 			Relief: float64(n.strain.relief) / 100,
 		})
 	}

@@ -70,7 +70,7 @@ type Roster struct {
 	NextNode ranges.NodeID     `json:"next_node"`
 	Members  []Member          `json:"members"`
 	Values   map[string]string `json:"settings,omitempty"` // Those that were set, as they were typed.
-	Paused   bool              `json:"paused,omitempty"`   // Balancing is paused.
+	Paused   bool              `json:"paused,omitempty"`   // All moves but repairs are paused.
 }
 
 // Alone returns the roster of a node that knows of no other.

@@ -51,7 +51,7 @@ function showAge() {
     const detail = (error ?? 'this node is slow to answer') + (others.length ? `. Other nodes serve it too: ${others.join(', ')}` : '');
     showVerdict([{tone: 'warn', headline, detail}]);
   } else if (status) {
-    const load = status.moves.paused ? 'Balancing is paused.' : status.even ? 'Load is even.' : 'Load is evening out.';
+    const load = status.moves.paused ? 'Balancing and drains are paused.' : status.even ? 'Load is even.' : 'Load is evening out.';
     showVerdict(troubles(status, isOld(feeds.moves) ? [] : feeds.moves.data?.blocked ?? []), `Every range has a leader and three voters. ${load}`);
   }
 }
