@@ -50,11 +50,15 @@ type life struct {
 
 // live returns nil if the life ended because ctx did.
 func live(ctx context.Context, cfg Config, dir *identity.Dir) error {
+	witness, err := newWitness(dir, cfg.Log)
+	if err != nil {
+		return err
+	}
 	ports, err := cfg.bind()
 	if err != nil {
 		return err
 	}
-	l := &life{cfg: cfg, dir: dir, ports: ports, witness: newWitness(dir, cfg.Log), registry: prometheus.NewRegistry()}
+	l := &life{cfg: cfg, dir: dir, ports: ports, witness: witness, registry: prometheus.NewRegistry()}
 	l.failed, l.fail = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer l.fail(nil)
 	l.notReady("starting")

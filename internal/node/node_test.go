@@ -3,9 +3,13 @@ package node
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,13 +46,42 @@ func TestJudge(t *testing.T) {
 	}
 }
 
+func mustWitness(t *testing.T, dir *identity.Dir) *witness {
+	t.Helper()
+	w, err := newWitness(dir, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+// A file that cannot be read at one start may be sound, so the node must leave it alone.
+func TestAFailedReadIsNotTakenForAMissingFile(t *testing.T) {
+	for _, name := range []string{"identity.json", "sightings.json"} {
+		path := t.TempDir()
+		file := filepath.Join(path, name)
+		// Opening a link to itself fails, as a failing disk would, and replacing it works.
+		if err := os.Symlink(file, file); err != nil {
+			t.Fatal(err)
+		}
+		dir, err := identity.Open(path)
+		if err == nil {
+			_, err = newWitness(dir, slog.New(slog.DiscardHandler))
+			dir.Close()
+		}
+		if _, linkErr := os.Readlink(file); !errors.Is(err, syscall.ELOOP) || linkErr != nil {
+			t.Errorf("without %s, a start gives %v, and the file %v", name, err, linkErr)
+		}
+	}
+}
+
 func TestANewBootCutsOffTheOneBefore(t *testing.T) {
 	dir, err := identity.Open(t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer dir.Close()
-	w := newWitness(dir, nil)
+	w := mustWitness(t, dir)
 	first := identity.History{}.Begin(1)
 	before, _ := w.vouch(3, string(first.Append(nil)))
 	after, _ := w.vouch(3, string(first.Begin(2).Append(nil)))
@@ -58,7 +91,7 @@ func TestANewBootCutsOffTheOneBefore(t *testing.T) {
 	stopped, stop := context.WithCancel(t.Context())
 	stop()
 	w.keep(stopped)
-	if _, err := newWitness(dir, nil).vouch(3, string(first.Append(nil))); !errors.Is(err, identity.ErrOutdated) {
+	if _, err := mustWitness(t, dir).vouch(3, string(first.Append(nil))); !errors.Is(err, identity.ErrOutdated) {
 		t.Errorf("after a restart, the first boot gets %v", err)
 	}
 }

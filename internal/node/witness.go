@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -55,16 +56,20 @@ type trust struct {
 	revoke context.CancelFunc
 }
 
-func newWitness(dir *identity.Dir, log *slog.Logger) *witness {
+// newWitness fails if the sightings cannot be read. They may well be sound, and a
+// witness that began without them would overwrite them.
+func newWitness(dir *identity.Dir, log *slog.Logger) (*witness, error) {
 	seen, err := dir.LoadSightings()
-	if err != nil {
+	if errors.Is(err, identity.ErrDamaged) {
 		// They are evidence about others; this store has promised nothing in them.
 		log.Warn("forgetting what this node has seen of its peers' disks", "reason", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("read what this node has seen of its peers' disks: %w", err)
 	}
 	return &witness{
 		Witness: identity.NewWitness(seen), dir: dir, log: log, process: rand.Uint64(),
 		booted: make(chan struct{}, 1), trust: map[ranges.NodeID]*trust{},
-	}
+	}, nil
 }
 
 // vouch is transport.PeerConfig.Vouch. A new boot cuts off the one before. If
