@@ -134,9 +134,7 @@ func (db *DB) Close() error {
 		for db.callers.Load() > 0 {
 			time.Sleep(time.Millisecond)
 		}
-		if !db.stop(ErrClosed) {
-			err = db.Err()
-		}
+		db.stop(ErrClosed)
 		db.workers.Wait()
 		if db.rows != nil {
 			err = errors.Join(err, db.rows.Close())
@@ -144,7 +142,11 @@ func (db *DB) Close() error {
 		for v := range db.views {
 			v.release()
 		}
-		return errors.Join(err, db.closePebble())
+		err = errors.Join(err, db.closePebble())
+		if failure := db.failure.Load(); failure != nil {
+			return *failure
+		}
+		return err
 	})
 }
 

@@ -15,7 +15,7 @@ func shortenWaits() {
 
 func init() {
 	shortenWaits()
-	readPauses = make([]time.Duration, len(readPauses))
+	readPauses, retryPause = make([]time.Duration, len(readPauses)), time.Millisecond
 }
 
 // UseRealTimes undoes the shortening of waits until t ends.
@@ -52,3 +52,17 @@ func (db *DB) AllAtTheBottom() bool {
 
 // DeadValueBytes returns what rewrites of blob files have yet to free.
 func (db *DB) DeadValueBytes() int64 { return summarize(db.pebble.Metrics()).deadValueBytes }
+
+// AwaitIdle waits until Pebble has nothing left to do, or the DB has stopped.
+func (db *DB) AwaitIdle() {
+	_ = db.unlessWedged(func() error {
+		for idle := 0; idle < 2 && db.Err() == nil; idle++ {
+			time.Sleep(200 * time.Microsecond)
+			m := db.pebble.Metrics()
+			if m.Compact.NumInProgress+m.Flush.NumInProgress+m.Table.PendingStatsCollectionCount > 0 || !m.Table.InitialStatsCollectionComplete || db.rewriting.Load() {
+				idle = -1
+			}
+		}
+		return nil
+	})
+}

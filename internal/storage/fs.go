@@ -14,14 +14,14 @@ import (
 	"github.com/drover-kv/drover/internal/tether"
 )
 
-const (
-	// sliceBytes is how much of a table is handed to the disk at a time. A sync
-	// of the Raft log queues behind at most one slice for each open table.
-	sliceBytes = 256 << 10
+// sliceBytes is how much of a table is handed to the disk at a time. A sync of the
+// Raft log queues behind at most one slice for each open table.
+const sliceBytes = 256 << 10
 
-	// retryPause slows Pebble, which retries a failed flush at once and for ever.
-	retryPause = 100 * time.Millisecond
-)
+// retryPause slows Pebble, which retries a failed flush at once and for ever. Tests shorten it.
+var retryPause = 100 * time.Millisecond
+
+var errNotCreated = errors.New("cannot create a file")
 
 var sliceBuffers = sync.Pool{New: func() any { return new([sliceBytes]byte) }}
 
@@ -35,10 +35,20 @@ type carefulFS struct {
 func (fs *carefulFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs *carefulFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(fs.PathBase(name), "marker.manifest.") {
+		// Pebble 2.1 does not make the manifest's name durable before the marker that
+		// points to it. A power cut could keep only the marker, which looks like damage.
+		if err := fs.syncDir(fs.PathDir(name)); err != nil {
+			return nil, err
+		}
+	}
+	if err := fs.db.failure.Load(); err != nil && category == rewriteCategory {
+		fs.db.halt(*err) // See rewriteEnded.
+	}
 	file, err := fs.FS.Create(name, category)
 	if err != nil {
 		time.Sleep(retryPause)
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", errNotCreated, err)
 	}
 	checked := checkedFile{file, name, fs.db}
 	if isManifest(fs, name) {
@@ -67,13 +77,40 @@ func (fs *carefulFS) OpenDir(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return checkedFile{dir, name, fs.db}, nil
+	return checkedDir{checkedFile{dir, name, fs.db}}, nil
 }
 
+func (fs *carefulFS) syncDir(name string) error {
+	dir, err := fs.OpenDir(name)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}
+
+// A checkedDir does not return from a failed sync, at which Pebble may panic.
+type checkedDir struct{ checkedFile }
+
+func (d checkedDir) Sync() error {
+	if err := d.checkedFile.Sync(); err != nil {
+		d.db.halt(err)
+	}
+	return nil
+}
+
+// A checkedFile is open for writing, and stops the DB if a sync fails.
 type checkedFile struct {
 	vfs.File
 	name string
 	db   *DB
+}
+
+// Close hides its error, at which Pebble may panic. Nothing counts on bytes that have
+// not been synced, and a failed close cannot take back those that have.
+func (f checkedFile) Close() error {
+	_ = f.File.Close()
+	return nil
 }
 
 func (f checkedFile) Sync() error     { return f.check(f.File.Sync()) }
@@ -170,7 +207,12 @@ func (f *slicedFile) Close() error {
 		sliceBuffers.Put(f.buf)
 		f.buf, f.buffered = nil, 0
 	}
-	return f.File.Close()
+	return f.checkedFile.Close()
+}
+
+// isShortage reports whether err comes of a lack that may pass, and not of a failing disk.
+func isShortage(err error) bool {
+	return isDiskFull(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
 func isDiskFull(err error) bool {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
-	"os"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,7 +39,9 @@ type manifestFile struct {
 }
 
 func (fs *carefulFS) trackManifest(file checkedFile) (vfs.File, error) {
-	extent, err := fs.FS.OpenReadWrite(extentPath(fs, file.name), vfs.WriteCategoryUnspecified)
+	extent, err := retryRead(func() (vfs.File, error) {
+		return fs.FS.OpenReadWrite(extentPath(fs, file.name), vfs.WriteCategoryUnspecified)
+	})
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
@@ -78,18 +79,22 @@ func (f *manifestFile) record() error {
 
 func (f *manifestFile) Close() error { return errors.Join(f.extent.Close(), f.checkedFile.Close()) }
 
-// syncedBytes returns how much of a manifest is known to have been synced.
+// syncedBytes returns how much of a manifest is known to have been synced. An extent
+// file that is missing, unreadable or torn vouches for nothing.
 func (fs *carefulFS) syncedBytes(manifest string) (int64, error) {
-	file, err := fs.FS.Open(extentPath(fs, manifest))
-	if errors.Is(err, os.ErrNotExist) {
-		return 0, nil
-	} else if err != nil {
+	b, err := retryRead(func() ([]byte, error) {
+		file, err := fs.FS.Open(extentPath(fs, manifest))
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		return io.ReadAll(file)
+	})
+	if err != nil && !isMissing(err) && !isUnreadable(err) {
 		return 0, err
 	}
-	defer file.Close()
-	b, err := io.ReadAll(file)
 	if len(b) != extentBytes || binary.LittleEndian.Uint32(b[8:]) != extentSum(fs, manifest, b[:8]) {
-		return 0, err
+		return 0, nil
 	}
-	return int64(binary.LittleEndian.Uint64(b)), err
+	return int64(binary.LittleEndian.Uint64(b)), nil
 }

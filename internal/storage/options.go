@@ -152,21 +152,36 @@ func (db *DB) eventListener() *pebble.EventListener {
 		WriteStallEnd:   func() { db.stalled.Store(false) },
 
 		BlobFileRewriteBegin: func(pebble.BlobFileRewriteInfo) { db.rewriting.Store(true) },
-		BlobFileRewriteEnd: func(info pebble.BlobFileRewriteInfo) {
-			db.rewriting.Store(false)
-			db.rewritten.Add(int64(info.Output.Size))
-		},
+		BlobFileRewriteEnd:   db.rewriteEnded,
 
-		DataCorruption: func(info pebble.DataCorruptionInfo) { _ = db.reportDamage(info.Path, info.Details) },
-		BackgroundError: func(err error) {
-			switch {
-			case errors.Is(err, pebble.ErrCancelledCompaction):
-			case isDiskFull(err), errors.Is(err, syscall.EMFILE):
-				db.opts.Logger.Warn("storage cannot write a file, and will try again", "err", err)
-			default:
-				_ = db.fail(db.noteDamage(err))
-			}
-		},
+		DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = db.reportDamage(info.Path, info.Details) },
+		BackgroundError: db.backgroundFailed,
+	}
+}
+
+// backgroundFailed judges the error of a flush or compaction, which Pebble will try again.
+func (db *DB) backgroundFailed(err error) {
+	switch {
+	case errors.Is(err, pebble.ErrCancelledCompaction):
+	case isShortage(err):
+		db.opts.Logger.Warn("storage cannot use a file, and will try again", "err", err)
+	default:
+		_ = db.fail(db.noteDamage(err))
+	}
+}
+
+// rewriteEnded is the only one to learn that the rewrite of a blob file has failed.
+// Pebble starts it again at once, and leaks a file and a goroutine for each attempt
+// that got as far as creating its output. So not even a shortage is waited out then.
+func (db *DB) rewriteEnded(info pebble.BlobFileRewriteInfo) {
+	db.rewriting.Store(false)
+	switch err := info.Err; {
+	case err == nil, errors.Is(err, pebble.ErrCancelledCompaction):
+		db.rewritten.Add(int64(info.Output.Size))
+	case errors.Is(err, errNotCreated):
+		db.backgroundFailed(err)
+	default:
+		_ = db.fail(fmt.Errorf("rewrite a blob file: %w", db.noteDamage(err)))
 	}
 }
 

@@ -73,13 +73,20 @@ func (fs *carefulFS) openForReading(name string, opts ...vfs.OpenOption) (vfs.Fi
 	if err != nil {
 		return nil, fs.checkReadable(name, err)
 	}
-	return &readFile{file, name, fs}, nil
+	// Pebble leaks a file whose Stat fails, so that is done here.
+	info, err := retryRead(file.Stat)
+	if err != nil {
+		_ = file.Close()
+		return nil, fs.checkReadable(name, err)
+	}
+	return &readFile{file, name, info, fs}, nil
 }
 
 // A readFile is any file of the store that is open for reading.
 type readFile struct {
 	vfs.File
 	name string
+	info vfs.FileInfo // As it was when opened.
 	fs   *carefulFS
 }
 
@@ -103,10 +110,7 @@ func (f *readFile) Read(p []byte) (int, error) {
 	return n, f.check(err)
 }
 
-func (f *readFile) Stat() (vfs.FileInfo, error) {
-	info, err := retryRead(f.File.Stat)
-	return info, f.check(err)
-}
+func (f *readFile) Stat() (vfs.FileInfo, error) { return f.info, nil }
 
 // Close cannot lose anything, as nothing was written.
 func (f *readFile) Close() error {

@@ -185,3 +185,35 @@ func TestBackgroundWorkOnADamagedTableIsHarmlessOrDamage(t *testing.T) {
 		}
 	}
 }
+
+// Pebble does not report a failed rewrite as an error. It tries again at once, and each
+// attempt leaves a blob file behind.
+func TestARewriteThatCannotOpenItsInputIsNotRepeated(t *testing.T) {
+	var created atomic.Int64
+	fs := hooked(separated(t), func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".blob") {
+			created.Add(1)
+		} else if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, ".blob") {
+			return syscall.EMFILE
+		}
+		return nil
+	})
+	err := stoppedBy(t, fs, thin)
+	expect(t, "the cause is reported", errors.Is(err, syscall.EMFILE) && !storage.IsDamaged(err), true)
+	expect(t, "attempts", created.Load(), 1)
+}
+
+// The sender of a snapshot only tries again. Unless storage stops, a leader with a bad
+// sector would hold up its range's repair for good.
+func TestAViewOfAnUnreadableFileStopsTheDB(t *testing.T) {
+	fs := hooked(separated(t), func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".blob") && op.Offset == 0 {
+			return syscall.EIO
+		}
+		return nil
+	})
+	err := stoppedBy(t, fs, func(db *storage.DB) error {
+		return db.View(1, everything).Scan(func(_, _ []byte) bool { return true })
+	})
+	expect(t, "damage", storage.IsDamaged(err) && strings.Contains(err.Error(), ".blob"), true)
+}

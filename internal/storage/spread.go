@@ -41,12 +41,14 @@ type lane struct {
 	free time.Time
 }
 
+const rewriteCategory vfs.DiskWriteCategory = "pebble-blob-file-rewrite"
+
 // laneFor returns nil for staged tables, which their transfer paces.
 func (s *spreader) laneFor(category vfs.DiskWriteCategory) *lane {
 	switch category {
 	case "pebble-memtable-flush":
 		return &s.flushes
-	case "pebble-compaction", "pebble-blob-file-rewrite":
+	case "pebble-compaction", rewriteCategory:
 		return &s.compactions
 	}
 	return nil
