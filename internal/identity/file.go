@@ -17,7 +17,7 @@ var ErrDamaged = errors.New("the data directory is damaged")
 // storage's keys and journal, and machine's entries and records. Those carry no
 // version of their own, and this one is read before any of them is opened. A test
 // of each pins its bytes, and says to raise this.
-const formatVersion = 2
+const formatVersion = 3
 
 // An envelope is a file that people can read, and that shows when it has rotted.
 type envelope struct {

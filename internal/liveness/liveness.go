@@ -39,7 +39,8 @@ type Watcher interface {
 	// frees the followers of its leaders.
 	Withdrawn(ranges.NodeID)
 	// Changed says that the peer's support for this node has lapsed, returned,
-	// or begun a new epoch, or that its disk has filled or has room again.
+	// or begun a new epoch, that its disk has filled or has room again, or that
+	// it has gone over its budget for sessions.
 	Changed(ranges.NodeID)
 }
 
@@ -144,9 +145,9 @@ func (t *Tracker) Receive(from ranges.NodeID, b *wire.Beat, now clock.Time) {
 	if b.Boot > p.last.Boot {
 		t.withdraw(p) // The process that held the leases is gone.
 	}
-	wasFull := p.last.Full
+	changed := b.Full != p.last.Full || (b.OverSessionBudget && !p.last.OverSessionBudget)
 	p.last, p.lastAt = *b, now
-	if b.Full != wasFull {
+	if changed {
 		t.watcher.Changed(from)
 	}
 	if b.Healthy {

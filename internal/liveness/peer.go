@@ -62,6 +62,9 @@ func (p *Peer) Stalled() bool { return p.last.Stalled }
 // Full reports whether p has said that its disk is full.
 func (p *Peer) Full() bool { return p.last.Full }
 
+// OverSessionBudget reports whether p has said that its sessions take too much memory.
+func (p *Peer) OverSessionBudget() bool { return p.last.OverSessionBudget }
+
 // Backs reports whether a promise that p made in epoch still binds it now.
 func (p *Peer) Backs(epoch wire.Epoch, now clock.Time) bool {
 	s := p.support.Load()
@@ -75,13 +78,9 @@ func (p *Peer) Confirms(epoch wire.Epoch, round clock.Time) bool {
 	return epoch != 0 && s.epoch == epoch && s.echo > round
 }
 
-// Translate returns a reading of p's clock that it reaches no later than ours
-// reaches t, and the boot that the reading belongs to.
-func (p *Peer) Translate(t clock.Time) (clock.Time, wire.Boot) {
-	if t < p.lastAt {
-		return 0, p.last.Boot
-	}
-	return p.last.Sent.Add(clock.AtLeast(t.Sub(p.lastAt))), p.last.Boot
+// Clock returns the latest reading of p's clock, and the boot that it belongs to.
+func (p *Peer) Clock() (clock.Reading, wire.Boot) {
+	return clock.Reading{Theirs: p.last.Sent, Ours: p.lastAt}, p.last.Boot
 }
 
 // Prompt reports whether p is live and has missed no beat. It notices a failure

@@ -29,15 +29,34 @@ const (
 const decidedBit wire.Op = 0x40
 
 // Writes is a batch of client writes. It stays encoded, as most entries are one.
+// An empty batch only lets time pass, so that an idle range forgets its sessions.
 type Writes struct {
-	Elapsed time.Duration // Since the same leader's previous batch.
+	Timing
 	encoded []byte
+}
+
+// Timing is what a batch says of the range's clock and its sessions.
+type Timing struct {
+	Elapsed time.Duration // By which the clock advances, in whole milliseconds.
+	Recall  time.Duration // For which idle sessions must be kept, in whole seconds. Zero keeps all.
+}
+
+func appendMillis(b []byte, d time.Duration) []byte { return codec.AppendInt(b, d.Milliseconds()) }
+
+func readMillis(r *codec.Reader) time.Duration { return time.Duration(r.Int()) * time.Millisecond }
+
+// roundAge rounds up to whole milliseconds, and adds one more: a leader carries the fraction
+// of one from entry to entry, so the range's clock can gain that much between two of them.
+func roundAge(age time.Duration) time.Duration {
+	return age.Truncate(time.Millisecond) + 2*time.Millisecond
 }
 
 // A Write is one of them. Its slices point into the entry.
 type Write struct {
 	Op                   wire.Op
 	ID                   wire.WriteID
+	Unanswered           uint16        // See wire.Request.
+	Age                  time.Duration // From the request's Since until its entry was proposed.
 	Key, Value, Expected []byte
 	Delta                int64
 
@@ -58,10 +77,11 @@ func (w *Write) append(b []byte) []byte {
 	b = codec.AppendUint(b, op)
 	b = codec.AppendUint(b, w.ID.Session)
 	b = codec.AppendUint(b, w.ID.Seq)
+	b = appendMillis(codec.AppendUint(b, w.Unanswered), w.Age)
 	b = codec.AppendBytes(b, w.Key)
 	b = codec.AppendBytes(b, w.Value)
 	if w.decided {
-		return codec.AppendInt(codec.AppendUint(b, w.result.Code), w.result.Number)
+		return w.result.append(b)
 	}
 	return codec.AppendInt(codec.AppendBytes(b, w.Expected), w.Delta)
 }
@@ -71,19 +91,23 @@ func WriteBytes(req *wire.Request) int {
 	return len(req.Key) + len(req.Value) + len(req.Expected) + 48
 }
 
-// EncodeWrites returns the command that carries the requests. Time is counted in
-// whole milliseconds, rounded down.
+// EncodeWrites returns the command that carries the requests. Their ages must come
+// from the same reading of the leader's clock as t.Elapsed does.
 //
 // It decides the conditional writes whose keys are in known, which must be what they
 // hold just before this entry. It uses known up.
-func EncodeWrites(elapsed time.Duration, requests []*wire.Request, known Values) []byte {
+func EncodeWrites(t Timing, requests []*wire.Request, age func(*wire.Request) time.Duration, known Values) []byte {
 	size := 16
 	for _, req := range requests {
 		size += WriteBytes(req)
 	}
-	b := codec.AppendInt(append(make([]byte, 0, size), kindWrites), elapsed.Milliseconds())
+	b := appendMillis(append(make([]byte, 0, size), kindWrites), t.Elapsed)
+	b = codec.AppendInt(b, t.Recall/time.Second)
 	for _, req := range requests {
-		w := Write{Op: req.Op, ID: req.ID, Key: req.Key, Value: req.Value, Expected: req.Expected, Delta: req.Delta}
+		w := Write{
+			Op: req.Op, ID: req.ID, Unanswered: req.Unanswered, Age: roundAge(age(req)),
+			Key: req.Key, Value: req.Value, Expected: req.Expected, Delta: req.Delta,
+		}
 		known.decide(&w)
 		if b = w.append(b); w.decided {
 			b[0] = kindDecidedWrites
@@ -99,12 +123,14 @@ func (c Writes) All() iter.Seq[Write] {
 	return func(yield func(Write) bool) {
 		for r := codec.NewReader(c.encoded); r.More(); {
 			w := Write{
-				Op:  codec.Uint[wire.Op](r),
-				ID:  wire.WriteID{Session: codec.Uint[wire.SessionID](r), Seq: codec.Uint[uint64](r)},
+				Op: codec.Uint[wire.Op](r),
+				ID: wire.WriteID{Session: codec.Uint[wire.SessionID](r), Seq: codec.Uint[uint64](r)},
+
+				Unanswered: codec.Uint[uint16](r), Age: readMillis(r),
 				Key: r.Bytes(), Value: r.Bytes(),
 			}
 			if w.decided = w.Op&decidedBit != 0; w.decided {
-				w.Op, w.result = w.Op&^decidedBit, Result{Code: codec.Uint[wire.Code](r), Number: r.Int()}
+				w.Op, w.result = w.Op&^decidedBit, readResult(r)
 			} else {
 				w.Expected, w.Delta = r.Bytes(), r.Int()
 			}
@@ -119,12 +145,14 @@ func (c Writes) All() iter.Seq[Write] {
 type Split struct {
 	Generation ranges.Generation
 	FirstID    ranges.RangeID
+	Elapsed    time.Duration // As in Timing. The new ranges start with the clock after it.
 	Keys       []string
 }
 
 // Encode returns c as an entry's payload.
 func (c Split) Encode() []byte {
 	b := codec.AppendUint(codec.AppendUint([]byte{kindSplit}, c.Generation), c.FirstID)
+	b = appendMillis(b, c.Elapsed)
 	for _, key := range c.Keys {
 		b = codec.AppendBytes(b, key)
 	}
@@ -168,7 +196,8 @@ func DecodeWrites(data []byte) (Writes, bool) {
 	if kind := codec.Uint[uint8](r); kind != kindWrites && kind != kindConditionalWrites && kind != kindDecidedWrites {
 		return Writes{}, false
 	}
-	return Writes{Elapsed: time.Duration(r.Int()) * time.Millisecond, encoded: r.Rest()}, r.Err() == nil
+	t := Timing{Elapsed: readMillis(r), Recall: time.Duration(r.Int()) * time.Second}
+	return Writes{Timing: t, encoded: r.Rest()}, r.Err() == nil
 }
 
 // Decode reads a Command.
@@ -177,7 +206,7 @@ func Decode(data []byte) (Command, error) {
 	r := codec.NewReader(data)
 	switch kind := codec.Uint[uint8](r); kind {
 	case kindSplit:
-		split := Split{Generation: codec.Uint[ranges.Generation](r), FirstID: codec.Uint[ranges.RangeID](r)}
+		split := Split{Generation: codec.Uint[ranges.Generation](r), FirstID: codec.Uint[ranges.RangeID](r), Elapsed: readMillis(r)}
 		for r.More() {
 			split.Keys = append(split.Keys, string(r.Bytes()))
 		}

@@ -19,7 +19,7 @@ func fetchFrom(data Values, needs Needs) Values {
 
 func TestADecidedWriteIsAppliedWithoutReading(t *testing.T) {
 	var needs Needs
-	entry := EncodeWrites(0, []*wire.Request{new(incr(7, 1))}, Values{"n": {Bytes: []byte("41"), Found: true}})
+	entry := encode(0, []*wire.Request{new(incr(7, 1))}, Values{"n": {Bytes: []byte("41"), Found: true}})
 	if needs.Add(entry); needs != nil {
 		t.Fatalf("it needs %v", needs)
 	}
@@ -40,7 +40,7 @@ func TestDecidingChangesNoOutcome(t *testing.T) {
 	text := func() []byte { return []byte(texts[dice.IntN(len(texts))]) }
 	apply := func(entry []byte, data Values) (b storage.Batch, results []Result) {
 		s := newState()
-		s.remember(1, outcome{seq: 2, Result: Result{Code: wire.No}})
+		s.sessions.setLatest(1, session{seq: 2, code: wire.No})
 		var needs Needs
 		needs.Add(entry)
 		writes, _ := DecodeWrites(entry)
@@ -56,6 +56,7 @@ func TestDecidingChangesNoOutcome(t *testing.T) {
 				Op: wire.Put + wire.Op(dice.IntN(7)), Key: []byte{'a' + byte(dice.IntN(3))}, Value: text(), Expected: text(), Delta: 1,
 				ID: wire.WriteID{Session: 1 + wire.SessionID(dice.IntN(3)), Seq: 1 + dice.Uint64N(3)},
 			}
+			req.Unanswered = uint16(dice.Uint64N(req.ID.Seq))
 			if requests = append(requests, req); i < 3 && dice.IntN(4) > 0 {
 				needs.AddKey(req.Key, req.Expected)
 			}
@@ -63,8 +64,8 @@ func TestDecidingChangesNoOutcome(t *testing.T) {
 		if dice.IntN(2) == 0 {
 			requests = requests[1:] // It expired meanwhile.
 		}
-		wantBatch, want := apply(EncodeWrites(0, requests, nil), data)
-		gotBatch, got := apply(EncodeWrites(0, requests, fetchFrom(data, needs)), data)
+		wantBatch, want := apply(encode(0, requests, nil), data)
+		gotBatch, got := apply(encode(0, requests, fetchFrom(data, needs)), data)
 		if !reflect.DeepEqual(got, want) || !reflect.DeepEqual(gotBatch, wantBatch) {
 			t.Fatalf("got %v and %+v, want %v and %+v", got, gotBatch, want, wantBatch)
 		}

@@ -12,19 +12,20 @@ import (
 func TestTheFormatOnDiskIsPinned(t *testing.T) {
 	s, add := newState(), incr(7, 1)
 	write(s, Values{"n": {}}, time.Second, add)
+	write(s, Values{"n": {}}, 0, link(2, 1))
 	put := wire.Request{Op: wire.Put, Key: []byte("k"), Value: []byte("v"), ID: add.ID}
 	for _, c := range []struct {
 		what any
 		want string
 	}{
-		{EncodeWrites(time.Second, []*wire.Request{&put}, nil), "01d00f030701016b01760000"},
-		{EncodeWrites(0, []*wire.Request{&add}, nil), "0200090701016e000002"},
-		{EncodeWrites(0, []*wire.Request{&add}, Values{"n": {}}), "0700490701016e01310002"},
-		{Split{Generation: 1, FirstID: 10, Keys: []string{"m"}}.Encode(), "03010a016d"},
+		{encode(time.Second, []*wire.Request{&put}, nil), "01d00f780307010004016b01760000"},
+		{encode(0, []*wire.Request{&add}, nil), "0200780907010004016e000002"},
+		{encode(0, []*wire.Request{&add}, Values{"n": {}}), "0700784907010004016e01310002"},
+		{Split{Generation: 1, FirstID: 10, Elapsed: time.Second, Keys: []string{"m"}}.Encode(), "03010ad00f016d"},
 		{Measured{End: "z", Bytes: 2, Keys: 3}.Encode(), "04017a04060000"},
 		{Checksum{Nonce: 9}.Encode(), "0509"},
 		{MoveStep{Step: 1, Desc: s.Desc, Reason: "r"}.Encode(), "06010200000103010100020200030300040000000172"},
-		{s.Records(), "[{64 020000010301010002020003030004000000} {70 010101d00f000000000402800400} {730000000000000007 01d00f0002}]"},
+		{s.Records(), "[{64 020000010301010002020003030004000000} {70 010101d20f00000000000804800400} {730000000000000007 02d20f00020002}]"},
 	} {
 		if got := fmt.Sprintf("%x", c.what); got != c.want {
 			t.Errorf("a format has changed, so raise identity's formatVersion and wire.Version:\n got %s\nwant %s", got, c.want)

@@ -2,7 +2,6 @@ package machine
 
 import (
 	"math"
-	"reflect"
 	"strconv"
 	"strings"
 	"testing"
@@ -15,71 +14,19 @@ import (
 
 func newState() *State { return New(1, ranges.Founding(2, 1, 2, 3)) }
 
+// encode is EncodeWrites for requests that have only just been sent.
+func encode(elapsed time.Duration, requests []*wire.Request, known Values) []byte {
+	return EncodeWrites(Timing{Elapsed: elapsed, Recall: testRecall}, requests, func(*wire.Request) time.Duration { return 0 }, known)
+}
+
 func write(s *State, values Values, elapsed time.Duration, req wire.Request) (result Result) {
-	c, _ := DecodeWrites(EncodeWrites(elapsed, []*wire.Request{&req}, nil))
+	c, _ := DecodeWrites(encode(elapsed, []*wire.Request{&req}, nil))
 	s.Write(c, values, &storage.Batch{}, func(r Result) { result = r })
 	return result
 }
 
 func incr(session wire.SessionID, seq uint64) wire.Request {
 	return wire.Request{Op: wire.Increment, Key: []byte("n"), Delta: 1, ID: wire.WriteID{Session: session, Seq: seq}}
-}
-
-func TestRetryAppliesOnce(t *testing.T) {
-	for name, between := range map[string]func(*State) *State{
-		"at once": func(s *State) *State { return s },
-		"after a split": func(s *State) *State {
-			return s.Split(Split{Generation: 1, FirstID: 10, Keys: []string{"m"}}, &storage.Batch{})[0]
-		},
-		"after a snapshot": func(s *State) *State {
-			loaded, err := Load(s.Home, s.Records())
-			if err != nil || !reflect.DeepEqual(loaded, s) {
-				t.Fatalf("loaded %+v (%v), want %+v", loaded, err, s)
-			}
-			return loaded
-		},
-	} {
-		s, values := newState(), Values{"n": {}}
-		write(s, values, 0, incr(7, 1))
-		write(s, values, 0, incr(8, 1))
-		if got := write(between(s), values, wire.RetryWindow, incr(7, 1)); got.Number != 1 || string(values["n"].Bytes) != "2" {
-			t.Errorf("%s: the retry got %+v and left %s", name, got, values["n"].Bytes)
-		}
-	}
-}
-
-func TestOvertakenWriteNeverApplies(t *testing.T) {
-	s, values := newState(), Values{"n": {}}
-	write(s, values, 0, incr(7, 2))
-	if got := write(s, values, 0, incr(7, 1)); got.Code.Final() || string(values["n"].Bytes) != "1" {
-		t.Fatalf("got %+v and left %s", got, values["n"].Bytes)
-	}
-}
-
-func TestIdleSessionsAreForgotten(t *testing.T) {
-	s, values := newState(), Values{"n": {}}
-	for i := range 1000 {
-		write(s, values, time.Second, incr(wire.SessionID(i+1), 1))
-	}
-	if n, life := len(s.sessions), int(sessionLife.Seconds()); n < life || n > 2*life {
-		t.Fatalf("%d sessions after one a second, with a life of %d s", n, life)
-	}
-}
-
-func TestSessionsAreBounded(t *testing.T) {
-	s, values := newState(), Values{"n": {}}
-	for id := range wire.SessionID(maxSessions) {
-		s.remember(id+1, outcome{seq: 1})
-	}
-	if got := write(s, values, 0, incr(maxSessions+1, 1)); got.Code != wire.Overloaded || values["n"].Found {
-		t.Errorf("one session too many got %+v", got)
-	}
-	if got := write(s, values, 0, incr(1, 2)); got.Number != 1 {
-		t.Errorf("a known session got %+v", got)
-	}
-	if got := write(s, values, 2*sessionLife, incr(maxSessions+1, 1)); got.Number != 2 {
-		t.Errorf("once the others were forgotten, a new session got %+v", got)
-	}
 }
 
 func TestAValueCutShortIsJudgedAsTheWhole(t *testing.T) {
@@ -93,7 +40,7 @@ func TestAValueCutShortIsJudgedAsTheWhole(t *testing.T) {
 	for _, old := range []string{"", least, least + "0", long[:50], long, long + "x", long + long} {
 		for from := range requests {
 			var needs Needs
-			data := EncodeWrites(0, requests[from:], nil)
+			data := encode(0, requests[from:], nil)
 			needs.Add(data)
 			values, _ := needs.Fetch(func(_, buf []byte) ([]byte, bool, error) { return append(buf, old...), true, nil })
 			writes, _ := DecodeWrites(data)
@@ -186,7 +133,7 @@ func TestScansBackOffOnlyWhileTheSizeIsSteady(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(EncodeWrites(time.Second, []*wire.Request{new(incr(7, 1)), new(incr(8, 1))}, Values{"n": {}}))
+	f.Add(encode(time.Second, []*wire.Request{new(incr(7, 1)), new(incr(8, 1))}, Values{"n": {}}))
 	f.Add(Split{Generation: 1, FirstID: 10, Keys: []string{"m"}}.Encode())
 	f.Add(MoveStep{Step: ranges.Abandon, Desc: ranges.Founding(2, 1)}.Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {

@@ -11,74 +11,224 @@ import (
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-// sessionLife is how long a range remembers a session's latest write, at least.
-// No attempt enters the log later than wire.RetryWindow after the first, so none
-// can arrive once it is forgotten.
-const sessionLife = 2 * wire.RetryWindow
-
-// maxSessions bounds what a range remembers, which a snapshot must carry in memory.
-// A new session beyond it is refused when its write is applied, and no sooner: only
-// entries move the clock by which old sessions are forgotten.
-const maxSessions = 1 << 20
-
-// A Result is what a write's client is told.
+// A Result is what a write's client is told. Results are kept for retries, so they must
+// stay small: an operation that returns a value may keep one of at most 256 bytes here.
 type Result struct {
 	Code   wire.Code
 	Number int64
 }
 
-// An outcome is the latest write of one session.
-type outcome struct {
-	Result
-	seq uint64
-	at  time.Duration // On the range's clock.
+// A session is what a range remembers of the latest write under one wire.SessionID.
+type session struct {
+	seq     uint64
+	usedAt  time.Duration // On the range's clock.
+	number  int64
+	code    wire.Code
+	chained bool // Its chain has earlier results, which are in sessions.earlier.
 }
 
-func sessionRecord(id wire.SessionID, o outcome) storage.Record {
-	b := binary.BigEndian.AppendUint64(append(make([]byte, 0, 24), sessionPrefix), uint64(id))
+func (last session) result() Result { return Result{Code: last.code, Number: last.number} }
+
+// sessions is how a range applies each write once. A session belongs to one range for
+// ever: its client sends it to no other, so a split gives the new ranges none.
+//
+// Invariants:
+//  1. A write that has applied here is either covered by its session's seq, or
+//     applied at or before forgotten.
+//  2. earlier has a session exactly if it is chained.
+type sessions struct {
+	// latest holds no pointers, so the garbage collector does not scan it.
+	latest map[wire.SessionID]session
+
+	// earlier has the results from a chain's head up to its latest write, exclusive.
+	earlier      map[wire.SessionID][]Result
+	earlierCount int
+
+	// forgotten is the latest use of any session that has been dropped, or zero.
+	forgotten time.Duration
+}
+
+// What a session and each earlier result take in memory, with their share of a map's
+// empty slots.
+const sessionBytes, resultBytes = 80, 32
+
+// SessionBytes estimates the memory that the range's sessions take. It is zero only
+// if there are none.
+func (s *State) SessionBytes() int64 {
+	return int64(len(s.sessions.latest)*sessionBytes + s.sessions.earlierCount*resultBytes)
+}
+
+// judge decides what becomes of an attempt at w, whose session is last, or zero if the
+// range knows of none. Either the write is to apply now, or result answers it.
+//
+// The order of the cases is the protocol. In particular, Moved sends the client to
+// another range under another ID, so it may be said only once the first two cases have
+// shown that the write never applied here.
+func (s *State) judge(w *Write, last session) (result Result, applies bool) {
+	known := last.seq != 0
+	switch {
+	case w.ID.Seq <= last.seq:
+		return s.sessions.recall(w.ID, last), false
+	case !known && s.sessions.forgotten != 0 && s.clock-w.Age <= s.sessions.forgotten:
+		return Result{Code: wire.Forgotten}, false
+	case !s.Desc.Span.Contains(w.Key):
+		return Result{Code: wire.Moved}, false
+	case w.Unanswered == 0, known && w.ID.Seq == last.seq+1:
+		return Result{}, true
+	}
+	return Result{Code: wire.OutOfOrder}, false
+}
+
+// Recall returns the result of write id, if it has applied and the range still has that.
+func (s *State) Recall(id wire.WriteID) (Result, bool) {
+	last := s.sessions.latest[id.Session]
+	if id.Seq > last.seq {
+		return Result{}, false
+	}
+	result := s.sessions.recall(id, last)
+	return result, result.Code.Final()
+}
+
+// Outside answers an attempt whose key the range no longer holds. Such an attempt can
+// change nothing, so it needs no entry. Its age must have been taken after the last
+// applied entry was proposed.
+func (s *State) Outside(req *wire.Request, age time.Duration) Result {
+	result, applies := s.judge(&Write{ID: req.ID, Key: req.Key, Age: roundAge(age)}, s.sessions.latest[req.ID.Session])
+	if applies {
+		panic("the key is within " + s.Desc.String())
+	}
+	return result
+}
+
+// recall returns the result of a write that is not after last.
+func (ss *sessions) recall(id wire.WriteID, last session) Result {
+	back := last.seq - id.Seq
+	if back == 0 {
+		return last.result()
+	}
+	if earlier := ss.earlier[id.Session]; back <= uint64(len(earlier)) {
+		return earlier[uint64(len(earlier))-back]
+	}
+	return Result{Code: wire.Unknown} // Its client has had the answer, or has given up.
+}
+
+// remember makes w the latest write of its session, in place of last. It keeps the
+// results from the head of w's chain on, since the client has had all before that.
+func (s *State) remember(w *Write, last session, result Result, b *storage.Batch) {
+	var earlier []Result
+	if w.Unanswered > 0 {
+		earlier = append(s.sessions.earlier[w.ID.Session], last.result())
+		earlier = earlier[max(len(earlier)-int(w.Unanswered), 0):]
+	}
+	next := session{seq: w.ID.Seq, usedAt: s.clock, number: result.Number, code: result.Code, chained: earlier != nil}
+	if last.chained || next.chained {
+		s.sessions.setEarlier(w.ID.Session, earlier)
+	}
+	s.sessions.setLatest(w.ID.Session, next)
+	record := sessionRecord(w.ID.Session, next, earlier)
+	b.Add(storage.PutRecord, s.Home, record.Name, record.Value)
+}
+
+func (ss *sessions) setLatest(id wire.SessionID, last session) {
+	if ss.latest == nil {
+		ss.latest = map[wire.SessionID]session{}
+	}
+	ss.latest[id] = last
+}
+
+func (ss *sessions) setEarlier(id wire.SessionID, earlier []Result) {
+	ss.earlierCount += len(earlier) - len(ss.earlier[id])
+	if len(earlier) == 0 {
+		delete(ss.earlier, id)
+		return
+	}
+	if ss.earlier == nil {
+		ss.earlier = map[wire.SessionID][]Result{}
+	}
+	ss.earlier[id] = earlier
+}
+
+// sweepsPerRecall is how often a busy range looks for sessions to forget.
+const sweepsPerRecall = 4
+
+// advanceClock moves the range's clock on by t.Elapsed. Whenever that passes a multiple
+// of a part of t.Recall, it forgets the sessions that have been idle for all of t.Recall.
+func (s *State) advanceClock(t Timing, b *storage.Batch) {
+	before, period := s.clock, t.Recall/sweepsPerRecall
+	s.clock += t.Elapsed
+	if period > 0 && before/period != s.clock/period {
+		s.forgetThrough(s.clock-t.Recall, b)
+	}
+}
+
+// forgetThrough drops the sessions that were last used at or before limit.
+func (s *State) forgetThrough(limit time.Duration, b *storage.Batch) {
+	ss := &s.sessions
+	var dropped []wire.SessionID
+	for id, last := range ss.latest {
+		if last.usedAt <= limit {
+			dropped = append(dropped, id)
+			ss.forgotten = max(ss.forgotten, last.usedAt)
+		}
+	}
+	slices.Sort(dropped)
+	for _, id := range dropped {
+		delete(ss.latest, id)
+		ss.setEarlier(id, nil)
+		b.Add(storage.DeleteRecord, s.Home, appendSessionName(nil, id), nil)
+	}
+	if len(dropped) > 0 {
+		ss.latest, ss.earlier = shrunk(ss.latest), shrunk(ss.earlier)
+	}
+}
+
+// shrunk returns a copy of m without the room that a map keeps after deletions.
+func shrunk[V any](m map[wire.SessionID]V) map[wire.SessionID]V {
+	if len(m) == 0 {
+		return nil
+	}
+	small := make(map[wire.SessionID]V, len(m))
+	maps.Copy(small, m)
+	return small
+}
+
+func appendSessionName(b []byte, id wire.SessionID) []byte {
+	return binary.BigEndian.AppendUint64(append(b, sessionPrefix), uint64(id))
+}
+
+func (result Result) append(b []byte) []byte {
+	return codec.AppendInt(codec.AppendUint(b, result.Code), result.Number)
+}
+
+func readResult(r *codec.Reader) Result {
+	return Result{Code: codec.Uint[wire.Code](r), Number: r.Int()}
+}
+
+func sessionRecord(id wire.SessionID, last session, earlier []Result) storage.Record {
+	b := appendSessionName(make([]byte, 0, 24+4*len(earlier)), id)
 	n := len(b)
-	b = codec.AppendUint(b, o.seq)
-	b = codec.AppendInt(b, o.at.Milliseconds())
-	b = codec.AppendUint(b, o.Code)
-	b = codec.AppendInt(b, o.Number)
+	b = last.result().append(appendMillis(codec.AppendUint(b, last.seq), last.usedAt))
+	for _, result := range earlier {
+		b = result.append(b)
+	}
 	return storage.Record{Name: b[:n:n], Value: b[n:]}
 }
 
-func readOutcome(r *codec.Reader) outcome {
-	return outcome{
-		seq:    codec.Uint[uint64](r),
-		at:     time.Duration(r.Int()) * time.Millisecond,
-		Result: Result{Code: codec.Uint[wire.Code](r), Number: r.Int()},
+// appendRecords appends a record for each session, in the same order on every replica.
+func (ss *sessions) appendRecords(records []storage.Record) []storage.Record {
+	for _, id := range slices.Sorted(maps.Keys(ss.latest)) {
+		records = append(records, sessionRecord(id, ss.latest[id], ss.earlier[id]))
 	}
+	return records
 }
 
-// Recall returns the result of write id, if that is its session's latest.
-func (s *State) Recall(id wire.WriteID) (Result, bool) {
-	last, known := s.sessions[id.Session]
-	return last.Result, known && last.seq == id.Seq
-}
-
-func (s *State) remember(id wire.SessionID, o outcome) {
-	if s.sessions == nil {
-		s.sessions = map[wire.SessionID]outcome{}
+// load takes in what sessionRecord wrote.
+func (ss *sessions) load(id wire.SessionID, r *codec.Reader) {
+	seq, usedAt, result := codec.Uint[uint64](r), readMillis(r), readResult(r)
+	var earlier []Result
+	for r.More() {
+		earlier = append(earlier, readResult(r))
 	}
-	s.sessions[id] = o
-}
-
-func (s *State) sessionIDs() []wire.SessionID { return slices.Sorted(maps.Keys(s.sessions)) }
-
-// advanceClock moves the range's clock on, and now and then forgets old sessions.
-func (s *State) advanceClock(elapsed time.Duration, b *storage.Batch) {
-	const sweepEvery = sessionLife / 2
-	before := s.clock
-	s.clock += elapsed
-	if before/sweepEvery == s.clock/sweepEvery {
-		return
-	}
-	for _, id := range s.sessionIDs() {
-		if o := s.sessions[id]; s.clock-o.at > sessionLife {
-			delete(s.sessions, id)
-			b.Add(storage.DeleteRecord, s.Home, sessionRecord(id, o).Name, nil)
-		}
-	}
+	ss.setLatest(id, session{seq: seq, usedAt: usedAt, number: result.Number, code: result.Code, chained: earlier != nil})
+	ss.setEarlier(id, earlier)
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"time"
 
 	"github.com/drover-kv/drover/internal/codec"
@@ -35,9 +34,9 @@ type State struct {
 	Size Size
 
 	// clock is the sum of the time that leaders measured between their entries.
-	// It may lag real time, but never gains on it by more than clocks drift.
+	// It may lag real time, but never gains on it. It is never zero.
 	clock    time.Duration
-	sessions map[wire.SessionID]outcome
+	sessions sessions
 }
 
 // New returns the state of a range that has applied nothing yet.
@@ -46,7 +45,8 @@ func New(space storage.Space, desc *ranges.Descriptor) *State {
 		Home:    storage.Home{Space: space, Range: desc.ID},
 		Desc:    desc,
 		Applied: BirthIndex, AppliedTerm: birthTerm, Term: birthTerm,
-		Size: Size{growth: allGrowth},
+		Size:  Size{growth: allGrowth},
+		clock: time.Millisecond,
 	}
 }
 
@@ -71,9 +71,10 @@ func (s *State) SetDescriptor(desc *ranges.Descriptor, b *storage.Batch) {
 }
 
 // Split applies c, and returns the states of the new ranges. There are none if the
-// range has changed since c was proposed. Each part inherits the sessions, since a
-// retry may come to any of them.
+// range has changed since c was proposed. The sessions stay where they are, also
+// those of writes to keys that leave: retries of those still come to this range.
 func (s *State) Split(c Split, b *storage.Batch) []*State {
+	s.clock += c.Elapsed
 	if c.Generation != s.Desc.Generation {
 		return nil
 	}
@@ -86,7 +87,7 @@ func (s *State) Split(c Split, b *storage.Batch) []*State {
 	var parts []*State
 	for _, desc := range descs[1:] {
 		part := New(s.Home.Space, desc)
-		part.Size, part.clock, part.sessions = s.Size, s.clock, maps.Clone(s.sessions)
+		part.Size, part.clock = s.Size, s.clock
 		for _, r := range part.Records() {
 			b.Add(storage.PutRecord, part.Home, r.Name, r.Value)
 		}
@@ -98,27 +99,23 @@ func (s *State) Split(c Split, b *storage.Batch) []*State {
 // SaveProgress must end every batch, so that the data and the log position that
 // it reflects survive a crash together.
 func (s *State) SaveProgress(b *storage.Batch) {
-	b.Add(storage.PutRecord, s.Home, progressName, s.appendProgress(make([]byte, 0, 32)))
+	b.Add(storage.PutRecord, s.Home, progressName, s.appendProgress(make([]byte, 0, 48)))
 }
 
 func (s *State) appendProgress(b []byte) []byte {
 	b = codec.AppendUint(b, s.Applied)
 	b = codec.AppendUint(b, s.AppliedTerm)
 	b = codec.AppendUint(b, s.Term)
-	b = codec.AppendInt(b, s.clock.Milliseconds())
+	b = appendMillis(appendMillis(b, s.clock), s.sessions.forgotten)
 	return s.Size.append(b)
 }
 
 // Records returns the whole state, as storage keeps it and snapshots carry it.
 func (s *State) Records() []storage.Record {
-	records := []storage.Record{
+	return s.sessions.appendRecords([]storage.Record{
 		{Name: descriptorName, Value: s.Desc.Append(nil)},
 		{Name: progressName, Value: s.appendProgress(nil)},
-	}
-	for _, id := range s.sessionIDs() {
-		records = append(records, sessionRecord(id, s.sessions[id]))
-	}
-	return records
+	})
 }
 
 // Load is the inverse of Records. It keeps none of their bytes.
@@ -133,10 +130,10 @@ func Load(home storage.Home, records []storage.Record) (*State, error) {
 			s.Applied = codec.Uint[ranges.Index](r)
 			s.AppliedTerm = codec.Uint[ranges.Term](r)
 			s.Term = codec.Uint[ranges.Term](r)
-			s.clock = time.Duration(r.Int()) * time.Millisecond
+			s.clock, s.sessions.forgotten = readMillis(r), readMillis(r)
 			s.Size = readSize(r)
 		case len(name) == 9 && name[0] == sessionPrefix:
-			s.remember(wire.SessionID(binary.BigEndian.Uint64(name[1:])), readOutcome(r))
+			s.sessions.load(wire.SessionID(binary.BigEndian.Uint64(name[1:])), r)
 		default:
 			r.Fail()
 		}

@@ -36,7 +36,7 @@ func (v Values) decide(w *Write) {
 	if result.Code != wire.OK {
 		value = Value{}
 	}
-	*w = Write{Op: w.Op, ID: w.ID, Key: w.Key, Value: value.Bytes, decided: true, result: result}
+	w.Value, w.Expected, w.Delta, w.decided, w.result = value.Bytes, nil, 0, true, result
 }
 
 // Needs are the keys that conditional writes will test, each with the length of the

@@ -11,23 +11,16 @@ import (
 // Write applies c's writes in order, and passes each one's result to report.
 // The values must include the key of every conditional write that is not decided.
 func (s *State) Write(c Writes, values Values, b *storage.Batch, report func(Result)) {
-	s.advanceClock(c.Elapsed, b)
+	s.advanceClock(c.Timing, b)
 	for w := range c.All() {
 		report(s.writeOnce(&w, values, b))
 	}
 }
 
 func (s *State) writeOnce(w *Write, values Values, b *storage.Batch) Result {
-	if !s.Desc.Span.Contains(w.Key) {
-		return Result{Code: wire.WrongRange} // A split overtook it.
-	}
-	switch last, known := s.sessions[w.ID.Session]; {
-	case w.ID.Seq == last.seq:
-		return last.Result
-	case w.ID.Seq < last.seq:
-		return Result{Code: wire.Unknown} // Its client has moved on.
-	case !known && len(s.sessions) >= maxSessions:
-		return Result{Code: wire.Overloaded}
+	last := s.sessions.latest[w.ID.Session]
+	if result, applies := s.judge(w, last); !applies {
+		return result
 	}
 
 	old, watched := values[string(w.Key)]
@@ -46,11 +39,7 @@ func (s *State) writeOnce(w *Write, values Values, b *storage.Batch) Result {
 			values[string(w.Key)] = value
 		}
 	}
-
-	o := outcome{Result: result, seq: w.ID.Seq, at: s.clock}
-	s.remember(w.ID.Session, o)
-	record := sessionRecord(w.ID.Session, o)
-	b.Add(storage.PutRecord, s.Home, record.Name, record.Value)
+	s.remember(w, last, result, b)
 	return result
 }
 

@@ -59,6 +59,8 @@ func (w *worker) collectStore(report gauge) {
 	report("elections_total", "Elections won because a leader was missed. Handovers and splits do not count.", f.Elections)
 	report("garbage_replicas", "Removed replicas whose data is not yet deleted.", int64(f.Garbage))
 	report("pending_bytes", "Writes that are accepted and not yet applied.", int64(f.PendingBytes))
+	report("session_bytes", "Memory in which replicas remember writes, so that a retry applies once.", f.SessionBytes)
+	report("session_budget_exceeded", "Whether this node's ranges remember writes for 5 s in place of 60 s, to save memory.", oneIf(f.OverSessionBudget))
 	report("stalled", "Whether this node's disk has stopped moving.", oneIf(f.Stalled))
 	report("messages_sent_total", "Messages to other nodes, beats included.", int64(f.MessagesSent))
 	report("log_disk_bytes", "Size of the Raft log's files.", f.logBytes)

@@ -23,6 +23,9 @@ func newBudget(total int64) budget {
 // Its index is in memory, and with small entries is a good part of its size.
 func (b budget) logLimit(disk diskRoom) int64 { return min(b.total, disk.total/8, 4<<30) }
 
+// sessions is what the replicas may use to remember writes for their retries.
+func (b budget) sessions() int64 { return b.total / 32 }
+
 // goLimit leaves room for what the Go runtime does not count.
 func (b budget) goLimit() int64 {
 	limit := b.total - b.total/16 - b.rows

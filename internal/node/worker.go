@@ -71,7 +71,7 @@ func (l *life) openWorker(ctx context.Context) (*worker, error) {
 	var err error
 	w.store, err = store.Open(store.Config{
 		Node: w.id.Node, Boot: w.id.History.Latest().Boot, QuorumReads: l.cfg.QuorumReads,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), SessionBudget: w.budget.sessions(),
 	}, env{w}, w.raftLog, w.db)
 	w.loop.store = w.store
 	return w, err

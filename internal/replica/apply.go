@@ -10,7 +10,6 @@ import (
 	"github.com/drover-kv/drover/internal/machine"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/storage"
-	"github.com/drover-kv/drover/internal/wire"
 )
 
 // maxBacklogBytes is how far storage may fall behind before applying waits for it.
@@ -139,6 +138,7 @@ func (r *Replica) noteApplied(e *raftpb.Entry) {
 }
 
 func (r *Replica) applyWrites(writes machine.Writes, values machine.Values, batch *storage.Batch) {
+	r.noteClocked()
 	calls := r.claim(r.state.Applied)
 	r.state.Write(writes, values, batch, func(result machine.Result) {
 		if len(calls) > 0 {
@@ -173,16 +173,13 @@ func (r *Replica) store(batch *storage.Batch) storage.Seq {
 		return d.latest.seq
 	}
 	r.state.SaveProgress(batch)
+	r.countSessions(r.state.SessionBytes())
 	batch.ReadHere = r.lead != nil
 	seq := r.node.Engine.Write(batch)
 	d.wrote(r.state.Applied, seq, r.node.Engine.Durable())
 
 	for _, a := range r.node.answers {
-		if a.result.Code == wire.WrongRange {
-			r.refuse(a.call, wire.WrongRange)
-		} else {
-			r.answer(a.call, wire.Response{Code: a.result.Code, Number: a.result.Number})
-		}
+		r.answer(a.call, r.response(a.result))
 	}
 	clear(r.node.answers)
 	r.node.answers = r.node.answers[:0]

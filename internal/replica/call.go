@@ -29,6 +29,7 @@ type call struct {
 
 	// recalled is set for a write that has been applied already. It is answered like a
 	// read: in the log it would wait as long as the attempt that its client gave up on.
+	// Its key may have left the range since.
 	recalled *wire.Response
 }
 
@@ -53,8 +54,10 @@ func (r *Replica) Submit(req *wire.Request, reply func(wire.Response)) {
 	}
 	q := r.queueOf(c)
 	switch {
-	case r.life != alive || !r.state.Desc.Span.Contains(req.Key):
+	case r.life != alive:
 		r.node.Reply(req, reply, r.refusal(wire.WrongRange))
+	case c.recalled == nil && !r.state.Desc.Span.Contains(req.Key):
+		r.node.Reply(req, reply, r.outside(req))
 	case q.bytes > maxRangeBytes || r.node.PendingBytes.Load() > maxNodeBytes:
 		r.node.Reply(req, reply, wire.Response{Code: wire.Overloaded})
 	default:
@@ -63,6 +66,22 @@ func (r *Replica) Submit(req *wire.Request, reply func(wire.Response)) {
 		r.node.PendingBytes.Add(c.bytes())
 		r.schedule()
 	}
+}
+
+// outside refuses a request for a key that has left the range. Any replica may: it has
+// applied the split, and so every write that the range will ever apply to that key.
+func (r *Replica) outside(req *wire.Request) wire.Response {
+	if !req.Op.Writes() {
+		return r.refusal(wire.Moved)
+	}
+	return r.response(r.state.Outside(req, age(req, r.node.Clock())))
+}
+
+func (r *Replica) response(result machine.Result) wire.Response {
+	if result.Code == wire.Moved {
+		return r.refusal(wire.Moved)
+	}
+	return wire.Response{Code: result.Code, Number: result.Number}
 }
 
 func (r *Replica) queueOf(c call) *callQueue {

@@ -21,6 +21,7 @@
 //	leader.go     being one; followers.go keeps the others up to date
 //	call.go       requests that wait, for read.go or write.go
 //	apply.go      from committed entries to data
+//	recall.go     the range's clock, and how long it remembers writes
 //	move.go       the steps of a move, with snapshot.go and handover.go
 //	split.go      splits; size.go and meter.go say when one is due
 //	truncate.go   how much of the log is still needed

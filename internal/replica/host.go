@@ -48,9 +48,12 @@ type Shared struct {
 	Settings  Settings
 	Resigning bool // The node is shutting down, and wants to lead nothing.
 
+	OverSessionBudget bool // SessionBytes is too high.
+
 	Leaders      atomic.Int64
 	Elections    atomic.Int64 // Won to replace a leader that was missed; not after a handover or a split.
 	PendingBytes atomic.Int64 // In requests not yet answered.
+	SessionBytes atomic.Int64 // In the sessions of replicas that are not closed.
 }
 
 // A Standing is how a replica stands to its range's leader.
@@ -89,7 +92,7 @@ type Host interface {
 
 	Send(ranges.NodeID, wire.Message)
 	Offer(wire.Offer)
-	// Reply answers req. To WrongRange it adds where the key is, if the node knows.
+	// Reply answers req. To Moved it adds where the key is, if the node knows.
 	Reply(req *wire.Request, to func(wire.Response), resp wire.Response)
 
 	// Read runs work where it may wait for the disk, and then done back here.

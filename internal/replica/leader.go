@@ -34,7 +34,6 @@ type leadership struct {
 
 	lookahead lookahead
 	proposals []proposal
-	clockedAt clock.Time // How far the range's clock has been advanced.
 
 	backlog  backlog
 	move     moveProgress
@@ -120,6 +119,7 @@ func (r *Replica) rule() {
 			r.driveMove()
 			r.driveSplit()
 			r.driveMeter()
+			r.forgetIfIdle()
 		}
 	}
 	r.tendFollowers()

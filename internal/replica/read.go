@@ -127,11 +127,11 @@ func (r *Replica) serveReads() {
 	n := 0
 	for ; n < len(q.calls); n++ {
 		c := q.calls[n]
-		if !r.state.Desc.Span.Contains(c.req.Key) {
-			r.refuse(c, wire.WrongRange)
+		if c.recalled == nil && !r.state.Desc.Span.Contains(c.req.Key) {
+			r.refuse(c, wire.Moved)
 			continue
 		}
-		if !l.span.Contains(c.req.Key) {
+		if c.recalled == nil && !l.span.Contains(c.req.Key) {
 			break
 		}
 		if !leased && !l.majority(func(b backer) bool { return b.node.Confirms(b.epoch, c.round) }) {

@@ -41,6 +41,9 @@ type Replica struct {
 	scheduled bool
 	alarm     clock.Time
 
+	clockedAt    clock.Time // The range's clock has counted no time after this. See recall.go.
+	sessionBytes int64      // This replica's share of Shared.SessionBytes.
+
 	disk     diskWait
 	applying applying
 	promise  promise
@@ -85,6 +88,8 @@ func Open(node *Node, state *machine.State, written storage.Seq) *Replica {
 	r.election.lastChange = r.log.Last()
 	r.election.at = max(node.Now(), node.Peers.VotesFrom()).Add(r.turnToStand())
 	r.raft = newRawNode(r)
+	r.clockedAt = node.Clock()
+	r.countSessions(state.SessionBytes())
 	r.share(+1)
 	r.schedule()
 	return r
@@ -280,6 +285,7 @@ func (r *Replica) Retirable() bool {
 func (r *Replica) Close() {
 	r.life = closed
 	r.stop()
+	r.countSessions(0)
 	r.share(-1)
 }
 

@@ -86,13 +86,15 @@ func (r *Replica) driveSplit() {
 		s.finish(nil, ErrBusy)
 		return
 	}
-	s.index = r.propose(machine.Split{Generation: r.state.Desc.Generation, FirstID: firstID, Keys: s.keys}.Encode())
+	split := machine.Split{Generation: r.state.Desc.Generation, FirstID: firstID, Elapsed: r.takeElapsed(r.node.Now()), Keys: s.keys}
+	s.index = r.propose(split.Encode())
 	l.change, l.urgent = s.index, s.index
 	r.publishLease()
 }
 
 func (r *Replica) applySplit(c machine.Split) {
 	var batch storage.Batch
+	r.noteClocked()
 	parts := r.state.Split(c, &batch)
 	r.applying.lastSplit = r.store(&batch)
 	// The parts will vote before that batch is durable. This record precedes their

@@ -54,14 +54,13 @@ func (r *Replica) proposeWrites() {
 	}
 }
 
-// admit refuses a write that must not enter the log, and reports whether it may.
+// admit refuses a write that must not enter the log, and reports whether it may. A write
+// whose key has left the range while it waited may: applying it gives the right answer.
 func (r *Replica) admit(c call) bool {
 	var code wire.Code
 	switch op := c.req.Op; {
 	case c.req.Deadline < r.node.Now():
 		code = wire.Expired
-	case !r.state.Desc.Span.Contains(c.req.Key):
-		code = wire.WrongRange
 	case op != wire.Delete && op != wire.DeleteIfPresent && !r.hasRoom():
 		code = wire.DiskFull
 	case r.log.BytesAfter(r.state.Applied) > maxUnappliedBytes || r.node.Engine.Backlog() > maxBacklogBytes:
@@ -75,18 +74,13 @@ func (r *Replica) admit(c call) bool {
 
 func (r *Replica) proposeBatch(calls []call, known machine.Values) {
 	l, now := r.lead, r.node.Now()
-	if l.clockedAt == 0 {
-		l.clockedAt = now // The time between two leaders is not counted: nobody measured it.
-	}
-	elapsed := now.Sub(l.clockedAt).Truncate(time.Millisecond)
-	l.clockedAt = l.clockedAt.Add(elapsed)
-
 	requests := r.node.requests[:0]
 	for _, c := range calls {
 		requests = append(requests, c.req)
 		r.traffic.offer(c.req.Key)
 	}
-	index := r.propose(machine.EncodeWrites(elapsed, requests, known))
+	ageNow := func(req *wire.Request) time.Duration { return age(req, now) }
+	index := r.propose(machine.EncodeWrites(r.timing(now), requests, ageNow, known))
 	clear(requests)
 	r.node.requests = requests
 

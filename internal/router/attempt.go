@@ -12,6 +12,7 @@ type attempt struct {
 	call    *call
 	home    *rangeState
 	target  target
+	moves   int  // The call's, when this was sent.
 	settled bool // The call has moved on, so only a final answer still matters.
 }
 
@@ -45,7 +46,14 @@ func (a *attempt) Answered(resp wire.Response) {
 // conclude acts on the attempt's answer. Unlocks.
 func (a *attempt) conclude(resp wire.Response, news bool) {
 	c := a.call
-	if resp.Code != wire.Unknown {
+	switch {
+	case a.moves != c.moves: // It is known not to apply, and is no longer counted.
+		c.mu.Unlock()
+		return
+	case resp.Code == wire.Moved && !a.settled:
+		c.open = 0
+		c.moves++
+	case resp.Code != wire.Unknown:
 		c.open--
 	}
 	// These two come from the door, not the log, so say nothing of other attempts.
@@ -65,7 +73,7 @@ func (a *attempt) conclude(resp wire.Response, news bool) {
 		c.hops = 0
 	}
 	switch {
-	case turnedAway, resp.Code == wire.DiskFull && !c.mayApply():
+	case turnedAway, resp.Code == wire.DiskFull && !c.mayApply(), resp.Code == wire.Forgotten && c.mayApply():
 		c.setback = why
 		c.fail(nil)
 	case resp.Code == wire.Expired && clock.Now() >= c.until:

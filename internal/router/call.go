@@ -22,7 +22,8 @@ const maxHops = 3
 // Invariants:
 //  1. Until it ends, a call is in exactly one place, which will move it on: in
 //     flight, or waiting for a dial, for a lookup, in a lobby or in its range's queue.
-//  2. open counts the attempts that were sent and not refused.
+//  2. open counts the attempts since the last wire.Moved that were sent and not
+//     refused. While a write has any, home, req.ID and since do not change.
 //  3. req's slices are not touched once the call has ended.
 //
 // Methods marked "unlocks" are entered with mu held and release it, since done
@@ -45,6 +46,8 @@ type call struct {
 	home      *rangeState // The range that it counts against.
 	first     attempt     // Saves most calls an allocation.
 	open      int
+	since     clock.Time    // No later than the sending of any attempt that is open.
+	moves     int           // How often it has been told wire.Moved.
 	hops      int           // Since it last backed off.
 	refuser   ranges.NodeID // The last node to let it down.
 	setback   error         // Why it is taking long; nil if nothing went wrong.
@@ -116,6 +119,10 @@ func (c *call) key() ([]byte, bool) {
 
 // attempt sends the request, or leaves the call waiting until it can. Unlocks.
 func (c *call) attempt() {
+	if c.mayApply() {
+		c.attemptAt(c.home, true, false) // No other range can know whether it applied.
+		return
+	}
 	home, ok := c.router.table.find(c.req.Key, c.system)
 	c.attemptAt(home, ok, false)
 }
@@ -158,11 +165,12 @@ func (c *call) attemptAt(home *rangeState, ok, queue bool) {
 	}
 }
 
-// moveTo counts the call against home. Only a new call can be turned away.
+// moveTo counts the call against home, and gives a write an ID in one of home's sessions.
+// Only a new call can be turned away.
 func (c *call) moveTo(home *rangeState) bool {
 	if c.home != nil {
-		c.home.leave(c.size, wire.WriteID{})
-		home.adopt(c.size)
+		c.home.leave(c.size, c.req.ID)
+		c.req.ID = home.adopt(c.size, c.req.Op.Writes())
 		c.hops, c.refuser = 0, 0
 	} else if id, ok := home.admit(c.size, c.req.Op.Writes()); ok {
 		c.req.ID = id
@@ -178,11 +186,14 @@ func (c *call) send(t target, queue bool) {
 	a := &c.first
 	if a.call != nil {
 		a = new(attempt)
+		if c.open == 0 {
+			c.since = clock.Now()
+		}
 	} else {
 		c.setback = nil // Waiting for a route or a dial was no failure after all.
 	}
-	*a = attempt{call: c, home: c.home, target: t}
-	c.req.Forward = t.forward
+	*a = attempt{call: c, home: c.home, target: t, moves: c.moves}
+	c.req.Forward, c.req.Since = t.forward, c.since
 	var err error
 	if queue {
 		err = t.conn.Queue(&c.req, c.until, a)

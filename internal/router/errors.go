@@ -72,7 +72,11 @@ func refusalText(code wire.Code) string {
 	case wire.NotLeader:
 		return "%v does not lead %v"
 	case wire.WrongRange:
-		return "%v does not have the key in %v"
+		return "%v has no replica of %v"
+	case wire.Moved:
+		return "%v says that the key has left %v"
+	case wire.Forgotten:
+		return "%v says that %v no longer remembers writes so old"
 	case wire.Unavailable:
 		return "%v cannot reach a majority of %v"
 	case wire.Overloaded:

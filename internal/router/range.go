@@ -89,10 +89,21 @@ func (s *rangeState) admit(size int64, write bool) (id wire.WriteID, ok bool) {
 	if !s.fits(size) {
 		return id, false
 	}
+	return s.enter(size, write), true
+}
+
+// adopt is admit for a call that a split has moved here, which is never turned away.
+func (s *rangeState) adopt(size int64, write bool) wire.WriteID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.enter(size, write)
+}
+
+func (s *rangeState) enter(size int64, write bool) (id wire.WriteID) {
 	s.calls, s.bytes = s.calls+1, s.bytes+size
 	s.line.enter(size)
 	if !write {
-		return id, true
+		return id
 	}
 	if last := len(s.sessions) - 1; last >= 0 {
 		id, s.sessions = s.sessions[last], s.sessions[:last]
@@ -100,15 +111,7 @@ func (s *rangeState) admit(size int64, write bool) (id wire.WriteID, ok bool) {
 		id.Session = wire.SessionID(1 + rand.Uint64N(math.MaxUint64))
 	}
 	id.Seq++
-	return id, true
-}
-
-// adopt counts a call that a split has moved here.
-func (s *rangeState) adopt(size int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.calls, s.bytes = s.calls+1, s.bytes+size
-	s.line.enter(size)
+	return id
 }
 
 // leave undoes admit or adopt. Unless id is zero, its session is idle again.
@@ -181,7 +184,7 @@ func (s *rangeState) learn(from target, resp *wire.Response) (freed []*call, new
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	node := from.node.id
-	deposed := resp.Code == wire.Unavailable || resp.Code == wire.Unknown || (resp.Code == wire.WrongRange && resp.Route == nil)
+	deposed := resp.Code == wire.Unavailable || resp.Code == wire.Unknown || resp.Code == wire.WrongRange
 	if s.leader == node && resp.Code == wire.NotLeader {
 		// Its hint counts even without a new term: it may be handing over.
 		s.leader = 0
@@ -192,7 +195,7 @@ func (s *rangeState) learn(from target, resp *wire.Response) (freed []*call, new
 	if s.leader == node && deposed {
 		s.leader = 0
 	}
-	if resp.Code == wire.WrongRange && resp.Route == nil {
+	if resp.Code == wire.WrongRange {
 		s.refresh(s.router.lookups.moved)
 	}
 	served := resp.Code == wire.OK || resp.Code == wire.No || resp.Code == wire.NotInteger

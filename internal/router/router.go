@@ -4,10 +4,11 @@
 // What it knows of ranges and nodes is only ever a hint, repaired by the refusals
 // that stale hints earn. What it promises does not rest on them:
 //
-//   - All attempts at a write carry one WriteID, and none can enter the log after
-//     the call's time is up, which is at most wire.RetryWindow.
+//   - While any attempt at a write may have applied, all further ones carry the same
+//     WriteID to the same range, even if a split has moved the key. None can enter the
+//     log after the call's time is up, which is at most wire.RetryWindow.
 //   - A call fails with ErrNotApplied only if every attempt was refused or never
-//     sent. Otherwise a write fails with ErrUnknown.
+//     sent, or its range said wire.Moved. Otherwise a write fails with ErrUnknown.
 //   - A range in trouble delays no other, and cannot use up the router's limits.
 //   - Overload that lasts ends calls at once, with ErrOverloaded, and is not retried.
 //     If callers retry it themselves, calls wait their turn instead: see brake.
@@ -157,7 +158,7 @@ func (r *Router) sleep(ctx context.Context, d time.Duration) error {
 	}
 }
 
-// Start begins a call and never blocks. The router fills in req's ID, Deadline,
+// Start begins a call and never blocks. The router fills in req's ID, Since, Deadline,
 // Forward and Range; set Range to ranges.SystemRange to address that. req's slices
 // must not change until done is called. A Scan yields one page.
 //
@@ -183,6 +184,7 @@ func (r *Router) begin(req *wire.Request, now clock.Time, timeout time.Duration,
 	}
 	c := &call{router: r, done: done, req: *req, size: int64(req.Size()), system: req.Range == ranges.SystemRange}
 	c.until, c.lastAlarm, c.spare = now.Add(timeout), timeout <= patience, min(timeout, patience)/4
+	c.since = now
 	c.mu.Lock()
 	c.setAlarm(now, min(timeout, patience))
 	return c

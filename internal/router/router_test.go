@@ -114,8 +114,8 @@ func TestSplitIsFoundDespiteStaleLookups(t *testing.T) {
 	c.Split("m")
 	mustDo(t, r, increment("x"))
 	attempts, _ := c.Seen()
-	if len(attempts) != 2 || attempts[1].Range != 3 || attempts[0].ID != attempts[1].ID {
-		t.Fatalf("want one attempt in each range, with one ID: %+v", attempts)
+	if len(attempts) != 2 || attempts[1].Range != 3 || attempts[0].ID.Session == attempts[1].ID.Session {
+		t.Fatalf("want one attempt in each range, each in a session of its own: %+v", attempts)
 	}
 }
 
@@ -126,7 +126,7 @@ func TestRefusalThatNamesTheNewRangeSavesTheLookup(t *testing.T) {
 	parts, _ := ranges.Founding(2, 1, 2, 3).Split([]string{"m"}, 3)
 	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
 		if call.Request.Range == 2 {
-			call.Answer(wire.Response{Code: wire.WrongRange, Route: &ranges.Route{Desc: parts[1], Leader: 3, Term: 2}})
+			call.Answer(wire.Response{Code: wire.Moved, Route: &ranges.Route{Desc: parts[1], Leader: 3, Term: 2}})
 		}
 		return call.Request.Range == 2
 	})

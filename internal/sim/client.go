@@ -18,8 +18,9 @@ const attemptPatience = 500 * ms
 type client struct {
 	c      *cluster
 	id     int
-	last   wire.WriteID
 	routes map[string]ranges.Route // By key.
+
+	sessions map[ranges.RangeID]wire.WriteID // The last ID given out in each.
 
 	// A careless client also asks replicas that it has no reason to trust.
 	careless bool
@@ -34,7 +35,18 @@ type client struct {
 
 func (c *cluster) newClient() *client {
 	c.clients++
-	return &client{c: c, id: c.clients, last: wire.WriteID{Session: wire.SessionID(c.Uint64())}, routes: map[string]ranges.Route{}}
+	return &client{c: c, id: c.clients, routes: map[string]ranges.Route{}, sessions: map[ranges.RangeID]wire.WriteID{}}
+}
+
+// nextID returns the ID of a new write to a range.
+func (cl *client) nextID(to ranges.RangeID) wire.WriteID {
+	id, known := cl.sessions[to]
+	if !known {
+		id.Session = wire.SessionID(cl.c.Uint64())
+	}
+	id.Seq++
+	cl.sessions[to] = id
+	return id
 }
 
 // An operation is a request and all the attempts at it.
@@ -44,14 +56,18 @@ type operation struct {
 	start    time.Duration
 	patience time.Duration
 	then     func(wire.Response)
-	served   []*service // The attempts that reached a store.
+	served   []*service     // The attempts that reached a store.
+	ids      []wire.WriteID // Of a write, one for each range that it went to.
 
 	attempts  int
 	awaited   int             // The attempt that is not yet given up on, or zero.
 	target    ranges.NodeID   // Of the latest attempt.
 	undecided int             // Attempts that were not refused, and so may apply.
+	since     time.Duration   // When the first of those was sent.
+	movedAt   int             // The attempts up to this one are void, since it was told Moved.
 	failed    []ranges.NodeID // Tried in this round.
 	finished  bool
+	outcome   wire.Code // Once it has finished.
 }
 
 // A service is one attempt as the store saw it.
@@ -63,10 +79,6 @@ type service struct {
 // do starts req, and calls then with a response that sums up all attempts.
 func (cl *client) do(req wire.Request, patience time.Duration, then func(wire.Response)) {
 	c := cl.c
-	if req.Op.Writes() {
-		cl.last.Seq++
-		req.ID = cl.last
-	}
 	op := &operation{client: cl, req: req, start: c.now, patience: patience, then: then}
 	c.operations = append(c.operations, op)
 	op.attempt()
@@ -75,9 +87,13 @@ func (cl *client) do(req wire.Request, patience time.Duration, then func(wire.Re
 func (op *operation) attempt() {
 	c := op.c
 	op.attempts++
+	to, target, forward := op.route()
+	if op.req.Op.Writes() && to != op.req.Range {
+		op.req.ID = op.nextID(to)
+		op.ids = append(op.ids, op.req.ID)
+	}
+	op.req.Range, op.req.Forward = to, forward
 	req, attempt := op.req, op.attempts
-	var target *node
-	req.Range, target, req.Forward = op.route()
 	op.awaited, op.target = attempt, target.id
 	c.after(attemptPatience, func() {
 		if op.awaited == attempt && !op.finished {
@@ -88,7 +104,11 @@ func (op *operation) attempt() {
 	if p == nil || target.hidden {
 		return
 	}
-	// A connection ends with its process, so no later boot sees this deadline.
+	if op.undecided == 0 {
+		op.since = c.now
+	}
+	// A connection ends with its process, so no later boot sees these times.
+	req.Since = p.Now().Add(-clock.AtMost(c.now - op.since))
 	req.Deadline = p.Now().Add(clock.AtLeast(wire.RetryWindow - (c.now - op.start)))
 	op.undecided++
 	readTime := op.readTime
@@ -121,12 +141,20 @@ func (c *cluster) clientDelay() time.Duration {
 	return c.around(c.profile.latency)
 }
 
+// inDoubt reports whether op is a write that may have applied, or may still.
+func (op *operation) inDoubt() bool { return op.undecided > 0 && op.req.Op.Writes() }
+
 // route chooses where the next attempt goes: to the leader if one is known, and
-// otherwise to each replica in turn.
+// otherwise to each replica in turn. A write that is in doubt stays with its range.
 func (op *operation) route() (id ranges.RangeID, target *node, forward bool) {
 	c := op.c
 	route, known := op.routes[string(op.req.Key)]
-	switch owner := c.ledger.owner(op.req.Key); {
+	owner := c.ledger.owner(op.req.Key)
+	if op.inDoubt() {
+		owner = c.ledger.byID[op.req.Range]
+		known = known && route.Desc.ID == owner.id
+	}
+	switch {
 	case op.only != 0:
 		return owner.id, c.node(op.only), op.forwards
 	case op.careless && c.noisy && c.chance(0.2):
@@ -147,10 +175,13 @@ func (op *operation) route() (id ranges.RangeID, target *node, forward bool) {
 }
 
 func (op *operation) answered(attempt int, resp wire.Response) {
-	if op.finished {
+	if op.finished || attempt <= op.movedAt {
 		return
 	}
 	if resp.Code.Final() {
+		if op.req.Op.Writes() && !holds(op.c.ledger.byID[op.req.Range].latest(), op.req.Key) {
+			op.c.count("write-answered-across-split")
+		}
 		if op.undecided > 1 && op.req.Op.Writes() {
 			op.c.count("write-answered-after-unknown")
 		}
@@ -163,6 +194,17 @@ func (op *operation) answered(attempt int, resp wire.Response) {
 	if attempt != op.awaited {
 		return
 	}
+	switch {
+	case resp.Code == wire.Moved:
+		if op.inDoubt() {
+			op.c.count("doubt-ended-by-moved")
+		}
+		op.undecided, op.movedAt = 0, attempt
+	case resp.Code == wire.Forgotten && op.inDoubt():
+		op.c.count("retry-forgotten")
+		op.finish(wire.Response{Code: wire.Unknown})
+		return
+	}
 	op.retry(resp.Code, op.c.around(min(time.Duration(attempt*attempt)*2*ms, 100*ms)))
 	if r := resp.Route; r != nil && r.Leader != 0 && r.Desc.Span.Contains(op.req.Key) {
 		op.routes[string(op.req.Key)] = *r
@@ -173,8 +215,12 @@ func (op *operation) answered(attempt int, resp wire.Response) {
 func (op *operation) retry(code wire.Code, wait time.Duration) {
 	op.awaited, op.failed = 0, append(op.failed, op.target)
 	delete(op.routes, string(op.req.Key))
+	if c := op.c; c.noisy && c.profile.sessionBudget != 0 && op.inDoubt() && c.chance(0.1) {
+		pause := c.between(4*time.Second, 10*time.Second) // About as long as the range remembers.
+		wait, op.patience = wait+pause, op.patience+pause
+	}
 	if op.c.now+wait-op.start >= op.patience {
-		if op.undecided > 0 && op.req.Op.Writes() {
+		if op.inDoubt() {
 			code = wire.Unknown
 		}
 		op.finish(wire.Response{Code: code})
@@ -189,7 +235,7 @@ func (op *operation) retry(code wire.Code, wait time.Duration) {
 
 func (op *operation) finish(resp wire.Response) {
 	c := op.c
-	op.finished = true
+	op.finished, op.outcome = true, resp.Code
 	c.hash(uint64(op.id), uint64(resp.Code))
 	switch {
 	case resp.Code.Final():

@@ -16,6 +16,7 @@ var (
 	codeNames = [...]string{
 		"ok", "no", "not-integer", "invalid", "denied",
 		"not-leader", "wrong-range", "unavailable", "overloaded", "disk-full", "expired", "unknown",
+		"moved", "forgotten", "out-of-order",
 	}
 )
 

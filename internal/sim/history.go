@@ -22,7 +22,9 @@ func (c *cluster) checkHistory() {
 	writes := map[wire.WriteID]*operation{}
 	for _, op := range c.operations {
 		if op.req.Op.Writes() {
-			writes[op.req.ID] = op
+			for _, id := range op.ids {
+				writes[id] = op
+			}
 			continue
 		}
 		// Every answer counts: the stale one may well be the last, from a leader that wakes.
@@ -34,10 +36,16 @@ func (c *cluster) checkHistory() {
 			}
 		}
 	}
-	reads, nextEnds := len(ops), map[string]time.Duration{}
+	reads, nextEnds, applied := len(ops), map[string]time.Duration{}, map[*operation]bool{}
 	for _, e := range slices.Backward(c.ledger.replay()) {
 		op := writes[e.id]
-		delete(writes, e.id)
+		switch {
+		case applied[op]:
+			c.violated(Linearizable, "%s applies twice", describeRequest(&op.req))
+		case op.finished && !op.outcome.Final() && op.outcome != wire.Unknown:
+			c.violated(Linearizable, "%s applies, although its client knows that it did not", describeRequest(&op.req))
+		}
+		applied[op] = true
 		end, overwritten := nextEnds[string(op.req.Key)]
 		if !overwritten {
 			end = c.now
@@ -47,7 +55,7 @@ func (c *cluster) checkHistory() {
 	}
 	slices.Reverse(ops[reads:])
 	for _, op := range c.operations {
-		if writes[op.req.ID] == op && op.firstAnswer() != nil {
+		if op.req.Op.Writes() && !applied[op] && op.firstAnswer() != nil {
 			c.violated(Durable, "%s was acknowledged, but no log applies it", describeRequest(&op.req))
 		}
 	}
@@ -90,7 +98,7 @@ func (op *operation) applied(result *wire.Response, end time.Duration) history.O
 	return write
 }
 
-// An effect is the first time that a write applies.
+// An effect is an attempt that applied, as opposed to one that was only answered.
 type effect struct {
 	id   wire.WriteID
 	resp wire.Response
@@ -100,7 +108,7 @@ type effect struct {
 // It uses the store's own state machine, so it is no judge: it only makes claims,
 // which the checker then holds against its own model and against what reads saw.
 func (l *ledger) replay() (effects []effect) {
-	states, values, seen := map[ranges.RangeID]*machine.State{}, machine.Values{}, map[wire.WriteID]bool{}
+	states, values := map[ranges.RangeID]*machine.State{}, machine.Values{}
 	for _, r := range l.all { // A whole comes before its parts.
 		state := states[r.id]
 		if state == nil {
@@ -112,7 +120,7 @@ func (l *ledger) replay() (effects []effect) {
 				continue
 			}
 			if writes, ok := machine.DecodeWrites(e.Data); ok {
-				effects = replayWrites(effects, state, writes, values, seen)
+				effects = replayWrites(effects, state, writes, values)
 			} else if command, _ := machine.Decode(e.Data); command != nil {
 				if split, ok := command.(machine.Split); ok {
 					split.Generation = state.Desc.Generation // Moves are not replayed.
@@ -126,7 +134,7 @@ func (l *ledger) replay() (effects []effect) {
 	return effects
 }
 
-func replayWrites(effects []effect, state *machine.State, writes machine.Writes, values machine.Values, seen map[wire.WriteID]bool) []effect {
+func replayWrites(effects []effect, state *machine.State, writes machine.Writes, values machine.Values) []effect {
 	var ids []wire.WriteID
 	for w := range writes.All() {
 		ids = append(ids, w.ID)
@@ -134,12 +142,12 @@ func replayWrites(effects []effect, state *machine.State, writes machine.Writes,
 			values[string(w.Key)] = machine.Value{}
 		}
 	}
-	state.Write(writes, values, &storage.Batch{}, func(result machine.Result) {
-		id := ids[0]
-		if ids = ids[1:]; result.Code.Final() && !seen[id] {
-			seen[id] = true
-			effects = append(effects, effect{id, wire.Response{Code: result.Code, Number: result.Number}})
+	var batch storage.Batch
+	state.Write(writes, values, &batch, func(result machine.Result) {
+		if slices.ContainsFunc(batch.Ops, func(op storage.Op) bool { return op.Kind != storage.DeleteRecord }) {
+			effects = append(effects, effect{ids[0], wire.Response{Code: result.Code, Number: result.Number}})
 		}
+		ids, batch.Ops = ids[1:], nil
 	})
 	return effects
 }

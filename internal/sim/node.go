@@ -36,9 +36,10 @@ type node struct {
 	clogged bool          // The log moves, but storage takes nothing in.
 	slow    time.Duration // Added to all disk work.
 
-	unreadable bool   // The next read of its data fails,
-	rotten     bool   // and costs it some replicas.
-	losses     []loss // Replicas whose data it has lost and not yet got back.
+	unreadable    bool   // The next read of its data fails,
+	rotten        bool   // and costs it some replicas.
+	losses        []loss // Replicas whose data it has lost and not yet got back.
+	sessionBudget int64  // From its next start.
 
 	full       bool
 	nearlyFull bool
@@ -74,6 +75,9 @@ type process struct {
 
 func (c *cluster) addNode() *node {
 	n := &node{c: c, id: ranges.NodeID(len(c.nodes) + 1), files: memfs.New(), data: memengine.New()}
+	if c.profile.sessionBudget != 0 && c.chance(0.7) {
+		n.sessionBudget = c.profile.sessionBudget
+	}
 	most := c.profile.driftPPM
 	n.gainPPM = oneOf(c.dice, -most, most, c.Int64N(2*most+1)-most)
 	n.resetClock()
@@ -117,6 +121,7 @@ func (n *node) start() {
 	}
 	cfg := store.Config{Node: n.id, Boot: n.boot, QuorumReads: c.profile.quorumReads, Rand: rand.New(rand.NewPCG(c.Uint64(), 0))}
 	cfg.Shards, cfg.ShardTurn, cfg.MaxPinnedBytes = c.profile.shards, c.profile.shardTurn, c.profile.maxPinnedBytes
+	cfg.SessionBudget = n.sessionBudget
 	n.process = p
 	c.ledger.logContents(p)() // All that Open found is durable.
 	if p.store, err = store.Open(cfg, p, p.log, p.engine); err != nil {

@@ -22,6 +22,8 @@ type profile struct {
 	shards, shardTurn int
 	maxPinnedBytes    int64
 
+	sessionBudget int64 // Of most nodes. Zero for no limit.
+
 	latency    time.Duration // One way.
 	sync       time.Duration
 	flush      time.Duration // From a request to flush the data until it is durable.
@@ -118,14 +120,17 @@ func drawProfile(d dice) profile {
 	} else if p.quorumReads && d.chance(0.5) { // These reads promise to need no clocks.
 		p.driftPPM = 200_000
 	}
+	if p.driftPPM <= 10_000 { // Forgetting within seconds is safe only with clocks as good as we assume.
+		p.sessionBudget = sometimes[int64](d, 0.4, 1, 1, 1000)
+	}
 	return p
 }
 
 func (p profile) String() string {
 	return fmt.Sprintf("nodes=%d founders=%d zones=%d quorum-reads=%v %+v log=%+v\n"+
 		"\tlatency=%v sync=%v flush=%v/%v turn=%v drift=%dppm loss=%v late=%v repeat=%v longest=%v\n"+
-		"\tfaults=%v orders=%v planning=%v dead-after=%v pin-limit=%d",
+		"\tfaults=%v orders=%v planning=%v dead-after=%v pin-limit=%d session-budget=%d",
 		p.nodes, p.founders, p.zones, p.quorumReads, p.settings, p.log,
 		p.latency, p.sync, p.flush, p.flushEvery, p.turn, p.driftPPM, p.loss, p.late, p.repeat, p.longest,
-		p.faults, p.orders, p.planning, p.deadAfter, p.maxPinnedBytes)
+		p.faults, p.orders, p.planning, p.deadAfter, p.maxPinnedBytes, p.sessionBudget)
 }

@@ -164,6 +164,9 @@ type arrival struct {
 // expectAnswer notes that req has reached p, and returns the judge of its answer.
 func (c *cluster) expectAnswer(p *process, req *wire.Request) func(*wire.Response) {
 	owner := c.ledger.owner(req.Key)
+	if req.Op.Writes() {
+		owner = c.ledger.byID[req.Range] // It answers a retry even after the key has left.
+	}
 	a := &arrival{req: req, at: c.now, owner: owner.latest(), term: owner.term}
 	p.waiting = append(p.waiting, a)
 	return func(resp *wire.Response) {

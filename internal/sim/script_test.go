@@ -205,6 +205,9 @@ var commands = map[string]func(*script, args){
 		hurting(func(n *node) func() { return n.limitMoves(int64(a.number("chunks")) * flow.ChunkBytes) })(s, a)
 	},
 	"heal": (*script).heal,
+	"session-budget": func(s *script, a args) { // From the nodes' next start.
+		onNodes(func(n *node) { n.sessionBudget = int64(a.number("bytes")) })(s, a)
+	},
 
 	// "hold" keeps back the messages that match all of from=, to=, range=, type= and
 	// entries=, until "release"; "drop" loses them, and "repeat" delivers them now and
@@ -267,8 +270,12 @@ var commands = map[string]func(*script, args){
 			s.printf("%v's log is within twice its limit: %v", n.id, n.process.log.DiskBytes() <= 2*s.profile.log.LimitBytes)
 		})(s, a)
 	},
-	"mark": func(s *script, _ args) { clear(s.counts); s.markedTerm = s.highestTerm() },
-	"term": func(s *script, _ args) { s.printf("the term has risen by %d", s.highestTerm()-s.markedTerm) },
+	"sessions": func(s *script, a args) {
+		onNodes(func(n *node) { s.printf("%v keeps %d bytes of sessions", n.id, n.process.store.Stats().SessionBytes) })(s, a)
+	},
+	"entries": func(s *script, a args) { s.printf("%v has committed through %d", a.rng, s.ledger.byID[a.rng].last) },
+	"mark":    func(s *script, _ args) { clear(s.counts); s.markedTerm = s.highestTerm() },
+	"term":    func(s *script, _ args) { s.printf("the term has risen by %d", s.highestTerm()-s.markedTerm) },
 	"count": func(s *script, a args) {
 		for _, name := range a.words {
 			s.printf("%s: %d", name, s.counts[name])
@@ -328,6 +335,9 @@ func request(op wire.Op) func(*script, args) {
 		}
 		if delay := a.named["first-delayed"]; delay != "" {
 			cl.firstDelay = duration(delay)
+		}
+		if retrying := a.named["retrying"]; retrying != "" {
+			patience = duration(retrying)
 		}
 		background := slices.Contains(a.words, "&")
 		cl.do(req, patience, func(resp wire.Response) {

@@ -153,7 +153,7 @@ func (s *seat) Random() uint64 { return s.c.Uint64() }
 // roster too must be linearizable.
 func (s *seat) Submit(_ context.Context, req *wire.Request) (wire.Response, error) {
 	c := s.c
-	op := &operation{client: s.client, req: *req, start: c.now}
+	op := &operation{client: s.client, req: *req, ids: []wire.WriteID{req.ID}, start: c.now}
 	op.req.Key = append([]byte{systemPrefix}, req.Key...)
 	c.operations = append(c.operations, op)
 	return block(s, func(done func(wire.Response, error)) {

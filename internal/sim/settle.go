@@ -23,6 +23,9 @@ func (c *cluster) finish(keys [][]byte) {
 	c.await(c.commandPending, c.untidy, c.uneven)
 	c.readAll(keys)
 	c.checkChecksums()
+	if c.profile.sessionBudget != 0 { // In every run, the wait would cost too much.
+		c.await(c.remembering)
+	}
 	c.await(c.untidy, c.uneven, c.talking, c.misreported)
 	c.checkData()
 	c.checkHistory()
@@ -148,6 +151,16 @@ func (c *cluster) uneven() string {
 		fair := float64(ranges.Copies*(len(c.ledger.all)-1)) / float64(len(zones)*zones[n.zone()])
 		if len(zones) != 2 && math.Abs(float64(held[n.id])-fair) > 1 {
 			return fmt.Sprintf("%v holds %d replicas, where %.1f would be fair", n.id, held[n.id], fair)
+		}
+	}
+	return ""
+}
+
+// remembering complains of a node that still keeps sessions.
+func (c *cluster) remembering() string {
+	for _, n := range c.nodes {
+		if p := n.process; p != nil && p.store.Stats().SessionBytes != 0 {
+			return fmt.Sprintf("%v keeps %d bytes of sessions", n.id, p.store.Stats().SessionBytes)
 		}
 	}
 	return ""

@@ -29,7 +29,7 @@ var rareStates = []string{
 	"node-destroyed", "node-drains", "node-joins", "probe-without-majority", "read-failed", "repairs-checked",
 	"replica-damaged", "snapshot-broken", "snapshot-without-room", "split-many",
 	"split-races-snapshot", "two-configs-behind", "voter-takes-snapshot", "write-answered-after-unknown",
-	"zombie-told", "zombie-wakes",
+	"zombie-told", "zombie-wakes", "doubt-ended-by-moved", "write-answered-across-split", "retry-forgotten",
 }
 
 // TestSeeds runs seeds on all cores:

@@ -54,7 +54,7 @@ func (w *workload) next(cl *client) {
 				w.seen[string(req.Key)] = resp.Value
 			}
 			if resp.Code == wire.Unknown && c.chance(0.5) {
-				cl.last = wire.WriteID{Session: wire.SessionID(c.Uint64())}
+				clear(cl.sessions)
 			}
 			w.next(cl)
 		})

@@ -43,9 +43,10 @@ func (s *Store) forward(r *replica.Replica, req *wire.Request, reply func(wire.R
 	}
 	onward := *req
 	f.lastToken++
-	m := &wire.Forward{Boot: s.boot, Token: f.lastToken, Request: &onward}
+	reading, leaderBoot := s.node.Peers.Peer(leader).Clock()
+	m := &wire.Forward{Boot: s.boot, Token: f.lastToken, LeaderBoot: leaderBoot, Request: &onward}
 	onward.Forward = false
-	onward.Deadline, m.LeaderBoot = s.node.Peers.Peer(leader).Translate(req.Deadline)
+	onward.Since, onward.Deadline = reading.Translate(req.Since), reading.Translate(req.Deadline)
 	f.sent = append(f.sent, forwarded{reply: reply, writes: req.Op.Writes(), at: s.clock()})
 	s.send(leader, wire.Message{Kind: wire.KindForward, Forward: m})
 	return true

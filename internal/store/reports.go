@@ -86,7 +86,9 @@ type Stats struct {
 	Waiting           int   // Replicas that have lost their data, and wait for a snapshot.
 	Garbage           int   // Removed replicas whose data is not yet deleted.
 	PendingBytes      int64 // In requests not yet answered.
-	Stalled           bool  // The disk is not moving, so the node asks for no support.
+	SessionBytes      int64
+	OverSessionBudget bool
+	Stalled           bool // The disk is not moving, so the node asks for no support.
 	MessagesSent      uint64
 }
 
@@ -101,5 +103,8 @@ func (s *Store) Stats() Stats {
 		PendingBytes: s.node.PendingBytes.Load(),
 		Stalled:      s.disk.stalled,
 		MessagesSent: s.outbox.sent,
+
+		SessionBytes:      s.node.SessionBytes.Load(),
+		OverSessionBudget: s.node.OverSessionBudget,
 	}
 }

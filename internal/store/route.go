@@ -84,7 +84,7 @@ type reply struct {
 }
 
 func (s *Store) reply(r reply) {
-	if r.resp.Code == wire.WrongRange && r.req.Range != ranges.SystemRange {
+	if r.resp.Code == wire.Moved {
 		if holder, ok := s.locate(r.req.Key); ok {
 			r.resp.Route = &holder
 		}

@@ -32,6 +32,10 @@ type Config struct {
 	QuorumReads bool
 	Rand        *rand.Rand
 
+	// SessionBudget is how many bytes the replicas' sessions may take before their ranges
+	// forget sooner. Zero is no limit.
+	SessionBudget int64
+
 	// ShardTurn is how many replicas of each shard advance before their messages leave.
 	// MaxPinnedBytes is how much log a move may keep. Zero is the default for all three,
 	// which a simulator's few, small ranges would never reach.
@@ -86,6 +90,8 @@ type Store struct {
 	shardTurn int
 	turnBusy  func(int) // For Env.Spread, made once.
 
+	sessionBudget int64
+
 	replicas map[ranges.RangeID]*replica.Replica
 	readable sync.Map // The same, for TryRead.
 	byStart  btree.Map[string, *replica.Replica]
@@ -116,6 +122,8 @@ func Open(cfg Config, env Env, log *raftlog.Log, engine storage.Engine) (*Store,
 		receiving: map[ranges.RangeID]bool{},
 		waiting:   waitingReplicas{byRange: map[ranges.RangeID]*waitingReplica{}},
 		outbox:    outbox{batches: map[ranges.NodeID][]wire.Message{}},
+
+		sessionBudget: cfg.SessionBudget,
 	}
 	s.node = replica.Shared{
 		ID:          cfg.Node,

@@ -68,8 +68,7 @@ type Conn struct {
 	linger    *time.Timer
 	lingering bool
 
-	// The node's clock had passed reading when this machine's read readAt.
-	reading, readAt clock.Time
+	reading clock.Reading // The latest, of the node's clock.
 }
 
 type pending struct {
@@ -90,8 +89,7 @@ func Dial(ctx context.Context, addr string, tlsConfig *tls.Config, want Identity
 		out:     newOutbox(conn, false),
 		done:    make(chan struct{}),
 		pending: make(map[uint64]pending),
-		reading: welcome.Clock,
-		readAt:  clock.Now(),
+		reading: clock.Reading{Theirs: welcome.Clock, Ours: clock.Now()},
 	}
 	c.watch = time.AfterFunc(math.MaxInt64, c.tick)
 	c.linger, c.out.take = time.AfterFunc(math.MaxInt64, c.out.kick), c.takeQueued
@@ -114,8 +112,8 @@ func (c *Conn) Done() <-chan struct{} { return c.done }
 func (c *Conn) Close() { socket(c.conn).Close() }
 
 // Send copies req into the next write, and never blocks or calls w itself. After
-// an error nothing was sent. It sets req.Deadline to a moment on the node's clock
-// that comes no later than until does on this machine's.
+// an error nothing was sent. It translates req.Since from this machine's clock to the
+// node's, in place, and sets req.Deadline to the translation of until.
 func (c *Conn) Send(req *wire.Request, until clock.Time, w Waiter) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -134,13 +132,10 @@ func (c *Conn) Queue(req *wire.Request, until clock.Time, w Waiter) error {
 }
 
 func (c *Conn) queue(req *wire.Request, until clock.Time, w Waiter) error {
-	if req.Op.Writes() && clock.Now().Sub(c.readAt) > staleAfter {
+	if req.Op.Writes() && clock.Now().Sub(c.reading.Ours) > staleAfter {
 		return ErrStale
 	}
-	req.Deadline = c.reading.Add(clock.AtLeast(until.Sub(c.readAt)))
-	if until < c.readAt {
-		req.Deadline = 0 // Drift shortens a negative duration, which would be later.
-	}
+	req.Since, req.Deadline = c.reading.Translate(req.Since), c.reading.Translate(until)
 	err := c.send(itemCall, req.Append, pending{waiter: w, write: req.Op.Writes()}, req.Op == wire.Get)
 	if err == ErrBusy {
 		c.Press()
@@ -236,9 +231,9 @@ func (c *Conn) read() {
 }
 
 func (c *Conn) receive(r *codec.Reader) error {
-	reading, now := clock.Time(r.Int()), clock.Now()
+	reading := clock.Reading{Theirs: clock.Time(r.Int()), Ours: clock.Now()}
 	c.mu.Lock()
-	c.reading, c.readAt = reading, now
+	c.reading = reading
 	c.pacer.heard()
 	c.mu.Unlock()
 	if b := c.bracket.Load(); b != nil {

@@ -139,19 +139,19 @@ func TestBrokenConnectionLeavesRequestsUnanswered(t *testing.T) {
 	}
 }
 
-func TestDeadlineIsOnTheNodesClock(t *testing.T) {
+func TestARequestsTimesAreOnTheNodesClockAndErrEarly(t *testing.T) {
 	_, c := serve(t, serveFunc(func(Principal, *Call) {}))
 	const theirs, ours = clock.Time(5 * time.Hour), clock.Time(time.Hour)
-	for until, want := range map[clock.Time]clock.Time{
-		ours.Add(32 * time.Second): theirs.Add(31 * time.Second),
-		ours.Add(-time.Second):     0,
+	for at, want := range map[clock.Time]clock.Time{
+		ours.Add(32 * time.Second):  theirs.Add(31 * time.Second),
+		ours.Add(-32 * time.Second): theirs.Add(-33 * time.Second),
 	} {
 		c.mu.Lock()
-		c.reading, c.readAt = theirs, ours
+		c.reading = clock.Reading{Theirs: theirs, Ours: ours}
 		c.mu.Unlock()
-		req := wire.Request{Op: wire.Get, Range: 2}
-		if err := c.Send(&req, until, make(waiter, 2)); err != nil || req.Deadline != want {
-			t.Errorf("got %d, %v; want %d", req.Deadline, err, want)
+		req := wire.Request{Op: wire.Get, Range: 2, Since: at}
+		if err := c.Send(&req, at, make(waiter, 2)); err != nil || req.Since != want || req.Deadline != want {
+			t.Errorf("got %d, %d, %v; want %d", req.Since, req.Deadline, err, want)
 		}
 	}
 }

@@ -20,7 +20,7 @@ var (
 	requests = []Request{
 		{Op: Get, Range: 9, Key: []byte("k"), Forward: true},
 		{Op: Scan, Range: 9, Key: []byte("a"), End: []byte("z"), Limit: 10},
-		{Op: Put, Range: 9, Key: []byte("k"), Value: []byte("v"), ID: testID, Deadline: 77},
+		{Op: Put, Range: 9, Key: []byte("k"), Value: []byte("v"), ID: testID, Unanswered: 1, Since: -5, Deadline: 77},
 		{Op: Delete, Range: 9, ID: testID},
 		{Op: DeleteIfPresent, Range: 9, Key: []byte("k"), ID: testID},
 		{Op: PutIfAbsent, Range: 9, Value: []byte("v"), ID: testID},
@@ -33,6 +33,7 @@ var (
 		{Value: []byte("v"), Number: -1},
 		{Pairs: []Pair{{Key: []byte("a"), Value: []byte("1")}, {Key: []byte("b")}}},
 		{Resume: []byte("m")},
+		{Code: codeLimit - 1},
 		{Code: Unknown, Detail: "why", Route: &testRoute},
 	}
 	offers   = []Offer{{Desc: testDesc, From: testDesc.Replicas[0], To: testDesc.Replicas[2], Applied: 8, AppliedTerm: 3, Bytes: 99, Priority: ranges.Repair}}
@@ -192,6 +193,8 @@ func TestValidate(t *testing.T) {
 		{Op: CompareAndSet, Range: 9, Expected: value, ID: testID},
 		{Op: Put, Range: 9, ID: WriteID{Session: 1}},
 		{Op: Put, Range: 9, ID: WriteID{Seq: 1}},
+		{Op: Put, Range: 9, ID: testID, Unanswered: 2},
+		{Op: Put, Range: 9, ID: WriteID{Session: 1, Seq: 1000}, Unanswered: MaxChain},
 	} {
 		if q.Validate() == nil {
 			t.Errorf("request %d was accepted", i)

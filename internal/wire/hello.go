@@ -71,7 +71,7 @@ type Welcome struct {
 	Refusal string // Why the connection is about to close; empty if it is accepted.
 	Cluster ClusterID
 	Node    ranges.NodeID
-	Clock   clock.Time // A reading to derive Request.Deadline from.
+	Clock   clock.Time // A reading to derive Request.Since and Deadline from.
 
 	// Disowned says that the refusal is of Hello.History: the dialer's disk has
 	// forgotten something that this node has seen it do.

@@ -75,6 +75,9 @@ type Beat struct {
 	Full    bool       // The sender's disk has no room for more data.
 	Urgent  bool       // Answer now, not at the next interval.
 
+	// OverSessionBudget asks the leaders of the sender's replicas to forget sessions sooner.
+	OverSessionBudget bool
+
 	// Synced is how far the sender's log is durable. Peers remember it, to tell
 	// later whether the sender has come back with an older disk.
 	Synced uint64
@@ -89,7 +92,7 @@ type Beat struct {
 type Forward struct {
 	Boot       Boot   // Of the node that forwards.
 	Token      uint64 // Greater in each forward of one boot.
-	LeaderBoot Boot   // The boot whose clock Request.Deadline is on.
+	LeaderBoot Boot   // The boot whose clock the request's times are on.
 	Request    *Request
 	Response   *Response
 }

@@ -134,6 +134,7 @@ func (t *Beat) append(b []byte) []byte {
 	b = codec.AppendBool(b, t.Full)
 	b = codec.AppendBool(b, t.Urgent)
 	b = codec.AppendUint(b, t.Synced)
+	b = codec.AppendBool(b, t.OverSessionBudget)
 	b = codec.AppendUint(b, t.EchoBoot)
 	b = codec.AppendInt(b, t.Echo)
 	return codec.AppendUint(b, t.Epoch)
@@ -141,13 +142,16 @@ func (t *Beat) append(b []byte) []byte {
 
 func readBeat(r *codec.Reader) *Beat {
 	return &Beat{
-		Boot:     codec.Uint[Boot](r),
-		Sent:     clock.Time(r.Int()),
-		Healthy:  r.Bool(),
-		Stalled:  r.Bool(),
-		Full:     r.Bool(),
-		Urgent:   r.Bool(),
-		Synced:   codec.Uint[uint64](r),
+		Boot:    codec.Uint[Boot](r),
+		Sent:    clock.Time(r.Int()),
+		Healthy: r.Bool(),
+		Stalled: r.Bool(),
+		Full:    r.Bool(),
+		Urgent:  r.Bool(),
+		Synced:  codec.Uint[uint64](r),
+
+		OverSessionBudget: r.Bool(),
+
 		EchoBoot: codec.Uint[Boot](r),
 		Echo:     clock.Time(r.Int()),
 		Epoch:    codec.Uint[Epoch](r),

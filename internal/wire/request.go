@@ -16,8 +16,11 @@ const (
 	ScanPageBytes = 256 << 10
 
 	// RetryWindow is how long after its first attempt a write may be retried.
-	// Ranges remember outcomes for longer than this.
+	// Ranges remember outcomes for longer than this, unless memory is short.
 	RetryWindow = 60 * time.Second
+
+	// MaxChain is how many writes of one session may be unanswered at once.
+	MaxChain = 128
 )
 
 // An Op is what a request asks for.
@@ -41,22 +44,26 @@ func (op Op) Writes() bool { return op >= Put }
 // Conditional reports whether op is a write that depends on the key's value.
 func (op Op) Conditional() bool { return op >= DeleteIfPresent }
 
-// A SessionID is a random name for a series of writes, of which at most one is
-// outstanding at a time. A range need only remember a session's latest write.
+// A SessionID is a random name for a series of writes to one range. Those that are
+// unanswered make a chain, and apply in order; the first of them is the chain's head.
+// Most chains are one write long. A range remembers the results from the head on.
 type SessionID uint64
 
 // A WriteID is the same in every attempt at one write, so that it applies once.
+//
+// Only the range that a write was sent to knows whether it applied. So while any attempt
+// has not been refused, the client must retry at that range, even if the key has moved.
 type WriteID struct {
 	Session SessionID
-	Seq     uint64 // From 1, and greater for each new write of the session.
+	Seq     uint64 // From 1, and one more for each new write of the session. Never reused.
 }
 
 // A Request is one attempt at one operation. Whoever is handed a Request may
 // keep its slices.
 type Request struct {
 	Op       Op
-	Range    ranges.RangeID
-	Key      []byte // For Scan, the first key.
+	Range    ranges.RangeID // No node passes a request to another range.
+	Key      []byte         // For Scan, the first key.
 	Value    []byte
 	Expected []byte // CompareAndSet.
 	Delta    int64  // Increment.
@@ -65,11 +72,17 @@ type Request struct {
 
 	ID WriteID // Writes only.
 
-	// Deadline is the last moment, on the receiving node's own clock, at which
-	// a write may enter the log. The sender derives it from a reading that the
-	// node gave it, so that it falls inside RetryWindow. Without it, an attempt
-	// delayed past the range's memory would apply a second time.
-	Deadline clock.Time
+	// Unanswered counts the writes before this one in its chain, so the head's number is
+	// ID.Seq less this. A write that is not the head applies only after the one before it.
+	Unanswered uint16
+
+	// Since is no later than the sending of the write's oldest attempt that has not been
+	// refused. By it a range tells a new session from one that it has forgotten.
+	// Deadline is the last moment at which the write may enter the log.
+	//
+	// Both are on the receiving node's own clock. The sender derives them from a
+	// reading that the node gave it, and errs early.
+	Since, Deadline clock.Time
 
 	// Forward asks a follower to pass the request on to the leader, once.
 	Forward bool
@@ -88,15 +101,28 @@ const (
 
 	// Refusals: this attempt was not and will not be applied.
 	NotLeader   // Try Route.Leader, if there is one.
-	WrongRange  // The range is not here (no Route) or no longer holds the key.
+	WrongRange  // The node has no replica of the range.
 	Unavailable // The range cannot reach a majority.
 	Overloaded  // Back off.
 	DiskFull    // Only reads and deletes are taken until there is room.
 	Expired     // Deadline has passed.
 
 	// Unknown means that this attempt may yet apply. A later refusal of another
-	// attempt does not change that; only a final answer does.
+	// attempt does not change that; only a final answer or Moved does.
 	Unknown
+
+	// Moved says that a split has given the key to another range; see Route. It is the
+	// one refusal that speaks for every attempt: none of them applied here, or ever will.
+	Moved
+
+	// Forgotten refuses a write that is so old that the range may have applied it and
+	// dropped its session since. If no other attempt is in doubt, a new one will do.
+	Forgotten
+
+	// OutOfOrder refuses a write because the one before it in its chain has not applied.
+	OutOfOrder
+
+	codeLimit
 )
 
 // Final reports whether c settles the operation.
@@ -114,6 +140,7 @@ type Response struct {
 	Resume []byte // Scan: where to go on, in this range or the next; empty when End was reached.
 	Detail string // For people.
 
-	// Route is the answering replica's view of its range, sent with refusals.
+	// Route is the answering replica's view of its range, sent with refusals. With
+	// Moved it is of the range that holds the key, if the node knows that.
 	Route *ranges.Route
 }

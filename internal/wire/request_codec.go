@@ -41,6 +41,8 @@ func (q *Request) Validate() error {
 		return errors.New("request names no range")
 	case q.Op.Writes() && (q.ID.Session == 0 || q.ID.Seq == 0):
 		return errors.New("write has no ID")
+	case q.Op.Writes() && uint64(q.Unanswered) >= min(q.ID.Seq, MaxChain):
+		return fmt.Errorf("write %d cannot follow %d unanswered ones", q.ID.Seq, q.Unanswered)
 	}
 	return q.CheckSizes()
 }
@@ -58,7 +60,8 @@ func (q *Request) Append(b []byte) []byte {
 	if q.Op.Writes() {
 		b = codec.AppendUint(b, q.ID.Session)
 		b = codec.AppendUint(b, q.ID.Seq)
-		b = codec.AppendInt(b, q.Deadline)
+		b = codec.AppendUint(b, q.Unanswered)
+		b = codec.AppendInt(codec.AppendInt(b, q.Deadline), q.Deadline-q.Since)
 	}
 	if q.Op.hasValue() {
 		b = codec.AppendBytes(b, q.Value)
@@ -80,7 +83,9 @@ func ReadRequest(r *codec.Reader) Request {
 	q := Request{Op: codec.Uint[Op](r), Forward: r.Bool(), Range: codec.Uint[ranges.RangeID](r), Key: readBytes(r)}
 	if q.Op.Writes() {
 		q.ID = WriteID{Session: codec.Uint[SessionID](r), Seq: codec.Uint[uint64](r)}
+		q.Unanswered = codec.Uint[uint16](r)
 		q.Deadline = clock.Time(r.Int())
+		q.Since = q.Deadline - clock.Time(r.Int())
 	}
 	if q.Op.hasValue() {
 		q.Value = readBytes(r)
@@ -149,7 +154,7 @@ func (p *Response) Append(b []byte) []byte {
 func ReadResponse(r *codec.Reader) Response {
 	p := Response{Code: codec.Uint[Code](r)}
 	fields := codec.Uint[uint8](r)
-	if p.Code > Unknown || fields >= withUnknownField {
+	if p.Code >= codeLimit || fields >= withUnknownField {
 		r.Fail()
 		return Response{}
 	}

@@ -39,7 +39,8 @@ func (s *system) do(ctx context.Context, req wire.Request) (wire.Response, error
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.id.Seq++
-		req.ID, req.Deadline = s.id, s.env.Now().Add(SystemTimeout)
+		req.ID, req.Since = s.id, s.env.Now()
+		req.Deadline = req.Since.Add(SystemTimeout)
 	}
 	resp, err := s.env.Submit(ctx, &req)
 	if err != nil || resp.Code > wire.No {

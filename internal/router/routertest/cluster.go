@@ -47,10 +47,16 @@ type Cluster struct {
 	stale     []ranges.Route // If set, what lookups get unless they are fresh.
 	parted    bool           // Some node is cut off.
 	data      map[bool]map[string][]byte
-	sessions  map[wire.SessionID]outcome
+	sessions  map[session]outcome
 	intercept Interceptor
 	attempts  []Attempt
 	locates   int
+}
+
+// A session is known only to the range that it was sent to.
+type session struct {
+	of ranges.RangeID
+	id wire.SessionID
 }
 
 type outcome struct {
@@ -73,7 +79,7 @@ func New(t testing.TB, n int) *Cluster {
 		t:        t,
 		nodes:    map[ranges.NodeID]*node{},
 		data:     map[bool]map[string][]byte{false: {}, true: {}},
-		sessions: map[wire.SessionID]outcome{},
+		sessions: map[session]outcome{},
 	}
 	c.resumed = sync.NewCond(&c.mu)
 	for _, id := range []ranges.RangeID{ranges.SystemRange, ranges.FirstRange} {
@@ -248,13 +254,15 @@ func (n *node) serve(q *wire.Request) wire.Response {
 	defer n.mu.Unlock()
 	route := n.routes[slices.IndexFunc(n.routes, func(r ranges.Route) bool { return r.Desc.ID == q.Range })]
 	data := n.data[q.Range == ranges.SystemRange]
+	id := session{q.Range, q.ID.Session}
+	repeated := q.Op.Writes() && q.ID.Seq <= n.sessions[id].seq
 	switch _, here := route.Desc.On(n.id); {
 	case n.frozen != nil:
 		return wire.Response{Code: wire.Unavailable}
 	case !here:
 		return wire.Response{Code: wire.WrongRange}
-	case !route.Desc.Span.Contains(q.Key):
-		return wire.Response{Code: wire.WrongRange, Route: &route}
+	case !repeated && !route.Desc.Span.Contains(q.Key):
+		return wire.Response{Code: wire.Moved, Route: &route}
 	case route.Leader == 0:
 		return wire.Response{Code: wire.Unavailable, Route: &route}
 	case route.Leader != n.id && !q.Forward:
@@ -266,10 +274,10 @@ func (n *node) serve(q *wire.Request) wire.Response {
 	case clock.Now() > q.Deadline:
 		return wire.Response{Code: wire.Expired}
 	}
-	if q.ID.Seq > n.sessions[q.ID.Session].seq {
-		n.sessions[q.ID.Session] = outcome{seq: q.ID.Seq, resp: apply(data, q)}
+	if !repeated {
+		n.sessions[id] = outcome{seq: q.ID.Seq, resp: apply(data, q)}
 	}
-	return n.sessions[q.ID.Session].resp
+	return n.sessions[id].resp
 }
 
 func apply(data map[string][]byte, q *wire.Request) wire.Response {
