@@ -48,9 +48,11 @@ func (w *worker) Collect(out chan<- prometheus.Metric) {
 func (w *worker) collectStore(report gauge) {
 	type figures struct {
 		store.Stats
-		logBytes int64
+		logBytes, logDamage int64
 	}
-	f, ok := ask(w, scrapeWait, func(s *store.Store) figures { return figures{s.Stats(), w.raftLog.DiskBytes()} })
+	f, ok := ask(w, scrapeWait, func(s *store.Store) figures {
+		return figures{s.Stats(), w.raftLog.DiskBytes(), w.raftLog.DamagedFiles()}
+	})
 	if !ok {
 		return
 	}
@@ -64,6 +66,7 @@ func (w *worker) collectStore(report gauge) {
 	report("stalled", "Whether this node's disk has stopped moving.", oneIf(f.Stalled))
 	report("messages_sent_total", "Messages to other nodes, beats included.", int64(f.MessagesSent))
 	report("log_disk_bytes", "Size of the Raft log's files.", f.logBytes)
+	report("log_damaged_files_total", "Files of the Raft log in which a read or the scrub has found damage.", f.logDamage)
 }
 
 func (w *worker) collectStorage(report gauge) {

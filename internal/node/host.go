@@ -77,13 +77,16 @@ func (w *worker) Disk() control.Disk {
 	return control.Disk{Room: room.levels(), Total: room.total}
 }
 
+// logScrubBytesPerS checks a log of the default retention in about two minutes.
+const logScrubBytesPerS = 1 << 20
+
 // Adopt implements control.Host.
 func (w *worker) Adopt(r *roster.Roster) {
 	set := r.Settings()
 	w.transfers.SetRate(set.MoveBytesPerS)
 	w.Do(func(s *store.Store) {
 		w.raftLog.SetRetention(set.LogRetention)
-		w.settings = store.Settings{RangeBytes: set.RangeBytes, SplitByLoad: set.SplitByLoad, KeepWhole: set.KeepWhole}
+		w.settings = store.Settings{RangeBytes: set.RangeBytes, SplitByLoad: set.SplitByLoad, KeepWhole: set.KeepWhole, LogScrubBytesPerS: logScrubBytesPerS}
 		w.configure(s)
 	})
 }

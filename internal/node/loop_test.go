@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"testing"
 
@@ -14,7 +15,7 @@ import (
 	"github.com/drover-kv/drover/internal/store"
 )
 
-func TestAnEntryThatRotsUnderARunningNodeRetiresIt(t *testing.T) {
+func TestAnEntryThatRotsUnderARunningNodeRestartsIt(t *testing.T) {
 	must := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)
@@ -40,7 +41,7 @@ func TestAnEntryThatRotsUnderARunningNodeRetiresIt(t *testing.T) {
 	must(err)
 	l := newLoop(1<<20, new(meter))
 	l.store = s
-	if err := l.run(t.Context().Done()); !untrustworthy(err) {
+	if err := l.run(t.Context().Done()); untrustworthy(err) || !errors.Is(err, raftlog.ErrLostEntry) {
 		t.Errorf("the loop ended with %v", err)
 	}
 }

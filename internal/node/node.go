@@ -73,6 +73,8 @@ func recoverFrom(ctx context.Context, cfg Config, dir *identity.Dir, cause error
 		if err := dir.Retire(errors.Is(cause, errTwin)); err != nil {
 			return fmt.Errorf("retire %v, because %w: %w", id.Node, cause, err)
 		}
+	case errors.Is(cause, raftlog.ErrLostEntry):
+		cfg.Log.Error("a replica cannot read an entry of its log; this node will start again, and have that replica copied afresh", "reason", cause)
 	case errors.Is(cause, syscall.ENOSPC) || exhausted(cfg.Dir):
 		cfg.Log.Error("stopped for lack of room on the disk, and will start again", "reason", cause)
 		sleep(ctx, time.Second)

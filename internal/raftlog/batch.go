@@ -21,9 +21,16 @@ type frame struct {
 	start   Position
 	bytes   []byte // Empty, or room for the header and then records.
 	entries []int  // Where in bytes each entry begins.
+
+	movedBytes int64 // What entries that Reclaim moved take of bytes.
 }
 
 func (f *frame) end() Position { return f.start + Position(len(f.bytes)) }
+
+// entry returns the entry that begins at offset, and its position.
+func (f *frame) entry(offset int) (encodedEntry, Position) {
+	return readEntry(f.bytes[offset:]), f.start + Position(offset)
+}
 
 // open makes sure that the frame will be written, even if no record follows.
 func (f *frame) open() {
@@ -49,6 +56,7 @@ type Batch struct {
 	file     file
 	offset   int64
 	next     fileNumber // If the frame is its segment's last.
+	blank    file       // If it has a number, is created for the next segment.
 	mark     mark
 	released []file
 	failure  error
@@ -73,11 +81,25 @@ func (l *Log) Seal() *Batch {
 	l.writing, l.released = b, nil
 	l.pending, l.idle = l.idle, frame{}
 	l.pending.start = frameStart(end)
-	if l.full(head) {
+	switch {
+	case !l.full(head):
+	case len(l.spares) > 0 || l.blank.File != nil:
 		b.next = l.roll()
+	default:
+		// A frame names only a file that is open, so that running out of descriptors
+		// lengthens a segment instead of failing a write.
+		if l.blank.number == 0 {
+			l.blank = l.newFile()
+		}
+		b.blank = l.blank
 	}
 	return b
 }
+
+// Touch has a frame written even if no record is appended. Every frame proves to Open
+// that the sync of the one before had returned, so that damage to that one is not taken
+// for a torn write. A log that has fallen idle should therefore be touched soon.
+func (l *Log) Touch() { l.pending.open() }
 
 // full reports whether the next frame should go to another segment. Frames are
 // never split, as that would cost a second sync, so a segment ends a little
@@ -85,6 +107,8 @@ func (l *Log) Seal() *Batch {
 func (l *Log) full(head *segment) bool {
 	capacity := l.maxSegmentBytes()
 	switch {
+	case head.damaged:
+		return true
 	case head.prepared:
 		capacity = min(capacity, head.size)
 	case len(l.spares) > 0:
@@ -94,14 +118,14 @@ func (l *Log) full(head *segment) bool {
 }
 
 // roll starts a segment, in a spare file if there is one. Without, it appends
-// to a new file: that is slower than overwriting, but faster than waiting.
+// to the blank file: that is slower than overwriting, but faster than waiting.
 func (l *Log) roll() fileNumber {
 	s := &segment{start: l.pending.start, prepared: len(l.spares) > 0}
 	if s.prepared {
 		s.file = l.spares[0]
 		l.spares = slices.Delete(l.spares, 0, 1)
 	} else {
-		s.file = l.newFile()
+		s.file, l.blank = l.blank, file{}
 	}
 	l.segments = append(l.segments, s)
 	return s.number
@@ -120,28 +144,25 @@ func (b *Batch) Write() error {
 	return nil
 }
 
-func (b *Batch) write() (err error) {
-	if b.file.File == nil {
-		if b.file.File, err = b.fs.Open(b.file.number.name()); err != nil {
-			return err
-		}
-		if err := b.fs.Sync(); err != nil {
-			return err
-		}
-	}
+func (b *Batch) write() error {
 	// Meanwhile the loop may read entries here, but never their checksums.
+	b.mark.salt.seal(b.frame, b.next)
 	bytes := b.frame.bytes
-	for _, offset := range b.frame.entries {
-		readEntry(bytes[offset:]).seal(b.mark.salt, b.frame.start+Position(offset))
-	}
-	b.mark.salt.sealFrame(bytes, b.frame.start, b.next)
 	bytes = append(bytes, make([]byte, -(b.offset+int64(len(bytes)))&(pageBytes-1))...)
 	if err := writeSynced(b.file, bytes, b.offset); err != nil {
 		return err
 	}
 	b.file.size = max(b.file.size, b.offset+int64(len(bytes)))
-	_, err = b.markFile.WriteAt(b.mark.encode(), 0)
-	return err
+	if _, err := b.markFile.WriteAt(b.mark.encode(), 0); err != nil {
+		return err
+	}
+	if b.blank.number == 0 {
+		return nil
+	}
+	if err := create(b.fs, &b.blank); !isShortage(err) {
+		return err
+	}
+	return nil // The next batch tries again.
 }
 
 // Finish takes back a Batch whose Write succeeded, and advances Synced.
@@ -150,7 +171,10 @@ func (l *Log) Finish(b *Batch) {
 		panic("raftlog: finished a batch that was not written")
 	}
 	l.diskBytes += b.file.size - b.segment.size
-	b.segment.file = b.file
+	b.segment.size = b.file.size
+	if b.blank.File != nil {
+		l.blank = b.blank
+	}
 	l.writing, l.synced = nil, b.mark.synced
 	l.retired = append(l.retired, b.released...)
 	if cap(b.frame.bytes) <= maxIdleBufferBytes {

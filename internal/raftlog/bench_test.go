@@ -82,7 +82,10 @@ func BenchmarkCatchUp(b *testing.B) {
 			start := time.Now()
 			fetch := l.Group(id).Fetch(1, missed+1, 256<<10)
 			onLoop += time.Since(start)
-			_, err := fetch.Do()
+			fetch.Do()
+			start = time.Now()
+			_, err := l.Group(id).FinishFetch(fetch)
+			onLoop += time.Since(start)
 			must(b, err)
 		}
 	}

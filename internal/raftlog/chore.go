@@ -3,7 +3,7 @@ package raftlog
 import (
 	"errors"
 	"fmt"
-	"syscall"
+	"io/fs"
 )
 
 const (
@@ -36,8 +36,11 @@ type Chore struct {
 	spares   []file // Become spares.
 	surplus  []file // Are deleted.
 	fill     file   // If it has a number, is created full of zeros.
-	noSpace  bool
 	done     bool
+
+	// What a shortage prevented.
+	unfilled  bool
+	postponed []file // Were to be reused or deleted.
 }
 
 // Chore returns work to be done and then passed to FinishChore. It returns nil
@@ -57,7 +60,7 @@ func (l *Log) Chore() *Chore {
 		room -= f.size
 	}
 	for _, f := range l.retired {
-		if room > 0 && f.size >= size-size/4 && f.size <= 2*l.opts.SegmentBytes+pageBytes {
+		if !f.discard && room > 0 && f.size >= size-size/4 && f.size <= 2*l.opts.SegmentBytes+pageBytes {
 			c.spares, room = append(c.spares, f), room-f.size
 		} else {
 			c.surplus = append(c.surplus, f)
@@ -71,8 +74,8 @@ func (l *Log) Chore() *Chore {
 	return c
 }
 
-// Do does the work. It blocks, and may run on any goroutine. Having no room for
-// a spare is not an error, since the log can do without.
+// Do does the work. It blocks, and may run on any goroutine. A lack of room or of
+// descriptors is not an error, since the log can do without: a later Chore tries again.
 func (c *Chore) Do() error {
 	err := c.recycle()
 	if err == nil && c.fill.number != 0 {
@@ -90,7 +93,9 @@ func (c *Chore) recycle() error {
 		return nil
 	}
 	// A restart that found an older mark would look for these files' content.
-	if err := c.markFile.Sync(); err != nil {
+	if err := c.markFile.Sync(); isShortage(err) {
+		c.postponed, c.spares, c.surplus = append(c.spares, c.surplus...), nil, nil
+	} else if err != nil {
 		return err
 	}
 	for i := range c.surplus {
@@ -108,19 +113,17 @@ func (c *Chore) makeSpare() error {
 		c.spares = append(c.spares, f)
 		return nil
 	}
-	if c.noSpace = errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT); c.noSpace {
-		err = nil
+	if isShortage(err) {
+		c.unfilled, err = true, nil
 	}
-	if f.File != nil {
-		err = errors.Join(err, c.remove(&f))
-	}
-	return err
+	f.size = 0 // It never counted towards DiskBytes.
+	return errors.Join(err, c.remove(&f))
 }
 
 // writeZeros really writes them: blocks that are only reserved would still
 // change metadata at their first sync.
-func (c *Chore) writeZeros(f *file) (err error) {
-	if f.File, err = c.fs.Open(f.number.name()); err != nil {
+func (c *Chore) writeZeros(f *file) error {
+	if err := create(c.fs, f); err != nil {
 		return err
 	}
 	zeros := make([]byte, min(f.size, fillStepBytes))
@@ -129,13 +132,25 @@ func (c *Chore) writeZeros(f *file) (err error) {
 			return err
 		}
 	}
-	return c.fs.Sync()
+	return nil
 }
 
-func (c *Chore) remove(f *file) error {
-	err := f.Close()
-	f.File = nil
-	return errors.Join(err, c.fs.Remove(f.number.name()))
+// remove deletes f, which may be closed or absent already.
+func (c *Chore) remove(f *file) (err error) {
+	if f.File != nil {
+		err = f.Close()
+	}
+	f.File, f.discard = nil, true
+	if err == nil {
+		err = c.fs.Remove(f.number.name())
+	}
+	if isShortage(err) {
+		c.postponed = append(c.postponed, *f)
+		f.size = 0 // Its room is not free yet.
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // FinishChore takes back a Chore whose Do succeeded.
@@ -147,7 +162,10 @@ func (l *Log) FinishChore(c *Chore) {
 	for _, f := range c.surplus {
 		l.diskBytes -= f.size
 	}
-	if c.noSpace {
+	// Postponed files wait for the next batch. That paces the attempts, and writes
+	// the mark anew, which a failed sync may have left clean in memory but not on disk.
+	l.released = append(l.released, c.postponed...)
+	if c.unfilled {
 		l.fillAfter = l.synced + Position(c.fill.size)
 	} else {
 		l.diskBytes += c.fill.size

@@ -22,8 +22,12 @@ import (
 //
 // A frame's header holds its own Position under a salted checksum, so neither
 // the former content of a recycled file nor a client's value can pass for one.
+//
+// The frame's checksum covers everything but the entries' payloads, and each entry's
+// covers that entry. So a bad payload leaves no doubt about the records around it,
+// and no payload is summed twice.
 const (
-	formatVersion = 1
+	formatVersion = 2
 
 	// Frames start at multiples of their header's size, so that a header lies
 	// within one sector and is never torn.
@@ -97,14 +101,27 @@ func decodeMark(b []byte) (mark, error) {
 	}, nil
 }
 
-// sealFrame fills in the header at the front of frame.
-func (s salt) sealFrame(frame []byte, at Position, next fileNumber) {
-	body := frame[headerBytes:]
-	le.PutUint32(frame[4:], s.sum(at, body))
-	le.PutUint64(frame[8:], uint64(at))
-	le.PutUint64(frame[16:], uint64(len(body)))
-	le.PutUint32(frame[24:], uint32(next))
-	le.PutUint32(frame, s.sum(at, frame[4:headerBytes]))
+// seal fills in the checksums of f's entries, and f's header.
+func (s salt) seal(f frame, next fileNumber) {
+	for _, offset := range f.entries {
+		e, at := f.entry(offset)
+		le.PutUint32(e, s.sum(at, e[4:]))
+	}
+	le.PutUint32(f.bytes[4:], s.sumAroundPayloads(f))
+	le.PutUint64(f.bytes[8:], uint64(f.start))
+	le.PutUint64(f.bytes[16:], uint64(len(f.bytes)-headerBytes))
+	le.PutUint32(f.bytes[24:], uint32(next))
+	le.PutUint32(f.bytes, s.sum(f.start, f.bytes[4:headerBytes]))
+}
+
+// sumAroundPayloads returns the checksum of f's records and entry headers.
+func (s salt) sumAroundPayloads(f frame) uint32 {
+	sum, from := s.sum(f.start, nil), headerBytes
+	for _, offset := range f.entries {
+		sum = crc32.Update(sum, castagnoli, f.bytes[from:offset+entryHeaderBytes])
+		from = offset + len(readEntry(f.bytes[offset:]))
+	}
+	return crc32.Update(sum, castagnoli, f.bytes[from:])
 }
 
 // claimedPosition returns where the header at the front of b says that it is.
@@ -115,16 +132,50 @@ func (s salt) isHeader(b []byte, at Position) bool {
 	return len(b) >= headerBytes && claimedPosition(b) == at && le.Uint32(b) == s.sum(at, b[4:headerBytes])
 }
 
-// readFrame returns the frame at the front of b, or nil unless it is whole.
-func (s salt) readFrame(b []byte, at Position) (frame []byte, next fileNumber) {
+// claimedBytes returns the size of the frame whose header is at the front of b.
+func claimedBytes(b []byte) uint64 { return headerBytes + le.Uint64(b[16:]) }
+
+// readFrame returns the frame at the front of b, if all of it but its payloads is
+// known to be as it was written.
+func (s salt) readFrame(b []byte, at Position) (f frame, next fileNumber, ok bool) {
 	if !s.isHeader(b, at) || le.Uint64(b[16:]) > uint64(len(b)-headerBytes) {
-		return nil, 0
+		return frame{}, 0, false
 	}
-	frame = b[:headerBytes+le.Uint64(b[16:])]
-	if le.Uint32(b[4:]) != s.sum(at, frame[headerBytes:]) {
-		return nil, 0
+	f = frame{start: at, bytes: b[:claimedBytes(b)]}
+	if !f.findEntries() || le.Uint32(b[4:]) != s.sumAroundPayloads(f) {
+		return frame{}, 0, false
 	}
-	return frame, fileNumber(le.Uint32(b[24:]))
+	return f, fileNumber(le.Uint32(b[24:])), true
+}
+
+// findEntries sets f.entries from f.bytes, and reports whether those are well formed.
+func (f *frame) findEntries() bool {
+	for offset := headerBytes; offset < len(f.bytes); {
+		rec, size, ok := readRecord(f.bytes[offset:])
+		if !ok {
+			return false
+		}
+		offset += size
+		for range rec.entries {
+			e := readEntry(f.bytes[offset:])
+			if e == nil {
+				return false
+			}
+			f.entries = append(f.entries, offset)
+			offset += len(e)
+		}
+	}
+	return true
+}
+
+// badPayloads returns the positions of f's entries that fail their checksums, in order.
+func (s salt) badPayloads(f frame) (bad []Position) {
+	for _, offset := range f.entries {
+		if e, at := f.entry(offset); !e.intact(s, at) {
+			bad = append(bad, at)
+		}
+	}
+	return bad
 }
 
 type recordKind uint8
@@ -132,8 +183,11 @@ type recordKind uint8
 const (
 	appendRecord recordKind = iota // Replaces the entries after prev.
 	resetRecord                    // Replaces all entries.
-	movedRecord                    // A reset that only carries a group out of the oldest segment.
+	pieceRecord                    // Holds some entries of a move, and changes nothing yet.
+	movedRecord                    // Holds the last entries of a move, and replaces all entries with the move's.
 )
+
+func (k recordKind) ofAMove() bool { return k >= pieceRecord }
 
 // A record repeats the group's whole state and the entry that its own entries
 // follow. Replay can therefore start at any segment, and truncating a group
@@ -145,6 +199,7 @@ type record struct {
 	prev     ranges.Index
 	prevTerm ranges.Term
 	entries  uint32
+	resumes  bool // For a move: an earlier piece holds the entries through prev.
 }
 
 func (r *record) append(b []byte) []byte {
@@ -159,6 +214,9 @@ func (r *record) append(b []byte) []byte {
 	b = codec.AppendUint(b, r.prev)
 	b = codec.AppendUint(b, r.prevTerm)
 	b = codec.AppendUint(b, r.entries)
+	if r.kind.ofAMove() {
+		b = codec.AppendBool(b, r.resumes)
+	}
 	b[start] = byte(len(b) - start)
 	return b
 }
@@ -183,12 +241,18 @@ func readRecord(b []byte) (rec record, size int, ok bool) {
 		prevTerm: codec.Uint[ranges.Term](r),
 		entries:  codec.Uint[uint32](r),
 	}
+	if rec.kind.ofAMove() {
+		rec.resumes = r.Bool()
+	}
 	return rec, size, r.Close() == nil && rec.kind <= movedRecord
 }
 
 // An encodedEntry is exactly one entry's bytes. Its checksum is filled in off
 // the loop, just before it is written.
 type encodedEntry []byte
+
+// lostKind is the type of the empty entry that a move writes in place of a lost one.
+const lostKind raftpb.EntryType = 0xff
 
 func appendEntry(b []byte, e *raftpb.Entry) []byte {
 	b = le.AppendUint32(b, 0)
@@ -210,5 +274,4 @@ func readEntry(b []byte) encodedEntry {
 func (e encodedEntry) term() ranges.Term               { return ranges.Term(le.Uint64(e[8:])) }
 func (e encodedEntry) kind() raftpb.EntryType          { return raftpb.EntryType(e[16]) }
 func (e encodedEntry) data() []byte                    { return e[entryHeaderBytes:] }
-func (e encodedEntry) seal(s salt, at Position)        { le.PutUint32(e, s.sum(at, e[4:])) }
 func (e encodedEntry) intact(s salt, at Position) bool { return le.Uint32(e) == s.sum(at, e[4:]) }

@@ -20,7 +20,9 @@ func FuzzReplayFrame(f *testing.F) {
 	f.Add(l.pending.bytes)
 	f.Fuzz(func(_ *testing.T, b []byte) {
 		salt(0).readFrame(b, 0)
-		blank().replayFrame(frame{bytes: b})
+		if f := (frame{bytes: b}); f.findEntries() {
+			blank().replayFrame(f, nil)
+		}
 	})
 }
 
@@ -38,7 +40,7 @@ func TestTheFormatOnDiskIsPinned(t *testing.T) {
 	l.Group(1).Reset(State{Replica: 6}, 4, 2)
 	l.Group(1).Append(State{Replica: 6, Term: 3}, []*raftpb.Entry{{Index: new(uint64(5)), Term: new(uint64(3)), Data: []byte("v")}})
 	got := fmt.Sprintf("%x %x", mark{salt: 1, firstFile: 2, first: 3, synced: 4}.encode(), l.pending.bytes[headerBytes:])
-	if got != "3783f1b301000000010000000200000003000000000000000400000000000000 0b010106000000000402000b00010600030000040201000000000100000003000000000000000076" {
+	if got != "9a68235002000000010000000200000003000000000000000400000000000000 0b010106000000000402000b00010600030000040201000000000100000003000000000000000076" {
 		t.Errorf("the format has changed, so raise formatVersion: %s", got)
 	}
 }

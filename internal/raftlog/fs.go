@@ -5,6 +5,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
+	"time"
 
 	"github.com/drover-kv/drover/internal/erode"
 	"github.com/drover-kv/drover/internal/tether"
@@ -75,6 +77,18 @@ func (d Dir) Sync() error {
 
 type osFile struct{ *os.File }
 
+// ioErrorPause follows each read that fails with EIO, so that the next attempt does not
+// meet the same brief outage. It is here because the Log itself has no clock.
+const ioErrorPause = 30 * time.Millisecond
+
+func (f osFile) ReadAt(b []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(b, offset)
+	if errors.Is(err, syscall.EIO) {
+		time.Sleep(ioErrorPause)
+	}
+	return n, err
+}
+
 func (f osFile) WriteAt(b []byte, offset int64) (int, error) {
 	if len(b) != markBytes { // A mark is not synced, so no disk is waited for.
 		tether.AwaitDisk()
@@ -96,4 +110,46 @@ func writeSynced(f File, b []byte, offset int64) error {
 		return err
 	}
 	return f.Sync()
+}
+
+// readAt fills b from offset. What lies beyond the end of the file reads as zeros,
+// which fail every checksum.
+func readAt(f File, b []byte, offset int64) error {
+	n, err := f.ReadAt(b, offset)
+	if errors.Is(err, io.EOF) {
+		clear(b[n:])
+		return nil
+	}
+	return err
+}
+
+// readAttempts is how often a read is tried before its failure counts.
+const readAttempts = 4
+
+func retry(read func() error) (err error) {
+	for range readAttempts {
+		if err = read(); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// create opens f, and makes its name durable. If that fails, f stays closed.
+func create(fs FS, f *file) error {
+	opened, err := fs.Open(f.number.name())
+	if err != nil {
+		return err
+	}
+	if err := fs.Sync(); err != nil {
+		return errors.Join(err, opened.Close())
+	}
+	f.File = opened
+	return nil
+}
+
+// isShortage reports whether err is a lack of room or of descriptors, which passes.
+func isShortage(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) ||
+		errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }

@@ -3,6 +3,8 @@ package raftlog
 import (
 	"os"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // Sync leaves out the modification time, which would cost a journal commit.
@@ -15,5 +17,12 @@ func (f osFile) Sync() error {
 		default:
 			return &os.PathError{Op: "fdatasync", Path: f.Name(), Err: err}
 		}
+	}
+}
+
+// uncache asks the kernel to forget its copy of a part of the file. It is only advice.
+func (f osFile) uncache(offset, length int64) {
+	if conn, err := f.SyscallConn(); err == nil { // Unlike Fd, this is safe beside Close.
+		_ = conn.Control(func(fd uintptr) { _ = unix.Fadvise(int(fd), offset, length, unix.FADV_DONTNEED) })
 	}
 }

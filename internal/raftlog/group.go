@@ -23,6 +23,7 @@ type State struct {
 // Invariants:
 //  1. slots[i] is entry truncated.index+1+i, and their positions ascend.
 //  2. cached is a suffix of the same entries.
+//  3. lost ascends, and lies within (truncated, Last].
 type Group struct {
 	log     *Log
 	id      ranges.RangeID
@@ -36,6 +37,7 @@ type Group struct {
 	truncatedTotal int64
 	slots          []slot
 	cached         []*raftpb.Entry
+	lost           []ranges.Index
 }
 
 // A slot locates an entry. It has no pointers, so the collector skips it.
@@ -56,10 +58,6 @@ func (g *Group) Truncated() ranges.Index { return g.truncated }
 
 // Last returns the index of the last entry, or Truncated if there is none.
 func (g *Group) Last() ranges.Index { return g.truncated + ranges.Index(len(g.slots)) }
-
-// Lost returns the highest index after Truncated whose payload is known to be
-// unreadable, or 0. The entry keeps its place and its term.
-func (g *Group) Lost() ranges.Index { return 0 }
 
 // Term returns the term of entry i, if Truncated <= i <= Last.
 func (g *Group) Term(i ranges.Index) (ranges.Term, bool) {
@@ -102,42 +100,62 @@ func (g *Group) Reset(s State, index ranges.Index, term ranges.Term) Position {
 
 // write adds a record to the pending frame and to the index.
 func (g *Group) write(r record, entries []*raftpb.Entry) Position {
-	g.log.mu.Lock()
-	defer g.log.mu.Unlock()
-	f := &g.log.pending
+	l := g.log
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if g.moving() && (r.kind == resetRecord || (r.kind == appendRecord && r.prev < l.move.Last())) {
+		l.move = nil // Its pieces hold entries that are being replaced.
+	}
+	f := &l.pending
 	f.open()
 	start := f.end()
 	r.group, r.entries = g.id, uint32(len(entries))
 	f.bytes = r.append(f.bytes)
-	g.begin(&r, start)
+	into := g.begin(&r, start)
 	for _, e := range entries {
-		if ranges.Index(e.GetIndex()) != g.Last()+1 {
-			panic(fmt.Sprintf("raftlog: %v got entry %d after %d", g.id, e.GetIndex(), g.Last()))
+		if ranges.Index(e.GetIndex()) != into.Last()+1 {
+			panic(fmt.Sprintf("raftlog: %v got entry %d after %d", g.id, e.GetIndex(), into.Last()))
 		}
-		g.extend(f.addEntry(e), ranges.Term(e.GetTerm()), len(e.GetData()))
+		into.extend(f.addEntry(e), ranges.Term(e.GetTerm()), len(e.GetData()), e.GetType() == lostKind)
 	}
-	if r.kind != movedRecord {
-		g.log.account(int(f.end() - start))
+	if !r.kind.ofAMove() {
+		l.account(int(f.end() - start))
 	}
 	return f.end()
 }
 
-// begin indexes a record of the head segment, except for its entries.
-func (g *Group) begin(r *record, at Position) {
-	if head := g.log.head(); g.latest <= head.start {
+// begin indexes a record of the head segment, except for its entries. It returns the
+// Group that those extend: g itself, or the move that g is to take over.
+func (g *Group) begin(r *record, at Position) *Group {
+	l := g.log
+	if head := l.head(); g.latest <= head.start {
 		head.holders = append(head.holders, g.ordinal)
 	}
-	g.state, g.latest = r.state, at
-	if r.kind == appendRecord {
-		g.slots = g.slots[:r.prev-g.truncated]
-	} else {
-		g.truncated, g.truncatedTerm, g.slots = r.prev, r.prevTerm, nil
+	switch {
+	case r.kind == appendRecord:
+		g.slots, g.lost = g.slots[:r.prev-g.truncated], g.lost[:g.lostThrough(r.prev)]
+	case r.kind == pieceRecord:
+		if !r.resumes {
+			l.move = &Group{id: g.id, truncated: r.prev, truncatedTerm: r.prevTerm}
+		}
+		return l.move
+	case r.resumes:
+		m := l.move
+		g.truncated, g.truncatedTerm, g.truncatedTotal = m.truncated, m.truncatedTerm, m.truncatedTotal
+		g.slots, g.lost, l.move = m.slots, m.lost, nil
+	default:
+		g.truncated, g.truncatedTerm, g.slots, g.lost = r.prev, r.prevTerm, nil, nil
 	}
+	g.state, g.latest = r.state, at
+	return g
 }
 
 // extend indexes the next entry.
-func (g *Group) extend(at Position, term ranges.Term, payloadBytes int) {
+func (g *Group) extend(at Position, term ranges.Term, payloadBytes int, lost bool) {
 	g.slots = append(g.slots, slot{at: at, term: term, total: g.slot(g.Last()).total + int64(payloadBytes)})
+	if lost {
+		g.lost = append(g.lost, g.Last())
+	}
 }
 
 // Truncate forgets the entries through i, which must not be beyond Last. It writes
@@ -152,6 +170,7 @@ func (g *Group) Truncate(i ranges.Index) {
 		g.slots = nil
 	}
 	g.truncated, g.truncatedTerm, g.truncatedTotal = i, s.term, s.total
+	g.lost = g.lost[g.lostThrough(i):]
 }
 
 // slot requires Truncated <= i <= Last.

@@ -2,16 +2,20 @@
 // so that one sync serves them all.
 //
 // A Log belongs to one loop. It starts no goroutine and reads no clock: what
-// waits for the disk is handed out as a Batch or a Chore, to be run elsewhere
-// and handed back. The exception is reading entries that have left the cache.
+// waits for the disk is handed out as a Batch, a Chore, a Fetch or a Scrub, to be run
+// elsewhere and handed back. The exceptions are Group.Entries and Reclaim, which read a
+// bounded amount of the entries that have left the cache.
 // Different Groups may be used side by side, while the Log is asked only for Synced.
 //
 // It promises that:
 //   - Open finds a prefix of the records that were appended, which reaches at
 //     least to Synced, and makes that prefix durable before it returns.
-//   - Damage to synced records is reported as ErrDamaged, not mistaken for a
-//     torn write. Only after a power loss can damage to the very last batch be
-//     indistinguishable from a crash during its sync.
+//   - A bad payload costs one entry, which keeps its index and term. See Group.Lost.
+//     Open reports any other damage to synced records as ErrDamaged.
+//   - Neither is mistaken for a torn write, with one exception: after a power loss,
+//     damage to a last batch that nothing has followed. See Touch.
+//   - Damage that is found while the Log is open, by a read or a Scrub, is healed:
+//     Reclaim drops the segment once it has moved what is still needed of it.
 //   - A group's State outlives the recycling of segments for ever.
 //   - Truncation is not durable: after Open a group may have older entries again.
 //
@@ -65,7 +69,7 @@ type Log struct {
 	failure  error // A failed read in Reclaim, for the next Batch to report.
 
 	// mu guards what Groups change of the Log: the pending frame, the head segment's
-	// accounts and the cache's queue.
+	// accounts, the cache's queue, the move and the record of damage.
 	mu sync.Mutex
 
 	groups []*Group // In order of creation.
@@ -79,10 +83,15 @@ type Log struct {
 	writing    *Batch // Sealed, not yet finished.
 	idle       frame  // Buffers for the next pending frame.
 
+	move     *Group // The pieces written so far of the one move that is under way.
+	damage   damage
+	scrubbed Position // Where the next Scrub begins.
+
 	// Files on their way back into use.
 	released  []file // Unneeded, but the mark still includes them.
 	retired   []file // The mark excludes them, but may not be synced.
 	spares    []file
+	blank     file // An empty file for when there is no spare. It is not open until a Batch has made it.
 	chore     *Chore
 	lastFile  fileNumber
 	fillAfter Position // No spare is made before the log has come this far.
@@ -91,9 +100,10 @@ type Log struct {
 
 // A file holds a segment, or is waiting to.
 type file struct {
-	File   // Nil until the first Batch for it has created it.
-	number fileNumber
-	size   int64
+	File    // Nil if it is not open.
+	number  fileNumber
+	size    int64
+	discard bool // It must be deleted rather than reused.
 }
 
 // A segment is the part of the stream that one file holds.
@@ -101,6 +111,7 @@ type segment struct {
 	file
 	start    Position
 	prepared bool // Its blocks were written before, so syncs change no metadata.
+	damaged  bool
 
 	// Indexes into Log.groups of those that wrote here and may still need it.
 	holders []uint32
@@ -154,18 +165,15 @@ func (l *Log) SetRetention(bytes int64) {
 // Close releases the files, and drops what is unsynced. No Batch or Chore may
 // still be running.
 func (l *Log) Close() error {
-	files := slices.Concat(l.released, l.retired, l.spares)
+	files := slices.Concat(l.released, l.retired, l.spares, []file{l.blank})
 	for _, s := range l.segments {
 		files = append(files, s.file)
 	}
 	if b := l.writing; b != nil {
-		files = append(files, b.released...)
-		if b.segment.File == nil {
-			files = append(files, b.file)
-		}
+		files = slices.Concat(files, b.released, []file{b.blank})
 	}
 	if c := l.chore; c != nil {
-		files = slices.Concat(files, c.spares, c.surplus)
+		files = slices.Concat(files, c.spares, c.surplus, c.postponed)
 	}
 	err := errors.Join(l.markFile.Sync(), l.markFile.Close())
 	for _, f := range files {

@@ -73,14 +73,20 @@ func doChore(t testing.TB, l *raftlog.Log) {
 	}
 }
 
-func everything(g *raftlog.Group, _ bool) ranges.Index { return g.Last() }
+func everything(g *raftlog.Group, _ bool) (ranges.Index, bool) { return g.Last(), false }
+
+// oddOnly keeps all the entries of the ranges with even IDs.
+func oddOnly(g *raftlog.Group, _ bool) (ranges.Index, bool) {
+	return g.Last() * ranges.Index(g.ID()%2), false
+}
 
 // churn writes n entries of 1,000 bytes to range 1, and keeps house meanwhile.
-func churn(t testing.TB, l *raftlog.Log, n int, allow func(*raftlog.Group, bool) ranges.Index) (last raftlog.Reclaimed) {
+func churn(t testing.TB, l *raftlog.Log, n int, allow raftlog.Truncator) (last raftlog.Reclaimed) {
 	t.Helper()
 	for range n {
 		add(l.Group(1), 1000)
 		for last = l.Reclaim(allow); last.More; {
+			flush(t, l)
 			last = l.Reclaim(allow)
 		}
 		flush(t, l)
@@ -118,7 +124,7 @@ func TestALogThatIsFreedInBurstsOnlyRecycles(t *testing.T) {
 	fs, opts := memfs.New(), small
 	opts.LimitBytes = 2 << 20
 	l := open(t, fs, opts)
-	atEachFlush := func(g *raftlog.Group, _ bool) ranges.Index { return g.Last() / 300 * 300 }
+	atEachFlush := func(g *raftlog.Group, _ bool) (ranges.Index, bool) { return g.Last() / 300 * 300, true }
 	churn(t, l, 1000, atEachFlush)
 	fs.SetHook(failing(memfs.Create, errors.New("what one flush frees lasts until the next")))
 	churn(t, l, 1000, atEachFlush)
@@ -132,16 +138,18 @@ func TestAFetchSharesNothingWithTheLog(t *testing.T) {
 	flush(t, l)
 	must(t, l.Close())
 	l = open(t, fs, raftlog.Options{}) // So that the entry is only on disk.
-	fetch, done := l.Group(1).Fetch(1, 2, 1000), make(chan error)
+	fetch, done := l.Group(1).Fetch(1, 2, 1000), make(chan struct{})
 	add(l.Group(1), 100)
 	batch := l.Seal()
 	must(t, batch.Write())
 	go func() {
-		_, err := fetch.Do()
-		done <- err
+		fetch.Do()
+		close(done)
 	}()
 	l.Finish(batch)
-	must(t, <-done)
+	<-done
+	_, err := l.Group(1).FinishFetch(fetch)
+	must(t, err)
 }
 
 func TestAnIdleLogTakesLittleRoom(t *testing.T) {
@@ -153,11 +161,11 @@ func TestAnIdleLogTakesLittleRoom(t *testing.T) {
 
 func TestPinnedEntriesBlockUntilTheLimit(t *testing.T) {
 	l := open(t, memfs.New(), small)
-	pinned := func(g *raftlog.Group, force bool) ranges.Index {
+	pinned := func(g *raftlog.Group, force bool) (ranges.Index, bool) {
 		if force {
-			return g.Last()
+			return g.Last(), false
 		}
-		return 0
+		return 0, false
 	}
 	if r := churn(t, l, 200, pinned); !r.Blocked || l.Group(1).Truncated() != 0 {
 		t.Errorf("under the limit: %+v, truncated through %d", r, l.Group(1).Truncated())
@@ -170,7 +178,7 @@ func TestPinnedEntriesBlockUntilTheLimit(t *testing.T) {
 func TestASmallPinnedLogIsMovedRatherThanWaitedFor(t *testing.T) {
 	l := open(t, memfs.New(), small)
 	add(l.Group(2), 100)
-	r := churn(t, l, 200, func(g *raftlog.Group, _ bool) ranges.Index { return g.Last() * ranges.Index(g.ID()%2) })
+	r := churn(t, l, 200, oddOnly)
 	if r.Blocked || l.Group(1).Truncated() == 0 || l.Group(2).BytesAfter(0) != 100 {
 		t.Errorf("%+v, truncated through %d and %d", r, l.Group(1).Truncated(), l.Group(2).Truncated())
 	}
@@ -188,6 +196,81 @@ func TestReclaimRestsWhenStatesAloneExceedTheRetention(t *testing.T) {
 	}
 	if l.Reclaim(everything); l.Unsynced() != 0 {
 		t.Error("an idle log is still writing")
+	}
+}
+
+func TestALargeLogWaitsForAFlushThatIsAskedForEarly(t *testing.T) {
+	l := open(t, memfs.New(), small)
+	unflushed := func(*raftlog.Group, bool) (ranges.Index, bool) { return 0, true }
+	if r := churn(t, l, 100, unflushed); !r.Blocked || r.FlushNow {
+		t.Errorf("a little past the retention: %+v", r)
+	}
+	if r := churn(t, l, 30, unflushed); !r.FlushNow {
+		t.Errorf("halfway to the limit: %+v", r)
+	}
+	if r := churn(t, l, 270, unflushed); !r.FlushNow || l.Appended() > 400*1100 {
+		t.Errorf("past the limit: %+v, and 400 kB of entries took %d bytes", r, l.Appended())
+	}
+}
+
+func TestALargeLogIsMovedAPieceAtATime(t *testing.T) {
+	fs := memfs.New()
+	l := open(t, fs, small)
+	for range 150 {
+		add(l.Group(2), 1000)
+		flush(t, l)
+	}
+	for range 400 {
+		add(l.Group(1), 1000)
+		for range 3 { // As if the disk were slow.
+			l.Reclaim(oddOnly)
+		}
+		if l.Unsynced() > small.SegmentBytes/2 {
+			t.Fatalf("one batch has %d bytes", l.Unsynced())
+		}
+		flush(t, l)
+		doChore(t, l)
+	}
+	for _, g := range []*raftlog.Group{l.Group(2), open(t, fs.Clone(), small).Group(2)} {
+		if got, err := g.Entries(1, 151, math.MaxUint64); err != nil || !sameEntry(got[149], entry(150, 1, 1000)) {
+			t.Errorf("the moved log is wrong: %v", err)
+		}
+	}
+	if l.Group(1).Truncated() == 0 {
+		t.Error("the large log still holds the oldest segment")
+	}
+}
+
+func TestAFetchThatIsOvertakenByAMoveIsNotDamage(t *testing.T) {
+	for name, before := range map[string]int{"segment deleted": 0, "segment reused": 300} {
+		l := open(t, raftlog.Dir(t.TempDir()+"/log"), small)
+		churn(t, l, before, everything)
+		g := l.Group(2)
+		add(g, 100)
+		flush(t, l)
+		fetch := g.Fetch(1, 2, 1000)
+		churn(t, l, 200, oddOnly)
+		fetch.Do()
+		if got, err := g.FinishFetch(fetch); err != nil || len(got) != 0 || g.Lost() != 0 || l.DamagedFiles() != 0 {
+			t.Errorf("%s: got %v, %v", name, got, err)
+		}
+		_, err := g.Entries(1, 2, 1000)
+		must(t, err)
+		must(t, l.Close())
+	}
+}
+
+func TestALogOutlastsALackOfDescriptors(t *testing.T) {
+	fs := memfs.New()
+	l := open(t, fs, small)
+	for _, op := range []memfs.Op{memfs.Create, memfs.SyncDir, memfs.Remove} {
+		fs.SetHook(failing(op, syscall.EMFILE))
+		churn(t, l, 200, everything)
+	}
+	fs.SetHook(nil)
+	churn(t, l, 300, everything)
+	if last := open(t, fs.Clone(), small).Group(1).Last(); last != 900 || l.DiskBytes() > small.LimitBytes {
+		t.Errorf("the log ends at %d and takes %d bytes", last, l.DiskBytes())
 	}
 }
 
@@ -212,13 +295,8 @@ func segmentsOf(t *testing.T, fs *memfs.FS) []string {
 	names, err := fs.List()
 	must(t, err)
 	return slices.DeleteFunc(names, func(name string) bool {
-		return !strings.HasSuffix(name, ".seg") || len(bytes.Trim(contentOf(fs, name), "\x00")) == 0
+		return !strings.HasSuffix(name, ".seg") || len(bytes.Trim(fs.Content(name), "\x00")) == 0
 	})
-}
-
-func contentOf(fs *memfs.FS, name string) (content []byte) {
-	fs.Clone().Corrupt(name, func(b []byte) []byte { content = b; return b })
-	return content
 }
 
 func flipAt(offset int) func([]byte) []byte {
@@ -230,12 +308,17 @@ func flipLast(b []byte) []byte { return flipAt(len(bytes.TrimRight(b, "\x00")) -
 func TestDamageIsNeverTakenForATornTail(t *testing.T) {
 	fs := memfs.New()
 	l := open(t, fs, small)
-	oldMark := contentOf(fs, "MARK")
+	oldMark := fs.Content("MARK")
 	churn(t, l, 40, everything)
 	segments := segmentsOf(t, fs)
 	expect := func(fs *memfs.FS, what string) {
 		t.Helper()
-		if _, err := raftlog.Open(fs, small); !errors.Is(err, raftlog.ErrDamaged) {
+		l, err := raftlog.Open(fs, small)
+		if inPayload := strings.Contains(what, ".seg last byte"); inPayload {
+			if err != nil || l.Group(1).Lost() == 0 || l.Group(1).Last() != 40 {
+				t.Errorf("%s: got %v, or else lost no entry or shortened the log", what, err)
+			}
+		} else if !errors.Is(err, raftlog.ErrDamaged) {
 			t.Errorf("%s: got %v", what, err)
 		}
 	}
@@ -256,25 +339,6 @@ func TestDamageIsNeverTakenForATornTail(t *testing.T) {
 				expect(damaged, name+" "+what+" under an old mark")
 			}
 		}
-	}
-}
-
-func TestDamageAfterOpenFailsTheRead(t *testing.T) {
-	fs := memfs.New()
-	l := open(t, fs, small)
-	add(l.Group(2), 100)
-	flush(t, l)
-	fs.Corrupt(segmentsOf(t, fs)[0], flipLast)
-	if _, err := l.Group(2).Entries(1, 2, math.MaxUint64); !errors.Is(err, raftlog.ErrDamaged) {
-		t.Errorf("Entries: got %v", err)
-	}
-	for range 100 {
-		add(l.Group(1), 1000)
-		flush(t, l)
-	}
-	l.Reclaim(func(*raftlog.Group, bool) ranges.Index { return 0 })
-	if err := l.Seal().Write(); !errors.Is(err, raftlog.ErrDamaged) {
-		t.Errorf("Write after Reclaim: got %v", err)
 	}
 }
 

@@ -87,6 +87,10 @@ func (m *model) change() {
 	}
 }
 
+func (m *model) truncateThrough(g *raftlog.Group, _ bool) (ranges.Index, bool) {
+	return g.State().Commit * ranges.Index(min(1, m.rng.IntN(4))), false
+}
+
 func (m *model) between(lo, hi ranges.Index) ranges.Index {
 	return lo + ranges.Index(m.rng.IntN(int(hi-lo)+1))
 }
@@ -209,9 +213,7 @@ func (m *model) step() {
 	case n < 87:
 		m.advanceChore()
 	case n < 96:
-		m.log.Reclaim(func(g *raftlog.Group, _ bool) ranges.Index {
-			return g.State().Commit * ranges.Index(min(1, m.rng.IntN(4)))
-		})
+		m.log.Reclaim(m.truncateThrough)
 	case n < 99:
 		m.check(m.log)
 	default:

@@ -5,8 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
+	"syscall"
 
 	"github.com/drover-kv/drover/internal/ranges"
 )
@@ -37,6 +37,7 @@ type recovery struct {
 	*Log
 	mark    mark
 	content []byte // Of the head segment's file.
+	holes   []int  // Where content has pages that could not be read.
 	unsure  frame  // The last frame, if no mark says that its sync returned.
 }
 
@@ -56,6 +57,12 @@ func (r *recovery) run() error {
 	}
 	if err := r.checkEnd(); err != nil {
 		return err
+	}
+	r.move = nil
+	for _, g := range r.groups {
+		if g.Lost() != 0 {
+			r.damage.groups = append(r.damage.groups, g)
+		}
 	}
 	return r.settle()
 }
@@ -89,8 +96,8 @@ func (r *recovery) openFiles() error {
 
 func (r *recovery) readMark() error {
 	var b [markBytes]byte
-	_, err := r.markFile.ReadAt(b[:], 0)
-	if err != nil && !errors.Is(err, io.EOF) {
+	_, err := r.read(file{File: r.markFile}, b[:])
+	if err != nil {
 		return err
 	}
 	if len(r.retired) == 0 && b == [markBytes]byte{} {
@@ -103,45 +110,99 @@ func (r *recovery) readMark() error {
 	return err
 }
 
-// enter makes a file the head segment, and reads it. A file that is absent
-// counts as empty: a frame names the next file before that is created.
-func (r *recovery) enter(number fileNumber) error {
+// enter makes a file the head segment, and reads it.
+func (r *recovery) enter(number fileNumber) (err error) {
 	if slices.ContainsFunc(r.segments, func(s *segment) bool { return s.number == number }) {
 		return fmt.Errorf("%w: %s is in the chain twice", ErrDamaged, number.name())
 	}
 	s := &segment{file: file{number: number}, start: r.pending.start}
 	r.segments, r.lastFile, r.content = append(r.segments, s), max(r.lastFile, number), r.content[:0]
 	i := slices.IndexFunc(r.retired, func(f file) bool { return f.number == number })
-	if i < 0 {
-		return nil
+	if i < 0 && s.start == 0 {
+		return nil // The log is new, or else checkEnd finds proof that it is not.
+	} else if i < 0 {
+		return r.damaged("the file is missing")
 	}
 	s.file = r.retired[i]
 	r.retired = slices.Delete(r.retired, i, i+1)
-	if s.size == 0 {
-		return nil
-	}
 	r.content = slices.Grow(r.content, int(s.size))[:s.size]
-	_, err := s.ReadAt(r.content, 0)
+	r.holes, err = r.read(s.file, r.content)
 	return err
 }
 
-// rest returns what the head segment's file holds after the last whole frame.
-func (r *recovery) rest() []byte {
-	return r.content[min(len(r.content), int(r.pending.start-r.head().start)):]
+// maxHoles bounds the time spent on one file. Its pages after that many count as unreadable.
+const maxHoles = 64
+
+// read fills b from the start of f, and returns the offsets of the pages that stay
+// unreadable. It fills those with bytes that no client can have written.
+func (r *recovery) read(f file, b []byte) (holes []int, err error) {
+	if len(b) == 0 || readAt(f, b, 0) == nil {
+		return nil, nil
+	}
+	for offset := 0; offset < len(b); offset += pageBytes {
+		page := b[offset:min(offset+pageBytes, len(b))]
+		if len(holes) < maxHoles {
+			readPage := func() error { return readAt(f, page, int64(offset)) }
+			err := retry(readPage)
+			if errors.Is(err, syscall.EIO) && r.readsAnother(f) {
+				err = readPage() // An outage of the whole disk may have ended just now.
+			} else if err != nil {
+				return nil, err
+			}
+			if err == nil {
+				continue
+			}
+		}
+		for i := range page {
+			page[i] = byte(r.salt>>(i%4*8)) | 1
+		}
+		holes = append(holes, offset)
+	}
+	return holes, nil
 }
+
+// readsAnother reports whether some file other than f can be read. If none can, it is
+// the disk that is failing, and the log on it may be sound.
+func (r *recovery) readsAnother(f file) bool {
+	others := r.retired
+	if f.number != 0 {
+		others = []file{{File: r.markFile, size: markBytes}}
+	}
+	return slices.ContainsFunc(others, func(o file) bool { return o.size > 0 && readAt(o, make([]byte, 1), 0) == nil })
+}
+
+// from returns what the head segment's file holds from at on.
+func (r *recovery) from(at Position) []byte {
+	return r.content[min(len(r.content), int(at-r.head().start)):]
+}
+
+// rest returns what the head segment's file holds after the last whole frame.
+func (r *recovery) rest() []byte { return r.from(r.pending.start) }
 
 // replaySegment indexes the head segment, and returns the file that follows it.
 func (r *recovery) replaySegment() (next fileNumber, err error) {
 	var last frame
 	for next == 0 {
-		f := frame{start: r.pending.start}
-		if f.bytes, next = r.salt.readFrame(r.rest(), f.start); f.bytes == nil {
+		f, after, ok := r.salt.readFrame(r.rest(), r.pending.start)
+		if !ok {
 			break
 		}
-		if !r.replayFrame(f) {
-			return 0, r.damage("a frame holds a malformed record")
+		bad := r.salt.badPayloads(f)
+		if len(bad) > 0 {
+			// A torn write leaves the same traces as rot, so only proof that the sync
+			// returned makes the entries lost. Otherwise a power cut could leave every
+			// replica waiting for an entry that none has. See journal/log-damage.md.
+			if synced, err := r.wasSynced(f.end()); err != nil {
+				return 0, err
+			} else if !synced {
+				break
+			}
+			r.condemn(r.head())
 		}
-		last, r.synced, r.pending.start = f, f.end(), frameStart(f.end())
+		if !r.replayFrame(f, bad) {
+			return 0, r.damaged("a record does not follow from those before it")
+		}
+		last, next, r.synced, r.pending.start = f, after, f.end(), frameStart(f.end())
 	}
 	if last.end() > r.mark.synced {
 		r.unsure = frame{start: last.start, bytes: slices.Clone(last.bytes)}
@@ -149,30 +210,29 @@ func (r *recovery) replaySegment() (next fileNumber, err error) {
 	return next, nil
 }
 
-func (l *Log) replayFrame(f frame) bool {
+// replayFrame indexes a well-formed frame, whose entries at the positions bad are lost.
+func (l *Log) replayFrame(f frame, bad []Position) bool {
 	for offset := headerBytes; offset < len(f.bytes); {
 		start := offset
-		rec, size, ok := readRecord(f.bytes[offset:])
-		if !ok {
-			return false
-		}
-		g, kind := l.Group(rec.group), rec.kind
-		if kind == appendRecord && (g.latest == 0 || rec.prev < g.truncated) {
+		rec, size, _ := readRecord(f.bytes[offset:])
+		g := l.Group(rec.group)
+		switch {
+		case rec.kind == appendRecord && (g.latest == 0 || rec.prev < g.truncated):
 			rec.kind = resetRecord // What it follows went with an earlier segment.
-		} else if kind == appendRecord && rec.prev > g.Last() {
+		case rec.resumes && !g.moving():
+			rec.resumes = false // So did the earlier pieces.
+		case rec.kind == appendRecord && rec.prev > g.Last(), rec.resumes && rec.prev != l.move.Last():
 			return false
 		}
-		g.begin(&rec, f.start+Position(offset))
+		into := g.begin(&rec, f.start+Position(offset))
 		offset += size
 		for range rec.entries {
-			e := readEntry(f.bytes[offset:])
-			if e == nil {
-				return false
-			}
-			g.extend(f.start+Position(offset), e.term(), len(e.data()))
+			e, at := f.entry(offset)
+			_, isBad := slices.BinarySearch(bad, at)
+			into.extend(at, e.term(), len(e.data()), isBad || e.kind() == lostKind)
 			offset += len(e)
 		}
-		if kind != movedRecord {
+		if !rec.kind.ofAMove() {
 			l.account(offset - start)
 		}
 	}
@@ -180,31 +240,52 @@ func (l *Log) replayFrame(f frame) bool {
 }
 
 // checkEnd makes sure that replay stopped at the end of the log, or at a torn
-// frame, and not at damage. A frame is written only once the one before it is
-// synced, so any later header is as good a witness as the mark.
+// frame, and not at damage.
 func (r *recovery) checkEnd() error {
-	if r.synced < r.mark.synced {
-		return r.damage(fmt.Sprintf("%d synced bytes are unreadable", r.mark.synced-r.synced))
+	start := r.pending.start
+	if synced, err := r.wasSynced(start + headerBytes); err != nil {
+		return err
+	} else if synced {
+		return r.damaged("a frame that was synced is bad or missing")
 	}
-	rest := r.rest()
-	for offset := headerBytes; offset < len(rest); offset += headerBytes {
-		if r.salt.isHeader(rest[offset:], r.pending.start+Position(offset)) {
-			return r.damage("a bad frame is followed by a later one")
-		}
+	// A hole may hide a sound frame here, or the header that would prove this one synced.
+	end := start + headerBytes
+	if r.salt.isHeader(r.rest(), start) {
+		end = frameStart(start+Position(claimedBytes(r.rest()))) + headerBytes
 	}
-	for _, f := range r.retired {
-		var header [headerBytes]byte
-		if _, err := f.ReadAt(header[:], 0); err != nil && !errors.Is(err, io.EOF) {
-			return err
-		}
-		if at := claimedPosition(header[:]); at >= r.pending.start && r.salt.isHeader(header[:], at) {
-			return r.damage("a bad frame is followed by " + f.number.name())
+	for _, hole := range r.holes {
+		if at := r.head().start + Position(hole); at < end && start < at+pageBytes {
+			return r.damaged("the end of the log cannot be read")
 		}
 	}
 	return nil
 }
 
-func (r *recovery) damage(what string) error {
+// wasSynced reports whether there is proof that a sync returned which reached through,
+// a position in the head segment. A frame is written only once the one before it is
+// synced, so any later header is as good a proof as the mark.
+func (r *recovery) wasSynced(through Position) (bool, error) {
+	if through <= r.mark.synced {
+		return true, nil
+	}
+	for at := frameStart(through); len(r.from(at)) > 0; at += headerBytes {
+		if r.salt.isHeader(r.from(at), at) {
+			return true, nil
+		}
+	}
+	for _, f := range r.retired {
+		var header [headerBytes]byte
+		if _, err := r.read(f, header[:]); err != nil {
+			return false, err
+		}
+		if at := claimedPosition(header[:]); at >= through && r.salt.isHeader(header[:], at) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func (r *recovery) damaged(what string) error {
 	head := r.head()
 	return fmt.Errorf("%w: at byte %d of %s, %s", ErrDamaged, r.pending.start-head.start, head.number.name(), what)
 }
@@ -219,18 +300,24 @@ func (r *recovery) settle() error {
 			return err
 		}
 	}
-	// A torn frame's header must go. A second torn write, of similar records in
-	// the same place, could otherwise supply the very sectors that it lacks.
-	head := r.head()
-	if len(r.rest()) >= headerBytes {
-		if err := writeSynced(head, make([]byte, headerBytes), int64(r.pending.start-head.start)); err != nil {
-			return err
-		}
-	}
-	head.prepared = len(r.rest()) > pageBytes
+	// The mark comes next, since the header that is erased below may be the only
+	// other proof that the last frame was synced.
 	r.mark.synced = r.synced
 	if err := writeSynced(r.markFile, r.mark.encode(), 0); err != nil {
 		return err
 	}
-	return r.fs.Sync()
+	if err := r.fs.Sync(); err != nil {
+		return err
+	}
+	head := r.head()
+	if head.File == nil {
+		return create(r.fs, &head.file)
+	}
+	head.prepared = len(r.rest()) > pageBytes
+	if len(r.rest()) < headerBytes {
+		return nil
+	}
+	// A torn frame's header must go. A second torn write, of similar records in
+	// the same place, could otherwise supply the very sectors that it lacks.
+	return writeSynced(head, make([]byte, headerBytes), int64(r.pending.start-head.start))
 }

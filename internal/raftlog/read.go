@@ -1,9 +1,7 @@
 package raftlog
 
 import (
-	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sort"
 
@@ -21,12 +19,18 @@ const (
 
 // Entries returns the longest prefix of [lo, hi) that fits maxBytes, but at
 // least one entry. It requires Truncated < lo < hi <= Last+1. The slice is the
-// caller's; the entries are shared and must not be changed.
+// caller's; the entries are shared and must not be changed. If one of them is
+// lost, the error wraps ErrLostEntry.
 func (g *Group) Entries(lo, hi ranges.Index, maxBytes uint64) ([]*raftpb.Entry, error) {
 	hi = g.fit(lo, hi, maxBytes)
+	if lost := g.nextLost(lo); lost < hi {
+		return nil, fmt.Errorf("%w: entry %d of %v", ErrLostEntry, lost, g.id)
+	}
 	entries := make([]*raftpb.Entry, 0, hi-lo)
 	if g.onDisk(lo) {
-		loaded, err := g.plan(lo, hi).Do()
+		f := g.plan(lo, hi)
+		f.Do()
+		loaded, err := g.FinishFetch(f)
 		if err != nil {
 			return nil, err
 		}
@@ -63,13 +67,15 @@ func (g *Group) fit(lo, hi ranges.Index, maxBytes uint64) ranges.Index {
 // onDisk reports whether entry i is there and nowhere else. Such entries come first.
 func (g *Group) onDisk(i ranges.Index) bool { return i <= g.uncached() && g.slot(i).at < g.log.synced }
 
-// A Fetch is where some consecutive entries lie on disk. Any goroutine may Do it.
-// That may fail, but gives nothing wrong, once the log is truncated through First.
+// A Fetch is a read of consecutive entries from disk, to be done and then passed to
+// FinishFetch. The Log does not wait for it, so its files may meanwhile be reused or deleted.
 type Fetch struct {
 	First   ranges.Index
-	group   ranges.RangeID
 	salt    salt
 	extents []extent
+
+	entries []*raftpb.Entry
+	err     error // Why the entry after those could not be read.
 }
 
 // An extent is one entry's encoding. It has a copy of what it needs of its segment,
@@ -81,7 +87,7 @@ type extent struct {
 }
 
 func (g *Group) plan(lo, hi ranges.Index) *Fetch {
-	f := &Fetch{First: lo, group: g.id, salt: g.log.salt, extents: make([]extent, 0, hi-lo)}
+	f := &Fetch{First: lo, salt: g.log.salt, extents: make([]extent, 0, hi-lo)}
 	for i := lo; i < hi && g.onDisk(i); i++ {
 		start, end := g.extent(i)
 		seg := g.log.locate(start)
@@ -90,28 +96,69 @@ func (g *Group) plan(lo, hi ranges.Index) *Fetch {
 	return f
 }
 
-// Do reads the entries.
-func (f *Fetch) Do() ([]*raftpb.Entry, error) {
-	entries, loaded := make([]*raftpb.Entry, len(f.extents)), make([]loadedEntry, len(f.extents))
+// Do reads the entries. It blocks, and may run on any goroutine.
+func (f *Fetch) Do() {
+	f.entries = make([]*raftpb.Entry, 0, len(f.extents))
+	loaded := make([]loadedEntry, len(f.extents))
 	var buf []byte
 	var read extent // What buf holds.
 	for i, x := range f.extents {
-		index := f.First + ranges.Index(i)
 		if x.end > read.end {
 			read = together(f.extents[i:])
 			buf = make([]byte, read.end-read.start)
-			// A file that was cut short leaves zeros, which fail the checksum.
-			if _, err := x.file.ReadAt(buf, int64(read.start-x.fileStart)); err != nil && !errors.Is(err, io.EOF) {
-				return nil, fmt.Errorf("reading entry %d of %v: %w", index, f.group, err)
-			}
+			// What this fails to read fails its checksum, and is then read by itself.
+			_ = read.into(buf)
 		}
 		e := encodedEntry(buf[x.start-read.start : x.end-read.start])
 		if !e.intact(f.salt, x.start) {
-			return nil, fmt.Errorf("%w: entry %d of %v has a bad checksum, at byte %d of %s", ErrDamaged, index, f.group, x.start-x.fileStart, x.file.number.name())
+			f.err = retry(func() error { return f.reread(x, e) })
 		}
-		entries[i] = loaded[i].fill(index, e, slices.Clip)
+		if f.err == nil && e.kind() == lostKind {
+			f.err = errBadChecksum
+		}
+		if f.err != nil {
+			return
+		}
+		f.entries = append(f.entries, loaded[i].fill(f.First+ranges.Index(i), e, slices.Clip))
 	}
-	return entries, nil
+}
+
+func (f *Fetch) reread(x extent, e encodedEntry) error {
+	if err := x.into(e); err != nil {
+		return err
+	}
+	if !e.intact(f.salt, x.start) {
+		return errBadChecksum
+	}
+	return nil
+}
+
+// into reads the first bytes of x into b.
+func (x extent) into(b []byte) error { return readAt(x.file, b, int64(x.start-x.fileStart)) }
+
+// FinishFetch returns what f has read, as far as the entries still lie where f looked
+// for them. The rest have been truncated, replaced or moved since, and what f found in
+// their place means nothing. So the result may be empty, and the caller then asks again.
+//
+// An error is about an entry that g still has there. If it wraps ErrLostEntry, g has
+// noted the loss.
+func (g *Group) FinishFetch(f *Fetch) ([]*raftpb.Entry, error) {
+	for n, x := range f.extents {
+		i := f.First + ranges.Index(n)
+		if i <= g.truncated || i > g.Last() || g.slot(i).at != x.start {
+			return f.entries[:n], nil
+		}
+		if n < len(f.entries) {
+			continue
+		}
+		err := fmt.Errorf("entry %d of %v, at byte %d of %s: %w", i, g.id, x.start-x.fileStart, x.file.number.name(), f.err)
+		if isDamage(err) {
+			g.lose(i)
+			err = fmt.Errorf("%w: %w", ErrLostEntry, err)
+		}
+		return nil, err
+	}
+	return f.entries, nil
 }
 
 // together returns as many of the first extents as one read should take, as one.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -31,19 +32,15 @@ func (r *Replica) toSend(fetch *raftlog.Fetch) ([]*raftpb.Entry, error) {
 		return nil, raft.ErrCompacted // The follower's next heartbeat brings us back.
 	}
 	b.reading = append(b.reading, fetch.First)
-	var entries []*raftpb.Entry
-	var err error
-	r.node.Read(func() error {
-		entries, err = fetch.Do()
-		return nil // The error may mean only that the log has been truncated since.
-	}, func() {
+	r.node.Read(func() error { fetch.Do(); return nil }, func() {
 		b.reading = slices.DeleteFunc(b.reading, func(i ranges.Index) bool { return i == fetch.First })
-		r.handleReady() // Raft may have stepped down since the last Advance.
-		if r.lead != l || fetch.First <= r.log.Truncated() {
-			return
-		}
-		if err != nil {
+		entries, err := r.log.FinishFetch(fetch)
+		if err != nil && !errors.Is(err, raftlog.ErrLostEntry) {
 			panic(fmt.Errorf("%w: %w", ErrUnreadable, err))
+		}
+		r.handleReady() // Raft may have stepped down since the last Advance.
+		if r.lead != l || err != nil {
+			return // DropLost deals with a lost entry.
 		}
 		b.entries = entries
 		r.resendFrom(fetch.First)
@@ -70,4 +67,24 @@ func (r *Replica) resendFrom(first ranges.Index) {
 		r.step(answer)
 	}
 	r.schedule()
+}
+
+// DropLost gets rid of the entries through the last one that the log has lost, and
+// reports whether that waits for a flush of storage. A follower that lacks them then
+// gets a snapshot.
+//
+// If the replica has yet to read that entry in order to apply it, DropLost panics with
+// ErrUnreadable. It cannot wait for the entry to commit: as a leader, it could keep its
+// followers from committing anything. After a restart it waits for a snapshot instead.
+func (r *Replica) DropLost() (wantsFlush bool) {
+	lost, a := r.log.Lost(), &r.applying
+	if r.life == alive && lost > r.state.Applied+ranges.Index(len(a.entries)) {
+		panic(fmt.Errorf("%w: %v has not applied entry %d: %w", ErrUnreadable, r, lost, raftlog.ErrLostEntry))
+	}
+	if lost > a.durability.through(r.node.Engine.Durable()) {
+		return lost <= r.state.Applied
+	}
+	r.log.Truncate(lost)
+	r.schedule()
+	return false
 }

@@ -71,6 +71,8 @@ type Settings struct {
 	SplitByLoad bool
 	KeepWhole   []ranges.RangeID // Never split unasked.
 	DiskFull    bool
+
+	LogScrubBytesPerS int64 // The pace at which the log's files are checked. Zero means never.
 }
 
 // A Host does for replicas all that reaches beyond one range. No method blocks.

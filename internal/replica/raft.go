@@ -65,6 +65,9 @@ func (s *raftStorage) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) 
 	}
 	// Outside Ready, a leader reads entries only to send them.
 	if r := (*Replica)(s); r.lead != nil && !r.node.inReady {
+		if ranges.Index(lo) <= r.log.Lost() && r.raft.BasicStatus().RaftState == raft.StateLeader {
+			return nil, raft.ErrCompacted // As they soon will be. See DropLost.
+		}
 		if fetch := r.log.Fetch(ranges.Index(lo), ranges.Index(hi), maxBytes); fetch != nil && r.raft.BasicStatus().RaftState == raft.StateLeader {
 			return r.toSend(fetch)
 		}

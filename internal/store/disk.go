@@ -24,6 +24,9 @@ const (
 
 	// flushAfter is how long the log waits for storage to flush by itself.
 	flushAfter = 10 * time.Second
+
+	// scrubRest is the pause between two passes over the log, which may be very short.
+	scrubRest = 10 * time.Second
 )
 
 // disk shares the log among the replicas, and watches that the disk moves.
@@ -42,13 +45,17 @@ type disk struct {
 	choring       bool
 	unflushedAt   clock.Time  // Since when the log has waited for a flush, or zero.
 	awaited       storage.Seq // What was durable then.
+
+	scrubAt clock.Time // When the next step of the scrub is due; Never while one is under way.
 }
 
 func (s *Store) tendDisk(now clock.Time) clock.Time {
 	d, log := &s.disk, s.node.Log
 	upkeep := now >= d.upkeepAt
 	if upkeep {
+		s.dropLostEntries()
 		s.reclaimLog(now)
+		s.scrubLog(now)
 	}
 	if upkeep || slices.ContainsFunc(s.shards, func(sh *shard) bool { return len(sh.waiters) > 0 }) {
 		s.syncLog(now)
@@ -68,7 +75,7 @@ func (s *Store) tendDisk(now clock.Time) clock.Time {
 	d.stalled = now.Sub(d.backlogAt) > 4*stalledAfter || now.Sub(d.readAt) > 2*stalledAfter ||
 		(d.syncingSince != 0 && now.Sub(d.syncingSince) > stalledAfter)
 
-	if log.Appended() == d.upkeptThrough && log.Unsynced() == 0 && d.upkeepAt > now {
+	if log.Appended() == d.upkeptThrough && log.Unsynced() == 0 && !log.Healing() && d.upkeepAt > now {
 		return clock.Never // The turns that beats cause are enough for an idle log.
 	}
 	return d.upkeepAt
@@ -102,29 +109,30 @@ func (s *Store) syncLog(now clock.Time) {
 
 func (s *Store) reclaimLog(now clock.Time) {
 	d, log := &s.disk, s.node.Log
-	var wantsFlush, forced bool
-	result := log.Reclaim(func(g *raftlog.Group, force bool) ranges.Index {
+	var wantsFlush bool
+	result := log.Reclaim(func(g *raftlog.Group, force bool) (ranges.Index, bool) {
 		r := s.replicas[g.ID()]
 		if r == nil {
-			return 0 // It may be born again, from a split that a crash undid.
+			return 0, false // It waits for a snapshot, or to be born again from a split that a crash undid.
 		}
 		through, unflushed := r.TruncateThrough(force)
-		wantsFlush, forced = wantsFlush || unflushed, forced || force
-		return through
+		wantsFlush = wantsFlush || unflushed
+		return through, unflushed
 	})
 	d.upkeepAt, d.upkeptThrough = now.Add(upkeepEvery), log.Appended()
-	if result.More {
+	if result.More && !d.stalled {
 		d.upkeepAt = now.Add(time.Millisecond)
 	}
 
-	// A busy node flushes soon enough by itself, and in larger pieces.
+	// A busy node usually flushes soon enough by itself, and in larger pieces. One whose
+	// writes overwrite each other never does, and then the log says when it must.
 	switch {
 	case wantsFlush && d.unflushedAt == 0:
 		d.unflushedAt, d.awaited = now, s.node.Engine.Durable()
 	case d.awaited != s.node.Engine.Durable():
 		d.unflushedAt = 0
 	}
-	if (wantsFlush && forced) || (d.unflushedAt != 0 && now.Sub(d.unflushedAt) > flushAfter) {
+	if result.FlushNow || (d.unflushedAt != 0 && now.Sub(d.unflushedAt) > flushAfter) {
 		d.unflushedAt = 0
 		s.node.Engine.Flush()
 	}
@@ -138,4 +146,30 @@ func (s *Store) reclaimLog(now clock.Time) {
 			})
 		}
 	}
+}
+
+// dropLostEntries has replicas give up the entries that their logs cannot read.
+func (s *Store) dropLostEntries() {
+	for _, g := range s.node.Log.WithLostEntries() {
+		if r := s.replicas[g.ID()]; r != nil && r.DropLost() {
+			s.node.Engine.Flush()
+		}
+	}
+}
+
+// scrubLog starts the next step of the log's scrub, if it is due.
+func (s *Store) scrubLog(now clock.Time) {
+	d, log, rate := &s.disk, s.node.Log, s.node.Settings.LogScrubBytesPerS
+	if rate == 0 || now < d.scrubAt {
+		return
+	}
+	d.scrubAt = clock.Never
+	step := log.Scrub()
+	s.env.Run(Background, func() error { step.Do(); return nil }, func() {
+		bytes, passed := log.FinishScrub(step)
+		d.scrubAt = now.Add(time.Duration(bytes) * time.Second / time.Duration(rate))
+		if passed {
+			d.scrubAt = now.Add(scrubRest)
+		}
+	})
 }

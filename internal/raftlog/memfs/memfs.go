@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/drover-kv/drover/internal/raftlog"
 )
@@ -36,6 +37,7 @@ type FS struct {
 	boot    int               // Files opened before a crash are dead after it.
 	hook    func(Op, string) error
 	reads   int
+	failing int // How many of the next reads fail.
 }
 
 type inode struct {
@@ -44,6 +46,8 @@ type inode struct {
 	// For each sector written since the last sync, all that it has held, from the
 	// durable content on and except for the present one.
 	history map[int][][]byte
+	// The sectors that cannot be read until all of each is written again.
+	unreadable []int
 }
 
 // New returns an empty directory.
@@ -174,7 +178,7 @@ func (m *FS) Clone() *FS {
 		dir = maps.Clone(dir)
 		for name, n := range dir {
 			if copies[n] == nil {
-				c := &inode{data: slices.Clone(n.data), durableSize: n.durableSize, history: maps.Clone(n.history)}
+				c := &inode{data: slices.Clone(n.data), durableSize: n.durableSize, history: maps.Clone(n.history), unreadable: slices.Clone(n.unreadable)}
 				for sector, past := range c.history {
 					c.history[sector] = slices.Clip(past)
 				}
@@ -194,6 +198,44 @@ func (m *FS) Corrupt(name string, damage func(content []byte) []byte) {
 	n := m.files[name]
 	n.data = damage(n.data)
 	n.sync()
+}
+
+// Content returns a copy of what a file holds, unreadable sectors included.
+func (m *FS) Content(name string) []byte {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Clone(m.files[name].data)
+}
+
+// Flip inverts one byte of a file. Unlike Corrupt, it makes no unsynced write durable.
+func (m *FS) Flip(name string, offset int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n := m.files[name]
+	n.data[offset] ^= 0xff
+	past := slices.Clone(n.history[offset/sectorBytes]) // A Clone of the FS shares these.
+	for i := range past {
+		if within := offset % sectorBytes; within < len(past[i]) {
+			past[i] = slices.Clone(past[i])
+			past[i][within] ^= 0xff
+			n.history[offset/sectorBytes] = past
+		}
+	}
+}
+
+// Spoil makes the sector around offset fail every read with EIO, until it is overwritten.
+func (m *FS) Spoil(name string, offset int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n := m.files[name]
+	n.unreadable = append(n.unreadable, offset/sectorBytes)
+}
+
+// FailReads makes the next n reads, of any file, fail with EIO.
+func (m *FS) FailReads(n int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.failing = n
 }
 
 type handle struct {
@@ -217,6 +259,15 @@ func (h *handle) ReadAt(b []byte, offset int64) (int, error) {
 		return 0, err
 	}
 	h.fs.reads++
+	if h.fs.failing > 0 {
+		h.fs.failing--
+		return 0, syscall.EIO
+	}
+	for _, sector := range h.inode.unreadable {
+		if start := sector * sectorBytes; start < int(offset)+len(b) && int(offset) < start+sectorBytes {
+			return 0, syscall.EIO
+		}
+	}
 	n := copy(b, h.inode.data[min(int(offset), len(h.inode.data)):])
 	if n < len(b) {
 		return n, io.EOF
@@ -235,6 +286,9 @@ func (h *handle) WriteAt(b []byte, offset int64) (written int, err error) {
 			n.history[sector] = append(n.history[sector], slices.Clone(n.sector(sector)))
 		}
 		written = copy(n.data[offset:], b)
+		n.unreadable = slices.DeleteFunc(n.unreadable, func(sector int) bool {
+			return int(offset) <= sector*sectorBytes && (sector+1)*sectorBytes <= end
+		})
 		return nil
 	})
 	return written, err

@@ -1,0 +1,193 @@
+package raftlog_test
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/raftlog"
+	"github.com/drover-kv/drover/internal/raftlog/memfs"
+	"github.com/drover-kv/drover/internal/ranges"
+)
+
+// find returns where the middle of e's payload lies.
+func find(t *testing.T, fs *memfs.FS, e *raftpb.Entry) (name string, offset int) {
+	t.Helper()
+	for _, name := range segmentsOf(t, fs) {
+		if i := bytes.Index(fs.Content(name), e.Data); i >= 0 {
+			return name, i + len(e.Data)/2
+		}
+	}
+	t.Fatalf("no file holds entry %d", e.GetIndex())
+	return "", 0
+}
+
+// threeEntries returns a log in which range 2 has that many, each in a batch of its own.
+func threeEntries(t *testing.T, size int) (*memfs.FS, *raftlog.Log) {
+	fs := memfs.New()
+	l := open(t, fs, raftlog.Options{SegmentBytes: 1 << 20})
+	for range 3 {
+		add(l.Group(2), size)
+		flush(t, l)
+	}
+	return fs, l
+}
+
+// expectLost checks that of the three entries just the second cannot be read.
+func expectLost(t *testing.T, g *raftlog.Group, size int) {
+	t.Helper()
+	for i := ranges.Index(1); i <= 3; i++ {
+		got, err := g.Entries(i, i+1, math.MaxUint64)
+		if i == 2 && (!errors.Is(err, raftlog.ErrLostEntry) || errors.Is(err, raftlog.ErrDamaged)) {
+			t.Fatalf("the lost entry reads with %v", err)
+		} else if i != 2 && (err != nil || !sameEntry(got[0], entry(i, 1, size))) {
+			t.Fatalf("entry %d is wrong: %v", i, err)
+		}
+	}
+	if term, _ := g.Term(2); g.Lost() != 2 || term != 1 || g.Last() != 3 {
+		t.Fatalf("lost %d of %d, with term %d", g.Lost(), g.Last(), term)
+	}
+}
+
+// heal does the log's maintenance until it has no damaged segment.
+func heal(t *testing.T, l *raftlog.Log) {
+	t.Helper()
+	for range 100 {
+		l.Reclaim(oddOnly)
+		flush(t, l)
+		if doChore(t, l); !l.Healing() {
+			return
+		}
+	}
+	t.Fatal("the log does not heal")
+}
+
+func scrub(l *raftlog.Log) {
+	for passed := false; !passed; {
+		step := l.Scrub()
+		step.Do()
+		_, passed = l.FinishScrub(step)
+	}
+}
+
+func TestABadPayloadCostsOneEntry(t *testing.T) {
+	const size = 10_000 // So that a whole page can be unreadable.
+	for how, damage := range map[string]func(*memfs.FS, string, int){"rotten": (*memfs.FS).Flip, "unreadable": (*memfs.FS).Spoil} {
+		t.Run(how, func(t *testing.T) {
+			fs, l := threeEntries(t, size)
+			name, offset := find(t, fs, entry(2, 1, size))
+			damage(fs, name, offset)
+			if reopened := open(t, fs.Clone(), small).Group(2); reopened.Lost() != 2 {
+				t.Errorf("Open finds entry %d lost", reopened.Lost())
+			} else {
+				expectLost(t, reopened, size)
+			}
+			expectLost(t, l.Group(2), size)
+
+			heal(t, l)
+			if names, _ := fs.List(); slices.Contains(names, name) {
+				t.Errorf("%s is still there", name)
+			}
+			expectLost(t, l.Group(2), size)
+			moved := open(t, fs, small)
+			if expectLost(t, moved.Group(2), size); moved.DamagedFiles() != 0 || len(moved.WithLostEntries()) != 1 {
+				t.Error("the moved log is damaged, or does not list the loss")
+			}
+		})
+	}
+}
+
+func TestALossEndsWithItsEntry(t *testing.T) {
+	state := raftlog.State{Replica: 1, Term: 2}
+	for how, c := range map[string]struct {
+		change func(*raftlog.Group)
+		want   ranges.Index
+	}{
+		"one truncated":   {func(g *raftlog.Group) { g.Truncate(1) }, 3},
+		"both truncated":  {func(g *raftlog.Group) { g.Truncate(3) }, 0},
+		"one overwritten": {func(g *raftlog.Group) { g.Append(state, []*raftpb.Entry{entry(3, 2, 1)}) }, 1},
+		"reset":           {func(g *raftlog.Group) { g.Reset(state, 2, 2) }, 0},
+	} {
+		fs, _ := threeEntries(t, 100)
+		fs.Flip(find(t, fs, entry(1, 1, 100)))
+		fs.Flip(find(t, fs, entry(3, 1, 100)))
+		g := open(t, fs, small).Group(2)
+		if c.change(g); g.Lost() != c.want {
+			t.Errorf("%s: lost %d, want %d", how, g.Lost(), c.want)
+		}
+	}
+}
+
+func TestAPassingReadErrorIsNotDamage(t *testing.T) {
+	fs, l := threeEntries(t, 100)
+	fs.FailReads(3)
+	_, err := l.Group(2).Entries(1, 4, math.MaxUint64)
+	must(t, err)
+	fs.FailReads(3)
+	scrub(l)
+	fs.FailReads(3)
+	if l.DamagedFiles()+open(t, fs, small).DamagedFiles() != 0 {
+		t.Error("a sound file counts as damaged")
+	}
+}
+
+func TestAnUnreadableRecordIsDamage(t *testing.T) {
+	fs, _ := threeEntries(t, 100)
+	for _, name := range []string{segmentsOf(t, fs)[0], "MARK"} {
+		spoiled := fs.Clone()
+		spoiled.Spoil(name, 0)
+		if _, err := raftlog.Open(spoiled, small); !errors.Is(err, raftlog.ErrDamaged) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+// After a power cut the mark is old, and only a later frame shows that a sync returned.
+func TestARottenLastEntryIsKeptOnceAFrameFollowsIt(t *testing.T) {
+	for seed := range uint64(100) {
+		fs, l := threeEntries(t, 100)
+		l.Touch()
+		flush(t, l)
+		fs.Flip(find(t, fs, entry(3, 1, 100)))
+		rng := rand.New(rand.NewPCG(seed, 0))
+		for range 2 {
+			fs.Crash(rng)
+			if g := open(t, fs, small).Group(2); g.Last() != 3 || g.Lost() != 3 {
+				t.Fatalf("seed %d: lost %d of %d", seed, g.Lost(), g.Last())
+			}
+		}
+	}
+}
+
+func TestATornPayloadIsNotALostEntry(t *testing.T) {
+	for seed := range uint64(200) {
+		fs, l := threeEntries(t, 100)
+		add(l.Group(2), 5000)
+		fs.SetHook(failing(memfs.SyncFile, errCrashed))
+		_ = l.Seal().Write()
+		fs.SetHook(nil)
+		fs.Crash(rand.New(rand.NewPCG(seed, 0)))
+		if l := open(t, fs, small); l.Group(2).Lost() != 0 || l.DamagedFiles() != 0 {
+			t.Fatalf("seed %d: a power cut alone has lost an entry", seed)
+		}
+	}
+}
+
+func TestAScrubThatIsOvertakenFindsNothing(t *testing.T) {
+	l := open(t, memfs.New(), small)
+	for range 20 {
+		churn(t, l, 1, everything)
+		step := l.Scrub()
+		churn(t, l, 150, everything)
+		step.Do()
+		l.FinishScrub(step)
+	}
+	if scrub(l); l.DamagedFiles() != 0 {
+		t.Error("a sound file counts as damaged")
+	}
+}

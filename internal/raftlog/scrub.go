@@ -1,0 +1,113 @@
+package raftlog
+
+// A Scrub reads at least one frame, and otherwise this part of Options.SegmentBytes.
+const scrubShare = 64
+
+// A Scrub is one step of a pass that checks the log's files. Damage to a record costs
+// the whole log if Open finds it, and nothing while the index is still in memory.
+type Scrub struct {
+	salt      salt
+	stepBytes int64
+	frames    extent // From the first frame to check, to the last that its segment has synced.
+	markFile  File   // Set instead of frames in the last step of a pass.
+
+	checkedBytes int64
+	err          error
+}
+
+// Scrub returns the next step, to be done and then passed to FinishScrub. The caller
+// sets the pace, and has one step out at a time.
+func (l *Log) Scrub() *Scrub {
+	s := &Scrub{salt: l.salt, stepBytes: max(l.opts.SegmentBytes/scrubShare, headerBytes)}
+	from := max(l.scrubbed, l.segments[0].start)
+	if from >= l.synced {
+		s.markFile, s.frames.end = l.markFile, l.synced
+		return s
+	}
+	seg := l.locate(from)
+	s.frames = extent{file: seg.file, fileStart: seg.start, start: from, end: l.synced}
+	for _, later := range l.segments {
+		if later.start > from {
+			s.frames.end = min(later.start, l.synced)
+			break
+		}
+	}
+	return s
+}
+
+// Do reads and checks. It blocks, and may run on any goroutine.
+func (s *Scrub) Do() {
+	if s.markFile != nil {
+		s.err = retry(s.checkMark)
+	} else {
+		s.err = retry(s.checkFrames)
+	}
+}
+
+func (s *Scrub) checkMark() error {
+	b := make([]byte, markBytes)
+	if err := readAt(s.markFile, b, 0); err != nil {
+		return err
+	}
+	if _, err := decodeMark(b); err != nil {
+		return errBadChecksum
+	}
+	return nil
+}
+
+func (s *Scrub) checkFrames() error {
+	start := s.frames.start
+	b, err := s.read(s.stepBytes)
+	if err == nil && s.salt.isHeader(b, start) && claimedBytes(b) > uint64(len(b)) {
+		b, err = s.read(int64(claimedBytes(b)))
+	}
+	if err != nil {
+		return err
+	}
+	for at := start; at+headerBytes <= start+Position(len(b)); {
+		rest := b[at-start:]
+		if at > start && s.salt.isHeader(rest, at) && claimedBytes(rest) > uint64(len(rest)) {
+			break // The next step begins with this frame.
+		}
+		f, _, ok := s.salt.readFrame(rest, at)
+		if !ok || len(s.salt.badPayloads(f)) > 0 {
+			return errBadChecksum
+		}
+		at = frameStart(f.end())
+		s.checkedBytes = int64(at - start)
+	}
+	return nil
+}
+
+// read returns the first bytes of s.frames. It wants those on the disk, which a
+// restart after a power loss would get, and not the kernel's copy.
+func (s *Scrub) read(bytes int64) ([]byte, error) {
+	x := s.frames
+	b := make([]byte, min(bytes, int64(x.end-x.start)))
+	if f, ok := x.file.File.(interface{ uncache(offset, length int64) }); ok {
+		f.uncache(int64(x.start-x.fileStart), int64(len(b)))
+	}
+	return b, x.into(b)
+}
+
+// FinishScrub takes back a Scrub that was done, and starts to heal what it found. It
+// returns how many bytes the step checked, and whether it ended a pass.
+func (l *Log) FinishScrub(s *Scrub) (bytes int64, passed bool) {
+	switch {
+	case s.markFile != nil:
+		// Every batch writes the mark again, and one may have done so during the read.
+		if isDamage(s.err) && l.Appended() == s.frames.end {
+			l.damage.files++
+			l.pending.open()
+		}
+		l.scrubbed = 0
+		return markBytes, true
+	case s.frames.start < l.segments[0].start: // The file may have been reused since.
+	case isDamage(s.err):
+		l.condemn(l.locate(s.frames.start))
+		l.scrubbed = frameStart(s.frames.end)
+	default:
+		l.scrubbed = s.frames.start + Position(s.checkedBytes)
+	}
+	return max(s.checkedBytes, s.stepBytes), false
+}
