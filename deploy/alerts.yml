@@ -8,7 +8,7 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} ranges have no leader or no majority. Bring the silent nodes back."
+          summary: "{{ $value }} ranges have no leader or no majority, or commit nothing. `drover status` names the nodes at fault."
       - alert: DroverNoPlanner
         expr: max by (job) (drover_planner) == 0
         for: 1m
@@ -43,7 +43,13 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} ranges have fewer than three voters up. `drover moves` says why."
+          summary: "{{ $value }} ranges have fewer than three voters that keep up. `drover moves` says why they are not repaired."
+      - alert: DroverVotersMissing
+        expr: max by (job, node, reason) (drover_cluster_voters_missing) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} voters on {{ $labels.node }} do not keep up ({{ $labels.reason }}). They are replaced after dead-after."
       - alert: DroverMovesStuck
         expr: max by (job) (drover_cluster_moves_stuck) > 0
         for: 10m

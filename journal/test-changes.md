@@ -269,3 +269,10 @@ An independent check of the last two sections, and of every other change to test
   still apply; this check did not run them. The benchmarks' loads and counting are unchanged.
 
 The test that this check proposed is in as it wrote it: `TestALullThatChangedNormalIsRepeated` (8b07c10).
+
+## `undecided_behind_unapplied` depended on the order in which two answers arrive
+The script sends two increments from two clients, and expects the first to get 1 and the second 2. It printed each answer when it
+arrived. The leader sends both at the same instant, so the order of the lines came from two random delays, and the idle log's new
+sync ([health](health.md)) changed the draws. The trace showed the right answers going to the right clients. The script now prints each
+answer where its request was made (`in-place`). The expected lines are the same, and they now also say which client got which number.
+The kept bug `decided-behind-unapplied` is still caught.

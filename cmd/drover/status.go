@@ -70,6 +70,9 @@ func printStatus(w io.Writer, s api.Status) {
 	t := newTable(w, "NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADERS", "DATA", "WRITES/S", "READS/S")
 	for _, n := range s.Nodes {
 		state := string(n.State)
+		if n.Missing > 0 {
+			state += fmt.Sprintf(", %d missing (%s)", n.Missing, n.MissingReason)
+		}
 		if n.Slow {
 			state += ", slow"
 		}
@@ -90,6 +93,16 @@ func printStatus(w io.Writer, s api.Status) {
 
 func unsettled(s api.Status) string {
 	text := fmt.Sprintf("%d unavailable, %d short of replicas", s.Unavailable, s.UnderReplicated)
+	const mostNamed = 3
+	var named []string
+	for _, n := range s.Nodes {
+		if n.Missing > 0 && len(named) < mostNamed {
+			named = append(named, fmt.Sprintf("%v: %s", n.ID, n.MissingReason))
+		}
+	}
+	if len(named) > 0 {
+		text += " (" + strings.Join(named, ", ") + ")"
+	}
 	if s.Stale != "" {
 		text += " (" + s.Stale + ")"
 	}
@@ -132,6 +145,9 @@ func replicaList(replicas []api.Replica) string {
 	names := make([]string, len(replicas))
 	for i, r := range replicas {
 		names[i] = strings.TrimSuffix(r.Node.String()+":"+r.Role, ":voter")
+		if r.Missing != "" {
+			names[i] += "(" + r.Missing + ")"
+		}
 	}
 	return strings.Join(names, " ")
 }
@@ -182,7 +198,7 @@ func waitCommand() *cobra.Command {
 	var timeout time.Duration
 	cmd := adminCommand(&cobra.Command{
 		Use:     "wait",
-		Short:   "Wait until every range has a leader and three voters",
+		Short:   "Wait until every range has a leader and three voters that keep up",
 		Example: "  drover wait --even --timeout 2h    after adding nodes",
 		Args:    argCount(0),
 	}, func(ctx context.Context, c api.Cluster, _ []string) error {

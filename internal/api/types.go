@@ -24,8 +24,8 @@ type Status struct {
 	// Ranges counts user ranges, and so do the figures of Nodes. Unavailable and
 	// UnderReplicated also count the system range.
 	Ranges          int `json:"ranges"`
-	Unavailable     int `json:"unavailable"`      // No leader, or no live majority.
-	UnderReplicated int `json:"under_replicated"` // Fewer than three voters on nodes that are up.
+	Unavailable     int `json:"unavailable"`      // No leader, no live majority, or no commit while writes wait.
+	UnderReplicated int `json:"under_replicated"` // Fewer than three voters that keep up.
 
 	Planner     ranges.NodeID `json:"planner"` // Zero when there is none.
 	SystemRange *Range        `json:"system_range,omitempty"`
@@ -33,7 +33,7 @@ type Status struct {
 	Nodes       []Node        `json:"nodes"` // By ID.
 }
 
-// Settled reports whether every range is known to have a leader and three voters.
+// Settled reports whether every range is known to have a leader and three voters that keep up.
 func (s Status) Settled() bool {
 	return s.Stale == "" && s.Ranges > 0 && s.Unavailable == 0 && s.UnderReplicated == 0
 }
@@ -56,7 +56,7 @@ type NodeState string
 
 const (
 	Live     NodeState = "live"
-	Suspect  NodeState = "suspect" // Silent, but for less than dead-after.
+	Suspect  NodeState = "suspect" // Silent or unable to replicate, but for less than dead-after.
 	Dead     NodeState = "dead"    // Its replicas are being replaced.
 	Draining NodeState = "draining"
 	Removed  NodeState = "removed" // Holds nothing, and will be given nothing.
@@ -76,6 +76,10 @@ type Node struct {
 	Bytes      int64   `json:"bytes"`
 	WritesPerS float64 `json:"writes_per_s"` // Of the ranges that it leads.
 	ReadsPerS  float64 `json:"reads_per_s"`
+
+	// Missing is how many of its voters do not keep up, the system range's included.
+	Missing       int    `json:"missing"`
+	MissingReason string `json:"missing_reason,omitempty"`
 
 	Garbage    int     `json:"garbage"` // Removed replicas whose data is not yet deleted.
 	Slow       bool    `json:"slow"`    // Its syncs take far longer than its peers', so it leads nothing.
@@ -107,6 +111,8 @@ type Replica struct {
 	ID   ranges.ReplicaID `json:"id"`
 	Node ranges.NodeID    `json:"node"`
 	Role string           `json:"role"` // voter, learner, incoming or outgoing.
+	// Missing says why a voter does not keep up; empty if it does.
+	Missing string `json:"missing,omitempty"`
 }
 
 // RangeOf returns the JSON form of a report.
@@ -114,6 +120,9 @@ func RangeOf(r ranges.Report) Range {
 	replicas := make([]Replica, len(r.Desc.Replicas))
 	for i, rep := range r.Desc.Replicas {
 		replicas[i] = Replica{ID: rep.ID, Node: rep.Node, Role: rep.Role.String()}
+		if v := r.Voters.On(rep.Node); v.Missing() {
+			replicas[i].Missing = v.String()
+		}
 	}
 	return Range{
 		ID: r.Desc.ID, Start: Key(r.Desc.Span.Start), End: Key(r.Desc.Span.End),

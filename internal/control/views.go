@@ -81,6 +81,12 @@ func (c *Control) rollCall(ctx context.Context) map[ranges.NodeID]bool {
 	return up
 }
 
+// Isolated reports whether this node reaches no other, although there are others. While
+// its reports reach a planner, it need not ask.
+func (c *Control) Isolated(ctx context.Context) bool {
+	return c.ready() == nil && len(c.Roster().Members) > 1 && c.reporter.LostFor() > 0 && len(c.rollCall(ctx)) == 1
+}
+
 // Ranges implements api.Cluster.
 func (c *Control) Ranges(ctx context.Context, q api.RangeQuery) ([]api.Range, error) {
 	reports, err := c.listRanges(ctx, q)

@@ -154,7 +154,7 @@ func TestGrowing(t *testing.T) {
 
 func TestTrouble(t *testing.T) {
 	render(t, serve(t, api.Handler(herd{troubled: true})), 3,
-		`id="headline">2 ranges unavailable`, "1 node silent (n21", "1 node slow (n34", "3,700 ranges short", "Stuck: the target is silent")
+		`id="headline">2 ranges unavailable`, "1 node suspect (n21", "1 node slow (n34", "3,700 ranges short", "Stuck: the target is silent")
 }
 
 func TestOldDataIsCalledOld(t *testing.T) {

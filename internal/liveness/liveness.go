@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/health"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -46,7 +47,7 @@ type Watcher interface {
 
 // A Tracker keeps one node's standing with all its peers.
 //
-// Replicas may call Peer, Share and Ask side by side, but not during Receive or Tick.
+// Replicas may call Peer, Share, Ask, Abstain and Abstains side by side, but not during Receive or Tick.
 type Tracker struct {
 	boot    wire.Boot
 	watcher Watcher
@@ -61,6 +62,9 @@ type Tracker struct {
 	heard     uint64
 	nextRound clock.Time
 	owed      []*Peer // Due a beat before the next round.
+
+	disk       health.Condition  // Of this node.
+	abstention health.Abstention // Guarded by mu.
 }
 
 // New returns the tracker of a node that has just started.
@@ -168,6 +172,9 @@ func (t *Tracker) Receive(from ranges.NodeID, b *wire.Beat, now clock.Time) {
 
 func (t *Tracker) accept(p *Peer, s *support, now clock.Time) {
 	previous := p.support.Swap(s)
+	if bootOf(s.epoch) != bootOf(previous.epoch) && previous.epoch != 0 {
+		p.comebacks++
+	}
 	if live := s.holds(now); live != p.live || s.epoch != previous.epoch {
 		p.live = live
 		t.watcher.Changed(p.Node)
@@ -176,6 +183,8 @@ func (t *Tracker) accept(p *Peer, s *support, now clock.Time) {
 		t.Ask(p, t.lastSent)
 	}
 }
+
+func bootOf(e wire.Epoch) wire.Boot { return wire.Boot(e >> 32) }
 
 func (t *Tracker) withdraw(p *Peer) {
 	if p.given != 0 {
@@ -190,10 +199,11 @@ func (t *Tracker) withdraw(p *Peer) {
 func (t *Tracker) Tick(now clock.Time, own wire.Beat, send func(ranges.NodeID, *wire.Beat)) clock.Time {
 	if now >= t.nextRound {
 		t.round(now)
+		t.judge(now, own.Stalled)
 	}
 	if len(t.owed) > 0 {
 		t.lastSent = max(now, t.lastSent+1)
-		own.Boot, own.Sent = t.boot, t.lastSent
+		own.Boot, own.Sent, own.Abstains = t.boot, t.lastSent, t.Abstains(now)
 	}
 	for _, p := range t.owed {
 		b := own

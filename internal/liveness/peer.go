@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/health"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -30,6 +31,10 @@ type Peer struct {
 	owed   bool       // Listed in Tracker.owed.
 	wanted bool       // Someone waits for a beat that has not left yet.
 	asked  clock.Time // When the last urgent beat left.
+
+	condition  health.Condition
+	comebacks  uint32
+	lastLateAt atomic.Int64 // A clock.Time.
 }
 
 // support is a peer's word that epoch still stood when it heard the beat that we

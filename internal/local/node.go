@@ -1,10 +1,12 @@
 package local
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"os/exec"
@@ -96,7 +98,8 @@ func (n *Node) args() []string {
 	}, n.Flags...)
 }
 
-// WaitReady returns when the node has joined and serves, or has exited.
+// WaitReady returns when the node has joined and serves, or would if another node were
+// up, or has exited.
 func (n *Node) WaitReady(ctx context.Context) error { return n.waitFor(ctx, "/readyz") }
 
 func (n *Node) waitFor(ctx context.Context, path string) error {
@@ -120,8 +123,10 @@ func (n *Node) answers(ctx context.Context, path string) bool {
 	if err != nil {
 		return false
 	}
-	resp.Body.Close()
-	return resp.StatusCode == http.StatusOK && resp.Header.Get("Drover-Pid") == strconv.Itoa(n.PID())
+	defer resp.Body.Close()
+	body, _ := io.ReadAll(resp.Body) // A failed read only makes the node seem not to have started.
+	started := resp.StatusCode == http.StatusOK || bytes.Contains(body, []byte("cut off"))
+	return started && resp.Header.Get("Drover-Pid") == strconv.Itoa(n.PID())
 }
 
 // Run runs a drover command against this node alone.

@@ -8,7 +8,10 @@ import (
 	"github.com/drover-kv/drover/internal/api"
 )
 
-var nodesByState = prometheus.NewDesc("drover_cluster_nodes", "Nodes in each state.", []string{"state"}, nil)
+var (
+	nodesByState  = prometheus.NewDesc("drover_cluster_nodes", "Nodes in each state.", []string{"state"}, nil)
+	votersMissing = prometheus.NewDesc("drover_cluster_voters_missing", "Voters on each node that do not keep up, and the commonest reason.", []string{"node", "reason"}, nil)
+)
 
 // collectCluster reports the whole cluster, but only from the planner, so that a
 // scrape never waits for another node and no figure is counted twice.
@@ -25,8 +28,8 @@ func (w *worker) collectCluster(report gauge, out chan<- prometheus.Metric) {
 		return
 	}
 	report("cluster_ranges", "User ranges.", int64(s.Ranges))
-	report("cluster_ranges_unavailable", "Ranges with no leader or no live majority.", int64(s.Unavailable))
-	report("cluster_ranges_under_replicated", "Ranges with fewer than three voters on nodes that are up.", int64(s.UnderReplicated))
+	report("cluster_ranges_unavailable", "Ranges with no leader, no live majority, or no commit while writes wait.", int64(s.Unavailable))
+	report("cluster_ranges_under_replicated", "Ranges with fewer than three voters that keep up.", int64(s.UnderReplicated))
 	report("cluster_even", "Whether load is even.", oneIf(s.Even))
 	report("cluster_moves_running", "Replicas on the move.", int64(s.Moves.Running))
 	report("cluster_moves_remaining", "An estimate of the moves not yet begun.", int64(s.Moves.Remaining))
@@ -39,6 +42,9 @@ func (w *worker) collectCluster(report gauge, out chan<- prometheus.Metric) {
 	var slow, full int64
 	for _, n := range s.Nodes {
 		states[n.State]++
+		if n.State != api.Removed {
+			out <- prometheus.MustNewConstMetric(votersMissing, prometheus.GaugeValue, float64(n.Missing), n.ID.String(), n.MissingReason)
+		}
 		slow, full = slow+oneIf((n.Slow || n.Behind) && n.State == api.Live), full+oneIf(n.Full && n.State == api.Live)
 	}
 	for state, count := range states {

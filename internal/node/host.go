@@ -37,7 +37,7 @@ func (e env) NewRangeIDs(n int) (ranges.RangeID, bool) { return e.rangeIDs.take(
 func (e env) Run(job store.Job, work func() error, done func()) {
 	workers := e.reads
 	switch job {
-	case store.SyncLog:
+	case store.SyncLog, store.ProbeLog:
 		workers = e.syncs
 	case store.Background:
 		workers = e.chores

@@ -40,6 +40,7 @@ type life struct {
 	redis    *redisDoor
 	registry *prometheus.Registry
 	unready  atomic.Pointer[string] // Why not; nil when it is ready.
+	unfit    atomic.Pointer[error]  // See cannotServe.
 
 	// failed ends with the first error that the life cannot outlast.
 	failed context.Context
@@ -166,7 +167,7 @@ func (l *life) ready() error {
 	if why := l.unready.Load(); why != nil {
 		return errors.New("this node is " + *why)
 	}
-	return nil
+	return l.cannotServe()
 }
 
 func (l *life) onClose(f func()) {

@@ -22,11 +22,16 @@ type redisDoor struct {
 	routed  chan struct{} // Closed once router is set.
 	courier resp.Courier
 	ready   func() error
-	stop    func() // Answers the commands that have begun. It may be called twice.
+	unfit   func() error // Why the node cannot serve, although it has a router.
+	stop    func()       // Answers the commands that have begun. It may be called twice.
 }
 
 // Start implements resp.Backend.
 func (d *redisDoor) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) {
+	if why := d.unfit(); why != nil {
+		go done(wire.Response{}, fmt.Errorf("%w: %w", router.ErrNotApplied, why)) // The caller may hold locks that done takes.
+		return
+	}
 	if r := d.router.Load(); r != nil {
 		r.Start(req, timeout, done)
 		return
@@ -49,7 +54,7 @@ func (d *redisDoor) Start(req wire.Request, timeout time.Duration, done func(wir
 
 // TryQueue implements resp.Backend.
 func (d *redisDoor) TryQueue(t *router.Turn, req wire.Request, now clock.Time, timeout time.Duration, done func(wire.Response, error)) bool {
-	if r := d.router.Load(); r != nil {
+	if r := d.router.Load(); r != nil && d.unfit() == nil {
 		return r.TryQueue(t, req, now, timeout, done)
 	}
 	d.Start(req, timeout, done)
@@ -65,7 +70,7 @@ func (d *redisDoor) Flush() {
 
 // openRedis starts answering Redis clients.
 func (l *life) openRedis() {
-	l.redis = &redisDoor{routed: make(chan struct{}), ready: l.ready, stop: func() {}}
+	l.redis = &redisDoor{routed: make(chan struct{}), ready: l.ready, unfit: l.cannotServe, stop: func() {}}
 	if l.ports.resp == nil {
 		return
 	}

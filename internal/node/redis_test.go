@@ -39,7 +39,7 @@ func TestANodeThatHasNotJoinedRefusesRedisCommands(t *testing.T) {
 }
 
 func TestACommandWaitsForANodeThatIsAboutToServe(t *testing.T) {
-	d := &redisDoor{routed: make(chan struct{}), ready: func() error { return nil }}
+	d := &redisDoor{routed: make(chan struct{}), ready: func() error { return nil }, unfit: func() error { return nil }}
 	answer := make(chan wire.Code, 1)
 	// The router answers an oversized key by itself, which shows that it got there.
 	d.Start(wire.Request{Op: wire.Get, Key: make([]byte, wire.MaxKeyBytes+1)}, time.Minute, func(r wire.Response, _ error) { answer <- r.Code })

@@ -200,6 +200,7 @@ func (w *worker) start() {
 			w.fail(err)
 		}
 	})
+	w.spawn(w.watchReadiness)
 	w.registry.MustRegister(w)
 	w.witness.running.Store(true)
 	clients := &door{

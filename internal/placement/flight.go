@@ -196,7 +196,7 @@ func (p *Planner) watchFlights() {
 			if p.now.Sub(f.since) >= expiry {
 				p.change(s, func() { s.fail(p.now) })
 			}
-		} else if reason := s.whyCancel(); reason != "" && p.now >= f.nextCancel {
+		} else if reason := p.whyCancel(s); reason != "" && p.now >= f.nextCancel {
 			f.nextCancel = p.now.Add(cancelInterval)
 			p.orders = append(p.orders, Order{
 				Kind: Cancel, Range: s.Desc.ID, Via: s.Leader, Generation: s.Desc.Generation, Reason: reason,
@@ -205,7 +205,7 @@ func (p *Planner) watchFlights() {
 	}
 }
 
-func (s *shard) whyCancel() string {
+func (p *Planner) whyCancel(s *shard) string {
 	f := s.flight
 	switch {
 	case s.leader == nil || s.Desc.NextStep() != ranges.EnterJoint:
@@ -214,7 +214,7 @@ func (s *shard) whyCancel() string {
 		return "the target is dead"
 	case f.to.Draining:
 		return "the target is draining"
-	case f.priority != ranges.Repair && s.find(func(n *node) bool { return n.Health == Dead && n != f.from }) != nil:
+	case f.priority != ranges.Repair && s.find(func(n *node) bool { return p.lost(s, n) && n != f.from }) != nil:
 		return "a repair comes first"
 	}
 	return ""

@@ -47,6 +47,10 @@ type node struct {
 	cursor int      // Where sampling goes on in shards.
 	stale  int      // shards[:stale] have not been classified since it changed.
 
+	verdicts  ranges.NodeVerdicts // Its own, on other nodes.
+	absences  absences
+	inherited clock.Time // Since when an earlier planner found voters missing here, or zero.
+
 	held          weight // As reported.
 	writes, reads int64  // Per 1,000 s, so that sums do not drift.
 	planned       weight // Once everything in flight or promised is done.

@@ -22,8 +22,8 @@ type Health uint8
 
 const (
 	Live    Health = iota
-	Suspect        // Silent for a while. It keeps its replicas.
-	Dead           // Silent for dead-after, or retired. Its replicas are replaced.
+	Suspect        // Silent for a while, or unable to replicate. It keeps its replicas.
+	Dead           // Suspect for dead-after, or retired. Its replicas are replaced.
 )
 
 // A Node is what the planner must be told about a node.
@@ -78,7 +78,7 @@ type Summary struct {
 	Ranges          int
 	Complete        bool // The known ranges cover every key, exactly once.
 	Unavailable     int  // Ranges without a leader, or without a live majority.
-	UnderReplicated int  // Ranges with fewer than three voters on live nodes.
+	UnderReplicated int  // Ranges with fewer than three voters that keep up.
 	Running         int  // Moves ordered or under way.
 	Remaining       int  // An estimate of the moves still to finish, Running included.
 	Done            int  // Moves that this planner has seen succeed.

@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"container/list"
+	"math"
 	"slices"
 	"time"
 
@@ -47,6 +48,9 @@ type Planner struct {
 	paused      bool
 	swamped     bool
 
+	deadAfter    time.Duration
+	inheritUntil clock.Time
+
 	sizes                sizes
 	meanBytes, meanLoad  float64    // Of a replica.
 	steadyMeanBytes      float64    // meanBytes when it last changed much,
@@ -63,8 +67,9 @@ type Planner struct {
 	unavailable, short           int
 	done                         int
 
+	now clock.Time // Of the current call.
+
 	// Of the current call of Plan.
-	now    clock.Time
 	visits int
 	orders []Order
 }
@@ -75,6 +80,7 @@ func New() *Planner {
 		byID:      map[ranges.NodeID]*node{},
 		shards:    map[ranges.RangeID]*shard{},
 		zoneLimit: ranges.Copies,
+		deadAfter: math.MaxInt64,
 	}
 }
 
@@ -128,11 +134,13 @@ func (p *Planner) SetNode(now clock.Time, to Node) {
 // SetRange adds a range or updates it. Reports may come late, twice or out of
 // order: older descriptors and leaders are ignored.
 func (p *Planner) SetRange(now clock.Time, r ranges.Report) {
+	p.now = now
 	s := p.shard(r.Desc.ID)
 	p.change(s, func() {
 		p.learn(now, s, r.Route)
 		if r.Desc.Generation == s.Desc.Generation && r.Leader == s.Leader {
 			s.Bytes, s.Stuck = max(r.Bytes, 0), r.Stuck
+			s.Voters, s.reportedBy = r.Voters, s.leader
 			s.WritesPerS, s.ReadsPerS = r.WritesPerS, r.ReadsPerS
 			s.weighLoad(now)
 		}
@@ -141,6 +149,7 @@ func (p *Planner) SetRange(now clock.Time, r ranges.Report) {
 
 // SetRoute is SetRange for news without sizes or rates, which stay as they were.
 func (p *Planner) SetRoute(now clock.Time, r ranges.Route) {
+	p.now = now
 	s := p.shard(r.Desc.ID)
 	p.change(s, func() { p.learn(now, s, r) })
 }

@@ -29,9 +29,10 @@ const maxWaits = 256
 // classify counts s as available or not, and puts it in the right queue.
 func (p *Planner) classify(s *shard) {
 	live := func(r ranges.Replica) bool { return p.byID[r.Node].Health == Live }
+	p.findAbsences(s)
 	voters := 0
 	for i, r := range s.Desc.Replicas {
-		if r.Role.InNewSet() && s.nodes[i].Health == Live {
+		if _, missing := s.absenceOf(s.nodes[i]); r.Role.InNewSet() && s.nodes[i].Health == Live && !missing {
 			voters++
 		}
 	}
@@ -91,6 +92,9 @@ func (p *Planner) need(s *shard) (from *node, priority ranges.Priority, reason s
 	if n := s.find(func(n *node) bool { return n.Health == Dead }); n != nil {
 		return n, ranges.Repair, "its node is dead"
 	}
+	if n := s.find(func(n *node) bool { return p.lost(s, n) }); n != nil {
+		return n, ranges.Repair, "its replica has not kept up for dead-after"
+	}
 	if len(s.Desc.Replicas) < ranges.Copies {
 		return nil, ranges.Repair, "too few replicas"
 	}
@@ -110,6 +114,7 @@ func (p *Planner) need(s *shard) (from *node, priority ranges.Priority, reason s
 // so that one which fills a hole, coming from the end, has been seen already.
 func (p *Planner) reclassify() {
 	for _, n := range p.nodes {
+		p.watchAbsences(n)
 		for ; n.stale > 0 && p.visits < visitsPerPlan/2; p.visits++ {
 			n.stale--
 			p.classify(n.shards[n.stale])
@@ -186,7 +191,7 @@ func (p *Planner) replace(s *shard) {
 func (p *Planner) refuge(s *shard, from *node, priority ranges.Priority) (best *node) {
 	// A third copy matters more than where it is, so one that is missing may
 	// go to a crowded zone, and is moved on when that becomes possible.
-	missing := from == nil || from.Health == Dead
+	missing := from == nil || p.lost(s, from)
 	p.visits += len(p.nodes) / 16
 	least := math.Inf(1)
 	for _, n := range p.nodes {

@@ -19,6 +19,9 @@ type shard struct {
 	slots  [ranges.Copies + 1]int32 // The shard's index in each node's shards.
 	leader *node                    // Nil unless the reported leader has a replica.
 
+	reportedBy *node // The leader that Voters came from.
+	absences   []absence
+
 	replicaLoad, leaderLoad int64      // What it costs each replica, and the leader on top.
 	ratesFrom               clock.Time // Before this, reported rates may be too low.
 	busySince               clock.Time // When its load last doubled,

@@ -154,7 +154,7 @@ func (p *Planner) nodeProblems() (problems []Problem) {
 		var reason string
 		switch off := p.uneven(n, largest); {
 		case n.Health == Suspect && n.held.replicas > 0:
-			reason = "is silent; its ranges are not balanced until it returns or counts as dead"
+			reason = "is silent, or cannot replicate; its ranges are not balanced until it returns or counts as dead"
 		case off != "" && p.paused:
 			reason = "has " + off + ", and balancing is paused"
 		case off != "" && quiet:

@@ -3,6 +3,8 @@ package ranges
 import (
 	"fmt"
 	"slices"
+
+	"github.com/drover-kv/drover/internal/health"
 )
 
 // A Priority says why a replica is being copied. Higher goes first.
@@ -131,4 +133,9 @@ type Report struct {
 	WritesPerS float64
 	ReadsPerS  float64
 	Stuck      string // Why the move is not advancing, if it is not.
+
+	// Commits is Unproven until the leader has committed an entry of its own, and Silent
+	// while entries wait and none has committed for health.Limit.
+	Commits health.Verdict
+	Voters  NodeVerdicts
 }

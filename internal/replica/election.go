@@ -77,12 +77,7 @@ func (r *Replica) seekLeader() {
 	case r.disk.needed > r.node.Log.Synced() && len(r.disk.held) > 0:
 		return // The last try has not left yet. The sync will bring us back.
 	case e.stranded && r.role != raft.StateCandidate:
-		for _, other := range r.state.Desc.Replicas {
-			if other.ID != r.id {
-				r.disclaim(other.ID)
-			}
-		}
-		r.releaseSynced()
+		r.disclaimToAll()
 	case !r.due(r.node.Peers.VotesFrom()):
 		return
 	case !e.slotted:
@@ -104,13 +99,17 @@ func (r *Replica) seekLeader() {
 // turnToStand returns how long to wait before campaigning. The voters that are up
 // take turns, in an order that differs by range: so votes rarely split, and the
 // ranges of a lost node spread over the others. One that does not hear us has no turn:
-// it is often the leader that has just stepped down for that very reason.
+// it is often the leader that has just stepped down for that very reason. One whose
+// node abstains stands only when the others have had time to win.
 func (r *Replica) turnToStand() time.Duration {
+	if r.node.Peers.Abstains(r.node.Now()) {
+		return r.jitter(electionTime/10) + (ranges.Copies+1)*electionTime
+	}
 	var standing, place uint64
 	for _, other := range r.state.Desc.Replicas {
 		if other.ID == r.id {
 			place = standing
-		} else if peer := r.node.Peers.Peer(other.Node); other.Role == ranges.Learner || peer.Given() == 0 || !peer.Live() {
+		} else if peer := r.node.Peers.Peer(other.Node); other.Role == ranges.Learner || peer.Given() == 0 || !peer.Live() || peer.Abstains() {
 			continue
 		}
 		standing++
@@ -126,7 +125,7 @@ func (r *Replica) weighCandidate(m *raftpb.Message) {
 	e, last := &r.election, r.log.Last()
 	term, _ := r.log.Term(last)
 	shorter := cmp.Or(cmp.Compare(ranges.Term(m.GetLogTerm()), term), cmp.Compare(ranges.Index(m.GetIndex()), last)) < 0
-	if shorter && e.tries == 0 && !e.slotted {
+	if shorter && e.tries == 0 && !e.slotted && !r.node.Peers.Abstains(r.node.Now()) {
 		e.at = r.node.Now()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/health"
 	"github.com/drover-kv/drover/internal/liveness"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/wire"
@@ -31,6 +32,8 @@ type follower struct {
 
 	snapshotAt ranges.Index // The position of the snapshot that is being sent to it, or zero.
 	outrun     bool         // Its last snapshot was too slow for the range's writes.
+
+	health voterHealth
 }
 
 func (l *leadership) follower(id ranges.ReplicaID) *follower {
@@ -49,7 +52,9 @@ func (r *Replica) listFollowers() {
 		if known := r.lead.follower(other.ID); known != nil {
 			followers = append(followers, *known)
 		} else if other.ID != r.id {
-			followers = append(followers, follower{id: other.ID, node: r.node.Peers.Peer(other.Node), since: r.node.Now()})
+			f := follower{id: other.ID, node: r.node.Peers.Peer(other.Node), since: r.node.Now()}
+			f.health = newVoterHealth(&f)
+			followers = append(followers, f)
 		}
 	}
 	r.lead.followers = followers
@@ -92,6 +97,7 @@ func (r *Replica) heardFollower(id ranges.ReplicaID, m *raftpb.Message, extra wi
 		f.epoch = extra.Epoch
 		r.publishLease()
 	}
+	r.measureAcks(f, health.Limit)
 }
 
 // tendFollowers stands in for Raft's heartbeats, for those followers only that are

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
@@ -47,6 +48,8 @@ func (r *Replica) TransferLeader(to ranges.NodeID) error {
 	switch {
 	case !ok || !successor.Role.InNewSet():
 		return fmt.Errorf("%v has no voter of %v", to, r.Range())
+	case successor.ID != r.id && r.node.Peers.Peer(to).Abstains():
+		return fmt.Errorf("%v abstains from leading, because its followers lately did not acknowledge its entries", to)
 	case successor.ID != r.id && !r.handOver(successor.ID):
 		return ErrBusy
 	}
@@ -65,10 +68,14 @@ func (r *Replica) Resign() bool {
 
 // handOverToAny picks a successor: the one on node wish, or else the newest replica
 // of a range that is moving, or else one that differs by range. One that has failed to win
-// comes last: it may reach only this replica, and do nothing but depose it again.
+// comes last: it may reach only this replica, and do nothing but depose it again. So does one
+// whose node abstains.
 func (r *Replica) handOverToAny(wish ranges.NodeID) bool {
 	d := r.state.Desc
-	try := func(to ranges.ReplicaID) bool { return to != r.untaken && r.handOver(to) }
+	try := func(to ranges.ReplicaID) bool {
+		f := r.lead.follower(to)
+		return f != nil && to != r.untaken && !f.node.Abstains() && r.handOver(to)
+	}
 	if wished, ok := d.On(wish); (ok && try(wished.ID)) || try(d.Move.Target) {
 		return true
 	}
@@ -78,7 +85,7 @@ func (r *Replica) handOverToAny(wish ranges.NodeID) bool {
 			return true
 		}
 	}
-	return r.handOver(r.untaken)
+	return r.handOver(r.untaken) || slices.ContainsFunc(followers, func(f follower) bool { return r.handOver(f.id) })
 }
 
 func (r *Replica) handOver(to ranges.ReplicaID) bool {

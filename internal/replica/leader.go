@@ -1,13 +1,13 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/health"
 	"github.com/drover-kv/drover/internal/ranges"
 )
 
@@ -25,10 +25,10 @@ type leadership struct {
 	change  ranges.Index // The last entry that may change the descriptor.
 	urgent  ranges.Index // The last entry whose commit followers must hear of at once.
 	serving bool
-	triedAt clock.Time // When it last wrote to its log while it could not serve.
 
-	cutOffAt  clock.Time   // Since when no majority has been live, or zero.
-	committed ranges.Index // As of the last look at that.
+	cutOffAt clock.Time     // Since when it has had no majority, or zero.
+	progress health.Meter   // Of applying what it has proposed.
+	commits  health.Verdict // As the Report has it.
 
 	awaitedBeat uint64 // The count of beats heard when reads last began to wait for one.
 
@@ -44,7 +44,7 @@ type leadership struct {
 
 func (r *Replica) takeOffice() {
 	now, last := r.node.Now(), r.log.Last()
-	r.lead = &leadership{first: last, last: last, change: last, triedAt: now}
+	r.lead = &leadership{first: last, last: last, change: last, commits: health.Unproven}
 	r.lead.move.progressAt = now
 	r.promise = promise{}
 	if r.election.tries > 0 && !r.election.newborn {
@@ -96,14 +96,14 @@ func (r *Replica) rule() {
 		l.serving = true
 		r.publishLease()
 	}
-	r.tryDisk()
 	r.expireProposals()
+	r.judge()
 	if !r.majorityBehind() {
 		if l.cutOffAt == 0 {
 			l.cutOffAt = r.node.Now()
 		}
 		if r.due(l.cutOffAt.Add(quorumGrace)) {
-			r.stepDown()
+			r.makeWay()
 		}
 		return
 	}
@@ -123,30 +123,6 @@ func (r *Replica) rule() {
 		}
 	}
 	r.tendFollowers()
-}
-
-// tryDisk has a leader that cannot serve yet keep writing. It proposes nothing, and may
-// be waiting for a snapshot that is stuck on its own disk. Only a sync would show that.
-func (r *Replica) tryDisk() {
-	if l := r.lead; !l.serving && r.due(l.triedAt.Add(lostAfter)) {
-		r.log.Append(r.hardState(), nil)
-		l.triedAt = r.node.Now()
-		r.due(l.triedAt.Add(lostAfter))
-	}
-}
-
-// majorityBehind reports whether to go on leading. That takes a live majority. If it
-// has stalled disks in it and commits nothing, while some voter is out of our reach,
-// the others may well have a better one.
-func (r *Replica) majorityBehind() bool {
-	l, d := r.lead, r.state.Desc
-	stuck := r.commit < l.last && r.commit == l.committed
-	l.committed = r.commit
-	choosy := stuck && slices.ContainsFunc(l.followers, func(f follower) bool { return !f.node.Live() })
-	return d.Quorum(func(other ranges.Replica) bool {
-		f := l.follower(other.ID)
-		return f == nil || (f.node.Live() && !(choosy && f.node.Stalled()))
-	})
 }
 
 // mayPropose is the check for proposals that come from outside Advance.
@@ -176,5 +152,9 @@ func (r *Replica) proposed(err error) ranges.Index {
 		}
 	}
 	l.last++
+	for i := range l.followers {
+		r.measureAcks(&l.followers[i], health.Limit)
+	}
+	r.measureProgress()
 	return l.last
 }

@@ -73,6 +73,7 @@ func (r *Replica) Report() ranges.Report {
 	report := ranges.Report{Route: r.Route(), Bytes: r.state.Size.Credible()}
 	if l := r.lead; l != nil {
 		report.WritesPerS, report.ReadsPerS, report.Stuck = l.meter.now.writesPerS, l.meter.now.readsPerS, l.move.stuck
+		report.Commits, report.Voters = l.commits, r.verdicts()
 	}
 	return report
 }

@@ -100,6 +100,15 @@ func (r *Replica) disclaim(to ranges.ReplicaID) {
 	}
 }
 
+func (r *Replica) disclaimToAll() {
+	for _, other := range r.state.Desc.Replicas {
+		if other.ID != r.id {
+			r.disclaim(other.ID)
+		}
+	}
+	r.releaseSynced()
+}
+
 func (r *Replica) sendSeek(to ranges.ReplicaID, term ranges.Term) {
 	m := wire.Message{Kind: wire.KindSeek, Extra: wire.Extra{Term: term}}
 	if term == r.term {

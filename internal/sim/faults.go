@@ -35,6 +35,7 @@ var allFaults = []fault{
 	{"deafen", func(n *node) func() { return n.c.cutBetween(n.someOthers(), []*node{n}, false) }},
 	{"hide", hide},
 	{"muffle", muffle},
+	{"lose-appends", loseAppends},
 	{"rot", rot},
 	{"fail-read", failRead},
 }
@@ -103,6 +104,13 @@ func muffle(n *node) func() {
 		func(m *wire.Message) bool { return m.Raft.GetCommit() > 0 && len(m.Raft.GetEntries()) == 0 },
 	)
 	return func() { n.deafTo = nil }
+}
+
+// loseAppends loses the appends that a node sends, as a network that drops large packets
+// would. The node is a sound follower, and a useless leader.
+func loseAppends(n *node) func() {
+	n.losesAppends = true
+	return func() { n.losesAppends = false }
 }
 
 func hide(n *node) func() {

@@ -74,7 +74,7 @@ func (n *network) send(from, to ranges.NodeID, m *wire.Message) {
 		return
 	}
 	l := &n.links[from][to]
-	if deafTo := c.node(to).deafTo; l.cuts > 0 || (c.noisy && (c.chance(c.profile.loss) || (deafTo != nil && deafTo(m)))) {
+	if l.cuts > 0 || n.filters(from, to, m) || (c.noisy && c.chance(c.profile.loss)) {
 		return
 	}
 	if c.noisy && c.chance(c.profile.repeat) {
@@ -90,6 +90,12 @@ func (n *network) send(from, to ranges.NodeID, m *wire.Message) {
 	}
 	l.tail = max(l.tail, c.now+c.around(c.profile.latency))
 	c.after(l.tail-c.now, deliver)
+}
+
+// filters reports whether a fault at either end loses messages of m's sort.
+func (n *network) filters(from, to ranges.NodeID, m *wire.Message) bool {
+	deafTo := n.c.node(to).deafTo
+	return (deafTo != nil && deafTo(m)) || (n.c.node(from).losesAppends && m.Raft.GetType() == raftpb.MsgApp)
 }
 
 // decisive reports whether m is one of the rare messages that change who leads.

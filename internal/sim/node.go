@@ -41,13 +41,14 @@ type node struct {
 	losses        []loss // Replicas whose data it has lost and not yet got back.
 	sessionBudget int64  // From its next start.
 
-	full       bool
-	nearlyFull bool
-	moveRate   int64                    // Bytes a second, or zero for the automatic pace.
-	deafTo     func(*wire.Message) bool // In noisy times these messages do not reach it.
-	hidden     bool                     // Clients cannot reach it.
-	draining   bool
-	destroyed  bool // It never comes back.
+	full         bool
+	nearlyFull   bool
+	moveRate     int64                    // Bytes a second, or zero for the automatic pace.
+	deafTo       func(*wire.Message) bool // These messages do not reach it.
+	losesAppends bool                     // Those that it sends.
+	hidden       bool                     // Clients cannot reach it.
+	draining     bool
+	destroyed    bool // It never comes back.
 }
 
 // A process is one boot of a node. It is the store's Env.
@@ -277,7 +278,7 @@ func (p *process) Run(job store.Job, work func() error, done func()) {
 	c := p.c
 	cost, synced := c.around(c.profile.sync), func() {}
 	switch job {
-	case store.SyncLog:
+	case store.SyncLog, store.ProbeLog:
 		p.syncing, synced = work, c.ledger.logContents(p)
 	case store.Read:
 		cost = c.between(10*us, 2*ms)
@@ -288,8 +289,10 @@ func (p *process) Run(job store.Job, work func() error, done func()) {
 	p.onDisk(cost, func() {
 		if job == store.SyncLog {
 			p.syncs.Observe(c.now - began)
-			p.syncing = nil
 			p.meter.Observe(pace.Sync, c.now-began)
+		}
+		if job == store.SyncLog || job == store.ProbeLog {
+			p.syncing = nil
 		}
 		if p.failed(work()) {
 			return

@@ -234,7 +234,8 @@ var commands = map[string]func(*script, args){
 
 	// Requests. With at=, only that node is asked, and only briefly; via= is the same,
 	// but lets it forward. With "&", the script goes on without the answer, and with
-	// "quietly" that is only counted.
+	// "quietly" that is only counted. With
+	// "in-place" it is printed where the request was made, and not when it arrives.
 	"get":       request(wire.Get),
 	"put":       request(wire.Put),
 	"increment": request(wire.Increment),
@@ -340,14 +341,23 @@ func request(op wire.Op) func(*script, args) {
 			patience = duration(retrying)
 		}
 		background := slices.Contains(a.words, "&")
+		inPlace, place := slices.Contains(a.words, "in-place"), fmt.Sprintf("(no answer %d)", s.out.Len())
+		if inPlace {
+			s.printf("%s", place)
+		}
 		cl.do(req, patience, func(resp wire.Response) {
 			done = true
 			answer := describeResponse(op, &resp)
 			if !resp.Code.Final() && resp.Code != wire.Unknown {
 				answer = "refused"
 			}
-			if !slices.Contains(a.words, "quietly") {
-				s.printf("%s %s%s: %s", a.verb, req.Key, where, answer)
+			line := fmt.Sprintf("%s %s%s: %s", a.verb, req.Key, where, answer)
+			if inPlace {
+				out := strings.Replace(s.out.String(), place, line, 1)
+				s.out.Reset()
+				s.out.WriteString(out)
+			} else if !slices.Contains(a.words, "quietly") {
+				s.printf("%s", line)
 			}
 		})
 		s.runUntil(2*answerWithin, func() bool { return done || background })

@@ -18,6 +18,10 @@ const (
 	// asking for support, and so loses its leaderships.
 	stalledAfter = 500 * time.Millisecond
 
+	// probeAfter is how long the log may go without a sync. An idle node would otherwise
+	// find that its disk has stopped only when the cluster needs it.
+	probeAfter = time.Second
+
 	// upkeepEvery is how often the log is reclaimed, and records that nobody waits
 	// for are synced.
 	upkeepEvery = 50 * time.Millisecond
@@ -32,7 +36,12 @@ const (
 // disk shares the log among the replicas, and watches that the disk moves.
 type disk struct {
 	syncingSince clock.Time // Zero unless a sync is in flight.
+	syncedAt     clock.Time // When the last one began.
 	stalled      bool
+
+	// shown is the synced position that peers are told. Each peer writes that to its own
+	// disk, so it leaves out probes.
+	shown raftlog.Position
 
 	reading int        // Jobs in flight.
 	readAt  clock.Time // When there were last none, or one ended; zero for just now.
@@ -58,7 +67,11 @@ func (s *Store) tendDisk(now clock.Time) clock.Time {
 		s.scrubLog(now)
 	}
 	if upkeep || slices.ContainsFunc(s.shards, func(sh *shard) bool { return len(sh.waiters) > 0 }) {
-		s.syncLog(now)
+		s.syncLog(now, SyncLog)
+	}
+	if d.syncingSince == 0 && now.Sub(d.syncedAt) >= probeAfter && log.Unsynced() == 0 {
+		log.Touch()
+		s.syncLog(now, ProbeLog)
 	}
 
 	// Storage that is far behind makes the replicas wait, so its backlog stops
@@ -94,16 +107,19 @@ func (s *Store) read(work func() error, done func()) {
 
 // syncLog starts a sync of all that has been appended. What arrives during one sync
 // shares the next, so batches grow with the load and need no tuning.
-func (s *Store) syncLog(now clock.Time) {
+func (s *Store) syncLog(now clock.Time, job Job) {
 	d, log := &s.disk, s.node.Log
 	batch := log.Seal()
 	if batch == nil {
 		return
 	}
-	d.syncingSince = now
-	s.env.Run(SyncLog, batch.Write, func() {
+	d.syncingSince, d.syncedAt = now, now
+	s.env.Run(job, batch.Write, func() {
 		log.Finish(batch)
 		d.syncingSince = 0
+		if job == SyncLog {
+			d.shown = log.Synced()
+		}
 	})
 }
 

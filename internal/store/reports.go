@@ -57,6 +57,9 @@ func (s *Store) Leads(id ranges.RangeID) (ranges.Term, bool) {
 	return 0, false
 }
 
+// Peers returns what this node has observed of the nodes that it shares ranges with.
+func (s *Store) Peers() ranges.PeerView { return s.node.Peers.View(s.node.ID) }
+
 // A rangeSet keeps the order in which its members came.
 type rangeSet struct {
 	members map[ranges.RangeID]bool

@@ -51,6 +51,7 @@ type Job uint8
 
 const (
 	SyncLog    Job = iota // One at a time, and every write waits for it.
+	ProbeLog              // A SyncLog that only shows whether the disk moves.
 	Read                  // Short, and many at once.
 	Background            // Long, and few at once.
 )
@@ -137,6 +138,7 @@ func Open(cfg Config, env Env, log *raftlog.Log, engine storage.Engine) (*Store,
 	for i := range s.shards {
 		s.shards[i] = newShard(s, cfg.Rand.Uint64())
 	}
+	s.disk.shown = log.Synced()
 	s.turnBusy = func(i int) { s.turns.busy[i].turn() }
 	if err := s.load(); err != nil {
 		return nil, err

@@ -37,7 +37,7 @@ func (s *Store) Turn() clock.Time {
 	next := min(s.tendOrphans(now), s.tendWaiting(now), s.tendForwards(now), s.tendCleanup(now), s.tendScans(now), s.tendDisk(now))
 	s.watchSessions()
 	s.flushOutbox()
-	own := wire.Beat{Healthy: !s.disk.stalled, Stalled: s.disk.stalled, Full: s.node.Settings.DiskFull, Synced: uint64(s.node.Log.Synced())}
+	own := wire.Beat{Healthy: !s.disk.stalled, Stalled: s.disk.stalled, Full: s.node.Settings.DiskFull, Synced: uint64(s.disk.shown)}
 	own.OverSessionBudget = s.node.OverSessionBudget
 	next = min(next, s.node.Peers.Tick(now, own, s.sendBeat))
 	for _, sh := range s.shards {

@@ -68,12 +68,13 @@ type Epoch uint64
 // A Beat is all that two idle nodes say to each other, however many ranges they
 // share. It asks for support, and gives it.
 type Beat struct {
-	Boot    Boot
-	Sent    clock.Time // The sender's clock. Greater in each beat of one boot.
-	Healthy bool       // The sender's disk is moving, so it deserves support.
-	Stalled bool       // It is not. A sender that wants no support says neither.
-	Full    bool       // The sender's disk has no room for more data.
-	Urgent  bool       // Answer now, not at the next interval.
+	Boot     Boot
+	Sent     clock.Time // The sender's clock. Greater in each beat of one boot.
+	Healthy  bool       // The sender's disk is moving, so it deserves support.
+	Stalled  bool       // It is not. A sender that wants no support says neither.
+	Full     bool       // The sender's disk has no room for more data.
+	Abstains bool       // The sender would rather not lead. See health.Abstention.
+	Urgent   bool       // Answer now, not at the next interval.
 
 	// OverSessionBudget asks the leaders of the sender's replicas to forget sessions sooner.
 	OverSessionBudget bool

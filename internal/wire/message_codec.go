@@ -132,6 +132,7 @@ func (t *Beat) append(b []byte) []byte {
 	b = codec.AppendBool(b, t.Healthy)
 	b = codec.AppendBool(b, t.Stalled)
 	b = codec.AppendBool(b, t.Full)
+	b = codec.AppendBool(b, t.Abstains)
 	b = codec.AppendBool(b, t.Urgent)
 	b = codec.AppendUint(b, t.Synced)
 	b = codec.AppendBool(b, t.OverSessionBudget)
@@ -142,13 +143,14 @@ func (t *Beat) append(b []byte) []byte {
 
 func readBeat(r *codec.Reader) *Beat {
 	return &Beat{
-		Boot:    codec.Uint[Boot](r),
-		Sent:    clock.Time(r.Int()),
-		Healthy: r.Bool(),
-		Stalled: r.Bool(),
-		Full:    r.Bool(),
-		Urgent:  r.Bool(),
-		Synced:  codec.Uint[uint64](r),
+		Boot:     codec.Uint[Boot](r),
+		Sent:     clock.Time(r.Int()),
+		Healthy:  r.Bool(),
+		Stalled:  r.Bool(),
+		Full:     r.Bool(),
+		Abstains: r.Bool(),
+		Urgent:   r.Bool(),
+		Synced:   codec.Uint[uint64](r),
 
 		OverSessionBudget: r.Bool(),
 

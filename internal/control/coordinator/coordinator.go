@@ -22,6 +22,7 @@ import (
 	"github.com/drover-kv/drover/internal/control/latency"
 	"github.com/drover-kv/drover/internal/control/report"
 	"github.com/drover-kv/drover/internal/control/roster"
+	"github.com/drover-kv/drover/internal/health"
 	"github.com/drover-kv/drover/internal/placement"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/wire"
@@ -77,9 +78,10 @@ type Coordinator struct {
 	swampedUntil clock.Time
 	warm         bool // Every node has reported in full, or has had the time to.
 
-	vacancies map[ranges.RangeID]vacancy
-	reasons   map[ranges.RangeID]string // Why each move in flight was ordered.
-	ledger    ledger
+	outages    map[ranges.RangeID]outage
+	reasons    map[ranges.RangeID]string // Why each move in flight was ordered.
+	ledger     ledger
+	countdowns map[ranges.NodeID]countdown // As last read from or written to the system range.
 
 	write, read latency.Histogram // Since the last sample.
 	sampledDone int
@@ -89,18 +91,21 @@ type Coordinator struct {
 // reports. Its host must then call Plan, Persist and Sample, each at its interval.
 func Start(ctx context.Context, cfg Config) (*Coordinator, error) {
 	c := &Coordinator{
-		Config:    cfg,
-		tenure:    report.Tenure(cfg.Env.Random() | 1),
-		system:    system{env: cfg.Env, id: wire.WriteID{Session: wire.SessionID(cfg.Env.Random() | 1)}},
-		planner:   placement.New(),
-		nodes:     map[ranges.NodeID]*node{},
-		vacancies: map[ranges.RangeID]vacancy{},
-		reasons:   map[ranges.RangeID]string{},
+		Config:  cfg,
+		tenure:  report.Tenure(cfg.Env.Random() | 1),
+		system:  system{env: cfg.Env, id: wire.WriteID{Session: wire.SessionID(cfg.Env.Random() | 1)}},
+		planner: placement.New(),
+		nodes:   map[ranges.NodeID]*node{},
+		outages: map[ranges.RangeID]outage{},
+		reasons: map[ranges.RangeID]string{},
 	}
 	if err := c.updateRoster(ctx, func(*roster.Roster) error { return nil }); err != nil {
 		return nil, err
 	}
 	if err := c.system.load(ctx, ledgerKey, &c.ledger); err != nil {
+		return nil, err
+	}
+	if err := c.system.load(ctx, countdownsKey, &c.countdowns); err != nil {
 		return nil, err
 	}
 	c.sampledDone = c.ledger.Total.Done
@@ -112,6 +117,7 @@ func Start(ctx context.Context, cfg Config) (*Coordinator, error) {
 		c.planner.SetRoute(now, ranges.Route{Desc: route.Desc})
 	}
 	c.began, c.lastTick = now, now
+	c.resumeCountdowns(now)
 	c.record(api.Event{Kind: api.EventPlanner, Node: c.Self, Reason: "became the planner"})
 	return c, nil
 }
@@ -127,6 +133,7 @@ func (c *Coordinator) Plan() map[ranges.NodeID][]placement.Order {
 		return nil
 	}
 	c.planner.SetPaused(c.roster.Paused || now < c.heldUntil)
+	c.planner.SetDeadAfter(c.deadAfter())
 	c.planner.SetSwamped(now < c.swampedUntil)
 	batches := map[ranges.NodeID][]placement.Order{}
 	for _, o := range c.planner.Plan(now) {
@@ -185,7 +192,15 @@ func (c *Coordinator) absorb(r *report.Report) report.Reply {
 	if n == nil {
 		return reply
 	}
+	if n.run != 0 && n.run != r.Run {
+		// It leads nothing now, and may have no replica left running that could say so.
+		n.restarted, reply.Survey = now, true
+		for id := range c.planner.LedBy(n.id) {
+			c.noteOutage(now, id, 0)
+		}
+	}
 	n.hear(now, r, c.tenure)
+	c.planner.SetVerdicts(n.id, r.Peers.Verdicts)
 	for _, route := range r.Routes {
 		c.planner.SetRoute(now, route)
 	}
@@ -200,42 +215,28 @@ func (c *Coordinator) absorb(r *report.Report) report.Reply {
 		c.read.Add(&r.Vitals.Read)
 	}
 	c.ledger.enter(r.Node, r.Run, r.Counts.Moves)
-	reply.Survey = n.wantsSurvey(now, c.planner.Totals(n.id))
+	reply.Survey = n.wantsSurvey(now, c.planner.Totals(n.id)) || reply.Survey
 	return reply
 }
-
-// A vacancy records that the last known leader of a range has said that it no
-// longer leads. It lapses when any later leader is heard of.
-type vacancy struct {
-	term ranges.Term
-	from clock.Time // When it stops being an ordinary handover.
-}
-
-// handoverTime is how long a range may seem leaderless because its old leader
-// reported before its new one did.
-const handoverTime = report.Interval + report.Interval/2
 
 func (c *Coordinator) setLoad(now clock.Time, from *node, load report.Load) {
 	r, known := c.planner.Report(load.Range)
 	if !known || r.Leader != from.id {
 		return
 	}
-	if load.Leads {
-		delete(c.vacancies, load.Range)
-		r.Bytes, r.WritesPerS, r.ReadsPerS, r.Stuck = load.Bytes, load.WritesPerS, load.ReadsPerS, load.Stuck
-		c.planner.SetRange(now, r)
-	} else if v, ok := c.vacancies[load.Range]; !ok || v.term != r.Term {
-		v = vacancy{term: r.Term, from: now.Add(handoverTime)}
-		if now.Sub(from.started) < handoverTime {
-			v.from = now // It lost the range by restarting.
-		}
-		c.vacancies[load.Range] = v
+	switch {
+	case !load.Leads:
+		c.noteOutage(now, load.Range, handoverGrace)
+		return
+	case load.Commits == health.Unproven:
+		c.noteOutage(now, load.Range, newLeaderGrace)
+	case load.Commits.Missing():
+		c.noteOutage(now, load.Range, 0)
+	default:
+		delete(c.outages, load.Range)
 	}
-}
-
-func (c *Coordinator) vacant(now clock.Time, r ranges.Route) bool {
-	v, ok := c.vacancies[r.Desc.ID]
-	return ok && v.term == r.Term && v.from <= now
+	r.Bytes, r.WritesPerS, r.ReadsPerS, r.Stuck, r.Voters = load.Bytes, load.WritesPerS, load.ReadsPerS, load.Stuck, load.Voters
+	c.planner.SetRange(now, r)
 }
 
 // explain adds to the end of a move the reason for which it was ordered.

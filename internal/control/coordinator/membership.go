@@ -9,6 +9,7 @@ import (
 	"github.com/drover-kv/drover/internal/api"
 	"github.com/drover-kv/drover/internal/control/report"
 	"github.com/drover-kv/drover/internal/control/roster"
+	"github.com/drover-kv/drover/internal/health"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -47,13 +48,17 @@ func (c *Coordinator) Register(ctx context.Context, app Application) (*roster.Ro
 		}
 	}
 	err = c.updateRoster(ctx, func(r *roster.Roster) error {
-		r.Retire(app.Retires)
-		id := r.Register(app.Token, app.Contact)
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if n := c.nodes[id]; n != nil {
-			n.heard = c.Env.Now()
+		m, _ := r.ByToken(app.Token)
+		if n := c.nodes[m.ID]; n != nil {
+			if m.Dead && m.Contact == app.Contact && n.trouble != health.OK {
+				return api.Errorf(api.Refused, "%v stays dead while it cannot replicate (%v)", m.ID, n.trouble)
+			}
+			n.heard, n.wellAt = c.Env.Now(), c.Env.Now()
 		}
+		r.Retire(app.Retires)
+		r.Register(app.Token, app.Contact)
 		return nil
 	})
 	return c.currentRoster(), err
@@ -126,6 +131,7 @@ func (c *Coordinator) currentRoster() *roster.Roster {
 // Persist writes to the system range what must outlast this coordinator.
 func (c *Coordinator) Persist(ctx context.Context) {
 	c.saveLedger(ctx)
+	c.saveCountdowns(ctx)
 	c.system.rosterMu.Lock()
 	doubt := c.system.doubt
 	c.system.rosterMu.Unlock()
@@ -188,7 +194,7 @@ func (c *Coordinator) adopt(r *roster.Roster) {
 	maps.DeleteFunc(c.nodes, func(id ranges.NodeID, _ *node) bool { return r.Edit(id) == nil })
 	for _, m := range r.Members {
 		if c.nodes[m.ID] == nil {
-			c.nodes[m.ID] = &node{id: m.ID, heard: now}
+			c.nodes[m.ID] = &node{id: m.ID, heard: now, wellAt: now}
 		}
 	}
 	if old != nil {
@@ -228,7 +234,7 @@ func describeChange(was, m roster.Member) string {
 	case m.Displaced && !was.Displaced:
 		return "node is dead: another store has its address"
 	case m.Dead && !was.Dead:
-		return "node is dead: no report for dead-after"
+		return "node is dead: it was suspect for dead-after"
 	case was.Dead && !m.Dead:
 		return "node is back from the dead"
 	case m.Draining && !was.Draining:

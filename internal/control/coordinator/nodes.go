@@ -9,6 +9,7 @@ import (
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/control/report"
 	"github.com/drover-kv/drover/internal/control/roster"
+	"github.com/drover-kv/drover/internal/health"
 	"github.com/drover-kv/drover/internal/placement"
 	"github.com/drover-kv/drover/internal/ranges"
 )
@@ -42,11 +43,15 @@ const (
 
 // A node is what this coordinator has heard from one member.
 type node struct {
-	id      ranges.NodeID
-	run     report.Run // Zero until it has reported.
-	started clock.Time // When that run was first heard.
-	heard   clock.Time // Its last report or, before that, when the wait began.
-	silent  bool
+	id        ranges.NodeID
+	run       report.Run // Zero until it has reported.
+	restarted clock.Time // When that run was first heard, if an earlier one was too.
+	heard     clock.Time // Its last report or, before that, when the wait began.
+	silent    bool
+
+	peers   ranges.PeerView
+	trouble health.Verdict // Why it cannot replicate, or OK.
+	wellAt  clock.Time     // When it was last heard while it could. Dead-after counts from here.
 
 	surveyed bool // This run has reported all its replicas.
 	backlog  bool
@@ -65,9 +70,10 @@ type node struct {
 
 func (n *node) hear(now clock.Time, r *report.Report, tenure report.Tenure) {
 	if n.run != r.Run {
-		n.run, n.started, n.agreed, n.patience = r.Run, now, now, firstDoubt
+		n.run, n.agreed, n.patience = r.Run, now, firstDoubt
 	}
 	n.heard, n.surveyed, n.backlog, n.counts = now, r.Surveyed == tenure, r.Backlog, r.Counts
+	n.peers = r.Peers
 	if r.Vitals != nil {
 		n.vitals, n.unjudged = *r.Vitals, true
 	}
@@ -94,7 +100,7 @@ func (n *node) health(m roster.Member) placement.Health {
 	switch {
 	case m.Dead:
 		return placement.Dead
-	case n.silent || n.run == 0:
+	case n.silent || n.run == 0 || n.trouble != health.OK:
 		return placement.Suspect
 	}
 	return placement.Live
@@ -130,11 +136,15 @@ func (c *Coordinator) judgeNodes(now clock.Time) {
 	}
 	c.lastTick = now
 	c.judgeSpeed(now)
+	c.judgeTrouble()
 
 	waiting := false
 	for _, m := range c.roster.Members {
 		n := c.nodes[m.ID]
-		n.heard = min(n.heard.Add(deaf), now)
+		n.heard, n.wellAt = min(n.heard.Add(deaf), now), min(n.wellAt.Add(deaf), now)
+		if c.warm && n.trouble == health.OK { // Until then, its peers may not have been heard.
+			n.wellAt = n.heard
+		}
 		silent := now.Sub(n.heard) > suspectAfter
 		if silent != n.silent && !m.Dead && !m.Removed {
 			reason := "node reports again"
@@ -222,7 +232,7 @@ type verdict struct{ dead, removed bool }
 func (c *Coordinator) verdicts() map[ranges.NodeID]verdict {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now, deadAfter := c.Env.Now(), max(c.roster.Settings().DeadAfter, suspectAfter)
+	now, deadAfter := c.Env.Now(), c.deadAfter()
 	if !c.warm || now.Sub(c.lastTick) > report.Interval {
 		return nil
 	}
@@ -231,7 +241,7 @@ func (c *Coordinator) verdicts() map[ranges.NodeID]verdict {
 		n, t := c.nodes[m.ID], c.planner.Totals(m.ID)
 		empty := t.Replicas+t.Incoming == 0 && (n.silent || m.Dead || (n.surveyed && n.counts.Replicas+n.counts.Garbage == 0))
 		v := verdict{
-			dead:    !m.Dead && now.Sub(n.heard) > deadAfter,
+			dead:    !m.Dead && now.Sub(n.wellAt) > deadAfter && (n.silent || n.trouble != health.OK),
 			removed: !m.Removed && m.Leaving() && empty && c.planner.Summary().Complete,
 		}
 		if v != (verdict{}) {

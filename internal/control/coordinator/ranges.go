@@ -35,9 +35,10 @@ func (c *Coordinator) describe(ids []ranges.RangeID, reports []ranges.Report) []
 	now := c.Env.Now()
 	for _, id := range ids {
 		if r, known := c.planner.Report(id); known {
-			if !c.live(r.Leader) || c.vacant(now, r.Route) {
+			if !c.live(r.Leader) || c.out(now, id) {
 				r.Leader = 0
 			}
+			r.Voters = c.missingFrom(r.Desc)
 			reports = append(reports, r)
 		}
 	}

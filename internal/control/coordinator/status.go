@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/control/latency"
 	"github.com/drover-kv/drover/internal/control/report"
+	"github.com/drover-kv/drover/internal/health"
 	"github.com/drover-kv/drover/internal/placement"
 	"github.com/drover-kv/drover/internal/ranges"
 )
@@ -51,21 +51,24 @@ func (c *Coordinator) Status(ctx context.Context) (api.Status, error) {
 	sum := c.planner.Summary()
 	s := api.Status{
 		Cluster: c.roster.Cluster.String(), Planner: c.Self,
-		Ranges: sum.Ranges, Unavailable: sum.Unavailable + c.countVacant(now), UnderReplicated: sum.UnderReplicated,
-		Moves: c.moveCounts(sum, c.planner.Moves()), Stale: c.whyStale(sum),
+		Ranges: sum.Ranges, Unavailable: sum.Unavailable + c.countOutages(now), UnderReplicated: sum.UnderReplicated,
+		Moves: c.moveCounts(sum, c.planner.Moves()), Stale: c.whyStale(now, sum),
 	}
 	for _, m := range c.roster.Members {
 		n, t := c.nodes[m.ID], c.planner.Totals(m.ID)
 		v := &n.vitals
+		missing, why := c.missingOn(n)
 		s.Nodes = append(s.Nodes, api.Node{
 			ID: m.ID, Addr: m.Addr, RESP: m.RESP, HTTP: m.HTTP, Zone: m.Zone, State: StateOf(m, c.live(m.ID)),
 			Replicas: t.Replicas, Leaders: t.Leaders, Bytes: t.Bytes, WritesPerS: max(t.WritesPerS, 0), ReadsPerS: max(t.ReadsPerS, 0),
+			Missing: missing, MissingReason: why,
 			Garbage: n.counts.Garbage, Slow: n.slow, Behind: n.strain.relief > 0,
 			Full: v.Disk.NearlyFull(), DiskFree: v.Disk.Free, DiskTotal: v.Disk.Total,
 			CPU: v.CPU, Cores: v.Cores, WriteP99Ms: millis(&v.Write, 0.99), ReadP99Ms: millis(&v.Read, 0.99),
 		})
 	}
 	if system, known := c.planner.Report(ranges.SystemRange); known {
+		system.Voters = c.missingFrom(system.Desc)
 		s.SystemRange = new(api.RangeOf(system))
 		leaveOut(&s, system)
 	}
@@ -90,21 +93,23 @@ func leaveOut(s *api.Status, system ranges.Report) {
 	}
 }
 
-// countVacant counts the leaderless ranges that the planner takes for available.
-func (c *Coordinator) countVacant(now clock.Time) (vacant int) {
-	for id := range c.vacancies {
+// countOutages counts the ranges that commit nothing, but that the planner takes for available.
+func (c *Coordinator) countOutages(now clock.Time) (outages int) {
+	for id := range c.outages {
 		r, _ := c.planner.Report(id)
-		if c.vacant(now, r.Route) && c.live(r.Leader) && r.Desc.Quorum(func(rep ranges.Replica) bool { return c.live(rep.Node) }) {
-			vacant++
+		if c.out(now, id) && c.live(r.Leader) && r.Desc.Quorum(func(rep ranges.Replica) bool { return c.live(rep.Node) }) {
+			outages++
 		}
 	}
-	return vacant
+	return outages
 }
 
-func (c *Coordinator) whyStale(sum placement.Summary) string {
+func (c *Coordinator) whyStale(now clock.Time, sum placement.Summary) string {
 	for _, m := range c.roster.Members {
 		if n := c.nodes[m.ID]; !n.surveyed && !n.silent && !m.Dead && c.planner.Totals(m.ID).Replicas > 0 {
 			return fmt.Sprintf("%v has not yet reported all its replicas", m.ID)
+		} else if n.restarted != 0 && now.Sub(n.restarted) < health.Limit {
+			return fmt.Sprintf("%v has just restarted, and its peers have yet to report whether it keeps up", m.ID)
 		}
 	}
 	if !sum.Complete {
@@ -124,7 +129,7 @@ func (c *Coordinator) whyUneven(now clock.Time, s api.Status) string {
 	case s.Moves.Running+s.Moves.Remaining > 0:
 		return fmt.Sprintf("%d replicas have yet to move", s.Moves.Running+s.Moves.Remaining)
 	case s.UnderReplicated > 0:
-		return fmt.Sprintf("%d ranges have fewer than %d voters on live nodes", s.UnderReplicated, ranges.Copies)
+		return fmt.Sprintf("%d ranges have fewer than %d voters that keep up", s.UnderReplicated, ranges.Copies)
 	}
 	for _, m := range c.roster.Members {
 		n, holds := c.nodes[m.ID], c.planner.Totals(m.ID).Replicas
@@ -198,8 +203,7 @@ func (c *Coordinator) Moves(ctx context.Context) (api.Moves, error) {
 	return moves, nil
 }
 
-// Sample adds a second to the timeline, and forgets what has lapsed. It is called
-// once in each report.Interval.
+// Sample adds a second to the timeline. It is called once in each report.Interval.
 func (c *Coordinator) Sample() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -219,10 +223,6 @@ func (c *Coordinator) Sample() {
 	if c.warm {
 		c.History.addSample(s)
 	}
-	maps.DeleteFunc(c.vacancies, func(id ranges.RangeID, v vacancy) bool {
-		r, _ := c.planner.Report(id)
-		return r.Term != v.term
-	})
 }
 
 func millis(h *latency.Histogram, quantile float64) float64 {

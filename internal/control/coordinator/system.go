@@ -13,8 +13,9 @@ import (
 
 // The keys of the system range.
 const (
-	rosterKey = "roster"
-	ledgerKey = "moves"
+	rosterKey     = "roster"
+	ledgerKey     = "moves"
+	countdownsKey = "countdowns"
 )
 
 // SystemTimeout bounds one request to the system range.

@@ -14,6 +14,7 @@ import (
 	"github.com/drover-kv/drover/internal/atlas"
 	"github.com/drover-kv/drover/internal/codec"
 	"github.com/drover-kv/drover/internal/control/latency"
+	"github.com/drover-kv/drover/internal/health"
 	"github.com/drover-kv/drover/internal/ranges"
 )
 
@@ -41,7 +42,8 @@ type Report struct {
 	Loads  []Load // Of ranges whose routes are in this report or an earlier one.
 	Events []api.Event
 	Counts Counts
-	Vitals *Vitals // Once in each Interval.
+	Peers  ranges.PeerView // As of the last Vitals.
+	Vitals *Vitals         // Once in each Interval.
 
 	// How far the node has followed what the planner knows.
 	Roster uint64
@@ -57,6 +59,8 @@ type Load struct {
 	WritesPerS float64
 	ReadsPerS  float64
 	Stuck      string
+	Commits    health.Verdict
+	Voters     ranges.NodeVerdicts
 }
 
 // Counts are a node's own totals, against which the planner checks its view.
@@ -101,6 +105,7 @@ func (r *Report) Append(b []byte) []byte {
 	for _, n := range []int{r.Counts.Replicas, r.Counts.Garbage, r.Counts.Moves.Done, r.Counts.Moves.Abandoned} {
 		b = codec.AppendInt(b, n)
 	}
+	b = appendVerdicts(codec.AppendInt(codec.AppendInt(b, r.Peers.Peers), r.Peers.Live), r.Peers.Verdicts)
 	if b = codec.AppendBool(b, r.Vitals != nil); r.Vitals != nil {
 		b = r.Vitals.append(b)
 	}
@@ -117,6 +122,7 @@ func (r *Report) Read(in *codec.Reader) {
 		Events: readList(in, readEvent),
 		Counts: Counts{Replicas: int(in.Int()), Garbage: int(in.Int()), Moves: Tally{int(in.Int()), int(in.Int())}},
 	}
+	r.Peers = ranges.PeerView{Peers: int(in.Int()), Live: int(in.Int()), Verdicts: readVerdicts(in)}
 	if in.Bool() {
 		r.Vitals = readVitals(in)
 	}
@@ -139,15 +145,36 @@ func (l Load) append(b []byte) []byte {
 		return b
 	}
 	b = appendRate(appendRate(codec.AppendInt(b, l.Bytes), l.WritesPerS), l.ReadsPerS)
-	return codec.AppendBytes(b, l.Stuck)
+	return appendVerdicts(codec.AppendUint(codec.AppendBytes(b, l.Stuck), l.Commits), l.Voters)
 }
 
 func readLoad(in *codec.Reader) Load {
 	l := Load{Range: codec.Uint[ranges.RangeID](in), Leads: in.Bool()}
 	if l.Leads {
 		l.Bytes, l.WritesPerS, l.ReadsPerS, l.Stuck = in.Int(), readRate(in), readRate(in), string(in.Bytes())
+		l.Commits, l.Voters = readVerdict(in), readVerdicts(in)
 	}
 	return l
+}
+
+func appendVerdicts(b []byte, list ranges.NodeVerdicts) []byte {
+	return appendList(b, list, func(v ranges.NodeVerdict, b []byte) []byte {
+		return codec.AppendUint(codec.AppendUint(b, v.Node), v.Verdict)
+	})
+}
+
+func readVerdicts(in *codec.Reader) ranges.NodeVerdicts {
+	return readList(in, func(in *codec.Reader) ranges.NodeVerdict {
+		return ranges.NodeVerdict{Node: codec.Uint[ranges.NodeID](in), Verdict: readVerdict(in)}
+	})
+}
+
+// readVerdict takes one that this version does not know for a voter that does not keep up.
+func readVerdict(in *codec.Reader) health.Verdict {
+	if v := codec.Uint[health.Verdict](in); v < health.Verdicts {
+		return v
+	}
+	return health.Lagging
 }
 
 func (v *Vitals) append(b []byte) []byte {

@@ -87,10 +87,7 @@ func (rp *Reporter) Collect(ctx context.Context, vitals *report.Vitals) error {
 		system, _ = s.Report(ranges.SystemRange)
 		_, leads = s.Leads(ranges.SystemRange)
 		if vitals != nil {
-			measure = s.TakeMetered()
-			if stats.Stalled { // A sync that never ends is never measured.
-				vitals.Sync = max(vitals.Sync, report.Interval)
-			}
+			measure, batch.peers = s.TakeMetered(), s.Peers()
 		}
 		n := &rp.news
 		n.mu.Lock()
@@ -160,5 +157,8 @@ func (rp *Reporter) loadOf(id ranges.RangeID, r ranges.Report) report.Load {
 	if r.Leader != rp.Self() {
 		return report.Load{Range: id}
 	}
-	return report.Load{Range: id, Leads: true, Bytes: r.Bytes, WritesPerS: r.WritesPerS, ReadsPerS: r.ReadsPerS, Stuck: r.Stuck}
+	return report.Load{
+		Range: id, Leads: true, Bytes: r.Bytes, WritesPerS: r.WritesPerS, ReadsPerS: r.ReadsPerS, Stuck: r.Stuck,
+		Commits: r.Commits, Voters: r.Voters,
+	}
 }

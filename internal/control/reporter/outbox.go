@@ -23,7 +23,8 @@ type parcel struct {
 	events   []api.Event
 	counts   *report.Counts
 	vitals   *report.Vitals
-	surveyed report.Tenure // With this parcel, that planner has been sent every replica.
+	peers    ranges.PeerView // Only along with vitals.
+	surveyed report.Tenure   // With this parcel, that planner has been sent every replica.
 }
 
 // An outbox holds what the planner has not acknowledged. It keeps only the
@@ -36,6 +37,7 @@ type outbox struct {
 	loads    map[ranges.RangeID]report.Load
 	events   []api.Event
 	counts   report.Counts
+	peers    ranges.PeerView
 	vitals   *report.Vitals
 	surveyed report.Tenure
 	pending  report.Tenure // Becomes surveyed once the maps have been emptied.
@@ -61,7 +63,7 @@ func (o *outbox) add(p parcel) uint64 {
 		o.counts = *p.counts
 	}
 	if p.vitals != nil {
-		o.vitals = p.vitals
+		o.vitals, o.peers = p.vitals, p.peers
 	}
 	if p.surveyed != 0 {
 		o.pending = p.surveyed
@@ -86,7 +88,7 @@ func (o *outbox) addEvents(events []api.Event) {
 func (o *outbox) take() (r report.Report, through uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	r = report.Report{Events: o.events, Counts: o.counts, Vitals: o.vitals, Surveyed: o.surveyed}
+	r = report.Report{Events: o.events, Counts: o.counts, Peers: o.peers, Vitals: o.vitals, Surveyed: o.surveyed}
 	o.events, o.vitals = nil, nil
 	r.Routes = takeSome(&o.routes, routesPerReport)
 	if len(o.routes) == 0 { // The planner drops the load of a range that it has not heard of.

@@ -29,7 +29,7 @@ func TestASurveyCountsOnlyOnceAllOfItIsDelivered(t *testing.T) {
 	if o.done(&last, through); last.Surveyed != 7 || len(last.Routes) != 1 || !o.hasDelivered(number) {
 		t.Errorf("the last part has %d routes, and says it surveyed for %d", len(last.Routes), last.Surveyed)
 	}
-	if !slices.Contains(last.Loads, report.Load{Range: 1, Bytes: 2}) {
+	if !slices.ContainsFunc(last.Loads, func(l report.Load) bool { return l.Range == 1 && l.Bytes == 2 }) {
 		t.Error("a load that was put back replaced a newer one")
 	}
 }

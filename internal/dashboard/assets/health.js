@@ -4,7 +4,7 @@
 const nodeName = id => id ? 'n' + id : '–';
 const isMember = n => n.state !== 'removed' && !(n.state === 'dead' && n.replicas === 0);
 const isDown = n => n.state === 'suspect' || n.state === 'dead';
-const toneOf = n => isDown(n) ? 'bad' : n.slow || n.behind || n.full ? 'warn' : n.state === 'live' ? '' : 'leaving';
+const toneOf = n => isDown(n) ? 'bad' : n.missing || n.slow || n.behind || n.full ? 'warn' : n.state === 'live' ? '' : 'leaving';
 
 // troubles lists what is wrong, worst first, as a headline and what to know.
 function troubles(status, blocked) {
@@ -14,11 +14,14 @@ function troubles(status, blocked) {
     const nodes = members.filter(test), names = nodes.slice(0, 8).map(n => nodeName(n.id)).join(', ');
     add(nodes.length, 'warn', `${plural(nodes.length, 'node')} ${what}`, `${names}${nodes.length > 8 ? ' and more' : ''}: ${detail}`);
   };
-  add(status.unavailable, 'bad', `${plural(status.unavailable, 'range')} unavailable`, 'no leader or no majority; bring the silent nodes back');
+  add(status.unavailable, 'bad', `${plural(status.unavailable, 'range')} unavailable`, 'no leader, no majority, or nothing commits');
   add(status.stale, 'warn', 'These figures may be old or partial', status.stale);
   addNodes(n => n.state === 'dead', 'dead', 'replicas are being replaced');
-  addNodes(n => n.state === 'suspect', 'silent', 'replicas are replaced after dead-after');
-  add(status.under_replicated, 'warn', `${plural(status.under_replicated, 'range')} short of replicas`, 'fewer than three voters are up');
+  addNodes(n => n.state === 'suspect', 'suspect', 'replicas are replaced after dead-after');
+  add(status.under_replicated, 'warn', `${plural(status.under_replicated, 'range')} short of replicas`, 'fewer than three voters keep up');
+  for (const reason of new Set(members.filter(n => n.missing).map(n => n.missing_reason))) {
+    addNodes(n => n.missing && n.missing_reason === reason, 'with voters missing', reason);
+  }
   addNodes(n => n.full, 'nearly full', 'add nodes or disk');
   addNodes(n => n.slow, 'slow', 'log syncs take far longer than on the others');
   addNodes(n => n.behind, 'behind', 'writes take longer than on the others, so fewer ranges are led there');
@@ -87,7 +90,7 @@ function showShares(status) {
 
 function showNodes(status) {
   const urgency = n => ['bad', 'warn', 'leaving', ''].indexOf(toneOf(n)) + (isMember(n) ? 0 : 9);
-  const state = n => el(`span.${isMember(n) ? toneOf(n) : ''}-text`, [n.state, n.slow && 'slow', n.behind && 'behind', n.full && 'nearly full'].filter(Boolean).join(', '));
+  const state = n => el(`span.${isMember(n) ? toneOf(n) : ''}-text`, [n.state, n.missing && `${count(n.missing)} missing (${n.missing_reason})`, n.slow && 'slow', n.behind && 'behind', n.full && 'nearly full'].filter(Boolean).join(', '));
   const numbers = ['Replicas', 'Leaders', 'Data', 'Disk free', 'Cores in use', 'Writes/s', 'Reads/s', 'Write p99', 'Read p99'];
   const rows = status.nodes.toSorted((a, b) => urgency(a) - urgency(b)).map(n => [
     nodeName(n.id), n.addr, n.zone || '–', state(n), count(n.replicas), count(n.leaders), status.planner ? bytes(n.bytes) : '–',

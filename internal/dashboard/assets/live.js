@@ -52,7 +52,7 @@ function showAge() {
     showVerdict([{tone: 'warn', headline, detail}]);
   } else if (status) {
     const load = status.moves.paused ? 'Balancing and drains are paused.' : status.even ? 'Load is even.' : 'Load is evening out.';
-    showVerdict(troubles(status, isOld(feeds.moves) ? [] : feeds.moves.data?.blocked ?? []), `Every range has a leader and three voters. ${load}`);
+    showVerdict(troubles(status, isOld(feeds.moves) ? [] : feeds.moves.data?.blocked ?? []), `Every range has a leader and three voters that keep up. ${load}`);
   }
 }
 
