@@ -156,6 +156,9 @@ func (r *run) judge(ops []history.Op) []history.Finding {
 	for _, p := range r.load.knocks {
 		r.record(a.checkRefusals(p)...)
 	}
+	untruths, judged := checkStatus(r.load.probes, r.load.healthy)
+	r.record(untruths...)
+	r.result.LongSilences, r.result.HealthyStatuses = judged, len(r.load.healthy)
 	r.result.LongestSilenceDespiteMajority, r.result.HopelessRequests = a.longest, a.hopeless
 	r.result.DirectReads = len(r.load.served)
 	r.trace.count(&r.result)

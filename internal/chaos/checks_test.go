@@ -57,6 +57,29 @@ func down(at ...slot) func(*scene) {
 	}
 }
 
+func TestStatusIsHeldAgainstLongSilences(t *testing.T) {
+	const s = time.Second
+	silent := []attempt{
+		{0, 1 * s, history.Answered, nil},
+		{1 * s, 5 * s, history.NotApplied, nil}, {5 * s, 13 * s, history.Unknown, nil},
+		{13 * s, 14 * s, history.Answered, nil},
+	}
+	for name, c := range map[string]struct {
+		door       slot
+		said       period
+		violations int
+	}{
+		"healthy ten seconds into it":      {noSlot, period{11 * s, 12 * s}, 1},
+		"asked before it had lasted":       {noSlot, period{10 * s, 12 * s}, 0},
+		"answered after it may have ended": {noSlot, period{12 * s, 14 * s}, 0},
+		"only a Redis port was silent":     {0, period{11 * s, 12 * s}, 0},
+	} {
+		if found, _ := checkStatus([]*probe{{door: c.door, attempts: silent}}, []period{c.said}); len(found) != c.violations {
+			t.Errorf("%s: found %v", name, found)
+		}
+	}
+}
+
 func TestSilenceIsJudgedByTheMajoritiesWithinReach(t *testing.T) {
 	joint := generation(2, ranges.Replica{ID: 1, Node: 1, Role: ranges.Outgoing}, voter(2), voter(3),
 		ranges.Replica{ID: 4, Node: 4, Role: ranges.Incoming})

@@ -129,6 +129,10 @@ func (s *scene) look(at slot) (name, colour string) {
 		return "paused", "lightblue"
 	case c.spoiled:
 		return "spoiled", "plum"
+	case c.rotten:
+		return "rotten", "plum"
+	case c.losesAppends:
+		return "appends lost", "khaki"
 	case c.stalled:
 		return "stalled", "orange"
 	case c.slow:

@@ -13,8 +13,8 @@ import (
 
 const pauseTime = 30 * time.Second
 
-// A fault returns when it is over, except that a pause, a join and a drain go on
-// underneath the faults that follow.
+// A fault returns when it is over, except that a pause, a nearly full disk, a join
+// and a drain go on underneath the faults that follow.
 type fault struct {
 	name   string
 	inject func(*run, context.Context, *rand.Rand) error
@@ -31,6 +31,12 @@ var faults = []fault{
 	{"partial", (*run).partial},
 	{"slow-disk", (*run).slowDisk},
 	{"stalled-disk", (*run).stalledDisk},
+	{"nearly-full", (*run).nearlyFull},
+	{"failed-reads", (*run).failedReads},
+	{"rot", (*run).rot},
+	{"lost-appends", (*run).lostAppends},
+	{"all-appends-lost", (*run).allAppendsLost},
+	{"pin-limit", (*run).pinLimit},
 	{"wiped-disk", (*run).wipedDisk},
 	{"old-disk", (*run).oldDisk},
 	{"corrupt-disk", (*run).corruptDisk},

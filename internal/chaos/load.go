@@ -68,9 +68,10 @@ type load struct {
 		inFlight atomic.Int32
 		lastSeen atomic.Pointer[string]
 	}
-	probes []*probe
-	knocks []*probe    // Their attempts overlap, and are added under mu.
-	final  *history.Op // A scan of everything, after all else.
+	probes  []*probe
+	knocks  []*probe    // Their attempts overlap, and are added under mu.
+	healthy []period    // When status said so.
+	final   *history.Op // A scan of everything, after all else.
 
 	mu     sync.Mutex
 	served []served
@@ -108,6 +109,7 @@ func startLoad(ctx context.Context, w *world, record *history.File, rng *rand.Ra
 		l.probes = append(l.probes, p)
 		l.tasks.Go(func() { l.watch(ctx, running, p, l.native[i%goClients]) })
 	}
+	l.tasks.Go(func() { l.watchStatus(running) })
 	l.tasks.Go(func() {
 		for n := 0; sleep(running, burstInterval); n++ {
 			l.burst(ctx, rng, n)

@@ -17,11 +17,12 @@ const (
 	Refuses      Promise = "a range that cannot refuses with a retryable error"
 	Fenced       Promise = "no removed replica leads or serves, and no replica ID comes back"
 	Heals        Promise = "when faults stop, load evens out and all replicas are equal"
+	Truthful     Promise = "status never says healthy while a range has been silent for 10 s"
 	Survives     Promise = "no node crashes, and only spoiled disks are given up"
 )
 
 // Promises lists them all.
-var Promises = []Promise{Durable, Linearizable, Available, Refuses, Fenced, Heals, Survives}
+var Promises = []Promise{Durable, Linearizable, Available, Refuses, Fenced, Heals, Truthful, Survives}
 
 // A Violation is one breach of a promise, at times counted from the run's start.
 type Violation struct {
@@ -45,6 +46,7 @@ type Result struct {
 	Elections, JointElections     int
 	Answered, NotApplied, Unknown int
 	DirectReads, HopelessRequests int
+	LongSilences, HealthyStatuses int
 	LongestSilenceDespiteMajority time.Duration
 }
 
@@ -54,6 +56,7 @@ func (r Result) String() string {
 		r.Seed, r.Faults, r.Ranges, r.Moves, r.Elections, r.JointElections)
 	fmt.Fprintf(&b, "Requests: %d answered, %d not applied, %d unknown; %d read straight from a node, %d judged without a majority.\n",
 		r.Answered, r.NotApplied, r.Unknown, r.DirectReads, r.HopelessRequests)
+	fmt.Fprintf(&b, "Status said healthy %d times, which were held against %d silences of over %v.\n", r.HealthyStatuses, r.LongSilences, noticeWithin)
 	fmt.Fprintf(&b, "The longest that a range with a majority was silent: %.1fs.\n\n", r.LongestSilenceDespiteMajority.Seconds())
 	return b.String() + r.Verdicts(Promises...)
 }

@@ -30,12 +30,15 @@ type condition struct {
 	cutOff  bool // From all other nodes.
 	spoiled bool // Its disk, and the cluster has not yet made up for it.
 	leaving bool // It is being drained.
+
+	rotten       bool // Its data, and it has not yet recovered.
+	losesAppends bool // Those that it sends.
 }
 
 // sound reports whether the node can be expected to play its part. A slow disk
 // is no excuse.
 func (c condition) sound() bool {
-	return c.id != 0 && c.started && !c.paused && !c.stalled && !c.spoiled
+	return c.id != 0 && c.started && !c.paused && !c.stalled && !c.spoiled && !c.rotten && !c.losesAppends
 }
 
 // A scene is all the faults in force, from one moment until the next scene.

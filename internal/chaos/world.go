@@ -43,6 +43,7 @@ type world struct {
 
 	wakeAt [slots]time.Duration // When a pause ends.
 	joinAt [slots]time.Duration // When a node that woke cut off is let back in.
+	roomAt [slots]time.Duration // When a nearly full disk has room again, or zero.
 	ready  [slots]chan struct{} // Closed once the latest process has started.
 }
 
@@ -151,6 +152,10 @@ func (w *world) setDisk(d tether.Disk, at ...slot) {
 func (w *world) tend(ctx context.Context) error {
 	for i := range slot(slots) {
 		c, n := w.scene().nodes[i], w.nodes[i]
+		if w.roomAt[i] != 0 && w.now() >= w.roomAt[i] {
+			w.posts[i].SetRoom(tether.Room{})
+			w.roomAt[i] = 0
+		}
 		if !c.running {
 			continue
 		}
@@ -207,7 +212,10 @@ func (w *world) pass(ctx context.Context, d time.Duration) error {
 
 // operate makes an administrative call through any node that should answer.
 func (w *world) operate(ctx context.Context, timeout time.Duration, call func(context.Context, api.Cluster) error) error {
-	at := w.scene().where(func(c condition) bool { return c.sound() && !c.cutOff && !c.leaving })
+	at := w.scene().where(func(c condition) bool {
+		c.losesAppends = false // Such a node still answers an operator.
+		return c.sound() && !c.cutOff && !c.leaving
+	})
 	if len(at) == 0 {
 		return errors.New("no node is up")
 	}

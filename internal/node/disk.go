@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/tether"
 )
 
 // diskInterval is short enough that a busy node cannot write through its
@@ -54,7 +55,7 @@ func (r diskRoom) measured(dir string) diskRoom {
 	if unix.Statfs(dir, &fs) != nil {
 		return r
 	}
-	return r.with(usable(&fs))
+	return r.with(tether.DiskRoom(usable(&fs)))
 }
 
 // usable leaves out the blocks that are reserved for root, as df does. Counted

@@ -15,6 +15,7 @@ import (
 	"github.com/drover-kv/drover/internal/replica"
 	"github.com/drover-kv/drover/internal/storage"
 	"github.com/drover-kv/drover/internal/store"
+	"github.com/drover-kv/drover/internal/tether"
 	"github.com/drover-kv/drover/internal/transfer"
 	"github.com/drover-kv/drover/internal/transport"
 	"github.com/drover-kv/drover/internal/transport/metronome"
@@ -71,7 +72,7 @@ func (l *life) openWorker(ctx context.Context) (*worker, error) {
 	var err error
 	w.store, err = store.Open(store.Config{
 		Node: w.id.Node, Boot: w.id.History.Latest().Boot, QuorumReads: l.cfg.QuorumReads,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), SessionBudget: w.budget.sessions(),
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), SessionBudget: w.budget.sessions(), MaxPinnedBytes: tether.PinLimit(),
 	}, env{w}, w.raftLog, w.db)
 	w.loop.store = w.store
 	return w, err

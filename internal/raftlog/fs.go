@@ -82,7 +82,10 @@ type osFile struct{ *os.File }
 const ioErrorPause = 30 * time.Millisecond
 
 func (f osFile) ReadAt(b []byte, offset int64) (int, error) {
-	n, err := f.File.ReadAt(b, offset)
+	n, err := 0, tether.ReadError()
+	if err == nil {
+		n, err = f.File.ReadAt(b, offset)
+	}
 	if errors.Is(err, syscall.EIO) {
 		time.Sleep(ioErrorPause)
 	}

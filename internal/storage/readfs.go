@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/drover-kv/drover/internal/tether"
 )
 
 // This file decides what a failed read means, before Pebble sees it:
@@ -91,7 +93,12 @@ type readFile struct {
 }
 
 func (f *readFile) ReadAt(p []byte, offset int64) (int, error) {
-	n, err := retryRead(func() (int, error) { return f.File.ReadAt(p, offset) })
+	n, err := retryRead(func() (int, error) {
+		if err := tether.ReadError(); err != nil {
+			return 0, err
+		}
+		return f.File.ReadAt(p, offset)
+	})
 	if errors.Is(err, io.EOF) && n < len(p) && !f.fs.isStaged(f.name) {
 		// Only tables and blob files are read in this way, and never past their end.
 		return n, f.fs.db.reportDamage(f.name, io.ErrUnexpectedEOF)

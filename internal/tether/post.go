@@ -65,6 +65,12 @@ func (p *Post) Env() string { return envName + "=" + p.listener.Addr().String() 
 // SetDisk changes the node's disk, now and after restarts.
 func (p *Post) SetDisk(d Disk) { p.change(func(f *faults) { f.Disk = d }) }
 
+// SetRoom changes how full the node takes its disk to be, now and after restarts.
+func (p *Post) SetRoom(r Room) { p.change(func(f *faults) { f.Room = r }) }
+
+// SetPinLimit changes how much log a move may keep, from the node's next start.
+func (p *Post) SetPinLimit(bytes int64) { p.change(func(f *faults) { f.PinLimit = bytes }) }
+
 // LoseAppends says whether the node drops the Raft appends that it sends, now and after
 // restarts. Its other messages pass, as where the network loses only large packets.
 func (p *Post) LoseAppends(lose bool) { p.change(func(f *faults) { f.LoseAppends = lose }) }

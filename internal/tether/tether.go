@@ -8,10 +8,12 @@ package tether
 import (
 	"context"
 	"encoding/json"
+	"math/rand/v2"
 	"net"
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/drover-kv/drover/internal/ranges"
@@ -30,12 +32,19 @@ type greeting struct{ Dial string }
 type Disk struct {
 	Delay   time.Duration // Added to every write of the log, and sync of the data.
 	Stalled bool          // None of them proceeds.
+
+	FailedReads float64 // The share of reads of the log and the data that fail.
 }
+
+// Room is the size of the node's disk, in bytes. The zero Room is the real one.
+type Room struct{ Free, Total int64 }
 
 // faults are those that the node must bring about itself.
 type faults struct {
 	Disk        Disk
+	Room        Room
 	LoseAppends bool
+	PinLimit    int64
 }
 
 // A Report is what one replica believed when something happened to it.
@@ -85,8 +94,34 @@ func AwaitDisk() {
 	}
 }
 
+// ReadError returns the error with which a read of the disk should fail, or nil.
+func ReadError() error {
+	if share := current().Disk.FailedReads; share > 0 && rand.Float64() < share {
+		return syscall.EIO
+	}
+	return nil
+}
+
+// DiskRoom returns the size that the node should take its disk to have, given the real one.
+func DiskRoom(free, total int64) (int64, int64) {
+	if room := current().Room; room.Total != 0 {
+		return room.Free, room.Total
+	}
+	return free, total
+}
+
 // LosesAppends reports whether the node should drop the Raft appends that it sends.
-func LosesAppends() bool { return postAddr != "" && shared().faults.Load().LoseAppends }
+func LosesAppends() bool { return current().LoseAppends }
+
+// PinLimit returns how much log a move may keep, or zero for the usual amount.
+func PinLimit() int64 { return current().PinLimit }
+
+func current() faults {
+	if postAddr == "" {
+		return faults{}
+	}
+	return *shared().faults.Load()
+}
 
 // Tell reports an event of a replica, and does not return before it has left
 // this process.
