@@ -84,3 +84,20 @@ These ran after [turns were shared among cores](cores.md), side by side on one m
 | `7917456` | 43q | 30 | 2,415,292 | 6,021 | 241 | 3.5 s |
 
 At `7917456`, the last change to the code, these nine deliberate bugs and the simulator's 32 were all caught, and its seeds 1 to 100,000 passed.
+
+## Sick nodes
+The first faults left a node either healthy or plainly out of action. These leave it running and reporting:
+
+| Fault | What it does | Does it excuse a silent range? |
+|---|---|---|
+| `nearly-full` | One or two disks have no room for new replicas, for 30 s, under the faults that follow | No |
+| `failed-reads` | 5 to 30% of one node's reads of its log and data fail | No |
+| `rot` | Bits flip in the data files of two running nodes, which must heal and keep their IDs | Only where they are needed for a majority |
+| `lost-appends` | One node's appends are lost while its heartbeats pass | Only where it is needed for a majority |
+| `all-appends-lost` | The same on every node, for 18 to 20 s | Yes |
+| `pin-limit` | A node restarts with a limit of 16 KiB on the log that a move may keep | No |
+
+A run also asks for the status four times a second, and fails if that said healthy while a range had been silent for 10 s.
+The first form of this check could not fail. It lost the appends for 12 to 15 s, but a probe's request lasts 8 s, and only a request that has
+failed proves a silence. So it saw 8 s, and passed on code that was known to say healthy throughout. With the longer fault it reported 263
+violations on that code. The result now says how many silences were long enough to be judged.
