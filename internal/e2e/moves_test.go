@@ -27,10 +27,14 @@ var hotMoves = flag.Bool("hot-moves", false, "run the tests that move a large ra
 // smallDisks gives the nodes with these indexes a disk of 1 GiB, in memory. It is nearly
 // full with 512 MiB free, takes repairs down to 384, and is full at 256.
 func smallDisks(t *testing.T, indexes ...int) func(*local.Node) error {
+	return disksOfSize(t, 1024, indexes...)
+}
+
+func disksOfSize(t *testing.T, mib int64, indexes ...int) func(*local.Node) error {
 	dirs := map[int]string{}
 	for _, i := range indexes {
 		dirs[i] = t.TempDir()
-		if err := unix.Mount("tmpfs", dirs[i], "tmpfs", 0, "size=1g"); err != nil {
+		if err := unix.Mount("tmpfs", dirs[i], "tmpfs", 0, fmt.Sprintf("size=%dm", mib)); err != nil {
 			t.Skipf("cannot mount a small disk: %v", err)
 		}
 		t.Cleanup(func() { check(t, unix.Unmount(dirs[i], unix.MNT_DETACH)) })

@@ -9,13 +9,19 @@ import (
 	"github.com/drover-kv/drover/internal/tether"
 )
 
-// diskInterval is short enough that a busy node cannot write through its
-// reserve between two looks.
-const diskInterval = 250 * time.Millisecond
+const (
+	// diskInterval is the time between two looks at the free space.
+	diskInterval = 250 * time.Millisecond
+
+	// nearlyFullInterval is that time on a nearly full disk. It is short enough that a
+	// node at full speed writes only a small part of its reserve in between.
+	nearlyFullInterval = 20 * time.Millisecond
+)
 
 // diskRoom is the state of the file system that holds the data directory.
 type diskRoom struct {
 	free, total int64
+	unwritten   int64 // Of free, what storage needs for the writes that it has accepted.
 	full        bool
 }
 
@@ -28,9 +34,6 @@ func (r diskRoom) levels() ranges.Room {
 	return ranges.Room{Free: r.free, Margin: max(2*r.reserve(), min(r.total/10, 16<<30)), Reserve: r.reserve()}
 }
 
-// spare is the room before the disk is nearly full.
-func (r diskRoom) spare() int64 { return r.free - r.levels().Margin }
-
 // with returns r after a new reading. A full disk needs some margin to stop
 // being full, or writes would be taken and refused by turns.
 func (r diskRoom) with(free, total int64) diskRoom {
@@ -39,14 +42,15 @@ func (r diskRoom) with(free, total int64) diskRoom {
 	if r.full {
 		need += need / 4
 	}
-	r.full = free < need
+	r.full = free-r.unwritten < need
 	return r
 }
 
-// exhausted reports whether dir's disk has used up most of its reserve as well.
+// exhausted reports whether dir's disk has too little room even to open a store. Storage
+// leaves four times as much, so only something else can fill a disk so far.
 func exhausted(dir string) bool {
 	room := diskRoom{}.measured(dir)
-	return room.free < min(room.reserve()/4, 64<<20)
+	return room.free < min(room.reserve()/16, 16<<20)
 }
 
 // measured returns r after looking at dir, or unchanged if that fails.

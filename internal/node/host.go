@@ -1,8 +1,10 @@
 package node
 
 import (
+	"context"
 	"log/slog"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -96,9 +98,21 @@ func (w *worker) configure(s *store.Store) {
 	s.Configure(w.settings)
 }
 
-func (w *worker) watchDisk() {
+func (w *worker) watchDisk(ctx context.Context) {
+	for interval := time.Duration(0); sleep(ctx, interval); {
+		w.measureDisk()
+		interval = diskInterval
+		if room := w.disk.Load(); room.free-room.unwritten < room.levels().Margin {
+			interval = nearlyFullInterval
+		}
+	}
+}
+
+func (w *worker) measureDisk() {
 	before := *w.disk.Load()
-	room := before.measured(w.dir.Path())
+	room := before
+	room.unwritten = w.db.UnwrittenBytes()
+	room = room.measured(w.dir.Path())
 	w.disk.Store(&room)
 	if room.full == before.full {
 		return

@@ -80,6 +80,9 @@ func live(ctx context.Context, cfg Config, dir *identity.Dir) error {
 }
 
 func (l *life) work(ctx context.Context) error {
+	if err := l.awaitRoom(ctx); err != nil {
+		return err
+	}
 	if err := l.join(ctx); err != nil {
 		return err
 	}
@@ -99,6 +102,21 @@ func (l *life) work(ctx context.Context) error {
 		l.cfg.Log.Error("this store cannot go on", "node", w.id.Node, "reason", cause)
 	} else {
 		w.handOver()
+	}
+	return nil
+}
+
+// awaitRoom waits while the disk is too full even to open a store. The ports are open
+// meanwhile, so that clients are refused at once and an operator is told why.
+func (l *life) awaitRoom(ctx context.Context) error {
+	if exhausted(l.cfg.Dir) {
+		l.notReady("waiting for room on its disk")
+		l.cfg.Log.Error("the disk is full; this node will start when there is room", "dir", l.cfg.Dir)
+	}
+	for exhausted(l.cfg.Dir) {
+		if !sleep(ctx, diskInterval) {
+			return ctx.Err()
+		}
 	}
 	return nil
 }

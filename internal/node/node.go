@@ -42,25 +42,10 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stop()
 	governor.Go(func() { governHeap(governing, newBudget(cfg.Memory)) })
 
-	if !awaitRoom(ctx, cfg) {
-		return nil
-	}
 	if err := live(ctx, cfg, dir); err != nil {
 		return recoverFrom(ctx, cfg, dir, err)
 	}
 	return nil
-}
-
-// awaitRoom waits while the disk is too full even to open a store, and reports
-// whether ctx is still going.
-func awaitRoom(ctx context.Context, cfg Config) bool {
-	for warned := false; ctx.Err() == nil && exhausted(cfg.Dir); warned = true {
-		if !warned {
-			cfg.Log.Error("the disk is full; this node will start when there is room", "dir", cfg.Dir)
-		}
-		sleep(ctx, diskInterval)
-	}
-	return ctx.Err() == nil
 }
 
 // recoverFrom returns ErrRestart if another life can follow one that ended in cause.

@@ -105,7 +105,7 @@ func (w *worker) openFiles(ctx context.Context) error {
 
 	dataOptions := storage.Options{
 		MemoryBytes: w.budget.storage, RowCacheBytes: w.budget.rows, MustExist: len(history) > 0,
-		Room: func() int64 { return w.disk.Load().spare() }, OnFatal: w.fail, Logger: w.cfg.Log,
+		Room: func() ranges.Room { return w.disk.Load().levels() }, OnFatal: w.fail, Logger: w.cfg.Log,
 	}
 	if w.db, err = storage.Open(dataDir, dataOptions); err != nil {
 		return err
@@ -182,7 +182,7 @@ func (w *worker) start() {
 			return w.dir.Update(func(id *identity.Identity) { id.RangeIDs = reserved })
 		})
 	})
-	w.spawn(func(ctx context.Context) { every(ctx, diskInterval, w.watchDisk) })
+	w.spawn(w.watchDisk)
 	w.Adopt(w.control.Roster())
 	for range w.crew.size() {
 		w.spawn(w.crew.standBy)

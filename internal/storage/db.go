@@ -83,7 +83,7 @@ func Open(dir string, opts Options) (*DB, error) {
 	if err := db.unlessWedged(db.open); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", dir, err)
 	}
-	for _, work := range []func(){db.commitLayers, db.flushOnRequest, db.watchFlushes, db.ingestStages, db.watchHealth, db.sweep} {
+	for _, work := range []func(){db.commitLayers, db.flushOnRequest, db.watchFlushes, db.ingestStages, db.watchHealth, db.watchRoom, db.sweep} {
 		db.workers.Go(work)
 	}
 	return db, nil

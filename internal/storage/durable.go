@@ -68,6 +68,7 @@ func (db *DB) advanceDurable() error {
 		return err // After a failed sync, the files prove nothing.
 	}
 	db.durable.Store(marker - db.base)
+	db.committer.unflushed.forgetThrough(db.Durable())
 	return nil
 }
 

@@ -7,10 +7,10 @@ import (
 	"time"
 )
 
-var realWaits = [...]time.Duration{surveyGap, leavingFor, blobRewriteAge}
+var realWaits = [...]time.Duration{surveyGap, leavingFor, blobRewriteAge, roomCheckGap}
 
 func shortenWaits() {
-	surveyGap, leavingFor, blobRewriteAge = 50*time.Millisecond, 200*time.Millisecond, 0
+	surveyGap, leavingFor, blobRewriteAge, roomCheckGap = 50*time.Millisecond, 200*time.Millisecond, 0, 200*time.Millisecond
 }
 
 func init() {
@@ -20,7 +20,7 @@ func init() {
 
 // UseRealTimes undoes the shortening of waits until t ends.
 func UseRealTimes(t testing.TB) {
-	surveyGap, leavingFor, blobRewriteAge = realWaits[0], realWaits[1], realWaits[2]
+	surveyGap, leavingFor, blobRewriteAge, roomCheckGap = realWaits[0], realWaits[1], realWaits[2], realWaits[3]
 	t.Cleanup(shortenWaits)
 }
 

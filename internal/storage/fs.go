@@ -45,7 +45,7 @@ func (fs *carefulFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	if err := fs.db.failure.Load(); err != nil && category == rewriteCategory {
 		fs.db.halt(*err) // See rewriteEnded.
 	}
-	file, err := fs.FS.Create(name, category)
+	file, err := fs.createIfRoom(name, category)
 	if err != nil {
 		time.Sleep(retryPause)
 		return nil, fmt.Errorf("%w: %w", errNotCreated, err)
@@ -58,6 +58,15 @@ func (fs *carefulFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 		return &slicedFile{checkedFile: checked, lane: fs.db.spreader.laneFor(category), buf: sliceBuffers.Get().(*[sliceBytes]byte)}, nil
 	}
 	return checked, nil
+}
+
+func (fs *carefulFS) createIfRoom(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if isTable(name) || isBlob(name) {
+		if err := fs.db.checkRoom(); err != nil {
+			return nil, err
+		}
+	}
+	return fs.FS.Create(name, category)
 }
 
 // Remove frees obsolete tables gradually. Pebble calls it for them on a goroutine

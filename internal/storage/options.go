@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/drover-kv/drover/internal/ranges"
 )
 
 // Options are what differs between nodes. The zero value works.
@@ -27,9 +29,9 @@ type Options struct {
 	// and also taken only as it fills. Unless set, there is no such cache.
 	RowCacheBytes int64
 
-	// Room returns the bytes left until the disk is nearly full, and is negative past
-	// that. The less there is, the less dead data is kept. Unless set, there is plenty.
-	Room func() (bytes int64)
+	// Room returns the disk's free space. The less there is, the less dead data is
+	// kept, and the last of it is never used. Unless set, there is plenty.
+	Room func() ranges.Room
 
 	// OnFatal is told, once and on a goroutine of its own, that the DB has
 	// stopped for good: a sync failed, or data is damaged (see IsDamaged). The
@@ -52,7 +54,7 @@ func (o Options) withDefaults() Options {
 		o.MemoryBytes = 256 << 20
 	}
 	if o.Room == nil {
-		o.Room = func() int64 { return math.MaxInt64 }
+		o.Room = func() ranges.Room { return ranges.Room{Free: math.MaxInt64} }
 	}
 	if o.OnFatal == nil {
 		o.OnFatal = func(error) {}

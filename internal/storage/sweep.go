@@ -15,6 +15,9 @@ var (
 	// surveyGap is the time between two looks at the tables that lead to nothing.
 	surveyGap = 2 * time.Second
 
+	// roomCheckGap is the time between two looks at whether the disk is nearly full.
+	roomCheckGap = 3 * time.Second
+
 	// leavingFor is how long after a drop more of them are expected.
 	leavingFor = 15 * time.Second
 
@@ -39,7 +42,12 @@ func (s *sweeper) init(c reclaim.Conditions) {
 }
 
 func (db *DB) conditions() reclaim.Conditions {
-	c := reclaim.Conditions{MemtableBytes: db.opts.memtableBytes(), RoomBytes: db.opts.Room()}
+	room := db.opts.Room()
+	c := reclaim.Conditions{
+		MemtableBytes: db.opts.memtableBytes(),
+		RoomBytes:     room.Free - room.Margin,
+		Full:          room.Free-db.UnwrittenBytes() < room.Reserve*3/2,
+	}
 	if m := db.sample.Load(); m != nil {
 		c.DiskBytes = m.DiskBytes
 	}
@@ -55,6 +63,21 @@ func (db *DB) compactionSlots() (least, most int) {
 		return 2, 3
 	}
 	return 1, 3
+}
+
+// watchRoom starts the reclaiming of space on a disk that is nearly full. A delete frees
+// nothing until it is flushed, and deletes alone would take very long to fill a memtable.
+func (db *DB) watchRoom() {
+	var written uint64 // At the last look. A busy store has flushed that much by itself.
+	for ; db.Err() == nil; db.sleep(roomCheckGap) {
+		if c := db.conditions(); c.Full || c.RoomBytes < 0 {
+			if db.durable.Load() < written {
+				db.Flush()
+			}
+			db.sweeper.due.raise()
+		}
+		written = db.queue.written.Load()
+	}
 }
 
 func (db *DB) sweep() {

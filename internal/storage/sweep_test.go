@@ -144,7 +144,7 @@ func TestAnIdleStoreGivesBackTheSpaceOfDeletedKeys(t *testing.T) {
 func TestANearlyFullDiskKeepsLittleOfWhatWasOverwritten(t *testing.T) {
 	s := newStock(t)
 	must(t, s.db.Close())
-	db, err := storage.Open("db", storage.Options{FS: s.fs, MemoryBytes: 8 << 20, Room: func() int64 { return -1 }})
+	db, err := storage.Open("db", storage.Options{FS: s.fs, MemoryBytes: 8 << 20, Room: func() ranges.Room { return ranges.Room{Margin: 1} }})
 	must(t, err)
 	defer db.Close()
 	s.db = db

@@ -150,6 +150,8 @@ type committer struct {
 	batch   *pebble.Batch
 	key     []byte
 	journal journal
+
+	unflushed unflushed // Any goroutine may use it.
 }
 
 func (c *committer) commit(l *layer, base uint64) error {
@@ -176,6 +178,7 @@ func (c *committer) commit(l *layer, base uint64) error {
 		}
 	}
 	c.journal.addPage(l, c.batch)
+	c.unflushed.add(l.last, int64(c.batch.Len()))
 	return c.batch.Commit(pebble.NoSync)
 }
 

@@ -27,8 +27,11 @@ const (
 
 	// Files of values are rewritten while more than this share of them is dead. The
 	// second takes more than twice as much rewriting as the first.
-	deadShareWithRoom = 0.2
-	deadShareWhenFull = 0.1
+	deadShareWithRoom       = 0.2
+	deadShareWhenNearlyFull = 0.1
+	// A full disk takes no writes, so it has nothing better to do than to free what is
+	// deleted, at any price. It bears this share of waste of each kind.
+	wasteShareWhenFull = 1.0 / 64
 	// Rewrites have fallen behind when this much more is dead.
 	overdueShare = 0.05
 
@@ -102,6 +105,7 @@ type Conditions struct {
 	MemtableBytes int64
 	DiskBytes     int64 // All of storage's files.
 	RoomBytes     int64 // Until the disk is nearly full; negative past that.
+	Full          bool  // The disk takes only deletes, or soon will.
 	Leaving       bool  // A replica was dropped a moment ago.
 }
 
@@ -112,7 +116,10 @@ func (c Conditions) ease() float64 {
 
 // DeadShare returns how much of the files of values may be dead.
 func (c Conditions) DeadShare() float64 {
-	return deadShareWhenFull + (deadShareWithRoom-deadShareWhenFull)*c.ease()
+	if c.Full {
+		return wasteShareWhenFull
+	}
+	return deadShareWhenNearlyFull + (deadShareWithRoom-deadShareWhenNearlyFull)*c.ease()
 }
 
 // RewritesDue reports whether more than that is.
@@ -126,17 +133,27 @@ func (c Conditions) Overdue(deadBytes, valueBytes int64) int64 {
 	return max(deadBytes-int64((c.DeadShare()+overdueShare)*float64(valueBytes)), 0)
 }
 
+// bearable returns how many bytes drops may keep, and how many the upper levels may hide.
+func (c Conditions) bearable(bottomBytes float64) (dropped, hidden float64) {
+	if c.Full {
+		return wasteShareWhenFull * bottomBytes, max(wasteShareWhenFull*bottomBytes, 1)
+	}
+	share := droppedShare
+	if c.Leaving {
+		share = max(share, droppedShareWhileLeaving*c.ease())
+	}
+	// A small store's allowance could be all of a small disk, so it goes with the room.
+	smallStore := float64(hiddenMemtables*c.MemtableBytes) * c.ease()
+	return share*bottomBytes + float64(c.MemtableBytes), max(hiddenShare*bottomBytes, smallStore, float64(c.MemtableBytes))
+}
+
 // Next returns the table to push down, or nil if the waste is bearable. Afterwards
 // the caller should rest for rest times as long as that took.
 func (s Survey) Next(c Conditions) (push *Table, rest float64) {
 	bottom, hidden := float64(s.BottomBytes), float64(s.UpperBytes+s.DeletedBytes)
-	mayDrop := droppedShare
-	if c.Leaving {
-		mayDrop = max(mayDrop, droppedShareWhileLeaving*c.ease())
-	}
-	mayHide := max(hiddenShare*bottom, float64(hiddenMemtables*c.MemtableBytes))
+	mayDrop, mayHide := c.bearable(bottom)
 	switch {
-	case float64(s.DroppedBytes) > mayDrop*bottom+float64(c.MemtableBytes):
+	case float64(s.DroppedBytes) > mayDrop:
 		push = s.mostDropped.table
 	case hidden > mayHide:
 		push = s.mostHidden.table
