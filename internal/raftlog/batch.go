@@ -27,6 +27,8 @@ type frame struct {
 
 func (f *frame) end() Position { return f.start + Position(len(f.bytes)) }
 
+func (f *frame) freshBytes() int64 { return int64(len(f.bytes)) - f.movedBytes }
+
 // entry returns the entry that begins at offset, and its position.
 func (f *frame) entry(offset int) (encodedEntry, Position) {
 	return readEntry(f.bytes[offset:]), f.start + Position(offset)

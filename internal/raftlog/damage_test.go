@@ -1,7 +1,6 @@
 package raftlog_test
 
 import (
-	"bytes"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -15,16 +14,10 @@ import (
 	"github.com/drover-kv/drover/internal/ranges"
 )
 
-// find returns where the middle of e's payload lies.
-func find(t *testing.T, fs *memfs.FS, e *raftpb.Entry) (name string, offset int) {
-	t.Helper()
-	for _, name := range segmentsOf(t, fs) {
-		if i := bytes.Index(fs.Content(name), e.Data); i >= 0 {
-			return name, i + len(e.Data)/2
-		}
-	}
-	t.Fatalf("no file holds entry %d", e.GetIndex())
-	return "", 0
+// middleOf returns where the middle of a payload of range 2 lies.
+func middleOf(l *raftlog.Log, i ranges.Index, size int) (name string, offset int) {
+	name, offset, _ = l.Group(2).Locate(i)
+	return name, offset + size/2
 }
 
 // threeEntries returns a log in which range 2 has that many, each in a batch of its own.
@@ -80,7 +73,7 @@ func TestABadPayloadCostsOneEntry(t *testing.T) {
 	for how, damage := range map[string]func(*memfs.FS, string, int){"rotten": (*memfs.FS).Flip, "unreadable": (*memfs.FS).Spoil} {
 		t.Run(how, func(t *testing.T) {
 			fs, l := threeEntries(t, size)
-			name, offset := find(t, fs, entry(2, 1, size))
+			name, offset := middleOf(l, 2, size)
 			damage(fs, name, offset)
 			if reopened := open(t, fs.Clone(), small).Group(2); reopened.Lost() != 2 {
 				t.Errorf("Open finds entry %d lost", reopened.Lost())
@@ -113,9 +106,9 @@ func TestALossEndsWithItsEntry(t *testing.T) {
 		"one overwritten": {func(g *raftlog.Group) { g.Append(state, []*raftpb.Entry{entry(3, 2, 1)}) }, 1},
 		"reset":           {func(g *raftlog.Group) { g.Reset(state, 2, 2) }, 0},
 	} {
-		fs, _ := threeEntries(t, 100)
-		fs.Flip(find(t, fs, entry(1, 1, 100)))
-		fs.Flip(find(t, fs, entry(3, 1, 100)))
+		fs, l := threeEntries(t, 100)
+		fs.Flip(middleOf(l, 1, 100))
+		fs.Flip(middleOf(l, 3, 100))
 		g := open(t, fs, small).Group(2)
 		if c.change(g); g.Lost() != c.want {
 			t.Errorf("%s: lost %d, want %d", how, g.Lost(), c.want)
@@ -153,7 +146,7 @@ func TestARottenLastEntryIsKeptOnceAFrameFollowsIt(t *testing.T) {
 		fs, l := threeEntries(t, 100)
 		l.Touch()
 		flush(t, l)
-		fs.Flip(find(t, fs, entry(3, 1, 100)))
+		fs.Flip(middleOf(l, 3, 100))
 		rng := rand.New(rand.NewPCG(seed, 0))
 		for range 2 {
 			fs.Crash(rng)

@@ -53,6 +53,17 @@ func (g *Group) Fetch(lo, hi ranges.Index, maxBytes uint64) *Fetch {
 	return g.plan(lo, g.fit(lo, hi, maxBytes))
 }
 
+// Locate returns where on disk the payload of entry i begins, for tests that damage it.
+// It reports false unless g has that entry, and it is synced.
+func (g *Group) Locate(i ranges.Index) (name string, offset int, ok bool) {
+	if i <= g.truncated || i > g.Last() || g.slot(i).at >= g.log.synced {
+		return "", 0, false
+	}
+	at := g.slot(i).at
+	seg := g.log.locate(at)
+	return seg.number.name(), int(at-seg.start) + entryHeaderBytes, true
+}
+
 // fit returns where the entries from lo on must end to fit maxBytes.
 func (g *Group) fit(lo, hi ranges.Index, maxBytes uint64) ranges.Index {
 	if lo <= g.truncated || hi <= lo || hi > g.Last()+1 {

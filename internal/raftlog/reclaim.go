@@ -18,7 +18,7 @@ const (
 	movedEntryCost = 4
 
 	// Up to one part in this many of a segment is copied to get rid of it, unless
-	// there is no other way. A batch takes about as much of a larger move.
+	// there is no other way. A larger move is made in pieces of that size.
 	movedShare = 8
 	// maxPieceEntries bounds the reads for one piece of a move, as entries lie scattered.
 	maxPieceEntries = 1024
@@ -51,7 +51,9 @@ func (l *Log) Reclaim(allow Truncator) Reclaimed {
 	}
 	for budget := reclaimBudget; l.overdue(); budget-- {
 		oldest := l.segments[0]
-		if budget <= 0 || l.pending.movedBytes >= l.pieceBytes() {
+		// A batch may move as much again as callers have appended to it, so that a move
+		// keeps pace with them and does not flood a slow disk.
+		if budget <= 0 || l.pending.movedBytes >= l.pieceBytes()+l.pending.freshBytes() {
 			return Reclaimed{More: true}
 		}
 		if len(oldest.holders) == 0 {

@@ -142,6 +142,9 @@ func (p *process) forgetHealed() {
 // heals reports whether r is within what Drover promises to survive: it has a sound copy
 // on a replica that no move is about to remove, and from that all can be brought back.
 func (c *cluster) heals(r *rangeLedger) bool {
+	if c.logIsRotten() {
+		return false
+	}
 	d := r.latest()
 	var members []*node
 	for _, rep := range d.Replicas {
@@ -195,9 +198,9 @@ func (r *rangeLedger) lastCommittedOn(id ranges.ReplicaID) ranges.Index {
 	return machine.BirthIndex
 }
 
-// damaged reports whether any range lacks a replica because of damage.
+// damaged reports whether any range lacks a replica, or may come to, because of damage.
 func (c *cluster) damaged() bool {
-	return slices.ContainsFunc(c.nodes, func(n *node) bool {
+	return c.logIsRotten() || slices.ContainsFunc(c.nodes, func(n *node) bool {
 		return slices.ContainsFunc(n.losses, func(lost loss) bool {
 			_, lacks := n.lossOf(lost.of)
 			return lacks

@@ -38,6 +38,7 @@ var allFaults = []fault{
 	{"lose-appends", loseAppends},
 	{"rot", rot},
 	{"fail-read", failRead},
+	{"rot-log", rotLog},
 }
 
 func crash(n *node) func() { n.stop(true); return n.start }

@@ -204,8 +204,7 @@ func (l *ledger) commit(p *process, r *rangeLedger, before, now replica.Status) 
 	if lo >= hi {
 		return
 	}
-	entries, err := g.Entries(lo, hi, math.MaxUint64)
-	must(err)
+	entries := p.entries(g, lo, hi)
 	for _, e := range entries {
 		index := ranges.Index(e.GetIndex())
 		if known := r.entries[index]; known == nil {

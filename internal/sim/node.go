@@ -3,6 +3,7 @@ package sim
 import (
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
@@ -36,10 +37,11 @@ type node struct {
 	clogged bool          // The log moves, but storage takes nothing in.
 	slow    time.Duration // Added to all disk work.
 
-	unreadable    bool   // The next read of its data fails,
-	rotten        bool   // and costs it some replicas.
-	losses        []loss // Replicas whose data it has lost and not yet got back.
-	sessionBudget int64  // From its next start.
+	unreadable    bool         // The next read of its data fails,
+	rotten        bool         // and costs it some replicas.
+	losses        []loss       // Replicas whose data it has lost and not yet got back.
+	rottenEntry   *rottenEntry // In its log, until the fault ends.
+	sessionBudget int64        // From its next start.
 
 	full         bool
 	nearlyFull   bool
@@ -128,6 +130,7 @@ func (n *node) start() {
 	if p.store, err = store.Open(cfg, p, p.log, p.engine); err != nil {
 		c.violated(Durable, "%v cannot start after an ordinary crash: %v", n.id, err)
 	}
+	p.noteLostEntries()
 	c.checkNothingLost(p)
 	if n.roster != nil {
 		p.startControl()
@@ -218,6 +221,7 @@ func (p *process) asSoonAsAwake(f func()) {
 	case p.paused:
 		p.held = append(p.held, f)
 	default:
+		defer p.restartIfEntryLost()
 		f()
 	}
 }
@@ -310,14 +314,25 @@ func (p *process) Run(job store.Job, work func() error, done func()) {
 // Spread implements store.Env. Any order must do.
 func (p *process) Spread(tasks, _ int, do func(int)) {
 	var running sync.WaitGroup
+	var panicked atomic.Pointer[any]
 	for _, task := range p.c.Perm(tasks) {
 		if p.c.sideBySide {
-			running.Go(func() { do(task) })
+			running.Go(func() {
+				defer func() {
+					if r := recover(); r != nil {
+						panicked.Store(&r)
+					}
+				}()
+				do(task)
+			})
 		} else {
 			do(task)
 		}
 	}
 	running.Wait()
+	if r := panicked.Load(); r != nil {
+		panic(*r)
+	}
 }
 
 // NewRangeIDs implements store.Env.

@@ -114,6 +114,7 @@ func drawProfile(d dice) profile {
 
 		maxPinnedBytes: sometimes[int64](d, 0.3, 200, 2<<10),
 	}
+	p.settings.LogScrubBytesPerS = sometimes[int64](d, 0.5, 4<<10, 1<<20)
 	p.planning = p.planning || p.founders == 1
 	if d.chance(0.02) { // Long enough for ranges to forget the writes that they have seen.
 		p.longest, p.lull, p.think = 200*time.Second, 70*time.Second, time.Second

@@ -29,6 +29,8 @@ var traceScripts = flag.Bool("story", false, "print the trace of scripts and of 
 // how long storage takes to make its writes durable.
 // "pin-limit=BYTES" and "log-limit=BYTES" change
 // how much log a snapshot may hold back, and how much a node may keep.
+// "cache=BYTES" bounds the entries in memory, and "flush-only-on-request" ends the flush
+// that storage makes every second.
 // The lines of a "run" block are the keys of the commands map.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
@@ -52,6 +54,10 @@ func TestScripts(t *testing.T) {
 				p.quorumReads = d.HasArg("quorum-reads")
 				d.MaybeScanArgs(t, "pin-limit", &p.maxPinnedBytes)
 				d.MaybeScanArgs(t, "log-limit", &p.log.LimitBytes)
+				d.MaybeScanArgs(t, "cache", &p.log.CacheBytes)
+				if d.HasArg("flush-only-on-request") {
+					p.flushEvery = 0
+				}
 				s = newScript(t, p)
 			}
 			return s.run(d.Input)
@@ -198,6 +204,11 @@ var commands = map[string]func(*script, args){
 		onNodes(func(n *node) {
 			n.restartWithout(func(stored storedReplica, _ []*rangeLedger) bool { return stored.home.Range == a.rng })
 		})(s, a)
+	},
+	"rot-log": (*script).rotLog,
+	"scrub-logs": func(s *script, a args) { // From now on.
+		s.profile.settings.LogScrubBytesPerS = 1 << 20
+		onNodes(func(n *node) { n.process.configure() })(s, a)
 	},
 	"stall-flushes": onNodes(func(n *node) { n.process.engine.flushing = true }), // Until the node restarts.
 	"nearly-fill":   hurting(nearlyFill),
@@ -401,6 +412,16 @@ func (s *script) load(a args) {
 		s.after(10*ms, write)
 	}
 	write()
+}
+
+// rotLog flips a byte in the payload of a node's last entry, or with "header" just before it.
+func (s *script) rotLog(a args) {
+	n := s.node(a.nodes[0])
+	g := n.process.log.Lookup(a.rng)
+	s.cures = append(s.cures, n.rotEntry(g, g.Last(), slices.Contains(a.words, "header")))
+	if !s.runUntil(time.Second, func() bool { return n.rottenEntry.flipped }) {
+		s.violated(Available, "the entry never rots")
+	}
 }
 
 // leader waits until some running node leads a range in its latest term.

@@ -27,6 +27,7 @@ var (
 var rareStates = []string{
 	"commit-while-joint", "crash-in-mid-sync", "elected-while-joint", "handover", "move-abandoned", "move-done",
 	"node-destroyed", "node-drains", "node-joins", "probe-without-majority", "read-failed", "repairs-checked",
+	"entry-rots", "restart-for-lost-entry", "start-with-lost-entry",
 	"replica-damaged", "snapshot-broken", "snapshot-without-room", "split-many",
 	"split-races-snapshot", "two-configs-behind", "voter-takes-snapshot", "write-answered-after-unknown",
 	"zombie-told", "zombie-wakes", "doubt-ended-by-moved", "write-answered-across-split", "retry-forgotten",
