@@ -36,6 +36,7 @@ func (r *Replica) offering(to ranges.ReplicaID) bool {
 // snapshot must reach the start of it, which hint names as committed.
 func (r *Replica) heardAbsent(id ranges.ReplicaID, hint wire.Extra) {
 	r.handleReady()
+	r.releaseFrom(id, hint.Term) // It has restarted, and so leads no term that its log knows of.
 	if r.lead != nil && hint.Commit > r.commit {
 		r.stepDown() // It might never find a majority with data to tell it that.
 	}
