@@ -276,3 +276,11 @@ arrived. The leader sends both at the same instant, so the order of the lines ca
 sync ([health](health.md)) changed the draws. The trace showed the right answers going to the right clients. The script now prints each
 answer where its request was made (`in-place`). The expected lines are the same, and they now also say which client got which number.
 The kept bug `decided-behind-unapplied` is still caught.
+
+## The first draft of `overload_causes_no_election` was no overload
+It raised the round trip between nodes from 0.8 s to 4 s in four steps, with one write at each step, and expected no election. The
+leader stepped down: it knows an overloaded follower by its late acknowledgements, and there had been none for 2.4 s. Remembering them
+for long enough would let a useless leader stay for over 4 s, against the promise of an answer within 5 s. An overloaded cluster
+has writes all the time, so the script now offers five a second to a second range, with the same delays, and then writes once to the first.
+It fails if late acknowledgements are ignored (the kept bug `overload-deposes-leader`). A nearly idle cluster whose round trip jumps
+past 2 s does hold elections, and [health](health.md) says so.

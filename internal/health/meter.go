@@ -15,30 +15,32 @@ import (
 // Invariant: due is zero exactly when nothing was owed at the last observation.
 type Meter struct {
 	done, target uint64
-	due          clock.Time // When the target becomes late.
+	since, due   clock.Time // When the target was chosen, and when it becomes late.
 	movedAt      clock.Time // When done last rose, or something began to be owed.
 	last         Verdict    // For the last target that was reached.
 	proven       bool       // Some target has been reached.
 }
 
 // Observe takes in both positions. A new target is allowed limit. If done has risen, the
-// result is how long it had stood still while something was owed.
+// result is how long the target had been owed by then.
 func (m *Meter) Observe(now clock.Time, done, wanted uint64, limit time.Duration) (waited time.Duration) {
-	if done > m.done || m.due == 0 {
-		waited, m.movedAt = m.Silence(now), now
+	if m.due == 0 {
+		m.movedAt = now
+	} else if done > m.done {
+		waited, m.movedAt = now.Sub(m.since), now
 	}
 	m.done = done
 	switch {
 	case done >= wanted:
 		m.due, m.last, m.proven = 0, OK, true
 	case m.due == 0:
-		m.target, m.due = wanted, now.Add(limit)
+		m.target, m.since, m.due = wanted, now, now.Add(limit)
 	case done >= m.target:
 		m.last, m.proven = OK, true
 		if now >= m.due {
 			m.last = Lagging // Until it reaches a later target in time.
 		}
-		m.target, m.due = wanted, now.Add(limit)
+		m.target, m.since, m.due = wanted, now, now.Add(limit)
 	}
 	return waited
 }

@@ -74,6 +74,7 @@ type script struct {
 	holds  []args
 	held   []func()
 
+	raftDelay  time.Duration
 	markedTerm ranges.Term
 	broken     bool // A promise has broken, so the cluster may be in any state.
 }
@@ -215,7 +216,8 @@ var commands = map[string]func(*script, args){
 	"limit-moves": func(s *script, a args) { // To "chunks=N" a second.
 		hurting(func(n *node) func() { return n.limitMoves(int64(a.number("chunks")) * flow.ChunkBytes) })(s, a)
 	},
-	"heal": (*script).heal,
+	"fill-disk": hurting(fill),
+	"heal":      (*script).heal,
 	"session-budget": func(s *script, a args) { // From the nodes' next start.
 		onNodes(func(n *node) { n.sessionBudget = int64(a.number("bytes")) })(s, a)
 	},
@@ -227,6 +229,7 @@ var commands = map[string]func(*script, args){
 	"hold":   func(s *script, a args) { s.holds = append(s.holds, a) },
 	"drop":   func(s *script, a args) { s.holds = append(s.holds, a) },
 	"pass":   func(s *script, _ args) { s.holds = nil },
+	"delay":  func(s *script, a args) { s.raftDelay = duration(a.named["by"]) }, // All messages but heartbeats between nodes.
 	"release": func(s *script, _ args) {
 		for _, deliver := range s.held {
 			s.after(0, deliver)
@@ -251,6 +254,7 @@ var commands = map[string]func(*script, args){
 	"put":       request(wire.Put),
 	"increment": request(wire.Increment),
 	"fill":      (*script).fill,
+	"offer":     (*script).offer,
 	"load":      (*script).load,
 
 	// Orders, for r2 unless another range is named.
@@ -275,8 +279,9 @@ var commands = map[string]func(*script, args){
 	"settle": (*script).settle,
 
 	// Looking. "count" and "term" are about the time since "mark".
-	"show":    (*script).show,
-	"replica": (*script).replica,
+	"show":     (*script).show,
+	"verdicts": (*script).verdicts,
+	"replica":  (*script).replica,
 	"log": func(s *script, a args) {
 		onNodes(func(n *node) {
 			s.printf("%v's log is within twice its limit: %v", n.id, n.process.log.DiskBytes() <= 2*s.profile.log.LimitBytes)
@@ -299,10 +304,15 @@ func (s *script) heal(args) {
 	for _, cure := range s.cures {
 		cure()
 	}
+	s.raftDelay = 0
 	s.cures, s.holds, s.snapshotsHeld = nil, nil, false
 }
 
 func (s *script) intercept(from, to ranges.NodeID, m *wire.Message, deliver func()) bool {
+	if s.raftDelay > 0 && m.Kind != wire.KindBeat {
+		s.after(s.raftDelay, deliver)
+		return true
+	}
 	facts := map[string]string{
 		"from": from.String(), "to": to.String(), "range": m.Range.String(), "type": messageType(m),
 		"entries": strconv.Itoa(len(m.Raft.GetEntries())),
@@ -424,6 +434,14 @@ func (s *script) rotLog(a args) {
 	}
 }
 
+// offer sends a write every 200 ms for a while, whatever becomes of the earlier ones.
+func (s *script) offer(a args) {
+	for range duration(a.named["for"]) / (200 * ms) {
+		request(wire.Put)(s, parseArgs([]string{"put", a.words[0], fmt.Sprint("w", s.now), "&", "quietly"}))
+		s.runFor(200 * ms)
+	}
+}
+
 // leader waits until some running node leads a range in its latest term.
 func (s *script) leader(id ranges.RangeID) (p *process) {
 	if !s.runUntil(10*time.Second, func() bool {
@@ -497,6 +515,13 @@ func (s *script) show(a args) {
 		line += fmt.Sprintf(" leader=%v", r.leader.Node)
 	}
 	s.printf("%s", line)
+}
+
+// verdicts prints what a range's leader would report of its health, and of other nodes.
+func (s *script) verdicts(a args) {
+	p := s.leader(a.rng)
+	report, _ := p.store.Report(a.rng)
+	s.printf("commits=%v voters=%v nodes=%v", report.Commits, report.Voters, p.store.Peers().Verdicts)
 }
 
 func (s *script) highestTerm() (highest ranges.Term) {
