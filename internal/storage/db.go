@@ -48,6 +48,7 @@ type DB struct {
 	rewritten atomic.Int64 // Bytes, which Pebble's own figures leave out.
 
 	lastSpace  atomic.Uint64
+	staging    stagingSpaces
 	ingestions chan *ingestion
 
 	reshaped signal

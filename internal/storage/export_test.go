@@ -66,3 +66,9 @@ func (db *DB) AwaitIdle() {
 		return nil
 	})
 }
+
+// IngestedAtTheBottom returns how many tables have entered Pebble in its lowest level.
+func (db *DB) IngestedAtTheBottom() uint64 {
+	levels := db.pebble.Metrics().Levels
+	return levels[len(levels)-1].TablesIngested
+}

@@ -81,3 +81,11 @@ func TestAnIdleStoreStopsRewritingAfterAnIngestion(t *testing.T) {
 	must(t, db.CompactNow())
 	eventually(t, "no dead value is left to rewrite", func() bool { return db.DeadValueBytes() == 0 })
 }
+
+func TestASnapshotThatWasOvertakenGoesStraightToTheLowestLevel(t *testing.T) {
+	db := open(t, vfs.NewMem())
+	_, arriving, _ := overtaken(t, db, 100, "v")
+	_, err := arriving.Commit(nil)
+	must(t, err)
+	expect(t, "tables ingested into the lowest level", db.IngestedAtTheBottom(), 3)
+}

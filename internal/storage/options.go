@@ -115,6 +115,7 @@ func (db *DB) pebbleOptions() *pebble.Options {
 	x.LevelMultiplier = 20
 	// IngestSplit must stay off. Its cut of a table takes a failed read for the table's
 	// end, and the values of a cut table can be rewritten for ever.
+	x.SpanPolicyFunc = db.staging.endTablesAtStages
 	x.DisableIngestAsFlushable = always // With no WAL, that kind is not durable on return.
 	x.EnableColumnarBlocks = always
 	x.ReadSamplingMultiplier = -1 // Reads must not cause writes.

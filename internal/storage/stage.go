@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -48,7 +50,43 @@ func (db *DB) Stage(id ranges.RangeID) Stage {
 	if space > math.MaxUint32 {
 		return &stage{db: db, err: errors.New("this store has used up its spaces; replace it")}
 	}
+	db.staging.add(Space(space))
 	return &stage{db: db, home: Home{Space(space), id}}
+}
+
+// stagingSpaces are the spaces of the stages that have not ended. Snapshots end out of
+// order, so such a space can have live ones on both sides. Flushes and compactions
+// end their tables there, which leaves a gap in every level. The snapshot can then go
+// straight into the lowest, and no table has to be cut or compacted to make room.
+type stagingSpaces struct {
+	mu     sync.Mutex
+	sorted []Space
+}
+
+func (s *stagingSpaces) add(space Space) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	i, _ := slices.BinarySearch(s.sorted, space)
+	s.sorted = slices.Insert(s.sorted, i, space)
+}
+
+func (s *stagingSpaces) remove(space Space) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sorted = slices.DeleteFunc(s.sorted, func(other Space) bool { return other == space })
+}
+
+// endTablesAtStages is a pebble.SpanPolicyFunc. It returns the key before which a
+// table that begins at first must end, or nil if there is none.
+func (s *stagingSpaces) endTablesAtStages(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, space := range s.sorted {
+		if end = appendPrefix(end[:0], space, metaSection); bytes.Compare(first, end) < 0 {
+			return pebble.SpanPolicy{}, end, nil
+		}
+	}
+	return pebble.SpanPolicy{}, nil, nil
 }
 
 // highestSpace returns the highest space that any key or tombstone is in. Just
@@ -143,6 +181,7 @@ func (s *stage) Abort() {
 		_ = s.db.fs.Remove(path) // What stays is removed at the next start.
 	}
 	s.paths, s.err = nil, errStageEnded
+	s.db.staging.remove(s.home.Space)
 }
 
 // An ingestion is one stage's tables, waiting to enter Pebble.
