@@ -102,7 +102,8 @@ func TestFullDisksServeReadsAndDeletesAndGetTheirSpaceBack(t *testing.T) {
 	if !errors.Is(err, client.ErrNotApplied) || !strings.Contains(err.Error(), "no disk space") {
 		t.Fatalf("the fill ended with %v", err)
 	}
-	t.Logf("refused after %d MiB and %.1f s, with %d MiB free", keys*int64(len(value))>>20, time.Since(began).Seconds(), c.leastFree()>>20)
+	filled, freeWhenRefused := keys*int64(len(value)), c.leastFree()
+	t.Logf("refused after %d MiB and %.1f s, with %d MiB free", filled>>20, time.Since(began).Seconds(), freeWhenRefused>>20)
 	if got, _, err := db.Get(patient(t), scatteredKey(0)); err != nil || !bytes.Equal(got, value) {
 		t.Fatalf("a read of a full disk gave %d bytes and %v", len(got), err)
 	}
@@ -121,9 +122,8 @@ func TestFullDisksServeReadsAndDeletesAndGetTheirSpaceBack(t *testing.T) {
 	}
 	t.Logf("deleted in %.1f s, with %d MiB free", time.Since(began).Seconds(), c.leastFree()>>20)
 
-	// The refusal came when about the reserve was free.
 	began = time.Now()
-	want := min(*fullDiskMiB<<20/4, 256<<20) + keys*int64(len(value))**fullDeletePercent/100/2
+	want := freeWhenRefused + filled/2**fullDeletePercent/100
 	eventually(t, func() error {
 		if free := c.leastFree(); free < want {
 			return fmt.Errorf("%d MiB are free, not %d", free>>20, want>>20)

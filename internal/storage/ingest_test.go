@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -88,4 +89,26 @@ func TestASnapshotThatWasOvertakenGoesStraightToTheLowestLevel(t *testing.T) {
 	_, err := arriving.Commit(nil)
 	must(t, err)
 	expect(t, "tables ingested into the lowest level", db.IngestedAtTheBottom(), 3)
+}
+
+// Pebble does not notice every failed read, so any later edit might lose keys.
+func TestNoManifestEditFollowsAFailedRead(t *testing.T) {
+	var failed atomic.Bool
+	var edits atomic.Int64
+	db := open(t, hooked(separated(t), func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".blob") {
+			failed.Store(true)
+			return syscall.ENOMEM
+		} else if op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "MANIFEST") && failed.Load() {
+			edits.Add(1)
+		}
+		return nil
+	}))
+	write(db, storage.Home{Space: 1}, "k00=new")
+	must(t, db.FlushNow())
+	db.AwaitIdle()
+	_, _, err := db.Get(1, []byte("k01"), nil)
+	expect(t, "the read fails, and not as damage", errors.Is(err, syscall.ENOMEM) && !storage.IsDamaged(err), true)
+	_ = db.CompactNow() // It reads no blob file.
+	expect(t, "edits", edits.Load(), 0)
 }

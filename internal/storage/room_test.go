@@ -13,21 +13,31 @@ import (
 	"github.com/drover-kv/drover/internal/storage"
 )
 
-func TestAFullDiskGivesBackTheSpaceOfAFewDeletesUnasked(t *testing.T) {
-	s := newStock(t)
-	must(t, s.db.Close())
-	full := func() ranges.Room { return ranges.Room{Free: 200 << 20, Margin: 512 << 20, Reserve: 256 << 20} }
-	db, err := storage.Open("db", storage.Options{FS: s.fs, MemoryBytes: 1 << 30, Room: full})
-	must(t, err)
-	defer db.Close()
-	s.db = db
+func (s *stock) deleteEndingIn(digits string) {
 	for key := range s.values {
-		if strings.HasSuffix(key, "0") {
+		if strings.Contains(digits, key[len(key)-1:]) {
 			write(s.db, stockHome, key)
 			delete(s.values, key)
 		}
 	}
-	s.shrinks(1.08) // A tenth was deleted, so it begins at more than 1.11.
+}
+
+func TestAFullDiskGivesBackTheSpaceOfDeletesUnasked(t *testing.T) {
+	s := newStock(t)
+	must(t, s.db.Close())
+	var free atomic.Int64
+	db, err := storage.Open("db", storage.Options{FS: s.fs, MemoryBytes: 1 << 30, Room: func() ranges.Room {
+		return ranges.Room{Free: max(free.Load(), 200<<20), Margin: 512 << 20, Reserve: 256 << 20}
+	}})
+	must(t, err)
+	defer db.Close()
+	s.db = db
+	s.deleteEndingIn("0")
+	s.shrinks(1.08) // It begins at more than 1.11.
+
+	free.Store(1 << 30) // The shortage is over, but the deletes go on.
+	s.deleteEndingIn("1234")
+	s.shrinks(1.08)
 }
 
 func TestTheLastOfTheDiskIsLeftToTheLog(t *testing.T) {

@@ -16,7 +16,7 @@ var (
 	surveyGap = 2 * time.Second
 
 	// roomCheckGap is the time between two looks at whether the disk is nearly full.
-	roomCheckGap = 3 * time.Second
+	roomCheckGap = 5 * time.Second
 
 	// leavingFor is how long after a drop more of them are expected.
 	leavingFor = 15 * time.Second
@@ -26,11 +26,16 @@ var (
 	blobRewriteAge = 15 * time.Second
 )
 
+// fullFor is how long a disk is still treated as full once it has room again. The first
+// deletes end the shortage, and the rest would otherwise stay as bearable waste.
+const fullFor = time.Minute
+
 // A sweeper does what package reclaim decides. It sleeps while no file changes and
 // no waste is waiting.
 type sweeper struct {
 	due       signal
 	droppedAt atomic.Pointer[time.Time]
+	fullAt    atomic.Pointer[time.Time]
 	deadShare atomic.Uint64 // A float's bits, for Pebble.
 	buried    atomic.Int64  // Bytes under tombstones, at the last survey.
 }
@@ -43,10 +48,9 @@ func (s *sweeper) init(c reclaim.Conditions) {
 
 func (db *DB) conditions() reclaim.Conditions {
 	room := db.opts.Room()
-	c := reclaim.Conditions{
-		MemtableBytes: db.opts.memtableBytes(),
-		RoomBytes:     room.Free - room.Margin,
-		Full:          room.Free-db.UnwrittenBytes() < room.Reserve*3/2,
+	c := reclaim.Conditions{MemtableBytes: db.opts.memtableBytes(), RoomBytes: room.Free - room.Margin}
+	if at := db.sweeper.fullAt.Load(); at != nil {
+		c.Full = time.Since(*at) < fullFor
 	}
 	if m := db.sample.Load(); m != nil {
 		c.DiskBytes = m.DiskBytes
@@ -70,6 +74,10 @@ func (db *DB) compactionSlots() (least, most int) {
 func (db *DB) watchRoom() {
 	var written uint64 // At the last look. A busy store has flushed that much by itself.
 	for ; db.Err() == nil; db.sleep(roomCheckGap) {
+		// A node refuses writes until it has somewhat more than its reserve again.
+		if room := db.opts.Room(); room.Free-db.UnwrittenBytes() < room.Reserve*3/2 {
+			db.sweeper.fullAt.Store(new(time.Now()))
+		}
 		if c := db.conditions(); c.Full || c.RoomBytes < 0 {
 			if db.durable.Load() < written {
 				db.Flush()

@@ -105,7 +105,7 @@ type Conditions struct {
 	MemtableBytes int64
 	DiskBytes     int64 // All of storage's files.
 	RoomBytes     int64 // Until the disk is nearly full; negative past that.
-	Full          bool  // The disk takes only deletes, or soon will.
+	Full          bool  // The disk takes only deletes, or is close to that, or was a moment ago.
 	Leaving       bool  // A replica was dropped a moment ago.
 }
 
