@@ -177,7 +177,7 @@ func (s *State) forgetThrough(limit time.Duration, b *storage.Batch) {
 		ss.setEarlier(id, nil)
 		b.Add(storage.DeleteRecord, s.Home, appendSessionName(nil, id), nil)
 	}
-	if len(dropped) > 0 {
+	if len(dropped) > len(ss.latest)/2 {
 		ss.latest, ss.earlier = shrunk(ss.latest), shrunk(ss.earlier)
 	}
 }
