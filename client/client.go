@@ -19,8 +19,12 @@
 // still: read the key before repeating a write that is not idempotent.
 //
 // The client retries a write of unknown outcome until its context ends, or for
-// 60 seconds. Anything else that the cluster keeps refusing, as it does when a
-// range has lost its majority, fails with ErrNotApplied after about 4 seconds.
+// 60 seconds. It asks the range that it first sent the write to, even after a
+// split. A range whose nodes are short of memory remembers writes for only 5
+// seconds, and a retry that comes later than that fails with ErrUnknown.
+//
+// Anything else that the cluster keeps refusing, as it does when a range has
+// lost its majority, fails with ErrNotApplied after about 4 seconds.
 // Under lasting overload the excess fails at once, with [ErrOverloaded] as well.
 // An error caused by the context also wraps the context's error.
 package client

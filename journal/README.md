@@ -6,7 +6,8 @@ commit that they name, and are not kept up to date: for how things stand, read [
 ## Start here
 1. [main-job](main-job.md): what Drover is for, and how that is measured.
 2. [liveness](liveness.md): how 70,000 Raft groups do without heartbeats, and what a lease rests on.
-3. [exactly-once](exactly-once.md): why a client may retry freely.
+3. [exactly-once](exactly-once.md): why a client may retry freely. [sessions-and-splits](sessions-and-splits.md) supersedes its
+   sessions that follow a split, and its way of forgetting safely.
 4. [pacing](pacing.md): how moves keep out of the way of traffic.
 5. [simulator](simulator.md), and then [bugs](bugs.md): how it is tested, and what that found.
 6. [full-size](full-size.md): what happened on real machines.

@@ -24,6 +24,12 @@ func AppendUint[T Unsigned](b []byte, v T) []byte { return binary.AppendUvarint(
 // AppendInt appends v as a zigzag varint.
 func AppendInt[T ~int | ~int64](b []byte, v T) []byte { return binary.AppendVarint(b, int64(v)) }
 
+// AppendFixed appends v as eight bytes, which for a random number is shorter and
+// quicker than a varint.
+func AppendFixed[T ~uint64](b []byte, v T) []byte {
+	return binary.LittleEndian.AppendUint64(b, uint64(v))
+}
+
 // AppendCount appends the length of a list, to be read by Reader.Count.
 func AppendCount(b []byte, n int) []byte { return AppendUint(b, uint64(n)) }
 
@@ -68,6 +74,17 @@ func (r *Reader) Int() int64 {
 		return 0
 	}
 	r.rest = r.rest[n:]
+	return v
+}
+
+// Fixed reads what AppendFixed wrote.
+func (r *Reader) Fixed() uint64 {
+	if len(r.rest) < 8 {
+		r.Fail()
+		return 0
+	}
+	v := binary.LittleEndian.Uint64(r.rest)
+	r.rest = r.rest[8:]
 	return v
 }
 

@@ -53,17 +53,18 @@ func roundAge(age time.Duration) time.Duration {
 
 // A Write is one of them. Its slices point into the entry.
 type Write struct {
-	Op                   wire.Op
-	ID                   wire.WriteID
-	Unanswered           uint16        // See wire.Request.
-	Age                  time.Duration // From the request's Since until its entry was proposed.
+	Op         wire.Op
+	decided    bool   // See result.
+	Unanswered uint16 // See wire.Request.
+	ID         wire.WriteID
+	Age        time.Duration // From the request's Since until its entry was proposed.
+
 	Key, Value, Expected []byte
 	Delta                int64
 
 	// A conditional write is decided if its leader has tested the key already. Value
 	// is then what the key is to hold, if the result is OK.
-	decided bool
-	result  Result
+	result Result
 }
 
 // tests reports whether applying w takes its key's value.
@@ -75,7 +76,7 @@ func (w *Write) append(b []byte) []byte {
 		op |= decidedBit
 	}
 	b = codec.AppendUint(b, op)
-	b = codec.AppendUint(b, w.ID.Session)
+	b = codec.AppendFixed(b, w.ID.Session)
 	b = codec.AppendUint(b, w.ID.Seq)
 	b = appendMillis(codec.AppendUint(b, w.Unanswered), w.Age)
 	b = codec.AppendBytes(b, w.Key)
@@ -104,10 +105,8 @@ func EncodeWrites(t Timing, requests []*wire.Request, age func(*wire.Request) ti
 	b := appendMillis(append(make([]byte, 0, size), kindWrites), t.Elapsed)
 	b = codec.AppendInt(b, t.Recall/time.Second)
 	for _, req := range requests {
-		w := Write{
-			Op: req.Op, ID: req.ID, Unanswered: req.Unanswered, Age: roundAge(age(req)),
-			Key: req.Key, Value: req.Value, Expected: req.Expected, Delta: req.Delta,
-		}
+		w := Write{Op: req.Op, ID: req.ID, Key: req.Key, Value: req.Value, Expected: req.Expected, Delta: req.Delta}
+		w.Unanswered, w.Age = req.Unanswered, roundAge(age(req))
 		known.decide(&w)
 		if b = w.append(b); w.decided {
 			b[0] = kindDecidedWrites
@@ -122,13 +121,11 @@ func EncodeWrites(t Timing, requests []*wire.Request, age func(*wire.Request) ti
 func (c Writes) All() iter.Seq[Write] {
 	return func(yield func(Write) bool) {
 		for r := codec.NewReader(c.encoded); r.More(); {
-			w := Write{
-				Op: codec.Uint[wire.Op](r),
-				ID: wire.WriteID{Session: codec.Uint[wire.SessionID](r), Seq: codec.Uint[uint64](r)},
-
-				Unanswered: codec.Uint[uint16](r), Age: readMillis(r),
-				Key: r.Bytes(), Value: r.Bytes(),
-			}
+			var w Write
+			w.Op = codec.Uint[wire.Op](r)
+			w.ID.Session, w.ID.Seq = wire.SessionID(r.Fixed()), codec.Uint[uint64](r)
+			w.Unanswered, w.Age = codec.Uint[uint16](r), readMillis(r)
+			w.Key, w.Value = r.Bytes(), r.Bytes()
 			if w.decided = w.Op&decidedBit != 0; w.decided {
 				w.Op, w.result = w.Op&^decidedBit, readResult(r)
 			} else {

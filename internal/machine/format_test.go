@@ -18,9 +18,9 @@ func TestTheFormatOnDiskIsPinned(t *testing.T) {
 		what any
 		want string
 	}{
-		{encode(time.Second, []*wire.Request{&put}, nil), "01d00f780307010004016b01760000"},
-		{encode(0, []*wire.Request{&add}, nil), "0200780907010004016e000002"},
-		{encode(0, []*wire.Request{&add}, Values{"n": {}}), "0700784907010004016e01310002"},
+		{encode(time.Second, []*wire.Request{&put}, nil), "01d00f78030700000000000000010004016b01760000"},
+		{encode(0, []*wire.Request{&add}, nil), "020078090700000000000000010004016e000002"},
+		{encode(0, []*wire.Request{&add}, Values{"n": {}}), "070078490700000000000000010004016e01310002"},
 		{Split{Generation: 1, FirstID: 10, Elapsed: time.Second, Keys: []string{"m"}}.Encode(), "03010ad00f016d"},
 		{Measured{End: "z", Bytes: 2, Keys: 3}.Encode(), "04017a04060000"},
 		{Checksum{Nonce: 9}.Encode(), "0509"},

@@ -154,9 +154,8 @@ const sweepsPerRecall = 4
 // advanceClock moves the range's clock on by t.Elapsed. Whenever that passes a multiple
 // of a part of t.Recall, it forgets the sessions that have been idle for all of t.Recall.
 func (s *State) advanceClock(t Timing, b *storage.Batch) {
-	before, period := s.clock, t.Recall/sweepsPerRecall
 	s.clock += t.Elapsed
-	if period > 0 && before/period != s.clock/period {
+	if period := t.Recall / sweepsPerRecall; t.Elapsed > 0 && period > 0 && s.clock%period < t.Elapsed {
 		s.forgetThrough(s.clock-t.Recall, b)
 	}
 }

@@ -301,7 +301,7 @@ func BenchmarkApplyAPut(b *testing.B) {
 	requests := []*wire.Request{&req}
 	var batch storage.Batch
 	for n := uint64(0); b.Loop(); n++ {
-		req.ID, batch.Ops = wire.WriteID{Session: wire.SessionID(1 + n%100), Seq: 1 + n/100}, batch.Ops[:0]
+		req.ID, batch.Ops = wire.WriteID{Session: wire.SessionID(1<<63 + n%100), Seq: 1 + n/100}, batch.Ops[:0]
 		writes, _ := DecodeWrites(encode(0, requests, nil))
 		s.Write(writes, nil, &batch, func(Result) {})
 	}

@@ -183,12 +183,12 @@ func (c *call) moveTo(home *rangeState) bool {
 
 // send makes one attempt. Unlocks.
 func (c *call) send(t target, queue bool) {
+	if c.open == 0 && (c.setback != nil || c.waited) {
+		c.since = clock.Now() // Otherwise the call has only just begun.
+	}
 	a := &c.first
 	if a.call != nil {
 		a = new(attempt)
-		if c.open == 0 {
-			c.since = clock.Now()
-		}
 	} else {
 		c.setback = nil // Waiting for a route or a dial was no failure after all.
 	}

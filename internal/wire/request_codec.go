@@ -58,7 +58,7 @@ func (q *Request) Append(b []byte) []byte {
 	b = codec.AppendUint(b, q.Range)
 	b = codec.AppendBytes(b, q.Key)
 	if q.Op.Writes() {
-		b = codec.AppendUint(b, q.ID.Session)
+		b = codec.AppendFixed(b, q.ID.Session)
 		b = codec.AppendUint(b, q.ID.Seq)
 		b = codec.AppendUint(b, q.Unanswered)
 		b = codec.AppendInt(codec.AppendInt(b, q.Deadline), q.Deadline-q.Since)
@@ -82,7 +82,7 @@ func (q *Request) Append(b []byte) []byte {
 func ReadRequest(r *codec.Reader) Request {
 	q := Request{Op: codec.Uint[Op](r), Forward: r.Bool(), Range: codec.Uint[ranges.RangeID](r), Key: readBytes(r)}
 	if q.Op.Writes() {
-		q.ID = WriteID{Session: codec.Uint[SessionID](r), Seq: codec.Uint[uint64](r)}
+		q.ID = WriteID{Session: SessionID(r.Fixed()), Seq: codec.Uint[uint64](r)}
 		q.Unanswered = codec.Uint[uint16](r)
 		q.Deadline = clock.Time(r.Int())
 		q.Since = q.Deadline - clock.Time(r.Int())
