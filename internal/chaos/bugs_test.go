@@ -27,7 +27,7 @@ var bugs = []bug{
 		"kill-all", []Promise{Durable},
 	},
 	{
-		"forget-the-retry-record", "machine/session.go", "	s.sessions.setLatest(w.ID.Session, next)\n", "",
+		"forget-the-retry-record", "machine/session.go", "case w.ID.Seq <= last.seq:", "case w.ID.Seq < last.seq:",
 		"kill,partition", []Promise{Durable},
 	},
 	{
