@@ -284,3 +284,17 @@ for long enough would let a useless leader stay for over 4 s, against the promis
 has writes all the time, so the script now offers five a second to a second range, with the same delays, and then writes once to the first.
 It fails if late acknowledgements are ignored (the kept bug `overload-deposes-leader`). A nearly idle cluster whose round trip jumps
 past 2 s does hold elections, and [health](health.md) says so.
+
+## A retry stays with its range ([sessions-and-splits](sessions-and-splits.md))
+The promise changed: a write in doubt is retried at the range that it was sent to, and may end as unknown after 5 s when memory is short.
+- **The simulator's client** follows that rule, and keeps a session for each range. Runs with a small budget for sessions are new, and only in
+  those does a client pause while in doubt. The history check gained two tests: no write applies twice under any of its IDs, and none applies
+  that its client was told had not. A write's answer is now checked against the leadership of the range that it names, even after its key has left.
+- **`split-drops-retry-record`** described what is now the design. Eight kept bugs replace it, and `retry_across_split` catches one of them.
+- **`deadline-ignored`** can no longer make a write apply twice, since the write's age prevents that. `attempt_outlives_memory` still runs, with the same
+  expectations, and the new `write_past_deadline` catches the bug by its output.
+- **`forget-the-retry-record`** in `chaos` makes the same mistake in the new code, and is still caught.
+- **Unit tests.** `TestSplitIsFoundDespiteStaleLookups` wanted one ID in both ranges, and now wants a session in each. `TestRetryAppliesOnce` retries at
+  the old range after a split. `TestSessionsAreBounded` went with the limit that it tested, and `TestIdleSessionsAreForgotten` became
+  `TestABusyRangeKeepsSessionsForItsRecall`. A deadline in the past is translated to an earlier time on the node's clock, where it used to become zero.
+  The make-believe cluster of the router's tests keeps sessions for each range, so a retry at the wrong one applies twice there too.
