@@ -140,6 +140,20 @@ func TestAnUnreadableRecordIsDamage(t *testing.T) {
 	}
 }
 
+func TestAnUnreadableTailIsNotTakenForTheEnd(t *testing.T) {
+	fs := memfs.New()
+	l := open(t, fs, small)
+	oldMark := fs.Content("MARK")
+	add(l.Group(2), 100)
+	flush(t, l)
+	name, offset := middleOf(l, 1, 100)
+	fs.Spoil(name, offset)
+	fs.Corrupt("MARK", func([]byte) []byte { return oldMark })
+	if _, err := raftlog.Open(fs, small); !errors.Is(err, raftlog.ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
+}
+
 // After a power cut the mark is old, and only a later frame shows that a sync returned.
 func TestARottenLastEntryIsKeptOnceAFrameFollowsIt(t *testing.T) {
 	for seed := range uint64(100) {

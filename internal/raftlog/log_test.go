@@ -241,6 +241,44 @@ func TestALargeLogIsMovedAPieceAtATime(t *testing.T) {
 	}
 }
 
+func TestAMoveFollowsChangesBetweenItsPieces(t *testing.T) {
+	replaced := []*raftpb.Entry{entry(2, 2, 1000)}
+	for i := range ranges.Index(298) {
+		replaced = append(replaced, entry(i+3, 2, 1000))
+	}
+	for name, c := range map[string]struct {
+		change func(*raftlog.Group)
+		term   ranges.Term
+		first  ranges.Index
+	}{
+		"overwritten": {func(g *raftlog.Group) { g.Append(raftlog.State{Replica: 1, Term: 2}, replaced) }, 2, 1},
+		"truncated":   {func(g *raftlog.Group) { g.Truncate(1) }, 1, 2},
+	} {
+		fs := memfs.New()
+		l := open(t, fs, small)
+		g := l.Group(2)
+		for range 300 { // Past the limit.
+			add(g, 1000)
+			flush(t, l)
+		}
+		for pieces := 0; pieces < 1000 && l.Reclaim(oddOnly).More; pieces++ {
+			if flush(t, l); pieces == 2 {
+				c.change(g)
+				g.Evict(g.Last())
+			}
+		}
+		flush(t, l)
+		if g.Truncated()+1 != c.first {
+			t.Errorf("%s: truncated through %d", name, g.Truncated())
+		}
+		for _, g := range []*raftlog.Group{g, open(t, fs, small).Group(2)} {
+			if got, err := g.Entries(2, 3, 0); err != nil || !sameEntry(got[0], entry(2, c.term, 1000)) || g.Last() != 300 {
+				t.Errorf("%s: the moved log is wrong: %v", name, err)
+			}
+		}
+	}
+}
+
 func TestAFetchThatIsOvertakenByAMoveIsNotDamage(t *testing.T) {
 	for name, before := range map[string]int{"segment deleted": 0, "segment reused": 300} {
 		l := open(t, raftlog.Dir(t.TempDir()+"/log"), small)
