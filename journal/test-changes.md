@@ -298,3 +298,14 @@ The promise changed: a write in doubt is retried at the range that it was sent t
   the old range after a split. `TestSessionsAreBounded` went with the limit that it tested, and `TestIdleSessionsAreForgotten` became
   `TestABusyRangeKeepsSessionsForItsRecall`. A deadline in the past is translated to an earlier time on the node's clock, where it used to become zero.
   The make-believe cluster of the router's tests keeps sessions for each range, so a retry at the wrong one applies twice there too.
+
+## Zones, pauses and nearly full disks
+These follow promises that changed; see [repair.md](repair.md). They have not yet had an independent check.
+
+- **`TestEveryClusterEvensOutOnceFaultsStop`** asked that zones be kept apart as far as their number allows. It now asks that as far as their sizes allow, by
+  the table in `docs/operating.md`, which it works out for itself. That is looser for very unequal zones; three of its seeds (55, 110 and 141) failed the old
+  check under a first version of the rule. Seeds, faults and time limits are the same. Its full nodes are now given as free bytes, and have no room for any move, as before.
+- **The simulator's `uneven`** no longer asks that every range be in both of two zones if one has less than a third of the nodes. With three zones it is as it was.
+- **`TestPauseStopsBalancingButNotRepairOrDrain`** became `TestPauseStopsEverythingButRepair`. It requires that a drain wait, and checks the drain's end after the resume.
+- **`TestNearlyFullDiskTakesNothing`** became `TestADiskTakesNoSnapshotThatItHasNoRoomFor`, with the same steps and the error's new words.
+- **The kept bug `truncate-under-learner`** may also be caught as a broken promise of availability, since its move can now be abandoned where it took a second snapshot.

@@ -217,9 +217,9 @@ func (c *Coordinator) recordChanges(old, r *roster.Roster) {
 		}
 	}
 	if r.Paused && !old.Paused {
-		c.record(api.Event{Kind: api.EventSetting, Reason: "balancing was paused"})
+		c.record(api.Event{Kind: api.EventSetting, Reason: "balancing and drains were paused"})
 	} else if old.Paused && !r.Paused {
-		c.record(api.Event{Kind: api.EventSetting, Reason: "balancing was resumed"})
+		c.record(api.Event{Kind: api.EventSetting, Reason: "balancing and drains were resumed"})
 	}
 }
 
