@@ -99,24 +99,31 @@ func (r *Replica) seekLeader() {
 // turnToStand returns how long to wait before campaigning. The voters that are up
 // take turns, in an order that differs by range: so votes rarely split, and the
 // ranges of a lost node spread over the others. One that does not hear us has no turn:
-// it is often the leader that has just stepped down for that very reason. One whose
-// node abstains stands only when the others have had time to win.
+// it is often the leader that has just stepped down for that very reason. Voters whose
+// nodes abstain come after the rest, and a leader that has just made way comes last of all.
 func (r *Replica) turnToStand() time.Duration {
-	if r.node.Peers.Abstains(r.node.Now()) {
-		return r.jitter(electionTime/10) + (ranges.Copies+1)*electionTime
+	// Even the first waits a moment, for the others' promises to run out too.
+	moment := r.jitter(electionTime / 10)
+	if r.madeWay == r.id {
+		return moment + (ranges.Copies+1)*electionTime
 	}
-	var standing, place uint64
+	abstains := r.node.Peers.Abstains(r.node.Now())
+	var ahead, alike, place uint64
 	for _, other := range r.state.Desc.Replicas {
 		if other.ID == r.id {
-			place = standing
-		} else if peer := r.node.Peers.Peer(other.Node); other.Role == ranges.Learner || peer.Given() == 0 || !peer.Live() || peer.Abstains() {
+			place = alike
+			alike++
 			continue
 		}
-		standing++
+		switch peer := r.node.Peers.Peer(other.Node); {
+		case other.Role == ranges.Learner || other.ID == r.madeWay || peer.Given() == 0 || !peer.Live():
+		case peer.Abstains() == abstains:
+			alike++
+		case abstains:
+			ahead++
+		}
 	}
-	turn := (place + uint64(r.Range())) % standing
-	// Even the first waits a moment, for the others' promises to run out too.
-	return r.jitter(electionTime/10) + time.Duration(turn)*electionTime
+	return moment + time.Duration(ahead+(place+uint64(r.Range()))%alike)*electionTime
 }
 
 // weighCandidate brings this replica's first turn forward if one that asks for its
@@ -125,7 +132,7 @@ func (r *Replica) weighCandidate(m *raftpb.Message) {
 	e, last := &r.election, r.log.Last()
 	term, _ := r.log.Term(last)
 	shorter := cmp.Or(cmp.Compare(ranges.Term(m.GetLogTerm()), term), cmp.Compare(ranges.Index(m.GetIndex()), last)) < 0
-	if shorter && e.tries == 0 && !e.slotted && !r.node.Peers.Abstains(r.node.Now()) {
+	if shorter && e.tries == 0 && !e.slotted && r.madeWay != r.id && !r.node.Peers.Abstains(r.node.Now()) {
 		e.at = r.node.Now()
 	}
 }

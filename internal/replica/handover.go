@@ -33,7 +33,7 @@ var phaseLimit = [...]time.Duration{preparing: time.Second, draining: 150 * time
 
 // How long a replica leaves off after a handover that failed, so that a successor
 // that never takes over cannot keep the range from working. One that failed early
-// cost little, and a leader whose disk is full must soon try another.
+// cost little.
 const (
 	handoverRest      = 3 * time.Second
 	earlyHandoverRest = time.Second
@@ -134,11 +134,14 @@ func (r *Replica) driveHandover() {
 	if !r.due(h.deadline) {
 		return
 	}
-	if h.phase == sent {
+	switch {
+	case h.phase == sent:
 		r.noHandoverUntil = r.node.Now().Add(handoverRest)
 		r.stepDown()
 		r.election.at = r.node.Now()
-	} else {
+	case r.full(nil) && r.majorityHasRoom():
+		r.makeWay() // It can only refuse writes, and proposes nothing that would show a broken link.
+	default:
 		r.noHandoverUntil = r.node.Now().Add(earlyHandoverRest)
 		*h = handover{}
 	}

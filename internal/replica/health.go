@@ -137,15 +137,22 @@ func (r *Replica) majorityBehind() bool {
 	})
 }
 
-// makeWay steps down for lack of a majority. A leader that its followers ignored has the
-// longest log, and still has their promises, so it would simply win again. It frees them
-// at once instead, and its node abstains from leading.
-func (r *Replica) makeWay() {
-	ignored := slices.ContainsFunc(r.lead.followers, func(f follower) bool { return r.ignores(&f) })
-	r.stepDown()
-	if ignored {
+// loseMajority steps down for lack of one. If followers ignored this leader, the fault may
+// lie with its node, which then abstains from leading.
+func (r *Replica) loseMajority() {
+	if slices.ContainsFunc(r.lead.followers, func(f follower) bool { return r.ignores(&f) }) {
 		r.node.Peers.Abstain(r.node.Now())
-		r.disclaimToAll()
-		r.election.at = r.node.Now().Add(r.turnToStand())
+		r.makeWay()
+	} else {
+		r.stepDown()
 	}
+}
+
+// makeWay steps down for another replica to lead. This one has the longest log, and still
+// has the others' promises, so it would simply win again. It frees them, and stands last.
+func (r *Replica) makeWay() {
+	r.stepDown()
+	r.disclaimToAll()
+	r.madeWay = r.id
+	r.election.at = r.node.Now().Add(r.turnToStand())
 }

@@ -46,7 +46,7 @@ func (r *Replica) takeOffice() {
 	now, last := r.node.Now(), r.log.Last()
 	r.lead = &leadership{first: last, last: last, change: last, commits: health.Unproven}
 	r.lead.move.progressAt = now
-	r.promise = promise{}
+	r.promise, r.madeWay = promise{}, 0
 	if r.election.tries > 0 && !r.election.newborn {
 		r.node.Elections.Add(1)
 	}
@@ -103,7 +103,7 @@ func (r *Replica) rule() {
 			l.cutOffAt = r.node.Now()
 		}
 		if r.due(l.cutOffAt.Add(quorumGrace)) {
-			r.makeWay()
+			r.loseMajority()
 		}
 		return
 	}

@@ -32,7 +32,7 @@ func (r *Replica) bound() bool {
 // bind promises to follow the leader of term.
 func (r *Replica) bind(leader ranges.Replica, term ranges.Term) {
 	p := &r.promise
-	r.untaken = 0
+	r.untaken, r.madeWay = 0, 0
 	if p.leader != leader.ID {
 		p.leader, p.node = leader.ID, r.node.Peers.Peer(leader.Node)
 	}
@@ -124,8 +124,11 @@ func (r *Replica) heardSeek(from ranges.ReplicaID, extra wire.Extra) {
 	}
 	followed := r.promise.leader == from
 	r.releaseFrom(from, extra.Term)
-	if followed && r.promise.leader == 0 && r.role == raft.StateFollower && r.election.tries > 0 {
-		r.election.restart() // Its heartbeats ended our tries, so they are no reason to wait longer.
+	if followed && r.promise.leader == 0 {
+		r.madeWay = from
+		if r.role == raft.StateFollower && r.election.tries > 0 {
+			r.election.restart() // Its heartbeats ended our tries, so they are no reason to wait longer.
+		}
 	}
 	r.adoptChange(from, extra)
 }

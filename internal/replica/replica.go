@@ -56,6 +56,7 @@ type Replica struct {
 	lead            *leadership // Nil unless this replica leads.
 	noHandoverUntil clock.Time
 	untaken         ranges.ReplicaID // Was told to take over, and no leader has been heard since.
+	madeWay         ranges.ReplicaID // Stepped down for another to lead, and no leader has been heard since.
 	reads, writes   callQueue
 
 	lease   atomic.Pointer[lease]

@@ -230,6 +230,10 @@ var commands = map[string]func(*script, args){
 	"drop":   func(s *script, a args) { s.holds = append(s.holds, a) },
 	"pass":   func(s *script, _ args) { s.holds = nil },
 	"delay":  func(s *script, a args) { s.raftDelay = duration(a.named["by"]) }, // All messages but heartbeats between nodes.
+	"drop-from-leader": func(s *script, a args) {
+		a.named["from"] = s.leader(a.rng).id.String()
+		s.holds = append(s.holds, a)
+	},
 	"release": func(s *script, _ args) {
 		for _, deliver := range s.held {
 			s.after(0, deliver)
