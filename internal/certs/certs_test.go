@@ -127,6 +127,39 @@ func TestPasswords(t *testing.T) {
 	})
 }
 
+func TestAFailedReloadKeepsNoRemovedPassword(t *testing.T) {
+	appendTo := func(path string) error {
+		return os.WriteFile(path, append(must(os.ReadFile(path)), "garbage\n"...), 0o600)
+	}
+	for name, c := range map[string]struct {
+		file  string
+		spoil func(path string) error
+		kept  Role // What the other password grants meanwhile.
+	}{
+		"a broken certificate": {certFile, func(path string) error { return os.WriteFile(path, nil, 0o600) }, ReadOnly},
+		"a missing key":        {keyFile, os.Remove, ReadOnly},
+		"a bad line":           {passwordsFile, appendTo, ReadOnly},
+		"unreadable passwords": {passwordsFile, func(path string) error { return errors.Join(os.Remove(path), os.Mkdir(path, 0o700)) }, ""},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ca := must(NewAuthority(t.TempDir()))
+			removed, kept := must(ca.SetPassword("shop", ReadWrite)), must(ca.SetPassword("viewer", ReadOnly))
+			node := ca.keyring("n", Node)
+			must(ca.SetPassword("shop", ""))
+			if err := c.spoil(filepath.Join(node.dir, c.file)); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(recheckAfter)
+			if role := node.Login("shop", removed); role != "" {
+				t.Errorf("with %s, a removed password grants %s", name, role)
+			}
+			if role := node.Login("viewer", kept); role != c.kept {
+				t.Errorf("with %s, the other password grants %q, not %q", name, role, c.kept)
+			}
+		})
+	}
+}
+
 func FuzzAccounts(f *testing.F) {
 	f.Add([]byte(account{"a", Admin, digestOf("")}.String() + account{"b", Node, digestOf("")}.String()))
 	f.Fuzz(func(t *testing.T, text []byte) {

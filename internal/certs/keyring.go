@@ -26,15 +26,17 @@ const (
 // recheckAfter is the longest that a Keyring uses files that have been replaced.
 const recheckAfter = time.Second
 
-// A Keyring is one holder's directory. It looks at the files again when a new
-// connection needs them, and keeps the last good ones if they are broken or half
-// copied. Connections that are already open are not judged again.
+// A Keyring is one holder's directory. It looks at the files again when a connection
+// needs them. If the certificates are broken or half copied it keeps the last good ones,
+// since a node without any would be cut off. It never keeps old passwords: only those
+// that can be read from the file are valid, so a removed one is always gone.
 //
 // A nil Keyring stands for no TLS: its configurations are nil.
 type Keyring struct {
-	dir    string
-	log    *slog.Logger
-	loaded atomic.Pointer[contents]
+	dir      string
+	log      *slog.Logger
+	loaded   atomic.Pointer[contents]
+	accounts atomic.Pointer[[]account]
 
 	rechecking sync.Mutex
 	checked    time.Time
@@ -42,9 +44,8 @@ type Keyring struct {
 }
 
 type contents struct {
-	cert     tls.Certificate
-	roots    *x509.CertPool
-	accounts []account
+	cert  tls.Certificate
+	roots *x509.CertPool
 }
 
 // Open reads dir, or returns nil if dir is empty. log may be nil.
@@ -58,11 +59,16 @@ func Open(dir string, log *slog.Logger) (*Keyring, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("the certificates in %s: %w", dir, err)
 	}
+	accounts, err := readAccounts(dir)
+	if err != nil {
+		return nil, fmt.Errorf("the passwords in %s: %w", dir, err)
+	}
 	if log == nil {
 		log = slog.New(slog.DiscardHandler)
 	}
 	k := &Keyring{dir: dir, log: log, checked: time.Now()}
 	k.loaded.Store(c)
+	k.accounts.Store(&accounts)
 	return k, nil
 }
 
@@ -89,12 +95,7 @@ func read(dir string, least Role) (*contents, error) {
 	if err := c.verify(chain, x509.ExtKeyUsageClientAuth, least); err != nil {
 		return nil, err
 	}
-	passwords, err := os.ReadFile(filepath.Join(dir, passwordsFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	c.accounts, err = parseAccounts(passwords)
-	return c, err
+	return c, nil
 }
 
 func (c *contents) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage, least Role) error {
@@ -120,31 +121,50 @@ func checkRole(cert *x509.Certificate, least Role) error {
 }
 
 func (k *Keyring) current() *contents {
-	// Whoever finds the lock taken goes on, so a stalled disk holds up one caller.
-	if k.rechecking.TryLock() {
-		defer k.rechecking.Unlock()
-		if time.Since(k.checked) >= recheckAfter {
-			k.checked = time.Now()
-			k.reload()
-		}
-	}
+	k.recheck()
 	return k.loaded.Load()
 }
 
-func (k *Keyring) reload() {
+func (k *Keyring) recheck() {
+	// Whoever finds the lock taken goes on, so a stalled disk holds up one caller.
+	if !k.rechecking.TryLock() {
+		return
+	}
+	defer k.rechecking.Unlock()
+	if time.Since(k.checked) < recheckAfter {
+		return
+	}
+	k.checked = time.Now()
+	complaint := ""
+	if err := errors.Join(k.reloadPasswords(), k.reloadCertificates()); err != nil {
+		complaint = err.Error()
+	}
+	if complaint != "" && complaint != k.complaint {
+		k.log.Warn("cannot reload all credentials", "dir", k.dir, "reason", complaint)
+	}
+	k.complaint = complaint
+}
+
+func (k *Keyring) reloadPasswords() error {
+	accounts, err := readAccounts(k.dir)
+	k.accounts.Store(&accounts)
+	if err != nil {
+		return fmt.Errorf("only the %d passwords that could be read are valid: %w", len(accounts), err)
+	}
+	return nil
+}
+
+func (k *Keyring) reloadCertificates() error {
 	old := k.loaded.Load()
 	c, err := read(k.dir, RoleOf(old.cert.Leaf))
 	if err != nil {
-		if err.Error() != k.complaint {
-			k.log.Warn("cannot reload the certificates, so the old ones stay in use", "dir", k.dir, "reason", err)
-		}
-		k.complaint = err.Error()
-		return
+		return fmt.Errorf("the old certificates stay in use: %w", err)
 	}
-	k.complaint = ""
-	if k.loaded.Store(c); !c.cert.Leaf.Equal(old.cert.Leaf) {
+	k.loaded.Store(c)
+	if !c.cert.Leaf.Equal(old.cert.Leaf) {
 		k.log.Info("using a new certificate", "expires", c.cert.Leaf.NotAfter)
 	}
+	return nil
 }
 
 // Certificate returns the holder's own.

@@ -1,9 +1,14 @@
 package certs
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"strings"
 )
 
@@ -26,29 +31,42 @@ func digestOf(password string) string {
 
 func (a account) String() string { return fmt.Sprintf("%s %s %s\n", a.name, a.role, a.digest) }
 
-func parseAccounts(text []byte) (accounts []account, err error) {
+// readAccounts is parseAccounts for the file in dir, which need not exist.
+func readAccounts(dir string) ([]account, error) {
+	text, err := os.ReadFile(filepath.Join(dir, passwordsFile))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return parseAccounts(text)
+}
+
+// parseAccounts returns the sound lines, and an error for the first that is not.
+func parseAccounts(text []byte) (accounts []account, first error) {
 	for i, line := range strings.Split(string(text), "\n") {
 		fields := strings.Fields(line)
 		if len(fields) == 0 {
 			continue
 		}
 		if len(fields) != 3 || len(fields[2]) != 2*sha256.Size {
-			return nil, fmt.Errorf("line %d of %s is not NAME ROLE DIGEST", i+1, passwordsFile)
+			first = cmp.Or(first, fmt.Errorf("line %d of %s is not NAME ROLE DIGEST", i+1, passwordsFile))
+			continue
 		}
 		role, err := ParseClientRole(fields[1])
 		if err != nil {
-			return nil, fmt.Errorf("line %d of %s: %w", i+1, passwordsFile, err)
+			first = cmp.Or(first, fmt.Errorf("line %d of %s: %w", i+1, passwordsFile, err))
+			continue
 		}
 		accounts = append(accounts, account{fields[0], role, fields[2]})
 	}
-	return accounts, nil
+	return accounts, first
 }
 
 // Login returns the role that a password grants, or the zero Role.
 func (k *Keyring) Login(user, password string) Role {
 	// Timing can reveal only a digest's prefix, which is no help with the password.
 	digest := digestOf(password)
-	for _, a := range k.current().accounts {
+	k.recheck()
+	for _, a := range *k.accounts.Load() {
 		if a.digest == digest && (user == a.name || user == anyUser) {
 			return a.role
 		}
