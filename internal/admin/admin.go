@@ -41,8 +41,8 @@ func Handler(cfg Config) http.Handler {
 	}
 	route("GET /{$}", certs.ReadOnly, dashboard.Handler())
 	route("GET "+dashboard.AssetPrefix, certs.ReadOnly, dashboard.Handler())
-	route("GET /metrics", certs.ReadOnly, promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: 4}))
-	route("GET "+api.Prefix, certs.ReadOnly, cfg.API)
+	route("GET /metrics", certs.ReadOnly, rendered(promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{})))
+	route("GET "+api.Prefix, certs.ReadOnly, rendered(cfg.API))
 	route(api.Prefix, certs.Admin, cfg.API)
 	route("/debug/pprof/", certs.Admin, http.HandlerFunc(pprof.Index))
 	route("/debug/pprof/profile", certs.Admin, http.HandlerFunc(pprof.Profile))
@@ -73,7 +73,7 @@ func NewServer(handler http.Handler, log *slog.Logger) *http.Server {
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       time.Minute,
 		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    64 << 10,
+		MaxHeaderBytes:    4 << 10, // The server allows 4 KiB more. Parsed, they can take twenty times that.
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/drover-kv/drover/internal/quota"
 )
 
 func TestRoutes(t *testing.T) {
@@ -57,7 +59,7 @@ func TestAPageThatPointsItsNameHereIsRefused(t *testing.T) {
 
 func TestIdleConnectionsMakeWay(t *testing.T) {
 	server := httptest.NewUnstartedServer(check(func() error { return nil }))
-	server.Listener = &boundedListener{Listener: server.Listener, limit: 4}
+	server.Listener = Listener(server.Listener, nil, quota.NewPool(quota.Limits{Connections: 4, Clients: 3}))
 	server.Start()
 	defer server.Close()
 	var idle []net.Conn

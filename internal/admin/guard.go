@@ -20,18 +20,17 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 // Require lets through only callers whose certificate or password has at least
 // the given role. Without keys there are no roles, and it lets everyone through.
 func Require(keys *certs.Keyring, least certs.Role, next http.Handler) http.Handler {
-	if keys == nil {
-		return next
-	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		conn, _ := r.Context().Value(connKey{}).(net.Conn)
-		role := certs.Role(transport.PrincipalOf(conn).Role)
-		if user, password, given := r.BasicAuth(); given {
-			role = keys.Login(user, password)
-		}
-		switch {
-		case role.Includes(least):
+		role, credential := authenticate(keys, r)
+		switch account := accountOf(r); {
+		case role.Includes(least) && account == nil:
 			next.ServeHTTP(w, r)
+		case role.Includes(least) && least == certs.Node:
+			account.Trust()
+			next.ServeHTTP(w, r)
+		case role.Includes(least):
+			account.Authenticate(credential)
+			serveCharged(account, next, w, r)
 		case role == "":
 			w.Header().Set("WWW-Authenticate", `Basic realm="Drover"`)
 			http.Error(w, "give a client certificate, or a name and password from `drover certs password`", http.StatusUnauthorized)
@@ -39,6 +38,19 @@ func Require(keys *certs.Keyring, least certs.Role, next http.Handler) http.Hand
 			api.WriteError(w, api.Errorf(api.Denied, "this needs the role %s, and yours is %s; see `drover certs --help`", least, role))
 		}
 	})
+}
+
+// authenticate returns the caller's role, and what tells it apart from other callers.
+func authenticate(keys *certs.Keyring, r *http.Request) (role certs.Role, credential string) {
+	if keys == nil {
+		return certs.Node, ""
+	}
+	if user, password, given := r.BasicAuth(); given {
+		return keys.Login(user, password), "password " + password
+	}
+	conn, _ := r.Context().Value(connKey{}).(net.Conn)
+	who := transport.PrincipalOf(conn)
+	return certs.Role(who.Role), who.Name
 }
 
 // distrustBrowsers keeps a page that an operator has open from using the

@@ -95,5 +95,5 @@ func (l *life) openHTTP() {
 	if keys == nil && !l.cfg.Insecure {
 		public = admin.LocalNamesOnly(public)
 	}
-	l.serveHTTP(admin.Listener(l.ports.http, keys.ServingGuests()), public)
+	l.serveHTTP(admin.Listener(l.ports.http, keys.ServingGuests(), l.quota), public)
 }

@@ -39,10 +39,23 @@ func (w *worker) Collect(out chan<- prometheus.Metric) {
 	report("requests_open", "Requests that the store has yet to answer.", w.loop.open.Load())
 	report("forward_hold_microseconds", "How long forwarded requests are held to leave together. Zero unless CPU is short.", w.metronome.Period(metronome.Requests).Microseconds())
 	report("raft_hold_microseconds", "The same for Raft's messages.", w.metronome.Period(metronome.Raft).Microseconds())
+	w.collectClients(report)
 	w.collectStore(report)
 	w.collectStorage(report)
 	w.collectTransfers(report, out)
 	w.collectCluster(report, out)
+}
+
+func (w *worker) collectClients(report gauge) {
+	u := w.quota.Usage()
+	report("client_connections", "Authenticated connections of clients, on all ports.", int64(u.Clients))
+	report("client_connections_limit", "How many of those there may be.", int64(u.Limits.Clients))
+	report("guest_connections", "Connections that have yet to authenticate.", int64(u.Guests))
+	report("client_buffer_bytes", "Requests and answers held beyond each connection's allowance.", u.Bytes)
+	report("client_buffer_limit_bytes", "How much of those there may be.", u.Limits.Bytes)
+	report("guests_evicted_total", "Connections closed before they had authenticated, to make room for others.", u.Evicted.Guests)
+	report("clients_evicted_total", "Authenticated connections closed to make room for others.", u.Evicted.Clients)
+	report("clients_stalled_total", "Connections closed for holding scarce memory without sending or reading.", u.Evicted.Stalled)
 }
 
 func (w *worker) collectStore(report gauge) {

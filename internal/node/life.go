@@ -19,6 +19,7 @@ import (
 	"github.com/drover-kv/drover/internal/control"
 	"github.com/drover-kv/drover/internal/control/roster"
 	"github.com/drover-kv/drover/internal/identity"
+	"github.com/drover-kv/drover/internal/quota"
 	"github.com/drover-kv/drover/internal/transport"
 )
 
@@ -34,6 +35,7 @@ type life struct {
 	cfg      Config
 	dir      *identity.Dir
 	ports    ports
+	quota    *quota.Pool // What clients may take, on all ports together.
 	server   *transport.Server
 	control  *control.Control
 	witness  *witness
@@ -124,7 +126,8 @@ func (l *life) awaitRoom(ctx context.Context) error {
 // openPorts starts all that a node offers before it has a store.
 func (l *life) openPorts() {
 	l.onClose(l.ports.close)
-	l.server = transport.NewServer(l.ports.native, l.cfg.Keys.Serving(), l.cfg.Log)
+	l.quota = quota.NewPool(quota.LimitsFor(l.cfg.Memory, descriptorLimit()))
+	l.server = transport.NewServer(l.ports.native, l.cfg.Keys.Serving(), l.quota, l.cfg.Log)
 	l.onClose(l.closeServer)
 	l.control = control.New(control.Config{
 		Dir: l.dir.Path(), Join: l.cfg.Join, Dial: l.dial, Log: l.cfg.Log,

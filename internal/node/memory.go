@@ -2,9 +2,11 @@ package node
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"syscall"
 	"time"
 )
 
@@ -17,6 +19,13 @@ type budget struct {
 
 func newBudget(total int64) budget {
 	return budget{total: total, storage: total / 4, rows: total * 3 / 8, logCache: min(total/16, 512<<20), inbox: int(min(total/64, 32<<20))}
+}
+
+// descriptorLimit returns how many files the process may have open.
+func descriptorLimit() int {
+	limit := syscall.Rlimit{Cur: 1024} // The usual one, should the call fail.
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
+	return int(min(limit.Cur, math.MaxInt32))
 }
 
 // logLimit is how far the log may grow for the sake of a replica that is away.

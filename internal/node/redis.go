@@ -76,7 +76,7 @@ func (l *life) openRedis() {
 	}
 	cfg := resp.Config{
 		Backend: l.redis, Courier: &l.redis.courier, TLS: l.cfg.Keys.ServingGuests(), Auth: redisAccess(l.cfg.Keys),
-		Version: l.cfg.Version, MemoryBytes: newBudget(l.cfg.Memory).total / 8,
+		Version: l.cfg.Version, Quota: l.quota,
 	}
 	l.redis.stop = l.spawn(func(ctx context.Context) {
 		if err := resp.Serve(ctx, l.ports.resp, cfg); err != nil {

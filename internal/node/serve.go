@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-kv/drover/internal/quota"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/transport"
 	"github.com/drover-kv/drover/internal/wire"
@@ -36,13 +37,19 @@ var valueBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // A door serves the native protocol. Reads under a lease never touch the loop:
 // fast ones run where they arrive, and slow ones in a pool, so that they do not
 // hold up the connection. All else goes to the loop, a batch at a time.
+//
+// While clients' memory is nearly spent, bulky reads wait for a few workers of their own.
+// Their answers are then often dropped, and a thousand connections that each copied one
+// would keep every other goroutine waiting for a core, the loop among them.
 type door struct {
-	loop    *loop
-	readers *pool
-	meter   *meter
-	tryRead func(*wire.Request, []byte) (wire.Response, bool, error)
-	locate  func(context.Context, wire.Locate) wire.Located
-	fail    func(error)
+	loop        *loop
+	readers     *pool
+	bulkReaders *pool
+	quota       *quota.Pool
+	meter       *meter
+	tryRead     func(*wire.Request, []byte) (wire.Response, bool, error)
+	locate      func(context.Context, wire.Locate) wire.Located
+	fail        func(error)
 
 	score atomic.Int32
 }
@@ -71,7 +78,7 @@ func (d *door) Serve(who transport.Principal, calls []transport.Call) {
 	began := sinceStart()
 	unleased, now := writeSpace[:0], began
 	for _, s := range reads {
-		if s.call.Request.Op == wire.Scan || now-began > inlineBudget || d.score.Load() >= offloadScore {
+		if s.call.Request.Op == wire.Scan || now-began > inlineBudget || d.score.Load() >= offloadScore || d.isBulk(s) {
 			d.offload(s)
 			continue
 		}
@@ -96,13 +103,21 @@ func (d *door) submit(batch []submission) {
 	}
 }
 
+func (d *door) isBulk(s submission) bool { return s.call.Bulky() && d.quota.Pressed() }
+
 func (d *door) offload(s submission) {
-	if d.readers.waiting() >= maxWaitingReads {
+	workers := d.readers
+	if d.isBulk(s) {
+		workers = d.bulkReaders
+	}
+	if workers.waiting() >= maxWaitingReads {
 		d.refuse(s)
 		return
 	}
-	d.readers.add(func() {
-		if _, served := d.read(s, sinceStart(), (*transport.Call).Reply); !served {
+	workers.add(func() {
+		if workers == d.readers && d.isBulk(s) {
+			d.offload(s) // Its connection has shown meanwhile what it asks for.
+		} else if _, served := d.read(s, sinceStart(), (*transport.Call).Reply); !served {
 			d.submit([]submission{s})
 		}
 	})
@@ -125,17 +140,17 @@ func (d *door) read(s submission, began time.Duration, respond func(*transport.C
 		d.noteGet(now-began, len(resp.Value))
 	}
 	d.meter.served(s.call.Request.Op, resp.Code, now-s.arrived)
-	respond(s.call, resp)
 	if cap(resp.Value) > cap(*buf) && cap(resp.Value) <= maxPooledValue {
 		*buf = make([]byte, 0, 2*cap(resp.Value))
 	}
+	respond(s.call, resp) // It comes last, since it may wait for the client with resp's value copied.
 	return now, true
 }
 
 // get serves a Get of this node's own Redis door on the caller's goroutine, if its
-// range holds a lease and Gets have been fast.
+// range holds a lease and Gets have been fast, and there is room for a large value.
 func (d *door) get(id ranges.RangeID, key []byte) (wire.Response, bool) {
-	if d.score.Load() >= offloadScore {
+	if d.score.Load() >= offloadScore || d.quota.Pressed() {
 		return wire.Response{}, false
 	}
 	began := sinceStart()

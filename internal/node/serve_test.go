@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/quota"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/transport"
 	"github.com/drover-kv/drover/internal/wire"
@@ -20,7 +21,7 @@ func (a answers) Unanswered()                 {}
 
 func TestAStuckReadHoldsUpNoOther(t *testing.T) {
 	stuck := make(chan struct{})
-	d := &door{loop: newLoop(1<<20, nil), readers: newPool(4), meter: newMeter(prometheus.NewRegistry())}
+	d := &door{loop: newLoop(1<<20, nil), readers: newPool(4), quota: quota.OrDefault(nil), meter: newMeter(prometheus.NewRegistry())}
 	d.tryRead = func(req *wire.Request, _ []byte) (wire.Response, bool, error) {
 		switch string(req.Key) {
 		case "slow":
@@ -34,7 +35,7 @@ func TestAStuckReadHoldsUpNoOther(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	server := transport.NewServer(listener, nil, nil)
+	server := transport.NewServer(listener, nil, nil, nil)
 	server.Activate(transport.Services{Self: transport.Identity{Cluster: 1, Node: 1}, Clients: d})
 	conn, err := transport.Dial(t.Context(), listener.Addr().String(), nil, transport.Identity{})
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -52,7 +53,7 @@ type worker struct {
 	rangeIDs  *rangeIDs
 	disk      atomic.Pointer[diskRoom]
 
-	syncs, reads, chores, clientReads *pool
+	syncs, reads, chores, clientReads, bulkReads *pool
 }
 
 // openWorker opens the store. Nothing has been said to a peer when it returns.
@@ -64,7 +65,8 @@ func (l *life) openWorker(ctx context.Context) (*worker, error) {
 	}
 	w.loop, w.crew = newLoop(w.budget.inbox, w.meter), newCrew()
 	w.syncs, w.reads, w.chores, w.clientReads = newPool(1), newPool(readWorkers), newPool(backgroundWorkers), newPool(readWorkers)
-	for _, p := range []*pool{w.syncs, w.reads, w.chores, w.clientReads} {
+	w.bulkReads = newPool(max(1, runtime.GOMAXPROCS(0)/2))
+	for _, p := range []*pool{w.bulkReads, w.syncs, w.reads, w.chores, w.clientReads} {
 		l.onClose(p.close)
 	}
 	w.connect()
@@ -205,7 +207,7 @@ func (w *worker) start() {
 	w.registry.MustRegister(w)
 	w.witness.running.Store(true)
 	clients := &door{
-		loop: w.loop, readers: w.clientReads, meter: w.meter,
+		loop: w.loop, readers: w.clientReads, bulkReaders: w.bulkReads, quota: w.quota, meter: w.meter,
 		tryRead: w.store.TryRead, locate: w.control.Locate, fail: w.fail,
 	}
 	w.server.Activate(transport.Services{Self: w.self(), Peers: w.peers, Snapshots: w.transfers.Serve, Clients: clients})

@@ -4,7 +4,9 @@ import (
 	"crypto/tls"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -111,6 +113,28 @@ func (passwords) Connect(state *tls.ConnectionState) Access {
 		return ReadOnly
 	}
 	return NoAccess
+}
+
+// withdrawable is passwords, until they are withdrawn.
+type withdrawable struct {
+	passwords
+	withdrawn atomic.Bool
+}
+
+func (w *withdrawable) Login(user, password string) Access {
+	if w.withdrawn.Load() {
+		return NoAccess
+	}
+	return w.passwords.Login(user, password)
+}
+
+func TestAWithdrawnPasswordEndsItsLogins(t *testing.T) {
+	auth := new(withdrawable)
+	c := open(t, func(d *door) { d.Auth = auth }).dial()
+	c.script("AUTH read => OK\nGET a => nil")
+	auth.withdrawn.Store(true)
+	time.Sleep(recheckInterval)
+	c.script("GET a => -NOAUTH")
 }
 
 func (passwords) Login(user, password string) Access {

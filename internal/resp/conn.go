@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/drover-kv/drover/internal/quota"
 	"github.com/drover-kv/drover/internal/rawio"
 )
 
@@ -34,6 +35,7 @@ type conn struct {
 	id     int64
 
 	access   Access
+	password *credentials // Nil unless access came from a password.
 	name     []byte
 	inMulti  bool
 	quitting bool
@@ -49,9 +51,10 @@ type conn struct {
 // A waiter is a socket that knows whether it was empty. See rawio.Conn.Waited.
 type waiter interface{ Waited() bool }
 
-func (s *server) serveConn(ctx context.Context, raw net.Conn) {
+func (s *server) serveConn(ctx context.Context, raw net.Conn, account *quota.Account) {
+	defer account.Close()
 	defer raw.Close()
-	c := &conn{server: s, ctx: ctx, socket: raw, pipe: newPipeline(s), id: s.lastID.Add(1), loginBy: time.Now().Add(s.stall)}
+	c := &conn{server: s, ctx: ctx, socket: raw, pipe: newPipeline(s, account), id: s.lastID.Add(1), loginBy: time.Now().Add(s.stall)}
 	c.tcp, _ = raw.(waiter)
 	if err := c.greet(); err != nil {
 		return
@@ -86,7 +89,7 @@ func (s *server) serveConn(ctx context.Context, raw net.Conn) {
 func (c *conn) greet() error {
 	var state *tls.ConnectionState
 	if c.server.TLS != nil {
-		secure := tls.Server(c.socket, c.server.TLS)
+		secure := c.pipe.account.Secure(c.socket, c.server.TLS)
 		ctx, cancel := context.WithDeadline(c.ctx, c.loginBy)
 		defer cancel()
 		if err := secure.HandshakeContext(ctx); err != nil {
@@ -97,8 +100,16 @@ func (c *conn) greet() error {
 		}
 		c.socket, state = secure, new(secure.ConnectionState())
 	}
-	if c.access = ReadWrite; c.server.Auth != nil {
+	c.access = ReadWrite
+	if c.server.Auth != nil {
 		c.access = c.server.Auth.Connect(state)
+	}
+	if c.access != NoAccess {
+		var holder string
+		if state != nil && len(state.PeerCertificates) > 0 {
+			holder = state.PeerCertificates[0].Subject.CommonName
+		}
+		c.pipe.account.Authenticate(holder)
 	}
 	return nil
 }
@@ -109,6 +120,7 @@ func (c *conn) readCommands() error {
 		c.midCommand, c.readBy = p.in.Buffered() > 0, time.Time{}
 		args, err := p.next()
 		if err == nil && len(args) > 0 {
+			c.recheckPassword()
 			c.submit(c.build(args))
 			continue
 		}
@@ -166,13 +178,22 @@ func (c *conn) Read(b []byte) (int, error) {
 	if err := c.ctx.Err(); err != nil {
 		return 0, err // That may have undone the deadline by which shutdown wakes us.
 	}
-	n, err := c.socket.Read(b)
+	n, err := c.readSocket(b)
 	waited := c.tcp == nil || c.tcp.Waited()
 	quiet, behind := waited && !c.midCommand && time.Since(began) >= quietTime, c.midCommand || c.backlog
 	c.pipe.resume(quiet, behind)
 	c.inMulti = c.inMulti && behind && !quiet
 	c.midCommand, c.backlog = true, n >= min(len(b), readBufferBytes/16)
 	return n, err
+}
+
+// readSocket lets the account see any wait within a command.
+func (c *conn) readSocket(b []byte) (int, error) {
+	defer c.pipe.account.Touch()
+	if c.midCommand {
+		return c.pipe.account.Read(c.socket, b)
+	}
+	return c.socket.Read(b)
 }
 
 func (c *conn) writeReplies() {
@@ -203,7 +224,7 @@ func (c *conn) write(b []byte) error {
 	}
 	for len(b) > 0 {
 		c.socket.SetWriteDeadline(time.Now().Add(c.server.stall))
-		n, err := c.socket.Write(b[:min(len(b), writeChunkBytes)])
+		n, err := c.pipe.account.Write(c.socket, b[:min(len(b), writeChunkBytes)])
 		if b = b[n:]; err != nil {
 			return err
 		}

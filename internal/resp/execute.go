@@ -111,6 +111,7 @@ func (p *pipeline) makeRoom(c *command, bytes int) bool {
 	case c.replySize > maxReplyBytes:
 		c.fail("ERR", "the reply would be longer than 32 MiB; ask for fewer keys, or use LIMIT")
 	case !p.hold(bytes, true):
+		p.account.Dropped(c.replySize)
 		c.fail(tryAgain, noMemory)
 	default:
 		c.held += bytes

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/quota"
 	"github.com/drover-kv/drover/internal/router"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -130,12 +131,19 @@ func open(tb testing.TB, change func(*door)) *door {
 	go func() { ended <- d.serve(ctx, d.port) }()
 	d.stop = sync.OnceFunc(func() {
 		cancel()
-		if err := <-ended; err != nil || d.memory.Load() != 0 {
-			tb.Errorf("ended with %v, and %d bytes still held", err, d.memory.Load())
+		if err := <-ended; err != nil || d.held() != 0 {
+			tb.Errorf("ended with %v, and %d bytes still held", err, d.held())
 		}
 	})
 	tb.Cleanup(d.stop)
 	return d
+}
+
+func (s *server) held() int64 { return s.Quota.Usage().Bytes }
+
+// withBytes returns a pool with the given budget, and room for any test's connections.
+func withBytes(bytes int64) *quota.Pool {
+	return quota.NewPool(quota.Limits{Connections: 200, Clients: 100, Bytes: bytes})
 }
 
 // A client speaks the protocol by hand.

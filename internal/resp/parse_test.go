@@ -82,8 +82,8 @@ func FuzzConnection(f *testing.F) {
 			near.Write(input)
 			near.Close()
 		}()
-		if s.serveConn(t.Context(), far); s.memory.Load() != 0 {
-			t.Fatalf("%d bytes are still held", s.memory.Load())
+		if s.serveConn(t.Context(), far, s.Quota.Admit(far)); s.held() != 0 {
+			t.Fatalf("%d bytes are still held", s.held())
 		}
 	})
 }

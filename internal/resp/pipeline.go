@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/quota"
 	"github.com/drover-kv/drover/internal/rawio"
 	"github.com/drover-kv/drover/internal/router"
 )
@@ -17,10 +18,6 @@ const (
 	maxPipelineRequests = 1024
 	maxPipelineScans    = 32
 	maxPipelineBytes    = 32 << 20
-
-	// A connection may hold this much whatever others hold, so that those who
-	// use up the node's memory do not shut out the modest.
-	allowanceBytes = 32 << 10
 
 	// What a value is expected to weigh before the connection has read any.
 	firstForecastBytes = 256 << 10
@@ -36,12 +33,13 @@ const (
 //     has finished, or as their rider. It waits for the latest on each key, which
 //     waits for the rest.
 //  2. The queue's first command is unfinished: finished ones move to replies.
-//  3. The node's memory counter includes what held exceeds allowanceBytes by.
+//  3. The account holds held, and expects forecast.
 //  4. If there are replies, someone is bound to write them: see announce.
 type pipeline struct {
-	server *server
-	seed   maphash.Seed
-	raw    *rawio.Conn // Nil if only the writer can write, as under TLS.
+	server  *server
+	account *quota.Account
+	seed    maphash.Seed
+	raw     *rawio.Conn // Nil if only the writer can write, as under TLS.
 
 	// For the reader only.
 	now    clock.Time // When it last began to run.
@@ -69,8 +67,8 @@ type pipeline struct {
 	inputEnded bool
 }
 
-func newPipeline(s *server) *pipeline {
-	p := &pipeline{server: s, seed: maphash.MakeSeed(), latest: map[uint64]*command{}, valueSize: firstForecastBytes}
+func newPipeline(s *server, account *quota.Account) *pipeline {
+	p := &pipeline{server: s, account: account, seed: maphash.MakeSeed(), latest: map[uint64]*command{}, valueSize: firstForecastBytes}
 	p.room.L, p.ready.L = &p.mu, &p.mu
 	return p
 }
@@ -78,11 +76,10 @@ func newPipeline(s *server) *pipeline {
 // hold counts bytes against the connection and the node. If it may refuse, it
 // does so when the node has no memory left.
 func (p *pipeline) hold(bytes int, mayRefuse bool) bool {
-	shared := int64(max(p.held+bytes-allowanceBytes, 0) - max(p.held-allowanceBytes, 0))
-	if shared != 0 && p.server.memory.Add(shared) > p.server.MemoryBytes && mayRefuse {
-		p.server.memory.Add(-shared)
+	if mayRefuse && !p.account.Fits(bytes) {
 		return false
 	}
+	p.account.Hold(bytes)
 	p.held += bytes
 	return true
 }
@@ -104,9 +101,10 @@ func (p *pipeline) release(bytes int) {
 func (p *pipeline) awaitRoom() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if !p.closed && p.full() {
+	for !p.closed && (p.full() || p.account.Throttled()) {
 		p.mu.Unlock()
 		p.pause()
+		p.account.Throttle()
 		p.mu.Lock()
 		for !p.closed && p.full() {
 			p.room.Wait()
@@ -117,11 +115,8 @@ func (p *pipeline) awaitRoom() bool {
 }
 
 func (p *pipeline) full() bool {
-	limit := min(maxPipelineBytes, int(p.server.MemoryBytes/4))
-	if p.server.memory.Load() > p.server.MemoryBytes*3/4 {
-		limit = allowanceBytes / 2 // Waiting is better than being refused.
-	}
-	return p.requests >= maxPipelineRequests || len(p.scans) >= maxPipelineScans || p.held+p.forecast >= limit
+	return p.requests >= maxPipelineRequests || len(p.scans) >= maxPipelineScans ||
+		p.held+p.forecast >= maxPipelineBytes || p.account.Backlogged(0)
 }
 
 // close stops the reader.
@@ -215,6 +210,7 @@ func (p *pipeline) predict(c *command) {
 	if !c.op.Writes() {
 		c.forecast = p.valueSize * max(len(c.parts), 1)
 		p.forecast += c.forecast
+		p.account.Expect(c.forecast)
 	}
 }
 
@@ -241,6 +237,7 @@ func (p *pipeline) advance(free []*command) (due []*command) {
 func (p *pipeline) finish(c *command, free []*command) []*command {
 	c.finished = true
 	p.forecast -= c.forecast
+	p.account.Expect(-c.forecast)
 	for _, part := range c.parts {
 		if p.latest[part.hash] == c {
 			delete(p.latest, part.hash)

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-kv/drover/internal/quota"
 	"github.com/drover-kv/drover/internal/rawio"
 	"github.com/drover-kv/drover/internal/router"
 	"github.com/drover-kv/drover/internal/wire"
@@ -179,7 +180,7 @@ func TestManyLargeReadsAreSlowedNotRefused(t *testing.T) {
 	value := strings.Repeat("v", wire.MaxValueBytes)
 	var lines []string
 	c := open(t, func(d *door) {
-		d.MemoryBytes = 24 << 20
+		d.Quota = withBytes(24 << 20)
 		d.fake.before = func(wire.Request, time.Duration) error { time.Sleep(5 * time.Millisecond); return nil }
 		for i := range 100 {
 			d.fake.data[strconv.Itoa(i)], lines = []byte(value), append(lines, fmt.Sprint("GET ", i))
@@ -193,22 +194,22 @@ func TestManyLargeReadsAreSlowedNotRefused(t *testing.T) {
 
 func TestClientsThatDoNotReadAreBoundedAndDropped(t *testing.T) {
 	d := open(t, func(d *door) {
-		d.MemoryBytes, d.stall = 8<<20, time.Second
+		d.Quota, d.stall = withBytes(8<<20), time.Second
 		d.fake.data["big"] = make([]byte, wire.MaxValueBytes)
 	})
 	for range 20 {
 		d.dial().sendRaw(strings.Repeat("GET big\r\n", 500))
 	}
 	var most int64
-	for deadline := time.Now().Add(time.Minute); most == 0 || d.conns.Load() > 0 && d.memory.Load() > 0; time.Sleep(time.Millisecond) {
-		if most = max(most, d.memory.Load()); time.Now().After(deadline) {
+	for deadline := time.Now().Add(time.Minute); most == 0 || d.conns.Load() > 0 && d.held() > 0; time.Sleep(time.Millisecond) {
+		if most = max(most, d.held()); time.Now().After(deadline) {
 			t.Fatal("they were not dropped")
 		}
 		modest := d.dial()
 		modest.script("SET a 1 => OK")
 		modest.Close()
 	}
-	if most > 2*d.MemoryBytes {
+	if most > 2*d.Quota.Usage().Limits.Bytes {
 		t.Errorf("%d bytes were held", most)
 	}
 }
@@ -227,9 +228,11 @@ func TestSlowIdleAndExcessConnectionsAreDropped(t *testing.T) {
 	}()
 	c.expect("closed")
 
-	d := open(t, func(d *door) { d.maxConn = 1 })
+	d := open(t, func(d *door) { d.Quota = quota.NewPool(quota.Limits{Connections: 2, Clients: 1}) })
+	first := d.dial()
+	first.script("PING => PONG")
 	d.dial().script("PING => PONG")
-	d.dial().expect("-ERR", "closed")
+	first.expect("closed")
 }
 
 func TestShutdownAnswersWhatHasBegun(t *testing.T) {

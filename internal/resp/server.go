@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/quota"
 	"github.com/drover-kv/drover/internal/rawio"
 	"github.com/drover-kv/drover/internal/router"
 	"github.com/drover-kv/drover/internal/wire"
@@ -44,7 +45,8 @@ type Authenticator interface {
 	// is nil without TLS.
 	Connect(state *tls.ConnectionState) Access
 	// Login returns what a password grants: NoAccess if it is wrong. The user
-	// is "default" if the client named none.
+	// is "default" if the client named none. A connection that goes on sending
+	// commands asks again about once a second, so a password can be withdrawn.
 	Login(user, password string) Access
 }
 
@@ -55,25 +57,19 @@ type Config struct {
 	TLS     *tls.Config   // If set, every connection must use it.
 	Auth    Authenticator // If nil, everyone may read and write.
 	Version string        // Drover's, for INFO.
-
-	// MemoryBytes bounds the commands and replies held for all connections
-	// together, beyond a small allowance for each, and sets how many connections
-	// there may be. Zero means 256 MiB.
-	MemoryBytes int64
+	Quota   *quota.Pool   // Bounds the connections, and the commands and replies that they hold.
 }
 
 // limits are the bounds that tests shrink.
 type limits struct {
-	budget  time.Duration // For carrying out a command. Common clients give up at 3 s.
-	stall   time.Duration // For a client to log in, finish a command, or take a reply.
-	idle    time.Duration // Between commands.
-	maxConn int64
+	budget time.Duration // For carrying out a command. Common clients give up at 3 s.
+	stall  time.Duration // For a client to log in, finish a command, or take a reply.
+	idle   time.Duration // Between commands.
 }
 
 type server struct {
 	Config
 	limits
-	memory        atomic.Int64 // Held by connections beyond their allowances.
 	conns, lastID atomic.Int64
 }
 
@@ -85,15 +81,12 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 }
 
 func newServer(cfg Config) *server {
-	if cfg.MemoryBytes <= 0 {
-		cfg.MemoryBytes = 256 << 20
-	}
+	cfg.Quota = quota.OrDefault(cfg.Quota)
 	if cfg.Courier == nil {
 		cfg.Courier = new(Courier)
 	}
 	return &server{Config: cfg, limits: limits{
 		budget: 2500 * time.Millisecond, stall: 30 * time.Second, idle: time.Hour,
-		maxConn: min(max(cfg.MemoryBytes/(2*allowanceBytes), 1024), 10_000),
 	}}
 }
 
@@ -107,14 +100,13 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 	for {
 		socket, err := l.Accept()
 		switch {
-		case err == nil && s.conns.Load() < s.maxConn:
+		case err == nil:
+			account := s.Quota.Admit(socket)
 			s.conns.Add(1)
 			running.Go(func() {
 				defer s.conns.Add(-1)
-				s.serveConn(ctx, rawio.Wrap(socket))
+				s.serveConn(ctx, rawio.Wrap(socket), account)
 			})
-		case err == nil:
-			s.turnAway(socket)
 		case ctx.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -123,12 +115,4 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 			time.Sleep(50 * time.Millisecond) // Out of file descriptors, most likely.
 		}
 	}
-}
-
-// turnAway refuses a connection. A few bytes to a new socket never block.
-func (s *server) turnAway(socket net.Conn) {
-	if s.TLS == nil {
-		socket.Write(appendError(nil, "ERR max number of clients reached"))
-	}
-	socket.Close()
 }

@@ -3,6 +3,8 @@ package resp
 import (
 	"fmt"
 	"time"
+
+	"github.com/drover-kv/drover/internal/clock"
 )
 
 // These commands are what clients send in order to connect. They concern only
@@ -15,6 +17,9 @@ const (
 
 	// A wrong password holds its connection up for this long.
 	loginPenalty = 200 * time.Millisecond
+
+	// A connection's password is judged again if it is used after this long.
+	recheckInterval = time.Second
 
 	maxNameBytes = 256
 
@@ -46,8 +51,23 @@ func (c *conn) login(user, password []byte) *command {
 		c.pipe.resume(false, true)
 		return refusing("WRONGPASS invalid username-password pair or user is disabled.")
 	}
-	c.access = access
+	c.access, c.password = access, &credentials{string(user), string(password), c.pipe.now}
+	c.pipe.account.Authenticate("password " + c.password.secret)
 	return nil
+}
+
+// credentials are what a connection logged in with.
+type credentials struct {
+	user, secret string
+	checked      clock.Time
+}
+
+// recheckPassword takes away the access of a password that has been removed or changed.
+// The connection is then a guest's again, and is closed once its time to log in is over.
+func (c *conn) recheckPassword() {
+	if p := c.password; p != nil && c.pipe.now.Sub(p.checked) >= recheckInterval {
+		c.access, p.checked = c.server.Auth.Login(p.user, p.secret), c.pipe.now
+	}
 }
 
 // hello turns RESP3 down, upon which clients fall back to RESP2.

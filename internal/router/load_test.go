@@ -41,7 +41,7 @@ func BenchmarkSteadyLoad(b *testing.B) {
 		if err != nil {
 			b.Fatal(err)
 		}
-		s := transport.NewServer(l, nil, nil)
+		s := transport.NewServer(l, nil, nil, nil)
 		defer s.Close()
 		s.Activate(transport.Services{Self: transport.Identity{Cluster: 7, Node: id}, Clients: instant{value}})
 		r.nodes.get(id).setAddress(l.Addr().String())

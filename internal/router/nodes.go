@@ -21,6 +21,7 @@ import (
 // nodes is every node that the router has heard of.
 type nodes struct {
 	ctx       context.Context
+	self      ranges.NodeID // Zero outside a node.
 	tls       *tls.Config
 	bracket   transport.Bracket
 	metronome *metronome.Metronome
@@ -32,7 +33,7 @@ type nodes struct {
 }
 
 func newNodes(ctx context.Context, cfg Config) *nodes {
-	ns := &nodes{ctx: ctx, tls: cfg.TLS, bracket: cfg.Bracket, metronome: cfg.Metronome}
+	ns := &nodes{ctx: ctx, self: cfg.Self, tls: cfg.TLS, bracket: cfg.Bracket, metronome: cfg.Metronome}
 	ns.cluster.Store(uint64(cfg.Cluster))
 	ns.byID.Store(&map[ranges.NodeID]*node{})
 	for _, addr := range cfg.Seeds {
@@ -122,7 +123,7 @@ func (ns *nodes) trouble() error {
 }
 
 func (ns *nodes) dial(addr string, id ranges.NodeID) (*transport.Conn, error) {
-	conn, err := transport.Dial(ns.ctx, addr, ns.tls, transport.Identity{Cluster: wire.ClusterID(ns.cluster.Load()), Node: id})
+	conn, err := transport.DialFrom(ns.ctx, ns.self, addr, ns.tls, transport.Identity{Cluster: wire.ClusterID(ns.cluster.Load()), Node: id})
 	if err != nil {
 		return nil, err
 	}

@@ -28,7 +28,7 @@ func TestBlackHoledLinkIsReplaced(t *testing.T) {
 		t.Fatal(err)
 	}
 	tap := tappedListener{l, make(chan *net.TCPConn, 10)}
-	s, p := NewServer(tap, nil, nil), newPair(t)
+	s, p := NewServer(tap, nil, nil, nil), newPair(t)
 	defer s.Close()
 	raft, _ := p.receiveOn(t, s)
 	p.send(numbered(1, nil))

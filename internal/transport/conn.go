@@ -13,8 +13,12 @@ import (
 
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/codec"
+	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/wire"
 )
+
+// maxOpenCalls is the most requests that a Conn has outstanding.
+const maxOpenCalls = 1 << 16
 
 // ErrBusy says that nothing was sent, although the connection is sound.
 var ErrBusy = errors.New("the connection has too much outstanding")
@@ -79,14 +83,20 @@ type pending struct {
 
 // Dial connects to a node, which must match whatever is not zero in want.
 func Dial(ctx context.Context, addr string, tlsConfig *tls.Config, want Identity) (*Conn, error) {
-	conn, welcome, err := dial(ctx, addr, tlsConfig, wire.Hello{Lane: wire.LaneClient, Cluster: want.Cluster, To: want.Node})
+	return DialFrom(ctx, 0, addr, tlsConfig, want)
+}
+
+// DialFrom is Dial for a node that passes on its own clients' requests, or for a client
+// if from is zero. A node's connection is not counted among the clients', nor evicted.
+func DialFrom(ctx context.Context, from ranges.NodeID, addr string, tlsConfig *tls.Config, want Identity) (*Conn, error) {
+	conn, welcome, err := dial(ctx, addr, tlsConfig, wire.Hello{Lane: wire.LaneClient, From: from, Cluster: want.Cluster, To: want.Node})
 	if err != nil {
 		return nil, err
 	}
 	c := &Conn{
 		conn:    conn,
 		remote:  Identity{Cluster: welcome.Cluster, Node: welcome.Node},
-		out:     newOutbox(conn, false),
+		out:     newOutbox(conn, nil),
 		done:    make(chan struct{}),
 		pending: make(map[uint64]pending),
 		reading: clock.Reading{Theirs: welcome.Clock, Ours: clock.Now()},

@@ -171,7 +171,7 @@ func TestClientThatDoesNotReadCostsBoundedMemory(t *testing.T) {
 	served, queued := 0, make(chan int, 1)
 	near, far := net.Pipe()
 	defer near.Close()
-	go serveClient(t.Context(), far, serveFunc(func(_ Principal, c *Call) {
+	go serveClient(t.Context(), far, accountFor(far), serveFunc(func(_ Principal, c *Call) {
 		c.Reply(wire.Response{Value: value})
 		if served++; served == calls {
 			queued <- c.client.out.queuedBytes()
@@ -233,8 +233,9 @@ func FuzzFrameBodies(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body []byte) {
 		near, far := net.Pipe()
 		near.Close()
-		served := &servedConn{ctx: t.Context(), handler: echo, out: newOutbox(far, true)}
-		served.serveFrame(codec.NewReader(body))
+		account := accountFor(far)
+		served := &servedConn{ctx: t.Context(), handler: echo, account: account, out: newOutbox(far, account)}
+		served.serveItems(codec.NewReader(body), new(requestFrame))
 		served.helpers.Wait()
 		(&Conn{pending: map[uint64]pending{1: {waiter: make(waiter, 1)}}}).receive(codec.NewReader(body))
 		readMessages(body)

@@ -3,6 +3,8 @@ package transport
 import (
 	"context"
 	"net"
+
+	"github.com/drover-kv/drover/internal/quota"
 )
 
 // A controlListener presents the control lane as a net.Listener.
@@ -19,11 +21,11 @@ func newControlListener(ctx context.Context, addr net.Addr) *controlListener {
 }
 
 // lend hands conn to Accept, and returns when it has been closed or ctx ends.
-func (l *controlListener) lend(ctx context.Context, conn net.Conn) {
+func (l *controlListener) lend(ctx context.Context, conn net.Conn, account *quota.Account) {
 	ctx, release := context.WithCancel(ctx)
 	defer release()
 	select {
-	case l.conns <- &controlConn{Conn: conn, release: release}:
+	case l.conns <- &controlConn{Conn: conn, account: account, release: release}:
 		<-ctx.Done()
 	case <-l.closed:
 	}
@@ -47,8 +49,12 @@ func (l *controlListener) Addr() net.Addr { return l.addr }
 
 type controlConn struct {
 	net.Conn
+	account *quota.Account
 	release context.CancelFunc
 }
+
+// Account lets the HTTP server charge the connection for what it holds.
+func (c *controlConn) Account() *quota.Account { return c.account }
 
 func (c *controlConn) Close() error {
 	defer c.release()

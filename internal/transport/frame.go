@@ -9,6 +9,8 @@ import (
 	"io"
 	"slices"
 	"sync"
+
+	"github.com/drover-kv/drover/internal/quota"
 )
 
 // A frame is a length, a CRC-32C of the body, and a body of whole items. TCP's
@@ -38,12 +40,33 @@ var (
 type frames struct {
 	buf    []byte
 	starts []int
+
+	payer *quota.Account // A client's, if these are answers to it. Otherwise nil.
+	paid  int            // Bytes that payer holds until free.
 }
 
 // Connections borrow their frames for each write, so that idle ones hold none.
 var framePool = sync.Pool{New: func() any { return new(frames) }}
 
 func newFrames() *frames { return framePool.Get().(*frames) }
+
+// newFramesOf returns frames that payer, which may be nil, is charged for.
+func newFramesOf(payer *quota.Account) *frames {
+	f := newFrames()
+	f.payer = payer
+	if payer != nil && payer.Pressed() && cap(f.buf) > quota.AllowanceBytes/4 {
+		f.buf = nil // A small answer must not have to pay for an earlier, large one's buffer.
+	}
+	return f
+}
+
+// charge follows any growth of buf.
+func (f *frames) charge() {
+	if f.payer != nil && cap(f.buf) != f.paid {
+		f.payer.Hold(cap(f.buf) - f.paid)
+		f.paid = cap(f.buf)
+	}
+}
 
 // next makes room for an item, and reports whether it is the first of its frame.
 func (f *frames) next() (first bool) {
@@ -58,7 +81,16 @@ func (f *frames) next() (first bool) {
 // writeTo fills in the headers, writes everything at once, and gives f back.
 func (f *frames) writeTo(w io.Writer) error {
 	f.seal()
-	_, err := w.Write(f.buf)
+	return f.finish(w, 0)
+}
+
+// finish writes sealed frames from the given offset on, and gives f back.
+func (f *frames) finish(w io.Writer, from int) (err error) {
+	if f.payer != nil {
+		_, err = f.payer.Write(w, f.buf[from:])
+	} else {
+		_, err = w.Write(f.buf[from:])
+	}
 	f.free()
 	return err
 }
@@ -74,6 +106,10 @@ func (f *frames) seal() {
 }
 
 func (f *frames) free() {
+	if f.payer != nil {
+		f.payer.Hold(-f.paid)
+		f.payer, f.paid = nil, 0
+	}
 	if cap(f.buf) <= maxRequestFrame {
 		f.buf, f.starts = f.buf[:0], f.starts[:0]
 		framePool.Put(f)

@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"context"
+	"io"
 	"math"
 	"net"
 	"slices"
@@ -11,18 +12,26 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/codec"
+	"github.com/drover-kv/drover/internal/quota"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-// What one client connection may cost.
+// What a client's connection may cost is decided by its quota.Account. It holds each frame
+// of requests until all of them are answered, and each answer until it is written. And
+// it expects the answers to open calls, so that the node does not begin more reads than
+// it has memory to answer.
 const (
-	// Beyond these, calls are refused rather than left unread: they may all be
-	// waiting for one range, and the client's other ranges must not wait too.
-	maxOpenCalls = 1 << 16
-	maxOpenBytes = 128 << 20
+	// callBytes is about what an open call costs besides its frame. It includes an
+	// answer of this size, so such an answer is never refused.
+	callBytes = 512
 
-	// With this much unsent, answers to reads turn into refusals. Other answers
-	// are small, and stop coming because requests are no longer read.
+	// firstForecastBytes is what a read is expected to bring on a new connection.
+	firstForecastBytes = 64 << 10
+
+	// routeBytes is about what each route in the answer to a Locate costs.
+	routeBytes = 256
+
+	// With this much unsent, larger answers turn into refusals, whatever room there is.
 	maxUnsentBytes = 32 << 20
 
 	maxBatchCalls = 256
@@ -45,10 +54,10 @@ type Handler interface {
 type Call struct {
 	Request wire.Request
 
-	client *servedConn
-	id     uint64
-	size   int32
-	read   bool
+	client   *servedConn
+	frame    *requestFrame
+	id       uint64
+	expected int32 // Bytes.
 }
 
 // Answer responds from within Serve, on its goroutine, which also does the send
@@ -62,65 +71,105 @@ func (c *Call) Answer(resp wire.Response) {
 
 // Reply responds from any goroutine, and never blocks. resp is copied.
 func (c *Call) Reply(resp wire.Response) {
-	if c.client.ctx.Err() == nil {
-		c.respond(&resp)
-		c.client.out.offer()
-	}
+	c.respond(&resp)
+	c.client.out.offer()
 }
 
 // ReplyAmong is Reply, but leaves the writing to sends.
 func (c *Call) ReplyAmong(sends *Sends, resp wire.Response) {
-	if c.client.ctx.Err() == nil {
-		c.respond(&resp)
-		sends.add(c.client.out)
-	}
+	c.respond(&resp)
+	sends.add(c.client.out)
+}
+
+// Bulky reports whether the answer to a read is likely to be large, to judge
+// by the connection's latest ones.
+func (c *Call) Bulky() bool {
+	return c.client.forecastOf(c.Request.Op).bytes.Load() > firstForecastBytes
 }
 
 func (c *Call) respond(resp *wire.Response) (queued int) {
-	c.client.openCalls.Add(-1)
-	c.client.openBytes.Add(-int64(c.size))
-	if c.read {
-		if queued, ok := c.client.out.put(itemCall, c.id, maxUnsentBytes, resp.Append); ok {
+	conn, size := c.client, resp.Size()
+	conn.account.Expect(-int(c.expected))
+	conn.release(c.frame)
+	if !c.Request.Op.Writes() && resp.Code != wire.Overloaded {
+		conn.forecastOf(c.Request.Op).observe(size)
+	}
+	if size > callBytes && !c.Request.Op.Writes() { // A write has happened, so it cannot be refused.
+		if !conn.account.Fits(size) {
+			conn.account.Dropped(size)
+		} else if queued, ok := conn.out.put(itemCall, c.id, maxUnsentBytes, resp.Append); ok {
 			return queued
 		}
-		resp = &wire.Response{Code: wire.Overloaded, Detail: "the client is not reading its answers"}
+		resp = &wire.Response{Code: wire.Overloaded, Detail: "too many answers are waiting to be read"}
 	}
-	queued, _ = c.client.out.put(itemCall, c.id, math.MaxInt, resp.Append)
+	queued, _ = conn.out.put(itemCall, c.id, math.MaxInt, resp.Append)
 	return queued
+}
+
+// A requestFrame counts the users of a frame. Requests point into it, so all of it stays
+// in memory until the last of them is answered.
+type requestFrame struct {
+	bytes int
+	users atomic.Int32
+}
+
+func (c *servedConn) release(f *requestFrame) {
+	if f.users.Add(-1) == 0 {
+		c.account.Hold(-f.bytes)
+	}
+}
+
+// A forecast is a moving average of the sizes of answers. It may lose an update to a
+// race, which a guess can afford.
+type forecast struct{ bytes atomic.Int32 }
+
+func (f *forecast) observe(size int) {
+	old := f.bytes.Load()
+	f.bytes.Store(old + (int32(size)-old)/8)
+}
+
+func (c *servedConn) forecastOf(op wire.Op) *forecast {
+	if op == wire.Scan {
+		return &c.scans
+	}
+	return &c.gets
 }
 
 // A servedConn is the node's end of a client's connection.
 type servedConn struct {
-	ctx       context.Context
-	handler   Handler
-	who       Principal
-	out       *outbox
-	helpers   sync.WaitGroup
-	openCalls atomic.Int64
-	openBytes atomic.Int64
-	locates   atomic.Int32
+	ctx         context.Context
+	handler     Handler
+	who         Principal
+	account     *quota.Account
+	out         *outbox
+	helpers     sync.WaitGroup
+	gets, scans forecast
+	locates     atomic.Int32
 
 	// For the reading goroutine only.
+	in       *bufio.Reader
+	guard    stallGuard
 	batch    []Call
 	answered bool // It has queued something, and owes a flush.
 }
 
-func serveClient(ctx context.Context, conn net.Conn, handler Handler) error {
+func serveClient(ctx context.Context, conn net.Conn, account *quota.Account, handler Handler) error {
 	ctx, cancel := context.WithCancel(ctx)
-	c := &servedConn{ctx: ctx, handler: handler, who: PrincipalOf(conn), out: newOutbox(conn, true)}
+	c := &servedConn{
+		ctx: ctx, handler: handler, who: PrincipalOf(conn), account: account,
+		in: bufio.NewReaderSize(conn, readBufferBytes), out: newOutbox(conn, account),
+	}
+	c.gets.bytes.Store(firstForecastBytes)
+	c.scans.bytes.Store(firstForecastBytes)
 	defer c.helpers.Wait()
+	defer c.out.close()
 	defer socket(conn).Close()
 	defer cancel()
 	c.helpers.Go(func() { c.out.run(ctx.Done()) })
-	var guard stallGuard
-	c.helpers.Go(func() { guard.watch(ctx, socket(conn)) })
-	in := frameReader{from: bufio.NewReaderSize(conn, readBufferBytes), limit: maxRequestFrame}
+	c.helpers.Go(func() { c.guard.watch(ctx, socket(conn)) })
+	in := frameReader{from: c, limit: maxRequestFrame}
 	for {
-		body, err := guard.read(&in)
-		if err != nil {
-			return err
-		}
-		crowded, err := c.serveFrame(codec.NewReader(body))
+		crowded, err := c.serveFrame(&in)
 		if err != nil {
 			return err
 		}
@@ -135,16 +184,48 @@ func serveClient(ctx context.Context, conn net.Conn, handler Handler) error {
 	}
 }
 
-func (c *servedConn) serveFrame(r *codec.Reader) (crowded bool, err error) {
+// Read is for the frameReader. It lets the account see any wait within a frame.
+func (c *servedConn) Read(b []byte) (int, error) {
+	if c.guard.withinFrame() && c.in.Buffered() == 0 {
+		return c.account.Read(c.in, b)
+	}
+	return c.in.Read(b)
+}
+
+// serveFrame reads the next frame, and passes on its requests.
+func (c *servedConn) serveFrame(in *frameReader) (crowded bool, err error) {
+	size, err := in.readHeader()
+	if err != nil {
+		return false, err
+	}
+	c.account.Touch()
+	if err := c.account.Reserve(size); err != nil {
+		return false, err
+	}
+	frame := &requestFrame{bytes: size}
+	frame.users.Store(1)
+	defer c.release(frame)
+	body, err := c.guard.readBody(in, size)
+	if err != nil {
+		return false, err
+	}
+	return c.serveItems(codec.NewReader(body), frame)
+}
+
+func (c *servedConn) serveItems(r *codec.Reader, frame *requestFrame) (crowded bool, err error) {
+	defer c.serveBatch()
 	for r.More() {
+		if err := c.awaitRoom(frame); err != nil {
+			return false, err
+		}
 		switch kind, id := codec.Uint[itemKind](r), codec.Uint[uint64](r); kind {
 		case itemCall:
 			if req := wire.ReadRequest(r); r.Err() == nil {
-				c.admit(id, &req)
+				c.admit(id, &req, frame)
 			}
 		case itemLocate:
 			if q := wire.ReadLocate(r); r.Err() == nil {
-				c.locate(id, q)
+				c.locate(id, q, frame)
 			}
 		case itemCrowded:
 			crowded = true
@@ -155,18 +236,37 @@ func (c *servedConn) serveFrame(r *codec.Reader) (crowded bool, err error) {
 			r.Fail()
 		}
 	}
-	c.serveBatch()
 	return crowded, r.Err()
 }
 
-func (c *servedConn) admit(id uint64, req *wire.Request) {
-	call := Call{Request: *req, client: c, id: id, size: int32(req.Size()), read: !req.Op.Writes()}
-	calls, bytes := c.openCalls.Add(1), c.openBytes.Add(int64(call.size))
+// awaitRoom waits while the connection has too much outstanding, apart from the frame
+// that is being served.
+func (c *servedConn) awaitRoom(frame *requestFrame) error {
+	if !c.account.Backlogged(frame.bytes) && !c.account.Throttled() {
+		return nil
+	}
+	c.serveBatch()
+	c.out.flush()
+	if c.out.isClosed() {
+		return io.ErrClosedPipe
+	}
+	c.account.Throttle()
+	return c.account.Drain(frame.bytes)
+}
+
+func (c *servedConn) admit(id uint64, req *wire.Request, frame *requestFrame) {
+	call := Call{Request: *req, client: c, frame: frame, id: id, expected: callBytes}
+	if !req.Op.Writes() {
+		call.expected += c.forecastOf(req.Op).bytes.Load()
+	}
+	frame.users.Add(1)
+	c.account.Expect(int(call.expected))
 	if err := req.Validate(); err != nil {
 		call.Answer(wire.Response{Code: wire.Invalid, Detail: err.Error()})
-	} else if calls > maxOpenCalls || bytes > maxOpenBytes {
-		call.Answer(wire.Response{Code: wire.Overloaded, Detail: "too many requests outstanding on one connection"})
-	} else if c.batch = append(c.batch, call); len(c.batch) == maxBatchCalls {
+		return
+	}
+	c.batch = append(c.batch, call)
+	if len(c.batch) == maxBatchCalls {
 		c.serveBatch()
 	}
 }
@@ -181,8 +281,13 @@ func (c *servedConn) serveBatch() {
 	c.handler.Serve(c.who, calls)
 }
 
-func (c *servedConn) locate(id uint64, q wire.Locate) {
+func (c *servedConn) locate(id uint64, q wire.Locate, frame *requestFrame) {
+	expected := int(q.Limit) * routeBytes
+	frame.users.Add(1)
+	c.account.Expect(expected)
 	answer := func(found wire.Located) {
+		c.account.Expect(-expected)
+		c.release(frame)
 		if _, ok := c.out.put(itemLocate, id, maxUnsentBytes, found.Append); !ok {
 			c.out.put(itemLocate, id, math.MaxInt, wire.Located{}.Append)
 		}

@@ -33,7 +33,7 @@ const (
 // A link is one lane to one peer. Its goroutine dials, and writes whatever
 // the sender has no time for or would have to wait for.
 //
-// Invariant: every lost message is followed by a call of Unreachable, provided
+// Invariant: every message lost on the Raft lane is followed by a call of Unreachable, provided
 // that the peer can be reached again.
 type link struct {
 	linkID
@@ -41,7 +41,7 @@ type link struct {
 	maxBytes int
 	wake     chan struct{} // Something was queued.
 	redial   chan struct{} // The peer has dialed this node.
-	spacer   spacer        // Never told of beats, so it holds none back.
+	spacer   spacer        // Told only of the Raft lane's writes, so it holds no others back.
 
 	writing sync.Mutex       // Keeps writes in order. Taken before mu.
 	raw     *rawio.Conn      // Nil unless there is a connection that takes offers.
@@ -59,7 +59,7 @@ func newLink(p *Peers, id linkID) *link {
 	l := &link{linkID: id, peers: p, maxBytes: maxQueuedRaftBytes, wake: make(chan struct{}, 1), redial: make(chan struct{}, 1)}
 	if id.lane == wire.LaneBeat {
 		l.maxBytes = maxQueuedBeatBytes
-	} else {
+	} else if id.lane == wire.LaneRaft {
 		l.spacer.rounds = p.cfg.Metronome.Sender(metronome.Raft, l.offer)
 	}
 	return l
@@ -112,7 +112,7 @@ func (l *link) offer() {
 	f.offerTo(l.raw, &l.writing)
 }
 
-// beginWrite spaces all writes but beats.
+// beginWrite spaces the writes of the Raft lane.
 func (l *link) beginWrite() *frames {
 	if l.lane == wire.LaneRaft {
 		l.spacer.sending()

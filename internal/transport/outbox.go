@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/codec"
+	"github.com/drover-kv/drover/internal/quota"
 	"github.com/drover-kv/drover/internal/rawio"
 )
 
@@ -27,7 +28,7 @@ const (
 // Whatever gathers during one write leaves in the next, so batches grow with load.
 type outbox struct {
 	conn    net.Conn
-	stamped bool           // Frames start with a clock reading.
+	client  *quota.Account // At a node's end, whose frames start with a clock reading. Otherwise nil.
 	wake    chan struct{}  // Holds at most one signal.
 	writing sync.Mutex     // Keeps writes in order. Taken before mu.
 	take    func() *frames // takeQueued, or something that calls it.
@@ -35,10 +36,11 @@ type outbox struct {
 
 	mu     sync.Mutex
 	queued *frames // Nil when empty.
+	closed bool    // Items are dropped.
 }
 
-func newOutbox(conn net.Conn, stamped bool) *outbox {
-	o := &outbox{conn: conn, stamped: stamped, wake: make(chan struct{}, 1)}
+func newOutbox(conn net.Conn, client *quota.Account) *outbox {
+	o := &outbox{conn: conn, client: client, wake: make(chan struct{}, 1)}
 	o.spacer.follow(conn)
 	o.take = o.takeQueued
 	return o
@@ -49,17 +51,21 @@ func newOutbox(conn net.Conn, stamped bool) *outbox {
 func (o *outbox) put(kind itemKind, id uint64, limit int, appendBody func([]byte) []byte) (queued int, ok bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if o.closed {
+		return 0, true
+	}
 	if o.queued == nil {
-		o.queued = newFrames()
+		o.queued = newFramesOf(o.client)
 	}
 	f := o.queued
 	if len(f.buf) >= limit {
 		return len(f.buf), false
 	}
-	if f.next() && o.stamped {
+	if f.next() && o.client != nil {
 		f.buf = codec.AppendInt(f.buf, clock.Now())
 	}
 	f.buf = appendBody(codec.AppendUint(codec.AppendUint(f.buf, kind), id))
+	f.charge()
 	return len(f.buf), true
 }
 
@@ -72,6 +78,22 @@ func (o *outbox) queuedBytes() int {
 		return 0
 	}
 	return len(o.queued.buf)
+}
+
+// close drops what is queued, and whatever is put later.
+func (o *outbox) close() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.queued != nil {
+		o.queued.free()
+	}
+	o.queued, o.closed = nil, true
+}
+
+func (o *outbox) isClosed() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.closed
 }
 
 // kick has run flush soon.
@@ -97,6 +119,7 @@ func (o *outbox) flush() {
 	}
 	if o.spacer.sending(); f.writeTo(o.conn) != nil {
 		socket(o.conn).Close()
+		o.close()
 	}
 }
 

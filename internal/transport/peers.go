@@ -34,8 +34,8 @@ type PeerConfig struct {
 	// it blocks, that peer's lane is not read.
 	Deliver func(from ranges.NodeID, msgs []wire.Message)
 
-	// Unreachable says that messages to a node, other than beats, may have been
-	// lost, and that sending them again is now worthwhile.
+	// Unreachable says that messages to a node, other than beats and answers, may have
+	// been lost, and that sending them again is now worthwhile.
 	Unreachable func(ranges.NodeID)
 
 	// History goes out in every hello, and Vouch judges those that come in. A
@@ -74,14 +74,33 @@ func NewPeers(cfg PeerConfig) *Peers {
 
 // Send takes msgs over and never blocks. It drops them if the peer cannot be
 // reached or is too far behind. A beat must come alone, to get its own lane.
+// Answers that carry data take their own too, so other messages may overtake them.
 func (p *Peers) Send(among *Sends, to ranges.NodeID, msgs []wire.Message) {
-	if len(msgs) == 0 {
+	if len(msgs) > 0 && msgs[0].Kind == wire.KindBeat {
+		p.send(among, linkID{to: to, lane: wire.LaneBeat}, msgs)
 		return
 	}
-	id := linkID{to: to, lane: wire.LaneRaft}
-	if msgs[0].Kind == wire.KindBeat {
-		id.lane = wire.LaneBeat
+	var answers []wire.Message
+	for i := range msgs {
+		if carriesData(&msgs[i]) {
+			answers = append(answers, msgs[i])
+		}
 	}
+	if len(answers) > 0 {
+		p.send(among, linkID{to: to, lane: wire.LaneAnswer}, answers)
+		msgs = slices.DeleteFunc(msgs, func(m wire.Message) bool { return carriesData(&m) })
+	}
+	if len(msgs) > 0 {
+		p.send(among, linkID{to: to, lane: wire.LaneRaft}, msgs)
+	}
+}
+
+// carriesData reports whether m is the answer to a forwarded read that found something.
+func carriesData(m *wire.Message) bool {
+	return m.Kind == wire.KindAnswer && m.Forward.Response.Size() > 0
+}
+
+func (p *Peers) send(among *Sends, id linkID, msgs []wire.Message) {
 	p.mu.Lock()
 	l := p.links[id]
 	if l == nil {
@@ -139,7 +158,7 @@ func (p *Peers) vouch(hello wire.Hello) (context.Context, error) {
 func (p *Peers) receive(conn net.Conn, hello wire.Hello) error {
 	// The peer is evidently up, so there is no point in backing off from it.
 	p.mu.Lock()
-	for _, lane := range [...]wire.Lane{wire.LaneRaft, wire.LaneBeat} {
+	for _, lane := range [...]wire.Lane{wire.LaneRaft, wire.LaneBeat, wire.LaneAnswer} {
 		if l := p.links[linkID{to: hello.From, lane: lane}]; l != nil {
 			signal(l.redial)
 		}

@@ -65,7 +65,32 @@ func beat(n int) []wire.Message {
 }
 
 func numbered(n int, value []byte) []wire.Message {
-	return []wire.Message{{Kind: wire.KindAnswer, Forward: &wire.Forward{Token: uint64(n), Response: &wire.Response{Value: value}}}}
+	req := &wire.Request{Op: wire.Put, Range: 2, ID: wire.WriteID{Session: 1, Seq: 1}, Value: value}
+	return []wire.Message{{Kind: wire.KindForward, Forward: &wire.Forward{Token: uint64(n), Request: req}}}
+}
+
+func TestAnswersToForwardedReadsDoNotHoldUpTheRaftLane(t *testing.T) {
+	p := newPair(t)
+	s, _ := listen(t, nil)
+	p.addr.Store(s.listener.Addr().String())
+	stuck, arrived := make(chan wire.Message), make(chan wire.Message, 1)
+	s.Activate(Services{Self: self, Peers: NewPeers(PeerConfig{Self: self, Deliver: func(_ ranges.NodeID, msgs []wire.Message) {
+		for _, m := range msgs {
+			select {
+			case map[bool]chan wire.Message{true: stuck, false: arrived}[m.Kind == wire.KindAnswer] <- m:
+			case <-s.ctx.Done():
+			}
+		}
+	}})})
+	page := &wire.Response{Pairs: []wire.Pair{{Value: make([]byte, wire.ScanPageBytes)}}}
+	p.send(append([]wire.Message{{Kind: wire.KindAnswer, Forward: &wire.Forward{Response: page}}}, numbered(1, nil)...))
+	for _, lane := range []chan wire.Message{arrived, stuck} {
+		select {
+		case <-lane:
+		case <-time.After(time.Minute):
+			t.Fatal("a message is stuck behind the answer, or the answer was lost")
+		}
+	}
 }
 
 func TestMessagesArriveInOrderAndIntact(t *testing.T) {
@@ -77,8 +102,8 @@ func TestMessagesArriveInOrderAndIntact(t *testing.T) {
 		p.send(numbered(n, make([]byte, size(n))))
 	}
 	for n := range 200 {
-		if f := (<-raft).Forward; f.Token != uint64(n) || len(f.Response.Value) != size(n) {
-			t.Fatalf("message %d came as %d, with %d bytes", n, f.Token, len(f.Response.Value))
+		if f := (<-raft).Forward; f.Token != uint64(n) || len(f.Request.Value) != size(n) {
+			t.Fatalf("message %d came as %d, with %d bytes", n, f.Token, len(f.Request.Value))
 		}
 	}
 	if len(p.unreachable) > 0 {

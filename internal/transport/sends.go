@@ -56,7 +56,7 @@ func (f *frames) offerTo(conn *rawio.Conn, writing *sync.Mutex) {
 	}
 	go func() {
 		defer writing.Unlock()
-		if _, err := conn.Write(f.buf[n:]); err != nil {
+		if f.finish(conn, n) != nil {
 			conn.Close()
 		}
 	}()

@@ -16,21 +16,13 @@ import (
 
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/codec"
+	"github.com/drover-kv/drover/internal/quota"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/rawio"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-const (
-	// Each lane has its own limit, so that clients cannot crowd out peers.
-	maxConnsPerLane = 4096
-
-	// maxGreeting bounds the connections that have not said hello. A newcomer
-	// evicts the oldest, so idle sockets cannot keep anyone out.
-	maxGreeting = 2048
-
-	acceptRetry = 50 * time.Millisecond
-)
+const acceptRetry = 50 * time.Millisecond
 
 // Services are what a node offers once it belongs to a cluster.
 type Services struct {
@@ -46,6 +38,7 @@ type Services struct {
 type Server struct {
 	listener net.Listener
 	tls      *tls.Config
+	quota    *quota.Pool
 	log      *slog.Logger
 	logLimit rate.Sometimes
 	services atomic.Pointer[Services]
@@ -53,16 +46,13 @@ type Server struct {
 	ctx      context.Context
 	stop     context.CancelFunc
 	running  sync.WaitGroup
-	open     [wire.LaneControl + 1]atomic.Int32
-
-	// greeting holds the latest connections, each until its hello is read.
-	greeting [maxGreeting]atomic.Pointer[net.Conn]
 }
 
 // NewServer starts accepting on l. Until Activate, only the control lane is
-// open: it is how a node is founded or joins. tlsConfig and log may be nil.
-func NewServer(l net.Listener, tlsConfig *tls.Config, log *slog.Logger) *Server {
-	s := &Server{listener: l, tls: tlsConfig, log: orDiscard(log), logLimit: rate.Sometimes{First: 10, Interval: time.Second}}
+// open: it is how a node is founded or joins. pool bounds its clients. tlsConfig,
+// pool and log may be nil.
+func NewServer(l net.Listener, tlsConfig *tls.Config, pool *quota.Pool, log *slog.Logger) *Server {
+	s := &Server{listener: l, tls: tlsConfig, quota: quota.OrDefault(pool), log: orDiscard(log), logLimit: rate.Sometimes{First: 10, Interval: time.Second}}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.control = newControlListener(s.ctx, l.Addr())
 	s.running.Go(s.accept)
@@ -92,7 +82,7 @@ func (s *Server) Close() error {
 }
 
 func (s *Server) accept() {
-	for n := 0; ; n = (n + 1) % maxGreeting {
+	for {
 		raw, err := s.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -102,14 +92,15 @@ func (s *Server) accept() {
 			time.Sleep(acceptRetry)
 			continue
 		}
-		slot := &s.greeting[n]
-		if oldest := slot.Swap(&raw); oldest != nil {
-			(*oldest).Close()
+		account := s.quota.Admit(raw)
+		hangUp := func() {
+			raw.Close()
+			account.Close()
 		}
 		s.running.Go(func() {
-			defer raw.Close()
-			defer context.AfterFunc(s.ctx, func() { raw.Close() })()
-			s.serve(rawio.Wrap(raw), func() { slot.CompareAndSwap(&raw, nil) })
+			defer hangUp()
+			defer context.AfterFunc(s.ctx, hangUp)()
+			s.serve(rawio.Wrap(raw), account)
 		})
 	}
 }
@@ -118,15 +109,13 @@ func (s *Server) complain(remote net.Addr, err error) {
 	s.logLimit.Do(func() { s.log.Warn("dropped a connection", "remote", remote, "reason", err) })
 }
 
-func (s *Server) serve(raw net.Conn, greeted func()) {
+func (s *Server) serve(raw net.Conn, account *quota.Account) {
 	limitUnacknowledged(raw, longAckTimeout)
 	_ = raw.SetDeadline(time.Now().Add(helloTimeout)) // It fails only on a closed connection.
-	conn, hello, err := s.readHello(raw)
-	greeted()
-	services := s.services.Load()
+	conn, hello, err := s.readHello(raw, account)
+	services, who := s.services.Load(), PrincipalOf(conn)
 	if err == nil {
-		defer s.open[hello.Lane].Add(-1)
-		err = s.admit(hello, s.open[hello.Lane].Add(1), PrincipalOf(conn), services)
+		err = s.admit(hello, who, services)
 	}
 	if err == nil && hello.Lane.BetweenNodes() {
 		var trusted context.Context
@@ -138,6 +127,12 @@ func (s *Server) serve(raw net.Conn, greeted func()) {
 		s.refuse(conn, err)
 		return
 	}
+	// Without TLS, whoever says that it is a node is trusted as one.
+	if who.Role == roleNode || s.tls == nil && hello.From != 0 {
+		account.Trust()
+	} else {
+		account.Authenticate(who.Name)
+	}
 	welcome := wire.Welcome{Clock: clock.Now()}
 	if services != nil {
 		welcome.Cluster, welcome.Node = services.Self.Cluster, services.Self.Node
@@ -147,13 +142,13 @@ func (s *Server) serve(raw net.Conn, greeted func()) {
 	}
 	switch hello.Lane {
 	case wire.LaneClient:
-		err = serveClient(s.ctx, conn, services.Clients)
-	case wire.LaneRaft, wire.LaneBeat:
+		err = serveClient(s.ctx, conn, account, services.Clients)
+	case wire.LaneRaft, wire.LaneBeat, wire.LaneAnswer:
 		err = services.Peers.receive(conn, hello)
 	case wire.LaneSnapshot:
 		services.Snapshots(hello.From, conn)
 	case wire.LaneControl:
-		s.control.lend(s.ctx, conn)
+		s.control.lend(s.ctx, conn, account)
 	}
 	if errors.Is(err, errBadFrame) || errors.Is(err, codec.ErrMalformed) {
 		s.complain(raw.RemoteAddr(), err)
@@ -161,10 +156,10 @@ func (s *Server) serve(raw net.Conn, greeted func()) {
 }
 
 // readHello also returns the connection on which to answer, even with an error.
-func (s *Server) readHello(raw net.Conn) (net.Conn, wire.Hello, error) {
+func (s *Server) readHello(raw net.Conn, account *quota.Account) (net.Conn, wire.Hello, error) {
 	conn := raw
 	if s.tls != nil {
-		conn = tls.Server(raw, s.tls)
+		conn = account.Secure(raw, s.tls)
 	}
 	hello, err := readOpening(conn, wire.ReadHello)
 	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
@@ -183,11 +178,9 @@ type wrongNode struct{ is, wanted ranges.NodeID }
 
 func (e wrongNode) Error() string { return fmt.Sprintf("this is node %v, not %v", e.is, e.wanted) }
 
-func (s *Server) admit(hello wire.Hello, open int32, who Principal, services *Services) error {
+func (s *Server) admit(hello wire.Hello, who Principal, services *Services) error {
 	betweenNodes := hello.Lane.BetweenNodes()
 	switch {
-	case open > maxConnsPerLane && who.Role != roleNode: // Nodes share two lanes with clients.
-		return errors.New("too many connections")
 	case hello.Lane == wire.LaneControl:
 		return nil
 	case betweenNodes && s.tls != nil && who.Role != roleNode:

@@ -28,7 +28,7 @@ func listen(t testing.TB, tlsConfig *tls.Config) (*Server, string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := NewServer(l, tlsConfig, nil)
+	s := NewServer(l, tlsConfig, nil, nil)
 	t.Cleanup(func() { s.Close() })
 	return s, l.Addr().String()
 }

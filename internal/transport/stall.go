@@ -20,15 +20,13 @@ type stallGuard struct {
 	steps atomic.Uint64 // Odd between a frame's header and its end.
 }
 
-func (g *stallGuard) read(in *frameReader) ([]byte, error) {
-	size, err := in.readHeader()
-	if err != nil {
-		return nil, err
-	}
+func (g *stallGuard) readBody(in *frameReader, size int) ([]byte, error) {
 	g.steps.Add(1)
 	defer g.steps.Add(1)
 	return in.readBody(size)
 }
+
+func (g *stallGuard) withinFrame() bool { return g.steps.Load()%2 == 1 }
 
 func (g *stallGuard) watch(ctx context.Context, conn io.Closer) {
 	tick := time.NewTicker(stallTick)

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/drover-kv/drover/internal/wire"
+	"github.com/drover-kv/drover/internal/quota"
 )
 
 func TestStalledAndIdleClientsAreDropped(t *testing.T) {
@@ -17,7 +17,7 @@ func TestStalledAndIdleClientsAreDropped(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ours, theirs := net.Pipe()
-			go serveClient(t.Context(), ours, echo)
+			go serveClient(t.Context(), ours, accountFor(ours), echo)
 			began := time.Now()
 			io.WriteString(theirs, sent)
 			io.Copy(io.Discard, theirs)
@@ -28,11 +28,8 @@ func TestStalledAndIdleClientsAreDropped(t *testing.T) {
 	}
 }
 
-func TestOnlyNodesExceedALanesLimit(t *testing.T) {
-	s, _ := listen(t, nil)
-	for role, admitted := range map[string]bool{"": false, "admin": false, roleNode: true} {
-		if err := s.admit(wire.Hello{Lane: wire.LaneControl}, maxConnsPerLane+1, Principal{Role: role}, nil); (err == nil) != admitted {
-			t.Errorf("%q: %v", role, err)
-		}
-	}
+func accountFor(conn net.Conn) *quota.Account {
+	account := quota.OrDefault(nil).Admit(conn)
+	account.Authenticate("")
+	return account
 }

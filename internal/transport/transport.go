@@ -4,7 +4,7 @@
 //
 //   - The client lane carries the native protocol, between a Conn and a Handler.
 //     It is multiplexed, and answers come in any order.
-//   - The Raft and beat lanes carry Messages one way, between two nodes' Peers.
+//   - The Raft, beat and answer lanes carry Messages one way, between two nodes' Peers.
 //   - The snapshot and control lanes are handed to their users as they are.
 //
 // The cost of the network is in the sends, not the bytes, so whatever has queued
@@ -61,10 +61,13 @@ func PrincipalOf(conn net.Conn) Principal {
 // socket returns the connection under any TLS. Closing that never blocks, while
 // closing TLS first tries to say goodbye to a peer that may not be reading.
 func socket(conn net.Conn) net.Conn {
-	if secured, ok := conn.(*tls.Conn); ok {
-		return secured.NetConn()
+	for {
+		layer, ok := conn.(interface{ NetConn() net.Conn })
+		if !ok {
+			return conn
+		}
+		conn = layer.NetConn()
 	}
-	return conn
 }
 
 // signal leaves a wake-up in a channel with room for one, unless it has one.

@@ -23,16 +23,18 @@ type Lane uint8
 
 const (
 	LaneClient   Lane = iota + 1 // Requests and Locates.
-	LaneRaft                     // Messages other than beats.
+	LaneRaft                     // Messages that have no lane of their own.
 	LaneBeat                     // Beats.
 	LaneSnapshot                 // An Offer, and the data that follows it.
 	LaneControl                  // HTTP.
+	LaneAnswer                   // Answers to forwarded reads, which must not delay replication.
 )
 
 // BetweenNodes reports whether only members of the cluster may use l.
-func (l Lane) BetweenNodes() bool { return l == LaneRaft || l == LaneBeat || l == LaneSnapshot }
+func (l Lane) BetweenNodes() bool { return l != LaneClient && l != LaneControl }
 
-// A Hello opens a connection. Clients leave zero the IDs that they do not know.
+// A Hello opens a connection. Clients leave zero the IDs that they do not know. From
+// is set on the client lane if a node is passing on its own clients' requests.
 type Hello struct {
 	Lane     Lane
 	Cluster  ClusterID
@@ -60,7 +62,7 @@ func ReadHello(r *codec.Reader) Hello {
 		To:      codec.Uint[ranges.NodeID](r),
 		History: string(r.Bytes()),
 	}
-	if h.Lane < LaneClient || h.Lane > LaneControl {
+	if h.Lane < LaneClient || h.Lane > LaneAnswer {
 		r.Fail()
 	}
 	return h

@@ -16,6 +16,15 @@ const MaxBoundBytes = MaxKeyBytes + 1
 // Size is the number of bytes that q's slices hold.
 func (q *Request) Size() int { return len(q.Key) + len(q.Value) + len(q.Expected) + len(q.End) }
 
+// Size is the number of bytes in the keys and values that p carries.
+func (p *Response) Size() int {
+	size := len(p.Value)
+	for _, pair := range p.Pairs {
+		size += len(pair.Key) + len(pair.Value)
+	}
+	return size
+}
+
 // CheckSizes is the part of Validate that does not depend on routing: it checks
 // the op, and the lengths of keys and values.
 func (q *Request) CheckSizes() error {

@@ -62,7 +62,9 @@ func Binary(t testing.TB) string {
 // test ends, the cluster is closed, and a node that crashed fails the test.
 func Start(t testing.TB, opts local.Options) *local.Cluster {
 	t.Helper()
-	opts.Binary = Binary(t)
+	if opts.Binary == "" {
+		opts.Binary = Binary(t)
+	}
 	opts.Env = append([]string{"GORACE=halt_on_error=1 atexit_sleep_ms=0"}, opts.Env...)
 	opts.Flags = append([]string{"--memory", "512MiB"}, opts.Flags...)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

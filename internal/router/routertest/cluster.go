@@ -103,7 +103,7 @@ func (c *Cluster) Start(id ranges.NodeID) {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	n := &node{Cluster: c, id: id, addr: l.Addr().String(), server: transport.NewServer(l, nil, nil)}
+	n := &node{Cluster: c, id: id, addr: l.Addr().String(), server: transport.NewServer(l, nil, nil, nil)}
 	n.server.Activate(transport.Services{Self: transport.Identity{Cluster: 7, Node: id}, Clients: n})
 	c.locked(func() { c.nodes[id] = n })
 	c.t.Cleanup(func() {

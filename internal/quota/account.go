@@ -1,0 +1,237 @@
+package quota
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+)
+
+// ErrNoRoom says that the shared budget stayed spent for as long as a caller may wait.
+var ErrNoRoom = errors.New("the node holds too many requests and answers")
+
+// An Account is what one connection has of a Pool. It is safe for concurrent use.
+//
+// It counts two kinds of bytes. Held bytes are in memory, and decide what Fits. Expected
+// bytes are a forecast of the answers to requests that are being served. They only slow
+// the reading of more requests, so a wrong forecast gets nothing refused.
+//
+// Whoever adds bytes must take them off again, also after Close: an answer to a closed
+// connection is in memory until it is dropped.
+type Account struct {
+	pool   *Pool
+	socket net.Conn
+	class  atomic.Int32 // Changed under the Pool's lock.
+
+	held, expected atomic.Int64
+	dropped        atomic.Int64 // The size of an answer that did not fit, until Throttle.
+	touched        atomic.Int64 // The Pool's admissions at the last Touch.
+	waiting        atomic.Int32 // Calls of Read and Write in progress.
+	moved          atomic.Int64 // Bytes that those have moved.
+
+	timeouts int // In a row, of Throttle.
+
+	owed, hasTurn atomic.Bool // A ClientHello awaits its answer; it is being answered.
+
+	// Guarded by the Pool's lock.
+	since     time.Time // When a guest was admitted, or its ClientHello answered.
+	party     string
+	index     int   // Within its party.
+	strikes   int   // Sweeps in a row that found it waiting.
+	movedThen int64 // At the first of those.
+}
+
+func (a *Account) standing() class { return class(a.class.Load()) }
+
+// Authenticate makes a guest a client, which may evict another client. Connections with
+// the same credential are one party. On a port without credentials, pass "", and the
+// remote host stands in. Only the first call has an effect.
+func (a *Account) Authenticate(credential string) {
+	if a.standing() != guest {
+		return
+	}
+	if credential == "" {
+		credential = hostOf(a.socket)
+	}
+	a.pool.promote(a, client, credential)
+}
+
+// Trust says that the other end is a node. Its connection is not counted and never
+// evicted, and it has a reserve beyond the budget, since it speaks for many clients.
+func (a *Account) Trust() {
+	if a.standing() < peer {
+		a.pool.promote(a, peer, "")
+	}
+}
+
+// Close gives up the connection's place. It does not close the socket.
+func (a *Account) Close() {
+	a.pool.mu.Lock()
+	a.pool.move(a, closed, "")
+	a.pool.mu.Unlock()
+	a.endAnswer()
+}
+
+// Touch says that the client has sent a request, so that idler ones are evicted first.
+func (a *Account) Touch() { a.touched.Store(a.pool.admissions.Load()) }
+
+// busy reports whether the node is working on something for the connection.
+func (a *Account) busy() bool { return a.held.Load()+a.expected.Load() > 0 && a.waiting.Load() == 0 }
+
+// Hold adds to the held bytes, whether or not they fit. A negative count takes some off.
+func (a *Account) Hold(bytes int) {
+	if add(&a.held, &a.pool.held, bytes) > 0 {
+		a.pool.watch()
+	}
+}
+
+// Expect adds to the expected bytes. A negative count takes some off.
+func (a *Account) Expect(bytes int) { add(&a.expected, &a.pool.expected, bytes) }
+
+// add keeps shared equal to the sum of the accounts' counts, each rounded down to whole
+// allowances, and returns how much it changed.
+func add(own, shared *atomic.Int64, bytes int) int64 {
+	after := own.Add(int64(bytes))
+	if after < 0 {
+		panic("quota: more bytes were given back than taken")
+	}
+	change := (after/AllowanceBytes - (after-int64(bytes))/AllowanceBytes) * AllowanceBytes
+	if change != 0 {
+		shared.Add(change)
+	}
+	return change
+}
+
+// budget returns how much of the Pool may be held before this account gets no more.
+func (a *Account) budget() int64 {
+	switch bytes := a.pool.limits.Bytes; a.standing() {
+	case client:
+		return bytes
+	case peer:
+		return bytes + bytes/4
+	}
+	return 0
+}
+
+// Fits reports whether the connection may hold so many more bytes. It reserves nothing,
+// so callers that race can pass the budget by one request each. Anything at all fits
+// unless the budget is nearly spent, or else a request larger than the budget could never run.
+func (a *Account) Fits(bytes int) bool {
+	if a.held.Load()+int64(bytes) < AllowanceBytes {
+		return true
+	}
+	return min(int64(bytes), a.pool.limits.Bytes/4) <= a.budget()-a.pool.held.Load()
+}
+
+// Backlogged reports whether the connection has more outstanding than the budget has
+// left, in which case no more of its requests should be read. So one connection can take
+// half of the budget, and each of n can take an (n+1)th, which always leaves some over.
+// Half of the allowance is exempt, and the other half is for the next request.
+//
+// The caller leaves out the bytes that it cannot give back without reading on.
+func (a *Account) Backlogged(except int) bool {
+	own := a.held.Load() + a.expected.Load() - int64(except)
+	return own > AllowanceBytes/2 && own > a.unpromised()
+}
+
+// unpromised returns how much of the budget is neither held nor expected.
+func (a *Account) unpromised() int64 { return a.budget() - a.pool.held.Load() - a.pool.expected.Load() }
+
+// Pressed is the Pool's.
+func (a *Account) Pressed() bool { return a.pool.Pressed() }
+
+// Reserve waits until so many bytes fit, and holds them. It gives up after maxWait, so
+// that requests which will never be finished cannot queue ahead of others.
+func (a *Account) Reserve(bytes int) error {
+	if !a.Fits(bytes) && !a.await(maxWait, func() bool { return a.Fits(bytes) }) {
+		return ErrNoRoom
+	}
+	a.Hold(bytes)
+	return nil
+}
+
+// Dropped says that an answer was thrown away because it did not fit. A client is then
+// Throttled, or it could keep the node busy reading values only to drop them. A peer
+// is not, since its other clients would pay.
+func (a *Account) Dropped(bytes int) {
+	if a.standing() == client {
+		a.dropped.Store(min(int64(bytes), a.pool.limits.Bytes/4))
+	}
+}
+
+// Throttled reports whether Throttle is due before another request is read.
+func (a *Account) Throttled() bool { return a.dropped.Load() != 0 }
+
+// Throttle waits until the dropped answer would find room. It waits for at most maxWait
+// at first, and twice as long each time in a row that no room came. Only the goroutine
+// that reads the connection may call it.
+func (a *Account) Throttle() {
+	bytes := a.dropped.Swap(0)
+	if bytes == 0 {
+		return
+	}
+	if a.await(maxWait<<a.timeouts, func() bool { return bytes <= a.unpromised() }) {
+		a.timeouts = 0
+	} else {
+		a.timeouts = min(a.timeouts+1, maxDoublings)
+	}
+}
+
+// await reports whether done came true within the timeout.
+func (a *Account) await(timeout time.Duration, done func() bool) bool {
+	deadline := time.Now().Add(timeout)
+	return a.poll(func() bool { return done() || time.Now().After(deadline) }) == nil && done()
+}
+
+// Drain waits until the account is not Backlogged, or is closed.
+func (a *Account) Drain(except int) error {
+	return a.poll(func() bool { return !a.Backlogged(except) })
+}
+
+// poll is how accounts wait. Only an overloaded node waits at all, and a list of waiters
+// would make every release of bytes pay for a lock.
+func (a *Account) poll(done func() bool) error {
+	for pause := time.Millisecond / 4; !done(); pause = min(2*pause, sweepInterval/4) {
+		if a.standing() == closed {
+			return net.ErrClosed
+		}
+		time.Sleep(pause)
+	}
+	return nil
+}
+
+// Read reads from r while the client owes the rest of a request. Do not use it to wait
+// for a request to begin: that is no stall.
+func (a *Account) Read(r io.Reader, b []byte) (int, error) {
+	a.waiting.Add(1)
+	defer a.waiting.Add(-1)
+	n, err := r.Read(b)
+	a.moved.Add(int64(n))
+	return n, err
+}
+
+// Write writes answers to w, in pieces, so that a client's progress shows.
+func (a *Account) Write(w io.Writer, b []byte) (written int, err error) {
+	a.waiting.Add(1)
+	defer a.waiting.Add(-1)
+	for written < len(b) && err == nil {
+		var n int
+		n, err = w.Write(b[written:min(len(b), written+progressBytes)])
+		written += n
+		a.moved.Add(int64(n))
+	}
+	return written, err
+}
+
+// stalled counts one sweep, and reports whether the client has now kept the node waiting
+// for too many. The Pool's lock must be held.
+func (a *Account) stalled() bool {
+	moved := a.moved.Load()
+	if a.held.Load() < AllowanceBytes || a.waiting.Load() == 0 || moved-a.movedThen >= progressBytes {
+		a.strikes, a.movedThen = 0, moved
+		return false
+	}
+	a.strikes++
+	return a.strikes >= stallSweeps
+}

@@ -1,0 +1,56 @@
+package quota
+
+import "slices"
+
+// parties is a set of accounts, grouped by who is behind them: an address for guests,
+// and a credential for clients. The Pool's lock guards it.
+type parties struct {
+	byName map[string][]*Account
+	count  int
+}
+
+func (s *parties) add(a *Account, party string) {
+	if s.byName == nil {
+		s.byName = map[string][]*Account{}
+	}
+	a.party, a.index = party, len(s.byName[party])
+	s.byName[party] = append(s.byName[party], a)
+	s.count++
+}
+
+func (s *parties) remove(a *Account) {
+	accounts := s.byName[a.party]
+	last := len(accounts) - 1
+	accounts[a.index], accounts[last].index = accounts[last], a.index
+	accounts[last] = nil
+	s.byName[a.party] = accounts[:last]
+	if last == 0 {
+		delete(s.byName, a.party)
+	}
+	s.count--
+}
+
+// pick returns the account that comes first in the given order, among those of the
+// largest parties. The set must not be empty.
+func (s *parties) pick(order func(a, b *Account) int) (first *Account) {
+	most := 0
+	for _, accounts := range s.byName {
+		if len(accounts) < most {
+			continue
+		}
+		if a := slices.MinFunc(accounts, order); len(accounts) > most || order(a, first) < 0 {
+			first, most = a, len(accounts)
+		}
+	}
+	return first
+}
+
+func (s *parties) all(yield func(*Account) bool) {
+	for _, accounts := range s.byName {
+		for _, a := range accounts {
+			if !yield(a) {
+				return
+			}
+		}
+	}
+}
