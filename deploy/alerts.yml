@@ -50,6 +50,17 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} voters on {{ $labels.node }} do not keep up ({{ $labels.reason }}). They are replaced after dead-after."
+      - alert: DroverDamageFound
+        expr: time() - drover_damage_last_timestamp_seconds < 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} found damage in its data. It heals by itself; if this recurs, drain it and replace the disk."
+      - alert: DroverReplicasWaiting
+        expr: drover_replicas_waiting > 0
+        for: 30m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} have lost their data and have not yet got a copy."
       - alert: DroverMovesStuck
         expr: max by (job) (drover_cluster_moves_stuck) > 0
         for: 10m

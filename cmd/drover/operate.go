@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -114,13 +115,13 @@ func verifyCommand() *cobra.Command {
 		Long:  "Check that all replicas of each range hold the same data.\n\nThey are compared at equal log positions, so it is safe under load.",
 		Args:  argCount(0),
 	}, func(ctx context.Context, c api.Cluster, _ []string) error {
-		var v api.Verification
-		err := change(ctx, c, "comparing replicas", func() (err error) {
-			v, err = c.Verify(ctx)
-			return err
-		})
+		began := time.Now()
+		v, err := verify(ctx, c)
 		if err != nil {
 			return err
+		}
+		if status, err := ask(ctx, c.Status); err == nil {
+			printDamage(os.Stdout, status, began.Truncate(time.Second))
 		}
 		for _, f := range v.Mismatches {
 			fmt.Printf("%v DIFFERS: %s\n", f.Range, f.Detail)
@@ -137,4 +138,22 @@ func verifyCommand() *cobra.Command {
 		fmt.Printf("All %d replicas of %d ranges agree.\n", v.Replicas, v.Ranges)
 		return nil
 	})
+}
+
+// verify asks again if the node that is comparing goes away. It restarts if it finds
+// damage in its own data.
+func verify(ctx context.Context, c api.Cluster) (v api.Verification, err error) {
+	const attempts = 3
+	for range attempts {
+		asked := false
+		err = change(ctx, c, "comparing replicas", func() (err error) {
+			asked = true
+			v, err = c.Verify(ctx)
+			return err
+		})
+		if !asked || api.CodeOf(err) != api.Unavailable {
+			break
+		}
+	}
+	return v, err
 }

@@ -65,7 +65,9 @@ func printStatus(w io.Writer, s api.Status) {
 	fmt.Fprintf(w, "Cluster  %s, planned by %s\n", s.Cluster, nodeName(s.Planner))
 	fmt.Fprintf(w, "Ranges   %d, %s\n", s.Ranges, health)
 	fmt.Fprintf(w, "Load     %s\n", balance)
-	fmt.Fprintf(w, "Moves    %s\n\n", moveSummary(s.Moves))
+	fmt.Fprintf(w, "Moves    %s\n", moveSummary(s.Moves))
+	printDamage(w, s, time.Time{})
+	fmt.Fprintln(w)
 
 	t := newTable(w, "NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADERS", "DATA", "WRITES/S", "READS/S")
 	for _, n := range s.Nodes {
@@ -91,6 +93,16 @@ func printStatus(w io.Writer, s api.Status) {
 	t.Flush()
 }
 
+// printDamage prints a line for each node that has found damage since the given time.
+func printDamage(w io.Writer, s api.Status, since time.Time) {
+	for _, n := range s.Nodes {
+		if d := n.Damage; d.Count > 0 && !d.At.Before(since) && n.State != api.Removed {
+			fmt.Fprintf(w, "Damage   %v at %s: %s (finding %d on this disk); %d replicas wait for a copy\n",
+				n.ID, d.At.Local().Format(time.DateTime), d.What, d.Count, n.Waiting)
+		}
+	}
+}
+
 func unsettled(s api.Status) string {
 	text := fmt.Sprintf("%d unavailable, %d short of replicas", s.Unavailable, s.UnderReplicated)
 	const mostNamed = 3
@@ -102,6 +114,9 @@ func unsettled(s api.Status) string {
 	}
 	if len(named) > 0 {
 		text += " (" + strings.Join(named, ", ") + ")"
+	}
+	if s.Waiting > 0 {
+		text += fmt.Sprintf(", %d replicas waiting for a copy", s.Waiting)
 	}
 	if s.Stale != "" {
 		text += " (" + s.Stale + ")"

@@ -26,6 +26,7 @@ type Status struct {
 	Ranges          int `json:"ranges"`
 	Unavailable     int `json:"unavailable"`      // No leader, no live majority, or no commit while writes wait.
 	UnderReplicated int `json:"under_replicated"` // Fewer than three voters that keep up.
+	Waiting         int `json:"waiting"`          // Replicas on live nodes that have lost their data, and wait for a copy.
 
 	Planner     ranges.NodeID `json:"planner"` // Zero when there is none.
 	SystemRange *Range        `json:"system_range,omitempty"`
@@ -35,7 +36,7 @@ type Status struct {
 
 // Settled reports whether every range is known to have a leader and three voters that keep up.
 func (s Status) Settled() bool {
-	return s.Stale == "" && s.Ranges > 0 && s.Unavailable == 0 && s.UnderReplicated == 0
+	return s.Stale == "" && s.Ranges > 0 && s.Unavailable == 0 && s.UnderReplicated == 0 && s.Waiting == 0
 }
 
 // MoveCounts is the progress of replica moves. Done and Abandoned count from
@@ -91,6 +92,16 @@ type Node struct {
 	Cores      int     `json:"cores"`
 	WriteP99Ms float64 `json:"write_p99_ms"`
 	ReadP99Ms  float64 `json:"read_p99_ms"`
+
+	Waiting int    `json:"waiting"` // Replicas that have lost their data, and wait for a copy.
+	Damage  Damage `json:"damage,omitzero"`
+}
+
+// Damage is what a store has found wrong with its files, over all its restarts.
+type Damage struct {
+	Count int       `json:"count"`
+	At    time.Time `json:"at"` // Of the latest finding, by the node's clock.
+	What  string    `json:"what"`
 }
 
 // A Range is one range, as its leader last reported it.

@@ -24,8 +24,9 @@ const (
 )
 
 // settings make a small, short run reach what a large, long one would: a paused
-// node is replaced before it wakes, and a node that was down needs a snapshot.
-var settings = [][2]string{{"dead-after", "12s"}, {"log-retention", "1MiB"}}
+// node is replaced before it wakes, a node that was down needs a snapshot, and the
+// scrub passes over all files every two seconds.
+var settings = [][2]string{{"dead-after", "12s"}, {"log-retention", "1MiB"}, {"scrub-rate", "128MiB"}}
 
 // found starts the first nodes, and returns when every range has three voters.
 func (r *run) found(ctx context.Context) error {

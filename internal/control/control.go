@@ -71,6 +71,8 @@ type Host interface {
 	Do(f func(*store.Store))
 	// Disk returns the room left on the data disk. It is called once a second.
 	Disk() Disk
+	// Damage returns what the store has found on its disk.
+	Damage() Damage
 	// Adopt applies a roster's settings. It is called when Run starts and after
 	// each change, one call at a time.
 	Adopt(*roster.Roster)
@@ -78,6 +80,9 @@ type Host interface {
 
 // Disk is the room on a node's disk.
 type Disk = report.Disk
+
+// Damage is what a store has found wrong with its files.
+type Damage = api.Damage
 
 // Meters are the latencies that the node should feed, from any goroutine.
 type Meters struct {

@@ -31,11 +31,17 @@ const (
 	// A range that moves, splits or changes leader in mid-check is tried again.
 	verifyRounds = 6
 
+	// Reading everything is what finds damage, which makes a node restart and fetch
+	// copies. Verify waits for that, as long as some range gets its verdict in this time.
+	recoveryWait = 30 * time.Second
+
 	// A batch is given up on when no checksum has come for checksumTime, plus
 	// the time to read it at slowBytesPerS.
 	checksumTime  = 5 * time.Second
 	slowBytesPerS = 8 << 20
 )
+
+const waitsForCopy = "has lost its data, and waits for a copy"
 
 // A checksumAsk starts the checksums of ranges led by a node, or fetches those
 // of its replicas.
@@ -60,6 +66,8 @@ func (c *Control) checksums(ctx context.Context, ask checksumAsk) ([]checksumAns
 			}
 		} else if sum, done := s.Checksum(id, ask.Nonce); done {
 			answers[i].Sum = &sum
+		} else if s.Waits(id) {
+			answers[i].Failure = waitsForCopy
 		} else if _, held := s.Report(id); !held {
 			answers[i].Failure = "holds no replica"
 		}
@@ -76,13 +84,14 @@ type check struct {
 	sums    map[ranges.NodeID]replica.Checksum
 	waiting []ranges.NodeID
 	failure string        // Why a voter that is up was not compared.
-	down    ranges.NodeID // A voter that is not up, which trying again will not mend.
+	down    ranges.NodeID // A voter that is not up.
+	copying bool          // A voter waits for a copy.
 }
 
 // fail gives up on one voter.
 func (k *check) fail(node ranges.NodeID, why string) {
 	k.waiting = slices.DeleteFunc(k.waiting, func(n ranges.NodeID) bool { return n == node })
-	k.failure = fmt.Sprintf("%v: %s", node, why)
+	k.failure, k.copying = fmt.Sprintf("%v: %s", node, why), k.copying || why == waitsForCopy
 }
 
 // mismatch describes the checksums, unless all are the same. One nonce is in
@@ -106,19 +115,27 @@ func (c *Control) Verify(ctx context.Context) (api.Verification, error) {
 	v := api.Verification{Mismatches: []api.Finding{}, Unchecked: []api.Finding{}}
 	settled := map[ranges.RangeID]bool{}
 	var failures []api.Finding // Of the latest round.
-	for round := range verifyRounds {
-		if !sleep(ctx, time.Duration(round)*2*reporter.RetryGap) {
+	wasUp := c.rollCall(ctx)
+	advanced, recovering := time.Now(), false
+	for round := 0; round < verifyRounds || (recovering && time.Since(advanced) < recoveryWait); round++ {
+		if !sleep(ctx, time.Duration(min(round, verifyRounds))*2*reporter.RetryGap) {
 			return v, ctx.Err()
 		}
 		checks, whole, err := c.unsettled(ctx, settled)
 		if err != nil {
 			return v, err
 		}
-		inBatches(checks, func(leader ranges.NodeID, batch []*check, bytes int64) {
-			c.runBatch(ctx, leader, batch, checksumTime+time.Duration(bytes/slowBytesPerS)*time.Second)
-		})
+		for _, k := range checks {
+			// The voter may only be restarting, so the others are not read yet.
+			if k.down != 0 && (wasUp[k.down] || round < verifyRounds-1) {
+				k.waiting = nil
+				k.fail(k.down, "does not answer")
+			}
+		}
+		c.runChecks(ctx, checks)
 		failures = nil
 		for _, k := range checks {
+			recovering = recovering || k.copying || wasUp[k.down]
 			switch mismatch := k.mismatch(); {
 			case mismatch != "":
 				v.Mismatches = append(v.Mismatches, api.Finding{Range: k.Desc.ID, Detail: mismatch})
@@ -130,7 +147,7 @@ func (c *Control) Verify(ctx context.Context) (api.Verification, error) {
 			default:
 				v.Ranges, v.Replicas = v.Ranges+1, v.Replicas+len(k.sums)
 			}
-			settled[k.Desc.ID] = true
+			settled[k.Desc.ID], advanced = true, time.Now()
 		}
 		if !whole {
 			failures = append(failures, api.Finding{Detail: "some ranges are not known to this node"})
@@ -174,6 +191,12 @@ func (c *Control) unsettled(ctx context.Context, settled map[ranges.RangeID]bool
 		checks = append(checks, k)
 	}
 	return checks, tiles(users), nil
+}
+
+func (c *Control) runChecks(ctx context.Context, checks []*check) {
+	inBatches(checks, func(leader ranges.NodeID, batch []*check, bytes int64) {
+		c.runBatch(ctx, leader, batch, checksumTime+time.Duration(bytes/slowBytesPerS)*time.Second)
+	})
 }
 
 // inBatches runs each leader's checks a batch at a time, and leaders side by side.

@@ -7,9 +7,11 @@ import (
 
 	"github.com/drover-kv/drover/internal/api"
 	"github.com/drover-kv/drover/internal/control/coordinator"
+	"github.com/drover-kv/drover/internal/control/report"
 	"github.com/drover-kv/drover/internal/control/roster"
 	"github.com/drover-kv/drover/internal/control/rpc"
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/store"
 )
 
 // tilingPatience is how long a list of ranges may wait for both halves of a
@@ -59,8 +61,23 @@ func (c *Control) ownStatus(ctx context.Context) api.Status {
 			ID: m.ID, Addr: m.Addr, RESP: m.RESP, HTTP: m.HTTP, Zone: m.Zone,
 			State: coordinator.StateOf(m, up[m.ID]), Replicas: replicas[m.ID], Leaders: leaders[m.ID],
 		})
+		if m.ID == c.self() {
+			c.addOwnDamage(ctx, &s)
+		}
 	}
 	return s
+}
+
+// addOwnDamage fills in this node's entry, which is the last. Damage may be why there is
+// no planner.
+func (c *Control) addOwnDamage(ctx context.Context, s *api.Status) {
+	ctx, cancel := context.WithTimeout(ctx, report.Interval)
+	defer cancel()
+	var waiting int
+	if c.eachOnLoop(ctx, 1, func(s *store.Store, _ int) { waiting = s.Stats().Waiting }) == nil {
+		self := &s.Nodes[len(s.Nodes)-1]
+		s.Waiting, self.Waiting, self.Damage = waiting, waiting, c.host.Damage()
+	}
 }
 
 // rollCall returns the members that answer.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/api"
+	"github.com/drover-kv/drover/internal/identity"
 	"github.com/drover-kv/drover/internal/local"
 	"github.com/drover-kv/drover/internal/ranges"
 )
@@ -75,16 +76,12 @@ func (c cluster) replaced(n *local.Node, old ranges.NodeID) {
 
 func TestASpoiledDiskRejoinsAsANewStore(t *testing.T) {
 	for name, spoil := range map[string]func(t *testing.T, dir string, restore func(part string)){
-		"wiped":          func(t *testing.T, dir string, _ func(string)) { removeFiles(t, dir) },
-		"old":            func(_ *testing.T, _ string, restore func(string)) { restore("") },
-		"old log":        func(_ *testing.T, _ string, restore func(string)) { restore("store/log") },
-		"no identity":    func(t *testing.T, dir string, _ func(string)) { removeFiles(t, dir+"/identity.json") },
-		"no log":         func(t *testing.T, dir string, _ func(string)) { removeFiles(t, dir+"/store/log/*") },
-		"no data":        func(t *testing.T, dir string, _ func(string)) { removeFiles(t, dir+"/store/data") },
-		"no tables":      func(t *testing.T, dir string, _ func(string)) { removeFiles(t, dir+"/store/data/*.sst") },
-		"no manifest":    func(t *testing.T, dir string, _ func(string)) { removeFiles(t, dir+"/store/data/*anifest*") },
-		"damaged log":    func(t *testing.T, dir string, _ func(string)) { flipBytes(t, dir+"/store/log/*") },
-		"damaged tables": func(t *testing.T, dir string, _ func(string)) { flipBytes(t, dir+"/store/data/*.sst") },
+		"wiped":       func(t *testing.T, dir string, _ func(string)) { removeFiles(t, dir) },
+		"old":         func(_ *testing.T, _ string, restore func(string)) { restore("") },
+		"old log":     func(_ *testing.T, _ string, restore func(string)) { restore("store/log") },
+		"no identity": func(t *testing.T, dir string, _ func(string)) { removeFiles(t, dir+"/identity.json") },
+		"no log":      func(t *testing.T, dir string, _ func(string)) { removeFiles(t, dir+"/store/log/*") },
+		"damaged log": func(t *testing.T, dir string, _ func(string)) { flipBytes(t, dir+"/store/log/*") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, local.Options{})
@@ -100,8 +97,38 @@ func TestASpoiledDiskRejoinsAsANewStore(t *testing.T) {
 			check(t, n.Start())
 			c.replaced(n, old)
 			l.finish()
-			if _, err := os.Stat(n.Dir + "/set-aside-1"); err != nil && name != "wiped" {
-				t.Errorf("the old files were not kept: %v", err)
+			if id, err := identity.Read(n.Dir + "/set-aside-1"); id.Node != old && name != "wiped" {
+				t.Errorf("the old files were kept as %v: %v", id.Node, err)
+			}
+		})
+	}
+}
+
+// The log holds all that a store has promised, so without its data it is still the same store.
+func TestANodeKeepsItsIDThroughTheLossOfItsData(t *testing.T) {
+	for name, spoil := range map[string]func(t *testing.T, data string){
+		"no data":          func(t *testing.T, data string) { removeFiles(t, data) },
+		"no tables":        func(t *testing.T, data string) { removeFiles(t, data+"/*.sst") },
+		"no manifest":      func(t *testing.T, data string) { removeFiles(t, data+"/*anifest*") },
+		"damaged manifest": func(t *testing.T, data string) { flipBytes(t, data+"/MANIFEST*") },
+		"damaged tables":   func(t *testing.T, data string) { flipBytes(t, data+"/*.sst") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := start(t, local.Options{})
+			l, n := c.load(), c.Node(0)
+			id := n.ID()
+			check(t, n.Stop(patient(t)))
+			spoil(t, n.Dir+"/store/data")
+			c.startNodes(n)
+			c.found(n)
+			c.sound()
+			// The copies must be good enough to stand in for another node.
+			c.Node(1).Kill()
+			l.advances()
+			c.startNodes(c.Node(1))
+			l.finish()
+			if _, err := os.Stat(n.Dir + "/set-aside-1"); n.ID() != id || err == nil {
+				t.Errorf("%v was retired, and is now %v", id, n.ID())
 			}
 		})
 	}

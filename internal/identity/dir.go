@@ -21,7 +21,8 @@ const (
 	identityFile  = "identity.json"
 	sightingsFile = "sightings.json"
 	storeDir      = "store"
-	asideDir      = "set-aside-%d"
+	asidePrefix   = "set-aside-"
+	trashDir      = "trash"
 )
 
 // A Dir is a locked data directory. It is safe for concurrent use.
@@ -92,6 +93,11 @@ func (d *Dir) Update(change func(*Identity)) error {
 	defer d.mu.Unlock()
 	id := d.id
 	change(&id)
+	if len(d.id.History) == 0 && len(id.History) > 0 {
+		if err := d.label(id); err != nil {
+			return err
+		}
+	}
 	if err := writeFile(filepath.Join(d.path, identityFile), id); err != nil {
 		return err
 	}
@@ -99,49 +105,19 @@ func (d *Dir) Update(change func(*Identity)) error {
 	return nil
 }
 
-// Retire gives up the store's identity for good; SetAside then moves its files.
-// If the store lives on in another copy, the cluster is not told that it is gone.
-func (d *Dir) Retire(livesOn bool) error {
-	return d.Update(func(id *Identity) {
-		next := Identity{Cluster: id.Cluster, Token: rand.Uint64() | 1, Retired: id.Node}
-		if livesOn {
-			next.Retired = 0
-		}
-		*id = next
-	})
-}
+// PartPath returns where one part of the store, such as its log, is kept.
+func (d *Dir) PartPath(name string) string { return filepath.Join(d.path, storeDir, name) }
 
-// SetAside moves away a store's files that the identity does not vouch for:
-// those of a retired store, or of a first boot that did not finish. It deletes
-// nothing, and returns where they went, if there were any.
-func (d *Dir) SetAside() (string, error) {
-	store := filepath.Join(d.path, storeDir)
-	if _, err := os.Stat(store); len(d.Identity().History) > 0 || errors.Is(err, fs.ErrNotExist) {
-		return "", nil
-	}
-	for i := 1; ; i++ {
-		aside := filepath.Join(d.path, fmt.Sprintf(asideDir, i))
-		if _, err := os.Lstat(aside); err == nil {
-			continue
-		}
-		if err := os.Rename(store, aside); err != nil {
-			return "", err
-		}
-		return aside, syncDir(d.path)
-	}
-}
-
-// Part returns the directory of one part of the store, such as its log. Before
-// the first boot it creates it. After that an empty one is damage: opened as
+// Part is PartPath for a part that the store cannot do without. Before the first
+// boot it creates the directory. After that an empty one is damage: opened as
 // new, it would be a voter that has forgotten everything.
 func (d *Dir) Part(name string) (string, error) {
-	store := filepath.Join(d.path, storeDir)
-	path := filepath.Join(store, name)
+	path := d.PartPath(name)
 	if len(d.Identity().History) == 0 {
 		if err := os.MkdirAll(path, 0o700); err != nil {
 			return "", err
 		}
-		return path, errors.Join(syncDir(store), syncDir(d.path))
+		return path, errors.Join(syncDir(filepath.Dir(path)), syncDir(d.path))
 	}
 	files, err := os.ReadDir(path)
 	if errors.Is(err, fs.ErrNotExist) || (err == nil && len(files) == 0) {

@@ -44,7 +44,7 @@ func TestADirectoryHasOneUser(t *testing.T) {
 
 func TestRetiringSurvivesACrashAndDeletesNothing(t *testing.T) {
 	d := must(Open(booted(t)))
-	if err := errors.Join(d.Retire(false), d.Close()); err != nil {
+	if err := errors.Join(d.Retire("it is old", false), d.Close()); err != nil {
 		t.Fatal(err)
 	}
 	d = must(Open(d.Path()))
@@ -55,6 +55,9 @@ func TestRetiringSurvivesACrashAndDeletesNothing(t *testing.T) {
 	must(os.Stat(filepath.Join(must(d.SetAside()), "log", "segment")))
 	if files := must(os.ReadDir(must(d.Part("log")))); len(files) > 0 {
 		t.Errorf("the new store inherits %v", files)
+	}
+	if id := must(d.SetAsideStores())[0].Identity; id.Node != 3 || id.Cluster != 9 || len(id.History) != 1 || id.RetiredFor != "it is old" {
+		t.Errorf("the files were set aside as %+v", id)
 	}
 }
 
@@ -76,6 +79,9 @@ func TestARottenIdentityIsNotTakenForAnother(t *testing.T) {
 	defer d.Close()
 	if d.Identity().Node != 0 || must(d.SetAside()) == "" {
 		t.Fatalf("it goes on as %+v", d.Identity())
+	}
+	if id := must(d.SetAsideStores())[0].Identity; id.Node != 3 {
+		t.Errorf("the files were set aside as %+v", id)
 	}
 }
 

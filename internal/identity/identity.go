@@ -33,6 +33,8 @@ type Identity struct {
 	Founder bool `json:"founder,omitempty"`
 	// Retired is the store that this directory held before, if it is gone for good.
 	Retired ranges.NodeID `json:"retired,omitempty"`
+	// RetiredFor is why the store was retired. Only the copy among its files has this.
+	RetiredFor string `json:"retired_for,omitempty"`
 
 	// Addr is where the latest boot could be reached.
 	Addr    string  `json:"addr,omitempty"`

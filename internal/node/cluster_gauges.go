@@ -30,6 +30,7 @@ func (w *worker) collectCluster(report gauge, out chan<- prometheus.Metric) {
 	report("cluster_ranges", "User ranges.", int64(s.Ranges))
 	report("cluster_ranges_unavailable", "Ranges with no leader, no live majority, or no commit while writes wait.", int64(s.Unavailable))
 	report("cluster_ranges_under_replicated", "Ranges with fewer than three voters that keep up.", int64(s.UnderReplicated))
+	report("cluster_replicas_waiting", "Replicas that have lost their data, and wait for a copy.", int64(s.Waiting))
 	report("cluster_even", "Whether load is even.", oneIf(s.Even))
 	report("cluster_moves_running", "Replicas on the move.", int64(s.Moves.Running))
 	report("cluster_moves_remaining", "An estimate of the moves not yet begun.", int64(s.Moves.Remaining))

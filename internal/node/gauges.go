@@ -70,6 +70,7 @@ func (w *worker) collectStore(report gauge) {
 		return
 	}
 	report("replicas", "Replicas on this node.", int64(f.Replicas))
+	report("replicas_waiting", "Replicas that have lost their data, and wait for a copy.", int64(f.Waiting))
 	report("leaders", "Ranges that this node leads.", int64(f.Leaders))
 	report("elections_total", "Elections won because a leader was missed. Handovers and splits do not count.", f.Elections)
 	report("garbage_replicas", "Removed replicas whose data is not yet deleted.", int64(f.Garbage))
@@ -97,6 +98,10 @@ func (w *worker) collectStorage(report gauge) {
 	report("storage_flushed_bytes_total", "Bytes written by flushes.", m.FlushedBytes)
 	report("storage_compacted_bytes_total", "Bytes written by compactions.", m.CompactedBytes)
 	report("storage_ingested_bytes_total", "Bytes of snapshots ingested as tables.", m.IngestedBytes)
+	report("storage_scrubbed_bytes_total", "Bytes that the scrub has read from the disk.", m.ScrubbedBytes)
+	report("storage_scrub_passes_total", "Times that the scrub has reached the last of the data's files.", m.ScrubPasses)
+	report("damage_found_total", "Times that this store has found its data damaged or unreadable, over all its restarts.", int64(w.damage.Count))
+	report("damage_last_timestamp_seconds", "When it last did, or zero.", max(w.damage.At.Unix(), 0))
 }
 
 var slowedBy = prometheus.NewDesc("drover_snapshot_slowed", "What is lowering the pace of snapshots. Absent if nothing is.", []string{"reason"}, nil)

@@ -79,16 +79,14 @@ func (w *worker) Disk() control.Disk {
 	return control.Disk{Room: room.levels(), Total: room.total}
 }
 
-// logScrubBytesPerS checks a log of the default retention in about two minutes.
-const logScrubBytesPerS = 1 << 20
-
 // Adopt implements control.Host.
 func (w *worker) Adopt(r *roster.Roster) {
 	set := r.Settings()
+	w.db.SetScrubRate(set.ScrubBytesPerS)
 	w.transfers.SetRate(set.MoveBytesPerS)
 	w.Do(func(s *store.Store) {
 		w.raftLog.SetRetention(set.LogRetention)
-		w.settings = store.Settings{RangeBytes: set.RangeBytes, SplitByLoad: set.SplitByLoad, KeepWhole: set.KeepWhole, LogScrubBytesPerS: logScrubBytesPerS}
+		w.settings = store.Settings{RangeBytes: set.RangeBytes, SplitByLoad: set.SplitByLoad, KeepWhole: set.KeepWhole, LogScrubBytesPerS: set.ScrubBytesPerS / 4}
 		w.configure(s)
 	})
 }

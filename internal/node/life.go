@@ -163,7 +163,7 @@ func (l *life) join(ctx context.Context) error {
 	if err != nil {
 		return err
 	} else if aside != "" {
-		l.cfg.Log.Warn("set aside the files of an earlier store; delete them once `drover status` is healthy", "path", aside)
+		l.cfg.Log.Warn("set aside the files of an earlier store; they stay until their room is needed and their ranges have sound copies", "path", aside)
 	}
 	if id := l.dir.Identity(); id.Node == 0 {
 		l.notReady("waiting to join a cluster, or for `drover init`")

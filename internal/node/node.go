@@ -2,8 +2,9 @@
 // clock, disk and network meet the logic.
 //
 // The loop owns the store, and everything reaches it through its
-// inbox. Whatever waits for the disk runs in pools. A node whose disk proves old
-// or damaged retires that store, and starts again as a new one.
+// inbox. Whatever waits for the disk runs in pools. A node that finds its data damaged
+// starts again as itself, and gives up the replicas that it cannot read. One whose disk
+// proves old, or whose log is damaged, retires that store and starts again as a new one.
 package node
 
 import (
@@ -55,11 +56,18 @@ func recoverFrom(ctx context.Context, cfg Config, dir *identity.Dir, cause error
 	case untrustworthy(cause) && id.Node != 0:
 		cfg.Log.Error("retiring this store: its files will be set aside, and it will join as a new one",
 			"node", id.Node, "reason", cause)
-		if err := dir.Retire(errors.Is(cause, errTwin)); err != nil {
+		if err := dir.Retire(cause.Error(), errors.Is(cause, errTwin)); err != nil {
 			return fmt.Errorf("retire %v, because %w: %w", id.Node, cause, err)
 		}
 	case errors.Is(cause, raftlog.ErrLostEntry):
 		cfg.Log.Error("a replica cannot read an entry of its log; this node will start again, and have that replica copied afresh", "reason", cause)
+	case storage.IsDamaged(cause) && len(id.History) > 0:
+		if err := noteDamage(ctx, cfg, dir, cause); err != nil {
+			return recoverFrom(ctx, cfg, dir, err)
+		}
+	case errors.Is(cause, storage.ErrCureMustWait):
+		cfg.Log.Error("will start again, to see whether the disk has recovered", "reason", cause)
+		sleep(ctx, cureRetry)
 	case errors.Is(cause, syscall.ENOSPC) || exhausted(cfg.Dir):
 		cfg.Log.Error("stopped for lack of room on the disk, and will start again", "reason", cause)
 		sleep(ctx, time.Second)
@@ -75,8 +83,7 @@ func recoverFrom(ctx context.Context, cfg Config, dir *identity.Dir, cause error
 // untrustworthy reports whether err shows that the store must never run again.
 func untrustworthy(err error) bool {
 	return errors.Is(err, identity.ErrOutdated) || errors.Is(err, identity.ErrDamaged) ||
-		errors.Is(err, raftlog.ErrDamaged) || storage.IsDamaged(err) ||
-		errors.Is(err, control.ErrRetired)
+		errors.Is(err, raftlog.ErrDamaged) || errors.Is(err, control.ErrRetired)
 }
 
 // sleep reports whether d passed before ctx ended.

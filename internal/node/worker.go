@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-kv/drover/internal/control"
 	"github.com/drover-kv/drover/internal/identity"
 	"github.com/drover-kv/drover/internal/raftlog"
 	"github.com/drover-kv/drover/internal/ranges"
@@ -39,6 +40,7 @@ type worker struct {
 	*life
 	id     identity.Identity
 	budget budget
+	damage control.Damage // What cures have found. It does not change once the store is open.
 
 	db        *storage.DB
 	raftLog   *raftlog.Log // The loop's, once that runs.
@@ -82,11 +84,7 @@ func (l *life) openWorker(ctx context.Context) (*worker, error) {
 
 // openFiles proves the disk, and only then records a new boot.
 func (w *worker) openFiles(ctx context.Context) error {
-	logDir, err := w.dir.Part("log")
-	if err != nil {
-		return err
-	}
-	dataDir, err := w.dir.Part("data")
+	logDir, err := w.dir.Part(logPart)
 	if err != nil {
 		return err
 	}
@@ -109,10 +107,9 @@ func (w *worker) openFiles(ctx context.Context) error {
 		MemoryBytes: w.budget.storage, RowCacheBytes: w.budget.rows, MustExist: len(history) > 0,
 		Room: func() ranges.Room { return w.disk.Load().levels() }, OnFatal: w.fail, Logger: w.cfg.Log,
 	}
-	if w.db, err = storage.Open(dataDir, dataOptions); err != nil {
+	if err := w.openData(dataOptions); err != nil {
 		return err
 	}
-	w.closers = append(w.closers, w.db.Close)
 	if before.Founder && len(history) == 0 {
 		for _, id := range []ranges.RangeID{ranges.SystemRange, ranges.FirstRange} {
 			if err := store.Found(w.db, ranges.Founding(id, before.Node)); err != nil {
@@ -127,6 +124,20 @@ func (w *worker) openFiles(ctx context.Context) error {
 	w.id = w.dir.Identity()
 	w.rangeIDs = newRangeIDs(w.id.Node, before.RangeIDs, w.id.RangeIDs)
 	return err
+}
+
+// openData takes a missing directory for damage like any other: the log is what the
+// store cannot do without.
+func (w *worker) openData(options storage.Options) (err error) {
+	dir := w.dir.PartPath(dataPart)
+	if err := w.cure(dir, options); err != nil {
+		return err
+	}
+	if w.db, err = storage.Open(dir, options); err != nil {
+		return err
+	}
+	w.closers = append(w.closers, w.db.Close)
+	return nil
 }
 
 // connect sets up what the store sends through.
@@ -204,6 +215,7 @@ func (w *worker) start() {
 		}
 	})
 	w.spawn(w.watchReadiness)
+	w.spawn(w.releaseKeptFiles)
 	w.registry.MustRegister(w)
 	w.witness.running.Store(true)
 	clients := &door{

@@ -21,7 +21,7 @@ import (
 )
 
 // IsDamaged reports whether err says that the files are not what was written, or
-// can no longer be read. A store with damaged files must not serve or vote again.
+// can no longer be read. The storage then needs NoteDamage and Cure.
 func IsDamaged(err error) bool {
 	return isReported(err) || errors.Is(err, pebble.ErrCorruption) || pebble.IsCorruptionError(err)
 }
@@ -50,7 +50,12 @@ func isReported(err error) bool {
 // path is empty if Pebble does not say which file it is, as for a bad block of a blob
 // file. It may be called under Pebble's lock, and more than once for one file.
 func (db *DB) reportDamage(path string, cause error) error {
-	return db.fail(&damageError{path, cause})
+	report := &damageError{path, cause}
+	if db.tolerate != nil {
+		db.tolerate(report)
+		return report
+	}
+	return db.fail(report)
 }
 
 // lostFiles reports whether Pebble failed to open because a file is missing, or
@@ -82,26 +87,19 @@ func isMissing(err error) bool { return errors.Is(err, os.ErrNotExist) }
 // checkBlobsExist does for files of separated values what Pebble does only for
 // tables. Its first read from a missing one would panic.
 func (db *DB) checkBlobsExist() error {
-	// Compactions have begun, and Pebble takes a version apart once it is replaced.
-	// Only an iterator holds one, with its files, and it does not say which.
-	version := db.pebble.DebugCurrentVersion()
-	hold, err := db.pebble.NewIter(nil)
-	if err != nil {
-		return err
-	}
-	if db.pebble.DebugCurrentVersion() != version {
-		return errors.Join(hold.Close(), db.checkBlobsExist())
-	}
+	files, err := db.liveFiles()
 	present := map[uint64]bool{}
 	for _, object := range db.pebble.ObjProvider().List() {
 		present[uint64(object.DiskFileNum)] = true
 	}
-	for blob := range version.BlobFiles.All() {
-		if file := blob.Physical.FileNum; !present[uint64(file)] {
-			return closeIter(hold, db.reportDamage(db.fs.PathJoin(db.dir, fmt.Sprintf("%v.blob", file)), os.ErrNotExist))
+	for _, f := range files {
+		// Compactions have begun, and may have deleted a file since it was listed.
+		if !present[f.number] && db.isLive(f) {
+			return db.reportDamage(db.fs.PathJoin(db.dir, f.name), os.ErrNotExist)
 		}
 	}
-	return hold.Close()
+	db.blobsPresent.Store(err == nil)
+	return err
 }
 
 // Open looks for the damage that Pebble would overlook or panic at.
@@ -189,7 +187,7 @@ func vetBlobFooter(file vfs.File) error {
 // vetManifest tells damage from a torn tail. Pebble stops at the first bad record
 // without a word, which would undo durable batches and snapshots. Each record is
 // synced before the next is written, so no good one can follow a torn one.
-func vetManifest(file vfs.File, synced int64) error {
+func vetManifest(file io.Reader, synced int64) error {
 	content, err := io.ReadAll(file)
 	if err != nil {
 		return err

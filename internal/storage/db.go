@@ -23,12 +23,17 @@ var ErrClosed = errors.New("storage is closed")
 // new memtable. So writes go behind: Write puts them in an overlay, which reads
 // consult first, and a goroutine commits them in order. See journal/spaces.md.
 type DB struct {
-	dir          string
-	opts         Options
-	fs           vfs.FS
-	cache        *pebble.Cache
-	pebble       *pebble.DB
-	tableOptions sstable.WriterOptions
+	dir           string
+	opts          Options
+	fs            vfs.FS
+	cache         *pebble.Cache
+	pebble        *pebble.DB
+	tableOptions  sstable.WriterOptions
+	readerOptions sstable.ReaderOptions
+
+	// tolerate, if set, is told of damage, which then does not stop the DB. That is only
+	// for a cure's original, which is read-only.
+	tolerate func(report error)
 
 	rows      *rowcache.Cache // Nil if there is no memory for one.
 	queue     queue
@@ -42,10 +47,12 @@ type DB struct {
 	flushWanted  signal
 	flushed      signal
 
-	spreader  spreader
-	sweeper   sweeper
-	rewriting atomic.Bool  // Pebble is rewriting a file of values; it does one at a time.
-	rewritten atomic.Int64 // Bytes, which Pebble's own figures leave out.
+	spreader     spreader
+	sweeper      sweeper
+	scrubber     scrubber
+	blobsPresent atomic.Bool  // Open has found every blob file, so background work may read them.
+	rewriting    atomic.Bool  // Pebble is rewriting a file of values; it does one at a time.
+	rewritten    atomic.Int64 // Bytes, which Pebble's own figures leave out.
 
 	lastSpace  atomic.Uint64
 	staging    stagingSpaces
@@ -70,24 +77,29 @@ var _ Engine = (*DB)(nil)
 
 // Open opens the storage in dir, creating it if there is none.
 func Open(dir string, opts Options) (*DB, error) {
-	opts = opts.withDefaults()
+	db := newDB(dir, opts.withDefaults())
+	defer db.cache.Unref() // Pebble holds its own reference.
+	if err := db.unlessWedged(db.open); err != nil {
+		return nil, fmt.Errorf("open storage in %s: %w", dir, err)
+	}
+	for _, work := range []func(){db.commitLayers, db.flushOnRequest, db.watchFlushes, db.ingestStages, db.watchHealth, db.watchRoom, db.sweep, db.scrub} {
+		db.workers.Go(work)
+	}
+	return db, nil
+}
+
+func newDB(dir string, opts Options) *DB {
 	db := &DB{
 		dir: dir, opts: opts, cache: pebble.NewCache(opts.MemoryBytes),
 		views: map[*view]struct{}{}, ingestions: make(chan *ingestion),
 		flushWanted: newSignal(), flushed: newSignal(), reshaped: newSignal(),
 		stopped: make(chan struct{}), wedged: make(chan struct{}),
 	}
-	defer db.cache.Unref() // Pebble holds its own reference.
 	db.fs = &carefulFS{opts.FS, db}
 	db.queue.init()
 	db.sweeper.init(db.conditions())
-	if err := db.unlessWedged(db.open); err != nil {
-		return nil, fmt.Errorf("open storage in %s: %w", dir, err)
-	}
-	for _, work := range []func(){db.commitLayers, db.flushOnRequest, db.watchFlushes, db.ingestStages, db.watchHealth, db.watchRoom, db.sweep} {
-		db.workers.Go(work)
-	}
-	return db, nil
+	db.scrubber.rateChanged = newSignal()
+	return db
 }
 
 func (db *DB) open() (err error) {
@@ -103,6 +115,7 @@ func (db *DB) open() (err error) {
 	} else if err != nil {
 		return db.noteDamage(err)
 	}
+	db.readerOptions = options.MakeReaderOptions()
 	db.tableOptions = options.MakeWriterOptions(0, db.pebble.TableFormat())
 	db.sample.Store(summarize(db.pebble.Metrics()))
 

@@ -3,8 +3,11 @@ package storage
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 var realWaits = [...]time.Duration{surveyGap, leavingFor, blobRewriteAge, roomCheckGap}
@@ -16,6 +19,7 @@ func shortenWaits() {
 func init() {
 	shortenWaits()
 	readPauses, retryPause = make([]time.Duration, len(readPauses)), time.Millisecond
+	outagePause = 0
 }
 
 // UseRealTimes undoes the shortening of waits until t ends.
@@ -44,10 +48,13 @@ func (db *DB) Shape() (s string) {
 		(m.BlobFiles.ObsoleteSize+m.BlobFiles.ZombieSize+m.Table.ObsoleteSize+m.Table.ZombieSize)/1e6, m.Table.Garbage.RangeDeletionsBytesEstimate/1e6, m.Compact.BlobFileRewriteCount)
 }
 
-// AllAtTheBottom reports whether only the lowest level has tables.
+// AllAtTheBottom reports whether only the lowest level has tables, apart from the journal's.
 func (db *DB) AllAtTheBottom() bool {
-	m := db.pebble.Metrics()
-	return m.Total().TablesCount == m.Levels[len(m.Levels)-1].TablesCount
+	levels, _ := db.pebble.SSTables()
+	return !slices.ContainsFunc(slices.Concat(levels[:len(levels)-1]...), func(table pebble.SSTableInfo) bool {
+		_, section := splitPrefix(table.Largest.UserKey)
+		return section != metaSection
+	})
 }
 
 // DeadValueBytes returns what rewrites of blob files have yet to free.
@@ -71,4 +78,10 @@ func (db *DB) AwaitIdle() {
 func (db *DB) IngestedAtTheBottom() uint64 {
 	levels := db.pebble.Metrics().Levels
 	return levels[len(levels)-1].TablesIngested
+}
+
+// ScrubNow checks every file at full speed.
+func (db *DB) ScrubNow() error {
+	db.scrubber.bytesPerS.Store(1 << 60)
+	return db.unlessWedged(func() error { return db.scrubPass(0) })
 }

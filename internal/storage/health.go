@@ -37,6 +37,8 @@ type Metrics struct {
 	FlushedBytes   int64
 	CompactedBytes int64 // Written by compactions.
 	IngestedBytes  int64
+	ScrubbedBytes  int64
+	ScrubPasses    int64
 
 	valueBytes, deadValueBytes int64 // In the files of values.
 }
@@ -56,6 +58,7 @@ func (db *DB) Metrics() Metrics {
 	m.Health, m.Stalls = db.Health(), db.stalls.Load()
 	m.DeadBytes = min(m.DeadBytes+db.sweeper.buried.Load(), m.DiskBytes)
 	m.CompactedBytes += db.rewritten.Load()
+	m.ScrubbedBytes, m.ScrubPasses = db.scrubber.bytes.Load(), db.scrubber.passes.Load()
 	return m
 }
 

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -121,14 +122,24 @@ func (db *DB) pebbleOptions() *pebble.Options {
 	x.ReadSamplingMultiplier = -1 // Reads must not cause writes.
 	x.FileCacheShards = 8
 	x.CompactionGarbageFractionForMaxConcurrency = func() float64 { return 0 } // Nor drops a burst.
+	// The journal gets tables of its own. Damage to it costs every replica, and it would
+	// otherwise share a block with the first range and a file with all the others.
+	x.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(bytes.Compare,
+		pebble.KeyRange{Start: appendPrefix(nil, 0, metaSection), End: appendPrefix(nil, 0, metaSection+1)},
+		pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency})
 	x.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{
+		policy := pebble.ValueSeparationPolicy{
 			Enabled:               true,
 			MinimumSize:           256,
 			MaxBlobReferenceDepth: 100,
 			RewriteMinimumAge:     blobRewriteAge,
 			TargetGarbageRatio:    math.Float64frombits(db.sweeper.deadShare.Load()),
 		}
+		if !db.blobsPresent.Load() {
+			// Pebble panics if a compaction or a rewrite reads a blob file that is missing.
+			policy.MaxBlobReferenceDepth, policy.TargetGarbageRatio = math.MaxInt32, 1
+		}
+		return policy
 	}
 	o.EnsureDefaults()
 	return o

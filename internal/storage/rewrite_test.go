@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -31,7 +32,7 @@ func separated(t *testing.T) *vfs.MemFS {
 	return fs
 }
 
-// flip changes one bit of the only file of a kind.
+// flip changes one bit of the only file of a kind that holds data.
 func flip(t *testing.T, fs vfs.FS, kind string, offset func(size int) int) {
 	names, err := fs.List("db")
 	must(t, err)
@@ -44,6 +45,9 @@ func flip(t *testing.T, fs vfs.FS, kind string, offset func(size int) int) {
 		must(t, err)
 		content, err := io.ReadAll(file)
 		must(t, err)
+		if bytes.Contains(content, []byte("batches")) {
+			continue // This is the table of the journal.
+		}
 		i := offset(len(content))
 		_, err = file.WriteAt([]byte{content[i] ^ 1}, int64(i))
 		must(t, errors.Join(err, file.Close()))

@@ -49,6 +49,9 @@ type waitingReplicas struct {
 // Waiting lists the ranges whose replica on this node waits for a snapshot.
 func (s *Store) Waiting() []ranges.RangeID { return slices.Sorted(maps.Keys(s.waiting.byRange)) }
 
+// Waits reports whether Waiting lists a range.
+func (s *Store) Waits(id ranges.RangeID) bool { return s.waiting.byRange[id] != nil }
+
 // unborn reports whether a waiting replica may yet come back by itself, from a split
 // that is about to be applied again. Until then its log must be left alone: it may hold
 // a split of its own, and that may be the only way back for the parts of that one.

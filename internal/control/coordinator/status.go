@@ -62,10 +62,17 @@ func (c *Coordinator) Status(ctx context.Context) (api.Status, error) {
 			ID: m.ID, Addr: m.Addr, RESP: m.RESP, HTTP: m.HTTP, Zone: m.Zone, State: StateOf(m, c.live(m.ID)),
 			Replicas: t.Replicas, Leaders: t.Leaders, Bytes: t.Bytes, WritesPerS: max(t.WritesPerS, 0), ReadsPerS: max(t.ReadsPerS, 0),
 			Missing: missing, MissingReason: why,
+			Waiting: n.counts.Waiting, Damage: v.Damage,
 			Garbage: n.counts.Garbage, Slow: n.slow, Behind: n.strain.relief > 0,
 			Full: v.Disk.NearlyFull(), DiskFree: v.Disk.Free, DiskTotal: v.Disk.Total,
 			CPU: v.CPU, Cores: v.Cores, WriteP99Ms: millis(&v.Write, 0.99), ReadP99Ms: millis(&v.Read, 0.99),
 		})
+		if c.live(m.ID) {
+			s.Waiting += n.counts.Waiting
+		}
+	}
+	if s.Waiting > 0 && !sum.Complete {
+		s.Unavailable++ // At least one range has no replica left that could report it.
 	}
 	if system, known := c.planner.Report(ranges.SystemRange); known {
 		system.Voters = c.missingFrom(system.Desc)

@@ -66,6 +66,7 @@ type Load struct {
 // Counts are a node's own totals, against which the planner checks its view.
 type Counts struct {
 	Replicas, Garbage int
+	Waiting           int   // Replicas that have no data. Replicas leaves them out.
 	Moves             Tally // Those that this run ended, as their leader.
 }
 
@@ -81,6 +82,7 @@ type Disk struct {
 // Vitals are a node's health over the last Interval.
 type Vitals struct {
 	Disk        Disk
+	Damage      api.Damage
 	CPU         float64 // Cores in use.
 	Cores       int
 	Sync        time.Duration // The median sync of the log; zero if there was none.
@@ -102,7 +104,7 @@ func (r *Report) Append(b []byte) []byte {
 	b = appendList(b, r.Routes, ranges.Route.Append)
 	b = appendList(b, r.Loads, Load.append)
 	b = appendList(b, r.Events, appendEvent)
-	for _, n := range []int{r.Counts.Replicas, r.Counts.Garbage, r.Counts.Moves.Done, r.Counts.Moves.Abandoned} {
+	for _, n := range []int{r.Counts.Replicas, r.Counts.Garbage, r.Counts.Waiting, r.Counts.Moves.Done, r.Counts.Moves.Abandoned} {
 		b = codec.AppendInt(b, n)
 	}
 	b = appendVerdicts(codec.AppendInt(codec.AppendInt(b, r.Peers.Peers), r.Peers.Live), r.Peers.Verdicts)
@@ -120,7 +122,7 @@ func (r *Report) Read(in *codec.Reader) {
 		Routes: readList(in, ranges.ReadRoute),
 		Loads:  readList(in, readLoad),
 		Events: readList(in, readEvent),
-		Counts: Counts{Replicas: int(in.Int()), Garbage: int(in.Int()), Moves: Tally{int(in.Int()), int(in.Int())}},
+		Counts: Counts{Replicas: int(in.Int()), Garbage: int(in.Int()), Waiting: int(in.Int()), Moves: Tally{int(in.Int()), int(in.Int())}},
 	}
 	r.Peers = ranges.PeerView{Peers: int(in.Int()), Live: int(in.Int()), Verdicts: readVerdicts(in)}
 	if in.Bool() {
@@ -181,16 +183,33 @@ func (v *Vitals) append(b []byte) []byte {
 	for _, bytes := range [...]int64{v.Disk.Free, v.Disk.Margin, v.Disk.Reserve, v.Disk.Total} {
 		b = codec.AppendInt(b, bytes)
 	}
+	b = appendDamage(b, v.Damage)
 	b = codec.AppendInt(codec.AppendInt(appendRate(b, v.CPU), v.Cores), v.Sync)
 	return v.Read.Append(v.Write.Append(b))
 }
 
 func readVitals(in *codec.Reader) *Vitals {
 	return &Vitals{
-		Disk: Disk{Room: ranges.Room{Free: in.Int(), Margin: in.Int(), Reserve: in.Int()}, Total: in.Int()},
-		CPU:  readRate(in), Cores: int(in.Int()), Sync: time.Duration(in.Int()),
+		Disk:   Disk{Room: ranges.Room{Free: in.Int(), Margin: in.Int(), Reserve: in.Int()}, Total: in.Int()},
+		Damage: readDamage(in),
+		CPU:    readRate(in), Cores: int(in.Int()), Sync: time.Duration(in.Int()),
 		Write: latency.Read(in), Read: latency.Read(in),
 	}
+}
+
+func appendDamage(b []byte, d api.Damage) []byte {
+	if b = codec.AppendInt(b, d.Count); d.Count == 0 {
+		return b
+	}
+	return codec.AppendBytes(codec.AppendInt(b, d.At.Unix()), d.What)
+}
+
+func readDamage(in *codec.Reader) api.Damage {
+	d := api.Damage{Count: int(in.Int())}
+	if d.Count != 0 {
+		d.At, d.What = time.Unix(in.Int(), 0).UTC(), string(in.Bytes())
+	}
+	return d
 }
 
 // appendEvent leaves out the time: the planner stamps events with its own clock.

@@ -17,12 +17,13 @@ import (
 
 // Settings are the cluster's settings, parsed.
 type Settings struct {
-	RangeBytes    int64
-	SplitByLoad   bool
-	DeadAfter     time.Duration
-	MoveBytesPerS int64 // A fixed pace, which latency does not lower. Zero leaves it to feedback.
-	KeepWhole     []ranges.RangeID
-	LogRetention  int64 // Bytes; zero for the log's own default.
+	RangeBytes     int64
+	SplitByLoad    bool
+	DeadAfter      time.Duration
+	MoveBytesPerS  int64 // A fixed pace, which latency does not lower. Zero leaves it to feedback.
+	KeepWhole      []ranges.RangeID
+	LogRetention   int64 // Bytes; zero for the log's own default.
+	ScrubBytesPerS int64 // Zero for no scrub.
 }
 
 type setting struct {
@@ -55,6 +56,15 @@ var settings = []setting{
 	{"log-retention", "auto", "how much Raft log a node keeps for followers that are away", func(s *Settings, v string) (err error) {
 		s.LogRetention, err = parseBytesOrAuto(v, 1<<20)
 		return err
+	}},
+	{"scrub-rate", "4MiB", "the bytes a second at which a node reads its data to find damage early, or off; its log gets a quarter as much again", func(s *Settings, v string) (err error) {
+		if v == "off" {
+			return nil
+		}
+		if s.ScrubBytesPerS, err = parseBytes(strings.TrimSuffix(v, "/s"), 64<<10); err != nil {
+			return fmt.Errorf("off, or %w", err)
+		}
+		return nil
 	}},
 }
 

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/local"
+	"github.com/drover-kv/drover/internal/ranges"
 )
 
 var buildDir string
@@ -58,8 +59,8 @@ func Binary(t testing.TB) string {
 	return path
 }
 
-// Start returns a cluster in which every range has all its voters. When the
-// test ends, the cluster is closed, and a node that crashed fails the test.
+// Start returns a cluster in which every range has all its voters, if it has the nodes
+// for that. When the test ends, the cluster is closed, and a node that crashed fails the test.
 func Start(t testing.TB, opts local.Options) *local.Cluster {
 	t.Helper()
 	if opts.Binary == "" {
@@ -74,6 +75,9 @@ func Start(t testing.TB, opts local.Options) *local.Cluster {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { finish(t, c) })
+	if len(c.Nodes()) < ranges.Copies {
+		return c
+	}
 	if err := c.Wait(ctx); err != nil {
 		t.Fatal(err)
 	}
