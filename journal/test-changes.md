@@ -309,3 +309,15 @@ These follow promises that changed; see [repair.md](repair.md). They have not ye
 - **`TestPauseStopsBalancingButNotRepairOrDrain`** became `TestPauseStopsEverythingButRepair`. It requires that a drain wait, and checks the drain's end after the resume.
 - **`TestNearlyFullDiskTakesNothing`** became `TestADiskTakesNoSnapshotThatItHasNoRoomFor`, with the same steps and the error's new words.
 - **The kept bug `truncate-under-learner`** may also be caught as a broken promise of availability, since its move can now be abandoned where it took a second snapshot.
+
+## Damaged data no longer retires a store ([damage](damage.md))
+The promise changed: a node keeps its ID through any damage to its data. These have not yet had an independent check.
+
+- **`TestASpoiledDiskRejoinsAsANewStore`** lost its cases "no data", "no tables", "no manifest" and "damaged tables". They moved, with the same harm and load, to
+  `TestANodeKeepsItsIDThroughTheLossOfItsData`, which adds a damaged manifest. It requires that `status` show the finding, that the cluster heal, that the node then stand in
+  for one that is killed, and that it keep its ID. The cases that stayed now also require the old identity among the files that were set aside.
+- **`corrupt-disk` in `chaos`** picked one of four kinds of file, and accepted a retirement or else drained the node. It still does that for the log, one time in four.
+  Otherwise it harms a data file in the same ways, and now the node may not change its ID, is not drained, and must heal within the same time. Replicas are still compared.
+  Every run now sets `scrub-rate` to 128 MiB.
+- **Two helpers of the storage tests** skip the tables of the journal, which used to share theirs with the data: `flip` still damages the one file that holds the keys,
+  and `AllAtTheBottom` still asks that all of those reach the lowest level.

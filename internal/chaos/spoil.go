@@ -75,14 +75,48 @@ func (r *run) oldDisk(ctx context.Context, rng *rand.Rand) error {
 	})
 }
 
-// corruptDisk damages one file. The node may have no need of those bytes yet,
-// and then is drained like any whose disk is suspect: left in, it could find the
-// damage while another disk is spoiled.
+// corruptDisk damages one file of a node that is down. One time in four it is the log's.
 func (r *run) corruptDisk(ctx context.Context, rng *rand.Rand) error {
+	if rng.IntN(4) == 0 {
+		return r.corruptLog(ctx, rng)
+	}
+	return r.corruptData(ctx, rng)
+}
+
+// corruptData may cost a node all its data. It must heal unaided, and keep its ID.
+func (r *run) corruptData(ctx context.Context, rng *rand.Rand) error {
+	at := r.pick(rng, 1)
+	if len(at) == 0 {
+		return nil
+	}
+	i, began := at[0], r.now()
+	r.note("corrupt the data of %v", r.names(at))
+	r.set(func(c *condition) { c.rotten = true }, i)
+	defer r.set(func(c *condition) { c.rotten = false }, i)
+	r.kill(i)
+	if err := errors.Join(r.damageFile(rng, filepath.Join(r.nodes[i].Dir, "store", "data")), r.start(ctx, i)); err != nil {
+		return err
+	}
+	if err := r.pass(ctx, scrubWithin); err != nil {
+		return err
+	}
+	if v, _ := r.compareReplicas(ctx); len(v.Mismatches) > 0 {
+		r.violate(Heals, r.now(), "damaged data was taken for sound: %+v", v.Mismatches)
+	}
+	healed, err := r.await(ctx, healTime, func() bool { return r.failed() || r.whole(ctx) })
+	if err == nil && !healed {
+		r.violate(Heals, began, "%v has not recovered from damage to its data", r.names(at))
+	}
+	return err
+}
+
+// corruptLog may cost the node its store. If the node goes on, it is drained like any whose
+// disk is suspect: left in, it could find more of the damage while another disk is spoiled.
+func (r *run) corruptLog(ctx context.Context, rng *rand.Rand) error {
 	return r.spoil(ctx, rng, "corrupt", func(i slot) error {
 		id := r.scene().nodes[i].id
 		r.kill(i)
-		if err := errors.Join(r.damageFile(rng, filepath.Join(r.nodes[i].Dir, "store")), r.start(ctx, i)); err != nil {
+		if err := errors.Join(r.damageFile(rng, filepath.Join(r.nodes[i].Dir, "store", "log")), r.start(ctx, i)); err != nil {
 			return err
 		}
 		noticed := func() bool { return r.scene().nodes[i].id != id }
@@ -95,7 +129,7 @@ func (r *run) corruptDisk(ctx context.Context, rng *rand.Rand) error {
 		if ok, err := r.await(ctx, time.Second, noticed); ok || err != nil {
 			return err
 		}
-		r.note("%v has not met the damage, and is drained", r.nodes[i])
+		r.note("%v has kept its store, and is drained", r.nodes[i])
 		r.set(func(c *condition) { c.leaving = true }, i)
 		if len(r.scene().where(func(c condition) bool { return c.member && !c.leaving })) < fewestNodes {
 			return r.join(ctx, rng)

@@ -116,17 +116,12 @@ func (db *DB) pebbleOptions() *pebble.Options {
 	x.LevelMultiplier = 20
 	// IngestSplit must stay off. Its cut of a table takes a failed read for the table's
 	// end, and the values of a cut table can be rewritten for ever.
-	x.SpanPolicyFunc = db.staging.endTablesAtStages
+	x.SpanPolicyFunc = db.spanPolicy
 	x.DisableIngestAsFlushable = always // With no WAL, that kind is not durable on return.
 	x.EnableColumnarBlocks = always
 	x.ReadSamplingMultiplier = -1 // Reads must not cause writes.
 	x.FileCacheShards = 8
 	x.CompactionGarbageFractionForMaxConcurrency = func() float64 { return 0 } // Nor drops a burst.
-	// The journal gets tables of its own. Damage to it costs every replica, and it would
-	// otherwise share a block with the first range and a file with all the others.
-	x.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(bytes.Compare,
-		pebble.KeyRange{Start: appendPrefix(nil, 0, metaSection), End: appendPrefix(nil, 0, metaSection+1)},
-		pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency})
 	x.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		policy := pebble.ValueSeparationPolicy{
 			Enabled:               true,
@@ -143,6 +138,16 @@ func (db *DB) pebbleOptions() *pebble.Options {
 	}
 	o.EnsureDefaults()
 	return o
+}
+
+// spanPolicy is a pebble.SpanPolicyFunc. It gives the journal tables of its own, with the
+// pages inside them. Damage to the journal costs every replica, and it would otherwise
+// share a block with the first range and a file with all the others.
+func (db *DB) spanPolicy(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	if end := appendPrefix(nil, 0, metaSection+1); bytes.Compare(first, end) < 0 {
+		return pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency}, end, nil
+	}
+	return db.staging.endTablesAtStages(first)
 }
 
 // openFileBudget leaves half of the process's descriptors for connections.
