@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/drover-kv/drover/client"
+	"github.com/drover-kv/drover/internal/liveness"
 	"github.com/drover-kv/drover/internal/local"
 )
 
@@ -76,12 +77,16 @@ func inParallel(do func(i int64) error) (begun int64, err error) {
 
 func scatteredKey(i int64) []byte { return fmt.Appendf(nil, "%016x", bits.Reverse64(uint64(i))) }
 
-// untilAnswered repeats a call for as long as the cluster is overloaded.
+func refusedAsFull(err error) bool {
+	return errors.Is(err, client.ErrNotApplied) && strings.Contains(err.Error(), "no disk space")
+}
+
+// untilAnswered repeats a call that is refused for any other reason, such as overload.
 func untilAnswered(t *testing.T, call func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	for {
-		if err := call(ctx); !errors.Is(err, client.ErrOverloaded) || ctx.Err() != nil {
+		if err := call(ctx); !errors.Is(err, client.ErrNotApplied) || refusedAsFull(err) || ctx.Err() != nil {
 			return err
 		}
 	}
@@ -99,7 +104,7 @@ func TestFullDisksServeReadsAndDeletesAndGetTheirSpaceBack(t *testing.T) {
 
 	began := time.Now()
 	keys, err := inParallel(put)
-	if !errors.Is(err, client.ErrNotApplied) || !strings.Contains(err.Error(), "no disk space") {
+	if !refusedAsFull(err) {
 		t.Fatalf("the fill ended with %v", err)
 	}
 	filled, freeWhenRefused := keys*int64(len(value)), c.leastFree()
@@ -163,5 +168,31 @@ func TestANodeWithNoRoomAtAllSaysSoAndStartsWhenThereIs(t *testing.T) {
 	})
 	check(t, other.Truncate(0))
 	check(t, n.WaitReady(patient(t)))
+	c.sound()
+}
+
+// The others take writes without a full node, so its deletes lie behind puts that it lacks.
+func TestADiskThatFilledAloneGetsItsSpaceBack(t *testing.T) {
+	const keys = 600
+	c := start(t, local.Options{Prepare: smallDisks(t, 2)})
+	n, db := c.Nodes()[2], c.dial(c.Nodes()...)
+	isFull := func(want float64) func() error {
+		return func() error {
+			if got := metric(t, n, "drover_disk_full"); got != want {
+				return fmt.Errorf("drover_disk_full is %v, with %d MiB free", got, c.leastFree()>>20)
+			}
+			return nil
+		}
+	}
+	c.putRandom(keys, 256<<10)
+	c.sound()
+	c.leaveFree(n, 250)
+	eventually(t, isFull(1))
+	time.Sleep(2 * liveness.Interval) // The leaders hear of it.
+	c.putRandom(10, 256<<10)
+	for i := range keys {
+		check(t, db.Delete(patient(t), fmt.Appendf(nil, "zz%d", i)))
+	}
+	eventually(t, isFull(0))
 	c.sound()
 }

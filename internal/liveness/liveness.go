@@ -149,7 +149,7 @@ func (t *Tracker) Receive(from ranges.NodeID, b *wire.Beat, now clock.Time) {
 	if b.Boot > p.last.Boot {
 		t.withdraw(p) // The process that held the leases is gone.
 	}
-	changed := b.Full != p.last.Full || (b.OverSessionBudget && !p.last.OverSessionBudget)
+	changed := b.Full != p.last.Full || b.LowReserve != p.last.LowReserve || (b.OverSessionBudget && !p.last.OverSessionBudget)
 	p.last, p.lastAt = *b, now
 	if changed {
 		t.watcher.Changed(from)

@@ -67,6 +67,9 @@ func (p *Peer) Stalled() bool { return p.last.Stalled }
 // Full reports whether p has said that its disk is full.
 func (p *Peer) Full() bool { return p.last.Full }
 
+// LowReserve reports whether p has said that it has used half of its disk's reserve.
+func (p *Peer) LowReserve() bool { return p.last.LowReserve }
+
 // OverSessionBudget reports whether p has said that its sessions take too much memory.
 func (p *Peer) OverSessionBudget() bool { return p.last.OverSessionBudget }
 

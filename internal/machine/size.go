@@ -58,6 +58,12 @@ func (s Size) Steady(limit int64) bool {
 	return !s.guessed && s.Bytes()-s.bytes <= s.bytes/steadyShare && s.bytes+s.now.bytes-s.scanned.bytes <= limit
 }
 
+// ShrankFrom reports whether the scan that followed before found a range that has lost
+// more than a steady one would. What a split took away does not count.
+func (s Size) ShrankFrom(before Size) bool {
+	return !before.guessed && before.bytes-s.bytes > before.bytes/steadyShare
+}
+
 // Rest returns for how long a steady range is spared a scan after c, given the last
 // such rest. A small range that is overwritten fast is always stale, and dear to
 // scan, as storage steps over every version of each key. So the rest lengthens

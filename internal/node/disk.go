@@ -46,6 +46,9 @@ func (r diskRoom) with(free, total int64) diskRoom {
 	return r
 }
 
+// lowReserve reports whether half of the reserve is gone as well.
+func (r diskRoom) lowReserve() bool { return r.free-r.unwritten < r.reserve()/2 }
+
 // exhausted reports whether dir's disk has too little room even to open a store. Storage
 // leaves four times as much, so only something else can fill a disk so far.
 func exhausted(dir string) bool {

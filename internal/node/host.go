@@ -92,7 +92,8 @@ func (w *worker) Adopt(r *roster.Roster) {
 }
 
 func (w *worker) configure(s *store.Store) {
-	w.settings.DiskFull = w.disk.Load().full
+	room := w.disk.Load()
+	w.settings.DiskFull, w.settings.LowReserve = room.full, room.lowReserve()
 	s.Configure(w.settings)
 }
 
@@ -112,13 +113,12 @@ func (w *worker) measureDisk() {
 	room.unwritten = w.db.UnwrittenBytes()
 	room = room.measured(w.dir.Path())
 	w.disk.Store(&room)
-	if room.full == before.full {
-		return
+	if room.full != before.full || room.lowReserve() != before.lowReserve() {
+		w.Do(w.configure)
 	}
-	w.Do(w.configure)
-	if room.full {
+	if room.full && !before.full {
 		w.cfg.Log.Error("the disk is full: refusing writes until there is room", "free_bytes", room.free)
-	} else {
+	} else if before.full && !room.full {
 		w.cfg.Log.Info("the disk has room again", "free_bytes", room.free)
 	}
 }

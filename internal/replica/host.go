@@ -71,6 +71,7 @@ type Settings struct {
 	SplitByLoad bool
 	KeepWhole   []ranges.RangeID // Never split unasked.
 	DiskFull    bool
+	LowReserve  bool // The full disk has used half of its reserve as well.
 
 	LogScrubBytesPerS int64 // The pace at which the log's files are checked. Zero means never.
 }

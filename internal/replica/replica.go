@@ -36,6 +36,7 @@ type Replica struct {
 	role   raft.StateType
 	hold   ranges.Index // Entries after this are kept for replicas that lack them.
 
+	shrankAt      ranges.Index // What had committed when a scan last found the range to have shrunk. See room.go.
 	replayThrough ranges.Index // What its log knew to have committed when it was opened.
 
 	scheduled bool

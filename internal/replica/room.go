@@ -6,6 +6,9 @@ import "github.com/drover-kv/drover/internal/ranges"
 // leads nothing and is sent nothing. Without such a majority the range takes only
 // deletes, which go to full disks too, out of their reserve. The system range is
 // small, and needed to move data off a full node, so it ignores all this.
+//
+// A full follower that was sent nothing would never learn of the deletes that could
+// free it. So once its range has shrunk it may catch up, on half of its reserve.
 
 func (r *Replica) full(f *follower) bool {
 	if f == nil {
@@ -24,8 +27,13 @@ func (r *Replica) majorityHasRoom() bool {
 // hasRoom reports whether the range may take writes that add data.
 func (r *Replica) hasRoom() bool { return !r.full(nil) && r.majorityHasRoom() }
 
-// spare reports whether f is full, and the range can do without it.
-func (r *Replica) spare(f *follower) bool { return r.full(f) && r.majorityHasRoom() }
+// spare reports whether f is full, and is sent nothing because the range can do without it.
+func (r *Replica) spare(f *follower) bool { return r.full(f) && !r.gainsRoom(f) && r.majorityHasRoom() }
+
+// gainsRoom reports whether f is full, and should catch up for the sake of the deletes that it lacks.
+func (r *Replica) gainsRoom(f *follower) bool {
+	return r.full(f) && f.match < r.shrankAt && !f.node.LowReserve()
+}
 
 // leaveFullDisk reports whether writes should wait for a leader that has room. That
 // one may also reach a majority with room where this one does not.

@@ -63,6 +63,9 @@ func (r *Replica) Scan() (work func() error, done func(), wanted bool) {
 func (r *Replica) applyMeasured(c machine.Measured) {
 	before := r.state.Size
 	r.state.Measured(c)
+	if r.state.Size.ShrankFrom(before) {
+		r.shrankAt = r.commit
+	}
 	if r.lead != nil {
 		m := &r.lead.meter
 		m.scanning, m.rest = false, before.Rest(c, m.rest)

@@ -86,8 +86,12 @@ func (r *Replica) snapshotPriority(to ranges.Replica) ranges.Priority {
 	} else if !r.majorityWithout(to) {
 		return ranges.Rescue
 	}
-	if f := r.followerIfLeading(to.ID); f != nil && f.outrun && priority >= ranges.Drain {
+	f := r.followerIfLeading(to.ID)
+	if f != nil && f.outrun && priority >= ranges.Drain {
 		return ranges.Rescue
+	}
+	if f != nil && to.Role != ranges.Learner && r.gainsRoom(f) {
+		return ranges.Rescue // A full disk takes no other kind.
 	}
 	return priority
 }

@@ -76,6 +76,9 @@ type Beat struct {
 	Abstains bool       // The sender would rather not lead. See health.Abstention.
 	Urgent   bool       // Answer now, not at the next interval.
 
+	// LowReserve says that a full sender has also used half of its reserve.
+	LowReserve bool
+
 	// OverSessionBudget asks the leaders of the sender's replicas to forget sessions sooner.
 	OverSessionBudget bool
 

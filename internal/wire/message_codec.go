@@ -135,6 +135,7 @@ func (t *Beat) append(b []byte) []byte {
 	b = codec.AppendBool(b, t.Abstains)
 	b = codec.AppendBool(b, t.Urgent)
 	b = codec.AppendUint(b, t.Synced)
+	b = codec.AppendBool(b, t.LowReserve)
 	b = codec.AppendBool(b, t.OverSessionBudget)
 	b = codec.AppendUint(b, t.EchoBoot)
 	b = codec.AppendInt(b, t.Echo)
@@ -152,6 +153,7 @@ func readBeat(r *codec.Reader) *Beat {
 		Urgent:   r.Bool(),
 		Synced:   codec.Uint[uint64](r),
 
+		LowReserve:        r.Bool(),
 		OverSessionBudget: r.Bool(),
 
 		EchoBoot: codec.Uint[Boot](r),
