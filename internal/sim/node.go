@@ -44,6 +44,7 @@ type node struct {
 	sessionBudget int64        // From its next start.
 
 	full         bool
+	lowReserve   bool // If it is full.
 	nearlyFull   bool
 	moveRate     int64                    // Bytes a second, or zero for the automatic pace.
 	deafTo       func(*wire.Message) bool // These messages do not reach it.
@@ -146,7 +147,7 @@ func (n *node) start() {
 
 func (p *process) configure() {
 	settings := p.c.profile.settings
-	settings.DiskFull = p.full
+	settings.DiskFull, settings.LowReserve = p.full, p.full && p.lowReserve
 	p.store.Configure(settings)
 }
 

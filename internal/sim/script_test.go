@@ -216,8 +216,11 @@ var commands = map[string]func(*script, args){
 	"limit-moves": func(s *script, a args) { // To "chunks=N" a second.
 		hurting(func(n *node) func() { return n.limitMoves(int64(a.number("chunks")) * flow.ChunkBytes) })(s, a)
 	},
-	"fill-disk": hurting(fill),
-	"heal":      (*script).heal,
+	"fill-disk": func(s *script, a args) { // With "low-reserve", half of the reserve is gone too.
+		onNodes(func(n *node) { n.lowReserve = slices.Contains(a.words, "low-reserve") })(s, a)
+		hurting(fill)(s, a)
+	},
+	"heal": (*script).heal,
 	"session-budget": func(s *script, a args) { // From the nodes' next start.
 		onNodes(func(n *node) { n.sessionBudget = int64(a.number("bytes")) })(s, a)
 	},
@@ -535,11 +538,14 @@ func (s *script) highestTerm() (highest ranges.Term) {
 	return highest
 }
 
-// replica prints a range as each node named believes it to be.
+// replica prints a range as each node named believes it to be, or with "lags" whether that one is behind.
 func (s *script) replica(a args) {
 	onNodes(func(n *node) {
 		status, ok := n.process.store.Status(a.rng)
 		switch g := n.process.log.Lookup(a.rng); {
+		case ok && slices.Contains(a.words, "lags"):
+			leader, _ := s.leader(a.rng).store.Status(a.rng)
+			s.printf("%v lags: %v", n.id, status.Applied < leader.Applied)
 		case ok:
 			s.printf("%v has %v as %v", n.id, a.rng, status.Desc.Replicas)
 		case slices.Contains(n.process.store.Waiting(), a.rng):
