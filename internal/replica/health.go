@@ -85,6 +85,11 @@ func (r *Replica) judgeVoter(f *follower) {
 		return
 	}
 	limit := health.Limit
+	if h.verdict == health.Unproven && r.Range() == ranges.SystemRange {
+		// The planner changes with this leader, and may do so again soon. The verdict
+		// must come sooner than that, so the voter gets only one repeat of its first append.
+		limit = 2 * lostAfter
+	}
 	if comebacks := f.node.Comebacks(); comebacks != h.comebacks {
 		*h, limit = voterHealth{verdict: h.verdict, comebacks: comebacks, excused: h.excused}, health.Probation
 	}

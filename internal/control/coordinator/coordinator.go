@@ -202,6 +202,9 @@ func (c *Coordinator) absorb(r *report.Report) report.Reply {
 	n.hear(now, r, c.tenure)
 	c.planner.SetVerdicts(n.id, r.Peers.Verdicts)
 	for _, route := range r.Routes {
+		if route.Leader == n.id {
+			c.noteElection(now, route)
+		}
 		c.planner.SetRoute(now, route)
 	}
 	for _, load := range r.Loads {

@@ -87,8 +87,9 @@ func (c *Coordinator) missingOn(n *node) (voters int, reason string) {
 // An outage is a time in which a range has no leader that commits. A change of leader
 // does not end it.
 type outage struct {
-	since clock.Time
-	grace time.Duration // How long it may last before the range counts as unavailable.
+	since     clock.Time
+	grace     time.Duration // How long it may last before the range counts as unavailable.
+	inherited bool          // It was under way when this coordinator began, so it may be much older.
 }
 
 // The grace for a range that may only be changing its leader.
@@ -101,10 +102,19 @@ const (
 func (c *Coordinator) noteOutage(now clock.Time, id ranges.RangeID, grace time.Duration) {
 	o, known := c.outages[id]
 	if !known {
-		o.since = now
+		o.since, o.inherited = now, !c.warm
 	}
 	if !c.out(now, id) {
-		c.outages[id] = outage{o.since, grace}
+		o.grace = grace
+		c.outages[id] = o
+	}
+}
+
+// noteElection takes in a route from a range's own leader. If the range had no live leader
+// before, it stays unavailable until the new one has committed.
+func (c *Coordinator) noteElection(now clock.Time, route ranges.Route) {
+	if old, known := c.planner.Report(route.Desc.ID); c.warm && known && route.Term > old.Term && !c.live(old.Leader) {
+		c.noteOutage(now, route.Desc.ID, 0)
 	}
 }
 
@@ -127,8 +137,9 @@ func (c *Coordinator) resumeCountdowns(now clock.Time) {
 	for _, m := range c.roster.Members {
 		n, saved := c.nodes[m.ID], c.countdowns[m.ID]
 		if saved.Suspect > 0 {
-			n.heard = now.Add(-saved.Suspect)
-			n.wellAt = n.heard
+			// It counts as silent sooner than others, but not before it could have reported.
+			n.heard = now.Add(-min(saved.Suspect, suspectAfter-freshFor))
+			n.wellAt, n.inherited = now.Add(-saved.Suspect), true
 		}
 		if saved.Missing > 0 {
 			c.planner.Inherit(now, m.ID, saved.Missing)
@@ -142,7 +153,8 @@ func (c *Coordinator) currentCountdowns() map[ranges.NodeID]countdown {
 	round := func(d time.Duration) time.Duration { return min(d, c.deadAfter()).Truncate(report.Interval / 2) }
 	for _, m := range c.roster.Members {
 		cd := countdown{Missing: round(c.planner.MissingFor(now, m.ID))}
-		if suspect := now.Sub(c.nodes[m.ID].wellAt); suspect > freshFor {
+		n := c.nodes[m.ID]
+		if suspect := now.Sub(n.wellAt); suspect > freshFor || n.trouble != health.OK || n.inherited {
 			cd.Suspect = round(suspect)
 		}
 		if cd != (countdown{}) && !m.Dead && !m.Removed {

@@ -196,6 +196,11 @@ func (c *Coordinator) adopt(r *roster.Roster) {
 		if c.nodes[m.ID] == nil {
 			c.nodes[m.ID] = &node{id: m.ID, heard: now, wellAt: now}
 		}
+		if n := c.nodes[m.ID]; !m.Leaving() {
+			n.leavingAt = 0
+		} else if n.leavingAt == 0 {
+			n.leavingAt = now
+		}
 	}
 	if old != nil {
 		c.recordChanges(old, r)

@@ -49,9 +49,12 @@ type node struct {
 	heard     clock.Time // Its last report or, before that, when the wait began.
 	silent    bool
 
-	peers   ranges.PeerView
-	trouble health.Verdict // Why it cannot replicate, or OK.
-	wellAt  clock.Time     // When it was last heard while it could. Dead-after counts from here.
+	peers     ranges.PeerView
+	trouble   health.Verdict // Why it cannot replicate, or OK.
+	wellAt    clock.Time     // When it was last heard while it could. Dead-after counts from here.
+	inherited bool           // An earlier coordinator began its countdown, and this one has not yet ended it.
+
+	leavingAt clock.Time // When this coordinator learned that it is to be emptied.
 
 	surveyed bool // This run has reported all its replicas.
 	backlog  bool
@@ -142,8 +145,9 @@ func (c *Coordinator) judgeNodes(now clock.Time) {
 	for _, m := range c.roster.Members {
 		n := c.nodes[m.ID]
 		n.heard, n.wellAt = min(n.heard.Add(deaf), now), min(n.wellAt.Add(deaf), now)
-		if c.warm && n.trouble == health.OK { // Until then, its peers may not have been heard.
-			n.wellAt = n.heard
+		// Until the view is warm, the peers that found it sick may not have been heard.
+		if n.run != 0 && n.trouble == health.OK && (c.warm || !n.inherited) {
+			n.wellAt, n.inherited = n.heard, false
 		}
 		silent := now.Sub(n.heard) > suspectAfter
 		if silent != n.silent && !m.Dead && !m.Removed {
@@ -154,7 +158,8 @@ func (c *Coordinator) judgeNodes(now clock.Time) {
 			c.record(api.Event{Kind: api.EventNode, Node: m.ID, Reason: reason})
 		}
 		n.silent = silent
-		waiting = waiting || (!n.surveyed && !silent && !m.Dead && !m.Removed)
+		gone := silent || (n.run == 0 && n.trouble != health.OK)
+		waiting = waiting || (!n.surveyed && !gone && !m.Dead && !m.Removed)
 		c.planner.SetNode(now, placement.Node{
 			ID: m.ID, Zone: m.Zone, Health: n.health(m),
 			Draining: m.Draining, Slow: n.slow, Room: n.vitals.Disk.Room,
@@ -238,15 +243,37 @@ func (c *Coordinator) verdicts() map[ranges.NodeID]verdict {
 	}
 	verdicts := map[ranges.NodeID]verdict{}
 	for _, m := range c.roster.Members {
-		n, t := c.nodes[m.ID], c.planner.Totals(m.ID)
-		empty := t.Replicas+t.Incoming == 0 && (n.silent || m.Dead || (n.surveyed && n.counts.Replicas+n.counts.Garbage == 0))
+		n := c.nodes[m.ID]
 		v := verdict{
 			dead:    !m.Dead && now.Sub(n.wellAt) > deadAfter && (n.silent || n.trouble != health.OK),
-			removed: !m.Removed && m.Leaving() && empty && c.planner.Summary().Complete,
+			removed: !m.Removed && m.Leaving() && c.empty(m),
 		}
 		if v != (verdict{}) {
 			verdicts[m.ID] = v
 		}
 	}
 	return verdicts
+}
+
+// empty reports whether a member that is leaving holds no replica. It may have gained one
+// that the coordinator has not heard of, so only news from after it began to leave counts:
+// its own or, if it is silent, that of every range's leader.
+func (c *Coordinator) empty(m roster.Member) bool {
+	n, t := c.nodes[m.ID], c.planner.Totals(m.ID)
+	if t.Replicas+t.Incoming > 0 {
+		return false
+	}
+	sum := c.planner.Summary()
+	current := func(other *node) bool { return other.surveyed && !other.backlog && other.heard > n.leavingAt }
+	switch {
+	case !sum.Complete:
+		return false
+	case m.Dead:
+		return true
+	case !n.silent:
+		return current(n) && n.counts.Replicas+n.counts.Garbage == 0
+	}
+	return sum.Unavailable == 0 && !slices.ContainsFunc(c.roster.Members, func(other roster.Member) bool {
+		return c.live(other.ID) && !current(c.nodes[other.ID])
+	})
 }

@@ -122,6 +122,11 @@ func (c *Coordinator) whyStale(now clock.Time, sum placement.Summary) string {
 	if !sum.Complete {
 		return "some ranges have not been reported yet"
 	}
+	for id, o := range c.outages {
+		if o.inherited && !c.out(now, id) {
+			return "some ranges have not been seen to commit since the planner changed"
+		}
+	}
 	return ""
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/api"
 	"github.com/drover-kv/drover/internal/control/report"
+	"github.com/drover-kv/drover/internal/health"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/replica"
 	"github.com/drover-kv/drover/internal/store"
@@ -106,6 +107,9 @@ func (rp *Reporter) Collect(ctx context.Context, vitals *report.Vitals) error {
 		rp.Atlas.Merge(system.Route)
 	}
 	rp.observeSystem(system, leads)
+	if leads {
+		measure = append(measure, ranges.SystemRange)
+	}
 	for _, route := range batch.routes {
 		rp.Atlas.Merge(route)
 		measure = append(measure, route.Desc.ID)
@@ -133,10 +137,13 @@ func (rp *Reporter) observeSystem(system ranges.Report, serves bool) {
 	}
 	if term != rp.SystemTerm() {
 		rp.systemTerm.Store(uint64(term))
+		rp.systemSince = rp.Now()
 		rp.SystemTermChanged()
 	}
-	if elected && term == 0 {
-		rp.WakeCollector() // The replica is about to serve, so look again soon.
+	// The replica is about to serve, or to judge a voter, and neither is an event.
+	unproven := slices.ContainsFunc(system.Voters, func(v ranges.NodeVerdict) bool { return v.Verdict == health.Unproven })
+	if elected && (term == 0 || (unproven && rp.Now().Sub(rp.systemSince) < health.Probation)) {
+		rp.WakeCollector()
 	}
 }
 

@@ -66,6 +66,8 @@ type Reporter struct {
 	systemTerm atomic.Uint64
 	lost       atomic.Int64 // The clock.Time of the first of a series of failed reports; zero if none.
 
+	systemSince clock.Time // When systemTerm last changed. Only the collector uses it.
+
 	// Only the sender uses these.
 	cursor atlas.Cursor
 	tenure report.Tenure
