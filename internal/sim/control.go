@@ -175,36 +175,55 @@ func (ctl *control) send() {
 	})
 }
 
-// seekPlanner stands in for the inquiries and the gossip of package control. It asks one
-// peer for the system range's route or, after a longer outage, for all that it knows.
+// seekPlanner stands in for the inquiry of package control. It asks every peer for the system
+// range's route, and sends the next report as soon as one of them names another planner.
 func (ctl *control) seekPlanner(failed ranges.NodeID, pause time.Duration) {
-	p, peer := ctl.p, pick(ctl.p.c.dice, ctl.p.roster.Members).ID
+	const inquiryTimeout = 250 * ms
+	p, awaited := ctl.p, len(ctl.p.roster.Members)
+	for _, m := range p.roster.Members {
+		call(p, m.ID, inquiryTimeout, func(peer *process, answer func(ranges.Route, error)) {
+			system, _ := peer.control.Atlas.System()
+			answer(system, nil)
+		}, func(system ranges.Route, _ error) {
+			if system.Desc != nil {
+				ctl.Atlas.Merge(system)
+			}
+			awaited--
+			if awaited >= 0 && ctl.Planner() != failed {
+				awaited = -1
+				ctl.send()
+			} else if awaited == 0 {
+				p.when(pause, ctl.send)
+			}
+		})
+	}
+	if ctl.LostFor() > reporter.GossipAfter {
+		ctl.gossip(pick(p.c.dice, p.roster.Members).ID)
+	}
+}
+
+// gossip stands in for the gossip of package control: it asks a peer for what the planner
+// would have said.
+func (ctl *control) gossip(with ranges.NodeID) {
 	type news struct {
 		roster *roster.Roster
-		system ranges.Route
 		atlas  atlas.Delta
 	}
-	call(p, peer, reporter.ReportTimeout, func(other *process, answer func(news, error)) {
-		system, _ := other.control.Atlas.System()
-		answer(news{other.roster, system, other.control.Atlas.Changes(ctl.gossiped[peer], coordinator.FeedBytes)}, nil)
+	call(ctl.p, with, reporter.ReportTimeout, func(peer *process, answer func(news, error)) {
+		answer(news{peer.roster, peer.control.Atlas.Changes(ctl.gossiped[with], coordinator.FeedBytes)}, nil)
 	}, func(n news, err error) {
-		if err == nil && ctl.LostFor() > reporter.GossipAfter {
+		if err == nil {
 			ctl.offer(n.roster)
 			ctl.Learn(context.Background(), n.atlas.Routes)
-			ctl.gossiped[peer] = n.atlas.Next
-		} else if n.system.Desc != nil {
-			ctl.Atlas.Merge(n.system)
+			ctl.gossiped[with] = n.atlas.Next
 		}
 	})
-	if ctl.Planner() != failed {
-		pause = 0
-	}
-	p.when(pause, ctl.send)
 }
 
 // offer adopts r if it is newer than the node's roster.
 func (ctl *control) offer(r *roster.Roster) {
 	if r.Version > ctl.p.roster.Version {
+		ctl.p.c.checkRemoved(r)
 		ctl.p.roster = r
 		ctl.enrol()
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -28,8 +29,9 @@ type rangeLedger struct {
 	id      ranges.RangeID
 	descs   []*ranges.Descriptor // By generation.
 	entries map[ranges.Index]*raftpb.Entry
-	last    ranges.Index // The last committed entry,
-	term    ranges.Term  // and its term.
+	last    ranges.Index  // The last committed entry,
+	term    ranges.Term   // and its term.
+	wroteAt time.Duration // When a write last committed.
 
 	leaders    map[ranges.Term]ranges.ReplicaID
 	leader     ranges.Replica // The last to be elected.
@@ -209,7 +211,7 @@ func (l *ledger) commit(p *process, r *rangeLedger, before, now replica.Status) 
 		index := ranges.Index(e.GetIndex())
 		if known := r.entries[index]; known == nil {
 			r.entries[index] = e
-			l.noteWrites(e)
+			l.noteWrites(r, e)
 		} else if known.GetTerm() != e.GetTerm() || !bytes.Equal(known.Data, e.Data) {
 			l.c.violated(Equal, "%v commits entry %d of %v from term %d, but another one from term %d was committed there",
 				p.id, index, r.id, e.GetTerm(), known.GetTerm())
@@ -224,8 +226,9 @@ func (l *ledger) commit(p *process, r *rangeLedger, before, now replica.Status) 
 	}
 }
 
-func (l *ledger) noteWrites(e *raftpb.Entry) {
+func (l *ledger) noteWrites(r *rangeLedger, e *raftpb.Entry) {
 	if writes, ok := machine.DecodeWrites(e.Data); ok && e.GetType() == raftpb.EntryNormal {
+		r.wroteAt = l.c.now
 		for w := range writes.All() {
 			l.committed[w.ID] = true
 		}

@@ -52,6 +52,8 @@ type node struct {
 	hidden       bool                     // Clients cannot reach it.
 	draining     bool
 	destroyed    bool // It never comes back.
+
+	drained map[ranges.RangeID]ranges.ReplicaID // The voters that it had when its drain began.
 }
 
 // A process is one boot of a node. It is the store's Env.

@@ -79,10 +79,30 @@ func (c *cluster) join() {
 }
 
 func (n *node) drain() {
-	n.draining = true
+	n.draining, n.drained = true, map[ranges.RangeID]ranges.ReplicaID{}
+	for _, r := range n.c.ledger.all {
+		if rep, holds := r.latest().On(n.id); holds && rep.Role != ranges.Learner {
+			n.drained[r.id] = rep.ID
+		}
+	}
 	n.c.command(fmt.Sprint("drain ", n.id), func(co *coordinator.Coordinator) error {
 		return co.Drain(noWait, api.DrainRequest{Node: n.id})
 	}, func() {})
+}
+
+// checkRemoved requires that a node which r calls removed, and which an operator may
+// therefore switch off, has lost the voters that it had when its drain began.
+func (c *cluster) checkRemoved(r *roster.Roster) {
+	for _, n := range c.nodes {
+		if m, _ := r.Member(n.id); !m.Removed {
+			continue
+		}
+		for _, of := range c.ledger.all {
+			if rep, holds := of.latest().Replica(n.drained[of.id]); holds && rep.Role != ranges.Learner {
+				c.violated(Honest, "%v is called removed, but still votes in %v", n.id, of.latest())
+			}
+		}
+	}
 }
 
 // resumePlanning undoes the pause, and the long dead-after, that some runs begin with.

@@ -47,6 +47,7 @@ type profile struct {
 	orderGap  time.Duration
 	planning  bool // The planner moves replicas during the faults too, not only after them.
 	deadAfter time.Duration
+	sickness  bool // Before the end, one node stays sick until it is replaced.
 
 	clients, keys, valueBytes int
 	think                     time.Duration
@@ -102,6 +103,7 @@ func drawProfile(d dice) profile {
 		orders:    subset(d, allOrders, 0.5),
 		orderGap:  d.between(100*ms, time.Second),
 		planning:  d.chance(0.5),
+		sickness:  d.chance(0.2),
 		deadAfter: oneOf(d, 3*time.Second, 6*time.Second),
 
 		clients:    2 + d.IntN(4),

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"github.com/drover-kv/drover/internal/api"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/transfer/flow"
 	"github.com/drover-kv/drover/internal/wire"
@@ -280,6 +281,18 @@ var commands = map[string]func(*script, args){
 		return nil
 	}),
 
+	// The control plane, which runs only after "plan".
+	"plan": func(s *script, a args) {
+		s.startControlPlane(duration(a.named["dead-after"]), false)
+		s.await(s.misreported)
+	},
+	"keep-changing-planner": func(s *script, a args) {
+		s.cures = append(s.cures, s.keepChangingPlanner(duration(a.named["every"]), nodeNamed(a.named["sparing"])))
+	},
+	"watch-status": func(s *script, _ args) { s.cures = append(s.cures, s.watchStatus()) }, // It keeps writing, too.
+	"drain":        onNodes((*node).drain),
+	"status":       (*script).showStatus,
+
 	// Time.
 	"wait":   func(s *script, a args) { s.runFor(duration(a.words[0])) },
 	"until":  (*script).until,
@@ -511,8 +524,24 @@ func (s *script) settle(a args) {
 	keys = slices.CompactFunc(keys, bytes.Equal)
 	s.readAll(keys)
 	s.await(s.untidy, s.talking)
+	if s.nodes[0].roster != nil {
+		s.await(s.commandPending, s.untidy, s.misreported)
+	}
 	s.checkData()
 	s.checkHistory()
+}
+
+// showStatus prints whether the cluster is called healthy, and the nodes that are not live.
+func (s *script) showStatus(args) {
+	s.runUntil(10*time.Second, func() bool { _, err := s.status(); return err == nil })
+	status, err := s.status()
+	line := fmt.Sprintf("healthy: %v, user ranges: %d", err == nil && status.Settled(), status.Ranges)
+	for _, n := range status.Nodes {
+		if n.State != api.Live {
+			line += fmt.Sprintf(", %v is %s", n.ID, n.State)
+		}
+	}
+	s.printf("%s", line)
 }
 
 func (s *script) show(a args) {

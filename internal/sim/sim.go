@@ -1,4 +1,4 @@
-// Package sim runs the shipped store, log and planner on a simulated clock,
+// Package sim runs the shipped store, log and control plane on a simulated clock,
 // network and disk, hurts them, and checks Drover's promises.
 //
 // A run is one goroutine working through a heap of events, and all its chance
@@ -11,8 +11,8 @@
 // has committed and of what each disk holds, and stop the run at the first step
 // that could lose a write or serve a stale read.
 //
-// Real sockets, Pebble, the streams of package transfer and package control are not in here. Small
-// stand-ins make the same calls on the store, with worse timing.
+// Real sockets, Pebble and goroutines are not in here. Small stand-ins for them make the
+// same calls on the shipped code, with worse timing.
 package sim
 
 import (
@@ -33,6 +33,8 @@ const (
 	Removed      Promise = "removed"      // A removed replica never votes, leads, serves or returns.
 	Available    Promise = "available"    // A range with a majority answers, and one without refuses.
 	Settles      Promise = "settles"      // When faults stop, load evens out and nothing is left over.
+	Repairs      Promise = "repairs"      // A node that stays sick is replaced, and no other.
+	Honest       Promise = "honest"       // The status never says healthy while a range is silent.
 	Invariant    Promise = "invariant"    // The code's own assertions hold.
 )
 
@@ -92,9 +94,11 @@ func (c *cluster) play() {
 		c.runFor(c.between(3*time.Second, 12*time.Second))
 		c.tracef("LULL with %d faults", len(enemy.active))
 		c.noisy = false
+		stopWatching := c.watchStatus()
 		c.checkAvailable()
 		c.runFor(c.profile.lull)
 		c.checkAvailable()
+		stopWatching()
 	}
 	c.tracef("END")
 	stopOperator()
@@ -106,6 +110,10 @@ func (c *cluster) play() {
 	enemy.cureUntil(forever)
 	c.checkAvailable()
 	load.stopped = true
+	if c.profile.sickness {
+		c.await(c.commandPending, c.untidy, c.uneven, c.misreported)
+		c.checkSickNodeReplaced()
+	}
 	c.finish(load.keys)
 }
 

@@ -2,10 +2,16 @@ package sim
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/drover-kv/drover/internal/api"
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/wire"
 )
+
+// silenceShowsWithin is how long a range may take no writes while the status says healthy.
+const silenceShowsWithin = 10 * time.Second
 
 // status returns what `drover status` would show.
 func (c *cluster) status() (api.Status, error) {
@@ -54,4 +60,54 @@ func (n *node) trueStatus() (state api.NodeState, replicas, leaders int) {
 		return api.Dead, replicas, leaders
 	}
 	return api.Live, replicas, leaders
+}
+
+// watchStatus has a client keep writing to each range, and requires that no coordinator call
+// the cluster healthy while one of them has committed no write for silenceShowsWithin.
+// The faults in force must not change until stop is called.
+func (c *cluster) watchStatus() (stop func()) {
+	// No node can know that clients do not reach it.
+	stopped := slices.ContainsFunc(c.nodes, func(n *node) bool { return n.hidden })
+	began, watched := c.now, slices.Clone(c.ledger.all)
+	for _, r := range watched {
+		cl := c.newClient()
+		var write func()
+		write = func() {
+			switch quiet := c.now - max(began, r.wroteAt); {
+			case stopped:
+			case quiet < time.Second:
+				c.after(2*time.Second, write)
+			default:
+				req := wire.Request{Op: wire.Increment, Key: firstKey(r.latest()), Delta: 1}
+				cl.do(req, answerWithin, func(wire.Response) { c.after(100*ms, write) })
+			}
+		}
+		write()
+	}
+	var check func()
+	check = func() {
+		if stopped {
+			return
+		}
+		for _, r := range watched {
+			if silence := c.now - max(began, r.wroteAt); silence >= silenceShowsWithin {
+				c.checkNotHealthy(r, silence)
+			}
+		}
+		c.after(250*ms, check)
+	}
+	check()
+	return func() { stopped = true }
+}
+
+// checkNotHealthy asks every coordinator, since a deposed one may still be answering.
+func (c *cluster) checkNotHealthy(silent *rangeLedger, silence time.Duration) {
+	for _, n := range c.nodes {
+		if co := n.process.coordinator(); co != nil && n.running() {
+			c.count("status-during-silence")
+			if s, err := co.Status(noWait); err == nil && s.Settled() {
+				c.violated(Honest, "%v calls the cluster healthy, while %v has committed no write for %v", n.id, silent.latest(), silence)
+			}
+		}
+	}
 }
