@@ -108,7 +108,7 @@ func Start(ctx context.Context, cfg Config) (*Coordinator, error) {
 	if err := c.system.load(ctx, countdownsKey, &c.countdowns); err != nil {
 		return nil, err
 	}
-	c.sampledDone = c.ledger.Total.Done
+	c.sampledDone, c.ledger.saved = c.ledger.Total.Done, c.ledger.Total
 
 	// The atlas supplies the ranges that no one will report because all their
 	// nodes are down. Its leaders may be long gone, so they must speak again.

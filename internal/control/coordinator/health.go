@@ -150,7 +150,11 @@ func (c *Coordinator) resumeCountdowns(now clock.Time) {
 // currentCountdowns rounds them, and stops them at dead-after, so that they change rarely.
 func (c *Coordinator) currentCountdowns() map[ranges.NodeID]countdown {
 	now, current := c.Env.Now(), map[ranges.NodeID]countdown{}
-	round := func(d time.Duration) time.Duration { return min(d, c.deadAfter()).Truncate(report.Interval / 2) }
+	step := report.Interval / 2
+	if now.Sub(c.began) < suspectAfter {
+		step = PlanInterval // Otherwise a series of short tenures would lose most of its time to rounding.
+	}
+	round := func(d time.Duration) time.Duration { return min(d, c.deadAfter()).Truncate(step) }
 	for _, m := range c.roster.Members {
 		cd := countdown{Missing: round(c.planner.MissingFor(now, m.ID))}
 		n := c.nodes[m.ID]

@@ -158,8 +158,7 @@ func (c *Coordinator) judgeNodes(now clock.Time) {
 			c.record(api.Event{Kind: api.EventNode, Node: m.ID, Reason: reason})
 		}
 		n.silent = silent
-		gone := silent || (n.run == 0 && n.trouble != health.OK)
-		waiting = waiting || (!n.surveyed && !gone && !m.Dead && !m.Removed)
+		waiting = waiting || (!c.warm && c.awaits(now, m))
 		c.planner.SetNode(now, placement.Node{
 			ID: m.ID, Zone: m.Zone, Health: n.health(m),
 			Draining: m.Draining, Slow: n.slow, Room: n.vitals.Disk.Room,
@@ -167,6 +166,22 @@ func (c *Coordinator) judgeNodes(now clock.Time) {
 		})
 	}
 	c.warm = c.warm || (c.began != 0 && (!waiting || now.Sub(c.began) > surveyTime))
+}
+
+// awaits reports whether a new coordinator must still wait for a member's full report. It
+// takes suspectAfter to find a node silent, and the coordinator may not last that long. So
+// it does not wait for a first report from a node that its peers cannot reach, nor for an
+// overdue one from a node that holds nothing, and so has no peers.
+func (c *Coordinator) awaits(now clock.Time, m roster.Member) bool {
+	switch n := c.nodes[m.ID]; {
+	case n.surveyed || n.silent || m.Dead || m.Removed:
+		return false
+	case n.run != 0 || m.ID == c.Self:
+		return true
+	case n.trouble != health.OK:
+		return false
+	}
+	return now.Sub(c.began) < report.Interval || c.planner.Totals(m.ID).Replicas > 0 || !c.planner.Summary().Complete
 }
 
 // judgeSpeed compares nodes with their peers, not with a fixed figure: if all
