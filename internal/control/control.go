@@ -130,8 +130,10 @@ func New(cfg Config) *Control {
 	c.seat.init()
 	c.link.init()
 	c.finder.init()
+	var cpu cpuMeter
 	c.reporter = reporter.New(reporter.Config{
 		Self: c.self, Run: c.run, Atlas: c.atlas, Now: clock.Now, OnLoop: c.eachOnLoop,
+		Vitals:        func() *report.Vitals { return c.vitals(&cpu) },
 		WakeCollector: c.link.news.raise, WakeSender: c.link.outbox.raise, SystemTermChanged: c.seat.changed.raise,
 	})
 	c.serve()

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/api"
-	"github.com/drover-kv/drover/internal/control/report"
 	"github.com/drover-kv/drover/internal/control/reporter"
 	"github.com/drover-kv/drover/internal/control/rpc"
 	"github.com/drover-kv/drover/internal/ranges"
@@ -38,27 +37,14 @@ func (c *Control) Notify(e replica.Event) { c.reporter.Notify(e) }
 
 // collectLoop is the reporter's collector.
 func (c *Control) collectLoop(ctx context.Context) {
-	ticker := time.NewTicker(report.Interval)
-	defer ticker.Stop()
-	var cpu cpuMeter
 	if c.reporter.Survey(ctx, 0) != nil {
 		return
 	}
-	for periodic := true; ; {
-		var vitals *report.Vitals
-		if periodic {
-			vitals = c.vitals(&cpu)
-		}
-		if c.reporter.Collect(ctx, vitals) != nil || !sleep(ctx, reporter.CollectGap) {
-			return
-		}
+	for c.reporter.Collect(ctx) == nil && sleep(ctx, reporter.CollectGap) {
 		select {
 		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			periodic = true
+		case <-time.After(c.reporter.UntilVitals()):
 		case <-c.link.news:
-			periodic = false
 		}
 	}
 }

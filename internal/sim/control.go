@@ -29,7 +29,7 @@ type control struct {
 	p *process
 
 	collector, sender sleeper
-	vitalsDue         bool
+	collections       int // So far. Only the timer of the last one counts.
 	registering       bool
 	gossiped          map[ranges.NodeID]atlas.Cursor
 
@@ -93,20 +93,15 @@ func (p *process) startControl() {
 	run := p.c.Uint64() | 1
 	ctl.Reporter = reporter.New(reporter.Config{
 		Self: func() ranges.NodeID { return p.id }, Run: report.Run(run), Atlas: atlas.New(run), Now: p.Now, OnLoop: p.onLoop,
+		Vitals:        p.vitals,
 		WakeCollector: ctl.collector.wake, WakeSender: ctl.sender.wake, SystemTermChanged: func() { p.when(0, ctl.changeSeat) },
 	})
 	p.control = ctl
 	p.post(0, func() {
 		must(ctl.Survey(context.Background(), 0))
-		ctl.vitalsDue = true
 		ctl.collect()
 		ctl.send()
 		ctl.enrol()
-	})
-	p.every(report.Interval, func() bool {
-		ctl.vitalsDue = true
-		ctl.collector.wake()
-		return true
 	})
 }
 
@@ -131,15 +126,21 @@ func (p *process) onLoop(_ context.Context, n int, f func(*store.Store, int)) er
 	return nil
 }
 
+func (p *process) vitals() *report.Vitals {
+	syncs := p.syncs.Take()
+	return &report.Vitals{Disk: report.Disk{Room: p.room()}, Sync: syncs.Quantile(0.5), Write: p.writes.Take()}
+}
+
 func (ctl *control) collect() {
-	var vitals *report.Vitals
-	if p := ctl.p; ctl.vitalsDue {
-		syncs := p.syncs.Take()
-		vitals = &report.Vitals{Disk: report.Disk{Room: p.room()}, Sync: syncs.Quantile(0.5), Write: p.writes.Take()}
-	}
-	ctl.vitalsDue = false
-	must(ctl.Collect(context.Background(), vitals))
+	must(ctl.Collect(context.Background()))
 	ctl.collector.wait(reporter.CollectGap, ctl.collect)
+	ctl.collections++
+	this := ctl.collections
+	ctl.p.when(ctl.p.trueTime(ctl.UntilVitals()), func() {
+		if ctl.collections == this {
+			ctl.collector.wake()
+		}
+	})
 }
 
 func (ctl *control) send() {

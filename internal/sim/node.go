@@ -109,6 +109,11 @@ func (n *node) Now() clock.Time {
 	return n.origin.Add(n.c.now + n.c.now/1000*time.Duration(n.gainPPM)/1000)
 }
 
+// trueTime returns how long it takes, at most, for d to pass on the node's clock.
+func (n *node) trueTime(d time.Duration) time.Duration {
+	return time.Duration(float64(d)/(1+float64(n.gainPPM)/1e6)) + 5*us
+}
+
 func (n *node) running() bool { return n.process != nil && !n.process.paused }
 
 func (n *node) start() {

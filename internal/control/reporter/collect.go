@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/drover-kv/drover/internal/api"
 	"github.com/drover-kv/drover/internal/control/report"
@@ -71,10 +72,11 @@ func (rp *Reporter) Notify(e replica.Event) {
 }
 
 // Collect carries what changed from the store to the atlas and the outbox. If vitals
-// is not nil, the ranges' sizes and rates go along with it. It never waits for the
+// are due, they go along with it, and so do the ranges' sizes and rates. It never waits for the
 // network, so that with no planner this node can still tell clients and peers about
 // the ranges that it leads.
-func (rp *Reporter) Collect(ctx context.Context, vitals *report.Vitals) error {
+func (rp *Reporter) Collect(ctx context.Context) error {
+	vitals := rp.takeVitals()
 	var (
 		batch    = parcel{vitals: vitals}
 		measure  []ranges.RangeID
@@ -123,10 +125,29 @@ func (rp *Reporter) Collect(ctx context.Context, vitals *report.Vitals) error {
 	}
 	rp.outbox.add(batch)
 	if surveyBy != 0 {
+		// A node finds a new planner only by reporting. If planners changed as often as it
+		// reports, it could otherwise find every one of them just before its end.
+		rp.vitalsDue = min(rp.vitalsDue, rp.Now().Add(report.Interval/2))
 		return rp.Survey(ctx, surveyBy)
 	}
 	return nil
 }
+
+// takeVitals returns the node's vitals if they are due, and otherwise nil.
+func (rp *Reporter) takeVitals() *report.Vitals {
+	now := rp.Now()
+	if now < rp.vitalsDue {
+		return nil
+	}
+	rp.vitalsDue = rp.vitalsDue.Add(report.Interval)
+	if rp.vitalsDue <= now { // At the start, or after a pause.
+		rp.vitalsDue = now.Add(report.Interval)
+	}
+	return rp.Vitals()
+}
+
+// UntilVitals returns how long the collector may wait if it is not woken.
+func (rp *Reporter) UntilVitals() time.Duration { return rp.vitalsDue.Sub(rp.Now()) }
 
 // observeSystem takes in the state of the local replica of the system range. A lease
 // that lapses does not end the coordinator, because starting a new one is expensive.

@@ -4,8 +4,8 @@
 // It starts no goroutine, sets no timer and makes no call. Package control drives it on a
 // real node and package sim in the simulator, both in the same way:
 //
-//   - The collector calls Survey once, and then Collect: with vitals in each
-//     report.Interval, and without them when it is woken, at least CollectGap apart.
+//   - The collector calls Survey once, and then Collect whenever it is woken or
+//     UntilVitals has passed, at least CollectGap apart.
 //   - The sender calls Draft, sends the report to Planner, and passes the outcome to
 //     Delivered or Failed, which say when the next report is due.
 package reporter
@@ -48,6 +48,9 @@ type Config struct {
 	Atlas *atlas.Atlas
 	Now   func() clock.Time
 
+	// Vitals returns how the node has fared since the last call.
+	Vitals func() *report.Vitals
+
 	// OnLoop runs f(s, 0) to f(s, n-1) on the store's loop, and waits for them.
 	// After an error f may still run.
 	OnLoop func(ctx context.Context, n int, f func(s *store.Store, i int)) error
@@ -66,7 +69,9 @@ type Reporter struct {
 	systemTerm atomic.Uint64
 	lost       atomic.Int64 // The clock.Time of the first of a series of failed reports; zero if none.
 
-	systemSince clock.Time // When systemTerm last changed. Only the collector uses it.
+	// Only the collector uses these.
+	vitalsDue   clock.Time
+	systemSince clock.Time // When systemTerm last changed.
 
 	// Only the sender uses these.
 	cursor atlas.Cursor
