@@ -71,6 +71,30 @@ func TestARottenEntryCostsNoStore(t *testing.T) {
 	}
 }
 
+func TestALeaderThatLosesAnEntryGoesOnAndSendsASnapshot(t *testing.T) {
+	c := start(t, local.Options{})
+	away := c.others(c.leaderOf("k"))[0]
+	away.Kill()
+	c.run("put", "k", "a value that rots")
+	c.run("put", "j", "tells the follower that k has committed")
+	both := c.others(away) // Whichever of them leads.
+	for _, n := range both {
+		path, offset := findInLog(t, n, "a value that rots")
+		invertByte(t, path, offset)
+	}
+	c.startNodes(away)
+	c.sound()
+	c.prints("a value that rots", "get", "k")
+	if metric(t, away, "drover_snapshots_received_total") == 0 {
+		t.Error("the follower has caught up without a snapshot")
+	}
+	for _, n := range both {
+		if log, _ := os.ReadFile(n.LogFile); bytes.Contains(log, []byte("level=ERROR")) {
+			t.Errorf("%v has met an error", n)
+		}
+	}
+}
+
 // A start would retire the store for this byte.
 func TestTheScrubHealsALogBeforeTheNextStart(t *testing.T) {
 	c := start(t, local.Options{})

@@ -126,6 +126,13 @@ func readAt(f File, b []byte, offset int64) error {
 	return err
 }
 
+// uncache has the next read of a part of f go to the disk, where the system allows that.
+func uncache(f File, offset, length int64) {
+	if f, ok := f.(interface{ uncache(offset, length int64) }); ok {
+		f.uncache(offset, length)
+	}
+}
+
 // readAttempts is how often a read is tried before its failure counts.
 const readAttempts = 4
 

@@ -168,7 +168,13 @@ func (r *recovery) readsAnother(f file) bool {
 	if f.number != 0 {
 		others = []file{{File: r.markFile, size: markBytes}}
 	}
-	return slices.ContainsFunc(others, func(o file) bool { return o.size > 0 && readAt(o, make([]byte, 1), 0) == nil })
+	return slices.ContainsFunc(others, func(o file) bool {
+		if o.size == 0 || o.Sync() != nil { // Only a clean page can leave the cache.
+			return false
+		}
+		uncache(o.File, 0, pageBytes)
+		return readAt(o, make([]byte, 1), 0) == nil
+	})
 }
 
 // from returns what the head segment's file holds from at on.

@@ -84,9 +84,7 @@ func (s *Scrub) checkFrames() error {
 func (s *Scrub) read(bytes int64) ([]byte, error) {
 	x := s.frames
 	b := make([]byte, min(bytes, int64(x.end-x.start)))
-	if f, ok := x.file.File.(interface{ uncache(offset, length int64) }); ok {
-		f.uncache(int64(x.start-x.fileStart), int64(len(b)))
-	}
+	uncache(x.file.File, int64(x.start-x.fileStart), int64(len(b)))
 	return b, x.into(b)
 }
 
