@@ -73,6 +73,7 @@ func (l *Log) Seal() *Batch {
 	if l.writing != nil || len(l.pending.bytes) == 0 {
 		return nil
 	}
+	l.accountIfEmpty(l.pending)
 	head, oldest, end := l.head(), l.segments[0], l.pending.end()
 	b := &Batch{
 		fs: l.fs, markFile: l.markFile, failure: l.failure,

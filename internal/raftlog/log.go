@@ -195,6 +195,14 @@ func (l *Log) account(bytes int) {
 	l.freshBytes += int64(bytes)
 }
 
+// accountIfEmpty charges for a frame without records. An idle log that is touched
+// would otherwise grow for ever, without reaching its retention.
+func (l *Log) accountIfEmpty(f frame) {
+	if len(f.bytes) == headerBytes {
+		l.account(headerBytes)
+	}
+}
+
 func (l *Log) newFile() file {
 	l.lastFile++
 	return file{number: l.lastFile}

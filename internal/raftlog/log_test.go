@@ -159,6 +159,22 @@ func TestAnIdleLogTakesLittleRoom(t *testing.T) {
 	}
 }
 
+func TestALogThatIsOnlyTouchedStaysSmall(t *testing.T) {
+	fs := memfs.New()
+	for range 10 {
+		l := open(t, fs, small)
+		for range 1500 {
+			l.Touch()
+			l.Reclaim(everything)
+			flush(t, l)
+			doChore(t, l)
+		}
+		if l.DiskBytes() > small.LimitBytes {
+			t.Fatalf("empty frames take %d bytes", l.DiskBytes())
+		}
+	}
+}
+
 func TestPinnedEntriesBlockUntilTheLimit(t *testing.T) {
 	l := open(t, memfs.New(), small)
 	pinned := func(g *raftlog.Group, force bool) (ranges.Index, bool) {

@@ -218,6 +218,7 @@ func (r *recovery) replaySegment() (next fileNumber, err error) {
 
 // replayFrame indexes a well-formed frame, whose entries at the positions bad are lost.
 func (l *Log) replayFrame(f frame, bad []Position) bool {
+	l.accountIfEmpty(f)
 	for offset := headerBytes; offset < len(f.bytes); {
 		start := offset
 		rec, size, _ := readRecord(f.bytes[offset:])
