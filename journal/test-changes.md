@@ -321,3 +321,13 @@ The promise changed: a node keeps its ID through any damage to its data. These h
   Every run now sets `scrub-rate` to 128 MiB.
 - **Two helpers of the storage tests** skip the tables of the journal, which used to share theirs with the data: `flip` still damages the one file that holds the keys,
   and `AllAtTheBottom` still asks that all of those reach the lowest level.
+
+## A bad payload in the log no longer costs the store
+The promise has changed ([log-damage](log-damage.md)), and three tests expected the old one.
+- `TestDamageIsNeverTakenForATornTail` flips a segment's last byte, which is in a payload, and expected `ErrDamaged`. It now requires that `Open` succeed, report a lost
+  entry, and keep all 40 entries. Its other cases are unchanged.
+- `TestDamageAfterOpenFailsTheRead` expected `ErrDamaged` from a read of a rotten payload, and from the write after a move of it. `TestABadPayloadCostsOneEntry` replaces it. It requires
+  `ErrLostEntry` for that entry alone, before and after the move and after a restart, for rot and for an unreadable sector.
+- `TestAnEntryThatRotsUnderARunningNodeRetiresIt` is now `...RestartsIt`. With the same fault, the loop must still end, but with `ErrLostEntry` and with no error that retires the store.
+
+The log's test helper `churn` now also syncs between calls of `Reclaim`, since a move that takes several batches waits for that.
