@@ -61,7 +61,7 @@ Stepping down was the easy half. The old leader has the longest log, and its fol
    heartbeats makes leaders refuse such transfers, for 10 s, doubling to 80 s.
 3. **Our wrong guess** was that the node's abstention could also serve as "stands last". `chaos` lost every node's appends for a while, so that all abstained, and then one
    node's. That node began its wait first, won every election, and left ranges silent for up to 9.4 s. The simulator showed the same. Standing last now belongs to the
-   replica (`all_nodes_abstain`).
+   replica (`all_nodes_abstain`). With the same seed, the longest silence of a range with a majority was then 2.2 s.
 4. The simulator used to turn selective loss off while it probed availability. With it on, and with lost appends as a new fault, 1 seed of 8,000 failed. A leader with a
    full disk heard no follower. It refused writes and proposed nothing, so nothing was owed. It now makes way when its handover fails (`full_leader_hears_nobody`).
 

@@ -75,6 +75,9 @@ func printStatus(w io.Writer, s api.Status) {
 		if n.Missing > 0 {
 			state += fmt.Sprintf(", %d missing (%s)", n.Missing, n.MissingReason)
 		}
+		if n.Abstains {
+			state += ", abstains from leading"
+		}
 		if n.Slow {
 			state += ", slow"
 		}

@@ -81,6 +81,8 @@ type Node struct {
 	// Missing is how many of its voters do not keep up, the system range's included.
 	Missing       int    `json:"missing"`
 	MissingReason string `json:"missing_reason,omitempty"`
+	// Abstains says that it leaves leading to others, because its followers lately did not acknowledge its entries.
+	Abstains bool `json:"abstains"`
 
 	Garbage    int     `json:"garbage"` // Removed replicas whose data is not yet deleted.
 	Slow       bool    `json:"slow"`    // Its syncs take far longer than its peers', so it leads nothing.

@@ -122,6 +122,7 @@ func TestALeaderWhoseAppendsAreLostMakesWay(t *testing.T) {
 	began := time.Now()
 	l.advances()
 	t.Logf("every range took writes again after %.1fs", time.Since(began).Seconds())
+	awaitOutput(t, c.Node(0), "abstains from leading", "status")
 	post.LoseAppends(false)
 	l.finish()
 }

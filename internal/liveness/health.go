@@ -69,7 +69,8 @@ func (t *Tracker) judge(now clock.Time, stalled bool) {
 }
 
 // View returns the verdicts of this node, self.
-func (t *Tracker) View(self ranges.NodeID) (view ranges.PeerView) {
+func (t *Tracker) View(self ranges.NodeID, now clock.Time) (view ranges.PeerView) {
+	view.Abstains = t.Abstains(now)
 	add := func(node ranges.NodeID, c *health.Condition) {
 		if v := c.Verdict(); v != health.OK {
 			view.Verdicts = append(view.Verdicts, ranges.NodeVerdict{Node: node, Verdict: v})

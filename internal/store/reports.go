@@ -58,7 +58,7 @@ func (s *Store) Leads(id ranges.RangeID) (ranges.Term, bool) {
 }
 
 // Peers returns what this node has observed of the nodes that it shares ranges with.
-func (s *Store) Peers() ranges.PeerView { return s.node.Peers.View(s.node.ID) }
+func (s *Store) Peers() ranges.PeerView { return s.node.Peers.View(s.node.ID, s.env.Now()) }
 
 // A rangeSet keeps the order in which its members came.
 type rangeSet struct {

@@ -61,7 +61,7 @@ func (c *Coordinator) Status(ctx context.Context) (api.Status, error) {
 		s.Nodes = append(s.Nodes, api.Node{
 			ID: m.ID, Addr: m.Addr, RESP: m.RESP, HTTP: m.HTTP, Zone: m.Zone, State: StateOf(m, c.live(m.ID)),
 			Replicas: t.Replicas, Leaders: t.Leaders, Bytes: t.Bytes, WritesPerS: max(t.WritesPerS, 0), ReadsPerS: max(t.ReadsPerS, 0),
-			Missing: missing, MissingReason: why,
+			Missing: missing, MissingReason: why, Abstains: n.peers.Abstains && !n.silent,
 			Waiting: n.counts.Waiting, Damage: v.Damage,
 			Garbage: n.counts.Garbage, Slow: n.slow, Behind: n.strain.relief > 0,
 			Full: v.Disk.NearlyFull(), DiskFree: v.Disk.Free, DiskTotal: v.Disk.Total,
