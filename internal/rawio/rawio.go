@@ -23,6 +23,8 @@ type Conn struct {
 	*net.TCPConn
 	raw     syscall.RawConn
 	in, out transfer
+
+	detached *Socket // See Detach.
 }
 
 // A transfer is the Read or Write in progress. It lives in the Conn so that a
@@ -56,6 +58,9 @@ func (c *Conn) Read(b []byte) (int, error) {
 	if len(b) == 0 {
 		return 0, nil
 	}
+	if c.detached != nil {
+		return c.detached.Read(b)
+	}
 	return c.in.run(c.raw.Read, b, true)
 }
 
@@ -68,7 +73,12 @@ func (c *Conn) Waited() (waited bool) {
 }
 
 // Write implements net.Conn.
-func (c *Conn) Write(b []byte) (int, error) { return c.out.run(c.raw.Write, b, true) }
+func (c *Conn) Write(b []byte) (int, error) {
+	if c.detached != nil {
+		return c.detached.Write(b)
+	}
+	return c.out.run(c.raw.Write, b, true)
+}
 
 // Offer writes as much of b as the socket takes at once. It waits only for a
 // Write that is in progress.

@@ -1,0 +1,66 @@
+package poll
+
+import (
+	"os"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// The calls that cannot block for long are raw ones, for the reason that package rawio gives.
+
+type set struct {
+	epoll  int
+	events [256]unix.EpollEvent // With more ready than this, epoll takes them in rotation.
+}
+
+func (s *set) open() (err error) {
+	s.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	return os.NewSyscallError("epoll_create1", err)
+}
+
+// Add starts to watch fd.
+func (s *set) Add(fd int) error {
+	event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)}
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(s.epoll, unix.EPOLL_CTL_ADD, fd, &event))
+}
+
+// Remove stops watching fd, which must still be open.
+func (s *set) Remove(fd int) { _ = unix.EpollCtl(s.epoll, unix.EPOLL_CTL_DEL, fd, nil) }
+
+// Close releases the Poller, and leaves its descriptors open.
+func (s *set) Close() { _ = unix.Close(s.epoll) }
+
+func (s *set) appendReady(ready []int, timeoutMillis int) []int {
+	n := 0
+	if timeoutMillis > 0 {
+		n, _ = unix.EpollWait(s.epoll, s.events[:], timeoutMillis) // Only a signal makes it fail.
+	} else if r, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(s.epoll), uintptr(unsafe.Pointer(&s.events)), uintptr(len(s.events)), 0, 0, 0); errno == 0 {
+		n = int(r)
+	}
+	for i := range n {
+		ready = append(ready, int(s.events[i].Fd))
+	}
+	return ready
+}
+
+func openSignal() (Signal, error) {
+	fd, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	return Signal{fd, fd}, os.NewSyscallError("eventfd", err)
+}
+
+func raise(fd int) {
+	count := uint64(1)
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(fd), uintptr(unsafe.Pointer(&count)), unsafe.Sizeof(count))
+}
+
+func lower(fd int) {
+	var count uint64
+	_, _, _ = unix.RawSyscall(unix.SYS_READ, uintptr(fd), uintptr(unsafe.Pointer(&count)), unsafe.Sizeof(count))
+}
+
+func awaitInput(fd int, d time.Duration) {
+	watched, timeout := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}, unix.NsecToTimespec(d.Nanoseconds())
+	_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&watched)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+}
