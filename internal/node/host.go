@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -23,11 +22,10 @@ type env struct{ *worker }
 
 func (env) Now() clock.Time { return clock.Now() }
 
-func (e env) Send(to ranges.NodeID, msgs []wire.Message) {
-	if tether.LosesAppends() {
-		msgs = slices.DeleteFunc(msgs, func(m wire.Message) bool { return m.Raft.GetType() == raftpb.MsgApp })
+func (e env) Send(to ranges.NodeID, m *wire.Message) {
+	if !tether.LosesAppends() || m.Raft.GetType() != raftpb.MsgApp {
+		e.peers.Send(to, m)
 	}
-	e.peers.Send(&e.loop.sends, to, msgs)
 }
 
 func (e env) Spread(tasks, load int, do func(int)) { e.crew.spread(tasks, load, do) }
@@ -40,11 +38,24 @@ func (e env) Run(job store.Job, work func() error, done func()) {
 	workers := e.reads
 	switch job {
 	case store.SyncLog, store.ProbeLog:
-		workers = e.syncs
+		e.syncLog(job, work, done)
+		return
 	case store.Background:
 		workers = e.chores
 	}
 	workers.add(func() {
+		if err := work(); err != nil {
+			e.fail(err)
+			return
+		}
+		e.loop.post(done)
+	})
+}
+
+// syncLog runs a sync of the log, whose end starts the loop's next round.
+func (e env) syncLog(job store.Job, work func() error, done func()) {
+	e.loop.syncing = true
+	e.syncs.add(func() {
 		began := sinceStart()
 		if err := work(); err != nil {
 			e.fail(err)
@@ -53,8 +64,10 @@ func (e env) Run(job store.Job, work func() error, done func()) {
 		if job == store.SyncLog {
 			e.meter.sync.record(sinceStart() - began)
 		}
-		e.loop.inbox.post(done)
-		e.loop.attend()
+		e.loop.inbox.post(func() {
+			e.loop.syncing = false
+			done()
+		}, syncFinished)
 	})
 }
 

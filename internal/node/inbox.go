@@ -2,19 +2,11 @@ package node
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/poll"
 	"github.com/drover-kv/drover/internal/transport"
-	"github.com/drover-kv/drover/internal/wire"
 )
-
-// A delivery is messages that arrived together from one peer.
-type delivery struct {
-	from ranges.NodeID
-	msgs []wire.Message
-}
 
 // A submission is a client's call on its way to the store.
 type submission struct {
@@ -22,83 +14,48 @@ type submission struct {
 	arrived time.Duration // See sinceStart.
 }
 
-// urgentMail is small and sets the pace of everything else: a late beat costs
-// leases, and a late sync completion delays every write in the next batch.
-type urgentMail struct {
-	beats []delivery
-	funcs []func()
-}
-
-// bulkMail grows with the load.
-type bulkMail struct {
-	deliveries  []delivery
+// inboxItems are what other goroutines have left for one round.
+type inboxItems struct {
+	funcs       []func()
 	submissions []submission
-	since       time.Duration // When the first of it came.
+	since       time.Duration // When the first submission came.
 }
 
-// An inbox is everything that waits for the loop, which takes it a batch at a
-// time by swapping slices, so that neither side allocates.
+// An urgency says which of the loop's waits an item ends. Higher ones end more.
+type urgency uint8
+
+const (
+	ordinary     urgency = iota + 1 // It ends only a wait for anything at all.
+	syncFinished                    // It also ends a wait for the disk.
+)
+
+// An inbox is the work that other goroutines leave for the loop, which takes it a round at
+// a time by swapping slices, so that neither side allocates. Adding to it never blocks, and
+// costs a system call only if the loop has to be woken.
 //
-// Peers that send too much are made to wait, and clients are refused. Beats and
-// functions are bounded by their senders.
-//
-// Whoever adds mail must then try to claim the loop. A new inbox is claimed already.
+// Clients' calls are refused beyond a limit. Functions are bounded by their senders.
 type inbox struct {
-	hasUrgent atomic.Bool
-	limit     int // Bytes, for each kind of bulk mail.
+	limit int // Bytes of clients' calls.
+	wake  *poll.Signal
 
-	mu                         sync.Mutex
-	room                       sync.Cond
-	urgent                     urgentMail
-	bulk                       bulkMail
-	deliveryBytes, clientBytes int
-	owned, closed              bool
+	mu      sync.Mutex
+	items   inboxItems
+	bytes   int
+	highest urgency // Of the items; zero if there are none.
+	awaited urgency // The least that must wake the loop; zero while it is awake.
+	closed  bool
 }
 
-// itemBytes is what a message or a call costs besides its payload.
+// itemBytes is what a call costs besides its payload.
 const itemBytes = 256
 
-func newInbox(limit int) *inbox {
-	in := &inbox{owned: true, limit: limit}
-	in.room.L = &in.mu
-	return in
-}
-
-// post adds f, for the loop to run. It never blocks.
-func (in *inbox) post(f func()) {
+// post adds f, for the loop to run.
+func (in *inbox) post(f func(), u urgency) {
 	in.mu.Lock()
 	if !in.closed {
-		in.urgent.funcs = append(in.urgent.funcs, f)
-		in.hasUrgent.Store(true)
+		in.items.funcs = append(in.items.funcs, f)
 	}
-	in.mu.Unlock()
-}
-
-// deliver blocks while the loop is behind, unless msgs are beats.
-func (in *inbox) deliver(from ranges.NodeID, msgs []wire.Message) {
-	if len(msgs) > 0 && msgs[0].Kind == wire.KindBeat {
-		in.mu.Lock()
-		if len(in.urgent.beats)*itemBytes < in.limit {
-			in.urgent.beats = append(in.urgent.beats, delivery{from, msgs})
-			in.hasUrgent.Store(true)
-		}
-		in.mu.Unlock()
-		return
-	}
-	size := 0
-	for i := range msgs {
-		size += itemBytes + msgs[i].Size()
-	}
-	in.mu.Lock()
-	for in.deliveryBytes >= in.limit && !in.closed {
-		in.room.Wait()
-	}
-	if !in.closed {
-		in.markBulk()
-		in.bulk.deliveries = append(in.bulk.deliveries, delivery{from, msgs})
-		in.deliveryBytes += size
-	}
-	in.mu.Unlock()
+	in.unlockAndWake(u)
 }
 
 // submit takes all of batch, or none if the loop is too far behind.
@@ -108,69 +65,55 @@ func (in *inbox) submit(batch []submission) (taken bool) {
 		size += itemBytes + s.call.Request.Size()
 	}
 	in.mu.Lock()
-	if taken = in.clientBytes < in.limit && !in.closed; taken {
-		in.markBulk()
-		in.bulk.submissions = append(in.bulk.submissions, batch...)
-		in.clientBytes += size
+	taken = in.bytes < in.limit && !in.closed
+	if taken {
+		if len(in.items.submissions) == 0 {
+			in.items.since = batch[0].arrived
+		}
+		in.items.submissions = append(in.items.submissions, batch...)
+		in.bytes += size
 	}
-	in.mu.Unlock()
+	in.unlockAndWake(ordinary)
 	return taken
 }
 
-func (in *inbox) markBulk() {
-	if in.bulk.empty() {
-		in.bulk.since = sinceStart()
+func (in *inbox) unlockAndWake(u urgency) {
+	in.highest = max(in.highest, u)
+	wakes := in.awaited != 0 && u >= in.awaited
+	if wakes {
+		in.awaited = 0
+	}
+	in.mu.Unlock()
+	if wakes {
+		in.wake.Raise()
 	}
 }
 
-func (m *bulkMail) empty() bool { return len(m.deliveries) == 0 && len(m.submissions) == 0 }
-
-// swapUrgent exchanges mail that has been handled for what has come since.
-func (in *inbox) swapUrgent(m *urgentMail) {
-	clear(m.beats)
-	clear(m.funcs)
+// mayWait reports whether the inbox has no item of urgency u or higher. If so, the next
+// such item raises the signal.
+func (in *inbox) mayWait(u urgency) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	*m, in.urgent = in.urgent, urgentMail{beats: m.beats[:0], funcs: m.funcs[:0]}
-	in.hasUrgent.Store(false)
-}
-
-// swapBulk is swapUrgent for the rest.
-func (in *inbox) swapBulk(m *bulkMail) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	*m, in.bulk = in.bulk, bulkMail{deliveries: m.deliveries[:0], submissions: m.submissions[:0]}
-	if in.deliveryBytes >= in.limit {
-		in.room.Broadcast()
-	}
-	in.deliveryBytes, in.clientBytes = 0, 0
-}
-
-// claim makes the caller the loop's owner, if it has none and there is mail.
-func (in *inbox) claim() bool {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if in.owned || in.empty() {
+	if in.highest >= u {
 		return false
 	}
-	in.owned = true
+	in.awaited = u
 	return true
 }
 
-// release ends the caller's ownership, unless there is mail.
-func (in *inbox) release() bool {
+// swap exchanges items that have been handled for those that have come since.
+func (in *inbox) swap(items *inboxItems) {
+	clear(items.funcs)
+	clear(items.submissions)
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.owned = !in.empty()
-	return !in.owned
+	*items, in.items = in.items, inboxItems{funcs: items.funcs[:0], submissions: items.submissions[:0]}
+	in.bytes, in.highest, in.awaited = 0, 0, 0
 }
 
-func (in *inbox) empty() bool { return in.bulk.empty() && !in.hasUrgent.Load() }
-
-// close frees all who wait. Later mail is dropped or refused.
+// close has later items dropped or refused.
 func (in *inbox) close() {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.closed = true
-	in.room.Broadcast()
 }

@@ -1,245 +1,156 @@
 package node
 
 import (
+	"context"
 	"errors"
-	"math"
 	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
-	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/poll"
 	"github.com/drover-kv/drover/internal/replica"
 	"github.com/drover-kv/drover/internal/transport"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-// turnItems is how many messages and calls may pass before the loop sees to
-// urgent mail and lets the store act. It is about a millisecond of work.
-const turnItems = 512
+const (
+	// maxDiskWait is how long after the start of a round the next one starts at the latest,
+	// if there is work for it. It bounds what a slow disk adds to work that does not need it.
+	maxDiskWait = 500 * time.Microsecond
 
-// stint is how long a busy loop stays on one goroutine. A thread that never sleeps is
-// never moved, not even off a core that spends half its time on the disk's interrupts.
-const stint = 2 * time.Millisecond
+	// sendRetry is how soon a socket that was full is tried again.
+	sendRetry = time.Millisecond
+)
 
 // A protocol is what the loop drives: the store, or a test's stand-in.
 type protocol interface {
-	Receive(from ranges.NodeID, m *wire.Message)
 	Submit(req *wire.Request, reply func(wire.Response))
 	Turn() clock.Time
 }
 
-// A loop owns the store, and works in rounds: all the mail, and then a turn.
+// A network is the loop's connections to other nodes. See transport.Peers.
+type network interface {
+	Read(fd int)
+	Flush() (complete bool)
+}
+
+// A loop is the goroutine that owns the store and the connections to other nodes. It works
+// in rounds. A round takes all that has arrived, lets the store act on it, starts a sync of
+// the log, and sends once on each connection.
 //
-// It is a role, not a goroutine. Whoever brings mail to an idle loop does the round,
-// and then writes what the round has sent, so that a message gets through a node on
-// the one thread that it woke. If more mail has come by then, the loop's two
-// goroutines take turns until there is none. See journal/wake-ups.md.
-//
-// Invariant: there is one owner at a time (see inbox.claim), and only it uses the
-// store and the fields below wake.
+// While that sync lasts the loop waits for the disk alone. Messages gather in their sockets
+// meanwhile, so sending one wakes no thread. The busier the node, the more each round takes
+// in, and the less each request costs. With no sync under way, anything starts a round at
+// once. This is the node's only rule for when to send. See journal/rounds.md.
 type loop struct {
-	inbox *inbox
-	meter *meter
-	open  atomic.Int64  // Calls that the store has yet to answer.
-	wake  chan struct{} // Makes one of the loop's own goroutines the owner.
+	inbox  *inbox
+	poller *poll.Poller
+	meter  *meter
+	open   atomic.Int64 // Calls that the store has yet to answer.
 
+	// Only the loop's goroutine uses these, once it runs.
 	store   protocol
-	stop    <-chan struct{}
-	failure error
-	timer   *time.Timer
-	armed   clock.Time
-	urgent  urgentMail
-	bulk    bulkMail
-	sends   transport.Sends
-	items   int // Since the last turn.
+	peers   network
+	syncing bool // A sync of the log is under way.
+	items   inboxItems
+	replies transport.Sends
 }
 
-// newLoop returns a loop that only collects mail until it is run.
-func newLoop(inboxBytes int, m *meter) *loop {
-	return &loop{inbox: newInbox(inboxBytes), meter: m, wake: make(chan struct{}, 1), armed: clock.Never}
+// newLoop returns a loop that only collects work until it is run.
+func newLoop(inboxBytes int, m *meter) (*loop, error) {
+	wake, err := poll.NewSignal()
+	if err != nil {
+		return nil, err
+	}
+	poller, err := poll.New()
+	if err != nil {
+		return nil, err
+	}
+	if err := poller.Add(wake.FD()); err != nil {
+		poller.Close()
+		return nil, err
+	}
+	return &loop{inbox: &inbox{limit: inboxBytes, wake: wake}, poller: poller, meter: m}, nil
 }
 
-// run returns at stop, or with the reason why the log cannot be read. It never
-// gives up the ownership that it then has, so the store is silent from then on.
-func (l *loop) run(stop <-chan struct{}) error {
+// post has the loop run f. It never blocks.
+func (l *loop) post(f func()) { l.inbox.post(f, ordinary) }
+
+// run returns when ctx ends, or with the reason why the log cannot be read. The store is
+// silent from then on.
+func (l *loop) run(ctx context.Context) error {
 	defer l.inbox.close()
-	l.stop, l.timer = stop, time.AfterFunc(math.MaxInt64, l.ring)
-	defer l.timer.Stop()
-	ended := make(chan struct{})
-	go l.standBy(ended)
-	go l.standBy(ended)
-	l.wake <- struct{}{}
-	select {
-	case <-ended:
-	case <-stop:
-		l.post(func() {}) // Whoever owns the loop then hands it over.
-		<-ended
-	}
-	return l.failure
-}
-
-// standBy is one of the loop's own goroutines. It closes ended if the loop has.
-func (l *loop) standBy(ended chan struct{}) {
-	for {
-		select {
-		case <-l.wake:
-		case <-ended:
-			return
+	defer context.AfterFunc(ctx, func() { l.post(func() {}) })()
+	return unlessUnreadable(func() {
+		var readable []int
+		for ctx.Err() == nil {
+			began := sinceStart()
+			next := l.round(readable)
+			l.meter.loopBusy.Add(int64(sinceStart() - began))
+			readable = l.wait(began, next)
 		}
-		if l.ended() {
-			close(ended)
-			return
-		}
-		l.serve(stint)
-	}
-}
-
-// post has the loop run f, on another goroutine. It never blocks.
-func (l *loop) post(f func()) {
-	if l.inbox.post(f); l.inbox.claim() {
-		l.wake <- struct{}{}
-	}
-}
-
-// attend follows mail that a goroutine has added. The goroutine may have to do one
-// round, so it must hold no lock.
-func (l *loop) attend() {
-	if l.inbox.claim() {
-		l.serve(0)
-	}
-}
-
-// serve does rounds until there is no more mail, or else hands over after a while.
-func (l *loop) serve(while time.Duration) {
-	for until := sinceStart() + while; !l.ended(); l.sends.Kick() {
-		if l.round() && l.release() {
-			return
-		}
-		if sinceStart() >= until {
-			break
-		}
-	}
-	sends := l.takeSends()
-	l.wake <- struct{}{}
-	sends.Offer() // This thread is busy meanwhile, so the loop goes on with another.
-}
-
-// release gives up the loop and then writes, unless there is more mail.
-func (l *loop) release() bool {
-	sends := l.takeSends()
-	if !l.inbox.release() {
-		l.sends = sends
-		return false
-	}
-	sends.Offer()
-	return true
-}
-
-func (l *loop) takeSends() (sends transport.Sends) {
-	sends, l.sends = l.sends, transport.Sends{}
-	return sends
-}
-
-func (l *loop) ended() bool {
-	select {
-	case <-l.stop:
-		return true
-	default:
-		return l.failure != nil
-	}
-}
-
-// round reports whether the store is done until its timer or more mail.
-func (l *loop) round() (done bool) {
-	began := sinceStart()
-	var next clock.Time
-	l.failure = unlessUnreadable(func() {
-		l.takeUrgent()
-		l.takeBulk(began)
-		next = l.turn()
 	})
-	l.meter.loopBusy.Add(int64(sinceStart() - began))
+}
 
-	// Waking too early costs one empty turn, which is less than moving the timer on
-	// every busy one.
-	now := clock.Now()
-	if now < next && next < l.armed {
-		l.armed = next
-		l.timer.Reset(next.Sub(now))
+// round returns when the next one is due, even if nothing arrives.
+func (l *loop) round(readable []int) (next clock.Time) {
+	for _, fd := range readable {
+		if fd == l.inbox.wake.FD() {
+			l.inbox.wake.Clear()
+		} else {
+			l.peers.Read(fd)
+		}
 	}
-	return next > now
+	l.inbox.swap(&l.items)
+	for _, f := range l.items.funcs {
+		f()
+	}
+	l.submit()
+	next = l.store.Turn()
+	if !l.peers.Flush() {
+		next = min(next, clock.Now().Add(sendRetry))
+	}
+	l.replies.Offer()
+	return next
+}
+
+func (l *loop) submit() {
+	if len(l.items.submissions) == 0 {
+		return
+	}
+	l.meter.loopLag.record(sinceStart() - l.items.since)
+	l.open.Add(int64(len(l.items.submissions)))
+	for _, s := range l.items.submissions {
+		l.store.Submit(&s.call.Request, func(resp wire.Response) {
+			l.meter.served(s.call.Request.Op, resp.Code, sinceStart()-s.arrived)
+			s.call.ReplyAmong(&l.replies, resp)
+			l.open.Add(-1)
+		})
+	}
+}
+
+// wait follows the round that began then, and returns the descriptors that the next should read.
+func (l *loop) wait(began time.Duration, next clock.Time) (readable []int) {
+	idle := next.Sub(clock.Now())
+	if left := began + maxDiskWait - sinceStart(); l.syncing && idle > 0 && left > 0 && l.inbox.mayWait(syncFinished) {
+		l.inbox.wake.Await(left)
+	}
+	if idle <= 0 || !l.inbox.mayWait(ordinary) {
+		idle = 0
+	}
+	return l.poller.Wait(idle)
 }
 
 // unlessUnreadable calls f, and returns the error if it panics with replica.ErrUnreadable.
 func unlessUnreadable(f func()) (err error) {
 	defer func() {
 		if r := recover(); r != nil {
-			if err, _ = r.(error); !errors.Is(err, replica.ErrUnreadable) {
+			err, _ = r.(error)
+			if !errors.Is(err, replica.ErrUnreadable) {
 				panic(r)
 			}
 		}
 	}()
 	f()
 	return nil
-}
-
-// ring is the timer's.
-func (l *loop) ring() {
-	l.inbox.post(func() { l.armed = clock.Never })
-	l.attend()
-}
-
-func (l *loop) takeUrgent() {
-	if !l.inbox.hasUrgent.Load() {
-		return
-	}
-	l.inbox.swapUrgent(&l.urgent)
-	for _, d := range l.urgent.beats {
-		for i := range d.msgs {
-			l.store.Receive(d.from, &d.msgs[i])
-		}
-	}
-	for _, f := range l.urgent.funcs {
-		f()
-	}
-}
-
-// takeBulk passes on peers' mail first. If it takes several turns, finishing work then
-// comes before taking more.
-func (l *loop) takeBulk(now time.Duration) {
-	l.inbox.swapBulk(&l.bulk)
-	if l.bulk.empty() {
-		return
-	}
-	l.meter.loopLag.record(now - l.bulk.since)
-	for _, d := range l.bulk.deliveries {
-		for i := range d.msgs {
-			l.store.Receive(d.from, &d.msgs[i])
-			l.count()
-		}
-	}
-	for _, s := range l.bulk.submissions {
-		l.open.Add(1)
-		l.store.Submit(&s.call.Request, func(resp wire.Response) {
-			l.meter.served(s.call.Request.Op, resp.Code, sinceStart()-s.arrived)
-			s.call.ReplyAmong(&l.sends, resp)
-			l.open.Add(-1)
-		})
-		l.count()
-	}
-	clear(l.bulk.deliveries)
-	clear(l.bulk.submissions)
-}
-
-func (l *loop) count() {
-	if l.items++; l.items >= turnItems {
-		l.takeUrgent()
-		l.turn()
-		l.sends.Kick()
-	}
-}
-
-func (l *loop) turn() clock.Time {
-	l.items = 0
-	return l.store.Turn()
 }

@@ -2,17 +2,22 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/raftlog"
 	"github.com/drover-kv/drover/internal/raftlog/memfs"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/storage/memengine"
 	"github.com/drover-kv/drover/internal/store"
+	"github.com/drover-kv/drover/internal/transport"
+	"github.com/drover-kv/drover/internal/wire"
 )
 
 func TestAnEntryThatRotsUnderARunningNodeRestartsIt(t *testing.T) {
@@ -39,9 +44,90 @@ func TestAnEntryThatRotsUnderARunningNodeRestartsIt(t *testing.T) {
 
 	s, err := store.Open(store.Config{Node: 1, Boot: 1, Rand: rand.New(rand.NewPCG(1, 1))}, env{&worker{crew: newCrew()}}, log, engine)
 	must(err)
-	l := newLoop(1<<20, new(meter))
-	l.store = s
-	if err := l.run(t.Context().Done()); untrustworthy(err) || !errors.Is(err, raftlog.ErrLostEntry) {
+	if err := newTestLoop(t, s).run(t.Context()); untrustworthy(err) || !errors.Is(err, raftlog.ErrLostEntry) {
 		t.Errorf("the loop ended with %v", err)
+	}
+}
+
+type noPeers struct{}
+
+func (noPeers) Read(int)    {}
+func (noPeers) Flush() bool { return true }
+
+func newTestLoop(t *testing.T, s protocol) *loop {
+	l, err := newLoop(1<<20, new(meter))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(l.poller.Close)
+	l.store, l.peers = s, noPeers{}
+	return l
+}
+
+// An idleStore counts its turns, and never asks for another.
+type idleStore struct{ turns int }
+
+func (*idleStore) Submit(*wire.Request, func(wire.Response)) {}
+func (s *idleStore) Turn() clock.Time                        { s.turns++; return clock.Never }
+
+// runLoop runs l until the result is called.
+func runLoop(t *testing.T, l *loop) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() { ended <- l.run(ctx) }()
+	return func() {
+		cancel()
+		if err := <-ended; err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// If a wake-up were ever lost, this would hang.
+func TestTheLoopWakesForEachPostAndThenSleeps(t *testing.T) {
+	for _, syncing := range []bool{false, true} { // A sync that never ends must hold up nothing.
+		s := new(idleStore)
+		l := newTestLoop(t, s)
+		l.syncing = syncing
+		stop := runLoop(t, l)
+		const posts = 200
+		for range posts {
+			ran := make(chan struct{})
+			l.post(func() { close(ran) })
+			<-ran
+		}
+		time.Sleep(20 * time.Millisecond)
+		stop()
+		if s.turns > 3*posts {
+			t.Errorf("%d posts took %d turns", posts, s.turns)
+		}
+		l.post(func() { t.Error("a function ran after the loop had stopped") })
+	}
+}
+
+func TestOnlyTheSyncEndsAWaitForTheDisk(t *testing.T) {
+	l := newTestLoop(t, nil)
+	raised := func() bool { return len(l.poller.Wait(0)) > 0 }
+	if !l.inbox.mayWait(syncFinished) {
+		t.Fatal("an empty inbox allows no wait")
+	}
+	l.post(func() {})
+	if raised() || !l.inbox.mayWait(syncFinished) || l.inbox.mayWait(ordinary) {
+		t.Fatal("ordinary work should wait for the disk, and for nothing else")
+	}
+	l.inbox.post(func() {}, syncFinished)
+	if !raised() {
+		t.Fatal("the end of the sync woke nobody")
+	}
+}
+
+func TestAFullInboxRefusesClients(t *testing.T) {
+	in, call := &inbox{limit: itemBytes}, []submission{{call: new(transport.Call)}}
+	if !in.submit(call) || in.submit(call) {
+		t.Error("it should take one call, and refuse the next")
+	}
+	in.swap(new(inboxItems))
+	if !in.submit(call) {
+		t.Error("it should take a call again in the next round")
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -14,11 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/identity"
-	"github.com/drover-kv/drover/internal/ranges"
-	"github.com/drover-kv/drover/internal/transport"
-	"github.com/drover-kv/drover/internal/wire"
 )
 
 func TestJudge(t *testing.T) {
@@ -171,90 +166,4 @@ func TestAStuckJobHoldsUpNoOther(t *testing.T) {
 	others.Wait()
 	close(stuck)
 	p.close()
-}
-
-func TestAFullInboxHoldsPeersAndRefusesClientsButTakesBeats(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		in := newInbox(itemBytes)
-		call := []submission{{call: new(transport.Call)}}
-		if !in.submit(call) || in.submit(call) {
-			t.Error("it should take one call, and refuse the next")
-		}
-		in.deliver(1, []wire.Message{{Kind: wire.KindSeek}})
-		go in.deliver(2, []wire.Message{{Kind: wire.KindSeek}})
-		in.deliver(2, []wire.Message{{Kind: wire.KindBeat}})
-		for _, want := range []ranges.NodeID{1, 2} {
-			synctest.Wait()
-			var mail bulkMail
-			if in.swapBulk(&mail); len(mail.deliveries) != 1 || mail.deliveries[0].from != want {
-				t.Errorf("got %+v, want only what came from %v", mail.deliveries, want)
-			}
-		}
-	})
-}
-
-// A recorder is a store that notes what it hears.
-type recorder struct {
-	kinds   []wire.Kind
-	turns   int
-	onFirst func()
-}
-
-func (r *recorder) Receive(_ ranges.NodeID, m *wire.Message) {
-	if r.kinds = append(r.kinds, m.Kind); len(r.kinds) == 1 {
-		r.onFirst()
-	}
-}
-func (r *recorder) Submit(*wire.Request, func(wire.Response)) {}
-func (r *recorder) Turn() clock.Time                          { r.turns++; return clock.Never }
-
-func TestABeatOvertakesABacklogAndTheLoopThenSleeps(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l := newLoop(1<<30, new(meter))
-		in := l.inbox
-		heard := &recorder{onFirst: func() { in.deliver(2, []wire.Message{{Kind: wire.KindBeat}}) }}
-		in.deliver(1, slices.Repeat([]wire.Message{{Kind: wire.KindSeek}}, 10*turnItems))
-		l.store = heard
-		go l.run(t.Context().Done())
-		synctest.Wait()
-		if at := slices.Index(heard.kinds, wire.KindBeat); at != turnItems || len(heard.kinds) != 10*turnItems+1 {
-			t.Errorf("the beat came at %d of %d", at, len(heard.kinds))
-		}
-		if heard.turns > 12 {
-			t.Errorf("it took %d turns", heard.turns)
-		}
-	})
-}
-
-// A soloist is a store that must have one owner at a time, as the race detector checks.
-type soloist struct {
-	recorder
-	heard int
-}
-
-func (s *soloist) Receive(ranges.NodeID, *wire.Message) { s.heard++ }
-
-func TestWhoeverBringsMailMayRunTheLoopButNotAfterItHasStopped(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l, s := newLoop(1<<30, new(meter)), new(soloist)
-		l.store = s
-		ctx, stop := context.WithCancel(t.Context())
-		go l.run(ctx.Done())
-		bring := func() {
-			for range 8 {
-				go func() {
-					for range 1000 {
-						l.inbox.deliver(1, []wire.Message{{Kind: wire.KindSeek}})
-						l.attend()
-					}
-				}()
-			}
-			synctest.Wait()
-		}
-		bring()
-		stop()
-		if bring(); s.heard != 8000 {
-			t.Errorf("the store heard %d messages of the 8,000 that came before it stopped", s.heard)
-		}
-	})
 }

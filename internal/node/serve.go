@@ -95,7 +95,6 @@ func (d *door) submit(batch []submission) {
 		return
 	}
 	if d.loop.inbox.submit(batch) {
-		d.loop.attend()
 		return
 	}
 	for _, s := range batch {

@@ -21,7 +21,7 @@ func (a answers) Unanswered()                 {}
 
 func TestAStuckReadHoldsUpNoOther(t *testing.T) {
 	stuck := make(chan struct{})
-	d := &door{loop: newLoop(1<<20, nil), readers: newPool(4), quota: quota.OrDefault(nil), meter: newMeter(prometheus.NewRegistry())}
+	d := &door{loop: newTestLoop(t, nil), readers: newPool(4), quota: quota.OrDefault(nil), meter: newMeter(prometheus.NewRegistry())}
 	d.tryRead = func(req *wire.Request, _ []byte) (wire.Response, bool, error) {
 		switch string(req.Key) {
 		case "slow":

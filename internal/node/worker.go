@@ -65,7 +65,13 @@ func (l *life) openWorker(ctx context.Context) (*worker, error) {
 	if err := w.openFiles(ctx); err != nil {
 		return nil, err
 	}
-	w.loop, w.crew = newLoop(w.budget.inbox, w.meter), newCrew()
+	var err error
+	w.loop, err = newLoop(w.budget.inbox, w.meter)
+	if err != nil {
+		return nil, err
+	}
+	l.onClose(w.loop.poller.Close)
+	w.crew = newCrew()
 	w.syncs, w.reads, w.chores, w.clientReads = newPool(1), newPool(readWorkers), newPool(backgroundWorkers), newPool(readWorkers)
 	w.bulkReads = newPool(max(1, runtime.GOMAXPROCS(0)/2))
 	for _, p := range []*pool{w.bulkReads, w.syncs, w.reads, w.chores, w.clientReads} {
@@ -73,12 +79,11 @@ func (l *life) openWorker(ctx context.Context) (*worker, error) {
 	}
 	w.connect()
 
-	var err error
 	w.store, err = store.Open(store.Config{
 		Node: w.id.Node, Boot: w.id.History.Latest().Boot, QuorumReads: l.cfg.QuorumReads,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), SessionBudget: w.budget.sessions(), MaxPinnedBytes: tether.PinLimit(),
 	}, env{w}, w.raftLog, w.db)
-	w.loop.store = w.store
+	w.loop.store, w.loop.peers = w.store, w.peers
 	return w, err
 }
 
@@ -143,10 +148,10 @@ func (w *worker) openData(options storage.Options) (err error) {
 // connect sets up what the store sends through.
 func (w *worker) connect() {
 	w.peers = transport.NewPeers(transport.PeerConfig{
-		Self: w.self(), TLS: w.cfg.Keys.Dialing(), Log: w.cfg.Log, Address: w.control.Address, Deliver: w.deliver,
-		Unreachable: func(node ranges.NodeID) { w.Do(func(s *store.Store) { s.Unreachable(node) }) },
+		Self: w.self(), TLS: w.cfg.Keys.Dialing(), Log: w.cfg.Log, Address: w.control.Address,
+		Poller: w.loop.poller, Post: w.loop.post, Deliver: w.deliver,
+		Unreachable: func(node ranges.NodeID) { w.store.Unreachable(node) },
 		History:     string(w.id.History.Append(nil)),
-		Metronome:   w.metronome,
 		Vouch:       w.witness.vouch,
 		Disowned: func(by ranges.NodeID, reason error) {
 			w.fail(fmt.Errorf("%w, says %v: %v", identity.ErrOutdated, by, reason))
@@ -174,16 +179,11 @@ func (w *worker) self() transport.Identity {
 	return transport.Identity{Cluster: w.id.Cluster, Node: w.id.Node}
 }
 
-func (w *worker) deliver(from ranges.NodeID, msgs []wire.Message) {
-	if len(msgs) > 0 && msgs[0].Kind == wire.KindBeat {
-		for i := range msgs {
-			if beat := msgs[i].Beat; beat != nil {
-				w.witness.Observe(from, beat.Boot, beat.Synced)
-			}
-		}
+func (w *worker) deliver(from ranges.NodeID, m *wire.Message) {
+	if m.Kind == wire.KindBeat {
+		w.witness.Observe(from, m.Beat.Boot, m.Beat.Synced)
 	}
-	w.loop.inbox.deliver(from, msgs)
-	w.loop.attend()
+	w.store.Receive(from, m)
 }
 
 // start sets the store to work, and opens the doors.
@@ -205,7 +205,7 @@ func (w *worker) start() {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(w.failed, cancel)()
-		if err := w.loop.run(ctx.Done()); err != nil {
+		if err := w.loop.run(ctx); err != nil {
 			w.fail(err)
 		}
 	})

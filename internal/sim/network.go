@@ -55,16 +55,13 @@ func (n *network) reconnect(from, to ranges.NodeID) {
 }
 
 // Send implements store.Env.
-func (p *process) Send(to ranges.NodeID, msgs []wire.Message) {
+func (p *process) Send(to ranges.NodeID, m *wire.Message) {
 	c := p.c
-	for i := range msgs {
-		m := &msgs[i]
-		if m.Kind != wire.KindBeat {
-			c.net.lastTalk, c.net.lastSaid = c.now, *m
-			p.checkSent(m)
-		}
-		c.net.send(p.id, to, m)
+	if m.Kind != wire.KindBeat {
+		c.net.lastTalk, c.net.lastSaid = c.now, *m
+		p.checkSent(m)
 	}
+	c.net.send(p.id, to, m)
 }
 
 func (n *network) send(from, to ranges.NodeID, m *wire.Message) {

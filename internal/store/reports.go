@@ -105,7 +105,7 @@ func (s *Store) Stats() Stats {
 		Garbage:      len(s.cleanup.removed) + len(s.cleanup.garbage),
 		PendingBytes: s.node.PendingBytes.Load(),
 		Stalled:      s.disk.stalled,
-		MessagesSent: s.outbox.sent,
+		MessagesSent: s.messagesSent,
 
 		SessionBytes:      s.node.SessionBytes.Load(),
 		OverSessionBudget: s.node.OverSessionBudget,

@@ -61,8 +61,8 @@ const (
 type Env interface {
 	// Now reads the node's clock. Any goroutine may call it.
 	Now() clock.Time
-	// Send takes msgs over, and may lose them. A beat always comes alone.
-	Send(to ranges.NodeID, msgs []wire.Message)
+	// Send may lose m. It does not keep m, or anything that m points to.
+	Send(to ranges.NodeID, m *wire.Message)
 	// Run runs work off the loop and then done on it. If work fails, the node stops.
 	Run(job Job, work func() error, done func())
 	// Spread calls do with each number below tasks, in any order or side by side, and
@@ -99,7 +99,6 @@ type Store struct {
 
 	turns    turns
 	disk     disk
-	outbox   outbox
 	orphans  orphans
 	waiting  waitingReplicas
 	forwards forwards
@@ -109,6 +108,7 @@ type Store struct {
 
 	alone             []*replica.Replica      // All that are Alone, and some that were.
 	receiving         map[ranges.RangeID]bool // Has admitted a snapshot.
+	messagesSent      uint64
 	rerouted, metered rangeSet
 }
 
@@ -122,7 +122,6 @@ func Open(cfg Config, env Env, log *raftlog.Log, engine storage.Engine) (*Store,
 		replicas:  map[ranges.RangeID]*replica.Replica{},
 		receiving: map[ranges.RangeID]bool{},
 		waiting:   waitingReplicas{byRange: map[ranges.RangeID]*waitingReplica{}},
-		outbox:    outbox{batches: map[ranges.NodeID][]wire.Message{}},
 
 		sessionBudget: cfg.SessionBudget,
 	}

@@ -48,9 +48,9 @@ func (l *lone) must(err error) {
 	}
 }
 
-func (l *lone) Now() clock.Time                  { return l.now }
-func (*lone) Notify(replica.Event)               {}
-func (*lone) Send(ranges.NodeID, []wire.Message) {}
+func (l *lone) Now() clock.Time                 { return l.now }
+func (*lone) Notify(replica.Event)              {}
+func (*lone) Send(ranges.NodeID, *wire.Message) {}
 
 func (*lone) Spread(tasks, _ int, do func(int)) {
 	for task := range tasks {

@@ -229,7 +229,7 @@ func FuzzFrameBodies(f *testing.F) {
 	f.Add(gets(3))
 	f.Add(wire.Locate{Limit: 1}.Append([]byte{byte(itemLocate), 1}))
 	f.Add((&wire.Response{Value: []byte("v")}).Append([]byte{2, byte(itemCall), 1}))
-	f.Add(beat(1)[0].Append(nil))
+	f.Add(beat(1).Append(nil))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		near, far := net.Pipe()
 		near.Close()
@@ -238,7 +238,9 @@ func FuzzFrameBodies(f *testing.F) {
 		served.serveItems(codec.NewReader(body), new(requestFrame))
 		served.helpers.Wait()
 		(&Conn{pending: map[uint64]pending{1: {waiter: make(waiter, 1)}}}).receive(codec.NewReader(body))
-		readMessages(body)
+		peer := &peerConn{link: &link{peers: &Peers{cfg: PeerConfig{Deliver: func(ranges.NodeID, *wire.Message) {}}}}}
+		peer.deliver(codec.NewReader(body))
+		peer.consume(body)
 	})
 }
 

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -133,33 +132,11 @@ func (r *frameReader) read() ([]byte, error) {
 	return r.readBody(size)
 }
 
-// borrow is read for a caller that is done with the body before its next call.
-func (r *frameReader) borrow() ([]byte, error) {
-	size, err := r.readHeader()
-	if err != nil {
-		return nil, err
-	}
-	buffered, ok := r.from.(*bufio.Reader)
-	if !ok || size > buffered.Size() {
-		return r.readBody(size)
-	}
-	body, err := buffered.Peek(size)
-	if err != nil {
-		return nil, err
-	}
-	_, _ = buffered.Discard(size) // It cannot fail after Peek.
-	return body, r.check(body)
-}
-
 func (r *frameReader) readHeader() (size int, err error) {
 	if _, err := io.ReadFull(r.from, r.header[:]); err != nil {
 		return 0, err
 	}
-	claimed := binary.LittleEndian.Uint32(r.header[:])
-	if claimed > uint32(r.limit) {
-		return 0, fmt.Errorf("%w: length %d is over the limit of %d", errBadFrame, claimed, r.limit)
-	}
-	return int(claimed), nil
+	return bodySize(r.header[:], r.limit)
 }
 
 // readBody grows its buffer as bytes arrive, so a length alone costs little memory.
@@ -172,11 +149,33 @@ func (r *frameReader) readBody(size int) ([]byte, error) {
 		}
 		body = grown
 	}
-	return body, r.check(body)
+	return body, checkBody(r.header[:], body)
 }
 
-func (r *frameReader) check(body []byte) error {
-	if crc32.Checksum(body, castagnoli) != binary.LittleEndian.Uint32(r.header[4:]) {
+// cutFrame returns the body of the frame with which input begins, and what follows it.
+// The body is nil if input ends before the frame does.
+func cutFrame(input []byte, limit int) (body, rest []byte, err error) {
+	if len(input) < headerBytes {
+		return nil, input, nil
+	}
+	size, err := bodySize(input, limit)
+	if err != nil || len(input) < headerBytes+size {
+		return nil, input, err
+	}
+	body = input[headerBytes : headerBytes+size]
+	return body, input[headerBytes+size:], checkBody(input, body)
+}
+
+func bodySize(header []byte, limit int) (int, error) {
+	claimed := binary.LittleEndian.Uint32(header)
+	if claimed > uint32(limit) {
+		return 0, fmt.Errorf("%w: length %d is over the limit of %d", errBadFrame, claimed, limit)
+	}
+	return int(claimed), nil
+}
+
+func checkBody(header, body []byte) error {
+	if crc32.Checksum(body, castagnoli) != binary.LittleEndian.Uint32(header[4:]) {
 		return fmt.Errorf("%w: checksum does not match", errBadFrame)
 	}
 	return nil

@@ -2,245 +2,268 @@ package transport
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
-	"net"
-	"sync"
 	"time"
 
-	"github.com/drover-kv/drover/internal/rawio"
-	"github.com/drover-kv/drover/internal/transport/metronome"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
 const (
-	// A queue takes another batch while it holds less than this. Old beats are
+	// A link takes another message while it holds less than this. Old heartbeats are
 	// of no use, so there is room for few.
 	maxQueuedRaftBytes = 32 << 20
 	maxQueuedBeatBytes = 4 << 10
 
-	// maxWriteBytes bounds the copy that encoding makes of a long queue.
-	maxWriteBytes = 1 << 20
-
 	minRedial = 10 * time.Millisecond
 	maxRedial = 250 * time.Millisecond
 
-	// After this many failed dials with nothing new to send, a link sleeps until
-	// there is, or the peer dials. So a node that is gone for good costs nothing.
-	maxIdleDials = 240
+	// After this many failed dials a link gives up until it has something new to send.
+	// So a node that is gone for good costs nothing.
+	maxDials = 240
 )
 
-// A link is one lane to one peer. Its goroutine dials, and writes whatever
-// the sender has no time for or would have to wait for.
+// A link is one lane between this node and one peer. It belongs to the loop.
 //
-// Invariant: every message lost on the Raft lane is followed by a call of Unreachable, provided
-// that the peer can be reached again.
+// On the Raft lane two nodes share one connection, whichever of them dialed it, so that
+// TCP's acknowledgements ride with the messages that go the other way. If both have
+// dialed, they keep the connection of the node with the lower ID. On the other lanes a node
+// sends only on a connection that it has dialed. So heartbeats make the round trip only
+// between nodes that can each dial the other, as snapshots and clients need to.
+//
+// Invariant: every message lost on the Raft lane is followed by a call of Unreachable,
+// provided that the peer can be reached again.
 type link struct {
 	linkID
-	peers    *Peers
-	maxBytes int
-	wake     chan struct{} // Something was queued.
-	redial   chan struct{} // The peer has dialed this node.
-	spacer   spacer        // Told only of the Raft lane's writes, so it holds no others back.
+	peers *Peers
 
-	writing sync.Mutex       // Keeps writes in order. Taken before mu.
-	raw     *rawio.Conn      // Nil unless there is a connection that takes offers.
-	taken   [][]wire.Message // Empty, between writes.
+	dialed, accepted *peerConn
+	dialer           *dialer // Nil unless one is running.
 
-	mu     sync.Mutex
-	queue  [][]wire.Message
-	bytes  int
-	down   bool // Between a failed dial and the next that succeeds.
-	lost   bool // A call of Unreachable is owed.
-	wanted bool // Send has been called since the last dial.
+	queued *frames // Messages since the last flush, or nil.
+	listed bool    // It is in Peers.unflushed.
+	down   bool    // A connection or a dial has failed, and none has succeeded since.
+	lost   bool    // A call of Unreachable is owed.
 }
 
-func newLink(p *Peers, id linkID) *link {
-	l := &link{linkID: id, peers: p, maxBytes: maxQueuedRaftBytes, wake: make(chan struct{}, 1), redial: make(chan struct{}, 1)}
-	if id.lane == wire.LaneBeat {
-		l.maxBytes = maxQueuedBeatBytes
-	} else if id.lane == wire.LaneRaft {
-		l.spacer.rounds = p.cfg.Metronome.Sender(metronome.Raft, l.offer)
+// sender returns the connection on which to send, or nil.
+func (l *link) sender() *peerConn {
+	if l.dialed == nil && l.lane == wire.LaneRaft {
+		return l.accepted
 	}
-	return l
+	return l.dialed
 }
 
-func (l *link) enqueue(msgs []wire.Message) {
-	size := 0
-	for i := range msgs {
-		size += msgs[i].Size()
+// reserve returns the frames to append one item to, or nil if the item must be dropped.
+func (l *link) reserve() *frames {
+	limit, unsent := maxQueuedRaftBytes, 0
+	if l.lane == wire.LaneBeat {
+		limit = maxQueuedBeatBytes
 	}
-	l.mu.Lock()
-	l.wanted = true
-	switch {
-	case l.down && l.lane == wire.LaneBeat:
-		// The latest beat is kept, so that a peer that returns hears at once.
-		l.queue, l.bytes = append(l.queue[:0], msgs), size
-	case l.down || l.bytes >= l.maxBytes:
+	if c := l.sender(); c != nil {
+		unsent = c.socket.Unsent()
+	} else {
+		l.dial()
+	}
+	if l.down && l.lane == wire.LaneBeat {
+		l.discard() // The latest heartbeat is kept, so that a peer that returns hears at once.
+	} else if l.down {
+		return nil
+	}
+	if l.queued == nil {
+		l.queued = newFrames()
+	}
+	l.list()
+	if unsent+len(l.queued.buf) >= limit {
 		l.lost = true
-	default:
-		l.queue, l.bytes = append(l.queue, msgs), l.bytes+size
+		return nil
 	}
-	l.mu.Unlock()
+	l.queued.next()
+	return l.queued
 }
 
-func (l *link) kick() { signal(l.wake) }
-
-// offer is flush for a caller that must not block. It leaves to the link's goroutine
-// whatever takes more than one small write, or owes a call of Unreachable.
-func (l *link) offer() {
-	if !l.writing.TryLock() {
-		l.kick()
-		return
+func (l *link) list() {
+	if !l.listed {
+		l.listed = true
+		l.peers.unflushed = append(l.peers.unflushed, l)
 	}
-	l.mu.Lock()
-	simple := l.raw != nil && !l.down && !l.lost && l.bytes <= smallWriteBytes && l.spacer.wait() <= 0
-	if simple {
-		l.taken, l.queue, l.bytes = l.queue, l.taken, 0
-	}
-	l.mu.Unlock()
-	if !simple {
-		l.writing.Unlock()
-		l.kick()
-		return
-	}
-	f := l.beginWrite()
-	for m := range l.drain {
-		f.next()
-		f.buf = m.Append(f.buf)
-	}
-	f.offerTo(l.raw, &l.writing)
 }
 
-// beginWrite spaces the writes of the Raft lane.
-func (l *link) beginWrite() *frames {
-	if l.lane == wire.LaneRaft {
-		l.spacer.sending()
+func (l *link) discard() {
+	if l.queued != nil {
+		l.queued.free()
+		l.queued = nil
 	}
-	return newFrames()
 }
 
-// drain yields the taken messages, and forgets them. writing must be held.
-func (l *link) drain(yield func(*wire.Message) bool) {
-	defer func() {
-		clear(l.taken)
-		l.taken = l.taken[:0]
-	}()
-	for _, msgs := range l.taken {
-		for i := range msgs {
-			if !yield(&msgs[i]) {
-				return
-			}
+// flush reports whether the link is done until it gets more to send, or a connection.
+func (l *link) flush() (done bool) {
+	c := l.sender()
+	if c == nil {
+		return true
+	}
+	var err error
+	if l.queued != nil {
+		err = l.queued.writeTo(c.conn)
+		l.queued = nil
+	}
+	if err == nil {
+		err = c.socket.Flush()
+	}
+	if err != nil {
+		c.close(err)
+		return l.sender() == nil
+	}
+	if c.socket.Unsent() > 0 {
+		return false
+	}
+	if l.lost && l.lane == wire.LaneRaft {
+		l.peers.cfg.Post(func() { l.peers.cfg.Unreachable(l.to) })
+	}
+	l.lost = false
+	return true
+}
+
+// attach gives the link a new connection.
+func (l *link) attach(c *peerConn) {
+	slot, replaced := &l.accepted, []*peerConn{l.accepted}
+	if c.dialed {
+		slot, replaced = &l.dialed, []*peerConn{l.dialed}
+	}
+	*slot = c
+	if l.lane == wire.LaneRaft && l.accepted != nil && l.to < l.peers.cfg.Self.Node {
+		replaced, l.dialed = append(replaced, l.dialed), nil
+	}
+	for _, old := range replaced {
+		if old != nil {
+			old.close(nil)
 		}
 	}
+	if l.sender() == nil {
+		l.dialer.hurry() // The peer is evidently up, so there is no point in backing off from it.
+		return
+	}
+	l.dialer.stop()
+	l.dialer, l.down = nil, false
+	l.list()
 }
 
-func (l *link) run() {
-	ctx, log := l.peers.ctx, l.peers.cfg.Log.With("peer", l.to, "beats", l.lane == wire.LaneBeat)
-	backoff, idleDials, complained, met := minRedial, 0, false, false
-	for ctx.Err() == nil {
-		conn, err := l.peers.dial(ctx, l.linkID)
-		if err == nil {
-			if complained {
-				log.Info("reached a peer again")
+// detach follows the end of one of the link's connections. A nil cause is no failure.
+func (l *link) detach(c *peerConn, cause error) {
+	if l.dialed == c {
+		l.dialed = nil
+	} else if l.accepted == c {
+		l.accepted = nil
+	}
+	if !c.dialed && l.lane != wire.LaneRaft {
+		return // This node has sent nothing on it.
+	}
+	l.lost = true
+	if l.sender() != nil {
+		l.list()
+		return
+	}
+	l.fail()
+	l.dialAfter(cause)
+}
+
+// fail drops what is queued, and all that is sent until there is a connection again.
+func (l *link) fail() {
+	l.discard()
+	l.down, l.lost = true, true
+}
+
+// A dialer is the goroutine that dials for a link until it has succeeded or given up.
+type dialer struct {
+	cancel context.CancelFunc
+	redial chan struct{}
+}
+
+// hurry and stop do nothing to a nil dialer.
+func (d *dialer) hurry() {
+	if d != nil {
+		signal(d.redial)
+	}
+}
+
+func (d *dialer) stop() {
+	if d != nil {
+		d.cancel()
+	}
+}
+
+func (l *link) dial() { l.dialAfter(nil) }
+
+// dialAfter starts to dial unless that is under way. broken is why the last connection ended.
+func (l *link) dialAfter(broken error) {
+	if l.dialer != nil || l.peers.ctx.Err() != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(l.peers.ctx)
+	d := &dialer{cancel: cancel, redial: make(chan struct{}, 1)}
+	l.dialer = d
+	l.peers.dialers.Go(func() {
+		defer cancel()
+		if !l.keepDialing(ctx, d, broken) {
+			l.whileDialer(d, func() { l.dialer = nil })
+		}
+	})
+}
+
+// whileDialer has the loop run f, unless the link has no more use for d by then.
+func (l *link) whileDialer(d *dialer, f func()) {
+	l.peers.cfg.Post(func() {
+		if l.dialer == d {
+			f()
+		}
+	})
+}
+
+// keepDialing runs on d's goroutine, and reports whether it has handed the loop a connection.
+func (l *link) keepDialing(ctx context.Context, d *dialer, broken error) bool {
+	log := l.peers.cfg.Log.With("peer", l.to, "lane", l.lane)
+	backoff, complained := minRedial, false
+	for dials := 0; dials < maxDials; dials++ {
+		if dials > 0 || broken != nil {
+			select {
+			case <-time.After(backoff/2 + rand.N(backoff/2)):
+			case <-d.redial:
+			case <-ctx.Done():
+				return false
 			}
-			connected := time.Now()
-			met = true
-			err = l.stream(ctx, conn)
-			if idleDials, complained = 0, false; time.Since(connected) > maxRedial {
-				backoff = minRedial
-			}
+			backoff = min(2*backoff, maxRedial)
+		}
+		err := l.connect(ctx)
+		if err == nil && complained {
+			log.Info("reached a peer again")
+		}
+		if err == nil || ctx.Err() != nil {
+			return err == nil
+		}
+		if dials == 0 {
+			l.whileDialer(d, l.fail)
 		}
 		// Word of a new node often comes just before its address, which is no news.
-		if !complained && ctx.Err() == nil && (met || backoff == maxRedial) {
+		if !complained && (broken != nil || backoff == maxRedial) {
 			log.Info("cannot reach a peer", "reason", err)
 			complained = true
 		}
-		if idleDials++; l.fail() {
-			idleDials = 0
-		}
-		l.rest(ctx, backoff/2+rand.N(backoff/2), idleDials > maxIdleDials)
-		backoff = min(2*backoff, maxRedial)
 	}
+	return false
 }
 
-// fail drops the queue, and reports whether anything was sent since the last time.
-func (l *link) fail() (wanted bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	wanted = l.wanted
-	l.queue, l.bytes, l.down, l.lost, l.wanted = nil, 0, true, true, false
-	return wanted
-}
-
-func (l *link) rest(ctx context.Context, d time.Duration, untilWanted bool) {
-	timeout, wake := time.After(d), (<-chan struct{})(nil)
-	if untilWanted {
-		timeout, wake = nil, l.wake
+// connect dials once, and hands the connection to the loop.
+func (l *link) connect(ctx context.Context) error {
+	conn, welcome, err := l.peers.dial(ctx, l.linkID)
+	if err != nil {
+		return err
 	}
-	select {
-	case <-timeout:
-	case <-wake:
-	case <-l.redial:
-	case <-ctx.Done():
-	}
-}
-
-// stream writes the queue to conn until it breaks.
-func (l *link) stream(ctx context.Context, conn net.Conn) error {
-	ctx, broken := context.WithCancelCause(ctx)
-	defer broken(nil)
-	context.AfterFunc(ctx, func() { socket(conn).Close() })
-	go func() {
-		// The peer never writes. Reading is how an idle link learns of a close.
-		_, err := conn.Read(make([]byte, 1))
-		broken(fmt.Errorf("%w: %v", errClosed, err))
-	}()
-	l.attach(conn)
-	for {
-		if err := l.flush(conn); err != nil {
+	defer socket(conn).Close() // It does nothing once the loop has the connection.
+	trusted := context.Background()
+	if l.lane == wire.LaneRaft {
+		trusted, err = l.peers.vouch(l.to, welcome.History)
+		if err != nil {
 			return err
 		}
-		select {
-		case <-l.wake:
-			l.spacer.sleep()
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
 	}
-}
-
-func (l *link) attach(conn net.Conn) {
-	l.writing.Lock()
-	defer l.writing.Unlock()
-	l.raw, _ = conn.(*rawio.Conn)
-	l.spacer.follow(conn)
-}
-
-// flush writes the queue to conn, which takes offers from then until the link fails.
-func (l *link) flush(conn net.Conn) error {
-	l.writing.Lock()
-	defer l.writing.Unlock()
-	l.mu.Lock()
-	lost := l.lost
-	l.taken, l.queue, l.bytes, l.down, l.lost = l.queue, l.taken, 0, false, false
-	l.mu.Unlock()
-	if lost && l.lane == wire.LaneRaft {
-		l.peers.cfg.Unreachable(l.to)
-	}
-	if len(l.taken) == 0 {
-		return nil
-	}
-	f := l.beginWrite()
-	for m := range l.drain {
-		if len(f.buf) >= maxWriteBytes {
-			if err := f.writeTo(conn); err != nil {
-				return err
-			}
-			f = newFrames()
-		}
-		f.next()
-		f.buf = m.Append(f.buf)
-	}
-	return f.writeTo(conn)
+	return l.peers.adopt(trusted, l.linkID, conn, true)
 }

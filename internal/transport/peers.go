@@ -1,44 +1,41 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"slices"
 	"sync"
 
-	"github.com/drover-kv/drover/internal/codec"
+	"github.com/drover-kv/drover/internal/poll"
 	"github.com/drover-kv/drover/internal/ranges"
-	"github.com/drover-kv/drover/internal/transport/metronome"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-// A PeerConfig connects Peers to the rest of a node. Its functions are called
-// from many goroutines, but never from within Send.
+// A PeerConfig connects Peers to the rest of a node.
 type PeerConfig struct {
 	Self Identity
 	TLS  *tls.Config
 	Log  *slog.Logger
 
-	// Metronome may hold back messages other than beats. It may be nil.
-	Metronome *metronome.Metronome
+	// Poller is the event loop's. Post has that loop run f, and never blocks.
+	Poller *poll.Poller
+	Post   func(f func())
 
-	// Address is asked before each dial, since a node may restart elsewhere.
-	Address func(ranges.NodeID) (string, bool)
+	// Deliver is called on the loop for each message. It must not keep m itself.
+	Deliver func(from ranges.NodeID, m *wire.Message)
 
-	// Deliver is given messages that arrived together, and may keep them. While
-	// it blocks, that peer's lane is not read.
-	Deliver func(from ranges.NodeID, msgs []wire.Message)
-
-	// Unreachable says that messages to a node, other than beats and answers, may have
-	// been lost, and that sending them again is now worthwhile.
+	// Unreachable is called on the loop. It says that messages to a node, other than
+	// heartbeats and answers, may have been lost, and that sending them again is now worthwhile.
 	Unreachable func(ranges.NodeID)
 
-	// History goes out in every hello, and Vouch judges those that come in. A
+	// Address is asked before each dial, since a node may restart elsewhere. It and the
+	// functions below are called from many goroutines.
+	Address func(ranges.NodeID) (string, bool)
+
+	// History goes out in every handshake, and Vouch judges those that come in. A
 	// connection is refused if Vouch fails, and closed when its context ends.
 	// Disowned says that a peer's Vouch has failed on this node. Either function
 	// may be nil.
@@ -47,16 +44,26 @@ type PeerConfig struct {
 	Disowned func(by ranges.NodeID, reason error)
 }
 
-// Peers exchanges messages with other nodes. Each lane to each peer is dialed by
-// its sender when first used, and keeps its messages in order.
+// Peers exchanges messages with other nodes, on behalf of a node's event loop. In each of
+// its rounds the loop calls Read for the sockets that have input, Send for each message, and
+// then Flush, which makes one system call for each connection. None of them ever waits.
+//
+// Only dials and handshakes have goroutines, which hand the connection to the loop.
 type Peers struct {
 	cfg     PeerConfig
 	ctx     context.Context
 	stop    context.CancelFunc
-	running sync.WaitGroup
+	dialers sync.WaitGroup
 
-	mu    sync.Mutex
-	links map[linkID]*link
+	// These belong to the loop.
+	links     map[linkID]*link
+	unflushed []*link
+	watched   map[int]*peerConn // By descriptor.
+	input     []byte            // For every read, so that an idle connection needs no buffer.
+	message   wire.Message      // The one being delivered.
+
+	mu   sync.Mutex
+	open map[*peerConn]bool // Including those that the loop has yet to take.
 }
 
 type linkID struct {
@@ -64,131 +71,113 @@ type linkID struct {
 	lane wire.Lane
 }
 
-// NewPeers returns Peers that can send. To receive, hand them to Server.Activate.
+// NewPeers returns Peers that can dial. To accept connections too, hand them to Server.Activate.
 func NewPeers(cfg PeerConfig) *Peers {
 	cfg.Log = orDiscard(cfg.Log)
-	p := &Peers{cfg: cfg, links: make(map[linkID]*link)}
+	p := &Peers{
+		cfg: cfg, links: map[linkID]*link{}, watched: map[int]*peerConn{},
+		input: make([]byte, roundInputBytes), open: map[*peerConn]bool{},
+	}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	return p
 }
 
-// Send takes msgs over and never blocks. It drops them if the peer cannot be
-// reached or is too far behind. A beat must come alone, to get its own lane.
-// Answers that carry data take their own too, so other messages may overtake them.
-func (p *Peers) Send(among *Sends, to ranges.NodeID, msgs []wire.Message) {
-	if len(msgs) > 0 && msgs[0].Kind == wire.KindBeat {
-		p.send(among, linkID{to: to, lane: wire.LaneBeat}, msgs)
-		return
-	}
-	var answers []wire.Message
-	for i := range msgs {
-		if carriesData(&msgs[i]) {
-			answers = append(answers, msgs[i])
-		}
-	}
-	if len(answers) > 0 {
-		p.send(among, linkID{to: to, lane: wire.LaneAnswer}, answers)
-		msgs = slices.DeleteFunc(msgs, func(m wire.Message) bool { return carriesData(&m) })
-	}
-	if len(msgs) > 0 {
-		p.send(among, linkID{to: to, lane: wire.LaneRaft}, msgs)
+// Send encodes m for the next Flush. It drops m if the peer cannot be reached or is too
+// far behind. Messages keep their order only within their lane, and only as a rule.
+func (p *Peers) Send(to ranges.NodeID, m *wire.Message) {
+	if out := p.link(linkID{to, laneOf(m)}).reserve(); out != nil {
+		out.buf = m.Append(out.buf)
 	}
 }
 
-// carriesData reports whether m is the answer to a forwarded read that found something.
-func carriesData(m *wire.Message) bool {
-	return m.Kind == wire.KindAnswer && m.Forward.Response.Size() > 0
+// laneOf keeps heartbeats, and the data that forwarded reads return, out of replication's way.
+func laneOf(m *wire.Message) wire.Lane {
+	switch {
+	case m.Kind == wire.KindBeat:
+		return wire.LaneBeat
+	case m.Kind == wire.KindAnswer && m.Forward.Response.Size() > 0:
+		return wire.LaneAnswer
+	}
+	return wire.LaneRaft
 }
 
-func (p *Peers) send(among *Sends, id linkID, msgs []wire.Message) {
-	p.mu.Lock()
+func (p *Peers) link(id linkID) *link {
 	l := p.links[id]
 	if l == nil {
-		l = newLink(p, id)
+		l = &link{linkID: id, peers: p}
 		p.links[id] = l
-		if p.ctx.Err() == nil {
-			p.running.Go(l.run)
+	}
+	return l
+}
+
+// Flush sends what Send has gathered. If it returns false, a socket has not taken
+// everything, and Flush must be called again soon.
+func (p *Peers) Flush() (complete bool) {
+	backlogged := p.unflushed[:0]
+	for _, l := range p.unflushed {
+		l.listed = !l.flush()
+		if l.listed {
+			backlogged = append(backlogged, l)
 		}
 	}
-	p.mu.Unlock()
-	l.enqueue(msgs)
-	if !l.spacer.leaveToRound() {
-		among.add(l)
+	p.unflushed = backlogged
+	return len(backlogged) == 0
+}
+
+// Read delivers the input of a descriptor that the Poller has reported, up to a bound.
+func (p *Peers) Read(fd int) {
+	if c := p.watched[fd]; c != nil {
+		c.read()
 	}
 }
 
-// DialSnapshot opens a connection to a peer's Services.Snapshots.
+// DialSnapshot opens a connection to a peer's Services.Snapshots. Any goroutine may call it.
 func (p *Peers) DialSnapshot(ctx context.Context, to ranges.NodeID) (net.Conn, error) {
-	return p.dial(ctx, linkID{to: to, lane: wire.LaneSnapshot})
-}
-
-// Close stops sending, and waits until no call of Unreachable is running.
-func (p *Peers) Close() {
-	p.mu.Lock()
-	p.stop()
-	p.mu.Unlock()
-	p.running.Wait()
-}
-
-func (p *Peers) dial(ctx context.Context, id linkID) (net.Conn, error) {
-	addr, ok := p.cfg.Address(id.to)
-	if !ok {
-		return nil, fmt.Errorf("the address of %v is not known", id.to)
-	}
-	hello := wire.Hello{Lane: id.lane, Cluster: p.cfg.Self.Cluster, From: p.cfg.Self.Node, To: id.to, History: p.cfg.History}
-	conn, _, err := dial(ctx, addr, p.cfg.TLS, hello)
-	if errors.Is(err, errDisowned) && p.cfg.Disowned != nil {
-		p.cfg.Disowned(id.to, err)
-	}
+	conn, _, err := p.dial(ctx, linkID{to: to, lane: wire.LaneSnapshot})
 	return conn, err
 }
 
-func (p *Peers) vouch(hello wire.Hello) (context.Context, error) {
+// Close ends every connection and dial. The loop must have stopped.
+func (p *Peers) Close() {
+	p.mu.Lock()
+	p.stop()
+	for c := range p.open {
+		c.socket.Close()
+	}
+	clear(p.open)
+	p.mu.Unlock()
+	p.dialers.Wait()
+}
+
+func (p *Peers) dial(ctx context.Context, id linkID) (net.Conn, wire.Welcome, error) {
+	addr, ok := p.cfg.Address(id.to)
+	if !ok {
+		return nil, wire.Welcome{}, fmt.Errorf("the address of %v is not known", id.to)
+	}
+	hello := wire.Hello{Lane: id.lane, Cluster: p.cfg.Self.Cluster, From: p.cfg.Self.Node, To: id.to, History: p.cfg.History}
+	conn, welcome, err := dial(ctx, addr, p.cfg.TLS, hello)
+	if errors.Is(err, errDisowned) && p.cfg.Disowned != nil {
+		p.cfg.Disowned(id.to, err)
+	}
+	return conn, welcome, err
+}
+
+// vouch returns a context that lasts for as long as a peer with this history may be believed.
+func (p *Peers) vouch(peer ranges.NodeID, history string) (context.Context, error) {
 	if p == nil || p.cfg.Vouch == nil {
 		return context.Background(), nil
 	}
-	trusted, err := p.cfg.Vouch(hello.From, hello.History)
+	trusted, err := p.cfg.Vouch(peer, history)
 	if err != nil {
 		return nil, disowned{err}
 	}
 	return trusted, nil
 }
 
-// receive delivers what a peer sends on one connection.
-func (p *Peers) receive(conn net.Conn, hello wire.Hello) error {
-	// The peer is evidently up, so there is no point in backing off from it.
-	p.mu.Lock()
-	for _, lane := range [...]wire.Lane{wire.LaneRaft, wire.LaneBeat, wire.LaneAnswer} {
-		if l := p.links[linkID{to: hello.From, lane: lane}]; l != nil {
-			signal(l.redial)
-		}
+// history returns what this node tells its peers of its disk.
+func (p *Peers) history() string {
+	if p == nil {
+		return ""
 	}
-	p.mu.Unlock()
-
-	bufferBytes := readBufferBytes
-	if hello.Lane == wire.LaneBeat {
-		bufferBytes = maxHelloFrame
-	}
-	in := frameReader{from: bufio.NewReaderSize(conn, bufferBytes), limit: maxPeerFrame}
-	for {
-		body, err := in.borrow()
-		if err != nil {
-			return err
-		}
-		msgs, err := readMessages(body)
-		if err != nil {
-			return fmt.Errorf("message from %v: %w", hello.From, err)
-		}
-		p.cfg.Deliver(hello.From, msgs)
-	}
-}
-
-func readMessages(body []byte) ([]wire.Message, error) {
-	var usual [32]wire.Message // On the stack, so that the result is allocated once.
-	msgs := usual[:0]
-	r := codec.NewReader(body)
-	for r.More() {
-		msgs = append(msgs, wire.ReadMessage(r))
-	}
-	return slices.Clone(msgs), r.Err()
+	return p.cfg.History
 }

@@ -1,141 +1,256 @@
 package transport
 
 import (
-	"math/rand/v2"
+	"context"
+	"crypto/tls"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/poll"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-// A pair is node 2, sending to whichever node 1 was started last.
-type pair struct {
+// A testNode is Peers with a plain event loop. It and its one peer are nodes 1 and 2.
+type testNode struct {
 	*Peers
-	addr        atomic.Value
+	server   *Server
+	peer     ranges.NodeID
+	peerAddr atomic.Value
+	unread   atomic.Int32 // A lane that it does not read, or zero.
+
+	raft, beats chan wire.Message
 	unreachable chan ranges.NodeID
+	stop        func()
+
+	mu     sync.Mutex
+	posted []func()
 }
 
-func newPair(t *testing.T) *pair {
-	p := &pair{unreachable: make(chan ranges.NodeID, 100)}
-	p.Peers = NewPeers(PeerConfig{
-		Self: Identity{Cluster: 7, Node: 2},
+func startNode(t *testing.T, id ranges.NodeID, server *Server, adjust func(*PeerConfig)) *testNode {
+	poller, err := poll.New()
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := &testNode{
+		server: server, peer: 3 - id,
+		raft: make(chan wire.Message, 1000), beats: make(chan wire.Message, 1000), unreachable: make(chan ranges.NodeID, 1000),
+	}
+	cfg := PeerConfig{
+		Self: Identity{Cluster: 7, Node: id}, Poller: poller, Post: n.post,
 		Address: func(ranges.NodeID) (string, bool) {
-			addr, ok := p.addr.Load().(string)
+			addr, ok := n.peerAddr.Load().(string)
 			return addr, ok
 		},
-		Unreachable: func(node ranges.NodeID) { p.unreachable <- node },
+		Unreachable: func(node ranges.NodeID) { n.unreachable <- node },
+		Deliver: func(from ranges.NodeID, m *wire.Message) {
+			if from != n.peer {
+				t.Errorf("a message from %v", from)
+			}
+			map[bool]chan wire.Message{false: n.raft, true: n.beats}[m.Kind == wire.KindBeat] <- *m
+		},
+	}
+	if adjust != nil {
+		adjust(&cfg)
+	}
+	n.Peers = NewPeers(cfg)
+	server.Activate(Services{Self: cfg.Self, Peers: n.Peers})
+	ctx, cancel := context.WithCancel(context.Background())
+	var loop sync.WaitGroup
+	loop.Go(func() { n.run(ctx, poller) })
+	n.stop = sync.OnceFunc(func() {
+		cancel()
+		loop.Wait()
+		server.Close()
+		n.Close()
+		poller.Close()
 	})
-	t.Cleanup(p.Close)
-	return p
+	t.Cleanup(n.stop)
+	return n
 }
 
-// send writes in either of the two ways, which must keep one order between them.
-func (p *pair) send(msgs []wire.Message) {
-	var sends Sends
-	if p.Send(&sends, 1, msgs); rand.N(2) == 0 {
-		sends.Offer()
-	} else {
-		sends.Kick()
+func startPair(t *testing.T, serving *tls.Config, adjust func(*PeerConfig)) (one, two *testNode) {
+	first, _ := listen(t, serving)
+	second, _ := listen(t, serving)
+	one, two = startNode(t, 1, first, adjust), startNode(t, 2, second, adjust)
+	one.find(two)
+	two.find(one)
+	return one, two
+}
+
+func (n *testNode) find(peer *testNode) { n.peerAddr.Store(peer.server.listener.Addr().String()) }
+
+func (n *testNode) run(ctx context.Context, poller *poll.Poller) {
+	for ctx.Err() == nil {
+		for _, fd := range poller.Wait(time.Millisecond) {
+			if c := n.watched[fd]; c != nil && int32(c.link.lane) != n.unread.Load() {
+				n.Read(fd)
+			}
+		}
+		n.mu.Lock()
+		posted := n.posted
+		n.posted = nil
+		n.mu.Unlock()
+		for _, f := range posted {
+			f()
+		}
+		n.Flush()
 	}
 }
 
-// receiveOn makes s node 1. Each lane is held up until its messages are taken.
-func (p *pair) receiveOn(t *testing.T, s *Server) (raft, beats chan wire.Message) {
-	raft, beats = make(chan wire.Message), make(chan wire.Message)
-	s.Activate(Services{Self: self, Peers: NewPeers(PeerConfig{Self: self, Deliver: func(from ranges.NodeID, msgs []wire.Message) {
-		if from != 2 {
-			t.Errorf("a message from %v", from)
-		}
-		for _, m := range msgs {
-			select {
-			case map[bool]chan wire.Message{false: raft, true: beats}[m.Kind == wire.KindBeat] <- m:
-			case <-s.ctx.Done():
-			}
-		}
-	}})})
-	p.addr.Store(s.listener.Addr().String())
-	return raft, beats
+func (n *testNode) post(f func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.posted = append(n.posted, f)
 }
 
-func beat(n int) []wire.Message {
-	return []wire.Message{{Kind: wire.KindBeat, Beat: &wire.Beat{Sent: clock.Time(n)}}}
+func (n *testNode) send(m *wire.Message) { n.post(func() { n.Send(n.peer, m) }) }
+
+// connections returns how many the node has open.
+func (n *testNode) connections() int {
+	n.Peers.mu.Lock()
+	defer n.Peers.mu.Unlock()
+	return len(n.open)
 }
 
-func numbered(n int, value []byte) []wire.Message {
-	req := &wire.Request{Op: wire.Put, Range: 2, ID: wire.WriteID{Session: 1, Seq: 1}, Value: value}
-	return []wire.Message{{Kind: wire.KindForward, Forward: &wire.Forward{Token: uint64(n), Request: req}}}
-}
-
-func TestAnswersToForwardedReadsDoNotHoldUpTheRaftLane(t *testing.T) {
-	p := newPair(t)
-	s, _ := listen(t, nil)
-	p.addr.Store(s.listener.Addr().String())
-	stuck, arrived := make(chan wire.Message), make(chan wire.Message, 1)
-	s.Activate(Services{Self: self, Peers: NewPeers(PeerConfig{Self: self, Deliver: func(_ ranges.NodeID, msgs []wire.Message) {
-		for _, m := range msgs {
-			select {
-			case map[bool]chan wire.Message{true: stuck, false: arrived}[m.Kind == wire.KindAnswer] <- m:
-			case <-s.ctx.Done():
-			}
-		}
-	}})})
-	page := &wire.Response{Pairs: []wire.Pair{{Value: make([]byte, wire.ScanPageBytes)}}}
-	p.send(append([]wire.Message{{Kind: wire.KindAnswer, Forward: &wire.Forward{Response: page}}}, numbered(1, nil)...))
-	for _, lane := range []chan wire.Message{arrived, stuck} {
+// sendUntilHeard sends message number token to the peer, again after each reported loss.
+func (n *testNode) sendUntilHeard(peer *testNode, token int) {
+	for n.send(numbered(token, nil)); ; {
 		select {
-		case <-lane:
-		case <-time.After(time.Minute):
-			t.Fatal("a message is stuck behind the answer, or the answer was lost")
+		case <-n.unreachable:
+			n.send(numbered(token, nil))
+		case m := <-peer.raft:
+			if m.Forward.Token == uint64(token) {
+				return
+			}
 		}
 	}
 }
 
-func TestMessagesArriveInOrderAndIntact(t *testing.T) {
-	p := newPair(t)
-	s, _ := listen(t, nil)
-	raft, _ := p.receiveOn(t, s)
-	size := func(n int) int { return []int{10, 1000, 20_000, 300_000}[n%50%4] * min(n%3, 1) }
-	for n := range 200 {
-		p.send(numbered(n, make([]byte, size(n))))
+func beat(n int) *wire.Message {
+	return &wire.Message{Kind: wire.KindBeat, Beat: &wire.Beat{Sent: clock.Time(n)}}
+}
+
+func numbered(n int, value []byte) *wire.Message {
+	req := &wire.Request{Op: wire.Put, Range: 2, Key: []byte("k"), Value: value, ID: wire.WriteID{Session: 1, Seq: 1}}
+	return &wire.Message{Kind: wire.KindForward, Forward: &wire.Forward{Token: uint64(n), Request: req}}
+}
+
+func checkMessagesArriveInOrderAndIntact(t *testing.T, from, to *testNode) {
+	size := func(n int) int { return []int{10, 1000, 20_000, 900_000}[n%50%4] * min(n%3, 1) }
+	for n := range 100 {
+		from.send(numbered(n, make([]byte, size(n))))
 	}
-	for n := range 200 {
-		if f := (<-raft).Forward; f.Token != uint64(n) || len(f.Request.Value) != size(n) {
+	for n := range 100 {
+		if f := (<-to.raft).Forward; f.Token != uint64(n) || len(f.Request.Value) != size(n) {
 			t.Fatalf("message %d came as %d, with %d bytes", n, f.Token, len(f.Request.Value))
 		}
 	}
-	if len(p.unreachable) > 0 {
+	if len(from.unreachable) > 0 {
 		t.Fatal("a loss was reported")
 	}
 }
 
+func TestMessagesArriveInOrderAndIntactOnOneConnection(t *testing.T) {
+	one, two := startPair(t, nil, nil)
+	checkMessagesArriveInOrderAndIntact(t, two, one)
+	checkMessagesArriveInOrderAndIntact(t, one, two)
+	if one.connections() != 1 || two.connections() != 1 {
+		t.Errorf("the nodes have %d and %d connections", one.connections(), two.connections())
+	}
+}
+
+func TestMessagesArriveInOrderAndIntactUnderTLS(t *testing.T) {
+	config := newAuthority(t).config("n", roleNode)
+	one, two := startPair(t, config, func(cfg *PeerConfig) { cfg.TLS = config })
+	checkMessagesArriveInOrderAndIntact(t, two, one)
+	checkMessagesArriveInOrderAndIntact(t, one, two)
+}
+
+func TestAnswersToForwardedReadsDoNotHoldUpTheRaftLane(t *testing.T) {
+	one, two := startPair(t, nil, nil)
+	one.unread.Store(int32(wire.LaneAnswer))
+	page := &wire.Response{Pairs: []wire.Pair{{Value: make([]byte, wire.ScanPageBytes)}}}
+	const pages = 8
+	for range pages {
+		two.send(&wire.Message{Kind: wire.KindAnswer, Forward: &wire.Forward{Response: page}})
+	}
+	two.send(numbered(1, nil))
+	answers := 0
+	for (<-one.raft).Kind == wire.KindAnswer { // A new connection is read once in any case.
+		answers++
+	}
+	if answers == pages {
+		t.Fatal("a message waited behind the answers")
+	}
+	one.unread.Store(0)
+	for ; answers < pages; answers++ {
+		<-one.raft
+	}
+}
+
+func TestNodesThatDialEachOtherKeepOneConnection(t *testing.T) {
+	for range 20 {
+		one, two := startPair(t, nil, nil)
+		var both sync.WaitGroup
+		both.Go(func() { one.sendUntilHeard(two, 1) })
+		both.Go(func() { two.sendUntilHeard(one, 1) })
+		both.Wait()
+		for one.connections() != 1 || two.connections() != 1 {
+			time.Sleep(time.Millisecond)
+		}
+		one.sendUntilHeard(two, 2)
+		two.sendUntilHeard(one, 2)
+		one.stop()
+		two.stop()
+	}
+}
+
+func TestTheDialerJudgesThePeerThatWillSendOnItsConnection(t *testing.T) {
+	trusted, revoke := context.WithCancel(t.Context())
+	vouched := make(chan string, 100)
+	one, two := startPair(t, nil, func(cfg *PeerConfig) {
+		cfg.History = "the past of " + cfg.Self.Node.String()
+		if cfg.Self.Node == 2 {
+			cfg.Vouch = func(_ ranges.NodeID, history string) (context.Context, error) {
+				vouched <- history
+				return trusted, trusted.Err()
+			}
+		}
+	})
+	two.sendUntilHeard(one, 1)
+	if history := <-vouched; history != "the past of n1" {
+		t.Fatalf("the dialer was shown %q", history)
+	}
+	revoke()
+	one.send(numbered(2, nil))
+	for range 3 { // Both keep dialing, in vain.
+		<-vouched
+	}
+	if len(two.raft) > 0 {
+		t.Fatal("a peer was heard after trust in it had ended")
+	}
+}
+
 func TestStuckPeerCostsBoundedMemoryAndDelaysNoBeat(t *testing.T) {
-	p := newPair(t)
-	s, _ := listen(t, nil)
-	raft, beats := p.receiveOn(t, s)
+	one, two := startPair(t, nil, nil)
+	two.sendUntilHeard(one, 0)
+	one.unread.Store(int32(wire.LaneRaft))
 	const sent = 200
 	value := make([]byte, wire.MaxValueBytes)
 	for n := range sent {
-		p.send(numbered(n, value))
+		two.send(numbered(n, value))
 	}
-	p.send(beat(1))
-	<-beats
+	two.send(beat(1))
+	<-one.beats
+	one.unread.Store(0)
+	<-two.unreachable
+	two.send(numbered(sent, nil))
 	received := 0
-	for lossReported := false; !lossReported; {
-		select {
-		case <-raft:
-			received++
-		case <-p.unreachable:
-			lossReported = true
-		}
-	}
-	for {
-		p.send(numbered(sent, nil))
-		if (<-raft).Forward.Token == sent {
-			break
-		}
+	for (<-one.raft).Forward.Token != sent {
 		received++
 	}
 	if received > sent/2 {
@@ -144,22 +259,22 @@ func TestStuckPeerCostsBoundedMemoryAndDelaysNoBeat(t *testing.T) {
 }
 
 func TestRestartedPeerIsFoundAndTheLossReported(t *testing.T) {
-	p := newPair(t)
+	server, _ := listen(t, nil)
+	two := startNode(t, 2, server, nil)
 	for n := range 3 {
-		p.send(numbered(99, nil)) // It has no address yet, or a dead one.
+		two.send(numbered(99, nil)) // It has no address yet, or a dead one.
 		time.Sleep(2 * minRedial)
-		s, _ := listen(t, nil)
-		raft, _ := p.receiveOn(t, s)
+		server, _ := listen(t, nil)
+		one := startNode(t, 1, server, nil)
+		two.find(one)
 		select {
-		case node := <-p.unreachable:
+		case node := <-two.unreachable:
 			if node != 1 {
 				t.Fatalf("%v was reported", node)
 			}
-		case <-raft: // The first dial was slow enough to succeed.
+		case <-one.raft: // The first dial was slow enough to succeed.
 		}
-		p.send(numbered(n, nil))
-		for (<-raft).Forward.Token != uint64(n) {
-		}
-		s.Close()
+		two.sendUntilHeard(one, n)
+		one.stop()
 	}
 }

@@ -117,11 +117,9 @@ func (s *Server) serve(raw net.Conn, account *quota.Account) {
 	if err == nil {
 		err = s.admit(hello, who, services)
 	}
+	var trusted context.Context
 	if err == nil && hello.Lane.BetweenNodes() {
-		var trusted context.Context
-		if trusted, err = services.Peers.vouch(hello); err == nil {
-			defer context.AfterFunc(trusted, func() { raw.Close() })()
-		}
+		trusted, err = services.Peers.vouch(hello.From, hello.History)
 	}
 	if err != nil {
 		s.refuse(conn, err)
@@ -137,6 +135,9 @@ func (s *Server) serve(raw net.Conn, account *quota.Account) {
 	if services != nil {
 		welcome.Cluster, welcome.Node = services.Self.Cluster, services.Self.Node
 	}
+	if hello.Lane == wire.LaneRaft {
+		welcome.History = services.Peers.history()
+	}
 	if writeOpening(conn, welcome.Append) != nil || raw.SetDeadline(time.Time{}) != nil {
 		return
 	}
@@ -144,8 +145,9 @@ func (s *Server) serve(raw net.Conn, account *quota.Account) {
 	case wire.LaneClient:
 		err = serveClient(s.ctx, conn, account, services.Clients)
 	case wire.LaneRaft, wire.LaneBeat, wire.LaneAnswer:
-		err = services.Peers.receive(conn, hello)
+		err = services.Peers.adopt(trusted, linkID{hello.From, hello.Lane}, conn, false)
 	case wire.LaneSnapshot:
+		defer context.AfterFunc(trusted, func() { raw.Close() })()
 		services.Snapshots(hello.From, conn)
 	case wire.LaneControl:
 		s.control.lend(s.ctx, conn, account)

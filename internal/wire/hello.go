@@ -78,6 +78,9 @@ type Welcome struct {
 	// Disowned says that the refusal is of Hello.History: the dialer's disk has
 	// forgotten something that this node has seen it do.
 	Disowned bool
+
+	// History is as in Hello, for the Raft lane, on which both nodes send.
+	History string
 }
 
 // Append appends w's encoding to b.
@@ -85,7 +88,7 @@ func (w Welcome) Append(b []byte) []byte {
 	b = codec.AppendBytes(b, w.Refusal)
 	b = codec.AppendUint(b, w.Cluster)
 	b = codec.AppendInt(codec.AppendUint(b, w.Node), w.Clock)
-	return codec.AppendBool(b, w.Disowned)
+	return codec.AppendBytes(codec.AppendBool(b, w.Disowned), w.History)
 }
 
 // ReadWelcome reads a welcome.
@@ -97,5 +100,6 @@ func ReadWelcome(r *codec.Reader) Welcome {
 		Clock:   clock.Time(r.Int()),
 
 		Disowned: r.Bool(),
+		History:  string(r.Bytes()),
 	}
 }
