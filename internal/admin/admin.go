@@ -41,8 +41,9 @@ func Handler(cfg Config) http.Handler {
 	}
 	route("GET /{$}", certs.ReadOnly, dashboard.Handler())
 	route("GET "+dashboard.AssetPrefix, certs.ReadOnly, dashboard.Handler())
-	route("GET /metrics", certs.ReadOnly, rendered(promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{})))
-	route("GET "+api.Prefix, certs.ReadOnly, rendered(cfg.API))
+	route("GET /metrics", certs.ReadOnly, rendered(fewAtOnce, promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{})))
+	route("GET "+api.Prefix, certs.ReadOnly, rendered(manyAtOnce, cfg.API))
+	route("GET "+api.Prefix+"ranges", certs.ReadOnly, rendered(fewAtOnce, cfg.API))
 	route(api.Prefix, certs.Admin, cfg.API)
 	route("/debug/pprof/", certs.Admin, http.HandlerFunc(pprof.Index))
 	route("/debug/pprof/profile", certs.Admin, http.HandlerFunc(pprof.Profile))

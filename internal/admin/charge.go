@@ -18,8 +18,9 @@ const (
 	// A body of JSON takes about this many times its length to buffer and decode.
 	decodingFactor = 8
 
-	// maxRendering is how many answers of one kind are worked out at once.
-	maxRendering = 4
+	// How many answers are worked out at once. Most of the API's are small, and may wait
+	// seconds for the planner, so they get many places.
+	manyAtOnce, fewAtOnce = 64, 4
 )
 
 // accountOf returns the account of r's connection, or nil if it has none.
@@ -63,11 +64,11 @@ func (b *chargedBody) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// rendered is for handlers whose answers grow with the cluster. It runs a few at a time,
+// rendered is for handlers whose answers grow with the cluster. It runs only so many at once,
 // each into a buffer, so that a caller who does not read holds only that buffer and
 // keeps nobody else waiting.
-func rendered(next http.Handler) http.Handler {
-	slots := make(chan struct{}, maxRendering)
+func rendered(atOnce int, next http.Handler) http.Handler {
+	slots := make(chan struct{}, atOnce)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		account := accountOf(r)
 		if account == nil {

@@ -39,9 +39,8 @@ var abuses = []abuse{
 	{"unread Redis scans", 150, true, func(h *hostile) error {
 		return h.neverRead(h.follower.RESP, nil, bytes.Repeat([]byte("RANGE row row~ LIMIT 1000\r\n"), 100))
 	}},
-	{"unread Redis gets", 1000, false, func(h *hostile) error {
-		return h.neverRead(h.leader.RESP, nil, bytes.Repeat([]byte("GET large0\r\nGET large1\r\nGET large2\r\nGET large3\r\n"), 25))
-	}},
+	{"unread Redis gets", 150, false, func(h *hostile) error { return h.neverRead(h.leader.RESP, nil, largeGets) }},
+	{"many unread Redis gets", 1000, false, func(h *hostile) error { return h.neverRead(h.leader.RESP, nil, largeGets) }},
 	{"half-sent native requests", 1000, true, func(h *hostile) error { return h.sendAndIdle(h.leader.Listen, halfSentFrame) }},
 	{"half-sent Redis commands", 1000, false, func(h *hostile) error { return h.sendAndIdle(h.leader.RESP, halfSentCommand) }},
 	{"unfinished HTTP headers", 4000, false, func(h *hostile) error { return h.sendAndIdle(h.leader.HTTP, unfinishedHeaders) }},
@@ -51,6 +50,7 @@ var abuses = []abuse{
 }
 
 var (
+	largeGets       = bytes.Repeat([]byte("GET large0\r\nGET large1\r\nGET large2\r\nGET large3\r\n"), 25)
 	halfSentFrame   = append(nativeHello(), frame(make([]byte, 1<<20))[:1<<20]...)
 	halfSentCommand = fmt.Appendf(nil, "*2\r\n$4\r\nECHO\r\n$%d\r\n%s", 1<<20, make([]byte, 1<<20-1))
 

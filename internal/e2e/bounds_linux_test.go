@@ -7,6 +7,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -111,6 +112,9 @@ func (s besieged) suffer(t *testing.T, a abuse, length time.Duration) {
 	for _, p := range probes {
 		running.Go(func() { p.repeat(ctx) })
 	}
+	for _, p := range probes {
+		p.awaitSuccess(ctx) // The nodes have then dialed each other, as in a cluster that is in use.
+	}
 	tried.Add(a.clients)
 	for range a.clients {
 		running.Go(func() {
@@ -146,6 +150,24 @@ func (s besieged) suffer(t *testing.T, a abuse, length time.Duration) {
 		t.Error("valid clients were locked out")
 	}
 	s.checkNodes(t)
+	for _, n := range s.Nodes() {
+		eventually(t, func() error { return holdsNothing(t, n) })
+	}
+}
+
+func holdsNothing(t *testing.T, n *local.Node) error {
+	resp, err := n.Get(patient(t), "/metrics")
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	text, err := io.ReadAll(resp.Body)
+	for _, name := range []string{"drover_client_buffer_bytes", "drover_client_expected_bytes"} {
+		if !strings.Contains(string(text), "\n"+name+" 0\n") {
+			return cmp.Or(err, fmt.Errorf("%v's %s is not zero, with no client left", n, name))
+		}
+	}
+	return nil
 }
 
 func (s besieged) checkNodes(t *testing.T) {

@@ -57,8 +57,8 @@ func (a *Account) Authenticate(credential string) {
 	a.pool.promote(a, client, credential)
 }
 
-// Trust says that the other end is a node. Its connection is not counted and never
-// evicted, and it has a reserve beyond the budget, since it speaks for many clients.
+// Trust says that the other end is a node. Its connection is not counted against any
+// limit, and it has a reserve beyond the budget, since it speaks for many clients.
 func (a *Account) Trust() {
 	if a.standing() < peer {
 		a.pool.promote(a, peer, "")

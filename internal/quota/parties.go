@@ -45,12 +45,14 @@ func (s *parties) pick(order func(a, b *Account) int) (first *Account) {
 	return first
 }
 
-func (s *parties) all(yield func(*Account) bool) {
+// where calls match once for each account, and returns those for which it is true.
+func (s *parties) where(match func(*Account) bool) (found []*Account) {
 	for _, accounts := range s.byName {
 		for _, a := range accounts {
-			if !yield(a) {
-				return
+			if match(a) {
+				found = append(found, a)
 			}
 		}
 	}
+	return found
 }

@@ -14,13 +14,15 @@
 //
 // The package knows no protocol. A port opens an Account for each connection, and tells
 // it what the connection holds. No method of an Account that is called for each request
-// takes a lock, and none writes shared memory more than once for each AllowanceBytes.
+// takes a lock, and shared counters change only when a connection's own crosses a
+// multiple of AllowanceBytes.
 package quota
 
 import (
 	"cmp"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,9 +61,10 @@ type Limits struct {
 }
 
 // LimitsFor gives clients their part of a process's memory and file descriptors. Storage
-// may open half of the descriptors, which leaves a sixth for the log and for peers.
+// may open half of the descriptors and connections 5/16, which leaves 3/16 for the log
+// and for peers.
 func LimitsFor(memoryBytes int64, descriptors int) Limits {
-	clients := int(min(memoryBytes/4/connectionBytes, int64(descriptors/4)))
+	clients := max(4, int(min(memoryBytes/4/connectionBytes, int64(descriptors/4))))
 	return Limits{Connections: clients + clients/4, Clients: clients, Bytes: memoryBytes / 8}
 }
 
@@ -71,7 +74,7 @@ type class int32
 const (
 	guest  class = iota // It has not authenticated. It has no part in the shared budget.
 	client              // It has, or the port does not ask it to.
-	peer                // It is another node. It is never evicted.
+	peer                // It is another node. It is never evicted to make room.
 	closed
 )
 
@@ -89,9 +92,9 @@ type Pool struct {
 	admissions     atomic.Int64 // Serves as the clock by which accounts are idle.
 	sweeping       atomic.Bool
 
-	mu              sync.Mutex
-	guests, clients parties
-	evicted         Evictions
+	mu                     sync.Mutex
+	guests, clients, peers parties
+	evicted                Evictions
 }
 
 // NewPool returns an empty Pool.
@@ -115,7 +118,7 @@ type Evictions struct{ Guests, Clients, Stalled int64 }
 type Usage struct {
 	Limits          Limits
 	Guests, Clients int
-	Bytes           int64
+	Bytes, Expected int64
 	Evicted         Evictions
 }
 
@@ -123,7 +126,10 @@ type Usage struct {
 func (p *Pool) Usage() Usage {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return Usage{Limits: p.limits, Guests: p.guests.count, Clients: p.clients.count, Bytes: p.held.Load(), Evicted: p.evicted}
+	return Usage{
+		Limits: p.limits, Guests: p.guests.count, Clients: p.clients.count,
+		Bytes: p.held.Load(), Expected: p.expected.Load(), Evicted: p.evicted,
+	}
 }
 
 // Admit opens a guest's account for a socket that was just accepted. If the Pool is full
@@ -211,10 +217,15 @@ func (p *Pool) move(a *Account, to class, party string) {
 		p.guests.remove(a)
 	case client:
 		p.clients.remove(a)
+	case peer:
+		p.peers.remove(a)
 	}
 	a.class.Store(int32(to))
-	if to == client {
+	switch to {
+	case client:
 		p.clients.add(a, party)
+	case peer:
+		p.peers.add(a, party)
 	}
 }
 
@@ -231,16 +242,13 @@ func (p *Pool) watch() {
 	}
 }
 
-// sweep closes the clients that have stalled while they hold part of the budget.
+// sweep closes the connections that have stalled while they hold part of the budget.
+// That includes a peer's, since a node that is paused takes no answers either.
 func (p *Pool) sweep() {
 	var victims []*Account
 	p.mu.Lock()
 	if p.nearlySpent() {
-		for a := range p.clients.all {
-			if a.stalled() {
-				victims = append(victims, a)
-			}
-		}
+		victims = slices.Concat(p.clients.where((*Account).stalled), p.peers.where((*Account).stalled))
 	}
 	for _, a := range victims {
 		p.evicted.Stalled++

@@ -162,6 +162,20 @@ func TestOnlyThoseWhoKeepAPressedNodeWaitingAreClosed(t *testing.T) {
 	})
 }
 
+func TestAPausedPeerDoesNotKeepTheBudget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := visit(t, NewPool(Limits{Connections: 2, Clients: 1, Bytes: 64 * mib}), "10.0.0.3")
+		node.Trust()
+		node.Hold(60 * mib)
+		defer node.Hold(-60 * mib)
+		time.AfterFunc(maxWait, func() { node.far.Close() })
+		began := time.Now()
+		if _, err := node.Write(node.socket, make([]byte, mib)); err == nil || time.Since(began) >= maxWait {
+			t.Errorf("the write ended with %v after %v", err, time.Since(began))
+		}
+	})
+}
+
 func TestAGuestCannotFillTheBuffersOfTLS(t *testing.T) {
 	v := visit(t, OrDefault(nil), "10.0.0.1")
 	go func() {

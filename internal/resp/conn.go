@@ -64,7 +64,10 @@ func (s *server) serveConn(ctx context.Context, raw net.Conn, account *quota.Acc
 	defer context.AfterFunc(ctx, func() {
 		c.pipe.close()
 		raw.SetReadDeadline(time.Now())
-		time.AfterFunc(s.budget+lingerTime, func() { raw.Close() })
+		time.AfterFunc(s.budget+lingerTime, func() {
+			raw.Close()
+			account.Close() // It ends any wait for room.
+		})
 	})()
 	written := make(chan struct{})
 	go func() {

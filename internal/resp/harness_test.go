@@ -131,8 +131,8 @@ func open(tb testing.TB, change func(*door)) *door {
 	go func() { ended <- d.serve(ctx, d.port) }()
 	d.stop = sync.OnceFunc(func() {
 		cancel()
-		if err := <-ended; err != nil || d.held() != 0 {
-			tb.Errorf("ended with %v, and %d bytes still held", err, d.held())
+		if err := <-ended; err != nil || d.held() != 0 || d.Quota.Usage().Expected != 0 {
+			tb.Errorf("ended with %v, and %+v still in use", err, d.Quota.Usage())
 		}
 	})
 	tb.Cleanup(d.stop)

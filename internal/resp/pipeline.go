@@ -238,6 +238,10 @@ func (p *pipeline) finish(c *command, free []*command) []*command {
 	c.finished = true
 	p.forecast -= c.forecast
 	p.account.Expect(-c.forecast)
+	if c.failed == tryAgain && c.forecast > quota.AllowanceBytes {
+		// It may have run out of time behind other large reads, and the next would too.
+		p.account.Dropped(c.forecast)
+	}
 	for _, part := range c.parts {
 		if p.latest[part.hash] == c {
 			delete(p.latest, part.hash)

@@ -87,7 +87,7 @@ func Dial(ctx context.Context, addr string, tlsConfig *tls.Config, want Identity
 }
 
 // DialFrom is Dial for a node that passes on its own clients' requests, or for a client
-// if from is zero. A node's connection is not counted among the clients', nor evicted.
+// if from is zero. A node's connection is not counted among the clients'.
 func DialFrom(ctx context.Context, from ranges.NodeID, addr string, tlsConfig *tls.Config, want Identity) (*Conn, error) {
 	conn, welcome, err := dial(ctx, addr, tlsConfig, wire.Hello{Lane: wire.LaneClient, From: from, Cluster: want.Cluster, To: want.Node})
 	if err != nil {
