@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"hash/crc32"
 	"iter"
 	"slices"
 	"time"
@@ -80,6 +81,16 @@ func (e *engine) Get(space storage.Space, key, buf []byte) ([]byte, bool, error)
 		return buf, false, err
 	}
 	return e.Engine.Get(space, key, buf)
+}
+
+// GetCached implements storage.Engine. It knows about three keys in four, and other ones
+// after each write. The draw is a hash, since shards that run side by side call this too.
+func (e *engine) GetCached(space storage.Space, key, buf []byte) (value []byte, found, known bool) {
+	if crc32.Update(uint32(e.Written()), crc32.IEEETable, key)%4 == 0 {
+		return buf, false, false
+	}
+	e.dawdle()
+	return e.Engine.GetCached(space, key, buf)
 }
 
 // Scan implements storage.Engine.

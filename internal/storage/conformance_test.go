@@ -50,6 +50,15 @@ func open(t testing.TB, fs vfs.FS) *storage.DB {
 	return db
 }
 
+// openCaching is open with a row cache, which is small enough to overflow.
+func openCaching(t testing.TB, fs vfs.FS) *storage.DB {
+	t.Helper()
+	db, err := storage.Open("db", storage.Options{FS: fs, MemoryBytes: 8 << 20, RowCacheBytes: 1})
+	must(t, err)
+	t.Cleanup(func() { db.Close() })
+	return db
+}
+
 // commitStage stores pairs, given as key=value, and one record.
 func commitStage(t testing.TB, e storage.Engine, id ranges.RangeID, pairs ...string) storage.Home {
 	t.Helper()
@@ -107,6 +116,17 @@ func get(t testing.TB, e storage.Engine, space storage.Space, key string) string
 	return string(value)
 }
 
+func getCached(e storage.Engine, space storage.Space, key string) string {
+	switch value, found, known := e.GetCached(space, []byte(key), []byte(">")); {
+	case !known:
+		return "unknown"
+	case !found:
+		return "missing"
+	default:
+		return string(value)
+	}
+}
+
 func load(t testing.TB, e storage.Engine) string {
 	t.Helper()
 	var homes []string
@@ -150,6 +170,23 @@ var behaviours = map[string]func(*testing.T, subject){
 			expect(t, "gets", get(t, e, home.Space, "a")+get(t, e, home.Space, "b")+get(t, e, home.Space, "d"), ">1missing>")
 			e.persist(seq)
 		}
+	},
+	"a batch and its records may be reused": func(t *testing.T, e subject) {
+		home, scratch := commitStage(t, e, 2), []byte("key name value")
+		var b storage.Batch
+		b.Add(storage.PutData, home, scratch[:3], []byte("1"))
+		b.Add(storage.PutRecord, home, scratch[4:8], scratch[9:])
+		e.Write(&b)
+		b.Reset()
+		clear(scratch)
+		expect(t, "data", scan(t, e, home.Space, everything), "key=1")
+		expect(t, "records", load(t, e), "1/r2[{born yes} {name value}]")
+	},
+	"a large value is never known without waiting": func(t *testing.T, e subject) {
+		home, large := commitStage(t, e, 2), strings.Repeat(".", storage.SmallValueBytes+1)
+		write(e, home, "a="+large)
+		expect(t, "cached", getCached(e, home.Space, "a"), "unknown")
+		expect(t, "get", get(t, e, home.Space, "a"), ">"+large)
 	},
 	"a drop takes one home's records and span": func(t *testing.T, e subject) {
 		left, other := commitStage(t, e, 2, "a=1", "m=2"), commitStage(t, e, 2, "a=9")
@@ -222,7 +259,7 @@ func randomValue(rng *rand.Rand) string {
 }
 
 func randomBatch(rng *rand.Rand, homes []storage.Home) (b *storage.Batch, drops bool) {
-	b = &storage.Batch{}
+	b = &storage.Batch{ReadHere: true}
 	for range rng.IntN(12) {
 		home := homes[rng.IntN(len(homes))]
 		home.Range += ranges.RangeID(rng.IntN(2))
@@ -270,13 +307,17 @@ func TestEnginesAgree(t *testing.T) {
 	for seed := range *agreeSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			compareEngines(t, rand.New(rand.NewPCG(seed, 0)))
+			compareEngines(t, open(t, vfs.NewMem()), rand.New(rand.NewPCG(seed, 0)))
+		})
+		t.Run(fmt.Sprint(seed, " with a row cache"), func(t *testing.T) {
+			t.Parallel()
+			compareEngines(t, openCaching(t, vfs.NewMem()), rand.New(rand.NewPCG(seed, 0)))
 		})
 	}
 }
 
-func compareEngines(t *testing.T, rng *rand.Rand) {
-	db, model := open(t, vfs.NewMem()), memengine.New()
+func compareEngines(t *testing.T, db *storage.DB, rng *rand.Rand) {
+	model, dropped := memengine.New(), map[storage.Space]bool{}
 	var homes []storage.Home
 	var views [][2]storage.View
 	commitLate := openStages(t, db, model)
@@ -290,12 +331,20 @@ func compareEngines(t *testing.T, rng *rand.Rand) {
 		}
 		space, span, key := homes[rng.IntN(len(homes))].Space, randomSpan(rng), randomKey(rng)
 		b, drops := randomBatch(rng, homes)
+		for _, op := range b.Ops { // A row cache may go on showing dropped data to a Get.
+			dropped[op.Home.Space] = dropped[op.Home.Space] || (op.Kind == storage.Drop && db.CachesRows())
+		}
 		expect(t, at, db.Write(b), model.Write(b))
 		expect(t, at, scan(t, db, space, span), scan(t, model, space, span))
 		if drops || step%500 == 0 { // Load also waits until a Get must see the drop.
 			expect(t, at, load(t, db), load(t, model))
 		}
-		expect(t, at, get(t, db, space, key), get(t, model, space, key))
+		if !dropped[space] {
+			if cached := getCached(db, space, key); cached != "unknown" {
+				expect(t, at, cached, get(t, model, space, key))
+			}
+			expect(t, at, get(t, db, space, key), get(t, model, space, key))
+		}
 		expect(t, at, measure(t, db, space, span, 1+step%20), measure(t, model, space, span, 1+step%20))
 		if rng.IntN(40) == 0 {
 			views = append(views, [2]storage.View{db.View(space, span), model.View(space, span)})

@@ -35,7 +35,7 @@ type DB struct {
 	// for a cure's original, which is read-only.
 	tolerate func(report error)
 
-	rows      *rowcache.Cache // Nil if there is no memory for one.
+	rows      *rowcache.Cache
 	queue     queue
 	committer committer
 	views     map[*view]struct{} // The committer's.
@@ -90,7 +90,7 @@ func Open(dir string, opts Options) (*DB, error) {
 
 func newDB(dir string, opts Options) *DB {
 	db := &DB{
-		dir: dir, opts: opts, cache: pebble.NewCache(opts.MemoryBytes),
+		dir: dir, opts: opts, cache: pebble.NewCache(opts.MemoryBytes), rows: &rowcache.Cache{},
 		views: map[*view]struct{}{}, ingestions: make(chan *ingestion),
 		flushWanted: newSignal(), flushed: newSignal(), reshaped: newSignal(),
 		stopped: make(chan struct{}), wedged: make(chan struct{}),
@@ -150,9 +150,7 @@ func (db *DB) Close() error {
 		}
 		db.stop(ErrClosed)
 		db.workers.Wait()
-		if db.rows != nil {
-			err = errors.Join(err, db.rows.Close())
-		}
+		err = errors.Join(err, db.rows.Close())
 		for v := range db.views {
 			v.release()
 		}

@@ -85,3 +85,6 @@ func (db *DB) ScrubNow() error {
 	db.scrubber.bytesPerS.Store(1 << 60)
 	return db.unlessWedged(func() error { return db.scrubPass(0) })
 }
+
+// CachesRows reports whether db has a row cache.
+func (db *DB) CachesRows() bool { return db.opts.RowCacheBytes > 0 }

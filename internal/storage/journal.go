@@ -57,19 +57,11 @@ func (op *Op) changesRecords() bool {
 	return op.Kind == PutRecord || op.Kind == DeleteRecord || op.Kind == Drop
 }
 
-// addPage adds l's changes of records to the journal, and to b.
-func (j *journal) addPage(l *layer, b *pebble.Batch) {
-	start := len(j.changes)
-	for _, batch := range l.batches {
-		for i := range batch.Ops {
-			if op := &batch.Ops[i]; op.changesRecords() {
-				j.changes = appendChange(j.changes, op)
-			}
-		}
-	}
-	if len(j.changes) > start {
-		_ = b.Set(pageKey(j.pages), j.changes[start:], nil)
-		j.pages++
+// addPage adds a layer's changes of records to the journal, and to b.
+func (j *journal) addPage(page []byte, b *pebble.Batch) {
+	if len(page) > 0 {
+		_ = b.Set(pageKey(j.pages), page, nil)
+		j.changes, j.pages = append(j.changes, page...), j.pages+1
 	}
 }
 
@@ -116,7 +108,7 @@ func (db *DB) fold() {
 	}
 	for _, op := range j.latest() {
 		c.key = appendRecordKey(c.key[:0], op.Home, op.Key)
-		c.emit(&op)
+		c.emit(op.Value, op.Kind == PutRecord)
 	}
 	j.changes, j.pages = j.changes[:0], 0
 	if err := c.batch.Commit(pebble.NoSync); err != nil {

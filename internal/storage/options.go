@@ -27,7 +27,7 @@ type Options struct {
 	MemoryBytes int64
 
 	// RowCacheBytes is for whole values, besides MemoryBytes. It is off Go's heap,
-	// and also taken only as it fills. Unless set, there is no such cache.
+	// and nearly all of it is also taken only as it fills. Unless set, there is no such cache.
 	RowCacheBytes int64
 
 	// Room returns the disk's free space. The less there is, the less dead data is

@@ -2,136 +2,151 @@ package storage
 
 import (
 	"bytes"
-	"math/bits"
-	"math/rand/v2"
+	"cmp"
+	"container/heap"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/storage/rowcache"
 )
 
 // A tick numbers the Ops written since the storage was opened, from 1.
 type tick uint64
 
-const (
-	maxHeight   = 8   // With a quarter rising to each level, good for 65,000 nodes.
-	maxSlabSize = 256 // Nodes are allocated this many at a time.
-)
+// maxSlabSize is how many nodes are allocated at a time, at most.
+const maxSlabSize = 256
 
-// A node is one write of a key. Nodes are ordered by key, then latest first.
+// A node is one write of a key. It never changes once it is in a layer.
 type node struct {
-	space    Space
-	readHere bool
-	key      []byte
+	key      rowcache.Key
+	earlier  *node // The layer's previous write, of any key.
+	collides *node // The previous write in the same bucket.
 	at       tick
-	op       *Op
-	next     [maxHeight]atomic.Pointer[node]
+	value    []byte
+	found    bool // The write is a put, and not a delete.
+	readHere bool
 }
 
-func (n *node) before(space Space, key []byte) bool {
-	if n.space != space {
-		return n.space < space
+func compareKeys(a, b rowcache.Key) int {
+	if a.Space != b.Space {
+		return cmp.Compare(a.Space, b.Space)
 	}
-	return bytes.Compare(n.key, key) < 0
+	return bytes.Compare(a.Bytes, b.Bytes)
 }
 
-func (n *node) is(space Space, key []byte) bool {
-	return n != nil && n.space == space && bytes.Equal(n.key, key)
-}
-
-// nextKey returns the first node of the following key.
-func (n *node) nextKey() *node {
-	next := n.next[0].Load()
-	for next.is(n.space, n.key) {
-		next = next.next[0].Load()
-	}
-	return next
+func (n *node) within(space Space, span ranges.Span) bool {
+	return Space(n.key.Space) == space && span.Contains(n.key.Bytes)
 }
 
 type drop struct {
-	*Op
-	at tick
+	home Home
+	span ranges.Span
+	at   tick
 }
 
-// A layer is consecutive batches that Pebble may not have yet. Their data is
-// indexed by a skip list with one writer and no lock, so that no reader can
-// hold up the protocol loop. Nothing is ever removed from a layer: it is
-// sealed, committed as one batch and forgotten whole.
+// A layer is consecutive batches that Pebble may not have yet. Nothing is ever removed
+// from a layer: it is sealed, committed as one batch and forgotten whole.
+//
+// Its one writer is the node's event loop, so a write costs only an entry in a hash
+// table, which readers search without a lock. Those who need the keys in order, the
+// committer and scans, sort them on their own goroutines.
 type layer struct {
-	head  node
-	drops atomic.Pointer[[]drop]
+	number rowcache.Version // One more than the layer before.
+
+	// newest is the last write of the last whole batch. Readers ignore any later one.
+	newest atomic.Pointer[node]
+	drops  atomic.Pointer[[]drop]
 
 	refreshing atomic.Bool // The row cache has begun to take this layer's writes.
 
+	// sorted returns the last write of each key, in order. The layer must be sealed.
+	sorted func() []*node
+
+	buckets [2 * layerWrites]atomic.Pointer[node]
+
 	// The rest is the writer's until the layer is sealed, then the committer's.
-	slab    []node
-	batches []*Batch
-	last    Seq
-	bytes   int64
-	then    []func() // To run when Pebble holds exactly this layer and those before.
+	slab   []node
+	keys   []byte // Keys lie side by side, since a scan looks at all of them.
+	page   []byte // The changes of records, as the journal keeps them.
+	last   Seq    // Zero while the layer is empty.
+	writes int
+	bytes  int64
+	then   []func() // To run when Pebble holds exactly this layer and those before.
 }
 
-// add indexes b, whose Ops follow tick at, and returns the tick of the last.
+func newLayer(number rowcache.Version) *layer {
+	l := &layer{number: number}
+	l.sorted = sync.OnceValue(func() []*node {
+		nodes, newest := make([]*node, 0, l.writes), l.newest.Load()
+		for n := newest; n != nil; n = n.earlier {
+			if l.find(n.key, newest) == n {
+				nodes = append(nodes, n)
+			}
+		}
+		slices.SortFunc(nodes, func(a, b *node) int { return compareKeys(a.key, b.key) })
+		return nodes
+	})
+	return l
+}
+
+// add takes in b, whose Ops follow tick at, and returns the tick of the last.
 func (l *layer) add(b *Batch, at tick) tick {
 	const opOverheadBytes = 96
-	l.batches = append(l.batches, b)
+	newest := l.newest.Load()
 	for i := range b.Ops {
 		op := &b.Ops[i]
 		at++
-		l.bytes += int64(opOverheadBytes + len(op.Key) + len(op.Value))
-		switch op.Kind {
-		case PutData, DeleteData:
-			l.insert(op, at, b.ReadHere)
-		case Drop:
-			drops := append(l.dropped(), drop{op, at})
-			l.drops.Store(&drops)
+		l.bytes += int64(len(op.Key) + len(op.Value))
+		if op.changesRecords() {
+			l.page = appendChange(l.page, op)
+		} else {
+			newest = l.insert(op, at, newest, b.ReadHere)
+			l.bytes += opOverheadBytes
+		}
+		if op.Kind == Drop {
+			l.drops.Store(new(append(l.dropped(), drop{op.Home, *op.Span, at})))
 		}
 	}
+	l.newest.Store(newest)
 	return at
 }
 
-func (l *layer) insert(op *Op, at tick, readHere bool) {
+func (l *layer) insert(op *Op, at tick, earlier *node, readHere bool) *node {
 	if len(l.slab) == cap(l.slab) {
 		l.slab = make([]node, 0, min(2*cap(l.slab)+4, maxSlabSize))
 	}
-	l.slab = l.slab[:len(l.slab)+1]
+	if cap(l.keys)-len(l.keys) < len(op.Key) {
+		l.keys = make([]byte, 0, cap(l.slab)*min(len(op.Key), 64)+len(op.Key))
+	}
+	l.slab, l.keys = l.slab[:len(l.slab)+1], append(l.keys, op.Key...)
+	l.writes++
+
 	n := &l.slab[len(l.slab)-1]
-	n.space, n.key, n.at, n.op, n.readHere = op.Home.Space, op.Key, at, op, readHere
-
-	var path [maxHeight]*node
-	l.seek(n.space, n.key, &path)
-	height := min(1+bits.TrailingZeros32(rand.Uint32())/2, maxHeight)
-	for level := range height {
-		n.next[level].Store(path[level].next[level].Load())
-		path[level].next[level].Store(n)
-	}
-}
-
-// seek returns the first node at or after key, and leaves in path the last node
-// before it on each level.
-func (l *layer) seek(space Space, key []byte, path *[maxHeight]*node) *node {
-	prev := &l.head
-	var stop *node
-	for level := maxHeight - 1; level >= 0; level-- {
-		next := prev.next[level].Load()
-		for next != nil && next != stop && next.before(space, key) {
-			prev, next = next, next.next[level].Load()
-		}
-		path[level], stop = prev, next
-	}
-	return stop
-}
-
-// first returns the first node at or after key that was written by tick now.
-func (l *layer) first(space Space, key []byte, now tick) *node {
-	var path [maxHeight]*node
-	return skipUnwritten(l.seek(space, key, &path), now)
-}
-
-func skipUnwritten(n *node, now tick) *node {
-	for n != nil && n.at > now {
-		n = n.next[0].Load()
-	}
+	n.key = rowcache.KeyOf(uint32(op.Home.Space), l.keys[len(l.keys)-len(op.Key):len(l.keys):len(l.keys)])
+	n.earlier, n.at, n.value, n.found, n.readHere = earlier, at, op.Value, op.Kind == PutData, readHere
+	bucket := l.bucket(n.key)
+	n.collides = bucket.Load()
+	bucket.Store(n)
 	return n
+}
+
+func (l *layer) bucket(key rowcache.Key) *atomic.Pointer[node] {
+	return &l.buckets[key.Hash%uint32(len(l.buckets))]
+}
+
+// find returns the last write of key that is no later than newest, if there is one.
+func (l *layer) find(key rowcache.Key, newest *node) *node {
+	if newest == nil {
+		return nil
+	}
+	for n := l.bucket(key).Load(); n != nil; n = n.collides {
+		if n.key.Hash == key.Hash && compareKeys(n.key, key) == 0 && n.at <= newest.at {
+			return n
+		}
+	}
+	return nil
 }
 
 func (l *layer) dropped() []drop {
@@ -142,14 +157,16 @@ func (l *layer) dropped() []drop {
 }
 
 // An overlay is the layers that Pebble may not have yet, oldest first. Only the
-// last takes writes. The slice never changes.
+// last, the open layer, takes writes. The slice never changes.
 type overlay []*layer
 
-// find returns the latest write of key by tick now, if there is one.
-func (o overlay) find(space Space, key []byte, now tick) *Op {
-	for i := len(o) - 1; i >= 0; i-- {
-		if n := o[i].first(space, key, now); n.is(space, key) {
-			return n.op
+func (o overlay) open() *layer { return o[len(o)-1] }
+
+// find returns the latest write of key, if there is one.
+func (o overlay) find(key rowcache.Key) *node {
+	for _, l := range slices.Backward(o) {
+		if n := l.find(key, l.newest.Load()); n != nil {
+			return n
 		}
 	}
 	return nil
@@ -159,7 +176,7 @@ func (o overlay) find(space Space, key []byte, now tick) *Op {
 func (o overlay) drops(space Space, span ranges.Span) bool {
 	for _, l := range o {
 		for _, d := range l.dropped() {
-			if d.Home.Space == space && startsBeforeEnd(span, *d.Span) && startsBeforeEnd(*d.Span, span) {
+			if d.home.Space == space && startsBeforeEnd(span, d.span) && startsBeforeEnd(d.span, span) {
 				return true
 			}
 		}
@@ -169,38 +186,66 @@ func (o overlay) drops(space Space, span ranges.Span) bool {
 
 func startsBeforeEnd(a, b ranges.Span) bool { return b.End == "" || a.Start < b.End }
 
-// A cursor walks the latest write of each key in a span of an overlay.
-type cursor struct {
-	space Space
-	span  ranges.Span
-	now   tick
-	heads []*node // One for each layer.
-}
+// A cursor walks the latest write of each key in a span of an overlay. It is a heap of
+// sorted runs, none of them empty: one for each sealed layer, and one for each write of
+// the open layer. So a scan that ends early does not pay for sorting the rest.
+type cursor [][]*node
 
-func (o overlay) cursor(space Space, span ranges.Span, now tick) cursor {
-	c := cursor{space: space, span: span, now: now, heads: make([]*node, len(o))}
-	start := []byte(span.Start)
-	for i, l := range o {
-		c.heads[i] = l.first(space, start, now)
+// cursor leaves out the open layer's writes after newest.
+func (o overlay) cursor(space Space, span ranges.Span, newest *node) *cursor {
+	var c cursor
+	start := rowcache.Key{Space: uint32(space), Bytes: []byte(span.Start)}
+	for _, l := range o[:len(o)-1] {
+		run := l.sorted()
+		first, _ := slices.BinarySearchFunc(run, start, func(n *node, key rowcache.Key) int { return compareKeys(n.key, key) })
+		count, _ := slices.BinarySearchFunc(run[first:], span, func(n *node, span ranges.Span) int {
+			if n.within(space, span) {
+				return -1
+			}
+			return 1
+		})
+		if count > 0 {
+			c = append(c, run[first:][:count])
+		}
 	}
-	return c
+	var unsorted []*node
+	for n := newest; n != nil; n = n.earlier {
+		if n.within(space, span) {
+			unsorted = append(unsorted, n)
+		}
+	}
+	c = slices.AppendSeq(c, slices.Chunk(unsorted, 1))
+	heap.Init(&c)
+	return &c
 }
 
 // next returns the write of the next key, or nil after the last.
-func (c *cursor) next() *Op {
-	var least *node
-	for _, n := range c.heads {
-		if n != nil && (least == nil || !least.before(n.space, n.key)) {
-			least = n // Of equal keys, the later layer's wins.
-		}
-	}
-	if least == nil || least.space != c.space || !c.span.Contains(least.key) {
+func (c *cursor) next() *node {
+	if len(*c) == 0 {
 		return nil
 	}
-	for i, n := range c.heads {
-		if n.is(least.space, least.key) {
-			c.heads[i] = skipUnwritten(n.nextKey(), c.now)
+	latest := (*c)[0][0]
+	for len(*c) > 0 && compareKeys((*c)[0][0].key, latest.key) == 0 {
+		if run := (*c)[0]; len(run) > 1 {
+			(*c)[0] = run[1:]
+			heap.Fix(c, 0)
+		} else {
+			heap.Pop(c)
 		}
 	}
-	return least.op
+	return latest
+}
+
+// Less implements heap.Interface. Of two writes of one key, the later comes first.
+func (c cursor) Less(i, j int) bool {
+	a, b := c[i][0], c[j][0]
+	return cmp.Or(compareKeys(a.key, b.key), cmp.Compare(b.at, a.at)) < 0
+}
+
+func (c cursor) Len() int      { return len(c) }
+func (c cursor) Swap(i, j int) { c[i], c[j] = c[j], c[i] }
+func (c *cursor) Push(run any) { *c = append(*c, run.([]*node)) }
+func (c *cursor) Pop() any {
+	*c = (*c)[:len(*c)-1]
+	return nil
 }

@@ -5,14 +5,40 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/storage/rowcache"
 )
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// GetCached implements Engine.
+func (db *DB) GetCached(space Space, key, buf []byte) (value []byte, found, known bool) {
+	if db.Err() != nil {
+		return buf, false, false
+	}
+	return db.fromMemory(*db.queue.overlay.Load(), rowcache.KeyOf(uint32(space), key), buf, SmallValueBytes)
+}
+
+// fromMemory looks in o and then in the row cache. It copies no value of over limit bytes.
+func (db *DB) fromMemory(o overlay, key rowcache.Key, buf []byte, limit int) (value []byte, found, known bool) {
+	n := o.find(key)
+	if n == nil {
+		row, known := db.rows.Get(key, buf)
+		return row.Value, row.Found, known
+	}
+	if !n.found {
+		return buf, false, true
+	}
+	if len(n.value) > limit {
+		return buf, false, false
+	}
+	return append(buf, n.value...), true, true
+}
 
 // Get implements Engine.
 func (db *DB) Get(space Space, key, buf []byte) ([]byte, bool, error) {
@@ -20,21 +46,16 @@ func (db *DB) Get(space Space, key, buf []byte) ([]byte, bool, error) {
 		return buf, false, err
 	}
 	defer db.leave()
-	o := *db.queue.overlay.Load()
-	if op := o.find(space, key, tick(db.queue.visible.Load())); op != nil {
-		if op.Kind == DeleteData {
-			return buf, false, nil
-		}
-		return append(buf, op.Value...), true, nil
+	o, hashed := *db.queue.overlay.Load(), rowcache.KeyOf(uint32(space), key)
+	if value, found, known := db.fromMemory(o, hashed, buf, math.MaxInt); known {
+		return value, found, nil
 	}
 	full := buffers.Get().(*[]byte)
 	defer buffers.Put(full)
 	*full = appendDataKey((*full)[:0], space, key)
-	if result, ok := db.cachedRow(*full, buf); ok {
-		return result, true, nil
-	}
 	value, closer, err := db.pebble.Get(*full)
 	if errors.Is(err, pebble.ErrNotFound) {
+		db.fillRow(o, hashed, nil, false)
 		return buf, false, nil
 	} else if err != nil {
 		return buf, false, db.noteDamage(err)
@@ -44,18 +65,21 @@ func (db *DB) Get(space Space, key, buf []byte) ([]byte, bool, error) {
 	if err := closer.Close(); err != nil {
 		return buf, false, db.noteDamage(err)
 	}
-	db.fillRow(o, *full, result[len(buf):])
+	db.fillRow(o, hashed, result[len(buf):], true)
 	return result, true, nil
 }
 
 // Scan implements Engine.
 func (db *DB) Scan(space Space, span ranges.Span, visit func(key, value []byte) bool) error {
-	open, buf := db.queue.openLayer(), buffers.Get().(*[]byte)
+	// A key that the scan takes from Pebble has no write in the overlay. So it is as the
+	// last layer that had been sealed by now left it, or else as a later layer did that
+	// has left the overlay, and whose number its row therefore has.
+	asOf, buf := db.queue.overlay.Load().open().number-1, buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
 	return db.merge(space, span, func(key []byte, stored *pebble.Iterator, value []byte) (bool, error) {
 		if stored != nil {
 			var err error
-			if value, err = db.scannedRow(stored, open, buf); err != nil {
+			if value, err = db.storedValue(stored, asOf, buf); err != nil {
 				return false, err
 			}
 		}
@@ -87,21 +111,21 @@ func (db *DB) merge(space Space, span ranges.Span, visit pairVisitor) error {
 	if err != nil {
 		return err
 	}
-	op, stored, more := recent.next(), it.First(), true
-	for more && err == nil && it.Error() == nil && (stored || op != nil) {
+	write, stored, more := recent.next(), it.First(), true
+	for more && err == nil && it.Error() == nil && (stored || write != nil) {
 		order := -1 // Of the stored key against the recent one.
 		if !stored {
 			order = 1
-		} else if op != nil {
-			order = bytes.Compare(it.Key()[prefixBytes:], op.Key)
+		} else if write != nil {
+			order = bytes.Compare(it.Key()[prefixBytes:], write.key.Bytes)
 		}
 		if order < 0 {
 			more, err = visit(it.Key()[prefixBytes:], it, nil)
 		} else {
-			if op.Kind == PutData {
-				more, err = visit(op.Key, nil, op.Value)
+			if write.found {
+				more, err = visit(write.key.Bytes, nil, write.value)
 			}
-			op = recent.next()
+			write = recent.next()
 		}
 		if order <= 0 && more {
 			stored = it.Next()
@@ -111,28 +135,28 @@ func (db *DB) merge(space Space, span ranges.Span, visit pairVisitor) error {
 }
 
 // freeze returns an iterator over span, and the writes that it may lack.
-func (db *DB) freeze(space Space, span ranges.Span) (*pebble.Iterator, cursor, error) {
+func (db *DB) freeze(space Space, span ranges.Span) (*pebble.Iterator, *cursor, error) {
 	lower, upper := dataBounds(space, span)
 	for {
 		o := db.queue.overlay.Load()
-		now := tick(db.queue.visible.Load())
+		newest := o.open().newest.Load()
 		if o.drops(space, span) {
 			// Reading what is being dropped is too rare to deserve a fast path.
 			if err := db.catchUp(); err != nil {
-				return nil, cursor{}, err
+				return nil, nil, err
 			}
 			continue
 		}
 		it, err := db.pebble.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 		if err != nil {
-			return nil, cursor{}, err
+			return nil, nil, err
 		}
-		// Had a layer been sealed meanwhile, the iterator might be ahead of now.
+		// Had a layer been sealed meanwhile, the iterator might be ahead of newest.
 		if db.queue.overlay.Load() == o {
-			return it, o.cursor(space, span, now), nil
+			return it, o.cursor(space, span, newest), nil
 		}
 		if err := it.Close(); err != nil {
-			return nil, cursor{}, err
+			return nil, nil, err
 		}
 	}
 }

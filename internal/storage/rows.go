@@ -1,33 +1,29 @@
 package storage
 
-import "github.com/cockroachdb/pebble/v2"
+import (
+	"github.com/cockroachdb/pebble/v2"
 
-// The row cache holds whole values. A Get in Pebble searches the memtables and
-// several tables, which is dear even when all is in memory. See journal/cpu.md.
+	"github.com/drover-kv/drover/internal/storage/rowcache"
+)
+
+// The row cache holds whole values, and keys that are known to have none. A Get in Pebble
+// searches the memtables and several tables, which is dear even when all is in memory.
+// See journal/cpu.md and journal/read-and-apply-cost.md.
 //
-// Invariant: a cached value is its key's latest in Pebble, unless the overlay has a
-// later one or the key has been dropped. The committer refreshes a layer's keys
-// before it lets the layer go.
+// Invariant: a cached row is its key's latest in Pebble, unless the overlay has a later
+// write or the key has been dropped. No layer after the row's Since has changed it, apart
+// from those in the overlay. The committer refreshes a layer's keys before it lets the
+// layer go.
 
-// cachedRow appends to buf the value of a key that the overlay does not have.
-func (db *DB) cachedRow(key, buf []byte) ([]byte, bool) {
-	if db.rows == nil {
-		return buf, false
-	}
-	return db.rows.Get(key, buf)
-}
-
-// scannedRow returns the value of a key that a scan found in Pebble and not in the
-// overlay. A separated value is dear to fetch, so it tries the cache, using buf.
-//
-// The scan began while open was taking writes. Any later write is in open or after
-// it, and reaches the cache only by way of a commit. So if open is still unsealed
-// after the lookup, the cached value is the one that the scan must see.
-func (db *DB) scannedRow(it *pebble.Iterator, open *layer, buf *[]byte) ([]byte, error) {
-	if it.LazyValue().Fetcher != nil && db.queue.openLayer() == open {
-		var found bool
-		if *buf, found = db.cachedRow(it.Key(), (*buf)[:0]); found && db.queue.openLayer() == open {
-			return *buf, nil
+// storedValue returns the value at which it stands. That key must have had the same value
+// once the layer numbered asOf was committed, and no layer up to that one that writes it may
+// be in the overlay. A separated value is dear to fetch, so it tries the cache, using buf.
+func (db *DB) storedValue(it *pebble.Iterator, asOf rowcache.Version, buf *[]byte) ([]byte, error) {
+	space, _ := splitPrefix(it.Key())
+	if it.LazyValue().Fetcher != nil {
+		row, known := db.rows.Peek(rowcache.KeyOf(uint32(space), it.Key()[prefixBytes:]), (*buf)[:0])
+		if *buf = row.Value; known && row.Found && row.Since <= asOf {
+			return row.Value, nil
 		}
 	}
 	return it.ValueAndErr()
@@ -35,33 +31,24 @@ func (db *DB) scannedRow(it *pebble.Iterator, open *layer, buf *[]byte) ([]byte,
 
 // fillRow caches what a Get found in Pebble. The Get saw no write of key in o, so
 // one can only be in the layer that was then open, or a later one. Once that layer
-// is being refreshed, it may be too late for the value to be corrected.
-func (db *DB) fillRow(o overlay, key, value []byte) {
-	if db.rows != nil {
-		db.rows.Fill(key, value, &o[len(o)-1].refreshing)
-	}
+// is being refreshed, it may be too late for the row to be corrected.
+func (db *DB) fillRow(o overlay, key rowcache.Key, value []byte, found bool) {
+	db.rows.Fill(key, rowcache.Row{Value: value, Found: found, Since: o.open().number}, &o.open().refreshing)
 }
 
 // stageRow caches a snapshot's row if that displaces nothing. A node that is being
 // filled will soon be read, and would otherwise begin with every Get a miss.
-func (db *DB) stageRow(key, value []byte) {
-	if db.rows != nil && !db.rows.Full() {
-		db.rows.Set(key, value, true)
+func (db *DB) stageRow(space Space, key, value []byte) {
+	if !db.rows.Full() {
+		db.rows.Set(rowcache.KeyOf(uint32(space), key), rowcache.Row{Value: value, Found: true}, true)
 	}
 }
 
 // refreshRows brings the keys that l writes up to date. It adds only those that will
 // be read here, so that what a node follows does not displace what it leads.
 func (db *DB) refreshRows(l *layer) {
-	if l.refreshing.Store(true); db.rows == nil {
-		return
-	}
-	var key []byte
-	for n := l.head.next[0].Load(); n != nil; n = n.nextKey() {
-		if key = appendDataKey(key[:0], n.space, n.key); n.op.Kind == PutData {
-			db.rows.Set(key, n.op.Value, n.readHere)
-		} else {
-			db.rows.Delete(key)
-		}
+	l.refreshing.Store(true)
+	for _, n := range l.sorted() {
+		db.rows.Set(n.key, rowcache.Row{Value: n.value, Found: n.found, Since: l.number}, n.readHere)
 	}
 }

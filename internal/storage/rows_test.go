@@ -92,3 +92,21 @@ func TestScanIgnoresRowsCachedAfterItBegan(t *testing.T) {
 		return true
 	}))
 }
+
+func TestGetCachedKnowsWhatWasWrittenOrReadHere(t *testing.T) {
+	db, home := openWithRows(t, vfs.NewMem(), ""), storage.Home{Space: 1}
+	all := func() string {
+		return getCached(db, 1, "a") + " " + getCached(db, 1, "b") + " " + getCached(db, 1, "c") + " " + getCached(db, 1, "d")
+	}
+	write(db, home, "b", "c=followed")
+	load(t, db) // Waits for the commit.
+	expect(t, "after the writes", all(), ">first missing unknown unknown")
+	get(t, db, 1, "c")
+	get(t, db, 1, "d")
+	expect(t, "after the reads", all(), ">first missing >followed missing")
+	write(db, home, "d=inserted")
+	load(t, db)
+	expect(t, "after an insert", all(), ">first missing >followed >inserted")
+	must(t, db.Close())
+	expect(t, "after Close", all(), "unknown unknown unknown unknown")
+}

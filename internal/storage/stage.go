@@ -106,9 +106,8 @@ func (db *DB) highestSpace() (highest Space, err error) {
 
 func (s *stage) Add(key, value []byte) error {
 	s.key = appendDataKey(s.key[:0], s.home.Space, key)
-	if s.err == nil && s.db.enter() == nil {
-		s.db.stageRow(s.key, value)
-		s.db.leave()
+	if s.err == nil {
+		s.db.stageRow(s.home.Space, key, value)
 	}
 	return s.set(value)
 }

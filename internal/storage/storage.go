@@ -14,7 +14,11 @@ import (
 	"cmp"
 
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/storage/rowcache"
 )
+
+// SmallValueBytes is the most that GetCached copies, which takes about a microsecond.
+const SmallValueBytes = rowcache.MaxRowBytes
 
 // A Space is a key space of its own within one node's storage.
 type Space uint32
@@ -44,7 +48,8 @@ type Engine interface {
 	// order of name. The visitor may keep them. It is for start-up.
 	Load(visit func(Home, []Record) error) error
 
-	// Write applies b atomically, after all earlier batches, and takes it over.
+	// Write applies b atomically, after all earlier batches. It keeps nothing of b
+	// but the Value of each PutData, which must never change.
 	// Every Get, Scan and View that begins after Write returns sees it, except
 	// that a Get may go on seeing dropped data, which is no longer anyone's to read.
 	Write(b *Batch) Seq
@@ -62,6 +67,10 @@ type Engine interface {
 
 	// Get appends key's value to buf. Any goroutine may call it.
 	Get(space Space, key, buf []byte) (value []byte, found bool, err error)
+
+	// GetCached is Get for a caller that must not wait. It answers from memory, or else
+	// says that it does not know. It never knows a value of over SmallValueBytes.
+	GetCached(space Space, key, buf []byte) (value []byte, found, known bool)
 
 	// Scan visits span's pairs in order until visit returns false. The slices
 	// last only for the visit. Any goroutine may call it.
@@ -106,7 +115,7 @@ const (
 	Drop // Deletes Home's records, and the data in Span of its space.
 )
 
-// An Op is one change. Its slices are shared, and must never change.
+// An Op is one change.
 type Op struct {
 	Kind       OpKind
 	Home       Home
@@ -119,6 +128,12 @@ type Batch struct {
 	Ops []Op
 	// ReadHere hints that this node serves the reads of these keys.
 	ReadHere bool
+}
+
+// Reset empties b for its next use.
+func (b *Batch) Reset() {
+	clear(b.Ops)
+	*b = Batch{Ops: b.Ops[:0]}
 }
 
 // Add appends one change of a key or a record.

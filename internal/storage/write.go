@@ -14,10 +14,11 @@ import (
 
 const (
 	// A layer takes writes for this long, or until it is this large. Nobody waits
-	// for it, and a key or record that is overwritten meanwhile costs Pebble
-	// nothing.
+	// for it, and a key that is overwritten meanwhile costs Pebble nothing. But
+	// each scan looks at every write in the open layer.
 	layerLinger = 50 * time.Millisecond
 	layerBytes  = 4 << 20
+	layerWrites = 4096
 )
 
 // A queue is the write-behind state of a DB.
@@ -26,18 +27,18 @@ const (
 // nothing of the overlay's last layer.
 type queue struct {
 	overlay atomic.Pointer[overlay]
-	visible atomic.Uint64 // The tick of the last Op of the last whole batch.
 	backlog atomic.Int64
 	written atomic.Uint64 // The last Seq given out.
 
 	mu     sync.Mutex // Never held during a call to Pebble.
 	active *layer
+	now    tick   // Of the last Op.
 	filled signal // The active layer is no longer empty.
 	sealed signal // There is a sealed layer.
 }
 
 func (q *queue) init() {
-	q.active, q.filled, q.sealed = &layer{}, newSignal(), newSignal()
+	q.active, q.filled, q.sealed = newLayer(1), newSignal(), newSignal()
 	q.overlay.Store(&overlay{q.active})
 }
 
@@ -47,14 +48,14 @@ func (db *DB) Write(b *Batch) Seq {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	l := q.active
-	before := l.bytes
-	q.visible.Store(uint64(l.add(b, tick(q.visible.Load()))))
+	before, wasEmpty := l.bytes, l.last == 0
+	q.now = l.add(b, q.now)
 	q.backlog.Add(l.bytes - before)
 	seq := Seq(q.written.Add(1))
 	l.last = seq
-	if l.bytes >= layerBytes {
+	if l.bytes >= layerBytes || l.writes >= layerWrites {
 		q.seal()
-	} else if len(l.batches) == 1 {
+	} else if wasEmpty {
 		q.filled.raise()
 	}
 	return seq
@@ -63,15 +64,11 @@ func (db *DB) Write(b *Batch) Seq {
 // Backlog implements Engine.
 func (db *DB) Backlog() int64 { return db.queue.backlog.Load() }
 
-// openLayer returns the layer that takes writes, and of which Pebble has nothing.
-func (q *queue) openLayer() *layer {
-	o := *q.overlay.Load()
-	return o[len(o)-1]
-}
-
 // seal hands the active layer to the committer. The caller holds mu.
 func (q *queue) seal() {
-	q.active = &layer{}
+	pageBytes := len(q.active.page)
+	q.active = newLayer(q.active.number + 1)
+	q.active.page = make([]byte, 0, pageBytes+pageBytes/4)
 	next := append(slices.Clip(*q.overlay.Load()), q.active)
 	q.overlay.Store(&next)
 	q.sealed.raise()
@@ -82,7 +79,7 @@ func (q *queue) then(f func()) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	// An empty layer is not sealed: each layer costs every read a search.
-	if o := *q.overlay.Load(); len(q.active.batches) == 0 && len(o) > 1 {
+	if o := *q.overlay.Load(); q.active.last == 0 && len(o) > 1 {
 		l := o[len(o)-2]
 		l.then = append(l.then, f)
 		return
@@ -155,7 +152,7 @@ type committer struct {
 }
 
 func (c *committer) commit(l *layer, base uint64) error {
-	if len(l.batches) == 0 {
+	if l.last == 0 {
 		return nil
 	}
 	defer c.batch.Reset()
@@ -163,28 +160,27 @@ func (c *committer) commit(l *layer, base uint64) error {
 	_ = c.batch.Set(markerKey, binary.BigEndian.AppendUint64(nil, base+uint64(l.last)), nil)
 	drops := l.dropped()
 	for _, d := range drops {
-		if lower, upper := dataBounds(d.Home.Space, *d.Span); !bytes.Equal(lower, upper) {
+		if lower, upper := dataBounds(d.home.Space, d.span); !bytes.Equal(lower, upper) {
 			_ = c.batch.DeleteRange(lower, upper, nil)
 		}
-		lower, upper := recordBounds(d.Home)
+		lower, upper := recordBounds(d.home)
 		_ = c.batch.DeleteRange(lower, upper, nil)
 	}
-	for n := l.head.next[0].Load(); n != nil; n = n.nextKey() {
-		if !slices.ContainsFunc(drops, func(d drop) bool {
-			return d.at > n.at && d.Home.Space == n.space && d.Span.Contains(n.key)
-		}) {
-			c.key = appendDataKey(c.key[:0], n.space, n.key)
-			c.emit(n.op)
+	for _, n := range l.sorted() {
+		if !slices.ContainsFunc(drops, func(d drop) bool { return d.at > n.at && n.within(d.home.Space, d.span) }) {
+			c.key = appendDataKey(c.key[:0], Space(n.key.Space), n.key.Bytes)
+			c.emit(n.value, n.found)
 		}
 	}
-	c.journal.addPage(l, c.batch)
+	c.journal.addPage(l.page, c.batch)
 	c.unflushed.add(l.last, int64(c.batch.Len()))
 	return c.batch.Commit(pebble.NoSync)
 }
 
-func (c *committer) emit(op *Op) {
-	if op.Kind == PutData || op.Kind == PutRecord {
-		_ = c.batch.Set(c.key, op.Value, nil)
+// emit adds a put of c.key to the batch, or else a delete.
+func (c *committer) emit(value []byte, put bool) {
+	if put {
+		_ = c.batch.Set(c.key, value, nil)
 	} else {
 		_ = c.batch.Delete(c.key, nil)
 	}

@@ -104,9 +104,26 @@ func (e *Engine) Backlog() int64 {
 func (e *Engine) Write(b *storage.Batch) storage.Seq {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	b = keep(b)
 	e.live.apply(b)
 	e.pending = append(e.pending, b)
 	return e.written()
+}
+
+// keep copies all of b that its writer may reuse.
+func keep(b *storage.Batch) *storage.Batch {
+	ops := slices.Clone(b.Ops)
+	for i := range ops {
+		op := &ops[i]
+		op.Key = bytes.Clone(op.Key)
+		if op.Kind != storage.PutData {
+			op.Value = bytes.Clone(op.Value)
+		}
+		if op.Span != nil {
+			op.Span = new(*op.Span)
+		}
+	}
+	return &storage.Batch{Ops: ops}
 }
 
 // Durable implements storage.Engine.
@@ -140,6 +157,15 @@ func (e *Engine) Get(space storage.Space, key, buf []byte) ([]byte, bool, error)
 	defer e.mu.Unlock()
 	found, ok := e.live.data.Get(item{home: storage.Home{Space: space}, key: key})
 	return append(buf, found.value...), ok, nil
+}
+
+// GetCached implements storage.Engine. It knows all that it may.
+func (e *Engine) GetCached(space storage.Space, key, buf []byte) (value []byte, found, known bool) {
+	value, found, _ = e.Get(space, key, buf)
+	if len(value)-len(buf) > storage.SmallValueBytes {
+		return buf, false, false
+	}
+	return value, found, true
 }
 
 // Scan implements storage.Engine.

@@ -14,26 +14,60 @@ import (
 	"sync"
 	"sync/atomic"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
-	// maxRowBytes keeps one large row from pushing out dozens of small ones.
-	maxRowBytes = 16 << 10
+	// MaxRowBytes keeps one large row from pushing out dozens of small ones.
+	MaxRowBytes = 16 << 10
 
-	shards       = 8
+	shards       = 16
 	bytesPerSlot = 256 // Of the ring, for each slot of the index.
-	headerBytes  = 6   // A row's room, and the lengths of its key and value.
 	tagBits      = 14
 )
 
-// A Cache may be used by any goroutine.
+// The offsets of the fields in a row's header, which its key and its value follow.
+const (
+	roomAt        = 0  // 2 bytes: the most that the whole row may take.
+	keyLengthAt   = 2  // 2 bytes.
+	valueLengthAt = 4  // 2 bytes, or noValue.
+	spaceAt       = 6  // 4 bytes.
+	sinceAt       = 10 // 8 bytes.
+	headerBytes   = 18
+
+	noValue = 1<<16 - 1
+)
+
+var seed = maphash.MakeSeed()
+
+// A Key is a user's key within one key space. Only KeyOf makes one that a Cache can use.
+type Key struct {
+	Space uint32
+	Hash  uint32 // Others may use it too, for tables of their own in this process.
+	Bytes []byte
+}
+
+// KeyOf hashes a key.
+func KeyOf(space uint32, key []byte) Key {
+	const goldenRatio = 0x9e3779b9
+	return Key{Space: space, Hash: uint32(maphash.Bytes(seed, key)) ^ space*goldenRatio, Bytes: key}
+}
+
+// A Version is a moment in the caller's history of writes. The cache only keeps it.
+type Version uint64
+
+// A Row is what a key holds.
+type Row struct {
+	Value []byte
+	Found bool // If not, the key is known to have no value.
+	Since Version
+}
+
+// A Cache may be used by any goroutine, also after Close. The zero Cache, and a closed
+// one, hold nothing.
 type Cache struct {
-	seed   maphash.Seed
-	memory []byte
 	shards [shards]shard
-	full   atomic.Bool
+	memory memory
+	spare  atomic.Bool // No new row has displaced an old one yet.
 }
 
 // A slot is a row's position, and below it a few bits of its key's hash. A position
@@ -48,56 +82,69 @@ type shard struct {
 	mu    sync.Mutex
 	index []bucket
 	ring  []byte
-	head  uint64 // Starts a lap and a byte in, so that the zero slot is overwritten.
-	_     [64]byte
+	head  uint64   // Starts a lap and a byte in, so that the zero slot is overwritten.
+	_     [64]byte // Keeps the shards' locks on cache lines of their own.
 }
 
-// New returns a cache of about the given size, which takes memory only as it fills.
+// New returns a cache of about the given size. It takes a thirty-second of that at once,
+// for its index, and the rest only as it fills.
 func New(size int64) (*Cache, error) {
 	const page = 4096
-	ringBytes := max(int(size/shards)/page*page, 16*maxRowBytes)
+	ringBytes := max(int(size/shards)/page*page, 8*MaxRowBytes)
 	buckets := ringBytes / bytesPerSlot / len(bucket{})
 	indexBytes := buckets * int(unsafe.Sizeof(bucket{}))
-	memory, err := unix.Mmap(-1, 0, shards*(ringBytes+indexBytes), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
-	if err != nil {
+	c := &Cache{}
+	if err := c.memory.reserve(shards * (indexBytes + ringBytes)); err != nil {
 		return nil, err
 	}
-	rings, indexes := memory[:shards*ringBytes], memory[shards*ringBytes:]
-	c := &Cache{seed: maphash.MakeSeed(), memory: memory}
+	indexes, rings := c.memory.bytes[:shards*indexBytes], c.memory.bytes[shards*indexBytes:]
+	c.memory.prepare(indexes)
 	for i := range c.shards {
 		s := &c.shards[i]
 		s.ring, s.head = rings[i*ringBytes:][:ringBytes], uint64(ringBytes)+1
 		s.index = unsafe.Slice((*bucket)(unsafe.Pointer(&indexes[i*indexBytes])), buckets)
 	}
+	c.spare.Store(true)
 	return c, nil
 }
 
-// Close frees the memory. Nothing may be using the cache.
-func (c *Cache) Close() error { return unix.Munmap(c.memory) }
+// Close frees the memory.
+func (c *Cache) Close() error {
+	for i := range c.shards {
+		s := &c.shards[i]
+		s.mu.Lock()
+		s.index, s.ring = nil, nil
+		s.mu.Unlock()
+	}
+	return c.memory.free()
+}
 
-// Full reports whether new rows have begun to displace old ones.
-func (c *Cache) Full() bool { return c.full.Load() }
+// Full reports whether a new row would displace an old one.
+func (c *Cache) Full() bool { return !c.spare.Load() }
 
 // A place is where a key belongs. Its shard is locked.
 type place struct {
 	*shard
-	bucket *bucket
+	bucket *bucket // Nil if the cache has no memory.
 	tag    slot
 	slot   *slot  // Nil if the key is not cached.
 	row    []byte // From its header to the end of the ring.
 }
 
-func (c *Cache) lock(key []byte) place {
-	hash := maphash.Bytes(c.seed, key)
-	s := &c.shards[hash%shards]
-	p := place{shard: s, bucket: &s.index[hash/shards%uint64(len(s.index))], tag: slot(hash >> (64 - tagBits))}
+func (c *Cache) lock(key Key) place {
+	s := &c.shards[key.Hash%shards]
 	s.mu.Lock()
+	if s.index == nil {
+		return place{shard: s}
+	}
+	// The hash's high bits choose the bucket, so the tag is from its low ones.
+	p := place{shard: s, bucket: &s.index[uint64(key.Hash)*uint64(len(s.index))>>32], tag: slot(key.Hash / shards % (1 << tagBits))}
 	for i, candidate := range p.bucket {
-		if candidate&(1<<tagBits-1) != p.tag || s.age(candidate) > uint64(len(s.ring)) {
+		if candidate%(1<<tagBits) != p.tag || s.age(candidate) > uint64(len(s.ring)) {
 			continue
 		}
 		row := s.ring[uint64(candidate>>tagBits)%uint64(len(s.ring)):]
-		if bytes.Equal(row[headerBytes:][:field(row, keyLength)], key) {
+		if binary.LittleEndian.Uint32(row[spaceAt:]) == key.Space && bytes.Equal(row[headerBytes:][:field(row, keyLengthAt)], key.Bytes) {
 			p.slot, p.row = &p.bucket[i], row
 			break
 		}
@@ -105,81 +152,91 @@ func (c *Cache) lock(key []byte) place {
 	return p
 }
 
-// The fields of a row's header.
-const room, keyLength, valueLength = 0, 2, 4
-
 func field(row []byte, at int) int { return int(binary.LittleEndian.Uint16(row[at:])) }
 
 // age returns how many bytes have been appended since a slot's row began.
 func (s *shard) age(of slot) uint64 { return s.head - uint64(of>>tagBits) }
 
-// Get appends key's value to buf.
-func (c *Cache) Get(key, buf []byte) ([]byte, bool) {
+// Get returns key's row, with the value appended to buf, and keeps the row for longer.
+func (c *Cache) Get(key Key, buf []byte) (_ Row, known bool) {
 	p := c.lock(key)
 	defer p.mu.Unlock()
-	if p.slot == nil {
-		return buf, false
+	row, known := p.read(buf)
+	if known && p.age(*p.slot) > uint64(len(p.ring))*7/8 {
+		c.append(p, key, Row{row.Value[len(buf):], row.Found, row.Since})
 	}
-	result := append(buf, p.row[headerBytes+len(key):][:field(p.row, valueLength)]...)
-	if p.age(*p.slot) > uint64(len(p.ring))*7/8 {
-		c.append(p, key, result[len(buf):])
-	}
-	return result, true
+	return row, known
 }
 
-// Fill caches a value, unless tooLate is set by the time that the key is locked.
-func (c *Cache) Fill(key, value []byte, tooLate *atomic.Bool) {
+// Peek is Get for a reader whose interest says nothing about what will be read next.
+func (c *Cache) Peek(key Key, buf []byte) (_ Row, known bool) {
+	p := c.lock(key)
+	defer p.mu.Unlock()
+	return p.read(buf)
+}
+
+func (p *place) read(buf []byte) (_ Row, known bool) {
+	if p.slot == nil {
+		return Row{Value: buf}, false
+	}
+	row := Row{Value: buf, Since: Version(binary.LittleEndian.Uint64(p.row[sinceAt:]))}
+	if n := field(p.row, valueLengthAt); n != noValue {
+		row.Value, row.Found = append(buf, p.row[headerBytes+field(p.row, keyLengthAt):][:n]...), true
+	}
+	return row, true
+}
+
+// Fill caches a row, unless tooLate is set by the time that the key is locked.
+func (c *Cache) Fill(key Key, row Row, tooLate *atomic.Bool) {
 	p := c.lock(key)
 	defer p.mu.Unlock()
 	if !tooLate.Load() {
-		c.store(p, key, value)
+		c.store(p, key, row)
 	}
 }
 
-// Set replaces key's value. A key that is not cached is left out, unless add is set.
-func (c *Cache) Set(key, value []byte, add bool) {
+// Set replaces key's row. A key that is not cached is left out, unless add is set.
+func (c *Cache) Set(key Key, row Row, add bool) {
 	p := c.lock(key)
 	defer p.mu.Unlock()
 	if add || p.slot != nil {
-		c.store(p, key, value)
+		c.store(p, key, row)
 	}
 }
 
-// Delete forgets key.
-func (c *Cache) Delete(key []byte) {
-	p := c.lock(key)
-	defer p.mu.Unlock()
-	if p.slot != nil {
-		*p.slot = 0
-	}
-}
-
-func (c *Cache) store(p place, key, value []byte) {
-	switch size := headerBytes + len(key) + len(value); {
-	case p.slot != nil && size <= field(p.row, room):
-		setValue(p.row, len(key), value)
-	case size <= maxRowBytes:
-		c.append(p, key, value)
+func (c *Cache) store(p place, key Key, row Row) {
+	switch size := headerBytes + len(key.Bytes) + len(row.Value); {
+	case p.slot != nil && size <= field(p.row, roomAt):
+		setRow(p.row, len(key.Bytes), row)
+	case size <= MaxRowBytes && p.bucket != nil:
+		c.append(p, key, row)
 	case p.slot != nil:
 		*p.slot = 0
 	}
 }
 
-func setValue(row []byte, keyBytes int, value []byte) {
-	binary.LittleEndian.PutUint16(row[valueLength:], uint16(len(value)))
-	copy(row[headerBytes+keyBytes:], value)
+func setRow(b []byte, keyBytes int, row Row) {
+	length := noValue
+	if row.Found {
+		length = copy(b[headerBytes+keyBytes:], row.Value)
+	}
+	binary.LittleEndian.PutUint16(b[valueLengthAt:], uint16(length))
+	binary.LittleEndian.PutUint64(b[sinceAt:], uint64(row.Since))
 }
 
 // append writes a new row, and gives it the key's slot or else its bucket's oldest.
-func (c *Cache) append(p place, key, value []byte) {
-	size, lap := uint64(headerBytes+len(key)+len(value)), uint64(len(p.ring))
+func (c *Cache) append(p place, key Key, row Row) {
+	size, lap := uint64(headerBytes+len(key.Bytes)+len(row.Value)), uint64(len(p.ring))
 	if left := lap - p.head%lap; size > left {
 		p.head += left
-		c.full.Store(true)
+		c.spare.Store(false)
 	}
 	if p.head >= 1<<(64-tagBits)-lap { // After a petabyte, positions begin again.
 		clear(p.index)
 		p.head = lap + 1
+	}
+	if p.head < 2*lap {
+		c.memory.prepareAhead(p.ring, int(p.head-lap), int(size))
 	}
 	if p.slot == nil {
 		p.slot = &p.bucket[0]
@@ -190,10 +247,11 @@ func (c *Cache) append(p place, key, value []byte) {
 		}
 	}
 	*p.slot = slot(p.head)<<tagBits | p.tag
-	row := p.ring[p.head%lap:]
+	b := p.ring[p.head%lap:]
 	p.head += size
-	binary.LittleEndian.PutUint16(row[room:], uint16(size))
-	binary.LittleEndian.PutUint16(row[keyLength:], uint16(len(key)))
-	copy(row[headerBytes:], key)
-	setValue(row, len(key), value)
+	binary.LittleEndian.PutUint16(b[roomAt:], uint16(size))
+	binary.LittleEndian.PutUint16(b[keyLengthAt:], uint16(len(key.Bytes)))
+	binary.LittleEndian.PutUint32(b[spaceAt:], key.Space)
+	copy(b[headerBytes:], key.Bytes)
+	setRow(b, len(key.Bytes), row)
 }

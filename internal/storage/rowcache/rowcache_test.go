@@ -2,9 +2,11 @@ package rowcache
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 )
 
 func open(t *testing.T) *Cache {
@@ -16,26 +18,29 @@ func open(t *testing.T) *Cache {
 	return c
 }
 
+func keyOf(s string) Key { return KeyOf(1, []byte(s)) }
+
 func TestAHitIsAlwaysTheLatestValue(t *testing.T) {
-	c, rng, latest, hits := open(t), rand.New(rand.NewPCG(1, 2)), map[string][]byte{}, 0
+	c, rng, latest, hits := open(t), rand.New(rand.NewPCG(1, 2)), map[int]Row{}, 0
 	for i := range 300_000 {
-		key := fmt.Append(nil, rng.IntN(1+rng.IntN(20_000)))
+		n := rng.IntN(1 + rng.IntN(20_000))
+		key := KeyOf(uint32(n%2), fmt.Append(nil, n/2))
 		switch rng.IntN(8) {
 		case 0:
-			c.Delete(key)
-			delete(latest, string(key))
+			latest[n] = Row{Since: Version(i)}
+			c.Set(key, latest[n], rng.IntN(4) > 0)
 		case 1, 2, 3:
 			size := rng.IntN(200)
 			if rng.IntN(100) == 0 {
-				size = rng.IntN(2 * maxRowBytes)
+				size = rng.IntN(2 * MaxRowBytes)
 			}
-			latest[string(key)] = bytes.Repeat([]byte{byte(i)}, size)
-			c.Set(key, latest[string(key)], rng.IntN(4) > 0)
+			latest[n] = Row{Value: bytes.Repeat([]byte{byte(i)}, size), Found: true, Since: Version(i)}
+			c.Set(key, latest[n], rng.IntN(4) > 0)
 		default:
 			if got, hit := c.Get(key, nil); hit {
 				hits++
-				if want, exists := latest[string(key)]; !exists || !bytes.Equal(got, want) {
-					t.Fatalf("step %d: %s is %x, want %x", i, key, got, want)
+				if want, exists := latest[n]; !exists || !bytes.Equal(got.Value, want.Value) || got.Found != want.Found || got.Since != want.Since {
+					t.Fatalf("step %d: key %d is %v, want %v", i, n, got, want)
 				}
 			}
 		}
@@ -46,16 +51,16 @@ func TestAHitIsAlwaysTheLatestValue(t *testing.T) {
 }
 
 func TestWhatIsReadOutlastsWhatIsNot(t *testing.T) {
-	c, value := open(t), make([]byte, 1000)
-	c.Set([]byte("read"), value, true)
-	c.Set([]byte("unread"), value, true)
+	c, value := open(t), Row{Value: make([]byte, 1000), Found: true}
+	c.Set(keyOf("read"), value, true)
+	c.Set(keyOf("unread"), value, true)
 	for i := range 10_000 {
-		c.Set(fmt.Append(nil, i), value, true)
-		if _, hit := c.Get([]byte("read"), nil); !hit {
+		c.Set(keyOf(fmt.Sprint(i)), value, true)
+		if _, hit := c.Get(keyOf("read"), nil); !hit {
 			t.Fatalf("lost after %d other rows", i)
 		}
 	}
-	if _, hit := c.Get([]byte("unread"), nil); hit {
+	if _, hit := c.Get(keyOf("unread"), nil); hit {
 		t.Fatal("a row outlasted five laps")
 	}
 }
@@ -63,9 +68,50 @@ func TestWhatIsReadOutlastsWhatIsNot(t *testing.T) {
 func TestRewritesDisplaceNothing(t *testing.T) {
 	c := open(t)
 	for i := range 100_000 {
-		c.Set([]byte("hot"), make([]byte, 1000-i%500), true)
+		c.Set(keyOf("hot"), Row{Value: make([]byte, 1000-i%500), Found: true}, true)
 	}
 	if c.Full() {
 		t.Fatal("one key filled the cache")
 	}
+}
+
+func TestAClosedCacheHoldsNothing(t *testing.T) {
+	closed, err := New(256 << 20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	row := Row{Value: make([]byte, 1000), Found: true}
+	for i := range 50_000 { // Enough to have pages prepared.
+		closed.Set(keyOf(fmt.Sprint(i)), row, true)
+	}
+	if err := closed.Close(); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []*Cache{closed, {}} {
+		c.Set(keyOf("0"), row, true)
+		if _, hit := c.Get(keyOf("0"), nil); hit {
+			t.Fatal("a cache without memory had a row")
+		}
+	}
+}
+
+// BenchmarkGet reads rows of 1 KB at random from a gigabyte of them.
+func BenchmarkGet(b *testing.B) {
+	c, err := New(3 << 29)
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer c.Close()
+	const rows = 1 << 20
+	key, buf := make([]byte, 24), make([]byte, 1000)
+	nth := func(i int) Key { return KeyOf(1, binary.BigEndian.AppendUint64(key[:16], uint64(i))) }
+	began := time.Now()
+	for i := range rows {
+		c.Set(nth(i), Row{Value: buf, Found: true}, true)
+	}
+	filling := time.Since(began)
+	for b.Loop() {
+		c.Get(nth(rand.IntN(rows)), buf[:0])
+	}
+	b.ReportMetric(float64(filling)/rows, "ns/fill")
 }

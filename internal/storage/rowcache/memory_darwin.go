@@ -1,0 +1,4 @@
+package rowcache
+
+// populate does nothing here: pages come at their first touch.
+func populate([]byte) {}
