@@ -1,12 +1,14 @@
 package node
 
 import (
+	"math/bits"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/drover-kv/drover/internal/control/latency"
 	"github.com/drover-kv/drover/internal/replica"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -30,20 +32,57 @@ var eventNames = map[replica.EventKind]string{
 	replica.Installed: "installed", replica.Removed: "removed", replica.Zombie: "zombie",
 }
 
-// A timing passes each duration to all who want it: Prometheus, the planner, and
-// the pacing of moves.
-type timing []func(time.Duration)
+// A timing's buckets double from firstBucket. One more holds all that is longer.
+const (
+	firstBucket   = 25 * time.Microsecond
+	timingBuckets = 20
+)
 
-func (t timing) record(d time.Duration) {
-	for _, observe := range t {
-		observe(d)
+// A timing counts durations for all who want them: Prometheus, the planner, and the pacing
+// of moves. It is a collector of its own because Prometheus's histogram cannot count a
+// batch at once, and takes a loop of compare-and-swap for each duration.
+type timing struct {
+	desc    *prometheus.Desc
+	planner *latency.Recorder   // May be nil.
+	pacer   func(time.Duration) // May be nil.
+
+	sum    atomic.Int64 // Microseconds.
+	counts [timingBuckets + 1]atomic.Uint64
+}
+
+func (t *timing) record(d time.Duration) { t.recordN(d, 1) }
+
+// recordN counts n events that each took d.
+func (t *timing) recordN(d time.Duration, n int) {
+	t.counts[min(bits.Len64(uint64(max(d-1, 0)/firstBucket)), timingBuckets)].Add(uint64(n))
+	t.sum.Add(int64(n) * d.Microseconds())
+	if t.planner != nil {
+		t.planner.ObserveN(d, n)
 	}
+	for ; t.pacer != nil && n > 0; n-- {
+		t.pacer(d)
+	}
+}
+
+// Describe implements prometheus.Collector.
+func (t *timing) Describe(descs chan<- *prometheus.Desc) { descs <- t.desc }
+
+// Collect implements prometheus.Collector.
+func (t *timing) Collect(metrics chan<- prometheus.Metric) {
+	var total uint64
+	within := make(map[float64]uint64, timingBuckets)
+	for i := range timingBuckets {
+		total += t.counts[i].Load()
+		within[(firstBucket << i).Seconds()] = total
+	}
+	total += t.counts[timingBuckets].Load()
+	metrics <- prometheus.MustNewConstHistogram(t.desc, total, float64(t.sum.Load())/1e6, within)
 }
 
 // A meter takes a node's measurements, from any goroutine. Its timings are
 // complete before the loop starts.
 type meter struct {
-	write, read, sync, loopLag timing
+	write, read, sync, loopLag *timing
 	loopBusy                   atomic.Int64 // Nanoseconds.
 
 	unserved map[wire.Code]prometheus.Counter
@@ -52,11 +91,10 @@ type meter struct {
 
 func newMeter(registry prometheus.Registerer) *meter {
 	factory := promauto.With(registry)
-	histogram := func(name, help string, labels prometheus.Labels) timing {
-		h := factory.NewHistogram(prometheus.HistogramOpts{
-			Name: name, Help: help, ConstLabels: labels, Buckets: prometheus.ExponentialBuckets(25e-6, 2, 20),
-		})
-		return timing{func(d time.Duration) { h.Observe(d.Seconds()) }}
+	histogram := func(name, help string, labels prometheus.Labels) *timing {
+		t := &timing{desc: prometheus.NewDesc(name, help, nil, labels)}
+		registry.MustRegister(t)
+		return t
 	}
 	const request, requestHelp = "drover_request_duration_seconds", "Requests served, from arrival to answer."
 	m := &meter{

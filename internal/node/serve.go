@@ -3,40 +3,35 @@ package node
 import (
 	"context"
 	"sync"
-	"sync/atomic"
-	"time"
 
+	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/quota"
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/replica"
+	"github.com/drover-kv/drover/internal/storage"
 	"github.com/drover-kv/drover/internal/transport"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
 const (
-	// A Get that takes longer than slowGet has probably been to the disk. Each
-	// adds slowCost to a score from which each fast one takes 1, so Gets leave
-	// the connection's goroutine when more than about one in 16 is slow. A very
-	// slow one adds more, and at 10 ms is enough by itself.
-	slowGet      = 200 * time.Microsecond
-	slowCost     = 16
-	offloadScore = 64
-	maxScore     = 256
-
-	// Copying a large value is slow too, but says nothing about other Gets.
-	copyPerByte = time.Nanosecond
-
-	// inlineBudget is the most that one batch of Gets may hold up a connection.
-	inlineBudget = time.Millisecond
-
 	maxWaitingReads = 8192
-	maxPooledValue  = 64 << 10
+
+	// readBufferBytes holds any value that is served from memory, and the page of a short scan.
+	readBufferBytes = 2 * storage.SmallValueBytes
 )
 
-var valueBuffers = sync.Pool{New: func() any { return new([]byte) }}
+var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
 
-// A door serves the native protocol. Reads under a lease never touch the loop:
-// fast ones run where they arrive, and slow ones in a pool, so that they do not
-// hold up the connection. All else goes to the loop, a batch at a time.
+// A leaseReader serves reads without the loop: the store, or a test's stand-in.
+type leaseReader interface {
+	TryGet(id ranges.RangeID, key, buf []byte, now clock.Time) ([]byte, replica.Lookup)
+	TryRead(req *wire.Request, buf []byte) (wire.Response, bool, error)
+}
+
+// A door serves the native protocol. Reads under a lease never touch the loop. A Get of
+// a small value that is in memory is answered on its connection's goroutine. Every other
+// read goes to a pool, so that a cold read, a long scan or a large value holds up no other
+// request. All else goes to the loop, a batch at a time.
 //
 // While clients' memory is nearly spent, bulky reads wait for a few workers of their own.
 // Their answers are then often dropped, and a thousand connections that each copied one
@@ -47,11 +42,9 @@ type door struct {
 	bulkReaders *pool
 	quota       *quota.Pool
 	meter       *meter
-	tryRead     func(*wire.Request, []byte) (wire.Response, bool, error)
+	store       leaseReader
 	locate      func(context.Context, wire.Locate) wire.Located
 	fail        func(error)
-
-	score atomic.Int32
 }
 
 // Locate implements transport.Handler.
@@ -74,20 +67,44 @@ func (d *door) Serve(who transport.Principal, calls []transport.Call) {
 		}
 	}
 	d.submit(writes)
+	if len(reads) > 0 {
+		d.submit(d.serveReads(reads))
+	}
+}
 
-	began := sinceStart()
-	unleased, now := writeSpace[:0], began
+// serveReads answers or offloads reads that arrived together, and returns those that have no lease.
+func (d *door) serveReads(reads []submission) (unleased []submission) {
+	buf := readBuffers.Get().(*[readBufferBytes]byte)
+	defer readBuffers.Put(buf)
+	now, arrived, answered := clock.Now(), reads[0].arrived, 0
+	unleased = reads[:0]
 	for _, s := range reads {
-		if s.call.Request.Op == wire.Scan || now-began > inlineBudget || d.score.Load() >= offloadScore || d.isBulk(s) {
-			d.offload(s)
-			continue
+		var value []byte
+		lookup := replica.Uncached
+		if req := &s.call.Request; req.Op == wire.Get && !d.isBulk(s) {
+			value, lookup = d.store.TryGet(req.Range, req.Key, buf[:0], now)
 		}
-		var served bool
-		if now, served = d.read(s, now, (*transport.Call).Answer); !served {
+		switch lookup {
+		case replica.Unleased:
 			unleased = append(unleased, s)
+		case replica.Uncached:
+			d.offload(s)
+		default:
+			s.call.Answer(responseTo(value, lookup))
+			answered++
 		}
 	}
-	d.submit(unleased)
+	if answered > 0 { // The answers leave together, so they all took this long.
+		d.meter.read.recordN(sinceStart()-arrived, answered)
+	}
+	return unleased
+}
+
+func responseTo(value []byte, lookup replica.Lookup) wire.Response {
+	if lookup == replica.Missing {
+		return wire.Response{Code: wire.No}
+	}
+	return wire.Response{Value: value}
 }
 
 func (d *door) submit(batch []submission) {
@@ -116,64 +133,48 @@ func (d *door) offload(s submission) {
 	workers.add(func() {
 		if workers == d.readers && d.isBulk(s) {
 			d.offload(s) // Its connection has shown meanwhile what it asks for.
-		} else if _, served := d.read(s, sinceStart(), (*transport.Call).Reply); !served {
-			d.submit([]submission{s})
+		} else {
+			d.read(s, workers)
 		}
 	})
 }
 
-// read serves s if its range holds a lease, and returns the time.
-func (d *door) read(s submission, began time.Duration, respond func(*transport.Call, wire.Response)) (time.Duration, bool) {
-	buf := valueBuffers.Get().(*[]byte)
-	defer valueBuffers.Put(buf)
-	resp, served, err := d.tryRead(&s.call.Request, (*buf)[:0])
+// read serves s on one of the workers, or passes it to the loop if its range has no lease.
+func (d *door) read(s submission, workers *pool) {
+	buf := readBuffers.Get().(*[readBufferBytes]byte)
+	defer readBuffers.Put(buf)
+	resp, served, err := d.store.TryRead(&s.call.Request, buf[:0])
 	if err != nil {
 		d.fail(err)
 		resp, served = wire.Response{Code: wire.Unavailable, Detail: "this node cannot read its disk"}, true
 	}
-	now := sinceStart()
 	if !served {
-		return now, false
+		d.submit([]submission{s})
+		return
 	}
-	if s.call.Request.Op == wire.Get {
-		d.noteGet(now-began, len(resp.Value))
+	d.meter.served(s.call.Request.Op, resp.Code, sinceStart()-s.arrived)
+	var sends transport.Sends
+	s.call.ReplyAmong(&sends, resp)
+	if workers.waiting() > 0 {
+		sends.Kick() // More answers are coming, and the connection's writer gathers them.
+	} else {
+		sends.Offer()
 	}
-	d.meter.served(s.call.Request.Op, resp.Code, now-s.arrived)
-	if cap(resp.Value) > cap(*buf) && cap(resp.Value) <= maxPooledValue {
-		*buf = make([]byte, 0, 2*cap(resp.Value))
-	}
-	respond(s.call, resp) // It comes last, since it may wait for the client with resp's value copied.
-	return now, true
 }
 
-// get serves a Get of this node's own Redis door on the caller's goroutine, if its
-// range holds a lease and Gets have been fast, and there is room for a large value.
+// get serves a Get of this node's own Redis door on the caller's goroutine, if its range
+// holds a lease and the value is small and in memory, and there is room for it.
 func (d *door) get(id ranges.RangeID, key []byte) (wire.Response, bool) {
-	if d.score.Load() >= offloadScore || d.quota.Pressed() {
+	if d.quota.Pressed() {
 		return wire.Response{}, false
 	}
 	began := sinceStart()
-	resp, served, err := d.tryRead(&wire.Request{Op: wire.Get, Range: id, Key: key}, nil)
-	if err != nil {
-		d.fail(err)
-	}
-	if err != nil || !served {
+	value, lookup := d.store.TryGet(id, key, nil, clock.Now())
+	if lookup == replica.Unleased || lookup == replica.Uncached {
 		return wire.Response{}, false
 	}
-	took := sinceStart() - began
-	d.noteGet(took, len(resp.Value))
-	d.meter.served(wire.Get, resp.Code, took)
-	return resp, true
-}
-
-// noteGet may lose an update to a race, which a rough score can afford.
-func (d *door) noteGet(took time.Duration, bytes int) {
-	took -= time.Duration(bytes) * copyPerByte
-	if score := d.score.Load(); took > slowGet {
-		d.score.Store(int32(min(int64(score)+slowCost+int64(took/slowGet), maxScore)))
-	} else if score > 0 {
-		d.score.Store(score - 1)
-	}
+	d.meter.read.record(sinceStart() - began)
+	return responseTo(value, lookup), true
 }
 
 func (d *door) refuse(s submission) {

@@ -10,6 +10,7 @@ import (
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/quota"
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/replica"
 	"github.com/drover-kv/drover/internal/transport"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -19,18 +20,26 @@ type answers chan string
 func (a answers) Answered(resp wire.Response) { a <- string(resp.Value) }
 func (a answers) Unanswered()                 {}
 
-func TestAStuckReadHoldsUpNoOther(t *testing.T) {
-	stuck := make(chan struct{})
-	d := &door{loop: newTestLoop(t, nil), readers: newPool(4), quota: quota.OrDefault(nil), meter: newMeter(prometheus.NewRegistry())}
-	d.tryRead = func(req *wire.Request, _ []byte) (wire.Response, bool, error) {
-		switch string(req.Key) {
-		case "slow":
-			time.Sleep(offloadScore * slowGet)
-		case "stuck":
-			<-stuck
-		}
-		return wire.Response{Value: req.Key}, true, nil
+// A stuckDisk has only the key "cached" in memory, and never returns the key "stuck".
+type stuckDisk chan struct{}
+
+func (stuckDisk) TryGet(_ ranges.RangeID, key, buf []byte, _ clock.Time) ([]byte, replica.Lookup) {
+	if string(key) == "cached" {
+		return append(buf, key...), replica.Found
 	}
+	return buf, replica.Uncached
+}
+
+func (d stuckDisk) TryRead(req *wire.Request, _ []byte) (wire.Response, bool, error) {
+	if string(req.Key) == "stuck" {
+		<-d
+	}
+	return wire.Response{Value: req.Key}, true, nil
+}
+
+func TestAStuckReadHoldsUpNoOther(t *testing.T) {
+	stuck := make(stuckDisk)
+	d := &door{loop: newTestLoop(t, nil), readers: newPool(4), quota: quota.OrDefault(nil), meter: newMeter(prometheus.NewRegistry()), store: stuck}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -50,7 +59,7 @@ func TestAStuckReadHoldsUpNoOther(t *testing.T) {
 	for _, step := range []struct {
 		op  wire.Op
 		key string
-	}{{wire.Scan, "stuck"}, {wire.Get, "fast"}, {wire.Get, "slow"}, {wire.Get, "stuck"}, {wire.Get, "fast"}} {
+	}{{wire.Get, "stuck"}, {wire.Get, "cached"}, {wire.Get, "cold"}, {wire.Scan, "stuck"}, {wire.Scan, "cold"}, {wire.Get, "cached"}} {
 		req := &wire.Request{Op: step.op, Range: ranges.FirstRange, Key: []byte(step.key)}
 		if err := conn.Send(req, clock.Now().Add(time.Minute), got); err != nil {
 			t.Fatal(err)

@@ -169,10 +169,10 @@ func (w *worker) connect() {
 	w.onClose(w.transfers.Close)
 
 	m, planner := w.meter, &w.control.Meters
-	m.write = append(m.write, planner.Write.Observe, w.transfers.ObserveWrite)
-	m.read = append(m.read, planner.Read.Observe)
-	m.sync = append(m.sync, planner.Sync.Observe, w.transfers.ObserveSync)
-	m.loopLag = append(m.loopLag, w.transfers.ObserveLag)
+	m.write.planner, m.write.pacer = &planner.Write, w.transfers.ObserveWrite
+	m.read.planner = &planner.Read
+	m.sync.planner, m.sync.pacer = &planner.Sync, w.transfers.ObserveSync
+	m.loopLag.pacer = w.transfers.ObserveLag
 }
 
 func (w *worker) self() transport.Identity {
@@ -220,7 +220,7 @@ func (w *worker) start() {
 	w.witness.running.Store(true)
 	clients := &door{
 		loop: w.loop, readers: w.clientReads, bulkReaders: w.bulkReads, quota: w.quota, meter: w.meter,
-		tryRead: w.store.TryRead, locate: w.control.Locate, fail: w.fail,
+		store: w.store, locate: w.control.Locate, fail: w.fail,
 	}
 	w.server.Activate(transport.Services{Self: w.self(), Peers: w.peers, Snapshots: w.transfers.Serve, Clients: clients})
 	w.routeRedis(clients)

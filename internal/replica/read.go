@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/liveness"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/storage"
@@ -15,12 +16,19 @@ import (
 // It has no end of its own. It holds at a given moment if a majority of the current
 // voter sets is then bound to this leader, so it never rests on the promises of
 // replicas that a move has since replaced.
+//
+// A node has thousands, so a read rarely finds one in the processor's cache. The slices
+// therefore point into the lease itself where they fit, and one run of misses fetches it all.
 type lease struct {
-	desc    *ranges.Descriptor
-	span    ranges.Span // Less than desc's while a split is in the log.
-	space   storage.Space
-	self    ranges.ReplicaID
-	backers []backer
+	space      storage.Space
+	self       ranges.ReplicaID
+	start, end []byte // Less than the range's span while a split is in the log.
+	replicas   []ranges.Replica
+	backers    []backer
+
+	inlineKeys     [64]byte
+	inlineReplicas [ranges.Copies]ranges.Replica
+	inlineBackers  [ranges.Copies - 1]backer
 }
 
 // A backer is a follower, and the epoch in which it last promised.
@@ -30,8 +38,17 @@ type backer struct {
 	epoch wire.Epoch
 }
 
+func (l *lease) covers(key []byte) bool {
+	return bytes.Compare(l.start, key) <= 0 && (len(l.end) == 0 || bytes.Compare(key, l.end) < 0)
+}
+
+func (l *lease) holds(now clock.Time) bool {
+	return l.majority(func(b backer) bool { return b.node.Backs(b.epoch, now) })
+}
+
 func (l *lease) majority(bound func(backer) bool) bool {
-	return l.desc.Quorum(func(r ranges.Replica) bool {
+	desc := ranges.Descriptor{Replicas: l.replicas}
+	return desc.Quorum(func(r ranges.Replica) bool {
 		for _, b := range l.backers {
 			if b.id == r.ID {
 				return bound(b)
@@ -48,54 +65,104 @@ func (r *Replica) publishLease() {
 		r.lease.Store(nil)
 		return
 	}
-	next := &lease{desc: r.state.Desc, span: r.state.Desc.Span, space: r.state.Home.Space, self: r.id}
+	span := r.state.Desc.Span
 	if l.split != nil && l.split.index != 0 {
 		// Followers may apply the split before we do, and take writes to the rest.
-		next.span.End = l.split.keys[0]
+		span.End = l.split.keys[0]
 	}
-	next.backers = make([]backer, len(l.followers))
-	for i, f := range l.followers {
-		next.backers[i] = backer{id: f.id, node: f.node, epoch: f.epoch}
+	next := &lease{space: r.state.Home.Space, self: r.id}
+	keys := append(append(next.inlineKeys[:0], span.Start...), span.End...)
+	next.start, next.end = keys[:len(span.Start)], keys[len(span.Start):]
+	next.replicas, next.backers = append(next.inlineReplicas[:0], r.state.Desc.Replicas...), next.inlineBackers[:0]
+	for _, f := range l.followers {
+		next.backers = append(next.backers, backer{id: f.id, node: f.node, epoch: f.epoch})
 	}
 	r.lease.Store(next)
 }
 
-// TryRead serves a Get or a Scan if the lease allows. Any goroutine may call it.
-func (r *Replica) TryRead(req *wire.Request, buf []byte) (wire.Response, bool, error) {
+// leaseFor returns the lease if it allows a read of key, and otherwise nil.
+//
+// now may be any reading of the clock that was taken after the request arrived, however
+// long ago, so one reading serves all the requests that have arrived together. Each backer
+// has been bound without a break from when it last voted or followed in our term until after
+// now. So no later leader had been elected by then, and this replica has applied every write
+// that was answered before the request arrived. The data that is read afterwards is no older.
+func (r *Replica) leaseFor(key []byte, now clock.Time) *lease {
 	l := r.lease.Load()
-	if l == nil || r.node.QuorumReads || !l.span.Contains(req.Key) {
-		return wire.Response{}, false, nil
+	if l == nil || r.node.QuorumReads || !l.covers(key) || !l.holds(now) {
+		return nil
 	}
-	// Any moment after the request arrived will do: at that moment no other
-	// replica led, and the data read afterwards is no older.
-	now := r.node.Clock()
-	if !l.majority(func(b backer) bool { return b.node.Backs(b.epoch, now) }) {
+	return l
+}
+
+// A Lookup is how TryGet ended.
+type Lookup uint8
+
+const (
+	Unleased Lookup = iota // The request must go to the loop.
+	Uncached               // The request must go to TryRead, which may wait.
+	Missing
+	Found
+)
+
+// TryGet serves a Get from memory if the lease allows, and appends the value to buf. It never
+// waits, and any goroutine may call it. now must have been read after the request arrived.
+func (r *Replica) TryGet(key, buf []byte, now clock.Time) ([]byte, Lookup) {
+	l := r.leaseFor(key, now)
+	if l == nil {
+		return buf, Unleased
+	}
+	value, found, known := r.node.Engine.GetCached(l.space, key, buf)
+	switch {
+	case !known:
+		return buf, Uncached
+	case !r.finishRead(l, key):
+		return buf, Unleased
+	case !found:
+		return buf, Missing
+	}
+	return value, Found
+}
+
+// TryRead serves a Get or a Scan if the lease allows, and may use buf for the response. It
+// waits for the disk if it must, and any goroutine may call it.
+func (r *Replica) TryRead(req *wire.Request, buf []byte) (wire.Response, bool, error) {
+	l := r.leaseFor(req.Key, r.node.Clock())
+	if l == nil {
 		return wire.Response{}, false, nil
 	}
 	return r.read(l, req, buf)
 }
 
-// read fetches from storage, and then checks that the data was still ours.
+// finishRead checks that what was just read under l was still ours, and if so counts the read.
+func (r *Replica) finishRead(l *lease, key []byte) bool {
+	if r.lease.Load() != l {
+		return false
+	}
+	r.countRead(key)
+	return true
+}
+
+// read fetches from storage what l has allowed.
 func (r *Replica) read(l *lease, req *wire.Request, buf []byte) (resp wire.Response, ok bool, err error) {
 	if req.Op == wire.Scan {
-		resp, err = scanPage(r.node.Engine, l, req)
+		resp, err = scanPage(r.node.Engine, l, req, buf)
 	} else {
 		var found bool
 		if resp.Value, found, err = r.node.Engine.Get(l.space, req.Key, buf); !found {
 			resp = wire.Response{Code: wire.No}
 		}
 	}
-	if err != nil || r.lease.Load() != l {
+	if err != nil || !r.finishRead(l, req.Key) {
 		return wire.Response{}, false, err
 	}
-	r.countRead(req.Key)
 	return resp, true, nil
 }
 
-func scanPage(engine storage.Engine, l *lease, req *wire.Request) (resp wire.Response, err error) {
+func scanPage(engine storage.Engine, l *lease, req *wire.Request, buf []byte) (resp wire.Response, err error) {
 	span := ranges.Span{Start: string(req.Key), End: string(req.End)}
-	if l.span.End != "" && (span.End == "" || l.span.End < span.End) {
-		span.End, resp.Resume = l.span.End, []byte(l.span.End)
+	if len(l.end) > 0 && (span.End == "" || string(l.end) < span.End) {
+		span.End, resp.Resume = string(l.end), bytes.Clone(l.end)
 	}
 	if span.End != "" && span.End <= span.Start {
 		return resp, nil
@@ -106,8 +173,12 @@ func scanPage(engine storage.Engine, l *lease, req *wire.Request) (resp wire.Res
 			resp.Resume = bytes.Clone(key)
 			return false
 		}
-		pair := slices.Concat(key, value)
-		resp.Pairs = append(resp.Pairs, wire.Pair{Key: pair[:len(key):len(key)], Value: pair[len(key):]})
+		if cap(buf) < len(key)+len(value) {
+			buf = make([]byte, 0, len(key)+len(value))
+		}
+		pair := append(append(buf[:0], key...), value...)
+		buf = pair[len(pair):]
+		resp.Pairs = append(resp.Pairs, wire.Pair{Key: pair[:len(key):len(key)], Value: slices.Clip(pair[len(key):])})
 		size += len(pair) + 8
 		return true
 	})
@@ -122,7 +193,7 @@ func (r *Replica) serveReads() {
 		return
 	}
 	now := r.node.Clock()
-	leased := !r.node.QuorumReads && l.majority(func(b backer) bool { return b.node.Backs(b.epoch, now) })
+	leased := !r.node.QuorumReads && l.holds(now)
 	var cleared []call
 	n := 0
 	for ; n < len(q.calls); n++ {
@@ -131,7 +202,7 @@ func (r *Replica) serveReads() {
 			r.refuse(c, wire.Moved)
 			continue
 		}
-		if c.recalled == nil && !l.span.Contains(c.req.Key) {
+		if c.recalled == nil && !l.covers(c.req.Key) {
 			break
 		}
 		if !leased && !l.majority(func(b backer) bool { return b.node.Confirms(b.epoch, c.round) }) {

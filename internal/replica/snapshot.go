@@ -157,7 +157,7 @@ func (r *Replica) OpenSnapshot(o wire.Offer) ([]storage.Record, storage.View, bo
 	if f := r.followerIfLeading(o.To.ID); f != nil {
 		f.snapshotAt = r.state.Applied
 	}
-	return r.state.Records(), r.node.Engine.View(r.state.Home.Space, r.state.Desc.Span), true
+	return r.state.Records(), r.node.Engine.CachedView(r.state.Home.Space, r.state.Desc.Span), true
 }
 
 // SnapshotEnded notes the end of o, good or bad. A replica that still needs a

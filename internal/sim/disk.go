@@ -9,6 +9,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/raftlog/memfs"
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/replica"
 	"github.com/drover-kv/drover/internal/storage"
 	"github.com/drover-kv/drover/internal/storage/memengine"
 	"github.com/drover-kv/drover/internal/wire"
@@ -109,6 +110,11 @@ func (e *engine) View(space storage.Space, span ranges.Span) storage.View {
 	return view{e.Engine.View(space, span), e.p.node}
 }
 
+// CachedView implements storage.Engine.
+func (e *engine) CachedView(space storage.Space, span ranges.Span) storage.View {
+	return e.View(space, span)
+}
+
 // A view fails part of the way through if its node's disk is unreadable.
 type view struct {
 	storage.View
@@ -128,7 +134,22 @@ func (e *engine) dawdle() {
 	}
 }
 
-// tryRead calls TryRead as another goroutine would: if lasting is not zero, the
+// leaseRead serves a read as a node does: from memory if it can, and otherwise from the disk.
+func (p *process) leaseRead(req *wire.Request) (wire.Response, bool, error) {
+	if req.Op == wire.Get {
+		switch value, lookup := p.store.TryGet(req.Range, req.Key, nil, p.Now()); lookup {
+		case replica.Found:
+			return wire.Response{Value: value}, true, nil
+		case replica.Missing:
+			return wire.Response{Code: wire.No}, true, nil
+		case replica.Unleased:
+			return wire.Response{}, false, nil
+		}
+	}
+	return p.store.TryRead(req, nil)
+}
+
+// tryRead calls leaseRead as another goroutine would: if lasting is not zero, the
 // loop runs for that long between the store's first look and the engine's read.
 // A coroutine does that without giving up determinism.
 func (p *process) tryRead(req *wire.Request, lasting time.Duration, then func(resp wire.Response, ok bool)) {
@@ -143,13 +164,13 @@ func (p *process) tryRead(req *wire.Request, lasting time.Duration, then func(re
 		}
 	}
 	if lasting == 0 {
-		resp, ok, err = p.store.TryRead(req, nil)
+		resp, ok, err = p.leaseRead(req)
 		finish()
 		return
 	}
 	resume, stop := iter.Pull(func(yield func(struct{}) bool) {
 		p.engine.suspend = func() { yield(struct{}{}) }
-		resp, ok, err = p.store.TryRead(req, nil)
+		resp, ok, err = p.leaseRead(req)
 	})
 	p.c.coroutines = append(p.c.coroutines, stop)
 	_, suspended := resume()

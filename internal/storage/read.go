@@ -71,9 +71,8 @@ func (db *DB) Get(space Space, key, buf []byte) ([]byte, bool, error) {
 
 // Scan implements Engine.
 func (db *DB) Scan(space Space, span ranges.Span, visit func(key, value []byte) bool) error {
-	// A key that the scan takes from Pebble has no write in the overlay. So it is as the
-	// last layer that had been sealed by now left it, or else as a later layer did that
-	// has left the overlay, and whose number its row therefore has.
+	// A key that the scan takes from Pebble has no earlier write in the overlay, so its row
+	// is not behind. Any later write is in the layer that is open now, or in one after it.
 	asOf, buf := db.queue.overlay.Load().open().number-1, buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
 	return db.merge(space, span, func(key []byte, stored *pebble.Iterator, value []byte) (bool, error) {

@@ -15,9 +15,9 @@ import (
 // from those in the overlay. The committer refreshes a layer's keys before it lets the
 // layer go.
 
-// storedValue returns the value at which it stands. That key must have had the same value
-// once the layer numbered asOf was committed, and no layer up to that one that writes it may
-// be in the overlay. A separated value is dear to fetch, so it tries the cache, using buf.
+// storedValue returns the value of the key at which it stands. A separated value is dear to
+// fetch, so it tries the cache, using buf. The caller vouches that a row is the one that it
+// must see, provided that no layer after asOf has changed the row.
 func (db *DB) storedValue(it *pebble.Iterator, asOf rowcache.Version, buf *[]byte) ([]byte, error) {
 	space, _ := splitPrefix(it.Key())
 	if it.LazyValue().Fetcher != nil {

@@ -110,3 +110,21 @@ func TestGetCachedKnowsWhatWasWrittenOrReadHere(t *testing.T) {
 	must(t, db.Close())
 	expect(t, "after Close", all(), "unknown unknown unknown unknown")
 }
+
+func TestOnlyACachedViewSparesTheDisk(t *testing.T) {
+	fs, value := vfs.NewMem(), strings.Repeat(".", 1000)
+	db := openWithRows(t, fs, value)
+	cached, plain := db.CachedView(1, everything), db.View(1, everything)
+	damage(t, fs, "second", ".blob")
+	expect(t, "the cached view", collect(t, cached.Scan), "a=first"+value+" b=second"+value)
+	expect(t, "the other finds the damage", storage.IsDamaged(plain.Scan(func(_, _ []byte) bool { return true })), true)
+}
+
+func TestACachedViewIgnoresLaterRows(t *testing.T) {
+	value := strings.Repeat(".", 1000)
+	db := openWithRows(t, vfs.NewMem(), value)
+	view := db.CachedView(1, everything)
+	write(db, storage.Home{Space: 1}, "b=later"+value)
+	load(t, db) // Waits for the commit.
+	expect(t, "view", collect(t, view.Scan), "a=first"+value+" b=second"+value)
+}

@@ -82,6 +82,10 @@ type Engine interface {
 	// View freezes span exactly as it is between the last Write and the next.
 	View(space Space, span ranges.Span) View
 
+	// CachedView is View for a caller that wants the data, and not to learn whether the
+	// disk still has it. It takes values from memory where it can, which is far cheaper.
+	CachedView(space Space, span ranges.Span) View
+
 	// Stage starts to fill a fresh space. Any goroutine may call it.
 	Stage(id ranges.RangeID) Stage
 }

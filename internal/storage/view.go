@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/storage/rowcache"
 )
 
 // iteratorLife bounds how long a view keeps one iterator. An iterator pins the
@@ -20,13 +21,20 @@ type view struct {
 	span     ranges.Span
 	taken    chan struct{}
 	snapshot *pebble.Snapshot
+	cached   bool             // It may take values from the row cache,
+	asOf     rowcache.Version // if they are no later than this layer.
 }
 
 // View implements Engine.
-func (db *DB) View(space Space, span ranges.Span) View {
-	v := &view{db: db, space: space, span: span, taken: make(chan struct{})}
+func (db *DB) View(space Space, span ranges.Span) View { return db.newView(space, span, false) }
+
+// CachedView implements Engine.
+func (db *DB) CachedView(space Space, span ranges.Span) View { return db.newView(space, span, true) }
+
+func (db *DB) newView(space Space, span ranges.Span, cached bool) *view {
+	v := &view{db: db, space: space, span: span, cached: cached, taken: make(chan struct{})}
 	db.queue.then(func() {
-		v.snapshot = db.pebble.NewSnapshot()
+		v.snapshot, v.asOf = db.pebble.NewSnapshot(), (*db.queue.overlay.Load())[0].number-1
 		db.views[v] = struct{}{}
 		close(v.taken)
 	})
@@ -52,9 +60,10 @@ func (v *view) scanAWhile(lower, upper []byte, visit func(key, value []byte) boo
 	if err != nil {
 		return nil, err
 	}
+	var buf []byte
 	opened := time.Now()
 	for it.First(); it.Valid(); it.Next() {
-		value, err := it.ValueAndErr()
+		value, err := v.value(it, &buf)
 		if err != nil || !visit(it.Key()[prefixBytes:], value) {
 			return nil, closeIter(it, err)
 		}
@@ -64,6 +73,13 @@ func (v *view) scanAWhile(lower, upper []byte, visit func(key, value []byte) boo
 		}
 	}
 	return nil, it.Close()
+}
+
+func (v *view) value(it *pebble.Iterator, buf *[]byte) ([]byte, error) {
+	if v.cached {
+		return v.db.storedValue(it, v.asOf, buf)
+	}
+	return it.ValueAndErr()
 }
 
 // Close does not wait: releasing a snapshot takes Pebble's main lock.

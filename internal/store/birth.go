@@ -79,7 +79,7 @@ func (s *Store) fits(desc *ranges.Descriptor, index ranges.Index, term ranges.Te
 func (s *Store) add(state *machine.State, written storage.Seq) *replica.Replica {
 	r := replica.Open(&s.shardOf(state.Desc.ID).node, state, written)
 	s.replicas[r.Range()] = r
-	s.readable.Store(r.Range(), r)
+	s.readable.set(r.Range(), r)
 	s.endWait(r.Range())
 	if len(s.waiting.byRange) > 0 && r.Replaying() {
 		s.waiting.replaying = append(s.waiting.replaying, r)

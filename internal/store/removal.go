@@ -83,7 +83,7 @@ func (s *Store) retireRemoved() {
 		}
 		r.Close()
 		delete(s.replicas, r.Range())
-		s.readable.Delete(r.Range())
+		s.readable.set(r.Range(), nil)
 		if r.Range() != ranges.SystemRange {
 			s.byStart.Delete(r.Desc().Span.Start)
 		}

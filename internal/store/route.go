@@ -103,12 +103,3 @@ func (s *Store) locate(key []byte) (route ranges.Route, ok bool) {
 	}
 	return route, ok
 }
-
-// TryRead serves a Get or a Scan under the range's lease, waiting for the disk if
-// it must. Any goroutine may call it. If it declines, Submit the request.
-func (s *Store) TryRead(req *wire.Request, buf []byte) (resp wire.Response, ok bool, err error) {
-	if r, found := s.readable.Load(req.Range); found {
-		return r.(*replica.Replica).TryRead(req, buf)
-	}
-	return wire.Response{}, false, nil
-}

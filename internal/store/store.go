@@ -4,15 +4,14 @@
 // One goroutine at a time, the loop, owns a Store. It makes any number of calls, and then
 // calls Turn, which does the work that they caused in a batch: one log sync and one
 // send per peer. Within a turn, shards of the replicas may work side by side. Only
-// TryRead may be called from elsewhere. A Store never blocks and starts no goroutine;
-// the world reaches it through Env, so the simulator runs the same code that ships.
+// TryGet and TryRead may be called from elsewhere. A Store never blocks and starts no
+// goroutine; the world reaches it through Env, so the simulator runs the code that ships.
 package store
 
 import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
-	"sync"
 
 	"github.com/tidwall/btree"
 
@@ -94,7 +93,7 @@ type Store struct {
 	sessionBudget int64
 
 	replicas map[ranges.RangeID]*replica.Replica
-	readable sync.Map // The same, for TryRead.
+	readable replicaTable // The same, for TryGet and TryRead.
 	byStart  btree.Map[string, *replica.Replica]
 
 	turns    turns

@@ -183,6 +183,11 @@ func (e *Engine) View(space storage.Space, span ranges.Span) storage.View {
 	return view{e.frozen(), space, span}
 }
 
+// CachedView implements storage.Engine.
+func (e *Engine) CachedView(space storage.Space, span ranges.Span) storage.View {
+	return e.View(space, span)
+}
+
 type view struct {
 	state state
 	space storage.Space
