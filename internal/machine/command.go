@@ -92,26 +92,23 @@ func WriteBytes(req *wire.Request) int {
 	return len(req.Key) + len(req.Value) + len(req.Expected) + 48
 }
 
-// EncodeWrites returns the command that carries the requests. Their ages must come
+// AppendWrites appends the command that carries the requests. Their ages must come
 // from the same reading of the leader's clock as t.Elapsed does.
 //
 // It decides the conditional writes whose keys are in known, which must be what they
 // hold just before this entry. It uses known up.
-func EncodeWrites(t Timing, requests []*wire.Request, age func(*wire.Request) time.Duration, known Values) []byte {
-	size := 16
-	for _, req := range requests {
-		size += WriteBytes(req)
-	}
-	b := appendMillis(append(make([]byte, 0, size), kindWrites), t.Elapsed)
+func AppendWrites(b []byte, t Timing, requests []*wire.Request, age func(*wire.Request) time.Duration, known Values) []byte {
+	kind := len(b)
+	b = appendMillis(append(b, kindWrites), t.Elapsed)
 	b = codec.AppendInt(b, t.Recall/time.Second)
 	for _, req := range requests {
 		w := Write{Op: req.Op, ID: req.ID, Key: req.Key, Value: req.Value, Expected: req.Expected, Delta: req.Delta}
 		w.Unanswered, w.Age = req.Unanswered, roundAge(age(req))
 		known.decide(&w)
 		if b = w.append(b); w.decided {
-			b[0] = kindDecidedWrites
-		} else if w.tests() && b[0] == kindWrites {
-			b[0] = kindConditionalWrites
+			b[kind] = kindDecidedWrites
+		} else if w.tests() && b[kind] == kindWrites {
+			b[kind] = kindConditionalWrites
 		}
 	}
 	return b

@@ -14,9 +14,9 @@ import (
 
 func newState() *State { return New(1, ranges.Founding(2, 1, 2, 3)) }
 
-// encode is EncodeWrites for requests that have only just been sent.
+// encode is AppendWrites for requests that have only just been sent.
 func encode(elapsed time.Duration, requests []*wire.Request, known Values) []byte {
-	return EncodeWrites(Timing{Elapsed: elapsed, Recall: testRecall}, requests, func(*wire.Request) time.Duration { return 0 }, known)
+	return AppendWrites(nil, Timing{Elapsed: elapsed, Recall: testRecall}, requests, func(*wire.Request) time.Duration { return 0 }, known)
 }
 
 func write(s *State, values Values, elapsed time.Duration, req wire.Request) (result Result) {

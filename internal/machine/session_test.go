@@ -25,7 +25,7 @@ func newCounter(t *testing.T) *counter { return &counter{newState(), t, Values{"
 
 // send applies an entry that holds one attempt, of the given age.
 func (c *counter) send(req wire.Request, age time.Duration) (result Result) {
-	entry := EncodeWrites(Timing{Recall: testRecall}, []*wire.Request{&req}, func(*wire.Request) time.Duration { return age }, nil)
+	entry := AppendWrites(nil, Timing{Recall: testRecall}, []*wire.Request{&req}, func(*wire.Request) time.Duration { return age }, nil)
 	writes, _ := DecodeWrites(entry)
 	c.Write(writes, c.values, &storage.Batch{}, func(r Result) { result = r })
 	return result
@@ -41,7 +41,7 @@ func (c *counter) want(want Result, req wire.Request, age time.Duration) {
 // pass applies an empty batch.
 func (c *counter) pass(t Timing) *storage.Batch {
 	var b storage.Batch
-	writes, _ := DecodeWrites(EncodeWrites(t, nil, nil, nil))
+	writes, _ := DecodeWrites(AppendWrites(nil, t, nil, nil, nil))
 	c.Write(writes, nil, &b, nil)
 	return &b
 }

@@ -146,3 +146,14 @@ func Load(home storage.Home, records []storage.Record) (*State, error) {
 	}
 	return s, nil
 }
+
+// Prefetch reads what applying a write will need, and returns a sum of it. See replica.Prefetch.
+func (s *State) Prefetch() uint64 {
+	sum := uint64(s.Size.growth) + s.sessions.latest[0].seq + uint64(s.Desc.Replicas[0].ID)
+	for _, bound := range [...]string{s.Desc.Span.Start, s.Desc.Span.End} {
+		if bound != "" {
+			sum += uint64(bound[0])
+		}
+	}
+	return sum
+}

@@ -83,3 +83,14 @@ func cacheCost(entries []*raftpb.Entry) (bytes int64) {
 	}
 	return bytes
 }
+
+// Prefetch reads what an append will need, and returns a sum of it. See replica.Prefetch.
+func (g *Group) Prefetch() uint64 { return uint64(g.ordinal) + uint64(g.slot(g.Last()).total) }
+
+// PrefetchEntry does the same for the oldest cached entry, which is the next to be applied.
+func (g *Group) PrefetchEntry() uint64 {
+	if len(g.cached) == 0 || len(g.cached[0].Data) == 0 {
+		return 0
+	}
+	return g.cached[0].GetIndex() + uint64(g.cached[0].Data[0])
+}

@@ -130,7 +130,7 @@ func (r *Replica) applyEntries(n int, values machine.Values) {
 	}
 	r.store(batch)
 	r.log.Evict(min(r.state.Applied, r.learnerHas()))
-	r.step(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: entries})
+	_ = r.stepLocal(raftpb.MsgStorageApplyResp, raft.LocalApplyThread, entries)
 }
 
 func (r *Replica) noteApplied(e *raftpb.Entry) {

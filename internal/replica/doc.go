@@ -12,6 +12,7 @@
 // Each concern has a file. A good order to read them in:
 //
 //	replica.go    a replica's life, and Advance
+//	timer.go      when it advances
 //	host.go       what it needs of its node; event.go is what it tells
 //	raft.go       Raft's view of the log and the membership
 //	ready.go      appending and sending, and what must wait for the disk
@@ -28,5 +29,6 @@
 //	truncate.go   how much of the log is still needed
 //
 // The rest can wait: backlog.go and lookahead.go keep reads of the disk off the
-// loop, room.go copes with full disks, and checksum.go and status.go serve checks.
+// loop, prefetch.go hides cache misses, room.go copes with full disks, and checksum.go
+// and status.go serve checks.
 package replica

@@ -31,6 +31,8 @@ type Node struct {
 	// Scratch space, so that replicas need not each keep their own.
 	requests []*wire.Request
 	answers  []answer
+	payload  []byte
+	local    localMessage
 	inReady  bool // Raft is gathering entries to apply, and cannot be put off.
 }
 
@@ -84,10 +86,10 @@ type Host interface {
 	// Clock is the exact time. Any goroutine may call it.
 	Clock() clock.Time
 
-	// These ask for a call of Advance: soon, at a time, once the log is durable
-	// through a position, or when the next beat arrives.
+	// These ask for a call of Advance soon, of Ring at a time, of Synced once the log is
+	// durable through a position, and of Wake when the next beat arrives.
 	Schedule(*Replica)
-	WakeAt(*Replica, clock.Time)
+	RingAt(*Replica, clock.Time)
 	AwaitSync(*Replica, raftlog.Position)
 	AwaitBeat(*Replica)
 	// Touched is Schedule for other goroutines, and need not hurry.

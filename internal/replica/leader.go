@@ -139,7 +139,7 @@ func (r *Replica) mayPropose() error {
 }
 
 // propose appends an entry with the given payload, and returns its index.
-func (r *Replica) propose(data []byte) ranges.Index { return r.proposed(r.raft.Propose(data)) }
+func (r *Replica) propose(data []byte) ranges.Index { return r.proposed(r.proposeToRaft(data)) }
 
 func (r *Replica) proposed(err error) ranges.Index {
 	if err != nil {

@@ -12,13 +12,6 @@ func (r *Replica) Receive(from ranges.NodeID, m *wire.Message) {
 	if r.life != alive {
 		return
 	}
-	if r.routine(m) {
-		r.receiveRaft(ranges.Replica{ID: m.From, Node: from}, m.Raft, m.Extra)
-		if r.raft.HasReady() {
-			r.schedule()
-		}
-		return
-	}
 	r.schedule()
 	sender := ranges.Replica{ID: m.From, Node: from}
 	if r.state.Desc.Removed(m.From) {
@@ -34,18 +27,6 @@ func (r *Replica) Receive(from ranges.NodeID, m *wire.Message) {
 	case wire.KindAbsent:
 		r.heardAbsent(sender.ID, m.Extra)
 	}
-}
-
-// routine reports whether m is an acknowledgement that no duty is waiting for. Unless
-// it commits something, the alarm that was set for its loss will come soon enough.
-func (r *Replica) routine(m *wire.Message) bool {
-	l := r.lead
-	if l == nil || m.Raft.GetType() != raftpb.MsgAppResp || m.Raft.GetReject() || ranges.Term(m.Raft.GetTerm()) != r.term {
-		return false
-	}
-	f := l.follower(m.From)
-	return f != nil && f.epoch == m.Extra.Epoch && f.applied >= l.change && r.alarm <= r.node.Now().Add(lostAfter) &&
-		l.handover.phase == none && l.split == nil && !r.state.Desc.Move.Active() && len(r.writes.calls) == 0
 }
 
 // heardZombie tells a removed replica so. Raft must not see its message: it would

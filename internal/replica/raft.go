@@ -50,6 +50,33 @@ func newRawNode(r *Replica) *raft.RawNode {
 // step gives Raft a message. Its only errors say that it ignored the message.
 func (r *Replica) step(m *raftpb.Message) { _ = r.raft.Step(m) }
 
+// A localMessage is room for a message that a replica gives to its own Raft, which keeps
+// no part of it. Making one afresh would take five allocations.
+type localMessage struct {
+	raftpb.Message
+	kind    raftpb.MessageType
+	from    uint64
+	entry   raftpb.Entry
+	entries [1]*raftpb.Entry
+}
+
+func (r *Replica) stepLocal(kind raftpb.MessageType, from uint64, entries []*raftpb.Entry) error {
+	m := &r.node.local
+	m.kind, m.from = kind, from
+	m.Type, m.From, m.Entries = &m.kind, &m.from, entries
+	err := r.raft.Step(&m.Message)
+	m.Entries, m.entry.Data = nil, nil
+	return err
+}
+
+// proposeToRaft is RawNode.Propose. Raft copies the entry with its data, so the caller may
+// use data again.
+func (r *Replica) proposeToRaft(data []byte) error {
+	m := &r.node.local
+	m.entry.Data, m.entries[0] = data, &m.entry
+	return r.stepLocal(raftpb.MsgProp, uint64(r.id), m.entries[:])
+}
+
 // raftStorage shows Raft the replica's log. Entries count as stored from the
 // moment they are appended; see handleReady for why that is safe.
 type raftStorage Replica

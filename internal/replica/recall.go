@@ -67,7 +67,7 @@ func (r *Replica) noteClocked() {
 // It comes after the leader's other duties. While those have an earlier alarm, it sets none.
 func (r *Replica) forgetIfIdle() {
 	if r.sessionBytes > 0 && r.state.Applied == r.lead.last && r.due(r.clockedAt.Add(clock.AtMost(r.recall()))) {
-		r.propose(machine.EncodeWrites(r.timing(r.node.Now()), nil, nil, nil))
+		r.propose(machine.AppendWrites(nil, r.timing(r.node.Now()), nil, nil, nil))
 	}
 }
 

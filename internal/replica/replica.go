@@ -39,8 +39,7 @@ type Replica struct {
 	shrankAt      ranges.Index // What had committed when a scan last found the range to have shrunk. See room.go.
 	replayThrough ranges.Index // What its log knew to have committed when it was opened.
 
-	scheduled bool
-	alarm     clock.Time
+	timer timer
 
 	clockedAt    clock.Time // The range's clock has counted no time after this. See recall.go.
 	sessionBytes int64      // This replica's share of Shared.SessionBytes.
@@ -82,7 +81,8 @@ func Open(node *Node, state *machine.State, written storage.Seq) *Replica {
 	if !ok {
 		panic(fmt.Sprintf("%v has no replica on %v", state.Desc, node.ID))
 	}
-	r := &Replica{node: node, id: self.ID, state: state, log: node.Log.Group(state.Desc.ID), alarm: clock.Never}
+	r := &Replica{node: node, id: self.ID, state: state, log: node.Log.Group(state.Desc.ID)}
+	r.timer = timer{deadline: clock.Never, alarm: clock.Never}
 	r.reconcileLog()
 	r.hold, r.replayThrough = r.log.Truncated(), r.commit
 	r.disk.needed = node.Log.Appended()
@@ -204,16 +204,14 @@ func (r *Replica) self() ranges.Replica {
 	return self
 }
 
-// Advance does all that is due. The host calls it after Schedule or WakeAt; a
+// Advance does all that is due. The host calls it after Schedule; a
 // call too many does no harm.
 func (r *Replica) Advance() {
-	r.scheduled = false
+	r.timer.scheduled = false
 	if r.life == closed {
 		return
 	}
-	if r.alarm <= r.node.Now() {
-		r.alarm = clock.Never
-	}
+	r.timer.advancing, r.timer.deadline = true, clock.Never
 	r.releaseSynced()
 	r.handleReady()
 	r.apply()
@@ -230,29 +228,8 @@ func (r *Replica) Advance() {
 	if r.life < spent && r.raft.HasReady() {
 		r.schedule()
 	}
-}
-
-// Wake has Advance called soon.
-func (r *Replica) Wake() { r.schedule() }
-
-func (r *Replica) schedule() {
-	if !r.scheduled {
-		r.scheduled = true
-		r.node.Schedule(r)
-	}
-}
-
-// due reports whether t has come, and if not, sees that Advance runs when it has.
-// It is the only timer there is: each duty asks again on every Advance.
-func (r *Replica) due(t clock.Time) bool {
-	if t <= r.node.Now() {
-		return true
-	}
-	if t < r.alarm {
-		r.alarm = t
-		r.node.WakeAt(r, t)
-	}
-	return false
+	r.timer.advancing = false
+	r.setAlarm()
 }
 
 // Remove tells the replica that its removal has committed. From now on it neither

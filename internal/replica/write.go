@@ -39,7 +39,7 @@ func (r *Replica) proposeWrites() {
 		if !ready {
 			return
 		}
-		var calls []call
+		calls := q.calls[:0] // The proposal takes over their part of the queue's array.
 		n, bytes := 0, 0
 		for ; n < len(q.calls) && bytes < maxEntryBytes; n++ {
 			if c := q.calls[n]; r.admit(c) {
@@ -47,7 +47,9 @@ func (r *Replica) proposeWrites() {
 				bytes += machine.WriteBytes(c.req)
 			}
 		}
-		q.calls = dropFront(q.calls, n)
+		if q.calls = q.calls[n:]; len(q.calls) == 0 {
+			q.calls = nil
+		}
 		if len(calls) > 0 {
 			r.proposeBatch(calls, known)
 		}
@@ -80,7 +82,11 @@ func (r *Replica) proposeBatch(calls []call, known machine.Values) {
 		r.traffic.offer(c.req.Key)
 	}
 	ageNow := func(req *wire.Request) time.Duration { return age(req, now) }
-	index := r.propose(machine.EncodeWrites(r.timing(now), requests, ageNow, known))
+	payload := machine.AppendWrites(r.node.payload, r.timing(now), requests, ageNow, known)
+	index := r.propose(payload)
+	if cap(payload) <= maxEntryBytes {
+		r.node.payload = payload[:0]
+	}
 	clear(requests)
 	r.node.requests = requests
 

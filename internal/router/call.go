@@ -30,7 +30,7 @@ const maxHops = 3
 // and other calls must run without it.
 type call struct {
 	router *Router
-	done   Receiver
+	done   func(wire.Response, error)
 	size   int64
 	until  clock.Time
 	spare  time.Duration // See late.
@@ -278,7 +278,7 @@ func (c *call) finish(resp wire.Response, err error) {
 	c.req, c.done = wire.Request{}, nil
 	c.mu.Unlock()
 	c.router.lineFor(c.size).leave(c.size)
-	done.Receive(resp, err)
+	done(resp, err)
 }
 
 // leave gives back the call's room, and its session.

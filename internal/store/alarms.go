@@ -7,13 +7,13 @@ import (
 	"github.com/drover-kv/drover/internal/replica"
 )
 
-// An alarm is a replica's wish to advance at a time.
+// An alarm is a replica's wish for a call of Ring.
 type alarm struct {
 	at      clock.Time
 	replica *replica.Replica
 }
 
-// alarms is a heap. An alarm is never cancelled: waking for nothing is harmless.
+// alarms is a heap. An alarm is never cancelled: ringing for nothing costs little.
 type alarms []alarm
 
 func (a alarms) Len() int           { return len(a) }

@@ -19,7 +19,7 @@ func (h *host) Now() clock.Time   { return h.store.clock() }
 func (h *host) Clock() clock.Time { return h.store.env.Now() }
 
 func (h *host) Schedule(r *replica.Replica)             { h.ready = append(h.ready, r) }
-func (h *host) WakeAt(r *replica.Replica, t clock.Time) { h.alarms.push(alarm{t, r}) }
+func (h *host) RingAt(r *replica.Replica, t clock.Time) { h.alarms.push(alarm{t, r}) }
 
 func (h *host) AwaitSync(r *replica.Replica, through raftlog.Position) {
 	h.waiters = append(h.waiters, syncWaiter{through, r})

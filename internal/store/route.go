@@ -62,7 +62,7 @@ func (s *Store) peerChanged(node ranges.NodeID) {
 	s.each(func(r *replica.Replica) { r.PeerChanged(node) })
 }
 
-// Submit takes a valid request, and calls reply exactly once, on the loop.
+// Submit takes a valid request for the next turn, and calls reply exactly once, on the loop.
 func (s *Store) Submit(req *wire.Request, reply func(wire.Response)) {
 	r := s.replicas[req.Range]
 	switch {
@@ -72,7 +72,8 @@ func (s *Store) Submit(req *wire.Request, reply func(wire.Response)) {
 		reply(wire.Response{Code: wire.WrongRange})
 	case req.Forward && s.forward(r, req, reply):
 	default:
-		r.Submit(req, reply)
+		sh := s.shardOf(req.Range)
+		sh.requests = append(sh.requests, request{r, req, reply})
 	}
 }
 

@@ -2,6 +2,9 @@ package store
 
 import (
 	"math/rand/v2"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/raftlog"
@@ -25,11 +28,12 @@ type shard struct {
 	store *Store
 	node  replica.Node
 
-	mail    []letter
-	waiters []syncWaiter
-	synced  raftlog.Position // As of the last look at waiters.
-	alarms  alarms
-	ready   []*replica.Replica
+	requests []request
+	mail     []letter
+	waiters  []syncWaiter
+	synced   raftlog.Position // As of the last look at waiters.
+	alarms   alarms
+	ready    []*replica.Replica
 
 	apart    bool
 	deferred []func(*Store)
@@ -42,6 +46,13 @@ type shard struct {
 type letter struct {
 	peer ranges.NodeID
 	msg  wire.Message
+}
+
+// A request is one that its replica has yet to see.
+type request struct {
+	replica *replica.Replica
+	req     *wire.Request
+	reply   func(wire.Response)
 }
 
 type syncWaiter struct {
@@ -59,7 +70,7 @@ func (s *Store) shardOf(id ranges.RangeID) *shard { return s.shards[uint64(id)%u
 
 // load estimates how many replicas the shard's next turn will visit.
 func (sh *shard) load() int {
-	n := len(sh.mail) + min(len(sh.ready), sh.store.shardTurn)
+	n := len(sh.requests) + len(sh.mail) + min(len(sh.ready), sh.store.shardTurn)
 	if sh.synced != sh.node.Log.Synced() {
 		n += (len(sh.waiters) + 1) / 2 // Most only send an answer that is ready.
 	}
@@ -69,19 +80,39 @@ func (sh *shard) load() int {
 	return n
 }
 
+// appendCold appends the replicas that the next turn will visit, and that may have been idle
+// for long. One that gets an acknowledgement has only just sent an entry.
+func (sh *shard) appendCold(cold []*replica.Replica) []*replica.Replica {
+	for i := range sh.requests {
+		cold = append(cold, sh.requests[i].replica)
+	}
+	for i := range sh.mail {
+		m := &sh.mail[i].msg
+		if r := sh.store.replicas[m.Range]; r != nil && m.Raft.GetType() != raftpb.MsgAppResp {
+			cold = append(cold, r)
+		}
+	}
+	return slices.Compact(cold)
+}
+
 func (sh *shard) alarmed() bool { return len(sh.alarms) > 0 && sh.alarms[0].at <= sh.store.now }
 
 // turn does the shard's part of Store.Turn.
 func (sh *shard) turn() {
 	sh.apart = true
+	for _, q := range sh.requests {
+		q.replica.Submit(q.req, q.reply)
+	}
+	sh.requests = emptied(sh.requests)
 	sh.releaseSynced()
 	for i := range sh.mail {
 		sh.open(&sh.mail[i])
 	}
 	sh.mail = emptied(sh.mail)
 	for n := 0; n <= sh.store.shardTurn/2 && sh.alarmed(); n++ {
-		sh.alarms[0].replica.Wake()
+		r := sh.alarms[0].replica
 		sh.alarms.pop()
+		r.Ring()
 	}
 	n := 0
 	for ; n < len(sh.ready) && n < sh.store.shardTurn; n++ { // Advancing one may ready it again.

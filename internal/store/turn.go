@@ -17,12 +17,18 @@ const (
 	// thousands of ranges does not crowd out the ranges that are still serving.
 	electionGap   = 100 * time.Microsecond
 	electionBurst = 64
+
+	// maxPrefetched replicas, at 2 KB each, fit the cache of any core.
+	maxPrefetched = 128
 )
 
 // turns is what the shards share in deciding which replicas advance next.
 type turns struct {
 	busy         []*shard // Those with a part in this turn.
 	awaitingBeat []*replica.Replica
+
+	cold       []*replica.Replica // Scratch space for prefetch,
+	prefetched uint64             // and its result.
 
 	mu           sync.Mutex
 	touched      []*replica.Replica // By readers.
@@ -55,6 +61,7 @@ func (s *Store) turnShards() {
 			t.busy, load = append(t.busy, sh), load+n
 		}
 	}
+	t.prefetch()
 	s.env.Spread(len(t.busy), load, s.turnBusy)
 	for _, sh := range t.busy {
 		sh.rejoin()
@@ -62,6 +69,17 @@ func (s *Store) turnShards() {
 	for _, sh := range t.busy {
 		sh.deliverStrays()
 	}
+}
+
+// prefetch readies the CPU's cache for the busy shards' replicas.
+func (t *turns) prefetch() {
+	for _, sh := range t.busy {
+		if len(t.cold) < maxPrefetched {
+			t.cold = sh.appendCold(t.cold)
+		}
+	}
+	t.prefetched = replica.Prefetch(t.cold[:min(len(t.cold), maxPrefetched)])
+	t.cold = emptied(t.cold)
 }
 
 // clock returns the time of this turn, or of the first call since the last.
