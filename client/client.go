@@ -5,6 +5,9 @@
 // changes, splits, moves and node failures. One Client serves any number of
 // goroutines; make one for each cluster and keep it.
 //
+// Most methods block until they have an answer. [Client.Start] does not, and is
+// the cheapest way to keep many operations in flight.
+//
 // # Consistency
 //
 // Operations on one key are linearizable, and a write applies at most once
@@ -102,8 +105,8 @@ func WithCerts(dir string) Option {
 // and the client's own certificate in Certificates.
 func WithTLS(config *tls.Config) Option { return func(o *options) { o.tls = config } }
 
-// A Client is a handle on one cluster. It is safe for concurrent use. It keeps
-// no slice that it is given, and the slices that it returns are the caller's.
+// A Client is a handle on one cluster. It is safe for concurrent use. Its blocking
+// methods keep no slice that they are given, and the slices that they return are the caller's.
 type Client struct{ router *router.Router }
 
 // Dial connects to a cluster, given the --listen address of one or more of its

@@ -23,12 +23,12 @@ func TestEveryAlarmRingsAndNoneEarly(t *testing.T) {
 			timeout += patience
 		}
 		ended.Add(1)
-		c := r.begin(&wire.Request{Op: wire.Get}, began, timeout, func(_ wire.Response, err error) {
+		c := r.begin(&wire.Request{Op: wire.Get}, began, timeout, receiverFunc(func(_ wire.Response, err error) {
 			defer ended.Done()
 			if took := clock.Now().Sub(began); !cancel && (took < timeout || !errors.Is(err, context.DeadlineExceeded)) {
 				t.Errorf("a call of %v ended after %v with %v", timeout, took, err)
 			}
-		})
+		}))
 		c.mu.Unlock()
 		if cancel {
 			cancelled = append(cancelled, c)
@@ -51,7 +51,7 @@ func TestEveryAlarmRingsAndNoneEarly(t *testing.T) {
 func TestACallFarFromItsAlarmHasNoTimer(t *testing.T) {
 	r := New(Config{})
 	defer r.Close()
-	c := r.begin(&wire.Request{Op: wire.Get}, clock.Now(), 0, func(wire.Response, error) {})
+	c := r.begin(&wire.Request{Op: wire.Get}, clock.Now(), 0, receiverFunc(func(wire.Response, error) {}))
 	if c.alarm.timer != nil {
 		t.Error("it has one")
 	}

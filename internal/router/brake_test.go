@@ -181,14 +181,14 @@ func TestCallsThatWaitApplyOnceOrNotAtAll(t *testing.T) {
 	for i := range 3000 {
 		calls.Add(1)
 		req := increment("b")
-		call := r.start(&req, 0, func(_ wire.Response, err error) {
+		call := r.start(&req, 0, receiverFunc(func(_ wire.Response, err error) {
 			if err == nil {
 				applied.Add(1)
 			} else if !errors.Is(err, ErrNotApplied) {
 				t.Error(err)
 			}
 			calls.Done()
-		})
+		}))
 		if i%3 == 0 {
 			call.cancel(context.Canceled)
 		}

@@ -30,7 +30,7 @@ const maxHops = 3
 // and other calls must run without it.
 type call struct {
 	router *Router
-	done   func(wire.Response, error)
+	done   Receiver
 	size   int64
 	until  clock.Time
 	spare  time.Duration // See late.
@@ -278,7 +278,7 @@ func (c *call) finish(resp wire.Response, err error) {
 	c.req, c.done = wire.Request{}, nil
 	c.mu.Unlock()
 	c.router.lineFor(c.size).leave(c.size)
-	done(resp, err)
+	done.Receive(resp, err)
 }
 
 // leave gives back the call's room, and its session.

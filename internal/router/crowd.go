@@ -67,7 +67,7 @@ func (r *Router) TryQueue(t *Turn, req wire.Request, now clock.Time, timeout tim
 	case t.sent > modestWeight && r.lineFor(size).crowded():
 		return t.stop(r.lineFor(size), weight, done)
 	}
-	c := r.begin(&req, now, timeout, done)
+	c := r.begin(&req, now, timeout, receiverFunc(done))
 	if c.size, c.slowed = size, t.slowed; c.enter() {
 		c.attemptAt(home, ok, true)
 	}

@@ -19,7 +19,7 @@ func (r *Router) Queue(req wire.Request, now clock.Time, timeout time.Duration, 
 	if ok && r.getHere(home, &req, done) {
 		return
 	}
-	if c := r.begin(&req, now, timeout, done); c.enter() {
+	if c := r.begin(&req, now, timeout, receiverFunc(done)); c.enter() {
 		c.attemptAt(home, ok, true)
 	}
 }

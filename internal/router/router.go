@@ -166,10 +166,24 @@ func (r *Router) sleep(ctx context.Context, d time.Duration) error {
 // and must not block. Its error is nil exactly when the response's Code is final.
 // The call ends within timeout; zero or less means wire.RetryWindow.
 func (r *Router) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) {
-	r.start(&req, timeout, done)
+	r.start(&req, timeout, receiverFunc(done))
 }
 
-func (r *Router) start(req *wire.Request, timeout time.Duration, done func(wire.Response, error)) *call {
+// A Receiver is told how a call ended.
+type Receiver interface {
+	Receive(wire.Response, error)
+}
+
+type receiverFunc func(wire.Response, error)
+
+func (f receiverFunc) Receive(resp wire.Response, err error) { f(resp, err) }
+
+// Submit is Start for a Receiver. It copies *req.
+func (r *Router) Submit(req *wire.Request, timeout time.Duration, to Receiver) {
+	r.start(req, timeout, to)
+}
+
+func (r *Router) start(req *wire.Request, timeout time.Duration, done Receiver) *call {
 	c := r.begin(req, clock.Now(), timeout, done)
 	if c.enter() {
 		c.attempt()
@@ -178,7 +192,7 @@ func (r *Router) start(req *wire.Request, timeout time.Duration, done func(wire.
 }
 
 // begin returns a new call, locked.
-func (r *Router) begin(req *wire.Request, now clock.Time, timeout time.Duration, done func(wire.Response, error)) *call {
+func (r *Router) begin(req *wire.Request, now clock.Time, timeout time.Duration, done Receiver) *call {
 	if timeout <= 0 || timeout > wire.RetryWindow {
 		timeout = wire.RetryWindow
 	}
@@ -218,7 +232,7 @@ func (r *Router) Do(ctx context.Context, req wire.Request) (wire.Response, error
 		}
 	}
 	w := waiters.Get().(*waiter)
-	c := r.start(&req, timeout, w.done)
+	c := r.start(&req, timeout, w)
 	select {
 	case <-w.ended:
 	case <-ctx.Done():
@@ -233,17 +247,14 @@ func (r *Router) Do(ctx context.Context, req wire.Request) (wire.Response, error
 
 // A waiter brings a call's result to Do.
 type waiter struct {
-	done  func(wire.Response, error)
 	ended chan struct{}
 	resp  wire.Response
 	err   error
 }
 
-var waiters = sync.Pool{New: func() any {
-	w := &waiter{ended: make(chan struct{}, 1)}
-	w.done = func(resp wire.Response, err error) {
-		w.resp, w.err = resp, err
-		w.ended <- struct{}{}
-	}
-	return w
-}}
+var waiters = sync.Pool{New: func() any { return &waiter{ended: make(chan struct{}, 1)} }}
+
+func (w *waiter) Receive(resp wire.Response, err error) {
+	w.resp, w.err = resp, err
+	w.ended <- struct{}{}
+}

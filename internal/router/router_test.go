@@ -45,7 +45,7 @@ func mustDo(t *testing.T, r *Router, req wire.Request) wire.Response {
 
 func begin(r *Router, req wire.Request, timeout time.Duration) (*call, <-chan error) {
 	done := make(chan error, 1)
-	return r.start(&req, timeout, func(_ wire.Response, err error) { done <- err }), done
+	return r.start(&req, timeout, receiverFunc(func(_ wire.Response, err error) { done <- err })), done
 }
 
 // wantPath checks where attempts went. A star marks one sent to be forwarded.
