@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/drover-kv/drover/internal/store"
-	"github.com/drover-kv/drover/internal/transport/metronome"
 )
 
 // scrapeWait keeps a stuck loop from hiding the metrics that would explain it.
@@ -37,8 +36,6 @@ func (w *worker) Collect(out chan<- prometheus.Metric) {
 	report("disk_full", "Whether writes are refused for lack of room.", oneIf(disk.full))
 	report("memory_budget_bytes", "What --memory allows.", w.budget.total)
 	report("requests_open", "Requests that the store has yet to answer.", w.loop.open.Load())
-	report("forward_hold_microseconds", "How long forwarded requests are held to leave together. Zero unless CPU is short.", w.metronome.Period(metronome.Requests).Microseconds())
-	report("raft_hold_microseconds", "The same for Raft's messages.", w.metronome.Period(metronome.Raft).Microseconds())
 	w.collectClients(report)
 	w.collectStore(report)
 	w.collectStorage(report)

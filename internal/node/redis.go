@@ -61,13 +61,6 @@ func (d *redisDoor) TryQueue(t *router.Turn, req wire.Request, now clock.Time, t
 	return true
 }
 
-// Flush implements resp.Backend.
-func (d *redisDoor) Flush() {
-	if r := d.router.Load(); r != nil {
-		r.Flush()
-	}
-}
-
 // openRedis starts answering Redis clients.
 func (l *life) openRedis() {
 	l.redis = &redisDoor{routed: make(chan struct{}), ready: l.ready, unfit: l.cannotServe, stop: func() {}}
@@ -92,7 +85,7 @@ func (w *worker) routeRedis(native *door) {
 	}
 	r := router.New(router.Config{
 		Seeds: []string{w.ports.native.Addr().String()}, TLS: w.cfg.Keys.Dialing(), Cluster: w.id.Cluster,
-		Self: w.id.Node, Get: native.get, Bracket: &w.redis.courier, Metronome: w.metronome,
+		Self: w.id.Node, Get: native.get, Bracket: &w.redis.courier,
 	})
 	w.redis.router.Store(r)
 	close(w.redis.routed)

@@ -153,12 +153,10 @@ func (d *door) read(s submission, workers *pool) {
 		return
 	}
 	d.meter.served(s.call.Request.Op, resp.Code, sinceStart()-s.arrived)
-	var sends transport.Sends
-	s.call.ReplyAmong(&sends, resp)
 	if workers.waiting() > 0 {
-		sends.Kick() // More answers are coming, and the connection's writer gathers them.
+		s.call.ReplySoon(resp)
 	} else {
-		sends.Offer()
+		s.call.Reply(resp)
 	}
 }
 

@@ -20,7 +20,6 @@ import (
 	"github.com/drover-kv/drover/internal/tether"
 	"github.com/drover-kv/drover/internal/transfer"
 	"github.com/drover-kv/drover/internal/transport"
-	"github.com/drover-kv/drover/internal/transport/metronome"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -50,7 +49,6 @@ type worker struct {
 	crew      *crew
 	meter     *meter
 	peers     *transport.Peers
-	metronome *metronome.Metronome
 	transfers *transfer.Transfers
 	rangeIDs  *rangeIDs
 	disk      atomic.Pointer[diskRoom]
@@ -60,7 +58,7 @@ type worker struct {
 
 // openWorker opens the store. Nothing has been said to a peer when it returns.
 func (l *life) openWorker(ctx context.Context) (*worker, error) {
-	w := &worker{life: l, budget: newBudget(l.cfg.Memory), meter: newMeter(l.registry), metronome: metronome.New()}
+	w := &worker{life: l, budget: newBudget(l.cfg.Memory), meter: newMeter(l.registry)}
 	w.disk.Store(new(diskRoom{}.measured(l.dir.Path())))
 	if err := w.openFiles(ctx); err != nil {
 		return nil, err
@@ -189,7 +187,6 @@ func (w *worker) deliver(from ranges.NodeID, m *wire.Message) {
 // start sets the store to work, and opens the doors.
 func (w *worker) start() {
 	w.spawn(w.witness.keep)
-	w.spawn(w.metronome.Run)
 	w.spawn(func(ctx context.Context) {
 		w.rangeIDs.refill(ctx, func(reserved uint64) error {
 			return w.dir.Update(func(id *identity.Identity) { id.RangeIDs = reserved })

@@ -78,10 +78,6 @@ func (p *pipeline) announce() {
 // pause is called by the reader before it waits for anything.
 func (p *pipeline) pause() {
 	p.turn.End()
-	if p.queued {
-		p.queued = false
-		p.server.Backend.Flush()
-	}
 	p.mu.Lock()
 	p.reading = false
 	p.offer()

@@ -48,7 +48,6 @@ func (p *pipeline) queue(c *command) {
 			p.turn.Await(p.server.budget/2 - p.now.Sub(read)) // The rest is for the answer.
 			p.resume(false, true)
 		}
-		p.queued = true
 	}
 }
 

@@ -22,9 +22,8 @@ import (
 
 // A fake is a Backend with one map. Its scans return two pairs a page.
 type fake struct {
-	mu     sync.Mutex
-	data   map[string][]byte
-	queued []func()
+	mu   sync.Mutex
+	data map[string][]byte
 
 	// before, if set, runs on a goroutine of its own ahead of each request. If
 	// it returns an error, the request ends with that.
@@ -45,22 +44,9 @@ func (f *fake) Start(req wire.Request, timeout time.Duration, done func(wire.Res
 	}()
 }
 
-// TryQueue holds everything back, so that a door which forgets to flush hangs.
 func (f *fake) TryQueue(_ *router.Turn, req wire.Request, _ clock.Time, timeout time.Duration, done func(wire.Response, error)) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.queued = append(f.queued, func() { f.Start(req, timeout, done) })
+	f.Start(req, timeout, done)
 	return true
-}
-
-func (f *fake) Flush() {
-	f.mu.Lock()
-	queued := f.queued
-	f.queued = nil
-	f.mu.Unlock()
-	for _, start := range queued {
-		start()
-	}
 }
 
 func (f *fake) apply(req wire.Request) (r wire.Response) {

@@ -42,9 +42,8 @@ type pipeline struct {
 	raw     *rawio.Conn // Nil if only the writer can write, as under TLS.
 
 	// For the reader only.
-	now    clock.Time // When it last began to run.
-	queued bool       // It owes the backend a flush.
-	turn   router.Turn
+	now  clock.Time // When it last began to run.
+	turn router.Turn
 
 	mu          sync.Mutex
 	room, ready sync.Cond // For the reader, and for the writer.

@@ -27,7 +27,6 @@ import (
 type Backend interface {
 	Start(req wire.Request, timeout time.Duration, done func(wire.Response, error))
 	TryQueue(t *router.Turn, req wire.Request, now clock.Time, timeout time.Duration, done func(wire.Response, error)) bool
-	Flush()
 }
 
 // Access is what a connection may do.

@@ -120,16 +120,15 @@ func (c *call) key() ([]byte, bool) {
 // attempt sends the request, or leaves the call waiting until it can. Unlocks.
 func (c *call) attempt() {
 	if c.mayApply() {
-		c.attemptAt(c.home, true, false) // No other range can know whether it applied.
+		c.attemptAt(c.home, true) // No other range can know whether it applied.
 		return
 	}
 	home, ok := c.router.table.find(c.req.Key, c.system)
-	c.attemptAt(home, ok, false)
+	c.attemptAt(home, ok)
 }
 
-// attemptAt is attempt, given what the table said. If queue is set, the caller
-// will call Flush. Unlocks.
-func (c *call) attemptAt(home *rangeState, ok, queue bool) {
+// attemptAt is attempt, given what the table said. Unlocks.
+func (c *call) attemptAt(home *rangeState, ok bool) {
 	r := c.router
 	if r.ctx.Err() != nil {
 		c.fail(ErrClosed)
@@ -155,7 +154,7 @@ func (c *call) attemptAt(home *rangeState, ok, queue bool) {
 	}
 	switch {
 	case t.conn != nil:
-		c.sendIfRoom(t, via, queue)
+		c.sendIfRoom(t, via)
 	case t.node != nil:
 		c.setback = errUnreachable
 		c.mu.Unlock()
@@ -182,7 +181,7 @@ func (c *call) moveTo(home *rangeState) bool {
 }
 
 // send makes one attempt. Unlocks.
-func (c *call) send(t target, queue bool) {
+func (c *call) send(t target) {
 	if c.open == 0 && (c.setback != nil || c.waited) {
 		c.since = clock.Now() // Otherwise the call has only just begun.
 	}
@@ -194,13 +193,7 @@ func (c *call) send(t target, queue bool) {
 	}
 	*a = attempt{call: c, home: c.home, target: t, moves: c.moves}
 	c.req.Forward, c.req.Since = t.forward, c.since
-	var err error
-	if queue {
-		err = t.conn.Queue(&c.req, c.until, a)
-		c.router.unflushed.add(t.conn)
-	} else {
-		err = t.conn.Send(&c.req, c.until, a)
-	}
+	err := t.conn.Send(&c.req, c.until, a)
 	if errors.Is(err, transport.ErrStale) {
 		if err = t.conn.Ping(c.resume); err == nil {
 			c.mu.Unlock()

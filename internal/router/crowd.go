@@ -45,8 +45,9 @@ type Turn struct {
 	promised bool  // That is counted until the turn ends, lest others be called in its place.
 }
 
-// TryQueue is Queue, unless the caller has to wait in line. Then it does nothing and
-// returns false; after t.Await, it will not.
+// TryQueue is Start, unless the caller has to wait in line. Then it does nothing and
+// returns false; after t.Await, it will not. It may run Config.Get. The timeout counts
+// from now, a recent reading of the clock.
 func (r *Router) TryQueue(t *Turn, req wire.Request, now clock.Time, timeout time.Duration, done func(wire.Response, error)) bool {
 	home, ok := r.table.find(req.Key, req.Range == ranges.SystemRange)
 	if ok && r.getHere(home, &req, done) {
@@ -69,9 +70,21 @@ func (r *Router) TryQueue(t *Turn, req wire.Request, now clock.Time, timeout tim
 	}
 	c := r.begin(&req, now, timeout, receiverFunc(done))
 	if c.size, c.slowed = size, t.slowed; c.enter() {
-		c.attemptAt(home, ok, true)
+		c.attemptAt(home, ok)
 	}
 	return true
+}
+
+// getHere reports whether it has served req through Config.Get.
+func (r *Router) getHere(home *rangeState, req *wire.Request, done func(wire.Response, error)) bool {
+	if req.Op != wire.Get || r.get == nil || home.knownLeader() != r.self {
+		return false
+	}
+	resp, served := r.get(home.id, req.Key)
+	if served {
+		done(resp, nil)
+	}
+	return served
 }
 
 func (t *Turn) stop(at *line, weight int64, done func(wire.Response, error)) (refused bool) {

@@ -42,7 +42,6 @@ func TestCallersWhoTakeTurnsAreNotRefusedAndCrowdNoOtherRange(t *testing.T) {
 				if !r.TryQueue(new(Turn), get("x"), clock.Now(), time.Minute, func(wire.Response, error) {}) {
 					otherCrowded.Store(true)
 				}
-				r.Flush()
 				stopped.Done()
 			})
 			done := func(_ wire.Response, err error) {
@@ -54,7 +53,6 @@ func TestCallersWhoTakeTurnsAreNotRefusedAndCrowdNoOtherRange(t *testing.T) {
 					stop()
 					turn.Await(time.Hour)
 				}
-				r.Flush()
 			}
 		}()
 	}

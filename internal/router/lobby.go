@@ -5,13 +5,8 @@ import (
 	"time"
 )
 
-const (
-	// lobbyPoll is far less than the work that a full window holds.
-	lobbyPoll = time.Millisecond
-
-	// flushEvery bounds what an usher holds back.
-	flushEvery = 256
-)
+// lobbyPoll is far less than the work that a full window holds.
+const lobbyPoll = time.Millisecond
 
 // A lobby is calls that wait for room in one place, in order, while the brake is on.
 // They have never been sent, and count against no limit but maxWaiting. Their
@@ -60,15 +55,13 @@ func (c *call) wait(l *lobby, to room) {
 
 // usher moves each call on when there is room for it.
 func (l *lobby) usher(r *Router, to room) {
-	defer r.Flush()
 	var head *call
-	for n := 1; ; n++ {
+	for {
 		if head == nil {
 			head = l.take()
 		}
 		c := head
 		if c == nil || !c.ended.Load() && !to.hasRoom(c.size) {
-			r.Flush()
 			time.Sleep(lobbyPoll)
 			continue
 		}
@@ -76,9 +69,6 @@ func (l *lobby) usher(r *Router, to room) {
 		c.reenter()
 		if r.brake.waiting.Add(-1); l.length.Add(-1) == 0 {
 			return
-		}
-		if n%flushEvery == 0 {
-			r.Flush()
 		}
 	}
 }
@@ -97,7 +87,6 @@ func (c *call) reenter() {
 	case c.late():
 		c.fail(ErrOverloaded)
 	case c.enter():
-		home, ok := c.router.table.find(c.req.Key, c.system)
-		c.attemptAt(home, ok, true)
+		c.attempt()
 	}
 }

@@ -14,26 +14,24 @@ import (
 
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/transport"
-	"github.com/drover-kv/drover/internal/transport/metronome"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
 // nodes is every node that the router has heard of.
 type nodes struct {
-	ctx       context.Context
-	self      ranges.NodeID // Zero outside a node.
-	tls       *tls.Config
-	bracket   transport.Bracket
-	metronome *metronome.Metronome
-	cluster   atomic.Uint64 // A wire.ClusterID. Never changes once it is not zero.
-	seeds     []*node       // They have addresses but no IDs, and serve only lookups.
+	ctx     context.Context
+	self    ranges.NodeID // Zero outside a node.
+	tls     *tls.Config
+	bracket transport.Bracket
+	cluster atomic.Uint64 // A wire.ClusterID. Never changes once it is not zero.
+	seeds   []*node       // They have addresses but no IDs, and serve only lookups.
 
 	adding sync.Mutex
 	byID   atomic.Pointer[map[ranges.NodeID]*node] // Copied to be changed.
 }
 
 func newNodes(ctx context.Context, cfg Config) *nodes {
-	ns := &nodes{ctx: ctx, self: cfg.Self, tls: cfg.TLS, bracket: cfg.Bracket, metronome: cfg.Metronome}
+	ns := &nodes{ctx: ctx, self: cfg.Self, tls: cfg.TLS, bracket: cfg.Bracket}
 	ns.cluster.Store(uint64(cfg.Cluster))
 	ns.byID.Store(&map[ranges.NodeID]*node{})
 	for _, addr := range cfg.Seeds {
@@ -132,7 +130,6 @@ func (ns *nodes) dial(addr string, id ranges.NodeID) (*transport.Conn, error) {
 		conn.Close()
 		return nil, fmt.Errorf("%s belongs to cluster %v, not %v", addr, theirs, ours)
 	}
-	conn.SetMetronome(ns.metronome)
 	if ns.bracket != nil {
 		conn.SetBracket(ns.bracket)
 	}

@@ -9,19 +9,19 @@ import (
 
 // sendIfRoom is send, unless overload stands in the way. via is whose connection t has.
 // A write that may have applied is always sent, since its outcome is owed. Unlocks.
-func (c *call) sendIfRoom(t target, via *node, queue bool) {
+func (c *call) sendIfRoom(t target, via *node) {
 	unsent := c.first.call == nil
 	behindOthers := unsent && !c.waited && via.lobby.length.Load() > 0
 	switch {
 	case c.mayApply() || c.slowed || !behindOthers && t.conn.Admits():
-		c.send(t, queue)
+		c.send(t)
 	case c.router.brake.refuses(&c.req, clock.Now()):
 		c.shed(errShed)
 	case unsent:
 		c.setback = errShed
 		c.wait(&via.lobby, via)
 	default:
-		c.send(t, queue)
+		c.send(t)
 	}
 }
 

@@ -28,8 +28,7 @@ func TestOnlyGetsThatThisNodeLeadsAndCanServeStayLocal(t *testing.T) {
 		path string
 	}{{get("a"), ""}, {get("declined"), "n1"}, {increment("a"), "n1"}, {get("x"), "n2"}} {
 		done := make(chan error, 1)
-		r.Queue(step.req, clock.Now(), time.Minute, func(_ wire.Response, err error) { done <- err })
-		r.Flush()
+		r.TryQueue(new(Turn), step.req, clock.Now(), time.Minute, func(_ wire.Response, err error) { done <- err })
 		if err := <-done; err != nil {
 			t.Fatal(err)
 		}

@@ -27,7 +27,6 @@ import (
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/transport"
-	"github.com/drover-kv/drover/internal/transport/metronome"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -59,10 +58,9 @@ type Config struct {
 	Cluster wire.ClusterID // Zero accepts the first cluster to answer, and then no other.
 
 	// For a router within a node. All are optional.
-	Self      ranges.NodeID
-	Get       func(ranges.RangeID, []byte) (wire.Response, bool) // Serves a Get that Self leads, if that is quick.
-	Bracket   transport.Bracket                                  // Told of answers that come together.
-	Metronome *metronome.Metronome                               // May hold requests back.
+	Self    ranges.NodeID
+	Get     func(ranges.RangeID, []byte) (wire.Response, bool) // Serves a Get that Self leads, if that is quick.
+	Bracket transport.Bracket                                  // Told of answers that come together.
 }
 
 // A Router is safe for concurrent use.
@@ -73,9 +71,8 @@ type Router struct {
 	nodes   *nodes
 	lookups *lookups
 
-	self      ranges.NodeID
-	get       func(ranges.RangeID, []byte) (wire.Response, bool)
-	unflushed unflushed
+	self ranges.NodeID
+	get  func(ranges.RangeID, []byte) (wire.Response, bool)
 
 	calls, bytes atomic.Int64 // Outstanding.
 	small, large line

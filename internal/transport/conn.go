@@ -49,6 +49,7 @@ type Conn struct {
 	conn    net.Conn
 	remote  Identity
 	out     *outbox
+	turn    member
 	bracket atomic.Pointer[Bracket]
 	done    chan struct{}
 	heard   atomic.Bool // Bytes have come since the last tick.
@@ -68,9 +69,8 @@ type Conn struct {
 	quiet    int // Ticks without a byte.
 	window   window
 
-	pacer     pacer
-	linger    *time.Timer
-	lingering bool
+	scheduled bool // A call of sendQueued is to come.
+	counted   int  // What it adds to the rotation's open requests.
 
 	reading clock.Reading // The latest, of the node's clock.
 }
@@ -102,8 +102,7 @@ func DialFrom(ctx context.Context, from ranges.NodeID, addr string, tlsConfig *t
 		reading: clock.Reading{Theirs: welcome.Clock, Ours: clock.Now()},
 	}
 	c.watch = time.AfterFunc(math.MaxInt64, c.tick)
-	c.linger, c.out.take = time.AfterFunc(math.MaxInt64, c.out.kick), c.takeQueued
-	c.out.spacer.turns = &clientTurns
+	c.turn.send = c.sendQueued
 	go c.out.run(c.done)
 	go c.read()
 	return c, nil
@@ -127,26 +126,11 @@ func (c *Conn) Close() { socket(c.conn).Close() }
 func (c *Conn) Send(req *wire.Request, until clock.Time, w Waiter) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	err := c.queue(req, until, w)
-	if c.schedule() {
-		c.out.kick()
-	}
-	return err
-}
-
-// Queue is Send for a caller that will soon call Flush.
-func (c *Conn) Queue(req *wire.Request, until clock.Time, w Waiter) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.queue(req, until, w)
-}
-
-func (c *Conn) queue(req *wire.Request, until clock.Time, w Waiter) error {
 	if req.Op.Writes() && clock.Now().Sub(c.reading.Ours) > staleAfter {
 		return ErrStale
 	}
 	req.Since, req.Deadline = c.reading.Translate(req.Since), c.reading.Translate(until)
-	err := c.send(itemCall, req.Append, pending{waiter: w, write: req.Op.Writes()}, req.Op == wire.Get)
+	err := c.send(itemCall, req.Append, pending{waiter: w, write: req.Op.Writes()})
 	if err == ErrBusy {
 		c.Press()
 	}
@@ -170,7 +154,7 @@ func (c *Conn) Press() {
 	}
 }
 
-func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, p pending, get bool) error {
+func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, p pending) error {
 	switch {
 	case c.closed:
 		return errClosed
@@ -184,15 +168,51 @@ func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, p pending, ge
 	if !ok {
 		return ErrBusy
 	}
-	c.pacer.add(get, queued)
 	c.pending[c.lastID] = p
 	c.open.Add(1)
 	if !c.watching {
 		c.watching, c.quiet = true, 0
 		c.watch.Reset(watchTick)
 	}
+	if queued > smallWriteBytes {
+		c.out.kick()
+	} else if !c.scheduled {
+		c.scheduled = true
+		clientRotation.join(&c.turn)
+	}
 	return nil
 }
+
+// sendQueued is the connection's turn. It never blocks.
+func (c *Conn) sendQueued() {
+	c.mu.Lock()
+	c.scheduled = false
+	c.recount()
+	c.mu.Unlock()
+	c.out.offer()
+}
+
+// recount brings the rotation's count of open requests up to date. That is done for a batch
+// at a time, since all connections share the count. mu must be held.
+func (c *Conn) recount() {
+	open := len(c.pending)
+	if c.silent.Load() {
+		open = 0 // Their callers have gone elsewhere.
+	}
+	clientRotation.open.Add(int64(open - c.counted))
+	c.counted = open
+}
+
+// A Bracket is told before and after the Waiters of answers that came together,
+// so that they can leave to the end what is better done once for all. Neither
+// method may block.
+type Bracket interface {
+	Open()
+	Close()
+}
+
+// SetBracket has b told of the answers that come from now on.
+func (c *Conn) SetBracket(b Bracket) { c.bracket.Store(&b) }
 
 // A locateWaiter has room for an answer and for nil, which stands for silence.
 type locateWaiter chan *wire.Located
@@ -204,8 +224,7 @@ func (w locateWaiter) Unanswered()            { w <- nil }
 func (c *Conn) Locate(ctx context.Context, q wire.Locate) (wire.Located, error) {
 	w := make(locateWaiter, 2)
 	c.mu.Lock()
-	err := c.send(itemLocate, q.Append, pending{waiter: w}, false)
-	c.out.kick()
+	err := c.send(itemLocate, q.Append, pending{waiter: w})
 	c.mu.Unlock()
 	if err != nil {
 		return wire.Located{}, err
@@ -232,6 +251,7 @@ func (c *Conn) read() {
 	c.mu.Lock()
 	unanswered := c.giveUp()
 	c.closed, c.pending = true, nil
+	c.recount()
 	c.watch.Stop()
 	c.mu.Unlock()
 	close(c.done)
@@ -244,13 +264,16 @@ func (c *Conn) receive(r *codec.Reader) error {
 	reading := clock.Reading{Theirs: clock.Time(r.Int()), Ours: clock.Now()}
 	c.mu.Lock()
 	c.reading = reading
-	c.pacer.heard()
 	c.mu.Unlock()
 	if b := c.bracket.Load(); b != nil {
 		(*b).Open()
 		defer (*b).Close()
 	}
-	defer c.Flush()
+	defer func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.recount()
+	}()
 	for r.More() {
 		switch kind, id := codec.Uint[itemKind](r), codec.Uint[uint64](r); kind {
 		case itemCall:
@@ -270,6 +293,7 @@ func (c *Conn) receive(r *codec.Reader) error {
 			if id != 0 { // The watch's own pings have no waiter.
 				c.take(id, wire.Unknown).Answered(wire.Response{})
 			}
+		case itemCredit:
 		default:
 			r.Fail()
 		}

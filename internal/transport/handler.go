@@ -43,7 +43,7 @@ const (
 type Handler interface {
 	// Serve is given valid requests that arrived together, and may keep calls.
 	// It runs on the connection's goroutine, so the connection waits for it.
-	// Each call must get exactly one Answer, Reply or ReplyAmong.
+	// Each call must get exactly one Answer, or one Reply of any kind.
 	Serve(who Principal, calls []Call)
 
 	// Locate runs on a goroutine of its own, and may block until ctx ends.
@@ -73,6 +73,13 @@ func (c *Call) Answer(resp wire.Response) {
 func (c *Call) Reply(resp wire.Response) {
 	c.respond(&resp)
 	c.client.out.offer()
+}
+
+// ReplySoon is Reply for when more answers are coming. It leaves the send to the
+// connection's writer, which gathers them.
+func (c *Call) ReplySoon(resp wire.Response) {
+	c.respond(&resp)
+	c.client.out.kick()
 }
 
 // ReplyAmong is Reply, but leaves the writing to sends.
@@ -169,19 +176,26 @@ func serveClient(ctx context.Context, conn net.Conn, account *quota.Account, han
 	c.helpers.Go(func() { c.guard.watch(ctx, socket(conn)) })
 	in := frameReader{from: c, limit: maxRequestFrame}
 	for {
-		crowded, err := c.serveFrame(&in)
-		if err != nil {
+		if err := c.serveFrame(&in); err != nil {
 			return err
 		}
-		if c.answered && crowded {
-			c.out.spacer.expectAnother() // Answers to writes can leave with the next reads'.
-		}
 		// This blocks on a client that does not read, which is the back-pressure.
-		if c.answered || c.out.queuedBytes() >= fullFrameBytes {
+		if c.answered && !c.hasNextFrame() || c.out.queuedBytes() >= fullFrameBytes {
 			c.answered = false
 			c.out.flush()
 		}
 	}
+}
+
+// hasNextFrame reports whether another frame can be served without any wait. If so, its
+// answers may as well leave in the same send.
+func (c *servedConn) hasNextFrame() bool {
+	input, _ := c.in.Peek(c.in.Buffered()) // It cannot fail.
+	if len(input) < headerBytes {
+		return false
+	}
+	size, err := bodySize(input, len(input)-headerBytes)
+	return err == nil && c.account.Fits(size)
 }
 
 // Read is for the frameReader. It lets the account see any wait within a frame.
@@ -193,30 +207,30 @@ func (c *servedConn) Read(b []byte) (int, error) {
 }
 
 // serveFrame reads the next frame, and passes on its requests.
-func (c *servedConn) serveFrame(in *frameReader) (crowded bool, err error) {
+func (c *servedConn) serveFrame(in *frameReader) error {
 	size, err := in.readHeader()
 	if err != nil {
-		return false, err
+		return err
 	}
 	c.account.Touch()
 	if err := c.account.Reserve(size); err != nil {
-		return false, err
+		return err
 	}
 	frame := &requestFrame{bytes: size}
 	frame.users.Store(1)
 	defer c.release(frame)
 	body, err := c.guard.readBody(in, size)
 	if err != nil {
-		return false, err
+		return err
 	}
 	return c.serveItems(codec.NewReader(body), frame)
 }
 
-func (c *servedConn) serveItems(r *codec.Reader, frame *requestFrame) (crowded bool, err error) {
+func (c *servedConn) serveItems(r *codec.Reader, frame *requestFrame) error {
 	defer c.serveBatch()
 	for r.More() {
 		if err := c.awaitRoom(frame); err != nil {
-			return false, err
+			return err
 		}
 		switch kind, id := codec.Uint[itemKind](r), codec.Uint[uint64](r); kind {
 		case itemCall:
@@ -227,8 +241,6 @@ func (c *servedConn) serveItems(r *codec.Reader, frame *requestFrame) (crowded b
 			if q := wire.ReadLocate(r); r.Err() == nil {
 				c.locate(id, q, frame)
 			}
-		case itemCrowded:
-			crowded = true
 		case itemPing:
 			c.answered = true
 			c.out.put(itemPing, id, math.MaxInt, noBody)
@@ -236,7 +248,7 @@ func (c *servedConn) serveItems(r *codec.Reader, frame *requestFrame) (crowded b
 			r.Fail()
 		}
 	}
-	return crowded, r.Err()
+	return r.Err()
 }
 
 // awaitRoom waits while the connection has too much outstanding, apart from the frame

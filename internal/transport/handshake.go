@@ -100,7 +100,7 @@ func dial(ctx context.Context, addr string, tlsConfig *tls.Config, hello wire.He
 			tlsConfig = tlsConfig.Clone()
 			tlsConfig.ServerName, _, _ = net.SplitHostPort(addr)
 		}
-		conn = tls.Client(raw, tlsConfig)
+		conn = tls.Client(&diverter{Conn: raw}, tlsConfig)
 	}
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()

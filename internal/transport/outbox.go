@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/codec"
@@ -19,30 +20,38 @@ const (
 	itemLocate                     // A Locate, answered by a Located.
 	itemPing                       // No body either way.
 
-	// itemCrowded says that the client is waiting for turns to send, so that packets
-	// cost it more than delay does. It has no body and no answer.
-	itemCrowded
+	// itemCredit is reserved for a node to tell a client how much more it may send, in
+	// the place of the ID. It has no body. No node sends it yet, and clients skip it.
+	itemCredit
 )
+
+// smallWriteBytes is the most that is worth holding back for a larger batch, and the most
+// that a goroutine with other work to do should send itself.
+const smallWriteBytes = 64 << 10
 
 // An outbox gathers the items that many goroutines have for one connection.
 // Whatever gathers during one write leaves in the next, so batches grow with load.
 type outbox struct {
-	conn    net.Conn
-	client  *quota.Account // At a node's end, whose frames start with a clock reading. Otherwise nil.
-	wake    chan struct{}  // Holds at most one signal.
-	writing sync.Mutex     // Keeps writes in order. Taken before mu.
-	take    func() *frames // takeQueued, or something that calls it.
-	spacer  spacer
+	conn     net.Conn
+	diverter *diverter      // Nil without TLS.
+	socket   net.Conn       // Takes the bytes, once they are encrypted.
+	client   *quota.Account // At a node's end, whose frames start with a clock reading. Otherwise nil.
+
+	wake    chan struct{}         // Holds at most one signal.
+	listed  atomic.Pointer[Sends] // The latest that has yet to offer it.
+	writing sync.Mutex            // Keeps writes in order. Taken before mu.
 
 	mu     sync.Mutex
 	queued *frames // Nil when empty.
 	closed bool    // Items are dropped.
 }
 
+// newOutbox takes over all writing to conn.
 func newOutbox(conn net.Conn, client *quota.Account) *outbox {
-	o := &outbox{conn: conn, client: client, wake: make(chan struct{}, 1)}
-	o.spacer.follow(conn)
-	o.take = o.takeQueued
+	o := &outbox{conn: conn, diverter: divert(conn), socket: conn, client: client, wake: make(chan struct{}, 1)}
+	if o.diverter != nil {
+		o.socket = o.diverter.Conn
+	}
 	return o
 }
 
@@ -99,52 +108,77 @@ func (o *outbox) isClosed() bool {
 // kick has run flush soon.
 func (o *outbox) kick() { signal(o.wake) }
 
-func (o *outbox) takeQueued() *frames {
+// take returns what is queued, ready for the socket, or nil. writing must be held.
+func (o *outbox) take() *frames {
 	o.mu.Lock()
-	defer o.mu.Unlock()
 	f := o.queued
 	o.queued = nil
 	drain(o.wake) // Every kick so far was for something in f.
-	return f
+	o.mu.Unlock()
+	if f == nil {
+		return nil
+	}
+	f.seal()
+	if o.diverter == nil {
+		return f
+	}
+	defer f.free()
+	encrypted := newFramesOf(o.client)
+	var err error
+	encrypted.buf, err = o.diverter.encrypt(o.conn, encrypted.buf, f.buf)
+	encrypted.charge()
+	if err != nil {
+		encrypted.free()
+		o.fail()
+		return nil
+	}
+	return encrypted
 }
 
-// flush writes what is queued. A failure closes the connection, which its reader
-// then reports.
+// fail closes the connection, which its reader then reports.
+func (o *outbox) fail() {
+	socket(o.conn).Close()
+	o.close()
+}
+
+// flush writes what is queued, and waits for the socket to take it.
 func (o *outbox) flush() {
 	o.writing.Lock()
+	o.finish(o.take(), 0)
+}
+
+// finish writes f, which may be nil, from the given offset on. It then unlocks writing.
+func (o *outbox) finish(f *frames, from int) {
 	defer o.writing.Unlock()
-	f := o.take()
-	if f == nil {
-		return
-	}
-	if o.spacer.sending(); f.writeTo(o.conn) != nil {
-		socket(o.conn).Close()
-		o.close()
+	if f != nil && f.finish(o.socket, from) != nil {
+		o.fail()
 	}
 }
 
-// offer is flush for a caller that must not block. Under TLS it can only kick.
+// offer is flush for a caller that must not block. It makes the send itself if that is
+// quick, since waking another goroutine usually means waking a thread, which costs more.
 func (o *outbox) offer() {
-	raw, ok := o.conn.(*rawio.Conn)
-	if !ok || o.spacer.wait() > 0 || o.queuedBytes() > smallWriteBytes || !o.writing.TryLock() {
+	raw, ok := o.socket.(*rawio.Conn)
+	if !ok || o.queuedBytes() > smallWriteBytes || !o.writing.TryLock() {
 		o.kick()
 		return
 	}
-	f := o.take()
-	if f == nil {
-		o.writing.Unlock()
-		return
+	if f := o.take(); f != nil {
+		n, _ := raw.Offer(f.buf) // Any error comes again.
+		if n < len(f.buf) {
+			go o.finish(f, n)
+			return
+		}
+		f.free()
 	}
-	o.spacer.sending()
-	f.offerTo(raw, &o.writing)
+	o.writing.Unlock()
 }
 
-// run flushes after each kick, as soon as the spacer allows, until done.
+// run flushes after each kick, until done.
 func (o *outbox) run(done <-chan struct{}) {
 	for {
 		select {
 		case <-o.wake:
-			o.spacer.sleep()
 			o.flush()
 		case <-done:
 			return

@@ -1,63 +1,44 @@
 package transport
 
-import (
-	"slices"
-	"sync"
+import "slices"
 
-	"github.com/drover-kv/drover/internal/rawio"
+const (
+	// Up to inlineSends cost their caller less than it would to wait for another thread.
+	inlineSends = 8
+
+	// Beyond that, each goroutine makes this many, so that they go side by side.
+	sendsPerGoroutine = 32
 )
 
-// A sender is a connection's queue. It has a goroutine that may wait for the socket.
-type sender interface {
-	kick()  // Has that goroutine write the queue.
-	offer() // Writes it here if that cannot block, and otherwise kicks.
-}
+// Sends notes the connections for which answers have been queued, so that each is written
+// once for all of them. The zero Sends is ready for use, by one goroutine at a time.
+type Sends struct{ due []*outbox }
 
-// Sends notes which connections something was queued for, so that each is written
-// once, and by whichever goroutine has the time. Offer or Kick must follow.
-type Sends struct {
-	due [16]sender // More than this are better written side by side.
-	n   int
-}
-
-func (s *Sends) add(to sender) {
-	switch {
-	case slices.Contains(s.due[:s.n], to):
-	case s.n == len(s.due):
-		to.kick()
-	default:
-		s.due[s.n] = to
-		s.n++
+func (s *Sends) add(o *outbox) {
+	if o.listed.Load() != s {
+		o.listed.Store(s)
+		s.due = append(s.due, o)
 	}
 }
 
-// Offer writes on this goroutine, which saves waking others. It never blocks.
-func (s *Sends) Offer() { s.each(sender.offer) }
-
-// Kick leaves the writing to each connection's own goroutine.
-func (s *Sends) Kick() { s.each(sender.kick) }
-
-func (s *Sends) each(do func(sender)) {
-	for _, to := range s.due[:s.n] {
-		do(to)
+// Offer sends the answers. It never blocks, and leaves all but a few sends to other goroutines.
+func (s *Sends) Offer() {
+	for _, o := range s.due {
+		o.listed.CompareAndSwap(s, nil)
 	}
-	*s = Sends{}
-}
-
-// offerTo is writeTo for a caller that must not block. It unlocks writing once all
-// is written. A failure closes the connection, which its reader then reports.
-func (f *frames) offerTo(conn *rawio.Conn, writing *sync.Mutex) {
-	f.seal()
-	n, _ := conn.Offer(f.buf) // Any error comes again.
-	if n == len(f.buf) {
-		f.free()
-		writing.Unlock()
-		return
-	}
-	go func() {
-		defer writing.Unlock()
-		if f.finish(conn, n) != nil {
-			conn.Close()
+	if len(s.due) <= inlineSends {
+		offerAll(s.due)
+	} else {
+		for part := range slices.Chunk(slices.Clone(s.due), sendsPerGoroutine) {
+			go offerAll(part)
 		}
-	}()
+	}
+	clear(s.due)
+	s.due = s.due[:0]
+}
+
+func offerAll(due []*outbox) {
+	for _, o := range due {
+		o.offer()
+	}
 }

@@ -161,7 +161,7 @@ func (s *Server) serve(raw net.Conn, account *quota.Account) {
 func (s *Server) readHello(raw net.Conn, account *quota.Account) (net.Conn, wire.Hello, error) {
 	conn := raw
 	if s.tls != nil {
-		conn = account.Secure(raw, s.tls)
+		conn = account.Secure(&diverter{Conn: raw}, s.tls)
 	}
 	hello, err := readOpening(conn, wire.ReadHello)
 	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {

@@ -9,6 +9,3 @@ import (
 func setAckTimeout(fd int, d time.Duration) error {
 	return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(d.Seconds()))
 }
-
-// roundTrips returns zeros: macOS counts whole milliseconds, and keeps no least.
-func roundTrips(int) (usual, least time.Duration) { return 0, 0 }

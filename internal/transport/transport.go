@@ -8,9 +8,9 @@
 //   - The snapshot and control lanes are handed to their users as they are.
 //
 // The cost of the network is in the sends, not the bytes, so whatever has queued
-// up for a connection leaves in one write. A quiet connection never waits for
-// company; pacer, spacer and turns say when a busy one does. A node short of CPU
-// also has a metronome gather the sends that no spacer does.
+// up for a connection leaves in one write. A node sends its answers once for each
+// batch of input and once for each round of its loop. A client's connections take turns;
+// see rotation.
 //
 // Callers supply TLS configurations, or nil for none. A server's must require
 // and verify client certificates if roles are to mean anything.

@@ -26,8 +26,7 @@ const (
 func (c *Conn) Ping(then func()) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	defer c.out.kick()
-	return c.send(itemPing, noBody, pending{waiter: pingWaiter(sync.OnceFunc(then))}, false)
+	return c.send(itemPing, noBody, pending{waiter: pingWaiter(sync.OnceFunc(then))})
 }
 
 type pingWaiter func()
@@ -51,6 +50,7 @@ func (c *Conn) tick() {
 		c.silent.Store(true)
 		unanswered = c.giveUp()
 	}
+	c.recount()
 	c.limit.Store(int64(c.window.limit))
 	// The second ping is what ends the silence if the first was only just answered.
 	if c.quiet == pingTicks || c.quiet == silentTicks {

@@ -163,7 +163,7 @@ func TestAFixedBoundPressesOnTheWindow(t *testing.T) {
 	for id := range uint64(maxOpenCalls) {
 		full.pending[id] = pending{}
 	}
-	if err := full.Queue(&wire.Request{}, 0, nil); err != ErrBusy || !full.pressed.Load() {
+	if err := full.Send(&wire.Request{}, 0, nil); err != ErrBusy || !full.pressed.Load() {
 		t.Errorf("the connection's bound does not: %v", err)
 	}
 }

@@ -23,7 +23,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/rawio"
 	"github.com/drover-kv/drover/internal/router"
 	"github.com/drover-kv/drover/internal/wire"
@@ -109,14 +108,6 @@ func (p *Pool) Start(req wire.Request, timeout time.Duration, done func(wire.Res
 		done(wire.Response{}, fmt.Errorf("%w: %w", router.ErrNotApplied, err))
 	}
 }
-
-// Queue is Start: each connection gathers its commands by itself.
-func (p *Pool) Queue(req wire.Request, _ clock.Time, timeout time.Duration, done func(wire.Response, error)) {
-	p.Start(req, timeout, done)
-}
-
-// Flush has nothing to do.
-func (p *Pool) Flush() {}
 
 const (
 	maxAwaited    = 4096

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/router"
 	"github.com/drover-kv/drover/internal/wire"
 	"github.com/drover-kv/drover/internal/workload"
@@ -16,8 +15,6 @@ import (
 // A Sender starts requests, with the contract of router.Router.
 type Sender interface {
 	Start(req wire.Request, timeout time.Duration, done func(wire.Response, error))
-	Queue(req wire.Request, now clock.Time, timeout time.Duration, done func(wire.Response, error))
-	Flush()
 }
 
 // A Driver sends one part of the workload.

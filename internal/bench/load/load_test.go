@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/router"
 	"github.com/drover-kv/drover/internal/router/routertest"
 	"github.com/drover-kv/drover/internal/wire"
@@ -26,12 +25,6 @@ type senderFunc func(wire.Request, time.Duration, func(wire.Response, error))
 func (f senderFunc) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) {
 	f(req, timeout, done)
 }
-
-func (f senderFunc) Queue(req wire.Request, _ clock.Time, timeout time.Duration, done func(wire.Response, error)) {
-	f(req, timeout, done)
-}
-
-func (senderFunc) Flush() {}
 
 func preloaded(t *testing.T) *router.Router {
 	r := router.New(router.Config{Seeds: routertest.New(t, 3).Addrs(1, 2, 3)})

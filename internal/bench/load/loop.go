@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/bench/tally"
-	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/local"
 	"github.com/drover-kv/drover/internal/wire"
 	"github.com/drover-kv/drover/internal/workload"
@@ -20,9 +19,6 @@ import (
 // That spares the machine a send and its wake-ups for every few requests. The wait
 // that it adds counts as latency.
 const tick = 500 * time.Microsecond
-
-// maxUnflushed bounds what a writer that is behind holds back.
-const maxUnflushed = 256
 
 // writerRate keeps each writer mostly asleep, so that it catches up at once after
 // a delay.
@@ -99,26 +95,22 @@ func makeRoom(rates workload.Rates) (ballast []byte) {
 }
 
 func (l *Loop) write(g *workload.Generator, meek bool, end *atomic.Int64, schedule func(n int) time.Duration) {
-	defer l.d.send.Flush()
 	var through time.Duration
-	var woke clock.Time
 	for n := 0; ; n++ {
 		due := schedule(n)
-		if due > through || n%maxUnflushed == 0 {
-			l.d.send.Flush()
+		if due > through {
 			for through = l.d.now(); through < due; through = l.d.now() {
 				nap(due.Truncate(tick) + tick - through)
 			}
-			woke = clock.Now()
 		}
 		if due >= time.Duration(min(l.stopAt.Load(), end.Load())) {
 			return
 		}
-		l.send(g.Next(due), meek, woke)
+		l.send(g.Next(due), meek)
 	}
 }
 
-func (l *Loop) send(op *workload.Op, meek bool, woke clock.Time) {
+func (l *Loop) send(op *workload.Op, meek bool) {
 	l.active.Add(1)
 	l.recorder.Begin(op)
 	sent := l.d.now()
@@ -138,7 +130,7 @@ func (l *Loop) send(op *workload.Op, meek bool, woke clock.Time) {
 		l.active.Done()
 	}}
 	if left := c.deadline - sent; left > 0 {
-		l.d.send.Queue(c.req, woke, left, c.answered)
+		l.d.send.Start(c.req, left, c.answered)
 	} else {
 		c.try()
 	}

@@ -1,0 +1,75 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"slices"
+	"sync"
+)
+
+// maxUnpromptedBytes bounds what TLS may write by itself between two sends. It does so
+// to answer the other end's change of keys, in a few dozen bytes.
+const maxUnpromptedBytes = 4 << 10
+
+var errUnprompted = errors.New("the other end changes its TLS keys too often")
+
+// A diverter lies between TLS and a socket. Once it is on, what TLS writes goes to memory.
+// So encrypting never blocks, and the result can be sent like any other bytes: in one
+// system call, and by a goroutine that must not wait for the socket.
+type diverter struct {
+	net.Conn
+
+	mu         sync.Mutex
+	on         bool
+	encrypting bool
+	output     []byte
+}
+
+// NetConn returns the connection beneath, as tls.Conn's does.
+func (d *diverter) NetConn() net.Conn { return d.Conn }
+
+// divert turns on and returns the diverter beneath conn, or nil if there is none.
+func divert(conn net.Conn) *diverter {
+	for {
+		switch layer := conn.(type) {
+		case *diverter:
+			layer.mu.Lock()
+			layer.on = true
+			layer.mu.Unlock()
+			return layer
+		case interface{ NetConn() net.Conn }:
+			conn = layer.NetConn()
+		default:
+			return nil
+		}
+	}
+}
+
+// Write implements net.Conn.
+func (d *diverter) Write(b []byte) (int, error) {
+	d.mu.Lock()
+	if !d.on {
+		d.mu.Unlock()
+		return d.Conn.Write(b)
+	}
+	defer d.mu.Unlock()
+	if !d.encrypting && len(d.output)+len(b) > maxUnpromptedBytes {
+		return 0, errUnprompted
+	}
+	d.output = append(d.output, b...)
+	return len(b), nil
+}
+
+// encrypt appends to dst what must be sent for plain. secure is the TLS connection above d.
+func (d *diverter) encrypt(secure net.Conn, dst, plain []byte) ([]byte, error) {
+	const recordBytes, recordOverhead = 16 << 10, 32
+	dst = slices.Grow(dst, len(plain)+(1+len(plain)/recordBytes)*recordOverhead)
+	d.mu.Lock()
+	d.output, d.encrypting = append(dst, d.output...), true
+	d.mu.Unlock()
+	_, err := secure.Write(plain)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	dst, d.output, d.encrypting = d.output, nil, false
+	return dst, err
+}
