@@ -89,7 +89,7 @@ It fails the first operation, then in a fresh copy the second, and so on; a fail
 the answer of `memengine`. Then three restarts, with none, half and all of the unsynced data, must find every durable batch. It also holds the errors to
 the table above, bounds the retries, and requires a DB that has not stopped to carry on and to close every file.
 
-One shape of data takes 1,900 to 3,500 trials, about 25 s of CPU and 1.6 GB of memory. `go test` runs a fifth of one shape, and `.ci/run` all of twelve.
+One shape of data takes 2,100 to 3,800 trials, about 25 s of CPU and 1.6 GB of memory. `go test` runs a fifth of one shape, and `.ci/run` all of twelve.
 Run against the code from before the smaller faults were fixed, it ends in the two panics above.
 
 *Not covered:* two different faults at once, and real file systems. A DB that has stopped inside Pebble cannot be closed, so the node starts again in a fresh process.

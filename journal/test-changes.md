@@ -331,3 +331,9 @@ The promise has changed ([log-damage](log-damage.md)), and three tests expected 
 - `TestAnEntryThatRotsUnderARunningNodeRetiresIt` is now `...RestartsIt`. With the same fault, the loop must still end, but with `ErrLostEntry` and with no error that retires the store.
 
 The log's test helper `churn` now also syncs between calls of `Reclaim`, since a move that takes several batches waits for that.
+
+## The sweep of failed I/O waits once more ([failed-io](failed-io.md))
+`TestFailedIO` failed once in 36,700 trials, with "files were left open". It asked whether the DB had stopped just after it ended the fault, and background
+work that had met the fault at the last moment could stop the DB later. The test then expected a DB that it had not closed to have no open files.
+With that window widened on purpose, the same failure came 8 times, each with a stopped DB. The test now waits for background work before it asks, and
+with the window still widened it passed. No check was changed or removed. This has not yet had an independent check.

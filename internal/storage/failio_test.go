@@ -175,6 +175,7 @@ func (r *trial) run(work func(*trial)) (failed bool) {
 	}
 	r.disk.setArmed(false)
 	if db != nil {
+		db.AwaitIdle() // Background work may have met the fault at the last moment.
 		durable = db.Durable()
 		if stopped = db.Err(); errors.Is(stopped, storage.ErrClosed) {
 			stopped = r.err

@@ -1,0 +1,67 @@
+# A full disk
+
+**The problem.** Three nodes with disks of 2 GiB were filled until they refused writes, and 82% of the keys were deleted. No space came back, and
+every put was still refused. In one of three fills at full speed, the nodes had also run through their reserve to 0 bytes, and then waited with no port open.
+The test that should have caught the first flushed by hand.
+
+**Method.** `TestFullDisksServeReadsAndDeletesAndGetTheirSpaceBack` does just that to real processes, on tmpfs, with 1,024 writers, and looks at the
+free space every 2 ms. By default its disks have 384 MiB. The figures here are from a shared machine with a load of 35 to 58 on 32 cores, and from
+
+    go test ./internal/e2e -run FullDisks -v -full.disk 2048 -full.memory 4GiB -full.value 1000
+
+## Five causes
+1. **Nothing flushed the deletes.** They are small, and a memtable has 128 MB. Now a nearly full store flushes whatever has waited 5 to 10 s.
+2. **The allowance for waste could exceed the disk.** [The sweeper](disk-use.md) let the upper levels hide 14 memtables, or 1.8 GB, and an eighth of
+   the store, and left a tenth of the values dead. The fixed part now shrinks with the room. A full disk, which takes no writes and so has nothing
+   better to do, bears only 1/64 of each kind of waste. Otherwise deleting a tenth of the keys would free nothing.
+3. **Accepted writes had not yet taken their room.** The memtables can hold 512 MB, and the reserve is 256. A node now counts them as used. Near the end
+   it also looks at the disk every 20 ms, not 250.
+4. **Compactions could take the last byte,** and the Raft log then failed. Storage now begins no table or blob file below a quarter of the
+   reserve. Pebble takes that for a full disk: it deletes its partial output, and tries again.
+5. **A full follower was never sent the deletes.** While a majority has room, a full node is sent nothing. If the other two got their space back first, the
+   third stayed full for good. See below.
+
+A node that cannot start for lack of room now waits with its ports open, and `/readyz` says why. It starts with 16 MiB free, where it needed 64.
+Only something other than Drover should now be able to fill a disk so far.
+
+## What was measured
+The reserve is 256 MiB. The time is from the last delete until half of the deleted bytes were free again on all three disks.
+
+| Values | Deleted | Build | Least free, MiB | Time, s |
+|---|---|---|---|---|
+| 1,000 bytes | 82% | Before | 80 or less | Not in 90 |
+| 16 KiB | 82% | Before | 145 or less | Not in 90 |
+| 1,000 bytes | 82% | Causes 1 to 4 cured | Not recorded | **Not in 90:** 692 MiB free of the 841 wanted |
+| 256 KiB | 82% | And the minute described below | 256 or less | **Not in 90** on one node |
+| 200 bytes | 30% | The same | 51 | Before the last delete |
+| 1,000 bytes | 82% | All five | 234 | 4.6 |
+| 1,000 bytes | 10% | All five | 302 | 16.4 |
+| 256 KiB, at up to 400 MiB/s; five runs | 82% | All five | 323, 110, 200, 291, 317 | 15.0, 13.0, 14.9, 15.2, 15.0 |
+
+We did not see 0 bytes on the old build, in two fills of that size.
+
+*The first wrong guess* was that a disk needs the strict rules only while it is full. The first deletes ended the shortage, the ordinary allowance came back,
+and the space of the later ones stayed hidden. The strict rules now last for a minute after the disk was last full.
+
+## The follower that stayed full
+The fourth row showed the fifth cause, which the runs before had missed by luck: their deletes had all arrived while every node was still full.
+`TestADiskThatFilledAloneGetsItsSpaceBack` brings it about on purpose, and failed before. The deletes lie in the log behind puts that the follower also
+lacks, so it cannot be sent the one without the other. The question is when that is worth its reserve.
+
+| Send when | Why not |
+|---|---|
+| Always | A node with a smaller disk would be driven to 0 bytes by the others' writes |
+| The range has taken any delete | Any mixed workload would use up the reserve, and leave none for the large delete that could free the disk |
+| The range is smaller than the follower's copy | A split makes every range look smaller, and the follower may not have seen it |
+| **A scan has found the range a sixteenth smaller than the last did** | Kept. Leaders already scan for sizes, and know which figures a split has guessed |
+
+Only the last was built. The follower is then sent entries up to that scan, or a snapshot. It limits the cost itself: once half of its reserve is gone, its
+heartbeat says so, and it is sent nothing until that is back.
+
+## What is left
+- A full follower that lacks more puts than half of its reserve can hold, before it reaches the deletes, stays full. So does one whose ranges each lost too few keys to be scanned
+  again (a quarter), or whose leader has restarted since the scan. It is then missing like any other voter, and is replaced if there is another node.
+- With values too small to be kept apart from their keys, one compaction can need more than the reserve. It is then given up and tried again. The run with
+  200-byte values came down to the limit of a quarter of the reserve and recovered, but nothing bounds the size of a compaction.
+- A store that something else has filled past three quarters of its reserve serves reads and deletes, but cannot flush, and so frees nothing by itself.
+- A large disk gets its space back at the pace of its compactions, which was not measured.
