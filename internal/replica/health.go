@@ -129,6 +129,11 @@ func (r *Replica) ignores(f *follower) bool {
 	return !f.health.excused && f.health.acks.Silence(now) >= ignoredAfter && now.Sub(f.node.LastLateAnswer()) >= ignoredAfter
 }
 
+// ignored reports whether some follower ignores this leader.
+func (r *Replica) ignored() bool {
+	return slices.ContainsFunc(r.lead.followers, func(f follower) bool { return r.ignores(&f) })
+}
+
 // majorityBehind reports whether to go on leading. That takes a live majority that does
 // not ignore this leader. If the majority has stalled disks in it and commits nothing,
 // while some voter is out of our reach, the others may well have a better one.
@@ -145,7 +150,7 @@ func (r *Replica) majorityBehind() bool {
 // loseMajority steps down for lack of one. If followers ignored this leader, the fault may
 // lie with its node, which then abstains from leading.
 func (r *Replica) loseMajority() {
-	if slices.ContainsFunc(r.lead.followers, func(f follower) bool { return r.ignores(&f) }) {
+	if r.ignored() {
 		r.node.Peers.Abstain(r.node.Now())
 		r.makeWay()
 	} else {

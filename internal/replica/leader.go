@@ -102,7 +102,7 @@ func (r *Replica) rule() {
 		if l.cutOffAt == 0 {
 			l.cutOffAt = r.node.Now()
 		}
-		if r.due(l.cutOffAt.Add(quorumGrace)) {
+		if r.ignored() || r.due(l.cutOffAt.Add(quorumGrace)) { // One that is ignored has waited long enough.
 			r.loseMajority()
 		}
 		return
