@@ -25,6 +25,7 @@ type election struct {
 	tries    uint8
 	slotted  bool // at is a slot that the node has reserved for a campaign.
 	stranded bool // The last try found that this replica could not stand.
+	yielded  bool // The last try tied with another replica's, which goes first.
 	newborn  bool // The range has not had a leader yet.
 
 	lastChange ranges.Index // No change of membership is later in the log.
@@ -85,6 +86,7 @@ func (r *Replica) seekLeader() {
 		r.seekLeader()
 		return
 	default:
+		e.yielded = false
 		_ = r.raft.Campaign()
 	}
 	// Only a change in liveness or membership can help a stranded replica, and those wake it.
@@ -128,11 +130,17 @@ func (r *Replica) turnToStand() time.Duration {
 
 // weighCandidate brings this replica's first turn forward if one that asks for its
 // pre-vote has a shorter log. That one's turn is wasted, and need not be waited out.
+//
+// If both ask at once with equal logs, each would grant the other's pre-vote and then vote
+// for itself. The one with the higher ID gives up this try instead.
 func (r *Replica) weighCandidate(m *raftpb.Message) {
 	e, last := &r.election, r.log.Last()
 	term, _ := r.log.Term(last)
-	shorter := cmp.Or(cmp.Compare(ranges.Term(m.GetLogTerm()), term), cmp.Compare(ranges.Index(m.GetIndex()), last)) < 0
-	if shorter && e.tries == 0 && !e.slotted && r.madeWay != r.id && !r.node.Peers.Abstains(r.node.Now()) {
+	length := cmp.Or(cmp.Compare(ranges.Term(m.GetLogTerm()), term), cmp.Compare(ranges.Index(m.GetIndex()), last))
+	if length == 0 && r.role == raft.StatePreCandidate && ranges.Term(m.GetTerm()) == r.term+1 && m.GetFrom() < uint64(r.id) {
+		e.yielded = true
+	}
+	if length < 0 && e.tries == 0 && !e.slotted && r.madeWay != r.id && !r.node.Peers.Abstains(r.node.Now()) {
 		e.at = r.node.Now()
 	}
 }

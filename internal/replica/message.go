@@ -73,6 +73,9 @@ func (r *Replica) receiveRaft(sender ranges.Replica, m *raftpb.Message, extra wi
 		_ = r.raft.ForgetLeader() // Raft would stay loyal for ever, as it is never ticked.
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		r.adoptChange(sender.ID, extra)
+		if r.election.yielded && m.GetType() == raftpb.MsgPreVoteResp && !m.GetReject() {
+			return
+		}
 	case raftpb.MsgTimeoutNow:
 		if term != r.term || r.node.Resigning {
 			return
