@@ -65,6 +65,15 @@ Two of them, the election and the removal, were first found by reading. The remo
 A limit remains. A coordinator learns the cluster from the nodes' reports, so one that lasts much less than a second may plan nothing.
 The check does not go below one second.
 
+The same runs found two ways for a range with a majority to answer late, neither of them in the control plane.
+
+- In 2 of 8,000 seeds a leader whose appends were lost made way too late. Its clock ran 20% slow, and another fault had used part of
+  the 5 s. It waited 2 s for acknowledgements and then a further 200 ms that is meant for a lapsed lease, which it now skips
+  (`ignored_leader_needs_no_grace`).
+- In 1 of 20,000 seeds two voters split the vote four times in a row, because their random waits ended within a round trip of each
+  other each time. Now, if two replicas with equal logs ask each other for a pre-vote, the one with the higher ID gives up that try
+  (`tied_candidates_agree`).
+
 ## Wrong guesses
 - The first two reports of a sound node declared dead were the stand-in's fault. It asked one peer for the new planner and did not wait
   for the answer, where a real node asks all. A stand-in must be no better than the real thing, but it must not be much worse either.
@@ -104,4 +113,6 @@ These are CPU times over seeds 1 to 500, the mean of two runs, on a machine that
 | `054a3ef` | 33 |
 | Just before the coordinator was added, with the faults for damage | 37 |
 | With the coordinator (`f907294`) | 49 |
-COSTROW
+| With the new checks, and the other faults added meanwhile | 66 |
+
+Seeds 1 to 20,000 took 3 minutes 37 seconds on seven cores of the busy machine, or 72 ms each, and simulated 253 hours.
