@@ -29,6 +29,7 @@ import (
 var (
 	abuseFor    = flag.Duration("abuse", 0, "run every abuse for this long, at full size, each on a fresh cluster")
 	memory      = flag.Int("memory", 512, "with -abuse, each node's --memory in MiB")
+	dataMiB     = flag.Int("data", 150, "with -abuse, how many MiB of rows to write and read first")
 	descriptors = flag.Int("descriptors", 4096, "with -abuse, each node's limit of file descriptors")
 )
 
@@ -38,7 +39,7 @@ var (
 func TestNoClientExhaustsANode(t *testing.T) {
 	if *abuseFor > 0 {
 		for _, a := range abuses {
-			t.Run(a.name, func(t *testing.T) { besiege(t, *memory, *descriptors, 150<<10).suffer(t, a, *abuseFor) })
+			t.Run(a.name, func(t *testing.T) { besiege(t, *memory, *descriptors, *dataMiB<<10).suffer(t, a, *abuseFor) })
 		}
 		return
 	}
