@@ -8,6 +8,8 @@ import (
 	"runtime/metrics"
 	"syscall"
 	"time"
+
+	"github.com/drover-kv/drover/internal/wire"
 )
 
 // A budget shares out --memory. What is left is for replicas, requests in
@@ -20,6 +22,10 @@ type budget struct {
 func newBudget(total int64) budget {
 	return budget{total: total, storage: total / 4, rows: total * 3 / 8, logCache: min(total/16, 512<<20), inbox: int(min(total/64, 32<<20))}
 }
+
+// clientReaders is how many reads of clients may be at the disk at once. Each can hold
+// a few copies of the largest value, which the smallest nodes cannot afford 32 times.
+func (b budget) clientReaders() int { return int(min(readWorkers, b.total/(16*wire.MaxValueBytes))) }
 
 // descriptorLimit returns how many files the process may have open.
 func descriptorLimit() int {

@@ -34,8 +34,8 @@ type leaseReader interface {
 // request. All else goes to the loop, a batch at a time.
 //
 // While clients' memory is nearly spent, bulky reads wait for a few workers of their own.
-// Their answers are then often dropped, and a thousand connections that each copied one
-// would keep every other goroutine waiting for a core, the loop among them.
+// Their answers are then often dropped, and in the usual pool they would keep small reads
+// waiting for a worker, and the loop waiting for a core.
 type door struct {
 	loop        *loop
 	readers     *pool
@@ -81,7 +81,7 @@ func (d *door) serveReads(reads []submission) (unleased []submission) {
 	for _, s := range reads {
 		var value []byte
 		lookup := replica.Uncached
-		if req := &s.call.Request; req.Op == wire.Get && !d.isBulk(s) {
+		if req := &s.call.Request; req.Op == wire.Get {
 			value, lookup = d.store.TryGet(req.Range, req.Key, buf[:0], now)
 		}
 		switch lookup {
@@ -161,11 +161,8 @@ func (d *door) read(s submission, workers *pool) {
 }
 
 // get serves a Get of this node's own Redis door on the caller's goroutine, if its range
-// holds a lease and the value is small and in memory, and there is room for it.
+// holds a lease and the value is small and in memory.
 func (d *door) get(id ranges.RangeID, key []byte) (wire.Response, bool) {
-	if d.quota.Pressed() {
-		return wire.Response{}, false
-	}
 	began := sinceStart()
 	value, lookup := d.store.TryGet(id, key, nil, clock.Now())
 	if lookup == replica.Unleased || lookup == replica.Uncached {

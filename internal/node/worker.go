@@ -70,7 +70,7 @@ func (l *life) openWorker(ctx context.Context) (*worker, error) {
 	}
 	l.onClose(w.loop.poller.Close)
 	w.crew = newCrew()
-	w.syncs, w.reads, w.chores, w.clientReads = newPool(1), newPool(readWorkers), newPool(backgroundWorkers), newPool(readWorkers)
+	w.syncs, w.reads, w.chores, w.clientReads = newPool(1), newPool(readWorkers), newPool(backgroundWorkers), newPool(w.budget.clientReaders())
 	w.bulkReads = newPool(max(1, runtime.GOMAXPROCS(0)/2))
 	for _, p := range []*pool{w.bulkReads, w.syncs, w.reads, w.chores, w.clientReads} {
 		l.onClose(p.close)
@@ -150,6 +150,7 @@ func (w *worker) connect() {
 		Poller: w.loop.poller, Post: w.loop.post, Deliver: w.deliver,
 		Unreachable: func(node ranges.NodeID) { w.store.Unreachable(node) },
 		History:     string(w.id.History.Append(nil)),
+		AnswerBytes: w.budget.inbox,
 		Vouch:       w.witness.vouch,
 		Disowned: func(by ranges.NodeID, reason error) {
 			w.fail(fmt.Errorf("%w, says %v: %v", identity.ErrOutdated, by, reason))

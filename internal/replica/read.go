@@ -232,11 +232,12 @@ func (r *Replica) confirm(l *lease, c call) {
 	}
 }
 
-// readAll serves calls that l has cleared, a few megabytes at a time: thousands may
+// readAll serves calls that l has cleared, about one page at a time: thousands may
 // have waited together, each for a large value.
 func (r *Replica) readAll(l *lease, calls []call) {
-	const mostBytes = 4 << 20
-	responses, held := make([]wire.Response, 0, len(calls)), 0
+	const mostBytes = wire.ScanPageBytes
+	var responses []wire.Response
+	held := 0
 	r.node.Read(func() error {
 		for i := 0; i < len(calls) && held < mostBytes; i++ {
 			resp, ok, err := r.read(l, calls[i].req, nil)

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -56,8 +57,11 @@ func (l *link) sender() *peerConn {
 // reserve returns the frames to append one item to, or nil if the item must be dropped.
 func (l *link) reserve() *frames {
 	limit, unsent := maxQueuedRaftBytes, 0
-	if l.lane == wire.LaneBeat {
+	switch l.lane {
+	case wire.LaneBeat:
 		limit = maxQueuedBeatBytes
+	case wire.LaneAnswer:
+		limit = cmp.Or(l.peers.cfg.AnswerBytes, limit)
 	}
 	if c := l.sender(); c != nil {
 		unsent = c.socket.Unsent()

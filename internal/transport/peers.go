@@ -31,6 +31,10 @@ type PeerConfig struct {
 	// heartbeats and answers, may have been lost, and that sending them again is now worthwhile.
 	Unreachable func(ranges.NodeID)
 
+	// AnswerBytes is how much of the answers to forwarded reads may wait for one peer.
+	// More are dropped, and their clients try again. Zero means as much as of Raft's messages.
+	AnswerBytes int
+
 	// Address is asked before each dial, since a node may restart elsewhere. It and the
 	// functions below are called from many goroutines.
 	Address func(ranges.NodeID) (string, bool)
