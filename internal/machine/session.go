@@ -125,7 +125,7 @@ func (s *State) remember(w *Write, last session, result Result, b *storage.Batch
 		s.sessions.setEarlier(w.ID.Session, earlier)
 	}
 	s.sessions.setLatest(w.ID.Session, next)
-	record := sessionRecord(w.ID.Session, next, earlier)
+	record := sessionRecord(b.Room(32+4*len(earlier)), w.ID.Session, next, earlier)
 	b.Add(storage.PutRecord, s.Home, record.Name, record.Value)
 }
 
@@ -203,8 +203,9 @@ func readResult(r *codec.Reader) Result {
 	return Result{Code: codec.Uint[wire.Code](r), Number: r.Int()}
 }
 
-func sessionRecord(id wire.SessionID, last session, earlier []Result) storage.Record {
-	b := appendSessionName(make([]byte, 0, 24+4*len(earlier)), id)
+// sessionRecord builds a record in room, which must be empty.
+func sessionRecord(room []byte, id wire.SessionID, last session, earlier []Result) storage.Record {
+	b := appendSessionName(room, id)
 	n := len(b)
 	b = last.result().append(appendMillis(codec.AppendUint(b, last.seq), last.usedAt))
 	for _, result := range earlier {
@@ -216,7 +217,7 @@ func sessionRecord(id wire.SessionID, last session, earlier []Result) storage.Re
 // appendRecords appends a record for each session, in the same order on every replica.
 func (ss *sessions) appendRecords(records []storage.Record) []storage.Record {
 	for _, id := range slices.Sorted(maps.Keys(ss.latest)) {
-		records = append(records, sessionRecord(id, ss.latest[id], ss.earlier[id]))
+		records = append(records, sessionRecord(nil, id, ss.latest[id], ss.earlier[id]))
 	}
 	return records
 }

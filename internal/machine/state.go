@@ -99,7 +99,7 @@ func (s *State) Split(c Split, b *storage.Batch) []*State {
 // SaveProgress must end every batch, so that the data and the log position that
 // it reflects survive a crash together.
 func (s *State) SaveProgress(b *storage.Batch) {
-	b.Add(storage.PutRecord, s.Home, progressName, s.appendProgress(make([]byte, 0, 48)))
+	b.Add(storage.PutRecord, s.Home, progressName, s.appendProgress(b.Room(64)))
 }
 
 func (s *State) appendProgress(b []byte) []byte {

@@ -2,7 +2,9 @@ package machine
 
 import (
 	"bytes"
+	"errors"
 
+	"github.com/drover-kv/drover/internal/storage"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -81,4 +83,21 @@ func (n Needs) Fetch(get func(key, buf []byte) ([]byte, bool, error)) (Values, e
 		}
 	}
 	return values, nil
+}
+
+var errNotCached = errors.New("the value is not in memory")
+
+// Peek is Fetch for a caller that must not wait for the disk. It gets all the values or none.
+func (n Needs) Peek(engine storage.Engine, space storage.Space) (values Values, known bool) {
+	if len(n) == 0 {
+		return nil, true
+	}
+	values, err := n.Fetch(func(key, buf []byte) ([]byte, bool, error) {
+		value, found, known := engine.GetCached(space, key, buf)
+		if !known {
+			return nil, false, errNotCached
+		}
+		return value, found, nil
+	})
+	return values, err == nil
 }

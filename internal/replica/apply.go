@@ -56,15 +56,15 @@ func (r *Replica) apply() {
 			needs.Add(e.Data)
 		}
 	}
-	if needs == nil {
-		r.applyEntries(len(a.entries), nil)
+	if values, known := needs.Peek(r.node.Engine, r.state.Home.Space); known {
+		r.applyEntries(len(a.entries), values)
 	} else {
 		r.fetchAndApply(len(a.entries), needs)
 	}
 }
 
-// fetchAndApply reads what conditional writes will test. That may take the disk,
-// so this range waits for it and the node does not. Nothing else writes its keys.
+// fetchAndApply reads from the disk what conditional writes will test.
+// This range waits for it and the node does not. Nothing else writes its keys.
 func (r *Replica) fetchAndApply(n int, needs machine.Needs) {
 	r.applying.fetching = true
 	r.fetch(needs, func(values machine.Values) {
@@ -102,7 +102,7 @@ func (r *Replica) applyEntries(n int, values machine.Values) {
 	if a.entries = a.entries[n:]; len(a.entries) == 0 {
 		a.entries = nil
 	}
-	batch := &storage.Batch{Ops: make([]storage.Op, 0, 2*n+1)}
+	batch := &r.node.batch
 	for _, e := range entries {
 		if r.life >= spent {
 			return
@@ -123,7 +123,6 @@ func (r *Replica) applyEntries(n int, values machine.Values) {
 		// The other commands act on the world, so all before them must be stored.
 		r.store(batch)
 		r.applyAlone(e)
-		batch = &storage.Batch{}
 	}
 	if r.life >= spent {
 		return
@@ -165,8 +164,8 @@ func (r *Replica) applyAlone(e *raftpb.Entry) {
 	}
 }
 
-// store writes batch with the log position that it reflects. Only then may its
-// writes be answered, or a read that followed the answer could miss them.
+// store writes batch with the log position that it reflects, and empties it. Only then
+// may its writes be answered, or a read that followed the answer could miss them.
 func (r *Replica) store(batch *storage.Batch) storage.Seq {
 	d := &r.applying.durability
 	if len(batch.Ops) == 0 && d.latest.index == r.state.Applied {
@@ -176,6 +175,7 @@ func (r *Replica) store(batch *storage.Batch) storage.Seq {
 	r.countSessions(r.state.SessionBytes())
 	batch.ReadHere = r.lead != nil
 	seq := r.node.Engine.Write(batch)
+	batch.Reset()
 	d.wrote(r.state.Applied, seq, r.node.Engine.Durable())
 
 	for _, a := range r.node.answers {

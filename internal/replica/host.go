@@ -31,6 +31,7 @@ type Node struct {
 	// Scratch space, so that replicas need not each keep their own.
 	requests []*wire.Request
 	answers  []answer
+	batch    storage.Batch // Empty, except while a replica applies writes.
 	payload  []byte
 	local    localMessage
 	inReady  bool // Raft is gathering entries to apply, and cannot be put off.

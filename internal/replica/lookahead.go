@@ -13,7 +13,8 @@ const lookaheadPatience = lostAfter
 // A lookahead is a leader's read of the keys that its waiting writes will test. With
 // it the leader decides them, and no replica has to read in order to apply them. An
 // entry can only commit after the very entries that its leader had before it, so the
-// decisions hold whoever commits them.
+// decisions hold whoever commits them. Keys that are in memory are read at once, and
+// only for the others do the writes wait.
 //
 // Invariant: values are what their keys hold once entry at is applied, provided that
 // at is still the last entry.
@@ -39,8 +40,8 @@ func (r *Replica) lookAhead() (known machine.Values, ready bool) {
 		return nil, true // Storage is behind the log, and a busy range must not wait for it.
 	}
 	needs := needsOf(r.writes.calls)
-	if needs == nil || r.due(until) {
-		return nil, true
+	if values, known := needs.Peek(r.node.Engine, r.state.Home.Space); known || r.due(until) {
+		return values, true
 	}
 	a.at, a.fetching = l.last, true
 	r.fetch(needs, func(values machine.Values) {

@@ -132,12 +132,25 @@ type Batch struct {
 	Ops []Op
 	// ReadHere hints that this node serves the reads of these keys.
 	ReadHere bool
+
+	room []byte
 }
 
 // Reset empties b for its next use.
 func (b *Batch) Reset() {
 	clear(b.Ops)
-	*b = Batch{Ops: b.Ops[:0]}
+	*b = Batch{Ops: b.Ops[:0], room: b.room[:0]}
+}
+
+// Room returns an empty slice that can take n bytes, in which to build a record.
+// It lasts until Reset.
+func (b *Batch) Room(n int) []byte {
+	if cap(b.room)-len(b.room) < n {
+		b.room = make([]byte, 0, 2*cap(b.room)+n)
+	}
+	used := len(b.room)
+	b.room = b.room[:used+n]
+	return b.room[used : used : used+n]
 }
 
 // Add appends one change of a key or a record.

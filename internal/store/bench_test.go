@@ -201,6 +201,10 @@ func (*nullEngine) Flush()                             {}
 
 func (*nullEngine) Get(storage.Space, []byte, []byte) ([]byte, bool, error) { return nil, false, nil }
 
+func (*nullEngine) GetCached(storage.Space, []byte, []byte) ([]byte, bool, bool) {
+	return nil, false, true
+}
+
 // Measure finds every range large, so that scans are rare.
 func (*nullEngine) Measure(_ storage.Space, _ ranges.Span, visit func([]byte, int) bool) error {
 	visit(nil, 1<<30)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,7 +31,9 @@ type lone struct {
 	log       *raftlog.Log
 	now       clock.Time
 	jobs      []func()
+	reads     int
 	readBytes int
+	cached    bool   // Storage has its keys in memory.
 	afterWork func() // Between a job and the news of it.
 }
 
@@ -67,8 +70,16 @@ func (l *lone) Run(_ Job, work func() error, done func()) {
 
 func (l *lone) Get(space storage.Space, key, buf []byte) ([]byte, bool, error) {
 	value, found, err := l.Engine.Get(space, key, buf)
+	l.reads++
 	l.readBytes += len(value)
 	return value, found, err
+}
+
+func (l *lone) GetCached(space storage.Space, key, buf []byte) (value []byte, found, known bool) {
+	if !l.cached {
+		return buf, false, false
+	}
+	return l.Engine.GetCached(space, key, buf)
 }
 
 func (l *lone) open() (*Store, error) {
@@ -220,6 +231,26 @@ func TestAConditionalWriteIsReadForOnceAndWaitsLittleForThat(t *testing.T) {
 	}
 	if l.run(s, 10*time.Millisecond); last.Number != 3 {
 		t.Errorf("on a slow disk, got %+v", last)
+	}
+}
+
+// The first write is decided before it is proposed, and the second when it is applied.
+func TestConditionalWritesOfCachedKeysWaitForNoRead(t *testing.T) {
+	l := newLone(t)
+	l.cached = true
+	s, err := l.open()
+	l.must(err)
+	l.run(s, time.Second)
+	var numbers []int64
+	for session := range wire.SessionID(2) {
+		req := &wire.Request{Op: wire.Increment, Range: ranges.FirstRange, Key: []byte("n"), Delta: 1, Deadline: clock.Never}
+		req.ID = wire.WriteID{Session: 1 + session, Seq: 1}
+		s.Submit(req, func(resp wire.Response) { numbers = append(numbers, resp.Number) })
+		s.Turn()
+	}
+	l.run(s, 10*time.Millisecond)
+	if !slices.Equal(numbers, []int64{1, 2}) || l.reads != 0 {
+		t.Errorf("got %v by %d reads off the loop", numbers, l.reads)
 	}
 }
 
