@@ -27,7 +27,7 @@ func TestADecidedWriteIsAppliedWithoutReading(t *testing.T) {
 	var b storage.Batch
 	var got Result
 	newState().Write(writes, nil, &b, func(r Result) { got = r })
-	if got != (Result{Code: wire.OK, Number: 42}) || string(b.Ops[0].Value) != "42" {
+	if !same(got, Result{Code: wire.OK, Number: 42}) || string(b.Ops[0].Value) != "42" {
 		t.Errorf("got %+v and wrote %q", got, b.Ops[0].Value)
 	}
 }

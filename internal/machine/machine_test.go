@@ -46,7 +46,7 @@ func TestAValueCutShortIsJudgedAsTheWhole(t *testing.T) {
 			writes, _ := DecodeWrites(data)
 			for w := range writes.All() {
 				_, want := evaluate(&w, Value{Bytes: []byte(old), Found: true})
-				if _, got := evaluate(&w, values[""]); got != want {
+				if _, got := evaluate(&w, values[""]); !same(got, want) {
 					t.Errorf("%+v on %q got %+v, want %+v", w, old, got, want)
 				}
 			}

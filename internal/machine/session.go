@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"bytes"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -11,11 +12,20 @@ import (
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-// A Result is what a write's client is told. Results are kept for retries, so they must
-// stay small: an operation that returns a value may keep one of at most 256 bytes here.
+// A Result is what a write's client is told.
 type Result struct {
 	Code   wire.Code
 	Number int64
+	Value  []byte // Of an OrderedGet. Nobody may change it.
+}
+
+// forRetries returns what is kept of result. That must be small, and share no memory with an entry.
+func (result Result) forRetries() Result {
+	if len(result.Value) > wire.MaxKeptValueBytes {
+		return Result{Code: wire.ValueLost}
+	}
+	result.Value = bytes.Clone(result.Value)
+	return result
 }
 
 // A session is what a range remembers of the latest write under one wire.SessionID.
@@ -24,7 +34,7 @@ type session struct {
 	usedAt  time.Duration // On the range's clock.
 	number  int64
 	code    wire.Code
-	chained bool // Its chain has earlier results, which are in sessions.earlier.
+	chained bool // Its results are in sessions.kept, since there are several or one has a value.
 }
 
 func (last session) result() Result { return Result{Code: last.code, Number: last.number} }
@@ -35,27 +45,32 @@ func (last session) result() Result { return Result{Code: last.code, Number: las
 // Invariants:
 //  1. A write that has applied here is either covered by its session's seq, or
 //     applied at or before forgotten.
-//  2. earlier has a session exactly if it is chained.
+//  2. kept has a session exactly if it is chained.
+//  3. unsaved is empty between entries.
 type sessions struct {
 	// latest holds no pointers, so the garbage collector does not scan it.
 	latest map[wire.SessionID]session
 
-	// earlier has the results from a chain's head up to its latest write, exclusive.
-	earlier      map[wire.SessionID][]Result
-	earlierCount int
+	// kept has the results from a chain's head through its latest write.
+	kept      map[wire.SessionID][]Result
+	keptBytes int
+
+	// unsaved is the chained session that the last write changed. Its record repeats all
+	// its results, so a run of writes to one session saves it only once.
+	unsaved wire.SessionID
 
 	// forgotten is the latest use of any session that has been dropped, or zero.
 	forgotten time.Duration
 }
 
-// What a session and each earlier result take in memory, with their share of a map's
-// empty slots.
-const sessionBytes, resultBytes = 80, 32
+// What a session and each kept result take in memory, with their share of a map's
+// empty slots, and without any value.
+const sessionBytes, resultBytes = 80, 56
 
 // SessionBytes estimates the memory that the range's sessions take. It is zero only
 // if there are none.
 func (s *State) SessionBytes() int64 {
-	return int64(len(s.sessions.latest)*sessionBytes + s.sessions.earlierCount*resultBytes)
+	return int64(len(s.sessions.latest)*sessionBytes + s.sessions.keptBytes)
 }
 
 // judge decides what becomes of an attempt at w, whose session is last, or zero if the
@@ -103,11 +118,11 @@ func (s *State) Outside(req *wire.Request, age time.Duration) Result {
 // recall returns the result of a write that is not after last.
 func (ss *sessions) recall(id wire.WriteID, last session) Result {
 	back := last.seq - id.Seq
-	if back == 0 {
+	if back == 0 && !last.chained {
 		return last.result()
 	}
-	if earlier := ss.earlier[id.Session]; back <= uint64(len(earlier)) {
-		return earlier[uint64(len(earlier))-back]
+	if kept := ss.kept[id.Session]; back < uint64(len(kept)) {
+		return kept[uint64(len(kept))-1-back]
 	}
 	return Result{Code: wire.Unknown} // Its client has had the answer, or has given up.
 }
@@ -115,17 +130,41 @@ func (ss *sessions) recall(id wire.WriteID, last session) Result {
 // remember makes w the latest write of its session, in place of last. It keeps the
 // results from the head of w's chain on, since the client has had all before that.
 func (s *State) remember(w *Write, last session, result Result, b *storage.Batch) {
-	var earlier []Result
-	if w.Unanswered > 0 {
-		earlier = append(s.sessions.earlier[w.ID.Session], last.result())
-		earlier = earlier[max(len(earlier)-int(w.Unanswered), 0):]
+	ss, id := &s.sessions, w.ID.Session
+	if ss.unsaved != id {
+		s.saveUnsaved(b)
 	}
-	next := session{seq: w.ID.Seq, usedAt: s.clock, number: result.Number, code: result.Code, chained: earlier != nil}
-	if last.chained || next.chained {
-		s.sessions.setEarlier(w.ID.Session, earlier)
+	result = result.forRetries()
+	next := session{seq: w.ID.Seq, usedAt: s.clock, number: result.Number, code: result.Code}
+	next.chained = w.Unanswered > 0 || len(result.Value) > 0
+	ss.setLatest(id, next)
+	switch {
+	case next.chained && last.chained:
+		ss.keep(id, int(w.Unanswered), result)
+	case next.chained:
+		ss.setKept(id, []Result{last.result()})
+		ss.keep(id, int(w.Unanswered), result)
+	case last.chained:
+		ss.setKept(id, nil)
 	}
-	s.sessions.setLatest(w.ID.Session, next)
-	record := sessionRecord(b.Room(32+4*len(earlier)), w.ID.Session, next, earlier)
+	if next.chained {
+		ss.unsaved = id
+		return
+	}
+	ss.unsaved = 0
+	s.save(id, next, nil, b)
+}
+
+// saveUnsaved must end each entry.
+func (s *State) saveUnsaved(b *storage.Batch) {
+	if ss := &s.sessions; ss.unsaved != 0 {
+		s.save(ss.unsaved, ss.latest[ss.unsaved], ss.kept[ss.unsaved], b)
+		ss.unsaved = 0
+	}
+}
+
+func (s *State) save(id wire.SessionID, last session, kept []Result, b *storage.Batch) {
+	record := sessionRecord(b.Room(32+8*len(kept)), id, last, kept)
 	b.Add(storage.PutRecord, s.Home, record.Name, record.Value)
 }
 
@@ -136,16 +175,32 @@ func (ss *sessions) setLatest(id wire.SessionID, last session) {
 	ss.latest[id] = last
 }
 
-func (ss *sessions) setEarlier(id wire.SessionID, earlier []Result) {
-	ss.earlierCount += len(earlier) - len(ss.earlier[id])
-	if len(earlier) == 0 {
-		delete(ss.earlier, id)
+// keep adds result to a chained session, and drops all but the n before it.
+func (ss *sessions) keep(id wire.SessionID, n int, result Result) {
+	kept := ss.kept[id]
+	dropped := kept[:max(len(kept)-n, 0)]
+	ss.keptBytes += resultBytes + len(result.Value) - sizeOf(dropped)
+	clear(dropped)
+	ss.kept[id] = append(kept[len(dropped):], result)
+}
+
+func (ss *sessions) setKept(id wire.SessionID, kept []Result) {
+	ss.keptBytes += sizeOf(kept) - sizeOf(ss.kept[id])
+	if len(kept) == 0 {
+		delete(ss.kept, id)
 		return
 	}
-	if ss.earlier == nil {
-		ss.earlier = map[wire.SessionID][]Result{}
+	if ss.kept == nil {
+		ss.kept = map[wire.SessionID][]Result{}
 	}
-	ss.earlier[id] = earlier
+	ss.kept[id] = kept
+}
+
+func sizeOf(results []Result) (size int) {
+	for _, result := range results {
+		size += resultBytes + len(result.Value)
+	}
+	return size
 }
 
 // sweepsPerRecall is how often a busy range looks for sessions to forget.
@@ -173,11 +228,11 @@ func (s *State) forgetThrough(limit time.Duration, b *storage.Batch) {
 	slices.Sort(dropped)
 	for _, id := range dropped {
 		delete(ss.latest, id)
-		ss.setEarlier(id, nil)
+		ss.setKept(id, nil)
 		b.Add(storage.DeleteRecord, s.Home, appendSessionName(nil, id), nil)
 	}
 	if len(dropped) > len(ss.latest)/2 {
-		ss.latest, ss.earlier = shrunk(ss.latest), shrunk(ss.earlier)
+		ss.latest, ss.kept = shrunk(ss.latest), shrunk(ss.kept)
 	}
 }
 
@@ -195,20 +250,33 @@ func appendSessionName(b []byte, id wire.SessionID) []byte {
 	return binary.BigEndian.AppendUint64(append(b, sessionPrefix), uint64(id))
 }
 
+// valueBit is set in the code of a result that a value follows.
+const valueBit wire.Code = 0x40
+
 func (result Result) append(b []byte) []byte {
+	if len(result.Value) > 0 {
+		return codec.AppendBytes(codec.AppendUint(b, result.Code|valueBit), result.Value)
+	}
 	return codec.AppendInt(codec.AppendUint(b, result.Code), result.Number)
 }
 
 func readResult(r *codec.Reader) Result {
-	return Result{Code: codec.Uint[wire.Code](r), Number: r.Int()}
+	code := codec.Uint[wire.Code](r)
+	if code&valueBit != 0 {
+		return Result{Code: code &^ valueBit, Value: bytes.Clone(r.Bytes())}
+	}
+	return Result{Code: code, Number: r.Int()}
 }
 
 // sessionRecord builds a record in room, which must be empty.
-func sessionRecord(room []byte, id wire.SessionID, last session, earlier []Result) storage.Record {
+func sessionRecord(room []byte, id wire.SessionID, last session, kept []Result) storage.Record {
 	b := appendSessionName(room, id)
 	n := len(b)
-	b = last.result().append(appendMillis(codec.AppendUint(b, last.seq), last.usedAt))
-	for _, result := range earlier {
+	b = appendMillis(codec.AppendUint(b, last.seq), last.usedAt)
+	if !last.chained {
+		b = last.result().append(b)
+	}
+	for _, result := range kept {
 		b = result.append(b)
 	}
 	return storage.Record{Name: b[:n:n], Value: b[n:]}
@@ -217,7 +285,7 @@ func sessionRecord(room []byte, id wire.SessionID, last session, earlier []Resul
 // appendRecords appends a record for each session, in the same order on every replica.
 func (ss *sessions) appendRecords(records []storage.Record) []storage.Record {
 	for _, id := range slices.Sorted(maps.Keys(ss.latest)) {
-		records = append(records, sessionRecord(nil, id, ss.latest[id], ss.earlier[id]))
+		records = append(records, sessionRecord(nil, id, ss.latest[id], ss.kept[id]))
 	}
 	return records
 }
@@ -225,10 +293,14 @@ func (ss *sessions) appendRecords(records []storage.Record) []storage.Record {
 // load takes in what sessionRecord wrote.
 func (ss *sessions) load(id wire.SessionID, r *codec.Reader) {
 	seq, usedAt, result := codec.Uint[uint64](r), readMillis(r), readResult(r)
-	var earlier []Result
-	for r.More() {
-		earlier = append(earlier, readResult(r))
+	chained := r.More() || len(result.Value) > 0
+	if chained {
+		kept := []Result{result}
+		for r.More() {
+			result = readResult(r)
+			kept = append(kept, result)
+		}
+		ss.setKept(id, kept)
 	}
-	ss.setLatest(id, session{seq: seq, usedAt: usedAt, number: result.Number, code: result.Code, chained: earlier != nil})
-	ss.setEarlier(id, earlier)
+	ss.setLatest(id, session{seq: seq, usedAt: usedAt, number: result.Number, code: result.Code, chained: chained})
 }

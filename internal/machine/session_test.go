@@ -33,7 +33,7 @@ func (c *counter) send(req wire.Request, age time.Duration) (result Result) {
 
 func (c *counter) want(want Result, req wire.Request, age time.Duration) {
 	c.t.Helper()
-	if got := c.send(req, age); got != want {
+	if got := c.send(req, age); !same(got, want) {
 		c.t.Fatalf("write %+v got %+v, want %+v", req.ID, got, want)
 	}
 }
@@ -135,7 +135,7 @@ func TestMovedIsSaidOnlyOfAWriteThatNeverApplied(t *testing.T) {
 		{incr(8, 2), testRecall, Result{Code: wire.Moved}},
 	} {
 		c.want(attempt.want, attempt.req, attempt.age)
-		if got := c.Outside(&attempt.req, attempt.age); got != attempt.want {
+		if got := c.Outside(&attempt.req, attempt.age); !same(got, attempt.want) {
 			t.Errorf("without an entry, write %+v got %+v", attempt.req.ID, got)
 		}
 	}

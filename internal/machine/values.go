@@ -11,6 +11,10 @@ import (
 // longestInteger is the length of the least int64, written out.
 const longestInteger = 20
 
+// maxReadBytes bounds the long values that one Fetch brings for OrderedGets, since an entry
+// of a few kilobytes can ask for gigabytes. Those beyond it are answered wire.ValueLost.
+const maxReadBytes = 32 << 20
+
 // A Value is what a key holds, if anything.
 type Value struct {
 	Bytes []byte
@@ -27,7 +31,7 @@ type Values map[string]Value
 // only looked at when it is applied, so no later decision may rest on it.
 func (v Values) decide(w *Write) {
 	old, known := v[string(w.Key)]
-	if !known {
+	if !known || w.Op == wire.OrderedGet {
 		return
 	}
 	delete(v, string(w.Key))
@@ -41,9 +45,13 @@ func (v Values) decide(w *Write) {
 	w.Value, w.Expected, w.Delta, w.decided, w.result = value.Bytes, nil, 0, true, result
 }
 
-// Needs are the keys that conditional writes will test, each with the length of the
-// longest value that could pass.
-type Needs map[string]int
+// Needs are the keys that conditional writes will test, or that OrderedGets will read.
+type Needs map[string]need
+
+type need struct {
+	longest int  // The length of the longest value that could pass, or be kept for a retry.
+	whole   bool // A longer one is wanted too, if there is room.
+}
 
 // Add notes what the entry with this payload needs.
 func (n *Needs) Add(data []byte) {
@@ -52,7 +60,9 @@ func (n *Needs) Add(data []byte) {
 	}
 	writes, _ := DecodeWrites(data)
 	for w := range writes.All() {
-		if w.tests() {
+		if w.Op == wire.OrderedGet {
+			n.add(w.Key, need{longest: wire.MaxKeptValueBytes, whole: true})
+		} else if w.tests() {
 			n.AddKey(w.Key, w.Expected)
 		}
 	}
@@ -60,10 +70,16 @@ func (n *Needs) Add(data []byte) {
 
 // AddKey notes what one conditional write needs.
 func (n *Needs) AddKey(key, expected []byte) {
+	n.add(key, need{longest: max(len(expected), longestInteger)})
+}
+
+func (n *Needs) add(key []byte, more need) {
 	if *n == nil {
 		*n = Needs{}
 	}
-	(*n)[string(key)] = max((*n)[string(key)], len(expected), longestInteger)
+	if old := (*n)[string(key)]; more.longest > old.longest || more.whole && !old.whole {
+		(*n)[string(key)] = need{longest: max(old.longest, more.longest), whole: old.whole || more.whole}
+	}
 }
 
 // Fetch gets the values, in any order. One that is too long to pass is cut to a byte
@@ -72,12 +88,16 @@ func (n *Needs) AddKey(key, expected []byte) {
 func (n Needs) Fetch(get func(key, buf []byte) ([]byte, bool, error)) (Values, error) {
 	values := make(Values, len(n))
 	var buf []byte
-	for key, longest := range n {
+	room := maxReadBytes
+	for key, need := range n {
 		value, found, err := get([]byte(key), buf[:0])
 		if err != nil {
 			return nil, err
 		}
-		kept := value[:min(len(value), longest+1)]
+		kept := value[:min(len(value), need.longest+1)]
+		if need.whole && len(value) <= room {
+			kept, room = value, room-len(value)
+		}
 		if values[key] = (Value{Bytes: bytes.Clone(kept), Found: found, cut: len(kept) < len(value)}); found {
 			buf = value
 		}

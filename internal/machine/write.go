@@ -15,6 +15,7 @@ func (s *State) Write(c Writes, values Values, b *storage.Batch, report func(Res
 	for w := range c.All() {
 		report(s.writeOnce(&w, values, b))
 	}
+	s.saveUnsaved(b)
 }
 
 func (s *State) writeOnce(w *Write, values Values, b *storage.Batch) Result {
@@ -27,6 +28,9 @@ func (s *State) writeOnce(w *Write, values Values, b *storage.Batch) Result {
 	if w.tests() && !watched {
 		panic("conditional write without its key's value")
 	}
+	if w.Op == wire.OrderedGet {
+		return s.read(w, last, old, b)
+	}
 	value, result := evaluate(w, old)
 	if result.Code == wire.OK {
 		kind := storage.PutData
@@ -38,6 +42,19 @@ func (s *State) writeOnce(w *Write, values Values, b *storage.Batch) Result {
 		if watched {
 			values[string(w.Key)] = value
 		}
+	}
+	s.remember(w, last, result, b)
+	return result
+}
+
+// read applies an OrderedGet of a key that holds value. Replicas may differ in which long
+// values they have whole, but all keep the same for a retry, since none keeps a long one.
+func (s *State) read(w *Write, last session, value Value, b *storage.Batch) Result {
+	result := Result{Code: wire.OK, Value: value.Bytes}
+	if !value.Found {
+		result = Result{Code: wire.No}
+	} else if value.cut {
+		result = Result{Code: wire.ValueLost}
 	}
 	s.remember(w, last, result, b)
 	return result

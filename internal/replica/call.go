@@ -49,7 +49,7 @@ func (r *Replica) Submit(req *wire.Request, reply func(wire.Response)) {
 	c := call{req: req, reply: reply, arrived: r.node.Now(), round: r.node.Peers.Round()}
 	if req.Op.Writes() {
 		if result, applied := r.state.Recall(req.ID); applied {
-			c.recalled = &wire.Response{Code: result.Code, Number: result.Number}
+			c.recalled = new(r.response(result))
 		}
 	}
 	q := r.queueOf(c)
@@ -58,7 +58,7 @@ func (r *Replica) Submit(req *wire.Request, reply func(wire.Response)) {
 		r.node.Reply(req, reply, r.refusal(wire.WrongRange))
 	case c.recalled == nil && !r.state.Desc.Span.Contains(req.Key):
 		r.node.Reply(req, reply, r.outside(req))
-	case q.bytes > maxRangeBytes || r.node.PendingBytes.Load() > maxNodeBytes:
+	case r.crowded(q, req):
 		r.node.Reply(req, reply, wire.Response{Code: wire.Overloaded})
 	default:
 		q.calls = append(q.calls, c)
@@ -66,6 +66,17 @@ func (r *Replica) Submit(req *wire.Request, reply func(wire.Response)) {
 		r.node.PendingBytes.Add(c.bytes())
 		r.schedule()
 	}
+}
+
+// crowded reports whether there is no room for req in q. Those behind the head of a chain
+// get only half of the room, so that deep pipelines on one key leave some for other keys.
+// Refusing one costs its client nothing but time: it is sent again once it is the head.
+func (r *Replica) crowded(q *callQueue, req *wire.Request) bool {
+	share := int64(1)
+	if req.Unanswered > 0 {
+		share = 2
+	}
+	return q.bytes > maxRangeBytes/share || r.node.PendingBytes.Load() > maxNodeBytes/share
 }
 
 // outside refuses a request for a key that has left the range. Any replica may: it has
@@ -81,7 +92,7 @@ func (r *Replica) response(result machine.Result) wire.Response {
 	if result.Code == wire.Moved {
 		return r.refusal(wire.Moved)
 	}
-	return wire.Response{Code: result.Code, Number: result.Number}
+	return wire.Response{Code: result.Code, Number: result.Number, Value: result.Value}
 }
 
 func (r *Replica) queueOf(c call) *callQueue {

@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/drover-kv/drover/internal/machine"
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/wire"
 )
 
 // lookaheadPatience is how long a write waits for a lookahead before it goes into the
@@ -57,7 +58,7 @@ func (r *Replica) lookAhead() (known machine.Values, ready bool) {
 func needsOf(calls []call) (needs machine.Needs) {
 	for n, bytes := 0, 0; n < len(calls) && bytes < maxEntryBytes; n++ {
 		req := calls[n].req
-		if bytes += machine.WriteBytes(req); req.Op.Conditional() {
+		if bytes += machine.WriteBytes(req); req.Op.Conditional() && req.Op != wire.OrderedGet {
 			needs.AddKey(req.Key, req.Expected)
 		}
 	}

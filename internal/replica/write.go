@@ -63,7 +63,7 @@ func (r *Replica) admit(c call) bool {
 	switch op := c.req.Op; {
 	case c.req.Deadline < r.node.Now():
 		code = wire.Expired
-	case op != wire.Delete && op != wire.DeleteIfPresent && !r.hasRoom():
+	case op != wire.Delete && op != wire.DeleteIfPresent && op != wire.OrderedGet && !r.hasRoom():
 		code = wire.DiskFull
 	case r.log.BytesAfter(r.state.Applied) > maxUnappliedBytes || r.node.Engine.Backlog() > maxBacklogBytes:
 		code = wire.Overloaded

@@ -12,11 +12,11 @@ import (
 
 var (
 	kindNames = [...]string{"", "Raft", "Seek", "Absent", "Removed", "Beat", "Forward", "Answer"}
-	opNames   = [...]string{"", "get", "scan", "put", "delete", "delete-if-present", "put-if-absent", "put-if-present", "compare-and-set", "increment"}
+	opNames   = [...]string{"", "get", "scan", "put", "delete", "delete-if-present", "put-if-absent", "put-if-present", "compare-and-set", "increment", "ordered-get"}
 	codeNames = [...]string{
 		"ok", "no", "not-integer", "invalid", "denied",
 		"not-leader", "wrong-range", "unavailable", "overloaded", "disk-full", "expired", "unknown",
-		"moved", "forgotten", "out-of-order",
+		"moved", "forgotten", "out-of-order", "value-lost",
 	}
 )
 
@@ -69,7 +69,7 @@ func describeResponse(op wire.Op, resp *wire.Response) string {
 	s := codeNames[resp.Code]
 	switch {
 	case resp.Code != wire.OK:
-	case op == wire.Get:
+	case op == wire.Get, op == wire.OrderedGet:
 		s += " " + unpadded(resp.Value)
 	case op == wire.Increment:
 		s += fmt.Sprintf(" %d", resp.Number)

@@ -101,13 +101,16 @@ func (c *Call) respond(resp *wire.Response) (queued int) {
 	if !c.Request.Op.Writes() && resp.Code != wire.Overloaded {
 		conn.forecastOf(c.Request.Op).observe(size)
 	}
-	if size > callBytes && !c.Request.Op.Writes() { // A write has happened, so it cannot be refused.
+	if size > callBytes {
 		if !conn.account.Fits(size) {
 			conn.account.Dropped(size)
 		} else if queued, ok := conn.out.put(itemCall, c.id, maxUnsentBytes, resp.Append); ok {
 			return queued
 		}
 		resp = &wire.Response{Code: wire.Overloaded, Detail: "too many answers are waiting to be read"}
+		if c.Request.Op == wire.OrderedGet {
+			resp.Code = wire.ValueLost // It has had its turn, so it cannot be refused.
+		}
 	}
 	queued, _ = conn.out.put(itemCall, c.id, math.MaxInt, resp.Append)
 	return queued

@@ -185,7 +185,7 @@ func TestValidate(t *testing.T) {
 	}
 	for i, q := range []Request{
 		{Range: 9},
-		{Op: Increment + 1, Range: 9, ID: testID},
+		{Op: OrderedGet + 1, Range: 9, ID: testID},
 		{Op: Get},
 		{Op: Get, Range: 9, Key: key},
 		{Op: Scan, Range: 9, End: append(key, 0)},

@@ -21,6 +21,9 @@ const (
 
 	// MaxChain is how many writes of one session may be unanswered at once.
 	MaxChain = 128
+
+	// MaxKeptValueBytes is the longest value that a range keeps for the retry of an OrderedGet.
+	MaxKeptValueBytes = 256
 )
 
 // An Op is what a request asks for.
@@ -36,12 +39,16 @@ const (
 	PutIfPresent
 	CompareAndSet
 	Increment // On a decimal int64; a missing key counts as 0.
+
+	// OrderedGet is a Get that has a place in a chain, so that it sees the writes before it
+	// and none after it. It changes nothing, but is sent, logged and retried as a write is.
+	OrderedGet
 )
 
 // Writes reports whether op goes through the log.
 func (op Op) Writes() bool { return op >= Put }
 
-// Conditional reports whether op is a write that depends on the key's value.
+// Conditional reports whether applying op takes the key's value.
 func (op Op) Conditional() bool { return op >= DeleteIfPresent }
 
 // A SessionID is a random name for a series of writes to one range. Those that are
@@ -122,6 +129,10 @@ const (
 	// OutOfOrder refuses a write because the one before it in its chain has not applied.
 	OutOfOrder
 
+	// ValueLost answers an OrderedGet that has had its turn, so that its chain goes on, but
+	// whose value was too long to keep or to send. No further attempt will bring it.
+	ValueLost
+
 	codeLimit
 )
 
@@ -134,7 +145,7 @@ type Pair struct{ Key, Value []byte }
 // A Response answers one Request.
 type Response struct {
 	Code   Code
-	Value  []byte // Get.
+	Value  []byte // Get and OrderedGet.
 	Number int64  // Increment: the new value.
 	Pairs  []Pair // Scan.
 	Resume []byte // Scan: where to go on, in this range or the next; empty when End was reached.

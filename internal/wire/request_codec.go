@@ -33,7 +33,7 @@ func (q *Request) CheckSizes() error {
 		keyLimit = MaxBoundBytes
 	}
 	switch key, value := max(len(q.Key), len(q.End)), max(len(q.Value), len(q.Expected)); {
-	case q.Op < Get || q.Op > Increment:
+	case q.Op < Get || q.Op > OrderedGet:
 		return fmt.Errorf("unknown operation %d", q.Op)
 	case key > keyLimit:
 		return fmt.Errorf("key of %d bytes is over the limit of %d", key, MaxKeyBytes)
