@@ -85,7 +85,7 @@ func (w *worker) routeRedis(native *door) {
 	}
 	r := router.New(router.Config{
 		Seeds: []string{w.ports.native.Addr().String()}, TLS: w.cfg.Keys.Dialing(), Cluster: w.id.Cluster,
-		Self: w.id.Node, Get: native.get, Bracket: &w.redis.courier,
+		Self: w.id.Node, DialPeer: w.peers.Dial, Get: native.get, Bracket: &w.redis.courier,
 	})
 	w.redis.router.Store(r)
 	close(w.redis.routed)

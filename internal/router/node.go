@@ -113,7 +113,7 @@ func (n *node) dial(addr string) {
 		n.mu.Lock()
 		n.endWait()
 	})
-	conn, err := n.nodes.dial(addr, n.id)
+	conn, err := n.nodes.dial(n, addr)
 	slow.Stop()
 	n.mu.Lock()
 	if n.dialing, n.dialError = false, err; err == nil {

@@ -19,19 +19,20 @@ import (
 
 // nodes is every node that the router has heard of.
 type nodes struct {
-	ctx     context.Context
-	self    ranges.NodeID // Zero outside a node.
-	tls     *tls.Config
-	bracket transport.Bracket
-	cluster atomic.Uint64 // A wire.ClusterID. Never changes once it is not zero.
-	seeds   []*node       // They have addresses but no IDs, and serve only lookups.
+	ctx      context.Context
+	self     ranges.NodeID // Zero outside a node.
+	tls      *tls.Config
+	dialPeer func(context.Context, ranges.NodeID) (*transport.Conn, error)
+	bracket  transport.Bracket
+	cluster  atomic.Uint64 // A wire.ClusterID. Never changes once it is not zero.
+	seeds    []*node       // They have addresses but no IDs, and serve only lookups.
 
 	adding sync.Mutex
 	byID   atomic.Pointer[map[ranges.NodeID]*node] // Copied to be changed.
 }
 
 func newNodes(ctx context.Context, cfg Config) *nodes {
-	ns := &nodes{ctx: ctx, self: cfg.Self, tls: cfg.TLS, bracket: cfg.Bracket}
+	ns := &nodes{ctx: ctx, self: cfg.Self, tls: cfg.TLS, dialPeer: cfg.DialPeer, bracket: cfg.Bracket}
 	ns.cluster.Store(uint64(cfg.Cluster))
 	ns.byID.Store(&map[ranges.NodeID]*node{})
 	for _, addr := range cfg.Seeds {
@@ -120,8 +121,16 @@ func (ns *nodes) trouble() error {
 	return errors.New("cannot reach any node: " + strings.Join(reasons, "; "))
 }
 
-func (ns *nodes) dial(addr string, id ranges.NodeID) (*transport.Conn, error) {
-	conn, err := transport.DialFrom(ns.ctx, ns.self, addr, ns.tls, transport.Identity{Cluster: wire.ClusterID(ns.cluster.Load()), Node: id})
+// connect opens a connection for n, which has the given address.
+func (ns *nodes) connect(n *node, addr string) (*transport.Conn, error) {
+	if ns.dialPeer != nil && n.bulk != nil && n.id != ns.self {
+		return ns.dialPeer(ns.ctx, n.id)
+	}
+	return transport.DialFrom(ns.ctx, ns.self, addr, ns.tls, transport.Identity{Cluster: wire.ClusterID(ns.cluster.Load()), Node: n.id})
+}
+
+func (ns *nodes) dial(n *node, addr string) (*transport.Conn, error) {
+	conn, err := ns.connect(n, addr)
 	if err != nil {
 		return nil, err
 	}

@@ -58,9 +58,10 @@ type Config struct {
 	Cluster wire.ClusterID // Zero accepts the first cluster to answer, and then no other.
 
 	// For a router within a node. All are optional.
-	Self    ranges.NodeID
-	Get     func(ranges.RangeID, []byte) (wire.Response, bool) // Serves a Get that Self leads, if that is quick.
-	Bracket transport.Bracket                                  // Told of answers that come together.
+	Self     ranges.NodeID
+	DialPeer func(context.Context, ranges.NodeID) (*transport.Conn, error) // For other nodes, except for large calls.
+	Get      func(ranges.RangeID, []byte) (wire.Response, bool)            // Serves a Get that Self leads, if that is quick.
+	Bracket  transport.Bracket                                             // Told of answers that come together.
 }
 
 // A Router is safe for concurrent use.

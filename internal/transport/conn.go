@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"math"
 	"net"
 	"sync"
@@ -50,6 +51,7 @@ type Conn struct {
 	remote  Identity
 	out     *outbox
 	turn    member
+	stream  *stream // Set if conn is one. A node's rounds then take the place of the rotation.
 	bracket atomic.Pointer[Bracket]
 	done    chan struct{}
 	heard   atomic.Bool // Bytes have come since the last tick.
@@ -93,6 +95,25 @@ func DialFrom(ctx context.Context, from ranges.NodeID, addr string, tlsConfig *t
 	if err != nil {
 		return nil, err
 	}
+	return newConn(conn, welcome), nil
+}
+
+// Dial connects to a peer as a client does, but within the two nodes' Raft connection.
+// Any goroutine may call it.
+func (p *Peers) Dial(ctx context.Context, to ranges.NodeID) (*Conn, error) {
+	s, err := p.dialStream(ctx, to)
+	if err != nil {
+		return nil, err
+	}
+	self := p.cfg.Self
+	welcome, err := greetInTime(ctx, s, wire.Hello{Lane: wire.LaneClient, From: self.Node, Cluster: self.Cluster, To: to})
+	if err != nil {
+		return nil, fmt.Errorf("%v: %w", to, err)
+	}
+	return newConn(s, welcome), nil
+}
+
+func newConn(conn net.Conn, welcome wire.Welcome) *Conn {
 	c := &Conn{
 		conn:    conn,
 		remote:  Identity{Cluster: welcome.Cluster, Node: welcome.Node},
@@ -103,9 +124,13 @@ func DialFrom(ctx context.Context, from ranges.NodeID, addr string, tlsConfig *t
 	}
 	c.watch = time.AfterFunc(math.MaxInt64, c.tick)
 	c.turn.send = c.sendQueued
+	if s, ok := conn.(*stream); ok {
+		c.stream = s
+		s.gatherWith(c.sendQueued)
+	}
 	go c.out.run(c.done)
 	go c.read()
-	return c, nil
+	return c
 }
 
 // Remote returns who answered.
@@ -178,9 +203,18 @@ func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, p pending) er
 		c.out.kick()
 	} else if !c.scheduled {
 		c.scheduled = true
-		clientRotation.join(&c.turn)
+		c.askForTurn()
 	}
 	return nil
+}
+
+// askForTurn has sendQueued called.
+func (c *Conn) askForTurn() {
+	if c.stream != nil {
+		c.stream.askForTurn()
+	} else {
+		clientRotation.join(&c.turn)
+	}
 }
 
 // sendQueued is the connection's turn. It never blocks.

@@ -238,8 +238,8 @@ func FuzzFrameBodies(f *testing.F) {
 		served.serveItems(codec.NewReader(body), new(requestFrame))
 		served.helpers.Wait()
 		(&Conn{pending: map[uint64]pending{1: {waiter: make(waiter, 1)}}}).receive(codec.NewReader(body))
-		peer := &peerConn{link: &link{peers: &Peers{cfg: PeerConfig{Deliver: func(ranges.NodeID, *wire.Message) {}}}}}
-		peer.deliver(codec.NewReader(body))
+		peer := &peerConn{link: &link{linkID: linkID{lane: wire.LaneRaft}, peers: &Peers{cfg: PeerConfig{Deliver: func(ranges.NodeID, *wire.Message) {}}}}}
+		peer.deliver(body)
 		peer.consume(body)
 	})
 }

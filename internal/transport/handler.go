@@ -169,6 +169,9 @@ func serveClient(ctx context.Context, conn net.Conn, account *quota.Account, han
 		ctx: ctx, handler: handler, who: PrincipalOf(conn), account: account,
 		in: bufio.NewReaderSize(conn, readBufferBytes), out: newOutbox(conn, account),
 	}
+	if s, ok := conn.(*stream); ok {
+		s.gatherWith(c.out.offer)
+	}
 	c.gets.bytes.Store(firstForecastBytes)
 	c.scans.bytes.Store(firstForecastBytes)
 	defer c.helpers.Wait()

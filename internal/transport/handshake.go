@@ -102,18 +102,26 @@ func dial(ctx context.Context, addr string, tlsConfig *tls.Config, hello wire.He
 		}
 		conn = tls.Client(&diverter{Conn: raw}, tlsConfig)
 	}
+	welcome, err := greetInTime(ctx, conn, hello)
+	if err != nil {
+		return nil, wire.Welcome{}, fmt.Errorf("%s: %w", addr, err)
+	}
+	return conn, welcome, nil
+}
+
+// greetInTime closes conn if the handshake fails.
+func greetInTime(ctx context.Context, conn net.Conn, hello wire.Hello) (wire.Welcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()
-	keep := context.AfterFunc(ctx, func() { raw.Close() })
+	keep := context.AfterFunc(ctx, func() { socket(conn).Close() })
 	welcome, err := greet(conn, hello)
 	if !keep() {
 		err = fmt.Errorf("no answer to the hello: %w", ctx.Err())
 	}
 	if err != nil {
-		raw.Close()
-		return nil, wire.Welcome{}, fmt.Errorf("%s: %w", addr, err)
+		socket(conn).Close()
 	}
-	return conn, welcome, nil
+	return welcome, err
 }
 
 func greet(conn net.Conn, hello wire.Hello) (wire.Welcome, error) {

@@ -38,7 +38,8 @@ type link struct {
 	peers *Peers
 
 	dialed, accepted *peerConn
-	dialer           *dialer // Nil unless one is running.
+	dialer           *dialer           // Nil unless one is running.
+	awaiting         []func(*peerConn) // See whenConnected.
 
 	queued *frames // Messages since the last flush, or nil.
 	listed bool    // It is in Peers.unflushed.
@@ -127,6 +128,26 @@ func (l *link) flush() (done bool) {
 	return true
 }
 
+// whenConnected calls f with the connection on which to send, or with nil if the link is
+// down or the next dial fails.
+func (l *link) whenConnected(f func(*peerConn)) {
+	l.awaiting = append(l.awaiting, f)
+	if l.sender() == nil {
+		l.dial()
+	}
+	if l.sender() != nil || l.down {
+		l.endWaits()
+	}
+}
+
+func (l *link) endWaits() {
+	awaiting := l.awaiting
+	l.awaiting = nil
+	for _, f := range awaiting {
+		f(l.sender())
+	}
+}
+
 // attach gives the link a new connection.
 func (l *link) attach(c *peerConn) {
 	slot, replaced := &l.accepted, []*peerConn{l.accepted}
@@ -149,6 +170,10 @@ func (l *link) attach(c *peerConn) {
 	l.dialer.stop()
 	l.dialer, l.down = nil, false
 	l.list()
+	if l.accepted != nil && l.accepted != l.sender() {
+		l.accepted.endStreams() // Nothing more is sent on it.
+	}
+	l.endWaits()
 }
 
 // detach follows the end of one of the link's connections. A nil cause is no failure.
@@ -174,6 +199,7 @@ func (l *link) detach(c *peerConn, cause error) {
 func (l *link) fail() {
 	l.discard()
 	l.down, l.lost = true, true
+	l.endWaits()
 }
 
 // A dialer is the goroutine that dials for a link until it has succeeded or given up.

@@ -8,7 +8,6 @@ import (
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/codec"
 	"github.com/drover-kv/drover/internal/quota"
-	"github.com/drover-kv/drover/internal/rawio"
 )
 
 // An item of the native protocol is its kind, an ID that the client picks and the
@@ -155,10 +154,15 @@ func (o *outbox) finish(f *frames, from int) {
 	}
 }
 
+// An offerer is a connection that can be written without a wait: a rawio.Conn or a stream.
+type offerer interface {
+	Offer(b []byte) (written int, err error)
+}
+
 // offer is flush for a caller that must not block. It makes the send itself if that is
 // quick, since waking another goroutine usually means waking a thread, which costs more.
 func (o *outbox) offer() {
-	raw, ok := o.socket.(*rawio.Conn)
+	raw, ok := o.socket.(offerer)
 	if !ok || o.queuedBytes() > smallWriteBytes || !o.writing.TryLock() {
 		o.kick()
 		return

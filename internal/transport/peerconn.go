@@ -26,6 +26,9 @@ type peerConn struct {
 	conn    net.Conn // The socket, or TLS on top of it.
 	partial []byte   // The beginning of a frame whose end has not arrived.
 	closed  bool
+
+	streams    map[uint64]*stream
+	lastStream uint64
 }
 
 // adopt hands a connection that has finished its handshake to the loop. Any goroutine may call it.
@@ -44,7 +47,7 @@ func (p *Peers) adopt(trusted context.Context, id linkID, conn net.Conn, dialed 
 	if err != nil {
 		return err
 	}
-	c := &peerConn{dialed: dialed, trusted: trusted, socket: detached, conn: conn}
+	c := &peerConn{dialed: dialed, trusted: trusted, socket: detached, conn: conn, streams: map[uint64]*stream{}}
 	p.open[c] = true
 	p.cfg.Post(func() { c.start(p.link(id)) })
 	return nil
@@ -73,6 +76,7 @@ func (c *peerConn) close(cause error) {
 	p := c.link.peers
 	c.closed = true
 	c.unwatch()
+	c.endStreams()
 	p.cfg.Poller.Remove(c.socket.FD())
 	delete(p.watched, c.socket.FD())
 	p.mu.Lock()
@@ -122,7 +126,7 @@ func (c *peerConn) consume(input []byte) error {
 		if body == nil {
 			break
 		}
-		if err := c.deliver(codec.NewReader(body)); err != nil {
+		if err := c.deliver(body); err != nil {
 			return err
 		}
 		input = rest
@@ -136,8 +140,11 @@ func (c *peerConn) consume(input []byte) error {
 	return nil
 }
 
-func (c *peerConn) deliver(r *codec.Reader) error {
-	p := c.link.peers
+func (c *peerConn) deliver(body []byte) error {
+	if len(body) > 0 && body[0] == streamMark && c.link.lane == wire.LaneRaft {
+		return c.receiveStream(codec.NewReader(body[1:]))
+	}
+	p, r := c.link.peers, codec.NewReader(body)
 	for r.More() {
 		p.message = wire.ReadMessage(r)
 		if r.Err() == nil {

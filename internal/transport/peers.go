@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/drover-kv/drover/internal/poll"
 	"github.com/drover-kv/drover/internal/ranges"
@@ -58,6 +59,7 @@ type Peers struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 	dialers sync.WaitGroup
+	server  atomic.Pointer[Server] // Serves the streams that peers open.
 
 	// These belong to the loop.
 	links     map[linkID]*link
@@ -66,8 +68,9 @@ type Peers struct {
 	input     []byte            // For every read, so that an idle connection needs no buffer.
 	message   wire.Message      // The one being delivered.
 
-	mu   sync.Mutex
-	open map[*peerConn]bool // Including those that the loop has yet to take.
+	mu         sync.Mutex
+	open       map[*peerConn]bool // Including those that the loop has yet to take.
+	dueStreams []*stream
 }
 
 type linkID struct {
@@ -117,6 +120,7 @@ func (p *Peers) link(id linkID) *link {
 // Flush sends what Send has gathered. If it returns false, a socket has not taken
 // everything, and Flush must be called again soon.
 func (p *Peers) Flush() (complete bool) {
+	p.flushStreams()
 	backlogged := p.unflushed[:0]
 	for _, l := range p.unflushed {
 		l.listed = !l.flush()
@@ -145,11 +149,13 @@ func (p *Peers) DialSnapshot(ctx context.Context, to ranges.NodeID) (net.Conn, e
 func (p *Peers) Close() {
 	p.mu.Lock()
 	p.stop()
-	for c := range p.open {
+	open := p.open
+	p.open = map[*peerConn]bool{}
+	p.mu.Unlock()
+	for c := range open {
+		c.endStreams()
 		c.socket.Close()
 	}
-	clear(p.open)
-	p.mu.Unlock()
 	p.dialers.Wait()
 }
 
@@ -164,6 +170,15 @@ func (p *Peers) dial(ctx context.Context, id linkID) (net.Conn, wire.Welcome, er
 		p.cfg.Disowned(id.to, err)
 	}
 	return conn, welcome, err
+}
+
+// accept has a stream that a peer has opened served.
+func (p *Peers) accept(s *stream) {
+	if server := p.server.Load(); server != nil {
+		server.start(s)
+	} else {
+		s.Close()
+	}
 }
 
 // vouch returns a context that lasts for as long as a peer with this history may be believed.

@@ -15,7 +15,9 @@ const (
 type Sends struct{ due []*outbox }
 
 func (s *Sends) add(o *outbox) {
-	if o.listed.Load() != s {
+	if within, ok := o.socket.(*stream); ok {
+		within.askForTurn() // The answers leave with the round's messages.
+	} else if o.listed.Load() != s {
 		o.listed.Store(s)
 		s.due = append(s.due, o)
 	}

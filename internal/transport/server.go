@@ -70,7 +70,12 @@ func orDiscard(log *slog.Logger) *slog.Logger {
 func (s *Server) Control() net.Listener { return s.control }
 
 // Activate opens the other lanes.
-func (s *Server) Activate(services Services) { s.services.Store(&services) }
+func (s *Server) Activate(services Services) {
+	s.services.Store(&services)
+	if services.Peers != nil {
+		services.Peers.server.Store(s)
+	}
+}
 
 // Close closes the port and every connection, and waits until no call into the
 // Services is running. Those must therefore not block for ever.
@@ -92,17 +97,22 @@ func (s *Server) accept() {
 			time.Sleep(acceptRetry)
 			continue
 		}
-		account := s.quota.Admit(raw)
-		hangUp := func() {
-			raw.Close()
-			account.Close()
-		}
-		s.running.Go(func() {
-			defer hangUp()
-			defer context.AfterFunc(s.ctx, hangUp)()
-			s.serve(rawio.Wrap(raw), account)
-		})
+		s.start(raw)
 	}
+}
+
+// start serves a connection, or a peer's stream, on a goroutine of its own.
+func (s *Server) start(raw net.Conn) {
+	account := s.quota.Admit(raw)
+	hangUp := func() {
+		raw.Close()
+		account.Close()
+	}
+	s.running.Go(func() {
+		defer hangUp()
+		defer context.AfterFunc(s.ctx, hangUp)()
+		s.serve(rawio.Wrap(raw), account)
+	})
 }
 
 func (s *Server) complain(remote net.Addr, err error) {
@@ -160,7 +170,7 @@ func (s *Server) serve(raw net.Conn, account *quota.Account) {
 // readHello also returns the connection on which to answer, even with an error.
 func (s *Server) readHello(raw net.Conn, account *quota.Account) (net.Conn, wire.Hello, error) {
 	conn := raw
-	if s.tls != nil {
+	if _, secured := raw.(*stream); s.tls != nil && !secured {
 		conn = account.Secure(&diverter{Conn: raw}, s.tls)
 	}
 	hello, err := readOpening(conn, wire.ReadHello)

@@ -42,6 +42,9 @@ func PrincipalOf(conn net.Conn) Principal {
 	if c, ok := conn.(*controlConn); ok {
 		conn = c.Conn
 	}
+	if s, ok := conn.(*stream); ok {
+		conn = s.Conn
+	}
 	secured, ok := conn.(*tls.Conn)
 	if !ok {
 		return Principal{}
