@@ -337,3 +337,10 @@ The log's test helper `churn` now also syncs between calls of `Reclaim`, since a
 work that had met the fault at the last moment could stop the DB later. The test then expected a DB that it had not closed to have no open files.
 With that window widened on purpose, the same failure came 8 times, each with a stopped DB. The test now waits for background work before it asks, and
 with the window still widened it passed. No check was changed or removed. This has not yet had an independent check.
+
+## A full node evicts a connection instead of refusing one
+The promise has changed ([node-bounds](node-bounds.md)).
+- `TestSlowIdleAndExcessConnectionsAreDropped` expected a connection beyond the Redis port's limit to get `ERR`. It now requires that the newcomer be served and the idle connection closed.
+  Its other three cases are unchanged.
+- `TestOnlyNodesExceedALanesLimit` is gone with the limit for each lane. `TestALoginEvictsTheIdlestClientOfTheLargestParty` requires that ten peers beyond the limit neither evict nor are evicted.
+- The transport's tests of order and loss used answers to forwarded reads as their messages. Those now take a lane of their own, so the tests send forwarded requests of the same sizes.
