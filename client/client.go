@@ -33,7 +33,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -137,8 +136,7 @@ func (c *Client) Close() error {
 // Get returns the value of key, and whether it has one.
 func (c *Client) Get(ctx context.Context, key []byte) (value []byte, found bool, err error) {
 	resp, found, err := c.do(ctx, wire.Request{Op: wire.Get, Key: key})
-	// Uncopied, a small value would keep alive the whole batch that it came in.
-	return bytes.Clone(resp.Value), found, err
+	return resp.Value, found, err
 }
 
 // Put sets key to value. It returns once a majority of replicas have it on disk.

@@ -222,5 +222,5 @@ func directReader(t *testing.T, n *local.Node, id ranges.RangeID) func(key strin
 
 type waiter chan wire.Response
 
-func (w waiter) Answered(resp wire.Response) { w <- resp }
+func (w waiter) Answered(resp wire.Response) { w <- resp.Clone() }
 func (w waiter) Unanswered()                 { w <- wire.Response{Code: wire.Unavailable} }

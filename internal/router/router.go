@@ -167,16 +167,18 @@ func (r *Router) Start(req wire.Request, timeout time.Duration, done func(wire.R
 	r.start(&req, timeout, receiverFunc(done))
 }
 
-// A Receiver is told how a call ended.
+// A Receiver is told how a call ended. The response's keys and values are valid only
+// until Receive returns.
 type Receiver interface {
 	Receive(wire.Response, error)
 }
 
+// A receiverFunc may keep the response.
 type receiverFunc func(wire.Response, error)
 
-func (f receiverFunc) Receive(resp wire.Response, err error) { f(resp, err) }
+func (f receiverFunc) Receive(resp wire.Response, err error) { f(resp.Clone(), err) }
 
-// Submit is Start for a Receiver. It copies *req.
+// Submit is Start for a Receiver, which saves copying the response.
 func (r *Router) Submit(req *wire.Request, timeout time.Duration, to Receiver) {
 	r.start(req, timeout, to)
 }
@@ -253,6 +255,6 @@ type waiter struct {
 var waiters = sync.Pool{New: func() any { return &waiter{ended: make(chan struct{}, 1)} }}
 
 func (w *waiter) Receive(resp wire.Response, err error) {
-	w.resp, w.err = resp, err
+	w.resp, w.err = resp.Clone(), err
 	w.ended <- struct{}{}
 }

@@ -6,8 +6,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,7 +38,7 @@ var (
 // A Waiter hears what became of a request. Each method is called at most once,
 // and at least one of them is. Neither may block.
 type Waiter interface {
-	// Answered may keep resp's slices.
+	// Answered must clone resp's keys and values to keep them: their memory is used again.
 	Answered(resp wire.Response)
 
 	// Unanswered says that the connection broke or fell silent, so the request
@@ -276,10 +278,7 @@ func (c *Conn) Locate(ctx context.Context, q wire.Locate) (wire.Located, error) 
 
 func (c *Conn) read() {
 	in := frameReader{from: bufio.NewReaderSize(listeningReader{c}, readBufferBytes), limit: maxResponseFrame}
-	for {
-		if body, err := in.read(); err != nil || c.receive(codec.NewReader(body)) != nil {
-			break
-		}
+	for c.receiveFrame(&in) == nil {
 	}
 	c.Close()
 	c.mu.Lock()
@@ -292,6 +291,24 @@ func (c *Conn) read() {
 	for _, w := range unanswered {
 		w.Unanswered()
 	}
+}
+
+// receiveFrame reads a frame into a borrowed buffer, so that answers make no garbage.
+func (c *Conn) receiveFrame(in *frameReader) error {
+	size, err := in.readHeader()
+	if err != nil {
+		return err
+	}
+	f := newFrames()
+	defer f.free()
+	f.buf = slices.Grow(f.buf, size)[:size]
+	if _, err := io.ReadFull(in.from, f.buf); err != nil {
+		return err
+	}
+	if err := checkBody(in.header[:], f.buf); err != nil {
+		return err
+	}
+	return c.receive(codec.NewReader(f.buf))
 }
 
 func (c *Conn) receive(r *codec.Reader) error {

@@ -36,7 +36,7 @@ var echo = serveFunc(func(_ Principal, c *Call) { c.Answer(wire.Response{Value: 
 // A waiter turns silence into an Unknown.
 type waiter chan wire.Response
 
-func (w waiter) Answered(resp wire.Response) { w <- resp }
+func (w waiter) Answered(resp wire.Response) { w <- resp.Clone() }
 func (w waiter) Unanswered()                 { w <- wire.Response{Code: wire.Unknown} }
 
 func connect(t testing.TB, addr string, tlsConfig *tls.Config) *Conn {

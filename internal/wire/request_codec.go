@@ -3,6 +3,7 @@ package wire
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/codec"
@@ -23,6 +24,23 @@ func (p *Response) Size() int {
 		size += len(pair.Key) + len(pair.Value)
 	}
 	return size
+}
+
+// Clone returns a copy of p whose keys and values share no memory with p's.
+func (p *Response) Clone() Response {
+	clone, space := *p, make([]byte, 0, p.Size())
+	keep := func(b []byte) []byte {
+		if len(b) == 0 {
+			return nil
+		}
+		space = append(space, b...)
+		return slices.Clip(space[len(space)-len(b):])
+	}
+	clone.Value, clone.Pairs, clone.Resume = keep(p.Value), slices.Clone(p.Pairs), slices.Clone(p.Resume)
+	for i, pair := range p.Pairs {
+		clone.Pairs[i] = Pair{Key: keep(pair.Key), Value: keep(pair.Value)}
+	}
+	return clone
 }
 
 // CheckSizes is the part of Validate that does not depend on routing: it checks
