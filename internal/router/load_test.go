@@ -31,6 +31,11 @@ func (h instant) Serve(_ transport.Principal, calls []transport.Call) {
 
 func (instant) Locate(context.Context, wire.Locate) wire.Located { return wire.Located{} }
 
+// A borrower is a Receiver that keeps nothing, as the public client's is.
+type borrower func(wire.Response, error)
+
+func (f borrower) Receive(resp wire.Response, err error) { f(resp, err) }
+
 const loadedRanges = 70_000
 
 // loaded returns a router with routes to instant nodes, and a key in each of their ranges.
@@ -97,12 +102,12 @@ func BenchmarkSteadyLoad(b *testing.B) {
 					if i%5 == 0 {
 						req.Op, req.Value = wire.Put, value
 					}
-					r.Start(req, 0, func(_ wire.Response, err error) {
+					r.Submit(&req, 0, borrower(func(_ wire.Response, err error) {
 						if took[i] = time.Since(began); err != nil {
 							b.Error(err)
 						}
 						calls.Done()
-					})
+					}))
 				}
 			}()
 		}
