@@ -54,7 +54,7 @@ groups:
         expr: time() - drover_damage_last_timestamp_seconds < 86400
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} found damage in its data. It heals by itself; if this recurs, drain it and replace the disk."
+          summary: "{{ $labels.instance }} found damage on its disk. It heals by itself; if this recurs, drain it and replace the disk."
       - alert: DroverReplicasWaiting
         expr: drover_replicas_waiting > 0
         for: 30m

@@ -99,7 +99,8 @@ type Node struct {
 	Damage  Damage `json:"damage,omitzero"`
 }
 
-// Damage is what a store has found wrong with its files, over all its restarts.
+// Damage is what a store has found wrong with its files. Findings in its data outlast
+// restarts, and those in its log do not.
 type Damage struct {
 	Count int       `json:"count"`
 	At    time.Time `json:"at"` // Of the latest finding, by the node's clock.

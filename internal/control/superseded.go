@@ -24,6 +24,10 @@ func (c *Control) Superseded(ctx context.Context, node ranges.NodeID, compare bo
 		if !ok || len(checks) == 0 || !compare {
 			return ok && len(checks) == 0
 		}
+		// One range that cannot be proved would make reading all the others pointless.
+		if slices.ContainsFunc(checks, func(k *check) bool { return !k.hasTwoOthers(node) }) {
+			break
+		}
 		c.runChecks(ctx, checks)
 		before := len(proved)
 		for _, k := range checks {
@@ -36,6 +40,15 @@ func (c *Control) Superseded(ctx context.Context, node ranges.NodeID, compare bo
 		}
 	}
 	return false
+}
+
+// hasTwoOthers reports whether two voters, apart from the one on node, are there to be read.
+func (k *check) hasTwoOthers(node ranges.NodeID) bool {
+	others := len(k.waiting)
+	if slices.Contains(k.waiting, node) {
+		others--
+	}
+	return others >= 2
 }
 
 // dependingOn returns a check for each range that is not yet proved to do without node's

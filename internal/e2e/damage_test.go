@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,8 +19,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/drover-kv/drover/client"
+	"github.com/drover-kv/drover/internal/identity"
 	"github.com/drover-kv/drover/internal/local"
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/tether"
 )
 
 const (
@@ -322,4 +325,97 @@ func TestOneNodeServesWhatIsSound(t *testing.T) {
 			s.sameNodes()
 		})
 	}
+}
+
+// crampedDisk has too little room for a copy of anything, even of a damaged replica.
+var crampedDisk = tether.Room{Free: 200 << 20, Total: 8 << 30}
+
+// On a disk that is over half full, the files that are kept are in the way of the new copies.
+func TestKeptFilesMakeRoomOnceTheirRangesHaveTwoSoundCopies(t *testing.T) {
+	for name, c := range map[string]struct{ harm, kept string }{
+		"the original of a cure": {"store/data/MANIFEST*", "store/data.damaged-1"},
+		"a retired store":        {"store/log/*", "set-aside-1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cl := startFaulty(t, 3)
+			l, n, other := cl.load(), cl.Node(0), cl.Node(1)
+			kept := func() bool { _, err := os.Stat(filepath.Join(n.Dir, c.kept)); return err == nil }
+			check(t, n.Stop(patient(t)))
+			removeFiles(t, filepath.Join(n.Dir, c.harm))
+			cl.posts[n.Index].SetRoom(crampedDisk)
+
+			// With only one other copy in reach, the files stay however short the room is.
+			other.Pause()
+			check(t, n.Start())
+			eventually(t, func() error { _, err := os.Stat(filepath.Join(n.Dir, c.kept)); return err })
+			time.Sleep(4 * time.Second)
+			if !kept() {
+				t.Fatal("the files were deleted while their ranges had one copy")
+			}
+			other.Resume()
+			eventually(t, func() error {
+				if kept() {
+					return errors.New("the files are still kept")
+				}
+				return nil
+			})
+			if cl.status().Settled() {
+				t.Error("the copies came without waiting for room")
+			}
+			cl.posts[n.Index].SetRoom(tether.Room{})
+			l.finish()
+		})
+	}
+}
+
+// Each copy has seen things of the others that the older ones have forgotten.
+func TestDisksRestoredFromDifferentMomentsAreSetAsideWhole(t *testing.T) {
+	c := start(t, local.Options{})
+	l := c.load()
+	var restores []func()
+	var ids []ranges.NodeID
+	var copies []map[string]int64
+	for _, n := range c.Nodes() {
+		check(t, n.Stop(patient(t)))
+		restores, ids, copies = append(restores, backUp(t, n.Dir)), append(ids, n.ID()), append(copies, dataFiles(t, n.Dir+"/store"))
+		c.startNodes(n)
+		c.wait()
+	}
+	l.finish()
+	c.Kill()
+	for _, restore := range restores {
+		restore()
+	}
+	// The newest copy is the witness against the other two.
+	check(t, c.Node(2).Start())
+	eventually(t, func() error {
+		resp, err := c.Node(2).Get(patient(t), "/healthz")
+		if err != nil {
+			return err
+		}
+		return resp.Body.Close()
+	})
+	for i, n := range c.Nodes()[:2] {
+		check(t, n.Start())
+		eventually(t, func() error { _, err := os.Stat(n.Dir + "/set-aside-1"); return err })
+		if id, err := identity.Read(n.Dir + "/set-aside-1"); id.Node != ids[i] || id.RetiredFor == "" {
+			t.Errorf("%v was set aside as %+v: %v", ids[i], id, err)
+		}
+		if got := dataFiles(t, n.Dir+"/set-aside-1"); !maps.Equal(got, copies[i]) {
+			t.Errorf("%v had the files %v, and kept %v", ids[i], copies[i], got)
+		}
+	}
+}
+
+// dataFiles returns the sizes of a store's tables and blob files.
+func dataFiles(t *testing.T, store string) map[string]int64 {
+	sizes := map[string]int64{}
+	entries, err := os.ReadDir(store + "/data")
+	check(t, err)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && slices.Contains([]string{".sst", ".blob"}, filepath.Ext(entry.Name())) {
+			sizes[entry.Name()] = info.Size()
+		}
+	}
+	return sizes
 }

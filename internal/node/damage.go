@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/drover-kv/drover/internal/control"
@@ -29,8 +30,10 @@ const (
 	// longestPause bounds that, and the time between two looks at kept files.
 	longestPause = time.Minute
 
-	// cureRetry is the pause after a cure that a full or failing disk could not bear.
-	cureRetry = 5 * time.Second
+	// A cure that a failing disk could not bear is tried again after cureRetry. One that had no
+	// room waits until there is more, or for crampedRetry.
+	cureRetry    = 5 * time.Second
+	crampedRetry = 10 * time.Minute
 )
 
 // noteDamage has the next start cure the data. A disk that keeps failing, and then reading
@@ -50,6 +53,17 @@ func noteDamage(ctx context.Context, cfg Config, dir *identity.Dir, cause error)
 		"node", dir.Identity().Node, "reason", cause, "pause", pause)
 	sleep(ctx, pause)
 	return nil
+}
+
+// awaitBetterDisk returns when a cure that failed for the given cause is worth another try.
+func awaitBetterDisk(ctx context.Context, cfg Config, cause error) {
+	cfg.Log.Error("this node will start again when its disk has recovered, or has more room", "reason", cause)
+	before := diskRoom{}.measured(cfg.Dir)
+	for began := time.Now(); sleep(ctx, cureRetry) && time.Since(began) < crampedRetry; {
+		if !errors.Is(cause, syscall.ENOSPC) || before.measured(cfg.Dir).free > before.free+before.reserve()/4 {
+			return
+		}
+	}
 }
 
 // cure deals with damage that an earlier run has noted. The replicas that it gives up keep
@@ -72,7 +86,7 @@ func (w *worker) cure(dataDir string, options storage.Options) error {
 	} else if finding != nil {
 		w.cfg.Log.Warn("took the damaged files out of the data", "files", finding.Damaged, "replicas_kept", finding.Kept, "took", time.Since(began))
 	}
-	w.damage = summarize(storage.Findings(dataDir, options))
+	w.damage.Store(new(summarize(storage.Findings(dataDir, options))))
 	return nil
 }
 
@@ -96,8 +110,17 @@ func summarize(findings []storage.Finding) control.Damage {
 	return control.Damage{Count: last.Number, At: last.Time, What: what}
 }
 
-// Damage implements control.Host.
-func (w *worker) Damage() control.Damage { return w.damage }
+// Damage implements control.Host. What the log has found shows in the next call.
+func (w *worker) Damage() control.Damage {
+	w.Do(func(*store.Store) {
+		if files := w.raftLog.DamagedFiles(); files > w.logDamage {
+			count := w.damage.Load().Count + int(files-w.logDamage)
+			w.damage.Store(&control.Damage{Count: count, At: time.Now(), What: "damage in the Raft log"})
+			w.logDamage = files
+		}
+	})
+	return *w.damage.Load()
+}
 
 // releaseKeptFiles deletes what cures and retirements have kept, once it can no longer be
 // anyone's last copy. It returns when nothing is left.

@@ -98,8 +98,9 @@ func (w *worker) collectStorage(report gauge) {
 	report("storage_ingested_bytes_total", "Bytes of snapshots ingested as tables.", m.IngestedBytes)
 	report("storage_scrubbed_bytes_total", "Bytes that the scrub has read from the disk.", m.ScrubbedBytes)
 	report("storage_scrub_passes_total", "Times that the scrub has reached the last of the data's files.", m.ScrubPasses)
-	report("damage_found_total", "Times that this store has found its data damaged or unreadable, over all its restarts.", int64(w.damage.Count))
-	report("damage_last_timestamp_seconds", "When it last did, or zero.", max(w.damage.At.Unix(), 0))
+	damage := w.damage.Load()
+	report("damage_found_total", "Times that this store has found a file damaged or unreadable. Those of its data count across restarts.", int64(damage.Count))
+	report("damage_last_timestamp_seconds", "When it last did, or zero.", max(damage.At.Unix(), 0))
 }
 
 var slowedBy = prometheus.NewDesc("drover_snapshot_slowed", "What is lowering the pace of snapshots. Absent if nothing is.", []string{"reason"}, nil)

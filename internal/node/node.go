@@ -68,8 +68,7 @@ func recoverFrom(ctx context.Context, cfg Config, dir *identity.Dir, cause error
 			return recoverFrom(ctx, cfg, dir, err)
 		}
 	case errors.Is(cause, storage.ErrCureMustWait):
-		cfg.Log.Error("will start again, to see whether the disk has recovered", "reason", cause)
-		sleep(ctx, cureRetry)
+		awaitBetterDisk(ctx, cfg, cause)
 	case errors.Is(cause, syscall.ENOSPC) || exhausted(cfg.Dir):
 		cfg.Log.Error("stopped for lack of room on the disk, and will start again", "reason", cause)
 		sleep(ctx, time.Second)

@@ -39,7 +39,9 @@ type worker struct {
 	*life
 	id     identity.Identity
 	budget budget
-	damage control.Damage // What cures have found. It does not change once the store is open.
+
+	damage    atomic.Pointer[control.Damage] // What cures have found, and the log since it was opened.
+	logDamage int64                          // The loop's: how many of the log's findings that counts.
 
 	db        *storage.DB
 	raftLog   *raftlog.Log // The loop's, once that runs.

@@ -17,6 +17,7 @@ import (
 var (
 	loadFor    = flag.Duration("load.for", 10*time.Second, "how long BenchmarkNodeLoad measures")
 	loadRanges = flag.Int("load.ranges", 400, "replicas in BenchmarkNodeLoad; a node of the grow run has 4375")
+	loadScrub  = flag.Int64("load.scrub", 0, "bytes a second that BenchmarkNodeLoad scrubs")
 	loadMoves  = flag.Int("load.moves", 0, "snapshots that BenchmarkNodeLoad copies each second")
 )
 
@@ -136,6 +137,7 @@ func BenchmarkNodeLoad(b *testing.B) {
 			time.Sleep(time.Millisecond)
 		}
 	}
+	db.SetScrubRate(*loadScrub)
 	l.run(*loadFor/2, func(string, []time.Duration) {})
 
 	var mu sync.Mutex

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -74,7 +75,7 @@ type cure struct {
 
 	scope    scope
 	checkAll bool                          // Check every file, and not only the one that the note names.
-	faults   map[string][]blockcheck.Fault // By file; only for damaged ones.
+	faults   map[string][]blockcheck.Fault // By the name of each file that must go. A distrusted one has an empty list.
 }
 
 // Cure deals with the damage that NoteDamage has noted for dir, and returns nil if there
@@ -88,7 +89,9 @@ func Cure(dir string, opts Options, spanOf SpanOf) (*Finding, error) {
 	opts = opts.withDefaults()
 	c := &cure{dir: dir, opts: opts, fs: opts.FS, spanOf: spanOf, faults: map[string][]blockcheck.Fault{}}
 	switch noted, err := c.cureIfNoted(); {
-	case isDiskFull(err) || isUnreadable(err):
+	case isDiskFull(err):
+		return nil, fmt.Errorf("%w in %s: %w", ErrCureMustWait, dir, syscall.ENOSPC)
+	case isUnreadable(err):
 		return nil, fmt.Errorf("%w in %s: %v", ErrCureMustWait, dir, err)
 	case err != nil:
 		return nil, fmt.Errorf("cure %s: %v", dir, err) // Not wrapped: another note would lead to the same end.
@@ -203,8 +206,7 @@ func (c *cure) attempt() (string, error) {
 // findFaults checks the file that the note names, or if that is not enough, all of them.
 func (c *cure) findFaults(o *original) error {
 	named := slices.IndexFunc(o.files, func(f liveFile) bool { return f.name == c.finding.File })
-	// A name that is not among the files is the manifest's, or that of an abandoned output.
-	c.checkAll = c.checkAll || c.finding.File == ""
+	c.checkAll = c.checkAll || (named < 0 && !isManifest(c.fs, c.finding.File)) // Opening has checked the manifest.
 	for i, f := range o.files {
 		if !c.checkAll && i != named && !o.missing[f.name] {
 			continue
@@ -222,15 +224,17 @@ func (c *cure) findFaults(o *original) error {
 	return nil
 }
 
-// distrust reports whether a report that no check bears out has been made before. Then
-// the file is replaced although it reads well, so that the reports come to an end.
+// distrust reports whether a report that no check bears out repeats a recent one. Then the
+// file is replaced although it reads well, so that the reports come to an end.
 func (c *cure) distrust(o *original) bool {
-	if !slices.ContainsFunc(c.earlier, func(f Finding) bool { return f.FalseAlarm && f.File == c.finding.File }) {
+	name := c.finding.File
+	repeats := func(f Finding) bool { return f.FalseAlarm && f.File == name && c.finding.Time.Sub(f.Time) < recurrence }
+	switch {
+	case !slices.ContainsFunc(c.earlier, repeats):
 		return false
-	}
-	if slices.ContainsFunc(o.files, func(f liveFile) bool { return f.name == c.finding.File }) {
-		c.faults[c.finding.File] = []blockcheck.Fault{}
-	} else {
+	case slices.ContainsFunc(o.files, func(f liveFile) bool { return f.name == name }):
+		c.faults[name] = []blockcheck.Fault{}
+	case !isManifest(c.fs, name): // Any draft has a new manifest.
 		c.scope = wholeStore
 	}
 	return true

@@ -88,3 +88,11 @@ func (db *DB) ScrubNow() error {
 
 // CachesRows reports whether db has a row cache.
 func (db *DB) CachesRows() bool { return db.opts.RowCacheBytes > 0 }
+
+// Blame returns a report of damage, which may name its file.
+func Blame(path string, named bool) error {
+	if !named {
+		path = ""
+	}
+	return &damageError{path, pebble.ErrCorruption}
+}

@@ -26,7 +26,8 @@ type liveFile struct {
 	users []interval
 }
 
-// liveFiles returns the files in the order of their numbers.
+// liveFiles returns the files in the order of their numbers. A large storage has millions of
+// references to blob files, so their users are listed only for a cure.
 func (db *DB) liveFiles() ([]liveFile, error) {
 	// Pebble takes a version apart once it is replaced. Only an iterator holds one, and
 	// it does not say which.
@@ -49,6 +50,9 @@ func (db *DB) liveFiles() ([]liveFile, error) {
 			files[uint64(number)] = liveFile{
 				name: fmt.Sprintf("%v.sst", number), number: uint64(number), size: int64(table.TableBacking.Size),
 				virtual: table.Virtual, users: append(files[uint64(number)].users, bounds),
+			}
+			if !db.bare {
+				continue
 			}
 			for _, reference := range table.BlobReferences {
 				blobUsers[uint64(reference.FileID)] = append(blobUsers[uint64(reference.FileID)], bounds)

@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -41,29 +44,36 @@ func (db *DB) scrub() {
 	if db.paceScrub(1) != nil {
 		return
 	}
-	for after := db.readCursor(); db.Err() == nil; after = 0 {
+	for below := db.readCursor(); db.Err() == nil; below = 0 {
 		before := db.scrubber.bytes.Load()
-		if err := db.scrubPass(after); err == nil {
+		if err := db.scrubPass(below); err == nil {
 			db.scrubber.passes.Add(1)
 		} else if db.Err() == nil {
 			db.opts.Logger.Warn("the scrub could not check every file, and will try again", "err", err)
 		}
-		if after == 0 {
+		if below == 0 {
 			_ = db.paceScrub(leastPassBytes - (db.scrubber.bytes.Load() - before)) // The loop sees the error.
 		}
 	}
 }
 
-// scrubPass checks the manifest, and the files whose numbers follow after. Files that are
-// written meanwhile wait for the next pass.
-func (db *DB) scrubPass(after uint64) error {
+// scrubPass checks the manifest, and then the files whose numbers are below the given one,
+// or all if that is zero. It goes from the newest to the oldest, so that new files cannot
+// keep a pass that is often resumed from ending.
+func (db *DB) scrubPass(below uint64) error {
 	files, err := db.liveFiles()
 	if err != nil {
 		return err
 	}
+	provider, objects := db.pebble.ObjProvider(), map[uint64]objstorage.ObjectMetadata{}
+	for _, object := range provider.List() {
+		objects[uint64(object.DiskFileNum)] = object
+	}
 	trouble := db.scrubManifest()
-	for _, f := range files {
-		if f.number <= after || db.Err() != nil {
+	for _, f := range slices.Backward(files) {
+		object := objects[f.number]
+		_, deleted := provider.Lookup(object.FileType, object.DiskFileNum)
+		if deleted != nil || (below != 0 && f.number >= below) || db.Err() != nil {
 			continue
 		}
 		if err := db.scrubFile(f); err != nil {
@@ -90,36 +100,54 @@ func (db *DB) scrubFile(f liveFile) error {
 
 // scrubManifest checks as much of the current manifest as has been synced.
 func (db *DB) scrubManifest() error {
-	names, err := db.fs.List(db.dir)
-	if err != nil {
+	path, err := db.currentManifest()
+	if err != nil || path == "" {
 		return err
 	}
-	fs := &carefulFS{db.opts.FS, db}
+	fault, err := db.inspectManifest(path)
+	if fault == nil {
+		return err
+	}
+	// Pebble may have begun another meanwhile, and deleted this one.
+	if current, err := db.currentManifest(); current != path {
+		return err
+	}
+	return db.reportDamage(path, fault)
+}
+
+// currentManifest returns the manifest that Pebble's newest marker names. A listing can
+// miss the marker while it is being replaced, and then the path is empty.
+func (db *DB) currentManifest() (path string, err error) {
+	names, err := db.fs.List(db.dir)
+	slices.Sort(names)
 	for _, name := range names {
-		path := fs.PathJoin(db.dir, name)
-		if !isManifest(fs, name) {
-			continue
-		}
-		synced, err := fs.syncedBytes(path)
-		if err != nil || synced == 0 {
-			continue
-		}
-		r, err := db.openDirect(path, db.paceRead)
-		if err != nil {
-			return err
-		}
-		content, err := io.ReadAll(io.NewSectionReader(r, 0, synced))
-		_ = r.file.Close()
-		if err == nil {
-			err = vetManifest(bytes.NewReader(content), synced)
-		}
-		if still, _ := fs.syncedBytes(path); r.err != nil {
-			return r.err
-		} else if err != nil && still > 0 {
-			return db.reportDamage(path, err)
+		if strings.HasPrefix(name, "marker.manifest.") {
+			path = db.fs.PathJoin(db.dir, name[strings.LastIndex(name, ".")+1:])
 		}
 	}
-	return nil
+	return path, err
+}
+
+// inspectManifest is inspect for a manifest.
+func (db *DB) inspectManifest(path string) (fault, err error) {
+	synced, err := (&carefulFS{db.opts.FS, db}).syncedBytes(path)
+	if err != nil {
+		return nil, err
+	}
+	r, err := db.openDirect(path, db.paceRead)
+	if isMissing(err) || isUnreadable(err) {
+		return err, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer r.file.Close()
+	content, fault := io.ReadAll(io.NewSectionReader(r, 0, synced))
+	if r.err != nil {
+		return nil, r.err
+	} else if fault != nil {
+		return fault, nil
+	}
+	return vetManifest(bytes.NewReader(content), synced), nil
 }
 
 func (db *DB) paceRead(bytes int) error {
