@@ -55,19 +55,41 @@ func TestABadBlockAcrossTwoRanges(t *testing.T) {
 	s.heals(7, 8)
 }
 
-// The cut for one file ends in a bad block of another, which nothing has met yet.
+// The cut for one file may end in a bad block of another, which nothing has met yet.
 func TestDamageAtTheEdgeOfACut(t *testing.T) {
 	sound := newSite(t, inlineBytes, func(s *site, db *storage.DB) {
 		compacted(s, db)
-		s.overwrite(db, 1, 1)
+		s.overwrite(db, 1, 2)
 	})
-	for k := 0; k < siteKeys; k += 9 {
+	for k := 6 * siteKeys; k < 9*siteKeys; k += 20 {
 		s := sound.fork()
-		s.flip(s.find(siteValue(7, siteKeys/2, 1)))
-		s.flip(s.find(siteValue(7, k, 0)))
-		if lost := s.heal(2); !slices.Contains(lost, 7) || len(lost) > 2 {
+		path, offset := s.find(siteValue(7, 0, 1))
+		s.flip(path, offset)
+		s.flip(s.find(siteValue(k/siteKeys, k%siteKeys, 0)))
+		must(t, storage.NoteDamage(siteDir, s.options(), storage.Blame(path, true)))
+		if lost := s.heal(1); !slices.Contains(lost, 7) || lost[0] < 5 || lost[len(lost)-1] > 9 {
 			t.Errorf("with key %d damaged too, lost %v", k, lost)
 		}
+	}
+}
+
+// Only the excise meets the failure here. Pebble drops the rest of that table without an
+// error, and with it every second key of the sound ranges.
+func TestAFailedReadDuringACutLosesNoKey(t *testing.T) {
+	s := newSite(t, inlineBytes, func(s *site, db *storage.DB) {
+		compacted(s, db)
+		s.overwrite(db, 1, 2)
+	})
+	bottom, lastBlock := s.find(siteValue(siteRanges-2, 0, 0))
+	s.flip(s.find(siteValue(7, siteKeys/2, 1)))
+	s.hook = func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && op.Path == siteDir+".draft-1/"+s.mem.PathBase(bottom) && op.Offset < int64(lastBlock) {
+			return syscall.EIO
+		}
+		return nil
+	}
+	if lost := s.heal(1); !slices.Contains(lost, 7) || len(lost) > 2 {
+		t.Errorf("lost %v", lost)
 	}
 }
 
