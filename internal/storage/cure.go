@@ -115,7 +115,9 @@ func (c *cure) cureIfNoted() (noted bool, err error) {
 		return true, nil
 	}
 	if _, statErr := c.fs.Stat(c.notePath()); statErr == nil {
-		// This cure did return. If the drafts or the count stay, that only costs time.
+		// This cure did return, and the next may succeed with less room than an empty draft needs.
+		// If the drafts or the count stay, that only costs time.
+		n.Unfinished = 0
 		_, _ = c.removeDrafts(), writeJSON(c.fs, c.notePath(), n)
 	}
 	return true, err
