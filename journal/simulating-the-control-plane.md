@@ -60,7 +60,8 @@ real processes had tried: coordinators that last only a second or two. Each bug 
 | No repair when the planner changed once a second | Nodes report once a second, so one of them met every coordinator just before its end | After meeting a new coordinator, a node reports again in half the time | `reports_keep_up_with_planners` |
 | A node that still voted was called removed | Its drain was judged by a report from before the drain | Only news from after the drain began counts | `drain_awaits_current_view` |
 
-Two of them, the election and the removal, were first found by reading. The removal then also turned up in one seed.
+Two of them, the election and the removal, were first found by reading. The removal then also turned up in one seed. Its first fix
+spared dead nodes the wait for current news, and one seed in 20,000 showed that a coordinator which is cut off takes sound nodes for dead.
 
 A limit remains. A coordinator learns the cluster from the nodes' reports, so one that lasts much less than a second may plan nothing.
 The check does not go below one second.

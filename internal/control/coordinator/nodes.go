@@ -54,7 +54,8 @@ type node struct {
 	wellAt    clock.Time     // When it was last heard while it could. Dead-after counts from here.
 	inherited bool           // An earlier coordinator began its countdown, and this one has not yet ended it.
 
-	leavingAt clock.Time // When this coordinator learned that it is to be emptied.
+	reportedAt clock.Time // Its last report. Unlike heard, nothing else moves it.
+	leavingAt  clock.Time // When this coordinator learned that it is to be emptied.
 
 	surveyed bool // This run has reported all its replicas.
 	backlog  bool
@@ -76,7 +77,7 @@ func (n *node) hear(now clock.Time, r *report.Report, tenure report.Tenure) {
 		n.run, n.agreed, n.patience = r.Run, now, firstDoubt
 	}
 	n.heard, n.surveyed, n.backlog, n.counts = now, r.Surveyed == tenure, r.Backlog, r.Counts
-	n.peers = r.Peers
+	n.peers, n.reportedAt = r.Peers, now
 	if r.Vitals != nil {
 		n.vitals, n.unjudged = *r.Vitals, true
 	}
@@ -272,20 +273,20 @@ func (c *Coordinator) verdicts() map[ranges.NodeID]verdict {
 
 // empty reports whether a member that is leaving holds no replica. It may have gained one
 // that the coordinator has not heard of, so only news from after it began to leave counts:
-// its own or, if it is silent, that of every range's leader.
+// its own or, if it is silent or dead, that of every range's leader.
 func (c *Coordinator) empty(m roster.Member) bool {
 	n, t := c.nodes[m.ID], c.planner.Totals(m.ID)
 	if t.Replicas+t.Incoming > 0 {
 		return false
 	}
 	sum := c.planner.Summary()
-	current := func(other *node) bool { return other.surveyed && !other.backlog && other.heard > n.leavingAt }
+	current := func(other *node) bool { return other.surveyed && !other.backlog && other.reportedAt > n.leavingAt }
 	switch {
 	case !sum.Complete:
 		return false
-	case m.Dead:
+	case m.Retired || m.Displaced: // Another store has taken its place, so nobody waits to switch it off.
 		return true
-	case !n.silent:
+	case !n.silent && !m.Dead:
 		return current(n) && n.counts.Replicas+n.counts.Garbage == 0
 	}
 	return sum.Unavailable == 0 && !slices.ContainsFunc(c.roster.Members, func(other roster.Member) bool {
