@@ -73,7 +73,7 @@ So it may be 5 to 10% of those paths alone. On real nodes, one run each of small
   values in memory are served at once. A small value that is cold, or led by another node, can still wait behind large ones of its range.
 - **The first attack was too eager.** It sent 500 scans at a time, and the old code peaked at only 392 MiB, probably because most were refused. Fifty at a time, with a small receive buffer, gave the 1,754.
 - **Forwarded reads took a 128 MiB node to 267.** Their memory is on the leader, where no account sees it. The lane's queue was 32 MiB and each job read 4 MiB; now it peaks at 137.
-- **Forwarded scans once held a write for 959 ms,** and three repeats gave 106 to 156. The cause was not found, and the disk was shared. With the smaller queue and jobs it was 44 ms, and 257 on 128 MiB nodes.
+- **Forwarded scans once held a write for 959 ms,** and three repeats gave 106 to 156. The cause was not found, and the disk was shared. With the smaller queue and jobs it was 44 and 232 ms, and 257 on 128 MiB nodes.
 
 ## Passwords
 Certificates and passwords were reloaded together, so a broken certificate or one bad line kept every old password valid. They now reload apart. Old certificates are still kept, since a node without
