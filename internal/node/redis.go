@@ -2,9 +2,11 @@ package node
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,51 +21,78 @@ import (
 // to be applied long after their clients had given up.
 type redisDoor struct {
 	router  atomic.Pointer[router.Router]
-	routed  chan struct{} // Closed once router is set.
 	courier resp.Courier
 	ready   func() error
 	unfit   func() error // Why the node cannot serve, although it has a router.
 	stop    func()       // Answers the commands that have begun. It may be called twice.
+
+	mu    sync.Mutex
+	early list.List // Of earlyCommands, in order of arrival. Empty once router is set.
+}
+
+// An earlyCommand waits for the router. It may be started only if its timer can still be stopped.
+type earlyCommand struct {
+	timer *time.Timer
+	start func(*router.Router)
+}
+
+// serve calls start with the router, or else refuse. Commands start in the order in which they came.
+func (d *redisDoor) serve(timeout time.Duration, start func(*router.Router), refuse func(error)) {
+	if why := d.unfit(); why != nil {
+		refuse(why)
+		return
+	}
+	d.mu.Lock()
+	if r := d.router.Load(); r != nil {
+		d.mu.Unlock()
+		start(r)
+		return
+	}
+	defer d.mu.Unlock()
+	// A restart is usually over in a moment, and should fail nothing.
+	place := d.early.PushBack(nil)
+	place.Value = earlyCommand{start: start, timer: time.AfterFunc(timeout/2, func() {
+		d.mu.Lock()
+		d.early.Remove(place)
+		d.mu.Unlock()
+		refuse(cmp.Or(d.ready(), errors.New("this node is starting")))
+	})}
+}
+
+// route starts the commands that have waited for r, and then lets new ones go straight to it.
+func (d *redisDoor) route(r *router.Router) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for d.early.Len() > 0 {
+		if c := d.early.Remove(d.early.Front()).(earlyCommand); c.timer.Stop() {
+			d.mu.Unlock() // An answer may come at once, and start another command.
+			c.start(r)
+			d.mu.Lock()
+		}
+	}
+	d.router.Store(r)
 }
 
 // Start implements resp.Backend.
 func (d *redisDoor) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) {
-	if why := d.unfit(); why != nil {
-		go done(wire.Response{}, fmt.Errorf("%w: %w", router.ErrNotApplied, why)) // The caller may hold locks that done takes.
-		return
-	}
-	if r := d.router.Load(); r != nil {
-		r.Start(req, timeout, done)
-		return
-	}
-	// A restart is usually over in a moment, and should fail nothing.
-	go func() {
-		began := time.Now()
-		select {
-		case <-d.routed:
-		case <-time.After(timeout / 2):
-		}
-		if r, left := d.router.Load(), timeout-time.Since(began); r != nil && left > 0 {
-			r.Start(req, left, done)
-			return
-		}
-		why := cmp.Or(d.ready(), errors.New("this node is starting"))
-		done(wire.Response{}, fmt.Errorf("%w: %w", router.ErrNotApplied, why))
-	}()
+	began := time.Now()
+	d.serve(timeout,
+		func(r *router.Router) { r.Start(req, max(timeout-time.Since(began), 1), done) },
+		func(why error) { done(wire.Response{}, fmt.Errorf("%w: %w", router.ErrNotApplied, why)) })
 }
 
-// TryQueue implements resp.Backend.
-func (d *redisDoor) TryQueue(t *router.Turn, req wire.Request, now clock.Time, timeout time.Duration, done func(wire.Response, error)) bool {
+// TryPush implements resp.Backend.
+func (d *redisDoor) TryPush(t *router.Turn, cmd *router.Command, now clock.Time) bool {
 	if r := d.router.Load(); r != nil && d.unfit() == nil {
-		return r.TryQueue(t, req, now, timeout, done)
+		return r.TryPush(t, cmd, now)
 	}
-	d.Start(req, timeout, done)
+	d.serve(cmd.Timeout, func(r *router.Router) { r.Push(cmd, clock.Now()) }, cmd.Refuse)
 	return true
 }
 
 // openRedis starts answering Redis clients.
 func (l *life) openRedis() {
-	l.redis = &redisDoor{routed: make(chan struct{}), ready: l.ready, unfit: l.cannotServe, stop: func() {}}
+	l.redis = &redisDoor{ready: l.ready, unfit: l.cannotServe, stop: func() {}}
 	if l.ports.resp == nil {
 		return
 	}
@@ -87,8 +116,7 @@ func (w *worker) routeRedis(native *door) {
 		Seeds: []string{w.ports.native.Addr().String()}, TLS: w.cfg.Keys.Dialing(), Cluster: w.id.Cluster,
 		Self: w.id.Node, DialPeer: w.peers.Dial, Get: native.get, Bracket: &w.redis.courier,
 	})
-	w.redis.router.Store(r)
-	close(w.redis.routed)
+	w.redis.route(r)
 	// The door now closes ahead of the store, which its last commands need.
 	w.onClose(func() {
 		w.redis.stop()

@@ -39,14 +39,13 @@ func TestANodeThatHasNotJoinedRefusesRedisCommands(t *testing.T) {
 }
 
 func TestACommandWaitsForANodeThatIsAboutToServe(t *testing.T) {
-	d := &redisDoor{routed: make(chan struct{}), ready: func() error { return nil }, unfit: func() error { return nil }}
+	d := &redisDoor{ready: func() error { return nil }, unfit: func() error { return nil }}
 	answer := make(chan wire.Code, 1)
 	// The router answers an oversized key by itself, which shows that it got there.
 	d.Start(wire.Request{Op: wire.Get, Key: make([]byte, wire.MaxKeyBytes+1)}, time.Minute, func(r wire.Response, _ error) { answer <- r.Code })
 	r := router.New(router.Config{Seeds: []string{"127.0.0.1:1"}})
 	defer r.Close()
-	d.router.Store(r)
-	close(d.routed)
+	d.route(r)
 	if code := <-answer; code != wire.Invalid {
 		t.Fatalf("code %d: the command never reached the router", code)
 	}

@@ -9,27 +9,28 @@ import (
 	"strings"
 
 	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/router"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
 // A command is one command of a client, from its parsing until its reply.
 type command struct {
-	shape    shape
-	op       wire.Op
-	parts    []part  // A request for each key. None for a scan or a literal.
-	only     [1]part // Saves most commands an allocation.
-	expected []byte  // SET IFEQ.
-	number   int64   // What to add, and afterwards the sum.
-	scan     *scan
-	text     []byte // A literal reply.
+	shape  shape
+	op     wire.Op
+	parts  []part  // A request for each key. None for a scan or a literal.
+	only   [1]part // Saves most commands an allocation.
+	number int64   // The sum that an increment gave.
+	scan   *scan
+	text   []byte // A literal reply.
 
 	// The rest is guarded by the pipeline's lock.
+	pipe      *pipeline
 	next      *command   // In the order sent.
-	followers []*command // Later commands that wait for this one.
-	waitsFor  int        // Earlier commands, and afterwards its own requests.
+	followers []*command // Later commands that wait for this one to finish. It or they are scans.
+	waitsFor  int        // Earlier commands of which it is a follower.
+	pending   int        // Its parts, or its page, that have not been answered.
 	deadline  clock.Time
-	riders    []*command // Followers that its request carries.
-	started   bool       // Or is riding.
+	started   bool // A command on keys starts as it is read, although its parts may be held.
 	finished  bool
 	held      int // Bytes reserved for it.
 	forecast  int // Bytes that its reply is expected to take.
@@ -41,10 +42,13 @@ type command struct {
 	why     string // The rest.
 }
 
+// A part is what a command does to one key.
 type part struct {
-	key, value []byte // The value to write, or the one that was read.
-	hash       uint64 // Of key.
-	ok         bool
+	router.Command
+	of    *command
+	state *keyState // Set while the part counts among the key's unfinished ones.
+	read  []byte    // The value.
+	ok    bool
 }
 
 type scan struct {
@@ -63,7 +67,16 @@ func (c *command) touches(s *scan) bool {
 	if c.scan != nil {
 		return s.covers(c.scan.start) || c.scan.covers(s.start)
 	}
-	return slices.ContainsFunc(c.parts, func(p part) bool { return s.covers(p.key) })
+	return c.hasKey(s.covers)
+}
+
+func (c *command) hasKey(matches func(key []byte) bool) bool {
+	for i := range c.parts {
+		if matches(c.parts[i].Key) {
+			return true
+		}
+	}
+	return false
 }
 
 // fail notes a reason why c cannot succeed. The first reason stands.
@@ -148,7 +161,7 @@ func (c *conn) build(args [][]byte) *command {
 	}
 	cmd := v.build(c, args)
 	switch {
-	case slices.ContainsFunc(cmd.parts, func(p part) bool { return len(p.key) > wire.MaxKeyBytes }):
+	case cmd.hasKey(func(key []byte) bool { return len(key) > wire.MaxKeyBytes }):
 		return refusing(errLongKey)
 	case c.inMulti && cmd.shape != literal:
 		return refusing(errMulti)
@@ -159,21 +172,31 @@ func (c *conn) build(args [][]byte) *command {
 // newCommand makes a command on keys, each followed by a value if step is 2.
 func newCommand(op wire.Op, shape shape, args [][]byte, step int) *command {
 	c := &command{op: op, shape: shape}
-	c.parts = slices.Grow(c.only[:0], len(args)/step)
-	for ; len(args) > 0; args = args[step:] {
-		p := part{key: args[0]}
-		if step == 2 {
-			p.value = args[1]
+	if len(args) == step {
+		c.parts = c.only[:]
+	} else {
+		if op.Writes() {
+			args = lastOfEachKey(args, step)
 		}
-		c.parts = append(c.parts, p)
+		c.parts = make([]part, len(args)/step)
 	}
-	if op.Writes() && len(c.parts) > 1 {
-		// The parts run concurrently, so of two writes to a key only the last may.
-		slices.Reverse(c.parts)
-		slices.SortStableFunc(c.parts, func(a, b part) int { return bytes.Compare(a.key, b.key) })
-		c.parts = slices.CompactFunc(c.parts, func(a, b part) bool { return bytes.Equal(a.key, b.key) })
+	for i := range c.parts {
+		p := &c.parts[i]
+		p.of, p.To, p.Op, p.Key = c, p, op, args[i*step]
+		if step == 2 {
+			p.Value = args[i*step+1]
+		}
 	}
 	return c
+}
+
+// lastOfEachKey leaves out the writes that a later one of the same command replaces. Nobody
+// may see those, since a command is atomic for each key.
+func lastOfEachKey(args [][]byte, step int) [][]byte {
+	writes := slices.Collect(slices.Chunk(args, step))
+	slices.Reverse(writes)
+	slices.SortStableFunc(writes, func(a, b [][]byte) int { return bytes.Compare(a[0], b[0]) })
+	return slices.Concat(slices.CompactFunc(writes, func(a, b [][]byte) bool { return bytes.Equal(a[0], b[0]) })...)
 }
 
 func onKeys(op wire.Op, shape shape) func(*conn, [][]byte) *command {
@@ -197,10 +220,11 @@ func buildSet(_ *conn, args [][]byte) *command {
 	case len(options) == 1 && is(options[0], "XX"):
 		c.op = wire.PutIfPresent
 	case len(options) == 2 && is(options[0], "IFEQ"):
-		c.op, c.expected = wire.CompareAndSet, options[1]
+		c.op, c.only[0].Expected = wire.CompareAndSet, options[1]
 	default:
 		return refusing(errSyntax + ": SET takes one of NX, XX and IFEQ old; keys never expire")
 	}
+	c.only[0].Op = c.op
 	return c
 }
 
@@ -220,7 +244,7 @@ func adding(sign int64) func(*conn, [][]byte) *command {
 			return refusing(errNoInteger)
 		}
 		c := newCommand(wire.Increment, newNumber, args[:1], 1)
-		c.number = sign * by
+		c.only[0].Delta = sign * by
 		return c
 	}
 }

@@ -86,10 +86,12 @@ func (p *pipeline) pause() {
 // resume is called by the reader when it runs again. See forgetDoubts.
 func (p *pipeline) resume(quiet, behind bool) {
 	p.now = clock.Now()
+	p.arrival++
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.reading = true
 	p.forgetDoubts(quiet, behind)
+	p.keys.sweep()
 }
 
 // offer writes what it can without blocking, and leaves the rest to the writer.

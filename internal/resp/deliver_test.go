@@ -27,8 +27,8 @@ func (b bracketed) Start(req wire.Request, _ time.Duration, done func(wire.Respo
 	b.work <- func() { done(b.apply(req), nil) }
 }
 
-func (b bracketed) TryQueue(_ *router.Turn, req wire.Request, _ clock.Time, timeout time.Duration, done func(wire.Response, error)) bool {
-	b.Start(req, timeout, done)
+func (b bracketed) TryPush(_ *router.Turn, cmd *router.Command, _ clock.Time) bool {
+	b.Start(wire.Request{Op: cmd.Op, Key: cmd.Key}, cmd.Timeout, cmd.To.Receive)
 	return true
 }
 
@@ -76,15 +76,6 @@ func TestLongValuesAndPagesKeepTheirPlaceAmongShortOnes(t *testing.T) {
 		GET c => '3'`, "LONG", long))
 }
 
-// patient is a router whose calls end only at their deadlines, as the door's really do:
-// its budget is less than the router's patience. With a budget stretched for a slow
-// machine, that patience would time how fast a crowd is read and its route is found.
-type patient struct{ *router.Router }
-
-func (p patient) TryQueue(t *router.Turn, req wire.Request, now clock.Time, timeout time.Duration, done func(wire.Response, error)) bool {
-	return p.Router.TryQueue(t, req, now.Add(timeout-time.Second), time.Second, done) // The same deadline.
-}
-
 func TestABulkLoadIsSlowedNotRefused(t *testing.T) {
 	cluster := routertest.New(t, 3)
 	r := router.New(router.Config{Seeds: cluster.Addrs(1)})
@@ -93,7 +84,7 @@ func TestABulkLoadIsSlowedNotRefused(t *testing.T) {
 		time.AfterFunc(50*time.Millisecond, func() { call.Reply(wire.Response{}) })
 		return true
 	})
-	d := open(t, func(d *door) { d.Backend, d.budget = patient{r}, time.Minute })
+	d := open(t, func(d *door) { d.Backend, d.budget = r, time.Minute })
 	defer d.stop()
 	// Together they have more than the router takes for one range.
 	const conns, depth = 40, 1000

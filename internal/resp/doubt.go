@@ -2,16 +2,17 @@ package resp
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
 )
 
-// A write that ended as UNKNOWN may still apply, after anything that follows it.
-// So commands on its keys that the client sent before it could know are refused.
-// Those may still be in the socket, and nothing marks where they end. They have
-// ended once the client has been told, and then any one of these holds:
+// Of the commands on a key that had been read when a write to it was answered UNKNOWN, only a
+// prefix may apply. So those that are read before the client has been told are refused.
+//
+// Later ones could go ahead, since their lane orders them after the write. But the client may
+// have sent them before it could know, and would rather have them refused too. They may still be in
+// the socket, and nothing marks where they end. As a courtesy, refusals go on until one of these holds:
 const (
 	// The socket was empty for this long before more came.
 	quietTime = 10 * time.Millisecond
@@ -32,27 +33,28 @@ type doubt struct {
 	toldAt clock.Time // Zero until then.
 }
 
-// add records c's keys, and fails the later commands that have any of them.
+// add records c's keys, and fails the scans that wait for it. Other commands that
+// have been read are in the keys' lanes, and end with it there.
 func (d *doubts) add(c *command) {
 	if d.keys == nil {
 		d.keys = map[string]*doubt{}
 	}
-	for _, part := range c.parts {
-		d.keys[string(part.key)] = &doubt{write: c}
+	for i := range c.parts {
+		d.keys[string(c.parts[i].Key)] = &doubt{write: c}
 	}
-	for later := c.next; later != nil; later = later.next {
-		if !later.started && !later.finished {
-			d.check(later)
-		}
+	for _, later := range c.followers {
+		later.fail(tryAgain, behindUnknown)
 	}
 }
+
+const behindUnknown = "an earlier command on the same key has an unknown outcome"
 
 // check fails c if it has a key that is in doubt.
 func (d *doubts) check(c *command) {
 	if len(d.keys) == 0 {
 		return
 	}
-	hit := slices.ContainsFunc(c.parts, func(p part) bool { return d.keys[string(p.key)] != nil })
+	hit := c.hasKey(func(key []byte) bool { return d.keys[string(key)] != nil })
 	if c.scan != nil {
 		for key := range d.keys {
 			if hit = c.scan.covers([]byte(key)); hit {
@@ -61,14 +63,14 @@ func (d *doubts) check(c *command) {
 		}
 	}
 	if hit {
-		c.fail(tryAgain, "an earlier command on the same key has an unknown outcome")
+		c.fail(tryAgain, behindUnknown)
 	}
 }
 
 // answered notes that c's reply is among those to be written next.
 func (d *doubts) answered(c *command) {
-	for _, part := range c.parts {
-		if doubt := d.keys[string(part.key)]; doubt != nil && doubt.write == c {
+	for i := range c.parts {
+		if doubt := d.keys[string(c.parts[i].Key)]; doubt != nil && doubt.write == c {
 			doubt.write, d.untold = nil, append(d.untold, doubt)
 		}
 	}

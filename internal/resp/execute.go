@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bytes"
 	"errors"
 	"strings"
 	"time"
@@ -17,33 +18,25 @@ const (
 	maxReplyBytes = 32 << 20
 )
 
-// start sends the commands' requests. The lock must not be held: an answer may
-// come before Start returns.
+// start starts scans, and releases commands that were held for scans. The lock must not be
+// held: an answer may come at once.
 func (p *pipeline) start(due []*command) {
 	for _, c := range due {
 		if c.scan != nil {
 			p.startPage(c, c.scan.start)
-			continue
 		}
-		left := c.timeLeft()
 		for i := range c.parts {
-			req, done := p.request(c, &c.parts[i])
-			p.server.Backend.Start(req, left, done)
+			c.parts[i].Release()
 		}
 	}
 }
 
-// queue is start for the reader, with the command that it has just read. In a
-// crowd it waits, and meanwhile reads no more: that is what slows a bulk load down.
-func (p *pipeline) queue(c *command) {
-	if c.scan != nil {
-		p.startPage(c, c.scan.start)
-		return
-	}
-	backend, read := p.server.Backend, p.now
+// push hands the backend the command that the reader has just read. In a crowd it
+// waits, and meanwhile reads no more: that is what slows a bulk load down.
+func (p *pipeline) push(c *command) {
+	read := p.now
 	for i := range c.parts {
-		req, done := p.request(c, &c.parts[i])
-		for !backend.TryQueue(&p.turn, req, p.now, max(p.server.budget-p.now.Sub(read), 1), done) {
+		for !p.server.Backend.TryPush(&p.turn, &c.parts[i].Command, p.now) {
 			p.pause()
 			p.turn.Await(p.server.budget/2 - p.now.Sub(read)) // The rest is for the answer.
 			p.resume(false, true)
@@ -51,16 +44,16 @@ func (p *pipeline) queue(c *command) {
 	}
 }
 
-func (p *pipeline) request(c *command, part *part) (wire.Request, func(wire.Response, error)) {
-	req := wire.Request{Op: c.op, Key: part.key, Value: part.value, Expected: c.expected, Delta: c.number}
-	return req, func(r wire.Response, err error) {
-		p.mu.Lock()
-		p.unload(c, &r, err)
-		if c.note(&r, err) {
-			p.keep(c, part, &r)
-		}
-		p.requestEnded(c)
+// Receive implements router.Receiver.
+func (part *part) Receive(r wire.Response, err error) {
+	c := part.of
+	p := c.pipe
+	p.mu.Lock()
+	if c.note(&r, err) {
+		p.keep(c, part, &r)
 	}
+	p.keys.answered(part, err)
+	p.requestEnded(c)
 }
 
 // timeLeft is never zero, which the router takes for no limit.
@@ -97,7 +90,11 @@ func (p *pipeline) keep(c *command, part *part, r *wire.Response) {
 		p.observe(len(r.Value))
 	}
 	if (c.shape == oneValue || c.shape == manyValues) && p.makeRoom(c, len(r.Value)) {
-		part.value = r.Value
+		// The response lends its value. That will do if it is copied into the replies at once.
+		part.read = r.Value
+		if c != p.first || c.pending > 1 || len(r.Value) >= leastPieceBytes {
+			part.read = bytes.Clone(r.Value)
+		}
 	}
 }
 
@@ -122,8 +119,10 @@ func (p *pipeline) makeRoom(c *command, bytes int) bool {
 // frees. It is entered with the lock held, and releases it.
 func (p *pipeline) requestEnded(c *command) {
 	var due []*command
-	if c.waitsFor--; c.waitsFor == 0 {
-		due = p.advance(p.finish(c, nil))
+	c.pending--
+	if c.pending == 0 {
+		due = p.finish(c, nil)
+		p.collect()
 		p.room.Signal()
 	}
 	p.mu.Unlock()

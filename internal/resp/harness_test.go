@@ -3,6 +3,7 @@ package resp
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -22,8 +23,9 @@ import (
 
 // A fake is a Backend with one map. Its scans return two pairs a page.
 type fake struct {
-	mu   sync.Mutex
-	data map[string][]byte
+	mu    sync.Mutex
+	data  map[string][]byte
+	lanes map[*router.Lane][]*router.Command
 
 	// before, if set, runs on a goroutine of its own ahead of each request. If
 	// it returns an error, the request ends with that.
@@ -44,9 +46,51 @@ func (f *fake) Start(req wire.Request, timeout time.Duration, done func(wire.Res
 	}()
 }
 
-func (f *fake) TryQueue(_ *router.Turn, req wire.Request, _ clock.Time, timeout time.Duration, done func(wire.Response, error)) bool {
-	f.Start(req, timeout, done)
+// TryPush carries out a lane's commands one at a time. When one fails, so do those behind it.
+func (f *fake) TryPush(_ *router.Turn, cmd *router.Command, _ clock.Time) bool {
+	f.mu.Lock()
+	if f.lanes == nil {
+		f.lanes = map[*router.Lane][]*router.Command{}
+	}
+	first := len(f.lanes[cmd.Lane]) == 0
+	f.lanes[cmd.Lane] = append(f.lanes[cmd.Lane], cmd)
+	f.mu.Unlock()
+	if first && f.before == nil && !cmd.Held.Load() {
+		f.run(cmd)
+	} else if first {
+		go f.run(cmd)
+	}
 	return true
+}
+
+func (f *fake) run(cmd *router.Command) {
+	for cmd.Held.Load() {
+		time.Sleep(100 * time.Microsecond)
+	}
+	req := wire.Request{Op: cmd.Op, Key: cmd.Key, Value: cmd.Value, Expected: cmd.Expected, Delta: cmd.Delta}
+	var resp wire.Response
+	var err error
+	if f.before != nil {
+		err = f.before(req, cmd.Timeout)
+	}
+	if err == nil {
+		resp = f.apply(req)
+	}
+	f.mu.Lock()
+	behind := f.lanes[cmd.Lane][1:]
+	f.lanes[cmd.Lane] = behind
+	if err != nil || len(behind) == 0 {
+		delete(f.lanes, cmd.Lane)
+	}
+	f.mu.Unlock()
+	cmd.To.Receive(resp, err)
+	if err != nil {
+		for _, later := range behind {
+			later.Refuse(errors.New("an earlier command failed"))
+		}
+	} else if len(behind) > 0 {
+		go f.run(behind[0])
+	}
 }
 
 func (f *fake) apply(req wire.Request) (r wire.Response) {

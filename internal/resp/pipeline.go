@@ -1,9 +1,9 @@
 package resp
 
 import (
-	"hash/maphash"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/quota"
@@ -29,27 +29,27 @@ const (
 // taken for writing.
 //
 // Invariants:
-//  1. A command starts only when every earlier one that shares a key with it
-//     has finished, or as their rider. It waits for the latest on each key, which
-//     waits for the rest.
+//  1. The reader pushes each part of a command to its key's lane, and so in the order sent.
+//     A scan has no lane. It starts only when the earlier commands that touch it have
+//     finished, and later ones that touch it are held in their lanes until it has.
 //  2. The queue's first command is unfinished: finished ones move to replies.
 //  3. The account holds held, and expects forecast.
 //  4. If there are replies, someone is bound to write them: see announce.
 type pipeline struct {
 	server  *server
 	account *quota.Account
-	seed    maphash.Seed
 	raw     *rawio.Conn // Nil if only the writer can write, as under TLS.
 
 	// For the reader only.
-	now  clock.Time // When it last began to run.
-	turn router.Turn
+	now     clock.Time // When it last began to run.
+	arrival uint64     // Counts those times. Commands that share it came together.
+	turn    router.Turn
 
 	mu          sync.Mutex
 	room, ready sync.Cond // For the reader, and for the writer.
 	first, last *command
-	latest      map[uint64]*command // The last unfinished command on a key, by its hash.
-	scans       []*command          // Unfinished.
+	keys        keys
+	scans       []*command // Unfinished.
 	doubts      doubts
 	replies     backlog
 	spare       []byte // For the next tail of replies.
@@ -67,7 +67,7 @@ type pipeline struct {
 }
 
 func newPipeline(s *server, account *quota.Account) *pipeline {
-	p := &pipeline{server: s, account: account, seed: maphash.MakeSeed(), latest: map[uint64]*command{}, valueSize: firstForecastBytes}
+	p := &pipeline{server: s, account: account, keys: newKeys(), valueSize: firstForecastBytes}
 	p.room.L, p.ready.L = &p.mu, &p.mu
 	return p
 }
@@ -126,16 +126,20 @@ func (p *pipeline) close() {
 	p.room.Signal()
 }
 
-// abandon is for when the client is gone. Commands that have not started never
-// do, lest they overtake what it sends on its next connection.
+// abandon is for when the client is gone. Nothing more is sent for it, lest that
+// overtake what it sends on its next connection.
 func (p *pipeline) abandon() {
 	p.close()
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	for c := p.first; c != nil; c = c.next {
+	for _, c := range p.scans {
 		if !c.started {
 			c.fail(tryAgain, "the connection broke")
 		}
+	}
+	lanes := p.keys.abandon()
+	p.mu.Unlock()
+	for _, lane := range lanes {
+		lane.Abandon()
 	}
 }
 
@@ -147,12 +151,16 @@ func (p *pipeline) endInput() {
 	p.ready.Signal()
 }
 
-// submit queues a command, and starts it unless it has to wait.
+// submit queues a command, and starts it unless it is a scan that has to wait.
 func (p *pipeline) submit(c *command) {
-	c.deadline = p.now.Add(p.server.budget)
+	c.pipe, c.deadline = p, p.now.Add(p.server.budget)
 	p.mu.Lock()
 	if c.shape != literal {
 		p.doubts.check(c)
+		p.keys.check(c)
+	}
+	runs := c.shape != literal && c.failed == ""
+	if runs {
 		p.order(c)
 		p.predict(c)
 	}
@@ -163,42 +171,49 @@ func (p *pipeline) submit(c *command) {
 	}
 	p.last = c
 	p.requests += max(len(c.parts), 1)
-	var one [1]*command
-	due := one[:0]
-	if c.waitsFor == 0 {
-		due = p.advance(append(due, c))
+	if !runs {
+		c.finished = true
+		p.collect()
 	}
+	starts := c.started
 	p.mu.Unlock()
-	if len(due) > 0 {
-		p.queue(c) // Nothing follows c yet, so it is the only one.
+	switch {
+	case !starts:
+	case c.scan != nil:
+		p.startPage(c, c.scan.start)
+	default:
+		p.push(c)
 	}
 }
 
-// order makes c wait for the earlier commands with which it shares a key.
+// order places c behind the earlier commands with which it shares a key.
 func (p *pipeline) order(c *command) {
 	follow := func(earlier *command) {
-		if earlier != nil && earlier != c && !earlier.finished {
-			earlier.followers = append(earlier.followers, c)
-			c.waitsFor++
-		}
+		earlier.followers = append(earlier.followers, c)
+		c.waitsFor++
 	}
 	if c.scan != nil {
 		for earlier := p.first; earlier != nil; earlier = earlier.next {
-			if earlier.touches(c.scan) {
+			if !earlier.finished && earlier.touches(c.scan) {
 				follow(earlier)
 			}
 		}
 		p.scans = append(p.scans, c)
+		c.started, c.pending = c.waitsFor == 0, 1
 		return
-	}
-	for i := range c.parts {
-		hash := maphash.Bytes(p.seed, c.parts[i].key)
-		follow(p.latest[hash])
-		c.parts[i].hash, p.latest[hash] = hash, c
 	}
 	for _, earlier := range p.scans {
 		if c.touches(earlier.scan) {
 			follow(earlier)
+		}
+	}
+	c.started, c.pending = true, len(c.parts)
+	for i := range c.parts {
+		part := &c.parts[i]
+		p.keys.enter(part)
+		part.Arrival, part.Deadline, part.Timeout = p.arrival, c.deadline, p.server.budget
+		if c.waitsFor > 0 {
+			part.Held.Store(true)
 		}
 	}
 }
@@ -213,27 +228,9 @@ func (p *pipeline) predict(c *command) {
 	}
 }
 
-// advance takes commands that wait for nothing. It finishes those that need no
-// requests, which may free others, and returns those that the caller must start
-// once it has unlocked.
-func (p *pipeline) advance(free []*command) (due []*command) {
-	due = free[:0]
-	for i := 0; i < len(free); i++ {
-		c := free[i]
-		if c.shape == literal || c.failed != "" || c.started { // A rider has its outcome by now.
-			free = p.finish(c, free)
-			continue
-		}
-		c.started, c.waitsFor = true, max(len(c.parts), 1)
-		c.gather()
-		due = append(due, c)
-	}
-	p.collect()
-	return due
-}
-
-// finish marks c finished, and appends the commands that waited only for it.
-func (p *pipeline) finish(c *command, free []*command) []*command {
+// finish marks c finished. It appends the commands that waited only for it, or for others
+// that fail with it, and that the caller must start once it has unlocked.
+func (p *pipeline) finish(c *command, due []*command) []*command {
 	c.finished = true
 	p.forecast -= c.forecast
 	p.account.Expect(-c.forecast)
@@ -241,10 +238,8 @@ func (p *pipeline) finish(c *command, free []*command) []*command {
 		// It may have run out of time behind other large reads, and the next would too.
 		p.account.Dropped(c.forecast)
 	}
-	for _, part := range c.parts {
-		if p.latest[part.hash] == c {
-			delete(p.latest, part.hash)
-		}
+	for i := range c.parts {
+		p.keys.leave(&c.parts[i])
 	}
 	if c.scan != nil {
 		p.scans = slices.DeleteFunc(p.scans, func(other *command) bool { return other == c })
@@ -253,27 +248,34 @@ func (p *pipeline) finish(c *command, free []*command) []*command {
 		p.doubts.add(c)
 	}
 	for _, later := range c.followers {
-		if later.started {
-			free = append(free, later) // A rider, which waited only for c.
-			continue
+		later.waitsFor--
+		if later.scan != nil {
+			later.waitedFor(c, p.server.budget)
 		}
-		// Waiting behind commands that succeed costs no time, or a long pipeline
-		// on one key would fail on a healthy cluster.
-		now := clock.Now()
-		if c.failed != tryAgain {
-			later.deadline = now.Add(p.server.budget)
-		} else {
-			later.deadline = max(later.deadline, c.deadline)
-		}
-		if later.waitsFor--; later.waitsFor == 0 {
-			// A write sent with no time for its answer would end as UNKNOWN.
-			if later.deadline.Sub(now) < p.server.budget/10 {
-				later.fail(tryAgain, "time ran out behind an earlier command on the same key")
-			}
-			free = append(free, later)
+		switch {
+		case later.waitsFor > 0, later.finished:
+		case later.scan != nil && later.failed != "":
+			due = p.finish(later, due)
+		default:
+			later.started, due = true, append(due, later)
 		}
 	}
-	return free
+	c.followers = nil
+	return due
+}
+
+// waitedFor sets the deadline of a scan that has waited for an earlier command. Waiting behind
+// commands that succeed costs no time, or a long pipeline would fail on a healthy cluster.
+func (c *command) waitedFor(earlier *command, budget time.Duration) {
+	now := clock.Now()
+	if earlier.failed != tryAgain {
+		c.deadline = now.Add(budget)
+	} else {
+		c.deadline = max(c.deadline, earlier.deadline)
+	}
+	if c.waitsFor == 0 && c.deadline.Sub(now) < budget/10 {
+		c.fail(tryAgain, "time ran out behind an earlier command on the same key")
+	}
 }
 
 // collect turns the finished commands at the head of the queue into replies.

@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -86,8 +85,9 @@ func fickle(d *door) {
 }
 
 func TestErrorsSayWhetherAnythingWasApplied(t *testing.T) {
-	open(t, fickle).dial().script(`
-		SET a refused => -TRYAGAIN
+	c := open(t, fickle).dial()
+	// One at a time, since a failure also ends the commands that are behind it on its key.
+	for line := range strings.Lines(`SET a refused => -TRYAGAIN
 		SET a 1 => OK
 		MSET b refused c refused => -TRYAGAIN
 		MGET a down => -TRYAGAIN
@@ -95,7 +95,9 @@ func TestErrorsSayWhetherAnythingWasApplied(t *testing.T) {
 		DEL missing down => -TRYAGAIN
 		MSET b 1 c refused => -UNKNOWN
 		DEL a down => -UNKNOWN
-		SET e lost => -UNKNOWN`)
+		SET e lost => -UNKNOWN`) {
+		c.script(line)
+	}
 }
 
 func TestAfterUnknownPipelinedCommandsOnTheKeyAreRefused(t *testing.T) {
@@ -104,12 +106,36 @@ func TestAfterUnknownPipelinedCommandsOnTheKeyAreRefused(t *testing.T) {
 		SET a lost => -UNKNOWN
 		SET a 1 => -TRYAGAIN
 		GET a => -TRYAGAIN
-		MSET b 1 a 1 => -TRYAGAIN
+		MSET a 1 a 2 => -TRYAGAIN
 		RANGE a c => -TRYAGAIN
 		GET b => nil
 		RANGE b c => []`)
 	time.Sleep(2 * quietTime)
 	c.script("SET a 2 => OK")
+}
+
+func TestNothingTakesThePlaceOfAFailedPartWhileTheRestOfItsWriteIsAtWork(t *testing.T) {
+	refused, proceed := make(chan bool), make(chan bool)
+	d := open(t, func(d *door) {
+		d.fake.before = func(req wire.Request, _ time.Duration) error {
+			switch string(req.Value) {
+			case "refused":
+				defer close(refused)
+				return router.ErrNotApplied
+			case "slow":
+				<-proceed
+			case "go":
+				close(proceed)
+			}
+			return nil
+		}
+	})
+	c := d.dial()
+	c.send("MSET a refused b slow")
+	<-refused
+	time.Sleep(quietTime)
+	c.send("SET a 1", "SET c go")
+	c.expect("-UNKNOWN", "-TRYAGAIN", "OK")
 }
 
 func TestAfterUnknownCommandsStillInTheSocketAreRefused(t *testing.T) {
@@ -140,31 +166,6 @@ func (s heldSocket) Read(b []byte) (int, error) {
 func TestANodeThatIsHeldUpDoesNotTakeItsClientForQuiet(t *testing.T) {
 	c := open(t, func(d *door) { fickle(d); d.port = heldPort{d.port} }).dial()
 	c.script("SET plums lost => -UNKNOWN\n" + strings.Repeat("ECHO a => 'a'\n", 16*maxPipelineRequests) + "SET plums 1 => -TRYAGAIN")
-}
-
-func TestTheBudgetCountsFailuresAheadButNotSuccesses(t *testing.T) {
-	const budget = 300 * time.Millisecond
-	var tries atomic.Int32
-	c := open(t, func(d *door) {
-		d.budget = budget
-		d.fake.before = func(req wire.Request, timeout time.Duration) error {
-			if timeout <= 0 || timeout > budget {
-				t.Errorf("a request was given %v", timeout)
-			}
-			if string(req.Key) != "down" {
-				time.Sleep(budget / 10)
-				return nil
-			}
-			tries.Add(1)
-			time.Sleep(timeout)
-			return router.ErrNotApplied
-		}
-	}).dial()
-	c.script(strings.Repeat("SET down 1 => -TRYAGAIN\n", 20) + strings.Repeat("SET up 1 => OK\n", 20) +
-		strings.Repeat("SET up 1 XX => OK\n", 20))
-	if tries.Load() > 2 {
-		t.Errorf("%d commands in a row each had time of their own", tries.Load())
-	}
 }
 
 func TestAClientMaySendALongPipelineBeforeItReads(t *testing.T) {

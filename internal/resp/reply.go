@@ -122,8 +122,8 @@ func (b *backlog) addValue(p *part) {
 		b.tail = append(b.tail, nilReply...)
 		return
 	}
-	b.tail = appendNumber(b.tail, '$', int64(len(p.value)))
-	b.add(p.value)
+	b.tail = appendNumber(b.tail, '$', int64(len(p.read)))
+	b.add(p.read)
 	b.tail = append(b.tail, "\r\n"...)
 }
 

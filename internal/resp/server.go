@@ -1,8 +1,8 @@
 // Package resp is the Redis door: it serves RESP2, and carries out each command
 // through the router, wherever its keys are.
 //
-// Commands of one connection run concurrently, except that each waits for the
-// earlier ones with which it shares a key. Replies go out in order. An error that
+// Commands of one connection run concurrently. Those on one key go through a router.Lane,
+// and so take effect in the order sent. Replies go out in order. An error that
 // starts with UNKNOWN means that the command may have been applied, in whole or
 // in part; any other means that none of it was, or will be.
 package resp
@@ -26,7 +26,7 @@ import (
 // A Backend carries out requests. *router.Router is one.
 type Backend interface {
 	Start(req wire.Request, timeout time.Duration, done func(wire.Response, error))
-	TryQueue(t *router.Turn, req wire.Request, now clock.Time, timeout time.Duration, done func(wire.Response, error)) bool
+	TryPush(t *router.Turn, cmd *router.Command, now clock.Time) bool
 }
 
 // Access is what a connection may do.

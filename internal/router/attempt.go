@@ -32,15 +32,20 @@ func (a *attempt) Unanswered() {
 
 // Answered implements transport.Waiter.
 func (a *attempt) Answered(resp wire.Response) {
-	if resp.Route != nil && resp.Route.Desc.ID != a.home.id {
-		a.call.router.table.add(*resp.Route) // The range that a split gave the key to.
-	}
-	a.home.weigh(&resp)
-	freed, news := a.home.learn(a.target, &resp)
+	freed, news := a.home.hear(a.target, &resp)
 	if a.call.lock() {
 		a.conclude(resp, news)
 	}
 	resumeAll(freed)
+}
+
+// hear learns what it can from any answer. See learn.
+func (s *rangeState) hear(from target, resp *wire.Response) (freed []*call, news bool) {
+	if resp.Route != nil && resp.Route.Desc.ID != s.id {
+		s.router.table.add(*resp.Route) // The range that a split gave the key to.
+	}
+	s.weigh(resp)
+	return s.learn(from, resp)
 }
 
 // conclude acts on the attempt's answer. Unlocks.
@@ -56,9 +61,7 @@ func (a *attempt) conclude(resp wire.Response, news bool) {
 	case resp.Code != wire.Unknown:
 		c.open--
 	}
-	// These two come from the door, not the log, so say nothing of other attempts.
-	turnedAway := resp.Code == wire.Invalid || resp.Code == wire.Denied
-	if resp.Code.Final() && !(turnedAway && c.mayApply()) {
+	if resp.Code.Final() && !(turnedAway(resp.Code) && c.mayApply()) {
 		c.router.brake.earn()
 		c.finish(resp, nil)
 		return
@@ -67,18 +70,28 @@ func (a *attempt) conclude(resp wire.Response, news bool) {
 		c.mu.Unlock()
 		return
 	}
-	a.settled, c.refuser = true, a.target.node.id
-	why := refusal{node: c.refuser, id: a.home.id, code: resp.Code, detail: resp.Detail}
+	a.settled = true
+	c.refused(a.target.node, &resp, news)
+}
+
+// turnedAway reports whether code comes from a node's port. Unlike the other final
+// answers, which come from the log, it says nothing of other attempts.
+func turnedAway(code wire.Code) bool { return code == wire.Invalid || code == wire.Denied }
+
+// refused decides what follows the latest attempt, which has brought no outcome. Unlocks.
+func (c *call) refused(by *node, resp *wire.Response, news bool) {
+	c.refuser = by.id
+	why := refusal{node: c.refuser, id: c.home.id, code: resp.Code, detail: resp.Detail}
 	if news {
 		c.hops = 0
 	}
 	switch {
-	case turnedAway, resp.Code == wire.DiskFull && !c.mayApply(), resp.Code == wire.Forgotten && c.mayApply():
+	case turnedAway(resp.Code), resp.Code == wire.DiskFull && !c.mayApply(), resp.Code == wire.Forgotten && c.mayApply():
 		c.setback = why
 		c.fail(nil)
 	case resp.Code == wire.Expired && clock.Now() >= c.until:
 		c.fail(context.DeadlineExceeded) // The machine slept, and the alarm with it.
-	case resp.Code == wire.Overloaded && a.target.node.keepsRefusing(clock.Now(), c.setback == error(why)) &&
+	case resp.Code == wire.Overloaded && by.keepsRefusing(clock.Now(), c.setback == error(why)) &&
 		!c.mayApply() && c.router.brake.refuses(&c.req, clock.Now()):
 		c.shed(why)
 	case resp.Code == wire.Overloaded, resp.Code == wire.DiskFull:

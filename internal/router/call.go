@@ -31,6 +31,7 @@ const maxHops = 3
 type call struct {
 	router *Router
 	done   Receiver
+	lane   *laneCall // If set, the call stands for its head, and has no done, session or attempts of its own.
 	size   int64
 	until  clock.Time
 	spare  time.Duration // See late.
@@ -167,11 +168,12 @@ func (c *call) attemptAt(home *rangeState, ok bool) {
 // moveTo counts the call against home, and gives a write an ID in one of home's sessions.
 // Only a new call can be turned away.
 func (c *call) moveTo(home *rangeState) bool {
+	needsID := c.req.Op.Writes() && c.lane == nil
 	if c.home != nil {
 		c.home.leave(c.size, c.req.ID)
-		c.req.ID = home.adopt(c.size, c.req.Op.Writes())
+		c.req.ID = home.adopt(c.size, needsID)
 		c.hops, c.refuser = 0, 0
-	} else if id, ok := home.admit(c.size, c.req.Op.Writes()); ok {
+	} else if id, ok := home.admit(c.size, needsID); ok {
 		c.req.ID = id
 	} else {
 		return false
@@ -182,6 +184,10 @@ func (c *call) moveTo(home *rangeState) bool {
 
 // send makes one attempt. Unlocks.
 func (c *call) send(t target) {
+	if c.lane != nil {
+		c.lane.send(t)
+		return
+	}
 	if c.open == 0 && (c.setback != nil || c.waited) {
 		c.since = clock.Now() // Otherwise the call has only just begun.
 	}
@@ -194,18 +200,23 @@ func (c *call) send(t target) {
 	*a = attempt{call: c, home: c.home, target: t, moves: c.moves}
 	c.req.Forward, c.req.Since = t.forward, c.since
 	err := t.conn.Send(&c.req, c.until, a)
-	if errors.Is(err, transport.ErrStale) {
-		if err = t.conn.Ping(c.resume); err == nil {
-			c.mu.Unlock()
-			return
-		}
-	}
 	if err != nil {
-		c.retry(err, !errors.Is(err, transport.ErrBusy))
+		c.retryUnsent(t.conn, err)
 		return
 	}
 	c.open++
 	c.mu.Unlock()
+}
+
+// retryUnsent follows an attempt that conn did not take. Unlocks.
+func (c *call) retryUnsent(conn *transport.Conn, err error) {
+	if errors.Is(err, transport.ErrStale) {
+		if err = conn.Ping(c.resume); err == nil {
+			c.mu.Unlock()
+			return
+		}
+	}
+	c.retry(err, !errors.Is(err, transport.ErrBusy))
 }
 
 // retry follows a setback with another attempt: at once if that may help and the
@@ -228,13 +239,21 @@ func (c *call) retry(setback error, atOnce bool) {
 }
 
 // mayApply reports whether a write may have applied, or may still.
-func (c *call) mayApply() bool { return c.open > 0 && c.req.Op.Writes() }
+func (c *call) mayApply() bool {
+	if c.lane != nil {
+		return c.lane.chain.Pinned()
+	}
+	return c.open > 0 && c.req.Op.Writes()
+}
 
 // ring is the alarm. A write that may have applied outlasts patience, because an
 // outcome is worth more to its caller than an early "unknown".
 func (c *call) ring() {
 	switch {
 	case !c.lock():
+	case c.lane != nil && clock.Now() < c.until: // A later command has become the head.
+		c.alarm.timer.Reset(c.until.Sub(clock.Now()))
+		c.mu.Unlock()
 	case c.lastAlarm:
 		c.fail(context.DeadlineExceeded)
 	case !c.counted:
@@ -251,27 +270,35 @@ func (c *call) ring() {
 // fail ends the call without an answer. Unlocks.
 func (c *call) fail(cause error) {
 	err := &callError{outcome: ErrNotApplied, cause: cause, setback: c.setback}
+	if c.setback == errNoRoute && !c.router.nodes.anyConnected() {
+		err.setback = c.router.nodes.trouble()
+	}
+	if c.lane != nil {
+		c.lane.giveUp(err.cause, err.setback)
+		return
+	}
 	if c.mayApply() {
 		err.outcome = ErrUnknown
 		c.req.ID = wire.WriteID{} // Its write is still outstanding, so the session is spent.
 	}
-	if c.setback == errNoRoute && !c.router.nodes.anyConnected() {
-		err.setback = c.router.nodes.trouble()
-	}
 	c.finish(wire.Response{}, err)
 }
 
-// finish ends the call. Unlocks.
+// finish ends the call, and tells its receiver. Unlocks.
 func (c *call) finish(resp wire.Response, err error) {
+	done := c.done
+	c.end()
+	done.Receive(resp, err)
+}
+
+// end gives back all that the call holds. Unlocks.
+func (c *call) end() {
 	c.ended.Store(true)
 	c.stopAlarm()
 	c.leave()
-	// A silent connection may hold on to the call for long.
-	done := c.done
-	c.req, c.done = wire.Request{}, nil
+	c.req, c.done = wire.Request{}, nil // A silent connection may hold on to the call for long.
 	c.mu.Unlock()
 	c.router.lineFor(c.size).leave(c.size)
-	done.Receive(resp, err)
 }
 
 // leave gives back the call's room, and its session.

@@ -5,10 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/drover-kv/drover/internal/clock"
-	"github.com/drover-kv/drover/internal/ranges"
-	"github.com/drover-kv/drover/internal/wire"
 )
 
 // Callers who send in bulk can have more outstanding than the router or a node will
@@ -45,56 +41,33 @@ type Turn struct {
 	promised bool  // That is counted until the turn ends, lest others be called in its place.
 }
 
-// TryQueue is Start, unless the caller has to wait in line. Then it does nothing and
-// returns false; after t.Await, it will not. It may run Config.Get. The timeout counts
-// from now, a recent reading of the clock.
-func (r *Router) TryQueue(t *Turn, req wire.Request, now clock.Time, timeout time.Duration, done func(wire.Response, error)) bool {
-	home, ok := r.table.find(req.Key, req.Range == ranges.SystemRange)
-	if ok && r.getHere(home, &req, done) {
+// passes reports whether the caller may start a call of the given size now. If so, it must
+// call sentOne once that call is counted.
+func (t *Turn) passes(r *Router, home *rangeState, found bool, size int64) bool {
+	weight := size + callWeight
+	t.sent += weight
+	switch {
+	case t.left > 0:
+		t.left -= weight
+		return true
+	case found && home.line.crowded():
+		t.at = &home.line
+	case t.sent > modestWeight && r.lineFor(size).crowded():
+		t.at = r.lineFor(size)
+	default:
 		return true
 	}
-	size := int64(req.Size())
-	if ok && req.Op == wire.Get {
-		size += home.rowBytes.Load() // Its answer takes room too.
-	}
-	weight := size + callWeight
-	switch t.sent += weight; {
-	case t.left > 0:
-		if t.left -= weight; t.left <= 0 {
-			defer t.giveBack()
-		}
-	case ok && home.line.crowded():
-		return t.stop(&home.line, weight, done)
-	case t.sent > modestWeight && r.lineFor(size).crowded():
-		return t.stop(r.lineFor(size), weight, done)
-	}
-	c := r.begin(&req, now, timeout, receiverFunc(done))
-	if c.size, c.slowed = size, t.slowed; c.enter() {
-		c.attemptAt(home, ok)
-	}
-	return true
+	t.weight = max(weight, turnWeight)
+	return false
 }
 
-// getHere reports whether it has served req through Config.Get.
-func (r *Router) getHere(home *rangeState, req *wire.Request, done func(wire.Response, error)) bool {
-	if req.Op != wire.Get || r.get == nil || home.knownLeader() != r.self {
-		return false
+func (t *Turn) sentOne() {
+	if t.left <= 0 {
+		t.giveBack()
 	}
-	resp, served := r.get(home.id, req.Key)
-	if served {
-		done(resp, nil)
-	}
-	return served
 }
 
-func (t *Turn) stop(at *line, weight int64, done func(wire.Response, error)) (refused bool) {
-	if t.at, t.weight = at, max(weight, turnWeight); t.vain {
-		done(wire.Response{}, &callError{outcome: ErrNotApplied, cause: ErrOverloaded})
-	}
-	return t.vain
-}
-
-// Await waits where TryQueue stopped, for at most limit.
+// Await waits where TryPush stopped, for at most limit.
 func (t *Turn) Await(limit time.Duration) {
 	if t.at.await(t.weight, limit) {
 		t.promised, t.slowed, t.left = true, true, turnWeight

@@ -39,7 +39,7 @@ func TestCallersWhoTakeTurnsAreNotRefusedAndCrowdNoOtherRange(t *testing.T) {
 			var turn Turn
 			defer turn.End()
 			stop := sync.OnceFunc(func() {
-				if !r.TryQueue(new(Turn), get("x"), clock.Now(), time.Minute, func(wire.Response, error) {}) {
+				if !r.TryPush(new(Turn), alone(get("x"), func(wire.Response, error) {}), clock.Now()) {
 					otherCrowded.Store(true)
 				}
 				stopped.Done()
@@ -49,7 +49,7 @@ func TestCallersWhoTakeTurnsAreNotRefusedAndCrowdNoOtherRange(t *testing.T) {
 				answered.Done()
 			}
 			for range each {
-				for !r.TryQueue(&turn, put, clock.Now(), time.Minute, done) {
+				for !r.TryPush(&turn, alone(put, done), clock.Now()) {
 					stop()
 					turn.Await(time.Hour)
 				}
@@ -67,7 +67,7 @@ func TestACallerWhoWaitedInVainIsRefusedUntilItPauses(t *testing.T) {
 	var turn Turn
 	ended := make(chan error, rangeCrowd/callWeight+2)
 	try := func() bool {
-		return r.TryQueue(&turn, increment("k"), clock.Now(), time.Minute, func(_ wire.Response, err error) { ended <- err })
+		return r.TryPush(&turn, alone(increment("k"), func(_ wire.Response, err error) { ended <- err }), clock.Now())
 	}
 	for try() {
 	}

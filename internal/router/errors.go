@@ -77,6 +77,8 @@ func refusalText(code wire.Code) string {
 		return "%v says that the key has left %v"
 	case wire.Forgotten:
 		return "%v says that %v no longer remembers writes so old"
+	case wire.OutOfOrder:
+		return "%v says that %v has not applied the command before"
 	case wire.Unavailable:
 		return "%v cannot reach a majority of %v"
 	case wire.Overloaded:

@@ -28,7 +28,7 @@ func TestOnlyGetsThatThisNodeLeadsAndCanServeStayLocal(t *testing.T) {
 		path string
 	}{{get("a"), ""}, {get("declined"), "n1"}, {increment("a"), "n1"}, {get("x"), "n2"}} {
 		done := make(chan error, 1)
-		r.TryQueue(new(Turn), step.req, clock.Now(), time.Minute, func(_ wire.Response, err error) { done <- err })
+		r.Push(alone(step.req, func(_ wire.Response, err error) { done <- err }), clock.Now())
 		if err := <-done; err != nil {
 			t.Fatal(err)
 		}

@@ -105,13 +105,35 @@ func (s *rangeState) enter(size int64, write bool) (id wire.WriteID) {
 	if !write {
 		return id
 	}
-	if last := len(s.sessions) - 1; last >= 0 {
-		id, s.sessions = s.sessions[last], s.sessions[:last]
-	} else {
-		id.Session = wire.SessionID(1 + rand.Uint64N(math.MaxUint64))
-	}
+	id = s.takeSession()
 	id.Seq++
 	return id
+}
+
+// takeSession returns an idle session or a new one, with the last number that it has used.
+func (s *rangeState) takeSession() (id wire.WriteID) {
+	if last := len(s.sessions) - 1; last >= 0 {
+		id, s.sessions = s.sessions[last], s.sessions[:last]
+		return id
+	}
+	return wire.WriteID{Session: wire.SessionID(1 + rand.Uint64N(math.MaxUint64))}
+}
+
+// openSession is takeSession for a lane.
+func (s *rangeState) openSession() wire.WriteID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.takeSession()
+}
+
+// closeSession makes a lane's session idle again. If id is zero, s may be nil.
+func (s *rangeState) closeSession(id wire.WriteID) {
+	if id.Session == 0 {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sessions = append(s.sessions, id)
 }
 
 // leave undoes admit or adopt. Unless id is zero, its session is idle again.

@@ -193,31 +193,44 @@ func (r *Router) start(req *wire.Request, timeout time.Duration, done Receiver) 
 
 // begin returns a new call, locked.
 func (r *Router) begin(req *wire.Request, now clock.Time, timeout time.Duration, done Receiver) *call {
+	c := &call{done: done, req: *req}
+	c.begin(r, now, timeout)
+	return c
+}
+
+// begin readies a call that has its request, and locks it.
+func (c *call) begin(r *Router, now clock.Time, timeout time.Duration) {
 	if timeout <= 0 || timeout > wire.RetryWindow {
 		timeout = wire.RetryWindow
 	}
-	c := &call{router: r, done: done, req: *req, size: int64(req.Size()), system: req.Range == ranges.SystemRange}
+	c.router, c.size, c.system = r, int64(c.req.Size()), c.req.Range == ranges.SystemRange
 	c.until, c.lastAlarm, c.spare = now.Add(timeout), timeout <= patience, min(timeout, patience)/4
 	c.since = now
 	c.mu.Lock()
 	c.setAlarm(now, min(timeout, patience))
-	return c
 }
 
 // enter counts a new call. If that cannot go on, enter sees to it, and unlocks.
 func (c *call) enter() bool {
-	calls, bytes := c.router.calls.Add(1), c.router.bytes.Add(c.size)
-	if c.counted = true; !c.waited { // A call in a lobby still slows those who send in bulk.
-		c.router.lineFor(c.size).enter(c.size)
-	}
+	fits := c.count()
 	if err := c.req.CheckSizes(); err != nil {
 		c.finish(wire.Response{Code: wire.Invalid, Detail: err.Error()}, nil)
-	} else if calls > maxCalls || bytes > maxBytes {
+	} else if !fits {
 		c.turnAway(&c.router.lobby, c.router)
 	} else {
 		return true
 	}
 	return false
+}
+
+// count counts the call against the router's limits, and reports whether it is within them.
+func (c *call) count() bool {
+	calls, bytes := c.router.calls.Add(1), c.router.bytes.Add(c.size)
+	c.counted = true
+	if !c.waited { // A call in a lobby still slows those who send in bulk.
+		c.router.lineFor(c.size).enter(c.size)
+	}
+	return calls <= maxCalls && bytes <= maxBytes
 }
 
 // Do makes a call and waits for it.

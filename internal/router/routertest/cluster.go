@@ -60,8 +60,8 @@ type session struct {
 }
 
 type outcome struct {
-	seq  uint64
-	resp wire.Response
+	seq     uint64 // Of the latest write.
+	results map[uint64]wire.Response
 }
 
 type node struct {
@@ -274,19 +274,31 @@ func (n *node) serve(q *wire.Request) wire.Response {
 	case clock.Now() > q.Deadline:
 		return wire.Response{Code: wire.Expired}
 	}
-	if !repeated {
-		n.sessions[id] = outcome{seq: q.ID.Seq, resp: apply(data, q)}
+	known := n.sessions[id]
+	if !repeated && q.Unanswered > 0 && q.ID.Seq != known.seq+1 {
+		return wire.Response{Code: wire.OutOfOrder}
 	}
-	return n.sessions[id].resp
+	if !repeated {
+		if q.Unanswered == 0 {
+			known.results = map[uint64]wire.Response{}
+		}
+		known.seq, known.results[q.ID.Seq] = q.ID.Seq, apply(data, q)
+		n.sessions[id] = known
+	}
+	if resp, kept := known.results[q.ID.Seq]; kept {
+		return resp
+	}
+	return wire.Response{Code: wire.Unknown}
 }
 
 func apply(data map[string][]byte, q *wire.Request) wire.Response {
 	old, present := data[string(q.Key)]
-	needsKey := q.Op == wire.Get || q.Op == wire.DeleteIfPresent || q.Op == wire.PutIfPresent || q.Op == wire.CompareAndSet
+	reads := q.Op == wire.Get || q.Op == wire.OrderedGet
+	needsKey := reads || q.Op == wire.DeleteIfPresent || q.Op == wire.PutIfPresent || q.Op == wire.CompareAndSet
 	switch {
 	case needsKey && !present, q.Op == wire.PutIfAbsent && present, q.Op == wire.CompareAndSet && !bytes.Equal(old, q.Expected):
 		return wire.Response{Code: wire.No}
-	case q.Op == wire.Get:
+	case reads:
 		return wire.Response{Value: old}
 	case q.Op == wire.Delete, q.Op == wire.DeleteIfPresent:
 		delete(data, string(q.Key))

@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,8 +14,8 @@ import (
 
 // gated opens a door whose requests wait until one for the key "go" comes, by when
 // all that was sent ahead of that is in the pipeline. Writes of "lost" end unknown.
-func gated(t *testing.T) (_ *client, requests *atomic.Int32) {
-	gate, requests := make(chan struct{}), new(atomic.Int32)
+func gated(t *testing.T) *client {
+	gate := make(chan struct{})
 	return open(t, func(d *door) {
 		d.fake.before = func(req wire.Request, _ time.Duration) error {
 			if string(req.Key) == "go" {
@@ -24,32 +23,16 @@ func gated(t *testing.T) (_ *client, requests *atomic.Int32) {
 				return nil
 			}
 			<-gate
-			if requests.Add(1); string(req.Value) == "lost" {
+			if string(req.Value) == "lost" {
 				return router.ErrUnknown
 			}
 			return nil
 		}
-	}).dial(), requests
-}
-
-func TestGetsWaitingOnOneKeyShareARequest(t *testing.T) {
-	c, requests := gated(t)
-	c.script(`
-		SET a 1 => OK
-		GET a => '1'
-		EXISTS a => 1
-		GET a => '1'
-		INCR a => 2
-		GET a => '2'
-		GET a => '2'
-		GET go => nil`)
-	if n := requests.Load(); n != 4 {
-		t.Errorf("%d requests, want one for each write and one for each run of reads", n)
-	}
+	}).dial()
 }
 
 func TestOnlyTheIncrementsThatOverflowFail(t *testing.T) {
-	c, _ := gated(t)
+	c := gated(t)
 	c.script(strings.NewReplacer("LESS2", fmt.Sprint(math.MaxInt64-2), "LESS1", fmt.Sprint(math.MaxInt64-1), "MAX", fmt.Sprint(math.MaxInt64)).Replace(`
 		SET a LESS2 => OK
 		INCR a => LESS1
@@ -60,8 +43,8 @@ func TestOnlyTheIncrementsThatOverflowFail(t *testing.T) {
 		GET go => nil`))
 }
 
-func TestOnlyOneWriteOfAPipelineOnAKeyIsUnknown(t *testing.T) {
-	c, _ := gated(t)
+func TestCommandsThatWereNotSentAfterAnUnknownWriteAreRefused(t *testing.T) {
+	c := gated(t)
 	c.script(`
 		SET a 0 => OK
 		SET a 1 => OK

@@ -1,0 +1,193 @@
+package router
+
+import (
+	"bytes"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/chain"
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+var (
+	errBehindFailure = errors.New("an earlier command on the same key has failed")
+	errAbandoned     = errors.New("the connection broke")
+	errValueLost     = errors.New("the value was too long to be kept for another attempt")
+)
+
+// A Lane is one caller's commands on one key. They are in flight together, and take effect in
+// the order in which they were pushed: see package chain. If the oldest fails, all end with it.
+//
+// The zero Lane is ready for use. Only one goroutine at a time may push.
+type Lane struct {
+	// current is nil while the lane is empty and not in doubt. A call that ends
+	// replaces it under its own lock, before it tells anyone.
+	current atomic.Pointer[laneCall]
+
+	doubt, broken, abandoned atomic.Bool
+}
+
+// A Command is a read or a write in a Lane. Its To is told once how it ended, as by Submit.
+type Command struct {
+	chain.Command
+	Lane *Lane
+
+	// Timeout replaces Deadline if the command has to wait behind others that succeed. Otherwise
+	// a long pipeline could run out of time on a healthy cluster.
+	Timeout time.Duration
+
+	// CaughtUp says that the caller has been told the outcome of all the lane's earlier commands.
+	// After a failure the lane refuses any other, so that none passes a write that ended as unknown
+	// before the caller could decide whether it should.
+	CaughtUp bool
+}
+
+// Refuse ends a command that has not been pushed.
+func (cmd *Command) Refuse(why error) {
+	cmd.To.Receive(wire.Response{}, &callError{outcome: ErrNotApplied, cause: why})
+}
+
+// InDoubt reports whether a write that ended as unknown could still take effect. It cannot
+// overtake a later command of the lane, but a read that went another way could miss it.
+// The lane sends a read of its own to end the doubt.
+func (l *Lane) InDoubt() bool { return l.doubt.Load() }
+
+// Reusable reports whether the lane is as good as new, for any key and any caller.
+func (l *Lane) Reusable() bool {
+	return l.current.Load() == nil && !l.doubt.Load() && !l.abandoned.Load()
+}
+
+// lock returns the lane's call, locked, or nil if it has none.
+func (l *Lane) lock() *laneCall {
+	for {
+		if c := l.current.Load(); c == nil || c.lock() {
+			return c
+		}
+	}
+}
+
+// Abandon ends the lane's commands and refuses later ones. Nothing more is sent.
+func (l *Lane) Abandon() {
+	l.abandoned.Store(true)
+	if c := l.lock(); c != nil {
+		c.fail(errAbandoned)
+	}
+}
+
+// Release lets a command go that was pushed with Held set, or that is about to be.
+func (cmd *Command) Release() {
+	cmd.Held.Store(false)
+	if c := cmd.Lane.lock(); c != nil {
+		c.advance()
+	}
+}
+
+// Push is TryPush for a caller that cannot wait in line.
+func (r *Router) Push(cmd *Command, now clock.Time) { r.TryPush(&Turn{left: 1}, cmd, now) }
+
+// TryPush adds cmd to its lane, unless the caller has to wait in line. Then it does nothing
+// and returns false; after t.Await, it will not. Only a command that starts a lane may have to
+// wait, since the chain bounds what the others add. TryPush never blocks, but may run Config.Get.
+//
+// now is a recent reading of the clock. cmd.Deadline must be within wire.RetryWindow of it.
+func (r *Router) TryPush(t *Turn, cmd *Command, now clock.Time) bool {
+	req := requestOf(&cmd.Command)
+	if err := req.CheckSizes(); err != nil {
+		cmd.To.Receive(wire.Response{Code: wire.Invalid, Detail: err.Error()}, nil)
+		return true
+	}
+	c := cmd.Lane.lock()
+	why := cmd.Lane.admit(cmd)
+	switch {
+	case why != nil && c != nil:
+		c.mu.Unlock()
+		fallthrough
+	case why != nil:
+		cmd.Refuse(why)
+	case c != nil:
+		c.push(&cmd.Command)
+	default:
+		return r.tryStart(t, cmd, &req, now)
+	}
+	return true
+}
+
+func (l *Lane) admit(cmd *Command) error {
+	switch {
+	case l.abandoned.Load():
+		return errAbandoned
+	case !l.broken.Load():
+	case cmd.CaughtUp:
+		l.broken.Store(false)
+	default:
+		return errBehindFailure
+	}
+	return nil
+}
+
+func requestOf(cmd *chain.Command) wire.Request {
+	return wire.Request{Op: cmd.Op, Key: cmd.Key, Value: cmd.Value, Expected: cmd.Expected, Delta: cmd.Delta}
+}
+
+// tryStart is TryPush for an empty lane.
+func (r *Router) tryStart(t *Turn, cmd *Command, req *wire.Request, now clock.Time) bool {
+	home, ok := r.table.find(cmd.Key, false)
+	size := int64(req.Size())
+	if ok && cmd.Op == wire.Get {
+		if !cmd.Held.Load() && r.getHere(home, cmd) {
+			return true
+		}
+		size += home.rowBytes.Load() // Its answer takes room too.
+	}
+	if !t.passes(r, home, ok, size) {
+		if t.vain {
+			cmd.Refuse(ErrOverloaded)
+		}
+		return t.vain
+	}
+	c := r.beginLane(cmd.Lane, &cmd.Command, now, cmd.Timeout)
+	c.chain.Push(&cmd.Command)
+	c.size, c.slowed = size, t.slowed
+	if c.enter() {
+		c.attemptAt(home, ok)
+	}
+	t.sentOne()
+	return true
+}
+
+// getHere reports whether it has served cmd through Config.Get.
+func (r *Router) getHere(home *rangeState, cmd *Command) bool {
+	if r.get == nil || home.knownLeader() != r.self {
+		return false
+	}
+	resp, served := r.get(home.id, cmd.Key)
+	if served {
+		cmd.To.Receive(resp, nil)
+	}
+	return served
+}
+
+// beginLane makes a call the lane's current one, and returns it locked. head is to be its first command.
+func (r *Router) beginLane(lane *Lane, head *chain.Command, now clock.Time, timeout time.Duration) *laneCall {
+	c := &laneCall{of: lane, timeout: timeout, routing: true}
+	c.lane, c.req = c, requestOf(head)
+	c.begin(r, now, max(head.Deadline.Sub(now), 1))
+	c.lastAlarm = true
+	lane.current.Store(c)
+	return c
+}
+
+// endDoubt follows a call that has ended in doubt with one that keeps its chain, and
+// whose first command is a read for nobody. Once that applies, the writes in doubt never can.
+func (c *laneCall) endDoubt() *laneCall {
+	now := clock.Now()
+	read := &chain.Command{Op: wire.Get, Key: bytes.Clone(c.req.Key), Deadline: now.Add(c.timeout)}
+	next := c.router.beginLane(c.of, read, now, c.timeout)
+	next.chain, next.sessionHome = c.chain, c.sessionHome
+	next.chain.Push(read)
+	next.count()
+	next.mu.Unlock()
+	return next
+}
