@@ -41,6 +41,11 @@ func (l *nodeLoad) value() []byte {
 	return l.noise[start : start+500+rand.IntN(1000)]
 }
 
+// led returns a random key of the third of the ranges that this node leads.
+func led() int { return rand.IntN(*loadRanges/3)*3*keysPerRange + rand.IntN(keysPerRange) }
+
+func isLed(key int) bool { return key/keysPerRange%3 == 0 }
+
 // put adds what applying one write adds: the pair, its session and the progress.
 func (l *nodeLoad) put(b *storage.Batch, i int) {
 	home := storage.Home{Space: l.space, Range: ranges.RangeID(i / keysPerRange)}
@@ -56,8 +61,8 @@ func (l *nodeLoad) check(err error) {
 }
 
 func (l *nodeLoad) copyRange() {
-	first := rand.IntN(*loadRanges) * keysPerRange
-	view := l.db.View(l.space, ranges.Span{Start: string(loadKey(first)), End: string(loadKey(first + keysPerRange))})
+	first := led() / keysPerRange * keysPerRange
+	view := l.db.CachedView(l.space, ranges.Span{Start: string(loadKey(first)), End: string(loadKey(first + keysPerRange))})
 	defer view.Close()
 	stage := l.db.Stage(1)
 	l.check(view.Scan(func(key, value []byte) bool { return stage.Add(key, value) == nil }))
@@ -79,19 +84,22 @@ func paced(d time.Duration, perS int, prepare func() func()) (took []time.Durati
 	return took
 }
 
-// run applies 25,000 uniform and 20,000 hot writes, and 31,000 reads, a second.
+// run applies 15,000 uniform and 20,000 hot writes, and 31,000 reads, a second.
 func (l *nodeLoad) run(d time.Duration, report func(name string, took []time.Duration)) {
 	keys := *loadRanges * keysPerRange
 	var wg sync.WaitGroup
 	stream := func(name string, perS int, prepare func() func()) {
 		wg.Go(func() { report(name, paced(d, perS, prepare)) })
 	}
-	stream("write9", 5000, func() func() {
+	stream("write", 15_000, func() func() {
+		key := rand.IntN(keys)
+		b := &storage.Batch{ReadHere: isLed(key)}
+		l.put(b, key)
+		return func() { l.db.Write(b) }
+	})
+	stream("hot10", 2000, func() func() {
 		b := &storage.Batch{}
-		for range 5 {
-			l.put(b, rand.IntN(keys))
-		}
-		for range 4 {
+		for range 10 {
 			l.put(b, rand.IntN(hotKeys))
 		}
 		return func() { l.db.Write(b) }
@@ -99,12 +107,12 @@ func (l *nodeLoad) run(d time.Duration, report func(name string, took []time.Dur
 	for range 2 {
 		buf := make([]byte, 0, 2048)
 		stream("get", 15_200, func() func() {
-			key := loadKey(rand.IntN(keys))
+			key := loadKey(led())
 			return func() { _, _, err := l.db.Get(l.space, key, buf); l.check(err) }
 		})
 	}
 	stream("scan10", 600, func() func() {
-		first := rand.IntN(keys)
+		first := led()
 		span, n := ranges.Span{Start: string(loadKey(first)), End: string(loadKey(first + keysPerRange))}, 0
 		return func() { l.check(l.db.Scan(l.space, span, func(_, _ []byte) bool { n++; return n < 10 })) }
 	})
@@ -120,7 +128,7 @@ func cpuTime() time.Duration {
 
 // BenchmarkNodeLoad runs once, whatever b.N is: use -benchtime 1x.
 func BenchmarkNodeLoad(b *testing.B) {
-	db, err := storage.Open(b.TempDir(), storage.Options{MemoryBytes: 1 << 30})
+	db, err := storage.Open(b.TempDir(), storage.Options{MemoryBytes: 1 << 30, RowCacheBytes: 3 << 29})
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -128,11 +136,9 @@ func BenchmarkNodeLoad(b *testing.B) {
 	l := &nodeLoad{b: b, db: db, noise: make([]byte, 16<<20)}
 	l.space = commitStage(b, db, 1).Space
 	_, _ = rand.NewChaCha8([32]byte{}).Read(l.noise)
-	for chunk := range slices.Chunk(rand.Perm(*loadRanges*keysPerRange), 100) {
-		batch := &storage.Batch{}
-		for _, i := range chunk {
-			l.put(batch, i)
-		}
+	for _, key := range rand.Perm(*loadRanges * keysPerRange) {
+		batch := &storage.Batch{ReadHere: isLed(key)}
+		l.put(batch, key)
 		for db.Write(batch); db.Backlog() > 16<<20; {
 			time.Sleep(time.Millisecond)
 		}
