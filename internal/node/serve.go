@@ -25,11 +25,12 @@ var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) 
 // A leaseReader serves reads without the loop: the store, or a test's stand-in.
 type leaseReader interface {
 	TryGet(id ranges.RangeID, key, buf []byte, now clock.Time) ([]byte, replica.Lookup)
+	TryScan(req *wire.Request, buf []byte, now clock.Time) (wire.Response, replica.Lookup)
 	TryRead(req *wire.Request, buf []byte) (wire.Response, bool, error)
 }
 
-// A door serves the native protocol. Reads under a lease never touch the loop. A Get of
-// a small value that is in memory is answered on its connection's goroutine. Every other
+// A door serves the native protocol. Reads under a lease never touch the loop. A read that
+// is small, and all in memory, is answered on its connection's goroutine. Every other
 // read goes to a pool, so that a cold read, a long scan or a large value holds up no other
 // request. All else goes to the loop, a batch at a time.
 //
@@ -79,18 +80,13 @@ func (d *door) serveReads(reads []submission) (unleased []submission) {
 	now, arrived, answered := clock.Now(), reads[0].arrived, 0
 	unleased = reads[:0]
 	for _, s := range reads {
-		var value []byte
-		lookup := replica.Uncached
-		if req := &s.call.Request; req.Op == wire.Get {
-			value, lookup = d.store.TryGet(req.Range, req.Key, buf[:0], now)
-		}
-		switch lookup {
+		switch resp, lookup := d.fromMemory(&s.call.Request, buf[:0], now); lookup {
 		case replica.Unleased:
 			unleased = append(unleased, s)
 		case replica.Uncached:
 			d.offload(s)
 		default:
-			s.call.Answer(responseTo(value, lookup))
+			s.call.Answer(resp)
 			answered++
 		}
 	}
@@ -98,6 +94,14 @@ func (d *door) serveReads(reads []submission) (unleased []submission) {
 		d.meter.read.recordN(sinceStart()-arrived, answered)
 	}
 	return unleased
+}
+
+func (d *door) fromMemory(req *wire.Request, buf []byte, now clock.Time) (wire.Response, replica.Lookup) {
+	if req.Op == wire.Scan {
+		return d.store.TryScan(req, buf, now)
+	}
+	value, lookup := d.store.TryGet(req.Range, req.Key, buf, now)
+	return responseTo(value, lookup), lookup
 }
 
 func responseTo(value []byte, lookup replica.Lookup) wire.Response {

@@ -30,6 +30,10 @@ func (stuckDisk) TryGet(_ ranges.RangeID, key, buf []byte, _ clock.Time) ([]byte
 	return buf, replica.Uncached
 }
 
+func (stuckDisk) TryScan(*wire.Request, []byte, clock.Time) (wire.Response, replica.Lookup) {
+	return wire.Response{}, replica.Uncached
+}
+
 func (d stuckDisk) TryRead(req *wire.Request, _ []byte) (wire.Response, bool, error) {
 	if string(req.Key) == "stuck" {
 		<-d

@@ -6,8 +6,8 @@
 // while something is owed. So an idle range costs memory and nothing else.
 //
 // Methods record what happened and schedule the replica; Advance then does all
-// that is due, in a batch. One loop owns all of a node's replicas. Only TryGet and
-// TryRead may be called from elsewhere.
+// that is due, in a batch. One loop owns all of a node's replicas. Only TryGet,
+// TryScan and TryRead may be called from elsewhere.
 //
 // Each concern has a file. A good order to read them in:
 //

@@ -95,7 +95,7 @@ func (r *Replica) leaseFor(key []byte, now clock.Time) *lease {
 	return l
 }
 
-// A Lookup is how TryGet ended.
+// A Lookup is how TryGet or TryScan ended.
 type Lookup uint8
 
 const (
@@ -124,6 +124,26 @@ func (r *Replica) TryGet(key, buf []byte, now clock.Time) ([]byte, Lookup) {
 	return value, Found
 }
 
+// TryScan is TryGet for a Scan, which it serves only if the page fits into buf.
+func (r *Replica) TryScan(req *wire.Request, buf []byte, now clock.Time) (wire.Response, Lookup) {
+	l := r.leaseFor(req.Key, now)
+	if l == nil {
+		return wire.Response{}, Unleased
+	}
+	page, fits := newScanPage(l, req, buf), true
+	known := page.isEmpty() || r.node.Engine.ScanCached(l.space, page.span, func(key, value []byte) bool {
+		fits = page.hasRoom(key, value)
+		return fits && page.add(key, value)
+	})
+	switch {
+	case !known || !fits:
+		return wire.Response{}, Uncached
+	case !r.finishRead(l, req.Key):
+		return wire.Response{}, Unleased
+	}
+	return page.resp, Found
+}
+
 // TryRead serves a Get or a Scan if the lease allows, and may use buf for the response. It
 // waits for the disk if it must, and any goroutine may call it.
 func (r *Replica) TryRead(req *wire.Request, buf []byte) (wire.Response, bool, error) {
@@ -146,7 +166,11 @@ func (r *Replica) finishRead(l *lease, key []byte) bool {
 // read fetches from storage what l has allowed.
 func (r *Replica) read(l *lease, req *wire.Request, buf []byte) (resp wire.Response, ok bool, err error) {
 	if req.Op == wire.Scan {
-		resp, err = scanPage(r.node.Engine, l, req, buf)
+		page := newScanPage(l, req, buf)
+		if !page.isEmpty() {
+			err = r.node.Engine.Scan(l.space, page.span, page.add)
+		}
+		resp = page.resp
 	} else {
 		var found bool
 		if resp.Value, found, err = r.node.Engine.Get(l.space, req.Key, buf); !found {
@@ -159,30 +183,43 @@ func (r *Replica) read(l *lease, req *wire.Request, buf []byte) (resp wire.Respo
 	return resp, true, nil
 }
 
-func scanPage(engine storage.Engine, l *lease, req *wire.Request, buf []byte) (resp wire.Response, err error) {
-	span := ranges.Span{Start: string(req.Key), End: string(req.End)}
-	if len(l.end) > 0 && (span.End == "" || string(l.end) < span.End) {
-		span.End, resp.Resume = string(l.end), bytes.Clone(l.end)
+// A scanPage gathers the response to a Scan.
+type scanPage struct {
+	span  ranges.Span // The part of the request that the lease covers.
+	limit int
+	free  []byte // Room for further pairs.
+	bytes int
+	resp  wire.Response
+}
+
+func newScanPage(l *lease, req *wire.Request, buf []byte) *scanPage {
+	p := &scanPage{span: ranges.Span{Start: string(req.Key), End: string(req.End)}, limit: int(req.Limit), free: buf[:0]}
+	if len(l.end) > 0 && (p.span.End == "" || string(l.end) < p.span.End) {
+		p.span.End, p.resp.Resume = string(l.end), bytes.Clone(l.end)
 	}
-	if span.End != "" && span.End <= span.Start {
-		return resp, nil
+	return p
+}
+
+func (p *scanPage) isEmpty() bool { return p.span.End != "" && p.span.End <= p.span.Start }
+
+func (p *scanPage) hasRoom(key, value []byte) bool { return len(key)+len(value) <= cap(p.free) }
+
+// add copies a pair, and reports whether the scan should go on.
+func (p *scanPage) add(key, value []byte) bool {
+	if p.bytes >= wire.ScanPageBytes || (p.limit > 0 && len(p.resp.Pairs) == p.limit) {
+		p.resp.Resume = bytes.Clone(key)
+		return false
 	}
-	size := 0
-	err = engine.Scan(l.space, span, func(key, value []byte) bool {
-		if size >= wire.ScanPageBytes || (req.Limit > 0 && len(resp.Pairs) == int(req.Limit)) {
-			resp.Resume = bytes.Clone(key)
-			return false
-		}
-		if cap(buf) < len(key)+len(value) {
-			buf = make([]byte, 0, len(key)+len(value))
-		}
-		pair := append(append(buf[:0], key...), value...)
-		buf = pair[len(pair):]
-		resp.Pairs = append(resp.Pairs, wire.Pair{Key: pair[:len(key):len(key)], Value: slices.Clip(pair[len(key):])})
-		size += len(pair) + 8
-		return true
-	})
-	return resp, err
+	if !p.hasRoom(key, value) {
+		p.free = make([]byte, 0, len(key)+len(value))
+	}
+	if p.resp.Pairs == nil {
+		p.resp.Pairs = make([]wire.Pair, 0, 16)
+	}
+	pair := append(append(p.free, key...), value...)
+	p.resp.Pairs = append(p.resp.Pairs, wire.Pair{Key: pair[:len(key):len(key)], Value: slices.Clip(pair[len(key):])})
+	p.free, p.bytes = pair[len(pair):], p.bytes+len(pair)+8
+	return true
 }
 
 // serveReads takes the reads that TryRead could not. Each goes ahead under the

@@ -84,10 +84,25 @@ func (e *engine) Get(space storage.Space, key, buf []byte) ([]byte, bool, error)
 	return e.Engine.Get(space, key, buf)
 }
 
-// GetCached implements storage.Engine. It knows about three keys in four, and other ones
-// after each write. The draw is a hash, since shards that run side by side call this too.
+// cached draws whether key is in memory: about three in four are, and other ones after each
+// write. The draw is a hash, since shards that run side by side call this too.
+func (e *engine) cached(key []byte) bool {
+	return crc32.Update(uint32(e.Written()), crc32.IEEETable, key)%4 != 0
+}
+
+// ScanCached implements storage.Engine.
+func (e *engine) ScanCached(space storage.Space, span ranges.Span, visit func(key, value []byte) bool) (known bool) {
+	e.dawdle()
+	known = true
+	return e.Engine.ScanCached(space, span, func(key, value []byte) bool {
+		known = e.cached(key)
+		return known && visit(key, value)
+	}) && known
+}
+
+// GetCached implements storage.Engine.
 func (e *engine) GetCached(space storage.Space, key, buf []byte) (value []byte, found, known bool) {
-	if crc32.Update(uint32(e.Written()), crc32.IEEETable, key)%4 == 0 {
+	if !e.cached(key) {
 		return buf, false, false
 	}
 	e.dawdle()
@@ -145,6 +160,8 @@ func (p *process) leaseRead(req *wire.Request) (wire.Response, bool, error) {
 		case replica.Unleased:
 			return wire.Response{}, false, nil
 		}
+	} else if resp, lookup := p.store.TryScan(req, make([]byte, 0, 1024), p.Now()); lookup != replica.Uncached {
+		return resp, lookup == replica.Found, nil
 	}
 	return p.store.TryRead(req, nil)
 }

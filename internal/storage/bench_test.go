@@ -114,7 +114,13 @@ func (l *nodeLoad) run(d time.Duration, report func(name string, took []time.Dur
 	stream("scan10", 600, func() func() {
 		first := led()
 		span, n := ranges.Span{Start: string(loadKey(first)), End: string(loadKey(first + keysPerRange))}, 0
-		return func() { l.check(l.db.Scan(l.space, span, func(_, _ []byte) bool { n++; return n < 10 })) }
+		visit := func(_, _ []byte) bool { n++; return n < 10 }
+		return func() {
+			if !l.db.ScanCached(l.space, span, visit) {
+				n = 0
+				l.check(l.db.Scan(l.space, span, visit))
+			}
+		}
 	})
 	stream("move", *loadMoves, func() func() { return l.copyRange })
 	wg.Wait()

@@ -53,7 +53,7 @@ func open(t testing.TB, fs vfs.FS) *storage.DB {
 // openCaching is open with a row cache, which is small enough to overflow.
 func openCaching(t testing.TB, fs vfs.FS) *storage.DB {
 	t.Helper()
-	db, err := storage.Open("db", storage.Options{FS: fs, MemoryBytes: 8 << 20, RowCacheBytes: 1})
+	db, err := storage.Open("db", storage.Options{FS: fs, MemoryBytes: 8 << 20, RowCacheBytes: 2 << 20})
 	must(t, err)
 	t.Cleanup(func() { db.Close() })
 	return db
@@ -114,6 +114,17 @@ func get(t testing.TB, e storage.Engine, space storage.Space, key string) string
 		return "missing"
 	}
 	return string(value)
+}
+
+func scanCached(e storage.Engine, space storage.Space, span ranges.Span) string {
+	var pairs []string
+	if !e.ScanCached(space, span, func(key, value []byte) bool {
+		pairs = append(pairs, string(key)+"="+string(value))
+		return true
+	}) {
+		return "unknown"
+	}
+	return strings.Join(pairs, " ")
 }
 
 func getCached(e storage.Engine, space storage.Space, key string) string {
@@ -186,6 +197,7 @@ var behaviours = map[string]func(*testing.T, subject){
 		home, large := commitStage(t, e, 2), strings.Repeat(".", storage.SmallValueBytes+1)
 		write(e, home, "a="+large)
 		expect(t, "cached", getCached(e, home.Space, "a"), "unknown")
+		expect(t, "cached scan", scanCached(e, home.Space, everything), "unknown")
 		expect(t, "get", get(t, e, home.Space, "a"), ">"+large)
 	},
 	"a drop takes one home's records and span": func(t *testing.T, e subject) {
@@ -320,7 +332,7 @@ func compareEngines(t *testing.T, db *storage.DB, rng *rand.Rand) {
 	model, dropped := memengine.New(), map[storage.Space]bool{}
 	var homes []storage.Home
 	var views [][2]storage.View
-	commitLate := openStages(t, db, model)
+	commitLate, scansFromMemory := openStages(t, db, model), 0
 	for step := range 3000 {
 		at := fmt.Sprint("step ", step)
 		if step%600 == 0 {
@@ -335,6 +347,10 @@ func compareEngines(t *testing.T, db *storage.DB, rng *rand.Rand) {
 			dropped[op.Home.Space] = dropped[op.Home.Space] || (op.Kind == storage.Drop && db.CachesRows())
 		}
 		expect(t, at, db.Write(b), model.Write(b))
+		if cached := scanCached(db, space, span); cached != "unknown" {
+			scansFromMemory++
+			expect(t, at, cached, scan(t, model, space, span))
+		}
 		expect(t, at, scan(t, db, space, span), scan(t, model, space, span))
 		if drops || step%500 == 0 { // Load also waits until a Get must see the drop.
 			expect(t, at, load(t, db), load(t, model))
@@ -356,6 +372,7 @@ func compareEngines(t *testing.T, db *storage.DB, rng *rand.Rand) {
 		}
 	}
 	expect(t, "records", load(t, db), load(t, model))
+	expect(t, "scans were served from memory", scansFromMemory > 0, db.CachesRows())
 	eventually(t, "a compaction", func() bool { return db.Metrics().Compactions > 0 })
 	must(t, db.Close())
 }

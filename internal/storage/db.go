@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/drover-kv/drover/internal/storage/keyindex"
 	"github.com/drover-kv/drover/internal/storage/rowcache"
 )
 
@@ -38,6 +39,7 @@ type DB struct {
 	tolerate func(report error)
 
 	rows      *rowcache.Cache
+	keys      *keyindex.Index
 	queue     queue
 	committer committer
 	views     map[*view]struct{} // The committer's.
@@ -92,7 +94,8 @@ func Open(dir string, opts Options) (*DB, error) {
 
 func newDB(dir string, opts Options) *DB {
 	db := &DB{
-		dir: dir, opts: opts, cache: pebble.NewCache(opts.MemoryBytes), rows: &rowcache.Cache{},
+		dir: dir, opts: opts, cache: pebble.NewCache(opts.MemoryBytes),
+		rows: &rowcache.Cache{}, keys: keyindex.New(opts.RowCacheBytes / keyIndexShare),
 		views: map[*view]struct{}{}, ingestions: make(chan *ingestion),
 		flushWanted: newSignal(), flushed: newSignal(), reshaped: newSignal(),
 		stopped: make(chan struct{}), wedged: make(chan struct{}),

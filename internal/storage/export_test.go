@@ -96,3 +96,6 @@ func Blame(path string, named bool) error {
 	}
 	return &damageError{path, pebble.ErrCorruption}
 }
+
+// CatchUp waits until the batches so far have been committed.
+func (db *DB) CatchUp() error { return db.catchUp() }

@@ -28,6 +28,7 @@ type Options struct {
 
 	// RowCacheBytes is for whole values, besides MemoryBytes. It is off Go's heap,
 	// and nearly all of it is also taken only as it fills. Unless set, there is no such cache.
+	// A list of keys may take a thirty-second as much again, on the heap.
 	RowCacheBytes int64
 
 	// Room returns the disk's free space. The less there is, the less dead data is

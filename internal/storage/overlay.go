@@ -59,7 +59,7 @@ type layer struct {
 	newest atomic.Pointer[node]
 	drops  atomic.Pointer[[]drop]
 
-	refreshing atomic.Bool // The row cache has begun to take this layer's writes.
+	committing atomic.Bool // Pebble, and then the caches, may have some of this layer's writes.
 
 	// sorted returns the last write of each key, in order. The layer must be sealed.
 	sorted func() []*node

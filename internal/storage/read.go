@@ -16,30 +16,6 @@ import (
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// GetCached implements Engine.
-func (db *DB) GetCached(space Space, key, buf []byte) (value []byte, found, known bool) {
-	if db.Err() != nil {
-		return buf, false, false
-	}
-	return db.fromMemory(*db.queue.overlay.Load(), rowcache.KeyOf(uint32(space), key), buf, SmallValueBytes)
-}
-
-// fromMemory looks in o and then in the row cache. It copies no value of over limit bytes.
-func (db *DB) fromMemory(o overlay, key rowcache.Key, buf []byte, limit int) (value []byte, found, known bool) {
-	n := o.find(key)
-	if n == nil {
-		row, known := db.rows.Get(key, buf)
-		return row.Value, row.Found, known
-	}
-	if !n.found {
-		return buf, false, true
-	}
-	if len(n.value) > limit {
-		return buf, false, false
-	}
-	return append(buf, n.value...), true, true
-}
-
 // Get implements Engine.
 func (db *DB) Get(space Space, key, buf []byte) ([]byte, bool, error) {
 	if err := db.enter(); err != nil {
@@ -55,7 +31,7 @@ func (db *DB) Get(space Space, key, buf []byte) ([]byte, bool, error) {
 	*full = appendDataKey((*full)[:0], space, key)
 	value, closer, err := db.pebble.Get(*full)
 	if errors.Is(err, pebble.ErrNotFound) {
-		db.fillRow(o, hashed, nil, false)
+		db.fillRow(o.open(), hashed, nil, false)
 		return buf, false, nil
 	} else if err != nil {
 		return buf, false, db.noteDamage(err)
@@ -65,29 +41,51 @@ func (db *DB) Get(space Space, key, buf []byte) ([]byte, bool, error) {
 	if err := closer.Close(); err != nil {
 		return buf, false, db.noteDamage(err)
 	}
-	db.fillRow(o, hashed, result[len(buf):], true)
+	db.fillRow(o.open(), hashed, result[len(buf):], true)
 	return result, true, nil
 }
 
-// Scan implements Engine.
+// Scan implements Engine. A short scan fills the row cache as Gets do. If it finds all its
+// rows there, only the list of keys was missing for ScanCached to serve it, so it adds that.
 func (db *DB) Scan(space Space, span ranges.Span, visit func(key, value []byte) bool) error {
+	if err := db.enter(); err != nil {
+		return err
+	}
+	defer db.leave()
 	// A key that the scan takes from Pebble has no earlier write in the overlay, so its row
 	// is not behind. Any later write is in the layer that is open now, or in one after it.
-	asOf, buf := db.queue.overlay.Load().open().number-1, buffers.Get().(*[]byte)
+	open, buf := db.queue.overlay.Load().open(), buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
-	return db.merge(space, span, func(key []byte, stored *pebble.Iterator, value []byte) (bool, error) {
-		if stored != nil {
-			var err error
-			if value, err = db.storedValue(stored, asOf, buf); err != nil {
+	steps, misses := 0, 0
+	err := db.merge(space, span, func(key []byte, stored *pebble.Iterator, value []byte) (more bool, err error) {
+		steps++
+		if stored == nil {
+			return visit(key, value), nil
+		}
+		value, cached := db.storedRow(stored, open.number-1, buf)
+		if !cached {
+			misses++
+			if value, err = stored.ValueAndErr(); err != nil {
 				return false, err
+			}
+			if steps < shortScanKeys {
+				db.fillRow(open, rowKey(stored.Key()), value, true)
 			}
 		}
 		return visit(key, value), nil
 	})
+	if err == nil && misses == 0 && steps < shortScanKeys && db.opts.RowCacheBytes > 0 {
+		return db.listKeys(space, span.Start)
+	}
+	return err
 }
 
 // Measure implements Engine. It does not fetch separated values.
 func (db *DB) Measure(space Space, span ranges.Span, visit func(key []byte, valueBytes int) bool) error {
+	if err := db.enter(); err != nil {
+		return err
+	}
+	defer db.leave()
 	return db.merge(space, span, func(key []byte, stored *pebble.Iterator, value []byte) (bool, error) {
 		if stored != nil {
 			lazy := stored.LazyValue()
@@ -102,10 +100,6 @@ type pairVisitor func(key []byte, stored *pebble.Iterator, value []byte) (more b
 
 // merge walks span in Pebble and in the overlay together, as of one moment.
 func (db *DB) merge(space Space, span ranges.Span, visit pairVisitor) error {
-	if err := db.enter(); err != nil {
-		return err
-	}
-	defer db.leave()
 	it, recent, err := db.freeze(space, span)
 	if err != nil {
 		return err

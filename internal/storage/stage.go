@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/storage/keyindex"
 )
 
 const (
@@ -42,6 +43,7 @@ type stage struct {
 	table     *sstable.Writer
 	fileBytes int
 	key, prev []byte
+	warmer    warmer
 }
 
 // Stage implements Engine.
@@ -51,7 +53,7 @@ func (db *DB) Stage(id ranges.RangeID) Stage {
 		return &stage{db: db, err: errors.New("this store has used up its spaces; replace it")}
 	}
 	db.staging.add(Space(space))
-	return &stage{db: db, home: Home{Space(space), id}}
+	return &stage{db: db, home: Home{Space(space), id}, warmer: warmer{db, &keyindex.Page{Space: uint32(space)}}}
 }
 
 // stagingSpaces are the spaces of the stages that have not ended. Snapshots end out of
@@ -106,10 +108,11 @@ func (db *DB) highestSpace() (highest Space, err error) {
 
 func (s *stage) Add(key, value []byte) error {
 	s.key = appendDataKey(s.key[:0], s.home.Space, key)
-	if s.err == nil {
-		s.db.stageRow(s.home.Space, key, value)
+	if err := s.set(value); err != nil {
+		return err
 	}
-	return s.set(value)
+	s.warmer.add(key, value)
+	return nil
 }
 
 // set writes value under s.key.
@@ -171,6 +174,7 @@ func (s *stage) Commit(records []Record) (Home, error) {
 		return Home{}, err
 	}
 	s.paths = nil // Pebble has removed them.
+	s.warmer.finish()
 	return s.home, nil
 }
 

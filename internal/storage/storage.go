@@ -76,6 +76,11 @@ type Engine interface {
 	// last only for the visit. Any goroutine may call it.
 	Scan(space Space, span ranges.Span, visit func(key, value []byte) bool) error
 
+	// ScanCached is Scan for a caller that must not wait. It gives up if the scan is long,
+	// or needs a value that is large or not in memory. The caller must then discard what
+	// it has been shown.
+	ScanCached(space Space, span ranges.Span, visit func(key, value []byte) bool) (known bool)
+
 	// Measure is Scan for callers that need only each value's length.
 	Measure(space Space, span ranges.Span, visit func(key []byte, valueBytes int) bool) error
 

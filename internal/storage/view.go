@@ -76,8 +76,10 @@ func (v *view) scanAWhile(lower, upper []byte, visit func(key, value []byte) boo
 }
 
 func (v *view) value(it *pebble.Iterator, buf *[]byte) ([]byte, error) {
-	if v.cached {
-		return v.db.storedValue(it, v.asOf, buf)
+	if v.cached && it.LazyValue().Fetcher != nil { // Only a separated value is dear to fetch.
+		if value, ok := v.db.storedRow(it, v.asOf, buf); ok {
+			return value, nil
+		}
 	}
 	return it.ValueAndErr()
 }

@@ -122,6 +122,7 @@ func (db *DB) commitLayers() {
 		case <-q.sealed:
 		}
 		for o := *q.overlay.Load(); len(o) > 1 && db.Err() == nil; o = *q.overlay.Load() {
+			o[0].committing.Store(true)
 			if err := c.commit(o[0], db.base); err != nil {
 				db.fail(fmt.Errorf("commit: %w", err))
 				return
@@ -130,7 +131,7 @@ func (db *DB) commitLayers() {
 			if len(o[0].dropped()) > 0 {
 				db.sweeper.droppedAt.Store(new(time.Now()))
 			}
-			db.refreshRows(o[0])
+			db.refreshCaches(o[0])
 			for _, f := range q.retire() {
 				f()
 			}

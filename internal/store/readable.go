@@ -19,6 +19,14 @@ func (s *Store) TryGet(id ranges.RangeID, key, buf []byte, now clock.Time) ([]by
 	return buf, replica.Unleased
 }
 
+// TryScan is TryGet for a Scan, which it serves only if the page fits into buf.
+func (s *Store) TryScan(req *wire.Request, buf []byte, now clock.Time) (wire.Response, replica.Lookup) {
+	if r := s.readable.get(req.Range); r != nil {
+		return r.TryScan(req, buf, now)
+	}
+	return wire.Response{}, replica.Unleased
+}
+
 // TryRead serves a Get or a Scan under the range's lease, waiting for the disk if
 // it must. Any goroutine may call it. If it declines, Submit the request.
 func (s *Store) TryRead(req *wire.Request, buf []byte) (resp wire.Response, ok bool, err error) {

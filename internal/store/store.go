@@ -4,7 +4,7 @@
 // One goroutine at a time, the loop, owns a Store. It makes any number of calls, and then
 // calls Turn, which does the work that they caused in a batch: one log sync and one
 // send per peer. Within a turn, shards of the replicas may work side by side. Only
-// TryGet and TryRead may be called from elsewhere. A Store never blocks and starts no
+// the reads in readable.go may be called from elsewhere. A Store never blocks and starts no
 // goroutine; the world reaches it through Env, so the simulator runs the code that ships.
 package store
 
@@ -93,7 +93,7 @@ type Store struct {
 	sessionBudget int64
 
 	replicas map[ranges.RangeID]*replica.Replica
-	readable replicaTable // The same, for TryGet and TryRead.
+	readable replicaTable // The same, for reads on other goroutines.
 	byStart  btree.Map[string, *replica.Replica]
 
 	turns    turns

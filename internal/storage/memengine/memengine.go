@@ -173,6 +173,16 @@ func (e *Engine) Scan(space storage.Space, span ranges.Span, visit func(key, val
 	return e.View(space, span).Scan(visit)
 }
 
+// ScanCached implements storage.Engine. It gives up only at a large value.
+func (e *Engine) ScanCached(space storage.Space, span ranges.Span, visit func(key, value []byte) bool) (known bool) {
+	known = true
+	_ = e.Scan(space, span, func(key, value []byte) bool { // It cannot fail.
+		known = len(value) <= storage.SmallValueBytes
+		return known && visit(key, value)
+	})
+	return known
+}
+
 // Measure implements storage.Engine.
 func (e *Engine) Measure(space storage.Space, span ranges.Span, visit func(key []byte, valueBytes int) bool) error {
 	return e.Scan(space, span, func(key, value []byte) bool { return visit(key, len(value)) })

@@ -2,6 +2,8 @@ package storage_test
 
 import (
 	"encoding/binary"
+	"fmt"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/storage"
 )
 
@@ -127,4 +130,84 @@ func TestACachedViewIgnoresLaterRows(t *testing.T) {
 	write(db, storage.Home{Space: 1}, "b=later"+value)
 	load(t, db) // Waits for the commit.
 	expect(t, "view", collect(t, view.Scan), "a=first"+value+" b=second"+value)
+}
+
+func TestAScanTeachesTheNextWhichKeysExist(t *testing.T) {
+	db, home := openWithRows(t, vfs.NewMem(), ""), storage.Home{Space: 1}
+	expect(t, "at first", scanCached(db, 1, everything)+" "+getCached(db, 1, "z"), "unknown unknown")
+	scan(t, db, 1, everything)
+	expect(t, "after a scan", scanCached(db, 1, everything)+" "+getCached(db, 1, "z"), "a=first b=second missing")
+
+	write(db, home, "a", "c=followed")
+	load(t, db) // Waits for the commit.
+	expect(t, "with a row missing", scanCached(db, 1, everything)+" "+getCached(db, 1, "c"), "unknown unknown")
+	scan(t, db, 1, everything)
+	expect(t, "after another scan", scanCached(db, 1, everything), "b=second c=followed")
+
+	drop(db, home, everything)
+	load(t, db)
+	expect(t, "after a drop", scanCached(db, 1, everything), "unknown")
+}
+
+func TestASnapshotIsScannedFromMemoryAtOnce(t *testing.T) {
+	db := openCaching(t, vfs.NewMem())
+	var pairs []string
+	for i := range 1000 { // They fill several pages of the key index.
+		pairs = append(pairs, fmt.Sprintf("%020d=v", i))
+	}
+	space := commitStage(t, db, 2, pairs...).Space
+	for i := range len(pairs) - 10 {
+		span := ranges.Span{Start: pairs[i][:20], End: pairs[i+10][:20]}
+		expect(t, "ten pairs", scanCached(db, space, span), strings.Join(pairs[i:i+10], " "))
+	}
+	expect(t, "a long scan", scanCached(db, space, everything), "unknown")
+}
+
+// One token moves among the keys, by batches that delete one key and put another. Meanwhile
+// pages of the key index are built, changed and forgotten. Every scan must see one token.
+func TestScansFromMemorySeeOneMoment(t *testing.T) {
+	db, home := openCaching(t, vfs.NewMem()), storage.Home{Space: 1}
+	move := func(from, to int) {
+		b := &storage.Batch{ReadHere: true}
+		b.Add(storage.DeleteData, home, fmt.Append(nil, from*7%50), nil)
+		b.Add(storage.PutData, home, fmt.Append(nil, to*7%50), binary.BigEndian.AppendUint64(nil, uint64(to)))
+		if to%16 == 0 {
+			b.Drop(home, ranges.Span{Start: "x"}) // It holds nothing, but its page is forgotten.
+		}
+		db.Write(b)
+	}
+	move(0, 1)
+	var written, fromMemory atomic.Uint64
+	var done atomic.Bool
+	var readers sync.WaitGroup
+	for range 3 {
+		readers.Go(func() {
+			for !done.Load() {
+				var tokens []uint64
+				least, visit := written.Load(), func(_, value []byte) bool {
+					tokens = append(tokens, binary.BigEndian.Uint64(value))
+					runtime.Gosched()
+					return true
+				}
+				if db.ScanCached(1, everything, visit) {
+					fromMemory.Add(1)
+				} else if tokens = nil; db.Scan(1, everything, visit) != nil {
+					t.Error("the scan failed")
+				}
+				if len(tokens) != 1 || tokens[0] < least {
+					t.Errorf("saw tokens %v after %d was written", tokens, least)
+					return
+				}
+			}
+		})
+	}
+	for i := 2; (i < 3000 || fromMemory.Load() < 1000) && !t.Failed(); i++ {
+		move(i-1, i)
+		written.Store(uint64(i))
+		if i%2 == 0 {
+			must(t, db.CatchUp())
+		}
+	}
+	done.Store(true)
+	readers.Wait()
 }

@@ -1,0 +1,219 @@
+package storage
+
+import (
+	"bytes"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/storage/keyindex"
+	"github.com/drover-kv/drover/internal/storage/rowcache"
+)
+
+// A read in Pebble searches the memtables and several tables, which is dear even when all is
+// in memory. So there are two caches in front of it. The row cache holds whole values, and
+// keys that are known to have none. The key index lists all the keys in some spans. See
+// journal/cpu.md and journal/read-and-apply-cost.md.
+//
+// Invariant: what either says of a key is the latest in Pebble, unless the overlay has a
+// later write or, for a row, the key has been dropped. No layer after a row's Since has changed
+// it, apart from those in the overlay. The committer refreshes both before it lets a layer go.
+
+const (
+	// keyIndexShare is the key index's size, as a part of the row cache's.
+	keyIndexShare = 32
+
+	// shortScanKeys is the most keys that a scan from memory steps over. A longer scan would
+	// hold up its caller, and is not worth a place in the caches.
+	shortScanKeys = 64
+)
+
+// GetCached implements Engine.
+func (db *DB) GetCached(space Space, key, buf []byte) (value []byte, found, known bool) {
+	if db.Err() != nil {
+		return buf, false, false
+	}
+	return db.fromMemory(*db.queue.overlay.Load(), rowcache.KeyOf(uint32(space), key), buf, SmallValueBytes)
+}
+
+// fromMemory looks in o and then in the caches. It copies no value of over limit bytes.
+func (db *DB) fromMemory(o overlay, key rowcache.Key, buf []byte, limit int) (value []byte, found, known bool) {
+	switch n := o.find(key); {
+	case n == nil:
+	case !n.found:
+		return buf, false, true
+	case len(n.value) > limit:
+		return buf, false, false
+	default:
+		return append(buf, n.value...), true, true
+	}
+	if row, known := db.rows.Get(key, buf); known {
+		return row.Value, row.Found, true
+	}
+	if page := db.keys.Find(key.Space, key.Bytes); page != nil {
+		_, listed := page.Search(key.Bytes)
+		return buf, false, !listed
+	}
+	return buf, false, false
+}
+
+// ScanCached implements Engine.
+func (db *DB) ScanCached(space Space, span ranges.Span, visit func(key, value []byte) bool) (known bool) {
+	o := *db.queue.overlay.Load()
+	newest := o.open().newest.Load()
+	listed := listedKeys{index: db.keys}
+	// Layers that wait for the committer have yet to be sorted, which takes too long.
+	if db.Err() != nil || len(o) > 2 || o.drops(space, span) || !listed.seek(uint32(space), []byte(span.Start)) {
+		return false
+	}
+	buf := buffers.Get().(*[]byte)
+	defer buffers.Put(buf)
+	recent := o.cursor(space, span, newest)
+	write, more := recent.next(), true
+	for steps := 0; more; steps++ {
+		key, exists, known := listed.peek(span)
+		if !known || steps == shortScanKeys {
+			return false
+		}
+		switch {
+		case write != nil && (!exists || bytes.Compare(write.key.Bytes, key) <= 0):
+			if exists && bytes.Equal(write.key.Bytes, key) {
+				listed.at++
+			}
+			if len(write.value) > SmallValueBytes {
+				return false
+			}
+			more = !write.found || visit(write.key.Bytes, write.value)
+			write = recent.next()
+		case exists:
+			row, known := db.rows.Get(rowcache.KeyOf(uint32(space), key), (*buf)[:0])
+			if *buf = row.Value; !known || !row.Found {
+				return false
+			}
+			more = visit(key, row.Value)
+			listed.at++
+		default:
+			more = false
+		}
+	}
+	// The caches had no write later than newest, unless its layer has come to be committed.
+	return !o.open().committing.Load()
+}
+
+// listedKeys walks the key index from page to page.
+type listedKeys struct {
+	index *keyindex.Index
+	page  *keyindex.Page
+	at    int
+}
+
+func (l *listedKeys) seek(space uint32, key []byte) (known bool) {
+	if l.page = l.index.Find(space, key); l.page != nil {
+		l.at, _ = l.page.Search(key)
+	}
+	return l.page != nil
+}
+
+// peek returns the next key, if one exists before span's end.
+func (l *listedKeys) peek(span ranges.Span) (key []byte, exists, known bool) {
+	for l.at == l.page.Len() {
+		end := l.page.Span.End
+		if end == "" || (span.End != "" && span.End <= end) {
+			return nil, false, true
+		}
+		if !l.seek(l.page.Space, []byte(end)) {
+			return nil, false, false
+		}
+	}
+	key = l.page.Key(l.at)
+	return key, span.Contains(key), true
+}
+
+// storedRow returns the value of the key at which it stands, using buf, if the row cache has it.
+// The caller vouches that a row is the one that it must see if no layer after asOf has changed it.
+func (db *DB) storedRow(it *pebble.Iterator, asOf rowcache.Version, buf *[]byte) (value []byte, cached bool) {
+	row, known := db.rows.Peek(rowKey(it.Key()), (*buf)[:0])
+	*buf = row.Value
+	return row.Value, known && row.Found && row.Since <= asOf
+}
+
+func rowKey(stored []byte) rowcache.Key {
+	space, _ := splitPrefix(stored)
+	return rowcache.KeyOf(uint32(space), stored[prefixBytes:])
+}
+
+// fillRow caches what a read found in Pebble. The read began while open took writes, and saw
+// no write of key in the overlay. So one can only be in open, or in a later layer. Once open is
+// being committed, it may be too late for the row to be corrected.
+func (db *DB) fillRow(open *layer, key rowcache.Key, value []byte, found bool) {
+	db.rows.Fill(key, rowcache.Row{Value: value, Found: found, Since: open.number - 1}, &open.committing)
+}
+
+// listKeys adds a page to the key index, so that the next scan from start need not use Pebble.
+func (db *DB) listKeys(space Space, start string) error {
+	gap, wanted := db.keys.Gap(uint32(space), start)
+	// Pebble has exactly the layers before the oldest, for as long as that is not being committed.
+	oldest := (*db.queue.overlay.Load())[0]
+	if !wanted || oldest.committing.Load() {
+		return nil
+	}
+	lower, upper := dataBounds(space, gap)
+	it, err := db.pebble.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	page := &keyindex.Page{Space: uint32(space), Span: gap}
+	for it.First(); it.Valid() && !page.Full(); it.Next() {
+		page.Append(it.Key()[prefixBytes:])
+	}
+	if it.Valid() {
+		page.Span.End = string(it.Key()[prefixBytes:])
+	}
+	if err := it.Close(); err != nil {
+		return db.noteDamage(err)
+	}
+	db.keys.Add(page, &oldest.committing)
+	return nil
+}
+
+// A warmer puts a snapshot into the caches as it arrives, for as long as that displaces no row.
+// A node that is being filled will soon be read, and would otherwise begin with every read a miss.
+// Nothing reads or writes the snapshot's space before it is whole.
+type warmer struct {
+	db   *DB
+	page *keyindex.Page // Nil once the row cache is full.
+}
+
+func (w *warmer) add(key, value []byte) {
+	if w.page == nil || w.db.rows.Full() {
+		w.page = nil
+		return
+	}
+	if full := w.page; full.Full() {
+		full.Span.End = string(key)
+		w.page = &keyindex.Page{Space: full.Space, Span: ranges.Span{Start: full.Span.End}}
+		w.db.keys.Add(full, nil)
+	}
+	w.page.Append(key)
+	w.db.rows.Set(rowcache.KeyOf(w.page.Space, key), rowcache.Row{Value: value, Found: true}, true)
+}
+
+// finish follows the last key.
+func (w *warmer) finish() {
+	if w.page != nil {
+		w.db.keys.Add(w.page, nil)
+		w.page = nil
+	}
+}
+
+// refreshCaches brings the keys that l writes up to date. It adds only the rows that will be
+// read here, so that what a node follows does not displace what it leads.
+func (db *DB) refreshCaches(l *layer) {
+	for _, d := range l.dropped() {
+		db.keys.Forget(uint32(d.home.Space), d.span)
+	}
+	for _, n := range l.sorted() {
+		db.rows.Set(n.key, rowcache.Row{Value: n.value, Found: n.found, Since: l.number}, n.readHere)
+		db.keys.Note(n.key.Space, n.key.Bytes, n.found)
+	}
+}
