@@ -211,3 +211,28 @@ func TestScansFromMemorySeeOneMoment(t *testing.T) {
 	done.Store(true)
 	readers.Wait()
 }
+
+// Tombstones make the listing of keys slow, so that a key is often committed in the middle of it.
+func TestAListOfKeysThatAWriteOvertookIsNotKept(t *testing.T) {
+	db := openCaching(t, vfs.NewMem())
+	for space := range storage.Space(20) {
+		home, changes := storage.Home{Space: space + 1}, []string{"a=1"}
+		for i := range 4000 {
+			changes = append(changes, fmt.Sprint("z", i))
+		}
+		write(db, home, changes...)
+		must(t, db.CatchUp())
+		get(t, db, home.Space, "a")
+
+		var writer sync.WaitGroup
+		must(t, db.Scan(home.Space, ranges.Span{End: "b"}, func(_, _ []byte) bool {
+			writer.Go(func() {
+				write(db, home, "b=2")
+				_ = db.CatchUp() // A failure shows below.
+			})
+			return true
+		}))
+		writer.Wait()
+		expect(t, "the new key", get(t, db, home.Space, "b"), ">2")
+	}
+}
