@@ -117,3 +117,4 @@ These are CPU times over seeds 1 to 500, the mean of two runs, on a machine that
 | With the new checks, and the other faults added meanwhile | 66 |
 
 Seeds 1 to 20,000 took 3 minutes 37 seconds on seven cores of the busy machine, or 72 ms each, and simulated 253 hours.
+After the last fix, seeds 20,001 to 40,000 all passed at `50b70f1`, and each of the 66 kept bugs was caught there by its script.
