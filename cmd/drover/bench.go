@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/sys/unix"
 
 	"github.com/drover-kv/drover/internal/bench"
 	"github.com/drover-kv/drover/internal/workload"
@@ -31,6 +32,9 @@ makes it smaller. The last line printed is JSON. A run fails if an answer was wr
 or if it missed one of its limits on latency, stalls, time, moves or failed requests.
 With --report-only it lists the limits that it missed, and they do not fail it.
 
+A run first calls sync, and then syncs a page of its own every 10 ms. The report names
+the likely cause of each slow second, and series.csv in --dir has every second.
+
 For a cluster of many machines, put a run together from preload, load, watch and report.`,
 		Example: "  drover bench grow\n  drover bench grow --short --scale 0.05 --report-only --html grow.html",
 		Args:    cobra.ArbitraryArgs,
@@ -49,7 +53,7 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 	cmd := &cobra.Command{Use: kind.Spec.Run + " [-- NODE FLAGS]", Short: kind.Summary}
 	flags, spec := cmd.Flags(), kind.Spec
 	specFlags(flags, &spec)
-	short := flags.Bool("short", false, "end within 8 minutes: 60 s before, at most 4 minutes of moves, no hold")
+	short := flags.Bool("short", false, "end within 8 minutes: at most 3 minutes of moves, and no hold")
 	scale := flags.Float64("scale", 1, "multiply the ranges, the data and the rates by this")
 	settings := flags.StringToString("set", nil, "cluster settings, as `name=value`")
 	if spec.NodesEnd > spec.Nodes {
@@ -87,12 +91,21 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 			}
 		}
 		fmt.Fprintf(os.Stderr, "Logs and each second's figures go to %s.\n", spec.Dir)
+		syncDisks()
 		progress := bench.NewProgress(os.Stderr)
 		report, err := bench.Run(cmd.Context(), spec, progress.Show)
 		progress.Close()
 		return out.print(report, err)
 	}
 	return cmd
+}
+
+// syncDisks has the kernel write out what other programs have left dirty. It would
+// otherwise do so minutes later, in one piece, and stall every log on that disk. This
+// stalls the whole machine's disk now, so the demo and the tests leave it out.
+func syncDisks() {
+	fmt.Fprintln(os.Stderr, "Syncing the disks. Build and copy nothing while the run lasts.")
+	unix.Sync()
 }
 
 // specFlags binds flags to spec, with what it holds as their defaults.
@@ -107,7 +120,7 @@ func specFlags(flags *pflag.FlagSet, spec *bench.Spec) {
 		flags.Var((*sizeFlag)(&spec.Bytes), "bytes", "how much data")
 		rateFlags(flags, &spec.Rates)
 	}
-	flags.DurationVar(&spec.Before, "before", spec.Before, "how long to measure before anything changes")
+	flags.DurationVar(&spec.Before, "before", spec.Before, `how long the load runs before anything changes; its last minute is "before"`)
 	timingFlags(flags, &spec.Timing)
 	flags.StringVar(&spec.Dir, "dir", "", "an empty `directory` for logs, figures and the nodes' data (default: a temporary one)")
 	flags.StringVar(&spec.Binary, "binary", "", "the `program` that the nodes run (default: this one)")

@@ -92,6 +92,7 @@ func runPeak(ctx context.Context, spec bench.PeakSpec) (_ *bench.PeakReport, err
 		}
 	}
 	fmt.Fprintf(os.Stderr, "Logs go to %s.\n", spec.Dir)
+	syncDisks()
 	progress := bench.NewProgress(os.Stderr)
 	defer progress.Close()
 	return bench.Peak(ctx, spec, progress.Show)

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/bench"
-	"github.com/drover-kv/drover/internal/router"
 	"github.com/drover-kv/drover/internal/workload"
 )
 
@@ -30,10 +30,13 @@ func remoteCommand(cmd *cobra.Command, run func(context.Context, bench.Remote) (
 		if err != nil {
 			return err
 		}
+		c, err := client.Dial(cmd.Context(), addrs, client.WithTLS(t.tls))
+		if err != nil {
+			return err
+		}
+		defer c.Close()
 		progress := bench.NewProgress(os.Stderr)
-		remote := bench.Remote{Admin: admin, Router: router.New(router.Config{Seeds: addrs, TLS: t.tls}), Show: progress.Show}
-		defer remote.Router.Close()
-		report, err := run(cmd.Context(), remote)
+		report, err := run(cmd.Context(), bench.Remote{Admin: admin, Client: c, Show: progress.Show})
 		if progress.Close(); report == nil {
 			return err
 		}

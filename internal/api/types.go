@@ -94,6 +94,8 @@ type Node struct {
 	Cores      int     `json:"cores"`
 	WriteP99Ms float64 `json:"write_p99_ms"`
 	ReadP99Ms  float64 `json:"read_p99_ms"`
+	// LongestSyncMs is the longest sync of its log between its last two reports.
+	LongestSyncMs float64 `json:"longest_sync_ms"`
 
 	Waiting int    `json:"waiting"` // Replicas that have lost their data, and wait for a copy.
 	Damage  Damage `json:"damage,omitzero"`

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -28,7 +27,7 @@ const (
 // mix shares its connections with the workload, as in an application with one client.
 func (r *rig) connect(ctx context.Context, perNode int) (load.Sender, error) {
 	if r.spec.Door != DoorRedis {
-		return r.router, nil
+		return load.Native(r.client), nil
 	}
 	pool := door.NewPool(perNode, r.cluster.Keys().Dialing())
 	r.doors = append(r.doors, pool)
@@ -90,7 +89,7 @@ func (r *Report) addMix(result load.MixResult) {
 		series := result.Series[name]
 		first, end := series.Bounds()
 		r.Failed += series.Window(first, end).Failed
-		s := Strand{Name: name, Before: series.Window(r.steadyFrom, cmp.Or(r.Began, end))}
+		s := Strand{Name: name, Before: series.Window(r.beforeBounds())}
 		if r.Began != 0 {
 			s.During = series.Window(r.Began, r.Ended)
 		}

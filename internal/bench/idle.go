@@ -105,7 +105,7 @@ func (r *rig) timeRestart(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	if r.driver, err = load.NewDriver(r.router, r.layout, workload.Whole); err != nil {
+	if r.driver, err = load.NewDriver(load.Native(r.client), r.layout, workload.Whole); err != nil {
 		return 0, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.spec.Patience)

@@ -56,6 +56,7 @@ func (r *Report) Judge() {
 	case "grow":
 		r.judgeChange(&l, 250)
 		r.judgeGrowth(&l, 100)
+		l.atMost("write p99 in the first 30 s of load ÷ before", r.coldOverSteady(), 2)
 		// The other ways to send the load are judged against a plain run, not by these.
 		if r.Door != DoorRedis && !r.TLS && len(r.Mix) == 0 {
 			l.atMost("write p99 in the worst 10 s (ms)", r.During.Worst10sMs, 12)

@@ -90,6 +90,22 @@ func (m *monitor) progress(done, total int) {
 
 func (m *monitor) waiting(reason string) { m.update(func(f *Frame) { f.Waiting = reason }) }
 
+// logSyncs returns the longest sync that any node's log reported, by the Unix time at
+// which the report was seen. That is up to two seconds after the sync.
+func (m *monitor) logSyncs() map[int64]float64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	longest := map[int64]float64{}
+	for unix, nodes := range m.cpu {
+		for _, n := range nodes {
+			if n.State == api.Live || n.State == api.Draining {
+				longest[unix] = max(longest[unix], n.LongestSyncMs)
+			}
+		}
+	}
+	return longest
+}
+
 // pass lets d go by, as a stage.
 func (m *monitor) pass(ctx context.Context, stage string, d time.Duration) error {
 	m.stage(stage)

@@ -38,7 +38,7 @@ func (r *rig) grow(ctx context.Context, report *Report) error {
 	r.profile(ctx, "during", 2*time.Second, r.spec.Patience)
 	change, err := r.followWithHotMove(ctx, from, began, r.goal(r.spec.NodesEnd))
 	report.setChange(change)
-	report.CPUBefore = r.cpuBetween(r.steadyFrom, began.Unix(), nodesOf(from.hot()))
+	report.CPUBefore = r.cpuBetween(max(r.steadyFrom, began.Unix()-beforeSeconds), began.Unix(), nodesOf(from.hot()))
 	return err
 }
 
@@ -62,7 +62,7 @@ func (r *rig) shrink(ctx context.Context, report *Report) error {
 	r.profile(ctx, "during", 2*time.Second, r.spec.Patience)
 	change, err := r.follow(ctx, from, began, r.goal(left))
 	report.setChange(change)
-	report.CPUBefore = r.cpuBetween(r.steadyFrom, began.Unix(), nodesOf(from.hot()))
+	report.CPUBefore = r.cpuBetween(max(r.steadyFrom, began.Unix()-beforeSeconds), began.Unix(), nodesOf(from.hot()))
 	if err != nil || !change.Even {
 		return err
 	}

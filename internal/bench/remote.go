@@ -11,9 +11,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/api"
 	"github.com/drover-kv/drover/internal/bench/load"
-	"github.com/drover-kv/drover/internal/router"
 	"github.com/drover-kv/drover/internal/workload"
 )
 
@@ -23,7 +23,7 @@ import (
 // to well within a second, since they say which requests were "during".
 type Remote struct {
 	Admin  api.Cluster
-	Router *router.Router
+	Client *client.Client
 	Show   func(Frame)
 }
 
@@ -41,7 +41,7 @@ func (r Remote) watcher(ctx context.Context) *watcher {
 // Preload writes one part of the data. Part 0 first makes the ranges, and every
 // part waits for them to spread, which is cheapest while they are empty.
 func (r Remote) Preload(ctx context.Context, layout workload.Layout, part workload.Part, patience time.Duration) error {
-	driver, err := load.NewDriver(r.Router, layout, part)
+	driver, err := load.NewDriver(load.Native(r.Client), layout, part)
 	if err != nil {
 		return err
 	}
@@ -67,7 +67,7 @@ func (r Remote) Preload(ctx context.Context, layout workload.Layout, part worklo
 		return err
 	}
 	w.stage("preloading")
-	if err := r.Router.Warm(ctx); err != nil {
+	if err := r.Client.Warm(ctx); err != nil {
 		return err
 	}
 	return driver.Preload(ctx, w.progress)
@@ -85,10 +85,10 @@ func (r Remote) Load(ctx context.Context, part workload.Part, rates workload.Rat
 	m := startMonitor(ctx, r.Show)
 	defer m.stop()
 	m.stage("opening the data")
-	if err := r.Router.Warm(ctx); err != nil {
+	if err := r.Client.Warm(ctx); err != nil {
 		return nil, err
 	}
-	driver, err := load.Open(ctx, r.Router, part, m.progress)
+	driver, err := load.Open(ctx, load.Native(r.Client), part, m.progress)
 	if err != nil {
 		return nil, err
 	}
@@ -228,7 +228,7 @@ func Merge(paths []string, began, ended int64, dir string) (*Report, error) {
 		report.Before = mergeSeries(results).Window(from, to)
 	}
 	if dir != "" {
-		err = saveSeries(dir, mergeSeries(results))
+		err = report.saveSeries(dir)
 	}
 	return report, err
 }

@@ -1,17 +1,15 @@
 package bench
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"io"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"text/tabwriter"
 
+	"github.com/drover-kv/drover/internal/bench/hoststat"
 	"github.com/drover-kv/drover/internal/bench/load"
 	"github.com/drover-kv/drover/internal/bench/tally"
 )
@@ -35,15 +33,21 @@ type Report struct {
 	SharedKeys int     `json:"porcupine_keys"`
 	SharedOps  int     `json:"porcupine_ops"`
 
-	MovesBefore int          `json:"moves_before,omitempty"` // Any make "before" look worse than it is.
-	CPUBefore   CPU          `json:"cpu_before,omitzero"`
-	Figures     Figures      `json:"figures,omitempty"`
-	Mix         []Strand     `json:"mix,omitempty"`
-	Faults      []*Fault     `json:"faults,omitempty"`
-	Phases      []Phase      `json:"phases,omitempty"`
-	ColdStart   tally.Window `json:"cold_start,omitzero"` // The steady load ahead of Before.
-	Before      tally.Window `json:"before,omitzero"`     // At most the last minute before the change.
-	During      tally.Window `json:"during,omitzero"`
+	MovesBefore     int          `json:"moves_before,omitempty"` // Any make "before" look worse than it is.
+	CPUBefore       CPU          `json:"cpu_before,omitzero"`
+	CPUPerRequestUs float64      `json:"cpu_us_per_request,omitempty"` // Of all nodes together, in Before.
+	Figures         Figures      `json:"figures,omitempty"`
+	Mix             []Strand     `json:"mix,omitempty"`
+	Faults          []*Fault     `json:"faults,omitempty"`
+	Phases          []Phase      `json:"phases,omitempty"`
+	SlowSeconds     *SlowSeconds `json:"slow_seconds,omitempty"`
+
+	// windows.go defines these.
+	ColdStart  tally.Window `json:"cold_start,omitzero"`
+	NineTenths tally.Window `json:"until_nine_tenths,omitzero"`
+	UntilEven  tally.Window `json:"until_even,omitzero"`
+	Before     tally.Window `json:"before,omitzero"`
+	During     tally.Window `json:"during,omitzero"`
 
 	after      tally.Window
 	oneMachine bool
@@ -52,6 +56,10 @@ type Report struct {
 	series     tally.Series
 	steadyFrom int64
 	holdings   Holdings
+
+	// For series.csv. Only a run on one machine has them.
+	host      hoststat.Series
+	logSyncMs map[int64]float64
 }
 
 // Figures are a run's own numbers, by name.
@@ -98,11 +106,8 @@ func (r *Report) setChange(c *Change) {
 	}
 }
 
-// beforeSeconds is the longest that "before" lasts. The first minute of load is slower
-// than the rest, and would flatter "during" if it counted.
-const beforeSeconds = 60
-
 // addLoads merges the load machines' results. The load is timed from steadyFrom.
+// The change, the holdings and CPUBefore must be in r already.
 func (r *Report) addLoads(steadyFrom int64, results ...*load.Result) {
 	series, firstFailure := mergeSeries(results), ""
 	for _, result := range results {
@@ -119,15 +124,9 @@ func (r *Report) addLoads(steadyFrom int64, results ...*load.Result) {
 	r.series, r.steadyFrom = series, steadyFrom
 	first, end := series.Bounds()
 	r.Failed = series.Window(first, end).Failed
-	r.Before = series.Window(steadyFrom, cmp.Or(r.Began, end))
-	if warm := r.Began - beforeSeconds; warm > steadyFrom {
-		r.ColdStart, r.Before = series.Window(steadyFrom, warm), series.Window(warm, r.Began)
-	}
-	if r.Began != 0 {
-		r.During = series.Window(r.Began, r.Ended)
-		if r.Even && len(r.Figures)+len(r.Faults) == 0 && r.HeldSeconds >= 2 {
-			r.after = series.Window(r.Ended, min(end, r.Ended+int64(r.HeldSeconds)))
-		}
+	r.cutWindows()
+	if r.Even && len(r.Figures)+len(r.Faults) == 0 && r.HeldSeconds >= 2 {
+		r.after = series.Window(r.Ended, min(end, r.Ended+int64(r.HeldSeconds)))
 	}
 	unexcused := r.Failed
 	for _, f := range r.Faults {
@@ -199,9 +198,10 @@ func (r *Report) Print(w io.Writer) {
 func (r *Report) printWindows(w io.Writer) {
 	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(t, "ms\tseconds\twrites/s\treads/s\twrite p50\tp99\tp99.9\tmax\tworst 10 s\thot p99\tread p50\tp99\tstall\tlag p99\t")
-	for i, x := range []tally.Window{r.ColdStart, r.Before, r.During, r.after} {
+	names := []string{"first 30 s", "before", "until 9/10 moved", "until even", "after"}
+	for i, x := range []tally.Window{r.ColdStart, r.Before, r.NineTenths, r.UntilEven, r.after} {
 		if x.Seconds > 0 {
-			fmt.Fprintf(t, "%s\t%d\t%.0f\t%.0f\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t\n", []string{"cold start", "before", "during", "after"}[i],
+			fmt.Fprintf(t, "%s\t%d\t%.0f\t%.0f\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t\n", names[i],
 				x.Seconds, x.WritesPerS, x.ReadsPerS, x.WriteP50Ms, x.WriteP99Ms, x.WriteP999Ms, x.WriteMaxMs,
 				x.Worst10sMs, x.HotP99Ms, x.ReadP50Ms, x.ReadP99Ms, x.StallMs, x.LagP99Ms)
 		}
@@ -211,6 +211,13 @@ func (r *Report) printWindows(w io.Writer) {
 		fmt.Fprintf(w, "\nThe load generator itself was up to %v ms late at p99, and that is in every figure. Is the machine busy?\n", lag)
 	}
 	fmt.Fprintln(w)
+	if r.ColdStart.Seconds > 0 {
+		fmt.Fprintf(w, "Write p99 in the first 30 s of load: %v ms, %.2f times the steady one.\n", r.ColdStart.WriteP99Ms, r.coldOverSteady())
+	}
+	if r.CPUPerRequestUs > 0 {
+		fmt.Fprintf(w, "The nodes' CPU for a request, before: %v µs.\n", r.CPUPerRequestUs)
+	}
+	r.SlowSeconds.print(w)
 }
 
 func (r *Report) printChange(w io.Writer) {
@@ -250,16 +257,4 @@ func (f Figures) String() string {
 		texts = append(texts, fmt.Sprintf("%s %v", name, f[name]))
 	}
 	return strings.Join(texts, ", ")
-}
-
-// saveSeries writes each second's figures, for plotting.
-func saveSeries(dir string, series tally.Series) error {
-	var csv bytes.Buffer
-	csv.WriteString("unix,writes,reads,failed,write_p50_ms,write_p99_ms,write_max_ms,hot_p99_ms,read_p50_ms,read_p99_ms,stall_ms,stall_range,lag_p99_ms,refused\n")
-	for _, unix := range slices.Sorted(maps.Keys(series)) {
-		x := series.Window(unix, unix+1)
-		fmt.Fprintf(&csv, "%d,%.0f,%.0f,%d,%v,%v,%v,%v,%v,%v,%v,%d,%v,%.0f\n", unix, x.WritesPerS, x.ReadsPerS, x.Failed,
-			x.WriteP50Ms, x.WriteP99Ms, x.WriteMaxMs, x.HotP99Ms, x.ReadP50Ms, x.ReadP99Ms, x.StallMs, x.StallRange, x.LagP99Ms, x.RefusedPerS)
-	}
-	return os.WriteFile(filepath.Join(dir, "series.csv"), csv.Bytes(), 0o644)
 }

@@ -11,10 +11,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/bench/door"
+	"github.com/drover-kv/drover/internal/bench/hoststat"
 	"github.com/drover-kv/drover/internal/bench/load"
 	"github.com/drover-kv/drover/internal/local"
-	"github.com/drover-kv/drover/internal/router"
 	"github.com/drover-kv/drover/internal/tether"
 	"github.com/drover-kv/drover/internal/workload"
 )
@@ -27,7 +28,7 @@ type rig struct {
 	watcher
 	spec    Spec
 	cluster *local.Cluster
-	router  *router.Router
+	client  *client.Client
 	layout  workload.Layout
 	driver  *load.Driver
 	loop    *load.Loop
@@ -35,7 +36,7 @@ type rig struct {
 	doors   []*door.Pool
 	posts   []*tether.Post // By node, once they are tethered.
 
-	steadyFrom  int64 // Unix time at which "before" began.
+	steadyFrom  int64 // Unix time at which the warm-up ended.
 	movesBefore int
 	profiles    sync.WaitGroup
 }
@@ -47,11 +48,16 @@ func runOnThisMachine(ctx context.Context, spec Spec, show func(Frame), run func
 		return nil, err
 	}
 	defer r.close()
+	probe, err := hoststat.Start(spec.Dir)
+	if err != nil {
+		return nil, err
+	}
+	defer probe.Stop()
 
 	report := &Report{Run: spec.Run, Seed: spec.Seed, TLS: spec.TLS, Door: spec.Door, oneMachine: true}
 	watched, cancel := r.untilCrash(ctx)
 	defer cancel()
-	err := run(r, watched, report)
+	err = run(r, watched, report)
 	if err != nil {
 		err = cmp.Or(context.Cause(watched), err)
 	}
@@ -61,6 +67,7 @@ func runOnThisMachine(ctx context.Context, spec Spec, show func(Frame), run func
 	if err != nil {
 		report.Problems = append(report.Problems, err.Error())
 	}
+	report.holdings = r.holdings()
 	if r.loop != nil {
 		r.stage("reading everything back")
 		r.followLoad(nil)
@@ -72,7 +79,9 @@ func runOnThisMachine(ctx context.Context, spec Spec, show func(Frame), run func
 		if r.mix != nil {
 			report.addMix(r.mix.Finish(watched, r.progress))
 		}
-		if err := saveSeries(spec.Dir, result.Series); err != nil {
+		host, err := probe.Stop()
+		report.addHost(host, r.logSyncs())
+		if err := cmp.Or(err, report.saveSeries(spec.Dir)); err != nil {
 			return nil, err
 		}
 	}
@@ -81,7 +90,6 @@ func runOnThisMachine(ctx context.Context, spec Spec, show func(Frame), run func
 	if crash := context.Cause(watched); crash != nil && !errors.Is(err, crash) {
 		report.Problems = append(report.Problems, crash.Error())
 	}
-	report.holdings = r.holdings()
 	r.profiles.Wait()
 	return report, ctx.Err()
 }
@@ -99,8 +107,10 @@ func (r *rig) start(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if r.client, err = client.Dial(starting, r.cluster.Addrs(), client.WithTLS(r.cluster.Keys().Dialing())); err != nil {
+		return errors.Join(err, r.cluster.Close())
+	}
 	r.admin = r.cluster.Admin()
-	r.router = router.New(router.Config{Seeds: r.cluster.Addrs(), TLS: r.cluster.Keys().Dialing()})
 	r.followCluster(r.admin)
 	r.update(func(f *Frame) { f.Dashboard = r.cluster.Node(0).URL() })
 	return nil
@@ -108,7 +118,7 @@ func (r *rig) start(ctx context.Context) (err error) {
 
 // close keeps the logs, and deletes the data.
 func (r *rig) close() {
-	r.router.Close()
+	r.client.Close()
 	for _, pool := range r.doors {
 		pool.Close()
 	}
@@ -177,7 +187,8 @@ func (r *rig) steady(ctx context.Context) (view, time.Time, error) {
 		r.mix.Start(r.spec.Seed)
 	}
 	r.steadyFrom = time.Now().Add(warmUp).Unix()
-	r.profile(ctx, "before", warmUp, r.spec.Before)
+	measured := min(r.spec.Before, beforeSeconds*time.Second)
+	r.profile(ctx, "before", warmUp+r.spec.Before-measured, measured)
 	if err := r.pass(ctx, "steady load", warmUp+r.spec.Before); err != nil {
 		return view{}, time.Time{}, err
 	}
@@ -201,7 +212,7 @@ func (r *rig) fill(ctx context.Context) (err error) {
 	if r.layout, err = workload.NewLayout(s.Seed, s.Ranges, s.Bytes, s.HotBytes); err != nil {
 		return err
 	}
-	if r.driver, err = load.NewDriver(r.router, r.layout, workload.Whole); err != nil {
+	if r.driver, err = load.NewDriver(load.Native(r.client), r.layout, workload.Whole); err != nil {
 		return err
 	}
 	if err := r.layOut(ctx, r.layout); err != nil {
@@ -220,5 +231,5 @@ func (r *rig) fill(ctx context.Context) (err error) {
 	if _, err := r.settle(ctx, "evening out the data"); err != nil {
 		return err
 	}
-	return cmp.Or(r.configure(ctx, s.Settings), r.router.Warm(ctx))
+	return cmp.Or(r.configure(ctx, s.Settings), r.client.Warm(ctx))
 }

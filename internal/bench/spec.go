@@ -28,7 +28,7 @@ type Spec struct {
 	Door string // How the load comes in.
 	Mix  bool   // Add a load.Mix.
 
-	Before time.Duration // Steady load, measured, before anything changes.
+	Before time.Duration // Steady load before anything changes. Its last minute is "before".
 	Timing
 
 	Dir       string // Takes the logs, the series, and the nodes' data while they run.
@@ -97,8 +97,7 @@ func Kinds() []Kind {
 
 // Shorten makes a run end within 8 minutes, for comparing two commits.
 func (s *Spec) Shorten() {
-	s.Before = min(s.Before, time.Minute)
-	s.Timing = Timing{Patience: 4 * time.Minute}
+	s.Timing = Timing{Patience: 3 * time.Minute}
 }
 
 // Scale multiplies the ranges, the data and the rates by f. Runs with a large hot

@@ -7,6 +7,7 @@ nodes=${1:-6} writes=${2:-50000} reads=${3:-187500} seconds=${4:-20}
 dir=$(mktemp -d)
 trap 'rm -rf "$dir"' EXIT
 (cd "$(dirname "$0")" && go build -o "$dir/floor" .)
+sync # Or the kernel may write back an earlier build in the middle of the run.
 first=${FLOOR_PORT:-17000}
 addrs=$(seq -f '127.0.0.1:%g' "$first" $((first + nodes - 1)) | paste -sd, -)
 for id in $(seq 0 $((nodes - 1))); do

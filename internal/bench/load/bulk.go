@@ -121,7 +121,8 @@ func (d *Driver) do(ctx context.Context, req wire.Request) (*wire.Response, erro
 	var resp *wire.Response
 	ended := make(chan error, 1)
 	c := &call{d: d, req: req, deadline: d.now() + wire.RetryWindow, done: func(r *wire.Response, err error) {
-		if resp = r; r.Code == wire.Invalid || r.Code == wire.Denied {
+		resp = new(r.Clone())
+		if r.Code == wire.Invalid || r.Code == wire.Denied {
 			err = errors.New(r.Detail)
 		}
 		ended <- err

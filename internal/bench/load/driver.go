@@ -7,12 +7,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/drover-kv/drover/internal/router"
+	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/wire"
 	"github.com/drover-kv/drover/internal/workload"
 )
 
-// A Sender starts requests, with the contract of router.Router.
+// A Sender starts requests, with the contract of client.Client.Start. In particular, the
+// slices of a response are valid only until done returns.
 type Sender interface {
 	Start(req wire.Request, timeout time.Duration, done func(wire.Response, error))
 }
@@ -47,7 +48,7 @@ type call struct {
 	pause    time.Duration // Before the next retry.
 	meek     bool          // It takes a refusal as overload for its answer.
 	// done gets a final answer, or else wire.Unavailable, wire.Overloaded or
-	// wire.Unknown and the reason.
+	// wire.Unknown and the reason. It must clone an answer that it keeps.
 	done func(*wire.Response, error)
 }
 
@@ -62,19 +63,20 @@ func (c *call) try() {
 func (c *call) answered(resp wire.Response, err error) {
 	c.pause = min(max(2*c.pause, 10*time.Millisecond), time.Second)
 	switch {
-	case errors.Is(err, router.ErrUnknown):
+	case errors.Is(err, client.ErrUnknown):
 		c.done(&wire.Response{Code: wire.Unknown}, err)
-	case c.meek && errors.Is(err, router.ErrOverloaded):
+	case c.meek && errors.Is(err, client.ErrOverloaded):
 		c.done(&wire.Response{Code: wire.Overloaded}, err)
-	case errors.Is(err, router.ErrClosed), err != nil && c.d.now()+c.pause > c.deadline:
+	case errors.Is(err, client.ErrClosed), err != nil && c.d.now()+c.pause > c.deadline:
 		c.done(&wire.Response{Code: wire.Unavailable}, err)
 	case err != nil:
-		if errors.Is(err, router.ErrOverloaded) {
+		if errors.Is(err, client.ErrOverloaded) {
 			c.d.refusals.Add(1)
 		}
 		time.AfterFunc(c.pause, c.try)
 	case len(resp.Resume) > 0 && (c.req.Limit == 0 || len(resp.Pairs) < int(c.req.Limit)):
-		c.pairs, c.req.Key = append(c.pairs, resp.Pairs...), resp.Resume
+		page := resp.Clone()
+		c.pairs, c.req.Key = append(c.pairs, page.Pairs...), page.Resume
 		c.req.Limit -= min(c.req.Limit, uint32(len(resp.Pairs)))
 		c.pause = 0
 		c.try()

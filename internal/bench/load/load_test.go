@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/drover-kv/drover/internal/router"
+	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/router/routertest"
 	"github.com/drover-kv/drover/internal/wire"
 	"github.com/drover-kv/drover/internal/workload"
@@ -26,9 +26,30 @@ func (f senderFunc) Start(req wire.Request, timeout time.Duration, done func(wir
 	f(req, timeout, done)
 }
 
-func preloaded(t *testing.T) *router.Router {
-	r := router.New(router.Config{Seeds: routertest.New(t, 3).Addrs(1, 2, 3)})
-	t.Cleanup(r.Close)
+// scribbling overwrites the slices of each response once its callback has returned, as a
+// client that reuses its buffers does.
+func scribbling(send Sender) Sender {
+	return senderFunc(func(req wire.Request, timeout time.Duration, done func(wire.Response, error)) {
+		send.Start(req, timeout, func(resp wire.Response, err error) {
+			lent := resp.Clone()
+			done(lent, err)
+			clear(lent.Value)
+			clear(lent.Resume)
+			for _, p := range lent.Pairs {
+				clear(p.Key)
+				clear(p.Value)
+			}
+		})
+	})
+}
+
+func preloaded(t *testing.T) Sender {
+	c, err := client.Dial(t.Context(), routertest.New(t, 3).Addrs(1, 2, 3))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { c.Close() })
+	r := scribbling(Native(c))
 	if _, err := Open(t.Context(), r, workload.Whole, quiet); err == nil {
 		t.Fatal("opened an empty cluster")
 	}

@@ -196,9 +196,10 @@ func (m *Mix) send(s *strand, rng *rand.Rand, due time.Duration) {
 			m.d.failure.CompareAndSwap(nil, new(fmt.Errorf("%s: %w", req.Key, err)))
 		}
 		// Checking megabytes here would hold up the connection's other answers.
+		kept := new(resp.Clone())
 		go func() {
 			defer m.active.Done()
-			finish(resp)
+			finish(kept)
 		}()
 	}}
 	c.try()

@@ -66,6 +66,7 @@ func (c *Coordinator) Status(ctx context.Context) (api.Status, error) {
 			Garbage: n.counts.Garbage, Slow: n.slow, Behind: n.strain.relief > 0,
 			Full: v.Disk.NearlyFull(), DiskFree: v.Disk.Free, DiskTotal: v.Disk.Total,
 			CPU: v.CPU, Cores: v.Cores, WriteP99Ms: millis(&v.Write, 0.99), ReadP99Ms: millis(&v.Read, 0.99),
+			LongestSyncMs: float64(v.LongestSync.Microseconds()) / 1000,
 		})
 		if c.live(m.ID) {
 			s.Waiting += n.counts.Waiting

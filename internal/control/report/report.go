@@ -86,6 +86,7 @@ type Vitals struct {
 	CPU         float64 // Cores in use.
 	Cores       int
 	Sync        time.Duration // The median sync of the log; zero if there was none.
+	LongestSync time.Duration // Of the log, since the last report.
 	Write, Read latency.Histogram
 }
 
@@ -186,6 +187,7 @@ func (v *Vitals) append(b []byte) []byte {
 	}
 	b = appendDamage(b, v.Damage)
 	b = codec.AppendInt(codec.AppendInt(appendRate(b, v.CPU), v.Cores), v.Sync)
+	b = codec.AppendInt(b, v.LongestSync)
 	return v.Read.Append(v.Write.Append(b))
 }
 
@@ -193,7 +195,7 @@ func readVitals(in *codec.Reader) *Vitals {
 	return &Vitals{
 		Disk:   Disk{Room: ranges.Room{Free: in.Int(), Margin: in.Int(), Reserve: in.Int()}, Total: in.Int()},
 		Damage: readDamage(in),
-		CPU:    readRate(in), Cores: int(in.Int()), Sync: time.Duration(in.Int()),
+		CPU:    readRate(in), Cores: int(in.Int()), Sync: time.Duration(in.Int()), LongestSync: time.Duration(in.Int()),
 		Write: latency.Read(in), Read: latency.Read(in),
 	}
 }
