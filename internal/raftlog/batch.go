@@ -74,6 +74,7 @@ func (l *Log) Seal() *Batch {
 		return nil
 	}
 	l.accountIfEmpty(l.pending)
+	l.pending.bytes = slices.Grow(l.pending.bytes, pageBytes) // Padding it must not copy it in every sync.
 	head, oldest, end := l.head(), l.segments[0], l.pending.end()
 	b := &Batch{
 		fs: l.fs, markFile: l.markFile, failure: l.failure,
