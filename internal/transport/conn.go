@@ -73,8 +73,8 @@ type Conn struct {
 	quiet    int // Ticks without a byte.
 	window   window
 
-	scheduled bool // A call of sendQueued is to come.
-	counted   int  // What it adds to the rotation's open requests.
+	unsent  int // Requests that wait for its turn. If there are any, it has asked for one.
+	counted int // What it adds to the rotation's open requests.
 
 	reading clock.Reading // The latest, of the node's clock.
 }
@@ -201,10 +201,10 @@ func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, p pending) er
 		c.watching, c.quiet = true, 0
 		c.watch.Reset(watchTick)
 	}
-	if queued > smallWriteBytes {
-		c.out.kick()
-	} else if !c.scheduled {
-		c.scheduled = true
+	c.unsent++
+	if queued > smallWriteBytes || c.starvesNode() {
+		c.sendNow()
+	} else if c.unsent == 1 {
 		c.askForTurn()
 	}
 	return nil
@@ -219,10 +219,22 @@ func (c *Conn) askForTurn() {
 	}
 }
 
+// starvesNode reports whether a full batch is waiting for a node that has answered everything
+// else. More waiting would then save little, and hold up callers who wait for their answers.
+func (c *Conn) starvesNode() bool {
+	return c.unsent >= fullBatch && c.unsent >= len(c.pending) && c.stream == nil
+}
+
+// sendNow has what is queued sent out of turn. mu must be held.
+func (c *Conn) sendNow() {
+	c.unsent = 0
+	c.out.kick()
+}
+
 // sendQueued is the connection's turn. It never blocks.
 func (c *Conn) sendQueued() {
 	c.mu.Lock()
-	c.scheduled = false
+	c.unsent = 0
 	c.recount()
 	c.mu.Unlock()
 	c.out.offer()
@@ -320,11 +332,7 @@ func (c *Conn) receive(r *codec.Reader) error {
 		(*b).Open()
 		defer (*b).Close()
 	}
-	defer func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.recount()
-	}()
+	defer c.received()
 	for r.More() {
 		switch kind, id := codec.Uint[itemKind](r), codec.Uint[uint64](r); kind {
 		case itemCall:
@@ -350,6 +358,16 @@ func (c *Conn) receive(r *codec.Reader) error {
 		}
 	}
 	return r.Err()
+}
+
+// received follows the answers of one frame.
+func (c *Conn) received() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.recount()
+	if c.starvesNode() {
+		c.sendNow()
+	}
 }
 
 // take removes and returns id's waiter, or one that nobody is listening to.

@@ -19,6 +19,9 @@ const (
 	// steps are shorter in proportion.
 	busyRequests = 256
 
+	// fullBatch is enough requests to make the cost of their send small.
+	fullBatch = 16
+
 	// shortestSleep is about what it costs to sleep at all.
 	shortestSleep = 20 * time.Microsecond
 )
