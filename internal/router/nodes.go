@@ -24,6 +24,7 @@ type nodes struct {
 	tls      *tls.Config
 	dialPeer func(context.Context, ranges.NodeID) (*transport.Conn, error)
 	bracket  transport.Bracket
+	rotation *transport.Rotation
 	cluster  atomic.Uint64 // A wire.ClusterID. Never changes once it is not zero.
 	seeds    []*node       // They have addresses but no IDs, and serve only lookups.
 
@@ -32,7 +33,7 @@ type nodes struct {
 }
 
 func newNodes(ctx context.Context, cfg Config) *nodes {
-	ns := &nodes{ctx: ctx, self: cfg.Self, tls: cfg.TLS, dialPeer: cfg.DialPeer, bracket: cfg.Bracket}
+	ns := &nodes{ctx: ctx, rotation: transport.NewRotation(), self: cfg.Self, tls: cfg.TLS, dialPeer: cfg.DialPeer, bracket: cfg.Bracket}
 	ns.cluster.Store(uint64(cfg.Cluster))
 	ns.byID.Store(&map[ranges.NodeID]*node{})
 	for _, addr := range cfg.Seeds {
@@ -139,6 +140,7 @@ func (ns *nodes) dial(n *node, addr string) (*transport.Conn, error) {
 		conn.Close()
 		return nil, fmt.Errorf("%s belongs to cluster %v, not %v", addr, theirs, ours)
 	}
+	conn.Join(ns.rotation)
 	if ns.bracket != nil {
 		conn.SetBracket(ns.bracket)
 	}

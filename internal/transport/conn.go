@@ -73,8 +73,9 @@ type Conn struct {
 	quiet    int // Ticks without a byte.
 	window   window
 
-	unsent  int // Requests that wait for its turn. If there are any, it has asked for one.
-	counted int // What it adds to the rotation's open requests.
+	rotation  *Rotation
+	scheduled bool // A call of sendQueued is to come.
+	counted   int  // What it adds to the rotation's open requests.
 
 	reading clock.Reading // The latest, of the node's clock.
 }
@@ -117,12 +118,13 @@ func (p *Peers) Dial(ctx context.Context, to ranges.NodeID) (*Conn, error) {
 
 func newConn(conn net.Conn, welcome wire.Welcome) *Conn {
 	c := &Conn{
-		conn:    conn,
-		remote:  Identity{Cluster: welcome.Cluster, Node: welcome.Node},
-		out:     newOutbox(conn, nil),
-		done:    make(chan struct{}),
-		pending: make(map[uint64]pending),
-		reading: clock.Reading{Theirs: welcome.Clock, Ours: clock.Now()},
+		conn:     conn,
+		remote:   Identity{Cluster: welcome.Cluster, Node: welcome.Node},
+		out:      newOutbox(conn, nil),
+		done:     make(chan struct{}),
+		pending:  make(map[uint64]pending),
+		rotation: NewRotation(),
+		reading:  clock.Reading{Theirs: welcome.Clock, Ours: clock.Now()},
 	}
 	c.watch = time.AfterFunc(math.MaxInt64, c.tick)
 	c.turn.send = c.sendQueued
@@ -201,13 +203,20 @@ func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, p pending) er
 		c.watching, c.quiet = true, 0
 		c.watch.Reset(watchTick)
 	}
-	c.unsent++
-	if queued > smallWriteBytes || c.starvesNode() {
-		c.sendNow()
-	} else if c.unsent == 1 {
+	if queued > smallWriteBytes {
+		c.out.kick()
+	} else if !c.scheduled {
+		c.scheduled = true
 		c.askForTurn()
 	}
 	return nil
+}
+
+// Join has the connection take turns with the others of r. Call it before the first request.
+func (c *Conn) Join(r *Rotation) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.rotation = r
 }
 
 // askForTurn has sendQueued called.
@@ -215,26 +224,14 @@ func (c *Conn) askForTurn() {
 	if c.stream != nil {
 		c.stream.askForTurn()
 	} else {
-		clientRotation.join(&c.turn)
+		c.rotation.join(&c.turn)
 	}
-}
-
-// starvesNode reports whether a full batch is waiting for a node that has answered everything
-// else. More waiting would then save little, and hold up callers who wait for their answers.
-func (c *Conn) starvesNode() bool {
-	return c.unsent >= fullBatch && c.unsent >= len(c.pending) && c.stream == nil
-}
-
-// sendNow has what is queued sent out of turn. mu must be held.
-func (c *Conn) sendNow() {
-	c.unsent = 0
-	c.out.kick()
 }
 
 // sendQueued is the connection's turn. It never blocks.
 func (c *Conn) sendQueued() {
 	c.mu.Lock()
-	c.unsent = 0
+	c.scheduled = false
 	c.recount()
 	c.mu.Unlock()
 	c.out.offer()
@@ -247,7 +244,7 @@ func (c *Conn) recount() {
 	if c.silent.Load() {
 		open = 0 // Their callers have gone elsewhere.
 	}
-	clientRotation.open.Add(int64(open - c.counted))
+	c.rotation.open.Add(int64(open - c.counted))
 	c.counted = open
 }
 
@@ -332,7 +329,11 @@ func (c *Conn) receive(r *codec.Reader) error {
 		(*b).Open()
 		defer (*b).Close()
 	}
-	defer c.received()
+	defer func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.recount()
+	}()
 	for r.More() {
 		switch kind, id := codec.Uint[itemKind](r), codec.Uint[uint64](r); kind {
 		case itemCall:
@@ -358,16 +359,6 @@ func (c *Conn) receive(r *codec.Reader) error {
 		}
 	}
 	return r.Err()
-}
-
-// received follows the answers of one frame.
-func (c *Conn) received() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.recount()
-	if c.starvesNode() {
-		c.sendNow()
-	}
 }
 
 // take removes and returns id's waiter, or one that nobody is listening to.

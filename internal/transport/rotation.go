@@ -19,14 +19,11 @@ const (
 	// steps are shorter in proportion.
 	busyRequests = 256
 
-	// fullBatch is enough requests to make the cost of their send small.
-	fullBatch = 16
-
 	// shortestSleep is about what it costs to sleep at all.
 	shortestSleep = 20 * time.Microsecond
 )
 
-// A rotation is the one rule for when a client's requests leave. A send costs both ends far
+// A Rotation is the one rule for when a client's requests leave. A send costs both ends far
 // more than the requests in it, and packets that leave in a burst only wait in the network's
 // queues, where waiting makes no batch larger. So the connections that have requests take
 // turns, a few in each step, and requests gather while their connection waits.
@@ -37,7 +34,7 @@ const (
 // lone caller's requests leave at once. See journal/client-sending.md.
 //
 // Invariant: one goroutine is in run whenever waiting is not empty.
-type rotation struct {
+type Rotation struct {
 	open atomic.Int64 // Requests, on all connections.
 
 	mu      sync.Mutex
@@ -48,8 +45,8 @@ type rotation struct {
 	sleep func(time.Duration)
 }
 
-// clientRotation is shared by all of a process's clients, as the machine's network is.
-var clientRotation = rotation{sleep: new(poll.Timer).Sleep}
+// NewRotation returns a Rotation for the connections of one client.
+func NewRotation() *Rotation { return &Rotation{sleep: new(poll.Timer).Sleep} }
 
 // A member is a connection's place in a rotation.
 type member struct {
@@ -61,7 +58,7 @@ type member struct {
 }
 
 // join has m.send called in m's turn. It never blocks.
-func (r *rotation) join(m *member) {
+func (r *Rotation) join(m *member) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if m.waiting {
@@ -74,7 +71,7 @@ func (r *rotation) join(m *member) {
 	}
 }
 
-func (r *rotation) run() {
+func (r *Rotation) run() {
 	var space [sendsPerStep]*member
 	for {
 		began := time.Now()
@@ -94,7 +91,7 @@ func (r *rotation) run() {
 
 // beginStep appends to due the members that send in the next step. If none is waiting
 // at all, it ends the run.
-func (r *rotation) beginStep(due []*member) (_ []*member, more bool) {
+func (r *Rotation) beginStep(due []*member) (_ []*member, more bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.steps++

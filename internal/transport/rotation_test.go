@@ -12,7 +12,7 @@ import (
 // rotate keeps so many connections supplied with requests for a second, and returns
 // when each of them sent. The caller must be in a synctest bubble.
 func rotate(conns int, open int64) [][]time.Duration {
-	r, began := &rotation{sleep: time.Sleep}, time.Now()
+	r, began := &Rotation{sleep: time.Sleep}, time.Now()
 	r.open.Store(open)
 	sends := make([][]time.Duration, conns)
 	members := make([]member, conns)
@@ -58,7 +58,7 @@ func TestStepsAreShorterWithFewerRequestsOpen(t *testing.T) {
 
 func TestAClientThatIsNotBusySendsAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &rotation{sleep: func(d time.Duration) { t.Errorf("it slept for %v", d) }}
+		r := &Rotation{sleep: func(d time.Duration) { t.Errorf("it slept for %v", d) }}
 		r.open.Store(16)
 		sent := make(chan struct{})
 		m := &member{send: func() { sent <- struct{}{} }}

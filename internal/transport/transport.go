@@ -10,7 +10,7 @@
 // The cost of the network is in the sends, not the bytes, so whatever has queued
 // up for a connection leaves in one write. A node sends its answers once for each
 // batch of input and once for each round of its loop. A client's connections take turns;
-// see rotation.
+// see Rotation.
 //
 // Callers supply TLS configurations, or nil for none. A server's must require
 // and verify client certificates if roles are to mean anything.
