@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -16,16 +17,31 @@ import (
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-// instant is a node that does no work, so that only the way there is measured.
+// instant is a node that does no work, so that only the way there is measured. It answers
+// reads at once, and writes after about the time that a commit takes.
 type instant struct{ value []byte }
 
+// batches counts the frames that instant nodes have served, which is about the client's sends.
+var batches atomic.Int64
+
 func (h instant) Serve(_ transport.Principal, calls []transport.Call) {
+	batches.Add(1)
+	writes := calls[:0]
 	for i := range calls {
-		if call := &calls[i]; call.Request.Op.Writes() {
-			call.Answer(wire.Response{})
+		if calls[i].Request.Op.Writes() {
+			writes = append(writes, calls[i])
 		} else {
-			call.Answer(wire.Response{Value: h.value})
+			calls[i].Answer(wire.Response{Value: h.value})
 		}
+	}
+	if len(writes) > 0 {
+		time.AfterFunc(2*time.Millisecond, func() {
+			var sends transport.Sends
+			for i := range writes {
+				writes[i].ReplyAmong(&sends, wire.Response{})
+			}
+			sends.Offer()
+		})
 	}
 }
 
@@ -76,19 +92,27 @@ func measure(b *testing.B, load func(took []time.Duration)) {
 	b.ReportAllocs()
 	b.ResetTimer()
 	before := cpu()
+	batches.Store(0)
 	load(took)
 	b.ReportMetric(float64(cpu()-before)/float64(b.N), "cpu-ns/op")
 	b.StopTimer()
+	b.ReportMetric(float64(batches.Load())/b.Elapsed().Seconds(), "sends/s")
 	slices.Sort(took)
 	b.ReportMetric(float64(took[b.N/2].Microseconds()), "p50-µs")
 	b.ReportMetric(float64(took[b.N*99/100].Microseconds()), "p99-µs")
 }
 
-// BenchmarkSteadyLoad sends 240 requests each millisecond, a fifth of them writes, to 6 nodes.
+// BenchmarkSteadyLoad sends 240 requests each millisecond, a fifth of them writes.
 // Latency runs from Start to the callback.
 func BenchmarkSteadyLoad(b *testing.B) {
+	for _, nodes := range []int{6, 48} {
+		b.Run(fmt.Sprint(nodes), func(b *testing.B) { steadyLoad(b, nodes) })
+	}
+}
+
+func steadyLoad(b *testing.B, nodes int) {
 	const perMillisecond, senders = 240, 4
-	r, keys, value := loaded(b, 6)
+	r, keys, value := loaded(b, nodes)
 	measure(b, func(took []time.Duration) {
 		var calls sync.WaitGroup
 		calls.Add(b.N)
