@@ -73,8 +73,7 @@ func (r *Rotation) join(m *member) {
 
 func (r *Rotation) run() {
 	var space [sendsPerStep]*member
-	for {
-		began := time.Now()
+	for end := time.Now(); ; {
 		due, more := r.beginStep(space[:0])
 		if !more {
 			return
@@ -82,9 +81,12 @@ func (r *Rotation) run() {
 		for _, m := range due {
 			m.send()
 		}
-		step := fullStep * time.Duration(min(r.open.Load(), busyRequests)) / busyRequests
-		if left := step - time.Since(began); left >= shortestSleep {
-			r.sleep(left)
+		// A step ends on schedule even if it began late, but no step is ever made up for.
+		end = end.Add(fullStep * time.Duration(min(r.open.Load(), busyRequests)) / busyRequests)
+		if now := time.Now(); end.Sub(now) >= shortestSleep {
+			r.sleep(end.Sub(now))
+		} else {
+			end = now
 		}
 	}
 }
