@@ -33,6 +33,7 @@ func (m queueModel) run(length int) []modelSecond {
 	clients, seconds := make([]Conn, m.clients), make([]modelSecond, length)
 	for i := range clients {
 		clients[i].pending, clients[i].watch = map[uint64]pending{}, time.AfterFunc(math.MaxInt64, func() {})
+		clients[i].rotation = NewRotation()
 	}
 	var queue, log []modelRequest
 	rng := rand.New(rand.NewPCG(1, 2))
