@@ -56,9 +56,11 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 	short := flags.Bool("short", false, "end within 8 minutes: at most 3 minutes of moves, and no hold")
 	scale := flags.Float64("scale", 1, "multiply the ranges, the data and the rates by this")
 	settings := flags.StringToString("set", nil, "cluster settings, as `name=value`")
-	if spec.NodesEnd > spec.Nodes {
-		flags.StringVar(&spec.Door, "door", bench.DoorNative, "how the load comes in: native or redis")
+	if spec.NodesEnd > spec.Nodes || spec.Door != "" {
+		flags.StringVar(&spec.Door, "door", cmp.Or(spec.Door, bench.DoorNative), "how the load comes in: native or redis")
 		offer(cmd, "door", bench.DoorNative, bench.DoorRedis)
+	}
+	if spec.NodesEnd > spec.Nodes {
 		flags.BoolVar(&spec.Mix, "mix", false, "add large values, long scans and append-only keys, on ranges of their own and timed apart")
 	}
 	out := outputFlags(flags)
@@ -119,6 +121,10 @@ func specFlags(flags *pflag.FlagSet, spec *bench.Spec) {
 	if spec.Bytes > 0 {
 		flags.Var((*sizeFlag)(&spec.Bytes), "bytes", "how much data")
 		rateFlags(flags, &spec.Rates)
+	}
+	if spec.Counter.Total() > 0 {
+		flags.Float64Var(&spec.Counter.Writes, "counter-writes", spec.Counter.Writes, "increments of the busy key a second")
+		flags.Float64Var(&spec.Counter.Reads, "counter-reads", spec.Counter.Reads, "reads of the busy key a second")
 	}
 	flags.DurationVar(&spec.Before, "before", spec.Before, `how long the load runs before anything changes; its last minute is "before"`)
 	timingFlags(flags, &spec.Timing)

@@ -23,6 +23,13 @@ const (
 	DoorRedis  = "redis"
 )
 
+// A sideLoad is checked traffic that runs beside the workload, and is timed apart from it.
+type sideLoad interface {
+	Start(seed uint64)
+	Stop()
+	Finish(context.Context, load.Progress) load.SideResult
+}
+
 // connect returns a new way in for requests. Natively there is only one, so the
 // mix shares its connections with the workload, as in an application with one client.
 func (r *rig) connect(ctx context.Context, perNode int) (load.Sender, error) {
@@ -50,7 +57,11 @@ func (r *rig) useDoor(ctx context.Context) error {
 	if r.spec.Door != DoorRedis {
 		return nil
 	}
-	send, err := r.connect(ctx, 8)
+	perNode := 8
+	if r.spec.Run == "hotkey" {
+		perNode = hotkeyConnections
+	}
+	send, err := r.connect(ctx, perNode)
 	if err == nil {
 		r.driver, err = load.Open(ctx, send, workload.Whole, r.progress)
 	}
@@ -66,23 +77,24 @@ func (r *rig) fillMix(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.mix = load.NewMix(send, r.spec.Seed, r.spec.Rates)
-	if err := r.split(ctx, r.mix.SplitKeys()); err != nil {
+	mix := load.NewMix(send, r.spec.Seed, r.spec.Rates)
+	r.side = mix
+	if err := r.split(ctx, mix.SplitKeys()); err != nil {
 		return err
 	}
 	r.stage("preloading the mix")
-	return r.mix.Preload(ctx, r.progress)
+	return mix.Preload(ctx, r.progress)
 }
 
-// A Strand is one kind of the mix's requests. None is in the report's other figures.
+// A Strand is one kind of a side load's requests. None is in the report's other figures.
 type Strand struct {
 	Name   string       `json:"name"`
 	Before tally.Window `json:"before"`
 	During tally.Window `json:"during,omitzero"`
 }
 
-// addMix comes after addLoads.
-func (r *Report) addMix(result load.MixResult) {
+// addSide comes after addLoads.
+func (r *Report) addSide(result load.SideResult) {
 	r.Violations, r.Refusals = r.Violations+result.Violations, r.Refusals+result.Refusals
 	r.Problems = append(r.Problems, result.Problems...)
 	for _, name := range slices.Sorted(maps.Keys(result.Series)) {
@@ -109,7 +121,7 @@ func (r *Report) printAside(w io.Writer) {
 	for _, s := range r.Mix {
 		// A strand has only reads, or only writes.
 		b, d := s.Before, s.During
-		fmt.Fprintf(t, "%s\t%.0f\t%v\t%v\t%v\t%v\t\n", s.Name, b.WritesPerS+b.ReadsPerS,
+		fmt.Fprintf(t, "%s\t%.0f\t%v\t%v\t%v\t%v\t\n", s.Name, max(b.WritesPerS+b.ReadsPerS, d.WritesPerS+d.ReadsPerS),
 			b.WriteP50Ms+b.ReadP50Ms, b.WriteP99Ms+b.ReadP99Ms, d.WriteP50Ms+d.ReadP50Ms, d.WriteP99Ms+d.ReadP99Ms)
 	}
 	t.Flush()

@@ -25,6 +25,22 @@ func TestGrowThroughRedisWithTheMix(t *testing.T) {
 	}
 }
 
+func TestHotkeyOnRealNodes(t *testing.T) {
+	t.Parallel()
+	report, err := Run(t.Context(), Spec{
+		Run: "hotkey", Seed: 1, Nodes: 3, NodesEnd: 3, Ranges: 6, Bytes: 2 * mb, Door: DoorRedis,
+		Rates: workload.Rates{Writes: 60, Hot: 20, Reads: 100}, Counter: workload.Rates{Writes: 100, Reads: 400},
+		Before: 2 * time.Second, Timing: Timing{Patience: 2 * time.Minute},
+		Dir: t.TempDir(), Binary: localtest.Binary(t), NodeFlags: []string{"--memory", "256MiB"},
+	}, func(Frame) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.Err() != nil || report.During.WriteP99Ms == 0 || len(report.Mix) != 2 || report.Mix[0].During.WritesPerS == 0 {
+		t.Errorf("got %+v", report)
+	}
+}
+
 func TestPeakOnRealNodes(t *testing.T) {
 	t.Parallel()
 	report, err := Peak(t.Context(), PeakSpec{

@@ -76,6 +76,8 @@ func (r *Report) Judge() {
 		l.atMost("write p99 on the hot range (ms)", r.During.HotP99Ms, 8)
 		l.atMost("the number of snapshots for each moved replica", r.Figures["snapshots_per_replica"], 1)
 		l.atMost("the retained log (MB)", r.Figures["retained_log_mb"], 1000)
+	case "hotkey":
+		l.atMost("other keys' write p99 with the counter ÷ without it", r.During.WriteP99Ms/r.Before.WriteP99Ms, 1.5)
 	case "failover":
 		r.judgeOutages(&l)
 	case "overload":

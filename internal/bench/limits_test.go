@@ -26,6 +26,7 @@ func TestJudge(t *testing.T) {
 		"needless moves":                {"moves ÷ the least", func(r *Report) { r.Moves = 1100 }},
 		"restless":                      {"after even", func(r *Report) { r.FurtherMoves = 20 }},
 		"a slow flood":                  {"is 38, under the limit of 70", func(r *Report) { r.Run, r.NewNodeMBPerS = "flood", 38 }},
+		"a busy key that harms others":  {"with the counter ÷ without it is 2,", func(r *Report) { r.Run, r.Before.WriteP99Ms = "hotkey", 4 }},
 		"a slow failover": {`after "kill"`, func(r *Report) {
 			r.Run, r.Faults = "failover", []*Fault{{Name: "kill", Figures: Figures{"all_answer_s": 2.5}}}
 		}},

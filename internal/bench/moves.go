@@ -16,6 +16,11 @@ import (
 
 func (r *rig) goal(live int) goal { return goal{Timing: r.spec.Timing, live: live} }
 
+// cpuBefore returns the nodes' use of cores in the window Before.
+func (r *rig) cpuBefore(from view, began time.Time) CPU {
+	return r.cpuBetween(max(r.steadyFrom, began.Unix()-beforeSeconds), began.Unix(), nodesOf(from.hot()))
+}
+
 func (r *rig) grow(ctx context.Context, report *Report) error {
 	added := r.spec.NodesEnd - r.spec.Nodes
 	if added < 1 {
@@ -38,7 +43,7 @@ func (r *rig) grow(ctx context.Context, report *Report) error {
 	r.profile(ctx, "during", 2*time.Second, r.spec.Patience)
 	change, err := r.followWithHotMove(ctx, from, began, r.goal(r.spec.NodesEnd))
 	report.setChange(change)
-	report.CPUBefore = r.cpuBetween(max(r.steadyFrom, began.Unix()-beforeSeconds), began.Unix(), nodesOf(from.hot()))
+	report.CPUBefore = r.cpuBefore(from, began)
 	return err
 }
 
@@ -62,7 +67,7 @@ func (r *rig) shrink(ctx context.Context, report *Report) error {
 	r.profile(ctx, "during", 2*time.Second, r.spec.Patience)
 	change, err := r.follow(ctx, from, began, r.goal(left))
 	report.setChange(change)
-	report.CPUBefore = r.cpuBetween(max(r.steadyFrom, began.Unix()-beforeSeconds), began.Unix(), nodesOf(from.hot()))
+	report.CPUBefore = r.cpuBefore(from, began)
 	if err != nil || !change.Even {
 		return err
 	}

@@ -199,6 +199,9 @@ func (r *Report) printWindows(w io.Writer) {
 	t := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(t, "ms\tseconds\twrites/s\treads/s\twrite p50\tp99\tp99.9\tmax\tworst 10 s\thot p99\tread p50\tp99\tstall\tlag p99\t")
 	names := []string{"first 30 s", "before", "until 9/10 moved", "until even", "after"}
+	if r.NineTenths.Seconds == 0 {
+		names[3] = "during"
+	}
 	for i, x := range []tally.Window{r.ColdStart, r.Before, r.NineTenths, r.UntilEven, r.after} {
 		if x.Seconds > 0 {
 			fmt.Fprintf(t, "%s\t%d\t%.0f\t%.0f\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t%v\t\n", names[i],

@@ -32,7 +32,7 @@ type rig struct {
 	layout  workload.Layout
 	driver  *load.Driver
 	loop    *load.Loop
-	mix     *load.Mix // Nil without Spec.Mix. It runs when loop does.
+	side    sideLoad // The mix, or hotkey's counter. It may be nil.
 	doors   []*door.Pool
 	posts   []*tether.Post // By node, once they are tethered.
 
@@ -71,13 +71,13 @@ func runOnThisMachine(ctx context.Context, spec Spec, show func(Frame), run func
 	if r.loop != nil {
 		r.stage("reading everything back")
 		r.followLoad(nil)
-		if r.mix != nil {
-			r.mix.Stop()
+		if r.side != nil {
+			r.side.Stop()
 		}
 		result := r.loop.Finish(watched, spec.Dir, r.progress)
 		report.addLoads(r.steadyFrom, result)
-		if r.mix != nil {
-			report.addMix(r.mix.Finish(watched, r.progress))
+		if r.side != nil {
+			report.addSide(r.side.Finish(watched, r.progress))
 		}
 		host, err := probe.Stop()
 		report.addHost(host, r.logSyncs())
@@ -122,8 +122,8 @@ func (r *rig) close() {
 	for _, pool := range r.doors {
 		pool.Close()
 	}
-	if r.mix != nil {
-		r.mix.Stop()
+	if r.side != nil {
+		r.side.Stop()
 	}
 	if r.loop != nil {
 		r.loop.Stop()
@@ -183,8 +183,8 @@ func (r *rig) steady(ctx context.Context) (view, time.Time, error) {
 	}
 	r.loop = r.driver.Start(r.spec.Rates)
 	r.followLoad(r.loop)
-	if r.mix != nil {
-		r.mix.Start(r.spec.Seed)
+	if r.side != nil {
+		r.side.Start(r.spec.Seed)
 	}
 	r.steadyFrom = time.Now().Add(warmUp).Unix()
 	measured := min(r.spec.Before, beforeSeconds*time.Second)

@@ -25,8 +25,9 @@ type Spec struct {
 	Settings map[string]string
 
 	// Only for runs without faults.
-	Door string // How the load comes in.
-	Mix  bool   // Add a load.Mix.
+	Door    string         // How the load comes in.
+	Mix     bool           // Add a load.Mix.
+	Counter workload.Rates // Increments and reads of the busy key of hotkey.
 
 	Before time.Duration // Steady load before anything changes. Its last minute is "before".
 	Timing
@@ -82,6 +83,10 @@ func Kinds() []Kind {
 	overload.Run, overload.Before = "overload", 30*time.Second
 	overload.Rates = grow.Rates.Times(0.3) // Where the search for the peak starts.
 
+	hotkey := failover
+	hotkey.Run, hotkey.Door = "hotkey", DoorRedis
+	hotkey.Counter = workload.Rates{Writes: 10_000, Reads: 40_000}
+
 	idle := Spec{Run: "idle", Nodes: 48, NodesEnd: 48, Ranges: 70_000, Before: 30 * time.Second, Timing: Timing{Patience: 15 * time.Minute}}
 
 	return []Kind{
@@ -91,6 +96,7 @@ func Kinds() []Kind {
 		{"Drain nodes under traffic, then lose one for good", shrink, (*rig).shrink},
 		{"Stop, kill, pause, cut off and slow one node at a time", failover, (*rig).failover},
 		{"Find the peak rate, offer twice that, and fall back", overload, (*rig).overload},
+		{"Add one very busy key, and see whether the others suffer", hotkey, (*rig).hotkey},
 		{"Measure what many ranges cost when nothing happens", idle, (*rig).idle},
 	}
 }
@@ -107,7 +113,7 @@ func (s *Spec) Scale(f float64) {
 		s.Ranges = max(2, int(float64(s.Ranges)*f))
 	}
 	s.Bytes, s.HotBytes = int64(float64(s.Bytes)*f), int64(float64(s.HotBytes)*f)
-	s.Rates = s.Rates.Times(f)
+	s.Rates, s.Counter = s.Rates.Times(f), s.Counter.Times(f)
 }
 
 // Run does the run that spec names. If the run gets as far as measuring, there is

@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-kv/drover/internal/bench/load"
 	"github.com/drover-kv/drover/internal/rawio"
 	"github.com/drover-kv/drover/internal/router"
 	"github.com/drover-kv/drover/internal/wire"
@@ -104,9 +105,16 @@ func (p *Pool) Start(req wire.Request, timeout time.Duration, done func(wire.Res
 	if req.Op.Writes() {
 		lane = &p.writes
 	}
-	if err := lane.pick().send(&req, awaited{req.Op, time.Now().Add(timeout), done}); err != nil {
-		done(wire.Response{}, fmt.Errorf("%w: %w", router.ErrNotApplied, err))
+	lane.pick().Start(req, timeout, done)
+}
+
+// Pipelines returns all connections, for a caller that chooses among them itself. Each
+// answers in the order of its requests, on one goroutine, unless it fails them unsent.
+func (p *Pool) Pipelines() (all []load.Sender) {
+	for _, c := range slices.Concat(*p.reads.Load(), *p.writes.Load()) {
+		all = append(all, c)
 	}
+	return all
 }
 
 const (
@@ -137,6 +145,12 @@ type conn struct {
 	unsent   []byte
 	commands int // In unsent.
 	broken   error
+}
+
+func (c *conn) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) {
+	if err := c.send(&req, awaited{req.Op, time.Now().Add(timeout), done}); err != nil {
+		done(wire.Response{}, fmt.Errorf("%w: %w", router.ErrNotApplied, err))
+	}
 }
 
 func (c *conn) send(req *wire.Request, a awaited) error {

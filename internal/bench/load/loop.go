@@ -99,15 +99,22 @@ func (l *Loop) write(g *workload.Generator, meek bool, end *atomic.Int64, schedu
 	for n := 0; ; n++ {
 		due := schedule(n)
 		if due > through {
-			for through = l.d.now(); through < due; through = l.d.now() {
-				nap(due.Truncate(tick) + tick - through)
-			}
+			through = l.d.awaitTick(due)
 		}
 		if due >= time.Duration(min(l.stopAt.Load(), end.Load())) {
 			return
 		}
 		l.send(g.Next(due), meek)
 	}
+}
+
+// awaitTick returns the time, after sleeping until the first tick past due if that is ahead.
+func (d *Driver) awaitTick(due time.Duration) time.Duration {
+	now := d.now()
+	for ; now < due; now = d.now() {
+		nap(due.Truncate(tick) + tick - now)
+	}
+	return now
 }
 
 func (l *Loop) send(op *workload.Op, meek bool) {

@@ -3,13 +3,10 @@ package load
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/drover-kv/drover/internal/bench/tally"
 	"github.com/drover-kv/drover/internal/bench/versions"
 	"github.com/drover-kv/drover/internal/wire"
 	"github.com/drover-kv/drover/internal/workload"
@@ -34,31 +31,17 @@ const (
 // workload's: large values, long scans, and keys that only ever rise. Each is
 // checked, and timed apart. What matters is whether the workload notices.
 type Mix struct {
-	d                    *Driver
-	scale                float64
+	sideLoad
 	large, scanned, tail *versions.Row
 	appended             atomic.Int64
-
-	strands []*strand
-	stopAt  atomic.Int64 // A time.Duration, or zero.
-	active  sync.WaitGroup
-}
-
-// A strand is one kind of the mix's requests.
-type strand struct {
-	name     string
-	class    workload.Class
-	perS     float64
-	begin    func(*rand.Rand) (wire.Request, func(*wire.Response))
-	recorder *tally.Recorder
 }
 
 // NewMix returns a mix in proportion to rates, and sends nothing.
 func NewMix(send Sender, seed uint64, rates workload.Rates) *Mix {
-	m := &Mix{d: &Driver{send: send, start: time.Now()}, scale: max(0.01, rates.Writes/mixWrites)}
-	m.large = versions.NewRow("bulk/large/", seed, max(largeRanges, int(largeKeys*min(1, m.scale))), wire.MaxValueBytes)
-	m.scanned = versions.NewRow("bulk/scan/", seed, int(scanKeys*min(1, m.scale)), 1024)
-	m.tail = versions.NewRow("bulk/tail/", seed, int(appends*m.scale*appendFor.Seconds()), appendBytes)
+	m, scale := &Mix{sideLoad: sideLoad{d: &Driver{send: send, start: time.Now()}}}, max(0.01, rates.Writes/mixWrites)
+	m.large = versions.NewRow("bulk/large/", seed, max(largeRanges, int(largeKeys*min(1, scale))), wire.MaxValueBytes)
+	m.scanned = versions.NewRow("bulk/scan/", seed, int(scanKeys*min(1, scale)), 1024)
+	m.tail = versions.NewRow("bulk/tail/", seed, int(appends*scale*appendFor.Seconds()), appendBytes)
 	m.strands = []*strand{
 		{name: "large puts", class: workload.Write, perS: largePuts, begin: m.putLarge},
 		{name: "large gets", perS: largeGets, begin: func(rng *rand.Rand) (wire.Request, func(*wire.Response)) {
@@ -69,6 +52,9 @@ func NewMix(send Sender, seed uint64, rates workload.Rates) *Mix {
 			return readRun(m.scanned, rng.IntN(m.scanned.Len()-length), length)
 		}},
 		{name: "appends", class: workload.Write, perS: appends, begin: m.appendOne},
+	}
+	for _, s := range m.strands {
+		s.perS, s.bulky = max(1, s.perS*scale), true
 	}
 	return m
 }
@@ -161,75 +147,9 @@ func readRun(row *versions.Row, first, count int) (wire.Request, func(*wire.Resp
 	}
 }
 
-// Start starts the open loop.
-func (m *Mix) Start(seed uint64) {
-	first := m.d.now()
-	for i, s := range m.strands {
-		s.recorder = tally.NewRecorder(m.d.start, 1)
-		rng, gap := rand.New(rand.NewPCG(seed, uint64(i))), time.Duration(float64(time.Second)/max(1, s.perS*m.scale))
-		m.active.Go(func() {
-			// Strands start apart, or their requests would always fall due together.
-			for due, collected := first+time.Duration(rng.Int64N(int64(gap))), first; ; due += gap {
-				for now := m.d.now(); now < due; now = m.d.now() {
-					nap(due - now)
-				}
-				if stop := time.Duration(m.stopAt.Load()); stop != 0 && due >= stop {
-					return
-				}
-				if m.send(s, rng, due); due-collected > 2*time.Second {
-					collected = due
-					m.active.Go(s.recorder.Collect)
-				}
-			}
-		})
-	}
-}
-
-func (m *Mix) send(s *strand, rng *rand.Rand, due time.Duration) {
-	req, finish := s.begin(rng)
-	op, sent := &workload.Op{Class: s.class, Due: due}, m.d.now()
-	m.active.Add(1)
-	s.recorder.Begin(op)
-	c := &call{d: m.d, req: req, deadline: due + tally.GiveUp, done: func(resp *wire.Response, err error) {
-		s.recorder.End(op, sent, m.d.now(), err != nil)
-		if err != nil {
-			m.d.failure.CompareAndSwap(nil, new(fmt.Errorf("%s: %w", req.Key, err)))
-		}
-		// Checking megabytes here would hold up the connection's other answers.
-		kept := new(resp.Clone())
-		go func() {
-			defer m.active.Done()
-			finish(kept)
-		}()
-	}}
-	c.try()
-}
-
-// Stop ends the schedule with the current second, and waits for every request
-// that was due. It may be called again.
-func (m *Mix) Stop() {
-	m.stopAt.CompareAndSwap(0, int64(time.Now().Truncate(time.Second).Add(time.Second).Sub(m.d.start)))
-	m.active.Wait()
-}
-
-// A MixResult is all that a mix measured and checked.
-type MixResult struct {
-	Series     map[string]tally.Series // By strand.
-	Refusals   int64
-	Violations int
-	Problems   []string // Some violations, and any failure.
-}
-
 // Finish stops a mix that was started, and reads everything back.
-func (m *Mix) Finish(ctx context.Context, progress Progress) MixResult {
-	m.Stop()
-	r := MixResult{Series: map[string]tally.Series{}, Refusals: m.d.refusals.Load()}
-	for _, s := range m.strands {
-		r.Series[s.name] = s.recorder.Series(0)
-	}
-	if err := m.d.failure.Load(); err != nil {
-		r.Problems = append(r.Problems, "a request of the mix failed: "+(*err).Error())
-	}
+func (m *Mix) Finish(ctx context.Context, progress Progress) SideResult {
+	r := m.result()
 	readBack := func(row *versions.Row, keys, atOnce int) {
 		err := each(ctx, (keys+atOnce-1)/atOnce, 4, progress, func(ctx context.Context, i int) error {
 			req, finish := readRun(row, i*atOnce, min(atOnce, keys-i*atOnce))
