@@ -26,6 +26,9 @@ const (
 	// shortScanKeys is the most keys that a scan from memory steps over. A longer scan would
 	// hold up its caller, and is not worth a place in the caches.
 	shortScanKeys = 64
+
+	// shortSortWrites is the most writes that a scan from memory first puts in order.
+	shortSortWrites = 8 * maxUnordered
 )
 
 // GetCached implements Engine.
@@ -60,15 +63,16 @@ func (db *DB) fromMemory(o overlay, key rowcache.Key, buf []byte, limit int) (va
 // ScanCached implements Engine.
 func (db *DB) ScanCached(space Space, span ranges.Span, visit func(key, value []byte) bool) (known bool) {
 	o := *db.queue.overlay.Load()
-	newest := o.open().newest.Load()
 	listed := listedKeys{index: db.keys}
-	// Layers that wait for the committer have yet to be sorted, which takes too long.
-	if db.Err() != nil || len(o) > 2 || o.drops(space, span) || !listed.seek(uint32(space), []byte(span.Start)) {
+	if db.Err() != nil || o.unordered() > shortSortWrites || !listed.seek(uint32(space), []byte(span.Start)) {
 		return false
 	}
 	buf := buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
-	recent := o.cursor(space, span, newest)
+	recent := o.cursor(space, span)
+	if o.drops(space, span) {
+		return false
+	}
 	write, more := recent.next(), true
 	for steps := 0; more; steps++ {
 		key, exists, known := listed.peek(span)
@@ -96,7 +100,7 @@ func (db *DB) ScanCached(space Space, span ranges.Span, visit func(key, value []
 			more = false
 		}
 	}
-	// The caches had no write later than newest, unless its layer has come to be committed.
+	// The caches had no write later than the cursor's, unless the open layer has come to be committed.
 	return !o.open().committing.Load()
 }
 
@@ -212,7 +216,7 @@ func (db *DB) refreshCaches(l *layer) {
 	for _, d := range l.dropped() {
 		db.keys.Forget(uint32(d.home.Space), d.span)
 	}
-	for _, n := range l.sorted() {
+	for _, n := range l.order() {
 		db.rows.Set(n.key, rowcache.Row{Value: n.value, Found: n.found, Since: l.number}, n.readHere)
 		db.keys.Note(n.key.Space, n.key.Bytes, n.found)
 	}

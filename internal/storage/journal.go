@@ -32,6 +32,7 @@ const (
 type journal struct {
 	changes []byte
 	pages   uint32
+	folded  int // How many records the last fold wrote. The next will find about as many.
 }
 
 func appendChange(b []byte, op *Op) []byte {
@@ -68,7 +69,7 @@ func (j *journal) addPage(page []byte, b *pebble.Batch) {
 // latest returns the last change of each record that no drop voids, in key order.
 func (j *journal) latest() []Op {
 	// The offset of each record's last change, by the bytes that name it there.
-	text, last, dropped := string(j.changes), map[string]int{}, map[Home]int{}
+	text, last, dropped := string(j.changes), make(map[string]int, j.folded), map[Home]int{}
 	for r := codec.NewReader(j.changes); r.More(); {
 		at := len(text) - r.Len()
 		kind := codec.Uint[OpKind](r)
@@ -81,6 +82,7 @@ func (j *journal) latest() []Op {
 		}
 		r.Bytes()
 	}
+	j.folded = len(last)
 	ops := make([]Op, 0, len(last))
 	for _, at := range last {
 		if op := readChange(codec.NewReader(j.changes[at:])); at >= dropped[op.Home] {

@@ -3,9 +3,7 @@ package storage
 import (
 	"bytes"
 	"cmp"
-	"container/heap"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/drover-kv/drover/internal/ranges"
@@ -27,6 +25,7 @@ type node struct {
 	value    []byte
 	found    bool // The write is a put, and not a delete.
 	readHere bool
+	serial   int32 // Counts the layer's writes, from 1.
 }
 
 func compareKeys(a, b rowcache.Key) int {
@@ -51,7 +50,7 @@ type drop struct {
 //
 // Its one writer is the node's event loop, so a write costs only an entry in a hash
 // table, which readers search without a lock. Those who need the keys in order, the
-// committer and scans, sort them on their own goroutines.
+// committer and scans, sort them on their own goroutines: see order.go.
 type layer struct {
 	number rowcache.Version // One more than the layer before.
 
@@ -61,8 +60,7 @@ type layer struct {
 
 	committing atomic.Bool // Pebble, and then the caches, may have some of this layer's writes.
 
-	// sorted returns the last write of each key, in order. The layer must be sealed.
-	sorted func() []*node
+	ordered atomic.Pointer[run] // Of the writes so far, or of fewer.
 
 	buckets [2 * layerWrites]atomic.Pointer[node]
 
@@ -78,16 +76,7 @@ type layer struct {
 
 func newLayer(number rowcache.Version) *layer {
 	l := &layer{number: number}
-	l.sorted = sync.OnceValue(func() []*node {
-		nodes, newest := make([]*node, 0, l.writes), l.newest.Load()
-		for n := newest; n != nil; n = n.earlier {
-			if l.find(n.key, newest) == n {
-				nodes = append(nodes, n)
-			}
-		}
-		slices.SortFunc(nodes, func(a, b *node) int { return compareKeys(a.key, b.key) })
-		return nodes
-	})
+	l.ordered.Store(&run{})
 	return l
 }
 
@@ -126,6 +115,7 @@ func (l *layer) insert(op *Op, at tick, earlier *node, readHere bool) *node {
 	n := &l.slab[len(l.slab)-1]
 	n.key = rowcache.KeyOf(uint32(op.Home.Space), l.keys[len(l.keys)-len(op.Key):len(l.keys):len(l.keys)])
 	n.earlier, n.at, n.value, n.found, n.readHere = earlier, at, op.Value, op.Kind == PutData, readHere
+	n.serial = int32(l.writes)
 	bucket := l.bucket(n.key)
 	n.collides = bucket.Load()
 	bucket.Store(n)
@@ -185,67 +175,3 @@ func (o overlay) drops(space Space, span ranges.Span) bool {
 }
 
 func startsBeforeEnd(a, b ranges.Span) bool { return b.End == "" || a.Start < b.End }
-
-// A cursor walks the latest write of each key in a span of an overlay. It is a heap of
-// sorted runs, none of them empty: one for each sealed layer, and one for each write of
-// the open layer. So a scan that ends early does not pay for sorting the rest.
-type cursor [][]*node
-
-// cursor leaves out the open layer's writes after newest.
-func (o overlay) cursor(space Space, span ranges.Span, newest *node) *cursor {
-	var c cursor
-	start := rowcache.Key{Space: uint32(space), Bytes: []byte(span.Start)}
-	for _, l := range o[:len(o)-1] {
-		run := l.sorted()
-		first, _ := slices.BinarySearchFunc(run, start, func(n *node, key rowcache.Key) int { return compareKeys(n.key, key) })
-		count, _ := slices.BinarySearchFunc(run[first:], span, func(n *node, span ranges.Span) int {
-			if n.within(space, span) {
-				return -1
-			}
-			return 1
-		})
-		if count > 0 {
-			c = append(c, run[first:][:count])
-		}
-	}
-	var unsorted []*node
-	for n := newest; n != nil; n = n.earlier {
-		if n.within(space, span) {
-			unsorted = append(unsorted, n)
-		}
-	}
-	c = slices.AppendSeq(c, slices.Chunk(unsorted, 1))
-	heap.Init(&c)
-	return &c
-}
-
-// next returns the write of the next key, or nil after the last.
-func (c *cursor) next() *node {
-	if len(*c) == 0 {
-		return nil
-	}
-	latest := (*c)[0][0]
-	for len(*c) > 0 && compareKeys((*c)[0][0].key, latest.key) == 0 {
-		if run := (*c)[0]; len(run) > 1 {
-			(*c)[0] = run[1:]
-			heap.Fix(c, 0)
-		} else {
-			heap.Pop(c)
-		}
-	}
-	return latest
-}
-
-// Less implements heap.Interface. Of two writes of one key, the later comes first.
-func (c cursor) Less(i, j int) bool {
-	a, b := c[i][0], c[j][0]
-	return cmp.Or(compareKeys(a.key, b.key), cmp.Compare(b.at, a.at)) < 0
-}
-
-func (c cursor) Len() int      { return len(c) }
-func (c cursor) Swap(i, j int) { c[i], c[j] = c[j], c[i] }
-func (c *cursor) Push(run any) { *c = append(*c, run.([]*node)) }
-func (c *cursor) Pop() any {
-	*c = (*c)[:len(*c)-1]
-	return nil
-}

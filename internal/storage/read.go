@@ -132,7 +132,7 @@ func (db *DB) freeze(space Space, span ranges.Span) (*pebble.Iterator, *cursor, 
 	lower, upper := dataBounds(space, span)
 	for {
 		o := db.queue.overlay.Load()
-		newest := o.open().newest.Load()
+		recent := o.cursor(space, span)
 		if o.drops(space, span) {
 			// Reading what is being dropped is too rare to deserve a fast path.
 			if err := db.catchUp(); err != nil {
@@ -144,9 +144,9 @@ func (db *DB) freeze(space Space, span ranges.Span) (*pebble.Iterator, *cursor, 
 		if err != nil {
 			return nil, nil, err
 		}
-		// Had a layer been sealed meanwhile, the iterator might be ahead of newest.
+		// Had a layer been sealed meanwhile, the iterator might be ahead of the cursor.
 		if db.queue.overlay.Load() == o {
-			return it, o.cursor(space, span, newest), nil
+			return it, recent, nil
 		}
 		if err := it.Close(); err != nil {
 			return nil, nil, err

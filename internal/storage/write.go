@@ -14,8 +14,7 @@ import (
 
 const (
 	// A layer takes writes for this long, or until it is this large. Nobody waits
-	// for it, and a key that is overwritten meanwhile costs Pebble nothing. But
-	// each scan looks at every write in the open layer.
+	// for it, and a key that is overwritten meanwhile costs Pebble nothing.
 	layerLinger = 50 * time.Millisecond
 	layerBytes  = 4 << 20
 	layerWrites = 4096
@@ -167,7 +166,7 @@ func (c *committer) commit(l *layer, base uint64) error {
 		lower, upper := recordBounds(d.home)
 		_ = c.batch.DeleteRange(lower, upper, nil)
 	}
-	for _, n := range l.sorted() {
+	for _, n := range l.order() {
 		if !slices.ContainsFunc(drops, func(d drop) bool { return d.at > n.at && n.within(d.home.Space, d.span) }) {
 			c.key = appendDataKey(c.key[:0], Space(n.key.Space), n.key.Bytes)
 			c.emit(n.value, n.found)
