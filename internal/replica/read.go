@@ -115,7 +115,7 @@ func (r *Replica) TryGet(key, buf []byte, now clock.Time) ([]byte, Lookup) {
 	value, found, known := r.node.Engine.GetCached(l.space, key, buf)
 	switch {
 	case !known:
-		return buf, Uncached
+		return buf, r.missed(l)
 	case !r.finishRead(l, key):
 		return buf, Unleased
 	case !found:
@@ -137,7 +137,7 @@ func (r *Replica) TryScan(req *wire.Request, buf []byte, now clock.Time) (wire.R
 	})
 	switch {
 	case !known || !fits:
-		return wire.Response{}, Uncached
+		return wire.Response{}, r.missed(l)
 	case !r.finishRead(l, req.Key):
 		return wire.Response{}, Unleased
 	}
@@ -152,6 +152,15 @@ func (r *Replica) TryRead(req *wire.Request, buf []byte) (wire.Response, bool, e
 		return wire.Response{}, false, nil
 	}
 	return r.read(l, req, buf)
+}
+
+// missed follows a read that was not in memory. The first under each leader has storage cache the
+// whole range, which a follower does not keep in memory. A range that nobody reads is left alone.
+func (r *Replica) missed(l *lease) Lookup {
+	if !r.traffic.warmed.Swap(true) {
+		r.node.Engine.Warm(l.space, ranges.Span{Start: string(l.start), End: string(l.end)})
+	}
+	return Uncached
 }
 
 // finishRead checks that what was just read under l was still ours, and if so counts the read.

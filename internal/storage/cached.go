@@ -180,36 +180,6 @@ func (db *DB) listKeys(space Space, start string) error {
 	return nil
 }
 
-// A warmer puts a snapshot into the caches as it arrives, for as long as that displaces no row.
-// A node that is being filled will soon be read, and would otherwise begin with every read a miss.
-// Nothing reads or writes the snapshot's space before it is whole.
-type warmer struct {
-	db   *DB
-	page *keyindex.Page // Nil once the row cache is full.
-}
-
-func (w *warmer) add(key, value []byte) {
-	if w.page == nil || w.db.rows.Full() {
-		w.page = nil
-		return
-	}
-	if full := w.page; full.Full() {
-		full.Span.End = string(key)
-		w.page = &keyindex.Page{Space: full.Space, Span: ranges.Span{Start: full.Span.End}}
-		w.db.keys.Add(full, nil)
-	}
-	w.page.Append(key)
-	w.db.rows.Set(rowcache.KeyOf(w.page.Space, key), rowcache.Row{Value: value, Found: true}, true)
-}
-
-// finish follows the last key.
-func (w *warmer) finish() {
-	if w.page != nil {
-		w.db.keys.Add(w.page, nil)
-		w.page = nil
-	}
-}
-
 // refreshCaches brings the keys that l writes up to date. It adds only the rows that will be
 // read here, so that what a node follows does not displace what it leads.
 func (db *DB) refreshCaches(l *layer) {

@@ -236,3 +236,20 @@ func TestAListOfKeysThatAWriteOvertookIsNotKept(t *testing.T) {
 		expect(t, "the new key", get(t, db, home.Space, "b"), ">2")
 	}
 }
+
+func TestWarmCachesASpanAndNoMore(t *testing.T) {
+	db, home := openCaching(t, vfs.NewMem()), storage.Home{Space: 1}
+	var pairs []string
+	for i := range 1000 {
+		pairs = append(pairs, fmt.Sprintf("%020d=v", i))
+	}
+	write(db, home, pairs...) // As a follower would.
+	must(t, db.CatchUp())
+	span := func(from, to int) ranges.Span { return ranges.Span{Start: pairs[from][:20], End: pairs[to][:20]} }
+
+	db.Warm(1, span(100, 900))
+	for i := 100; i < 900; i += 10 {
+		eventually(t, "a scan from memory", func() bool { return scanCached(db, 1, span(i, i+10)) == strings.Join(pairs[i:i+10], " ") })
+	}
+	expect(t, "outside the span", getCached(db, 1, pairs[99][:20])+" "+getCached(db, 1, pairs[900][:20]), "unknown unknown")
+}

@@ -40,6 +40,7 @@ type DB struct {
 
 	rows      *rowcache.Cache
 	keys      *keyindex.Index
+	toWarm    chan spaceSpan
 	queue     queue
 	committer committer
 	views     map[*view]struct{} // The committer's.
@@ -86,7 +87,7 @@ func Open(dir string, opts Options) (*DB, error) {
 	if err := db.unlessWedged(db.open); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", dir, err)
 	}
-	for _, work := range []func(){db.commitLayers, db.flushOnRequest, db.watchFlushes, db.ingestStages, db.watchHealth, db.watchRoom, db.sweep, db.scrub} {
+	for _, work := range []func(){db.commitLayers, db.flushOnRequest, db.watchFlushes, db.ingestStages, db.watchHealth, db.watchRoom, db.sweep, db.scrub, db.warmSpans} {
 		db.workers.Go(work)
 	}
 	return db, nil
@@ -95,7 +96,7 @@ func Open(dir string, opts Options) (*DB, error) {
 func newDB(dir string, opts Options) *DB {
 	db := &DB{
 		dir: dir, opts: opts, cache: pebble.NewCache(opts.MemoryBytes),
-		rows: &rowcache.Cache{}, keys: keyindex.New(opts.RowCacheBytes / keyIndexShare),
+		rows: &rowcache.Cache{}, keys: keyindex.New(opts.RowCacheBytes / keyIndexShare), toWarm: make(chan spaceSpan, maxWaitingSpans),
 		views: map[*view]struct{}{}, ingestions: make(chan *ingestion),
 		flushWanted: newSignal(), flushed: newSignal(), reshaped: newSignal(),
 		stopped: make(chan struct{}), wedged: make(chan struct{}),

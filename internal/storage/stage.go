@@ -43,7 +43,7 @@ type stage struct {
 	table     *sstable.Writer
 	fileBytes int
 	key, prev []byte
-	warmer    warmer
+	warmer    stageWarmer
 }
 
 // Stage implements Engine.
@@ -53,7 +53,7 @@ func (db *DB) Stage(id ranges.RangeID) Stage {
 		return &stage{db: db, err: errors.New("this store has used up its spaces; replace it")}
 	}
 	db.staging.add(Space(space))
-	return &stage{db: db, home: Home{Space(space), id}, warmer: warmer{db, &keyindex.Page{Space: uint32(space)}}}
+	return &stage{db: db, home: Home{Space(space), id}, warmer: stageWarmer{db, &keyindex.Page{Space: uint32(space)}}}
 }
 
 // stagingSpaces are the spaces of the stages that have not ended. Snapshots end out of

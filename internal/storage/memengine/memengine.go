@@ -183,6 +183,9 @@ func (e *Engine) ScanCached(space storage.Space, span ranges.Span, visit func(ke
 	return known
 }
 
+// Warm implements storage.Engine.
+func (e *Engine) Warm(storage.Space, ranges.Span) {}
+
 // Measure implements storage.Engine.
 func (e *Engine) Measure(space storage.Space, span ranges.Span, visit func(key []byte, valueBytes int) bool) error {
 	return e.Scan(space, span, func(key, value []byte) bool { return visit(key, len(value)) })
