@@ -141,6 +141,19 @@ func (db *DB) storedRow(it *pebble.Iterator, asOf rowcache.Version, buf *[]byte)
 	return row.Value, known && row.Found && row.Since <= asOf
 }
 
+// scannedValue returns the value of a key that a scan found in Pebble, and can fill its row.
+// The scan began while open took writes, and saw no write of the key in the overlay, so its row
+// is not behind. Any later write is in open, or in a layer after it.
+func (db *DB) scannedValue(it *pebble.Iterator, open *layer, buf *[]byte, fill bool) (value []byte, cached bool, err error) {
+	if value, cached = db.storedRow(it, open.number-1, buf); cached {
+		return value, true, nil
+	}
+	if value, err = it.ValueAndErr(); err == nil && fill {
+		db.fillRow(open, rowKey(it.Key()), value, true)
+	}
+	return value, false, err
+}
+
 func rowKey(stored []byte) rowcache.Key {
 	space, _ := splitPrefix(stored)
 	return rowcache.KeyOf(uint32(space), stored[prefixBytes:])

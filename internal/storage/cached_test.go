@@ -244,12 +244,13 @@ func TestWarmCachesASpanAndNoMore(t *testing.T) {
 		pairs = append(pairs, fmt.Sprintf("%020d=v", i))
 	}
 	write(db, home, pairs...) // As a follower would.
+	write(db, home, pairs[95][:20]+"="+strings.Repeat(".", 2*storage.SmallValueBytes))
 	must(t, db.CatchUp())
 	span := func(from, to int) ranges.Span { return ranges.Span{Start: pairs[from][:20], End: pairs[to][:20]} }
 
-	db.Warm(1, span(100, 900))
+	db.Warm(1, span(90, 900))
 	for i := 100; i < 900; i += 10 {
 		eventually(t, "a scan from memory", func() bool { return scanCached(db, 1, span(i, i+10)) == strings.Join(pairs[i:i+10], " ") })
 	}
-	expect(t, "outside the span", getCached(db, 1, pairs[99][:20])+" "+getCached(db, 1, pairs[900][:20]), "unknown unknown")
+	expect(t, "outside the span", getCached(db, 1, pairs[89][:20])+" "+getCached(db, 1, pairs[900][:20]), "unknown unknown")
 }

@@ -52,27 +52,19 @@ func (db *DB) Scan(space Space, span ranges.Span, visit func(key, value []byte) 
 		return err
 	}
 	defer db.leave()
-	// A key that the scan takes from Pebble has no earlier write in the overlay, so its row
-	// is not behind. Any later write is in the layer that is open now, or in one after it.
 	open, buf := db.queue.overlay.Load().open(), buffers.Get().(*[]byte)
 	defer buffers.Put(buf)
 	steps, misses := 0, 0
-	err := db.merge(space, span, func(key []byte, stored *pebble.Iterator, value []byte) (more bool, err error) {
+	err := db.merge(space, span, func(key []byte, stored *pebble.Iterator, value []byte) (bool, error) {
 		steps++
 		if stored == nil {
 			return visit(key, value), nil
 		}
-		value, cached := db.storedRow(stored, open.number-1, buf)
+		value, cached, err := db.scannedValue(stored, open, buf, steps < shortScanKeys)
 		if !cached {
 			misses++
-			if value, err = stored.ValueAndErr(); err != nil {
-				return false, err
-			}
-			if steps < shortScanKeys {
-				db.fillRow(open, rowKey(stored.Key()), value, true)
-			}
 		}
-		return visit(key, value), nil
+		return err == nil && visit(key, value), err
 	})
 	if err == nil && misses == 0 && steps < shortScanKeys && db.opts.RowCacheBytes > 0 {
 		return db.listKeys(space, span.Start)

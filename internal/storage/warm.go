@@ -3,6 +3,8 @@ package storage
 import (
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/storage/keyindex"
 	"github.com/drover-kv/drover/internal/storage/rowcache"
@@ -54,23 +56,34 @@ func (db *DB) warmSpans() {
 	}
 }
 
-// warmStart caches what one short scan reads of span, and returns where to go on. It gives up
-// at a value that is too large to cache, since the rest may be so too. An error ends it as well:
-// either the DB has stopped, or the next read will meet it again.
+// warmStart caches the first few rows of span and lists their keys. It returns where to go on,
+// unless the values are all too large to cache. An error ends it too: either the DB has stopped,
+// or the next read will meet the error again.
 func (db *DB) warmStart(space Space, span ranges.Span) (next string, more bool) {
-	steps := 0
-	err := db.Scan(space, span, func(key, value []byte) bool {
-		steps++
-		if steps == shortScanKeys-1 {
-			next, more = string(key), true
-		}
-		return !more && len(value) <= SmallValueBytes
-	})
-	if err != nil || db.enter() != nil {
+	if db.enter() != nil {
 		return "", false
 	}
 	defer db.leave()
-	return next, db.listKeys(space, span.Start) == nil && more
+	open, buf := db.queue.overlay.Load().open(), buffers.Get().(*[]byte)
+	defer buffers.Put(buf)
+	steps, large := 0, 0
+	err := db.merge(space, span, func(key []byte, stored *pebble.Iterator, _ []byte) (_ bool, err error) {
+		if steps == shortScanKeys {
+			next, more = string(key), large < steps
+			return false, nil
+		}
+		steps++
+		if stored == nil {
+			return true, nil
+		}
+		if lazy := stored.LazyValue(); lazy.Len() > SmallValueBytes {
+			large++
+		} else {
+			_, _, err = db.scannedValue(stored, open, buf, true)
+		}
+		return true, err
+	})
+	return next, err == nil && db.listKeys(space, span.Start) == nil && more
 }
 
 // A stageWarmer puts a snapshot into the caches as it arrives, for as long as that displaces no row.
