@@ -150,7 +150,7 @@ func TestAScanTeachesTheNextWhichKeysExist(t *testing.T) {
 }
 
 func TestASnapshotIsScannedFromMemoryAtOnce(t *testing.T) {
-	db := openCaching(t, vfs.NewMem())
+	db := openCaching(t, 64<<20)
 	var pairs []string
 	for i := range 1000 { // They fill several pages of the key index.
 		pairs = append(pairs, fmt.Sprintf("%020d=v", i))
@@ -166,7 +166,7 @@ func TestASnapshotIsScannedFromMemoryAtOnce(t *testing.T) {
 // One token moves among the keys, by batches that delete one key and put another. Meanwhile
 // pages of the key index are built, changed and forgotten. Every scan must see one token.
 func TestScansFromMemorySeeOneMoment(t *testing.T) {
-	db, home := openCaching(t, vfs.NewMem()), storage.Home{Space: 1}
+	db, home := openCaching(t, 64<<20), storage.Home{Space: 1}
 	move := func(from, to int) {
 		b := &storage.Batch{ReadHere: true}
 		b.Add(storage.DeleteData, home, fmt.Append(nil, from*7%50), nil)
@@ -214,7 +214,7 @@ func TestScansFromMemorySeeOneMoment(t *testing.T) {
 
 // Tombstones make the listing of keys slow, so that a key is often committed in the middle of it.
 func TestAListOfKeysThatAWriteOvertookIsNotKept(t *testing.T) {
-	db := openCaching(t, vfs.NewMem())
+	db := openCaching(t, 64<<20)
 	for space := range storage.Space(20) {
 		home, changes := storage.Home{Space: space + 1}, []string{"a=1"}
 		for i := range 4000 {
@@ -238,7 +238,7 @@ func TestAListOfKeysThatAWriteOvertookIsNotKept(t *testing.T) {
 }
 
 func TestWarmCachesASpanAndNoMore(t *testing.T) {
-	db, home := openCaching(t, vfs.NewMem()), storage.Home{Space: 1}
+	db, home := openCaching(t, 64<<20), storage.Home{Space: 1}
 	var pairs []string
 	for i := range 1000 {
 		pairs = append(pairs, fmt.Sprintf("%020d=v", i))

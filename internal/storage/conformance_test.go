@@ -50,10 +50,10 @@ func open(t testing.TB, fs vfs.FS) *storage.DB {
 	return db
 }
 
-// openCaching is open with a row cache, which is small enough to overflow.
-func openCaching(t testing.TB, fs vfs.FS) *storage.DB {
+// openCaching is open with a row cache. In the smallest, a few rows can displace each other by chance.
+func openCaching(t testing.TB, rowCacheBytes int64) *storage.DB {
 	t.Helper()
-	db, err := storage.Open("db", storage.Options{FS: fs, MemoryBytes: 8 << 20, RowCacheBytes: 2 << 20})
+	db, err := storage.Open("db", storage.Options{FS: vfs.NewMem(), MemoryBytes: 8 << 20, RowCacheBytes: rowCacheBytes})
 	must(t, err)
 	t.Cleanup(func() { db.Close() })
 	return db
@@ -323,7 +323,7 @@ func TestEnginesAgree(t *testing.T) {
 		})
 		t.Run(fmt.Sprint(seed, " with a row cache"), func(t *testing.T) {
 			t.Parallel()
-			compareEngines(t, openCaching(t, vfs.NewMem()), rand.New(rand.NewPCG(seed, 0)))
+			compareEngines(t, openCaching(t, 2<<20), rand.New(rand.NewPCG(seed, 0)))
 		})
 	}
 }
