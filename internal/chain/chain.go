@@ -93,8 +93,9 @@ func (c *Command) canServe(later *Command) bool {
 
 // Aim makes Next start again from the head, and says to which range the attempts will go.
 //
-// If that is a new range, a split has given it the key. The commands start afresh there,
-// and Aim returns the session of the old range, if there was one, for others to use.
+// A new range must be one that a split has since given the key to, so that nothing in doubt can
+// still apply at the old one. The commands start afresh, and Aim returns the session of the
+// old range, if there was one, for others to use.
 func (ch *Chain) Aim(to ranges.RangeID) (released wire.WriteID) {
 	moving := to != ch.home
 	if moving && ch.Pinned() {

@@ -119,16 +119,25 @@ func (op *operation) attempt() {
 	if attempt == 1 {
 		delay += op.firstDelay
 	}
+	op.deliver(target, &req, delay, readTime, func(resp wire.Response) { op.answered(attempt, resp) })
+}
+
+// deliver takes an attempt to a running node, and brings back the answer unless that is lost.
+func (op *operation) deliver(target *node, req *wire.Request, delay, readTime time.Duration, answered func(wire.Response)) {
+	c, p := op.c, target.process
 	p.post(delay, func() {
 		s := &service{from: c.now}
+		if req.Op == wire.OrderedGet {
+			s.from = op.start // A retry repeats what an earlier attempt read.
+		}
 		op.served = append(op.served, s)
-		p.serve(&req, readTime, func(resp wire.Response) {
+		p.serve(req, readTime, func(resp wire.Response) {
 			s.until, s.resp = c.now, &resp
 			if c.tracing() {
-				c.tracef("%v answers client %d: %s -> %s", p.id, op.id, describeRequest(&req), describeResponse(req.Op, &resp))
+				c.tracef("%v answers client %d: %s -> %s", p.id, op.id, describeRequest(req), describeResponse(req.Op, &resp))
 			}
 			if !target.hidden && !(c.noisy && c.chance(c.profile.lostAnswers)) {
-				c.after(c.clientDelay(), func() { op.answered(attempt, resp) })
+				c.after(c.clientDelay(), func() { answered(resp) })
 			}
 		})
 	})

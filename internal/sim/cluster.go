@@ -42,6 +42,7 @@ type cluster struct {
 
 	ledger     ledger
 	operations []*operation
+	pipelines  []*pipeline
 	counts     Counts
 	watch      func(moment)
 

@@ -103,6 +103,7 @@ var commands = map[string]func(*script, args){
 	"get":       request(wire.Get),
 	"put":       request(wire.Put),
 	"increment": request(wire.Increment),
+	"pipeline":  (*script).pipeline,
 	"fill":      (*script).fill,
 	"offer":     (*script).offer,
 	"load":      (*script).load,

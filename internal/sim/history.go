@@ -37,7 +37,8 @@ func (c *cluster) checkHistory() {
 		}
 	}
 	reads, nextEnds, applied := len(ops), map[string]time.Duration{}, map[*operation]bool{}
-	for _, e := range slices.Backward(c.ledger.replay()) {
+	effects := c.ledger.replay()
+	for _, e := range slices.Backward(effects) {
 		op := writes[e.id]
 		switch {
 		case applied[op]:
@@ -58,6 +59,10 @@ func (c *cluster) checkHistory() {
 		if op.req.Op.Writes() && !applied[op] && op.firstAnswer() != nil {
 			c.violated(Durable, "%s was acknowledged, but no log applies it", describeRequest(&op.req))
 		}
+	}
+	versions := versionsOf(effects, writes)
+	for _, pl := range c.pipelines {
+		pl.checkOrder(versions, effects)
 	}
 	if err := history.Check(ops, 20*time.Second).Err(); err != nil {
 		c.violated(Linearizable, "%v", err)
@@ -108,7 +113,7 @@ type effect struct {
 // It uses the store's own state machine, so it is no judge: it only makes claims,
 // which the checker then holds against its own model and against what reads saw.
 func (l *ledger) replay() (effects []effect) {
-	states, values := map[ranges.RangeID]*machine.State{}, machine.Values{}
+	states, values, judged := map[ranges.RangeID]*machine.State{}, machine.Values{}, map[wire.WriteID]bool{}
 	for _, r := range l.all { // A whole comes before its parts.
 		state := states[r.id]
 		if state == nil {
@@ -120,7 +125,7 @@ func (l *ledger) replay() (effects []effect) {
 				continue
 			}
 			if writes, ok := machine.DecodeWrites(e.Data); ok {
-				effects = replayWrites(effects, state, writes, values)
+				effects = replayWrites(effects, state, writes, values, judged)
 			} else if command, _ := machine.Decode(e.Data); command != nil {
 				if split, ok := command.(machine.Split); ok {
 					split.Generation = state.Desc.Generation // Moves are not replayed.
@@ -134,20 +139,26 @@ func (l *ledger) replay() (effects []effect) {
 	return effects
 }
 
-func replayWrites(effects []effect, state *machine.State, writes machine.Writes, values machine.Values) []effect {
-	var ids []wire.WriteID
-	for w := range writes.All() {
-		ids = append(ids, w.ID)
+func replayWrites(effects []effect, state *machine.State, writes machine.Writes, values machine.Values, judged map[wire.WriteID]bool) []effect {
+	all := slices.Collect(writes.All())
+	for _, w := range all {
 		if _, watched := values[string(w.Key)]; !watched {
 			values[string(w.Key)] = machine.Value{}
 		}
 	}
 	var batch storage.Batch
+	chains := slices.ContainsFunc(all, func(w machine.Write) bool { return w.Unanswered > 0 || w.Op == wire.OrderedGet })
 	state.Write(writes, values, &batch, func(result machine.Result) {
-		if slices.ContainsFunc(batch.Ops, func(op storage.Op) bool { return op.Kind != storage.DeleteRecord }) {
-			effects = append(effects, effect{ids[0], wire.Response{Code: result.Code, Number: result.Number}})
+		// A write has applied if it changed the data. One that changed nothing has if this is its
+		// first result, or else if it saved its session again. A chain's session is saved late, so
+		// the record in the batch may be that of an earlier write.
+		w := all[0]
+		changes := slices.ContainsFunc(batch.Ops, func(op storage.Op) bool { return op.Kind == storage.PutData || op.Kind == storage.DeleteData })
+		saves := !chains && slices.ContainsFunc(batch.Ops, func(op storage.Op) bool { return op.Kind == storage.PutRecord })
+		if w.Op != wire.OrderedGet && (changes || saves || result.Code.Final() && !judged[w.ID]) {
+			effects, judged[w.ID] = append(effects, effect{w.ID, wire.Response{Code: result.Code, Number: result.Number}}), true
 		}
-		ids, batch.Ops = ids[1:], nil
+		all, batch.Ops = all[1:], nil
 	})
 	return effects
 }

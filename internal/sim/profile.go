@@ -50,6 +50,7 @@ type profile struct {
 	sickness  bool // Before the end, one node stays sick until it is replaced.
 
 	clients, keys, valueBytes int
+	pipelines                 int // Clients that have many commands on one key in flight.
 	think                     time.Duration
 }
 
@@ -106,6 +107,7 @@ func drawProfile(d dice) profile {
 		sickness:  d.chance(0.2),
 		deadAfter: oneOf(d, 3*time.Second, 6*time.Second),
 
+		pipelines:  oneOf(d, 0, 1, 2),
 		clients:    2 + d.IntN(4),
 		keys:       oneOf(d, 2, 4, 8, 12),
 		valueBytes: oneOf(d, 8, 200, 600),

@@ -33,6 +33,9 @@ func (c *cluster) startWorkload() *workload {
 		cl.careless = i%2 == 1
 		w.next(cl)
 	}
+	for range c.profile.pipelines {
+		w.keepPiping(c.newPipeline(pick(c.dice, w.keys[1:min(3, len(w.keys))])), new(int))
+	}
 	return w
 }
 
