@@ -31,6 +31,11 @@ var bugs = []bug{
 		"kill,partition", []Promise{Durable},
 	},
 	{
+		"renumber-a-resent-pipeline", "chain/chain.go", "moving := to != ch.home\n	if moving && ch.Pinned() {",
+		"moving := to != ch.home || ch.links > 1\n	if false {",
+		"pause,partition,one-way", []Promise{Durable},
+	},
+	{
 		"follower-serves-reads", "replica/read.go", "	l := r.lease.Load()\n	if l == nil ||",
 		`	l := r.lease.Load()
 			if l == nil && req.Op == wire.Get && r.state.Desc.Span.Contains(req.Key) {

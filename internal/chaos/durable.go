@@ -20,7 +20,7 @@ func checkDurable(ops []history.Op, final *history.Op) (found []Violation) {
 	}
 	for i := range ops {
 		op := &ops[i]
-		if op.Kind == wire.Increment {
+		if op.Kind == wire.Increment && !isPiped(op.Key) {
 			counters[op.Key] = append(counters[op.Key], op)
 		}
 		if op.Kind != wire.Put || !isReceipt(op.Key) {
@@ -39,7 +39,7 @@ func checkDurable(ops []history.Op, final *history.Op) (found []Violation) {
 			found = append(found, v)
 		}
 	}
-	return found
+	return append(found, checkPipelines(ops, content)...)
 }
 
 // checkCounter takes the increments, each by one, of a client that made them

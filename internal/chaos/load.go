@@ -15,7 +15,7 @@ import (
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-// There are four kinds of key, interleaved so that every range has some.
+// There are four kinds of key besides those of pipelines, interleaved so that every range has some.
 // Registers are fought over. Receipts are written once, so that the loss of any
 // acknowledged write stays visible. Counters belong to one probe each, and
 // knockers take the writes that ask whether a range refuses as it should.
@@ -108,6 +108,9 @@ func startLoad(ctx context.Context, w *world, record *history.File, rng *rand.Ra
 		p := &probe{key: watched(i), door: noSlot}
 		l.probes = append(l.probes, p)
 		l.tasks.Go(func() { l.watch(ctx, running, p, l.native[i%goClients]) })
+	}
+	for i := range pipelinedKeys {
+		l.tasks.Go(func() { l.keepPiping(ctx, running, i) })
 	}
 	l.tasks.Go(func() { l.watchStatus(running) })
 	l.tasks.Go(func() {
