@@ -1,6 +1,7 @@
 # A split copies no sessions
 
 This supersedes two parts of [exactly-once](exactly-once.md): that sessions follow a split, and how a range forgets safely.
+Chains longer than one came later: see [pipelining](pipelining.md).
 
 ## The problem
 A range remembers the last write of each session, so that a retry applies once. A client opens a session for each write that

@@ -344,3 +344,16 @@ The promise has changed ([node-bounds](node-bounds.md)).
   Its other three cases are unchanged.
 - `TestOnlyNodesExceedALanesLimit` is gone with the limit for each lane. `TestALoginEvictsTheIdlestClientOfTheLargestParty` requires that ten peers beyond the limit neither evict nor are evicted.
 - The transport's tests of order and loss used answers to forwarded reads as their messages. Those now take a lane of their own, so the tests send forwarded requests of the same sizes.
+
+## A connection's commands on one key are in flight together
+The promise has changed ([pipelining](pipelining.md)): a command no longer waits for the answer to the one before it on its key, and ends with that one if it fails.
+These are tests of `internal/resp` against a fake backend, and the changes have not yet had an independent check.
+- `TestErrorsSayWhetherAnythingWasApplied` sent its commands as one pipeline, and expected a write behind a refused one to succeed. It sends the same commands one at a time, and expects the same replies.
+- `TestAfterUnknownPipelinedCommandsOnTheKeyAreRefused` expected `MSET b 1 a 1` behind an unknown write of `a` to leave `b` alone. Its part on `b` is now sent at once, so the test uses an `MSET` of `a` only.
+  `TestNothingTakesThePlaceOfAFailedPartWhileTheRestOfItsWriteIsAtWork` covers what a partly failed `MSET` now owes.
+- `TestOnlyOneWriteOfAPipelineOnAKeyIsUnknown` keeps its expectations under another name, since several writes may now be unknown.
+- The order and the time of a key's commands are now the router's business. `TestTheBudgetCountsFailuresAheadButNotSuccesses` gave way to `TestWaitingBehindSuccessesCostsNoTime`,
+  `TestWhenTheHeadFailsSoDoAllBehindItUntilTheCallerKnows` and `TestCommandsBehindAHeadThatRunsOutOfTimeGetNoTimeOfTheirOwn` there, and `TestGetsWaitingOnOneKeyShareARequest` to `TestReadsShareARequestOnlyIfItIsFreshForAll` in `internal/chain`.
+
+The simulator's seeds and `chaos` gained clients that pipeline, so a seed now draws another run. The simulator's replay used to see that a write had applied by the record of its session.
+A chain saves that record once for a run of links, so in an entry with a chain the replay goes by changes to the data, and by each write's first result.

@@ -17,6 +17,9 @@ const (
 	maxArgs         = 1 << 14
 	maxCommandBytes = 16 << 20
 
+	// A list of arguments that grew past this is not kept for the next command.
+	keptArgs = 64
+
 	// A command over the limits is skipped and refused. One that claims more
 	// than this is taken for garbage instead.
 	maxSkipped = 512 << 20
@@ -55,9 +58,16 @@ type parser struct {
 // keep the arguments, but not the list. After a refusal, parsing can go on.
 func (p *parser) next() ([][]byte, error) {
 	clear(p.args)
-	if p.args = p.args[:0]; cap(p.args) > 64 {
+	if p.args = p.args[:0]; cap(p.args) > keptArgs {
 		p.args = nil
 	}
+	if _, err := p.in.Peek(1); err != nil {
+		return nil, err
+	}
+	if length, size := p.split(); length > 0 {
+		return p.take(length, size)
+	}
+	p.args = p.args[:0]
 	line, err := p.line()
 	if err != nil {
 		return nil, err
@@ -73,6 +83,55 @@ func (p *parser) next() ([][]byte, error) {
 		return nil, protocolError("invalid multibulk length")
 	}
 	return p.array(count)
+}
+
+// split handles the usual case, of a short command that is well formed and all in the buffer.
+// It points args into the buffer, and returns the command's length there and the size of
+// its arguments. Otherwise the length is zero.
+func (p *parser) split() (length, size int) {
+	buffered, _ := p.in.Peek(p.in.Buffered())
+	count, rest, ok := cutLength(buffered, '*')
+	if !ok || count > keptArgs {
+		return 0, 0
+	}
+	for range count {
+		var n int
+		n, rest, ok = cutLength(rest, '$')
+		if !ok || len(rest) < n+2 || rest[n] != '\r' || rest[n+1] != '\n' {
+			return 0, 0
+		}
+		p.args, rest, size = append(p.args, rest[:n]), rest[n+2:], size+n
+	}
+	return len(buffered) - len(rest), size
+}
+
+// cutLength reads a line that holds kind and a length of a few digits.
+func cutLength(b []byte, kind byte) (n int, rest []byte, ok bool) {
+	if len(b) == 0 || b[0] != kind {
+		return 0, nil, false
+	}
+	i := 1
+	for ; i < min(len(b), 7) && '0' <= b[i] && b[i] <= '9'; i++ {
+		n = 10*n + int(b[i]-'0')
+	}
+	if i == 1 || len(b) < i+2 || b[i] != '\r' || b[i+1] != '\n' {
+		return 0, nil, false
+	}
+	return n, b[i+2:], true
+}
+
+// take moves the arguments that split found out of the buffer, with one allocation for all.
+func (p *parser) take(length, size int) ([][]byte, error) {
+	p.in.Discard(length) // They stay intact until the next read.
+	if err := p.reserve(size + argOverhead*len(p.args)); err != nil {
+		return nil, err
+	}
+	all := make([]byte, 0, size)
+	for i, arg := range p.args {
+		all = append(all, arg...)
+		p.args[i], all = all[:len(arg):len(arg)], all[len(arg):]
+	}
+	return p.args, nil
 }
 
 func (p *parser) line() ([]byte, error) {

@@ -197,3 +197,16 @@ func TestAHeldCommandHoldsUpThoseBehindIt(t *testing.T) {
 	held.Release()
 	wantOutcomes(t, wait(), "=1", "2")
 }
+
+func TestCommandsBehindAHeadThatRunsOutOfTimeGetNoTimeOfTheirOwn(t *testing.T) {
+	c, r := start(t, 3)
+	c.Intercept(func(_ ranges.NodeID, _ *transport.Call, _ func() wire.Response) bool {
+		return true
+	})
+	lane, ended := new(Lane), make(chan error, 2)
+	head := command(lane, get("k"), 50*time.Millisecond, func(_ wire.Response, err error) { ended <- err })
+	r.Push(head, clock.Now())
+	r.Push(command(lane, increment("k"), time.Minute, func(_ wire.Response, err error) { ended <- err }), clock.Now())
+	wantOutcome(t, <-ended, ErrNotApplied)
+	wantOutcome(t, <-ended, ErrNotApplied)
+}
