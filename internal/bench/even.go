@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -60,7 +61,7 @@ func whyUneven(nodes []api.Node, list []api.Range, excuseWeak bool) string {
 			counted = append(counted, h)
 		}
 	}
-	divide(counted, float64(len(list)))
+	divide(counted, float64(len(list)), zoneLimit(nodes, mostInOneZone(list, held)))
 	return whyUnfair(counted, largest)
 }
 
@@ -91,9 +92,48 @@ func count(list []api.Range, held map[ranges.NodeID]*holding) (largest float64, 
 	return largest, ""
 }
 
-// divide shares out the replicas that nodes hold: equally, except that no zone
-// takes more of a range's copies than it must. Large zones fill up first.
-func divide(nodes []*holding, rangeCount float64) {
+// mostInOneZone returns the most replicas that any range has in one zone.
+func mostInOneZone(list []api.Range, held map[ranges.NodeID]*holding) (most int) {
+	for _, r := range list {
+		for _, replica := range r.Replicas {
+			together := 0
+			for _, other := range r.Replicas {
+				if held[other.Node].Zone == held[replica.Node].Zone {
+					together++
+				}
+			}
+			most = max(most, together)
+		}
+	}
+	return most
+}
+
+// zoneLimit returns how many of a range's replicas one zone may hold, by the rule in
+// docs/operating.md: the lowest limit that all ranges meet already, or that the smaller
+// zones can bear. Under a limit, the nodes outside the largest zones must hold a replica
+// of every range. That may cost them twice an equal share for a limit of one, and no
+// more than an equal share for a limit of two.
+func zoneLimit(nodes []api.Node, met int) int {
+	byZone, live := map[string]int{}, 0
+	for _, n := range nodes {
+		if n.State == api.Live {
+			byZone[n.Zone]++
+			live++
+		}
+	}
+	sizes := slices.SortedFunc(maps.Values(byZone), func(a, b int) int { return b - a })
+	switch {
+	case len(sizes) >= 3 && (met == 1 || 2*ranges.Copies*(live-sizes[0]-sizes[1]) >= live):
+		return 1
+	case len(sizes) >= 2 && (met <= 2 || ranges.Copies*(live-sizes[0]) >= live):
+		return 2
+	}
+	return ranges.Copies
+}
+
+// divide shares out the replicas that nodes hold: equally, except that no zone takes
+// more than limit of a range's replicas. Large zones fill up first.
+func divide(nodes []*holding, rangeCount float64, limit int) {
 	var zones [][]*holding
 	var left float64
 	for _, h := range nodes {
@@ -105,7 +145,7 @@ func divide(nodes []*holding, rangeCount float64) {
 		left += h.replicas
 	}
 	slices.SortFunc(zones, func(a, b []*holding) int { return len(b) - len(a) })
-	room, open := rangeCount*math.Ceil(ranges.Copies/float64(len(zones))), len(nodes)
+	room, open := rangeCount*float64(limit), len(nodes)
 	for _, zone := range zones {
 		share := min(left/float64(open), room/float64(len(zone)))
 		for _, h := range zone {

@@ -96,10 +96,43 @@ func TestSharesFollowZones(t *testing.T) {
 	for _, zone := range []string{"a", "b", "c", "c"} {
 		nodes = append(nodes, &holding{Node: api.Node{Zone: zone}, replicas: 75})
 	}
-	divide(nodes, 100)
+	divide(nodes, 100, 1)
 	for i, want := range []float64{100, 100, 50, 50} {
 		if nodes[i].share != want {
 			t.Errorf("node %d has a share of %v, want %v", i, nodes[i].share, want)
+		}
+	}
+}
+
+// A zone that is too small to hold a replica of every range is not expected to, unless it
+// already does. The planner follows the same rule, with code of its own.
+func TestUnequalZones(t *testing.T) {
+	for _, tc := range []struct {
+		zones string // Of each node.
+		apart bool   // The last node has a replica of every range.
+		want  string
+	}{
+		{"aaaaab", false, ""},
+		{"aaaaab", true, ""},
+		{"aaaabbbbc", false, ""},
+		{"aabbc", true, ""},
+		{"aabbc", false, "n1 has 216 replicas for a share of 180"},
+	} {
+		nodes, list := evenCluster(len(tc.zones), 360)
+		last := len(nodes) - 1
+		for i := range nodes {
+			nodes[i].Zone = tc.zones[i : i+1]
+		}
+		for i := range list {
+			if tc.apart {
+				list[i].Replicas[0].Node, list[i].Replicas[1].Node = nodes[i%last].ID, nodes[(i+2)%last].ID
+				list[i].Replicas[2].Node = nodes[last].ID
+			} else if tc.zones == "aaaabbbbc" {
+				list[i].Replicas[2].Node = nodes[(i+5)%len(nodes)].ID // No zone has all three.
+			}
+		}
+		if got := whyUneven(nodes, list, false); got != tc.want {
+			t.Errorf("zones %s, apart %v: got %q, want %q", tc.zones, tc.apart, got, tc.want)
 		}
 	}
 }
