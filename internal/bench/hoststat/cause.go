@@ -36,9 +36,11 @@ func (s Series) Usual(from, to int64) Second {
 // event accounts for the delay if it lasted at least half as long.
 func (s Series) Explain(unix int64, delayMs float64, usual Second) Cause {
 	second, enough := s.At(unix), delayMs/2
-	sync := second.Sync
+	sync, stalledMs := s.stalls(unix, unix+int64(delayMs/1000))
 	diskMB := sync.WrittenMB + sync.DiscardedMB
-	switch stalled, busy := sync.Ms >= enough, diskMB > usual.DiskMB*(sync.Ms+float64(probeGap.Milliseconds()))/1000; {
+	stalled := stalledMs >= enough
+	busy := diskMB > usual.DiskMB*(sync.Ms+float64(probeGap.Milliseconds()))/1000
+	switch {
 	case stalled && busy && sync.DiscardedMB > sync.WrittenMB:
 		return Discard
 	case stalled && busy && sync.CleanedMB > sync.WrittenMB/2:
@@ -54,4 +56,21 @@ func (s Series) Explain(unix int64, delayMs float64, usual Second) Cause {
 		return Outside
 	}
 	return Drover
+}
+
+// stalls returns the longest bare sync from first to last, and the sum of each second's
+// longest. A request that waits for seconds may sit through several.
+func (s Series) stalls(first, last int64) (longest Sync, totalMs float64) {
+	var previous Sync
+	for unix := first; unix <= last; unix++ {
+		sync := s.At(unix).Sync
+		if sync != previous {
+			totalMs += sync.Ms
+		}
+		if sync.Ms > longest.Ms {
+			longest = sync
+		}
+		previous = sync
+	}
+	return longest, totalMs
 }

@@ -26,8 +26,10 @@ const probeGap = 10 * time.Millisecond
 type Second struct {
 	Sync Sync `json:"bare_sync"` // The longest that ran in this second.
 
-	DirtyMB     float64 `json:"dirty_mb"` // The most that was waiting in the page cache to be written.
-	DiskMB      float64 `json:"disk_mb"`  // Written and discarded.
+	DirtyMB float64 `json:"dirty_mb"` // The most that was waiting in the page cache to be written.
+	DiskMB  float64 `json:"disk_mb"`  // Written and discarded.
+
+	// A bare sync that lasts into later seconds brings their share of these into its first.
 	PageFaults  float64 `json:"page_faults"`
 	MajorFaults float64 `json:"major_faults"`
 	CoreWaitMs  float64 `json:"core_wait_ms"` // For how long some thread was waiting for a core.

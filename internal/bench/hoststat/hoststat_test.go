@@ -48,3 +48,12 @@ func TestExplain(t *testing.T) {
 		}
 	}
 }
+
+func TestStallsInARowAddUp(t *testing.T) {
+	s := Series{7: {Sync: Sync{Ms: 400}}, 8: {Sync: Sync{Ms: 1100}}, 9: {Sync: Sync{Ms: 1100}}}
+	for delayMs, want := range map[float64]Cause{2200: Outside, 3500: Drover} {
+		if got := s.Explain(7, delayMs, Second{}); got != want {
+			t.Errorf("a delay of %v ms is put down to %q, want %q", delayMs, got, want)
+		}
+	}
+}
