@@ -114,6 +114,11 @@ An idle node with 320 MB of data used 1.6% and 1.7% of a core with the scrub off
 - I assumed that Pebble stops a scan at a block's separator. Cuts that began there sometimes left a table that could not be compacted.
 - The panic on a missing blob file was there before, and the random test met it only once its removals were made durable. Until `Open` has
   found every blob file, nothing in the background may now read one.
+- A second run of `chaos` (seed 857352, four minutes of disk faults and power cuts) failed its check of availability. With a quarter of its reads
+  failing at random, a node restarted three times in six seconds, and its Redis port was closed meanwhile. No replica was given up, but four attempts at a
+  read were too few: one read in 256 failed them all. Storage now makes ten and the log twelve, in the same time. A real bad sector, at which each attempt
+  can take seconds, is reported that much later. One more silence in that run came when three nodes at once saw the machine's own disk stall.
+  The same seed then passed, with five spells of failed reads and no restart for them.
 
 ## What is left
 - A replica whose last key is the last before a bad block can be given up with it. No scan of Pebble's can read it to its end.

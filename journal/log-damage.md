@@ -47,7 +47,7 @@ one about once in 500 times. A payload whose sectors all hold sound headers cann
 them. Each would trade a double fault for a rare outage from a single one.
 
 ### Failed reads
-A read is tried at least four times, 30 ms apart after `EIO`. If it keeps failing, `Open` reads the file page by page, and an unreadable page is treated like
+A read is tried at least four times, and after `EIO` twelve, 10 ms apart ([damage](damage.md#what-went-wrong-on-the-way) says why). If it keeps failing, `Open` reads the file page by page, and an unreadable page is treated like
 rotten bytes, with two exceptions. If no other file can be read either, the disk is failing as a whole, and `Open` returns that error and retires nothing. If the
 page lies where the log seems to end, it may hide the next frame, and that is damage. A page of small entries always holds records too, so a bad block at a start
 mostly still costs the store. That is what the scrub is for.

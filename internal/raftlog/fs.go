@@ -77,16 +77,23 @@ func (d Dir) Sync() error {
 
 type osFile struct{ *os.File }
 
-// ioErrorPause follows each read that fails with EIO, so that the next attempt does not
-// meet the same brief outage. It is here because the Log itself has no clock.
-const ioErrorPause = 30 * time.Millisecond
+// A read that fails with EIO is made ioErrorTries times, with ioErrorPause after each, so
+// that the Log's next attempt does not meet the same brief outage, and a disk that fails at
+// random seldom fails them all. This is here because the Log itself has no clock.
+const (
+	ioErrorTries = 3
+	ioErrorPause = 10 * time.Millisecond
+)
 
-func (f osFile) ReadAt(b []byte, offset int64) (int, error) {
-	n, err := 0, tether.ReadError()
-	if err == nil {
-		n, err = f.File.ReadAt(b, offset)
-	}
-	if errors.Is(err, syscall.EIO) {
+func (f osFile) ReadAt(b []byte, offset int64) (n int, err error) {
+	for range ioErrorTries {
+		n, err = 0, tether.ReadError()
+		if err == nil {
+			n, err = f.File.ReadAt(b, offset)
+		}
+		if !errors.Is(err, syscall.EIO) {
+			break
+		}
 		time.Sleep(ioErrorPause)
 	}
 	return n, err

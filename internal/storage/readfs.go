@@ -22,8 +22,13 @@ import (
 // stops the DB, which then writes nothing more to the manifest. A file that cannot
 // be opened is only an error for the caller. See journal/failed-io.md.
 
-// readPauses come before the second and later attempts at a read. Tests shorten them.
-var readPauses = []time.Duration{time.Millisecond, 10 * time.Millisecond, 100 * time.Millisecond}
+// readPauses come before the second and later attempts at a read. Their sum is the longest
+// outage that costs nothing. Their number keeps a disk that fails reads at random, even one
+// in three, from restarting its node. Tests shorten them.
+var readPauses = []time.Duration{
+	0, 0, time.Millisecond, time.Millisecond, 2 * time.Millisecond,
+	4 * time.Millisecond, 8 * time.Millisecond, 32 * time.Millisecond, 63 * time.Millisecond,
+}
 
 // retryRead calls read until it gives an answer, or has had all its attempts. The
 // end of a file and its absence are answers.
