@@ -3,7 +3,6 @@ package router
 import (
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
@@ -24,35 +23,32 @@ const (
 // cost its client a fifth of its CPU, which the nodes needed to work it off.
 //
 // Invariant: a call that has not ended is in a slot, has a timer, or is about to be
-// given one by turn. If any slot has a page, a turn is due.
+// given one by turn. If any is in a slot, a turn is due.
 type wheel struct {
 	mu      sync.Mutex // Taken after a call's.
-	slots   [slots]*page
-	pages   int
+	slots   [slots][]*call
+	calls   int
 	turning bool
 	emptied int64 // The latest grain whose slot has been.
 }
 
-// A page is part of a slot. A call that ends clears its own cell, and so needs no lock.
-type page struct {
-	cells [62]atomic.Pointer[call] // With the other fields, 512 bytes.
-	used  int
-	older *page
-}
-
-// An alarm is a call's next one. The call's lock guards it.
+// An alarm is a call's next one.
 type alarm struct {
 	due   clock.Time
-	cell  *atomic.Pointer[call] // Its place in a wheel, until it has a timer.
-	timer *time.Timer
+	timer *time.Timer // Under the call's lock, as is wheel.
+	wheel *wheel
+
+	// Under the wheel's lock.
+	slot  *[]*call // Nil unless the call is in one.
+	index int
 }
 
 func grainOf(t clock.Time) int64 { return int64(t) / int64(grain) }
 
 // setAlarm has c ring a while after now. c must be locked.
 func (c *call) setAlarm(now clock.Time, while time.Duration) {
-	c.alarm.due = now.Add(while)
-	if !c.router.wheels[rand.IntN(wheels)].add(c, now) {
+	c.alarm.due, c.alarm.wheel = now.Add(while), &c.router.wheels[rand.IntN(wheels)]
+	if !c.alarm.wheel.add(c, now) {
 		c.startTimer()
 	}
 }
@@ -64,7 +60,7 @@ func (c *call) stopAlarm() {
 	if c.alarm.timer != nil {
 		c.alarm.timer.Stop()
 	} else {
-		c.alarm.cell.Store(nil)
+		c.alarm.wheel.remove(c)
 	}
 }
 
@@ -80,43 +76,51 @@ func (w *wheel) add(c *call, now clock.Time) bool {
 	if at <= w.emptied {
 		return false
 	}
-	p := w.slots[at%slots]
-	if p == nil || p.used == len(p.cells) {
-		p = &page{older: p}
-		w.slots[at%slots] = p
-		w.pages++
-	}
-	c.alarm.cell = &p.cells[p.used]
-	c.alarm.cell.Store(c)
-	p.used++
+	slot := &w.slots[at%slots]
+	c.alarm.slot, c.alarm.index = slot, len(*slot)
+	*slot = append(*slot, c)
+	w.calls++
 	return true
+}
+
+func (w *wheel) remove(c *call) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	slot := c.alarm.slot
+	if slot == nil {
+		return
+	}
+	last := len(*slot) - 1
+	moved := (*slot)[last]
+	(*slot)[c.alarm.index], moved.alarm.index = moved, c.alarm.index
+	(*slot)[last], *slot = nil, (*slot)[:last]
+	c.alarm.slot = nil
+	w.calls--
 }
 
 // turn empties the slots whose time has come. After a long pause it may meet calls
 // that are a whole revolution early, and their timers are right all the same.
 func (w *wheel) turn() {
-	var near []*page
+	var near []*call
 	now := grainOf(clock.Now())
 	w.mu.Lock()
 	for w.emptied = max(w.emptied, now-slots); w.emptied < now; {
 		w.emptied++
-		for p := w.slots[w.emptied%slots]; p != nil; p = p.older {
-			near = append(near, p)
-		}
-		w.slots[w.emptied%slots] = nil
+		slot := &w.slots[w.emptied%slots]
+		near, *slot = append(near, *slot...), nil
 	}
-	w.pages -= len(near)
-	w.turning = w.pages > 0
-	if w.turning {
+	for _, c := range near {
+		c.alarm.slot = nil
+	}
+	w.calls -= len(near)
+	if w.turning = w.calls > 0; w.turning {
 		time.AfterFunc(grain, w.turn)
 	}
 	w.mu.Unlock()
-	for _, p := range near {
-		for i := range p.used {
-			if c := p.cells[i].Swap(nil); c != nil && c.lock() {
-				c.startTimer()
-				c.mu.Unlock()
-			}
+	for _, c := range near {
+		if c.lock() {
+			c.startTimer()
+			c.mu.Unlock()
 		}
 	}
 }

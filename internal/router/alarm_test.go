@@ -41,14 +41,8 @@ func TestEveryAlarmRingsAndNoneEarly(t *testing.T) {
 	for i := range r.wheels {
 		w := &r.wheels[i]
 		w.mu.Lock()
-		for _, p := range w.slots {
-			for ; p != nil; p = p.older {
-				for j := range p.cells {
-					if p.cells[j].Load() != nil {
-						t.Error("a wheel still holds a call")
-					}
-				}
-			}
+		if w.calls != 0 {
+			t.Errorf("a wheel still holds %d calls", w.calls)
 		}
 		w.mu.Unlock()
 	}

@@ -47,11 +47,6 @@ func (h instant) Serve(_ transport.Principal, calls []transport.Call) {
 
 func (instant) Locate(context.Context, wire.Locate) wire.Located { return wire.Located{} }
 
-// A borrower is a Receiver that keeps nothing, as the public client's is.
-type borrower func(wire.Response, error)
-
-func (f borrower) Receive(resp wire.Response, err error) { f(resp, err) }
-
 const loadedRanges = 70_000
 
 // loaded returns a router with routes to instant nodes, and a key in each of their ranges.
@@ -126,12 +121,12 @@ func steadyLoad(b *testing.B, nodes int) {
 					if i%5 == 0 {
 						req.Op, req.Value = wire.Put, value
 					}
-					r.Submit(&req, 0, borrower(func(_ wire.Response, err error) {
+					r.Start(req, 0, func(_ wire.Response, err error) {
 						if took[i] = time.Since(began); err != nil {
 							b.Error(err)
 						}
 						calls.Done()
-					}))
+					})
 				}
 			}()
 		}
