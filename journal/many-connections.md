@@ -1,5 +1,7 @@
 # A client with many busy connections
 
+*These mechanisms have since been replaced by [one rule](client-sending.md).*
+
 **The problem.** When the [full run](full-size.md) grew from 48 nodes to 80, read p50 went from 4.1 ms to 7.0 and stayed there. Each
 connection [kept its sends a round trip apart](sending.md), so a client's packets grew with the cluster.
 

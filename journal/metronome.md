@@ -1,5 +1,7 @@
 # Sending in rounds when CPU is short
 
+*These mechanisms have since been replaced by [one rule](client-sending.md).*
+
 **The problem.** Through the [Redis door](redis-door.md), `grow`'s write p99 went from 17 ms to 93, and on a bad day to 287. Ten nodes
 sent 510,000 segments a second, where the native client makes them send 310,000: a door splits each batch that it reads among nine
 leaders. Queues here batch by themselves, but only once the machine is full, and by then each of a request's eight or so wake-ups

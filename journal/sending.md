@@ -1,5 +1,7 @@
 # Sending: at once, or spaced by the round trip
 
+*These mechanisms have since been replaced by [one rule](client-sending.md).*
+
 **The problem.** On one machine the floor is fastest when it sends at once, and on 48 a linger of 2 ms halved its latency.
 No fixed linger suits both, and we did not want a knob.
 
