@@ -166,13 +166,15 @@ func (d *door) read(s submission, workers *pool) {
 
 // get serves a Get of this node's own Redis door on the caller's goroutine, if its range
 // holds a lease and the value is small and in memory.
-func (d *door) get(id ranges.RangeID, key []byte) (wire.Response, bool) {
-	began := sinceStart()
-	value, lookup := d.store.TryGet(id, key, nil, clock.Now())
+func (d *door) get(id ranges.RangeID, key, buf []byte) (wire.Response, bool) {
+	// A reading from when the command arrived would not do. The connection's earlier write
+	// to the key may have been applied since, by another leader.
+	began := clock.Now()
+	value, lookup := d.store.TryGet(id, key, buf, began)
 	if lookup == replica.Unleased || lookup == replica.Uncached {
 		return wire.Response{}, false
 	}
-	d.meter.read.record(sinceStart() - began)
+	d.meter.read.record(clock.Now().Sub(began))
 	return responseTo(value, lookup), true
 }
 

@@ -214,7 +214,7 @@ func (c *conn) writeReplies() {
 				c.socket.Close()
 			}
 		}
-		c.pipe.wrote(replies.len(), nil, replies.tail)
+		c.pipe.wrote(replies.len(), nil, &replies)
 	}
 }
 

@@ -15,9 +15,6 @@ const (
 	// replies longer than this, and any connections beyond this many.
 	maxOfferBytes = 64 << 10
 	maxOffers     = 16
-
-	// A reply buffer that grew past this is not kept for the next replies.
-	keptBufferBytes = 16 << 10
 )
 
 // A Courier writes the replies to answers that came together. It is a
@@ -105,7 +102,7 @@ func (p *pipeline) offer() {
 	replies := p.takeReplies()
 	p.mu.Unlock()
 	n, _ := p.raw.Offer(replies.tail) // The writer will meet any error again.
-	p.wrote(n, replies.tail[n:], replies.tail)
+	p.wrote(n, replies.tail[n:], &replies)
 }
 
 func (p *pipeline) wakeWriter() {
@@ -117,19 +114,19 @@ func (p *pipeline) wakeWriter() {
 // takeReplies must be followed by wrote. The bytes stay held until then.
 func (p *pipeline) takeReplies() backlog {
 	replies := p.replies
-	p.replies, p.spare, p.writing = backlog{tail: p.spare}, nil, true
+	p.replies, p.writing = backlog{}, true
 	p.doubts.told()
 	return replies
 }
 
-// wrote ends a write of n bytes. It takes back the rest, or else the buffer.
-func (p *pipeline) wrote(n int, rest, buffer []byte) {
+// wrote ends a write of n bytes. It takes back the rest, if there is any.
+func (p *pipeline) wrote(n int, rest []byte, written *backlog) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(rest) > 0 {
 		p.replies.putBack(rest)
-	} else if cap(buffer) <= keptBufferBytes {
-		p.spare = buffer[:0]
+	} else {
+		written.recycle()
 	}
 	p.hold(-n, false)
 	p.room.Signal()

@@ -52,10 +52,9 @@ type pipeline struct {
 	scans       []*command // Unfinished.
 	doubts      doubts
 	replies     backlog
-	spare       []byte // For the next tail of replies.
-	reading     bool   // The reader runs, and will offer the replies before it waits.
-	writing     bool   // Someone has taken replies, and is writing them.
-	listed      bool   // With the courier.
+	reading     bool // The reader runs, and will offer the replies before it waits.
+	writing     bool // Someone has taken replies, and is writing them.
+	listed      bool // With the courier.
 
 	requests  int // Of the commands in the queue.
 	held      int // Bytes.

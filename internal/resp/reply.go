@@ -3,6 +3,7 @@ package resp
 import (
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -63,6 +64,19 @@ type backlog struct {
 	pieces [][]byte // These come first.
 	tail   []byte
 	sealed int // Bytes in pieces.
+
+	pooled *[]byte // Where tail came from.
+}
+
+// tails are buffers for replies. Connections share them, so that an idle one holds none.
+var tails = sync.Pool{New: func() any { return new([]byte) }}
+
+// recycle is for a backlog that has all been written.
+func (b *backlog) recycle() {
+	if b.pooled != nil && cap(b.tail) <= maxOfferBytes {
+		*b.pooled = b.tail[:0]
+		tails.Put(b.pooled)
+	}
 }
 
 // leastPieceBytes is long enough that a piece keeps little else alive, when it is
@@ -87,6 +101,10 @@ func (b *backlog) putBack(data []byte) {
 
 // addReply adds the reply to a command that has finished.
 func (b *backlog) addReply(c *command) {
+	if b.pooled == nil {
+		b.pooled = tails.Get().(*[]byte)
+		b.tail = *b.pooled
+	}
 	switch {
 	case c.inDoubt():
 		b.tail = appendError(b.tail, "UNKNOWN the command may have been applied: "+c.why)

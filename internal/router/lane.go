@@ -3,6 +3,7 @@ package router
 import (
 	"bytes"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -157,12 +158,16 @@ func (r *Router) tryStart(t *Turn, cmd *Command, req *wire.Request, now clock.Ti
 	return true
 }
 
+var valueBuffers = sync.Pool{New: func() any { return new([4 << 10]byte) }}
+
 // getHere reports whether it has served cmd through Config.Get.
 func (r *Router) getHere(home *rangeState, cmd *Command) bool {
 	if r.get == nil || home.knownLeader() != r.self {
 		return false
 	}
-	resp, served := r.get(home.id, cmd.Key)
+	buf := valueBuffers.Get().(*[4 << 10]byte)
+	defer valueBuffers.Put(buf)
+	resp, served := r.get(home.id, cmd.Key, buf[:0])
 	if served {
 		cmd.To.Receive(resp, nil)
 	}

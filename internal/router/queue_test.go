@@ -16,7 +16,7 @@ func TestOnlyGetsThatThisNodeLeadsAndCanServeStayLocal(t *testing.T) {
 	c := routertest.New(t, 3)
 	c.Split("m")
 	c.Lead("x", 2)
-	r := New(Config{Seeds: c.Addrs(1), Self: 1, Get: func(_ ranges.RangeID, key []byte) (wire.Response, bool) {
+	r := New(Config{Seeds: c.Addrs(1), Self: 1, Get: func(_ ranges.RangeID, key, _ []byte) (wire.Response, bool) {
 		return wire.Response{}, string(key) != "declined"
 	}})
 	defer r.Close()

@@ -60,9 +60,13 @@ type Config struct {
 	// For a router within a node. All are optional.
 	Self     ranges.NodeID
 	DialPeer func(context.Context, ranges.NodeID) (*transport.Conn, error) // For other nodes, except for large calls.
-	Get      func(ranges.RangeID, []byte) (wire.Response, bool)            // Serves a Get that Self leads, if that is quick.
-	Bracket  transport.Bracket                                             // Told of answers that come together.
+	Get      LocalGet
+	Bracket  transport.Bracket // Told of answers that come together.
 }
+
+// A LocalGet serves a Get of a range that the router's node leads, if that is quick. It may
+// append the value to buf.
+type LocalGet func(id ranges.RangeID, key, buf []byte) (resp wire.Response, served bool)
 
 // A Router is safe for concurrent use.
 type Router struct {
@@ -73,7 +77,7 @@ type Router struct {
 	lookups *lookups
 
 	self ranges.NodeID
-	get  func(ranges.RangeID, []byte) (wire.Response, bool)
+	get  LocalGet
 
 	calls, bytes atomic.Int64 // Outstanding.
 	small, large line
