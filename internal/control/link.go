@@ -51,17 +51,23 @@ func (c *Control) collectLoop(ctx context.Context) {
 
 // reportLoop is the reporter's sender.
 func (c *Control) reportLoop(ctx context.Context) {
+	complained := false // Of the current outage.
 	for ctx.Err() == nil {
 		to, draft := c.plannerPeer(), c.reporter.Draft(c.Roster().Version)
 		reply, err := callPlanner(ctx, c, to, callReport, draft.Report, reporter.ReportTimeout)
 		if err != nil {
 			pause := c.reporter.Failed(draft)
+			if !complained && c.reporter.LostFor() > plannerPatience && ctx.Err() == nil {
+				complained = true
+				c.cfg.Log.Warn("cannot report to the planner", "planner", to.Node, "error", err)
+			}
 			c.inquire(ctx, wire.Locate{System: true, Limit: 1})
 			if c.reporter.Planner() == to.Node {
 				sleep(ctx, pause)
 			}
 			continue
 		}
+		complained = false
 		if to.Node != c.self() {
 			c.link.planner.Store(uint32(to.Node))
 		}
