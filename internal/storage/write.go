@@ -15,7 +15,7 @@ import (
 const (
 	// A layer takes writes for this long, or until it is this large. Nobody waits
 	// for it, and a key that is overwritten meanwhile costs Pebble nothing.
-	layerLinger = 50 * time.Millisecond
+	layerLinger = 200 * time.Millisecond
 	layerBytes  = 4 << 20
 	layerWrites = 4096
 )
