@@ -9,6 +9,7 @@ import (
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/replica"
 	"github.com/drover-kv/drover/internal/storage"
+	"github.com/drover-kv/drover/internal/store"
 	"github.com/drover-kv/drover/internal/transport"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -24,6 +25,7 @@ var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) 
 
 // A leaseReader serves reads without the loop: the store, or a test's stand-in.
 type leaseReader interface {
+	Prefetch(store.Reads)
 	TryGet(id ranges.RangeID, key, buf []byte, now clock.Time) ([]byte, replica.Lookup)
 	TryScan(req *wire.Request, buf []byte, now clock.Time) (wire.Response, replica.Lookup)
 	TryRead(req *wire.Request, buf []byte) (wire.Response, bool, error)
@@ -79,7 +81,10 @@ func (d *door) serveReads(reads []submission) (unleased []submission) {
 	defer readBuffers.Put(buf)
 	now, arrived, answered := clock.Now(), reads[0].arrived, 0
 	unleased = reads[:0]
-	for _, s := range reads {
+	for i, s := range reads {
+		if i%len(store.Reads{}) == 0 && i+1 < len(reads) {
+			d.prefetch(reads[i:])
+		}
 		switch resp, lookup := d.fromMemory(&s.call.Request, buf[:0], now); lookup {
 		case replica.Unleased:
 			unleased = append(unleased, s)
@@ -94,6 +99,14 @@ func (d *door) serveReads(reads []submission) (unleased []submission) {
 		d.meter.read.recordN(sinceStart()-arrived, answered)
 	}
 	return unleased
+}
+
+func (d *door) prefetch(reads []submission) {
+	var first store.Reads
+	for i := range min(len(first), len(reads)) {
+		first[i] = &reads[i].call.Request
+	}
+	d.store.Prefetch(first)
 }
 
 func (d *door) fromMemory(req *wire.Request, buf []byte, now clock.Time) (wire.Response, replica.Lookup) {

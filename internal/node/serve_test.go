@@ -11,6 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/quota"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/replica"
+	"github.com/drover-kv/drover/internal/store"
 	"github.com/drover-kv/drover/internal/transport"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -22,6 +23,8 @@ func (a answers) Unanswered()                 {}
 
 // A stuckDisk has only the key "cached" in memory, and never returns the key "stuck".
 type stuckDisk chan struct{}
+
+func (stuckDisk) Prefetch(store.Reads) {}
 
 func (stuckDisk) TryGet(_ ranges.RangeID, key, buf []byte, _ clock.Time) ([]byte, replica.Lookup) {
 	if string(key) == "cached" {

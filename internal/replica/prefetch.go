@@ -1,5 +1,11 @@
 package replica
 
+import (
+	"runtime"
+
+	"github.com/drover-kv/drover/internal/storage"
+)
+
 // Prefetch brings into the CPU's cache what the replicas will need for a write. It changes
 // nothing. Its result means nothing either, but must be kept, or the compiler drops the reads.
 //
@@ -43,4 +49,22 @@ func (l *leadership) prefetch() uint64 {
 		sum += uint64(f.id) + uint64(f.health.acks.Due()) + uint64(f.health.comebacks)
 	}
 	return sum
+}
+
+// PrefetchGets does the same for the TryGets of keys[i] at replicas[i], of which there are at most
+// storage.MaxGets. Unlike Prefetch, any goroutine may call it.
+func PrefetchGets(engine storage.Engine, replicas []*Replica, keys [storage.MaxGets][]byte) {
+	var leases [storage.MaxGets]*lease
+	for i, r := range replicas {
+		leases[i] = r.lease.Load()
+	}
+	gets, sum := storage.Gets{Len: len(replicas), Keys: keys}, 0
+	for i, l := range leases {
+		if l != nil {
+			gets.Spaces[i] = l.space
+			sum += len(l.backers) + int(l.inlineKeys[0]) + int(l.inlineReplicas[0].ID) + int(l.inlineBackers[len(l.inlineBackers)-1].id)
+		}
+	}
+	runtime.KeepAlive(sum)
+	engine.Prefetch(gets)
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"runtime"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -37,6 +38,25 @@ func (db *DB) GetCached(space Space, key, buf []byte) (value []byte, found, know
 		return buf, false, false
 	}
 	return db.fromMemory(*db.queue.overlay.Load(), rowcache.KeyOf(uint32(space), key), buf, SmallValueBytes)
+}
+
+// Prefetch implements Engine. A Get from memory is a few misses in the processor's cache, one
+// after another. Here those of different keys overlap.
+func (db *DB) Prefetch(gets Gets) {
+	if db.enter() != nil {
+		return
+	}
+	defer db.leave()
+	var space [MaxGets]rowcache.Key
+	keys := space[:gets.Len]
+	for i := range keys {
+		keys[i] = rowcache.KeyOf(uint32(gets.Spaces[i]), gets.Keys[i])
+	}
+	open := db.queue.overlay.Load().open()
+	for _, key := range keys {
+		open.bucket(key).Load()
+	}
+	runtime.KeepAlive(db.rows.Prefetch(keys))
 }
 
 // fromMemory looks in o and then in the caches. It copies no value of over limit bytes.

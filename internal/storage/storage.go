@@ -72,6 +72,9 @@ type Engine interface {
 	// says that it does not know. It never knows a value of over SmallValueBytes.
 	GetCached(space Space, key, buf []byte) (value []byte, found, known bool)
 
+	// Prefetch hints that these Gets are about to be made. Any goroutine may call it.
+	Prefetch(Gets)
+
 	// Scan visits span's pairs in order until visit returns false. The slices
 	// last only for the visit. Any goroutine may call it.
 	Scan(space Space, span ranges.Span, visit func(key, value []byte) bool) error
@@ -96,6 +99,16 @@ type Engine interface {
 
 	// Stage starts to fill a fresh space. Any goroutine may call it.
 	Stage(id ranges.RangeID) Stage
+}
+
+// MaxGets is how many Gets are prefetched together.
+const MaxGets = rowcache.PrefetchKeys
+
+// Gets are a few keys. They are passed by value, so that they stay off the heap.
+type Gets struct {
+	Len    int
+	Spaces [MaxGets]Space
+	Keys   [MaxGets][]byte
 }
 
 // A View is a frozen span, unharmed by later writes and drops. One goroutine at

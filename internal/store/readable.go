@@ -7,8 +7,30 @@ import (
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/replica"
+	"github.com/drover-kv/drover/internal/storage"
 	"github.com/drover-kv/drover/internal/wire"
 )
+
+// Reads are a few requests that arrived together, and nil after the last.
+type Reads [storage.MaxGets]*wire.Request
+
+// Prefetch makes the TryGets that follow cheaper, by having their waits for memory overlap.
+// It changes nothing, and any goroutine may call it.
+func (s *Store) Prefetch(reads Reads) {
+	var replicas [len(reads)]*replica.Replica
+	var keys [len(reads)][]byte
+	n := 0
+	for _, req := range reads {
+		if req == nil {
+			break
+		}
+		if r := s.readable.get(req.Range); r != nil {
+			replicas[n], keys[n] = r, req.Key
+			n++
+		}
+	}
+	replica.PrefetchGets(s.node.Engine, replicas[:n], keys)
+}
 
 // TryGet serves a Get from memory under the range's lease, and appends the value to buf.
 // It never waits, and any goroutine may call it. See replica.TryGet for what now must be.

@@ -183,6 +183,9 @@ func (e *Engine) ScanCached(space storage.Space, span ranges.Span, visit func(ke
 	return known
 }
 
+// Prefetch implements storage.Engine.
+func (e *Engine) Prefetch(storage.Gets) {}
+
 // Warm implements storage.Engine.
 func (e *Engine) Warm(storage.Space, ranges.Span) {}
 

@@ -131,19 +131,26 @@ type place struct {
 	row    []byte // From its header to the end of the ring.
 }
 
+// A hash's lowest bits choose the shard, the next make the tag, and the highest choose the bucket.
+
+func (c *Cache) shardOf(key Key) *shard   { return &c.shards[key.Hash%shards] }
+func tagOf(key Key) slot                  { return slot(key.Hash / shards % (1 << tagBits)) }
+func (s *shard) bucketOf(key Key) *bucket { return &s.index[uint64(key.Hash)*uint64(len(s.index))>>32] }
+
+func (s *shard) rowAt(of slot) []byte { return s.ring[uint64(of>>tagBits)%uint64(len(s.ring)):] }
+
 func (c *Cache) lock(key Key) place {
-	s := &c.shards[key.Hash%shards]
+	s := c.shardOf(key)
 	s.mu.Lock()
 	if s.index == nil {
 		return place{shard: s}
 	}
-	// The hash's high bits choose the bucket, so the tag is from its low ones.
-	p := place{shard: s, bucket: &s.index[uint64(key.Hash)*uint64(len(s.index))>>32], tag: slot(key.Hash / shards % (1 << tagBits))}
+	p := place{shard: s, bucket: s.bucketOf(key), tag: tagOf(key)}
 	for i, candidate := range p.bucket {
 		if candidate%(1<<tagBits) != p.tag || s.age(candidate) > uint64(len(s.ring)) {
 			continue
 		}
-		row := s.ring[uint64(candidate>>tagBits)%uint64(len(s.ring)):]
+		row := s.rowAt(candidate)
 		if binary.LittleEndian.Uint32(row[spaceAt:]) == key.Space && bytes.Equal(row[headerBytes:][:field(row, keyLengthAt)], key.Bytes) {
 			p.slot, p.row = &p.bucket[i], row
 			break

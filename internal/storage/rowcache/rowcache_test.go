@@ -37,6 +37,7 @@ func TestAHitIsAlwaysTheLatestValue(t *testing.T) {
 			latest[n] = Row{Value: bytes.Repeat([]byte{byte(i)}, size), Found: true, Since: Version(i)}
 			c.Set(key, latest[n], rng.IntN(4) > 0)
 		default:
+			c.Prefetch([]Key{key})
 			if got, hit := c.Get(key, nil); hit {
 				hits++
 				if want, exists := latest[n]; !exists || !bytes.Equal(got.Value, want.Value) || got.Found != want.Found || got.Since != want.Since {
@@ -89,6 +90,7 @@ func TestAClosedCacheHoldsNothing(t *testing.T) {
 	}
 	for _, c := range []*Cache{closed, {}} {
 		c.Set(keyOf("0"), row, true)
+		c.Prefetch([]Key{keyOf("0")})
 		if _, hit := c.Get(keyOf("0"), nil); hit {
 			t.Fatal("a cache without memory had a row")
 		}
@@ -103,15 +105,27 @@ func BenchmarkGet(b *testing.B) {
 	}
 	defer c.Close()
 	const rows = 1 << 20
-	key, buf := make([]byte, 24), make([]byte, 1000)
-	nth := func(i int) Key { return KeyOf(1, binary.BigEndian.AppendUint64(key[:16], uint64(i))) }
+	var names [PrefetchKeys][24]byte
+	buf := make([]byte, 1000)
+	nth := func(name, i int) Key { return KeyOf(1, binary.BigEndian.AppendUint64(names[name][:16], uint64(i))) }
 	began := time.Now()
 	for i := range rows {
-		c.Set(nth(i), Row{Value: buf, Found: true}, true)
+		c.Set(nth(0, i), Row{Value: buf, Found: true}, true)
 	}
 	filling := time.Since(began)
-	for b.Loop() {
-		c.Get(nth(rand.IntN(rows)), buf[:0])
+	b.Log(filling/rows, "to fill a row")
+	for _, prefetched := range []int{0, 4, PrefetchKeys} {
+		b.Run(fmt.Sprint("prefetched=", prefetched), func(b *testing.B) {
+			keys := make([]Key, max(prefetched, 1))
+			for i := 0; i < b.N; i += len(keys) {
+				for j := range keys {
+					keys[j] = nth(j, rand.IntN(rows))
+				}
+				c.Prefetch(keys[:prefetched])
+				for _, key := range keys {
+					c.Get(key, buf[:0])
+				}
+			}
+		})
 	}
-	b.ReportMetric(float64(filling)/rows, "ns/fill")
 }
