@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/drover-kv/drover/internal/storage/blockcheck"
 	"github.com/drover-kv/drover/internal/tether"
@@ -136,7 +135,7 @@ func (db *DB) openDirect(path string, pace func(bytes int) error) (*directReader
 		return nil, err
 	}
 	if fd := file.Fd(); fd != vfs.InvalidFd {
-		_, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT) // If this is refused, reads use the cache.
+		bypassPageCache(fd)
 	}
 	return &directReader{file: file, size: info.Size(), pace: pace}, nil
 }
