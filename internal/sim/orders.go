@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -154,9 +155,14 @@ func short(d *ranges.Descriptor) bool {
 	return len(d.Replicas) < ranges.Copies || (d.Move.Active() && len(d.Replicas) == ranges.Copies)
 }
 
-// grownAt returns the entry with which r ceased to be short, or zero if there is none.
+// grownAt returns the entry with which r ceased to be short, or zero if it never was. If
+// the ledger has no such entry, the result is past any log. That happens even to a range that
+// has grown: the ledger learns of a descriptor at once, but of entries only after the turn.
 func (r *rangeLedger) grownAt() ranges.Index {
-	for i := machine.BirthIndex + 1; i <= r.last && short(r.descs[0]); i++ {
+	if !short(r.descs[0]) {
+		return 0
+	}
+	for i := machine.BirthIndex + 1; i <= r.last; i++ {
 		if e := r.entries[i]; e.GetType() == raftpb.EntryConfChangeV2 {
 			var change raftpb.ConfChangeV2
 			must(proto.Unmarshal(e.Data, &change))
@@ -165,5 +171,5 @@ func (r *rangeLedger) grownAt() ranges.Index {
 			}
 		}
 	}
-	return 0
+	return math.MaxUint64
 }
