@@ -31,7 +31,7 @@ var sicknesses = []fault{
 
 // checkSickNodeReplaced makes one node of a tidy cluster sick, under load, while the system
 // range changes its leader more often than dead-after. The node's voters must be replaced in
-// time, and no other node may be given up on. Then it is cured.
+// time, and it must be given up on, but no other node. Then it is cured.
 func (c *cluster) checkSickNodeReplaced() {
 	staying := c.stayingNodes()
 	if len(staying) <= ranges.Copies {
@@ -42,7 +42,8 @@ func (c *cluster) checkSickNodeReplaced() {
 	c.count("sick-for-good")
 	cure, stopWatching := sickness.apply(victim), c.watchStatus()
 	stopChanging := c.keepChangingPlanner(c.between(time.Second, c.profile.deadAfter), victim.id)
-	for limit, began := c.profile.deadAfter+repairSlack, c.now; ; c.runFor(250 * ms) {
+	limit, began := c.profile.deadAfter+repairSlack, c.now
+	for ; ; c.runFor(250 * ms) {
 		c.checkNoOtherIsDead(victim)
 		i := slices.IndexFunc(c.ledger.all, func(r *rangeLedger) bool {
 			rep, holds := r.latest().On(victim.id)
@@ -56,9 +57,25 @@ func (c *cluster) checkSickNodeReplaced() {
 		}
 	}
 	stopChanging()
+	if sickness.name != "clog" && sickness.name != "muffle" { // These do not show on a node that holds nothing.
+		c.checkCalledDead(victim, max(began+limit, c.now+answerWithin))
+	}
 	stopWatching()
 	c.tracef("CURE %s %v", sickness.name, victim.id)
 	cure()
+}
+
+// checkCalledDead requires that the status call victim dead by a deadline. The planner must
+// stay meanwhile: only its own wait for a report can speak against a node that has no peers.
+func (c *cluster) checkCalledDead(victim *node, deadline time.Duration) {
+	for ; c.now <= deadline; c.runFor(250 * ms) {
+		c.checkNoOtherIsDead(victim)
+		s, _ := c.status() // There may be no planner at this moment.
+		if slices.ContainsFunc(s.Nodes, func(n api.Node) bool { return n.ID == victim.id && n.State == api.Dead }) {
+			return
+		}
+	}
+	c.violated(Repairs, "%v is still not called dead", victim.id)
 }
 
 func (c *cluster) checkNoOtherIsDead(victim *node) {
