@@ -363,9 +363,11 @@ func compareEngines(t *testing.T, db *storage.DB, rng *rand.Rand) {
 		}
 		expect(t, at, measure(t, db, space, span, 1+step%20), measure(t, model, space, span, 1+step%20))
 		if rng.IntN(40) == 0 {
-			views = append(views, [2]storage.View{db.CachedView(space, span), model.View(space, span)})
+			for _, view := range []storage.View{db.View(space, span), db.CachedView(space, span)} {
+				views = append(views, [2]storage.View{view, model.View(space, span)})
+			}
 		}
-		if len(views) > 5 {
+		for len(views) > 10 {
 			expect(t, at, collect(t, views[0][0].Scan), collect(t, views[0][1].Scan))
 			must(t, views[0][0].Close())
 			views = views[1:]

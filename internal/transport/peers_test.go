@@ -140,11 +140,16 @@ func numbered(n int, value []byte) *wire.Message {
 }
 
 func checkMessagesArriveInOrderAndIntact(t *testing.T, from, to *testNode) {
-	size := func(n int) int { return []int{10, 1000, 20_000, 900_000}[n%50%4] * min(n%3, 1) }
-	for n := range 100 {
+	size := func(n int) int {
+		if n%50 == 49 {
+			return 900_000 // More than a round reads.
+		}
+		return []int{10, 1000, 20_000, 300_000}[n%50%4] * min(n%3, 1)
+	}
+	for n := range 200 {
 		from.send(numbered(n, make([]byte, size(n))))
 	}
-	for n := range 100 {
+	for n := range 200 {
 		if f := (<-to.raft).Forward; f.Token != uint64(n) || len(f.Request.Value) != size(n) {
 			t.Fatalf("message %d came as %d, with %d bytes", n, f.Token, len(f.Request.Value))
 		}
@@ -258,6 +263,32 @@ func TestStuckPeerCostsBoundedMemoryAndDelaysNoBeat(t *testing.T) {
 	}
 }
 
+// The loop reads every ready connection in each round, so this bounds how long a heartbeat waits.
+func TestOneReadTakesLittleOfABacklog(t *testing.T) {
+	const valueBytes, sent = 10_000, 900
+	one, two := startPair(t, nil, nil)
+	two.sendUntilHeard(one, 0)
+	one.unread.Store(int32(wire.LaneRaft))
+	for n := range sent {
+		two.send(numbered(n, make([]byte, valueBytes)))
+	}
+	for received := 0; received < sent; {
+		time.Sleep(20 * time.Millisecond) // The sockets fill up.
+		taken := make(chan int)
+		one.post(func() {
+			before := len(one.raft)
+			for fd := range one.watched { // There is one.
+				one.Read(fd)
+			}
+			taken <- len(one.raft) - before
+		})
+		if n := <-taken; n > 2*roundInputBytes/valueBytes { // It may also complete a frame that the last one began.
+			t.Fatalf("one read delivered %d messages", n)
+		}
+		received = len(one.raft)
+	}
+}
+
 func TestRestartedPeerIsFoundAndTheLossReported(t *testing.T) {
 	server, _ := listen(t, nil)
 	two := startNode(t, 2, server, nil)
@@ -274,7 +305,9 @@ func TestRestartedPeerIsFoundAndTheLossReported(t *testing.T) {
 			}
 		case <-one.raft: // The first dial was slow enough to succeed.
 		}
-		two.sendUntilHeard(one, n)
+		two.send(numbered(n, nil))
+		for (<-one.raft).Forward.Token != uint64(n) {
+		}
 		one.stop()
 	}
 }
