@@ -32,6 +32,9 @@ type command struct {
 	deadline  clock.Time
 	started   bool // A command on keys starts as it is read, although its parts may be held.
 	finished  bool
+
+	behindFailure bool // It has waited for a command that ran out of time, or was refused.
+
 	held      int // Bytes reserved for it.
 	forecast  int // Bytes that its reply is expected to take.
 	replySize int

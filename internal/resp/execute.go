@@ -26,7 +26,7 @@ func (p *pipeline) start(due []*command) {
 			p.startPage(c, c.scan.start)
 		}
 		for i := range c.parts {
-			c.parts[i].Release()
+			c.parts[i].Release(!c.behindFailure)
 		}
 	}
 }

@@ -250,6 +250,8 @@ func (p *pipeline) finish(c *command, due []*command) []*command {
 		later.waitsFor--
 		if later.scan != nil {
 			later.waitedFor(c, p.server.budget)
+		} else if c.failed == tryAgain {
+			later.behindFailure = true
 		}
 		switch {
 		case later.waitsFor > 0, later.finished:

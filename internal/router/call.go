@@ -251,8 +251,8 @@ func (c *call) mayApply() bool {
 func (c *call) ring() {
 	switch {
 	case !c.lock():
-	case c.lane != nil && clock.Now() < c.until: // A later command has become the head.
-		c.alarm.timer.Reset(c.until.Sub(clock.Now()))
+	case c.lane != nil && c.lane.timeLeft() > 0: // A later command has become the head.
+		c.alarm.timer.Reset(c.lane.timeLeft())
 		c.mu.Unlock()
 	case c.lastAlarm:
 		c.fail(context.DeadlineExceeded)

@@ -77,11 +77,17 @@ func (l *Lane) Abandon() {
 	}
 }
 
-// Release lets a command go that was pushed with Held set, or that is about to be.
-func (cmd *Command) Release() {
+// Release lets a command go that was pushed with Held set, or that is about to be. While it is
+// held, it cannot run out of time. With renew, it has waited for something that succeeded, and
+// so gets its Timeout anew.
+func (cmd *Command) Release(renew bool) {
+	c := cmd.Lane.lock() // First, or the alarm could find it neither held nor renewed.
 	cmd.Held.Store(false)
-	if c := cmd.Lane.lock(); c != nil {
-		c.advance()
+	if c == nil {
+		c = cmd.Lane.lock() // It may just have been pushed.
+	}
+	if c != nil {
+		c.released(&cmd.Command, renew)
 	}
 }
 

@@ -194,7 +194,7 @@ func TestAHeldCommandHoldsUpThoseBehindIt(t *testing.T) {
 	if resp := mustDo(t, r, get("k")); resp.Code != wire.No {
 		t.Fatalf("the key holds %s", resp.Value)
 	}
-	held.Release()
+	held.Release(false)
 	wantOutcomes(t, wait(), "=1", "2")
 }
 
@@ -209,4 +209,20 @@ func TestCommandsBehindAHeadThatRunsOutOfTimeGetNoTimeOfTheirOwn(t *testing.T) {
 	r.Push(command(lane, increment("k"), time.Minute, func(_ wire.Response, err error) { ended <- err }), clock.Now())
 	wantOutcome(t, <-ended, ErrNotApplied)
 	wantOutcome(t, <-ended, ErrNotApplied)
+}
+
+func TestAHeldCommandGetsNewTimeOnlyBehindASuccess(t *testing.T) {
+	_, r := start(t, 3)
+	for _, renew := range []bool{true, false} {
+		ended := make(chan error, 1)
+		cmd := alone(increment("k"), func(_ wire.Response, err error) { ended <- err })
+		cmd.Held.Store(true)
+		cmd.Deadline = clock.Now()
+		r.Push(cmd, clock.Now())
+		time.Sleep(grain / 2) // Its alarm rings.
+		cmd.Release(renew)
+		if err := <-ended; (err == nil) != renew || errors.Is(err, ErrUnknown) {
+			t.Errorf("renew is %v: %v", renew, err)
+		}
+	}
 }

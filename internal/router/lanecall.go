@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"time"
 
 	"github.com/drover-kv/drover/internal/chain"
@@ -43,6 +44,33 @@ func (c *laneCall) push(cmd *chain.Command) {
 	}
 	c.chain.Push(cmd)
 	c.advance()
+}
+
+// released follows the clearing of cmd.Held. Unlocks.
+func (c *laneCall) released(cmd *chain.Command, renew bool) {
+	now := clock.Now()
+	if renew {
+		c.progress = now
+	}
+	if cmd == c.chain.Head() && cmd.Waiting() {
+		c.renew(cmd)
+		c.until = cmd.Deadline
+		if c.until.Sub(now) < c.timeout/10 {
+			c.fail(context.DeadlineExceeded) // A write sent with no time for its answer would end as unknown.
+			return
+		}
+	}
+	c.advance()
+}
+
+// timeLeft returns how long the head may still take. One that is held waits for something
+// with a limit of its own, so it is only looked at again shortly.
+func (c *laneCall) timeLeft() time.Duration {
+	left := c.until.Sub(clock.Now())
+	if c.chain.Head().Held.Load() {
+		return max(left, grain)
+	}
+	return left
 }
 
 // advance sends what may be sent. Unlocks.
