@@ -20,6 +20,7 @@ type Change struct {
 	Ended int64 `json:"ended"`
 
 	Nodes         [2]int  `json:"nodes"`
+	NodeCores     int     `json:"node_cores"` // The most that any node may use.
 	Ranges        int     `json:"ranges"`
 	Bytes         int64   `json:"bytes"`
 	Even          bool    `json:"even"`
@@ -81,6 +82,9 @@ func (w *watcher) follow(ctx context.Context, from view, began time.Time, g goal
 // count works out what had to move, and what arrived.
 func (c *Change) count(from, end view) {
 	old, now := from.live(), end.live()
+	for _, n := range end.status.Nodes {
+		c.NodeCores = max(c.NodeCores, n.Cores)
+	}
 	var arrived int64
 	for _, r := range end.ranges {
 		c.Bytes += r.Bytes

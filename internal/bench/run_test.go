@@ -35,7 +35,7 @@ func TestGrowOnRealNodes(t *testing.T) {
 		t.Error(err)
 	}
 	line, _ := json.Marshal(report)
-	for name := range strings.FieldsSeq(`run commit seed nodes ranges bytes writes_per_s reads_per_s moves
+	for name := range strings.FieldsSeq(`run commit seed nodes node_cores ranges bytes writes_per_s reads_per_s moves
 		seconds_to_even failed violations during write_p99_ms read_p99_ms`) {
 		if !strings.Contains(string(line), `"`+name+`":`) {
 			t.Errorf("%s lacks %s", line, name)

@@ -1,6 +1,6 @@
 // Package bench measures Drover on its main job, growing under load, and on the
 // runs around it. Every figure is taken at the client, in an open loop, with
-// every answer checked. journal/main-job.md says how, and why.
+// every answer checked. docs/benchmark.md says how, and journal/main-job.md why.
 package bench
 
 import (

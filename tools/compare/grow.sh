@@ -20,7 +20,7 @@ build() {
 }
 
 run() {
-	local status=0 flags=(--short --before 2m --patience 3m --seed "${SEED:-1}")
+	local status=0 flags=(--short --before 2m --patience 3m)
 	if [[ $(./drover bench grow --help) == *--report-only* ]]; then
 		flags+=(--report-only)
 	fi
