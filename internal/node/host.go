@@ -10,6 +10,7 @@ import (
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/control"
 	"github.com/drover-kv/drover/internal/control/roster"
+	"github.com/drover-kv/drover/internal/raftlog"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/replica"
 	"github.com/drover-kv/drover/internal/store"
@@ -36,11 +37,7 @@ func (e env) NewRangeIDs(n int) (ranges.RangeID, bool) { return e.rangeIDs.take(
 
 func (e env) Run(job store.Job, work func() error, done func()) {
 	workers := e.reads
-	switch job {
-	case store.SyncLog, store.ProbeLog:
-		e.syncLog(job, work, done)
-		return
-	case store.Background:
+	if job == store.Background {
 		workers = e.chores
 	}
 	workers.add(func() {
@@ -52,23 +49,32 @@ func (e env) Run(job store.Job, work func() error, done func()) {
 	})
 }
 
-// syncLog runs a sync of the log, whose end starts the loop's next round.
-func (e env) syncLog(job store.Job, work func() error, done func()) {
+// WriteLog starts a sync of the log, whose end starts the loop's next round.
+func (e env) WriteLog(job store.Job, batch *raftlog.Batch, done func()) {
+	began := sinceStart()
 	e.loop.syncing = true
-	e.syncs.add(func() {
-		began := sinceStart()
-		if err := work(); err != nil {
-			e.fail(err)
-			return
-		}
+	finish := func() {
 		if job == store.SyncLog {
 			e.meter.sync.record(sinceStart() - began)
 		}
-		e.loop.inbox.post(func() {
-			e.loop.syncing = false
-			done()
-		}, syncFinished)
-	})
+		e.loop.syncing = false
+		done()
+	}
+	write := func() {
+		if err := batch.Write(); err != nil {
+			e.fail(err)
+			return
+		}
+		e.loop.inbox.post(finish, syncFinished)
+	}
+	if e.loop.ring.start(batch, finish, e.fail) {
+		return
+	}
+	if logSyncWay == "goroutine" {
+		e.syncs.add(write)
+	} else {
+		e.syncer.start(write)
+	}
 }
 
 // Notify logs only when asked to, since a write to the log may block the loop.

@@ -52,6 +52,7 @@ type loop struct {
 	store   protocol
 	peers   network
 	syncing bool // A sync of the log is under way.
+	ring    *logRing
 	items   inboxItems
 	replies transport.Sends
 }
@@ -101,6 +102,7 @@ func (l *loop) round(readable []int) (next clock.Time) {
 			l.peers.Read(fd)
 		}
 	}
+	l.ring.reap()
 	l.inbox.swap(&l.items)
 	for _, f := range l.items.funcs {
 		f()

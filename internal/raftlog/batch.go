@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/uring"
 )
 
 const (
@@ -148,11 +150,28 @@ func (b *Batch) Write() error {
 	return nil
 }
 
-func (b *Batch) write() error {
+// Writes returns what Write would do, for the caller to do in its place and then call Wrote.
+// It reports false unless the batch overwrites part of a file of the operating system.
+func (b *Batch) Writes() (frame, mark uring.Write, ok bool) {
+	file, ok := b.file.File.(osFile)
+	if !ok || b.failure != nil || b.blank.number != 0 || b.offset+int64(len(b.frame.bytes))+pageBytes > b.file.size {
+		return frame, mark, false
+	}
+	return uring.Write{FD: int(file.Fd()), Bytes: b.sealedBytes(), Offset: b.offset, Durable: true},
+		uring.Write{FD: int(b.markFile.(osFile).Fd()), Bytes: b.mark.encode()}, true
+}
+
+// Wrote says that both of the batch's Writes have succeeded.
+func (b *Batch) Wrote() { b.written = true }
+
+func (b *Batch) sealedBytes() []byte {
 	// Meanwhile the loop may read entries here, but never their checksums.
 	b.mark.salt.seal(b.frame, b.next)
-	bytes := b.frame.bytes
-	bytes = append(bytes, make([]byte, -(b.offset+int64(len(bytes)))&(pageBytes-1))...)
+	return append(b.frame.bytes, make([]byte, -(b.offset+int64(len(b.frame.bytes)))&(pageBytes-1))...)
+}
+
+func (b *Batch) write() error {
+	bytes := b.sealedBytes()
 	if err := writeSynced(b.file, bytes, b.offset); err != nil {
 		return err
 	}

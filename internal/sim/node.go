@@ -356,3 +356,7 @@ func (p *process) NewRangeIDs(n int) (ranges.RangeID, bool) {
 }
 
 const forever = time.Duration(1<<63 - 1)
+
+func (p *process) WriteLog(job store.Job, batch *raftlog.Batch, done func()) {
+	p.Run(job, batch.Write, done)
+}

@@ -114,7 +114,7 @@ func (s *Store) syncLog(now clock.Time, job Job) {
 		return
 	}
 	d.syncingSince, d.syncedAt = now, now
-	s.env.Run(job, batch.Write, func() {
+	s.env.WriteLog(job, batch, func() {
 		log.Finish(batch)
 		d.syncingSince = 0
 		if job == SyncLog {

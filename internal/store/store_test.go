@@ -68,6 +68,10 @@ func (l *lone) Run(_ Job, work func() error, done func()) {
 	l.jobs = append(l.jobs, func() { l.must(work()); l.afterWork(); done() })
 }
 
+func (l *lone) WriteLog(job Job, batch *raftlog.Batch, done func()) {
+	l.Run(job, batch.Write, done)
+}
+
 func (l *lone) Get(space storage.Space, key, buf []byte) ([]byte, bool, error) {
 	value, found, err := l.Engine.Get(space, key, buf)
 	l.reads++

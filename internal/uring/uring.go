@@ -1,0 +1,18 @@
+// Package uring has the kernel write to files in the background, through Linux's io_uring.
+//
+// It knows one operation: a short chain of writes, each of which starts once the one before
+// has succeeded. That is all that a sync of the Raft log needs. Compared with a goroutine
+// that makes the same calls, it involves neither Go's scheduler nor a second Go thread.
+package uring
+
+// maxChain is the most writes that Start takes.
+const maxChain = 2
+
+// A Write is like a call of pwrite.
+type Write struct {
+	FD      int
+	Bytes   []byte // Not empty, and unchanged until the chain has ended.
+	Offset  int64
+	Durable bool // The write ends as if fdatasync had followed it.
+	Inline  bool // Start itself hands the write to the disk, and so may wait for a lock of the file system.
+}
