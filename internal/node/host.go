@@ -10,7 +10,6 @@ import (
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/control"
 	"github.com/drover-kv/drover/internal/control/roster"
-	"github.com/drover-kv/drover/internal/raftlog"
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/replica"
 	"github.com/drover-kv/drover/internal/store"
@@ -47,34 +46,6 @@ func (e env) Run(job store.Job, work func() error, done func()) {
 		}
 		e.loop.post(done)
 	})
-}
-
-// WriteLog starts a sync of the log, whose end starts the loop's next round.
-func (e env) WriteLog(job store.Job, batch *raftlog.Batch, done func()) {
-	began := sinceStart()
-	e.loop.syncing = true
-	finish := func() {
-		if job == store.SyncLog {
-			e.meter.sync.record(sinceStart() - began)
-		}
-		e.loop.syncing = false
-		done()
-	}
-	write := func() {
-		if err := batch.Write(); err != nil {
-			e.fail(err)
-			return
-		}
-		e.loop.inbox.post(finish, syncFinished)
-	}
-	if e.loop.ring.start(batch, finish, e.fail) {
-		return
-	}
-	if logSyncWay == "goroutine" {
-		e.syncs.add(write)
-	} else {
-		e.syncer.start(write)
-	}
 }
 
 // Notify logs only when asked to, since a write to the log may block the loop.

@@ -10,6 +10,7 @@ import (
 	"github.com/drover-kv/drover/internal/poll"
 	"github.com/drover-kv/drover/internal/replica"
 	"github.com/drover-kv/drover/internal/transport"
+	"github.com/drover-kv/drover/internal/uring"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -51,8 +52,8 @@ type loop struct {
 	// Only the loop's goroutine uses these, once it runs.
 	store   protocol
 	peers   network
-	syncing bool // A sync of the log is under way.
-	ring    *logRing
+	syncing bool        // A sync of the log is under way.
+	ring    *uring.Ring // Raises the inbox's signal when a sync ends. Nil without io_uring.
 	items   inboxItems
 	replies transport.Sends
 }
@@ -102,7 +103,9 @@ func (l *loop) round(readable []int) (next clock.Time) {
 			l.peers.Read(fd)
 		}
 	}
-	l.ring.reap()
+	if l.ring != nil {
+		l.ring.Reap()
+	}
 	l.inbox.swap(&l.items)
 	for _, f := range l.items.funcs {
 		f()

@@ -56,7 +56,6 @@ type worker struct {
 	disk      atomic.Pointer[diskRoom]
 
 	syncs, reads, chores, clientReads, bulkReads *pool
-	syncer                                       *syncer
 }
 
 // openWorker opens the store. Nothing has been said to a peer when it returns.
@@ -78,12 +77,7 @@ func (l *life) openWorker(ctx context.Context) (*worker, error) {
 	for _, p := range []*pool{w.bulkReads, w.syncs, w.reads, w.chores, w.clientReads} {
 		l.onClose(p.close)
 	}
-	if w.syncer, err = newSyncer(); err != nil {
-		return nil, err
-	}
-	l.onClose(w.syncer.close)
-	w.loop.ring = newLogRing(w.loop.inbox.wake)
-	l.onClose(w.loop.ring.close)
+	w.openRing()
 	w.connect()
 
 	w.store, err = store.Open(store.Config{

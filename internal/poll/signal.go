@@ -47,10 +47,3 @@ func (s *Signal) Await(d time.Duration) {
 	awaitInput(s.readFD, d)
 	runtime.KeepAlive(s)
 }
-
-// Wait returns when the signal is raised, however long that takes. The goroutine sleeps in
-// the kernel on its own thread, which Raise wakes directly. It may return early.
-func (s *Signal) Wait() {
-	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(s.readFD), Events: unix.POLLIN}}, -1) // Only a signal makes it fail.
-	runtime.KeepAlive(s)
-}

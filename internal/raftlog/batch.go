@@ -139,10 +139,32 @@ func (l *Log) roll() fileNumber {
 
 // Write makes the batch durable. It blocks, and may run on any goroutine.
 func (b *Batch) Write() error {
-	err := b.failure
-	if err == nil {
-		err = b.write()
+	if b.failure != nil {
+		return b.ended(b.failure)
 	}
+	return b.ended(b.write())
+}
+
+// Start has ring do the work of Write, and pass the result to done. It never waits for the disk.
+// It reports false, and the batch still needs Write, if ring is nil or if there is more to do
+// than to overwrite part of a file.
+func (b *Batch) Start(ring *uring.Ring, done func(error)) (started bool) {
+	grows := b.offset+int64(len(b.frame.bytes)+b.paddingBytes()) > b.file.size
+	if ring == nil || b.failure != nil || b.blank.number != 0 || grows {
+		return false
+	}
+	fd, ok := descriptor(b.file.File)
+	markFD, markOK := descriptor(b.markFile)
+	if !ok || !markOK {
+		return false
+	}
+	// The mark is written only if the frame's sync succeeds, so it is never ahead.
+	return ring.Start(func(err error) { done(b.ended(err)) },
+		uring.Write{FD: fd, Bytes: b.sealedBytes(), Offset: b.offset, Durable: true},
+		uring.Write{FD: markFD, Bytes: b.mark.encode()})
+}
+
+func (b *Batch) ended(err error) error {
 	if err != nil {
 		return fmt.Errorf("writing the raft log: %w", err)
 	}
@@ -150,24 +172,15 @@ func (b *Batch) Write() error {
 	return nil
 }
 
-// Writes returns what Write would do, for the caller to do in its place and then call Wrote.
-// It reports false unless the batch overwrites part of a file of the operating system.
-func (b *Batch) Writes() (frame, mark uring.Write, ok bool) {
-	file, ok := b.file.File.(osFile)
-	if !ok || b.failure != nil || b.blank.number != 0 || b.offset+int64(len(b.frame.bytes))+pageBytes > b.file.size {
-		return frame, mark, false
-	}
-	return uring.Write{FD: int(file.Fd()), Bytes: b.sealedBytes(), Offset: b.offset, Durable: true},
-		uring.Write{FD: int(b.markFile.(osFile).Fd()), Bytes: b.mark.encode()}, true
+// paddingBytes returns how far it is from the end of the frame to the end of its page.
+func (b *Batch) paddingBytes() int {
+	return int(-(b.offset + int64(len(b.frame.bytes))) & (pageBytes - 1))
 }
-
-// Wrote says that both of the batch's Writes have succeeded.
-func (b *Batch) Wrote() { b.written = true }
 
 func (b *Batch) sealedBytes() []byte {
 	// Meanwhile the loop may read entries here, but never their checksums.
 	b.mark.salt.seal(b.frame, b.next)
-	return append(b.frame.bytes, make([]byte, -(b.offset+int64(len(b.frame.bytes)))&(pageBytes-1))...)
+	return append(b.frame.bytes, make([]byte, b.paddingBytes())...)
 }
 
 func (b *Batch) write() error {
@@ -188,7 +201,7 @@ func (b *Batch) write() error {
 	return nil // The next batch tries again.
 }
 
-// Finish takes back a Batch whose Write succeeded, and advances Synced.
+// Finish takes back a Batch whose Write or Start succeeded, and advances Synced.
 func (l *Log) Finish(b *Batch) {
 	if b != l.writing || !b.written {
 		panic("raftlog: finished a batch that was not written")

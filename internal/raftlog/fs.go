@@ -114,6 +114,15 @@ func (f osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
+// descriptor returns f's, if writing to it is the same as f.WriteAt. That is not so
+// while a test slows the disk.
+func descriptor(f File) (fd int, ok bool) {
+	if f, ok := f.(osFile); ok && !tether.SlowsDisk() {
+		return int(f.Fd()), true
+	}
+	return 0, false
+}
+
 // writeSynced makes b durable at offset.
 func writeSynced(f File, b []byte, offset int64) error {
 	if _, err := f.WriteAt(b, offset); err != nil {

@@ -64,7 +64,7 @@ type Env interface {
 	Send(to ranges.NodeID, m *wire.Message)
 	// Run runs work off the loop and then done on it. If work fails, the node stops.
 	Run(job Job, work func() error, done func())
-	// WriteLog is like Run, for a SyncLog or a ProbeLog whose work is batch.Write.
+	// WriteLog is Run(job, batch.Write, done) or has the same effect. The job is SyncLog or ProbeLog.
 	WriteLog(job Job, batch *raftlog.Batch, done func())
 	// Spread calls do with each number below tasks, in any order or side by side, and
 	// returns when all have. Together they will visit about load replicas.

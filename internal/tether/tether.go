@@ -94,6 +94,12 @@ func AwaitDisk() {
 	}
 }
 
+// SlowsDisk reports whether AwaitDisk would wait.
+func SlowsDisk() bool {
+	disk := current().Disk
+	return disk.Delay > 0 || disk.Stalled
+}
+
 // ReadError returns the error with which a read of the disk should fail, or nil.
 func ReadError() error {
 	if share := current().Disk.FailedReads; share > 0 && rand.Float64() < share {

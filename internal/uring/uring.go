@@ -14,5 +14,4 @@ type Write struct {
 	Bytes   []byte // Not empty, and unchanged until the chain has ended.
 	Offset  int64
 	Durable bool // The write ends as if fdatasync had followed it.
-	Inline  bool // Start itself hands the write to the disk, and so may wait for a lock of the file system.
 }

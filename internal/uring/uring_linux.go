@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"runtime"
 	"sync/atomic"
 	"unsafe"
 
@@ -24,6 +23,9 @@ const (
 	registerEventFD    = 4
 	requestsOffset     = 0x10000000
 )
+
+// maxWriteBytes is well within what Linux writes in one call.
+const maxWriteBytes = 1 << 30
 
 type params struct {
 	sqEntries, cqEntries uint32
@@ -56,8 +58,10 @@ type Ring struct {
 	fd             int
 	params         params
 	rings, entries []byte // Shared with the kernel.
-	running        bool
-	buffers        runtime.Pinner
+
+	// While a chain runs:
+	done    func(error)
+	buffers [maxChain][]byte // Keeps what the kernel reads on the heap, where nothing moves.
 }
 
 // New returns a Ring that adds to the given eventfd whenever a chain ends. It fails where
@@ -100,69 +104,81 @@ func (r *Ring) word(offset uint32) *atomic.Uint32 {
 	return (*atomic.Uint32)(unsafe.Pointer(&r.rings[offset]))
 }
 
-// Start begins a chain, and never waits for the disk. If the kernel does not take the chain,
-// Start reports false, and nothing has been written.
-func (r *Ring) Start(chain ...Write) (started bool) {
-	if r.running || len(chain) > maxChain {
+// Start begins a chain, whose result a later Reap passes to done. It never waits for the disk,
+// or for a lock of the file system. If the kernel does not take the chain, Start reports
+// false, and nothing has been written.
+func (r *Ring) Start(done func(error), chain ...Write) (started bool) {
+	if r.done != nil || len(chain) > maxChain {
 		panic("uring: too many writes at once")
 	}
+	requests := (*[maxChain]request)(unsafe.Pointer(&r.entries[0]))
 	tail := r.word(r.params.sq.tail)
 	first := tail.Load()
 	for i, w := range chain {
-		r.buffers.Pin(&w.Bytes[0])
-		q := request{
-			op: opWrite, flags: flagAsync, fd: int32(w.FD), offset: uint64(w.Offset),
-			address: uint64(uintptr(unsafe.Pointer(&w.Bytes[0]))), length: uint32(len(w.Bytes)), userData: uint64(len(w.Bytes)),
+		if len(w.Bytes) > maxWriteBytes {
+			return false
 		}
-		if w.Inline {
-			q.flags = 0
-		}
-		if w.Durable {
-			q.writeFlags = unix.RWF_DSYNC
-		}
-		if i < len(chain)-1 {
-			q.flags |= flagLink | flagSkipSuccess
-		}
-		(*[maxChain]request)(unsafe.Pointer(&r.entries[0]))[(first+uint32(i))%maxChain] = q
+		r.buffers[i] = w.Bytes
+		requests[(first+uint32(i))%maxChain] = newRequest(w, i == len(chain)-1)
 	}
 	tail.Store(first + uint32(len(chain)))
+	// The queue's head tells all that matters of the result.
 	_, _, _ = unix.RawSyscall6(unix.SYS_IO_URING_ENTER, uintptr(r.fd), uintptr(len(chain)), 0, 0, 0, 0)
-	taken := r.word(r.params.sq.head).Load()
-	tail.Store(taken)
-	if r.running = taken != first; !r.running {
-		r.buffers.Unpin()
+	switch r.word(r.params.sq.head).Load() - first {
+	case uint32(len(chain)):
+		r.done = done
+		return true
+	case 0:
+		tail.Store(first)
+		return false
 	}
-	return r.running
+	// Nothing would say when that part has ended, so only the end of the process is safe.
+	panic("uring: the kernel is out of memory, and took part of a chain")
 }
 
-// Ended reports, once, that the chain has ended, and how. It makes no system call.
-func (r *Ring) Ended() (ended bool, err error) {
+func newRequest(w Write, last bool) request {
+	q := request{
+		op: opWrite, flags: flagAsync, fd: int32(w.FD), offset: uint64(w.Offset),
+		address: uint64(uintptr(unsafe.Pointer(&w.Bytes[0]))), length: uint32(len(w.Bytes)),
+		userData: uint64(len(w.Bytes)), // It comes back beside the number of bytes written.
+	}
+	if w.Durable {
+		q.writeFlags = unix.RWF_DSYNC
+	}
+	if !last {
+		q.flags |= flagLink | flagSkipSuccess
+	}
+	return q
+}
+
+// Reap calls the chain's done function, if the chain has ended. It makes no system call.
+// A short write is an error, and must not be resumed: the kernel may have kept a failure back.
+func (r *Ring) Reap() {
 	head := r.word(r.params.cq.head)
 	if head.Load() == r.word(r.params.cq.tail).Load() {
-		return false, nil
+		return
 	}
 	offset := r.params.cq.cqes + head.Load()%r.params.cqEntries*uint32(unsafe.Sizeof(completion{}))
 	c := *(*completion)(unsafe.Pointer(&r.rings[offset]))
 	head.Add(1)
-	r.running = false
-	r.buffers.Unpin()
+	done := r.done
+	r.done, r.buffers = nil, [maxChain][]byte{}
 	switch {
 	case c.result < 0:
-		return true, os.NewSyscallError("write", unix.Errno(-c.result))
+		done(os.NewSyscallError("write", unix.Errno(-c.result)))
 	case uint64(c.result) != c.userData:
-		return true, io.ErrShortWrite
+		done(io.ErrShortWrite)
+	default:
+		done(nil)
 	}
-	return true, nil
 }
 
-// Close waits for a chain that is running, and releases the Ring.
+// Close waits for a chain that is running, drops its result, and releases the Ring.
 func (r *Ring) Close() {
-	for r.running {
-		_, _, _ = unix.Syscall6(unix.SYS_IO_URING_ENTER, uintptr(r.fd), 0, 1, enterGetEvents, 0, 0)
-		_, _ = r.Ended()
+	for r.done != nil {
+		r.done = func(error) {}
+		_, _, _ = unix.Syscall6(unix.SYS_IO_URING_ENTER, uintptr(r.fd), 0, 1, enterGetEvents, 0, 0) // A signal may end it early.
+		r.Reap()
 	}
-	_, _, _ = unix.Munmap(r.entries), unix.Munmap(r.rings), unix.Close(r.fd)
+	_, _, _ = unix.Munmap(r.entries), unix.Munmap(r.rings), unix.Close(r.fd) // No data can be lost here.
 }
-
-// OpenDirect is the flag that opens a file for direct I/O.
-const OpenDirect = unix.O_DIRECT

@@ -10,9 +10,6 @@ type Ring struct{}
 // New always fails.
 func New(int) (*Ring, error) { return nil, errors.ErrUnsupported }
 
-func (*Ring) Start(...Write) bool            { return false }
-func (*Ring) Ended() (ended bool, err error) { return false, nil }
-func (*Ring) Close()                         {}
-
-// OpenDirect means nothing here.
-const OpenDirect = 0
+func (*Ring) Start(func(error), ...Write) bool { return false }
+func (*Ring) Reap()                            {}
+func (*Ring) Close()                           {}
