@@ -28,7 +28,7 @@ func (e env) Send(to ranges.NodeID, m *wire.Message) {
 	}
 }
 
-func (e env) Spread(tasks, load int, do func(int)) { e.crew.spread(tasks, load, do) }
+func (e env) Spread(tasks, load int, do func(int)) { e.shardPool.spread(tasks, load, do) }
 
 func (e env) OfferSnapshot(o wire.Offer) { e.transfers.Offer(o) }
 

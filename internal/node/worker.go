@@ -48,7 +48,7 @@ type worker struct {
 	store     *store.Store // Likewise, apart from TryRead.
 	settings  store.Settings
 	loop      *loop
-	crew      *crew
+	shardPool *shardPool
 	meter     *meter
 	peers     *transport.Peers
 	transfers *transfer.Transfers
@@ -71,7 +71,7 @@ func (l *life) openWorker(ctx context.Context) (*worker, error) {
 		return nil, err
 	}
 	l.onClose(w.loop.poller.Close)
-	w.crew = newCrew()
+	w.shardPool = newShardPool()
 	w.syncs, w.reads, w.chores, w.clientReads = newPool(1), newPool(readWorkers), newPool(backgroundWorkers), newPool(w.budget.clientReaders())
 	w.bulkReads = newPool(max(1, runtime.GOMAXPROCS(0)/2))
 	for _, p := range []*pool{w.bulkReads, w.syncs, w.reads, w.chores, w.clientReads} {
@@ -198,8 +198,8 @@ func (w *worker) start() {
 	})
 	w.spawn(w.watchDisk)
 	w.Adopt(w.control.Roster())
-	for range w.crew.size() {
-		w.spawn(w.crew.standBy)
+	for range w.shardPool.size() {
+		w.spawn(w.shardPool.standBy)
 	}
 	w.spawn(func(ctx context.Context) {
 		// After a failure the store must fall silent at once, not in its turn.

@@ -5,12 +5,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/drover-kv/drover/internal/replica"
 )
 
-func startCrew(t *testing.T, size int) *crew {
-	c := &crew{wanted: make(chan *job, size)}
+func startPool(t *testing.T, size int) *shardPool {
+	c := &shardPool{wanted: make(chan *job, size), unitCost: time.Microsecond}
 	for range size {
 		go c.standBy(t.Context())
 	}
@@ -24,23 +25,23 @@ func meeting(n int, then func()) func(int) {
 	return func(int) { all.Done(); all.Wait(); then() }
 }
 
-func TestALargeTurnIsSharedAndAwaited(t *testing.T) {
+func TestALargeRoundIsSharedAndAwaited(t *testing.T) {
 	var ended atomic.Int32
-	startCrew(t, 3).spread(4, 4*loadPerHand, meeting(4, func() { ended.Add(1) }))
+	startPool(t, 3).spread(4, 1000, meeting(4, func() { ended.Add(1) }))
 	if ended.Load() != 4 {
 		t.Errorf("spread returned after %d of 4 tasks", ended.Load())
 	}
 }
 
-func TestASmallTurnWakesNobody(t *testing.T) {
-	c := &crew{wanted: make(chan *job, 3)}
-	if c.spread(16, 2*loadPerHand-1, func(int) {}); len(c.wanted) > 0 {
+func TestASmallRoundWakesNobody(t *testing.T) {
+	c := &shardPool{wanted: make(chan *job, 3), unitCost: time.Microsecond}
+	if c.spread(16, int(workPerThread/time.Microsecond)-1, func(int) {}); len(c.wanted) > 0 {
 		t.Error("it asked for help")
 	}
 }
 
-func TestTheLoopDoesNotWaitForACrewThatGetsNoCore(t *testing.T) {
-	c := &crew{wanted: make(chan *job, 3)}
+func TestTheLoopDoesNotWaitForAPoolThatGetsNoCore(t *testing.T) {
+	c := &shardPool{wanted: make(chan *job, 3), unitCost: time.Microsecond}
 	var done [16]int
 	for range 5 {
 		c.spread(len(done), 1000, func(task int) { done[task]++ })
@@ -50,14 +51,14 @@ func TestTheLoopDoesNotWaitForACrewThatGetsNoCore(t *testing.T) {
 	}
 	for task, times := range done {
 		if times != 5 {
-			t.Errorf("task %d was done %d times in 5 turns", task, times)
+			t.Errorf("task %d was done %d times in 5 rounds", task, times)
 		}
 	}
 }
 
-func TestAnUnreadableLogReachesTheLoopFromItsCrew(t *testing.T) {
+func TestAnUnreadableLogReachesTheLoopFromItsPool(t *testing.T) {
 	err := unlessUnreadable(func() {
-		startCrew(t, 1).spread(2, 1000, meeting(2, func() { panic(replica.ErrUnreadable) }))
+		startPool(t, 1).spread(2, 1000, meeting(2, func() { panic(replica.ErrUnreadable) }))
 	})
 	if !errors.Is(err, replica.ErrUnreadable) {
 		t.Errorf("got %v", err)

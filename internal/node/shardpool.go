@@ -1,0 +1,112 @@
+package node
+
+import (
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// workPerThread is how much of a round's work on replicas one thread does before
+	// another is woken. Up to there the round ends within its wait for the disk, with as
+	// long again for its sockets, so a second thread would only cost CPU.
+	workPerThread = maxDiskWait / 2
+
+	// maxThreads is where the work that only the loop can do becomes the limit.
+	maxThreads = 4
+)
+
+// A shardPool is goroutines that help the loop through the shards of a large round. So a node
+// uses more cores when its load needs them, and only then. The loop takes tasks like any of
+// them, and so never waits for one that has not begun.
+type shardPool struct {
+	wanted chan *job // Has room for each of them.
+
+	// unitCost is a moving average of the time that the tasks took, for each unit of their
+	// load. It lets a slow machine use more threads sooner. It belongs to the loop.
+	unitCost time.Duration
+}
+
+// A job is the tasks of one round.
+type job struct {
+	do      func(task int)
+	tasks   int32
+	taken   atomic.Int32
+	left    atomic.Int32 // Not yet finished. Whoever finishes the last one closes done.
+	took    atomic.Int64 // By all threads together.
+	done    chan struct{}
+	failure atomic.Pointer[error]
+}
+
+// newShardPool leaves half of the cores to reads, the network and storage.
+func newShardPool() *shardPool {
+	threads := min(max(runtime.GOMAXPROCS(0)/2, 1), maxThreads)
+	return &shardPool{wanted: make(chan *job, threads-1)}
+}
+
+func (p *shardPool) size() int { return cap(p.wanted) }
+
+// standBy is one of the pool's goroutines.
+func (p *shardPool) standBy(ctx context.Context) {
+	for {
+		select {
+		case j := <-p.wanted:
+			j.work()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// spread implements store.Env.Spread.
+func (p *shardPool) spread(tasks, load int, do func(task int)) {
+	if load == 0 {
+		return
+	}
+	var took time.Duration
+	if extra := min(int(time.Duration(load)*p.unitCost/workPerThread), tasks-1, p.size()); extra > 0 {
+		took = p.share(extra, tasks, do)
+	} else {
+		began := sinceStart()
+		for task := range tasks {
+			do(task)
+		}
+		took = sinceStart() - began
+	}
+	// Each unit counts once, so small rounds, whose units cost more, weigh little.
+	const window = 4096
+	units := time.Duration(min(load, window))
+	p.unitCost += (took/time.Duration(load) - p.unitCost) * units / window
+}
+
+// share does the tasks with extra goroutines, and returns the time that they took in all.
+func (p *shardPool) share(extra, tasks int, do func(task int)) time.Duration {
+	j := &job{do: do, tasks: int32(tasks), done: make(chan struct{})}
+	j.left.Store(j.tasks)
+	for range extra {
+		select {
+		case p.wanted <- j:
+		default: // They have yet to wake for earlier jobs, so no core is free.
+		}
+	}
+	j.work()
+	<-j.done
+	if failure := j.failure.Load(); failure != nil {
+		panic(*failure)
+	}
+	return time.Duration(j.took.Load())
+}
+
+func (j *job) work() {
+	for task := j.taken.Add(1) - 1; task < j.tasks; task = j.taken.Add(1) - 1 {
+		began := sinceStart()
+		if err := unlessUnreadable(func() { j.do(int(task)) }); err != nil {
+			j.failure.Store(new(err))
+		}
+		j.took.Add(int64(sinceStart() - began))
+		if j.left.Add(-1) == 0 {
+			close(j.done)
+		}
+	}
+}
