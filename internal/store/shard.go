@@ -35,6 +35,9 @@ type shard struct {
 	alarms   alarms
 	ready    []*replica.Replica
 
+	cold       []*replica.Replica // Scratch space for prefetch,
+	prefetched uint64             // and its result.
+
 	apart    bool
 	deferred []func(*Store)
 	replies  []reply
@@ -80,6 +83,15 @@ func (sh *shard) load() int {
 	return n
 }
 
+// prefetch readies the CPU's cache for the next turn of the given shards.
+func (sh *shard) prefetch(shards ...*shard) {
+	for _, other := range shards {
+		sh.cold = other.appendCold(sh.cold)
+	}
+	sh.prefetched = replica.Prefetch(sh.cold[:min(len(sh.cold), maxPrefetched)])
+	sh.cold = emptied(sh.cold)
+}
+
 // appendCold appends the replicas that the next turn will visit, and that may have been idle
 // for long. One that gets an acknowledgement has only just sent an entry.
 func (sh *shard) appendCold(cold []*replica.Replica) []*replica.Replica {
@@ -100,6 +112,9 @@ func (sh *shard) alarmed() bool { return len(sh.alarms) > 0 && sh.alarms[0].at <
 // turn does the shard's part of Store.Turn.
 func (sh *shard) turn() {
 	sh.apart = true
+	if sh.store.turns.eachPrefetches {
+		sh.prefetch(sh)
+	}
 	for _, q := range sh.requests {
 		q.replica.Submit(q.req, q.reply)
 	}

@@ -20,6 +20,7 @@ const (
 
 	// maxPrefetched replicas, at 2 KB each, fit the cache of any core.
 	maxPrefetched = 128
+	minPrefetched = 4
 )
 
 // turns is what the shards share in deciding which replicas advance next.
@@ -27,8 +28,7 @@ type turns struct {
 	busy         []*shard // Those with a part in this turn.
 	awaitingBeat []*replica.Replica
 
-	cold       []*replica.Replica // Scratch space for prefetch,
-	prefetched uint64             // and its result.
+	eachPrefetches bool // In this turn, each shard prefetches for itself.
 
 	mu           sync.Mutex
 	touched      []*replica.Replica // By readers.
@@ -61,7 +61,11 @@ func (s *Store) turnShards() {
 			t.busy, load = append(t.busy, sh), load+n
 		}
 	}
-	t.prefetch()
+	// Prefetching pays only for several replicas at once, and only on the core that visits them.
+	t.eachPrefetches = load >= minPrefetched*len(t.busy)
+	if !t.eachPrefetches {
+		s.shards[0].prefetch(t.busy...)
+	}
 	s.env.Spread(len(t.busy), load, s.turnBusy)
 	for _, sh := range t.busy {
 		sh.rejoin()
@@ -69,17 +73,6 @@ func (s *Store) turnShards() {
 	for _, sh := range t.busy {
 		sh.deliverStrays()
 	}
-}
-
-// prefetch readies the CPU's cache for the busy shards' replicas.
-func (t *turns) prefetch() {
-	for _, sh := range t.busy {
-		if len(t.cold) < maxPrefetched {
-			t.cold = sh.appendCold(t.cold)
-		}
-	}
-	t.prefetched = replica.Prefetch(t.cold[:min(len(t.cold), maxPrefetched)])
-	t.cold = emptied(t.cold)
 }
 
 // clock returns the time of this turn, or of the first call since the last.
