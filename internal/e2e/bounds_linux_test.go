@@ -113,14 +113,11 @@ func (s besieged) suffer(t *testing.T, a abuse, length time.Duration) {
 	for _, p := range probes {
 		running.Go(func() { p.repeat(ctx) })
 	}
-	for _, p := range probes {
-		p.awaitSuccess(ctx) // The nodes have then dialed each other, as in a cluster that is in use.
-	}
 	tried.Add(a.clients)
 	for range a.clients {
 		running.Go(func() {
 			h := h
-			for h.connected = sync.OnceFunc(tried.Done); ctx.Err() == nil; time.Sleep(500 * time.Millisecond) {
+			for h.connected = sync.OnceFunc(tried.Done); ctx.Err() == nil; {
 				_ = a.do(&h) // The node is welcome to hang up.
 				h.connected()
 			}

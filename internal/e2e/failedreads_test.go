@@ -43,9 +43,9 @@ func TestALeaderThatCannotReadItsDataDoesNotHoldUpAMove(t *testing.T) {
 		if !holds(target) {
 			return errors.New("the target is not a voter")
 		}
-		_, err := c.Run(patient(t), "verify")
-		return err
+		return nil
 	})
+	c.sound()
 	if value, _, err := c.dial(c.others(source)...).Get(patient(t), []byte("zz0")); err != nil || len(value) != 16<<10 {
 		t.Errorf("afterwards a read gives %d bytes and %v", len(value), err)
 	}

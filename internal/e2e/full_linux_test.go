@@ -81,12 +81,12 @@ func refusedAsFull(err error) bool {
 	return errors.Is(err, client.ErrNotApplied) && strings.Contains(err.Error(), "no disk space")
 }
 
-// untilAnswered repeats a call that is refused for any other reason, such as overload.
+// untilAnswered repeats a call for as long as the cluster is overloaded.
 func untilAnswered(t *testing.T, call func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	for {
-		if err := call(ctx); !errors.Is(err, client.ErrNotApplied) || refusedAsFull(err) || ctx.Err() != nil {
+		if err := call(ctx); !errors.Is(err, client.ErrOverloaded) || ctx.Err() != nil {
 			return err
 		}
 	}

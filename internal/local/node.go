@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -125,8 +126,12 @@ func (n *Node) answers(ctx context.Context, path string) bool {
 	}
 	defer resp.Body.Close()
 	body, _ := io.ReadAll(resp.Body) // A failed read only makes the node seem not to have started.
-	started := resp.StatusCode == http.StatusOK || bytes.Contains(body, []byte("cut off"))
+	started := resp.StatusCode == http.StatusOK || (bytes.Contains(body, []byte("cut off")) && n.runsAlone())
 	return started && resp.Header.Get("Drover-Pid") == strconv.Itoa(n.PID())
+}
+
+func (n *Node) runsAlone() bool {
+	return !slices.ContainsFunc(n.cluster.Nodes(), func(other *Node) bool { return other != n && other.Running() })
 }
 
 // Run runs a drover command against this node alone.
