@@ -300,7 +300,7 @@ The promise changed: a write in doubt is retried at the range that it was sent t
   The make-believe cluster of the router's tests keeps sessions for each range, so a retry at the wrong one applies twice there too.
 
 ## Zones, pauses and nearly full disks
-These follow promises that changed; see [repair.md](repair.md). They have not yet had an independent check.
+These follow promises that changed; see [repair.md](repair.md). They are checked below.
 
 - **`TestEveryClusterEvensOutOnceFaultsStop`** asked that zones be kept apart as far as their number allows. It now asks that as far as their sizes allow, by
   the table in `docs/operating.md`, which it works out for itself. That is looser for very unequal zones; three of its seeds (55, 110 and 141) failed the old
@@ -311,7 +311,7 @@ These follow promises that changed; see [repair.md](repair.md). They have not ye
 - **The kept bug `truncate-under-learner`** may also be caught as a broken promise of availability, since its move can now be abandoned where it took a second snapshot.
 
 ## Damaged data no longer retires a store ([damage](damage.md))
-The promise changed: a node keeps its ID through any damage to its data. These have not yet had an independent check.
+The promise changed: a node keeps its ID through any damage to its data. These are checked below.
 
 - **`TestASpoiledDiskRejoinsAsANewStore`** lost its cases "no data", "no tables", "no manifest" and "damaged tables". They moved, with the same harm and load, to
   `TestANodeKeepsItsIDThroughTheLossOfItsData`, which adds a damaged manifest. It requires that `status` show the finding, that the cluster heal, that the node then stand in
@@ -336,7 +336,7 @@ The log's test helper `churn` now also syncs between calls of `Reclaim`, since a
 `TestFailedIO` failed once in 36,700 trials, with "files were left open". It asked whether the DB had stopped just after it ended the fault, and background
 work that had met the fault at the last moment could stop the DB later. The test then expected a DB that it had not closed to have no open files.
 With that window widened on purpose, the same failure came 8 times, each with a stopped DB. The test now waits for background work before it asks, and
-with the window still widened it passed. No check was changed or removed. This has not yet had an independent check.
+with the window still widened it passed. No check was changed or removed. This is checked below.
 
 ## A full node evicts a connection instead of refusing one
 The promise has changed ([node-bounds](node-bounds.md)).
@@ -347,7 +347,7 @@ The promise has changed ([node-bounds](node-bounds.md)).
 
 ## A connection's commands on one key are in flight together
 The promise has changed ([pipelining](pipelining.md)): a command no longer waits for the answer to the one before it on its key, and ends with that one if it fails.
-These are tests of `internal/resp` against a fake backend, and the changes have not yet had an independent check.
+These are tests of `internal/resp` against a fake backend, and the changes are checked below.
 - `TestErrorsSayWhetherAnythingWasApplied` sent its commands as one pipeline, and expected a write behind a refused one to succeed. It sends the same commands one at a time, and expects the same replies.
 - `TestAfterUnknownPipelinedCommandsOnTheKeyAreRefused` expected `MSET b 1 a 1` behind an unknown write of `a` to leave `b` alone. Its part on `b` is now sent at once, so the test uses an `MSET` of `a` only.
   `TestNothingTakesThePlaceOfAFailedPartWhileTheRestOfItsWriteIsAtWork` covers what a partly failed `MSET` now owes.
@@ -357,3 +357,54 @@ These are tests of `internal/resp` against a fake backend, and the changes have 
 
 The simulator's seeds and `chaos` gained clients that pipeline, so a seed now draws another run. The simulator's replay used to see that a write had applied by the record of its session.
 A chain saves that record once for a run of links, so in an entry with a chain the replay goes by changes to the data, and by each write's first result.
+
+## From 054a3ef to 1b427da
+An independent check of the sections above from `undecided_behind_unapplied` on, and of every other change to an existing test, script, kept bug or
+checker. It also covers new tests that were changed after they had failed. It was by reading, except where a run is named. The machine was busy.
+
+### Weaker, and restored
+| Test | What was lost | Now |
+|---|---|---|
+| `TestNoClientExhaustsANode` | After a failure, the valid clients connected before the abuse began. The promise has no such condition. | They start together. The short form passed 8 times, and the long form of six abuses once. |
+| The same | A hostile client waited 500 ms before it connected again. | It connects again at once. The short form passed 4 times. **The long form failed for one of seven abuses;** see below. The pause between unread requests stays, since it hurt the old code more; three abuses passed without it too. |
+| `TestALeaderThatCannotReadItsDataDoesNotHoldUpAMove` | It repeated `verify` after any failure, so it forgave replicas that differed for a while. | It waits for health and compares once, and passed 4 times. Waiting for a voter and not any replica was stricter, and stays. |
+| `TestFullDisksServeReadsAndDeletesAndGetTheirSpaceBack` | It repeated every refusal but a full disk's, so it forgave a range that was unavailable while it filled or took deletes. | It repeats only overload, and passed 4 times. The refusal that prompted the change did not recur, and its cause is not known. |
+| The simulator's `repairs` | It asked that a sick node's voters be replaced, which is the promise, but no longer that the node be called dead. | It asks both, except after two faults that do not show on a node that holds nothing. The planner stops changing before the second check; see below. 1,500 seeds pass. |
+| `dead_after_spans_planners`, `sound_nodes_outlive_planners` | Both were rewritten to catch their kept bugs. That dropped a repair with a new planner every 1.2 s, and the check that nothing moves. | The old forms are back as `repair_spans_planners` and `absent_node_harms_no_other`. The first omits a line of `status` that had shown a planner with no reports yet. |
+| `snapshot-acked-before-durable` | Its new script sent no snapshot. It caught the bug only because founding a cluster uses the same code. | `snapshot_outlasts_power_cut` cuts the power of a snapshot's receiver, and catches it. |
+| `local.WaitReady` | A node that said that it was cut off counted as ready, also when `chaos` asked whether the cluster was whole. | That counts only if no other node is running. |
+| `TestMessagesArriveInOrderAndIntact...` | 100 messages, where there had been 200. | 200, with the old sizes and some of the new. |
+| `TestRestartedPeerIsFoundAndTheLossReported` | After the reported loss it sent until it was heard, where one send had had to do. | One send. It passed 20 times. |
+| `TestABeatOvertakesABacklog...` | It went with the old loop, and nothing then bounded what a heartbeat waits behind. | `TestOneReadTakesLittleOfABacklog`, which fails if a read drains its socket. |
+| `TestEnginesAgree` | It compared `CachedView` in place of `View`. | It compares both. |
+
+### What the restored checks show, and is not fixed
+- **A flood that overflows the kernel's queue of new connections can keep a valid client out.** With 8,192 unfinished handshakes on the native port, and a queue of 4,096,
+  one of five new native clients could not connect in 4.3 s. We infer the cause from the error, a timeout of the TCP dial itself. Connected clients were served, and memory stayed at
+  414 MiB. The pause had hidden this. That was one run, with nodes of two cores. The guarantees now say so, and the long form of that abuse can fail until it is mended.
+- **A node that holds nothing stays `suspect` while the planner changes more often than every 2 s.** It has no peers to speak against it, and each planner gives it 2 s to report.
+  So the first form of `repairs` did ask for more than is promised. No replica is affected, and `docs/operating.md` now says so.
+
+### The promise changed, and the new test is as strict
+- **Sessions that stay in their range.** The history check is stricter. `deadline-ignored` is now caught by its script's output, since it can no longer make a write apply twice.
+- **Damage.** The cases that moved to `TestANodeKeepsItsIDThroughTheLossOfItsData` ask for more than before, as do `corrupt-disk` for data, the three tests of the log, and
+  `TestAPartThatStorageHasLostWaitsWithItsLog`, which also checks that the log is untouched.
+- **Zones and pauses.** The checks follow the table in `docs/operating.md`. All 150 seeds of `TestEveryClusterEvensOutOnceFaultsStop` pass the old check too, which asks for more than that table.
+- **Eviction, and pipelines.** The new expectations are those of `docs/operating.md` and `docs/redis.md`.
+
+### As strict, or stricter
+- **Kept bugs** must now be caught by a named script, where any seed or script would do. All 74 were caught in a run. Three of them accept `settles` because a script whose output differs now goes on to
+  the final checks, and these report the replica that never came back. `truncate-under-learner` accepts `available` too, and is still caught by its output.
+- **`undecided_behind_unapplied`** was wrong about the order of two answers, and now also says who got which. **`overload_causes_no_election`** tests the promise as it is worded, with steady writes.
+- **The simulator's `muffle`** now lasts through a lull, so its node no longer counts as sound there. The check after all faults end is as it was.
+- **`TestFailedIO`** asked too early, and checks the same. **The full disk's target** now starts from the free space that was measured, in place of an estimate.
+- **The black hole, the stuck peer, the stuck read and the rotten entry** have new harnesses and the same demands. **The dashboard's test** follows a change of one word.
+- **`localtest.Start`** skips its wait only with under three nodes, where it could never end. The tests of the metronome, the pacer, the spacer and the shared loop went with those mechanisms.
+
+## The simulator destroyed a node that a range still needed
+One seed of 6,000 broke `settles`. A range had grown from two voters to three, and its leader was destroyed in the instant in which it applied the end of that move. The other two had the entry,
+but not the news that it had committed, so they needed the leader's vote for good. The guarantees exclude just that: such a range can lose no disk "until another node has it on disk that the move is done".
+
+`canLose` was meant to keep that rule, and had a bug. The ledger learns of a descriptor at once, but of entries only after the node's turn. In between, the search for the entry with which the range grew
+found none, and answered as for a range that had always had three voters. It now answers that no disk has that entry yet. That spares a node only in that gap, in which no other node can know of the commit.
+No checker changed. The seed passes with this change alone. It has not yet had an independent check.
