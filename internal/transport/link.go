@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -21,13 +22,19 @@ const (
 	// After this many failed dials a link gives up until it has something new to send.
 	// So a node that is gone for good costs nothing.
 	maxDials = 240
+
+	// suspectAfter is how long a node trusts a connection that its peer has dialed, while
+	// nothing arrives on any such connection. That is several heartbeats.
+	suspectAfter = time.Second
 )
 
 // A link is one lane between this node and one peer. It belongs to the loop.
 //
 // On the Raft lane two nodes share one connection, whichever of them dialed it, so that
 // TCP's acknowledgements ride with the messages that go the other way. If both have
-// dialed, they keep the connection of the node with the lower ID. On the other lanes a node
+// dialed, they keep the connection of the node with the lower ID. But a node that its peer's
+// dials no longer reach dials a replacement, for the peer would otherwise hear its heartbeats
+// and go on supporting it, yet not hear that it has stepped down. On the other lanes a node
 // sends only on a connection that it has dialed. So heartbeats make the round trip only
 // between nodes that can each dial the other, as snapshots and clients need to.
 //
@@ -40,6 +47,8 @@ type link struct {
 	dialed, accepted *peerConn
 	dialer           *dialer           // Nil unless one is running.
 	awaiting         []func(*peerConn) // See whenConnected.
+
+	reachedAt clock.Time // On the Raft lane: when a connection that the peer has dialed last had input.
 
 	queued *frames // Messages since the last flush, or nil.
 	listed bool    // It is in Peers.unflushed.
@@ -54,6 +63,9 @@ func (l *link) sender() *peerConn {
 	}
 	return l.dialed
 }
+
+// reached reports whether the peer's dials still seem to reach this node.
+func (l *link) reached() bool { return clock.Now().Sub(l.reachedAt) < suspectAfter }
 
 // reserve returns the frames to append one item to, or nil if the item must be dropped.
 func (l *link) reserve() *frames {
@@ -106,6 +118,9 @@ func (l *link) flush() (done bool) {
 	if c == nil {
 		return true
 	}
+	if !c.dialed && !l.reached() {
+		l.dial()
+	}
 	var err error
 	if l.queued != nil {
 		err = l.queued.writeTo(c.conn)
@@ -155,8 +170,11 @@ func (l *link) attach(c *peerConn) {
 		slot, replaced = &l.dialed, []*peerConn{l.dialed}
 	}
 	*slot = c
-	if l.lane == wire.LaneRaft && l.accepted != nil && l.to < l.peers.cfg.Self.Node {
-		replaced, l.dialed = append(replaced, l.dialed), nil
+	if !c.dialed {
+		l.reachedAt = clock.Now()
+	}
+	if l.lane == wire.LaneRaft && l.accepted != nil && l.dialed != nil {
+		replaced = append(replaced, l.dropOne(c))
 	}
 	for _, old := range replaced {
 		if old != nil {
@@ -174,6 +192,20 @@ func (l *link) attach(c *peerConn) {
 		l.accepted.endStreams() // Nothing more is sent on it.
 	}
 	l.endWaits()
+}
+
+// dropOne decides between the two connections of a Raft link, of which latest is one. It returns
+// the one to close, or nil if that is left to the peer.
+func (l *link) dropOne(latest *peerConn) (dropped *peerConn) {
+	switch {
+	case latest.dialed && !l.reached():
+		dropped, l.accepted = l.accepted, nil
+	case !latest.dialed && clock.Now().Sub(l.dialed.since) >= suspectAfter:
+		dropped, l.dialed = l.dialed, nil // The peer has given up on it.
+	case l.to < l.peers.cfg.Self.Node:
+		dropped, l.dialed = l.dialed, nil
+	}
+	return dropped
 }
 
 // detach follows the end of one of the link's connections. A nil cause is no failure.
@@ -197,6 +229,9 @@ func (l *link) detach(c *peerConn, cause error) {
 
 // fail drops what is queued, and all that is sent until there is a connection again.
 func (l *link) fail() {
+	if l.sender() != nil {
+		return // The dial was to replace a connection, which may yet be sound.
+	}
 	l.discard()
 	l.down, l.lost = true, true
 	l.endWaits()

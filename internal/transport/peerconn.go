@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/codec"
 	"github.com/drover-kv/drover/internal/rawio"
 	"github.com/drover-kv/drover/internal/wire"
@@ -18,7 +19,8 @@ const roundInputBytes = 512 << 10
 // A peerConn is a connection to another node that the loop reads and writes.
 type peerConn struct {
 	link    *link
-	dialed  bool            // By this node.
+	dialed  bool // By this node.
+	since   clock.Time
 	trusted context.Context // Once it ends, nothing more that the peer says may be believed.
 	unwatch func() bool     // Stops waiting for that.
 
@@ -47,7 +49,7 @@ func (p *Peers) adopt(trusted context.Context, id linkID, conn net.Conn, dialed 
 	if err != nil {
 		return err
 	}
-	c := &peerConn{dialed: dialed, trusted: trusted, socket: detached, conn: conn, streams: map[uint64]*stream{}}
+	c := &peerConn{dialed: dialed, since: clock.Now(), trusted: trusted, socket: detached, conn: conn, streams: map[uint64]*stream{}}
 	p.open[c] = true
 	p.cfg.Post(func() { c.start(p.link(id)) })
 	return nil
@@ -104,6 +106,9 @@ func (c *peerConn) read() {
 	}
 	if err == nil {
 		p.cfg.Post(c.read) // The rest may be inside TLS, where the poller cannot see it.
+	}
+	if !c.dialed && filled > 0 {
+		p.link(linkID{c.link.to, wire.LaneRaft}).reachedAt = clock.Now()
 	}
 	if bad := c.consume(p.input[:filled]); bad != nil {
 		c.close(bad)

@@ -311,3 +311,27 @@ func TestRestartedPeerIsFoundAndTheLossReported(t *testing.T) {
 		one.stop()
 	}
 }
+
+// A proxy can swallow a connection's bytes while it acknowledges them, so that TCP never
+// times out. The node behind it can still dial, and must be heard.
+func TestANodeThatNoDialReachesIsStillHeard(t *testing.T) {
+	one, two := startPair(t, nil, nil)
+	one.sendUntilHeard(two, 1)
+	swallowed := make(chan struct{})
+	one.post(func() {
+		one.cfg.Poller.Remove(one.link(linkID{2, wire.LaneRaft}).dialed.socket.FD())
+		close(swallowed)
+	})
+	<-swallowed
+	for giveUp := time.After(20 * time.Second); ; {
+		two.send(numbered(2, nil))
+		select {
+		case <-one.raft:
+			one.sendUntilHeard(two, 3)
+			return
+		case <-time.After(50 * time.Millisecond):
+		case <-giveUp:
+			t.Fatal("the node keeps sending on a connection that leads nowhere")
+		}
+	}
+}
