@@ -1,13 +1,17 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"math"
+	"net"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/drover-kv/drover/internal/api"
 	"github.com/drover-kv/drover/internal/ranges"
 )
 
@@ -16,8 +20,6 @@ type idFlag[T ~uint32 | ~uint64] struct {
 	id   *T
 	kind string
 }
-
-func nodeFlag(id *ranges.NodeID) idFlag[ranges.NodeID] { return idFlag[ranges.NodeID]{id, "node"} }
 
 func rangeFlag(id *ranges.RangeID) idFlag[ranges.RangeID] { return idFlag[ranges.RangeID]{id, "range"} }
 
@@ -31,6 +33,68 @@ func (f idFlag[T]) Set(text string) error {
 	}
 	*f.id = T(n)
 	return nil
+}
+
+// A nodeFlag names a node by its ID or by one of its addresses.
+type nodeFlag struct {
+	id   ranges.NodeID
+	addr string
+}
+
+func (f *nodeFlag) Type() string { return "node" }
+
+func (f *nodeFlag) String() string {
+	if f.id != 0 {
+		return f.id.String()
+	}
+	return f.addr
+}
+
+func (f *nodeFlag) Set(text string) error {
+	*f = nodeFlag{}
+	if _, port, err := net.SplitHostPort(text); err == nil && port != "" {
+		f.addr = text
+	} else if (idFlag[ranges.NodeID]{&f.id, "node"}).Set(text) != nil {
+		return fmt.Errorf("%q is neither a node ID, such as 3 or n3, nor a HOST:PORT", text)
+	}
+	return nil
+}
+
+// among returns the node that f names. An address outlives its stores, so it
+// stands for the one that is not dead, or else for the newest.
+func (f *nodeFlag) among(nodes []api.Node) (ranges.NodeID, error) {
+	var found ranges.NodeID
+	for _, n := range nodes {
+		if n.ID != f.id && (f.addr == "" || !slices.Contains([]string{n.Addr, n.RESP, n.HTTP}, f.addr)) {
+			continue
+		}
+		if n.State != api.Dead && n.State != api.Removed {
+			return n.ID, nil
+		}
+		found = max(found, n.ID)
+	}
+	switch {
+	case found != 0:
+		return found, nil
+	case f.addr != "":
+		return 0, fmt.Errorf("there is no node at %s: `drover status` lists them", f.addr)
+	}
+	return 0, fmt.Errorf("there is no node %v: `drover status` lists them", f.id)
+}
+
+// findNodes returns the IDs of the named nodes, or an error if the cluster does not list them all.
+func findNodes(ctx context.Context, c api.Cluster, names ...nodeFlag) ([]ranges.NodeID, error) {
+	status, err := ask(ctx, c.Status)
+	if err != nil {
+		return nil, err
+	}
+	ids := make([]ranges.NodeID, len(names))
+	for i, name := range names {
+		if ids[i], err = name.among(status.Nodes); err != nil {
+			return nil, err
+		}
+	}
+	return ids, nil
 }
 
 // A sizeFlag is a number of bytes, written with or without a unit.

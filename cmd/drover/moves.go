@@ -17,6 +17,7 @@ func init() { register(moveCommand(), movesCommand(), drainCommand()) }
 
 func moveCommand() *cobra.Command {
 	var m api.MoveRequest
+	var from, to nodeFlag
 	cmd := &cobra.Command{
 		Use:     "move RANGE --from NODE --to NODE",
 		Short:   "Move one replica of a range to another node",
@@ -24,16 +25,21 @@ func moveCommand() *cobra.Command {
 		Example: "  drover move r2 --from n1 --to n4 --wait",
 		Args:    argCount(1),
 	}
-	cmd.Flags().Var(nodeFlag(&m.From), "from", "the node that gives up its replica")
-	cmd.Flags().Var(nodeFlag(&m.To), "to", "the node that gets it")
+	cmd.Flags().Var(&from, "from", "the node that gives up its replica, by ID or address")
+	cmd.Flags().Var(&to, "to", "the node that gets it")
 	cmd.Flags().BoolVar(&m.Wait, "wait", false, "return when the move is done, not when it has begun")
 	return adminCommand(cmd, func(ctx context.Context, c api.Cluster, args []string) error {
 		if err := rangeFlag(&m.Range).Set(args[0]); err != nil {
 			return err
 		}
-		if m.From == 0 || m.To == 0 {
+		if from.String() == "" || to.String() == "" {
 			return usageError(cmd, errors.New("give both --from and --to"))
 		}
+		ids, err := findNodes(ctx, c, from, to)
+		if err != nil {
+			return err
+		}
+		m.From, m.To = ids[0], ids[1]
 		what := fmt.Sprintf("%v from %v to %v", m.Range, m.From, m.To)
 		if err := change(ctx, c, "moving "+what, func() error { return c.Move(ctx, m) }); err != nil {
 			return err
@@ -134,40 +140,58 @@ func cancelCommand() *cobra.Command {
 }
 
 func drainCommand() *cobra.Command {
-	var d api.DrainRequest
-	var wait bool
+	var wait, undo bool
 	cmd := adminCommand(&cobra.Command{
-		Use:     "drain NODE",
-		Short:   "Move everything off a node, so that it can be switched off",
-		Example: "  drover drain n4 --wait",
-		Args:    argCount(1),
+		Use:   "drain NODE...",
+		Short: "Move everything off some nodes, so that they can be switched off",
+		Long: "Move everything off some nodes, so that they can be switched off.\n\n" +
+			"A NODE is an ID or an address. If one cannot be drained, those before it go on draining.",
+		Example: "  drover drain n4 10.0.0.5:7400 --wait",
+		Args:    argsAtLeast(1),
 	}, func(ctx context.Context, c api.Cluster, args []string) error {
-		if err := nodeFlag(&d.Node).Set(args[0]); err != nil {
-			return err
-		}
-		if err := change(ctx, c, "telling the planner", func() error { return c.Drain(ctx, d) }); err != nil {
-			return err
-		}
-		if s, err := c.Status(ctx); err == nil && s.Moves.Paused && !d.Undo {
-			fmt.Println("Moves are paused, so the drain waits for `drover moves resume`.")
-		}
-		switch {
-		case d.Undo:
-			fmt.Printf("%v takes replicas again.\n", d.Node)
-		case !wait:
-			fmt.Printf("Draining %v; `drover status` shows it as removed once it is empty.\n", d.Node)
-		default:
-			if err := awaitStatus(ctx, c, 0, drained(d.Node)); err != nil {
+		names := make([]nodeFlag, len(args))
+		for i, arg := range args {
+			if err := names[i].Set(arg); err != nil {
 				return err
 			}
-			fmt.Printf("%v is empty, and can be switched off.\n", d.Node)
+		}
+		ids, err := findNodes(ctx, c, names...)
+		if err != nil {
+			return err
+		}
+		if err := markDraining(ctx, c, ids, undo); err != nil || !wait {
+			return err
+		}
+		for _, id := range ids {
+			if err := awaitStatus(ctx, c, 0, drained(id)); err != nil {
+				return err
+			}
+			fmt.Printf("%v is empty, and can be switched off.\n", id)
 		}
 		return nil
 	})
-	cmd.Flags().BoolVar(&wait, "wait", false, "return when the node is empty")
-	cmd.Flags().BoolVar(&d.Undo, "undo", false, "stop draining, and let the node take replicas again")
+	cmd.Flags().BoolVar(&wait, "wait", false, "return when the nodes are empty")
+	cmd.Flags().BoolVar(&undo, "undo", false, "stop draining, and let the nodes take replicas again")
 	cmd.MarkFlagsMutuallyExclusive("wait", "undo")
 	return cmd
+}
+
+// markDraining starts or stops each node's drain in turn, and says which it has done.
+func markDraining(ctx context.Context, c api.Cluster, ids []ranges.NodeID, undo bool) error {
+	for _, id := range ids {
+		if err := change(ctx, c, "telling the planner", func() error { return c.Drain(ctx, api.DrainRequest{Node: id, Undo: undo}) }); err != nil {
+			return err
+		}
+		if undo {
+			fmt.Printf("%v takes replicas again.\n", id)
+		} else {
+			fmt.Printf("Draining %v; `drover status` shows it as removed once it is empty.\n", id)
+		}
+	}
+	if s, err := c.Status(ctx); err == nil && s.Moves.Paused && !undo {
+		fmt.Println("Moves are paused, so the drain waits for `drover moves resume`.")
+	}
+	return nil
 }
 
 func drained(id ranges.NodeID) func(api.Status) (string, error) {

@@ -173,12 +173,22 @@ func replicaList(replicas []api.Replica) string {
 func eventsCommand() *cobra.Command {
 	var asJSON bool
 	var query api.EventQuery
+	var node nodeFlag
 	cmd := adminCommand(&cobra.Command{
 		Use:     "events",
 		Short:   "Show the recent history of moves, splits and nodes, with reasons",
 		Example: "  drover events --range r1000000007    why did this range move?",
 		Args:    argCount(0),
 	}, func(ctx context.Context, c api.Cluster, _ []string) error {
+		// An ID is not looked up, because the history may hold nodes that are no longer listed.
+		query.Node = node.id
+		if node.addr != "" {
+			ids, err := findNodes(ctx, c, node)
+			if err != nil {
+				return err
+			}
+			query.Node = ids[0]
+		}
 		events, err := ask(ctx, func(ctx context.Context) ([]api.Event, error) { return c.Events(ctx, query) })
 		if err != nil {
 			return err
@@ -194,7 +204,7 @@ func eventsCommand() *cobra.Command {
 	})
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.Flags().Var(rangeFlag(&query.Range), "range", "show only events of this range")
-	cmd.Flags().Var(nodeFlag(&query.Node), "node", "show only events of this node")
+	cmd.Flags().Var(&node, "node", "show only events of this node, by ID or address")
 	cmd.Flags().IntVar(&query.Limit, "limit", 50, "show the newest so many")
 	return cmd
 }

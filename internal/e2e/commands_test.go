@@ -180,3 +180,33 @@ func TestUpFindsItsDataAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestNodesAreNamedByIDOrAddress(t *testing.T) {
+	c := start(t, local.Options{Nodes: 5})
+	c.wait("--even")
+	c.run("moves", "pause")
+	nodes, r := c.status().Nodes, c.ranges()[0]
+	from := nodes[slices.IndexFunc(nodes, func(n api.Node) bool { return n.ID == r.Leader })]
+	to := nodes[slices.IndexFunc(nodes, func(n api.Node) bool {
+		return !slices.ContainsFunc(r.Replicas, func(r api.Replica) bool { return r.Node == n.ID })
+	})]
+	c.prints(fmt.Sprintf("from %v to %v", from.ID, to.ID), "move", r.ID.String(), "--from", from.Addr, "--to", to.Addr, "--wait")
+	if got := c.run("events", "--node", nodes[4].Addr); !strings.Contains(got, "joined at "+nodes[4].Addr) || strings.Count(got, "joined") != 1 {
+		t.Errorf("the events of %v are:\n%s", nodes[4].ID, got)
+	}
+	c.run("moves", "resume")
+
+	states := func(want ...api.NodeState) {
+		t.Helper()
+		if got := c.status().Nodes; got[3].State != want[0] || got[4].State != want[1] {
+			t.Errorf("the nodes are %v and %v, not %v", got[3].State, got[4].State, want)
+		}
+	}
+	c.refuses("no node at 127.0.0.1:1", "drain", nodes[3].Addr, "127.0.0.1:1")
+	c.refuses("no node n9", "drain", nodes[3].Addr, "n9")
+	states(api.Live, api.Live)
+	c.run("drain", nodes[3].Addr, nodes[4].ID.String(), "--wait")
+	states(api.Removed, api.Removed)
+	c.run("drain", nodes[3].ID.String(), nodes[4].Addr, "--undo")
+	states(api.Live, api.Live)
+}
