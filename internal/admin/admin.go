@@ -5,11 +5,13 @@ package admin
 
 import (
 	"fmt"
+	stdlog "log"
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
 	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -75,6 +77,19 @@ func NewServer(handler http.Handler, log *slog.Logger) *http.Server {
 		ReadTimeout:       time.Minute,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    4 << 10, // The server allows 4 KiB more. Parsed, they can take twenty times that.
-		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelDebug),
+		ErrorLog:          stdlog.New(serverLog{log}, "", 0),
 	}
+}
+
+// A serverLog takes the complaints of an http.Server. Most are about callers, and of no
+// interest. But the server also recovers from a handler's panic, and says so nowhere else.
+type serverLog struct{ log *slog.Logger }
+
+func (l serverLog) Write(line []byte) (int, error) {
+	if text := strings.TrimSpace(string(line)); strings.HasPrefix(text, "http: panic") {
+		l.log.Error(text)
+	} else {
+		l.log.Debug(text)
+	}
+	return len(line), nil
 }

@@ -3,9 +3,11 @@ package admin
 import (
 	"errors"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -79,5 +81,19 @@ func TestIdleConnectionsMakeWay(t *testing.T) {
 	_ = idle[0].SetDeadline(time.Now().Add(time.Minute))
 	if _, err := idle[0].Read(make([]byte, 1)); err != io.EOF {
 		t.Errorf("the oldest connection got %v", err)
+	}
+}
+
+func TestAHandlerThatPanicsIsLogged(t *testing.T) {
+	var logged strings.Builder
+	server := httptest.NewUnstartedServer(nil)
+	server.Config = NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic("a bug") }), slog.New(slog.NewTextHandler(&logged, nil)))
+	server.Start()
+	if resp, err := server.Client().Get(server.URL); err == nil {
+		resp.Body.Close()
+	}
+	server.Close()
+	if !strings.Contains(logged.String(), "a bug") {
+		t.Errorf("the log has only %q", logged.String())
 	}
 }

@@ -3,8 +3,11 @@ package control
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/drover-kv/drover/internal/api"
 	"github.com/drover-kv/drover/internal/control/reporter"
@@ -52,10 +55,18 @@ func (c *Control) collectLoop(ctx context.Context) {
 // reportLoop is the reporter's sender.
 func (c *Control) reportLoop(ctx context.Context) {
 	complained := false // Of the current outage.
+	refusals := rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
 		to, draft := c.plannerPeer(), c.reporter.Draft(c.Roster().Version)
 		reply, err := callPlanner(ctx, c, to, callReport, draft.Report, reporter.ReportTimeout)
-		if err != nil {
+		if api.CodeOf(err) == api.Invalid {
+			refusals.Do(func() {
+				c.cfg.Log.Error("the planner cannot read this node's report, which is a bug", "planner", to.Node, "error", err,
+					"report", fmt.Sprintf("%.16384x", draft.Append(nil)))
+			})
+			sleep(ctx, c.reporter.Refused(draft))
+			continue
+		} else if err != nil {
 			pause := c.reporter.Failed(draft)
 			if !complained && c.reporter.LostFor() > plannerPatience && ctx.Err() == nil {
 				complained = true

@@ -153,7 +153,7 @@ func (ctl *control) send() {
 			return
 		}
 		var r report.Report
-		r.Read(codec.NewReader(encoded))
+		mustDecode(encoded, r.Read)
 		reply := co.Report(r)
 		answer(reply.Append(nil), nil)
 	}, func(encoded []byte, err error) {
@@ -162,7 +162,7 @@ func (ctl *control) send() {
 			return
 		}
 		var reply report.Reply
-		reply.Read(codec.NewReader(encoded))
+		mustDecode(encoded, reply.Read)
 		if len(reply.Roster) > 0 {
 			r, err := roster.Decode(reply.Roster)
 			must(err)
@@ -174,6 +174,13 @@ func (ctl *control) send() {
 			p.when(pause, ctl.send)
 		}
 	})
+}
+
+// mustDecode fails the run on a message that a real node would refuse.
+func mustDecode(encoded []byte, read func(*codec.Reader)) {
+	in := codec.NewReader(encoded)
+	read(in)
+	must(in.Close())
 }
 
 // seekPlanner stands in for the inquiry of package control. It asks every peer for the system

@@ -139,6 +139,13 @@ func (o *outbox) putBack(r *report.Report) {
 	}
 }
 
+// forgetSurvey stops later reports from claiming that the planner has been sent every replica.
+func (o *outbox) forgetSurvey() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.surveyed, o.pending = 0, 0
+}
+
 func (o *outbox) hasDelivered(parcel uint64) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()

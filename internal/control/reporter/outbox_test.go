@@ -1,11 +1,14 @@
 package reporter
 
 import (
+	"context"
 	"slices"
 	"testing"
 
+	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/control/report"
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/store"
 )
 
 func TestASurveyCountsOnlyOnceAllOfItIsDelivered(t *testing.T) {
@@ -31,5 +34,27 @@ func TestASurveyCountsOnlyOnceAllOfItIsDelivered(t *testing.T) {
 	}
 	if !slices.ContainsFunc(last.Loads, func(l report.Load) bool { return l.Range == 1 && l.Bytes == 2 }) {
 		t.Error("a load that was put back replaced a newer one")
+	}
+}
+
+func TestASurveyThatWasRefusedIsMadeAgain(t *testing.T) {
+	nothing := func() {}
+	rp := New(Config{
+		Self: func() ranges.NodeID { return 1 }, Now: clock.Now, WakeCollector: nothing, WakeSender: nothing,
+		OnLoop: func(context.Context, int, func(*store.Store, int)) error { return nil },
+	})
+	reply := &report.Reply{Tenure: 7}
+	rp.Delivered(t.Context(), rp.Draft(0), reply)
+	rp.news.survey = 0
+	rp.outbox.add(parcel{surveyed: 7, routes: []ranges.Route{{Desc: ranges.Founding(2, 1)}}})
+	rp.Refused(rp.Draft(0))
+
+	next := rp.Draft(0)
+	if len(next.Routes) > 0 || next.Surveyed != 0 {
+		t.Errorf("the next report has %d routes, and says it surveyed for %d", len(next.Routes), next.Surveyed)
+	}
+	rp.Delivered(t.Context(), next, reply)
+	if rp.news.survey != 7 {
+		t.Error("no new survey follows")
 	}
 }

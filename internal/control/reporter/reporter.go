@@ -7,7 +7,7 @@
 //   - The collector calls Survey once, and then Collect whenever it is woken or
 //     UntilVitals has passed, at least CollectGap apart.
 //   - The sender calls Draft, sends the report to Planner, and passes the outcome to
-//     Delivered or Failed, which say when the next report is due.
+//     Delivered, Failed or Refused, which say when the next report is due.
 package reporter
 
 import (
@@ -132,6 +132,16 @@ func (rp *Reporter) Failed(d Draft) (pause time.Duration) {
 	rp.lost.CompareAndSwap(0, int64(d.Began))
 	rp.WakeCollector() // A replica of the system range here knows best.
 	return min(RetryGap+rp.LostFor()/10, report.Interval/2)
+}
+
+// Refused gives up d, which the planner could not read. Put back, it would spoil every later
+// report, and the node would pass for dead. Once the planner has taken a report without it, a
+// new survey makes up for what is lost. The sender first waits for pause.
+func (rp *Reporter) Refused(d Draft) (pause time.Duration) {
+	rp.outbox.forgetSurvey()
+	rp.tenure = 0
+	rp.lost.CompareAndSwap(0, int64(d.Began))
+	return report.Interval / 2
 }
 
 // LostFor returns how long reports have been failing.
