@@ -69,6 +69,21 @@ Stepping down was the easy half. The old leader has the longest log, and its fol
 "No peer answers heartbeats" is not enough to call a node cut off. A new node has no peers, and a node whose few peers are down can still route Redis
 commands to the rest. So a node that has no live peer, leads nothing and cannot reach the planner asks every member directly, and is cut off only if none answers.
 
+A later check found a node that passed `/readyz` and served nothing: the only node of its cluster, with every replica waiting for a copy after its
+manifest was cut short. It had no peers to be cut off from, and its disk was moving. That case now fails too. A node with peers still passes without data, since it can route.
+
+## A node that was never heard again
+In one chaos run a node came back from a power cut, delivered one report, and then no other to either of two planners. It went on serving its 13 ranges.
+Each time that it was declared dead it registered again at the first try, through the same route that reports take, so its idea of the planner was right. Its
+connections were old, which speaks against timeouts and broken connections. That leaves a report that the planner refused, probably the full report that follows the first.
+
+**The cause was not found.** The decoder can refuse only an invalid descriptor, and we found no way for one to arise. The simulator had ignored the decoder's errors; it
+now fails on them, and 600 seeds showed none. We changed what would make such a fault last, and what hid it:
+
+- A report that failed went back into the outbox, whatever the reason, so one unreadable item would spoil all later reports. A refused report is now logged with its bytes and dropped,
+  and the node reports all its replicas again after the next one has got through. If the item is in the store itself, the node stays live but the status stays stale.
+- Go's HTTP server recovers from a handler's panic, and we logged that at the debug level, so the logs could not rule one out in the planner. It is now an error.
+
 ## What is left
 - Only leading shows whether a node's appends pass. So a node that stays broken is tried again every 80 s, and each try holds up the ranges that it is given for about 3 s.
   After a fault that made nodes abstain, leaders can stay uneven for up to 80 s.

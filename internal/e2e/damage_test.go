@@ -327,6 +327,51 @@ func TestOneNodeServesWhatIsSound(t *testing.T) {
 	}
 }
 
+func TestOneNodeThatHasLostEveryRangeIsNotReady(t *testing.T) {
+	s := stock(t, 1, smallValues)
+	n := s.Node(0)
+	manifests, _ := filepath.Glob(filepath.Join(n.Dir, "store/data/MANIFEST-*"))
+	for _, path := range manifests {
+		info, err := os.Stat(path)
+		check(t, err)
+		check(t, os.Truncate(path, info.Size()/2))
+	}
+	check(t, n.Start())
+	s.found(n)
+	if status := s.status(); status.Waiting < storedRanges {
+		t.Fatalf("only %d replicas have lost their data", status.Waiting)
+	}
+	eventually(t, func() error {
+		if err := readyz(t, n); err == nil || !strings.Contains(err.Error(), "lost the data") {
+			return fmt.Errorf("/readyz says %v", err)
+		}
+		return nil
+	})
+}
+
+func TestDamageInTheRaftLogShowsInStatus(t *testing.T) {
+	s := stock(t, 3, smallValues)
+	s.flip(s.Node(0), "../log/*", s.value(7, storedKeys/2))
+	s.resume()
+	s.scrub()
+	s.found(s.Node(0))
+	s.prints("damage in the Raft log", "status")
+	s.sound()
+	s.reads()
+}
+
+func TestAStoreThatIsSetAsideShowsInStatus(t *testing.T) {
+	s := stock(t, 3, smallValues)
+	n := s.Node(0)
+	s.flip(n, "../../identity.json", []byte("luster"))
+	s.resume()
+	s.found(n)
+	s.prints("set-aside-1", "status")
+	if found := metric(t, n, "drover_damage_found_total"); found != 1 || n.ID() == s.ids[0] {
+		t.Errorf("%v, which was %v, has %v findings", n.ID(), s.ids[0], found)
+	}
+}
+
 // crampedDisk has too little room for a copy of anything, even of a damaged replica.
 var crampedDisk = tether.Room{Free: 200 << 20, Total: 8 << 30}
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/drover-kv/drover/internal/erode"
 )
@@ -16,6 +17,7 @@ import (
 // A SetAsideStore is the files of a store that this directory held before.
 type SetAsideStore struct {
 	Path string
+	Time time.Time // When it was set aside.
 	// Identity is the store's own, as of its retirement. If the directory's identity file
 	// was lost, it is as of the store's first boot, and failing that it is zero.
 	Identity Identity
@@ -61,6 +63,7 @@ func (d *Dir) SetAside() (string, error) {
 		if _, err := os.Lstat(aside); err == nil {
 			continue
 		}
+		_ = os.Chtimes(store, time.Time{}, time.Now()) // It only dates a line in the status.
 		if err := os.Rename(store, aside); err != nil {
 			return "", err
 		}
@@ -75,6 +78,9 @@ func (d *Dir) SetAsideStores() (stores []SetAsideStore, err error) {
 		if strings.HasPrefix(entry.Name(), asidePrefix) {
 			s := SetAsideStore{Path: filepath.Join(d.path, entry.Name())}
 			s.Identity, _ = Read(s.Path) // A store whose identity cannot be read has none.
+			if info, err := entry.Info(); err == nil {
+				s.Time = info.ModTime()
+			}
 			stores = append(stores, s)
 		}
 	}

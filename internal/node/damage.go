@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -86,8 +87,24 @@ func (w *worker) cure(dataDir string, options storage.Options) error {
 	} else if finding != nil {
 		w.cfg.Log.Warn("took the damaged files out of the data", "files", finding.Damaged, "replicas_kept", finding.Kept, "took", time.Since(began))
 	}
-	w.damage.Store(new(summarize(storage.Findings(dataDir, options))))
-	return nil
+	aside, err := w.dir.SetAsideStores()
+	w.damage.Store(new(withSetAside(summarize(storage.Findings(dataDir, options)), aside)))
+	return err
+}
+
+// withSetAside counts each store that is still set aside as one finding: it was on the same
+// disk, and the node that took its place is the only one that can tell of it.
+func withSetAside(d control.Damage, stores []identity.SetAsideStore) control.Damage {
+	for _, s := range stores {
+		if s.Identity.Node == 0 {
+			continue // Its first boot did not finish.
+		}
+		d.Count++
+		if s.Time.After(d.At) {
+			d.At, d.What = s.Time, fmt.Sprintf("the store of %v could not be trusted, and is in %s", s.Identity.Node, filepath.Base(s.Path))
+		}
+	}
+	return d
 }
 
 func summarize(findings []storage.Finding) control.Damage {

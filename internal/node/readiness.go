@@ -17,6 +17,7 @@ var (
 	errDiskStalled = errors.New("this node cannot serve: its disk has stalled")
 	errLoopStuck   = errors.New("this node cannot serve: its event loop does not answer")
 	errCutOff      = errors.New("this node cannot serve: it is cut off from all other nodes")
+	errNoData      = errors.New("this node cannot serve: it has lost the data of every range, and there is no other node")
 )
 
 // watchReadiness keeps life.unfit up to date until ctx ends.
@@ -44,15 +45,23 @@ func (w *worker) watchReadiness(ctx context.Context) {
 func (w *worker) checkReadiness(ctx context.Context) error {
 	type state struct {
 		ranges.PeerView
-		leaders int
+		store.Stats
 	}
-	s, answered := ask(w, health.Limit, func(s *store.Store) state { return state{s.Peers(), s.Stats().Leaders} })
+	s, answered := ask(w, health.Limit, func(s *store.Store) state {
+		stats := s.Stats()
+		if _, held := s.Status(ranges.SystemRange); held {
+			stats.Replicas-- // It serves no client.
+		}
+		return state{s.Peers(), stats}
+	})
 	switch {
 	case !answered:
 		return errLoopStuck
 	case s.Verdicts.On(w.id.Node) == health.DiskStalled:
 		return errDiskStalled
-	case s.Live > 0 || s.leaders > 0:
+	case s.Replicas == 0 && s.Waiting > 0 && len(w.control.Roster().Members) == 1:
+		return errNoData
+	case s.Live > 0 || s.Leaders > 0:
 		return nil
 	case w.control.Isolated(ctx):
 		// Otherwise it serves nothing itself, but can still route commands to others.
