@@ -103,13 +103,12 @@ func (l *loop) round(readable []int) (next clock.Time) {
 			l.peers.Read(fd)
 		}
 	}
-	if l.ring != nil {
-		l.ring.Reap()
-	}
+	l.reapSync()
 	l.inbox.swap(&l.items)
 	next = l.act()
 	// A sync may have ended during a long round. Its acknowledgements would otherwise
 	// wait for the end of the next round, and so would the start of the next sync.
+	l.reapSync()
 	if l.inbox.swapFuncsIf(syncFinished, &l.items) {
 		next = l.act()
 	}
@@ -118,6 +117,13 @@ func (l *loop) round(readable []int) (next clock.Time) {
 	}
 	l.replies.Offer()
 	return next
+}
+
+// reapSync moves the end of a sync from the ring to the inbox.
+func (l *loop) reapSync() {
+	if l.ring != nil {
+		l.ring.Reap()
+	}
 }
 
 // act hands the store what was taken from the inbox, and lets it work.
