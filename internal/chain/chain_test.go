@@ -1,8 +1,10 @@
 package chain
 
 import (
+	"runtime"
 	"slices"
 	"testing"
+	"weak"
 
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -75,4 +77,28 @@ func TestAChainBoundsWhatIsInFlight(t *testing.T) {
 			t.Errorf("values of %d bytes: %d are sent, and %d after one answer", valueBytes, len(attempts), len(more))
 		}
 	}
+}
+
+// The commands of an MGET live until the last of them ends. If each kept its answer, a client
+// could fill a node with values that no account shows.
+func TestAnEndedCommandDoesNotKeepItsValue(t *testing.T) {
+	var ch Chain
+	ch.Aim(2)
+	commands := []*Command{{Op: wire.Get}, {Op: wire.Get}}
+	ch.Push(commands[0])
+	ch.Push(commands[1]) // It shares the first one's request.
+	_, attempts := sendAll(&ch)
+	value := make([]byte, wire.MaxValueBytes)
+	kept := weak.Make(&value[0])
+	ch.Hear(attempts[0], &wire.Response{Value: value})
+	for c := range ch.Collect().All() {
+		if resp, _ := c.Outcome(); len(resp.Value) != wire.MaxValueBytes {
+			t.Errorf("a read got %d bytes", len(resp.Value))
+		}
+	}
+	runtime.GC()
+	if kept.Value() != nil {
+		t.Error("the value is still in memory")
+	}
+	runtime.KeepAlive(commands)
 }

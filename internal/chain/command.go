@@ -82,10 +82,15 @@ const (
 
 // Outcome says how c ended. The response is set only with Answered. If c was the head when it was
 // answered, the response's Value is the very slice that Hear was given.
+//
+// Outcome hands the value over, and so may be called only once. The command's owner may keep
+// it for long, and must not thereby keep a value that it has copied or dropped.
 func (c *Command) Outcome() (wire.Response, Outcome) {
+	value := c.read
+	c.read = nil
 	switch {
 	case c.answered && c.code != wire.ValueLost:
-		return wire.Response{Code: c.code, Value: c.read, Number: c.number, Detail: c.detail}, Answered
+		return wire.Response{Code: c.code, Value: value, Number: c.number, Detail: c.detail}, Answered
 	case c.doubtful:
 		return wire.Response{}, Unknown
 	}

@@ -36,12 +36,28 @@ func (p *pipeline) start(due []*command) {
 func (p *pipeline) push(c *command) {
 	read := p.now
 	for i := range c.parts {
+		if i > 0 && p.isFailedRead(c) {
+			c.parts[i].Refuse(errUnwanted)
+			continue
+		}
 		for !p.server.Backend.TryPush(&p.turn, &c.parts[i].Command, p.now) {
 			p.pause()
 			p.turn.Await(p.server.budget/2 - p.now.Sub(read)) // The rest is for the answer.
 			p.resume(false, true)
 		}
 	}
+}
+
+var errUnwanted = errors.New("the command has already failed")
+
+// isFailedRead reports whether any more values that c reads would only be dropped.
+func (p *pipeline) isFailedRead(c *command) bool {
+	if c.op.Writes() {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return c.failed != ""
 }
 
 // Receive implements router.Receiver.
