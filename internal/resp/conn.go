@@ -108,18 +108,30 @@ func (c *conn) greet() error {
 	if c.server.Auth != nil {
 		c.access = c.server.Auth.Connect(state)
 	}
-	if c.access != NoAccess {
-		var holder string
-		if state != nil && len(state.PeerCertificates) > 0 {
-			holder = state.PeerCertificates[0].Subject.CommonName
-		}
-		c.pipe.account.Authenticate(holder)
+	if c.access != NoAccess && state != nil && len(state.PeerCertificates) > 0 {
+		c.pipe.account.Authenticate(state.PeerCertificates[0].Subject.CommonName)
 	}
 	return nil
 }
 
+// awaitFirstCommand keeps a connection that needs no credential a guest until it sends
+// something. A guest has time in which it cannot be evicted, and a client has none: in a flood
+// it could become the idlest before its first command had arrived.
+func (c *conn) awaitFirstCommand(in *bufio.Reader) error {
+	if _, err := in.Peek(1); err != nil || c.access == NoAccess {
+		return err
+	}
+	// Holding something for the command makes the client busy from its first moment.
+	err := c.reserve(argOverhead)
+	c.pipe.account.Authenticate("")
+	return err
+}
+
 func (c *conn) readCommands() error {
 	p := parser{in: bufio.NewReaderSize(c, readBufferBytes), reserve: c.reserve}
+	if err := c.awaitFirstCommand(p.in); err != nil {
+		return err
+	}
 	for !c.quitting && c.pipe.awaitRoom() {
 		c.midCommand, c.readBy = p.in.Buffered() > 0, time.Time{}
 		args, err := p.next()

@@ -8,9 +8,11 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/quota"
 	"github.com/drover-kv/drover/internal/rawio"
 	"github.com/drover-kv/drover/internal/router"
@@ -234,6 +236,47 @@ func TestSlowIdleAndExcessConnectionsAreDropped(t *testing.T) {
 	first.script("PING => PONG")
 	d.dial().script("PING => PONG")
 	first.expect("closed")
+}
+
+func TestAFloodDoesNotEvictAClientBeforeItsFirstCommand(t *testing.T) {
+	const clients = 4
+	d := open(t, func(d *door) { d.Quota = quota.NewPool(quota.Limits{Connections: 100, Clients: clients}) })
+	newcomer := d.dial()
+	for range 10 * clients {
+		d.dial().script("PING => PONG")
+	}
+	newcomer.script("SET a 1 => OK")
+}
+
+func TestSilentConnectionsDoNotEvictAClient(t *testing.T) {
+	d := open(t, func(d *door) { d.Quota = quota.NewPool(quota.Limits{Connections: 100, Clients: 2}) })
+	c := d.dial()
+	c.script("SET a 1 => OK")
+	for range 40 {
+		d.dial()
+	}
+	d.dial().script("PING => PONG") // By now all have been accepted.
+	c.script("GET a => '1'")
+}
+
+func TestAReadThatHasFailedAsksForNoMoreValues(t *testing.T) {
+	backend := &counting{fake: &fake{data: map[string][]byte{"big": make([]byte, wire.MaxValueBytes)}}}
+	c := open(t, func(d *door) { d.Backend, d.Quota = backend, withBytes(4<<20) }).dial()
+	c.script("MGET" + strings.Repeat(" big", 30) + " => -TRYAGAIN")
+	if n := backend.pushed.Load(); n > 5 {
+		t.Errorf("%d values were read, though only four fit", n)
+	}
+}
+
+// A counting Backend counts the commands that are pushed.
+type counting struct {
+	*fake
+	pushed atomic.Int32
+}
+
+func (c *counting) TryPush(t *router.Turn, cmd *router.Command, now clock.Time) bool {
+	c.pushed.Add(1)
+	return c.fake.TryPush(t, cmd, now)
 }
 
 func TestShutdownAnswersWhatHasBegun(t *testing.T) {
