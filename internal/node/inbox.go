@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/poll"
+	"github.com/drover-kv/drover/internal/quota"
 	"github.com/drover-kv/drover/internal/transport"
 )
 
@@ -33,14 +34,16 @@ const (
 // a time by swapping slices, so that neither side allocates. Adding to it never blocks, and
 // costs a system call only if the loop has to be woken.
 //
-// Clients' calls are refused beyond a limit. Functions are bounded by their senders.
+// Clients' calls are refused beyond a limit, which small and large calls have apart, so that
+// a few of the largest values cannot get everyone's small writes refused. Functions are
+// bounded by their senders.
 type inbox struct {
 	limit int // Bytes of clients' calls.
 	wake  *poll.Signal
 
 	mu      sync.Mutex
 	items   inboxItems
-	bytes   int
+	bytes   struct{ small, large int }
 	highest urgency // Of the items; zero if there are none.
 	awaited urgency // The least that must wake the loop; zero while it is awake.
 	closed  bool
@@ -64,14 +67,18 @@ func (in *inbox) submit(batch []submission) (taken bool) {
 	for _, s := range batch {
 		size += itemBytes + s.call.Request.Size()
 	}
+	queued := &in.bytes.small
+	if size > len(batch)*quota.AllowanceBytes {
+		queued = &in.bytes.large
+	}
 	in.mu.Lock()
-	taken = in.bytes < in.limit && !in.closed
+	taken = *queued < in.limit && !in.closed
 	if taken {
 		if len(in.items.submissions) == 0 {
 			in.items.since = batch[0].arrived
 		}
 		in.items.submissions = append(in.items.submissions, batch...)
-		in.bytes += size
+		*queued += size
 	}
 	in.unlockAndWake(ordinary)
 	return taken
@@ -108,7 +115,7 @@ func (in *inbox) swap(items *inboxItems) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	*items, in.items = in.items, inboxItems{funcs: items.funcs[:0], submissions: items.submissions[:0]}
-	in.bytes, in.highest, in.awaited = 0, 0, 0
+	in.bytes.small, in.bytes.large, in.highest, in.awaited = 0, 0, 0, 0
 }
 
 // swapFuncsIf is swap for the functions alone, if one of them has urgency u.

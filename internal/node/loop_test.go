@@ -131,3 +131,14 @@ func TestAFullInboxRefusesClients(t *testing.T) {
 		t.Error("it should take a call again in the next round")
 	}
 }
+
+func TestLargeCallsLeaveRoomInTheInboxForSmallOnes(t *testing.T) {
+	in := &inbox{limit: wire.MaxValueBytes}
+	large := []submission{{call: &transport.Call{Request: wire.Request{Op: wire.Put, Value: make([]byte, wire.MaxValueBytes)}}}}
+	if !in.submit(large) || in.submit(large) {
+		t.Error("it should take one large call, and refuse the next")
+	}
+	if !in.submit([]submission{{call: new(transport.Call)}}) {
+		t.Error("it refused a small call")
+	}
+}
