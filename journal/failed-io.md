@@ -83,6 +83,10 @@ That is a slow sender beside fast ones, or a large range among small ones. The g
 
 `identity.json`, `roster.json` and the listing of the store's directories already told an error from absence.
 
+A failed write or sync of `sightings.json` does not stop the node, although the guarantees once said that every one does. We corrected the page and not the code.
+A failed sync is dangerous where a later one can succeed without the lost pages, and here each save writes a whole new file and renames it. Nothing is acknowledged on
+the strength of that file, and a node that stopped would be no witness at all. The node warns, and tries again every second (`TestAFailedSaveOfSightingsIsTriedAgain`).
+
 ## The sweep
 `TestFailedIO` runs 13 kinds of work, from opening to ingesting, against 9 kinds of failure: once, at one place for good, or everywhere for good.
 It fails the first operation, then in a fresh copy the second, and so on; a failed read or write is half done. Each call must give an error or

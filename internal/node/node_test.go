@@ -91,6 +91,36 @@ func TestANewBootCutsOffTheOneBefore(t *testing.T) {
 	}
 }
 
+func TestAFailedSaveOfSightingsIsTriedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := t.TempDir()
+		dir, err := identity.Open(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer dir.Close()
+		obstacle := filepath.Join(path, "sightings.json.new")
+		if err := os.Mkdir(obstacle, 0o700); err != nil {
+			t.Fatal(err)
+		}
+		w := mustWitness(t, dir)
+		w.log = slog.New(slog.DiscardHandler)
+		go w.keep(t.Context())
+		_, _ = w.vouch(3, string(identity.History{}.Begin(1).Append(nil)))
+		saved := func() bool {
+			time.Sleep(saveInterval)
+			synctest.Wait()
+			return mustWitness(t, dir).Seen(3).Boot != 0
+		}
+		if saved() {
+			t.Fatal("the save did not fail")
+		}
+		if err := os.Remove(obstacle); err != nil || !saved() {
+			t.Errorf("the sighting is not on disk once it can be written: %v", err)
+		}
+	})
+}
+
 func TestRangeIDsStayBelowWhatIsDurable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ids, saves := newRangeIDs(2, 0, rangeIDsAhead), make(chan error)

@@ -100,7 +100,9 @@ func (w *witness) vouch(from ranges.NodeID, encoded string) (context.Context, er
 	return t.ctx, nil
 }
 
-// keep saves the sightings as they change, and once more when ctx ends.
+// keep saves the sightings as they change, and once more when ctx ends. A save that fails
+// does not stop the node: the store has promised nothing in them, and each save writes a whole
+// new file, so the next one does not rely on anything that a failed sync left behind.
 func (w *witness) keep(ctx context.Context) {
 	tick := time.NewTicker(saveInterval)
 	defer tick.Stop()
