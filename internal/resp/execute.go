@@ -36,7 +36,7 @@ func (p *pipeline) start(due []*command) {
 func (p *pipeline) push(c *command) {
 	read := p.now
 	for i := range c.parts {
-		if i > 0 && p.isFailedRead(c) {
+		if i > 0 && !c.op.Writes() && !p.prepareRead(&c.parts[i]) {
 			c.parts[i].Refuse(errUnwanted)
 			continue
 		}
@@ -50,14 +50,19 @@ func (p *pipeline) push(c *command) {
 
 var errUnwanted = errors.New("the command has already failed")
 
-// isFailedRead reports whether any more values that c reads would only be dropped.
-func (p *pipeline) isFailedRead(c *command) bool {
-	if c.op.Writes() {
-		return false
-	}
+// prepareRead is for the further keys of a read, which go out without a look at the
+// connection's backlog. It reports whether the value is still wanted.
+//
+// While memory is short, the router is told to expect values as long as the connection's.
+// Going by a range's average, it could put thousands of large reads on a connection to
+// another node before the first answer, and small requests would wait behind them all.
+func (p *pipeline) prepareRead(part *part) (wanted bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return c.failed != ""
+	if p.account.Pressed() {
+		part.AnswerBytes = int32(p.valueSize)
+	}
+	return part.of.failed == ""
 }
 
 // Receive implements router.Receiver.

@@ -268,14 +268,26 @@ func TestAReadThatHasFailedAsksForNoMoreValues(t *testing.T) {
 	}
 }
 
-// A counting Backend counts the commands that are pushed.
+func TestTheRouterIsWarnedOfLargeReadsOnlyWhenMemoryIsShort(t *testing.T) {
+	for budget, want := range map[int64]bool{64 << 20: false, 2 << 20: true} {
+		backend := &counting{fake: &fake{data: map[string][]byte{}}}
+		c := open(t, func(d *door) { d.Backend, d.Quota = backend, withBytes(budget) }).dial()
+		c.script("EXISTS a b c d e f g h => 0")
+		if got := backend.expected.Load(); got > 0 != want {
+			t.Errorf("with a budget of %d bytes, the router was to expect %d", budget, got)
+		}
+	}
+}
+
+// A counting Backend counts the commands that are pushed, and the bytes that they expect.
 type counting struct {
 	*fake
-	pushed atomic.Int32
+	pushed, expected atomic.Int32
 }
 
 func (c *counting) TryPush(t *router.Turn, cmd *router.Command, now clock.Time) bool {
 	c.pushed.Add(1)
+	c.expected.Add(cmd.AnswerBytes)
 	return c.fake.TryPush(t, cmd, now)
 }
 

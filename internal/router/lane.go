@@ -43,6 +43,10 @@ type Command struct {
 	// After a failure the lane refuses any other, so that none passes a write that ended as unknown
 	// before the caller could decide whether it should.
 	CaughtUp bool
+
+	// AnswerBytes is how long the caller fears that a read's value is. The lines count it
+	// in place of the range's average, if it is more.
+	AnswerBytes int32
 }
 
 // Refuse ends a command that has not been pushed.
@@ -146,7 +150,7 @@ func (r *Router) tryStart(t *Turn, cmd *Command, req *wire.Request, now clock.Ti
 		if !cmd.Held.Load() && r.getHere(home, cmd) {
 			return true
 		}
-		size += home.rowBytes.Load() // Its answer takes room too.
+		size += max(home.rowBytes.Load(), int64(cmd.AnswerBytes)) // Its answer takes room too.
 	}
 	if !t.passes(r, home, ok, size) {
 		if t.vain {
