@@ -75,6 +75,33 @@ So it may be 5 to 10% of those paths alone. On real nodes, one run each of small
 - **Forwarded reads took a 128 MiB node to 267.** Their memory is on the leader, where no account sees it. The lane's queue was 32 MiB and each job read 4 MiB; now it peaks at 137.
 - **Forwarded scans once held a write for 959 ms,** and three repeats gave 106 to 156. The cause was not found, and the disk was shared. With the smaller queue and jobs it was 44 and 232 ms, and 257 on 128 MiB nodes.
 
+## What a second check found
+These runs had three nodes with `--memory 256MiB`, whose limit is 320, on a busy machine.
+
+**Values that had been dropped stayed in memory.** 200 Redis connections each sent 20 MGETs of thirty 1 MiB values and read nothing. A node peaked at 344 and 339 MiB in two of three runs.
+We suspected the transport's copies, the row cache and the log, but the cause was one field. A `chain.Command` kept the response that it had lent to its owner, and an MGET's commands live until the last is answered.
+So an MGET held every value, also those that its account had refused. A command now hands its value over, and a read that has failed asks for no more. Five runs then peaked at 120 to 162 MiB.
+
+**Small writes still failed under that flood,** all of them in two of two runs. The router judges a read by its range's average, which was small. By our reading it sent about 2,000 large reads down the connection that
+carries small requests to the leader, and writes waited behind them. While memory is short, the Redis port now passes on its connection's own forecast for the further keys of a read. None of 48 writes failed in three runs.
+It does not always pass it on, because a new connection expects 256 KiB, and clients that connect for each small MGET would then queue for no reason.
+In another run, puts of 1 MiB filled the loop's inbox and got a small write refused. Small and large calls now each have the inbox's limit to themselves.
+
+**A newcomer could be evicted before its first command.** Without credentials a connection became a client when it was accepted, and so the idlest one if 512 others came before its first bytes did.
+It now stays a guest, with a guest's half second, until it sends something. Connections that send nothing therefore no longer evict clients either.
+
+**The kernel's queue overflows under 8,192 unfinished handshakes, and we did not fix that.** We guessed that accepting and evicting were slow. On a node of two cores with `--memory 512MiB`, the loop took 5,000 connections a second,
+spent 7% of its time closing those that it evicted, and 82% waiting for a guest's time to run out. Each row is one run of 10 s, in which no valid client failed.
+
+| Guest's time | `net.core.somaxconn` | Overflows of the queue | Slowest new native client |
+|---|---|---|---|
+| 500 ms | 4,096 | 37,432 | 2.6 s |
+| 100 ms | 4,096 | 38,011 | 1.6 s |
+| 500 ms | 16,384 | 0 | 2.0 s |
+
+With 100 ms the node took only about 5,300 a second, probably because handshakes take turns, and a client 100 ms away could never finish. The flood reconnects at once and the node has 1,280 places, so the other 6,900 connections
+wait in the kernel unless the node drops them faster than they come. It could do that only without answering them, valid ones included. The remedy is a longer queue, or a firewall. `.ci/run` runs only the short form, whose 600 clients fit in the queue.
+
 ## Passwords
 Certificates and passwords were reloaded together, so a broken certificate or one bad line kept every old password valid. They now reload apart. Old certificates are still kept, since a node without
 any is cut off, but only the passwords that can be read count. A Redis connection asks again once a second while it sends commands; HTTP already asked with each request.
@@ -83,5 +110,6 @@ any is cut off, but only the passwords that can be read count. A Redis connectio
 - CPU is not shared out among clients. That belongs to admission control.
 - At `--memory 128MiB`, two floods peaked at 149 to 165 MiB, where 160 is the limit, and one kept a new native client out for over 4 s.
 - Accepting waits while every guest is young, so a flood slows new connections from other hosts too, peers' among them. One that overflows the kernel's backlog needs a firewall.
+- Memory counts as short only once three quarters of the budget is promised. With a large `--memory`, MGETs of large values in a range of small ones can still delay the Redis port's small requests to another node. That was not measured.
 - A new connection expects 64 KiB for each read. If hundreds of its first reads wait for a range without a leader, its other requests wait with them, for up to half a second.
 - Replicas that a client creates by writing, and their memory, are not part of this budget.
