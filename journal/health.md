@@ -84,6 +84,12 @@ now fails on them, and 600 seeds showed none. We changed what would make such a 
   and the node reports all its replicas again after the next one has got through. If the item is in the store itself, the node stays live but the status stays stale.
 - Go's HTTP server recovers from a handler's panic, and we logged that at the debug level, so the logs could not rule one out in the planner. It is now an error.
 
+## A leader that made way and won again
+One seed of 6,000 left a range with a majority unanswered for 5 s. Its leader's appends were lost, one follower could not hear the leader, and the other had a shorter log.
+The first follower had therefore asked for pre-votes three times in vain, and was backing off for a second when the leader made way. The old leader's turn, the last, came
+before that. It won with the longest log, and wasted another 2 s. A request from a shorter log already brought a replica's [first turn forward](paused-links.md), and now does that for later
+pre-votes too. `backed_off_voter_stands_first` fails without this, and the 6,000 seeds pass with it. The old leader can still win if that extra pre-vote is lost as well.
+
 ## What is left
 - Only leading shows whether a node's appends pass. So a node that stays broken is tried again every 80 s, and each try holds up the ranges that it is given for about 3 s.
   After a fault that made nodes abstain, leaders can stay uneven for up to 80 s.

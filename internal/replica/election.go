@@ -128,8 +128,9 @@ func (r *Replica) turnToStand() time.Duration {
 	return moment + time.Duration(ahead+(place+uint64(r.Range()))%alike)*electionTime
 }
 
-// weighCandidate brings this replica's first turn forward if one that asks for its
-// pre-vote has a shorter log. That one's turn is wasted, and need not be waited out.
+// weighCandidate brings this replica's turn forward if one that asks for its pre-vote has
+// a shorter log. That one's turn is wasted, and need not be waited out. The same holds after
+// pre-votes have failed, perhaps only because the asker still had a leader then.
 //
 // If both ask at once with equal logs, each would grant the other's pre-vote and then vote
 // for itself. The one with the higher ID gives up this try instead.
@@ -140,7 +141,8 @@ func (r *Replica) weighCandidate(m *raftpb.Message) {
 	if length == 0 && r.role == raft.StatePreCandidate && ranges.Term(m.GetTerm()) == r.term+1 && m.GetFrom() < uint64(r.id) {
 		e.yielded = true
 	}
-	if length < 0 && e.tries == 0 && !e.slotted && r.madeWay != r.id && !r.node.Peers.Abstains(r.node.Now()) {
+	waiting := e.tries == 0 || r.role == raft.StatePreCandidate
+	if length < 0 && waiting && !e.slotted && r.madeWay != r.id && !r.node.Peers.Abstains(r.node.Now()) {
 		e.at = r.node.Now()
 	}
 }
