@@ -407,4 +407,22 @@ but not the news that it had committed, so they needed the leader's vote for goo
 
 `canLose` was meant to keep that rule, and had a bug. The ledger learns of a descriptor at once, but of entries only after the node's turn. In between, the search for the entry with which the range grew
 found none, and answered as for a range that had always had three voters. It now answers that no disk has that entry yet. That spares a node only in that gap, in which no other node can know of the commit.
-No checker changed. The seed passes with this change alone. It has not yet had an independent check.
+No checker changed. The seed passes with this change alone. This is checked below.
+
+## From 5809d85 to d744538
+An independent check of the restorations above, of `canLose`, and of the later changes to existing tests. It was by reading, except where a run is named.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `canLose` (5809d85) | Yes. It destroyed a node that the guarantees say a range still needs. | Yes. In a run of 6,000 seeds the new case spared no node, and 972 were destroyed. So it hides nothing, but no seed now reaches it. |
+| `repairs`, two scripts and a kept bug (b194f39) | It asked too little. | Stricter. Its two exceptions, `clog` and `muffle`, lose no check that the form before it had. The kept bug now names a script that sends a snapshot. |
+| Peers and views (1b427da) | They asked too little. | Stricter. The largest message is sent 4 times in place of 16, among twice as many, and is no smaller. |
+| Abuses, the full disk, failed reads, `WaitReady` (5bac15f) | They forgave too much. | Stricter. Each drops an allowance and adds none. |
+| The tests of the shard pool (030acf4) | The rule for waking a thread changed. | Yes. They test the new threshold just below it, as they did the old. |
+| `TestASnapshotIsScannedFromMemoryAtOnce` and three others (48bc47d) | Yes. In a cache of 2 MiB a full bucket can evict a row by chance, and a cache promises no hit. | The checks are the same, in 64 MiB. But two of them then raced reads against commits without any eviction. `TestEveryKindOfReadSeesOneRecentMoment` now does that in the smallest cache. |
+| `TestABulkLoadIsSlowedNotRefused` (f1b49d8) | Its wrapper went with the method that it wrapped. | Yes. The load and the check are the same, and a lane ends only at its deadline, which is what the wrapper arranged. |
+
+The other commits only add tests, and 78b51aa makes the simulator fail on a report that does not decode.
+
+The new test of reads passed 100 times. It was run five times against each of six mistakes in the caches and the overlay. It caught five of them every time, and a scan
+that ignores a newly sealed layer twice.
