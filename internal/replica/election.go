@@ -130,7 +130,8 @@ func (r *Replica) turnToStand() time.Duration {
 
 // weighCandidate brings this replica's turn forward if one that asks for its pre-vote has
 // a shorter log. That one's turn is wasted, and need not be waited out. The same holds after
-// pre-votes have failed, perhaps only because the asker still had a leader then.
+// pre-votes have failed, perhaps only because the asker still had a leader then. A replica
+// whose node abstains keeps its place behind the others, but backs off no longer than that.
 //
 // If both ask at once with equal logs, each would grant the other's pre-vote and then vote
 // for itself. The one with the higher ID gives up this try instead.
@@ -142,8 +143,14 @@ func (r *Replica) weighCandidate(m *raftpb.Message) {
 		e.yielded = true
 	}
 	waiting := e.tries == 0 || r.role == raft.StatePreCandidate
-	if length < 0 && waiting && !e.slotted && r.madeWay != r.id && !r.node.Peers.Abstains(r.node.Now()) {
-		e.at = r.node.Now()
+	if length >= 0 || !waiting || e.slotted || r.madeWay == r.id {
+		return
+	}
+	switch now := r.node.Now(); {
+	case !r.node.Peers.Abstains(now):
+		e.at = now
+	case e.tries > 0:
+		e.at = min(e.at, now.Add(r.turnToStand()))
 	}
 }
 
