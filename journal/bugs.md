@@ -218,3 +218,8 @@ had closed would have been free, but cannot see a partition.
 before `dead-after` ran out, so every repair was abandoned at once. With the default of five minutes, 2.7 MB/s would do. The rule was as old as moves; the simulator never wrote that much, and earlier
 runs with faults happened to lose nodes without the hot range. A move is now charged only for what was written since it began, or since its leader took office; so across changes of leader, only the node's own limit bounds that log. Found by
 [growth with faults](rehearsal.md) at `7665ca7`; `TestAMoveIsChargedOnlyForTheLogWrittenSinceItBegan`.
+
+**A leader that had made way won again, because the only voter that could take over was backing off.** That voter could not hear the leader, and had asked for pre-votes in vain while the third
+replica still followed it. Seeds 4698, 14817 and 19687 at `d744538`, three of 20,000, all had this cause, and `b176780` fixed it ([health.md](health.md)). That change also redraws the seeds, so their passing proved nothing:
+we replayed the last two at `d744538` with the fix switched on only when the probe began. The right voter was then elected within 0.5 s of the leader stepping down. Our first guess for 19687, that the voter's node abstained, was wrong,
+but a script showed that the fix did miss that case. Such a voter now waits for its ordinary turn at most; `backed_off_abstainer_stands_in_turn`. It can still miss that turn if the third replica's pre-votes are lost.
