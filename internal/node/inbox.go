@@ -118,24 +118,6 @@ func (in *inbox) swap(items *inboxItems) {
 	in.bytes.small, in.bytes.large, in.highest, in.awaited = 0, 0, 0, 0
 }
 
-// swapFuncsIf is swap for the functions alone, if one of them has urgency u.
-func (in *inbox) swapFuncsIf(u urgency, items *inboxItems) (swapped bool) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	if in.highest < u {
-		return false
-	}
-	clear(items.funcs)
-	clear(items.submissions)
-	items.funcs, in.items.funcs = in.items.funcs, items.funcs[:0]
-	items.submissions = items.submissions[:0]
-	in.highest = 0
-	if len(in.items.submissions) > 0 {
-		in.highest = ordinary
-	}
-	return true
-}
-
 // close has later items dropped or refused.
 func (in *inbox) close() {
 	in.mu.Lock()

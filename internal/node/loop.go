@@ -103,36 +103,20 @@ func (l *loop) round(readable []int) (next clock.Time) {
 			l.peers.Read(fd)
 		}
 	}
-	l.reapSync()
-	l.inbox.swap(&l.items)
-	next = l.act()
-	// A sync may have ended during a long round. Its acknowledgements would otherwise
-	// wait for the end of the next round, and so would the start of the next sync.
-	l.reapSync()
-	if l.inbox.swapFuncsIf(syncFinished, &l.items) {
-		next = l.act()
+	if l.ring != nil {
+		l.ring.Reap()
 	}
+	l.inbox.swap(&l.items)
+	for _, f := range l.items.funcs {
+		f()
+	}
+	l.submit()
+	next = l.store.Turn()
 	if !l.peers.Flush() {
 		next = min(next, clock.Now().Add(sendRetry))
 	}
 	l.replies.Offer()
 	return next
-}
-
-// reapSync moves the end of a sync from the ring to the inbox.
-func (l *loop) reapSync() {
-	if l.ring != nil {
-		l.ring.Reap()
-	}
-}
-
-// act hands the store what was taken from the inbox, and lets it work.
-func (l *loop) act() (next clock.Time) {
-	for _, f := range l.items.funcs {
-		f()
-	}
-	l.submit()
-	return l.store.Turn()
 }
 
 func (l *loop) submit() {
