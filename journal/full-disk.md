@@ -65,3 +65,9 @@ heartbeat says so, and it is sent nothing until that is back.
   200-byte values came down to the limit of a quarter of the reserve and recovered, but nothing bounds the size of a compaction.
 - A store that something else has filled past three quarters of its reserve serves reads and deletes, but cannot flush, and so frees nothing by itself.
 - A large disk gets its space back at the pace of its compactions, which was not measured.
+
+## A refusal with the wrong reason
+Under the race detector, `TestFullDisksServeReadsAndDeletesAndGetTheirSpaceBack` once ended its fill with "n2 does not lead r2", where it expects "no disk space".
+Leadership changes as the disks fill, so a thousand calls backed off in the client. Only a served request released others from that queue, and a full disk serves
+none. So they left it one for each tick, and the rest timed out after 4 s with the refusal that had put them there: 1,847 calls in 20 traced runs.
+A call that ends for lack of space now releases others too (`TestCallsThatHaveBackedOffLearnThatTheDiskIsFull`).

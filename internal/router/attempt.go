@@ -86,7 +86,13 @@ func (c *call) refused(by *node, resp *wire.Response, news bool) {
 		c.hops = 0
 	}
 	switch {
-	case turnedAway(resp.Code), resp.Code == wire.DiskFull && !c.mayApply(), resp.Code == wire.Forgotten && c.mayApply():
+	case resp.Code == wire.DiskFull && !c.mayApply():
+		// The range answers, so calls that have backed off need wait no longer.
+		freed := c.home.release(freedPerAnswer)
+		c.setback = why
+		c.fail(nil)
+		resumeAll(freed)
+	case turnedAway(resp.Code), resp.Code == wire.Forgotten && c.mayApply():
 		c.setback = why
 		c.fail(nil)
 	case resp.Code == wire.Expired && clock.Now() >= c.until:

@@ -326,3 +326,30 @@ func TestAWriteToALeaderThatIsLongGoneLeavesNoDoubt(t *testing.T) {
 		t.Errorf("the counter is %d after two increments", n)
 	}
 }
+
+// Calls that have backed off would otherwise leave their queue one for each tick, and
+// most would time out with the refusal that first put them there.
+func TestCallsThatHaveBackedOffLearnThatTheDiskIsFull(t *testing.T) {
+	t.Parallel()
+	const calls = 200
+	c, r := start(t, 3)
+	var arrivals atomic.Int32
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		code := wire.DiskFull
+		if arrivals.Add(1) <= calls {
+			code = wire.Overloaded
+		}
+		call.Reply(wire.Response{Code: code})
+		return true
+	})
+	var outcomes []<-chan error
+	for range calls {
+		_, done := begin(r, increment("k"), 0)
+		outcomes = append(outcomes, done)
+	}
+	for _, done := range outcomes {
+		if err := <-done; err == nil || !strings.Contains(err.Error(), "no disk space") {
+			t.Fatalf("a call ended with %v", err)
+		}
+	}
+}

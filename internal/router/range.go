@@ -296,6 +296,13 @@ func (s *rangeState) tick() {
 	}
 }
 
+// release is pop for a caller that does not hold mu.
+func (s *rangeState) release(n int) (freed []*call) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pop(n)
+}
+
 // pop takes the n oldest calls that have not ended from the queue.
 func (s *rangeState) pop(n int) (freed []*call) {
 	for len(s.queue) > 0 && len(freed) < n {
