@@ -47,25 +47,43 @@ more thread for each 250 µs of expected work (`node/shardpool.go`). So a slow m
 | One VM of 32 cores, write p99 | 3.6 ms | 3.3 ms |
 | 12 cloud VMs of 4 cores at the reference rates, write p99 | 0.45 to 0.57 s | 6 to 10 s |
 
-The second row is one run each, and the run without spreading followed a restart, so it also had cold caches. We did not build several whole loops.
+The second row is one run each, and the run without spreading followed a restart, so it also had cold caches. Its p99 is the range over the four load machines. We did not build several whole loops.
 We had meant to settle this on the prototype first, and did not: the rewrite went ahead on the shards that existed.
 
 ## The CPU budget
-Microseconds for a request of `grow`'s mix. The first column is from the profile of `054a3ef` that started this work, and the second from `perf` at `392bade`, scaled to
+Microseconds for a request of `grow`'s mix. The first column is from the profile of `054a3ef` that started this work, and the second from `perf` on a build just after `392bade`, scaled to
 that run's 27 µs. The groups are drawn differently, so only the totals and the large differences mean much.
 
 | | Before | After |
 |---|---|---|
 | Go's scheduler, futex, epoll | 7.4 | 2.1 |
-| The kernel: TCP, the log's write and sync | 9.3 | 7.2 |
+| The kernel: TCP, the log's write and sync | 9.3 | 6.7 |
 | Storage: applying, flushing and compacting | 13.2, with reads | 3.5 |
 | Reads | | 2.0 |
 | Raft, replica and store, with their allocations | 15.7 | 6.9 |
-| Transport, the loop and the rest | 7.5 | 5.3 |
+| Transport, the loop and the rest | 7.5 | 5.8 |
 | **Total** | **54** | **27** |
 
 ## On machines of 4 cores
-@@VM@@
+12 nodes grew to 20, on cloud VMs of 4 cores as they came, with four load machines: 17,496 ranges, 10 GB, 100,000 writes and 375,000 reads a second.
+There was one run of each commit, on the same machines. `054a3ef` sent its load through its internal batching call, and `6b3835f` through the public client.
+Neither failed a request or gave a wrong answer.
+
+| Times in ms | `054a3ef` | `6b3835f` |
+|---|---|---|
+| Write p99 in the first 30 s | 823 | 545 |
+| Write p99 before | 330 | 124 |
+| **Write p99 during** (until nine tenths had moved) | **184** | **75** |
+| Write p99 after | 57 | 37 |
+| Write p50 during | 25.6 | 13.5 |
+| Read p99 during | 180 | 14.7 |
+| The hot range's p99 during | 110 | 196 |
+| Longest stall during | 1,123 | 506 |
+| Time until even, s | 142 | 107 |
+| An old node's cores during, mean | 1.93 | 1.41 |
+
+So the gain at p99 holds on a network, except on the hot range. But twelve such machines are overloaded by both commits, and the CPU fell by only a quarter.
+An earlier set of VMs was slower still: before any move, write p99 was 1.8 to 3.6 s for `054a3ef`, and 0.45 to 2.9 s in four runs of builds on the way to this one.
 
 **The loop is the limit there.** It was busy 80 to 95% of the time on most nodes, and its rounds took 1 to 5 ms. Its thread ran for only about 60% of that
 time. The VMs' network tunnels took 0.85 cores at a higher priority, and some hosts took a quarter of their guest's cores. A goroutine that the loop woke waited
@@ -74,10 +92,12 @@ for a thread about as long as it then ran. Two trials, at 60% of the load and on
 | Trial | Result |
 |---|---|
 | Huge pages for all memory | 1.37 cores a node against 1.45 |
-| The loop's thread at the highest priority, which needs privileges | The loop 66% busy against 82% |
+| The loop's thread at the highest priority, which needs privileges | The loop 66% busy, where the same nodes had 74% without it |
 
-Two changes came from those profiles. A sync that ends during a round is now acknowledged in that round, where it waited for the end of the next. And a shard
-prefetches its replicas on the core that will visit them. We did not measure either alone.
+We also expected much from acknowledging a sync in the round during which it ended, in place of the next (`4a84984`, since removed). Switched on and off every three
+seconds, it left write p50 at 16.4 against 16.5 ms, and p99 within the noise. Nor did a third thread for the shards change anything. A shard now prefetches its replicas on the
+core that will visit them, which we did not measure alone. **What is left to try** is several whole loops, which would end the serial third of a round, and taking
+leaders from a node whose host starves it.
 
 ## What went wrong
 - **A shared connection hid a node that could not be reached.** An independent check put each node behind a proxy, and had one proxy swallow all inbound
