@@ -115,4 +115,4 @@ four times, single nodes three times, and two were cut off for 10 s. There was n
 replicas agreed, and every node kept its identity. 6,438 requests failed, and the longest stall was 9.7 s.
 
 ## Against `054a3ef`
-@@BENCH@@
+The comparison on one machine is in [docs/performance.md](../docs/performance.md#grow).
