@@ -225,7 +225,7 @@ func (c *call) retry(setback error, atOnce bool) {
 	c.setback = setback
 	switch {
 	case c.impatient && !c.mayApply():
-		c.fail(nil)
+		c.losePatience()
 	case c.unavailable() && c.late():
 		c.fail(context.DeadlineExceeded)
 	case atOnce && (c.hops == 0 || (c.hops < maxHops && !c.home.troubled())):
@@ -259,11 +259,21 @@ func (c *call) ring() {
 	case !c.counted:
 		c.fail(ErrOverloaded)
 	case c.setback != nil && !c.mayApply():
-		c.fail(nil)
+		c.losePatience()
 	default:
 		c.impatient, c.lastAlarm = true, true
 		c.alarm.timer.Reset(c.until.Sub(clock.Now()))
 		c.mu.Unlock()
+	}
+}
+
+// losePatience ends a call that has been refused for too long. If its range was overloaded
+// meanwhile, that is the reason, whichever refusal happened to come last. Unlocks.
+func (c *call) losePatience() {
+	if c.home != nil && c.home.overloadedWithin(patience) && !c.unavailable() {
+		c.fail(ErrOverloaded)
+	} else {
+		c.fail(nil)
 	}
 }
 

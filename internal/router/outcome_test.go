@@ -353,3 +353,23 @@ func TestCallsThatHaveBackedOffLearnThatTheDiskIsFull(t *testing.T) {
 		}
 	}
 }
+
+// The last refusal says little of why a call ran out of patience: leaders change under overload too.
+func TestACallThatOverloadHasHeldUpSaysSoWhateverRefusedItLast(t *testing.T) {
+	t.Parallel()
+	c, r := start(t, 3)
+	var arrivals atomic.Int32
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		code := wire.NotLeader
+		if arrivals.Add(1) == 10 { // After a few backoffs.
+			code = wire.Overloaded
+		}
+		call.Reply(wire.Response{Code: code})
+		return true
+	})
+	_, err := r.Do(t.Context(), increment("k"))
+	wantOutcome(t, err, ErrNotApplied)
+	if !errors.Is(err, ErrOverloaded) {
+		t.Errorf("the call ended with %v", err)
+	}
+}

@@ -12,9 +12,12 @@ import (
 func (c *call) sendIfRoom(t target, via *node) {
 	unsent := c.first.call == nil
 	behindOthers := unsent && !c.waited && via.lobby.length.Load() > 0
-	switch {
-	case c.mayApply() || c.slowed || !behindOthers && t.conn.Admits():
+	if c.mayApply() || c.slowed || !behindOthers && t.conn.Admits() {
 		c.send(t)
+		return
+	}
+	c.home.noteOverload()
+	switch {
 	case c.router.brake.refuses(&c.req, clock.Now()):
 		c.shed(errShed)
 	case unsent:

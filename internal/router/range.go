@@ -42,6 +42,8 @@ type rangeState struct {
 	desc     atomic.Pointer[ranges.Descriptor] // Set under mu.
 	rowBytes atomic.Int64                      // A moving average of what reads have brought.
 
+	overloadedAt atomic.Int64 // A clock.Time: when a call last found no room, at the range or on the way there.
+
 	line  line
 	lobby lobby
 
@@ -205,6 +207,9 @@ func (s *rangeState) reach(id ranges.NodeID) target {
 func (s *rangeState) learn(from target, resp *wire.Response) (freed []*call, news bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if resp.Code == wire.Overloaded {
+		s.noteOverload()
+	}
 	node := from.node.id
 	deposed := resp.Code == wire.Unavailable || resp.Code == wire.Unknown || resp.Code == wire.WrongRange
 	if s.leader == node && resp.Code == wire.NotLeader {
@@ -257,6 +262,13 @@ func (s *rangeState) merge(route ranges.Route) (news bool) {
 	s.desc.Store(merged.Desc)
 	s.leader, s.term, s.newest = merged.Leader, merged.Term, max(s.newest, merged.Term)
 	return news
+}
+
+func (s *rangeState) noteOverload() { s.overloadedAt.Store(int64(clock.Now())) }
+
+func (s *rangeState) overloadedWithin(d time.Duration) bool {
+	at := clock.Time(s.overloadedAt.Load())
+	return at != 0 && clock.Now().Sub(at) <= d
 }
 
 func (s *rangeState) troubled() bool {
