@@ -115,3 +115,12 @@ that is open, and until there is one the segment grows.
 - A running node cannot tell a bad block from an outage of the whole disk that outlasts its retries. It then treats what it was reading as lost, which may cost snapshots or a restart, but not the store.
 - Retries during a move happen on the loop, and take about 150 ms for each unreadable entry.
 - The simulator lets only one log rot at a time, and no data meanwhile.
+
+## An outage that ended while the log was being opened
+An independent check failed every read of two nodes' segments and tables for 3 s. Both restarted, as they should, and then retired their sound stores, which ended a cluster of
+three. `Open` told a bad sector from a failing disk by whether another file could be read, and the mark could. So it noted page after page as a hole, and never went back when the
+outage ended. Our own tests had failed all files at once, or a single sector.
+
+`Open` now reads each suspect page again after the rest of its file, and takes more than 64 of them for an outage, after which the node starts again as itself
+(`TestAnOutageOfAnyLengthDuringOpenIsNotDamage`). The price is that a node with so many truly bad pages in one segment never rejoins by itself: its replicas are replaced after `dead-after`,
+and someone must empty its directory. A segment of under 64 pages that stays unreadable through both passes, while the mark reads, still counts as damaged.

@@ -67,6 +67,9 @@ func recoverFrom(ctx context.Context, cfg Config, dir *identity.Dir, cause error
 		if err := noteDamage(ctx, cfg, dir, cause); err != nil {
 			return recoverFrom(ctx, cfg, dir, err)
 		}
+	case errors.Is(cause, raftlog.ErrOutage):
+		cfg.Log.Error("cannot read the raft log, and will start again", "reason", cause)
+		sleep(ctx, time.Second)
 	case errors.Is(cause, storage.ErrCureMustWait):
 		awaitBetterDisk(ctx, cfg, cause)
 	case errors.Is(cause, syscall.ENOSPC) || exhausted(cfg.Dir):

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -196,5 +197,57 @@ func TestAScrubThatIsOvertakenFindsNothing(t *testing.T) {
 	}
 	if scrub(l); l.DamagedFiles() != 0 {
 		t.Error("a sound file counts as damaged")
+	}
+}
+
+// An outageFS fails the next reads of segments, but none of the mark.
+type outageFS struct {
+	raftlog.FS
+	failures *int
+}
+
+type outageFile struct {
+	raftlog.File
+	failures *int
+}
+
+func (fs outageFS) Open(name string) (raftlog.File, error) {
+	f, err := fs.FS.Open(name)
+	if err != nil || name == "MARK" {
+		return f, err
+	}
+	return outageFile{f, fs.failures}, nil
+}
+
+func (f outageFile) ReadAt(b []byte, offset int64) (int, error) {
+	if *f.failures > 0 {
+		*f.failures--
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(b, offset)
+}
+
+func TestAnOutageOfAnyLengthDuringOpenIsNotDamage(t *testing.T) {
+	files := memfs.New()
+	options := raftlog.Options{SegmentBytes: 1 << 20}
+	l := open(t, files, options)
+	for range 60 {
+		add(l.Group(2), 10_000)
+	}
+	flush(t, l)
+	opened := 0
+	for length := range 1000 {
+		reopened, err := raftlog.Open(outageFS{files.Clone(), &length}, options)
+		switch {
+		case err != nil && !errors.Is(err, raftlog.ErrOutage):
+			t.Fatalf("a sound log: %v", err)
+		case err == nil && reopened.DamagedFiles() > 0:
+			t.Fatal("a sound file counts as damaged")
+		case err == nil:
+			opened++
+		}
+	}
+	if opened < 100 {
+		t.Errorf("the log outlasted only %d outages", opened)
 	}
 }

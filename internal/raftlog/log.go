@@ -33,6 +33,9 @@ import (
 	"github.com/drover-kv/drover/internal/ranges"
 )
 
+// ErrOutage reports that Open could not read the disk. The log may be sound, so try again.
+var ErrOutage = errors.New("the disk does not read")
+
 // ErrDamaged reports that something that was synced is missing or has changed.
 var ErrDamaged = errors.New("raft log is damaged")
 

@@ -130,7 +130,8 @@ func (r *recovery) enter(number fileNumber) (err error) {
 	return err
 }
 
-// maxHoles bounds the time spent on one file. Its pages after that many count as unreadable.
+// maxHoles is the most unreadable pages of one file that pass for bad sectors. More
+// suggest a disk that is failing, and the log on it may be sound.
 const maxHoles = 64
 
 // read fills b from the start of f, and returns the offsets of the pages that stay
@@ -139,22 +140,31 @@ func (r *recovery) read(f file, b []byte) (holes []int, err error) {
 	if len(b) == 0 || readAt(f, b, 0) == nil {
 		return nil, nil
 	}
+	page := func(offset int) []byte { return b[offset:min(offset+pageBytes, len(b))] }
+	readPage := func(offset int) error { return retry(func() error { return readAt(f, page(offset), int64(offset)) }) }
+	var suspects []int
 	for offset := 0; offset < len(b); offset += pageBytes {
-		page := b[offset:min(offset+pageBytes, len(b))]
-		if len(holes) < maxHoles {
-			readPage := func() error { return readAt(f, page, int64(offset)) }
-			err := retry(readPage)
-			if errors.Is(err, syscall.EIO) && r.readsAnother(f) {
-				err = readPage() // An outage of the whole disk may have ended just now.
-			} else if err != nil {
-				return nil, err
-			}
-			if err == nil {
-				continue
-			}
+		err := readPage(offset)
+		if err == nil {
+			continue
 		}
-		for i := range page {
-			page[i] = byte(r.salt>>(i%4*8)) | 1
+		if !errors.Is(err, syscall.EIO) || len(suspects) == maxHoles || !r.readsAnother(f) {
+			return nil, fmt.Errorf("%w: %w", ErrOutage, err)
+		}
+		suspects = append(suspects, offset)
+	}
+	// An outage may have ended meanwhile, and only a bad sector fails again.
+	for _, offset := range suspects {
+		err := readPage(offset)
+		if err == nil {
+			continue
+		}
+		if !errors.Is(err, syscall.EIO) || !r.readsAnother(f) {
+			return nil, fmt.Errorf("%w: %w", ErrOutage, err)
+		}
+		hole := page(offset)
+		for i := range hole {
+			hole[i] = byte(r.salt>>(i%4*8)) | 1
 		}
 		holes = append(holes, offset)
 	}
