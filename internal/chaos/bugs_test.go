@@ -36,14 +36,13 @@ var bugs = []bug{
 		"pause,partition,one-way", []Promise{Durable},
 	},
 	{
-		"follower-serves-reads", "replica/read.go", "	l := r.lease.Load()\n	if l == nil ||",
-		`	l := r.lease.Load()
-			if l == nil && req.Op == wire.Get && r.state.Desc.Span.Contains(req.Key) {
-				if v, ok, err := r.node.Engine.Get(r.state.Home.Space, req.Key, nil); ok {
-					return wire.Response{Value: v}, true, err
+		"follower-serves-reads", "replica/read.go", "l := r.leaseFor(key, now)",
+		`if r.lease.Load() == nil && r.state.Desc.Span.Contains(key) {
+				if v, ok, err := r.node.Engine.Get(r.state.Home.Space, key, buf); ok && err == nil {
+					return v, Found
 				}
 			}
-			if l == nil ||`,
+			l := r.leaseFor(key, now)`,
 		"partition", []Promise{Linearizable},
 	},
 	{
@@ -55,7 +54,7 @@ var bugs = []bug{
 		"kill", []Promise{Survives},
 	},
 	{
-		"lead-on-without-a-majority", "replica/leader.go", "if r.due(l.cutOffAt.Add(quorumGrace)) {", "if false {",
+		"lead-on-without-a-majority", "replica/leader.go", "if r.ignored() || r.due(l.cutOffAt.Add(quorumGrace)) {", "if false {",
 		"one-way,partition,kill-majority", []Promise{Available, Refuses},
 	},
 	{
