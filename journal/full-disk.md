@@ -71,3 +71,7 @@ Under the race detector, `TestFullDisksServeReadsAndDeletesAndGetTheirSpaceBack`
 Leadership changes as the disks fill, so a thousand calls backed off in the client. Only a served request released others from that queue, and a full disk serves
 none. So they left it one for each tick, and the rest timed out after 4 s with the refusal that had put them there: 1,847 calls in 20 traced runs.
 A call that ends for lack of space now releases others too (`TestCallsThatHaveBackedOffLearnThatTheDiskIsFull`).
+
+The test then failed again, in the same place, with "the node has stopped answering". Under the race detector the fill is an overload, and the leader hands over when its disk fills. A call that had
+spent its 4 s waiting for room ended with whichever refusal came last, and without `ErrOverloaded`, so its caller could not know to pause and try again. It now has that error if its range was
+overloaded meanwhile (`TestACallThatOverloadHasHeldUpSaysSoWhateverRefusedItLast`). The test of the full disk is unchanged.

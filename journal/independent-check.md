@@ -101,3 +101,17 @@ It added three heavy scenarios, so that [turns are shared among cores](cores.md)
 
 The two faults of the harness were mended by its author, and someone else found the mends as strict. **No round found the hot range that was never repaired;** a run of growth with faults did.
 Not covered: clock drift, added delay, slow disks, the limit on sessions, and heavy load with TLS, quorum reads or spoiled disks.
+
+## The fifth round: damage, sick nodes and floods
+Someone who had seen only the documents and the program listed the promises afresh, and wrote a new harness with the weight on what had changed. Its checker rejected all seven doctored records.
+**No history showed a lost, doubled, reordered or stale answer.**
+
+| Commit | Requests | Found |
+|---|---|---|
+| `9195a61`, `4a84984` | 7.1 million | Ranges stayed down while a node's inbound port was swallowed ([rounds](rounds.md#what-went-wrong)). Unread `MGET`s passed the memory limit, and floods closed a new client's connection ([node-bounds](node-bounds.md)). `/readyz`, `drain` and `status` fell short of their documents. All are fixed |
+| `6b4cae2`, the same harness | 3.8 million | Nothing |
+| `6b4cae2`, added scenarios | 1.2 million | **A passing outage of reads retired sound stores** ([log-damage](log-damage.md)), which is fixed. A finding in the Raft log is forgotten at a restart, which is not |
+
+The harness's author had changed several scenarios after they failed. A second person found four of those changes weaker, and a third added the stricter forms back. One of those found the retired stores.
+Two of the added scenarios fail because their fault misses its target, and were left so.
+Not covered: a failed sync of the log alone through io_uring, old or cloned disks, zones, clocks and quorum reads.

@@ -35,7 +35,7 @@ median of 8 or 10 seconds before the moves. These settings were edits of a line 
 
 The wait trades the median against CPU, and does little to the tail. A write meets four rounds, two on its leader and two on a follower, and
 waits for each to begin and to end. **So rounds make the median write slower than it was:** `054a3ef` has 1.35 ms on this machine. We had expected the
-saved CPU to pay that back at p99. It does where cores are short, and not on a machine that has cores to spare.
+saved CPU to pay that back at p99. It does on machines of 4 cores, and not on one of 32.
 
 ## Using more cores
 A round that one thread cannot finish in time is spread over the store's shards ([cores](cores.md)). The old rule woke a thread for every 12 replicas,
@@ -115,4 +115,15 @@ four times, single nodes three times, and two were cut off for 10 s. There was n
 replicas agreed, and every node kept its identity. 6,438 requests failed, and the longest stall was 9.7 s.
 
 ## Against `054a3ef`
-The comparison on one machine is in [docs/performance.md](../docs/performance.md#grow).
+`bench grow`, three runs of each commit in turns, on a VM of 32 cores that ran nothing else. [docs/performance.md](../docs/performance.md#grow) has every figure.
+
+| | `054a3ef` | `6b3835f` | Ratio of the medians | Aim |
+|---|---|---|---|---|
+| The nodes' CPU for a request, µs | 68.3, 67.2, 66.7 | 32.4, 33.2, 33.1 | 0.49 | 0.5 |
+| Write p99 during the moves, ms | 15.4, 11.1, 10.6 | 9.7, 10.2, 10.8 | 0.92 | 0.6 |
+| Time until even, s | 112, 120, 122 | 92, 97, 99 | 0.81 | |
+
+**We met the aim for CPU, narrowly, and missed the one that matters more.** The ranges of write p99 overlap, so these runs show no gain there at all. It is already 7.5 ms before any
+move, so the moves are not the first thing to mend. We have no trace from that machine. Our guess is the length of a round: the loop is half busy on a faster VM, rounds lengthen steeply as it
+fills, and a write waits for four of them. Etcd's Raft library is [half of what is left](thin-path.md) of the replicas' work. The next steps are to record the rounds' lengths in a run, and then
+to shorten them, with several loops or by taking decoding and applying off the loop.
