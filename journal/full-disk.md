@@ -75,3 +75,7 @@ A call that ends for lack of space now releases others too (`TestCallsThatHaveBa
 The test then failed again, in the same place, with "the node has stopped answering". Under the race detector the fill is an overload, and the leader hands over when its disk fills. A call that had
 spent its 4 s waiting for room ended with whichever refusal came last, and without `ErrOverloaded`, so its caller could not know to pause and try again. It now has that error if its range was
 overloaded meanwhile (`TestACallThatOverloadHasHeldUpSaysSoWhateverRefusedItLast`). The test of the full disk is unchanged.
+
+It failed a third time, with "n3 does not lead r2", and we could not reproduce that under a trace. By reading we found one more way there: once a range serves again, its queue of calls
+drains only as fast as answers come, and those at the back timed out with their old refusal. That now counts as overload too
+(`TestACallThatWaitsBehindOthersForARangeThatServesIsOverloaded`). The other possible cause is that the starved cluster really had no leader for 3 s, and that is not ruled out.

@@ -373,3 +373,34 @@ func TestACallThatOverloadHasHeldUpSaysSoWhateverRefusedItLast(t *testing.T) {
 		t.Errorf("the call ended with %v", err)
 	}
 }
+
+// A range's queue drains as fast as the range answers, which may be too slow.
+func TestACallThatWaitsBehindOthersForARangeThatServesIsOverloaded(t *testing.T) {
+	t.Parallel()
+	c, r := start(t, 3)
+	var serving atomic.Bool
+	var served atomic.Int32
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		if !serving.Load() {
+			call.Reply(wire.Response{Code: wire.NotLeader})
+		} else if served.Add(1) == 1 { // The others get no answer.
+			call.Reply(wire.Response{})
+		}
+		return true
+	})
+	ended := make(chan error, 200)
+	for range cap(ended) {
+		req := increment("k")
+		r.start(&req, 0, receiverFunc(func(_ wire.Response, err error) { ended <- err }))
+	}
+	time.Sleep(patience / 4)
+	serving.Store(true)
+	for err := range ended {
+		if errors.Is(err, ErrNotApplied) {
+			if !errors.Is(err, ErrOverloaded) {
+				t.Errorf("a call ended with %v", err)
+			}
+			return
+		}
+	}
+}

@@ -239,6 +239,9 @@ func (s *rangeState) learn(from target, resp *wire.Response) (freed []*call, new
 		freed = s.pop(len(s.queue))
 	case resp.Code.Final():
 		freed = s.pop(freedPerAnswer)
+		if len(s.queue) > 0 {
+			s.noteOverload() // The range serves, and the rest wait only for their turn.
+		}
 	}
 	return freed, news
 }
