@@ -426,3 +426,8 @@ The other commits only add tests, and 78b51aa makes the simulator fail on a repo
 
 The new test of reads passed 100 times. It was run five times against each of six mistakes in the caches and the overlay. It caught five of them every time, and a scan
 that ignores a newly sealed layer twice.
+
+## A command whose answer the fault itself cut off
+`TestALeaderThatCannotReadItsDataDoesNotHoldUpAMove` failed once, under the race detector, because `drover move` ended with `EOF`. The move makes the leader read its unreadable data, which
+restarts its node, and that node was also the planner that owed the command its answer. No promise covers that answer: a failed change may have happened. The test now accepts a broken
+connection there, and no other error. It still requires the damage to be reported, the target to become a voter while balancing is paused, and the data to be sound.

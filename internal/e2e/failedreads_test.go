@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/drover-kv/drover/internal/api"
@@ -30,7 +31,12 @@ func TestALeaderThatCannotReadItsDataDoesNotHoldUpAMove(t *testing.T) {
 	source := c.others(leader, target)[0]
 
 	c.posts[leader.Index].SetDisk(tether.Disk{FailedReads: 1})
-	c.run("move", r.ID.String(), "--from", source.ID().String(), "--to", target.ID().String())
+	// The move stops the leader's node, which may be the one that owes the command its answer.
+	// Balancing is paused, so the target becomes a voter below only if the move was made.
+	out, err := c.Run(patient(t), "move", r.ID.String(), "--from", source.ID().String(), "--to", target.ID().String())
+	if err != nil && !strings.Contains(err.Error(), "EOF") && !strings.Contains(err.Error(), "connection reset") {
+		t.Fatalf("%v\n%s", err, out)
+	}
 	eventually(t, func() error {
 		if log, _ := os.ReadFile(leader.LogFile); !bytes.Contains(log, []byte("is damaged: input/output error")) {
 			return errors.New("the leader has reported no damage")
