@@ -429,5 +429,6 @@ that ignores a newly sealed layer twice.
 
 ## A command whose answer the fault itself cut off
 `TestALeaderThatCannotReadItsDataDoesNotHoldUpAMove` failed once, under the race detector, because `drover move` ended with `EOF`. The move makes the leader read its unreadable data, which
-restarts its node, and that node was also the planner that owed the command its answer. No promise covers that answer: a failed change may have happened. The test now accepts a broken
-connection there, and no other error. It still requires the damage to be reported, the target to become a voter while balancing is paused, and the data to be sound.
+restarts its node, and that node was probably the one that owed the command its answer. No promise covers that answer: a failed change may have happened. The test now accepts a broken
+connection there, and no other error. It still requires the damage to be reported, the target to become a voter, and the data to be sound.
+An independent check agreed that the old test was wrong, but saw that a repair could also make the target a voter. As it asked, the source must now have lost its replica too.

@@ -32,7 +32,7 @@ func TestALeaderThatCannotReadItsDataDoesNotHoldUpAMove(t *testing.T) {
 
 	c.posts[leader.Index].SetDisk(tether.Disk{FailedReads: 1})
 	// The move stops the leader's node, which may be the one that owes the command its answer.
-	// Balancing is paused, so the target becomes a voter below only if the move was made.
+	// That the move was made is shown below, by the target's taking the source's place.
 	out, err := c.Run(patient(t), "move", r.ID.String(), "--from", source.ID().String(), "--to", target.ID().String())
 	if err != nil && !strings.Contains(err.Error(), "EOF") && !strings.Contains(err.Error(), "connection reset") {
 		t.Fatalf("%v\n%s", err, out)
@@ -46,8 +46,8 @@ func TestALeaderThatCannotReadItsDataDoesNotHoldUpAMove(t *testing.T) {
 	c.posts[leader.Index].SetDisk(tether.Disk{})
 
 	eventually(t, func() error {
-		if !holds(target) {
-			return errors.New("the target is not a voter")
+		if !holds(target) || holds(source) {
+			return errors.New("the target has not taken the source's place")
 		}
 		return nil
 	})
