@@ -78,4 +78,19 @@ overloaded meanwhile (`TestACallThatOverloadHasHeldUpSaysSoWhateverRefusedItLast
 
 It failed a third time, with "n3 does not lead r2", and we could not reproduce that under a trace. By reading we found one more way there: once a range serves again, its queue of calls
 drains only as fast as answers come, and those at the back timed out with their old refusal. That now counts as overload too
-(`TestACallThatWaitsBehindOthersForARangeThatServesIsOverloaded`). The other possible cause is that the starved cluster really had no leader for 3 s, and that is not ruled out.
+(`TestACallThatWaitsBehindOthersForARangeThatServesIsOverloaded`).
+
+**The real cause** was none of these. The test still failed in four runs of four of the whole suite, and we had been mending the message without asking why the range
+was refusing at all. Five copies of the test side by side on busy cores, with every answer and every change of leader traced, showed it in the first batch:
+
+| Time, s | What happened |
+|---|---|
+| 0 | The leader's disk fills. It holds its writes and picks a successor, which the overload has left 153 entries (about 38 MB) behind |
+| 0.5 | Held writes expire as "cannot reach a majority". The client believes that, tries the followers, and hears "does not lead" |
+| 1.0 | The handover times out. The leader takes that for a broken link, and steps down |
+| 1.1 | The other follower is elected. It sends nothing to the full node, so its first entry needs the laggard too. It now refuses reads as well |
+| 2.3 | The laggard has caught up, and the range serves. Calls that had already waited for room run out of patience, with a false reason |
+
+No put can commit until the laggard has caught up, whoever leads, so that wait is owed. The election, the refused reads and the false reason are not.
+A full leader now goes on leading while a voter is catching up, and hands over once a majority with room has. A leader that holds calls only for that
+says "too busy", so its clients stay with it and report an overload. The script `full_leader_awaits_laggard` failed before.

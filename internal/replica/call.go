@@ -120,8 +120,14 @@ func (r *Replica) refusal(code wire.Code) wire.Response {
 
 func (r *Replica) refuseCalls(code wire.Code) { r.refuseOlder(clock.Never, code) }
 
+// expireCalls refuses the calls that have waited too long. A leader that holds them only
+// until a voter has caught up is busy, not cut off, and its clients should stay with it.
 func (r *Replica) expireCalls() {
-	r.refuseOlder(r.node.Now().Add(-callPatience), wire.Unavailable)
+	code := wire.Unavailable
+	if l := r.lead; l != nil && (!l.serving || l.handover.phase != none) && l.cutOffAt == 0 && r.catchingUp() {
+		code = wire.Overloaded
+	}
+	r.refuseOlder(r.node.Now().Add(-callPatience), code)
 	for _, q := range [...]*callQueue{&r.reads, &r.writes} {
 		if len(q.calls) > 0 {
 			r.due(q.calls[0].arrived.Add(callPatience))

@@ -119,7 +119,7 @@ func (r *Replica) driveHandover() {
 		return
 	}
 	// A successor that has not applied its own promotion would ignore the call.
-	if h.phase == preparing && f.applied >= l.change && r.caughtUp(f) {
+	if h.phase == preparing && f.applied >= l.change && r.caughtUp(f) && !r.awaitsRoom() {
 		r.enterPhase(draining)
 	}
 	if h.phase == draining && f.applied >= l.change && f.match == l.last && r.state.Applied == l.last {
@@ -140,6 +140,11 @@ func (r *Replica) driveHandover() {
 		r.stepDown()
 		r.election.at = r.node.Now()
 	case r.full(nil) && r.majorityHasRoom():
+		if r.catchingUp() {
+			r.enterPhase(preparing) // No other leader could commit any sooner, and this one serves reads.
+			r.due(h.deadline)
+			return
+		}
 		r.makeWay() // It can only refuse writes, and proposes nothing that would show a broken link.
 	default:
 		r.noHandoverUntil = r.node.Now().Add(earlyHandoverRest)

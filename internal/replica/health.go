@@ -134,6 +134,14 @@ func (r *Replica) ignored() bool {
 	return slices.ContainsFunc(r.lead.followers, func(f follower) bool { return r.ignores(&f) })
 }
 
+// catchingUp reports whether some voter lacks entries, and is getting them.
+func (r *Replica) catchingUp() bool {
+	return slices.ContainsFunc(r.lead.followers, func(f follower) bool {
+		member, _ := r.state.Desc.Replica(f.id)
+		return member.Role != ranges.Learner && f.match < r.lead.last && f.health.acks.Silence(r.node.Now()) < ignoredAfter/2
+	})
+}
+
 // majorityBehind reports whether to go on leading. That takes a live majority that does
 // not ignore this leader. If the majority has stalled disks in it and commits nothing,
 // while some voter is out of our reach, the others may well have a better one.

@@ -35,6 +35,15 @@ func (r *Replica) gainsRoom(f *follower) bool {
 	return r.full(f) && f.match < r.shrankAt && !f.node.LowReserve()
 }
 
+// awaitsRoom reports whether this full leader's successor would have to wait, serving
+// nothing, for a follower with room to catch up.
+func (r *Replica) awaitsRoom() bool {
+	return r.full(nil) && r.majorityHasRoom() && !r.state.Desc.Quorum(func(other ranges.Replica) bool {
+		f := r.lead.follower(other.ID)
+		return !r.full(f) && r.caughtUp(f)
+	})
+}
+
 // leaveFullDisk reports whether writes should wait for a leader that has room. That
 // one may also reach a majority with room where this one does not.
 func (r *Replica) leaveFullDisk() bool {

@@ -133,6 +133,9 @@ func (op *operation) deliver(target *node, req *wire.Request, delay, readTime ti
 		op.served = append(op.served, s)
 		p.serve(req, readTime, func(resp wire.Response) {
 			s.until, s.resp = c.now, &resp
+			if resp.Code == wire.Unavailable {
+				c.count("told-unavailable")
+			}
 			if c.tracing() {
 				c.tracef("%v answers client %d: %s -> %s", p.id, op.id, describeRequest(req), describeResponse(req.Op, &resp))
 			}

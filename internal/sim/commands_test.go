@@ -76,6 +76,16 @@ var commands = map[string]func(*script, args){
 	"drop":   func(s *script, a args) { s.holds = append(s.holds, a) },
 	"pass":   func(s *script, _ args) { s.holds = nil },
 	"delay":  func(s *script, a args) { s.raftDelay = duration(a.named["by"]) }, // All messages but heartbeats between nodes.
+	"trickle": func(s *script, a args) { // Lets one held message through "every=D", until "heal".
+		stopped := false
+		s.cures = append(s.cures, func() { stopped = true })
+		s.every(duration(a.named["every"]), func() {
+			if !stopped && len(s.held) > 0 {
+				s.after(0, s.held[0])
+				s.held = s.held[1:]
+			}
+		})
+	},
 	"drop-from-leader": func(s *script, a args) {
 		a.named["from"] = s.leader(a.rng).id.String()
 		s.holds = append(s.holds, a)
