@@ -142,10 +142,19 @@ func (r *rig) suffer(ctx context.Context, report *Report, o outage) error {
 	if err != nil {
 		return err
 	}
-	sent, err := snapshots()
 	fault := &Fault{Name: o.name, calm: began.Add(-r.calm()).Unix(), from: began.Unix(), healed: healed.Unix(), to: back.at.Unix() + 1}
+	if o.name == gracefulStop {
+		after := min(r.spec.Before, beforeSeconds*time.Second)
+		fault.watched = healed.Add(after).Unix()
+		fault.to = max(fault.to, fault.watched)
+		if err := r.pass(ctx, fmt.Sprintf("%v is back", id), after-time.Since(healed)); err != nil {
+			return err
+		}
+	}
+	sent, err := snapshots()
 	fault.Figures = Figures{
 		"all_answer_s": tally.Round(answered.Seconds()),
+		"even_again_s": tally.Round(back.at.Sub(healed).Seconds()),
 		// Each move takes a snapshot of its own, which the outage did not make necessary.
 		"snapshots": max(0, sent-float64(back.moves()-from.moves())),
 	}

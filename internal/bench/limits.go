@@ -122,6 +122,7 @@ func (r *Report) judgeOutages(l *limits) {
 		switch f.Name {
 		case gracefulStop:
 			l.atMost("the longest stall in a graceful restart (ms)", f.Figures["longest_stall_ms"], 250)
+			l.atMost("write p99 in the minute after a graceful restart ÷ before", f.Figures["p99_after_over_before"], 1.5)
 		case slowDiskOutage:
 			// Its ranges never stop answering.
 		default:

@@ -74,6 +74,8 @@ type Fault struct {
 	// Unix times: from calm on nothing happened, until from. The fault itself
 	// ended at healed, which is zero if it never did.
 	calm, from, healed, to int64
+	// If set, write p99 from healed until then is compared with that before all faults.
+	watched int64
 }
 
 // measure adds what clients saw, and returns how many of their requests failed.
@@ -135,6 +137,9 @@ func (r *Report) addLoads(steadyFrom int64, results ...*load.Result) {
 		}
 		if failed := f.measure(series); f.Name != gracefulStop {
 			unexcused -= failed
+		}
+		if f.watched != 0 && r.Before.WriteP99Ms > 0 {
+			f.Figures["p99_after_over_before"] = tally.Round(series.Window(f.healed, f.watched).WriteP99Ms / r.Before.WriteP99Ms)
 		}
 	}
 	if unexcused > 0 {
