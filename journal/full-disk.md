@@ -94,3 +94,7 @@ was refusing at all. Five copies of the test side by side on busy cores, with ev
 No put can commit until the laggard has caught up, whoever leads, so that wait is owed. The election, the refused reads and the false reason are not.
 A full leader now goes on leading while a voter is catching up, and hands over once a majority with room has. A leader that holds calls only for that
 says "too busy", so its clients stay with it and report an overload. The script `full_leader_awaits_laggard` failed before.
+
+Under that stress, which is far harsher than the suite, the test then passed 14 times of 15, where it had passed 4 of 5. In the last failure the starved nodes missed
+each other's beats for over 1.2 s, and a leader stepped down for half a second. Calls that had spent their 4 s on the overload ended with that one refusal. The router had
+exempted "cannot reach a majority" from the rule that it reports an overload. It now gives both reasons (`TestACallThatOverloadHasHeldUpSaysSoThoughItsLeaderWasDeposed`).

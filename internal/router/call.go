@@ -270,7 +270,7 @@ func (c *call) ring() {
 // losePatience ends a call that has been refused for too long. If its range was overloaded
 // meanwhile, that is the reason, whichever refusal happened to come last. Unlocks.
 func (c *call) losePatience() {
-	if c.home != nil && c.home.overloadedWithin(patience) && !c.unavailable() {
+	if c.home != nil && c.home.overloadedWithin(patience) {
 		c.fail(ErrOverloaded)
 	} else {
 		c.fail(nil)

@@ -404,3 +404,23 @@ func TestACallThatWaitsBehindOthersForARangeThatServesIsOverloaded(t *testing.T)
 		}
 	}
 }
+
+// A leader that overload has starved loses its majority for a moment. The call's time went on the overload.
+func TestACallThatOverloadHasHeldUpSaysSoThoughItsLeaderWasDeposed(t *testing.T) {
+	t.Parallel()
+	c, r := start(t, 3)
+	var arrivals atomic.Int32
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		code := wire.Unavailable
+		if arrivals.Add(1) == 10 { // After a few backoffs.
+			code = wire.Overloaded
+		}
+		call.Reply(wire.Response{Code: code})
+		return true
+	})
+	_, err := r.Do(t.Context(), increment("k"))
+	wantOutcome(t, err, ErrNotApplied)
+	if !errors.Is(err, ErrOverloaded) || !strings.Contains(err.Error(), "cannot reach a majority") {
+		t.Errorf("the call ended with %v, and should give both reasons", err)
+	}
+}
