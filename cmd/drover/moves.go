@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -84,6 +85,9 @@ func printMoves(moves api.Moves) error {
 	for _, why := range moves.Blocked {
 		fmt.Println("Blocked:", why)
 	}
+	for _, limit := range moves.Pace {
+		fmt.Println("Pace:", paceSummary(limit))
+	}
 	if len(moves.Moves) == 0 {
 		return nil
 	}
@@ -97,6 +101,23 @@ func printMoves(moves api.Moves) error {
 		t.row(m.Range, nodeName(m.From), m.To, m.Priority, m.Step, size(m.Bytes), seconds(m.Seconds), why)
 	}
 	return t.Flush()
+}
+
+func paceSummary(limit api.PaceLimit) string {
+	const mostNames = 8
+	var names []string
+	for _, id := range limit.Nodes[:min(len(limit.Nodes), mostNames)] {
+		names = append(names, id.String())
+	}
+	text := "limited at " + strings.Join(names, ", ")
+	if more := len(limit.Nodes) - mostNames; more > 0 {
+		text += fmt.Sprintf(" and %d more", more)
+	}
+	text += " by " + limit.Reason
+	if limit.BytesPerS > 0 {
+		text += fmt.Sprintf(" (at most %s a second)", size(limit.BytesPerS))
+	}
+	return text
 }
 
 func moveSummary(m api.MoveCounts) string {

@@ -211,6 +211,16 @@ type Moves struct {
 	Moves []Move `json:"moves"` // Stuck ones first, then oldest first.
 	// Blocked says why moves that are needed cannot begin.
 	Blocked []string `json:"blocked"`
+	// Pace says what limits the speed of the moves that are running, slowest nodes first.
+	Pace []PaceLimit `json:"pace"`
+}
+
+// A PaceLimit is one thing that limits the speed of moves, and the nodes at which it does.
+type PaceLimit struct {
+	Reason string          `json:"reason"`
+	Nodes  []ranges.NodeID `json:"nodes"`
+	// BytesPerS is the least that one of these nodes allows. It is zero for nodes that allow more than they get.
+	BytesPerS int64 `json:"bytes_per_s,omitempty"`
 }
 
 // A Move is one replica on its way.

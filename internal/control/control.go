@@ -73,6 +73,8 @@ type Host interface {
 	Disk() Disk
 	// Damage returns what the store has found on its disk.
 	Damage() Damage
+	// Pace returns how fast the node lets snapshots go.
+	Pace() Pace
 	// Adopt applies a roster's settings. It is called when Run starts and after
 	// each change, one call at a time.
 	Adopt(*roster.Roster)
@@ -80,6 +82,9 @@ type Host interface {
 
 // Disk is the room on a node's disk.
 type Disk = report.Disk
+
+// Pace is how fast a node lets snapshots go.
+type Pace = report.Pace
 
 // Damage is what a store has found wrong with its files.
 type Damage = api.Damage

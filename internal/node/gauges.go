@@ -103,14 +103,13 @@ func (w *worker) collectStorage(report gauge) {
 	report("damage_last_timestamp_seconds", "When it last did, or zero.", max(damage.At.Unix(), 0))
 }
 
-var slowedBy = prometheus.NewDesc("drover_snapshot_slowed", "What is lowering the pace of snapshots. Absent if nothing is.", []string{"reason"}, nil)
+var paceLimit = prometheus.NewDesc("drover_snapshot_limited", "What sets the pace of snapshots. Absent unless that pace holds them up.", []string{"reason"}, nil)
 
 func (w *worker) collectTransfers(report gauge, out chan<- prometheus.Metric) {
 	s := w.transfers.Stats()
 	report("snapshot_budget_bytes_per_second", "The pace that snapshots are allowed, in each direction.", s.RateBytesPerS)
-	report("snapshot_write_limit_microseconds", "The p99 of writes above which snapshots are slowed.", s.WriteLimit.Microseconds())
-	if s.SlowedBy != "" {
-		out <- prometheus.MustNewConstMetric(slowedBy, prometheus.GaugeValue, 1, s.SlowedBy)
+	if s.Limit != "" {
+		out <- prometheus.MustNewConstMetric(paceLimit, prometheus.GaugeValue, 1, string(s.Limit))
 	}
 	report("snapshots_sending", "Snapshots being sent, or offered and waiting.", int64(s.Sending))
 	report("snapshots_receiving", "Snapshots being received.", int64(s.Receiving))

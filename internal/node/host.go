@@ -69,6 +69,12 @@ func (w *worker) Disk() control.Disk {
 	return control.Disk{Room: room.levels(), Total: room.total}
 }
 
+// Pace implements control.Host.
+func (w *worker) Pace() control.Pace {
+	s := w.transfers.Stats()
+	return control.Pace{BytesPerS: s.RateBytesPerS, Limit: string(s.Limit)}
+}
+
 // Adopt implements control.Host.
 func (w *worker) Adopt(r *roster.Roster) {
 	set := r.Settings()

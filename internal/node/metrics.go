@@ -120,6 +120,11 @@ func counters[K comparable](f promauto.Factory, name, help, label string, values
 	return byKey
 }
 
+// timeServed returns the total time that answered requests have spent in this node.
+func (m *meter) timeServed() time.Duration {
+	return time.Duration(m.write.sum.Load()+m.read.sum.Load()) * time.Microsecond
+}
+
 // served leaves refusals out of the latencies, which they would flatter.
 func (m *meter) served(op wire.Op, code wire.Code, took time.Duration) {
 	switch {

@@ -165,16 +165,15 @@ func (w *worker) connect() {
 	w.transfers = transfer.New(transfer.Config{
 		Do:        func(f func(transfer.Store)) { w.Do(func(s *store.Store) { f(s) }) },
 		NotNeeded: store.ErrNotNeeded, CheckRecords: replica.CheckRecords,
-		Engine: w.db, Dial: w.peers.DialSnapshot, Health: w.db.Health, Log: w.cfg.Log,
+		Engine: w.db, Dial: w.peers.DialSnapshot, Health: w.db.Health, Served: w.meter.timeServed, Log: w.cfg.Log,
 		Room: func() ranges.Room { return w.disk.Load().levels() },
 	})
 	w.onClose(w.transfers.Close)
 
 	m, planner := w.meter, &w.control.Meters
-	m.write.planner, m.write.pacer = &planner.Write, w.transfers.ObserveWrite
+	m.write.planner = &planner.Write
 	m.read.planner = &planner.Read
 	m.sync.planner, m.sync.pacer = &planner.Sync, w.transfers.ObserveSync
-	m.loopLag.pacer = w.transfers.ObserveLag
 }
 
 func (w *worker) self() transport.Identity {

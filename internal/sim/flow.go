@@ -15,8 +15,9 @@ const bytesPerChunk = 256
 
 // pacing drives the shipped flow control of one process, as package transfer does.
 type pacing struct {
-	flow  *flow.Control
-	meter pace.Meter
+	flow   *flow.Control
+	meter  pace.Meter
+	served time.Duration // How long clients' requests have spent in the process.
 }
 
 // wallClock is the time that the pace goes by.
@@ -29,9 +30,10 @@ func (p *process) startPacing() {
 }
 
 func (p *process) keepPace() {
-	p.when(flow.NextWindow(p.c.wallClock()), func() {
-		w := pace.Window{End: p.c.wallClock(), Latencies: p.meter.Take(), Health: storage.Health{Stalled: p.clogged}}
-		p.regulate(func() { p.flow.EndWindow(w) })
+	p.when(pace.Period, func() {
+		p.regulate(func() {
+			p.flow.EndWindow(p.c.wallClock(), p.meter.Take(), storage.Health{Stalled: p.clogged}, p.served)
+		})
 		p.keepPace()
 	})
 }
@@ -49,7 +51,7 @@ func (p *process) meetClaims() {
 	}
 }
 
-// spend runs then once b lets a chunk move.
+// spend runs then once b grants a unit.
 func (p *process) spend(b *flow.Budget, priority ranges.Priority, then func()) {
 	p.regulate(func() { b.Claim(priority, func() { p.when(0, then) }) })
 }

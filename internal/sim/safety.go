@@ -175,6 +175,7 @@ func (c *cluster) expectAnswer(p *process, req *wire.Request) func(*wire.Respons
 			c.violated(Invariant, "%v answers %s twice", p.id, describeRequest(req))
 		}
 		p.waiting = slices.Delete(p.waiting, i, i+1)
+		p.served += c.now - a.at
 		if req.Op.Writes() {
 			p.writes.Observe(c.now - a.at)
 		}

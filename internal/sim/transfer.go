@@ -122,10 +122,10 @@ func (t *transfer) accept() {
 	p, granted, queued := t.receiver, false, false
 	var err error
 	p.regulate(func() {
-		t.intake, err = p.flow.Accept(t.offer, t.sender.flow.Normal(), p.room(), func() {
+		t.intake, err = p.flow.Accept(t.offer, t.sender.flow.Load(), p.room(), func() {
 			granted = true
 			if queued {
-				p.post(0, t.admit)
+				p.post(0, t.awaitStart)
 			}
 		})
 	})
@@ -133,9 +133,17 @@ func (t *transfer) accept() {
 	case err != nil:
 		t.decline(err)
 	case granted:
-		t.admit()
+		t.awaitStart()
 	default:
 		queued = true
+	}
+}
+
+func (t *transfer) awaitStart() {
+	if p := t.receiver; p.flow.Counted(t.offer) {
+		p.spend(&p.flow.Starts, t.offer.Priority, t.admit)
+	} else {
+		t.admit()
 	}
 }
 

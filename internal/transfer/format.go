@@ -6,12 +6,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"slices"
-	"time"
 
 	"github.com/drover-kv/drover/internal/codec"
 	"github.com/drover-kv/drover/internal/storage"
-	"github.com/drover-kv/drover/internal/transfer/pace"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -22,22 +21,17 @@ import (
 // maxRecordBytes bounds a snapshot's records, which are held in memory.
 const maxRecordBytes = 256 << 20
 
-func appendOffer(b []byte, o wire.Offer, normal pace.Latencies) []byte {
-	b = o.Append(b)
-	for _, latency := range normal {
-		b = codec.AppendInt(b, latency)
-	}
-	return b
+// appendOffer sends the sender's load in thousandths.
+func appendOffer(b []byte, o wire.Offer, load float64) []byte {
+	return codec.AppendUint(o.Append(b), uint16(min(load*1000, math.MaxUint16)))
 }
 
-func readOffer(payload []byte) (o wire.Offer, normal pace.Latencies, err error) {
+func readOffer(payload []byte) (o wire.Offer, load float64, err error) {
 	r := codec.NewReader(payload)
 	o = wire.ReadOffer(r)
 	o.Bytes = min(max(o.Bytes, 0), 1<<50) // An estimate may be anything; sums of them must not overflow.
-	for s := range normal {
-		normal[s] = min(time.Duration(r.Int()), DiskPatience)
-	}
-	return o, normal, r.Close()
+	load = float64(codec.Uint[uint16](r)) / 1000
+	return o, load, r.Close()
 }
 
 // writeSnapshot leaves the flush to the caller.

@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-kv/drover/internal/codec"
 	"github.com/drover-kv/drover/internal/transfer/flow"
 )
 
@@ -21,11 +23,11 @@ import (
 type kind byte
 
 const (
-	kindOffer     kind = iota + 1 // The offer, and the sender's normal latencies.
+	kindOffer     kind = iota + 1 // The offer, and the sender's load.
 	kindWait                      // Alive, but held up. From either end.
 	kindAccept                    // The sender may open its data.
-	kindGrant                     // The sender may send one more chunk.
-	kindChunk                     // The next bytes of the snapshot.
+	kindGrant                     // The sender may send one more chunk. It carries a stamp.
+	kindChunk                     // The stamp of its grant, and the next bytes of the snapshot.
 	kindEnd                       // All chunks have been sent.
 	kindInstalled                 // The snapshot is durable and in use.
 	kindDeclined                  // The receiver has no need of it.
@@ -34,6 +36,7 @@ const (
 
 const (
 	headerBytes = 9
+	stampBytes  = 8
 	chunkBytes  = flow.ChunkBytes
 
 	// windowChunks is how far grants may run ahead of the receiver's disk.
@@ -47,12 +50,14 @@ var (
 
 // A link frames one connection. One goroutine may read while any others write.
 type link struct {
-	conn     net.Conn
-	reader   *bufio.Reader
-	patience time.Duration // Of the read that is under way.
-	in       []byte
-	inSum    uint32
-	heard    atomic.Bool // Bytes have been read since keepAlive last looked.
+	conn      net.Conn
+	reader    *bufio.Reader
+	patience  time.Duration // Of the read that is under way.
+	in        []byte
+	inSum     uint32
+	opened    time.Time
+	leastTrip time.Duration // The receiver's: see queueing.
+	heard     atomic.Bool   // Bytes have been read since keepAlive last looked.
 
 	writing sync.Mutex
 	out     []byte
@@ -60,7 +65,7 @@ type link struct {
 }
 
 func newLink(conn net.Conn) *link {
-	l := &link{conn: conn}
+	l := &link{conn: conn, opened: time.Now(), leastTrip: math.MaxInt64}
 	l.reader = bufio.NewReader(l)
 	return l
 }
@@ -74,11 +79,14 @@ func (l *link) Read(p []byte) (int, error) {
 	return l.conn.Read(p)
 }
 
-func (l *link) write(k kind, payload []byte) error {
+func (l *link) write(k kind, payload ...[]byte) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	l.out = append(l.out[:0], 0, 0, 0, 0, byte(k))
-	l.out = append(binary.BigEndian.AppendUint32(l.out, uint32(len(payload))), payload...)
+	l.out = append(l.out[:0], 0, 0, 0, 0, byte(k), 0, 0, 0, 0)
+	for _, part := range payload {
+		l.out = append(l.out, part...)
+	}
+	binary.BigEndian.PutUint32(l.out[5:], uint32(len(l.out)-headerBytes))
 	l.outSum = crc32.Update(l.outSum, castagnoli, l.out[4:])
 	binary.BigEndian.PutUint32(l.out, l.outSum)
 	if err := l.conn.SetWriteDeadline(time.Now().Add(DiskPatience)); err != nil {
@@ -98,7 +106,7 @@ func (l *link) read(patience time.Duration) (kind, []byte, error) {
 		return 0, nil, err
 	}
 	length := binary.BigEndian.Uint32(header[5:])
-	if length > chunkBytes {
+	if length > stampBytes+chunkBytes {
 		return 0, nil, errChecksum
 	}
 	if int(length) > cap(l.in) {
@@ -122,6 +130,31 @@ func (l *link) fill(b []byte) error {
 		return io.ErrUnexpectedEOF
 	}
 	return err
+}
+
+// A stamp measures a round trip without comparing two clocks. The receiver puts its time
+// into a grant. The sender adds how long it held the grant, and returns that with the chunk.
+type stamp time.Duration
+
+// now returns this end's time.
+func (l *link) now() stamp { return stamp(time.Since(l.opened)) }
+
+func (s stamp) bytes() []byte { return binary.BigEndian.AppendUint64(nil, uint64(s)) }
+
+// cutStamp splits the payload of a grant or a chunk.
+func cutStamp(payload []byte) (s stamp, rest []byte, err error) {
+	if len(payload) < stampBytes {
+		return 0, nil, codec.ErrMalformed
+	}
+	return stamp(binary.BigEndian.Uint64(payload)), payload[stampBytes:], nil
+}
+
+// queueing returns how long a chunk that has just arrived, and its grant, spent in queues.
+// That is their round trip less the shortest so far, so distance does not count.
+func (l *link) queueing(s stamp) time.Duration {
+	trip := max(time.Duration(l.now()-s), 0)
+	l.leastTrip = min(l.leastTrip, trip)
+	return trip - l.leastTrip
 }
 
 func unexpected(k kind) error { return fmt.Errorf("a frame of kind %d came out of turn", k) }

@@ -16,6 +16,7 @@ import (
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/storage"
 	"github.com/drover-kv/drover/internal/storage/memengine"
+	"github.com/drover-kv/drover/internal/transfer/pace"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -24,10 +25,11 @@ var errNotNeeded = errors.New("not needed")
 // A peer is a node that has transfers, and a store that only keeps accounts.
 type peer struct {
 	*Transfers
-	t      testing.TB
-	id     ranges.NodeID
-	engine storage.Engine
-	room   atomic.Int64
+	t         testing.TB
+	id        ranges.NodeID
+	engine    storage.Engine
+	room      atomic.Int64
+	busySince atomic.Pointer[time.Time]
 
 	// On the loop, which is a lock.
 	loop      sync.Mutex
@@ -51,12 +53,13 @@ type send struct {
 
 // A network joins peers by pipes that buffer, as sockets do.
 type network struct {
-	t      testing.TB
-	mu     sync.Mutex
-	peers  map[ranges.NodeID]*peer
-	dials  int
-	tamper func(toReceiver bool, offset int, b []byte) []byte
-	conns  []net.Conn
+	t       testing.TB
+	mu      sync.Mutex
+	peers   map[ranges.NodeID]*peer
+	dials   int
+	perByte time.Duration // How long a link takes to carry one.
+	tamper  func(toReceiver bool, offset int, b []byte) []byte
+	conns   []net.Conn
 }
 
 func newNetwork(t testing.TB) *network {
@@ -79,6 +82,7 @@ func (n *network) relay(from, to net.Conn, toReceiver bool) {
 	go func() {
 		defer to.Close()
 		for b := range queue {
+			time.Sleep(time.Duration(len(b)) * n.perByte)
 			_, _ = to.Write(b)
 		}
 	}()
@@ -127,6 +131,19 @@ func (n *network) add(id ranges.NodeID) *peer {
 	return p
 }
 
+// serveClients has ten requests in the node from now on, and waits until the pace has seen them.
+func (p *peer) serveClients() {
+	p.busySince.Store(new(time.Now()))
+	time.Sleep(2 * pace.Period)
+}
+
+func (p *peer) served() time.Duration {
+	if since := p.busySince.Load(); since != nil {
+		return 10 * time.Since(*since)
+	}
+	return 0
+}
+
 func newPeer(t testing.TB, id ranges.NodeID, engine storage.Engine, dial func(context.Context, ranges.NodeID) (net.Conn, error)) *peer {
 	p := &peer{
 		t: t, id: id, engine: engine, sends: map[ranges.RangeID]*send{},
@@ -134,6 +151,7 @@ func newPeer(t testing.TB, id ranges.NodeID, engine storage.Engine, dial func(co
 	}
 	p.room.Store(1 << 40)
 	p.Transfers = New(Config{
+		Served:    p.served,
 		Do:        func(f func(Store)) { p.do(func() { f(p) }) },
 		NotNeeded: errNotNeeded, Engine: engine, Dial: dial,
 		Room: func() ranges.Room { return ranges.Room{Free: p.room.Load()} },

@@ -12,6 +12,7 @@ import (
 	"github.com/drover-kv/drover/internal/ranges"
 	"github.com/drover-kv/drover/internal/storage"
 	"github.com/drover-kv/drover/internal/transfer/flow"
+	"github.com/drover-kv/drover/internal/transfer/pace"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -52,7 +53,7 @@ func (t *Transfers) Serve(from ranges.NodeID, conn net.Conn) {
 }
 
 func (t *Transfers) receive(from ranges.NodeID, l *link, payload []byte) error {
-	o, normal, err := readOffer(payload)
+	o, load, err := readOffer(payload)
 	if err != nil {
 		return err
 	} else if o.From.Node != from {
@@ -60,13 +61,20 @@ func (t *Transfers) receive(from ranges.NodeID, l *link, payload []byte) error {
 	}
 	var intake *flow.Intake
 	granted, room := make(chan struct{}), t.cfg.Room()
-	t.regulate(func() { intake, err = t.flow.Accept(o, normal, room, func() { close(granted) }) })
+	t.regulate(func() { intake, err = t.flow.Accept(o, load, room, func() { close(granted) }) })
 	if err != nil {
 		return err
 	}
 	defer t.regulate(func() { t.flow.Finish(intake) })
 	if _, err := await(t.ctx, granted, l.sayWait); err != nil {
 		return err
+	}
+	var counted bool
+	t.regulate(func() { counted = t.flow.Counted(o) })
+	if counted {
+		if err := t.spend(t.ctx, &t.flow.Starts, o.Priority, l.sayWait); err != nil {
+			return err
+		}
 	}
 	room = t.cfg.Room()
 	t.regulate(func() { err = t.flow.Start(intake, o, room) })
@@ -207,7 +215,7 @@ func (in *inflow) grant(ctx context.Context) (paid int) {
 			return paid
 		}
 		paid++
-		if in.link.write(kindGrant, nil) != nil {
+		if in.link.write(kindGrant, in.link.now().bytes()) != nil {
 			return paid // The reader will find the connection broken too.
 		}
 	}
@@ -237,7 +245,12 @@ func (in *inflow) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-func (in *inflow) take(chunk []byte) error {
+func (in *inflow) take(payload []byte) error {
+	sent, chunk, err := cutStamp(payload)
+	if err != nil {
+		return err
+	}
+	in.meter.Observe(pace.Transit, in.link.queueing(sent))
 	select {
 	case <-in.window:
 	default:

@@ -14,7 +14,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/storage"
 	"github.com/drover-kv/drover/internal/transfer/flow"
-	"github.com/drover-kv/drover/internal/transfer/pace"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -52,9 +51,15 @@ type sender struct {
 	unwanted atomic.Bool
 
 	// What listen has heard on link. The rest may be read once heard is closed.
-	heard    chan kind
+	heard    chan answer
 	answered bool // The receiver has said something about this offer.
 	err      error
+}
+
+// An answer is a frame from the receiver.
+type answer struct {
+	kind   kind
+	offset stamp // Of a grant: its stamp, less the sender's time when it arrived.
 }
 
 func (t *Transfers) send(o wire.Offer) error {
@@ -94,7 +99,7 @@ func (s *sender) sendOn(l *link) error {
 	s.link = l
 	stop := context.AfterFunc(s.ctx, func() { l.conn.Close() })
 	defer stop()
-	s.heard = make(chan kind, windowChunks+2) // The accept, the grants and the answer.
+	s.heard = make(chan answer, windowChunks+2) // The accept, the grants and the answer.
 	go s.listen()
 	err := s.converse()
 	if err != nil {
@@ -128,8 +133,14 @@ func (s *sender) listen() {
 			s.err = fmt.Errorf("refused: %s", payload)
 		case len(s.heard) == cap(s.heard):
 			s.err = unexpected(k)
+		case k == kindGrant:
+			var granted stamp
+			if granted, _, s.err = cutStamp(payload); s.err == nil {
+				s.heard <- answer{k, granted - s.link.now()}
+			}
 		default:
-			if s.heard <- k; k == kindInstalled || k == kindDeclined {
+			s.heard <- answer{kind: k}
+			if k == kindInstalled || k == kindDeclined {
 				return
 			}
 		}
@@ -138,9 +149,9 @@ func (s *sender) listen() {
 }
 
 func (s *sender) converse() error {
-	var normal pace.Latencies
-	s.regulate(func() { normal = s.flow.Normal() })
-	if err := s.link.write(kindOffer, appendOffer(nil, s.offer, normal)); err != nil {
+	var load float64
+	s.regulate(func() { load = s.flow.Load() })
+	if err := s.link.write(kindOffer, appendOffer(nil, s.offer, load)); err != nil {
 		return err
 	}
 	if accepted, err := s.awaitAnswer(kindAccept); !accepted {
@@ -190,15 +201,16 @@ func (s *sender) stream() error {
 func (s *sender) Write(p []byte) (written int, err error) {
 	for written < len(p) {
 		chunk := p[written:min(written+chunkBytes, len(p))]
-		if k, err := s.hear(s.stayAlive); err != nil {
+		grant, err := s.hear(s.stayAlive)
+		if err != nil {
 			return written, err
-		} else if k != kindGrant {
-			return written, unexpected(k)
+		} else if grant.kind != kindGrant {
+			return written, unexpected(grant.kind)
 		}
 		if err := s.spend(s.ctx, &s.flow.Out, s.offer.Priority, s.stayAlive); err != nil {
 			return written, err
 		}
-		if err := s.link.write(kindChunk, chunk); err != nil {
+		if err := s.link.write(kindChunk, (grant.offset + s.link.now()).bytes(), chunk); err != nil {
 			return written, err
 		}
 		written += len(chunk)
@@ -218,28 +230,28 @@ func (s *sender) stayAlive() error {
 // awaitAnswer returns false with no error if the receiver needs no snapshot.
 func (s *sender) awaitAnswer(hoped kind) (bool, error) {
 	for {
-		switch k, err := s.hear(s.reportProgress); {
-		case err != nil || k == kindDeclined:
+		switch a, err := s.hear(s.reportProgress); {
+		case err != nil || a.kind == kindDeclined:
 			return false, err
-		case k == hoped:
+		case a.kind == hoped:
 			return true, nil
-		case k != kindGrant:
-			return false, unexpected(k)
+		case a.kind != kindGrant:
+			return false, unexpected(a.kind)
 		}
 	}
 }
 
-// hear returns the kind of the next frame that is not a "wait".
-func (s *sender) hear(meanwhile func() error) (kind, error) {
-	switch k, err := await(s.ctx, s.heard, meanwhile); {
+// hear returns the next frame that is not a "wait".
+func (s *sender) hear(meanwhile func() error) (answer, error) {
+	switch a, err := await(s.ctx, s.heard, meanwhile); {
 	case err != nil:
-		return 0, err
-	case k == 0:
-		return 0, cmp.Or(s.err, unexpected(k))
-	case k == kindGrant:
-		return k, s.reportProgress()
+		return answer{}, err
+	case a.kind == 0:
+		return answer{}, cmp.Or(s.err, unexpected(a.kind))
+	case a.kind == kindGrant:
+		return a, s.reportProgress()
 	default:
-		return k, nil
+		return a, nil
 	}
 }
 

@@ -78,6 +78,7 @@ type Config struct {
 
 	// The rest may be nil. The functions are called from any goroutine.
 	Health func() storage.Health
+	Served func() time.Duration // The total time that clients' requests have spent in the node.
 	Room   func() ranges.Room
 	Log    *slog.Logger
 }
@@ -102,6 +103,9 @@ type Transfers struct {
 func New(cfg Config) *Transfers {
 	if cfg.Health == nil {
 		cfg.Health = func() storage.Health { return storage.Health{} }
+	}
+	if cfg.Served == nil {
+		cfg.Served = func() time.Duration { return 0 }
 	}
 	if cfg.Room == nil {
 		cfg.Room = func() ranges.Room { return ranges.Room{Free: math.MaxInt64} }
@@ -136,15 +140,9 @@ func (t *Transfers) begin() bool {
 	return true
 }
 
-// ObserveWrite takes how long a client's write took on this node. Like the other
-// two, it must be fed also while nothing moves, and is cheap on any goroutine.
-func (t *Transfers) ObserveWrite(d time.Duration) { t.meter.Observe(pace.Write, d) }
-
-// ObserveSync takes how long one write and sync of the Raft log took.
+// ObserveSync takes how long one write and sync of the Raft log took. It is cheap, and any
+// goroutine may call it.
 func (t *Transfers) ObserveSync(d time.Duration) { t.meter.Observe(pace.Sync, d) }
-
-// ObserveLag takes how long ready work waited for the protocol loop.
-func (t *Transfers) ObserveLag(d time.Duration) { t.meter.Observe(pace.Lag, d) }
 
 // SetRate fixes this node's bytes a second in each direction; zero is automatic.
 func (t *Transfers) SetRate(bytesPerS int64) { t.regulate(func() { t.flow.SetRate(bytesPerS) }) }
@@ -166,7 +164,7 @@ func (t *Transfers) regulate(f func()) {
 	}
 }
 
-// spend waits until b lets one chunk move, and calls meanwhile every KeepAlive.
+// spend waits until b grants one unit, and calls meanwhile every KeepAlive.
 func (t *Transfers) spend(ctx context.Context, b *flow.Budget, priority ranges.Priority, meanwhile func() error) error {
 	var claim *flow.Claim
 	met := make(chan struct{})
@@ -187,10 +185,10 @@ func (t *Transfers) keepPace() {
 		select {
 		case <-t.ctx.Done():
 			return
-		case <-time.After(flow.NextWindow(time.Now())):
+		case <-time.After(pace.Period):
 		}
-		w := pace.Window{End: time.Now(), Latencies: t.meter.Take(), Health: t.cfg.Health()}
-		t.regulate(func() { t.flow.EndWindow(w) })
+		delays, health, served := t.meter.Take(), t.cfg.Health(), t.cfg.Served()
+		t.regulate(func() { t.flow.EndWindow(time.Now(), delays, health, served) })
 		t.closeIdle(idleLife)
 	}
 }

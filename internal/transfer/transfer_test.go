@@ -323,25 +323,88 @@ func TestARescueWaitsNeitherForRepairsNorForThePace(t *testing.T) {
 	})
 }
 
-func TestLatencySlowsAStreamThatStillEnds(t *testing.T) {
+func TestASlowDiskSlowsAStreamThatStillEnds(t *testing.T) {
 	scenario(t, func(t *testing.T, _ *network, from, to *peer) {
-		observe := func(p *peer, latency, during time.Duration) {
-			for range during / (10 * time.Millisecond) {
-				p.ObserveWrite(latency)
-				time.Sleep(10 * time.Millisecond)
-			}
+		from.serveClients()
+		s := from.offer(2, 2, megabytes(120), ranges.Balance)
+		for range 200 {
+			to.ObserveSync(50 * time.Millisecond)
+			time.Sleep(10 * time.Millisecond)
 		}
-		// The receiver is new. It learns from the sender that 2 ms is normal.
-		observe(from, 2*time.Millisecond, 5*time.Second)
-		s := from.offer(2, 2, megabytes(40), ranges.Balance)
-		observe(to, 4*time.Millisecond, 2*time.Second)
-		if stats := to.Stats(); stats.RateBytesPerS != int64(pace.Floor) || stats.SlowedBy != "write latency" {
+		if stats := to.Stats(); stats.RateBytesPerS != int64(pace.Floor) || stats.Limit != pace.Disk {
 			t.Errorf("%+v", stats)
-		} else if stats.WriteLimit <= 2*time.Millisecond || stats.WriteLimit >= 4*time.Millisecond {
-			t.Errorf("writes may take %v", stats.WriteLimit)
 		}
 		succeeds(t, s)
 	})
+}
+
+// The link carries 16 MB/s.
+func TestAQueueInTheNetworkSlowsAStream(t *testing.T) {
+	scenario(t, func(t *testing.T, n *network, from, to *peer) {
+		from.serveClients()
+		n.perByte = 62 * time.Nanosecond
+		s := from.offer(2, 2, megabytes(100), ranges.Balance)
+		least := int64(pace.Steady)
+		for range 16 {
+			time.Sleep(pace.Period)
+			least = min(least, to.Stats().RateBytesPerS)
+		}
+		if least > 16e6 {
+			t.Errorf("the pace never fell below %d", least)
+		}
+		succeeds(t, s)
+	})
+}
+
+func TestWaitingForTheSendersPaceIsNoQueueInTheNetwork(t *testing.T) {
+	scenario(t, func(t *testing.T, _ *network, from, to *peer) {
+		from.serveClients()
+		from.SetRate(2 << 20)
+		s := from.offer(2, 2, megabytes(10), ranges.Balance)
+		time.Sleep(3 * time.Second)
+		if stats := to.Stats(); stats.RateBytesPerS != int64(pace.Steady) || stats.Limit != "" {
+			t.Errorf("the receiver: %+v", stats)
+		}
+		if stats := from.Stats(); stats.Limit != pace.Operator {
+			t.Errorf("the sender: %+v", stats)
+		}
+		succeeds(t, s)
+	})
+}
+
+func TestASlowReceiverDoesNotHoldUpAnother(t *testing.T) {
+	scenario(t, func(t *testing.T, n *network, from, slow *peer) {
+		n.add(3)
+		from.SetRate(11 << 20)
+		slow.SetRate(1 << 20)
+		var crawling []*send
+		for id := range ranges.RangeID(2 * flow.MaxStreams) {
+			crawling = append(crawling, from.offer(id+10, 2, megabytes(1), ranges.Balance))
+		}
+		start := time.Now()
+		succeeds(t, from.offer(2, 3, megabytes(20), ranges.Balance))
+		between(t, start, 1800*time.Millisecond, 2200*time.Millisecond)
+		for _, s := range crawling {
+			succeeds(t, s)
+		}
+	})
+}
+
+func TestSmallSnapshotsArePacedByTheirNumberUnlessTheyRepair(t *testing.T) {
+	for priority, takes := range map[ranges.Priority]time.Duration{ranges.Balance: 2 * time.Second, ranges.Repair: 0} {
+		scenario(t, func(t *testing.T, _ *network, from, _ *peer) {
+			from.serveClients()
+			start := time.Now()
+			var sends []*send
+			for id := range ranges.RangeID(61) {
+				sends = append(sends, from.offer(id+2, 2, megabytes(0), priority))
+			}
+			for _, s := range sends {
+				succeeds(t, s)
+			}
+			between(t, start, takes*9/10, takes+200*time.Millisecond)
+		})
+	}
 }
 
 func TestCloseEndsEverything(t *testing.T) {
@@ -369,7 +432,7 @@ func FuzzDecoders(f *testing.F) {
 	w := bufio.NewWriter(&snapshot)
 	_ = errors.Join(writeSnapshot(w, []storage.Record{{Name: []byte("d")}}, pattern{pairs: 3, valueBytes: 5}), w.Flush())
 	f.Add(snapshot.Bytes())
-	f.Add(appendOffer(nil, newOffer(2, 1, 2, 99, ranges.Drain), pace.Latencies{1, 2, 3}))
+	f.Add(appendOffer(nil, newOffer(2, 1, 2, 99, ranges.Drain), 1.5))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if o, _, err := readOffer(input); err == nil && (o.Desc.Validate() != nil || o.Priority > ranges.Rescue) {
 			t.Errorf("accepted %+v", o)

@@ -196,7 +196,7 @@ func (c *Coordinator) Moves(ctx context.Context) (api.Moves, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now, running := c.Env.Now(), c.planner.Moves()
-	moves := api.Moves{MoveCounts: c.moveCounts(c.planner.Summary(), running), Moves: []api.Move{}, Blocked: []string{}}
+	moves := api.Moves{MoveCounts: c.moveCounts(c.planner.Summary(), running), Moves: []api.Move{}, Blocked: []string{}, Pace: c.paceLimits(running)}
 	for _, m := range running {
 		moves.Moves = append(moves.Moves, api.Move{
 			Range: m.Range, From: m.From, To: m.To, Priority: m.Priority.String(), Step: doing[m.Step],

@@ -79,10 +79,17 @@ type Disk struct {
 	Total int64
 }
 
+// Pace is how fast a node lets snapshots go, in each direction.
+type Pace struct {
+	BytesPerS int64
+	Limit     string // What sets that, for people. It is empty unless the pace holds snapshots up.
+}
+
 // Vitals are a node's health over the last Interval.
 type Vitals struct {
 	Disk        Disk
 	Damage      api.Damage
+	Pace        Pace
 	CPU         float64 // Cores in use.
 	Cores       int
 	Sync        time.Duration // The median sync of the log; zero if there was none.
@@ -186,6 +193,7 @@ func (v *Vitals) append(b []byte) []byte {
 		b = codec.AppendInt(b, bytes)
 	}
 	b = appendDamage(b, v.Damage)
+	b = v.Pace.append(b)
 	b = codec.AppendInt(codec.AppendInt(appendRate(b, v.CPU), v.Cores), v.Sync)
 	b = codec.AppendInt(b, v.LongestSync)
 	return v.Read.Append(v.Write.Append(b))
@@ -195,9 +203,27 @@ func readVitals(in *codec.Reader) *Vitals {
 	return &Vitals{
 		Disk:   Disk{Room: ranges.Room{Free: in.Int(), Margin: in.Int(), Reserve: in.Int()}, Total: in.Int()},
 		Damage: readDamage(in),
+		Pace:   readPace(in),
 		CPU:    readRate(in), Cores: int(in.Int()), Sync: time.Duration(in.Int()), LongestSync: time.Duration(in.Int()),
 		Write: latency.Read(in), Read: latency.Read(in),
 	}
+}
+
+// append leaves out a pace that holds nothing up.
+func (p Pace) append(b []byte) []byte {
+	b = codec.AppendBytes(b, p.Limit)
+	if p.Limit == "" {
+		return b
+	}
+	return codec.AppendInt(b, p.BytesPerS)
+}
+
+func readPace(in *codec.Reader) Pace {
+	p := Pace{Limit: string(in.Bytes())}
+	if p.Limit != "" {
+		p.BytesPerS = in.Int()
+	}
+	return p
 }
 
 func appendDamage(b []byte, d api.Damage) []byte {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/ranges"
-	"github.com/drover-kv/drover/internal/transfer/pace"
 )
 
 const (
@@ -19,30 +18,31 @@ const (
 	burst = 4 * time.Millisecond
 )
 
-// A Budget hands out one direction's chunks evenly over time. When streams
+// A Budget hands out units, such as one direction's chunks, evenly over time. When streams
 // compete, each priority gets four times the share of the one below. Strict
 // order would let a long repair starve a move that is already pinning a log.
 type Budget struct {
-	rate    pace.Rate
-	balance float64 // Bytes. A claim is met whenever this is not negative.
+	rate    float64 // Units a second.
+	balance float64 // A claim is met whenever this is not negative.
 	updated time.Time
-	spent   float64
+	spent   float64  // Since the window began.
+	use     float64  // The share of the rate that was spent in the last few windows.
 	claims  []*Claim // By turn.
 	turn    uint64   // Of the claim last met.
 }
 
-// A Claim is a request to move one chunk.
+// A Claim is a request for one unit.
 type Claim struct {
 	turn uint64
 	met  func()
 }
 
-// Claim asks for one chunk, and has met called when it may be moved. A rescue is only
+// Claim asks for one unit, and has met called when it may be used. A rescue is only
 // counted, and met at once: the pace guards latency, and a rescue matters more.
 func (b *Budget) Claim(priority ranges.Priority, met func()) *Claim {
 	c := &Claim{met: met}
 	if priority == ranges.Rescue {
-		b.spent += ChunkBytes
+		b.spent++
 		met()
 		return c
 	}
@@ -64,29 +64,39 @@ func (b *Budget) Withdraw(c *Claim) bool {
 	return i >= 0
 }
 
-// Refund takes back chunks whose claims were met, but which were never moved.
-func (b *Budget) Refund(priority ranges.Priority, chunks int) {
+// Refund takes back units whose claims were met, but which were never used.
+func (b *Budget) Refund(priority ranges.Priority, units int) {
 	if priority != ranges.Rescue {
-		b.debit(-chunks)
+		b.debit(-units)
 	}
 }
 
-// takeSpent returns the bytes spent since the last call.
-func (b *Budget) takeSpent() float64 {
-	spent := max(b.spent, 0)
-	b.spent = 0
-	return spent
+// setRate also gives up what was saved beyond the new rate's burst.
+func (b *Budget) setRate(rate float64) {
+	if rate < b.rate {
+		b.balance = min(b.balance, rate*burst.Seconds())
+	}
+	b.rate = rate
 }
 
-func (b *Budget) debit(chunks int) {
-	b.balance -= float64(chunks * ChunkBytes)
-	b.spent += float64(chunks * ChunkBytes)
+// endWindow notes how much of the rate was used.
+func (b *Budget) endWindow(length time.Duration) {
+	b.use += (min(b.spent/(b.rate*length.Seconds()), 1) - b.use) / 4
+	b.spent = 0
+}
+
+// limiting reports whether most of the rate is in use, so that a higher one would speed moves up.
+func (b *Budget) limiting() bool { return b.use > 0.75 }
+
+func (b *Budget) debit(units int) {
+	b.balance -= float64(units)
+	b.spent += float64(units)
 }
 
 // advance brings the balance up to date, and meets the claims that it can. It returns
 // how long the next one has to wait, or zero if there is none.
 func (b *Budget) advance(now time.Time) time.Duration {
-	rate := float64(b.rate)
+	rate := b.rate
 	if limit := rate * burst.Seconds(); b.balance < limit {
 		b.balance = min(b.balance+rate*now.Sub(b.updated).Seconds(), limit)
 	}

@@ -8,9 +8,11 @@ package flow
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/storage"
 	"github.com/drover-kv/drover/internal/transfer/pace"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -28,31 +30,36 @@ var (
 // A Control is one node's flow control for snapshots. Its owner calls Advance with the
 // time before and after any other use, and again when the wait that it returns is over.
 type Control struct {
-	In, Out Budget
+	In, Out Budget // Of chunks.
+	Starts  Budget // Of snapshots that arrive. See Counted.
 
 	receiving Slots
 	reserved  int64 // Bytes of the disk that running snapshots have been promised.
 
-	controller  *pace.Controller
+	controller  pace.Controller
 	windowStart time.Time
+	served      time.Duration // As of windowStart.
 }
 
 // New returns a Control whose first window of the pace begins now.
 func New(now time.Time) *Control {
-	c := &Control{controller: pace.NewController(), windowStart: now}
+	c := &Control{windowStart: now}
 	c.applyRate()
 	return c
 }
 
-// Advance meets the claims on both budgets that are due. It returns how long the next
+// Advance meets the claims on all budgets that are due. It returns how long the next
 // one has to wait, or zero if none is waiting.
-func (c *Control) Advance(now time.Time) time.Duration {
-	in, out := c.In.advance(now), c.Out.advance(now)
-	if in == 0 || out == 0 {
-		return max(in, out)
+func (c *Control) Advance(now time.Time) (wait time.Duration) {
+	for _, b := range c.budgets() {
+		if next := b.advance(now); next > 0 && (wait == 0 || next < wait) {
+			wait = next
+		}
 	}
-	return min(in, out)
+	return wait
 }
+
+func (c *Control) budgets() [3]*Budget { return [...]*Budget{&c.In, &c.Out, &c.Starts} }
 
 // An Intake is an offer that has been accepted.
 type Intake struct {
@@ -61,17 +68,25 @@ type Intake struct {
 }
 
 // Accept puts an offer in the queue for a slot, or refuses it. It takes the sender's
-// normal latencies too, for the pace. Once granted has been called, the receiver
-// calls Start. An accepted offer must be ended with Finish, started or not.
-func (c *Control) Accept(o wire.Offer, normal pace.Latencies, room ranges.Room, granted func()) (*Intake, error) {
+// Load too, for the pace. Once granted has been called, the receiver waits for a claim on
+// Starts if Counted says so, and calls Start. An accepted offer must be ended with Finish,
+// started or not.
+func (c *Control) Accept(o wire.Offer, load float64, room ranges.Room, granted func()) (*Intake, error) {
 	if o.Bytes > RoomFor(o, room) {
 		return nil, ErrNoRoom
 	}
 	if len(c.receiving.queue) >= maxQueuedOffers*int(1+o.Priority) {
 		return nil, ErrQueueFull
 	}
-	c.controller.Hear(normal)
+	c.controller.Hear(load)
+	c.applyRate()
 	return &Intake{slot: c.receiving.Request(o.Priority, o.Bytes, granted)}, nil
+}
+
+// Counted reports whether o has to wait for Starts. A range that lacks a replica matters
+// more than latency, and an operator who sets a rate expects to get it.
+func (c *Control) Counted(o wire.Offer) bool {
+	return o.Priority < ranges.Repair && !math.IsInf(c.controller.Pace().Snapshots, 1)
 }
 
 // Start sets aside disk space for an accepted offer, or refuses it after all: the
@@ -104,20 +119,15 @@ func RoomFor(o wire.Offer, room ranges.Room) int64 {
 	return room.ForVoter(o.Priority)
 }
 
-// NextWindow returns how long it is until EndWindow is due. Windows follow the wall
-// clock, so that all nodes' are in step.
-func NextWindow(now time.Time) time.Duration {
-	return pace.Period - time.Duration(now.UnixNano())%pace.Period
-}
-
-// EndWindow sets the rate by what the node saw since the last call. The caller gives
-// the window's latencies, the health of storage and the time.
-func (c *Control) EndWindow(w pace.Window) {
-	elapsed := max(w.End.Sub(c.windowStart), time.Millisecond)
-	c.windowStart = w.End
-	w.Large = c.receiving.anyLarge()
-	w.Moved = pace.Rate(max(c.Out.takeSpent(), c.In.takeSpent()) / elapsed.Seconds())
-	c.controller.Step(w)
+// EndWindow sets the pace by what the node saw since the last call, which should have been
+// about a pace.Period ago. Served is the total time that clients' requests have spent in the node.
+func (c *Control) EndWindow(now time.Time, delays pace.Delays, health storage.Health, served time.Duration) {
+	length := max(now.Sub(c.windowStart), time.Millisecond)
+	c.controller.Step(pace.Window{Delays: delays, Health: health, Load: float64(served-c.served) / float64(length)})
+	c.windowStart, c.served = now, served
+	for _, b := range c.budgets() {
+		b.endWindow(length)
+	}
 	c.applyRate()
 }
 
@@ -128,18 +138,21 @@ func (c *Control) SetRate(bytesPerS int64) {
 }
 
 func (c *Control) applyRate() {
-	rate, _ := c.controller.Rate()
-	c.In.rate, c.Out.rate = rate, rate
+	p := c.controller.Pace()
+	c.In.setRate(float64(p.Bytes) / ChunkBytes)
+	c.Out.setRate(float64(p.Bytes) / ChunkBytes)
+	if !math.IsInf(p.Snapshots, 1) { // Otherwise claims that already wait are met at the old rate.
+		c.Starts.setRate(p.Snapshots)
+	}
 }
 
-// Normal returns this node's latencies when nothing moves, to be sent with an offer.
-func (c *Control) Normal() pace.Latencies { return c.controller.Normal() }
+// Load returns how busy this node is with clients, to be sent with an offer.
+func (c *Control) Load() float64 { return c.controller.Load() }
 
 // A Status is the state of a Control, for operators.
 type Status struct {
-	RateBytesPerS int64         // The budget in each direction.
-	SlowedBy      string        // What is lowering it, if anything.
-	WriteLimit    time.Duration // The p99 of writes above which it is lowered.
+	RateBytesPerS int64      // The budget in each direction.
+	Limit         pace.Limit // What sets the pace. It is empty unless the pace holds snapshots up.
 
 	Receiving int
 	Queued    int // Offers that wait here for a slot.
@@ -147,9 +160,10 @@ type Status struct {
 
 // Status returns the present state.
 func (c *Control) Status() Status {
-	rate, reason := c.controller.Rate()
-	return Status{
-		RateBytesPerS: int64(rate), SlowedBy: reason, WriteLimit: c.controller.WriteLimit(c.receiving.anyLarge()),
-		Receiving: len(c.receiving.holders), Queued: len(c.receiving.queue),
+	p := c.controller.Pace()
+	s := Status{RateBytesPerS: int64(p.Bytes), Receiving: len(c.receiving.holders), Queued: len(c.receiving.queue)}
+	if c.In.limiting() || c.Out.limiting() || c.Starts.limiting() {
+		s.Limit = p.Limit
 	}
+	return s
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/ranges"
-	"github.com/drover-kv/drover/internal/transfer/pace"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -47,7 +46,7 @@ func TestTheMoreASnapshotIsNeededTheMoreOfTheDiskItMayUse(t *testing.T) {
 	} {
 		for free, want := range map[int64]error{c.leastFree: nil, c.leastFree - 1: ErrNoRoom} {
 			room := ranges.Room{Free: free, Margin: 1000, Reserve: 200}
-			if _, err := New(time.Time{}).Accept(c.offer, pace.Latencies{}, room, func() {}); err != want {
+			if _, err := New(time.Time{}).Accept(c.offer, 0, room, func() {}); err != want {
 				t.Errorf("%s with %d bytes free: got %v, want %v", name, free, err, want)
 			}
 		}

@@ -73,7 +73,3 @@ func (s *Slots) fits(wanted *Slot) bool {
 	}
 	return streams < MaxStreams && (!wanted.large || large < MaxLargeStreams)
 }
-
-func (s *Slots) anyLarge() bool {
-	return slices.ContainsFunc(s.holders, func(held *Slot) bool { return held.large })
-}

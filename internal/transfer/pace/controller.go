@@ -1,7 +1,6 @@
 package pace
 
 import (
-	"cmp"
 	"math"
 	"time"
 
@@ -15,221 +14,126 @@ const (
 	// Period is the length of a window.
 	Period = 250 * time.Millisecond
 
+	// Steady and steadySnapshots are the pace of a node that serves clients. Large ranges
+	// meet the first limit, and small ones the second: each move also changes a range's
+	// configuration four times, often moves its leader, and sends its clients elsewhere.
+	Steady          Rate = 80 << 20
+	steadySnapshots      = 30
+
 	// Floor is allowed however bad things are, so that moves always finish.
 	Floor Rate = 10 << 20
 
-	initial Rate = 16 << 20
-	ceiling Rate = 1 << 30
+	// A node with no clients may go this many times as fast as the steady pace.
+	idleSpeed = 10
 
-	// A write may be slowed by a tenth for any moves at all, and by up to three
-	// tenths for fast ones. So where moving is dear it goes slowly. What counts is the
-	// best pace of late: a node that grew stricter as it slowed would stay down.
-	leastTolerance      = 1.1
-	mostTolerance       = 1.3
-	fast           Rate = 64 << 20
+	// target is the delay from which a queue counts as standing. It is CoDel's.
+	target = 5 * time.Millisecond
 
-	// The rate is multiplied by (allowed ÷ seen) to the power of gain. It settles where
-	// latency is at the limit on average, however noisy single windows are.
-	gain = 0.25
-	// No window counts as more than this many times better or worse than expected.
-	outlier = 3
+	// Each signal is a moving average over about this many windows.
+	memory = 4
 
-	speedUp  = 1.08 // With no latency to go by.
-	slowDown = 0.8
-	brake    = 0.5
-
-	memoryWindows = 48  // Normal follows the quiet windows with this lag,
-	lullMemory    = 8   // or this in a lull, which is short.
-	staleWindows  = 240 // An unused rate returns to the initial one with this lag.
-	paceWindows   = 20  // A pace is a mean over about so many,
-	bestWindows   = 480 // and the best one fades with this lag.
+	// No window counts as more than this many times over a limit, which is enough to reach
+	// the floor. So one pause of the machine is forgotten within a second or two.
+	maxPressure = 4
 )
 
-// A Signal is a latency that moves must not disturb.
-type Signal int
+// A Limit names what sets a pace, for operators.
+type Limit string
 
+// The limits.
 const (
-	Write Signal = iota // From a client's write arriving to its answer.
-	Sync                // One write and sync of the Raft log.
-	Lag                 // How long ready work waits for the protocol loop.
-	signals
+	Clients  Limit = "the pace that protects clients"
+	Ceiling  Limit = "the highest automatic pace"
+	Operator Limit = "the move-rate setting"
+	Disk     Limit = "a queue at the disk"
+	Network  Limit = "a queue in the network"
+	Storage  Limit = "storage that is behind with flushes or compactions"
 )
 
-// Latencies holds a 99th percentile for each Signal; zero where it is unknown.
-type Latencies [signals]time.Duration
-
-var (
-	signalNames = [signals]string{"write latency", "log sync latency", "loop lag"}
-
-	// assumed is normal until something better is known.
-	assumed = Latencies{10 * time.Millisecond, 5 * time.Millisecond, 5 * time.Millisecond}
-)
+// A Pace is how fast a node may move data.
+type Pace struct {
+	Bytes     Rate
+	Snapshots float64 // How many may start to arrive in a second.
+	Limit     Limit
+}
 
 // A Window is what one node saw during one Period.
 type Window struct {
-	Latencies Latencies
-	Health    storage.Health
-	Moved     Rate // In the busier direction.
-	Large     bool // A large snapshot is being received.
-	End       time.Time
+	Delays Delays
+	Health storage.Health
+
+	// Load is how many requests of clients were in the node, on average.
+	Load float64
 }
 
-// A Controller sets one node's rate. Its zero value is not usable; call NewController.
+// A Controller sets one node's pace. Its zero value is that of an idle node.
 //
-// Invariant: Floor <= rate <= ceiling, unless a fixed rate is lower or higher.
+// Invariant: Floor <= Pace().Bytes <= idleSpeed * Steady, unless a fixed rate is lower or higher.
 type Controller struct {
-	rate   Rate
-	fixed  Rate
-	reason string
+	fixed Rate
 
-	pace, best Rate // Of what really moved.
+	// The load is this node's, and the highest of the nodes that offer it snapshots.
+	load, sendersLoad float64
 
-	lull    lull
-	settled bool // Nothing moved in the last window either, so its effects are over.
-
-	// Normal is the geometric mean of quiet windows, outliers clipped.
-	own, peers Latencies
-	samples    [signals]int
+	// A pressure is a signal divided by its limit.
+	disk, network, storage float64
 }
 
-// NewController returns a controller that knows nothing yet.
-func NewController() *Controller { return &Controller{rate: initial} }
+// Fix sets an operator's rate, which only storage that is falling behind can lower.
+// Zero returns to the automatic pace.
+func (c *Controller) Fix(rate Rate) { c.fixed = rate }
 
-// Rate returns the current rate, and why it was last lowered if that was in the
-// latest window.
-func (c *Controller) Rate() (rate Rate, reason string) {
-	if c.lull.on {
-		return lullRate, "measuring latency without moves"
-	}
-	return c.rate, c.reason
-}
+// Load returns this node's recent Window.Load.
+func (c *Controller) Load() float64 { return c.load }
 
-// Fix sets an operator's rate, which latency does not lower; only storage that
-// is falling behind does. Zero returns to feedback.
-func (c *Controller) Fix(rate Rate) {
-	if rate == c.fixed {
-		return
-	}
-	c.fixed, c.rate, c.lull = rate, rate, lull{}
-	if rate == 0 {
-		c.rate = initial
-	}
-}
-
-// Normal returns this node's latencies when nothing moves.
-func (c *Controller) Normal() Latencies { return c.own }
-
-// WriteLimit returns the write latency above which moves are slowed.
-func (c *Controller) WriteLimit(large bool) time.Duration { return c.limits(large)[Write] }
-
-// Hear takes another node's Normal. A new node gets data before it gets any
-// traffic, so it has no other way to know what to expect.
-func (c *Controller) Hear(normal Latencies) {
-	for s, level := range normal {
-		if level > 0 && c.peers[s] == 0 {
-			c.peers[s] = level
-		} else if level > 0 {
-			c.peers[s] += (level - c.peers[s]) / 8
-		}
-	}
-}
+// Hear takes the Load of a node that offers a snapshot. A new node gets data before it gets
+// requests, but the sender's clients soon wait for it as a follower.
+func (c *Controller) Hear(load float64) { c.sendersLoad = max(c.sendersLoad, load) }
 
 // Step takes the window that has just ended.
 func (c *Controller) Step(w Window) {
-	c.learn(w)
-	c.pace += (w.Moved - c.pace) / paceWindows
-	c.best = max(c.pace, c.best-c.best/bestWindows)
-	if !c.lull.on {
-		c.adjust(w)
-	}
-	c.own[Write] = c.lull.advance(w, c.own[Write], c.peers[Write])
+	average := func(mean *float64, sample float64) { *mean += (sample - *mean) / memory }
+	average(&c.disk, min(float64(w.Delays[Sync])/float64(target), maxPressure))
+	average(&c.network, min(float64(w.Delays[Transit])/float64(target), maxPressure))
+	average(&c.storage, min(storagePressure(w.Health), maxPressure))
+
+	// Load rises at once and fades slowly, since large snapshots are offered seconds apart.
+	const fade = 1 - 1.0/(8*memory)
+	c.load, c.sendersLoad = max(w.Load, c.load*fade), c.sendersLoad*fade
 }
 
-func (c *Controller) adjust(w Window) {
-	factor, reason := c.judge(w)
-	c.reason = ""
-	if c.fixed == 0 && w.Moved > 0 && w.Latencies[Write] > 0 && !w.Large {
-		c.lull.moving++
+func storagePressure(h storage.Health) float64 {
+	if h.Stalled {
+		return maxPressure
 	}
-	switch {
-	case c.fixed == 0 && w.Moved == 0:
-		c.rate += (initial - c.rate) / staleWindows
-	case factor < 1:
-		c.rate, c.reason = c.rate*factor, reason
-		if c.fixed == 0 && (c.rate < 2*Floor || w.Large && c.rate < fast*3/4) {
-			c.lull.held++
-		}
-	case c.fixed != 0 || w.Moved > c.rate*2/3: // A rate that was not used was not tested.
-		c.rate *= factor
-	}
+	return max(float64(h.Sublevels)/12, float64(h.BacklogBytes)/(16<<20), float64(h.DebtBytes)/float64(max(4<<30, h.LiveBytes)))
+}
+
+// Pace returns the present pace.
+func (c *Controller) Pace() Pace {
+	pressure, limit := c.storage, Storage
 	if c.fixed != 0 {
-		c.rate = min(max(c.rate, Floor), c.fixed)
-	} else {
-		c.rate = min(max(c.rate, Floor), ceiling)
-	}
-}
-
-// learn updates what is normal. It never learns while data moves, however slowly:
-// what the moves cost would become normal, and then allow more of them.
-func (c *Controller) learn(w Window) {
-	quiet, settled := w.Moved == 0 || c.lull.on, c.settled
-	if c.settled = quiet; !quiet || !settled {
-		return
-	}
-	c.lull.observe(w.Latencies[Write])
-	memory := memoryWindows
-	if c.lull.on {
-		memory = lullMemory
-	}
-	for s, latency := range w.Latencies {
-		if latency == 0 {
-			continue
+		if pressure <= 1 {
+			return Pace{c.fixed, math.Inf(1), Operator}
 		}
-		if c.samples[s] = min(c.samples[s]+1, memoryWindows); c.samples[s] == 1 {
-			c.own[s] = latency
-		}
-		weight := 1 / float64(min(c.samples[s], memory))
-		c.own[s] = scale(c.own[s], math.Pow(ratio(latency, c.own[s]), weight))
+		return Pace{max(c.fixed/Rate(pressure*pressure), min(Floor, c.fixed)), math.Inf(1), Storage}
 	}
-}
-
-func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
-
-func ratio(a, b time.Duration) float64 { return min(max(float64(a)/float64(b), 1.0/outlier), outlier) }
-
-// judge returns what w says the rate should be multiplied by.
-func (c *Controller) judge(w Window) (factor Rate, reason string) {
-	switch h := w.Health; {
-	case h.Stalled || h.BacklogBytes > 32<<20 || h.Sublevels >= 24:
-		return brake, "storage is falling behind"
-	case h.Sublevels >= 12 || h.DebtBytes > max(4<<30, h.LiveBytes):
-		return slowDown, "compaction debt"
-	case c.fixed != 0 || w.Latencies == Latencies{}:
-		return speedUp, ""
+	if c.disk > pressure {
+		pressure, limit = c.disk, Disk
 	}
-	room := float64(outlier)
-	for s, limit := range c.limits(w.Large) {
-		if latency := w.Latencies[s]; latency > 0 && ratio(limit, latency) < room {
-			room, reason = ratio(limit, latency), signalNames[s]
-		}
+	if c.network > pressure {
+		pressure, limit = c.network, Network
 	}
-	return Rate(math.Pow(room, gain)), reason
-}
-
-// limits returns how slow each signal may be. Writes are what users see. The others
-// stand in for them on followers, and matter once they are a good part of a write.
-func (c *Controller) limits(large bool) (limits Latencies) {
-	var normal Latencies
-	for s := range normal {
-		normal[s] = cmp.Or(max(c.own[s], c.peers[s]), assumed[s])
+	var speed float64 // As a multiple of the steady pace.
+	switch load := max(c.load, c.sendersLoad); {
+	case pressure > 1:
+		// The square keeps a queue that the moves cause short. One that they do not cause
+		// slows them only by as much as it is long, however long it lasts.
+		speed = max(1/(pressure*pressure), float64(Floor/Steady))
+	case load*idleSpeed > 1:
+		speed, limit = max(1/load, 1), Clients
+	default:
+		speed, limit = idleSpeed, Ceiling
 	}
-	tolerance := leastTolerance + (mostTolerance-leastTolerance)*float64(min(max(c.rate, c.best)/fast, 1))
-	if large { // It holds a slot and pins a log for as long as it crawls.
-		tolerance = mostTolerance
-	}
-	limits[Write] = scale(normal[Write], tolerance) + 250*time.Microsecond
-	for _, part := range []Signal{Sync, Lag} {
-		limits[part] = max(2*normal[part]+time.Millisecond, limits[Write]*3/4)
-	}
-	return limits
+	return Pace{max(Steady*Rate(speed), Floor), steadySnapshots * speed, limit}
 }

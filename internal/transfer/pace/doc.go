@@ -1,7 +1,12 @@
 // Package pace decides how fast a node may move data.
 //
-// A Controller is pure: it is told what happened in each window and returns a
-// rate. It has no target latency to tune. It learns what latency this node has
-// when nothing moves, speeds up while latency stays near that, and backs off
-// when it does not. See journal/pacing.md.
+// A node that serves clients moves data at a steady, moderate pace, which is the same on
+// every node. It goes faster only while it has few clients to disturb. It goes slower only
+// while a queue stands at something that snapshots use in bulk: the disk, the network or
+// the storage engine. Slow requests alone never slow the moves. Their cause is usually
+// a lack of cores, which fewer moves would not cure, and which a growth is meant to end.
+//
+// A Controller is pure. It is told what happened in each window, and the pace is a
+// function of the last few. It learns no baseline, so nothing in a node's past can hold
+// the pace down or let it run away. See journal/pacing.md.
 package pace

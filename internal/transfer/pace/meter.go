@@ -10,10 +10,23 @@ const (
 	stepBits     = 4 // Sixteen buckets to each doubling: at most 6% apart.
 	longest      = 1<<26 - 1
 	bucketCount  = (26 - stepBits + 1) << stepBits
-	leastSamples = 8 // Fewer say nothing of a window.
+	leastSamples = 3 // With fewer, one outlier would be the median.
 )
 
-// A Meter gathers one window's latencies. Any goroutine may use it, at the cost
+// A Signal is a delay that grows when moves fill a queue.
+type Signal int
+
+const (
+	Sync    Signal = iota // One write and sync of the Raft log.
+	Transit               // A chunk's round trip, less the shortest that its connection has had.
+	signals
+)
+
+// Delays holds the median of each Signal, or zero where it is unknown. The median tells a
+// queue that stands from one that comes and goes.
+type Delays [signals]time.Duration
+
+// A Meter gathers one window's delays. Any goroutine may use it, at the cost
 // of one atomic addition and no lock.
 type Meter struct {
 	counts [signals][bucketCount]atomic.Uint32
@@ -32,7 +45,7 @@ func upperBound(bucket int) time.Duration {
 }
 
 // Take ends the window.
-func (m *Meter) Take() (p99 Latencies) {
+func (m *Meter) Take() (medians Delays) {
 	for s := range m.counts {
 		var counts [bucketCount]int
 		total := 0
@@ -46,10 +59,10 @@ func (m *Meter) Take() (p99 Latencies) {
 			continue
 		}
 		i := bucketCount - 1
-		for above := counts[i]; above <= total/100; above += counts[i] {
+		for above := counts[i]; above <= total/2; above += counts[i] {
 			i--
 		}
-		p99[s] = upperBound(i)
+		medians[s] = upperBound(i)
 	}
-	return p99
+	return medians
 }
