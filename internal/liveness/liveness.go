@@ -115,6 +115,9 @@ func (t *Tracker) Share(node ranges.NodeID, delta int) {
 // Round returns a mark that only beats not yet sent can pass. See Peer.Confirms.
 func (t *Tracker) Round() clock.Time { return t.lastSent }
 
+// Hasten has the next Tick send a beat to every peer, since this node has news.
+func (t *Tracker) Hasten(now clock.Time) { t.nextRound = min(t.nextRound, now) }
+
 // Heard returns how many beats have arrived.
 func (t *Tracker) Heard() uint64 { return t.heard }
 

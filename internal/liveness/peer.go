@@ -64,6 +64,9 @@ func (p *Peer) Fit() bool { return p.live && p.last.Healthy }
 // peer that does not know that it shares a range with us never calls itself healthy.
 func (p *Peer) Stalled() bool { return p.last.Stalled }
 
+// Stopping reports whether p has said that it is shutting down.
+func (p *Peer) Stopping() bool { return p.last.Stopping }
+
 // Full reports whether p has said that its disk is full.
 func (p *Peer) Full() bool { return p.last.Full }
 

@@ -36,7 +36,10 @@ func (e env) NewRangeIDs(n int) (ranges.RangeID, bool) { return e.rangeIDs.take(
 
 func (e env) Run(job store.Job, work func() error, done func()) {
 	workers := e.reads
-	if job == store.Background {
+	switch job {
+	case store.Backlog:
+		workers = e.backlogReads
+	case store.Background:
 		workers = e.chores
 	}
 	workers.add(func() {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"runtime"
 	"sync/atomic"
@@ -26,12 +25,13 @@ import (
 const (
 	readWorkers       = 32 // Enough to keep a fast disk's queue full.
 	backgroundWorkers = 2
+	backlogWorkers    = 2
 
-	// Handing over ends when no leadership has left for resignStall: the other
-	// replicas may be stopping too.
-	resignStall = time.Second
-	resignWait  = 10 * time.Second
-	resignPoll  = 10 * time.Millisecond
+	// A node that stops has resignWait to hand over, and hurries in the second half. It then
+	// has answerWait for its last answers.
+	resignWait = 10 * time.Second
+	answerWait = time.Second
+	resignPoll = 10 * time.Millisecond
 )
 
 // A worker is the part of a life that has a store.
@@ -55,7 +55,7 @@ type worker struct {
 	rangeIDs  *rangeIDs
 	disk      atomic.Pointer[diskRoom]
 
-	syncs, reads, chores, clientReads, bulkReads *pool
+	syncs, reads, backlogReads, chores, clientReads, bulkReads *pool
 }
 
 // openWorker opens the store. Nothing has been said to a peer when it returns.
@@ -74,7 +74,8 @@ func (l *life) openWorker(ctx context.Context) (*worker, error) {
 	w.shardPool = newShardPool()
 	w.syncs, w.reads, w.chores, w.clientReads = newPool(1), newPool(readWorkers), newPool(backgroundWorkers), newPool(w.budget.clientReaders())
 	w.bulkReads = newPool(max(1, runtime.GOMAXPROCS(0)/2))
-	for _, p := range []*pool{w.bulkReads, w.syncs, w.reads, w.chores, w.clientReads} {
+	w.backlogReads = newPool(backlogWorkers)
+	for _, p := range []*pool{w.backlogReads, w.bulkReads, w.syncs, w.reads, w.chores, w.clientReads} {
 		l.onClose(p.close)
 	}
 	w.openRing()
@@ -230,24 +231,22 @@ func (w *worker) start() {
 // clients see no failure when the node then stops.
 func (w *worker) handOver() {
 	began := time.Now()
-	least, advanced := math.MaxInt, began
-	for time.Since(advanced) < resignStall && time.Since(began) < resignWait {
-		leading, ok := ask(w, resignStall, (*store.Store).Resign)
-		if ok && leading < least {
-			least, advanced = leading, time.Now()
-		}
-		if least == 0 || !sleep(w.failed, resignPoll) {
-			break
-		}
+	resign := func(s *store.Store) int { return s.Resign(time.Since(began) > resignWait/2) }
+	left, ok := ask(w, resignWait, resign)
+	for left > 0 && time.Since(began) < resignWait && sleep(w.failed, resignPoll) {
+		left, ok = ask(w, resignWait-time.Since(began), resign)
+	}
+	if !ok || left > 0 {
+		w.cfg.Log.Warn("could not hand over every leadership in time; those ranges will hold elections")
 	}
 	w.redis.stop()
 	// The pause also lets the last answers and messages leave their queues.
-	for began = time.Now(); sleep(w.failed, 5*resignPoll); {
-		if w.loop.open.Load() == 0 || time.Since(began) > resignStall {
+	for since := time.Now(); sleep(w.failed, 5*resignPoll); {
+		if w.loop.open.Load() == 0 || time.Since(since) > answerWait {
 			break
 		}
 	}
-	w.cfg.Log.Info("stopping", "leaderships_left", least)
+	w.cfg.Log.Info("stopping", "after", time.Since(began).Round(time.Millisecond))
 }
 
 // ask runs f on the loop, and waits a while for its result.

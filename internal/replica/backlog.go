@@ -32,7 +32,7 @@ func (r *Replica) toSend(fetch *raftlog.Fetch) ([]*raftpb.Entry, error) {
 		return nil, raft.ErrCompacted // The follower's next heartbeat brings us back.
 	}
 	b.reading = append(b.reading, fetch.First)
-	r.node.Read(func() error { fetch.Do(); return nil }, func() {
+	r.node.ReadBacklog(fetch.Do, func() {
 		b.reading = slices.DeleteFunc(b.reading, func(i ranges.Index) bool { return i == fetch.First })
 		entries, err := r.log.FinishFetch(fetch)
 		if err != nil && !errors.Is(err, raftlog.ErrLostEntry) {

@@ -55,6 +55,7 @@ func (r *Replica) follow() {
 	}
 	e.restart()
 	r.refuseCalls(wire.NotLeader)
+	r.reportWarmth()
 	// The notice that ends a learner is sent only once.
 	if r.self().Role == ranges.Learner && r.due(e.checkAt) {
 		if e.checkAt != 0 {

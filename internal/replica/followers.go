@@ -29,6 +29,7 @@ type follower struct {
 
 	since   clock.Time // When it last answered, was asked, or began to owe an answer.
 	probing bool       // The next append matters even if it is empty.
+	warm    bool       // It has cached the range.
 
 	snapshotAt ranges.Index // The position of the snapshot that is being sent to it, or zero.
 	outrun     bool         // Its last snapshot was too slow for the range's writes.
@@ -82,7 +83,7 @@ func (r *Replica) heardFollower(id ranges.ReplicaID, m *raftpb.Message, extra wi
 		return
 	}
 	f.since = r.node.Now()
-	f.applied, f.hold = extra.Applied, extra.Hold
+	f.applied, f.hold, f.warm = extra.Applied, extra.Hold, extra.Warm
 	switch index := ranges.Index(m.GetIndex()); {
 	case m.GetType() == raftpb.MsgHeartbeatResp:
 		f.probing = f.match < r.lead.last

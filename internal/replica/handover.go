@@ -21,7 +21,7 @@ type handoverPhase uint8
 
 const (
 	none      handoverPhase = iota
-	preparing               // Writes go on while the successor catches up.
+	preparing               // Writes go on while the successor catches up, and warms its cache.
 	draining                // Writes wait while the log empties.
 	// The successor has been told to campaign, and its votes override all
 	// promises. That message may arrive at any time, so the lease is over for
@@ -56,18 +56,26 @@ func (r *Replica) TransferLeader(to ranges.NodeID) error {
 	return nil
 }
 
-// Resign starts to hand the leadership to anyone, and reports whether anyone is
-// there to take it.
-func (r *Replica) Resign() bool {
-	if r.lead == nil {
-		return false
+// HasSuccessor reports whether this replica leads, and another could.
+func (r *Replica) HasSuccessor() bool {
+	return r.lead != nil && slices.ContainsFunc(r.lead.followers, func(f follower) bool { return r.couldLead(&f) })
+}
+
+// Resign starts to hand the leadership to anyone, unless that is under way or has to wait.
+func (r *Replica) Resign() {
+	if r.lead.serving {
+		r.handOverToAny(0)
 	}
-	r.schedule()
-	return r.lead.handover.phase != none || !r.lead.serving || r.handOverToAny(0)
+}
+
+func (r *Replica) couldLead(f *follower) bool {
+	member, _ := r.state.Desc.Replica(f.id)
+	return member.Role.InNewSet() && f.node.Fit() && !f.node.Stopping() && !r.full(f)
 }
 
 // handOverToAny picks a successor: the one on node wish, or else the newest replica
-// of a range that is moving, or else one that differs by range. One that has failed to win
+// of a range that is moving, or else one that differs by range and, if possible, has caught up.
+// One that has failed to win
 // comes last: it may reach only this replica, and do nothing but depose it again. So does one
 // whose node abstains.
 func (r *Replica) handOverToAny(wish ranges.NodeID) bool {
@@ -80,9 +88,12 @@ func (r *Replica) handOverToAny(wish ranges.NodeID) bool {
 		return true
 	}
 	followers := r.lead.followers
-	for i := range followers {
-		if try(followers[(uint64(i)+uint64(d.ID))%uint64(len(followers))].id) {
-			return true
+	for _, mayLag := range [...]bool{false, true} {
+		for i := range followers {
+			f := &followers[(uint64(i)+uint64(d.ID))%uint64(len(followers))]
+			if (mayLag || r.caughtUp(f)) && try(f.id) {
+				return true
+			}
 		}
 	}
 	return r.handOver(r.untaken) || slices.ContainsFunc(followers, func(f follower) bool { return r.handOver(f.id) })
@@ -90,13 +101,15 @@ func (r *Replica) handOverToAny(wish ranges.NodeID) bool {
 
 func (r *Replica) handOver(to ranges.ReplicaID) bool {
 	l := r.lead
-	successor, _ := r.state.Desc.Replica(to)
 	f := l.follower(to)
-	if f == nil || !successor.Role.InNewSet() || !f.node.Fit() || r.full(f) || l.handover.phase != none || r.node.Now() < r.noHandoverUntil {
+	if f == nil || !r.couldLead(f) || l.handover.phase != none || r.node.Now() < r.noHandoverUntil {
 		return false
 	}
 	l.handover.to = to
 	r.enterPhase(preparing)
+	if r.awaitsWarmth(f) {
+		r.heartbeat(f)
+	}
 	r.schedule()
 	return true
 }
@@ -114,12 +127,12 @@ func (r *Replica) driveHandover() {
 	}
 	successor, _ := r.state.Desc.Replica(h.to)
 	f := l.follower(h.to)
-	if f == nil || !successor.Role.InNewSet() {
+	if f == nil || !successor.Role.InNewSet() || (f.node.Stopping() && h.phase != sent) {
 		*h = handover{}
 		return
 	}
 	// A successor that has not applied its own promotion would ignore the call.
-	if h.phase == preparing && f.applied >= l.change && r.caughtUp(f) && !r.awaitsRoom() {
+	if h.phase == preparing && f.applied >= l.change && r.caughtUp(f) && !r.awaitsRoom() && (!r.awaitsWarmth(f) || r.due(h.deadline)) {
 		r.enterPhase(draining)
 	}
 	if h.phase == draining && f.applied >= l.change && f.match == l.last && r.state.Applied == l.last {

@@ -50,6 +50,7 @@ type Shared struct {
 
 	Settings  Settings
 	Resigning bool // The node is shutting down, and wants to lead nothing.
+	Hurried   bool // It has no more time to let successors warm their caches.
 
 	OverSessionBudget bool // SessionBytes is too high.
 
@@ -103,6 +104,9 @@ type Host interface {
 
 	// Read runs work where it may wait for the disk, and then done back here.
 	Read(work func() error, done func())
+	// ReadBacklog is Read for entries that a follower lacks. A node that returns lacks some
+	// of every range, so these reads take turns among themselves, and hold up no other.
+	ReadBacklog(work, done func())
 	// WantScan asks for a call of Scan when the disk has time.
 	WantScan(*Replica)
 	// Hash computes and keeps a checksum.

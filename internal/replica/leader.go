@@ -64,7 +64,6 @@ func (r *Replica) abdicate() {
 	l := r.lead
 	r.lease.Store(nil)
 	r.traffic.sample.Store(nil)
-	r.traffic.warmed.Store(false)
 	r.lead = nil
 	r.node.Leaders.Add(-1)
 	for _, p := range l.proposals {

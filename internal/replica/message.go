@@ -55,6 +55,9 @@ func (r *Replica) receiveRaft(sender ranges.Replica, m *raftpb.Message, extra wi
 		if term >= r.term {
 			r.bind(sender, term)
 			r.hold = max(r.hold, extra.Hold)
+			if extra.Warm {
+				r.prepareToLead()
+			}
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if r.lead != nil && term == r.term {

@@ -41,7 +41,6 @@ type load struct{ writesPerS, readsPerS, bytes float64 }
 type traffic struct {
 	reads  atomic.Int64
 	sample atomic.Pointer[sample] // Nil unless the range is busy.
-	warmed atomic.Bool            // A read has missed the caches under this leader.
 }
 
 // A sample is keys from all through one period.

@@ -154,11 +154,11 @@ func (r *Replica) TryRead(req *wire.Request, buf []byte) (wire.Response, bool, e
 	return r.read(l, req, buf)
 }
 
-// missed follows a read that was not in memory. The first under each leader has storage cache the
-// whole range, which a follower does not keep in memory. A range that nobody reads is left alone.
+// missed follows a read that was not in memory. A leader that had no time to warm its cache
+// does so now. A range that nobody reads is left alone.
 func (r *Replica) missed(l *lease) Lookup {
-	if !r.traffic.warmed.Swap(true) {
-		r.node.Engine.Warm(l.space, ranges.Span{Start: string(l.start), End: string(l.end)})
+	if !r.warmth.begun.Load() {
+		r.warmUp(l.space, ranges.Span{Start: string(l.start), End: string(l.end)})
 	}
 	return Uncached
 }

@@ -165,8 +165,12 @@ func (r *Replica) send(m *raftpb.Message) {
 			return
 		}
 		out.Extra.Hold = r.hold
+		if f := r.followerIfLeading(to); f != nil {
+			out.Extra.Warm = r.awaitsWarmth(f)
+		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		out.Extra = wire.Extra{Hold: r.hold, Applied: r.state.Applied, Epoch: r.stamp(to, ranges.Term(m.GetTerm()))}
+		out.Extra.Warm = r.warmth.done.Load()
 	case raftpb.MsgVote, raftpb.MsgPreVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		out.Extra = r.commitHint()
 	}

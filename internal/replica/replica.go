@@ -61,6 +61,9 @@ type Replica struct {
 
 	lease   atomic.Pointer[lease]
 	traffic traffic
+
+	warmth     warmth
+	owesWarmth bool // Its leader waits to hear that it is warm.
 }
 
 // A life is how far a replica is from its end. It only ever rises.

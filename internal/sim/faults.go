@@ -76,7 +76,7 @@ func shutDown(n *node) func() {
 	var resign func(tries int)
 	resign = func(tries int) {
 		p.post(20*ms, func() {
-			if p.store.Resign() > 0 && tries > 0 {
+			if p.store.Resign(false) > 0 && tries > 0 {
 				resign(tries - 1)
 			} else {
 				p.when(0, func() { n.stop(false) })

@@ -248,7 +248,7 @@ func TestWarmCachesASpanAndNoMore(t *testing.T) {
 	must(t, db.CatchUp())
 	span := func(from, to int) ranges.Span { return ranges.Span{Start: pairs[from][:20], End: pairs[to][:20]} }
 
-	db.Warm(1, span(90, 900))
+	db.Warm(1, span(90, 900), func() {})
 	for i := 100; i < 900; i += 10 {
 		eventually(t, "a scan from memory", func() bool { return scanCached(db, 1, span(i, i+10)) == strings.Join(pairs[i:i+10], " ") })
 	}

@@ -93,7 +93,7 @@ func readSomehow(t *testing.T, db *storage.DB, space storage.Space, r *reading) 
 		r.visit(key, value)
 	}
 	if !known {
-		db.Warm(space, r.span())
+		db.Warm(space, r.span(), func() {})
 		return ""
 	}
 	return how

@@ -84,8 +84,9 @@ type Engine interface {
 	// it has been shown.
 	ScanCached(space Space, span ranges.Span, visit func(key, value []byte) bool) (known bool)
 
-	// Warm hints that span is being read, and is not all in memory. Any goroutine may call it.
-	Warm(space Space, span ranges.Span)
+	// Warm hints that span will be read, and is not all in memory. It calls done, on any
+	// goroutine, once it has cached as much as it will. Any goroutine may call it.
+	Warm(space Space, span ranges.Span, done func())
 
 	// Measure is Scan for callers that need only each value's length.
 	Measure(space Space, span ranges.Span, visit func(key []byte, valueBytes int) bool) error

@@ -12,7 +12,7 @@ import (
 
 // Rows cost far less to cache in order than by one miss after another. So while the row cache
 // has room, it takes in whole spans that are likely to be read: snapshots, and the ranges that
-// this node has come to lead. Once it is full, only reads and a leader's writes displace rows.
+// this node is to lead. Once it is full, only reads and a leader's writes displace rows.
 
 const (
 	// maxWaitingSpans is about as many ranges as a node leads.
@@ -25,16 +25,19 @@ const (
 type spaceSpan struct {
 	space Space
 	span  ranges.Span
+	done  func()
 }
 
 // Warm implements Engine.
-func (db *DB) Warm(space Space, span ranges.Span) {
+func (db *DB) Warm(space Space, span ranges.Span, done func()) {
 	if db.rows.Full() {
+		done()
 		return
 	}
 	select {
-	case db.toWarm <- spaceSpan{space, span}:
+	case db.toWarm <- spaceSpan{space, span, done}:
 	default:
+		done()
 	}
 }
 
@@ -50,6 +53,7 @@ func (db *DB) warmSpans() {
 					began = time.Now()
 				}
 			}
+			s.done()
 		case <-db.stopped:
 			return
 		}

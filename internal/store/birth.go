@@ -193,6 +193,7 @@ func (s *Store) Install(o wire.Offer, home storage.Home, records []storage.Recor
 		s.discard(old.Home(), old.Desc().Span)
 	}
 	r := s.add(state, 0)
+	r.CameWarm()
 	if same {
 		r.Succeed(old)
 	}

@@ -53,15 +53,22 @@ func (s *Store) Checksum(id ranges.RangeID, nonce uint64) (replica.Checksum, boo
 	return sum, ok
 }
 
-// Resign stops the node from campaigning, and starts to hand over some of its
-// leaderships. Call it until it returns 0: the rest have nobody to go to.
-func (s *Store) Resign() (handingOver int) {
+// Resign stops the node from campaigning, starts to hand over some of its leaderships, and
+// returns how many are left to hand over. Call it until that is 0: the rest have nobody to
+// go to. In a hurry, it does not wait for successors to warm their caches.
+func (s *Store) Resign(hurry bool) (left int) {
 	const atOnce = 256 // More would hold each range's writes for longer.
-	s.node.Resigning = true
+	if !s.node.Resigning {
+		s.node.Peers.Hasten(s.env.Now())
+	}
+	s.node.Resigning, s.node.Hurried = true, hurry
 	s.each(func(r *replica.Replica) {
-		if handingOver < atOnce && r.Resign() {
-			handingOver++
+		if !r.HasSuccessor() {
+			return
+		}
+		if left++; left <= atOnce {
+			r.Resign()
 		}
 	})
-	return handingOver
+	return left
 }

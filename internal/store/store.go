@@ -52,6 +52,7 @@ const (
 	SyncLog    Job = iota // One at a time, and every write waits for it.
 	ProbeLog              // A SyncLog that only shows whether the disk moves.
 	Read                  // Short, and many at once.
+	Backlog               // Many wait, and no client waits for them.
 	Background            // Long, and few at once.
 )
 

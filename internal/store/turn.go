@@ -44,7 +44,7 @@ func (s *Store) Turn() clock.Time {
 	s.watchSessions()
 	s.flushOutbox()
 	own := wire.Beat{Healthy: !s.disk.stalled, Stalled: s.disk.stalled, Full: s.node.Settings.DiskFull, Synced: uint64(s.disk.shown)}
-	own.LowReserve, own.OverSessionBudget = s.node.Settings.LowReserve, s.node.OverSessionBudget
+	own.LowReserve, own.OverSessionBudget, own.Stopping = s.node.Settings.LowReserve, s.node.OverSessionBudget, s.node.Resigning
 	next = min(next, s.node.Peers.Tick(now, own, s.sendBeat))
 	for _, sh := range s.shards {
 		next = min(next, sh.next())

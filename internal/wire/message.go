@@ -52,6 +52,9 @@ type Extra struct {
 	Applied ranges.Index
 	Epoch   Epoch
 
+	// Warm asks a follower to cache the range, since it is to lead. From a follower it says that it has.
+	Warm bool
+
 	// With votes and seeks: the sender's true term, and its last committed entry.
 	Term       ranges.Term
 	Commit     ranges.Index
@@ -75,6 +78,9 @@ type Beat struct {
 	Full     bool       // The sender's disk has no room for more data.
 	Abstains bool       // The sender would rather not lead. See health.Abstention.
 	Urgent   bool       // Answer now, not at the next interval.
+
+	// Stopping says that the sender is shutting down, and will lead nothing more.
+	Stopping bool
 
 	// LowReserve says that a full sender has also used half of its reserve.
 	LowReserve bool

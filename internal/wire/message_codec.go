@@ -110,6 +110,7 @@ func (e *Extra) append(b []byte) []byte {
 	b = codec.AppendUint(b, e.Hold)
 	b = codec.AppendUint(b, e.Applied)
 	b = codec.AppendUint(b, e.Epoch)
+	b = codec.AppendBool(b, e.Warm)
 	b = codec.AppendUint(b, e.Term)
 	b = codec.AppendUint(b, e.Commit)
 	return codec.AppendUint(b, e.CommitTerm)
@@ -120,6 +121,7 @@ func readExtra(r *codec.Reader) Extra {
 		Hold:       codec.Uint[ranges.Index](r),
 		Applied:    codec.Uint[ranges.Index](r),
 		Epoch:      codec.Uint[Epoch](r),
+		Warm:       r.Bool(),
 		Term:       codec.Uint[ranges.Term](r),
 		Commit:     codec.Uint[ranges.Index](r),
 		CommitTerm: codec.Uint[ranges.Term](r),
@@ -137,6 +139,7 @@ func (t *Beat) append(b []byte) []byte {
 	b = codec.AppendUint(b, t.Synced)
 	b = codec.AppendBool(b, t.LowReserve)
 	b = codec.AppendBool(b, t.OverSessionBudget)
+	b = codec.AppendBool(b, t.Stopping)
 	b = codec.AppendUint(b, t.EchoBoot)
 	b = codec.AppendInt(b, t.Echo)
 	return codec.AppendUint(b, t.Epoch)
@@ -155,6 +158,7 @@ func readBeat(r *codec.Reader) *Beat {
 
 		LowReserve:        r.Bool(),
 		OverSessionBudget: r.Bool(),
+		Stopping:          r.Bool(),
 
 		EchoBoot: codec.Uint[Boot](r),
 		Echo:     clock.Time(r.Int()),

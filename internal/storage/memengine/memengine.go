@@ -187,7 +187,7 @@ func (e *Engine) ScanCached(space storage.Space, span ranges.Span, visit func(ke
 func (e *Engine) Prefetch(storage.Gets) {}
 
 // Warm implements storage.Engine.
-func (e *Engine) Warm(storage.Space, ranges.Span) {}
+func (e *Engine) Warm(_ storage.Space, _ ranges.Span, done func()) { done() }
 
 // Measure implements storage.Engine.
 func (e *Engine) Measure(space storage.Space, span ranges.Span, visit func(key []byte, valueBytes int) bool) error {
