@@ -23,8 +23,10 @@ const (
 
 	// A node gets no leaders until it has had time to catch up. One that was
 	// slow waits longer, since it may only look well because it leads nothing.
+	// Each relapse doubles the wait. See node.recovered.
 	afterSuspect = 2 * time.Second
-	afterSlow    = 15 * time.Second
+	afterSlow    = 8 * time.Second
+	longestWait  = 32 * time.Second
 
 	// A node that is slow for less than this keeps its share of replicas.
 	// Otherwise others would take that share, only to hand it back.
@@ -37,11 +39,13 @@ type weight struct{ replicas, leaders, bytes, load int64 }
 // A node is a Node, with what it holds and what it should hold.
 type node struct {
 	Node
-	known     bool       // SetNode has named it.
-	zone      *zone      // Nil unless it is a member.
-	slowSince clock.Time // Meaningful while Slow.
-	leadsFrom clock.Time // It gets no leaders before this.
-	lacksRoom bool       // Some range would have been sent to it, had it fitted.
+	known      bool          // SetNode has named it.
+	zone       *zone         // Nil unless it is a member.
+	slowSince  clock.Time    // Meaningful while Slow.
+	leadsFrom  clock.Time    // It gets no leaders before this.
+	wait       time.Duration // The latest that led to leadsFrom.
+	troubledAt clock.Time    // When it last stopped being fit to lead.
+	lacksRoom  bool          // Some range would have been sent to it, had it fitted.
 
 	shards []*shard // The ranges whose descriptors name it, in no order.
 	cursor int      // Where sampling goes on in shards.
@@ -98,6 +102,19 @@ func (n *node) welcomes() bool { return n.accepts() && !n.Slow }
 func (n *node) leads() bool { return n.member() && n.Health == Live && !n.Slow }
 
 func (n *node) takesLeaders(now clock.Time) bool { return n.leads() && now >= n.leadsFrom }
+
+// recovered notes that n's trouble has ended, and keeps leaders from it for at least so long.
+// If it had been given leaders again since its last trouble, and that was lately, it waits
+// twice as long as it did then.
+func (n *node) recovered(now clock.Time, least time.Duration) {
+	if well := n.troubledAt.Sub(n.leadsFrom); well > 2*longestWait {
+		n.wait = 0
+	} else if well >= 0 {
+		n.wait *= 2
+	}
+	n.wait = min(max(n.wait, least), longestWait)
+	n.leadsFrom = now.Add(n.wait)
+}
 
 func (n *node) surplus() float64       { return float64(n.planned.replicas) - n.share }
 func (n *node) leaderSurplus() float64 { return float64(n.planned.leaders) - n.leaderShare }

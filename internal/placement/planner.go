@@ -111,13 +111,16 @@ func (p *Planner) SetNode(now clock.Time, to Node) {
 	}
 	n.Node, n.known = to, true
 	if was.known && was.Health != Live && n.Health == Live {
-		n.leadsFrom = max(n.leadsFrom, now.Add(afterSuspect))
+		n.recovered(now, afterSuspect)
 	}
 	if was.Health == Live && n.Health != Live {
 		p.lastSilent = now
 	}
 	if was.Slow && !n.Slow {
-		n.leadsFrom = now.Add(afterSlow)
+		n.recovered(now, afterSlow)
+	}
+	if was.leads() && !n.leads() {
+		n.troubledAt = now
 	}
 	if n.Slow && !was.Slow {
 		n.slowSince = now
