@@ -25,16 +25,17 @@ func hurting(f func(*node) func()) func(*script, args) {
 
 var commands = map[string]func(*script, args){
 	// Faults, on the nodes named. "heal" ends them all.
-	"crash":   hurting(crash),
-	"pause":   hurting(pause),
-	"stall":   hurting(stall),
-	"clog":    hurting(clog),
-	"isolate": hurting(isolate),
-	"hide":    hurting(hide), // From clients.
-	"start":   onNodes((*node).start),
-	"resume":  onNodes((*node).resume),
-	"unstall": onNodes((*node).unstall),
-	"unclog":  onNodes(func(n *node) { n.clogged = false }),
+	"crash":     hurting(crash),
+	"pause":     hurting(pause),
+	"stall":     hurting(stall),
+	"clog":      hurting(clog),
+	"isolate":   hurting(isolate),
+	"shut-down": hurting(shutDown),
+	"hide":      hurting(hide), // From clients.
+	"start":     onNodes((*node).start),
+	"resume":    onNodes((*node).resume),
+	"unstall":   onNodes((*node).unstall),
+	"unclog":    onNodes(func(n *node) { n.clogged = false }),
 	"cut": func(s *script, a args) { // The first node from the others.
 		for _, other := range a.nodes[1:] {
 			s.cures = append(s.cures, s.net.cut(a.nodes[0], other), s.net.cut(other, a.nodes[0]))
@@ -54,7 +55,8 @@ var commands = map[string]func(*script, args){
 		s.profile.settings.LogScrubBytesPerS = 1 << 20
 		onNodes(func(n *node) { n.process.configure() })(s, a)
 	},
-	"stall-flushes": onNodes(func(n *node) { n.process.engine.flushing = true }), // Until the node restarts.
+	"warm":          func(s *script, a args) { s.profile.warm = duration(a.named["takes"]) }, // For each range.
+	"stall-flushes": onNodes(func(n *node) { n.process.engine.flushing = true }),             // Until the node restarts.
 	"nearly-fill":   hurting(nearlyFill),
 	"limit-moves": func(s *script, a args) { // To "chunks=N" a second.
 		hurting(func(n *node) func() { return n.limitMoves(int64(a.number("chunks")) * flow.ChunkBytes) })(s, a)

@@ -20,6 +20,7 @@ type engine struct {
 	*memengine.Engine
 	p        *process
 	flushing bool
+	warmAt   time.Duration // When it will have cached all that it was asked to.
 
 	// suspend, if set, lets the world go on in the middle of the next read.
 	suspend func()
@@ -49,6 +50,15 @@ func (e *engine) flushUnasked() {
 			e.flushUnasked()
 		})
 	}
+}
+
+// Warm implements storage.Engine. Like the real one, it caches one span after another.
+func (e *engine) Warm(_ storage.Space, _ ranges.Span, done func()) {
+	c := e.p.c
+	c.inShards.Lock()
+	defer c.inShards.Unlock()
+	e.warmAt = max(e.warmAt, c.now) + c.profile.warm
+	e.p.post(e.warmAt-c.now, done)
 }
 
 // Backlog implements storage.Engine.

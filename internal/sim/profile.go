@@ -28,6 +28,7 @@ type profile struct {
 	sync       time.Duration
 	flush      time.Duration // From a request to flush the data until it is durable.
 	flushEvery time.Duration // Without a request; zero for never.
+	warm       time.Duration // What it takes to cache a range.
 	turn       time.Duration // The longest that a loop gathers input before a turn.
 	driftPPM   int64         // The most that a clock gains or loses, in a million.
 
@@ -119,6 +120,7 @@ func drawProfile(d dice) profile {
 		maxPinnedBytes: sometimes[int64](d, 0.3, 200, 2<<10),
 	}
 	p.settings.LogScrubBytesPerS = sometimes[int64](d, 0.5, 4<<10, 1<<20)
+	p.warm = p.transferStep
 	p.planning = p.planning || p.founders == 1
 	if d.chance(0.02) { // Long enough for ranges to forget the writes that they have seen.
 		p.longest, p.lull, p.think = 200*time.Second, 70*time.Second, time.Second
