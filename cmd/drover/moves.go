@@ -125,6 +125,9 @@ func moveSummary(m api.MoveCounts) string {
 	if m.Stuck > 0 {
 		text += fmt.Sprintf(", %d stuck", m.Stuck)
 	}
+	if m.ReplicasMoved > 0 {
+		text += fmt.Sprintf("; %.0f%% of the replicas and %.0f%% of the requests have moved", 100*m.ReplicasMoved, 100*m.RequestsMoved)
+	}
 	if m.SecondsLeft > 0 {
 		text += fmt.Sprintf("; about %v left", seconds(m.SecondsLeft))
 	}

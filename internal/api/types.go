@@ -50,6 +50,11 @@ type MoveCounts struct {
 	Paused      bool    `json:"paused"`
 	PerS        float64 `json:"per_s"`
 	SecondsLeft float64 `json:"seconds_left"` // Zero when nothing remains, or nothing is advancing.
+
+	// These go from 0 to 1 as nodes that are below their shares get what they lacked
+	// when the moves began. A new planner starts them again.
+	ReplicasMoved float64 `json:"replicas_moved"`
+	RequestsMoved float64 `json:"requests_moved"`
 }
 
 // A NodeState is the planner's opinion of a node.

@@ -36,6 +36,8 @@ type Change struct {
 	// A new node's mean final bytes over the time until even.
 	NewNodeMBPerS float64 `json:"new_node_mb_per_s,omitempty"`
 
+	Relief Relief `json:"relief,omitzero"`
+
 	CPUDuring CPU `json:"cpu_during,omitzero"`
 	CPUAfter  CPU `json:"cpu_after,omitzero"`
 
@@ -49,6 +51,7 @@ type Change struct {
 // follow watches a change that began with the cluster as in from.
 func (w *watcher) follow(ctx context.Context, from view, began time.Time, g goal) (*Change, error) {
 	c := &Change{Began: began.Unix(), Even: true}
+	g.earlier = from.ranges
 	end, first, err := w.awaitEven(ctx, g)
 	if !first.IsZero() {
 		c.FirstEven = tally.Round(first.Sub(began).Seconds())
@@ -76,6 +79,7 @@ func (w *watcher) follow(ctx context.Context, from view, began time.Time, g goal
 		c.CPUAfter = w.cpuBetween(c.Ended, last.at.Unix(), nodesOf(last.hot()))
 	}
 	c.count(from, end)
+	c.Relief = w.relief(from, end, began)
 	return c, nil
 }
 

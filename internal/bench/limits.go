@@ -69,6 +69,11 @@ func (r *Report) Judge() {
 	case "flood":
 		r.judgeChange(&l, 2000)
 		l.atLeast("the rate into a new node (MB/s)", r.NewNodeMBPerS, 70)
+	case "relief":
+		l.atLeast("the least busy node's requests ÷ the mean", r.Relief.Least, 0.8)
+		l.atMost("the busiest node's requests ÷ the mean", r.Relief.Most, 1.2)
+		l.atMost("the time until the new nodes had half their requests ÷ until even", r.Relief.SecondsToHalf/r.SecondsToEven, 0.25)
+		l.atMost("the number of moves ÷ the least possible", float64(r.Moves)/float64(max(r.LeastMoves, 1)), 1.05)
 	case "shrink":
 		r.judgeChange(&l, 250)
 	case "chase":

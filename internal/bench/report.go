@@ -242,6 +242,7 @@ func (r *Report) printChange(w io.Writer) {
 	if r.FirstEven > 0 && r.FirstEven < r.SecondsToEven {
 		fmt.Fprintf(w, "It was first even after %v s, but did not stay so.\n", r.FirstEven)
 	}
+	r.Relief.print(w)
 	if r.MovesBefore > 0 {
 		fmt.Fprintf(w, "%d moves ran before the change.\n", r.MovesBefore)
 	}

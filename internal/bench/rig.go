@@ -212,6 +212,9 @@ func (r *rig) fill(ctx context.Context) (err error) {
 	if r.layout, err = workload.NewLayout(s.Seed, s.Ranges, s.Bytes, s.HotBytes); err != nil {
 		return err
 	}
+	if s.SmallTable {
+		r.layout = r.layout.WithSmallTable()
+	}
 	if r.driver, err = load.NewDriver(load.Native(r.client), r.layout, workload.Whole); err != nil {
 		return err
 	}

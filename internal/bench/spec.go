@@ -16,13 +16,14 @@ type Spec struct {
 	Run  string
 	Seed uint64
 
-	Nodes    int // At the start.
-	NodesEnd int // After the joins or the drain.
-	Ranges   int
-	Bytes    int64
-	HotBytes int64 // The least size of the hot range.
-	Rates    workload.Rates
-	Settings map[string]string
+	Nodes      int // At the start.
+	NodesEnd   int // After the joins or the drain.
+	Ranges     int
+	Bytes      int64
+	HotBytes   int64 // The least size of the hot range.
+	SmallTable bool  // A fifth of the ranges hold small records, and take nine tenths of the requests.
+	Rates      workload.Rates
+	Settings   map[string]string
 
 	// Only for runs without faults.
 	Door    string         // How the load comes in.
@@ -73,6 +74,9 @@ func Kinds() []Kind {
 	chase.Rates = workload.Rates{Writes: 21_000, Hot: 20_000, Reads: 3750}
 	chase.Settings = map[string]string{"move-rate": "32MB", "log-retention": "32MB", "split-by-load": "false"}
 
+	relief := grow
+	relief.Run, relief.SmallTable, relief.Rates.Hot = "relief", true, 0
+
 	shrink := grow
 	shrink.Run, shrink.Nodes, shrink.NodesEnd = "shrink", 10, 7
 
@@ -92,6 +96,7 @@ func Kinds() []Kind {
 	return []Kind{
 		{"Add nodes under peak traffic: the main job", grow, (*rig).grow},
 		{"Add nodes to a cluster of few, large ranges", flood, (*rig).grow},
+		{"Add nodes where a few small ranges take most requests", relief, (*rig).grow},
 		{"Move all replicas of one large, hot range", chase, (*rig).chase},
 		{"Drain nodes under traffic, then lose one for good", shrink, (*rig).shrink},
 		{"Stop, kill, pause, cut off and slow one node at a time", failover, (*rig).failover},

@@ -90,6 +90,8 @@ func retry(ctx context.Context, patience time.Duration, try func(context.Context
 type goal struct {
 	Timing
 	live int
+	// earlier is the ranges before the change, which shows whose traffic stays put. It may be nil.
+	earlier []api.Range
 	// also says what else is still to happen, if anything. It may be nil.
 	also func() string
 }
@@ -118,7 +120,7 @@ func (w *watcher) awaitEven(ctx context.Context, g goal) (since view, first time
 		if busy != "" {
 			reason = busy
 		} else if time.Since(listed) >= listEvery(now.status.Ranges, holding) {
-			reason, listed = w.inspect(attempt, &now), time.Now()
+			reason, listed = w.inspect(attempt, &now, g), time.Now()
 		}
 		cancel()
 
@@ -179,7 +181,7 @@ func (w *watcher) glance(ctx context.Context, g goal) (v view, reason string) {
 }
 
 // inspect completes v, and says why it is not even.
-func (w *watcher) inspect(ctx context.Context, v *view) (reason string) {
+func (w *watcher) inspect(ctx context.Context, v *view, g goal) (reason string) {
 	var err error
 	if v.ranges, err = w.admin.Ranges(ctx, api.RangeQuery{}); err != nil {
 		return err.Error()
@@ -189,7 +191,7 @@ func (w *watcher) inspect(ctx context.Context, v *view) (reason string) {
 		return err.Error()
 	}
 	v.at = time.Now()
-	reason = whyUneven(v.status.Nodes, v.ranges, w.excuseWeak)
+	reason = cmp.Or(whyUneven(v.status.Nodes, v.ranges, w.excuseWeak), whyRequestsUneven(w.serving(v.status.Nodes), v.ranges, g.earlier))
 	if i := slices.IndexFunc(v.status.Nodes, func(n api.Node) bool { return n.Slow || n.Behind || n.Full }); i >= 0 && reason != "" {
 		reason += fmt.Sprintf(" (%v counts as slow, behind or full)", v.status.Nodes[i].ID)
 	}

@@ -33,7 +33,7 @@ type herd struct {
 }
 
 func (h herd) counts() api.MoveCounts {
-	m := api.MoveCounts{Running: 128, Remaining: 50_272, Done: 33_600, PerS: 56, SecondsLeft: 900}
+	m := api.MoveCounts{Running: 128, Remaining: 50_272, Done: 33_600, PerS: 56, SecondsLeft: 900, ReplicasMoved: 0.4, RequestsMoved: 0.85}
 	if h.troubled {
 		m.Stuck = 1
 	}
@@ -148,7 +148,7 @@ func render(t *testing.T, url string, seconds int, wants ...string) {
 
 func TestGrowing(t *testing.T) {
 	render(t, serve(t, api.Handler(herd{}))+"/?key=shipment/42&minutes=15", 3,
-		"All is well", "70,000", "33,600 replicas moved", "50,400 to go", "About 15 min left", "db80:7400", "And 78 more",
+		"All is well", "70,000", "33,600 replicas moved", "50,400 to go", "85% of the requests", "About 15 min left", "db80:7400", "And 78 more",
 		"<b>r77</b>, from \"shipment/42\"", "n2 (leader), n60 (learner)", "asked about r77", "peak 21K/s in 233 ranges")
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/drover-kv/drover/internal/ranges"
 )
 
-// Once counts are even, bytes and load are put right by exchanges, which leave
+// Once counts are even, bytes and traffic are put right by exchanges, which leave
 // counts alone: two nodes swap a heavy range for a light one. Sizes and rates
 // are noisy, so a node must be off for a while, and a swap must be worth it.
 const (
@@ -26,18 +26,13 @@ const (
 	bytesTrigger = 0.045
 	bytesGoal    = 0.015
 
-	// A node this much above the mean load for so long swaps leaders...
-	leaderLoadTrigger  = 0.10
-	leaderLoadPatience = 10 * time.Second
-	// ...and replicas too, if that was not enough.
-	replicaLoadTrigger  = 0.20
-	replicaLoadPatience = time.Minute
-	// A node may be busy for good while its busy ranges keep changing. So a range is
-	// moved only for load that it has had for this long.
-	lastingLoad = 2 * time.Minute
+	// A node whose requests are this far from the mean for so long swaps leaders.
+	leaderSwapTrigger  = 0.10
+	leaderSwapPatience = 10 * time.Second
+	// If that is not enough, and it is about to be uneven, it swaps replicas.
+	replicaSwapTrigger  = 0.17
+	replicaSwapPatience = time.Minute
 
-	// Below this load, no node is busy enough to be worth relieving.
-	leastLoad = 1000
 	// A range that was swapped for its load stays for this long.
 	loadRest = 30 * time.Second
 
@@ -47,9 +42,9 @@ const (
 	loadSwapGap   = 200 * time.Millisecond
 	loadSwapBurst = 256
 
-	// After this many searches in vain, a node bears its load until that grows.
-	// Otherwise one with a very hot range would chase every flicker for ever.
-	maxFruitless = 5
+	// A swap for requests must shift about as much as an average range has. One that
+	// shifts a share divided by largeShifts is always worth making.
+	largeShifts = 50
 
 	maxPartners    = 8
 	exchangeSample = 1024
@@ -62,20 +57,16 @@ type trade struct {
 	surplus func(*node) float64              // What a node has too much of.
 	amount  func(s *shard, on *node) float64 // How much of that goes with s.
 	least   float64                          // A swap must shift this much.
-	forLoad bool
+	traffic *fairShare                       // Nil if the swap is for bytes.
 }
 
 func (p *Planner) bytesSurplus(n *node) float64 {
 	return float64(n.planned.bytes) - n.share*p.meanBytes
 }
 
-// exchange evens out bytes, and then load as far as that leaves bytes even.
+// exchange evens out bytes, and then traffic as far as that leaves bytes even.
 func (p *Planner) exchange() {
 	nodes := p.where((*node).welcomes)
-	var meanLoad float64
-	for _, n := range nodes {
-		meanLoad += float64(n.planned.load) / float64(len(nodes))
-	}
 	if math.Abs(p.meanBytes-p.steadyMeanBytes) > tolerance*p.steadyMeanBytes {
 		p.steadyMeanBytes, p.steadySince = p.meanBytes, p.now
 	}
@@ -84,20 +75,27 @@ func (p *Planner) exchange() {
 	p.weighing = p.weighing && p.running > 0
 	for _, n := range nodes {
 		p.note(&n.bytesOffSince, !filling && p.bytesOff(n, bytesTrigger))
-		load := float64(n.planned.load)
-		if load < meanLoad*(1+leaderLoadTrigger) {
-			n.borne, n.fruitless = 0, 0
+		// Under overload a node's traffic is what it could serve, not what it was sent.
+		// And one that lacks leaders is about to get requests along with them.
+		judged := !p.swamped && !beyond(n.leaderSurplus(), n.leaderShare, tolerance)
+		off, _ := p.fair[requests].off(n, leaderSwapTrigger)
+		p.note(&n.requestsOffSince, judged && off)
+		for k := range kinds {
+			_, lasting := p.fair[k].off(n, [kinds]float64{requests: replicaSwapTrigger, writes: requestTolerance}[k])
+			p.note(&n.lastingOffSince[k], judged && lasting)
 		}
-		// Under overload a node's load is what it could serve, not what it was sent.
-		p.note(&n.loadOffSince, !p.swamped && load > max(meanLoad*(1+max(leaderLoadTrigger, n.borne+leaderLoadTrigger/2)), leastLoad))
+		n.noSwap = n.noSwap && n.lastingOffSince[requests] != 0
 	}
 	if p.swamped || p.spreading.active || p.promised+p.misplaced() > 0 {
 		return
 	}
-	due := p.where(func(n *node) bool { return n.welcomes() && (p.weighing || n.bytesOffSince|n.loadOffSince != 0) })
-	slices.SortStableFunc(due, func(a, b *node) int { return cmp.Compare(b.planned.load, a.planned.load) })
+	due := p.where(func(n *node) bool {
+		return n.welcomes() && (p.weighing || n.bytesOffSince|n.requestsOffSince|n.lastingOffSince[writes] != 0)
+	})
+	surplus := p.fair[requests].surplus
+	slices.SortStableFunc(due, func(a, b *node) int { return cmp.Compare(math.Abs(surplus(b)), math.Abs(surplus(a))) })
 	for _, n := range due {
-		if p.now >= n.nextExchange && !p.tired() && !p.relieve(n, nodes, meanLoad) {
+		if p.now >= n.nextExchange && !p.tired() && !p.relieve(n, nodes) {
 			n.nextExchange = p.now.Add(searchPause)
 		}
 	}
@@ -133,7 +131,7 @@ func (p *Planner) note(since *clock.Time, off bool) {
 }
 
 // relieve makes the exchange that n is due, if there is one.
-func (p *Planner) relieve(n *node, nodes []*node, meanLoad float64) bool {
+func (p *Planner) relieve(n *node, nodes []*node) bool {
 	lasted := func(since clock.Time, d time.Duration) bool { return since != 0 && p.now.Sub(since) >= d }
 	off := lasted(n.bytesOffSince, pouringPatience) || lasted(n.bytesOffSince, bytesPatience) && p.now.Sub(p.steadySince) >= bytesPatience
 	if (off || p.weighing && p.bytesOff(n, bytesGoal)) && p.barter(n, nodes, trade{
@@ -146,58 +144,51 @@ func (p *Planner) relieve(n *node, nodes []*node, meanLoad float64) bool {
 	if p.now < p.nextLoadSwap {
 		return false
 	}
-	load := trade{
-		reason: "evening out load", leaders: true, least: meanLoad / 500, forLoad: true,
-		surplus: func(n *node) float64 { return float64(n.planned.load) - meanLoad },
-		amount:  func(s *shard, _ *node) float64 { return float64(s.leaderLoad) },
-	}
-	if lasted(n.loadOffSince, leaderLoadPatience) && p.barter(n, nodes, load) {
+	if lasted(n.requestsOffSince, leaderSwapPatience) && p.barter(n, nodes, p.leaderTrade(n)) {
 		return true
 	}
-	if !lasted(n.loadOffSince, replicaLoadPatience) {
-		return false
+	if lasted(n.lastingOffSince[requests], replicaSwapPatience) {
+		n.noSwap = !p.barter(n, nodes, p.replicaTrade(n, requests))
+		if !n.noSwap {
+			return true
+		}
 	}
-	if n.shedding || load.surplus(n) > replicaLoadTrigger*meanLoad {
-		n.shedding = p.shed(n, nodes, load, meanLoad)
-	}
-	if n.fruitless++; n.shedding {
-		n.fruitless = 0
-	} else if n.fruitless >= maxFruitless && lasted(n.loadOffSince, lastingLoad) {
-		n.borne, n.fruitless = load.surplus(n)/meanLoad, 0
-	}
-	return n.shedding
+	return lasted(n.lastingOffSince[writes], replicaSwapPatience) && p.barter(n, nodes, p.replicaTrade(n, writes))
 }
 
-// shed swaps one of n's replicas for a lighter one.
-//
-// A range that would overload a node of mean load is outsize. Whoever has it is
-// among the busiest, so passing it on lowers no maximum, however idle the taker
-// happens to be now. It moves only to be parted from another like it.
-func (p *Planner) shed(n *node, nodes []*node, load trade, meanLoad float64) bool {
-	lasting := func(s *shard) bool { return p.now.Sub(s.busySince) >= lastingLoad }
-	outsize := func(s *shard) bool { return float64(s.replicaLoad) > leaderLoadTrigger*meanLoad }
-	outsized := 0
-	p.sample(n, len(n.shards), func(s *shard) bool {
-		if outsize(s) && lasting(s) {
-			outsized++
-		}
-		return true
-	})
-	load.leaders, load.least = false, meanLoad/50
-	load.amount = func(s *shard, on *node) float64 {
-		if on == n && (!lasting(s) || outsize(s) && outsized < 2) {
-			return 0
-		}
-		return float64(s.loadOn(on))
+// leaderTrade evens out n's requests by swapping leaderships. That copies nothing, so it
+// need not wait to see whether the requests last.
+func (p *Planner) leaderTrade(n *node) trade {
+	f := &p.fair[requests]
+	return trade{
+		reason: "evening out requests", leaders: true, traffic: f, surplus: f.surplus,
+		least:  f.of(n) / max(2*n.leaderShare, largeShifts),
+		amount: func(s *shard, on *node) float64 { return float64(s.on(on, requests).now) },
 	}
-	return p.barter(n, nodes, load)
+}
+
+// replicaTrade evens out n's lasting traffic of one kind by swapping replicas.
+func (p *Planner) replicaTrade(n *node, k kind) trade {
+	f := &p.fair[k]
+	t := trade{
+		reason: "evening out requests", traffic: f, least: f.of(n) / max(n.leaderShare, largeShifts),
+		surplus: func(n *node) float64 {
+			return float64(f.ordinary(n).lasting+f.outsize(n)) - f.part(n)*float64(f.with.lasting)
+		},
+		amount: func(s *shard, on *node) float64 { return float64(s.on(on, k).lasting) },
+	}
+	if k == writes {
+		// A cluster can be even without even writes, so they are worth only a few moves.
+		t.reason, t.least = "evening out writes", f.of(n)/largeShifts
+	}
+	return t
 }
 
 // barter tries a swap between n and those that are furthest off the other way.
 func (p *Planner) barter(n *node, nodes []*node, t trade) bool {
 	sign := math.Copysign(1, t.surplus(n))
 	partners := slices.DeleteFunc(slices.Clone(nodes), func(other *node) bool {
-		if t.forLoad && other.Relief > 0 {
+		if t.traffic != nil && t.traffic.part(other) == 0 {
 			return true
 		}
 		if t.leaders {
@@ -244,7 +235,7 @@ func (p *Planner) swap(h hop, t trade) bool {
 	// Shifting nearly the whole gap would only make the nodes change places.
 	worthwhile := func(shift float64) bool { return shift >= t.least && shift <= min(0.75*gap, gap-t.least) }
 	// With few ranges, a node may have one to spare and the other none to return.
-	if !t.forLoad && h.from.surplus() > 0 && h.to.surplus() < 0 && h.from.surplus()-h.to.surplus() > 1-slack && worthwhile(t.amount(heavy, h.from)) {
+	if t.traffic == nil && h.from.surplus() > 0 && h.to.surplus() < 0 && h.from.surplus()-h.to.surplus() > 1-slack && worthwhile(t.amount(heavy, h.from)) {
 		p.orderMove(heavy, ranges.Balance, t.reason, h)
 		return true
 	}
@@ -259,7 +250,7 @@ func (p *Planner) swap(h hop, t trade) bool {
 	if !worthwhile(t.amount(heavy, h.from) - t.amount(light, h.to)) {
 		return false
 	}
-	if t.forLoad {
+	if t.traffic != nil {
 		heavy.restUntil = p.now.Add(loadRest)
 		p.nextLoadSwap = max(p.nextLoadSwap, p.now.Add(-loadSwapBurst*loadSwapGap)).Add(loadSwapGap)
 	}
@@ -274,7 +265,7 @@ func (p *Planner) swap(h hop, t trade) bool {
 }
 
 // nearest returns the range that can go along h whose amount is nearest to want,
-// or nil. If it is to be swapped for another for load, that must be harmless.
+// or nil. A swap of replicas for traffic must be harmless.
 func (p *Planner) nearest(h hop, t trade, want float64, other *shard) (best *shard) {
 	least := math.Inf(1)
 	p.sample(h.from, exchangeSample, func(s *shard) bool {
@@ -286,7 +277,7 @@ func (p *Planner) nearest(h hop, t trade, want float64, other *shard) (best *sha
 		if t.leaders {
 			ok = s.leader == h.from && s.nodes.has(h.to) && p.idle(s) && p.now >= s.restUntil && h.from.transfers < transferWindow
 		} else {
-			ok = p.movable(s, h) && s.room(h, ranges.Balance) && (other == nil || !t.forLoad || p.harmless(h, s, other))
+			ok = p.movable(s, h) && s.room(h, ranges.Balance) && (t.traffic == nil || p.harmless(h, t.traffic.kind, s, other))
 		}
 		if ok {
 			best, least = s, miss
@@ -296,12 +287,16 @@ func (p *Planner) nearest(h hop, t trade, want float64, other *shard) (best *sha
 	return best
 }
 
-// harmless reports whether sending s along h and other back keeps both nodes'
-// numbers of leaders, and leaves their bytes inside the trigger or no worse. If
-// not, putting those right would upset the load again, and so on for ever.
-func (p *Planner) harmless(h hop, s, other *shard) bool {
-	if (s.leader == h.from) != (other.leader == h.to) {
+// harmless reports whether sending s along h and other back, to even out one kind of
+// traffic, leaves the rest as even as it was. If it did not, putting that right would upset
+// the traffic again, and so on for ever. So requests are evened out with leaders' replicas,
+// and writes with followers; and bytes stay inside the trigger, or get no worse.
+func (p *Planner) harmless(h hop, k kind, s, other *shard) bool {
+	if (s.leader == h.from) != (k == requests) {
 		return false
+	}
+	if other == nil {
+		return true
 	}
 	bytes := s.Bytes - other.Bytes
 	ok := func(n *node, change int64) bool {

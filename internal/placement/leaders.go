@@ -59,7 +59,7 @@ func (p *Planner) relieves(from, to *node) bool {
 }
 
 // handOver passes one of from's leaderships straight to a node that lacks one:
-// the one that does most for load, as they all do the same for the count.
+// the one that does most for requests, as they all do the same for the count.
 func (p *Planner) handOver(from *node) bool {
 	if !slices.ContainsFunc(from.peers, func(to peer) bool { return p.relieves(from, to.node) }) {
 		return false
@@ -76,7 +76,7 @@ func (p *Planner) handOver(from *node) bool {
 			if !p.relieves(from, to) || to.transfers >= transferWindow {
 				continue
 			}
-			gain := float64(s.leaderLoad) * float64(from.planned.load-to.planned.load-s.leaderLoad)
+			gain := p.fair[requests].closer(s, hop{from, to}, from.leaderSurplus()-to.leaderSurplus(), 0)
 			if from.Relief > 0 {
 				gain = 0 // Its load is meant to be low, and must not be kept up by giving idle ranges.
 			}

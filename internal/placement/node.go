@@ -34,7 +34,10 @@ const (
 )
 
 // A weight is an amount of each thing that is evened out.
-type weight struct{ replicas, leaders, bytes, load int64 }
+type weight struct {
+	replicas, leaders, bytes int64
+	traffic                  [kinds]rate
+}
 
 // A node is a Node, with what it holds and what it should hold.
 type node struct {
@@ -55,10 +58,11 @@ type node struct {
 	absences  absences
 	inherited clock.Time // Since when an earlier planner found voters missing here, or zero.
 
-	held          weight // As reported.
-	writes, reads int64  // Per 1,000 s, so that sums do not drift.
-	planned       weight // Once everything in flight or promised is done.
-	peers         []peer // By planned replicas.
+	held          weight           // As reported.
+	writes, reads int64            // Per 1,000 s, so that sums do not drift.
+	planned       weight           // Once everything in flight or promised is done.
+	peers         []peer           // By planned replicas.
+	busiest       [kinds]histogram // Of its planned ranges, by their traffic.
 
 	share       float64 // Of replicas.
 	leaderShare float64
@@ -70,12 +74,10 @@ type node struct {
 
 	// A search that found nothing is not repeated before these times.
 	nextFill, nextHandOver, nextExchange clock.Time
-	// Since when bytes and load have been off, or zero.
-	bytesOffSince, loadOffSince clock.Time
-
-	shedding  bool    // Its last exchange swapped replicas for load.
-	fruitless int     // Searches in a row that found no way to shed load.
-	borne     float64 // Load that it could not shed, as a fraction of the mean.
+	// Since when it has been off its share, or zero.
+	bytesOffSince, requestsOffSince clock.Time
+	noSwap                          bool // Its requests are off, and the last search found no swap for them.
+	lastingOffSince                 [kinds]clock.Time
 }
 
 // A peer is a node with which another has ranges in common.

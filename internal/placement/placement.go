@@ -76,13 +76,17 @@ func (o Order) String() string {
 // A Summary is the state of the whole cluster.
 type Summary struct {
 	Ranges          int
-	Complete        bool // The known ranges cover every key, exactly once.
-	Unavailable     int  // Ranges without a leader, or without a live majority.
-	UnderReplicated int  // Ranges with fewer than three voters that keep up.
-	Running         int  // Moves ordered or under way.
-	Remaining       int  // An estimate of the moves still to finish, Running included.
-	Done            int  // Moves that this planner has seen succeed.
+	Complete        bool      // The known ranges cover every key, exactly once.
+	Unavailable     int       // Ranges without a leader, or without a live majority.
+	UnderReplicated int       // Ranges with fewer than three voters that keep up.
+	Running         int       // Moves ordered or under way.
+	Remaining       int       // An estimate of the moves still to finish, Running included.
+	Done            int       // Moves that this planner has seen succeed.
+	Moved           Fractions // Of what had to move when the moves under way began, or when this planner did.
 }
+
+// Fractions are parts of the replicas and of the requests, from 0 to 1.
+type Fractions struct{ Replicas, Requests float64 }
 
 // Totals is what one node holds now, as reported.
 type Totals struct {

@@ -20,9 +20,6 @@ const (
 
 	// A search that found nothing waits this long.
 	searchPause = time.Second
-
-	// How long a new leader takes to measure its range's rates.
-	rateWarmUp = 10 * time.Second
 )
 
 // A Planner holds a view of the cluster, and the orders that are in flight.
@@ -51,8 +48,11 @@ type Planner struct {
 	deadAfter    time.Duration
 	inheritUntil clock.Time
 
-	sizes                sizes
-	meanBytes, meanLoad  float64    // Of a replica.
+	sizes                histogram
+	byTraffic            [kinds]histogram
+	fair                 [kinds]fairShare
+	rising, warmingUp    timerList
+	meanBytes            float64    // Of a replica.
 	steadyMeanBytes      float64    // meanBytes when it last changed much,
 	steadySince          clock.Time // and when that was.
 	emptyRanges          int        // How many there were when last many had filled.
@@ -66,6 +66,7 @@ type Planner struct {
 	running, promised, transfers int
 	unavailable, short           int
 	done                         int
+	mostLacking                  Fractions // Since the moves under way began.
 
 	now clock.Time // Of the current call.
 
@@ -144,8 +145,7 @@ func (p *Planner) SetRange(now clock.Time, r ranges.Report) {
 		if r.Desc.Generation == s.Desc.Generation && r.Leader == s.Leader {
 			s.Bytes, s.Stuck = max(r.Bytes, 0), r.Stuck
 			s.Voters, s.reportedBy = r.Voters, s.leader
-			s.WritesPerS, s.ReadsPerS = r.WritesPerS, r.ReadsPerS
-			s.weighLoad(now)
+			p.setRates(s, r.WritesPerS, r.ReadsPerS)
 		}
 	})
 }
@@ -182,7 +182,9 @@ func (p *Planner) learn(now clock.Time, s *shard, r ranges.Route) {
 		s.leader = nil
 	}
 	if was.Leader != 0 && s.Leader != was.Leader {
-		s.ratesFrom = now.Add(rateWarmUp)
+		if s.rates[requests].now > 0 {
+			p.warmingUp.start(&s.warmingUp, s, now.Add(rateWarmUp))
+		}
 		if f := s.flight; f != nil && f.kind == TransferLeader {
 			s.flight, s.failures, s.failedOn = nil, 0, nil
 		}
@@ -227,9 +229,11 @@ func (p *Planner) Plan(now clock.Time) []Order {
 		}
 	}
 	p.reclassify()
+	p.ageRates()
 	p.chooseZoneLimit()
 	p.watchFlights()
 	p.divideShares()
+	p.followProgress()
 	p.serve(fleeing, p.flee)
 	p.serve(repairing, p.replace)
 	if !p.paused {

@@ -264,10 +264,10 @@ func TestLoadUnderOverloadIsNoReasonToSwapAfterIt(t *testing.T) {
 	}
 	m.run(time.Minute)
 	m.SetSwamped(false)
-	if m.run(leaderLoadPatience / 2); len(m.history) > 0 {
+	if m.run(leaderSwapPatience / 2); len(m.history) > 0 {
 		t.Fatal(m.history[0])
 	}
-	if m.run(leaderLoadPatience); len(m.history) == 0 {
+	if m.run(leaderSwapPatience); len(m.history) == 0 {
 		t.Error("a load that lasts was not evened out")
 	}
 }

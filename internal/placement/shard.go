@@ -22,11 +22,7 @@ type shard struct {
 	reportedBy *node // The leader that Voters came from.
 	absences   []absence
 
-	replicaLoad, leaderLoad int64      // What it costs each replica, and the leader on top.
-	ratesFrom               clock.Time // Before this, reported rates may be too low.
-	busySince               clock.Time // When its load last doubled,
-	leastLoad               int64      // and the least that it has been since.
-	weighed                 bool
+	demand
 
 	flight *flight // Nil unless an order or a move is under way.
 	onward []hop   // Moves promised for afterwards.
@@ -98,44 +94,6 @@ func (s *shard) cost() int64 { return max(s.Bytes, leastMoveBytes) }
 // ranges are: one of them may be slow.
 func intake(cost int64) int64 { return min(cost, receiveWindowBytes/3) }
 
-// loadOn returns the load that s puts on one of its nodes.
-func (s *shard) loadOn(n *node) int64 {
-	if n == s.leader {
-		return s.replicaLoad + s.leaderLoad
-	}
-	return s.replicaLoad
-}
-
-// weighLoad sets s's load from its rates, in units of one read a second. Every
-// replica logs and applies a write; the leader also replicates and answers it.
-func (s *shard) weighLoad(now clock.Time) {
-	writes, reads := damp(s.WritesPerS), damp(s.ReadsPerS)
-	replica, leader := int64(3*writes), int64(2*writes+reads)
-	if now < s.ratesFrom {
-		// A new leader counts from zero. Believing it would make the node that
-		// just took a busy range look idle, and it would be sent another.
-		replica, leader = max(replica, s.replicaLoad), max(leader, s.leaderLoad)
-	}
-	s.replicaLoad, s.leaderLoad = replica, leader
-	if load := replica + leader; !s.weighed {
-		s.weighed, s.leastLoad = true, load // A new planner must assume that it has lasted.
-	} else if load > 2*s.leastLoad {
-		s.leastLoad, s.busySince = load, now
-	} else {
-		s.leastLoad = min(s.leastLoad, load)
-	}
-}
-
-// damp discounts very high rates. No placement evens out a range that outweighs
-// a node's whole share, and trying would strip its nodes of all other work.
-func damp(perS float64) float64 {
-	const knee = 2000
-	if perS <= knee {
-		return perS
-	}
-	return math.Sqrt(perS * knee)
-}
-
 // change applies a change to s, and keeps all that is derived from it in step.
 func (p *Planner) change(s *shard, apply func()) {
 	before := p.account(s, -1)
@@ -167,7 +125,16 @@ func (p *Planner) account(s *shard, sign int64) nodeSet {
 	if s != p.system {
 		s.addTo(s.nodes, s.leader, sign, func(n *node) *weight { return &n.held })
 		s.addTo(goal, leader, sign, func(n *node) *weight { return &n.planned })
-		p.sizes.add(s.Bytes, sign)
+		p.sizes.add(bucketOf(s.Bytes), sign)
+		for k := range kinds {
+			p.byTraffic[k].add(s.buckets[k], sign)
+		}
+		for _, n := range goal.all() {
+			n.busiest[writes].add(s.buckets[writes], sign)
+		}
+		if leader != nil {
+			leader.busiest[requests].add(s.buckets[requests], sign)
+		}
 	}
 	if s.leader != nil {
 		s.leader.writes += sign * int64(1000*s.WritesPerS)
@@ -188,10 +155,10 @@ func (s *shard) addTo(nodes nodeSet, leader *node, sign int64, of func(*node) *w
 		w := of(n)
 		w.replicas += sign
 		w.bytes += sign * s.Bytes
-		w.load += sign * s.replicaLoad
+		w.traffic[writes].add(s.rates[writes], sign)
 		if n == leader {
 			w.leaders += sign
-			w.load += sign * s.leaderLoad
+			w.traffic[requests].add(s.rates[requests], sign)
 		}
 	}
 }
@@ -221,20 +188,42 @@ func (p *Planner) enlist(s *shard) {
 	s.nodes, s.slots = nodes, slots
 }
 
-// sizes is a histogram of range sizes, with 16 buckets to each doubling.
-type sizes struct {
+// A histogram counts ranges by an amount, with 16 buckets to each doubling.
+type histogram struct {
 	counts [64 * 16]int32
+	top    bucket // No higher bucket has a count.
 }
 
-func (z *sizes) add(bytes, sign int64) {
-	z.counts[int(16*math.Log2(float64(bytes)+1))] += int32(sign)
-}
+type bucket uint16
 
-// largest returns bounds on the size of the largest range, which are 5% apart.
-func (z *sizes) largest() (atLeast, atMost float64) {
-	top := len(z.counts) - 1
-	for top > 0 && z.counts[top] == 0 {
-		top--
+// bucketStarts has the least amount in each bucket.
+var bucketStarts = func() (starts [len(histogram{}.counts) + 1]float64) {
+	for b := range starts {
+		starts[b] = math.Exp2(float64(b)/16) - 1
 	}
-	return math.Exp2(float64(top)/16) - 1, math.Exp2(float64(top+1) / 16)
+	return starts
+}()
+
+func bucketOf(amount int64) bucket { return bucket(16 * math.Log2(float64(max(amount, 0))+1)) }
+
+func (h *histogram) add(b bucket, sign int64) {
+	h.counts[b] += int32(sign)
+	h.top = max(h.top, b)
+}
+
+// largest returns bounds on the largest amount, which are 5% apart.
+func (h *histogram) largest() (atLeast, atMost float64) {
+	for h.top > 0 && h.counts[h.top] == 0 {
+		h.top--
+	}
+	return bucketStarts[h.top], bucketStarts[h.top+1] + 1
+}
+
+// above returns the amount that so many ranges are below, roughly.
+func (h *histogram) above(count float64) float64 {
+	b := bucket(0)
+	for ; b < h.top && count > float64(h.counts[b]); b++ {
+		count -= float64(h.counts[b])
+	}
+	return bucketStarts[b]
 }

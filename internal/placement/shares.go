@@ -47,11 +47,10 @@ func (p *Planner) divideShares() {
 		if !n.capped {
 			sum.replicas += n.planned.replicas
 			sum.bytes += n.planned.bytes
-			sum.load += n.planned.load
 		}
 	}
-	replicas := float64(max(sum.replicas, 1))
-	p.meanBytes, p.meanLoad = float64(sum.bytes)/replicas, float64(sum.load)/replicas
+	p.meanBytes = float64(sum.bytes) / float64(max(sum.replicas, 1))
+	p.divideTraffic()
 	p.divideLeaders()
 }
 
@@ -104,8 +103,9 @@ func (z *zone) fill(level, room float64) {
 }
 
 // divideLeaders shares out the leaders equally, but for reliefs. While a node is far from its
-// share of replicas, its leaders keep in proportion to them: most arrive with
-// their replicas, and to hand them over sooner would be to do it twice.
+// share of replicas, its leaders need only keep in proportion to them: most arrive with
+// their replicas, and to hand them over sooner would be to do it twice. They may also run
+// ahead of its replicas, since that brings relief early.
 func (p *Planner) divideLeaders() {
 	var leaders, parts float64
 	for _, n := range p.nodes {
@@ -117,7 +117,9 @@ func (p *Planner) divideLeaders() {
 		case n.capped:
 			n.leaderShare = min(1, replicas*float64(p.members)/(ranges.Copies*max(p.userRanges(), 1)))
 		case n.share > 0 && beyond(n.surplus(), n.share, tolerance):
-			n.leaderShare = replicas / n.share
+			inProportion := replicas / n.share
+			has := float64(n.planned.leaders) * float64(p.members) / max(p.userRanges(), 1)
+			n.leaderShare = min(max(has, min(inProportion, 1)), max(inProportion, 1))
 		default:
 			n.leaderShare = 1
 		}

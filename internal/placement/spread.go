@@ -203,35 +203,34 @@ func (p *Planner) choose(h hop, takers []*node) (best choice) {
 	return best
 }
 
-// gain scores sending s along h by what it does to bytes, load and leaders. Each
-// is judged against the number of replicas that the node has, since that number
-// is being put right anyway: a node with too many bytes for its replicas should
-// give large ranges and take small ones.
+// gain scores sending s along h by how much it lowers the two nodes' squared errors in
+// requests, writes, bytes and leaders. Their numbers of replicas are being put right
+// anyway, so each error is what would be left if all their further moves were typical.
 func (p *Planner) gain(s *shard, h hop) float64 {
 	const leadersPerReplica = 1.0 / ranges.Copies
-	extraLoad := func(n *node) float64 { return float64(n.planned.load) - float64(n.planned.replicas)*p.meanLoad }
-	extraLeaders := func(n *node) float64 {
-		return float64(n.planned.leaders) - float64(n.planned.replicas)*leadersPerReplica
-	}
-	leaders := 0.0
+	// left is the part of the taker's share that is still to come.
+	left := min(max(-h.to.surplus(), 1)/max(h.to.share, 1), 1)
+	replicas := float64(h.from.planned.replicas - h.to.planned.replicas)
+	leaders := float64(h.from.planned.leaders - h.to.planned.leaders)
+
+	leader, relief := 0.0, p.fair[writes].closer(s, h, h.from.surplus()-h.to.surplus(), 0)
 	if s.leader == h.from {
-		leaders = 1
+		leader, relief = 1, relief+p.fair[requests].closer(s, h, leaders, 0)
 	}
-	// Only moves can even out bytes. The others have leader transfers too.
-	return closer(p.extraBytes(h.from)-p.extraBytes(h.to), float64(s.Bytes), p.meanBytes) +
-		closer(extraLoad(h.from)-extraLoad(h.to), float64(s.loadOn(h.from)), p.meanLoad)/8 +
-		closer(extraLeaders(h.from)-extraLeaders(h.to), leaders, leadersPerReplica)
+	// Only moves can even out bytes, so bytes count for more as the moves run out.
+	bytes := closer(p.extraBytes(h.from)-p.extraBytes(h.to), float64(s.Bytes)-p.meanBytes, p.meanBytes) / left
+	return relief + bytes + closer(leaders-replicas*leadersPerReplica, leader-leadersPerReplica, 1)
 }
 
 func (p *Planner) extraBytes(n *node) float64 {
 	return float64(n.planned.bytes) - float64(n.planned.replicas)*p.meanBytes
 }
 
-// closer returns how much the sum of two nodes' squared errors falls, in units
-// of the mean, when they are gap apart and amount passes in place of the mean.
+// closer returns how much the sum of two nodes' squared errors falls, in units of the mean,
+// when they are gap apart and amount passes between them.
 func closer(gap, amount, mean float64) float64 {
 	if mean <= 0 {
 		return 0
 	}
-	return (amount - mean) * (gap - (amount - mean)) / mean / mean
+	return amount * (gap - amount) / mean / mean
 }

@@ -11,7 +11,8 @@ import (
 
 // Even reports whether nothing is moving or needs to, and every node that is
 // not draining, slow or full is within 5% of its fair share of replicas, bytes
-// and leaders, or within one range. Shares are of user ranges only.
+// and leaders, or within one range; and within 20% of its fair share of the requests
+// that have lasted. Shares are of user ranges only.
 func (p *Planner) Even() bool {
 	if !p.complete() || p.unavailable+p.short > 0 {
 		return false
@@ -53,6 +54,12 @@ func (p *Planner) uneven(n *node, largestRange float64) string {
 	case beyond(float64(n.held.leaders)-n.leaderShare, n.leaderShare, tolerance):
 		return fmt.Sprintf("%d leaders against a share of %.0f", n.held.leaders, n.leaderShare)
 	}
+	// A few busy ranges may not divide evenly among the nodes.
+	_, busiest := p.byTraffic[requests].largest()
+	indivisible := n.noSwap && math.Abs(p.fair[requests].surplus(n)) < busiest
+	if _, lasting := p.fair[requests].off(n, requestTolerance); lasting && !indivisible {
+		return fmt.Sprintf("%d requests a second against a share of %.0f", n.planned.traffic[requests].now/rateScale, p.fair[requests].of(n)/rateScale)
+	}
 	return ""
 }
 
@@ -72,8 +79,42 @@ func (p *Planner) Summary() Summary {
 	remaining := p.running + p.promised + waiting
 	return Summary{
 		Ranges: len(p.shards), Complete: p.complete(), Unavailable: p.unavailable, UnderReplicated: p.short,
-		Running: p.running, Remaining: remaining, Done: p.done,
+		Running: p.running, Remaining: remaining, Done: p.done, Moved: p.moved(),
 	}
+}
+
+// lacking returns how much of all replicas and requests has yet to reach the nodes that are below their shares.
+func (p *Planner) lacking() (lack Fractions) {
+	var all float64
+	for _, n := range p.nodes {
+		all += float64(n.held.traffic[requests].now)
+	}
+	for _, n := range p.nodes {
+		lack.Replicas += max(n.share-float64(n.held.replicas), 0) / max(p.userRanges()*ranges.Copies, 1)
+		lack.Requests += max(p.fair[requests].of(n)-float64(n.held.traffic[requests].now), 0) / max(all, 1)
+	}
+	return lack
+}
+
+// followProgress keeps the most that nodes have lacked since the moves under way began.
+func (p *Planner) followProgress() {
+	if !p.spreading.active && p.running+p.promised+p.misplaced() == 0 {
+		p.mostLacking = Fractions{}
+	}
+	lack := p.lacking()
+	p.mostLacking = Fractions{max(p.mostLacking.Replicas, lack.Replicas), max(p.mostLacking.Requests, lack.Requests)}
+}
+
+// moved returns how much of what nodes lacked they have been given.
+func (p *Planner) moved() Fractions {
+	part := func(lack, most float64) float64 {
+		if most == 0 {
+			return 0
+		}
+		return max(1-lack/most, 0)
+	}
+	lack := p.lacking()
+	return Fractions{part(lack.Replicas, p.mostLacking.Replicas), part(lack.Requests, p.mostLacking.Requests)}
 }
 
 // Totals returns what a node holds, the system range included.

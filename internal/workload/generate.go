@@ -39,6 +39,8 @@ const (
 	spotWidth = 0.0005 // The standard deviation, as a share of all depots.
 	spotStay  = time.Minute
 
+	smallShare = 0.9 // To the depots of small records, in place of all the above, if there are any.
+
 	// All writers turn to the same shared key for about this many operations, so
 	// that they overlap. Spread evenly they would almost never meet.
 	sharedBurst = 8
@@ -107,7 +109,12 @@ func (g *Generator) Next(due time.Duration) *Op {
 // place picks a depot and one of its shipments.
 func (g *Generator) place(due time.Duration) (depot, shipment int) {
 	depots, seed := g.w.part.count(g.w.layout.Depots), g.w.layout.Seed
+	small := g.w.part.count(g.w.layout.Small)
 	switch u := g.rng.Float64(); {
+	case small > 0 && u < smallShare:
+		return g.rng.IntN(small), g.rng.IntN(shipments)
+	case small > 0:
+		return small + g.rng.IntN(depots-small), g.rng.IntN(shipments)
 	case u < busyShare:
 		n := noiseOf(seed, 1<<63, g.rng.Uint64N(busyKeys))
 		return int(n.fraction()*float64(depots)) % depots, int(n.next() % shipments)

@@ -24,6 +24,8 @@ const (
 
 	// depotBytes is the mean size of a depot's keys and values.
 	depotBytes = (2*liveEvents+1)*(meanValueBytes+29)/2 + shipments*(meanValueBytes+22) + counters*23
+	// smallDepotBytes is the same for a depot of small records.
+	smallDepotBytes = depotBytes - (2*liveEvents+1+2*shipments)*(meanValueBytes-smallValueBytes)/2
 )
 
 // A Layout says what the data is. Preload and load must agree on it.
@@ -32,6 +34,10 @@ type Layout struct {
 	Depots  int    `json:"depots"`  // Those that take traffic.
 	Ballast int    `json:"ballast"` // Further depots, which only make the hot range large.
 	Ranges  int    `json:"ranges"`  // The last is the hot range.
+
+	// Small is how many of the first depots hold small records. If there are any, they take
+	// nearly all the traffic, and heat stays put.
+	Small int `json:"small,omitempty"`
 }
 
 // NewLayout returns a layout of about bytes in all, of which the hot range
@@ -46,6 +52,14 @@ func NewLayout(seed uint64, ranges int, bytes, hotBytes int64) (Layout, error) {
 		return l, fmt.Errorf("%d ranges need at least %d MB", ranges, (int64(ranges)+ballast)*depotBytes/1e6+1)
 	}
 	return l, nil
+}
+
+// WithSmallTable returns a layout of as many bytes, in which the first fifth of the ranges
+// hold small, busy records.
+func (l Layout) WithSmallTable() Layout {
+	l.Depots = l.Depots * 5 * depotBytes / (4*depotBytes + smallDepotBytes)
+	l.Small = l.Depots / 5
+	return l
 }
 
 // HotRange returns the number of the hot range. Ranges count from 0, in key order.

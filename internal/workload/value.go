@@ -10,9 +10,10 @@ import (
 // copy of it and yet can check every byte. It starts with its depot, slot, writer
 // and version, and goes on with noise that no compression can shrink.
 const (
-	headerBytes    = 16
-	meanValueBytes = 1024
-	maxValueBytes  = 512 << 10
+	headerBytes     = 16
+	meanValueBytes  = 1024
+	smallValueBytes = 96 // In the depots that Layout.Small counts.
+	maxValueBytes   = 512 << 10
 )
 
 // noise is a fast random stream.
@@ -39,7 +40,9 @@ func noiseOf(seed, a, b uint64) noise {
 func (w *Workload) shape(it item, v version) (size int, body noise) {
 	const tailShare = 0.0256 // Brings the mean to meanValueBytes.
 	body = noiseOf(w.layout.Seed, uint64(it.depot)<<32|uint64(it.slot), uint64(v))
-	if body.fraction() > tailShare {
+	if int64(it.depot) < int64(w.layout.Small) {
+		size = smallValueBytes
+	} else if body.fraction() > tailShare {
 		size = 260 + int(1280*body.fraction())
 	} else {
 		size = int(min(2048*math.Pow(body.fraction(), -1/1.5), maxValueBytes))

@@ -159,7 +159,7 @@ func (c *Coordinator) whyUneven(now clock.Time, s api.Status) string {
 		}
 	}
 	if !c.planner.Even() {
-		return cmp.Or(c.planner.WhoIsUneven(), "replicas, bytes or leaders are not evenly spread")
+		return cmp.Or(c.planner.WhoIsUneven(), "replicas, bytes, leaders or requests are not evenly spread")
 	}
 	return ""
 }
@@ -169,6 +169,9 @@ func (c *Coordinator) moveCounts(sum placement.Summary, running []placement.Runn
 		Running: sum.Running, Remaining: max(sum.Remaining-sum.Running, 0),
 		Done: c.ledger.Total.Done, Abandoned: c.ledger.Total.Abandoned,
 		Paused: c.roster.Paused, PerS: c.History.movesPerS(),
+	}
+	if sum.Remaining > 0 {
+		m.ReplicasMoved, m.RequestsMoved = sum.Moved.Replicas, sum.Moved.Requests
 	}
 	if m.PerS > 0 {
 		m.SecondsLeft = float64(m.Running+m.Remaining) / m.PerS

@@ -80,9 +80,11 @@ function showProgress({moves, even, uneven, planner}) {
     stretch = {since: recent ? recent.from * 1000 : Date.now(), doneBefore: moves.done - (recent?.done ?? 0)};
   }
   const moving = left && stretch && planner, done = moving ? Math.max(0, moves.done - stretch.doneBefore) : 0;
+  const percent = part => `${Math.round(100 * part)}%`;
+  const shares = moves.replicas_moved ? `. ${percent(moves.replicas_moved)} of the replicas and ${percent(moves.requests_moved)} of the requests have moved` : '';
   $('progress').hidden = !moving;
   $('progress').firstChild.style.width = `${moving ? 100 * done / (done + left) : 0}%`;
-  $('progress-text').textContent = even ? 'even' : moving ? `${plural(done, 'replica')} moved since ${clock(stretch.since)}, ${count(left)} to go` : uneven;
+  $('progress-text').textContent = even ? 'even' : moving ? `${plural(done, 'replica')} moved since ${clock(stretch.since)}, ${count(left)} to go${shares}` : uneven;
   $('time-left').textContent = moves.paused ? 'Paused; drover moves resume goes on'
     : moves.seconds_left ? `About ${duration(moves.seconds_left)} left, at ${precise.format(moves.per_s)} moves a second` : '';
 }

@@ -1,0 +1,119 @@
+package placement
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/ranges"
+)
+
+// A table is a run of neighbouring ranges that are alike.
+type table struct {
+	ranges        float64 // Its part of them all.
+	bytes         int64   // The mean of a range.
+	writes, reads float64 // Its part of the cluster's requests.
+	skew          float64 // The standard deviation of the logarithm of its ranges' traffic.
+}
+
+var mixes = []struct {
+	name   string
+	tables []table
+}{
+	{"alike", []table{{1, 1 << 20, 0.2, 0.8, 0.2}}},
+	{"small and busy", []table{{0.2, 100 << 10, 0.18, 0.72, 0.2}, {0.8, 1 << 20, 0.02, 0.08, 0.2}}},
+	{"large and busy", []table{{0.8, 100 << 10, 0.02, 0.08, 0.2}, {0.2, 1 << 20, 0.18, 0.72, 0.2}}},
+	{"few and busy", []table{{0.5, 1 << 20, 0.01, 0.04, 0.2}, {0.03, 100 << 10, 0, 0.9, 0.5}, {0.47, 1 << 20, 0.01, 0.04, 0.2}}},
+	{"read, written and cold", []table{{0.1, 50 << 10, 0, 0.6, 1}, {0.6, 4 << 20, 0, 0, 0}, {0.3, 1 << 20, 0.35, 0.05, 1}}},
+}
+
+// lay gives the ranges the sizes and rates of tables, with so many requests a second in all.
+func (m *model) lay(tables []table, perS float64) {
+	rest := m.ranges[1:]
+	for i, t := range tables {
+		own := rest[:min(len(rest), int(math.Round(t.ranges*float64(len(m.ranges)-1))))]
+		if i == len(tables)-1 {
+			own = rest
+		}
+		rest = rest[len(own):]
+		for _, r := range own {
+			part := perS / float64(len(own)) * math.Exp(t.skew*m.rng.NormFloat64()-t.skew*t.skew/2)
+			r.Bytes, r.WritesPerS, r.ReadsPerS = int64(float64(t.bytes)*(0.75+m.rng.Float64()/2)), t.writes*part, t.reads*part
+			m.report(r)
+		}
+	}
+}
+
+// served returns the requests that each node serves, as multiples of the mean.
+func (m *model) served() []float64 {
+	served, all := make([]float64, len(m.nodes)), 0.0
+	for _, r := range m.ranges[1:] {
+		served[r.Leader-1] += r.WritesPerS + r.ReadsPerS
+		all += r.WritesPerS + r.ReadsPerS
+	}
+	for i := range served {
+		served[i] *= float64(len(served)) / all
+	}
+	return served
+}
+
+func (m *model) wantRequestsEven() {
+	m.Helper()
+	served := m.served()
+	least, most := slices.Min(served), slices.Max(served)
+	m.Logf("requests from %.2f to %.2f of the mean", least, most)
+	if least < 1-requestTolerance || most > 1+requestTolerance {
+		m.Error("requests are not even")
+	}
+}
+
+// growForRelief adds nodes, and returns how much of the moves and of their bytes it took
+// until those nodes had half their share of requests.
+func (m *model) growForRelief(joining int, zones ...string) (moves, bytes float64) {
+	m.moves, m.transfers = 0, 0
+	var allMoves, allBytes float64
+	old, relieved := len(m.nodes), false
+	m.reported = func(r *ranges.Report) {
+		if r.Desc.NextStep() == ranges.LeaveJoint {
+			allMoves, allBytes = allMoves+1, allBytes+float64(r.Bytes)
+		}
+	}
+	m.join(joining, zones...)
+	for start := m.now; !m.Even(); m.step() {
+		if m.now.Sub(start) > time.Hour {
+			m.Fatalf("never even: %v", m.Problems(5))
+		}
+		var sum float64
+		for _, served := range m.served()[old:] {
+			sum += served
+		}
+		if !relieved {
+			moves, bytes, relieved = allMoves, allBytes, sum >= float64(joining)/2
+		}
+	}
+	return moves / allMoves, bytes / allBytes
+}
+
+func TestGrowthEvensOutRequestsAndRelievesEarly(t *testing.T) {
+	for _, c := range []struct {
+		from, to, ranges int
+		zones            []string
+	}{{6, 8, 1000, nil}, {6, 9, 3000, []string{"a", "b", "c"}}, {15, 25, 5000, nil}} {
+		for _, mix := range mixes {
+			t.Run(fmt.Sprintf("%d to %d, %s", c.from, c.to, mix.name), func(t *testing.T) {
+				m := even(t, c.from, c.ranges, 0, c.zones...)
+				m.lay(mix.tables, 30_000*float64(c.from))
+				m.run(4 * time.Minute)
+				m.wantRequestsEven()
+				moves, bytes := m.growForRelief(c.to-c.from, c.zones...)
+				t.Logf("half of the relief after %.2f of the moves and %.2f of the bytes", moves, bytes)
+				m.wantRequestsEven()
+				m.run(2 * time.Minute)
+				m.wantEven()
+				m.wantFewMoves(c.to-c.from, 0.02)
+			})
+		}
+	}
+}
