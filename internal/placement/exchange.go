@@ -29,9 +29,10 @@ const (
 	// A node whose requests are this far from the mean for so long swaps leaders.
 	leaderSwapTrigger  = 0.10
 	leaderSwapPatience = 10 * time.Second
-	// If that is not enough, and it is about to be uneven, it swaps replicas.
-	replicaSwapTrigger  = 0.17
-	replicaSwapPatience = time.Minute
+	// If that is not enough, and it is about to be uneven, it swaps replicas. Together with
+	// lastingAfter, the patience leaves alone a hot spot that stays for up to three minutes.
+	replicaSwapTrigger  = 0.18
+	replicaSwapPatience = 75 * time.Second
 
 	// A range that was swapped for its load stays for this long.
 	loadRest = 30 * time.Second

@@ -76,7 +76,7 @@ func (p *Planner) handOver(from *node) bool {
 			if !p.relieves(from, to) || to.transfers >= transferWindow {
 				continue
 			}
-			gain := p.fair[requests].closer(s, hop{from, to}, from.leaderSurplus()-to.leaderSurplus(), 0)
+			gain := p.fair[requests].closer(s, hop{from, to}, float64(from.planned.leaders-to.planned.leaders), 0)
 			if from.Relief > 0 {
 				gain = 0 // Its load is meant to be low, and must not be kept up by giving idle ranges.
 			}

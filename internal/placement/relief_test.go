@@ -19,14 +19,15 @@ type table struct {
 }
 
 var mixes = []struct {
-	name   string
-	tables []table
+	name      string
+	halfAfter float64 // The most of the bytes that may move before half of the relief has come.
+	tables    []table
 }{
-	{"alike", []table{{1, 1 << 20, 0.2, 0.8, 0.2}}},
-	{"small and busy", []table{{0.2, 100 << 10, 0.18, 0.72, 0.2}, {0.8, 1 << 20, 0.02, 0.08, 0.2}}},
-	{"large and busy", []table{{0.8, 100 << 10, 0.02, 0.08, 0.2}, {0.2, 1 << 20, 0.18, 0.72, 0.2}}},
-	{"few and busy", []table{{0.5, 1 << 20, 0.01, 0.04, 0.2}, {0.03, 100 << 10, 0, 0.9, 0.5}, {0.47, 1 << 20, 0.01, 0.04, 0.2}}},
-	{"read, written and cold", []table{{0.1, 50 << 10, 0, 0.6, 1}, {0.6, 4 << 20, 0, 0, 0}, {0.3, 1 << 20, 0.35, 0.05, 1}}},
+	{"alike", 0.55, []table{{1, 1 << 20, 0.2, 0.8, 0.2}}},
+	{"small and busy", 0.15, []table{{0.2, 100 << 10, 0.18, 0.72, 0.2}, {0.8, 1 << 20, 0.02, 0.08, 0.2}}},
+	{"large and busy", 0.45, []table{{0.8, 100 << 10, 0.02, 0.08, 0.2}, {0.2, 1 << 20, 0.18, 0.72, 0.2}}},
+	{"few and busy", 0.25, []table{{0.5, 1 << 20, 0.01, 0.04, 0.2}, {0.03, 100 << 10, 0, 0.9, 0.5}, {0.47, 1 << 20, 0.01, 0.04, 0.2}}},
+	{"read, written and cold", 0.25, []table{{0.1, 50 << 10, 0, 0.6, 1}, {0.6, 4 << 20, 0, 0, 0}, {0.3, 1 << 20, 0.35, 0.05, 1}}},
 }
 
 // lay gives the ranges the sizes and rates of tables, with so many requests a second in all.
@@ -109,6 +110,9 @@ func TestGrowthEvensOutRequestsAndRelievesEarly(t *testing.T) {
 				m.wantRequestsEven()
 				moves, bytes := m.growForRelief(c.to-c.from, c.zones...)
 				t.Logf("half of the relief after %.2f of the moves and %.2f of the bytes", moves, bytes)
+				if bytes > mix.halfAfter {
+					t.Errorf("want at most %v of the bytes", mix.halfAfter)
+				}
 				m.wantRequestsEven()
 				m.run(2 * time.Minute)
 				m.wantEven()
