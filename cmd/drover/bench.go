@@ -56,12 +56,17 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 	short := flags.Bool("short", false, "end within 8 minutes: at most 3 minutes of moves, and no hold")
 	scale := flags.Float64("scale", 1, "multiply the ranges, the data and the rates by this")
 	settings := flags.StringToString("set", nil, "cluster settings, as `name=value`")
-	if spec.NodesEnd > spec.Nodes || spec.Door != "" {
+	if (spec.NodesEnd > spec.Nodes && spec.Starving.Length == 0) || spec.Door != "" {
 		flags.StringVar(&spec.Door, "door", cmp.Or(spec.Door, bench.DoorNative), "how the load comes in: native or redis")
 		offer(cmd, "door", bench.DoorNative, bench.DoorRedis)
 	}
-	if spec.NodesEnd > spec.Nodes {
+	if spec.NodesEnd > spec.Nodes && spec.Starving.Length == 0 {
 		flags.BoolVar(&spec.Mix, "mix", false, "add large values, long scans and append-only keys, on ranges of their own and timed apart")
+	}
+	if s := &spec.Starving; s.Length > 0 {
+		flags.StringSliceVar(&s.Faults, "faults", s.Faults, "stopped for so many percent of every 20 ms; syncs of 100 ms; 5% of packets lost")
+		flags.StringSliceVar(&s.Victims, "victims", s.Victims, "which kinds of node get each fault in turn")
+		flags.DurationVar(&s.Length, "length", s.Length, "how long each fault lasts")
 	}
 	out := outputFlags(flags)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {

@@ -85,6 +85,8 @@ func (r *Report) Judge() {
 		l.atMost("other keys' write p99 with the counter ÷ without it", r.During.WriteP99Ms/r.Before.WriteP99Ms, 1.5)
 	case "failover":
 		r.judgeOutages(&l)
+	case "starve":
+		r.judgeStarving(&l)
 	case "overload":
 		l.atLeast("the share of the peak that was still served", r.Figures["kept"], 0.85)
 		l.atMost("a node's memory ÷ --memory", r.Figures["memory_over_budget"], 1.25)

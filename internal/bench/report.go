@@ -76,6 +76,8 @@ type Fault struct {
 	calm, from, healed, to int64
 	// If set, write p99 from healed until then is compared with that before all faults.
 	watched int64
+
+	backWithin float64 // The multiple of the usual write p99 that counts as back. Zero for twice.
 }
 
 // measure adds what clients saw, and returns how many of their requests failed.
@@ -85,12 +87,13 @@ func (f *Fault) measure(series tally.Series) (failed int64) {
 	if f.healed == 0 {
 		return w.Failed
 	}
-	// Write p99 is back when it stays within twice the usual for three seconds.
+	// Write p99 is back when it stays near the usual for three seconds.
 	const stretch, never = 3, -1
 	usual := series.Window(f.calm, f.from).WriteP99Ms
-	f.Figures["p99_back_s"] = never
+	f.Figures["p99_back_s"], f.Figures["usual_p99_ms"] = never, usual
+	f.Figures["p99_after_5s_ms"] = series.Window(f.from+5, f.healed).WriteP99Ms
 	for unix, good := f.from, int64(0); unix < f.healed && good < stretch; unix++ {
-		if good++; series.Window(unix, unix+1).WriteP99Ms > 2*usual {
+		if good++; series.Window(unix, unix+1).WriteP99Ms > cmp.Or(f.backWithin, 2)*usual {
 			good = 0
 		} else if good == stretch {
 			f.Figures["p99_back_s"] = float64(unix + 1 - stretch - f.from)

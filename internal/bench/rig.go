@@ -101,9 +101,13 @@ func (r *rig) start(ctx context.Context) (err error) {
 	r.stage(fmt.Sprintf("starting %d nodes", r.spec.Nodes))
 	starting, cancel := context.WithTimeout(ctx, 3*time.Minute)
 	defer cancel()
-	r.cluster, err = local.Start(starting, local.Options{
+	opts := local.Options{
 		Binary: r.spec.Binary, Dir: r.spec.Dir, Nodes: r.spec.Nodes, Peak: r.spec.NodesEnd, Flags: r.spec.NodeFlags, TLS: r.spec.TLS,
-	})
+	}
+	if slices.Contains(r.spec.Starving.Faults, "sync") {
+		opts.Prepare = r.tetherDisk
+	}
+	r.cluster, err = local.Start(starting, opts)
 	if err != nil {
 		return err
 	}

@@ -30,6 +30,8 @@ type Spec struct {
 	Mix     bool           // Add a load.Mix.
 	Counter workload.Rates // Increments and reads of the busy key of hotkey.
 
+	Starving Starving // Only for starve.
+
 	Before time.Duration // Steady load before anything changes. Its last minute is "before".
 	Timing
 
@@ -83,6 +85,10 @@ func Kinds() []Kind {
 	failover := grow
 	failover.Run, failover.NodesEnd = "failover", 6
 
+	starve := grow
+	starve.Run, starve.Before = "starve", 30*time.Second
+	starve.Starving = Starving{Faults: StarveFaults, Victims: StarveVictims, Length: 40 * time.Second}
+
 	overload := failover
 	overload.Run, overload.Before = "overload", 30*time.Second
 	overload.Rates = grow.Rates.Times(0.3) // Where the search for the peak starts.
@@ -100,6 +106,7 @@ func Kinds() []Kind {
 		{"Move all replicas of one large, hot range", chase, (*rig).chase},
 		{"Drain nodes under traffic, then lose one for good", shrink, (*rig).shrink},
 		{"Stop, kill, pause, cut off and slow one node at a time", failover, (*rig).failover},
+		{"Starve one node at a time of CPU, disk or network", starve, (*rig).starve},
 		{"Find the peak rate, offer twice that, and fall back", overload, (*rig).overload},
 		{"Add one very busy key, and see whether the others suffer", hotkey, (*rig).hotkey},
 		{"Measure what many ranges cost when nothing happens", idle, (*rig).idle},

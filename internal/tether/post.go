@@ -41,7 +41,7 @@ type Post struct {
 
 // NewPost listens on loopback. It asks link about every address that the node
 // dials, for as long as the connection lasts. Both functions are called from
-// many goroutines.
+// many goroutines. If both are nil, the node dials for itself and reports nothing.
 func NewPost(link func(addr string) Link, report func(Report)) (*Post, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -49,6 +49,7 @@ func NewPost(link func(addr string) Link, report func(Report)) (*Post, error) {
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	p := &Post{listener: listener, link: link, report: report, stop: stop, lines: map[net.Conn]bool{}}
+	p.faults.Direct = link == nil
 	p.tasks.Go(func() {
 		for ctx.Err() == nil {
 			if conn, err := listener.Accept(); err == nil {

@@ -45,6 +45,7 @@ type faults struct {
 	Room        Room
 	LoseAppends bool
 	PinLimit    int64
+	Direct      bool // The Post relays no connections, and wants no Reports.
 }
 
 // A Report is what one replica believed when something happened to it.
@@ -58,7 +59,7 @@ type Report struct {
 
 // Dial is dialer.DialContext, through the Post if there is one.
 func Dial(ctx context.Context, dialer *net.Dialer, addr string) (net.Conn, error) {
-	if postAddr == "" {
+	if postAddr == "" || current().Direct {
 		return dialer.DialContext(ctx, "tcp", addr)
 	}
 	return dialThrough(ctx, dialer, postAddr, addr)
@@ -132,7 +133,7 @@ func current() faults {
 // Tell reports an event of a replica, and does not return before it has left
 // this process.
 func Tell(node ranges.NodeID, replica ranges.ReplicaID, term ranges.Term, elected bool, desc *ranges.Descriptor) {
-	if postAddr != "" && desc != nil {
+	if postAddr != "" && desc != nil && !current().Direct {
 		shared().tell(Report{Node: node, Replica: replica, Term: term, Elected: elected, Desc: desc.Append(nil)})
 	}
 }
