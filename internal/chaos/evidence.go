@@ -135,7 +135,7 @@ func (s *scene) look(at slot) (name, colour string) {
 		return "appends lost", "khaki"
 	case c.stalled:
 		return "stalled", "orange"
-	case c.slow:
+	case c.slow, c.starved:
 		return "slow", "moccasin"
 	case !s.linkedToAll(at, s.where(func(c condition) bool { return c.running && !c.cutOff })):
 		return "links cut", "gold"

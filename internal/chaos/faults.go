@@ -29,6 +29,7 @@ var faults = []fault{
 	{"partition", (*run).partition},
 	{"one-way", (*run).oneWay},
 	{"partial", (*run).partial},
+	{"starve", (*run).starve},
 	{"slow-disk", (*run).slowDisk},
 	{"stalled-disk", (*run).stalledDisk},
 	{"nearly-full", (*run).nearlyFull},
@@ -205,6 +206,18 @@ func (r *run) partial(ctx context.Context, rng *rand.Rand) error {
 	return r.cutFor(ctx, rng, fmt.Sprintf("part %v from %v", r.names(at[:1]), r.names(at[1:])), func(from, to slot) bool {
 		return (from == at[0] && slices.Contains(at, to)) || (to == at[0] && slices.Contains(at, from))
 	})
+}
+
+// starve stops one or two nodes for much of every 20 ms. That excuses no range from answering.
+func (r *run) starve(ctx context.Context, rng *rand.Rand) error {
+	at, d, percent := r.pick(rng, 1+rng.IntN(2)), spell(rng), []int{25, 50, 75, 90}[rng.IntN(4)]
+	r.note("stop %v for %d%% of the time, for %.1fs", r.names(at), percent, d.Seconds())
+	r.set(func(c *condition) { c.starved = true }, at...)
+	defer r.set(func(c *condition) { c.starved = false }, at...)
+	for _, i := range at {
+		defer r.nodes[i].Starve(float64(percent) / 100)()
+	}
+	return r.pass(ctx, d)
 }
 
 func (r *run) slowDisk(ctx context.Context, rng *rand.Rand) error {

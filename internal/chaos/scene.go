@@ -27,6 +27,7 @@ type condition struct {
 	paused  bool
 	stalled bool // Its disk.
 	slow    bool // Its disk.
+	starved bool // Of CPU.
 	cutOff  bool // From all other nodes.
 	spoiled bool // Its disk, and the cluster has not yet made up for it.
 	leaving bool // It is being drained.
@@ -36,7 +37,7 @@ type condition struct {
 }
 
 // sound reports whether the node can be expected to play its part. A slow disk
-// is no excuse.
+// is no excuse, and nor is a lack of CPU.
 func (c condition) sound() bool {
 	return c.id != 0 && c.started && !c.paused && !c.stalled && !c.spoiled && !c.rotten && !c.losesAppends
 }
