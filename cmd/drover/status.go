@@ -81,9 +81,6 @@ func printStatus(w io.Writer, s api.Status) {
 		if n.Slow {
 			state += ", slow"
 		}
-		if n.Behind {
-			state += ", behind"
-		}
 		if n.Full {
 			state += ", nearly full"
 		}

@@ -90,8 +90,7 @@ type Node struct {
 	Abstains bool `json:"abstains"`
 
 	Garbage    int     `json:"garbage"` // Removed replicas whose data is not yet deleted.
-	Slow       bool    `json:"slow"`    // Its syncs take far longer than its peers', so it leads nothing.
-	Behind     bool    `json:"behind"`  // Its writes take longer than its peers', so it leads less.
+	Slow       bool    `json:"slow"`    // Most of its peers find that it answers much later than others, so it leads nothing.
 	Full       bool    `json:"full"`    // Its disk is nearly full, so it takes no more replicas.
 	DiskFree   int64   `json:"disk_free"`
 	DiskTotal  int64   `json:"disk_total"`

@@ -19,7 +19,6 @@ type holding struct {
 	replicas, leaders, bytes float64
 	requests                 float64 // A second, on the ranges that it leads.
 	share                    float64 // Of replicas.
-	leadsLess                bool    // It is excused from its share of leaders.
 }
 
 // excuses says which nodes whyUneven would not hold to their shares, and why.
@@ -31,20 +30,17 @@ func excuses(nodes []api.Node) (texts []string) {
 			texts = append(texts, fmt.Sprintf("%v is slow, and is left out", n.ID))
 		case n.Full:
 			texts = append(texts, fmt.Sprintf("%v is nearly full, and is left out", n.ID))
-		case n.Behind:
-			texts = append(texts, fmt.Sprintf("%v is behind, and may have fewer leaders", n.ID))
 		}
 	}
 	return texts
 }
 
 // whyUneven returns the first reason that the cluster is not even, or nothing.
-// With excuseWeak, slow and nearly full nodes may hold any amount, and one that is
-// only behind may lead less.
+// With excuseWeak, slow and nearly full nodes may hold any amount.
 func whyUneven(nodes []api.Node, list []api.Range, excuseWeak bool) string {
 	held := map[ranges.NodeID]*holding{}
 	for _, n := range nodes {
-		held[n.ID] = &holding{Node: n, leadsLess: excuseWeak && n.Behind}
+		held[n.ID] = &holding{Node: n}
 	}
 	largest, reason := count(list, held)
 	if reason != "" {
@@ -157,24 +153,19 @@ func divide(nodes []*holding, rangeCount float64, limit int) {
 
 func whyUnfair(nodes []*holding, largestRange float64) string {
 	var mean holding
-	var leading float64
 	for _, h := range nodes {
 		n := float64(len(nodes))
 		mean.replicas += h.replicas / n
 		mean.bytes += h.bytes / n
-		if !h.leadsLess {
-			mean.leaders, mean.requests = mean.leaders+h.leaders, mean.requests+h.requests
-			leading++
-		}
+		mean.leaders += h.leaders / n
+		mean.requests += h.requests / n
 	}
-	leading = max(leading, 1)
-	mean.leaders, mean.requests = mean.leaders/leading, mean.requests/leading
 
 	// Leaders may be uneven by as much as evens out requests. A node that is busier
 	// than the mean may shed some, and one that is less busy may take those, but no more.
 	var shed float64
 	for _, h := range nodes {
-		if h.requests > mean.requests && !h.leadsLess {
+		if h.requests > mean.requests {
 			shed += max(mean.leaders-h.leaders, 0)
 		}
 	}
@@ -189,7 +180,7 @@ func whyUnfair(nodes []*holding, largestRange float64) string {
 			return fmt.Sprintf("%v has %.0f replicas for a share of %.0f", h.ID, h.replicas, h.share)
 		case off(h.bytes, bytes, largestRange):
 			return fmt.Sprintf("%v has %.0f MB for a share of %.0f", h.ID, h.bytes/1e6, bytes/1e6)
-		case off(h.leaders, mean.leaders, 1) && !forLoad && !(h.leadsLess && leaders < 0):
+		case off(h.leaders, mean.leaders, 1) && !forLoad:
 			return fmt.Sprintf("%v has %.0f leaders for a share of %.0f", h.ID, h.leaders, mean.leaders)
 		}
 	}

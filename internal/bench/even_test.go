@@ -64,23 +64,7 @@ func TestWhyUneven(t *testing.T) {
 		"garbage":       {"not deleted", func(c *cluster) { c.nodes[0].Garbage = 1 }},
 		"draining":      {"n1 is draining", func(c *cluster) { c.nodes[0].State = api.Draining }},
 		"an empty node": {"replicas for a share", func(c *cluster) { c.nodes = append(c.nodes, api.Node{ID: 6, State: api.Live}) }},
-		"behind, with few leaders": {"", func(c *cluster) {
-			c.nodes[0].Behind = true
-			onFirst(c, 8, handOver)
-			onFirst(c, 4, func(r *api.Range) { r.Leader = 3 })
-		}},
-		"short of leaders, beside one that is behind": {"n2 has 101 leaders for a share of 115", func(c *cluster) {
-			c.nodes[0].Behind = true
-			for i := range 60 {
-				c.list[5*i].Leader = c.nodes[2+i%3].ID
-			}
-			c.list[10].Leader = 2
-		}},
-		"behind, with few replicas": {"n3 has 284 replicas", func(c *cluster) {
-			c.nodes[2].Behind = true
-			onFirst(c, 16, shift)
-		}},
-		"a full node": {"", func(c *cluster) { c.nodes = append(c.nodes, api.Node{ID: 6, State: api.Live, Full: true}) }},
+		"a full node":   {"", func(c *cluster) { c.nodes = append(c.nodes, api.Node{ID: 6, State: api.Live, Full: true}) }},
 	} {
 		var c cluster
 		c.nodes, c.list = evenCluster(5, 500)

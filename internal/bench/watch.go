@@ -192,8 +192,8 @@ func (w *watcher) inspect(ctx context.Context, v *view, g goal) (reason string) 
 	}
 	v.at = time.Now()
 	reason = cmp.Or(whyUneven(v.status.Nodes, v.ranges, w.excuseWeak), whyRequestsUneven(w.serving(v.status.Nodes), v.ranges, g.earlier))
-	if i := slices.IndexFunc(v.status.Nodes, func(n api.Node) bool { return n.Slow || n.Behind || n.Full }); i >= 0 && reason != "" {
-		reason += fmt.Sprintf(" (%v counts as slow, behind or full)", v.status.Nodes[i].ID)
+	if i := slices.IndexFunc(v.status.Nodes, func(n api.Node) bool { return n.Slow || n.Full }); i >= 0 && reason != "" {
+		reason += fmt.Sprintf(" (%v counts as slow or full)", v.status.Nodes[i].ID)
 	}
 	return reason
 }

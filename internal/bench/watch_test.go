@@ -57,10 +57,10 @@ func TestAMoveDuringTheHoldRestartsIt(t *testing.T) {
 
 func TestEveryExcuseDuringTheHoldIsNamed(t *testing.T) {
 	_, excused, err := timeToEven(t, func(at time.Duration, s *api.Status) {
-		s.Nodes[1].Behind = at > 20*time.Second && at < 30*time.Second
+		s.Nodes[1].Slow = at > 20*time.Second && at < 30*time.Second
 		s.Nodes[3].Full = true
 	})
-	if want := []string{"n2 is behind, and may have fewer leaders", "n4 is nearly full, and is left out"}; err != nil || !slices.Equal(excused, want) {
+	if want := []string{"n2 is slow, and is left out", "n4 is nearly full, and is left out"}; err != nil || !slices.Equal(excused, want) {
 		t.Errorf("%q, %v", excused, err)
 	}
 }

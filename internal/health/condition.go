@@ -35,27 +35,31 @@ func (c *Condition) Observe(now clock.Time, trouble Verdict) Verdict {
 // Verdict returns what Observe last did.
 func (c *Condition) Verdict() Verdict { return c.verdict }
 
+// Convicts reports whether enough of a node's peers find fault with it for that to be a fact
+// about the node, and not about one link or one observer.
+func Convicts(witnesses, peers int) bool { return witnesses >= 2 && 2*witnesses > peers }
+
 const (
-	firstAbstention   = 10 * time.Second
-	longestAbstention = 8 * firstAbstention
+	firstBackoff   = 10 * time.Second
+	longestBackoff = 8 * firstBackoff
 )
 
-// An Abstention is a time for which a node leaves leading to others, because its followers
-// did not acknowledge its entries. Only leading again can show that the cause is gone, and
-// each failed try holds up writes, so the time doubles while tries keep failing.
-type Abstention struct {
+// A Backoff is a time for which a node does not try again what has held up writes, such as
+// leading when its followers did not acknowledge its entries. Only another try can show that
+// the cause is gone, so the time doubles while tries keep failing.
+type Backoff struct {
 	until  clock.Time
 	length time.Duration
 }
 
-// Begin starts an abstention.
-func (a *Abstention) Begin(now clock.Time) {
-	if now.Sub(a.until) > longestAbstention {
-		a.length = 0
+// Begin starts the time.
+func (b *Backoff) Begin(now clock.Time) {
+	if now.Sub(b.until) > longestBackoff {
+		b.length = 0
 	}
-	a.length = min(max(2*a.length, firstAbstention), longestAbstention)
-	a.until = now.Add(a.length)
+	b.length = min(max(2*b.length, firstBackoff), longestBackoff)
+	b.until = now.Add(b.length)
 }
 
-// Holds reports whether the node abstains now.
-func (a *Abstention) Holds(now clock.Time) bool { return now < a.until }
+// Holds reports whether the time is still running.
+func (b *Backoff) Holds(now clock.Time) bool { return now < b.until }

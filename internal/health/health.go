@@ -6,6 +6,9 @@
 // node, so that it is also reported once. Both give a Verdict. Neither changes its verdict
 // for a short pause, nor takes it back at the first sign of life.
 //
+// Between keeping up and not lies being slow. Each node keeps Delays for each of its peers,
+// and Compare gives each a Speed.
+//
 // The package does no I/O and reads no clock. All times are on the observer's clock.
 package health
 

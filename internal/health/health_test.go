@@ -91,8 +91,8 @@ func TestAConditionNeitherCriesWolfNorFlaps(t *testing.T) {
 	observe(tick, OK, OK)
 }
 
-func TestAbstentionsGrowWhileTriesFail(t *testing.T) {
-	var a Abstention
+func TestBackoffsGrowWhileTriesFail(t *testing.T) {
+	var a Backoff
 	now := clock.Time(time.Hour)
 	for _, step := range []struct{ after, lasts time.Duration }{{0, 10}, {5, 20}, {5, 40}, {5, 80}, {5, 80}, {100, 10}} {
 		now = now.Add(step.after * time.Second)

@@ -56,6 +56,14 @@ func (m *Meter) Silence(now clock.Time) time.Duration {
 	return now.Sub(m.movedAt)
 }
 
+// Waited returns how long the target has been owed.
+func (m *Meter) Waited(now clock.Time) time.Duration {
+	if m.due == 0 {
+		return 0
+	}
+	return now.Sub(m.since)
+}
+
 // Due returns when the verdict will change unless the target is reached, or zero if
 // nothing is owed.
 func (m *Meter) Due() clock.Time { return m.due }

@@ -42,11 +42,11 @@ func (t *Tracker) Abstain(now clock.Time) {
 	}
 }
 
-// Abstains reports whether this node does so now.
+// Abstains reports whether this node does so now, as it also does while it is slow.
 func (t *Tracker) Abstains(now clock.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.abstention.Holds(now)
+	return t.slow || t.abstention.Holds(now)
 }
 
 // judge brings the verdict on each peer up to date. A node whose own disk has stalled gets
@@ -70,7 +70,7 @@ func (t *Tracker) judge(now clock.Time, stalled bool) {
 
 // View returns the verdicts of this node, self.
 func (t *Tracker) View(self ranges.NodeID, now clock.Time) (view ranges.PeerView) {
-	view.Abstains = t.Abstains(now)
+	view.Abstains = t.abstention.Holds(now)
 	add := func(node ranges.NodeID, c *health.Condition) {
 		if v := c.Verdict(); v != health.OK {
 			view.Verdicts = append(view.Verdicts, ranges.NodeVerdict{Node: node, Verdict: v})
@@ -84,6 +84,9 @@ func (t *Tracker) View(self ranges.NodeID, now clock.Time) (view ranges.PeerView
 		view.Peers++
 		if p.live {
 			view.Live++
+		}
+		if p.Slow() {
+			view.Slow = append(view.Slow, p.Node)
 		}
 		add(p.Node, &p.condition)
 	}

@@ -47,7 +47,8 @@ type Watcher interface {
 
 // A Tracker keeps one node's standing with all its peers.
 //
-// Replicas may call Peer, Share, Ask, Abstain and Abstains side by side, but not during Receive or Tick.
+// Replicas may call Peer, Share, Ask, Abstain, Abstains, Shunned and Pardon side by side, but
+// not during the other methods.
 type Tracker struct {
 	boot    wire.Boot
 	watcher Watcher
@@ -63,8 +64,17 @@ type Tracker struct {
 	nextRound clock.Time
 	owed      []*Peer // Due a beat before the next round.
 
-	disk       health.Condition  // Of this node.
-	abstention health.Abstention // Guarded by mu.
+	disk       health.Condition // Of this node.
+	abstention health.Backoff   // Guarded by mu.
+	stalled    bool             // This node's disk, as of the last Tick.
+
+	// See slow.go.
+	accused, slow bool // Some peer finds this node slow; most do.
+	nextProbe     clock.Time
+	probedLog     uint64
+	reprobe       bool
+	comparedAt    clock.Time
+	subjects      []health.Subject // Scratch space.
 }
 
 // New returns the tracker of a node that has just started.
@@ -157,7 +167,10 @@ func (t *Tracker) Receive(from ranges.NodeID, b *wire.Beat, now clock.Time) {
 	if changed {
 		t.watcher.Changed(from)
 	}
-	if b.Healthy {
+	t.accused = t.accused || p.Accuses()
+	// A node whose own disk has stalled too could lead no better. So a stall of a disk that
+	// all nodes share costs no leaderships.
+	if (b.Healthy || (b.Stalled && t.stalled && p.shared > 0)) && !t.Shunned(p, now) {
 		if p.given == 0 {
 			t.lastEpoch++
 			p.given = t.lastEpoch
@@ -200,8 +213,10 @@ func (t *Tracker) withdraw(p *Peer) {
 // when to call it next. It fills in each beat from own, which need only say how
 // this node's disk is doing.
 func (t *Tracker) Tick(now clock.Time, own wire.Beat, send func(ranges.NodeID, *wire.Beat)) clock.Time {
+	t.stalled = own.Stalled
 	if now >= t.nextRound {
 		t.round(now)
+		t.compare(now)
 		t.judge(now, own.Stalled)
 	}
 	if len(t.owed) > 0 {
@@ -213,6 +228,7 @@ func (t *Tracker) Tick(now clock.Time, own wire.Beat, send func(ranges.NodeID, *
 		// A node that shares nothing only answers, or two such would beat for ever.
 		b.Healthy = own.Healthy && p.shared > 0
 		b.EchoBoot, b.Echo, b.Epoch = p.last.Boot, p.givenFor, p.given
+		b.Finds = t.finding(p, now)
 		if p.wanted {
 			b.Urgent, p.asked = true, b.Sent
 		}

@@ -32,6 +32,9 @@ type Peer struct {
 	wanted bool       // Someone waits for a beat that has not left yet.
 	asked  clock.Time // When the last urgent beat left.
 
+	delays health.Delays
+	pardon health.Backoff // Guarded by Tracker.mu.
+
 	condition  health.Condition
 	comebacks  uint32
 	lastLateAt atomic.Int64 // A clock.Time.

@@ -46,11 +46,11 @@ func (w *worker) collectCluster(report gauge, out chan<- prometheus.Metric) {
 		if n.State != api.Removed {
 			out <- prometheus.MustNewConstMetric(votersMissing, prometheus.GaugeValue, float64(n.Missing), n.ID.String(), n.MissingReason)
 		}
-		slow, full = slow+oneIf((n.Slow || n.Behind) && n.State == api.Live), full+oneIf(n.Full && n.State == api.Live)
+		slow, full = slow+oneIf(n.Slow && n.State == api.Live), full+oneIf(n.Full && n.State == api.Live)
 	}
 	for state, count := range states {
 		out <- prometheus.MustNewConstMetric(nodesByState, prometheus.GaugeValue, count, string(state))
 	}
-	report("cluster_nodes_slow", "Live nodes whose disks or writes are far slower than the others'.", slow)
+	report("cluster_nodes_slow", "Live nodes that answer their peers much later than the others do.", slow)
 	report("cluster_nodes_nearly_full", "Live nodes that take no more replicas for lack of room.", full)
 }

@@ -48,14 +48,12 @@ func (p *Planner) spreadLeaders() {
 }
 
 // relieves reports whether to is below its share, and a leader of from's would
-// bring the two closer. A node that is owed relief cannot wait for a relay, so its
-// peers go above their shares, and pass the rest on.
+// bring the two closer.
 func (p *Planner) relieves(from, to *node) bool {
 	if p.swamped && float64(to.planned.leaders) >= to.leaderShare*swampedShare {
 		return false
 	}
-	willing := to.leaderSurplus() < 0 || from.Relief > to.Relief
-	return to.takesLeaders(p.now) && willing && narrows(from.leaderSurplus(), to.leaderSurplus())
+	return to.takesLeaders(p.now) && to.leaderSurplus() < 0 && narrows(from.leaderSurplus(), to.leaderSurplus())
 }
 
 // handOver passes one of from's leaderships straight to a node that lacks one:
@@ -77,9 +75,6 @@ func (p *Planner) handOver(from *node) bool {
 				continue
 			}
 			gain := p.fair[requests].closer(s, hop{from, to}, float64(from.planned.leaders-to.planned.leaders), 0)
-			if from.Relief > 0 {
-				gain = 0 // Its load is meant to be low, and must not be kept up by giving idle ranges.
-			}
 			if best == nil || gain > bestGain || gain == bestGain && to.leaderSurplus() < heir.leaderSurplus() {
 				best, heir, bestGain = s, to, gain
 			}

@@ -31,6 +31,9 @@ const (
 	// A node that is slow for less than this keeps its share of replicas.
 	// Otherwise others would take that share, only to hand it back.
 	slowGrace = 30 * time.Second
+
+	// Where two of a range's nodes have been slow for this long, one replica moves.
+	slowMoveAfter = 3 * time.Second
 )
 
 // A weight is an amount of each thing that is evened out.
@@ -45,6 +48,7 @@ type node struct {
 	known      bool          // SetNode has named it.
 	zone       *zone         // Nil unless it is a member.
 	slowSince  clock.Time    // Meaningful while Slow.
+	longSlow   bool          // It has been slow for slowMoveAfter.
 	leadsFrom  clock.Time    // It gets no leaders before this.
 	wait       time.Duration // The latest that led to leadsFrom.
 	troubledAt clock.Time    // When it last stopped being fit to lead.

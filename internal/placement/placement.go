@@ -37,9 +37,6 @@ type Node struct {
 	// Room is the state of its disk, or zero if that is not known. A nearly full node takes
 	// replicas only for repair.
 	Room ranges.Room
-
-	// Relief is the fraction of its leaders that it is spared, for lack of speed.
-	Relief float64
 }
 
 // An OrderKind says which call of the store an Order stands for.

@@ -167,24 +167,6 @@ func TestLeadersLeaveASlowNodeAndReplicasStay(t *testing.T) {
 	}
 }
 
-func TestAReliefIsQuickAndIsSharedByAll(t *testing.T) {
-	m := even(t, 25, 10_000, 1<<20)
-	m.set(9, func(n *Node) { n.Relief = 0.5 })
-	if m.run(2 * time.Second); m.Totals(9).Leaders > 220 {
-		t.Errorf("it still leads %d ranges of its 400", m.Totals(9).Leaders)
-	}
-	m.settle(time.Minute)
-	before := m.transfers
-	if m.run(3 * time.Minute); m.Totals(9).Leaders > 210 || m.transfers > before+40 {
-		t.Errorf("it leads %d ranges, after %d more changes", m.Totals(9).Leaders, m.transfers-before)
-	}
-	m.set(9, func(n *Node) { n.Relief = 0 })
-	m.settle(time.Minute)
-	if m.wantEven(); m.moves > 0 {
-		t.Errorf("%d moves", m.moves)
-	}
-}
-
 func TestFullNodesGiveButDoNotTake(t *testing.T) {
 	m := even(t, 3, 1000, 1<<20)
 	m.join(4)
@@ -239,17 +221,13 @@ func TestASwampedClusterSwapsNothingButStillGrows(t *testing.T) {
 func TestASwampedClusterHandsLeadersOnlyToANodeThatLacksMany(t *testing.T) {
 	m := even(t, 6, 600, 1<<20)
 	m.SetSwamped(true)
-	m.set(2, func(n *Node) { n.Relief = 0.3 })
-	if m.run(time.Minute); len(m.history) > 0 {
-		t.Fatal(m.history[0])
-	}
 	m.set(3, func(n *Node) { n.Slow = true })
 	if m.run(time.Minute); m.Totals(3).Leaders > 0 {
 		t.Fatalf("a slow disk still leads %d ranges", m.Totals(3).Leaders)
 	}
 	m.set(3, func(n *Node) { n.Slow = false })
-	if m.run(time.Minute); m.Totals(3).Leaders < 75 {
-		t.Errorf("it has only %d leaders back", m.Totals(3).Leaders)
+	if m.run(time.Minute); m.Totals(3).Leaders < 75 || m.Totals(3).Leaders > 90 {
+		t.Errorf("it has %d leaders back, of its share of 100", m.Totals(3).Leaders)
 	}
 }
 

@@ -147,7 +147,7 @@ func (k kind) part(n *node) float64 {
 	switch {
 	case k == writes && !n.capped:
 		return n.share
-	case k == requests && n.leads() && !n.capped && n.Relief == 0:
+	case k == requests && n.leads() && !n.capped:
 		return 1
 	}
 	return 0

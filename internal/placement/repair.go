@@ -101,6 +101,9 @@ func (p *Planner) need(s *shard) (from *node, priority ranges.Priority, reason s
 	if n := s.find(func(n *node) bool { return n.Draining }); n != nil {
 		return n, ranges.Drain, "its node is draining"
 	}
+	if n := s.secondSlow(); n != nil {
+		return n, ranges.Drain, "two of its nodes are slow"
+	}
 	for _, n := range s.nodes.all() {
 		crowded := n.zone != nil && neighbours(&s.nodes, hop{n, n}) >= p.zoneLimit
 		if crowded && (from == nil || n.surplus() > from.surplus()) {
@@ -110,11 +113,24 @@ func (p *Planner) need(s *shard) (from *node, priority ranges.Priority, reason s
 	return from, ranges.Balance, reason
 }
 
+// secondSlow returns a node that has long been slow, if s has another. Every write then
+// waits for one of them, wherever the range is led.
+func (s *shard) secondSlow() *node {
+	first := s.find(func(n *node) bool { return n.longSlow })
+	if first == nil {
+		return nil
+	}
+	return s.find(func(n *node) bool { return n.longSlow && n != first })
+}
+
 // reclassify catches up with changes of nodes. It goes down each node's ranges,
 // so that one which fills a hole, coming from the end, has been seen already.
 func (p *Planner) reclassify() {
 	for _, n := range p.nodes {
 		p.watchAbsences(n)
+		if long := n.Slow && p.now.Sub(n.slowSince) >= slowMoveAfter; long != n.longSlow {
+			n.longSlow, n.stale = long, len(n.shards)
+		}
 		for ; n.stale > 0 && p.visits < visitsPerPlan/2; p.visits++ {
 			n.stale--
 			p.classify(n.shards[n.stale])
@@ -197,6 +213,9 @@ func (p *Planner) refuge(s *shard, from *node, priority ranges.Priority) (best *
 	for _, n := range p.nodes {
 		h := hop{from, n}
 		if !n.member() || n.Health != Live || s.nodes.has(n) || !missing && !p.allows(&s.nodes, h) {
+			continue
+		}
+		if n.Slow && priority != ranges.Repair && !from.Draining {
 			continue
 		}
 		if !n.hasRoom(s, priority) {

@@ -102,7 +102,7 @@ func (z *zone) fill(level, room float64) {
 	}
 }
 
-// divideLeaders shares out the leaders equally, but for reliefs. While a node is far from its
+// divideLeaders shares out the leaders equally. While a node is far from its
 // share of replicas, its leaders need only keep in proportion to them: most arrive with
 // their replicas, and to hand them over sooner would be to do it twice. They may also run
 // ahead of its replicas, since that brings relief early.
@@ -123,7 +123,6 @@ func (p *Planner) divideLeaders() {
 		default:
 			n.leaderShare = 1
 		}
-		n.leaderShare *= 1 - n.Relief
 		leaders += float64(n.planned.leaders)
 		parts += n.leaderShare
 	}

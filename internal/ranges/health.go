@@ -27,5 +27,6 @@ type PeerView struct {
 	Peers, Live int // How many there are, and how many its heartbeats reach and return from.
 	// Verdicts lists the observer itself too, if its own disk has stalled.
 	Verdicts NodeVerdicts
-	Abstains bool // The observer does, from leading. See health.Abstention.
+	Slow     []NodeID // Those that answer much later than the rest. See health.Speed.
+	Abstains bool     // The observer does, from leading, because its followers ignored it.
 }

@@ -21,6 +21,7 @@
 //	election.go   finding a leader
 //	leader.go     being one; followers.go keeps the others up to date
 //	health.go     which voters keep up, and when a leader should make way
+//	slow.go       giving up the leadership of a slow node
 //	call.go       requests that wait, for read.go or write.go
 //	apply.go      from committed entries to data
 //	recall.go     the range's clock, and how long it remembers writes

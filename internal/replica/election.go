@@ -28,6 +28,8 @@ type election struct {
 	yielded  bool // The last try tied with another replica's, which goes first.
 	newborn  bool // The range has not had a leader yet.
 
+	pardonAt clock.Time // See heardCall. Zero if no other replica is known to lack a leader.
+
 	lastChange ranges.Index // No change of membership is later in the log.
 	checkAt    clock.Time   // For learners.
 }
@@ -50,10 +52,12 @@ func (r *Replica) follow() {
 		if !r.majorityLive() {
 			r.refuseCalls(wire.Unavailable)
 		}
+		r.pardonIfDue()
 		r.seekLeader()
 		return
 	}
 	e.restart()
+	e.pardonAt = 0
 	r.refuseCalls(wire.NotLeader)
 	r.reportWarmth()
 	// The notice that ends a learner is sent only once.
@@ -104,7 +108,10 @@ func (r *Replica) seekLeader() {
 // ranges of a lost node spread over the others. One that does not hear us has no turn:
 // it is often the leader that has just stepped down for that very reason. Voters whose
 // nodes abstain come after the rest, and a leader that has just made way comes last of all.
-func (r *Replica) turnToStand() time.Duration {
+func (r *Replica) turnToStand() time.Duration { return r.turnWithout(0) }
+
+// turnWithout is turnToStand, leaving out a replica that cannot win.
+func (r *Replica) turnWithout(loser ranges.ReplicaID) time.Duration {
 	// Even the first waits a moment, for the others' promises to run out too.
 	moment := r.jitter(electionTime / 10)
 	if r.madeWay == r.id {
@@ -119,7 +126,7 @@ func (r *Replica) turnToStand() time.Duration {
 			continue
 		}
 		switch peer := r.node.Peers.Peer(other.Node); {
-		case other.Role == ranges.Learner || other.ID == r.madeWay || peer.Given() == 0 || !peer.Live():
+		case other.Role == ranges.Learner || other.ID == r.madeWay || other.ID == loser || peer.Given() == 0 || !peer.Live():
 		case peer.Abstains() == abstains:
 			alike++
 		case abstains:
@@ -132,7 +139,7 @@ func (r *Replica) turnToStand() time.Duration {
 // weighCandidate brings this replica's turn forward if one that asks for its pre-vote has
 // a shorter log. That one's turn is wasted, and need not be waited out. The same holds after
 // pre-votes have failed, perhaps only because the asker still had a leader then. A replica
-// whose node abstains keeps its place behind the others, but backs off no longer than that.
+// whose node abstains keeps its place behind all but the asker, and backs off no longer than that.
 //
 // If both ask at once with equal logs, each would grant the other's pre-vote and then vote
 // for itself. The one with the higher ID gives up this try instead.
@@ -151,7 +158,7 @@ func (r *Replica) weighCandidate(m *raftpb.Message) {
 	case !r.node.Peers.Abstains(now):
 		e.at = now
 	case e.tries > 0:
-		e.at = min(e.at, now.Add(r.turnToStand()))
+		e.at = min(e.at, now.Add(r.turnWithout(ranges.ReplicaID(m.GetFrom()))))
 	}
 }
 

@@ -48,6 +48,8 @@ func (r *Replica) TransferLeader(to ranges.NodeID) error {
 	switch {
 	case !ok || !successor.Role.InNewSet():
 		return fmt.Errorf("%v has no voter of %v", to, r.Range())
+	case successor.ID != r.id && r.node.Peers.Peer(to).Abstains() && r.node.Peers.Peer(to).Slow():
+		return fmt.Errorf("%v abstains from leading, because it is slow", to)
 	case successor.ID != r.id && r.node.Peers.Peer(to).Abstains():
 		return fmt.Errorf("%v abstains from leading, because its followers lately did not acknowledge its entries", to)
 	case successor.ID != r.id && !r.handOver(successor.ID):
@@ -77,12 +79,18 @@ func (r *Replica) couldLead(f *follower) bool {
 // of a range that is moving, or else one that differs by range and, if possible, has caught up.
 // One that has failed to win
 // comes last: it may reach only this replica, and do nothing but depose it again. So does one
-// whose node abstains.
+// whose node abstains or is slow.
 func (r *Replica) handOverToAny(wish ranges.NodeID) bool {
+	return r.handOverToWilling(wish) || r.handOver(r.untaken) ||
+		slices.ContainsFunc(r.lead.followers, func(f follower) bool { return r.handOver(f.id) })
+}
+
+// handOverToWilling is handOverToAny without those that come last.
+func (r *Replica) handOverToWilling(wish ranges.NodeID) bool {
 	d := r.state.Desc
 	try := func(to ranges.ReplicaID) bool {
 		f := r.lead.follower(to)
-		return f != nil && to != r.untaken && !f.node.Abstains() && r.handOver(to)
+		return f != nil && to != r.untaken && r.willing(f) && r.handOver(to)
 	}
 	if wished, ok := d.On(wish); (ok && try(wished.ID)) || try(d.Move.Target) {
 		return true
@@ -96,7 +104,7 @@ func (r *Replica) handOverToAny(wish ranges.NodeID) bool {
 			}
 		}
 	}
-	return r.handOver(r.untaken) || slices.ContainsFunc(followers, func(f follower) bool { return r.handOver(f.id) })
+	return false
 }
 
 func (r *Replica) handOver(to ranges.ReplicaID) bool {
@@ -159,6 +167,8 @@ func (r *Replica) driveHandover() {
 			return
 		}
 		r.makeWay() // It can only refuse writes, and proposes nothing that would show a broken link.
+	case r.accused():
+		r.makeWay() // It is too slow even to hand over.
 	default:
 		r.noHandoverUntil = r.node.Now().Add(earlyHandoverRest)
 		*h = handover{}

@@ -71,6 +71,7 @@ func (r *Replica) receiveRaft(sender ranges.Replica, m *raftpb.Message, extra wi
 		}
 		if m.GetType() == raftpb.MsgPreVote {
 			r.weighCandidate(m)
+			r.heardCall()
 		}
 		r.adoptChange(sender.ID, extra)
 		_ = r.raft.ForgetLeader() // Raft would stay loyal for ever, as it is never ticked.

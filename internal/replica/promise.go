@@ -37,7 +37,7 @@ func (r *Replica) bind(leader ranges.Replica, term ranges.Term) {
 		p.leader, p.node = leader.ID, r.node.Peers.Peer(leader.Node)
 	}
 	p.term, p.epoch = term, p.node.Given()
-	if !r.bound() {
+	if !r.bound() && !r.node.Peers.Shunned(p.node, r.node.Now()) {
 		r.standBack() // Its beats cannot be far behind.
 	}
 }
@@ -130,5 +130,6 @@ func (r *Replica) heardSeek(from ranges.ReplicaID, extra wire.Extra) {
 			r.election.restart() // Its heartbeats ended our tries, so they are no reason to wait longer.
 		}
 	}
+	r.heardCall()
 	r.adoptChange(from, extra)
 }

@@ -23,6 +23,8 @@ var allFaults = []fault{
 	{"pause", pause},
 	{"stall", stall},
 	{"slow", slow},
+	{"starve", starve},
+	{"lossy-link", lossyLink},
 	{"clog", clog},
 	{"fill", fill},
 	{"nearly-full", nearlyFill},

@@ -30,6 +30,8 @@ type network struct {
 type link struct {
 	cuts int // How many faults are cutting it.
 	tail time.Duration
+
+	heldUntil time.Duration // Only beats pass before this.
 }
 
 func (n *network) connected(a, b ranges.NodeID) bool {
@@ -86,7 +88,9 @@ func (n *network) send(from, to ranges.NodeID, m *wire.Message) {
 		return
 	}
 	l.tail = max(l.tail, c.now+c.around(c.profile.latency))
-	c.after(l.tail-c.now, deliver)
+	if at, ever := n.heldUp(from, to, m, l.tail); ever {
+		c.after(at-c.now, deliver)
+	}
 }
 
 // filters reports whether a fault at either end loses messages of m's sort.
@@ -111,7 +115,7 @@ func (n *network) deliver(from, to ranges.NodeID, encoded []byte) {
 		m := wire.ReadMessage(r)
 		must(r.Close())
 		c.hash(uint64(from)<<32|uint64(to), uint64(len(encoded)))
-		if c.tracing() && m.Kind != wire.KindBeat {
+		if c.tracing() && m.Kind != wire.KindBeat && m.Kind != wire.KindProbe {
 			c.tracef("  %v -> %v %s", from, to, describeMessage(&m))
 		}
 		p.store.Receive(from, &m)

@@ -36,6 +36,7 @@ type node struct {
 	stalled bool
 	clogged bool          // The log moves, but storage takes nothing in.
 	slow    time.Duration // Added to all disk work.
+	starvation
 
 	unreadable    bool         // The next read of its data fails,
 	rotten        bool         // and costs it some replicas.
@@ -228,6 +229,8 @@ func (p *process) asSoonAsAwake(f func()) {
 	case p.dead:
 	case p.paused:
 		p.held = append(p.held, f)
+	case p.untilRunning(p.c.now) > 0:
+		p.when(p.untilRunning(p.c.now), f)
 	default:
 		defer p.restartIfEntryLost()
 		f()

@@ -35,8 +35,9 @@ const (
 
 // disk shares the log among the replicas, and watches that the disk moves.
 type disk struct {
-	syncingSince clock.Time // Zero unless a sync is in flight.
-	syncedAt     clock.Time // When the last one began.
+	syncingSince clock.Time    // Zero unless a sync is in flight.
+	syncedAt     clock.Time    // When the last one began.
+	lastSync     time.Duration // How long the last one that ended took.
 	stalled      bool
 
 	// shown is the synced position that peers are told. Each peer writes that to its own
@@ -116,7 +117,7 @@ func (s *Store) syncLog(now clock.Time, job Job) {
 	d.syncingSince, d.syncedAt = now, now
 	s.env.WriteLog(job, batch, func() {
 		log.Finish(batch)
-		d.syncingSince = 0
+		d.syncingSince, d.lastSync = 0, s.clock().Sub(now)
 		if job == SyncLog {
 			d.shown = log.Synced()
 		}

@@ -14,6 +14,8 @@ func (s *Store) Receive(from ranges.NodeID, m *wire.Message) {
 	case wire.KindBeat:
 		s.node.Peers.Receive(from, m.Beat, s.refreshNow())
 		s.turns.awaitingBeat = wakeAll(s.turns.awaitingBeat)
+	case wire.KindProbe:
+		s.receiveProbe(from, m.Probe)
 	case wire.KindForward:
 		s.serveForward(from, m.Forward)
 	case wire.KindAnswer:

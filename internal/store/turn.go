@@ -39,13 +39,15 @@ type turns struct {
 func (s *Store) Turn() clock.Time {
 	now := s.refreshNow()
 	s.wakeTouched()
+	next := s.shed(now)
 	s.turnShards()
-	next := min(s.tendOrphans(now), s.tendWaiting(now), s.tendForwards(now), s.tendCleanup(now), s.tendScans(now), s.tendDisk(now))
+	next = min(next, s.tendOrphans(now), s.tendWaiting(now), s.tendForwards(now), s.tendCleanup(now), s.tendScans(now), s.tendDisk(now))
 	s.watchSessions()
 	s.flushOutbox()
 	own := wire.Beat{Healthy: !s.disk.stalled, Stalled: s.disk.stalled, Full: s.node.Settings.DiskFull, Synced: uint64(s.disk.shown)}
 	own.LowReserve, own.OverSessionBudget, own.Stopping = s.node.Settings.LowReserve, s.node.OverSessionBudget, s.node.Resigning
 	next = min(next, s.node.Peers.Tick(now, own, s.sendBeat))
+	s.node.Peers.Probe(now, uint64(s.disk.shown), s.sendProbe)
 	for _, sh := range s.shards {
 		next = min(next, sh.next())
 	}

@@ -70,6 +70,7 @@ func messages() []Message {
 		{Kind: KindAbsent, Range: 9, From: 1, To: 2},
 		{Kind: KindRemoved, Range: 9, From: 1, To: 2, Desc: testDesc},
 		{Kind: KindBeat, Beat: new(filled[Beat]())},
+		{Kind: KindProbe, Probe: new(filled[Probe]())},
 		{Kind: KindForward, Forward: &forward},
 		{Kind: KindAnswer, Forward: &answer},
 	}

@@ -1,9 +1,12 @@
 package wire
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/health"
 	"github.com/drover-kv/drover/internal/ranges"
 )
 
@@ -27,6 +30,7 @@ const (
 	KindBeat    // Carries Beat.
 	KindForward // Carries Forward, with a Request.
 	KindAnswer  // Carries Forward, with a Response.
+	KindProbe   // Carries Probe.
 )
 
 // A Message goes from one node to another. The connection vouches for both
@@ -40,6 +44,7 @@ type Message struct {
 	Desc     *ranges.Descriptor
 	Beat     *Beat
 	Forward  *Forward
+	Probe    *Probe
 }
 
 // Extra is what replicas must tell each other that Raft's messages leave out.
@@ -76,11 +81,14 @@ type Beat struct {
 	Healthy  bool       // The sender's disk is moving, so it deserves support.
 	Stalled  bool       // It is not. A sender that wants no support says neither.
 	Full     bool       // The sender's disk has no room for more data.
-	Abstains bool       // The sender would rather not lead. See health.Abstention.
+	Abstains bool       // The sender would rather not lead: it is slow, or its followers ignored it.
 	Urgent   bool       // Answer now, not at the next interval.
 
 	// Stopping says that the sender is shutting down, and will lead nothing more.
 	Stopping bool
+
+	// Finds is how promptly the receiver answers the sender's probes.
+	Finds health.Speed
 
 	// LowReserve says that a full sender has also used half of its reserve.
 	LowReserve bool
@@ -96,6 +104,13 @@ type Beat struct {
 	EchoBoot Boot
 	Echo     clock.Time
 	Epoch    Epoch
+}
+
+// A Probe times a peer. Unlike a Beat, it waits in the same queues as Raft's messages.
+type Probe struct {
+	Sent   clock.Time // On the clock of the node that asks.
+	Answer bool
+	Sync   time.Duration // In an answer: how long the log's latest sync took, or has taken.
 }
 
 // A Forward is a client's request passed on to the leader, or its answer.

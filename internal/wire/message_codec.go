@@ -2,11 +2,13 @@ package wire
 
 import (
 	"bytes"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/codec"
+	"github.com/drover-kv/drover/internal/health"
 	"github.com/drover-kv/drover/internal/ranges"
 )
 
@@ -34,6 +36,8 @@ func (m *Message) Append(b []byte) []byte {
 	switch m.Kind {
 	case KindBeat:
 		return m.Beat.append(b)
+	case KindProbe:
+		return codec.AppendInt(codec.AppendBool(codec.AppendInt(b, m.Probe.Sent), m.Probe.Answer), m.Probe.Sync)
 	case KindForward:
 		return m.Forward.Request.Append(m.Forward.appendHeader(b))
 	case KindAnswer:
@@ -60,6 +64,8 @@ func ReadMessage(r *codec.Reader) Message {
 		m.readBetweenReplicas(r)
 	case KindBeat:
 		m.Beat = readBeat(r)
+	case KindProbe:
+		m.Probe = &Probe{Sent: clock.Time(r.Int()), Answer: r.Bool(), Sync: time.Duration(r.Int())}
 	case KindForward:
 		m.Forward = readForwardHeader(r)
 		q := ReadRequest(r)
@@ -137,6 +143,7 @@ func (t *Beat) append(b []byte) []byte {
 	b = codec.AppendBool(b, t.Abstains)
 	b = codec.AppendBool(b, t.Urgent)
 	b = codec.AppendUint(b, t.Synced)
+	b = codec.AppendUint(b, t.Finds)
 	b = codec.AppendBool(b, t.LowReserve)
 	b = codec.AppendBool(b, t.OverSessionBudget)
 	b = codec.AppendBool(b, t.Stopping)
@@ -155,6 +162,7 @@ func readBeat(r *codec.Reader) *Beat {
 		Abstains: r.Bool(),
 		Urgent:   r.Bool(),
 		Synced:   codec.Uint[uint64](r),
+		Finds:    codec.Uint[health.Speed](r),
 
 		LowReserve:        r.Bool(),
 		OverSessionBudget: r.Bool(),

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/api"
-	"github.com/drover-kv/drover/internal/control/latency"
 	"github.com/drover-kv/drover/internal/control/report"
 	"github.com/drover-kv/drover/internal/control/roster"
 	"github.com/drover-kv/drover/internal/ranges"
@@ -89,104 +88,22 @@ func TestAPausedPlannerBlamesNoOne(t *testing.T) {
 	}
 }
 
-func TestNoNodeIsSlowWhileAllAreOverloaded(t *testing.T) {
+func TestANodeIsSlowWhenMostOfItsPeersSaySo(t *testing.T) {
 	r := newRig(t)
-	r.reports[3].Vitals.Sync = 100 * time.Millisecond
-	for _, rep := range r.reports {
-		var writes latency.Recorder
-		writes.Observe(300 * time.Millisecond)
-		rep.Vitals.Write = writes.Take()
-	}
-	if r.pass(5 * time.Second); r.status().Nodes[2].Slow {
-		t.Error("its leaders would go to nodes that serve no faster")
-	}
-}
-
-func TestANodeThatFallsBehindIsSparedLeadersForAWhile(t *testing.T) {
-	r := newRig(t)
-	serve := func(id ranges.NodeID, count int, took time.Duration) {
-		var writes latency.Recorder
-		writes.ObserveN(took, count)
-		r.reports[id].Vitals.Write = writes.Take()
-	}
-	want := func(d time.Duration, relief int) {
+	r.reports[3].Peers.Peers, r.reports[3].Vitals.Sync = 2, time.Second
+	want := func(slow bool, why string) {
 		t.Helper()
-		if r.pass(d); r.nodes[3].strain.relief != relief || r.status().Nodes[2].Behind != (relief > 0) {
-			t.Fatalf("a relief of %d, want %d", r.nodes[3].strain.relief, relief)
+		if r.pass(time.Second); r.status().Nodes[2].Slow != slow {
+			t.Errorf("slow is %v, although %s", !slow, why)
 		}
 	}
-	for id := range r.reports {
-		serve(id, 5000, 6*time.Millisecond)
-	}
-	serve(3, 50, 40*time.Millisecond)
-	want(5*time.Second, 0)
-	serve(3, 5000, 40*time.Millisecond)
-	want(time.Second, 0)
-	want(2*time.Second, 2*reliefStep)
-	want(time.Minute, mostRelief)
-	serve(3, 5000, 7*time.Millisecond)
-	want(reliefLasts, mostRelief)
-	want(mostRelief*time.Second, 0)
-}
-
-func TestANodeThatIsStillSwampedAtTheLimitIsSparedMore(t *testing.T) {
-	r := newRig(t)
-	for _, took := range []time.Duration{2 * time.Second, 40 * time.Millisecond} {
-		for id := range r.reports {
-			var writes latency.Recorder
-			if id == 3 {
-				writes.ObserveN(took, 5000)
-			} else {
-				writes.ObserveN(6*time.Millisecond, 5000)
-			}
-			r.reports[id].Vitals.Write = writes.Take()
-		}
-		if r.pass(time.Minute); r.nodes[3].strain.relief != starvedRelief {
-			t.Fatalf("with writes of %v, a relief of %d, want %d", took, r.nodes[3].strain.relief, starvedRelief)
-		}
-	}
-}
-
-func TestReliefStaysAsItIsUnderOverload(t *testing.T) {
-	r := newRig(t)
-	want := func(d time.Duration, relief int, ms ...time.Duration) {
-		t.Helper()
-		for i, took := range ms {
-			var writes latency.Recorder
-			writes.ObserveN(took*time.Millisecond, 5000)
-			r.reports[ranges.NodeID(i+1)].Vitals.Write = writes.Take()
-		}
-		if r.pass(d); r.nodes[3].strain.relief != relief {
-			t.Fatalf("after writes of %d ms, a relief of %d, want %d", ms, r.nodes[3].strain.relief, relief)
-		}
-	}
-	want(5*time.Second, 0, 60, 70, 250)
-	want(5*time.Second, 0, 150, 150, 900)
-	want(swampedFor/2, 0, 6, 6, 40) // The last to work off its backlog.
-	want(swampedFor, 0, 6, 6, 6)
-	want(2*time.Second, reliefStep, 6, 6, 40)
-	want(time.Minute, reliefStep, 150, 150, 150)
-	want(time.Minute, 0, 6, 6, 6)
-}
-
-func TestSlowIsRelativeToPeers(t *testing.T) {
-	r := newRig(t)
-	r.reports[3].Vitals.Sync = 100 * time.Millisecond
-	if r.pass(time.Second); r.status().Nodes[2].Slow {
-		t.Error("slow after one bad second")
-	}
-	if r.pass(time.Second); !r.status().Nodes[2].Slow {
-		t.Error("not slow after two")
-	}
-	for _, rep := range r.reports {
-		rep.Vitals.Sync = 100 * time.Millisecond
-	}
-	r.pass(recoverAfter + 2*time.Second)
-	for _, n := range r.status().Nodes {
-		if n.Slow {
-			t.Errorf("%v is slow, though all disks are alike", n.ID)
-		}
-	}
+	want(false, "only its own figures are bad")
+	r.reports[1].Peers.Slow = []ranges.NodeID{3}
+	want(false, "only one peer accuses it")
+	r.reports[2].Peers.Slow = []ranges.NodeID{3}
+	want(true, "both peers accuse it")
+	r.reports[1].Peers.Slow, r.reports[2].Peers.Slow = nil, nil
+	want(false, "nobody accuses it any more")
 }
 
 func TestMovesAreCountedOnceAcrossPlannersAndRestarts(t *testing.T) {

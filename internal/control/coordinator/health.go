@@ -39,7 +39,7 @@ func (c *Coordinator) judgeTrouble() {
 	for _, m := range c.roster.Members {
 		n, charged := c.nodes[m.ID], charges[m.ID]
 		trouble := n.peers.Verdicts.On(m.ID)
-		if trouble == health.OK && charged.witnesses >= 2 && 2*charged.witnesses > n.peers.Peers {
+		if trouble == health.OK && health.Convicts(charged.witnesses, n.peers.Peers) {
 			trouble = charged.verdict
 		}
 		if trouble != n.trouble && !n.silent && !m.Dead {

@@ -26,14 +26,6 @@ const (
 	firstDoubt = 3 * time.Second
 	lastDoubt  = time.Minute
 
-	// A node is slow when its syncs take slowFactor times as long as its peers',
-	// and at least slowSync, in slowReports reports in a row. It has recovered
-	// after recoverAfter without one that took half of that.
-	slowFactor   = 5
-	slowSync     = 20 * time.Millisecond
-	slowReports  = 2
-	recoverAfter = 20 * time.Second
-
 	// The cluster is swamped when over a quarter of its nodes usually take this long
 	// over a write, and for swampedFor after. Clients hold an overloaded node's queue
 	// not far above it, so most nodes are often below.
@@ -65,11 +57,7 @@ type node struct {
 	agreed   clock.Time // When its counts last raised no doubt.
 	patience time.Duration
 
-	unjudged bool // Its vitals are newer than the verdict below.
-	strikes  int
-	slow     bool
-	slowAt   clock.Time
-	strain   strain
+	slow bool // Most of its peers find it so.
 }
 
 func (n *node) hear(now clock.Time, r *report.Report, tenure report.Tenure) {
@@ -79,7 +67,7 @@ func (n *node) hear(now clock.Time, r *report.Report, tenure report.Tenure) {
 	n.heard, n.surveyed, n.backlog, n.counts = now, r.Surveyed == tenure, r.Backlog, r.Counts
 	n.peers, n.reportedAt = r.Peers, now
 	if r.Vitals != nil {
-		n.vitals, n.unjudged = *r.Vitals, true
+		n.vitals = *r.Vitals
 	}
 }
 
@@ -139,7 +127,8 @@ func (c *Coordinator) judgeNodes(now clock.Time) {
 		deaf = gap
 	}
 	c.lastTick = now
-	c.judgeSpeed(now)
+	c.judgeSpeed()
+	c.judgeOverload(now)
 	c.judgeTrouble()
 
 	waiting := false
@@ -163,7 +152,6 @@ func (c *Coordinator) judgeNodes(now clock.Time) {
 		c.planner.SetNode(now, placement.Node{
 			ID: m.ID, Zone: m.Zone, Health: n.health(m),
 			Draining: m.Draining, Slow: n.slow, Room: n.vitals.Disk.Room,
-			Relief: float64(n.strain.relief) / 100,
 		})
 	}
 	c.warm = c.warm || (c.began != 0 && (!waiting || now.Sub(c.began) > surveyTime))
@@ -185,65 +173,42 @@ func (c *Coordinator) awaits(now clock.Time, m roster.Member) bool {
 	return now.Sub(c.began) < report.Interval || c.planner.Totals(m.ID).Replicas > 0 || !c.planner.Summary().Complete
 }
 
-// judgeSpeed compares nodes with their peers, not with a fixed figure: if all
-// disks are slow, moving leaders among them gains nothing. Nor does it if the
-// peers take longer over a write than this node over a sync, as under overload,
-// when a busy node's syncs end late for lack of CPU.
-func (c *Coordinator) judgeSpeed(now clock.Time) {
-	var syncs, writes []time.Duration
-	for _, n := range c.nodes {
-		if n.vitals.Sync > 0 && !n.silent {
-			syncs = append(syncs, n.vitals.Sync)
-			writes = append(writes, n.vitals.Write.Quantile(0.5))
+// judgeSpeed finds the nodes that most of their peers find slow. Such a node gives up its
+// leaderships by itself. The planner must know, so as to give it nothing more.
+func (c *Coordinator) judgeSpeed() {
+	witnesses := map[ranges.NodeID]int{}
+	for _, witness := range c.nodes {
+		for _, id := range witness.peers.Slow {
+			if !witness.silent {
+				witnesses[id]++
+			}
 		}
-	}
-	slices.Sort(syncs)
-	slices.Sort(writes)
-	var usualWrite, longWrite time.Duration
-	if last := len(writes) - 1; last >= 0 {
-		usualWrite, longWrite = writes[last/2], writes[last*3/4]
-	}
-	if longWrite > swampedWrite {
-		c.swampedUntil = now.Add(swampedFor)
 	}
 	for _, m := range c.roster.Members {
 		n := c.nodes[m.ID]
-		if !n.unjudged {
-			continue
-		}
-		n.unjudged = false
-		c.judgeStrain(now, n, usualWrite)
-		if n.vitals.Sync > 0 && len(syncs) > 0 {
-			usual := syncs[(len(syncs)-1)/2]
-			limit := max(slowFactor*usual, slowSync, usualWrite)
-			if n.strikes++; n.vitals.Sync <= limit {
-				n.strikes = 0
-			}
-			if n.vitals.Sync > limit/2 {
-				n.slowAt = now
-			}
-			if n.strikes >= slowReports && !n.slow {
-				n.slow = true
-				reason := fmt.Sprintf("node is slow: a sync takes %v, against its peers' %v", n.vitals.Sync, usual)
-				c.record(api.Event{Kind: api.EventNode, Node: n.id, Reason: reason})
-			}
-		}
-		if n.slow && now.Sub(n.slowAt) > recoverAfter {
-			n.slow, n.strikes = false, 0
+		// It stays slow while many still say so, as peers do not change their minds together.
+		slow := health.Convicts(witnesses[m.ID], n.peers.Peers) || (n.slow && health.Convicts(witnesses[m.ID], n.peers.Peers/2))
+		if slow && !n.slow {
+			reason := fmt.Sprintf("node is slow: %d of its %d peers find that it answers much later than others", witnesses[m.ID], n.peers.Peers)
+			c.record(api.Event{Kind: api.EventNode, Node: n.id, Reason: reason})
+		} else if n.slow && !slow {
 			c.record(api.Event{Kind: api.EventNode, Node: n.id, Reason: "node is no longer slow"})
 		}
+		n.slow = slow
 	}
 }
 
-func (c *Coordinator) judgeStrain(now clock.Time, n *node, usualWrite time.Duration) {
-	was := n.strain.relief
-	if n.strain.judge(now, &n.vitals.Write, usualWrite, now < c.swampedUntil); n.slow {
-		n.strain = strain{} // Its disk explains it, and that costs it all its leaders.
-	} else if was == 0 && n.strain.relief > 0 {
-		reason := fmt.Sprintf("node is behind, and will lead less: a write takes %v, against its peers' %v", n.vitals.Write.Quantile(0.5), usualWrite)
-		c.record(api.Event{Kind: api.EventNode, Node: n.id, Reason: reason})
-	} else if was > 0 && n.strain.relief == 0 {
-		c.record(api.Event{Kind: api.EventNode, Node: n.id, Reason: "node leads its full share again"})
+// judgeOverload finds whether the cluster is swamped.
+func (c *Coordinator) judgeOverload(now clock.Time) {
+	var writes []time.Duration
+	for _, n := range c.nodes {
+		if n.vitals.Sync > 0 && !n.silent {
+			writes = append(writes, n.vitals.Write.Quantile(0.5))
+		}
+	}
+	slices.Sort(writes)
+	if last := len(writes) - 1; last >= 0 && writes[last*3/4] > swampedWrite {
+		c.swampedUntil = now.Add(swampedFor)
 	}
 }
 

@@ -116,6 +116,7 @@ func (r *Report) Append(b []byte) []byte {
 		b = codec.AppendInt(b, n)
 	}
 	b = appendVerdicts(codec.AppendInt(codec.AppendInt(b, r.Peers.Peers), r.Peers.Live), r.Peers.Verdicts)
+	b = appendList(b, r.Peers.Slow, func(id ranges.NodeID, b []byte) []byte { return codec.AppendUint(b, id) })
 	b = codec.AppendBool(b, r.Peers.Abstains)
 	if b = codec.AppendBool(b, r.Vitals != nil); r.Vitals != nil {
 		b = r.Vitals.append(b)
@@ -133,7 +134,8 @@ func (r *Report) Read(in *codec.Reader) {
 		Events: readList(in, readEvent),
 		Counts: Counts{Replicas: int(in.Int()), Garbage: int(in.Int()), Waiting: int(in.Int()), Moves: Tally{int(in.Int()), int(in.Int())}},
 	}
-	r.Peers = ranges.PeerView{Peers: int(in.Int()), Live: int(in.Int()), Verdicts: readVerdicts(in), Abstains: in.Bool()}
+	r.Peers = ranges.PeerView{Peers: int(in.Int()), Live: int(in.Int()), Verdicts: readVerdicts(in)}
+	r.Peers.Slow, r.Peers.Abstains = readList(in, codec.Uint[ranges.NodeID]), in.Bool()
 	if in.Bool() {
 		r.Vitals = readVitals(in)
 	}

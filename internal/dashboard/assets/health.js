@@ -5,7 +5,7 @@ const nodeName = id => id ? 'n' + id : '–';
 const isMember = n => n.state !== 'removed' && !(n.state === 'dead' && n.replicas === 0);
 const isDown = n => n.state === 'suspect' || n.state === 'dead';
 const recentlyDamaged = n => n.damage && Date.now() - Date.parse(n.damage.at) < 24 * 3600e3;
-const toneOf = n => isDown(n) ? 'bad' : n.missing || n.abstains || n.slow || n.behind || n.full || n.waiting || recentlyDamaged(n) ? 'warn' : n.state === 'live' ? '' : 'leaving';
+const toneOf = n => isDown(n) ? 'bad' : n.missing || n.abstains || n.slow || n.full || n.waiting || recentlyDamaged(n) ? 'warn' : n.state === 'live' ? '' : 'leaving';
 
 // troubles lists what is wrong, worst first, as a headline and what to know.
 function troubles(status, blocked) {
@@ -27,8 +27,7 @@ function troubles(status, blocked) {
   addNodes(recentlyDamaged, 'found damage in the last day', 'if it happens again, drain the node and replace its disk');
   addNodes(n => n.abstains, 'not leading', 'followers lately did not acknowledge entries from there');
   addNodes(n => n.full, 'nearly full', 'add nodes or disk');
-  addNodes(n => n.slow, 'slow', 'log syncs take far longer than on the others');
-  addNodes(n => n.behind, 'behind', 'writes take longer than on the others, so fewer ranges are led there');
+  addNodes(n => n.slow, 'slow', 'peers get answers much later than from the others, so no ranges are led there');
   add(status.moves.stuck, 'warn', `${plural(status.moves.stuck, 'move')} stuck`, 'the reasons are under Moves');
   add(blocked.length && !status.moves.paused, 'warn', 'Some moves cannot begin', blocked[0]);
   return list;
@@ -94,7 +93,7 @@ function showShares(status) {
 
 function showNodes(status) {
   const urgency = n => ['bad', 'warn', 'leaving', ''].indexOf(toneOf(n)) + (isMember(n) ? 0 : 9);
-  const state = n => el(`span.${isMember(n) ? toneOf(n) : ''}-text`, [n.state, n.missing && `${count(n.missing)} missing (${n.missing_reason})`, n.abstains && 'abstains', n.slow && 'slow', n.behind && 'behind', n.full && 'nearly full',
+  const state = n => el(`span.${isMember(n) ? toneOf(n) : ''}-text`, [n.state, n.missing && `${count(n.missing)} missing (${n.missing_reason})`, n.abstains && 'abstains', n.slow && 'slow', n.full && 'nearly full',
     n.damage?.what, n.waiting && `${count(n.waiting)} waiting for a copy`].filter(Boolean).join(', '));
   const numbers = ['Replicas', 'Leaders', 'Data', 'Disk free', 'Cores in use', 'Writes/s', 'Reads/s', 'Write p99', 'Read p99'];
   const rows = status.nodes.toSorted((a, b) => urgency(a) - urgency(b)).map(n => [

@@ -1,0 +1,186 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/clock"
+)
+
+// A Meter says whether a voter keeps up at all, within seconds. This file applies the same
+// measure to a whole node, within milliseconds. It times probes, which queue with the node's
+// appends, and not the appends themselves: a node that only leads acknowledges none, and a
+// replica that is catching up acknowledges late on a node that is well.
+//
+// No delay is slow in itself. A node is slow only beside the observer's other peers in the
+// same window, which cancels a stall that they share, and one of the observer itself.
+
+// Backlog is the queue at which a node can no longer hand a leadership over in time.
+const Backlog = 100 * time.Millisecond
+
+const (
+	// A peer is late in a window if its queues take lateFactor times as long as is usual, and
+	// lateMargin longer. The margin lets a node be busy among idle ones.
+	lateFactor = 2
+	lateMargin = 2500 * time.Microsecond
+
+	// grossFactor takes the place of lateFactor where less would be weak evidence. A leader
+	// commits without its own sync. And under overload some queue is always the longest.
+	grossFactor = 8
+
+	// A peer is slow from when it has slowScore until it has none. A late window adds
+	// lateScore, or backlogScore if a backlog grew in it. Any other takes one away.
+	slowScore    = 16
+	lateScore    = 2
+	backlogScore = 6
+)
+
+// A Speed is an observer's verdict on how promptly a peer answers.
+type Speed uint8
+
+const (
+	Prompt     Speed = iota
+	Slow             // It has long been later than the other peers, so it should not lead.
+	Backlogged       // It is slow, and its queue is longer than Backlog.
+)
+
+// Delays is one observer's measure of one peer. The zero Delays is Prompt.
+//
+// Invariant: owedSince is zero exactly when the last probe has been answered.
+type Delays struct {
+	probed, answered clock.Time // When the last probe left, and the last that was answered.
+	owedSince        clock.Time
+
+	distance time.Duration // The shortest round trip ever. To be far away is not to be slow.
+
+	// Of this window.
+	queues  []time.Duration // Round trips, less the distance.
+	longest time.Duration   // Of those, and of the wait for an answer.
+	sync    time.Duration   // The shortest.
+
+	longestBefore time.Duration // In the window before.
+	score         int
+	speed         Speed
+}
+
+// maxSamples is more than a window has, unless it ends a long silence.
+const maxSamples = 64
+
+// Probed notes that a probe leaves now.
+func (d *Delays) Probed(now clock.Time) {
+	if d.probed == 0 {
+		d.answered = now - 1 // An earlier one is from another boot, and so from another clock.
+	}
+	d.probed, d.owedSince = now, cmp.Or(d.owedSince, now)
+}
+
+// Owed reports whether the last probe is still unanswered.
+func (d *Delays) Owed() bool { return d.owedSince != 0 }
+
+// Answered takes in the answer to the probe that left at sent, which also settles all earlier
+// ones. An acknowledgement would have waited for the disk too, for about as long as sync.
+func (d *Delays) Answered(now, sent clock.Time, sync time.Duration) {
+	if sent <= d.answered || sent > d.probed {
+		return
+	}
+	d.answered, d.owedSince = sent, sent
+	if sent == d.probed {
+		d.owedSince = 0
+	}
+	trip := max(now.Sub(sent), 1)
+	d.distance = min(cmp.Or(d.distance, trip), trip)
+	d.longest = max(d.longest, trip-d.distance)
+	d.sync = min(cmp.Or(d.sync, sync), sync)
+	if len(d.queues) < maxSamples {
+		d.queues = append(d.queues, trip-d.distance)
+	}
+}
+
+// Speed returns the verdict as of the last window.
+func (d *Delays) Speed() Speed { return d.speed }
+
+// A Subject is a peer as Compare needs it.
+type Subject struct {
+	*Delays
+	// Weight is how many ranges it shares with the observer. So nodes that have just joined,
+	// and have nothing to do, do not set the standard.
+	Weight int
+	// HeardAt is when its last heartbeat arrived. A node that is paused is neither slow nor
+	// prompt: one pause must count once, and a long one is for liveness to deal with.
+	HeardAt clock.Time
+
+	queue time.Duration // The window's figure.
+}
+
+// Compare ends the window that began at since, and brings the verdict on each of an
+// observer's peers up to date. It reorders them.
+func Compare(since, now clock.Time, peers []Subject) {
+	for i := range peers {
+		peers[i].sumUp(now)
+	}
+	usualQueue := median(peers, func(p Subject) time.Duration { return p.queue })
+	usualSync := median(peers, func(p Subject) time.Duration { return p.sync })
+	for _, p := range peers {
+		if p.HeardAt >= since {
+			p.judge(usualQueue, usualSync)
+		}
+		p.queues, p.longestBefore, p.longest, p.sync = p.queues[:0], p.longest, 0, 0
+	}
+}
+
+// sumUp sets queue to the window's 90th percentile, since a node that lacks CPU for a quarter
+// of the time has an ordinary median. A probe counts unanswered if a heartbeat has passed it.
+func (p *Subject) sumUp(now clock.Time) {
+	if n := len(p.queues); n > 0 {
+		slices.Sort(p.queues)
+		p.queue = max(p.queues[n*9/10], 1)
+	}
+	if p.Owed() && p.HeardAt.Sub(p.owedSince) > p.distance {
+		waited := now.Sub(p.owedSince) - p.distance
+		p.queue, p.longest = max(p.queue, waited), max(p.longest, waited)
+	}
+}
+
+// median returns the weighted median of a figure, among the peers for which it is not zero.
+// Of two peers it takes the quicker.
+func median(peers []Subject, figure func(Subject) time.Duration) time.Duration {
+	slices.SortStableFunc(peers, func(a, b Subject) int { return cmp.Compare(figure(a), figure(b)) })
+	for len(peers) > 0 && figure(peers[0]) == 0 {
+		peers = peers[1:]
+	}
+	total, below := 0, 0
+	for _, p := range peers {
+		total += p.Weight
+	}
+	for _, p := range peers {
+		below += p.Weight
+		if 2*below >= total {
+			return figure(p)
+		}
+	}
+	return 0
+}
+
+func (p Subject) judge(usualQueue, usualSync time.Duration) {
+	backlogged := p.longest > Backlog && p.longest > grossFactor*usualQueue
+	// Nodes whose own queues are half way to a backlog have no room for more leaders.
+	late := usualQueue < Backlog/2 && p.queue > max(lateFactor*usualQueue, usualQueue+lateMargin)
+	switch {
+	case backlogged && p.longest > p.longestBefore: // The backlog that a pause has left only shrinks.
+		p.score += backlogScore
+	case backlogged, late, p.sync > grossFactor*max(usualSync, lateMargin):
+		p.score += lateScore
+	default:
+		p.score--
+	}
+	p.score = min(max(p.score, 0), slowScore)
+	switch {
+	case p.score == 0 || (p.speed == Prompt && p.score < slowScore):
+		p.speed = Prompt
+	case backlogged:
+		p.speed = Backlogged
+	default:
+		p.speed = Slow
+	}
+}

@@ -1,0 +1,106 @@
+package liveness
+
+import (
+	"time"
+
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/health"
+	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+// A node that finds a peer slow accuses it, in its beats, and the peer hands its leaderships
+// over. If the peer is too far behind for that, the node also shuns it: the peer's beats then
+// renew neither the promise nor the echo. The promise runs out as if they were lost, so
+// leases need no further argument. A replica that finds no leader has the shunning
+// suspended, which is a pardon. See journal/slow-nodes.md.
+
+// probeGap is the least time between two probes of a peer. It divides no period that
+// schedulers commonly have, so probes do not keep missing a pause that recurs.
+const probeGap = 7 * time.Millisecond
+
+// Probe sends a probe to each peer, if one is due. logged is how far this node's log is
+// durable, so an idle node sends none.
+func (t *Tracker) Probe(now clock.Time, logged uint64, send func(ranges.NodeID, *wire.Probe)) {
+	if (logged == t.probedLog && !t.reprobe) || now < t.nextProbe {
+		return
+	}
+	t.probedLog, t.reprobe, t.nextProbe = logged, false, now.Add(probeGap)
+	probe := &wire.Probe{Sent: now}
+	for _, p := range t.order {
+		if p.shared > 0 && p.heardLately(now) {
+			p.delays.Probed(now)
+			send(p.Node, probe)
+		}
+	}
+}
+
+// Answered takes the answer to a probe.
+func (t *Tracker) Answered(from ranges.NodeID, answer *wire.Probe, now clock.Time) {
+	t.Peer(from).delays.Answered(now, answer.Sent, answer.Sync)
+}
+
+func (p *Peer) heardLately(now clock.Time) bool { return p.lastAt != 0 && now.Sub(p.lastAt) < Promise }
+
+// compare ends a window of the peers' delays.
+func (t *Tracker) compare(now clock.Time) {
+	if now.Sub(t.comparedAt) < Interval/2 {
+		return // This round of beats is an extra one.
+	}
+	subjects, sharing, accusers := t.subjects[:0], 0, 0
+	for _, p := range t.order {
+		if p.shared == 0 || !p.heardLately(now) {
+			p.delays, p.last.Finds = health.Delays{}, health.Prompt
+			continue
+		}
+		subjects = append(subjects, health.Subject{Delays: &p.delays, Weight: p.shared, HeardAt: p.lastAt})
+		t.reprobe = t.reprobe || p.delays.Owed() // The probe may have been lost.
+		sharing++
+		if p.Accuses() {
+			accusers++
+		}
+	}
+	health.Compare(t.comparedAt, now, subjects)
+	t.subjects, t.comparedAt = subjects, now
+	t.accused, t.slow = accusers > 0, health.Convicts(accusers, sharing)
+}
+
+// Slow reports whether this node finds p slow.
+func (p *Peer) Slow() bool { return p.delays.Speed() != health.Prompt }
+
+// Accuses reports whether p has said that it finds this node slow.
+func (p *Peer) Accuses() bool { return p.last.Finds != health.Prompt }
+
+// Shuns reports whether p has said that it lets its support for this node run out.
+func (p *Peer) Shuns() bool { return p.last.Finds == health.Backlogged }
+
+// Shunned reports whether this node lets its support for p run out.
+func (t *Tracker) Shunned(p *Peer, now clock.Time) bool {
+	if p.delays.Speed() != health.Backlogged {
+		return false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return !p.pardon.Holds(now)
+}
+
+// finding returns what this node's beats tell p of its speed.
+func (t *Tracker) finding(p *Peer, now clock.Time) health.Speed {
+	if p.Slow() && !t.Shunned(p, now) {
+		return health.Slow
+	}
+	return p.delays.Speed()
+}
+
+// Pardon has this node support p for a while, however slow it is. Support that has ended
+// begins again in a new epoch, as always.
+func (t *Tracker) Pardon(p *Peer, now clock.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p.delays.Speed() == health.Backlogged && !p.pardon.Holds(now) {
+		p.pardon.Begin(now)
+	}
+}
+
+// Accused reports whether some peer finds this node slow.
+func (t *Tracker) Accused() bool { return t.accused }
