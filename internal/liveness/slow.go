@@ -102,5 +102,8 @@ func (t *Tracker) Pardon(p *Peer, now clock.Time) {
 	}
 }
 
+// Slow reports whether most of its peers find this node slow.
+func (t *Tracker) Slow() bool { return t.slow }
+
 // Accused reports whether some peer finds this node slow.
 func (t *Tracker) Accused() bool { return t.accused }

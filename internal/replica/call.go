@@ -58,6 +58,8 @@ func (r *Replica) Submit(req *wire.Request, reply func(wire.Response)) {
 		r.node.Reply(req, reply, r.refusal(wire.WrongRange))
 	case c.recalled == nil && !r.state.Desc.Span.Contains(req.Key):
 		r.node.Reply(req, reply, r.outside(req))
+	case r.lead == nil && r.node.Peers.Slow():
+		r.node.Reply(req, reply, r.refusal(wire.NotLeader)) // The others will know the leader sooner.
 	case r.crowded(q, req):
 		r.node.Reply(req, reply, wire.Response{Code: wire.Overloaded})
 	default:
@@ -126,6 +128,8 @@ func (r *Replica) expireCalls() {
 	code := wire.Unavailable
 	if l := r.lead; l != nil && (!l.serving || l.handover.phase != none) && l.cutOffAt == 0 && r.catchingUp() {
 		code = wire.Overloaded
+	} else if l == nil && r.untaken != 0 && r.vote == r.untaken {
+		code = wire.NotLeader // Its successor has taken over, and may have nothing to send it.
 	}
 	r.refuseOlder(r.node.Now().Add(-callPatience), code)
 	for _, q := range [...]*callQueue{&r.reads, &r.writes} {

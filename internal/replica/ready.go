@@ -111,12 +111,13 @@ func (r *Replica) afterSync(m heldMessage) {
 	r.disk.held = append(r.disk.held, m)
 }
 
-// Synced says that the log is durable as far as AwaitSync was told. While a range
-// has a leader, only acknowledgements wait for that, and they need no Advance.
+// Synced says that the log is durable as far as AwaitSync was told. What waited for
+// that leaves at once. While a range has a leader, that needs no Advance.
 func (r *Replica) Synced() {
-	if r.life == alive && !r.unled() {
+	if r.life == alive {
 		r.releaseSynced()
-	} else {
+	}
+	if r.life != alive || r.unled() {
 		r.schedule()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/drover-kv/drover/internal/health"
 	"github.com/drover-kv/drover/internal/liveness"
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/wire"
 )
 
 // A leader whose followers find its node slow gives the leadership up. If it does not, they
@@ -26,7 +27,7 @@ func (r *Replica) accused() bool {
 		switch {
 		case !member.Role.InNewSet() || f.node.Abstains():
 		case f.node.Accuses():
-			successor = successor || (r.willing(f) && !r.full(f) && f.node.Fit())
+			successor = successor || (r.willing(f) && r.couldLead(f))
 		case f.node.Live():
 			return false
 		}
@@ -64,6 +65,7 @@ func (r *Replica) Shed(mayBegin bool) (handingOver bool) {
 		return false
 	case r.hopeless():
 		r.makeWay()
+		r.refuseCalls(wire.NotLeader)
 		return false
 	case l.handover.phase != none:
 		return true

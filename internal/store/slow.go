@@ -36,18 +36,47 @@ func (s *Store) shed(now clock.Time) (next clock.Time) {
 	return s.shedAt
 }
 
-// receiveProbe answers a probe at once, with what a sync would add. To wait for a real sync
-// would make a node with nothing to write seem faster than the others.
+// An askedProbe is one that a peer has sent, and that has not been answered.
+type askedProbe struct {
+	from  ranges.NodeID
+	sent  clock.Time
+	turns int // That it must still wait.
+}
+
+// receiveProbe has a probe wait for as many turns as a replica would that became ready now.
 func (s *Store) receiveProbe(from ranges.NodeID, p *wire.Probe) {
 	if p.Answer {
 		s.node.Peers.Answered(from, p, s.clock())
 		return
 	}
+	ready := 0
+	for _, sh := range s.shards {
+		ready += len(sh.ready)
+	}
+	s.probes = append(s.probes, askedProbe{from, p.Sent, ready / (len(s.shards) * s.shardTurn)})
+}
+
+// answerProbes says what a sync would add. To wait for a real sync would make a node with
+// nothing to write seem quicker than the others.
+func (s *Store) answerProbes(now clock.Time) (next clock.Time) {
 	sync := s.disk.lastSync
 	if s.disk.syncingSince != 0 {
-		sync = max(sync, s.clock().Sub(s.disk.syncingSince))
+		sync = max(sync, now.Sub(s.disk.syncingSince))
 	}
-	s.sendProbe(from, &wire.Probe{Sent: p.Sent, Answer: true, Sync: sync})
+	waiting := s.probes[:0]
+	for _, p := range s.probes {
+		if p.turns > 0 {
+			p.turns--
+			waiting = append(waiting, p)
+		} else {
+			s.sendProbe(p.from, &wire.Probe{Sent: p.sent, Answer: true, Sync: sync})
+		}
+	}
+	s.probes = waiting
+	if len(waiting) > 0 {
+		return now
+	}
+	return clock.Never
 }
 
 func (s *Store) sendProbe(to ranges.NodeID, p *wire.Probe) {

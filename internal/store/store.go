@@ -110,6 +110,7 @@ type Store struct {
 
 	alone             []*replica.Replica      // All that are Alone, and some that were.
 	receiving         map[ranges.RangeID]bool // Has admitted a snapshot.
+	probes            []askedProbe
 	shedAt            clock.Time
 	messagesSent      uint64
 	rerouted, metered rangeSet
