@@ -86,7 +86,7 @@ func (v *view) value(it *pebble.Iterator, buf *[]byte) ([]byte, error) {
 
 // Close does not wait: releasing a snapshot takes Pebble's main lock.
 func (v *view) Close() error {
-	v.db.queue.then(v.release)
+	v.db.queue.later(v.release)
 	return nil
 }
 

@@ -87,6 +87,20 @@ func (q *queue) then(f func()) {
 	q.seal()
 }
 
+// later runs f on the committer, after all that then has been given so far. Unlike then, it
+// does not end a layer that is taking writes: Pebble gets a busy key once for each layer.
+func (q *queue) later(f func()) {
+	q.mu.Lock()
+	lingering := q.active.last != 0
+	if lingering {
+		q.active.then = append(q.active.then, f)
+	}
+	q.mu.Unlock()
+	if !lingering {
+		q.then(f)
+	}
+}
+
 // retire forgets the oldest layer, which Pebble now holds.
 func (q *queue) retire() (then []func()) {
 	q.mu.Lock()

@@ -29,6 +29,9 @@ const (
 	// second takes more than twice as much rewriting as the first.
 	deadShareWithRoom       = 0.2
 	deadShareWhenNearlyFull = 0.1
+	// While replicas leave, a file loses values all the time. One that was rewritten then
+	// would soon be due again, and rewrites and their discards slow the Raft log's syncs.
+	deadShareWhileLeaving = 0.4
 	// A full disk takes no writes, so it has nothing better to do than to free what is
 	// deleted, at any price. It bears this share of waste of each kind.
 	wasteShareWhenFull = 1.0 / 64
@@ -119,7 +122,11 @@ func (c Conditions) DeadShare() float64 {
 	if c.Full {
 		return wasteShareWhenFull
 	}
-	return deadShareWhenNearlyFull + (deadShareWithRoom-deadShareWhenNearlyFull)*c.ease()
+	withRoom := deadShareWithRoom
+	if c.Leaving {
+		withRoom = deadShareWhileLeaving
+	}
+	return deadShareWhenNearlyFull + (withRoom-deadShareWhenNearlyFull)*c.ease()
 }
 
 // RewritesDue reports whether more than that is.

@@ -74,3 +74,14 @@ func TestRewritesAreOverdueOnlyWellPastTheirTarget(t *testing.T) {
 		t.Error("they are not due just past it")
 	}
 }
+
+func TestRewritesWaitForReplicasToLeaveWhileThereIsRoom(t *testing.T) {
+	leaving := roomy
+	leaving.Leaving = true
+	if leaving.RewritesDue(35, 100) || leaving.Overdue(35, 100) > 0 || !leaving.RewritesDue(50, 100) {
+		t.Errorf("bears %v", leaving.DeadShare())
+	}
+	if leaving.RoomBytes = 0; !leaving.RewritesDue(15, 100) {
+		t.Errorf("bears %v on a disk that is nearly full", leaving.DeadShare())
+	}
+}
