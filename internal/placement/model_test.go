@@ -30,6 +30,8 @@ type model struct {
 
 	hopeless []ranges.NodeID // Every move to these is abandoned.
 
+	copied func(target ranges.NodeID) bool // If not nil, it says whether a snapshot has arrived.
+
 	reported func(*ranges.Report) // If not nil, it sees what the planner is told.
 
 	moves, transfers int
@@ -170,6 +172,9 @@ func (m *model) advance(r *ranges.Report) {
 	target, _ := r.Desc.Replica(r.Desc.Move.Target)
 	if step == ranges.EnterJoint && (!m.live(target.Node) || slices.Contains(m.hopeless, target.Node) || m.rng.Float64() < m.trouble) {
 		step = ranges.Abandon
+	}
+	if step == ranges.EnterJoint && m.copied != nil && !m.copied(target.Node) {
+		return
 	}
 	r.Desc = r.Desc.After(step)
 	if leader, _ := r.Desc.On(r.Leader); !leader.Role.InNewSet() {

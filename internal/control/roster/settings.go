@@ -20,7 +20,7 @@ type Settings struct {
 	RangeBytes     int64
 	SplitByLoad    bool
 	DeadAfter      time.Duration
-	MoveBytesPerS  int64 // A fixed pace, which latency does not lower. Zero leaves it to feedback.
+	MoveBytesPerS  int64 // A fixed pace, which only storage that falls behind lowers. Zero is automatic.
 	KeepWhole      []ranges.RangeID
 	LogRetention   int64 // Bytes; zero for the log's own default.
 	ScrubBytesPerS int64 // Zero for no scrub.

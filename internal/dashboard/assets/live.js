@@ -125,6 +125,7 @@ function showMoves(m) {
   ]);
   $('moves').replaceChildren(
     ...m.blocked.map(why => el('p.warn-text', 'Blocked: ' + why)),
+    ...(m.pace ?? []).map(({nodes, reason}) => el('p.muted', `Limited at ${nodes.length > 8 ? count(nodes.length) + ' nodes' : nodes.map(nodeName).join(', ')} by ${reason}.`)),
     rows.length ? table(['Range', 'Move', 'Step', 'Age.number', 'Why.wide'], rows) : el('p.muted', 'Nothing is moving.'),
     m.moves.length > shownMoves ? el('p.muted', `And ${count(m.moves.length - shownMoves)} more: drover moves lists them.`) : '');
 }
