@@ -180,13 +180,14 @@ func (t *Transfers) fill(stage storage.Stage, o wire.Offer, snapshot *snapshotRe
 // pace never shows as a queue in the network.
 type inflow struct {
 	*Transfers
-	offer  wire.Offer
-	link   *link
-	window chan struct{} // Holds one item for each chunk granted and not yet read.
-	rest   []byte
-	chunks int
-	ended  bool
-	stop   func() // Ends the granting.
+	offer   wire.Offer
+	link    *link
+	window  chan struct{} // Holds one item for each chunk granted and not yet read.
+	rest    []byte
+	chunks  int
+	takenAt stamp // When the last chunk was read.
+	ended   bool
+	stop    func() // Ends the granting.
 }
 
 func (t *Transfers) startInflow(l *link, o wire.Offer) *inflow {
@@ -226,6 +227,7 @@ func (in *inflow) Read(p []byte) (int, error) {
 		if in.ended {
 			return 0, io.EOF
 		}
+		asked := in.link.now()
 		k, payload, err := in.link.read(Patience)
 		switch {
 		case err != nil:
@@ -233,7 +235,7 @@ func (in *inflow) Read(p []byte) (int, error) {
 		case k == kindEnd:
 			in.ended = true
 		case k == kindChunk:
-			if err := in.take(payload); err != nil {
+			if err := in.take(payload, asked); err != nil {
 				return 0, err
 			}
 		case k != kindWait:
@@ -245,12 +247,18 @@ func (in *inflow) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-func (in *inflow) take(payload []byte) error {
+// take takes a chunk, for which the receiver has been waiting since asked.
+func (in *inflow) take(payload []byte, asked stamp) error {
 	sent, chunk, err := cutStamp(payload)
 	if err != nil {
 		return err
 	}
-	in.meter.Observe(pace.Transit, in.link.queueing(sent))
+	queueing, now := in.link.queueing(sent), in.link.now()
+	if worked, waited := asked-in.takenAt, now-asked; worked > waited {
+		queueing = 0 // The chunk queued for the receiver, which holds up nobody else.
+	}
+	in.meter.Observe(pace.Transit, queueing)
+	in.takenAt = now
 	select {
 	case <-in.window:
 	default:

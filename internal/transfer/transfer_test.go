@@ -372,6 +372,31 @@ func TestWaitingForTheSendersPaceIsNoQueueInTheNetwork(t *testing.T) {
 	})
 }
 
+// A slowWriter takes a millisecond over each pair.
+type slowWriter struct{ storage.Engine }
+
+type slowPairs struct{ storage.Stage }
+
+func (w slowWriter) Stage(id ranges.RangeID) storage.Stage { return slowPairs{w.Engine.Stage(id)} }
+
+func (s slowPairs) Add(key, value []byte) error {
+	time.Sleep(time.Millisecond)
+	return s.Stage.Add(key, value)
+}
+
+func TestWaitingForTheReceiverIsNoQueueInTheNetwork(t *testing.T) {
+	scenario(t, func(t *testing.T, n *network, from, _ *peer) {
+		n.peers[3] = newPeer(t, 3, slowWriter{memengine.New()}, nil)
+		from.serveClients()
+		s := from.offer(2, 3, pattern{pairs: 4000, valueBytes: 4000}, ranges.Balance)
+		time.Sleep(3 * time.Second)
+		if stats := n.peers[3].Stats(); stats.RateBytesPerS != int64(pace.Steady) {
+			t.Errorf("%+v", stats)
+		}
+		succeeds(t, s)
+	})
+}
+
 func TestASlowReceiverDoesNotHoldUpAnother(t *testing.T) {
 	scenario(t, func(t *testing.T, n *network, from, slow *peer) {
 		n.add(3)
