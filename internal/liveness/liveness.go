@@ -69,8 +69,8 @@ type Tracker struct {
 	stalled    bool             // This node's disk, as of the last Tick.
 
 	// See slow.go.
-	accused, slow bool // Some peer finds this node slow; most do.
-	nextProbe     clock.Time
+	accused, slow bool       // Some peer finds this node slow; most do.
+	probeAt       clock.Time // Zero if none is wanted.
 	probedLog     uint64
 	reprobe       bool
 	comparedAt    clock.Time
@@ -163,6 +163,7 @@ func (t *Tracker) Receive(from ranges.NodeID, b *wire.Beat, now clock.Time) {
 		t.withdraw(p) // The process that held the leases is gone.
 	}
 	changed := b.Full != p.last.Full || b.LowReserve != p.last.LowReserve || (b.OverSessionBudget && !p.last.OverSessionBudget)
+	t.reprobe = t.reprobe || b.Synced != p.last.Synced
 	p.last, p.lastAt = *b, now
 	if changed {
 		t.watcher.Changed(from)

@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
@@ -15,17 +16,21 @@ import (
 // leases need no further argument. A replica that finds no leader has the shunning
 // suspended, which is a pardon. See journal/slow-nodes.md.
 
-// probeGap is the least time between two probes of a peer. It divides no period that
+// probeGap is the time between two probes of a peer, at the least. It divides no period that
 // schedulers commonly have, so probes do not keep missing a pause that recurs.
-const probeGap = 7 * time.Millisecond
+const probeGap = clock.Time(7 * time.Millisecond)
 
-// Probe sends a probe to each peer, if one is due. logged is how far this node's log is
-// durable, so an idle node sends none.
-func (t *Tracker) Probe(now clock.Time, logged uint64, send func(ranges.NodeID, *wire.Probe)) {
-	if (logged == t.probedLog && !t.reprobe) || now < t.nextProbe {
-		return
+// Probe sends a probe to each peer if one is due, and returns when to call it next. logged
+// is how far this node's log is durable. Probes follow writes, here or on a peer, so an idle
+// cluster sends none. But they keep their own time, as a peer that has just written is awake.
+func (t *Tracker) Probe(now clock.Time, logged uint64, send func(ranges.NodeID, *wire.Probe)) clock.Time {
+	if t.probeAt == 0 && (logged != t.probedLog || t.reprobe) {
+		t.probeAt = now - now%probeGap + probeGap
 	}
-	t.probedLog, t.reprobe, t.nextProbe = logged, false, now.Add(probeGap)
+	if t.probeAt == 0 || now < t.probeAt {
+		return cmp.Or(t.probeAt, clock.Never)
+	}
+	t.probedLog, t.reprobe, t.probeAt = logged, false, 0
 	probe := &wire.Probe{Sent: now}
 	for _, p := range t.order {
 		if p.shared > 0 && p.heardLately(now) {
@@ -33,6 +38,7 @@ func (t *Tracker) Probe(now clock.Time, logged uint64, send func(ranges.NodeID, 
 			send(p.Node, probe)
 		}
 	}
+	return clock.Never
 }
 
 // Answered takes the answer to a probe.

@@ -44,7 +44,15 @@ var commands = map[string]func(*script, args){
 	"slow": func(s *script, a args) {
 		hurting(func(n *node) func() { n.slow = duration(a.named["by"]); return func() { n.slow = 0 } })(s, a)
 	},
-	"slow-clock": onNodes(func(n *node) { n.setClockRate(-800_000) }), // To a fifth of its speed, for good.
+	"starve": func(s *script, a args) { // Stopped for "percent=N" of the time. A message takes "work=D".
+		hurting(func(n *node) func() { return n.starveCPU(float64(a.number("percent"))/100, duration(a.named["work"])) })(s, a)
+	},
+	"pause-in-round": hurting(func(n *node) func() { // The store has read the clock, and has not had its turn.
+		n.process.store.Receive(n.others()[0].id, &wire.Message{Kind: wire.KindProbe, Probe: &wire.Probe{Answer: true}})
+		return pause(n)
+	}),
+	"resume-round": onNodes(func(n *node) { slices.Reverse(n.process.held); n.resume() }), // The newest input comes first.
+	"slow-clock":   onNodes(func(n *node) { n.setClockRate(-800_000) }),                   // To a fifth of its speed, for good.
 	"damage": func(s *script, a args) { // Restarts them without their data of the range.
 		onNodes(func(n *node) {
 			n.restartWithout(func(stored storedReplica, _ []*rangeLedger) bool { return stored.home.Range == a.rng })
@@ -76,6 +84,7 @@ var commands = map[string]func(*script, args){
 	"repeat": func(s *script, a args) { s.holds = append(s.holds, a) },
 	"hold":   func(s *script, a args) { s.holds = append(s.holds, a) },
 	"drop":   func(s *script, a args) { s.holds = append(s.holds, a) },
+	"lag":    func(s *script, a args) { s.holds = append(s.holds, a) }, // Delays them "by=D".
 	"pass":   func(s *script, _ args) { s.holds = nil },
 	"delay":  func(s *script, a args) { s.raftDelay = duration(a.named["by"]) }, // All messages but heartbeats between nodes.
 	"trickle": func(s *script, a args) { // Lets one held message through "every=D", until "heal".

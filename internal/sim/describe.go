@@ -25,6 +25,9 @@ func messageType(m *wire.Message) string {
 	if m.Kind == wire.KindRaft {
 		return strings.TrimPrefix(m.Raft.GetType().String(), "Msg")
 	}
+	if m.Kind == wire.KindProbe && m.Probe.Answer {
+		return "ProbeAnswer"
+	}
 	return kindNames[m.Kind]
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
@@ -185,7 +186,11 @@ func (s *script) intercept(from, to ranges.NodeID, m *wire.Message, deliver func
 	for _, hold := range s.holds {
 		matches, keep := true, hold.verb != "drop"
 		for name, want := range hold.named {
-			matches = matches && slices.Contains(strings.Split(want, ","), facts[name])
+			matches = matches && (name == "by" || slices.Contains(strings.Split(want, ","), facts[name]))
+		}
+		if matches && hold.verb == "lag" {
+			s.after(duration(hold.named["by"]), deliver)
+			return true
 		}
 		if matches {
 			if keep {
@@ -299,11 +304,12 @@ func (s *script) rotLog(a args) {
 	}
 }
 
-// offer sends a write every 200 ms for a while, whatever becomes of the earlier ones.
+// offer sends a write every 200 ms, or "every=D", for a while, whatever becomes of the earlier ones.
 func (s *script) offer(a args) {
-	for range duration(a.named["for"]) / (200 * ms) {
+	gap := duration(cmp.Or(a.named["every"], "200ms"))
+	for range duration(a.named["for"]) / gap {
 		request(wire.Put)(s, parseArgs([]string{"put", a.words[0], fmt.Sprint("w", s.now), "&", "quietly"}))
-		s.runFor(200 * ms)
+		s.runFor(gap)
 	}
 }
 

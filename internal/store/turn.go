@@ -47,8 +47,7 @@ func (s *Store) Turn() clock.Time {
 	own := wire.Beat{Healthy: !s.disk.stalled, Stalled: s.disk.stalled, Full: s.node.Settings.DiskFull, Synced: uint64(s.disk.shown)}
 	own.LowReserve, own.OverSessionBudget, own.Stopping = s.node.Settings.LowReserve, s.node.OverSessionBudget, s.node.Resigning
 	next = min(next, s.node.Peers.Tick(now, own, s.sendBeat))
-	s.node.Peers.Probe(now, uint64(s.disk.shown), s.sendProbe)
-	next = min(next, s.answerProbes(now))
+	next = min(next, s.node.Peers.Probe(now, uint64(s.disk.shown), s.sendProbe), s.answerProbes(now))
 	for _, sh := range s.shards {
 		next = min(next, sh.next())
 	}

@@ -1,0 +1,64 @@
+package health
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/clock"
+)
+
+// A fakePeer answers every probe alike.
+type fakePeer struct {
+	distance, queue, sync time.Duration
+	weight                int
+}
+
+// observe probes the peers for some seconds, and returns the verdicts.
+func observe(peers ...fakePeer) (speeds []Speed) {
+	const window = 200 * time.Millisecond
+	delays, now := make([]Delays, len(peers)), clock.Time(time.Hour)
+	for n := range 20 {
+		var subjects []Subject
+		for i, p := range peers {
+			trip := p.distance + time.Duration(min(n, 1))*p.queue // It is idle at first.
+			delays[i].Probed(now)
+			delays[i].Answered(now.Add(trip), now, p.sync)
+			subjects = append(subjects, Subject{Delays: &delays[i], Weight: p.weight, HeardAt: now})
+		}
+		Compare(now, now.Add(window), subjects)
+		now = now.Add(window)
+	}
+	for i := range delays {
+		speeds = append(speeds, delays[i].Speed())
+	}
+	return speeds
+}
+
+func TestAPeerIsSlowOnlyBesideTheOthers(t *testing.T) {
+	const ms = time.Millisecond
+	queues := func(queue time.Duration) fakePeer { return fakePeer{ms, queue, ms, 100} }
+	syncs := func(sync time.Duration) fakePeer { return fakePeer{ms, ms, sync, 100} }
+	joiner := fakePeer{ms, 0, ms, 5}
+	for name, tc := range map[string]struct {
+		peers []fakePeer
+		want  Speed // Of the last.
+	}{
+		"mildly slow":               {[]fakePeer{queues(2 * ms), queues(6 * ms)}, Slow},
+		"backlogged":                {[]fakePeer{queues(2 * ms), queues(150 * ms)}, Backlogged},
+		"one of two slow ones":      {[]fakePeer{queues(ms), queues(ms), queues(9 * ms), queues(9 * ms)}, Slow},
+		"a slow disk":               {[]fakePeer{syncs(ms), syncs(100 * ms)}, Slow},
+		"a disk busy with a move":   {[]fakePeer{syncs(ms), syncs(15 * ms)}, Prompt},
+		"all disks stalled":         {[]fakePeer{syncs(time.Second), syncs(2 * time.Second)}, Prompt},
+		"the longest in overload":   {[]fakePeer{queues(60 * ms), queues(190 * ms)}, Prompt},
+		"busy among idle ones":      {[]fakePeer{queues(0), queues(0), queues(2 * ms)}, Prompt},
+		"far away":                  {[]fakePeer{queues(ms), {80 * ms, ms, ms, 100}}, Prompt},
+		"loaded beside new nodes":   {[]fakePeer{joiner, joiner, joiner, queues(8 * ms), queues(9 * ms)}, Prompt},
+		"with none to compare with": {[]fakePeer{queues(150 * ms)}, Prompt},
+	} {
+		got := observe(tc.peers...)
+		if got[len(got)-1] != tc.want || (tc.want == Prompt && slices.Max(got) != Prompt) {
+			t.Errorf("%s: the verdicts are %v, and the last should be %v", name, got, tc.want)
+		}
+	}
+}
