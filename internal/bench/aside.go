@@ -36,7 +36,11 @@ func (r *rig) connect(ctx context.Context, perNode int) (load.Sender, error) {
 	if r.spec.Door != DoorRedis {
 		return load.Native(r.client), nil
 	}
-	pool := door.NewPool(perNode, r.cluster.Keys().Dialing())
+	depth := 4096
+	if r.spec.Run == "surge" {
+		depth = surgePipelineDepth
+	}
+	pool := door.NewPool(perNode, depth, r.cluster.Keys().Dialing())
 	r.doors = append(r.doors, pool)
 	return pool, openDoors(ctx, r.cluster.Nodes(), pool)
 }
@@ -58,7 +62,7 @@ func (r *rig) useDoor(ctx context.Context) error {
 		return nil
 	}
 	perNode := 8
-	if r.spec.Run == "hotkey" {
+	if r.spec.Run == "hotkey" || r.spec.Run == "surge" {
 		perNode = hotkeyConnections
 	}
 	send, err := r.connect(ctx, perNode)

@@ -1,4 +1,10 @@
 package bench
 
-// divideCores does nothing: macOS has no way to tie a process to cores.
-func divideCores([]int) (undo func(), _ error) { return func() {}, nil }
+// A coreDivision does nothing: macOS has no way to tie a process to cores.
+type coreDivision struct{}
+
+func divideCores(int) (*coreDivision, error) { return nil, nil }
+func (*coreDivision) give(int, int) error    { return nil }
+func (*coreDivision) squeeze([]int) error    { return nil }
+func (*coreDivision) leaveNodesCores() error { return nil }
+func (*coreDivision) undo()                  {}

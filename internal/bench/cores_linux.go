@@ -9,26 +9,67 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// divideCores confines the processes to a third of this one's cores, and this one to
-// the rest until undo is called.
-func divideCores(pids []int) (undo func(), _ error) {
-	var all, theirs, ours unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &all); err != nil || all.Count() < 2 {
-		return func() {}, err
+// A coreDivision gives each node cores of its own, about half of them in all, and leaves
+// the rest to this process. If there are too few, nodes share them.
+type coreDivision struct {
+	all     unix.CPUSet
+	nodes   []int // Their cores.
+	perNode int
+}
+
+func divideCores(nodes int) (*coreDivision, error) {
+	d := new(coreDivision)
+	if err := unix.SchedGetaffinity(0, &d.all); err != nil || d.all.Count() < 2 {
+		return d, err
 	}
-	for core := 0; theirs.Count()+ours.Count() < all.Count(); core++ {
-		if all.IsSet(core) && theirs.Count() < max(1, all.Count()/3) {
-			theirs.Set(core)
-		} else if all.IsSet(core) {
-			ours.Set(core)
+	half := (d.all.Count() + 1) / 2
+	d.perNode = max(1, half/nodes)
+	for core := 0; len(d.nodes) < min(half, nodes*d.perNode); core++ {
+		if d.all.IsSet(core) {
+			d.nodes = append(d.nodes, core)
 		}
 	}
-	err := confine(os.Getpid(), &ours)
-	for _, pid := range pids {
-		err = errors.Join(err, confine(pid, &theirs))
-	}
-	return func() { _ = confine(os.Getpid(), &all) }, err // At worst the read-back is slower.
+	return d, nil
 }
+
+// leaveNodesCores confines this process to the other cores, until undo is called.
+func (d *coreDivision) leaveNodesCores() error { return d.leave(d.nodes) }
+
+func (d *coreDivision) leave(cores []int) error {
+	ours := d.all
+	for _, core := range cores {
+		ours.Clear(core)
+	}
+	return confine(os.Getpid(), &ours)
+}
+
+// squeeze confines the processes to one core, and this process to all the others.
+func (d *coreDivision) squeeze(pids []int) error {
+	if len(d.nodes) == 0 {
+		return nil
+	}
+	var one unix.CPUSet
+	one.Set(d.nodes[0])
+	err := d.leave(d.nodes[:1])
+	for _, pid := range pids {
+		err = errors.Join(err, confine(pid, &one))
+	}
+	return err
+}
+
+// give confines the process of the node with the given index.
+func (d *coreDivision) give(index, pid int) error {
+	if len(d.nodes) == 0 {
+		return nil
+	}
+	var cores unix.CPUSet
+	for i := range d.perNode {
+		cores.Set(d.nodes[(index*d.perNode+i)%len(d.nodes)])
+	}
+	return confine(pid, &cores)
+}
+
+func (d *coreDivision) undo() { _ = confine(os.Getpid(), &d.all) } // At worst the read-back is slower.
 
 // confine sets the cores of every thread. Later threads inherit them.
 func confine(pid int, cores *unix.CPUSet) error {

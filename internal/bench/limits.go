@@ -87,13 +87,8 @@ func (r *Report) Judge() {
 		r.judgeOutages(&l)
 	case "starve":
 		r.judgeStarving(&l)
-	case "overload":
-		l.atLeast("the share of the peak that was still served", r.Figures["kept"], 0.85)
-		l.atMost("a node's memory ÷ --memory", r.Figures["memory_over_budget"], 1.25)
-		l.atMost("the time until p99 was normal again (s)", r.Figures["recovered_s"], 3)
-		if r.Figures["recovered_s"] < 0 {
-			l.misses = append(l.misses, "p99 was never normal again")
-		}
+	case "surge":
+		r.judgeSurge(&l)
 	case "idle":
 		l.atMost("a node's CPU (%)", r.Figures["cpu_percent_per_node"], 2)
 		l.atMost("a replica's memory (KB)", r.Figures["memory_kb_per_replica"], 10)

@@ -23,7 +23,6 @@ const (
 	metricMemory    = "process_resident_memory_bytes"
 	metricBudget    = "drover_memory_budget_bytes"
 	metricElections = "drover_elections_total"
-	metricDeposed   = `drover_replica_events_total{kind="stepped_down"}`
 	metricMessages  = "drover_messages_sent_total"
 	metricSnapshots = "drover_snapshots_sent_total"
 	metricLogBytes  = "drover_log_disk_bytes"

@@ -39,7 +39,7 @@ type Report struct {
 	Figures         Figures      `json:"figures,omitempty"`
 	Mix             []Strand     `json:"mix,omitempty"`
 	Faults          []*Fault     `json:"faults,omitempty"`
-	Phases          []Phase      `json:"phases,omitempty"`
+	Phases          []*Phase     `json:"phases,omitempty"`
 	SlowSeconds     *SlowSeconds `json:"slow_seconds,omitempty"`
 
 	// windows.go defines these.

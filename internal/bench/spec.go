@@ -89,9 +89,9 @@ func Kinds() []Kind {
 	starve.Run, starve.Before = "starve", 30*time.Second
 	starve.Starving = Starving{Faults: StarveFaults, Victims: StarveVictims, Length: 40 * time.Second}
 
-	overload := failover
-	overload.Run, overload.Before = "overload", 30*time.Second
-	overload.Rates = grow.Rates.Times(0.3) // Where the search for the peak starts.
+	surge := grow
+	surge.Run, surge.Nodes, surge.NodesEnd, surge.Before = "surge", 5, 9, 30*time.Second
+	surge.Rates = grow.Rates.Times(0.4) // Where the search for the peak starts.
 
 	hotkey := failover
 	hotkey.Run, hotkey.Door = "hotkey", DoorRedis
@@ -107,7 +107,7 @@ func Kinds() []Kind {
 		{"Drain nodes under traffic, then lose one for good", shrink, (*rig).shrink},
 		{"Stop, kill, pause, cut off and slow one node at a time", failover, (*rig).failover},
 		{"Starve one node at a time of CPU, disk or network", starve, (*rig).starve},
-		{"Find the peak rate, offer twice that, and fall back", overload, (*rig).overload},
+		{"Offer far more than the peak rate, and add nodes meanwhile", surge, (*rig).surge},
 		{"Add one very busy key, and see whether the others suffer", hotkey, (*rig).hotkey},
 		{"Measure what many ranges cost when nothing happens", idle, (*rig).idle},
 	}

@@ -33,6 +33,7 @@ import (
 type Pool struct {
 	tls     *tls.Config
 	perNode int
+	depth   int
 
 	mu            sync.Mutex
 	reads, writes lane
@@ -60,9 +61,10 @@ func (l *lane) pick() *conn {
 }
 
 // NewPool returns a pool that opens perNode connections to each node for reads,
-// and as many for writes. A nil config means no TLS.
-func NewPool(perNode int, config *tls.Config) *Pool {
-	p := &Pool{tls: config, perNode: perNode}
+// and as many for writes. A connection refuses requests while depth of them are
+// unanswered. A nil config means no TLS.
+func NewPool(perNode, depth int, config *tls.Config) *Pool {
+	p := &Pool{tls: config, perNode: perNode, depth: depth}
 	p.reads.Store(new([]*conn))
 	p.writes.Store(new([]*conn))
 	return p
@@ -82,7 +84,7 @@ func (p *Pool) Add(ctx context.Context, addr string) error {
 			if err != nil {
 				return err
 			}
-			c := &conn{socket: rawio.Wrap(socket), wake: make(chan struct{}, 1), replies: make(chan awaited, maxAwaited)}
+			c := &conn{socket: rawio.Wrap(socket), wake: make(chan struct{}, 1), replies: make(chan awaited, p.depth)}
 			go c.writeLoop()
 			go c.readLoop()
 			lane.Store(new(append(slices.Clone(*lane.Load()), c)))
@@ -118,7 +120,6 @@ func (p *Pool) Pipelines() (all []load.Sender) {
 }
 
 const (
-	maxAwaited    = 4096
 	maxGathered   = 32 // Commands in one write, before the next go elsewhere.
 	deadlineCheck = time.Second
 )

@@ -29,7 +29,7 @@ func ask(t *testing.T, op wire.Op, reply string) (resp wire.Response, err error)
 			}()
 		}
 	}()
-	p := NewPool(1, nil)
+	p := NewPool(1, 4096, nil)
 	defer p.Close()
 	if err := p.Add(t.Context(), l.Addr().String()); err != nil {
 		t.Fatal(err)

@@ -3,6 +3,7 @@
 package load
 
 import (
+	"cmp"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -42,19 +43,20 @@ func (d *Driver) now() time.Duration { return time.Since(d.start) }
 // A call takes one request through all its pages and retries.
 type call struct {
 	d        *Driver
+	via      Sender // Nil for the driver's.
 	req      wire.Request
 	deadline time.Duration
 	pairs    []wire.Pair
 	pause    time.Duration // Before the next retry.
-	meek     bool          // It takes a refusal as overload for its answer.
-	// done gets a final answer, or else wire.Unavailable, wire.Overloaded or
-	// wire.Unknown and the reason. It must clone an answer that it keeps.
+	once     bool          // It is not tried again.
+	// done gets a final answer, or else wire.Unavailable or wire.Unknown and the
+	// reason. It must clone an answer that it keeps.
 	done func(*wire.Response, error)
 }
 
 func (c *call) try() {
 	if left := c.deadline - c.d.now(); left > 0 {
-		c.d.send.Start(c.req, left, c.answered)
+		cmp.Or(c.via, c.d.send).Start(c.req, left, c.answered)
 	} else {
 		c.done(&wire.Response{Code: wire.Unavailable}, errors.New("its time ran out before it could be sent"))
 	}
@@ -65,9 +67,7 @@ func (c *call) answered(resp wire.Response, err error) {
 	switch {
 	case errors.Is(err, client.ErrUnknown):
 		c.done(&wire.Response{Code: wire.Unknown}, err)
-	case c.meek && errors.Is(err, client.ErrOverloaded):
-		c.done(&wire.Response{Code: wire.Overloaded}, err)
-	case errors.Is(err, client.ErrClosed), err != nil && c.d.now()+c.pause > c.deadline:
+	case errors.Is(err, client.ErrClosed), err != nil && (c.once || c.d.now()+c.pause > c.deadline):
 		c.done(&wire.Response{Code: wire.Unavailable}, err)
 	case err != nil:
 		if errors.Is(err, client.ErrOverloaded) {

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/bench/tally"
 	"github.com/drover-kv/drover/internal/local"
 	"github.com/drover-kv/drover/internal/wire"
@@ -34,6 +36,8 @@ type Loop struct {
 	stopAt  atomic.Int64 // A time.Duration.
 	active  sync.WaitGroup
 	ballast []byte
+	open    atomic.Int64 // The requests of Callers who retry at once.
+	unknown atomic.Int64
 
 	writers  int           // Started so far.
 	changeAt *atomic.Int64 // When the latest of them are to end.
@@ -44,7 +48,7 @@ func (d *Driver) Start(rates workload.Rates) *Loop {
 	l := &Loop{d: d, rates: rates, recorder: tally.NewRecorder(d.start, d.workload.Layout().Ranges)}
 	l.stopAt.Store(math.MaxInt64)
 	l.ballast = makeRoom(rates)
-	l.startWriters(rates, d.now()+10*time.Millisecond)
+	l.startWriters(rates, Callers{}, d.now()+10*time.Millisecond)
 	l.active.Go(func() {
 		for n := 1; d.now() < time.Duration(l.stopAt.Load()); n++ {
 			if time.Sleep(100 * time.Millisecond); n%20 == 0 {
@@ -55,23 +59,14 @@ func (d *Driver) Start(rates workload.Rates) *Loop {
 	return l
 }
 
-// Offer changes the rates from the next second on, and returns when that is. The
-// requests at these rates are not tried again if they are refused as overload.
-func (l *Loop) Offer(rates workload.Rates) time.Time {
-	at := time.Now().Add(10 * time.Millisecond).Truncate(time.Second).Add(time.Second)
-	l.changeAt.Store(int64(at.Sub(l.d.start)))
-	l.startWriters(rates, at.Sub(l.d.start))
-	return at
-}
-
-func (l *Loop) startWriters(rates workload.Rates, first time.Duration) {
+func (l *Loop) startWriters(rates workload.Rates, callers Callers, first time.Duration) {
 	writers, gap := max(2, int(math.Ceil(rates.Total()/writerRate))), float64(time.Second)/rates.Total()
-	meek, end := l.writers > 0, new(atomic.Int64)
+	end := new(atomic.Int64)
 	end.Store(math.MaxInt64)
 	for i := range writers {
 		g := l.d.workload.Generator(l.writers+i, rates)
 		l.active.Go(func() {
-			l.write(g, meek, end, func(n int) time.Duration { return first + time.Duration(gap*float64(n*writers+i)) })
+			l.write(g, callers, end, func(n int) time.Duration { return first + time.Duration(gap*float64(n*writers+i)) })
 		})
 	}
 	l.writers, l.changeAt = l.writers+writers, end
@@ -94,7 +89,7 @@ func makeRoom(rates workload.Rates) (ballast []byte) {
 	return ballast
 }
 
-func (l *Loop) write(g *workload.Generator, meek bool, end *atomic.Int64, schedule func(n int) time.Duration) {
+func (l *Loop) write(g *workload.Generator, callers Callers, end *atomic.Int64, schedule func(n int) time.Duration) {
 	var through time.Duration
 	for n := 0; ; n++ {
 		due := schedule(n)
@@ -104,7 +99,14 @@ func (l *Loop) write(g *workload.Generator, meek bool, end *atomic.Int64, schedu
 		if due >= time.Duration(min(l.stopAt.Load(), end.Load())) {
 			return
 		}
-		l.send(g.Next(due), meek)
+		switch {
+		case callers.Attempts == 0:
+			l.send(g.Next(due))
+		case through-time.Second >= time.Duration(end.Load()):
+			return // A load that has fallen behind must not run on into the next.
+		case callers.Count == 0 || l.open.Load() < callers.Count:
+			l.sendAttempts(g.Next(due), callers.Attempts)
+		}
 	}
 }
 
@@ -117,29 +119,32 @@ func (d *Driver) awaitTick(due time.Duration) time.Duration {
 	return now
 }
 
-func (l *Loop) send(op *workload.Op, meek bool) {
+func (l *Loop) send(op *workload.Op) {
 	l.active.Add(1)
 	l.recorder.Begin(op)
 	sent := l.d.now()
-	c := &call{d: l.d, req: op.Request, meek: meek, deadline: op.Due + tally.GiveUp, done: func(resp *wire.Response, err error) {
+	c := &call{d: l.d, req: op.Request, deadline: op.Due + tally.GiveUp, done: func(resp *wire.Response, err error) {
 		now := l.d.now()
 		l.d.workload.Finish(op, resp, now)
-		if resp.Code == wire.Overloaded {
-			l.recorder.Refuse(op, sent, now)
-			l.active.Done()
-			return
-		}
-		l.recorder.End(op, sent, now, err != nil)
-		if err != nil && l.d.failure.Load() == nil {
-			first := fmt.Errorf("%s, due at %s: %w", op.Request.Key, l.d.start.Add(op.Due).Format(time.TimeOnly), err)
-			l.d.failure.CompareAndSwap(nil, &first)
-		}
+		l.end(op, op.Request.Key, sent, now, err)
 		l.active.Done()
 	}}
 	if left := c.deadline - sent; left > 0 {
 		l.d.send.Start(c.req, left, c.answered)
 	} else {
 		c.try()
+	}
+}
+
+// end records how op, which is on the given key, has ended.
+func (l *Loop) end(op *workload.Op, key []byte, sent, now time.Duration, err error) {
+	l.recorder.End(op, sent, now, err != nil)
+	if errors.Is(err, client.ErrUnknown) {
+		l.unknown.Add(1)
+	}
+	if err != nil && l.d.failure.Load() == nil {
+		first := fmt.Errorf("%s, due at %s: %w", key, l.d.start.Add(op.Due).Format(time.TimeOnly), err)
+		l.d.failure.CompareAndSwap(nil, &first)
 	}
 }
 

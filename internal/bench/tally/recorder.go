@@ -89,7 +89,7 @@ func (r *Recorder) End(op *workload.Op, sent, now time.Duration, failed bool) {
 	}
 }
 
-// Refuse is End for an op that was turned away as overload, and not tried again.
+// Refuse is End for an op that was turned away as overload.
 func (r *Recorder) Refuse(op *workload.Op, sent, now time.Duration) {
 	if op.Class != workload.Read {
 		r.stalls[op.Range].end(now, true)

@@ -171,6 +171,19 @@ func (s Series) Window(from, to int64) Window {
 	}
 }
 
+// AnsweredP99Ms returns p99 of those seconds' reads and writes together.
+func (s Series) AnsweredP99Ms(from, to int64) float64 {
+	var all Histogram
+	for unix := from; unix < to; unix++ {
+		if second := s[unix]; second != nil {
+			all.merge(second.Reads)
+			all.merge(second.Writes)
+			all.merge(second.Hot)
+		}
+	}
+	return all.ms(99)
+}
+
 // SlowestMs returns the longest that any request of those seconds took.
 func (s Series) SlowestMs(from, to int64) (slowest float64) {
 	for unix := from; unix < to; unix++ {
