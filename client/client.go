@@ -28,8 +28,13 @@
 //
 // Anything else that the cluster keeps refusing, as it does when a range has
 // lost its majority, fails with ErrNotApplied after about 4 seconds.
-// Under lasting overload the excess fails at once, with [ErrOverloaded] as well.
 // An error caused by the context also wraps the context's error.
+//
+// # Overload
+//
+// An operation is sent only when its node has credit for it, and otherwise waits
+// in the Client. If it has waited for a second, it fails with [ErrOverloaded] and
+// [ErrNotApplied], and you may try again at once.
 package client
 
 import (
@@ -58,10 +63,8 @@ var (
 	// fail this way.
 	ErrUnknown = router.ErrUnknown
 
-	// ErrOverloaded accompanies ErrNotApplied when the cluster has been sent more
-	// than it can serve for over a second. Pause before trying again. If many
-	// refused puts come again, or refusals come to several times the answers, calls
-	// wait their turn for up to 4 seconds before they fail this way.
+	// ErrOverloaded accompanies ErrNotApplied when the cluster is sent more than it
+	// can serve. See Overload in the package's documentation.
 	ErrOverloaded = router.ErrOverloaded
 
 	// ErrClosed accompanies ErrNotApplied or ErrUnknown after Close.

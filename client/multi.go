@@ -12,8 +12,7 @@ import (
 	"github.com/drover-kv/drover/internal/wire"
 )
 
-// fanOut is how many keys of one multi-key operation are in flight at once. At
-// the largest value, that many still fit what the router allows one range.
+// fanOut is how many keys of one multi-key operation are in flight at once.
 const fanOut = 48
 
 // MultiGet returns the values of keys, in the same order. A missing key's value

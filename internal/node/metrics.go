@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/drover-kv/drover/internal/admission"
 	"github.com/drover-kv/drover/internal/control/latency"
 	"github.com/drover-kv/drover/internal/replica"
 	"github.com/drover-kv/drover/internal/wire"
@@ -62,6 +63,18 @@ func (t *timing) recordN(d time.Duration, n int) {
 	for ; t.pacer != nil && n > 0; n-- {
 		t.pacer(d)
 	}
+}
+
+// count returns how many durations there have been, and how many were in the buckets above limit's.
+func (t *timing) count(limit time.Duration) (all, longer admission.Cost) {
+	for i := range t.counts {
+		n := admission.Cost(t.counts[i].Load())
+		all += n
+		if firstBucket<<i >= 2*limit {
+			longer += n
+		}
+	}
+	return all, longer
 }
 
 // Describe implements prometheus.Collector.
@@ -123,6 +136,13 @@ func counters[K comparable](f promauto.Factory, name, help, label string, values
 // timeServed returns the total time that answered requests have spent in this node.
 func (m *meter) timeServed() time.Duration {
 	return time.Duration(m.write.sum.Load()+m.read.sum.Load()) * time.Microsecond
+}
+
+// servedCost is transport.Services.Served. It reads the histograms, so it costs a request nothing.
+func (m *meter) servedCost() (all, late admission.Cost) {
+	reads, lateReads := m.read.count(admission.Late)
+	writes, lateWrites := m.write.count(admission.Late)
+	return reads + writes*admission.WriteCost, lateReads + lateWrites*admission.WriteCost
 }
 
 // served leaves refusals out of the latencies, which they would flatter.

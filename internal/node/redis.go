@@ -81,13 +81,13 @@ func (d *redisDoor) Start(req wire.Request, timeout time.Duration, done func(wir
 		func(why error) { done(wire.Response{}, fmt.Errorf("%w: %w", router.ErrNotApplied, why)) })
 }
 
-// TryPush implements resp.Backend.
-func (d *redisDoor) TryPush(t *router.Turn, cmd *router.Command, now clock.Time) bool {
+// Push implements resp.Backend.
+func (d *redisDoor) Push(cmd *router.Command, now clock.Time) (waiting <-chan struct{}) {
 	if r := d.router.Load(); r != nil && d.unfit() == nil {
-		return r.TryPush(t, cmd, now)
+		return r.Push(cmd, now)
 	}
 	d.serve(cmd.Timeout, func(r *router.Router) { r.Push(cmd, clock.Now()) }, cmd.Refuse)
-	return true
+	return nil
 }
 
 // openRedis starts answering Redis clients.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/drover-kv/drover/internal/admission"
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/quota"
 	"github.com/drover-kv/drover/internal/ranges"
@@ -158,6 +159,10 @@ func (d *door) offload(s submission) {
 
 // read serves s on one of the workers, or passes it to the loop if its range has no lease.
 func (d *door) read(s submission, workers *pool) {
+	if sinceStart()-s.arrived > admission.Horizon && s.call.Request.Deadline < clock.Now() {
+		d.finish(s, wire.Response{Code: wire.Expired}, (*transport.Call).ReplySoon) // Its client has given up.
+		return
+	}
 	buf := readBuffers.Get().(*[readBufferBytes]byte)
 	defer readBuffers.Put(buf)
 	resp, served, err := d.store.TryRead(&s.call.Request, buf[:0])

@@ -2,11 +2,14 @@ package node
 
 import (
 	"net"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/drover-kv/drover/internal/admission"
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/quota"
 	"github.com/drover-kv/drover/internal/ranges"
@@ -44,9 +47,10 @@ func (d stuckDisk) TryRead(req *wire.Request, _ []byte) (wire.Response, bool, er
 	return wire.Response{Value: req.Key}, true, nil
 }
 
-func TestAStuckReadHoldsUpNoOther(t *testing.T) {
+// serveStuck connects to a node with so many readers, and a stuckDisk.
+func serveStuck(t *testing.T, readers int) (_ *transport.Conn, unstick func()) {
 	stuck := make(stuckDisk)
-	d := &door{loop: newTestLoop(t, nil), readers: newPool(4), quota: quota.OrDefault(nil), meter: newMeter(prometheus.NewRegistry()), store: stuck}
+	d := &door{loop: newTestLoop(t, nil), readers: newPool(readers), quota: quota.OrDefault(nil), meter: newMeter(prometheus.NewRegistry()), store: stuck}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -57,11 +61,38 @@ func TestAStuckReadHoldsUpNoOther(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer d.readers.close()
-	defer server.Close()
-	defer conn.Close()
-	defer close(stuck)
+	unstick = sync.OnceFunc(func() { close(stuck) })
+	t.Cleanup(func() {
+		unstick()
+		conn.Close()
+		server.Close()
+		d.readers.close()
+	})
+	return conn, unstick
+}
 
+func TestAReadThatHasExpiredInTheQueueIsDropped(t *testing.T) {
+	conn, unstick := serveStuck(t, 1)
+	got := make(answers, 4)
+	send := func(key string, until clock.Time) {
+		if err := conn.Send(&wire.Request{Op: wire.Get, Range: ranges.FirstRange, Key: []byte(key)}, until, got); err != nil {
+			t.Fatal(err)
+		}
+	}
+	send("stuck", clock.Now().Add(time.Minute))
+	send("hasty", clock.Now().Add(time.Millisecond))
+	send("patient", clock.Now().Add(time.Minute))
+	send("cached", clock.Now().Add(time.Minute))
+	<-got // All have arrived.
+	time.Sleep(2 * admission.Horizon)
+	unstick()
+	if values := []string{<-got, <-got, <-got}; !slices.Equal(values, []string{"stuck", "", "patient"}) {
+		t.Errorf("the reads brought %q", values)
+	}
+}
+
+func TestAStuckReadHoldsUpNoOther(t *testing.T) {
+	conn, _ := serveStuck(t, 4)
 	got := make(answers, 8)
 	for _, step := range []struct {
 		op  wire.Op

@@ -223,7 +223,7 @@ func (w *worker) start() {
 		loop: w.loop, readers: w.clientReads, bulkReaders: w.bulkReads, quota: w.quota, meter: w.meter,
 		store: w.store, locate: w.control.Locate, fail: w.fail,
 	}
-	w.server.Activate(transport.Services{Self: w.self(), Peers: w.peers, Snapshots: w.transfers.Serve, Clients: clients})
+	w.server.Activate(transport.Services{Self: w.self(), Peers: w.peers, Snapshots: w.transfers.Serve, Clients: clients, Served: w.meter.servedCost})
 	w.routeRedis(clients)
 }
 

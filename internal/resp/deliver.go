@@ -74,7 +74,6 @@ func (p *pipeline) announce() {
 
 // pause is called by the reader before it waits for anything.
 func (p *pipeline) pause() {
-	p.turn.End()
 	p.mu.Lock()
 	p.reading = false
 	p.offer()

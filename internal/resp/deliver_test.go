@@ -27,9 +27,9 @@ func (b bracketed) Start(req wire.Request, _ time.Duration, done func(wire.Respo
 	b.work <- func() { done(b.apply(req), nil) }
 }
 
-func (b bracketed) TryPush(_ *router.Turn, cmd *router.Command, _ clock.Time) bool {
+func (b bracketed) Push(cmd *router.Command, _ clock.Time) <-chan struct{} {
 	b.Start(wire.Request{Op: cmd.Op, Key: cmd.Key}, cmd.Timeout, cmd.To.Receive)
-	return true
+	return nil
 }
 
 func TestAClientThatDoesNotReadHoldsUpNoAnswersAndLosesNoBytes(t *testing.T) {
@@ -86,7 +86,7 @@ func TestABulkLoadIsSlowedNotRefused(t *testing.T) {
 	})
 	d := open(t, func(d *door) { d.Backend, d.budget = r, time.Minute })
 	defer d.stop()
-	// Together they have more than the router takes for one range.
+	// Together they have far more than the node gives credit for.
 	const conns, depth = 40, 1000
 	var pipeline strings.Builder
 	for i := range depth {
@@ -104,33 +104,38 @@ func TestABulkLoadIsSlowedNotRefused(t *testing.T) {
 	}
 }
 
-func TestWhileACommandWaitsItsTurnEarlierOnesAreAnswered(t *testing.T) {
-	cluster := routertest.New(t, 3)
-	cluster.Split("m")
-	r := router.New(router.Config{Seeds: cluster.Addrs(1)})
-	defer r.Close()
-	room := make(chan struct{})
-	cluster.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
-		if string(call.Request.Key) != "crowd" {
-			return false
-		}
-		go func() {
-			<-room
-			call.Reply(wire.Response{})
-		}()
-		return true
-	})
-	d := open(t, func(d *door) { d.Backend, d.budget = r, time.Hour })
-	defer d.stop()
-	makeRoom := sync.OnceFunc(func() { close(room) })
-	defer makeRoom()
-	c := d.dial()
-	c.script("SET a 0 => OK\nSET z 0 => OK") // So that the router knows both ranges.
-	for range 3 {
-		r.Start(wire.Request{Op: wire.Put, Key: []byte("crowd"), Value: make([]byte, wire.MaxValueBytes)}, time.Hour, func(wire.Response, error) {})
+// A creditless Backend has the key "late" wait for credit, and counts the commands that it is given.
+type creditless struct {
+	counting
+	credit chan struct{}
+}
+
+func (b *creditless) Push(cmd *router.Command, now clock.Time) <-chan struct{} {
+	if string(cmd.Key) != "late" {
+		return b.counting.Push(cmd, now)
 	}
-	c.send("SET z 1", "MSET y 2 a 3", "GET a")
+	sent := make(chan struct{})
+	go func() {
+		<-b.credit
+		b.counting.Push(cmd, now)
+		close(sent)
+	}()
+	return sent
+}
+
+func TestWhileACommandWaitsForCreditEarlierOnesAreAnsweredAndNoMoreAreRead(t *testing.T) {
+	backend := &creditless{counting: counting{fake: &fake{data: map[string][]byte{}}}, credit: make(chan struct{})}
+	d := open(t, func(d *door) { d.Backend, d.budget = backend, time.Hour })
+	defer d.stop()
+	giveCredit := sync.OnceFunc(func() { close(backend.credit) })
+	defer giveCredit()
+	c := d.dial()
+	c.send("SET z 1", "SET late 2", "GET z")
 	c.expect("OK")
-	makeRoom()
-	c.expect("OK", "'3'")
+	time.Sleep(quietTime)
+	if n := backend.pushed.Load(); n != 1 {
+		t.Errorf("%d commands were pushed", n)
+	}
+	giveCredit()
+	c.expect("OK", "'1'")
 }

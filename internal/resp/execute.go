@@ -31,18 +31,17 @@ func (p *pipeline) start(due []*command) {
 	}
 }
 
-// push hands the backend the command that the reader has just read. In a crowd it
-// waits, and meanwhile reads no more: that is what slows a bulk load down.
+// push hands the backend the command that the reader has just read. While a part waits
+// for credit, the reader reads no more: that is what slows a deep pipeline down.
 func (p *pipeline) push(c *command) {
-	read := p.now
 	for i := range c.parts {
 		if i > 0 && !c.op.Writes() && !p.prepareRead(&c.parts[i]) {
 			c.parts[i].Refuse(errUnwanted)
 			continue
 		}
-		for !p.server.Backend.TryPush(&p.turn, &c.parts[i].Command, p.now) {
+		if waiting := p.server.Backend.Push(&c.parts[i].Command, p.now); waiting != nil {
 			p.pause()
-			p.turn.Await(p.server.budget/2 - p.now.Sub(read)) // The rest is for the answer.
+			<-waiting
 			p.resume(false, true)
 		}
 	}

@@ -46,8 +46,8 @@ func (f *fake) Start(req wire.Request, timeout time.Duration, done func(wire.Res
 	}()
 }
 
-// TryPush carries out a lane's commands one at a time. When one fails, so do those behind it.
-func (f *fake) TryPush(_ *router.Turn, cmd *router.Command, _ clock.Time) bool {
+// Push carries out a lane's commands one at a time. When one fails, so do those behind it.
+func (f *fake) Push(cmd *router.Command, _ clock.Time) <-chan struct{} {
 	f.mu.Lock()
 	if f.lanes == nil {
 		f.lanes = map[*router.Lane][]*router.Command{}
@@ -60,7 +60,7 @@ func (f *fake) TryPush(_ *router.Turn, cmd *router.Command, _ clock.Time) bool {
 	} else if first {
 		go f.run(cmd)
 	}
-	return true
+	return nil
 }
 
 func (f *fake) run(cmd *router.Command) {

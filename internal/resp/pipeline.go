@@ -8,7 +8,6 @@ import (
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/quota"
 	"github.com/drover-kv/drover/internal/rawio"
-	"github.com/drover-kv/drover/internal/router"
 )
 
 const (
@@ -43,7 +42,6 @@ type pipeline struct {
 	// For the reader only.
 	now     clock.Time // When it last began to run.
 	arrival uint64     // Counts those times. Commands that share it came together.
-	turn    router.Turn
 
 	mu          sync.Mutex
 	room, ready sync.Cond // For the reader, and for the writer.

@@ -285,10 +285,10 @@ type counting struct {
 	pushed, expected atomic.Int32
 }
 
-func (c *counting) TryPush(t *router.Turn, cmd *router.Command, now clock.Time) bool {
+func (c *counting) Push(cmd *router.Command, now clock.Time) <-chan struct{} {
 	c.pushed.Add(1)
 	c.expected.Add(cmd.AnswerBytes)
-	return c.fake.TryPush(t, cmd, now)
+	return c.fake.Push(cmd, now)
 }
 
 func TestShutdownAnswersWhatHasBegun(t *testing.T) {

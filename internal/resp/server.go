@@ -26,7 +26,7 @@ import (
 // A Backend carries out requests. *router.Router is one.
 type Backend interface {
 	Start(req wire.Request, timeout time.Duration, done func(wire.Response, error))
-	TryPush(t *router.Turn, cmd *router.Command, now clock.Time) bool
+	Push(cmd *router.Command, now clock.Time) (waiting <-chan struct{})
 }
 
 // Access is what a connection may do.

@@ -62,7 +62,6 @@ func (a *attempt) conclude(resp wire.Response, news bool) {
 		c.open--
 	}
 	if resp.Code.Final() && !(turnedAway(resp.Code) && c.mayApply()) {
-		c.router.brake.earn()
 		c.finish(resp, nil)
 		return
 	}
@@ -97,9 +96,6 @@ func (c *call) refused(by *node, resp *wire.Response, news bool) {
 		c.fail(nil)
 	case resp.Code == wire.Expired && clock.Now() >= c.until:
 		c.fail(context.DeadlineExceeded) // The machine slept, and the alarm with it.
-	case resp.Code == wire.Overloaded && by.keepsRefusing(clock.Now(), c.setback == error(why)) &&
-		!c.mayApply() && c.router.brake.refuses(&c.req, clock.Now()):
-		c.shed(why)
 	case resp.Code == wire.Overloaded, resp.Code == wire.DiskFull:
 		c.retry(why, false)
 	case resp.Code == wire.NotLeader && resp.Route != nil && resp.Route.Leader == c.refuser:

@@ -41,9 +41,9 @@ func (s *rangeState) weigh(resp *wire.Response) {
 
 // forBulk returns n's second connection if that is fit for use, and otherwise usual.
 // So nothing waits for its dial, or depends on it.
-func (n *node) forBulk(usual *transport.Conn) (owner *node, _ *transport.Conn) {
+func (n *node) forBulk(usual *transport.Conn) *transport.Conn {
 	if conn, _ := n.bulk.reach(); conn != nil {
-		return n.bulk, conn
+		return conn
 	}
-	return n, usual
+	return usual
 }

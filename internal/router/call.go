@@ -21,7 +21,7 @@ const maxHops = 3
 //
 // Invariants:
 //  1. Until it ends, a call is in exactly one place, which will move it on: in
-//     flight, or waiting for a dial, for a lookup, in a lobby or in its range's queue.
+//     flight, or waiting for a dial, for a lookup, for credit or in its range's queue.
 //  2. open counts the attempts since the last wire.Moved that were sent and not
 //     refused. While a write has any, home, req.ID and since do not change.
 //  3. req's slices are not touched once the call has ended.
@@ -32,18 +32,14 @@ type call struct {
 	router *Router
 	done   Receiver
 	lane   *laneCall // If set, the call stands for its head, and has no done, session or attempts of its own.
-	size   int64
 	until  clock.Time
 	spare  time.Duration // See late.
 	system bool
-	slowed bool        // Its caller is. See Turn.
 	ended  atomic.Bool // Set under mu.
-	next   *call       // Its lobby's.
 
 	mu        sync.Mutex // Taken before any other lock.
 	req       wire.Request
-	counted   bool        // Against the router's limits. Not so in a lobby.
-	waited    bool        // It has been in a lobby, and need not go to the back of another.
+	credit    creditWait
 	home      *rangeState // The range that it counts against.
 	first     attempt     // Saves most calls an allocation.
 	open      int
@@ -145,17 +141,16 @@ func (c *call) attemptAt(home *rangeState, ok bool) {
 		return
 	}
 	if home != c.home && !c.moveTo(home) {
-		c.turnAway(&home.lobby, home)
+		c.fail(ErrOverloaded)
 		return
 	}
 	t := home.choose(c.refuser)
-	via := t.node
 	if t.conn != nil && home.bulky(&c.req) {
-		via, t.conn = t.node.forBulk(t.conn)
+		t.conn = t.node.forBulk(t.conn)
 	}
 	switch {
 	case t.conn != nil:
-		c.sendIfRoom(t, via)
+		c.sendWithCredit(t)
 	case t.node != nil:
 		c.setback = errUnreachable
 		c.mu.Unlock()
@@ -170,10 +165,10 @@ func (c *call) attemptAt(home *rangeState, ok bool) {
 func (c *call) moveTo(home *rangeState) bool {
 	needsID := c.req.Op.Writes() && c.lane == nil
 	if c.home != nil {
-		c.home.leave(c.size, c.req.ID)
-		c.req.ID = home.adopt(c.size, needsID)
+		c.home.leave(c.req.ID)
+		c.req.ID = home.adopt(needsID)
 		c.hops, c.refuser = 0, 0
-	} else if id, ok := home.admit(c.size, needsID); ok {
+	} else if id, ok := home.admit(needsID); ok {
 		c.req.ID = id
 	} else {
 		return false
@@ -188,7 +183,7 @@ func (c *call) send(t target) {
 		c.lane.send(t)
 		return
 	}
-	if c.open == 0 && (c.setback != nil || c.waited) {
+	if c.open == 0 && c.setback != nil {
 		c.since = clock.Now() // Otherwise the call has only just begun.
 	}
 	a := &c.first
@@ -199,7 +194,7 @@ func (c *call) send(t target) {
 	}
 	*a = attempt{call: c, home: c.home, target: t, moves: c.moves}
 	c.req.Forward, c.req.Since = t.forward, c.since
-	err := t.conn.Send(&c.req, c.until, a)
+	err := t.conn.SendCosting(c.cost(), &c.req, c.until, a)
 	if err != nil {
 		c.retryUnsent(t.conn, err)
 		return
@@ -256,8 +251,6 @@ func (c *call) ring() {
 		c.mu.Unlock()
 	case c.lastAlarm:
 		c.fail(context.DeadlineExceeded)
-	case !c.counted:
-		c.fail(ErrOverloaded)
 	case c.setback != nil && !c.mayApply():
 		c.losePatience()
 	default:
@@ -305,22 +298,19 @@ func (c *call) finish(resp wire.Response, err error) {
 func (c *call) end() {
 	c.ended.Store(true)
 	c.stopAlarm()
-	c.leave()
+	c.leaveRange()
+	c.credit.end()
+	c.router.calls.Add(-1)
 	c.req, c.done = wire.Request{}, nil // A silent connection may hold on to the call for long.
 	c.mu.Unlock()
-	c.router.lineFor(c.size).leave(c.size)
 }
 
-// leave gives back the call's room, and its session.
-func (c *call) leave() {
+// leaveRange gives back the call's place in its range, and its session.
+func (c *call) leaveRange() {
 	if c.home != nil {
-		c.home.leave(c.size, c.req.ID)
+		c.home.leave(c.req.ID)
+		c.home = nil
 	}
-	if c.counted {
-		c.router.calls.Add(-1)
-		c.router.bytes.Add(-c.size)
-	}
-	c.home, c.counted = nil, false
 }
 
 func resumeAll(calls []*call) {

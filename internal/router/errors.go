@@ -22,7 +22,7 @@ var (
 
 var (
 	errNoRoute     = errors.New("no node has said where the key is; if this lasts, `drover status` shows whether its range has lost its replicas")
-	errShed        = errors.New("the node is being sent more than it can serve")
+	errNoCredit    = errors.New("the node is being sent more than it can serve")
 	errUnreachable = errors.New("no replica of the range can be reached")
 )
 
@@ -44,11 +44,20 @@ func (e *callError) Error() string {
 
 // Unwrap leaves out the setback, so that a dial's timeout cannot pass for the caller's.
 func (e *callError) Unwrap() []error {
-	if e.cause == nil {
+	overloaded := e.setback == errNoCredit && e.outcome == ErrNotApplied
+	switch {
+	case overloaded && (e.cause == nil || e.cause == ErrOverloaded):
+		return refusedAsOverload
+	case e.cause == nil:
 		return []error{e.outcome}
+	case overloaded: // Its deadline came before its refusal.
+		return []error{e.outcome, e.cause, ErrOverloaded}
 	}
 	return []error{e.outcome, e.cause}
 }
+
+// refusedAsOverload saves an allocation for each errors.Is, when there are most of them.
+var refusedAsOverload = []error{ErrNotApplied, ErrOverloaded}
 
 // A refusal is an attempt that got no final answer. It is put into words only if
 // its call fails, which few do.

@@ -44,7 +44,7 @@ type Command struct {
 	// before the caller could decide whether it should.
 	CaughtUp bool
 
-	// AnswerBytes is how long the caller fears that a read's value is. The lines count it
+	// AnswerBytes is how long the caller fears that a read's value is. Its cost counts that
 	// in place of the range's average, if it is more.
 	AnswerBytes int32
 }
@@ -95,19 +95,17 @@ func (cmd *Command) Release(renew bool) {
 	}
 }
 
-// Push is TryPush for a caller that cannot wait in line.
-func (r *Router) Push(cmd *Command, now clock.Time) { r.TryPush(&Turn{left: 1}, cmd, now) }
-
-// TryPush adds cmd to its lane, unless the caller has to wait in line. Then it does nothing
-// and returns false; after t.Await, it will not. Only a command that starts a lane may have to
-// wait, since the chain bounds what the others add. TryPush never blocks, but may run Config.Get.
+// Push adds cmd to its lane. It never blocks, but may run Config.Get. If cmd has to wait for
+// credit, Push returns a channel that is closed when the wait is over, and a caller that would
+// rather be slowed than refused pushes nothing until then. Only a command that starts a lane
+// may have to wait, since the chain bounds what the others add.
 //
 // now is a recent reading of the clock. cmd.Deadline must be within wire.RetryWindow of it.
-func (r *Router) TryPush(t *Turn, cmd *Command, now clock.Time) bool {
+func (r *Router) Push(cmd *Command, now clock.Time) (waiting <-chan struct{}) {
 	req := requestOf(&cmd.Command)
 	if err := req.CheckSizes(); err != nil {
 		cmd.To.Receive(wire.Response{Code: wire.Invalid, Detail: err.Error()}, nil)
-		return true
+		return nil
 	}
 	c := cmd.Lane.lock()
 	why := cmd.Lane.admit(cmd)
@@ -120,9 +118,9 @@ func (r *Router) TryPush(t *Turn, cmd *Command, now clock.Time) bool {
 	case c != nil:
 		c.push(&cmd.Command)
 	default:
-		return r.tryStart(t, cmd, &req, now)
+		return r.startLane(cmd, now)
 	}
-	return true
+	return nil
 }
 
 func (l *Lane) admit(cmd *Command) error {
@@ -142,30 +140,19 @@ func requestOf(cmd *chain.Command) wire.Request {
 	return wire.Request{Op: cmd.Op, Key: cmd.Key, Value: cmd.Value, Expected: cmd.Expected, Delta: cmd.Delta}
 }
 
-// tryStart is TryPush for an empty lane.
-func (r *Router) tryStart(t *Turn, cmd *Command, req *wire.Request, now clock.Time) bool {
+// startLane is Push for an empty lane.
+func (r *Router) startLane(cmd *Command, now clock.Time) (waiting <-chan struct{}) {
 	home, ok := r.table.find(cmd.Key, false)
-	size := int64(req.Size())
-	if ok && cmd.Op == wire.Get {
-		if !cmd.Held.Load() && r.getHere(home, cmd) {
-			return true
-		}
-		size += max(home.rowBytes.Load(), int64(cmd.AnswerBytes)) // Its answer takes room too.
-	}
-	if !t.passes(r, home, ok, size) {
-		if t.vain {
-			cmd.Refuse(ErrOverloaded)
-		}
-		return t.vain
+	if ok && cmd.Op == wire.Get && !cmd.Held.Load() && r.getHere(home, cmd) {
+		return nil
 	}
 	c := r.beginLane(cmd.Lane, &cmd.Command, now, cmd.Timeout)
 	c.chain.Push(&cmd.Command)
-	c.size, c.slowed = size, t.slowed
+	c.answerBytes = cmd.AnswerBytes
 	if c.enter() {
 		c.attemptAt(home, ok)
 	}
-	t.sentOne()
-	return true
+	return c.waitingForCredit()
 }
 
 var valueBuffers = sync.Pool{New: func() any { return new([4 << 10]byte) }}
@@ -202,7 +189,6 @@ func (c *laneCall) endDoubt() *laneCall {
 	next := c.router.beginLane(c.of, read, now, c.timeout)
 	next.chain, next.sessionHome = c.chain, c.sessionHome
 	next.chain.Push(read)
-	next.count()
 	next.mu.Unlock()
 	return next
 }

@@ -129,7 +129,7 @@ func TestAWriteInDoubtCannotOvertakeALaterCommandOfItsLane(t *testing.T) {
 		wait := pipeline(r, lane, time.Minute, "ii")
 		first, second := <-held, <-held
 		c.Intercept(nil)
-		lane.lock().fail(errShed) // As its alarm would.
+		lane.lock().fail(errAbandoned) // As its alarm would.
 		wantOutcomes(t, wait(), "unknown", "unknown")
 
 		want := map[string][]string{"": {}, "r": {"=1"}, "i": {"2"}}[later]

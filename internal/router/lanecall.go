@@ -18,6 +18,8 @@ type laneCall struct {
 	of      *Lane
 	timeout time.Duration
 
+	answerBytes int32 // The first command's AnswerBytes.
+
 	// The rest is guarded by call.mu.
 	chain       chain.Chain
 	sessionHome *rangeState // The range that the chain is aimed at.
@@ -91,7 +93,7 @@ func (c *laneCall) advance() {
 // send makes an attempt at the head, and at all that may follow it. Unlocks.
 func (c *laneCall) send(t target) {
 	now := c.since
-	if c.first.call != nil || c.setback != nil || c.waited {
+	if c.first.call != nil || c.setback != nil {
 		now = clock.Now() // Otherwise the call has only just begun.
 	}
 	if c.first.call == nil {
@@ -113,7 +115,7 @@ func (c *laneCall) sendDue(now clock.Time) {
 		// Send takes the request through a pointer, so one on the stack would escape.
 		*l = link{call: c, home: c.home, target: c.target, attempt: c.chain.Send(&c.req, now, c.home.openSession)}
 		c.req.Forward = c.target.forward
-		err := c.target.conn.Send(&c.req, cmd.Deadline, l)
+		err := c.target.conn.SendCosting(c.cost(), &c.req, cmd.Deadline, l)
 		if err != nil && c.chain.Hear(l.attempt, &wire.Response{Code: wire.Unavailable}) {
 			c.routing, c.req = true, requestOf(cmd)
 			c.retryUnsent(c.target.conn, err)
@@ -153,7 +155,6 @@ func (l *link) conclude(resp *wire.Response, news bool) {
 	}
 	done := c.chain.Collect()
 	if done.Any() {
-		c.router.brake.earn()
 		c.succeeded()
 	} else {
 		c.mu.Unlock()

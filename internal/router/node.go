@@ -17,11 +17,6 @@ const (
 
 	// doubtInterval is how often an unreachable node's address is looked up.
 	doubtInterval = time.Second
-
-	// A node that has said "overloaded" for this long, with no lull, is not just
-	// waiting for a flush or a handover. Lulls must outlast the longest backoff.
-	refusalGrace = 2 * time.Second
-	refusalLull  = 3 * maxBackoff
 )
 
 // A node is dialed only when it is wanted, so one that has left costs nothing.
@@ -32,7 +27,6 @@ type node struct {
 	id    ranges.NodeID
 	conn  atomic.Pointer[transport.Conn] // The latest, which may have closed.
 	bulk  *node                          // The same again, for large calls. Nil for a seed.
-	lobby lobby
 
 	mu        sync.Mutex
 	addr      string // Empty when unknown.
@@ -43,8 +37,6 @@ type node struct {
 	dialError error
 	nextDial  clock.Time
 	nextDoubt clock.Time
-
-	firstRefusal, lastRefusal clock.Time // Of the latest run of wire.Overloaded.
 }
 
 // connected returns the node's connection, if it is fit for use.
@@ -145,18 +137,6 @@ func (n *node) setAddress(addr string) {
 	if addr != n.addr && addr != "" {
 		n.addr, n.failures, n.nextDial = addr, 0, 0
 	}
-}
-
-// keepsRefusing notes a wire.Overloaded, and reports whether its grace is over. With
-// again, the call's last answer was the same, so however long that took it was no lull.
-func (n *node) keepsRefusing(now clock.Time, again bool) bool {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	if !again && now.Sub(n.lastRefusal) > refusalLull {
-		n.firstRefusal = now
-	}
-	n.lastRefusal = now
-	return now.Sub(n.firstRefusal) > refusalGrace
 }
 
 // doubtAddress reports whether it is time to look up an unreachable node again.

@@ -159,27 +159,29 @@ func TestDeadlineFallsWithinTheCall(t *testing.T) {
 	}
 }
 
-func TestOneRangeCannotUseUpTheLimits(t *testing.T) {
+func TestARangeThatAnswersNothingHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
 	c, r := start(t, 3, "m")
 	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
 		return string(call.Request.Key) == "a"
 	})
-	for range maxRangeCalls {
-		begin(r, increment("a"), 0) // A read would give up after a while, and make room.
+	useUpCredit(r, "a")
+	_, err := r.Do(t.Context(), increment("z"))
+	if errors.Is(err, ErrOverloaded) { // This process may have been held up for most of the wait.
+		_, err = r.Do(t.Context(), increment("z"))
 	}
-	_, err := r.Do(t.Context(), increment("a"))
-	wantOutcome(t, err, ErrOverloaded)
-	wantOutcome(t, err, ErrNotApplied)
-	mustDo(t, r, increment("z"))
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestReadsCountTowardsARangesLimit(t *testing.T) {
 	var s rangeState
 	for range maxRangeCalls {
-		s.admit(1, false)
+		s.admit(false)
 	}
 	for _, write := range []bool{false, true} {
-		if _, ok := s.admit(1, write); ok {
+		if _, ok := s.admit(write); ok {
 			t.Errorf("there was room for one more (a write: %v)", write)
 		}
 	}
@@ -256,8 +258,8 @@ func TestOutcomesAreTruthfulUnderChurn(t *testing.T) {
 	}
 	stop()
 	writers.Wait()
-	if calls, bytes := r.calls.Load(), r.bytes.Load(); calls != 0 || bytes != 0 {
-		t.Fatalf("%d calls and %d bytes are still counted", calls, bytes)
+	if calls := r.calls.Load(); calls != 0 {
+		t.Fatalf("%d calls are still counted", calls)
 	}
 }
 

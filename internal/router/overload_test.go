@@ -1,14 +1,16 @@
 package router
 
 import (
+	"context"
 	"errors"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/drover-kv/drover/internal/admission"
 	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/router/routertest"
 	"github.com/drover-kv/drover/internal/transport"
 	"github.com/drover-kv/drover/internal/wire"
 )
@@ -22,57 +24,119 @@ func TestAPassingRefusalIsRetried(t *testing.T) {
 	mustDo(t, r, increment("k"))
 }
 
-func TestLastingRefusalsAreNotRetried(t *testing.T) {
+func TestLastingRefusalsEndAsOverload(t *testing.T) {
 	t.Parallel()
 	c, r := start(t, 3)
 	c.Intercept(refuseAll(wire.Overloaded))
 	_, err := r.Do(t.Context(), increment("k"))
 	wantOutcome(t, err, ErrOverloaded)
-	c.Seen()
-	_, err = r.Do(t.Context(), increment("k"))
 	wantOutcome(t, err, ErrNotApplied)
-	wantPath(t, c, "n1")
 }
 
-// A client that is short of CPU must not be the one that goes on retrying.
-func TestAClientsOwnDelayIsNoLull(t *testing.T) {
-	t.Parallel()
-	c, r := start(t, 3)
-	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
-		time.AfterFunc(refusalLull, func() { call.Reply(wire.Response{Code: wire.Overloaded}) })
-		return true
-	})
-	_, err := r.Do(t.Context(), increment("k"))
-	wantOutcome(t, err, ErrOverloaded)
-}
-
-func TestAGrowingQueueIsRefusedUnsent(t *testing.T) {
-	t.Parallel()
-	c, r := start(t, 3)
-	var mu sync.Mutex
-	var queue []*transport.Call
-	arrivals := 0
-	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
-		mu.Lock()
-		defer mu.Unlock()
-		queue = append(queue, call)
-		if arrivals++; arrivals%2 == 0 { // It serves half of what it is sent.
-			queue[0].Reply(wire.Response{})
-			queue = queue[1:]
-		}
-		return true
-	})
-	for range 20_000 {
-		time.Sleep(time.Millisecond)
-		_, done := begin(r, increment("k"), 0)
-		select {
-		case err := <-done:
-			if errors.Is(err, ErrOverloaded) && strings.Contains(err.Error(), errShed.Error()) {
-				wantOutcome(t, err, ErrNotApplied)
-				return
-			}
-		default:
+// useUpCredit starts increments of a key that the node must not answer, until one has to wait.
+func useUpCredit(r *Router, key string) {
+	for {
+		if c, _ := begin(r, increment(key), 0); c.credit.queued.Load() {
+			return
 		}
 	}
-	t.Fatal("nothing was refused")
+}
+
+// startHolding returns a router whose node answers nothing until open is called.
+func startHolding(t *testing.T) (c *routertest.Cluster, r *Router, open func()) {
+	c, r = start(t, 3)
+	var mu sync.Mutex
+	var held []func()
+	opened := false
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, serve func() wire.Response) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		if !opened {
+			held = append(held, func() { call.Reply(serve()) })
+		}
+		return !opened
+	})
+	return c, r, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		opened = true
+		for _, reply := range held {
+			reply()
+		}
+	}
+}
+
+func TestTheExcessWaitsAndIsRefusedUnsent(t *testing.T) {
+	t.Parallel()
+	_, r, open := startHolding(t)
+	const calls = 20_000
+	ended := make(chan error, calls)
+	began := time.Now()
+	for i := range calls {
+		req := increment("k")
+		c := r.start(&req, 0, receiverFunc(func(_ wire.Response, err error) { ended <- err }))
+		if i%3 == 0 && c.credit.queued.Load() && c.lock() {
+			if c.credit.queued.Load() {
+				c.fail(context.Canceled)
+			} else {
+				c.mu.Unlock()
+			}
+		}
+	}
+	applied, refused := int64(0), 0
+	for range calls {
+		switch err := <-ended; {
+		case err == nil:
+			applied++
+		case errors.Is(err, context.Canceled):
+			wantOutcome(t, err, ErrNotApplied)
+		default:
+			wantOutcome(t, err, ErrNotApplied)
+			wantOutcome(t, err, ErrOverloaded)
+			refused++
+			if refused == 1 {
+				if waited := time.Since(began); waited < admission.MaxWait {
+					t.Errorf("a call was refused after %v, so a retry loop could spin", waited)
+				}
+				open()
+			}
+		}
+	}
+	if got := mustDo(t, r, increment("k")).Number; got != applied+1 {
+		t.Errorf("%d were acknowledged, and %d applied", applied, got-1)
+	}
+}
+
+func TestAWaitForCreditEndsAtTheDeadlineOrWithTheRouter(t *testing.T) {
+	t.Parallel()
+	_, r, _ := startHolding(t)
+	waiting := func(timeout time.Duration) <-chan error {
+		for {
+			useUpCredit(r, "k")
+			if c, done := begin(r, increment("k"), timeout); c.waitingForCredit() != nil {
+				return done
+			}
+		}
+	}
+	err := <-waiting(10 * time.Millisecond)
+	wantOutcome(t, err, ErrNotApplied)
+	wantOutcome(t, err, ErrOverloaded)
+	last := waiting(0)
+	r.Close()
+	if err := <-last; !errors.Is(err, ErrClosed) {
+		t.Errorf("the call ended with %v", err)
+	}
+}
+
+func TestCallsThatWaitForANodeThatDiesGoElsewhere(t *testing.T) {
+	t.Parallel()
+	c, r := start(t, 3)
+	c.Intercept(func(node ranges.NodeID, _ *transport.Call, _ func() wire.Response) bool { return node == 1 })
+	useUpCredit(r, "k")
+	_, done := begin(r, increment("k"), 0)
+	c.Lead("k", 2)
+	c.Kill(1)
+	if err := <-done; err != nil {
+		t.Fatal(err)
+	}
 }

@@ -44,17 +44,14 @@ type rangeState struct {
 
 	overloadedAt atomic.Int64 // A clock.Time: when a call last found no room, at the range or on the way there.
 
-	line  line
-	lobby lobby
-
 	mu     sync.Mutex
 	leader ranges.NodeID // Zero when unknown.
 	term   ranges.Term   // The term that leader was said to lead.
 	newest ranges.Term   // The highest term ever heard of.
 	relay  ranges.NodeID // The last node to forward with success.
 
-	calls, bytes int64
-	sessions     []wire.WriteID // Idle ones, each with its last write. A stack, so that the range sees few.
+	calls    int
+	sessions []wire.WriteID // Idle ones, each with its last write. A stack, so that the range sees few.
 
 	queue    []*call
 	ticking  bool
@@ -68,7 +65,6 @@ type rangeState struct {
 func newRangeState(r *Router, route ranges.Route) *rangeState {
 	s := &rangeState{router: r, id: route.Desc.ID, leader: route.Leader, term: route.Term, newest: route.Term}
 	s.desc.Store(route.Desc)
-	s.line.limit = rangeCrowd
 	return s
 }
 
@@ -80,30 +76,25 @@ func (s *rangeState) knownLeader() ranges.NodeID {
 	return s.leader
 }
 
-func (s *rangeState) fits(size int64) bool {
-	return s.calls < maxRangeCalls && s.bytes+size <= maxRangeBytes
-}
-
 // admit counts a new call if there is room, and gives a write its ID.
-func (s *rangeState) admit(size int64, write bool) (id wire.WriteID, ok bool) {
+func (s *rangeState) admit(write bool) (id wire.WriteID, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.fits(size) {
+	if s.calls >= maxRangeCalls {
 		return id, false
 	}
-	return s.enter(size, write), true
+	return s.enter(write), true
 }
 
 // adopt is admit for a call that a split has moved here, which is never turned away.
-func (s *rangeState) adopt(size int64, write bool) wire.WriteID {
+func (s *rangeState) adopt(write bool) wire.WriteID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.enter(size, write)
+	return s.enter(write)
 }
 
-func (s *rangeState) enter(size int64, write bool) (id wire.WriteID) {
-	s.calls, s.bytes = s.calls+1, s.bytes+size
-	s.line.enter(size)
+func (s *rangeState) enter(write bool) (id wire.WriteID) {
+	s.calls++
 	if !write {
 		return id
 	}
@@ -139,16 +130,16 @@ func (s *rangeState) closeSession(id wire.WriteID) {
 }
 
 // leave undoes admit or adopt. Unless id is zero, its session is idle again.
-func (s *rangeState) leave(size int64, id wire.WriteID) {
+func (s *rangeState) leave(id wire.WriteID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.calls, s.bytes = s.calls-1, s.bytes-size; s.calls == 0 {
+	s.calls--
+	if s.calls == 0 {
 		s.backoffs = 0
 	}
 	if id.Session != 0 {
 		s.sessions = append(s.sessions, id)
 	}
-	s.line.leave(size)
 }
 
 // A target is where to send an attempt. With no conn, node is being dialed; with

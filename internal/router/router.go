@@ -10,8 +10,8 @@
 //   - A call fails with ErrNotApplied only if every attempt was refused or never
 //     sent, or its range said wire.Moved. Otherwise a write fails with ErrUnknown.
 //   - A range in trouble delays no other, and cannot use up the router's limits.
-//   - Overload that lasts ends calls at once, with ErrOverloaded, and is not retried.
-//     If callers retry it themselves, calls wait their turn instead: see brake.
+//   - A call waits, unsent, until its node's connection has credit. If none comes soon, it
+//     fails with ErrOverloaded. See package admission.
 package router
 
 import (
@@ -38,11 +38,10 @@ const (
 	minBackoff = time.Millisecond
 	maxBackoff = 100 * time.Millisecond
 
-	// Calls beyond these limits fail at once. One range may have a quarter.
-	maxCalls      = 1 << 17
-	maxBytes      = 256 << 20
-	maxRangeCalls = maxCalls / 4
-	maxRangeBytes = maxBytes / 4
+	// Calls beyond these limits fail at once. Callers own the calls' memory, so the limits
+	// are only a backstop. A call that waits for credit does not count against its range.
+	maxCalls      = 1 << 21
+	maxRangeCalls = 1 << 16
 )
 
 // backoff returns how long to wait after some failures in a row.
@@ -79,18 +78,13 @@ type Router struct {
 	self ranges.NodeID
 	get  LocalGet
 
-	calls, bytes atomic.Int64 // Outstanding.
-	small, large line
-	brake        brake
-	wheels       [wheels]wheel
-	lobby        lobby
+	calls  atomic.Int64 // Outstanding.
+	wheels [wheels]wheel
 }
 
 // New returns a Router, which dials nodes as it needs them.
 func New(cfg Config) *Router {
 	r := &Router{self: cfg.Self, get: cfg.Get}
-	r.small.limit, r.large.limit = routerCrowd, routerCrowd
-	r.brake.credit.Store(mostCredit)
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.table, r.nodes, r.lookups = &table{router: r}, newNodes(r.ctx, cfg), newLookups(r)
 	return r
@@ -207,34 +201,24 @@ func (c *call) begin(r *Router, now clock.Time, timeout time.Duration) {
 	if timeout <= 0 || timeout > wire.RetryWindow {
 		timeout = wire.RetryWindow
 	}
-	c.router, c.size, c.system = r, int64(c.req.Size()), c.req.Range == ranges.SystemRange
+	r.calls.Add(1)
+	c.router, c.system = r, c.req.Range == ranges.SystemRange
 	c.until, c.lastAlarm, c.spare = now.Add(timeout), timeout <= patience, min(timeout, patience)/4
 	c.since = now
 	c.mu.Lock()
 	c.setAlarm(now, min(timeout, patience))
 }
 
-// enter counts a new call. If that cannot go on, enter sees to it, and unlocks.
+// enter checks a new call. If that cannot go on, enter ends it, and unlocks.
 func (c *call) enter() bool {
-	fits := c.count()
 	if err := c.req.CheckSizes(); err != nil {
 		c.finish(wire.Response{Code: wire.Invalid, Detail: err.Error()}, nil)
-	} else if !fits {
-		c.turnAway(&c.router.lobby, c.router)
+	} else if c.router.calls.Load() > maxCalls {
+		c.fail(ErrOverloaded)
 	} else {
 		return true
 	}
 	return false
-}
-
-// count counts the call against the router's limits, and reports whether it is within them.
-func (c *call) count() bool {
-	calls, bytes := c.router.calls.Add(1), c.router.bytes.Add(c.size)
-	c.counted = true
-	if !c.waited { // A call in a lobby still slows those who send in bulk.
-		c.router.lineFor(c.size).enter(c.size)
-	}
-	return calls <= maxCalls && bytes <= maxBytes
 }
 
 // Do makes a call and waits for it.

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-kv/drover/internal/admission"
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/codec"
 	"github.com/drover-kv/drover/internal/ranges"
@@ -59,10 +60,7 @@ type Conn struct {
 	heard   atomic.Bool // Bytes have come since the last tick.
 	silent  atomic.Bool
 
-	// Admits takes no lock. Callers who are turned away come back in crowds, and
-	// the reader would wait behind all of them for each answer.
-	limit, open atomic.Int64 // window's limit, and len(pending).
-	pressed     atomic.Bool  // For window, at the next tick.
+	gateShut atomic.Bool // What gate.Open would deny, for HasCredit.
 
 	mu       sync.Mutex // Taken before out's.
 	pending  map[uint64]pending
@@ -71,7 +69,8 @@ type Conn struct {
 	watch    *time.Timer
 	watching bool
 	quiet    int // Ticks without a byte.
-	window   window
+	gate     admission.Gate[Applicant]
+	refusing bool // A tick is in refuse.
 
 	rotation  *Rotation
 	scheduled bool // A call of sendQueued is to come.
@@ -82,7 +81,7 @@ type Conn struct {
 
 type pending struct {
 	waiter Waiter
-	write  bool
+	ticket admission.Ticket
 	told   bool // Unanswered has been called.
 }
 
@@ -124,6 +123,7 @@ func newConn(conn net.Conn, welcome wire.Welcome) *Conn {
 		done:     make(chan struct{}),
 		pending:  make(map[uint64]pending),
 		rotation: NewRotation(),
+		gate:     admission.NewGate[Applicant](),
 		reading:  clock.Reading{Theirs: welcome.Clock, Ours: clock.Now()},
 	}
 	c.watch = time.AfterFunc(math.MaxInt64, c.tick)
@@ -153,37 +153,21 @@ func (c *Conn) Close() { socket(c.conn).Close() }
 // an error nothing was sent. It translates req.Since from this machine's clock to the
 // node's, in place, and sets req.Deadline to the translation of until.
 func (c *Conn) Send(req *wire.Request, until clock.Time, w Waiter) error {
+	return c.SendCosting(admission.CostOf(req.Op.Writes(), req.Size()), req, until, w)
+}
+
+// SendCosting is Send for a caller that has its own estimate of the call's cost.
+func (c *Conn) SendCosting(cost admission.Cost, req *wire.Request, until clock.Time, w Waiter) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if req.Op.Writes() && clock.Now().Sub(c.reading.Ours) > staleAfter {
 		return ErrStale
 	}
 	req.Since, req.Deadline = c.reading.Translate(req.Since), c.reading.Translate(until)
-	err := c.send(itemCall, req.Append, pending{waiter: w, write: req.Op.Writes()})
-	if err == ErrBusy {
-		c.Press()
-	}
-	return err
+	return c.send(itemCall, req.Append, cost, w)
 }
 
-// Admits reports whether there is room for new work. Only lasting overload says no,
-// and then a retry is no use. Send does not ask, so work once begun can be finished.
-func (c *Conn) Admits() bool {
-	if limit := c.limit.Load(); limit == 0 || c.open.Load() < limit {
-		return true
-	}
-	c.Press()
-	return false
-}
-
-// Press says that a request for this node was turned away for lack of room.
-func (c *Conn) Press() {
-	if !c.pressed.Load() {
-		c.pressed.Store(true)
-	}
-}
-
-func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, p pending) error {
+func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, cost admission.Cost, w Waiter) error {
 	switch {
 	case c.closed:
 		return errClosed
@@ -197,12 +181,9 @@ func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, p pending) er
 	if !ok {
 		return ErrBusy
 	}
-	c.pending[c.lastID] = p
-	c.open.Add(1)
-	if !c.watching {
-		c.watching, c.quiet = true, 0
-		c.watch.Reset(watchTick)
-	}
+	c.pending[c.lastID] = pending{waiter: w, ticket: c.gate.Sent(cost)}
+	c.publishGate()
+	c.startWatch()
 	if queued > smallWriteBytes {
 		c.out.kick()
 	} else if !c.scheduled {
@@ -269,7 +250,7 @@ func (w locateWaiter) Unanswered()            { w <- nil }
 func (c *Conn) Locate(ctx context.Context, q wire.Locate) (wire.Located, error) {
 	w := make(locateWaiter, 2)
 	c.mu.Lock()
-	err := c.send(itemLocate, q.Append, pending{waiter: w})
+	err := c.send(itemLocate, q.Append, 0, w)
 	c.mu.Unlock()
 	if err != nil {
 		return wire.Located{}, err
@@ -291,7 +272,7 @@ func (c *Conn) read() {
 	}
 	c.Close()
 	c.mu.Lock()
-	unanswered := c.giveUp()
+	unanswered, waiting := c.giveUp(), c.gate.Drain()
 	c.closed, c.pending = true, nil
 	c.recount()
 	c.watch.Stop()
@@ -300,6 +281,7 @@ func (c *Conn) read() {
 	for _, w := range unanswered {
 		w.Unanswered()
 	}
+	c.admit(waiting)
 }
 
 // receiveFrame reads a frame into a borrowed buffer, so that answers make no garbage.
@@ -324,6 +306,7 @@ func (c *Conn) receive(r *codec.Reader) error {
 	reading := clock.Reading{Theirs: clock.Time(r.Int()), Ours: clock.Now()}
 	c.mu.Lock()
 	c.reading = reading
+	c.gate.Advance(reading.Ours)
 	c.mu.Unlock()
 	if b := c.bracket.Load(); b != nil {
 		(*b).Open()
@@ -331,8 +314,8 @@ func (c *Conn) receive(r *codec.Reader) error {
 	}
 	defer func() {
 		c.mu.Lock()
-		defer c.mu.Unlock()
 		c.recount()
+		c.admitWaiting()
 	}()
 	for r.More() {
 		switch kind, id := codec.Uint[itemKind](r), codec.Uint[uint64](r); kind {
@@ -354,6 +337,9 @@ func (c *Conn) receive(r *codec.Reader) error {
 				c.take(id, wire.Unknown).Answered(wire.Response{})
 			}
 		case itemCredit:
+			c.mu.Lock()
+			c.gate.SetGrant(decodeGrant(id))
+			c.mu.Unlock()
 		default:
 			r.Fail()
 		}
@@ -370,11 +356,6 @@ func (c *Conn) take(id uint64, code wire.Code) Waiter {
 		return make(locateWaiter, 1)
 	}
 	delete(c.pending, id)
-	c.open.Add(-1)
-	if code.Final() {
-		c.window.served(id, p.write)
-	} else if code == wire.Overloaded {
-		c.Press()
-	}
+	c.gate.Answered(p.ticket, code.Final())
 	return p.waiter
 }

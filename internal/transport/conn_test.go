@@ -171,12 +171,12 @@ func TestClientThatDoesNotReadCostsBoundedMemory(t *testing.T) {
 	served, queued := 0, make(chan int, 1)
 	near, far := net.Pipe()
 	defer near.Close()
-	go serveClient(t.Context(), far, accountFor(far), serveFunc(func(_ Principal, c *Call) {
+	go serveClient(t.Context(), far, accountFor(far), &Services{Clients: serveFunc(func(_ Principal, c *Call) {
 		c.Reply(wire.Response{Value: value})
 		if served++; served == calls {
 			queued <- c.client.out.queuedBytes()
 		}
-	}))
+	})}, new(grantor))
 	send := func() error {
 		f := newFrames()
 		f.next()

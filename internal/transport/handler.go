@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-kv/drover/internal/admission"
 	"github.com/drover-kv/drover/internal/codec"
 	"github.com/drover-kv/drover/internal/quota"
 	"github.com/drover-kv/drover/internal/wire"
@@ -155,18 +156,23 @@ type servedConn struct {
 	helpers     sync.WaitGroup
 	gets, scans forecast
 	locates     atomic.Int32
+	grantor     *grantor
+	totals      func() (served, late admission.Cost)
 
 	// For the reading goroutine only.
-	in       *bufio.Reader
-	guard    stallGuard
-	batch    []Call
-	answered bool // It has queued something, and owes a flush.
+	in        *bufio.Reader
+	guard     stallGuard
+	batch     []Call
+	answered  bool // It has queued something, and owes a flush.
+	member    admission.Member
+	grant     admission.Grant // The last that was sent.
+	grantEnds time.Duration   // By the grantor's clock.
 }
 
-func serveClient(ctx context.Context, conn net.Conn, account *quota.Account, handler Handler) error {
+func serveClient(ctx context.Context, conn net.Conn, account *quota.Account, services *Services, grantor *grantor) error {
 	ctx, cancel := context.WithCancel(ctx)
 	c := &servedConn{
-		ctx: ctx, handler: handler, who: PrincipalOf(conn), account: account,
+		ctx: ctx, handler: services.Clients, who: PrincipalOf(conn), account: account, grantor: grantor, totals: services.Served,
 		in: bufio.NewReaderSize(conn, readBufferBytes), out: newOutbox(conn, account),
 	}
 	if s, ok := conn.(*stream); ok {
@@ -229,6 +235,7 @@ func (c *servedConn) serveFrame(in *frameReader) error {
 	if err != nil {
 		return err
 	}
+	c.renewGrant()
 	return c.serveItems(codec.NewReader(body), frame)
 }
 

@@ -19,8 +19,8 @@ const (
 	itemLocate                     // A Locate, answered by a Located.
 	itemPing                       // No body either way.
 
-	// itemCredit is reserved for a node to tell a client how much more it may send, in
-	// the place of the ID. It has no body. No node sends it yet, and clients skip it.
+	// itemCredit goes from a node to a client, unasked. It has an admission.Grant in the
+	// place of the ID, and no body.
 	itemCredit
 )
 

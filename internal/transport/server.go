@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/drover-kv/drover/internal/admission"
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/codec"
 	"github.com/drover-kv/drover/internal/quota"
@@ -30,6 +31,10 @@ type Services struct {
 	Clients Handler
 	Peers   *Peers
 
+	// Served returns the cost of all calls that Clients has served so far, and of those
+	// among them that took longer than admission.Late. Without it, none counts as late.
+	Served func() (all, late admission.Cost)
+
 	// Snapshots runs on a goroutine of its own. conn is closed when it returns.
 	Snapshots func(from ranges.NodeID, conn net.Conn)
 }
@@ -43,6 +48,7 @@ type Server struct {
 	logLimit rate.Sometimes
 	services atomic.Pointer[Services]
 	control  *controlListener
+	grantor  grantor
 	ctx      context.Context
 	stop     context.CancelFunc
 	running  sync.WaitGroup
@@ -55,6 +61,7 @@ func NewServer(l net.Listener, tlsConfig *tls.Config, pool *quota.Pool, log *slo
 	s := &Server{listener: l, tls: tlsConfig, quota: quota.OrDefault(pool), log: orDiscard(log), logLimit: rate.Sometimes{First: 10, Interval: time.Second}}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.control = newControlListener(s.ctx, l.Addr())
+	s.grantor.started = time.Now()
 	s.running.Go(s.accept)
 	return s
 }
@@ -153,7 +160,7 @@ func (s *Server) serve(raw net.Conn, account *quota.Account) {
 	}
 	switch hello.Lane {
 	case wire.LaneClient:
-		err = serveClient(s.ctx, conn, account, services.Clients)
+		err = serveClient(s.ctx, conn, account, services, &s.grantor)
 	case wire.LaneRaft, wire.LaneBeat, wire.LaneAnswer:
 		err = services.Peers.adopt(trusted, linkID{hello.From, hello.Lane}, conn, false)
 	case wire.LaneSnapshot:

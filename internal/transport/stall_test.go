@@ -17,7 +17,7 @@ func TestStalledAndIdleClientsAreDropped(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ours, theirs := net.Pipe()
-			go serveClient(t.Context(), ours, accountFor(ours), echo)
+			go serveClient(t.Context(), ours, accountFor(ours), &Services{Clients: echo}, new(grantor))
 			began := time.Now()
 			io.WriteString(theirs, sent)
 			io.Copy(io.Discard, theirs)

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/wire"
 )
 
@@ -26,7 +27,7 @@ const (
 func (c *Conn) Ping(then func()) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.send(itemPing, noBody, pending{waiter: pingWaiter(sync.OnceFunc(then))})
+	return c.send(itemPing, noBody, 0, pingWaiter(sync.OnceFunc(then)))
 }
 
 type pingWaiter func()
@@ -34,33 +35,45 @@ type pingWaiter func()
 func (w pingWaiter) Answered(wire.Response) { w() }
 func (w pingWaiter) Unanswered()            { w() }
 
-// tick runs only while an answer is owed, so an idle connection costs nothing.
+// startWatch sees that ticks come. mu must be held.
+func (c *Conn) startWatch() {
+	if !c.watching {
+		c.watching, c.quiet = true, 0
+		c.watch.Reset(watchTick)
+	}
+}
+
+// tick runs only while an answer is owed or a call waits, so an idle connection costs nothing.
 func (c *Conn) tick() {
 	c.mu.Lock()
-	if c.quiet++; c.heard.Swap(false) {
+	c.quiet++
+	if c.heard.Swap(false) {
 		c.quiet = 0
 	}
-	pressed := c.pressed.Swap(false)
 	var unanswered []Waiter
-	c.watching = len(c.pending) > 0 && c.quiet < silentTicks
+	var stranded []Applicant
+	owed := len(c.pending)+c.gate.Waiting() > 0
+	c.watching = owed && c.quiet < silentTicks
 	if c.watching {
 		c.watch.Reset(watchTick)
-		c.window.tick(c.lastID, len(c.pending), pressed)
-	} else if c.window.rest(); len(c.pending) > 0 {
+	} else if owed {
 		c.silent.Store(true)
-		unanswered = c.giveUp()
+		unanswered, stranded = c.giveUp(), c.gate.Drain()
 	}
 	c.recount()
-	c.limit.Store(int64(c.window.limit))
 	// The second ping is what ends the silence if the first was only just answered.
 	if c.quiet == pingTicks || c.quiet == silentTicks {
 		c.out.put(itemPing, 0, math.MaxInt, noBody)
 		c.out.kick()
 	}
-	c.mu.Unlock()
+	c.gate.Advance(clock.Now())
+	refused := c.takeExpired()
+	c.admitWaiting()
 	for _, w := range unanswered {
 		w.Unanswered()
 	}
+	c.admit(stranded)
+	c.refuse(refused)
 }
 
 // giveUp returns the waiters yet to be told. They stay pending: on a link slower
@@ -68,7 +81,7 @@ func (c *Conn) tick() {
 func (c *Conn) giveUp() (unanswered []Waiter) {
 	for id, p := range c.pending {
 		if !p.told {
-			c.pending[id] = pending{waiter: p.waiter, write: p.write, told: true}
+			c.pending[id] = pending{waiter: p.waiter, ticket: p.ticket, told: true}
 			unanswered = append(unanswered, p.waiter)
 		}
 	}

@@ -85,7 +85,8 @@ type Request struct {
 
 	// Since is no later than the sending of the write's oldest attempt that has not been
 	// refused. By it a range tells a new session from one that it has forgotten.
-	// Deadline is the last moment at which the write may enter the log.
+	// Deadline is the last moment at which a write may enter the log, or a read that has
+	// had to wait may begin.
 	//
 	// Both are on the receiving node's own clock. The sender derives them from a
 	// reading that the node gave it, and errs early.

@@ -84,11 +84,12 @@ func (q *Request) Append(b []byte) []byte {
 	b = codec.AppendBool(b, q.Forward)
 	b = codec.AppendUint(b, q.Range)
 	b = codec.AppendBytes(b, q.Key)
+	b = codec.AppendInt(b, q.Deadline)
 	if q.Op.Writes() {
 		b = codec.AppendFixed(b, q.ID.Session)
 		b = codec.AppendUint(b, q.ID.Seq)
 		b = codec.AppendUint(b, q.Unanswered)
-		b = codec.AppendInt(codec.AppendInt(b, q.Deadline), q.Deadline-q.Since)
+		b = codec.AppendInt(b, q.Deadline-q.Since)
 	}
 	if q.Op.hasValue() {
 		b = codec.AppendBytes(b, q.Value)
@@ -108,10 +109,10 @@ func (q *Request) Append(b []byte) []byte {
 // Validate to find fault with it, so that the sender can be told what is wrong.
 func ReadRequest(r *codec.Reader) Request {
 	q := Request{Op: codec.Uint[Op](r), Forward: r.Bool(), Range: codec.Uint[ranges.RangeID](r), Key: readBytes(r)}
+	q.Deadline = clock.Time(r.Int())
 	if q.Op.Writes() {
 		q.ID = WriteID{Session: SessionID(r.Fixed()), Seq: codec.Uint[uint64](r)}
 		q.Unanswered = codec.Uint[uint16](r)
-		q.Deadline = clock.Time(r.Int())
 		q.Since = q.Deadline - clock.Time(r.Int())
 	}
 	if q.Op.hasValue() {

@@ -1,0 +1,45 @@
+// Package admission decides how much work a node's clients may have in flight, and what
+// becomes of the rest. It is the only such control, for the Go client and for the Redis port.
+//
+// A call is sent only with credit. A connection's credit is what the node answers on it
+// in one [Horizon], plus the share of a [Pool] that the node grants it. By Little's law,
+// the first part keeps the connection's calls waiting for about Horizon, wherever they queue:
+// in a socket, on the node or at its followers. The second part lets a connection start and
+// grow. It is the same for all connections, so busy ones converge on equal rates, and the
+// node shrinks it while its own queueing delay is long.
+//
+// A call without credit waits in the connection's [Gate], unsent, and is refused after
+// [MaxWait]. The wait is what slows callers who retry, so nothing has to recognize them.
+//
+// The package does no I/O, reads no clock and takes no lock. See journal/admission.md.
+package admission
+
+import "time"
+
+const (
+	// Horizon is the least queueing delay of an overloaded node.
+	// A shorter queue would run dry whenever either end lost its core.
+	Horizon = 50 * time.Millisecond
+
+	// MaxWait is how long a call waits for credit before it is refused.
+	MaxWait = time.Second
+)
+
+// A Cost is an amount of work, or of credit for it. The unit is a small read.
+type Cost int64
+
+const (
+	// WriteCost is the cost of a small write, which three nodes log and apply. If writes
+	// counted as reads do, quick reads would earn the credit for a long queue of writes.
+	WriteCost Cost = 8
+
+	bytesPerCost = 2 << 10
+)
+
+// CostOf returns the cost of a call whose request and answer are expected to hold so many bytes.
+func CostOf(write bool, bytes int) Cost {
+	if write {
+		return WriteCost + Cost(bytes/bytesPerCost)
+	}
+	return 1 + Cost(bytes/bytesPerCost)
+}

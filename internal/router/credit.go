@@ -1,0 +1,101 @@
+package router
+
+import (
+	"sync/atomic"
+
+	"github.com/drover-kv/drover/internal/admission"
+	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/transport"
+	"github.com/drover-kv/drover/internal/wire"
+)
+
+// A creditWait is a call's state in admission control. The call's lock guards it.
+type creditWait struct {
+	queued   atomic.Bool     // The call is in a connection's queue. It may be read without the lock.
+	since    clock.Time      // When the call joined that queue.
+	over     chan struct{}   // Closed when the call leaves the queue. Nil unless someone has asked.
+	admitted *transport.Conn // The connection that has just given the call credit.
+}
+
+// end notes that the call is in no queue.
+func (w *creditWait) end() {
+	if !w.queued.Load() {
+		return
+	}
+	w.queued.Store(false)
+	if w.over != nil {
+		close(w.over)
+		w.over = nil
+	}
+}
+
+// cost estimates the work that the call's request makes. The call must have a home.
+func (c *call) cost() admission.Cost {
+	bytes := c.req.Size()
+	switch row := int(c.home.rowBytes.Load()); {
+	case c.req.Op == wire.Get && c.lane != nil:
+		bytes += max(row, int(c.lane.answerBytes))
+	case c.req.Op == wire.Get:
+		bytes += row
+	case c.req.Op == wire.Scan && c.req.Limit > 0:
+		bytes += min(int(c.req.Limit)*max(row, leastRowBytes), wire.ScanPageBytes)
+	case c.req.Op == wire.Scan:
+		bytes += wire.ScanPageBytes
+	}
+	return admission.CostOf(c.req.Op.Writes(), bytes)
+}
+
+// sendWithCredit sends the call, or leaves it waiting for credit. A write that may have
+// applied needs none, since its outcome is owed. Unlocks.
+func (c *call) sendWithCredit(t target) {
+	admitted := c.credit.admitted == t.conn
+	c.credit.admitted = nil
+	if admitted || t.conn.HasCredit() || c.mayApply() {
+		c.send(t)
+		return
+	}
+	now := c.since
+	if c.setback != nil {
+		now = clock.Now() // Otherwise the call has only just begun.
+	}
+	if !t.conn.AwaitCredit(c, c.cost(), now) {
+		c.send(t)
+		return
+	}
+	c.credit.queued.Store(true)
+	c.credit.since, c.setback = now, errNoCredit
+	c.home.overloadedAt.Store(int64(now))
+	c.leaveRange() // Otherwise the range would see a session for each call that has waited.
+	c.mu.Unlock()
+}
+
+// Admitted implements transport.Applicant. A write that has spent most of its time waiting
+// is refused after all: if its deadline found it in flight, it would end as unknown.
+func (c *call) Admitted(conn *transport.Conn) {
+	if !c.lock() {
+		return
+	}
+	c.credit.end()
+	now := clock.Now()
+	if c.req.Op.Writes() && c.until.Sub(now) < now.Sub(c.credit.since) {
+		c.fail(ErrOverloaded)
+		return
+	}
+	c.credit.admitted = conn
+	c.attempt()
+}
+
+// Refused implements transport.Applicant.
+func (c *call) Refused() { c.cancel(ErrOverloaded) }
+
+// waitingForCredit returns nil, or a channel that is closed when the call leaves its queue.
+func (c *call) waitingForCredit() <-chan struct{} {
+	if !c.credit.queued.Load() || !c.lock() {
+		return nil
+	}
+	defer c.mu.Unlock()
+	if c.credit.queued.Load() {
+		c.credit.over = make(chan struct{})
+	}
+	return c.credit.over
+}
