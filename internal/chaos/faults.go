@@ -41,6 +41,7 @@ var faults = []fault{
 	{"wiped-disk", (*run).wipedDisk},
 	{"old-disk", (*run).oldDisk},
 	{"corrupt-disk", (*run).corruptDisk},
+	{"surge", (*run).surge},
 	{"join", (*run).join},
 	{"drain", (*run).drain},
 }

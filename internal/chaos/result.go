@@ -15,6 +15,7 @@ const (
 	Linearizable Promise = "each key's history is linearizable"
 	Available    Promise = "a range that can reach its majorities answers in time"
 	Refuses      Promise = "a range that cannot refuses with a retryable error"
+	Sheds        Promise = "overload alone ends no write as unknown"
 	Fenced       Promise = "no removed replica leads or serves, and no replica ID comes back"
 	Heals        Promise = "when faults stop, load evens out and all replicas are equal"
 	Truthful     Promise = "status never says healthy while a range has been silent for 10 s"
@@ -22,7 +23,7 @@ const (
 )
 
 // Promises lists them all.
-var Promises = []Promise{Durable, Linearizable, Available, Refuses, Fenced, Heals, Truthful, Survives}
+var Promises = []Promise{Durable, Linearizable, Available, Refuses, Sheds, Fenced, Heals, Truthful, Survives}
 
 // A Violation is one breach of a promise, at times counted from the run's start.
 type Violation struct {
