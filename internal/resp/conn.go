@@ -60,11 +60,12 @@ func (s *server) serveConn(ctx context.Context, raw net.Conn, account *quota.Acc
 		return
 	}
 	c.pipe.raw, _ = c.socket.(*rawio.Conn)
-	// At shutdown, stop reading at once, and writing when every command is due.
+	// At shutdown, stop reading the socket at once, but carry out the commands that have
+	// been read from it. Stop writing when they are due.
 	defer context.AfterFunc(ctx, func() {
-		c.pipe.close()
 		raw.SetReadDeadline(time.Now())
 		time.AfterFunc(s.budget+lingerTime, func() {
+			c.pipe.close()
 			raw.Close()
 			account.Close() // It ends any wait for room.
 		})

@@ -325,3 +325,27 @@ func BenchmarkPipeline(b *testing.B) {
 		}
 	}
 }
+
+// The commands arrive in one read, and are more than the connection may run at once.
+func TestShutdownAnswersAllThatItHasRead(t *testing.T) {
+	begun, proceed := make(chan bool), make(chan bool)
+	begin := sync.OnceFunc(func() { close(begun) })
+	d := open(t, func(d *door) {
+		d.fake.before = func(wire.Request, time.Duration) error {
+			begin()
+			<-proceed
+			return nil
+		}
+	})
+	busy, idle := d.dial(), d.dial()
+	idle.script("PING => PONG")
+	const pings = 2 * maxPipelineRequests
+	busy.sendRaw("SET a 1\n" + strings.Repeat("PING\n", pings))
+	<-begun
+	go d.stop()
+	idle.expect("closed")
+	close(proceed)
+	busy.expect("OK")
+	busy.expect(slices.Repeat([]string{"PONG"}, pings)...)
+	busy.expect("closed")
+}

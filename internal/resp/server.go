@@ -73,7 +73,7 @@ type server struct {
 }
 
 // Serve serves l until ctx ends, and closes it. It then answers the commands
-// that it has begun, closes every connection, and returns nil. It returns an
+// that it has read, closes every connection, and returns nil. It returns an
 // error only if l fails for good.
 func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 	return newServer(cfg).serve(ctx, l)
