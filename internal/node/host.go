@@ -28,6 +28,8 @@ func (e env) Send(to ranges.NodeID, m *wire.Message) {
 	}
 }
 
+func (e env) Unsent(to ranges.NodeID) int { return e.peers.Unsent(to) }
+
 func (e env) Spread(tasks, load int, do func(int)) { e.shardPool.spread(tasks, load, do) }
 
 func (e env) OfferSnapshot(o wire.Offer) { e.transfers.Offer(o) }
@@ -36,10 +38,7 @@ func (e env) NewRangeIDs(n int) (ranges.RangeID, bool) { return e.rangeIDs.take(
 
 func (e env) Run(job store.Job, work func() error, done func()) {
 	workers := e.reads
-	switch job {
-	case store.Backlog:
-		workers = e.backlogReads
-	case store.Background:
+	if job == store.Background {
 		workers = e.chores
 	}
 	workers.add(func() {

@@ -25,7 +25,6 @@ import (
 const (
 	readWorkers       = 32 // Enough to keep a fast disk's queue full.
 	backgroundWorkers = 2
-	backlogWorkers    = 2
 
 	// A node that stops has resignWait to hand over, and hurries in the second half. It then
 	// has answerWait for its last answers.
@@ -55,7 +54,7 @@ type worker struct {
 	rangeIDs  *rangeIDs
 	disk      atomic.Pointer[diskRoom]
 
-	syncs, reads, backlogReads, chores, clientReads, bulkReads *pool
+	syncs, reads, chores, clientReads, bulkReads *pool
 }
 
 // openWorker opens the store. Nothing has been said to a peer when it returns.
@@ -74,8 +73,7 @@ func (l *life) openWorker(ctx context.Context) (*worker, error) {
 	w.shardPool = newShardPool()
 	w.syncs, w.reads, w.chores, w.clientReads = newPool(1), newPool(readWorkers), newPool(backgroundWorkers), newPool(w.budget.clientReaders())
 	w.bulkReads = newPool(max(1, runtime.GOMAXPROCS(0)/2))
-	w.backlogReads = newPool(backlogWorkers)
-	for _, p := range []*pool{w.backlogReads, w.bulkReads, w.syncs, w.reads, w.chores, w.clientReads} {
+	for _, p := range []*pool{w.bulkReads, w.syncs, w.reads, w.chores, w.clientReads} {
 		l.onClose(p.close)
 	}
 	w.openRing()

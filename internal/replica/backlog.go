@@ -32,7 +32,7 @@ func (r *Replica) toSend(fetch *raftlog.Fetch) ([]*raftpb.Entry, error) {
 		return nil, raft.ErrCompacted // The follower's next heartbeat brings us back.
 	}
 	b.reading = append(b.reading, fetch.First)
-	r.node.ReadBacklog(fetch.Do, func() {
+	r.node.ReadBacklog(l.asker(fetch.First), fetch.Do, func() {
 		b.reading = slices.DeleteFunc(b.reading, func(i ranges.Index) bool { return i == fetch.First })
 		entries, err := r.log.FinishFetch(fetch)
 		if err != nil && !errors.Is(err, raftlog.ErrLostEntry) {
@@ -47,6 +47,18 @@ func (r *Replica) toSend(fetch *raftlog.Fetch) ([]*raftpb.Entry, error) {
 		b.entries = nil
 	})
 	return nil, raft.ErrCompacted
+}
+
+// asker returns the node for which Raft most likely wants the entries from first on. Raft
+// does not say, and a wrong guess only has the read wait in another node's queue.
+func (l *leadership) asker(first ranges.Index) (node ranges.NodeID) {
+	var nearest ranges.Index
+	for _, f := range l.followers {
+		if f.node.Live() && nearest <= f.match && f.match < first {
+			node, nearest = f.node.Node, f.match
+		}
+	}
+	return node
 }
 
 // resendFrom has Raft send to the followers whose next entry is first. It does that

@@ -104,9 +104,8 @@ type Host interface {
 
 	// Read runs work where it may wait for the disk, and then done back here.
 	Read(work func() error, done func())
-	// ReadBacklog is Read for entries that a follower lacks. A node that returns lacks some
-	// of every range, so these reads take turns among themselves, and hold up no other.
-	ReadBacklog(work, done func())
+	// ReadBacklog is Read for entries that a follower on peer lacks. It waits until that can take them.
+	ReadBacklog(peer ranges.NodeID, work, done func())
 	// WantScan asks for a call of Scan when the disk has time.
 	WantScan(*Replica)
 	// Hash computes and keeps a checksum.

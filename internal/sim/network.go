@@ -66,6 +66,9 @@ func (p *process) Send(to ranges.NodeID, m *wire.Message) {
 	c.net.send(p.id, to, m)
 }
 
+// Unsent implements store.Env. The simulated network takes everything at once.
+func (p *process) Unsent(ranges.NodeID) int { return 0 }
+
 func (n *network) send(from, to ranges.NodeID, m *wire.Message) {
 	c, encoded := n.c, m.Append(nil)
 	deliver := func() { n.deliver(from, to, encoded) }

@@ -295,7 +295,7 @@ func (p *process) Run(job store.Job, work func() error, done func()) {
 	switch job {
 	case store.SyncLog, store.ProbeLog:
 		p.syncing, synced = work, c.ledger.logContents(p)
-	case store.Read, store.Backlog:
+	case store.Read:
 		cost = c.between(10*us, 2*ms)
 	default:
 		cost = c.between(100*us, 50*ms)

@@ -61,8 +61,8 @@ func (h *host) Read(work func() error, done func()) { h.later(func(s *Store) { s
 func (h *host) Offer(o wire.Offer)                  { h.later(func(s *Store) { s.env.OfferSnapshot(o) }) }
 func (h *host) Notify(e replica.Event)              { h.later(func(s *Store) { s.env.Notify(e) }) }
 
-func (h *host) ReadBacklog(work, done func()) {
-	h.later(func(s *Store) { s.env.Run(Backlog, func() error { work(); return nil }, done) })
+func (h *host) ReadBacklog(peer ranges.NodeID, work, done func()) {
+	h.later(func(s *Store) { s.readBacklog(peer, backlogRead{work, done}) })
 }
 
 func (h *host) WantScan(r *replica.Replica) {

@@ -52,7 +52,6 @@ const (
 	SyncLog    Job = iota // One at a time, and every write waits for it.
 	ProbeLog              // A SyncLog that only shows whether the disk moves.
 	Read                  // Short, and many at once.
-	Backlog               // Many wait, and no client waits for them.
 	Background            // Long, and few at once.
 )
 
@@ -63,6 +62,8 @@ type Env interface {
 	Now() clock.Time
 	// Send may lose m. It does not keep m, or anything that m points to.
 	Send(to ranges.NodeID, m *wire.Message)
+	// Unsent returns how many bytes of Raft's messages the network has yet to take for a node.
+	Unsent(to ranges.NodeID) int
 	// Run runs work off the loop and then done on it. If work fails, the node stops.
 	Run(job Job, work func() error, done func())
 	// WriteLog is Run(job, batch.Write, done) or has the same effect. The job is SyncLog or ProbeLog.
@@ -101,6 +102,7 @@ type Store struct {
 
 	turns    turns
 	disk     disk
+	backlogs []*backlog
 	orphans  orphans
 	waiting  waitingReplicas
 	forwards forwards

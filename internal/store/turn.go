@@ -42,6 +42,7 @@ func (s *Store) Turn() clock.Time {
 	next := s.shed(now)
 	s.turnShards()
 	next = min(next, s.tendOrphans(now), s.tendWaiting(now), s.tendForwards(now), s.tendCleanup(now), s.tendScans(now), s.tendDisk(now))
+	next = min(next, s.tendBacklogs(now))
 	s.watchSessions()
 	s.flushOutbox()
 	own := wire.Beat{Healthy: !s.disk.stalled, Stalled: s.disk.stalled, Full: s.node.Settings.DiskFull, Synced: uint64(s.disk.shown)}

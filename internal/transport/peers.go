@@ -97,6 +97,14 @@ func (p *Peers) Send(to ranges.NodeID, m *wire.Message) {
 	}
 }
 
+// Unsent returns how many bytes for a peer's Raft lane the last Flush left behind.
+func (p *Peers) Unsent(to ranges.NodeID) int {
+	if l := p.links[linkID{to, wire.LaneRaft}]; l != nil && l.sender() != nil {
+		return l.sender().socket.Unsent()
+	}
+	return 0
+}
+
 // laneOf keeps heartbeats, and the data that forwarded reads return, out of replication's way.
 func laneOf(m *wire.Message) wire.Lane {
 	switch {
