@@ -79,6 +79,7 @@ That is a slow sender beside fast ones, or a large range among small ones. The g
 | A sync of the directory fails | Pebble panicked | The DB stops, and the call does not return to Pebble |
 | Closing a blob file fails | Pebble dereferenced nil | The error is dropped |
 | `fstat` of a staged table fails | Pebble leaked its descriptor. The sweep below found this one | It is done as part of the open |
+| `statfs` fails | Pebble reported it like a failed compaction, and the DB stopped. On a dead disk that could hide the damage, which failed the sweep now and then | The error is hidden, and Pebble uses its last figure |
 | `sightings.json` cannot be read | The node began with none, overwrote the file, and would admit a peer's old disk | The node does not start. Only a bad checksum makes it begin afresh |
 
 `identity.json`, `roster.json` and the listing of the store's directories already told an error from absence.

@@ -203,7 +203,7 @@ func (r *trial) checkReports(stopped error) {
 	fault, op := r.disk.fault, r.disk.first
 	unreadable := fault.repeats != never && !fault.canBeOutlasted()
 	switch {
-	case r.disk.failures == 0, fault.repeats == never && op.isOneOf(readOps):
+	case r.disk.failures == 0, fault.repeats == never && (op.isOneOf(readOps) || op.name == "usage"):
 		r.require(r.err == nil, "a passing error must cost nothing")
 	case unreadable && op.isOneOf(contentReadOps) && !strings.Contains(op.path, "staging") && !strings.HasSuffix(op.path, "SYNCED"):
 		r.require(storage.IsDamaged(stopped), "an unreadable file must stop the DB as damaged")

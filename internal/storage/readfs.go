@@ -66,6 +66,16 @@ func (fs *carefulFS) List(dir string) ([]string, error) {
 	return retryRead(func() ([]string, error) { return fs.FS.List(dir) })
 }
 
+// GetDiskUsage hides a failure, which Pebble would report as one of a compaction, and so stop the
+// DB. Pebble wants the figure only to pace itself, and goes on with the last one that it had.
+func (fs *carefulFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := fs.FS.GetDiskUsage(path)
+	if err != nil {
+		return usage, vfs.ErrUnsupported
+	}
+	return usage, nil
+}
+
 func (fs *carefulFS) Stat(name string) (vfs.FileInfo, error) {
 	info, err := retryRead(func() (vfs.FileInfo, error) { return fs.FS.Stat(name) })
 	if !isTable(name) && !isBlob(name) {
