@@ -8,17 +8,15 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
+	"github.com/drover-kv/drover/internal/loadsplit"
 	"github.com/drover-kv/drover/internal/ranges"
 )
 
 const (
 	meterPeriod = 2 * time.Second
 
-	// A range that is this busy for busyPeriods in a row splits, if a key can be
-	// found that divides its traffic.
-	busyPerS    = 2500
-	busyPeriods = 4
-	sampleKeys  = 64
+	// A range that stays this busy splits, if a key can be found that divides its traffic.
+	busyPerS = 2500
 )
 
 // A meter is the leader's reckoning of its range's traffic.
@@ -27,8 +25,8 @@ type meter struct {
 	writes        int64
 	now, reported load
 
-	busy int    // Periods in a row.
-	cut  string // The median key of the last period.
+	stale  bool // now is a guess, which the next period replaces.
+	finder loadsplit.Finder
 
 	scanning  bool          // From asking for a scan until its result is applied.
 	rest      time.Duration // After the last scan. It holds only while the size is steady.
@@ -55,7 +53,7 @@ func (t *traffic) offer(key []byte) {
 	if s := t.sample.Load(); s != nil && s.seen.Add(1)%s.every == 0 {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if len(s.keys) < 4*sampleKeys {
+		if len(s.keys) < 2*loadsplit.SampleKeys {
 			s.keys = append(s.keys, string(key))
 		}
 	}
@@ -92,6 +90,9 @@ func (r *Replica) driveMeter() {
 	}
 	seconds := now.Sub(m.since).Seconds()
 	writes, reads := float64(m.writes)/seconds, float64(r.traffic.reads.Swap(0))/seconds
+	if m.stale {
+		m.now.writesPerS, m.now.readsPerS, m.stale = 0, 0, false
+	}
 	m.now.writesPerS, m.now.readsPerS = smooth(m.now.writesPerS, writes), smooth(m.now.readsPerS, reads)
 	m.writes, m.since = 0, 0
 	if m.now.writesPerS+m.now.readsPerS > 0 {
@@ -124,35 +125,36 @@ func (r *Replica) reportLoad() {
 	}
 }
 
-func (m *meter) splitInto(parts int) {
+// splitMeter starts the reckoning again after a split. Until the period ends it guesses that
+// the parts are equally busy, although the left part of a time-ordered range has no traffic at all.
+func (r *Replica) splitMeter(parts int) {
+	m := &r.lead.meter
 	m.now.writesPerS /= float64(parts)
 	m.now.readsPerS /= float64(parts)
-	m.busy, m.cut = 0, ""
+	m.stale, m.finder, m.writes = true, loadsplit.Finder{}, 0
+	r.traffic.reads.Store(0)
+	r.traffic.sample.Store(nil)
+	if m.since != 0 {
+		m.since = r.node.Now()
+	}
 }
 
-// watchLoad splits a busy range. The key is chosen in one period and tried on the
-// next, so that neither a single hot key nor keys that only ascend cause splits
-// that would divide nothing.
+// watchLoad samples the keys of a busy range, and splits it if that would divide its traffic.
 func (r *Replica) watchLoad(perS float64) {
 	m := &r.lead.meter
-	var next *sample
-	if m.busy++; perS >= busyPerS && r.node.Settings.SplitByLoad && r.splitsItself() {
-		next = &sample{every: int64(perS * meterPeriod.Seconds() / sampleKeys)}
-	} else {
-		m.busy, m.cut = 0, ""
+	if perS < busyPerS || !r.node.Settings.SplitByLoad || !r.splitsItself() {
+		m.finder = loadsplit.Finder{}
+		r.traffic.sample.Store(nil)
+		return
 	}
-	s := r.traffic.sample.Swap(next)
-	if s == nil || next == nil {
+	s := r.traffic.sample.Swap(&sample{every: int64(perS * meterPeriod.Seconds() / loadsplit.SampleKeys)})
+	if s == nil {
 		return
 	}
 	s.mu.Lock()
-	keys := slices.Sorted(slices.Values(s.keys))
+	keys := slices.Clone(s.keys) // A reader may still be about to add one.
 	s.mu.Unlock()
-	if len(keys) < sampleKeys/2 {
-		return
+	if key, found := m.finder.Observe(keys); found {
+		_ = r.requestSplit(&splitRequest{keys: []string{key}, reason: "load"}) // If not now, after the next trial.
 	}
-	if left, _ := slices.BinarySearch(keys, m.cut); m.busy >= busyPeriods && len(keys) <= 4*left && 4*left <= 3*len(keys) {
-		_ = r.requestSplit(&splitRequest{keys: []string{m.cut}, reason: "load"}) // If not now, next period.
-	}
-	m.cut = keys[len(keys)/2]
 }

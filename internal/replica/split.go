@@ -113,7 +113,7 @@ func (r *Replica) applySplit(c machine.Split) {
 	if l := r.lead; l != nil {
 		s := l.split
 		l.split = nil
-		l.meter.splitInto(len(descs))
+		r.splitMeter(len(descs))
 		r.publishLease()
 		r.node.Rerouted(r)
 		if s != nil {
