@@ -84,7 +84,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} nodes have far slower disks or writes than the rest. `drover status` names them."
+          summary: "{{ $value }} nodes answer their peers much later than the rest. `drover status` names them."
       - alert: DroverWritesSlow
         expr: histogram_quantile(0.99, sum by (job, le) (rate(drover_request_duration_seconds_bucket{kind="write"}[1m]))) > 0.05
         for: 5m

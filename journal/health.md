@@ -96,5 +96,4 @@ pre-votes too. `backed_off_voter_stands_first` fails without this, and the 6,000
 - In a nearly idle cluster there are no late acknowledgements to go by, so a round trip that jumps past 2 s does cause elections.
 - A node with a blocked port is ready, since it can still route Redis commands. Native clients cannot reach it.
 - A node that holds nothing has no witnesses. If its heartbeats fail while the planner can call it, it is offered replicas again, and those moves fail.
-- Slow nodes are still found by what they report of their own syncs and writes. `Meter.Observe` returns each acknowledgement's delay, and
-  `liveness.Peer` is where those delays meet for one node, so shedding leaders can be moved to this measure.
+- At that time slow nodes were still found by what they reported of their own syncs and writes. [Now their peers find them](slow-nodes.md).
