@@ -3,7 +3,9 @@ package placement
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -119,5 +121,96 @@ func TestGrowthEvensOutRequestsAndRelievesEarly(t *testing.T) {
 				m.wantFewMoves(c.to-c.from, 0.02)
 			})
 		}
+	}
+}
+
+// Where every busy range has all its replicas on the same three nodes, and is no smaller than
+// the rest, counts and bytes are even. Only swaps of replicas can bring the others any requests.
+func TestRequestsAreEvenedWhenAllElseIs(t *testing.T) {
+	m := newModel(t, 1)
+	m.join(6)
+	m.create(1200, 0, func(i int) []ranges.NodeID {
+		first := ranges.NodeID(1 + 3*(i/601))
+		return []ranges.NodeID{first + ranges.NodeID(i%3), first + ranges.NodeID((i+1)%3), first + ranges.NodeID((i+2)%3)}
+	})
+	m.lay([]table{{0.2, 1 << 20, 0, 0.9, 0.2}, {0.8, 1 << 20, 0, 0.1, 0.2}}, 100_000)
+	m.replacePlanner()
+	if m.run(time.Second); m.Even() || !strings.Contains(m.WhoIsUneven(), "requests") {
+		t.Errorf("it is called even, or uneven because %q", m.WhoIsUneven())
+	}
+	m.settle(5 * time.Minute)
+	m.wantRequestsEven()
+	// Half of the 240 busy ranges need a replica on the other nodes, in exchange for a quiet one.
+	if t.Logf("%d moves", m.moves); m.moves > 240 {
+		t.Error("too many moves")
+	}
+}
+
+func TestAnyMixOfTablesEvensOutAndComesToRest(t *testing.T) {
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			rng := rand.New(rand.NewPCG(seed, 3))
+			zones := [][]string{nil, {"a", "b", "c"}}[rng.IntN(2)]
+			from, joining := 3+3*rng.IntN(5), 3+3*rng.IntN(3)
+			m := even(t, from, (from+joining)*(4<<rng.IntN(6)), 0, zones...)
+			var tables []table
+			for left := 1.0; len(tables) < 4; left -= tables[len(tables)-1].ranges {
+				heat := math.Pow(rng.Float64(), 3)
+				tables = append(tables, table{left * (0.1 + rng.Float64()/2), 1 << (16 + rng.IntN(8)), heat * rng.Float64(), heat * rng.Float64(), rng.Float64()})
+			}
+			m.lay(tables, 30_000*float64(from))
+			m.run(lastingAfter)
+			m.settle(10 * time.Minute)
+			m.growForRelief(joining, zones...)
+			m.run(5 * time.Minute)
+			var all, busiest float64
+			for _, r := range m.ranges[1:] {
+				all, busiest = all+r.WritesPerS+r.ReadsPerS, max(busiest, r.WritesPerS+r.ReadsPerS)
+			}
+			if busiest < requestTolerance*all/float64(len(m.nodes)) {
+				m.wantRequestsEven()
+				m.wantFewMoves(joining, 0.05)
+			}
+			m.history = nil
+			if m.run(3 * time.Minute); len(m.history) > 0 || !m.Even() {
+				t.Errorf("it does not come to rest: %v %v", m.history[:min(len(m.history), 5)], m.Problems(5))
+			}
+		})
+	}
+}
+
+func TestProgressShowsRequestsAheadOfReplicas(t *testing.T) {
+	m := even(t, 6, 3000, 0)
+	m.lay(mixes[1].tables, 200_000)
+	m.run(time.Minute)
+	m.join(4)
+	for m.step(); m.Summary().Moved.Replicas < 0.25; {
+		m.step()
+	}
+	totals, _ := m.tally(m.ranges[1:])
+	var replicas, requests float64
+	for i := 6; i < 10; i++ {
+		replicas, requests = replicas+float64(totals[i].Replicas)/3600, requests+min(m.served()[i], 1)/4
+	}
+	if got := m.Summary().Moved; math.Abs(got.Replicas-replicas) > 0.01 || math.Abs(got.Requests-requests) > 0.05 || requests < 0.7 {
+		t.Errorf("%+v, where %.2f of the replicas and %.2f of the requests have moved", got, replicas, requests)
+	}
+}
+
+func TestANewLeaderInheritsItsRangesRatesForAWhile(t *testing.T) {
+	m := even(t, 3, 30, 1<<20)
+	r := m.ranges[5]
+	was := r.ReadsPerS
+	m.elect(r, 1+r.Leader%3)
+	r.WritesPerS, r.ReadsPerS = 0, 0
+	m.report(r)
+	if got, _ := m.Report(r.Desc.ID); got.ReadsPerS != was {
+		t.Errorf("%v reads a second, want %v", got.ReadsPerS, was)
+	}
+	// A range that has gone idle is never reported again.
+	m.SetPaused(true)
+	m.run(rateWarmUp)
+	if got, _ := m.Report(r.Desc.ID); got.ReadsPerS != 0 {
+		t.Errorf("still %v reads a second", got.ReadsPerS)
 	}
 }
