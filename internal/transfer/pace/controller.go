@@ -17,7 +17,7 @@ const (
 	// Steady and steadySnapshots are the pace of a node that serves clients. Large ranges
 	// meet the first limit, and small ones the second: each move also changes a range's
 	// configuration four times, often moves its leader, and sends its clients elsewhere.
-	Steady          Rate = 80 << 20
+	Steady          Rate = 80e6
 	steadySnapshots      = 30
 
 	// Floor is allowed however bad things are, so that moves always finish.
