@@ -271,5 +271,6 @@ func (in *inflow) take(payload []byte, asked stamp) error {
 	}
 	in.rest = chunk
 	in.counters.bytesReceived.Add(int64(len(chunk)))
+	giveWay(in.offer.Priority)
 	return nil
 }

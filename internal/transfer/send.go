@@ -215,6 +215,7 @@ func (s *sender) Write(p []byte) (written int, err error) {
 		}
 		written += len(chunk)
 		s.counters.bytesSent.Add(int64(len(chunk)))
+		giveWay(s.offer.Priority)
 	}
 	return written, nil
 }

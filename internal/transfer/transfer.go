@@ -180,6 +180,15 @@ func (t *Transfers) spend(ctx context.Context, b *flow.Budget, priority ranges.P
 	return err
 }
 
+// giveWay follows each chunk. Reading or storing a snapshot can keep a core for milliseconds,
+// and the kernel lets a thread that wakes there wait until the time slice ends. That thread
+// usually carries requests. Other kinds of move matter more than latency. See journal/cost-of-moves.md.
+func giveWay(priority ranges.Priority) {
+	if priority == ranges.Balance {
+		yieldCore()
+	}
+}
+
 func (t *Transfers) keepPace() {
 	for {
 		select {
