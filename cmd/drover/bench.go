@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime/debug"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -68,6 +69,9 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 		flags.StringSliceVar(&s.Victims, "victims", s.Victims, "which kinds of node get each fault in turn")
 		flags.DurationVar(&s.Length, "length", s.Length, "how long each fault lasts")
 	}
+	if spec.Run == "deep" {
+		flags.DurationVar(&spec.ReadDelay, "read-delay", 0, "add this to every read of a data file, as a slower disk would")
+	}
 	out := outputFlags(flags)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
@@ -89,7 +93,7 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 				restore()
 			}
 		}
-		spec.NodeFlags, spec.Settings = args, map[string]string{}
+		spec.NodeFlags, spec.Settings = slices.Concat(given.NodeFlags, args), map[string]string{}
 		maps.Copy(spec.Settings, given.Settings)
 		maps.Copy(spec.Settings, *settings)
 		if spec.Dir == "" {

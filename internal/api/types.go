@@ -103,6 +103,33 @@ type Node struct {
 
 	Waiting int    `json:"waiting"` // Replicas that have lost their data, and wait for a copy.
 	Damage  Damage `json:"damage,omitzero"`
+	IO      IO     `json:"io,omitzero"`
+}
+
+// IO counts what a node has asked of its disk. Only differences between two readings
+// mean anything, and a restart of the node resets some of the counts.
+type IO struct {
+	ClientReads  int64 `json:"client_reads"`  // Gets and scans that the node has served.
+	AppliedBytes int64 `json:"applied_bytes"` // Keys and values written to its replicas.
+
+	// Reads of data files, including those that the page cache answered.
+	FileReads  int64 `json:"file_reads"`
+	FileReadUs int64 `json:"file_read_us"`
+
+	// The device that holds the data directory, whoever used it. These are zero
+	// where the system does not tell.
+	DiskReads        int64 `json:"disk_reads"`
+	DiskReadMs       int64 `json:"disk_read_ms"`
+	DiskReadBytes    int64 `json:"disk_read_bytes"`
+	DiskWrittenBytes int64 `json:"disk_written_bytes"`
+}
+
+// Counts returns the address of each count, in a fixed order.
+func (io *IO) Counts() [8]*int64 {
+	return [...]*int64{
+		&io.ClientReads, &io.AppliedBytes, &io.FileReads, &io.FileReadUs,
+		&io.DiskReads, &io.DiskReadMs, &io.DiskReadBytes, &io.DiskWrittenBytes,
+	}
 }
 
 // Damage is what a store has found wrong with its files. Findings in its data outlast

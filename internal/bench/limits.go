@@ -74,6 +74,11 @@ func (r *Report) Judge() {
 		l.atMost("the busiest node's requests ÷ the mean", r.Relief.Most, 1.2)
 		l.atMost("the time until the new nodes had half their requests ÷ until even", r.Relief.SecondsToHalf/r.SecondsToEven, 0.25)
 		l.atMost("the number of moves ÷ the least possible", float64(r.Moves)/float64(max(r.LeastMoves, 1)), 1.05)
+	case "deep":
+		r.judgeChange(&l, 2000)
+		l.atMost("read p99 (ms)", max(r.Before.ReadP99Ms, r.During.ReadP99Ms), 40)
+		l.atMost("the number of refusals", float64(r.Refusals), 0)
+		l.atLeast("the rate into a new node (MB/s)", r.NewNodeMBPerS, 50)
 	case "shrink":
 		r.judgeChange(&l, 250)
 	case "chase":

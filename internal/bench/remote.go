@@ -32,6 +32,7 @@ type Record struct {
 	Load     *load.Result `json:"load,omitempty"`
 	Change   *Change      `json:"change,omitempty"`
 	Holdings Holdings     `json:"holdings,omitempty"`
+	IO       IOSeries     `json:"io,omitempty"` // From the load of part 0.
 }
 
 func (r Remote) watcher(ctx context.Context) *watcher {
@@ -94,6 +95,9 @@ func (r Remote) Load(ctx context.Context, part workload.Part, rates workload.Rat
 	}
 	loop := driver.Start(rates.Times(1 / float64(part.Of)))
 	m.followLoad(loop)
+	if part.Index == 0 {
+		m.followCluster(r.Admin)
+	}
 	steadyFrom := time.Now().Add(warmUp).Unix()
 	loading, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -113,9 +117,9 @@ func (r Remote) Load(ctx context.Context, part workload.Part, rates workload.Rat
 	}
 	m.stage("reading everything back")
 	result := loop.Finish(ctx, filepath.Dir(path), m.progress)
-	report := &Report{Run: "load", Seed: result.Layout.Seed}
+	report := &Report{Run: "load", Seed: result.Layout.Seed, io: m.ioSeries()}
 	report.addLoads(steadyFrom, result)
-	return report, saveRecord(path, Record{Load: result})
+	return report, saveRecord(path, Record{Load: result, IO: report.io})
 }
 
 // Watch waits for the number of live nodes to change, follows the cluster until
@@ -209,6 +213,9 @@ func Merge(paths []string, began, ended int64, dir string) (*Report, error) {
 		}
 		if record.Holdings != nil {
 			report.holdings = record.Holdings
+		}
+		if record.IO != nil {
+			report.io = record.IO
 		}
 		if report.setChange(record.Change); record.Load != nil {
 			results = append(results, record.Load)

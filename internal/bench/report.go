@@ -36,6 +36,7 @@ type Report struct {
 	MovesBefore     int          `json:"moves_before,omitempty"` // Any make "before" look worse than it is.
 	CPUBefore       CPU          `json:"cpu_before,omitzero"`
 	CPUPerRequestUs float64      `json:"cpu_us_per_request,omitempty"` // Of all nodes together, in Before.
+	Disks           []DiskCost   `json:"disks,omitempty"`
 	Figures         Figures      `json:"figures,omitempty"`
 	Mix             []Strand     `json:"mix,omitempty"`
 	Faults          []*Fault     `json:"faults,omitempty"`
@@ -51,6 +52,8 @@ type Report struct {
 
 	after      tally.Window
 	oneMachine bool
+
+	io IOSeries
 
 	// For SavePage.
 	series     tally.Series
@@ -130,6 +133,7 @@ func (r *Report) addLoads(steadyFrom int64, results ...*load.Result) {
 	first, end := series.Bounds()
 	r.Failed = series.Window(first, end).Failed
 	r.cutWindows()
+	r.cutDiskCosts()
 	if r.Even && len(r.Figures)+len(r.Faults) == 0 && r.HeldSeconds >= 2 {
 		r.after = series.Window(r.Ended, min(end, r.Ended+int64(r.HeldSeconds)))
 	}
@@ -174,6 +178,7 @@ func (r *Report) Print(w io.Writer) {
 		r.printWindows(w)
 	}
 	r.printAside(w)
+	r.printDiskCosts(w)
 	if r.Began != 0 {
 		r.printChange(w)
 	}

@@ -67,7 +67,7 @@ func runOnThisMachine(ctx context.Context, spec Spec, show func(Frame), run func
 	if err != nil {
 		report.Problems = append(report.Problems, err.Error())
 	}
-	report.holdings = r.holdings()
+	report.holdings, report.io = r.holdings(), r.ioSeries()
 	if r.loop != nil {
 		r.stage("reading everything back")
 		r.followLoad(nil)
@@ -103,6 +103,7 @@ func (r *rig) start(ctx context.Context) (err error) {
 	defer cancel()
 	opts := local.Options{
 		Binary: r.spec.Binary, Dir: r.spec.Dir, Nodes: r.spec.Nodes, Peak: r.spec.NodesEnd, Flags: r.spec.NodeFlags, TLS: r.spec.TLS,
+		Env: []string{tether.ReadDelayEnv + "=" + r.spec.ReadDelay.String()},
 	}
 	if slices.Contains(r.spec.Starving.Faults, "sync") {
 		opts.Prepare = r.tetherDisk

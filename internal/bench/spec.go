@@ -38,6 +38,7 @@ type Spec struct {
 	Dir       string // Takes the logs, the series, and the nodes' data while they run.
 	Binary    string // Empty for this program.
 	NodeFlags []string
+	ReadDelay time.Duration // Added to every read of a data file.
 	TLS       bool
 	Profile   bool // Save CPU profiles. Taking them costs a little latency.
 }
@@ -69,6 +70,12 @@ func Kinds() []Kind {
 	flood.Run, flood.Nodes, flood.NodesEnd = "flood", 3, 5
 	flood.Ranges, flood.Bytes, flood.HotBytes = 24, 24*256*mb, 256*mb
 	flood.Rates = workload.Rates{Writes: 10_000, Reads: 37_500}
+
+	// Each node has half the data that it has on many machines, and the same requests.
+	deep := flood
+	deep.Run, deep.Rates = "deep", workload.Rates{Writes: 25_000, Reads: 93_750}
+	deep.Settings = map[string]string{"range-size": "512MiB", "split-by-load": "false"}
+	deep.NodeFlags = []string{"--memory", "1GiB"}
 
 	chase := grow
 	chase.Run, chase.NodesEnd = "chase", 6
@@ -103,6 +110,7 @@ func Kinds() []Kind {
 		{"Add nodes under peak traffic: the main job", grow, (*rig).grow},
 		{"Add nodes to a cluster of few, large ranges", flood, (*rig).grow},
 		{"Add nodes where a few small ranges take most requests", relief, (*rig).grow},
+		{"Add nodes to a cluster whose data is far larger than its caches", deep, (*rig).grow},
 		{"Move all replicas of one large, hot range", chase, (*rig).chase},
 		{"Drain nodes under traffic, then lose one for good", shrink, (*rig).shrink},
 		{"Stop, kill, pause, cut off and slow one node at a time", failover, (*rig).failover},

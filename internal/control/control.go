@@ -75,6 +75,8 @@ type Host interface {
 	Damage() Damage
 	// Pace returns how fast the node lets snapshots go.
 	Pace() Pace
+	// IO returns what the node has asked of its disk so far. It is called once a second.
+	IO() api.IO
 	// Adopt applies a roster's settings. It is called when Run starts and after
 	// each change, one call at a time.
 	Adopt(*roster.Roster)

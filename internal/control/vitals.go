@@ -13,7 +13,8 @@ import (
 func (c *Control) vitals(cpu *cpuMeter) *report.Vitals {
 	syncs := c.Meters.Sync.Take()
 	return &report.Vitals{
-		Disk: c.host.Disk(), Damage: c.host.Damage(), Pace: c.host.Pace(), CPU: cpu.cores(), Cores: runtime.NumCPU(),
+		Disk: c.host.Disk(), Damage: c.host.Damage(), Pace: c.host.Pace(), IO: c.host.IO(),
+		CPU: cpu.cores(), Cores: runtime.NumCPU(),
 		Sync: syncs.Quantile(0.5), LongestSync: syncs.Quantile(1),
 		Write: c.Meters.Write.Take(), Read: c.Meters.Read.Take(),
 	}

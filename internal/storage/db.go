@@ -68,6 +68,8 @@ type DB struct {
 	stalled  atomic.Bool
 	stalls   atomic.Int64
 
+	fileReads, fileReadNanos atomic.Int64
+
 	workers sync.WaitGroup
 	callers atomic.Int64 // Calls that are using Pebble.
 	closing atomic.Bool

@@ -39,6 +39,9 @@ type Metrics struct {
 	IngestedBytes  int64
 	ScrubbedBytes  int64
 	ScrubPasses    int64
+	AppliedBytes   int64         // Of the batches that Pebble has taken.
+	FileReads      int64         // Including those that the page cache answered.
+	FileReadTime   time.Duration // What they took together.
 
 	valueBytes, deadValueBytes int64 // In the files of values.
 }
@@ -59,8 +62,13 @@ func (db *DB) Metrics() Metrics {
 	m.DeadBytes = min(m.DeadBytes+db.sweeper.buried.Load(), m.DiskBytes)
 	m.CompactedBytes += db.rewritten.Load()
 	m.ScrubbedBytes, m.ScrubPasses = db.scrubber.bytes.Load(), db.scrubber.passes.Load()
+	m.AppliedBytes, m.FileReads, m.FileReadTime = db.committer.bytes.Load(), db.fileReads.Load(), db.FileReadTime()
 	return m
 }
+
+// FileReadTime returns how long all reads of files have taken together. It grows by
+// as many seconds in a second as there are reads in flight.
+func (db *DB) FileReadTime() time.Duration { return time.Duration(db.fileReadNanos.Load()) }
 
 func (db *DB) watchHealth() {
 	for db.next(db.reshaped) {

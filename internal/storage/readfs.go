@@ -108,12 +108,16 @@ type readFile struct {
 }
 
 func (f *readFile) ReadAt(p []byte, offset int64) (int, error) {
+	began := time.Now()
 	n, err := retryRead(func() (int, error) {
+		tether.AwaitRead()
 		if err := tether.ReadError(); err != nil {
 			return 0, err
 		}
 		return f.File.ReadAt(p, offset)
 	})
+	f.fs.db.fileReads.Add(1)
+	f.fs.db.fileReadNanos.Add(int64(time.Since(began)))
 	if errors.Is(err, io.EOF) && n < len(p) && !f.fs.isStaged(f.name) {
 		// Only tables and blob files are read in this way, and never past their end.
 		return n, f.fs.db.reportDamage(f.name, io.ErrUnexpectedEOF)

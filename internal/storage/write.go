@@ -162,7 +162,9 @@ type committer struct {
 	key     []byte
 	journal journal
 
-	unflushed unflushed // Any goroutine may use it.
+	// Any goroutine may use these.
+	unflushed unflushed
+	bytes     atomic.Int64 // Of all batches so far.
 }
 
 func (c *committer) commit(l *layer, base uint64) error {
@@ -188,6 +190,7 @@ func (c *committer) commit(l *layer, base uint64) error {
 	}
 	c.journal.addPage(l.page, c.batch)
 	c.unflushed.add(l.last, int64(c.batch.Len()))
+	c.bytes.Add(int64(c.batch.Len()))
 	return c.batch.Commit(pebble.NoSync)
 }
 

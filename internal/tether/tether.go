@@ -1,6 +1,6 @@
 // Package tether lets the process that started a node cut its links, slow its
 // disk and watch its replicas, with no privileges. It is the only hook for
-// faults that a node has, and does nothing unless the environment names a Post.
+// faults that a node has, and does nothing unless the environment names a Post or a ReadDelayEnv.
 //
 // The node opens TCP connections to its Post, each beginning with one JSON line.
 package tether

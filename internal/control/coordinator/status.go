@@ -62,7 +62,7 @@ func (c *Coordinator) Status(ctx context.Context) (api.Status, error) {
 			ID: m.ID, Addr: m.Addr, RESP: m.RESP, HTTP: m.HTTP, Zone: m.Zone, State: StateOf(m, c.live(m.ID)),
 			Replicas: t.Replicas, Leaders: t.Leaders, Bytes: t.Bytes, WritesPerS: max(t.WritesPerS, 0), ReadsPerS: max(t.ReadsPerS, 0),
 			Missing: missing, MissingReason: why, Abstains: n.peers.Abstains && !n.silent,
-			Waiting: n.counts.Waiting, Damage: v.Damage,
+			Waiting: n.counts.Waiting, Damage: v.Damage, IO: v.IO,
 			Garbage: n.counts.Garbage, Slow: n.slow,
 			Full: v.Disk.NearlyFull(), DiskFree: v.Disk.Free, DiskTotal: v.Disk.Total,
 			CPU: v.CPU, Cores: v.Cores, WriteP99Ms: millis(&v.Write, 0.99), ReadP99Ms: millis(&v.Read, 0.99),

@@ -90,6 +90,7 @@ type Vitals struct {
 	Disk        Disk
 	Damage      api.Damage
 	Pace        Pace
+	IO          api.IO
 	CPU         float64 // Cores in use.
 	Cores       int
 	Sync        time.Duration // The median sync of the log; zero if there was none.
@@ -196,6 +197,9 @@ func (v *Vitals) append(b []byte) []byte {
 	}
 	b = appendDamage(b, v.Damage)
 	b = v.Pace.append(b)
+	for _, count := range v.IO.Counts() {
+		b = codec.AppendInt(b, *count)
+	}
 	b = codec.AppendInt(codec.AppendInt(appendRate(b, v.CPU), v.Cores), v.Sync)
 	b = codec.AppendInt(b, v.LongestSync)
 	return v.Read.Append(v.Write.Append(b))
@@ -206,6 +210,7 @@ func readVitals(in *codec.Reader) *Vitals {
 		Disk:   Disk{Room: ranges.Room{Free: in.Int(), Margin: in.Int(), Reserve: in.Int()}, Total: in.Int()},
 		Damage: readDamage(in),
 		Pace:   readPace(in),
+		IO:     readIO(in),
 		CPU:    readRate(in), Cores: int(in.Int()), Sync: time.Duration(in.Int()), LongestSync: time.Duration(in.Int()),
 		Write: latency.Read(in), Read: latency.Read(in),
 	}
@@ -226,6 +231,13 @@ func readPace(in *codec.Reader) Pace {
 		p.BytesPerS = in.Int()
 	}
 	return p
+}
+
+func readIO(in *codec.Reader) (io api.IO) {
+	for _, count := range io.Counts() {
+		*count = in.Int()
+	}
+	return io
 }
 
 func appendDamage(b []byte, d api.Damage) []byte {
