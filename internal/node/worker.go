@@ -195,6 +195,7 @@ func (w *worker) start() {
 		})
 	})
 	w.spawn(w.watchDisk)
+	w.spawn(w.governProcessors)
 	w.Adopt(w.control.Roster())
 	for range w.shardPool.size() {
 		w.spawn(w.shardPool.standBy)

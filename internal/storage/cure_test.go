@@ -105,7 +105,7 @@ func TestDamageToDeadDataCostsNothing(t *testing.T) {
 func TestReadableReplicasOutlastTheLossOfTheirFile(t *testing.T) {
 	s := newSite(t, inlineBytes, compacted)
 	path, _ := s.find(siteValue(7, 0, 0))
-	s.flip(path, bytes.LastIndex(s.read(path), []byte("<99 of 19"))+6000) // In the filter, which no scan reads.
+	s.flip(path, s.middleOfFilter(path)) // No scan reads the filter.
 	s.heals()
 	expect(t, "damaged", fmt.Sprint(storage.Findings(siteDir, s.options())[0].Damaged), "["+s.mem.PathBase(path)+"]")
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/drover-kv/drover/internal/storage/keyindex"
+	"github.com/drover-kv/drover/internal/storage/readahead"
 	"github.com/drover-kv/drover/internal/storage/rowcache"
 )
 
@@ -59,15 +60,17 @@ type DB struct {
 	rewriting    atomic.Bool  // Pebble is rewriting a file of values; it does one at a time.
 	rewritten    atomic.Int64 // Bytes, which Pebble's own figures leave out.
 
-	lastSpace  atomic.Uint64
-	staging    stagingSpaces
-	ingestions chan *ingestion
+	lastSpace         atomic.Uint64
+	staging           stagingSpaces
+	ingestions        chan *ingestion
+	stagedCompactions stagedCompactions
 
 	reshaped signal
 	sample   atomic.Pointer[Metrics]
 	stalled  atomic.Bool
 	stalls   atomic.Int64
 
+	readahead                *readahead.Pool
 	fileReads, fileReadNanos atomic.Int64
 
 	workers sync.WaitGroup
@@ -104,6 +107,7 @@ func newDB(dir string, opts Options) *DB {
 		stopped: make(chan struct{}), wedged: make(chan struct{}),
 	}
 	db.fs = &carefulFS{opts.FS, db}
+	db.readahead = readahead.NewPool(opts.readaheadBytes())
 	db.queue.init()
 	db.sweeper.init(db.conditions())
 	db.scrubber.rateChanged = newSignal()

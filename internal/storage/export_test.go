@@ -99,3 +99,6 @@ func Blame(path string, named bool) error {
 
 // CatchUp waits until the batches so far have been committed.
 func (db *DB) CatchUp() error { return db.catchUp() }
+
+// CompactedBytesNow returns what compactions have written, without waiting for the next sample.
+func (db *DB) CompactedBytesNow() int64 { return summarize(db.pebble.Metrics()).CompactedBytes }

@@ -24,6 +24,7 @@ type Options struct {
 
 	// MemoryBytes bounds the block cache and the memtables together; 256 MiB
 	// unless set. They are taken only as they fill, and without cgo are on Go's heap.
+	// Reading ahead may take an eighth as much again, on the heap.
 	MemoryBytes int64
 
 	// RowCacheBytes is for whole values, besides MemoryBytes. It is off Go's heap,
@@ -69,6 +70,8 @@ func (o Options) withDefaults() Options {
 
 func (o Options) memtableBytes() int64 { return min(max(o.MemoryBytes/8, 1<<20), 128<<20) }
 
+func (o Options) readaheadBytes() int64 { return o.MemoryBytes / 8 }
+
 func always() bool { return true }
 
 // pebbleOptions tunes Pebble for random overwrites of values of about 1 KB. The
@@ -101,13 +104,15 @@ func (db *DB) pebbleOptions() *pebble.Options {
 		TargetByteDeletionRate: 128 << 20,
 		ObsoleteBytesTimeframe: 20 * time.Second,
 	}
-	// Left to itself Pebble has the kernel read ahead, which on cloud disks takes
-	// up to 16 MB at a time. Gets then queue behind that. This takes 256 KB.
+	// Package readahead does this instead.
 	o.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
-	o.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
+	o.Local.ReadaheadConfig.Set(objstorageprovider.NoReadahead, objstorageprovider.NoReadahead)
 
 	o.TargetFileSizes[0] = 4 << 20
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// A Get that misses reads one block of values, which is sized like those of keys.
+	// The threshold keeps a large value out of its small neighbours' block.
+	o.Levels[0].BlockSize, o.Levels[0].BlockSizeThreshold = 2<<10, 1
 	o.Levels[0].IndexBlockSize = 256 << 10 // One level of index for any table.
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 
@@ -123,20 +128,7 @@ func (db *DB) pebbleOptions() *pebble.Options {
 	x.ReadSamplingMultiplier = -1 // Reads must not cause writes.
 	x.FileCacheShards = 8
 	x.CompactionGarbageFractionForMaxConcurrency = func() float64 { return 0 } // Nor drops a burst.
-	x.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		policy := pebble.ValueSeparationPolicy{
-			Enabled:               true,
-			MinimumSize:           256,
-			MaxBlobReferenceDepth: 100,
-			RewriteMinimumAge:     blobRewriteAge,
-			TargetGarbageRatio:    math.Float64frombits(db.sweeper.deadShare.Load()),
-		}
-		if !db.blobsPresent.Load() {
-			// Pebble panics if a compaction or a rewrite reads a blob file that is missing.
-			policy.MaxBlobReferenceDepth, policy.TargetGarbageRatio = math.MaxInt32, 1
-		}
-		return policy
-	}
+	x.ValueSeparationPolicy = db.valueSeparationPolicy
 	o.EnsureDefaults()
 	return o
 }
@@ -164,7 +156,8 @@ func openFileBudget() int {
 func (db *DB) eventListener() *pebble.EventListener {
 	return &pebble.EventListener{
 		FlushEnd:        func(pebble.FlushInfo) { db.flushed.raise(); db.reshaped.raise() },
-		CompactionEnd:   func(pebble.CompactionInfo) { db.reshaped.raise() },
+		CompactionBegin: db.stagedCompactions.began,
+		CompactionEnd:   func(info pebble.CompactionInfo) { db.stagedCompactions.ended(info); db.reshaped.raise() },
 		TableIngested:   func(pebble.TableIngestInfo) { db.reshaped.raise() },
 		TableDeleted:    func(pebble.TableDeleteInfo) { db.reshaped.raise() },
 		BlobFileDeleted: func(pebble.BlobFileDeleteInfo) { db.reshaped.raise() },

@@ -96,7 +96,30 @@ func (fs *carefulFS) openForReading(name string, opts ...vfs.OpenOption) (vfs.Fi
 		_ = file.Close()
 		return nil, fs.checkReadable(name, err)
 	}
+	file = meteredFile{file, fs.db}
+	if isTable(name) || isBlob(name) {
+		file = fs.db.readahead.Wrap(file, info.Size())
+	}
 	return &readFile{file, name, info, fs}, nil
+}
+
+// A meteredFile counts and times the reads that reach the file system.
+type meteredFile struct {
+	vfs.File
+	db *DB
+}
+
+func (f meteredFile) ReadAt(p []byte, offset int64) (int, error) {
+	began := time.Now()
+	defer func() {
+		f.db.fileReads.Add(1)
+		f.db.fileReadNanos.Add(int64(time.Since(began)))
+	}()
+	tether.AwaitRead()
+	if err := tether.ReadError(); err != nil {
+		return 0, err
+	}
+	return f.File.ReadAt(p, offset)
 }
 
 // A readFile is any file of the store that is open for reading.
@@ -108,16 +131,7 @@ type readFile struct {
 }
 
 func (f *readFile) ReadAt(p []byte, offset int64) (int, error) {
-	began := time.Now()
-	n, err := retryRead(func() (int, error) {
-		tether.AwaitRead()
-		if err := tether.ReadError(); err != nil {
-			return 0, err
-		}
-		return f.File.ReadAt(p, offset)
-	})
-	f.fs.db.fileReads.Add(1)
-	f.fs.db.fileReadNanos.Add(int64(time.Since(began)))
+	n, err := retryRead(func() (int, error) { return f.File.ReadAt(p, offset) })
 	if errors.Is(err, io.EOF) && n < len(p) && !f.fs.isStaged(f.name) {
 		// Only tables and blob files are read in this way, and never past their end.
 		return n, f.fs.db.reportDamage(f.name, io.ErrUnexpectedEOF)

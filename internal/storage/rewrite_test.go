@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -114,16 +115,25 @@ func TestCopyingDamagedValuesIsDamage(t *testing.T) {
 	}
 }
 
+// The disk fails from each of the rewrite's reads onwards, in turn.
 func TestAFailedReadStopsARewrite(t *testing.T) {
+	failingAfter := func(good int64, reads *atomic.Int64) vfs.FS {
+		return hooked(separated(t), func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".blob") && reads.Add(1) > good {
+				return syscall.EIO
+			}
+			return nil
+		})
+	}
 	var reads atomic.Int64
-	fs := hooked(separated(t), func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".blob") && reads.Add(1) > 10 {
-			return syscall.EIO
+	db := open(t, failingAfter(math.MaxInt64, &reads))
+	must(t, thin(db))
+	eventually(t, "the file is rewritten", func() bool { return db.DeadValueBytes() == 0 })
+	expect(t, "the rewrite reads the footer, the index and several runs of values", reads.Load() >= 6, true)
+	for good := range reads.Load() {
+		if err := stoppedBy(t, failingAfter(good, new(atomic.Int64)), thin); !errors.Is(err, syscall.EIO) {
+			t.Errorf("after %d good reads, got %v", good, err)
 		}
-		return nil
-	})
-	if err := stoppedBy(t, fs, thin); !errors.Is(err, syscall.EIO) {
-		t.Errorf("got %v", err)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -129,6 +130,16 @@ func dump(db *storage.DB) (map[ranges.RangeID]string, error) {
 		replicas[home.Range] = string(text)
 		return err
 	})
+}
+
+// middleOfFilter returns an offset within a table's Bloom filter.
+func (s *site) middleOfFilter(path string) int {
+	table, err := sstable.NewMemReader(s.read(path), sstable.ReaderOptions{})
+	must(s.t, err)
+	defer table.Close()
+	layout, err := table.Layout()
+	must(s.t, err)
+	return int(layout.Filter[0].Offset + layout.Filter[0].Length/2)
 }
 
 func (s *site) files(part string) (paths []string) {

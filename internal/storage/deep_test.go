@@ -1,0 +1,59 @@
+package storage_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/drover-kv/drover/internal/storage"
+)
+
+const deepKeys = 4000
+
+func deepPair(k int) string { return fmt.Sprintf("k%04d=%s", k, separatedValue) }
+
+// overwriteSome flushes one key in every step, and returns what merging them down wrote.
+func overwriteSome(t *testing.T, db *storage.DB, home storage.Home, first, step int) (compactedBytes int64) {
+	before := db.CompactedBytesNow()
+	for k := first; k < deepKeys; k += step {
+		write(db, home, deepPair(k))
+	}
+	must(t, db.FlushNow())
+	must(t, db.CompactNow())
+	return db.CompactedBytesNow() - before
+}
+
+func TestASnapshotsValuesAreCopiedOnlyByTheirFirstCompaction(t *testing.T) {
+	db := open(t, vfs.NewMem())
+	var pairs []string
+	for k := range deepKeys {
+		pairs = append(pairs, deepPair(k))
+	}
+	home := commitStage(t, db, 1, pairs...)
+	overwriteSome(t, db, home, 0, 100)
+	for first := 1; first < 4; first++ {
+		if wrote := overwriteSome(t, db, home, first, 100); wrote > deepKeys*int64(len(separatedValue))/10 {
+			t.Errorf("compaction %d wrote %d bytes", first+1, wrote)
+		}
+	}
+}
+
+func TestAViewOfManyFilesOfValuesTakesFewReads(t *testing.T) {
+	const files = 20
+	home := storage.Home{Space: 1}
+	db, err := storage.Open("db", storage.Options{FS: vfs.NewMem()})
+	must(t, err)
+	defer db.Close()
+	for first := range files {
+		overwriteSome(t, db, home, first, files)
+	}
+	before, pairs := db.Metrics().FileReads, 0
+	view := db.View(home.Space, everything)
+	must(t, view.Scan(func(_, _ []byte) bool { pairs++; return true }))
+	must(t, view.Close())
+	expect(t, "pairs", pairs, deepKeys)
+	if reads := db.Metrics().FileReads - before; reads > deepKeys/20 {
+		t.Errorf("%d pairs took %d reads", pairs, reads)
+	}
+}

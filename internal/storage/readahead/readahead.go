@@ -1,0 +1,200 @@
+// Package readahead turns many small sequential reads of files into few large ones.
+//
+// A compaction or a snapshot reads a few hundred files side by side, each in ascending
+// order and a block at a time. Pebble remembers its place in only five files of values, so
+// its own readahead rarely starts, and it reads a file's index again on each return.
+// The disk would get thousands of small reads, among which those of clients must queue.
+//
+// So this package recognizes sequential runs in each file, and serves them from buffers
+// of a bounded total size. The files must never change. See journal/deep.md.
+package readahead
+
+import (
+	"container/list"
+	"math/bits"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// A read continues a run if it skips no more than leastAhead. A run is read ahead by that
+	// much while it may yet be a short scan, and then by a multiple of its length.
+	leastAhead  = 8 << 10
+	shortRun    = 16 << 10
+	aheadFactor = 4
+
+	// maxBufferBytes bounds one read ahead, and so how long a client's read waits behind it.
+	maxBufferBytes = 128 << 10
+
+	// runsPerFile lets a run outlast the gets, and the reads of the index, that come between its own reads.
+	runsPerFile = 4
+)
+
+// freeBuffers[i] holds buffers of 1<<i bytes.
+var freeBuffers = make([]sync.Pool, bits.Len(maxBufferBytes))
+
+// A Pool holds the buffers of all the files that it wraps. It is safe for concurrent use.
+//
+// Invariants:
+//  1. A run is in buffered if and only if it has a buffer.
+//  2. bytes is the capacity of those buffers, and at most limit.
+type Pool struct {
+	limit int64
+
+	mu       sync.Mutex // Guards every run too. It is never held during a read of a file.
+	buffered list.List  // Of *run, the most recently used first.
+	bytes    int64
+}
+
+// A run is a series of reads of one file that ascend closely, or repeat. The zero run is none.
+type run struct {
+	first, last int64 // Where its first and its latest read began.
+	end         int64 // Where the latest read, or else the buffer, ends.
+
+	buffer *[]byte // The file's bytes up to end. It may be nil.
+	place  *list.Element
+}
+
+// A file reads ahead of its runs.
+type file struct {
+	vfs.File
+	size int64
+	pool *Pool
+
+	runs [runsPerFile]*run // The most recently used first.
+}
+
+// NewPool returns a Pool that holds at most limit bytes.
+func NewPool(limit int64) *Pool { return &Pool{limit: limit} }
+
+// Wrap returns a file of the given size, whose ReadAt now reads ahead.
+func (pool *Pool) Wrap(inner vfs.File, size int64) vfs.File {
+	f := &file{File: inner, size: size, pool: pool}
+	for i := range f.runs {
+		f.runs[i] = new(run)
+	}
+	return f
+}
+
+// ReadAt fails only if the bytes that were asked for cannot be read. So a bad sector
+// costs no more data than it would without readahead.
+func (f *file) ReadAt(p []byte, offset int64) (int, error) {
+	served, length := f.serve(p, offset)
+	if served {
+		return len(p), nil
+	}
+	if length <= int64(len(p)) {
+		return f.File.ReadAt(p, offset)
+	}
+	buffer := newBuffer(length)
+	if _, err := f.File.ReadAt(*buffer, offset); err != nil {
+		freeBuffer(buffer)
+		return f.File.ReadAt(p, offset)
+	}
+	copy(p, *buffer)
+	f.keep(buffer, offset)
+	return len(p), nil
+}
+
+// serve adds a read to its run, and fills p if the run's buffer can. If not, it returns
+// how much to read from offset.
+func (f *file) serve(p []byte, offset int64) (served bool, length int64) {
+	f.pool.mu.Lock()
+	defer f.pool.mu.Unlock()
+	r, continued := f.runAt(offset)
+	end := offset + int64(len(p))
+	r.last = offset
+	if r.buffer != nil && end <= r.end {
+		copy(p, (*r.buffer)[len(*r.buffer)-int(r.end-offset):])
+		f.pool.buffered.MoveToFront(r.place)
+		return true, 0
+	}
+	f.pool.release(r)
+	r.end = end
+	if !continued {
+		return false, 0
+	}
+	ahead := int64(leastAhead)
+	if length := offset - r.first; length >= shortRun {
+		ahead = aheadFactor * length
+	}
+	return false, min(int64(len(p))+ahead, maxBufferBytes, f.size-offset)
+}
+
+// runAt returns the run that a read at offset continues, or else starts one in the
+// place of the least recently used. The caller holds the lock.
+func (f *file) runAt(offset int64) (_ *run, continued bool) {
+	at := len(f.runs) - 1
+	for i, r := range f.runs {
+		// Of two runs that reach offset, the nearer has the better claim.
+		if r.end > 0 && r.last <= offset && offset <= r.end+leastAhead && (!continued || r.last > f.runs[at].last) {
+			at, continued = i, true
+		}
+	}
+	r := f.runs[at]
+	copy(f.runs[1:], f.runs[:at])
+	f.runs[0] = r
+	if !continued {
+		f.pool.release(r)
+		*r = run{first: offset}
+	}
+	return r, continued
+}
+
+// keep gives buffer, which was read at offset, to the run that still stands there.
+func (f *file) keep(buffer *[]byte, offset int64) {
+	pool := f.pool
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	for _, r := range f.runs {
+		if r.end > 0 && r.last == offset && r.buffer == nil {
+			r.buffer, r.end, r.place = buffer, offset+int64(len(*buffer)), pool.buffered.PushFront(r)
+			pool.bytes += int64(cap(*buffer))
+			pool.evict()
+			return
+		}
+	}
+	freeBuffer(buffer)
+}
+
+// Close frees the file's buffers.
+func (f *file) Close() error {
+	f.pool.mu.Lock()
+	for _, r := range f.runs {
+		f.pool.release(r)
+	}
+	f.pool.mu.Unlock()
+	return f.File.Close()
+}
+
+// evict ends the least recently used runs until the buffers fit. A run that is still alive
+// then starts again with small reads, so too many runs cannot multiply the bytes read.
+func (pool *Pool) evict() {
+	for pool.bytes > pool.limit {
+		r := pool.buffered.Back().Value.(*run)
+		pool.release(r)
+		*r = run{}
+	}
+}
+
+func (pool *Pool) release(r *run) {
+	if r.buffer != nil {
+		pool.buffered.Remove(r.place)
+		pool.bytes -= int64(cap(*r.buffer))
+		freeBuffer(r.buffer)
+		r.buffer, r.place = nil, nil
+	}
+}
+
+func newBuffer(length int64) *[]byte {
+	class := bits.Len64(uint64(length - 1))
+	buffer, reused := freeBuffers[class].Get().(*[]byte)
+	if !reused {
+		buffer = new(make([]byte, 1<<class))
+	}
+	*buffer = (*buffer)[:length]
+	return buffer
+}
+
+func freeBuffer(buffer *[]byte) { freeBuffers[bits.Len(uint(cap(*buffer)-1))].Put(buffer) }
