@@ -82,6 +82,7 @@ func (l *life) openWorker(ctx context.Context) (*worker, error) {
 	w.store, err = store.Open(store.Config{
 		Node: w.id.Node, Boot: w.id.History.Latest().Boot, QuorumReads: l.cfg.QuorumReads,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), SessionBudget: w.budget.sessions(), MaxPinnedBytes: tether.PinLimit(),
+		FlushAfter: store.UsualFlushAfter * time.Duration(w.dataOptions(true).MemtableBytes()/storage.UsualMemtableBytes),
 	}, env{w}, w.raftLog, w.db)
 	w.loop.store, w.loop.peers = w.store, w.peers
 	return w, err
@@ -108,11 +109,7 @@ func (w *worker) openFiles(ctx context.Context) error {
 		return err
 	}
 
-	dataOptions := storage.Options{
-		MemoryBytes: w.budget.storage, RowCacheBytes: w.budget.rows, MustExist: len(history) > 0,
-		Room: func() ranges.Room { return w.disk.Load().levels() }, OnFatal: w.fail, Logger: w.cfg.Log,
-	}
-	if err := w.openData(dataOptions); err != nil {
+	if err := w.openData(w.dataOptions(len(history) > 0)); err != nil {
 		return err
 	}
 	if before.Founder && len(history) == 0 {
@@ -129,6 +126,13 @@ func (w *worker) openFiles(ctx context.Context) error {
 	w.id = w.dir.Identity()
 	w.rangeIDs = newRangeIDs(w.id.Node, before.RangeIDs, w.id.RangeIDs)
 	return err
+}
+
+func (w *worker) dataOptions(mustExist bool) storage.Options {
+	return storage.Options{
+		MemoryBytes: w.budget.storage, RowCacheBytes: w.budget.rows, DiskBytes: w.disk.Load().total, MustExist: mustExist,
+		Room: func() ranges.Room { return w.disk.Load().levels() }, OnFatal: w.fail, Logger: w.cfg.Log,
+	}
 }
 
 // openData takes a missing directory for damage like any other: the log is what the

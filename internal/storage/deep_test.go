@@ -57,3 +57,15 @@ func TestAViewOfManyFilesOfValuesTakesFewReads(t *testing.T) {
 		t.Errorf("%d pairs took %d reads", pairs, reads)
 	}
 }
+
+func TestMemtablesGrowOnlyWithBothMemoryAndDisk(t *testing.T) {
+	const mib, gib, tib = 1 << 20, 1 << 30, 1 << 40
+	for _, c := range []struct{ memory, disk, want int64 }{
+		{512 * mib, 4 * tib, 64 * mib},
+		{16 * gib, 250 * gib, 128 * mib},
+		{16 * gib, tib, 512 * mib},
+		{64 * gib, 16 * tib, gib},
+	} {
+		expect(t, fmt.Sprint(c), storage.Options{MemoryBytes: c.memory, DiskBytes: c.disk}.MemtableBytes(), c.want)
+	}
+}

@@ -87,7 +87,7 @@ func TestJournalIsBounded(t *testing.T) {
 		var stored journal
 		_, err := stored.recover(db.pebble)
 		check(t, err)
-		if limit := db.opts.memtableBytes() / journalShare; stored.pages > maxJournalPages || int64(len(stored.changes)) > limit+2000 {
+		if limit := db.opts.MemtableBytes() / journalShare; stored.pages > maxJournalPages || int64(len(stored.changes)) > limit+2000 {
 			t.Errorf("%d pages hold %d bytes", stored.pages, len(stored.changes))
 		}
 	}

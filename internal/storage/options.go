@@ -32,6 +32,10 @@ type Options struct {
 	// A list of keys may take a thirty-second as much again, on the heap.
 	RowCacheBytes int64
 
+	// DiskBytes is the size of the disk, which says how large the store may become.
+	// Unless set, it is taken to be small.
+	DiskBytes int64
+
 	// Room returns the disk's free space. The less there is, the less dead data is
 	// kept, and the last of it is never used. Unless set, there is plenty.
 	Room func() ranges.Room
@@ -68,7 +72,17 @@ func (o Options) withDefaults() Options {
 	return o
 }
 
-func (o Options) memtableBytes() int64 { return min(max(o.MemoryBytes/8, 1<<20), 128<<20) }
+// UsualMemtableBytes is the most that a memtable holds on a disk of up to 256 GiB.
+const UsualMemtableBytes = 128 << 20
+
+// MemtableBytes returns how much is flushed at a time. The number of a store's levels and files,
+// and with them what a write costs, follow from how many memtables of data it has. So a
+// large disk gets larger ones, though a restart after a crash then has more log to replay.
+func (o Options) MemtableBytes() int64 {
+	const memtablesOnADisk = 2048
+	forDisk := min(max(o.DiskBytes/memtablesOnADisk, UsualMemtableBytes), 1<<30)
+	return min(max(o.MemoryBytes/8, 1<<20), forDisk)
+}
 
 func (o Options) readaheadBytes() int64 { return o.MemoryBytes / 8 }
 
@@ -77,7 +91,7 @@ func always() bool { return true }
 // pebbleOptions tunes Pebble for random overwrites of values of about 1 KB. The
 // measurements behind it are in journal/values.md and journal/disk-use.md.
 func (db *DB) pebbleOptions() *pebble.Options {
-	memtableBytes := db.opts.memtableBytes()
+	memtableBytes := db.opts.MemtableBytes()
 	o := &pebble.Options{
 		FS:                  db.fs,
 		Cache:               db.cache,
@@ -86,7 +100,7 @@ func (db *DB) pebbleOptions() *pebble.Options {
 		FormatMajorVersion:  pebble.FormatValueSeparation,
 		DisableWAL:          true,
 		ErrorIfNotExists:    db.opts.MustExist,
-		MaxOpenFiles:        openFileBudget(),
+		MaxOpenFiles:        db.opts.openFileBudget(),
 		MaxManifestFileSize: 4 << 20,       // A restart replays all of it.
 		BytesPerSync:        math.MaxInt32, // A slicedFile does this instead.
 
@@ -108,7 +122,7 @@ func (db *DB) pebbleOptions() *pebble.Options {
 	o.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
 	o.Local.ReadaheadConfig.Set(objstorageprovider.NoReadahead, objstorageprovider.NoReadahead)
 
-	o.TargetFileSizes[0] = 4 << 20
+	o.TargetFileSizes[0] = max(4<<20, memtableBytes/32)
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// A Get that misses reads one block of values, which is sized like those of keys.
 	// The threshold keeps a large value out of its small neighbours' block.
@@ -143,13 +157,15 @@ func (db *DB) spanPolicy(first []byte) (_ pebble.SpanPolicy, end []byte, _ error
 	return db.staging.endTablesAtStages(first)
 }
 
-// openFileBudget leaves half of the process's descriptors for connections.
-func openFileBudget() int {
+// openFileBudget leaves half of the process's descriptors for connections. An open
+// file takes a few kilobytes, and so a store with much memory may keep more of them.
+func (o Options) openFileBudget() int {
+	const memoryPerFile = 32 << 10
 	var limit syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
 		return 0
 	}
-	return int(min(limit.Cur/2, 16384))
+	return int(min(limit.Cur/2, uint64(max(o.MemoryBytes/memoryPerFile, 16384))))
 }
 
 // eventListener's functions run under Pebble's lock, so they only raise flags.

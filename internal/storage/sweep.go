@@ -48,7 +48,7 @@ func (s *sweeper) init(c reclaim.Conditions) {
 
 func (db *DB) conditions() reclaim.Conditions {
 	room := db.opts.Room()
-	c := reclaim.Conditions{MemtableBytes: db.opts.memtableBytes(), RoomBytes: room.Free - room.Margin}
+	c := reclaim.Conditions{MemtableBytes: db.opts.MemtableBytes(), RoomBytes: room.Free - room.Margin}
 	if at := db.sweeper.fullAt.Load(); at != nil {
 		c.Full = time.Since(*at) < fullFor
 	}
@@ -63,7 +63,7 @@ func (db *DB) conditions() reclaim.Conditions {
 
 // compactionSlots returns the least and the most compactions that may run at once.
 func (db *DB) compactionSlots() (least, most int) {
-	if m := db.sample.Load(); m != nil && m.OverdueBytes > db.opts.memtableBytes() {
+	if m := db.sample.Load(); m != nil && m.OverdueBytes > db.opts.MemtableBytes() {
 		return 2, 3
 	}
 	return 1, 3

@@ -148,7 +148,7 @@ func (db *DB) commitLayers() {
 			for _, f := range q.retire() {
 				f()
 			}
-			if c.journal.pages >= maxJournalPages || int64(len(c.journal.changes)) >= db.opts.memtableBytes()/journalShare {
+			if c.journal.pages >= maxJournalPages || int64(len(c.journal.changes)) >= db.opts.MemtableBytes()/journalShare {
 				db.fold()
 			}
 		}

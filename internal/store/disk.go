@@ -26,8 +26,8 @@ const (
 	// for are synced.
 	upkeepEvery = 50 * time.Millisecond
 
-	// flushAfter is how long the log waits for storage to flush by itself.
-	flushAfter = 10 * time.Second
+	// UsualFlushAfter is the least time that the log waits for storage to flush by itself.
+	UsualFlushAfter = 10 * time.Second
 
 	// scrubRest is the pause between two passes over the log, which may be very short.
 	scrubRest = 10 * time.Second
@@ -53,6 +53,7 @@ type disk struct {
 	upkeepAt      clock.Time
 	upkeptThrough raftlog.Position
 	choring       bool
+	flushAfter    time.Duration
 	unflushedAt   clock.Time  // Since when the log has waited for a flush, or zero.
 	awaited       storage.Seq // What was durable then.
 
@@ -149,7 +150,7 @@ func (s *Store) reclaimLog(now clock.Time) {
 	case d.awaited != s.node.Engine.Durable():
 		d.unflushedAt = 0
 	}
-	if result.FlushNow || (d.unflushedAt != 0 && now.Sub(d.unflushedAt) > flushAfter) {
+	if result.FlushNow || (d.unflushedAt != 0 && now.Sub(d.unflushedAt) > d.flushAfter) {
 		d.unflushedAt = 0
 		s.node.Engine.Flush()
 	}

@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/tidwall/btree"
 
@@ -34,6 +35,10 @@ type Config struct {
 	// SessionBudget is how many bytes the replicas' sessions may take before their ranges
 	// forget sooner. Zero is no limit.
 	SessionBudget int64
+
+	// FlushAfter is how long the log waits for storage to flush by itself, if that is longer
+	// than usual. Large memtables take longer to fill.
+	FlushAfter time.Duration
 
 	// ShardTurn is how many replicas of each shard advance before their messages leave.
 	// MaxPinnedBytes is how much log a move may keep. Zero is the default for all three,
@@ -143,7 +148,7 @@ func Open(cfg Config, env Env, log *raftlog.Log, engine storage.Engine) (*Store,
 	for i := range s.shards {
 		s.shards[i] = newShard(s, cfg.Rand.Uint64())
 	}
-	s.disk.shown = log.Synced()
+	s.disk.shown, s.disk.flushAfter = log.Synced(), max(cfg.FlushAfter, UsualFlushAfter)
 	s.turnBusy = func(i int) { s.turns.busy[i].turn() }
 	if err := s.load(); err != nil {
 		return nil, err
