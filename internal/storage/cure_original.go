@@ -42,6 +42,7 @@ type salvage struct {
 // openBare opens Pebble for a cure, with no background work of Pebble's or of the DB's.
 // It never vouches for the blob files, so no compaction reads one.
 func (db *DB) openBare(readOnly bool) (err error) {
+	db.readahead.Salvage = true
 	db.bare = true
 	db.closing.Store(true) // A full disk is an error, and writes are not paced.
 	defer db.cache.Unref() // Pebble holds its own reference.

@@ -40,6 +40,11 @@ var freeBuffers = make([]sync.Pool, bits.Len(maxBufferBytes))
 //  1. A run is in buffered if and only if it has a buffer.
 //  2. bytes is the capacity of those buffers, and at most limit.
 type Pool struct {
+	// Salvage is for files that are known to be damaged: a read then fails only if its own bytes
+	// cannot be read. Without it, an error in the bytes ahead is returned too, so that none goes
+	// unreported. It must be set before the first read.
+	Salvage bool
+
 	limit int64
 
 	mu       sync.Mutex // Guards every run too. It is never held during a read of a file.
@@ -77,8 +82,6 @@ func (pool *Pool) Wrap(inner vfs.File, size int64) vfs.File {
 	return f
 }
 
-// ReadAt fails only if the bytes that were asked for cannot be read. So a bad sector
-// costs no more data than it would without readahead.
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 	served, length := f.serve(p, offset)
 	if served {
@@ -90,7 +93,10 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 	buffer := newBuffer(length)
 	if _, err := f.File.ReadAt(*buffer, offset); err != nil {
 		freeBuffer(buffer)
-		return f.File.ReadAt(p, offset)
+		if f.pool.Salvage {
+			return f.File.ReadAt(p, offset)
+		}
+		return 0, err
 	}
 	copy(p, *buffer)
 	f.keep(buffer, offset)

@@ -93,9 +93,21 @@ func TestScatteredReadsFetchNothingMore(t *testing.T) {
 	}
 }
 
-func TestABadSectorFailsOnlyItsOwnBlock(t *testing.T) {
-	d := disk{badByte: 100*blockBytes + 7}
+func TestABadSectorAheadIsReported(t *testing.T) {
+	d := disk{badByte: 3 * blockBytes}
 	f := d.open(NewPool(8<<20), 1)[0]
+	read(t, f, 0, blockBytes)
+	for range 2 {
+		if _, err := f.ReadAt(make([]byte, blockBytes), blockBytes); !errors.Is(err, syscall.EIO) {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
+func TestInASalvageABadSectorFailsOnlyItsOwnBlock(t *testing.T) {
+	d, pool := disk{badByte: 100*blockBytes + 7}, NewPool(8<<20)
+	pool.Salvage = true
+	f := d.open(pool, 1)[0]
 	for block := range 200 {
 		if block != 100 {
 			read(t, f, block*blockBytes, blockBytes)
