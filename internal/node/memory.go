@@ -24,7 +24,7 @@ func newBudget(total int64) budget {
 }
 
 // clientReaders is how many reads of clients may be at the disk at once. Each can hold
-// a few copies of the largest value, which the smallest nodes cannot afford 32 times.
+// a few copies of the largest value, which the smallest nodes cannot afford so many times.
 func (b budget) clientReaders() int { return int(min(readWorkers, b.total/(16*wire.MaxValueBytes))) }
 
 // descriptorLimit returns how many files the process may have open.

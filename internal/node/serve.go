@@ -175,7 +175,7 @@ func (d *door) read(s submission, workers *pool) {
 		return
 	}
 	d.meter.served(s.call.Request.Op, resp.Code, sinceStart()-s.arrived)
-	if workers.waiting() > 0 {
+	if s.call.HasOpenSiblings() || workers.waiting() > 0 {
 		s.call.ReplySoon(resp)
 	} else {
 		s.call.Reply(resp)

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	readWorkers       = 32 // Enough to keep a fast disk's queue full.
+	readWorkers       = 64 // Enough for 30,000 reads a second of a disk that takes 1 ms, with bursts.
 	backgroundWorkers = 2
 
 	// A node that stops has resignWait to hand over, and hurries in the second half. It then

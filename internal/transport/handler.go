@@ -76,12 +76,18 @@ func (c *Call) Reply(resp wire.Response) {
 	c.client.out.offer()
 }
 
-// ReplySoon is Reply for when more answers are coming. It leaves the send to the
-// connection's writer, which gathers them.
+// ReplySoon is Reply for when more answers are coming. The answer leaves with the
+// connection's next send, or after maxLinger at the latest.
 func (c *Call) ReplySoon(resp wire.Response) {
-	c.respond(&resp)
-	c.client.out.kick()
+	if c.respond(&resp) > smallWriteBytes {
+		c.client.out.kick()
+	} else {
+		c.client.out.linger()
+	}
 }
+
+// HasOpenSiblings reports whether calls that arrived in c's frame are still open too.
+func (c *Call) HasOpenSiblings() bool { return c.frame.users.Load() > 1 }
 
 // ReplyAmong is Reply, but leaves the writing to sends.
 func (c *Call) ReplyAmong(sends *Sends, resp wire.Response) {

@@ -4,6 +4,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
 	"github.com/drover-kv/drover/internal/codec"
@@ -28,6 +29,9 @@ const (
 // that a goroutine with other work to do should send itself.
 const smallWriteBytes = 64 << 10
 
+// maxLinger is how long an answer waits for others to share its send.
+const maxLinger = 500 * time.Microsecond
+
 // An outbox gathers the items that many goroutines have for one connection.
 // Whatever gathers during one write leaves in the next, so batches grow with load.
 type outbox struct {
@@ -36,9 +40,10 @@ type outbox struct {
 	socket   net.Conn       // Takes the bytes, once they are encrypted.
 	client   *quota.Account // At a node's end, whose frames start with a clock reading. Otherwise nil.
 
-	wake    chan struct{}         // Holds at most one signal.
-	listed  atomic.Pointer[Sends] // The latest that has yet to offer it.
-	writing sync.Mutex            // Keeps writes in order. Taken before mu.
+	wake      chan struct{}         // Holds at most one signal.
+	listed    atomic.Pointer[Sends] // The latest that has yet to offer it.
+	lingering atomic.Bool           // A timer is about to offer what is queued.
+	writing   sync.Mutex            // Keeps writes in order. Taken before mu.
 
 	mu     sync.Mutex
 	queued *frames // Nil when empty.
@@ -106,6 +111,16 @@ func (o *outbox) isClosed() bool {
 
 // kick has run flush soon.
 func (o *outbox) kick() { signal(o.wake) }
+
+// linger sends what is queued within maxLinger.
+func (o *outbox) linger() {
+	if o.lingering.CompareAndSwap(false, true) {
+		time.AfterFunc(maxLinger, func() {
+			o.lingering.Store(false)
+			o.offer()
+		})
+	}
+}
 
 // take returns what is queued, ready for the socket, or nil. writing must be held.
 func (o *outbox) take() *frames {

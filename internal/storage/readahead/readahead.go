@@ -18,14 +18,18 @@ import (
 )
 
 const (
-	// A read continues a run if it skips no more than leastAhead. A run is read ahead by that
-	// much while it may yet be a short scan, and then by a multiple of its length.
-	leastAhead  = 8 << 10
-	shortRun    = 16 << 10
-	aheadFactor = 4
+	// A read continues a run if it skips no more than minBufferBytes. A run gets a buffer of that
+	// size while it may yet be a short scan, and then ones that are growthFactor times as large.
+	minBufferBytes = 8 << 10
+	shortRunBytes  = 16 << 10
+	growthFactor   = 4
 
 	// maxBufferBytes bounds one read ahead, and so how long a client's read waits behind it.
 	maxBufferBytes = 128 << 10
+
+	// A run that loses a buffer too early halves its next one. It doubles it again only after it
+	// has used up probeAfter buffers. So runs share a Pool much as TCP's streams share a link.
+	probeAfter = 8
 
 	// runsPerFile lets a run outlast the gets, and the reads of the index, that come between its own reads.
 	runsPerFile = 4
@@ -56,6 +60,10 @@ type Pool struct {
 type run struct {
 	first, last int64 // Where its first and its latest read began.
 	end         int64 // Where the latest read, or else the buffer, ends.
+
+	size    int64 // Of its latest buffer.
+	probeIn int   // Once it has lost a buffer, how many it must use up before size doubles.
+	evicted bool  // It has lost its latest buffer.
 
 	buffer *[]byte // The file's bytes up to end. It may be nil.
 	place  *list.Element
@@ -117,15 +125,30 @@ func (f *file) serve(p []byte, offset int64) (served bool, length int64) {
 		return true, 0
 	}
 	f.pool.release(r)
-	r.end = end
+	if continued {
+		r.resize(r.evicted && end <= r.end)
+	}
+	r.end, r.evicted = end, false
 	if !continued {
 		return false, 0
 	}
-	ahead := int64(leastAhead)
-	if length := offset - r.first; length >= shortRun {
-		ahead = aheadFactor * length
+	// A run of blocks that are larger than its buffers still gets two at a time.
+	return false, min(max(r.size, 2*int64(len(p))), maxBufferBytes, f.size-offset)
+}
+
+// resize chooses the size of r's next buffer. Its last one was used up, or else lost too early.
+func (r *run) resize(lost bool) {
+	switch {
+	case lost:
+		r.size, r.probeIn = r.size/2, probeAfter
+	case r.probeIn == 1:
+		r.size, r.probeIn = r.size*2, probeAfter
+	case r.probeIn > 1:
+		r.probeIn--
+	case r.last-r.first >= shortRunBytes:
+		r.size *= growthFactor
 	}
-	return false, min(int64(len(p))+ahead, maxBufferBytes, f.size-offset)
+	r.size = min(max(r.size, minBufferBytes), maxBufferBytes)
 }
 
 // runAt returns the run that a read at offset continues, or else starts one in the
@@ -134,7 +157,7 @@ func (f *file) runAt(offset int64) (_ *run, continued bool) {
 	at := len(f.runs) - 1
 	for i, r := range f.runs {
 		// Of two runs that reach offset, the nearer has the better claim.
-		if r.end > 0 && r.last <= offset && offset <= r.end+leastAhead && (!continued || r.last > f.runs[at].last) {
+		if r.end > 0 && r.last <= offset && offset <= r.end+minBufferBytes && (!continued || r.last > f.runs[at].last) {
 			at, continued = i, true
 		}
 	}
@@ -174,13 +197,12 @@ func (f *file) Close() error {
 	return f.File.Close()
 }
 
-// evict ends the least recently used runs until the buffers fit. A run that is still alive
-// then starts again with small reads, so too many runs cannot multiply the bytes read.
+// evict frees the least recently used buffers until the rest fit.
 func (pool *Pool) evict() {
 	for pool.bytes > pool.limit {
 		r := pool.buffered.Back().Value.(*run)
 		pool.release(r)
-		*r = run{}
+		r.evicted = true
 	}
 }
 

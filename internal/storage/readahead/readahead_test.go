@@ -74,11 +74,14 @@ func TestRunsInManyFilesTakeFewReads(t *testing.T) {
 	}
 }
 
-func TestTooManyRunsDoNotMultiplyTheBytesRead(t *testing.T) {
-	var d disk
-	blocks := merge(t, d.open(NewPool(256<<10), 20))
-	if asked := 2 * blocks * blockBytes; d.bytes.Load() > aheadFactor*asked {
-		t.Errorf("reads of %d bytes fetched %d", asked, d.bytes.Load())
+func TestRunsShareASmallPool(t *testing.T) {
+	for _, share := range []int64{12 << 10, 24 << 10, 48 << 10, 96 << 10} {
+		var d disk
+		const files = 40
+		asked := merge(t, d.open(NewPool(files*(share+4<<10)), files)) * blockBytes // The indexes take some too.
+		if d.bytes.Load() > 2*asked || asked/d.reads.Load() < share/4 {
+			t.Errorf("with %d bytes for each run, %d bytes took %d reads of %d", share, asked, d.reads.Load(), d.bytes.Load())
+		}
 	}
 }
 
