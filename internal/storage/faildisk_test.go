@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -90,6 +91,9 @@ type failingDisk struct {
 	seen     int
 	failures int
 	first    diskOp
+	firstAt  time.Time
+
+	dbStopped atomic.Bool
 }
 
 func newFailingDisk(mem *vfs.MemFS) *failingDisk {
@@ -109,7 +113,21 @@ func (d *failingDisk) setArmed(armed bool) {
 	d.armed = armed
 }
 
+// letFirstReadFinish holds up any operation but a read while the DB may still be retrying
+// the read that failed first. On a dead disk, the failure of a write in the background
+// would otherwise race with that read to be the reason why the DB stops.
+func (d *failingDisk) letFirstReadFinish(op diskOp) {
+	d.mu.Lock()
+	racing := d.armed && d.fault.name == "dead disk" && d.first.name == "pread" && !strings.Contains(d.first.path, "staging") && op.name != "pread"
+	end := d.firstAt.Add(time.Second)
+	d.mu.Unlock()
+	for racing && !d.dbStopped.Load() && time.Now().Before(end) {
+		time.Sleep(time.Millisecond)
+	}
+}
+
 func (d *failingDisk) inject(op diskOp) error {
+	d.letFirstReadFinish(op)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if !d.armed || (d.fault.ops != nil && !op.isOneOf(d.fault.ops)) {
@@ -120,7 +138,7 @@ func (d *failingDisk) inject(op diskOp) error {
 	case d.seen <= d.sound:
 		return nil
 	case d.failures == 0:
-		d.first = op
+		d.first, d.firstAt = op, time.Now()
 	case d.fault.repeats == never, d.fault.repeats == atOnePlace && op != d.first, d.failures == d.fault.limit():
 		return nil
 	}

@@ -164,7 +164,7 @@ func (r *trial) run(work func(*trial)) (failed bool) {
 		r.disk.setArmed(true)
 	}
 	// Without a block cache, every read reaches the disk.
-	db, err := storage.Open("db", storage.Options{FS: r.disk, MemoryBytes: 1, MustExist: true})
+	db, err := storage.Open("db", storage.Options{FS: r.disk, MemoryBytes: 1, MustExist: true, OnFatal: func(error) { r.disk.dbStopped.Store(true) }})
 	stopped, durable := err, storage.Seq(0)
 	if r.db = db; r.note(err) {
 		defer db.Close()
