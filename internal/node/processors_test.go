@@ -11,16 +11,18 @@ func TestSpareProcessorsLastWhileReadsHoldAProcessor(t *testing.T) {
 		name     string
 		inFlight float64
 		lasts    time.Duration
-		want     bool
+		want     int
 	}{
-		{"reads that the page cache answers", 0.3, time.Minute, false},
-		{"reads that wait for the disk", 2, time.Minute, true},
-		{"a short pause", 0, keepSpareFor - diskWaitInterval, true},
-		{"a long one", 0, time.Minute, false},
+		{"reads that the page cache answers", 0.3, time.Minute, 0},
+		{"reads that wait for the disk", 2, time.Minute, spareStep},
+		{"a slower disk", 7, time.Minute, 2 * spareStep},
+		{"a disk that is overloaded", 200, time.Minute, maxSpare},
+		{"a short pause", 0, keepSpareFor - diskWaitInterval, maxSpare},
+		{"a long one", 0, time.Minute, 0},
 	} {
 		for range phase.lasts / diskWaitInterval {
 			if s.step(time.Duration(phase.inFlight*float64(diskWaitInterval)), diskWaitInterval) != phase.want {
-				t.Fatalf("%s: want spare processors to be %v", phase.name, phase.want)
+				t.Fatalf("%s: want %d spare processors", phase.name, phase.want)
 			}
 		}
 	}

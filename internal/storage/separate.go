@@ -11,8 +11,10 @@ import (
 // pass it copies the values into new files, which is most of what a large store writes. But
 // each of those files needs a buffer in every compaction and snapshot that reads the table.
 func (o Options) maxValueFiles() int {
-	const bufferBytesPerFile = 320 << 10
-	return int(min(max(o.readaheadBytes()/bufferBytesPerFile, 100), 400))
+	if o.readaheadBytes() < 64<<20 {
+		return 100
+	}
+	return 400
 }
 
 // stagedCompactions counts the running compactions that should separate a snapshot's values.

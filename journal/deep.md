@@ -1,0 +1,1 @@
+# Data far larger than memory
