@@ -93,13 +93,16 @@ and the checks still run; a second one ends the command. On data that has seen a
 load before, this first reads its whole part, so allow for that before timing.`,
 		Example: "  drover bench load --addr 10.0.0.1:7400 --part 3/16 --writes 400000 --reads 1500000 --for 15m --out load-3.json",
 	}
-	rates, part, flags := bench.Kinds()[0].Spec.Rates, workload.Whole, cmd.Flags()
-	flags.Var((*partFlag)(&part), "part", "this machine's part of the keys, as it was preloaded")
-	rateFlags(flags, &rates)
-	length := flags.Duration("for", time.Minute, "how long to send, after 5 s of warming up")
+	traffic, flags := bench.Traffic{Part: workload.Whole, Rates: bench.Kinds()[0].Spec.Rates}, cmd.Flags()
+	flags.Var((*partFlag)(&traffic.Part), "part", "this machine's part of the keys, as it was preloaded")
+	rateFlags(flags, &traffic.Rates)
+	flags.DurationVar(&traffic.Length, "for", time.Minute, "how long to send, after 5 s of warming up")
+	flags.StringSliceVar(&traffic.Redis, "redis", nil, "send through these --resp `addresses`, on four connections to each and without TLS")
+	flags.Float64Var(&traffic.Counter.Writes, "counter-writes", 0, "increments a second of one busy key, in the second half; for one part only")
+	flags.Float64Var(&traffic.Counter.Reads, "counter-reads", 0, "reads a second of that key")
 	path := flags.String("out", "load.json", "the `file` for bench report")
 	return remoteCommand(cmd, func(ctx context.Context, remote bench.Remote) (*bench.Report, error) {
-		return remote.Load(context.WithoutCancel(ctx), part, rates, *length, ctx.Done(), *path)
+		return remote.Load(context.WithoutCancel(ctx), traffic, ctx.Done(), *path)
 	})
 }
 

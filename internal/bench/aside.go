@@ -23,6 +23,9 @@ const (
 	DoorRedis  = "redis"
 )
 
+// pipelineDepth is how many requests a connection to a Redis port may have unanswered.
+const pipelineDepth = 4096
+
 // A sideLoad is checked traffic that runs beside the workload, and is timed apart from it.
 type sideLoad interface {
 	Start(seed uint64)
@@ -36,7 +39,7 @@ func (r *rig) connect(ctx context.Context, perNode int) (load.Sender, error) {
 	if r.spec.Door != DoorRedis {
 		return load.Native(r.client), nil
 	}
-	depth := 4096
+	depth := pipelineDepth
 	if r.spec.Run == "surge" {
 		depth = surgePipelineDepth
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/api"
+	"github.com/drover-kv/drover/internal/bench/door"
 	"github.com/drover-kv/drover/internal/bench/load"
 	"github.com/drover-kv/drover/internal/workload"
 )
@@ -74,10 +75,23 @@ func (r Remote) Preload(ctx context.Context, layout workload.Layout, part worklo
 	return driver.Preload(ctx, w.progress)
 }
 
-// Load offers one part's share of rates for some time, reads the part back, and
-// writes a Record to path. Closing enough ends the load early, and nothing else.
-func (r Remote) Load(ctx context.Context, part workload.Part, rates workload.Rates, length time.Duration, enough <-chan struct{}, path string) (*Report, error) {
-	if err := rates.Validate(); err != nil {
+// Traffic is what one load machine sends.
+type Traffic struct {
+	Part   workload.Part
+	Rates  workload.Rates // Of all parts together.
+	Length time.Duration  // After the warm-up.
+
+	// Redis lists the Redis ports to send through, without TLS. If it is empty, the Go client sends.
+	Redis []string
+	// Counter is the busy key of hotkey, which joins in for the second half of Length.
+	// Only one part may have it, and the cluster must not have seen it before.
+	Counter workload.Rates
+}
+
+// Load sends the traffic, reads its part back, and writes a Record to path. Closing enough
+// ends the load early, and nothing else.
+func (r Remote) Load(ctx context.Context, t Traffic, enough <-chan struct{}, path string) (*Report, error) {
+	if err := t.Rates.Validate(); err != nil {
 		return nil, err
 	}
 	if err := saveRecord(path, Record{}); err != nil {
@@ -89,13 +103,25 @@ func (r Remote) Load(ctx context.Context, part workload.Part, rates workload.Rat
 	if err := r.Client.Warm(ctx); err != nil {
 		return nil, err
 	}
-	driver, err := load.Open(ctx, load.Native(r.Client), part, m.progress)
+	report := &Report{Run: "load"}
+	send, counter := load.Native(r.Client), load.NewCounter(load.Native(r.Client), t.Counter)
+	if len(t.Redis) > 0 {
+		pool := door.NewPool(hotkeyConnections, pipelineDepth, nil)
+		defer pool.Close()
+		for _, addr := range t.Redis {
+			if err := pool.Add(ctx, addr); err != nil {
+				return nil, err
+			}
+		}
+		report.Door, send, counter = DoorRedis, pool, load.NewPipelinedCounter(pool.Pipelines(), t.Counter)
+	}
+	driver, err := load.Open(ctx, send, t.Part, m.progress)
 	if err != nil {
 		return nil, err
 	}
-	loop := driver.Start(rates.Times(1 / float64(part.Of)))
+	loop := driver.Start(t.Rates.Times(1 / float64(t.Part.Of)))
 	m.followLoad(loop)
-	if part.Index == 0 {
+	if t.Part.Index == 0 {
 		m.followCluster(r.Admin)
 	}
 	steadyFrom := time.Now().Add(warmUp).Unix()
@@ -108,17 +134,31 @@ func (r Remote) Load(ctx context.Context, part workload.Part, rates workload.Rat
 		case <-loading.Done():
 		}
 	}()
-	_ = m.pass(loading, "load", warmUp+length) // It fails only by ending early.
+	// A pass fails only by ending early.
+	hasCounter := t.Counter != workload.Rates{}
+	if hasCounter {
+		_ = m.pass(loading, "load", warmUp+t.Length/2)
+		report.Run, report.Began = "hotkey", time.Now().Unix()
+		counter.Start(uint64(t.Part.Index))
+		_ = m.pass(loading, "with the counter", t.Length/2)
+		report.Ended = time.Now().Unix()
+		counter.Stop()
+	} else {
+		_ = m.pass(loading, "load", warmUp+t.Length)
+	}
 	m.followLoad(nil)
 	loop.Stop()
 	// Other parts end a little later, and this one's read-back would disturb them.
-	if part.Of > 1 {
+	if t.Part.Of > 1 {
 		_ = m.pass(ctx, "letting the other parts finish", warmUp)
 	}
 	m.stage("reading everything back")
 	result := loop.Finish(ctx, filepath.Dir(path), m.progress)
-	report := &Report{Run: "load", Seed: result.Layout.Seed, io: m.ioSeries()}
+	report.Seed, report.io = result.Layout.Seed, m.ioSeries()
 	report.addLoads(steadyFrom, result)
+	if hasCounter {
+		report.addSide(counter.Finish(ctx, m.progress))
+	}
 	return report, saveRecord(path, Record{Load: result, IO: report.io})
 }
 
