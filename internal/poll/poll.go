@@ -9,10 +9,18 @@ package poll
 
 import "time"
 
+// longWait is the mean wait from which a Poller parks its goroutine, and no longer blocks its thread.
+//
+// Blocking is the quicker way to be woken. But the runtime's monitor must then take the thread's
+// processor away, and afterwards it looks around every 20 µs for a millisecond or more. That is
+// nothing to a busy node, and would be most of what an idle one does.
+const longWait = 2 * time.Millisecond
+
 // A Poller reports which of its descriptors can be read.
 type Poller struct {
 	set
-	ready []int
+	ready    []int
+	meanWait time.Duration // Of the last dozen or so.
 }
 
 // New returns a Poller that watches nothing.
@@ -26,8 +34,15 @@ func New() (*Poller, error) {
 // millisecond. It may return early. The result lasts until the next call.
 func (p *Poller) Wait(timeout time.Duration) []int {
 	p.ready = p.appendReady(p.ready[:0], 0)
-	if len(p.ready) == 0 && timeout > 0 {
-		p.ready = p.appendReady(p.ready, int((min(timeout, time.Minute)+time.Millisecond-1)/time.Millisecond))
+	if len(p.ready) > 0 || timeout <= 0 {
+		return p.ready
 	}
+	began, millis := time.Now(), int((min(timeout, time.Minute)+time.Millisecond-1)/time.Millisecond)
+	if p.meanWait >= longWait {
+		p.ready = p.appendReadyParked(p.ready, millis)
+	} else {
+		p.ready = p.appendReady(p.ready, millis)
+	}
+	p.meanWait += (time.Since(began) - p.meanWait) / 16
 	return p.ready
 }

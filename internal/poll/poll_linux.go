@@ -1,7 +1,9 @@
 package poll
 
 import (
+	"errors"
 	"os"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -13,11 +15,30 @@ import (
 type set struct {
 	epoll  int
 	events [256]unix.EpollEvent // With more ready than this, epoll takes them in rotation.
+
+	// outer is a second epoll, which the runtime watches. It holds only the first, and
+	// listens to that only during appendReadyParked. So input wakes no thread at other times.
+	outer    *os.File
+	outerFD  int
+	outerRaw syscall.RawConn
 }
 
 func (s *set) open() (err error) {
-	s.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	return os.NewSyscallError("epoll_create1", err)
+	if s.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return os.NewSyscallError("epoll_create1", err)
+	}
+	if s.outerFD, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		s.Close()
+		return os.NewSyscallError("epoll_create1", err)
+	}
+	err = errors.Join(unix.SetNonblock(s.outerFD, true), unix.EpollCtl(s.outerFD, unix.EPOLL_CTL_ADD, s.epoll, new(unix.EpollEvent)))
+	s.outer = os.NewFile(uintptr(s.outerFD), "epoll")
+	s.outerRaw, _ = s.outer.SyscallConn() // It fails only for a nil file.
+	// Setting a deadline fails unless the runtime watches the file.
+	if err = errors.Join(err, s.outer.SetReadDeadline(time.Time{})); err != nil {
+		s.Close()
+	}
+	return err
 }
 
 // Add starts to watch fd.
@@ -30,7 +51,10 @@ func (s *set) Add(fd int) error {
 func (s *set) Remove(fd int) { _ = unix.EpollCtl(s.epoll, unix.EPOLL_CTL_DEL, fd, nil) }
 
 // Close releases the Poller, and leaves its descriptors open.
-func (s *set) Close() { _ = unix.Close(s.epoll) }
+func (s *set) Close() {
+	_ = s.outer.Close()
+	_ = unix.Close(s.epoll)
+}
 
 func (s *set) appendReady(ready []int, timeoutMillis int) []int {
 	n := 0
@@ -43,6 +67,25 @@ func (s *set) appendReady(ready []int, timeoutMillis int) []int {
 		ready = append(ready, int(s.events[i].Fd))
 	}
 	return ready
+}
+
+// appendReadyParked is appendReady, but leaves the thread free while it waits.
+func (s *set) appendReadyParked(ready []int, timeoutMillis int) []int {
+	s.listenFor(unix.EPOLLIN)
+	defer s.listenFor(0)
+	had := len(ready)
+	_ = s.outer.SetReadDeadline(time.Now().Add(time.Duration(timeoutMillis) * time.Millisecond))
+	_ = s.outerRaw.Read(func(uintptr) bool { // Only the deadline makes it fail.
+		ready = s.appendReady(ready, 0)
+		return len(ready) > had
+	})
+	return ready
+}
+
+// listenFor sets which events of the first epoll the outer one reports.
+func (s *set) listenFor(events uint32) {
+	event := unix.EpollEvent{Events: events}
+	_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(s.outerFD), unix.EPOLL_CTL_MOD, uintptr(s.epoll), uintptr(unsafe.Pointer(&event)), 0, 0)
 }
 
 func openSignal() (Signal, error) {

@@ -41,6 +41,11 @@ func (s *set) appendReady(ready []int, timeoutMillis int) []int {
 	return ready
 }
 
+// appendReadyParked blocks its thread all the same, since the runtime cannot watch a list of descriptors.
+func (s *set) appendReadyParked(ready []int, timeoutMillis int) []int {
+	return s.appendReady(ready, timeoutMillis)
+}
+
 func openSignal() (Signal, error) {
 	var pipe [2]int
 	if err := unix.Pipe(pipe[:]); err != nil {

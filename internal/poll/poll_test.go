@@ -40,3 +40,28 @@ func TestASignalIsReadyFromRaiseUntilClear(t *testing.T) {
 	signals[0].Raise()
 	expect(0)
 }
+
+// A lost wake-up would make this test hang.
+func TestAnIdlePollerMissesNoSignalAndKeepsItsTimeout(t *testing.T) {
+	p, err := New()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.Close()
+	signal, err := NewSignal()
+	if err != nil || p.Add(signal.FD()) != nil {
+		t.Fatal("cannot watch a signal: ", err)
+	}
+	for range 2000 {
+		go signal.Raise()
+		for woken := false; !woken; {
+			p.meanWait = longWait
+			woken = len(p.Wait(time.Hour)) > 0
+		}
+		signal.Clear()
+	}
+	p.meanWait = longWait
+	if ready := p.Wait(time.Millisecond); len(ready) > 0 {
+		t.Fatalf("%v are ready", ready)
+	}
+}
