@@ -110,7 +110,8 @@ type Subject struct {
 	// prompt: one pause must count once, and a long one is for liveness to deal with.
 	HeardAt clock.Time
 
-	queue time.Duration // The window's figure.
+	queue                 time.Duration // The window's figure.
+	usualQueue, usualSync time.Duration // Among the other peers; zero if none was measured.
 }
 
 // Compare ends the window that began at since, and brings the verdict on each of an
@@ -119,11 +120,11 @@ func Compare(since, now clock.Time, peers []Subject) {
 	for i := range peers {
 		peers[i].sumUp(now)
 	}
-	usualQueue := median(peers, func(p Subject) time.Duration { return p.queue })
-	usualSync := median(peers, func(p Subject) time.Duration { return p.sync })
+	findUsual(peers, func(p Subject) time.Duration { return p.queue }, func(p *Subject, d time.Duration) { p.usualQueue = d })
+	findUsual(peers, func(p Subject) time.Duration { return p.sync }, func(p *Subject, d time.Duration) { p.usualSync = d })
 	for _, p := range peers {
 		if p.HeardAt >= since {
-			p.judge(usualQueue, usualSync)
+			p.judge()
 		}
 		p.queues, p.longestBefore, p.longest, p.sync = p.queues[:0], p.longest, 0, 0
 	}
@@ -142,27 +143,29 @@ func (p *Subject) sumUp(now clock.Time) {
 	}
 }
 
-// median returns the weighted median of a figure, among the peers for which it is not zero.
-// Of two peers it takes the quicker.
-func median(peers []Subject, figure func(Subject) time.Duration) time.Duration {
-	slices.SortStableFunc(peers, func(a, b Subject) int { return cmp.Compare(figure(a), figure(b)) })
-	for len(peers) > 0 && figure(peers[0]) == 0 {
+// findUsual gives each peer the weighted median of a figure among the others, leaving out
+// those for which it is zero. Of two that weigh the same it takes the quicker.
+func findUsual(peers []Subject, of func(Subject) time.Duration, set func(*Subject, time.Duration)) {
+	slices.SortStableFunc(peers, func(a, b Subject) int { return cmp.Compare(of(a), of(b)) })
+	for len(peers) > 0 && of(peers[0]) == 0 {
 		peers = peers[1:]
 	}
-	total, below := 0, 0
+	total := 0
 	for _, p := range peers {
 		total += p.Weight
 	}
-	for _, p := range peers {
-		below += p.Weight
-		if 2*below >= total {
-			return figure(p)
+	for i := range peers {
+		for j, below := 0, 0; 2*below < total-peers[i].Weight; j++ {
+			if j != i {
+				set(&peers[i], of(peers[j]))
+				below += peers[j].Weight
+			}
 		}
 	}
-	return 0
 }
 
-func (p Subject) judge(usualQueue, usualSync time.Duration) {
+func (p Subject) judge() {
+	usualQueue, usualSync := cmp.Or(p.usualQueue, p.queue), cmp.Or(p.usualSync, p.sync)
 	backlogged := p.longest > Backlog && p.longest > grossFactor*usualQueue
 	// Nodes whose own queues are half way to a backlog have no room for more leaders.
 	late := usualQueue < Backlog/2 && p.queue > max(lateFactor*usualQueue, usualQueue+lateMargin)
