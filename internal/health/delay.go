@@ -16,10 +16,13 @@ import (
 // No delay is slow in itself. A node is slow only beside the observer's other peers in the
 // same window, which cancels a stall that they share, and one of the observer itself.
 
-// Backlog is the queue at which a node can no longer hand a leadership over in time.
-const Backlog = 100 * time.Millisecond
-
 const (
+	// Backlog is the queue at which a node has no time left to hand its leaderships over.
+	Backlog = 400 * time.Millisecond
+
+	// longQueue is one that clients notice even if it is rare.
+	longQueue = Backlog / 4
+
 	// A peer is late in a window if its queues take lateFactor times as long as is usual, and
 	// lateMargin longer. The margin lets a node be busy among idle ones.
 	lateFactor = 2
@@ -29,11 +32,11 @@ const (
 	// commits without its own sync. And under overload some queue is always the longest.
 	grossFactor = 8
 
-	// A peer is slow from when it has slowScore until it has none. A late window adds
-	// lateScore, or backlogScore if a backlog grew in it. Any other takes one away.
-	slowScore    = 16
-	lateScore    = 2
-	backlogScore = 6
+	// A peer is slow once it has slowScore, and prompt again once it has none. A late window adds
+	// lateScore, or longScore if a long queue grew in it. Any other takes one away.
+	slowScore = 16
+	lateScore = 2
+	longScore = 6
 )
 
 // A Speed is an observer's verdict on how promptly a peer answers.
@@ -41,7 +44,8 @@ type Speed uint8
 
 const (
 	Prompt     Speed = iota
-	Slow             // It has long been later than the other peers, so it should not lead.
+	Recovering       // It was slow a moment ago, so it should take on nothing.
+	Slow             // It keeps being later than the other peers, so it should lead less.
 	Backlogged       // It is slow, and its queue is longer than Backlog.
 )
 
@@ -166,13 +170,13 @@ func findUsual(peers []Subject, of func(Subject) time.Duration, set func(*Subjec
 
 func (p Subject) judge() {
 	usualQueue, usualSync := cmp.Or(p.usualQueue, p.queue), cmp.Or(p.usualSync, p.sync)
-	backlogged := p.longest > Backlog && p.longest > grossFactor*usualQueue
-	// Nodes whose own queues are half way to a backlog have no room for more leaders.
-	late := usualQueue < Backlog/2 && p.queue > max(lateFactor*usualQueue, usualQueue+lateMargin)
+	long := p.longest > longQueue && p.longest > grossFactor*usualQueue
+	// Nodes whose own queues are half way to long have no room for more leaders.
+	late := usualQueue < longQueue/2 && p.queue > max(lateFactor*usualQueue, usualQueue+lateMargin)
 	switch {
-	case backlogged && p.longest > p.longestBefore: // The backlog that a pause has left only shrinks.
-		p.score += backlogScore
-	case backlogged, late, p.sync > grossFactor*max(usualSync, lateMargin):
+	case long && p.longest > p.longestBefore: // The queue that a pause has left only shrinks.
+		p.score += longScore
+	case long, late, p.sync > grossFactor*max(usualSync, lateMargin):
 		p.score += lateScore
 	default:
 		p.score--
@@ -181,9 +185,11 @@ func (p Subject) judge() {
 	switch {
 	case p.score == 0 || (p.speed == Prompt && p.score < slowScore):
 		p.speed = Prompt
-	case backlogged:
+	case long && p.longest > Backlog:
 		p.speed = Backlogged
-	default:
+	case p.score >= slowScore-1:
 		p.speed = Slow
+	default:
+		p.speed = Recovering
 	}
 }

@@ -45,9 +45,9 @@ func TestAPeerIsSlowOnlyBesideTheOthers(t *testing.T) {
 		want  Speed // Of the last.
 	}{
 		"mildly slow":               {[]fakePeer{queues(2 * ms), queues(6 * ms)}, Slow},
-		"backlogged":                {[]fakePeer{queues(2 * ms), queues(150 * ms)}, Backlogged},
+		"backlogged":                {[]fakePeer{queues(2 * ms), queues(450 * ms)}, Backlogged},
 		"one of two slow ones":      {[]fakePeer{queues(ms), queues(ms), queues(9 * ms), queues(9 * ms)}, Slow},
-		"the main partner":          {[]fakePeer{joiner, queues(150 * ms)}, Backlogged},
+		"the main partner":          {[]fakePeer{joiner, queues(150 * ms)}, Slow},
 		"a slow disk":               {[]fakePeer{syncs(ms), syncs(100 * ms)}, Slow},
 		"a disk busy with a move":   {[]fakePeer{syncs(ms), syncs(15 * ms)}, Prompt},
 		"all disks stalled":         {[]fakePeer{syncs(time.Second), syncs(2 * time.Second)}, Prompt},

@@ -53,7 +53,8 @@ func (t *Tracker) compare(now clock.Time) {
 	if now.Sub(t.comparedAt) < Interval/2 {
 		return // This round of beats is an extra one.
 	}
-	subjects, sharing, accusers := t.subjects[:0], 0, 0
+	subjects, sharing, witnesses := t.subjects[:0], 0, 0
+	t.accused = false
 	for _, p := range t.order {
 		if p.shared == 0 || !p.heardLately(now) {
 			p.delays, p.last.Finds = health.Delays{}, health.Prompt
@@ -62,20 +63,21 @@ func (t *Tracker) compare(now clock.Time) {
 		subjects = append(subjects, health.Subject{Delays: &p.delays, Weight: p.shared, HeardAt: p.lastAt})
 		t.reprobe = t.reprobe || p.delays.Owed() // The probe may have been lost.
 		sharing++
-		if p.Accuses() {
-			accusers++
+		t.accused = t.accused || p.Accuses()
+		if p.last.Finds != health.Prompt {
+			witnesses++
 		}
 	}
 	health.Compare(t.comparedAt, now, subjects)
 	t.subjects, t.comparedAt = subjects, now
-	t.accused, t.slow = accusers > 0, health.Convicts(accusers, sharing)
+	t.slow = health.Convicts(witnesses, sharing)
 }
 
-// Slow reports whether this node finds p slow.
+// Slow reports whether this node finds p slow, or did a moment ago.
 func (p *Peer) Slow() bool { return p.delays.Speed() != health.Prompt }
 
 // Accuses reports whether p has said that it finds this node slow.
-func (p *Peer) Accuses() bool { return p.last.Finds != health.Prompt }
+func (p *Peer) Accuses() bool { return p.last.Finds >= health.Slow }
 
 // Shuns reports whether p has said that it lets its support for this node run out.
 func (p *Peer) Shuns() bool { return p.last.Finds == health.Backlogged }
@@ -92,10 +94,10 @@ func (t *Tracker) Shunned(p *Peer, now clock.Time) bool {
 
 // finding returns what this node's beats tell p of its speed.
 func (t *Tracker) finding(p *Peer, now clock.Time) health.Speed {
-	if p.Slow() && !t.Shunned(p, now) {
-		return health.Slow
+	if t.Shunned(p, now) {
+		return health.Backlogged
 	}
-	return p.delays.Speed()
+	return min(p.delays.Speed(), health.Slow)
 }
 
 // Pardon has this node support p for a while, however slow it is. Support that has ended
@@ -108,7 +110,7 @@ func (t *Tracker) Pardon(p *Peer, now clock.Time) {
 	}
 }
 
-// Slow reports whether most of its peers find this node slow.
+// Slow reports whether most of its peers find this node slow, or did a moment ago.
 func (t *Tracker) Slow() bool { return t.slow }
 
 // Accused reports whether some peer finds this node slow.

@@ -32,8 +32,9 @@ const (
 	// Otherwise others would take that share, only to hand it back.
 	slowGrace = 30 * time.Second
 
-	// Where two of a range's nodes have been slow for this long, one replica moves.
-	slowMoveAfter = 3 * time.Second
+	// A slow node sheds leaders by itself until it keeps up. If it is still slow after this
+	// long, it loses the rest, and a range with two such nodes moves one replica.
+	longSlowAfter = 6 * time.Second
 )
 
 // A weight is an amount of each thing that is evened out.
@@ -48,7 +49,7 @@ type node struct {
 	known      bool          // SetNode has named it.
 	zone       *zone         // Nil unless it is a member.
 	slowSince  clock.Time    // Meaningful while Slow.
-	longSlow   bool          // It has been slow for slowMoveAfter.
+	longSlow   bool          // It has been slow for longSlowAfter.
 	leadsFrom  clock.Time    // It gets no leaders before this.
 	wait       time.Duration // The latest that led to leadsFrom.
 	troubledAt clock.Time    // When it last stopped being fit to lead.
@@ -106,6 +107,9 @@ func (n *node) welcomes() bool { return n.accepts() && !n.Slow }
 
 // leads reports whether n is meant to hold leaders.
 func (n *node) leads() bool { return n.member() && n.Health == Live && !n.Slow }
+
+// flees reports whether n's leaders should be taken from it.
+func (n *node) flees() bool { return !n.member() || n.Health != Live || n.longSlow }
 
 func (n *node) takesLeaders(now clock.Time) bool { return n.leads() && now >= n.leadsFrom }
 

@@ -45,7 +45,7 @@ func (p *Planner) classify(s *shard) {
 	switch {
 	case s.flight != nil:
 		p.enqueue(s, flying)
-	case !s.unavailable && !s.leader.leads() && s.heir() != nil && (reason == "" || s.failures == 0):
+	case !s.unavailable && s.leader.flees() && s.heir() != nil && (reason == "" || s.failures == 0):
 		p.enqueue(s, fleeing) // But transfers that fail must not hold up a move.
 	case reason != "" && priority == ranges.Repair:
 		p.enqueue(s, repairing)
@@ -128,7 +128,7 @@ func (s *shard) secondSlow() *node {
 func (p *Planner) reclassify() {
 	for _, n := range p.nodes {
 		p.watchAbsences(n)
-		if long := n.Slow && p.now.Sub(n.slowSince) >= slowMoveAfter; long != n.longSlow {
+		if long := n.Slow && p.now.Sub(n.slowSince) >= longSlowAfter; long != n.longSlow {
 			n.longSlow, n.stale = long, len(n.shards)
 		}
 		for ; n.stale > 0 && p.visits < visitsPerPlan/2; p.visits++ {

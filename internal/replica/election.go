@@ -108,7 +108,12 @@ func (r *Replica) seekLeader() {
 // ranges of a lost node spread over the others. One that does not hear us has no turn:
 // it is often the leader that has just stepped down for that very reason. Voters whose
 // nodes abstain come after the rest, and a leader that has just made way comes last of all.
-func (r *Replica) turnToStand() time.Duration { return r.turnWithout(0) }
+func (r *Replica) turnToStand() time.Duration {
+	if r.wasIgnored && r.madeWay != r.id && r.node.Peers.Abstains(r.node.Now()) {
+		return r.jitter(electionTime/10) + ranges.Copies*electionTime // Another node may abstain for a fault that has ended.
+	}
+	return r.turnWithout(0)
+}
 
 // turnWithout is turnToStand, leaving out a replica that cannot win.
 func (r *Replica) turnWithout(loser ranges.ReplicaID) time.Duration {

@@ -159,6 +159,7 @@ func (r *Replica) majorityBehind() bool {
 // lie with its node, which then abstains from leading.
 func (r *Replica) loseMajority() {
 	if r.ignored() {
+		r.wasIgnored = true
 		r.node.Peers.Abstain(r.node.Now())
 		r.makeWay()
 	} else {

@@ -51,7 +51,7 @@ func (r *Replica) takeOffice() {
 		r.node.Elections.Add(1)
 	}
 	r.election.restart()
-	r.election.pardonAt = 0
+	r.election.pardonAt, r.wasIgnored = 0, false
 	r.listFollowers()
 	r.node.Leaders.Add(1)
 	r.node.Notify(r.Event(Elected))

@@ -57,6 +57,7 @@ type Replica struct {
 	noHandoverUntil clock.Time
 	untaken         ranges.ReplicaID // Was told to take over, and no leader has been heard since.
 	madeWay         ranges.ReplicaID // Stepped down for another to lead, and no leader has been heard since.
+	wasIgnored      bool             // Its last leadership ended because its followers ignored it.
 	reads, writes   callQueue
 
 	lease   atomic.Pointer[lease]

@@ -54,25 +54,26 @@ func (r *Replica) hopeless() bool {
 	return followers((*liveness.Peer).Shuns) || (late && followers(func(p *liveness.Peer) bool { return p.Live() || p.Accuses() }))
 }
 
-// Shed gives up the leadership if the followers find this node slow, and reports whether a
-// handover is under way. It begins one only if mayBegin is set.
-func (r *Replica) Shed(mayBegin bool) (handingOver bool) {
+// HeedAccusers steps down if this leader is hopelessly slow. Otherwise it reports whether the
+// leader should Shed, and how busy its range is.
+func (r *Replica) HeedAccusers() (shed bool, writesPerS float64) {
 	if r.lead != nil {
 		r.handleReady() // Raft may have stepped down since the last Advance.
 	}
 	switch l := r.lead; {
 	case l == nil:
-		return false
+		return false, 0
 	case r.hopeless():
 		r.makeWay()
 		r.refuseCalls(wire.NotLeader)
-		return false
-	case l.handover.phase != none:
-		return true
+		return false, 0
 	default:
-		return mayBegin && l.serving && r.accused() && r.handOverToWilling(0)
+		return l.serving && l.handover.phase == none && r.accused(), l.meter.now.writesPerS
 	}
 }
+
+// Shed starts to hand the leadership to a node that is not slow, and reports whether it could.
+func (r *Replica) Shed() bool { return r.handOverToWilling(0) }
 
 // heardCall notes that another replica is looking for a leader. If this one is too, and nodes
 // of the range shun each other, that may be why. This one then calls too, so that both know.

@@ -57,6 +57,7 @@ func (s *Store) Checksum(id ranges.RangeID, nonce uint64) (replica.Checksum, boo
 // returns how many are left to hand over. Call it until that is 0: the rest have nobody to
 // go to. In a hurry, it does not wait for successors to warm their caches.
 func (s *Store) Resign(hurry bool) (left int) {
+	const atOnce = 256 // More would hold each range's writes for longer.
 	if !s.node.Resigning {
 		s.node.Peers.Hasten(s.env.Now())
 	}
@@ -65,7 +66,7 @@ func (s *Store) Resign(hurry bool) (left int) {
 		if !r.HasSuccessor() {
 			return
 		}
-		if left++; left <= handoversAtOnce {
+		if left++; left <= atOnce {
 			r.Resign()
 		}
 	})

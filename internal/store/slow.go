@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
@@ -10,28 +11,46 @@ import (
 )
 
 const (
-	// handoversAtOnce bounds the handovers that a node starts by itself. More would hold
-	// each range's writes for longer.
-	handoversAtOnce = 256
-
-	// shedEvery is how often a node that is accused of being slow goes through its leaders.
+	// A node that is accused of being slow goes through its leaders every shedEvery, and hands
+	// them over at a pace that would leave it none after shedTime. So one that only has too
+	// much to do is found prompt again part of the way. If it dropped all at once, its peers
+	// would be the next to have too much.
 	shedEvery = 100 * time.Millisecond
+	shedTime  = 2 * time.Second
 )
 
 // shed has the leaders on a slow node give up their leaderships. It calls them directly,
 // because their turns to advance may be far down the very backlog that makes the node slow.
 func (s *Store) shed(now clock.Time) (next clock.Time) {
 	if !s.node.Peers.Accused() || s.node.Leaders.Load() == 0 {
+		s.shedAt = 0
 		return clock.Never
 	}
-	if now >= s.shedAt {
-		s.shedAt = now.Add(shedEvery)
-		handingOver := 0
-		s.each(func(r *replica.Replica) {
-			if r.Shed(handingOver < handoversAtOnce) {
-				handingOver++
+	if now < s.shedAt {
+		return s.shedAt
+	}
+	elapsed := shedEvery + now.Sub(cmp.Or(s.shedAt, now))
+	s.shedAt = now.Add(shedEvery)
+
+	// The busiest range goes last, as it may be the cause and would then slow the next node too.
+	var accused []*replica.Replica
+	busiest, most := 0, 0.0
+	s.each(func(r *replica.Replica) {
+		if shed, writesPerS := r.HeedAccusers(); shed {
+			if writesPerS > most {
+				busiest, most = len(accused), writesPerS
 			}
-		})
+			accused = append(accused, r)
+		}
+	})
+	if last := len(accused) - 1; last > 0 {
+		accused[busiest], accused[last] = accused[last], accused[busiest]
+	}
+	left := 1 + int(float64(len(s.replicas))/ranges.Copies*elapsed.Seconds()/shedTime.Seconds())
+	for _, r := range accused {
+		if left > 0 && r.Shed() {
+			left--
+		}
 	}
 	return s.shedAt
 }
