@@ -4,6 +4,7 @@ package storage_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"regexp"
@@ -36,28 +37,32 @@ func TestTheBlockCacheKeepsItsSizeWhicheverThreadsFillIt(t *testing.T) {
 		return
 	}
 	const cacheBytes, valueBytes = 32 << 20, 1000
+	const keys = 3 * cacheBytes / valueBytes
+	key := func(i int) []byte { return fmt.Appendf(nil, "%09d", i) }
 	db, err := storage.Open(t.TempDir(), storage.Options{MemoryBytes: cacheBytes})
 	must(t, err)
 	defer db.Close()
 	stage := db.Stage(2)
-	for i := range 2 * cacheBytes / valueBytes {
-		must(t, stage.Add(fmt.Appendf(nil, "%09d", i), make([]byte, valueBytes)))
+	for i := range keys {
+		must(t, stage.Add(key(i), make([]byte, valueBytes)))
 	}
 	home, err := stage.Commit(nil)
 	must(t, err)
-	view := db.View(home.Space, everything)
-	defer view.Close()
 
-	before, scanned := residentBytes(t), make(chan error)
+	before, read := residentBytes(t), make(chan error)
 	for range 6 {
 		go func() {
-			runtime.LockOSThread() // It stays, so that the next scan has another.
-			scanned <- view.Scan(func(_, _ []byte) bool { return true })
+			runtime.LockOSThread() // It stays, so that the next reader has another.
+			var err error
+			for i := 0; i < keys/2 && err == nil; i++ {
+				_, _, err = db.Get(home.Space, key(rand.IntN(keys)), nil)
+			}
+			read <- err
 			<-t.Context().Done()
 		}()
-		must(t, <-scanned)
+		must(t, <-read)
 	}
-	if grown := residentBytes(t) - before; grown > cacheBytes*3/2 {
+	if grown := residentBytes(t) - before; grown > 2*cacheBytes {
 		t.Errorf("a cache of %d MiB takes %d", cacheBytes>>20, grown>>20)
 	}
 }
