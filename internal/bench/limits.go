@@ -68,6 +68,7 @@ func (r *Report) Judge() {
 		r.judgeGrowth(&l, 240)
 	case "flood":
 		r.judgeChange(&l, 2000)
+		r.judgeLastTenth(&l)
 		l.atLeast("the rate into a new node (MB/s)", r.NewNodeMBPerS, 70)
 	case "relief":
 		l.atLeast("the least busy node's requests ÷ the mean", r.Relief.Least, 0.8)
@@ -118,9 +119,18 @@ func (r *Report) judgeChange(l *limits, maxStallMs float64) {
 // judgeGrowth judges how directly a cluster that gained nodes got even.
 func (r *Report) judgeGrowth(l *limits, maxSeconds float64) {
 	l.atMost("the time until even (s)", r.SecondsToEven, maxSeconds)
+	r.judgeLastTenth(l)
 	if least := float64(r.LeastMoves); least > 0 {
 		l.atMost("the number of moves ÷ the least possible", float64(r.Moves)/least, 1.05)
 		l.atMost("the number of moves after even ÷ the least possible", float64(r.FurtherMoves)/least, 0.01)
+	}
+}
+
+// judgeLastTenth misses a growth that ends in a crawl. One of under half a minute is not
+// judged, since a few seconds of deleting and reporting end every growth.
+func (r *Report) judgeLastTenth(l *limits) {
+	if most, all := float64(r.NineTenths.Seconds), float64(r.UntilEven.Seconds); most > 0 && all >= 30 {
+		l.atMost("the time for the last tenth of the moves ÷ until even", 1-most/all, 1.0/3)
 	}
 }
 

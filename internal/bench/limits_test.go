@@ -23,6 +23,7 @@ func TestJudge(t *testing.T) {
 		"a bad spell":                   {"worst 10 s", func(r *Report) { r.During.Worst10sMs = 393 }},
 		"slow to get even":              {"until even", func(r *Report) { r.SecondsToEven = 132 }},
 		"as slow, at full size":         {"", func(r *Report) { r.Run, r.SecondsToEven = "full", 132 }},
+		"a crawl at the end":            {"last tenth", func(r *Report) { r.NineTenths.Seconds, r.UntilEven.Seconds = 40, 80 }},
 		"needless moves":                {"moves ÷ the least", func(r *Report) { r.Moves = 1100 }},
 		"restless":                      {"after even", func(r *Report) { r.FurtherMoves = 20 }},
 		"a slow flood":                  {"is 38, under the limit of 70", func(r *Report) { r.Run, r.NewNodeMBPerS = "flood", 38 }},
