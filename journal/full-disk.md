@@ -98,3 +98,7 @@ says "too busy", so its clients stay with it and report an overload. The script 
 Under that stress, which is far harsher than the suite, the test then passed 14 times of 15, where it had passed 4 of 5. In the last failure the starved nodes missed
 each other's beats for over 1.2 s, and a leader stepped down for half a second. Calls that had spent their 4 s on the overload ended with that one refusal. The router had
 exempted "cannot reach a majority" from the rule that it reports an overload. It now gives both reasons (`TestACallThatOverloadHasHeldUpSaysSoThoughItsLeaderWasDeposed`).
+
+With [credits](admission.md) in place of the old limits, it failed once more in 15 stressed runs, with "n2 does not lead r2". That run had no trace. Traces of others showed writes that stayed in doubt for
+over 10 s, and the router looked back only 4 s for an overload. It now looks back to the start of the call (`TestACallThatOutlastsPatienceRemembersItsOverload`).
+Those traces also showed a weakness that remains. A put that is in doubt when every disk fills is refused at each retry, so it ends as unknown only after the full minute.

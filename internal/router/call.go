@@ -32,6 +32,7 @@ type call struct {
 	router *Router
 	done   Receiver
 	lane   *laneCall // If set, the call stands for its head, and has no done, session or attempts of its own.
+	began  clock.Time
 	until  clock.Time
 	spare  time.Duration // See late.
 	system bool
@@ -263,7 +264,7 @@ func (c *call) ring() {
 // losePatience ends a call that has been refused for too long. If its range was overloaded
 // meanwhile, that is the reason, whichever refusal happened to come last. Unlocks.
 func (c *call) losePatience() {
-	if c.home != nil && c.home.overloadedWithin(patience) {
+	if c.home != nil && c.home.overloadedSince(c.began) {
 		c.fail(ErrOverloaded)
 	} else {
 		c.fail(nil)

@@ -140,3 +140,21 @@ func TestCallsThatWaitForANodeThatDiesGoElsewhere(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// A write in flight outlasts patience, so the overload that held it up may be older than that.
+func TestACallThatOutlastsPatienceRemembersItsOverload(t *testing.T) {
+	t.Parallel()
+	c, r := start(t, 3)
+	var arrivals atomic.Int32
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		if arrivals.Add(1) == 1 {
+			call.Reply(wire.Response{Code: wire.Overloaded})
+		} else {
+			time.AfterFunc(patience+patience/8, func() { call.Reply(wire.Response{Code: wire.NotLeader}) })
+		}
+		return true
+	})
+	_, err := r.Do(t.Context(), increment("k"))
+	wantOutcome(t, err, ErrNotApplied)
+	wantOutcome(t, err, ErrOverloaded)
+}

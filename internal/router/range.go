@@ -260,9 +260,8 @@ func (s *rangeState) merge(route ranges.Route) (news bool) {
 
 func (s *rangeState) noteOverload() { s.overloadedAt.Store(int64(clock.Now())) }
 
-func (s *rangeState) overloadedWithin(d time.Duration) bool {
-	at := clock.Time(s.overloadedAt.Load())
-	return at != 0 && clock.Now().Sub(at) <= d
+func (s *rangeState) overloadedSince(t clock.Time) bool {
+	return clock.Time(s.overloadedAt.Load()) >= t
 }
 
 func (s *rangeState) troubled() bool {

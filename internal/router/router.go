@@ -204,7 +204,7 @@ func (c *call) begin(r *Router, now clock.Time, timeout time.Duration) {
 	r.calls.Add(1)
 	c.router, c.system = r, c.req.Range == ranges.SystemRange
 	c.until, c.lastAlarm, c.spare = now.Add(timeout), timeout <= patience, min(timeout, patience)/4
-	c.since = now
+	c.began, c.since = now, now
 	c.mu.Lock()
 	c.setAlarm(now, min(timeout, patience))
 }
