@@ -155,34 +155,35 @@ func (k kind) part(n *node) float64 {
 
 // divideTraffic works out the fair shares of traffic.
 func (p *Planner) divideTraffic() {
-	for k := range kinds {
-		f, parts := fairShare{kind: k, floor: leastRequests * rateScale}, 0.0
+	r, w := p.share(requests, 1), p.share(writes, ranges.Copies)
+	// Writes need be even only as far as they are a node's work.
+	w.floor = max(w.floor, float64(r.with.now)/writeCost)
+	w.unit += r.mean / ranges.Copies / writeCost
+	p.fair = [kinds]fairShare{requests: r, writes: w}
+}
+
+// share works out the fair share of a kind of traffic that falls on so many replicas of each range.
+func (p *Planner) share(k kind, replicas float64) fairShare {
+	// sum adds up the traffic of the nodes that share it, and also divides that by their parts.
+	sum := func(traffic func(*node) rate) (all, each rate) {
+		parts := slack
 		for _, n := range p.nodes {
 			if part := k.part(n); part > 0 {
 				parts += part
-				f.with.add(n.planned.traffic[k], +1)
+				all.add(traffic(n), +1)
 			}
 		}
-		each := func(sum rate) rate {
-			return rate{int64(float64(sum.now) / max(parts, slack)), int64(float64(sum.lasting) / max(parts, slack))}
-		}
-		if f.with.now > 0 {
-			f.mean = f.with.expected() / max(p.userRanges()*[kinds]float64{requests: 1, writes: ranges.Copies}[k], 1)
-			f.unit = f.mean
-			f.median = min(p.byTraffic[k].above(p.userRanges()/2)*f.with.expected()/float64(f.with.now), f.mean)
-		}
-		f.with = each(f.with)
-		for _, n := range p.nodes {
-			if k.part(n) > 0 {
-				f.without.add(f.ordinary(n), +1)
-			}
-		}
-		f.without = each(f.without)
-		p.fair[k] = f
+		return all, rate{int64(float64(all.now) / parts), int64(float64(all.lasting) / parts)}
 	}
-	// Writes need be even only as far as they are a node's work.
-	p.fair[writes].floor = max(p.fair[writes].floor, float64(p.fair[requests].with.now)/writeCost)
-	p.fair[writes].unit += p.fair[requests].mean / ranges.Copies / writeCost
+	all, each := sum(func(n *node) rate { return n.planned.traffic[k] })
+	f := fairShare{kind: k, with: each, floor: leastRequests * rateScale}
+	_, f.without = sum(f.ordinary)
+	if all.now > 0 {
+		f.mean = all.expected() / max(p.userRanges()*replicas, 1)
+		f.median = min(p.byTraffic[k].above(p.userRanges()/2)*all.expected()/float64(all.now), f.mean)
+		f.unit = f.mean
+	}
+	return f
 }
 
 func (f *fairShare) of(n *node) float64 { return f.part(n) * float64(f.with.now) }

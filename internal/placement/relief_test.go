@@ -214,3 +214,41 @@ func TestANewLeaderInheritsItsRangesRatesForAWhile(t *testing.T) {
 		t.Errorf("still %v reads a second", got.ReadsPerS)
 	}
 }
+
+// The last range takes 10 MB of inserts a second, and splits by size. Every part is born on the same three nodes.
+func TestATimeOrderedTailDoesNotPileUp(t *testing.T) {
+	const size = 128 << 20
+	m := even(t, 6, 1200, size)
+	m.lay([]table{{1, size, 0.2, 0.8, 0.2}}, 60_000)
+	m.run(3 * time.Minute)
+	m.moves = 0
+	splits, spells, wasEven := 0, 0, true
+	for range 20 * time.Minute / tick {
+		tail := m.ranges[len(m.ranges)-1]
+		tail.Bytes, tail.WritesPerS, tail.ReadsPerS = tail.Bytes+1<<20, 10_000, 30_000
+		if tail.Bytes > 2*size {
+			parts, err := tail.Desc.Split([]string{fmt.Sprintf("%08d", len(m.ranges))}, ranges.RangeID(len(m.ranges)+1))
+			if err != nil {
+				t.Fatal(err)
+			}
+			next := &ranges.Report{Route: ranges.Route{Desc: parts[1], Leader: tail.Leader, Term: 1}, Bytes: size}
+			tail.Desc, tail.Bytes, tail.WritesPerS, tail.ReadsPerS = parts[0], size, 0, 0
+			m.ranges, splits = append(m.ranges, next), splits+1
+			m.report(next)
+		}
+		m.report(tail)
+		m.step()
+		if off := m.WhoIsUneven(); off != "" {
+			t.Fatalf("after %d splits, %s", splits, off)
+		}
+		if wasEven && !m.Even() {
+			spells++
+		}
+		wasEven = m.Even()
+	}
+	// Half of the new replicas belong on other nodes. They go in a few batches.
+	t.Logf("%d splits, %d moves, in %d spells", splits, m.moves, spells)
+	if m.moves > 2*splits || spells > splits/20 {
+		t.Error("too many")
+	}
+}
