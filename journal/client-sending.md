@@ -32,7 +32,7 @@ With them went `maxLinger`, `openPerQueued`, `gapPerLeastTrip`, `minGap`, `maxGa
 
 ## Measurements
 All are on one machine of 32 cores that was busy with other work (a load average of 23 to 50), so latencies are rough. "Before" is `65d98bf`.
-**None of these figures comes from a real network.**
+The next section has the figures from a real network.
 
 `BenchmarkSteadyLoad` in `router` sends 240,000 requests a second to nodes that do no work, and counts the CPU of both ends. Three alternating runs:
 
@@ -55,6 +55,22 @@ On loopback the wait for a turn is a plain cost, as the last row shows. It is me
 | 1,024 | 693 to 1,076 | 721 to 1,199 | 152 to 197 | 141 to 179 |
 
 Reads are as fast or faster. With 1,024 writers, three pairs of four were 7 to 10% slower, with 0.5 to 0.8 ms more at p50, and one was 9% faster. So a small loss there is likely.
+
+## On 24 machines
+24 cloud VMs of 4 cores held 34,992 ranges and 4 GB, at `31ebe43`. Five load machines sent 120,000 writes and 450,000 reads a second, which is 60% of the reference
+rates, without the hot range. During one run of 170 s, all clients changed their rule every three seconds, always in the order of the table. The switch was three lines, and was not committed.
+Each figure is the median of 26 to 28 seconds, with the quartiles in brackets. The first second after each change is left out. [The seconds](../docs/results/rotation-24.csv).
+
+| A client sends | Write p50, ms | Write p99 | Read p50 | Read p99 |
+|---|---|---|---|---|
+| **To five nodes in each step** (kept) | 7.3 (7.0 to 7.5) | 21.6 (18.3 to 24.4) | 3.1 | 10.6 |
+| To every node, each 500 µs | 9.3 (9.1 to 9.7) | 23.2 (21.1 to 27.1) | 4.8 | 13.7 |
+| To every node, as fast as it can | 10.2 (9.6 to 10.4) | 28.8 (24.9 to 31.8) | 5.3 | 18.0 |
+| To two nodes in each step | 6.9 (6.7 to 7.3) | 17.7 (15.5 to 21.8) | 3.4 | 10.1 |
+
+**The rotation pays, by less than the prototype promised.** Against sending to every node in each round it takes a fifth off the median write and a third off the median read. At write p99 the
+quartiles overlap, where the prototype on 48 machines had shown a factor of two. A slower rotation was better still on these machines, whose tunnels make a packet dear. We kept five, since
+two would bound a closed loop at 8,000 sends a second, and would only add delay where packets are cheap.
 
 ## What lost
 | Option | Result |
