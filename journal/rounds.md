@@ -126,4 +126,4 @@ replicas agreed, and every node kept its identity. 6,438 requests failed, and th
 **We met the aim for CPU, narrowly, and missed the one that matters more.** The ranges of write p99 overlap, so these runs show no gain there at all. It is already 7.5 ms before any
 move, so the moves are not the first thing to mend. We have no trace from that machine. Our guess is the length of a round: the loop is half busy on a faster VM, rounds lengthen steeply as it
 fills, and a write waits for four of them. Etcd's Raft library is [half of what is left](thin-path.md) of the replicas' work. The next steps are to record the rounds' lengths in a run, and then
-to shorten them, with several loops or by taking decoding and applying off the loop.
+to shorten them, with several loops or by taking decoding and applying off the loop. (We then [measured them](group-commit.md), and the guess was wrong.)

@@ -30,7 +30,7 @@ func New() (*Poller, error) {
 }
 
 // Wait returns the descriptors that have input, or have been closed at the other end.
-// If there is none it waits for one, for up to timeout, which is rounded up to a
+// If there is none it waits for one, for up to timeout, which may be rounded up to a
 // millisecond. It may return early. The result lasts until the next call.
 func (p *Poller) Wait(timeout time.Duration) []int {
 	p.ready = p.appendReady(p.ready[:0], 0)
@@ -38,9 +38,12 @@ func (p *Poller) Wait(timeout time.Duration) []int {
 		return p.ready
 	}
 	began, millis := time.Now(), int((min(timeout, time.Minute)+time.Millisecond-1)/time.Millisecond)
-	if p.meanWait >= longWait {
+	switch {
+	case timeout < time.Millisecond:
+		p.ready = p.appendReadySoon(p.ready, timeout)
+	case p.meanWait >= longWait:
 		p.ready = p.appendReadyParked(p.ready, millis)
-	} else {
+	default:
 		p.ready = p.appendReady(p.ready, millis)
 	}
 	p.meanWait += (time.Since(began) - p.meanWait) / 16

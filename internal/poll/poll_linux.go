@@ -69,6 +69,12 @@ func (s *set) appendReady(ready []int, timeoutMillis int) []int {
 	return ready
 }
 
+// appendReadySoon is appendReady for a timeout of under a millisecond, which epoll cannot keep.
+func (s *set) appendReadySoon(ready []int, timeout time.Duration) []int {
+	awaitInput(s.epoll, timeout)
+	return s.appendReady(ready, 0)
+}
+
 // appendReadyParked is appendReady, but leaves the thread free while it waits.
 func (s *set) appendReadyParked(ready []int, timeoutMillis int) []int {
 	s.listenFor(unix.EPOLLIN)

@@ -46,6 +46,9 @@ func (s *set) appendReadyParked(ready []int, timeoutMillis int) []int {
 	return s.appendReady(ready, timeoutMillis)
 }
 
+// appendReadySoon waits for a whole millisecond, which is the least that poll can.
+func (s *set) appendReadySoon(ready []int, _ time.Duration) []int { return s.appendReady(ready, 1) }
+
 func openSignal() (Signal, error) {
 	var pipe [2]int
 	if err := unix.Pipe(pipe[:]); err != nil {

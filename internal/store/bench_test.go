@@ -188,6 +188,10 @@ func (m *member) Run(_ Job, work func() error, done func()) {
 	m.jobs = append(m.jobs, done)
 }
 
+func (m *member) WriteLog(job Job, batch *raftlog.Batch, done func()) {
+	m.Run(job, batch.Write, done)
+}
+
 // A nullEngine forgets all that is written, and calls it durable.
 type nullEngine struct {
 	storage.Engine

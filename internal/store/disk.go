@@ -1,7 +1,6 @@
 package store
 
 import (
-	"slices"
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
@@ -13,6 +12,14 @@ import (
 const (
 	// maxUnsyncedBytes is how far the log may fall behind before appends are dropped.
 	maxUnsyncedBytes = 64 << 20
+
+	// A sync costs as much CPU as several writes do, and a disk serves few of them at once. So a
+	// sync for which many replicas waited is followed by a gap, in which the next batch gathers.
+	// The gap is counted from the start of the sync, so a slow disk never has one. It grows with
+	// the number of replicas, so a few callers who wait for their answers hardly meet it.
+	// See journal/group-commit.md.
+	syncGapPerReplica = 150 * time.Microsecond
+	maxSyncGap        = 900 * time.Microsecond
 
 	// stalledAfter is how long the disk may stand still before the node stops
 	// asking for support, and so loses its leaderships.
@@ -38,6 +45,7 @@ type disk struct {
 	syncingSince clock.Time    // Zero unless a sync is in flight.
 	syncedAt     clock.Time    // When the last one began.
 	lastSync     time.Duration // How long the last one that ended took.
+	nextSyncAt   clock.Time    // The next one begins no sooner.
 	stalled      bool
 
 	// shown is the synced position that peers are told. Each peer writes that to its own
@@ -68,7 +76,9 @@ func (s *Store) tendDisk(now clock.Time) clock.Time {
 		s.reclaimLog(now)
 		s.scrubLog(now)
 	}
-	if upkeep || slices.ContainsFunc(s.shards, func(sh *shard) bool { return len(sh.waiters) > 0 }) {
+	waiters := s.syncWaiters()
+	gathering := waiters > 0 && now < d.nextSyncAt
+	if (upkeep || waiters > 0) && !gathering {
 		s.syncLog(now, SyncLog)
 	}
 	if d.syncingSince == 0 && now.Sub(d.syncedAt) >= probeAfter && log.Unsynced() == 0 {
@@ -90,6 +100,9 @@ func (s *Store) tendDisk(now clock.Time) clock.Time {
 	d.stalled = now.Sub(d.backlogAt) > 4*stalledAfter || now.Sub(d.readAt) > 2*stalledAfter ||
 		(d.syncingSince != 0 && now.Sub(d.syncingSince) > stalledAfter)
 
+	if gathering {
+		return min(d.nextSyncAt, d.upkeepAt)
+	}
 	if log.Appended() == d.upkeptThrough && log.Unsynced() == 0 && !log.Healing() && d.upkeepAt > now {
 		return clock.Never // The turns that beats cause are enough for an idle log.
 	}
@@ -107,8 +120,16 @@ func (s *Store) read(work func() error, done func()) {
 	})
 }
 
-// syncLog starts a sync of all that has been appended. What arrives during one sync
-// shares the next, so batches grow with the load and need no tuning.
+// syncWaiters counts the replicas that wait for the log to be synced.
+func (s *Store) syncWaiters() (n int) {
+	for _, sh := range s.shards {
+		n += len(sh.waiters)
+	}
+	return n
+}
+
+// syncLog starts a sync of all that has been appended, unless one is under way. This is a
+// group commit: what arrives during one sync, or in the gap after it, shares the next.
 func (s *Store) syncLog(now clock.Time, job Job) {
 	d, log := &s.disk, s.node.Log
 	batch := log.Seal()
@@ -116,6 +137,7 @@ func (s *Store) syncLog(now clock.Time, job Job) {
 		return
 	}
 	d.syncingSince, d.syncedAt = now, now
+	d.nextSyncAt = now.Add(min(time.Duration(s.syncWaiters())*syncGapPerReplica, maxSyncGap))
 	s.env.WriteLog(job, batch, func() {
 		log.Finish(batch)
 		d.syncingSince, d.lastSync = 0, s.clock().Sub(now)
