@@ -90,7 +90,7 @@ type Node struct {
 	Abstains bool `json:"abstains"`
 
 	Garbage    int     `json:"garbage"` // Removed replicas whose data is not yet deleted.
-	Slow       bool    `json:"slow"`    // Most of its peers find that it answers much later than others, so it leads nothing.
+	Slow       bool    `json:"slow"`    // Most of its peers find it much later than others, or did and its leaders are not back yet.
 	Full       bool    `json:"full"`    // Its disk is nearly full, so it takes no more replicas.
 	DiskFree   int64   `json:"disk_free"`
 	DiskTotal  int64   `json:"disk_total"`

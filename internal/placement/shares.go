@@ -130,6 +130,7 @@ func (p *Planner) divideLeaders() {
 		if parts > 0 {
 			n.leaderShare *= leaders / parts
 		}
+		n.spared = n.Slow || (n.spared && n.leaderSurplus() < 0 && beyond(n.leaderSurplus(), n.leaderShare, trigger))
 	}
 }
 

@@ -28,6 +28,9 @@ func (p *Planner) Even() bool {
 	return !slices.ContainsFunc(p.nodes, func(n *node) bool { return n.stale > 0 || p.uneven(n, largest) != "" })
 }
 
+// Spared reports whether a node is slow, or was and has not yet got its leaders back.
+func (p *Planner) Spared(id ranges.NodeID) bool { return p.byID[id] != nil && p.byID[id].spared }
+
 // WhoIsUneven names a node that is off its share, if there is one, for people.
 func (p *Planner) WhoIsUneven() string {
 	_, largest := p.sizes.largest()

@@ -188,6 +188,7 @@ func (c *Coordinator) judgeSpeed() {
 		n := c.nodes[m.ID]
 		// It stays slow while many still say so, as peers do not change their minds together.
 		slow := health.Convicts(witnesses[m.ID], n.peers.Peers) || (n.slow && health.Convicts(witnesses[m.ID], n.peers.Peers/2))
+		slow = slow && n.peers.Peers > 0 // Until it reports, they may be few of many.
 		if slow && !n.slow {
 			reason := fmt.Sprintf("node is slow: %d of its %d peers find that it answers much later than others", witnesses[m.ID], n.peers.Peers)
 			c.record(api.Event{Kind: api.EventNode, Node: n.id, Reason: reason})

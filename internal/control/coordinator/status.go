@@ -63,7 +63,7 @@ func (c *Coordinator) Status(ctx context.Context) (api.Status, error) {
 			Replicas: t.Replicas, Leaders: t.Leaders, Bytes: t.Bytes, WritesPerS: max(t.WritesPerS, 0), ReadsPerS: max(t.ReadsPerS, 0),
 			Missing: missing, MissingReason: why, Abstains: n.peers.Abstains && !n.silent,
 			Waiting: n.counts.Waiting, Damage: v.Damage, IO: v.IO,
-			Garbage: n.counts.Garbage, Slow: n.slow,
+			Garbage: n.counts.Garbage, Slow: c.planner.Spared(m.ID),
 			Full: v.Disk.NearlyFull(), DiskFree: v.Disk.Free, DiskTotal: v.Disk.Total,
 			CPU: v.CPU, Cores: v.Cores, WriteP99Ms: millis(&v.Write, 0.99), ReadP99Ms: millis(&v.Read, 0.99),
 			LongestSyncMs: float64(v.LongestSync.Microseconds()) / 1000,
