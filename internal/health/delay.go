@@ -33,10 +33,13 @@ const (
 	grossFactor = 8
 
 	// A peer is slow once it has slowScore, and prompt again once it has none. A late window adds
-	// lateScore, or longScore if a long queue grew in it. Any other takes one away.
-	slowScore = 16
-	lateScore = 2
-	longScore = 6
+	// one, or longScore if a long queue grew in it. Any other takes one away.
+	slowScore = 8
+	longScore = 3
+
+	// While one peer is slow, and for reliefTime after, the others carry its load. It then takes
+	// lateFactor twice over for another to be late, or each would pass the load on to the next.
+	reliefTime = 10 * time.Second
 )
 
 // A Speed is an observer's verdict on how promptly a peer answers.
@@ -66,6 +69,7 @@ type Delays struct {
 	longestBefore time.Duration // In the window before.
 	score         int
 	speed         Speed
+	slowAt        clock.Time // When its speed was last not Prompt.
 }
 
 // maxSamples is more than a window has, unless it ends a long silence.
@@ -115,6 +119,7 @@ type Subject struct {
 	HeardAt clock.Time
 
 	queue                 time.Duration // The window's figure.
+	factor                time.Duration // By which its queue must exceed the usual one.
 	usualQueue, usualSync time.Duration // Among the other peers; zero if none was measured.
 }
 
@@ -126,12 +131,24 @@ func Compare(since, now clock.Time, peers []Subject) {
 	}
 	findUsual(peers, func(p Subject) time.Duration { return p.queue }, func(p *Subject, d time.Duration) { p.usualQueue = d })
 	findUsual(peers, func(p Subject) time.Duration { return p.sync }, func(p *Subject, d time.Duration) { p.usualSync = d })
+	relieving := slices.ContainsFunc(peers, func(p Subject) bool { return p.latelySlow(now) })
 	for _, p := range peers {
+		p.factor = lateFactor
+		if relieving && !p.latelySlow(now) {
+			p.factor *= lateFactor
+		}
+		if p.speed != Prompt {
+			p.slowAt = now
+		}
 		if p.HeardAt >= since {
 			p.judge()
 		}
 		p.queues, p.longestBefore, p.longest, p.sync = p.queues[:0], p.longest, 0, 0
 	}
+}
+
+func (d *Delays) latelySlow(now clock.Time) bool {
+	return d.slowAt != 0 && now.Sub(d.slowAt) < reliefTime
 }
 
 // sumUp sets queue to the window's 90th percentile, since a node that lacks CPU for a quarter
@@ -172,12 +189,12 @@ func (p Subject) judge() {
 	usualQueue, usualSync := cmp.Or(p.usualQueue, p.queue), cmp.Or(p.usualSync, p.sync)
 	long := p.longest > longQueue && p.longest > grossFactor*usualQueue
 	// Nodes whose own queues are half way to long have no room for more leaders.
-	late := usualQueue < longQueue/2 && p.queue > max(lateFactor*usualQueue, usualQueue+lateMargin)
+	late := usualQueue < longQueue/2 && p.queue > max(p.factor*usualQueue, usualQueue+lateMargin)
 	switch {
 	case long && p.longest > p.longestBefore: // The queue that a pause has left only shrinks.
 		p.score += longScore
 	case long, late, p.sync > grossFactor*max(usualSync, lateMargin):
-		p.score += lateScore
+		p.score++
 	default:
 		p.score--
 	}
