@@ -50,7 +50,7 @@ type node struct {
 	zone       *zone         // Nil unless it is a member.
 	slowSince  clock.Time    // Meaningful while Slow.
 	longSlow   bool          // It has been slow for longSlowAfter.
-	spared bool // It is slow, or was and has not yet got its leaders back.
+	spared     bool          // It is slow, or was and has not yet got its leaders back.
 	leadsFrom  clock.Time    // It gets no leaders before this.
 	wait       time.Duration // The latest that led to leadsFrom.
 	troubledAt clock.Time    // When it last stopped being fit to lead.
