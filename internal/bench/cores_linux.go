@@ -43,16 +43,19 @@ func (d *coreDivision) leave(cores []int) error {
 	return confine(os.Getpid(), &ours)
 }
 
-// squeeze confines the processes to one core, and this process to all the others.
+// squeeze confines the processes to a core for every three of them, and this process to all the others.
 func (d *coreDivision) squeeze(pids []int) error {
 	if len(d.nodes) == 0 {
 		return nil
 	}
-	var one unix.CPUSet
-	one.Set(d.nodes[0])
-	err := d.leave(d.nodes[:1])
+	var few unix.CPUSet
+	cores := d.nodes[:min((len(pids)+2)/3, len(d.nodes))]
+	for _, core := range cores {
+		few.Set(core)
+	}
+	err := d.leave(cores)
 	for _, pid := range pids {
-		err = errors.Join(err, confine(pid, &one))
+		err = errors.Join(err, confine(pid, &few))
 	}
 	return err
 }

@@ -91,7 +91,7 @@ func (r *rig) surge(ctx context.Context, report *Report) error {
 		return err
 	}
 	defer s.describe()
-	for _, step := range []func(context.Context) error{s.surgeOnOneCore, s.findOwnPeak, s.surgeOfConnections, s.growOut} {
+	for _, step := range []func(context.Context) error{s.surgeOnFewCores, s.findOwnPeak, s.surgeOfConnections, s.growOut} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -107,9 +107,9 @@ func (s *surgeRun) confine(nodes []*local.Node) error {
 	return err
 }
 
-// surgeOnOneCore offers native clients' severe surge. A node's core answers more requests than
-// several cores of the load can make and retry, so for this all nodes share one.
-func (s *surgeRun) surgeOnOneCore(ctx context.Context) error {
+// surgeOnFewCores offers native clients' severe surge. A node's core answers more requests than
+// several cores of the load can make and retry, so for this the nodes share a few.
+func (s *surgeRun) surgeOnFewCores(ctx context.Context) error {
 	if s.spec.Door == DoorRedis {
 		return nil
 	}
@@ -117,14 +117,14 @@ func (s *surgeRun) surgeOnOneCore(ctx context.Context) error {
 	for _, n := range s.cluster.Nodes() {
 		pids = append(pids, n.PID())
 	}
-	rate := s.spec.Rates.Total() / float64(s.spec.Nodes)
+	rate := s.spec.Rates.Total() / 3
 	if _, err := s.offer(ctx, "resting", rate, load.Callers{Attempts: 1}, time.Second); err != nil {
 		return err
 	}
 	if err := s.cores.squeeze(pids); err != nil {
 		return err
 	}
-	if err := s.findPeak(ctx, rate, "peak_on_one_core_per_s"); err != nil {
+	if err := s.findPeak(ctx, rate, "peak_on_few_cores_per_s"); err != nil {
 		return err
 	}
 	return s.endure(ctx, func() error { return s.offerSurge(ctx, "ten times", severeSurge, s.spec.Before/2) })
