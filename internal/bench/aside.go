@@ -44,6 +44,7 @@ func (r *rig) connect(ctx context.Context, perNode int) (load.Sender, error) {
 		depth = surgePipelineDepth
 	}
 	pool := door.NewPool(perNode, depth, r.cluster.Keys().Dialing())
+	pool.Mixed = r.spec.Run == "surge"
 	r.doors = append(r.doors, pool)
 	return pool, openDoors(ctx, r.cluster.Nodes(), pool)
 }

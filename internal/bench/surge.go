@@ -68,7 +68,10 @@ type surgeRun struct {
 }
 
 // A relief is a phase that follows a surge, and one at the same rate from before it.
-type relief struct{ after, calm *Phase }
+type relief struct {
+	after, calm *Phase
+	peakPerS    float64
+}
 
 // surge finds the peak of a cluster whose nodes have cores of their own, offers it far more,
 // and adds nodes in the midst of that. The mix of requests stays the same.
@@ -289,7 +292,7 @@ func (s *surgeRun) offerConnections(ctx context.Context) error {
 
 func (s *surgeRun) relieve(ctx context.Context) error {
 	phase, err := s.offerHalf(ctx, "half again", 2*stepTime)
-	s.reliefs = append(s.reliefs, relief{phase, s.calm})
+	s.reliefs = append(s.reliefs, relief{phase, s.calm, s.peak.served()})
 	return err
 }
 
@@ -341,8 +344,22 @@ func (s *surgeRun) describe() {
 	figures := s.report.Figures
 	figures["unknown_writes"] = float64(s.loop.Unknown())
 	for _, relief := range s.reliefs {
-		figures["recovered_s"] = max(figures["recovered_s"], recovery(series, relief.after, relief.calm))
+		recovered := recovery(series, relief.after, relief.calm)
+		figures["recovered_after_surge_s"] = max(figures["recovered_after_surge_s"], recovered)
+		figures["recovered_s"] = max(figures["recovered_s"], recovered-relief.beyondPeak(series))
 	}
+}
+
+// beyondPeak returns for how many seconds the surge's retries kept the attempts above the peak.
+// The nodes could hold the load only after that.
+func (r relief) beyondPeak(series tally.Series) (seconds float64) {
+	for unix := r.after.from; unix < r.after.from+surgeAttempts; unix++ {
+		if w := series.Window(unix, unix+1); w.WritesPerS+w.ReadsPerS+w.RefusedPerS <= r.peakPerS {
+			break
+		}
+		seconds++
+	}
+	return seconds
 }
 
 // recovery returns how many seconds into relief it took until, for three on end, nothing

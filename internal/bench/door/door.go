@@ -4,7 +4,7 @@
 // It behaves as a pipelining client behind a load balancer: it knows nothing of
 // ranges, and never resends. Requests that fall due together go on one connection,
 // in one write. Replies come in order, so reads, writes and bulky
-// requests should not share a connection, and here they do not. A connection that
+// requests should not share a connection, and by default they do not. A connection that
 // breaks stays broken, which suits only runs without faults.
 package door
 
@@ -31,6 +31,10 @@ import (
 
 // A Pool is connections to some nodes' Redis ports. It is safe for concurrent use.
 type Pool struct {
+	// Mixed has reads and writes share connections. Under overload the mix of requests that
+	// are answered is then the one that was offered. Set it before the first request.
+	Mixed bool
+
 	tls     *tls.Config
 	perNode int
 	depth   int
@@ -104,7 +108,7 @@ func (p *Pool) Close() {
 // there is no call to cancel. Some node must have been added.
 func (p *Pool) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) {
 	lane := &p.reads
-	if req.Op.Writes() {
+	if p.Mixed && rand.IntN(2) == 0 || !p.Mixed && req.Op.Writes() {
 		lane = &p.writes
 	}
 	lane.pick().Start(req, timeout, done)
