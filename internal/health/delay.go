@@ -3,6 +3,7 @@ package health
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/internal/clock"
@@ -123,12 +124,34 @@ type Subject struct {
 	usualQueue, usualSync time.Duration // Among the other peers; zero if none was measured.
 }
 
+// Commits is an observer's measure of its own writes in one window. Admission control keeps an
+// overload's queues in clients and sockets, where no probe meets them, so only these show it.
+// The zero Commits is ready for use, and Note is safe for concurrent use.
+type Commits struct {
+	excess   atomic.Int64 // How many more were late than prompt.
+	distance atomic.Int64 // A time.Duration: that of the farthest peer.
+}
+
+// Note takes in how long the observer took to commit an entry.
+func (c *Commits) Note(took time.Duration) {
+	if took > time.Duration(c.distance.Load())+longQueue/4 {
+		c.excess.Add(1)
+	} else {
+		c.excess.Add(-1)
+	}
+}
+
 // Compare ends the window that began at since, and brings the verdict on each of an
-// observer's peers up to date. It reorders them.
-func Compare(since, now clock.Time, peers []Subject) {
+// observer's peers up to date. It reorders them. An observer whose own commits were mostly late
+// finds no peer late: it is overloaded, and has no room for their leaders.
+func Compare(since, now clock.Time, peers []Subject, own *Commits) {
+	var farthest time.Duration
 	for i := range peers {
 		peers[i].sumUp(now)
+		farthest = max(farthest, peers[i].distance)
 	}
+	own.distance.Store(int64(farthest))
+	overloaded := own.excess.Swap(0) > 0
 	findUsual(peers, func(p Subject) time.Duration { return p.queue }, func(p *Subject, d time.Duration) { p.usualQueue = d })
 	findUsual(peers, func(p Subject) time.Duration { return p.sync }, func(p *Subject, d time.Duration) { p.usualSync = d })
 	relieving := slices.ContainsFunc(peers, func(p Subject) bool { return p.latelySlow(now) })
@@ -141,7 +164,7 @@ func Compare(since, now clock.Time, peers []Subject) {
 			p.slowAt = now
 		}
 		if p.HeardAt >= since {
-			p.judge()
+			p.judge(overloaded)
 		}
 		p.queues, p.longestBefore, p.longest, p.sync = p.queues[:0], p.longest, 0, 0
 	}
@@ -185,12 +208,14 @@ func findUsual(peers []Subject, of func(Subject) time.Duration, set func(*Subjec
 	}
 }
 
-func (p Subject) judge() {
+func (p Subject) judge(overloaded bool) {
 	usualQueue, usualSync := cmp.Or(p.usualQueue, p.queue), cmp.Or(p.usualSync, p.sync)
-	long := p.longest > longQueue && p.longest > grossFactor*usualQueue
+	long := !overloaded && p.longest > longQueue && p.longest > grossFactor*usualQueue
 	// Nodes whose own queues are half way to long have no room for more leaders.
 	late := usualQueue < longQueue/2 && p.queue > max(p.factor*usualQueue, usualQueue+lateMargin)
 	switch {
+	case overloaded:
+		p.score--
 	case long && p.longest > p.longestBefore: // The queue that a pause has left only shrinks.
 		p.score += longScore
 	case long, late, p.sync > grossFactor*max(usualSync, lateMargin):

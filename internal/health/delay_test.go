@@ -15,7 +15,11 @@ type fakePeer struct {
 }
 
 // observe probes the peers for some seconds, and returns the verdicts.
-func observe(peers ...fakePeer) (speeds []Speed) {
+func observe(peers ...fakePeer) []Speed { return observeCommitting(0, peers...) }
+
+// observeCommitting is observe for an observer whose own entries take so long to commit.
+func observeCommitting(took time.Duration, peers ...fakePeer) (speeds []Speed) {
+	var own Commits
 	const window = 200 * time.Millisecond
 	delays, now := make([]Delays, len(peers)), clock.Time(time.Hour)
 	for n := range 20 {
@@ -26,7 +30,8 @@ func observe(peers ...fakePeer) (speeds []Speed) {
 			delays[i].Answered(now.Add(trip), now, p.sync)
 			subjects = append(subjects, Subject{Delays: &delays[i], Weight: p.weight, HeardAt: now})
 		}
-		Compare(now, now.Add(window), subjects)
+		own.Note(took)
+		Compare(now, now.Add(window), subjects, &own)
 		now = now.Add(window)
 	}
 	for i := range delays {
@@ -61,5 +66,17 @@ func TestAPeerIsSlowOnlyBesideTheOthers(t *testing.T) {
 		if got[len(got)-1] != tc.want || (tc.want == Prompt && slices.Max(got) != Prompt) {
 			t.Errorf("%s: the verdicts are %v, and the last should be %v", name, got, tc.want)
 		}
+	}
+}
+
+func TestAnOverloadedObserverAccusesNobody(t *testing.T) {
+	const ms = time.Millisecond
+	for _, queue := range []time.Duration{30 * ms, 150 * ms} {
+		if got := observeCommitting(60*ms, fakePeer{ms, 8 * ms, ms, 100}, fakePeer{ms, queue, ms, 100}); slices.Max(got) != Prompt {
+			t.Errorf("with a queue of %v the verdicts are %v", queue, got)
+		}
+	}
+	if got := observeCommitting(85*ms, fakePeer{80 * ms, ms, ms, 100}, fakePeer{80 * ms, 30 * ms, ms, 100}); got[1] != Slow {
+		t.Errorf("commits that are only far away count as overload: %v", got)
 	}
 }

@@ -69,8 +69,9 @@ type Tracker struct {
 	stalled    bool             // This node's disk, as of the last Tick.
 
 	// See slow.go.
-	accused, slow bool       // Some peer finds this node slow; most do.
-	probeAt       clock.Time // Zero if none is wanted.
+	Commits       health.Commits // Of this node's leaders, who note them.
+	accused, slow bool           // Some peer finds this node slow; most do.
+	probeAt       clock.Time     // Zero if none is wanted.
 	probedLog     uint64
 	reprobe       bool
 	comparedAt    clock.Time

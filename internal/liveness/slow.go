@@ -68,7 +68,7 @@ func (t *Tracker) compare(now clock.Time) {
 			witnesses++
 		}
 	}
-	health.Compare(t.comparedAt, now, subjects)
+	health.Compare(t.comparedAt, now, subjects, &t.Commits)
 	t.subjects, t.comparedAt = subjects, now
 	t.slow = health.Convicts(witnesses, sharing)
 }

@@ -102,6 +102,7 @@ func (r *Replica) claim(index ranges.Index) []call {
 		return nil
 	}
 	calls := l.proposals[0].calls
+	r.node.Peers.Commits.Note(r.node.Now().Sub(l.proposals[0].at))
 	l.proposals = dropFront(l.proposals, 1)
 	return calls
 }
