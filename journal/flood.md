@@ -50,7 +50,7 @@ no failed request and no violation. **Only the last row is the code that was kep
 
 | Build | Seed | Write p99 before | During | Ratio | Even after | MB/s into a new node | Longest stall |
 |---|---|---|---|---|---|---|---|
-| `e0ce10c`: the [new pace](pacing.md), 2 large snapshots at once | 21 | 12.4 | 13.6 | 1.10 | 159 s | 51.7 | 474 |
+| `e0ce10c`: the [new pace](learned-pace.md), 2 large snapshots at once | 21 | 12.4 | 13.6 | 1.10 | 159 s | 51.7 | 474 |
 | 3 at once; a sender has up to 5 orders | 22 | 11.8 | 15.6 | 1.32 | 120 s | 68.2 | 496 |
 | 3 at once; up to 6 | 23 | 11.8 | 14.5 | 1.23 | 236 s | **35.0** | 287 |
 | `aeb47df`: 3 and 5, and more tolerance at the receiver | 24 | 9.79 | 12.4 | 1.27 | 113 s | 72.1 | 420 |

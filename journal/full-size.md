@@ -71,12 +71,12 @@ at most five nodes were behind at once, the worst second's p99 was 175 ms, and t
 **Neighbours were still together.** Fifteen neighbouring ranges shared their three nodes, so the moving hot spots kept some node's reads 26 to 39% above the mean. A bulk split now scatters
 250 parts a node, not 100. In seed 5 it was 13 to 26%, and making the ranges took 47 s, not 21.
 
-**The moves used up the relief that they brought.** In seed 3 write p99 stayed at 30 to 37 ms until they ended, and then fell to 22. The pace now [measures normal afresh](pacing.md).
+**The moves used up the relief that they brought.** In seed 3 write p99 stayed at 30 to 37 ms until they ended, and then fell to 22. The pace now [measures normal afresh](learned-pace.md).
 
 These four changes went into seed 5 together, so their shares are not known.
 
 **Not fixed: the slowest new machine sets the time until even.** In seed 3, 31 new nodes were full within 95 s. The last, which lost
-2.2 cores to its host, took 250, mostly near the lowest pace. Seeds 1 and 2 ended likewise, and in seed 5 all but three were full by 126 s and the last at 191. [pacing.md](pacing.md) has the causes, and two changes that do not cure it.
+2.2 cores to its host, took 250, mostly near the lowest pace. Seeds 1 and 2 ended likewise, and in seed 5 all but three were full by 126 s and the last at 191. [learned-pace.md](learned-pace.md) has the causes, and two changes that do not cure it.
 
 **The planner kept moving the hot range** in seed 1, every 30 to 60 s. It [no longer does](planner.md). Seeds 3 and 4 still swapped 4 and 2
 other replicas for load, and in seed 4 that started the hold afresh: it was first even at 106 s.

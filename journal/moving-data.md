@@ -45,6 +45,6 @@ Ingestion is under a tenth of the whole, so putting several snapshots in one tab
   with nothing moving. The load generator's own lag at p99 goes from about 2 ms to 3 or 4 and stays there. In the small runs
   write p99 afterwards was up to 5 times that before, with no move running. No pace can remove this.
 - **The pace.** With `move-rate` at 10 MiB the typical second's write p99 went from 10 to 14 ms; left to itself, from 10 to 13-19.
-  See [pacing.md](pacing.md).
+  See [learned-pace.md](learned-pace.md).
 - **Syncs of over 13 ms:** usually 0 to 6 in 15 s of steady load, and up to 149 when the rate and compaction are highest.
 - **Not the collector:** seconds with a collection on some node had a median p99 about 1 ms above the others, before and during.

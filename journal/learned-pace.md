@@ -1,4 +1,6 @@
-# Pacing snapshots
+# Pacing snapshots by a learned baseline
+
+[pacing](pacing.md) supersedes this entry's controller. Its slots and bytes still hold.
 
 **Problem.** Unpaced, one receiver takes 280 MB/s of 570 KB snapshots (490 a second) and 350 MB/s of 256 MB ones
 (`BenchmarkUnpaced`, loopback, on a machine that was busy with other work). That is all of a 300 MiB/s disk and three
