@@ -36,19 +36,19 @@ Write p99 was 5.75 and 5.96 before the join, and 6.42 and 8.26 after the moves. 
 Here the setting changed every 230 ms. Each figure is the geometric mean of those slots' write p99, measured in the nodes, divided by that of the slots with no change.
 Its standard error is 0.03 to 0.05. The last column is `flood`, on VMs of 4 cores.
 
-| The threads that move snapshots | A | B | A again | B again | `flood`, new nodes |
+| The threads that move snapshots | A | B | A again | B again | `flood` |
 |---|---|---|---|---|---|
-| **Call `sched_yield` after each chunk** (kept) | 0.92 | 0.91 | 0.94 | 0.93 | 0.92 |
-| Run at nice 10, with a long time slice | 0.87 | 0.91 | 0.94 | 0.95 | 0.94 |
+| **Call `sched_yield` after each chunk** (kept) | 0.92 | 0.91 | 0.94 | 0.93 | 0.95 |
+| Run at nice 10, with a long time slice | 0.87 | 0.91 | 0.94 | 0.95 | 0.95 |
 | Run in the idle class | 0.83 | 0.89 | | | |
 | Have a long time slice only | | | 0.98 | 1.01 | |
 
 In the first two columns each change also had the row cache prepare its huge pages one at a time. That alone gave 1.02 and 1.09, so it was dropped.
 
-**Yielding stays** (`5477b2b`), for moves that balance. It wins back 7% of p99, where the moves add 35%. The idle class wins more, but it is not safe. A process without privileges cannot
+**Yielding stays** (`5477b2b`), for moves that balance. It wins back 5 to 9% of p99, where the moves add 35%. The idle class wins more, but it is not safe. A process without privileges cannot
 raise a thread's priority again, and a starved thread that holds a lock, or that the collector waits for, would stop its whole node.
 
-In `flood`, letting a sender save up only 0.5 ms of its budget, in place of 4, also gave 0.92. It was not kept, because late timers would then cost speed, and we had no time to measure how much.
+In `flood`, letting a sender save up only 0.5 ms of its budget, in place of 4, also gave 0.95. It was not kept, because late timers would then cost speed, and we had no time to measure how much.
 
 ## Work that moves caused for nothing
 Both were found by counting, and changed in `14d240d`. Their effect on latency was too small to show on these machines.

@@ -14,11 +14,12 @@ const (
 	// Period is the length of a window.
 	Period = 250 * time.Millisecond
 
-	// Steady and steadySnapshots are the pace of a node that serves clients. Large ranges
-	// meet the first limit, and small ones the second: each move also changes a range's
-	// configuration four times, often moves its leader, and sends its clients elsewhere.
-	Steady          Rate = 80e6
-	steadySnapshots      = 30
+	// Steady is the pace of a node that serves clients. It leaves a third of a 1 Gbit/s link to them.
+	Steady Rate = 80e6
+
+	// steadySnapshots is how many snapshots such a node takes in a second. It is the limit that
+	// small ranges meet, whose moves cost clients several times as much for each byte.
+	steadySnapshots = 30
 
 	// Floor is allowed however bad things are, so that moves always finish.
 	Floor Rate = 10 << 20
