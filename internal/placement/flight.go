@@ -34,8 +34,8 @@ type flight struct {
 	nextCancel clock.Time
 }
 
-// accountFlight is the part of account that fills the windows. A move weighs on the node
-// that gives up its copy. Unless it is for balance, it also weighs on the leader, which sends the snapshot.
+// accountFlight is the part of account that fills the windows. A move weighs on
+// the leader, which sends the snapshot, and on the node that deletes its copy.
 func (p *Planner) accountFlight(s *shard, sign int64) {
 	f, count := s.flight, int(sign)
 	if f.kind == TransferLeader {
@@ -51,7 +51,7 @@ func (p *Planner) accountFlight(s *shard, sign int64) {
 		f.from.outgoing += count
 		f.from.sending += sign * s.cost()
 	}
-	if s.leader != nil && s.leader != f.from && (f.from == nil || f.priority != ranges.Balance) {
+	if s.leader != nil && s.leader != f.from {
 		s.leader.sending += sign * s.cost()
 	}
 }
@@ -66,7 +66,7 @@ func (s *shard) canSend(from *node, priority ranges.Priority) bool {
 	if from != nil && priority != ranges.Repair && !fits(from.sending, s.cost(), window) {
 		return false
 	}
-	return (from != nil && priority == ranges.Balance) || fits(s.leader.sending, s.cost(), window)
+	return fits(s.leader.sending, s.cost(), window)
 }
 
 // widen keeps part of each window for repair, which must not wait behind moves

@@ -26,8 +26,6 @@ func (r *Replica) Receive(from ranges.NodeID, m *wire.Message) {
 		r.heardSeek(sender.ID, m.Extra)
 	case wire.KindAbsent:
 		r.heardAbsent(sender.ID, m.Extra)
-	case wire.KindSending:
-		r.heardSending(sender.ID)
 	}
 }
 
@@ -35,7 +33,7 @@ func (r *Replica) Receive(from ranges.NodeID, m *wire.Message) {
 // weigh the vote request of a candidate that is no member.
 func (r *Replica) heardZombie(sender ranges.Replica, m *wire.Message) {
 	r.tellRemoved(sender)
-	if m.Kind == wire.KindAbsent || m.Kind == wire.KindSending {
+	if m.Kind == wire.KindAbsent {
 		return
 	}
 	if m.Kind == wire.KindSeek {

@@ -257,9 +257,6 @@ func (r *Replica) applyMoveStep(e *raftpb.Entry) {
 	event.Step, event.Move, event.Reason = c.Step, moveOf(before, c.Desc), c.Reason
 	event.From, event.To = nodeIn(event.Move.Source, before), nodeIn(event.Move.Target, before, c.Desc)
 	r.node.Notify(event)
-	if m := c.Desc.Move; c.Step == ranges.AddLearner && r.lead == nil && sourceSends(m) && m.Source == r.id {
-		r.makeOffer(m.Target, m.Priority)
-	}
 	if r.lead != nil {
 		r.ledStep(before, event)
 	} else if r.unled() {

@@ -56,34 +56,7 @@ func (r *Replica) offerSnapshot(id ranges.ReplicaID) {
 	if !isMember || (to.Role == ranges.Learner && (r.lead == nil || id != d.Move.Target)) {
 		return
 	}
-	if to.Role == ranges.Learner && r.leavesToSource() {
-		return
-	}
 	r.makeOffer(id, r.snapshotPriority(to))
-}
-
-// sourceSends reports whether the move's snapshot should come from the replica that it
-// replaces. Only moves for balance can afford to wait for one that fails to send it.
-func sourceSends(m ranges.Move) bool { return m.Priority == ranges.Balance && m.Source != 0 }
-
-// leavesToSource reports whether the leader still counts on a follower to send the snapshot.
-func (r *Replica) leavesToSource() bool {
-	m := r.state.Desc.Move
-	return sourceSends(m) && m.Source != r.id && r.node.Now().Sub(r.lead.move.progressAt) < slowAfter
-}
-
-// tellSending keeps the leader from sending the snapshot that this follower is sending.
-func (r *Replica) tellSending() {
-	if leader, ok := r.state.Desc.On(r.Route().Leader); ok && leader.ID != r.id {
-		r.node.Send(leader.Node, wire.Message{Kind: wire.KindSending, Range: r.Range(), From: r.id, To: leader.ID})
-	}
-}
-
-func (r *Replica) heardSending(from ranges.ReplicaID) {
-	if m := r.state.Desc.Move; r.lead != nil && from == m.Source {
-		r.lead.move.progressAt = r.node.Now()
-		r.recheck(m.Target)
-	}
 }
 
 // makeOffer offers a snapshot to a member that has not just been offered one.
@@ -157,8 +130,6 @@ func (r *Replica) SnapshotProgress(o wire.Offer) bool {
 		if f.snapshotAt != 0 && (has < r.log.Truncated() || r.pinsTooMuch(has)) {
 			f.outrun = true
 		}
-	} else if to.ID == r.state.Desc.Move.Target {
-		r.tellSending()
 	}
 	return o.Priority == ranges.Rescue || r.snapshotPriority(to) != ranges.Rescue
 }
@@ -198,9 +169,6 @@ func (r *Replica) SnapshotEnded(o wire.Offer, err error) {
 	r.copied = r.copied || err == nil
 	r.schedule()
 	if r.lead == nil {
-		if err == nil && o.To.ID == r.state.Desc.Move.Target {
-			r.tellSending()
-		}
 		if r.election.tries > 0 {
 			r.election.restart() // The receiver can vote now, or must be asked again.
 		}

@@ -24,8 +24,6 @@ const (
 	KindAbsent
 	// KindRemoved carries Desc as proof that the addressee has been removed.
 	KindRemoved
-	// KindSending tells the leader that the sender is copying the range to its learner.
-	KindSending
 
 	// The other kinds pass between nodes, and name no replica.
 

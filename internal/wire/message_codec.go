@@ -60,7 +60,7 @@ func (m *Message) Append(b []byte) []byte {
 func ReadMessage(r *codec.Reader) Message {
 	m := Message{Kind: codec.Uint[Kind](r)}
 	switch m.Kind {
-	case KindRaft, KindSeek, KindAbsent, KindRemoved, KindSending:
+	case KindRaft, KindSeek, KindAbsent, KindRemoved:
 		m.readBetweenReplicas(r)
 	case KindBeat:
 		m.Beat = readBeat(r)
