@@ -161,25 +161,20 @@ func whyUnfair(nodes []*holding, largestRange float64) string {
 		mean.requests += h.requests / n
 	}
 
-	// Leaders may be uneven by as much as evens out requests. A node may do without some if
-	// having them would take its requests further from the mean, and the others share those.
-	perLeader := mean.requests / max(mean.leaders, 1)
-	spared := func(h *holding) bool {
-		lacks := mean.leaders - h.leaders
-		return lacks > 0 && h.requests+lacks*perLeader/2 > mean.requests
-	}
+	// Leaders may be uneven by as much as evens out requests. A node that is busier
+	// than the mean may shed some, and one that is less busy may take those, but no more.
 	var shed float64
 	for _, h := range nodes {
-		if spared(h) {
-			shed += mean.leaders - h.leaders
+		if h.requests > mean.requests {
+			shed += max(mean.leaders-h.leaders, 0)
 		}
 	}
 	off := func(has, share, oneRange float64) bool {
 		return math.Abs(has-share) > max(0.05*share, oneRange)+1e-6
 	}
 	for _, h := range nodes {
-		raised := mean.leaders + shed/float64(max(len(nodes)-1, 1))
-		forLoad := spared(h) || h.leaders > mean.leaders && (h.leaders < raised || !off(h.leaders, raised, 1))
+		leaders := h.leaders - mean.leaders
+		forLoad := leaders*(h.requests-mean.requests) < 0 && leaders <= shed+1e-6
 		switch bytes := mean.bytes * h.share / mean.replicas; {
 		case off(h.replicas, h.share, 1):
 			return fmt.Sprintf("%v has %.0f replicas for a share of %.0f", h.ID, h.replicas, h.share)

@@ -10,9 +10,6 @@ package loadsplit
 import "slices"
 
 const (
-	// BusyPerS is how many requests a second make a range worth splitting.
-	BusyPerS = 2500
-
 	// SampleKeys is how many keys a sample should have. A part of such a sample is
 	// within about 3% of the true part.
 	SampleKeys = 256

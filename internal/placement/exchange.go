@@ -75,7 +75,6 @@ func (p *Planner) exchange() {
 	filling := p.filling()
 	p.weighing = p.weighing && p.running > 0
 	for _, n := range nodes {
-		p.spare(n)
 		p.note(&n.bytesOffSince, !filling && p.bytesOff(n, bytesTrigger))
 		// Under overload a node's traffic is what it could serve, not what it was sent.
 		// And one that lacks leaders is about to get requests along with them.
@@ -132,13 +131,10 @@ func (p *Planner) note(since *clock.Time, off bool) {
 	}
 }
 
-func (p *Planner) lasted(since clock.Time, d time.Duration) bool {
-	return since != 0 && p.now.Sub(since) >= d
-}
-
 // relieve makes the exchange that n is due, if there is one.
 func (p *Planner) relieve(n *node, nodes []*node) bool {
-	off := p.lasted(n.bytesOffSince, pouringPatience) || p.lasted(n.bytesOffSince, bytesPatience) && p.now.Sub(p.steadySince) >= bytesPatience
+	lasted := func(since clock.Time, d time.Duration) bool { return since != 0 && p.now.Sub(since) >= d }
+	off := lasted(n.bytesOffSince, pouringPatience) || lasted(n.bytesOffSince, bytesPatience) && p.now.Sub(p.steadySince) >= bytesPatience
 	if (off || p.weighing && p.bytesOff(n, bytesGoal)) && p.barter(n, nodes, trade{
 		reason: "evening out bytes", surplus: p.bytesSurplus, least: p.meanBytes / 8,
 		amount: func(s *shard, _ *node) float64 { return float64(s.Bytes) },
@@ -149,16 +145,16 @@ func (p *Planner) relieve(n *node, nodes []*node) bool {
 	if p.now < p.nextLoadSwap {
 		return false
 	}
-	if p.lasted(n.requestsOffSince, leaderSwapPatience) && p.barter(n, nodes, p.leaderTrade(n)) {
+	if lasted(n.requestsOffSince, leaderSwapPatience) && p.barter(n, nodes, p.leaderTrade(n)) {
 		return true
 	}
-	if p.lasted(n.lastingOffSince[requests], replicaSwapPatience) {
+	if lasted(n.lastingOffSince[requests], replicaSwapPatience) {
 		n.noSwap = !p.barter(n, nodes, p.replicaTrade(n, requests))
 		if !n.noSwap {
 			return true
 		}
 	}
-	return p.lasted(n.lastingOffSince[writes], replicaSwapPatience) && p.barter(n, nodes, p.replicaTrade(n, writes))
+	return lasted(n.lastingOffSince[writes], replicaSwapPatience) && p.barter(n, nodes, p.replicaTrade(n, writes))
 }
 
 // leaderTrade evens out n's requests by swapping leaderships. That copies nothing, so it
@@ -275,7 +271,7 @@ func (p *Planner) nearest(h hop, t trade, want float64, other *shard) (best *sha
 	least := math.Inf(1)
 	p.sample(h.from, exchangeSample, func(s *shard) bool {
 		miss := math.Abs(t.amount(s, h.from) - want)
-		if miss >= least || s.leader == h.from && p.outsize(s) {
+		if miss >= least {
 			return true
 		}
 		var ok bool

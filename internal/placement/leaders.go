@@ -2,11 +2,8 @@ package placement
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
-
-	"github.com/drover-kv/drover/internal/loadsplit"
 )
 
 const (
@@ -70,14 +67,14 @@ func (p *Planner) handOver(from *node) bool {
 	var bestGain float64
 	seen := 0
 	p.sample(from, maxSample, func(s *shard) bool {
-		if s.leader != from || !p.idle(s) || p.outsize(s) {
+		if s.leader != from || !p.idle(s) {
 			return true
 		}
 		for _, to := range s.nodes.all() {
 			if !p.relieves(from, to) || to.transfers >= transferWindow {
 				continue
 			}
-			gain := p.fair[requests].closer(s, hop{from, to}, p.leadersApart(hop{from, to}), 0)
+			gain := p.fair[requests].closer(s, hop{from, to}, float64(from.planned.leaders-to.planned.leaders), 0)
 			if best == nil || gain > bestGain || gain == bestGain && to.leaderSurplus() < heir.leaderSurplus() {
 				best, heir, bestGain = s, to, gain
 			}
@@ -103,7 +100,7 @@ func (p *Planner) relay(from *node, deadEnds map[*node]bool) bool {
 	var end *node
 	for reached := []*node{from}; len(reached) > 0 && end == nil && !p.tired(); reached = reached[1:] {
 		p.sample(reached[0], maxSample/4, func(s *shard) bool {
-			if s.leader != reached[0] || !p.idle(s) || p.outsize(s) {
+			if s.leader != reached[0] || !p.idle(s) {
 				return true
 			}
 			for _, n := range s.nodes.all() {
@@ -129,36 +126,4 @@ func (p *Planner) relay(from *node, deadEnds map[*node]bool) bool {
 		p.orderTransfer(via[n], n, leaderReason)
 	}
 	return true
-}
-
-// spare lowers the share of leaders of a node that leads an outsize range, by as much as
-// makes up for that range.
-//
-// Swaps keep the number of leaders. They do well enough where most ranges are idle, but
-// cannot rid a node of the requests that even a median range has.
-func (p *Planner) spare(n *node) {
-	f, margin := &p.fair[requests], 1.0
-	if n.spared > 0 {
-		margin = 0.5 // Noise must not switch it on and off.
-	}
-	_, busiest := n.busiest[requests].largest()
-	var wanted float64
-	if share := f.of(n); share > 0 && busiest > margin*max(outsizeShare*share, loadsplit.BusyPerS*rateScale) && f.median > margin*requestTolerance*f.mean {
-		wanted = min(busiest/share, 1)
-	}
-	p.note(&n.sparedOffSince, !p.swamped && math.Abs(wanted-n.spared) > requestTolerance)
-	if p.lasted(n.sparedOffSince, leaderSwapPatience) {
-		n.spared = wanted
-	}
-}
-
-// leadersApart returns how many more leaders h's giver has than its taker, beyond their final shares.
-func (p *Planner) leadersApart(h hop) float64 {
-	equalShare := p.userRanges() / float64(max(p.members, 1))
-	return float64(h.from.planned.leaders-h.to.planned.leaders) + (h.from.spared-h.to.spared)*equalShare
-}
-
-// outsize reports whether s is the reason that its leader is spared. Handing it over would only pass that on.
-func (p *Planner) outsize(s *shard) bool {
-	return s.leader.spared > 0 && s.buckets[requests] == s.leader.busiest[requests].top
 }

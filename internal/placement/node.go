@@ -72,8 +72,7 @@ type node struct {
 
 	share       float64 // Of replicas.
 	leaderShare float64
-	spared      float64 // The part of its leaders that it goes without, because it leads an outsize range.
-	capped      bool    // Its share is what it has, because it can take no more.
+	capped      bool // Its share is what it has, because it can take no more.
 
 	receiving, sending, promised int64 // Window bytes.
 	incoming, outgoing           int   // Moves.
@@ -82,9 +81,9 @@ type node struct {
 	// A search that found nothing is not repeated before these times.
 	nextFill, nextHandOver, nextExchange clock.Time
 	// Since when it has been off its share, or zero.
-	bytesOffSince, requestsOffSince, sparedOffSince clock.Time
-	noSwap                                          bool // Its requests are off, and the last search found no swap for them.
-	lastingOffSince                                 [kinds]clock.Time
+	bytesOffSince, requestsOffSince clock.Time
+	noSwap                          bool // Its requests are off, and the last search found no swap for them.
+	lastingOffSince                 [kinds]clock.Time
 }
 
 // A peer is a node with which another has ranges in common.

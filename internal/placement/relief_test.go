@@ -252,33 +252,3 @@ func TestATimeOrderedTailDoesNotPileUp(t *testing.T) {
 		t.Error("too many")
 	}
 }
-
-func TestTheLeaderOfAnOutsizeRangeLeadsLittleElse(t *testing.T) {
-	m := even(t, 6, 2000, 1<<20)
-	hot := m.ranges[2000]
-	h := m.heat(30_000, 187_500, 16, 1, time.Minute, 2000)
-	want := func() {
-		t.Helper()
-		for range time.Minute / tick {
-			h.step()
-		}
-		t.Logf("%.2f; %d changes of leader", m.served(), m.transfers)
-		if served := m.served()[hot.Leader-1]; served > 1+requestTolerance || !m.Even() {
-			t.Errorf("%v serves %.2f times the mean; %s", hot.Leader, served, m.WhoIsUneven())
-		}
-	}
-	want()
-	m.join(4)
-	m.begin(hot, hot.Leader, 7, ranges.Manual)
-	m.wishes[hot.Desc.ID] = 7
-	m.report(hot)
-	want()
-	m.wantFewMoves(4, 0.02)
-
-	h.hot[2000] = false
-	h.add(2000, 0)
-	want()
-	if _, _, leaders, _ := m.spread(); leaders > tolerance {
-		t.Errorf("leaders are still off by %.0f%%", 100*leaders)
-	}
-}

@@ -118,12 +118,11 @@ func (p *Planner) divideLeaders() {
 			n.leaderShare = min(1, replicas*float64(p.members)/(ranges.Copies*max(p.userRanges(), 1)))
 		case n.share > 0 && beyond(n.surplus(), n.share, tolerance):
 			inProportion := replicas / n.share
-			has := float64(n.planned.leaders) * float64(p.members) / max(p.userRanges()*(1-n.spared), 1)
+			has := float64(n.planned.leaders) * float64(p.members) / max(p.userRanges(), 1)
 			n.leaderShare = min(max(has, min(inProportion, 1)), max(inProportion, 1))
 		default:
 			n.leaderShare = 1
 		}
-		n.leaderShare *= 1 - n.spared
 		leaders += float64(n.planned.leaders)
 		parts += n.leaderShare
 	}

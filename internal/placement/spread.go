@@ -210,10 +210,8 @@ func (p *Planner) gain(s *shard, h hop) float64 {
 	const leadersPerReplica = 1.0 / ranges.Copies
 	// left is the part of the taker's share that is still to come.
 	left := min(max(-h.to.surplus(), 1)/max(h.to.share, 1), 1)
-	leaders := p.leadersApart(h)
-	extraLeaders := func(n *node) float64 {
-		return float64(n.planned.leaders) - float64(n.planned.replicas)*leadersPerReplica*(1-n.spared)
-	}
+	replicas := float64(h.from.planned.replicas - h.to.planned.replicas)
+	leaders := float64(h.from.planned.leaders - h.to.planned.leaders)
 
 	// Busy ranges go first. The haste falls with left, so that the last moves can steer either
 	// way. A giver that must part with most of its ranges cannot choose which it keeps, and gets none.
@@ -229,7 +227,7 @@ func (p *Planner) gain(s *shard, h hop) float64 {
 	}
 	// Only moves can even out bytes, so bytes count for more as the moves run out.
 	bytes := closer(p.extraBytes(h.from)-p.extraBytes(h.to), float64(s.Bytes)-p.meanBytes, p.meanBytes) / left
-	return relief + bytes + closer(extraLeaders(h.from)-extraLeaders(h.to), leader-leadersPerReplica, 1)
+	return relief + bytes + closer(leaders-replicas*leadersPerReplica, leader-leadersPerReplica, 1)
 }
 
 func (p *Planner) extraBytes(n *node) float64 {

@@ -12,7 +12,12 @@ import (
 	"github.com/drover-kv/drover/internal/ranges"
 )
 
-const meterPeriod = 2 * time.Second
+const (
+	meterPeriod = 2 * time.Second
+
+	// A range that stays this busy splits, if a key can be found that divides its traffic.
+	busyPerS = 2500
+)
 
 // A meter is the leader's reckoning of its range's traffic.
 type meter struct {
@@ -137,7 +142,7 @@ func (r *Replica) splitMeter(parts int) {
 // watchLoad samples the keys of a busy range, and splits it if that would divide its traffic.
 func (r *Replica) watchLoad(perS float64) {
 	m := &r.lead.meter
-	if perS < loadsplit.BusyPerS || !r.node.Settings.SplitByLoad || !r.splitsItself() {
+	if perS < busyPerS || !r.node.Settings.SplitByLoad || !r.splitsItself() {
 		m.finder = loadsplit.Finder{}
 		r.traffic.sample.Store(nil)
 		return
