@@ -20,6 +20,7 @@ type table struct {
 	skew          float64 // The standard deviation of the logarithm of its ranges' traffic.
 }
 
+// No range of these is outsize, so the nodes can be held to their shares with none left out.
 var mixes = []struct {
 	name      string
 	halfAfter float64 // The most of the bytes that may move before half of the relief has come.
@@ -28,7 +29,7 @@ var mixes = []struct {
 	{"alike", 0.55, []table{{1, 1 << 20, 0.2, 0.8, 0.2}}},
 	{"small and busy", 0.15, []table{{0.2, 100 << 10, 0.18, 0.72, 0.2}, {0.8, 1 << 20, 0.02, 0.08, 0.2}}},
 	{"large and busy", 0.45, []table{{0.8, 100 << 10, 0.02, 0.08, 0.2}, {0.2, 1 << 20, 0.18, 0.72, 0.2}}},
-	{"few and busy", 0.25, []table{{0.5, 1 << 20, 0.01, 0.04, 0.2}, {0.03, 100 << 10, 0, 0.9, 0.5}, {0.47, 1 << 20, 0.01, 0.04, 0.2}}},
+	{"few and busy", 0.25, []table{{0.5, 1 << 20, 0.01, 0.04, 0.2}, {0.03, 100 << 10, 0, 0.9, 0.3}, {0.47, 1 << 20, 0.01, 0.04, 0.2}}},
 	{"read, written and cold", 0.25, []table{{0.1, 50 << 10, 0, 0.6, 1}, {0.6, 4 << 20, 0, 0, 0}, {0.3, 1 << 20, 0.35, 0.05, 1}}},
 }
 

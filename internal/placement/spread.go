@@ -213,13 +213,15 @@ func (p *Planner) gain(s *shard, h hop) float64 {
 	replicas := float64(h.from.planned.replicas - h.to.planned.replicas)
 	leaders := float64(h.from.planned.leaders - h.to.planned.leaders)
 
-	// Busy ranges go first. The haste falls with left, so that the last moves can steer either
-	// way. A giver that must part with most of its ranges cannot choose which it keeps, and gets none.
-	haste := left * min(max(2-h.from.surplus()/max(h.from.share, 1), 0), 1)
+	// A giver that must part with most of its ranges cannot choose which it keeps, so it gives
+	// them in step. Otherwise busy ranges go first, with a haste that falls as the taker fills,
+	// so that the last moves can steer either way.
+	freedom := min(max(2-h.from.surplus()/max(h.from.share, 1), 0), 1)
+	haste := freedom * left
 	leader, relief := 0.0, p.fair[writes].closer(s, h, h.from.surplus()-h.to.surplus(), haste)
 	if f := &p.fair[requests]; s.leader == h.from {
 		// Even a quiet range relieves more as a leader than as a follower.
-		leader, relief = 1, relief+f.closer(s, h, leaders, haste)+closer(leaders*f.median, f.median, f.unit)
+		leader, relief = 1, relief+f.closer(s, h, leaders, haste)+freedom*closer(leaders*f.median, f.median, f.unit)
 	}
 	if relief > 0 {
 		// Relief counts by the time that it takes: half of an average move's is fixed, and half goes with bytes.
