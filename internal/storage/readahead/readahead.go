@@ -31,8 +31,11 @@ const (
 	// has used up probeAfter buffers. So runs share a Pool much as TCP's streams share a link.
 	probeAfter = 8
 
-	// runsPerFile lets a run outlast the gets, and the reads of the index, that come between its own reads.
-	runsPerFile = 4
+	// runsPerFile lets a run outlast the gets, and the reads of the index, that come between its
+	// own reads. A long run may pause for seconds, so short ones cannot take the place of the
+	// latest keptLongRuns.
+	runsPerFile  = 8
+	keptLongRuns = 4
 )
 
 // freeBuffers[i] holds buffers of 1<<i bytes.
@@ -136,6 +139,8 @@ func (f *file) serve(p []byte, offset int64) (served bool, length int64) {
 	return false, min(max(r.size, 2*int64(len(p))), maxBufferBytes, f.size-offset)
 }
 
+func (r *run) isLong() bool { return r.last-r.first >= shortRunBytes }
+
 // resize chooses the size of r's next buffer. Its last one was used up, or else lost too early.
 func (r *run) resize(lost bool) {
 	switch {
@@ -145,20 +150,25 @@ func (r *run) resize(lost bool) {
 		r.size, r.probeIn = r.size*2, probeAfter
 	case r.probeIn > 1:
 		r.probeIn--
-	case r.last-r.first >= shortRunBytes:
+	case r.isLong():
 		r.size *= growthFactor
 	}
 	r.size = min(max(r.size, minBufferBytes), maxBufferBytes)
 }
 
 // runAt returns the run that a read at offset continues, or else starts one in the
-// place of the least recently used. The caller holds the lock.
+// place of the least recently used that is not kept. The caller holds the lock.
 func (f *file) runAt(offset int64) (_ *run, continued bool) {
-	at := len(f.runs) - 1
+	at, long := 0, 0
 	for i, r := range f.runs {
-		// Of two runs that reach offset, the nearer has the better claim.
-		if r.end > 0 && r.last <= offset && offset <= r.end+minBufferBytes && (!continued || r.last > f.runs[at].last) {
+		if r.isLong() {
+			long++
+		}
+		switch reaches := r.end > 0 && r.last <= offset && offset <= r.end+minBufferBytes; {
+		case reaches && (!continued || r.last > f.runs[at].last): // Of two runs, the nearer has the better claim.
 			at, continued = i, true
+		case !continued && (!r.isLong() || long > keptLongRuns):
+			at = i
 		}
 	}
 	r := f.runs[at]
