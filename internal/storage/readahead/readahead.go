@@ -27,7 +27,7 @@ const (
 	// maxBufferBytes bounds one read ahead, and so how long a client's read waits behind it.
 	maxBufferBytes = 128 << 10
 
-	// A run that loses a buffer too early halves its next one. It doubles it again only after it
+	// A run that loses most of a buffer halves its next one. It doubles it again only after it
 	// has used up probeAfter buffers. So runs share a Pool much as TCP's streams share a link.
 	probeAfter = 8
 
@@ -66,7 +66,7 @@ type run struct {
 
 	size    int64 // Of its latest buffer.
 	probeIn int   // Once it has lost a buffer, how many it must use up before size doubles.
-	evicted bool  // It has lost its latest buffer.
+	evicted bool  // It lost its latest buffer before it had used half of it.
 
 	buffer *[]byte // The file's bytes up to end. It may be nil.
 	place  *list.Element
@@ -128,8 +128,8 @@ func (f *file) serve(p []byte, offset int64) (served bool, length int64) {
 		return true, 0
 	}
 	f.pool.release(r)
-	if continued {
-		r.resize(r.evicted && end <= r.end)
+	if outran := end > r.end; continued && (outran || r.evicted) {
+		r.resize(!outran)
 	}
 	r.end, r.evicted = end, false
 	if !continued {
@@ -211,8 +211,8 @@ func (f *file) Close() error {
 func (pool *Pool) evict() {
 	for pool.bytes > pool.limit {
 		r := pool.buffered.Back().Value.(*run)
+		r.evicted = 2*(r.end-r.last) > int64(len(*r.buffer))
 		pool.release(r)
-		r.evicted = true
 	}
 }
 
