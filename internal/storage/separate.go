@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"math"
 	"sync/atomic"
 
@@ -46,8 +47,10 @@ func mostlyStaged(info pebble.CompactionInfo) bool {
 	}
 	staged, lowest := 0, info.Input[len(info.Input)-1].Tables
 	for _, table := range lowest {
-		// All keys of an ingested table have one sequence number. The lowest level's others have none.
-		if table.SmallestSeqNum == table.LargestSeqNum && table.LargestSeqNum != 0 && len(table.GetBlobReferenceFiles()) == 0 {
+		// The keys of an ingested table share one sequence number. Those of other tables have one
+		// each, or else none. A table of one key, which the journal's often is, shows nothing.
+		shared := table.SmallestSeqNum == table.LargestSeqNum && table.LargestSeqNum != 0
+		if shared && !bytes.Equal(table.Smallest.UserKey, table.Largest.UserKey) && len(table.GetBlobReferenceFiles()) == 0 {
 			staged++
 		}
 	}
@@ -63,11 +66,11 @@ func (db *DB) valueSeparationPolicy() pebble.ValueSeparationPolicy {
 		RewriteMinimumAge:     blobRewriteAge,
 		TargetGarbageRatio:    math.Float64frombits(db.sweeper.deadShare.Load()),
 	}
-	switch {
+	switch room := db.opts.Room(); {
 	case !db.blobsPresent.Load():
 		// Pebble panics if a compaction or a rewrite reads a blob file that is missing.
 		policy.MaxBlobReferenceDepth, policy.TargetGarbageRatio = math.MaxInt32, 1
-	case db.stagedCompactions.running.Load() > 0:
+	case db.stagedCompactions.running.Load() > 0 && room.Free > room.Margin: // Copies need room.
 		policy.MaxBlobReferenceDepth = 0
 	}
 	return policy
