@@ -50,6 +50,16 @@ func (b budget) goLimit() int64 {
 	return limit
 }
 
+// limitHeap sets Go's limit, given how much the row cache has lent to Pebble's.
+func (b budget) limitHeap(lentBytes int64) {
+	if storageOffHeap {
+		lentBytes = 0
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(b.goLimit() + lentBytes)
+	}
+}
+
 // headroom is the most garbage to allow. When load begins, all of it goes into fresh
 // pages, and on a VM the first touch of one can take 15 µs. Gigabytes of those hold
 // up the loop for seconds, on every node at once. See journal/first-touches.md.
@@ -106,9 +116,7 @@ func (p *heapPacer) step(allocated, live uint64) (percent int, release bool) {
 // governHeap keeps the process within b until ctx ends. It leaves alone what an
 // operator has set through Go's own variables.
 func governHeap(ctx context.Context, b budget) {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(b.goLimit())
-	}
+	b.limitHeap(0)
 	if os.Getenv("GOGC") != "" {
 		return
 	}

@@ -131,7 +131,7 @@ func (w *worker) openFiles(ctx context.Context) error {
 func (w *worker) dataOptions(mustExist bool) storage.Options {
 	return storage.Options{
 		MemoryBytes: w.budget.storage, RowCacheBytes: w.budget.rows, DiskBytes: w.disk.Load().total, MustExist: mustExist,
-		Room: func() ranges.Room { return w.disk.Load().levels() }, OnFatal: w.fail, Logger: w.cfg.Log,
+		Room: func() ranges.Room { return w.disk.Load().levels() }, OnLoan: w.budget.limitHeap, OnFatal: w.fail, Logger: w.cfg.Log,
 	}
 }
 

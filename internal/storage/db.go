@@ -41,6 +41,7 @@ type DB struct {
 
 	rows      *rowcache.Cache
 	keys      *keyindex.Index
+	loans     loans
 	toWarm    chan spaceSpan
 	queue     queue
 	committer committer
@@ -100,7 +101,7 @@ func Open(dir string, opts Options) (*DB, error) {
 
 func newDB(dir string, opts Options) *DB {
 	db := &DB{
-		dir: dir, opts: opts, cache: pebble.NewCache(opts.MemoryBytes),
+		dir: dir, opts: opts, cache: pebble.NewCache(opts.MemoryBytes + rowcache.Shards*opts.loanBytes()),
 		rows: &rowcache.Cache{}, keys: keyindex.New(opts.RowCacheBytes / keyIndexShare), toWarm: make(chan spaceSpan, maxWaitingSpans),
 		views: map[*view]struct{}{}, ingestions: make(chan *ingestion),
 		flushWanted: newSignal(), flushed: newSignal(), reshaped: newSignal(),
@@ -108,6 +109,9 @@ func newDB(dir string, opts Options) *DB {
 	}
 	db.fs = &carefulFS{opts.FS, db}
 	db.readahead = readahead.NewPool(opts.readaheadBytes())
+	for range rowcache.Shards {
+		db.loans.withheld = append(db.loans.withheld, db.cache.Reserve(int(opts.loanBytes())))
+	}
 	db.queue.init()
 	db.sweeper.init(db.conditions())
 	db.scrubber.rateChanged = newSignal()

@@ -2,6 +2,8 @@ package storage_test
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -68,4 +70,25 @@ func TestMemtablesGrowOnlyWithBothMemoryAndDisk(t *testing.T) {
 	} {
 		expect(t, fmt.Sprint(c), storage.Options{MemoryBytes: c.memory, DiskBytes: c.disk}.MemtableBytes(), c.want)
 	}
+}
+
+func TestTheRowCacheLendsMemoryWhileThereAreManyKeys(t *testing.T) {
+	var lent atomic.Int64
+	db, err := storage.Open("db", storage.Options{FS: vfs.NewMem(), MemoryBytes: 4 << 20, RowCacheBytes: 3 << 19, OnLoan: lent.Store})
+	must(t, err)
+	defer db.Close()
+	home, key := storage.Home{Space: 1}, func(k int) string { return fmt.Sprintf("%0300d", k) }
+	const keys = 20_000
+	for k := range keys {
+		write(db, home, key(k)+"="+separatedValue)
+	}
+	must(t, db.FlushNow())
+	eventually(t, "two thirds are lent", func() bool {
+		expect(t, "a key", get(t, db, 1, key(rand.IntN(keys))), ">"+separatedValue)
+		return lent.Load() == 1<<20
+	})
+	drop(db, home, everything)
+	must(t, db.FlushNow())
+	must(t, db.CompactNow())
+	eventually(t, "nearly all is taken back", func() bool { return lent.Load() <= 1<<16 })
 }

@@ -30,7 +30,11 @@ type Options struct {
 	// RowCacheBytes is for whole values, besides MemoryBytes. It is off Go's heap,
 	// and nearly all of it is also taken only as it fills. Unless set, there is no such cache.
 	// A list of keys may take a thirty-second as much again, on the heap.
+	// Up to two thirds of it are lent to the block cache once the keys need that.
 	RowCacheBytes int64
+
+	// OnLoan is told whenever that loan changes, how many bytes it now is.
+	OnLoan func(bytes int64)
 
 	// DiskBytes is the size of the disk, which says how large the store may become.
 	// Unless set, it is taken to be small.
@@ -62,6 +66,9 @@ func (o Options) withDefaults() Options {
 	}
 	if o.Room == nil {
 		o.Room = func() ranges.Room { return ranges.Room{Free: math.MaxInt64} }
+	}
+	if o.OnLoan == nil {
+		o.OnLoan = func(int64) {}
 	}
 	if o.OnFatal == nil {
 		o.OnFatal = func(error) {}

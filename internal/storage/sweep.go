@@ -103,7 +103,10 @@ func (db *DB) sweep() {
 func (db *DB) sweepOnce(ctx context.Context) bool {
 	c := db.conditions()
 	db.sweeper.deadShare.Store(math.Float64bits(c.DeadShare()))
-	survey, complete := db.survey()
+	survey, keyBytes, complete := db.survey()
+	if complete {
+		db.divideMemory(keyBytes)
+	}
 	db.sweeper.buried.Store(survey.DeletedBytes + survey.DroppedBytes)
 	m := db.sample.Load()
 	rewritesDue := c.RewritesDue(m.deadValueBytes, m.valueBytes)
@@ -131,8 +134,9 @@ func (db *DB) sweepOnce(ctx context.Context) bool {
 	return true
 }
 
-// survey is not complete if Pebble has yet to read some table's figures.
-func (db *DB) survey() (_ reclaim.Survey, complete bool) {
+// survey is not complete if Pebble has yet to read some table's figures. keyBytes is about
+// what the tables would take without their values.
+func (db *DB) survey() (_ reclaim.Survey, keyBytes int64, complete bool) {
 	levels, err := db.pebble.SSTables()
 	var upper, bottom []reclaim.Table
 	complete = err == nil
@@ -144,6 +148,7 @@ func (db *DB) survey() (_ reclaim.Survey, complete bool) {
 		for _, t := range level {
 			stats := t.TableStats
 			complete = complete && stats.NumEntries > 0
+			keyBytes += int64(stats.RawKeySize)
 			*tables = append(*tables, reclaim.Table{
 				First: t.Smallest.UserKey, Last: t.Largest.UserKey,
 				FileBytes: int64(t.Size), Bytes: int64(max(t.Size, stats.RawKeySize+stats.RawValueSize)),
@@ -151,5 +156,5 @@ func (db *DB) survey() (_ reclaim.Survey, complete bool) {
 			})
 		}
 	}
-	return reclaim.Take(upper, bottom), complete
+	return reclaim.Take(upper, bottom), keyBytes, complete
 }

@@ -43,6 +43,13 @@ func (m *memory) prepareAhead(ring []byte, at, size int) {
 	}
 }
 
+// release gives part's pages back. It is only advice, and they stay readable.
+func release(part []byte) {
+	if len(part) > 0 {
+		_ = unix.Madvise(part, unix.MADV_DONTNEED)
+	}
+}
+
 func (m *memory) free() error {
 	if m.bytes == nil {
 		return nil

@@ -20,7 +20,9 @@ const (
 	// MaxRowBytes keeps one large row from pushing out dozens of small ones.
 	MaxRowBytes = 16 << 10
 
-	shards       = 16
+	// Shards is how many independent parts a Cache has.
+	Shards = 16
+
 	bytesPerSlot = 256 // Of the ring, for each slot of the index.
 	tagBits      = 14
 )
@@ -65,7 +67,7 @@ type Row struct {
 // A Cache may be used by any goroutine, also after Close. The zero Cache, and a closed
 // one, hold nothing.
 type Cache struct {
-	shards [shards]shard
+	shards [Shards]shard
 	memory memory
 	spare  atomic.Bool // No new row has displaced an old one yet.
 }
@@ -82,30 +84,51 @@ type shard struct {
 	mu    sync.Mutex
 	index []bucket
 	ring  []byte
-	head  uint64   // Starts a lap and a byte in, so that the zero slot is overwritten.
-	_     [64]byte // Keeps the shards' locks on cache lines of their own.
+	lap   atomic.Uint64 // How much of the ring is in use. Prefetch reads it without the lock.
+	head  uint64        // Starts a lap and a byte in, so that the zero slot is overwritten.
+	_     [64]byte      // Keeps the shards' locks on cache lines of their own.
 }
 
 // New returns a cache of about the given size. It takes a thirty-second of that at once,
 // for its index, and the rest only as it fills.
 func New(size int64) (*Cache, error) {
-	const page = 4096
-	ringBytes := max(int(size/shards)/page*page, 8*MaxRowBytes)
+	ringBytes := ringBytesFor(size / Shards)
 	buckets := ringBytes / bytesPerSlot / len(bucket{})
 	indexBytes := buckets * int(unsafe.Sizeof(bucket{}))
 	c := &Cache{}
-	if err := c.memory.reserve(shards * (indexBytes + ringBytes)); err != nil {
+	if err := c.memory.reserve(Shards * (indexBytes + ringBytes)); err != nil {
 		return nil, err
 	}
-	indexes, rings := c.memory.bytes[:shards*indexBytes], c.memory.bytes[shards*indexBytes:]
+	indexes, rings := c.memory.bytes[:Shards*indexBytes], c.memory.bytes[Shards*indexBytes:]
 	c.memory.prepare(indexes)
 	for i := range c.shards {
 		s := &c.shards[i]
 		s.ring, s.head = rings[i*ringBytes:][:ringBytes], uint64(ringBytes)+1
+		s.lap.Store(uint64(ringBytes))
 		s.index = unsafe.Slice((*bucket)(unsafe.Pointer(&indexes[i*indexBytes])), buckets)
 	}
 	c.spare.Store(true)
 	return c, nil
+}
+
+func ringBytesFor(size int64) int {
+	const page = 16 << 10 // The largest that a system is likely to have.
+	return max(int(size)/page*page, 8*MaxRowBytes)
+}
+
+// Resize empties one shard, and lets it hold about size bytes from now on, but no more than it
+// could at first. The memory that it no longer needs goes back to the system. It must not run
+// beside Close or another Resize.
+func (c *Cache) Resize(shard int, size int64) {
+	s := &c.shards[shard]
+	s.mu.Lock()
+	lap := min(ringBytesFor(size), len(s.ring))
+	unused := s.ring[lap:]
+	clear(s.index)
+	s.lap.Store(uint64(lap))
+	s.head = uint64(lap) + 1
+	s.mu.Unlock()
+	release(unused)
 }
 
 // Close frees the memory.
@@ -133,11 +156,11 @@ type place struct {
 
 // A hash's lowest bits choose the shard, the next make the tag, and the highest choose the bucket.
 
-func (c *Cache) shardOf(key Key) *shard   { return &c.shards[key.Hash%shards] }
-func tagOf(key Key) slot                  { return slot(key.Hash / shards % (1 << tagBits)) }
+func (c *Cache) shardOf(key Key) *shard   { return &c.shards[key.Hash%Shards] }
+func tagOf(key Key) slot                  { return slot(key.Hash / Shards % (1 << tagBits)) }
 func (s *shard) bucketOf(key Key) *bucket { return &s.index[uint64(key.Hash)*uint64(len(s.index))>>32] }
 
-func (s *shard) rowAt(of slot) []byte { return s.ring[uint64(of>>tagBits)%uint64(len(s.ring)):] }
+func (s *shard) rowAt(of slot) []byte { return s.ring[uint64(of>>tagBits)%s.lap.Load():] }
 
 func (c *Cache) lock(key Key) place {
 	s := c.shardOf(key)
@@ -147,7 +170,7 @@ func (c *Cache) lock(key Key) place {
 	}
 	p := place{shard: s, bucket: s.bucketOf(key), tag: tagOf(key)}
 	for i, candidate := range p.bucket {
-		if candidate%(1<<tagBits) != p.tag || s.age(candidate) > uint64(len(s.ring)) {
+		if candidate%(1<<tagBits) != p.tag || s.age(candidate) > s.lap.Load() {
 			continue
 		}
 		row := s.rowAt(candidate)
@@ -169,7 +192,7 @@ func (c *Cache) Get(key Key, buf []byte) (_ Row, known bool) {
 	p := c.lock(key)
 	defer p.mu.Unlock()
 	row, known := p.read(buf)
-	if known && p.age(*p.slot) > uint64(len(p.ring))*7/8 {
+	if known && p.age(*p.slot) > p.lap.Load()*7/8 {
 		c.append(p, key, Row{row.Value[len(buf):], row.Found, row.Since})
 	}
 	return row, known
@@ -233,7 +256,7 @@ func setRow(b []byte, keyBytes int, row Row) {
 
 // append writes a new row, and gives it the key's slot or else its bucket's oldest.
 func (c *Cache) append(p place, key Key, row Row) {
-	size, lap := uint64(headerBytes+len(key.Bytes)+len(row.Value)), uint64(len(p.ring))
+	size, lap := uint64(headerBytes+len(key.Bytes)+len(row.Value)), p.lap.Load()
 	if left := lap - p.head%lap; size > left {
 		p.head += left
 		c.spare.Store(false)
@@ -243,7 +266,7 @@ func (c *Cache) append(p place, key Key, row Row) {
 		p.head = lap + 1
 	}
 	if p.head < 2*lap {
-		c.memory.prepareAhead(p.ring, int(p.head-lap), int(size))
+		c.memory.prepareAhead(p.ring[:lap], int(p.head-lap), int(size))
 	}
 	if p.slot == nil {
 		p.slot = &p.bucket[0]

@@ -20,6 +20,37 @@ func open(t *testing.T) *Cache {
 
 func keyOf(s string) Key { return KeyOf(1, []byte(s)) }
 
+func TestAResizedShardHoldsOnlyItsNewSize(t *testing.T) {
+	const keys, valueBytes, size = 40_000, 1000, 16 << 20
+	c, err := New(size)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for round, want := range []int{size, size / 4, size} {
+		for shard := range Shards {
+			c.Resize(shard, int64(want/Shards))
+		}
+		value, held := bytes.Repeat([]byte{byte(round)}, valueBytes), 0
+		for n := range keys {
+			if _, known := c.Peek(keyOf(fmt.Sprint(n)), nil); known {
+				t.Fatalf("key %d outlasted the resize", n)
+			}
+			c.Set(keyOf(fmt.Sprint(n)), Row{Value: value, Found: true}, true)
+		}
+		for n := range keys {
+			if row, known := c.Peek(keyOf(fmt.Sprint(n)), nil); known && bytes.Equal(row.Value, value) {
+				held += valueBytes
+			} else if known {
+				t.Fatalf("key %d has a wrong value", n)
+			}
+		}
+		if held > want || held < want*3/4 {
+			t.Errorf("%d bytes hold %d", want, held)
+		}
+	}
+}
+
 func TestAHitIsAlwaysTheLatestValue(t *testing.T) {
 	c, rng, latest, hits := open(t), rand.New(rand.NewPCG(1, 2)), map[int]Row{}, 0
 	for i := range 300_000 {
