@@ -27,15 +27,12 @@ const (
 	// maxBufferBytes bounds one read ahead, and so how long a client's read waits behind it.
 	maxBufferBytes = 128 << 10
 
-	// A run that loses most of a buffer halves its next one. It doubles it again only after it
+	// A run that loses a buffer too early halves its next one. It doubles it again only after it
 	// has used up probeAfter buffers. So runs share a Pool much as TCP's streams share a link.
 	probeAfter = 8
 
-	// runsPerFile lets a run outlast the gets, and the reads of the index, that come between its
-	// own reads. A long run may pause for seconds, so short ones cannot take the place of the
-	// latest keptLongRuns.
-	runsPerFile  = 8
-	keptLongRuns = 4
+	// runsPerFile lets a run outlast the gets, and the reads of the index, that come between its own reads.
+	runsPerFile = 4
 )
 
 // freeBuffers[i] holds buffers of 1<<i bytes.
@@ -66,7 +63,7 @@ type run struct {
 
 	size    int64 // Of its latest buffer.
 	probeIn int   // Once it has lost a buffer, how many it must use up before size doubles.
-	evicted bool  // It lost its latest buffer before it had used half of it.
+	evicted bool  // It has lost its latest buffer.
 
 	buffer *[]byte // The file's bytes up to end. It may be nil.
 	place  *list.Element
@@ -128,8 +125,8 @@ func (f *file) serve(p []byte, offset int64) (served bool, length int64) {
 		return true, 0
 	}
 	f.pool.release(r)
-	if outran := end > r.end; continued && (outran || r.evicted) {
-		r.resize(!outran)
+	if continued {
+		r.resize(r.evicted && end <= r.end)
 	}
 	r.end, r.evicted = end, false
 	if !continued {
@@ -138,8 +135,6 @@ func (f *file) serve(p []byte, offset int64) (served bool, length int64) {
 	// A run of blocks that are larger than its buffers still gets two at a time.
 	return false, min(max(r.size, 2*int64(len(p))), maxBufferBytes, f.size-offset)
 }
-
-func (r *run) isLong() bool { return r.last-r.first >= shortRunBytes }
 
 // resize chooses the size of r's next buffer. Its last one was used up, or else lost too early.
 func (r *run) resize(lost bool) {
@@ -150,25 +145,20 @@ func (r *run) resize(lost bool) {
 		r.size, r.probeIn = r.size*2, probeAfter
 	case r.probeIn > 1:
 		r.probeIn--
-	case r.isLong():
+	case r.last-r.first >= shortRunBytes:
 		r.size *= growthFactor
 	}
 	r.size = min(max(r.size, minBufferBytes), maxBufferBytes)
 }
 
 // runAt returns the run that a read at offset continues, or else starts one in the
-// place of the least recently used that is not kept. The caller holds the lock.
+// place of the least recently used. The caller holds the lock.
 func (f *file) runAt(offset int64) (_ *run, continued bool) {
-	at, long := 0, 0
+	at := len(f.runs) - 1
 	for i, r := range f.runs {
-		if r.isLong() {
-			long++
-		}
-		switch reaches := r.end > 0 && r.last <= offset && offset <= r.end+minBufferBytes; {
-		case reaches && (!continued || r.last > f.runs[at].last): // Of two runs, the nearer has the better claim.
+		// Of two runs that reach offset, the nearer has the better claim.
+		if r.end > 0 && r.last <= offset && offset <= r.end+minBufferBytes && (!continued || r.last > f.runs[at].last) {
 			at, continued = i, true
-		case !continued && (!r.isLong() || long > keptLongRuns):
-			at = i
 		}
 	}
 	r := f.runs[at]
@@ -211,8 +201,8 @@ func (f *file) Close() error {
 func (pool *Pool) evict() {
 	for pool.bytes > pool.limit {
 		r := pool.buffered.Back().Value.(*run)
-		r.evicted = 2*(r.end-r.last) > int64(len(*r.buffer))
 		pool.release(r)
+		r.evicted = true
 	}
 }
 

@@ -85,23 +85,6 @@ func TestRunsShareASmallPool(t *testing.T) {
 	}
 }
 
-func TestALongRunOutlastsManyGets(t *testing.T) {
-	var d disk
-	f := d.open(NewPool(8<<20), 1)[0]
-	const blocks, getsPerPause = 200, 20
-	gets := 0
-	for block := range blocks {
-		read(t, f, block*blockBytes, blockBytes)
-		for i := 0; block%20 == 19 && i < getsPerPause; i++ {
-			read(t, f, len(content)-(i+1)*10*blockBytes, blockBytes)
-			gets++
-		}
-	}
-	if reads := d.reads.Load() - int64(gets); reads > 10 {
-		t.Errorf("%d blocks took %d reads", blocks, reads)
-	}
-}
-
 func TestScatteredReadsFetchNothingMore(t *testing.T) {
 	var d disk
 	f := d.open(NewPool(8<<20), 1)[0]
