@@ -26,6 +26,7 @@
 //	apply.go      from committed entries to data
 //	recall.go     the range's clock, and how long it remembers writes
 //	move.go       the steps of a move, with snapshot.go and handover.go
+//	warm.go       how a successor fills its cache before it leads
 //	split.go      splits; size.go and meter.go say when one is due
 //	truncate.go   how much of the log is still needed
 //
