@@ -102,3 +102,8 @@ exempted "cannot reach a majority" from the rule that it reports an overload. It
 With [credits](admission.md) in place of the old limits, it failed once more in 15 stressed runs, with "n2 does not lead r2". That run had no trace. Traces of others showed writes that stayed in doubt for
 over 10 s, and the router looked back only 4 s for an overload. It now looks back to the start of the call (`TestACallThatOutlastsPatienceRemembersItsOverload`).
 Those traces also showed a weakness that remains. A put that is in doubt when every disk fills is refused at each retry, so it ends as unknown only after the full minute.
+
+**A second cause** showed only beside the package's other tests: "no replica of the range can be reached", in 4 runs of 4. The trace had calls that were never sent in their 4 s, while the range
+served others. The starved process was the client, so they had waited in no queue that the router watched. We stopped listing the places where a call can wait. If its range has served
+other calls since it began, it has lost out to them, and that is an overload (`TestACallThatLosesOutWhileItsRangeServesOthersIsOverloaded`). The price is that a call which
+began just before a real outage also has `ErrOverloaded`, beside the true reason.

@@ -158,3 +158,26 @@ func TestACallThatOutlastsPatienceRemembersItsOverload(t *testing.T) {
 	wantOutcome(t, err, ErrNotApplied)
 	wantOutcome(t, err, ErrOverloaded)
 }
+
+// A call can spend its patience anywhere on a busy machine, not only in a queue of ours. If its
+// range served others meanwhile, the range was not down, and the caller should try again.
+func TestACallThatLosesOutWhileItsRangeServesOthersIsOverloaded(t *testing.T) {
+	t.Parallel()
+	c, r := start(t, 3)
+	arrived := make(chan bool, 1)
+	var arrivals atomic.Int32
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		if arrivals.Add(1) > 1 {
+			return false
+		}
+		time.AfterFunc(patience+patience/8, func() { call.Reply(wire.Response{Code: wire.NotLeader}) })
+		arrived <- true
+		return true
+	})
+	_, done := begin(r, increment("k"), 0)
+	<-arrived
+	mustDo(t, r, increment("k"))
+	err := <-done
+	wantOutcome(t, err, ErrNotApplied)
+	wantOutcome(t, err, ErrOverloaded)
+}

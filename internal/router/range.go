@@ -42,7 +42,7 @@ type rangeState struct {
 	desc     atomic.Pointer[ranges.Descriptor] // Set under mu.
 	rowBytes atomic.Int64                      // A moving average of what reads have brought.
 
-	overloadedAt atomic.Int64 // A clock.Time: when a call last found no room, at the range or on the way there.
+	overloadedAt atomic.Int64 // A clock.Time: when a call last found no room, or was served ahead of others.
 
 	mu     sync.Mutex
 	leader ranges.NodeID // Zero when unknown.
@@ -230,9 +230,9 @@ func (s *rangeState) learn(from target, resp *wire.Response) (freed []*call, new
 		freed = s.pop(len(s.queue))
 	case resp.Code.Final():
 		freed = s.pop(freedPerAnswer)
-		if len(s.queue) > 0 {
-			s.noteOverload() // The range serves, and the rest wait only for their turn.
-		}
+	}
+	if resp.Code.Final() && s.calls > 1 {
+		s.noteOverload() // The range serves, so if another call runs out of patience it has lost out to the rest.
 	}
 	return freed, news
 }
