@@ -29,7 +29,7 @@ func UseRealTimes(t testing.TB) {
 }
 
 // FlushNow flushes without the pause that Flush keeps, and waits for it.
-func (db *DB) FlushNow() error { return db.flush() }
+func (db *DB) FlushNow() error { return db.unlessWedged(db.flush) }
 
 // CompactNow moves everything to the lowest level.
 func (db *DB) CompactNow() error {
