@@ -1,0 +1,67 @@
+# The pace of moves
+
+**The problem.** Each node used to [learn what its write latency was without moves](learned-pace.md), and slowed its moves while latency was above that. It stopped them for
+1.5 s in every 12 to learn again. Three things were wrong with that.
+
+- **It slowed moves that hurt nobody.** A node's latency also rises when it fills, or when its host takes its cores. At full size, nine tenths of the moves took 140 s and the slowest
+  new nodes as long again, with no gain that clients could see. `flood` gave a new node anything from 35 to 72 MB/s.
+- **It hurried when it should not.** A noisy minute before the join became the baseline. One such `grow` was even in 27 s, at twice the usual p99.
+- **It was hard to reason about:** 367 lines, with about two dozen constants and a memory of minutes.
+
+## Two designs
+1. **The learned baseline,** with its probes. `cc9ba53` is the last commit that has it.
+2. **Absolute signals** (`c62d416`, and kept). The pace is a function of the last second or so, in 220 lines.
+
+| A node that | Moves data at |
+|---|---|
+| Has clients | A steady pace: 80 MB a second each way, and 30 snapshots a second inwards |
+| Has less than one request in progress on average, as have its senders | Up to ten times that |
+| Has a median delay of over 5 ms at its log's sync or on the way of its snapshots, or has storage that is behind | The steady pace divided by the square of how far it is over, but at least 10 MiB a second |
+
+A chunk's delay is its round trip from the grant, less the time that the sender held the grant, and less the shortest trip so far. So distance does not count as a queue. Repairs are not
+counted as snapshots, and `move-rate` replaces the whole table except for storage. [Slots and priorities](learned-pace.md#slots-and-bytes) are as they were.
+
+**We meant to use the loop's delay too, and did not.** It says how fast a machine is, and little about the moves. Before any move, its p99 ran from 0.8 to 2.5 ms on six like VMs under like load, and
+the moves added 0 to 1.6 ms to that. Any threshold would have held some node down for good. In an overload it is high everywhere, just when moves are the way out.
+Without it, no signal sees a lack of cores. So the steady pace has to be safe by itself, and [snapshots yield their core](cost-of-moves.md#giving-the-core-back).
+
+**The two steady limits are constants, chosen by these runs.** The first is about the least that fills a new node at 70 MB/s, and the second about the least that makes `grow` even in 100 s. One limit cannot
+serve both: a `grow` at 27 MB/s already had 1.4 and 2.4 times the write p99 of one at 10. On machines of another class an operator may want `move-rate`.
+
+## Large ranges: `flood`
+All runs were on the same ten cloud VMs of 4 cores, capped as in [flood](flood.md). Their hosts took up to 0.4 cores from some. No request failed, and no answer was wrong.
+The first four had 60 or 70 s of load before the join, and held even for 5 or 10 s.
+
+| Pace | Commit | Write p99 before, ms | During, ms | Ratio | MB/s into a new node | Last tenth ÷ whole |
+|---|---|---|---|---|---|---|
+| Learned baseline | `7da2abb` | 21.8 | 24.2 | 1.11 | 55.6 | 0.22 |
+| `move-rate 90MiB` | `7da2abb` | 16.6 | 31.6 | 1.90 | 88.1 | 0.17 |
+| Absolute, steady at 84 MB/s | `c62d416` | 13.0 | 17.8 | 1.37 | 79.4 | 0.18 |
+| Absolute, at 80, during [a trial](cost-of-moves.md#giving-the-core-back) | `31ebe43`, changed | 13.8 | 17.3 | 1.25 | 76 | 0.17 |
+| Absolute | `5477b2b` | 11.4 | 14.8 | 1.30 | **59.1** | **0.38** |
+
+
+**The run of `5477b2b` missed.** Its moves ended after 108 s, which is 76 MB/s. But that build's new check for slow nodes then accused two healthy nodes in turn, and each gave up its leaders, so the cluster
+stayed even only from 139 s. The check was made stricter before the last two runs. One more run of `5477b2b` was stopped while it loaded its data, to make time for them.
+
+Under the learned baseline, the senders' budgets averaged from 28 to 71 MB/s, and the receivers' went unused. Under absolute signals, every node kept the steady pace throughout.
+
+## Small ranges: `grow`
+
+
+At full size on a shared machine, `c62d416` was even after 90 s, of which the last tenth took 12. That machine was too busy for its latencies to mean anything. `7da2abb` had taken 50 s there, because
+the noise had become its baseline.
+
+## A slow link
+Three nodes on one VM grew to four, and the new node's link was capped at 300 Mbit/s, or 37.5 MB/s. The automatic pace swung between 20 and 45 MiB/s, the node took in 30 MB/s, and `drover moves` named the network.
+
+
+## A slow receiver
+A slow receiver's share waits at the planner and in its own queue, and uses none of a sender's budget. That needed no change. In the planner's model, with one or two new nodes at a twentieth of the
+others' pace, the others fill at most 3% later (`TestASlowReceiverDoesNotHoldUpTheOthers`).
+
+## Decision
+Absolute signals stay. They make the time of a growth predictable, and nothing in a node's past can leave it crawling. **The price is that they do not adapt to cores.** Where a machine is small for its
+load, the learned baseline would go slower and keep p99 lower.
+
+*What went wrong on the way.* The first version took chunks that queued for a busy receiver for a queue in the network. On a VM whose host took its cores, that stretched a growth from 90 s to 100 and 103 (`31ebe43`).
