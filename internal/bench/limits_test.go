@@ -28,6 +28,9 @@ func TestJudge(t *testing.T) {
 		"restless":                      {"after even", func(r *Report) { r.FurtherMoves = 20 }},
 		"a slow flood":                  {"is 38, under the limit of 70", func(r *Report) { r.Run, r.NewNodeMBPerS = "flood", 38 }},
 		"a busy key that harms others":  {"with the counter ÷ without it is 2,", func(r *Report) { r.Run, r.Before.WriteP99Ms = "hotkey", 4 }},
+		"a starved node that keeps mattering": {`never came back in "stop-25, old"`, func(r *Report) {
+			r.Run, r.Faults = "starve", []*Fault{{Name: "stop-25, old", Figures: Figures{"p99_back_s": -1}}}
+		}},
 		"a slow failover": {`after "kill"`, func(r *Report) {
 			r.Run, r.Faults = "failover", []*Fault{{Name: "kill", Figures: Figures{"all_answer_s": 2.5}}}
 		}},

@@ -40,6 +40,18 @@ func observeCommitting(took time.Duration, peers ...fakePeer) (speeds []Speed) {
 	return speeds
 }
 
+func TestRelievingASlowPeerIsNoReasonToBeSlow(t *testing.T) {
+	const ms = time.Millisecond
+	well, busier := fakePeer{ms, 4 * ms, ms, 100}, fakePeer{ms, 12 * ms, ms, 100}
+	if got := observe(well, well, well, busier); got[3] != Slow {
+		t.Errorf("alone, it is %v", got[3])
+	}
+	// The last peer's long queue is noticed first.
+	if got := observe(well, well, well, busier, fakePeer{ms, 150 * ms, ms, 100}); got[3] != Prompt || got[4] != Slow {
+		t.Errorf("beside a slower one, the verdicts are %v", got)
+	}
+}
+
 func TestAPeerIsSlowOnlyBesideTheOthers(t *testing.T) {
 	const ms = time.Millisecond
 	queues := func(queue time.Duration) fakePeer { return fakePeer{ms, queue, ms, 100} }
