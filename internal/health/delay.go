@@ -41,6 +41,10 @@ const (
 	// While one peer is slow, and for reliefTime after, the others carry its load. It then takes
 	// lateFactor twice over for another to be late, or each would pass the load on to the next.
 	reliefTime = 10 * time.Second
+
+	// An observer minds only long queues and slow disks if its part of one peer's load would
+	// take it over this share of its cores. A weaker node is better than none to a busy cluster.
+	mostCPU = 0.75
 )
 
 // A Speed is an observer's verdict on how promptly a peer answers.
@@ -128,6 +132,9 @@ type Subject struct {
 // overload's queues in clients and sockets, where no probe meets them, so only these show it.
 // The zero Commits is ready for use, and Note is safe for concurrent use.
 type Commits struct {
+	// CPU is the share of its cores that the observer has lately used. Only its loop sets it.
+	CPU float64
+
 	excess   atomic.Int64 // How many more were late than prompt.
 	distance atomic.Int64 // A time.Duration: that of the farthest peer.
 }
@@ -152,6 +159,7 @@ func Compare(since, now clock.Time, peers []Subject, own *Commits) {
 	}
 	own.distance.Store(int64(farthest))
 	overloaded := own.excess.Swap(0) > 0
+	roomy := own.CPU*float64(len(peers)+1) <= mostCPU*float64(len(peers))
 	findUsual(peers, func(p Subject) time.Duration { return p.queue }, func(p *Subject, d time.Duration) { p.usualQueue = d })
 	findUsual(peers, func(p Subject) time.Duration { return p.sync }, func(p *Subject, d time.Duration) { p.usualSync = d })
 	relieving := slices.ContainsFunc(peers, func(p Subject) bool { return p.latelySlow(now) })
@@ -164,7 +172,7 @@ func Compare(since, now clock.Time, peers []Subject, own *Commits) {
 			p.slowAt = now
 		}
 		if p.HeardAt >= since {
-			p.judge(overloaded)
+			p.judge(overloaded, roomy)
 		}
 		p.queues, p.longestBefore, p.longest, p.sync = p.queues[:0], p.longest, 0, 0
 	}
@@ -208,11 +216,11 @@ func findUsual(peers []Subject, of func(Subject) time.Duration, set func(*Subjec
 	}
 }
 
-func (p Subject) judge(overloaded bool) {
+func (p Subject) judge(overloaded, roomy bool) {
 	usualQueue, usualSync := cmp.Or(p.usualQueue, p.queue), cmp.Or(p.usualSync, p.sync)
 	long := !overloaded && p.longest > longQueue && p.longest > grossFactor*usualQueue
 	// Nodes whose own queues are half way to long have no room for more leaders.
-	late := usualQueue < longQueue/2 && p.queue > max(p.factor*usualQueue, usualQueue+lateMargin)
+	late := roomy && usualQueue < longQueue/2 && p.queue > max(p.factor*usualQueue, usualQueue+lateMargin)
 	switch {
 	case overloaded:
 		p.score--

@@ -18,8 +18,13 @@ type fakePeer struct {
 func observe(peers ...fakePeer) []Speed { return observeCommitting(0, peers...) }
 
 // observeCommitting is observe for an observer whose own entries take so long to commit.
-func observeCommitting(took time.Duration, peers ...fakePeer) (speeds []Speed) {
-	var own Commits
+func observeCommitting(took time.Duration, peers ...fakePeer) []Speed {
+	return observeBusy(0, took, peers...)
+}
+
+// observeBusy is observeCommitting for an observer that uses a share of its cores.
+func observeBusy(cpu float64, took time.Duration, peers ...fakePeer) (speeds []Speed) {
+	own := Commits{CPU: cpu}
 	const window = 200 * time.Millisecond
 	delays, now := make([]Delays, len(peers)), clock.Time(time.Hour)
 	for n := range 20 {
@@ -49,6 +54,15 @@ func TestRelievingASlowPeerIsNoReasonToBeSlow(t *testing.T) {
 	// The last peer's long queue is noticed first.
 	if got := observe(well, well, well, busier, fakePeer{ms, 150 * ms, ms, 100}); got[3] != Prompt || got[4] != Slow {
 		t.Errorf("beside a slower one, the verdicts are %v", got)
+	}
+}
+
+func TestABusyObserverMindsOnlyLongQueues(t *testing.T) {
+	const ms = time.Millisecond
+	well, weak, starved := fakePeer{ms, 2 * ms, ms, 100}, fakePeer{ms, 15 * ms, ms, 100}, fakePeer{ms, 150 * ms, ms, 100}
+	got := []Speed{observeBusy(0.4, 0, well, weak)[1], observeBusy(0.6, 0, well, weak)[1], observeBusy(0.6, 0, well, starved)[1]}
+	if want := []Speed{Slow, Prompt, Slow}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }
 

@@ -57,6 +57,9 @@ func (s *Store) Leads(id ranges.RangeID) (ranges.Term, bool) {
 	return 0, false
 }
 
+// SetCPU says what share of its cores the node uses, and so whether it could relieve a slow peer.
+func (s *Store) SetCPU(share float64) { s.node.Peers.Commits.CPU = share }
+
 // Peers returns what this node has observed of the nodes that it shares ranges with.
 func (s *Store) Peers() ranges.PeerView { return s.node.Peers.View(s.node.ID, s.env.Now()) }
 

@@ -91,6 +91,7 @@ func (rp *Reporter) Collect(ctx context.Context) error {
 		_, leads = s.Leads(ranges.SystemRange)
 		if vitals != nil {
 			measure, batch.peers = s.TakeMetered(), s.Peers()
+			s.SetCPU(vitals.CPU / float64(max(vitals.Cores, 1)))
 		}
 		n := &rp.news
 		n.mu.Lock()
