@@ -61,12 +61,12 @@ the loop waits for the disk only while a sync is under way. A write now waits on
 
 A fixed gap does hurt a few callers who each wait for their answers. These are writes a second on three nodes, on two VMs:
 
-| Callers | No gap | Always 900 µs |
-|---|---|---|
-| 1 | 1,320; 1,878 | 610; 584 |
-| 4 | 4,416; 4,343 | 2,483; 2,357 |
-| 16 | 13,387; 11,527 | 10,862; 12,163 |
-| 64 | 37,453; 29,196 | 42,453; 35,526 |
+| Callers | No gap | Always 900 µs | The kept rule, on a later build |
+|---|---|---|---|
+| 1 | 1,320; 1,878 | 610; 584 | 1,504; 1,254 |
+| 4 | 4,416; 4,343 | 2,483; 2,357 | 5,126; 3,993 |
+| 16 | 13,387; 11,527 | 10,862; 12,163 | 14,984; 13,845 |
+| 64 | 37,453; 29,196 | 42,453; 35,526 | 37,946; 36,940 |
 
 **So the gap is 150 µs for each replica that waited for the last sync, up to 900 µs** (`store/disk.go`). It reaches its limit once a log takes about 7,000 entries a second. It is counted from the start of a sync, so it
 changes nothing on a disk that takes longer than that, such as the shared one above.
