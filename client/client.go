@@ -33,8 +33,8 @@
 // # Overload
 //
 // An operation is sent only when its node has credit for it, and otherwise waits
-// in the Client. If it has waited for a second, it fails with [ErrOverloaded] and
-// [ErrNotApplied], and you may try again at once.
+// in the Client. It fails with [ErrOverloaded] and [ErrNotApplied] after a second
+// of that, or at once if 65,536 others already wait for the same node.
 package client
 
 import (

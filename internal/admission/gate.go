@@ -13,6 +13,10 @@ const (
 	// serve all calls, those that it does serve then have short waits.
 	standingWait = MaxWait / 4
 
+	// maxWaiting bounds a queue. A call that has waited costs its client more than one that is
+	// refused at once, so without a bound a client that is short of CPU never catches up.
+	maxWaiting = 1 << 16
+
 	// rateWindow is how long the rate of answers is averaged over. Answers come in bunches.
 	// Were it as short as Horizon, each bunch would earn a larger one, however long the queue.
 	rateWindow = MaxWait / 2
@@ -107,9 +111,13 @@ func (g *Gate[T]) Answered(t Ticket, served bool) {
 	}
 }
 
-// Wait queues a call.
-func (g *Gate[T]) Wait(call T, cost Cost, now clock.Time) {
+// Wait queues a call, unless the queue is full. The caller must then refuse it.
+func (g *Gate[T]) Wait(call T, cost Cost, now clock.Time) (queued bool) {
+	if len(g.queue) >= maxWaiting {
+		return false
+	}
 	g.queue = append(g.queue, waiting[T]{call, cost, now})
+	return true
 }
 
 // Release takes from the queue the calls for which there is credit. The caller must send

@@ -78,3 +78,12 @@ func TestOnlyServedCallsEarnCredit(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueueIsBounded(t *testing.T) {
+	g, _ := shutGate(true)
+	for g.Wait("a", WriteCost, at(0)) {
+		if g.Waiting() > maxWaiting {
+			t.Fatalf("%d calls wait", g.Waiting())
+		}
+	}
+}

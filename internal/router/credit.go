@@ -58,7 +58,13 @@ func (c *call) sendWithCredit(t target) {
 	if c.setback != nil {
 		now = clock.Now() // Otherwise the call has only just begun.
 	}
-	if !t.conn.AwaitCredit(c, c.cost(), now) {
+	queued, err := t.conn.AwaitCredit(c, c.cost(), now)
+	if err != nil {
+		c.setback = errNoCredit
+		c.fail(ErrOverloaded)
+		return
+	}
+	if !queued {
 		c.send(t)
 		return
 	}

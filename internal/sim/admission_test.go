@@ -122,10 +122,7 @@ func (s *surgeState) runClient(i, milliseconds int) {
 	}
 	gate.Advance(s.time())
 	for _, c := range gate.Expire() {
-		s.record[s.now/1000].refused++
-		if c.attempt < 2 {
-			s.start(surgeCall{client: i, began: s.now, attempt: c.attempt + 1})
-		}
+		s.refuse(c)
 	}
 	for _, c := range gate.Release() {
 		s.send(c)
@@ -138,8 +135,15 @@ func (s *surgeState) runClient(i, milliseconds int) {
 func (s *surgeState) start(c surgeCall) {
 	if gate := &s.gates[c.client]; s.noCredit || gate.Open() {
 		s.send(c)
-	} else {
-		gate.Wait(c, admission.WriteCost, s.time())
+	} else if !gate.Wait(c, admission.WriteCost, s.time()) {
+		s.refuse(c)
+	}
+}
+
+func (s *surgeState) refuse(c surgeCall) {
+	s.record[s.now/1000].refused++
+	if c.attempt < 2 {
+		s.start(surgeCall{client: c.client, began: s.now, attempt: c.attempt + 1})
 	}
 }
 

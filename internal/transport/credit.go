@@ -2,8 +2,6 @@ package transport
 
 import (
 	"math"
-	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -29,17 +27,19 @@ type Applicant interface {
 // race may pass the credit by one call each. Send does not ask.
 func (c *Conn) HasCredit() bool { return !c.gateShut.Load() }
 
-// AwaitCredit queues a, and never blocks or calls a itself. It returns false, having done
-// nothing, if there is credit after all or the connection has failed.
-func (c *Conn) AwaitCredit(a Applicant, cost admission.Cost, now clock.Time) (queued bool) {
+// AwaitCredit queues a, and never blocks or calls a itself. It does nothing if there is credit
+// after all or the connection has failed, nor if the queue is full, and then returns ErrBusy.
+func (c *Conn) AwaitCredit(a Applicant, cost admission.Cost, now clock.Time) (queued bool, _ error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed || c.silent.Load() || c.gate.Open() {
-		return false
+		return false, nil
 	}
-	c.gate.Wait(a, cost, now)
+	if !c.gate.Wait(a, cost, now) {
+		return false, ErrBusy
+	}
 	c.startWatch()
-	return true
+	return true, nil
 }
 
 // publishGate follows any change to the gate. mu must be held.
@@ -79,17 +79,14 @@ func (c *Conn) takeExpired() []Applicant {
 	return expired
 }
 
-// refuse runs on one goroutine at a time, and yields often. Callers who retry do so within it,
-// and must not take the cores from the goroutines that read answers.
+// refuse runs on one goroutine at a time. Callers who retry do so within it, and must not take
+// the cores from the goroutines that read answers.
 func (c *Conn) refuse(expired []Applicant) {
 	if len(expired) == 0 {
 		return
 	}
-	for batch := range slices.Chunk(expired, maxBatchCalls) {
-		for _, a := range batch {
-			a.Refused()
-		}
-		runtime.Gosched()
+	for _, a := range expired {
+		a.Refused()
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
