@@ -83,9 +83,9 @@ func TestTheRowCacheLendsMemoryWhileThereAreManyKeys(t *testing.T) {
 		write(db, home, key(k)+"="+separatedValue)
 	}
 	must(t, db.FlushNow())
-	eventually(t, "two thirds are lent", func() bool {
+	eventually(t, "every shard has lent", func() bool {
 		expect(t, "a key", get(t, db, 1, key(rand.IntN(keys))), ">"+separatedValue)
-		return lent.Load() == 1<<20
+		return lent.Load() == 3<<18
 	})
 	drop(db, home, everything)
 	must(t, db.FlushNow())

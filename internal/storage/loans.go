@@ -18,8 +18,9 @@ type loans struct {
 	withheld []func() // Each ends one reservation in the block cache.
 }
 
-// loanBytes is what one shard of the row cache can lend.
-func (o Options) loanBytes() int64 { return o.RowCacheBytes / rowcache.Shards * 2 / 3 }
+// loanBytes is what the block cache gains from one shard of the row cache. The shard gives up
+// a third more, since the block cache does not count what its allocator wastes.
+func (o Options) loanBytes() int64 { return o.RowCacheBytes / rowcache.Shards / 2 }
 
 // loansWanted returns how many shards should lend, in a store with so many bytes of keys and in all.
 func (o Options) loansWanted(keyBytes, liveBytes int64) int {
@@ -38,7 +39,7 @@ func (db *DB) divideMemory(keyBytes int64) {
 	keeping := len(l.withheld)
 	switch lending, wanted := rowcache.Shards-keeping, o.loansWanted(keyBytes, db.Health().LiveBytes); {
 	case lending < wanted:
-		db.rows.Resize(keeping-1, o.RowCacheBytes/rowcache.Shards-o.loanBytes())
+		db.rows.Resize(keeping-1, o.RowCacheBytes/rowcache.Shards-o.loanBytes()*4/3)
 		l.withheld[keeping-1]()
 		l.withheld = l.withheld[:keeping-1]
 	case lending > wanted+1:

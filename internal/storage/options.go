@@ -30,10 +30,10 @@ type Options struct {
 	// RowCacheBytes is for whole values, besides MemoryBytes. It is off Go's heap,
 	// and nearly all of it is also taken only as it fills. Unless set, there is no such cache.
 	// A list of keys may take a thirty-second as much again, on the heap.
-	// Up to two thirds of it are lent to the block cache once the keys need that.
+	// It shrinks to as little as a third, in favour of the block cache, once the keys need that.
 	RowCacheBytes int64
 
-	// OnLoan is told whenever that loan changes, how many bytes it now is.
+	// OnLoan is told whenever that changes, how many bytes the block cache has gained.
 	OnLoan func(bytes int64)
 
 	// DiskBytes is the size of the disk, which says how large the store may become.
