@@ -5,28 +5,27 @@ The [`full` runs](full-size.md) have the reference case's ranges, nodes and rate
 figure is arithmetic on a measured one, which is named.
 
 ## 18 TB
-Three replicas make 54 TB: 1,125 GB on each of 48 nodes, and 675 GB on each of 80.
+Three replicas make 54 TB: 1,125 GB on each of 48 nodes, and 675 GB on each of 80. With 64 GiB of memory, a node has 17 times as much data.
+[`deep`](deep.md) has a node's rates at 4 and 10 times.
 
 | What | Measured | So it needs |
 |---|---|---|
 | Disk | 1.4 to 1.5 times live data ([disk-use](disk-use.md)) | 1.7 TB in use on an old node, so a disk of 2.5 TB |
-| The afternoon | 72 MB/s into a new node on a 1 Gbit/s link; other builds had 35 to 68 | 2.6 hours, or 5.4 at the worst. Four hours take 47 MB/s, and the pace's floor would take 18 hours |
-| Senders | 0.2 cores at 50 MB/s | Each old node sends 450 GB, at two thirds of a receiver's rate |
+| Reads of the disk | 0.57 for each get at 4 times memory, and 0.88 at 10, compaction included | About one for each get: 30,000 a second, and 250 MB/s. That is local NVMe. A volume of 16,000 operations a second serves under half of the rate |
+| Writes to the disk | 2.5 bytes for each byte before values are copied, and 4 to 5.9 in a store that copies them all the time, log included | About 6, or 150 MB/s: 13 TB a day, five times the disk's size |
+| CPU | 3.7 cores at 4 times memory, 4.3 at 10, and 0.9 more with reads that take 0.4 ms | Eight cores with fast reads. With slow ones, eight leave no room for moves |
+| The afternoon | 63.5 MB/s into a new node with fast reads; about 20 with slow ones | 3 hours; or 9. Four hours take 47 MB/s |
 | Links | 25,000 writes of 1 KB on a node's replicas, and 31,250 reads, a second | About 50 MB/s out of an old node before any move. With 48 more for moves, 1 Gbit/s is four fifths full: use 10 |
-| CPU | 2.2 to 3.1 cores a node, nearly all reads from memory; a get from Pebble takes 46 µs | 1.4 cores more for gets, and more for compaction. Eight would do |
-| Memory | 11 KB a replica | 48 MB for the protocol. The rest is cache |
+| Memory | 11 KB a replica; 35 bytes for each key led | 48 MB for the protocol, and 13 GB of keys. The block cache has 16 GiB, and borrows up to 12 more from the row cache |
+| Open files | 6,000 for 13 GB, with memtables of 64 MiB | Memtables are 1 GiB there, and files eight times as large: about 65,000. A node may keep 500,000 open |
 
-**What breaks first is reads.** In `full` a node's row cache was as large as all the ranges that it led. At 18 TB a node leads
-375 GB, so 64 GiB of memory caches a fifteenth of that. A miss takes a block of keys and a block of values, and a billion keys
-are some 50 GB, so often both come from the disk. If nothing hit, that is 62,000 reads a second on each disk, and 32 readers
-keep up only while each takes under 0.5 ms. Local NVMe does; a cloud volume of 16,000 IOPS would need three gets in four
-to hit. `flood` is the only evidence, at a fifth of this rate, and its cold restart did fail requests.
+**What breaks first is moving data off a slow disk.** A snapshot has one read in flight, among hundreds of files. With local NVMe that is enough. With
+0.3 ms more for each read, a growth takes three times as long, and a sender that is short of CPU refuses reads meanwhile.
 
 After that, in the order that we expect to meet them:
-1. **Compaction in a deep tree.** No store has held more than about 13 GB. A terabyte has another level or two, and
-   reclaiming a terabyte's dead values at random was never tried. Our figure of 1.4 may not hold.
-2. **Open files.** Pebble may keep 16,384 open. With files of tens of megabytes, a terabyte has more, and a read of a
-   closed one loads its index first.
+1. **Compaction in a deep tree.** No store has held more than about 13 GB, or been overwritten more than once at that size. With memtables of 1 GiB a terabyte has the
+   shape of our run at 10 times memory, twice over, but reclaiming a terabyte's dead values at random was never tried.
+2. **A restart after a crash** replays up to two memtables of log, which is now 2 GiB. It was not timed.
 3. **Repair.** With [few peers](placement.md), one sender has a quarter of a dead node's data to copy: 170 GB, which is 40
    minutes at 72 MB/s. Any three nodes would spread that six times as thin. This is the price of the lower p99.
 4. **The hot range's move.** It writes 20 MB/s, and 768 MiB of log may be pinned for it, which is 40 s. Sharing 72 MB/s with
