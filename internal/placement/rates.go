@@ -147,7 +147,7 @@ func (k kind) part(n *node) float64 {
 	switch {
 	case k == writes && !n.capped:
 		return n.share
-	case k == requests && n.leads() && !n.capped:
+	case k == requests && n.leads() && !n.capped && !n.spared:
 		return 1
 	}
 	return 0
