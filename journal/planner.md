@@ -1,5 +1,7 @@
 # The planner
 
+The weighing of load below has been replaced: see [even-requests.md](even-requests.md) and [relief-first.md](relief-first.md).
+
 The figures here come from the model cluster in `internal/placement`'s tests, where every step of a move takes 100 ms.
 They count moves and CPU. They say nothing about how fast real nodes move data.
 
