@@ -20,7 +20,7 @@ Snapshots started only in every other second, at `c62d416`. Each figure is the m
 Write p99 was 5.75 and 5.96 before the join, and 6.42 and 8.26 after the moves. So the rise has two parts.
 
 - **More nodes cost one machine more.** A new node with almost no data already makes 2,300 rounds and 1,400 syncs a second. No pace removes that.
-- **A snapshot takes cores from threads that carry requests.** Each one of 570 KB costs about 12 ms of CPU in these VMs, in bursts of milliseconds. Half of that is the receiver's
+- **A snapshot takes cores from threads that carry requests.** Each one of 570 KB costs about 10 ms of CPU in these VMs, in bursts of milliseconds. Half of that is the receiver's
   kernel, mostly touching fresh pages for the table and the row cache. A thread that wakes on such a core waits for the time slice to end. Even the load generator does.
 
 **What we suspected wrongly,** from the same counters in a run at a steady 10 MiB a second:

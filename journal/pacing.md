@@ -5,7 +5,7 @@
 
 - **It slowed moves that hurt nobody.** A node's latency also rises when it fills, or when its host takes its cores. At full size, nine tenths of the moves took 140 s and the slowest
   new nodes as long again, with no gain that clients could see. `flood` gave a new node anything from 35 to 72 MB/s.
-- **It hurried when it should not.** A noisy minute before the join became the baseline. One such `grow` was even in 27 s, at twice the usual p99.
+- **It hurried when it should not.** A noisy minute before the join became the baseline. One such `grow` was even in 27 s, at nearly twice the usual p99.
 - **It was hard to reason about:** 367 lines, with about two dozen constants and a memory of minutes.
 
 ## Two designs
@@ -26,7 +26,7 @@ the moves added 0 to 1.6 ms to that. Any threshold would have held some node dow
 Without it, no signal sees a lack of cores. So the steady pace has to be safe by itself, and [snapshots yield their core](cost-of-moves.md#giving-the-core-back).
 
 **The two steady limits are constants, chosen by these runs.** The first is about the least that fills a new node at 70 MB/s, and the second about the least that makes `grow` even in 100 s. One limit cannot
-serve both: a `grow` at 27 MB/s already had 1.4 and 2.4 times the write p99 of one at 10. On machines of another class an operator may want `move-rate`.
+serve both: on a quiet VM, a small `grow` at only 27 MB/s had a write p99 of 20.4 ms, against 8.3 at 10 MB/s. (On a noisy one it was 30.5 against 44.5.) On machines of another class an operator may want `move-rate`.
 
 ## Large ranges: `flood`
 All runs were on the same ten cloud VMs of 4 cores, capped as in [flood](flood.md). Their hosts took up to 0.4 cores from some. No request failed, and no answer was wrong.
@@ -54,6 +54,8 @@ the noise had become its baseline.
 
 ## A slow link
 Three nodes on one VM grew to four, and the new node's link was capped at 300 Mbit/s, or 37.5 MB/s. The automatic pace swung between 20 and 45 MiB/s, the node took in 30 MB/s, and `drover moves` named the network.
+But its peers, which reached each other over loopback, then called the node slow, and the growth stopped at 10 moves of 18 for as long as we watched. That also happened with `move-rate 80MB`, which went on after half a minute.
+So these two runs show that the signal works, and not what it gains. **A queue of 5 ms may be enough for a new node to be called slow.** We did not repeat this with the stricter check.
 
 
 ## A slow receiver
