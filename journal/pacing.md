@@ -14,7 +14,7 @@
 
 | A node that | Moves data at |
 |---|---|
-| Has clients | A steady pace: 80 MB a second each way, and 30 snapshots a second inwards |
+| Has clients | A steady pace: 80 MB a second each way, and 26 ms more for each small snapshot that arrives |
 | Has less than one request in progress on average, as have its senders | Up to ten times that |
 | Has a median delay of over 5 ms at its log's sync or on the way of its snapshots, or has storage that is behind | The steady pace divided by the square of how far it is over, but at least 10 MiB a second |
 
@@ -24,6 +24,9 @@ counted as snapshots, and `move-rate` replaces the whole table except for storag
 **We meant to use the loop's delay too, and did not.** It says how fast a machine is, and little about the moves. Before any move, its p99 ran from 0.8 to 2.5 ms on six like VMs under like load, and
 the moves added 0 to 1.6 ms to that. Any threshold would have held some node down for good. In an overload it is high everywhere, just when moves are the way out.
 Without it, no signal sees a lack of cores. So the steady pace has to be safe by itself, and [snapshots yield their core](cost-of-moves.md#giving-the-core-back).
+
+Until the last change, the second limit was a separate one of 30 snapshots a second, and every figure below is from then unless it says otherwise. That is the same pace for `grow` and for `flood`. But `full`'s
+ranges of 2.6 MB would have met both limits at once, at 78 MB/s. They now get 44 MB/s, which should make it even in about 160 s. **`full` has not been run with either.**
 
 **The two steady limits are constants, chosen by these runs.** The first is about the least that fills a new node at 70 MB/s, and the second about the least that makes `grow` even in 100 s. One limit cannot
 serve both: on a quiet VM, a small `grow` at only 27 MB/s had a write p99 of 20.4 ms, against 8.3 at 10 MB/s. (On a noisy one it was 30.5 against 44.5.) On machines of another class an operator may want `move-rate`.
@@ -37,7 +40,7 @@ The first four had 60 or 70 s of load before the join, and held even for 5 or 10
 | Learned baseline | `7da2abb` | 21.8 | 24.2 | 1.11 | 55.6 | 0.22 |
 | `move-rate 90MiB` | `7da2abb` | 16.6 | 31.6 | 1.90 | 88.1 | 0.17 |
 | Absolute, steady at 84 MB/s | `c62d416` | 13.0 | 17.8 | 1.37 | 79.4 | 0.18 |
-| Absolute, at 80, during [a trial](cost-of-moves.md#giving-the-core-back) | `31ebe43`, changed | 13.8 | 17.3 | 1.25 | 76 | 0.17 |
+| Absolute, at 80, during [a trial](cost-of-moves.md#giving-the-core-back) | `31ebe43`, changed | 13.8 | 17.3 | 1.25 | 76.5 | 0.17 |
 | Absolute | `5477b2b` | 11.4 | 14.8 | 1.30 | **59.1** | **0.38** |
 
 
@@ -47,7 +50,18 @@ stayed even only from 139 s. The check was made stricter before the last two run
 Under the learned baseline, the senders' budgets averaged from 28 to 71 MB/s, and the receivers' went unused. Under absolute signals, every node kept the steady pace throughout.
 
 ## Small ranges: `grow`
+3 nodes grew to 5 at a quarter of the load, once with each design on each of two cloud VMs of 8 cores.
 
+| | VM A, learned | VM A, absolute | VM B, learned | VM B, absolute |
+|---|---|---|---|---|
+| Write p99 before, ms | 8.1 | 5.0 | 7.0 | 8.3 |
+| Write p99 during, ms | 8.6 | 9.7 | 13.4 | 21.8 |
+| Write p99 after, ms | 6.0 | 6.6 | 13.2 | 10.4 |
+| Until even, s | 58 | 46 | 72 | 46 |
+| Last tenth ÷ whole | 0.24 | 0.15 | 0.17 | 0.15 |
+
+**Here the learned baseline had the lower p99,** by going slower. These VMs get twice as many moves for each core as the 32-core machine does. On that one the learned baseline took 92 to 99 s, which
+is the steady pace. We could not compare the two there.
 
 At full size on a shared machine, `c62d416` was even after 90 s, of which the last tenth took 12. That machine was too busy for its latencies to mean anything. `7da2abb` had taken 50 s there, because
 the noise had become its baseline.
@@ -64,6 +78,6 @@ others' pace, the others fill at most 3% later (`TestASlowReceiverDoesNotHoldUpT
 
 ## Decision
 Absolute signals stay. They make the time of a growth predictable, and nothing in a node's past can leave it crawling. **The price is that they do not adapt to cores.** Where a machine is small for its
-load, the learned baseline would go slower and keep p99 lower.
+load, the learned baseline goes slower and keeps p99 lower.
 
 *What went wrong on the way.* The first version took chunks that queued for a busy receiver for a queue in the network. On a VM whose host took its cores, that stretched a growth from 90 s to 100 and 103 (`31ebe43`).

@@ -421,7 +421,7 @@ func TestSmallSnapshotsArePacedByTheirNumberUnlessTheyRepair(t *testing.T) {
 			from.serveClients()
 			start := time.Now()
 			var sends []*send
-			for id := range ranges.RangeID(61) {
+			for id := range ranges.RangeID(77) {
 				sends = append(sends, from.offer(id+2, 2, megabytes(0), priority))
 			}
 			for _, s := range sends {
@@ -430,6 +430,20 @@ func TestSmallSnapshotsArePacedByTheirNumberUnlessTheyRepair(t *testing.T) {
 			between(t, start, takes*9/10, takes+200*time.Millisecond)
 		})
 	}
+}
+
+// Either limit alone would allow these in one second.
+func TestASnapshotPaysForItsStartAndForItsBytes(t *testing.T) {
+	scenario(t, func(t *testing.T, _ *network, from, _ *peer) {
+		from.serveClients()
+		start := time.Now()
+		var sends []*send
+		for id := range ranges.RangeID(38) {
+			sends = append(sends, from.offer(id+2, 2, megabytes(2), ranges.Balance))
+		}
+		succeeds(t, sends...)
+		between(t, start, 1800*time.Millisecond, 2200*time.Millisecond)
+	})
 }
 
 func TestCloseEndsEverything(t *testing.T) {

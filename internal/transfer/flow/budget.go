@@ -67,7 +67,7 @@ func (b *Budget) Withdraw(c *Claim) bool {
 // Refund takes back units whose claims were met, but which were never used.
 func (b *Budget) Refund(priority ranges.Priority, units int) {
 	if priority != ranges.Rescue {
-		b.debit(-units)
+		b.debit(-float64(units))
 	}
 }
 
@@ -88,9 +88,9 @@ func (b *Budget) endWindow(length time.Duration) {
 // limiting reports whether most of the rate is in use, so that a higher one would speed moves up.
 func (b *Budget) limiting() bool { return b.use > 0.75 }
 
-func (b *Budget) debit(units int) {
-	b.balance -= float64(units)
-	b.spent += float64(units)
+func (b *Budget) debit(units float64) {
+	b.balance -= units
+	b.spent += units
 }
 
 // advance brings the balance up to date, and meets the claims that it can. It returns

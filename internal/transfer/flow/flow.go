@@ -97,6 +97,11 @@ func (c *Control) Start(in *Intake, o wire.Offer, room ranges.Room) error {
 	}
 	in.reserved = o.Bytes
 	c.reserved += o.Bytes
+	// The next start also waits for as long as these bytes take. Otherwise ranges of a middling
+	// size would use up both limits at once. Large snapshots overlap, so that In is never idle.
+	if c.Counted(o) && !in.slot.large {
+		c.Starts.debit(float64(o.Bytes) / pace.SnapshotBytes)
+	}
 	return nil
 }
 

@@ -17,9 +17,12 @@ const (
 	// Steady is the pace of a node that serves clients. It leaves a third of a 1 Gbit/s link to them.
 	Steady Rate = 80e6
 
-	// steadySnapshots is how many snapshots such a node takes in a second. It is the limit that
-	// small ranges meet, whose moves cost clients several times as much for each byte.
-	steadySnapshots = 30
+	// steadySnapshots is how many empty snapshots such a node takes in a second. It is the limit
+	// that small ranges meet, whose moves cost clients several times as much for each byte.
+	steadySnapshots = 38
+
+	// SnapshotBytes is how many bytes take as long as one empty snapshot, at any automatic pace.
+	SnapshotBytes = float64(Steady) / steadySnapshots
 
 	// Floor is allowed however bad things are, so that moves always finish.
 	Floor Rate = 10 << 20
@@ -54,7 +57,7 @@ const (
 // A Pace is how fast a node may move data.
 type Pace struct {
 	Bytes     Rate
-	Snapshots float64 // How many may start to arrive in a second.
+	Snapshots float64 // How many empty ones may start to arrive in a second.
 	Limit     Limit
 }
 
