@@ -71,6 +71,7 @@ Every full run is here, and its JSON is in docs/results, except for the first. N
 | `c4c48c7` | 70 | 1.02 | 1.38; 1.30; 1.37; 1.38 | 1.15 to 1.28 |
 
 The ratio is noisy: p99 before was between 6.9 and 18.7 ms, and a high one flatters it. Nothing in how a node restarts changed between the last two builds.
+One run at full scale, on 17 cores of a busy shared machine, reached its time limit of nine minutes before it had reported, so there is no figure at that scale.
 
 ## What is left
 - A row cache that has once been full warms nothing, so the rule then only checks that the successor has caught up. It helps a node that has restarted or joined, and a roomy one.

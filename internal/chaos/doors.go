@@ -10,6 +10,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/go-redis/v9/logging"
+	"github.com/redis/go-redis/v9/maintnotifications"
 
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/history"
@@ -79,6 +80,8 @@ func newRedisDoor(addr string) redisDoor {
 		Addr: addr, PoolSize: 256, ReadTimeout: 3 * time.Second,
 		// The client's own retries would repeat a write of unknown outcome.
 		MaxRetries: -1, DialerRetries: 1,
+		// The client would turn these off by itself, but in version 9.24 it does that with a data race.
+		MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
 	})}
 }
 
