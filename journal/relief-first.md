@@ -51,8 +51,10 @@ Builds shared that machine's disk and host. Write p99 was 49 to 112 ms before th
 A cluster of over 12 nodes moves whole ranges ([placement.md](placement.md)), so leaders cannot run ahead of followers. If all ranges are alike, relief there comes in step.
 If a fifth are small and busy, the model has half of it after 11% of the bytes.
 
-`grow` is no slower for it. At `1ca1220`, on the same VM with its 8,750 ranges, 1 GB and an eighth of its rates, [it was even](../docs/results/relief-grow-light.json) after 89 s and
+**`grow` still takes the least moves.** At `1ca1220`, on the same VM with its 8,750 ranges, 1 GB and an eighth of its rates, [it was even](../docs/results/relief-grow-light.json) after 89 s and
 the least number of moves, and stayed so for a minute. Its new nodes had half their requests after 6 s, since leaders' replicas go first.
+[One run at full size](../docs/results/relief-grow-full.json), at `22ea534`, also took the least moves and stayed even, but only after 126 s, with a write p99 of 236 ms and a stall of 2.2 s.
+The whole test suite was running on the same disk. We take that for the cause, but had no quiet run to show it.
 
 ## Does growth pay?
 The goal is 1.5 times the highest rate that is held for 60 s with no failure and a write p99 of at most 30 ms. We tried once, on 6 and 10 cloud VMs of 4 cores and four for the load, with 8,750 ranges, 0.8 GB and no hot range.
