@@ -1,5 +1,7 @@
 # Overload
 
+The window, the brake, the lobbies and the lines of this page have been [replaced by credits](admission.md), and `bench overload` by `bench surge`.
+
 **The problem.** Every queue had a bound, but in bytes or calls, and together they came to more than 10 s. A write that
 waited 3 s in the log was answered "unknown" and sent again, so overload fed itself.
 

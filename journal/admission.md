@@ -1,0 +1,97 @@
+# Admission control: credits
+
+**The problem.** Overload had [six mechanisms](overload.md), each added after a collapse: a window on each connection, a brake on refusals, the
+recognition of retried puts, lobbies, lines for Redis pipelines, and a grace for a node's own refusals. None ran in the simulator. The window waited for
+a second of growing queue before it did anything, and never went below 32 calls a connection. An independent check grew a cluster out of an overload,
+and saw a million requests fail and 189,000 writes end as unknown.
+
+## The design
+- **A connection's credit is what the node answers on it in 50 ms, plus a share of the node's pool.** By Little's law the first part holds the wait at about 50 ms,
+  wherever the queue is, with no clock compared. That matters because a node cannot time a read that lies in its socket.
+- **The node divides the pool equally** among the connections that it has heard in the last second or two. It shrinks the pool while most of its work takes over
+  200 ms. Equal shares on top of what each connection earns make busy clients converge on equal rates, and leave a modest one alone.
+- **A write costs 8 reads,** and each 2 KiB one more. Otherwise quick reads would earn the credit for a long queue of writes.
+- **A call without credit waits, unsent, in one queue for its connection,** and is refused after a second, or at once if 65,536 wait. Once the oldest has waited 250 ms,
+  the newest goes first. A Redis connection is not read while a command of its waits. A write that may have applied needs no credit.
+- **An overdue call holds no credit, unless the node is congested.** So a range that answers nothing keeps no other waiting for more than 0.7 s.
+- **Expired work is dropped.** Reads now carry their deadline, as writes did.
+- There is no separate retry budget. A retry needs credit like any call, a refusal earns none, and a range's retries already back off together.
+
+| | Before, `9cba9e0` | After |
+|---|---|---|
+| Mechanisms | 6 | 1, in two halves: the node's pool and the client's gate |
+| Named constants, with the router's limits | 28 | 15, of which 7 are multiples of another |
+| Lines in their own files | 581 | 529 |
+| Lines of the pure part, which a model runs | 0 | 275 |
+| Allocations for a call in `BenchmarkSteadyLoad` | 3 | 3 |
+
+The code is only about 90 lines shorter in all, which is less than we had hoped.
+
+## Both sides, measured
+`drover bench surge`, on 8-core cloud VMs with 3 nodes that grow to 4, and 3,000 ranges. [benchmark.md](../docs/benchmark.md#overload) describes the run.
+The window's runs had 1.1 GB and the credits' 1.6 GB, and the VMs' speed varies by half, so only large differences count. The records are `surge-*.json` in [docs/results](../docs/results).
+
+| Natively | The window, one run | Credits, `13b0787`, three runs | Limit |
+|---|---|---|---|
+| Answers ÷ the peak, at 1.6 times | 0.25 | 0.87, 1.04, 0.82 | 0.85 |
+| The same while a node joins | 0.09 | 0.85, 1.14, 1.07 | 0.85 |
+| The same at ten times | 0.93 | 0.73, 0.57, 0.79 | 0.85 |
+| p99 of the answered attempts at 1.6 times, ms | 10,000 | 1,409, 397, 1,065 | 500 |
+| The same while a node joins | 10,000 | 10,000, 889, 2,408 | 500 |
+| The same at ten times | 10,000 | 5,210, 7,209, 3,588 | 500 |
+| Failed requests | 974,346 | 0 | 0 |
+| Writes that ended as unknown | 230,311 | 0 | 0 |
+| Elections before the join | 476 | 0 | 0 |
+| Until p99 was normal, s | not in 10 | 7 or more, 7 or more, 3 | 3 |
+
+**Natively the limits on latency and recovery are missed, and so is the share at ten times.** In every phase that missed its p99, the load generator's own lag was nearly all of it:
+it shares its cores with the client, and could not make 400,000 to 1,500,000 refused attempts a second. The nodes were at 0.95 of their cores while one joined. A run with the load on machines of its own is owed.
+
+| Through the Redis port | The window, two runs | Credits, `13b0787`, three runs | Limit |
+|---|---|---|---|
+| Answers ÷ the peak, pipelined at 1.6 times | 0.70, 1.10 | 0.70, 1.05, 0.91 | 0.85 |
+| The same while a node joins | 0.86, 0.89 | 0.76, 1.13, 1.03 | 0.85 |
+| p99 of the answered attempts, the worse of those two phases, ms | 457, 573 | 377, 311, 418 | 500 |
+| Answers ÷ the peak, on 2,000 connections | 0.97, 1.00 | 0.92, 0.92, 0.89 | 0.85 |
+| Writes that ended as unknown; elections | 0 | 0 | 0 |
+| Until p99 was normal, s | 3, 1 | 1, 1, not in 10 | 3 |
+
+Through that port the two designs cannot be told apart, and the window's runs still had reads and writes on separate connections. Moves went on at the full pace in all six runs of the credits.
+Three were even after 79 to 101 s. In the others, leaders were still uneven when the run stopped waiting, after 100 s.
+
+The one run at full size, 5 nodes to 9 on one machine, was at `d15eaef`, before the queue had its bound and while leader shedding still misfired. It answered 0.95 of the peak at 1.6 times,
+with a p99 of 422 ms, failed nothing, and recovered in 3 s. It missed p99 at ten times (799 ms) and during the join (700 ms), had 71 elections, and was not even after 130 s.
+
+**`grow`,** at 3 to 5 nodes on the same VMs, in eight alternating pairs of `9cba9e0` and `79224a7`, as medians:
+
+| | The window | Credits |
+|---|---|---|
+| Write p99 before the join, ms | 5.5 | 6.9 |
+| Write p99 during the moves, ms | 11.0 | 10.7 |
+| The nodes' CPU for a request, µs | 41.6 | 43.0 |
+
+Either commit varied more than twofold between runs. Two runs of the credits, one of them unpaired, had 61 and 47 ms during the moves, in the same seconds on two VMs, and their records blame the machines.
+So we see no loss during the moves, but cannot rule out a small one before them.
+
+## What failed
+- *Counting the last 50 ms of answers as credit.* Answers come in bunches, and each bunch earned a larger one. In the model, 20 clients at ten times the capacity kept
+  writes in flight for 4.6 s. The rate is now averaged over 500 ms. The same sweep caught a count of active connections that fell as the queue grew.
+- *A queue bounded only by its second of waiting.* We reasoned that waiting slows callers who retry, so it should be offered to all of them. But a call that has waited is cold in the
+  processor's cache, and with its retry cost the load 4.5 µs. At 1.6 times a peak of 200,000 a second, the load's four cores fell behind with refusals, and calls lived for a minute.
+  That happened in all eight native runs on VMs whose end we saw, one of which ran out of memory; a ninth was stopped before its report. Up to 25,000 writes ended as unknown, and in three runs
+  the history check ran out of time on some keys. Delivering refusals on one goroutine for each connection did not help by itself.
+- *A bound of 262,144.* A long queue does throttle the load at ten times: without a bound, five of seven runs answered 0.86 to 1.05 of the peak there, and with this one two of two did, with a p99 of 430 and 453 ms.
+  But one of those two then ended 507 writes as unknown at 1.6 times, and a third run had not finished. We kept 65,536, with which nothing has failed.
+- *Leader shedding in an overload.* Credits keep the queues in clients and sockets, where the probes of [slow nodes](slow-nodes.md) do not meet them. So healthy nodes accused each other in turn,
+  with up to 7,565 elections. An observer whose own commits are late now accuses nobody. With shedding paced as well, two Redis runs without that rule had 40 and 21 seconds with an accusation and never got even; one with it had 12, and did.
+- *Ten times the peak of nodes with a core each.* That is two million requests a second, and the load could not make them. That phase now squeezes the nodes.
+- *Reads and writes on separate Redis connections.* Each kind then had an equal depth, so an overload answered more writes and fewer requests. The run now mixes them.
+
+## Still open
+- The simulator's cluster has no CPU to run short of, so the sweep in `sim/admission_test.go` runs the real pool and gate against a node that is one queue, not against replicas.
+- Between 1.05 and about 2 times the capacity, the queue has few new calls, and also serves old ones. The model's p99 is then up to 1 s, against 0.45 s at ten times.
+- A connection may always have one call in flight, so thousands of clients are bounded by the limit on connections. Natively that has been tried only in the model, with 2,000.
+- A deep Redis pipeline is slowed and not refused, so its latency in an overload is its client's depth divided by the rate.
+- A link or a commit that takes much over 50 ms limits a node to about 2,000 writes in flight beyond what they earn, and to 128 once most take over 200 ms.
+- Over 65,536 callers that retry at once, without end, at one node can spin.
+- A node has no metric for the calls that its clients refuse.
