@@ -28,8 +28,15 @@ func UseRealTimes(t testing.TB) {
 	t.Cleanup(shortenWaits)
 }
 
-// FlushNow flushes without the pause that Flush keeps, and waits for it.
-func (db *DB) FlushNow() error { return db.unlessWedged(db.flush) }
+// FlushNow flushes without the pause that Flush keeps, and waits for it. A flush that it gives
+// up on may still use Pebble, so it counts as a caller, for which Close waits.
+func (db *DB) FlushNow() error {
+	db.callers.Add(1)
+	return db.unlessWedged(func() error {
+		defer db.leave()
+		return db.flush()
+	})
+}
 
 // CompactNow moves everything to the lowest level.
 func (db *DB) CompactNow() error {
