@@ -98,3 +98,8 @@ One shape of data takes 2,100 to 3,800 trials, about 25 s of CPU and 1.6 GB of m
 Run against the code from before the smaller faults were fixed, it ends in the two panics above.
 
 *Not covered:* two different faults at once, and real file systems. A DB that has stopped inside Pebble cannot be closed, so the node starts again in a fresh process.
+
+## A restart on a disk that fails some reads
+`drover chaos --seed 3001 --for 10m` found a node that started while its disk failed 19% of all reads, when another node was paused. Its ranges were silent for up to 7.1 s, and the node logged that its event
+loop did not answer. We found the cause by reading. After a restart the loop reads back the entries that storage has yet to apply, and it paused for 10 ms after each failed read. It now pauses only after three
+failures in a row (`TestADiskThatFailsAFifthOfItsReadsSeldomCausesAPause`). The reads are still made on the loop, so a disk that fails most of them still stops it.

@@ -77,26 +77,36 @@ func (d Dir) Sync() error {
 
 type osFile struct{ *os.File }
 
-// A read that fails with EIO is made ioErrorTries times, with ioErrorPause after each, so
-// that the Log's next attempt does not meet the same brief outage, and a disk that fails at
-// random seldom fails them all. This is here because the Log itself has no clock.
+// A read that fails with EIO is made again. The first few tries follow at once, because the event
+// loop makes thousands of reads after a restart, and a disk that fails some at random must not stop it.
+// The rest each follow a pause, so that they do not all meet the same brief outage. This is here
+// because the Log itself has no clock.
 const (
-	ioErrorTries = 3
+	promptTries  = 2
+	pausedTries  = 3
 	ioErrorPause = 10 * time.Millisecond
 )
 
 func (f osFile) ReadAt(b []byte, offset int64) (n int, err error) {
-	for range ioErrorTries {
+	err = outlastEIO(time.Sleep, func() error {
 		n, err = 0, tether.ReadError()
 		if err == nil {
 			n, err = f.File.ReadAt(b, offset)
 		}
-		if !errors.Is(err, syscall.EIO) {
-			break
-		}
-		time.Sleep(ioErrorPause)
-	}
+		return err
+	})
 	return n, err
+}
+
+func outlastEIO(sleep func(time.Duration), read func() error) error {
+	err := read()
+	for try := 0; try < promptTries+pausedTries && errors.Is(err, syscall.EIO); try++ {
+		if try >= promptTries {
+			sleep(ioErrorPause)
+		}
+		err = read()
+	}
+	return err
 }
 
 func (f osFile) WriteAt(b []byte, offset int64) (int, error) {
