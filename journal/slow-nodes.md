@@ -1,0 +1,123 @@
+# A slow node stops mattering
+
+**The problem.** At `054a3ef`, eight starved nodes of 80 failed 560,448 requests and silenced a range for 38 s. Mild slowness cost too: on cloud VMs, a few nodes whose
+hosts took part of their CPU had most of the slow writes. A node reported its own syncs and writes once a second. The planner compared those reports, and sent
+orders to the very node that was too slow to follow them. And when a disk that all nodes shared stalled for a second or two, [all gave up their leaderships](rounds.md#what-went-wrong).
+
+## Noticing
+[The measure of health](health.md) is how promptly a node acknowledges, as its peers see it. We meant to use the delays of real acknowledgements, and rejected that on paper.
+A node that only leads acknowledges nothing, one that leads nothing observes nothing, and a replica that catches up is late on a node that is well. So while there are writes,
+each node sends each peer a **probe** every 7 ms, in the same queues as Raft's messages. An idle cluster sends none. Five times a second it compares its peers (`health/delay.go`).
+
+| A peer is late in a window if | Why |
+|---|---|
+| Its queue's 90th percentile is twice the others' median, and 2.5 ms more | A node that is stopped for a quarter of the time has an ordinary median |
+| Its longest queue is over 100 ms, and eight times the usual. This counts threefold if it grew | A backlog must be found in about a second. The one that a pause leaves only shrinks |
+| Its shortest sync is eight times the others', and over 20 ms | A leader commits without its own sync, and a disk that takes in snapshots must not count |
+
+Eight more late windows than prompt ones make a peer slow. Comparing within one window cancels a stall that all share, and the observer's own. The median is weighted by shared ranges,
+so idle new nodes do not set the standard. The shortest round trip ever seen is subtracted, so distance is not slowness.
+
+The sync's length is the one figure that a node states about itself, in its answer. Waiting for a real sync would make a node with nothing to write seem quickest, and the hot range's nodes slow.
+
+## Reacting
+1. **Accuse.** Beats tell a peer that it is slow. A leader whose followers all say so hands over, without the planner.
+2. **Shun.** If the queue is over 400 ms, the peer's beats also renew neither the promise nor the echo. Its leases run out as if it were dead, so they need no new argument.
+   A leader that hears this steps down at once, which saves the wait.
+3. **Pardon.** Two leaderless replicas that hear each other for 600 ms have their nodes support each other again. Otherwise two survivors that shun each other would never elect.
+4. **The planner** gives a node that most peers accuse no replicas and no leaders. After 6 s it takes any leaders that are left, and moves one replica of each range with two such nodes.
+   Voters that stay missing are replaced after `dead-after`, as before.
+
+A node whose own disk has stalled now goes on supporting a peer with the same fault, so a shared stall costs no leaderships.
+
+These rules were first checked in a model, which found traps. Each is a script and a kept bug: `shunning-ends-support`, `shunning-still-echoes`, `pardon-resumes-epoch`, `clock-read-before-poll`,
+`no-pardon`, `own-campaign-pardons`, `shunned-append-delays-campaign` and `leader-yields-to-one-accuser`. A lease that resumes after a failed handover was kept already, and the margin for drift is tested in `liveness`.
+The model shunned at every accusation. We shun only for a backlog, because a lapse of support makes the accuser useless as a successor.
+
+## All at once, or only as many as it takes?
+The first version (`4d7c328`) dropped all of a slow node's leaders at once. On one machine that worked. On 12 busy VMs of 4 cores, with no fault, it was a disaster: one node was late for
+two seconds, its leaders landed on cold caches elsewhere, and those nodes were accused in turn. Most lateness there comes of load, and ends when part of the load goes. So now:
+
+- A node sheds at a pace that would take 2 s, only while it is still late, and its busiest range last.
+- While one peer is slow, and for 10 s after, another must have four times the usual queue.
+- An observer that is overloaded accuses nobody. One that would pass 75% of its cores by taking its part of the load minds only long queues and disks. That last rule came of `deep`, and has not been measured there.
+
+Each column is one growth from 12 to 20 such VMs, the same ones, at 100,000 writes and 375,000 reads a second. Other changes landed between the two builds.
+
+| | All at once (`15f773f`) | Paced (about `089fda0`) |
+|---|---|---|
+| Times that a node was called slow in the 80 s before the join | 30 | 3 |
+| Write p99 in that time, sampled every 10 s on one load machine, ms | 32 to 224 | 20 to 49 |
+| Times that a node was called slow in the 190 s after the join | 16 | 11 |
+| Time until even, s | Not within 160 | 116, with one node excused as slow |
+| Then two nodes with 540 shared ranges, stopped for 50%: write p99, ms | 18 before, 16 to 38 during | 20 before, 19 to 28 during, sampled |
+| Two with 430 or 610 shared ranges, stopped for 90% | p99 back within twice in 7 s; longest stall 5.3 s | p99 sampled at 256 ms after 7 s, 34 ms after 17 s |
+| Failed requests; violations | 0; 0 | Not known |
+
+The first run is [starve-20-machines.json](../docs/results/starve-20-machines.json). We stopped the second's nodes before the load had read everything back, and so lost all but its progress lines.
+A range with two replicas that are 90% stopped is slow whoever leads it, until one has moved.
+
+## No severity is worse than both healthy and dead
+`TestNoSeverityIsWorseThanBothHealthyAndDead` gives one of three simulated nodes each of 26 faults for 8 s, with no planner. Some of them:
+
+| Fault | Slowest write, ms | All writes' waits, s | p99 after 5 s, ms | Still leads |
+|---|---|---|---|---|
+| None | 2 | 1.8 | 1.6 | Yes |
+| Stopped for 15% | 4 | 2.1 | 4.1 | Yes |
+| 25% | 7 | 2.4 | 6.2 | Yes |
+| 50% | 12 | 2.4 | 1.7 | No |
+| 90% | 502 | 19 | 1.7 | No |
+| 99% | 1,001 | 14 | 1.7 | No |
+| Syncs of 10 ms | 2 | 2.0 | 1.7 | Yes |
+| Syncs of 2 s | 187 | 2.9 | 1.8 | No |
+| 0.5% of messages lost | 194 | 5.0 | 1.7 | No |
+| 50% lost | 786 | 35 | 1.8 | No |
+| Dead | 1,755 | 60 | 1.7 | No |
+
+No fault has a slower write than death, or costs more in all. By the later p99 alone, the mildest are worse than both, by up to 5 ms: that is the margin that keeps healthy nodes from being accused.
+Under this light load a stop of 25% is just inside it. Under real load it is noticed.
+
+## `bench starve`
+Each run had a cloud VM of 8 cores to itself, and went through all twelve faults for 40 s each. It had `grow`'s nodes and ranges, but a quarter of its rates and 0.8 GB.
+No request failed in any, and no answer was wrong. These are [seeds 4](../docs/results/starve-4.json), [5](../docs/results/starve-5.json) and [6](../docs/results/starve-6.json), at about `089fda0`. Misses are bold.
+
+| Fault | Old node: longest stall, ms | Until p99 was back, s | Joining node: longest stall, ms | Until p99 was back, s |
+|---|---|---|---|---|
+| Stopped for 25% | 64, 146, 90 | **22**, 5, **6** | 76, 69, 130 | 0, 0, 0 |
+| 50% | 26, 30, 119 | 3, 3, 4 | 126, 73, 64 | 0, 0, 0 |
+| 75% | 127, 81, 47 | 3, 3, 3 | 76, 149, 79 | 0, 0, 0 |
+| 90% | **2,155**, **2,037**, 205 | 3, 4, 4 | 142, 137, 278 | 4, 2, 1 |
+| Syncs of 100 ms | 29, 39, 22 | 0, 0, 0 | 106, 192, 327 | 4, 0, 3 |
+| 5% of packets lost | 730, 1,402, 1,066 | 3, **7**, 4 | 598, 826, 708 | 5, 4, **6** |
+
+**No run met every limit** (2 s and 5 s): each missed two of its twelve faults. The joining node's times say little, since ten nodes and their moves fill such a VM, and the usual p99 was then 14 to 189 ms.
+The version that dropped all leaders at once did better here ([1](../docs/results/starve-1.json), [2](../docs/results/starve-2.json), [3](../docs/results/starve-3.json)). With an old node it met every limit in all three runs, with stalls of at most 784 ms.
+With a joining one it missed the time for p99 three times in 18. So leaving busy clusters alone has cost the limits of `starve`. The next thing to try is a pace that rises with the queue, between 100 and 400 ms.
+
+[One run at `grow`'s full rates](../docs/results/starve-full-rate.json), on 17 cores of a machine that had other work, had two faults of 20 s. No request failed. The longest stall was 1.5 s at 90%.
+Its usual p99 was 33 ms, and 319 ms late in the stop of 25%, so it says nothing good about the time until p99 is back. One `grow` there, at `d6fd606`, called no node slow and was even in 90 s.
+
+## What went wrong
+- **Adding the sync to the queue** hid a node that was stopped for 25% behind the noise of a shared disk. They are now compared apart.
+- **A probe that was answered at once** saw 150 ms on a node that was stopped for 90%, while its replicas waited seconds for their turn, and a range stalled for 3.4 s. A probe now waits behind the ready replicas.
+  A slow node also refuses calls for ranges that it does not lead without queueing them.
+- **Probes that followed the observer's own writes** reached a slow leader only when it was awake, and none left if its appends never arrived. They now keep their own time, and also follow a peer's writes.
+- **Seeds found two ranges that stayed unanswered** with two sound followers, whose nodes had too few quick peers to compare with. A peer is now left out of its own median, and one accuser is enough once commits take a second.
+- **A third seed** had two nodes abstain, and the one that still lost its appends won again (`ignored_leader_stands_after_abstainers`).
+
+## Mechanisms and constants
+| | Before | After |
+|---|---|---|
+| Ways to find a slow node | 2, by its own reports: slow syncs, and "behind" | 1, by its peers, for CPU, disk and link |
+| Reactions | 2, both by the planner: take all leaders; take a percentage | 4: hand over, shun, pardon, and the planner's |
+| Constants | 11 | 15 |
+| Run by the simulator with a node short of CPU | No | Yes |
+
+So there are more constants, not fewer. Ten decide who is slow, and three of those are there only to leave busy clusters alone.
+
+## What is left
+- On 4-core VMs near their limit, a node is still called slow about every 20 s with no fault injected. Its queues then are as long as those of one stopped for a quarter of the time. We have no run of the same build without shedding, so we cannot say whether that helps or harms p99.
+- Stalls that strike less than about once a second are never noticed, and nor is anything when half of a node's peers are slow.
+- A slow node does all of a follower's work, and puts none off.
+- A route that becomes longer for good looks like a queue, until either node restarts.
+- A restarted node is called slow for a few seconds while it catches up.
