@@ -18,11 +18,14 @@ Times are in ms. The JSON is in [docs/results](../docs/results), as `deep-*.json
 | `ff20cb9`, with blocks of three sizes | Slow | 3 | 578 | 432 | 23,141 | 0 | |
 | `c4c48c7`, with no shedding of mildly slow nodes | Fast | 3 to 5 | 12.3, then 8.1 | 23.3, then 18.4 | 0 | 0 | 81 |
 | **`db27d30`** | Fast | 6 to 10 | **14.5, then 12.3** | 25.5, then 30.8 | **0** | 0 | **63.5** |
+| **`ad90f2d`,** stopped 86 s after the join | Slow | 6 to 10 | **10,000** | 6,914, then 8,585 | **22,195,972** | 781,235 | About 10 |
 
 The run at `db27d30` met every limit of `deep`. Its read p99 in the first 30 s, with cold caches, was 301. Three nodes counted as slow for moments, and so were excused
-from being even. In the run before it, a node was killed for its memory while replicas were being compared (see below).
+from being even. In the run from 3 to 5, a node was killed for its memory while replicas were being compared (see below).
 
-Six more growths were stopped unfinished, and have no JSON. Four had slow reads: each refused from 60,000 to some millions of requests, and new nodes got 15 to 45 MB/s.
+**With slow reads the limits are missed by far.** A read took 1.1 ms, the nodes were at the end of their CPU even before the join, and the load's retries kept them there.
+
+Six more growths were stopped unfinished, and have no JSON. Four had slow reads: each refused from 60,000 to some millions of requests, and new nodes got 15 to 35 MB/s.
 The best of them, with no shedding of mildly slow nodes, refused nothing before the join, with a read p99 of 9 to 34 in sampled seconds. Two had fast reads: one collapsed as nodes
 shed their leaders in turn, and one, for the same reason, never stayed even for a minute.
 
@@ -71,6 +74,6 @@ the preload had left one node far behind. At 70% of the rate, once it had caught
 ## What is left
 - **With slow reads a snapshot goes at 4 to 10 MB/s.** Its one goroutine waits for each read, and gets 10 to 30 KB from it: the preload leaves each file with pieces of 60 KB that lie seconds apart in the stream,
   so the buffers are evicted in between. It needs several reads in flight. The pace should also heed the queue of clients' reads.
-- **Shedding leaders from a node that is merely busier** ([slow-nodes](slow-nodes.md)) gives the others more load on cold caches. It began most of the refusals above.
+- **Shedding leaders from a node that is merely busier** ([slow-nodes](slow-nodes.md)) gives the others more load on cold caches. It began the refusals in several of the runs above.
 - **A bulk load can outrun compaction on a small node.** With `--memory 800MiB`, one compaction of the whole store let level 0 reach its limit, and the node then needed snapshots.
 - **In `grow`,** at a quarter of its size on a busy machine, a request cost 40.5 and 36.0 µs before these changes (`5477b2b`), and 43.4 and 35.8 µs with them. Latency was too noisy there to compare.
