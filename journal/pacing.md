@@ -25,15 +25,15 @@ counted as snapshots, and `move-rate` replaces the whole table except for storag
 the moves added 0 to 1.6 ms to that. Any threshold would have held some node down for good. In an overload it is high everywhere, just when moves are the way out.
 Without it, no signal sees a lack of cores. So the steady pace has to be safe by itself, and [snapshots yield their core](cost-of-moves.md#giving-the-core-back).
 
-Until the last change, the second limit was a separate one of 30 snapshots a second, and every figure below is from then unless it says otherwise. That is the same pace for `grow` and for `flood`. But `full`'s
+Until `1c8f369`, the second limit was a separate one of 30 snapshots a second, and every figure below is from then unless it says otherwise. That is the same pace for `grow` and for `flood`. But `full`'s
 ranges of 2.6 MB would have met both limits at once, at 78 MB/s. They now get 44 MB/s, which should make it even in about 160 s. **`full` has not been run with either.**
 
 **The two steady limits are constants, chosen by these runs.** The first is about the least that fills a new node at 70 MB/s, and the second about the least that makes `grow` even in 100 s. One limit cannot
 serve both: on a quiet VM, a small `grow` at only 27 MB/s had a write p99 of 20.4 ms, against 8.3 at 10 MB/s. (On a noisy one it was 30.5 against 44.5.) On machines of another class an operator may want `move-rate`.
 
 ## Large ranges: `flood`
-All runs were on the same ten cloud VMs of 4 cores, capped as in [flood](flood.md). Their hosts took up to 0.4 cores from some. No request failed, and no answer was wrong.
-The first four had 60 or 70 s of load before the join, and held even for 5 or 10 s.
+All runs were on the same ten cloud VMs of 4 cores, capped as in [flood](flood.md). Their hosts took up to 0.4 cores from some, and 0.95 from one in the last run. No request failed in a run that finished, and no answer was wrong.
+The first four had 60 or 70 s of load before the join, and held even for 5 or 10 s. The fifth had 120 s and 30 s, and the last two 120 s and 60 s.
 
 | Pace | Commit | Write p99 before, ms | During, ms | Ratio | MB/s into a new node | Last tenth ÷ whole |
 |---|---|---|---|---|---|---|
@@ -42,12 +42,20 @@ The first four had 60 or 70 s of load before the join, and held even for 5 or 10
 | Absolute, steady at 84 MB/s | `c62d416` | 13.0 | 17.8 | 1.37 | 79.4 | 0.18 |
 | Absolute, at 80, during [a trial](cost-of-moves.md#giving-the-core-back) | `31ebe43`, changed | 13.8 | 17.3 | 1.25 | 76.5 | 0.17 |
 | Absolute | `5477b2b` | 11.4 | 14.8 | 1.30 | **59.1** | **0.38** |
+| Absolute | `edb979f` | | | | **Never held even** | |
+| Absolute | `edb979f` | 18.6 | 30.7 | **1.65** | **55.9** | **0.36** |
 
 
-**The run of `5477b2b` missed.** Its moves ended after 108 s, which is 76 MB/s. But that build's new check for slow nodes then accused two healthy nodes in turn, and each gave up its leaders, so the cluster
-stayed even only from 139 s. The check was made stricter before the last two runs. One more run of `5477b2b` was stopped while it loaded its data, to make time for them.
+**All three runs with the full "before" missed 70 MB/s.** The moves themselves ended after 108, 110 and about 112 s, which is 73 to 76 MB/s. But the figure counts the time until the cluster stays even, and the new
+check for slow nodes kept unsettling the leaders. A node whose host took its cores was called slow and gave up its leaders, and the others were then off their shares for a while.
 
-Under the learned baseline, the senders' budgets averaged from 28 to 71 MB/s, and the receivers' went unused. Under absolute signals, every node kept the steady pace throughout.
+- At `5477b2b` that happened to two nodes in turn, and the cluster stayed even from 139 s.
+- At `edb979f`, with a stricter check, the first run was even for nearly a minute and was then unsettled several times. We ended it 270 s after the join, and it left no report.
+- In the last run one node lost 0.95 cores to its host, and was slow to the end. Write p99 was 36.6 ms after the moves, which is higher than during them.
+
+One more run of `5477b2b` was stopped while it loaded its data. What is left to do is to keep the other nodes' leaders even while a slow node sheds or regains its own.
+
+Under the learned baseline, the senders' budgets averaged from 28 to 71 MB/s, and the receivers' went unused. Under absolute signals, every node kept the steady pace throughout the run in which we sampled it.
 
 ## Small ranges: `grow`
 3 nodes grew to 5 at a quarter of the load, once with each design on each of two cloud VMs of 8 cores.
@@ -61,10 +69,13 @@ Under the learned baseline, the senders' budgets averaged from 28 to 71 MB/s, an
 | Last tenth ÷ whole | 0.24 | 0.15 | 0.17 | 0.15 |
 
 **Here the learned baseline had the lower p99,** by going slower. These VMs get twice as many moves for each core as the 32-core machine does. On that one the learned baseline took 92 to 99 s, which
-is the steady pace. We could not compare the two there.
+is the steady pace. We could not compare the two there. One run of `1c8f369` on VM A was also even after 46 s; its host took cores meanwhile, and write p99 was 22.7 ms during the moves and 13.7 after.
 
 At full size on a shared machine, `c62d416` was even after 90 s, of which the last tenth took 12. That machine was too busy for its latencies to mean anything. `7da2abb` had taken 50 s there, because
 the noise had become its baseline.
+
+`chase` sets its own rate, and still needs one snapshot for each replica, 589 to 631 MB of log and no stall over 57 ms. Its limit of 8 ms for the hot range's p99 was missed on both machines that we had:
+12.4 on VM A and 23.9 on the shared one. It was higher than 8 before the moves on both. The records of all these runs are in [pace.json](../docs/results/pace.json).
 
 ## A slow link
 Three nodes on one VM grew to four, and the new node's link was capped at 300 Mbit/s, or 37.5 MB/s. The automatic pace swung between 20 and 45 MiB/s, the node took in 30 MB/s, and `drover moves` named the network.

@@ -38,7 +38,7 @@ type limits struct{ misses []string }
 
 func (l *limits) atMost(name string, figure, limit float64) {
 	if figure > limit {
-		l.misses = append(l.misses, fmt.Sprintf("%s is %v, over the limit of %v", name, tally.Round(figure), limit))
+		l.misses = append(l.misses, fmt.Sprintf("%s is %v, over the limit of %v", name, tally.Round(figure), tally.Round(limit)))
 	}
 }
 
