@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// Once its oldest call has waited this long, a queue is served newest first. If it cannot
-	// serve all calls, those that it does serve then have short waits.
+	// Once its oldest call has waited this long, a long queue is served newest first. If it cannot
+	// serve all calls, those that it does serve then have short waits. See Gate.stands.
 	standingWait = MaxWait / 4
 
 	// maxWaiting bounds a queue. A call that has waited costs its client more than one that is
@@ -44,7 +44,8 @@ type Gate[T any] struct {
 	generation     uint32
 	generationEnds clock.Time
 
-	queue []waiting[T] // Oldest first.
+	queue  []waiting[T] // Oldest first.
+	queued Cost         // Of the calls in queue.
 }
 
 type waiting[T any] struct {
@@ -79,9 +80,10 @@ func (g *Gate[T]) Advance(now clock.Time) {
 	}
 }
 
-func (g *Gate[T]) credit() Cost {
-	return max(g.grant.Share, 1) + Cost(g.earned) - g.inFlight[0] - g.inFlight[1]
-}
+// limit returns how much may be in flight.
+func (g *Gate[T]) limit() Cost { return max(g.grant.Share, 1) + Cost(g.earned) }
+
+func (g *Gate[T]) credit() Cost { return g.limit() - g.inFlight[0] - g.inFlight[1] }
 
 // Open reports whether a new call may be sent at once. If not, it must Wait.
 func (g *Gate[T]) Open() bool { return len(g.queue) == 0 && g.credit() > 0 }
@@ -117,6 +119,7 @@ func (g *Gate[T]) Wait(call T, cost Cost, now clock.Time) (queued bool) {
 		return false
 	}
 	g.queue = append(g.queue, waiting[T]{call, cost, now})
+	g.queued += cost
 	return true
 }
 
@@ -124,7 +127,7 @@ func (g *Gate[T]) Wait(call T, cost Cost, now clock.Time) (queued bool) {
 // them, or else call Release again.
 func (g *Gate[T]) Release() (admitted []T) {
 	for credit := g.credit(); credit > 0 && len(g.queue) > 0; {
-		w := g.pop(g.oldestWait() >= standingWait)
+		w := g.pop(g.stands())
 		admitted, credit = append(admitted, w.call), credit-w.cost
 	}
 	return admitted
@@ -146,6 +149,11 @@ func (g *Gate[T]) Drain() (calls []T) {
 	return calls
 }
 
+// stands reports whether the queue is both old and long. One that fits within the limit is served
+// in one round trip, and is old only because of a pause. Were it served newest first, callers who
+// come back as soon as they are admitted would pass the others until those were refused.
+func (g *Gate[T]) stands() bool { return g.oldestWait() >= standingWait && g.queued > g.limit() }
+
 func (g *Gate[T]) oldestWait() time.Duration { return g.now.Sub(g.queue[0].since) }
 
 func (g *Gate[T]) pop(newest bool) (w waiting[T]) {
@@ -154,6 +162,7 @@ func (g *Gate[T]) pop(newest bool) (w waiting[T]) {
 	} else {
 		w, g.queue[0], g.queue = g.queue[0], w, g.queue[1:]
 	}
+	g.queued -= w.cost
 	if len(g.queue) == 0 {
 		g.queue = nil // A surge's array is large.
 	}

@@ -87,3 +87,26 @@ func TestAQueueIsBounded(t *testing.T) {
 		}
 	}
 }
+
+// Each caller queues its next call as soon as one is admitted, as a Redis pipeline does.
+func TestAPauseStarvesNoCallerOfAShortQueue(t *testing.T) {
+	g := NewGate[string]()
+	g.SetGrant(Grant{Share: 4 * WriteCost, Congested: true})
+	var inFlight []Ticket
+	for g.Open() {
+		inFlight = append(inFlight, g.Sent(WriteCost))
+	}
+	for _, caller := range []string{"a", "b", "c"} {
+		g.Wait(caller, WriteCost, at(0))
+	}
+	for d := standingWait; d <= 2*MaxWait; d += Horizon {
+		g.Advance(at(d))
+		wantCalls(t, g.Expire())
+		g.Answered(inFlight[0], false)
+		inFlight = inFlight[1:]
+		for _, caller := range g.Release() {
+			inFlight = append(inFlight, g.Sent(WriteCost))
+			g.Wait(caller, WriteCost, at(d))
+		}
+	}
+}
