@@ -12,7 +12,7 @@ and saw a million requests fail and 189,000 writes end as unknown.
   200 ms. Equal shares on top of what each connection earns make busy clients converge on equal rates, and leave a modest one alone.
 - **A write costs 8 reads,** and each 2 KiB one more. Otherwise quick reads would earn the credit for a long queue of writes.
 - **A call without credit waits, unsent, in one queue for its connection,** and is refused after a second, or at once if 65,536 wait. Once the oldest has waited 250 ms,
-  the newest goes first. A Redis connection is not read while a command of its waits. A write that may have applied needs no credit.
+  the newest goes first, unless one round trip will serve them all. A Redis connection is not read while a command of its waits. A write that may have applied needs no credit.
 - **An overdue call holds no credit, unless the node is congested.** So a range that answers nothing keeps no other waiting for more than 0.7 s.
 - **Expired work is dropped.** Reads now carry their deadline, as writes did.
 - There is no separate retry budget. A retry needs credit like any call, a refusal earns none, and a range's retries already back off together.
@@ -86,6 +86,10 @@ So we see no loss during the moves, but cannot rule out a small one before them.
   with up to 7,565 elections. An observer whose own commits are late now accuses nobody. With shedding paced as well, two Redis runs without that rule had 40 and 21 seconds with an accusation and never got even; one with it had 12, and did.
 - *Ten times the peak of nodes with a core each.* That is two million requests a second, and the load could not make them. That phase now squeezes the nodes.
 - *Reads and writes on separate Redis connections.* Each kind then had an equal depth, so an overload answered more writes and fewer requests. The run now mixes them.
+- *Holding a Redis connection only while its command waited for credit.* A command that waited for a route or a dial had not yet asked for any. So a cold router read 40 whole pipelines,
+  queued their 40,000 commands at once, and on busy cores refused the first. The connection now waits until its command is sent, or meets trouble.
+- *Serving any old queue newest first.* After a pause of 250 ms, callers who came back as soon as they were admitted passed the others until those were refused, however short the queue.
+  This and the last change came after the runs above.
 
 ## Still open
 - The simulator's cluster has no CPU to run short of, so the sweep in `sim/admission_test.go` runs the real pool and gate against a node that is one queue, not against replicas.

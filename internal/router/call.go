@@ -134,9 +134,13 @@ func (c *call) attemptAt(home *rangeState, ok bool) {
 	}
 	if !ok {
 		c.setback = errNoRoute
-		if !r.lookups.wait(gap{after: home, system: c.system}, c) {
+		queued, missed := r.lookups.wait(gap{after: home, system: c.system}, c)
+		if !queued {
 			c.fail(ErrOverloaded)
 			return
+		}
+		if missed {
+			c.releaseCaller()
 		}
 		c.mu.Unlock()
 		return
@@ -229,6 +233,7 @@ func (c *call) retry(setback error, atOnce bool) {
 		c.attempt()
 	default:
 		c.hops = 0
+		c.releaseCaller()
 		c.home.park(c)
 		c.mu.Unlock()
 	}
@@ -300,7 +305,7 @@ func (c *call) end() {
 	c.ended.Store(true)
 	c.stopAlarm()
 	c.leaveRange()
-	c.credit.end()
+	c.releaseCaller()
 	c.router.calls.Add(-1)
 	c.req, c.done = wire.Request{}, nil // A silent connection may hold on to the call for long.
 	c.mu.Unlock()

@@ -11,22 +11,8 @@ import (
 
 // A creditWait is a call's state in admission control. The call's lock guards it.
 type creditWait struct {
-	queued   atomic.Bool     // The call is in a connection's queue. It may be read without the lock.
-	since    clock.Time      // When the call joined that queue.
-	over     chan struct{}   // Closed when the call leaves the queue. Nil unless someone has asked.
+	since    clock.Time      // When the call joined a connection's queue.
 	admitted *transport.Conn // The connection that has just given the call credit.
-}
-
-// end notes that the call is in no queue.
-func (w *creditWait) end() {
-	if !w.queued.Load() {
-		return
-	}
-	w.queued.Store(false)
-	if w.over != nil {
-		close(w.over)
-		w.over = nil
-	}
 }
 
 // cost estimates the work that the call's request makes. The call must have a home.
@@ -68,7 +54,6 @@ func (c *call) sendWithCredit(t target) {
 		c.send(t)
 		return
 	}
-	c.credit.queued.Store(true)
 	c.credit.since, c.setback = now, errNoCredit
 	c.home.overloadedAt.Store(int64(now))
 	c.leaveRange() // Otherwise the range would see a session for each call that has waited.
@@ -81,7 +66,6 @@ func (c *call) Admitted(conn *transport.Conn) {
 	if !c.lock() {
 		return
 	}
-	c.credit.end()
 	now := clock.Now()
 	if c.req.Op.Writes() && c.until.Sub(now) < now.Sub(c.credit.since) {
 		c.fail(ErrOverloaded)
@@ -94,14 +78,36 @@ func (c *call) Admitted(conn *transport.Conn) {
 // Refused implements transport.Applicant.
 func (c *call) Refused() { c.cancel(ErrOverloaded) }
 
-// waitingForCredit returns nil, or a channel that is closed when the call leaves its queue.
-func (c *call) waitingForCredit() <-chan struct{} {
-	if !c.credit.queued.Load() || !c.lock() {
+// A pacer holds back whoever has started a lane, until the lane's call is sent. The call may
+// first wait for a route, a dial or a ping, and only then for credit. A caller that went on
+// meanwhile would put its whole pipeline in the queue for credit at once, and see it refused.
+//
+// The caller is also let go when the call meets trouble, which must not delay other ranges.
+// The call's lock guards a pacer.
+type pacer struct {
+	released atomic.Bool   // It may be read without the lock.
+	over     chan struct{} // Closed on release. Nil unless the caller waits.
+}
+
+// releaseCaller lets the caller who started the call's lane go on. The lock must be held.
+func (c *call) releaseCaller() {
+	if c.lane == nil || c.lane.pacer.released.Load() {
+		return
+	}
+	c.lane.pacer.released.Store(true)
+	if over := c.lane.pacer.over; over != nil {
+		close(over)
+	}
+}
+
+// callerWait returns nil, or a channel that releaseCaller closes.
+func (c *laneCall) callerWait() <-chan struct{} {
+	if c.pacer.released.Load() || !c.lock() {
 		return nil
 	}
 	defer c.mu.Unlock()
-	if c.credit.queued.Load() {
-		c.credit.over = make(chan struct{})
+	if !c.pacer.released.Load() {
+		c.pacer.over = make(chan struct{})
 	}
-	return c.credit.over
+	return c.pacer.over
 }

@@ -96,9 +96,9 @@ func (cmd *Command) Release(renew bool) {
 }
 
 // Push adds cmd to its lane. It never blocks, but may run Config.Get. If cmd has to wait for
-// credit, Push returns a channel that is closed when the wait is over, and a caller that would
-// rather be slowed than refused pushes nothing until then. Only a command that starts a lane
-// may have to wait, since the chain bounds what the others add.
+// credit, or for the connection that gives it, Push returns a channel that is closed when the wait
+// is over. A caller that would rather be slowed than refused pushes nothing until then. Only
+// a command that starts a lane may have to wait, since the chain bounds what the others add.
 //
 // now is a recent reading of the clock. cmd.Deadline must be within wire.RetryWindow of it.
 func (r *Router) Push(cmd *Command, now clock.Time) (waiting <-chan struct{}) {
@@ -152,7 +152,7 @@ func (r *Router) startLane(cmd *Command, now clock.Time) (waiting <-chan struct{
 	if c.enter() {
 		c.attemptAt(home, ok)
 	}
-	return c.waitingForCredit()
+	return c.callerWait()
 }
 
 var valueBuffers = sync.Pool{New: func() any { return new([4 << 10]byte) }}

@@ -226,3 +226,45 @@ func TestAHeldCommandGetsNewTimeOnlyBehindASuccess(t *testing.T) {
 		}
 	}
 }
+
+// A new router has neither a route nor a connection, and so cannot yet ask for credit.
+func TestAPusherWaitsUntilItsCommandIsSent(t *testing.T) {
+	c, _ := start(t, 3)
+	c.Intercept(func(ranges.NodeID, *transport.Call, func() wire.Response) bool { return true })
+	waitedUntilSent := func() bool {
+		r := New(Config{Seeds: c.Addrs(1)})
+		defer r.Close()
+		cmd := alone(increment("k"), func(wire.Response, error) {})
+		waiting := r.Push(cmd, clock.Now())
+		if waiting == nil {
+			return false
+		}
+		<-waiting
+		call := cmd.Lane.lock()
+		defer call.mu.Unlock()
+		return call.mayApply()
+	}
+	// On a busy machine, a command can be sent before Push returns, or a dial be given up.
+	for range 100 {
+		if waitedUntilSent() {
+			return
+		}
+	}
+	t.Error("Push never had its caller wait")
+}
+
+func TestAPusherDoesNotWaitForARouteThatNobodyKnows(t *testing.T) {
+	c, _ := start(t, 3)
+	r := New(Config{Seeds: c.Addrs(1)})
+	defer r.Close()
+	c.Kill(1)
+	var ended atomic.Int32
+	for range 1000 {
+		if waiting := r.Push(alone(increment("k"), func(wire.Response, error) { ended.Add(1) }), clock.Now()); waiting != nil {
+			<-waiting
+		}
+		if ended.Load() > 0 {
+			t.Fatal("the caller was held until a command ran out of time")
+		}
+	}
+}

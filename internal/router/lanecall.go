@@ -22,6 +22,7 @@ type laneCall struct {
 
 	// The rest is guarded by call.mu.
 	chain       chain.Chain
+	pacer       pacer
 	sessionHome *rangeState // The range that the chain is aimed at.
 	target      target      // Of the head's latest attempt.
 	routing     bool        // The call waits somewhere, and send will follow. Until then nothing goes to target.
@@ -123,6 +124,7 @@ func (c *laneCall) sendDue(now clock.Time) {
 		}
 	}
 	c.req = requestOf(c.chain.Head())
+	c.releaseCaller()
 	c.mu.Unlock()
 }
 

@@ -44,6 +44,7 @@ type lookups struct {
 
 	mu      sync.Mutex
 	waiting map[gap][]*call // A gap is present exactly while fill runs for it.
+	missed  map[gap]bool    // Of those gaps, whether the last lookup found nothing.
 }
 
 func newLookups(r *Router) *lookups {
@@ -54,22 +55,24 @@ func newLookups(r *Router) *lookups {
 		moved:   make(chan struct{}, maxLookups),
 		silent:  make(chan struct{}, maxLookups),
 		waiting: make(map[gap][]*call),
+		missed:  make(map[gap]bool),
 	}
 }
 
 // wait resumes c after the next lookup in g, unless too many are waiting there.
-func (l *lookups) wait(g gap, c *call) bool {
+// It also reports whether the last one found nothing, so that the wait may be long.
+func (l *lookups) wait(g gap, c *call) (queued, missed bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	calls, running := l.waiting[g]
 	if len(calls) >= maxRangeCalls {
-		return false
+		return false, false
 	}
 	l.waiting[g] = append(calls, c)
 	if !running {
 		go l.fill(g)
 	}
-	return true
+	return true, l.missed[g]
 }
 
 // fill looks up keys in g until no call is waiting there. Every lookup resumes
@@ -89,7 +92,7 @@ func (l *lookups) fill(g gap) {
 		}
 		l.mu.Lock()
 		calls := l.waiting[g]
-		l.waiting[g] = nil
+		l.waiting[g], l.missed[g] = nil, misses > 0
 		l.mu.Unlock()
 		resumeAll(calls)
 		if misses > 1 {
@@ -106,6 +109,7 @@ func (l *lookups) pick(g gap) *call {
 	calls := l.waiting[g]
 	if len(calls) == 0 {
 		delete(l.waiting, g)
+		delete(l.missed, g)
 		return nil
 	}
 	return calls[rand.N(len(calls))]

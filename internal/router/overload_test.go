@@ -33,10 +33,22 @@ func TestLastingRefusalsEndAsOverload(t *testing.T) {
 	wantOutcome(t, err, ErrNotApplied)
 }
 
+// queued reports whether c waits for credit. Its lock must be held.
+func queued(c *call) bool { return c.setback == errNoCredit && c.home == nil }
+
+// waitsForCredit is queued for a caller without the lock.
+func waitsForCredit(c *call) bool {
+	if !c.lock() {
+		return false
+	}
+	defer c.mu.Unlock()
+	return queued(c)
+}
+
 // useUpCredit starts increments of a key that the node must not answer, until one has to wait.
 func useUpCredit(r *Router, key string) {
 	for {
-		if c, _ := begin(r, increment(key), 0); c.credit.queued.Load() {
+		if c, _ := begin(r, increment(key), 0); waitsForCredit(c) {
 			return
 		}
 	}
@@ -75,8 +87,8 @@ func TestTheExcessWaitsAndIsRefusedUnsent(t *testing.T) {
 	for i := range calls {
 		req := increment("k")
 		c := r.start(&req, 0, receiverFunc(func(_ wire.Response, err error) { ended <- err }))
-		if i%3 == 0 && c.credit.queued.Load() && c.lock() {
-			if c.credit.queued.Load() {
+		if i%3 == 0 && c.lock() {
+			if queued(c) {
 				c.fail(context.Canceled)
 			} else {
 				c.mu.Unlock()
@@ -110,18 +122,28 @@ func TestTheExcessWaitsAndIsRefusedUnsent(t *testing.T) {
 func TestAWaitForCreditEndsAtTheDeadlineOrWithTheRouter(t *testing.T) {
 	t.Parallel()
 	_, r, _ := startHolding(t)
-	waiting := func(timeout time.Duration) <-chan error {
+	waiting := func(timeout time.Duration) (*call, <-chan error) {
 		for {
 			useUpCredit(r, "k")
-			if c, done := begin(r, increment("k"), timeout); c.waitingForCredit() != nil {
-				return done
+			if c, done := begin(r, increment("k"), timeout); waitsForCredit(c) {
+				return c, done
 			}
 		}
 	}
-	err := <-waiting(10 * time.Millisecond)
-	wantOutcome(t, err, ErrNotApplied)
-	wantOutcome(t, err, ErrOverloaded)
-	last := waiting(0)
+	// Credit can come at any moment, with a grant or as calls fall overdue. A call that gets
+	// some is sent, and then owes the other outcome.
+	for sent := true; sent; {
+		c, done := waiting(10 * time.Millisecond)
+		err := <-done
+		sent = c.first.call != nil
+		if sent {
+			wantOutcome(t, err, ErrUnknown)
+		} else {
+			wantOutcome(t, err, ErrNotApplied)
+			wantOutcome(t, err, ErrOverloaded)
+		}
+	}
+	_, last := waiting(0)
 	r.Close()
 	if err := <-last; !errors.Is(err, ErrClosed) {
 		t.Errorf("the call ended with %v", err)
