@@ -107,3 +107,6 @@ Those traces also showed a weakness that remains. A put that is in doubt when ev
 served others. The starved process was the client, so they had waited in no queue that the router watched. We stopped listing the places where a call can wait. If its range has served
 other calls since it began, it has lost out to them, and that is an overload (`TestACallThatLosesOutWhileItsRangeServesOthersIsOverloaded`). The price is that a call which
 began just before a real outage also has `ErrOverloaded`, beside the true reason.
+
+After that fix the test passed three times of three beside other tests, where it had failed twice of twice. It also passed in one run of the whole package under the race detector, on 17 cores of its own.
+It failed once more, with the same message and no trace, in a run of all packages on 15 cores with a load of over 100. Its nodes were then holding elections every few seconds.
