@@ -43,9 +43,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/drover-kv/drover/internal/certs"
-	"github.com/drover-kv/drover/internal/router"
-	"github.com/drover-kv/drover/internal/wire"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/certs"
+	"github.com/drover-kv/drover/internal/routing/router"
 )
 
 // The largest key and value. Both may hold any bytes.

@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"github.com/drover-kv/drover/client"
-	"github.com/drover-kv/drover/internal/ranges"
-	"github.com/drover-kv/drover/internal/router/routertest"
-	"github.com/drover-kv/drover/internal/transport"
-	"github.com/drover-kv/drover/internal/wire"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/transport"
+	"github.com/drover-kv/drover/internal/routing/router/routertest"
 )
 
 func dial(t *testing.T) (*routertest.Cluster, *client.Client) {

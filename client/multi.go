@@ -9,7 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/drover-kv/drover/internal/wire"
+	"github.com/drover-kv/drover/internal/base/wire"
 )
 
 // fanOut is how many keys of one multi-key operation are in flight at once.

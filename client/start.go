@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/drover-kv/drover/internal/wire"
+	"github.com/drover-kv/drover/internal/base/wire"
 )
 
 // An Op is an operation for [Client.Start]. The functions that make one have the

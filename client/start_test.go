@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/client"
-	"github.com/drover-kv/drover/internal/ranges"
-	"github.com/drover-kv/drover/internal/transport"
-	"github.com/drover-kv/drover/internal/wire"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/transport"
 )
 
 func TestStartRunsEveryOperation(t *testing.T) {

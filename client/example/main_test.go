@@ -3,7 +3,7 @@ package main
 import (
 	"testing"
 
-	"github.com/drover-kv/drover/internal/router/routertest"
+	"github.com/drover-kv/drover/internal/routing/router/routertest"
 )
 
 func TestExampleRuns(t *testing.T) {

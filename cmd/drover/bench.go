@@ -15,8 +15,8 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
 
-	"github.com/drover-kv/drover/internal/bench"
-	"github.com/drover-kv/drover/internal/workload"
+	"github.com/drover-kv/drover/internal/testing/bench"
+	"github.com/drover-kv/drover/internal/testing/workload"
 )
 
 func init() { register(benchCommand()) }

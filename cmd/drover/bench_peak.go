@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/drover-kv/drover/internal/bench"
+	"github.com/drover-kv/drover/internal/testing/bench"
 )
 
 func benchPeakCommand() *cobra.Command {

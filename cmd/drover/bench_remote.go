@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/drover-kv/drover/client"
-	"github.com/drover-kv/drover/internal/bench"
-	"github.com/drover-kv/drover/internal/workload"
+	"github.com/drover-kv/drover/internal/testing/bench"
+	"github.com/drover-kv/drover/internal/testing/workload"
 )
 
 // remoteCommand completes cmd as a piece of a run on someone else's cluster.

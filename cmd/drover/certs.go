@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/drover-kv/drover/internal/certs"
+	"github.com/drover-kv/drover/internal/net/certs"
 )
 
 func init() { register(certsCommand()) }

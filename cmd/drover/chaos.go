@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/drover-kv/drover/internal/chaos"
+	"github.com/drover-kv/drover/internal/testing/chaos"
 )
 
 func init() { register(chaosCommand()) }

@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/drover-kv/drover/internal/api"
-	"github.com/drover-kv/drover/internal/certs"
-	"github.com/drover-kv/drover/internal/local"
-	"github.com/drover-kv/drover/internal/transport"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/net/certs"
+	"github.com/drover-kv/drover/internal/net/transport"
+	"github.com/drover-kv/drover/internal/testing/local"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/drover-kv/drover/internal/demo"
+	"github.com/drover-kv/drover/internal/testing/demo"
 )
 
 func init() {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/drover-kv/drover/internal/api"
-	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
 )
 
 // An idFlag reads an ID as tables show it (n3) or as JSON does (3).

@@ -53,6 +53,9 @@ func TestImportsPointDownTheListOfPackages(t *testing.T) {
 
 // family returns the listed package that a path is, or lies within.
 func family(path string) string {
-	name, _, _ := strings.Cut(strings.TrimPrefix(path, "internal/"), "/")
-	return name
+	parts := strings.Split(strings.TrimPrefix(path, "internal/"), "/")
+	if parts[0] == "client" {
+		return parts[0]
+	}
+	return parts[0] + "/" + parts[1]
 }

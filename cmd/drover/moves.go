@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/drover-kv/drover/internal/api"
-	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
 )
 
 func init() { register(moveCommand(), movesCommand(), drainCommand()) }

@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/drover-kv/drover/internal/api"
-	"github.com/drover-kv/drover/internal/certs"
-	"github.com/drover-kv/drover/internal/local"
-	"github.com/drover-kv/drover/internal/node"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/net/certs"
+	"github.com/drover-kv/drover/internal/server/node"
+	"github.com/drover-kv/drover/internal/testing/local"
 )
 
 func init() { register(nodeCommand(), initCommand()) }

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/drover-kv/drover/internal/api"
-	"github.com/drover-kv/drover/internal/control/roster"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/roster"
 )
 
 func init() { register(splitCommand(), setCommand(), verifyCommand()) }

@@ -15,7 +15,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"golang.org/x/term"
 
-	"github.com/drover-kv/drover/internal/ranges"
+	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
 func printJSON(w io.Writer, v any) error { return json.NewEncoder(w).Encode(v) }

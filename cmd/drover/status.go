@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/drover-kv/drover/internal/api"
+	"github.com/drover-kv/drover/internal/cluster/api"
 )
 
 func init() { register(statusCommand(), rangesCommand(), eventsCommand(), waitCommand()) }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/drover-kv/drover/internal/local"
+	"github.com/drover-kv/drover/internal/testing/local"
 )
 
 func init() { register(upCommand()) }

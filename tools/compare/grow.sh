@@ -7,14 +7,14 @@
 #     grow.sh run [FLAGS OF drover bench grow]
 #
 # `build` changes a checkout of 054a3ef: it gives its benchmark this commit's
-# internal/bench/windows.go. The nodes, the client and the load stay as they were.
+# windows.go. The nodes, the client and the load stay as they were.
 set -euo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
 
 build() {
-	if [[ ! -e internal/bench/windows.go ]]; then
+	if [[ -d internal/bench && ! -e internal/bench/windows.go ]]; then
 		patch -p1 <"$here/054a3ef.patch"
-		cp "$here/../../internal/bench/windows.go" internal/bench/
+		cp "$here/../../internal/testing/bench/windows.go" internal/bench/
 	fi
 	go build -o drover ./cmd/drover
 }

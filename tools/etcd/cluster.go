@@ -14,7 +14,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/drover-kv/drover/internal/bench/peak"
+	"github.com/drover-kv/drover/internal/testing/bench/peak"
 )
 
 // settings are where the members differ from etcd's defaults, each in its favour

@@ -24,7 +24,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdmain"
 	"go.uber.org/zap"
 
-	"github.com/drover-kv/drover/internal/bench/peak"
+	"github.com/drover-kv/drover/internal/testing/bench/peak"
 )
 
 func main() {

@@ -1,0 +1,245 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+)
+
+// A Meter says whether a voter keeps up at all, within seconds. This file applies the same
+// measure to a whole node, within milliseconds. It times probes, which queue with the node's
+// appends, and not the appends themselves: a node that only leads acknowledges none, and a
+// replica that is catching up acknowledges late on a node that is well.
+//
+// No delay is slow in itself. A node is slow only beside the observer's other peers in the
+// same window, which cancels a stall that they share, and one of the observer itself.
+
+const (
+	// Backlog is the queue at which a node has no time left to hand its leaderships over.
+	Backlog = 400 * time.Millisecond
+
+	// longQueue is one that clients notice even if it is rare.
+	longQueue = Backlog / 4
+
+	// A peer is late in a window if its queues take lateFactor times as long as is usual, and
+	// lateMargin longer. The margin lets a node be busy among idle ones.
+	lateFactor = 2
+	lateMargin = 2500 * time.Microsecond
+
+	// grossFactor takes the place of lateFactor where less would be weak evidence. A leader
+	// commits without its own sync. And under overload some queue is always the longest.
+	grossFactor = 8
+
+	// A peer is slow once it has slowScore, and prompt again once it has none. A late window adds
+	// one, or longScore if a long queue grew in it. Any other takes one away.
+	slowScore = 8
+	longScore = 3
+
+	// While one peer is slow, and for reliefTime after, the others carry its load. It then takes
+	// lateFactor twice over for another to be late, or each would pass the load on to the next.
+	reliefTime = 10 * time.Second
+
+	// An observer minds only long queues and slow disks if its part of one peer's load would
+	// take it over this share of its cores. A weaker node is better than none to a busy cluster.
+	mostCPU = 0.75
+)
+
+// A Speed is an observer's verdict on how promptly a peer answers.
+type Speed uint8
+
+const (
+	Prompt     Speed = iota
+	Recovering       // It was slow a moment ago, so it should take on nothing.
+	Slow             // It keeps being later than the other peers, so it should lead less.
+	Backlogged       // It is slow, and its queue is longer than Backlog.
+)
+
+// Delays is one observer's measure of one peer. The zero Delays is Prompt.
+//
+// Invariant: owedSince is zero exactly when the last probe has been answered.
+type Delays struct {
+	probed, answered clock.Time // When the last probe left, and the last that was answered.
+	owedSince        clock.Time
+
+	distance time.Duration // The shortest round trip ever. To be far away is not to be slow.
+
+	// Of this window.
+	queues  []time.Duration // Round trips, less the distance.
+	longest time.Duration   // Of those, and of the wait for an answer.
+	sync    time.Duration   // The shortest.
+
+	longestBefore time.Duration // In the window before.
+	score         int
+	speed         Speed
+	slowAt        clock.Time // When its speed was last not Prompt.
+}
+
+// maxSamples is more than a window has, unless it ends a long silence.
+const maxSamples = 64
+
+// Probed notes that a probe leaves now.
+func (d *Delays) Probed(now clock.Time) {
+	if d.probed == 0 {
+		d.answered = now - 1 // An earlier one is from another boot, and so from another clock.
+	}
+	d.probed, d.owedSince = now, cmp.Or(d.owedSince, now)
+}
+
+// Owed reports whether the last probe is still unanswered.
+func (d *Delays) Owed() bool { return d.owedSince != 0 }
+
+// Answered takes in the answer to the probe that left at sent, which also settles all earlier
+// ones. An acknowledgement would have waited for the disk too, for about as long as sync.
+func (d *Delays) Answered(now, sent clock.Time, sync time.Duration) {
+	if sent <= d.answered || sent > d.probed {
+		return
+	}
+	d.answered, d.owedSince = sent, sent
+	if sent == d.probed {
+		d.owedSince = 0
+	}
+	trip := max(now.Sub(sent), 1)
+	d.distance = min(cmp.Or(d.distance, trip), trip)
+	d.longest = max(d.longest, trip-d.distance)
+	d.sync = min(cmp.Or(d.sync, sync), sync)
+	if len(d.queues) < maxSamples {
+		d.queues = append(d.queues, trip-d.distance)
+	}
+}
+
+// Speed returns the verdict as of the last window.
+func (d *Delays) Speed() Speed { return d.speed }
+
+// A Subject is a peer as Compare needs it.
+type Subject struct {
+	*Delays
+	// Weight is how many ranges it shares with the observer. So nodes that have just joined,
+	// and have nothing to do, do not set the standard.
+	Weight int
+	// HeardAt is when its last heartbeat arrived. A node that is paused is neither slow nor
+	// prompt: one pause must count once, and a long one is for liveness to deal with.
+	HeardAt clock.Time
+
+	queue                 time.Duration // The window's figure.
+	factor                time.Duration // By which its queue must exceed the usual one.
+	usualQueue, usualSync time.Duration // Among the other peers; zero if none was measured.
+}
+
+// Commits is an observer's measure of its own writes in one window. Admission control keeps an
+// overload's queues in clients and sockets, where no probe meets them, so only these show it.
+// The zero Commits is ready for use, and Note is safe for concurrent use.
+type Commits struct {
+	// CPU is the share of its cores that the observer has lately used. Only its loop sets it.
+	CPU float64
+
+	excess   atomic.Int64 // How many more were late than prompt.
+	distance atomic.Int64 // A time.Duration: that of the farthest peer.
+}
+
+// Note takes in how long the observer took to commit an entry.
+func (c *Commits) Note(took time.Duration) {
+	if took > time.Duration(c.distance.Load())+longQueue/4 {
+		c.excess.Add(1)
+	} else {
+		c.excess.Add(-1)
+	}
+}
+
+// Compare ends the window that began at since, and brings the verdict on each of an
+// observer's peers up to date. It reorders them. An observer whose own commits were mostly late
+// finds no peer late: it is overloaded, and has no room for their leaders.
+func Compare(since, now clock.Time, peers []Subject, own *Commits) {
+	var farthest time.Duration
+	for i := range peers {
+		peers[i].sumUp(now)
+		farthest = max(farthest, peers[i].distance)
+	}
+	own.distance.Store(int64(farthest))
+	overloaded := own.excess.Swap(0) > 0
+	roomy := own.CPU*float64(len(peers)+1) <= mostCPU*float64(len(peers))
+	findUsual(peers, func(p Subject) time.Duration { return p.queue }, func(p *Subject, d time.Duration) { p.usualQueue = d })
+	findUsual(peers, func(p Subject) time.Duration { return p.sync }, func(p *Subject, d time.Duration) { p.usualSync = d })
+	relieving := slices.ContainsFunc(peers, func(p Subject) bool { return p.latelySlow(now) })
+	for _, p := range peers {
+		p.factor = lateFactor
+		if relieving && !p.latelySlow(now) {
+			p.factor *= lateFactor
+		}
+		if p.speed != Prompt {
+			p.slowAt = now
+		}
+		if p.HeardAt >= since {
+			p.judge(overloaded, roomy)
+		}
+		p.queues, p.longestBefore, p.longest, p.sync = p.queues[:0], p.longest, 0, 0
+	}
+}
+
+func (d *Delays) latelySlow(now clock.Time) bool {
+	return d.slowAt != 0 && now.Sub(d.slowAt) < reliefTime
+}
+
+// sumUp sets queue to the window's 90th percentile, since a node that lacks CPU for a quarter
+// of the time has an ordinary median. A probe counts unanswered if a heartbeat has passed it.
+func (p *Subject) sumUp(now clock.Time) {
+	if n := len(p.queues); n > 0 {
+		slices.Sort(p.queues)
+		p.queue = max(p.queues[n*9/10], 1)
+	}
+	if p.Owed() && p.HeardAt.Sub(p.owedSince) > p.distance {
+		waited := now.Sub(p.owedSince) - p.distance
+		p.queue, p.longest = max(p.queue, waited), max(p.longest, waited)
+	}
+}
+
+// findUsual gives each peer the weighted median of a figure among the others, leaving out
+// those for which it is zero. Of two that weigh the same it takes the quicker.
+func findUsual(peers []Subject, of func(Subject) time.Duration, set func(*Subject, time.Duration)) {
+	slices.SortStableFunc(peers, func(a, b Subject) int { return cmp.Compare(of(a), of(b)) })
+	for len(peers) > 0 && of(peers[0]) == 0 {
+		peers = peers[1:]
+	}
+	total := 0
+	for _, p := range peers {
+		total += p.Weight
+	}
+	for i := range peers {
+		for j, below := 0, 0; 2*below < total-peers[i].Weight; j++ {
+			if j != i {
+				set(&peers[i], of(peers[j]))
+				below += peers[j].Weight
+			}
+		}
+	}
+}
+
+func (p Subject) judge(overloaded, roomy bool) {
+	usualQueue, usualSync := cmp.Or(p.usualQueue, p.queue), cmp.Or(p.usualSync, p.sync)
+	long := !overloaded && p.longest > longQueue && p.longest > grossFactor*usualQueue
+	// Nodes whose own queues are half way to long have no room for more leaders.
+	late := roomy && usualQueue < longQueue/2 && p.queue > max(p.factor*usualQueue, usualQueue+lateMargin)
+	switch {
+	case overloaded:
+		p.score--
+	case long && p.longest > p.longestBefore: // The queue that a pause has left only shrinks.
+		p.score += longScore
+	case long, late, p.sync > grossFactor*max(usualSync, lateMargin):
+		p.score++
+	default:
+		p.score--
+	}
+	p.score = min(max(p.score, 0), slowScore)
+	switch {
+	case p.score == 0 || (p.speed == Prompt && p.score < slowScore):
+		p.speed = Prompt
+	case long && p.longest > Backlog:
+		p.speed = Backlogged
+	case p.score >= slowScore-1:
+		p.speed = Slow
+	default:
+		p.speed = Recovering
+	}
+}

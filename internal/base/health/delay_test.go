@@ -1,0 +1,108 @@
+package health
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+)
+
+// A fakePeer answers every probe alike.
+type fakePeer struct {
+	distance, queue, sync time.Duration
+	weight                int
+}
+
+// observe probes the peers for some seconds, and returns the verdicts.
+func observe(peers ...fakePeer) []Speed { return observeCommitting(0, peers...) }
+
+// observeCommitting is observe for an observer whose own entries take so long to commit.
+func observeCommitting(took time.Duration, peers ...fakePeer) []Speed {
+	return observeBusy(0, took, peers...)
+}
+
+// observeBusy is observeCommitting for an observer that uses a share of its cores.
+func observeBusy(cpu float64, took time.Duration, peers ...fakePeer) (speeds []Speed) {
+	own := Commits{CPU: cpu}
+	const window = 200 * time.Millisecond
+	delays, now := make([]Delays, len(peers)), clock.Time(time.Hour)
+	for n := range 20 {
+		var subjects []Subject
+		for i, p := range peers {
+			trip := p.distance + time.Duration(min(n, 1))*p.queue // It is idle at first.
+			delays[i].Probed(now)
+			delays[i].Answered(now.Add(trip), now, p.sync)
+			subjects = append(subjects, Subject{Delays: &delays[i], Weight: p.weight, HeardAt: now})
+		}
+		own.Note(took)
+		Compare(now, now.Add(window), subjects, &own)
+		now = now.Add(window)
+	}
+	for i := range delays {
+		speeds = append(speeds, delays[i].Speed())
+	}
+	return speeds
+}
+
+func TestRelievingASlowPeerIsNoReasonToBeSlow(t *testing.T) {
+	const ms = time.Millisecond
+	well, busier := fakePeer{ms, 4 * ms, ms, 100}, fakePeer{ms, 12 * ms, ms, 100}
+	if got := observe(well, well, well, busier); got[3] != Slow {
+		t.Errorf("alone, it is %v", got[3])
+	}
+	// The last peer's long queue is noticed first.
+	if got := observe(well, well, well, busier, fakePeer{ms, 150 * ms, ms, 100}); got[3] != Prompt || got[4] != Slow {
+		t.Errorf("beside a slower one, the verdicts are %v", got)
+	}
+}
+
+func TestABusyObserverMindsOnlyLongQueues(t *testing.T) {
+	const ms = time.Millisecond
+	well, weak, starved := fakePeer{ms, 2 * ms, ms, 100}, fakePeer{ms, 15 * ms, ms, 100}, fakePeer{ms, 150 * ms, ms, 100}
+	got := []Speed{observeBusy(0.4, 0, well, weak)[1], observeBusy(0.6, 0, well, weak)[1], observeBusy(0.6, 0, well, starved)[1]}
+	if want := []Speed{Slow, Prompt, Slow}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestAPeerIsSlowOnlyBesideTheOthers(t *testing.T) {
+	const ms = time.Millisecond
+	queues := func(queue time.Duration) fakePeer { return fakePeer{ms, queue, ms, 100} }
+	syncs := func(sync time.Duration) fakePeer { return fakePeer{ms, ms, sync, 100} }
+	joiner := fakePeer{ms, 0, ms, 5}
+	for name, tc := range map[string]struct {
+		peers []fakePeer
+		want  Speed // Of the last.
+	}{
+		"mildly slow":               {[]fakePeer{queues(2 * ms), queues(6 * ms)}, Slow},
+		"backlogged":                {[]fakePeer{queues(2 * ms), queues(450 * ms)}, Backlogged},
+		"one of two slow ones":      {[]fakePeer{queues(ms), queues(ms), queues(9 * ms), queues(9 * ms)}, Slow},
+		"the main partner":          {[]fakePeer{joiner, queues(150 * ms)}, Slow},
+		"a slow disk":               {[]fakePeer{syncs(ms), syncs(100 * ms)}, Slow},
+		"a disk busy with a move":   {[]fakePeer{syncs(ms), syncs(15 * ms)}, Prompt},
+		"all disks stalled":         {[]fakePeer{syncs(time.Second), syncs(2 * time.Second)}, Prompt},
+		"the longest in overload":   {[]fakePeer{queues(60 * ms), queues(190 * ms)}, Prompt},
+		"busy among idle ones":      {[]fakePeer{queues(0), queues(0), queues(2 * ms)}, Prompt},
+		"far away":                  {[]fakePeer{queues(ms), {80 * ms, ms, ms, 100}}, Prompt},
+		"loaded beside new nodes":   {[]fakePeer{joiner, joiner, joiner, queues(8 * ms), queues(9 * ms)}, Prompt},
+		"with none to compare with": {[]fakePeer{queues(150 * ms)}, Prompt},
+	} {
+		got := observe(tc.peers...)
+		if got[len(got)-1] != tc.want || (tc.want == Prompt && slices.Max(got) != Prompt) {
+			t.Errorf("%s: the verdicts are %v, and the last should be %v", name, got, tc.want)
+		}
+	}
+}
+
+func TestAnOverloadedObserverAccusesNobody(t *testing.T) {
+	const ms = time.Millisecond
+	for _, queue := range []time.Duration{30 * ms, 150 * ms} {
+		if got := observeCommitting(60*ms, fakePeer{ms, 8 * ms, ms, 100}, fakePeer{ms, queue, ms, 100}); slices.Max(got) != Prompt {
+			t.Errorf("with a queue of %v the verdicts are %v", queue, got)
+		}
+	}
+	if got := observeCommitting(85*ms, fakePeer{80 * ms, ms, ms, 100}, fakePeer{80 * ms, 30 * ms, ms, 100}); got[1] != Slow {
+		t.Errorf("commits that are only far away count as overload: %v", got)
+	}
+}

@@ -1,0 +1,105 @@
+package wire
+
+import (
+	"fmt"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// Version numbers every encoding in this package. It is sent once on each
+// connection, ahead of the Hello.
+const Version = 3
+
+// A ClusterID is drawn at random when a cluster is founded. Zero means none.
+type ClusterID uint64
+
+func (id ClusterID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// A Lane is what a connection is for. Traffic that must not wait behind other
+// traffic has a lane of its own.
+type Lane uint8
+
+const (
+	LaneClient   Lane = iota + 1 // Requests and Locates.
+	LaneRaft                     // Messages that have no lane of their own.
+	LaneBeat                     // Beats.
+	LaneSnapshot                 // An Offer, and the data that follows it.
+	LaneControl                  // HTTP.
+	LaneAnswer                   // Answers to forwarded reads, which must not delay replication.
+)
+
+// BetweenNodes reports whether only members of the cluster may use l.
+func (l Lane) BetweenNodes() bool { return l != LaneClient && l != LaneControl }
+
+// A Hello opens a connection. Clients leave zero the IDs that they do not know. From
+// is set on the client lane if a node is passing on its own clients' requests.
+type Hello struct {
+	Lane     Lane
+	Cluster  ClusterID
+	From, To ranges.NodeID
+
+	// History is a node's account of its disk's past, for the other to check.
+	// It is a string so that a Hello owns it and can be compared.
+	History string
+}
+
+// Append appends h's encoding to b.
+func (h Hello) Append(b []byte) []byte {
+	b = codec.AppendUint(b, h.Lane)
+	b = codec.AppendUint(b, h.Cluster)
+	b = codec.AppendUint(codec.AppendUint(b, h.From), h.To)
+	return codec.AppendBytes(b, h.History)
+}
+
+// ReadHello reads a hello.
+func ReadHello(r *codec.Reader) Hello {
+	h := Hello{
+		Lane:    codec.Uint[Lane](r),
+		Cluster: codec.Uint[ClusterID](r),
+		From:    codec.Uint[ranges.NodeID](r),
+		To:      codec.Uint[ranges.NodeID](r),
+		History: string(r.Bytes()),
+	}
+	if h.Lane < LaneClient || h.Lane > LaneAnswer {
+		r.Fail()
+	}
+	return h
+}
+
+// A Welcome answers a Hello.
+type Welcome struct {
+	Refusal string // Why the connection is about to close; empty if it is accepted.
+	Cluster ClusterID
+	Node    ranges.NodeID
+	Clock   clock.Time // A reading to derive Request.Since and Deadline from.
+
+	// Disowned says that the refusal is of Hello.History: the dialer's disk has
+	// forgotten something that this node has seen it do.
+	Disowned bool
+
+	// History is as in Hello, for the Raft lane, on which both nodes send.
+	History string
+}
+
+// Append appends w's encoding to b.
+func (w Welcome) Append(b []byte) []byte {
+	b = codec.AppendBytes(b, w.Refusal)
+	b = codec.AppendUint(b, w.Cluster)
+	b = codec.AppendInt(codec.AppendUint(b, w.Node), w.Clock)
+	return codec.AppendBytes(codec.AppendBool(b, w.Disowned), w.History)
+}
+
+// ReadWelcome reads a welcome.
+func ReadWelcome(r *codec.Reader) Welcome {
+	return Welcome{
+		Refusal: string(r.Bytes()),
+		Cluster: codec.Uint[ClusterID](r),
+		Node:    codec.Uint[ranges.NodeID](r),
+		Clock:   clock.Time(r.Int()),
+
+		Disowned: r.Bool(),
+		History:  string(r.Bytes()),
+	}
+}

@@ -1,0 +1,133 @@
+package wire
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// A Kind says which fields of a Message are set.
+type Kind uint8
+
+const (
+	// KindRaft carries Raft, and Extra.
+	KindRaft Kind = iota + 1
+	// KindSeek says that the sender has no leader, and will lead no term up to
+	// Extra.Term. It is how a replica that cannot campaign frees its followers.
+	KindSeek
+	// KindAbsent says that the sender has no data and has not been removed, and so asks
+	// for a snapshot. If it has a log, Extra has its term and where that log begins.
+	KindAbsent
+	// KindRemoved carries Desc as proof that the addressee has been removed.
+	KindRemoved
+
+	// The other kinds pass between nodes, and name no replica.
+
+	KindBeat    // Carries Beat.
+	KindForward // Carries Forward, with a Request.
+	KindAnswer  // Carries Forward, with a Response.
+	KindProbe   // Carries Probe.
+)
+
+// A Message goes from one node to another. The connection vouches for both
+// NodeIDs. Messages may be lost, late or repeated, and are immutable once sent.
+type Message struct {
+	Kind     Kind
+	Range    ranges.RangeID
+	From, To ranges.ReplicaID
+	Raft     *raftpb.Message // Its From and To equal the ones above.
+	Extra    Extra
+	Desc     *ranges.Descriptor
+	Beat     *Beat
+	Forward  *Forward
+	Probe    *Probe
+}
+
+// Extra is what replicas must tell each other that Raft's messages leave out.
+type Extra struct {
+	// Hold is the last entry that every replica has, so that those after it
+	// should be kept. Leaders send it and followers repeat it.
+	Hold ranges.Index
+
+	// From followers: their progress, and the promise that they stand under.
+	Applied ranges.Index
+	Epoch   Epoch
+
+	// Warm asks a follower to cache the range, since it is to lead. From a follower it says that it has.
+	Warm bool
+
+	// With votes and seeks: the sender's true term, and its last committed entry.
+	Term       ranges.Term
+	Commit     ranges.Index
+	CommitTerm ranges.Term
+}
+
+// A Boot counts the starts of one store.
+type Boot uint32
+
+// An Epoch names one unbroken stretch of one node's support for another. Epochs
+// only grow, also across restarts. Zero means no support.
+type Epoch uint64
+
+// A Beat is all that two idle nodes say to each other, however many ranges they
+// share. It asks for support, and gives it.
+type Beat struct {
+	Boot     Boot
+	Sent     clock.Time // The sender's clock. Greater in each beat of one boot.
+	Healthy  bool       // The sender's disk is moving, so it deserves support.
+	Stalled  bool       // It is not. A sender that wants no support says neither.
+	Full     bool       // The sender's disk has no room for more data.
+	Abstains bool       // The sender would rather not lead: it is slow, or its followers ignored it.
+	Urgent   bool       // Answer now, not at the next interval.
+
+	// Stopping says that the sender is shutting down, and will lead nothing more.
+	Stopping bool
+
+	// Finds is how promptly the receiver answers the sender's probes.
+	Finds health.Speed
+
+	// LowReserve says that a full sender has also used half of its reserve.
+	LowReserve bool
+
+	// OverSessionBudget asks the leaders of the sender's replicas to forget sessions sooner.
+	OverSessionBudget bool
+
+	// Synced is how far the sender's log is durable. Peers remember it, to tell
+	// later whether the sender has come back with an older disk.
+	Synced uint64
+
+	// The latest beat heard from the receiver, and the support given for it.
+	EchoBoot Boot
+	Echo     clock.Time
+	Epoch    Epoch
+}
+
+// A Probe times a peer. Unlike a Beat, it waits in the same queues as Raft's messages.
+type Probe struct {
+	Sent   clock.Time // On the clock of the node that asks.
+	Answer bool
+	Sync   time.Duration // In an answer: how long the log's latest sync took, or has taken.
+}
+
+// A Forward is a client's request passed on to the leader, or its answer.
+type Forward struct {
+	Boot       Boot   // Of the node that forwards.
+	Token      uint64 // Greater in each forward of one boot.
+	LeaderBoot Boot   // The boot whose clock the request's times are on.
+	Request    *Request
+	Response   *Response
+}
+
+// An Offer asks a node to take a snapshot of a range, as replica To.
+type Offer struct {
+	Desc        *ranges.Descriptor // The sender's. It lists both replicas.
+	From, To    ranges.Replica
+	Applied     ranges.Index // The snapshot will be at least this recent.
+	AppliedTerm ranges.Term  // Of that entry.
+	Bytes       int64        // An estimate.
+	Priority    ranges.Priority
+}

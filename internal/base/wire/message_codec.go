@@ -1,0 +1,309 @@
+package wire
+
+import (
+	"bytes"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// Size estimates the memory that m keeps alive, for bounding queues.
+func (m *Message) Size() int {
+	const perMessage, perItem = 256, 96
+	size := perMessage
+	for _, e := range m.Raft.GetEntries() {
+		size += perItem + len(e.Data)
+	}
+	if f := m.Forward; f != nil && f.Request != nil {
+		size += f.Request.Size()
+	} else if f != nil && f.Response != nil {
+		size += len(f.Response.Value)
+		for _, pair := range f.Response.Pairs {
+			size += perItem + len(pair.Key) + len(pair.Value)
+		}
+	}
+	return size
+}
+
+// Append appends m's encoding to b.
+func (m *Message) Append(b []byte) []byte {
+	b = codec.AppendUint(b, m.Kind)
+	switch m.Kind {
+	case KindBeat:
+		return m.Beat.append(b)
+	case KindProbe:
+		return codec.AppendInt(codec.AppendBool(codec.AppendInt(b, m.Probe.Sent), m.Probe.Answer), m.Probe.Sync)
+	case KindForward:
+		return m.Forward.Request.Append(m.Forward.appendHeader(b))
+	case KindAnswer:
+		return m.Forward.Response.Append(m.Forward.appendHeader(b))
+	}
+	b = codec.AppendUint(b, m.Range)
+	b = codec.AppendUint(b, m.From)
+	b = codec.AppendUint(b, m.To)
+	b = m.Extra.append(b)
+	switch m.Kind {
+	case KindRaft:
+		b = appendRaft(b, m.Raft)
+	case KindRemoved:
+		b = m.Desc.Append(b)
+	}
+	return b
+}
+
+// ReadMessage reads a message. Nothing in it aliases the input.
+func ReadMessage(r *codec.Reader) Message {
+	m := Message{Kind: codec.Uint[Kind](r)}
+	switch m.Kind {
+	case KindRaft, KindSeek, KindAbsent, KindRemoved:
+		m.readBetweenReplicas(r)
+	case KindBeat:
+		m.Beat = readBeat(r)
+	case KindProbe:
+		m.Probe = &Probe{Sent: clock.Time(r.Int()), Answer: r.Bool(), Sync: time.Duration(r.Int())}
+	case KindForward:
+		m.Forward = readForwardHeader(r)
+		q := ReadRequest(r)
+		if q.Validate() != nil {
+			r.Fail()
+		}
+		detach(&q.Key, &q.Value, &q.Expected, &q.End)
+		m.Forward.Request = &q
+	case KindAnswer:
+		m.Forward = readForwardHeader(r)
+		p := ReadResponse(r)
+		detach(&p.Value, &p.Resume)
+		for i := range p.Pairs {
+			detach(&p.Pairs[i].Key, &p.Pairs[i].Value)
+		}
+		m.Forward.Response = &p
+	default:
+		r.Fail()
+	}
+	return m
+}
+
+func detach(slices ...*[]byte) {
+	for _, s := range slices {
+		*s = bytes.Clone(*s)
+	}
+}
+
+func (m *Message) readBetweenReplicas(r *codec.Reader) {
+	m.Range = codec.Uint[ranges.RangeID](r)
+	m.From = codec.Uint[ranges.ReplicaID](r)
+	m.To = codec.Uint[ranges.ReplicaID](r)
+	m.Extra = readExtra(r)
+	if m.Range == 0 || m.From == 0 || m.To == 0 {
+		r.Fail()
+	}
+	switch m.Kind {
+	case KindRaft:
+		m.Raft = readRaft(r, m.From, m.To)
+	case KindRemoved:
+		if m.Desc = ranges.ReadDescriptor(r); m.Desc.ID != m.Range {
+			r.Fail()
+		}
+	}
+}
+
+func (e *Extra) append(b []byte) []byte {
+	b = codec.AppendUint(b, e.Hold)
+	b = codec.AppendUint(b, e.Applied)
+	b = codec.AppendUint(b, e.Epoch)
+	b = codec.AppendBool(b, e.Warm)
+	b = codec.AppendUint(b, e.Term)
+	b = codec.AppendUint(b, e.Commit)
+	return codec.AppendUint(b, e.CommitTerm)
+}
+
+func readExtra(r *codec.Reader) Extra {
+	return Extra{
+		Hold:       codec.Uint[ranges.Index](r),
+		Applied:    codec.Uint[ranges.Index](r),
+		Epoch:      codec.Uint[Epoch](r),
+		Warm:       r.Bool(),
+		Term:       codec.Uint[ranges.Term](r),
+		Commit:     codec.Uint[ranges.Index](r),
+		CommitTerm: codec.Uint[ranges.Term](r),
+	}
+}
+
+func (t *Beat) append(b []byte) []byte {
+	b = codec.AppendUint(b, t.Boot)
+	b = codec.AppendInt(b, t.Sent)
+	b = codec.AppendBool(b, t.Healthy)
+	b = codec.AppendBool(b, t.Stalled)
+	b = codec.AppendBool(b, t.Full)
+	b = codec.AppendBool(b, t.Abstains)
+	b = codec.AppendBool(b, t.Urgent)
+	b = codec.AppendUint(b, t.Synced)
+	b = codec.AppendUint(b, t.Finds)
+	b = codec.AppendBool(b, t.LowReserve)
+	b = codec.AppendBool(b, t.OverSessionBudget)
+	b = codec.AppendBool(b, t.Stopping)
+	b = codec.AppendUint(b, t.EchoBoot)
+	b = codec.AppendInt(b, t.Echo)
+	return codec.AppendUint(b, t.Epoch)
+}
+
+func readBeat(r *codec.Reader) *Beat {
+	return &Beat{
+		Boot:     codec.Uint[Boot](r),
+		Sent:     clock.Time(r.Int()),
+		Healthy:  r.Bool(),
+		Stalled:  r.Bool(),
+		Full:     r.Bool(),
+		Abstains: r.Bool(),
+		Urgent:   r.Bool(),
+		Synced:   codec.Uint[uint64](r),
+		Finds:    codec.Uint[health.Speed](r),
+
+		LowReserve:        r.Bool(),
+		OverSessionBudget: r.Bool(),
+		Stopping:          r.Bool(),
+
+		EchoBoot: codec.Uint[Boot](r),
+		Echo:     clock.Time(r.Int()),
+		Epoch:    codec.Uint[Epoch](r),
+	}
+}
+
+func (f *Forward) appendHeader(b []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(b, f.Boot), f.Token), f.LeaderBoot)
+}
+
+func readForwardHeader(r *codec.Reader) *Forward {
+	return &Forward{Boot: codec.Uint[Boot](r), Token: codec.Uint[uint64](r), LeaderBoot: codec.Uint[Boot](r)}
+}
+
+// betweenPeers reports whether one replica may send another a message of type t.
+// The other types would let a peer propose, campaign or restore on its behalf.
+func betweenPeers(t raftpb.MessageType) bool {
+	switch t {
+	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVote,
+		raftpb.MsgPreVoteResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgTimeoutNow:
+		return true
+	}
+	return false
+}
+
+func appendRaft(b []byte, m *raftpb.Message) []byte {
+	b = codec.AppendUint(b, uint32(m.GetType()))
+	b = codec.AppendUint(b, m.GetTerm())
+	b = codec.AppendUint(b, m.GetLogTerm())
+	b = codec.AppendUint(b, m.GetIndex())
+	b = codec.AppendUint(b, m.GetCommit())
+	b = codec.AppendBool(b, m.GetReject())
+	b = codec.AppendUint(b, m.GetRejectHint())
+	b = codec.AppendBytes(b, m.GetContext())
+	b = codec.AppendCount(b, len(m.GetEntries()))
+	for _, e := range m.GetEntries() {
+		b = codec.AppendUint(b, e.GetIndex()-m.GetIndex())
+		b = codec.AppendUint(b, e.GetTerm())
+		b = codec.AppendUint(b, uint32(e.GetType()))
+		b = codec.AppendBytes(b, e.GetData())
+	}
+	return b
+}
+
+// A raftMessage holds a message with everything that it points to, so that one
+// allocation does the work of eleven.
+type raftMessage struct {
+	raftpb.Message
+	from, to, term, logTerm, index, commit, rejectHint uint64
+
+	onlyEntry [1]*raftpb.Entry
+	kind      raftpb.MessageType
+	reject    bool
+}
+
+// A raftEntry does the same for an entry. Entries do not share an allocation,
+// with each other or their message, because the log keeps each for its own time.
+type raftEntry struct {
+	raftpb.Entry
+	term, index uint64
+	kind        raftpb.EntryType
+}
+
+func readRaft(r *codec.Reader, from, to ranges.ReplicaID) *raftpb.Message {
+	m := &raftMessage{
+		from:       uint64(from),
+		to:         uint64(to),
+		kind:       raftpb.MessageType(codec.Uint[uint8](r)),
+		term:       codec.Uint[uint64](r),
+		logTerm:    codec.Uint[uint64](r),
+		index:      codec.Uint[uint64](r),
+		commit:     codec.Uint[uint64](r),
+		reject:     r.Bool(),
+		rejectHint: codec.Uint[uint64](r),
+	}
+	m.Type, m.From, m.To, m.Term, m.LogTerm = &m.kind, &m.from, &m.to, &m.term, &m.logTerm
+	m.Index, m.Commit, m.Reject, m.RejectHint = &m.index, &m.commit, &m.reject, &m.rejectHint
+	m.Context = bytes.Clone(readBytes(r))
+	n := r.Count()
+	// Raft takes a message without a term for its own, and skips every check.
+	if !betweenPeers(m.kind) || m.term == 0 || (n > 0 && m.kind != raftpb.MsgApp) {
+		r.Fail()
+	} else if n > 0 {
+		m.readEntries(r, n)
+	}
+	return &m.Message
+}
+
+func (m *raftMessage) readEntries(r *codec.Reader, n int) {
+	m.Entries = m.onlyEntry[:]
+	if n > 1 {
+		m.Entries = make([]*raftpb.Entry, n)
+	}
+	index, term := m.index, m.logTerm
+	for i := 0; i < n && r.Err() == nil; i++ {
+		e := &raftEntry{
+			index: m.index + codec.Uint[uint64](r),
+			term:  codec.Uint[uint64](r),
+			kind:  raftpb.EntryType(codec.Uint[uint8](r)),
+		}
+		e.Index, e.Term, e.Type, e.Data = &e.index, &e.term, &e.kind, bytes.Clone(readBytes(r))
+		if e.index != index+1 || e.index == 0 || e.term < term || e.term > m.term || e.kind > raftpb.EntryConfChangeV2 {
+			r.Fail()
+		}
+		m.Entries[i], index, term = &e.Entry, e.index, e.term
+	}
+}
+
+// Append appends o's encoding to b.
+func (o Offer) Append(b []byte) []byte {
+	b = o.Desc.Append(b)
+	for _, replica := range [...]ranges.Replica{o.From, o.To} {
+		b = codec.AppendUint(b, replica.ID)
+		b = codec.AppendUint(b, replica.Node)
+		b = codec.AppendUint(b, replica.Role)
+	}
+	b = codec.AppendUint(b, o.Applied)
+	b = codec.AppendUint(b, o.AppliedTerm)
+	return codec.AppendUint(codec.AppendInt(b, o.Bytes), o.Priority)
+}
+
+// ReadOffer reads an offer, and fails r unless its descriptor lists both replicas.
+func ReadOffer(r *codec.Reader) Offer {
+	o := Offer{Desc: ranges.ReadDescriptor(r)}
+	for _, replica := range [...]*ranges.Replica{&o.From, &o.To} {
+		replica.ID = codec.Uint[ranges.ReplicaID](r)
+		replica.Node = codec.Uint[ranges.NodeID](r)
+		replica.Role = codec.Uint[ranges.Role](r)
+		if listed, ok := o.Desc.Replica(replica.ID); !ok || listed.Node != replica.Node || replica.Role > ranges.Outgoing {
+			r.Fail()
+		}
+	}
+	o.Applied, o.AppliedTerm = codec.Uint[ranges.Index](r), codec.Uint[ranges.Term](r)
+	o.Bytes, o.Priority = r.Int(), codec.Uint[ranges.Priority](r)
+	if o.From.ID == o.To.ID || o.Bytes < 0 || o.Priority > ranges.Rescue {
+		r.Fail()
+	}
+	return o
+}

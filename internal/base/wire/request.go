@@ -1,0 +1,158 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// The limits that clients and nodes must agree on.
+const (
+	MaxKeyBytes   = 4 << 10
+	MaxValueBytes = 1 << 20
+
+	// ScanPageBytes ends a page of a scan; the pair that crosses it is included.
+	ScanPageBytes = 256 << 10
+
+	// RetryWindow is how long after its first attempt a write may be retried.
+	// Ranges remember outcomes for longer than this, unless memory is short.
+	RetryWindow = 60 * time.Second
+
+	// MaxChain is how many writes of one session may be unanswered at once.
+	MaxChain = 128
+
+	// MaxKeptValueBytes is the longest value that a range keeps for the retry of an OrderedGet.
+	MaxKeptValueBytes = 256
+)
+
+// An Op is what a request asks for.
+type Op uint8
+
+const (
+	Get Op = iota + 1
+	Scan
+	Put
+	Delete // Does not look, so it cannot say whether the key existed.
+	DeleteIfPresent
+	PutIfAbsent
+	PutIfPresent
+	CompareAndSet
+	Increment // On a decimal int64; a missing key counts as 0.
+
+	// OrderedGet is a Get that has a place in a chain, so that it sees the writes before it
+	// and none after it. It changes nothing, but is sent, logged and retried as a write is.
+	OrderedGet
+)
+
+// Writes reports whether op goes through the log.
+func (op Op) Writes() bool { return op >= Put }
+
+// Conditional reports whether applying op takes the key's value.
+func (op Op) Conditional() bool { return op >= DeleteIfPresent }
+
+// A SessionID is a random name for a series of writes to one range. Those that are
+// unanswered make a chain, and apply in order; the first of them is the chain's head.
+// Most chains are one write long. A range remembers the results from the head on.
+type SessionID uint64
+
+// A WriteID is the same in every attempt at one write, so that it applies once.
+//
+// Only the range that a write was sent to knows whether it applied. So while any attempt
+// has not been refused, the client must retry at that range, even if the key has moved.
+type WriteID struct {
+	Session SessionID
+	Seq     uint64 // From 1, and one more for each new write of the session. Never reused.
+}
+
+// A Request is one attempt at one operation. Whoever is handed a Request may
+// keep its slices.
+type Request struct {
+	Op       Op
+	Range    ranges.RangeID // No node passes a request to another range.
+	Key      []byte         // For Scan, the first key.
+	Value    []byte
+	Expected []byte // CompareAndSet.
+	Delta    int64  // Increment.
+	End      []byte // Scan: the bound, exclusive; empty for none.
+	Limit    uint32 // Scan: the most pairs; zero for as many as fit a page.
+
+	ID WriteID // Writes only.
+
+	// Unanswered counts the writes before this one in its chain, so the head's number is
+	// ID.Seq less this. A write that is not the head applies only after the one before it.
+	Unanswered uint16
+
+	// Since is no later than the sending of the write's oldest attempt that has not been
+	// refused. By it a range tells a new session from one that it has forgotten.
+	// Deadline is the last moment at which a write may enter the log, or a read that has
+	// had to wait may begin.
+	//
+	// Both are on the receiving node's own clock. The sender derives them from a
+	// reading that the node gave it, and errs early.
+	Since, Deadline clock.Time
+
+	// Forward asks a follower to pass the request on to the leader, once.
+	Forward bool
+}
+
+// A Code is how an attempt ended.
+type Code uint8
+
+const (
+	// Final answers.
+	OK         Code = iota
+	No              // The key is missing, or the condition does not hold.
+	NotInteger      // Increment met a value that is not one, or would overflow.
+	Invalid         // The request is malformed or too large; see Detail.
+	Denied          // The client's role does not allow it.
+
+	// Refusals: this attempt was not and will not be applied.
+	NotLeader   // Try Route.Leader, if there is one.
+	WrongRange  // The node has no replica of the range.
+	Unavailable // The range cannot reach a majority.
+	Overloaded  // Back off.
+	DiskFull    // Only reads and deletes are taken until there is room.
+	Expired     // Deadline has passed.
+
+	// Unknown means that this attempt may yet apply. A later refusal of another
+	// attempt does not change that; only a final answer or Moved does.
+	Unknown
+
+	// Moved says that a split has given the key to another range; see Route. It is the
+	// one refusal that speaks for every attempt: none of them applied here, or ever will.
+	Moved
+
+	// Forgotten refuses a write that is so old that the range may have applied it and
+	// dropped its session since. If no other attempt is in doubt, a new one will do.
+	Forgotten
+
+	// OutOfOrder refuses a write because the one before it in its chain has not applied.
+	OutOfOrder
+
+	// ValueLost answers an OrderedGet that has had its turn, so that its chain goes on, but
+	// whose value was too long to keep or to send. No further attempt will bring it.
+	ValueLost
+
+	codeLimit
+)
+
+// Final reports whether c settles the operation.
+func (c Code) Final() bool { return c < NotLeader }
+
+// A Pair is a key and its value.
+type Pair struct{ Key, Value []byte }
+
+// A Response answers one Request.
+type Response struct {
+	Code   Code
+	Value  []byte // Get and OrderedGet.
+	Number int64  // Increment: the new value.
+	Pairs  []Pair // Scan.
+	Resume []byte // Scan: where to go on, in this range or the next; empty when End was reached.
+	Detail string // For people.
+
+	// Route is the answering replica's view of its range, sent with refusals. With
+	// Moved it is of the range that holds the key, if the node knows that.
+	Route *ranges.Route
+}

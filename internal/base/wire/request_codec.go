@@ -1,0 +1,212 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// MaxBoundBytes limits the bounds of a scan. The least key after a key is one
+// byte longer, and a scan must be able to go on from there.
+const MaxBoundBytes = MaxKeyBytes + 1
+
+// Size is the number of bytes that q's slices hold.
+func (q *Request) Size() int { return len(q.Key) + len(q.Value) + len(q.Expected) + len(q.End) }
+
+// Size is the number of bytes in the keys and values that p carries.
+func (p *Response) Size() int {
+	size := len(p.Value)
+	for _, pair := range p.Pairs {
+		size += len(pair.Key) + len(pair.Value)
+	}
+	return size
+}
+
+// Clone returns a copy of p whose keys and values share no memory with p's.
+func (p *Response) Clone() Response {
+	clone, space := *p, make([]byte, 0, p.Size())
+	keep := func(b []byte) []byte {
+		if len(b) == 0 {
+			return nil
+		}
+		space = append(space, b...)
+		return slices.Clip(space[len(space)-len(b):])
+	}
+	clone.Value, clone.Pairs, clone.Resume = keep(p.Value), slices.Clone(p.Pairs), slices.Clone(p.Resume)
+	for i, pair := range p.Pairs {
+		clone.Pairs[i] = Pair{Key: keep(pair.Key), Value: keep(pair.Value)}
+	}
+	return clone
+}
+
+// CheckSizes is the part of Validate that does not depend on routing: it checks
+// the op, and the lengths of keys and values.
+func (q *Request) CheckSizes() error {
+	keyLimit := MaxKeyBytes
+	if q.Op == Scan {
+		keyLimit = MaxBoundBytes
+	}
+	switch key, value := max(len(q.Key), len(q.End)), max(len(q.Value), len(q.Expected)); {
+	case q.Op < Get || q.Op > OrderedGet:
+		return fmt.Errorf("unknown operation %d", q.Op)
+	case key > keyLimit:
+		return fmt.Errorf("key of %d bytes is over the limit of %d", key, MaxKeyBytes)
+	case value > MaxValueBytes:
+		return fmt.Errorf("value of %d bytes is over the limit of %d", value, MaxValueBytes)
+	}
+	return nil
+}
+
+// Validate reports why a store must not be given q, if it must not.
+func (q *Request) Validate() error {
+	switch {
+	case q.Range == 0:
+		return errors.New("request names no range")
+	case q.Op.Writes() && (q.ID.Session == 0 || q.ID.Seq == 0):
+		return errors.New("write has no ID")
+	case q.Op.Writes() && uint64(q.Unanswered) >= min(q.ID.Seq, MaxChain):
+		return fmt.Errorf("write %d cannot follow %d unanswered ones", q.ID.Seq, q.Unanswered)
+	}
+	return q.CheckSizes()
+}
+
+func (op Op) hasValue() bool {
+	return op == Put || op == PutIfAbsent || op == PutIfPresent || op == CompareAndSet
+}
+
+// Append appends q's encoding to b, leaving out the fields that its op ignores.
+func (q *Request) Append(b []byte) []byte {
+	b = codec.AppendUint(b, q.Op)
+	b = codec.AppendBool(b, q.Forward)
+	b = codec.AppendUint(b, q.Range)
+	b = codec.AppendBytes(b, q.Key)
+	b = codec.AppendInt(b, q.Deadline)
+	if q.Op.Writes() {
+		b = codec.AppendFixed(b, q.ID.Session)
+		b = codec.AppendUint(b, q.ID.Seq)
+		b = codec.AppendUint(b, q.Unanswered)
+		b = codec.AppendInt(b, q.Deadline-q.Since)
+	}
+	if q.Op.hasValue() {
+		b = codec.AppendBytes(b, q.Value)
+	}
+	switch q.Op {
+	case Scan:
+		b = codec.AppendUint(codec.AppendBytes(b, q.End), q.Limit)
+	case CompareAndSet:
+		b = codec.AppendBytes(b, q.Expected)
+	case Increment:
+		b = codec.AppendInt(b, q.Delta)
+	}
+	return b
+}
+
+// ReadRequest reads a request, whose slices alias the input. It is left to
+// Validate to find fault with it, so that the sender can be told what is wrong.
+func ReadRequest(r *codec.Reader) Request {
+	q := Request{Op: codec.Uint[Op](r), Forward: r.Bool(), Range: codec.Uint[ranges.RangeID](r), Key: readBytes(r)}
+	q.Deadline = clock.Time(r.Int())
+	if q.Op.Writes() {
+		q.ID = WriteID{Session: SessionID(r.Fixed()), Seq: codec.Uint[uint64](r)}
+		q.Unanswered = codec.Uint[uint16](r)
+		q.Since = q.Deadline - clock.Time(r.Int())
+	}
+	if q.Op.hasValue() {
+		q.Value = readBytes(r)
+	}
+	switch q.Op {
+	case Scan:
+		q.End, q.Limit = readBytes(r), codec.Uint[uint32](r)
+	case CompareAndSet:
+		q.Expected = readBytes(r)
+	case Increment:
+		q.Delta = r.Int()
+	}
+	return q
+}
+
+// readBytes yields nil for no bytes, as an empty slice would keep the input alive.
+func readBytes(r *codec.Reader) []byte {
+	if b := r.Bytes(); len(b) > 0 {
+		return b
+	}
+	return nil
+}
+
+// A response says which of its fields follow. Most have one or none.
+const (
+	withValue uint8 = 1 << iota
+	withNumber
+	withPage
+	withDetail
+	withRoute
+	withUnknownField
+)
+
+// Append appends p's encoding to b.
+func (p *Response) Append(b []byte) []byte {
+	b = append(codec.AppendUint(b, p.Code), 0)
+	fields := len(b) - 1
+	if len(p.Value) > 0 {
+		b[fields] |= withValue
+		b = codec.AppendBytes(b, p.Value)
+	}
+	if p.Number != 0 {
+		b[fields] |= withNumber
+		b = codec.AppendInt(b, p.Number)
+	}
+	if len(p.Pairs) > 0 || len(p.Resume) > 0 {
+		b[fields] |= withPage
+		b = codec.AppendCount(b, len(p.Pairs))
+		for _, pair := range p.Pairs {
+			b = codec.AppendBytes(codec.AppendBytes(b, pair.Key), pair.Value)
+		}
+		b = codec.AppendBytes(b, p.Resume)
+	}
+	if p.Detail != "" {
+		b[fields] |= withDetail
+		b = codec.AppendBytes(b, p.Detail)
+	}
+	if p.Route != nil {
+		b[fields] |= withRoute
+		b = p.Route.Append(b)
+	}
+	return b
+}
+
+// ReadResponse reads a response, whose slices alias the input.
+func ReadResponse(r *codec.Reader) Response {
+	p := Response{Code: codec.Uint[Code](r)}
+	fields := codec.Uint[uint8](r)
+	if p.Code >= codeLimit || fields >= withUnknownField {
+		r.Fail()
+		return Response{}
+	}
+	if fields&withValue != 0 {
+		p.Value = readBytes(r)
+	}
+	if fields&withNumber != 0 {
+		p.Number = r.Int()
+	}
+	if fields&withPage != 0 {
+		if n := r.Count(); n > 0 {
+			p.Pairs = make([]Pair, n)
+		}
+		for i := range p.Pairs {
+			p.Pairs[i] = Pair{Key: readBytes(r), Value: readBytes(r)}
+		}
+		p.Resume = readBytes(r)
+	}
+	if fields&withDetail != 0 {
+		p.Detail = string(r.Bytes())
+	}
+	if fields&withRoute != 0 {
+		route := ranges.ReadRoute(r)
+		p.Route = &route
+	}
+	return p
+}

@@ -1,0 +1,89 @@
+// Package api is the administrative interface of a cluster: its operations,
+// their JSON, and both ends of their HTTP form.
+//
+// Fields may be added to the JSON, but never renamed or dropped: scripts read it.
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// A Cluster is everything that an operator can ask of a cluster, through any of
+// its nodes. Failures that a caller can act on are of type *Error.
+type Cluster interface {
+	// Init founds the cluster on this node. It returns once the nodes of the
+	// join list that are up have joined and, given three, hold a replica each.
+	Init(ctx context.Context) (Founded, error)
+
+	// Status, Ranges and Heat answer even when no planner can be reached, from
+	// what this node knows. Status.Stale says so.
+	Status(ctx context.Context) (Status, error)
+	// Ranges lists user ranges in key order.
+	Ranges(ctx context.Context, q RangeQuery) ([]Range, error)
+	// Heat sums neighbouring ranges into at most the given number of bands.
+	Heat(ctx context.Context, bands int) ([]Band, error)
+	// Timeline returns the recent samples, a second apart and oldest first.
+	Timeline(ctx context.Context) ([]Sample, error)
+	// Events returns recent history, oldest first.
+	Events(ctx context.Context, q EventQuery) ([]Event, error)
+	Moves(ctx context.Context) (Moves, error)
+	Settings(ctx context.Context) ([]Setting, error)
+
+	// Split returns when a range starts at each of the keys, which may come in
+	// any order. Repeating it is harmless. Give all keys in one call: that lets
+	// the ranges spread over the nodes before they multiply.
+	Split(ctx context.Context, keys []Key) (SplitResult, error)
+	// Move returns when the move has begun or, with Wait, when it is done. If it
+	// is abandoned while the caller waits, that is a Refused error.
+	Move(ctx context.Context, m MoveRequest) error
+	CancelMove(ctx context.Context, id ranges.RangeID) error
+	// PauseMoves stops or resumes balancing and drains. Repair goes on regardless.
+	PauseMoves(ctx context.Context, paused bool) error
+	// Drain marks a node to be emptied, or takes the mark back, and returns at
+	// once. The node's state becomes Removed when it holds nothing.
+	Drain(ctx context.Context, d DrainRequest) error
+	Set(ctx context.Context, name, value string) error
+	// Verify compares the checksums of each range's replicas at one log index.
+	Verify(ctx context.Context) (Verification, error)
+}
+
+// A Code says what a caller can do about an Error.
+type Code string
+
+const (
+	Invalid     Code = "invalid"     // The request makes no sense.
+	NotFound    Code = "not_found"   // It names a node or range that does not exist.
+	Refused     Code = "refused"     // The cluster's state forbids it.
+	Denied      Code = "denied"      // The caller's role forbids it.
+	Unfounded   Code = "unfounded"   // The node belongs to no cluster yet.
+	Unavailable Code = "unavailable" // Try again.
+)
+
+// An Error is a failure with a message for people, which says what to do next.
+type Error struct {
+	Code    Code   `json:"code"`
+	Message string `json:"error"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Errorf returns an *Error.
+func Errorf(code Code, format string, args ...any) error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// CodeOf returns the Code of err. A failure that has none, such as a broken
+// connection, is Unavailable. Nil has the empty Code.
+func CodeOf(err error) Code {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Code
+	}
+	if err != nil {
+		return Unavailable
+	}
+	return ""
+}

@@ -1,0 +1,203 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// A Dialer opens a connection that speaks HTTP to a node, securing it if need be.
+type Dialer func(ctx context.Context, addr string) (net.Conn, error)
+
+// A Client is a Cluster reached over HTTP. It tries its addresses in turn, once
+// each per call, and stays with the one that answered. Waiting for a node to
+// start is the caller's business: see CodeOf.
+type Client struct {
+	http    *http.Client
+	addrs   []string
+	current atomic.Int32
+}
+
+var _ Cluster = (*Client)(nil)
+
+// dialTimeout bounds the time lost on a paused node before the next is tried.
+const dialTimeout = 2 * time.Second
+
+// errNotSent marks failures after which a change is known not to have happened.
+var errNotSent = errors.New("cannot connect")
+
+// NewClient returns a client of the nodes at addrs, which are --listen
+// addresses if dial opens the transport's control connections. With a nil dial
+// they are plain --http addresses.
+func NewClient(addrs []string, dial Dialer) *Client {
+	if dial == nil {
+		dial = func(ctx context.Context, addr string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		}
+	}
+	return &Client{addrs: addrs, http: &http.Client{Transport: &http.Transport{
+		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+			defer cancel()
+			conn, err := dial(ctx, addr)
+			if err != nil {
+				return nil, fmt.Errorf("%w: %w", errNotSent, err)
+			}
+			return conn, nil
+		},
+		MaxIdleConnsPerHost: 8,
+		IdleConnTimeout:     20 * time.Second,
+	}}}
+}
+
+// Close drops the client's idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+func (c *Client) Init(ctx context.Context) (Founded, error) {
+	return post[Founded](ctx, c, "init", struct{}{})
+}
+
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return get[Status](ctx, c, "status", nil)
+}
+
+func (c *Client) Ranges(ctx context.Context, q RangeQuery) ([]Range, error) {
+	query := url.Values{"id": {number(q.ID)}}
+	if q.Key != nil {
+		query.Set("key", string(*q.Key))
+	}
+	return get[[]Range](ctx, c, "ranges", query)
+}
+
+func (c *Client) Heat(ctx context.Context, bands int) ([]Band, error) {
+	return get[[]Band](ctx, c, "heat", url.Values{"bands": {strconv.Itoa(bands)}})
+}
+
+func (c *Client) Timeline(ctx context.Context) ([]Sample, error) {
+	return get[[]Sample](ctx, c, "timeline", nil)
+}
+
+func (c *Client) Events(ctx context.Context, q EventQuery) ([]Event, error) {
+	query := url.Values{"range": {number(q.Range)}, "node": {number(q.Node)}, "limit": {strconv.Itoa(q.Limit)}}
+	return get[[]Event](ctx, c, "events", query)
+}
+
+func (c *Client) Moves(ctx context.Context) (Moves, error) {
+	return get[Moves](ctx, c, "moves", nil)
+}
+
+func (c *Client) Settings(ctx context.Context) ([]Setting, error) {
+	return get[[]Setting](ctx, c, "settings", nil)
+}
+
+func (c *Client) Split(ctx context.Context, keys []Key) (SplitResult, error) {
+	return post[SplitResult](ctx, c, "split", splitRequest{Keys: keys})
+}
+
+func (c *Client) Move(ctx context.Context, m MoveRequest) error {
+	return c.call(ctx, http.MethodPost, "move", m, nil)
+}
+
+func (c *Client) CancelMove(ctx context.Context, id ranges.RangeID) error {
+	return c.call(ctx, http.MethodPost, "moves/cancel", cancelRequest{Range: id}, nil)
+}
+
+func (c *Client) PauseMoves(ctx context.Context, paused bool) error {
+	return c.call(ctx, http.MethodPost, "moves/pause", pauseRequest{Paused: paused}, nil)
+}
+
+func (c *Client) Drain(ctx context.Context, d DrainRequest) error {
+	return c.call(ctx, http.MethodPost, "drain", d, nil)
+}
+
+func (c *Client) Set(ctx context.Context, name, value string) error {
+	return c.call(ctx, http.MethodPost, "settings", Setting{Name: name, Value: value}, nil)
+}
+
+func (c *Client) Verify(ctx context.Context) (Verification, error) {
+	return post[Verification](ctx, c, "verify", struct{}{})
+}
+
+func number[T ~uint32 | ~uint64](v T) string { return strconv.FormatUint(uint64(v), 10) }
+
+func get[T any](ctx context.Context, c *Client, path string, query url.Values) (T, error) {
+	var out T
+	err := c.call(ctx, http.MethodGet, path+"?"+query.Encode(), nil, &out)
+	return out, err
+}
+
+func post[T any](ctx context.Context, c *Client, path string, in any) (T, error) {
+	var out T
+	err := c.call(ctx, http.MethodPost, path, in, &out)
+	return out, err
+}
+
+func (c *Client) call(ctx context.Context, method, path string, in, out any) (err error) {
+	var body []byte
+	if in != nil {
+		if body, err = json.Marshal(in); err != nil {
+			return err
+		}
+	}
+	err = Errorf(Invalid, "no address given")
+	first := int(c.current.Load())
+	for i := range c.addrs {
+		at := (first + i) % len(c.addrs)
+		err = c.callAt(ctx, method, "http://"+c.addrs[at]+Prefix+path, body, out)
+		// A change that may have reached one node is not sent to a second.
+		harmless := method == http.MethodGet || errors.Is(err, errNotSent)
+		if code := CodeOf(err); code != Unfounded && (code != Unavailable || !harmless) {
+			c.current.Store(int32(at))
+			return err
+		}
+	}
+	return err
+}
+
+func (c *Client) callAt(ctx context.Context, method, target string, body []byte, out any) error {
+	req, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))
+	if err != nil {
+		return Errorf(Invalid, "bad address: %v", err)
+	}
+	req.Header.Set("Content-Type", "application/json")
+	resp, err := c.http.Do(req)
+	if urlErr, ok := errors.AsType[*url.Error](err); ok {
+		return urlErr.Err
+	} else if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return ReadError(resp)
+	}
+	if body, err = io.ReadAll(resp.Body); err != nil || out == nil {
+		return err
+	}
+	return json.Unmarshal(body, out)
+}
+
+// ReadError returns the error that a failed response carries.
+func ReadError(resp *http.Response) error {
+	text, _ := io.ReadAll(io.LimitReader(resp.Body, 64<<10))
+	e := new(Error)
+	if json.Unmarshal(text, e) == nil && e.Code != "" {
+		return e
+	}
+	code := Unavailable
+	if resp.StatusCode == http.StatusForbidden || resp.StatusCode == http.StatusUnauthorized {
+		code = Denied
+	}
+	return Errorf(code, "%s: %s", resp.Status, strings.TrimSpace(string(text)))
+}

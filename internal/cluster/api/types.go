@@ -1,0 +1,312 @@
+package api
+
+import (
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// Founded is the outcome of Init.
+type Founded struct {
+	Cluster string `json:"cluster"`
+	Nodes   int    `json:"nodes"`
+}
+
+// Status is the whole cluster at a glance.
+type Status struct {
+	Cluster string `json:"cluster"`
+	// Even is true only from a complete and current view. Uneven says why not.
+	Even   bool   `json:"even"`
+	Uneven string `json:"uneven,omitempty"`
+	// Stale says why the figures may be old or partial; empty when they are not.
+	Stale string `json:"stale,omitempty"`
+
+	// Ranges counts user ranges, and so do the figures of Nodes. Unavailable and
+	// UnderReplicated also count the system range.
+	Ranges          int `json:"ranges"`
+	Unavailable     int `json:"unavailable"`      // No leader, no live majority, or no commit while writes wait.
+	UnderReplicated int `json:"under_replicated"` // Fewer than three voters that keep up.
+	Waiting         int `json:"waiting"`          // Replicas on live nodes that have lost their data, and wait for a copy.
+
+	Planner     ranges.NodeID `json:"planner"` // Zero when there is none.
+	SystemRange *Range        `json:"system_range,omitempty"`
+	Moves       MoveCounts    `json:"moves"`
+	Nodes       []Node        `json:"nodes"` // By ID.
+}
+
+// Settled reports whether every range is known to have a leader and three voters that keep up.
+func (s Status) Settled() bool {
+	return s.Stale == "" && s.Ranges > 0 && s.Unavailable == 0 && s.UnderReplicated == 0 && s.Waiting == 0
+}
+
+// MoveCounts is the progress of replica moves. Done and Abandoned count from
+// the founding of the cluster.
+type MoveCounts struct {
+	Running     int     `json:"running"`
+	Remaining   int     `json:"remaining"` // An estimate of those not yet begun.
+	Done        int     `json:"done"`
+	Abandoned   int     `json:"abandoned"`
+	Stuck       int     `json:"stuck"`
+	Paused      bool    `json:"paused"`
+	PerS        float64 `json:"per_s"`
+	SecondsLeft float64 `json:"seconds_left"` // Zero when nothing remains, or nothing is advancing.
+
+	// These go from 0 to 1 as nodes that are below their shares get what they lacked
+	// when the moves began. A new planner starts them again.
+	ReplicasMoved float64 `json:"replicas_moved"`
+	RequestsMoved float64 `json:"requests_moved"`
+}
+
+// A NodeState is the planner's opinion of a node.
+type NodeState string
+
+const (
+	Live     NodeState = "live"
+	Suspect  NodeState = "suspect" // Silent or unable to replicate, but for less than dead-after.
+	Dead     NodeState = "dead"    // Its replicas are being replaced.
+	Draining NodeState = "draining"
+	Removed  NodeState = "removed" // Holds nothing, and will be given nothing.
+)
+
+// A Node is one store and its share of the work.
+type Node struct {
+	ID    ranges.NodeID `json:"id"`
+	Addr  string        `json:"addr"`
+	RESP  string        `json:"resp,omitempty"`
+	HTTP  string        `json:"http,omitempty"`
+	Zone  string        `json:"zone"`
+	State NodeState     `json:"state"`
+
+	Replicas   int     `json:"replicas"`
+	Leaders    int     `json:"leaders"`
+	Bytes      int64   `json:"bytes"`
+	WritesPerS float64 `json:"writes_per_s"` // Of the ranges that it leads.
+	ReadsPerS  float64 `json:"reads_per_s"`
+
+	// Missing is how many of its voters do not keep up, the system range's included.
+	Missing       int    `json:"missing"`
+	MissingReason string `json:"missing_reason,omitempty"`
+	// Abstains says that it leaves leading to others, because its followers lately did not acknowledge its entries.
+	Abstains bool `json:"abstains"`
+
+	Garbage    int     `json:"garbage"` // Removed replicas whose data is not yet deleted.
+	Slow       bool    `json:"slow"`    // Most of its peers find it much later than others, or did and its leaders are not back yet.
+	Full       bool    `json:"full"`    // Its disk is nearly full, so it takes no more replicas.
+	DiskFree   int64   `json:"disk_free"`
+	DiskTotal  int64   `json:"disk_total"`
+	CPU        float64 `json:"cpu"` // Cores in use.
+	Cores      int     `json:"cores"`
+	WriteP99Ms float64 `json:"write_p99_ms"`
+	ReadP99Ms  float64 `json:"read_p99_ms"`
+	// LongestSyncMs is the longest sync of its log between its last two reports.
+	LongestSyncMs float64 `json:"longest_sync_ms"`
+
+	Waiting int    `json:"waiting"` // Replicas that have lost their data, and wait for a copy.
+	Damage  Damage `json:"damage,omitzero"`
+	IO      IO     `json:"io,omitzero"`
+}
+
+// IO counts what a node has asked of its disk. Only differences between two readings
+// mean anything, and a restart of the node resets some of the counts.
+type IO struct {
+	ClientReads  int64 `json:"client_reads"`  // Gets and scans that the node has served.
+	AppliedBytes int64 `json:"applied_bytes"` // Keys and values written to its replicas.
+
+	// Reads of data files, including those that the page cache answered.
+	FileReads  int64 `json:"file_reads"`
+	FileReadUs int64 `json:"file_read_us"`
+
+	// The device that holds the data directory, whoever used it. These are zero
+	// where the system does not tell.
+	DiskReads        int64 `json:"disk_reads"`
+	DiskReadMs       int64 `json:"disk_read_ms"`
+	DiskReadBytes    int64 `json:"disk_read_bytes"`
+	DiskWrittenBytes int64 `json:"disk_written_bytes"`
+}
+
+// Counts returns the address of each count, in a fixed order.
+func (io *IO) Counts() [8]*int64 {
+	return [...]*int64{
+		&io.ClientReads, &io.AppliedBytes, &io.FileReads, &io.FileReadUs,
+		&io.DiskReads, &io.DiskReadMs, &io.DiskReadBytes, &io.DiskWrittenBytes,
+	}
+}
+
+// Damage is what a store has found wrong with its files. Findings in its data outlast
+// restarts, and those in its log do not.
+type Damage struct {
+	Count int       `json:"count"`
+	At    time.Time `json:"at"` // Of the latest finding, by the node's clock.
+	What  string    `json:"what"`
+}
+
+// A Range is one range, as its leader last reported it.
+type Range struct {
+	ID         ranges.RangeID    `json:"id"`
+	Start      Key               `json:"start"`
+	End        Key               `json:"end"` // Empty for no bound.
+	Generation ranges.Generation `json:"generation"`
+	Leader     ranges.NodeID     `json:"leader"` // Zero when there is none.
+	Bytes      int64             `json:"bytes"`
+	WritesPerS float64           `json:"writes_per_s"`
+	ReadsPerS  float64           `json:"reads_per_s"`
+	Replicas   []Replica         `json:"replicas"`
+}
+
+// A Replica is one copy of a range.
+type Replica struct {
+	ID   ranges.ReplicaID `json:"id"`
+	Node ranges.NodeID    `json:"node"`
+	Role string           `json:"role"` // voter, learner, incoming or outgoing.
+	// Missing says why a voter does not keep up; empty if it does.
+	Missing string `json:"missing,omitempty"`
+}
+
+// RangeOf returns the JSON form of a report.
+func RangeOf(r ranges.Report) Range {
+	replicas := make([]Replica, len(r.Desc.Replicas))
+	for i, rep := range r.Desc.Replicas {
+		replicas[i] = Replica{ID: rep.ID, Node: rep.Node, Role: rep.Role.String()}
+		if v := r.Voters.On(rep.Node); v.Missing() {
+			replicas[i].Missing = v.String()
+		}
+	}
+	return Range{
+		ID: r.Desc.ID, Start: Key(r.Desc.Span.Start), End: Key(r.Desc.Span.End),
+		Generation: r.Desc.Generation, Leader: r.Leader, Replicas: replicas,
+		Bytes: r.Bytes, WritesPerS: r.WritesPerS, ReadsPerS: r.ReadsPerS,
+	}
+}
+
+// A RangeQuery picks ranges. The zero query picks every user range.
+type RangeQuery struct {
+	Key *Key           // Only the range that holds this key.
+	ID  ranges.RangeID // Only this range, which may be the system range.
+}
+
+// A Band is a run of neighbouring ranges.
+type Band struct {
+	Start      Key     `json:"start"`
+	End        Key     `json:"end"`
+	Ranges     int     `json:"ranges"`
+	Moving     int     `json:"moving"`
+	Bytes      int64   `json:"bytes"`
+	WritesPerS float64 `json:"writes_per_s"`
+	ReadsPerS  float64 `json:"reads_per_s"`
+}
+
+// A Sample is one second of the whole cluster, with latency as nodes measure it.
+type Sample struct {
+	Time         time.Time `json:"time"`
+	WritesPerS   float64   `json:"writes_per_s"`
+	ReadsPerS    float64   `json:"reads_per_s"`
+	WriteP50Ms   float64   `json:"write_p50_ms"`
+	WriteP99Ms   float64   `json:"write_p99_ms"`
+	ReadP50Ms    float64   `json:"read_p50_ms"`
+	ReadP99Ms    float64   `json:"read_p99_ms"`
+	MovesRunning int       `json:"moves_running"`
+	MovesDone    int       `json:"moves_done"` // In this second.
+}
+
+// The kinds of Event.
+const (
+	EventMoveDone      = "move-done"
+	EventMoveAbandoned = "move-abandoned"
+	EventSplit         = "split"
+	EventNode          = "node"
+	EventSetting       = "setting"
+	EventPlanner       = "planner"
+)
+
+// An Event is one line of the cluster's history.
+type Event struct {
+	Time   time.Time      `json:"time"`
+	Kind   string         `json:"kind"`
+	Range  ranges.RangeID `json:"range,omitempty"`
+	Node   ranges.NodeID  `json:"node,omitempty"`
+	From   ranges.NodeID  `json:"from,omitempty"`
+	To     ranges.NodeID  `json:"to,omitempty"`
+	Reason string         `json:"reason"`
+}
+
+// An EventQuery picks events. Zero fields pick all.
+type EventQuery struct {
+	Range ranges.RangeID
+	Node  ranges.NodeID // As Node, From or To.
+	Limit int           // The newest so many; 200 if zero.
+}
+
+// Moves is what is moving, what is stuck, and why.
+type Moves struct {
+	MoveCounts
+	Moves []Move `json:"moves"` // Stuck ones first, then oldest first.
+	// Blocked says why moves that are needed cannot begin.
+	Blocked []string `json:"blocked"`
+	// Pace says what limits the speed of the moves that are running, slowest nodes first.
+	Pace []PaceLimit `json:"pace"`
+}
+
+// A PaceLimit is one thing that limits the speed of moves, and the nodes at which it does.
+type PaceLimit struct {
+	Reason string          `json:"reason"`
+	Nodes  []ranges.NodeID `json:"nodes"`
+	// BytesPerS is the least that one of these nodes allows. It is zero for nodes that allow more than they get.
+	BytesPerS int64 `json:"bytes_per_s,omitempty"`
+}
+
+// A Move is one replica on its way.
+type Move struct {
+	Range    ranges.RangeID `json:"range"`
+	From     ranges.NodeID  `json:"from"` // Zero when it only adds a replica.
+	To       ranges.NodeID  `json:"to"`
+	Priority string         `json:"priority"` // balance, manual, drain or repair.
+	Step     string         `json:"step"`     // What it is doing now.
+	Bytes    int64          `json:"bytes"`
+	Seconds  float64        `json:"seconds"`
+	Reason   string         `json:"reason"` // Why it was begun.
+	Stuck    string         `json:"stuck,omitempty"`
+}
+
+// A MoveRequest asks for one replica to move.
+type MoveRequest struct {
+	Range ranges.RangeID `json:"range"`
+	From  ranges.NodeID  `json:"from"`
+	To    ranges.NodeID  `json:"to"`
+	Wait  bool           `json:"wait"`
+}
+
+// A DrainRequest asks for a node to be emptied, or no longer.
+type DrainRequest struct {
+	Node ranges.NodeID `json:"node"`
+	Undo bool          `json:"undo"`
+}
+
+// SplitResult is the outcome of Split.
+type SplitResult struct {
+	Created int `json:"created"` // Keys at which no range started before.
+}
+
+// A Setting is one cluster-wide setting.
+type Setting struct {
+	Name    string `json:"name"`
+	Value   string `json:"value"`
+	Default string `json:"default,omitempty"`
+	Help    string `json:"help,omitempty"`
+}
+
+// A Verification is the outcome of Verify.
+type Verification struct {
+	Ranges     int       `json:"ranges"` // Compared in full, the system range included.
+	Replicas   int       `json:"replicas"`
+	Mismatches []Finding `json:"mismatches"` // Replicas differ.
+	Unchecked  []Finding `json:"unchecked"`  // Not every voter could be compared.
+}
+
+// OK reports whether every range was compared, and none differed.
+func (v Verification) OK() bool { return len(v.Mismatches) == 0 && len(v.Unchecked) == 0 }
+
+// A Finding is what Verify has to say about one range.
+type Finding struct {
+	Range  ranges.RangeID `json:"range"`
+	Detail string         `json:"detail"`
+}

@@ -1,0 +1,133 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/report"
+	"github.com/drover-kv/drover/internal/kv/replica"
+	"github.com/drover-kv/drover/internal/kv/store"
+)
+
+// electionTime is how long a cut waits for its new ranges to elect leaders.
+const electionTime = 3 * time.Second
+
+// A cut asks a range's leader to split it at ascending keys.
+type cut struct {
+	Range ranges.RangeID
+	Keys  []api.Key
+}
+
+func newCut(id ranges.RangeID, keys []string) cut {
+	c := cut{Range: id, Keys: make([]api.Key, len(keys))}
+	for i, key := range keys {
+		c.Keys[i] = api.Key(key)
+	}
+	return c
+}
+
+type cutResult struct {
+	routes   report.Routes // Of every range that was named or created.
+	created  int
+	obstacle string // Why one of the cuts failed.
+}
+
+func (c *cutResult) Append(b []byte) []byte {
+	return codec.AppendBytes(codec.AppendInt(c.routes.Append(b), c.created), c.obstacle)
+}
+
+func (c *cutResult) Read(r *codec.Reader) {
+	c.routes.Read(r)
+	c.created, c.obstacle = int(r.Int()), string(r.Bytes())
+}
+
+// cut splits ranges that are led here. It returns when the parts have leaders,
+// which also keeps a bulk split from outrunning its elections.
+func (c *Control) cut(ctx context.Context, cuts []cut) (result cutResult, err error) {
+	type outcome struct {
+		id    ranges.RangeID
+		parts []*ranges.Descriptor
+		err   error
+	}
+	outcomes := make(chan outcome, len(cuts))
+	err = c.eachOnLoop(ctx, len(cuts), func(s *store.Store, i int) {
+		id := cuts[i].Range
+		done := func(parts []*ranges.Descriptor, err error) { outcomes <- outcome{id, parts, err} }
+		if r, held := s.Report(id); !held {
+			done(nil, replica.ErrNotLeader)
+		} else if keys := cuts[i].inside(r.Desc.Span); len(keys) == 0 {
+			done(nil, nil)
+		} else {
+			s.Split(id, keys, done)
+		}
+	})
+	if err != nil {
+		return result, err
+	}
+	var parts, failed []ranges.RangeID
+	for range cuts {
+		select {
+		case <-ctx.Done():
+			return result, ctx.Err()
+		case o := <-outcomes:
+			if o.err != nil {
+				result.obstacle = fmt.Sprintf("%v: %v", o.id, o.err)
+			}
+			if len(o.parts) == 0 {
+				failed = append(failed, o.id)
+			}
+			for _, part := range o.parts {
+				parts = append(parts, part.ID)
+			}
+			result.created += max(len(o.parts)-1, 0)
+		}
+	}
+	led, err := c.routesOf(ctx, parts, electionTime)
+	if err != nil {
+		return result, err
+	}
+	rest, err := c.routesOf(ctx, failed, 0)
+	result.routes = append(led, rest...)
+	return result, err
+}
+
+// inside returns the keys that still split span: the caller's view may be old.
+func (c cut) inside(span ranges.Span) []string {
+	var keys []string
+	for _, key := range c.Keys {
+		if k := string(key); k != span.Start && span.Contains([]byte(k)) {
+			keys = append(keys, k)
+		}
+	}
+	slices.Sort(keys)
+	keys = slices.Compact(keys)
+	return keys[:min(len(keys), replica.MaxSplitKeys)]
+}
+
+// routesOf returns the routes of local replicas, once they know their leaders or
+// patience has run out.
+func (c *Control) routesOf(ctx context.Context, ids []ranges.RangeID, patience time.Duration) (routes []ranges.Route, err error) {
+	for began := time.Now(); len(ids) > 0; {
+		reports, err := c.reporter.Reports(ctx, ids)
+		if err != nil {
+			return nil, err
+		}
+		ids = nil
+		for _, r := range reports {
+			if r.Desc != nil && r.Leader == 0 && time.Since(began) < patience {
+				ids = append(ids, r.Desc.ID)
+			} else if r.Desc != nil {
+				routes = append(routes, r.Route)
+			}
+		}
+		if len(ids) > 0 && !sleep(ctx, pollInterval/5) {
+			return nil, ctx.Err()
+		}
+	}
+	return routes, nil
+}

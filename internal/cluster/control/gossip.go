@@ -1,0 +1,98 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/atlas"
+	"github.com/drover-kv/drover/internal/cluster/coordinator"
+	"github.com/drover-kv/drover/internal/cluster/report"
+	"github.com/drover-kv/drover/internal/cluster/reporter"
+	"github.com/drover-kv/drover/internal/cluster/rpc"
+)
+
+const (
+	gossipGap     = 250 * time.Millisecond
+	gossipTimeout = 500 * time.Millisecond
+)
+
+// A gossipAsk asks a peer for what the planner would have said, and tells it
+// where the asker is.
+type gossipAsk struct {
+	node   ranges.NodeID
+	addr   string
+	roster uint64
+	atlas  atlas.Cursor
+}
+
+func (g *gossipAsk) Append(b []byte) []byte {
+	return g.atlas.Append(codec.AppendUint(codec.AppendBytes(codec.AppendUint(b, g.node), g.addr), g.roster))
+}
+
+func (g *gossipAsk) Read(r *codec.Reader) {
+	*g = gossipAsk{codec.Uint[ranges.NodeID](r), string(r.Bytes()), codec.Uint[uint64](r), atlas.ReadCursor(r)}
+}
+
+func (c *Control) answerGossip(_ context.Context, g gossipAsk) (report.Reply, error) {
+	answer := report.Reply{Atlas: c.atlas.Changes(g.atlas, coordinator.FeedBytes)}
+	r := c.Roster()
+	if r.Version > g.roster {
+		answer.Roster = r.Encode()
+	}
+	if _, listed := r.Member(g.node); listed {
+		c.members.meet(g.node, g.addr)
+	}
+	return answer, nil
+}
+
+// gossipLoop keeps the atlas and the roster current while there is no planner.
+// Each node passes on all that it knows, so news reaches everyone in a number of
+// rounds that grows with the logarithm of the cluster's size.
+func (c *Control) gossipLoop(ctx context.Context) {
+	cursors := map[ranges.NodeID]atlas.Cursor{}
+	for sleep(ctx, reporter.GossipAfter/2) {
+		for c.reporter.LostFor() > reporter.GossipAfter && ctx.Err() == nil {
+			c.meetJoinList(ctx)
+			for _, id := range c.someMembers(strangers) {
+				if c.reporter.LostFor() == 0 {
+					break
+				}
+				cursors[id] = c.gossipWith(ctx, id, cursors[id])
+			}
+			sleep(ctx, gossipGap)
+		}
+	}
+}
+
+// meetJoinList finds members at addresses that the roster does not have.
+func (c *Control) meetJoinList(ctx context.Context) {
+	for addr, h := range c.greet(ctx, c.cfg.Join) {
+		r := c.Roster()
+		if h.Cluster != r.Cluster || h.Node == 0 || h.Node == c.self() {
+			continue
+		}
+		c.members.meet(h.Node, addr)
+		if _, listed := r.Member(h.Node); !listed {
+			c.gossipWith(ctx, h.Node, atlas.Cursor{})
+		}
+	}
+}
+
+// gossipWith reads a peer's feed to its end, and returns how far it got.
+func (c *Control) gossipWith(ctx context.Context, id ranges.NodeID, cursor atlas.Cursor) atlas.Cursor {
+	for {
+		ask := gossipAsk{node: c.self(), addr: c.cfg.Contact.Addr, roster: c.Roster().Version, atlas: cursor}
+		answer, err := rpc.Call(ctx, c.rpc, c.peer(id), callGossip, ask, gossipTimeout)
+		if err != nil {
+			return cursor
+		}
+		c.members.offerEncoded(answer.Roster)
+		c.reporter.Learn(ctx, answer.Atlas.Routes)
+		cursor = answer.Atlas.Next
+		if !sleep(ctx, reporter.ReportGap) || !answer.Atlas.More() || c.reporter.LostFor() == 0 {
+			return cursor
+		}
+	}
+}

@@ -1,0 +1,52 @@
+package control
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/report"
+	"github.com/drover-kv/drover/internal/cluster/rpc"
+)
+
+func TestAReportThatThePlannerCannotReadDoesNotSilenceTheNode(t *testing.T) {
+	const cluster, self, plannerID = 7, 1, 2
+	heard := make(chan report.Report, 1)
+	planner := rpc.NewNode(nil)
+	planner.Identify(cluster, plannerID)
+	rpc.Handle(planner, callReport, func(_ context.Context, r report.Report) (report.Reply, error) {
+		select {
+		case heard <- r:
+		default:
+		}
+		return report.Reply{Tenure: 1}, nil
+	})
+	server := httptest.NewServer(planner)
+	defer server.Close()
+
+	c := New(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}})
+	if err := c.Assume(Identity{Cluster: cluster, Node: self, Token: 1}); err != nil {
+		t.Fatal(err)
+	}
+	c.members.meet(plannerID, server.Listener.Addr().String())
+	c.atlas.Merge(ranges.Route{Desc: ranges.Founding(ranges.SystemRange, plannerID), Leader: plannerID, Term: 1})
+	c.reporter.Publish([]ranges.Route{{Desc: ranges.Founding(ranges.FirstRange)}}) // It has no voter, so it is invalid.
+
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	var sender sync.WaitGroup
+	defer sender.Wait()
+	defer cancel()
+	sender.Go(func() { c.reportLoop(ctx) })
+	select {
+	case <-heard:
+	case <-ctx.Done():
+		t.Error("no report reached the planner")
+	}
+}

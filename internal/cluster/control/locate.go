@@ -1,0 +1,193 @@
+package control
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/report"
+	"github.com/drover-kv/drover/internal/cluster/rpc"
+)
+
+const (
+	inquiryTimeout = 250 * time.Millisecond
+
+	// Clients may cause this many calls to peers a second, in bursts of as many.
+	// Past that they get what the atlas has, and the feed puts it right.
+	inquiriesPerS = 400
+
+	// strangers is how many nodes are picked at random when the likely ones do
+	// not know. A node that hears the answer passes it on, so it spreads.
+	strangers = 16
+
+	// inquiryRoutes is the most that a peer is asked for.
+	inquiryRoutes = 128
+)
+
+// A finder limits what this node asks of its peers.
+type finder struct {
+	flights singleflight.Group
+	budget  *rate.Limiter
+}
+
+func (f *finder) init() { f.budget = rate.NewLimiter(inquiriesPerS, inquiriesPerS) }
+
+// An inquiry is a Locate that a peer answers from its own atlas.
+type inquiry struct{ wire.Locate }
+
+func (q *inquiry) Read(r *codec.Reader) { q.Locate = wire.ReadLocate(r) }
+
+// Locate tells a client where ranges are. If the atlas lacks the key, or the
+// client found its answer wrong, it first asks peers, for half a second at most.
+func (c *Control) Locate(ctx context.Context, q wire.Locate) wire.Located {
+	routes := c.consult(q)
+	if (len(routes) == 0 || q.Fresh) && c.ready() == nil {
+		c.inquire(ctx, q)
+		routes = c.consult(q)
+	}
+	located := wire.Located{Routes: routes}
+	named := map[ranges.NodeID]bool{}
+	name := func(id ranges.NodeID) {
+		if named[id] {
+			return
+		}
+		named[id] = true
+		if addr, known := c.Address(id); known {
+			located.Nodes = append(located.Nodes, wire.Address{Node: id, Addr: addr})
+		}
+	}
+	for _, route := range routes {
+		name(route.Leader)
+		for _, r := range route.Desc.Replicas {
+			name(r.Node)
+		}
+	}
+	return located
+}
+
+// consult answers q from the atlas, up to the first gap.
+func (c *Control) consult(q wire.Locate) []ranges.Route {
+	if q.System {
+		if system, known := c.atlas.System(); known {
+			return []ranges.Route{system}
+		}
+		return nil
+	}
+	routes := c.atlas.From(q.Key, int(q.Limit))
+	if len(routes) == 0 || !routes[0].Desc.Span.Contains(q.Key) {
+		return nil
+	}
+	for i := 1; i < len(routes); i++ {
+		if end := routes[i-1].Desc.Span.End; end != "" && end < routes[i].Desc.Span.Start {
+			return routes[:i]
+		}
+	}
+	return routes
+}
+
+func (c *Control) answerInquiry(_ context.Context, q inquiry) (report.Routes, error) {
+	if q.System {
+		return c.consult(q.Locate), nil
+	}
+	// Even a route that stops short of the key helps: its replicas know more.
+	return c.atlas.From(q.Key, int(q.Limit)), nil
+}
+
+// nearest returns the route for q or, in a gap, the one before it, if any.
+func (c *Control) nearest(q wire.Locate) (route ranges.Route, holds bool) {
+	if q.System {
+		return c.atlas.System()
+	}
+	return c.atlas.Lookup(q.Key)
+}
+
+// inquire asks peers about q. Callers that ask about one range share a flight.
+func (c *Control) inquire(ctx context.Context, q wire.Locate) {
+	q.Key, q.Limit = slices.Clone(q.Key), min(q.Limit, inquiryRoutes)
+	flight := "gap " + string(q.Key)
+	if route, holds := c.nearest(q); holds {
+		flight = route.Desc.ID.String()
+	}
+	landed := c.finder.flights.DoChan(flight, func() (any, error) {
+		ctx := context.WithoutCancel(ctx) // Others may be waiting for it too.
+		news, answers := c.ask(ctx, q, c.likely(q))
+		route, holds := c.nearest(q)
+		// A lost node asks around, in case the system range has left all the
+		// nodes that it knew of.
+		if !holds || (!news && (answers == 0 || route.Leader == 0 || q.System)) {
+			c.ask(ctx, q, c.someMembers(strangers))
+		}
+		return nil, nil
+	})
+	select {
+	case <-ctx.Done():
+	case <-landed:
+	}
+}
+
+// likely returns the nodes that should know best: the replicas last heard of,
+// and the planner.
+func (c *Control) likely(q wire.Locate) []ranges.NodeID {
+	var nodes []ranges.NodeID
+	if c.reporter.LostFor() == 0 {
+		nodes = append(nodes, c.plannerPeer().Node)
+	}
+	if route, _ := c.nearest(q); route.Desc != nil {
+		for _, r := range route.Desc.Replicas {
+			nodes = append(nodes, r.Node)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.DeleteFunc(slices.Compact(nodes), func(id ranges.NodeID) bool { return id == 0 || id == c.self() })
+}
+
+// someMembers returns up to n other members that may be up, in random order.
+func (c *Control) someMembers(n int) []ranges.NodeID {
+	var nodes []ranges.NodeID
+	for _, m := range c.Roster().Members {
+		if m.ID != c.self() && !m.Displaced && !(m.Dead && m.Removed) {
+			nodes = append(nodes, m.ID)
+		}
+	}
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes[:min(n, len(nodes))]
+}
+
+// ask puts q to nodes at once. It returns when all have answered or timed out, or
+// as soon as one has improved the route, so that a paused node delays no one.
+func (c *Control) ask(ctx context.Context, q wire.Locate, nodes []ranges.NodeID) (improved bool, answers int) {
+	// Finding the planner has a pace of its own, which clients must not starve.
+	if (!q.System || q.Fresh) && !c.finder.budget.AllowN(time.Now(), len(nodes)) {
+		return false, 0
+	}
+	before, held := c.nearest(q)
+	results := make(chan error, len(nodes))
+	for _, id := range nodes {
+		go func() {
+			routes, err := rpc.Call(ctx, c.rpc, c.peer(id), callLocate, inquiry{q}, inquiryTimeout)
+			for _, route := range routes {
+				c.atlas.Merge(route)
+			}
+			results <- err
+		}()
+	}
+	for range nodes {
+		if <-results != nil {
+			continue
+		}
+		answers++
+		after, holds := c.nearest(q)
+		if holds && after.Leader != 0 &&
+			(!held || after.Desc.ID != before.Desc.ID || after.Desc.Generation > before.Desc.Generation || after.Term > before.Term) {
+			return true, answers
+		}
+	}
+	return false, answers
+}

@@ -1,0 +1,145 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/coordinator"
+	"github.com/drover-kv/drover/internal/cluster/roster"
+	"github.com/drover-kv/drover/internal/cluster/rpc"
+)
+
+// members is this node's copy of the roster.
+type members struct {
+	current atomic.Pointer[roster.Roster]
+	changed signal
+
+	// moved holds the addresses that nodes have given for themselves, where the
+	// roster has another. Without them, a system range whose nodes all changed
+	// address could never elect the planner that would record the new ones.
+	moved sync.Map // ranges.NodeID to string.
+}
+
+func (m *members) init() { m.changed = newSignal() }
+
+// load starts from the copy on disk. Without a usable one, the node knows only
+// itself and its join list, which is enough to be given another.
+func (m *members) load(cfg Config, id Identity) error {
+	r, err := roster.Load(cfg.Dir)
+	if _, unreadable := errors.AsType[*fs.PathError](err); unreadable && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err != nil || r.Cluster != id.Cluster {
+		r = roster.Alone(id.Cluster, roster.Member{ID: id.Node, Token: id.Token, Contact: cfg.Contact})
+	}
+	m.current.Store(r)
+	m.meet(id.Node, cfg.Contact.Addr)
+	return nil
+}
+
+func (m *members) address(id ranges.NodeID) (string, bool) {
+	if addr, ok := m.moved.Load(id); ok {
+		return addr.(string), true
+	}
+	if r := m.current.Load(); r != nil {
+		member, listed := r.Member(id)
+		return member.Addr, listed
+	}
+	return "", false
+}
+
+// meet notes the address that a node gave for itself.
+func (m *members) meet(id ranges.NodeID, addr string) {
+	if known, _ := m.address(id); known != addr {
+		m.moved.Store(id, addr)
+	}
+}
+
+// offer adopts r if it is newer than the current roster.
+func (m *members) offer(r *roster.Roster) {
+	for old := m.current.Load(); r.Cluster == old.Cluster && r.Version > old.Version; old = m.current.Load() {
+		if !m.current.CompareAndSwap(old, r) {
+			continue
+		}
+		for _, member := range r.Members {
+			if was, _ := old.Member(member.ID); was.Addr != member.Addr {
+				m.moved.Delete(member.ID)
+			}
+		}
+		m.changed.raise()
+	}
+}
+
+func (m *members) offerEncoded(b []byte) {
+	if len(b) == 0 {
+		return
+	}
+	if r, err := roster.Decode(b); err == nil {
+		m.offer(r)
+	}
+}
+
+func (c *Control) peer(id ranges.NodeID) rpc.Peer {
+	addr, _ := c.Address(id)
+	return rpc.Peer{Node: id, Addr: addr}
+}
+
+// enrolLoop acts on each new roster: it applies it, saves it, and corrects what
+// it says of this node. It has a goroutine of its own because saving waits for
+// the disk, and a node with a slow disk must still be able to report that.
+func (c *Control) enrolLoop(ctx context.Context) error {
+	var (
+		id        = c.identity.Load()
+		adopted   = c.Roster()
+		saved     uint64
+		complaint string
+	)
+	c.host.Adopt(adopted)
+	for {
+		r := c.Roster()
+		if r != adopted {
+			c.host.Adopt(r)
+			adopted = r
+		}
+		var err error
+		if r.Version > saved {
+			if err = r.Save(c.cfg.Dir); err == nil {
+				saved = r.Version
+			}
+		}
+		me, listed := r.Member(id.Node)
+		if (!listed && id.Node < r.NextNode) || (me.Retired && me.Removed) {
+			return ErrRetired
+		}
+		if r.MustRegister(id.Node, c.cfg.Contact) {
+			err = errors.Join(err, c.register(ctx, id.Token))
+		}
+
+		var retry <-chan time.Time
+		if err != nil {
+			if retry = time.After(time.Second); err.Error() != complaint && ctx.Err() == nil {
+				complaint = err.Error()
+				c.cfg.Log.Warn("cannot bring this node's entry in the roster up to date", "error", err)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-c.members.changed:
+		case <-retry:
+		}
+	}
+}
+
+func (c *Control) register(ctx context.Context, token roster.Token) error {
+	r, err := onPlanner(ctx, c, callJoin, coordinator.Application{Token: token, Contact: c.cfg.Contact})
+	if err == nil {
+		c.members.offer(r)
+	}
+	return err
+}

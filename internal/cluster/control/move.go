@@ -1,0 +1,172 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/placement"
+	"github.com/drover-kv/drover/internal/cluster/reporter"
+	"github.com/drover-kv/drover/internal/cluster/rpc"
+)
+
+const (
+	// leaderPatience is how long an operator's call bears with a range that has
+	// no leader, or one that keeps refusing.
+	leaderPatience = 10 * time.Second
+	// reorderAfter is when an order that was accepted but never took effect, as
+	// when its leader fell, is given again.
+	reorderAfter = time.Second
+)
+
+// refresh asks around for the range that holds key.
+func (c *Control) refresh(ctx context.Context, key string) (ranges.Route, bool) {
+	q := wire.Locate{Key: []byte(key), Limit: 1}
+	c.inquire(ctx, q)
+	return c.nearest(q)
+}
+
+// current asks around for the latest route of the range that d describes.
+func (c *Control) current(ctx context.Context, d *ranges.Descriptor) ranges.Route {
+	q := wire.Locate{System: d.ID == ranges.SystemRange, Key: []byte(d.Span.Start), Limit: 1}
+	c.atlas.Merge(ranges.Route{Desc: d})
+	c.inquire(ctx, q)
+	route, _ := c.nearest(q)
+	return route
+}
+
+func (c *Control) findRange(ctx context.Context, id ranges.RangeID) (ranges.Route, error) {
+	if id == 0 {
+		return ranges.Route{}, errNoRange(id)
+	}
+	reports, err := c.listRanges(ctx, api.RangeQuery{ID: id})
+	if err != nil {
+		return ranges.Route{}, err
+	}
+	c.atlas.Merge(reports[0].Route)
+	return c.current(ctx, reports[0].Desc), nil
+}
+
+// insist gives an order to a range's leader until its descriptor shows the
+// effect. Next returns the order for the latest descriptor, or nil when done.
+func (c *Control) insist(ctx context.Context, route ranges.Route, next func(*ranges.Descriptor) (*placement.Order, error)) (ranges.Route, error) {
+	var accepted time.Time
+	obstacle := errors.New("it has no leader")
+	for began := time.Now(); time.Since(began) < leaderPatience; route = c.current(ctx, route.Desc) {
+		order, err := next(route.Desc)
+		if order == nil {
+			return route, err
+		}
+		if route.Leader != 0 && time.Since(accepted) > reorderAfter {
+			switch refusals, err := rpc.Call(ctx, c.rpc, c.peer(route.Leader), callOrders, []placement.Order{*order}, reporter.OrderTimeout); {
+			case err != nil:
+				obstacle = err
+			case len(refusals) > 0 && refusals[0] != "":
+				obstacle = errors.New(refusals[0])
+			default:
+				accepted, obstacle = time.Now(), errors.New("its leader took the order, but could not commit it")
+			}
+		}
+		if !sleep(ctx, 2*pollInterval) {
+			return route, ctx.Err()
+		}
+	}
+	return route, api.Errorf(api.Refused, "%v did not respond in %v: %v; see `drover moves`", route.Desc.ID, leaderPatience, obstacle)
+}
+
+// Move implements api.Cluster.
+func (c *Control) Move(ctx context.Context, m api.MoveRequest) error {
+	route, err := c.findRange(ctx, m.Range)
+	if err != nil {
+		return err
+	}
+	if err := c.checkNodes(ctx, m); err != nil {
+		return err
+	}
+	var target ranges.ReplicaID // The ID that the last order would give the new replica.
+	route, err = c.insist(ctx, route, func(d *ranges.Descriptor) (*placement.Order, error) {
+		if r, _ := d.Replica(target); target != 0 && (r.Node == m.To || d.Removed(target)) {
+			return nil, nil
+		}
+		if _, err := d.BeginMove(m.From, m.To, ranges.Manual); err != nil {
+			return nil, api.Errorf(api.Refused, "%v: see `drover ranges` and `drover moves`", err)
+		}
+		target = d.NextReplica
+		return &placement.Order{Kind: placement.Move, Range: d.ID, Generation: d.Generation, From: m.From, To: m.To, Priority: ranges.Manual}, nil
+	})
+	if err != nil {
+		return err
+	}
+	for m.Wait && route.Desc.Move.Target == target {
+		if !sleep(ctx, 2*pollInterval) {
+			return ctx.Err()
+		}
+		route = c.current(ctx, route.Desc)
+	}
+	if err := c.publish(ctx, []ranges.Route{route}); err != nil {
+		return err
+	}
+	if route.Desc.Removed(target) {
+		return api.Errorf(api.Refused, "the move of %v was abandoned: %s", m.Range, c.whyAbandoned(ctx, m.Range))
+	}
+	return nil
+}
+
+func (c *Control) checkNodes(ctx context.Context, m api.MoveRequest) error {
+	s, err := c.Status(ctx)
+	if err != nil {
+		return err
+	}
+	nodes := map[ranges.NodeID]api.Node{}
+	for _, n := range s.Nodes {
+		nodes[n.ID] = n
+	}
+	for _, id := range []ranges.NodeID{m.From, m.To} {
+		if _, listed := nodes[id]; !listed {
+			return api.Errorf(api.NotFound, "there is no node %v: `drover status` lists them", id)
+		}
+	}
+	if to := nodes[m.To]; to.State != api.Live {
+		return api.Errorf(api.Refused, "%v is %s, so it takes no replicas: pick a live node", m.To, to.State)
+	} else if to.Full {
+		return api.Errorf(api.Refused, "the disk of %v is nearly full: pick another node", m.To)
+	}
+	return nil
+}
+
+func (c *Control) whyAbandoned(ctx context.Context, id ranges.RangeID) string {
+	sleep(ctx, 2*(reporter.CollectGap+reporter.ReportGap)) // For its leader to report.
+	events, _ := c.Events(ctx, api.EventQuery{Range: id, Limit: 1})
+	if len(events) == 1 && events[0].Kind == api.EventMoveAbandoned && events[0].Reason != "" {
+		return events[0].Reason
+	}
+	return "see its leader's log"
+}
+
+// CancelMove implements api.Cluster.
+func (c *Control) CancelMove(ctx context.Context, id ranges.RangeID) error {
+	route, err := c.findRange(ctx, id)
+	if err != nil {
+		return err
+	}
+	target := route.Desc.Move.Target
+	if target == 0 {
+		return api.Errorf(api.Refused, "%v is not moving: `drover moves` lists what is", id)
+	}
+	route, err = c.insist(ctx, route, func(d *ranges.Descriptor) (*placement.Order, error) {
+		if d.Removed(target) {
+			return nil, nil
+		}
+		if d.Move.Target != target || d.NextStep() != ranges.EnterJoint {
+			return nil, api.Errorf(api.Refused, "too late: the new replica of %v already votes; move it back with `drover move`", id)
+		}
+		return &placement.Order{Kind: placement.Cancel, Range: id}, nil
+	})
+	if err != nil {
+		return err
+	}
+	return c.publish(ctx, []ranges.Route{route})
+}

@@ -1,0 +1,125 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/coordinator"
+	"github.com/drover-kv/drover/internal/cluster/report"
+	"github.com/drover-kv/drover/internal/cluster/reporter"
+	"github.com/drover-kv/drover/internal/cluster/roster"
+	"github.com/drover-kv/drover/internal/cluster/rpc"
+	"github.com/drover-kv/drover/internal/kv/store"
+)
+
+// A seat holds the coordinator, for as long as this node leads the system range.
+type seat struct {
+	changed signal // The reporter's SystemTerm has.
+	holder  atomic.Pointer[coordinator.Coordinator]
+}
+
+func (s *seat) init() { s.changed = newSignal() }
+
+// seatLoop runs one coordinator for each term that this node leads.
+func (c *Control) seatLoop(ctx context.Context) {
+	for ctx.Err() == nil {
+		tenure, resign := context.WithCancel(ctx)
+		ended := make(chan struct{})
+		go func(leads bool) {
+			defer close(ended)
+			if leads {
+				c.coordinate(tenure)
+			}
+		}(c.reporter.SystemTerm() != 0)
+		select {
+		case <-ctx.Done():
+		case <-c.seat.changed:
+		}
+		resign()
+		<-ended
+	}
+}
+
+func (c *Control) coordinate(ctx context.Context) {
+	for ; ctx.Err() == nil; sleep(ctx, reporter.RetryGap) {
+		co, err := coordinator.Start(ctx, coordinator.Config{
+			Self: c.self(), Env: world{c}, Atlas: c.atlas, History: c.history, Log: c.cfg.Log, Roster: c.Roster(),
+		})
+		if err != nil {
+			if _, passing := errors.AsType[*api.Error](err); !passing {
+				c.cfg.Log.Error("cannot read the system range", "error", err)
+				sleep(ctx, plannerPatience)
+			}
+			continue
+		}
+		c.seat.holder.Store(co)
+		c.link.outbox.raise()
+		go c.inheritHistory(ctx)
+		c.runCoordinator(ctx, co)
+		c.seat.holder.Store(nil)
+	}
+}
+
+// runCoordinator does co's periodic work until ctx ends.
+func (c *Control) runCoordinator(ctx context.Context, co *coordinator.Coordinator) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { every(ctx, report.Interval, co.Sample) })
+	tasks.Go(func() { every(ctx, coordinator.PersistInterval, func() { co.Persist(ctx) }) })
+	every(ctx, coordinator.PlanInterval, func() {
+		for via, orders := range co.Plan() {
+			tasks.Go(func() {
+				refusals, err := rpc.Call(ctx, c.rpc, c.peer(via), callOrders, orders, reporter.OrderTimeout)
+				co.Ordered(orders, refusals, err)
+			})
+		}
+	})
+}
+
+// inheritHistory fetches the last planner's history, which is lost if it is down.
+func (c *Control) inheritHistory(ctx context.Context) {
+	if last := ranges.NodeID(c.link.planner.Swap(0)); last != 0 {
+		if past, err := rpc.Call(ctx, c.rpc, c.peer(last), callHistory, rpc.None{}, plannerTimeout); err == nil {
+			c.history.Inherit(past)
+		}
+	}
+}
+
+// world is the coordinator's Env.
+type world struct{ c *Control }
+
+func (world) Now() clock.Time { return clock.Now() }
+
+func (world) Random() uint64 { return rand.Uint64() }
+
+func (w world) Submit(ctx context.Context, req *wire.Request) (wire.Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, coordinator.SystemTimeout)
+	defer cancel()
+	answer := make(chan wire.Response, 1)
+	w.c.host.Do(func(s *store.Store) { s.Submit(req, func(resp wire.Response) { answer <- resp }) })
+	select {
+	case resp := <-answer:
+		return resp, nil
+	case <-ctx.Done():
+		return wire.Response{}, ctx.Err()
+	}
+}
+
+func (w world) Announce(ctx context.Context, to []ranges.NodeID, r *roster.Roster) {
+	var calls sync.WaitGroup
+	for _, id := range to {
+		calls.Go(func() { _, _ = rpc.Call(ctx, w.c.rpc, w.c.peer(id), callAnnounce, r.Encode(), helloTimeout) })
+	}
+	calls.Wait()
+}
+
+func (w world) Hello(ctx context.Context, addr string) (coordinator.Hello, error) {
+	return w.c.helloAt(ctx, addr)
+}

@@ -1,0 +1,239 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/rpc"
+	"github.com/drover-kv/drover/internal/kv/replica"
+)
+
+const (
+	// keysPerCall bounds the ranges that one node is asked to create at a time.
+	keysPerCall = 1024
+	cutTimeout  = 20 * time.Second
+
+	// bulkKeys are enough to unbalance the cluster for a moment.
+	bulkKeys = 32
+
+	// splitPatience is how long Split goes on without creating a range. A range
+	// does not split in mid-move, and a large one takes a while to move.
+	splitPatience = time.Minute
+
+	// spreadTime bounds the wait for one stage's ranges to spread, which is only
+	// an economy. The wait also ends if no move does for spreadStall.
+	spreadTime  = time.Minute
+	spreadStall = 4 * time.Second
+)
+
+// stages returns how many ranges there should be after each coarse cut.
+//
+// New ranges stay where their parent was, so cutting one range into 70,000 on 3
+// nodes of 48 would take 200,000 moves to even out. Instead fewer ranges spread
+// and are cut again. Only the first stage's are scattered, since the later cuts
+// are even as they are. So it is as fine as its 3 nodes can hand out in half a minute:
+// neighbouring keys get hot together, and must not all be on the same nodes.
+func stages(nodes int) []int {
+	const (
+		mostScattered = 12_000
+		mostPerNode   = 250
+		// With this many, a range more or less is within the planner's tolerance,
+		// and the last cut needs no moves at all.
+		finePerNode = 40
+	)
+	perNode := min(max(mostScattered/nodes, 2), mostPerNode)
+	if perNode >= finePerNode {
+		return []int{perNode * nodes}
+	}
+	return []int{perNode * nodes, perNode * nodes * (1 + finePerNode/perNode)}
+}
+
+// Split implements api.Cluster.
+func (c *Control) Split(ctx context.Context, given []api.Key) (api.SplitResult, error) {
+	var keys []string
+	for _, key := range given {
+		if len(key) > wire.MaxKeyBytes {
+			return api.SplitResult{}, api.Errorf(api.Invalid, "a key of %d bytes is too long: the most is %d", len(key), wire.MaxKeyBytes)
+		}
+		keys = append(keys, string(key))
+	}
+	if err := c.ready(); err != nil {
+		return api.SplitResult{}, err
+	}
+	slices.Sort(keys)
+	s := &splitter{c: c}
+	keys = s.uncut(slices.Compact(keys))
+
+	nodes := len(c.someMembers(len(c.Roster().Members))) + 1
+	for _, parts := range stages(nodes) {
+		if len(keys) >= 2*parts && c.atlas.Len() < parts/2 && nodes >= ranges.Copies {
+			if err := s.cutAll(ctx, dividers(keys, parts)); err != nil {
+				return s.result(keys), err
+			}
+			c.awaitSpread(ctx)
+		}
+	}
+	err := s.cutAll(ctx, keys)
+	return s.result(keys), err
+}
+
+// dividers returns the keys that divide the ranges between all keys into the
+// given number of equal groups. Those for a multiple of that number include them.
+func dividers(keys []string, groups int) (picked []string) {
+	all := len(keys) + 1
+	groups = min(groups, all)
+	for i := 1; i < groups; i++ {
+		picked = append(picked, keys[i*all/groups-1])
+	}
+	return picked
+}
+
+// holdBalancing stops the planner from balancing until release is called.
+// Halfway through a bulk split, the nodes that were quickest seem overloaded.
+func (c *Control) holdBalancing(ctx context.Context) (release func()) {
+	const lease = 2 * time.Second
+	hold := func(d time.Duration) {
+		_, _ = callPlanner(ctx, c, c.plannerPeer(), callHold, d, lease/4) // It only saves moves.
+	}
+	hold(lease)
+	held, cancel := context.WithCancel(ctx)
+	var renewing sync.WaitGroup
+	renewing.Go(func() {
+		for sleep(held, lease/4) {
+			hold(lease)
+		}
+	})
+	return func() {
+		cancel()
+		renewing.Wait()
+		hold(0)
+	}
+}
+
+// awaitSpread waits for the cluster to even out, as long as it is getting there.
+func (c *Control) awaitSpread(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, spreadTime)
+	defer cancel()
+	for done, advanced := -1, time.Now(); time.Since(advanced) < spreadStall && sleep(ctx, 2*pollInterval); {
+		s, err := c.Status(ctx)
+		if err != nil || s.Even || s.Planner == 0 || s.Moves.Paused {
+			return
+		}
+		if s.Moves.Done != done {
+			done, advanced = s.Moves.Done, time.Now()
+		}
+	}
+}
+
+// A splitter carries out one call of Split.
+type splitter struct {
+	c *Control
+
+	mu       sync.Mutex
+	created  int
+	obstacle error // Why the last cut that failed did.
+	unsure   bool  // One has failed, and may have happened all the same.
+}
+
+// result counts the new ranges. The leaders know best, as the atlas may have lacked
+// a range that started at one of keys already; but they may not all have been heard.
+func (s *splitter) result(keys []string) api.SplitResult {
+	if s.unsure {
+		return api.SplitResult{Created: max(s.created, len(keys)-len(s.uncut(keys)))}
+	}
+	return api.SplitResult{Created: s.created}
+}
+
+// uncut returns those of keys at which no range is known to start.
+func (s *splitter) uncut(keys []string) []string {
+	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
+		route, holds := s.c.atlas.Lookup([]byte(key))
+		return key == "" || (holds && route.Desc.Span.Start == key)
+	})
+}
+
+// cutAll returns when a range starts at each of the sorted keys, and the planner
+// knows it.
+func (s *splitter) cutAll(ctx context.Context, keys []string) error {
+	if len(keys) >= bulkKeys {
+		defer s.c.holdBalancing(ctx)()
+	}
+	s.obstacle = errors.New("a range has no leader")
+	for advanced := time.Now(); ; {
+		before := len(keys)
+		if keys = s.uncut(keys); len(keys) == 0 {
+			return s.c.publish(ctx, nil)
+		}
+		if len(keys) < before {
+			advanced = time.Now()
+		} else if time.Since(advanced) > splitPatience {
+			return api.Errorf(api.Unavailable, "%d keys are not split at yet: %v; see `drover status`, and run this again", len(keys), s.obstacle)
+		}
+		created := s.created
+		if s.round(ctx, keys); s.created == created {
+			s.c.link.outbox.raise() // For the planner's latest routes.
+			if !sleep(ctx, 2*pollInterval) {
+				return ctx.Err()
+			}
+			s.c.refresh(ctx, keys[0])
+		}
+	}
+}
+
+// round asks each range that holds some of keys to split once, at as many of
+// them as one log entry takes. Leaders work at the same time.
+func (s *splitter) round(ctx context.Context, keys []string) {
+	cuts := map[ranges.NodeID][]cut{}
+	for len(keys) > 0 {
+		route, holds := s.c.atlas.Lookup([]byte(keys[0]))
+		n := 1
+		for holds && n < len(keys) && route.Desc.Span.Contains([]byte(keys[n])) {
+			n++
+		}
+		if holds && route.Leader != 0 {
+			cuts[route.Leader] = append(cuts[route.Leader], newCut(route.Desc.ID, dividers(keys[:n], replica.MaxSplitKeys+1)))
+		}
+		keys = keys[n:]
+	}
+	var leaders sync.WaitGroup
+	for leader, cuts := range cuts {
+		leaders.Go(func() {
+			for len(cuts) > 0 {
+				n := 0
+				for size := 0; n < len(cuts) && size < keysPerCall; n++ {
+					size += len(cuts[n].Keys)
+				}
+				if !s.send(ctx, leader, cuts[:n]) {
+					return
+				}
+				cuts = cuts[n:]
+			}
+		})
+	}
+	leaders.Wait()
+}
+
+// send reports whether the leader answered.
+func (s *splitter) send(ctx context.Context, leader ranges.NodeID, cuts []cut) bool {
+	result, err := rpc.Call(ctx, s.c.rpc, s.c.peer(leader), callCut, cuts, cutTimeout)
+	for _, route := range result.routes {
+		s.c.atlas.Merge(route)
+	}
+	s.c.reporter.Publish(result.routes)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.created += result.created
+	s.unsure = s.unsure || err != nil || result.obstacle != ""
+	if err != nil {
+		s.obstacle = err
+	} else if result.obstacle != "" {
+		s.obstacle = errors.New(result.obstacle)
+	}
+	return err == nil
+}

@@ -1,0 +1,278 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/reporter"
+	"github.com/drover-kv/drover/internal/cluster/rpc"
+	"github.com/drover-kv/drover/internal/kv/replica"
+	"github.com/drover-kv/drover/internal/kv/store"
+)
+
+const (
+	// Verify reads all data three times over while the cluster serves, so each
+	// leader has one batch under way. That is some three batches on each node, however
+	// many nodes there are. The limit on leaders only spares the node that asks.
+	verifyLeaders = 256
+	batchRanges   = 128
+	batchBytes    = 64 << 20
+
+	// A range that moves, splits or changes leader in mid-check is tried again.
+	verifyRounds = 6
+
+	// Reading everything is what finds damage, which makes a node restart and fetch
+	// copies. Verify waits for that, as long as some range gets its verdict in this time.
+	recoveryWait = 30 * time.Second
+
+	// A batch is given up on when no checksum has come for checksumTime, plus
+	// the time to read it at slowBytesPerS.
+	checksumTime  = 5 * time.Second
+	slowBytesPerS = 8 << 20
+)
+
+const waitsForCopy = "has lost its data, and waits for a copy"
+
+// A checksumAsk starts the checksums of ranges led by a node, or fetches those
+// of its replicas.
+type checksumAsk struct {
+	Start  bool
+	Nonce  uint64
+	Ranges []ranges.RangeID
+}
+
+type checksumAnswer struct {
+	Sum     *replica.Checksum `json:",omitempty"` // Nil until it is computed.
+	Failure string            `json:",omitempty"` // Why it will not be.
+}
+
+func (c *Control) checksums(ctx context.Context, ask checksumAsk) ([]checksumAnswer, error) {
+	answers := make([]checksumAnswer, len(ask.Ranges))
+	err := c.eachOnLoop(ctx, len(answers), func(s *store.Store, i int) {
+		id := ask.Ranges[i]
+		if ask.Start {
+			if err := s.StartChecksum(id, ask.Nonce); err != nil {
+				answers[i].Failure = err.Error()
+			}
+		} else if sum, done := s.Checksum(id, ask.Nonce); done {
+			answers[i].Sum = &sum
+		} else if s.Waits(id) {
+			answers[i].Failure = waitsForCopy
+		} else if _, held := s.Report(id); !held {
+			answers[i].Failure = "holds no replica"
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return answers, nil
+}
+
+// A check is the comparison of one range's voters.
+type check struct {
+	ranges.Report
+	sums    map[ranges.NodeID]replica.Checksum
+	waiting []ranges.NodeID
+	failure string        // Why a voter that is up was not compared.
+	down    ranges.NodeID // A voter that is not up.
+	copying bool          // A voter waits for a copy.
+}
+
+// fail gives up on one voter.
+func (k *check) fail(node ranges.NodeID, why string) {
+	k.waiting = slices.DeleteFunc(k.waiting, func(n ranges.NodeID) bool { return n == node })
+	k.failure, k.copying = fmt.Sprintf("%v: %s", node, why), k.copying || why == waitsForCopy
+}
+
+// mismatch describes the checksums, unless all are the same. One nonce is in
+// the log once, so checksums at different indexes are a mismatch too.
+func (k *check) mismatch() string {
+	var lines []string
+	distinct := map[replica.Checksum]bool{}
+	for node, sum := range k.sums {
+		distinct[sum] = true
+		lines = append(lines, fmt.Sprintf("%v has %016x at index %d", node, sum.Sum, sum.Index))
+	}
+	if len(distinct) <= 1 {
+		return ""
+	}
+	slices.Sort(lines)
+	return strings.Join(lines, ", ")
+}
+
+// Verify implements api.Cluster.
+func (c *Control) Verify(ctx context.Context) (api.Verification, error) {
+	v := api.Verification{Mismatches: []api.Finding{}, Unchecked: []api.Finding{}}
+	settled := map[ranges.RangeID]bool{}
+	var failures []api.Finding // Of the latest round.
+	wasUp := c.rollCall(ctx)
+	advanced, recovering := time.Now(), false
+	for round := 0; round < verifyRounds || (recovering && time.Since(advanced) < recoveryWait); round++ {
+		if !sleep(ctx, time.Duration(min(round, verifyRounds))*2*reporter.RetryGap) {
+			return v, ctx.Err()
+		}
+		checks, whole, err := c.unsettled(ctx, settled)
+		if err != nil {
+			return v, err
+		}
+		for _, k := range checks {
+			// The voter may only be restarting, so the others are not read yet.
+			if k.down != 0 && (wasUp[k.down] || round < verifyRounds-1) {
+				k.waiting = nil
+				k.fail(k.down, "does not answer")
+			}
+		}
+		c.runChecks(ctx, checks)
+		failures = nil
+		for _, k := range checks {
+			recovering = recovering || k.copying || wasUp[k.down]
+			switch mismatch := k.mismatch(); {
+			case mismatch != "":
+				v.Mismatches = append(v.Mismatches, api.Finding{Range: k.Desc.ID, Detail: mismatch})
+			case k.failure != "":
+				failures = append(failures, api.Finding{Range: k.Desc.ID, Detail: k.failure})
+				continue
+			case k.down != 0:
+				v.Unchecked = append(v.Unchecked, api.Finding{Range: k.Desc.ID, Detail: fmt.Sprintf("%v: does not answer", k.down)})
+			default:
+				v.Ranges, v.Replicas = v.Ranges+1, v.Replicas+len(k.sums)
+			}
+			settled[k.Desc.ID], advanced = true, time.Now()
+		}
+		if !whole {
+			failures = append(failures, api.Finding{Detail: "some ranges are not known to this node"})
+		}
+		// It takes a round with nothing to do to show that no range split
+		// just before its check, and hid half its keys from it.
+		if len(checks) == 0 && whole {
+			break
+		}
+	}
+	v.Unchecked = append(v.Unchecked, failures...)
+	return v, ctx.Err()
+}
+
+// unsettled returns a check for each range that has no verdict yet.
+func (c *Control) unsettled(ctx context.Context, settled map[ranges.RangeID]bool) (checks []*check, whole bool, err error) {
+	users, err := c.listRanges(ctx, api.RangeQuery{})
+	if err != nil {
+		return nil, false, err
+	}
+	system, err := c.listRanges(ctx, api.RangeQuery{ID: ranges.SystemRange})
+	if err != nil {
+		return nil, false, err
+	}
+	up := c.rollCall(ctx)
+	for _, r := range slices.Concat(system, users) {
+		if settled[r.Desc.ID] {
+			continue
+		}
+		k := &check{Report: r, sums: map[ranges.NodeID]replica.Checksum{}}
+		for _, rep := range r.Desc.Replicas {
+			if rep.Role != ranges.Learner && up[rep.Node] {
+				k.waiting = append(k.waiting, rep.Node)
+			} else if rep.Role != ranges.Learner {
+				k.down = rep.Node
+			}
+		}
+		if !up[r.Leader] {
+			k.waiting, k.failure = nil, "it has no leader"
+		}
+		checks = append(checks, k)
+	}
+	return checks, tiles(users), nil
+}
+
+func (c *Control) runChecks(ctx context.Context, checks []*check) {
+	inBatches(checks, func(leader ranges.NodeID, batch []*check, bytes int64) {
+		c.runBatch(ctx, leader, batch, checksumTime+time.Duration(bytes/slowBytesPerS)*time.Second)
+	})
+}
+
+// inBatches runs each leader's checks a batch at a time, and leaders side by side.
+func inBatches(checks []*check, run func(leader ranges.NodeID, batch []*check, bytes int64)) {
+	byLeader := map[ranges.NodeID][]*check{}
+	for _, k := range checks {
+		if len(k.waiting) > 0 {
+			byLeader[k.Leader] = append(byLeader[k.Leader], k)
+		}
+	}
+	var leaders errgroup.Group
+	leaders.SetLimit(verifyLeaders)
+	for leader, checks := range byLeader {
+		leaders.Go(func() error {
+			for len(checks) > 0 {
+				n, bytes := 0, int64(0)
+				for ; n < min(len(checks), batchRanges) && bytes < batchBytes; n++ {
+					bytes += checks[n].Bytes
+				}
+				run(leader, checks[:n], bytes)
+				checks = checks[n:]
+			}
+			return nil
+		})
+	}
+	_ = leaders.Wait() // Failures are in the checks.
+}
+
+func (c *Control) runBatch(ctx context.Context, leader ranges.NodeID, batch []*check, patience time.Duration) {
+	nonce := rand.Uint64() | 1
+	for i, a := range c.askChecksums(ctx, leader, checksumAsk{Start: true, Nonce: nonce}, batch) {
+		if a.Failure != "" {
+			batch[i].waiting = nil
+			batch[i].fail(leader, a.Failure)
+		}
+	}
+	for advanced, pause := time.Now(), pollInterval/5; ; pause = min(2*pause, reporter.RetryGap) {
+		byNode := map[ranges.NodeID][]*check{}
+		for _, k := range batch {
+			for _, node := range k.waiting {
+				byNode[node] = append(byNode[node], k)
+			}
+		}
+		if len(byNode) == 0 {
+			return
+		}
+		late := !sleep(ctx, pause) || time.Since(advanced) > patience
+		var mu sync.Mutex
+		var calls sync.WaitGroup
+		for node, checks := range byNode {
+			calls.Go(func() {
+				answers := c.askChecksums(ctx, node, checksumAsk{Nonce: nonce}, checks)
+				mu.Lock()
+				defer mu.Unlock()
+				for i, a := range answers {
+					if k := checks[i]; a.Sum != nil {
+						k.sums[node], advanced = *a.Sum, time.Now()
+						k.waiting = slices.DeleteFunc(k.waiting, func(n ranges.NodeID) bool { return n == node })
+					} else if a.Failure != "" || late {
+						k.fail(node, cmp.Or(a.Failure, "gave no checksum in time"))
+					}
+				}
+			})
+		}
+		calls.Wait()
+	}
+}
+
+// askChecksums returns one answer for each check, whatever happens.
+func (c *Control) askChecksums(ctx context.Context, node ranges.NodeID, ask checksumAsk, checks []*check) []checksumAnswer {
+	for _, k := range checks {
+		ask.Ranges = append(ask.Ranges, k.Desc.ID)
+	}
+	answers, err := rpc.Call(ctx, c.rpc, c.peer(node), callChecksum, ask, checksumTime)
+	if err != nil || len(answers) != len(checks) {
+		return slices.Repeat([]checksumAnswer{{Failure: "does not answer"}}, len(checks))
+	}
+	return answers
+}

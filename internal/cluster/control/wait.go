@@ -1,0 +1,89 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/drover-kv/drover/internal/kv/store"
+)
+
+const (
+	// pollInterval is how often an operator's call looks for what it awaits.
+	pollInterval = 25 * time.Millisecond
+
+	// sliceTime is how long this package holds the store's loop at a stretch.
+	// Every write on the node waits behind it.
+	sliceTime = 100 * time.Microsecond
+)
+
+// A signal wakes one goroutine. Raising it again before then does nothing more.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// sleep waits for d, and returns false if ctx ends first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// every calls f once in each interval, until ctx ends.
+func every(ctx context.Context, interval time.Duration, f func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			f()
+		}
+	}
+}
+
+// onLoop runs f on the store's loop. After an error f may still run, so the
+// caller must then leave alone whatever f touches.
+func (c *Control) onLoop(ctx context.Context, f func(*store.Store)) error {
+	done := make(chan struct{})
+	c.host.Do(func(s *store.Store) {
+		f(s)
+		close(done)
+	})
+	select {
+	case <-done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// eachOnLoop is onLoop for f(s, 0) to f(s, n-1), in slices between which the
+// loop does its other work.
+func (c *Control) eachOnLoop(ctx context.Context, n int, f func(s *store.Store, i int)) error {
+	const perClockReading = 8
+	for i := 0; i < n; {
+		err := c.onLoop(ctx, func(s *store.Store) {
+			for began := time.Now(); i < n; {
+				f(s, i)
+				if i++; i%perClockReading == 0 && time.Since(began) > sliceTime {
+					return
+				}
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

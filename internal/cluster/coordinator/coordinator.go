@@ -1,0 +1,269 @@
+// Package coordinator is the planner's seat: the part of the control plane that
+// runs only on the node that leads the system range. It turns the nodes'
+// reports into a view for package placement, sends out the resulting orders,
+// and is the only writer of the system range.
+//
+// Nothing here is needed for safety, and two coordinators may briefly overlap:
+// the roster changes only by compare-and-set, and an order is only advice.
+//
+// The package starts no goroutine, and reaches the world only through its Env, so
+// that the simulator can run it.
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/atlas"
+	"github.com/drover-kv/drover/internal/cluster/latency"
+	"github.com/drover-kv/drover/internal/cluster/placement"
+	"github.com/drover-kv/drover/internal/cluster/report"
+	"github.com/drover-kv/drover/internal/cluster/roster"
+)
+
+const (
+	// How often the host calls Plan and Persist.
+	PlanInterval    = 100 * time.Millisecond
+	PersistInterval = 2 * PlanInterval
+
+	// FeedBytes bounds the atlas news in one reply. A new planner sends every
+	// node a whole copy, which must not crowd out client traffic.
+	FeedBytes = 64 << 10
+)
+
+// An Env is the world outside a Coordinator. Any goroutine may call it.
+type Env interface {
+	Now() clock.Time
+	Random() uint64
+	// Submit runs one request on this node's replica of the system range. It gives
+	// up after SystemTimeout.
+	Submit(ctx context.Context, req *wire.Request) (wire.Response, error)
+	// Announce tries once to give each of some nodes the roster.
+	Announce(ctx context.Context, to []ranges.NodeID, r *roster.Roster)
+	// Hello asks who listens at an address.
+	Hello(ctx context.Context, addr string) (Hello, error)
+}
+
+// Config is what a Coordinator shares with the node that hosts it.
+type Config struct {
+	Self    ranges.NodeID
+	Env     Env
+	Atlas   *atlas.Atlas
+	History *History
+	Log     *slog.Logger
+	// Roster is the node's own copy, which an empty system range starts from.
+	Roster *roster.Roster
+}
+
+// A Coordinator serves for one tenure. It is safe for concurrent use.
+type Coordinator struct {
+	Config
+	tenure report.Tenure
+	system system
+
+	mu           sync.Mutex
+	roster       *roster.Roster // As last read from or written to the system range.
+	planner      *placement.Planner
+	nodes        map[ranges.NodeID]*node // One for each member of the roster.
+	began        clock.Time
+	lastTick     clock.Time
+	heldUntil    clock.Time
+	swampedUntil clock.Time
+	warm         bool // Every node has reported in full, or has had the time to.
+
+	outages    map[ranges.RangeID]outage
+	reasons    map[ranges.RangeID]string // Why each move in flight was ordered.
+	ledger     ledger
+	countdowns map[ranges.NodeID]countdown // As last read from or written to the system range.
+
+	write, read latency.Histogram // Since the last sample.
+	sampledDone int
+}
+
+// Start loads the system range and returns a coordinator that is ready to take
+// reports. Its host must then call Plan, Persist and Sample, each at its interval.
+func Start(ctx context.Context, cfg Config) (*Coordinator, error) {
+	c := &Coordinator{
+		Config:  cfg,
+		tenure:  report.Tenure(cfg.Env.Random() | 1),
+		system:  system{env: cfg.Env, id: wire.WriteID{Session: wire.SessionID(cfg.Env.Random() | 1)}},
+		planner: placement.New(),
+		nodes:   map[ranges.NodeID]*node{},
+		outages: map[ranges.RangeID]outage{},
+		reasons: map[ranges.RangeID]string{},
+	}
+	if err := c.updateRoster(ctx, func(*roster.Roster) error { return nil }); err != nil {
+		return nil, err
+	}
+	if err := c.system.load(ctx, ledgerKey, &c.ledger); err != nil {
+		return nil, err
+	}
+	if err := c.system.load(ctx, countdownsKey, &c.countdowns); err != nil {
+		return nil, err
+	}
+	c.sampledDone, c.ledger.saved = c.ledger.Total.Done, c.ledger.Total
+
+	// The atlas supplies the ranges that no one will report because all their
+	// nodes are down. Its leaders may be long gone, so they must speak again.
+	now := c.Env.Now()
+	for route := range c.Atlas.All {
+		c.planner.SetRoute(now, ranges.Route{Desc: route.Desc})
+	}
+	c.began, c.lastTick = now, now
+	c.resumeCountdowns(now)
+	c.record(api.Event{Kind: api.EventPlanner, Node: c.Self, Reason: "became the planner"})
+	return c, nil
+}
+
+// Plan returns the orders that are due, by the node that should get them. The host
+// delivers them, and passes the outcome to Ordered.
+func (c *Coordinator) Plan() map[ranges.NodeID][]placement.Order {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.Env.Now()
+	c.judgeNodes(now)
+	if !c.warm {
+		return nil
+	}
+	c.planner.SetPaused(c.roster.Paused || now < c.heldUntil)
+	c.planner.SetDeadAfter(c.deadAfter())
+	c.planner.SetSwamped(now < c.swampedUntil)
+	batches := map[ranges.NodeID][]placement.Order{}
+	for _, o := range c.planner.Plan(now) {
+		batches[o.Via] = append(batches[o.Via], o)
+		if o.Kind == placement.Move {
+			c.reasons[o.Range] = o.Reason
+		}
+	}
+	return batches
+}
+
+// Hold suspends balancing and drains for d, in place of any earlier Hold.
+func (c *Coordinator) Hold(d time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.heldUntil = c.Env.Now().Add(d)
+}
+
+// Ordered takes in the outcome of one node's orders: an error if that is unknown, and
+// otherwise for each order why it was refused, or the empty string.
+func (c *Coordinator) Ordered(orders []placement.Order, refusals []string, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.Env.Now()
+	for i, o := range orders {
+		if err != nil {
+			c.planner.Refused(now, o, err.Error())
+		} else if i < len(refusals) && refusals[i] != "" {
+			c.planner.Refused(now, o, refusals[i])
+			if o.Kind == placement.Move {
+				delete(c.reasons, o.Range)
+			}
+		}
+	}
+}
+
+// Report takes in a node's report.
+func (c *Coordinator) Report(r report.Report) report.Reply {
+	for _, route := range r.Routes {
+		c.Atlas.Merge(route)
+	}
+	reply := c.absorb(&r)
+	reply.Atlas = c.Atlas.Changes(r.Atlas, FeedBytes)
+	return reply
+}
+
+func (c *Coordinator) absorb(r *report.Report) report.Reply {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.Env.Now()
+	reply := report.Reply{Tenure: c.tenure}
+	if r.Roster < c.roster.Version {
+		reply.Roster = c.roster.Encode()
+	}
+	n := c.nodes[r.Node]
+	if n == nil {
+		return reply
+	}
+	if n.run != 0 && n.run != r.Run {
+		// It leads nothing now, and may have no replica left running that could say so.
+		n.restarted, reply.Survey = now, true
+		for id := range c.planner.LedBy(n.id) {
+			c.noteOutage(now, id, 0)
+		}
+	}
+	n.hear(now, r, c.tenure)
+	c.planner.SetVerdicts(n.id, r.Peers.Verdicts)
+	for _, route := range r.Routes {
+		if route.Leader == n.id {
+			c.noteElection(now, route)
+		}
+		c.planner.SetRoute(now, route)
+	}
+	for _, load := range r.Loads {
+		c.setLoad(now, n, load)
+	}
+	for _, e := range r.Events {
+		c.record(c.explain(e))
+	}
+	if r.Vitals != nil {
+		c.write.Add(&r.Vitals.Write)
+		c.read.Add(&r.Vitals.Read)
+	}
+	c.ledger.enter(r.Node, r.Run, r.Counts.Moves)
+	reply.Survey = n.wantsSurvey(now, c.planner.Totals(n.id)) || reply.Survey
+	return reply
+}
+
+func (c *Coordinator) setLoad(now clock.Time, from *node, load report.Load) {
+	r, known := c.planner.Report(load.Range)
+	if !known || r.Leader != from.id {
+		return
+	}
+	switch {
+	case !load.Leads:
+		c.noteOutage(now, load.Range, handoverGrace)
+		return
+	case load.Commits == health.Unproven:
+		c.noteOutage(now, load.Range, newLeaderGrace)
+	case load.Commits.Missing():
+		c.noteOutage(now, load.Range, 0)
+	default:
+		delete(c.outages, load.Range)
+	}
+	r.Bytes, r.WritesPerS, r.ReadsPerS, r.Stuck, r.Voters = load.Bytes, load.WritesPerS, load.ReadsPerS, load.Stuck, load.Voters
+	c.planner.SetRange(now, r)
+}
+
+// explain adds to the end of a move the reason for which it was ordered.
+func (c *Coordinator) explain(e api.Event) api.Event {
+	if e.Kind != api.EventMoveDone && e.Kind != api.EventMoveAbandoned {
+		return e
+	}
+	if why, ordered := c.reasons[e.Range]; ordered {
+		delete(c.reasons, e.Range)
+		if e.Reason != "" {
+			why += "; " + e.Reason
+		}
+		e.Reason = why
+	}
+	return e
+}
+
+// record adds to the history, and logs what is rare enough to be worth a line.
+func (c *Coordinator) record(e api.Event) {
+	e.Time = time.Now()
+	c.History.add(e)
+	if e.Range == 0 && e.Node == 0 {
+		c.Log.Info(e.Reason, "event", e.Kind)
+	} else if e.Range == 0 {
+		c.Log.Info(e.Reason, "event", e.Kind, "about", e.Node)
+	}
+}

@@ -1,0 +1,190 @@
+package coordinator
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/report"
+)
+
+// judgeTrouble finds the nodes that report, and yet cannot replicate at all. That takes
+// the word of two peers, and of most of those that the node shares ranges with. A node that
+// reaches none of its peers is no witness, since the broken links are probably its own.
+// A node's own word counts only against it.
+func (c *Coordinator) judgeTrouble() {
+	type charge struct {
+		witnesses int
+		verdict   health.Verdict
+	}
+	charges := map[ranges.NodeID]charge{}
+	for _, m := range c.roster.Members {
+		witness := c.nodes[m.ID]
+		if witness.silent || witness.peers.Live == 0 {
+			continue
+		}
+		for _, v := range witness.peers.Verdicts {
+			if v.Verdict != health.DiskFull { // A full node still serves reads and deletes.
+				charges[v.Node] = charge{charges[v.Node].witnesses + 1, v.Verdict}
+			}
+		}
+	}
+	for _, m := range c.roster.Members {
+		n, charged := c.nodes[m.ID], charges[m.ID]
+		trouble := n.peers.Verdicts.On(m.ID)
+		if trouble == health.OK && health.Convicts(charged.witnesses, n.peers.Peers) {
+			trouble = charged.verdict
+		}
+		if trouble != n.trouble && !n.silent && !m.Dead {
+			reason := "node replicates again"
+			if trouble != health.OK {
+				reason = fmt.Sprintf("node is suspect: it reports, but cannot replicate (%v)", trouble)
+			}
+			c.record(api.Event{Kind: api.EventNode, Node: m.ID, Reason: reason})
+		}
+		n.trouble = trouble
+	}
+}
+
+// why returns the reason that a node is not live.
+func (n *node) why() health.Verdict {
+	if n.silent || n.trouble == health.OK {
+		return health.Unreachable
+	}
+	return n.trouble
+}
+
+// missingFrom returns the voters of a range that cannot be counted on.
+func (c *Coordinator) missingFrom(d *ranges.Descriptor) ranges.NodeVerdicts {
+	missing := c.planner.MissingFrom(d.ID)
+	for _, r := range d.Replicas {
+		if n := c.nodes[r.Node]; n != nil && r.Role.InNewSet() && !c.live(r.Node) && missing.On(r.Node) == health.OK {
+			missing = append(missing, ranges.NodeVerdict{Node: r.Node, Verdict: n.why()})
+		}
+	}
+	return missing
+}
+
+// missingOn returns how many of a node's voters cannot be counted on, and why.
+func (c *Coordinator) missingOn(n *node) (voters int, reason string) {
+	voters, why := c.planner.MissingOn(n.id)
+	if !c.live(n.id) {
+		voters, why = c.planner.Totals(n.id).Replicas, n.why()
+	}
+	if voters == 0 {
+		return 0, ""
+	}
+	return voters, why.String()
+}
+
+// An outage is a time in which a range has no leader that commits. A change of leader
+// does not end it.
+type outage struct {
+	since     clock.Time
+	grace     time.Duration // How long it may last before the range counts as unavailable.
+	inherited bool          // It was under way when this coordinator began, so it may be much older.
+}
+
+// The grace for a range that may only be changing its leader.
+const (
+	handoverGrace  = report.Interval + report.Interval/2 // The old leader may report before the new one.
+	newLeaderGrace = health.Limit                        // The new one reports its first commit with its next vitals.
+)
+
+// noteOutage begins one, or gives a new grace to one that does not count yet.
+func (c *Coordinator) noteOutage(now clock.Time, id ranges.RangeID, grace time.Duration) {
+	o, known := c.outages[id]
+	if !known {
+		o.since, o.inherited = now, !c.warm
+	}
+	if !c.out(now, id) {
+		o.grace = grace
+		c.outages[id] = o
+	}
+}
+
+// noteElection takes in a route from a range's own leader. If the range had no live leader
+// before, it stays unavailable until the new one has committed.
+func (c *Coordinator) noteElection(now clock.Time, route ranges.Route) {
+	if old, known := c.planner.Report(route.Desc.ID); c.warm && known && route.Term > old.Term && !c.live(old.Leader) {
+		c.noteOutage(now, route.Desc.ID, 0)
+	}
+}
+
+// out reports whether a range is unavailable because of an outage.
+func (c *Coordinator) out(now clock.Time, id ranges.RangeID) bool {
+	o, known := c.outages[id]
+	return known && now.Sub(o.since) >= o.grace
+}
+
+// A countdown is how far a node has come toward dead-after. Countdowns are kept in the
+// system range, so that each planner goes on where the last one stopped. They are
+// durations, so no two clocks are compared, and time without a planner is not counted.
+type countdown struct {
+	Suspect time.Duration `json:",omitempty"` // How long it has been silent or unable to replicate.
+	Missing time.Duration `json:",omitempty"` // How long some of its voters have been missing.
+}
+
+// resumeCountdowns takes up those that were loaded from the system range.
+func (c *Coordinator) resumeCountdowns(now clock.Time) {
+	for _, m := range c.roster.Members {
+		n, saved := c.nodes[m.ID], c.countdowns[m.ID]
+		if saved.Suspect > 0 {
+			// It counts as silent sooner than others, but not before it could have reported.
+			n.heard = now.Add(-min(saved.Suspect, suspectAfter-freshFor))
+			n.wellAt, n.inherited = now.Add(-saved.Suspect), true
+		}
+		if saved.Missing > 0 {
+			c.planner.Inherit(now, m.ID, saved.Missing)
+		}
+	}
+}
+
+// currentCountdowns rounds them, and stops them at dead-after, so that they change rarely.
+func (c *Coordinator) currentCountdowns() map[ranges.NodeID]countdown {
+	now, current := c.Env.Now(), map[ranges.NodeID]countdown{}
+	step := report.Interval / 2
+	if now.Sub(c.began) < suspectAfter {
+		step = PlanInterval // Otherwise a series of short tenures would lose most of its time to rounding.
+	}
+	round := func(d time.Duration) time.Duration { return min(d, c.deadAfter()).Truncate(step) }
+	for _, m := range c.roster.Members {
+		cd := countdown{Missing: round(c.planner.MissingFor(now, m.ID))}
+		n := c.nodes[m.ID]
+		if suspect := now.Sub(n.wellAt); suspect > freshFor || n.trouble != health.OK || n.inherited {
+			cd.Suspect = round(suspect)
+		}
+		if cd != (countdown{}) && !m.Dead && !m.Removed {
+			current[m.ID] = cd
+		}
+	}
+	return current
+}
+
+// saveCountdowns writes them if they have changed. After a failure, the next call does.
+func (c *Coordinator) saveCountdowns(ctx context.Context) {
+	c.mu.Lock()
+	current := c.currentCountdowns()
+	skip := maps.Equal(current, c.countdowns) || c.Env.Now().Sub(c.lastTick) > report.Interval // This process was paused.
+	c.mu.Unlock()
+	if skip {
+		return
+	}
+	value, _ := json.Marshal(current) // Numbers always encode.
+	if _, err := c.system.do(ctx, wire.Request{Op: wire.Put, Key: []byte(countdownsKey), Value: value}); err == nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.countdowns = current
+	}
+}
+
+func (c *Coordinator) deadAfter() time.Duration {
+	return max(c.roster.Settings().DeadAfter, suspectAfter)
+}

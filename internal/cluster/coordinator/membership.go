@@ -1,0 +1,253 @@
+package coordinator
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+
+	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/report"
+	"github.com/drover-kv/drover/internal/cluster/roster"
+)
+
+// A Hello is a node's answer to "who are you?".
+type Hello struct {
+	Run      report.Run
+	Token    roster.Token   // Zero while it is starting.
+	Cluster  wire.ClusterID // Zero unless it belongs to one, or once did.
+	Node     ranges.NodeID  // Zero until it has joined.
+	Founding bool
+}
+
+// An Application asks for a store to be listed at an address.
+type Application struct {
+	Token   roster.Token
+	Contact roster.Contact
+	Retires ranges.NodeID // The store that this one replaces, if any.
+}
+
+// Register admits a new store, or takes back a known one that has moved or was
+// thought dead. Repeating it changes nothing.
+func (c *Coordinator) Register(ctx context.Context, app Application) (*roster.Roster, error) {
+	// Claiming an address evicts whoever was listed there, so a mistyped
+	// --advertise must not be enough.
+	there, err := c.Env.Hello(ctx, app.Contact.Addr)
+	if err != nil {
+		return nil, api.Errorf(api.Refused, "the cluster cannot reach this node: %v; check --advertise", err)
+	}
+	if there.Token != app.Token || app.Token == 0 {
+		return nil, api.Errorf(api.Refused, "another node answers at %s: check --advertise", app.Contact.Addr)
+	}
+	if m, known := c.currentRoster().ByToken(app.Token); known && m.Addr != app.Contact.Addr {
+		if old, err := c.Env.Hello(ctx, m.Addr); err == nil && old.Token == app.Token && old.Run != there.Run {
+			return nil, api.Errorf(api.Refused, "%v is still running at %s: this data directory is a copy of its own", m.ID, m.Addr)
+		}
+	}
+	err = c.updateRoster(ctx, func(r *roster.Roster) error {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		m, _ := r.ByToken(app.Token)
+		if n := c.nodes[m.ID]; n != nil {
+			if m.Dead && m.Contact == app.Contact && n.trouble != health.OK {
+				return api.Errorf(api.Refused, "%v stays dead while it cannot replicate (%v)", m.ID, n.trouble)
+			}
+			n.heard, n.wellAt = c.Env.Now(), c.Env.Now()
+		}
+		r.Retire(app.Retires)
+		r.Register(app.Token, app.Contact)
+		return nil
+	})
+	return c.currentRoster(), err
+}
+
+// Drain marks a node to be emptied, or takes the mark back.
+func (c *Coordinator) Drain(ctx context.Context, d api.DrainRequest) error {
+	if err := c.awaitWarm(ctx); err != nil {
+		return err
+	}
+	return c.updateRoster(ctx, func(r *roster.Roster) error {
+		m := r.Edit(d.Node)
+		if m == nil {
+			return api.Errorf(api.NotFound, "there is no node %v: `drover status` lists them", d.Node)
+		}
+		if !d.Undo && !m.Draining && !m.Removed {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			if err := c.planner.CanDrain(d.Node); err != nil {
+				return api.Errorf(api.Refused, "cannot drain %v: %v", d.Node, err)
+			}
+		}
+		m.Draining = !d.Undo
+		m.Removed = m.Removed && m.Leaving()
+		return nil
+	})
+}
+
+// Set changes a setting, and returns when every node that answers has it.
+func (c *Coordinator) Set(ctx context.Context, name, value string) error {
+	if err := c.updateRoster(ctx, func(r *roster.Roster) error { return r.Set(name, value) }); err != nil {
+		return err
+	}
+	c.announce(ctx)
+	return nil
+}
+
+// announce sends the roster to the live nodes now. Those that miss it get it in
+// the reply to their next report.
+func (c *Coordinator) announce(ctx context.Context) {
+	c.mu.Lock()
+	r := c.roster
+	var live []ranges.NodeID
+	for _, m := range r.Members {
+		if c.live(m.ID) {
+			live = append(live, m.ID)
+		}
+	}
+	c.mu.Unlock()
+	c.Env.Announce(ctx, live, r)
+}
+
+// Pause stops or resumes balancing.
+func (c *Coordinator) Pause(ctx context.Context, paused bool) error {
+	return c.updateRoster(ctx, func(r *roster.Roster) error {
+		r.Paused = paused
+		return nil
+	})
+}
+
+// Settings lists the settings.
+func (c *Coordinator) Settings() []api.Setting { return c.currentRoster().List() }
+
+func (c *Coordinator) currentRoster() *roster.Roster {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.roster
+}
+
+// Persist writes to the system range what must outlast this coordinator.
+func (c *Coordinator) Persist(ctx context.Context) {
+	c.saveLedger(ctx)
+	c.saveCountdowns(ctx)
+	c.system.rosterMu.Lock()
+	doubt := c.system.doubt
+	c.system.rosterMu.Unlock()
+	if len(c.verdicts()) == 0 && !doubt {
+		return
+	}
+	_ = c.updateRoster(ctx, func(r *roster.Roster) error { // The next call tries again.
+		for id, v := range c.verdicts() {
+			m := r.Edit(id)
+			m.Dead, m.Removed = m.Dead || v.dead, m.Removed || v.removed
+		}
+		r.Prune()
+		return nil
+	})
+}
+
+// updateRoster reads the roster, and replaces it if change alters it.
+func (c *Coordinator) updateRoster(ctx context.Context, change func(*roster.Roster) error) error {
+	s := &c.system
+	s.rosterMu.Lock()
+	defer s.rosterMu.Unlock()
+	stored, err := s.do(ctx, wire.Request{Op: wire.Get, Key: []byte(rosterKey)})
+	if err != nil {
+		return err
+	}
+	old, write := c.Roster, wire.Request{Op: wire.PutIfAbsent, Key: []byte(rosterKey)}
+	if stored.Code == wire.OK {
+		if old, err = roster.Decode(stored.Value); err != nil {
+			return err
+		}
+		c.adopt(old)
+		write.Op, write.Expected = wire.CompareAndSet, stored.Value
+	}
+
+	next := old.Next()
+	unchanged := next.Encode()
+	if err := change(next); err != nil {
+		return err
+	}
+	// In doubt it writes all the same, so that the earlier write cannot apply later.
+	if write.Value = next.Encode(); stored.Code == wire.OK && !s.doubt && bytes.Equal(write.Value, unchanged) {
+		return nil
+	}
+	resp, err := s.do(ctx, write)
+	if s.doubt = err != nil || resp.Code != wire.OK; s.doubt {
+		return api.Errorf(api.Unavailable, "the change was not confirmed, though it may yet take effect: try again")
+	}
+	c.adopt(next)
+	return nil
+}
+
+func (c *Coordinator) adopt(r *roster.Roster) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	old, now := c.roster, c.Env.Now()
+	if old != nil && old.Version >= r.Version {
+		return
+	}
+	c.roster = r
+	maps.DeleteFunc(c.nodes, func(id ranges.NodeID, _ *node) bool { return r.Edit(id) == nil })
+	for _, m := range r.Members {
+		if c.nodes[m.ID] == nil {
+			c.nodes[m.ID] = &node{id: m.ID, heard: now, wellAt: now}
+		}
+		if n := c.nodes[m.ID]; !m.Leaving() {
+			n.leavingAt = 0
+		} else if n.leavingAt == 0 {
+			n.leavingAt = now
+		}
+	}
+	if old != nil {
+		c.recordChanges(old, r)
+	}
+	c.judgeNodes(now)
+}
+
+func (c *Coordinator) recordChanges(old, r *roster.Roster) {
+	for _, m := range r.Members {
+		was, _ := old.Member(m.ID)
+		if what := describeChange(was, m); what != "" {
+			c.record(api.Event{Kind: api.EventNode, Node: m.ID, Reason: what})
+		}
+	}
+	before := old.List()
+	for i, s := range r.List() {
+		if s != before[i] {
+			c.record(api.Event{Kind: api.EventSetting, Reason: fmt.Sprintf("%s was set to %s", s.Name, s.Value)})
+		}
+	}
+	if r.Paused && !old.Paused {
+		c.record(api.Event{Kind: api.EventSetting, Reason: "balancing and drains were paused"})
+	} else if old.Paused && !r.Paused {
+		c.record(api.Event{Kind: api.EventSetting, Reason: "balancing and drains were resumed"})
+	}
+}
+
+func describeChange(was, m roster.Member) string {
+	switch {
+	case was.ID == 0:
+		return "node joined at " + m.Addr
+	case m.Removed && !was.Removed:
+		return "node is removed: it holds nothing"
+	case m.Retired && !was.Retired:
+		return "node is dead: its disk could not be trusted, and a new store has retired it"
+	case m.Displaced && !was.Displaced:
+		return "node is dead: another store has its address"
+	case m.Dead && !was.Dead:
+		return "node is dead: it was suspect for dead-after"
+	case was.Dead && !m.Dead:
+		return "node is back from the dead"
+	case m.Draining && !was.Draining:
+		return "node is draining"
+	case was.Draining && !m.Draining:
+		return "node is no longer draining"
+	case m.Contact != was.Contact:
+		return fmt.Sprintf("node is now at %s, in zone %q", m.Addr, m.Zone)
+	}
+	return ""
+}

@@ -1,0 +1,261 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/placement"
+	"github.com/drover-kv/drover/internal/cluster/report"
+	"github.com/drover-kv/drover/internal/cluster/roster"
+)
+
+const (
+	// suspectAfter lets a node miss two reports.
+	suspectAfter = 3 * report.Interval
+	// surveyTime is the longest that planning waits for nodes that are still
+	// sending their full reports.
+	surveyTime = 10 * time.Second
+
+	// A node whose replica count disagrees with the view for this long is asked
+	// to go through its replicas. The wait doubles while that does not help.
+	firstDoubt = 3 * time.Second
+	lastDoubt  = time.Minute
+
+	// The cluster is swamped when over a quarter of its nodes usually take this long
+	// over a write, and for swampedFor after. Clients hold an overloaded node's queue
+	// not far above it, so most nodes are often below.
+	swampedWrite = 100 * time.Millisecond
+	swampedFor   = 10 * time.Second
+)
+
+// A node is what this coordinator has heard from one member.
+type node struct {
+	id        ranges.NodeID
+	run       report.Run // Zero until it has reported.
+	restarted clock.Time // When that run was first heard, if an earlier one was too.
+	heard     clock.Time // Its last report or, before that, when the wait began.
+	silent    bool
+
+	peers     ranges.PeerView
+	trouble   health.Verdict // Why it cannot replicate, or OK.
+	wellAt    clock.Time     // When it was last heard while it could. Dead-after counts from here.
+	inherited bool           // An earlier coordinator began its countdown, and this one has not yet ended it.
+
+	reportedAt clock.Time // Its last report. Unlike heard, nothing else moves it.
+	leavingAt  clock.Time // When this coordinator learned that it is to be emptied.
+
+	surveyed bool // This run has reported all its replicas.
+	backlog  bool
+	counts   report.Counts
+	vitals   report.Vitals
+
+	agreed   clock.Time // When its counts last raised no doubt.
+	patience time.Duration
+
+	slow bool // Most of its peers find it so.
+}
+
+func (n *node) hear(now clock.Time, r *report.Report, tenure report.Tenure) {
+	if n.run != r.Run {
+		n.run, n.agreed, n.patience = r.Run, now, firstDoubt
+	}
+	n.heard, n.surveyed, n.backlog, n.counts = now, r.Surveyed == tenure, r.Backlog, r.Counts
+	n.peers, n.reportedAt = r.Peers, now
+	if r.Vitals != nil {
+		n.vitals = *r.Vitals
+	}
+}
+
+// wantsSurvey finds replicas that no news will ever reach, such as one that was
+// installed just after its removal had been announced.
+func (n *node) wantsSurvey(now clock.Time, t placement.Totals) bool {
+	if n.counts.Replicas == t.Replicas || t.Incoming+t.Outgoing > 0 || !n.surveyed || n.backlog {
+		n.agreed = now
+		if n.counts.Replicas == t.Replicas {
+			n.patience = firstDoubt
+		}
+		return false
+	}
+	if now.Sub(n.agreed) < n.patience {
+		return false
+	}
+	n.agreed, n.patience = now, min(2*n.patience, lastDoubt)
+	return true
+}
+
+func (n *node) health(m roster.Member) placement.Health {
+	switch {
+	case m.Dead:
+		return placement.Dead
+	case n.silent || n.run == 0 || n.trouble != health.OK:
+		return placement.Suspect
+	}
+	return placement.Live
+}
+
+// StateOf returns what people are told of a member.
+func StateOf(m roster.Member, answers bool) api.NodeState {
+	switch {
+	case m.Removed:
+		return api.Removed
+	case m.Dead:
+		return api.Dead
+	case !answers:
+		return api.Suspect
+	case m.Draining:
+		return api.Draining
+	}
+	return api.Live
+}
+
+// live reports whether a node is up and not given up on.
+func (c *Coordinator) live(id ranges.NodeID) bool {
+	m, listed := c.roster.Member(id)
+	return listed && c.nodes[id].health(m) == placement.Live
+}
+
+// judgeNodes brings the planner's opinion of each node up to date.
+func (c *Coordinator) judgeNodes(now clock.Time) {
+	// While this process was paused it could hear no one, through no fault of theirs.
+	var deaf time.Duration
+	if gap := now.Sub(c.lastTick); gap > report.Interval && c.lastTick != 0 {
+		deaf = gap
+	}
+	c.lastTick = now
+	c.judgeSpeed()
+	c.judgeOverload(now)
+	c.judgeTrouble()
+
+	waiting := false
+	for _, m := range c.roster.Members {
+		n := c.nodes[m.ID]
+		n.heard, n.wellAt = min(n.heard.Add(deaf), now), min(n.wellAt.Add(deaf), now)
+		// Until the view is warm, the peers that found it sick may not have been heard.
+		if n.run != 0 && n.trouble == health.OK && (c.warm || !n.inherited) {
+			n.wellAt, n.inherited = n.heard, false
+		}
+		silent := now.Sub(n.heard) > suspectAfter
+		if silent != n.silent && !m.Dead && !m.Removed {
+			reason := "node reports again"
+			if silent {
+				reason = fmt.Sprintf("node is suspect: no report for %v", suspectAfter)
+			}
+			c.record(api.Event{Kind: api.EventNode, Node: m.ID, Reason: reason})
+		}
+		n.silent = silent
+		waiting = waiting || (!c.warm && c.awaits(now, m))
+		c.planner.SetNode(now, placement.Node{
+			ID: m.ID, Zone: m.Zone, Health: n.health(m),
+			Draining: m.Draining, Slow: n.slow, Room: n.vitals.Disk.Room,
+		})
+	}
+	c.warm = c.warm || (c.began != 0 && (!waiting || now.Sub(c.began) > surveyTime))
+}
+
+// awaits reports whether a new coordinator must still wait for a member's full report. It
+// takes suspectAfter to find a node silent, and the coordinator may not last that long. So
+// it does not wait for a first report from a node that its peers cannot reach, nor for an
+// overdue one from a node that holds nothing, and so has no peers.
+func (c *Coordinator) awaits(now clock.Time, m roster.Member) bool {
+	switch n := c.nodes[m.ID]; {
+	case n.surveyed || n.silent || m.Dead || m.Removed:
+		return false
+	case n.run != 0 || m.ID == c.Self:
+		return true
+	case n.trouble != health.OK:
+		return false
+	}
+	return now.Sub(c.began) < report.Interval || c.planner.Totals(m.ID).Replicas > 0 || !c.planner.Summary().Complete
+}
+
+// judgeSpeed finds the nodes that most of their peers find slow. Such a node gives up its
+// leaderships by itself. The planner must know, so as to give it nothing more.
+func (c *Coordinator) judgeSpeed() {
+	witnesses := map[ranges.NodeID]int{}
+	for _, witness := range c.nodes {
+		for _, id := range witness.peers.Slow {
+			if !witness.silent {
+				witnesses[id]++
+			}
+		}
+	}
+	for _, m := range c.roster.Members {
+		n := c.nodes[m.ID]
+		// It stays slow while many still say so, as peers do not change their minds together.
+		slow := health.Convicts(witnesses[m.ID], n.peers.Peers) || (n.slow && health.Convicts(witnesses[m.ID], n.peers.Peers/2))
+		slow = slow && n.peers.Peers > 0 // Until it reports, they may be few of many.
+		if slow && !n.slow {
+			reason := fmt.Sprintf("node is slow: %d of its %d peers find that it answers much later than others", witnesses[m.ID], n.peers.Peers)
+			c.record(api.Event{Kind: api.EventNode, Node: n.id, Reason: reason})
+		} else if n.slow && !slow {
+			c.record(api.Event{Kind: api.EventNode, Node: n.id, Reason: "node is no longer slow"})
+		}
+		n.slow = slow
+	}
+}
+
+// judgeOverload finds whether the cluster is swamped.
+func (c *Coordinator) judgeOverload(now clock.Time) {
+	var writes []time.Duration
+	for _, n := range c.nodes {
+		if n.vitals.Sync > 0 && !n.silent {
+			writes = append(writes, n.vitals.Write.Quantile(0.5))
+		}
+	}
+	slices.Sort(writes)
+	if last := len(writes) - 1; last >= 0 && writes[last*3/4] > swampedWrite {
+		c.swampedUntil = now.Add(swampedFor)
+	}
+}
+
+// A verdict is a change in a member that only the system range can make last.
+type verdict struct{ dead, removed bool }
+
+func (c *Coordinator) verdicts() map[ranges.NodeID]verdict {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now, deadAfter := c.Env.Now(), c.deadAfter()
+	if !c.warm || now.Sub(c.lastTick) > report.Interval {
+		return nil
+	}
+	verdicts := map[ranges.NodeID]verdict{}
+	for _, m := range c.roster.Members {
+		n := c.nodes[m.ID]
+		v := verdict{
+			dead:    !m.Dead && now.Sub(n.wellAt) > deadAfter && (n.silent || n.trouble != health.OK),
+			removed: !m.Removed && m.Leaving() && c.empty(m),
+		}
+		if v != (verdict{}) {
+			verdicts[m.ID] = v
+		}
+	}
+	return verdicts
+}
+
+// empty reports whether a member that is leaving holds no replica. It may have gained one
+// that the coordinator has not heard of, so only news from after it began to leave counts:
+// its own or, if it is silent or dead, that of every range's leader.
+func (c *Coordinator) empty(m roster.Member) bool {
+	n, t := c.nodes[m.ID], c.planner.Totals(m.ID)
+	if t.Replicas+t.Incoming > 0 {
+		return false
+	}
+	sum := c.planner.Summary()
+	current := func(other *node) bool { return other.surveyed && !other.backlog && other.reportedAt > n.leavingAt }
+	switch {
+	case !sum.Complete:
+		return false
+	case m.Retired || m.Displaced: // Another store has taken its place, so nobody waits to switch it off.
+		return true
+	case !n.silent && !m.Dead:
+		return current(n) && n.counts.Replicas+n.counts.Garbage == 0
+	}
+	return sum.Unavailable == 0 && !slices.ContainsFunc(c.roster.Members, func(other roster.Member) bool {
+		return c.live(other.ID) && !current(c.nodes[other.ID])
+	})
+}

@@ -1,0 +1,70 @@
+package coordinator
+
+import (
+	"context"
+	"slices"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
+)
+
+// Ranges returns the ranges that q picks, with what their leaders last said.
+func (c *Coordinator) Ranges(ctx context.Context, q api.RangeQuery) ([]ranges.Report, error) {
+	if err := c.awaitWarm(ctx); err != nil {
+		return nil, err
+	}
+	var ids []ranges.RangeID
+	if q.ID != 0 {
+		ids = append(ids, q.ID)
+	} else if q.Key == nil {
+		ids = c.Atlas.IDs()
+	} else if route, holds := c.Atlas.Lookup([]byte(*q.Key)); holds {
+		ids = append(ids, route.Desc.ID)
+	}
+	reports := make([]ranges.Report, 0, len(ids))
+	// In batches, so that reports and orders do not wait for the whole list.
+	for batch := range slices.Chunk(ids, 1024) {
+		reports = c.describe(batch, reports)
+	}
+	return reports, nil
+}
+
+func (c *Coordinator) describe(ids []ranges.RangeID, reports []ranges.Report) []ranges.Report {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.Env.Now()
+	for _, id := range ids {
+		if r, known := c.planner.Report(id); known {
+			if !c.live(r.Leader) || c.out(now, id) {
+				r.Leader = 0
+			}
+			r.Voters = c.missingFrom(r.Desc)
+			reports = append(reports, r)
+		}
+	}
+	return reports
+}
+
+const defaultBands = 256
+
+// Heat sums ranges, which are in key order, into at most limit bands.
+func Heat(reports []ranges.Report, limit int) []api.Band {
+	if limit <= 0 {
+		limit = defaultBands
+	}
+	bands := make([]api.Band, min(limit, len(reports)))
+	for i, r := range reports {
+		b := &bands[i*len(bands)/len(reports)]
+		if b.Ranges++; b.Ranges == 1 {
+			b.Start = api.Key(r.Desc.Span.Start)
+		}
+		b.End = api.Key(r.Desc.Span.End)
+		b.Bytes += r.Bytes
+		b.WritesPerS += r.WritesPerS
+		b.ReadsPerS += r.ReadsPerS
+		if r.Desc.Move.Active() {
+			b.Moving++
+		}
+	}
+	return bands
+}

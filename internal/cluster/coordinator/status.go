@@ -1,0 +1,246 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/latency"
+	"github.com/drover-kv/drover/internal/cluster/placement"
+	"github.com/drover-kv/drover/internal/cluster/report"
+)
+
+const (
+	// freshFor is how old a node's last report may be in a view that is called even.
+	freshFor    = 2 * report.Interval
+	maxProblems = 20
+)
+
+// awaitWarm keeps a new planner from answering with half a view.
+func (c *Coordinator) awaitWarm(ctx context.Context) error {
+	for {
+		c.mu.Lock()
+		warm := c.warm
+		c.mu.Unlock()
+		if warm {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return api.Errorf(api.Unavailable, "a new planner is still collecting reports: try again")
+		case <-time.After(PlanInterval / 4):
+		}
+	}
+}
+
+// Status implements that of api.Cluster.
+func (c *Coordinator) Status(ctx context.Context) (api.Status, error) {
+	if err := c.awaitWarm(ctx); err != nil {
+		return api.Status{}, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.Env.Now()
+	c.judgeNodes(now)
+	sum := c.planner.Summary()
+	s := api.Status{
+		Cluster: c.roster.Cluster.String(), Planner: c.Self,
+		Ranges: sum.Ranges, Unavailable: sum.Unavailable + c.countOutages(now), UnderReplicated: sum.UnderReplicated,
+		Moves: c.moveCounts(sum, c.planner.Moves()), Stale: c.whyStale(now, sum),
+	}
+	for _, m := range c.roster.Members {
+		n, t := c.nodes[m.ID], c.planner.Totals(m.ID)
+		v := &n.vitals
+		missing, why := c.missingOn(n)
+		s.Nodes = append(s.Nodes, api.Node{
+			ID: m.ID, Addr: m.Addr, RESP: m.RESP, HTTP: m.HTTP, Zone: m.Zone, State: StateOf(m, c.live(m.ID)),
+			Replicas: t.Replicas, Leaders: t.Leaders, Bytes: t.Bytes, WritesPerS: max(t.WritesPerS, 0), ReadsPerS: max(t.ReadsPerS, 0),
+			Missing: missing, MissingReason: why, Abstains: n.peers.Abstains && !n.silent,
+			Waiting: n.counts.Waiting, Damage: v.Damage, IO: v.IO,
+			Garbage: n.counts.Garbage, Slow: c.planner.Spared(m.ID),
+			Full: v.Disk.NearlyFull(), DiskFree: v.Disk.Free, DiskTotal: v.Disk.Total,
+			CPU: v.CPU, Cores: v.Cores, WriteP99Ms: millis(&v.Write, 0.99), ReadP99Ms: millis(&v.Read, 0.99),
+			LongestSyncMs: float64(v.LongestSync.Microseconds()) / 1000,
+		})
+		if c.live(m.ID) {
+			s.Waiting += n.counts.Waiting
+		}
+	}
+	if s.Waiting > 0 && !sum.Complete {
+		s.Unavailable++ // At least one range has no replica left that could report it.
+	}
+	if system, known := c.planner.Report(ranges.SystemRange); known {
+		system.Voters = c.missingFrom(system.Desc)
+		s.SystemRange = new(api.RangeOf(system))
+		leaveOut(&s, system)
+	}
+	s.Uneven = c.whyUneven(now, s)
+	s.Even = s.Uneven == ""
+	return s, nil
+}
+
+// leaveOut takes the system range out of the counts, so that they add up to the
+// list of ranges.
+func leaveOut(s *api.Status, system ranges.Report) {
+	s.Ranges--
+	for i := range s.Nodes {
+		n := &s.Nodes[i]
+		if _, holds := system.Desc.On(n.ID); holds {
+			n.Replicas, n.Bytes = n.Replicas-1, max(n.Bytes-system.Bytes, 0)
+		}
+		if n.ID == system.Leader {
+			n.Leaders--
+			n.WritesPerS, n.ReadsPerS = max(n.WritesPerS-system.WritesPerS, 0), max(n.ReadsPerS-system.ReadsPerS, 0)
+		}
+	}
+}
+
+// countOutages counts the ranges that commit nothing, but that the planner takes for available.
+func (c *Coordinator) countOutages(now clock.Time) (outages int) {
+	for id := range c.outages {
+		r, _ := c.planner.Report(id)
+		if c.out(now, id) && c.live(r.Leader) && r.Desc.Quorum(func(rep ranges.Replica) bool { return c.live(rep.Node) }) {
+			outages++
+		}
+	}
+	return outages
+}
+
+func (c *Coordinator) whyStale(now clock.Time, sum placement.Summary) string {
+	for _, m := range c.roster.Members {
+		if n := c.nodes[m.ID]; !n.surveyed && !n.silent && !m.Dead && c.planner.Totals(m.ID).Replicas > 0 {
+			return fmt.Sprintf("%v has not yet reported all its replicas", m.ID)
+		} else if n.restarted != 0 && now.Sub(n.restarted) < health.Limit {
+			return fmt.Sprintf("%v has just restarted, and its peers have yet to report whether it keeps up", m.ID)
+		}
+	}
+	if !sum.Complete {
+		return "some ranges have not been reported yet"
+	}
+	for id, o := range c.outages {
+		if o.inherited && !c.out(now, id) {
+			return "some ranges have not been seen to commit since the planner changed"
+		}
+	}
+	return ""
+}
+
+// whyUneven returns the first reason not to call the cluster even. The planner
+// only knows what it was told, so each node must also vouch for its part.
+func (c *Coordinator) whyUneven(now clock.Time, s api.Status) string {
+	switch {
+	case s.Stale != "":
+		return s.Stale
+	case s.Unavailable > 0:
+		return fmt.Sprintf("%d ranges are unavailable", s.Unavailable)
+	case s.Moves.Running+s.Moves.Remaining > 0:
+		return fmt.Sprintf("%d replicas have yet to move", s.Moves.Running+s.Moves.Remaining)
+	case s.UnderReplicated > 0:
+		return fmt.Sprintf("%d ranges have fewer than %d voters that keep up", s.UnderReplicated, ranges.Copies)
+	}
+	for _, m := range c.roster.Members {
+		n, holds := c.nodes[m.ID], c.planner.Totals(m.ID).Replicas
+		switch {
+		case holds == 0 && (m.Dead || m.Removed || n.silent):
+		case now.Sub(n.heard) > freshFor || !n.surveyed || n.backlog:
+			return fmt.Sprintf("the news from %v is not current", m.ID)
+		case n.counts.Replicas != holds:
+			return fmt.Sprintf("%v holds %d replicas, and should hold %d", m.ID, n.counts.Replicas, holds)
+		case n.counts.Garbage > 0:
+			return fmt.Sprintf("%v has yet to delete the data of %d removed replicas", m.ID, n.counts.Garbage)
+		case m.Draining:
+			return fmt.Sprintf("%v is draining", m.ID)
+		}
+	}
+	if !c.planner.Even() {
+		return cmp.Or(c.planner.WhoIsUneven(), "replicas, bytes, leaders or requests are not evenly spread")
+	}
+	return ""
+}
+
+func (c *Coordinator) moveCounts(sum placement.Summary, running []placement.Running) api.MoveCounts {
+	m := api.MoveCounts{
+		Running: sum.Running, Remaining: max(sum.Remaining-sum.Running, 0),
+		Done: c.ledger.Total.Done, Abandoned: c.ledger.Total.Abandoned,
+		Paused: c.roster.Paused, PerS: c.History.movesPerS(),
+	}
+	if sum.Remaining > 0 {
+		m.ReplicasMoved, m.RequestsMoved = sum.Moved.Replicas, sum.Moved.Requests
+	}
+	if m.PerS > 0 {
+		m.SecondsLeft = float64(m.Running+m.Remaining) / m.PerS
+	}
+	for _, move := range running {
+		if move.Stuck != "" {
+			m.Stuck++
+		}
+	}
+	return m
+}
+
+var doing = map[ranges.Step]string{
+	ranges.AddLearner:   "starting",
+	ranges.EnterJoint:   "copying",
+	ranges.LeaveJoint:   "promoting",
+	ranges.RemoveSource: "removing the source",
+}
+
+// Moves implements that of api.Cluster.
+func (c *Coordinator) Moves(ctx context.Context) (api.Moves, error) {
+	if err := c.awaitWarm(ctx); err != nil {
+		return api.Moves{}, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now, running := c.Env.Now(), c.planner.Moves()
+	moves := api.Moves{MoveCounts: c.moveCounts(c.planner.Summary(), running), Moves: []api.Move{}, Blocked: []string{}, Pace: c.paceLimits(running)}
+	for _, m := range running {
+		moves.Moves = append(moves.Moves, api.Move{
+			Range: m.Range, From: m.From, To: m.To, Priority: m.Priority.String(), Step: doing[m.Step],
+			Bytes: m.Bytes, Seconds: now.Sub(m.Since).Seconds(), Stuck: m.Stuck,
+			Reason: cmp.Or(c.reasons[m.Range], m.Priority.String()),
+		})
+	}
+	slices.SortStableFunc(moves.Moves, func(a, b api.Move) int {
+		return cmp.Or(min(len(b.Stuck), 1)-min(len(a.Stuck), 1), cmp.Compare(b.Seconds, a.Seconds))
+	})
+	for _, p := range c.planner.Problems(maxProblems) {
+		if p.Range != 0 {
+			p.Reason = fmt.Sprintf("%v: %s", p.Range, p.Reason)
+		}
+		moves.Blocked = append(moves.Blocked, p.Reason)
+	}
+	return moves, nil
+}
+
+// Sample adds a second to the timeline. It is called once in each report.Interval.
+func (c *Coordinator) Sample() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := api.Sample{
+		Time:       time.Now(),
+		WriteP50Ms: millis(&c.write, 0.5), WriteP99Ms: millis(&c.write, 0.99),
+		ReadP50Ms: millis(&c.read, 0.5), ReadP99Ms: millis(&c.read, 0.99),
+		MovesRunning: c.planner.Summary().Running, MovesDone: c.ledger.Total.Done - c.sampledDone,
+	}
+	for id := range c.nodes {
+		if t := c.planner.Totals(id); c.live(id) {
+			s.WritesPerS += max(t.WritesPerS, 0)
+			s.ReadsPerS += max(t.ReadsPerS, 0)
+		}
+	}
+	c.write, c.read, c.sampledDone = latency.Histogram{}, latency.Histogram{}, c.ledger.Total.Done
+	if c.warm {
+		c.History.addSample(s)
+	}
+}
+
+func millis(h *latency.Histogram, quantile float64) float64 {
+	return float64(h.Quantile(quantile)) / float64(time.Millisecond)
+}

@@ -1,0 +1,60 @@
+package coordinator
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/api"
+)
+
+// The keys of the system range.
+const (
+	rosterKey     = "roster"
+	ledgerKey     = "moves"
+	countdownsKey = "countdowns"
+)
+
+// SystemTimeout bounds one request to the system range.
+const SystemTimeout = 3 * time.Second
+
+// system reads and writes the system range through this node's own replica,
+// which is its leader for as long as the coordinator has any business running.
+type system struct {
+	env Env
+
+	mu sync.Mutex // A session has one write outstanding.
+	id wire.WriteID
+
+	rosterMu sync.Mutex // Held from reading the roster to adopting its successor.
+	doubt    bool       // A write of the roster failed, but may have applied.
+}
+
+// do returns a response that is OK or No.
+func (s *system) do(ctx context.Context, req wire.Request) (wire.Response, error) {
+	req.Range = ranges.SystemRange
+	if req.Op.Writes() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.id.Seq++
+		req.ID, req.Since = s.id, s.env.Now()
+		req.Deadline = req.Since.Add(SystemTimeout)
+	}
+	resp, err := s.env.Submit(ctx, &req)
+	if err != nil || resp.Code > wire.No {
+		return resp, api.Errorf(api.Unavailable, "the system range is not answering: check that most of its nodes are up, and try again")
+	}
+	return resp, nil
+}
+
+// load leaves v as it is if the key is missing.
+func (s *system) load(ctx context.Context, key string, v any) error {
+	resp, err := s.do(ctx, wire.Request{Op: wire.Get, Key: []byte(key)})
+	if err != nil || resp.Code == wire.No {
+		return err
+	}
+	return json.Unmarshal(resp.Value, v)
+}

@@ -1,0 +1,172 @@
+package placement
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// A voter is missing when its leader says that it does not keep up: either of that one
+// voter, in the range's report, or of its whole node. The planner times each absence across
+// changes of leader, and replaces a voter that has been missing for dead-after.
+
+// An absence is a voter that is missing.
+type absence struct {
+	node    *node
+	verdict health.Verdict
+	since   clock.Time
+}
+
+// absences sums up those of one node's voters.
+type absences struct {
+	total     int
+	byVerdict [health.Verdicts]int
+	since     clock.Time // Since when total has not been zero.
+	nextLook  clock.Time
+}
+
+// inheritFor is how long a new planner takes the voters that it finds missing for those
+// that its predecessor knew of. A leader that was elected with it needs health.Limit to
+// reach a verdict, and then has to report it.
+const inheritFor = 2 * health.Limit
+
+// SetDeadAfter says how long a voter may be missing before it is replaced.
+func (p *Planner) SetDeadAfter(d time.Duration) { p.deadAfter = d }
+
+// SetVerdicts says which nodes an observer finds in trouble. They hold for the voters
+// there of the ranges that the observer leads.
+func (p *Planner) SetVerdicts(observer ranges.NodeID, verdicts ranges.NodeVerdicts) {
+	n := p.node(observer)
+	for _, v := range slices.Concat(n.verdicts, verdicts) {
+		if subject := p.byID[v.Node]; subject != nil && n.verdicts.On(v.Node) != verdicts.On(v.Node) {
+			subject.stale = len(subject.shards)
+		}
+	}
+	n.verdicts = verdicts
+}
+
+// Inherit says that, by an earlier planner's count, a node has had voters missing for d.
+func (p *Planner) Inherit(now clock.Time, id ranges.NodeID, d time.Duration) {
+	p.node(id).inherited, p.inheritUntil = now.Add(-d), now.Add(inheritFor)
+}
+
+// MissingFor returns how long a node has had voters missing, which is what Inherit takes.
+func (p *Planner) MissingFor(now clock.Time, id ranges.NodeID) time.Duration {
+	switch n := p.byID[id]; {
+	case n == nil:
+	case n.absences.total > 0:
+		return now.Sub(n.absences.since)
+	case n.inherited != 0 && now < p.inheritUntil:
+		return now.Sub(n.inherited)
+	}
+	return 0
+}
+
+// MissingOn returns how many of a node's voters are missing, and the commonest reason.
+func (p *Planner) MissingOn(id ranges.NodeID) (voters int, why health.Verdict) {
+	n := p.byID[id]
+	if n == nil {
+		return 0, health.OK
+	}
+	counts := n.absences.byVerdict[:]
+	return n.absences.total, health.Verdict(slices.Index(counts, slices.Max(counts)))
+}
+
+// MissingFrom returns a range's missing voters.
+func (p *Planner) MissingFrom(id ranges.RangeID) (missing ranges.NodeVerdicts) {
+	if s := p.shards[id]; s != nil {
+		for _, a := range s.absences {
+			missing = append(missing, ranges.NodeVerdict{Node: a.node.ID, Verdict: a.verdict})
+		}
+	}
+	return missing
+}
+
+// LedBy yields the ranges that a node was last heard to lead.
+func (p *Planner) LedBy(id ranges.NodeID) iter.Seq[ranges.RangeID] {
+	return func(yield func(ranges.RangeID) bool) {
+		for _, s := range p.node(id).shards {
+			if s.Leader == id && !yield(s.Desc.ID) {
+				return
+			}
+		}
+	}
+}
+
+// findAbsences brings those of s up to date.
+func (p *Planner) findAbsences(s *shard) {
+	var found []absence
+	for i, r := range s.Desc.Replicas {
+		a, was := s.absenceOf(s.nodes[i])
+		if verdict := p.verdictOn(s, s.nodes[i]); verdict != health.Unproven {
+			a.verdict = verdict
+		}
+		if !r.Role.InNewSet() || !a.verdict.Missing() {
+			continue
+		}
+		if !was {
+			a.node, a.since = s.nodes[i], p.now
+			if a.node.inherited != 0 && p.now < p.inheritUntil {
+				a.since = a.node.inherited
+			}
+		}
+		found = append(found, a)
+		a.count(+1)
+	}
+	for _, a := range s.absences {
+		a.count(-1)
+	}
+	s.absences = found
+}
+
+func (a absence) count(sign int) {
+	sum := &a.node.absences
+	if sum.total == 0 || a.since < sum.since {
+		sum.since = a.since
+	}
+	sum.total += sign
+	sum.byVerdict[a.verdict] += sign
+}
+
+// watchAbsences has the ranges of n looked at again, now and then, while some of its voters
+// may have been missing for dead-after.
+func (p *Planner) watchAbsences(n *node) {
+	if sum := &n.absences; sum.total > 0 && p.now.Sub(sum.since) > p.deadAfter && p.now >= sum.nextLook && n.stale == 0 {
+		n.stale, sum.nextLook = len(n.shards), p.now.Add(searchPause)
+	}
+}
+
+// verdictOn returns what the leader of s says of its voter on n.
+func (p *Planner) verdictOn(s *shard, n *node) health.Verdict {
+	if s.leader == nil {
+		return health.Unproven
+	}
+	// The system range is replicated to full disks too.
+	if v := s.leader.verdicts.On(n.ID); v != health.OK && (v != health.DiskFull || s != p.system) {
+		return v
+	}
+	if n == s.leader {
+		return health.OK
+	}
+	if s.reportedBy != s.leader {
+		return health.Unproven
+	}
+	return s.Voters.On(n.ID)
+}
+
+func (s *shard) absenceOf(n *node) (absence, bool) {
+	if i := slices.IndexFunc(s.absences, func(a absence) bool { return a.node == n }); i >= 0 {
+		return s.absences[i], true
+	}
+	return absence{}, false
+}
+
+// lost reports whether the replica of s on n has been given up on, and must be replaced.
+func (p *Planner) lost(s *shard, n *node) bool {
+	a, missing := s.absenceOf(n)
+	return n.Health == Dead || (missing && p.now.Sub(a.since) > p.deadAfter)
+}

@@ -1,0 +1,111 @@
+// Package placement decides where replicas and leaders should be.
+//
+// A Planner is pure and deterministic: it does no I/O, reads no clock and draws
+// no random numbers. Its owner tells it of nodes and ranges as they change,
+// calls Plan about every 100 ms, and sends each order to the range's leader.
+// It needs no memory of its predecessors: moves are in the descriptors. Orders
+// are only advice, so a stale view costs a refusal, never safety.
+//
+// A Planner is not safe for concurrent use. Plan does a bounded amount of work,
+// and with nothing to do it visits no range.
+package placement
+
+import (
+	"fmt"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// Health is whether a node answers.
+type Health uint8
+
+const (
+	Live    Health = iota
+	Suspect        // Silent for a while, or unable to replicate. It keeps its replicas.
+	Dead           // Suspect for dead-after, or retired. Its replicas are replaced.
+)
+
+// A Node is what the planner must be told about a node.
+type Node struct {
+	ID       ranges.NodeID
+	Zone     string
+	Health   Health
+	Draining bool // To be emptied.
+	Slow     bool // Gives up its leaders, and takes replicas only for repair.
+
+	// Room is the state of its disk, or zero if that is not known. A nearly full node takes
+	// replicas only for repair.
+	Room ranges.Room
+}
+
+// An OrderKind says which call of the store an Order stands for.
+type OrderKind uint8
+
+const (
+	Move           OrderKind = iota + 1 // Move a replica; without From, add one.
+	TransferLeader                      // Hand leadership to the node To.
+	Cancel                              // Abandon the range's move.
+)
+
+// An Order is one thing for a range's leader to do.
+type Order struct {
+	Kind       OrderKind
+	Range      ranges.RangeID
+	Via        ranges.NodeID     // The range's leader as last reported: send the order there.
+	Generation ranges.Generation // Of the descriptor that the order was planned on.
+	From, To   ranges.NodeID
+	Priority   ranges.Priority
+	Leader     ranges.NodeID // Who should lead after a move; zero for no wish.
+	Reason     string        // For the history: why the order was given.
+}
+
+func (o Order) String() string {
+	switch o.Kind {
+	case Move:
+		return fmt.Sprintf("%v move %v->%v leader=%v (%s)", o.Range, o.From, o.To, o.Leader, o.Reason)
+	case TransferLeader:
+		return fmt.Sprintf("%v lead %v->%v (%s)", o.Range, o.From, o.To, o.Reason)
+	}
+	return fmt.Sprintf("%v cancel (%s)", o.Range, o.Reason)
+}
+
+// A Summary is the state of the whole cluster.
+type Summary struct {
+	Ranges          int
+	Complete        bool      // The known ranges cover every key, exactly once.
+	Unavailable     int       // Ranges without a leader, or without a live majority.
+	UnderReplicated int       // Ranges with fewer than three voters that keep up.
+	Running         int       // Moves ordered or under way.
+	Remaining       int       // An estimate of the moves still to finish, Running included.
+	Done            int       // Moves that this planner has seen succeed.
+	Moved           Fractions // Of what had to move when the moves under way began, or when this planner did.
+}
+
+// Fractions are parts of the replicas and of the requests, from 0 to 1.
+type Fractions struct{ Replicas, Requests float64 }
+
+// Totals is what one node holds now, as reported.
+type Totals struct {
+	Replicas, Leaders     int
+	Bytes                 int64
+	WritesPerS, ReadsPerS float64 // Of the ranges that it leads.
+	Incoming, Outgoing    int     // Moves ordered or under way.
+}
+
+// A Running move is one that was ordered or found in a descriptor, and has not ended.
+type Running struct {
+	Range    ranges.RangeID
+	From, To ranges.NodeID
+	Priority ranges.Priority
+	Step     ranges.Step // The next one; AddLearner until the order shows.
+	Bytes    int64
+	Since    clock.Time
+	Stuck    string // The leader's reason, if it is not advancing.
+}
+
+// A Problem is something that should happen and cannot.
+type Problem struct {
+	Range  ranges.RangeID // Zero unless it is about one range.
+	Reason string
+}

@@ -1,0 +1,253 @@
+package placement
+
+import (
+	"cmp"
+	"container/list"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+const (
+	// Plan stops searching once it has looked at this many ranges, and as many
+	// again for each 128 nodes.
+	visitsPerPlan = 32 << 10
+
+	// A search that found nothing waits this long.
+	searchPause = time.Second
+)
+
+// A Planner holds a view of the cluster, and the orders that are in flight.
+type Planner struct {
+	nodes  []*node // By ID.
+	byID   map[ranges.NodeID]*node
+	shards map[ranges.RangeID]*shard
+	system *shard                // It is repaired and drained, but has no part in shares or balance.
+	queues [queueCount]list.List // Of *shard.
+	unpark int                   // How many parked shards deserve another try.
+
+	zones     []*zone // Largest first.
+	members   int
+	zoneLimit int // The most replicas of a range that belong in one zone.
+
+	// crowded[n] counts the ranges that have at most n replicas in any zone, and n in one.
+	crowded [ranges.Copies + 1]int
+
+	// gaps is the sum of the hashes of all starts, less that of all ends. They
+	// cancel when the spans tile the key space.
+	gaps        uint64
+	wasComplete bool // Until then, totals are too partial to balance on.
+	paused      bool
+	swamped     bool
+
+	deadAfter    time.Duration
+	inheritUntil clock.Time
+
+	sizes                histogram
+	byTraffic            [kinds]histogram
+	fair                 [kinds]fairShare
+	rising, warmingUp    timerList
+	meanBytes            float64    // Of a replica.
+	steadyMeanBytes      float64    // meanBytes when it last changed much,
+	steadySince          clock.Time // and when that was.
+	emptyRanges          int        // How many there were when last many had filled.
+	fillingUntil         clock.Time
+	rangeBytes           float64 // The largest range has at least this many.
+	weighing             bool    // Swaps for bytes are under way.
+	lastJoin, lastSilent clock.Time
+	nextLoadSwap         clock.Time
+	spreading, handing   campaign // Of replicas, and of leaders.
+
+	running, promised, transfers int
+	unavailable, short           int
+	done                         int
+	mostLacking                  Fractions // Since the moves under way began.
+
+	now clock.Time // Of the current call.
+
+	// Of the current call of Plan.
+	visits int
+	orders []Order
+}
+
+// New returns a planner that knows nothing yet.
+func New() *Planner {
+	return &Planner{
+		byID:      map[ranges.NodeID]*node{},
+		shards:    map[ranges.RangeID]*shard{},
+		zoneLimit: ranges.Copies,
+		deadAfter: math.MaxInt64,
+	}
+}
+
+// node returns the record of a node, which it creates if need be.
+func (p *Planner) node(id ranges.NodeID) *node {
+	n := p.byID[id]
+	if n == nil {
+		n = &node{Node: Node{ID: id, Health: Suspect}}
+		at, _ := slices.BinarySearchFunc(p.nodes, id, func(n *node, id ranges.NodeID) int { return cmp.Compare(n.ID, id) })
+		p.nodes, p.byID[id] = slices.Insert(p.nodes, at, n), n
+	}
+	return n
+}
+
+// SetNode adds a node or updates it. It is cheap if nothing changed. A node
+// that is named by a range but was never set counts as Suspect. What the change
+// means for the node's ranges is worked out by the following calls of Plan.
+func (p *Planner) SetNode(now clock.Time, to Node) {
+	n := p.node(to.ID)
+	was := *n
+	// Free space changes all the time, and alone is no reason to visit the node's ranges.
+	n.Room = to.Room
+	if n.lacksRoom && n.Room.Free > was.Room.Free {
+		n.lacksRoom, p.unpark = false, p.queues[parked].Len()
+	}
+	if n.known && n.Node == to && n.Room.NearlyFull() == was.Room.NearlyFull() {
+		return
+	}
+	n.Node, n.known = to, true
+	if was.known && was.Health != Live && n.Health == Live {
+		n.recovered(now, afterSuspect)
+	}
+	if was.Health == Live && n.Health != Live {
+		p.lastSilent = now
+	}
+	if was.Slow && !n.Slow {
+		n.recovered(now, afterSlow)
+	}
+	if was.leads() && !n.leads() {
+		n.troubledAt = now
+	}
+	if n.Slow && !was.Slow {
+		n.slowSince = now
+	}
+	if n.member() && !was.member() && p.wasComplete {
+		p.lastJoin = now
+	}
+	if n.member() != was.member() || n.Zone != was.Zone {
+		p.groupZones()
+	}
+	n.stale, p.unpark = len(n.shards), p.queues[parked].Len()
+}
+
+// SetRange adds a range or updates it. Reports may come late, twice or out of
+// order: older descriptors and leaders are ignored.
+func (p *Planner) SetRange(now clock.Time, r ranges.Report) {
+	p.now = now
+	s := p.shard(r.Desc.ID)
+	p.change(s, func() {
+		p.learn(now, s, r.Route)
+		if r.Desc.Generation == s.Desc.Generation && r.Leader == s.Leader {
+			s.Bytes, s.Stuck = max(r.Bytes, 0), r.Stuck
+			s.Voters, s.reportedBy = r.Voters, s.leader
+			p.setRates(s, r.WritesPerS, r.ReadsPerS)
+		}
+	})
+}
+
+// SetRoute is SetRange for news without sizes or rates, which stay as they were.
+func (p *Planner) SetRoute(now clock.Time, r ranges.Route) {
+	p.now = now
+	s := p.shard(r.Desc.ID)
+	p.change(s, func() { p.learn(now, s, r) })
+}
+
+func (p *Planner) shard(id ranges.RangeID) *shard {
+	s := p.shards[id]
+	if s == nil {
+		s = &shard{}
+		p.shards[id] = s
+		if id == ranges.SystemRange {
+			p.system = s
+		}
+	}
+	return s
+}
+
+// learn merges a route into s.
+func (p *Planner) learn(now clock.Time, s *shard, r ranges.Route) {
+	was := s.Route
+	s.Route, _ = was.Merge(r)
+	if s.Desc != was.Desc {
+		p.gaps += gap(s.Desc) - gap(was.Desc)
+		p.enlist(s)
+		p.followMove(now, s, was.Desc)
+	}
+	if s.leader = p.byID[s.Leader]; !s.nodes.has(s.leader) {
+		s.leader = nil
+	}
+	if was.Leader != 0 && s.Leader != was.Leader {
+		if s.rates[requests].now > 0 {
+			p.warmingUp.start(&s.warmingUp, s, now.Add(rateWarmUp))
+		}
+		if f := s.flight; f != nil && f.kind == TransferLeader {
+			s.flight, s.failures, s.failedOn = nil, 0, nil
+		}
+	}
+}
+
+func gap(d *ranges.Descriptor) uint64 {
+	if d == nil {
+		return 0
+	}
+	return xxhash.Sum64String(d.Span.Start) - xxhash.Sum64String(d.Span.End)
+}
+
+// userRanges returns how many ranges there are to share out.
+func (p *Planner) userRanges() float64 {
+	if p.system != nil {
+		return float64(len(p.shards) - 1)
+	}
+	return float64(len(p.shards))
+}
+
+func (p *Planner) complete() bool { return p.gaps == 0 && p.shards[ranges.FirstRange] != nil }
+
+// SetPaused stops or resumes all moves but repairs. Moves that have begun finish, and
+// leaders still leave slow and draining nodes.
+func (p *Planner) SetPaused(paused bool) { p.paused = paused }
+
+// SetSwamped says whether the cluster is overloaded. Swaps then wait, and leaders stay
+// put: no node has room to relieve another, and a handover that times out costs an
+// election. New and returning nodes are still filled, since they are the cure.
+func (p *Planner) SetSwamped(swamped bool) { p.swamped = swamped }
+
+// Plan returns the orders to send now, which the caller may keep. Urgent work
+// goes first, and so has the first claim on the windows.
+func (p *Planner) Plan(now clock.Time) []Order {
+	p.now, p.visits, p.orders = now, 0, nil
+	if !p.wasComplete && p.complete() {
+		p.wasComplete = true
+		// To a new planner every node is new. Only an empty one has just joined.
+		if slices.ContainsFunc(p.nodes, func(n *node) bool { return n.member() && len(n.shards) == 0 }) {
+			p.lastJoin = now
+		}
+	}
+	p.reclassify()
+	p.ageRates()
+	p.chooseZoneLimit()
+	p.watchFlights()
+	p.divideShares()
+	p.followProgress()
+	p.serve(fleeing, p.flee)
+	p.serve(repairing, p.replace)
+	if !p.paused {
+		p.serve(draining, p.replace)
+	}
+	p.serve(travelling, p.travelOn)
+	if p.wasComplete && !p.paused {
+		p.serve(crowding, p.replace)
+		p.spreadReplicas()
+		p.spreadLeaders()
+		p.exchange()
+	}
+	return p.orders
+}
+
+// tired reports whether this call of Plan has searched enough.
+func (p *Planner) tired() bool { return p.visits > visitsPerPlan*(1+len(p.nodes)/128) }

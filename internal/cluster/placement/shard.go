@@ -1,0 +1,229 @@
+package placement
+
+import (
+	"container/list"
+	"math"
+	"slices"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// A shard is the planner's record of a range (a word that Go keeps for itself).
+//
+// Invariant: outside Planner.change, every node's totals include exactly what
+// account adds for the shard as it now is.
+type shard struct {
+	ranges.Report
+	nodes  nodeSet                  // Desc's nodes, in Desc's order.
+	slots  [ranges.Copies + 1]int32 // The shard's index in each node's shards.
+	leader *node                    // Nil unless the reported leader has a replica.
+
+	reportedBy *node // The leader that Voters came from.
+	absences   []absence
+
+	demand
+
+	flight *flight // Nil unless an order or a move is under way.
+	onward []hop   // Moves promised for afterwards.
+
+	failures  uint8      // Orders in a row that came to nothing.
+	failedOn  *node      // The target of the last of them.
+	abandoned []*node    // The targets on which its repair or drain has come to nothing.
+	retryAt   clock.Time // No order before this.
+	restUntil clock.Time // No order for the sake of balance before this.
+
+	unavailable, short bool  // As counted in the Summary.
+	crowding           uint8 // As counted in Planner.crowded, or zero.
+	queue              queueID
+	element            *list.Element
+}
+
+// A hop moves one replica. Without from, it adds one.
+type hop struct{ from, to *node }
+
+// A nodeSet is the nodes of one range, followed by nils.
+type nodeSet [ranges.Copies + 1]*node
+
+func (s *nodeSet) all() []*node {
+	if end := slices.Index(s[:], nil); end >= 0 {
+		return s[:end]
+	}
+	return s[:]
+}
+
+func (s *nodeSet) has(n *node) bool { return n != nil && slices.Contains(s[:], n) }
+
+// after returns s once h is done. Part of h may be done already.
+func (s nodeSet) after(h hop) (next nodeSet) {
+	kept := next[:0]
+	for _, n := range s.all() {
+		if n != h.from && n != h.to {
+			kept = append(kept, n)
+		}
+	}
+	next[len(kept)] = h.to
+	return next
+}
+
+// goal returns where s's replicas and leader will be when all that is in flight
+// or promised is done. Leadership goes along with the leader's replica.
+func (s *shard) goal() (nodes nodeSet, leader *node) {
+	nodes, leader = s.nodes, s.leader
+	take := func(h hop) {
+		nodes = nodes.after(h)
+		if leader != nil && leader == h.from {
+			leader = h.to
+		}
+	}
+	if f := s.flight; f != nil && f.kind == Move {
+		take(f.hop)
+	} else if f != nil && nodes.has(f.to) {
+		leader = f.to
+	}
+	for _, h := range s.onward {
+		take(h)
+	}
+	return nodes, leader
+}
+
+// cost returns how much of a window a move of s takes up.
+func (s *shard) cost() int64 { return max(s.Bytes, leastMoveBytes) }
+
+// intake is cost at the receiver, which should have several senders however large the
+// ranges are: one of them may be slow.
+func intake(cost int64) int64 { return min(cost, receiveWindowBytes/3) }
+
+// change applies a change to s, and keeps all that is derived from it in step.
+func (p *Planner) change(s *shard, apply func()) {
+	before := p.account(s, -1)
+	apply()
+	if after := p.account(s, +1); after != before {
+		linkAll(after, +1)
+		linkAll(before, -1)
+	}
+	p.classify(s)
+}
+
+func linkAll(nodes nodeSet, delta int) {
+	for _, a := range nodes.all() {
+		for _, b := range nodes.all() {
+			if a != b {
+				a.link(b, delta)
+			}
+		}
+	}
+}
+
+// account adds s to the totals, or with a sign of -1 takes it out of them. It
+// returns s's goal.
+func (p *Planner) account(s *shard, sign int64) nodeSet {
+	if s.Desc == nil {
+		return nodeSet{}
+	}
+	goal, leader := s.goal()
+	if s != p.system {
+		s.addTo(s.nodes, s.leader, sign, func(n *node) *weight { return &n.held })
+		s.addTo(goal, leader, sign, func(n *node) *weight { return &n.planned })
+		p.sizes.add(bucketOf(s.Bytes), sign)
+		for k := range kinds {
+			p.byTraffic[k].add(s.buckets[k], sign)
+		}
+		for _, n := range goal.all() {
+			n.busiest[writes].add(s.buckets[writes], sign)
+		}
+		if leader != nil {
+			leader.busiest[requests].add(s.buckets[requests], sign)
+		}
+	}
+	if s.leader != nil {
+		s.leader.writes += sign * int64(1000*s.WritesPerS)
+		s.leader.reads += sign * int64(1000*s.ReadsPerS)
+	}
+	for _, h := range s.onward {
+		h.to.promised += sign * s.cost()
+		p.promised += int(sign)
+	}
+	if s.flight != nil {
+		p.accountFlight(s, sign)
+	}
+	return goal
+}
+
+func (s *shard) addTo(nodes nodeSet, leader *node, sign int64, of func(*node) *weight) {
+	for _, n := range nodes.all() {
+		w := of(n)
+		w.replicas += sign
+		w.bytes += sign * s.Bytes
+		w.traffic[writes].add(s.rates[writes], sign)
+		if n == leader {
+			w.leaders += sign
+			w.traffic[requests].add(s.rates[requests], sign)
+		}
+	}
+}
+
+// enlist files s under the nodes of its descriptor, and under no others.
+func (p *Planner) enlist(s *shard) {
+	var nodes nodeSet
+	var slots [len(nodes)]int32
+	for i, r := range s.Desc.Replicas {
+		n := p.node(r.Node)
+		nodes[i] = n
+		if old := slices.Index(s.nodes[:], n); old >= 0 {
+			slots[i] = s.slots[old]
+		} else {
+			slots[i], n.shards = int32(len(n.shards)), append(n.shards, s)
+		}
+	}
+	for i, n := range s.nodes.all() {
+		if !nodes.has(n) {
+			last := n.shards[len(n.shards)-1]
+			last.slots[slices.Index(last.nodes[:], n)] = s.slots[i]
+			n.shards[s.slots[i]] = last
+			n.shards = n.shards[:len(n.shards)-1]
+			n.stale = min(n.stale, len(n.shards))
+		}
+	}
+	s.nodes, s.slots = nodes, slots
+}
+
+// A histogram counts ranges by an amount, with 16 buckets to each doubling.
+type histogram struct {
+	counts [64 * 16]int32
+	top    bucket // No higher bucket has a count.
+}
+
+type bucket uint16
+
+// bucketStarts has the least amount in each bucket.
+var bucketStarts = func() (starts [len(histogram{}.counts) + 1]float64) {
+	for b := range starts {
+		starts[b] = math.Exp2(float64(b)/16) - 1
+	}
+	return starts
+}()
+
+func bucketOf(amount int64) bucket { return bucket(16 * math.Log2(float64(max(amount, 0))+1)) }
+
+func (h *histogram) add(b bucket, sign int64) {
+	h.counts[b] += int32(sign)
+	h.top = max(h.top, b)
+}
+
+// largest returns bounds on the largest amount, which are 5% apart.
+func (h *histogram) largest() (atLeast, atMost float64) {
+	for h.top > 0 && h.counts[h.top] == 0 {
+		h.top--
+	}
+	return bucketStarts[h.top], bucketStarts[h.top+1] + 1
+}
+
+// above returns the amount that so many ranges are below, roughly.
+func (h *histogram) above(count float64) float64 {
+	b := bucket(0)
+	for ; b < h.top && count > float64(h.counts[b]); b++ {
+		count -= float64(h.counts[b])
+	}
+	return bucketStarts[b]
+}

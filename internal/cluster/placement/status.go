@@ -1,0 +1,260 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// Even reports whether nothing is moving or needs to, and every node that is
+// not draining, slow or full is within 5% of its fair share of replicas, bytes
+// and leaders, or within one range; and within 20% of its fair share of the requests
+// that have lasted. Shares are of user ranges only.
+func (p *Planner) Even() bool {
+	if !p.complete() || p.unavailable+p.short > 0 {
+		return false
+	}
+	for id := range p.queues {
+		// Leader transfers alone leave nothing behind that has to finish.
+		if waiting := p.queues[id].Len(); waiting > 0 && (queueID(id) != flying || p.running > 0) {
+			return false
+		}
+	}
+	p.divideShares()
+	_, largest := p.sizes.largest()
+	return !slices.ContainsFunc(p.nodes, func(n *node) bool { return n.stale > 0 || p.uneven(n, largest) != "" })
+}
+
+// Spared reports whether a node is slow, or was and has not yet got its leaders back.
+func (p *Planner) Spared(id ranges.NodeID) bool { return p.byID[id] != nil && p.byID[id].spared }
+
+// WhoIsUneven names a node that is off its share, if there is one, for people.
+func (p *Planner) WhoIsUneven() string {
+	_, largest := p.sizes.largest()
+	for _, n := range p.nodes {
+		if off := p.uneven(n, largest); off != "" && p.swamped {
+			return fmt.Sprintf("%v has %s, and swaps wait while the cluster is overloaded", n.ID, off)
+		} else if off != "" {
+			return fmt.Sprintf("%v has %s", n.ID, off)
+		}
+	}
+	return ""
+}
+
+// uneven says what n has too much or too little of, if anything.
+func (p *Planner) uneven(n *node, largestRange float64) string {
+	bytes := n.share * p.meanBytes
+	switch {
+	case !n.welcomes():
+		return ""
+	case beyond(float64(n.held.replicas)-n.share, n.share, tolerance):
+		return fmt.Sprintf("%d replicas against a share of %.0f", n.held.replicas, n.share)
+	case math.Abs(float64(n.held.bytes)-bytes) > max(tolerance*bytes, largestRange):
+		return fmt.Sprintf("%d bytes against a share of %.0f", n.held.bytes, bytes)
+	case beyond(float64(n.held.leaders)-n.leaderShare, n.leaderShare, tolerance):
+		return fmt.Sprintf("%d leaders against a share of %.0f", n.held.leaders, n.leaderShare)
+	}
+	// A few busy ranges may not divide evenly among the nodes.
+	_, busiest := p.byTraffic[requests].largest()
+	indivisible := n.noSwap && math.Abs(p.fair[requests].surplus(n)) < busiest
+	if _, lasting := p.fair[requests].off(n, requestTolerance); lasting && !indivisible {
+		return fmt.Sprintf("%d requests a second against a share of %.0f", n.planned.traffic[requests].now/rateScale, p.fair[requests].of(n)/rateScale)
+	}
+	return ""
+}
+
+// Summary returns the state of the cluster.
+func (p *Planner) Summary() Summary {
+	p.divideShares()
+	var lacking float64
+	var far bool
+	for _, n := range p.nodes {
+		lacking += max(-n.surplus(), 0)
+		far = far || beyond(n.surplus(), n.share, trigger)
+	}
+	waiting := p.misplaced() + p.queues[parked].Len()
+	if far || p.spreading.active {
+		waiting = max(waiting, int(lacking+slack))
+	}
+	remaining := p.running + p.promised + waiting
+	return Summary{
+		Ranges: len(p.shards), Complete: p.complete(), Unavailable: p.unavailable, UnderReplicated: p.short,
+		Running: p.running, Remaining: remaining, Done: p.done, Moved: p.moved(),
+	}
+}
+
+// lacking returns how much of all replicas and requests has yet to reach the nodes that are below their shares.
+func (p *Planner) lacking() (lack Fractions) {
+	var all float64
+	for _, n := range p.nodes {
+		all += float64(n.held.traffic[requests].now)
+	}
+	for _, n := range p.nodes {
+		lack.Replicas += max(n.share-float64(n.held.replicas), 0) / max(p.userRanges()*ranges.Copies, 1)
+		lack.Requests += max(p.fair[requests].of(n)-float64(n.held.traffic[requests].now), 0) / max(all, 1)
+	}
+	return lack
+}
+
+// followProgress keeps the most that nodes have lacked since the moves under way began.
+func (p *Planner) followProgress() {
+	if !p.spreading.active && p.running+p.promised+p.misplaced() == 0 {
+		p.mostLacking = Fractions{}
+	}
+	lack := p.lacking()
+	p.mostLacking = Fractions{max(p.mostLacking.Replicas, lack.Replicas), max(p.mostLacking.Requests, lack.Requests)}
+}
+
+// moved returns how much of what nodes lacked they have been given.
+func (p *Planner) moved() Fractions {
+	part := func(lack, most float64) float64 {
+		if most == 0 {
+			return 0
+		}
+		return max(1-lack/most, 0)
+	}
+	lack := p.lacking()
+	return Fractions{part(lack.Replicas, p.mostLacking.Replicas), part(lack.Requests, p.mostLacking.Requests)}
+}
+
+// Totals returns what a node holds, the system range included.
+func (p *Planner) Totals(id ranges.NodeID) Totals {
+	n := p.byID[id]
+	if n == nil {
+		return Totals{}
+	}
+	held := n.held
+	if s := p.system; s != nil && s.nodes.has(n) {
+		s.addTo(nodeSet{n}, s.leader, +1, func(*node) *weight { return &held })
+	}
+	return Totals{
+		Replicas: int(held.replicas), Leaders: int(held.leaders), Bytes: held.bytes,
+		WritesPerS: float64(n.writes) / 1000, ReadsPerS: float64(n.reads) / 1000,
+		Incoming: n.incoming, Outgoing: n.outgoing,
+	}
+}
+
+// Report returns the latest that is known of a range.
+func (p *Planner) Report(id ranges.RangeID) (ranges.Report, bool) {
+	if s := p.shards[id]; s != nil {
+		return s.Report, true
+	}
+	return ranges.Report{}, false
+}
+
+// Moves returns the moves in flight, by range ID.
+func (p *Planner) Moves() []Running {
+	moves := make([]Running, 0, p.running)
+	for e := p.queues[flying].Front(); e != nil; e = e.Next() {
+		s := e.Value.(*shard)
+		f := s.flight
+		if f.kind != Move {
+			continue
+		}
+		m := Running{
+			Range: s.Desc.ID, To: f.to.ID, Priority: f.priority, Step: max(s.Desc.NextStep(), ranges.AddLearner),
+			Bytes: s.Bytes, Since: f.since, Stuck: s.Stuck,
+		}
+		if f.from != nil {
+			m.From = f.from.ID
+		}
+		moves = append(moves, m)
+	}
+	slices.SortFunc(moves, func(a, b Running) int { return cmp.Compare(a.Range, b.Range) })
+	return moves
+}
+
+// Problems returns up to limit reasons why the cluster is not getting even.
+func (p *Planner) Problems(limit int) []Problem {
+	var problems []Problem
+	if !p.complete() {
+		problems = append(problems, Problem{Reason: "some ranges have not been reported yet"})
+	}
+	if reason := p.whyCrowded(); reason != "" {
+		problems = append(problems, Problem{Reason: reason})
+	}
+	problems = append(problems, p.nodeProblems()...)
+	for _, id := range []queueID{parked, flying, repairing, draining, crowding, fleeing} {
+		e := p.queues[id].Front()
+		for seen := 0; e != nil && len(problems) < limit && (id == flying || seen < maxWaits); e, seen = e.Next(), seen+1 {
+			s := e.Value.(*shard)
+			if reason := p.whyStuck(s); reason != "" {
+				problems = append(problems, Problem{Range: s.Desc.ID, Reason: reason})
+			}
+		}
+	}
+	return problems[:min(len(problems), limit)]
+}
+
+func (p *Planner) nodeProblems() (problems []Problem) {
+	p.divideShares()
+	_, largest := p.sizes.largest()
+	quiet := p.running+p.transfers == 0 && p.now.Sub(p.lastJoin) >= joinWindow &&
+		p.now.Sub(max(p.spreading.lastOrder, p.handing.lastOrder)) >= campaignPatience
+	for _, n := range p.nodes {
+		var reason string
+		switch off := p.uneven(n, largest); {
+		case n.Health == Suspect && n.held.replicas > 0:
+			reason = "is silent, or cannot replicate; its ranges are not balanced until it returns or counts as dead"
+		case off != "" && p.paused:
+			reason = "has " + off + ", and balancing is paused"
+		case off != "" && quiet:
+			reason = "has " + off + ", and no range is free to even that out now"
+		default:
+			continue
+		}
+		problems = append(problems, Problem{Reason: n.ID.String() + " " + reason})
+	}
+	return problems
+}
+
+func (p *Planner) whyStuck(s *shard) string {
+	_, _, need := p.need(s)
+	switch {
+	case s.unavailable:
+		return "it has no leader, or no majority on live nodes"
+	case s.queue == parked:
+		return need + ", but no live node with room, in a suitable zone, lacks this range; add a node"
+	case s.Desc.Move.Active():
+		return s.Stuck
+	case p.paused && (s.queue == draining || s.queue == crowding):
+		return need + ", and moves are paused"
+	case s.failures >= 3:
+		return fmt.Sprintf("%d orders in a row came to nothing: %s", s.failures, cmp.Or(s.Stuck, "no reason was given"))
+	}
+	return ""
+}
+
+// CanDrain returns nil if the other nodes can take all of a node's replicas,
+// and otherwise the reason, for people. It visits each of that node's ranges.
+func (p *Planner) CanDrain(id ranges.NodeID) error {
+	leaving := p.byID[id]
+	if leaving == nil {
+		return fmt.Errorf("there is no node %v", id)
+	}
+	rest := p.where(func(n *node) bool { return n.member() && n != leaving })
+	if len(rest) < ranges.Copies && len(leaving.shards) > 0 {
+		return fmt.Errorf("only %d nodes would be left for the %d replicas of each range; add a node first", len(rest), ranges.Copies)
+	}
+	zones := len(p.zones)
+	if leaving.zone != nil && len(leaving.zone.nodes) == 1 {
+		zones--
+	}
+	for _, s := range leaving.shards {
+		if s.Desc.Move.Active() {
+			continue
+		}
+		if !s.Desc.Quorum(func(r ranges.Replica) bool { return p.byID[r.Node].Health == Live }) {
+			return fmt.Errorf("%v has no majority on live nodes, so it cannot move; bring its nodes back first", s.Desc.ID)
+		}
+		if !slices.ContainsFunc(rest, func(n *node) bool {
+			return n.accepts() && !s.nodes.has(n) && neighbours(&s.nodes, hop{leaving, n}) < max(p.zoneLimit, leastZoneLimit(zones))
+		}) {
+			return fmt.Errorf("no live node with room, in a suitable zone, can take %v; add a node first", s.Desc.ID)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,124 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// Keeping replicas apart conflicts with equal shares when zones are unequal: a zone of
+// one node, perhaps a mistyped name, would have to hold a replica of every range. So the
+// planner spreads ranges further over zones only if the smaller zones can bear it. But it
+// never gives up for the sake of balance a separation that all ranges already have.
+
+// A zone is the members that may fail together.
+type zone struct {
+	nodes []*node
+	full  bool // While shares are divided: it holds as much of every range as it may.
+}
+
+// groupZones sorts the members into zones.
+func (p *Planner) groupZones() {
+	byName := map[string]*zone{}
+	p.zones, p.members = nil, 0
+	for _, n := range p.nodes {
+		if n.zone = nil; !n.member() {
+			continue
+		}
+		if byName[n.Zone] == nil {
+			byName[n.Zone] = &zone{}
+			p.zones = append(p.zones, byName[n.Zone])
+		}
+		n.zone = byName[n.Zone]
+		n.zone.nodes = append(n.zone.nodes, n)
+		p.members++
+	}
+	slices.SortStableFunc(p.zones, func(a, b *zone) int { return len(b.nodes) - len(a.nodes) })
+	p.chooseZoneLimit()
+}
+
+// chooseZoneLimit sets the lowest limit that the zones can bear, or that is already met.
+func (p *Planner) chooseZoneLimit() {
+	limit := leastZoneLimit(len(p.zones))
+	for limit < ranges.Copies && !p.bearable(limit) && p.exceeded(limit) {
+		limit++
+	}
+	if limit != p.zoneLimit {
+		p.zoneLimit = limit
+		for _, n := range p.nodes {
+			n.stale = len(n.shards)
+		}
+	}
+}
+
+// leastZoneLimit returns the lowest limit that so many zones make possible.
+func leastZoneLimit(zones int) int {
+	zones = max(zones, 1)
+	return (ranges.Copies + zones - 1) / zones
+}
+
+// bearable reports whether the zones are equal enough for a limit. Under it, the largest
+// zones can hold all but one replica of a range, and the other nodes must hold the last
+// replica of every range. A limit of one lets every range outlive the loss of any zone,
+// which is worth giving those nodes twice an equal share. A higher limit does not, and
+// is kept only where it costs them nothing.
+func (p *Planner) bearable(limit int) bool {
+	others := p.members
+	for _, z := range p.zones[:(ranges.Copies-1)/limit] {
+		others -= len(z.nodes)
+	}
+	if limit == 1 {
+		others *= 2
+	}
+	return others*ranges.Copies >= p.members
+}
+
+// exceeded reports whether some range has more than limit replicas in one zone.
+func (p *Planner) exceeded(limit int) bool {
+	return slices.ContainsFunc(p.crowded[limit+1:], func(count int) bool { return count > 0 })
+}
+
+// countCrowding notes the most replicas that s will have in one zone. A range that is
+// short of replicas has no separation to keep yet, and counts as having all in one.
+func (p *Planner) countCrowding(s *shard) {
+	goal, _ := s.goal()
+	most := 1
+	for _, n := range goal.all() {
+		if n.zone != nil {
+			most = max(most, 1+neighbours(&goal, hop{n, n}))
+		}
+	}
+	if most > ranges.Copies || len(goal.all()) < ranges.Copies {
+		most = ranges.Copies
+	}
+	p.crowded[s.crowding]--
+	p.crowded[most]++
+	s.crowding = uint8(most)
+}
+
+// whyCrowded says why zones are kept apart less than their number allows, if they are.
+func (p *Planner) whyCrowded() string {
+	if p.zoneLimit == leastZoneLimit(len(p.zones)) {
+		return ""
+	}
+	largest, smallest := p.zones[0], p.zones[len(p.zones)-1]
+	return fmt.Sprintf("the zones are too unequal to keep replicas apart, so a range may have %d in one zone: "+
+		"zone %q has %d nodes and zone %q has %d; add nodes to the smaller zones, or correct their names",
+		p.zoneLimit, largest.nodes[0].Zone, len(largest.nodes), smallest.nodes[0].Zone, len(smallest.nodes))
+}
+
+// allows reports whether h is possible for a range on nodes, and keeps zones apart.
+func (p *Planner) allows(nodes *nodeSet, h hop) bool {
+	return !nodes.has(h.to) && neighbours(nodes, h) < p.zoneLimit
+}
+
+// neighbours counts the members that stay in the zone that h goes to.
+func neighbours(nodes *nodeSet, h hop) (count int) {
+	for _, n := range nodes.all() {
+		if n != h.from && n.zone == h.to.zone {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,153 @@
+package reporter
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/report"
+)
+
+// The most in one report, so that the planner takes a few milliseconds over it.
+const (
+	routesPerReport = 2048
+	loadsPerReport  = 4096
+)
+
+// A parcel is news for the planner. Zero fields say nothing.
+type parcel struct {
+	routes   []ranges.Route
+	loads    []report.Load
+	events   []api.Event
+	counts   *report.Counts
+	vitals   *report.Vitals
+	peers    ranges.PeerView // Only along with vitals.
+	surveyed report.Tenure   // With this parcel, that planner has been sent every replica.
+}
+
+// An outbox holds what the planner has not acknowledged. It keeps only the
+// latest of each range, so it stays bounded however long there is no planner.
+type outbox struct {
+	wake func()
+
+	mu       sync.Mutex
+	routes   map[ranges.RangeID]ranges.Route
+	loads    map[ranges.RangeID]report.Load
+	events   []api.Event
+	counts   report.Counts
+	peers    ranges.PeerView
+	vitals   *report.Vitals
+	surveyed report.Tenure
+	pending  report.Tenure // Becomes surveyed once the maps have been emptied.
+
+	// Parcels are numbered, so that a caller can wait for its own.
+	added, delivered uint64
+}
+
+func (o *outbox) init(wake func()) {
+	o.wake, o.routes, o.loads = wake, map[ranges.RangeID]ranges.Route{}, map[ranges.RangeID]report.Load{}
+}
+
+// add returns the parcel's number.
+func (o *outbox) add(p parcel) uint64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.addRoutes(p.routes)
+	for _, load := range p.loads {
+		o.loads[load.Range] = load
+	}
+	o.addEvents(p.events)
+	if p.counts != nil {
+		o.counts = *p.counts
+	}
+	if p.vitals != nil {
+		o.vitals, o.peers = p.vitals, p.peers
+	}
+	if p.surveyed != 0 {
+		o.pending = p.surveyed
+	}
+	o.added++
+	o.wake()
+	return o.added
+}
+
+func (o *outbox) addRoutes(routes []ranges.Route) {
+	for _, route := range routes {
+		o.routes[route.Desc.ID], _ = o.routes[route.Desc.ID].Merge(route)
+	}
+}
+
+func (o *outbox) addEvents(events []api.Event) {
+	o.events = append(o.events, events[:min(len(events), maxEvents-len(o.events))]...)
+}
+
+// take removes one report's worth, which must be passed to done or to putBack.
+// Unless a backlog remains, it also returns the number of the last parcel in it.
+func (o *outbox) take() (r report.Report, through uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	r = report.Report{Events: o.events, Counts: o.counts, Peers: o.peers, Vitals: o.vitals, Surveyed: o.surveyed}
+	o.events, o.vitals = nil, nil
+	r.Routes = takeSome(&o.routes, routesPerReport)
+	if len(o.routes) == 0 { // The planner drops the load of a range that it has not heard of.
+		r.Loads = takeSome(&o.loads, loadsPerReport)
+	}
+	if r.Backlog = len(o.routes)+len(o.loads) > 0; r.Backlog {
+		return r, 0
+	}
+	r.Surveyed = o.pending
+	return r, o.added
+}
+
+// takeSome removes up to limit values, those of the lowest ranges first, so that the
+// order of a map never reaches the planner.
+func takeSome[T any](m *map[ranges.RangeID]T, limit int) (some []T) {
+	if len(*m) == 0 {
+		return nil
+	}
+	ids := slices.Sorted(maps.Keys(*m))
+	for _, id := range ids[:min(len(ids), limit)] {
+		some = append(some, (*m)[id])
+		delete(*m, id)
+	}
+	if len(*m) == 0 {
+		*m = map[ranges.RangeID]T{} // An emptied map keeps its memory.
+	}
+	return some
+}
+
+func (o *outbox) done(r *report.Report, through uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.surveyed, o.delivered = r.Surveyed, max(o.delivered, through)
+}
+
+func (o *outbox) putBack(r *report.Report) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.addRoutes(r.Routes)
+	for _, load := range r.Loads {
+		if _, newer := o.loads[load.Range]; !newer {
+			o.loads[load.Range] = load
+		}
+	}
+	o.addEvents(r.Events)
+	if o.vitals == nil {
+		o.vitals = r.Vitals
+	}
+}
+
+// forgetSurvey stops later reports from claiming that the planner has been sent every replica.
+func (o *outbox) forgetSurvey() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.surveyed, o.pending = 0, 0
+}
+
+func (o *outbox) hasDelivered(parcel uint64) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.delivered >= parcel
+}

@@ -1,0 +1,60 @@
+package reporter
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/report"
+	"github.com/drover-kv/drover/internal/kv/store"
+)
+
+func TestASurveyCountsOnlyOnceAllOfItIsDelivered(t *testing.T) {
+	var o outbox
+	o.init(func() {})
+	survey := parcel{surveyed: 7}
+	for id := range ranges.RangeID(routesPerReport + 1) {
+		survey.routes = append(survey.routes, ranges.Route{Desc: ranges.Founding(id+1, 1)})
+		survey.loads = append(survey.loads, report.Load{Range: id + 1, Bytes: 1})
+	}
+	number := o.add(survey)
+
+	first, through := o.take()
+	if o.done(&first, through); first.Surveyed != 0 || !first.Backlog || len(first.Loads) > 0 || o.hasDelivered(number) {
+		t.Fatal("the first part passes for the whole, or has loads ahead of their routes")
+	}
+	lost, _ := o.take()
+	o.add(parcel{loads: []report.Load{{Range: 1, Bytes: 2}}})
+	o.putBack(&lost)
+	last, through := o.take()
+	if o.done(&last, through); last.Surveyed != 7 || len(last.Routes) != 1 || !o.hasDelivered(number) {
+		t.Errorf("the last part has %d routes, and says it surveyed for %d", len(last.Routes), last.Surveyed)
+	}
+	if !slices.ContainsFunc(last.Loads, func(l report.Load) bool { return l.Range == 1 && l.Bytes == 2 }) {
+		t.Error("a load that was put back replaced a newer one")
+	}
+}
+
+func TestASurveyThatWasRefusedIsMadeAgain(t *testing.T) {
+	nothing := func() {}
+	rp := New(Config{
+		Self: func() ranges.NodeID { return 1 }, Now: clock.Now, WakeCollector: nothing, WakeSender: nothing,
+		OnLoop: func(context.Context, int, func(*store.Store, int)) error { return nil },
+	})
+	reply := &report.Reply{Tenure: 7}
+	rp.Delivered(t.Context(), rp.Draft(0), reply)
+	rp.news.survey = 0
+	rp.outbox.add(parcel{surveyed: 7, routes: []ranges.Route{{Desc: ranges.Founding(2, 1)}}})
+	rp.Refused(rp.Draft(0))
+
+	next := rp.Draft(0)
+	if len(next.Routes) > 0 || next.Surveyed != 0 {
+		t.Errorf("the next report has %d routes, and says it surveyed for %d", len(next.Routes), next.Surveyed)
+	}
+	rp.Delivered(t.Context(), next, reply)
+	if rp.news.survey != 7 {
+		t.Error("no new survey follows")
+	}
+}

@@ -1,0 +1,59 @@
+package reporter
+
+import (
+	"context"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/report"
+	"github.com/drover-kv/drover/internal/kv/store"
+)
+
+// Survey goes through every local replica. The atlas learns from each, each
+// learns from the atlas whether it was removed, and the planner that asked, if
+// any, is told of all: a range that has no leader has no one else to speak for it.
+func (rp *Reporter) Survey(ctx context.Context, by report.Tenure) error {
+	var ids []ranges.RangeID
+	if err := rp.OnLoop(ctx, 1, func(s *store.Store, _ int) { ids = s.Ranges() }); err != nil {
+		return err
+	}
+	reports, err := rp.Reports(ctx, ids)
+	if err != nil {
+		return err
+	}
+	batch := parcel{surveyed: by}
+	var newer []*ranges.Descriptor
+	for _, r := range reports {
+		if r.Desc == nil {
+			continue
+		}
+		if merged, _ := rp.Atlas.Merge(r.Route); merged.Desc.Generation > r.Desc.Generation {
+			newer = append(newer, merged.Desc)
+		}
+		if r.Leader != rp.Self() {
+			r.Route = ranges.Route{Desc: r.Desc} // Its leader may be long gone.
+		}
+		batch.routes = append(batch.routes, r.Route)
+		batch.loads = append(batch.loads, rp.loadOf(r.Desc.ID, r))
+	}
+	if by != 0 {
+		rp.outbox.add(batch)
+	}
+	return rp.teach(ctx, newer)
+}
+
+// Learn merges routes that came from other nodes.
+func (rp *Reporter) Learn(ctx context.Context, routes func(yield func(ranges.Route) bool)) {
+	var descs []*ranges.Descriptor
+	for route := range routes {
+		rp.Atlas.Merge(route)
+		descs = append(descs, route.Desc) // Even if it is no news to the atlas: the planner's own has seen it all.
+	}
+	_ = rp.teach(ctx, descs) // If it is cut short, the planner asks for a survey.
+}
+
+// teach shows descriptors to the store. A removed replica that slept through its
+// removal hears from no leader, and would otherwise keep its data for ever. One that
+// has lost its data may have no other way to learn whom to ask for a snapshot.
+func (rp *Reporter) teach(ctx context.Context, descs []*ranges.Descriptor) error {
+	return rp.OnLoop(ctx, len(descs), func(s *store.Store, i int) { s.Learn(descs[i]) })
+}

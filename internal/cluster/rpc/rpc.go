@@ -1,0 +1,199 @@
+// Package rpc carries the control plane's calls between nodes, over HTTP.
+//
+// A call names the cluster and the node that it is meant for, and is refused by
+// any other: an address outlives the store that once had it.
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/api"
+)
+
+// Prefix starts the path of every call.
+const Prefix = "/control/"
+
+const (
+	versionPrefix = Prefix + "v1/"
+	addressee     = "Drover-To"
+	dialTimeout   = 2 * time.Second
+	maxCallBytes  = 64 << 20
+	maxReplyBytes = 1 << 30
+)
+
+// A Method names a call and fixes its types. They travel in their own binary
+// encoding if they have the methods of Message, and otherwise as JSON.
+type Method[In, Out any] string
+
+// A Message is a pointer to a type with a binary encoding.
+type Message interface {
+	Append(b []byte) []byte
+	Read(r *codec.Reader)
+}
+
+// None is the argument or result of a call that has none.
+type None struct{}
+
+// A Peer is whom to call. Without a Node, it is whoever listens at Addr.
+type Peer struct {
+	Node ranges.NodeID
+	Addr string
+}
+
+// A Node makes calls and serves them.
+type Node struct {
+	client   *http.Client
+	handlers map[string]handler
+	self     atomic.Pointer[identity]
+}
+
+type identity struct {
+	cluster wire.ClusterID
+	node    ranges.NodeID
+}
+
+func (id identity) String() string { return fmt.Sprintf("%v of cluster %v", id.node, id.cluster) }
+
+type handler struct {
+	typed   any // func(context.Context, In) (Out, error)
+	encoded func(context.Context, []byte) ([]byte, error)
+}
+
+// NewNode returns a Node that serves nothing yet.
+func NewNode(dial api.Dialer) *Node {
+	n := &Node{handlers: map[string]handler{}}
+	n.self.Store(new(identity))
+	n.client = &http.Client{Transport: &http.Transport{
+		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+			defer cancel()
+			return dial(ctx, addr)
+		},
+		DisableCompression:  true,
+		MaxIdleConnsPerHost: 4,
+		IdleConnTimeout:     20 * time.Second,
+	}}
+	return n
+}
+
+// Identify says which node this is.
+func (n *Node) Identify(cluster wire.ClusterID, node ranges.NodeID) {
+	n.self.Store(&identity{cluster, node})
+}
+
+// Close drops idle connections.
+func (n *Node) Close() { n.client.CloseIdleConnections() }
+
+// Handle makes f serve m. All calls of Handle come before any other use of n.
+func Handle[In, Out any](n *Node, m Method[In, Out], f func(context.Context, In) (Out, error)) {
+	n.handlers[string(m)] = handler{typed: f, encoded: func(ctx context.Context, body []byte) ([]byte, error) {
+		var in In
+		if err := decode(body, &in); err != nil {
+			return nil, api.Errorf(api.Invalid, "%s: %v", m, err)
+		}
+		out, err := f(ctx, in)
+		if err != nil {
+			return nil, err
+		}
+		return encode(&out)
+	}}
+}
+
+// Call calls m on a peer. A call to this very node is a function call, so
+// neither side may change in or the result afterwards.
+func Call[In, Out any](ctx context.Context, n *Node, to Peer, m Method[In, Out], in In, timeout time.Duration) (out Out, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if to.Node != 0 && to.Node == n.self.Load().node {
+		return n.handlers[string(m)].typed.(func(context.Context, In) (Out, error))(ctx, in)
+	}
+	body, err := encode(&in)
+	if err != nil {
+		return out, err
+	}
+	if body, err = n.post(ctx, to, string(m), body); err == nil {
+		err = decode(body, &out)
+	}
+	return out, err
+}
+
+func (n *Node) post(ctx context.Context, to Peer, name string, body []byte) ([]byte, error) {
+	if to.Addr == "" {
+		return nil, fmt.Errorf("the address of %v is not known", to.Node)
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+to.Addr+versionPrefix+name, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set("User-Agent", "")
+	if to.Node != 0 {
+		req.Header.Set(addressee, identity{n.self.Load().cluster, to.Node}.String())
+	}
+	resp, err := n.client.Do(req)
+	if urlErr, ok := errors.AsType[*url.Error](err); ok {
+		return nil, fmt.Errorf("%s does not answer: %w", to.Addr, urlErr.Err)
+	} else if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return nil, api.ReadError(resp)
+	}
+	return io.ReadAll(io.LimitReader(resp.Body, maxReplyBytes))
+}
+
+// ServeHTTP implements http.Handler.
+func (n *Node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	body, err := n.serve(w, r)
+	if err != nil {
+		api.WriteError(w, err)
+		return
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	_, _ = w.Write(body) // The caller has gone.
+}
+
+func (n *Node) serve(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+	h, known := n.handlers[strings.TrimPrefix(r.URL.Path, versionPrefix)]
+	if !known || r.Method != http.MethodPost {
+		return nil, api.Errorf(api.NotFound, "this version has no call %s %s", r.Method, r.URL.Path)
+	}
+	if to := r.Header.Get(addressee); to != "" && to != n.self.Load().String() {
+		return nil, api.Errorf(api.Unavailable, "%s is not at %s", to, r.Host)
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxCallBytes))
+	if err != nil {
+		return nil, err
+	}
+	return h.encoded(r.Context(), body)
+}
+
+func encode(v any) ([]byte, error) {
+	if m, ok := v.(Message); ok {
+		return m.Append(nil), nil
+	}
+	return json.Marshal(v)
+}
+
+func decode(b []byte, v any) error {
+	if m, ok := v.(Message); ok {
+		r := codec.NewReader(b)
+		m.Read(r)
+		return r.Close()
+	}
+	return json.Unmarshal(b, v)
+}

@@ -1,0 +1,112 @@
+package identity
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// ErrOutdated reports a disk that is an older copy of its store, or a second one.
+var ErrOutdated = errors.New("the disk is an old or duplicated copy")
+
+const (
+	// maxLives bounds a History. A peer that has been away for more boots than
+	// this can no longer contradict it.
+	maxLives = 32
+
+	// unfinished is the End of a life that has not been seen to end.
+	unfinished = math.MaxUint64
+)
+
+// A Life is one boot of a store.
+type Life struct {
+	Boot  wire.Boot `json:"boot"`
+	Nonce uint64    `json:"nonce"` // Random: tells apart two copies that count alike.
+	End   uint64    `json:"end"`   // The log's position, as the next start found it.
+}
+
+// A History is a store's latest lives, with consecutive boots. It is immutable.
+type History []Life
+
+// Latest returns the last life, or the zero Life before the first boot.
+func (h History) Latest() Life {
+	if len(h) == 0 {
+		return Life{}
+	}
+	return h[len(h)-1]
+}
+
+// EndedAt returns h as a starting store sees it, having recovered its log up to
+// position. It fails if an earlier start found more, as it does when only the
+// log has been put back.
+func (h History) EndedAt(position uint64) (History, error) {
+	if len(h) > 1 && position < h[len(h)-2].End {
+		return nil, fmt.Errorf("%w: its log ends at %d, but once reached %d", ErrOutdated, position, h[len(h)-2].End)
+	}
+	h = slices.Clone(h)
+	if len(h) > 0 {
+		h[len(h)-1].End = position
+	}
+	return h, nil
+}
+
+// Begin returns h with one more life.
+func (h History) Begin(nonce uint64) History {
+	kept := h[max(0, len(h)+1-maxLives):]
+	return append(slices.Clone(kept), Life{Boot: h.Latest().Boot + 1, Nonce: nonce, End: unfinished})
+}
+
+// A Sighting is the furthest that one peer has seen a store get. The zero
+// Sighting is none, and every History explains it.
+type Sighting struct {
+	Boot   wire.Boot `json:"boot"`
+	Nonce  uint64    `json:"nonce"`
+	Synced uint64    `json:"synced"`
+}
+
+// Explain returns nil if the store with history h could have been seen as s.
+func (h History) Explain(s Sighting) error {
+	if latest := h.Latest().Boot; s.Boot > latest {
+		return fmt.Errorf("%w: it knows of %d boots, but boot %d has been seen", ErrOutdated, latest, s.Boot)
+	}
+	i := slices.IndexFunc(h, func(l Life) bool { return l.Boot == s.Boot })
+	switch {
+	case i < 0:
+		return nil
+	case h[i].Nonce != s.Nonce:
+		return fmt.Errorf("%w: another copy has been seen making boot %d", ErrOutdated, s.Boot)
+	case h[i].End < s.Synced:
+		return fmt.Errorf("%w: its log of boot %d ends at %d, but has been seen at %d", ErrOutdated, s.Boot, h[i].End, s.Synced)
+	}
+	return nil
+}
+
+// Append appends h's encoding to b.
+func (h History) Append(b []byte) []byte {
+	b = codec.AppendCount(b, len(h))
+	for _, l := range h {
+		b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, l.Boot), l.Nonce), l.End)
+	}
+	return b
+}
+
+// DecodeHistory decodes the history of a running store.
+func DecodeHistory(b []byte) (History, error) {
+	r := codec.NewReader(b)
+	n := r.Count()
+	if n == 0 || n > maxLives {
+		return nil, codec.ErrMalformed
+	}
+	h := make(History, n)
+	for i := range h {
+		h[i] = Life{Boot: codec.Uint[wire.Boot](r), Nonce: codec.Uint[uint64](r), End: codec.Uint[uint64](r)}
+		if h[i].Boot == 0 || h[i].Boot != h[0].Boot+wire.Boot(i) {
+			r.Fail()
+		}
+	}
+	return h, r.Close()
+}

@@ -1,0 +1,45 @@
+// Package identity says whose a data directory is, and whether it can be
+// trusted to remember what that store has promised.
+//
+// Raft is safe only if a voter never forgets a vote or an acknowledged entry,
+// and a disk restored from a copy has forgotten both without knowing it. So each
+// store keeps a History of its boots, and its peers each keep a Sighting of it.
+// A History that cannot explain a Sighting is not that store's present one. The
+// directory is then retired: its files are set aside, and it joins as a new store.
+//
+// A crash is never mistaken for this, because a peer only ever sees what was
+// already durable: a boot is written before any connection names it, and a log
+// position is synced before any beat reports it.
+package identity
+
+import (
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// An Identity is the content of a data directory's identity file.
+//
+// Invariants:
+//  1. Without a Node, no store's files are in use, and History is empty.
+//  2. With an empty History, the store has never spoken to a peer.
+type Identity struct {
+	Cluster wire.ClusterID `json:"cluster"` // Zero until it first joins; kept on retiring.
+	Node    ranges.NodeID  `json:"node"`    // Zero until it has joined.
+
+	// Token names this directory's request to join, so that asking again after
+	// a crash or a lost answer yields the same NodeID.
+	Token uint64 `json:"token"`
+	// Founder says that the store's first boot creates the cluster's ranges.
+	Founder bool `json:"founder,omitempty"`
+	// Retired is the store that this directory held before, if it is gone for good.
+	Retired ranges.NodeID `json:"retired,omitempty"`
+	// RetiredFor is why the store was retired. Only the copy among its files has this.
+	RetiredFor string `json:"retired_for,omitempty"`
+
+	// Addr is where the latest boot could be reached.
+	Addr    string  `json:"addr,omitempty"`
+	History History `json:"history,omitempty"`
+
+	// RangeIDs bounds the range numbers that the store may have given out.
+	RangeIDs uint64 `json:"range_ids"`
+}

@@ -1,0 +1,219 @@
+package raftlog
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/disk/uring"
+)
+
+const (
+	// Writes are padded to a page. Otherwise the first write to each page of a
+	// recycled file would wait for the rest of that page to be read.
+	pageBytes = 4096
+
+	// A buffer that a burst made larger than this is not kept.
+	maxIdleBufferBytes = 4 << 20
+)
+
+// A frame collects the records for one sync.
+type frame struct {
+	start   Position
+	bytes   []byte // Empty, or room for the header and then records.
+	entries []int  // Where in bytes each entry begins.
+
+	movedBytes int64 // What entries that Reclaim moved take of bytes.
+}
+
+func (f *frame) end() Position { return f.start + Position(len(f.bytes)) }
+
+func (f *frame) freshBytes() int64 { return int64(len(f.bytes)) - f.movedBytes }
+
+// entry returns the entry that begins at offset, and its position.
+func (f *frame) entry(offset int) (encodedEntry, Position) {
+	return readEntry(f.bytes[offset:]), f.start + Position(offset)
+}
+
+// open makes sure that the frame will be written, even if no record follows.
+func (f *frame) open() {
+	if len(f.bytes) == 0 {
+		f.bytes = append(f.bytes, make([]byte, headerBytes)...)
+	}
+}
+
+// addEntry returns where it put e.
+func (f *frame) addEntry(e *raftpb.Entry) Position {
+	at := f.end()
+	f.entries = append(f.entries, len(f.bytes))
+	f.bytes = appendEntry(f.bytes, e)
+	return at
+}
+
+// A Batch is the work of one sync.
+type Batch struct {
+	fs       FS
+	markFile File
+	frame    frame
+	segment  *segment // For the loop alone.
+	file     file
+	offset   int64
+	next     fileNumber // If the frame is its segment's last.
+	blank    file       // If it has a number, is created for the next segment.
+	mark     mark
+	released []file
+	failure  error
+	written  bool
+}
+
+// Seal returns all that is unsynced as a Batch, to be written and then passed
+// to Finish. It returns nil if there is nothing, or if a Batch is still out.
+// Either way, it brings the cache back within its bound.
+func (l *Log) Seal() *Batch {
+	l.trimCache()
+	if l.writing != nil || len(l.pending.bytes) == 0 {
+		return nil
+	}
+	l.accountIfEmpty(l.pending)
+	l.pending.bytes = slices.Grow(l.pending.bytes, pageBytes) // Padding it must not copy it in every sync.
+	head, oldest, end := l.head(), l.segments[0], l.pending.end()
+	b := &Batch{
+		fs: l.fs, markFile: l.markFile, failure: l.failure,
+		frame: l.pending, segment: head, file: head.file, offset: int64(l.pending.start - head.start),
+		mark:     mark{salt: l.salt, firstFile: oldest.number, first: oldest.start, synced: end},
+		released: l.released,
+	}
+	l.writing, l.released = b, nil
+	l.pending, l.idle = l.idle, frame{}
+	l.pending.start = frameStart(end)
+	switch {
+	case !l.full(head):
+	case len(l.spares) > 0 || l.blank.File != nil:
+		b.next = l.roll()
+	default:
+		// A frame names only a file that is open, so that running out of descriptors
+		// lengthens a segment instead of failing a write.
+		if l.blank.number == 0 {
+			l.blank = l.newFile()
+		}
+		b.blank = l.blank
+	}
+	return b
+}
+
+// Touch has a frame written even if no record is appended. Every frame proves to Open
+// that the sync of the one before had returned, so that damage to that one is not taken
+// for a torn write. A log that has fallen idle should therefore be touched soon.
+func (l *Log) Touch() { l.pending.open() }
+
+// full reports whether the next frame should go to another segment. Frames are
+// never split, as that would cost a second sync, so a segment ends a little
+// before its file does. A frame that overruns it merely extends the file.
+func (l *Log) full(head *segment) bool {
+	capacity := l.maxSegmentBytes()
+	switch {
+	case head.damaged:
+		return true
+	case head.prepared:
+		capacity = min(capacity, head.size)
+	case len(l.spares) > 0:
+		return true
+	}
+	return int64(l.pending.start-head.start) >= capacity-capacity/32
+}
+
+// roll starts a segment, in a spare file if there is one. Without, it appends
+// to the blank file: that is slower than overwriting, but faster than waiting.
+func (l *Log) roll() fileNumber {
+	s := &segment{start: l.pending.start, prepared: len(l.spares) > 0}
+	if s.prepared {
+		s.file = l.spares[0]
+		l.spares = slices.Delete(l.spares, 0, 1)
+	} else {
+		s.file, l.blank = l.blank, file{}
+	}
+	l.segments = append(l.segments, s)
+	return s.number
+}
+
+// Write makes the batch durable. It blocks, and may run on any goroutine.
+func (b *Batch) Write() error {
+	if b.failure != nil {
+		return b.ended(b.failure)
+	}
+	return b.ended(b.write())
+}
+
+// Start has ring do the work of Write, and pass the result to done. It never waits for the disk.
+// It reports false, and the batch still needs Write, if ring is nil or if there is more to do
+// than to overwrite part of a file.
+func (b *Batch) Start(ring *uring.Ring, done func(error)) (started bool) {
+	grows := b.offset+int64(len(b.frame.bytes)+b.paddingBytes()) > b.file.size
+	if ring == nil || b.failure != nil || b.blank.number != 0 || grows {
+		return false
+	}
+	fd, ok := descriptor(b.file.File)
+	markFD, markOK := descriptor(b.markFile)
+	if !ok || !markOK {
+		return false
+	}
+	// The mark is written only if the frame's sync succeeds, so it is never ahead.
+	return ring.Start(func(err error) { done(b.ended(err)) },
+		uring.Write{FD: fd, Bytes: b.sealedBytes(), Offset: b.offset, Durable: true},
+		uring.Write{FD: markFD, Bytes: b.mark.encode()})
+}
+
+func (b *Batch) ended(err error) error {
+	if err != nil {
+		return fmt.Errorf("writing the raft log: %w", err)
+	}
+	b.written = true
+	return nil
+}
+
+// paddingBytes returns how far it is from the end of the frame to the end of its page.
+func (b *Batch) paddingBytes() int {
+	return int(-(b.offset + int64(len(b.frame.bytes))) & (pageBytes - 1))
+}
+
+func (b *Batch) sealedBytes() []byte {
+	// Meanwhile the loop may read entries here, but never their checksums.
+	b.mark.salt.seal(b.frame, b.next)
+	return append(b.frame.bytes, make([]byte, b.paddingBytes())...)
+}
+
+func (b *Batch) write() error {
+	bytes := b.sealedBytes()
+	if err := writeSynced(b.file, bytes, b.offset); err != nil {
+		return err
+	}
+	b.file.size = max(b.file.size, b.offset+int64(len(bytes)))
+	if _, err := b.markFile.WriteAt(b.mark.encode(), 0); err != nil {
+		return err
+	}
+	if b.blank.number == 0 {
+		return nil
+	}
+	if err := create(b.fs, &b.blank); !isShortage(err) {
+		return err
+	}
+	return nil // The next batch tries again.
+}
+
+// Finish takes back a Batch whose Write or Start succeeded, and advances Synced.
+func (l *Log) Finish(b *Batch) {
+	if b != l.writing || !b.written {
+		panic("raftlog: finished a batch that was not written")
+	}
+	l.diskBytes += b.file.size - b.segment.size
+	b.segment.size = b.file.size
+	if b.blank.File != nil {
+		l.blank = b.blank
+	}
+	l.writing, l.synced = nil, b.mark.synced
+	l.retired = append(l.retired, b.released...)
+	if cap(b.frame.bytes) <= maxIdleBufferBytes {
+		l.idle = frame{bytes: b.frame.bytes[:0], entries: b.frame.entries[:0]}
+	}
+}

@@ -1,0 +1,96 @@
+package raftlog
+
+import (
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+const (
+	// What a cached entry takes beyond its payload.
+	cachedEntryBytes = 128
+	// An emptied cache keeps an array this short, which saves an allocation for
+	// every entry of a range that has one in flight at a time.
+	maxIdleCacheSlots = 8
+)
+
+// The cache holds each group's newest entries until they are evicted. If that
+// takes too long, the groups that have been caching for longest lose theirs.
+type cache struct {
+	bytes atomic.Int64
+	queue []*Group // Includes every group with cached entries, once.
+}
+
+// Evict says that the entries through the given index need not stay in memory.
+func (g *Group) Evict(through ranges.Index) {
+	uncached := g.uncached()
+	if through <= uncached {
+		return
+	}
+	n := int(min(through, g.Last()) - uncached)
+	g.release(g.cached[:n])
+	switch {
+	case n < len(g.cached):
+		g.cached = g.cached[n:]
+	case cap(g.cached) <= maxIdleCacheSlots:
+		g.cached = g.cached[:0]
+	default:
+		g.cached = nil
+	}
+}
+
+// uncached returns the index before the first cached entry.
+func (g *Group) uncached() ranges.Index { return g.Last() - ranges.Index(len(g.cached)) }
+
+// uncacheAfter drops the entries that an append after i is about to replace.
+func (g *Group) uncacheAfter(i ranges.Index) {
+	keep := max(i, g.uncached()) - g.uncached()
+	g.release(g.cached[keep:])
+	g.cached = g.cached[:keep]
+}
+
+func (g *Group) release(entries []*raftpb.Entry) {
+	g.log.cache.bytes.Add(-cacheCost(entries))
+	clear(entries)
+}
+
+// cache takes in the entries that were just appended.
+func (g *Group) cache(entries []*raftpb.Entry) {
+	c := &g.log.cache
+	g.cached = append(g.cached, entries...)
+	c.bytes.Add(cacheCost(entries))
+	if !g.queued {
+		g.log.mu.Lock()
+		defer g.log.mu.Unlock()
+		g.queued, c.queue = true, append(c.queue, g)
+	}
+}
+
+// trimCache touches any Group, and so cannot be part of Append.
+func (l *Log) trimCache() {
+	for c := &l.cache; c.bytes.Load() > l.opts.CacheBytes; {
+		victim := c.queue[0]
+		victim.queued, c.queue = false, c.queue[1:]
+		victim.Evict(victim.Last())
+	}
+}
+
+func cacheCost(entries []*raftpb.Entry) (bytes int64) {
+	for _, e := range entries {
+		bytes += cachedEntryBytes + int64(len(e.GetData()))
+	}
+	return bytes
+}
+
+// Prefetch reads what an append will need, and returns a sum of it. See replica.Prefetch.
+func (g *Group) Prefetch() uint64 { return uint64(g.ordinal) + uint64(g.slot(g.Last()).total) }
+
+// PrefetchEntry does the same for the oldest cached entry, which is the next to be applied.
+func (g *Group) PrefetchEntry() uint64 {
+	if len(g.cached) == 0 || len(g.cached[0].Data) == 0 {
+		return 0
+	}
+	return g.cached[0].GetIndex() + uint64(g.cached[0].Data[0])
+}

@@ -1,0 +1,191 @@
+package raftlog
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/drover-kv/drover/internal/disk/erode"
+	"github.com/drover-kv/drover/internal/testing/tether"
+)
+
+// An FS is the one directory that a Log owns. A Batch, a Chore and the loop may
+// all use it at once.
+type FS interface {
+	// List names the files, in order.
+	List() ([]string, error)
+	// Open opens a file for reading and writing, and creates it if it is absent.
+	Open(name string) (File, error)
+	Remove(name string) error
+	// Sync makes earlier creations and removals durable.
+	Sync() error
+}
+
+// A File may lose any unsynced sectors in a crash, but never part of a sector.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Size() (int64, error)
+	// Sync makes the content and the size durable.
+	Sync() error
+}
+
+// Dir is a directory of the operating system. It is created if it is absent.
+type Dir string
+
+// List implements FS.
+func (d Dir) List() ([]string, error) {
+	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return nil, err
+	}
+	// The directory's own name must be as durable as what will be put in it.
+	if err := Dir(filepath.Dir(filepath.Clean(string(d)))).Sync(); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(string(d))
+	names := make([]string, len(entries))
+	for i, e := range entries {
+		names[i] = e.Name()
+	}
+	return names, err
+}
+
+// Open implements FS.
+func (d Dir) Open(name string) (File, error) {
+	f, err := os.OpenFile(filepath.Join(string(d), name), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{f}, nil
+}
+
+// Remove implements FS.
+func (d Dir) Remove(name string) error { return erode.Remove(filepath.Join(string(d), name)) }
+
+// Sync implements FS.
+func (d Dir) Sync() error {
+	f, err := os.Open(string(d))
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+type osFile struct{ *os.File }
+
+// A read that fails with EIO is made again. The first few tries follow at once, because the event
+// loop makes thousands of reads after a restart, and a disk that fails some at random must not stop it.
+// The rest each follow a pause, so that they do not all meet the same brief outage. This is here
+// because the Log itself has no clock.
+const (
+	promptTries  = 2
+	pausedTries  = 3
+	ioErrorPause = 10 * time.Millisecond
+)
+
+func (f osFile) ReadAt(b []byte, offset int64) (n int, err error) {
+	err = outlastEIO(time.Sleep, func() error {
+		n, err = 0, tether.ReadError()
+		if err == nil {
+			n, err = f.File.ReadAt(b, offset)
+		}
+		return err
+	})
+	return n, err
+}
+
+func outlastEIO(sleep func(time.Duration), read func() error) error {
+	err := read()
+	for try := 0; try < promptTries+pausedTries && errors.Is(err, syscall.EIO); try++ {
+		if try >= promptTries {
+			sleep(ioErrorPause)
+		}
+		err = read()
+	}
+	return err
+}
+
+func (f osFile) WriteAt(b []byte, offset int64) (int, error) {
+	if len(b) != markBytes { // A mark is not synced, so no disk is waited for.
+		tether.AwaitDisk()
+	}
+	return f.File.WriteAt(b, offset)
+}
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// descriptor returns f's, if writing to it is the same as f.WriteAt. That is not so
+// while a test slows the disk.
+func descriptor(f File) (fd int, ok bool) {
+	if f, ok := f.(osFile); ok && !tether.SlowsDisk() {
+		return int(f.Fd()), true
+	}
+	return 0, false
+}
+
+// writeSynced makes b durable at offset.
+func writeSynced(f File, b []byte, offset int64) error {
+	if _, err := f.WriteAt(b, offset); err != nil {
+		return err
+	}
+	return f.Sync()
+}
+
+// readAt fills b from offset. What lies beyond the end of the file reads as zeros,
+// which fail every checksum.
+func readAt(f File, b []byte, offset int64) error {
+	n, err := f.ReadAt(b, offset)
+	if errors.Is(err, io.EOF) {
+		clear(b[n:])
+		return nil
+	}
+	return err
+}
+
+// uncache has the next read of a part of f go to the disk, where the system allows that.
+func uncache(f File, offset, length int64) {
+	if f, ok := f.(interface{ uncache(offset, length int64) }); ok {
+		f.uncache(offset, length)
+	}
+}
+
+// readAttempts is how often a read is tried before its failure counts.
+const readAttempts = 4
+
+func retry(read func() error) (err error) {
+	for range readAttempts {
+		if err = read(); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// create opens f, and makes its name durable. If that fails, f stays closed.
+func create(fs FS, f *file) error {
+	opened, err := fs.Open(f.number.name())
+	if err != nil {
+		return err
+	}
+	if err := fs.Sync(); err != nil {
+		return errors.Join(err, opened.Close())
+	}
+	f.File = opened
+	return nil
+}
+
+// isShortage reports whether err is a lack of room or of descriptors, which passes.
+func isShortage(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) ||
+		errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}

@@ -1,0 +1,212 @@
+// Package raftlog keeps the Raft logs of all of a node's ranges in one stream,
+// so that one sync serves them all.
+//
+// A Log belongs to one loop. It starts no goroutine and reads no clock: what
+// waits for the disk is handed out as a Batch, a Chore, a Fetch or a Scrub, to be run
+// elsewhere and handed back. The exceptions are Group.Entries and Reclaim, which read a
+// bounded amount of the entries that have left the cache.
+// Different Groups may be used side by side, while the Log is asked only for Synced.
+//
+// It promises that:
+//   - Open finds a prefix of the records that were appended, which reaches at
+//     least to Synced, and makes that prefix durable before it returns.
+//   - A bad payload costs one entry, which keeps its index and term. See Group.Lost.
+//     Open reports any other damage to synced records as ErrDamaged.
+//   - Neither is mistaken for a torn write, with one exception: after a power loss,
+//     damage to a last batch that nothing has followed. See Touch.
+//   - Damage that is found while the Log is open, by a read or a Scrub, is healed:
+//     Reclaim drops the segment once it has moved what is still needed of it.
+//   - A group's State outlives the recycling of segments for ever.
+//   - Truncation is not durable: after Open a group may have older entries again.
+//
+// After an error from Batch.Write or Chore.Do the Log must only be closed. A
+// full disk shows as errors.Is(err, syscall.ENOSPC).
+package raftlog
+
+import (
+	"cmp"
+	"errors"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// ErrOutage reports that Open could not read the disk. The log may be sound, so try again.
+var ErrOutage = errors.New("the disk does not read")
+
+// ErrDamaged reports that something that was synced is missing or has changed.
+var ErrDamaged = errors.New("raft log is damaged")
+
+// ErrLostEntry reports that an entry's payload fails its checksum or stays
+// unreadable. The rest of the log is sound. See Group.Lost.
+var ErrLostEntry = errors.New("a raft log entry is lost")
+
+// A Position is a count of bytes since the log was created. A record is durable
+// once Synced has reached the Position that its append returned.
+type Position uint64
+
+// Options sizes a Log. A zero field takes its default.
+type Options struct {
+	SegmentBytes   int64 // The size that segment files grow to: 16 MiB.
+	RetentionBytes int64 // This much is kept even if nobody needs it: 128 MiB.
+	LimitBytes     int64 // Beyond this and twice the retention, Reclaim forces: 4 GiB.
+	CacheBytes     int64 // Bounds the entries kept in memory: 64 MiB.
+}
+
+const defaultRetentionBytes = 128 << 20
+
+// A Log is the stream of records, and an index of it by group.
+//
+// Invariants:
+//  1. At most one frame is ever written but not synced.
+//  2. Every group's entries, and its latest record, lie in segments.
+//  3. A file is reused only once a synced mark begins the log after it, and a
+//     mark does so only once the records that replace the file are synced.
+type Log struct {
+	fs       FS
+	opts     Options
+	salt     salt
+	markFile File
+	failure  error // A failed read in Reclaim, for the next Batch to report.
+
+	// mu guards what Groups change of the Log: the pending frame, the head segment's
+	// accounts, the cache's queue, the move and the record of damage.
+	mu sync.Mutex
+
+	groups []*Group // In order of creation.
+	byID   map[ranges.RangeID]*Group
+	cache  cache
+
+	segments   []*segment // Oldest first; the last one takes new records.
+	freshBytes int64      // The sum of the segments' freshBytes.
+	synced     Position
+	pending    frame  // Not yet sealed.
+	writing    *Batch // Sealed, not yet finished.
+	idle       frame  // Buffers for the next pending frame.
+
+	move     *Group // The pieces written so far of the one move that is under way.
+	damage   damage
+	scrubbed Position // Where the next Scrub begins.
+
+	// Files on their way back into use.
+	released  []file // Unneeded, but the mark still includes them.
+	retired   []file // The mark excludes them, but may not be synced.
+	spares    []file
+	blank     file // An empty file for when there is no spare. It is not open until a Batch has made it.
+	chore     *Chore
+	lastFile  fileNumber
+	fillAfter Position // No spare is made before the log has come this far.
+	diskBytes int64
+}
+
+// A file holds a segment, or is waiting to.
+type file struct {
+	File    // Nil if it is not open.
+	number  fileNumber
+	size    int64
+	discard bool // It must be deleted rather than reused.
+}
+
+// A segment is the part of the stream that one file holds.
+type segment struct {
+	file
+	start    Position
+	prepared bool // Its blocks were written before, so syncs change no metadata.
+	damaged  bool
+
+	// Indexes into Log.groups of those that wrote here and may still need it.
+	holders []uint32
+	// Bytes that callers appended, and that Reclaim carried away from here.
+	freshBytes, movedBytes int64
+}
+
+// Group returns a range's log, which is empty if it never had one. The pointer
+// stays valid for the life of the Log.
+func (l *Log) Group(id ranges.RangeID) *Group {
+	g := l.byID[id]
+	if g == nil {
+		g = &Group{log: l, id: id, ordinal: uint32(len(l.groups))}
+		l.byID[id] = g
+		l.groups = append(l.groups, g)
+	}
+	return g
+}
+
+// Lookup is like Group, but returns nil rather than create one.
+func (l *Log) Lookup(id ranges.RangeID) *Group { return l.byID[id] }
+
+// Groups yields every range's log, in order of creation.
+func (l *Log) Groups() iter.Seq[*Group] { return slices.Values(l.groups) }
+
+// Appended returns the Position of the latest record.
+func (l *Log) Appended() Position {
+	switch {
+	case len(l.pending.bytes) > 0:
+		return l.pending.end()
+	case l.writing != nil:
+		return l.writing.mark.synced
+	}
+	return l.synced
+}
+
+// Synced returns the Position through which records are durable.
+func (l *Log) Synced() Position { return l.synced }
+
+// Unsynced returns how many bytes are not durable yet.
+func (l *Log) Unsynced() int64 { return int64(l.Appended() - l.synced) }
+
+// DiskBytes returns the size of all segment files, spare ones included.
+func (l *Log) DiskBytes() int64 { return l.diskBytes }
+
+// SetRetention changes Options.RetentionBytes.
+func (l *Log) SetRetention(bytes int64) {
+	l.opts.RetentionBytes = cmp.Or(bytes, defaultRetentionBytes)
+}
+
+// Close releases the files, and drops what is unsynced. No Batch or Chore may
+// still be running.
+func (l *Log) Close() error {
+	files := slices.Concat(l.released, l.retired, l.spares, []file{l.blank})
+	for _, s := range l.segments {
+		files = append(files, s.file)
+	}
+	if b := l.writing; b != nil {
+		files = slices.Concat(files, b.released, []file{b.blank})
+	}
+	if c := l.chore; c != nil {
+		files = slices.Concat(files, c.spares, c.surplus, c.postponed)
+	}
+	err := errors.Join(l.markFile.Sync(), l.markFile.Close())
+	for _, f := range files {
+		if f.File != nil {
+			err = errors.Join(err, f.Close())
+		}
+	}
+	return err
+}
+
+func (l *Log) head() *segment { return l.segments[len(l.segments)-1] }
+
+// liveBytes returns how much of the stream a restart would replay.
+func (l *Log) liveBytes() int64 { return int64(l.pending.end() - l.segments[0].start) }
+
+// account charges the head segment for a record that callers appended.
+func (l *Log) account(bytes int) {
+	l.head().freshBytes += int64(bytes)
+	l.freshBytes += int64(bytes)
+}
+
+// accountIfEmpty charges for a frame without records. An idle log that is touched
+// would otherwise grow for ever, without reaching its retention.
+func (l *Log) accountIfEmpty(f frame) {
+	if len(f.bytes) == headerBytes {
+		l.account(headerBytes)
+	}
+}
+
+func (l *Log) newFile() file {
+	l.lastFile++
+	return file{number: l.lastFile}
+}

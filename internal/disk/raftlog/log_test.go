@@ -1,0 +1,419 @@
+package raftlog_test
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/disk/raftlog/memfs"
+)
+
+var (
+	errCrashed = errors.New("crashed")
+	small      = raftlog.Options{SegmentBytes: 16 << 10, RetentionBytes: 64 << 10, LimitBytes: 256 << 10}
+)
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func open(t testing.TB, fs raftlog.FS, opts raftlog.Options) *raftlog.Log {
+	t.Helper()
+	l, err := raftlog.Open(fs, opts)
+	must(t, err)
+	return l
+}
+
+func failing(op memfs.Op, err error) func(memfs.Op, string) error {
+	return func(o memfs.Op, _ string) error {
+		if o == op {
+			return err
+		}
+		return nil
+	}
+}
+
+func entry(index ranges.Index, term ranges.Term, size int) *raftpb.Entry {
+	return &raftpb.Entry{
+		Index: new(uint64(index)), Term: new(uint64(term)), Type: new(raftpb.EntryType(index % 3)),
+		Data: bytes.Repeat([]byte{byte(index) ^ byte(term) | 0x80}, size),
+	}
+}
+
+func add(g *raftlog.Group, size int) {
+	g.Append(raftlog.State{Replica: 1, Term: 1}, []*raftpb.Entry{entry(g.Last()+1, 1, size)})
+	g.Evict(g.Last())
+}
+
+func flush(t testing.TB, l *raftlog.Log) {
+	t.Helper()
+	if b := l.Seal(); b != nil {
+		must(t, b.Write())
+		l.Finish(b)
+	}
+}
+
+func doChore(t testing.TB, l *raftlog.Log) {
+	t.Helper()
+	if c := l.Chore(); c != nil {
+		must(t, c.Do())
+		l.FinishChore(c)
+	}
+}
+
+func everything(g *raftlog.Group, _ bool) (ranges.Index, bool) { return g.Last(), false }
+
+// oddOnly keeps all the entries of the ranges with even IDs.
+func oddOnly(g *raftlog.Group, _ bool) (ranges.Index, bool) {
+	return g.Last() * ranges.Index(g.ID()%2), false
+}
+
+// churn writes n entries of 1,000 bytes to range 1, and keeps house meanwhile.
+func churn(t testing.TB, l *raftlog.Log, n int, allow raftlog.Truncator) (last raftlog.Reclaimed) {
+	t.Helper()
+	for range n {
+		add(l.Group(1), 1000)
+		for last = l.Reclaim(allow); last.More; {
+			flush(t, l)
+			last = l.Reclaim(allow)
+		}
+		flush(t, l)
+		doChore(t, l)
+	}
+	return last
+}
+
+func TestATombstoneOutlivesItsSegment(t *testing.T) {
+	dir := raftlog.Dir(t.TempDir() + "/log")
+	l, tombstone := open(t, dir, small), raftlog.State{Replica: 7, Removed: true}
+	l.Group(9).Reset(tombstone, 40, 3)
+	churn(t, l, 300, everything)
+	must(t, l.Close())
+
+	l = open(t, dir, small)
+	defer l.Close()
+	if term, _ := l.Lookup(9).Term(40); l.Lookup(9).State() != tombstone || term != 3 {
+		t.Errorf("got %+v and term %d", l.Lookup(9).State(), term)
+	}
+	if kept := l.Group(1).BytesAfter(0); kept < 60_000 || kept > 90_000 {
+		t.Errorf("kept %d bytes under a retention of %d", kept, small.RetentionBytes)
+	}
+}
+
+func TestASteadyLogOnlyRecycles(t *testing.T) {
+	fs := memfs.New()
+	l := open(t, fs, small)
+	churn(t, l, 300, everything)
+	fs.SetHook(failing(memfs.Create, errors.New("a steady log needs no new file")))
+	churn(t, l, 1000, everything)
+}
+
+func TestALogThatIsFreedInBurstsOnlyRecycles(t *testing.T) {
+	fs, opts := memfs.New(), small
+	opts.LimitBytes = 2 << 20
+	l := open(t, fs, opts)
+	atEachFlush := func(g *raftlog.Group, _ bool) (ranges.Index, bool) { return g.Last() / 300 * 300, true }
+	churn(t, l, 1000, atEachFlush)
+	fs.SetHook(failing(memfs.Create, errors.New("what one flush frees lasts until the next")))
+	churn(t, l, 1000, atEachFlush)
+}
+
+// It is the race detector that judges this.
+func TestAFetchSharesNothingWithTheLog(t *testing.T) {
+	fs := memfs.New()
+	l := open(t, fs, raftlog.Options{})
+	add(l.Group(1), 100)
+	flush(t, l)
+	must(t, l.Close())
+	l = open(t, fs, raftlog.Options{}) // So that the entry is only on disk.
+	fetch, done := l.Group(1).Fetch(1, 2, 1000), make(chan struct{})
+	add(l.Group(1), 100)
+	batch := l.Seal()
+	must(t, batch.Write())
+	go func() {
+		fetch.Do()
+		close(done)
+	}()
+	l.Finish(batch)
+	<-done
+	_, err := l.Group(1).FinishFetch(fetch)
+	must(t, err)
+}
+
+func TestAnIdleLogTakesLittleRoom(t *testing.T) {
+	l := open(t, memfs.New(), raftlog.Options{})
+	if churn(t, l, 10, everything); l.DiskBytes() > 16<<10 {
+		t.Errorf("10 kB of entries take %d bytes", l.DiskBytes())
+	}
+}
+
+func TestALogThatIsOnlyTouchedStaysSmall(t *testing.T) {
+	fs := memfs.New()
+	for range 10 {
+		l := open(t, fs, small)
+		for range 1500 {
+			l.Touch()
+			l.Reclaim(everything)
+			flush(t, l)
+			doChore(t, l)
+		}
+		if l.DiskBytes() > small.LimitBytes {
+			t.Fatalf("empty frames take %d bytes", l.DiskBytes())
+		}
+	}
+}
+
+func TestPinnedEntriesBlockUntilTheLimit(t *testing.T) {
+	l := open(t, memfs.New(), small)
+	pinned := func(g *raftlog.Group, force bool) (ranges.Index, bool) {
+		if force {
+			return g.Last(), false
+		}
+		return 0, false
+	}
+	if r := churn(t, l, 200, pinned); !r.Blocked || l.Group(1).Truncated() != 0 {
+		t.Errorf("under the limit: %+v, truncated through %d", r, l.Group(1).Truncated())
+	}
+	if churn(t, l, 800, pinned); l.DiskBytes() > 2*small.LimitBytes {
+		t.Errorf("over the limit: %d bytes", l.DiskBytes())
+	}
+}
+
+func TestASmallPinnedLogIsMovedRatherThanWaitedFor(t *testing.T) {
+	l := open(t, memfs.New(), small)
+	add(l.Group(2), 100)
+	r := churn(t, l, 200, oddOnly)
+	if r.Blocked || l.Group(1).Truncated() == 0 || l.Group(2).BytesAfter(0) != 100 {
+		t.Errorf("%+v, truncated through %d and %d", r, l.Group(1).Truncated(), l.Group(2).Truncated())
+	}
+}
+
+func TestReclaimRestsWhenStatesAloneExceedTheRetention(t *testing.T) {
+	l := open(t, memfs.New(), raftlog.Options{SegmentBytes: 1024, RetentionBytes: 1024, LimitBytes: 2048})
+	for id := range ranges.RangeID(1000) {
+		l.Group(id).Reset(raftlog.State{Replica: 1}, 5, 5)
+		flush(t, l)
+	}
+	for range 1000 {
+		l.Reclaim(everything)
+		flush(t, l)
+	}
+	if l.Reclaim(everything); l.Unsynced() != 0 {
+		t.Error("an idle log is still writing")
+	}
+}
+
+func TestALargeLogWaitsForAFlushThatIsAskedForEarly(t *testing.T) {
+	l := open(t, memfs.New(), small)
+	unflushed := func(*raftlog.Group, bool) (ranges.Index, bool) { return 0, true }
+	if r := churn(t, l, 100, unflushed); !r.Blocked || r.FlushNow {
+		t.Errorf("a little past the retention: %+v", r)
+	}
+	if r := churn(t, l, 30, unflushed); !r.FlushNow {
+		t.Errorf("halfway to the limit: %+v", r)
+	}
+	if r := churn(t, l, 270, unflushed); !r.FlushNow || l.Appended() > 400*1100 {
+		t.Errorf("past the limit: %+v, and 400 kB of entries took %d bytes", r, l.Appended())
+	}
+}
+
+func TestALargeLogIsMovedAPieceAtATime(t *testing.T) {
+	fs := memfs.New()
+	l := open(t, fs, small)
+	for range 150 {
+		add(l.Group(2), 1000)
+		flush(t, l)
+	}
+	for range 400 {
+		add(l.Group(1), 1000)
+		for range 3 { // As if the disk were slow.
+			l.Reclaim(oddOnly)
+		}
+		if l.Unsynced() > small.SegmentBytes/2 {
+			t.Fatalf("one batch has %d bytes", l.Unsynced())
+		}
+		flush(t, l)
+		doChore(t, l)
+	}
+	for _, g := range []*raftlog.Group{l.Group(2), open(t, fs.Clone(), small).Group(2)} {
+		if got, err := g.Entries(1, 151, math.MaxUint64); err != nil || !sameEntry(got[149], entry(150, 1, 1000)) {
+			t.Errorf("the moved log is wrong: %v", err)
+		}
+	}
+	if l.Group(1).Truncated() == 0 {
+		t.Error("the large log still holds the oldest segment")
+	}
+}
+
+func TestAMoveFollowsChangesBetweenItsPieces(t *testing.T) {
+	replaced := []*raftpb.Entry{entry(2, 2, 1000)}
+	for i := range ranges.Index(298) {
+		replaced = append(replaced, entry(i+3, 2, 1000))
+	}
+	for name, c := range map[string]struct {
+		change func(*raftlog.Group)
+		term   ranges.Term
+		first  ranges.Index
+	}{
+		"overwritten": {func(g *raftlog.Group) { g.Append(raftlog.State{Replica: 1, Term: 2}, replaced) }, 2, 1},
+		"truncated":   {func(g *raftlog.Group) { g.Truncate(1) }, 1, 2},
+	} {
+		fs := memfs.New()
+		l := open(t, fs, small)
+		g := l.Group(2)
+		for range 300 { // Past the limit.
+			add(g, 1000)
+			flush(t, l)
+		}
+		for pieces := 0; pieces < 1000 && l.Reclaim(oddOnly).More; pieces++ {
+			if flush(t, l); pieces == 2 {
+				c.change(g)
+				g.Evict(g.Last())
+			}
+		}
+		flush(t, l)
+		if g.Truncated()+1 != c.first {
+			t.Errorf("%s: truncated through %d", name, g.Truncated())
+		}
+		for _, g := range []*raftlog.Group{g, open(t, fs, small).Group(2)} {
+			if got, err := g.Entries(2, 3, 0); err != nil || !sameEntry(got[0], entry(2, c.term, 1000)) || g.Last() != 300 {
+				t.Errorf("%s: the moved log is wrong: %v", name, err)
+			}
+		}
+	}
+}
+
+func TestAFetchThatIsOvertakenByAMoveIsNotDamage(t *testing.T) {
+	for name, before := range map[string]int{"segment deleted": 0, "segment reused": 300} {
+		l := open(t, raftlog.Dir(t.TempDir()+"/log"), small)
+		churn(t, l, before, everything)
+		g := l.Group(2)
+		add(g, 100)
+		flush(t, l)
+		fetch := g.Fetch(1, 2, 1000)
+		churn(t, l, 200, oddOnly)
+		fetch.Do()
+		if got, err := g.FinishFetch(fetch); err != nil || len(got) != 0 || g.Lost() != 0 || l.DamagedFiles() != 0 {
+			t.Errorf("%s: got %v, %v", name, got, err)
+		}
+		_, err := g.Entries(1, 2, 1000)
+		must(t, err)
+		must(t, l.Close())
+	}
+}
+
+func TestALogOutlastsALackOfDescriptors(t *testing.T) {
+	fs := memfs.New()
+	l := open(t, fs, small)
+	for _, op := range []memfs.Op{memfs.Create, memfs.SyncDir, memfs.Remove} {
+		fs.SetHook(failing(op, syscall.EMFILE))
+		churn(t, l, 200, everything)
+	}
+	fs.SetHook(nil)
+	churn(t, l, 300, everything)
+	if last := open(t, fs.Clone(), small).Group(1).Last(); last != 900 || l.DiskBytes() > small.LimitBytes {
+		t.Errorf("the log ends at %d and takes %d bytes", last, l.DiskBytes())
+	}
+}
+
+func TestAFullDisk(t *testing.T) {
+	fs := memfs.New()
+	l := open(t, fs, small)
+	add(l.Group(1), 1000)
+	flush(t, l)
+	fs.SetHook(failing(memfs.Write, syscall.ENOSPC))
+	doChore(t, l)
+	if names, _ := fs.List(); len(names) != 2 || l.Chore() != nil {
+		t.Errorf("a spare that did not fit is left over or tried again at once: %v", names)
+	}
+	add(l.Group(1), 1000)
+	if err := l.Seal().Write(); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// segmentsOf returns the files that hold entries, oldest first.
+func segmentsOf(t *testing.T, fs *memfs.FS) []string {
+	names, err := fs.List()
+	must(t, err)
+	return slices.DeleteFunc(names, func(name string) bool {
+		return !strings.HasSuffix(name, ".seg") || len(bytes.Trim(fs.Content(name), "\x00")) == 0
+	})
+}
+
+func flipAt(offset int) func([]byte) []byte {
+	return func(b []byte) []byte { b[offset] ^= 4; return b }
+}
+
+func flipLast(b []byte) []byte { return flipAt(len(bytes.TrimRight(b, "\x00")) - 1)(b) }
+
+func TestDamageIsNeverTakenForATornTail(t *testing.T) {
+	fs := memfs.New()
+	l := open(t, fs, small)
+	oldMark := fs.Content("MARK")
+	churn(t, l, 40, everything)
+	segments := segmentsOf(t, fs)
+	expect := func(fs *memfs.FS, what string) {
+		t.Helper()
+		l, err := raftlog.Open(fs, small)
+		if inPayload := strings.Contains(what, ".seg last byte"); inPayload {
+			if err != nil || l.Group(1).Lost() == 0 || l.Group(1).Last() != 40 {
+				t.Errorf("%s: got %v, or else lost no entry or shortened the log", what, err)
+			}
+		} else if !errors.Is(err, raftlog.ErrDamaged) {
+			t.Errorf("%s: got %v", what, err)
+		}
+	}
+	for i, name := range append(segments, "MARK") {
+		for what, damage := range map[string]func(*memfs.FS){
+			"first header": func(fs *memfs.FS) { fs.Corrupt(name, flipAt(9)) },
+			"last byte":    func(fs *memfs.FS) { fs.Corrupt(name, flipLast) },
+			"short":        func(fs *memfs.FS) { fs.Corrupt(name, func(b []byte) []byte { return b[:min(len(b)/2, 600)] }) },
+			"zeroed":       func(fs *memfs.FS) { fs.Corrupt(name, func(b []byte) []byte { clear(b); return b }) },
+			"missing":      func(fs *memfs.FS) { must(t, fs.Remove(name)) },
+		} {
+			damaged := fs.Clone()
+			damage(damaged)
+			expect(damaged.Clone(), name+" "+what)
+			// After a power loss the mark is old, and later frames must tell.
+			if i < len(segments)-1 || (i < len(segments) && what == "first header") {
+				damaged.Corrupt("MARK", func([]byte) []byte { return slices.Clone(oldMark) })
+				expect(damaged, name+" "+what+" under an old mark")
+			}
+		}
+	}
+}
+
+// Two torn writes of the same entry, under different votes, must not add up to
+// the first one, which a restart has already declared lost.
+func TestATornFrameNeverComesBack(t *testing.T) {
+	for seed := range uint64(300) {
+		fs, rng := memfs.New(), rand.New(rand.NewPCG(seed, 0))
+		for vote := ranges.ReplicaID(1); ; vote++ {
+			l := open(t, fs, small)
+			if got := l.Group(1).State().Vote; got != 0 {
+				if got != vote-1 {
+					t.Fatalf("seed %d: vote %d came back after vote %d", seed, got, vote-1)
+				}
+				break
+			}
+			l.Group(1).Append(raftlog.State{Vote: vote}, []*raftpb.Entry{entry(1, 1, 900)})
+			fs.SetHook(failing(memfs.SyncFile, errCrashed))
+			_ = l.Seal().Write()
+			fs.SetHook(nil)
+			fs.Crash(rng)
+		}
+	}
+}

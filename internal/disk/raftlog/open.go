@@ -1,0 +1,340 @@
+package raftlog
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// Open recovers the log in fs, or creates one. It changes nothing in a log that
+// it finds damaged.
+func Open(fs FS, opts Options) (*Log, error) {
+	opts.SegmentBytes = cmp.Or(opts.SegmentBytes, 16<<20)
+	opts.LimitBytes = cmp.Or(opts.LimitBytes, 4<<30)
+	opts.CacheBytes = cmp.Or(opts.CacheBytes, 64<<20)
+	l := &Log{fs: fs, opts: opts, byID: make(map[ranges.RangeID]*Group)}
+	l.SetRetention(opts.RetentionBytes)
+	l.fillAfter = Position(opts.SegmentBytes / firstSpareShare)
+
+	r := recovery{Log: l}
+	if err := r.run(); err != nil {
+		if l.markFile != nil {
+			_ = l.Close() // The first error is the one to report.
+		}
+		return nil, fmt.Errorf("opening the raft log: %w", err)
+	}
+	return l, nil
+}
+
+// A recovery is a Log being read back. Files start out as retired, and leave
+// that list as the chain reaches them.
+type recovery struct {
+	*Log
+	mark    mark
+	content []byte // Of the head segment's file.
+	holes   []int  // Where content has pages that could not be read.
+	unsure  frame  // The last frame, if no mark says that its sync returned.
+}
+
+func (r *recovery) run() error {
+	if err := r.openFiles(); err != nil {
+		return err
+	}
+	r.salt, r.synced, r.pending.start = r.mark.salt, r.mark.first, r.mark.first
+	for next := r.mark.firstFile; next != 0; {
+		if err := r.enter(next); err != nil {
+			return err
+		}
+		var err error
+		if next, err = r.replaySegment(); err != nil {
+			return err
+		}
+	}
+	if err := r.checkEnd(); err != nil {
+		return err
+	}
+	r.move = nil
+	for _, g := range r.groups {
+		if g.Lost() != 0 {
+			r.damage.groups = append(r.damage.groups, g)
+		}
+	}
+	return r.settle()
+}
+
+func (r *recovery) openFiles() error {
+	names, err := r.fs.List()
+	if err != nil {
+		return err
+	}
+	if r.markFile, err = r.fs.Open(markName); err != nil {
+		return err
+	}
+	for _, name := range names {
+		number, ok := parseFileName(name)
+		if !ok {
+			continue
+		}
+		f := file{number: number}
+		if f.File, err = r.fs.Open(name); err != nil {
+			return err
+		}
+		f.size, err = f.Size()
+		r.retired = append(r.retired, f)
+		r.lastFile, r.diskBytes = max(r.lastFile, number), r.diskBytes+f.size
+		if err != nil {
+			return err
+		}
+	}
+	return r.readMark()
+}
+
+func (r *recovery) readMark() error {
+	var b [markBytes]byte
+	_, err := r.read(file{File: r.markFile}, b[:])
+	if err != nil {
+		return err
+	}
+	if len(r.retired) == 0 && b == [markBytes]byte{} {
+		// The salt changes checksums and nothing else, so runs still repeat.
+		rand.Read(b[:4])
+		r.mark = mark{salt: salt(le.Uint32(b[:])), firstFile: 1}
+		return nil
+	}
+	r.mark, err = decodeMark(b[:])
+	return err
+}
+
+// enter makes a file the head segment, and reads it.
+func (r *recovery) enter(number fileNumber) (err error) {
+	if slices.ContainsFunc(r.segments, func(s *segment) bool { return s.number == number }) {
+		return fmt.Errorf("%w: %s is in the chain twice", ErrDamaged, number.name())
+	}
+	s := &segment{file: file{number: number}, start: r.pending.start}
+	r.segments, r.lastFile, r.content = append(r.segments, s), max(r.lastFile, number), r.content[:0]
+	i := slices.IndexFunc(r.retired, func(f file) bool { return f.number == number })
+	if i < 0 && s.start == 0 {
+		return nil // The log is new, or else checkEnd finds proof that it is not.
+	} else if i < 0 {
+		return r.damaged("the file is missing")
+	}
+	s.file = r.retired[i]
+	r.retired = slices.Delete(r.retired, i, i+1)
+	r.content = slices.Grow(r.content, int(s.size))[:s.size]
+	r.holes, err = r.read(s.file, r.content)
+	return err
+}
+
+// maxHoles is the most unreadable pages of one file that pass for bad sectors. More
+// suggest a disk that is failing, and the log on it may be sound.
+const maxHoles = 64
+
+// read fills b from the start of f, and returns the offsets of the pages that stay
+// unreadable. It fills those with bytes that no client can have written.
+func (r *recovery) read(f file, b []byte) (holes []int, err error) {
+	if len(b) == 0 || readAt(f, b, 0) == nil {
+		return nil, nil
+	}
+	page := func(offset int) []byte { return b[offset:min(offset+pageBytes, len(b))] }
+	readPage := func(offset int) error { return retry(func() error { return readAt(f, page(offset), int64(offset)) }) }
+	var suspects []int
+	for offset := 0; offset < len(b); offset += pageBytes {
+		err := readPage(offset)
+		if err == nil {
+			continue
+		}
+		if !errors.Is(err, syscall.EIO) || len(suspects) == maxHoles || !r.readsAnother(f) {
+			return nil, fmt.Errorf("%w: %w", ErrOutage, err)
+		}
+		suspects = append(suspects, offset)
+	}
+	// An outage may have ended meanwhile, and only a bad sector fails again.
+	for _, offset := range suspects {
+		err := readPage(offset)
+		if err == nil {
+			continue
+		}
+		if !errors.Is(err, syscall.EIO) || !r.readsAnother(f) {
+			return nil, fmt.Errorf("%w: %w", ErrOutage, err)
+		}
+		hole := page(offset)
+		for i := range hole {
+			hole[i] = byte(r.salt>>(i%4*8)) | 1
+		}
+		holes = append(holes, offset)
+	}
+	return holes, nil
+}
+
+// readsAnother reports whether some file other than f can be read. If none can, it is
+// the disk that is failing, and the log on it may be sound.
+func (r *recovery) readsAnother(f file) bool {
+	others := r.retired
+	if f.number != 0 {
+		others = []file{{File: r.markFile, size: markBytes}}
+	}
+	return slices.ContainsFunc(others, func(o file) bool {
+		if o.size == 0 || o.Sync() != nil { // Only a clean page can leave the cache.
+			return false
+		}
+		uncache(o.File, 0, pageBytes)
+		return readAt(o, make([]byte, 1), 0) == nil
+	})
+}
+
+// from returns what the head segment's file holds from at on.
+func (r *recovery) from(at Position) []byte {
+	return r.content[min(len(r.content), int(at-r.head().start)):]
+}
+
+// rest returns what the head segment's file holds after the last whole frame.
+func (r *recovery) rest() []byte { return r.from(r.pending.start) }
+
+// replaySegment indexes the head segment, and returns the file that follows it.
+func (r *recovery) replaySegment() (next fileNumber, err error) {
+	var last frame
+	for next == 0 {
+		f, after, ok := r.salt.readFrame(r.rest(), r.pending.start)
+		if !ok {
+			break
+		}
+		bad := r.salt.badPayloads(f)
+		if len(bad) > 0 {
+			// A torn write leaves the same traces as rot, so only proof that the sync
+			// returned makes the entries lost. Otherwise a power cut could leave every
+			// replica waiting for an entry that none has. See journal/log-damage.md.
+			if synced, err := r.wasSynced(f.end()); err != nil {
+				return 0, err
+			} else if !synced {
+				break
+			}
+			r.condemn(r.head())
+		}
+		if !r.replayFrame(f, bad) {
+			return 0, r.damaged("a record does not follow from those before it")
+		}
+		last, next, r.synced, r.pending.start = f, after, f.end(), frameStart(f.end())
+	}
+	if last.end() > r.mark.synced {
+		r.unsure = frame{start: last.start, bytes: slices.Clone(last.bytes)}
+	}
+	return next, nil
+}
+
+// replayFrame indexes a well-formed frame, whose entries at the positions bad are lost.
+func (l *Log) replayFrame(f frame, bad []Position) bool {
+	l.accountIfEmpty(f)
+	for offset := headerBytes; offset < len(f.bytes); {
+		start := offset
+		rec, size, _ := readRecord(f.bytes[offset:])
+		g := l.Group(rec.group)
+		switch {
+		case rec.kind == appendRecord && (g.latest == 0 || rec.prev < g.truncated):
+			rec.kind = resetRecord // What it follows went with an earlier segment.
+		case rec.resumes && !g.moving():
+			rec.resumes = false // So did the earlier pieces.
+		case rec.kind == appendRecord && rec.prev > g.Last(), rec.resumes && rec.prev != l.move.Last():
+			return false
+		}
+		into := g.begin(&rec, f.start+Position(offset))
+		offset += size
+		for range rec.entries {
+			e, at := f.entry(offset)
+			_, isBad := slices.BinarySearch(bad, at)
+			into.extend(at, e.term(), len(e.data()), isBad || e.kind() == lostKind)
+			offset += len(e)
+		}
+		if !rec.kind.ofAMove() {
+			l.account(offset - start)
+		}
+	}
+	return true
+}
+
+// checkEnd makes sure that replay stopped at the end of the log, or at a torn
+// frame, and not at damage.
+func (r *recovery) checkEnd() error {
+	start := r.pending.start
+	if synced, err := r.wasSynced(start + headerBytes); err != nil {
+		return err
+	} else if synced {
+		return r.damaged("a frame that was synced is bad or missing")
+	}
+	// A hole may hide a sound frame here, or the header that would prove this one synced.
+	end := start + headerBytes
+	if r.salt.isHeader(r.rest(), start) {
+		end = frameStart(start+Position(claimedBytes(r.rest()))) + headerBytes
+	}
+	for _, hole := range r.holes {
+		if at := r.head().start + Position(hole); at < end && start < at+pageBytes {
+			return r.damaged("the end of the log cannot be read")
+		}
+	}
+	return nil
+}
+
+// wasSynced reports whether there is proof that a sync returned which reached through,
+// a position in the head segment. A frame is written only once the one before it is
+// synced, so any later header is as good a proof as the mark.
+func (r *recovery) wasSynced(through Position) (bool, error) {
+	if through <= r.mark.synced {
+		return true, nil
+	}
+	for at := frameStart(through); len(r.from(at)) > 0; at += headerBytes {
+		if r.salt.isHeader(r.from(at), at) {
+			return true, nil
+		}
+	}
+	for _, f := range r.retired {
+		var header [headerBytes]byte
+		if _, err := r.read(f, header[:]); err != nil {
+			return false, err
+		}
+		if at := claimedPosition(header[:]); at >= through && r.salt.isHeader(header[:], at) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func (r *recovery) damaged(what string) error {
+	head := r.head()
+	return fmt.Errorf("%w: at byte %d of %s, %s", ErrDamaged, r.pending.start-head.start, head.number.name(), what)
+}
+
+// settle makes durable both what replay found and what it did not.
+func (r *recovery) settle() error {
+	// The last frame may be only in the page cache, and after a failed sync not
+	// even dirty there, so it is written again.
+	if len(r.unsure.bytes) > 0 {
+		s := r.locate(r.unsure.start)
+		if err := writeSynced(s, r.unsure.bytes, int64(r.unsure.start-s.start)); err != nil {
+			return err
+		}
+	}
+	// The mark comes next, since the header that is erased below may be the only
+	// other proof that the last frame was synced.
+	r.mark.synced = r.synced
+	if err := writeSynced(r.markFile, r.mark.encode(), 0); err != nil {
+		return err
+	}
+	if err := r.fs.Sync(); err != nil {
+		return err
+	}
+	head := r.head()
+	if head.File == nil {
+		return create(r.fs, &head.file)
+	}
+	head.prepared = len(r.rest()) > pageBytes
+	if len(r.rest()) < headerBytes {
+		return nil
+	}
+	// A torn frame's header must go. A second torn write, of similar records in
+	// the same place, could otherwise supply the very sectors that it lacks.
+	return writeSynced(head, make([]byte, headerBytes), int64(r.pending.start-head.start))
+}

@@ -1,0 +1,218 @@
+package raftlog
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+const (
+	// The most that an entry's protobuf encoding adds to its payload.
+	protoOverheadBytes = 30
+	// Entries this close together are fetched with one read.
+	maxGapBytes = 1024
+)
+
+// Entries returns the longest prefix of [lo, hi) that fits maxBytes, but at
+// least one entry. It requires Truncated < lo < hi <= Last+1. The slice is the
+// caller's; the entries are shared and must not be changed. If one of them is
+// lost, the error wraps ErrLostEntry.
+func (g *Group) Entries(lo, hi ranges.Index, maxBytes uint64) ([]*raftpb.Entry, error) {
+	hi = g.fit(lo, hi, maxBytes)
+	if lost := g.nextLost(lo); lost < hi {
+		return nil, fmt.Errorf("%w: entry %d of %v", ErrLostEntry, lost, g.id)
+	}
+	entries := make([]*raftpb.Entry, 0, hi-lo)
+	if g.onDisk(lo) {
+		f := g.plan(lo, hi)
+		f.Do()
+		loaded, err := g.FinishFetch(f)
+		if err != nil {
+			return nil, err
+		}
+		entries, lo = append(entries, loaded...), lo+ranges.Index(len(loaded))
+	}
+	for uncached := g.uncached(); lo < hi; lo++ {
+		if lo > uncached {
+			return append(entries, g.cached[lo-uncached-1:hi-uncached-1]...), nil
+		}
+		entries = append(entries, g.log.unsyncedEntry(lo, g.slot(lo).at))
+	}
+	return entries, nil
+}
+
+// Fetch returns the reads that Entries would have to make, or nil if it needs none.
+func (g *Group) Fetch(lo, hi ranges.Index, maxBytes uint64) *Fetch {
+	if !g.onDisk(lo) {
+		return nil
+	}
+	return g.plan(lo, g.fit(lo, hi, maxBytes))
+}
+
+// Locate returns where on disk the payload of entry i begins, for tests that damage it.
+// It reports false unless g has that entry, and it is synced.
+func (g *Group) Locate(i ranges.Index) (name string, offset int, ok bool) {
+	if i <= g.truncated || i > g.Last() || g.slot(i).at >= g.log.synced {
+		return "", 0, false
+	}
+	at := g.slot(i).at
+	seg := g.log.locate(at)
+	return seg.number.name(), int(at-seg.start) + entryHeaderBytes, true
+}
+
+// fit returns where the entries from lo on must end to fit maxBytes.
+func (g *Group) fit(lo, hi ranges.Index, maxBytes uint64) ranges.Index {
+	if lo <= g.truncated || hi <= lo || hi > g.Last()+1 {
+		panic(fmt.Sprintf("raftlog: %v has (%d, %d] and cannot read [%d, %d)", g.id, g.truncated, g.Last(), lo, hi))
+	}
+	before := g.slot(lo - 1).total
+	return lo + ranges.Index(max(1, sort.Search(int(hi-lo), func(i int) bool {
+		return uint64(g.slot(lo+ranges.Index(i)).total-before)+uint64(i+1)*protoOverheadBytes > maxBytes
+	})))
+}
+
+// onDisk reports whether entry i is there and nowhere else. Such entries come first.
+func (g *Group) onDisk(i ranges.Index) bool { return i <= g.uncached() && g.slot(i).at < g.log.synced }
+
+// A Fetch is a read of consecutive entries from disk, to be done and then passed to
+// FinishFetch. The Log does not wait for it, so its files may meanwhile be reused or deleted.
+type Fetch struct {
+	First   ranges.Index
+	salt    salt
+	extents []extent
+
+	entries []*raftpb.Entry
+	err     error // Why the entry after those could not be read.
+}
+
+// An extent is one entry's encoding. It has a copy of what it needs of its segment,
+// which the loop changes at every sync.
+type extent struct {
+	file       file
+	fileStart  Position
+	start, end Position
+}
+
+func (g *Group) plan(lo, hi ranges.Index) *Fetch {
+	f := &Fetch{First: lo, salt: g.log.salt, extents: make([]extent, 0, hi-lo)}
+	for i := lo; i < hi && g.onDisk(i); i++ {
+		start, end := g.extent(i)
+		seg := g.log.locate(start)
+		f.extents = append(f.extents, extent{seg.file, seg.start, start, end})
+	}
+	return f
+}
+
+// Do reads the entries. It blocks, and may run on any goroutine.
+func (f *Fetch) Do() {
+	f.entries = make([]*raftpb.Entry, 0, len(f.extents))
+	loaded := make([]loadedEntry, len(f.extents))
+	var buf []byte
+	var read extent // What buf holds.
+	for i, x := range f.extents {
+		if x.end > read.end {
+			read = together(f.extents[i:])
+			buf = make([]byte, read.end-read.start)
+			// What this fails to read fails its checksum, and is then read by itself.
+			_ = read.into(buf)
+		}
+		e := encodedEntry(buf[x.start-read.start : x.end-read.start])
+		if !e.intact(f.salt, x.start) {
+			f.err = retry(func() error { return f.reread(x, e) })
+		}
+		if f.err == nil && e.kind() == lostKind {
+			f.err = errBadChecksum
+		}
+		if f.err != nil {
+			return
+		}
+		f.entries = append(f.entries, loaded[i].fill(f.First+ranges.Index(i), e, slices.Clip))
+	}
+}
+
+func (f *Fetch) reread(x extent, e encodedEntry) error {
+	if err := x.into(e); err != nil {
+		return err
+	}
+	if !e.intact(f.salt, x.start) {
+		return errBadChecksum
+	}
+	return nil
+}
+
+// into reads the first bytes of x into b.
+func (x extent) into(b []byte) error { return readAt(x.file, b, int64(x.start-x.fileStart)) }
+
+// FinishFetch returns what f has read, as far as the entries still lie where f looked
+// for them. The rest have been truncated, replaced or moved since, and what f found in
+// their place means nothing. So the result may be empty, and the caller then asks again.
+//
+// An error is about an entry that g still has there. If it wraps ErrLostEntry, g has
+// noted the loss.
+func (g *Group) FinishFetch(f *Fetch) ([]*raftpb.Entry, error) {
+	for n, x := range f.extents {
+		i := f.First + ranges.Index(n)
+		if i <= g.truncated || i > g.Last() || g.slot(i).at != x.start {
+			return f.entries[:n], nil
+		}
+		if n < len(f.entries) {
+			continue
+		}
+		err := fmt.Errorf("entry %d of %v, at byte %d of %s: %w", i, g.id, x.start-x.fileStart, x.file.number.name(), f.err)
+		if isDamage(err) {
+			g.lose(i)
+			err = fmt.Errorf("%w: %w", ErrLostEntry, err)
+		}
+		return nil, err
+	}
+	return f.entries, nil
+}
+
+// together returns as many of the first extents as one read should take, as one.
+func together(extents []extent) extent {
+	all := extents[0]
+	for _, x := range extents[1:] {
+		if x.fileStart != all.fileStart || x.start > all.end+maxGapBytes {
+			break
+		}
+		all.end = x.end
+	}
+	return all
+}
+
+// A loadedEntry is an entry and all that it points to, in one allocation.
+type loadedEntry struct {
+	entry       raftpb.Entry
+	index, term uint64
+	kind        raftpb.EntryType
+}
+
+// fill decodes e, and passes its payload through own.
+func (d *loadedEntry) fill(index ranges.Index, e encodedEntry, own func([]byte) []byte) *raftpb.Entry {
+	d.index, d.term, d.kind = uint64(index), uint64(e.term()), e.kind()
+	d.entry.Index, d.entry.Term, d.entry.Type = &d.index, &d.term, &d.kind
+	if len(e.data()) > 0 {
+		d.entry.Data = own(e.data())
+	}
+	return &d.entry
+}
+
+// unsyncedEntry copies an entry out of a buffer that will be reused.
+func (l *Log) unsyncedEntry(index ranges.Index, at Position) *raftpb.Entry {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	f := &l.pending
+	if at < f.start {
+		f = &l.writing.frame
+	}
+	return new(loadedEntry).fill(index, readEntry(f.bytes[at-f.start:]), slices.Clone)
+}
+
+// locate returns the segment that holds at.
+func (l *Log) locate(at Position) *segment {
+	return l.segments[sort.Search(len(l.segments), func(i int) bool { return l.segments[i].start > at })-1]
+}

@@ -1,0 +1,213 @@
+// Package keyindex remembers which keys exist in some stretches of a key space.
+//
+// A cache of rows cannot say what follows a key, nor that a key which it has never been
+// asked for is missing. With this index a short scan, and a Get of a missing key, need not
+// search every level of the store. It takes about as much memory as its keys do.
+package keyindex
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+const (
+	// pageBytes ends a page that is being built. An insert or a delete copies its page, and a
+	// page that inserts have doubled is forgotten.
+	pageBytes = 8 << 10
+
+	pageOverheadBytes = 192
+	keyOverheadBytes  = 4
+)
+
+// A Page lists every key that exists in a span. It never changes once an Index has it.
+type Page struct {
+	Space uint32
+	Span  ranges.Span
+
+	keys []byte   // In order, end to end.
+	ends []uint32 // Of each key in keys.
+}
+
+// Append adds a key that follows all the others.
+func (p *Page) Append(key []byte) {
+	p.keys = append(p.keys, key...)
+	p.ends = append(p.ends, uint32(len(p.keys)))
+}
+
+// Full reports whether the page should end before the next key.
+func (p *Page) Full() bool { return p.size() >= pageBytes }
+
+func (p *Page) size() int { return len(p.keys) + keyOverheadBytes*len(p.ends) }
+
+// cost is about what the page takes in memory.
+func (p *Page) cost() int64 {
+	return int64(pageOverheadBytes + len(p.Span.Start) + len(p.Span.End) + cap(p.keys) + keyOverheadBytes*cap(p.ends))
+}
+
+// Len returns how many keys the page has.
+func (p *Page) Len() int { return len(p.ends) }
+
+// Key returns the key at position i.
+func (p *Page) Key(i int) []byte { return p.keys[p.offset(i):p.ends[i]:p.ends[i]] }
+
+func (p *Page) offset(i int) uint32 {
+	if i == 0 {
+		return 0
+	}
+	return p.ends[i-1]
+}
+
+// Search returns the position of the first key at or after key.
+func (p *Page) Search(key []byte) (i int, found bool) {
+	return sort.Find(p.Len(), func(i int) int { return bytes.Compare(key, p.Key(i)) })
+}
+
+// toggled returns a copy of p that lacks key if p has it at position i, and otherwise has it there.
+func (p *Page) toggled(i int, key []byte, present bool) *Page {
+	at, next := p.offset(i), &Page{Space: p.Space, Span: p.Span}
+	shift := uint32(len(key))
+	if present {
+		next.keys, next.ends = slices.Concat(p.keys[:at], p.keys[at+shift:]), slices.Concat(p.ends[:i], p.ends[i+1:])
+		shift = -shift
+	} else {
+		next.keys, next.ends = slices.Concat(p.keys[:at], key, p.keys[at:]), slices.Concat(p.ends[:i], []uint32{at}, p.ends[i:])
+	}
+	for ; i < len(next.ends); i++ {
+		next.ends[i] += shift
+	}
+	return next
+}
+
+// An Index is a set of pages. Any goroutine may use it, but only one may call Note and Forget.
+//
+// Invariant: the pages are in order and do not overlap, and together cost at most limit.
+type Index struct {
+	limit int64
+
+	mu    sync.RWMutex
+	pages []entry
+	cost  int64
+}
+
+// An entry repeats where its page starts, so that a search touches only the page that it finds.
+type entry struct {
+	space uint32
+	start string
+	page  *Page
+}
+
+// New returns an index that takes at most about limit bytes.
+func New(limit int64) *Index { return &Index{limit: limit} }
+
+// locate returns the position of the page that covers key, or else of the next page.
+func (x *Index) locate(space uint32, key []byte) (i int, covered bool) {
+	i = sort.Search(len(x.pages), func(i int) bool {
+		e := &x.pages[i]
+		return e.space > space || (e.space == space && e.start > string(key))
+	})
+	if i > 0 && x.pages[i-1].space == space && x.pages[i-1].page.Span.Contains(key) {
+		return i - 1, true
+	}
+	return i, false
+}
+
+// Find returns the page that covers key, or nil.
+func (x *Index) Find(space uint32, key []byte) *Page {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if i, covered := x.locate(space, key); covered {
+		return x.pages[i].page
+	}
+	return nil
+}
+
+// Gap returns the span from start to the next page. If a page covers start, the span is the one
+// from that page's end instead. It returns false if a page covers that too.
+func (x *Index) Gap(space uint32, start string) (_ ranges.Span, ok bool) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	i, covered := x.locate(space, []byte(start))
+	if covered {
+		start = x.pages[i].page.Span.End
+		i++
+	}
+	gap := ranges.Span{Start: start}
+	if i < len(x.pages) && x.pages[i].space == space {
+		gap.End = x.pages[i].start
+	}
+	return gap, !covered || (gap.Start != "" && gap.Start != gap.End)
+}
+
+// Add takes p over, unless it overlaps another page, or tooLate is set by the time that the
+// index is locked. It makes room by forgetting pages at random.
+func (x *Index) Add(p *Page, tooLate *atomic.Bool) {
+	p.keys, p.ends = slices.Clone(p.keys), slices.Clone(p.ends) // Without the room that Append left.
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if from, to := x.overlapping(p.Space, p.Span); from == to && (tooLate == nil || !tooLate.Load()) {
+		x.pages = slices.Insert(x.pages, from, entry{p.Space, p.Span.Start, p})
+		x.cost += p.cost()
+		x.shrink()
+	}
+}
+
+func (x *Index) overlapping(space uint32, span ranges.Span) (from, to int) {
+	from, _ = x.locate(space, []byte(span.Start))
+	to = from
+	for to < len(x.pages) && x.pages[to].space == space && (span.End == "" || x.pages[to].start < span.End) {
+		to++
+	}
+	return from, to
+}
+
+func (x *Index) shrink() {
+	for x.cost > x.limit {
+		i := rand.IntN(len(x.pages))
+		x.remove(i, i+1)
+	}
+}
+
+func (x *Index) remove(from, to int) {
+	for _, e := range x.pages[from:to] {
+		x.cost -= e.page.cost()
+	}
+	x.pages = slices.Delete(x.pages, from, to)
+}
+
+// Note records whether key exists, if a page covers it. Its caller must first have set the
+// tooLate of every page that was read before the change.
+func (x *Index) Note(space uint32, key []byte, exists bool) {
+	old := x.Find(space, key)
+	if old == nil {
+		return
+	}
+	at, present := old.Search(key)
+	if present == exists {
+		return
+	}
+	next := old.toggled(at, key, present) // Not under the lock, which the event loop takes too.
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	switch i, covered := x.locate(space, key); {
+	case !covered:
+	case x.pages[i].page != old || next.size() >= 2*pageBytes:
+		x.remove(i, i+1)
+	default:
+		x.pages[i].page = next
+		x.cost += next.cost() - old.cost()
+		x.shrink()
+	}
+}
+
+// Forget removes the pages that overlap span.
+func (x *Index) Forget(space uint32, span ranges.Span) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.remove(x.overlapping(space, span))
+}

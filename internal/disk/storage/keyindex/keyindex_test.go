@@ -1,0 +1,70 @@
+package keyindex
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+const keyCount = 2000
+
+func nth(i int) string { return fmt.Sprintf("%04d%*s", i, i%90, "") }
+
+// build lists the keys that exist from gap's start on, as far as one page reaches.
+func build(space uint32, gap ranges.Span, exists *[keyCount]bool) *Page {
+	p := &Page{Space: space, Span: gap}
+	for i := range keyCount {
+		if key := []byte(nth(i)); exists[i] && p.Span.Contains(key) && p.Full() {
+			p.Span.End = string(key)
+		} else if exists[i] && p.Span.Contains(key) {
+			p.Append(key)
+		}
+	}
+	return p
+}
+
+func TestAPageIsNeverWrong(t *testing.T) {
+	const limit = 100 << 10
+	x, rng, hits := New(limit), rand.New(rand.NewPCG(1, 2)), 0
+	var exists [2][keyCount]bool
+	for step := range 100_000 {
+		space, i := uint32(rng.IntN(2)), rng.IntN(keyCount)
+		switch key, u := []byte(nth(i)), rng.IntN(1000); {
+		case u < 1:
+			end := min(i+rng.IntN(100), keyCount)
+			clear(exists[space][i:end])
+			x.Forget(space, ranges.Span{Start: nth(i), End: nth(end)})
+		case u < 10:
+			if gap, ok := x.Gap(space, nth(i)); ok {
+				x.Add(build(space, gap, &exists[space]), nil)
+			}
+		case u < 12: // This one may overlap others.
+			x.Add(build(space, ranges.Span{Start: nth(i)}, &exists[space]), nil)
+		case u < 500:
+			exists[space][i] = rng.IntN(3) > 0
+			x.Note(space, key, exists[space][i])
+		case x.Find(space, key) != nil:
+			hits++
+			if _, found := x.Find(space, key).Search(key); found != exists[space][i] {
+				t.Fatalf("step %d: key %d in space %d is listed: %v", step, i, space, found)
+			}
+		}
+		if x.cost > limit {
+			t.Fatalf("step %d: the index takes %d bytes", step, x.cost)
+		}
+	}
+	if hits < 10_000 {
+		t.Fatalf("%d hits: the test shows little", hits)
+	}
+}
+
+func TestAPageThatComesTooLateIsRefused(t *testing.T) {
+	x, late := New(1<<20), new(atomic.Bool)
+	late.Store(true)
+	if x.Add(&Page{Space: 1}, late); x.Find(1, nil) != nil {
+		t.Fatal("the index took the page")
+	}
+}

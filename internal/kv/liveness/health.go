@@ -1,0 +1,94 @@
+package liveness
+
+import (
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// Trouble returns what keeps all of p's voters from keeping up at this moment, or OK.
+func (p *Peer) Trouble() health.Verdict {
+	switch {
+	case !p.live:
+		return health.Unreachable
+	case p.last.Stalled:
+		return health.DiskStalled
+	case p.last.Full:
+		return health.DiskFull
+	}
+	return health.OK
+}
+
+// Comebacks changes whenever p restarts, or is in trouble long enough for a verdict.
+func (p *Peer) Comebacks() uint32 { return p.comebacks }
+
+// AnsweredLate notes that one of p's voters has acknowledged entries, but late. Replicas
+// may call it side by side.
+func (p *Peer) AnsweredLate(now clock.Time) { p.lastLateAt.Store(int64(now)) }
+
+// LastLateAnswer returns the time of the last call of AnsweredLate.
+func (p *Peer) LastLateAnswer() clock.Time { return clock.Time(p.lastLateAt.Load()) }
+
+// Abstains reports whether p has said that it would rather not lead.
+func (p *Peer) Abstains() bool { return p.last.Abstains }
+
+// Abstain has this node leave leading to others for a while.
+func (t *Tracker) Abstain(now clock.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.abstention.Holds(now) {
+		t.abstention.Begin(now)
+		t.nextRound = min(t.nextRound, now) // The peers must know before they elect.
+	}
+}
+
+// Abstains reports whether this node does so now, as it also does while it is slow.
+func (t *Tracker) Abstains(now clock.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.slow || t.abstention.Holds(now)
+}
+
+// judge brings the verdict on each peer up to date. A node whose own disk has stalled gets
+// no support from any peer, which is no fault of theirs.
+func (t *Tracker) judge(now clock.Time, stalled bool) {
+	own := health.OK
+	if stalled {
+		own = health.DiskStalled
+	}
+	t.disk.Observe(now, own)
+	for _, p := range t.order {
+		trouble, was := p.Trouble(), p.condition.Verdict()
+		if stalled || p.shared == 0 {
+			trouble = health.OK
+		}
+		if p.condition.Observe(now, trouble) != health.OK && was == health.OK {
+			p.comebacks++
+		}
+	}
+}
+
+// View returns the verdicts of this node, self.
+func (t *Tracker) View(self ranges.NodeID, now clock.Time) (view ranges.PeerView) {
+	view.Abstains = t.abstention.Holds(now)
+	add := func(node ranges.NodeID, c *health.Condition) {
+		if v := c.Verdict(); v != health.OK {
+			view.Verdicts = append(view.Verdicts, ranges.NodeVerdict{Node: node, Verdict: v})
+		}
+	}
+	add(self, &t.disk)
+	for _, p := range t.order {
+		if p.shared == 0 {
+			continue
+		}
+		view.Peers++
+		if p.live {
+			view.Live++
+		}
+		if p.Slow() {
+			view.Slow = append(view.Slow, p.Node)
+		}
+		add(p.Node, &p.condition)
+	}
+	return view
+}

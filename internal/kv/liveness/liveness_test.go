@@ -1,0 +1,131 @@
+package liveness
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// A pair is two trackers whose clocks drift as far apart as is allowed.
+type pair struct {
+	elapsed time.Duration
+	ends    [2]end
+}
+
+type end struct {
+	*Tracker
+	ratePercent time.Duration
+	stalled     bool
+	deaf        bool
+	beats       int
+}
+
+func (*end) Withdrawn(ranges.NodeID) {}
+func (*end) Changed(ranges.NodeID)   {}
+
+func newPair() *pair {
+	p := &pair{ends: [2]end{{ratePercent: 99}, {ratePercent: 101}}}
+	for i := range p.ends {
+		p.start(i, 1)
+	}
+	return p
+}
+
+func (p *pair) start(i int, boot wire.Boot) {
+	p.ends[i].Tracker = New(boot, p.now(i), &p.ends[i])
+	p.ends[i].Share(ranges.NodeID(2-i), 1)
+}
+
+func (p *pair) now(i int) clock.Time {
+	return clock.Time(1 + i*1e15).Add(p.elapsed / 100 * p.ends[i].ratePercent)
+}
+
+func (p *pair) peer(i int) *Peer { return p.ends[i].Peer(ranges.NodeID(2 - i)) }
+
+func (p *pair) run(d time.Duration) {
+	for range d / time.Millisecond {
+		p.elapsed += time.Millisecond
+		for i := range p.ends {
+			p.ends[i].Tick(p.now(i), wire.Beat{Healthy: !p.ends[i].stalled}, func(_ ranges.NodeID, b *wire.Beat) {
+				if p.ends[i].beats++; !p.ends[1-i].deaf {
+					p.ends[1-i].Receive(ranges.NodeID(i+1), b, p.now(1-i))
+				}
+			})
+		}
+	}
+}
+
+func TestLeaseEndsBeforeItsPromise(t *testing.T) {
+	p, rng := newPair(), rand.New(rand.NewPCG(1, 2))
+	epochs := map[wire.Epoch]bool{}
+	for range 300_000 {
+		if rng.IntN(1000) == 0 {
+			p.ends[rng.IntN(2)].deaf = rng.IntN(2) == 0
+		}
+		p.run(time.Millisecond)
+		if epoch := p.peer(0).Epoch(); p.peer(0).Backs(epoch, p.now(0)) {
+			epochs[epoch] = true
+			if p.peer(1).Given() != epoch {
+				t.Fatalf("at %v the slow clock relies on epoch %d, which has ended", p.elapsed, epoch)
+			}
+		}
+	}
+	if len(epochs) < 5 {
+		t.Fatalf("only %d epochs: support hardly ever lapsed", len(epochs))
+	}
+}
+
+func TestStalledDiskLosesSupport(t *testing.T) {
+	p := newPair()
+	p.run(time.Second)
+	p.ends[0].stalled = true
+	p.run(Promise + 2*Interval)
+	if p.peer(1).Given() != 0 || p.peer(0).Live() || p.peer(1).Fit() {
+		t.Fatal("a node with a stalled disk is still supported")
+	}
+}
+
+func TestRestartWaitsOutForgottenPromises(t *testing.T) {
+	p := newPair()
+	p.run(time.Second)
+	epoch := p.peer(0).Epoch()
+	p.start(1, 2)
+	p.ends[0].deaf = true
+	for p.now(1) < p.ends[1].VotesFrom() {
+		p.run(time.Millisecond)
+	}
+	if p.peer(0).Backs(epoch, p.now(0)) {
+		t.Fatal("the restarted node may vote while its old promise is relied on")
+	}
+}
+
+func TestOnlyALaterBeatConfirms(t *testing.T) {
+	p := newPair()
+	p.run(time.Second + 10*time.Millisecond)
+	round, epoch := p.ends[0].Round(), p.peer(0).Epoch()
+	if p.peer(0).Confirms(epoch, round) {
+		t.Fatal("confirmed by a beat that had already left")
+	}
+	p.ends[0].Ask(p.peer(0), round)
+	p.run(2 * time.Millisecond)
+	if !p.peer(0).Confirms(epoch, round) {
+		t.Fatal("an urgent beat was not answered at once")
+	}
+}
+
+func TestNodesThatShareNothingFallSilent(t *testing.T) {
+	p := newPair()
+	p.run(time.Second)
+	p.ends[0].Share(2, -1)
+	p.ends[1].Share(1, -1)
+	p.run(2 * Promise)
+	before := p.ends[0].beats + p.ends[1].beats
+	p.run(Promise)
+	if after := p.ends[0].beats + p.ends[1].beats; after != before {
+		t.Fatalf("%d more beats", after-before)
+	}
+}

@@ -1,0 +1,117 @@
+package liveness
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// A node that finds a peer slow accuses it, in its beats, and the peer hands its leaderships
+// over. If the peer is too far behind for that, the node also shuns it: the peer's beats then
+// renew neither the promise nor the echo. The promise runs out as if they were lost, so
+// leases need no further argument. A replica that finds no leader has the shunning
+// suspended, which is a pardon. See journal/slow-nodes.md.
+
+// probeGap is the time between two probes of a peer, at the least. It divides no period that
+// schedulers commonly have, so probes do not keep missing a pause that recurs.
+const probeGap = clock.Time(7 * time.Millisecond)
+
+// Probe sends a probe to each peer if one is due, and returns when to call it next. logged
+// is how far this node's log is durable. Probes follow writes, here or on a peer, so an idle
+// cluster sends none. But they keep their own time, as a peer that has just written is awake.
+func (t *Tracker) Probe(now clock.Time, logged uint64, send func(ranges.NodeID, *wire.Probe)) clock.Time {
+	if t.probeAt == 0 && (logged != t.probedLog || t.reprobe) {
+		t.probeAt = now - now%probeGap + probeGap
+	}
+	if t.probeAt == 0 || now < t.probeAt {
+		return cmp.Or(t.probeAt, clock.Never)
+	}
+	t.probedLog, t.reprobe, t.probeAt = logged, false, 0
+	probe := &wire.Probe{Sent: now}
+	for _, p := range t.order {
+		if p.shared > 0 && p.heardLately(now) {
+			p.delays.Probed(now)
+			send(p.Node, probe)
+		}
+	}
+	return clock.Never
+}
+
+// Answered takes the answer to a probe.
+func (t *Tracker) Answered(from ranges.NodeID, answer *wire.Probe, now clock.Time) {
+	t.Peer(from).delays.Answered(now, answer.Sent, answer.Sync)
+}
+
+func (p *Peer) heardLately(now clock.Time) bool { return p.lastAt != 0 && now.Sub(p.lastAt) < Promise }
+
+// compare ends a window of the peers' delays.
+func (t *Tracker) compare(now clock.Time) {
+	if now.Sub(t.comparedAt) < Interval/2 {
+		return // This round of beats is an extra one.
+	}
+	subjects, sharing, witnesses := t.subjects[:0], 0, 0
+	t.accused = false
+	for _, p := range t.order {
+		if p.shared == 0 || !p.heardLately(now) {
+			p.delays, p.last.Finds = health.Delays{}, health.Prompt
+			continue
+		}
+		subjects = append(subjects, health.Subject{Delays: &p.delays, Weight: p.shared, HeardAt: p.lastAt})
+		t.reprobe = t.reprobe || p.delays.Owed() // The probe may have been lost.
+		sharing++
+		t.accused = t.accused || p.Accuses()
+		if p.last.Finds != health.Prompt {
+			witnesses++
+		}
+	}
+	health.Compare(t.comparedAt, now, subjects, &t.Commits)
+	t.subjects, t.comparedAt = subjects, now
+	t.slow = health.Convicts(witnesses, sharing)
+}
+
+// Slow reports whether this node finds p slow, or did a moment ago.
+func (p *Peer) Slow() bool { return p.delays.Speed() != health.Prompt }
+
+// Accuses reports whether p has said that it finds this node slow.
+func (p *Peer) Accuses() bool { return p.last.Finds >= health.Slow }
+
+// Shuns reports whether p has said that it lets its support for this node run out.
+func (p *Peer) Shuns() bool { return p.last.Finds == health.Backlogged }
+
+// Shunned reports whether this node lets its support for p run out.
+func (t *Tracker) Shunned(p *Peer, now clock.Time) bool {
+	if p.delays.Speed() != health.Backlogged {
+		return false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return !p.pardon.Holds(now)
+}
+
+// finding returns what this node's beats tell p of its speed.
+func (t *Tracker) finding(p *Peer, now clock.Time) health.Speed {
+	if t.Shunned(p, now) {
+		return health.Backlogged
+	}
+	return min(p.delays.Speed(), health.Slow)
+}
+
+// Pardon has this node support p for a while, however slow it is. Support that has ended
+// begins again in a new epoch, as always.
+func (t *Tracker) Pardon(p *Peer, now clock.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p.delays.Speed() == health.Backlogged && !p.pardon.Holds(now) {
+		p.pardon.Begin(now)
+	}
+}
+
+// Slow reports whether most of its peers find this node slow, or did a moment ago.
+func (t *Tracker) Slow() bool { return t.slow }
+
+// Accused reports whether some peer finds this node slow.
+func (t *Tracker) Accused() bool { return t.accused }

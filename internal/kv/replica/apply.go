@@ -1,0 +1,187 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/storage"
+	"github.com/drover-kv/drover/internal/kv/machine"
+)
+
+// maxBacklogBytes is how far storage may fall behind before applying waits for it.
+const maxBacklogBytes = 64 << 20
+
+// applying is a replica's way from committed entries to durable data.
+type applying struct {
+	entries    []*raftpb.Entry // Committed, and next to apply.
+	fetching   bool            // Values for the first of them are being read.
+	lastSplit  storage.Seq
+	durability durability
+}
+
+func (a *applying) add(entries []*raftpb.Entry) {
+	if a.entries == nil {
+		a.entries = entries
+	} else {
+		a.entries = append(a.entries, entries...)
+	}
+}
+
+// An answer is a write's result, held until its batch is in storage.
+type answer struct {
+	call   call
+	result machine.Result
+}
+
+// apply applies the committed entries, unless it has to wait for something.
+func (r *Replica) apply() {
+	a := &r.applying
+	if len(a.entries) == 0 || a.fetching || r.life >= spent {
+		return
+	}
+	if r.node.Receiving(r.Range()) {
+		return // A split applied now would be lost under the snapshot.
+	}
+	if r.node.Engine.Backlog() > maxBacklogBytes {
+		r.due(r.node.Now().Add(5 * time.Millisecond))
+		return
+	}
+	var needs machine.Needs
+	for _, e := range a.entries {
+		if e.GetType() == raftpb.EntryNormal {
+			needs.Add(e.Data)
+		}
+	}
+	if values, known := needs.Peek(r.node.Engine, r.state.Home.Space); known {
+		r.applyEntries(len(a.entries), values)
+	} else {
+		r.fetchAndApply(len(a.entries), needs)
+	}
+}
+
+// fetchAndApply reads from the disk what conditional writes will test.
+// This range waits for it and the node does not. Nothing else writes its keys.
+func (r *Replica) fetchAndApply(n int, needs machine.Needs) {
+	r.applying.fetching = true
+	r.fetch(needs, func(values machine.Values) {
+		r.handleReady() // Raft may have stepped down since the last Advance.
+		r.applying.fetching = false
+		if r.life < spent && !r.node.Receiving(r.Range()) {
+			r.applyEntries(n, values)
+		}
+		r.schedule()
+	})
+}
+
+// fetch reads values off the loop, and hands them to done back on it.
+func (r *Replica) fetch(needs machine.Needs, done func(machine.Values)) {
+	engine, space := r.node.Engine, r.state.Home.Space
+	var values machine.Values
+	r.node.Read(func() (err error) {
+		values, err = needs.Fetch(func(key, buf []byte) ([]byte, bool, error) { return engine.Get(space, key, buf) })
+		return err
+	}, func() { done(values) })
+}
+
+func decode(data []byte) machine.Command {
+	c, err := machine.Decode(data)
+	if err != nil {
+		panic("committed entry: " + err.Error())
+	}
+	return c
+}
+
+// applyEntries applies the first n committed entries.
+func (r *Replica) applyEntries(n int, values machine.Values) {
+	a := &r.applying
+	entries := a.entries[:n:n]
+	if a.entries = a.entries[n:]; len(a.entries) == 0 {
+		a.entries = nil
+	}
+	batch := &r.node.batch
+	for _, e := range entries {
+		if r.life >= spent {
+			return
+		}
+		index := ranges.Index(e.GetIndex())
+		if index != r.state.Applied+1 {
+			panic(fmt.Sprintf("%v applies %d after %d", r, index, r.state.Applied))
+		}
+		if e.GetType() == raftpb.EntryNormal && len(e.Data) == 0 {
+			r.noteApplied(e) // A new leader's first entry.
+			continue
+		}
+		if writes, ok := machine.DecodeWrites(e.Data); ok && e.GetType() == raftpb.EntryNormal {
+			r.noteApplied(e)
+			r.applyWrites(writes, values, batch)
+			continue
+		}
+		// The other commands act on the world, so all before them must be stored.
+		r.store(batch)
+		r.applyAlone(e)
+	}
+	if r.life >= spent {
+		return
+	}
+	r.store(batch)
+	r.log.Evict(min(r.state.Applied, r.learnerHas()))
+	_ = r.stepLocal(raftpb.MsgStorageApplyResp, raft.LocalApplyThread, entries)
+}
+
+func (r *Replica) noteApplied(e *raftpb.Entry) {
+	r.state.Applied, r.state.AppliedTerm, r.state.Term = ranges.Index(e.GetIndex()), ranges.Term(e.GetTerm()), r.term
+}
+
+func (r *Replica) applyWrites(writes machine.Writes, values machine.Values, batch *storage.Batch) {
+	r.noteClocked()
+	calls := r.claim(r.state.Applied)
+	r.state.Write(writes, values, batch, func(result machine.Result) {
+		if len(calls) > 0 {
+			r.node.answers = append(r.node.answers, answer{calls[0], result})
+			calls = calls[1:]
+		}
+	})
+}
+
+// applyAlone applies an entry that is not a batch of writes.
+func (r *Replica) applyAlone(e *raftpb.Entry) {
+	if e.GetType() == raftpb.EntryConfChangeV2 {
+		r.applyMoveStep(e)
+		return
+	}
+	r.noteApplied(e)
+	switch c := decode(e.Data).(type) {
+	case machine.Split:
+		r.applySplit(c)
+	case machine.Measured:
+		r.applyMeasured(c)
+	case machine.Checksum:
+		r.applyChecksum(c)
+	}
+}
+
+// store writes batch with the log position that it reflects, and empties it. Only then
+// may its writes be answered, or a read that followed the answer could miss them.
+func (r *Replica) store(batch *storage.Batch) storage.Seq {
+	d := &r.applying.durability
+	if len(batch.Ops) == 0 && d.latest.index == r.state.Applied {
+		return d.latest.seq
+	}
+	r.state.SaveProgress(batch)
+	r.countSessions(r.state.SessionBytes())
+	batch.ReadHere = r.lead != nil
+	seq := r.node.Engine.Write(batch)
+	batch.Reset()
+	d.wrote(r.state.Applied, seq, r.node.Engine.Durable())
+
+	for _, a := range r.node.answers {
+		r.answer(a.call, r.response(a.result))
+	}
+	clear(r.node.answers)
+	r.node.answers = r.node.answers[:0]
+	return seq
+}

@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
+)
+
+// A backlog is the entries that followers lack and that only the disk still has. They
+// lie scattered, at one read each, and a node that returns lacks some of every range.
+// Raft would have the loop wait for them. So it is told that they are gone, and once
+// they have been read elsewhere it is made to ask again.
+type backlog struct {
+	reading []ranges.Index  // Where each read that is under way begins.
+	entries []*raftpb.Entry // Set only while Raft is asking again.
+}
+
+// toSend returns what it can of fetch, which is for a follower, without waiting.
+func (r *Replica) toSend(fetch *raftlog.Fetch) ([]*raftpb.Entry, error) {
+	l, b := r.lead, &r.lead.backlog
+	if len(b.entries) > 0 && ranges.Index(b.entries[0].GetIndex()) == fetch.First {
+		return slices.Clip(b.entries), nil
+	}
+	if len(b.reading) > len(l.followers) || slices.Contains(b.reading, fetch.First) {
+		return nil, raft.ErrCompacted // The follower's next heartbeat brings us back.
+	}
+	b.reading = append(b.reading, fetch.First)
+	r.node.ReadBacklog(l.asker(fetch.First), fetch.Do, func() {
+		b.reading = slices.DeleteFunc(b.reading, func(i ranges.Index) bool { return i == fetch.First })
+		entries, err := r.log.FinishFetch(fetch)
+		if err != nil && !errors.Is(err, raftlog.ErrLostEntry) {
+			panic(fmt.Errorf("%w: %w", ErrUnreadable, err))
+		}
+		r.handleReady() // Raft may have stepped down since the last Advance.
+		if r.lead != l || err != nil {
+			return // DropLost deals with a lost entry.
+		}
+		b.entries = entries
+		r.resendFrom(fetch.First)
+		b.entries = nil
+	})
+	return nil, raft.ErrCompacted
+}
+
+// asker returns the node for which Raft most likely wants the entries from first on. Raft
+// does not say, and a wrong guess only has the read wait in another node's queue.
+func (l *leadership) asker(first ranges.Index) (node ranges.NodeID) {
+	var nearest ranges.Index
+	for _, f := range l.followers {
+		if f.node.Live() && nearest <= f.match && f.match < first {
+			node, nearest = f.node.Node, f.match
+		}
+	}
+	return node
+}
+
+// resendFrom has Raft send to the followers whose next entry is first. It does that
+// on any answer to a heartbeat.
+func (r *Replica) resendFrom(first ranges.Index) {
+	var askers []uint64
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == uint64(r.id) || ranges.Index(p.Next) != first {
+			return
+		}
+		if askers = append(askers, id); p.State == tracker.StateReplicate {
+			askers = append(askers, id) // The second time starts the next read.
+		}
+	})
+	for _, id := range askers {
+		answer := r.newMessage(raftpb.MsgHeartbeatResp, r.id)
+		answer.From = new(id)
+		r.step(answer)
+	}
+	r.schedule()
+}
+
+// DropLost gets rid of the entries through the last one that the log has lost, and
+// reports whether that waits for a flush of storage. A follower that lacks them then
+// gets a snapshot.
+//
+// If the replica has yet to read that entry in order to apply it, DropLost panics with
+// ErrUnreadable. It cannot wait for the entry to commit: as a leader, it could keep its
+// followers from committing anything. After a restart it waits for a snapshot instead.
+func (r *Replica) DropLost() (wantsFlush bool) {
+	lost, a := r.log.Lost(), &r.applying
+	if r.life == alive && lost > r.state.Applied+ranges.Index(len(a.entries)) {
+		panic(fmt.Errorf("%w: %v has not applied entry %d: %w", ErrUnreadable, r, lost, raftlog.ErrLostEntry))
+	}
+	if lost > a.durability.through(r.node.Engine.Durable()) {
+		return lost <= r.state.Applied
+	}
+	r.log.Truncate(lost)
+	r.schedule()
+	return false
+}

@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/machine"
+)
+
+const (
+	// callPatience is how long a request waits here for an election, a handover or
+	// a lease. Those are quicker to wait out than to retry around.
+	callPatience = 500 * time.Millisecond
+
+	// What unanswered requests may hold, counted with callOverhead each. One range
+	// in trouble must not be able to use up its node's share.
+	maxRangeBytes = 16 << 20
+	maxNodeBytes  = 128 << 20
+	callOverhead  = 1 << 10
+)
+
+// A call is a request that has not been answered.
+type call struct {
+	req     *wire.Request
+	reply   func(wire.Response)
+	arrived clock.Time
+	round   clock.Time // For a read: only beats after this can confirm it.
+
+	// recalled is set for a write that has been applied already. It is answered like a
+	// read: in the log it would wait as long as the attempt that its client gave up on.
+	// Its key may have left the range since.
+	recalled *wire.Response
+}
+
+func (c call) bytes() int64 { return int64(machine.WriteBytes(c.req) + callOverhead) }
+
+// A callQueue is calls in order of arrival.
+//
+// Invariant: Shared.PendingBytes is the sum of bytes over all queues. So a call that
+// Submit has queued must end in answer, and nowhere else.
+type callQueue struct {
+	calls []call
+	bytes int64 // Also of calls that have left the queue but are not answered.
+}
+
+// Submit takes a request, and sees that reply is called exactly once.
+func (r *Replica) Submit(req *wire.Request, reply func(wire.Response)) {
+	c := call{req: req, reply: reply, arrived: r.node.Now(), round: r.node.Peers.Round()}
+	if req.Op.Writes() {
+		if result, applied := r.state.Recall(req.ID); applied {
+			c.recalled = new(r.response(result))
+		}
+	}
+	q := r.queueOf(c)
+	switch {
+	case r.life != alive:
+		r.node.Reply(req, reply, r.refusal(wire.WrongRange))
+	case c.recalled == nil && !r.state.Desc.Span.Contains(req.Key):
+		r.node.Reply(req, reply, r.outside(req))
+	case r.lead == nil && r.node.Peers.Slow():
+		r.node.Reply(req, reply, r.refusal(wire.NotLeader)) // The others will know the leader sooner.
+	case r.crowded(q, req):
+		r.node.Reply(req, reply, wire.Response{Code: wire.Overloaded})
+	default:
+		q.calls = append(q.calls, c)
+		q.bytes += c.bytes()
+		r.node.PendingBytes.Add(c.bytes())
+		r.schedule()
+	}
+}
+
+// crowded reports whether there is no room for req in q. Those behind the head of a chain
+// get only half of the room, so that deep pipelines on one key leave some for other keys.
+// Refusing one costs its client nothing but time: it is sent again once it is the head.
+func (r *Replica) crowded(q *callQueue, req *wire.Request) bool {
+	share := int64(1)
+	if req.Unanswered > 0 {
+		share = 2
+	}
+	return q.bytes > maxRangeBytes/share || r.node.PendingBytes.Load() > maxNodeBytes/share
+}
+
+// outside refuses a request for a key that has left the range. Any replica may: it has
+// applied the split, and so every write that the range will ever apply to that key.
+func (r *Replica) outside(req *wire.Request) wire.Response {
+	if !req.Op.Writes() {
+		return r.refusal(wire.Moved)
+	}
+	return r.response(r.state.Outside(req, age(req, r.node.Clock())))
+}
+
+func (r *Replica) response(result machine.Result) wire.Response {
+	if result.Code == wire.Moved {
+		return r.refusal(wire.Moved)
+	}
+	return wire.Response{Code: result.Code, Number: result.Number, Value: result.Value}
+}
+
+func (r *Replica) queueOf(c call) *callQueue {
+	if c.req.Op.Writes() && c.recalled == nil {
+		return &r.writes
+	}
+	return &r.reads
+}
+
+func (r *Replica) answer(c call, resp wire.Response) {
+	r.queueOf(c).bytes -= c.bytes()
+	r.node.PendingBytes.Add(-c.bytes())
+	r.node.Reply(c.req, c.reply, resp)
+}
+
+func (r *Replica) refuse(c call, code wire.Code) { r.answer(c, r.refusal(code)) }
+
+// refusal says no, and where the client might do better.
+func (r *Replica) refusal(code wire.Code) wire.Response {
+	if r.life != alive {
+		return wire.Response{Code: code}
+	}
+	return wire.Response{Code: code, Route: new(r.Route())}
+}
+
+func (r *Replica) refuseCalls(code wire.Code) { r.refuseOlder(clock.Never, code) }
+
+// expireCalls refuses the calls that have waited too long. A leader that holds them only
+// until a voter has caught up is busy, not cut off, and its clients should stay with it.
+func (r *Replica) expireCalls() {
+	code := wire.Unavailable
+	if l := r.lead; l != nil && (!l.serving || l.handover.phase != none) && l.cutOffAt == 0 && r.catchingUp() {
+		code = wire.Overloaded
+	} else if l == nil && r.untaken != 0 && r.vote == r.untaken {
+		code = wire.NotLeader // Its successor has taken over, and may have nothing to send it.
+	}
+	r.refuseOlder(r.node.Now().Add(-callPatience), code)
+	for _, q := range [...]*callQueue{&r.reads, &r.writes} {
+		if len(q.calls) > 0 {
+			r.due(q.calls[0].arrived.Add(callPatience))
+		}
+	}
+}
+
+func (r *Replica) refuseOlder(than clock.Time, code wire.Code) {
+	for _, q := range [...]*callQueue{&r.reads, &r.writes} {
+		n := 0
+		for ; n < len(q.calls) && q.calls[n].arrived <= than; n++ {
+			r.refuse(q.calls[n], code)
+		}
+		if n > 0 {
+			q.calls = dropFront(q.calls, n)
+		}
+	}
+}

@@ -1,0 +1,27 @@
+package replica
+
+import (
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/kv/machine"
+)
+
+// A Checksum is the hash of a replica's state and data at one log position.
+type Checksum struct {
+	Index ranges.Index
+	Sum   uint64
+}
+
+// StartChecksum has every replica hash itself at the same point of the log.
+func (r *Replica) StartChecksum(nonce uint64) error {
+	if err := r.mayPropose(); err != nil {
+		return err
+	}
+	r.lead.urgent = r.propose(machine.Checksum{Nonce: nonce}.Encode())
+	return nil
+}
+
+// applyChecksum freezes the data as it is at this entry, to be hashed off the loop.
+func (r *Replica) applyChecksum(c machine.Checksum) {
+	data := r.node.Engine.View(r.state.Home.Space, r.state.Desc.Span)
+	r.node.Hash(r.Range(), c.Nonce, r.state.Applied, r.state.Hasher(data))
+}

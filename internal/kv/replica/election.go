@@ -1,0 +1,235 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+const (
+	// electionTime is what a healthy election is allowed before another starts.
+	electionTime = 200 * time.Millisecond
+	// learnerCheck is how often a learner asks whether it is still wanted.
+	learnerCheck = 5 * time.Second
+)
+
+// An election is a replica's search for a leader.
+type election struct {
+	at       clock.Time // When to act next. Zero while there is a leader.
+	tries    uint8
+	slotted  bool // at is a slot that the node has reserved for a campaign.
+	stranded bool // The last try found that this replica could not stand.
+	yielded  bool // The last try tied with another replica's, which goes first.
+	newborn  bool // The range has not had a leader yet.
+
+	pardonAt clock.Time // See heardCall. Zero if no other replica is known to lack a leader.
+
+	lastChange ranges.Index // No change of membership is later in the log.
+	checkAt    clock.Time   // For learners.
+}
+
+func (e *election) restart() {
+	e.at, e.tries, e.slotted, e.stranded, e.newborn = 0, 0, false, false, false
+}
+
+// reconsider ends a stranded replica's long wait, as it may be able to stand now.
+func (e *election) reconsider() {
+	if e.stranded {
+		e.restart()
+	}
+}
+
+// follow does the duties of a replica that does not lead.
+func (r *Replica) follow() {
+	e := &r.election
+	if !r.bound() {
+		if !r.majorityLive() {
+			r.refuseCalls(wire.Unavailable)
+		}
+		r.pardonIfDue()
+		r.seekLeader()
+		return
+	}
+	e.restart()
+	e.pardonAt = 0
+	r.refuseCalls(wire.NotLeader)
+	r.reportWarmth()
+	// The notice that ends a learner is sent only once.
+	if r.self().Role == ranges.Learner && r.due(e.checkAt) {
+		if e.checkAt != 0 {
+			r.checkLeader()
+		}
+		e.checkAt = r.node.Now().Add(learnerCheck)
+		r.due(e.checkAt)
+	}
+}
+
+func (r *Replica) seekLeader() {
+	e, now := &r.election, r.node.Now()
+	if e.at == 0 {
+		e.at = now.Add(r.turnToStand())
+	}
+	if !r.due(e.at) {
+		return
+	}
+	e.stranded = r.self().Role == ranges.Learner || r.node.Resigning || !r.majorityLive()
+	switch {
+	case r.disk.needed > r.node.Log.Synced() && len(r.disk.held) > 0:
+		return // The last try has not left yet. The sync will bring us back.
+	case e.stranded && r.role != raft.StateCandidate:
+		r.disclaimToAll()
+	case !r.due(r.node.Peers.VotesFrom()):
+		return
+	case !e.slotted:
+		e.at, e.slotted = r.node.ElectionSlot(), true
+		r.seekLeader()
+		return
+	default:
+		e.yielded = false
+		_ = r.raft.Campaign()
+	}
+	// Only a change in liveness or membership can help a stranded replica, and those wake it.
+	doublings := min(e.tries, 2)
+	if e.stranded {
+		doublings = min(e.tries, 6)
+	}
+	e.at, e.slotted, e.tries = now.Add(r.jitter(electionTime<<doublings)), false, min(e.tries+1, 100)
+	r.due(e.at)
+}
+
+// turnToStand returns how long to wait before campaigning. The voters that are up
+// take turns, in an order that differs by range: so votes rarely split, and the
+// ranges of a lost node spread over the others. One that does not hear us has no turn:
+// it is often the leader that has just stepped down for that very reason. Voters whose
+// nodes abstain come after the rest, and a leader that has just made way comes last of all.
+func (r *Replica) turnToStand() time.Duration {
+	if r.wasIgnored && r.madeWay != r.id && r.node.Peers.Abstains(r.node.Now()) {
+		return r.jitter(electionTime/10) + ranges.Copies*electionTime // Another node may abstain for a fault that has ended.
+	}
+	return r.turnWithout(0)
+}
+
+// turnWithout is turnToStand, leaving out a replica that cannot win.
+func (r *Replica) turnWithout(loser ranges.ReplicaID) time.Duration {
+	// Even the first waits a moment, for the others' promises to run out too.
+	moment := r.jitter(electionTime / 10)
+	if r.madeWay == r.id {
+		return moment + (ranges.Copies+1)*electionTime
+	}
+	abstains := r.node.Peers.Abstains(r.node.Now())
+	var ahead, alike, place uint64
+	for _, other := range r.state.Desc.Replicas {
+		if other.ID == r.id {
+			place = alike
+			alike++
+			continue
+		}
+		switch peer := r.node.Peers.Peer(other.Node); {
+		case other.Role == ranges.Learner || other.ID == r.madeWay || other.ID == loser || peer.Given() == 0 || !peer.Live():
+		case peer.Abstains() == abstains:
+			alike++
+		case abstains:
+			ahead++
+		}
+	}
+	return moment + time.Duration(ahead+(place+uint64(r.Range()))%alike)*electionTime
+}
+
+// weighCandidate brings this replica's turn forward if one that asks for its pre-vote has
+// a shorter log. That one's turn is wasted, and need not be waited out. The same holds after
+// pre-votes have failed, perhaps only because the asker still had a leader then. A replica
+// whose node abstains keeps its place behind all but the asker, and backs off no longer than that.
+//
+// If both ask at once with equal logs, each would grant the other's pre-vote and then vote
+// for itself. The one with the higher ID gives up this try instead.
+func (r *Replica) weighCandidate(m *raftpb.Message) {
+	e, last := &r.election, r.log.Last()
+	term, _ := r.log.Term(last)
+	length := cmp.Or(cmp.Compare(ranges.Term(m.GetLogTerm()), term), cmp.Compare(ranges.Index(m.GetIndex()), last))
+	if length == 0 && r.role == raft.StatePreCandidate && ranges.Term(m.GetTerm()) == r.term+1 && m.GetFrom() < uint64(r.id) {
+		e.yielded = true
+	}
+	waiting := e.tries == 0 || r.role == raft.StatePreCandidate
+	if length >= 0 || !waiting || e.slotted || r.madeWay == r.id {
+		return
+	}
+	switch now := r.node.Now(); {
+	case !r.node.Peers.Abstains(now):
+		e.at = now
+	case e.tries > 0:
+		e.at = min(e.at, now.Add(r.turnWithout(ranges.ReplicaID(m.GetFrom()))))
+	}
+}
+
+// jitter returns between one and one and a half times d.
+func (r *Replica) jitter(d time.Duration) time.Duration {
+	return d + time.Duration(r.node.Rand.Int64N(int64(d/2)))
+}
+
+// standBack leaves time for an election that is under way.
+func (r *Replica) standBack() {
+	if soonest := r.node.Now().Add(electionTime); r.election.at < soonest {
+		r.election.at, r.election.slotted = r.node.Now().Add(r.jitter(3*electionTime/2)), false
+	}
+}
+
+// PlanFirstElection sets when a part that has just split off campaigns: at once
+// where the whole was led, and elsewhere only if that fails.
+func (r *Replica) PlanFirstElection(lead bool) {
+	if r.election.newborn = true; lead {
+		r.election.at = r.node.Now()
+	} else {
+		r.election.at = r.election.at.Add(3 * electionTime)
+	}
+}
+
+func (r *Replica) majorityLive() bool {
+	return r.state.Desc.Quorum(func(other ranges.Replica) bool {
+		return other.ID == r.id || r.node.Peers.Peer(other.Node).Live()
+	})
+}
+
+func (r *Replica) commitHint() wire.Extra {
+	term, _ := r.log.Term(r.commit)
+	return wire.Extra{Term: r.term, Commit: r.commit, CommitTerm: term}
+}
+
+// adoptChange is adoptCommit, if the log may hold a change of membership that this
+// replica does not know to have committed.
+//
+// Without it a range can deadlock with all but its leader up: only a demoted voter
+// knows that the joint configuration ended, so it cannot stand, while the others
+// still need its vote and have a shorter log.
+func (r *Replica) adoptChange(from ranges.ReplicaID, hint wire.Extra) {
+	if r.commit < r.election.lastChange {
+		r.adoptCommit(from, hint)
+	}
+}
+
+// adoptCommit learns from a replica that does not lead how far the log committed.
+func (r *Replica) adoptCommit(from ranges.ReplicaID, hint wire.Extra) {
+	if hint.Commit <= r.commit {
+		return
+	}
+	r.handleReady()
+	if term, ok := r.log.Term(hint.Commit); !ok || term != hint.CommitTerm || r.lead != nil || r.bound() {
+		return
+	}
+	// Raft takes a commit index only from a leader, so pose as one. The term rises
+	// with it, for the reason given on machine.State.Term.
+	r.step(&raftpb.Message{
+		Type:   raftpb.MsgHeartbeat.Enum(),
+		From:   new(uint64(from)),
+		To:     new(uint64(r.id)),
+		Term:   new(uint64(max(r.term, hint.Term))),
+		Commit: new(uint64(hint.Commit)),
+	})
+	_ = r.raft.ForgetLeader()
+	r.handleReady()
+}

@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// An EventKind says what an Event is about.
+type EventKind uint8
+
+const (
+	Elected EventKind = iota
+	SteppedDown
+	Stepped       // A step of a move was applied. Every replica says so.
+	MoveDone      // Only the leader says so.
+	MoveAbandoned // Likewise.
+	DidSplit
+	Installed
+	Removed
+	Zombie // A removed replica, on node From, was heard and told so.
+)
+
+func (k EventKind) String() string {
+	return [...]string{"elected", "stepped-down", "stepped", "move-done", "move-abandoned", "split", "installed", "removed", "zombie"}[k]
+}
+
+// An Event is something that happened to a replica, for logs, metrics and checks.
+type Event struct {
+	Kind    EventKind
+	Desc    *ranges.Descriptor // As it is afterwards.
+	Replica ranges.ReplicaID
+	Term    ranges.Term
+	Leader  bool // Whether the replica leads.
+	Reason  string
+
+	// For the steps and the end of a move.
+	Step     ranges.Step
+	Move     ranges.Move
+	From, To ranges.NodeID
+}
+
+// Event returns an event about r, to be filled in.
+func (r *Replica) Event(kind EventKind) Event {
+	return Event{Kind: kind, Desc: r.state.Desc, Replica: r.id, Term: r.term, Leader: r.lead != nil}
+}

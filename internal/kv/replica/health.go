@@ -1,0 +1,177 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// A leader measures how promptly each voter acknowledges and applies its entries, and
+// whether the range commits. Its Report carries the verdicts to the planner, and it uses
+// the same measure to decide whether to go on leading. An idle range sets no alarm for this.
+
+// ignoredAfter is how long a leader waits for a voter that seems well and acknowledges
+// nothing, before it stops counting that voter toward its majority. With the election that
+// may follow, it must fit in the 5 s within which a range with a majority answers.
+const ignoredAfter = 2 * time.Second
+
+// voterHealth is a leader's measure of one voter.
+type voterHealth struct {
+	acks, applies health.Meter
+	verdict       health.Verdict // As the Report has it.
+	comebacks     uint32         // Of its node, when the meters were started.
+	excused       bool           // Its silence had a known cause at the last look.
+}
+
+func newVoterHealth(f *follower) voterHealth {
+	return voterHealth{verdict: health.Unproven, comebacks: f.node.Comebacks()}
+}
+
+// measureAcks brings the meter of f's acknowledgements up to date. They count only under
+// its node's current epoch: after a restart, a replica may no longer have what it had.
+func (r *Replica) measureAcks(f *follower, limit time.Duration) {
+	acked, now := f.match, r.node.Now()
+	if f.epoch < f.node.Epoch() {
+		acked = 0
+	}
+	if f.health.acks.Observe(now, uint64(acked), uint64(r.lead.last), limit) > ignoredAfter/2 {
+		f.node.AnsweredLate(now)
+	}
+}
+
+func (r *Replica) measureProgress() {
+	r.lead.progress.Observe(r.node.Now(), uint64(r.state.Applied), uint64(r.lead.last), health.Limit)
+}
+
+// judge brings the verdicts up to date, and has them reported if they change.
+func (r *Replica) judge() {
+	l, now := r.lead, r.node.Now()
+	changed := false
+	for i := range l.followers {
+		f := &l.followers[i]
+		was := f.health.verdict
+		if member, _ := r.state.Desc.Replica(f.id); member.Role == ranges.Learner {
+			f.health = newVoterHealth(f) // The move watches a learner.
+		} else {
+			r.judgeVoter(f)
+		}
+		changed = changed || f.health.verdict != was
+	}
+
+	r.measureProgress()
+	commits := health.OK
+	if silence := l.progress.Silence(now); silence >= lostAfter && r.due(now.Add(health.Limit-silence)) {
+		commits = health.Silent
+	} else if !l.serving {
+		commits = health.Unproven
+	}
+	if changed || commits != l.commits {
+		l.commits = commits
+		r.node.Metered(r)
+	}
+}
+
+func (r *Replica) judgeVoter(f *follower) {
+	h, now := &f.health, r.node.Now()
+	// Trouble with the voter's node is reported once for the node, and not for each range.
+	troubled, offering := f.node.Trouble() != health.OK, r.offering(f.id)
+	if h.excused {
+		h.acks.Excuse(now)
+	}
+	h.excused = troubled || offering
+	if troubled {
+		return
+	}
+	limit := health.Limit
+	if h.verdict == health.Unproven && r.Range() == ranges.SystemRange {
+		// The planner changes with this leader, and may do so again soon. The verdict
+		// must come sooner than that, so the voter gets only one repeat of its first append.
+		limit = 2 * lostAfter
+	}
+	if comebacks := f.node.Comebacks(); comebacks != h.comebacks {
+		*h, limit = voterHealth{verdict: h.verdict, comebacks: comebacks, excused: h.excused}, health.Probation
+	}
+	r.measureAcks(f, limit)
+	h.applies.Observe(now, uint64(f.applied), uint64(r.commit), noticeAfter+health.Limit)
+	if offering {
+		r.due(h.acks.Due()) // Otherwise the heartbeats to a voter that owes something bring us back.
+	}
+	switch acks, applies := h.acks.Verdict(now), h.applies.Verdict(now); {
+	case acks.Missing() && offering:
+		h.verdict = health.NeedsSnapshot
+	case acks.Missing():
+		h.verdict = acks
+	case applies.Missing():
+		h.verdict = health.Lagging
+	case acks == health.OK && (applies == health.OK || !h.verdict.Missing()):
+		h.verdict = health.OK
+	}
+}
+
+// verdicts returns those on the voters that are not OK.
+func (r *Replica) verdicts() (verdicts ranges.NodeVerdicts) {
+	for i := range r.lead.followers {
+		f := &r.lead.followers[i]
+		if member, _ := r.state.Desc.Replica(f.id); member.Role.InNewSet() && f.health.verdict != health.OK {
+			verdicts = append(verdicts, ranges.NodeVerdict{Node: member.Node, Verdict: f.health.verdict})
+		}
+	}
+	return verdicts
+}
+
+// ignores reports whether f has long acknowledged nothing, although it seems able to: then
+// the fault may be this leader's. A node that has lately acknowledged anything late, for
+// any range, is overloaded instead, and would serve another leader no sooner.
+func (r *Replica) ignores(f *follower) bool {
+	now := r.node.Now()
+	return !f.health.excused && f.health.acks.Silence(now) >= ignoredAfter && now.Sub(f.node.LastLateAnswer()) >= ignoredAfter
+}
+
+// ignored reports whether some follower ignores this leader.
+func (r *Replica) ignored() bool {
+	return slices.ContainsFunc(r.lead.followers, func(f follower) bool { return r.ignores(&f) })
+}
+
+// catchingUp reports whether some voter lacks entries, and is getting them.
+func (r *Replica) catchingUp() bool {
+	return slices.ContainsFunc(r.lead.followers, func(f follower) bool {
+		member, _ := r.state.Desc.Replica(f.id)
+		return member.Role != ranges.Learner && f.match < r.lead.last && f.health.acks.Silence(r.node.Now()) < ignoredAfter/2
+	})
+}
+
+// majorityBehind reports whether to go on leading. That takes a live majority that does
+// not ignore this leader. If the majority has stalled disks in it and commits nothing,
+// while some voter is out of our reach, the others may well have a better one.
+func (r *Replica) majorityBehind() bool {
+	l := r.lead
+	stuck := r.commit < l.last && l.progress.Silence(r.node.Now()) > 0
+	choosy := stuck && slices.ContainsFunc(l.followers, func(f follower) bool { return !f.node.Live() })
+	return r.state.Desc.Quorum(func(other ranges.Replica) bool {
+		f := l.follower(other.ID)
+		return f == nil || (f.node.Live() && !r.ignores(f) && !(choosy && f.node.Stalled()))
+	})
+}
+
+// loseMajority steps down for lack of one. If followers ignored this leader, the fault may
+// lie with its node, which then abstains from leading.
+func (r *Replica) loseMajority() {
+	if r.ignored() {
+		r.wasIgnored = true
+		r.node.Peers.Abstain(r.node.Now())
+		r.makeWay()
+	} else {
+		r.stepDown()
+	}
+}
+
+// makeWay steps down for another replica to lead. This one has the longest log, and still
+// has the others' promises, so it would simply win again. It frees them, and stands last.
+func (r *Replica) makeWay() {
+	r.stepDown()
+	r.disclaimToAll()
+	r.madeWay = r.id
+	r.election.at = r.node.Now().Add(r.turnToStand())
+}

@@ -1,0 +1,133 @@
+package replica
+
+import (
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/disk/storage"
+	"github.com/drover-kv/drover/internal/kv/liveness"
+	"github.com/drover-kv/drover/internal/kv/machine"
+)
+
+var (
+	// ErrNotLeader refuses what only a range's leader can do.
+	ErrNotLeader = errors.New("this node does not lead the range")
+	// ErrBusy refuses what may well succeed in a moment.
+	ErrBusy = errors.New("the range is busy with another change")
+)
+
+// A Node is the node as some of its replicas see it. Those that have the same Node
+// run one at a time; others may run beside them.
+type Node struct {
+	Host
+	*Shared
+	Rand *rand.Rand
+
+	// Scratch space, so that replicas need not each keep their own.
+	requests []*wire.Request
+	answers  []answer
+	batch    storage.Batch // Empty, except while a replica applies writes.
+	payload  []byte
+	local    localMessage
+	inReady  bool // Raft is gathering entries to apply, and cannot be put off.
+}
+
+// Shared is what all the replicas on one node share. They change it only through
+// methods that are safe side by side, and the host only while none of them runs.
+type Shared struct {
+	ID          ranges.NodeID
+	Log         *raftlog.Log
+	Engine      storage.Engine
+	Peers       *liveness.Tracker
+	QuorumReads bool
+
+	MaxPinnedBytes int64 // Zero for the default.
+
+	Settings  Settings
+	Resigning bool // The node is shutting down, and wants to lead nothing.
+	Hurried   bool // It has no more time to let successors warm their caches.
+
+	OverSessionBudget bool // SessionBytes is too high.
+
+	Leaders      atomic.Int64
+	Elections    atomic.Int64 // Won to replace a leader that was missed; not after a handover or a split.
+	PendingBytes atomic.Int64 // In requests not yet answered.
+	SessionBytes atomic.Int64 // In the sessions of replicas that are not closed.
+}
+
+// A Standing is how a replica stands to its range's leader.
+type Standing uint8
+
+const (
+	Unled Standing = iota // It knows of none, as when it applies its log again after a restart.
+	Following
+	Leading
+)
+
+// Settings are what an operator or the disk may change while a node runs.
+type Settings struct {
+	RangeBytes  int64 // Ranges larger than this split. Zero means never.
+	SplitByLoad bool
+	KeepWhole   []ranges.RangeID // Never split unasked.
+	DiskFull    bool
+	LowReserve  bool // The full disk has used half of its reserve as well.
+
+	LogScrubBytesPerS int64 // The pace at which the log's files are checked. Zero means never.
+}
+
+// A Host does for replicas all that reaches beyond one range. No method blocks.
+// Those without a result may take effect only after the call into the replica.
+type Host interface {
+	// Now may be a little old, but not older than the call into the replica.
+	Now() clock.Time
+	// Clock is the exact time. Any goroutine may call it.
+	Clock() clock.Time
+
+	// These ask for a call of Advance soon, of Ring at a time, of Synced once the log is
+	// durable through a position, and of Wake when the next beat arrives.
+	Schedule(*Replica)
+	RingAt(*Replica, clock.Time)
+	AwaitSync(*Replica, raftlog.Position)
+	AwaitBeat(*Replica)
+	// Touched is Schedule for other goroutines, and need not hurry.
+	Touched(*Replica)
+
+	Send(ranges.NodeID, wire.Message)
+	Offer(wire.Offer)
+	// Reply answers req. To Moved it adds where the key is, if the node knows.
+	Reply(req *wire.Request, to func(wire.Response), resp wire.Response)
+
+	// Read runs work where it may wait for the disk, and then done back here.
+	Read(work func() error, done func())
+	// ReadBacklog is Read for entries that a follower on peer lacks. It waits until that can take them.
+	ReadBacklog(peer ranges.NodeID, work, done func())
+	// WantScan asks for a call of Scan when the disk has time.
+	WantScan(*Replica)
+	// Hash computes and keeps a checksum.
+	Hash(id ranges.RangeID, nonce uint64, at ranges.Index, hash func() (uint64, error))
+
+	// ElectionSlot reserves a time at which one replica may campaign.
+	ElectionSlot() clock.Time
+	NewRangeIDs(n int) (first ranges.RangeID, ok bool)
+
+	// Receiving reports whether a snapshot of the range is on its way in.
+	Receiving(ranges.RangeID) bool
+	// Born hands over a part that split off, in batch written.
+	Born(part *machine.State, written storage.Seq, whole Standing)
+	// SeedParts offers to node each part split from whole that may still be Alone,
+	// and reports whether there was one.
+	SeedParts(whole *Replica, node ranges.NodeID) bool
+	// Removed says that the replica wants to be retired.
+	Removed(*Replica)
+
+	// Rerouted and Metered say that a leader's Route, or its Report, is new. A
+	// replica that knows of no leader is Rerouted too, as none may ever speak for it.
+	Rerouted(*Replica)
+	Metered(*Replica)
+	Notify(Event)
+}

@@ -1,0 +1,161 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// quorumGrace is how long a leader outlasts its majority's support.
+const quorumGrace = 200 * time.Millisecond
+
+// A leadership is all that a replica keeps for one term as leader.
+type leadership struct {
+	followers []follower
+
+	// first is this term's first entry. Only once it is applied does the leader
+	// know that it has every write of its predecessors, and start to serve.
+	first   ranges.Index
+	last    ranges.Index // The last entry proposed.
+	change  ranges.Index // The last entry that may change the descriptor.
+	urgent  ranges.Index // The last entry whose commit followers must hear of at once.
+	serving bool
+
+	cutOffAt clock.Time     // Since when it has had no majority, or zero.
+	progress health.Meter   // Of applying what it has proposed.
+	commits  health.Verdict // As the Report has it.
+
+	awaitedBeat uint64 // The count of beats heard when reads last began to wait for one.
+
+	lookahead lookahead
+	proposals []proposal
+
+	backlog  backlog
+	move     moveProgress
+	handover handover
+	split    *splitRequest
+	meter    meter
+}
+
+func (r *Replica) takeOffice() {
+	now, last := r.node.Now(), r.log.Last()
+	r.lead = &leadership{first: last, last: last, change: last, commits: health.Unproven}
+	r.lead.move.progressAt = now
+	r.promise, r.madeWay = promise{}, 0
+	if r.election.tries > 0 && !r.election.newborn {
+		r.node.Elections.Add(1)
+	}
+	r.election.restart()
+	r.election.pardonAt, r.wasIgnored = 0, false
+	r.listFollowers()
+	r.node.Leaders.Add(1)
+	r.node.Notify(r.Event(Elected))
+	r.node.Rerouted(r)
+	r.schedule()
+}
+
+// abdicate ends the leadership. Writes in the log may yet commit under another
+// leader; calls that were still waiting go on waiting, to learn who that is.
+func (r *Replica) abdicate() {
+	l := r.lead
+	r.lease.Store(nil)
+	r.traffic.sample.Store(nil)
+	r.lead = nil
+	r.node.Leaders.Add(-1)
+	for _, p := range l.proposals {
+		r.giveUp(p)
+	}
+	if l.split != nil {
+		l.split.finish(nil, ErrNotLeader)
+	}
+	r.node.Notify(r.Event(SteppedDown))
+	r.schedule()
+}
+
+// stepDown makes Raft give up the leadership. The first check clears its record of
+// who has answered, so the second finds that nobody has.
+func (r *Replica) stepDown() {
+	r.lease.Store(nil)
+	for range 2 {
+		r.step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
+	}
+	r.handleReady()
+}
+
+// Leads reports whether the replica leads, and has caught up enough to serve.
+func (r *Replica) Leads() (ranges.Term, bool) { return r.term, r.lead != nil && r.lead.serving }
+
+// rule does the duties of a leader.
+func (r *Replica) rule() {
+	l := r.lead
+	if !l.serving && r.state.Applied >= l.first {
+		l.serving = true
+		r.publishLease()
+	}
+	r.expireProposals()
+	r.judge()
+	if !r.majorityBehind() {
+		if l.cutOffAt == 0 {
+			l.cutOffAt = r.node.Now()
+		}
+		if r.ignored() || r.due(l.cutOffAt.Add(quorumGrace)) { // One that is ignored has waited long enough.
+			r.loseMajority()
+		}
+		return
+	}
+	l.cutOffAt = 0
+	if l.serving {
+		r.serveReads()
+		r.driveHandover()
+		if r.lead == nil {
+			return
+		}
+		if l.handover.phase < draining {
+			r.proposeWrites()
+			r.driveMove()
+			r.driveSplit()
+			r.driveMeter()
+			r.forgetIfIdle()
+		}
+	}
+	r.tendFollowers()
+}
+
+// mayPropose is the check for proposals that come from outside Advance.
+func (r *Replica) mayPropose() error {
+	r.schedule()
+	r.handleReady()
+	switch {
+	case r.lead == nil:
+		return ErrNotLeader
+	case !r.lead.serving || r.lead.handover.phase >= draining:
+		return ErrBusy
+	}
+	return nil
+}
+
+// propose appends an entry with the given payload, and returns its index.
+func (r *Replica) propose(data []byte) ranges.Index { return r.proposed(r.proposeToRaft(data)) }
+
+func (r *Replica) proposed(err error) ranges.Index {
+	if err != nil {
+		panic(r.String() + " is leading, but Raft dropped its proposal: " + err.Error())
+	}
+	l := r.lead
+	for i := range l.followers {
+		if f := &l.followers[i]; f.match == l.last {
+			f.since = r.node.Now()
+		}
+	}
+	l.last++
+	for i := range l.followers {
+		r.measureAcks(&l.followers[i], health.Limit)
+	}
+	r.measureProgress()
+	return l.last
+}

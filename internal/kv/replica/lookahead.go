@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/machine"
+)
+
+// lookaheadPatience is how long a write waits for a lookahead before it goes into the
+// log undecided, so that a slow disk does not get it refused. The alarm is one that
+// proposing it would have set anyway.
+const lookaheadPatience = lostAfter
+
+// A lookahead is a leader's read of the keys that its waiting writes will test. With
+// it the leader decides them, and no replica has to read in order to apply them. An
+// entry can only commit after the very entries that its leader had before it, so the
+// decisions hold whoever commits them. Keys that are in memory are read at once, and
+// only for the others do the writes wait.
+//
+// Invariant: values are what their keys hold once entry at is applied, provided that
+// at is still the last entry.
+type lookahead struct {
+	at       ranges.Index
+	fetching bool
+	values   machine.Values
+}
+
+// lookAhead reports whether the next entry may be proposed now, and returns what is
+// known of its keys. Writes wait in their queue meanwhile, so whatever befalls the
+// leadership, they are treated like any other that has not been proposed.
+func (r *Replica) lookAhead() (known machine.Values, ready bool) {
+	l, a := r.lead, &r.lead.lookahead
+	until := r.writes.calls[0].arrived.Add(lookaheadPatience)
+	known, a.values = a.values, nil
+	switch {
+	case a.fetching:
+		return nil, a.at != l.last || r.due(until)
+	case known != nil && a.at == l.last:
+		return known, true
+	case r.state.Applied < l.last:
+		return nil, true // Storage is behind the log, and a busy range must not wait for it.
+	}
+	needs := needsOf(r.writes.calls)
+	if values, known := needs.Peek(r.node.Engine, r.state.Home.Space); known || r.due(until) {
+		return values, true
+	}
+	a.at, a.fetching = l.last, true
+	r.fetch(needs, func(values machine.Values) {
+		if a.fetching = false; len(r.writes.calls) > 0 {
+			a.values = values
+			r.schedule()
+		}
+	})
+	return nil, false
+}
+
+// needsOf returns what one entry's worth of calls will test.
+func needsOf(calls []call) (needs machine.Needs) {
+	for n, bytes := 0, 0; n < len(calls) && bytes < maxEntryBytes; n++ {
+		req := calls[n].req
+		if bytes += machine.WriteBytes(req); req.Op.Conditional() && req.Op != wire.OrderedGet {
+			needs.AddKey(req.Key, req.Expected)
+		}
+	}
+	return needs
+}

@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// Receive takes a message addressed to this replica from one on node from.
+func (r *Replica) Receive(from ranges.NodeID, m *wire.Message) {
+	if r.life != alive {
+		return
+	}
+	r.schedule()
+	sender := ranges.Replica{ID: m.From, Node: from}
+	if r.state.Desc.Removed(m.From) {
+		r.heardZombie(sender, m)
+		return
+	}
+	r.meet(sender)
+	switch m.Kind {
+	case wire.KindRaft:
+		r.receiveRaft(sender, m.Raft, m.Extra)
+	case wire.KindSeek:
+		r.heardSeek(sender.ID, m.Extra)
+	case wire.KindAbsent:
+		r.heardAbsent(sender.ID, m.Extra)
+	}
+}
+
+// heardZombie tells a removed replica so. Raft must not see its message: it would
+// weigh the vote request of a candidate that is no member.
+func (r *Replica) heardZombie(sender ranges.Replica, m *wire.Message) {
+	r.tellRemoved(sender)
+	if m.Kind == wire.KindAbsent {
+		return
+	}
+	if m.Kind == wire.KindSeek {
+		r.releaseFrom(sender.ID, m.Extra.Term)
+	}
+	e := r.Event(Zombie)
+	e.From = sender.Node
+	r.node.Notify(e)
+}
+
+func (r *Replica) tellRemoved(gone ranges.Replica) {
+	r.node.Send(gone.Node, wire.Message{Kind: wire.KindRemoved, Range: r.Range(), From: r.id, To: gone.ID, Desc: r.state.Desc})
+}
+
+func (r *Replica) receiveRaft(sender ranges.Replica, m *raftpb.Message, extra wire.Extra) {
+	term := ranges.Term(m.GetTerm())
+	switch m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		if term >= r.term {
+			r.bind(sender, term)
+			r.hold = max(r.hold, extra.Hold)
+			if extra.Warm {
+				r.prepareToLead()
+			}
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if r.lead != nil && term == r.term {
+			r.heardFollower(sender.ID, m, extra)
+		} else if r.lead == nil && m.GetType() == raftpb.MsgHeartbeatResp {
+			r.disclaim(sender.ID)
+		}
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if !r.mayVote(sender.ID, m) {
+			return
+		}
+		if m.GetType() == raftpb.MsgPreVote {
+			r.weighCandidate(m)
+			r.heardCall()
+		}
+		r.adoptChange(sender.ID, extra)
+		_ = r.raft.ForgetLeader() // Raft would stay loyal for ever, as it is never ticked.
+	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		r.adoptChange(sender.ID, extra)
+		if r.election.yielded && m.GetType() == raftpb.MsgPreVoteResp && !m.GetReject() {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		if term != r.term || r.node.Resigning {
+			return
+		}
+		r.releaseFrom(sender.ID, term) // It gave up its lease before it sent this.
+	}
+	changesTerm := term > r.term || m.GetType() == raftpb.MsgTimeoutNow
+	r.step(m)
+	if changesTerm {
+		r.handleReady() // The next message must be judged by the new term.
+	}
+}
+
+// meet remembers where a replica lives that our descriptor does not list yet.
+func (r *Replica) meet(sender ranges.Replica) {
+	if _, known := r.nodeOf(sender.ID); !known {
+		const most = 2 * ranges.Copies
+		r.strangers = append(r.strangers[max(len(r.strangers)-most, 0):], sender)
+	}
+}
+
+func (r *Replica) nodeOf(id ranges.ReplicaID) (ranges.NodeID, bool) {
+	if member, ok := r.state.Desc.Replica(id); ok {
+		return member.Node, true
+	}
+	for _, stranger := range r.strangers {
+		if stranger.ID == id {
+			return stranger.Node, true
+		}
+	}
+	return 0, false
+}
+
+// PeerChanged tells the replica that something may have changed between this node
+// and another: support in either direction, or the connection.
+func (r *Replica) PeerChanged(node ranges.NodeID) {
+	member, isMember := r.state.Desc.On(node)
+	if r.life != alive || (!isMember && (r.promise.node == nil || r.promise.node.Node != node)) {
+		return
+	}
+	if r.lead != nil {
+		r.recheck(member.ID)
+	} else {
+		r.election.reconsider()
+	}
+	r.schedule()
+}

@@ -1,0 +1,182 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// ErrUnreadable is wrapped by the panic of any call that needs an entry which the
+// disk will not give back. Raft has no other way out, and cannot be used afterwards.
+var ErrUnreadable = errors.New("the log cannot be read")
+
+// The context with which Raft marks the votes of a leadership transfer.
+const transferContext = "CampaignTransfer"
+
+func newRawNode(r *Replica) *raft.RawNode {
+	rn, err := raft.NewRawNode(&raft.Config{
+		ID:      uint64(r.id),
+		Storage: (*raftStorage)(r),
+		Applied: uint64(r.state.Applied),
+		Logger:  quiet,
+
+		// Required, but never used: nothing calls Tick.
+		ElectionTick: 2, HeartbeatTick: 1,
+
+		// Small enough that catching one follower up never holds the loop long.
+		MaxSizePerMsg:            maxEntryBytes,
+		MaxCommittedSizePerReady: 2 * maxEntryBytes,
+		MaxInflightMsgs:          1024,
+		MaxInflightBytes:         4 << 20,
+
+		AsyncStorageWrites:        true,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		StepDownOnRemoval:         true,
+		DisableProposalForwarding: true,
+	})
+	if err != nil {
+		panic(err)
+	}
+	return rn
+}
+
+// step gives Raft a message. Its only errors say that it ignored the message.
+func (r *Replica) step(m *raftpb.Message) { _ = r.raft.Step(m) }
+
+// A localMessage is room for a message that a replica gives to its own Raft, which keeps
+// no part of it. Making one afresh would take five allocations.
+type localMessage struct {
+	raftpb.Message
+	kind    raftpb.MessageType
+	from    uint64
+	entry   raftpb.Entry
+	entries [1]*raftpb.Entry
+}
+
+func (r *Replica) stepLocal(kind raftpb.MessageType, from uint64, entries []*raftpb.Entry) error {
+	m := &r.node.local
+	m.kind, m.from = kind, from
+	m.Type, m.From, m.Entries = &m.kind, &m.from, entries
+	err := r.raft.Step(&m.Message)
+	m.Entries, m.entry.Data = nil, nil
+	return err
+}
+
+// proposeToRaft is RawNode.Propose. Raft copies the entry with its data, so the caller may
+// use data again.
+func (r *Replica) proposeToRaft(data []byte) error {
+	m := &r.node.local
+	m.entry.Data, m.entries[0] = data, &m.entry
+	return r.stepLocal(raftpb.MsgProp, uint64(r.id), m.entries[:])
+}
+
+// raftStorage shows Raft the replica's log. Entries count as stored from the
+// moment they are appended; see handleReady for why that is safe.
+type raftStorage Replica
+
+func (s *raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	hard := &raftpb.HardState{Term: new(uint64(s.term)), Vote: new(uint64(s.vote)), Commit: new(uint64(s.commit))}
+	return hard, confState(s.state.Desc), nil
+}
+
+func (s *raftStorage) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if ranges.Index(lo) <= s.log.Truncated() {
+		return nil, raft.ErrCompacted
+	}
+	// Outside Ready, a leader reads entries only to send them.
+	if r := (*Replica)(s); r.lead != nil && !r.node.inReady {
+		if ranges.Index(lo) <= r.log.Lost() && r.raft.BasicStatus().RaftState == raft.StateLeader {
+			return nil, raft.ErrCompacted // As they soon will be. See DropLost.
+		}
+		if fetch := r.log.Fetch(ranges.Index(lo), ranges.Index(hi), maxBytes); fetch != nil && r.raft.BasicStatus().RaftState == raft.StateLeader {
+			return r.toSend(fetch)
+		}
+	}
+	entries, err := s.log.Entries(ranges.Index(lo), ranges.Index(hi), maxBytes)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err) // Raft panics with it.
+	}
+	return entries, nil
+}
+
+func (s *raftStorage) Term(i uint64) (uint64, error) {
+	term, ok := s.log.Term(ranges.Index(i))
+	switch {
+	case ok:
+		return uint64(term), nil
+	case ranges.Index(i) < s.log.Truncated():
+		return 0, raft.ErrCompacted
+	}
+	return 0, raft.ErrUnavailable
+}
+
+func (s *raftStorage) FirstIndex() (uint64, error) { return uint64(s.log.Truncated()) + 1, nil }
+func (s *raftStorage) LastIndex() (uint64, error)  { return uint64(s.log.Last()), nil }
+
+// Snapshot never has one: snapshots bypass Raft. See snapshot.go.
+func (s *raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	return nil, raft.ErrSnapshotTemporarilyUnavailable
+}
+
+// confState derives Raft's configuration, so that the two can never disagree.
+func confState(d *ranges.Descriptor) *raftpb.ConfState {
+	cs := &raftpb.ConfState{AutoLeave: new(false)}
+	joint := d.Joint()
+	for _, r := range d.Replicas {
+		id := uint64(r.ID)
+		switch r.Role {
+		case ranges.Voter, ranges.Incoming:
+			cs.Voters = append(cs.Voters, id)
+		case ranges.Outgoing:
+			cs.LearnersNext = append(cs.LearnersNext, id)
+		case ranges.Learner:
+			cs.Learners = append(cs.Learners, id)
+		}
+		if joint && r.Role.InOldSet() {
+			cs.VotersOutgoing = append(cs.VotersOutgoing, id)
+		}
+	}
+	return cs
+}
+
+// confChange is one step of a move, in Raft's terms.
+func confChange(step ranges.Step, move ranges.Move) *raftpb.ConfChangeV2 {
+	cc := &raftpb.ConfChangeV2{}
+	change := func(kind raftpb.ConfChangeType, id ranges.ReplicaID) {
+		if id != 0 {
+			cc.Changes = append(cc.Changes, &raftpb.ConfChangeSingle{Type: kind.Enum(), NodeId: new(uint64(id))})
+		}
+	}
+	switch step {
+	case ranges.AddLearner:
+		change(raftpb.ConfChangeAddLearnerNode, move.Target)
+	case ranges.EnterJoint:
+		// Explicit, since Raft's own exit waits for a write that may never come.
+		cc.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
+		change(raftpb.ConfChangeAddNode, move.Target)
+		change(raftpb.ConfChangeAddLearnerNode, move.Source)
+	case ranges.LeaveJoint:
+	case ranges.RemoveSource:
+		change(raftpb.ConfChangeRemoveNode, move.Source)
+	case ranges.Abandon:
+		change(raftpb.ConfChangeRemoveNode, move.Target)
+	default:
+		panic(fmt.Sprintf("no change for step %d", step))
+	}
+	return cc
+}
+
+// quiet discards Raft's commentary without formatting it. Panics still panic.
+var quiet = quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}}
+
+type quietLogger struct{ *raft.DefaultLogger }
+
+func (quietLogger) Infof(string, ...any)    {}
+func (quietLogger) Warningf(string, ...any) {}

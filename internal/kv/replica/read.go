@@ -1,0 +1,314 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/storage"
+	"github.com/drover-kv/drover/internal/kv/liveness"
+)
+
+// A lease is all that a read needs, frozen so that any goroutine can use it.
+//
+// It has no end of its own. It holds at a given moment if a majority of the current
+// voter sets is then bound to this leader, so it never rests on the promises of
+// replicas that a move has since replaced.
+//
+// A node has thousands, so a read rarely finds one in the processor's cache. The slices
+// therefore point into the lease itself where they fit, and one run of misses fetches it all.
+type lease struct {
+	space      storage.Space
+	self       ranges.ReplicaID
+	start, end []byte // Less than the range's span while a split is in the log.
+	replicas   []ranges.Replica
+	backers    []backer
+
+	inlineKeys     [64]byte
+	inlineReplicas [ranges.Copies]ranges.Replica
+	inlineBackers  [ranges.Copies - 1]backer
+}
+
+// A backer is a follower, and the epoch in which it last promised.
+type backer struct {
+	id    ranges.ReplicaID
+	node  *liveness.Peer
+	epoch wire.Epoch
+}
+
+func (l *lease) covers(key []byte) bool {
+	return bytes.Compare(l.start, key) <= 0 && (len(l.end) == 0 || bytes.Compare(key, l.end) < 0)
+}
+
+func (l *lease) holds(now clock.Time) bool {
+	return l.majority(func(b backer) bool { return b.node.Backs(b.epoch, now) })
+}
+
+func (l *lease) majority(bound func(backer) bool) bool {
+	desc := ranges.Descriptor{Replicas: l.replicas}
+	return desc.Quorum(func(r ranges.Replica) bool {
+		for _, b := range l.backers {
+			if b.id == r.ID {
+				return bound(b)
+			}
+		}
+		return r.ID == l.self
+	})
+}
+
+// publishLease must follow every change to what a lease is made from.
+func (r *Replica) publishLease() {
+	l := r.lead
+	if !l.serving || l.handover.phase == sent {
+		r.lease.Store(nil)
+		return
+	}
+	span := r.state.Desc.Span
+	if l.split != nil && l.split.index != 0 {
+		// Followers may apply the split before we do, and take writes to the rest.
+		span.End = l.split.keys[0]
+	}
+	next := &lease{space: r.state.Home.Space, self: r.id}
+	keys := append(append(next.inlineKeys[:0], span.Start...), span.End...)
+	next.start, next.end = keys[:len(span.Start)], keys[len(span.Start):]
+	next.replicas, next.backers = append(next.inlineReplicas[:0], r.state.Desc.Replicas...), next.inlineBackers[:0]
+	for _, f := range l.followers {
+		next.backers = append(next.backers, backer{id: f.id, node: f.node, epoch: f.epoch})
+	}
+	r.lease.Store(next)
+}
+
+// leaseFor returns the lease if it allows a read of key, and otherwise nil.
+//
+// now may be any reading of the clock that was taken after the request arrived, however
+// long ago, so one reading serves all the requests that have arrived together. Each backer
+// has been bound without a break from when it last voted or followed in our term until after
+// now. So no later leader had been elected by then, and this replica has applied every write
+// that was answered before the request arrived. The data that is read afterwards is no older.
+func (r *Replica) leaseFor(key []byte, now clock.Time) *lease {
+	l := r.lease.Load()
+	if l == nil || r.node.QuorumReads || !l.covers(key) || !l.holds(now) {
+		return nil
+	}
+	return l
+}
+
+// A Lookup is how TryGet or TryScan ended.
+type Lookup uint8
+
+const (
+	Unleased Lookup = iota // The request must go to the loop.
+	Uncached               // The request must go to TryRead, which may wait.
+	Missing
+	Found
+)
+
+// TryGet serves a Get from memory if the lease allows, and appends the value to buf. It never
+// waits, and any goroutine may call it. now must have been read after the request arrived.
+func (r *Replica) TryGet(key, buf []byte, now clock.Time) ([]byte, Lookup) {
+	l := r.leaseFor(key, now)
+	if l == nil {
+		return buf, Unleased
+	}
+	value, found, known := r.node.Engine.GetCached(l.space, key, buf)
+	switch {
+	case !known:
+		return buf, r.missed(l)
+	case !r.finishRead(l, key):
+		return buf, Unleased
+	case !found:
+		return buf, Missing
+	}
+	return value, Found
+}
+
+// TryScan is TryGet for a Scan, which it serves only if the page fits into buf.
+func (r *Replica) TryScan(req *wire.Request, buf []byte, now clock.Time) (wire.Response, Lookup) {
+	l := r.leaseFor(req.Key, now)
+	if l == nil {
+		return wire.Response{}, Unleased
+	}
+	page, fits := newScanPage(l, req, buf), true
+	known := page.isEmpty() || r.node.Engine.ScanCached(l.space, page.span, func(key, value []byte) bool {
+		fits = page.hasRoom(key, value)
+		return fits && page.add(key, value)
+	})
+	switch {
+	case !known || !fits:
+		return wire.Response{}, r.missed(l)
+	case !r.finishRead(l, req.Key):
+		return wire.Response{}, Unleased
+	}
+	return page.resp, Found
+}
+
+// TryRead serves a Get or a Scan if the lease allows, and may use buf for the response. It
+// waits for the disk if it must, and any goroutine may call it.
+func (r *Replica) TryRead(req *wire.Request, buf []byte) (wire.Response, bool, error) {
+	l := r.leaseFor(req.Key, r.node.Clock())
+	if l == nil {
+		return wire.Response{}, false, nil
+	}
+	return r.read(l, req, buf)
+}
+
+// missed follows a read that was not in memory. A leader that had no time to warm its cache
+// does so now. A range that nobody reads is left alone.
+func (r *Replica) missed(l *lease) Lookup {
+	if !r.warmth.begun.Load() {
+		r.warmUp(l.space, ranges.Span{Start: string(l.start), End: string(l.end)})
+	}
+	return Uncached
+}
+
+// finishRead checks that what was just read under l was still ours, and if so counts the read.
+func (r *Replica) finishRead(l *lease, key []byte) bool {
+	if r.lease.Load() != l {
+		return false
+	}
+	r.countRead(key)
+	return true
+}
+
+// read fetches from storage what l has allowed.
+func (r *Replica) read(l *lease, req *wire.Request, buf []byte) (resp wire.Response, ok bool, err error) {
+	if req.Op == wire.Scan {
+		page := newScanPage(l, req, buf)
+		if !page.isEmpty() {
+			err = r.node.Engine.Scan(l.space, page.span, page.add)
+		}
+		resp = page.resp
+	} else {
+		var found bool
+		if resp.Value, found, err = r.node.Engine.Get(l.space, req.Key, buf); !found {
+			resp = wire.Response{Code: wire.No}
+		}
+	}
+	if err != nil || !r.finishRead(l, req.Key) {
+		return wire.Response{}, false, err
+	}
+	return resp, true, nil
+}
+
+// A scanPage gathers the response to a Scan.
+type scanPage struct {
+	span  ranges.Span // The part of the request that the lease covers.
+	limit int
+	free  []byte // Room for further pairs.
+	bytes int
+	resp  wire.Response
+}
+
+func newScanPage(l *lease, req *wire.Request, buf []byte) *scanPage {
+	p := &scanPage{span: ranges.Span{Start: string(req.Key), End: string(req.End)}, limit: int(req.Limit), free: buf[:0]}
+	if len(l.end) > 0 && (p.span.End == "" || string(l.end) < p.span.End) {
+		p.span.End, p.resp.Resume = string(l.end), bytes.Clone(l.end)
+	}
+	return p
+}
+
+func (p *scanPage) isEmpty() bool { return p.span.End != "" && p.span.End <= p.span.Start }
+
+func (p *scanPage) hasRoom(key, value []byte) bool { return len(key)+len(value) <= cap(p.free) }
+
+// add copies a pair, and reports whether the scan should go on.
+func (p *scanPage) add(key, value []byte) bool {
+	if p.bytes >= wire.ScanPageBytes || (p.limit > 0 && len(p.resp.Pairs) == p.limit) {
+		p.resp.Resume = bytes.Clone(key)
+		return false
+	}
+	if !p.hasRoom(key, value) {
+		p.free = make([]byte, 0, len(key)+len(value))
+	}
+	if p.resp.Pairs == nil {
+		p.resp.Pairs = make([]wire.Pair, 0, 16)
+	}
+	pair := append(append(p.free, key...), value...)
+	p.resp.Pairs = append(p.resp.Pairs, wire.Pair{Key: pair[:len(key):len(key)], Value: slices.Clip(pair[len(key):])})
+	p.free, p.bytes = pair[len(pair):], p.bytes+len(pair)+8
+	return true
+}
+
+// serveReads takes the reads that TryRead could not. Each goes ahead under the
+// lease, or once a majority has answered a beat that left after it arrived.
+func (r *Replica) serveReads() {
+	l, q := r.lease.Load(), &r.reads
+	if l == nil || len(q.calls) == 0 {
+		return
+	}
+	now := r.node.Clock()
+	leased := !r.node.QuorumReads && l.holds(now)
+	var cleared []call
+	n := 0
+	for ; n < len(q.calls); n++ {
+		c := q.calls[n]
+		if c.recalled == nil && !r.state.Desc.Span.Contains(c.req.Key) {
+			r.refuse(c, wire.Moved)
+			continue
+		}
+		if c.recalled == nil && !l.covers(c.req.Key) {
+			break
+		}
+		if !leased && !l.majority(func(b backer) bool { return b.node.Confirms(b.epoch, c.round) }) {
+			r.confirm(l, c)
+			break
+		}
+		if c.recalled != nil {
+			r.answer(c, *c.recalled)
+		} else {
+			cleared = append(cleared, c)
+		}
+	}
+	q.calls = dropFront(q.calls, n)
+	if len(cleared) > 0 {
+		r.readAll(l, cleared)
+	}
+}
+
+// confirm asks the backers for the beat that c is waiting for.
+func (r *Replica) confirm(l *lease, c call) {
+	for _, b := range l.backers {
+		r.node.Peers.Ask(b.node, c.round)
+	}
+	if r.lead.awaitedBeat != r.node.Peers.Heard() {
+		r.lead.awaitedBeat = r.node.Peers.Heard()
+		r.node.AwaitBeat(r)
+	}
+}
+
+// readAll serves calls that l has cleared, about one page at a time: thousands may
+// have waited together, each for a large value.
+func (r *Replica) readAll(l *lease, calls []call) {
+	const mostBytes = wire.ScanPageBytes
+	var responses []wire.Response
+	held := 0
+	r.node.Read(func() error {
+		for i := 0; i < len(calls) && held < mostBytes; i++ {
+			resp, ok, err := r.read(l, calls[i].req, nil)
+			if !ok {
+				return err
+			}
+			responses, held = append(responses, resp), held+len(resp.Value)
+			for _, pair := range resp.Pairs {
+				held += len(pair.Key) + len(pair.Value)
+			}
+		}
+		return nil
+	}, func() {
+		for i, resp := range responses {
+			r.answer(calls[i], resp)
+		}
+		switch rest := calls[len(responses):]; {
+		case len(rest) == 0:
+		case held >= mostBytes:
+			r.readAll(l, rest)
+		default: // The lease changed under the rest, which is no reason to refuse them.
+			r.reads.calls = slices.Concat(rest, r.reads.calls)
+			if r.schedule(); r.life != alive {
+				r.refuseCalls(wire.WrongRange)
+			}
+		}
+	})
+}

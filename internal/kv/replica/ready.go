@@ -1,0 +1,191 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
+)
+
+// diskWait holds back what a replica may say only once its log is durable.
+type diskWait struct {
+	needed raftlog.Position // The last record with an entry, a term or a vote.
+	held   []heldMessage    // In order of position.
+}
+
+type heldMessage struct {
+	until raftlog.Position
+	raft  *raftpb.Message  // Either this,
+	seek  ranges.ReplicaID // or a seek to this replica,
+	term  ranges.Term      // about this term.
+}
+
+// handleReady takes what Raft has decided: it appends, applies and sends.
+//
+// Raft is told at once that entries are stored, but every acknowledgement, the
+// leader's own included, waits for the sync. So an entry commits only when a
+// majority has it on disk, and yet a leader whose disk is slow can apply and answer
+// as soon as the other two have it.
+func (r *Replica) handleReady() {
+	if r.life >= spent || !r.raft.HasReady() {
+		return
+	}
+	r.node.inReady = true
+	rd := r.raft.Ready()
+	r.node.inReady = false
+	r.persist(&rd)
+	if rd.SoftState != nil {
+		r.changeRole(rd.SoftState.RaftState)
+	}
+	for _, m := range rd.Messages {
+		if m.GetType() != raftpb.MsgStorageAppend {
+			continue
+		}
+		for _, resp := range m.Responses {
+			if resp.GetType() == raftpb.MsgStorageAppendResp {
+				r.step(resp)
+			} else {
+				r.afterSync(heldMessage{raft: resp})
+			}
+		}
+	}
+	r.applying.add(rd.CommittedEntries)
+	r.apply() // First, so that a follower's answers report it.
+	for _, m := range rd.Messages {
+		switch m.GetType() {
+		case raftpb.MsgStorageAppend, raftpb.MsgStorageApply:
+		case raftpb.MsgVote, raftpb.MsgPreVote:
+			// Raft would send these at once. But a candidate that wins and then
+			// forgets its term in a crash can win the same term again.
+			r.afterSync(heldMessage{raft: m})
+		default:
+			r.send(m)
+		}
+	}
+	r.releaseSynced()
+}
+
+func (r *Replica) persist(rd *raft.Ready) {
+	if hard := rd.HardState; hard != nil {
+		if term := ranges.Term(hard.GetTerm()); term != r.term {
+			r.term = term
+			r.standBack()
+		}
+		r.vote, r.commit = ranges.ReplicaID(hard.GetVote()), ranges.Index(hard.GetCommit())
+	}
+	// A commit index alone is not worth a record: the leader will repeat it.
+	// It does go into every record with entries, so that a replica that has one
+	// change of membership always knows that the one before it committed.
+	if rd.MustSync {
+		r.disk.needed = r.log.Append(r.hardState(), rd.Entries)
+	}
+	for _, e := range rd.Entries {
+		if e.GetType() == raftpb.EntryConfChangeV2 {
+			r.election.lastChange = ranges.Index(e.GetIndex())
+		}
+	}
+}
+
+func (r *Replica) changeRole(role raft.StateType) {
+	r.role = role
+	switch {
+	case role == raft.StateLeader && r.lead == nil && r.life == alive:
+		r.takeOffice()
+	case role != raft.StateLeader && r.lead != nil:
+		r.abdicate()
+	}
+}
+
+// afterSync holds m until all that the replica has appended so far is durable.
+func (r *Replica) afterSync(m heldMessage) {
+	if r.life != alive {
+		return
+	}
+	m.until = r.disk.needed
+	n := len(r.disk.held)
+	if m.until > r.node.Log.Synced() && (n == 0 || r.disk.held[n-1].until != m.until) {
+		r.node.AwaitSync(r, m.until)
+	}
+	r.disk.held = append(r.disk.held, m)
+}
+
+// Synced says that the log is durable as far as AwaitSync was told. What waited for
+// that leaves at once. While a range has a leader, that needs no Advance.
+func (r *Replica) Synced() {
+	if r.life == alive {
+		r.releaseSynced()
+	}
+	if r.life != alive || r.unled() {
+		r.schedule()
+	}
+}
+
+func (r *Replica) releaseSynced() {
+	held, synced := r.disk.held, r.node.Log.Synced()
+	n := 0
+	for ; n < len(held) && held[n].until <= synced; n++ {
+		switch m := held[n]; {
+		case m.raft == nil:
+			r.sendSeek(m.seek, m.term)
+		case ranges.ReplicaID(m.raft.GetTo()) == r.id:
+			r.step(m.raft)
+			if r.raft.HasReady() {
+				r.schedule()
+			}
+		default:
+			r.send(m.raft)
+		}
+	}
+	if n > 0 {
+		r.disk.held = dropFront(held, n)
+	}
+}
+
+// dropFront removes the first n items of a queue. An empty queue keeps a small
+// array, which most ranges will want again, but not one grown in a burst.
+func dropFront[T any](queue []T, n int) []T {
+	clear(queue[:n])
+	if n < len(queue) {
+		return queue[n:]
+	}
+	if cap(queue) > 4 {
+		return nil
+	}
+	return queue[:0]
+}
+
+// send addresses one of Raft's messages, and adds what Raft leaves out.
+func (r *Replica) send(m *raftpb.Message) {
+	to := ranges.ReplicaID(m.GetTo())
+	out := wire.Message{Kind: wire.KindRaft, Raft: m}
+	switch m.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		if r.lead != nil && !r.worthSending(m) {
+			return
+		}
+		out.Extra.Hold = r.hold
+		if f := r.followerIfLeading(to); f != nil {
+			out.Extra.Warm = r.awaitsWarmth(f)
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		out.Extra = wire.Extra{Hold: r.hold, Applied: r.state.Applied, Epoch: r.stamp(to, ranges.Term(m.GetTerm()))}
+		out.Extra.Warm = r.warmth.done.Load()
+	case raftpb.MsgVote, raftpb.MsgPreVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
+		out.Extra = r.commitHint()
+	}
+	r.sendTo(to, out)
+}
+
+func (r *Replica) sendTo(to ranges.ReplicaID, m wire.Message) {
+	if node, ok := r.nodeOf(to); ok && r.life == alive {
+		m.Range, m.From, m.To = r.Range(), r.id, to
+		r.node.Send(node, m)
+	}
+}
+
+// newMessage returns a message from r in its current term, as Raft would make it.
+func (r *Replica) newMessage(kind raftpb.MessageType, to ranges.ReplicaID) *raftpb.Message {
+	return &raftpb.Message{Type: kind.Enum(), From: new(uint64(r.id)), To: new(uint64(to)), Term: new(uint64(r.term))}
+}

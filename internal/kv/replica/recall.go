@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/machine"
+)
+
+// This file is the leader's part in a range's sessions: it keeps the range's clock,
+// says how old each write is, and chooses how long sessions are remembered. Replicas
+// forget only as the log tells them to, so that they stay equal.
+//
+// A forgotten write cannot apply again, for this reason. Between any two entries the
+// range's clock gains no more than real time does, and an attempt's age is no less than
+// the real time since the first attempt that may have applied. So the clock less the age
+// is no later than the clock was when that attempt applied, and the range refuses every
+// attempt from an unknown session that dates from before what it has forgotten.
+
+const (
+	// longRecall is how long a range remembers an idle session. It covers a client's
+	// retries, and the margins for drift that each node on their way adds to their age.
+	longRecall = wire.RetryWindow + 8*time.Second
+
+	// shortRecall replaces it while the node of any replica has too many sessions.
+	// It still covers an election.
+	shortRecall = 5 * time.Second
+)
+
+func (r *Replica) recall() time.Duration {
+	short := func(f follower) bool { return f.node.Live() && f.node.OverSessionBudget() }
+	if r.node.OverSessionBudget || slices.ContainsFunc(r.lead.followers, short) {
+		return shortRecall
+	}
+	return longRecall
+}
+
+// age returns no less than the real time from req.Since until now.
+func age(req *wire.Request, now clock.Time) time.Duration {
+	return clock.AtMost(max(now.Sub(req.Since), 0))
+}
+
+// takeElapsed returns how far an entry that is proposed at now advances the range's clock.
+// That is in whole milliseconds, with the rest left for the next entry, and allows for
+// this node's clock being 1% fast.
+func (r *Replica) takeElapsed(now clock.Time) time.Duration {
+	const localMillisecond = time.Millisecond + time.Millisecond/100
+	millis := max(now.Sub(r.clockedAt), 0) / localMillisecond
+	r.clockedAt = r.clockedAt.Add(millis * localMillisecond)
+	return millis * time.Millisecond
+}
+
+// noteClocked follows the applying of an entry that advanced the range's clock. If this
+// replica comes to lead, it counts on from here, which is later than the entry was proposed.
+// A leader that serves applies only its own entries, and has counted their time already.
+func (r *Replica) noteClocked() {
+	if r.lead == nil || !r.lead.serving {
+		r.clockedAt = r.node.Now()
+	}
+}
+
+// forgetIfIdle has a range that takes no writes drop all its sessions, by one empty batch
+// once the newest is due. A range that takes writes forgets as it applies them.
+//
+// It comes after the leader's other duties. While those have an earlier alarm, it sets none.
+func (r *Replica) forgetIfIdle() {
+	if r.sessionBytes > 0 && r.state.Applied == r.lead.last && r.due(r.clockedAt.Add(clock.AtMost(r.recall()))) {
+		r.propose(machine.AppendWrites(nil, r.timing(r.node.Now()), nil, nil, nil))
+	}
+}
+
+func (r *Replica) timing(now clock.Time) machine.Timing {
+	return machine.Timing{Elapsed: r.takeElapsed(now), Recall: r.recall()}
+}
+
+// countSessions sets this replica's share of Shared.SessionBytes.
+func (r *Replica) countSessions(bytes int64) {
+	if bytes != r.sessionBytes {
+		r.node.SessionBytes.Add(bytes - r.sessionBytes)
+		r.sessionBytes = bytes
+	}
+}

@@ -1,0 +1,281 @@
+package replica
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/disk/storage"
+	"github.com/drover-kv/drover/internal/kv/machine"
+)
+
+// A Replica is one incarnation of a range on a node. Installing a snapshot makes a
+// new one, so work that outlives its replica finds it closed.
+//
+// Invariants:
+//  1. log.Truncated ≤ state.Applied ≤ commit ≤ log.Last.
+//  2. term is Raft's term between calls, and no lower than state.Term.
+//  3. lease is set only while lead is, and is cleared before any message leaves
+//     that could help another replica to lead.
+type Replica struct {
+	node  *Node
+	id    ranges.ReplicaID
+	state *machine.State
+	log   *raftlog.Group
+	raft  *raft.RawNode
+	life  life
+
+	term   ranges.Term
+	vote   ranges.ReplicaID
+	commit ranges.Index
+	role   raft.StateType
+	hold   ranges.Index // Entries after this are kept for replicas that lack them.
+
+	shrankAt      ranges.Index // What had committed when a scan last found the range to have shrunk. See room.go.
+	replayThrough ranges.Index // What its log knew to have committed when it was opened.
+
+	timer timer
+
+	clockedAt    clock.Time // The range's clock has counted no time after this. See recall.go.
+	sessionBytes int64      // This replica's share of Shared.SessionBytes.
+
+	disk     diskWait
+	applying applying
+	promise  promise
+	election election
+	offers   []offer
+	copied   bool // Another replica has taken a snapshot from this one, or needed none.
+	// strangers are senders that joined the range after our descriptor.
+	strangers []ranges.Replica
+
+	lead            *leadership // Nil unless this replica leads.
+	noHandoverUntil clock.Time
+	untaken         ranges.ReplicaID // Was told to take over, and no leader has been heard since.
+	madeWay         ranges.ReplicaID // Stepped down for another to lead, and no leader has been heard since.
+	wasIgnored      bool             // Its last leadership ended because its followers ignored it.
+	reads, writes   callQueue
+
+	lease   atomic.Pointer[lease]
+	traffic traffic
+
+	warmth     warmth
+	owesWarmth bool // Its leader waits to hear that it is warm.
+}
+
+// A life is how far a replica is from its end. It only ever rises.
+type life uint8
+
+const (
+	alive   life = iota
+	removed      // Known to be removed: it only finishes applying.
+	spent        // It has applied all that it ever will.
+	closed
+)
+
+// Open starts a replica from its applied state, whether that was found at
+// start-up, split off or just installed. written is the batch that holds the
+// state, or zero if it is durable already.
+func Open(node *Node, state *machine.State, written storage.Seq) *Replica {
+	self, ok := state.Desc.On(node.ID)
+	if !ok {
+		panic(fmt.Sprintf("%v has no replica on %v", state.Desc, node.ID))
+	}
+	r := &Replica{node: node, id: self.ID, state: state, log: node.Log.Group(state.Desc.ID)}
+	r.timer = timer{deadline: clock.Never, alarm: clock.Never}
+	r.reconcileLog()
+	r.hold, r.replayThrough = r.log.Truncated(), r.commit
+	r.disk.needed = node.Log.Appended()
+	r.applying.durability.wrote(state.Applied, written, node.Engine.Durable())
+	r.election.lastChange = r.log.Last()
+	r.election.at = max(node.Now(), node.Peers.VotesFrom()).Add(r.turnToStand())
+	r.raft = newRawNode(r)
+	r.clockedAt = node.Clock()
+	r.countSessions(state.SessionBytes())
+	r.share(+1)
+	r.schedule()
+	return r
+}
+
+// Continues reports whether log can take over from a state of its own replica that has
+// applied the entry at index and term. However old that state is, it will do if no
+// entry is missing between it and the log.
+func Continues(log *raftlog.Group, index ranges.Index, term ranges.Term) bool {
+	if lost := log.Lost(); index < lost {
+		// An earlier entry with a later term shows that the lost one can never commit.
+		lostTerm, _ := log.Term(lost)
+		return term > lostTerm
+	}
+	return index >= log.Truncated()
+}
+
+// reconcileLog makes the log agree with the applied state. The two are on
+// different disks' schedules, so either may be ahead. A log that exists before its
+// replica does is one whose birth a crash undid: its vote and entries still count.
+func (r *Replica) reconcileLog() {
+	saved := r.log.State()
+	if saved.Replica > r.id || (saved.Replica == r.id && (saved.Removed || !Continues(r.log, r.state.Applied, r.state.AppliedTerm))) {
+		panic(fmt.Sprintf("%v at %d opened over log %+v, truncated at %d", r, r.state.Applied, saved, r.log.Truncated()))
+	}
+	ours := saved.Replica == r.id
+	if ours {
+		r.term, r.vote, r.commit = saved.Term, saved.Vote, saved.Commit
+	}
+	if r.term < r.state.Term {
+		r.term, r.vote = r.state.Term, 0
+	}
+	if term, ok := r.log.Term(r.state.Applied); ours && ok && term == r.state.AppliedTerm {
+		r.commit = max(r.commit, r.state.Applied)
+		r.log.Truncate(r.log.Lost())
+		if r.term > saved.Term {
+			r.log.Append(r.hardState(), nil) // The log must vouch for the term, should the data be lost.
+		}
+		return
+	}
+	// What follows a conflicting entry can never commit, so nothing is lost.
+	r.commit = r.state.Applied
+	r.log.Reset(r.hardState(), r.state.Applied, r.state.AppliedTerm)
+}
+
+func (r *Replica) hardState() raftlog.State {
+	return raftlog.State{Replica: r.id, Term: r.term, Vote: r.vote, Commit: r.commit}
+}
+
+// share tells liveness that this range does, or no longer does, tie this node to
+// those of its other replicas.
+func (r *Replica) share(delta int) {
+	for _, other := range r.state.Desc.Replicas {
+		if other.ID != r.id {
+			r.node.Peers.Share(other.Node, delta)
+		}
+	}
+}
+
+// ID returns the replica's ID.
+func (r *Replica) ID() ranges.ReplicaID { return r.id }
+
+// Range returns the range's ID.
+func (r *Replica) Range() ranges.RangeID { return r.state.Desc.ID }
+
+// Desc returns the applied descriptor.
+func (r *Replica) Desc() *ranges.Descriptor { return r.state.Desc }
+
+// Home returns where the replica's data is.
+func (r *Replica) Home() storage.Home { return r.state.Home }
+
+// Applied returns the last entry applied.
+func (r *Replica) Applied() ranges.Index { return r.state.Applied }
+
+// Committed returns the last entry known to have committed.
+func (r *Replica) Committed() ranges.Index { return r.commit }
+
+// Replaying reports whether the replica has yet to apply entries that its log knew to
+// have committed when it was opened.
+func (r *Replica) Replaying() bool { return r.life < spent && r.state.Applied < r.replayThrough }
+
+// Route returns the descriptor, and the leader if one is known.
+func (r *Replica) Route() ranges.Route {
+	route := ranges.Route{Desc: r.state.Desc}
+	switch {
+	case r.lead != nil:
+		route.Leader, route.Term = r.node.ID, r.term
+	case r.bound():
+		route.Leader, route.Term = r.promise.node.Node, r.promise.term
+	}
+	return route
+}
+
+func (r *Replica) standing() Standing {
+	switch {
+	case r.lead != nil:
+		return Leading
+	case r.bound():
+		return Following
+	}
+	return Unled
+}
+
+func (r *Replica) unled() bool { return r.standing() == Unled }
+
+func (r *Replica) String() string { return fmt.Sprintf("%v %v/%d", r.Range(), r.node.ID, r.id) }
+
+func (r *Replica) self() ranges.Replica {
+	self, _ := r.state.Desc.Replica(r.id)
+	return self
+}
+
+// Advance does all that is due. The host calls it after Schedule; a
+// call too many does no harm.
+func (r *Replica) Advance() {
+	r.timer.scheduled = false
+	if r.life == closed {
+		return
+	}
+	r.timer.advancing, r.timer.deadline = true, clock.Never
+	r.releaseSynced()
+	r.handleReady()
+	r.apply()
+	if r.life == alive {
+		if r.lead != nil {
+			r.rule()
+		} else {
+			r.follow()
+		}
+		r.expireCalls()
+		r.handleReady()
+	}
+	// A removed replica too: it is not retired until it has applied what committed.
+	if r.life < spent && r.raft.HasReady() {
+		r.schedule()
+	}
+	r.timer.advancing = false
+	r.setAlarm()
+}
+
+// Remove tells the replica that its removal has committed. From now on it neither
+// votes, leads nor serves. The host retires it once it is Retirable.
+func (r *Replica) Remove() {
+	if r.life != alive {
+		return
+	}
+	r.life = removed
+	r.stop()
+	r.node.Removed(r)
+}
+
+// Alive reports whether the replica has been neither removed nor closed.
+func (r *Replica) Alive() bool { return r.life == alive }
+
+// Retirable reports whether the replica's log and state may be given up. Until a
+// split that it knows of is applied and durable, they are the only way to bring
+// back the other parts after a crash, and those may have voted already.
+func (r *Replica) Retirable() bool {
+	if r.life < spent && r.state.Applied < r.commit {
+		return false
+	}
+	if r.node.Engine.Durable() < r.applying.lastSplit {
+		r.node.Engine.Flush()
+		return false
+	}
+	return true
+}
+
+// Close ends this incarnation. It leaves the log and the data alone.
+func (r *Replica) Close() {
+	r.life = closed
+	r.stop()
+	r.countSessions(0)
+	r.share(-1)
+}
+
+func (r *Replica) stop() {
+	if r.lead != nil {
+		r.abdicate()
+	}
+	r.refuseCalls(wire.WrongRange)
+	r.disk.held = nil
+}

@@ -1,0 +1,51 @@
+package replica
+
+import "github.com/drover-kv/drover/internal/base/ranges"
+
+// A full disk is treated like a failed one for as long as a majority has room: it
+// leads nothing and is sent nothing. Without such a majority the range takes only
+// deletes, which go to full disks too, out of their reserve. The system range is
+// small, and needed to move data off a full node, so it ignores all this.
+//
+// A full follower that was sent nothing would never learn of the deletes that could
+// free it. So once its range has shrunk it may catch up, on half of its reserve.
+
+func (r *Replica) full(f *follower) bool {
+	if f == nil {
+		return r.node.Settings.DiskFull && r.Range() != ranges.SystemRange
+	}
+	return f.node.Full() && r.Range() != ranges.SystemRange
+}
+
+func (r *Replica) majorityHasRoom() bool {
+	return r.state.Desc.Quorum(func(other ranges.Replica) bool {
+		f := r.lead.follower(other.ID)
+		return !r.full(f) && (f == nil || f.node.Live())
+	})
+}
+
+// hasRoom reports whether the range may take writes that add data.
+func (r *Replica) hasRoom() bool { return !r.full(nil) && r.majorityHasRoom() }
+
+// spare reports whether f is full, and is sent nothing because the range can do without it.
+func (r *Replica) spare(f *follower) bool { return r.full(f) && !r.gainsRoom(f) && r.majorityHasRoom() }
+
+// gainsRoom reports whether f is full, and should catch up for the sake of the deletes that it lacks.
+func (r *Replica) gainsRoom(f *follower) bool {
+	return r.full(f) && f.match < r.shrankAt && !f.node.LowReserve()
+}
+
+// awaitsRoom reports whether this full leader's successor would have to wait, serving
+// nothing, for a follower with room to catch up.
+func (r *Replica) awaitsRoom() bool {
+	return r.full(nil) && r.majorityHasRoom() && !r.state.Desc.Quorum(func(other ranges.Replica) bool {
+		f := r.lead.follower(other.ID)
+		return !r.full(f) && r.caughtUp(f)
+	})
+}
+
+// leaveFullDisk reports whether writes should wait for a leader that has room. That
+// one may also reach a majority with room where this one does not.
+func (r *Replica) leaveFullDisk() bool {
+	return r.full(nil) && (r.lead.handover.phase != none || r.handOverToAny(0))
+}

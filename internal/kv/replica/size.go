@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"math"
+
+	"github.com/drover-kv/drover/internal/kv/machine"
+)
+
+// sizeLimit returns the size above which the range splits.
+func (r *Replica) sizeLimit() int64 {
+	if limit := r.node.Settings.RangeBytes; limit > 0 && r.splitsItself() {
+		return limit
+	}
+	return math.MaxInt64
+}
+
+// watchSize asks for a scan if the size is in doubt, or if the range may be too
+// large: the same scan finds where to cut it.
+func (r *Replica) watchSize() {
+	l, size := r.lead, &r.state.Size
+	if l.meter.scanning || l.split != nil {
+		return
+	}
+	stale := size.Stale() && (!size.Steady(r.sizeLimit()) || r.due(l.meter.restUntil))
+	// The first comparison only spares most calls the second, which searches KeepWhole.
+	if stale || (size.Bytes() > r.node.Settings.RangeBytes && size.Bytes() > r.sizeLimit() && size.Keys() != 1) {
+		l.meter.scanning = true
+		r.node.WantScan(r)
+	}
+}
+
+// Scan returns the work that WantScan asked for, if it is still wanted, and what to
+// do back on the replica's goroutine.
+func (r *Replica) Scan() (work func() error, done func(), wanted bool) {
+	l := r.lead
+	if l == nil || !l.meter.scanning {
+		return nil, nil, false
+	}
+	engine, space, span := r.node.Engine, r.state.Home.Space, r.state.Desc.Span
+	found := machine.Measured{End: span.End, Mark: r.state.Size.Mark()}
+	cutter := cutter{limit: r.sizeLimit()}
+	work = func() error {
+		return engine.Measure(space, span, func(key []byte, valueBytes int) bool {
+			found.Keys++
+			found.Bytes += int64(len(key) + valueBytes)
+			cutter.add(key, int64(len(key)+valueBytes))
+			return true
+		})
+	}
+	done = func() {
+		if r.mayPropose() != nil || r.lead != l {
+			l.meter.scanning = false
+			return
+		}
+		r.propose(found.Encode())
+		if found.Bytes > cutter.limit && r.splitsItself() {
+			_ = r.requestSplit(&splitRequest{keys: cutter.finish(), reason: "size"}) // If not now, after the next scan.
+		}
+	}
+	return work, done, true
+}
+
+func (r *Replica) applyMeasured(c machine.Measured) {
+	before := r.state.Size
+	r.state.Measured(c)
+	if r.state.Size.ShrankFrom(before) {
+		r.shrankAt = r.commit
+	}
+	if r.lead != nil {
+		m := &r.lead.meter
+		m.scanning, m.rest = false, before.Rest(c, m.rest)
+		m.restUntil = r.node.Now().Add(m.rest)
+		r.reportLoad()
+	}
+}
+
+// A cutter finds keys that divide a range into parts of half the limit.
+type cutter struct {
+	limit, part int64
+	keys        []string
+}
+
+func (c *cutter) add(key []byte, bytes int64) {
+	if c.part > 0 && c.part+bytes > c.limit/2 && len(c.keys) < MaxSplitKeys {
+		c.keys, c.part = append(c.keys, string(key)), 0
+	}
+	c.part += bytes
+}
+
+// finish leaves a small remainder with the part before it.
+func (c *cutter) finish() []string {
+	if len(c.keys) > 1 && c.part < c.limit/4 {
+		return c.keys[:len(c.keys)-1]
+	}
+	return c.keys
+}

@@ -1,0 +1,201 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/storage"
+	"github.com/drover-kv/drover/internal/kv/machine"
+)
+
+// A snapshot is a copy of applied state, and so of committed entries only. It is
+// therefore true whoever sends it and whenever it arrives, and needs no leader: a
+// voter that missed a split can be seeded by the very candidate that needs its
+// vote. Raft never sees it. The receiver starts a new Replica from it, which the
+// leader's next probe finds to be further along.
+
+// offerRest is the pause between two offers to the same replica.
+const offerRest = 200 * time.Millisecond
+
+// An offer is a snapshot that is under way, or has only just ended.
+type offer struct {
+	to   ranges.ReplicaID
+	ends clock.Time // Never while it is under way.
+}
+
+// offering reports whether a snapshot for replica to is under way.
+func (r *Replica) offering(to ranges.ReplicaID) bool {
+	return slices.Contains(r.offers, offer{to: to, ends: clock.Never})
+}
+
+// heardAbsent answers a replica that has no data. If that one has kept its log, a
+// snapshot must reach the start of it, which hint names as committed.
+func (r *Replica) heardAbsent(id ranges.ReplicaID, hint wire.Extra) {
+	r.handleReady()
+	r.releaseFrom(id, hint.Term) // It has restarted, and so leads no term that its log knows of.
+	if r.lead != nil && hint.Commit > r.commit {
+		r.stepDown() // It might never find a majority with data to tell it that.
+	}
+	r.adoptCommit(id, hint)
+	if hasLog := hint.Term != 0; hasLog && r.unled() {
+		// Even what this replica takes for a learner may have become a voter that the range needs.
+		r.makeOffer(id, ranges.Rescue)
+	} else {
+		r.offerSnapshot(id)
+	}
+}
+
+// offerSnapshot offers a snapshot to replica id, unless that is for another replica to do.
+func (r *Replica) offerSnapshot(id ranges.ReplicaID) {
+	d := r.state.Desc
+	to, isMember := d.Replica(id)
+	if !isMember || (to.Role == ranges.Learner && (r.lead == nil || id != d.Move.Target)) {
+		return
+	}
+	r.makeOffer(id, r.snapshotPriority(to))
+}
+
+// makeOffer offers a snapshot to a member that has not just been offered one.
+func (r *Replica) makeOffer(id ranges.ReplicaID, priority ranges.Priority) {
+	r.offers = slices.DeleteFunc(r.offers, func(o offer) bool { return o.ends <= r.node.Now() })
+	d := r.state.Desc
+	to, isMember := d.Replica(id)
+	if !isMember || slices.ContainsFunc(r.offers, func(o offer) bool { return o.to == id }) {
+		return
+	}
+	r.offers = append(r.offers, offer{to: id, ends: clock.Never})
+	r.node.Offer(wire.Offer{
+		Desc: d, From: r.self(), To: to, Applied: r.state.Applied, AppliedTerm: r.state.AppliedTerm,
+		Bytes: r.state.Size.Credible(), Priority: priority,
+	})
+}
+
+// snapshotPriority returns how urgently a replica needs a snapshot now.
+//
+// One that has to arrive is not paced again after the range's writes have outrun it. It
+// would fail in the same way for ever. Nor would the pace save anything: the log that is
+// written meanwhile has to be sent too, and that is not paced.
+func (r *Replica) snapshotPriority(to ranges.Replica) ranges.Priority {
+	priority := ranges.Repair // A voter without data is a copy short.
+	if to.Role == ranges.Learner {
+		priority = r.state.Desc.Move.Priority
+	} else if !r.majorityWithout(to) {
+		return ranges.Rescue
+	}
+	f := r.followerIfLeading(to.ID)
+	if f != nil && f.outrun && priority >= ranges.Drain {
+		return ranges.Rescue
+	}
+	if f != nil && to.Role != ranges.Learner && r.gainsRoom(f) {
+		return ranges.Rescue // A full disk takes no other kind.
+	}
+	return priority
+}
+
+func (r *Replica) followerIfLeading(id ranges.ReplicaID) *follower {
+	if r.lead == nil {
+		return nil
+	}
+	return r.lead.follower(id)
+}
+
+// majorityWithout reports whether the range could commit writes without a replica.
+func (r *Replica) majorityWithout(absent ranges.Replica) bool {
+	absentHasRoom := !r.node.Peers.Peer(absent.Node).Full()
+	return r.state.Desc.Quorum(func(other ranges.Replica) bool {
+		if other.ID == r.id || other.ID == absent.ID {
+			return other.ID != absent.ID
+		}
+		peer := r.node.Peers.Peer(other.Node)
+		return peer.Live() && !peer.Stalled() && !(peer.Full() && absentHasRoom) && !r.offering(other.ID)
+	})
+}
+
+// SnapshotProgress notes that o is getting on, and reports whether it still should.
+// A paced snapshot that has become a rescue should not: it is offered again as one.
+func (r *Replica) SnapshotProgress(o wire.Offer) bool {
+	to, isMember := r.state.Desc.Replica(o.To.ID)
+	if !isMember || r.life != alive {
+		return false
+	}
+	if f := r.followerIfLeading(to.ID); f != nil {
+		if to.ID == r.state.Desc.Move.Target {
+			r.lead.move.progressAt = r.node.Now()
+		}
+		has := max(f.snapshotAt, f.match)
+		if f.snapshotAt != 0 && (has < r.log.Truncated() || r.pinsTooMuch(has)) {
+			f.outrun = true
+		}
+	}
+	return o.Priority == ranges.Rescue || r.snapshotPriority(to) != ranges.Rescue
+}
+
+// Alone reports whether this may be the only replica that a split has yet produced.
+func (r *Replica) Alone() bool { return r.life == alive && r.state.Newborn() && !r.copied }
+
+// Seed offers a snapshot to the replica on node, and reports whether there is one.
+func (r *Replica) Seed(node ranges.NodeID) bool {
+	to, isMember := r.state.Desc.On(node)
+	r.offerSnapshot(to.ID)
+	return isMember
+}
+
+// OpenSnapshot freezes the applied state for o.
+//
+// A snapshot carries its receiver past a split without giving it the other parts.
+// With that receiver the range could go on to drop the third replica, which has the
+// split in its log but has not heard that it committed, and so leave the parts with
+// one copy. Hence the parts go first.
+func (r *Replica) OpenSnapshot(o wire.Offer) ([]storage.Record, storage.View, bool) {
+	if !r.SnapshotProgress(o) || (!r.state.Newborn() && r.node.SeedParts(r, o.To.Node)) {
+		return nil, nil, false
+	}
+	if f := r.followerIfLeading(o.To.ID); f != nil {
+		f.snapshotAt = r.state.Applied
+	}
+	return r.state.Records(), r.node.Engine.CachedView(r.state.Home.Space, r.state.Desc.Span), true
+}
+
+// SnapshotEnded notes the end of o, good or bad. A replica that still needs a
+// snapshot will say so when it is next probed.
+func (r *Replica) SnapshotEnded(o wire.Offer, err error) {
+	if i := slices.Index(r.offers, offer{to: o.To.ID, ends: clock.Never}); i >= 0 {
+		r.offers[i].ends = r.node.Now().Add(offerRest)
+	}
+	r.copied = r.copied || err == nil
+	r.schedule()
+	if r.lead == nil {
+		if r.election.tries > 0 {
+			r.election.restart() // The receiver can vote now, or must be asked again.
+		}
+		return
+	}
+	if o.To.ID == r.state.Desc.Move.Target {
+		r.lead.move.snapshotErr = err
+	}
+	if f := r.lead.follower(o.To.ID); f != nil {
+		f.snapshotAt, f.outrun = 0, f.outrun && err != nil
+	}
+	r.recheck(o.To.ID)
+}
+
+// CheckRecords reports whether records are a state that o could have promised.
+func CheckRecords(o wire.Offer, records []storage.Record) error {
+	state, err := machine.Load(storage.Home{Range: o.Desc.ID}, records)
+	if err != nil {
+		return err
+	}
+	if to, ok := state.Desc.On(o.To.Node); !ok || to.ID != o.To.ID || state.Applied < o.Applied {
+		return errors.New("the snapshot is not the one that was offered")
+	}
+	return nil
+}
+
+// Succeed takes over the promise of the incarnation that a snapshot has replaced.
+func (r *Replica) Succeed(previous *Replica) {
+	r.promise, r.hold = previous.promise, max(r.hold, previous.hold)
+}

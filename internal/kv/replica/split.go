@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/storage"
+	"github.com/drover-kv/drover/internal/kv/machine"
+)
+
+const (
+	// MaxSplitKeys is how many cuts one entry may make.
+	MaxSplitKeys = 256
+
+	// splitPatience is how long a split waits for a follower that lags. If that
+	// one falls back on a snapshot, it will need one for every part.
+	splitPatience = time.Second
+)
+
+type splitRequest struct {
+	keys   []string
+	reason string
+	done   func([]*ranges.Descriptor, error)
+	at     clock.Time
+	index  ranges.Index // Zero until it is proposed.
+}
+
+func (s *splitRequest) finish(parts []*ranges.Descriptor, err error) {
+	if s.done != nil {
+		s.done(parts, err)
+	}
+}
+
+// Split cuts the range at keys, and calls done, if it is not nil, with the parts.
+// After ErrNotLeader the split may yet happen.
+func (r *Replica) Split(keys []string, done func([]*ranges.Descriptor, error)) {
+	s := &splitRequest{keys: keys, reason: "requested", done: done}
+	err := r.mayPropose()
+	if err == nil {
+		err = r.requestSplit(s)
+	}
+	if err != nil {
+		s.finish(nil, err)
+	}
+}
+
+func (r *Replica) requestSplit(s *splitRequest) error {
+	if r.lead.split != nil || r.changing() || r.state.Desc.Move.Active() {
+		return ErrBusy
+	}
+	if len(s.keys) == 0 || len(s.keys) > MaxSplitKeys {
+		return fmt.Errorf("a split takes 1 to %d keys", MaxSplitKeys)
+	}
+	if _, err := r.state.Desc.Split(s.keys, 1); err != nil {
+		return err
+	}
+	s.at = r.node.Now()
+	r.lead.split = s
+	r.schedule()
+	return nil
+}
+
+// splitsItself reports whether the range may split without being asked to.
+func (r *Replica) splitsItself() bool {
+	return r.Range() != ranges.SystemRange && !r.state.Desc.Move.Active() &&
+		!slices.Contains(r.node.Settings.KeepWhole, r.Range())
+}
+
+func (r *Replica) driveSplit() {
+	l := r.lead
+	s := l.split
+	if s == nil || s.index != 0 {
+		return
+	}
+	for i := range l.followers {
+		if f := &l.followers[i]; f.node.Fit() && !r.caughtUp(f) && !r.due(s.at.Add(splitPatience)) {
+			return
+		}
+	}
+	firstID, ok := r.node.NewRangeIDs(len(s.keys))
+	if !ok {
+		l.split = nil
+		s.finish(nil, ErrBusy)
+		return
+	}
+	split := machine.Split{Generation: r.state.Desc.Generation, FirstID: firstID, Elapsed: r.takeElapsed(r.node.Now()), Keys: s.keys}
+	s.index = r.propose(split.Encode())
+	l.change, l.urgent = s.index, s.index
+	r.publishLease()
+}
+
+func (r *Replica) applySplit(c machine.Split) {
+	var batch storage.Batch
+	r.noteClocked()
+	parts := r.state.Split(c, &batch)
+	r.applying.lastSplit = r.store(&batch)
+	// The parts will vote before that batch is durable. This record precedes their
+	// votes in the log, so after a crash we know to apply the split again.
+	r.log.Append(r.hardState(), nil)
+
+	descs := []*ranges.Descriptor{r.state.Desc}
+	for _, part := range parts {
+		descs = append(descs, part.Desc)
+		r.node.Born(part, r.applying.lastSplit, r.standing())
+	}
+	if r.unled() {
+		r.node.Rerouted(r)
+	}
+	event := r.Event(DidSplit)
+	if l := r.lead; l != nil {
+		s := l.split
+		l.split = nil
+		r.splitMeter(len(descs))
+		r.publishLease()
+		r.node.Rerouted(r)
+		if s != nil {
+			event.Reason = s.reason
+			s.finish(descs, nil)
+		}
+	}
+	r.node.Notify(event)
+}

@@ -1,0 +1,58 @@
+package replica
+
+import "github.com/drover-kv/drover/internal/base/clock"
+
+// A timer decides when a replica advances next. It is the only timer there is: every duty
+// asks for its deadline again in every Advance, so one that nobody repeats is dropped.
+// Most deadlines are for a loss that does not happen, and so never cause an Advance.
+//
+// Invariant: outside Advance, alarm ≤ deadline.
+type timer struct {
+	scheduled bool // The host has been asked for an Advance.
+	advancing bool
+	deadline  clock.Time // The earliest that was asked for since the last Advance began.
+	alarm     clock.Time // When the host will next call Ring.
+}
+
+// Wake has Advance called soon.
+func (r *Replica) Wake() { r.schedule() }
+
+func (r *Replica) schedule() {
+	if !r.timer.scheduled {
+		r.timer.scheduled = true
+		r.node.Schedule(r)
+	}
+}
+
+// due reports whether t has come, and if not, sees that Advance runs when it has.
+func (r *Replica) due(t clock.Time) bool {
+	if t <= r.node.Now() {
+		return true
+	}
+	r.timer.deadline = min(r.timer.deadline, t)
+	if !r.timer.advancing {
+		r.setAlarm()
+	}
+	return false
+}
+
+func (r *Replica) setAlarm() {
+	if t := &r.timer; t.deadline < t.alarm {
+		t.alarm = t.deadline
+		r.node.RingAt(r, t.alarm)
+	}
+}
+
+// Ring says that a time which was passed to RingAt has come.
+func (r *Replica) Ring() {
+	t, now := &r.timer, r.node.Now()
+	if t.alarm > now {
+		return // An earlier alarm has replaced this one.
+	}
+	t.alarm = clock.Never
+	if t.deadline <= now {
+		r.schedule()
+	} else {
+		r.setAlarm()
+	}
+}

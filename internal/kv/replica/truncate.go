@@ -1,0 +1,52 @@
+package replica
+
+import (
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/storage"
+)
+
+// durability works out how much of what a replica applied would survive a crash.
+// It remembers two batches rather than all, and so may lag by one flush.
+type durability struct {
+	safe            ranges.Index
+	awaited, latest storedBatch
+}
+
+type storedBatch struct {
+	index ranges.Index
+	seq   storage.Seq
+}
+
+func (d *durability) wrote(index ranges.Index, seq, durable storage.Seq) {
+	d.through(durable)
+	d.latest = storedBatch{index, seq}
+	if d.awaited.seq <= durable {
+		d.awaited = d.latest
+	}
+}
+
+func (d *durability) through(durable storage.Seq) ranges.Index {
+	if d.awaited.seq <= durable {
+		d.safe, d.awaited = d.awaited.index, d.latest
+	}
+	if d.latest.seq <= durable {
+		d.safe = d.latest.index
+	}
+	return d.safe
+}
+
+// TruncateThrough returns the last entry that the log may drop, and whether a flush
+// of storage would raise it.
+//
+// Entries that some replica lacks are kept, by every replica since any may lead
+// next. That is what lets a learner go on from its snapshot, however hot the range,
+// and a restarted node do without one. Only force, when the node's log has reached
+// its limit, overrides it.
+func (r *Replica) TruncateThrough(force bool) (through ranges.Index, wantsFlush bool) {
+	unneeded := r.state.Applied
+	if !force {
+		unneeded = min(unneeded, r.hold)
+	}
+	safe := r.applying.durability.through(r.node.Engine.Durable())
+	return min(unneeded, safe), safe < unneeded
+}

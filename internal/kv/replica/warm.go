@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"sync/atomic"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/storage"
+)
+
+// Only a leader serves reads, so a follower has little of its range in memory. A leader that
+// is in no hurry therefore asks its successor to cache the range, and goes on serving until
+// that is done. Storage caches one range after another, on a small share of the node's time.
+// So a node gets leaders at the pace at which it gets ready for them, whatever the reason
+// that it had too few. See journal/restarts.md.
+
+// warmth is how far a replica has got with caching its range. Any goroutine may use it.
+type warmth struct {
+	begun, done atomic.Bool
+}
+
+// warmUp has storage cache the range, once in the replica's life. Any goroutine may call it.
+func (r *Replica) warmUp(space storage.Space, span ranges.Span) {
+	if !r.warmth.begun.Swap(true) {
+		r.node.Engine.Warm(space, span, func() {
+			r.warmth.done.Store(true)
+			r.node.Touched(r)
+		})
+	}
+}
+
+// CameWarm says that the range was cached as its snapshot arrived.
+func (r *Replica) CameWarm() {
+	r.warmth.begun.Store(true)
+	r.warmth.done.Store(true)
+}
+
+// prepareToLead follows the leader's word that this replica is its successor.
+func (r *Replica) prepareToLead() {
+	r.owesWarmth = !r.warmth.done.Load()
+	r.warmUp(r.state.Home.Space, r.state.Desc.Span)
+}
+
+// reportWarmth tells a leader that waits for it that the range is cached.
+func (r *Replica) reportWarmth() {
+	if r.owesWarmth && r.warmth.done.Load() {
+		r.owesWarmth = false
+		r.checkLeader()
+	}
+}
+
+// awaitsWarmth reports whether f is the successor, and is worth waiting for until it is warm.
+func (r *Replica) awaitsWarmth(f *follower) bool {
+	l := r.lead
+	if l.handover.phase != preparing || l.handover.to != f.id || f.warm {
+		return false
+	}
+	isRead := l.meter.now.readsPerS > 0 || r.traffic.reads.Load() > 0
+	hurried := r.node.Hurried || r.state.Desc.Joint() || r.full(nil) || r.node.Peers.Abstains(r.node.Now())
+	return isRead && !hurried
+}

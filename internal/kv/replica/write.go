@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/machine"
+)
+
+const (
+	// maxEntryBytes ends a batch of writes. The write that crosses it is included.
+	maxEntryBytes = 256 << 10
+
+	// maxUnappliedBytes bounds the log of a leader whose followers take nothing.
+	maxUnappliedBytes = 32 << 20
+
+	// proposalPatience is how long a write may be in the log before its client is
+	// told that the outcome is unknown.
+	proposalPatience = 3 * time.Second
+)
+
+// A proposal is an entry of this term whose clients are waiting. A leader keeps
+// them in order of index, so only the first can be the next to apply.
+type proposal struct {
+	index ranges.Index
+	at    clock.Time
+	calls []call // One for each write of the entry, in order.
+}
+
+// proposeWrites packs the waiting writes into as few entries as it can.
+func (r *Replica) proposeWrites() {
+	if len(r.writes.calls) > 0 && r.leaveFullDisk() {
+		return
+	}
+	for q := &r.writes; len(q.calls) > 0; {
+		known, ready := r.lookAhead()
+		if !ready {
+			return
+		}
+		calls := q.calls[:0] // The proposal takes over their part of the queue's array.
+		n, bytes := 0, 0
+		for ; n < len(q.calls) && bytes < maxEntryBytes; n++ {
+			if c := q.calls[n]; r.admit(c) {
+				calls = append(calls, c)
+				bytes += machine.WriteBytes(c.req)
+			}
+		}
+		if q.calls = q.calls[n:]; len(q.calls) == 0 {
+			q.calls = nil
+		}
+		if len(calls) > 0 {
+			r.proposeBatch(calls, known)
+		}
+	}
+}
+
+// admit refuses a write that must not enter the log, and reports whether it may. A write
+// whose key has left the range while it waited may: applying it gives the right answer.
+func (r *Replica) admit(c call) bool {
+	var code wire.Code
+	switch op := c.req.Op; {
+	case c.req.Deadline < r.node.Now():
+		code = wire.Expired
+	case op != wire.Delete && op != wire.DeleteIfPresent && op != wire.OrderedGet && !r.hasRoom():
+		code = wire.DiskFull
+	case r.log.BytesAfter(r.state.Applied) > maxUnappliedBytes || r.node.Engine.Backlog() > maxBacklogBytes:
+		code = wire.Overloaded
+	default:
+		return true
+	}
+	r.refuse(c, code)
+	return false
+}
+
+func (r *Replica) proposeBatch(calls []call, known machine.Values) {
+	l, now := r.lead, r.node.Now()
+	requests := r.node.requests[:0]
+	for _, c := range calls {
+		requests = append(requests, c.req)
+		r.traffic.offer(c.req.Key)
+	}
+	ageNow := func(req *wire.Request) time.Duration { return age(req, now) }
+	payload := machine.AppendWrites(r.node.payload, r.timing(now), requests, ageNow, known)
+	index := r.propose(payload)
+	if cap(payload) <= maxEntryBytes {
+		r.node.payload = payload[:0]
+	}
+	clear(requests)
+	r.node.requests = requests
+
+	l.meter.writes += int64(len(calls))
+	l.proposals = append(l.proposals, proposal{index: index, at: now, calls: calls})
+	r.due(l.proposals[0].at.Add(proposalPatience))
+}
+
+// claim returns the calls that wait for entry index, if this replica proposed it.
+func (r *Replica) claim(index ranges.Index) []call {
+	l := r.lead
+	if l == nil || len(l.proposals) == 0 || l.proposals[0].index != index {
+		return nil
+	}
+	calls := l.proposals[0].calls
+	r.node.Peers.Commits.Note(r.node.Now().Sub(l.proposals[0].at))
+	l.proposals = dropFront(l.proposals, 1)
+	return calls
+}
+
+func (r *Replica) expireProposals() {
+	for l := r.lead; len(l.proposals) > 0 && r.due(l.proposals[0].at.Add(proposalPatience)); {
+		r.giveUp(l.proposals[0])
+		l.proposals = dropFront(l.proposals, 1)
+	}
+}
+
+func (r *Replica) giveUp(p proposal) {
+	for _, c := range p.calls {
+		r.answer(c, wire.Response{Code: wire.Unknown})
+	}
+}

@@ -1,0 +1,58 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// A node that returns lacks entries of every range, and Raft limits only what each range has in
+// flight. Sent all at once, they would hold up the loop, and with it the ranges that serve
+// clients. So the reads for one peer take turns, and wait while its connection is behind.
+
+const (
+	backlogReadsAtOnce = 2
+	maxBacklogUnsent   = 256 << 10 // About one message of entries.
+	backlogRetry       = time.Millisecond
+)
+
+// A backlog is the reads of the log that one peer is waiting for.
+type backlog struct {
+	peer    ranges.NodeID
+	waiting []backlogRead
+	running int
+}
+
+type backlogRead struct{ work, done func() }
+
+func (s *Store) readBacklog(peer ranges.NodeID, read backlogRead) {
+	i := slices.IndexFunc(s.backlogs, func(b *backlog) bool { return b.peer == peer })
+	if i < 0 {
+		i, s.backlogs = len(s.backlogs), append(s.backlogs, &backlog{peer: peer})
+	}
+	s.backlogs[i].waiting = append(s.backlogs[i].waiting, read)
+}
+
+// tendBacklogs starts the reads whose turn has come. A peer that has gone silent holds up
+// none, since another follower may need the same entries.
+func (s *Store) tendBacklogs(now clock.Time) (next clock.Time) {
+	next = clock.Never
+	for _, b := range s.backlogs {
+		if s.env.Unsent(b.peer) > maxBacklogUnsent && s.node.Peers.Peer(b.peer).Live() {
+			next = now.Add(backlogRetry)
+			continue
+		}
+		for ; b.running < backlogReadsAtOnce && len(b.waiting) > 0; b.running++ {
+			read := b.waiting[0]
+			b.waiting[0], b.waiting = backlogRead{}, b.waiting[1:]
+			s.read(func() error { read.work(); return nil }, func() {
+				b.running--
+				read.done()
+			})
+		}
+	}
+	s.backlogs = slices.DeleteFunc(s.backlogs, func(b *backlog) bool { return b.running+len(b.waiting) == 0 })
+	return next
+}

@@ -1,0 +1,240 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/rand/v2"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/disk/storage"
+	"github.com/drover-kv/drover/internal/disk/storage/memengine"
+	"github.com/drover-kv/drover/internal/kv/replica"
+)
+
+// BenchmarkWrite measures what a write costs the event loops of its three replicas together:
+// the store, Raft, the log and the encoding of messages, but no sockets, disk or storage.
+// The time includes the garbage collector's.
+func BenchmarkWrite(b *testing.B) {
+	for _, c := range []struct {
+		name             string
+		op               wire.Op
+		ranges, perRound int
+	}{
+		{"cold", wire.Put, 8750, 12}, // One write to an entry, and nothing in the CPU's caches.
+		{"conditional", wire.PutIfAbsent, 8750, 12},
+		{"hot", wire.Put, 1, 10}, // Ten writes to an entry.
+		{"alone", wire.Put, 1, 1},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			t := newTrio(b, c.ranges)
+			t.write(c.op, 150_000, c.perRound)
+			b.ReportAllocs()
+			b.ResetTimer()
+			cpu, messages := processTime(), t.messages
+			t.write(c.op, b.N, c.perRound)
+			b.ReportMetric(float64(processTime()-cpu)/float64(b.N), "cpu-ns/op")
+			b.ReportMetric(float64(t.messages-messages)/float64(b.N), "msgs/op")
+		})
+	}
+}
+
+func processTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// A trio is three stores that share all their ranges, and take rounds in simulated time.
+type trio struct {
+	testing.TB
+	now      clock.Time
+	members  []*member
+	rand     *rand.Rand
+	leaders  []*member // By range, from ranges.FirstRange.
+	messages int
+
+	idle    []*benchWrite
+	pending int
+	writes  uint64
+}
+
+// A member is the world of one store of a trio.
+type member struct {
+	Env // What it never needs is left nil.
+	nullEngine
+	trio  *trio
+	id    ranges.NodeID
+	store *Store
+	mail  [4][]byte // By sender.
+	jobs  []func()
+}
+
+// A benchWrite is a request that is used again once it is answered.
+type benchWrite struct {
+	wire.Request
+	key   [16]byte
+	reply func(wire.Response)
+}
+
+func newTrio(tb testing.TB, count int) *trio {
+	t := &trio{TB: tb, now: clock.Time(time.Hour), rand: rand.New(rand.NewPCG(1, 1)), leaders: make([]*member, count)}
+	for id := range ranges.NodeID(3) {
+		m := &member{trio: t, id: id + 1, nullEngine: nullEngine{Engine: memengine.New()}}
+		for i := range count {
+			desc := ranges.Founding(ranges.FirstRange+ranges.RangeID(i), 1, 2, 3)
+			desc.Span = ranges.Span{Start: string(binary.BigEndian.AppendUint64(nil, uint64(i))), End: string(binary.BigEndian.AppendUint64(nil, uint64(i+1)))}
+			t.must(Found(m.Engine, desc))
+		}
+		log, err := raftlog.Open(plainFS{}, raftlog.Options{RetentionBytes: 64 << 20})
+		t.must(err)
+		m.store, err = Open(Config{Node: m.id, Boot: 1, Rand: rand.New(rand.NewPCG(uint64(id), 1))}, m, log, m)
+		t.must(err)
+		t.members = append(t.members, m)
+	}
+	for range 10_000 {
+		t.round()
+	}
+	runtime.GC()
+	return t
+}
+
+func (t *trio) must(err error) {
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// write makes n writes of 1 KB to random ranges, and returns when all have succeeded.
+func (t *trio) write(op wire.Op, n, perRound int) {
+	for ; n > 0 || t.pending > 0; t.round() {
+		for range min(n, perRound) {
+			t.submit(op, t.rand.IntN(len(t.leaders)))
+			n--
+		}
+	}
+}
+
+var benchValue = make([]byte, 1024)
+
+func (t *trio) submit(op wire.Op, i int) {
+	if len(t.idle) == 0 {
+		w := &benchWrite{}
+		w.reply = func(resp wire.Response) {
+			if resp.Code != wire.OK {
+				t.Fatalf("a write got %+v", resp)
+			}
+			t.idle, t.pending = append(t.idle, w), t.pending-1
+		}
+		t.idle = append(t.idle, w)
+	}
+	w := t.idle[len(t.idle)-1]
+	t.idle, t.pending = t.idle[:len(t.idle)-1], t.pending+1
+	binary.BigEndian.PutUint64(w.key[:], uint64(i))
+	binary.BigEndian.PutUint64(w.key[8:], t.rand.Uint64())
+	w.Op, w.Range, w.Key, w.Value = op, ranges.FirstRange+ranges.RangeID(i), w.key[:], benchValue
+	t.writes++
+	w.ID = wire.WriteID{Session: wire.SessionID(1 + t.rand.IntN(4)), Seq: t.writes}
+	w.Since, w.Deadline = t.now, clock.Never
+	t.leaders[i].store.Submit(&w.Request, w.reply)
+}
+
+func (t *trio) round() {
+	t.now = t.now.Add(500 * time.Microsecond)
+	for _, m := range t.members {
+		for _, done := range m.jobs {
+			done()
+		}
+		m.jobs = emptied(m.jobs)
+		for from, mail := range m.mail {
+			for r := codec.NewReader(mail); r.More(); t.messages++ {
+				msg := wire.ReadMessage(r)
+				m.store.Receive(ranges.NodeID(from), &msg)
+			}
+			m.mail[from] = mail[:0]
+		}
+		m.store.Turn()
+	}
+}
+
+func (m *member) Now() clock.Time { return m.trio.now }
+
+func (m *member) Notify(e replica.Event) {
+	if e.Kind == replica.Elected {
+		m.trio.leaders[e.Desc.ID-ranges.FirstRange] = m
+	}
+}
+
+func (m *member) Send(to ranges.NodeID, msg *wire.Message) {
+	mail := &m.trio.members[to-1].mail[m.id]
+	*mail = msg.Append(*mail)
+}
+
+func (*member) Spread(tasks, _ int, do func(int)) {
+	for task := range tasks {
+		do(task)
+	}
+}
+
+func (m *member) Run(_ Job, work func() error, done func()) {
+	m.trio.must(work())
+	m.jobs = append(m.jobs, done)
+}
+
+func (m *member) WriteLog(job Job, batch *raftlog.Batch, done func()) {
+	m.Run(job, batch.Write, done)
+}
+
+// A nullEngine forgets all that is written, and calls it durable.
+type nullEngine struct {
+	storage.Engine
+	written storage.Seq
+}
+
+func (e *nullEngine) Write(*storage.Batch) storage.Seq { e.written++; return e.written }
+func (e *nullEngine) Durable() storage.Seq             { return e.written }
+func (*nullEngine) Backlog() int64                     { return 0 }
+func (*nullEngine) Flush()                             {}
+
+func (*nullEngine) Get(storage.Space, []byte, []byte) ([]byte, bool, error) { return nil, false, nil }
+
+func (*nullEngine) GetCached(storage.Space, []byte, []byte) ([]byte, bool, bool) {
+	return nil, false, true
+}
+
+// Measure finds every range large, so that scans are rare.
+func (*nullEngine) Measure(_ storage.Space, _ ranges.Span, visit func([]byte, int) bool) error {
+	visit(nil, 1<<30)
+	return nil
+}
+
+// A plainFS keeps files in memory. Unlike memfs it has no model of crashes, which would
+// cost more than all that is measured.
+type plainFS struct{ raftlog.FS }
+
+func (plainFS) List() ([]string, error)           { return nil, nil }
+func (plainFS) Open(string) (raftlog.File, error) { return &plainFile{}, nil }
+func (plainFS) Remove(string) error               { return nil }
+func (plainFS) Sync() error                       { return nil }
+
+type plainFile struct{ content []byte }
+
+func (*plainFile) Sync() error            { return nil }
+func (*plainFile) Close() error           { return nil }
+func (f *plainFile) Size() (int64, error) { return int64(len(f.content)), nil }
+
+func (f *plainFile) ReadAt(b []byte, offset int64) (int, error) {
+	return bytes.NewReader(f.content).ReadAt(b, offset)
+}
+
+func (f *plainFile) WriteAt(b []byte, offset int64) (int, error) {
+	f.content = append(f.content, make([]byte, max(int(offset)+len(b)-len(f.content), 0))...)
+	return copy(f.content[offset:], b), nil
+}

@@ -1,0 +1,232 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/storage"
+	"github.com/drover-kv/drover/internal/kv/machine"
+	"github.com/drover-kv/drover/internal/kv/replica"
+)
+
+// A replica comes from one of four places: the founding of the cluster, this node's
+// disk, a split, or a snapshot. In each case it starts from applied state, so no
+// replica ever votes without data. One that has lost its data waits: see waiting.go.
+
+// ErrNotNeeded declines a snapshot that would bring the replica nothing.
+var ErrNotNeeded = errors.New("the replica does not need a snapshot")
+
+var errFenced = errors.New("the replica has been removed from this node")
+
+// Found writes the first, empty replica of a range, before the store is opened.
+func Found(engine storage.Engine, desc *ranges.Descriptor) error {
+	_, err := engine.Stage(desc.ID).Commit(machine.New(0, desc).Records())
+	return err
+}
+
+// load opens the replicas that storage holds. A crash may have left several states
+// of one range, of which the newest is the replica and the rest are garbage.
+func (s *Store) load() error {
+	newest := map[ranges.RangeID]*machine.State{}
+	err := s.node.Engine.Load(func(home storage.Home, records []storage.Record) error {
+		state, err := machine.Load(home, records)
+		if err != nil {
+			return err
+		}
+		self, ok := state.Desc.On(s.node.ID)
+		if !ok {
+			return fmt.Errorf("%v does not belong on %v: is this another node's data?", state.Desc, s.node.ID)
+		}
+		// Replicas of one range share one history, so a later ID has applied more.
+		if other := newest[home.Range]; !s.fenced(home.Range, self.ID) && (other == nil || other.Applied < state.Applied) {
+			newest[home.Range], state = state, other
+		}
+		if state != nil {
+			s.discard(state.Home, state.Desc.Span)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for g := range s.node.Log.Groups() {
+		if state := g.State(); state.Replica != 0 && !state.Removed {
+			s.waiting.byRange[g.ID()] = &waitingReplica{log: g} // Until it is added below.
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(newest)) {
+		if state := newest[id]; s.fits(state.Desc, state.Applied, state.AppliedTerm) {
+			s.add(state, 0)
+		} else {
+			s.keepStale(state)
+		}
+	}
+	return nil
+}
+
+// fits reports whether this node's replica in desc can start from a state that has
+// applied the entry at index and term. Only a waiting replica can find one too old.
+func (s *Store) fits(desc *ranges.Descriptor, index ranges.Index, term ranges.Term) bool {
+	w := s.waiting.byRange[desc.ID]
+	self, _ := desc.On(s.node.ID)
+	return w == nil || w.log.State().Replica != self.ID || replica.Continues(w.log, index, term)
+}
+
+func (s *Store) add(state *machine.State, written storage.Seq) *replica.Replica {
+	r := replica.Open(&s.shardOf(state.Desc.ID).node, state, written)
+	s.replicas[r.Range()] = r
+	s.readable.set(r.Range(), r)
+	s.endWait(r.Range())
+	if len(s.waiting.byRange) > 0 && r.Replaying() {
+		s.waiting.replaying = append(s.waiting.replaying, r)
+	}
+	if r.Range() != ranges.SystemRange {
+		s.byStart.Set(r.Desc().Span.Start, r)
+	}
+	if len(s.alone) > 2*len(s.replicas) {
+		s.pruneAlone()
+	}
+	if r.Alone() {
+		s.alone = append(s.alone, r)
+	}
+	return r
+}
+
+func (s *Store) pruneAlone() {
+	s.alone = slices.DeleteFunc(s.alone, func(r *replica.Replica) bool { return !r.Alone() })
+}
+
+// adopt gives a new replica the messages that came before it.
+func (s *Store) adopt(r *replica.Replica) {
+	for _, o := range s.orphans.take(r.Range()) {
+		s.deliver(o.from, &o.msg)
+	}
+}
+
+// born takes a part that has split off. This node may be so far behind that the part
+// has been removed since, or has come by snapshot; then only its data is left.
+func (s *Store) born(part *machine.State, written storage.Seq, whole replica.Standing) {
+	id := part.Desc.ID
+	if self, _ := part.Desc.On(s.node.ID); s.replicas[id] != nil || s.fenced(id, self.ID) {
+		s.discard(part.Home, part.Desc.Span)
+		return
+	}
+	if !s.fits(part.Desc, part.Applied, part.AppliedTerm) {
+		s.keepStale(part)
+		return
+	}
+	r := s.add(part, written)
+	r.PlanFirstElection(whole == replica.Leading)
+	s.adopt(r)
+	if whole == replica.Unled {
+		s.reroute(id)
+	}
+}
+
+// Admit decides whether to take the snapshot that o offers. After nil, exactly one
+// of Install and Release must follow; until then the range applies nothing.
+func (s *Store) Admit(o wire.Offer) error {
+	id := o.Desc.ID
+	if listed, ok := o.Desc.On(s.node.ID); !ok || listed.ID != o.To.ID || o.To.Node != s.node.ID {
+		return errors.New("the offer is for another node")
+	}
+	if s.receiving[id] {
+		return replica.ErrBusy
+	}
+	if s.fenced(id, o.To.ID) {
+		return ErrNotNeeded
+	}
+	if s.node.Peers.Peer(o.From.Node).Stalled() {
+		return errors.New("the sender's disk has stopped") // It would keep out one that works.
+	}
+	if s.unborn(id) {
+		return replica.ErrBusy
+	}
+	s.Learn(o.Desc)
+	s.retireRemoved()
+	if !s.fits(o.Desc, o.Applied, o.AppliedTerm) {
+		return ErrNotNeeded
+	}
+	if r := s.replicas[id]; r != nil {
+		if r.Alive() && r.Committed() >= o.Applied {
+			return ErrNotNeeded
+		}
+		if !r.Alive() || !r.Retirable() {
+			return replica.ErrBusy
+		}
+	}
+	s.receiving[id] = true
+	return nil
+}
+
+// Release ends an admitted snapshot that did not arrive.
+func (s *Store) Release(o wire.Offer) {
+	delete(s.receiving, o.Desc.ID)
+	if r := s.replicas[o.Desc.ID]; r != nil {
+		r.Wake()
+	}
+}
+
+// Install makes a replica of an admitted snapshot, which is durable at home.
+func (s *Store) Install(o wire.Offer, home storage.Home, records []storage.Record) error {
+	defer s.Release(o)
+	state, err := machine.Load(home, records)
+	if err != nil {
+		return err
+	}
+	old := s.replicas[o.Desc.ID]
+	same := old != nil && old.ID() == o.To.ID
+	if s.fenced(o.Desc.ID, o.To.ID) || (same && !old.Alive()) {
+		s.discard(home, state.Desc.Span)
+		return errFenced
+	}
+	if (same && old.Applied() >= state.Applied) || !s.fits(state.Desc, state.Applied, state.AppliedTerm) {
+		s.discard(home, state.Desc.Span)
+		return nil
+	}
+	if old != nil {
+		old.Close()
+		s.discard(old.Home(), old.Desc().Span)
+	}
+	r := s.add(state, 0)
+	r.CameWarm()
+	if same {
+		r.Succeed(old)
+	}
+	s.env.Notify(r.Event(replica.Installed))
+	s.adopt(r)
+	return nil
+}
+
+// sender returns the replica that made offer o, if it is still here.
+func (s *Store) sender(o wire.Offer) *replica.Replica {
+	if r := s.replicas[o.Desc.ID]; r != nil && r.ID() == o.From.ID {
+		return r
+	}
+	return nil
+}
+
+// OpenSnapshot freezes what o offered. The caller must close the view.
+func (s *Store) OpenSnapshot(o wire.Offer) (records []storage.Record, data storage.View, ok bool) {
+	if r := s.sender(o); r != nil {
+		return r.OpenSnapshot(o)
+	}
+	return nil, nil, false
+}
+
+// SnapshotProgress notes that o is getting on, and reports whether it still should.
+func (s *Store) SnapshotProgress(o wire.Offer) (wanted bool) {
+	r := s.sender(o)
+	return r != nil && r.SnapshotProgress(o)
+}
+
+// SnapshotEnded says that the transfer of o is over, for whatever reason.
+func (s *Store) SnapshotEnded(o wire.Offer, err error) {
+	if r := s.sender(o); r != nil {
+		r.SnapshotEnded(o, err)
+	}
+}

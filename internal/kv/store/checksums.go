@@ -1,0 +1,29 @@
+package store
+
+import (
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/kv/replica"
+)
+
+// checksums keeps the latest results until whoever asked comes for them.
+type checksums struct {
+	byID  map[checksumID]replica.Checksum
+	order []checksumID
+}
+
+type checksumID struct {
+	id    ranges.RangeID
+	nonce uint64
+}
+
+func (c *checksums) add(id checksumID, sum replica.Checksum) {
+	const kept = 4096
+	if c.byID == nil {
+		c.byID = map[checksumID]replica.Checksum{}
+	}
+	c.byID[id], c.order = sum, append(c.order, id)
+	if len(c.order) > kept {
+		delete(c.byID, c.order[0])
+		c.order = c.order[1:]
+	}
+}

@@ -1,0 +1,215 @@
+package store
+
+import (
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/disk/storage"
+)
+
+const (
+	// maxUnsyncedBytes is how far the log may fall behind before appends are dropped.
+	maxUnsyncedBytes = 64 << 20
+
+	// A sync costs as much CPU as several writes do, and a disk serves few of them at once. So a
+	// sync for which many replicas waited is followed by a gap, in which the next batch gathers.
+	// The gap is counted from the start of the sync, so a slow disk never has one. It grows with
+	// the number of replicas, so a few callers who wait for their answers hardly meet it.
+	// See journal/group-commit.md.
+	syncGapPerReplica = 150 * time.Microsecond
+	maxSyncGap        = 900 * time.Microsecond
+
+	// stalledAfter is how long the disk may stand still before the node stops
+	// asking for support, and so loses its leaderships.
+	stalledAfter = 500 * time.Millisecond
+
+	// probeAfter is how long the log may go without a sync. An idle node would otherwise
+	// find that its disk has stopped only when the cluster needs it.
+	probeAfter = time.Second
+
+	// upkeepEvery is how often the log is reclaimed, and records that nobody waits
+	// for are synced.
+	upkeepEvery = 50 * time.Millisecond
+
+	// UsualFlushAfter is the least time that the log waits for storage to flush by itself.
+	UsualFlushAfter = 10 * time.Second
+
+	// scrubRest is the pause between two passes over the log, which may be very short.
+	scrubRest = 10 * time.Second
+)
+
+// disk shares the log among the replicas, and watches that the disk moves.
+type disk struct {
+	syncingSince clock.Time    // Zero unless a sync is in flight.
+	syncedAt     clock.Time    // When the last one began.
+	lastSync     time.Duration // How long the last one that ended took.
+	nextSyncAt   clock.Time    // The next one begins no sooner.
+	stalled      bool
+
+	// shown is the synced position that peers are told. Each peer writes that to its own
+	// disk, so it leaves out probes.
+	shown raftlog.Position
+
+	reading int        // Jobs in flight.
+	readAt  clock.Time // When there were last none, or one ended; zero for just now.
+
+	backlog   int64
+	backlogAt clock.Time // When storage last had little to do, or got some done.
+
+	upkeepAt      clock.Time
+	upkeptThrough raftlog.Position
+	choring       bool
+	flushAfter    time.Duration
+	unflushedAt   clock.Time  // Since when the log has waited for a flush, or zero.
+	awaited       storage.Seq // What was durable then.
+
+	scrubAt clock.Time // When the next step of the scrub is due; Never while one is under way.
+}
+
+func (s *Store) tendDisk(now clock.Time) clock.Time {
+	d, log := &s.disk, s.node.Log
+	upkeep := now >= d.upkeepAt
+	if upkeep {
+		s.dropLostEntries()
+		s.reclaimLog(now)
+		s.scrubLog(now)
+	}
+	waiters := s.syncWaiters()
+	gathering := waiters > 0 && now < d.nextSyncAt
+	if (upkeep || waiters > 0) && !gathering {
+		s.syncLog(now, SyncLog)
+	}
+	if d.syncingSince == 0 && now.Sub(d.syncedAt) >= probeAfter && log.Unsynced() == 0 {
+		log.Touch()
+		s.syncLog(now, ProbeLog)
+	}
+
+	// Storage that is far behind makes the replicas wait, so its backlog stops
+	// growing. Only a fall shows that it is moving.
+	const littleBacklog = 16 << 20
+	backlog := s.node.Engine.Backlog()
+	if backlog < littleBacklog || backlog < d.backlog {
+		d.backlogAt = now
+	}
+	d.backlog = backlog
+	if d.reading == 0 || d.readAt == 0 {
+		d.readAt = now
+	}
+	d.stalled = now.Sub(d.backlogAt) > 4*stalledAfter || now.Sub(d.readAt) > 2*stalledAfter ||
+		(d.syncingSince != 0 && now.Sub(d.syncingSince) > stalledAfter)
+
+	if gathering {
+		return min(d.nextSyncAt, d.upkeepAt)
+	}
+	if log.Appended() == d.upkeptThrough && log.Unsynced() == 0 && !log.Healing() && d.upkeepAt > now {
+		return clock.Never // The turns that beats cause are enough for an idle log.
+	}
+	return d.upkeepAt
+}
+
+// read runs a Read job. These are watched too: a new leader that is stuck in one
+// proposes nothing, so no sync would ever show that its disk has stopped.
+func (s *Store) read(work func() error, done func()) {
+	d := &s.disk
+	d.reading++
+	s.env.Run(Read, work, func() {
+		d.reading, d.readAt = d.reading-1, 0
+		done()
+	})
+}
+
+// syncWaiters counts the replicas that wait for the log to be synced.
+func (s *Store) syncWaiters() (n int) {
+	for _, sh := range s.shards {
+		n += len(sh.waiters)
+	}
+	return n
+}
+
+// syncLog starts a sync of all that has been appended, unless one is under way. This is a
+// group commit: what arrives during one sync, or in the gap after it, shares the next.
+func (s *Store) syncLog(now clock.Time, job Job) {
+	d, log := &s.disk, s.node.Log
+	batch := log.Seal()
+	if batch == nil {
+		return
+	}
+	d.syncingSince, d.syncedAt = now, now
+	d.nextSyncAt = now.Add(min(time.Duration(s.syncWaiters())*syncGapPerReplica, maxSyncGap))
+	s.env.WriteLog(job, batch, func() {
+		log.Finish(batch)
+		d.syncingSince, d.lastSync = 0, s.clock().Sub(now)
+		if job == SyncLog {
+			d.shown = log.Synced()
+		}
+	})
+}
+
+func (s *Store) reclaimLog(now clock.Time) {
+	d, log := &s.disk, s.node.Log
+	var wantsFlush bool
+	result := log.Reclaim(func(g *raftlog.Group, force bool) (ranges.Index, bool) {
+		r := s.replicas[g.ID()]
+		if r == nil {
+			return 0, false // It waits for a snapshot, or to be born again from a split that a crash undid.
+		}
+		through, unflushed := r.TruncateThrough(force)
+		wantsFlush = wantsFlush || unflushed
+		return through, unflushed
+	})
+	d.upkeepAt, d.upkeptThrough = now.Add(upkeepEvery), log.Appended()
+	if result.More && !d.stalled {
+		d.upkeepAt = now.Add(time.Millisecond)
+	}
+
+	// A busy node usually flushes soon enough by itself, and in larger pieces. One whose
+	// writes overwrite each other never does, and then the log says when it must.
+	switch {
+	case wantsFlush && d.unflushedAt == 0:
+		d.unflushedAt, d.awaited = now, s.node.Engine.Durable()
+	case d.awaited != s.node.Engine.Durable():
+		d.unflushedAt = 0
+	}
+	if result.FlushNow || (d.unflushedAt != 0 && now.Sub(d.unflushedAt) > d.flushAfter) {
+		d.unflushedAt = 0
+		s.node.Engine.Flush()
+	}
+
+	if !d.choring {
+		if chore := log.Chore(); chore != nil {
+			d.choring = true
+			s.env.Run(Background, chore.Do, func() {
+				log.FinishChore(chore)
+				d.choring = false
+			})
+		}
+	}
+}
+
+// dropLostEntries has replicas give up the entries that their logs cannot read.
+func (s *Store) dropLostEntries() {
+	for _, g := range s.node.Log.WithLostEntries() {
+		if r := s.replicas[g.ID()]; r != nil && r.DropLost() {
+			s.node.Engine.Flush()
+		}
+	}
+}
+
+// scrubLog starts the next step of the log's scrub, if it is due.
+func (s *Store) scrubLog(now clock.Time) {
+	d, log, rate := &s.disk, s.node.Log, s.node.Settings.LogScrubBytesPerS
+	if rate == 0 || now < d.scrubAt {
+		return
+	}
+	d.scrubAt = clock.Never
+	step := log.Scrub()
+	s.env.Run(Background, func() error { step.Do(); return nil }, func() {
+		bytes, passed := log.FinishScrub(step)
+		d.scrubAt = now.Add(time.Duration(bytes) * time.Second / time.Duration(rate))
+		if passed {
+			d.scrubAt = now.Add(scrubRest)
+		}
+	})
+}

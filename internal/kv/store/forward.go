@@ -1,0 +1,97 @@
+package store
+
+import (
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/replica"
+)
+
+const (
+	forwardPatience = time.Second
+	maxForwards     = 1 << 15
+)
+
+// forwards are requests passed on for clients that cannot reach the leader.
+type forwards struct {
+	sent      []forwarded // Their tokens are consecutive, and end with lastToken.
+	lastToken uint64
+
+	// seen is the latest forward from each node. Older ones are dropped: a copy
+	// could otherwise apply after its original had been refused as not applied.
+	seen map[ranges.NodeID]forwardID
+}
+
+type forwarded struct {
+	reply  func(wire.Response) // Nil once answered.
+	writes bool
+	at     clock.Time
+}
+
+type forwardID struct {
+	boot  wire.Boot
+	token uint64
+}
+
+// forward passes req to r's leader, and reports whether it did.
+func (s *Store) forward(r *replica.Replica, req *wire.Request, reply func(wire.Response)) bool {
+	f, leader := &s.forwards, r.Route().Leader
+	if leader == 0 || leader == s.node.ID || len(f.sent) >= maxForwards || !s.node.Peers.Peer(leader).Prompt(s.clock()) {
+		return false
+	}
+	onward := *req
+	f.lastToken++
+	reading, leaderBoot := s.node.Peers.Peer(leader).Clock()
+	m := &wire.Forward{Boot: s.boot, Token: f.lastToken, LeaderBoot: leaderBoot, Request: &onward}
+	onward.Forward = false
+	onward.Since, onward.Deadline = reading.Translate(req.Since), reading.Translate(req.Deadline)
+	f.sent = append(f.sent, forwarded{reply: reply, writes: req.Op.Writes(), at: s.clock()})
+	s.send(leader, wire.Message{Kind: wire.KindForward, Forward: m})
+	return true
+}
+
+func (s *Store) serveForward(from ranges.NodeID, m *wire.Forward) {
+	f, id := &s.forwards, forwardID{m.Boot, m.Token}
+	// A forward meant for an earlier boot may have been refused by that one.
+	if last := f.seen[from]; m.LeaderBoot != s.boot || id.boot < last.boot || (id.boot == last.boot && id.token <= last.token) {
+		return
+	}
+	if f.seen == nil {
+		f.seen = map[ranges.NodeID]forwardID{}
+	}
+	f.seen[from] = id
+	req := *m.Request
+	req.Forward = false
+	s.Submit(&req, func(resp wire.Response) {
+		s.send(from, wire.Message{Kind: wire.KindAnswer, Forward: &wire.Forward{Boot: id.boot, Token: id.token, Response: &resp}})
+	})
+}
+
+func (s *Store) answerForward(m *wire.Forward) {
+	f := &s.forwards
+	if age := f.lastToken - m.Token; m.Boot == s.boot && age < uint64(len(f.sent)) {
+		if sent := &f.sent[len(f.sent)-1-int(age)]; sent.reply != nil {
+			sent.reply(*m.Response)
+			sent.reply = nil
+		}
+	}
+}
+
+func (s *Store) tendForwards(now clock.Time) clock.Time {
+	f := &s.forwards
+	for ; len(f.sent) > 0; f.sent = f.sent[1:] {
+		switch oldest := f.sent[0]; {
+		case oldest.reply == nil:
+		case now < oldest.at.Add(forwardPatience):
+			return oldest.at.Add(forwardPatience)
+		case oldest.writes:
+			oldest.reply(wire.Response{Code: wire.Unknown})
+		default:
+			oldest.reply(wire.Response{Code: wire.Unavailable})
+		}
+	}
+	f.sent = nil
+	return clock.Never
+}

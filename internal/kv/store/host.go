@@ -1,0 +1,109 @@
+package store
+
+import (
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/disk/storage"
+	"github.com/drover-kv/drover/internal/kv/machine"
+	"github.com/drover-kv/drover/internal/kv/replica"
+)
+
+// host is a shard as its replicas see it. See replica.Host.
+type host shard
+
+// These need nothing that other shards may be changing.
+
+func (h *host) Now() clock.Time   { return h.store.clock() }
+func (h *host) Clock() clock.Time { return h.store.env.Now() }
+
+func (h *host) Schedule(r *replica.Replica)             { h.ready = append(h.ready, r) }
+func (h *host) RingAt(r *replica.Replica, t clock.Time) { h.alarms.push(alarm{t, r}) }
+
+func (h *host) AwaitSync(r *replica.Replica, through raftlog.Position) {
+	h.waiters = append(h.waiters, syncWaiter{through, r})
+}
+
+func (h *host) Send(to ranges.NodeID, m wire.Message) { h.sent = append(h.sent, letter{to, m}) }
+
+func (h *host) Reply(req *wire.Request, to func(wire.Response), resp wire.Response) {
+	if h.apart {
+		h.replies = append(h.replies, reply{req, to, resp})
+	} else {
+		h.store.reply(reply{req, to, resp})
+	}
+}
+
+func (h *host) Receiving(id ranges.RangeID) bool { return h.store.receiving[id] }
+
+// These take a lock.
+
+func (h *host) Touched(r *replica.Replica) {
+	t := &h.store.turns
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.touched = append(t.touched, r)
+}
+
+func (h *host) ElectionSlot() clock.Time                 { return h.store.turns.electionSlot(h.Now()) }
+func (h *host) NewRangeIDs(n int) (ranges.RangeID, bool) { return h.store.env.NewRangeIDs(n) }
+
+// These wait until the shard has rejoined the store.
+
+func (h *host) later(f func(*Store)) { (*shard)(h).afterwards(f) }
+
+func (h *host) AwaitBeat(r *replica.Replica) {
+	h.later(func(s *Store) { s.turns.awaitingBeat = append(s.turns.awaitingBeat, r) })
+}
+
+func (h *host) Read(work func() error, done func()) { h.later(func(s *Store) { s.read(work, done) }) }
+func (h *host) Offer(o wire.Offer)                  { h.later(func(s *Store) { s.env.OfferSnapshot(o) }) }
+func (h *host) Notify(e replica.Event)              { h.later(func(s *Store) { s.env.Notify(e) }) }
+
+func (h *host) ReadBacklog(peer ranges.NodeID, work, done func()) {
+	h.later(func(s *Store) { s.readBacklog(peer, backlogRead{work, done}) })
+}
+
+func (h *host) WantScan(r *replica.Replica) {
+	h.later(func(s *Store) { s.scans.queue = append(s.scans.queue, r) })
+}
+
+func (h *host) Hash(id ranges.RangeID, nonce uint64, at ranges.Index, hash func() (uint64, error)) {
+	sum := replica.Checksum{Index: at}
+	h.later(func(s *Store) {
+		s.env.Run(Background,
+			func() (err error) { sum.Sum, err = hash(); return err },
+			func() { s.sums.add(checksumID{id, nonce}, sum) })
+	})
+}
+
+func (h *host) Born(part *machine.State, written storage.Seq, whole replica.Standing) {
+	h.later(func(s *Store) { s.born(part, written, whole) })
+}
+
+func (h *host) Removed(r *replica.Replica) {
+	h.later(func(s *Store) { s.cleanup.removed = append(s.cleanup.removed, r) })
+}
+
+func (h *host) Rerouted(r *replica.Replica) { h.later(func(s *Store) { s.reroute(r.Range()) }) }
+func (h *host) Metered(r *replica.Replica)  { h.later(func(s *Store) { s.metered.add(r.Range()) }) }
+
+// SeedParts reaches into other shards. It comes only of OpenSnapshot, between turns.
+func (h *host) SeedParts(whole *replica.Replica, node ranges.NodeID) (seeding bool) {
+	s := h.store
+	s.pruneAlone()
+	for _, part := range s.alone {
+		// Its parts are among those to its right, and seeding others does no harm.
+		if part.Desc().Span.Start > whole.Desc().Span.Start && whole.Range() != ranges.SystemRange {
+			seeding = part.Seed(node) || seeding
+		}
+	}
+	return seeding
+}
+
+// watcher is a Store as its liveness tracker sees it.
+type watcher Store
+
+func (w *watcher) Withdrawn(node ranges.NodeID) { (*Store)(w).peerChanged(node) }
+func (w *watcher) Changed(node ranges.NodeID)   { (*Store)(w).peerChanged(node) }

@@ -1,0 +1,74 @@
+package store
+
+import (
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/kv/replica"
+)
+
+// Orders go to a range's leader. They fail with replica.ErrNotLeader, with
+// replica.ErrBusy, or with a reason for people. Accepted does not mean done.
+
+func (s *Store) order(id ranges.RangeID, give func(*replica.Replica) error) error {
+	if r := s.replicas[id]; r != nil {
+		return give(r)
+	}
+	return replica.ErrNotLeader
+}
+
+// Move starts to move the replica on node from to node to, if the range is still at
+// generation gen. A zero gen is any; a zero from only adds a replica; a zero leader
+// means that it does not matter who leads afterwards.
+func (s *Store) Move(id ranges.RangeID, gen ranges.Generation, from, to ranges.NodeID, p ranges.Priority, leader ranges.NodeID) error {
+	return s.order(id, func(r *replica.Replica) error { return r.Move(gen, from, to, p, leader) })
+}
+
+// CancelMove abandons a range's move.
+func (s *Store) CancelMove(id ranges.RangeID) error {
+	return s.order(id, (*replica.Replica).CancelMove)
+}
+
+// TransferLeader tries to have node to lead the range.
+func (s *Store) TransferLeader(id ranges.RangeID, to ranges.NodeID) error {
+	return s.order(id, func(r *replica.Replica) error { return r.TransferLeader(to) })
+}
+
+// Split cuts a range at ascending keys, and calls done with the parts.
+func (s *Store) Split(id ranges.RangeID, keys []string, done func(parts []*ranges.Descriptor, err error)) {
+	afterwards := func(parts []*ranges.Descriptor, err error) {
+		s.shardOf(id).afterwards(func(*Store) { done(parts, err) })
+	}
+	if err := s.order(id, func(r *replica.Replica) error { r.Split(keys, afterwards); return nil }); err != nil {
+		done(nil, err)
+	}
+}
+
+// StartChecksum has all replicas of a range hash themselves at one log position.
+func (s *Store) StartChecksum(id ranges.RangeID, nonce uint64) error {
+	return s.order(id, func(r *replica.Replica) error { return r.StartChecksum(nonce) })
+}
+
+// Checksum returns this node's result of StartChecksum, once there is one.
+func (s *Store) Checksum(id ranges.RangeID, nonce uint64) (replica.Checksum, bool) {
+	sum, ok := s.sums.byID[checksumID{id, nonce}]
+	return sum, ok
+}
+
+// Resign stops the node from campaigning, starts to hand over some of its leaderships, and
+// returns how many are left to hand over. Call it until that is 0: the rest have nobody to
+// go to. In a hurry, it does not wait for successors to warm their caches.
+func (s *Store) Resign(hurry bool) (left int) {
+	const atOnce = 256 // More would hold each range's writes for longer.
+	if !s.node.Resigning {
+		s.node.Peers.Hasten(s.env.Now())
+	}
+	s.node.Resigning, s.node.Hurried = true, hurry
+	s.each(func(r *replica.Replica) {
+		if !r.HasSuccessor() {
+			return
+		}
+		if left++; left <= atOnce {
+			r.Resign()
+		}
+	})
+	return left
+}

@@ -1,0 +1,82 @@
+package store
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+const (
+	// orphanWait is how long a message waits for its replica to be born. A part's
+	// messages often overtake the split, and answering them "absent" at once would
+	// fetch a snapshot of data that is about to be there.
+	orphanWait = time.Second
+	maxOrphans = 1 << 16
+)
+
+// orphans are messages for replicas that do not exist yet: for each range, the
+// latest from each sender.
+type orphans struct {
+	byRange map[ranges.RangeID][]orphan
+	queue   []orphanedRange // In order of time.
+}
+
+type orphan struct {
+	from ranges.NodeID
+	msg  wire.Message
+}
+
+type orphanedRange struct {
+	id ranges.RangeID
+	at clock.Time
+}
+
+func (o *orphans) add(from ranges.NodeID, m wire.Message, now clock.Time) {
+	if m.Kind == wire.KindAbsent || len(o.queue) >= maxOrphans {
+		return
+	}
+	if raft := m.Raft; raft != nil && len(raft.Entries) > 0 {
+		// Without its entries it is small, and still draws an answer.
+		m.Raft = &raftpb.Message{Type: raft.Type, From: raft.From, To: raft.To, Term: raft.Term, Index: raft.Index, LogTerm: raft.LogTerm, Commit: raft.Commit}
+	}
+	if o.byRange == nil {
+		o.byRange = map[ranges.RangeID][]orphan{}
+	}
+	waiting := o.byRange[m.Range]
+	for i := range waiting {
+		if waiting[i].from == from {
+			waiting[i].msg = m
+			return
+		}
+	}
+	if waiting == nil {
+		o.queue = append(o.queue, orphanedRange{m.Range, now})
+	}
+	o.byRange[m.Range] = append(waiting, orphan{from, m})
+}
+
+func (o *orphans) take(id ranges.RangeID) []orphan {
+	waiting := o.byRange[id]
+	delete(o.byRange, id)
+	return waiting
+}
+
+// tendOrphans tells those who have waited in vain that the replica is absent.
+func (s *Store) tendOrphans(now clock.Time) clock.Time {
+	o := &s.orphans
+	for ; len(o.queue) > 0; o.queue = o.queue[1:] {
+		oldest := o.queue[0]
+		if due := oldest.at.Add(orphanWait); due > now {
+			return due + 50*alarmGrain
+		}
+		for _, w := range o.take(oldest.id) {
+			s.send(w.from, wire.Message{Kind: wire.KindAbsent, Range: oldest.id, From: w.msg.To, To: w.msg.From})
+		}
+	}
+	*o = orphans{}
+	return clock.Never
+}

@@ -1,0 +1,25 @@
+package store
+
+import (
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// send keeps m in order with its range's other messages.
+func (s *Store) send(to ranges.NodeID, m wire.Message) { s.shardOf(m.Range).node.Send(to, m) }
+
+// flushOutbox hands over the messages that the shards have gathered in this turn.
+func (s *Store) flushOutbox() {
+	for _, sh := range s.shards {
+		for i := range sh.sent {
+			s.env.Send(sh.sent[i].peer, &sh.sent[i].msg)
+		}
+		s.messagesSent += uint64(len(sh.sent))
+		sh.sent = emptied(sh.sent)
+	}
+}
+
+func (s *Store) sendBeat(to ranges.NodeID, beat *wire.Beat) {
+	s.messagesSent++
+	s.env.Send(to, &wire.Message{Kind: wire.KindBeat, Beat: beat})
+}

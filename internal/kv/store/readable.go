@@ -1,0 +1,128 @@
+package store
+
+import (
+	"math/bits"
+	"sync/atomic"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/storage"
+	"github.com/drover-kv/drover/internal/kv/replica"
+)
+
+// Reads are a few requests that arrived together, and nil after the last.
+type Reads [storage.MaxGets]*wire.Request
+
+// Prefetch makes the TryGets that follow cheaper, by having their waits for memory overlap.
+// It changes nothing, and any goroutine may call it.
+func (s *Store) Prefetch(reads Reads) {
+	var replicas [len(reads)]*replica.Replica
+	var keys [len(reads)][]byte
+	n := 0
+	for _, req := range reads {
+		if req == nil {
+			break
+		}
+		if r := s.readable.get(req.Range); r != nil {
+			replicas[n], keys[n] = r, req.Key
+			n++
+		}
+	}
+	replica.PrefetchGets(s.node.Engine, replicas[:n], keys)
+}
+
+// TryGet serves a Get from memory under the range's lease, and appends the value to buf.
+// It never waits, and any goroutine may call it. See replica.TryGet for what now must be.
+func (s *Store) TryGet(id ranges.RangeID, key, buf []byte, now clock.Time) ([]byte, replica.Lookup) {
+	if r := s.readable.get(id); r != nil {
+		return r.TryGet(key, buf, now)
+	}
+	return buf, replica.Unleased
+}
+
+// TryScan is TryGet for a Scan, which it serves only if the page fits into buf.
+func (s *Store) TryScan(req *wire.Request, buf []byte, now clock.Time) (wire.Response, replica.Lookup) {
+	if r := s.readable.get(req.Range); r != nil {
+		return r.TryScan(req, buf, now)
+	}
+	return wire.Response{}, replica.Unleased
+}
+
+// TryRead serves a Get or a Scan under the range's lease, waiting for the disk if
+// it must. Any goroutine may call it. If it declines, Submit the request.
+func (s *Store) TryRead(req *wire.Request, buf []byte) (resp wire.Response, ok bool, err error) {
+	if r := s.readable.get(req.Range); r != nil {
+		return r.TryRead(req, buf)
+	}
+	return wire.Response{}, false, nil
+}
+
+// A replicaTable finds replicas by range, with one miss in the processor's cache where a
+// sync.Map takes four or five. Only the loop changes it, and any goroutine may look in it.
+// A look that races with a change may miss a new replica or find one that has ended, which
+// has no lease.
+//
+// Invariant: at most half of the slots have an ID, and a slot's ID never changes once set.
+type replicaTable struct {
+	slots atomic.Pointer[[]replicaSlot] // Open addressing, with a power of two of them.
+	used  int
+}
+
+type replicaSlot struct {
+	id      atomic.Uint64                   // Zero, which no range has, if the slot is free.
+	replica atomic.Pointer[replica.Replica] // Nil once it has been removed.
+}
+
+// probe returns id's slot, or else the free one where it belongs.
+func probe(slots []replicaSlot, id ranges.RangeID) (_ *replicaSlot, found bool) {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	i, _ := bits.Mul64(uint64(id)*goldenRatio, uint64(len(slots)))
+	for ; ; i = (i + 1) & uint64(len(slots)-1) {
+		if held := slots[i].id.Load(); held == 0 || held == uint64(id) {
+			return &slots[i], held != 0
+		}
+	}
+}
+
+func (t *replicaTable) get(id ranges.RangeID) *replica.Replica {
+	if slots := t.slots.Load(); slots != nil {
+		if slot, found := probe(*slots, id); found {
+			return slot.replica.Load()
+		}
+	}
+	return nil
+}
+
+// set removes the range's replica if r is nil.
+func (t *replicaTable) set(id ranges.RangeID, r *replica.Replica) {
+	if slots := t.slots.Load(); slots == nil || 2*(t.used+1) > len(*slots) {
+		t.rebuild()
+	}
+	slot, found := probe(*t.slots.Load(), id)
+	slot.replica.Store(r)
+	if !found {
+		slot.id.Store(uint64(id))
+		t.used++
+	}
+}
+
+// rebuild leaves out the slots of removed replicas, and makes room for as many again as remain.
+func (t *replicaTable) rebuild() {
+	var live []*replicaSlot
+	if old := t.slots.Load(); old != nil {
+		for i := range *old {
+			if slot := &(*old)[i]; slot.replica.Load() != nil {
+				live = append(live, slot)
+			}
+		}
+	}
+	slots := make([]replicaSlot, 4<<bits.Len(uint(len(live))))
+	for _, old := range live {
+		slot, _ := probe(slots, ranges.RangeID(old.id.Load()))
+		slot.id.Store(old.id.Load())
+		slot.replica.Store(old.replica.Load())
+	}
+	t.slots.Store(&slots)
+	t.used = len(live)
+}

@@ -1,0 +1,121 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/disk/storage"
+	"github.com/drover-kv/drover/internal/kv/replica"
+)
+
+// Deleting is paced. Every batch of deletions makes storage rebuild its list of
+// them, and leaves compaction to do.
+const (
+	sweepEvery = 250 * time.Millisecond
+	sweepSize  = 64
+)
+
+// cleanup is the way out of a store. A removed replica is retired, which leaves a
+// tombstone and garbage; the garbage is deleted once the tombstone is durable.
+type cleanup struct {
+	removed []*replica.Replica // Waiting to be Retirable.
+	garbage []garbage
+	sweepAt clock.Time
+}
+
+type garbage struct {
+	home  storage.Home
+	span  ranges.Span
+	after raftlog.Position
+}
+
+// fenced reports whether replica id can never again exist on this node. The log
+// keeps each range's latest replica ID for ever, and IDs only grow.
+func (s *Store) fenced(rangeID ranges.RangeID, id ranges.ReplicaID) bool {
+	g := s.node.Log.Lookup(rangeID)
+	if g == nil {
+		return false
+	}
+	state := g.State()
+	return id < state.Replica || (id == state.Replica && state.Removed)
+}
+
+// Learn takes any committed descriptor, and removes what it proves removed. Nothing
+// is ever removed for want of news. A waiting replica learns from it whom to ask.
+func (s *Store) Learn(desc *ranges.Descriptor) {
+	if g := s.node.Log.Lookup(desc.ID); g != nil && g.State().Replica != 0 && desc.Removed(g.State().Replica) {
+		s.remove(desc.ID, g.State().Replica)
+	}
+	if w := s.waiting.byRange[desc.ID]; w != nil {
+		s.addSources(w, desc.Replicas...)
+	}
+}
+
+// remove acts on proof that replica id is removed, and so any before it on this node.
+func (s *Store) remove(rangeID ranges.RangeID, id ranges.ReplicaID) {
+	if s.unborn(rangeID) {
+		return // It will hear again once it is there.
+	}
+	if r := s.replicas[rangeID]; r == nil {
+		s.bury(rangeID, id) // Its snapshot or its split may still be on the way.
+	} else if r.ID() <= id {
+		r.Remove()
+	}
+}
+
+func (s *Store) bury(rangeID ranges.RangeID, id ranges.ReplicaID) {
+	if !s.fenced(rangeID, id) {
+		s.node.Log.Group(rangeID).Reset(raftlog.State{Replica: id, Removed: true}, 0, 0)
+		s.endWait(rangeID)
+	}
+}
+
+func (s *Store) retireRemoved() {
+	s.cleanup.removed = slices.DeleteFunc(s.cleanup.removed, func(r *replica.Replica) bool {
+		if s.replicas[r.Range()] != r {
+			return true // A snapshot for a later replica has replaced it.
+		}
+		if !r.Retirable() {
+			return false
+		}
+		r.Close()
+		delete(s.replicas, r.Range())
+		s.readable.set(r.Range(), nil)
+		if r.Range() != ranges.SystemRange {
+			s.byStart.Delete(r.Desc().Span.Start)
+		}
+		s.bury(r.Range(), r.ID())
+		s.discard(r.Home(), r.Desc().Span)
+		s.env.Notify(r.Event(replica.Removed))
+		return true
+	})
+}
+
+// discard has data deleted, once all that the log says so far is durable.
+func (s *Store) discard(home storage.Home, span ranges.Span) {
+	s.cleanup.garbage = append(s.cleanup.garbage, garbage{home, span, s.node.Log.Appended()})
+}
+
+func (s *Store) tendCleanup(now clock.Time) clock.Time {
+	c := &s.cleanup
+	if len(c.removed)+len(c.garbage) == 0 {
+		return clock.Never
+	}
+	if now < c.sweepAt {
+		return c.sweepAt
+	}
+	c.sweepAt = now.Add(sweepEvery)
+	batch := &storage.Batch{}
+	for len(c.garbage) > 0 && len(batch.Ops) < sweepSize && c.garbage[0].after <= s.node.Log.Synced() && !s.disk.stalled {
+		batch.Drop(c.garbage[0].home, c.garbage[0].span)
+		c.garbage = c.garbage[1:]
+	}
+	if len(batch.Ops) > 0 {
+		s.node.Engine.Write(batch)
+	}
+	s.retireRemoved()
+	return c.sweepAt
+}

@@ -1,0 +1,116 @@
+package store
+
+import (
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/kv/replica"
+)
+
+// TakeRerouted returns the routes that have changed since the last call, of the ranges
+// that are led here or have no leader that this node knows of.
+func (s *Store) TakeRerouted() []ranges.Route {
+	var routes []ranges.Route
+	for _, id := range s.rerouted.drain() {
+		if r := s.replicas[id]; r != nil {
+			routes = append(routes, r.Route())
+		}
+	}
+	return routes
+}
+
+func (s *Store) reroute(id ranges.RangeID) {
+	s.rerouted.add(id)
+	s.metered.add(id)
+}
+
+// TakeMetered returns the ranges whose Report has changed since the last call.
+func (s *Store) TakeMetered() []ranges.RangeID { return s.metered.drain() }
+
+// Report returns what this node's replica knows of a range.
+func (s *Store) Report(id ranges.RangeID) (ranges.Report, bool) {
+	if r := s.replicas[id]; r != nil && r.Alive() {
+		return r.Report(), true
+	}
+	return ranges.Report{}, false
+}
+
+// Status returns where this node's replica of a range stands, even one that has been
+// removed and is not yet retired.
+func (s *Store) Status(id ranges.RangeID) (replica.Status, bool) {
+	if r := s.replicas[id]; r != nil {
+		return r.Status(), true
+	}
+	return replica.Status{}, false
+}
+
+// Ranges lists the ranges that have a replica here.
+func (s *Store) Ranges() []ranges.RangeID {
+	ids := make([]ranges.RangeID, 0, len(s.replicas))
+	s.each(func(r *replica.Replica) { ids = append(ids, r.Range()) })
+	return ids
+}
+
+// Leads reports whether this node leads the range and can serve it.
+func (s *Store) Leads(id ranges.RangeID) (ranges.Term, bool) {
+	if r := s.replicas[id]; r != nil {
+		return r.Leads()
+	}
+	return 0, false
+}
+
+// SetCPU says what share of its cores the node uses, and so whether it could relieve a slow peer.
+func (s *Store) SetCPU(share float64) { s.node.Peers.Commits.CPU = share }
+
+// Peers returns what this node has observed of the nodes that it shares ranges with.
+func (s *Store) Peers() ranges.PeerView { return s.node.Peers.View(s.node.ID, s.env.Now()) }
+
+// A rangeSet keeps the order in which its members came.
+type rangeSet struct {
+	members map[ranges.RangeID]bool
+	order   []ranges.RangeID
+}
+
+func (s *rangeSet) add(id ranges.RangeID) {
+	if s.members == nil {
+		s.members = map[ranges.RangeID]bool{}
+	}
+	if !s.members[id] {
+		s.members[id] = true
+		s.order = append(s.order, id)
+	}
+}
+
+func (s *rangeSet) drain() []ranges.RangeID {
+	order := s.order
+	*s = rangeSet{}
+	return order
+}
+
+// Stats is a summary of a store.
+type Stats struct {
+	Replicas, Leaders int
+	Elections         int64 // Won to replace a leader that was missed.
+	Waiting           int   // Replicas that have lost their data, and wait for a snapshot.
+	Garbage           int   // Removed replicas whose data is not yet deleted.
+	PendingBytes      int64 // In requests not yet answered.
+	SessionBytes      int64
+	OverSessionBudget bool
+	Stalled           bool // The disk is not moving, so the node asks for no support.
+	MessagesSent      uint64
+}
+
+// Stats returns a summary, at no cost.
+func (s *Store) Stats() Stats {
+	return Stats{
+		Replicas:     len(s.replicas),
+		Leaders:      int(s.node.Leaders.Load()),
+		Elections:    s.node.Elections.Load(),
+		Waiting:      len(s.waiting.byRange),
+		Garbage:      len(s.cleanup.removed) + len(s.cleanup.garbage),
+		PendingBytes: s.node.PendingBytes.Load(),
+		Stalled:      s.disk.stalled,
+		MessagesSent: s.messagesSent,
+
+		SessionBytes:      s.node.SessionBytes.Load(),
+		OverSessionBudget: s.node.OverSessionBudget,
+	}
+}

@@ -1,0 +1,108 @@
+package store
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/replica"
+)
+
+// Receive takes a message from another node, for the next turn. It does not keep m itself.
+func (s *Store) Receive(from ranges.NodeID, m *wire.Message) {
+	switch m.Kind {
+	case wire.KindBeat:
+		s.node.Peers.Receive(from, m.Beat, s.refreshNow())
+		s.turns.awaitingBeat = wakeAll(s.turns.awaitingBeat)
+	case wire.KindProbe:
+		s.receiveProbe(from, m.Probe)
+	case wire.KindForward:
+		s.serveForward(from, m.Forward)
+	case wire.KindAnswer:
+		s.answerForward(m.Forward)
+	default:
+		if s.node.Log.Unsynced() > maxUnsyncedBytes && m.Kind == wire.KindRaft && len(m.Raft.Entries) > 0 {
+			return // The leader will send it again.
+		}
+		sh := s.shardOf(m.Range)
+		sh.mail = append(sh.mail, letter{from, *m})
+	}
+}
+
+// addressee returns the replica that should see m, if there is one.
+func (s *Store) addressee(m *wire.Message) *replica.Replica {
+	if r := s.replicas[m.Range]; r != nil && r.ID() == m.To && m.Kind != wire.KindRemoved {
+		return r
+	}
+	return nil
+}
+
+// deliver acts on a message about a range. No message ever creates a replica.
+func (s *Store) deliver(from ranges.NodeID, m *wire.Message) {
+	switch r, w := s.addressee(m), s.waiting.byRange[m.Range]; {
+	case r != nil:
+		r.Receive(from, m)
+	case m.Kind == wire.KindRemoved:
+		if m.Desc.ID == m.Range && m.Desc.Removed(m.To) {
+			s.remove(m.Range, m.To)
+		}
+	case w != nil && w.log.State().Replica == m.To && !s.unborn(m.Range):
+		s.addSources(w, ranges.Replica{ID: m.From, Node: from})
+	case !s.fenced(m.Range, m.To):
+		s.orphans.add(from, *m, s.clock())
+	case m.Kind == wire.KindRaft && m.Raft.GetType() == raftpb.MsgHeartbeatResp:
+		// The sender still follows a replica that is gone for good.
+		term := ranges.Term(m.Raft.GetTerm())
+		s.send(from, wire.Message{Kind: wire.KindSeek, Range: m.Range, From: m.To, To: m.From, Extra: wire.Extra{Term: term}})
+	}
+}
+
+// Unreachable says that messages to node were lost, and that new ones may pass.
+func (s *Store) Unreachable(node ranges.NodeID) { s.peerChanged(node) }
+
+func (s *Store) peerChanged(node ranges.NodeID) {
+	s.each(func(r *replica.Replica) { r.PeerChanged(node) })
+}
+
+// Submit takes a valid request for the next turn, and calls reply exactly once, on the loop.
+func (s *Store) Submit(req *wire.Request, reply func(wire.Response)) {
+	r := s.replicas[req.Range]
+	switch {
+	case r == nil && s.waiting.byRange[req.Range] != nil:
+		reply(wire.Response{Code: wire.Unavailable, Detail: "this node's copy of the range was damaged, and it waits for another"})
+	case r == nil:
+		reply(wire.Response{Code: wire.WrongRange})
+	case req.Forward && s.forward(r, req, reply):
+	default:
+		sh := s.shardOf(req.Range)
+		sh.requests = append(sh.requests, request{r, req, reply})
+	}
+}
+
+// A reply is a replica's answer to a request.
+type reply struct {
+	req  *wire.Request
+	to   func(wire.Response)
+	resp wire.Response
+}
+
+func (s *Store) reply(r reply) {
+	if r.resp.Code == wire.Moved {
+		if holder, ok := s.locate(r.req.Key); ok {
+			r.resp.Route = &holder
+		}
+	}
+	r.to(r.resp)
+}
+
+// locate returns the route of some replica on this node that holds key.
+func (s *Store) locate(key []byte) (route ranges.Route, ok bool) {
+	s.byStart.Descend(string(key), func(_ string, r *replica.Replica) bool {
+		route, ok = r.Route(), r.Alive() && r.Desc().Span.Contains(key)
+		return false
+	})
+	if route.Leader == 0 {
+		route.Leader = s.node.ID // A guess, in no term: parts campaign where the whole was led.
+	}
+	return route, ok
+}

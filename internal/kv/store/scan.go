@@ -1,0 +1,43 @@
+package store
+
+import (
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/kv/replica"
+)
+
+// scans are the leaders' measurements of their ranges. One runs at a time, and is
+// followed by a rest many times as long, so that they take a small, fixed share of
+// the node however much is written.
+type scans struct {
+	queue []*replica.Replica
+	next  clock.Time
+}
+
+const (
+	scanRestFactor = 10
+	minScanRest    = 5 * time.Millisecond
+	maxScanRest    = 2 * time.Second
+)
+
+func (s *Store) tendScans(now clock.Time) clock.Time {
+	sc := &s.scans
+	for len(sc.queue) > 0 && now >= sc.next {
+		work, done, wanted := sc.queue[0].Scan()
+		sc.queue[0] = nil
+		if sc.queue = sc.queue[1:]; !wanted {
+			continue
+		}
+		sc.next = clock.Never
+		s.env.Run(Background, work, func() {
+			ended := s.refreshNow()
+			sc.next = ended.Add(min(max(scanRestFactor*ended.Sub(now), minScanRest), maxScanRest))
+			done()
+		})
+	}
+	if len(sc.queue) == 0 {
+		return clock.Never
+	}
+	return sc.next
+}

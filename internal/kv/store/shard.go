@@ -1,0 +1,213 @@
+package store
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/kv/replica"
+)
+
+const (
+	defaultShards    = 16 // A few times the cores that a turn may use, so that they finish together.
+	defaultShardTurn = 24
+)
+
+// A shard is the replicas of some ranges, which take their turns one after another.
+// Different shards may take theirs on different cores. See journal/cores.md.
+//
+// Invariant: while it is apart, a shard changes only itself, its own replicas and what
+// replica.Shared allows, and nothing changes the rest of the store. All else that it has
+// to do goes through afterwards.
+type shard struct {
+	store *Store
+	node  replica.Node
+
+	requests []request
+	mail     []letter
+	waiters  []syncWaiter
+	synced   raftlog.Position // As of the last look at waiters.
+	alarms   alarms
+	ready    []*replica.Replica
+
+	cold       []*replica.Replica // Scratch space for prefetch,
+	prefetched uint64             // and its result.
+
+	apart    bool
+	deferred []func(*Store)
+	replies  []reply
+	strays   []letter // Mail that no replica was there to take.
+	sent     []letter
+}
+
+// A letter is a message, and the node at its other end.
+type letter struct {
+	peer ranges.NodeID
+	msg  wire.Message
+}
+
+// A request is one that its replica has yet to see.
+type request struct {
+	replica *replica.Replica
+	req     *wire.Request
+	reply   func(wire.Response)
+}
+
+type syncWaiter struct {
+	through raftlog.Position
+	replica *replica.Replica
+}
+
+func newShard(s *Store, seed uint64) *shard {
+	sh := &shard{store: s}
+	sh.node = replica.Node{Host: (*host)(sh), Shared: &s.node, Rand: rand.New(rand.NewPCG(seed, 0))}
+	return sh
+}
+
+func (s *Store) shardOf(id ranges.RangeID) *shard { return s.shards[uint64(id)%uint64(len(s.shards))] }
+
+// load estimates how many replicas the shard's next turn will visit.
+func (sh *shard) load() int {
+	n := len(sh.requests) + len(sh.mail) + min(len(sh.ready), sh.store.shardTurn)
+	if sh.synced != sh.node.Log.Synced() {
+		n += (len(sh.waiters) + 1) / 2 // Most only send an answer that is ready.
+	}
+	if sh.alarmed() {
+		n++
+	}
+	return n
+}
+
+// prefetch readies the CPU's cache for the next turn of the given shards.
+func (sh *shard) prefetch(shards ...*shard) {
+	for _, other := range shards {
+		sh.cold = other.appendCold(sh.cold)
+	}
+	sh.prefetched = replica.Prefetch(sh.cold[:min(len(sh.cold), maxPrefetched)])
+	sh.cold = emptied(sh.cold)
+}
+
+// appendCold appends the replicas that the next turn will visit, and that may have been idle
+// for long. One that gets an acknowledgement has only just sent an entry.
+func (sh *shard) appendCold(cold []*replica.Replica) []*replica.Replica {
+	for i := range sh.requests {
+		cold = append(cold, sh.requests[i].replica)
+	}
+	for i := range sh.mail {
+		m := &sh.mail[i].msg
+		if r := sh.store.replicas[m.Range]; r != nil && m.Raft.GetType() != raftpb.MsgAppResp {
+			cold = append(cold, r)
+		}
+	}
+	return slices.Compact(cold)
+}
+
+func (sh *shard) alarmed() bool { return len(sh.alarms) > 0 && sh.alarms[0].at <= sh.store.now }
+
+// turn does the shard's part of Store.Turn.
+func (sh *shard) turn() {
+	sh.apart = true
+	if sh.store.turns.eachPrefetches {
+		sh.prefetch(sh)
+	}
+	for _, q := range sh.requests {
+		q.replica.Submit(q.req, q.reply)
+	}
+	sh.requests = emptied(sh.requests)
+	sh.releaseSynced()
+	for i := range sh.mail {
+		sh.open(&sh.mail[i])
+	}
+	sh.mail = emptied(sh.mail)
+	for n := 0; n <= sh.store.shardTurn/2 && sh.alarmed(); n++ {
+		r := sh.alarms[0].replica
+		sh.alarms.pop()
+		r.Ring()
+	}
+	n := 0
+	for ; n < len(sh.ready) && n < sh.store.shardTurn; n++ { // Advancing one may ready it again.
+		sh.ready[n].Advance()
+	}
+	rest := copy(sh.ready, sh.ready[n:])
+	clear(sh.ready[rest:])
+	sh.ready = sh.ready[:rest]
+	sh.apart = false
+}
+
+func (sh *shard) releaseSynced() {
+	if sh.synced == sh.node.Log.Synced() {
+		return
+	}
+	sh.synced = sh.node.Log.Synced()
+	waiting := sh.waiters[:0]
+	for _, w := range sh.waiters {
+		if w.through <= sh.synced {
+			w.replica.Synced()
+		} else {
+			waiting = append(waiting, w)
+		}
+	}
+	clear(sh.waiters[len(waiting):])
+	sh.waiters = waiting
+}
+
+func (sh *shard) open(l *letter) {
+	if r := sh.store.addressee(&l.msg); r != nil {
+		r.Receive(l.peer, &l.msg)
+	} else {
+		sh.strays = append(sh.strays, *l)
+	}
+}
+
+// afterwards runs f as soon as it can have the whole store to itself. That keeps the
+// order of one shard's calls, but not of different shards'.
+func (sh *shard) afterwards(f func(*Store)) {
+	if sh.apart || len(sh.deferred) > 0 {
+		sh.deferred = append(sh.deferred, f)
+	} else {
+		f(sh.store)
+	}
+}
+
+// rejoin follows turn, once no shard is apart.
+func (sh *shard) rejoin() {
+	for i := 0; i < len(sh.deferred); i++ {
+		sh.deferred[i](sh.store)
+	}
+	sh.deferred = emptied(sh.deferred)
+	for _, r := range sh.replies {
+		sh.store.reply(r)
+	}
+	sh.replies = emptied(sh.replies)
+}
+
+// deliverStrays follows the rejoining of every shard. Until then a split may have been
+// applied whose parts are not yet born, and a removal would take one for lost: see unborn.
+func (sh *shard) deliverStrays() {
+	for i := range sh.strays {
+		sh.store.deliver(sh.strays[i].peer, &sh.strays[i].msg)
+	}
+	sh.strays = emptied(sh.strays)
+}
+
+// next returns when the shard will need another turn.
+func (sh *shard) next() clock.Time {
+	switch {
+	case len(sh.ready) > 0:
+		return sh.store.now
+	case len(sh.alarms) > 0:
+		return sh.alarms[0].at + alarmGrain
+	}
+	return clock.Never
+}
+
+// emptied returns list with nothing in it, for use again.
+func emptied[T any](list []T) []T {
+	clear(list)
+	return list[:0]
+}

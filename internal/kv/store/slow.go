@@ -1,0 +1,104 @@
+package store
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/replica"
+)
+
+const (
+	// A node that is accused of being slow goes through its leaders every shedEvery, and hands
+	// them over at a pace that would leave it none after shedTime. So one that only has too
+	// much to do is found prompt again part of the way. If it dropped all at once, its peers
+	// would be the next to have too much.
+	shedEvery = 100 * time.Millisecond
+	shedTime  = 2 * time.Second
+)
+
+// shed has the leaders on a slow node give up their leaderships. It calls them directly,
+// because their turns to advance may be far down the very backlog that makes the node slow.
+func (s *Store) shed(now clock.Time) (next clock.Time) {
+	if !s.node.Peers.Accused() || s.node.Leaders.Load() == 0 {
+		s.shedAt = 0
+		return clock.Never
+	}
+	if now < s.shedAt {
+		return s.shedAt
+	}
+	elapsed := shedEvery + now.Sub(cmp.Or(s.shedAt, now))
+	s.shedAt = now.Add(shedEvery)
+
+	// The busiest range goes last, as it may be the cause and would then slow the next node too.
+	var accused []*replica.Replica
+	busiest, most := 0, 0.0
+	s.each(func(r *replica.Replica) {
+		if shed, writesPerS := r.HeedAccusers(); shed {
+			if writesPerS > most {
+				busiest, most = len(accused), writesPerS
+			}
+			accused = append(accused, r)
+		}
+	})
+	if last := len(accused) - 1; last > 0 {
+		accused[busiest], accused[last] = accused[last], accused[busiest]
+	}
+	left := 1 + int(float64(len(s.replicas))/ranges.Copies*elapsed.Seconds()/shedTime.Seconds())
+	for _, r := range accused {
+		if left > 0 && r.Shed() {
+			left--
+		}
+	}
+	return s.shedAt
+}
+
+// An askedProbe is one that a peer has sent, and that has not been answered.
+type askedProbe struct {
+	from  ranges.NodeID
+	sent  clock.Time
+	turns int // That it must still wait.
+}
+
+// receiveProbe has a probe wait for as many turns as a replica would that became ready now.
+func (s *Store) receiveProbe(from ranges.NodeID, p *wire.Probe) {
+	if p.Answer {
+		s.node.Peers.Answered(from, p, s.clock())
+		return
+	}
+	ready := 0
+	for _, sh := range s.shards {
+		ready += len(sh.ready)
+	}
+	s.probes = append(s.probes, askedProbe{from, p.Sent, ready / (len(s.shards) * s.shardTurn)})
+}
+
+// answerProbes says what a sync would add. To wait for a real sync would make a node with
+// nothing to write seem quicker than the others.
+func (s *Store) answerProbes(now clock.Time) (next clock.Time) {
+	sync := s.disk.lastSync
+	if s.disk.syncingSince != 0 {
+		sync = max(sync, now.Sub(s.disk.syncingSince))
+	}
+	waiting := s.probes[:0]
+	for _, p := range s.probes {
+		if p.turns > 0 {
+			p.turns--
+			waiting = append(waiting, p)
+		} else {
+			s.sendProbe(p.from, &wire.Probe{Sent: p.sent, Answer: true, Sync: sync})
+		}
+	}
+	s.probes = waiting
+	if len(waiting) > 0 {
+		return now
+	}
+	return clock.Never
+}
+
+func (s *Store) sendProbe(to ranges.NodeID, p *wire.Probe) {
+	s.messagesSent++
+	s.env.Send(to, &wire.Message{Kind: wire.KindProbe, Probe: p})
+}

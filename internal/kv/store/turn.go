@@ -1,0 +1,115 @@
+package store
+
+import (
+	"sync"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/replica"
+)
+
+const (
+	// alarmGrain lets alarms that are close share one wake-up.
+	alarmGrain = clock.Time(time.Millisecond)
+
+	// electionGap spaces a node's campaigns, so that losing a peer that led
+	// thousands of ranges does not crowd out the ranges that are still serving.
+	electionGap   = 100 * time.Microsecond
+	electionBurst = 64
+
+	// maxPrefetched replicas, at 2 KB each, fit the cache of any core.
+	maxPrefetched = 128
+	minPrefetched = 4
+)
+
+// turns is what the shards share in deciding which replicas advance next.
+type turns struct {
+	busy         []*shard // Those with a part in this turn.
+	awaitingBeat []*replica.Replica
+
+	eachPrefetches bool // In this turn, each shard prefetches for itself.
+
+	mu           sync.Mutex
+	touched      []*replica.Replica // By readers.
+	nextElection clock.Time
+}
+
+// Turn does the work that is due, and returns when to call it next at the latest.
+func (s *Store) Turn() clock.Time {
+	now := s.refreshNow()
+	s.wakeTouched()
+	next := s.shed(now)
+	s.turnShards()
+	next = min(next, s.tendOrphans(now), s.tendWaiting(now), s.tendForwards(now), s.tendCleanup(now), s.tendScans(now), s.tendDisk(now))
+	next = min(next, s.tendBacklogs(now))
+	s.watchSessions()
+	s.flushOutbox()
+	own := wire.Beat{Healthy: !s.disk.stalled, Stalled: s.disk.stalled, Full: s.node.Settings.DiskFull, Synced: uint64(s.disk.shown)}
+	own.LowReserve, own.OverSessionBudget, own.Stopping = s.node.Settings.LowReserve, s.node.OverSessionBudget, s.node.Resigning
+	next = min(next, s.node.Peers.Tick(now, own, s.sendBeat))
+	next = min(next, s.node.Peers.Probe(now, uint64(s.disk.shown), s.sendProbe), s.answerProbes(now))
+	for _, sh := range s.shards {
+		next = min(next, sh.next())
+	}
+	s.now = 0
+	return next
+}
+
+func (s *Store) turnShards() {
+	t, load := &s.turns, 0
+	t.busy = t.busy[:0]
+	for _, sh := range s.shards {
+		if n := sh.load(); n > 0 {
+			t.busy, load = append(t.busy, sh), load+n
+		}
+	}
+	// Prefetching pays only for several replicas at once, and only on the core that visits them.
+	t.eachPrefetches = load >= minPrefetched*len(t.busy)
+	if !t.eachPrefetches {
+		s.shards[0].prefetch(t.busy...)
+	}
+	s.env.Spread(len(t.busy), load, s.turnBusy)
+	for _, sh := range t.busy {
+		sh.rejoin()
+	}
+	for _, sh := range t.busy {
+		sh.deliverStrays()
+	}
+}
+
+// clock returns the time of this turn, or of the first call since the last.
+func (s *Store) clock() clock.Time {
+	if s.now == 0 {
+		return s.refreshNow()
+	}
+	return s.now
+}
+
+func (s *Store) refreshNow() clock.Time {
+	s.now = s.env.Now()
+	return s.now
+}
+
+func (s *Store) wakeTouched() {
+	t := &s.turns
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.touched = wakeAll(t.touched)
+}
+
+// electionSlot may be called by shards that are apart.
+func (t *turns) electionSlot(now clock.Time) clock.Time {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.nextElection = max(t.nextElection, now.Add(-electionBurst*electionGap)).Add(electionGap)
+	return t.nextElection
+}
+
+// wakeAll wakes the replicas, and returns the emptied list.
+func wakeAll(replicas []*replica.Replica) []*replica.Replica {
+	for _, r := range replicas {
+		r.Wake()
+	}
+	return emptied(replicas)
+}

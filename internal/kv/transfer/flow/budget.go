@@ -1,0 +1,114 @@
+package flow
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+const (
+	// ChunkBytes is the unit in which snapshots are paid for and sent. One chunk holds up
+	// other traffic on a 1 Gbit/s link for half a millisecond. Even the smallest snapshot
+	// costs syncs, so a short chunk pays in full.
+	ChunkBytes = 64 << 10
+
+	// burst is how much unspent time a budget saves up: enough to make up for a late
+	// timer, too little to build a queue on the link.
+	burst = 4 * time.Millisecond
+)
+
+// A Budget hands out units, such as one direction's chunks, evenly over time. When streams
+// compete, each priority gets four times the share of the one below. Strict
+// order would let a long repair starve a move that is already pinning a log.
+type Budget struct {
+	rate    float64 // Units a second.
+	balance float64 // A claim is met whenever this is not negative.
+	updated time.Time
+	spent   float64  // Since the window began.
+	use     float64  // The share of the rate that was spent in the last few windows.
+	claims  []*Claim // By turn.
+	turn    uint64   // Of the claim last met.
+}
+
+// A Claim is a request for one unit.
+type Claim struct {
+	turn uint64
+	met  func()
+}
+
+// Claim asks for one unit, and has met called when it may be used. A rescue is only
+// counted, and met at once: the pace guards latency, and a rescue matters more.
+func (b *Budget) Claim(priority ranges.Priority, met func()) *Claim {
+	c := &Claim{met: met}
+	if priority == ranges.Rescue {
+		b.spent++
+		met()
+		return c
+	}
+	c.turn = b.turn + 1<<(2*(ranges.Repair-priority))
+	i := len(b.claims)
+	for i > 0 && b.claims[i-1].turn > c.turn {
+		i--
+	}
+	b.claims = slices.Insert(b.claims, i, c)
+	return c
+}
+
+// Withdraw drops a claim, and reports whether it was still waiting.
+func (b *Budget) Withdraw(c *Claim) bool {
+	i := slices.Index(b.claims, c)
+	if i >= 0 {
+		b.claims = slices.Delete(b.claims, i, i+1)
+	}
+	return i >= 0
+}
+
+// Refund takes back units whose claims were met, but which were never used.
+func (b *Budget) Refund(priority ranges.Priority, units int) {
+	if priority != ranges.Rescue {
+		b.debit(-float64(units))
+	}
+}
+
+// setRate also gives up what was saved beyond the new rate's burst.
+func (b *Budget) setRate(rate float64) {
+	if rate < b.rate {
+		b.balance = min(b.balance, rate*burst.Seconds())
+	}
+	b.rate = rate
+}
+
+// endWindow notes how much of the rate was used.
+func (b *Budget) endWindow(length time.Duration) {
+	b.use += (min(b.spent/(b.rate*length.Seconds()), 1) - b.use) / 4
+	b.spent = 0
+}
+
+// limiting reports whether most of the rate is in use, so that a higher one would speed moves up.
+func (b *Budget) limiting() bool { return b.use > 0.75 }
+
+func (b *Budget) debit(units float64) {
+	b.balance -= units
+	b.spent += units
+}
+
+// advance brings the balance up to date, and meets the claims that it can. It returns
+// how long the next one has to wait, or zero if there is none.
+func (b *Budget) advance(now time.Time) time.Duration {
+	rate := b.rate
+	if limit := rate * burst.Seconds(); b.balance < limit {
+		b.balance = min(b.balance+rate*now.Sub(b.updated).Seconds(), limit)
+	}
+	b.updated = now
+	for len(b.claims) > 0 && b.balance >= 0 {
+		c := b.claims[0]
+		b.claims, b.turn = slices.Delete(b.claims, 0, 1), c.turn
+		b.debit(1)
+		c.met()
+	}
+	if len(b.claims) == 0 {
+		return 0
+	}
+	return time.Duration(-b.balance/rate*float64(time.Second)) + time.Microsecond
+}

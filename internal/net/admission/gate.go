@@ -1,0 +1,170 @@
+package admission
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+)
+
+const (
+	// Once its oldest call has waited this long, a long queue is served newest first. If it cannot
+	// serve all calls, those that it does serve then have short waits. See Gate.stands.
+	standingWait = MaxWait / 4
+
+	// maxWaiting bounds a queue. A call that has waited costs its client more than one that is
+	// refused at once, so without a bound a client that is short of CPU never catches up.
+	maxWaiting = 1 << 16
+
+	// rateWindow is how long the rate of answers is averaged over. Answers come in bunches.
+	// Were it as short as Horizon, each bunch would earn a larger one, however long the queue.
+	rateWindow = MaxWait / 2
+
+	// A call that has been in flight for one to two generations is overdue.
+	generationLength = MaxWait / 3
+)
+
+// A Gate is a client's end of one connection: its credit, and the calls of type T that wait
+// for credit. It is not safe for concurrent use.
+//
+// Invariants:
+//  1. A call may be sent if any credit is left, whatever it costs. There is always some
+//     while nothing is in flight.
+//  2. Each call that Wait has taken is returned exactly once, by Release, Expire or Drain.
+type Gate[T any] struct {
+	now    clock.Time
+	grant  Grant
+	earned float64 // The cost of the answers in one Horizon, as a moving average.
+
+	// inFlight is the cost of unanswered calls of this generation, and of the one before.
+	// Older calls are overdue and hold no credit, so that a range which answers nothing
+	// cannot keep the connection from other ranges.
+	inFlight       [2]Cost
+	generation     uint32
+	generationEnds clock.Time
+
+	queue  []waiting[T] // Oldest first.
+	queued Cost         // Of the calls in queue.
+}
+
+type waiting[T any] struct {
+	call  T
+	cost  Cost
+	since clock.Time
+}
+
+// A Ticket stands for a call in flight.
+type Ticket struct {
+	cost       int32
+	generation uint32
+}
+
+// NewGate returns the Gate of a connection whose node has yet to grant anything.
+func NewGate[T any]() Gate[T] { return Gate[T]{grant: Grant{Share: leastPool}} }
+
+// SetGrant takes in the node's latest Grant.
+func (g *Gate[T]) SetGrant(grant Grant) { g.grant = grant }
+
+// Advance tells the Gate the time. Call it before a batch of answers, and at least once
+// in each Horizon while calls wait.
+func (g *Gate[T]) Advance(now clock.Time) {
+	if now <= g.now {
+		return
+	}
+	g.earned *= math.Exp(-float64(now.Sub(g.now)) / float64(rateWindow))
+	g.now = now
+	if now >= g.generationEnds && !g.grant.Congested {
+		g.generation, g.generationEnds = g.generation+1, now.Add(generationLength)
+		g.inFlight = [2]Cost{0, g.inFlight[0]}
+	}
+}
+
+// limit returns how much may be in flight.
+func (g *Gate[T]) limit() Cost { return max(g.grant.Share, 1) + Cost(g.earned) }
+
+func (g *Gate[T]) credit() Cost { return g.limit() - g.inFlight[0] - g.inFlight[1] }
+
+// Open reports whether a new call may be sent at once. If not, it must Wait.
+func (g *Gate[T]) Open() bool { return len(g.queue) == 0 && g.credit() > 0 }
+
+// Waiting returns how many calls wait.
+func (g *Gate[T]) Waiting() int { return len(g.queue) }
+
+// Sent counts a call against the credit, even if there is none: work that has been begun
+// may have to be finished.
+func (g *Gate[T]) Sent(cost Cost) Ticket {
+	cost = min(cost, fullPool)
+	g.inFlight[0] += cost
+	return Ticket{cost: int32(cost), generation: g.generation}
+}
+
+// Answered gives back a call's credit. Only a call that was served earns more: a refusal
+// is quick however long the node's queue is.
+func (g *Gate[T]) Answered(t Ticket, served bool) {
+	if served {
+		g.earned += float64(t.cost) * float64(Horizon) / float64(rateWindow)
+	}
+	if age := g.generation - t.generation; age < uint32(len(g.inFlight)) {
+		g.inFlight[age] -= Cost(t.cost)
+		if g.inFlight[age] < 0 {
+			panic(fmt.Sprintf("admission: ticket %+v was given back twice", t))
+		}
+	}
+}
+
+// Wait queues a call, unless the queue is full. The caller must then refuse it.
+func (g *Gate[T]) Wait(call T, cost Cost, now clock.Time) (queued bool) {
+	if len(g.queue) >= maxWaiting {
+		return false
+	}
+	g.queue = append(g.queue, waiting[T]{call, cost, now})
+	g.queued += cost
+	return true
+}
+
+// Release takes from the queue the calls for which there is credit. The caller must send
+// them, or else call Release again.
+func (g *Gate[T]) Release() (admitted []T) {
+	for credit := g.credit(); credit > 0 && len(g.queue) > 0; {
+		w := g.pop(g.stands())
+		admitted, credit = append(admitted, w.call), credit-w.cost
+	}
+	return admitted
+}
+
+// Expire takes from the queue the calls that have waited for MaxWait. The caller must refuse them.
+func (g *Gate[T]) Expire() (refused []T) {
+	for len(g.queue) > 0 && g.oldestWait() >= MaxWait {
+		refused = append(refused, g.pop(false).call)
+	}
+	return refused
+}
+
+// Drain empties the queue of a connection that has failed.
+func (g *Gate[T]) Drain() (calls []T) {
+	for len(g.queue) > 0 {
+		calls = append(calls, g.pop(false).call)
+	}
+	return calls
+}
+
+// stands reports whether the queue is both old and long. One that fits within the limit is served
+// in one round trip, and is old only because of a pause. Were it served newest first, callers who
+// come back as soon as they are admitted would pass the others until those were refused.
+func (g *Gate[T]) stands() bool { return g.oldestWait() >= standingWait && g.queued > g.limit() }
+
+func (g *Gate[T]) oldestWait() time.Duration { return g.now.Sub(g.queue[0].since) }
+
+func (g *Gate[T]) pop(newest bool) (w waiting[T]) {
+	if last := len(g.queue) - 1; newest {
+		w, g.queue[last], g.queue = g.queue[last], w, g.queue[:last]
+	} else {
+		w, g.queue[0], g.queue = g.queue[0], w, g.queue[1:]
+	}
+	g.queued -= w.cost
+	if len(g.queue) == 0 {
+		g.queue = nil // A surge's array is large.
+	}
+	return w
+}

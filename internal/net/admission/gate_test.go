@@ -1,0 +1,112 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+)
+
+// The simulator's package has the tests of whole surges.
+
+func at(d time.Duration) clock.Time { return clock.Time(time.Hour + d) }
+
+// shutGate returns a Gate whose credit is held by one write.
+func shutGate(congested bool) (*Gate[string], Ticket) {
+	g := NewGate[string]()
+	g.Advance(at(0))
+	g.SetGrant(Grant{Share: 1, Congested: congested})
+	return &g, g.Sent(WriteCost)
+}
+
+func wantCalls(t *testing.T, got []string, want ...string) {
+	t.Helper()
+	if !slices.Equal(got, want) {
+		t.Fatalf("got the calls %q, want %q", got, want)
+	}
+}
+
+func TestAQueueIsServedInOrderUntilItStands(t *testing.T) {
+	g, ticket := shutGate(true)
+	for _, call := range []string{"a", "b", "c"} {
+		g.Wait(call, WriteCost, at(0))
+	}
+	wantCalls(t, g.Release())
+	g.Answered(ticket, false)
+	if g.Open() {
+		t.Error("a new call may pass those that wait")
+	}
+	wantCalls(t, g.Release(), "a")
+
+	g.Advance(at(standingWait))
+	g.Wait("d", WriteCost, at(standingWait))
+	g.Wait("e", WriteCost, at(standingWait))
+	wantCalls(t, g.Release(), "e")
+	g.Advance(at(MaxWait - 1))
+	wantCalls(t, g.Expire())
+	g.Advance(at(MaxWait))
+	wantCalls(t, g.Expire(), "b", "c")
+	wantCalls(t, g.Drain(), "d")
+}
+
+func TestAnOverdueCallHoldsCreditOnlyOnACongestedNode(t *testing.T) {
+	for _, congested := range []bool{false, true} {
+		g, ticket := shutGate(congested)
+		for d := Horizon; d < MaxWait; d += Horizon {
+			g.Advance(at(d))
+		}
+		if g.Open() == congested {
+			t.Errorf("congested: %v; open: %v", congested, g.Open())
+		}
+		g.Answered(ticket, false)
+		g.Sent(WriteCost)
+		if g.Open() {
+			t.Errorf("congested: %v; the credit was given back twice", congested)
+		}
+	}
+}
+
+func TestOnlyServedCallsEarnCredit(t *testing.T) {
+	for _, served := range []bool{false, true} {
+		g, _ := shutGate(true)
+		for range 100 {
+			g.Answered(g.Sent(WriteCost), served)
+		}
+		if g.Open() != served {
+			t.Errorf("served: %v; open: %v", served, g.Open())
+		}
+	}
+}
+
+func TestAQueueIsBounded(t *testing.T) {
+	g, _ := shutGate(true)
+	for g.Wait("a", WriteCost, at(0)) {
+		if g.Waiting() > maxWaiting {
+			t.Fatalf("%d calls wait", g.Waiting())
+		}
+	}
+}
+
+// Each caller queues its next call as soon as one is admitted, as a Redis pipeline does.
+func TestAPauseStarvesNoCallerOfAShortQueue(t *testing.T) {
+	g := NewGate[string]()
+	g.SetGrant(Grant{Share: 4 * WriteCost, Congested: true})
+	var inFlight []Ticket
+	for g.Open() {
+		inFlight = append(inFlight, g.Sent(WriteCost))
+	}
+	for _, caller := range []string{"a", "b", "c"} {
+		g.Wait(caller, WriteCost, at(0))
+	}
+	for d := standingWait; d <= 2*MaxWait; d += Horizon {
+		g.Advance(at(d))
+		wantCalls(t, g.Expire())
+		g.Answered(inFlight[0], false)
+		inFlight = inFlight[1:]
+		for _, caller := range g.Release() {
+			inFlight = append(inFlight, g.Sent(WriteCost))
+			g.Wait(caller, WriteCost, at(d))
+		}
+	}
+}

@@ -1,0 +1,361 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/admission"
+)
+
+// maxOpenCalls is the most requests that a Conn has outstanding.
+const maxOpenCalls = 1 << 16
+
+// ErrBusy says that nothing was sent, although the connection is sound.
+var ErrBusy = errors.New("the connection has too much outstanding")
+
+// ErrStale declines a write to a node that has not been heard for a while. It may be long
+// gone, and the write's outcome would then be unknown for nothing. Ping it first.
+var ErrStale = errors.New("the node has not been heard of late")
+
+var (
+	errSilent = errors.New("the node has stopped answering")
+	errClosed = errors.New("the connection is closed")
+)
+
+// A Waiter hears what became of a request. Each method is called at most once,
+// and at least one of them is. Neither may block.
+type Waiter interface {
+	// Answered must clone resp's keys and values to keep them: their memory is used again.
+	Answered(resp wire.Response)
+
+	// Unanswered says that the connection broke or fell silent, so the request
+	// may or may not have arrived. A silent node may still answer, even while
+	// Unanswered is running.
+	Unanswered()
+}
+
+// A Conn is a client's connection to one node. It is safe for concurrent use.
+type Conn struct {
+	conn    net.Conn
+	remote  Identity
+	out     *outbox
+	turn    member
+	stream  *stream // Set if conn is one. A node's rounds then take the place of the rotation.
+	bracket atomic.Pointer[Bracket]
+	done    chan struct{}
+	heard   atomic.Bool // Bytes have come since the last tick.
+	silent  atomic.Bool
+
+	gateShut atomic.Bool // What gate.Open would deny, for HasCredit.
+
+	mu       sync.Mutex // Taken before out's.
+	pending  map[uint64]pending
+	lastID   uint64
+	closed   bool
+	watch    *time.Timer
+	watching bool
+	quiet    int // Ticks without a byte.
+	gate     admission.Gate[Applicant]
+	refusing bool // A tick is in refuse.
+
+	rotation  *Rotation
+	scheduled bool // A call of sendQueued is to come.
+	counted   int  // What it adds to the rotation's open requests.
+
+	reading clock.Reading // The latest, of the node's clock.
+}
+
+type pending struct {
+	waiter Waiter
+	ticket admission.Ticket
+	told   bool // Unanswered has been called.
+}
+
+// Dial connects to a node, which must match whatever is not zero in want.
+func Dial(ctx context.Context, addr string, tlsConfig *tls.Config, want Identity) (*Conn, error) {
+	return DialFrom(ctx, 0, addr, tlsConfig, want)
+}
+
+// DialFrom is Dial for a node that passes on its own clients' requests, or for a client
+// if from is zero. A node's connection is not counted among the clients'.
+func DialFrom(ctx context.Context, from ranges.NodeID, addr string, tlsConfig *tls.Config, want Identity) (*Conn, error) {
+	conn, welcome, err := dial(ctx, addr, tlsConfig, wire.Hello{Lane: wire.LaneClient, From: from, Cluster: want.Cluster, To: want.Node})
+	if err != nil {
+		return nil, err
+	}
+	return newConn(conn, welcome), nil
+}
+
+// Dial connects to a peer as a client does, but within the two nodes' Raft connection.
+// Any goroutine may call it.
+func (p *Peers) Dial(ctx context.Context, to ranges.NodeID) (*Conn, error) {
+	s, err := p.dialStream(ctx, to)
+	if err != nil {
+		return nil, err
+	}
+	self := p.cfg.Self
+	welcome, err := greetInTime(ctx, s, wire.Hello{Lane: wire.LaneClient, From: self.Node, Cluster: self.Cluster, To: to})
+	if err != nil {
+		return nil, fmt.Errorf("%v: %w", to, err)
+	}
+	return newConn(s, welcome), nil
+}
+
+func newConn(conn net.Conn, welcome wire.Welcome) *Conn {
+	c := &Conn{
+		conn:     conn,
+		remote:   Identity{Cluster: welcome.Cluster, Node: welcome.Node},
+		out:      newOutbox(conn, nil),
+		done:     make(chan struct{}),
+		pending:  make(map[uint64]pending),
+		rotation: NewRotation(),
+		gate:     admission.NewGate[Applicant](),
+		reading:  clock.Reading{Theirs: welcome.Clock, Ours: clock.Now()},
+	}
+	c.watch = time.AfterFunc(math.MaxInt64, c.tick)
+	c.turn.send = c.sendQueued
+	if s, ok := conn.(*stream); ok {
+		c.stream = s
+		s.gatherWith(c.sendQueued)
+	}
+	go c.out.run(c.done)
+	go c.read()
+	return c
+}
+
+// Remote returns who answered.
+func (c *Conn) Remote() Identity { return c.remote }
+
+// Silent reports whether the node has ignored a ping, and said nothing since.
+func (c *Conn) Silent() bool { return c.silent.Load() }
+
+// Done is closed once the connection is.
+func (c *Conn) Done() <-chan struct{} { return c.done }
+
+// Close ends the connection. Waiters are told shortly after.
+func (c *Conn) Close() { socket(c.conn).Close() }
+
+// Send copies req into the next write, and never blocks or calls w itself. After
+// an error nothing was sent. It translates req.Since from this machine's clock to the
+// node's, in place, and sets req.Deadline to the translation of until.
+func (c *Conn) Send(req *wire.Request, until clock.Time, w Waiter) error {
+	return c.SendCosting(admission.CostOf(req.Op.Writes(), req.Size()), req, until, w)
+}
+
+// SendCosting is Send for a caller that has its own estimate of the call's cost.
+func (c *Conn) SendCosting(cost admission.Cost, req *wire.Request, until clock.Time, w Waiter) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if req.Op.Writes() && clock.Now().Sub(c.reading.Ours) > staleAfter {
+		return ErrStale
+	}
+	req.Since, req.Deadline = c.reading.Translate(req.Since), c.reading.Translate(until)
+	return c.send(itemCall, req.Append, cost, w)
+}
+
+func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, cost admission.Cost, w Waiter) error {
+	switch {
+	case c.closed:
+		return errClosed
+	case c.silent.Load():
+		return errSilent
+	case len(c.pending) >= maxOpenCalls:
+		return ErrBusy
+	}
+	c.lastID++
+	queued, ok := c.out.put(kind, c.lastID, maxUnsentBytes, appendBody)
+	if !ok {
+		return ErrBusy
+	}
+	c.pending[c.lastID] = pending{waiter: w, ticket: c.gate.Sent(cost)}
+	c.publishGate()
+	c.startWatch()
+	if queued > smallWriteBytes {
+		c.out.kick()
+	} else if !c.scheduled {
+		c.scheduled = true
+		c.askForTurn()
+	}
+	return nil
+}
+
+// Join has the connection take turns with the others of r. Call it before the first request.
+func (c *Conn) Join(r *Rotation) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.rotation = r
+}
+
+// askForTurn has sendQueued called.
+func (c *Conn) askForTurn() {
+	if c.stream != nil {
+		c.stream.askForTurn()
+	} else {
+		c.rotation.join(&c.turn)
+	}
+}
+
+// sendQueued is the connection's turn. It never blocks.
+func (c *Conn) sendQueued() {
+	c.mu.Lock()
+	c.scheduled = false
+	c.recount()
+	c.mu.Unlock()
+	c.out.offer()
+}
+
+// recount brings the rotation's count of open requests up to date. That is done for a batch
+// at a time, since all connections share the count. mu must be held.
+func (c *Conn) recount() {
+	open := len(c.pending)
+	if c.silent.Load() {
+		open = 0 // Their callers have gone elsewhere.
+	}
+	c.rotation.open.Add(int64(open - c.counted))
+	c.counted = open
+}
+
+// A Bracket is told before and after the Waiters of answers that came together,
+// so that they can leave to the end what is better done once for all. Neither
+// method may block.
+type Bracket interface {
+	Open()
+	Close()
+}
+
+// SetBracket has b told of the answers that come from now on.
+func (c *Conn) SetBracket(b Bracket) { c.bracket.Store(&b) }
+
+// A locateWaiter has room for an answer and for nil, which stands for silence.
+type locateWaiter chan *wire.Located
+
+func (w locateWaiter) Answered(wire.Response) { w <- nil }
+func (w locateWaiter) Unanswered()            { w <- nil }
+
+// Locate asks the node for routes, and waits.
+func (c *Conn) Locate(ctx context.Context, q wire.Locate) (wire.Located, error) {
+	w := make(locateWaiter, 2)
+	c.mu.Lock()
+	err := c.send(itemLocate, q.Append, 0, w)
+	c.mu.Unlock()
+	if err != nil {
+		return wire.Located{}, err
+	}
+	select {
+	case found := <-w:
+		if found == nil {
+			return wire.Located{}, errSilent
+		}
+		return *found, nil
+	case <-ctx.Done():
+		return wire.Located{}, ctx.Err()
+	}
+}
+
+func (c *Conn) read() {
+	in := frameReader{from: bufio.NewReaderSize(listeningReader{c}, readBufferBytes), limit: maxResponseFrame}
+	for c.receiveFrame(&in) == nil {
+	}
+	c.Close()
+	c.mu.Lock()
+	unanswered, waiting := c.giveUp(), c.gate.Drain()
+	c.closed, c.pending = true, nil
+	c.recount()
+	c.watch.Stop()
+	c.mu.Unlock()
+	close(c.done)
+	for _, w := range unanswered {
+		w.Unanswered()
+	}
+	c.admit(waiting)
+}
+
+// receiveFrame reads a frame into a borrowed buffer, so that answers make no garbage.
+func (c *Conn) receiveFrame(in *frameReader) error {
+	size, err := in.readHeader()
+	if err != nil {
+		return err
+	}
+	f := newFrames()
+	defer f.free()
+	f.buf = slices.Grow(f.buf, size)[:size]
+	if _, err := io.ReadFull(in.from, f.buf); err != nil {
+		return err
+	}
+	if err := checkBody(in.header[:], f.buf); err != nil {
+		return err
+	}
+	return c.receive(codec.NewReader(f.buf))
+}
+
+func (c *Conn) receive(r *codec.Reader) error {
+	reading := clock.Reading{Theirs: clock.Time(r.Int()), Ours: clock.Now()}
+	c.mu.Lock()
+	c.reading = reading
+	c.gate.Advance(reading.Ours)
+	c.mu.Unlock()
+	if b := c.bracket.Load(); b != nil {
+		(*b).Open()
+		defer (*b).Close()
+	}
+	defer func() {
+		c.mu.Lock()
+		c.recount()
+		c.admitWaiting()
+	}()
+	for r.More() {
+		switch kind, id := codec.Uint[itemKind](r), codec.Uint[uint64](r); kind {
+		case itemCall:
+			if resp := wire.ReadResponse(r); r.Err() == nil {
+				c.take(id, resp.Code).Answered(resp)
+			}
+		case itemLocate:
+			if found := wire.ReadLocated(r); r.Err() == nil {
+				w := c.take(id, wire.Unknown)
+				if located, ok := w.(locateWaiter); ok {
+					located <- &found
+				} else {
+					w.Answered(wire.Response{Code: wire.Unknown, Detail: "the node answered another question"})
+				}
+			}
+		case itemPing:
+			if id != 0 { // The watch's own pings have no waiter.
+				c.take(id, wire.Unknown).Answered(wire.Response{})
+			}
+		case itemCredit:
+			c.mu.Lock()
+			c.gate.SetGrant(decodeGrant(id))
+			c.mu.Unlock()
+		default:
+			r.Fail()
+		}
+	}
+	return r.Err()
+}
+
+// take removes and returns id's waiter, or one that nobody is listening to.
+func (c *Conn) take(id uint64, code wire.Code) Waiter {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p, ok := c.pending[id]
+	if !ok {
+		return make(locateWaiter, 1)
+	}
+	delete(c.pending, id)
+	c.gate.Answered(p.ticket, code.Final())
+	return p.waiter
+}

@@ -1,0 +1,146 @@
+package transport
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/net/admission"
+)
+
+// This file runs package admission on real connections: a Gate in each Conn, and a Pool
+// in each Server.
+
+// An Applicant is a call that waits for a connection's credit. Exactly one of its methods
+// is called, once. Neither may block.
+type Applicant interface {
+	// Admitted lets the call be sent on conn without asking HasCredit. It is also called
+	// if conn has failed, and the call should then go elsewhere.
+	Admitted(conn *Conn)
+
+	// Refused says that the call has waited for admission.MaxWait.
+	Refused()
+}
+
+// HasCredit reports whether a new call may be sent now. It takes no lock, so callers that
+// race may pass the credit by one call each. Send does not ask.
+func (c *Conn) HasCredit() bool { return !c.gateShut.Load() }
+
+// AwaitCredit queues a, and never blocks or calls a itself. It does nothing if there is credit
+// after all or the connection has failed, nor if the queue is full, and then returns ErrBusy.
+func (c *Conn) AwaitCredit(a Applicant, cost admission.Cost, now clock.Time) (queued bool, _ error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed || c.silent.Load() || c.gate.Open() {
+		return false, nil
+	}
+	if !c.gate.Wait(a, cost, now) {
+		return false, ErrBusy
+	}
+	c.startWatch()
+	return true, nil
+}
+
+// publishGate follows any change to the gate. mu must be held.
+func (c *Conn) publishGate() {
+	if shut := !c.gate.Open(); shut != c.gateShut.Load() {
+		c.gateShut.Store(shut)
+	}
+}
+
+// admitWaiting lets calls go for as long as there is credit. It is entered with mu held, and releases it.
+func (c *Conn) admitWaiting() {
+	for {
+		admitted := c.gate.Release()
+		c.publishGate()
+		c.mu.Unlock()
+		if len(admitted) == 0 {
+			return
+		}
+		c.admit(admitted)
+		c.mu.Lock()
+	}
+}
+
+func (c *Conn) admit(applicants []Applicant) {
+	for _, a := range applicants {
+		a.Admitted(c)
+	}
+}
+
+// takeExpired returns the calls that the caller must pass to refuse. mu must be held.
+func (c *Conn) takeExpired() []Applicant {
+	if c.refusing {
+		return nil
+	}
+	expired := c.gate.Expire()
+	c.refusing = len(expired) > 0
+	return expired
+}
+
+// refuse runs on one goroutine at a time. Callers who retry do so within it, and must not take
+// the cores from the goroutines that read answers.
+func (c *Conn) refuse(expired []Applicant) {
+	if len(expired) == 0 {
+		return
+	}
+	for _, a := range expired {
+		a.Refused()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.refusing = false
+}
+
+// encodeGrant returns the ID of an itemCredit.
+func encodeGrant(g admission.Grant) uint64 {
+	if g.Congested {
+		return uint64(g.Share)<<1 | 1
+	}
+	return uint64(g.Share) << 1
+}
+
+func decodeGrant(id uint64) admission.Grant {
+	return admission.Grant{Share: admission.Cost(min(id>>1, math.MaxInt32)), Congested: id&1 != 0}
+}
+
+// A grantor reviews a node's pool. The connections drive it as frames arrive, so that an
+// idle node needs no timer.
+type grantor struct {
+	started time.Time
+
+	mu           sync.Mutex
+	pool         admission.Pool
+	periodEnds   time.Duration  // Since started.
+	served, late admission.Cost // The totals at the last review.
+}
+
+// renew returns a connection's grant, and until when that holds. totals may be nil.
+func (g *grantor) renew(m *admission.Member, totals func() (served, late admission.Cost)) (admission.Grant, time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if now := time.Since(g.started); now >= g.periodEnds {
+		var served, late admission.Cost
+		if totals != nil {
+			served, late = totals()
+		}
+		g.pool.Review(served-g.served, late-g.late)
+		g.served, g.late, g.periodEnds = served, late, now+admission.Period
+	}
+	g.pool.Heard(m)
+	return g.pool.Grant(), g.periodEnds
+}
+
+// renewGrant tells the client if its grant has changed. It looks once in each admission.Period.
+func (c *servedConn) renewGrant() {
+	if time.Since(c.grantor.started) < c.grantEnds {
+		return
+	}
+	old := c.grant
+	c.grant, c.grantEnds = c.grantor.renew(&c.member, c.totals)
+	if c.grant != old {
+		c.answered = true
+		c.out.put(itemCredit, encodeGrant(c.grant), math.MaxInt, noBody)
+	}
+}

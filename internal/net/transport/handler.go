@@ -1,0 +1,339 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"math"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/admission"
+	"github.com/drover-kv/drover/internal/net/quota"
+)
+
+// What a client's connection may cost is decided by its quota.Account. It holds each frame
+// of requests until all of them are answered, and each answer until it is written. And
+// it expects the answers to open calls, so that the node does not begin more reads than
+// it has memory to answer.
+const (
+	// callBytes is about what an open call costs besides its frame. It includes an
+	// answer of this size, so such an answer is never refused.
+	callBytes = 512
+
+	// firstForecastBytes is what a read is expected to bring on a new connection.
+	firstForecastBytes = 64 << 10
+
+	// routeBytes is about what each route in the answer to a Locate costs.
+	routeBytes = 256
+
+	// With this much unsent, larger answers turn into refusals, whatever room there is.
+	maxUnsentBytes = 32 << 20
+
+	maxBatchCalls = 256
+	maxLocates    = 32
+	locateTimeout = 2 * time.Second
+)
+
+// A Handler answers the native protocol.
+type Handler interface {
+	// Serve is given valid requests that arrived together, and may keep calls.
+	// It runs on the connection's goroutine, so the connection waits for it.
+	// Each call must get exactly one Answer, or one Reply of any kind.
+	Serve(who Principal, calls []Call)
+
+	// Locate runs on a goroutine of its own, and may block until ctx ends.
+	Locate(ctx context.Context, q wire.Locate) wire.Located
+}
+
+// A Call is a request that awaits its response.
+type Call struct {
+	Request wire.Request
+
+	client   *servedConn
+	frame    *requestFrame
+	id       uint64
+	expected int32 // Bytes.
+}
+
+// Answer responds from within Serve, on its goroutine, which also does the send
+// and so saves waking another. It blocks if the client is slow. resp is copied.
+func (c *Call) Answer(resp wire.Response) {
+	c.client.answered = true
+	if c.respond(&resp) >= fullFrameBytes {
+		c.client.out.flush()
+	}
+}
+
+// Reply responds from any goroutine, and never blocks. resp is copied.
+func (c *Call) Reply(resp wire.Response) {
+	c.respond(&resp)
+	c.client.out.offer()
+}
+
+// ReplySoon is Reply for when more answers are coming. The answer leaves with the
+// connection's next send, or after maxLinger at the latest.
+func (c *Call) ReplySoon(resp wire.Response) {
+	if c.respond(&resp) > smallWriteBytes {
+		c.client.out.kick()
+	} else {
+		c.client.out.linger()
+	}
+}
+
+// HasOpenSiblings reports whether calls that arrived in c's frame are still open too.
+func (c *Call) HasOpenSiblings() bool { return c.frame.users.Load() > 1 }
+
+// ReplyAmong is Reply, but leaves the writing to sends.
+func (c *Call) ReplyAmong(sends *Sends, resp wire.Response) {
+	c.respond(&resp)
+	sends.add(c.client.out)
+}
+
+// Bulky reports whether the answer to a read is likely to be large, to judge
+// by the connection's latest ones.
+func (c *Call) Bulky() bool {
+	return c.client.forecastOf(c.Request.Op).bytes.Load() > firstForecastBytes
+}
+
+func (c *Call) respond(resp *wire.Response) (queued int) {
+	conn, size := c.client, resp.Size()
+	conn.account.Expect(-int(c.expected))
+	conn.release(c.frame)
+	if !c.Request.Op.Writes() && resp.Code != wire.Overloaded {
+		conn.forecastOf(c.Request.Op).observe(size)
+	}
+	if size > callBytes {
+		if !conn.account.Fits(size) {
+			conn.account.Dropped(size)
+		} else if queued, ok := conn.out.put(itemCall, c.id, maxUnsentBytes, resp.Append); ok {
+			return queued
+		}
+		resp = &wire.Response{Code: wire.Overloaded, Detail: "too many answers are waiting to be read"}
+		if c.Request.Op == wire.OrderedGet {
+			resp.Code = wire.ValueLost // It has had its turn, so it cannot be refused.
+		}
+	}
+	queued, _ = conn.out.put(itemCall, c.id, math.MaxInt, resp.Append)
+	return queued
+}
+
+// A requestFrame counts the users of a frame. Requests point into it, so all of it stays
+// in memory until the last of them is answered.
+type requestFrame struct {
+	bytes int
+	users atomic.Int32
+}
+
+func (c *servedConn) release(f *requestFrame) {
+	if f.users.Add(-1) == 0 {
+		c.account.Hold(-f.bytes)
+	}
+}
+
+// A forecast is a moving average of the sizes of answers. It may lose an update to a
+// race, which a guess can afford.
+type forecast struct{ bytes atomic.Int32 }
+
+func (f *forecast) observe(size int) {
+	old := f.bytes.Load()
+	f.bytes.Store(old + (int32(size)-old)/8)
+}
+
+func (c *servedConn) forecastOf(op wire.Op) *forecast {
+	if op == wire.Scan {
+		return &c.scans
+	}
+	return &c.gets
+}
+
+// A servedConn is the node's end of a client's connection.
+type servedConn struct {
+	ctx         context.Context
+	handler     Handler
+	who         Principal
+	account     *quota.Account
+	out         *outbox
+	helpers     sync.WaitGroup
+	gets, scans forecast
+	locates     atomic.Int32
+	grantor     *grantor
+	totals      func() (served, late admission.Cost)
+
+	// For the reading goroutine only.
+	in        *bufio.Reader
+	guard     stallGuard
+	batch     []Call
+	answered  bool // It has queued something, and owes a flush.
+	member    admission.Member
+	grant     admission.Grant // The last that was sent.
+	grantEnds time.Duration   // By the grantor's clock.
+}
+
+func serveClient(ctx context.Context, conn net.Conn, account *quota.Account, services *Services, grantor *grantor) error {
+	ctx, cancel := context.WithCancel(ctx)
+	c := &servedConn{
+		ctx: ctx, handler: services.Clients, who: PrincipalOf(conn), account: account, grantor: grantor, totals: services.Served,
+		in: bufio.NewReaderSize(conn, readBufferBytes), out: newOutbox(conn, account),
+	}
+	if s, ok := conn.(*stream); ok {
+		s.gatherWith(c.out.offer)
+	}
+	c.gets.bytes.Store(firstForecastBytes)
+	c.scans.bytes.Store(firstForecastBytes)
+	defer c.helpers.Wait()
+	defer c.out.close()
+	defer socket(conn).Close()
+	defer cancel()
+	c.helpers.Go(func() { c.out.run(ctx.Done()) })
+	c.helpers.Go(func() { c.guard.watch(ctx, socket(conn)) })
+	in := frameReader{from: c, limit: maxRequestFrame}
+	for {
+		if err := c.serveFrame(&in); err != nil {
+			return err
+		}
+		// This blocks on a client that does not read, which is the back-pressure.
+		if c.answered && !c.hasNextFrame() || c.out.queuedBytes() >= fullFrameBytes {
+			c.answered = false
+			c.out.flush()
+		}
+	}
+}
+
+// hasNextFrame reports whether another frame can be served without any wait. If so, its
+// answers may as well leave in the same send.
+func (c *servedConn) hasNextFrame() bool {
+	input, _ := c.in.Peek(c.in.Buffered()) // It cannot fail.
+	if len(input) < headerBytes {
+		return false
+	}
+	size, err := bodySize(input, len(input)-headerBytes)
+	return err == nil && c.account.Fits(size)
+}
+
+// Read is for the frameReader. It lets the account see any wait within a frame.
+func (c *servedConn) Read(b []byte) (int, error) {
+	if c.guard.withinFrame() && c.in.Buffered() == 0 {
+		return c.account.Read(c.in, b)
+	}
+	return c.in.Read(b)
+}
+
+// serveFrame reads the next frame, and passes on its requests.
+func (c *servedConn) serveFrame(in *frameReader) error {
+	size, err := in.readHeader()
+	if err != nil {
+		return err
+	}
+	c.account.Touch()
+	if err := c.account.Reserve(size); err != nil {
+		return err
+	}
+	frame := &requestFrame{bytes: size}
+	frame.users.Store(1)
+	defer c.release(frame)
+	body, err := c.guard.readBody(in, size)
+	if err != nil {
+		return err
+	}
+	c.renewGrant()
+	return c.serveItems(codec.NewReader(body), frame)
+}
+
+func (c *servedConn) serveItems(r *codec.Reader, frame *requestFrame) error {
+	defer c.serveBatch()
+	for r.More() {
+		if err := c.awaitRoom(frame); err != nil {
+			return err
+		}
+		switch kind, id := codec.Uint[itemKind](r), codec.Uint[uint64](r); kind {
+		case itemCall:
+			if req := wire.ReadRequest(r); r.Err() == nil {
+				c.admit(id, &req, frame)
+			}
+		case itemLocate:
+			if q := wire.ReadLocate(r); r.Err() == nil {
+				c.locate(id, q, frame)
+			}
+		case itemPing:
+			c.answered = true
+			c.out.put(itemPing, id, math.MaxInt, noBody)
+		default:
+			r.Fail()
+		}
+	}
+	return r.Err()
+}
+
+// awaitRoom waits while the connection has too much outstanding, apart from the frame
+// that is being served.
+func (c *servedConn) awaitRoom(frame *requestFrame) error {
+	if !c.account.Backlogged(frame.bytes) && !c.account.Throttled() {
+		return nil
+	}
+	c.serveBatch()
+	c.out.flush()
+	if c.out.isClosed() {
+		return io.ErrClosedPipe
+	}
+	c.account.Throttle()
+	return c.account.Drain(frame.bytes)
+}
+
+func (c *servedConn) admit(id uint64, req *wire.Request, frame *requestFrame) {
+	call := Call{Request: *req, client: c, frame: frame, id: id, expected: callBytes}
+	if !req.Op.Writes() {
+		call.expected += c.forecastOf(req.Op).bytes.Load()
+	}
+	frame.users.Add(1)
+	c.account.Expect(int(call.expected))
+	if err := req.Validate(); err != nil {
+		call.Answer(wire.Response{Code: wire.Invalid, Detail: err.Error()})
+		return
+	}
+	c.batch = append(c.batch, call)
+	if len(c.batch) == maxBatchCalls {
+		c.serveBatch()
+	}
+}
+
+func (c *servedConn) serveBatch() {
+	if len(c.batch) == 0 {
+		return
+	}
+	calls := slices.Clone(c.batch)
+	clear(c.batch)
+	c.batch = c.batch[:0]
+	c.handler.Serve(c.who, calls)
+}
+
+func (c *servedConn) locate(id uint64, q wire.Locate, frame *requestFrame) {
+	expected := int(q.Limit) * routeBytes
+	frame.users.Add(1)
+	c.account.Expect(expected)
+	answer := func(found wire.Located) {
+		c.account.Expect(-expected)
+		c.release(frame)
+		if _, ok := c.out.put(itemLocate, id, maxUnsentBytes, found.Append); !ok {
+			c.out.put(itemLocate, id, math.MaxInt, wire.Located{}.Append)
+		}
+		c.locates.Add(-1)
+		c.out.kick()
+	}
+	if c.locates.Add(1) > maxLocates {
+		answer(wire.Located{}) // The client will ask another node.
+		return
+	}
+	c.helpers.Go(func() {
+		ctx, cancel := context.WithTimeout(c.ctx, locateTimeout)
+		defer cancel()
+		found := c.handler.Locate(ctx, q)
+		found.Routes = found.Routes[:min(len(found.Routes), int(q.Limit))]
+		answer(found)
+	})
+}

@@ -1,0 +1,334 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+const (
+	// A link takes another message while it holds less than this. Old heartbeats are
+	// of no use, so there is room for few.
+	maxQueuedRaftBytes = 32 << 20
+	maxQueuedBeatBytes = 4 << 10
+
+	minRedial = 10 * time.Millisecond
+	maxRedial = 250 * time.Millisecond
+
+	// After this many failed dials a link gives up until it has something new to send.
+	// So a node that is gone for good costs nothing.
+	maxDials = 240
+
+	// suspectAfter is how long a node trusts a connection that its peer has dialed, while
+	// nothing arrives on any such connection. That is several heartbeats.
+	suspectAfter = time.Second
+)
+
+// A link is one lane between this node and one peer. It belongs to the loop.
+//
+// On the Raft lane two nodes share one connection, whichever of them dialed it, so that
+// TCP's acknowledgements ride with the messages that go the other way. If both have
+// dialed, they keep the connection of the node with the lower ID. But a node that its peer's
+// dials no longer reach dials a replacement, for the peer would otherwise hear its heartbeats
+// and go on supporting it, yet not hear that it has stepped down. On the other lanes a node
+// sends only on a connection that it has dialed. So heartbeats make the round trip only
+// between nodes that can each dial the other, as snapshots and clients need to.
+//
+// Invariant: every message lost on the Raft lane is followed by a call of Unreachable,
+// provided that the peer can be reached again.
+type link struct {
+	linkID
+	peers *Peers
+
+	dialed, accepted *peerConn
+	dialer           *dialer           // Nil unless one is running.
+	awaiting         []func(*peerConn) // See whenConnected.
+
+	reachedAt clock.Time // On the Raft lane: when a connection that the peer has dialed last had input.
+
+	queued *frames // Messages since the last flush, or nil.
+	listed bool    // It is in Peers.unflushed.
+	down   bool    // A connection or a dial has failed, and none has succeeded since.
+	lost   bool    // A call of Unreachable is owed.
+}
+
+// sender returns the connection on which to send, or nil.
+func (l *link) sender() *peerConn {
+	if l.dialed == nil && l.lane == wire.LaneRaft {
+		return l.accepted
+	}
+	return l.dialed
+}
+
+// reached reports whether the peer's dials still seem to reach this node.
+func (l *link) reached() bool { return clock.Now().Sub(l.reachedAt) < suspectAfter }
+
+// reserve returns the frames to append one item to, or nil if the item must be dropped.
+func (l *link) reserve() *frames {
+	limit, unsent := maxQueuedRaftBytes, 0
+	switch l.lane {
+	case wire.LaneBeat:
+		limit = maxQueuedBeatBytes
+	case wire.LaneAnswer:
+		limit = cmp.Or(l.peers.cfg.AnswerBytes, limit)
+	}
+	if c := l.sender(); c != nil {
+		unsent = c.socket.Unsent()
+	} else {
+		l.dial()
+	}
+	if l.down && l.lane == wire.LaneBeat {
+		l.discard() // The latest heartbeat is kept, so that a peer that returns hears at once.
+	} else if l.down {
+		return nil
+	}
+	if l.queued == nil {
+		l.queued = newFrames()
+	}
+	l.list()
+	if unsent+len(l.queued.buf) >= limit {
+		l.lost = true
+		return nil
+	}
+	l.queued.next()
+	return l.queued
+}
+
+func (l *link) list() {
+	if !l.listed {
+		l.listed = true
+		l.peers.unflushed = append(l.peers.unflushed, l)
+	}
+}
+
+func (l *link) discard() {
+	if l.queued != nil {
+		l.queued.free()
+		l.queued = nil
+	}
+}
+
+// flush reports whether the link is done until it gets more to send, or a connection.
+func (l *link) flush() (done bool) {
+	c := l.sender()
+	if c == nil {
+		return true
+	}
+	if !c.dialed && !l.reached() {
+		l.dial()
+	}
+	var err error
+	if l.queued != nil {
+		err = l.queued.writeTo(c.conn)
+		l.queued = nil
+	}
+	if err == nil {
+		err = c.socket.Flush()
+	}
+	if err != nil {
+		c.close(err)
+		return l.sender() == nil
+	}
+	if c.socket.Unsent() > 0 {
+		return false
+	}
+	if l.lost && l.lane == wire.LaneRaft {
+		l.peers.cfg.Post(func() { l.peers.cfg.Unreachable(l.to) })
+	}
+	l.lost = false
+	return true
+}
+
+// whenConnected calls f with the connection on which to send, or with nil if the link is
+// down or the next dial fails.
+func (l *link) whenConnected(f func(*peerConn)) {
+	l.awaiting = append(l.awaiting, f)
+	if l.sender() == nil {
+		l.dial()
+	}
+	if l.sender() != nil || l.down {
+		l.endWaits()
+	}
+}
+
+func (l *link) endWaits() {
+	awaiting := l.awaiting
+	l.awaiting = nil
+	for _, f := range awaiting {
+		f(l.sender())
+	}
+}
+
+// attach gives the link a new connection.
+func (l *link) attach(c *peerConn) {
+	slot, replaced := &l.accepted, []*peerConn{l.accepted}
+	if c.dialed {
+		slot, replaced = &l.dialed, []*peerConn{l.dialed}
+	}
+	*slot = c
+	if !c.dialed {
+		l.reachedAt = clock.Now()
+	}
+	if l.lane == wire.LaneRaft && l.accepted != nil && l.dialed != nil {
+		replaced = append(replaced, l.dropOne(c))
+	}
+	for _, old := range replaced {
+		if old != nil {
+			old.close(nil)
+		}
+	}
+	if l.sender() == nil {
+		l.dialer.hurry() // The peer is evidently up, so there is no point in backing off from it.
+		return
+	}
+	l.dialer.stop()
+	l.dialer, l.down = nil, false
+	l.list()
+	if l.accepted != nil && l.accepted != l.sender() {
+		l.accepted.endStreams() // Nothing more is sent on it.
+	}
+	l.endWaits()
+}
+
+// dropOne decides between the two connections of a Raft link, of which latest is one. It returns
+// the one to close, or nil if that is left to the peer.
+func (l *link) dropOne(latest *peerConn) (dropped *peerConn) {
+	switch {
+	case latest.dialed && !l.reached():
+		dropped, l.accepted = l.accepted, nil
+	case !latest.dialed && clock.Now().Sub(l.dialed.since) >= suspectAfter:
+		dropped, l.dialed = l.dialed, nil // The peer has given up on it.
+	case l.to < l.peers.cfg.Self.Node:
+		dropped, l.dialed = l.dialed, nil
+	}
+	return dropped
+}
+
+// detach follows the end of one of the link's connections. A nil cause is no failure.
+func (l *link) detach(c *peerConn, cause error) {
+	if l.dialed == c {
+		l.dialed = nil
+	} else if l.accepted == c {
+		l.accepted = nil
+	}
+	if !c.dialed && l.lane != wire.LaneRaft {
+		return // This node has sent nothing on it.
+	}
+	l.lost = true
+	if l.sender() != nil {
+		l.list()
+		return
+	}
+	l.fail()
+	l.dialAfter(cause)
+}
+
+// fail drops what is queued, and all that is sent until there is a connection again.
+func (l *link) fail() {
+	if l.sender() != nil {
+		return // The dial was to replace a connection, which may yet be sound.
+	}
+	l.discard()
+	l.down, l.lost = true, true
+	l.endWaits()
+}
+
+// A dialer is the goroutine that dials for a link until it has succeeded or given up.
+type dialer struct {
+	cancel context.CancelFunc
+	redial chan struct{}
+}
+
+// hurry and stop do nothing to a nil dialer.
+func (d *dialer) hurry() {
+	if d != nil {
+		signal(d.redial)
+	}
+}
+
+func (d *dialer) stop() {
+	if d != nil {
+		d.cancel()
+	}
+}
+
+func (l *link) dial() { l.dialAfter(nil) }
+
+// dialAfter starts to dial unless that is under way. broken is why the last connection ended.
+func (l *link) dialAfter(broken error) {
+	if l.dialer != nil || l.peers.ctx.Err() != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(l.peers.ctx)
+	d := &dialer{cancel: cancel, redial: make(chan struct{}, 1)}
+	l.dialer = d
+	l.peers.dialers.Go(func() {
+		defer cancel()
+		if !l.keepDialing(ctx, d, broken) {
+			l.whileDialer(d, func() { l.dialer = nil })
+		}
+	})
+}
+
+// whileDialer has the loop run f, unless the link has no more use for d by then.
+func (l *link) whileDialer(d *dialer, f func()) {
+	l.peers.cfg.Post(func() {
+		if l.dialer == d {
+			f()
+		}
+	})
+}
+
+// keepDialing runs on d's goroutine, and reports whether it has handed the loop a connection.
+func (l *link) keepDialing(ctx context.Context, d *dialer, broken error) bool {
+	log := l.peers.cfg.Log.With("peer", l.to, "lane", l.lane)
+	backoff, complained := minRedial, false
+	for dials := 0; dials < maxDials; dials++ {
+		if dials > 0 || broken != nil {
+			select {
+			case <-time.After(backoff/2 + rand.N(backoff/2)):
+			case <-d.redial:
+			case <-ctx.Done():
+				return false
+			}
+			backoff = min(2*backoff, maxRedial)
+		}
+		err := l.connect(ctx)
+		if err == nil && complained {
+			log.Info("reached a peer again")
+		}
+		if err == nil || ctx.Err() != nil {
+			return err == nil
+		}
+		if dials == 0 {
+			l.whileDialer(d, l.fail)
+		}
+		// Word of a new node often comes just before its address, which is no news.
+		if !complained && (broken != nil || backoff == maxRedial) {
+			log.Info("cannot reach a peer", "reason", err)
+			complained = true
+		}
+	}
+	return false
+}
+
+// connect dials once, and hands the connection to the loop.
+func (l *link) connect(ctx context.Context) error {
+	conn, welcome, err := l.peers.dial(ctx, l.linkID)
+	if err != nil {
+		return err
+	}
+	defer socket(conn).Close() // It does nothing once the loop has the connection.
+	trusted := context.Background()
+	if l.lane == wire.LaneRaft {
+		trusted, err = l.peers.vouch(l.to, welcome.History)
+		if err != nil {
+			return err
+		}
+	}
+	return l.peers.adopt(trusted, l.linkID, conn, true)
+}

@@ -1,0 +1,206 @@
+package transport
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/net/quota"
+)
+
+// An item of the native protocol is its kind, an ID that the client picks and the
+// answer repeats, and a body. Each frame from the server starts with its clock.
+type itemKind uint8
+
+const (
+	itemCall   itemKind = iota + 1 // A Request, answered by a Response.
+	itemLocate                     // A Locate, answered by a Located.
+	itemPing                       // No body either way.
+
+	// itemCredit goes from a node to a client, unasked. It has an admission.Grant in the
+	// place of the ID, and no body.
+	itemCredit
+)
+
+// smallWriteBytes is the most that is worth holding back for a larger batch, and the most
+// that a goroutine with other work to do should send itself.
+const smallWriteBytes = 64 << 10
+
+// maxLinger is how long an answer waits for others to share its send.
+const maxLinger = 500 * time.Microsecond
+
+// An outbox gathers the items that many goroutines have for one connection.
+// Whatever gathers during one write leaves in the next, so batches grow with load.
+type outbox struct {
+	conn     net.Conn
+	diverter *diverter      // Nil without TLS.
+	socket   net.Conn       // Takes the bytes, once they are encrypted.
+	client   *quota.Account // At a node's end, whose frames start with a clock reading. Otherwise nil.
+
+	wake      chan struct{}         // Holds at most one signal.
+	listed    atomic.Pointer[Sends] // The latest that has yet to offer it.
+	lingering atomic.Bool           // A timer is about to offer what is queued.
+	writing   sync.Mutex            // Keeps writes in order. Taken before mu.
+
+	mu     sync.Mutex
+	queued *frames // Nil when empty.
+	closed bool    // Items are dropped.
+}
+
+// newOutbox takes over all writing to conn.
+func newOutbox(conn net.Conn, client *quota.Account) *outbox {
+	o := &outbox{conn: conn, diverter: divert(conn), socket: conn, client: client, wake: make(chan struct{}, 1)}
+	if o.diverter != nil {
+		o.socket = o.diverter.Conn
+	}
+	return o
+}
+
+// put queues an item unless limit bytes are queued already, and returns how many
+// are. It never waits for the network. The caller must see to a flush or a kick.
+func (o *outbox) put(kind itemKind, id uint64, limit int, appendBody func([]byte) []byte) (queued int, ok bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.closed {
+		return 0, true
+	}
+	if o.queued == nil {
+		o.queued = newFramesOf(o.client)
+	}
+	f := o.queued
+	if len(f.buf) >= limit {
+		return len(f.buf), false
+	}
+	if f.next() && o.client != nil {
+		f.buf = codec.AppendInt(f.buf, clock.Now())
+	}
+	f.buf = appendBody(codec.AppendUint(codec.AppendUint(f.buf, kind), id))
+	f.charge()
+	return len(f.buf), true
+}
+
+func noBody(b []byte) []byte { return b }
+
+func (o *outbox) queuedBytes() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.queued == nil {
+		return 0
+	}
+	return len(o.queued.buf)
+}
+
+// close drops what is queued, and whatever is put later.
+func (o *outbox) close() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.queued != nil {
+		o.queued.free()
+	}
+	o.queued, o.closed = nil, true
+}
+
+func (o *outbox) isClosed() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.closed
+}
+
+// kick has run flush soon.
+func (o *outbox) kick() { signal(o.wake) }
+
+// linger sends what is queued within maxLinger.
+func (o *outbox) linger() {
+	if o.lingering.CompareAndSwap(false, true) {
+		time.AfterFunc(maxLinger, func() {
+			o.lingering.Store(false)
+			o.offer()
+		})
+	}
+}
+
+// take returns what is queued, ready for the socket, or nil. writing must be held.
+func (o *outbox) take() *frames {
+	o.mu.Lock()
+	f := o.queued
+	o.queued = nil
+	drain(o.wake) // Every kick so far was for something in f.
+	o.mu.Unlock()
+	if f == nil {
+		return nil
+	}
+	f.seal()
+	if o.diverter == nil {
+		return f
+	}
+	defer f.free()
+	encrypted := newFramesOf(o.client)
+	var err error
+	encrypted.buf, err = o.diverter.encrypt(o.conn, encrypted.buf, f.buf)
+	encrypted.charge()
+	if err != nil {
+		encrypted.free()
+		o.fail()
+		return nil
+	}
+	return encrypted
+}
+
+// fail closes the connection, which its reader then reports.
+func (o *outbox) fail() {
+	socket(o.conn).Close()
+	o.close()
+}
+
+// flush writes what is queued, and waits for the socket to take it.
+func (o *outbox) flush() {
+	o.writing.Lock()
+	o.finish(o.take(), 0)
+}
+
+// finish writes f, which may be nil, from the given offset on. It then unlocks writing.
+func (o *outbox) finish(f *frames, from int) {
+	defer o.writing.Unlock()
+	if f != nil && f.finish(o.socket, from) != nil {
+		o.fail()
+	}
+}
+
+// An offerer is a connection that can be written without a wait: a rawio.Conn or a stream.
+type offerer interface {
+	Offer(b []byte) (written int, err error)
+}
+
+// offer is flush for a caller that must not block. It makes the send itself if that is
+// quick, since waking another goroutine usually means waking a thread, which costs more.
+func (o *outbox) offer() {
+	raw, ok := o.socket.(offerer)
+	if !ok || o.queuedBytes() > smallWriteBytes || !o.writing.TryLock() {
+		o.kick()
+		return
+	}
+	if f := o.take(); f != nil {
+		n, _ := raw.Offer(f.buf) // Any error comes again.
+		if n < len(f.buf) {
+			go o.finish(f, n)
+			return
+		}
+		f.free()
+	}
+	o.writing.Unlock()
+}
+
+// run flushes after each kick, until done.
+func (o *outbox) run(done <-chan struct{}) {
+	for {
+		select {
+		case <-o.wake:
+			o.flush()
+		case <-done:
+			return
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/rawio"
+)
+
+// roundInputBytes is how much of one peer's input a round takes. The rest waits in the
+// socket, which is how a node that is behind slows its peers.
+const roundInputBytes = 512 << 10
+
+// A peerConn is a connection to another node that the loop reads and writes.
+type peerConn struct {
+	link    *link
+	dialed  bool // By this node.
+	since   clock.Time
+	trusted context.Context // Once it ends, nothing more that the peer says may be believed.
+	unwatch func() bool     // Stops waiting for that.
+
+	socket  *rawio.Socket
+	conn    net.Conn // The socket, or TLS on top of it.
+	partial []byte   // The beginning of a frame whose end has not arrived.
+	closed  bool
+
+	streams    map[uint64]*stream
+	lastStream uint64
+}
+
+// adopt hands a connection that has finished its handshake to the loop. Any goroutine may call it.
+func (p *Peers) adopt(trusted context.Context, id linkID, conn net.Conn, dialed bool) error {
+	raw, ok := socket(conn).(*rawio.Conn)
+	if !ok {
+		return errors.New("a connection between nodes must be TCP")
+	}
+	limitUnacknowledged(raw, shortAckTimeout)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if err := p.ctx.Err(); err != nil {
+		return err
+	}
+	detached, err := raw.Detach()
+	if err != nil {
+		return err
+	}
+	c := &peerConn{dialed: dialed, since: clock.Now(), trusted: trusted, socket: detached, conn: conn, streams: map[uint64]*stream{}}
+	p.open[c] = true
+	p.cfg.Post(func() { c.start(p.link(id)) })
+	return nil
+}
+
+func (c *peerConn) start(l *link) {
+	p := l.peers
+	c.link, p.watched[c.socket.FD()] = l, c
+	c.unwatch = context.AfterFunc(c.trusted, func() { p.cfg.Post(func() { c.close(errClosed) }) })
+	l.attach(c)
+	if c.closed {
+		return
+	}
+	if err := p.cfg.Poller.Add(c.socket.FD()); err != nil {
+		c.close(err)
+		return
+	}
+	c.read() // TLS may have read past the handshake.
+}
+
+// close ends the connection. A nil cause says that another has replaced it.
+func (c *peerConn) close(cause error) {
+	if c.closed {
+		return
+	}
+	p := c.link.peers
+	c.closed = true
+	c.unwatch()
+	c.endStreams()
+	p.cfg.Poller.Remove(c.socket.FD())
+	delete(p.watched, c.socket.FD())
+	p.mu.Lock()
+	delete(p.open, c)
+	c.socket.Close()
+	p.mu.Unlock()
+	if errors.Is(cause, errBadFrame) || errors.Is(cause, codec.ErrMalformed) {
+		p.cfg.Log.Warn("dropped a connection", "peer", c.link.to, "reason", cause)
+	}
+	c.link.detach(c, cause)
+}
+
+// read delivers up to roundInputBytes of input.
+func (c *peerConn) read() {
+	if c.closed || c.trusted.Err() != nil {
+		return
+	}
+	p, filled := c.link.peers, 0
+	var err error
+	c.socket.Readable()
+	for err == nil && filled < len(p.input) {
+		var n int
+		n, err = c.conn.Read(p.input[filled:])
+		filled += n
+	}
+	if err == nil {
+		p.cfg.Post(c.read) // The rest may be inside TLS, where the poller cannot see it.
+	}
+	if !c.dialed && filled > 0 {
+		p.link(linkID{c.link.to, wire.LaneRaft}).reachedAt = clock.Now()
+	}
+	if bad := c.consume(p.input[:filled]); bad != nil {
+		c.close(bad)
+	} else if err != nil && !errors.Is(err, rawio.ErrWouldBlock) {
+		c.close(fmt.Errorf("%w: %w", errClosed, err))
+	}
+}
+
+// consume delivers the frames that input completes, and keeps the rest.
+func (c *peerConn) consume(input []byte) error {
+	if len(c.partial) > 0 {
+		c.partial = append(c.partial, input...)
+		input = c.partial
+	}
+	for {
+		body, rest, err := cutFrame(input, maxPeerFrame)
+		if err != nil {
+			return err
+		}
+		if body == nil {
+			break
+		}
+		if err := c.deliver(body); err != nil {
+			return err
+		}
+		input = rest
+	}
+	switch {
+	case len(input) == 0:
+		c.partial = nil
+	case len(input) != len(c.partial):
+		c.partial = append(c.partial[:0], input...)
+	}
+	return nil
+}
+
+func (c *peerConn) deliver(body []byte) error {
+	if len(body) > 0 && body[0] == streamMark && c.link.lane == wire.LaneRaft {
+		return c.receiveStream(codec.NewReader(body[1:]))
+	}
+	p, r := c.link.peers, codec.NewReader(body)
+	for r.More() {
+		p.message = wire.ReadMessage(r)
+		if r.Err() == nil {
+			p.cfg.Deliver(c.link.to, &p.message)
+		}
+	}
+	return r.Err()
+}

@@ -1,0 +1,210 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/poll"
+)
+
+// A PeerConfig connects Peers to the rest of a node.
+type PeerConfig struct {
+	Self Identity
+	TLS  *tls.Config
+	Log  *slog.Logger
+
+	// Poller is the event loop's. Post has that loop run f, and never blocks.
+	Poller *poll.Poller
+	Post   func(f func())
+
+	// Deliver is called on the loop for each message. It must not keep m itself.
+	Deliver func(from ranges.NodeID, m *wire.Message)
+
+	// Unreachable is called on the loop. It says that messages to a node, other than
+	// heartbeats and answers, may have been lost, and that sending them again is now worthwhile.
+	Unreachable func(ranges.NodeID)
+
+	// AnswerBytes is how much of the answers to forwarded reads may wait for one peer.
+	// More are dropped, and their clients try again. Zero means as much as of Raft's messages.
+	AnswerBytes int
+
+	// Address is asked before each dial, since a node may restart elsewhere. It and the
+	// functions below are called from many goroutines.
+	Address func(ranges.NodeID) (string, bool)
+
+	// History goes out in every handshake, and Vouch judges those that come in. A
+	// connection is refused if Vouch fails, and closed when its context ends.
+	// Disowned says that a peer's Vouch has failed on this node. Either function
+	// may be nil.
+	History  string
+	Vouch    func(from ranges.NodeID, history string) (context.Context, error)
+	Disowned func(by ranges.NodeID, reason error)
+}
+
+// Peers exchanges messages with other nodes, on behalf of a node's event loop. In each of
+// its rounds the loop calls Read for the sockets that have input, Send for each message, and
+// then Flush, which makes one system call for each connection. None of them ever waits.
+//
+// Only dials and handshakes have goroutines, which hand the connection to the loop.
+type Peers struct {
+	cfg     PeerConfig
+	ctx     context.Context
+	stop    context.CancelFunc
+	dialers sync.WaitGroup
+	server  atomic.Pointer[Server] // Serves the streams that peers open.
+
+	// These belong to the loop.
+	links     map[linkID]*link
+	unflushed []*link
+	watched   map[int]*peerConn // By descriptor.
+	input     []byte            // For every read, so that an idle connection needs no buffer.
+	message   wire.Message      // The one being delivered.
+
+	mu         sync.Mutex
+	open       map[*peerConn]bool // Including those that the loop has yet to take.
+	dueStreams []*stream
+}
+
+type linkID struct {
+	to   ranges.NodeID
+	lane wire.Lane
+}
+
+// NewPeers returns Peers that can dial. To accept connections too, hand them to Server.Activate.
+func NewPeers(cfg PeerConfig) *Peers {
+	cfg.Log = orDiscard(cfg.Log)
+	p := &Peers{
+		cfg: cfg, links: map[linkID]*link{}, watched: map[int]*peerConn{},
+		input: make([]byte, roundInputBytes), open: map[*peerConn]bool{},
+	}
+	p.ctx, p.stop = context.WithCancel(context.Background())
+	return p
+}
+
+// Send encodes m for the next Flush. It drops m if the peer cannot be reached or is too
+// far behind. Messages keep their order only within their lane, and only as a rule.
+func (p *Peers) Send(to ranges.NodeID, m *wire.Message) {
+	if out := p.link(linkID{to, laneOf(m)}).reserve(); out != nil {
+		out.buf = m.Append(out.buf)
+	}
+}
+
+// Unsent returns how many bytes for a peer's Raft lane the last Flush left behind.
+func (p *Peers) Unsent(to ranges.NodeID) int {
+	if l := p.links[linkID{to, wire.LaneRaft}]; l != nil && l.sender() != nil {
+		return l.sender().socket.Unsent()
+	}
+	return 0
+}
+
+// laneOf keeps heartbeats, and the data that forwarded reads return, out of replication's way.
+func laneOf(m *wire.Message) wire.Lane {
+	switch {
+	case m.Kind == wire.KindBeat:
+		return wire.LaneBeat
+	case m.Kind == wire.KindAnswer && m.Forward.Response.Size() > 0:
+		return wire.LaneAnswer
+	}
+	return wire.LaneRaft
+}
+
+func (p *Peers) link(id linkID) *link {
+	l := p.links[id]
+	if l == nil {
+		l = &link{linkID: id, peers: p}
+		p.links[id] = l
+	}
+	return l
+}
+
+// Flush sends what Send has gathered. If it returns false, a socket has not taken
+// everything, and Flush must be called again soon.
+func (p *Peers) Flush() (complete bool) {
+	p.flushStreams()
+	backlogged := p.unflushed[:0]
+	for _, l := range p.unflushed {
+		l.listed = !l.flush()
+		if l.listed {
+			backlogged = append(backlogged, l)
+		}
+	}
+	p.unflushed = backlogged
+	return len(backlogged) == 0
+}
+
+// Read delivers the input of a descriptor that the Poller has reported, up to a bound.
+func (p *Peers) Read(fd int) {
+	if c := p.watched[fd]; c != nil {
+		c.read()
+	}
+}
+
+// DialSnapshot opens a connection to a peer's Services.Snapshots. Any goroutine may call it.
+func (p *Peers) DialSnapshot(ctx context.Context, to ranges.NodeID) (net.Conn, error) {
+	conn, _, err := p.dial(ctx, linkID{to: to, lane: wire.LaneSnapshot})
+	return conn, err
+}
+
+// Close ends every connection and dial. The loop must have stopped.
+func (p *Peers) Close() {
+	p.mu.Lock()
+	p.stop()
+	open := p.open
+	p.open = map[*peerConn]bool{}
+	p.mu.Unlock()
+	for c := range open {
+		c.endStreams()
+		c.socket.Close()
+	}
+	p.dialers.Wait()
+}
+
+func (p *Peers) dial(ctx context.Context, id linkID) (net.Conn, wire.Welcome, error) {
+	addr, ok := p.cfg.Address(id.to)
+	if !ok {
+		return nil, wire.Welcome{}, fmt.Errorf("the address of %v is not known", id.to)
+	}
+	hello := wire.Hello{Lane: id.lane, Cluster: p.cfg.Self.Cluster, From: p.cfg.Self.Node, To: id.to, History: p.cfg.History}
+	conn, welcome, err := dial(ctx, addr, p.cfg.TLS, hello)
+	if errors.Is(err, errDisowned) && p.cfg.Disowned != nil {
+		p.cfg.Disowned(id.to, err)
+	}
+	return conn, welcome, err
+}
+
+// accept has a stream that a peer has opened served.
+func (p *Peers) accept(s *stream) {
+	if server := p.server.Load(); server != nil {
+		server.start(s)
+	} else {
+		s.Close()
+	}
+}
+
+// vouch returns a context that lasts for as long as a peer with this history may be believed.
+func (p *Peers) vouch(peer ranges.NodeID, history string) (context.Context, error) {
+	if p == nil || p.cfg.Vouch == nil {
+		return context.Background(), nil
+	}
+	trusted, err := p.cfg.Vouch(peer, history)
+	if err != nil {
+		return nil, disowned{err}
+	}
+	return trusted, nil
+}
+
+// history returns what this node tells its peers of its disk.
+func (p *Peers) history() string {
+	if p == nil {
+		return ""
+	}
+	return p.cfg.History
+}

@@ -1,0 +1,337 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/poll"
+)
+
+// A testNode is Peers with a plain event loop. It and its one peer are nodes 1 and 2.
+type testNode struct {
+	*Peers
+	server   *Server
+	peer     ranges.NodeID
+	peerAddr atomic.Value
+	unread   atomic.Int32 // A lane that it does not read, or zero.
+
+	raft, beats chan wire.Message
+	unreachable chan ranges.NodeID
+	stop        func()
+
+	mu     sync.Mutex
+	posted []func()
+}
+
+func startNode(t *testing.T, id ranges.NodeID, server *Server, adjust func(*PeerConfig)) *testNode {
+	poller, err := poll.New()
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := &testNode{
+		server: server, peer: 3 - id,
+		raft: make(chan wire.Message, 1000), beats: make(chan wire.Message, 1000), unreachable: make(chan ranges.NodeID, 1000),
+	}
+	cfg := PeerConfig{
+		Self: Identity{Cluster: 7, Node: id}, Poller: poller, Post: n.post,
+		Address: func(ranges.NodeID) (string, bool) {
+			addr, ok := n.peerAddr.Load().(string)
+			return addr, ok
+		},
+		Unreachable: func(node ranges.NodeID) { n.unreachable <- node },
+		Deliver: func(from ranges.NodeID, m *wire.Message) {
+			if from != n.peer {
+				t.Errorf("a message from %v", from)
+			}
+			map[bool]chan wire.Message{false: n.raft, true: n.beats}[m.Kind == wire.KindBeat] <- *m
+		},
+	}
+	if adjust != nil {
+		adjust(&cfg)
+	}
+	n.Peers = NewPeers(cfg)
+	server.Activate(Services{Self: cfg.Self, Peers: n.Peers})
+	ctx, cancel := context.WithCancel(context.Background())
+	var loop sync.WaitGroup
+	loop.Go(func() { n.run(ctx, poller) })
+	n.stop = sync.OnceFunc(func() {
+		cancel()
+		loop.Wait()
+		server.Close()
+		n.Close()
+		poller.Close()
+	})
+	t.Cleanup(n.stop)
+	return n
+}
+
+func startPair(t *testing.T, serving *tls.Config, adjust func(*PeerConfig)) (one, two *testNode) {
+	first, _ := listen(t, serving)
+	second, _ := listen(t, serving)
+	one, two = startNode(t, 1, first, adjust), startNode(t, 2, second, adjust)
+	one.find(two)
+	two.find(one)
+	return one, two
+}
+
+func (n *testNode) find(peer *testNode) { n.peerAddr.Store(peer.server.listener.Addr().String()) }
+
+func (n *testNode) run(ctx context.Context, poller *poll.Poller) {
+	for ctx.Err() == nil {
+		for _, fd := range poller.Wait(time.Millisecond) {
+			if c := n.watched[fd]; c != nil && int32(c.link.lane) != n.unread.Load() {
+				n.Read(fd)
+			}
+		}
+		n.mu.Lock()
+		posted := n.posted
+		n.posted = nil
+		n.mu.Unlock()
+		for _, f := range posted {
+			f()
+		}
+		n.Flush()
+	}
+}
+
+func (n *testNode) post(f func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.posted = append(n.posted, f)
+}
+
+func (n *testNode) send(m *wire.Message) { n.post(func() { n.Send(n.peer, m) }) }
+
+// connections returns how many the node has open.
+func (n *testNode) connections() int {
+	n.Peers.mu.Lock()
+	defer n.Peers.mu.Unlock()
+	return len(n.open)
+}
+
+// sendUntilHeard sends message number token to the peer, again after each reported loss.
+func (n *testNode) sendUntilHeard(peer *testNode, token int) {
+	for n.send(numbered(token, nil)); ; {
+		select {
+		case <-n.unreachable:
+			n.send(numbered(token, nil))
+		case m := <-peer.raft:
+			if m.Forward.Token == uint64(token) {
+				return
+			}
+		}
+	}
+}
+
+func beat(n int) *wire.Message {
+	return &wire.Message{Kind: wire.KindBeat, Beat: &wire.Beat{Sent: clock.Time(n)}}
+}
+
+func numbered(n int, value []byte) *wire.Message {
+	req := &wire.Request{Op: wire.Put, Range: 2, Key: []byte("k"), Value: value, ID: wire.WriteID{Session: 1, Seq: 1}}
+	return &wire.Message{Kind: wire.KindForward, Forward: &wire.Forward{Token: uint64(n), Request: req}}
+}
+
+func checkMessagesArriveInOrderAndIntact(t *testing.T, from, to *testNode) {
+	size := func(n int) int {
+		if n%50 == 49 {
+			return 900_000 // More than a round reads.
+		}
+		return []int{10, 1000, 20_000, 300_000}[n%50%4] * min(n%3, 1)
+	}
+	for n := range 200 {
+		from.send(numbered(n, make([]byte, size(n))))
+	}
+	for n := range 200 {
+		if f := (<-to.raft).Forward; f.Token != uint64(n) || len(f.Request.Value) != size(n) {
+			t.Fatalf("message %d came as %d, with %d bytes", n, f.Token, len(f.Request.Value))
+		}
+	}
+	if len(from.unreachable) > 0 {
+		t.Fatal("a loss was reported")
+	}
+}
+
+func TestMessagesArriveInOrderAndIntactOnOneConnection(t *testing.T) {
+	one, two := startPair(t, nil, nil)
+	checkMessagesArriveInOrderAndIntact(t, two, one)
+	checkMessagesArriveInOrderAndIntact(t, one, two)
+	if one.connections() != 1 || two.connections() != 1 {
+		t.Errorf("the nodes have %d and %d connections", one.connections(), two.connections())
+	}
+}
+
+func TestMessagesArriveInOrderAndIntactUnderTLS(t *testing.T) {
+	config := newAuthority(t).config("n", roleNode)
+	one, two := startPair(t, config, func(cfg *PeerConfig) { cfg.TLS = config })
+	checkMessagesArriveInOrderAndIntact(t, two, one)
+	checkMessagesArriveInOrderAndIntact(t, one, two)
+}
+
+func TestAnswersToForwardedReadsDoNotHoldUpTheRaftLane(t *testing.T) {
+	one, two := startPair(t, nil, nil)
+	one.unread.Store(int32(wire.LaneAnswer))
+	page := &wire.Response{Pairs: []wire.Pair{{Value: make([]byte, wire.ScanPageBytes)}}}
+	const pages = 8
+	for range pages {
+		two.send(&wire.Message{Kind: wire.KindAnswer, Forward: &wire.Forward{Response: page}})
+	}
+	two.send(numbered(1, nil))
+	answers := 0
+	for (<-one.raft).Kind == wire.KindAnswer { // A new connection is read once in any case.
+		answers++
+	}
+	if answers == pages {
+		t.Fatal("a message waited behind the answers")
+	}
+	one.unread.Store(0)
+	for ; answers < pages; answers++ {
+		<-one.raft
+	}
+}
+
+func TestNodesThatDialEachOtherKeepOneConnection(t *testing.T) {
+	for range 20 {
+		one, two := startPair(t, nil, nil)
+		var both sync.WaitGroup
+		both.Go(func() { one.sendUntilHeard(two, 1) })
+		both.Go(func() { two.sendUntilHeard(one, 1) })
+		both.Wait()
+		for one.connections() != 1 || two.connections() != 1 {
+			time.Sleep(time.Millisecond)
+		}
+		one.sendUntilHeard(two, 2)
+		two.sendUntilHeard(one, 2)
+		one.stop()
+		two.stop()
+	}
+}
+
+func TestTheDialerJudgesThePeerThatWillSendOnItsConnection(t *testing.T) {
+	trusted, revoke := context.WithCancel(t.Context())
+	vouched := make(chan string, 100)
+	one, two := startPair(t, nil, func(cfg *PeerConfig) {
+		cfg.History = "the past of " + cfg.Self.Node.String()
+		if cfg.Self.Node == 2 {
+			cfg.Vouch = func(_ ranges.NodeID, history string) (context.Context, error) {
+				vouched <- history
+				return trusted, trusted.Err()
+			}
+		}
+	})
+	two.sendUntilHeard(one, 1)
+	if history := <-vouched; history != "the past of n1" {
+		t.Fatalf("the dialer was shown %q", history)
+	}
+	revoke()
+	one.send(numbered(2, nil))
+	for range 3 { // Both keep dialing, in vain.
+		<-vouched
+	}
+	if len(two.raft) > 0 {
+		t.Fatal("a peer was heard after trust in it had ended")
+	}
+}
+
+func TestStuckPeerCostsBoundedMemoryAndDelaysNoBeat(t *testing.T) {
+	one, two := startPair(t, nil, nil)
+	two.sendUntilHeard(one, 0)
+	one.unread.Store(int32(wire.LaneRaft))
+	const sent = 200
+	value := make([]byte, wire.MaxValueBytes)
+	for n := range sent {
+		two.send(numbered(n, value))
+	}
+	two.send(beat(1))
+	<-one.beats
+	one.unread.Store(0)
+	<-two.unreachable
+	two.send(numbered(sent, nil))
+	received := 0
+	for (<-one.raft).Forward.Token != sent {
+		received++
+	}
+	if received > sent/2 {
+		t.Fatalf("%d MiB were kept", received)
+	}
+}
+
+// The loop reads every ready connection in each round, so this bounds how long a heartbeat waits.
+func TestOneReadTakesLittleOfABacklog(t *testing.T) {
+	const valueBytes, sent = 10_000, 900
+	one, two := startPair(t, nil, nil)
+	two.sendUntilHeard(one, 0)
+	one.unread.Store(int32(wire.LaneRaft))
+	for n := range sent {
+		two.send(numbered(n, make([]byte, valueBytes)))
+	}
+	for received := 0; received < sent; {
+		time.Sleep(20 * time.Millisecond) // The sockets fill up.
+		taken := make(chan int)
+		one.post(func() {
+			before := len(one.raft)
+			for fd := range one.watched { // There is one.
+				one.Read(fd)
+			}
+			taken <- len(one.raft) - before
+		})
+		if n := <-taken; n > 2*roundInputBytes/valueBytes { // It may also complete a frame that the last one began.
+			t.Fatalf("one read delivered %d messages", n)
+		}
+		received = len(one.raft)
+	}
+}
+
+func TestRestartedPeerIsFoundAndTheLossReported(t *testing.T) {
+	server, _ := listen(t, nil)
+	two := startNode(t, 2, server, nil)
+	for n := range 3 {
+		two.send(numbered(99, nil)) // It has no address yet, or a dead one.
+		time.Sleep(2 * minRedial)
+		server, _ := listen(t, nil)
+		one := startNode(t, 1, server, nil)
+		two.find(one)
+		select {
+		case node := <-two.unreachable:
+			if node != 1 {
+				t.Fatalf("%v was reported", node)
+			}
+		case <-one.raft: // The first dial was slow enough to succeed.
+		}
+		two.send(numbered(n, nil))
+		for (<-one.raft).Forward.Token != uint64(n) {
+		}
+		one.stop()
+	}
+}
+
+// A proxy can swallow a connection's bytes while it acknowledges them, so that TCP never
+// times out. The node behind it can still dial, and must be heard.
+func TestANodeThatNoDialReachesIsStillHeard(t *testing.T) {
+	one, two := startPair(t, nil, nil)
+	one.sendUntilHeard(two, 1)
+	swallowed := make(chan struct{})
+	one.post(func() {
+		one.cfg.Poller.Remove(one.link(linkID{2, wire.LaneRaft}).dialed.socket.FD())
+		close(swallowed)
+	})
+	<-swallowed
+	for giveUp := time.After(20 * time.Second); ; {
+		two.send(numbered(2, nil))
+		select {
+		case <-one.raft:
+			one.sendUntilHeard(two, 3)
+			return
+		case <-time.After(50 * time.Millisecond):
+		case <-giveUp:
+			t.Fatal("the node keeps sending on a connection that leads nowhere")
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package transport
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/net/poll"
+)
+
+const (
+	// A busy client makes at most sendsPerStep sends in each fullStep, which is 20,000 a
+	// second. It sends to one node at most every other step, which is about as often as
+	// a busy node starts a round.
+	fullStep     = 250 * time.Microsecond
+	sendsPerStep = 5
+
+	// busyRequests is how many open requests make a client fully busy. With fewer, its
+	// steps are shorter in proportion.
+	busyRequests = 256
+
+	// shortestSleep is about what it costs to sleep at all.
+	shortestSleep = 20 * time.Microsecond
+)
+
+// A Rotation is the one rule for when a client's requests leave. A send costs both ends far
+// more than the requests in it, and packets that leave in a burst only wait in the network's
+// queues, where waiting makes no batch larger. So the connections that have requests take
+// turns, a few in each step, and requests gather while their connection waits.
+//
+// The length of a step follows the number of open requests, because a client cannot tell
+// whether its callers wait for their answers. If they do, they lose throughput to any delay
+// that is not small beside their latency, and that latency grows with their number. So a
+// lone caller's requests leave at once. See journal/client-sending.md.
+//
+// Invariant: one goroutine is in run whenever waiting is not empty.
+type Rotation struct {
+	open atomic.Int64 // Requests, on all connections.
+
+	mu      sync.Mutex
+	waiting []*member // In the order in which they came.
+	running bool
+	steps   uint64 // Begun so far.
+
+	sleep func(time.Duration)
+}
+
+// NewRotation returns a Rotation for the connections of one client.
+func NewRotation() *Rotation { return &Rotation{sleep: new(poll.Timer).Sleep} }
+
+// A member is a connection's place in a rotation.
+type member struct {
+	send func() // Sends whatever is queued. It must not block.
+
+	// Guarded by the rotation's lock.
+	waiting   bool
+	restsTill uint64 // The last step in which it may not send.
+}
+
+// join has m.send called in m's turn. It never blocks.
+func (r *Rotation) join(m *member) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if m.waiting {
+		return
+	}
+	m.waiting, r.waiting = true, append(r.waiting, m)
+	if !r.running {
+		r.running = true
+		go r.run()
+	}
+}
+
+func (r *Rotation) run() {
+	var space [sendsPerStep]*member
+	for end := time.Now(); ; {
+		due, more := r.beginStep(space[:0])
+		if !more {
+			return
+		}
+		for _, m := range due {
+			m.send()
+		}
+		// A step ends on schedule even if it began late, but no step is ever made up for.
+		end = end.Add(fullStep * time.Duration(min(r.open.Load(), busyRequests)) / busyRequests)
+		if now := time.Now(); end.Sub(now) >= shortestSleep {
+			r.sleep(end.Sub(now))
+		} else {
+			end = now
+		}
+	}
+}
+
+// beginStep appends to due the members that send in the next step. If none is waiting
+// at all, it ends the run.
+func (r *Rotation) beginStep(due []*member) (_ []*member, more bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.steps++
+	r.running = len(r.waiting) > 0
+	left := r.waiting[:0]
+	for _, m := range r.waiting {
+		if len(due) == sendsPerStep || r.steps <= m.restsTill {
+			left = append(left, m)
+			continue
+		}
+		m.waiting, m.restsTill = false, r.steps+1
+		due = append(due, m)
+	}
+	clear(r.waiting[len(left):])
+	r.waiting = left
+	return due, r.running
+}

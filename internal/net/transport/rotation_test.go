@@ -1,0 +1,120 @@
+package transport
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// rotate keeps so many connections supplied with requests for a second, and returns
+// when each of them sent. The caller must be in a synctest bubble.
+func rotate(conns int, open int64) [][]time.Duration {
+	r, began := &Rotation{sleep: time.Sleep}, time.Now()
+	r.open.Store(open)
+	sends := make([][]time.Duration, conns)
+	members := make([]member, conns)
+	r.running = true // The run below begins once all have joined.
+	for i := range members {
+		members[i].send = func() {
+			if now := time.Since(began); now < time.Second {
+				sends[i] = append(sends[i], now)
+				r.join(&members[i])
+			}
+		}
+		r.join(&members[i])
+	}
+	r.run()
+	return sends
+}
+
+func TestABusyClientSpreadsABoundedNumberOfSendsEvenly(t *testing.T) {
+	for conns, each := range map[int]int{1: 2000, 3: 2000, 10: 2000, 48: 416, 200: 100} {
+		synctest.Test(t, func(t *testing.T) {
+			atOnce := map[time.Duration]int{}
+			for i, times := range rotate(conns, 10*busyRequests) {
+				if len(times) < each || len(times) > each+1 {
+					t.Errorf("connection %d of %d sent %d times in a second, want %d", i, conns, len(times), each)
+				}
+				for _, at := range times {
+					if atOnce[at]++; atOnce[at] > sendsPerStep {
+						t.Fatalf("%d connections sent in a burst at %v", conns, at)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestStepsAreShorterWithFewerRequestsOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if sends := len(rotate(1, busyRequests/4)[0]); sends != 8000 {
+			t.Errorf("it sent %d times in a second", sends)
+		}
+	})
+}
+
+func TestAClientThatIsNotBusySendsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &Rotation{sleep: func(d time.Duration) { t.Errorf("it slept for %v", d) }}
+		r.open.Store(16)
+		sent := make(chan struct{})
+		m := &member{send: func() { sent <- struct{}{} }}
+		for range 1000 {
+			r.join(m)
+			<-sent
+		}
+	})
+}
+
+func TestRequestsThatEndInAnyWayStopCountingAsOpen(t *testing.T) {
+	s, c := serve(t, serveFunc(func(who Principal, c *Call) {
+		if string(c.Request.Key) != "ignored" {
+			echo(who, c)
+		}
+	}))
+	counted := func() int {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.counted
+	}
+	ask(t, c, "ignored")
+	roundTrip(t, c, "k")
+	for counted() != 1 {
+		time.Sleep(time.Millisecond)
+	}
+	s.Close()
+	<-c.Done()
+	if n := counted(); n != 0 {
+		t.Errorf("a closed connection counts %d", n)
+	}
+}
+
+func TestSendsWritesEveryConnectionHoweverMany(t *testing.T) {
+	calls := make(chan *Call)
+	s, addr := listen(t, nil)
+	s.Activate(Services{Self: self, Clients: serveFunc(func(_ Principal, c *Call) { calls <- c })})
+	var conns []*Conn
+	for range 2*sendsPerGoroutine + 1 {
+		conns = append(conns, connect(t, addr, nil))
+	}
+	var sends Sends
+	for _, n := range []int{1, inlineSends, len(conns), 1} {
+		var waiters []waiter
+		for _, c := range slices.Repeat(conns[:n], 2) {
+			waiters = append(waiters, ask(t, c, "k"))
+			(<-calls).ReplyAmong(&sends, wire.Response{})
+		}
+		if len(sends.due) != n {
+			t.Fatalf("%d sends are due for %d connections", len(sends.due), n)
+		}
+		sends.Offer()
+		for _, w := range waiters {
+			if resp := <-w; resp.Code != wire.OK {
+				t.Fatalf("got %+v", resp)
+			}
+		}
+	}
+}

@@ -1,0 +1,234 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/admission"
+	"github.com/drover-kv/drover/internal/net/quota"
+	"github.com/drover-kv/drover/internal/net/rawio"
+)
+
+const acceptRetry = 50 * time.Millisecond
+
+// Services are what a node offers once it belongs to a cluster.
+type Services struct {
+	Self    Identity
+	Clients Handler
+	Peers   *Peers
+
+	// Served returns the cost of all calls that Clients has served so far, and of those
+	// among them that took longer than admission.Late. Without it, none counts as late.
+	Served func() (all, late admission.Cost)
+
+	// Snapshots runs on a goroutine of its own. conn is closed when it returns.
+	Snapshots func(from ranges.NodeID, conn net.Conn)
+}
+
+// A Server accepts the connections of one port, and sorts them by lane.
+type Server struct {
+	listener net.Listener
+	tls      *tls.Config
+	quota    *quota.Pool
+	log      *slog.Logger
+	logLimit rate.Sometimes
+	services atomic.Pointer[Services]
+	control  *controlListener
+	grantor  grantor
+	ctx      context.Context
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+}
+
+// NewServer starts accepting on l. Until Activate, only the control lane is
+// open: it is how a node is founded or joins. pool bounds its clients. tlsConfig,
+// pool and log may be nil.
+func NewServer(l net.Listener, tlsConfig *tls.Config, pool *quota.Pool, log *slog.Logger) *Server {
+	s := &Server{listener: l, tls: tlsConfig, quota: quota.OrDefault(pool), log: orDiscard(log), logLimit: rate.Sometimes{First: 10, Interval: time.Second}}
+	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.control = newControlListener(s.ctx, l.Addr())
+	s.grantor.started = time.Now()
+	s.running.Go(s.accept)
+	return s
+}
+
+func orDiscard(log *slog.Logger) *slog.Logger {
+	if log == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return log
+}
+
+// Control yields the connections of the control lane, for an HTTP server.
+func (s *Server) Control() net.Listener { return s.control }
+
+// Activate opens the other lanes.
+func (s *Server) Activate(services Services) {
+	s.services.Store(&services)
+	if services.Peers != nil {
+		services.Peers.server.Store(s)
+	}
+}
+
+// Close closes the port and every connection, and waits until no call into the
+// Services is running. Those must therefore not block for ever.
+func (s *Server) Close() error {
+	s.stop()
+	err := s.listener.Close()
+	s.running.Wait()
+	return err
+}
+
+func (s *Server) accept() {
+	for {
+		raw, err := s.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			// Running out of file descriptors passes, and must not close the port.
+			s.complain(s.listener.Addr(), err)
+			time.Sleep(acceptRetry)
+			continue
+		}
+		s.start(raw)
+	}
+}
+
+// start serves a connection, or a peer's stream, on a goroutine of its own.
+func (s *Server) start(raw net.Conn) {
+	account := s.quota.Admit(raw)
+	hangUp := func() {
+		raw.Close()
+		account.Close()
+	}
+	s.running.Go(func() {
+		defer hangUp()
+		defer context.AfterFunc(s.ctx, hangUp)()
+		s.serve(rawio.Wrap(raw), account)
+	})
+}
+
+func (s *Server) complain(remote net.Addr, err error) {
+	s.logLimit.Do(func() { s.log.Warn("dropped a connection", "remote", remote, "reason", err) })
+}
+
+func (s *Server) serve(raw net.Conn, account *quota.Account) {
+	limitUnacknowledged(raw, longAckTimeout)
+	_ = raw.SetDeadline(time.Now().Add(helloTimeout)) // It fails only on a closed connection.
+	conn, hello, err := s.readHello(raw, account)
+	services, who := s.services.Load(), PrincipalOf(conn)
+	if err == nil {
+		err = s.admit(hello, who, services)
+	}
+	var trusted context.Context
+	if err == nil && hello.Lane.BetweenNodes() {
+		trusted, err = services.Peers.vouch(hello.From, hello.History)
+	}
+	if err != nil {
+		s.refuse(conn, err)
+		return
+	}
+	// Without TLS, whoever says that it is a node is trusted as one.
+	if who.Role == roleNode || s.tls == nil && hello.From != 0 {
+		account.Trust()
+	} else {
+		account.Authenticate(who.Name)
+	}
+	welcome := wire.Welcome{Clock: clock.Now()}
+	if services != nil {
+		welcome.Cluster, welcome.Node = services.Self.Cluster, services.Self.Node
+	}
+	if hello.Lane == wire.LaneRaft {
+		welcome.History = services.Peers.history()
+	}
+	if writeOpening(conn, welcome.Append) != nil || raw.SetDeadline(time.Time{}) != nil {
+		return
+	}
+	switch hello.Lane {
+	case wire.LaneClient:
+		err = serveClient(s.ctx, conn, account, services, &s.grantor)
+	case wire.LaneRaft, wire.LaneBeat, wire.LaneAnswer:
+		err = services.Peers.adopt(trusted, linkID{hello.From, hello.Lane}, conn, false)
+	case wire.LaneSnapshot:
+		defer context.AfterFunc(trusted, func() { raw.Close() })()
+		services.Snapshots(hello.From, conn)
+	case wire.LaneControl:
+		s.control.lend(s.ctx, conn, account)
+	}
+	if errors.Is(err, errBadFrame) || errors.Is(err, codec.ErrMalformed) {
+		s.complain(raw.RemoteAddr(), err)
+	}
+}
+
+// readHello also returns the connection on which to answer, even with an error.
+func (s *Server) readHello(raw net.Conn, account *quota.Account) (net.Conn, wire.Hello, error) {
+	conn := raw
+	if _, secured := raw.(*stream); s.tls != nil && !secured {
+		conn = account.Secure(&diverter{Conn: raw}, s.tls)
+	}
+	hello, err := readOpening(conn, wire.ReadHello)
+	if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && notTLS.Conn != nil {
+		return raw, hello, errors.New("this node needs TLS and a certificate")
+	}
+	if errors.Is(err, errNotDrover) {
+		err = errors.New("this is Drover's native port; Redis and HTTP have ports of their own")
+	}
+	return conn, hello, err
+}
+
+var errNotReady = errors.New("this node is not serving yet: it is starting, or waiting for `drover init` or to join")
+
+// wrongNode is no news to this end: an address outlives the store that had it.
+type wrongNode struct{ is, wanted ranges.NodeID }
+
+func (e wrongNode) Error() string { return fmt.Sprintf("this is node %v, not %v", e.is, e.wanted) }
+
+func (s *Server) admit(hello wire.Hello, who Principal, services *Services) error {
+	betweenNodes := hello.Lane.BetweenNodes()
+	switch {
+	case hello.Lane == wire.LaneControl:
+		return nil
+	case betweenNodes && s.tls != nil && who.Role != roleNode:
+		return fmt.Errorf("%q does not have a node's certificate", who.Name)
+	case services == nil:
+		return errNotReady
+	case hello.Cluster != services.Self.Cluster && (betweenNodes || hello.Cluster != 0):
+		return fmt.Errorf("this node belongs to cluster %v, not %v", services.Self.Cluster, hello.Cluster)
+	case hello.To != services.Self.Node && (betweenNodes || hello.To != 0):
+		return wrongNode{is: services.Self.Node, wanted: hello.To}
+	case betweenNodes && (hello.From == 0 || hello.From == hello.To):
+		return fmt.Errorf("%v is not a peer of %v", hello.From, hello.To)
+	}
+	return nil
+}
+
+func (s *Server) refuse(conn net.Conn, reason error) {
+	if errors.Is(reason, io.EOF) || errors.Is(reason, net.ErrClosed) {
+		return // A port check, or shutdown.
+	}
+	if _, ordinary := reason.(wrongNode); !ordinary && reason != errNotReady {
+		s.complain(conn.RemoteAddr(), reason)
+	}
+	if writeOpening(conn, wire.Welcome{Refusal: reason.Error(), Disowned: errors.Is(reason, errDisowned)}.Append) != nil {
+		return
+	}
+	// Closing with input unread resets the connection, which can overtake the reason.
+	if tcp, ok := socket(conn).(*rawio.Conn); ok && tcp.CloseWrite() == nil {
+		_ = tcp.SetDeadline(time.Now().Add(100 * time.Millisecond))
+		_, _ = io.CopyN(io.Discard, tcp, readBufferBytes)
+	}
+}

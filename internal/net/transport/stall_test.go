@@ -1,0 +1,35 @@
+package transport
+
+import (
+	"io"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/drover-kv/drover/internal/net/quota"
+)
+
+func TestStalledAndIdleClientsAreDropped(t *testing.T) {
+	for sent, limit := range map[string]time.Duration{
+		"":                     idleTicks * stallTick,
+		"\x00\x01\x00\x000000": 2 * stallTick, // A header, and no body.
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ours, theirs := net.Pipe()
+			go serveClient(t.Context(), ours, accountFor(ours), &Services{Clients: echo}, new(grantor))
+			began := time.Now()
+			io.WriteString(theirs, sent)
+			io.Copy(io.Discard, theirs)
+			if held := time.Since(began); held != limit {
+				t.Errorf("after %q, the connection was kept for %v, not %v", sent, held, limit)
+			}
+		})
+	}
+}
+
+func accountFor(conn net.Conn) *quota.Account {
+	account := quota.OrDefault(nil).Admit(conn)
+	account.Authenticate("")
+	return account
+}

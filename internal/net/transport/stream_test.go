@@ -1,0 +1,85 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/tls"
+	"testing"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// serveStreams has n answer clients with handler.
+func (n *testNode) serveStreams(handler Handler) {
+	n.server.Activate(Services{Self: n.cfg.Self, Peers: n.Peers, Clients: handler})
+}
+
+func dialPeer(t *testing.T, from *testNode) *Conn {
+	t.Helper()
+	conn, err := from.Dial(t.Context(), from.peer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(conn.Close)
+	return conn
+}
+
+func TestAPeersRequestsShareTheRaftConnection(t *testing.T) {
+	for role, config := range map[string]*tls.Config{"": nil, roleNode: newAuthority(t).config("n", roleNode)} {
+		one, two := startPair(t, config, func(cfg *PeerConfig) { cfg.TLS = config })
+		large := bytes.Repeat([]byte("v"), 3*streamWindow)
+		for _, n := range []*testNode{one, two} {
+			n.serveStreams(serveFunc(func(who Principal, c *Call) { c.Answer(wire.Response{Value: append([]byte(who.Role), large...)}) }))
+		}
+		for _, from := range []*testNode{two, one, two} {
+			conn := dialPeer(t, from)
+			for range 3 {
+				answers := make(waiter, 2)
+				if err := conn.Send(&wire.Request{Op: wire.Get, Range: 2, Key: []byte("k")}, clock.Never, answers); err != nil {
+					t.Fatal(err)
+				}
+				if resp := <-answers; string(resp.Value) != role+string(large) {
+					t.Fatalf("the answer to a %q did not arrive intact", role)
+				}
+			}
+		}
+		if one.connections() != 1 || two.connections() != 1 {
+			t.Errorf("the nodes have %d and %d connections", one.connections(), two.connections())
+		}
+	}
+}
+
+func TestAStreamThatIsNotReadHoldsUpNoRaftMessage(t *testing.T) {
+	one, two := startPair(t, nil, nil)
+	stuck, release := make(chan struct{}, 100), make(chan struct{})
+	defer close(release)
+	one.serveStreams(serveFunc(func(_ Principal, c *Call) {
+		stuck <- struct{}{}
+		<-release
+		c.Answer(wire.Response{})
+	}))
+	conn := dialPeer(t, two)
+	for range 20 {
+		put := numbered(0, make([]byte, wire.MaxValueBytes)).Forward.Request
+		if err := conn.Send(put, clock.Never, make(waiter, 2)); err != nil {
+			break // The connection has taken the node for silent.
+		}
+	}
+	<-stuck
+	two.send(numbered(1, nil))
+	<-one.raft
+	if len(two.unreachable) > 0 {
+		t.Error("the Raft connection broke")
+	}
+}
+
+func TestAStreamEndsWithItsConnection(t *testing.T) {
+	one, two := startPair(t, nil, nil)
+	one.serveStreams(echo)
+	conn := dialPeer(t, two)
+	one.stop()
+	<-conn.Done()
+	if _, err := two.Dial(t.Context(), 1); err == nil {
+		t.Error("a stream was opened to a node that has stopped")
+	}
+}

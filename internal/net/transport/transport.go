@@ -1,0 +1,92 @@
+// Package transport carries everything that reaches a node's --listen port.
+//
+// A connection opens with a versioned hello that names its lane. After that:
+//
+//   - The client lane carries the native protocol, between a Conn and a Handler.
+//     It is multiplexed, and answers come in any order.
+//   - The Raft, beat and answer lanes carry Messages one way, between two nodes' Peers.
+//   - The snapshot and control lanes are handed to their users as they are.
+//
+// The cost of the network is in the sends, not the bytes, so whatever has queued
+// up for a connection leaves in one write. A node sends its answers once for each
+// batch of input and once for each round of its loop. A client's connections take turns;
+// see Rotation.
+//
+// Callers supply TLS configurations, or nil for none. A server's must require
+// and verify client certificates if roles are to mean anything.
+package transport
+
+import (
+	"crypto/tls"
+	"net"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// An Identity names one node of one cluster.
+type Identity struct {
+	Cluster wire.ClusterID
+	Node    ranges.NodeID
+}
+
+// A Principal is who a verified certificate says is connected: its common name,
+// and its first organizational unit. Without one, the Principal is zero.
+type Principal struct{ Name, Role string }
+
+// roleNode is the only role that TLS admits to the lanes between nodes.
+const roleNode = "node"
+
+// PrincipalOf returns who is at the other end of a connection from this package.
+func PrincipalOf(conn net.Conn) Principal {
+	if c, ok := conn.(*controlConn); ok {
+		conn = c.Conn
+	}
+	if s, ok := conn.(*stream); ok {
+		conn = s.Conn
+	}
+	secured, ok := conn.(*tls.Conn)
+	if !ok {
+		return Principal{}
+	}
+	chains := secured.ConnectionState().VerifiedChains
+	if len(chains) == 0 {
+		return Principal{}
+	}
+	subject := chains[0][0].Subject
+	who := Principal{Name: subject.CommonName}
+	if len(subject.OrganizationalUnit) > 0 {
+		who.Role = subject.OrganizationalUnit[0]
+	}
+	return who
+}
+
+// socket returns the connection under any TLS. Closing that never blocks, while
+// closing TLS first tries to say goodbye to a peer that may not be reading.
+func socket(conn net.Conn) net.Conn {
+	for {
+		layer, ok := conn.(interface{ NetConn() net.Conn })
+		if !ok {
+			return conn
+		}
+		conn = layer.NetConn()
+	}
+}
+
+// signal leaves a wake-up in a channel with room for one, unless it has one.
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// drain takes the wake-up from c, and reports whether there was one.
+func drain(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,275 @@
+// Package chain is the client's side of pipelining: it lets many commands on one key be in
+// flight together, and yet take effect in order and at most once. Package machine has
+// the range's side. Nothing here does I/O or reads a clock, so the router and the
+// simulator drive the same code.
+//
+// Writes become links: they take consecutive numbers in one session, and a range applies a
+// link only after the one before it, unless it is the head. A read behind an unanswered write
+// is a link too. Any other read is served under the leader's lease, and travels alone,
+// since nothing would keep a later command from passing it.
+//
+// The driver's duties are these:
+//   - Push commands, and Send whatever Next offers, all to the one range that Aim named.
+//   - Pass every answer to Hear, and then take the commands that have ended from Collect.
+//   - When NeedsRoute, choose a node and call Aim. While Pinned, the range must stay the same.
+//   - When the head is out of time or cannot succeed, call GiveUp.
+//   - While InDoubt, keep the chain for the key's next command. Any command ends the doubt.
+package chain
+
+import (
+	"bytes"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// maxBytes bounds the keys and values in flight behind the head. All of them may
+// have to be sent again, and the range's other keys wait behind them in its log.
+const maxBytes = 1 << 20
+
+// A Chain is one client's unanswered commands on one key. The zero Chain is empty. It is
+// not safe for concurrent use.
+//
+// Invariants:
+//  1. The commands that have been sent come first. They are one leased read, or else
+//     links with consecutive numbers in session, which belongs to the range home.
+//  2. No number of a session is given out twice, since a late attempt could apply under it.
+//  3. The head has no answer, except between Hear and Collect.
+type Chain struct {
+	head, tail *Command
+	unsent     *Command // The first that has not been sent since Aim.
+
+	home    ranges.RangeID
+	session wire.WriteID // With the last number given out. Zero until there is a link.
+
+	links, writes, bytes int // Of the links.
+	failures             int // Commands that have failed.
+
+	// doubt is set when a write has ended as Unknown, and no link has applied since. Until one
+	// has, that write may still apply, even after a leased read or a write of another session.
+	doubt bool
+}
+
+// Head returns the oldest command, or nil if there is none.
+func (ch *Chain) Head() *Command { return ch.head }
+
+// InDoubt reports whether a write that has ended could still take effect.
+func (ch *Chain) InDoubt() bool { return ch.doubt }
+
+// Pinned reports whether the head may have applied, which only its own range can tell.
+// If it never does, then neither does any link behind it.
+func (ch *Chain) Pinned() bool { return ch.head != nil && ch.head.mayApply() }
+
+// NeedsRoute reports whether the head may be sent, and nothing is in flight that would answer it.
+func (ch *Chain) NeedsRoute() bool {
+	head := ch.head
+	return head != nil && (head.failed || head.stage == waiting && !head.Held.Load())
+}
+
+// Push adds a command behind the others.
+func (ch *Chain) Push(c *Command) {
+	switch {
+	case ch.tail == nil:
+		ch.head = c
+	case ch.tail.canServe(c):
+		c.next, ch.tail.sharers = ch.tail.sharers, c
+		return
+	default:
+		ch.tail.next = c
+	}
+	ch.tail = c
+	if ch.unsent == nil {
+		ch.unsent = c
+	}
+}
+
+// canServe reports whether c's answer will do for the command right behind it. Both must be
+// reads, and the later one must have come before c was sent, or the answer could be stale.
+func (c *Command) canServe(later *Command) bool {
+	return c.Op == wire.Get && later.Op == wire.Get && !later.Held.Load() &&
+		(c.stage == waiting || later.Arrival != 0 && later.Arrival == c.Arrival)
+}
+
+// Aim makes Next start again from the head, and says to which range the attempts will go.
+//
+// A new range must be one that a split has since given the key to, so that nothing in doubt can
+// still apply at the old one. The commands start afresh, and Aim returns the session of the
+// old range, if there was one, for others to use.
+func (ch *Chain) Aim(to ranges.RangeID) (released wire.WriteID) {
+	moving := to != ch.home
+	if moving && ch.Pinned() {
+		panic("chain: it leaves a range in which its head may have applied")
+	}
+	for c := ch.head; c != nil && c.stage != waiting; c = c.next {
+		c.failed = false
+		if moving {
+			c.stage, c.void, c.open, c.moved = waiting, c.attempts, 0, false
+		}
+	}
+	ch.unsent, ch.failures = ch.head, 0
+	if moving {
+		released, ch.session, ch.home = ch.session, wire.WriteID{}, to
+		ch.links, ch.writes, ch.bytes = 0, 0, 0
+	}
+	return released
+}
+
+// Next returns the command to send now, or nil if there is none.
+func (ch *Chain) Next() *Command {
+	for ch.unsent != nil && ch.unsent.answered {
+		ch.unsent = ch.unsent.next
+	}
+	switch c := ch.unsent; {
+	case c == nil, c.Held.Load():
+	case ch.failures > 0: // Nothing would apply behind the gap.
+	case c.stage != waiting, c == ch.head:
+		return c
+	case ch.head.stage == linked && ch.wouldLink(c) && ch.links < wire.MaxChain && ch.bytes+c.size()-ch.head.size() <= maxBytes:
+		return c
+	}
+	return nil
+}
+
+func (ch *Chain) wouldLink(c *Command) bool { return c.Op.Writes() || ch.writes > 0 || ch.doubt }
+
+// An Attempt is one sending of a command.
+type Attempt struct {
+	command *Command
+	number  int
+}
+
+// Send makes an attempt at the command that Next has just returned, and writes it into req, all
+// but Deadline and Forward. now is a past reading of the clock on which req.Since is to be.
+//
+// If the chain needs a session, Send calls open. That must return a session of the range that
+// no other chain has, with the last number that was given out in it.
+func (ch *Chain) Send(req *wire.Request, now clock.Time, open func() wire.WriteID) Attempt {
+	c := ch.unsent
+	ch.unsent = c.next
+	if c.stage == waiting && ch.wouldLink(c) {
+		ch.link(c, open)
+	} else if c.stage == waiting {
+		c.stage = leased
+	}
+	*req = wire.Request{Op: c.Op, Range: ch.home, Key: c.Key, Value: c.Value, Expected: c.Expected, Delta: c.Delta}
+	if c.stage == linked {
+		if c.open == 0 {
+			c.since = now
+		}
+		c.open++
+		req.ID = wire.WriteID{Session: ch.session.Session, Seq: c.seq}
+		req.Unanswered, req.Since = uint16(c.seq-ch.head.seq), c.since
+		if c.Op == wire.Get {
+			req.Op = wire.OrderedGet
+		}
+	}
+	c.attempts++
+	return Attempt{command: c, number: c.attempts}
+}
+
+func (ch *Chain) link(c *Command, open func() wire.WriteID) {
+	if ch.session.Session == 0 {
+		ch.session = open()
+	}
+	ch.session.Seq++
+	c.stage, c.seq = linked, ch.session.Seq
+	ch.count(c, +1)
+}
+
+func (ch *Chain) count(link *Command, sign int) {
+	ch.links += sign
+	ch.bytes += sign * link.size()
+	if link.Op.Writes() {
+		ch.writes += sign
+	}
+}
+
+// Hear takes the answer to an attempt, and reports whether that has made the head fail.
+//
+// An attempt that could not be sent must be heard as a refusal. One that has gone unanswered
+// must be heard as wire.Unknown, and may still be heard once more, with its true answer.
+func (ch *Chain) Hear(a Attempt, resp *wire.Response) (headFailed bool) {
+	c := a.command
+	if c.stage == ended || c.answered || a.number <= c.void {
+		return false
+	}
+	switch code := resp.Code; {
+	case c.stage == linked && (code == wire.Invalid || code == wire.Denied):
+		c.open-- // These come from a node's port, not from the log, so they only refuse the attempt.
+	case code.Final(), code == wire.ValueLost:
+		ch.answer(c, resp)
+		return false
+	case code == wire.Moved:
+		c.moved = true
+	case code != wire.Unknown && c.stage == linked:
+		c.open--
+	}
+	if a.number != c.attempts || c.failed || ch.awaitsResend(c) {
+		return false
+	}
+	c.failed = true
+	ch.failures++
+	return c == ch.head
+}
+
+// awaitsResend reports whether c is among the commands that Aim has made due again.
+func (ch *Chain) awaitsResend(c *Command) bool {
+	first := ch.unsent
+	return first != nil && first.stage != waiting && (first == c || c.stage == linked && first.seq < c.seq)
+}
+
+func (ch *Chain) answer(c *Command, resp *wire.Response) {
+	c.answered, c.code, c.number, c.read, c.detail = true, resp.Code, resp.Number, resp.Value, resp.Detail
+	if c != ch.head {
+		c.read = bytes.Clone(c.read) // It has to wait for those before it.
+	}
+	if c.failed {
+		c.failed = false
+		ch.failures--
+	}
+}
+
+// Collect ends the commands at the head that have been answered.
+func (ch *Chain) Collect() (done Ended) {
+	for c := ch.head; c != nil && c.answered; c = ch.head {
+		if c.stage == linked {
+			ch.count(c, -1)
+			ch.doubt = false // The session has passed the number of every write in doubt.
+		}
+		if ch.unsent == c {
+			ch.unsent = c.next
+		}
+		ch.head = c.next
+		done.add(c)
+	}
+	if ch.head == nil {
+		ch.tail = nil
+	}
+	return done
+}
+
+// GiveUp ends every command. Were only the head to end, the next would be sent as the new
+// head, and could apply without it.
+func (ch *Chain) GiveUp() (done Ended) {
+	mayApply := true
+	for c := ch.head; c != nil; c = ch.head {
+		mayApply = mayApply && c.mayApply()
+		c.doubtful = mayApply && c.Op.Writes() && !c.answered
+		ch.doubt = ch.doubt || c.doubtful
+		ch.head = c.next
+		done.add(c)
+	}
+	*ch = Chain{home: ch.home, session: ch.session, doubt: ch.doubt}
+	return done
+}
+
+// Release takes the session from a chain that is empty and not in doubt, for others to use.
+// It returns zero if the chain has none.
+func (ch *Chain) Release() (session wire.WriteID) {
+	if ch.head != nil || ch.doubt {
+		panic("chain: its session is still in use")
+	}
+	session, ch.session = ch.session, wire.WriteID{}
+	return session
+}

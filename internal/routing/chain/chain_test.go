@@ -1,0 +1,104 @@
+package chain
+
+import (
+	"runtime"
+	"slices"
+	"testing"
+	"weak"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// The simulator checks chains against real ranges under faults. These tests are of what it
+// cannot see: how many requests are made, and how many are in flight.
+
+// sendAll sends what ch offers.
+func sendAll(ch *Chain) (ops []wire.Op, attempts []Attempt) {
+	for ch.Next() != nil {
+		var req wire.Request
+		attempts = append(attempts, ch.Send(&req, 0, func() wire.WriteID { return wire.WriteID{Session: 7} }))
+		ops = append(ops, req.Op)
+	}
+	return ops, attempts
+}
+
+func TestReadsShareARequestOnlyIfItIsFreshForAll(t *testing.T) {
+	var ch Chain
+	ch.Aim(2)
+	var ops []wire.Op
+	var attempts []Attempt
+	commands := []*Command{
+		{Op: wire.Put, Arrival: 1}, {Op: wire.Get, Arrival: 1}, {Op: wire.Get, Arrival: 1}, {Op: wire.Get, Arrival: 1},
+		{Op: wire.Get, Arrival: 2}, {Op: wire.Put, Arrival: 2}, {Op: wire.Get, Arrival: 2},
+	}
+	for _, c := range commands {
+		ch.Push(c)
+		moreOps, more := sendAll(&ch)
+		ops, attempts = append(ops, moreOps...), append(attempts, more...)
+	}
+	if want := []wire.Op{wire.Put, wire.OrderedGet, wire.OrderedGet, wire.Put, wire.OrderedGet}; !slices.Equal(ops, want) {
+		t.Fatalf("the requests are %v, want %v", ops, want)
+	}
+	for i, a := range slices.Backward(attempts) {
+		ch.Hear(a, &wire.Response{Value: []byte{'0' + byte(i)}})
+	}
+	ended, values := slices.Collect(ch.Collect().All()), ""
+	for _, c := range ended {
+		resp, _ := c.Outcome()
+		values += string(resp.Value)
+	}
+	if !slices.Equal(ended, commands) || values != "0111234" {
+		t.Errorf("the answers are %s, or out of order", values)
+	}
+}
+
+func TestALeasedReadTravelsAlone(t *testing.T) {
+	var ch Chain
+	ch.Aim(2)
+	ch.Push(&Command{Op: wire.Get})
+	ch.Push(&Command{Op: wire.Put})
+	if ops, _ := sendAll(&ch); !slices.Equal(ops, []wire.Op{wire.Get}) {
+		t.Errorf("the requests are %v", ops)
+	}
+}
+
+func TestAChainBoundsWhatIsInFlight(t *testing.T) {
+	for valueBytes, want := range map[int]int{1: wire.MaxChain, maxBytes / 4: 5, wire.MaxValueBytes: 2} {
+		var ch Chain
+		ch.Aim(2)
+		value := make([]byte, valueBytes)
+		for range 2 * wire.MaxChain {
+			ch.Push(&Command{Op: wire.Put, Value: value})
+		}
+		_, attempts := sendAll(&ch)
+		ch.Hear(attempts[0], &wire.Response{})
+		ch.Collect()
+		if _, more := sendAll(&ch); len(attempts) != want || len(more) != 1 {
+			t.Errorf("values of %d bytes: %d are sent, and %d after one answer", valueBytes, len(attempts), len(more))
+		}
+	}
+}
+
+// The commands of an MGET live until the last of them ends. If each kept its answer, a client
+// could fill a node with values that no account shows.
+func TestAnEndedCommandDoesNotKeepItsValue(t *testing.T) {
+	var ch Chain
+	ch.Aim(2)
+	commands := []*Command{{Op: wire.Get}, {Op: wire.Get}}
+	ch.Push(commands[0])
+	ch.Push(commands[1]) // It shares the first one's request.
+	_, attempts := sendAll(&ch)
+	value := make([]byte, wire.MaxValueBytes)
+	kept := weak.Make(&value[0])
+	ch.Hear(attempts[0], &wire.Response{Value: value})
+	for c := range ch.Collect().All() {
+		if resp, _ := c.Outcome(); len(resp.Value) != wire.MaxValueBytes {
+			t.Errorf("a read got %d bytes", len(resp.Value))
+		}
+	}
+	runtime.GC()
+	if kept.Value() != nil {
+		t.Error("the value is still in memory")
+	}
+	runtime.KeepAlive(commands)
+}

@@ -1,0 +1,141 @@
+package chain
+
+import (
+	"iter"
+	"sync/atomic"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// A Receiver is told how a command ended.
+type Receiver interface {
+	Receive(wire.Response, error)
+}
+
+// A Command is one read or write of a chain's key. Its owner sets the exported fields,
+// pushes it once, and then leaves all but Held alone until it has ended.
+type Command struct {
+	Key, Value, Expected []byte // As in wire.Request.
+	Delta                int64
+	Op                   wire.Op // Any but wire.Scan and wire.OrderedGet.
+
+	// Held keeps the command, and all behind it, from being sent. It may only be cleared.
+	Held atomic.Bool
+
+	// Arrival, unless it is zero, is equal for commands that had all come from their
+	// client before any of them was pushed.
+	Arrival uint64
+
+	// These two are for whoever drives the chain.
+	Deadline clock.Time
+	To       Receiver
+
+	next    *Command
+	sharers *Command // Reads that get this one's outcome, linked by next.
+
+	stage    stage
+	failed   bool // Its latest attempt has come back without an answer.
+	moved    bool // Its range has said wire.Moved, which speaks for every attempt.
+	answered bool
+	doubtful bool // It ended without an answer, and may have applied or may yet.
+
+	attempts int        // Made so far, and so the number of the latest.
+	void     int        // Attempts up to this one were made at another range.
+	open     int        // Attempts at a link that have not been refused.
+	since    clock.Time // No later than the sending of any of those.
+	seq      uint64
+
+	code   wire.Code
+	number int64
+	read   []byte
+	detail string
+}
+
+type stage uint8
+
+const (
+	waiting stage = iota // Not sent, or only to a range that will never apply it.
+	leased               // Sent as a plain read, which a leader serves under its lease.
+	linked               // Sent as a link: it has a number in the session, and goes through the log.
+	ended
+)
+
+func (c *Command) size() int { return len(c.Key) + len(c.Value) + len(c.Expected) }
+
+// mayApply reports whether c is a link of which some attempt has applied, or still could.
+func (c *Command) mayApply() bool {
+	return c.stage == linked && (c.answered || c.open > 0 && !c.moved)
+}
+
+// Waiting reports whether c has yet to be sent.
+func (c *Command) Waiting() bool { return c.stage == waiting }
+
+// An Outcome is what may be said of a command that has ended.
+type Outcome uint8
+
+const (
+	Answered   Outcome = iota
+	NotApplied         // It has changed nothing, and never will.
+	Unknown            // It is a write that may have applied, or may yet.
+)
+
+// Outcome says how c ended. The response is set only with Answered. If c was the head when it was
+// answered, the response's Value is the very slice that Hear was given.
+//
+// Outcome hands the value over, and so may be called only once. The command's owner may keep
+// it for long, and must not thereby keep a value that it has copied or dropped.
+func (c *Command) Outcome() (wire.Response, Outcome) {
+	value := c.read
+	c.read = nil
+	switch {
+	case c.answered && c.code != wire.ValueLost:
+		return wire.Response{Code: c.code, Value: value, Number: c.number, Detail: c.detail}, Answered
+	case c.doubtful:
+		return wire.Response{}, Unknown
+	}
+	return wire.Response{}, NotApplied
+}
+
+// Ended is commands that have left their chain, which no longer touches them.
+type Ended struct{ first, last *Command }
+
+// Any reports whether there are some.
+func (e Ended) Any() bool { return e.first != nil }
+
+// All yields the commands in the order in which they were pushed.
+func (e Ended) All() iter.Seq[*Command] {
+	return func(yield func(*Command) bool) {
+		for c := e.first; c != nil; {
+			next := c.next
+			if c.next = nil; !yield(c) {
+				return
+			}
+			c = next
+		}
+	}
+}
+
+// add ends c and the reads that share its request.
+func (e *Ended) add(c *Command) {
+	// An attempt on a silent connection may keep c alive for long.
+	c.stage, c.Value, c.Expected = ended, nil, nil
+	c.next = nil
+	last := c
+	for sharer := c.sharers; sharer != nil; { // The latest comes first, so each goes in right behind c.
+		earlier := sharer.next
+		sharer.stage, sharer.answered = ended, c.answered
+		sharer.code, sharer.read, sharer.detail = c.code, c.read, c.detail
+		if c.next == nil {
+			last = sharer
+		}
+		sharer.next, c.next, sharer = c.next, sharer, earlier
+	}
+	c.sharers = nil
+	if e.first == nil {
+		e.first = c
+	} else {
+		e.last.next = c
+	}
+	e.last = last
+}

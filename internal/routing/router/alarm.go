@@ -1,0 +1,126 @@
+package router
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+)
+
+const (
+	grain = 50 * time.Millisecond
+
+	// slots reach further than patience, which is the latest first alarm.
+	slots = 128
+
+	// There are several wheels only so that callers seldom meet at a lock.
+	wheels = 8
+)
+
+// A wheel keeps calls until their alarms are nearly due, and only then gives each a
+// timer. Hardly any call lasts that long. With a timer each from the start, a backlog
+// cost its client a fifth of its CPU, which the nodes needed to work it off.
+//
+// Invariant: a call that has not ended is in a slot, has a timer, or is about to be
+// given one by turn. If any is in a slot, a turn is due.
+type wheel struct {
+	mu      sync.Mutex // Taken after a call's.
+	slots   [slots][]*call
+	calls   int
+	turning bool
+	emptied int64 // The latest grain whose slot has been.
+}
+
+// An alarm is a call's next one.
+type alarm struct {
+	due   clock.Time
+	timer *time.Timer // Under the call's lock, as is wheel.
+	wheel *wheel
+
+	// Under the wheel's lock.
+	slot  *[]*call // Nil unless the call is in one.
+	index int
+}
+
+func grainOf(t clock.Time) int64 { return int64(t) / int64(grain) }
+
+// setAlarm has c ring a while after now. c must be locked.
+func (c *call) setAlarm(now clock.Time, while time.Duration) {
+	c.alarm.due, c.alarm.wheel = now.Add(while), &c.router.wheels[rand.IntN(wheels)]
+	if !c.alarm.wheel.add(c, now) {
+		c.startTimer()
+	}
+}
+
+func (c *call) startTimer() { c.alarm.timer = time.AfterFunc(c.alarm.due.Sub(clock.Now()), c.ring) }
+
+// stopAlarm is for a locked call that has ended.
+func (c *call) stopAlarm() {
+	if c.alarm.timer != nil {
+		c.alarm.timer.Stop()
+	} else {
+		c.alarm.wheel.remove(c)
+	}
+}
+
+// add returns false if c's alarm is too near.
+func (w *wheel) add(c *call, now clock.Time) bool {
+	at := grainOf(c.alarm.due) - 2 // A turn may come a grain late, and then take a while.
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.turning {
+		w.turning, w.emptied = true, grainOf(now)
+		time.AfterFunc(grain, w.turn)
+	}
+	if at <= w.emptied {
+		return false
+	}
+	slot := &w.slots[at%slots]
+	c.alarm.slot, c.alarm.index = slot, len(*slot)
+	*slot = append(*slot, c)
+	w.calls++
+	return true
+}
+
+func (w *wheel) remove(c *call) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	slot := c.alarm.slot
+	if slot == nil {
+		return
+	}
+	last := len(*slot) - 1
+	moved := (*slot)[last]
+	(*slot)[c.alarm.index], moved.alarm.index = moved, c.alarm.index
+	(*slot)[last], *slot = nil, (*slot)[:last]
+	c.alarm.slot = nil
+	w.calls--
+}
+
+// turn empties the slots whose time has come. After a long pause it may meet calls
+// that are a whole revolution early, and their timers are right all the same.
+func (w *wheel) turn() {
+	var near []*call
+	now := grainOf(clock.Now())
+	w.mu.Lock()
+	for w.emptied = max(w.emptied, now-slots); w.emptied < now; {
+		w.emptied++
+		slot := &w.slots[w.emptied%slots]
+		near, *slot = append(near, *slot...), nil
+	}
+	for _, c := range near {
+		c.alarm.slot = nil
+	}
+	w.calls -= len(near)
+	if w.turning = w.calls > 0; w.turning {
+		time.AfterFunc(grain, w.turn)
+	}
+	w.mu.Unlock()
+	for _, c := range near {
+		if c.lock() {
+			c.startTimer()
+			c.mu.Unlock()
+		}
+	}
+}

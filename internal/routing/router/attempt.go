@@ -1,0 +1,106 @@
+package router
+
+import (
+	"context"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// An attempt is one sending of a call's request.
+type attempt struct {
+	call    *call
+	home    *rangeState
+	target  target
+	moves   int  // The call's, when this was sent.
+	settled bool // The call has moved on, so only a final answer still matters.
+}
+
+// Unanswered implements transport.Waiter. The attempt stays open.
+func (a *attempt) Unanswered() {
+	c := a.call
+	if !c.lock() {
+		return
+	}
+	if a.settled {
+		c.mu.Unlock()
+		return
+	}
+	a.settled, c.refuser = true, a.target.node.id
+	c.retry(refusal{node: c.refuser, id: a.home.id, code: wire.Unknown}, true)
+}
+
+// Answered implements transport.Waiter.
+func (a *attempt) Answered(resp wire.Response) {
+	freed, news := a.home.hear(a.target, &resp)
+	if a.call.lock() {
+		a.conclude(resp, news)
+	}
+	resumeAll(freed)
+}
+
+// hear learns what it can from any answer. See learn.
+func (s *rangeState) hear(from target, resp *wire.Response) (freed []*call, news bool) {
+	if resp.Route != nil && resp.Route.Desc.ID != s.id {
+		s.router.table.add(*resp.Route) // The range that a split gave the key to.
+	}
+	s.weigh(resp)
+	return s.learn(from, resp)
+}
+
+// conclude acts on the attempt's answer. Unlocks.
+func (a *attempt) conclude(resp wire.Response, news bool) {
+	c := a.call
+	switch {
+	case a.moves != c.moves: // It is known not to apply, and is no longer counted.
+		c.mu.Unlock()
+		return
+	case resp.Code == wire.Moved && !a.settled:
+		c.open = 0
+		c.moves++
+	case resp.Code != wire.Unknown:
+		c.open--
+	}
+	if resp.Code.Final() && !(turnedAway(resp.Code) && c.mayApply()) {
+		c.finish(resp, nil)
+		return
+	}
+	if a.settled {
+		c.mu.Unlock()
+		return
+	}
+	a.settled = true
+	c.refused(a.target.node, &resp, news)
+}
+
+// turnedAway reports whether code comes from a node's port. Unlike the other final
+// answers, which come from the log, it says nothing of other attempts.
+func turnedAway(code wire.Code) bool { return code == wire.Invalid || code == wire.Denied }
+
+// refused decides what follows the latest attempt, which has brought no outcome. Unlocks.
+func (c *call) refused(by *node, resp *wire.Response, news bool) {
+	c.refuser = by.id
+	why := refusal{node: c.refuser, id: c.home.id, code: resp.Code, detail: resp.Detail}
+	if news {
+		c.hops = 0
+	}
+	switch {
+	case resp.Code == wire.DiskFull && !c.mayApply():
+		// The range answers, so calls that have backed off need wait no longer.
+		freed := c.home.release(freedPerAnswer)
+		c.setback = why
+		c.fail(nil)
+		resumeAll(freed)
+	case turnedAway(resp.Code), resp.Code == wire.Forgotten && c.mayApply():
+		c.setback = why
+		c.fail(nil)
+	case resp.Code == wire.Expired && clock.Now() >= c.until:
+		c.fail(context.DeadlineExceeded) // The machine slept, and the alarm with it.
+	case resp.Code == wire.Overloaded, resp.Code == wire.DiskFull:
+		c.retry(why, false)
+	case resp.Code == wire.NotLeader && resp.Route != nil && resp.Route.Leader == c.refuser:
+		c.retry(why, false) // It is about to serve.
+	default:
+		c.retry(why, true)
+	}
+}

@@ -1,0 +1,49 @@
+package router
+
+import (
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/transport"
+)
+
+// A connection carries one thing at a time, so small calls would wait behind large
+// ones at both ends. Those take a second connection, which is dialed only once there
+// are any. How large an answer will be is guessed from its range's earlier ones.
+
+const (
+	bulkBytes = 32 << 10
+
+	// leastRowBytes is what a row is taken to weigh at least: a scan spends time on each.
+	leastRowBytes = 64
+)
+
+// bulky reports whether req, or its answer, is likely to be large.
+func (s *rangeState) bulky(req *wire.Request) bool {
+	switch row := max(s.rowBytes.Load(), leastRowBytes); req.Op {
+	case wire.Get:
+		return row >= bulkBytes
+	case wire.Scan:
+		return req.Limit == 0 || int64(req.Limit)*row >= bulkBytes
+	}
+	return req.Size() >= bulkBytes
+}
+
+// weigh learns from an answer. It may lose an update to a race, which a guess can afford.
+func (s *rangeState) weigh(resp *wire.Response) {
+	row := len(resp.Value)
+	if len(resp.Pairs) > 0 {
+		row = len(resp.Pairs[0].Key) + len(resp.Pairs[0].Value)
+	}
+	if row > 0 {
+		old := s.rowBytes.Load()
+		s.rowBytes.Store(old + (int64(row)-old)/16)
+	}
+}
+
+// forBulk returns n's second connection if that is fit for use, and otherwise usual.
+// So nothing waits for its dial, or depends on it.
+func (n *node) forBulk(usual *transport.Conn) *transport.Conn {
+	if conn, _ := n.bulk.reach(); conn != nil {
+		return conn
+	}
+	return usual
+}

@@ -1,0 +1,326 @@
+package router
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/transport"
+)
+
+// maxHops is how often a call is retried at once, before it backs off.
+const maxHops = 3
+
+// A call is one operation, over all its attempts.
+//
+// Invariants:
+//  1. Until it ends, a call is in exactly one place, which will move it on: in
+//     flight, or waiting for a dial, for a lookup, for credit or in its range's queue.
+//  2. open counts the attempts since the last wire.Moved that were sent and not
+//     refused. While a write has any, home, req.ID and since do not change.
+//  3. req's slices are not touched once the call has ended.
+//
+// Methods marked "unlocks" are entered with mu held and release it, since done
+// and other calls must run without it.
+type call struct {
+	router *Router
+	done   Receiver
+	lane   *laneCall // If set, the call stands for its head, and has no done, session or attempts of its own.
+	began  clock.Time
+	until  clock.Time
+	spare  time.Duration // See late.
+	system bool
+	ended  atomic.Bool // Set under mu.
+
+	mu        sync.Mutex // Taken before any other lock.
+	req       wire.Request
+	credit    creditWait
+	home      *rangeState // The range that it counts against.
+	first     attempt     // Saves most calls an allocation.
+	open      int
+	since     clock.Time    // No later than the sending of any attempt that is open.
+	moves     int           // How often it has been told wire.Moved.
+	hops      int           // Since it last backed off.
+	refuser   ranges.NodeID // The last node to let it down.
+	setback   error         // Why it is taking long; nil if nothing went wrong.
+	alarm     alarm
+	lastAlarm bool // The next alarm is the deadline, not the end of patience.
+	impatient bool
+}
+
+// cancel ends the call now, unless it has ended. Its error will wrap cause.
+func (c *call) cancel(cause error) {
+	if c.lock() {
+		c.fail(cause)
+	}
+}
+
+// lock takes mu and returns true, unless the call has ended.
+func (c *call) lock() bool {
+	c.mu.Lock()
+	if c.ended.Load() {
+		c.mu.Unlock()
+		return false
+	}
+	return true
+}
+
+// resume is how a place where the call has waited moves it on.
+func (c *call) resume() {
+	if c.lock() {
+		c.attempt()
+	}
+}
+
+// resumeUnlessLate is resume for a call that has been backing off.
+func (c *call) resumeUnlessLate() {
+	switch {
+	case !c.lock():
+	case c.late():
+		c.fail(context.DeadlineExceeded)
+	default:
+		c.attempt()
+	}
+}
+
+// late reports whether a write that has only been refused is nearly out of time. One
+// more attempt would hardly succeed, and if the deadline found it in flight the caller
+// would get "unknown" in place of a refusal that is safe to retry. A range without a
+// majority owes such a refusal, also on a busy machine, so there it keeps more to spare.
+func (c *call) late() bool {
+	spare := maxBackoff
+	if c.unavailable() {
+		spare = max(spare, c.spare)
+	}
+	return c.req.Op.Writes() && !c.mayApply() && c.until.Sub(clock.Now()) < spare
+}
+
+func (c *call) unavailable() bool {
+	why, refused := c.setback.(refusal)
+	return refused && why.code == wire.Unavailable
+}
+
+// key returns a copy of the key, unless the call has ended.
+func (c *call) key() ([]byte, bool) {
+	if !c.lock() {
+		return nil, false
+	}
+	defer c.mu.Unlock()
+	return bytes.Clone(c.req.Key), true
+}
+
+// attempt sends the request, or leaves the call waiting until it can. Unlocks.
+func (c *call) attempt() {
+	if c.mayApply() {
+		c.attemptAt(c.home, true) // No other range can know whether it applied.
+		return
+	}
+	home, ok := c.router.table.find(c.req.Key, c.system)
+	c.attemptAt(home, ok)
+}
+
+// attemptAt is attempt, given what the table said. Unlocks.
+func (c *call) attemptAt(home *rangeState, ok bool) {
+	r := c.router
+	if r.ctx.Err() != nil {
+		c.fail(ErrClosed)
+		return
+	}
+	if !ok {
+		c.setback = errNoRoute
+		queued, missed := r.lookups.wait(gap{after: home, system: c.system}, c)
+		if !queued {
+			c.fail(ErrOverloaded)
+			return
+		}
+		if missed {
+			c.releaseCaller()
+		}
+		c.mu.Unlock()
+		return
+	}
+	if home != c.home && !c.moveTo(home) {
+		c.fail(ErrOverloaded)
+		return
+	}
+	t := home.choose(c.refuser)
+	if t.conn != nil && home.bulky(&c.req) {
+		t.conn = t.node.forBulk(t.conn)
+	}
+	switch {
+	case t.conn != nil:
+		c.sendWithCredit(t)
+	case t.node != nil:
+		c.setback = errUnreachable
+		c.mu.Unlock()
+		t.node.afterDial(c.resume)
+	default:
+		c.retry(errUnreachable, false)
+	}
+}
+
+// moveTo counts the call against home, and gives a write an ID in one of home's sessions.
+// Only a new call can be turned away.
+func (c *call) moveTo(home *rangeState) bool {
+	needsID := c.req.Op.Writes() && c.lane == nil
+	if c.home != nil {
+		c.home.leave(c.req.ID)
+		c.req.ID = home.adopt(needsID)
+		c.hops, c.refuser = 0, 0
+	} else if id, ok := home.admit(needsID); ok {
+		c.req.ID = id
+	} else {
+		return false
+	}
+	c.home, c.req.Range = home, home.id
+	return true
+}
+
+// send makes one attempt. Unlocks.
+func (c *call) send(t target) {
+	if c.lane != nil {
+		c.lane.send(t)
+		return
+	}
+	if c.open == 0 && c.setback != nil {
+		c.since = clock.Now() // Otherwise the call has only just begun.
+	}
+	a := &c.first
+	if a.call != nil {
+		a = new(attempt)
+	} else {
+		c.setback = nil // Waiting for a route or a dial was no failure after all.
+	}
+	*a = attempt{call: c, home: c.home, target: t, moves: c.moves}
+	c.req.Forward, c.req.Since = t.forward, c.since
+	err := t.conn.SendCosting(c.cost(), &c.req, c.until, a)
+	if err != nil {
+		c.retryUnsent(t.conn, err)
+		return
+	}
+	c.open++
+	c.mu.Unlock()
+}
+
+// retryUnsent follows an attempt that conn did not take. Unlocks.
+func (c *call) retryUnsent(conn *transport.Conn, err error) {
+	if errors.Is(err, transport.ErrStale) {
+		if err = conn.Ping(c.resume); err == nil {
+			c.mu.Unlock()
+			return
+		}
+	}
+	c.retry(err, !errors.Is(err, transport.ErrBusy))
+}
+
+// retry follows a setback with another attempt: at once if that may help and the
+// range is not known to be in trouble, or else from the range's queue. Unlocks.
+func (c *call) retry(setback error, atOnce bool) {
+	c.setback = setback
+	switch {
+	case c.impatient && !c.mayApply():
+		c.losePatience()
+	case c.unavailable() && c.late():
+		c.fail(context.DeadlineExceeded)
+	case atOnce && (c.hops == 0 || (c.hops < maxHops && !c.home.troubled())):
+		c.hops++
+		c.attempt()
+	default:
+		c.hops = 0
+		c.releaseCaller()
+		c.home.park(c)
+		c.mu.Unlock()
+	}
+}
+
+// mayApply reports whether a write may have applied, or may still.
+func (c *call) mayApply() bool {
+	if c.lane != nil {
+		return c.lane.chain.Pinned()
+	}
+	return c.open > 0 && c.req.Op.Writes()
+}
+
+// ring is the alarm. A write that may have applied outlasts patience, because an
+// outcome is worth more to its caller than an early "unknown".
+func (c *call) ring() {
+	switch {
+	case !c.lock():
+	case c.lane != nil && c.lane.timeLeft() > 0: // A later command has become the head.
+		c.alarm.timer.Reset(c.lane.timeLeft())
+		c.mu.Unlock()
+	case c.lastAlarm:
+		c.fail(context.DeadlineExceeded)
+	case c.setback != nil && !c.mayApply():
+		c.losePatience()
+	default:
+		c.impatient, c.lastAlarm = true, true
+		c.alarm.timer.Reset(c.until.Sub(clock.Now()))
+		c.mu.Unlock()
+	}
+}
+
+// losePatience ends a call that has been refused for too long. If its range was overloaded
+// meanwhile, that is the reason, whichever refusal happened to come last. Unlocks.
+func (c *call) losePatience() {
+	if c.home != nil && c.home.overloadedSince(c.began) {
+		c.fail(ErrOverloaded)
+	} else {
+		c.fail(nil)
+	}
+}
+
+// fail ends the call without an answer. Unlocks.
+func (c *call) fail(cause error) {
+	err := &callError{outcome: ErrNotApplied, cause: cause, setback: c.setback}
+	if c.setback == errNoRoute && !c.router.nodes.anyConnected() {
+		err.setback = c.router.nodes.trouble()
+	}
+	if c.lane != nil {
+		c.lane.giveUp(err.cause, err.setback)
+		return
+	}
+	if c.mayApply() {
+		err.outcome = ErrUnknown
+		c.req.ID = wire.WriteID{} // Its write is still outstanding, so the session is spent.
+	}
+	c.finish(wire.Response{}, err)
+}
+
+// finish ends the call, and tells its receiver. Unlocks.
+func (c *call) finish(resp wire.Response, err error) {
+	done := c.done
+	c.end()
+	done.Receive(resp, err)
+}
+
+// end gives back all that the call holds. Unlocks.
+func (c *call) end() {
+	c.ended.Store(true)
+	c.stopAlarm()
+	c.leaveRange()
+	c.releaseCaller()
+	c.router.calls.Add(-1)
+	c.req, c.done = wire.Request{}, nil // A silent connection may hold on to the call for long.
+	c.mu.Unlock()
+}
+
+// leaveRange gives back the call's place in its range, and its session.
+func (c *call) leaveRange() {
+	if c.home != nil {
+		c.home.leave(c.req.ID)
+		c.home = nil
+	}
+}
+
+func resumeAll(calls []*call) {
+	for _, c := range calls {
+		c.resume()
+	}
+}

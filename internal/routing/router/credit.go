@@ -1,0 +1,113 @@
+package router
+
+import (
+	"sync/atomic"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/admission"
+	"github.com/drover-kv/drover/internal/net/transport"
+)
+
+// A creditWait is a call's state in admission control. The call's lock guards it.
+type creditWait struct {
+	since    clock.Time      // When the call joined a connection's queue.
+	admitted *transport.Conn // The connection that has just given the call credit.
+}
+
+// cost estimates the work that the call's request makes. The call must have a home.
+func (c *call) cost() admission.Cost {
+	bytes := c.req.Size()
+	switch row := int(c.home.rowBytes.Load()); {
+	case c.req.Op == wire.Get && c.lane != nil:
+		bytes += max(row, int(c.lane.answerBytes))
+	case c.req.Op == wire.Get:
+		bytes += row
+	case c.req.Op == wire.Scan && c.req.Limit > 0:
+		bytes += min(int(c.req.Limit)*max(row, leastRowBytes), wire.ScanPageBytes)
+	case c.req.Op == wire.Scan:
+		bytes += wire.ScanPageBytes
+	}
+	return admission.CostOf(c.req.Op.Writes(), bytes)
+}
+
+// sendWithCredit sends the call, or leaves it waiting for credit. A write that may have
+// applied needs none, since its outcome is owed. Unlocks.
+func (c *call) sendWithCredit(t target) {
+	admitted := c.credit.admitted == t.conn
+	c.credit.admitted = nil
+	if admitted || t.conn.HasCredit() || c.mayApply() {
+		c.send(t)
+		return
+	}
+	now := c.since
+	if c.setback != nil {
+		now = clock.Now() // Otherwise the call has only just begun.
+	}
+	queued, err := t.conn.AwaitCredit(c, c.cost(), now)
+	if err != nil {
+		c.setback = errNoCredit
+		c.fail(ErrOverloaded)
+		return
+	}
+	if !queued {
+		c.send(t)
+		return
+	}
+	c.credit.since, c.setback = now, errNoCredit
+	c.home.overloadedAt.Store(int64(now))
+	c.leaveRange() // Otherwise the range would see a session for each call that has waited.
+	c.mu.Unlock()
+}
+
+// Admitted implements transport.Applicant. A write that has spent most of its time waiting
+// is refused after all: if its deadline found it in flight, it would end as unknown.
+func (c *call) Admitted(conn *transport.Conn) {
+	if !c.lock() {
+		return
+	}
+	now := clock.Now()
+	if c.req.Op.Writes() && c.until.Sub(now) < now.Sub(c.credit.since) {
+		c.fail(ErrOverloaded)
+		return
+	}
+	c.credit.admitted = conn
+	c.attempt()
+}
+
+// Refused implements transport.Applicant.
+func (c *call) Refused() { c.cancel(ErrOverloaded) }
+
+// A pacer holds back whoever has started a lane, until the lane's call is sent. The call may
+// first wait for a route, a dial or a ping, and only then for credit. A caller that went on
+// meanwhile would put its whole pipeline in the queue for credit at once, and see it refused.
+//
+// The caller is also let go when the call meets trouble, which must not delay other ranges.
+// The call's lock guards a pacer.
+type pacer struct {
+	released atomic.Bool   // It may be read without the lock.
+	over     chan struct{} // Closed on release. Nil unless the caller waits.
+}
+
+// releaseCaller lets the caller who started the call's lane go on. The lock must be held.
+func (c *call) releaseCaller() {
+	if c.lane == nil || c.lane.pacer.released.Load() {
+		return
+	}
+	c.lane.pacer.released.Store(true)
+	if over := c.lane.pacer.over; over != nil {
+		close(over)
+	}
+}
+
+// callerWait returns nil, or a channel that releaseCaller closes.
+func (c *laneCall) callerWait() <-chan struct{} {
+	if c.pacer.released.Load() || !c.lock() {
+		return nil
+	}
+	defer c.mu.Unlock()
+	if !c.pacer.released.Load() {
+		c.pacer.over = make(chan struct{})
+	}
+	return c.pacer.over
+}

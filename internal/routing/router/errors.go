@@ -1,0 +1,103 @@
+package router
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// Every error of a call wraps exactly one of these two.
+var (
+	ErrNotApplied = errors.New("not applied, safe to retry")
+	ErrUnknown    = errors.New("outcome unknown")
+)
+
+// It may also wrap one of these, or a context's error, as the cause.
+var (
+	ErrClosed     = errors.New("the client is closed")
+	ErrOverloaded = errors.New("too many requests are outstanding")
+)
+
+var (
+	errNoRoute     = errors.New("no node has said where the key is; if this lasts, `drover status` shows whether its range has lost its replicas")
+	errNoCredit    = errors.New("the node is being sent more than it can serve")
+	errUnreachable = errors.New("no replica of the range can be reached")
+)
+
+type callError struct {
+	outcome error // ErrNotApplied or ErrUnknown.
+	cause   error // What ended the call, unless it was the setback.
+	setback error // The latest one, if any.
+}
+
+func (e *callError) Error() string {
+	text := e.outcome.Error()
+	for _, err := range []error{e.cause, e.setback} {
+		if err != nil {
+			text += ": " + err.Error()
+		}
+	}
+	return text
+}
+
+// Unwrap leaves out the setback, so that a dial's timeout cannot pass for the caller's.
+func (e *callError) Unwrap() []error {
+	overloaded := e.setback == errNoCredit && e.outcome == ErrNotApplied
+	switch {
+	case overloaded && (e.cause == nil || e.cause == ErrOverloaded):
+		return refusedAsOverload
+	case e.cause == nil:
+		return []error{e.outcome}
+	case overloaded: // Its deadline came before its refusal.
+		return []error{e.outcome, e.cause, ErrOverloaded}
+	}
+	return []error{e.outcome, e.cause}
+}
+
+// refusedAsOverload saves an allocation for each errors.Is, when there are most of them.
+var refusedAsOverload = []error{ErrNotApplied, ErrOverloaded}
+
+// A refusal is an attempt that got no final answer. It is put into words only if
+// its call fails, which few do.
+type refusal struct {
+	node   ranges.NodeID
+	id     ranges.RangeID
+	code   wire.Code
+	detail string
+}
+
+func (r refusal) Error() string {
+	text := fmt.Sprintf(refusalText(r.code), r.node, r.id)
+	if r.detail != "" {
+		text += " (" + r.detail + ")"
+	}
+	return text
+}
+
+func refusalText(code wire.Code) string {
+	switch code {
+	case wire.NotLeader:
+		return "%v does not lead %v"
+	case wire.WrongRange:
+		return "%v has no replica of %v"
+	case wire.Moved:
+		return "%v says that the key has left %v"
+	case wire.Forgotten:
+		return "%v says that %v no longer remembers writes so old"
+	case wire.OutOfOrder:
+		return "%v says that %v has not applied the command before"
+	case wire.Unavailable:
+		return "%v cannot reach a majority of %v"
+	case wire.Overloaded:
+		return "%v is too busy for %v"
+	case wire.DiskFull:
+		return "%v has no disk space for %v"
+	case wire.Expired:
+		return "%v got the write to %v too late"
+	case wire.Invalid, wire.Denied:
+		return "%v turned down a retry in %v"
+	}
+	return "%v gave no outcome for %v"
+}

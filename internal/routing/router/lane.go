@@ -1,0 +1,194 @@
+package router
+
+import (
+	"bytes"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/routing/chain"
+)
+
+var (
+	errBehindFailure = errors.New("an earlier command on the same key has failed")
+	errAbandoned     = errors.New("the connection broke")
+	errValueLost     = errors.New("the value was too long to be kept for another attempt")
+)
+
+// A Lane is one caller's commands on one key. They are in flight together, and take effect in
+// the order in which they were pushed: see package chain. If the oldest fails, all end with it.
+//
+// The zero Lane is ready for use. Only one goroutine at a time may push.
+type Lane struct {
+	// current is nil while the lane is empty and not in doubt. A call that ends
+	// replaces it under its own lock, before it tells anyone.
+	current atomic.Pointer[laneCall]
+
+	doubt, broken, abandoned atomic.Bool
+}
+
+// A Command is a read or a write in a Lane. Its To is told once how it ended, as by Submit.
+type Command struct {
+	chain.Command
+	Lane *Lane
+
+	// Timeout replaces Deadline if the command has to wait behind others that succeed. Otherwise
+	// a long pipeline could run out of time on a healthy cluster.
+	Timeout time.Duration
+
+	// CaughtUp says that the caller has been told the outcome of all the lane's earlier commands.
+	// After a failure the lane refuses any other, so that none passes a write that ended as unknown
+	// before the caller could decide whether it should.
+	CaughtUp bool
+
+	// AnswerBytes is how long the caller fears that a read's value is. Its cost counts that
+	// in place of the range's average, if it is more.
+	AnswerBytes int32
+}
+
+// Refuse ends a command that has not been pushed.
+func (cmd *Command) Refuse(why error) {
+	cmd.To.Receive(wire.Response{}, &callError{outcome: ErrNotApplied, cause: why})
+}
+
+// InDoubt reports whether a write that ended as unknown could still take effect. It cannot
+// overtake a later command of the lane, but a read that went another way could miss it.
+// The lane sends a read of its own to end the doubt.
+func (l *Lane) InDoubt() bool { return l.doubt.Load() }
+
+// Reusable reports whether the lane is as good as new, for any key and any caller.
+func (l *Lane) Reusable() bool {
+	return l.current.Load() == nil && !l.doubt.Load() && !l.abandoned.Load()
+}
+
+// lock returns the lane's call, locked, or nil if it has none.
+func (l *Lane) lock() *laneCall {
+	for {
+		if c := l.current.Load(); c == nil || c.lock() {
+			return c
+		}
+	}
+}
+
+// Abandon ends the lane's commands and refuses later ones. Nothing more is sent.
+func (l *Lane) Abandon() {
+	l.abandoned.Store(true)
+	if c := l.lock(); c != nil {
+		c.fail(errAbandoned)
+	}
+}
+
+// Release lets a command go that was pushed with Held set, or that is about to be. While it is
+// held, it cannot run out of time. With renew, it has waited for something that succeeded, and
+// so gets its Timeout anew.
+func (cmd *Command) Release(renew bool) {
+	c := cmd.Lane.lock() // First, or the alarm could find it neither held nor renewed.
+	cmd.Held.Store(false)
+	if c == nil {
+		c = cmd.Lane.lock() // It may just have been pushed.
+	}
+	if c != nil {
+		c.released(&cmd.Command, renew)
+	}
+}
+
+// Push adds cmd to its lane. It never blocks, but may run Config.Get. If cmd has to wait for
+// credit, or for the connection that gives it, Push returns a channel that is closed when the wait
+// is over. A caller that would rather be slowed than refused pushes nothing until then. Only
+// a command that starts a lane may have to wait, since the chain bounds what the others add.
+//
+// now is a recent reading of the clock. cmd.Deadline must be within wire.RetryWindow of it.
+func (r *Router) Push(cmd *Command, now clock.Time) (waiting <-chan struct{}) {
+	req := requestOf(&cmd.Command)
+	if err := req.CheckSizes(); err != nil {
+		cmd.To.Receive(wire.Response{Code: wire.Invalid, Detail: err.Error()}, nil)
+		return nil
+	}
+	c := cmd.Lane.lock()
+	why := cmd.Lane.admit(cmd)
+	switch {
+	case why != nil && c != nil:
+		c.mu.Unlock()
+		fallthrough
+	case why != nil:
+		cmd.Refuse(why)
+	case c != nil:
+		c.push(&cmd.Command)
+	default:
+		return r.startLane(cmd, now)
+	}
+	return nil
+}
+
+func (l *Lane) admit(cmd *Command) error {
+	switch {
+	case l.abandoned.Load():
+		return errAbandoned
+	case !l.broken.Load():
+	case cmd.CaughtUp:
+		l.broken.Store(false)
+	default:
+		return errBehindFailure
+	}
+	return nil
+}
+
+func requestOf(cmd *chain.Command) wire.Request {
+	return wire.Request{Op: cmd.Op, Key: cmd.Key, Value: cmd.Value, Expected: cmd.Expected, Delta: cmd.Delta}
+}
+
+// startLane is Push for an empty lane.
+func (r *Router) startLane(cmd *Command, now clock.Time) (waiting <-chan struct{}) {
+	home, ok := r.table.find(cmd.Key, false)
+	if ok && cmd.Op == wire.Get && !cmd.Held.Load() && r.getHere(home, cmd) {
+		return nil
+	}
+	c := r.beginLane(cmd.Lane, &cmd.Command, now, cmd.Timeout)
+	c.chain.Push(&cmd.Command)
+	c.answerBytes = cmd.AnswerBytes
+	if c.enter() {
+		c.attemptAt(home, ok)
+	}
+	return c.callerWait()
+}
+
+var valueBuffers = sync.Pool{New: func() any { return new([4 << 10]byte) }}
+
+// getHere reports whether it has served cmd through Config.Get.
+func (r *Router) getHere(home *rangeState, cmd *Command) bool {
+	if r.get == nil || home.knownLeader() != r.self {
+		return false
+	}
+	buf := valueBuffers.Get().(*[4 << 10]byte)
+	defer valueBuffers.Put(buf)
+	resp, served := r.get(home.id, cmd.Key, buf[:0])
+	if served {
+		cmd.To.Receive(resp, nil)
+	}
+	return served
+}
+
+// beginLane makes a call the lane's current one, and returns it locked. head is to be its first command.
+func (r *Router) beginLane(lane *Lane, head *chain.Command, now clock.Time, timeout time.Duration) *laneCall {
+	c := &laneCall{of: lane, timeout: timeout, routing: true}
+	c.lane, c.req = c, requestOf(head)
+	c.begin(r, now, max(head.Deadline.Sub(now), 1))
+	c.lastAlarm = true
+	lane.current.Store(c)
+	return c
+}
+
+// endDoubt follows a call that has ended in doubt with one that keeps its chain, and
+// whose first command is a read for nobody. Once that applies, the writes in doubt never can.
+func (c *laneCall) endDoubt() *laneCall {
+	now := clock.Now()
+	read := &chain.Command{Op: wire.Get, Key: bytes.Clone(c.req.Key), Deadline: now.Add(c.timeout)}
+	next := c.router.beginLane(c.of, read, now, c.timeout)
+	next.chain, next.sessionHome = c.chain, c.sessionHome
+	next.chain.Push(read)
+	next.mu.Unlock()
+	return next
+}

@@ -1,0 +1,223 @@
+package router
+
+import (
+	"context"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/routing/chain"
+)
+
+// A laneCall drives a Lane's chain from its first command until it is empty or fails. Its call
+// stands for whichever command is the head: that finds a node, backs off and runs out of time
+// as any call does. The commands behind the head follow it on the same connection, so that they
+// arrive in order. All of them count as one call against the router's limits.
+type laneCall struct {
+	call
+	of      *Lane
+	timeout time.Duration
+
+	answerBytes int32 // The first command's AnswerBytes.
+
+	// The rest is guarded by call.mu.
+	chain       chain.Chain
+	pacer       pacer
+	sessionHome *rangeState // The range that the chain is aimed at.
+	target      target      // Of the head's latest attempt.
+	routing     bool        // The call waits somewhere, and send will follow. Until then nothing goes to target.
+	progress    clock.Time  // When a command last succeeded and left others behind.
+	adopted     bool        // The read that ends a doubt has taken the deadline of the command behind it.
+	firstLink   link        // Saves most calls an allocation.
+}
+
+// A link is one sending of one of a lane's commands.
+type link struct {
+	call    *laneCall
+	home    *rangeState
+	target  target
+	attempt chain.Attempt
+}
+
+// push adds a command behind the others. Unlocks.
+func (c *laneCall) push(cmd *chain.Command) {
+	if head := c.chain.Head(); head.To == nil && !c.adopted {
+		// The read that ends a doubt must not cut short the time of a command that comes behind it.
+		head.Deadline, c.until, c.adopted = cmd.Deadline, cmd.Deadline, true
+	}
+	c.chain.Push(cmd)
+	c.advance()
+}
+
+// released follows the clearing of cmd.Held. Unlocks.
+func (c *laneCall) released(cmd *chain.Command, renew bool) {
+	now := clock.Now()
+	if renew {
+		c.progress = now
+	}
+	if cmd == c.chain.Head() && cmd.Waiting() {
+		c.renew(cmd)
+		c.until = cmd.Deadline
+		if c.until.Sub(now) < c.timeout/10 {
+			c.fail(context.DeadlineExceeded) // A write sent with no time for its answer would end as unknown.
+			return
+		}
+	}
+	c.advance()
+}
+
+// timeLeft returns how long the head may still take. One that is held waits for something
+// with a limit of its own, so it is only looked at again shortly.
+func (c *laneCall) timeLeft() time.Duration {
+	left := c.until.Sub(clock.Now())
+	if c.chain.Head().Held.Load() {
+		return max(left, grain)
+	}
+	return left
+}
+
+// advance sends what may be sent. Unlocks.
+func (c *laneCall) advance() {
+	switch {
+	case c.routing:
+	case c.chain.NeedsRoute():
+		c.routing = true
+		c.attempt()
+		return
+	case c.chain.Next() != nil:
+		c.sendDue(clock.Now())
+		return
+	}
+	c.mu.Unlock()
+}
+
+// send makes an attempt at the head, and at all that may follow it. Unlocks.
+func (c *laneCall) send(t target) {
+	now := c.since
+	if c.first.call != nil || c.setback != nil {
+		now = clock.Now() // Otherwise the call has only just begun.
+	}
+	if c.first.call == nil {
+		c.first.call, c.setback = &c.call, nil // Waiting for a route or a dial was no failure after all.
+	}
+	c.sessionHome.closeSession(c.chain.Aim(c.home.id))
+	c.sessionHome, c.target, c.routing = c.home, t, false
+	c.sendDue(now)
+}
+
+// sendDue sends to target what the chain offers. Unlocks.
+func (c *laneCall) sendDue(now clock.Time) {
+	for cmd := c.chain.Next(); cmd != nil; cmd = c.chain.Next() {
+		c.renew(cmd)
+		l := &c.firstLink
+		if l.call != nil {
+			l = new(link)
+		}
+		// Send takes the request through a pointer, so one on the stack would escape.
+		*l = link{call: c, home: c.home, target: c.target, attempt: c.chain.Send(&c.req, now, c.home.openSession)}
+		c.req.Forward = c.target.forward
+		err := c.target.conn.SendCosting(c.cost(), &c.req, cmd.Deadline, l)
+		if err != nil && c.chain.Hear(l.attempt, &wire.Response{Code: wire.Unavailable}) {
+			c.routing, c.req = true, requestOf(cmd)
+			c.retryUnsent(c.target.conn, err)
+			return
+		}
+	}
+	c.req = requestOf(c.chain.Head())
+	c.releaseCaller()
+	c.mu.Unlock()
+}
+
+// renew gives a command that has not been sent its time anew, if it has waited behind a success.
+func (c *laneCall) renew(cmd *chain.Command) {
+	if cmd.Waiting() && c.progress != 0 {
+		cmd.Deadline = max(cmd.Deadline, c.progress.Add(c.timeout))
+	}
+}
+
+// Unanswered implements transport.Waiter.
+func (l *link) Unanswered() { l.conclude(&wire.Response{Code: wire.Unknown}, false) }
+
+// Answered implements transport.Waiter.
+func (l *link) Answered(resp wire.Response) {
+	freed, news := l.home.hear(l.target, &resp)
+	l.conclude(&resp, news)
+	resumeAll(freed)
+}
+
+func (l *link) conclude(resp *wire.Response, news bool) {
+	c := l.call
+	if !c.lock() {
+		return
+	}
+	if c.chain.Hear(l.attempt, resp) && !c.routing {
+		c.routing = true
+		c.refused(l.target.node, resp, news)
+		return
+	}
+	done := c.chain.Collect()
+	if done.Any() {
+		c.succeeded()
+	} else {
+		c.mu.Unlock()
+	}
+	report(done, nil, errValueLost)
+}
+
+// succeeded follows the end of the head with an answer. Unlocks.
+func (c *laneCall) succeeded() {
+	head := c.chain.Head()
+	if head == nil {
+		c.sessionHome.closeSession(c.chain.Release())
+		c.of.current.Store(nil)
+	}
+	if c.of.InDoubt() && !c.chain.InDoubt() {
+		c.of.doubt.Store(false)
+	}
+	if head == nil {
+		c.end()
+		return
+	}
+	c.progress = clock.Now()
+	c.renew(head)
+	c.req, c.until, c.setback, c.hops, c.refuser = requestOf(head), head.Deadline, nil, 0, 0
+	c.advance()
+}
+
+// giveUp ends every command, and the call. Unlocks.
+func (c *laneCall) giveUp(cause, setback error) {
+	done, home := c.chain.GiveUp(), c.sessionHome
+	c.of.broken.Store(true)
+	c.of.doubt.Store(c.chain.InDoubt())
+	var next *laneCall
+	switch {
+	case !c.chain.InDoubt():
+		home.closeSession(c.chain.Release())
+		c.of.current.Store(nil)
+	case c.of.abandoned.Load() || c.router.ctx.Err() != nil:
+		c.of.abandoned.Store(true) // The session is spent, and no later command would be ordered.
+		c.of.current.Store(nil)
+	default:
+		next = c.endDoubt()
+	}
+	c.end()
+	if next != nil {
+		home.park(&next.call) // It backs off, since whatever ended the last call may last.
+	}
+	report(done, cause, setback)
+}
+
+// report tells the commands' receivers how they ended.
+func report(done chain.Ended, cause, setback error) {
+	for cmd := range done.All() {
+		switch resp, outcome := cmd.Outcome(); {
+		case cmd.To == nil:
+		case outcome == chain.Answered:
+			cmd.To.Receive(resp, nil)
+		case outcome == chain.Unknown:
+			cmd.To.Receive(resp, &callError{outcome: ErrUnknown, cause: cause, setback: setback})
+		default:
+			cmd.To.Receive(resp, &callError{outcome: ErrNotApplied, cause: cause, setback: setback})
+		}
+	}
+}

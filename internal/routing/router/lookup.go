@@ -1,0 +1,193 @@
+package router
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/transport"
+)
+
+const (
+	// routesPerLookup fills a cold table quickly, yet is cheap after a split.
+	routesPerLookup = 128
+
+	lookupTimeout = time.Second
+
+	// maxLookups bounds each kind of lookup in flight.
+	maxLookups = 8
+
+	// secondOpinions is how many more nodes a fresh lookup asks at once. One that is
+	// cut off from its peers takes half a second to give an answer that is stale.
+	secondOpinions = 2
+)
+
+// A gap is a stretch of keys whose range is not known.
+type gap struct {
+	after  *rangeState // The last known range before it, if any.
+	system bool
+}
+
+// lookups asks nodes for routes. All calls in one gap share one lookup.
+type lookups struct {
+	router *Router
+
+	// Fresh lookups can be slow, so they do not share their limit with the others.
+	first, fresh chan struct{}
+
+	// In the background, ranges that have moved do not compete with those that are
+	// only silent: in a partition there are many of these, and no lookup helps them.
+	moved, silent chan struct{}
+
+	mu      sync.Mutex
+	waiting map[gap][]*call // A gap is present exactly while fill runs for it.
+	missed  map[gap]bool    // Of those gaps, whether the last lookup found nothing.
+}
+
+func newLookups(r *Router) *lookups {
+	return &lookups{
+		router:  r,
+		first:   make(chan struct{}, maxLookups),
+		fresh:   make(chan struct{}, maxLookups),
+		moved:   make(chan struct{}, maxLookups),
+		silent:  make(chan struct{}, maxLookups),
+		waiting: make(map[gap][]*call),
+		missed:  make(map[gap]bool),
+	}
+}
+
+// wait resumes c after the next lookup in g, unless too many are waiting there.
+// It also reports whether the last one found nothing, so that the wait may be long.
+func (l *lookups) wait(g gap, c *call) (queued, missed bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	calls, running := l.waiting[g]
+	if len(calls) >= maxRangeCalls {
+		return false, false
+	}
+	l.waiting[g] = append(calls, c)
+	if !running {
+		go l.fill(g)
+	}
+	return true, l.missed[g]
+}
+
+// fill looks up keys in g until no call is waiting there. Every lookup resumes
+// them all; those that it did not help come back, here or to a smaller gap.
+func (l *lookups) fill(g gap) {
+	for misses := 0; ; {
+		c := l.pick(g)
+		if c == nil {
+			return
+		}
+		if key, ok := c.key(); ok {
+			if l.lookUp(g, key, misses > 0) {
+				misses = 0
+			} else {
+				misses++
+			}
+		}
+		l.mu.Lock()
+		calls := l.waiting[g]
+		l.waiting[g], l.missed[g] = nil, misses > 0
+		l.mu.Unlock()
+		resumeAll(calls)
+		if misses > 1 {
+			_ = l.router.sleep(context.Background(), backoff(misses-2)) // Once closed, resuming ends the calls.
+		}
+	}
+}
+
+// pick returns a call at random, so that a key which nobody can place does not
+// stand in the way of the rest. If there is none, the gap is forgotten.
+func (l *lookups) pick(g gap) *call {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	calls := l.waiting[g]
+	if len(calls) == 0 {
+		delete(l.waiting, g)
+		delete(l.missed, g)
+		return nil
+	}
+	return calls[rand.N(len(calls))]
+}
+
+func (l *lookups) lookUp(g gap, key []byte, fresh bool) (found bool) {
+	slots, informant := l.fresh, ranges.NodeID(0)
+	if !fresh {
+		slots = l.first
+		if g.after != nil {
+			informant = g.after.knownLeader() // If the gap is a split, it knows first.
+		}
+	}
+	slots <- struct{}{}
+	defer func() { <-slots }()
+	if _, found = l.router.table.find(key, g.system); !found {
+		l.ask(l.router.ctx, wire.Locate{System: g.system, Key: key, Limit: routesPerLookup, Fresh: fresh}, informant)
+		_, found = l.router.table.find(key, g.system)
+	}
+	return found
+}
+
+// askLater starts ask in the background, unless slots is full.
+func (l *lookups) askLater(q wire.Locate, slots chan struct{}) bool {
+	select {
+	case slots <- struct{}{}:
+		go func() {
+			l.ask(l.router.ctx, q, 0)
+			<-slots
+		}()
+		return true
+	default:
+		return false
+	}
+}
+
+// ask puts q to a node, preferably informant, and if q is fresh to a few more. It
+// returns once all have answered or one has had news. A failure is like an empty
+// answer: the table tells the caller whether to go on.
+func (l *lookups) ask(ctx context.Context, q wire.Locate, informant ranges.NodeID) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	before := l.known(q)
+	hear := func(conn *transport.Conn) {
+		if l.hear(ctx, conn, q); l.known(q) != before {
+			cancel()
+		}
+	}
+	var others sync.WaitGroup
+	if q.Fresh {
+		for _, conn := range l.router.nodes.someConnected(secondOpinions) {
+			others.Go(func() { hear(conn) })
+		}
+	}
+	if conn := l.router.nodes.informant(ctx, informant, q.Fresh); conn != nil {
+		hear(conn)
+	}
+	others.Wait()
+}
+
+// known returns the descriptor that the table has for q, or nil.
+func (l *lookups) known(q wire.Locate) *ranges.Descriptor {
+	if state, ok := l.router.table.find(q.Key, q.System); ok {
+		return state.desc.Load()
+	}
+	return nil
+}
+
+// hear takes in what one node says to q.
+func (l *lookups) hear(ctx context.Context, conn *transport.Conn, q wire.Locate) {
+	found, err := conn.Locate(ctx, q)
+	if err != nil {
+		return
+	}
+	for _, address := range found.Nodes {
+		l.router.nodes.get(address.Node).setAddress(address.Addr)
+	}
+	for _, route := range found.Routes {
+		l.router.table.add(route)
+	}
+}

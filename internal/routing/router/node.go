@@ -1,0 +1,151 @@
+package router
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/net/transport"
+)
+
+const (
+	// dialWait is how long calls wait for a dial before they try other replicas.
+	dialWait = 250 * time.Millisecond
+
+	// doubtInterval is how often an unreachable node's address is looked up.
+	doubtInterval = time.Second
+)
+
+// A node is dialed only when it is wanted, so one that has left costs nothing.
+// Calls wait for a dial only if nothing is known against the node; after a
+// failure it is redialed in the background while they go elsewhere.
+type node struct {
+	nodes *nodes
+	id    ranges.NodeID
+	conn  atomic.Pointer[transport.Conn] // The latest, which may have closed.
+	bulk  *node                          // The same again, for large calls. Nil for a seed.
+
+	mu        sync.Mutex
+	addr      string // Empty when unknown.
+	dialing   bool
+	hopeful   bool // The dial is worth waiting for.
+	waiters   []func()
+	failures  int // Dials in a row.
+	dialError error
+	nextDial  clock.Time
+	nextDoubt clock.Time
+}
+
+// connected returns the node's connection, if it is fit for use.
+func (n *node) connected() *transport.Conn {
+	if conn := n.conn.Load(); conn != nil && !conn.Silent() && !closed(conn) {
+		return conn
+	}
+	return nil
+}
+
+func closed(conn *transport.Conn) bool {
+	select {
+	case <-conn.Done():
+		return true
+	default:
+		return false
+	}
+}
+
+// reach returns a connection, or else whether to wait for one. It dials if due.
+func (n *node) reach() (conn *transport.Conn, dialing bool) {
+	if conn := n.connected(); conn != nil {
+		return conn, false
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	old := n.conn.Load()
+	if old != nil && !closed(old) {
+		return n.connected(), false // A silent one is kept: it is the first to hear of a recovery.
+	}
+	if !n.dialing && n.addr != "" && clock.Now() >= n.nextDial {
+		n.dialing, n.hopeful = true, n.failures == 0 && (old == nil || !old.Silent())
+		go n.dial(n.addr)
+	}
+	return nil, n.hopeful
+}
+
+// afterDial calls f when the dial has ended or is no longer worth waiting for.
+func (n *node) afterDial(f func()) {
+	n.mu.Lock()
+	if n.hopeful {
+		n.waiters = append(n.waiters, f)
+		n.mu.Unlock()
+		return
+	}
+	n.mu.Unlock()
+	f()
+}
+
+// connect is reach, and waits. It may return nil.
+func (n *node) connect(ctx context.Context) *transport.Conn {
+	if conn, dialing := n.reach(); !dialing {
+		return conn
+	}
+	ended := make(chan struct{})
+	n.afterDial(func() { close(ended) })
+	select {
+	case <-ended:
+	case <-ctx.Done():
+	}
+	return n.connected()
+}
+
+func (n *node) dial(addr string) {
+	slow := time.AfterFunc(dialWait, func() {
+		n.mu.Lock()
+		n.endWait()
+	})
+	conn, err := n.nodes.dial(n, addr)
+	slow.Stop()
+	n.mu.Lock()
+	if n.dialing, n.dialError = false, err; err == nil {
+		n.conn.Store(conn)
+		n.failures = 0
+	} else {
+		n.nextDial = clock.Now().Add(backoff(n.failures))
+		n.failures++
+	}
+	n.endWait()
+}
+
+// endWait releases mu, and then the waiters.
+func (n *node) endWait() {
+	waiters := n.waiters
+	n.hopeful, n.waiters = false, nil
+	n.mu.Unlock()
+	for _, f := range waiters {
+		f()
+	}
+}
+
+func (n *node) setAddress(addr string) {
+	if n.bulk != nil {
+		n.bulk.setAddress(addr)
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if addr != n.addr && addr != "" {
+		n.addr, n.failures, n.nextDial = addr, 0, 0
+	}
+}
+
+// doubtAddress reports whether it is time to look up an unreachable node again.
+func (n *node) doubtAddress() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if now := clock.Now(); now >= n.nextDoubt {
+		n.nextDoubt = now.Add(doubtInterval)
+		return true
+	}
+	return n.addr == ""
+}

@@ -1,0 +1,155 @@
+package router
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/transport"
+)
+
+// nodes is every node that the router has heard of.
+type nodes struct {
+	ctx      context.Context
+	self     ranges.NodeID // Zero outside a node.
+	tls      *tls.Config
+	dialPeer func(context.Context, ranges.NodeID) (*transport.Conn, error)
+	bracket  transport.Bracket
+	rotation *transport.Rotation
+	cluster  atomic.Uint64 // A wire.ClusterID. Never changes once it is not zero.
+	seeds    []*node       // They have addresses but no IDs, and serve only lookups.
+
+	adding sync.Mutex
+	byID   atomic.Pointer[map[ranges.NodeID]*node] // Copied to be changed.
+}
+
+func newNodes(ctx context.Context, cfg Config) *nodes {
+	ns := &nodes{ctx: ctx, rotation: transport.NewRotation(), self: cfg.Self, tls: cfg.TLS, dialPeer: cfg.DialPeer, bracket: cfg.Bracket}
+	ns.cluster.Store(uint64(cfg.Cluster))
+	ns.byID.Store(&map[ranges.NodeID]*node{})
+	for _, addr := range cfg.Seeds {
+		ns.seeds = append(ns.seeds, &node{nodes: ns, addr: addr})
+	}
+	return ns
+}
+
+func (ns *nodes) get(id ranges.NodeID) *node {
+	if n := (*ns.byID.Load())[id]; n != nil {
+		return n
+	}
+	ns.adding.Lock()
+	defer ns.adding.Unlock()
+	byID := maps.Clone(*ns.byID.Load())
+	if byID[id] == nil {
+		byID[id] = &node{nodes: ns, id: id, bulk: &node{nodes: ns, id: id}}
+		ns.byID.Store(&byID)
+	}
+	return byID[id]
+}
+
+// all returns the seeds and the nodes.
+func (ns *nodes) all() []*node {
+	return slices.AppendSeq(slices.Clone(ns.seeds), maps.Values(*ns.byID.Load()))
+}
+
+func (ns *nodes) anyConnected() bool {
+	return slices.ContainsFunc(ns.all(), func(n *node) bool { return n.connected() != nil })
+}
+
+// shuffled returns the nodes and the seeds in random order, so that the first to be
+// reached is any with equal chance. Taking turns would not do: the turns of all the
+// nodes that have left would fall, in a row, to the next one, which may be cut off.
+func (ns *nodes) shuffled() []*node {
+	all := ns.all()
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return all
+}
+
+// someConnected returns connections to up to limit different nodes, at random.
+func (ns *nodes) someConnected(limit int) (conns []*transport.Conn) {
+	for _, n := range ns.shuffled() {
+		conn := n.connected()
+		if conn == nil || slices.ContainsFunc(conns, func(c *transport.Conn) bool { return c.Remote() == conn.Remote() }) {
+			continue
+		}
+		if conns = append(conns, conn); len(conns) == limit {
+			break
+		}
+	}
+	return conns
+}
+
+// informant returns a connection to ask for routes, or nil. Connected nodes come
+// first, unless it is they that have been of no help.
+func (ns *nodes) informant(ctx context.Context, preferred ranges.NodeID, widely bool) *transport.Conn {
+	if preferred != 0 {
+		if conn := ns.get(preferred).connected(); conn != nil {
+			return conn
+		}
+	}
+	if !widely {
+		if conns := ns.someConnected(1); len(conns) > 0 {
+			return conns[0]
+		}
+	}
+	for _, n := range ns.shuffled() {
+		if conn := n.connect(ctx); conn != nil || ctx.Err() != nil {
+			return conn
+		}
+	}
+	return nil
+}
+
+// trouble says why no seed is connected.
+func (ns *nodes) trouble() error {
+	reasons := make([]string, len(ns.seeds))
+	for i, seed := range ns.seeds {
+		seed.mu.Lock()
+		if reasons[i] = seed.addr + " does not answer"; seed.dialError != nil {
+			reasons[i] = seed.dialError.Error()
+		}
+		seed.mu.Unlock()
+	}
+	return errors.New("cannot reach any node: " + strings.Join(reasons, "; "))
+}
+
+// connect opens a connection for n, which has the given address.
+func (ns *nodes) connect(n *node, addr string) (*transport.Conn, error) {
+	if ns.dialPeer != nil && n.bulk != nil && n.id != ns.self {
+		return ns.dialPeer(ns.ctx, n.id)
+	}
+	return transport.DialFrom(ns.ctx, ns.self, addr, ns.tls, transport.Identity{Cluster: wire.ClusterID(ns.cluster.Load()), Node: n.id})
+}
+
+func (ns *nodes) dial(n *node, addr string) (*transport.Conn, error) {
+	conn, err := ns.connect(n, addr)
+	if err != nil {
+		return nil, err
+	}
+	ns.cluster.CompareAndSwap(0, uint64(conn.Remote().Cluster))
+	if theirs, ours := conn.Remote().Cluster, wire.ClusterID(ns.cluster.Load()); theirs != ours {
+		conn.Close()
+		return nil, fmt.Errorf("%s belongs to cluster %v, not %v", addr, theirs, ours)
+	}
+	conn.Join(ns.rotation)
+	if ns.bracket != nil {
+		conn.SetBracket(ns.bracket)
+	}
+	go func() {
+		select {
+		case <-ns.ctx.Done():
+			conn.Close()
+		case <-conn.Done():
+		}
+	}()
+	return conn, nil
+}

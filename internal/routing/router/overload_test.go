@@ -1,0 +1,205 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/admission"
+	"github.com/drover-kv/drover/internal/net/transport"
+	"github.com/drover-kv/drover/internal/routing/router/routertest"
+)
+
+func TestAPassingRefusalIsRetried(t *testing.T) {
+	c, r := start(t, 3)
+	var seen atomic.Int32
+	c.Intercept(func(node ranges.NodeID, call *transport.Call, serve func() wire.Response) bool {
+		return seen.Add(1) <= 3 && refuseAll(wire.Overloaded)(node, call, serve)
+	})
+	mustDo(t, r, increment("k"))
+}
+
+func TestLastingRefusalsEndAsOverload(t *testing.T) {
+	t.Parallel()
+	c, r := start(t, 3)
+	c.Intercept(refuseAll(wire.Overloaded))
+	_, err := r.Do(t.Context(), increment("k"))
+	wantOutcome(t, err, ErrOverloaded)
+	wantOutcome(t, err, ErrNotApplied)
+}
+
+// queued reports whether c waits for credit. Its lock must be held.
+func queued(c *call) bool { return c.setback == errNoCredit && c.home == nil }
+
+// waitsForCredit is queued for a caller without the lock.
+func waitsForCredit(c *call) bool {
+	if !c.lock() {
+		return false
+	}
+	defer c.mu.Unlock()
+	return queued(c)
+}
+
+// useUpCredit starts increments of a key that the node must not answer, until one has to wait.
+func useUpCredit(r *Router, key string) {
+	for {
+		if c, _ := begin(r, increment(key), 0); waitsForCredit(c) {
+			return
+		}
+	}
+}
+
+// startHolding returns a router whose node answers nothing until open is called.
+func startHolding(t *testing.T) (c *routertest.Cluster, r *Router, open func()) {
+	c, r = start(t, 3)
+	var mu sync.Mutex
+	var held []func()
+	opened := false
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, serve func() wire.Response) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		if !opened {
+			held = append(held, func() { call.Reply(serve()) })
+		}
+		return !opened
+	})
+	return c, r, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		opened = true
+		for _, reply := range held {
+			reply()
+		}
+	}
+}
+
+func TestTheExcessWaitsAndIsRefusedUnsent(t *testing.T) {
+	t.Parallel()
+	_, r, open := startHolding(t)
+	const calls = 20_000
+	ended := make(chan error, calls)
+	began := time.Now()
+	for i := range calls {
+		req := increment("k")
+		c := r.start(&req, 0, receiverFunc(func(_ wire.Response, err error) { ended <- err }))
+		if i%3 == 0 && c.lock() {
+			if queued(c) {
+				c.fail(context.Canceled)
+			} else {
+				c.mu.Unlock()
+			}
+		}
+	}
+	applied, refused := int64(0), 0
+	for range calls {
+		switch err := <-ended; {
+		case err == nil:
+			applied++
+		case errors.Is(err, context.Canceled):
+			wantOutcome(t, err, ErrNotApplied)
+		default:
+			wantOutcome(t, err, ErrNotApplied)
+			wantOutcome(t, err, ErrOverloaded)
+			refused++
+			if refused == 1 {
+				if waited := time.Since(began); waited < admission.MaxWait {
+					t.Errorf("a call was refused after %v, so a retry loop could spin", waited)
+				}
+				open()
+			}
+		}
+	}
+	if got := mustDo(t, r, increment("k")).Number; got != applied+1 {
+		t.Errorf("%d were acknowledged, and %d applied", applied, got-1)
+	}
+}
+
+func TestAWaitForCreditEndsAtTheDeadlineOrWithTheRouter(t *testing.T) {
+	t.Parallel()
+	_, r, _ := startHolding(t)
+	waiting := func(timeout time.Duration) (*call, <-chan error) {
+		for {
+			useUpCredit(r, "k")
+			if c, done := begin(r, increment("k"), timeout); waitsForCredit(c) {
+				return c, done
+			}
+		}
+	}
+	// Credit can come at any moment, with a grant or as calls fall overdue. A call that gets
+	// some is sent, and then owes the other outcome.
+	for sent := true; sent; {
+		c, done := waiting(10 * time.Millisecond)
+		err := <-done
+		sent = c.first.call != nil
+		if sent {
+			wantOutcome(t, err, ErrUnknown)
+		} else {
+			wantOutcome(t, err, ErrNotApplied)
+			wantOutcome(t, err, ErrOverloaded)
+		}
+	}
+	_, last := waiting(0)
+	r.Close()
+	if err := <-last; !errors.Is(err, ErrClosed) {
+		t.Errorf("the call ended with %v", err)
+	}
+}
+
+func TestCallsThatWaitForANodeThatDiesGoElsewhere(t *testing.T) {
+	t.Parallel()
+	c, r := start(t, 3)
+	c.Intercept(func(node ranges.NodeID, _ *transport.Call, _ func() wire.Response) bool { return node == 1 })
+	useUpCredit(r, "k")
+	_, done := begin(r, increment("k"), 0)
+	c.Lead("k", 2)
+	c.Kill(1)
+	if err := <-done; err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A write in flight outlasts patience, so the overload that held it up may be older than that.
+func TestACallThatOutlastsPatienceRemembersItsOverload(t *testing.T) {
+	t.Parallel()
+	c, r := start(t, 3)
+	var arrivals atomic.Int32
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		if arrivals.Add(1) == 1 {
+			call.Reply(wire.Response{Code: wire.Overloaded})
+		} else {
+			time.AfterFunc(patience+patience/8, func() { call.Reply(wire.Response{Code: wire.NotLeader}) })
+		}
+		return true
+	})
+	_, err := r.Do(t.Context(), increment("k"))
+	wantOutcome(t, err, ErrNotApplied)
+	wantOutcome(t, err, ErrOverloaded)
+}
+
+// A call can spend its patience anywhere on a busy machine, not only in a queue of ours. If its
+// range served others meanwhile, the range was not down, and the caller should try again.
+func TestACallThatLosesOutWhileItsRangeServesOthersIsOverloaded(t *testing.T) {
+	t.Parallel()
+	c, r := start(t, 3)
+	arrived := make(chan bool, 1)
+	var arrivals atomic.Int32
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		if arrivals.Add(1) > 1 {
+			return false
+		}
+		time.AfterFunc(patience+patience/8, func() { call.Reply(wire.Response{Code: wire.NotLeader}) })
+		arrived <- true
+		return true
+	})
+	_, done := begin(r, increment("k"), 0)
+	<-arrived
+	mustDo(t, r, increment("k"))
+	err := <-done
+	wantOutcome(t, err, ErrNotApplied)
+	wantOutcome(t, err, ErrOverloaded)
+}

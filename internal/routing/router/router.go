@@ -1,0 +1,261 @@
+// Package router takes a request to the leader of its range, and sees it through.
+// It is the engine of the public client and of the Redis door.
+//
+// What it knows of ranges and nodes is only ever a hint, repaired by the refusals
+// that stale hints earn. What it promises does not rest on them:
+//
+//   - While any attempt at a write may have applied, all further ones carry the same
+//     WriteID to the same range, even if a split has moved the key. None can enter the
+//     log after the call's time is up, which is at most wire.RetryWindow.
+//   - A call fails with ErrNotApplied only if every attempt was refused or never
+//     sent, or its range said wire.Moved. Otherwise a write fails with ErrUnknown.
+//   - A range in trouble delays no other, and cannot use up the router's limits.
+//   - A call waits, unsent, until its node's connection has credit. If none comes soon, it
+//     fails with ErrOverloaded. See package admission.
+package router
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/transport"
+)
+
+const (
+	// patience is how long a call that can still be withdrawn puts up with
+	// refusals. It is long enough for an election, or a few.
+	patience = 4 * time.Second
+
+	minBackoff = time.Millisecond
+	maxBackoff = 100 * time.Millisecond
+
+	// Calls beyond these limits fail at once. Callers own the calls' memory, so the limits
+	// are only a backstop. A call that waits for credit does not count against its range.
+	maxCalls      = 1 << 21
+	maxRangeCalls = 1 << 16
+)
+
+// backoff returns how long to wait after some failures in a row.
+func backoff(failures int) time.Duration {
+	d := min(minBackoff<<min(failures, 20), maxBackoff)
+	return d/2 + rand.N(d/2)
+}
+
+// A Config says how to reach a cluster.
+type Config struct {
+	Seeds   []string       // The --listen addresses of some nodes.
+	TLS     *tls.Config    // Nil for none.
+	Cluster wire.ClusterID // Zero accepts the first cluster to answer, and then no other.
+
+	// For a router within a node. All are optional.
+	Self     ranges.NodeID
+	DialPeer func(context.Context, ranges.NodeID) (*transport.Conn, error) // For other nodes, except for large calls.
+	Get      LocalGet
+	Bracket  transport.Bracket // Told of answers that come together.
+}
+
+// A LocalGet serves a Get of a range that the router's node leads, if that is quick. It may
+// append the value to buf.
+type LocalGet func(id ranges.RangeID, key, buf []byte) (resp wire.Response, served bool)
+
+// A Router is safe for concurrent use.
+type Router struct {
+	ctx     context.Context
+	stop    context.CancelFunc
+	table   *table
+	nodes   *nodes
+	lookups *lookups
+
+	self ranges.NodeID
+	get  LocalGet
+
+	calls  atomic.Int64 // Outstanding.
+	wheels [wheels]wheel
+}
+
+// New returns a Router, which dials nodes as it needs them.
+func New(cfg Config) *Router {
+	r := &Router{self: cfg.Self, get: cfg.Get}
+	r.ctx, r.stop = context.WithCancel(context.Background())
+	r.table, r.nodes, r.lookups = &table{router: r}, newNodes(r.ctx, cfg), newLookups(r)
+	return r
+}
+
+// Close closes all connections. Calls in progress end shortly after.
+func (r *Router) Close() { r.stop() }
+
+// Connect waits a few seconds for any seed to answer. Calls do not need it; it is
+// for finding out about a wrong address early.
+func (r *Router) Connect(ctx context.Context) error {
+	if len(r.nodes.seeds) == 0 {
+		return errors.New("no node address was given")
+	}
+	start := time.Now()
+	for round := 0; ; round++ {
+		for _, seed := range r.nodes.seeds {
+			if conn, _ := seed.reach(); conn != nil {
+				return nil
+			}
+		}
+		if err := r.sleep(ctx, backoff(round)); err != nil {
+			return fmt.Errorf("%w: %w", err, r.nodes.trouble())
+		}
+		if time.Since(start) > patience {
+			return r.nodes.trouble()
+		}
+	}
+}
+
+// Warm loads the route of every range and dials every node, so that no request
+// has to wait for either. It tries until ctx ends.
+func (r *Router) Warm(ctx context.Context) error {
+	key := ""
+	for round := 0; ; {
+		if state, ok := r.table.find([]byte(key), false); ok {
+			if key, round = state.end(), 0; key == "" {
+				break
+			}
+			continue
+		}
+		if round > 0 {
+			if err := r.sleep(ctx, backoff(round)); err != nil {
+				return fmt.Errorf("%w: no node knows the range of %q", err, key)
+			}
+		}
+		r.lookups.ask(ctx, wire.Locate{Key: []byte(key), Limit: wire.MaxLocateRoutes, Fresh: round > 0}, 0)
+		round++
+	}
+	for _, n := range r.nodes.all() {
+		n.reach()
+	}
+	for _, n := range r.nodes.all() {
+		n.connect(ctx)
+	}
+	return nil
+}
+
+func (r *Router) sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-r.ctx.Done():
+		return ErrClosed
+	}
+}
+
+// Start begins a call and never blocks. The router fills in req's ID, Since, Deadline,
+// Forward and Range; set Range to ranges.SystemRange to address that. req's slices
+// must not change until done is called. A Scan yields one page.
+//
+// done is called exactly once, on any goroutine and perhaps before Start returns,
+// and must not block. Its error is nil exactly when the response's Code is final.
+// The call ends within timeout; zero or less means wire.RetryWindow.
+func (r *Router) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) {
+	r.start(&req, timeout, receiverFunc(done))
+}
+
+// A Receiver is told how a call ended. The response's keys and values are valid only
+// until Receive returns.
+type Receiver interface {
+	Receive(wire.Response, error)
+}
+
+// A receiverFunc may keep the response.
+type receiverFunc func(wire.Response, error)
+
+func (f receiverFunc) Receive(resp wire.Response, err error) { f(resp.Clone(), err) }
+
+// Submit is Start for a Receiver, which saves copying the response.
+func (r *Router) Submit(req *wire.Request, timeout time.Duration, to Receiver) {
+	r.start(req, timeout, to)
+}
+
+func (r *Router) start(req *wire.Request, timeout time.Duration, done Receiver) *call {
+	c := r.begin(req, clock.Now(), timeout, done)
+	if c.enter() {
+		c.attempt()
+	}
+	return c
+}
+
+// begin returns a new call, locked.
+func (r *Router) begin(req *wire.Request, now clock.Time, timeout time.Duration, done Receiver) *call {
+	c := &call{done: done, req: *req}
+	c.begin(r, now, timeout)
+	return c
+}
+
+// begin readies a call that has its request, and locks it.
+func (c *call) begin(r *Router, now clock.Time, timeout time.Duration) {
+	if timeout <= 0 || timeout > wire.RetryWindow {
+		timeout = wire.RetryWindow
+	}
+	r.calls.Add(1)
+	c.router, c.system = r, c.req.Range == ranges.SystemRange
+	c.until, c.lastAlarm, c.spare = now.Add(timeout), timeout <= patience, min(timeout, patience)/4
+	c.began, c.since = now, now
+	c.mu.Lock()
+	c.setAlarm(now, min(timeout, patience))
+}
+
+// enter checks a new call. If that cannot go on, enter ends it, and unlocks.
+func (c *call) enter() bool {
+	if err := c.req.CheckSizes(); err != nil {
+		c.finish(wire.Response{Code: wire.Invalid, Detail: err.Error()}, nil)
+	} else if c.router.calls.Load() > maxCalls {
+		c.fail(ErrOverloaded)
+	} else {
+		return true
+	}
+	return false
+}
+
+// Do makes a call and waits for it.
+func (r *Router) Do(ctx context.Context, req wire.Request) (wire.Response, error) {
+	if err := ctx.Err(); err != nil {
+		return wire.Response{}, &callError{outcome: ErrNotApplied, cause: err}
+	}
+	var timeout time.Duration
+	if deadline, ok := ctx.Deadline(); ok {
+		if timeout = time.Until(deadline); timeout <= 0 {
+			return wire.Response{}, &callError{outcome: ErrNotApplied, cause: context.DeadlineExceeded}
+		}
+	}
+	w := waiters.Get().(*waiter)
+	c := r.start(&req, timeout, w)
+	select {
+	case <-w.ended:
+	case <-ctx.Done():
+		c.cancel(ctx.Err())
+		<-w.ended
+	}
+	resp, err := w.resp, w.err
+	w.resp, w.err = wire.Response{}, nil
+	waiters.Put(w)
+	return resp, err
+}
+
+// A waiter brings a call's result to Do.
+type waiter struct {
+	ended chan struct{}
+	resp  wire.Response
+	err   error
+}
+
+var waiters = sync.Pool{New: func() any { return &waiter{ended: make(chan struct{}, 1)} }}
+
+func (w *waiter) Receive(resp wire.Response, err error) {
+	w.resp, w.err = resp.Clone(), err
+	w.ended <- struct{}{}
+}

@@ -1,0 +1,334 @@
+// Package routertest is a make-believe cluster for testing clients. Its nodes
+// speak the real protocol on real sockets, but share one map instead of running
+// Raft, so a test decides exactly who leads and what goes wrong.
+package routertest
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/transport"
+)
+
+// pagePairs is small, so that scans need many pages.
+const pagePairs = 3
+
+// vainInquiry is how long a node asks peers that do not answer.
+const vainInquiry = 500 * time.Millisecond
+
+// An Attempt is a request as a node received it.
+type Attempt struct {
+	wire.Request
+	Node ranges.NodeID
+}
+
+// An Interceptor may answer in a node's place, or not at all, and then returns
+// true. serve does what the node would have done, and returns its answer.
+type Interceptor func(node ranges.NodeID, call *transport.Call, serve func() wire.Response) bool
+
+// A Cluster starts with both ranges on nodes 1 to 3, led by node 1.
+type Cluster struct {
+	t testing.TB
+
+	mu        sync.Mutex
+	resumed   *sync.Cond
+	nodes     map[ranges.NodeID]*node
+	routes    []ranges.Route // The system range, then the others in key order.
+	stale     []ranges.Route // If set, what lookups get unless they are fresh.
+	parted    bool           // Some node is cut off.
+	data      map[bool]map[string][]byte
+	sessions  map[session]outcome
+	intercept Interceptor
+	attempts  []Attempt
+	locates   int
+}
+
+// A session is known only to the range that it was sent to.
+type session struct {
+	of ranges.RangeID
+	id wire.SessionID
+}
+
+type outcome struct {
+	seq     uint64 // Of the latest write.
+	results map[uint64]wire.Response
+}
+
+type node struct {
+	*Cluster
+	id     ranges.NodeID
+	addr   string
+	server *transport.Server
+	paused bool
+	frozen []ranges.Route // If set, it is cut off, and this is all that it knows.
+}
+
+// New starts nodes 1 to n, and stops them when the test ends.
+func New(t testing.TB, n int) *Cluster {
+	c := &Cluster{
+		t:        t,
+		nodes:    map[ranges.NodeID]*node{},
+		data:     map[bool]map[string][]byte{false: {}, true: {}},
+		sessions: map[session]outcome{},
+	}
+	c.resumed = sync.NewCond(&c.mu)
+	for _, id := range []ranges.RangeID{ranges.SystemRange, ranges.FirstRange} {
+		c.routes = append(c.routes, ranges.Route{Desc: ranges.Founding(id, 1, 2, 3), Leader: 1, Term: 1})
+	}
+	for id := range ranges.NodeID(n) {
+		c.Start(id + 1)
+	}
+	return c
+}
+
+func (c *Cluster) locked(f func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f()
+}
+
+// Start starts a node, on a new address.
+func (c *Cluster) Start(id ranges.NodeID) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	n := &node{Cluster: c, id: id, addr: l.Addr().String(), server: transport.NewServer(l, nil, nil, nil)}
+	n.server.Activate(transport.Services{Self: transport.Identity{Cluster: 7, Node: id}, Clients: n})
+	c.locked(func() { c.nodes[id] = n })
+	c.t.Cleanup(func() {
+		c.Pause(id, false)
+		n.server.Close()
+	})
+}
+
+// Kill closes a node's port and connections. It still leads what it led.
+func (c *Cluster) Kill(id ranges.NodeID) {
+	var server *transport.Server
+	c.locked(func() { server = c.nodes[id].server })
+	server.Close()
+}
+
+// Pause makes a node stop reading a connection at its next request, or go on.
+func (c *Cluster) Pause(id ranges.NodeID, paused bool) {
+	c.locked(func() { c.nodes[id].paused = paused })
+	c.resumed.Broadcast()
+}
+
+// CutOff parts a node from the others, but not from clients. It learns nothing more.
+func (c *Cluster) CutOff(id ranges.NodeID) {
+	c.locked(func() { c.nodes[id].frozen, c.parted = slices.Clone(c.routes), true })
+}
+
+// Addrs returns where some nodes listen.
+func (c *Cluster) Addrs(ids ...ranges.NodeID) (addrs []string) {
+	c.locked(func() {
+		for _, id := range ids {
+			addrs = append(addrs, c.nodes[id].addr)
+		}
+	})
+	return addrs
+}
+
+// Intercept replaces the interceptor, which may be nil.
+func (c *Cluster) Intercept(f Interceptor) { c.locked(func() { c.intercept = f }) }
+
+// Seen returns the attempts and the number of lookups since it was last called.
+func (c *Cluster) Seen() (attempts []Attempt, locates int) {
+	c.locked(func() { attempts, locates, c.attempts, c.locates = c.attempts, c.locates, nil, 0 })
+	return attempts, locates
+}
+
+// FreezeLookups hides later changes from lookups that are not fresh.
+func (c *Cluster) FreezeLookups() { c.locked(func() { c.stale = slices.Clone(c.routes) }) }
+
+func index(routes []ranges.Route, key []byte) int {
+	return 1 + slices.IndexFunc(routes[1:], func(r ranges.Route) bool { return r.Desc.Span.Contains(key) })
+}
+
+// Lead makes a node the leader of key's range, in a new term. Zero leaves it none.
+func (c *Cluster) Lead(key string, leader ranges.NodeID) {
+	c.locked(func() {
+		route := &c.routes[index(c.routes, []byte(key))]
+		route.Leader = leader
+		route.Term++
+	})
+}
+
+// Move replaces a replica of key's range, and its leadership if it had that.
+func (c *Cluster) Move(key string, from, to ranges.NodeID) {
+	c.locked(func() {
+		route := &c.routes[index(c.routes, []byte(key))]
+		desc, err := route.Desc.BeginMove(from, to, ranges.Manual)
+		if err != nil {
+			panic(err)
+		}
+		for desc.Move.Active() {
+			desc = desc.After(desc.NextStep())
+		}
+		if route.Desc = desc; route.Leader == from {
+			route.Leader, route.Term = to, route.Term+1
+		}
+	})
+}
+
+// Split starts a new range at each key.
+func (c *Cluster) Split(keys ...string) {
+	c.locked(func() {
+		for _, key := range keys {
+			i := index(c.routes, []byte(key))
+			right := c.routes[i]
+			parts, err := right.Desc.Split([]string{key}, ranges.RangeID(len(c.routes)+1))
+			if err != nil {
+				panic(err)
+			}
+			c.routes[i].Desc, right.Desc = parts[0], parts[1]
+			c.routes = slices.Insert(c.routes, i+1, right)
+		}
+	})
+}
+
+func (n *node) Locate(ctx context.Context, q wire.Locate) wire.Located {
+	found, slow := n.locate(q)
+	if slow {
+		select {
+		case <-time.After(vainInquiry):
+		case <-ctx.Done():
+		}
+	}
+	return found
+}
+
+func (n *node) locate(q wire.Locate) (found wire.Located, slow bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.locates++
+	routes := n.routes
+	if n.frozen != nil {
+		routes = n.frozen
+	} else if n.stale != nil && !q.Fresh {
+		routes = n.stale
+	}
+	if q.System {
+		routes = routes[:1]
+	} else {
+		routes = routes[index(routes, q.Key):]
+	}
+	found.Routes = slices.Clone(routes)
+	for id, other := range n.nodes {
+		found.Nodes = append(found.Nodes, wire.Address{Node: id, Addr: other.addr})
+	}
+	return found, q.Fresh && (n.frozen != nil || (n.parted && routes[0].Leader == 0))
+}
+
+func (n *node) Serve(_ transport.Principal, calls []transport.Call) {
+	for i := range calls {
+		call := &calls[i]
+		var intercept Interceptor
+		n.locked(func() {
+			n.attempts = append(n.attempts, Attempt{Request: call.Request, Node: n.id})
+			for n.paused {
+				n.resumed.Wait()
+			}
+			intercept = n.intercept
+		})
+		serve := func() wire.Response { return n.serve(&call.Request) }
+		if intercept == nil || !intercept(n.id, call, serve) {
+			call.Answer(serve())
+		}
+	}
+}
+
+func (n *node) serve(q *wire.Request) wire.Response {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	route := n.routes[slices.IndexFunc(n.routes, func(r ranges.Route) bool { return r.Desc.ID == q.Range })]
+	data := n.data[q.Range == ranges.SystemRange]
+	id := session{q.Range, q.ID.Session}
+	repeated := q.Op.Writes() && q.ID.Seq <= n.sessions[id].seq
+	switch _, here := route.Desc.On(n.id); {
+	case n.frozen != nil:
+		return wire.Response{Code: wire.Unavailable}
+	case !here:
+		return wire.Response{Code: wire.WrongRange}
+	case !repeated && !route.Desc.Span.Contains(q.Key):
+		return wire.Response{Code: wire.Moved, Route: &route}
+	case route.Leader == 0:
+		return wire.Response{Code: wire.Unavailable, Route: &route}
+	case route.Leader != n.id && !q.Forward:
+		return wire.Response{Code: wire.NotLeader, Route: &route}
+	case q.Op == wire.Scan:
+		return scan(data, q, route.Desc.Span)
+	case !q.Op.Writes():
+		return apply(data, q)
+	case clock.Now() > q.Deadline:
+		return wire.Response{Code: wire.Expired}
+	}
+	known := n.sessions[id]
+	if !repeated && q.Unanswered > 0 && q.ID.Seq != known.seq+1 {
+		return wire.Response{Code: wire.OutOfOrder}
+	}
+	if !repeated {
+		if q.Unanswered == 0 {
+			known.results = map[uint64]wire.Response{}
+		}
+		known.seq, known.results[q.ID.Seq] = q.ID.Seq, apply(data, q)
+		n.sessions[id] = known
+	}
+	if resp, kept := known.results[q.ID.Seq]; kept {
+		return resp
+	}
+	return wire.Response{Code: wire.Unknown}
+}
+
+func apply(data map[string][]byte, q *wire.Request) wire.Response {
+	old, present := data[string(q.Key)]
+	reads := q.Op == wire.Get || q.Op == wire.OrderedGet
+	needsKey := reads || q.Op == wire.DeleteIfPresent || q.Op == wire.PutIfPresent || q.Op == wire.CompareAndSet
+	switch {
+	case needsKey && !present, q.Op == wire.PutIfAbsent && present, q.Op == wire.CompareAndSet && !bytes.Equal(old, q.Expected):
+		return wire.Response{Code: wire.No}
+	case reads:
+		return wire.Response{Value: old}
+	case q.Op == wire.Delete, q.Op == wire.DeleteIfPresent:
+		delete(data, string(q.Key))
+	case q.Op == wire.Increment:
+		number, err := strconv.ParseInt(string(old), 10, 64)
+		if err != nil && present {
+			return wire.Response{Code: wire.NotInteger}
+		}
+		data[string(q.Key)] = strconv.AppendInt(nil, number+q.Delta, 10)
+		return wire.Response{Number: number + q.Delta}
+	default:
+		data[string(q.Key)] = q.Value
+	}
+	return wire.Response{}
+}
+
+func scan(data map[string][]byte, q *wire.Request, span ranges.Span) (page wire.Response) {
+	wanted := ranges.Span{Start: string(q.Key), End: string(q.End)}
+	for _, key := range slices.Sorted(maps.Keys(data)) {
+		if !wanted.Contains([]byte(key)) || !span.Contains([]byte(key)) {
+			continue
+		}
+		if n := len(page.Pairs); n == pagePairs || (n > 0 && n == int(q.Limit)) {
+			page.Resume = []byte(key)
+			return page
+		}
+		page.Pairs = append(page.Pairs, wire.Pair{Key: []byte(key), Value: data[key]})
+	}
+	if wanted.Contains([]byte(span.End)) {
+		page.Resume = []byte(span.End)
+	}
+	return page
+}

@@ -1,0 +1,99 @@
+package node
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/control"
+	"github.com/drover-kv/drover/internal/net/certs"
+	"github.com/drover-kv/drover/internal/net/transport"
+	"github.com/drover-kv/drover/internal/server/admin"
+	"github.com/drover-kv/drover/internal/server/resp"
+)
+
+// checkKeys refuses a client's certificate at the start, when the mistake is
+// easier to understand than after every peer has hung up.
+func checkKeys(keys *certs.Keyring) error {
+	if keys == nil {
+		return nil
+	}
+	if role := certs.RoleOf(keys.Certificate()); role != certs.Node {
+		return fmt.Errorf("--certs holds a client's certificate (%s); make one for this node with `drover certs node`", role)
+	}
+	return nil
+}
+
+// denial says why who may not make a native request, or is empty. Only a port
+// without TLS has callers without a role, and it cannot tell a client from a node.
+func denial(who transport.Principal, req *wire.Request) string {
+	switch role := certs.Role(who.Role); {
+	case role == "" || role == certs.Node:
+	case req.Range == ranges.SystemRange:
+		return "only nodes may use the system range"
+	case role == certs.ReadOnly && req.Op.Writes():
+		return "this certificate may only read"
+	}
+	return ""
+}
+
+// redisAccess judges Redis clients itself, since the door behind it passes their
+// commands on with the node's own certificate.
+func redisAccess(keys *certs.Keyring) resp.Authenticator {
+	if keys == nil {
+		return nil
+	}
+	return redisGuard{keys}
+}
+
+type redisGuard struct{ keys *certs.Keyring }
+
+func (redisGuard) Connect(state *tls.ConnectionState) resp.Access {
+	if state == nil || len(state.VerifiedChains) == 0 {
+		return resp.NoAccess
+	}
+	return accessOf(certs.RoleOf(state.VerifiedChains[0][0]))
+}
+
+func (g redisGuard) Login(user, password string) resp.Access {
+	return accessOf(g.keys.Login(user, password))
+}
+
+func accessOf(role certs.Role) resp.Access {
+	switch {
+	case role.Includes(certs.ReadWrite):
+		return resp.ReadWrite
+	case role.Includes(certs.ReadOnly):
+		return resp.ReadOnly
+	}
+	return resp.NoAccess
+}
+
+// openHTTP serves the control lane and the --http port. Only the first has the
+// calls between nodes.
+func (l *life) openHTTP() {
+	keys := l.cfg.Keys
+	if keys != nil {
+		l.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "drover_certificate_expiry_timestamp_seconds", Help: "When this node's certificate expires.",
+		}, func() float64 { return float64(keys.Certificate().NotAfter.Unix()) }))
+	}
+	public := admin.Handler(admin.Config{API: api.Handler(l.control), Ready: l.ready, Metrics: l.registry, Keys: keys})
+	private := http.NewServeMux()
+	private.Handle("/", public)
+	private.Handle(control.Prefix, admin.Require(keys, certs.Node, l.control.Handler()))
+	private.Handle("GET "+testimonyPath, admin.Require(keys, certs.Node, l.witness))
+	l.serveHTTP(l.server.Control(), private)
+	if l.ports.http == nil {
+		return
+	}
+	if keys == nil && !l.cfg.Insecure {
+		public = admin.LocalNamesOnly(public)
+	}
+	l.serveHTTP(admin.Listener(l.ports.http, keys.ServingGuests(), l.quota), public)
+}

@@ -1,0 +1,198 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/control"
+	"github.com/drover-kv/drover/internal/disk/identity"
+	"github.com/drover-kv/drover/internal/disk/storage"
+	"github.com/drover-kv/drover/internal/kv/machine"
+	"github.com/drover-kv/drover/internal/kv/store"
+)
+
+// The parts of a store's directory.
+const (
+	logPart  = "log"
+	dataPart = "data"
+)
+
+const (
+	// False alarms hold up the next restart for this long after them.
+	alarmMemory = time.Minute
+
+	// longestPause bounds that, and the time between two looks at kept files.
+	longestPause = time.Minute
+
+	// A cure that a failing disk could not bear is tried again after cureRetry. One that had no
+	// room waits until there is more, or for crampedRetry.
+	cureRetry    = 5 * time.Second
+	crampedRetry = 10 * time.Minute
+)
+
+// noteDamage has the next start cure the data. A disk that keeps failing, and then reading
+// well, gets longer and longer pauses, so that the node does not restart in a loop.
+func noteDamage(ctx context.Context, cfg Config, dir *identity.Dir, cause error) error {
+	path := dir.PartPath(dataPart)
+	if err := storage.NoteDamage(path, storage.Options{}, cause); err != nil {
+		return fmt.Errorf("record that %v: %w", cause, err)
+	}
+	var pause time.Duration
+	for _, f := range storage.Findings(path, storage.Options{}) {
+		if f.FalseAlarm && time.Since(f.Time) < alarmMemory {
+			pause = min(2*pause+100*time.Millisecond, longestPause)
+		}
+	}
+	cfg.Log.Error("the data is damaged: restarting as the same node, to give up the replicas that cannot be read",
+		"node", dir.Identity().Node, "reason", cause, "pause", pause)
+	sleep(ctx, pause)
+	return nil
+}
+
+// awaitBetterDisk returns when a cure that failed for the given cause is worth another try.
+func awaitBetterDisk(ctx context.Context, cfg Config, cause error) {
+	cfg.Log.Error("this node will start again when its disk has recovered, or has more room", "reason", cause)
+	before := diskRoom{}.measured(cfg.Dir)
+	for began := time.Now(); sleep(ctx, cureRetry) && time.Since(began) < crampedRetry; {
+		if !errors.Is(cause, syscall.ENOSPC) || before.measured(cfg.Dir).free > before.free+before.reserve()/4 {
+			return
+		}
+	}
+}
+
+// cure deals with damage that an earlier run has noted. The replicas that it gives up keep
+// their logs, and so wait for a copy once the store is open.
+func (w *worker) cure(dataDir string, options storage.Options) error {
+	began := time.Now()
+	options.Room = func() ranges.Room { return diskRoom{}.measured(w.dir.Path()).levels() } // Nothing watches the disk yet.
+	finding, err := storage.Cure(dataDir, options, func(home storage.Home, records []storage.Record) (ranges.Span, error) {
+		state, err := machine.Load(home, records)
+		if err != nil {
+			return ranges.Span{}, err
+		}
+		return state.Desc.Span, nil
+	})
+	if err != nil {
+		return err
+	}
+	if finding != nil && finding.FalseAlarm {
+		w.cfg.Log.Warn("the data reads well after all, and is left as it is", "reported", finding.Reason)
+	} else if finding != nil {
+		w.cfg.Log.Warn("took the damaged files out of the data", "files", finding.Damaged, "replicas_kept", finding.Kept, "took", time.Since(began))
+	}
+	aside, err := w.dir.SetAsideStores()
+	w.damage.Store(new(withSetAside(summarize(storage.Findings(dataDir, options)), aside)))
+	return err
+}
+
+// withSetAside counts each store that is still set aside as one finding: it was on the same
+// disk, and the node that took its place is the only one that can tell of it.
+func withSetAside(d control.Damage, stores []identity.SetAsideStore) control.Damage {
+	for _, s := range stores {
+		if s.Identity.Node == 0 {
+			continue // Its first boot did not finish.
+		}
+		d.Count++
+		if s.Time.After(d.At) {
+			d.At, d.What = s.Time, fmt.Sprintf("the store of %v could not be trusted, and is in %s", s.Identity.Node, filepath.Base(s.Path))
+		}
+	}
+	return d
+}
+
+func summarize(findings []storage.Finding) control.Damage {
+	if len(findings) == 0 {
+		return control.Damage{}
+	}
+	const mostNamed = 3
+	last := findings[len(findings)-1]
+	var what string
+	switch files := last.Damaged; {
+	case last.FalseAlarm:
+		what = "a read failed, but the data was sound"
+	case len(files) == 0:
+		what = "damage that no checksum shows"
+	case len(files) > mostNamed:
+		what = fmt.Sprintf("damage in %d files", len(files))
+	default:
+		what = "damage in " + strings.Join(files, ", ")
+	}
+	return control.Damage{Count: last.Number, At: last.Time, What: what}
+}
+
+// Damage implements control.Host. What the log has found shows in the next call.
+func (w *worker) Damage() control.Damage {
+	w.Do(func(*store.Store) {
+		if files := w.raftLog.DamagedFiles(); files > w.logDamage {
+			count := w.damage.Load().Count + int(files-w.logDamage)
+			w.damage.Store(&control.Damage{Count: count, At: time.Now(), What: "damage in the Raft log"})
+			w.logDamage = files
+		}
+	})
+	return *w.damage.Load()
+}
+
+// releaseKeptFiles deletes what cures and retirements have kept, once it can no longer be
+// anyone's last copy. It returns when nothing is left.
+func (w *worker) releaseKeptFiles(ctx context.Context) {
+	for pause := time.Second; sleep(ctx, pause); pause = min(pause*5/4, longestPause) {
+		curedLeft, curedErr := w.releaseCured(ctx)
+		asideLeft, asideErr := w.releaseSetAside(ctx)
+		if err := errors.Join(w.dir.EmptyTrash(ctx), curedErr, asideErr); err != nil && ctx.Err() == nil {
+			w.cfg.Log.Warn("cannot delete files that were kept after damage", "reason", err)
+		} else if !curedLeft && !asideLeft {
+			return
+		}
+	}
+}
+
+// releaseCured is for the originals of cures. They share most files with the live data, but
+// grow as that is compacted, so they go as soon as they may.
+func (w *worker) releaseCured(ctx context.Context) (left bool, err error) {
+	kept, err := storage.KeptDirs(w.dir.PartPath(dataPart), storage.Options{})
+	if err != nil || len(kept) == 0 {
+		return false, err
+	}
+	// With room, the copies will come. Without, they may be waiting for these files to go.
+	cramped := w.crampedBy(kept...)
+	waiting, ok := ask(w, scrapeWait, func(s *store.Store) int { return s.Stats().Waiting })
+	if !ok || (waiting > 0 && !cramped) || !w.control.Superseded(ctx, w.id.Node, cramped) {
+		return true, nil
+	}
+	return false, w.discard(kept...)
+}
+
+// releaseSetAside is for retired stores. They are left for the operator to look at, unless
+// their room is needed.
+func (w *worker) releaseSetAside(ctx context.Context) (left bool, err error) {
+	stores, err := w.dir.SetAsideStores()
+	stores = slices.DeleteFunc(stores, func(s identity.SetAsideStore) bool {
+		return s.Identity.Node == 0 || s.Identity.Cluster != w.id.Cluster // Nothing can be proved of it.
+	})
+	for _, s := range stores {
+		if w.crampedBy(s.Path) && w.control.Superseded(ctx, s.Identity.Node, true) {
+			return true, w.discard(s.Path) // That may have made room enough.
+		}
+	}
+	return len(stores) > 0, err
+}
+
+// crampedBy reports whether the disk lacks the room for a second copy of what the paths hold.
+func (w *worker) crampedBy(paths ...string) bool {
+	return w.disk.Load().levels().ForMove(ranges.Balance) < identity.TreeBytes(paths...)
+}
+
+func (w *worker) discard(paths ...string) (err error) {
+	for _, path := range paths {
+		w.cfg.Log.Info("deleting files that were kept, now that their ranges have sound copies", "path", path)
+		err = errors.Join(err, w.dir.Discard(path))
+	}
+	return err
+}

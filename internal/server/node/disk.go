@@ -1,0 +1,73 @@
+package node
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/testing/tether"
+)
+
+const (
+	// diskInterval is the time between two looks at the free space.
+	diskInterval = 250 * time.Millisecond
+
+	// nearlyFullInterval is that time on a nearly full disk. It is short enough that a
+	// node at full speed writes only a small part of its reserve in between.
+	nearlyFullInterval = 20 * time.Millisecond
+)
+
+// diskRoom is the state of the file system that holds the data directory.
+type diskRoom struct {
+	free, total int64
+	unwritten   int64 // Of free, what storage needs for the writes that it has accepted.
+	full        bool
+}
+
+// reserve is the room kept for what makes more room: deletes need the log, and
+// compaction writes before it frees.
+func (r diskRoom) reserve() int64 { return min(max(r.total/100, 256<<20), 4<<30, r.total/4) }
+
+// levels returns the free space, with the levels by which snapshots are accepted.
+func (r diskRoom) levels() ranges.Room {
+	return ranges.Room{Free: r.free, Margin: max(2*r.reserve(), min(r.total/10, 16<<30)), Reserve: r.reserve()}
+}
+
+// with returns r after a new reading. A full disk needs some margin to stop
+// being full, or writes would be taken and refused by turns.
+func (r diskRoom) with(free, total int64) diskRoom {
+	r.free, r.total = free, total
+	need := r.reserve()
+	if r.full {
+		need += need / 4
+	}
+	r.full = free-r.unwritten < need
+	return r
+}
+
+// lowReserve reports whether half of the reserve is gone as well.
+func (r diskRoom) lowReserve() bool { return r.free-r.unwritten < r.reserve()/2 }
+
+// exhausted reports whether dir's disk has too little room even to open a store. Storage
+// leaves four times as much, so only something else can fill a disk so far.
+func exhausted(dir string) bool {
+	room := diskRoom{}.measured(dir)
+	return room.free < min(room.reserve()/16, 16<<20)
+}
+
+// measured returns r after looking at dir, or unchanged if that fails.
+func (r diskRoom) measured(dir string) diskRoom {
+	var fs unix.Statfs_t
+	if unix.Statfs(dir, &fs) != nil {
+		return r
+	}
+	return r.with(tether.DiskRoom(usable(&fs)))
+}
+
+// usable leaves out the blocks that are reserved for root, as df does. Counted
+// in the total, a large reserve makes an empty disk look nearly full.
+func usable(fs *unix.Statfs_t) (free, total int64) {
+	used := fs.Blocks - fs.Bfree
+	return int64(fs.Bavail) * int64(fs.Bsize), int64(used+fs.Bavail) * int64(fs.Bsize)
+}

@@ -1,0 +1,122 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/control"
+	"github.com/drover-kv/drover/internal/cluster/roster"
+	"github.com/drover-kv/drover/internal/kv/replica"
+	"github.com/drover-kv/drover/internal/kv/store"
+	"github.com/drover-kv/drover/internal/testing/tether"
+)
+
+// env is the world as the store sees it. It implements store.Env.
+type env struct{ *worker }
+
+func (env) Now() clock.Time { return clock.Now() }
+
+func (e env) Send(to ranges.NodeID, m *wire.Message) {
+	if !tether.LosesAppends() || m.Raft.GetType() != raftpb.MsgApp {
+		e.peers.Send(to, m)
+	}
+}
+
+func (e env) Unsent(to ranges.NodeID) int { return e.peers.Unsent(to) }
+
+func (e env) Spread(tasks, load int, do func(int)) { e.shardPool.spread(tasks, load, do) }
+
+func (e env) OfferSnapshot(o wire.Offer) { e.transfers.Offer(o) }
+
+func (e env) NewRangeIDs(n int) (ranges.RangeID, bool) { return e.rangeIDs.take(n) }
+
+func (e env) Run(job store.Job, work func() error, done func()) {
+	workers := e.reads
+	if job == store.Background {
+		workers = e.chores
+	}
+	workers.add(func() {
+		if err := work(); err != nil {
+			e.fail(err)
+			return
+		}
+		e.loop.post(done)
+	})
+}
+
+// Notify logs only when asked to, since a write to the log may block the loop.
+func (e env) Notify(event replica.Event) {
+	if counter := e.meter.events[event.Kind]; counter != nil {
+		counter.Inc()
+	}
+	if e.cfg.Log.Enabled(e.failed, slog.LevelDebug) {
+		e.cfg.Log.Debug(eventNames[event.Kind], "range", event.Desc, "replica", event.Replica, "term", event.Term, "reason", event.Reason)
+	}
+	tether.Tell(e.id.Node, event.Replica, event.Term, event.Kind == replica.Elected, event.Desc)
+	e.control.Notify(event)
+}
+
+// Do implements control.Host.
+func (w *worker) Do(f func(*store.Store)) { w.loop.post(func() { f(w.store) }) }
+
+// Disk implements control.Host.
+func (w *worker) Disk() control.Disk {
+	room := w.disk.Load()
+	return control.Disk{Room: room.levels(), Total: room.total}
+}
+
+// Pace implements control.Host.
+func (w *worker) Pace() control.Pace {
+	s := w.transfers.Stats()
+	return control.Pace{BytesPerS: s.RateBytesPerS, Limit: string(s.Limit)}
+}
+
+// Adopt implements control.Host.
+func (w *worker) Adopt(r *roster.Roster) {
+	set := r.Settings()
+	w.db.SetScrubRate(set.ScrubBytesPerS)
+	w.transfers.SetRate(set.MoveBytesPerS)
+	w.Do(func(s *store.Store) {
+		w.raftLog.SetRetention(set.LogRetention)
+		w.settings = store.Settings{RangeBytes: set.RangeBytes, SplitByLoad: set.SplitByLoad, KeepWhole: set.KeepWhole, LogScrubBytesPerS: set.ScrubBytesPerS / 4}
+		w.configure(s)
+	})
+}
+
+func (w *worker) configure(s *store.Store) {
+	room := w.disk.Load()
+	w.settings.DiskFull, w.settings.LowReserve = room.full, room.lowReserve()
+	s.Configure(w.settings)
+}
+
+func (w *worker) watchDisk(ctx context.Context) {
+	for interval := time.Duration(0); sleep(ctx, interval); {
+		w.measureDisk()
+		interval = diskInterval
+		if room := w.disk.Load(); room.free-room.unwritten < room.levels().Margin {
+			interval = nearlyFullInterval
+		}
+	}
+}
+
+func (w *worker) measureDisk() {
+	before := *w.disk.Load()
+	room := before
+	room.unwritten = w.db.UnwrittenBytes()
+	room = room.measured(w.dir.Path())
+	w.disk.Store(&room)
+	if room.full != before.full || room.lowReserve() != before.lowReserve() {
+		w.Do(w.configure)
+	}
+	if room.full && !before.full {
+		w.cfg.Log.Error("the disk is full: refusing writes until there is room", "free_bytes", room.free)
+	} else if before.full && !room.full {
+		w.cfg.Log.Info("the disk has room again", "free_bytes", room.free)
+	}
+}

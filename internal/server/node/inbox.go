@@ -1,0 +1,126 @@
+package node
+
+import (
+	"sync"
+	"time"
+
+	"github.com/drover-kv/drover/internal/net/poll"
+	"github.com/drover-kv/drover/internal/net/quota"
+	"github.com/drover-kv/drover/internal/net/transport"
+)
+
+// A submission is a client's call on its way to the store.
+type submission struct {
+	call    *transport.Call
+	arrived time.Duration // See sinceStart.
+}
+
+// inboxItems are what other goroutines have left for one round.
+type inboxItems struct {
+	funcs       []func()
+	submissions []submission
+	since       time.Duration // When the first submission came.
+}
+
+// An urgency says which of the loop's waits an item ends. Higher ones end more.
+type urgency uint8
+
+const (
+	ordinary     urgency = iota + 1 // It ends only a wait for anything at all.
+	syncFinished                    // It also ends a wait for the disk.
+)
+
+// An inbox is the work that other goroutines leave for the loop, which takes it a round at
+// a time by swapping slices, so that neither side allocates. Adding to it never blocks, and
+// costs a system call only if the loop has to be woken.
+//
+// Clients' calls are refused beyond a limit, which small and large calls have apart, so that
+// a few of the largest values cannot get everyone's small writes refused. Functions are
+// bounded by their senders.
+type inbox struct {
+	limit int // Bytes of clients' calls.
+	wake  *poll.Signal
+
+	mu      sync.Mutex
+	items   inboxItems
+	bytes   struct{ small, large int }
+	highest urgency // Of the items; zero if there are none.
+	awaited urgency // The least that must wake the loop; zero while it is awake.
+	closed  bool
+}
+
+// itemBytes is what a call costs besides its payload.
+const itemBytes = 256
+
+// post adds f, for the loop to run.
+func (in *inbox) post(f func(), u urgency) {
+	in.mu.Lock()
+	if !in.closed {
+		in.items.funcs = append(in.items.funcs, f)
+	}
+	in.unlockAndWake(u)
+}
+
+// submit takes all of batch, or none if the loop is too far behind.
+func (in *inbox) submit(batch []submission) (taken bool) {
+	size := 0
+	for _, s := range batch {
+		size += itemBytes + s.call.Request.Size()
+	}
+	queued := &in.bytes.small
+	if size > len(batch)*quota.AllowanceBytes {
+		queued = &in.bytes.large
+	}
+	in.mu.Lock()
+	taken = *queued < in.limit && !in.closed
+	if taken {
+		if len(in.items.submissions) == 0 {
+			in.items.since = batch[0].arrived
+		}
+		in.items.submissions = append(in.items.submissions, batch...)
+		*queued += size
+	}
+	in.unlockAndWake(ordinary)
+	return taken
+}
+
+func (in *inbox) unlockAndWake(u urgency) {
+	in.highest = max(in.highest, u)
+	wakes := in.awaited != 0 && u >= in.awaited
+	if wakes {
+		in.awaited = 0
+	}
+	in.mu.Unlock()
+	if wakes {
+		in.wake.Raise()
+	}
+}
+
+// mayWait reports whether the inbox has no item of urgency u or higher. If so, the next
+// such item raises the signal.
+func (in *inbox) mayWait(u urgency) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.highest >= u {
+		return false
+	}
+	in.awaited = u
+	return true
+}
+
+// swap exchanges items that have been handled for those that have come since.
+func (in *inbox) swap(items *inboxItems) {
+	clear(items.funcs)
+	clear(items.submissions)
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	*items, in.items = in.items, inboxItems{funcs: items.funcs[:0], submissions: items.submissions[:0]}
+	in.bytes.small, in.bytes.large, in.highest, in.awaited = 0, 0, 0, 0
+}
+
+// close has later items dropped or refused.
+func (in *inbox) close() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.closed = true
+}

@@ -1,0 +1,144 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/disk/raftlog/memfs"
+	"github.com/drover-kv/drover/internal/disk/storage/memengine"
+	"github.com/drover-kv/drover/internal/kv/store"
+	"github.com/drover-kv/drover/internal/net/transport"
+)
+
+func TestAnEntryThatRotsUnderARunningNodeRestartsIt(t *testing.T) {
+	must := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	files, engine := memfs.New(), memengine.New()
+	must(store.Found(engine, ranges.Founding(ranges.FirstRange, 1)))
+	log, err := raftlog.Open(files, raftlog.Options{CacheBytes: 1})
+	must(err)
+	g := log.Group(ranges.FirstRange)
+	g.Reset(raftlog.State{Replica: 1, Term: 1}, 1, 1)
+	g.Append(raftlog.State{Replica: 1, Term: 1, Commit: 2}, []*raftpb.Entry{{Index: new(uint64(2)), Term: new(uint64(1)), Data: []byte("victim")}})
+	batch := log.Seal()
+	must(batch.Write())
+	log.Finish(batch)
+	names, err := files.List()
+	must(err)
+	for _, name := range names {
+		files.Corrupt(name, func(content []byte) []byte { return bytes.ReplaceAll(content, []byte("victim"), []byte("rotten")) })
+	}
+
+	s, err := store.Open(store.Config{Node: 1, Boot: 1, Rand: rand.New(rand.NewPCG(1, 1))}, env{&worker{shardPool: newShardPool()}}, log, engine)
+	must(err)
+	if err := newTestLoop(t, s).run(t.Context()); untrustworthy(err) || !errors.Is(err, raftlog.ErrLostEntry) {
+		t.Errorf("the loop ended with %v", err)
+	}
+}
+
+type noPeers struct{}
+
+func (noPeers) Read(int)    {}
+func (noPeers) Flush() bool { return true }
+
+func newTestLoop(t *testing.T, s protocol) *loop {
+	l, err := newLoop(1<<20, new(meter))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(l.poller.Close)
+	l.store, l.peers = s, noPeers{}
+	return l
+}
+
+// An idleStore counts its turns, and never asks for another.
+type idleStore struct{ turns int }
+
+func (*idleStore) Submit(*wire.Request, func(wire.Response)) {}
+func (s *idleStore) Turn() clock.Time                        { s.turns++; return clock.Never }
+
+// runLoop runs l until the result is called.
+func runLoop(t *testing.T, l *loop) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() { ended <- l.run(ctx) }()
+	return func() {
+		cancel()
+		if err := <-ended; err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// If a wake-up were ever lost, this would hang.
+func TestTheLoopWakesForEachPostAndThenSleeps(t *testing.T) {
+	for _, syncing := range []bool{false, true} { // A sync that never ends must hold up nothing.
+		s := new(idleStore)
+		l := newTestLoop(t, s)
+		l.syncing = syncing
+		stop := runLoop(t, l)
+		const posts = 200
+		for range posts {
+			ran := make(chan struct{})
+			l.post(func() { close(ran) })
+			<-ran
+		}
+		time.Sleep(20 * time.Millisecond)
+		stop()
+		if s.turns > 3*posts {
+			t.Errorf("%d posts took %d turns", posts, s.turns)
+		}
+		l.post(func() { t.Error("a function ran after the loop had stopped") })
+	}
+}
+
+func TestOnlyTheSyncEndsAWaitForTheDisk(t *testing.T) {
+	l := newTestLoop(t, nil)
+	raised := func() bool { return len(l.poller.Wait(0)) > 0 }
+	if !l.inbox.mayWait(syncFinished) {
+		t.Fatal("an empty inbox allows no wait")
+	}
+	l.post(func() {})
+	if raised() || !l.inbox.mayWait(syncFinished) || l.inbox.mayWait(ordinary) {
+		t.Fatal("ordinary work should wait for the disk, and for nothing else")
+	}
+	l.inbox.post(func() {}, syncFinished)
+	if !raised() {
+		t.Fatal("the end of the sync woke nobody")
+	}
+}
+
+func TestAFullInboxRefusesClients(t *testing.T) {
+	in, call := &inbox{limit: itemBytes}, []submission{{call: new(transport.Call)}}
+	if !in.submit(call) || in.submit(call) {
+		t.Error("it should take one call, and refuse the next")
+	}
+	in.swap(new(inboxItems))
+	if !in.submit(call) {
+		t.Error("it should take a call again in the next round")
+	}
+}
+
+func TestLargeCallsLeaveRoomInTheInboxForSmallOnes(t *testing.T) {
+	in := &inbox{limit: wire.MaxValueBytes}
+	large := []submission{{call: &transport.Call{Request: wire.Request{Op: wire.Put, Value: make([]byte, wire.MaxValueBytes)}}}}
+	if !in.submit(large) || in.submit(large) {
+		t.Error("it should take one large call, and refuse the next")
+	}
+	if !in.submit([]submission{{call: new(transport.Call)}}) {
+		t.Error("it refused a small call")
+	}
+}

@@ -1,0 +1,151 @@
+package node
+
+import (
+	"context"
+	"math"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"syscall"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// A budget shares out --memory. What is left is for replicas, requests in
+// flight and garbage.
+type budget struct {
+	total, storage, rows, logCache int64
+	inbox                          int
+}
+
+func newBudget(total int64) budget {
+	return budget{total: total, storage: total / 4, rows: total * 3 / 8, logCache: min(total/16, 512<<20), inbox: int(min(total/64, 32<<20))}
+}
+
+// clientReaders is how many reads of clients may be at the disk at once. Each can hold
+// a few copies of the largest value, which the smallest nodes cannot afford so many times.
+func (b budget) clientReaders() int { return int(min(readWorkers, b.total/(16*wire.MaxValueBytes))) }
+
+// descriptorLimit returns how many files the process may have open.
+func descriptorLimit() int {
+	limit := syscall.Rlimit{Cur: 1024} // The usual one, should the call fail.
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
+	return int(min(limit.Cur, math.MaxInt32))
+}
+
+// logLimit is how far the log may grow for the sake of a replica that is away.
+// Its index is in memory, and with small entries is a good part of its size.
+func (b budget) logLimit(disk diskRoom) int64 { return min(b.total, disk.total/8, 4<<30) }
+
+// sessions is what the replicas may use to remember writes for their retries.
+func (b budget) sessions() int64 { return b.total / 32 }
+
+// goLimit leaves room for what the Go runtime does not count.
+func (b budget) goLimit() int64 {
+	limit := b.total - b.total/16 - b.rows
+	if storageOffHeap {
+		limit -= b.storage
+	}
+	return limit
+}
+
+// limitHeap sets Go's limit, given how much the row cache has lent to Pebble's.
+func (b budget) limitHeap(lentBytes int64) {
+	if storageOffHeap {
+		lentBytes = 0
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(b.goLimit() + lentBytes)
+	}
+}
+
+// headroom is the most garbage to allow. When load begins, all of it goes into fresh
+// pages, and on a VM the first touch of one can take 15 µs. Gigabytes of those hold
+// up the loop for seconds, on every node at once. See journal/first-touches.md.
+func (b budget) headroom() int64 { return min(b.total/2, 1<<30) }
+
+const (
+	heapInterval = 250 * time.Millisecond
+
+	// collectEvery is the gap between collections to aim for. Each one slows
+	// requests while it marks, and that should be well under 1% of the time.
+	collectEvery = 20 * time.Second
+
+	// A node is idle when it has allocated next to nothing for idleAfter. A
+	// burst, such as a scrape of its metrics, does not count as work.
+	idleBytesPerS = 1 << 20
+	idleBurst     = 4 << 20
+	idleAfter     = 5 * time.Second
+	idlePercent   = 25
+)
+
+// A heapPacer decides how much garbage to allow: plenty under load, because
+// collections show in p99, and little when idle, when memory is all a node costs.
+type heapPacer struct {
+	maxHeadroom float64
+	percent     int           // As GOGC.
+	bytesPerS   float64       // Rises at once, and falls slowly.
+	burst       float64       // Recent bytes beyond the idle rate.
+	quiet       time.Duration // How long it has been idle.
+}
+
+// step takes one interval's figures. It returns the GOGC to use, and whether to
+// give memory back now.
+func (p *heapPacer) step(allocated, live uint64) (percent int, release bool) {
+	rate := float64(allocated) / heapInterval.Seconds()
+	p.bytesPerS = max(rate, p.bytesPerS*0.99)
+	p.burst = max(0, p.burst+(rate-idleBytesPerS)*heapInterval.Seconds())
+	if p.quiet += heapInterval; p.burst > idleBurst {
+		p.quiet, p.burst = 0, idleBurst
+	}
+	if p.quiet >= idleAfter {
+		release = p.percent != idlePercent
+		p.percent, p.bytesPerS = idlePercent, 0
+		return p.percent, release
+	}
+	headroom := min(p.bytesPerS*collectEvery.Seconds(), p.maxHeadroom)
+	// Changing it stops the world, so small differences are let be.
+	want := max(100, int(100*headroom/float64(max(live, 4<<20))))
+	if want > p.percent*5/4 || want < p.percent*3/4 {
+		p.percent = want
+	}
+	return p.percent, false
+}
+
+// governHeap keeps the process within b until ctx ends. It leaves alone what an
+// operator has set through Go's own variables.
+func governHeap(ctx context.Context, b budget) {
+	b.limitHeap(0)
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	pacer := heapPacer{maxHeadroom: float64(b.headroom()), percent: 100}
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	var allocated uint64
+	every(ctx, heapInterval, func() {
+		metrics.Read(samples)
+		before := pacer.percent
+		percent, release := pacer.step(samples[0].Value.Uint64()-allocated, samples[1].Value.Uint64())
+		allocated = samples[0].Value.Uint64()
+		if percent != before {
+			debug.SetGCPercent(percent)
+		}
+		if release {
+			debug.FreeOSMemory()
+		}
+	})
+}
+
+func every(ctx context.Context, interval time.Duration, do func()) {
+	tick := time.NewTicker(interval)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+			do()
+		}
+	}
+}

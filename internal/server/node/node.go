@@ -1,0 +1,101 @@
+// Package node wires one node together. It is the only place where the real
+// clock, disk and network meet the logic.
+//
+// The loop owns the store, and everything reaches it through its
+// inbox. Whatever waits for the disk runs in pools. A node that finds its data damaged
+// starts again as itself, and gives up the replicas that it cannot read. One whose disk
+// proves old, or whose log is damaged, retires that store and starts again as a new one.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/drover-kv/drover/internal/cluster/control"
+	"github.com/drover-kv/drover/internal/disk/identity"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/disk/storage"
+)
+
+// ErrRestart asks for Run to be called again, in a fresh process: after a fatal
+// error Pebble cannot be closed, and keeps its lock and its memory.
+var ErrRestart = errors.New("the node must start again")
+
+// Run runs a node until ctx ends, when it hands over its leaderships and returns
+// nil, or until it cannot go on. It sets the process's memory limits.
+func Run(ctx context.Context, cfg Config) error {
+	if err := cfg.validate(); err != nil {
+		return err
+	}
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1) // The loop keeps its processor while it waits for the disk.
+	dir, err := identity.Open(cfg.Dir)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+
+	var governor sync.WaitGroup
+	defer governor.Wait()
+	governing, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	governor.Go(func() { governHeap(governing, newBudget(cfg.Memory)) })
+
+	if err := live(ctx, cfg, dir); err != nil {
+		return recoverFrom(ctx, cfg, dir, err)
+	}
+	return nil
+}
+
+// recoverFrom returns ErrRestart if another life can follow one that ended in cause.
+func recoverFrom(ctx context.Context, cfg Config, dir *identity.Dir, cause error) error {
+	id := dir.Identity()
+	switch {
+	case untrustworthy(cause) && id.Node != 0:
+		cfg.Log.Error("retiring this store: its files will be set aside, and it will join as a new one",
+			"node", id.Node, "reason", cause)
+		if err := dir.Retire(cause.Error(), errors.Is(cause, errTwin)); err != nil {
+			return fmt.Errorf("retire %v, because %w: %w", id.Node, cause, err)
+		}
+	case errors.Is(cause, raftlog.ErrLostEntry):
+		cfg.Log.Error("a replica cannot read an entry of its log; this node will start again, and have that replica copied afresh", "reason", cause)
+	case storage.IsDamaged(cause) && len(id.History) > 0:
+		if err := noteDamage(ctx, cfg, dir, cause); err != nil {
+			return recoverFrom(ctx, cfg, dir, err)
+		}
+	case errors.Is(cause, raftlog.ErrOutage):
+		cfg.Log.Error("cannot read the raft log, and will start again", "reason", cause)
+		sleep(ctx, time.Second)
+	case errors.Is(cause, storage.ErrCureMustWait):
+		awaitBetterDisk(ctx, cfg, cause)
+	case errors.Is(cause, syscall.ENOSPC) || exhausted(cfg.Dir):
+		cfg.Log.Error("stopped for lack of room on the disk, and will start again", "reason", cause)
+		sleep(ctx, time.Second)
+	default:
+		return cause
+	}
+	if ctx.Err() != nil {
+		return cause
+	}
+	return ErrRestart
+}
+
+// untrustworthy reports whether err shows that the store must never run again.
+func untrustworthy(err error) bool {
+	return errors.Is(err, identity.ErrOutdated) || errors.Is(err, identity.ErrDamaged) ||
+		errors.Is(err, raftlog.ErrDamaged) || errors.Is(err, control.ErrRetired)
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,67 @@
+package node
+
+import (
+	"context"
+	"sync"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+const (
+	// Each node numbers ranges in a block of its own, so splits need no one else.
+	rangeIDsPerNode = 1_000_000_000
+
+	// rangeIDsAhead are reserved at a time. A restart skips what is left of them.
+	rangeIDsAhead = 10_000
+)
+
+// rangeIDs gives out IDs without waiting for the disk.
+//
+// Invariant: every number given out is below one that is durable, and a boot
+// starts from that.
+type rangeIDs struct {
+	node ranges.NodeID
+	low  chan struct{} // Signals that it is time to reserve more.
+
+	mu             sync.Mutex
+	next, reserved uint64
+}
+
+func newRangeIDs(node ranges.NodeID, next, reserved uint64) *rangeIDs {
+	return &rangeIDs{node: node, next: next, reserved: reserved, low: make(chan struct{}, 1)}
+}
+
+func (r *rangeIDs) take(n int) (first ranges.RangeID, ok bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if ok = r.next+uint64(n) <= min(r.reserved, rangeIDsPerNode); ok {
+		first = ranges.RangeID(uint64(r.node)*rangeIDsPerNode + r.next)
+		r.next += uint64(n)
+	}
+	if r.reserved-r.next < rangeIDsAhead/2 {
+		select {
+		case r.low <- struct{}{}:
+		default:
+		}
+	}
+	return first, ok
+}
+
+// refill reserves ahead until ctx ends. If save fails, the next take asks again.
+func (r *rangeIDs) refill(ctx context.Context, save func(reserved uint64) error) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.low:
+		}
+		r.mu.Lock()
+		reserved := r.next + rangeIDsAhead
+		r.mu.Unlock()
+		if save(reserved) == nil {
+			r.mu.Lock()
+			r.reserved = reserved
+			r.mu.Unlock()
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/kv/liveness"
+	"github.com/drover-kv/drover/internal/kv/store"
+)
+
+// The reasons why a running node cannot serve. It then fails /readyz, and refuses Redis
+// commands at once, so that clients turn to another node.
+var (
+	errDiskStalled = errors.New("this node cannot serve: its disk has stalled")
+	errLoopStuck   = errors.New("this node cannot serve: its event loop does not answer")
+	errCutOff      = errors.New("this node cannot serve: it is cut off from all other nodes")
+	errNoData      = errors.New("this node cannot serve: it has lost the data of every range, and there is no other node")
+)
+
+// watchReadiness keeps life.unfit up to date until ctx ends.
+func (w *worker) watchReadiness(ctx context.Context) {
+	connected := time.Now()
+	every(ctx, liveness.Interval, func() {
+		err := w.checkReadiness(ctx)
+		if !errors.Is(err, errCutOff) {
+			connected = time.Now()
+		} else if time.Since(connected) < health.Probation {
+			err = nil // Its peers may only be starting.
+		}
+		if before := w.cannotServe(); errors.Is(err, before) || ctx.Err() != nil {
+			return
+		}
+		w.unfit.Store(&err)
+		if err != nil {
+			w.cfg.Log.Error("failing /readyz", "reason", err)
+		} else {
+			w.cfg.Log.Info("this node can serve again")
+		}
+	})
+}
+
+func (w *worker) checkReadiness(ctx context.Context) error {
+	type state struct {
+		ranges.PeerView
+		store.Stats
+	}
+	s, answered := ask(w, health.Limit, func(s *store.Store) state {
+		stats := s.Stats()
+		if _, held := s.Status(ranges.SystemRange); held {
+			stats.Replicas-- // It serves no client.
+		}
+		return state{s.Peers(), stats}
+	})
+	switch {
+	case !answered:
+		return errLoopStuck
+	case s.Verdicts.On(w.id.Node) == health.DiskStalled:
+		return errDiskStalled
+	case s.Replicas == 0 && s.Waiting > 0 && len(w.control.Roster().Members) == 1:
+		return errNoData
+	case s.Live > 0 || s.Leaders > 0:
+		return nil
+	case w.control.Isolated(ctx):
+		// Otherwise it serves nothing itself, but can still route commands to others.
+		return errCutOff
+	}
+	return nil
+}
+
+// cannotServe returns why a node that is running cannot serve, or nil.
+func (l *life) cannotServe() error {
+	if err := l.unfit.Load(); err != nil {
+		return *err
+	}
+	return nil
+}

@@ -1,0 +1,77 @@
+package node
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/identity"
+	"github.com/drover-kv/drover/internal/routing/router"
+	"github.com/drover-kv/drover/internal/testing/local"
+)
+
+// A command left unread in the socket would be applied whenever the node joined,
+// over whatever its client had written since through other nodes.
+func TestANodeThatHasNotJoinedRefusesRedisCommands(t *testing.T) {
+	addr := startUnjoined(t)
+	conn, err := net.Dial("tcp", addr)
+	for giveUp := time.Now().Add(10 * time.Second); err != nil && time.Now().Before(giveUp); time.Sleep(10 * time.Millisecond) {
+		conn, err = net.Dial("tcp", addr)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(10 * time.Second))
+	replies := bufio.NewReader(conn)
+	for _, command := range []string{"SET k v", "GET k", "MSET a 1 b 2", "RANGE a z"} {
+		fmt.Fprintf(conn, "%s\r\n", command)
+		if reply, err := replies.ReadString('\n'); !strings.HasPrefix(reply, "-TRYAGAIN this node is ") {
+			t.Fatalf("%s: %q, %v", command, reply, err)
+		}
+	}
+}
+
+func TestACommandWaitsForANodeThatIsAboutToServe(t *testing.T) {
+	d := &redisDoor{ready: func() error { return nil }, unfit: func() error { return nil }}
+	answer := make(chan wire.Code, 1)
+	// The router answers an oversized key by itself, which shows that it got there.
+	d.Start(wire.Request{Op: wire.Get, Key: make([]byte, wire.MaxKeyBytes+1)}, time.Minute, func(r wire.Response, _ error) { answer <- r.Code })
+	r := router.New(router.Config{Seeds: []string{"127.0.0.1:1"}})
+	defer r.Close()
+	d.route(r)
+	if code := <-answer; code != wire.Invalid {
+		t.Fatalf("code %d: the command never reached the router", code)
+	}
+}
+
+// startUnjoined starts a node that waits for a cluster, and returns its Redis address.
+func startUnjoined(t *testing.T) string {
+	addr, release, err := local.ReserveAddr()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(release)
+	cfg := Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", RESP: addr, Memory: 1 << 30, Log: slog.New(slog.DiscardHandler)}
+	dir, err := identity.Open(cfg.Dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() { ended <- live(ctx, cfg, dir) }()
+	t.Cleanup(func() {
+		stop()
+		if err := <-ended; err != nil {
+			t.Error(err)
+		}
+		dir.Close()
+	})
+	return cfg.RESP
+}

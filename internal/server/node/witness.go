@@ -1,0 +1,138 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/identity"
+)
+
+const (
+	// testimonyPath is served on the control lane, from the moment a node starts:
+	// when a whole cluster restarts, everyone is asking at once.
+	testimonyPath = "/testimony"
+
+	// saveInterval is how much of its peers' progress a crash makes a node forget.
+	saveInterval = time.Second
+)
+
+// A testimony says who is answering, and what it has seen of the store that asks.
+type testimony struct {
+	Process uint64            `json:"process"` // Random, so that a node knows its own voice.
+	Cluster wire.ClusterID    `json:"cluster"`
+	Node    ranges.NodeID     `json:"node"`
+	Running bool              `json:"running"` // Its store has proved itself.
+	Seen    identity.Sighting `json:"seen"`
+}
+
+// A witness is this node's part in catching other stores' old disks.
+type witness struct {
+	*identity.Witness
+	dir     *identity.Dir
+	log     *slog.Logger
+	process uint64
+	running atomic.Bool
+	booted  chan struct{} // Signals a peer's new boot, which is saved at once.
+
+	mu    sync.Mutex
+	trust map[ranges.NodeID]*trust
+}
+
+// trust is what the connections of one boot of one peer live on.
+type trust struct {
+	boot   wire.Boot
+	ctx    context.Context
+	revoke context.CancelFunc
+}
+
+// newWitness fails if the sightings cannot be read. They may well be sound, and a
+// witness that began without them would overwrite them.
+func newWitness(dir *identity.Dir, log *slog.Logger) (*witness, error) {
+	seen, err := dir.LoadSightings()
+	if errors.Is(err, identity.ErrDamaged) {
+		// They are evidence about others; this store has promised nothing in them.
+		log.Warn("forgetting what this node has seen of its peers' disks", "reason", err)
+	} else if err != nil {
+		return nil, fmt.Errorf("read what this node has seen of its peers' disks: %w", err)
+	}
+	return &witness{
+		Witness: identity.NewWitness(seen), dir: dir, log: log, process: rand.Uint64(),
+		booted: make(chan struct{}, 1), trust: map[ranges.NodeID]*trust{},
+	}, nil
+}
+
+// vouch is transport.PeerConfig.Vouch. A new boot cuts off the one before. If
+// that one still runs, on a second copy of the disk, it dials again and is refused.
+func (w *witness) vouch(from ranges.NodeID, encoded string) (context.Context, error) {
+	history, err := identity.DecodeHistory([]byte(encoded))
+	if err != nil {
+		return nil, fmt.Errorf("the history of %v: %w", from, err)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err := w.Admit(from, history); err != nil {
+		return nil, fmt.Errorf("%v: %w", from, err)
+	}
+	t := w.trust[from]
+	if boot := history.Latest().Boot; t == nil || t.boot != boot {
+		if t != nil {
+			t.revoke()
+		}
+		t = &trust{boot: boot}
+		t.ctx, t.revoke = context.WithCancel(context.Background())
+		w.trust[from] = t
+		select {
+		case w.booted <- struct{}{}:
+		default:
+		}
+	}
+	return t.ctx, nil
+}
+
+// keep saves the sightings as they change, and once more when ctx ends. A save that fails
+// does not stop the node: the store has promised nothing in them, and each save writes a whole
+// new file, so the next one does not rely on anything that a failed sync left behind.
+func (w *witness) keep(ctx context.Context) {
+	tick := time.NewTicker(saveInterval)
+	defer tick.Stop()
+	var saved uint64
+	for failing, last := false, false; !last; {
+		select {
+		case <-tick.C:
+		case <-w.booted:
+		case <-ctx.Done():
+			last = true
+		}
+		seen, version := w.Since(saved)
+		if seen == nil {
+			continue
+		}
+		err := w.dir.SaveSightings(seen)
+		if err == nil {
+			saved = version
+		} else if !failing {
+			w.log.Warn("cannot save what this node has seen of its peers' disks", "reason", err)
+		}
+		failing = err != nil
+	}
+}
+
+func (w *witness) ServeHTTP(rw http.ResponseWriter, r *http.Request) {
+	asker, _ := strconv.ParseUint(r.URL.Query().Get("node"), 10, 32) // No one has been seen as node zero.
+	id := w.dir.Identity()
+	_ = json.NewEncoder(rw).Encode(testimony{ // The asker has gone.
+		Process: w.process, Cluster: id.Cluster, Node: id.Node,
+		Running: w.running.Load(), Seen: w.Seen(ranges.NodeID(asker)),
+	})
+}

@@ -1,0 +1,172 @@
+package resp
+
+import (
+	"crypto/tls"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// everyCommand also runs against a real cluster.
+const everyCommand = `
+	GET a => nil
+	SET a 1 XX => nil
+	set a 1 nx => OK
+	SET a 2 NX => nil
+	SETNX a 2 => 0
+	SET a 2 IFEQ 0 => nil
+	SET a 2 IFEQ 1 => OK
+	SET b 1 IFEQ "" => nil
+	SET a 3 XX => OK
+	INCR a => 4
+	INCRBY a -10 => -6
+	DECR a => -7
+	DECRBY a -7 => 0
+	INCRBY a 1.5 => -ERR
+	INCRBY a +1 => -ERR
+	DECRBY a -9223372036854775808 => -ERR
+	MSET b 0 c "" d "x\x00\n" b 'it\'s' "" empty => OK
+	INCR b => -ERR
+	MGET b z c b "" => ['it's' nil '' 'it's' 'empty']
+	EXISTS a z a => 2
+	RANGE a d => ['a' '0' 'b' 'it's' 'c' '']
+	RANGE "" "" LIMIT 3 => ['' 'empty' 'a' '0' 'b' 'it's']
+	RANGE a z LIMIT 0 => []
+	RANGE z a => []
+	RANGE a z LIMIT -1 => -ERR
+	RANGE a z 3 => -ERR
+	SET a 9 EX 10 => -ERR
+	SET a 9 NX XX => -ERR
+	MSET a 9 b => -ERR
+	LPUSH a 9 => -ERR
+	"a\r\n+OK" => -ERR
+	GET => -ERR
+	MULTI => -ERR
+	SET a 9 => -ERR
+	EXEC => -ERR
+	GET a => '0'
+	DEL a a b c z "" => 4
+	UNLINK d => 1
+	RANGE "" "" => []
+	PING => PONG
+	ECHO hi => 'hi'
+	SELECT 0 => OK
+	SELECT 1 => -ERR
+	HELLO 3 => -NOPROTO
+	CLIENT SETNAME me => OK
+	CLIENT GETNAME => 'me'
+	CONFIG GET save => ['save' '']
+	AUTH secret => -ERR
+	QUIT => OK
+	SET late 1 => closed`
+
+func TestCommands(t *testing.T) { open(t, nil).dial().script(everyCommand) }
+
+func TestTooLargeChangesNothingAndKeepsTheConnection(t *testing.T) {
+	key, value := strings.Repeat("k", wire.MaxKeyBytes), strings.Repeat("v", wire.MaxValueBytes)
+	tooManyBytes := []string{"MSET"}
+	for range 17 {
+		tooManyBytes = append(tooManyBytes, "a", value)
+	}
+	c := open(t, nil).dial()
+	for _, args := range [][]string{
+		{"SET", "a", value + "v"}, {"MSET", "a", "1", key + "k", "1"}, {"RANGE", key + "kk", ""},
+		tooManyBytes, strings.Fields("MSET" + strings.Repeat(" a 1", maxArgs/2)),
+	} {
+		c.sendRaw(encode(args...) + encode("GET", "a"))
+		c.expect("-ERR", "nil")
+	}
+	c.sendRaw(encode("SET", key, value) + encode("GET", key))
+	c.expect("OK", "'"+value+"'")
+	c.sendRaw(encode(strings.Fields("MGET" + strings.Repeat(" "+key, 33))...))
+	c.expect("-ERR")
+}
+
+func TestAScanCanGoOnAfterTheLongestKey(t *testing.T) {
+	c := open(t, nil).dial()
+	c.sendRaw(encode("SET", "z", "1") + encode("RANGE", strings.Repeat("k", wire.MaxKeyBytes)+"\x00", ""))
+	c.expect("OK", "['z' '1']")
+}
+
+func TestGarbageAndHTTPEndTheConnection(t *testing.T) {
+	d := open(t, nil)
+	for _, text := range []string{
+		"POST / HTTP/1.1", "GET /x HTTP/1.1", "host: example.com", "*1\r\n$99999999999999999999", "*x",
+		"*1\r\n+PING", "*1\r\n$-1", "*1\r\n$1\r\nab", `GET "a`, strings.Repeat("a", readBufferBytes),
+	} {
+		c := d.dial()
+		c.send("PING", text, "SET a 1")
+		c.expect("PONG", "-ERR", "closed")
+	}
+	d.dial().script("GET a => nil")
+}
+
+// passwords grants what the password names. TLS alone lets a client read.
+type passwords struct{}
+
+func (passwords) Connect(state *tls.ConnectionState) Access {
+	if state != nil {
+		return ReadOnly
+	}
+	return NoAccess
+}
+
+// withdrawable is passwords, until they are withdrawn.
+type withdrawable struct {
+	passwords
+	withdrawn atomic.Bool
+}
+
+func (w *withdrawable) Login(user, password string) Access {
+	if w.withdrawn.Load() {
+		return NoAccess
+	}
+	return w.passwords.Login(user, password)
+}
+
+func TestAWithdrawnPasswordEndsItsLogins(t *testing.T) {
+	auth := new(withdrawable)
+	c := open(t, func(d *door) { d.Auth = auth }).dial()
+	c.script("AUTH read => OK\nGET a => nil")
+	auth.withdrawn.Store(true)
+	time.Sleep(recheckInterval)
+	c.script("GET a => -NOAUTH")
+}
+
+func (passwords) Login(user, password string) Access {
+	return map[string]Access{"default:read": ReadOnly, "ann:write": ReadWrite}[user+":"+password]
+}
+
+func TestRoles(t *testing.T) {
+	c := open(t, func(d *door) { d.Auth = passwords{} }).dial()
+	c.sendRaw(encode("AUTH", strings.Repeat("x", maxGuestBytes)))
+	c.expect("-NOAUTH")
+	c.script(`
+		GET a => -NOAUTH
+		SET a 1 => -NOAUTH
+		INFO => -NOAUTH
+		HELLO 2 => -NOAUTH
+		AUTH write => -WRONGPASS
+		GET a => -NOAUTH
+		AUTH read => OK
+		GET a => nil
+		SET a 1 => -NOPERM
+		DEL a => -NOPERM
+		INCR a => -NOPERM
+		HELLO 2 AUTH ann write => ['server' 'drover' 'version' '6.2.0' 'mode' 'standalone' 'role' 'master' 'proto' 2 'id' 1 'modules' []]
+		INCR a => 1`)
+}
+
+func TestTLS(t *testing.T) {
+	lender := httptest.NewTLSServer(nil) // Of a certificate.
+	lender.Close()
+	d := open(t, func(d *door) { d.Auth, d.TLS = passwords{}, &tls.Config{Certificates: lender.TLS.Certificates} })
+	newClient(t, tls.Client(d.dial().Conn, &tls.Config{InsecureSkipVerify: true})).script(`
+		GET a => nil
+		SET a 1 => -NOPERM`)
+	d.dial().script("GET a => -ERR\nGET a => closed")
+}

@@ -1,0 +1,250 @@
+package resp
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"github.com/drover-kv/drover/internal/net/quota"
+	"github.com/drover-kv/drover/internal/net/rawio"
+)
+
+const (
+	// A client that has not logged in may send no larger command than this.
+	maxGuestBytes = 8 << 10
+
+	// A client must take this much of its replies within each stall limit.
+	writeChunkBytes = 256 << 10
+
+	// How long to wait for the client to hang up first.
+	lingerTime = 200 * time.Millisecond
+)
+
+// A conn is one client's connection. One goroutine reads it and owns the fields
+// below; another writes whatever cannot be written at once. They meet in the pipeline.
+type conn struct {
+	server *server
+	ctx    context.Context
+	socket net.Conn
+	tcp    waiter // Beneath any TLS; nil if the socket is of another kind.
+	pipe   *pipeline
+	id     int64
+
+	access   Access
+	password *credentials // Nil unless access came from a password.
+	name     []byte
+	inMulti  bool
+	quitting bool
+
+	reserved   int       // For the command being read.
+	midCommand bool      // Some of a command has come.
+	readBy     time.Time // When all of it must have; zero until it is waited for.
+	loginBy    time.Time
+	deadline   time.Time // The socket's, for reading.
+	backlog    bool      // The last read was so long that more was probably waiting.
+}
+
+// A waiter is a socket that knows whether it was empty. See rawio.Conn.Waited.
+type waiter interface{ Waited() bool }
+
+func (s *server) serveConn(ctx context.Context, raw net.Conn, account *quota.Account) {
+	defer account.Close()
+	defer raw.Close()
+	c := &conn{server: s, ctx: ctx, socket: raw, pipe: newPipeline(s, account), id: s.lastID.Add(1), loginBy: time.Now().Add(s.stall)}
+	c.tcp, _ = raw.(waiter)
+	if err := c.greet(); err != nil {
+		return
+	}
+	c.pipe.raw, _ = c.socket.(*rawio.Conn)
+	// At shutdown, stop reading the socket at once, but carry out the commands that have
+	// been read from it. Stop writing when they are due.
+	defer context.AfterFunc(ctx, func() {
+		raw.SetReadDeadline(time.Now())
+		time.AfterFunc(s.budget+lingerTime, func() {
+			c.pipe.close()
+			raw.Close()
+			account.Close() // It ends any wait for room.
+		})
+	})()
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		c.writeReplies()
+	}()
+	err := c.readCommands()
+	c.pipe.pause()
+	c.pipe.release(c.reserved)
+	c.pipe.endInput()
+	<-written
+	c.pipe.abandon() // A lane may still be trying to end a doubt.
+	if half, ok := c.socket.(interface{ CloseWrite() error }); ok && !errors.Is(err, io.EOF) {
+		// Closing with input unread resets the connection, which can destroy
+		// replies that the client has not read yet.
+		raw.SetDeadline(time.Now().Add(lingerTime))
+		half.CloseWrite()
+		io.Copy(io.Discard, raw)
+	}
+}
+
+// greet shakes hands, and finds out what the client may do.
+func (c *conn) greet() error {
+	var state *tls.ConnectionState
+	if c.server.TLS != nil {
+		secure := c.pipe.account.Secure(c.socket, c.server.TLS)
+		ctx, cancel := context.WithDeadline(c.ctx, c.loginBy)
+		defer cancel()
+		if err := secure.HandshakeContext(ctx); err != nil {
+			if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+				plain.Conn.Write(appendError(nil, "ERR this port needs TLS"))
+			}
+			return err
+		}
+		c.socket, state = secure, new(secure.ConnectionState())
+	}
+	c.access = ReadWrite
+	if c.server.Auth != nil {
+		c.access = c.server.Auth.Connect(state)
+	}
+	if c.access != NoAccess && state != nil && len(state.PeerCertificates) > 0 {
+		c.pipe.account.Authenticate(state.PeerCertificates[0].Subject.CommonName)
+	}
+	return nil
+}
+
+// awaitFirstCommand keeps a connection that needs no credential a guest until it sends
+// something. A guest has time in which it cannot be evicted, and a client has none: in a flood
+// it could become the idlest before its first command had arrived.
+func (c *conn) awaitFirstCommand(in *bufio.Reader) error {
+	if _, err := in.Peek(1); err != nil || c.access == NoAccess {
+		return err
+	}
+	// Holding something for the command makes the client busy from its first moment.
+	err := c.reserve(argOverhead)
+	c.pipe.account.Authenticate("")
+	return err
+}
+
+func (c *conn) readCommands() error {
+	p := parser{in: bufio.NewReaderSize(c, readBufferBytes), reserve: c.reserve}
+	if err := c.awaitFirstCommand(p.in); err != nil {
+		return err
+	}
+	for !c.quitting && c.pipe.awaitRoom() {
+		c.midCommand, c.readBy = p.in.Buffered() > 0, time.Time{}
+		args, err := p.next()
+		if err == nil && len(args) > 0 {
+			c.recheckPassword()
+			c.submit(c.build(args))
+			continue
+		}
+		switch err.(type) {
+		case nil:
+			c.submit(replying(nil))
+		case refusal:
+			c.submit(refusing(err.Error()))
+		case protocolError:
+			c.submit(refusing(err.Error()))
+			return err
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *conn) submit(cmd *command) {
+	cmd.held, c.reserved = c.reserved, 0
+	c.pipe.submit(cmd)
+}
+
+// reserve grants the parser memory, or refuses the command.
+func (c *conn) reserve(bytes int) error {
+	switch {
+	case c.access == NoAccess && c.reserved+bytes > maxGuestBytes:
+		return errNoAuth
+	case !c.pipe.reserve(bytes):
+		return refusal("TRYAGAIN " + noMemory)
+	}
+	c.reserved += bytes
+	return nil
+}
+
+// Read reads the socket for the parser, and puts a limit on every wait.
+func (c *conn) Read(b []byte) (int, error) {
+	c.pipe.pause()
+	began := time.Now()
+	deadline := began.Add(c.server.idle)
+	if c.midCommand {
+		if c.readBy.IsZero() {
+			c.readBy = began.Add(c.server.stall)
+		}
+		deadline = c.readBy
+	}
+	if c.access == NoAccess {
+		deadline = c.loginBy
+	}
+	// Moving a timer for each command is dear, so the socket's may be a little late.
+	if slack := c.deadline.Sub(deadline); slack < 0 || slack > deadline.Sub(began)/8 {
+		c.deadline = deadline.Add(deadline.Sub(began) / 16)
+		c.socket.SetReadDeadline(c.deadline)
+	}
+	if err := c.ctx.Err(); err != nil {
+		return 0, err // That may have undone the deadline by which shutdown wakes us.
+	}
+	n, err := c.readSocket(b)
+	waited := c.tcp == nil || c.tcp.Waited()
+	quiet, behind := waited && !c.midCommand && time.Since(began) >= quietTime, c.midCommand || c.backlog
+	c.pipe.resume(quiet, behind)
+	c.inMulti = c.inMulti && behind && !quiet
+	c.midCommand, c.backlog = true, n >= min(len(b), readBufferBytes/16)
+	return n, err
+}
+
+// readSocket lets the account see any wait within a command.
+func (c *conn) readSocket(b []byte) (int, error) {
+	defer c.pipe.account.Touch()
+	if c.midCommand {
+		return c.pipe.account.Read(c.socket, b)
+	}
+	return c.socket.Read(b)
+}
+
+func (c *conn) writeReplies() {
+	broken := false
+	for {
+		replies, ok := c.pipe.awaitReplies()
+		if !ok {
+			return
+		}
+		for _, piece := range append(replies.pieces, replies.tail) {
+			if !broken && c.write(piece) != nil {
+				broken = true
+				c.pipe.abandon()
+				c.socket.Close()
+			}
+		}
+		c.pipe.wrote(replies.len(), nil, &replies)
+	}
+}
+
+func (c *conn) write(b []byte) error {
+	if raw := c.pipe.raw; raw != nil {
+		n, err := raw.Offer(b)
+		if b = b[n:]; err != nil || len(b) == 0 {
+			return err
+		}
+		defer raw.SetWriteDeadline(time.Time{}) // Or it would fail a later Offer.
+	}
+	for len(b) > 0 {
+		c.socket.SetWriteDeadline(time.Now().Add(c.server.stall))
+		n, err := c.pipe.account.Write(c.socket, b[:min(len(b), writeChunkBytes)])
+		if b = b[n:]; err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+package resp
+
+import (
+	"sync"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+)
+
+// This file decides who writes a connection's replies. Waking its writer usually
+// means waking a thread, which costs more than the write. So whoever made the
+// replies offers them to the socket, once it has made all that it can.
+
+const (
+	// Whoever offers has other clients waiting, so it leaves to the writers any
+	// replies longer than this, and any connections beyond this many.
+	maxOfferBytes = 64 << 10
+	maxOffers     = 16
+)
+
+// A Courier writes the replies to answers that came together. It is a
+// transport.Bracket. The zero Courier is ready for use.
+//
+// Invariant: if due is not empty, a Close is to come.
+type Courier struct {
+	mu   sync.Mutex
+	open int
+	due  []*pipeline
+}
+
+// Open says that answers are coming, and that Close will follow at once.
+func (c *Courier) Open() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.open++
+}
+
+// Close writes the replies that are due, and never blocks.
+func (c *Courier) Close() {
+	var space [maxOffers]*pipeline
+	c.mu.Lock()
+	c.open--
+	due := space[:copy(space[:], c.due)]
+	clear(c.due)
+	c.due = c.due[:0]
+	c.mu.Unlock()
+	for _, p := range due {
+		p.mu.Lock()
+		p.listed = false
+		p.offer()
+	}
+}
+
+// list reports whether p's replies will be offered.
+func (c *Courier) list(p *pipeline) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.open == 0 || len(c.due) == maxOffers {
+		return false
+	}
+	c.due = append(c.due, p)
+	return true
+}
+
+// announce sees to it that the replies get written. The lock must be held.
+func (p *pipeline) announce() {
+	switch {
+	case p.reading, p.writing, p.listed:
+	case p.raw != nil && p.server.Courier.list(p):
+		p.listed = true
+	default:
+		p.ready.Signal()
+	}
+}
+
+// pause is called by the reader before it waits for anything.
+func (p *pipeline) pause() {
+	p.mu.Lock()
+	p.reading = false
+	p.offer()
+}
+
+// resume is called by the reader when it runs again. See forgetDoubts.
+func (p *pipeline) resume(quiet, behind bool) {
+	p.now = clock.Now()
+	p.arrival++
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.reading = true
+	p.forgetDoubts(quiet, behind)
+	p.keys.sweep()
+}
+
+// offer writes what it can without blocking, and leaves the rest to the writer.
+// It is entered with the lock held, and releases it.
+func (p *pipeline) offer() {
+	if n := p.replies.len(); p.writing || p.raw == nil || p.replies.sealed > 0 || n == 0 || n > maxOfferBytes {
+		p.wakeWriter()
+		p.mu.Unlock()
+		return
+	}
+	replies := p.takeReplies()
+	p.mu.Unlock()
+	n, _ := p.raw.Offer(replies.tail) // The writer will meet any error again.
+	p.wrote(n, replies.tail[n:], &replies)
+}
+
+func (p *pipeline) wakeWriter() {
+	if !p.writing && (p.replies.len() > 0 || p.inputEnded) {
+		p.ready.Signal()
+	}
+}
+
+// takeReplies must be followed by wrote. The bytes stay held until then.
+func (p *pipeline) takeReplies() backlog {
+	replies := p.replies
+	p.replies, p.writing = backlog{}, true
+	p.doubts.told()
+	return replies
+}
+
+// wrote ends a write of n bytes. It takes back the rest, if there is any.
+func (p *pipeline) wrote(n int, rest []byte, written *backlog) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(rest) > 0 {
+		p.replies.putBack(rest)
+	} else {
+		written.recycle()
+	}
+	p.hold(-n, false)
+	p.room.Signal()
+	p.writing = false
+	p.wakeWriter()
+}
+
+// awaitReplies waits for replies that nobody else is writing, and takes them. It
+// returns false when no more will come.
+func (p *pipeline) awaitReplies() (backlog, bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.writing || p.replies.len() == 0 {
+		if !p.writing && p.inputEnded && p.first == nil {
+			return backlog{}, false
+		}
+		p.ready.Wait()
+	}
+	return p.takeReplies(), true
+}

@@ -1,0 +1,174 @@
+package resp
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/routing/router"
+)
+
+const (
+	tryAgain = "TRYAGAIN"
+
+	// maxReplyBytes bounds the values of one MGET or RANGE.
+	maxReplyBytes = 32 << 20
+)
+
+// start starts scans, and releases commands that were held for scans. The lock must not be
+// held: an answer may come at once.
+func (p *pipeline) start(due []*command) {
+	for _, c := range due {
+		if c.scan != nil {
+			p.startPage(c, c.scan.start)
+		}
+		for i := range c.parts {
+			c.parts[i].Release(!c.behindFailure)
+		}
+	}
+}
+
+// push hands the backend the command that the reader has just read. While a part waits
+// for credit, the reader reads no more: that is what slows a deep pipeline down.
+func (p *pipeline) push(c *command) {
+	for i := range c.parts {
+		if i > 0 && !c.op.Writes() && !p.prepareRead(&c.parts[i]) {
+			c.parts[i].Refuse(errUnwanted)
+			continue
+		}
+		if waiting := p.server.Backend.Push(&c.parts[i].Command, p.now); waiting != nil {
+			p.pause()
+			<-waiting
+			p.resume(false, true)
+		}
+	}
+}
+
+var errUnwanted = errors.New("the command has already failed")
+
+// prepareRead is for the further keys of a read, which go out without a look at the
+// connection's backlog. It reports whether the value is still wanted.
+//
+// While memory is short, the router is told to expect values as long as the connection's.
+// Going by a range's average, it could put thousands of large reads on a connection to
+// another node before the first answer, and small requests would wait behind them all.
+func (p *pipeline) prepareRead(part *part) (wanted bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.account.Pressed() {
+		part.AnswerBytes = int32(p.valueSize)
+	}
+	return part.of.failed == ""
+}
+
+// Receive implements router.Receiver.
+func (part *part) Receive(r wire.Response, err error) {
+	c := part.of
+	p := c.pipe
+	p.mu.Lock()
+	if c.note(&r, err) {
+		p.keep(c, part, &r)
+	}
+	p.keys.answered(part, err)
+	p.requestEnded(c)
+}
+
+// timeLeft is never zero, which the router takes for no limit.
+func (c *command) timeLeft() time.Duration { return max(c.deadline.Sub(clock.Now()), 1) }
+
+// note records how a request ended, and reports whether it was with OK.
+func (c *command) note(r *wire.Response, err error) bool {
+	switch {
+	case err != nil:
+		c.unknown = c.unknown || c.op.Writes() && !errors.Is(err, router.ErrNotApplied)
+		// The reply's first word gives the outcome of the command as a whole.
+		why := strings.TrimPrefix(err.Error(), router.ErrNotApplied.Error()+": ")
+		c.fail(tryAgain, strings.TrimPrefix(why, router.ErrUnknown.Error()+": "))
+	case r.Code == wire.OK:
+		c.oks++
+		return true
+	case r.Code == wire.NotInteger:
+		c.fail("ERR", "value is not an integer or out of range")
+	case r.Code == wire.Denied:
+		c.fail("NOPERM", r.Detail)
+	case r.Code != wire.No:
+		c.fail("ERR", r.Detail)
+	}
+	return false
+}
+
+// keep takes from a response what the reply needs.
+func (p *pipeline) keep(c *command, part *part, r *wire.Response) {
+	part.ok = true
+	if c.shape == newNumber {
+		c.number = r.Number
+	}
+	if c.op == wire.Get {
+		p.observe(len(r.Value))
+	}
+	if (c.shape == oneValue || c.shape == manyValues) && p.makeRoom(c, len(r.Value)) {
+		// The response lends its value. That will do if it is copied into the replies at once.
+		part.read = r.Value
+		if c != p.first || c.pending > 1 || len(r.Value) >= leastPieceBytes {
+			part.read = bytes.Clone(r.Value)
+		}
+	}
+}
+
+func (p *pipeline) observe(valueBytes int) { p.valueSize = max(valueBytes, p.valueSize-p.valueSize/16) }
+
+// makeRoom holds bytes for a read's reply, or else fails the read.
+func (p *pipeline) makeRoom(c *command, bytes int) bool {
+	switch c.replySize += bytes; {
+	case c.failed != "":
+	case c.replySize > maxReplyBytes:
+		c.fail("ERR", "the reply would be longer than 32 MiB; ask for fewer keys, or use LIMIT")
+	case !p.hold(bytes, true):
+		p.account.Dropped(c.replySize)
+		c.fail(tryAgain, noMemory)
+	default:
+		c.held += bytes
+	}
+	return c.failed == ""
+}
+
+// requestEnded finishes c if that was its last request, and starts what that
+// frees. It is entered with the lock held, and releases it.
+func (p *pipeline) requestEnded(c *command) {
+	var due []*command
+	c.pending--
+	if c.pending == 0 {
+		due = p.finish(c, nil)
+		p.collect()
+		p.room.Signal()
+	}
+	p.mu.Unlock()
+	p.start(due)
+}
+
+// startPage asks for the next page of a scan.
+func (p *pipeline) startPage(c *command, from []byte) {
+	s := c.scan
+	req := wire.Request{Op: wire.Scan, Key: from, End: s.end, Limit: uint32(s.limit - s.pairs)}
+	p.server.Backend.Start(req, c.timeLeft(), func(r wire.Response, err error) {
+		// Until the scan finishes, only its one outstanding request touches these.
+		page := encodePage(r.Pairs)
+		s.pages, s.pairs = append(s.pages, page), s.pairs+len(r.Pairs)
+		p.mu.Lock()
+		more := c.note(&r, err) && p.makeRoom(c, len(page)) && s.pairs < s.limit && len(r.Resume) > 0 && s.covers(r.Resume)
+		if more && clock.Now() >= c.deadline {
+			c.fail(tryAgain, "time ran out; a scan with a LIMIT, or of fewer ranges, takes less")
+		} else if more {
+			p.mu.Unlock()
+			p.startPage(c, r.Resume)
+			return
+		}
+		if p.observe(c.replySize); c.failed != "" {
+			s.pages = nil
+		}
+		p.requestEnded(c)
+	})
+}

@@ -1,0 +1,266 @@
+package resp
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/quota"
+	"github.com/drover-kv/drover/internal/routing/router"
+)
+
+// A fake is a Backend with one map. Its scans return two pairs a page.
+type fake struct {
+	mu    sync.Mutex
+	data  map[string][]byte
+	lanes map[*router.Lane][]*router.Command
+
+	// before, if set, runs on a goroutine of its own ahead of each request. If
+	// it returns an error, the request ends with that.
+	before func(req wire.Request, timeout time.Duration) error
+}
+
+func (f *fake) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) {
+	if f.before == nil {
+		done(f.apply(req), nil)
+		return
+	}
+	go func() {
+		if err := f.before(req, timeout); err != nil {
+			done(wire.Response{}, err)
+		} else {
+			done(f.apply(req), nil)
+		}
+	}()
+}
+
+// Push carries out a lane's commands one at a time. When one fails, so do those behind it.
+func (f *fake) Push(cmd *router.Command, _ clock.Time) <-chan struct{} {
+	f.mu.Lock()
+	if f.lanes == nil {
+		f.lanes = map[*router.Lane][]*router.Command{}
+	}
+	first := len(f.lanes[cmd.Lane]) == 0
+	f.lanes[cmd.Lane] = append(f.lanes[cmd.Lane], cmd)
+	f.mu.Unlock()
+	if first && f.before == nil && !cmd.Held.Load() {
+		f.run(cmd)
+	} else if first {
+		go f.run(cmd)
+	}
+	return nil
+}
+
+func (f *fake) run(cmd *router.Command) {
+	for cmd.Held.Load() {
+		time.Sleep(100 * time.Microsecond)
+	}
+	req := wire.Request{Op: cmd.Op, Key: cmd.Key, Value: cmd.Value, Expected: cmd.Expected, Delta: cmd.Delta}
+	var resp wire.Response
+	var err error
+	if f.before != nil {
+		err = f.before(req, cmd.Timeout)
+	}
+	if err == nil {
+		resp = f.apply(req)
+	}
+	f.mu.Lock()
+	behind := f.lanes[cmd.Lane][1:]
+	f.lanes[cmd.Lane] = behind
+	if err != nil || len(behind) == 0 {
+		delete(f.lanes, cmd.Lane)
+	}
+	f.mu.Unlock()
+	cmd.To.Receive(resp, err)
+	if err != nil {
+		for _, later := range behind {
+			later.Refuse(errors.New("an earlier command failed"))
+		}
+	} else if len(behind) > 0 {
+		go f.run(behind[0])
+	}
+}
+
+func (f *fake) apply(req wire.Request) (r wire.Response) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	key := string(req.Key)
+	old, exists := f.data[key]
+	switch req.Op {
+	case wire.Scan:
+		for _, k := range slices.Sorted(maps.Keys(f.data)) {
+			if k < key || len(req.End) > 0 && k >= string(req.End) {
+				continue
+			}
+			if len(r.Pairs) == int(min(req.Limit, 2)) {
+				r.Resume = []byte(k)
+				break
+			}
+			r.Pairs = append(r.Pairs, wire.Pair{Key: []byte(k), Value: f.data[k]})
+		}
+		return r
+	case wire.Increment:
+		n, err := strconv.ParseInt(string(old), 10, 64)
+		if exists && err != nil || (n+req.Delta > n) != (req.Delta > 0) {
+			return wire.Response{Code: wire.NotInteger}
+		}
+		r.Number = n + req.Delta
+		req.Value = strconv.AppendInt(nil, r.Number, 10)
+	case wire.Put:
+	default:
+		if exists == (req.Op == wire.PutIfAbsent) || req.Op == wire.CompareAndSet && string(old) != string(req.Expected) {
+			return wire.Response{Code: wire.No}
+		}
+	}
+	switch req.Op {
+	case wire.Get:
+		r.Value = old
+	case wire.DeleteIfPresent:
+		delete(f.data, key)
+	default:
+		f.data[key] = req.Value
+	}
+	return r
+}
+
+// A door is a server under test.
+type door struct {
+	testing.TB
+	*server
+	fake *fake
+	addr string
+	port net.Listener
+	stop func() // Shuts down, and waits.
+}
+
+// open starts a door, after letting the test change it.
+func open(tb testing.TB, change func(*door)) *door {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		tb.Fatal(err)
+	}
+	d := &door{TB: tb, fake: &fake{data: map[string][]byte{}}, addr: l.Addr().String(), port: l}
+	d.server = newServer(Config{Backend: d.fake})
+	if change != nil {
+		change(d)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan error)
+	go func() { ended <- d.serve(ctx, d.port) }()
+	d.stop = sync.OnceFunc(func() {
+		cancel()
+		if err := <-ended; err != nil || d.held() != 0 || d.Quota.Usage().Expected != 0 {
+			tb.Errorf("ended with %v, and %+v still in use", err, d.Quota.Usage())
+		}
+	})
+	tb.Cleanup(d.stop)
+	return d
+}
+
+func (s *server) held() int64 { return s.Quota.Usage().Bytes }
+
+// withBytes returns a pool with the given budget, and room for any test's connections.
+func withBytes(bytes int64) *quota.Pool {
+	return quota.NewPool(quota.Limits{Connections: 200, Clients: 100, Bytes: bytes})
+}
+
+// A client speaks the protocol by hand.
+type client struct {
+	testing.TB
+	net.Conn
+	in *bufio.Reader
+}
+
+func (d *door) dial() *client { return dial(d.TB, d.addr) }
+
+func dial(tb testing.TB, addr string) *client {
+	socket, err := net.Dial("tcp", addr)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return newClient(tb, socket)
+}
+
+func newClient(tb testing.TB, socket net.Conn) *client {
+	tb.Cleanup(func() { socket.Close() })
+	socket.SetDeadline(time.Now().Add(time.Minute))
+	return &client{tb, socket, bufio.NewReader(socket)}
+}
+
+// send writes inline commands, all at once.
+func (c *client) send(lines ...string) { c.sendRaw(strings.Join(lines, "\r\n") + "\r\n") }
+
+func (c *client) sendRaw(text string) {
+	c.Helper()
+	if _, err := io.WriteString(c.Conn, text); err != nil {
+		c.Fatal(err)
+	}
+}
+
+func encode(args ...string) string { return string(appendStrings(nil, args...)) }
+
+// reply reads a reply. Of an error it gives only the first word; "closed" means
+// that the server hung up.
+func (c *client) reply() string {
+	line, err := c.in.ReadString('\n')
+	if timeout, ok := err.(net.Error); ok && timeout.Timeout() {
+		return "timed out"
+	} else if err != nil {
+		return "closed"
+	}
+	n, _ := strconv.Atoi(line[1 : len(line)-2])
+	switch {
+	case line[0] == '-':
+		return strings.Fields(line)[0]
+	case line == nilReply:
+		return "nil"
+	case line[0] == '$':
+		data := make([]byte, n+2)
+		io.ReadFull(c.in, data)
+		return "'" + string(data[:n]) + "'"
+	case line[0] == '*':
+		items := make([]string, n)
+		for i := range items {
+			items[i] = c.reply()
+		}
+		return fmt.Sprint(items)
+	}
+	return line[1 : len(line)-2]
+}
+
+func (c *client) expect(replies ...string) {
+	c.Helper()
+	for i, want := range replies {
+		if got := c.reply(); got != want {
+			c.Fatalf("reply %d is %.200s, want %.200s", i, got, want)
+		}
+	}
+}
+
+// script sends the lines "command => reply" as one pipeline, and checks the replies.
+func (c *client) script(text string) {
+	c.Helper()
+	var commands, replies []string
+	for line := range strings.Lines(strings.TrimSpace(text)) {
+		command, reply, _ := strings.Cut(strings.TrimSpace(line), " => ")
+		commands, replies = append(commands, command), append(replies, reply)
+	}
+	c.send(commands...)
+	for i, want := range replies {
+		if got := c.reply(); got != want {
+			c.Fatalf("%s => %s, want %s", commands[i], got, want)
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package resp
+
+import (
+	"bytes"
+	"hash/maphash"
+	"slices"
+	"sync"
+
+	"github.com/drover-kv/drover/internal/routing/router"
+)
+
+// keys is the keys on which a connection has unfinished commands or a doubt. The
+// pipeline's lock guards it.
+//
+// Invariant: a key is in byHash exactly while it has unfinished parts or is in doubtful.
+type keys struct {
+	seed      maphash.Seed
+	byHash    map[uint64]*keyState
+	doubtful  []*keyState // Their lanes were in doubt when last seen.
+	stopped   int         // The sum of the keys' own.
+	abandoned bool
+}
+
+type keyState struct {
+	lane     router.Lane
+	key      []byte
+	hash     uint64
+	collides *keyState // Another key with the same hash.
+
+	unfinished int // Parts.
+	stopped    int // Of those, the failed parts of writes that are still at work on other keys.
+	doubtful   bool
+}
+
+var keyStates = sync.Pool{New: func() any { return new(keyState) }}
+
+func newKeys() keys { return keys{seed: maphash.MakeSeed(), byHash: map[uint64]*keyState{}} }
+
+func (ks *keys) find(key []byte) (_ *keyState, hash uint64) {
+	hash = maphash.Bytes(ks.seed, key)
+	k := ks.byHash[hash]
+	for k != nil && !bytes.Equal(k.key, key) {
+		k = k.collides
+	}
+	return k, hash
+}
+
+// check fails a new command that could not be kept in order.
+func (ks *keys) check(c *command) {
+	stopped := func(key []byte) bool {
+		k, _ := ks.find(key)
+		return k != nil && k.stopped > 0
+	}
+	switch {
+	case ks.abandoned:
+		c.fail(tryAgain, "the connection broke")
+	case ks.stopped > 0 && c.hasKey(stopped):
+		// The write may yet end as UNKNOWN, and then nothing may have applied in its place.
+		c.fail(tryAgain, "an earlier command on the same key has failed")
+	case c.scan != nil && slices.ContainsFunc(ks.doubtful, func(k *keyState) bool { return k.lane.InDoubt() && c.scan.covers(k.key) }):
+		c.fail(tryAgain, behindUnknown) // A scan is in no lane, so the write could overtake it.
+	}
+}
+
+// enter gives a new part its key's lane.
+func (ks *keys) enter(p *part) {
+	k, hash := ks.find(p.Key)
+	if k == nil {
+		k = keyStates.Get().(*keyState)
+		k.key, k.hash, k.collides = append(k.key[:0], p.Key...), hash, ks.byHash[hash]
+		ks.byHash[hash] = k
+	}
+	p.state, p.Lane, p.CaughtUp = k, &k.lane, k.unfinished == 0
+	k.unfinished++
+}
+
+// answered notes that a part has ended. It leaves its key at once, unless it has to keep
+// later commands off until its own command has finished.
+func (ks *keys) answered(p *part, err error) {
+	k := p.state
+	if err != nil && !k.doubtful && k.lane.InDoubt() {
+		k.doubtful, ks.doubtful = true, append(ks.doubtful, k)
+	}
+	if err != nil && p.Op.Writes() {
+		k.stopped++
+		ks.stopped++
+		return
+	}
+	p.state = nil
+	ks.drop(k)
+}
+
+// leave is for each part of a command that has finished.
+func (ks *keys) leave(p *part) {
+	if k := p.state; k != nil {
+		p.state = nil
+		k.stopped--
+		ks.stopped--
+		ks.drop(k)
+	}
+}
+
+func (ks *keys) drop(k *keyState) {
+	k.unfinished--
+	ks.removeIfUnused(k)
+}
+
+// sweep forgets the doubts that have ended.
+func (ks *keys) sweep() {
+	ks.doubtful = slices.DeleteFunc(ks.doubtful, func(k *keyState) bool {
+		if k.lane.InDoubt() {
+			return false
+		}
+		k.doubtful = false
+		ks.removeIfUnused(k)
+		return true
+	})
+}
+
+func (ks *keys) removeIfUnused(k *keyState) {
+	if k.unfinished > 0 || k.doubtful {
+		return
+	}
+	switch before := ks.byHash[k.hash]; {
+	case before != k:
+		for before.collides != k {
+			before = before.collides
+		}
+		before.collides = k.collides
+	case k.collides != nil:
+		ks.byHash[k.hash] = k.collides
+	default:
+		delete(ks.byHash, k.hash)
+	}
+	k.collides = nil
+	if !ks.abandoned && k.lane.Reusable() {
+		keyStates.Put(k)
+	}
+}
+
+// abandon refuses all later commands, and returns the lanes that the caller must abandon.
+func (ks *keys) abandon() (lanes []*router.Lane) {
+	ks.abandoned = true
+	for _, k := range ks.byHash {
+		for ; k != nil; k = k.collides {
+			lanes = append(lanes, &k.lane)
+		}
+	}
+	return lanes
+}

@@ -1,0 +1,299 @@
+package resp
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/net/quota"
+	"github.com/drover-kv/drover/internal/net/rawio"
+)
+
+const (
+	// A connection is not read while it has this much outstanding. Replies that
+	// wait for the client count only as bytes: many clients read none until
+	// they have sent their whole pipeline.
+	maxPipelineRequests = 1024
+	maxPipelineScans    = 32
+	maxPipelineBytes    = 32 << 20
+
+	// What a value is expected to weigh before the connection has read any.
+	firstForecastBytes = 256 << 10
+
+	noMemory = "the node holds too many commands and replies"
+)
+
+// A pipeline is a connection's commands, from parsing until their replies are
+// taken for writing.
+//
+// Invariants:
+//  1. The reader pushes each part of a command to its key's lane, and so in the order sent.
+//     A scan has no lane. It starts only when the earlier commands that touch it have
+//     finished, and later ones that touch it are held in their lanes until it has.
+//  2. The queue's first command is unfinished: finished ones move to replies.
+//  3. The account holds held, and expects forecast.
+//  4. If there are replies, someone is bound to write them: see announce.
+type pipeline struct {
+	server  *server
+	account *quota.Account
+	raw     *rawio.Conn // Nil if only the writer can write, as under TLS.
+
+	// For the reader only.
+	now     clock.Time // When it last began to run.
+	arrival uint64     // Counts those times. Commands that share it came together.
+
+	mu          sync.Mutex
+	room, ready sync.Cond // For the reader, and for the writer.
+	first, last *command
+	keys        keys
+	scans       []*command // Unfinished.
+	doubts      doubts
+	replies     backlog
+	reading     bool // The reader runs, and will offer the replies before it waits.
+	writing     bool // Someone has taken replies, and is writing them.
+	listed      bool // With the courier.
+
+	requests  int // Of the commands in the queue.
+	held      int // Bytes.
+	forecast  int // Bytes that unfinished reads are expected to bring.
+	valueSize int // A slowly falling maximum of the values read.
+
+	closed     bool // No more is to be read.
+	inputEnded bool
+}
+
+func newPipeline(s *server, account *quota.Account) *pipeline {
+	p := &pipeline{server: s, account: account, keys: newKeys(), valueSize: firstForecastBytes}
+	p.room.L, p.ready.L = &p.mu, &p.mu
+	return p
+}
+
+// hold counts bytes against the connection and the node. If it may refuse, it
+// does so when the node has no memory left.
+func (p *pipeline) hold(bytes int, mayRefuse bool) bool {
+	if mayRefuse && !p.account.Fits(bytes) {
+		return false
+	}
+	p.account.Hold(bytes)
+	p.held += bytes
+	return true
+}
+
+func (p *pipeline) reserve(bytes int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.hold(bytes, true)
+}
+
+func (p *pipeline) release(bytes int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.hold(-bytes, false)
+	p.room.Signal()
+}
+
+// awaitRoom waits until another command may be read, or returns false if none may.
+func (p *pipeline) awaitRoom() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for !p.closed && (p.full() || p.account.Throttled()) {
+		p.mu.Unlock()
+		p.pause()
+		p.account.Throttle()
+		p.mu.Lock()
+		for !p.closed && p.full() {
+			p.room.Wait()
+		}
+		p.reading, p.now = true, clock.Now()
+	}
+	return !p.closed
+}
+
+func (p *pipeline) full() bool {
+	return p.requests >= maxPipelineRequests || len(p.scans) >= maxPipelineScans ||
+		p.held+p.forecast >= maxPipelineBytes || p.account.Backlogged(0)
+}
+
+// close stops the reader.
+func (p *pipeline) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.closed = true
+	p.room.Signal()
+}
+
+// abandon is for when the client is gone. Nothing more is sent for it, lest that
+// overtake what it sends on its next connection.
+func (p *pipeline) abandon() {
+	p.close()
+	p.mu.Lock()
+	for _, c := range p.scans {
+		if !c.started {
+			c.fail(tryAgain, "the connection broke")
+		}
+	}
+	lanes := p.keys.abandon()
+	p.mu.Unlock()
+	for _, lane := range lanes {
+		lane.Abandon()
+	}
+}
+
+// endInput lets the writer stop once every command has been answered.
+func (p *pipeline) endInput() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.inputEnded = true
+	p.ready.Signal()
+}
+
+// submit queues a command, and starts it unless it is a scan that has to wait.
+func (p *pipeline) submit(c *command) {
+	c.pipe, c.deadline = p, p.now.Add(p.server.budget)
+	p.mu.Lock()
+	if c.shape != literal {
+		p.doubts.check(c)
+		p.keys.check(c)
+	}
+	runs := c.shape != literal && c.failed == ""
+	if runs {
+		p.order(c)
+		p.predict(c)
+	}
+	if p.last == nil {
+		p.first = c
+	} else {
+		p.last.next = c
+	}
+	p.last = c
+	p.requests += max(len(c.parts), 1)
+	if !runs {
+		c.finished = true
+		p.collect()
+	}
+	starts := c.started
+	p.mu.Unlock()
+	switch {
+	case !starts:
+	case c.scan != nil:
+		p.startPage(c, c.scan.start)
+	default:
+		p.push(c)
+	}
+}
+
+// order places c behind the earlier commands with which it shares a key.
+func (p *pipeline) order(c *command) {
+	follow := func(earlier *command) {
+		earlier.followers = append(earlier.followers, c)
+		c.waitsFor++
+	}
+	if c.scan != nil {
+		for earlier := p.first; earlier != nil; earlier = earlier.next {
+			if !earlier.finished && earlier.touches(c.scan) {
+				follow(earlier)
+			}
+		}
+		p.scans = append(p.scans, c)
+		c.started, c.pending = c.waitsFor == 0, 1
+		return
+	}
+	for _, earlier := range p.scans {
+		if c.touches(earlier.scan) {
+			follow(earlier)
+		}
+	}
+	c.started, c.pending = true, len(c.parts)
+	for i := range c.parts {
+		part := &c.parts[i]
+		p.keys.enter(part)
+		part.Arrival, part.Deadline, part.Timeout = p.arrival, c.deadline, p.server.budget
+		if c.waitsFor > 0 {
+			part.Held.Store(true)
+		}
+	}
+}
+
+// predict sets aside room in the pipeline for a read's reply, so that a client
+// which asks for many large values is slowed down instead of refused.
+func (p *pipeline) predict(c *command) {
+	if !c.op.Writes() {
+		c.forecast = p.valueSize * max(len(c.parts), 1)
+		p.forecast += c.forecast
+		p.account.Expect(c.forecast)
+	}
+}
+
+// finish marks c finished. It appends the commands that waited only for it, or for others
+// that fail with it, and that the caller must start once it has unlocked.
+func (p *pipeline) finish(c *command, due []*command) []*command {
+	c.finished = true
+	p.forecast -= c.forecast
+	p.account.Expect(-c.forecast)
+	if c.failed == tryAgain && c.forecast > quota.AllowanceBytes {
+		// It may have run out of time behind other large reads, and the next would too.
+		p.account.Dropped(c.forecast)
+	}
+	for i := range c.parts {
+		p.keys.leave(&c.parts[i])
+	}
+	if c.scan != nil {
+		p.scans = slices.DeleteFunc(p.scans, func(other *command) bool { return other == c })
+	}
+	if c.inDoubt() {
+		p.doubts.add(c)
+	}
+	for _, later := range c.followers {
+		later.waitsFor--
+		if later.scan != nil {
+			later.waitedFor(c, p.server.budget)
+		} else if c.failed == tryAgain {
+			later.behindFailure = true
+		}
+		switch {
+		case later.waitsFor > 0, later.finished:
+		case later.scan != nil && later.failed != "":
+			due = p.finish(later, due)
+		default:
+			later.started, due = true, append(due, later)
+		}
+	}
+	c.followers = nil
+	return due
+}
+
+// waitedFor sets the deadline of a scan that has waited for an earlier command. Waiting behind
+// commands that succeed costs no time, or a long pipeline would fail on a healthy cluster.
+func (c *command) waitedFor(earlier *command, budget time.Duration) {
+	now := clock.Now()
+	if earlier.failed != tryAgain {
+		c.deadline = now.Add(budget)
+	} else {
+		c.deadline = max(c.deadline, earlier.deadline)
+	}
+	if c.waitsFor == 0 && c.deadline.Sub(now) < budget/10 {
+		c.fail(tryAgain, "time ran out behind an earlier command on the same key")
+	}
+}
+
+// collect turns the finished commands at the head of the queue into replies.
+func (p *pipeline) collect() {
+	if p.first == nil || !p.first.finished {
+		return
+	}
+	for c := p.first; c != nil && c.finished; c = p.first {
+		before := p.replies.len()
+		p.replies.addReply(c)
+		p.hold(p.replies.len()-before-c.held, false)
+		p.requests -= max(len(c.parts), 1)
+		if c.inDoubt() {
+			p.doubts.answered(c)
+		}
+		if p.first, c.next = c.next, nil; p.first == nil {
+			p.last = nil
+		}
+	}
+	p.announce()
+	p.room.Signal()
+}

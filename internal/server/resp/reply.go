@@ -1,0 +1,159 @@
+package resp
+
+import (
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+const (
+	okReply  = "+OK\r\n"
+	nilReply = "$-1\r\n"
+)
+
+// appendError appends an error reply. The text may quote the client, so line
+// ends are taken out: one would pass for the start of the next reply.
+func appendError(b []byte, text string) []byte {
+	b = append(b, '-')
+	for _, c := range []byte(text) {
+		if c == '\r' || c == '\n' {
+			c = ' '
+		}
+		b = append(b, c)
+	}
+	return append(b, "\r\n"...)
+}
+
+func appendNumber(b []byte, kind byte, n int64) []byte {
+	return append(strconv.AppendInt(append(b, kind), n, 10), "\r\n"...)
+}
+
+func appendInt(b []byte, n int64) []byte { return appendNumber(b, ':', n) }
+func appendArray(b []byte, n int) []byte { return appendNumber(b, '*', int64(n)) }
+
+func appendBulk[T string | []byte](b []byte, data T) []byte {
+	return append(append(appendNumber(b, '$', int64(len(data))), data...), "\r\n"...)
+}
+
+func appendStrings(b []byte, items ...string) []byte {
+	b = appendArray(b, len(items))
+	for _, item := range items {
+		b = appendBulk(b, item)
+	}
+	return b
+}
+
+// A shape is how a command's outcome is put to the client.
+type shape uint8
+
+const (
+	literal    shape = iota // The reply was known without asking the cluster.
+	oneValue                // GET
+	manyValues              // MGET
+	okOrNil                 // SET, MSET
+	okCount                 // DEL, EXISTS, SETNX
+	newNumber               // INCR and the like
+	pairList                // RANGE
+)
+
+// A backlog is replies that have yet to be written. Long values and pages stay where
+// they are: to copy them would hold up the goroutine that brings others' answers.
+type backlog struct {
+	pieces [][]byte // These come first.
+	tail   []byte
+	sealed int // Bytes in pieces.
+
+	pooled *[]byte // Where tail came from.
+}
+
+// tails are buffers for replies. Connections share them, so that an idle one holds none.
+var tails = sync.Pool{New: func() any { return new([]byte) }}
+
+// recycle is for a backlog that has all been written.
+func (b *backlog) recycle() {
+	if b.pooled != nil && cap(b.tail) <= maxOfferBytes {
+		*b.pooled = b.tail[:0]
+		tails.Put(b.pooled)
+	}
+}
+
+// leastPieceBytes is long enough that a piece keeps little else alive, when it is
+// part of a frame of answers.
+const leastPieceBytes = 128 << 10
+
+func (b *backlog) len() int { return b.sealed + len(b.tail) }
+
+// add may keep data.
+func (b *backlog) add(data []byte) {
+	if len(data) < leastPieceBytes {
+		b.tail = append(b.tail, data...)
+		return
+	}
+	b.pieces, b.sealed, b.tail = append(b.pieces, b.tail, data), b.len()+len(data), nil
+}
+
+// putBack puts data ahead of the rest, and keeps it.
+func (b *backlog) putBack(data []byte) {
+	b.pieces, b.sealed = slices.Insert(b.pieces, 0, data), b.sealed+len(data)
+}
+
+// addReply adds the reply to a command that has finished.
+func (b *backlog) addReply(c *command) {
+	if b.pooled == nil {
+		b.pooled = tails.Get().(*[]byte)
+		b.tail = *b.pooled
+	}
+	switch {
+	case c.inDoubt():
+		b.tail = appendError(b.tail, "UNKNOWN the command may have been applied: "+c.why)
+	case c.failed != "":
+		b.tail = appendError(b.tail, c.failed+" "+c.why)
+	case c.shape == oneValue:
+		b.addValue(&c.parts[0])
+	case c.shape == manyValues:
+		b.tail = appendArray(b.tail, len(c.parts))
+		for i := range c.parts {
+			b.addValue(&c.parts[i])
+		}
+	case c.shape == okOrNil && c.oks == 0:
+		b.tail = append(b.tail, nilReply...)
+	case c.shape == okOrNil:
+		b.tail = append(b.tail, okReply...)
+	case c.shape == okCount:
+		b.tail = appendInt(b.tail, int64(c.oks))
+	case c.shape == newNumber:
+		b.tail = appendInt(b.tail, c.number)
+	case c.shape == pairList:
+		b.tail = appendArray(b.tail, 2*c.scan.pairs)
+		for _, page := range c.scan.pages {
+			b.add(page)
+		}
+	default:
+		b.add(c.text)
+	}
+}
+
+func (b *backlog) addValue(p *part) {
+	if !p.ok {
+		b.tail = append(b.tail, nilReply...)
+		return
+	}
+	b.tail = appendNumber(b.tail, '$', int64(len(p.read)))
+	b.add(p.read)
+	b.tail = append(b.tail, "\r\n"...)
+}
+
+// encodePage returns a page of a scan as its reply will have it.
+func encodePage(pairs []wire.Pair) []byte {
+	size := 0
+	for _, pair := range pairs {
+		size += len(pair.Key) + len(pair.Value) + len("$4096\r\n\r\n$1048576\r\n\r\n")
+	}
+	b := make([]byte, 0, size)
+	for _, pair := range pairs {
+		b = appendBulk(appendBulk(b, pair.Key), pair.Value)
+	}
+	return b
+}

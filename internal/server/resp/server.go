@@ -1,0 +1,117 @@
+// Package resp is the Redis door: it serves RESP2, and carries out each command
+// through the router, wherever its keys are.
+//
+// Commands of one connection run concurrently. Those on one key go through a router.Lane,
+// and so take effect in the order sent. Replies go out in order. An error that
+// starts with UNKNOWN means that the command may have been applied, in whole or
+// in part; any other means that none of it was, or will be.
+package resp
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/quota"
+	"github.com/drover-kv/drover/internal/net/rawio"
+	"github.com/drover-kv/drover/internal/routing/router"
+)
+
+// A Backend carries out requests. *router.Router is one.
+type Backend interface {
+	Start(req wire.Request, timeout time.Duration, done func(wire.Response, error))
+	Push(cmd *router.Command, now clock.Time) (waiting <-chan struct{})
+}
+
+// Access is what a connection may do.
+type Access uint8
+
+const (
+	NoAccess Access = iota // Nothing but AUTH, HELLO and QUIT.
+	ReadOnly
+	ReadWrite
+)
+
+// An Authenticator decides what connections may do. It is called concurrently.
+type Authenticator interface {
+	// Connect returns what a new connection may do before any AUTH. The state
+	// is nil without TLS.
+	Connect(state *tls.ConnectionState) Access
+	// Login returns what a password grants: NoAccess if it is wrong. The user
+	// is "default" if the client named none. A connection that goes on sending
+	// commands asks again about once a second, so a password can be withdrawn.
+	Login(user, password string) Access
+}
+
+// Config says how to serve. Only Backend is required.
+type Config struct {
+	Backend Backend
+	Courier *Courier      // Saves wake-ups, if it brackets the answers of Backend.
+	TLS     *tls.Config   // If set, every connection must use it.
+	Auth    Authenticator // If nil, everyone may read and write.
+	Version string        // Drover's, for INFO.
+	Quota   *quota.Pool   // Bounds the connections, and the commands and replies that they hold.
+}
+
+// limits are the bounds that tests shrink.
+type limits struct {
+	budget time.Duration // For carrying out a command. Common clients give up at 3 s.
+	stall  time.Duration // For a client to log in, finish a command, or take a reply.
+	idle   time.Duration // Between commands.
+}
+
+type server struct {
+	Config
+	limits
+	conns, lastID atomic.Int64
+}
+
+// Serve serves l until ctx ends, and closes it. It then answers the commands
+// that it has read, closes every connection, and returns nil. It returns an
+// error only if l fails for good.
+func Serve(ctx context.Context, l net.Listener, cfg Config) error {
+	return newServer(cfg).serve(ctx, l)
+}
+
+func newServer(cfg Config) *server {
+	cfg.Quota = quota.OrDefault(cfg.Quota)
+	if cfg.Courier == nil {
+		cfg.Courier = new(Courier)
+	}
+	return &server{Config: cfg, limits: limits{
+		budget: 2500 * time.Millisecond, stall: 30 * time.Second, idle: time.Hour,
+	}}
+}
+
+func (s *server) serve(ctx context.Context, l net.Listener) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	defer l.Close()
+	context.AfterFunc(ctx, func() { l.Close() })
+	for {
+		socket, err := l.Accept()
+		switch {
+		case err == nil:
+			account := s.Quota.Admit(socket)
+			s.conns.Add(1)
+			running.Go(func() {
+				defer s.conns.Add(-1)
+				s.serveConn(ctx, rawio.Wrap(socket), account)
+			})
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			time.Sleep(50 * time.Millisecond) // Out of file descriptors, most likely.
+		}
+	}
+}

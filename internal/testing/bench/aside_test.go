@@ -1,0 +1,56 @@
+package bench
+
+import (
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/testing/bench/peak"
+	"github.com/drover-kv/drover/internal/testing/local/localtest"
+	"github.com/drover-kv/drover/internal/testing/workload"
+)
+
+func TestGrowThroughRedisWithTheMix(t *testing.T) {
+	t.Parallel()
+	report, err := Run(t.Context(), Spec{
+		Run: "grow", Seed: 1, Nodes: 3, NodesEnd: 4, Ranges: 6, Bytes: 2 * mb, Door: DoorRedis, Mix: true,
+		Rates:  workload.Rates{Writes: 200, Hot: 20, Reads: 200},
+		Timing: Timing{Patience: 2 * time.Minute},
+		Dir:    t.TempDir(), Binary: localtest.Binary(t), NodeFlags: []string{"--memory", "256MiB"},
+	}, func(Frame) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.Err() != nil || !report.Even || report.SharedOps == 0 || len(report.Mix) != 4 || report.Mix[0].During.WriteP99Ms == 0 {
+		t.Errorf("got %+v", report)
+	}
+}
+
+func TestHotkeyOnRealNodes(t *testing.T) {
+	t.Parallel()
+	report, err := Run(t.Context(), Spec{
+		Run: "hotkey", Seed: 1, Nodes: 3, NodesEnd: 3, Ranges: 6, Bytes: 2 * mb, Door: DoorRedis,
+		Rates: workload.Rates{Writes: 60, Hot: 20, Reads: 100}, Counter: workload.Rates{Writes: 100, Reads: 400},
+		Before: 2 * time.Second, Timing: Timing{Patience: 2 * time.Minute},
+		Dir: t.TempDir(), Binary: localtest.Binary(t), NodeFlags: []string{"--memory", "256MiB"},
+	}, func(Frame) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.Err() != nil || report.During.WriteP99Ms == 0 || len(report.Mix) != 2 || report.Mix[0].During.WritesPerS == 0 {
+		t.Errorf("got %+v", report)
+	}
+}
+
+func TestPeakOnRealNodes(t *testing.T) {
+	t.Parallel()
+	report, err := Peak(t.Context(), PeakSpec{
+		Spec: Spec{Ranges: 6, Dir: t.TempDir(), Binary: localtest.Binary(t), NodeFlags: []string{"--memory", "256MiB"}},
+		Plan: peak.Plan{Seed: 1, Keys: 200, Connections: 3, Callers: []int{8}, Measure: time.Second},
+	}, func(Frame) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.Err() != nil || report.Ranges < 6 || report.WritesPerS == 0 || report.Drover.Reads.Best().ServerMicros == 0 {
+		t.Errorf("got %+v", report)
+	}
+}

@@ -1,0 +1,188 @@
+package bench
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
+)
+
+// This file decides whether a cluster is even. It shares nothing with the
+// planner, and takes none of its sums: it counts from the list of ranges.
+
+// A holding is what one node holds.
+type holding struct {
+	api.Node
+	replicas, leaders, bytes float64
+	requests                 float64 // A second, on the ranges that it leads.
+	share                    float64 // Of replicas.
+}
+
+// excuses says which nodes whyUneven would not hold to their shares, and why.
+func excuses(nodes []api.Node) (texts []string) {
+	for _, n := range nodes {
+		switch {
+		case n.State != api.Live:
+		case n.Slow:
+			texts = append(texts, fmt.Sprintf("%v is slow, and is left out", n.ID))
+		case n.Full:
+			texts = append(texts, fmt.Sprintf("%v is nearly full, and is left out", n.ID))
+		}
+	}
+	return texts
+}
+
+// whyUneven returns the first reason that the cluster is not even, or nothing.
+// With excuseWeak, slow and nearly full nodes may hold any amount.
+func whyUneven(nodes []api.Node, list []api.Range, excuseWeak bool) string {
+	held := map[ranges.NodeID]*holding{}
+	for _, n := range nodes {
+		held[n.ID] = &holding{Node: n}
+	}
+	largest, reason := count(list, held)
+	if reason != "" {
+		return reason
+	}
+	var counted []*holding
+	for _, n := range nodes {
+		switch h := held[n.ID]; {
+		case n.State != api.Live && h.replicas > 0:
+			return fmt.Sprintf("%v is %s, and has %.0f replicas", n.ID, n.State, h.replicas)
+		case n.Garbage > 0 && (n.State == api.Live || n.State == api.Draining):
+			return fmt.Sprintf("%v has not deleted %d removed replicas", n.ID, n.Garbage)
+		case n.State == api.Live && !(excuseWeak && (n.Slow || n.Full)):
+			counted = append(counted, h)
+		}
+	}
+	divide(counted, float64(len(list)), zoneLimit(nodes, mostInOneZone(list, held)))
+	return whyUnfair(counted, largest)
+}
+
+// count adds the ranges to their nodes' holdings, unless one is not at rest.
+func count(list []api.Range, held map[ranges.NodeID]*holding) (largest float64, reason string) {
+	if len(list) == 0 || list[0].Start != "" || list[len(list)-1].End != "" {
+		return 0, "the list of ranges does not cover all keys"
+	}
+	for i, r := range list {
+		if i > 0 && r.Start != list[i-1].End {
+			return 0, fmt.Sprintf("%v does not start where %v ends", r.ID, list[i-1].ID)
+		}
+		if len(r.Replicas) != ranges.Copies || held[r.Leader] == nil {
+			return 0, fmt.Sprintf("%v has %d replicas, and leader %v", r.ID, len(r.Replicas), r.Leader)
+		}
+		for _, replica := range r.Replicas {
+			if replica.Role != "voter" || held[replica.Node] == nil {
+				return 0, fmt.Sprintf("%v has a %s on %v", r.ID, replica.Role, replica.Node)
+			}
+			held[replica.Node].replicas++
+			held[replica.Node].bytes += float64(r.Bytes)
+		}
+		leader := held[r.Leader]
+		leader.leaders++
+		leader.requests += r.WritesPerS + r.ReadsPerS
+		largest = max(largest, float64(r.Bytes))
+	}
+	return largest, ""
+}
+
+// mostInOneZone returns the most replicas that any range has in one zone.
+func mostInOneZone(list []api.Range, held map[ranges.NodeID]*holding) (most int) {
+	for _, r := range list {
+		for _, replica := range r.Replicas {
+			together := 0
+			for _, other := range r.Replicas {
+				if held[other.Node].Zone == held[replica.Node].Zone {
+					together++
+				}
+			}
+			most = max(most, together)
+		}
+	}
+	return most
+}
+
+// zoneLimit returns how many of a range's replicas one zone may hold, by the rule in
+// docs/operating.md: the lowest limit that all ranges meet already, or that the smaller
+// zones can bear. Under a limit, the nodes outside the largest zones must hold a replica
+// of every range. That may cost them twice an equal share for a limit of one, and no
+// more than an equal share for a limit of two.
+func zoneLimit(nodes []api.Node, met int) int {
+	byZone, live := map[string]int{}, 0
+	for _, n := range nodes {
+		if n.State == api.Live {
+			byZone[n.Zone]++
+			live++
+		}
+	}
+	sizes := slices.SortedFunc(maps.Values(byZone), func(a, b int) int { return b - a })
+	switch {
+	case len(sizes) >= 3 && (met == 1 || 2*ranges.Copies*(live-sizes[0]-sizes[1]) >= live):
+		return 1
+	case len(sizes) >= 2 && (met <= 2 || ranges.Copies*(live-sizes[0]) >= live):
+		return 2
+	}
+	return ranges.Copies
+}
+
+// divide shares out the replicas that nodes hold: equally, except that no zone takes
+// more than limit of a range's replicas. Large zones fill up first.
+func divide(nodes []*holding, rangeCount float64, limit int) {
+	var zones [][]*holding
+	var left float64
+	for _, h := range nodes {
+		i := slices.IndexFunc(zones, func(z []*holding) bool { return z[0].Zone == h.Zone })
+		if i < 0 {
+			i, zones = len(zones), append(zones, nil)
+		}
+		zones[i] = append(zones[i], h)
+		left += h.replicas
+	}
+	slices.SortFunc(zones, func(a, b []*holding) int { return len(b) - len(a) })
+	room, open := rangeCount*float64(limit), len(nodes)
+	for _, zone := range zones {
+		share := min(left/float64(open), room/float64(len(zone)))
+		for _, h := range zone {
+			h.share = share
+		}
+		left, open = left-share*float64(len(zone)), open-len(zone)
+	}
+}
+
+func whyUnfair(nodes []*holding, largestRange float64) string {
+	var mean holding
+	for _, h := range nodes {
+		n := float64(len(nodes))
+		mean.replicas += h.replicas / n
+		mean.bytes += h.bytes / n
+		mean.leaders += h.leaders / n
+		mean.requests += h.requests / n
+	}
+
+	// Leaders may be uneven by as much as evens out requests. A node that is busier
+	// than the mean may shed some, and one that is less busy may take those, but no more.
+	var shed float64
+	for _, h := range nodes {
+		if h.requests > mean.requests {
+			shed += max(mean.leaders-h.leaders, 0)
+		}
+	}
+	off := func(has, share, oneRange float64) bool {
+		return math.Abs(has-share) > max(0.05*share, oneRange)+1e-6
+	}
+	for _, h := range nodes {
+		leaders := h.leaders - mean.leaders
+		forLoad := leaders*(h.requests-mean.requests) < 0 && leaders <= shed+1e-6
+		switch bytes := mean.bytes * h.share / mean.replicas; {
+		case off(h.replicas, h.share, 1):
+			return fmt.Sprintf("%v has %.0f replicas for a share of %.0f", h.ID, h.replicas, h.share)
+		case off(h.bytes, bytes, largestRange):
+			return fmt.Sprintf("%v has %.0f MB for a share of %.0f", h.ID, h.bytes/1e6, bytes/1e6)
+		case off(h.leaders, mean.leaders, 1) && !forLoad:
+			return fmt.Sprintf("%v has %.0f leaders for a share of %.0f", h.ID, h.leaders, mean.leaders)
+		}
+	}
+	return ""
+}

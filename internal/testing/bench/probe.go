@@ -1,0 +1,151 @@
+package bench
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime/pprof"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/drover-kv/drover/internal/testing/local"
+)
+
+// The metrics that runs rely on.
+const (
+	metricCPU       = "process_cpu_seconds_total"
+	metricMemory    = "process_resident_memory_bytes"
+	metricBudget    = "drover_memory_budget_bytes"
+	metricElections = "drover_elections_total"
+	metricMessages  = "drover_messages_sent_total"
+	metricSnapshots = "drover_snapshots_sent_total"
+	metricLogBytes  = "drover_log_disk_bytes"
+)
+
+func fetch(ctx context.Context, n *local.Node, path string) ([]byte, error) {
+	resp, err := n.Get(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%v%s: %s", n, path, resp.Status)
+	}
+	return io.ReadAll(resp.Body)
+}
+
+// metric returns the sum of a metric's series on one node. A missing one is an
+// error: read as zero, it would look like a perfect result.
+func metric(ctx context.Context, n *local.Node, name string) (sum float64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, answerIn)
+	defer cancel()
+	page, err := fetch(ctx, n, "/metrics")
+	if err != nil {
+		return 0, err
+	}
+	err = fmt.Errorf("%v has no metric %s", n, name)
+	for lines := bufio.NewScanner(bytes.NewReader(page)); lines.Scan(); {
+		line := lines.Text()
+		if strings.HasPrefix(line, name+" ") || strings.HasPrefix(line, name+"{") {
+			var value float64
+			if value, err = strconv.ParseFloat(line[strings.LastIndexByte(line, ' ')+1:], 64); err != nil {
+				return 0, err
+			}
+			sum += value
+		}
+	}
+	return sum, err
+}
+
+// gauge returns a metric of each running node, by its process ID.
+func (r *rig) gauge(ctx context.Context, name string) (map[int]float64, error) {
+	values := map[int]float64{}
+	for _, n := range r.cluster.Nodes() {
+		if pid := n.PID(); pid != 0 {
+			value, err := metric(ctx, n, name)
+			if err != nil {
+				return nil, err
+			}
+			values[pid] = value
+		}
+	}
+	return values, nil
+}
+
+// counter starts counting, and returns a function that tells how much a metric
+// has grown, over all nodes then running.
+func (r *rig) counter(ctx context.Context, name string) func() (float64, error) {
+	start, err := r.gauge(ctx, name)
+	return func() (grown float64, _ error) {
+		if err != nil {
+			return 0, err
+		}
+		now, err := r.gauge(ctx, name)
+		for pid, value := range now {
+			grown += value - start[pid]
+		}
+		return grown, err
+	}
+}
+
+// peak samples a metric until ctx ends, and returns a function that then tells
+// the most that any node showed.
+func (r *rig) peak(ctx context.Context, name string) func() (float64, error) {
+	var most float64
+	done := make(chan error, 1)
+	go func() {
+		for {
+			values, err := r.gauge(context.WithoutCancel(ctx), name)
+			for _, value := range values {
+				most = max(most, value)
+			}
+			if err != nil || sleep(ctx, time.Second) != nil {
+				done <- err
+				return
+			}
+		}
+	}()
+	return func() (float64, error) { err := <-done; return most, err }
+}
+
+// profile saves CPU profiles of every node and of this process,
+// if the spec asks for them. A profile that fails leaves the reason in its place.
+func (r *rig) profile(ctx context.Context, stage string, after, longest time.Duration) {
+	if !r.spec.Profile {
+		return
+	}
+	length := max(time.Second, min(longest-time.Second, 15*time.Second))
+	save := func(name string, take func() ([]byte, error)) {
+		r.profiles.Go(func() {
+			if sleep(ctx, after) != nil {
+				return
+			}
+			path := filepath.Join(r.spec.Dir, name+"-"+stage+".pprof")
+			profile, err := take()
+			if err != nil {
+				path, profile = path+".failed", []byte(err.Error())
+			}
+			_ = os.WriteFile(path, profile, 0o644) // The run's figures stand without it.
+		})
+	}
+	for _, n := range r.cluster.Nodes() {
+		save(n.String(), func() ([]byte, error) {
+			return fetch(ctx, n, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", length.Seconds()))
+		})
+	}
+	save("bench", func() ([]byte, error) {
+		var profile bytes.Buffer
+		if err := pprof.StartCPUProfile(&profile); err != nil {
+			return nil, err
+		}
+		err := sleep(ctx, length)
+		pprof.StopCPUProfile()
+		return profile.Bytes(), err
+	})
+}

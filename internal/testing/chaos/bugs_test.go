@@ -1,0 +1,126 @@
+package chaos
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+var tryBugs = flag.Bool("bugs", false, "run TestDeliberateBugs, which takes minutes")
+
+// A bug replaces one piece of one file, under internal/.
+type bug struct {
+	name, file, right, wrong string
+	faults                   string
+	breaks                   []Promise // Any of them.
+}
+
+var bugs = []bug{
+	{
+		"acknowledge-before-sync", "kv/replica/ready.go", "m.until = r.disk.needed", "m.until = 0",
+		"kill-all", []Promise{Durable},
+	},
+	{
+		"forget-the-retry-record", "kv/machine/session.go", "case w.ID.Seq <= last.seq:", "case w.ID.Seq < last.seq:",
+		"kill,partition", []Promise{Durable},
+	},
+	{
+		"renumber-a-resent-pipeline", "routing/chain/chain.go", "moving := to != ch.home\n	if moving && ch.Pinned() {",
+		"moving := to != ch.home || ch.links > 1\n	if false {",
+		"pause,partition,one-way", []Promise{Durable},
+	},
+	{
+		"follower-serves-reads", "kv/replica/read.go", "l := r.leaseFor(key, now)",
+		`if r.lease.Load() == nil && r.state.Desc.Span.Contains(key) {
+				if v, ok, err := r.node.Engine.Get(r.state.Home.Space, key, buf); ok && err == nil {
+					return v, Found
+				}
+			}
+			l := r.leaseFor(key, now)`,
+		"partition", []Promise{Linearizable},
+	},
+	{
+		"trust-an-old-disk", "disk/identity/history.go", "Explain(s Sighting) error {", "Explain(s Sighting) error {\n	s = Sighting{}",
+		"old-disk", []Promise{Survives, Heals, Durable},
+	},
+	{
+		"blame-a-sound-disk", "disk/identity/history.go", "h[i].End < s.Synced", "h[i].End < s.Synced+1<<20",
+		"kill", []Promise{Survives},
+	},
+	{
+		"lead-on-without-a-majority", "kv/replica/leader.go", "if r.ignored() || r.due(l.cutOffAt.Add(quorumGrace)) {", "if false {",
+		"one-way,partition,kill-majority", []Promise{Available, Refuses},
+	},
+	{
+		"refuse-as-unknown", "kv/replica/election.go", "r.refuseCalls(wire.Unavailable)", "r.refuseCalls(wire.Unknown)",
+		"kill-majority", []Promise{Refuses},
+	},
+	{
+		"reuse-a-replica-id", "base/ranges/move.go", "case RemoveSource, Abandon:",
+		"case RemoveSource, Abandon:\n	if step == Abandon {\n	n.NextReplica--\n	}",
+		"kill", []Promise{Fenced},
+	},
+	{
+		"outlive-a-dead-leader", "kv/liveness/liveness.go", "if now >= p.givenUntil {", "if false {",
+		"kill", []Promise{Available},
+	},
+}
+
+// TestDeliberateBugs shows that a run can fail. It builds the program with each
+// bug laid over the source, which stays as it is.
+//
+//	go test ./internal/testing/chaos -run DeliberateBugs -v -timeout 0 -parallel 3 -bugs
+func TestDeliberateBugs(t *testing.T) {
+	if !*tryBugs {
+		t.Skip("needs -bugs")
+	}
+	for _, b := range bugs {
+		t.Run(b.name, func(t *testing.T) {
+			t.Parallel()
+			result, err := Run(t.Context(), Options{
+				Seed: 1, For: 2 * time.Minute, Faults: strings.Split(b.faults, ","), Binary: b.build(t), Dir: t.TempDir(),
+			})
+			check(t, err)
+			i := slices.IndexFunc(result.Violations, func(v Violation) bool {
+				return slices.Contains(b.breaks, v.Promise) && !strings.Contains(v.Detail, "UNDECIDED") // That catches nothing.
+			})
+			if i < 0 {
+				t.Fatalf("survived:\n%v", result)
+			}
+			t.Logf("%s: %v", result.Violations[i].Promise, result.Violations[i])
+		})
+	}
+}
+
+func (b bug) build(t *testing.T) (binary string) {
+	original, err := filepath.Abs(filepath.Join("../..", b.file))
+	check(t, err)
+	source, err := os.ReadFile(original)
+	check(t, err)
+	if n := strings.Count(string(source), b.right); n != 1 {
+		t.Fatalf("%s has %q %d times", b.file, b.right, n)
+	}
+	dir := t.TempDir()
+	wrong, overlay, binary := filepath.Join(dir, "wrong.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "drover")
+	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{original: wrong}})
+	check(t, err)
+	check(t, os.WriteFile(overlay, replace, 0o600))
+	check(t, os.WriteFile(wrong, []byte(strings.Replace(string(source), b.right, b.wrong, 1)), 0o600))
+	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, "../../../cmd/drover").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	return binary
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,202 @@
+package chaos
+
+import (
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/testing/history"
+	"github.com/drover-kv/drover/internal/testing/tether"
+)
+
+const second = time.Second
+
+// expect wants no violation for an empty text, and otherwise one that has it.
+func expect(t *testing.T, name string, found []Violation, text string) {
+	t.Helper()
+	if (text == "") != (len(found) == 0) || (text != "" && !strings.Contains(found[0].Detail, text)) {
+		t.Errorf("%s: got %v, want %q", name, found, text)
+	}
+}
+
+// onThree is a trace of one range on nodes 1 to 3.
+func onThree() *trace {
+	t := newTrace(&journal{began: time.Now(), out: io.Discard})
+	t.observe(0, ranges.Founding(ranges.FirstRange, 1, 2, 3), tether.Report{Replica: 1, Term: 1, Elected: true})
+	return t
+}
+
+func generation(g ranges.Generation, replicas ...ranges.Replica) *ranges.Descriptor {
+	return &ranges.Descriptor{ID: ranges.FirstRange, Generation: g, NextReplica: 5, Replicas: replicas}
+}
+
+func voter(id int) ranges.Replica {
+	return ranges.Replica{ID: ranges.ReplicaID(id), Node: ranges.NodeID(id)}
+}
+
+// struck returns the scenes of a sound cluster that a fault strikes at 10 s.
+func struck(fault func(*scene)) []scene {
+	var s scene
+	for i := range s.nodes {
+		s.nodes[i] = condition{id: ranges.NodeID(i + 1), member: true, running: true, started: true}
+	}
+	after := s
+	after.from = 10 * second
+	fault(&after)
+	return []scene{s, after}
+}
+
+func down(at ...slot) func(*scene) {
+	return func(s *scene) {
+		for _, i := range at {
+			s.nodes[i].running, s.nodes[i].started = false, false
+		}
+	}
+}
+
+func TestStatusIsHeldAgainstLongSilences(t *testing.T) {
+	const s = time.Second
+	silent := []attempt{
+		{0, 1 * s, history.Answered, nil},
+		{1 * s, 5 * s, history.NotApplied, nil}, {5 * s, 13 * s, history.Unknown, nil},
+		{13 * s, 14 * s, history.Answered, nil},
+	}
+	for name, c := range map[string]struct {
+		door       slot
+		said       period
+		violations int
+	}{
+		"healthy ten seconds into it":      {noSlot, period{11 * s, 12 * s}, 1},
+		"asked before it had lasted":       {noSlot, period{10 * s, 12 * s}, 0},
+		"answered after it may have ended": {noSlot, period{12 * s, 14 * s}, 0},
+		"only a Redis port was silent":     {0, period{11 * s, 12 * s}, 0},
+	} {
+		if found, _ := checkStatus([]*probe{{door: c.door, attempts: silent}}, []period{c.said}); len(found) != c.violations {
+			t.Errorf("%s: found %v", name, found)
+		}
+	}
+}
+
+func TestSilenceIsJudgedByTheMajoritiesWithinReach(t *testing.T) {
+	joint := generation(2, ranges.Replica{ID: 1, Node: 1, Role: ranges.Outgoing}, voter(2), voter(3),
+		ranges.Replica{ID: 4, Node: 4, Role: ranges.Incoming})
+	for name, c := range map[string]struct {
+		fault   func(*scene)
+		door    slot
+		desc    *ranges.Descriptor
+		silence time.Duration
+		want    string
+	}{
+		"a quick failover":     {down(0), noSlot, nil, 4 * second, ""},
+		"a slow failover":      {down(0), noSlot, nil, 6 * second, "no answer"},
+		"no majority":          {down(0, 1), noSlot, nil, 20 * second, ""},
+		"no new majority":      {down(2, 3), noSlot, joint, 20 * second, ""},
+		"both majorities":      {down(0, 3), noSlot, joint, 6 * second, "no answer"},
+		"a slow disk":          {func(s *scene) { s.nodes[0].slow, s.nodes[1].slow = true, true }, noSlot, nil, 6 * second, "no answer"},
+		"one link is cut":      {func(s *scene) { s.cut[0][1] = true }, noSlot, nil, 6 * second, "no answer"},
+		"the last link is cut": {func(s *scene) { down(2)(s); s.cut[0][1] = true }, noSlot, nil, 6 * second, ""},
+		"the door is cut off":  {func(s *scene) { s.nodes[5].cutOff = true }, 5, nil, 6 * second, ""},
+		"the door is half cut": {func(s *scene) { s.cut[5][0] = true }, 5, nil, 6 * second, "no answer"},
+	} {
+		a := availability{scenes: struck(c.fault), trace: onThree(), within: 5 * second}
+		if c.desc != nil {
+			a.trace.observe(second, c.desc, tether.Report{})
+		}
+		expect(t, name, a.check(&probe{key: "k", door: c.door, attempts: []attempt{
+			{call: 10 * second, end: 11 * second, outcome: history.NotApplied},
+			{call: 11 * second, end: 10*second + c.silence, outcome: history.Answered},
+		}}), c.want)
+	}
+}
+
+func TestASlowProbeHasTheExcusesOfAFastOneAndNoMore(t *testing.T) {
+	for name, c := range map[string]struct {
+		changed, answered time.Duration
+		want              string
+	}{
+		"the fault may have hidden the change":      {10 * second, 9900 * time.Millisecond, ""},
+		"the change was old by the last answer":     {7 * second, 9900 * time.Millisecond, "no answer"},
+		"the change was old by the fault":           {5600 * time.Millisecond, 7100 * time.Millisecond, "no answer"},
+		"a fast probe was answered after the fault": {10 * second, 12500 * time.Millisecond, "no answer"},
+	} {
+		a := availability{scenes: struck(down(0, 1)), trace: onThree(), within: 5 * second}
+		a.trace.observe(c.changed, generation(2, voter(2), voter(3), voter(4)), tether.Report{})
+		expect(t, name, a.check(&probe{key: "k", door: noSlot, attempts: []attempt{
+			{call: c.answered, end: c.answered, outcome: history.Answered},
+			{call: 12800 * time.Millisecond, end: 20 * second, outcome: history.NotApplied},
+		}}), c.want)
+	}
+}
+
+func TestARangeWithoutAMajorityMustRefuse(t *testing.T) {
+	for name, c := range map[string]struct {
+		attempt
+		want string
+	}{
+		"refused":         {attempt{14 * second, 18 * second, history.NotApplied, nil}, ""},
+		"under the lease": {attempt{11 * second, 11 * second, history.Answered, nil}, ""},
+		"answered":        {attempt{14 * second, 14 * second, history.Answered, nil}, "was answered"},
+		"in doubt":        {attempt{14 * second, 15 * second, history.Unknown, nil}, "in doubt"},
+		"left hanging":    {attempt{14 * second, 22 * second, history.NotApplied, nil}, "kept waiting"},
+	} {
+		a := availability{scenes: struck(down(0, 1)), trace: onThree(), within: 5 * second}
+		expect(t, name, a.check(&probe{key: "k", door: noSlot, attempts: []attempt{c.attempt}}), c.want)
+	}
+}
+
+func TestRemovedReplicasAreWatched(t *testing.T) {
+	elect := func(replica ranges.ReplicaID, term ranges.Term) func(*trace) {
+		return func(t *trace) {
+			t.observe(20*second, ranges.Founding(ranges.FirstRange, 1, 2, 3), tether.Report{Replica: replica, Term: term, Elected: true})
+		}
+	}
+	report := func(d *ranges.Descriptor) func(*trace) {
+		return func(t *trace) { t.observe(20*second, d, tether.Report{Term: 9}) }
+	}
+	for name, c := range map[string]struct {
+		event func(*trace)
+		read  served
+		want  string
+	}{
+		"it won before its removal": {elect(1, 4), served{1, ranges.FirstRange, 9 * second, 11 * second}, ""},
+		"it wins afterwards":        {elect(1, 6), served{node: 2, id: ranges.FirstRange}, "won term 6"},
+		"two win one term":          {elect(2, 1), served{node: 2, id: ranges.FirstRange}, "both led"},
+		"it serves afterwards":      {elect(2, 6), served{1, ranges.FirstRange, 11 * second, 11 * second}, "answered a read"},
+		"its ID comes back":         {report(generation(6, voter(1), voter(2), voter(3))), served{node: 2, id: ranges.FirstRange}, "used again"},
+		"replicas disagree":         {report(generation(5, voter(2), voter(3))), served{node: 2, id: ranges.FirstRange}, "another replica had"},
+	} {
+		trace := onThree()
+		trace.observe(10*second, generation(5, voter(2), voter(3), voter(4)), tether.Report{Term: 5})
+		c.event(trace)
+		expect(t, name, append(trace.violations, trace.check([]served{c.read})...), c.want)
+	}
+}
+
+func TestWritesAreCounted(t *testing.T) {
+	add := func(outcome history.Outcome, sum int64) history.Op {
+		return history.Op{Kind: wire.Increment, Key: "c", Outcome: outcome, Number: sum}
+	}
+	put := func(outcome history.Outcome) history.Op {
+		return history.Op{Kind: wire.Put, Key: receipt(1, 1), Value: "v", Outcome: outcome}
+	}
+	one := add(history.Answered, 1)
+	for name, c := range map[string]struct {
+		ops   []history.Op
+		final history.Pair
+		want  string
+	}{
+		"unknown, and applied":     {[]history.Op{one, add(history.Unknown, 0)}, history.Pair{Key: "c", Value: "2"}, ""},
+		"unknown, and not applied": {[]history.Op{one, add(history.Unknown, 0), put(history.Unknown)}, history.Pair{Key: "c", Value: "1"}, ""},
+		"lost on the way":          {[]history.Op{one, one}, history.Pair{Key: "c", Value: "2"}, "lost"},
+		"lost at the end":          {[]history.Op{one}, history.Pair{}, "lost"},
+		"twice":                    {[]history.Op{one, add(history.Answered, 3)}, history.Pair{Key: "c", Value: "3"}, "twice"},
+		"despite a refusal":        {[]history.Op{one, add(history.NotApplied, 0)}, history.Pair{Key: "c", Value: "2"}, "refusal"},
+		"a receipt is gone":        {[]history.Op{put(history.Answered)}, history.Pair{}, "lost"},
+		"a refused receipt exists": {[]history.Op{put(history.NotApplied)}, history.Pair{Key: receipt(1, 1), Value: "v"}, "exists"},
+	} {
+		expect(t, name, checkDurable(c.ops, &history.Op{Pairs: []history.Pair{c.final}}), c.want)
+	}
+}

@@ -1,0 +1,69 @@
+package chaos
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/transport"
+	"github.com/drover-kv/drover/internal/testing/history"
+)
+
+const directInterval = 50 * time.Millisecond
+
+// readDirectly keeps asking one node for keys, whoever leads them. A real client
+// soon learns to avoid a deposed leader or a removed replica, and so would
+// rarely catch one answering.
+func (l *load) readDirectly(ctx context.Context, at slot) {
+	for sleep(ctx, directInterval) {
+		conn, err := transport.Dial(ctx, l.world.nodes[at].Listen, nil, transport.Identity{})
+		if err != nil {
+			continue
+		}
+		for err == nil && sleep(ctx, directInterval) {
+			err = l.readSome(conn)
+		}
+		conn.Close()
+	}
+}
+
+func (l *load) readSome(conn *transport.Conn) error {
+	all := l.world.trace.latest()
+	for range 8 {
+		key := []byte(register(rand.IntN(registers)))
+		for _, d := range all {
+			if d.ID == ranges.SystemRange || !d.Span.Contains(key) {
+				continue
+			}
+			req := &wire.Request{Op: wire.Get, Range: d.ID, Key: key}
+			read := &directRead{load: l, node: conn.Remote().Node, id: d.ID, op: history.Begin(maxPerKey, req, l.world.now())}
+			if err := conn.Send(req, clock.Now().Add(requestTimeout), read); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+type directRead struct {
+	load *load
+	node ranges.NodeID
+	id   ranges.RangeID
+	op   history.Op
+}
+
+func (d *directRead) Unanswered() {}
+
+func (d *directRead) Answered(resp wire.Response) {
+	if d.op.Finish(&resp, d.load.world.now()); d.op.Outcome != history.Answered {
+		return
+	}
+	d.op.Got = shorten(d.op.Got)
+	d.load.record.Add(d.op)
+	d.load.mu.Lock()
+	defer d.load.mu.Unlock()
+	d.load.served = append(d.load.served, served{d.node, d.id, d.op.Call, d.op.Return})
+}

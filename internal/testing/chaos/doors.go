@@ -1,0 +1,132 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/logging"
+	"github.com/redis/go-redis/v9/maintnotifications"
+
+	"github.com/drover-kv/drover/client"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/testing/history"
+)
+
+// A door carries out an operation with a client that users have too. It fills in
+// the answer, and otherwise returns the error.
+type door interface {
+	do(context.Context, *history.Op) error
+	// outcome says what a user may conclude from an error, and whether it is one
+	// that the door's documentation allows.
+	outcome(error) (_ history.Outcome, documented bool)
+}
+
+func code(ok bool) wire.Code {
+	if ok {
+		return wire.OK
+	}
+	return wire.No
+}
+
+type nativeDoor struct{ *client.Client }
+
+func (d nativeDoor) do(ctx context.Context, op *history.Op) (err error) {
+	key, value, ok := []byte(op.Key), []byte(expand(op.Value)), true
+	switch op.Kind {
+	case wire.Get:
+		value, ok, err = d.Get(ctx, key)
+		op.Got = shorten(string(value))
+	case wire.Put:
+		err = d.Put(ctx, key, value)
+	case wire.DeleteIfPresent:
+		ok, err = d.DeleteIfPresent(ctx, key)
+	case wire.PutIfAbsent:
+		ok, err = d.PutIfAbsent(ctx, key, value)
+	case wire.PutIfPresent:
+		ok, err = d.PutIfPresent(ctx, key, value)
+	case wire.CompareAndSet:
+		ok, err = d.CompareAndSet(ctx, key, []byte(expand(op.Expected)), value)
+	case wire.Increment:
+		op.Number, err = d.Increment(ctx, key, op.Delta)
+	case wire.Scan:
+		for p, err := range d.Scan(ctx, key, []byte(op.End), int(op.Limit)) {
+			if err != nil {
+				return err
+			}
+			op.Pairs = append(op.Pairs, history.Pair{Key: string(p.Key), Value: shorten(string(p.Value))})
+		}
+	}
+	op.Code = code(ok)
+	return err
+}
+
+func (nativeDoor) outcome(err error) (history.Outcome, bool) {
+	if errors.Is(err, client.ErrNotApplied) {
+		return history.NotApplied, true
+	}
+	return history.Unknown, errors.Is(err, client.ErrUnknown)
+}
+
+type redisDoor struct{ *redis.Client }
+
+func newRedisDoor(addr string) redisDoor {
+	logging.Disable() // It would report every dial of a node that is down.
+	return redisDoor{redis.NewClient(&redis.Options{
+		Addr: addr, PoolSize: 256, ReadTimeout: 3 * time.Second,
+		// The client's own retries would repeat a write of unknown outcome.
+		MaxRetries: -1, DialerRetries: 1,
+		// The client would turn these off by itself, but in version 9.24 it does that with a data race.
+		MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
+	})}
+}
+
+func (d redisDoor) do(ctx context.Context, op *history.Op) (err error) {
+	switch set := []any{"SET", op.Key, expand(op.Value)}; op.Kind {
+	case wire.Get:
+		op.Got, err = d.Get(ctx, op.Key).Result()
+		op.Got = shorten(op.Got)
+	case wire.Put:
+		err = d.Do(ctx, set...).Err()
+	case wire.PutIfAbsent:
+		err = d.Do(ctx, append(set, "NX")...).Err()
+	case wire.PutIfPresent:
+		err = d.Do(ctx, append(set, "XX")...).Err()
+	case wire.CompareAndSet:
+		err = d.Do(ctx, append(set, "IFEQ", expand(op.Expected))...).Err()
+	case wire.DeleteIfPresent:
+		var deleted int64
+		if deleted, err = d.Del(ctx, op.Key).Result(); err == nil && deleted == 0 {
+			err = redis.Nil
+		}
+	case wire.Increment:
+		op.Number, err = d.IncrBy(ctx, op.Key, op.Delta).Result()
+	case wire.Scan:
+		var flat []string
+		flat, err = d.Do(ctx, "RANGE", op.Key, op.End, "LIMIT", fmt.Sprint(op.Limit)).StringSlice()
+		for ; len(flat) >= 2; flat = flat[2:] {
+			op.Pairs = append(op.Pairs, history.Pair{Key: flat[0], Value: shorten(flat[1])})
+		}
+	}
+	if op.Code = code(err == nil); errors.Is(err, redis.Nil) {
+		return nil
+	}
+	return err
+}
+
+func (redisDoor) outcome(err error) (history.Outcome, bool) {
+	if reply, ok := errors.AsType[redis.Error](err); ok {
+		if strings.HasPrefix(reply.Error(), "TRYAGAIN ") {
+			return history.NotApplied, true
+		}
+		return history.Unknown, strings.HasPrefix(reply.Error(), "UNKNOWN ")
+	}
+	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" {
+		return history.NotApplied, true
+	}
+	return history.Unknown, true // The connection broke.
+}

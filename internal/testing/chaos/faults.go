@@ -1,0 +1,239 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/drover-kv/drover/internal/testing/tether"
+)
+
+const pauseTime = 30 * time.Second
+
+// A fault returns when it is over, except that a pause, a nearly full disk, a join
+// and a drain go on underneath the faults that follow.
+type fault struct {
+	name   string
+	inject func(*run, context.Context, *rand.Rand) error
+}
+
+var faults = []fault{
+	{"kill", (*run).killOne},
+	{"kill-majority", (*run).killMajority},
+	{"kill-all", (*run).killAll},
+	{"kill-planner", (*run).killPlanner},
+	{"pause", (*run).pause},
+	{"partition", (*run).partition},
+	{"one-way", (*run).oneWay},
+	{"partial", (*run).partial},
+	{"starve", (*run).starve},
+	{"slow-disk", (*run).slowDisk},
+	{"stalled-disk", (*run).stalledDisk},
+	{"nearly-full", (*run).nearlyFull},
+	{"failed-reads", (*run).failedReads},
+	{"rot", (*run).rot},
+	{"lost-appends", (*run).lostAppends},
+	{"all-appends-lost", (*run).allAppendsLost},
+	{"pin-limit", (*run).pinLimit},
+	{"wiped-disk", (*run).wipedDisk},
+	{"old-disk", (*run).oldDisk},
+	{"corrupt-disk", (*run).corruptDisk},
+	{"surge", (*run).surge},
+	{"join", (*run).join},
+	{"drain", (*run).drain},
+}
+
+// FaultNames lists what Options.Faults can name.
+func FaultNames() []string {
+	names := make([]string, len(faults))
+	for i, f := range faults {
+		names[i] = f.name
+	}
+	return names
+}
+
+func chooseFaults(names []string) (deck []fault, err error) {
+	if len(names) == 0 {
+		return slices.Clone(faults), nil
+	}
+	for _, name := range names {
+		i := slices.Index(FaultNames(), name)
+		if i < 0 {
+			return nil, fmt.Errorf("there is no fault %q; choose from %s", name, strings.Join(FaultNames(), ", "))
+		}
+		deck = append(deck, faults[i])
+	}
+	return deck, nil
+}
+
+// injectFaults deals from a shuffled deck, so that even a short run sees many
+// kinds. It stops at the first violation, which more faults would only bury.
+func (r *run) injectFaults(ctx context.Context, deck []fault) error {
+	shuffler := r.random(streamDeck)
+	for end := r.now() + r.opts.For; r.now() < end && !r.failed(); r.result.Faults++ {
+		n := r.result.Faults
+		if n%len(deck) == 0 {
+			shuffler.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
+		}
+		rng := r.random(streamFaults + n)
+		if err := r.pass(ctx, between(rng, time.Second, 3*time.Second)); err != nil {
+			return err
+		}
+		if err := r.advanceDrains(ctx); err != nil {
+			return err
+		}
+		if err := deck[n%len(deck)].inject(r, ctx, rng); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// spell draws how long a fault lasts: usually long enough for a silent range to
+// break its promise, and sometimes too short for anyone to have reacted.
+func spell(rng *rand.Rand) time.Duration {
+	if rng.IntN(4) == 0 {
+		return between(rng, 0, 2*time.Second)
+	}
+	return between(rng, 6*time.Second, 10*time.Second)
+}
+
+// pick draws up to n members that no lasting fault has hold of.
+func (r *run) pick(rng *rand.Rand, n int) (picked []slot) {
+	for _, i := range rng.Perm(slots) {
+		if c := r.scene().nodes[i]; c.running && c.id != 0 && !c.paused && !c.cutOff && !c.leaving && len(picked) < n {
+			picked = append(picked, slot(i))
+		}
+	}
+	return picked
+}
+
+func (r *run) members() []slot { return r.scene().where(func(c condition) bool { return c.member }) }
+
+// killFor kills nodes and starts them again. In half the cases their disks stop
+// a moment earlier, so that they lose the log writes that a power cut would.
+func (r *run) killFor(ctx context.Context, rng *rand.Rand, d time.Duration, at []slot) error {
+	if rng.IntN(2) == 0 {
+		r.note("cut the power to %v for %.1fs", r.names(at), d.Seconds())
+		r.setDisk(tether.Disk{Stalled: true}, at...)
+		sleep(ctx, 200*time.Millisecond)
+	} else {
+		r.note("kill %v for %.1fs", r.names(at), d.Seconds())
+	}
+	r.kill(at...)
+	r.setDisk(tether.Disk{}, at...)
+	if err := r.pass(ctx, d); err != nil {
+		return err
+	}
+	return r.start(ctx, at...)
+}
+
+func (r *run) killOne(ctx context.Context, rng *rand.Rand) error {
+	return r.killFor(ctx, rng, spell(rng), r.pick(rng, 1))
+}
+
+func (r *run) killMajority(ctx context.Context, rng *rand.Rand) error {
+	return r.killFor(ctx, rng, spell(rng), r.pick(rng, len(r.members())/2+1))
+}
+
+func (r *run) killAll(ctx context.Context, rng *rand.Rand) error {
+	return r.killFor(ctx, rng, between(rng, 0, 2*time.Second), r.members())
+}
+
+func (r *run) killPlanner(ctx context.Context, rng *rand.Rand) error {
+	d, at := spell(rng), r.pick(rng, 1)
+	if status, err := r.status(ctx); err == nil && status.Planner != 0 && r.scene().slotOf(status.Planner) != noSlot {
+		at = []slot{r.scene().slotOf(status.Planner)}
+		r.note("the planner is %v", status.Planner)
+	}
+	return r.killFor(ctx, rng, d, at)
+}
+
+// pause freezes a node for long enough to be replaced. It may then wake cut off
+// from its peers, so that clients reach it before the news does.
+func (r *run) pause(ctx context.Context, rng *rand.Rand) error {
+	at, cutOff := r.pick(rng, 1), rng.IntN(2) == 0
+	if len(at) == 0 || len(r.scene().where(func(c condition) bool { return c.paused })) > 0 {
+		return nil
+	}
+	r.note("pause %v for %v; wakes cut off: %v", r.names(at), pauseTime, cutOff)
+	i := at[0]
+	r.wakeAt[i], r.joinAt[i] = r.now()+pauseTime, r.now()+pauseTime+2*time.Second
+	r.set(func(c *condition) { c.paused, c.cutOff = true, cutOff }, i)
+	r.nodes[i].Pause()
+	return r.pass(ctx, 6*time.Second)
+}
+
+// cutFor cuts the links that match, for a spell.
+func (r *run) cutFor(ctx context.Context, rng *rand.Rand, what string, cut func(from, to slot) bool) error {
+	d, lossy := spell(rng), rng.IntN(2) == 0
+	r.note("%s for %.1fs; connections break: %v", what, d.Seconds(), lossy)
+	r.change(func(s *scene) {
+		s.lossy = lossy
+		for from := range slot(slots) {
+			for to := range slot(slots) {
+				s.cut[from][to] = cut(from, to)
+			}
+		}
+	})
+	defer r.change(func(s *scene) { s.cut = [slots][slots]bool{} })
+	return r.pass(ctx, d)
+}
+
+func (r *run) partition(ctx context.Context, rng *rand.Rand) error {
+	side := r.pick(rng, 1+rng.IntN(3))
+	return r.cutFor(ctx, rng, fmt.Sprintf("partition %v from the rest", r.names(side)), func(from, to slot) bool {
+		return slices.Contains(side, from) != slices.Contains(side, to)
+	})
+}
+
+func (r *run) oneWay(ctx context.Context, rng *rand.Rand) error {
+	at := r.pick(rng, 1)
+	if rng.IntN(2) == 0 {
+		return r.cutFor(ctx, rng, fmt.Sprintf("%v hears nobody", r.names(at)), func(_, to slot) bool { return slices.Contains(at, to) })
+	}
+	return r.cutFor(ctx, rng, fmt.Sprintf("nobody hears %v", r.names(at)), func(from, _ slot) bool { return slices.Contains(at, from) })
+}
+
+// partial parts one node from a few, while the others still reach them all.
+func (r *run) partial(ctx context.Context, rng *rand.Rand) error {
+	at := r.pick(rng, 2+rng.IntN(3))
+	if len(at) < 2 {
+		return nil
+	}
+	return r.cutFor(ctx, rng, fmt.Sprintf("part %v from %v", r.names(at[:1]), r.names(at[1:])), func(from, to slot) bool {
+		return (from == at[0] && slices.Contains(at, to)) || (to == at[0] && slices.Contains(at, from))
+	})
+}
+
+// starve stops one or two nodes for much of every 20 ms. That excuses no range from answering.
+func (r *run) starve(ctx context.Context, rng *rand.Rand) error {
+	at, d, percent := r.pick(rng, 1+rng.IntN(2)), spell(rng), []int{25, 50, 75, 90}[rng.IntN(4)]
+	r.note("stop %v for %d%% of the time, for %.1fs", r.names(at), percent, d.Seconds())
+	r.set(func(c *condition) { c.starved = true }, at...)
+	defer r.set(func(c *condition) { c.starved = false }, at...)
+	for _, i := range at {
+		defer r.nodes[i].Starve(float64(percent) / 100)()
+	}
+	return r.pass(ctx, d)
+}
+
+func (r *run) slowDisk(ctx context.Context, rng *rand.Rand) error {
+	delay := between(rng, 20*time.Millisecond, 200*time.Millisecond).Round(time.Millisecond)
+	return r.diskFor(ctx, rng, fmt.Sprintf("slow by %v", delay), tether.Disk{Delay: delay}, r.pick(rng, 1+rng.IntN(2)))
+}
+
+func (r *run) stalledDisk(ctx context.Context, rng *rand.Rand) error {
+	return r.diskFor(ctx, rng, "stall", tether.Disk{Stalled: true}, r.pick(rng, 1))
+}
+
+func (r *run) diskFor(ctx context.Context, rng *rand.Rand, what string, disk tether.Disk, at []slot) error {
+	d := spell(rng)
+	r.note("%s the disks of %v for %.1fs", what, r.names(at), d.Seconds())
+	r.setDisk(disk, at...)
+	defer r.setDisk(tether.Disk{}, at...)
+	return r.pass(ctx, d)
+}

@@ -1,0 +1,60 @@
+package chaos
+
+import (
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/testing/history"
+)
+
+// Patience is how long a run tries to decide one key's history.
+const Patience = time.Minute
+
+// Recheck judges the history that a run left in dir, trying each key for up to
+// patience. A history speaks only to Durable and Linearizable.
+func Recheck(dir string, patience time.Duration) (Result, error) {
+	ops, err := history.Load(filepath.Join(dir, historyFile))
+	if err != nil {
+		return Result{}, err
+	}
+	result := Result{Evidence: dir}
+	var final *history.Op
+	if i := slices.IndexFunc(ops, readsEverything); i >= 0 {
+		final = &ops[i]
+	} else {
+		result.Violations = []Violation{{Promise: Durable, Detail: "not checked: the history does not end with a read of everything"}}
+	}
+	findings := result.judgeHistory(ops, final, patience)
+	return result, drawFindings(dir, findings)
+}
+
+func readsEverything(op history.Op) bool {
+	return op.Kind == wire.Scan && op.Key == "" && op.Outcome == history.Answered
+}
+
+// judgeHistory adds to r all that the requests alone can show. Final is nil if the
+// data was never read back.
+func (r *Result) judgeHistory(ops []history.Op, final *history.Op, patience time.Duration) []history.Finding {
+	for i := range ops {
+		switch ops[i].Outcome {
+		case history.Answered:
+			r.Answered++
+		case history.NotApplied:
+			r.NotApplied++
+		case history.Unknown:
+			r.Unknown++
+		}
+	}
+	checked := history.Check(ops, patience)
+	r.Undecided = checked.Undecided
+	for _, f := range checked.Findings {
+		from, to := f.Span()
+		r.Violations = append(r.Violations, Violation{Linearizable, from, to, f.String()})
+	}
+	if final != nil {
+		r.Violations = append(r.Violations, checkDurable(ops, final)...)
+	}
+	return checked.Findings
+}

@@ -1,0 +1,42 @@
+package chaos
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/testing/history"
+)
+
+func TestASavedHistoryIsJudgedAgain(t *testing.T) {
+	put := history.Op{Kind: wire.Put, Key: receipt(1, 1), Value: "v", Outcome: history.Answered, Call: 1, Return: 2}
+	empty := history.Op{Kind: wire.Scan, Outcome: history.Answered, Call: 3, Return: 4}
+	full := empty
+	full.Pairs = []history.Pair{{Key: put.Key, Value: put.Value}}
+	for _, c := range []struct {
+		ops      []history.Op
+		patience time.Duration
+		want     string
+	}{
+		{[]history.Op{put, full}, Patience, ""},
+		{[]history.Op{put, full}, 0, "(0 violated, 1 undecided)"},
+		{[]history.Op{put, empty}, Patience, "(1 violated, 0 undecided)"},
+		{[]history.Op{put, empty}, Patience, "lost: "},
+		{[]history.Op{put}, Patience, "not checked"},
+	} {
+		dir := t.TempDir()
+		file, err := history.Create(filepath.Join(dir, historyFile))
+		check(t, err)
+		for _, op := range c.ops {
+			file.Add(op)
+		}
+		check(t, file.Close())
+		result, err := Recheck(dir, c.patience)
+		check(t, err)
+		if got := result.Verdicts(Durable, Linearizable); !strings.Contains(got, c.want) || (c.want == "") != (len(result.Violations) == 0) {
+			t.Errorf("want %q, got:\n%s", c.want, got)
+		}
+	}
+}

@@ -1,0 +1,264 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/client"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/testing/history"
+)
+
+// There are four kinds of key besides those of pipelines, interleaved so that every range has some.
+// Registers are fought over. Receipts are written once, so that the loss of any
+// acknowledged write stays visible. Counters belong to one probe each, and
+// knockers take the writes that ask whether a range refuses as it should.
+const (
+	registers    = 256
+	probeSpacing = 4
+
+	// Requests go out in bursts for one register, so that they overlap.
+	burstInterval = 3 * time.Millisecond
+	maxPerKey     = 4 // In flight; more would only slow the checker down.
+
+	probeInterval  = 250 * time.Millisecond
+	watchInterval  = 2 * time.Second
+	knockInterval  = 50 * time.Millisecond
+	requestTimeout = 8 * time.Second
+	goClients      = 3 // Each has stale routes of its own.
+)
+
+func register(i int) string     { return fmt.Sprintf("k%03d", i) }
+func counter(i int) string      { return register(i) + "#" }
+func knocker(i int) string      { return register(i) + "!" }
+func watched(i int) string      { return register(i) + "~" }
+func receipt(i, n int) string   { return fmt.Sprintf("%s/%d", register(i), n) }
+func isReceipt(key string) bool { return strings.Contains(key, "/") }
+
+// expand pads a value, so that logs turn over and snapshots have some bulk, and
+// shorten undoes that, so that the history stays small. A damaged value stays
+// as it is, and matches no write.
+func expand(short string) string {
+	return short + strings.Repeat(".", int(crc32.ChecksumIEEE([]byte(short))%2000))
+}
+
+func shorten(value string) string {
+	if short := strings.TrimRight(value, "."); value != short && expand(short) == value {
+		return strings.Clone(short)
+	}
+	return value
+}
+
+// A load is all the clients of a run. It does not slow down when ranges do.
+type load struct {
+	world  *world
+	record *history.File
+	native []nativeDoor
+	redis  [slots]redisDoor
+	tasks  sync.WaitGroup
+	cancel context.CancelFunc
+
+	registers [registers]struct {
+		inFlight atomic.Int32
+		lastSeen atomic.Pointer[string]
+	}
+	probes  []*probe
+	knocks  []*probe    // Their attempts overlap, and are added under mu.
+	healthy []period    // When status said so.
+	final   *history.Op // A scan of everything, after all else.
+
+	mu     sync.Mutex
+	served []served
+}
+
+func startLoad(ctx context.Context, w *world, record *history.File, rng *rand.Rand) (*load, error) {
+	l := &load{world: w, record: record}
+	for range goClients {
+		c, err := client.Dial(ctx, w.cluster.Addrs())
+		if err != nil {
+			l.closeDoors()
+			return nil, err
+		}
+		l.native = append(l.native, nativeDoor{c})
+	}
+	// Requests under way when the load stops are left to finish, under ctx.
+	running, cancel := context.WithCancel(ctx)
+	l.cancel = cancel
+	for i := range slot(slots) {
+		l.redis[i] = newRedisDoor(w.nodes[i].RESP)
+		l.tasks.Go(func() { l.readDirectly(running, i) })
+	}
+	for i := range registers / probeSpacing {
+		at, through := l.doorOf(i)
+		p := &probe{key: counter(i * probeSpacing), door: at}
+		l.probes, l.knocks = append(l.probes, p), append(l.knocks, &probe{key: knocker(i * probeSpacing), door: at})
+		l.tasks.Go(func() {
+			for sleep(running, probeInterval/2+rand.N(probeInterval)) {
+				l.ask(ctx, p, through)
+			}
+		})
+	}
+	for i := range registers {
+		p := &probe{key: watched(i), door: noSlot}
+		l.probes = append(l.probes, p)
+		l.tasks.Go(func() { l.watch(ctx, running, p, l.native[i%goClients]) })
+	}
+	for i := range pipelinedKeys {
+		l.tasks.Go(func() { l.keepPiping(ctx, running, i) })
+	}
+	l.tasks.Go(func() { l.watchStatus(running) })
+	l.tasks.Go(func() {
+		for n := 0; sleep(running, burstInterval); n++ {
+			l.burst(ctx, rng, n)
+		}
+	})
+	l.tasks.Go(func() {
+		for n := 0; sleep(running, knockInterval); n++ {
+			l.tasks.Go(func() { l.knock(ctx, n) })
+		}
+	})
+	return l, nil
+}
+
+// doorOf deals the doors out to the probes.
+func (l *load) doorOf(i int) (slot, door) {
+	if i%2 == 0 {
+		return noSlot, l.native[i%goClients]
+	}
+	return slot(i % slots), l.redis[i%slots]
+}
+
+func (l *load) stop() {
+	l.cancel()
+	l.tasks.Wait()
+}
+
+func (l *load) close() {
+	l.stop()
+	l.closeDoors()
+}
+
+func (l *load) closeDoors() {
+	for _, d := range l.native {
+		d.Close()
+	}
+	for _, d := range l.redis {
+		if d.Client != nil {
+			d.Close()
+		}
+	}
+}
+
+// send makes one request and records it.
+func (l *load) send(ctx context.Context, d door, op *history.Op) error {
+	op.Call = l.world.now()
+	err := d.do(ctx, op)
+	op.Return, op.Outcome = l.world.now(), history.Answered
+	if err != nil {
+		var documented bool
+		if op.Outcome, documented = d.outcome(err); !documented {
+			l.world.violate(Refuses, op.Call, "%q: %v failed with an error that is not retryable: %v", op.Key, op, err)
+		}
+	}
+	l.record.Add(*op)
+	return err
+}
+
+// ask has a probe write or, after a write that was answered, read. A read that
+// a lease allows thus never hides that writes are not getting through.
+func (l *load) ask(ctx context.Context, p *probe, d door) {
+	for _, kind := range []wire.Op{wire.Increment, wire.Get} {
+		op := history.Op{Kind: kind, Key: p.key, Delta: 1}
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		err := l.send(ctx, d, &op)
+		cancel()
+		if p.attempts = append(p.attempts, attempt{op.Call, op.Return, op.Outcome, err}); err != nil {
+			return
+		}
+	}
+}
+
+// watch is a slow probe, of which there is one beside each register. A small range
+// may have no other, or only one whose Redis door belongs to a node that has left.
+func (l *load) watch(ctx, running context.Context, p *probe, d door) {
+	for rest := watchInterval; sleep(running, rest/2+rand.N(rest)); {
+		l.ask(ctx, p, d)
+		if rest = watchInterval; p.attempts[len(p.attempts)-1].err != nil {
+			rest = probeInterval // Time spent not asking would count as silence.
+		}
+	}
+}
+
+// knock makes a write that waits for no other. When a range loses its majority,
+// its probes are mostly left waiting on requests from before, which prove nothing.
+func (l *load) knock(ctx context.Context, n int) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	i := n % len(l.knocks)
+	p, op := l.knocks[i], history.Op{Kind: wire.Put, Key: l.knocks[i].key, Value: fmt.Sprint("n", n)}
+	_, through := l.doorOf(i)
+	err := l.send(ctx, through, &op)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	p.attempts = append(p.attempts, attempt{op.Call, op.Return, op.Outcome, err})
+}
+
+var mix = []wire.Op{
+	wire.Get, wire.Get, wire.Get, wire.Get, wire.Scan, wire.Put, wire.Put,
+	wire.CompareAndSet, wire.CompareAndSet, wire.PutIfAbsent, wire.PutIfPresent, wire.DeleteIfPresent,
+}
+
+func (l *load) burst(ctx context.Context, rng *rand.Rand, n int) {
+	i := rng.IntN(registers)
+	r := &l.registers[i]
+	for j := range 1 + rng.IntN(maxPerKey) {
+		op := history.Op{Client: j, Kind: mix[rng.IntN(len(mix))], Key: register(i), Value: fmt.Sprintf("v%d-%d", n, j), Expected: "none"}
+		if seen := r.lastSeen.Load(); seen != nil {
+			op.Expected = *seen
+		}
+		if op.Kind == wire.Scan {
+			op.End, op.Limit = register(i+3), 5
+		} else if j == 0 && n%4 == 0 {
+			op.Kind, op.Key = wire.Put, receipt(i, n)
+		}
+		through := door(l.native[rng.IntN(goClients)])
+		if at := rng.IntN(2 * slots); at < slots && l.world.scene().nodes[at].running {
+			through = l.redis[at]
+		}
+		if r.inFlight.Load() >= maxPerKey {
+			continue
+		}
+		r.inFlight.Add(1)
+		l.tasks.Go(func() {
+			defer r.inFlight.Add(-1)
+			ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+			defer cancel()
+			if l.send(ctx, through, &op) == nil && op.Got != "" {
+				r.lastSeen.Store(&op.Got)
+			}
+		})
+	}
+}
+
+// readEverything ends the history with a read of every key, by a new client.
+func (l *load) readEverything(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, healTime)
+	defer cancel()
+	began, op := l.world.now(), &history.Op{Kind: wire.Scan}
+	c, err := client.Dial(ctx, l.world.cluster.Addrs())
+	if err == nil {
+		defer c.Close()
+		err = l.send(ctx, nativeDoor{c}, op)
+	}
+	if err != nil {
+		l.world.violate(Durable, began, "not checked: the data cannot be read back: %v", err)
+		return
+	}
+	l.final = op
+}

@@ -1,0 +1,65 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/drover-kv/drover/internal/testing/history"
+)
+
+const (
+	// noticeWithin is how long a range may be silent before status must stop saying healthy.
+	noticeWithin = 10 * time.Second
+
+	statusInterval = 250 * time.Millisecond
+)
+
+// A period is from when a question was asked until it was answered.
+type period struct{ from, to time.Duration }
+
+// watchStatus keeps asking for the status, and records when it said healthy.
+func (l *load) watchStatus(ctx context.Context) {
+	for sleep(ctx, statusInterval) {
+		asked := l.world.now()
+		if status, err := l.world.status(ctx); err == nil && status.Settled() {
+			l.healthy = append(l.healthy, period{asked, l.world.now()})
+		}
+	}
+}
+
+// silences returns the periods in which the probe kept asking and got no answer. The last
+// attempt that failed ends one, since the range may have come back just after it.
+func (p *probe) silences() (found []period) {
+	for i, at := range p.attempts {
+		switch {
+		case at.outcome == history.Answered:
+		case i > 0 && p.attempts[i-1].outcome != history.Answered:
+			found[len(found)-1].to = at.end
+		default:
+			found = append(found, period{at.call, at.end})
+		}
+	}
+	return found
+}
+
+// checkStatus finds the times when status said healthy although a range had been silent
+// for noticeWithin. It also counts the silences that were long enough to judge by. Only
+// the Go client's probes count, as one through a Redis port also depends on that node.
+func checkStatus(probes []*probe, healthy []period) (found []Violation, judged int) {
+	for _, p := range probes {
+		for _, silence := range p.silences() {
+			if p.door != noSlot || silence.to-silence.from <= noticeWithin {
+				continue
+			}
+			judged++
+			for _, said := range healthy {
+				if said.from >= silence.from+noticeWithin && said.to <= silence.to {
+					found = append(found, Violation{Truthful, silence.from, said.to, fmt.Sprintf("%v got no answer, and status said healthy", p)})
+					break
+				}
+			}
+		}
+	}
+	return found, judged
+}

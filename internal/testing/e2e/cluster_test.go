@@ -1,0 +1,186 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/client"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/testing/local"
+	"github.com/drover-kv/drover/internal/testing/local/localtest"
+)
+
+// patience bounds every wait. It is there to end a hang, not to judge speed.
+const patience = 90 * time.Second
+
+func TestMain(m *testing.M) { localtest.Main(m) }
+
+// A cluster is a local one whose every failure ends the test.
+type cluster struct {
+	*local.Cluster
+	t *testing.T
+}
+
+func start(t *testing.T, opts local.Options) cluster {
+	t.Helper()
+	t.Parallel()
+	return cluster{localtest.Start(t, opts), t}
+}
+
+func patient(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// eventually waits for a state that the cluster reaches by itself.
+func eventually(t *testing.T, reached func() error) {
+	t.Helper()
+	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+		err := reached()
+		if err == nil {
+			return
+		} else if time.Since(began) > patience {
+			t.Fatalf("still, after %v: %v", patience, err)
+		}
+	}
+}
+
+func (c cluster) run(args ...string) string {
+	c.t.Helper()
+	out, err := c.Run(patient(c.t), args...)
+	if err != nil {
+		c.t.Fatalf("%v\n%s", err, out)
+	}
+	return out
+}
+
+func (c cluster) prints(want string, args ...string) {
+	c.t.Helper()
+	if out := c.run(args...); !strings.Contains(out, want) {
+		c.t.Errorf("%v printed %q, without %q", args, out, want)
+	}
+}
+
+func (c cluster) refuses(want string, args ...string) {
+	c.t.Helper()
+	refuses(c.t, want, append([]string{args[0], "--addr", strings.Join(c.Addrs(), ",")}, args[1:]...)...)
+}
+
+// refuses checks that a command fails with one line, which holds want.
+func refuses(t *testing.T, want string, args ...string) {
+	t.Helper()
+	var stderr bytes.Buffer
+	cmd := exec.CommandContext(patient(t), localtest.Binary(t), args...)
+	cmd.Stderr = &stderr
+	if err := cmd.Run(); err == nil || strings.Count(stderr.String(), "\n") != 1 || !strings.Contains(stderr.String(), want) {
+		t.Errorf("%.80v ended with %v and %q; want one line with %q", args, err, &stderr, want)
+	}
+}
+
+func (c cluster) status() (s api.Status) {
+	c.t.Helper()
+	check(c.t, json.Unmarshal([]byte(c.run("status", "--json")), &s))
+	return s
+}
+
+func (c cluster) ranges(args ...string) (list []api.Range) {
+	c.t.Helper()
+	check(c.t, json.Unmarshal([]byte(c.run(append([]string{"ranges", "--json"}, args...)...)), &list))
+	return list
+}
+
+func (c cluster) wait(args ...string) {
+	c.t.Helper()
+	c.run(append([]string{"wait", "--timeout", (patience - 5*time.Second).String()}, args...)...)
+}
+
+// sound waits for the cluster to heal, and compares all replicas.
+func (c cluster) sound() {
+	c.t.Helper()
+	c.wait()
+	c.run("verify")
+}
+
+func (c cluster) startNodes(nodes ...*local.Node) {
+	c.t.Helper()
+	for _, n := range nodes {
+		check(c.t, n.Start())
+	}
+	for _, n := range nodes {
+		check(c.t, n.WaitReady(patient(c.t)))
+	}
+}
+
+// leaderOf returns the node that leads the range of key.
+func (c cluster) leaderOf(key string) (n *local.Node) {
+	c.t.Helper()
+	eventually(c.t, func() error {
+		if leader := c.ranges("--key", key)[0].Leader; leader != 0 {
+			n = c.ByID(leader)
+			return nil
+		}
+		return errors.New("no leader")
+	})
+	return n
+}
+
+// dial returns a client that knows only the given nodes.
+func (c cluster) dial(nodes ...*local.Node) *client.Client {
+	c.t.Helper()
+	var addrs []string
+	for _, n := range nodes {
+		addrs = append(addrs, n.Listen)
+	}
+	db, err := client.Dial(patient(c.t), addrs)
+	check(c.t, err)
+	c.t.Cleanup(func() { db.Close() })
+	return db
+}
+
+func (c cluster) others(not ...*local.Node) []*local.Node {
+	return slices.DeleteFunc(c.Nodes(), func(n *local.Node) bool { return slices.Contains(not, n) })
+}
+
+func httpGet(t *testing.T, n *local.Node, path string) string {
+	t.Helper()
+	resp, err := (&http.Client{Timeout: patience}).Get("http://" + n.HTTP + path)
+	check(t, err)
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	if err != nil || resp.StatusCode != http.StatusOK {
+		t.Fatalf("%s: %s, %v: %s", path, resp.Status, err, body)
+	}
+	return string(body)
+}
+
+func metric(t *testing.T, n *local.Node, name string) float64 {
+	t.Helper()
+	_, rest, _ := strings.Cut(httpGet(t, n, "/metrics"), "\n"+name+" ")
+	text, _, _ := strings.Cut(rest, "\n")
+	value, err := strconv.ParseFloat(text, 64)
+	if err != nil {
+		t.Fatalf("%v has no metric %s", n, name)
+	}
+	return value
+}
+
+func key(i int) string { return fmt.Sprintf("key%02d", i) }

@@ -1,0 +1,198 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"math"
+	"math/bits"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/drover-kv/drover/client"
+	"github.com/drover-kv/drover/internal/kv/liveness"
+	"github.com/drover-kv/drover/internal/testing/local"
+)
+
+var (
+	fullDiskMiB       = flag.Int64("full.disk", 384, "the size of each disk that is filled, in MiB of memory")
+	fullMemory        = flag.String("full.memory", "1GiB", "the --memory of the nodes whose disks are filled")
+	fullValueBytes    = flag.Int("full.value", 16<<10, "the size of the values that fill the disks")
+	fullDeletePercent = flag.Int64("full.delete", 82, "how many of the keys are then deleted")
+)
+
+// leastFree returns the free bytes of the fullest disk.
+func (c cluster) leastFree() int64 {
+	least := int64(math.MaxInt64)
+	for _, n := range c.Nodes() {
+		var fs unix.Statfs_t
+		if unix.Statfs(n.Dir, &fs) == nil {
+			least = min(least, int64(fs.Bavail)*fs.Bsize)
+		}
+	}
+	return least
+}
+
+// watchFree returns a function that stops it, and tells the least that was ever free.
+func (c cluster) watchFree() (stop func() int64) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	least := int64(math.MaxInt64)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
+			least = min(least, c.leastFree())
+		}
+	})
+	return func() int64 { cancel(); watcher.Wait(); return least }
+}
+
+// inParallel calls do for 0, 1 and so on, until one call fails. It returns how many were begun.
+func inParallel(do func(i int64) error) (begun int64, err error) {
+	var next atomic.Int64
+	writers, failed := errgroup.WithContext(context.Background())
+	for range 1024 {
+		writers.Go(func() (err error) {
+			for err == nil && failed.Err() == nil {
+				err = do(next.Add(1) - 1)
+			}
+			return err
+		})
+	}
+	err = writers.Wait()
+	return next.Load(), err
+}
+
+func scatteredKey(i int64) []byte { return fmt.Appendf(nil, "%016x", bits.Reverse64(uint64(i))) }
+
+func refusedAsFull(err error) bool {
+	return errors.Is(err, client.ErrNotApplied) && strings.Contains(err.Error(), "no disk space")
+}
+
+// untilAnswered repeats a call for as long as the cluster is overloaded.
+func untilAnswered(t *testing.T, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	for {
+		if err := call(ctx); !errors.Is(err, client.ErrOverloaded) || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+func TestFullDisksServeReadsAndDeletesAndGetTheirSpaceBack(t *testing.T) {
+	c := start(t, local.Options{Flags: []string{"--memory", *fullMemory}, Prepare: disksOfSize(t, *fullDiskMiB, 0, 1, 2)})
+	db, stopWatching := c.dial(c.Nodes()...), c.watchFree()
+	value := make([]byte, *fullValueBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	put := func(i int64) error {
+		return untilAnswered(t, func(ctx context.Context) error { return db.Put(ctx, scatteredKey(i), value) })
+	}
+	check(t, put(0))
+
+	began := time.Now()
+	keys, err := inParallel(put)
+	if !refusedAsFull(err) {
+		t.Fatalf("the fill ended with %v", err)
+	}
+	filled, freeWhenRefused := keys*int64(len(value)), c.leastFree()
+	t.Logf("refused after %d MiB and %.1f s, with %d MiB free", filled>>20, time.Since(began).Seconds(), freeWhenRefused>>20)
+	if got, _, err := db.Get(patient(t), scatteredKey(0)); err != nil || !bytes.Equal(got, value) {
+		t.Fatalf("a read of a full disk gave %d bytes and %v", len(got), err)
+	}
+
+	began, errDone := time.Now(), errors.New("all are deleted")
+	_, err = inParallel(func(i int64) error {
+		if i >= keys {
+			return errDone
+		} else if i%100 >= *fullDeletePercent {
+			return nil
+		}
+		return untilAnswered(t, func(ctx context.Context) error { return db.Delete(ctx, scatteredKey(i)) })
+	})
+	if err != errDone {
+		t.Fatalf("a delete on a full disk: %v", err)
+	}
+	t.Logf("deleted in %.1f s, with %d MiB free", time.Since(began).Seconds(), c.leastFree()>>20)
+
+	began = time.Now()
+	want := freeWhenRefused + filled/2**fullDeletePercent/100
+	eventually(t, func() error {
+		if free := c.leastFree(); free < want {
+			return fmt.Errorf("%d MiB are free, not %d", free>>20, want>>20)
+		}
+		return put(0)
+	})
+	least := stopWatching()
+	t.Logf("half of the space was back after %.1f s; never were fewer than %d MiB free", time.Since(began).Seconds(), least>>20)
+	if least == 0 {
+		t.Error("a disk had no byte left")
+	}
+	c.sound()
+}
+
+// Something else can always take the last byte.
+func TestANodeWithNoRoomAtAllSaysSoAndStartsWhenThereIs(t *testing.T) {
+	c := start(t, local.Options{Prepare: disksOfSize(t, *fullDiskMiB, 0)})
+	n := c.Nodes()[0]
+	check(t, n.Stop(patient(t)))
+	other, err := os.Create(filepath.Join(n.Dir, "other"))
+	check(t, err)
+	defer other.Close()
+	for block := make([]byte, 1<<20); err == nil; {
+		_, err = other.Write(block)
+	}
+	check(t, n.Start())
+	eventually(t, func() error {
+		resp, err := (&http.Client{Timeout: patience}).Get("http://" + n.HTTP + "/readyz")
+		if err != nil {
+			return err
+		}
+		defer resp.Body.Close()
+		if body, _ := io.ReadAll(resp.Body); resp.StatusCode == http.StatusOK || !bytes.Contains(body, []byte("room")) {
+			return fmt.Errorf("/readyz says %s: %s", resp.Status, body)
+		}
+		return nil
+	})
+	check(t, other.Truncate(0))
+	check(t, n.WaitReady(patient(t)))
+	c.sound()
+}
+
+// The others take writes without a full node, so its deletes lie behind puts that it lacks.
+func TestADiskThatFilledAloneGetsItsSpaceBack(t *testing.T) {
+	const keys = 600
+	c := start(t, local.Options{Prepare: smallDisks(t, 2)})
+	n, db := c.Nodes()[2], c.dial(c.Nodes()...)
+	isFull := func(want float64) func() error {
+		return func() error {
+			if got := metric(t, n, "drover_disk_full"); got != want {
+				return fmt.Errorf("drover_disk_full is %v, with %d MiB free", got, c.leastFree()>>20)
+			}
+			return nil
+		}
+	}
+	c.putRandom(keys, 256<<10)
+	c.sound()
+	c.leaveFree(n, 250)
+	eventually(t, isFull(1))
+	time.Sleep(2 * liveness.Interval) // The leaders hear of it.
+	c.putRandom(10, 256<<10)
+	for i := range keys {
+		check(t, db.Delete(patient(t), fmt.Appendf(nil, "zz%d", i)))
+	}
+	eventually(t, isFull(0))
+	c.sound()
+}

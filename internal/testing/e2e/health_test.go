@@ -1,0 +1,230 @@
+package e2e
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/testing/local"
+	"github.com/drover-kv/drover/internal/testing/local/localtest"
+	"github.com/drover-kv/drover/internal/testing/tether"
+)
+
+// A faultyCluster is one whose nodes' links and disks can be made to fail.
+type faultyCluster struct {
+	cluster
+	posts []*tether.Post // By local.Node.Index.
+
+	blocked  sync.Map // The addresses that no node can connect to.
+	isolated sync.Map // The indexes of the nodes that can connect to no other.
+}
+
+func startFaulty(t *testing.T, nodes int) *faultyCluster {
+	c := new(faultyCluster)
+	c.cluster = start(t, local.Options{Nodes: nodes, Prepare: func(n *local.Node) error {
+		post, err := tether.NewPost(func(addr string) tether.Link {
+			_, blocked := c.blocked.Load(addr)
+			_, isolated := c.isolated.Load(n.Index)
+			cut := addr != n.Listen && (blocked || isolated)
+			return tether.Link{CutOut: cut, CutIn: cut, Lossy: true}
+		}, func(tether.Report) {})
+		if err == nil {
+			t.Cleanup(post.Close)
+			c.posts, n.Env = append(c.posts, post), append(n.Env, post.Env())
+		}
+		return err
+	}})
+	return c
+}
+
+func (c *faultyCluster) stopDisk(n *local.Node) (cure func()) {
+	c.posts[n.Index].SetDisk(tether.Disk{Stalled: true})
+	return func() { c.posts[n.Index].SetDisk(tether.Disk{}) }
+}
+
+func (c *faultyCluster) blockPort(n *local.Node) (cure func()) {
+	c.blocked.Store(n.Listen, true)
+	return func() { c.blocked.Delete(n.Listen) }
+}
+
+func (c *faultyCluster) isolate(n *local.Node) (cure func()) {
+	unblock := c.blockPort(n)
+	c.isolated.Store(n.Index, true)
+	return func() { unblock(); c.isolated.Delete(n.Index) }
+}
+
+// awaitOutput waits until a command, given to node at, prints want.
+func awaitOutput(t *testing.T, at *local.Node, want string, args ...string) {
+	t.Helper()
+	began := time.Now()
+	eventually(t, func() error {
+		out, err := at.Run(patient(t), args...)
+		if err == nil && !strings.Contains(out, want) {
+			err = fmt.Errorf("%v prints, without %q:\n%s", args, want, out)
+		}
+		return err
+	})
+	t.Logf("%v printed %q after %.1fs", args, want, time.Since(began).Seconds())
+}
+
+// The sick node goes on reporting to the planner, and no client writes anything.
+func TestANodeThatReportsButCannotReplicateIsReplaced(t *testing.T) {
+	for reason, sicken := range map[string]func(*faultyCluster, *local.Node) func(){
+		"disk stalled": (*faultyCluster).stopDisk,
+		"unreachable":  (*faultyCluster).blockPort,
+	} {
+		t.Run(reason, func(t *testing.T) {
+			c := startFaulty(t, 4)
+			c.run("split", key(4), key(8), key(12), key(16), key(20))
+			c.wait("--even")
+			planner := c.ByID(c.status().Planner)
+			sick := c.others(planner)[0]
+			cure := sicken(c, sick)
+
+			awaitOutput(t, planner, fmt.Sprintf("%v: %s", sick.ID(), reason), "status")
+			awaitOutput(t, planner, fmt.Sprintf("%v(%s)", sick.ID(), reason), "ranges")
+			if _, err := planner.Run(patient(t), "wait", "--timeout", "1s"); err == nil {
+				t.Fatal("`wait` would let a rolling restart go on to stop another node")
+			}
+
+			_, err := planner.Run(patient(t), "set", "dead-after", "5s")
+			check(t, err)
+			awaitOutput(t, planner, "healthy", "status")
+			cure()
+			c.run("set", "dead-after", "5m")
+			eventually(t, func() error {
+				if nodes := c.status().Nodes; slices.ContainsFunc(nodes, func(n api.Node) bool { return n.State != api.Live }) {
+					return fmt.Errorf("after the cure: %+v", nodes)
+				}
+				return nil
+			})
+			c.wait("--even")
+			c.sound()
+		})
+	}
+}
+
+func TestALeaderWhoseAppendsAreLostMakesWay(t *testing.T) {
+	c := startFaulty(t, 3)
+	l := c.load()
+	post := c.posts[c.leaderOf(key(1)).Index]
+	post.LoseAppends(true)
+	began := time.Now()
+	l.advances()
+	t.Logf("every range took writes again after %.1fs", time.Since(began).Seconds())
+	awaitOutput(t, c.Node(0), "abstains from leading", "status")
+	post.LoseAppends(false)
+	l.finish()
+}
+
+func TestARangeThatCommitsNothingIsUnavailable(t *testing.T) {
+	c := startFaulty(t, 3)
+	l := c.load()
+	for _, post := range c.posts {
+		post.LoseAppends(true)
+	}
+	eventually(t, func() error {
+		if s := c.status(); s.Unavailable < loadRanges {
+			return fmt.Errorf("no range takes writes, and %d are unavailable", s.Unavailable)
+		}
+		return nil
+	})
+	for _, post := range c.posts {
+		post.LoseAppends(false)
+	}
+	l.finish()
+}
+
+func TestANodeThatCannotServeSaysSo(t *testing.T) {
+	for reason, sicken := range map[string]func(*faultyCluster, *local.Node) func(){
+		"disk has stalled": (*faultyCluster).stopDisk,
+		"cut off":          (*faultyCluster).isolate,
+	} {
+		t.Run(reason, func(t *testing.T) {
+			c := startFaulty(t, 3)
+			sick := c.Node(0)
+			cure := sicken(c, sick)
+			began := time.Now()
+			eventually(t, func() error {
+				if err := readyz(t, sick); err == nil || !strings.Contains(err.Error(), reason) {
+					return fmt.Errorf("/readyz says %v", err)
+				}
+				return nil
+			})
+			t.Logf("/readyz failed after %.1fs", time.Since(began).Seconds())
+			// A command that was routed, and then timed out, would not name the reason.
+			began = time.Now()
+			if reply := redisSet(t, sick); !strings.HasPrefix(reply, "-TRYAGAIN") || !strings.Contains(reply, reason) {
+				t.Errorf("SET got %q", reply)
+			}
+			t.Logf("SET was refused after %v", time.Since(began))
+			for _, n := range c.others(sick) {
+				eventually(t, func() error { return readyz(t, n) })
+			}
+			cure()
+			eventually(t, func() error { return readyz(t, sick) })
+		})
+	}
+}
+
+func TestANodeThatCanServeStaysReady(t *testing.T) {
+	staysReady := func(t *testing.T, nodes ...*local.Node) {
+		for began := time.Now(); time.Since(began) < 6*time.Second; time.Sleep(100 * time.Millisecond) {
+			for _, n := range nodes {
+				check(t, readyz(t, n))
+			}
+		}
+	}
+	t.Run("one node", func(t *testing.T) {
+		t.Parallel()
+		c, err := local.Start(patient(t), local.Options{Binary: localtest.Binary(t), Nodes: 1})
+		check(t, err)
+		defer c.Close()
+		staysReady(t, c.Node(0))
+	})
+	t.Run("no replicas, no planner and no majority", func(t *testing.T) {
+		c := start(t, local.Options{})
+		c.run("moves", "pause")
+		added, err := c.Add(patient(t), 1)
+		check(t, err)
+		c.run("set", "dead-after", "1h") // Every node then has the new node list.
+		c.Node(0).Kill()
+		c.Node(1).Kill()
+		staysReady(t, c.Node(2), added[0])
+	})
+}
+
+func readyz(t *testing.T, n *local.Node) error {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	resp, err := n.Get(ctx, "/readyz")
+	check(t, err)
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	check(t, err)
+	if resp.StatusCode != http.StatusOK {
+		return errors.New(string(body))
+	}
+	return nil
+}
+
+func redisSet(t *testing.T, n *local.Node) (reply string) {
+	conn, err := net.Dial("tcp", n.RESP)
+	check(t, err)
+	defer conn.Close()
+	_, err = io.WriteString(conn, "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1\r\nv\r\n")
+	check(t, err)
+	reply, err = bufio.NewReader(conn).ReadString('\n')
+	check(t, err)
+	return reply
+}

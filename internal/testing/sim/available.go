@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// answerWithin is how soon a range that has a majority must answer, and how soon
+// a node that cannot serve must say so.
+const answerWithin = 5 * time.Second
+
+// checkAvailable has a new client write to, and another read from, every range.
+// The faults in force must not change meanwhile.
+func (c *cluster) checkAvailable() {
+	open := 0
+	for _, r := range c.ledger.all {
+		key, since := firstKey(r.latest()), r.latest().Generation
+		owed := c.hasMajority(r, since)
+		for _, req := range []wire.Request{{Op: wire.Increment, Key: key, Delta: 1}, {Op: wire.Get, Key: key}} {
+			open++
+			c.newClient().do(req, answerWithin, func(resp wire.Response) {
+				open--
+				switch {
+				case resp.Code.Final():
+					c.count("probe-answered")
+				case owed && c.hasMajority(r, since):
+					c.violated(Available, "%v has a majority, but ends a %s of %q as %s", r.latest(), opNames[req.Op], key, codeNames[resp.Code])
+				default:
+					c.count("probe-without-majority")
+				}
+			})
+		}
+	}
+	began := c.now
+	c.runUntil(2*answerWithin, func() bool { return open == 0 })
+	c.checkNobodyWaits(began)
+}
+
+// checkNobodyWaits requires that sound nodes have answered or refused whatever
+// has been with them for answerWithin of the quiet time that began at since.
+func (c *cluster) checkNobodyWaits(since time.Duration) {
+	for _, n := range c.nodes {
+		if !n.sound() {
+			continue
+		}
+		for _, a := range n.process.waiting {
+			if c.now-max(a.at, since) > answerWithin {
+				c.violated(Available, "%v has said nothing about %s since %v", n.id, describeRequest(a.req), a.at)
+			}
+		}
+	}
+}
+
+func (n *node) sound() bool {
+	return n.running() && !n.process.resigning && !n.stalled && !n.clogged && !n.full && n.slow == 0 && !n.hidden &&
+		n.deafTo == nil && !n.losesAppends && !n.unreadable && !n.starved()
+}
+
+// hasMajority reports whether some sound nodes that all reach each other make a
+// majority of every voter set that the range has needed since a generation. That
+// includes sets which it left earlier, for as long as none of these nodes knows it.
+func (c *cluster) hasMajority(r *rangeLedger, since ranges.Generation) bool {
+	sound := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return !n.sound() })
+	for members := 1<<len(sound) - 1; members > 0; members-- {
+		var group []*node
+		for i, n := range sound {
+			if members>>i&1 == 1 {
+				group = append(group, n)
+			}
+		}
+		if c.allConnected(group) && suffices(group, r, since) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *cluster) allConnected(group []*node) bool {
+	for i, a := range group {
+		for _, b := range group[:i] {
+			if !c.net.connected(a.id, b.id) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func suffices(group []*node, r *rangeLedger, since ranges.Generation) bool {
+	group, reach := r.revivable(group)
+	if reach == 0 && slices.ContainsFunc(group, func(n *node) bool { return len(n.losses) > 0 }) {
+		return false // The range would have to be split from one whose data is lost.
+	}
+	var known ranges.Generation
+	for _, n := range group {
+		if s, ok := n.process.store.Status(r.id); ok {
+			known = max(known, s.Desc.Generation)
+		}
+	}
+	inGroup := func(rep ranges.Replica) bool {
+		return slices.ContainsFunc(group, func(n *node) bool { return n.id == rep.Node })
+	}
+	return !slices.ContainsFunc(r.descs, func(d *ranges.Descriptor) bool { return d.Generation >= min(known, since) && !majorities(d, inGroup) })
+}

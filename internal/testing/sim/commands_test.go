@@ -1,0 +1,185 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/transfer/flow"
+)
+
+// onNodes makes a command that acts on the nodes named, or on all.
+func onNodes(f func(*node)) func(*script, args) {
+	return func(s *script, a args) {
+		for _, n := range s.nodes {
+			if a.nodes == nil || slices.Contains(a.nodes, n.id) {
+				f(n)
+			}
+		}
+	}
+}
+
+func hurting(f func(*node) func()) func(*script, args) {
+	return func(s *script, a args) { onNodes(func(n *node) { s.cures = append(s.cures, f(n)) })(s, a) }
+}
+
+var commands = map[string]func(*script, args){
+	// Faults, on the nodes named. "heal" ends them all.
+	"crash":     hurting(crash),
+	"pause":     hurting(pause),
+	"stall":     hurting(stall),
+	"clog":      hurting(clog),
+	"isolate":   hurting(isolate),
+	"shut-down": hurting(shutDown),
+	"hide":      hurting(hide), // From clients.
+	"start":     onNodes((*node).start),
+	"resume":    onNodes((*node).resume),
+	"unstall":   onNodes((*node).unstall),
+	"unclog":    onNodes(func(n *node) { n.clogged = false }),
+	"cut": func(s *script, a args) { // The first node from the others.
+		for _, other := range a.nodes[1:] {
+			s.cures = append(s.cures, s.net.cut(a.nodes[0], other), s.net.cut(other, a.nodes[0]))
+		}
+	},
+	"slow": func(s *script, a args) {
+		hurting(func(n *node) func() { n.slow = duration(a.named["by"]); return func() { n.slow = 0 } })(s, a)
+	},
+	"starve": func(s *script, a args) { // Stopped for "percent=N" of the time. A message takes "work=D".
+		hurting(func(n *node) func() { return n.starveCPU(float64(a.number("percent"))/100, duration(a.named["work"])) })(s, a)
+	},
+	"pause-in-round": hurting(func(n *node) func() { // The store has read the clock, and has not had its turn.
+		n.process.store.Receive(n.others()[0].id, &wire.Message{Kind: wire.KindProbe, Probe: &wire.Probe{Answer: true}})
+		return pause(n)
+	}),
+	"resume-round": onNodes(func(n *node) { slices.Reverse(n.process.held); n.resume() }), // The newest input comes first.
+	"slow-clock":   onNodes(func(n *node) { n.setClockRate(-800_000) }),                   // To a fifth of its speed, for good.
+	"damage": func(s *script, a args) { // Restarts them without their data of the range.
+		onNodes(func(n *node) {
+			n.restartWithout(func(stored storedReplica, _ []*rangeLedger) bool { return stored.home.Range == a.rng })
+		})(s, a)
+	},
+	"rot-log": (*script).rotLog,
+	"scrub-logs": func(s *script, a args) { // From now on.
+		s.profile.settings.LogScrubBytesPerS = 1 << 20
+		onNodes(func(n *node) { n.process.configure() })(s, a)
+	},
+	"warm":          func(s *script, a args) { s.profile.warm = duration(a.named["takes"]) }, // For each range.
+	"stall-flushes": onNodes(func(n *node) { n.process.engine.flushing = true }),             // Until the node restarts.
+	"nearly-fill":   hurting(nearlyFill),
+	"limit-moves": func(s *script, a args) { // To "chunks=N" a second.
+		hurting(func(n *node) func() { return n.limitMoves(int64(a.number("chunks")) * flow.ChunkBytes) })(s, a)
+	},
+	"fill-disk": func(s *script, a args) { // With "low-reserve", half of the reserve is gone too.
+		onNodes(func(n *node) { n.lowReserve = slices.Contains(a.words, "low-reserve") })(s, a)
+		hurting(fill)(s, a)
+	},
+	"heal": (*script).heal,
+	"session-budget": func(s *script, a args) { // From the nodes' next start.
+		onNodes(func(n *node) { n.sessionBudget = int64(a.number("bytes")) })(s, a)
+	},
+
+	// "hold" keeps back the messages that match all of from=, to=, range=, type= and
+	// entries=, until "release"; "drop" loses them, and "repeat" delivers them now and
+	// again at "release". "pass" lets later ones through.
+	"repeat": func(s *script, a args) { s.holds = append(s.holds, a) },
+	"hold":   func(s *script, a args) { s.holds = append(s.holds, a) },
+	"drop":   func(s *script, a args) { s.holds = append(s.holds, a) },
+	"lag":    func(s *script, a args) { s.holds = append(s.holds, a) }, // Delays them "by=D".
+	"pass":   func(s *script, _ args) { s.holds = nil },
+	"delay":  func(s *script, a args) { s.raftDelay = duration(a.named["by"]) }, // All messages but heartbeats between nodes.
+	"trickle": func(s *script, a args) { // Lets one held message through "every=D", until "heal".
+		stopped := false
+		s.cures = append(s.cures, func() { stopped = true })
+		s.every(duration(a.named["every"]), func() {
+			if !stopped && len(s.held) > 0 {
+				s.after(0, s.held[0])
+				s.held = s.held[1:]
+			}
+		})
+	},
+	"drop-from-leader": func(s *script, a args) {
+		a.named["from"] = s.leader(a.rng).id.String()
+		s.holds = append(s.holds, a)
+	},
+	"release": func(s *script, _ args) {
+		for _, deliver := range s.held {
+			s.after(0, deliver)
+		}
+		s.held = nil
+	},
+	"hold-snapshots": func(s *script, _ args) { s.snapshotsHeld = true },
+	"pass-snapshots": func(s *script, _ args) { s.snapshotsHeld = false },
+	"hang-up": func(s *script, a args) { // On every snapshot that a node is an end of.
+		for _, t := range s.transfers {
+			if end := s.node(a.nodes[0]).process; t.admitted && (end == t.receiver || end == t.sender) {
+				t.hangUp(end, errBroken)
+			}
+		}
+	},
+
+	// Requests. With at=, only that node is asked, and only briefly; via= is the same,
+	// but lets it forward. With "&", the script goes on without the answer, and with
+	// "quietly" that is only counted. With
+	// "in-place" it is printed where the request was made, and not when it arrives.
+	"get":       request(wire.Get),
+	"put":       request(wire.Put),
+	"increment": request(wire.Increment),
+	"pipeline":  (*script).pipeline,
+	"fill":      (*script).fill,
+	"offer":     (*script).offer,
+	"load":      (*script).load,
+
+	// Orders, for r2 unless another range is named.
+	"lead": (*script).lead,
+	"move": ordering(func(p *process, a args) error {
+		return p.store.Move(a.rng, 0, nodeNamed(a.named["from"]), nodeNamed(a.named["to"]), a.priority(), 0)
+	}),
+	"learn": func(s *script, a args) { // As from the atlas.
+		p := s.node(a.nodes[0]).process
+		p.post(0, func() { p.store.Learn(s.ledger.byID[a.rng].latest()) })
+	},
+	"cancel":   ordering(func(p *process, a args) error { return p.store.CancelMove(a.rng) }),
+	"transfer": ordering(func(p *process, a args) error { return p.store.TransferLeader(a.rng, a.nodes[0]) }),
+	"split": ordering(func(p *process, a args) error {
+		p.store.Split(a.rng, a.words, func(_ []*ranges.Descriptor, err error) { p.c.tracef("split: %v", err) })
+		return nil
+	}),
+
+	// The control plane, which runs only after "plan".
+	"plan": func(s *script, a args) {
+		s.startControlPlane(duration(a.named["dead-after"]), false)
+		s.await(s.misreported)
+	},
+	"keep-changing-planner": func(s *script, a args) {
+		s.cures = append(s.cures, s.keepChangingPlanner(duration(a.named["every"]), nodeNamed(a.named["sparing"])))
+	},
+	"watch-status": func(s *script, _ args) { s.cures = append(s.cures, s.watchStatus()) }, // It keeps writing, too.
+	"drain":        onNodes((*node).drain),
+	"status":       (*script).showStatus,
+
+	// Time.
+	"wait":   func(s *script, a args) { s.runFor(duration(a.words[0])) },
+	"until":  (*script).until,
+	"settle": (*script).settle,
+
+	// Looking. "count" and "term" are about the time since "mark".
+	"show":     (*script).show,
+	"verdicts": (*script).verdicts,
+	"replica":  (*script).replica,
+	"log": func(s *script, a args) {
+		onNodes(func(n *node) {
+			s.printf("%v's log is within twice its limit: %v", n.id, n.process.log.DiskBytes() <= 2*s.profile.log.LimitBytes)
+		})(s, a)
+	},
+	"sessions": func(s *script, a args) {
+		onNodes(func(n *node) { s.printf("%v keeps %d bytes of sessions", n.id, n.process.store.Stats().SessionBytes) })(s, a)
+	},
+	"entries": func(s *script, a args) { s.printf("%v has committed through %d", a.rng, s.ledger.byID[a.rng].last) },
+	"mark":    func(s *script, _ args) { clear(s.counts); s.markedTerm = s.highestTerm() },
+	"term":    func(s *script, _ args) { s.printf("the term has risen by %d", s.highestTerm()-s.markedTerm) },
+	"count": func(s *script, a args) {
+		for _, name := range a.words {
+			s.printf("%s: %d", name, s.counts[name])
+		}
+	},
+}

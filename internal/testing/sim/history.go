@@ -1,0 +1,164 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/storage"
+	"github.com/drover-kv/drover/internal/kv/machine"
+	"github.com/drover-kv/drover/internal/testing/history"
+)
+
+// checkHistory asks more of the operations than their clients could. The times are
+// the stores', which are tighter; answers that were lost count too; and a write that
+// nobody answered must have done what the committed logs say. That also spares the
+// checker from trying every subset of the writes that waited out a fault.
+func (c *cluster) checkHistory() {
+	var ops []history.Op
+	writes := map[wire.WriteID]*operation{}
+	for _, op := range c.operations {
+		if op.req.Op.Writes() {
+			for _, id := range op.ids {
+				writes[id] = op
+			}
+			continue
+		}
+		// Every answer counts: the stale one may well be the last, from a leader that wakes.
+		for _, s := range op.served {
+			if s.resp != nil && s.resp.Code.Final() {
+				read := history.Begin(op.id, &op.req, s.from)
+				read.Finish(s.resp, s.until)
+				ops = append(ops, read)
+			}
+		}
+	}
+	reads, nextEnds, applied := len(ops), map[string]time.Duration{}, map[*operation]bool{}
+	effects := c.ledger.replay()
+	for _, e := range slices.Backward(effects) {
+		op := writes[e.id]
+		switch {
+		case applied[op]:
+			c.violated(Linearizable, "%s applies twice", describeRequest(&op.req))
+		case op.finished && !op.outcome.Final() && op.outcome != wire.Unknown:
+			c.violated(Linearizable, "%s applies, although its client knows that it did not", describeRequest(&op.req))
+		}
+		applied[op] = true
+		end, overwritten := nextEnds[string(op.req.Key)]
+		if !overwritten {
+			end = c.now
+		}
+		write := op.applied(&e.resp, end)
+		ops, nextEnds[write.Key] = append(ops, write), write.Return
+	}
+	slices.Reverse(ops[reads:])
+	for _, op := range c.operations {
+		if op.req.Op.Writes() && !applied[op] && op.firstAnswer() != nil {
+			c.violated(Durable, "%s was acknowledged, but no log applies it", describeRequest(&op.req))
+		}
+	}
+	versions := versionsOf(effects, writes)
+	for _, pl := range c.pipelines {
+		pl.checkOrder(versions, effects)
+	}
+	if err := history.Check(ops, 20*time.Second).Err(); err != nil {
+		c.violated(Linearizable, "%v", err)
+	}
+}
+
+func (op *operation) firstAnswer() (first *service) {
+	for _, s := range op.served {
+		if s.resp != nil && s.resp.Code.Final() && (first == nil || s.until < first.until) {
+			first = s
+		}
+	}
+	return first
+}
+
+// applied sums up the attempts at a write that the log applies with result, and
+// that is over by end because a later one is.
+func (op *operation) applied(result *wire.Response, end time.Duration) history.Op {
+	call := forever
+	for _, s := range op.served {
+		switch {
+		case s.resp == nil || s.resp.Code == wire.Unknown:
+		case !s.resp.Code.Final():
+			continue
+		case s.resp.Code != result.Code || s.resp.Number != result.Number:
+			op.c.violated(Linearizable, "%s first applies as %q, but is answered %q",
+				describeRequest(&op.req), describeResponse(op.req.Op, result), describeResponse(op.req.Op, s.resp))
+		default:
+			end = min(end, s.until)
+		}
+		call = min(call, s.from)
+	}
+	if call == forever {
+		op.c.violated(Linearizable, "%s applies, although every attempt was refused", describeRequest(&op.req))
+	}
+	write := history.Begin(op.id, &op.req, call)
+	write.Finish(result, end)
+	return write
+}
+
+// An effect is an attempt that applied, as opposed to one that was only answered.
+type effect struct {
+	id   wire.WriteID
+	resp wire.Response
+}
+
+// replay applies the committed logs, and returns the effects, in order for each key.
+// It uses the store's own state machine, so it is no judge: it only makes claims,
+// which the checker then holds against its own model and against what reads saw.
+func (l *ledger) replay() (effects []effect) {
+	states, values, judged := map[ranges.RangeID]*machine.State{}, machine.Values{}, map[wire.WriteID]bool{}
+	for _, r := range l.all { // A whole comes before its parts.
+		state := states[r.id]
+		if state == nil {
+			state = machine.New(0, r.descs[0])
+		}
+		for i := state.Applied + 1; i <= r.last; i++ {
+			e := r.entries[i]
+			if e.GetType() != raftpb.EntryNormal || len(e.Data) == 0 {
+				continue
+			}
+			if writes, ok := machine.DecodeWrites(e.Data); ok {
+				effects = replayWrites(effects, state, writes, values, judged)
+			} else if command, _ := machine.Decode(e.Data); command != nil {
+				if split, ok := command.(machine.Split); ok {
+					split.Generation = state.Desc.Generation // Moves are not replayed.
+					for _, part := range state.Split(split, &storage.Batch{}) {
+						states[part.Desc.ID] = part
+					}
+				}
+			}
+		}
+	}
+	return effects
+}
+
+func replayWrites(effects []effect, state *machine.State, writes machine.Writes, values machine.Values, judged map[wire.WriteID]bool) []effect {
+	all := slices.Collect(writes.All())
+	for _, w := range all {
+		if _, watched := values[string(w.Key)]; !watched {
+			values[string(w.Key)] = machine.Value{}
+		}
+	}
+	var batch storage.Batch
+	chains := slices.ContainsFunc(all, func(w machine.Write) bool { return w.Unanswered > 0 || w.Op == wire.OrderedGet })
+	state.Write(writes, values, &batch, func(result machine.Result) {
+		// A write has applied if it changed the data. One that changed nothing has if this is its
+		// first result, or else if it saved its session again. A chain's session is saved late, so
+		// the record in the batch may be that of an earlier write.
+		w := all[0]
+		changes := slices.ContainsFunc(batch.Ops, func(op storage.Op) bool { return op.Kind == storage.PutData || op.Kind == storage.DeleteData })
+		saves := !chains && slices.ContainsFunc(batch.Ops, func(op storage.Op) bool { return op.Kind == storage.PutRecord })
+		if w.Op != wire.OrderedGet && (changes || saves || result.Code.Final() && !judged[w.ID]) {
+			effects, judged[w.ID] = append(effects, effect{w.ID, wire.Response{Code: result.Code, Number: result.Number}}), true
+		}
+		all, batch.Ops = all[1:], nil
+	})
+	return effects
+}

@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
+)
+
+// A rottenEntry is one whose payload has a bad byte on a node's disk, or is about to.
+type rottenEntry struct {
+	of      ranges.RangeID
+	entry   *raftpb.Entry // As it was written.
+	flipped bool
+	ended   bool // The fault ended while the node was down. Its next start finds the damage.
+}
+
+func (e *rottenEntry) index() ranges.Index { return ranges.Index(e.entry.GetIndex()) }
+
+// in reports whether g still has the entry.
+func (e *rottenEntry) in(g *raftlog.Group) bool {
+	term, ok := g.Term(e.index())
+	return g.ID() == e.of && ok && e.index() > g.Truncated() && uint64(term) == e.entry.GetTerm()
+}
+
+// rotLog damages one payload in the node's log, most often a recent one, which may not
+// be applied yet. Drover promises to survive that while each voter set keeps a majority
+// of sound logs, so the fault waits its turn with all others that destroy something.
+func rotLog(n *node) func() {
+	c, p := n.c, n.process
+	if !n.running() || !c.canLose(n) || len(p.local) == 0 {
+		return func() {}
+	}
+	g := p.log.Lookup(pick(c.dice, p.local))
+	if g.Last() == g.Truncated() {
+		return func() {}
+	}
+	back := c.Uint64N(min(uint64(g.Last()-g.Truncated()), oneOf[uint64](c.dice, 1, 3, 100)))
+	return n.rotEntry(g, g.Last()-ranges.Index(back), false)
+}
+
+// rotEntry flips a byte of entry i, once a later frame proves that the entry was synced.
+// Until then a power cut would make the damage look like a torn write. The cure restarts
+// the node if it still has the entry, so that no damage is left to be found later.
+func (n *node) rotEntry(g *raftlog.Group, i ranges.Index, inHeader bool) (cure func()) {
+	p := n.process
+	name, offset, synced := g.Locate(i)
+	if !synced || g.BytesAfter(i-1) == g.BytesAfter(i) || g.Lost() != 0 {
+		return func() {}
+	}
+	rot, before := &rottenEntry{of: g.ID(), entry: p.entries(g, i, i+1)[0]}, p.log.Synced()
+	n.rottenEntry = rot
+	var flip func()
+	flip = func() {
+		switch nameNow, offsetNow, _ := g.Locate(i); {
+		case n.rottenEntry != rot || nameNow != name || offsetNow != offset:
+		case p.log.Synced() == before:
+			p.log.Touch()
+			p.post(10*ms, flip)
+		default:
+			n.c.tracef("%v: entry %d of %v rots", n.id, i, g.ID())
+			n.c.count("entry-rots")
+			if inHeader {
+				offset--
+			}
+			n.files.Flip(name, offset)
+			rot.flipped = true
+		}
+	}
+	p.post(0, flip)
+	return func() {
+		if p := n.process; p != nil && rot.flipped && rot.in(p.log.Group(rot.of)) {
+			n.stop(false)
+			n.start()
+		}
+		if n.process != nil || !rot.flipped {
+			n.rottenEntry = nil
+		} else {
+			rot.ended = true
+		}
+	}
+}
+
+func (c *cluster) logIsRotten() bool {
+	return slices.ContainsFunc(c.nodes, func(n *node) bool { return n.rottenEntry != nil })
+}
+
+// entries reads g's entries for the ledger, which must not be the one to find rot.
+func (p *process) entries(g *raftlog.Group, lo, hi ranges.Index) []*raftpb.Entry {
+	if lo >= hi {
+		return nil
+	}
+	if rot := p.rottenEntry; rot != nil && rot.in(g) && lo <= rot.index() && rot.index() < hi {
+		return slices.Concat(p.entries(g, lo, rot.index()), []*raftpb.Entry{rot.entry}, p.entries(g, rot.index()+1, hi))
+	}
+	entries, err := g.Entries(lo, hi, math.MaxUint64)
+	must(err)
+	return entries
+}
+
+// restartIfEntryLost is deferred around calls into the store. It does what a real node
+// does when a replica needs a lost entry.
+func (p *process) restartIfEntryLost() {
+	if p.rottenEntry == nil {
+		return // Any panic is a bug, and keeps its stack.
+	}
+	r := recover()
+	if err, _ := r.(error); errors.Is(err, raftlog.ErrLostEntry) {
+		p.c.count("restart-for-lost-entry")
+		p.stop(false)
+		p.start()
+	} else if r != nil {
+		panic(r)
+	}
+}
+
+// noteLostEntries follows a start. If a lost entry keeps a replica waiting, then that
+// replica is lost to the node, and so are any that would have split from it. Such a log
+// is not sound, so no copy is promised to it while it is needed for a majority.
+func (p *process) noteLostEntries() {
+	if rot := p.rottenEntry; rot != nil && rot.ended {
+		p.rottenEntry = nil
+	}
+	if len(p.log.WithLostEntries()) == 0 {
+		return
+	}
+	p.c.count("start-with-lost-entry")
+	for _, r := range p.c.ledger.all {
+		rep, member := r.latest().On(p.id)
+		if _, present := p.store.Status(r.id); member && !present {
+			p.losses = append(p.losses, loss{of: r, replica: rep.ID, needs: math.MaxUint64})
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+const maxNodes = 9
+
+// A network carries encoded messages, in order unless it is being unkind. A
+// message may reach a later boot than the one that it was sent to.
+type network struct {
+	c     *cluster
+	links [maxNodes + 1][maxNodes + 1]link
+
+	// intercept, if set, may take a message out of the network. Calling deliver
+	// puts it back.
+	intercept func(from, to ranges.NodeID, m *wire.Message, deliver func()) (taken bool)
+
+	lastTalk time.Duration // When anything but a beat was last sent,
+	lastSaid wire.Message  // and what it was.
+}
+
+// A link is one direction between two nodes.
+type link struct {
+	cuts int // How many faults are cutting it.
+	tail time.Duration
+
+	heldUntil time.Duration // Only beats pass before this.
+}
+
+func (n *network) connected(a, b ranges.NodeID) bool {
+	return n.links[a][b].cuts == 0 && n.links[b][a].cuts == 0
+}
+
+// cut loses all that from sends to, until the result is called.
+func (n *network) cut(from, to ranges.NodeID) (mend func()) {
+	n.links[from][to].cuts++
+	return func() {
+		n.links[from][to].cuts--
+		n.reconnect(from, to)
+	}
+}
+
+// reconnect tells from that it has a new connection. In noisy times the news may
+// not come, since a store must not depend on it.
+func (n *network) reconnect(from, to ranges.NodeID) {
+	c := n.c
+	if p := c.node(from).process; p != nil && from != to && !(c.noisy && c.chance(0.3)) {
+		p.post(c.between(ms, 100*ms), func() { p.store.Unreachable(to) })
+	}
+}
+
+// Send implements store.Env.
+func (p *process) Send(to ranges.NodeID, m *wire.Message) {
+	c := p.c
+	if m.Kind != wire.KindBeat {
+		c.net.lastTalk, c.net.lastSaid = c.now, *m
+		p.checkSent(m)
+	}
+	c.net.send(p.id, to, m)
+}
+
+// Unsent implements store.Env. The simulated network takes everything at once.
+func (p *process) Unsent(ranges.NodeID) int { return 0 }
+
+func (n *network) send(from, to ranges.NodeID, m *wire.Message) {
+	c, encoded := n.c, m.Append(nil)
+	deliver := func() { n.deliver(from, to, encoded) }
+	if n.intercept != nil && n.intercept(from, to, m, deliver) {
+		return
+	}
+	l := &n.links[from][to]
+	if l.cuts > 0 || n.filters(from, to, m) || (c.noisy && c.chance(c.profile.loss)) {
+		return
+	}
+	if c.noisy && c.chance(c.profile.repeat) {
+		c.after(c.between(ms, c.profile.longest), deliver)
+	}
+	late := c.profile.late
+	if decisive(m) {
+		late *= 5
+	}
+	if c.noisy && c.chance(late) {
+		c.after(c.between(10*ms, c.profile.longest), deliver)
+		return
+	}
+	l.tail = max(l.tail, c.now+c.around(c.profile.latency))
+	if at, ever := n.heldUp(from, to, m, l.tail); ever {
+		c.after(at-c.now, deliver)
+	}
+}
+
+// filters reports whether a fault at either end loses messages of m's sort.
+func (n *network) filters(from, to ranges.NodeID, m *wire.Message) bool {
+	deafTo := n.c.node(to).deafTo
+	return (deafTo != nil && deafTo(m)) || (n.c.node(from).losesAppends && m.Raft.GetType() == raftpb.MsgApp)
+}
+
+// decisive reports whether m is one of the rare messages that change who leads.
+func decisive(m *wire.Message) bool {
+	t := m.Raft.GetType()
+	return m.Kind == wire.KindSeek || t == raftpb.MsgTimeoutNow || t == raftpb.MsgVote || t == raftpb.MsgVoteResp
+}
+
+func (n *network) deliver(from, to ranges.NodeID, encoded []byte) {
+	c, p := n.c, n.c.node(to).process
+	if p == nil || n.links[from][to].cuts > 0 {
+		return
+	}
+	p.asSoonAsAwake(func() {
+		r := codec.NewReader(encoded)
+		m := wire.ReadMessage(r)
+		must(r.Close())
+		c.hash(uint64(from)<<32|uint64(to), uint64(len(encoded)))
+		if c.tracing() && m.Kind != wire.KindBeat && m.Kind != wire.KindProbe {
+			c.tracef("  %v -> %v %s", from, to, describeMessage(&m))
+		}
+		p.store.Receive(from, &m)
+		p.turnIn(p.lag())
+	})
+}

@@ -1,0 +1,365 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/roster"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/disk/raftlog/memfs"
+	"github.com/drover-kv/drover/internal/disk/storage"
+	"github.com/drover-kv/drover/internal/disk/storage/memengine"
+	"github.com/drover-kv/drover/internal/kv/store"
+	"github.com/drover-kv/drover/internal/kv/transfer/pace"
+)
+
+// A node is a machine: a clock and a disk, and at times a process.
+type node struct {
+	c       *cluster
+	id      ranges.NodeID
+	process *process // Nil while it is down.
+	boot    wire.Boot
+	roster  *roster.Roster // Nil in a script that runs no control plane.
+
+	// The clock reads origin at true time zero, and gains gainPPM on it.
+	origin  clock.Time
+	gainPPM int64
+
+	files   *memfs.FS
+	data    *memengine.Engine
+	spaces  []storage.Space // All that have ever held data.
+	stalled bool
+	clogged bool          // The log moves, but storage takes nothing in.
+	slow    time.Duration // Added to all disk work.
+	starvation
+
+	unreadable    bool         // The next read of its data fails,
+	rotten        bool         // and costs it some replicas.
+	losses        []loss       // Replicas whose data it has lost and not yet got back.
+	rottenEntry   *rottenEntry // In its log, until the fault ends.
+	sessionBudget int64        // From its next start.
+
+	full         bool
+	lowReserve   bool // If it is full.
+	nearlyFull   bool
+	moveRate     int64                    // Bytes a second, or zero for the automatic pace.
+	deafTo       func(*wire.Message) bool // These messages do not reach it.
+	losesAppends bool                     // Those that it sends.
+	hidden       bool                     // Clients cannot reach it.
+	draining     bool
+	destroyed    bool // It never comes back.
+
+	drained map[ranges.RangeID]ranges.ReplicaID // The voters that it had when its drain began.
+}
+
+// A process is one boot of a node. It is the store's Env.
+type process struct {
+	*node
+	store   *store.Store
+	log     *raftlog.Log
+	engine  *engine
+	control *control // Nil if the node has no roster.
+
+	dead      bool
+	resigning bool
+	paused    bool
+	held      []func() // Fell due during the pause.
+	queued    []func() // Wait for the disk to move again.
+
+	turnAt    time.Duration // When the next turn is due. Earlier schedules are void.
+	afterTurn []func()      // Looks at the store, so it cannot run inside a call to it.
+	syncing   func() error  // The log write that is under way.
+
+	meters
+	pacing
+	witness
+}
+
+func (c *cluster) addNode() *node {
+	n := &node{c: c, id: ranges.NodeID(len(c.nodes) + 1), files: memfs.New(), data: memengine.New()}
+	if c.profile.sessionBudget != 0 && c.chance(0.7) {
+		n.sessionBudget = c.profile.sessionBudget
+	}
+	most := c.profile.driftPPM
+	n.gainPPM = oneOf(c.dice, -most, most, c.Int64N(2*most+1)-most)
+	n.resetClock()
+	c.nodes = append(c.nodes, n)
+	return n
+}
+
+// resetClock is what a reboot does: the clock may now read less than before.
+func (n *node) resetClock() {
+	n.origin = 0
+	n.origin = clock.Time(n.c.between(time.Second, 1000*time.Hour)) - n.Now()
+}
+
+// setClockRate changes how much the clock gains, without making it jump.
+func (n *node) setClockRate(gainPPM int64) {
+	before := n.Now()
+	n.gainPPM = gainPPM
+	n.origin += before - n.Now()
+}
+
+// Now implements store.Env.
+func (n *node) Now() clock.Time {
+	return n.origin.Add(n.c.now + n.c.now/1000*time.Duration(n.gainPPM)/1000)
+}
+
+// trueTime returns how long it takes, at most, for d to pass on the node's clock.
+func (n *node) trueTime(d time.Duration) time.Duration {
+	return time.Duration(float64(d)/(1+float64(n.gainPPM)/1e6)) + 5*us
+}
+
+func (n *node) running() bool { return n.process != nil && !n.process.paused }
+
+func (n *node) start() {
+	if n.process != nil || n.destroyed {
+		return
+	}
+	c := n.c
+	n.boot++
+	c.tracef("%v starts, boot %d", n.id, n.boot)
+	p := &process{node: n, turnAt: forever, witness: newWitness()}
+	p.engine = &engine{Engine: n.data, p: p}
+	var err error
+	p.log, err = raftlog.Open(n.files, c.profile.log)
+	if err != nil {
+		c.violated(Durable, "%v cannot open its log after an ordinary crash: %v", n.id, err)
+	}
+	cfg := store.Config{Node: n.id, Boot: n.boot, QuorumReads: c.profile.quorumReads, Rand: rand.New(rand.NewPCG(c.Uint64(), 0))}
+	cfg.Shards, cfg.ShardTurn, cfg.MaxPinnedBytes = c.profile.shards, c.profile.shardTurn, c.profile.maxPinnedBytes
+	cfg.SessionBudget = n.sessionBudget
+	n.process = p
+	c.ledger.logContents(p)() // All that Open found is durable.
+	if p.store, err = store.Open(cfg, p, p.log, p.engine); err != nil {
+		c.violated(Durable, "%v cannot start after an ordinary crash: %v", n.id, err)
+	}
+	p.noteLostEntries()
+	c.checkNothingLost(p)
+	if n.roster != nil {
+		p.startControl()
+	}
+	p.configure()
+	p.startPacing()
+	p.turn()
+	p.engine.flushUnasked()
+	for _, peer := range c.nodes {
+		c.net.reconnect(peer.id, n.id)
+	}
+}
+
+func (p *process) configure() {
+	settings := p.c.profile.settings
+	settings.DiskFull, settings.LowReserve = p.full, p.full && p.lowReserve
+	p.store.Configure(settings)
+}
+
+// stop ends the process. Unless the power fails too, the operating system keeps
+// what the log wrote, synced or not. Unflushed data is lost either way.
+func (n *node) stop(powerFails bool) {
+	c, p := n.c, n.process
+	if p == nil {
+		return
+	}
+	c.tracef("%v dies, power fails: %v", n.id, powerFails)
+	p.dead, n.process = true, nil
+	if p.syncing != nil && c.noisy && c.chance(0.5) {
+		c.count("crash-in-mid-sync")
+		n.tearSync(p.syncing)
+	}
+	if powerFails {
+		n.files.Crash(c.Rand)
+		n.resetClock()
+	}
+	if c.noisy {
+		n.data = n.data.Crash(c.Rand)
+	} else {
+		n.data = n.data.Crash(nil) // All that was not flushed, so that a script can count on it.
+	}
+}
+
+func (n *node) pause() {
+	if n.running() {
+		n.c.tracef("%v is paused", n.id)
+		n.process.paused = true
+	}
+}
+
+func (n *node) resume() {
+	c, p := n.c, n.process
+	if p == nil || !p.paused {
+		return
+	}
+	c.tracef("%v resumes", n.id)
+	p.paused = false
+	if p.holdsZombie() {
+		c.count("zombie-wakes")
+	}
+	if c.noisy && c.chance(0.5) {
+		c.Shuffle(len(p.held), func(i, j int) { p.held[i], p.held[j] = p.held[j], p.held[i] })
+	}
+	for _, f := range p.held {
+		p.when(0, f)
+	}
+	p.held = nil
+}
+
+func (n *node) unstall() {
+	n.stalled = false
+	if p := n.process; p != nil {
+		for _, f := range p.queued {
+			p.onDisk(0, f)
+		}
+		p.queued = nil
+	}
+}
+
+// when runs f after d, or after the pause that the process is then in, or never.
+func (p *process) when(d time.Duration, f func()) {
+	p.c.after(d, func() { p.asSoonAsAwake(f) })
+}
+
+func (p *process) asSoonAsAwake(f func()) {
+	switch {
+	case p.dead:
+	case p.paused:
+		p.held = append(p.held, f)
+	case p.untilRunning(p.c.now) > 0:
+		p.when(p.untilRunning(p.c.now), f)
+	default:
+		defer p.restartIfEntryLost()
+		f()
+	}
+}
+
+// post is when, for a call into the store. A turn follows.
+func (p *process) post(d time.Duration, call func()) {
+	p.when(d, func() {
+		call()
+		p.turnIn(p.lag())
+	})
+}
+
+// lag is how long the loop takes to get round to something.
+func (p *process) lag() time.Duration { return time.Duration(p.c.Int64N(int64(p.c.profile.turn))) }
+
+func (p *process) turnIn(d time.Duration) {
+	at := p.c.now + d
+	if at >= p.turnAt {
+		return
+	}
+	p.turnAt = at
+	p.when(d, func() {
+		if p.turnAt == at {
+			p.turn()
+		}
+	})
+}
+
+func (p *process) turn() {
+	wait := min(p.store.Turn().Sub(p.Now()), time.Minute)
+	p.turnAt = forever
+	p.turnIn(max(wait*1000/time.Duration(1000+p.gainPPM/1000+1), 0) + 5*us)
+	p.c.ledger.observe(p)
+	p.forgetHealed()
+	pending := p.afterTurn
+	p.afterTurn = nil
+	for _, f := range pending {
+		f()
+	}
+}
+
+// onDisk runs f once the disk has spent d on it.
+func (p *process) onDisk(d time.Duration, f func()) {
+	if p.slow > 0 {
+		d += p.c.around(p.slow)
+	}
+	p.when(d, func() {
+		if p.stalled {
+			p.queued = append(p.queued, f)
+			return
+		}
+		f()
+	})
+}
+
+// Run implements store.Env.
+func (p *process) Run(job store.Job, work func() error, done func()) {
+	c := p.c
+	cost, synced := c.around(c.profile.sync), func() {}
+	switch job {
+	case store.SyncLog, store.ProbeLog:
+		p.syncing, synced = work, c.ledger.logContents(p)
+	case store.Read:
+		cost = c.between(10*us, 2*ms)
+	default:
+		cost = c.between(100*us, 50*ms)
+	}
+	began := c.now
+	p.onDisk(cost, func() {
+		if job == store.SyncLog {
+			p.syncs.Observe(c.now - began)
+			p.meter.Observe(pace.Sync, c.now-began)
+		}
+		if job == store.SyncLog || job == store.ProbeLog {
+			p.syncing = nil
+		}
+		if p.failed(work()) {
+			return
+		}
+		synced()
+		// Other events come between the work and the news of it, pauses among them.
+		wait := p.lag()
+		if c.noisy && c.chance(c.profile.late/4) {
+			wait = c.between(ms, 300*ms)
+		}
+		p.post(wait, done)
+	})
+}
+
+// Spread implements store.Env. Any order must do.
+func (p *process) Spread(tasks, _ int, do func(int)) {
+	var running sync.WaitGroup
+	var panicked atomic.Pointer[any]
+	for _, task := range p.c.Perm(tasks) {
+		if p.c.sideBySide {
+			running.Go(func() {
+				defer func() {
+					if r := recover(); r != nil {
+						panicked.Store(&r)
+					}
+				}()
+				do(task)
+			})
+		} else {
+			do(task)
+		}
+	}
+	running.Wait()
+	if r := panicked.Load(); r != nil {
+		panic(*r)
+	}
+}
+
+// NewRangeIDs implements store.Env.
+func (p *process) NewRangeIDs(n int) (ranges.RangeID, bool) {
+	c := p.c
+	c.inShards.Lock()
+	defer c.inShards.Unlock()
+	if c.noisy && c.chance(0.05) {
+		return 0, false
+	}
+	c.nextRange += ranges.RangeID(n)
+	return c.nextRange - ranges.RangeID(n), true
+}
+
+const forever = time.Duration(1<<63 - 1)
+
+func (p *process) WriteLog(job store.Job, batch *raftlog.Batch, done func()) {
+	p.Run(job, batch.Write, done)
+}

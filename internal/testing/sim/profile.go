@@ -1,0 +1,143 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/kv/store"
+)
+
+// A profile is the kind of world that a run takes place in. Each seed draws its
+// own, with many things switched off: with all faults on at once, each hides the
+// states that the others need.
+type profile struct {
+	nodes, founders int
+	zones           int
+	quorumReads     bool
+	settings        store.Settings
+	log             raftlog.Options
+
+	// Small ones leave replicas waiting after a turn, as a busy node does. Zero is the store's default.
+	shards, shardTurn int
+	maxPinnedBytes    int64
+
+	sessionBudget int64 // Of most nodes. Zero for no limit.
+
+	latency    time.Duration // One way.
+	sync       time.Duration
+	flush      time.Duration // From a request to flush the data until it is durable.
+	flushEvery time.Duration // Without a request; zero for never.
+	warm       time.Duration // What it takes to cache a range.
+	turn       time.Duration // The longest that a loop gathers input before a turn.
+	driftPPM   int64         // The most that a clock gains or loses, in a million.
+
+	// Noise: the shares of messages that are lost, late and repeated.
+	loss, late, repeat float64
+	lostAnswers        float64
+	longest            time.Duration // Of delays and faults.
+	transferStep       time.Duration // The longest step of a snapshot transfer.
+	transferFailure    float64
+
+	faults   []fault
+	faultGap time.Duration
+	ambush   float64       // The chance that a moment draws a fault.
+	lull     time.Duration // How long faults then stay as they are.
+
+	orders    []order
+	orderGap  time.Duration
+	planning  bool // The planner moves replicas during the faults too, not only after them.
+	deadAfter time.Duration
+	sickness  bool // Before the end, one node stays sick until it is replaced.
+
+	clients, keys, valueBytes int
+	pipelines                 int // Clients that have many commands on one key in flight.
+	think                     time.Duration
+}
+
+// plainProfile has no noise and no faults, and is where scripts take place.
+func plainProfile(nodes int) profile {
+	return profile{
+		nodes: nodes, founders: min(nodes, 3), zones: 1,
+		settings: store.Settings{RangeBytes: 1 << 30},
+		log:      raftlog.Options{SegmentBytes: 8 << 10, RetentionBytes: 8 << 10, LimitBytes: 256 << 10},
+		latency:  ms, sync: ms, flush: 10 * ms, flushEvery: time.Second, turn: 10 * us,
+		longest: time.Second, transferStep: ms,
+		keys: 8, valueBytes: 1,
+	}
+}
+
+func drawProfile(d dice) profile {
+	segment := oneOf[int64](d, 4<<10, 4<<10, 8<<10, 64<<10)
+	p := profile{
+		nodes:       oneOf(d, 3, 4, 4, 4, 5, 5, 6),
+		founders:    oneOf(d, 1, 3, 3, 3),
+		zones:       oneOf(d, 1, 1, 3),
+		quorumReads: d.chance(0.25),
+		settings:    store.Settings{RangeBytes: oneOf[int64](d, 1<<30, 1<<30, 600, 1500), SplitByLoad: d.chance(0.5)},
+		log: raftlog.Options{
+			SegmentBytes:   segment,
+			RetentionBytes: segment,
+			LimitBytes:     segment * oneOf[int64](d, 4, 8, 64),
+			CacheBytes:     oneOf[int64](d, 1<<10, 1<<20),
+		},
+
+		latency:    d.between(100*us, 20*ms),
+		sync:       d.between(100*us, 20*ms),
+		flush:      d.between(ms, 500*ms),
+		flushEvery: sometimes(d, 0.7, 200*ms, 2*time.Second),
+		turn:       d.between(10*us, 2*ms),
+		driftPPM:   sometimes[int64](d, 0.8, 10_000),
+
+		loss:            sometimes(d, 0.5, 0.002, 0.02, 0.1),
+		late:            sometimes(d, 0.5, 0.002, 0.02, 0.1),
+		repeat:          sometimes(d, 0.4, 0.01, 0.1),
+		lostAnswers:     sometimes(d, 0.5, 0.02, 0.2),
+		longest:         oneOf(d, 2*time.Second, 5*time.Second, 10*time.Second),
+		transferStep:    d.between(ms, time.Second),
+		transferFailure: sometimes(d, 0.5, 0.02, 0.1),
+
+		faults:   subset(d, allFaults, 0.35),
+		faultGap: d.between(300*ms, 4*time.Second),
+		ambush:   sometimes(d, 0.8, 0.02, 0.05, 0.15),
+		lull:     d.between(500*ms, 5*time.Second),
+
+		orders:    subset(d, allOrders, 0.5),
+		orderGap:  d.between(100*ms, time.Second),
+		planning:  d.chance(0.5),
+		sickness:  d.chance(0.2),
+		deadAfter: oneOf(d, 3*time.Second, 6*time.Second),
+
+		pipelines:  oneOf(d, 0, 1, 2),
+		clients:    2 + d.IntN(4),
+		keys:       oneOf(d, 2, 4, 8, 12),
+		valueBytes: oneOf(d, 8, 200, 600),
+		think:      d.between(100*ms, 600*ms),
+
+		shards:    oneOf(d, 0, 1, 2),
+		shardTurn: oneOf(d, 0, 1, 2),
+
+		maxPinnedBytes: sometimes[int64](d, 0.3, 200, 2<<10),
+	}
+	p.settings.LogScrubBytesPerS = sometimes[int64](d, 0.5, 4<<10, 1<<20)
+	p.warm = p.transferStep
+	p.planning = p.planning || p.founders == 1
+	if d.chance(0.02) { // Long enough for ranges to forget the writes that they have seen.
+		p.longest, p.lull, p.think = 200*time.Second, 70*time.Second, time.Second
+	} else if p.quorumReads && d.chance(0.5) { // These reads promise to need no clocks.
+		p.driftPPM = 200_000
+	}
+	if p.driftPPM <= 10_000 { // Forgetting within seconds is safe only with clocks as good as we assume.
+		p.sessionBudget = sometimes[int64](d, 0.4, 1, 1, 1000)
+	}
+	return p
+}
+
+func (p profile) String() string {
+	return fmt.Sprintf("nodes=%d founders=%d zones=%d quorum-reads=%v %+v log=%+v\n"+
+		"\tlatency=%v sync=%v flush=%v/%v turn=%v drift=%dppm loss=%v late=%v repeat=%v longest=%v\n"+
+		"\tfaults=%v orders=%v planning=%v dead-after=%v pin-limit=%d session-budget=%d",
+		p.nodes, p.founders, p.zones, p.quorumReads, p.settings, p.log,
+		p.latency, p.sync, p.flush, p.flushEvery, p.turn, p.driftPPM, p.loss, p.late, p.repeat, p.longest,
+		p.faults, p.orders, p.planning, p.deadAfter, p.maxPinnedBytes, p.sessionBudget)
+}

@@ -1,0 +1,231 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/replica"
+)
+
+// Notify implements store.Env.
+func (p *process) Notify(e replica.Event) {
+	c := p.c
+	if p.control != nil {
+		p.control.Notify(e)
+	}
+	r := c.ledger.describe(e.Desc)
+	m := moment{node: p.id, desc: e.Desc, leader: e.Leader}
+	switch e.Kind {
+	case replica.Elected:
+		m.name, m.leader = "elected", true
+		c.checkElected(p, r, e)
+	case replica.SteppedDown:
+		m.name = "stepped-down"
+	case replica.Stepped:
+		m.name = e.Step.String()
+	case replica.MoveDone:
+		m.name = "move-done"
+	case replica.MoveAbandoned:
+		m.name = "move-abandoned"
+	case replica.DidSplit:
+		m.name, p.localKnown = "split", false
+		c.ledger.describeParts(p)
+		if c.transferring(r.id) {
+			c.count("split-races-snapshot")
+		}
+	case replica.Installed:
+		m.name, p.localKnown = "snapshot-installed", false
+		if self, _ := e.Desc.Replica(e.Replica); self.Role != ranges.Learner {
+			c.count("voter-takes-snapshot")
+		}
+	case replica.Removed:
+		m.name, p.localKnown = "replica-removed", false
+		p.afterTurn = append(p.afterTurn, func() { p.burials = append(p.burials, burial{r, e.Replica, p.log.Appended()}) })
+	case replica.Zombie:
+		m.name = "zombie-told"
+	}
+	if e.Reason != "" {
+		c.tracef("%v %v: %s", p.id, r.id, e.Reason)
+	}
+	c.announce(m)
+}
+
+// checkNothingLost requires that a node wake with every replica that it has voted or
+// stored entries for, or else be about to apply the split that makes it, damage aside.
+func (c *cluster) checkNothingLost(p *process) {
+	for _, r := range c.ledger.all {
+		g := p.log.Lookup(r.id)
+		if _, present := p.store.Status(r.id); present || g == nil || g.State().Removed {
+			continue
+		}
+		_, member := r.latest().Replica(g.State().Replica)
+		if _, damaged := p.lossOf(r); member && !damaged && !slices.ContainsFunc(p.store.Ranges(), func(id ranges.RangeID) bool {
+			whole, _ := p.store.Status(id)
+			return whole.Applied < whole.Commit && holds(whole.Desc, firstKey(r.latest()))
+		}) {
+			c.violated(Durable, "%v wakes with a log for %v, but without its data", p.id, r.latest())
+		}
+	}
+}
+
+// checkElected judges an election. Votes can arrive after a later term has begun;
+// a leader that they elect can do nothing, so it need not be up to date.
+func (c *cluster) checkElected(p *process, r *rangeLedger, e replica.Event) {
+	if other, taken := r.leaders[e.Term]; taken {
+		c.violated(OneLeader, "replica %d of %v is elected in term %d, as replica %d was", e.Replica, r.id, e.Term, other)
+	}
+	r.leaders[e.Term] = e.Replica
+	if e.Term > r.leaderTerm {
+		r.leader, r.leaderTerm = ranges.Replica{ID: e.Replica, Node: p.id}, e.Term
+	}
+	if e.Term <= r.term {
+		return
+	}
+	for _, voter := range e.Desc.Replicas {
+		if voter.Role != ranges.Learner && r.latest().Removed(voter.ID) {
+			c.violated(Removed, "%v is elected under %v, in which %v votes, after %v", p.id, e.Desc, voter, r.latest())
+		}
+	}
+	if e.Desc.Joint() {
+		c.count("elected-while-joint")
+	}
+}
+
+// checkSent requires that a vote, also the one for itself that a request implies,
+// be on the voter's disk before anyone hears of it.
+func (p *process) checkSent(m *wire.Message) {
+	c, candidate := p.c, m.From
+	switch t := m.Raft.GetType(); {
+	case t == raftpb.MsgTimeoutNow:
+		c.announce(moment{name: "handover", node: p.id, desc: c.ledger.byID[m.Range].latest(), leader: true})
+		return
+	case t == raftpb.MsgVoteResp && !m.Raft.GetReject():
+		candidate = m.To
+	case t != raftpb.MsgVote:
+		return
+	}
+	r, term := c.ledger.byID[m.Range], ranges.Term(m.Raft.GetTerm())
+	if s := r.disk(m.From).state; s.Term < term || (s.Term == term && s.Vote != candidate) {
+		c.violated(Durable, "%v sends %s with only %+v on its disk", p.id, describeMessage(m), s)
+	}
+	if candidate != m.From {
+		c.announce(moment{name: "voted", node: p.id, desc: r.latest()})
+	}
+}
+
+// checkOnlyServer is called when a new leader can first take writes. It asks
+// every other node for one of that range's keys, paused ones too, as if they had
+// just woken: none may answer by itself any longer.
+func (c *cluster) checkOnlyServer(leader *process, desc *ranges.Descriptor) {
+	key := firstKey(desc)
+	for _, n := range c.nodes {
+		p := n.process
+		if p == nil || p == leader {
+			continue
+		}
+		for _, id := range p.local {
+			if s, ok := p.store.Status(id); !ok || !holds(s.Desc, key) {
+				continue
+			}
+			_, served, err := p.store.TryRead(&wire.Request{Op: wire.Get, Range: id, Key: key}, nil)
+			if served || errors.Is(err, errUnreadable) {
+				c.violated(OneLeader, "%v still serves %q from %v, while %v commits to %v", n.id, key, id, leader.id, desc)
+			}
+		}
+	}
+}
+
+// firstKey returns a key that a range holds however it splits.
+func firstKey(d *ranges.Descriptor) []byte {
+	switch {
+	case d.ID == ranges.SystemRange:
+		return []byte{systemPrefix}
+	case d.Span.Start == "":
+		return []byte("b")
+	}
+	return []byte(d.Span.Start)
+}
+
+// An arrival is a request that a node has not answered yet.
+type arrival struct {
+	req *wire.Request
+	at  time.Duration
+
+	// What was true when it arrived.
+	owner *ranges.Descriptor
+	term  ranges.Term // Of the owner's last committed entry.
+}
+
+// expectAnswer notes that req has reached p, and returns the judge of its answer.
+func (c *cluster) expectAnswer(p *process, req *wire.Request) func(*wire.Response) {
+	owner := c.ledger.owner(req.Key)
+	if req.Op.Writes() {
+		owner = c.ledger.byID[req.Range] // It answers a retry even after the key has left.
+	}
+	a := &arrival{req: req, at: c.now, owner: owner.latest(), term: owner.term}
+	p.waiting = append(p.waiting, a)
+	return func(resp *wire.Response) {
+		i := slices.Index(p.waiting, a)
+		if i < 0 {
+			c.violated(Invariant, "%v answers %s twice", p.id, describeRequest(req))
+		}
+		p.waiting = slices.Delete(p.waiting, i, i+1)
+		p.served += c.now - a.at
+		if req.Op.Writes() {
+			p.writes.Observe(c.now - a.at)
+		}
+		if resp.Code.Final() {
+			c.checkAnswer(p, a, resp)
+		}
+	}
+}
+
+func (c *cluster) checkAnswer(p *process, a *arrival, resp *wire.Response) {
+	req := a.req
+	if resp.Code > wire.NotInteger {
+		c.violated(Available, "%v calls %s %s: %s", p.id, describeRequest(req), codeNames[resp.Code], resp.Detail)
+	}
+	if req.Op.Writes() && !c.ledger.committed[req.ID] {
+		c.violated(Durable, "%v acknowledges %s, which is in no committed entry", p.id, describeRequest(req))
+	}
+	s, ok := p.store.Status(req.Range)
+	switch {
+	case !ok || req.Forward: // Another node may have served it, and only the history can tell.
+	case req.Range == a.owner.ID && a.owner.Removed(s.ID):
+		c.violated(Removed, "%v/%d serves %s after %v", p.id, s.ID, describeRequest(req), a.owner)
+	case req.Range == a.owner.ID && s.Term < a.term:
+		c.violated(OneLeader, "%v serves %s in term %d, after term %d committed", p.id, describeRequest(req), s.Term, a.term)
+	}
+}
+
+// startChecksum has a range's replicas hash their state, and compares the sums
+// that are ready a while later.
+func (c *cluster) startChecksum(leader *process, id ranges.RangeID) error {
+	nonce := c.Uint64()
+	c.after(time.Second, func() { c.compareChecksums(id, nonce) })
+	return leader.store.StartChecksum(id, nonce)
+}
+
+func (c *cluster) compareChecksums(id ranges.RangeID, nonce uint64) (compared int) {
+	var first replica.Checksum
+	for _, n := range c.nodes {
+		if n.process == nil {
+			continue
+		}
+		sum, ok := n.process.store.Checksum(id, nonce)
+		if !ok {
+			continue
+		}
+		if compared++; compared == 1 {
+			first = sum
+		} else if sum != first {
+			c.violated(Equal, "%v has checksum %+v for %v, and another replica %+v", n.id, sum, id, first)
+		}
+	}
+	return compared
+}

@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"bufio"
+	"bytes"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", 60, "how many seeds TestSeeds runs")
+	firstSeed = flag.Uint64("from", 1, "the first of them")
+	failures  = flag.Int("failures", 10, "stop after this many have failed")
+	replay    = flag.Uint64("replay", 0, "the seed that TestReplay traces")
+)
+
+// rareStates are those that a large run must reach, or it shows little.
+var rareStates = []string{
+	"commit-while-joint", "crash-in-mid-sync", "elected-while-joint", "handover", "move-abandoned", "move-done",
+	"node-destroyed", "node-drains", "node-joins", "probe-without-majority", "read-failed", "repairs-checked",
+	"entry-rots", "restart-for-lost-entry", "start-with-lost-entry",
+	"replica-damaged", "snapshot-broken", "snapshot-without-room", "split-many",
+	"split-races-snapshot", "two-configs-behind", "voter-takes-snapshot", "write-answered-after-unknown",
+	"zombie-told", "zombie-wakes", "doubt-ended-by-moved", "write-answered-across-split", "retry-forgotten",
+	"chain-in-doubt", "chain-retried-across-split", "link-out-of-order", "link-value-lost",
+}
+
+// TestSeeds runs seeds on all cores:
+//
+//	go test ./internal/testing/sim -run Seeds -v -timeout 0 -seeds 100000
+func TestSeeds(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // Runs leave much garbage and keep nothing.
+	var (
+		mu          sync.Mutex
+		total       = Counts{}
+		ran, failed int
+		simulated   time.Duration
+		taken       atomic.Uint64
+		workers     sync.WaitGroup
+	)
+	record := func(seed uint64, r Result) (more bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		ran, simulated = ran+1, simulated+r.Elapsed
+		for name, n := range r.Counts {
+			total[name] += n
+		}
+		if r.Violation != nil {
+			failed++
+			t.Errorf("seed %d: %v", seed, r.Violation)
+		}
+		return failed < *failures
+	}
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := taken.Add(1); i <= *seeds; i = taken.Add(1) {
+				if seed := *firstSeed + i - 1; !record(seed, Run(seed, nil)) {
+					taken.Store(*seeds)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d seeds, %d failed, %.1f simulated hours\n%s", ran, failed, simulated.Hours(), table(total))
+	if failed > 0 {
+		t.Log("to trace one: go test ./internal/testing/sim -run Replay -v -replay SEED")
+		return
+	}
+	for _, name := range rareStates {
+		if ran >= 1000 && total[name] == 0 {
+			t.Errorf("no seed reached %s", name)
+		}
+	}
+}
+
+// With -race this shows that a store's shards keep to themselves, also through splits,
+// moves and faults, which real load seldom brings into one turn.
+func TestShardsSideBySide(t *testing.T) {
+	for i := range *seeds / 4 {
+		t.Run(fmt.Sprint(*firstSeed+i), func(t *testing.T) {
+			t.Parallel()
+			if r := run(*firstSeed+i, nil, true); r.Violation != nil {
+				t.Error(r.Violation)
+			}
+		})
+	}
+}
+
+func table(counts Counts) (s string) {
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		s += fmt.Sprintf("%12d %s\n", counts[name], name)
+	}
+	return s
+}
+
+// TestReplay prints the story of one seed.
+func TestReplay(t *testing.T) {
+	if *replay == 0 {
+		t.Skip("needs -replay SEED")
+	}
+	out := bufio.NewWriter(os.Stdout)
+	r := Run(*replay, out)
+	must(out.Flush())
+	if r.Violation != nil {
+		t.Error(r.Violation)
+	}
+}
+
+func TestSameSeedSameTrace(t *testing.T) {
+	digests := map[uint64]bool{}
+	for seed := uint64(1); seed <= 6; seed++ {
+		var first, second bytes.Buffer
+		traced, untraced := Run(seed, &first), Run(seed, nil)
+		Run(seed, &second)
+		if traced.Violation == nil && !bytes.Equal(first.Bytes(), second.Bytes()) {
+			t.Errorf("seed %d gave two traces", seed)
+		}
+		if traced.Digest != untraced.Digest {
+			t.Errorf("seed %d runs differently when it is traced", seed)
+		}
+		digests[traced.Digest] = true
+	}
+	if len(digests) != 6 {
+		t.Errorf("6 seeds gave %d different runs", len(digests))
+	}
+}
