@@ -15,7 +15,7 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/net/certs"
 	"github.com/drover-kv/drover/internal/net/transport"
-	"github.com/drover-kv/drover/internal/testing/local"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 const (
@@ -48,7 +48,7 @@ func (t *target) addresses() ([]string, error) {
 	}
 	t.tls = keys.Dialing()
 	if len(t.addrs) == 0 {
-		return local.FixedAddrs(3), nil
+		return localcluster.FixedAddrs(3), nil
 	}
 	for _, addr := range t.addrs {
 		if _, _, err := net.SplitHostPort(addr); err != nil {

@@ -14,7 +14,7 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/net/certs"
 	"github.com/drover-kv/drover/internal/server/node"
-	"github.com/drover-kv/drover/internal/testing/local"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 func init() { register(nodeCommand(), initCommand()) }
@@ -63,9 +63,9 @@ SIGTERM or Ctrl-C hands over the node's leaderships, and then it exits.`,
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.StringVar(&cfg.Dir, "dir", "", "the `directory` for this node's data")
-	f.StringVar(&cfg.Listen, "listen", local.DefaultAddr, "the `address` for other nodes, the Go client and these commands")
-	f.StringVar(&cfg.RESP, "resp", local.DefaultRESP, "the `address` for Redis clients; empty for none")
-	f.StringVar(&cfg.HTTP, "http", local.DefaultHTTP, "the `address` for the dashboard, metrics and JSON; empty for none")
+	f.StringVar(&cfg.Listen, "listen", localcluster.DefaultAddr, "the `address` for other nodes, the Go client and these commands")
+	f.StringVar(&cfg.RESP, "resp", localcluster.DefaultRESP, "the `address` for Redis clients; empty for none")
+	f.StringVar(&cfg.HTTP, "http", localcluster.DefaultHTTP, "the `address` for the dashboard, metrics and JSON; empty for none")
 	f.StringSliceVar(&cfg.Join, "join", nil, "the --listen `addresses` of a few nodes, which may include this one")
 	f.StringVar(&cfg.Advertise, "advertise", "", "the `address` at which others reach --listen, if it differs")
 	f.StringVar(&cfg.Zone, "zone", "", "the rack or `zone`; a range's replicas are kept in different ones")

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/drover-kv/drover/internal/cluster/api"
-	"github.com/drover-kv/drover/internal/cluster/roster"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 )
 
 func init() { register(splitCommand(), setCommand(), verifyCommand()) }
@@ -101,7 +101,7 @@ func setCommand() *cobra.Command {
 
 func completeSetting(_ *cobra.Command, args []string, _ string) (names []string, _ cobra.ShellCompDirective) {
 	if len(args) == 0 {
-		for _, s := range new(roster.Roster).List() {
+		for _, s := range new(membership.Roster).List() {
 			names = append(names, cobra.CompletionWithDesc(s.Name, s.Help))
 		}
 	}

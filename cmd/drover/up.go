@@ -11,13 +11,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/drover-kv/drover/internal/testing/local"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 func init() { register(upCommand()) }
 
 func upCommand() *cobra.Command {
-	var opts local.Options
+	var opts localcluster.Options
 	var freePorts bool
 	cmd := &cobra.Command{
 		Use:     "up [-- NODE FLAGS]",
@@ -46,7 +46,7 @@ Run again, it has its data. Run again with more nodes, it grows.`,
 	return cmd
 }
 
-func up(ctx context.Context, opts local.Options) error {
+func up(ctx context.Context, opts localcluster.Options) error {
 	c, err := startSettled(ctx, opts)
 	if err != nil {
 		return err
@@ -77,11 +77,11 @@ func up(ctx context.Context, opts local.Options) error {
 	return nil
 }
 
-func startSettled(ctx context.Context, opts local.Options) (*local.Cluster, error) {
+func startSettled(ctx context.Context, opts localcluster.Options) (*localcluster.Cluster, error) {
 	defer startSpinner("starting the nodes").stop()
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	c, err := local.Start(ctx, opts)
+	c, err := localcluster.Start(ctx, opts)
 	if err != nil || len(c.Nodes()) < 3 {
 		return c, err
 	}
@@ -94,7 +94,7 @@ func startSettled(ctx context.Context, opts local.Options) (*local.Cluster, erro
 	return c, nil
 }
 
-func printUp(c *local.Cluster, fixedPorts bool) {
+func printUp(c *localcluster.Cluster, fixedPorts bool) {
 	fmt.Printf("Drover is up, with its data and logs in %s.\n\n", c.Dir())
 	t := newTable(os.Stdout, "NODE", "PID", "ADDRESS", "REDIS", "DASHBOARD", "LOG")
 	for _, n := range c.Nodes() {

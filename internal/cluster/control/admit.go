@@ -9,7 +9,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
-	"github.com/drover-kv/drover/internal/cluster/roster"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
 )
 
@@ -24,7 +24,7 @@ const (
 type Application struct {
 	// Token is random, not zero, and on disk before Admit is called, so that a
 	// join cut short by a crash yields the same NodeID when it is repeated.
-	Token roster.Token
+	Token membership.Token
 	// Cluster and Retires are set when this store replaces one that was found
 	// old or damaged. It will then join no other cluster, and found none.
 	Cluster wire.ClusterID
@@ -62,7 +62,7 @@ func (c *Control) Admit(ctx context.Context, app Application) (Admission, error)
 		case <-ctx.Done():
 			return Admission{}, ctx.Err()
 		case cluster := <-c.lobby.found:
-			return Admission{Identity{Cluster: cluster, Node: roster.FirstNode, Token: app.Token}, true}, nil
+			return Admission{Identity{Cluster: cluster, Node: membership.FirstNode, Token: app.Token}, true}, nil
 		case <-time.After(pause):
 		}
 		r, err := c.apply(ctx, app)
@@ -78,14 +78,14 @@ func (c *Control) Admit(ctx context.Context, app Application) (Admission, error)
 }
 
 // apply tries once to join through each listed node that is in a cluster.
-func (c *Control) apply(ctx context.Context, app Application) (*roster.Roster, error) {
+func (c *Control) apply(ctx context.Context, app Application) (*membership.Roster, error) {
 	err := api.Errorf(api.Unfounded, "no node on the --join list is in a cluster; to found one, run `drover init`")
 	request := coordinator.Application{Token: app.Token, Contact: c.cfg.Contact, Retires: app.Retires}
 	for addr, hello := range c.greet(ctx, c.cfg.Join) {
 		if hello.Node == 0 || (app.Cluster != 0 && hello.Cluster != app.Cluster) {
 			continue
 		}
-		var r *roster.Roster
+		var r *membership.Roster
 		if r, err = rpc.Call(ctx, c.rpc, rpc.Peer{Addr: addr}, callRelayJoin, request, joinTimeout); err == nil {
 			return r, r.Save(c.cfg.Dir)
 		}

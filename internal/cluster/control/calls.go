@@ -6,46 +6,46 @@ import (
 
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/placement"
 	"github.com/drover-kv/drover/internal/cluster/report"
-	"github.com/drover-kv/drover/internal/cluster/roster"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
 )
 
 // Calls that any node serves.
 const (
-	callHello     rpc.Method[rpc.None, coordinator.Hello]             = "hello"
-	callRelayJoin rpc.Method[coordinator.Application, *roster.Roster] = "relay-join"
-	callAnnounce  rpc.Method[[]byte, rpc.None]                        = "announce"
-	callOrders    rpc.Method[[]placement.Order, []string]             = "orders"
-	callLocate    rpc.Method[inquiry, report.Routes]                  = "locate"
-	callGossip    rpc.Method[gossipAsk, report.Reply]                 = "gossip"
-	callHistory   rpc.Method[rpc.None, coordinator.Past]              = "history"
-	callCut       rpc.Method[[]cut, cutResult]                        = "cut"
-	callChecksum  rpc.Method[checksumAsk, []checksumAnswer]           = "checksum"
+	callHello     rpc.Method[rpc.None, coordinator.Hello]                 = "hello"
+	callRelayJoin rpc.Method[coordinator.Application, *membership.Roster] = "relay-join"
+	callAnnounce  rpc.Method[[]byte, rpc.None]                            = "announce"
+	callOrders    rpc.Method[[]placement.Order, []string]                 = "orders"
+	callLocate    rpc.Method[inquiry, report.Routes]                      = "locate"
+	callGossip    rpc.Method[gossipAsk, report.Reply]                     = "gossip"
+	callHistory   rpc.Method[rpc.None, coordinator.Past]                  = "history"
+	callCut       rpc.Method[[]cut, cutResult]                            = "cut"
+	callChecksum  rpc.Method[checksumAsk, []checksumAnswer]               = "checksum"
 )
 
 // Calls that only the planner serves.
 const (
-	callReport   rpc.Method[report.Report, report.Reply]             = "report"
-	callJoin     rpc.Method[coordinator.Application, *roster.Roster] = "join"
-	callStatus   rpc.Method[rpc.None, api.Status]                    = "status"
-	callRanges   rpc.Method[api.RangeQuery, report.Ranges]           = "ranges"
-	callHeat     rpc.Method[int, []api.Band]                         = "heat"
-	callTimeline rpc.Method[rpc.None, []api.Sample]                  = "timeline"
-	callEvents   rpc.Method[api.EventQuery, []api.Event]             = "events"
-	callMoves    rpc.Method[rpc.None, api.Moves]                     = "moves"
-	callSettings rpc.Method[rpc.None, []api.Setting]                 = "settings"
-	callSet      rpc.Method[api.Setting, rpc.None]                   = "set"
-	callPause    rpc.Method[bool, rpc.None]                          = "pause"
-	callHold     rpc.Method[time.Duration, rpc.None]                 = "hold"
-	callDrain    rpc.Method[api.DrainRequest, rpc.None]              = "drain"
+	callReport   rpc.Method[report.Report, report.Reply]                 = "report"
+	callJoin     rpc.Method[coordinator.Application, *membership.Roster] = "join"
+	callStatus   rpc.Method[rpc.None, api.Status]                        = "status"
+	callRanges   rpc.Method[api.RangeQuery, report.Ranges]               = "ranges"
+	callHeat     rpc.Method[int, []api.Band]                             = "heat"
+	callTimeline rpc.Method[rpc.None, []api.Sample]                      = "timeline"
+	callEvents   rpc.Method[api.EventQuery, []api.Event]                 = "events"
+	callMoves    rpc.Method[rpc.None, api.Moves]                         = "moves"
+	callSettings rpc.Method[rpc.None, []api.Setting]                     = "settings"
+	callSet      rpc.Method[api.Setting, rpc.None]                       = "set"
+	callPause    rpc.Method[bool, rpc.None]                              = "pause"
+	callHold     rpc.Method[time.Duration, rpc.None]                     = "hold"
+	callDrain    rpc.Method[api.DrainRequest, rpc.None]                  = "drain"
 )
 
 // serve registers the handler of every call.
 func (c *Control) serve() {
 	rpc.Handle(c.rpc, callHello, func(context.Context, rpc.None) (coordinator.Hello, error) { return c.hello(), nil })
-	asMember(c, callRelayJoin, func(ctx context.Context, app coordinator.Application) (*roster.Roster, error) {
+	asMember(c, callRelayJoin, func(ctx context.Context, app coordinator.Application) (*membership.Roster, error) {
 		return onPlanner(ctx, c, callJoin, app)
 	})
 	asMember(c, callAnnounce, func(_ context.Context, encoded []byte) (rpc.None, error) {

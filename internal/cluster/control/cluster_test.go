@@ -12,18 +12,18 @@ import (
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
-	"github.com/drover-kv/drover/internal/cluster/roster"
-	"github.com/drover-kv/drover/internal/disk/storage"
+	"github.com/drover-kv/drover/internal/cluster/membership"
+	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/net/transport"
-	"github.com/drover-kv/drover/internal/testing/local"
-	"github.com/drover-kv/drover/internal/testing/local/localtest"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
+	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }
 
 // A cluster is real node processes, and an operator's view through one of them.
 type cluster struct {
-	*local.Cluster
+	*localcluster.Cluster
 	*testing.T
 	ctx   context.Context
 	admin *api.Client
@@ -31,7 +31,7 @@ type cluster struct {
 
 func start(t *testing.T, nodes, rangeCount int) *cluster {
 	t.Parallel()
-	c := &cluster{Cluster: localtest.Start(t, local.Options{Nodes: nodes}), T: t}
+	c := &cluster{Cluster: localtest.Start(t, localcluster.Options{Nodes: nodes}), T: t}
 	var cancel context.CancelFunc
 	c.ctx, cancel = context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
@@ -48,7 +48,7 @@ func keys(n int) (keys []api.Key) {
 	return keys[1:]
 }
 
-func (c *cluster) through(n *local.Node) {
+func (c *cluster) through(n *localcluster.Node) {
 	c.admin = api.NewClient([]string{n.Listen}, func(ctx context.Context, addr string) (net.Conn, error) {
 		return transport.DialControl(ctx, addr, nil)
 	})
@@ -89,8 +89,8 @@ func on(r api.Range, node ranges.NodeID) bool {
 }
 
 // elsewhere returns a node that has no replica of r.
-func (c *cluster) elsewhere(r api.Range) *local.Node {
-	return c.Node(slices.IndexFunc(c.Nodes(), func(n *local.Node) bool { return !on(r, n.ID()) }))
+func (c *cluster) elsewhere(r api.Range) *localcluster.Node {
+	return c.Node(slices.IndexFunc(c.Nodes(), func(n *localcluster.Node) bool { return !on(r, n.ID()) }))
 }
 
 func TestWhatHasJustReturnedIsListed(t *testing.T) {
@@ -127,12 +127,12 @@ func TestVerifyFindsAStrayKeyAndAMissingNode(t *testing.T) {
 		t.Errorf("with a node down: %+v, %v", v, err)
 	}
 
-	db, err := storage.Open(filepath.Join(spoiled.Dir, "store", "data"), storage.Options{MustExist: true})
+	db, err := engine.Open(filepath.Join(spoiled.Dir, "store", "data"), engine.Options{MustExist: true})
 	c.must(err)
-	var stray storage.Batch
-	c.must(db.Load(func(home storage.Home, _ []storage.Record) error {
+	var stray engine.Batch
+	c.must(db.Load(func(home engine.Home, _ []engine.Record) error {
 		if home.Range == ranges.FirstRange {
-			stray.Add(storage.PutData, home, []byte("a"), []byte("only here"))
+			stray.Add(engine.PutData, home, []byte("a"), []byte("only here"))
 		}
 		return nil
 	}))
@@ -232,7 +232,7 @@ func TestWithNoPlannerARestartedNodeStillKnowsEveryRange(t *testing.T) {
 	down := []ranges.NodeID{system.Replicas[0].Node, system.Replicas[1].Node}
 	all, door := c.ranges(api.RangeQuery{}), c.elsewhere(system)
 	c.await("saved", func(api.Status) bool {
-		return !slices.ContainsFunc(c.Nodes(), func(n *local.Node) bool { return !hasSetting(n, "range-size") })
+		return !slices.ContainsFunc(c.Nodes(), func(n *localcluster.Node) bool { return !hasSetting(n, "range-size") })
 	})
 	c.Kill()
 	for _, n := range c.Nodes() {
@@ -262,7 +262,7 @@ func TestWithNoPlannerARestartedNodeStillKnowsEveryRange(t *testing.T) {
 	}
 }
 
-func hasSetting(n *local.Node, name string) bool {
-	r, err := roster.Load(n.Dir)
+func hasSetting(n *localcluster.Node, name string) bool {
+	r, err := membership.Load(n.Dir)
 	return err == nil && r.Values[name] != ""
 }

@@ -31,12 +31,12 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
-	"github.com/drover-kv/drover/internal/cluster/atlas"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
 	"github.com/drover-kv/drover/internal/cluster/latency"
+	"github.com/drover-kv/drover/internal/cluster/membership"
+	"github.com/drover-kv/drover/internal/cluster/rangemap"
 	"github.com/drover-kv/drover/internal/cluster/report"
 	"github.com/drover-kv/drover/internal/cluster/reporter"
-	"github.com/drover-kv/drover/internal/cluster/roster"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
 	"github.com/drover-kv/drover/internal/kv/store"
 )
@@ -50,10 +50,10 @@ var ErrRetired = errors.New("the cluster has retired this node's identity")
 
 // Config is what a node knows before it has an identity.
 type Config struct {
-	Dir     string         // An existing directory, for the file roster.json.
-	Contact roster.Contact // This node's advertised addresses, and its zone.
-	Join    []string       // The --join list, which may name this node too.
-	Dial    api.Dialer     // Opens a control connection to a --listen address.
+	Dir     string             // An existing directory, for the file roster.json.
+	Contact membership.Contact // This node's advertised addresses, and its zone.
+	Join    []string           // The --join list, which may name this node too.
+	Dial    api.Dialer         // Opens a control connection to a --listen address.
 	Log     *slog.Logger
 }
 
@@ -61,7 +61,7 @@ type Config struct {
 type Identity struct {
 	Cluster wire.ClusterID
 	Node    ranges.NodeID
-	Token   roster.Token
+	Token   membership.Token
 }
 
 // A Host is the running node, as this package needs it. Any goroutine may call it.
@@ -79,7 +79,7 @@ type Host interface {
 	IO() api.IO
 	// Adopt applies a roster's settings. It is called when Run starts and after
 	// each change, one call at a time.
-	Adopt(*roster.Roster)
+	Adopt(*membership.Roster)
 }
 
 // Disk is the room on a node's disk.
@@ -104,7 +104,7 @@ type Control struct {
 	cfg   Config
 	run   report.Run
 	rpc   *rpc.Node
-	atlas *atlas.Atlas
+	atlas *rangemap.Atlas
 
 	lobby    lobby
 	identity atomic.Pointer[Identity] // Nil until Assume.
@@ -131,7 +131,7 @@ func New(cfg Config) *Control {
 		running: make(chan struct{}),
 		history: new(coordinator.History),
 	}
-	c.atlas = atlas.New(uint64(c.run))
+	c.atlas = rangemap.New(uint64(c.run))
 	c.lobby.init()
 	c.members.init()
 	c.seat.init()
@@ -179,7 +179,7 @@ func (c *Control) Run(ctx context.Context, host Host) error {
 
 // Roster returns the latest node list and settings that this node has seen, or
 // nil before Assume.
-func (c *Control) Roster() *roster.Roster { return c.members.current.Load() }
+func (c *Control) Roster() *membership.Roster { return c.members.current.Load() }
 
 // Plans reports whether this node is the planner.
 func (c *Control) Plans() bool { return c.seat.holder.Load() != nil }

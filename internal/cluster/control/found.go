@@ -9,7 +9,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
-	"github.com/drover-kv/drover/internal/cluster/roster"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 )
 
 // Init implements api.Cluster. It usually follows right after the nodes' start, so it
@@ -52,8 +52,8 @@ func (c *Control) claimFounding() error {
 }
 
 // found hands Admit a new cluster, and returns the other nodes that are up.
-func (c *Control) found(ctx context.Context) (others map[roster.Token]bool, err error) {
-	others = map[roster.Token]bool{}
+func (c *Control) found(ctx context.Context) (others map[membership.Token]bool, err error) {
+	others = map[membership.Token]bool{}
 	for addr, h := range c.greetStarted(ctx) {
 		switch {
 		case h.Cluster != 0:
@@ -89,7 +89,7 @@ func (c *Control) greetStarted(ctx context.Context) map[string]coordinator.Hello
 }
 
 // awaitFounders waits for the other nodes to join and to take their replicas.
-func (c *Control) awaitFounders(ctx context.Context, others map[roster.Token]bool) (api.Founded, error) {
+func (c *Control) awaitFounders(ctx context.Context, others map[membership.Token]bool) (api.Founded, error) {
 	ctx, cancel := context.WithTimeout(ctx, initTimeout)
 	defer cancel()
 	for sleep(ctx, pollInterval) {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/cluster/atlas"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
+	"github.com/drover-kv/drover/internal/cluster/rangemap"
 	"github.com/drover-kv/drover/internal/cluster/report"
 	"github.com/drover-kv/drover/internal/cluster/reporter"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
@@ -24,7 +24,7 @@ type gossipAsk struct {
 	node   ranges.NodeID
 	addr   string
 	roster uint64
-	atlas  atlas.Cursor
+	atlas  rangemap.Cursor
 }
 
 func (g *gossipAsk) Append(b []byte) []byte {
@@ -32,7 +32,7 @@ func (g *gossipAsk) Append(b []byte) []byte {
 }
 
 func (g *gossipAsk) Read(r *codec.Reader) {
-	*g = gossipAsk{codec.Uint[ranges.NodeID](r), string(r.Bytes()), codec.Uint[uint64](r), atlas.ReadCursor(r)}
+	*g = gossipAsk{codec.Uint[ranges.NodeID](r), string(r.Bytes()), codec.Uint[uint64](r), rangemap.ReadCursor(r)}
 }
 
 func (c *Control) answerGossip(_ context.Context, g gossipAsk) (report.Reply, error) {
@@ -51,7 +51,7 @@ func (c *Control) answerGossip(_ context.Context, g gossipAsk) (report.Reply, er
 // Each node passes on all that it knows, so news reaches everyone in a number of
 // rounds that grows with the logarithm of the cluster's size.
 func (c *Control) gossipLoop(ctx context.Context) {
-	cursors := map[ranges.NodeID]atlas.Cursor{}
+	cursors := map[ranges.NodeID]rangemap.Cursor{}
 	for sleep(ctx, reporter.GossipAfter/2) {
 		for c.reporter.LostFor() > reporter.GossipAfter && ctx.Err() == nil {
 			c.meetJoinList(ctx)
@@ -75,13 +75,13 @@ func (c *Control) meetJoinList(ctx context.Context) {
 		}
 		c.members.meet(h.Node, addr)
 		if _, listed := r.Member(h.Node); !listed {
-			c.gossipWith(ctx, h.Node, atlas.Cursor{})
+			c.gossipWith(ctx, h.Node, rangemap.Cursor{})
 		}
 	}
 }
 
 // gossipWith reads a peer's feed to its end, and returns how far it got.
-func (c *Control) gossipWith(ctx context.Context, id ranges.NodeID, cursor atlas.Cursor) atlas.Cursor {
+func (c *Control) gossipWith(ctx context.Context, id ranges.NodeID, cursor rangemap.Cursor) rangemap.Cursor {
 	for {
 		ask := gossipAsk{node: c.self(), addr: c.cfg.Contact.Addr, roster: c.Roster().Version, atlas: cursor}
 		answer, err := rpc.Call(ctx, c.rpc, c.peer(id), callGossip, ask, gossipTimeout)

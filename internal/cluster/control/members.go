@@ -10,13 +10,13 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
-	"github.com/drover-kv/drover/internal/cluster/roster"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
 )
 
 // members is this node's copy of the roster.
 type members struct {
-	current atomic.Pointer[roster.Roster]
+	current atomic.Pointer[membership.Roster]
 	changed signal
 
 	// moved holds the addresses that nodes have given for themselves, where the
@@ -30,12 +30,12 @@ func (m *members) init() { m.changed = newSignal() }
 // load starts from the copy on disk. Without a usable one, the node knows only
 // itself and its join list, which is enough to be given another.
 func (m *members) load(cfg Config, id Identity) error {
-	r, err := roster.Load(cfg.Dir)
+	r, err := membership.Load(cfg.Dir)
 	if _, unreadable := errors.AsType[*fs.PathError](err); unreadable && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if err != nil || r.Cluster != id.Cluster {
-		r = roster.Alone(id.Cluster, roster.Member{ID: id.Node, Token: id.Token, Contact: cfg.Contact})
+		r = membership.Alone(id.Cluster, membership.Member{ID: id.Node, Token: id.Token, Contact: cfg.Contact})
 	}
 	m.current.Store(r)
 	m.meet(id.Node, cfg.Contact.Addr)
@@ -61,7 +61,7 @@ func (m *members) meet(id ranges.NodeID, addr string) {
 }
 
 // offer adopts r if it is newer than the current roster.
-func (m *members) offer(r *roster.Roster) {
+func (m *members) offer(r *membership.Roster) {
 	for old := m.current.Load(); r.Cluster == old.Cluster && r.Version > old.Version; old = m.current.Load() {
 		if !m.current.CompareAndSwap(old, r) {
 			continue
@@ -79,7 +79,7 @@ func (m *members) offerEncoded(b []byte) {
 	if len(b) == 0 {
 		return
 	}
-	if r, err := roster.Decode(b); err == nil {
+	if r, err := membership.Decode(b); err == nil {
 		m.offer(r)
 	}
 }
@@ -136,7 +136,7 @@ func (c *Control) enrolLoop(ctx context.Context) error {
 	}
 }
 
-func (c *Control) register(ctx context.Context, token roster.Token) error {
+func (c *Control) register(ctx context.Context, token membership.Token) error {
 	r, err := onPlanner(ctx, c, callJoin, coordinator.Application{Token: token, Contact: c.cfg.Contact})
 	if err == nil {
 		c.members.offer(r)

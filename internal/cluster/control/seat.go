@@ -12,9 +12,9 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/report"
 	"github.com/drover-kv/drover/internal/cluster/reporter"
-	"github.com/drover-kv/drover/internal/cluster/roster"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
 	"github.com/drover-kv/drover/internal/kv/store"
 )
@@ -112,7 +112,7 @@ func (w world) Submit(ctx context.Context, req *wire.Request) (wire.Response, er
 	}
 }
 
-func (w world) Announce(ctx context.Context, to []ranges.NodeID, r *roster.Roster) {
+func (w world) Announce(ctx context.Context, to []ranges.NodeID, r *membership.Roster) {
 	var calls sync.WaitGroup
 	for _, id := range to {
 		calls.Go(func() { _, _ = rpc.Call(ctx, w.c.rpc, w.c.peer(id), callAnnounce, r.Encode(), helloTimeout) })

@@ -8,8 +8,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/report"
-	"github.com/drover-kv/drover/internal/cluster/roster"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
 	"github.com/drover-kv/drover/internal/kv/store"
 )
@@ -229,7 +229,7 @@ func (c *Control) Settings(ctx context.Context) ([]api.Setting, error) {
 // Set implements api.Cluster. When it returns, every node that is up has the
 // new value: the operator's next command may depend on it.
 func (c *Control) Set(ctx context.Context, name, value string) error {
-	if err := roster.Check(name, value); err != nil {
+	if err := membership.Check(name, value); err != nil {
 		return err
 	}
 	_, err := onPlanner(ctx, c, callSet, api.Setting{Name: name, Value: value})

@@ -21,11 +21,11 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
-	"github.com/drover-kv/drover/internal/cluster/atlas"
 	"github.com/drover-kv/drover/internal/cluster/latency"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/placement"
+	"github.com/drover-kv/drover/internal/cluster/rangemap"
 	"github.com/drover-kv/drover/internal/cluster/report"
-	"github.com/drover-kv/drover/internal/cluster/roster"
 )
 
 const (
@@ -46,7 +46,7 @@ type Env interface {
 	// up after SystemTimeout.
 	Submit(ctx context.Context, req *wire.Request) (wire.Response, error)
 	// Announce tries once to give each of some nodes the roster.
-	Announce(ctx context.Context, to []ranges.NodeID, r *roster.Roster)
+	Announce(ctx context.Context, to []ranges.NodeID, r *membership.Roster)
 	// Hello asks who listens at an address.
 	Hello(ctx context.Context, addr string) (Hello, error)
 }
@@ -55,11 +55,11 @@ type Env interface {
 type Config struct {
 	Self    ranges.NodeID
 	Env     Env
-	Atlas   *atlas.Atlas
+	Atlas   *rangemap.Atlas
 	History *History
 	Log     *slog.Logger
 	// Roster is the node's own copy, which an empty system range starts from.
-	Roster *roster.Roster
+	Roster *membership.Roster
 }
 
 // A Coordinator serves for one tenure. It is safe for concurrent use.
@@ -69,7 +69,7 @@ type Coordinator struct {
 	system system
 
 	mu           sync.Mutex
-	roster       *roster.Roster // As last read from or written to the system range.
+	roster       *membership.Roster // As last read from or written to the system range.
 	planner      *placement.Planner
 	nodes        map[ranges.NodeID]*node // One for each member of the roster.
 	began        clock.Time
@@ -99,7 +99,7 @@ func Start(ctx context.Context, cfg Config) (*Coordinator, error) {
 		outages: map[ranges.RangeID]outage{},
 		reasons: map[ranges.RangeID]string{},
 	}
-	if err := c.updateRoster(ctx, func(*roster.Roster) error { return nil }); err != nil {
+	if err := c.updateRoster(ctx, func(*membership.Roster) error { return nil }); err != nil {
 		return nil, err
 	}
 	if err := c.system.load(ctx, ledgerKey, &c.ledger); err != nil {

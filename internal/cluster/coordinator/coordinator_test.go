@@ -7,8 +7,8 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/report"
-	"github.com/drover-kv/drover/internal/cluster/roster"
 )
 
 func TestEvenNeedsEveryNodeToVouchForIt(t *testing.T) {
@@ -124,9 +124,9 @@ func TestAnAddressIsOnlyGivenToWhoeverAnswersThere(t *testing.T) {
 	r := newRig(t)
 	r.listeners["elsewhere"] = Hello{Token: 3, Run: 2}
 	for name, app := range map[string]Application{
-		"another's address": {Token: 9, Contact: roster.Contact{Addr: "addr3"}},
-		"no one's address":  {Token: 9, Contact: roster.Contact{Addr: "nowhere"}},
-		"a running copy":    {Token: 3, Contact: roster.Contact{Addr: "elsewhere"}},
+		"another's address": {Token: 9, Contact: membership.Contact{Addr: "addr3"}},
+		"no one's address":  {Token: 9, Contact: membership.Contact{Addr: "nowhere"}},
+		"a running copy":    {Token: 3, Contact: membership.Contact{Addr: "elsewhere"}},
 	} {
 		if _, err := r.Register(t.Context(), app); api.CodeOf(err) != api.Refused {
 			t.Errorf("%s: %v", name, err)

@@ -7,8 +7,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/health"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/report"
-	"github.com/drover-kv/drover/internal/cluster/roster"
 )
 
 // accuse has a node, which has two peers, find some of them unreachable.
@@ -49,7 +49,7 @@ func TestANodeThatItsPeersCannotReachIsDeadWhateverItSays(t *testing.T) {
 	}
 	r.pass(10 * time.Second)
 	r.expectStates(api.Live, api.Live, api.Dead)
-	if _, err := r.Register(t.Context(), Application{Token: 3, Contact: roster.Contact{Addr: "addr3"}}); api.CodeOf(err) != api.Refused {
+	if _, err := r.Register(t.Context(), Application{Token: 3, Contact: membership.Contact{Addr: "addr3"}}); api.CodeOf(err) != api.Refused {
 		t.Errorf("it came back by asking: %v", err)
 	}
 	for id := range r.reports {

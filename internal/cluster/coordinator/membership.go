@@ -10,29 +10,29 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/report"
-	"github.com/drover-kv/drover/internal/cluster/roster"
 )
 
 // A Hello is a node's answer to "who are you?".
 type Hello struct {
 	Run      report.Run
-	Token    roster.Token   // Zero while it is starting.
-	Cluster  wire.ClusterID // Zero unless it belongs to one, or once did.
-	Node     ranges.NodeID  // Zero until it has joined.
+	Token    membership.Token // Zero while it is starting.
+	Cluster  wire.ClusterID   // Zero unless it belongs to one, or once did.
+	Node     ranges.NodeID    // Zero until it has joined.
 	Founding bool
 }
 
 // An Application asks for a store to be listed at an address.
 type Application struct {
-	Token   roster.Token
-	Contact roster.Contact
+	Token   membership.Token
+	Contact membership.Contact
 	Retires ranges.NodeID // The store that this one replaces, if any.
 }
 
 // Register admits a new store, or takes back a known one that has moved or was
 // thought dead. Repeating it changes nothing.
-func (c *Coordinator) Register(ctx context.Context, app Application) (*roster.Roster, error) {
+func (c *Coordinator) Register(ctx context.Context, app Application) (*membership.Roster, error) {
 	// Claiming an address evicts whoever was listed there, so a mistyped
 	// --advertise must not be enough.
 	there, err := c.Env.Hello(ctx, app.Contact.Addr)
@@ -47,7 +47,7 @@ func (c *Coordinator) Register(ctx context.Context, app Application) (*roster.Ro
 			return nil, api.Errorf(api.Refused, "%v is still running at %s: this data directory is a copy of its own", m.ID, m.Addr)
 		}
 	}
-	err = c.updateRoster(ctx, func(r *roster.Roster) error {
+	err = c.updateRoster(ctx, func(r *membership.Roster) error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		m, _ := r.ByToken(app.Token)
@@ -69,7 +69,7 @@ func (c *Coordinator) Drain(ctx context.Context, d api.DrainRequest) error {
 	if err := c.awaitWarm(ctx); err != nil {
 		return err
 	}
-	return c.updateRoster(ctx, func(r *roster.Roster) error {
+	return c.updateRoster(ctx, func(r *membership.Roster) error {
 		m := r.Edit(d.Node)
 		if m == nil {
 			return api.Errorf(api.NotFound, "there is no node %v: `drover status` lists them", d.Node)
@@ -89,7 +89,7 @@ func (c *Coordinator) Drain(ctx context.Context, d api.DrainRequest) error {
 
 // Set changes a setting, and returns when every node that answers has it.
 func (c *Coordinator) Set(ctx context.Context, name, value string) error {
-	if err := c.updateRoster(ctx, func(r *roster.Roster) error { return r.Set(name, value) }); err != nil {
+	if err := c.updateRoster(ctx, func(r *membership.Roster) error { return r.Set(name, value) }); err != nil {
 		return err
 	}
 	c.announce(ctx)
@@ -113,7 +113,7 @@ func (c *Coordinator) announce(ctx context.Context) {
 
 // Pause stops or resumes balancing.
 func (c *Coordinator) Pause(ctx context.Context, paused bool) error {
-	return c.updateRoster(ctx, func(r *roster.Roster) error {
+	return c.updateRoster(ctx, func(r *membership.Roster) error {
 		r.Paused = paused
 		return nil
 	})
@@ -122,7 +122,7 @@ func (c *Coordinator) Pause(ctx context.Context, paused bool) error {
 // Settings lists the settings.
 func (c *Coordinator) Settings() []api.Setting { return c.currentRoster().List() }
 
-func (c *Coordinator) currentRoster() *roster.Roster {
+func (c *Coordinator) currentRoster() *membership.Roster {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.roster
@@ -138,7 +138,7 @@ func (c *Coordinator) Persist(ctx context.Context) {
 	if len(c.verdicts()) == 0 && !doubt {
 		return
 	}
-	_ = c.updateRoster(ctx, func(r *roster.Roster) error { // The next call tries again.
+	_ = c.updateRoster(ctx, func(r *membership.Roster) error { // The next call tries again.
 		for id, v := range c.verdicts() {
 			m := r.Edit(id)
 			m.Dead, m.Removed = m.Dead || v.dead, m.Removed || v.removed
@@ -149,7 +149,7 @@ func (c *Coordinator) Persist(ctx context.Context) {
 }
 
 // updateRoster reads the roster, and replaces it if change alters it.
-func (c *Coordinator) updateRoster(ctx context.Context, change func(*roster.Roster) error) error {
+func (c *Coordinator) updateRoster(ctx context.Context, change func(*membership.Roster) error) error {
 	s := &c.system
 	s.rosterMu.Lock()
 	defer s.rosterMu.Unlock()
@@ -159,7 +159,7 @@ func (c *Coordinator) updateRoster(ctx context.Context, change func(*roster.Rost
 	}
 	old, write := c.Roster, wire.Request{Op: wire.PutIfAbsent, Key: []byte(rosterKey)}
 	if stored.Code == wire.OK {
-		if old, err = roster.Decode(stored.Value); err != nil {
+		if old, err = membership.Decode(stored.Value); err != nil {
 			return err
 		}
 		c.adopt(old)
@@ -183,7 +183,7 @@ func (c *Coordinator) updateRoster(ctx context.Context, change func(*roster.Rost
 	return nil
 }
 
-func (c *Coordinator) adopt(r *roster.Roster) {
+func (c *Coordinator) adopt(r *membership.Roster) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	old, now := c.roster, c.Env.Now()
@@ -208,7 +208,7 @@ func (c *Coordinator) adopt(r *roster.Roster) {
 	c.judgeNodes(now)
 }
 
-func (c *Coordinator) recordChanges(old, r *roster.Roster) {
+func (c *Coordinator) recordChanges(old, r *membership.Roster) {
 	for _, m := range r.Members {
 		was, _ := old.Member(m.ID)
 		if what := describeChange(was, m); what != "" {
@@ -228,7 +228,7 @@ func (c *Coordinator) recordChanges(old, r *roster.Roster) {
 	}
 }
 
-func describeChange(was, m roster.Member) string {
+func describeChange(was, m membership.Member) string {
 	switch {
 	case was.ID == 0:
 		return "node joined at " + m.Addr

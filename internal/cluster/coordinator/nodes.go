@@ -9,9 +9,9 @@ import (
 	"github.com/drover-kv/drover/internal/base/health"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/placement"
 	"github.com/drover-kv/drover/internal/cluster/report"
-	"github.com/drover-kv/drover/internal/cluster/roster"
 )
 
 const (
@@ -88,7 +88,7 @@ func (n *node) wantsSurvey(now clock.Time, t placement.Totals) bool {
 	return true
 }
 
-func (n *node) health(m roster.Member) placement.Health {
+func (n *node) health(m membership.Member) placement.Health {
 	switch {
 	case m.Dead:
 		return placement.Dead
@@ -99,7 +99,7 @@ func (n *node) health(m roster.Member) placement.Health {
 }
 
 // StateOf returns what people are told of a member.
-func StateOf(m roster.Member, answers bool) api.NodeState {
+func StateOf(m membership.Member, answers bool) api.NodeState {
 	switch {
 	case m.Removed:
 		return api.Removed
@@ -161,7 +161,7 @@ func (c *Coordinator) judgeNodes(now clock.Time) {
 // takes suspectAfter to find a node silent, and the coordinator may not last that long. So
 // it does not wait for a first report from a node that its peers cannot reach, nor for an
 // overdue one from a node that holds nothing, and so has no peers.
-func (c *Coordinator) awaits(now clock.Time, m roster.Member) bool {
+func (c *Coordinator) awaits(now clock.Time, m membership.Member) bool {
 	switch n := c.nodes[m.ID]; {
 	case n.surveyed || n.silent || m.Dead || m.Removed:
 		return false
@@ -240,7 +240,7 @@ func (c *Coordinator) verdicts() map[ranges.NodeID]verdict {
 // empty reports whether a member that is leaving holds no replica. It may have gained one
 // that the coordinator has not heard of, so only news from after it began to leave counts:
 // its own or, if it is silent or dead, that of every range's leader.
-func (c *Coordinator) empty(m roster.Member) bool {
+func (c *Coordinator) empty(m membership.Member) bool {
 	n, t := c.nodes[m.ID], c.planner.Totals(m.ID)
 	if t.Replicas+t.Incoming > 0 {
 		return false
@@ -255,7 +255,7 @@ func (c *Coordinator) empty(m roster.Member) bool {
 	case !n.silent && !m.Dead:
 		return current(n) && n.counts.Replicas+n.counts.Garbage == 0
 	}
-	return sum.Unavailable == 0 && !slices.ContainsFunc(c.roster.Members, func(other roster.Member) bool {
+	return sum.Unavailable == 0 && !slices.ContainsFunc(c.roster.Members, func(other membership.Member) bool {
 		return c.live(other.ID) && !current(c.nodes[other.ID])
 	})
 }

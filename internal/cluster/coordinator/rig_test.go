@@ -14,9 +14,9 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
-	"github.com/drover-kv/drover/internal/cluster/atlas"
+	"github.com/drover-kv/drover/internal/cluster/membership"
+	"github.com/drover-kv/drover/internal/cluster/rangemap"
 	"github.com/drover-kv/drover/internal/cluster/report"
-	"github.com/drover-kv/drover/internal/cluster/roster"
 )
 
 // A rig is a coordinator on a fake clock, and the world around it: three nodes
@@ -35,7 +35,7 @@ func newRig(t *testing.T) *rig {
 	r := &rig{t: t, now: clock.Time(time.Hour), stored: map[string][]byte{}, listeners: map[string]Hello{}, reports: map[ranges.NodeID]*report.Report{}}
 	r.succeed()
 	for id := ranges.NodeID(1); id <= 3; id++ {
-		r.join(roster.Token(id), fmt.Sprintf("addr%d", id))
+		r.join(membership.Token(id), fmt.Sprintf("addr%d", id))
 		r.reports[id] = &report.Report{Node: id, Run: 1, Counts: report.Counts{Replicas: 2}, Vitals: &report.Vitals{Sync: time.Millisecond}}
 	}
 	r.reports[1].Routes = []ranges.Route{{Desc: ranges.Founding(ranges.SystemRange, 1, 2, 3), Leader: 1, Term: 1}}
@@ -48,15 +48,15 @@ func newRig(t *testing.T) *rig {
 func (r *rig) succeed() {
 	var err error
 	r.Coordinator, err = Start(r.t.Context(), Config{
-		Self: 1, Env: env{r}, Atlas: atlas.New(1), History: new(History), Log: slog.New(slog.DiscardHandler),
-		Roster: roster.Alone(7, roster.Member{ID: 1, Token: 1}),
+		Self: 1, Env: env{r}, Atlas: rangemap.New(1), History: new(History), Log: slog.New(slog.DiscardHandler),
+		Roster: membership.Alone(7, membership.Member{ID: 1, Token: 1}),
 	})
 	r.must(err)
 }
 
-func (r *rig) join(token roster.Token, addr string) {
+func (r *rig) join(token membership.Token, addr string) {
 	r.listeners[addr] = Hello{Token: token, Run: 1}
-	_, err := r.Register(r.t.Context(), Application{Token: token, Contact: roster.Contact{Addr: addr}})
+	_, err := r.Register(r.t.Context(), Application{Token: token, Contact: membership.Contact{Addr: addr}})
 	r.must(err)
 }
 
@@ -109,7 +109,7 @@ func (e env) Submit(_ context.Context, req *wire.Request) (wire.Response, error)
 	return wire.Response{}, nil
 }
 
-func (env) Announce(context.Context, []ranges.NodeID, *roster.Roster) {}
+func (env) Announce(context.Context, []ranges.NodeID, *membership.Roster) {}
 
 func (e env) Hello(_ context.Context, addr string) (Hello, error) {
 	if h, ok := e.listeners[addr]; ok {

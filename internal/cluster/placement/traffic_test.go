@@ -9,7 +9,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/cluster/atlas"
+	"github.com/drover-kv/drover/internal/cluster/rangemap"
 	"github.com/drover-kv/drover/internal/cluster/report"
 	"github.com/drover-kv/drover/internal/kv/liveness"
 )
@@ -47,9 +47,9 @@ func found(tb testing.TB, nodes, count int) *model {
 // out that the planner's node is also the far end of every report.
 type chatter struct {
 	m        *model
-	atlas    *atlas.Atlas
+	atlas    *rangemap.Atlas
 	trackers []*liveness.Tracker
-	cursors  []atlas.Cursor
+	cursors  []rangemap.Cursor
 	news     []report.Report
 
 	messages, beatBytes, reportBytes, replyBytes int
@@ -60,7 +60,7 @@ func (*chatter) Withdrawn(ranges.NodeID) {}
 func (*chatter) Changed(ranges.NodeID)   {}
 
 func newChatter(m *model) *chatter {
-	c := &chatter{m: m, atlas: atlas.New(1 << 63), news: make([]report.Report, len(m.nodes))}
+	c := &chatter{m: m, atlas: rangemap.New(1 << 63), news: make([]report.Report, len(m.nodes))}
 	for range m.nodes {
 		c.trackers = append(c.trackers, liveness.New(1, m.now, c))
 	}
@@ -74,7 +74,7 @@ func newChatter(m *model) *chatter {
 			}
 		}
 	}
-	c.cursors = slices.Repeat([]atlas.Cursor{c.atlas.Changes(atlas.Cursor{}, 1<<40).Next}, len(m.nodes))
+	c.cursors = slices.Repeat([]rangemap.Cursor{c.atlas.Changes(rangemap.Cursor{}, 1<<40).Next}, len(m.nodes))
 	m.reported = func(r *ranges.Report) {
 		news := &c.news[r.Leader-1]
 		if _, learned := c.atlas.Merge(r.Route); learned {

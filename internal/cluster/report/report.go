@@ -14,8 +14,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/health"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
-	"github.com/drover-kv/drover/internal/cluster/atlas"
 	"github.com/drover-kv/drover/internal/cluster/latency"
+	"github.com/drover-kv/drover/internal/cluster/rangemap"
 )
 
 // Interval is the longest that a node goes without reporting.
@@ -47,7 +47,7 @@ type Report struct {
 
 	// How far the node has followed what the planner knows.
 	Roster uint64
-	Atlas  atlas.Cursor
+	Atlas  rangemap.Cursor
 }
 
 // A Load is a node's account of one of its replicas. Unless it Leads, that is
@@ -103,7 +103,7 @@ type Reply struct {
 	Tenure Tenure
 	Survey bool   // The counts do not add up: report every replica again.
 	Roster []byte // Empty unless it is newer than the node's.
-	Atlas  atlas.Delta
+	Atlas  rangemap.Delta
 }
 
 // Append appends r's encoding to b.
@@ -140,7 +140,7 @@ func (r *Report) Read(in *codec.Reader) {
 	if in.Bool() {
 		r.Vitals = readVitals(in)
 	}
-	r.Roster, r.Atlas = codec.Uint[uint64](in), atlas.ReadCursor(in)
+	r.Roster, r.Atlas = codec.Uint[uint64](in), rangemap.ReadCursor(in)
 }
 
 // Append appends r's encoding to b.
@@ -151,7 +151,7 @@ func (r *Reply) Append(b []byte) []byte {
 
 // Read reads r from in, which it aliases.
 func (r *Reply) Read(in *codec.Reader) {
-	*r = Reply{Tenure: codec.Uint[Tenure](in), Survey: in.Bool(), Roster: in.Bytes(), Atlas: atlas.ReadDelta(in)}
+	*r = Reply{Tenure: codec.Uint[Tenure](in), Survey: in.Bool(), Roster: in.Bytes(), Atlas: rangemap.ReadDelta(in)}
 }
 
 func (l Load) append(b []byte) []byte {

@@ -17,7 +17,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/cluster/atlas"
+	"github.com/drover-kv/drover/internal/cluster/rangemap"
 	"github.com/drover-kv/drover/internal/cluster/report"
 	"github.com/drover-kv/drover/internal/kv/store"
 )
@@ -45,7 +45,7 @@ const (
 type Config struct {
 	Self  func() ranges.NodeID
 	Run   report.Run
-	Atlas *atlas.Atlas
+	Atlas *rangemap.Atlas
 	Now   func() clock.Time
 
 	// Vitals returns how the node has fared since the last call.
@@ -74,7 +74,7 @@ type Reporter struct {
 	systemSince clock.Time // When systemTerm last changed.
 
 	// Only the sender uses these.
-	cursor atlas.Cursor
+	cursor rangemap.Cursor
 	tenure report.Tenure
 }
 

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/drover-kv/drover/internal/disk/erode"
+	"github.com/drover-kv/drover/internal/disk/throttleddelete"
 )
 
 // A SetAsideStore is the files of a store that this directory held before.
@@ -105,7 +105,7 @@ func (d *Dir) EmptyTrash(ctx context.Context) error {
 	trash := filepath.Join(d.path, trashDir)
 	err := filepath.WalkDir(trash, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
-			err = errors.Join(ctx.Err(), erode.Remove(path))
+			err = errors.Join(ctx.Err(), throttleddelete.Remove(path))
 		}
 		return err
 	})

@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/drover-kv/drover/internal/disk/erode"
-	"github.com/drover-kv/drover/internal/testing/tether"
+	"github.com/drover-kv/drover/internal/disk/throttleddelete"
+	"github.com/drover-kv/drover/internal/testing/faultinject"
 )
 
 // An FS is the one directory that a Log owns. A Batch, a Chore and the loop may
@@ -64,7 +64,7 @@ func (d Dir) Open(name string) (File, error) {
 }
 
 // Remove implements FS.
-func (d Dir) Remove(name string) error { return erode.Remove(filepath.Join(string(d), name)) }
+func (d Dir) Remove(name string) error { return throttleddelete.Remove(filepath.Join(string(d), name)) }
 
 // Sync implements FS.
 func (d Dir) Sync() error {
@@ -89,7 +89,7 @@ const (
 
 func (f osFile) ReadAt(b []byte, offset int64) (n int, err error) {
 	err = outlastEIO(time.Sleep, func() error {
-		n, err = 0, tether.ReadError()
+		n, err = 0, faultinject.ReadError()
 		if err == nil {
 			n, err = f.File.ReadAt(b, offset)
 		}
@@ -111,7 +111,7 @@ func outlastEIO(sleep func(time.Duration), read func() error) error {
 
 func (f osFile) WriteAt(b []byte, offset int64) (int, error) {
 	if len(b) != markBytes { // A mark is not synced, so no disk is waited for.
-		tether.AwaitDisk()
+		faultinject.AwaitDisk()
 	}
 	return f.File.WriteAt(b, offset)
 }
@@ -127,7 +127,7 @@ func (f osFile) Size() (int64, error) {
 // descriptor returns f's, if writing to it is the same as f.WriteAt. That is not so
 // while a test slows the disk.
 func descriptor(f File) (fd int, ok bool) {
-	if f, ok := f.(osFile); ok && !tether.SlowsDisk() {
+	if f, ok := f.(osFile); ok && !faultinject.SlowsDisk() {
 		return int(f.Fd()), true
 	}
 	return 0, false

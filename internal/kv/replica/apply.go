@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/disk/storage"
-	"github.com/drover-kv/drover/internal/kv/machine"
+	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 // maxBacklogBytes is how far storage may fall behind before applying waits for it.
@@ -19,7 +19,7 @@ const maxBacklogBytes = 64 << 20
 type applying struct {
 	entries    []*raftpb.Entry // Committed, and next to apply.
 	fetching   bool            // Values for the first of them are being read.
-	lastSplit  storage.Seq
+	lastSplit  engine.Seq
 	durability durability
 }
 
@@ -34,7 +34,7 @@ func (a *applying) add(entries []*raftpb.Entry) {
 // An answer is a write's result, held until its batch is in storage.
 type answer struct {
 	call   call
-	result machine.Result
+	result statemachine.Result
 }
 
 // apply applies the committed entries, unless it has to wait for something.
@@ -50,7 +50,7 @@ func (r *Replica) apply() {
 		r.due(r.node.Now().Add(5 * time.Millisecond))
 		return
 	}
-	var needs machine.Needs
+	var needs statemachine.Needs
 	for _, e := range a.entries {
 		if e.GetType() == raftpb.EntryNormal {
 			needs.Add(e.Data)
@@ -65,9 +65,9 @@ func (r *Replica) apply() {
 
 // fetchAndApply reads from the disk what conditional writes will test.
 // This range waits for it and the node does not. Nothing else writes its keys.
-func (r *Replica) fetchAndApply(n int, needs machine.Needs) {
+func (r *Replica) fetchAndApply(n int, needs statemachine.Needs) {
 	r.applying.fetching = true
-	r.fetch(needs, func(values machine.Values) {
+	r.fetch(needs, func(values statemachine.Values) {
 		r.handleReady() // Raft may have stepped down since the last Advance.
 		r.applying.fetching = false
 		if r.life < spent && !r.node.Receiving(r.Range()) {
@@ -78,17 +78,17 @@ func (r *Replica) fetchAndApply(n int, needs machine.Needs) {
 }
 
 // fetch reads values off the loop, and hands them to done back on it.
-func (r *Replica) fetch(needs machine.Needs, done func(machine.Values)) {
-	engine, space := r.node.Engine, r.state.Home.Space
-	var values machine.Values
+func (r *Replica) fetch(needs statemachine.Needs, done func(statemachine.Values)) {
+	db, space := r.node.Engine, r.state.Home.Space
+	var values statemachine.Values
 	r.node.Read(func() (err error) {
-		values, err = needs.Fetch(func(key, buf []byte) ([]byte, bool, error) { return engine.Get(space, key, buf) })
+		values, err = needs.Fetch(func(key, buf []byte) ([]byte, bool, error) { return db.Get(space, key, buf) })
 		return err
 	}, func() { done(values) })
 }
 
-func decode(data []byte) machine.Command {
-	c, err := machine.Decode(data)
+func decode(data []byte) statemachine.Command {
+	c, err := statemachine.Decode(data)
 	if err != nil {
 		panic("committed entry: " + err.Error())
 	}
@@ -96,7 +96,7 @@ func decode(data []byte) machine.Command {
 }
 
 // applyEntries applies the first n committed entries.
-func (r *Replica) applyEntries(n int, values machine.Values) {
+func (r *Replica) applyEntries(n int, values statemachine.Values) {
 	a := &r.applying
 	entries := a.entries[:n:n]
 	if a.entries = a.entries[n:]; len(a.entries) == 0 {
@@ -115,7 +115,7 @@ func (r *Replica) applyEntries(n int, values machine.Values) {
 			r.noteApplied(e) // A new leader's first entry.
 			continue
 		}
-		if writes, ok := machine.DecodeWrites(e.Data); ok && e.GetType() == raftpb.EntryNormal {
+		if writes, ok := statemachine.DecodeWrites(e.Data); ok && e.GetType() == raftpb.EntryNormal {
 			r.noteApplied(e)
 			r.applyWrites(writes, values, batch)
 			continue
@@ -136,10 +136,10 @@ func (r *Replica) noteApplied(e *raftpb.Entry) {
 	r.state.Applied, r.state.AppliedTerm, r.state.Term = ranges.Index(e.GetIndex()), ranges.Term(e.GetTerm()), r.term
 }
 
-func (r *Replica) applyWrites(writes machine.Writes, values machine.Values, batch *storage.Batch) {
+func (r *Replica) applyWrites(writes statemachine.Writes, values statemachine.Values, batch *engine.Batch) {
 	r.noteClocked()
 	calls := r.claim(r.state.Applied)
-	r.state.Write(writes, values, batch, func(result machine.Result) {
+	r.state.Write(writes, values, batch, func(result statemachine.Result) {
 		if len(calls) > 0 {
 			r.node.answers = append(r.node.answers, answer{calls[0], result})
 			calls = calls[1:]
@@ -155,18 +155,18 @@ func (r *Replica) applyAlone(e *raftpb.Entry) {
 	}
 	r.noteApplied(e)
 	switch c := decode(e.Data).(type) {
-	case machine.Split:
+	case statemachine.Split:
 		r.applySplit(c)
-	case machine.Measured:
+	case statemachine.Measured:
 		r.applyMeasured(c)
-	case machine.Checksum:
+	case statemachine.Checksum:
 		r.applyChecksum(c)
 	}
 }
 
 // store writes batch with the log position that it reflects, and empties it. Only then
 // may its writes be answered, or a read that followed the answer could miss them.
-func (r *Replica) store(batch *storage.Batch) storage.Seq {
+func (r *Replica) store(batch *engine.Batch) engine.Seq {
 	d := &r.applying.durability
 	if len(batch.Ops) == 0 && d.latest.index == r.state.Applied {
 		return d.latest.seq

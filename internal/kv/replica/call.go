@@ -5,7 +5,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/kv/machine"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 const (
@@ -33,7 +33,7 @@ type call struct {
 	recalled *wire.Response
 }
 
-func (c call) bytes() int64 { return int64(machine.WriteBytes(c.req) + callOverhead) }
+func (c call) bytes() int64 { return int64(statemachine.WriteBytes(c.req) + callOverhead) }
 
 // A callQueue is calls in order of arrival.
 //
@@ -90,7 +90,7 @@ func (r *Replica) outside(req *wire.Request) wire.Response {
 	return r.response(r.state.Outside(req, age(req, r.node.Clock())))
 }
 
-func (r *Replica) response(result machine.Result) wire.Response {
+func (r *Replica) response(result statemachine.Result) wire.Response {
 	if result.Code == wire.Moved {
 		return r.refusal(wire.Moved)
 	}

@@ -2,7 +2,7 @@ package replica
 
 import (
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/kv/machine"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 // A Checksum is the hash of a replica's state and data at one log position.
@@ -16,12 +16,12 @@ func (r *Replica) StartChecksum(nonce uint64) error {
 	if err := r.mayPropose(); err != nil {
 		return err
 	}
-	r.lead.urgent = r.propose(machine.Checksum{Nonce: nonce}.Encode())
+	r.lead.urgent = r.propose(statemachine.Checksum{Nonce: nonce}.Encode())
 	return nil
 }
 
 // applyChecksum freezes the data as it is at this entry, to be hashed off the loop.
-func (r *Replica) applyChecksum(c machine.Checksum) {
+func (r *Replica) applyChecksum(c statemachine.Checksum) {
 	data := r.node.Engine.View(r.state.Home.Space, r.state.Desc.Span)
 	r.node.Hash(r.Range(), c.Nonce, r.state.Applied, r.state.Hasher(data))
 }

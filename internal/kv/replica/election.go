@@ -222,7 +222,7 @@ func (r *Replica) adoptCommit(from ranges.ReplicaID, hint wire.Extra) {
 		return
 	}
 	// Raft takes a commit index only from a leader, so pose as one. The term rises
-	// with it, for the reason given on machine.State.Term.
+	// with it, for the reason given on statemachine.State.Term.
 	r.step(&raftpb.Message{
 		Type:   raftpb.MsgHeartbeat.Enum(),
 		From:   new(uint64(from)),

@@ -8,10 +8,10 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
-	"github.com/drover-kv/drover/internal/disk/storage"
 	"github.com/drover-kv/drover/internal/kv/liveness"
-	"github.com/drover-kv/drover/internal/kv/machine"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 var (
@@ -31,7 +31,7 @@ type Node struct {
 	// Scratch space, so that replicas need not each keep their own.
 	requests []*wire.Request
 	answers  []answer
-	batch    storage.Batch // Empty, except while a replica applies writes.
+	batch    engine.Batch // Empty, except while a replica applies writes.
 	payload  []byte
 	local    localMessage
 	inReady  bool // Raft is gathering entries to apply, and cannot be put off.
@@ -42,7 +42,7 @@ type Node struct {
 type Shared struct {
 	ID          ranges.NodeID
 	Log         *raftlog.Log
-	Engine      storage.Engine
+	Engine      engine.Engine
 	Peers       *liveness.Tracker
 	QuorumReads bool
 
@@ -118,7 +118,7 @@ type Host interface {
 	// Receiving reports whether a snapshot of the range is on its way in.
 	Receiving(ranges.RangeID) bool
 	// Born hands over a part that split off, in batch written.
-	Born(part *machine.State, written storage.Seq, whole Standing)
+	Born(part *statemachine.State, written engine.Seq, whole Standing)
 	// SeedParts offers to node each part split from whole that may still be Alone,
 	// and reports whether there was one.
 	SeedParts(whole *Replica, node ranges.NodeID) bool

@@ -3,7 +3,7 @@ package replica
 import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/kv/machine"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 // lookaheadPatience is how long a write waits for a lookahead before it goes into the
@@ -22,13 +22,13 @@ const lookaheadPatience = lostAfter
 type lookahead struct {
 	at       ranges.Index
 	fetching bool
-	values   machine.Values
+	values   statemachine.Values
 }
 
 // lookAhead reports whether the next entry may be proposed now, and returns what is
 // known of its keys. Writes wait in their queue meanwhile, so whatever befalls the
 // leadership, they are treated like any other that has not been proposed.
-func (r *Replica) lookAhead() (known machine.Values, ready bool) {
+func (r *Replica) lookAhead() (known statemachine.Values, ready bool) {
 	l, a := r.lead, &r.lead.lookahead
 	until := r.writes.calls[0].arrived.Add(lookaheadPatience)
 	known, a.values = a.values, nil
@@ -45,7 +45,7 @@ func (r *Replica) lookAhead() (known machine.Values, ready bool) {
 		return values, true
 	}
 	a.at, a.fetching = l.last, true
-	r.fetch(needs, func(values machine.Values) {
+	r.fetch(needs, func(values statemachine.Values) {
 		if a.fetching = false; len(r.writes.calls) > 0 {
 			a.values = values
 			r.schedule()
@@ -55,10 +55,10 @@ func (r *Replica) lookAhead() (known machine.Values, ready bool) {
 }
 
 // needsOf returns what one entry's worth of calls will test.
-func needsOf(calls []call) (needs machine.Needs) {
+func needsOf(calls []call) (needs statemachine.Needs) {
 	for n, bytes := 0, 0; n < len(calls) && bytes < maxEntryBytes; n++ {
 		req := calls[n].req
-		if bytes += machine.WriteBytes(req); req.Op.Conditional() && req.Op != wire.OrderedGet {
+		if bytes += statemachine.WriteBytes(req); req.Op.Conditional() && req.Op != wire.OrderedGet {
 			needs.AddKey(req.Key, req.Expected)
 		}
 	}

@@ -11,8 +11,8 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/disk/storage"
-	"github.com/drover-kv/drover/internal/kv/machine"
+	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 const (
@@ -76,7 +76,7 @@ func (r *Replica) Move(gen ranges.Generation, from, to ranges.NodeID, p ranges.P
 		return err
 	}
 	l.move = moveProgress{progressAt: r.node.Now(), wish: wish}
-	r.proposeStep(machine.MoveStep{Step: ranges.AddLearner, Desc: next})
+	r.proposeStep(statemachine.MoveStep{Step: ranges.AddLearner, Desc: next})
 	return nil
 }
 
@@ -208,10 +208,10 @@ func (r *Replica) dependable(other ranges.Replica) bool {
 
 func (r *Replica) takeStep(step ranges.Step, reason string) {
 	r.setStuck("")
-	r.proposeStep(machine.MoveStep{Step: step, Desc: r.state.Desc.After(step), Reason: reason})
+	r.proposeStep(statemachine.MoveStep{Step: step, Desc: r.state.Desc.After(step), Reason: reason})
 }
 
-func (r *Replica) proposeStep(c machine.MoveStep) {
+func (r *Replica) proposeStep(c statemachine.MoveStep) {
 	cc := confChange(c.Step, moveOf(r.state.Desc, c.Desc))
 	cc.Context = c.Encode()
 	r.lead.change = r.proposed(r.raft.ProposeConfChange(cc))
@@ -231,7 +231,7 @@ func (r *Replica) applyMoveStep(e *raftpb.Entry) {
 	if err := proto.Unmarshal(e.Data, &cc); err != nil {
 		panic("committed change: " + err.Error())
 	}
-	c, before := decode(cc.Context).(machine.MoveStep), r.state.Desc
+	c, before := decode(cc.Context).(statemachine.MoveStep), r.state.Desc
 	if c.Desc.Removed(r.id) {
 		r.Remove()
 		r.life = spent
@@ -239,7 +239,7 @@ func (r *Replica) applyMoveStep(e *raftpb.Entry) {
 	}
 	r.noteApplied(e)
 	r.share(-1)
-	var batch storage.Batch
+	var batch engine.Batch
 	r.state.SetDescriptor(c.Desc, &batch)
 	r.store(&batch)
 	r.share(+1)

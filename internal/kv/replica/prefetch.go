@@ -3,7 +3,7 @@ package replica
 import (
 	"runtime"
 
-	"github.com/drover-kv/drover/internal/disk/storage"
+	"github.com/drover-kv/drover/internal/disk/engine"
 )
 
 // Prefetch brings into the CPU's cache what the replicas will need for a write. It changes
@@ -52,13 +52,13 @@ func (l *leadership) prefetch() uint64 {
 }
 
 // PrefetchGets does the same for the TryGets of keys[i] at replicas[i], of which there are at most
-// storage.MaxGets. Unlike Prefetch, any goroutine may call it.
-func PrefetchGets(engine storage.Engine, replicas []*Replica, keys [storage.MaxGets][]byte) {
-	var leases [storage.MaxGets]*lease
+// engine.MaxGets. Unlike Prefetch, any goroutine may call it.
+func PrefetchGets(db engine.Engine, replicas []*Replica, keys [engine.MaxGets][]byte) {
+	var leases [engine.MaxGets]*lease
 	for i, r := range replicas {
 		leases[i] = r.lease.Load()
 	}
-	gets, sum := storage.Gets{Len: len(replicas), Keys: keys}, 0
+	gets, sum := engine.Gets{Len: len(replicas), Keys: keys}, 0
 	for i, l := range leases {
 		if l != nil {
 			gets.Spaces[i] = l.space
@@ -66,5 +66,5 @@ func PrefetchGets(engine storage.Engine, replicas []*Replica, keys [storage.MaxG
 		}
 	}
 	runtime.KeepAlive(sum)
-	engine.Prefetch(gets)
+	db.Prefetch(gets)
 }

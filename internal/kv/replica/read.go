@@ -7,7 +7,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/disk/storage"
+	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/kv/liveness"
 )
 
@@ -20,7 +20,7 @@ import (
 // A node has thousands, so a read rarely finds one in the processor's cache. The slices
 // therefore point into the lease itself where they fit, and one run of misses fetches it all.
 type lease struct {
-	space      storage.Space
+	space      engine.Space
 	self       ranges.ReplicaID
 	start, end []byte // Less than the range's span while a split is in the log.
 	replicas   []ranges.Replica

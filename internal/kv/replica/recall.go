@@ -6,7 +6,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/kv/machine"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 // This file is the leader's part in a range's sessions: it keeps the range's clock,
@@ -67,12 +67,12 @@ func (r *Replica) noteClocked() {
 // It comes after the leader's other duties. While those have an earlier alarm, it sets none.
 func (r *Replica) forgetIfIdle() {
 	if r.sessionBytes > 0 && r.state.Applied == r.lead.last && r.due(r.clockedAt.Add(clock.AtMost(r.recall()))) {
-		r.propose(machine.AppendWrites(nil, r.timing(r.node.Now()), nil, nil, nil))
+		r.propose(statemachine.AppendWrites(nil, r.timing(r.node.Now()), nil, nil, nil))
 	}
 }
 
-func (r *Replica) timing(now clock.Time) machine.Timing {
-	return machine.Timing{Elapsed: r.takeElapsed(now), Recall: r.recall()}
+func (r *Replica) timing(now clock.Time) statemachine.Timing {
+	return statemachine.Timing{Elapsed: r.takeElapsed(now), Recall: r.recall()}
 }
 
 // countSessions sets this replica's share of Shared.SessionBytes.

@@ -9,9 +9,9 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
-	"github.com/drover-kv/drover/internal/disk/storage"
-	"github.com/drover-kv/drover/internal/kv/machine"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 // A Replica is one incarnation of a range on a node. Installing a snapshot makes a
@@ -25,7 +25,7 @@ import (
 type Replica struct {
 	node  *Node
 	id    ranges.ReplicaID
-	state *machine.State
+	state *statemachine.State
 	log   *raftlog.Group
 	raft  *raft.RawNode
 	life  life
@@ -80,7 +80,7 @@ const (
 // Open starts a replica from its applied state, whether that was found at
 // start-up, split off or just installed. written is the batch that holds the
 // state, or zero if it is durable already.
-func Open(node *Node, state *machine.State, written storage.Seq) *Replica {
+func Open(node *Node, state *statemachine.State, written engine.Seq) *Replica {
 	self, ok := state.Desc.On(node.ID)
 	if !ok {
 		panic(fmt.Sprintf("%v has no replica on %v", state.Desc, node.ID))
@@ -165,7 +165,7 @@ func (r *Replica) Range() ranges.RangeID { return r.state.Desc.ID }
 func (r *Replica) Desc() *ranges.Descriptor { return r.state.Desc }
 
 // Home returns where the replica's data is.
-func (r *Replica) Home() storage.Home { return r.state.Home }
+func (r *Replica) Home() engine.Home { return r.state.Home }
 
 // Applied returns the last entry applied.
 func (r *Replica) Applied() ranges.Index { return r.state.Applied }

@@ -3,7 +3,7 @@ package replica
 import (
 	"math"
 
-	"github.com/drover-kv/drover/internal/kv/machine"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 // sizeLimit returns the size above which the range splits.
@@ -36,11 +36,11 @@ func (r *Replica) Scan() (work func() error, done func(), wanted bool) {
 	if l == nil || !l.meter.scanning {
 		return nil, nil, false
 	}
-	engine, space, span := r.node.Engine, r.state.Home.Space, r.state.Desc.Span
-	found := machine.Measured{End: span.End, Mark: r.state.Size.Mark()}
+	db, space, span := r.node.Engine, r.state.Home.Space, r.state.Desc.Span
+	found := statemachine.Measured{End: span.End, Mark: r.state.Size.Mark()}
 	cutter := cutter{limit: r.sizeLimit()}
 	work = func() error {
-		return engine.Measure(space, span, func(key []byte, valueBytes int) bool {
+		return db.Measure(space, span, func(key []byte, valueBytes int) bool {
 			found.Keys++
 			found.Bytes += int64(len(key) + valueBytes)
 			cutter.add(key, int64(len(key)+valueBytes))
@@ -60,7 +60,7 @@ func (r *Replica) Scan() (work func() error, done func(), wanted bool) {
 	return work, done, true
 }
 
-func (r *Replica) applyMeasured(c machine.Measured) {
+func (r *Replica) applyMeasured(c statemachine.Measured) {
 	before := r.state.Size
 	r.state.Measured(c)
 	if r.state.Size.ShrankFrom(before) {

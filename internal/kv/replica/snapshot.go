@@ -8,8 +8,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/disk/storage"
-	"github.com/drover-kv/drover/internal/kv/machine"
+	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 // A snapshot is a copy of applied state, and so of committed entries only. It is
@@ -150,7 +150,7 @@ func (r *Replica) Seed(node ranges.NodeID) bool {
 // With that receiver the range could go on to drop the third replica, which has the
 // split in its log but has not heard that it committed, and so leave the parts with
 // one copy. Hence the parts go first.
-func (r *Replica) OpenSnapshot(o wire.Offer) ([]storage.Record, storage.View, bool) {
+func (r *Replica) OpenSnapshot(o wire.Offer) ([]engine.Record, engine.View, bool) {
 	if !r.SnapshotProgress(o) || (!r.state.Newborn() && r.node.SeedParts(r, o.To.Node)) {
 		return nil, nil, false
 	}
@@ -184,8 +184,8 @@ func (r *Replica) SnapshotEnded(o wire.Offer, err error) {
 }
 
 // CheckRecords reports whether records are a state that o could have promised.
-func CheckRecords(o wire.Offer, records []storage.Record) error {
-	state, err := machine.Load(storage.Home{Range: o.Desc.ID}, records)
+func CheckRecords(o wire.Offer, records []engine.Record) error {
+	state, err := statemachine.Load(engine.Home{Range: o.Desc.ID}, records)
 	if err != nil {
 		return err
 	}

@@ -7,8 +7,8 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/disk/storage"
-	"github.com/drover-kv/drover/internal/kv/machine"
+	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 const (
@@ -86,14 +86,14 @@ func (r *Replica) driveSplit() {
 		s.finish(nil, ErrBusy)
 		return
 	}
-	split := machine.Split{Generation: r.state.Desc.Generation, FirstID: firstID, Elapsed: r.takeElapsed(r.node.Now()), Keys: s.keys}
+	split := statemachine.Split{Generation: r.state.Desc.Generation, FirstID: firstID, Elapsed: r.takeElapsed(r.node.Now()), Keys: s.keys}
 	s.index = r.propose(split.Encode())
 	l.change, l.urgent = s.index, s.index
 	r.publishLease()
 }
 
-func (r *Replica) applySplit(c machine.Split) {
-	var batch storage.Batch
+func (r *Replica) applySplit(c statemachine.Split) {
+	var batch engine.Batch
 	r.noteClocked()
 	parts := r.state.Split(c, &batch)
 	r.applying.lastSplit = r.store(&batch)

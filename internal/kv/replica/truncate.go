@@ -2,7 +2,7 @@ package replica
 
 import (
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/disk/storage"
+	"github.com/drover-kv/drover/internal/disk/engine"
 )
 
 // durability works out how much of what a replica applied would survive a crash.
@@ -14,10 +14,10 @@ type durability struct {
 
 type storedBatch struct {
 	index ranges.Index
-	seq   storage.Seq
+	seq   engine.Seq
 }
 
-func (d *durability) wrote(index ranges.Index, seq, durable storage.Seq) {
+func (d *durability) wrote(index ranges.Index, seq, durable engine.Seq) {
 	d.through(durable)
 	d.latest = storedBatch{index, seq}
 	if d.awaited.seq <= durable {
@@ -25,7 +25,7 @@ func (d *durability) wrote(index ranges.Index, seq, durable storage.Seq) {
 	}
 }
 
-func (d *durability) through(durable storage.Seq) ranges.Index {
+func (d *durability) through(durable engine.Seq) ranges.Index {
 	if d.awaited.seq <= durable {
 		d.safe, d.awaited = d.awaited.index, d.latest
 	}

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/disk/storage"
+	"github.com/drover-kv/drover/internal/disk/engine"
 )
 
 // Only a leader serves reads, so a follower has little of its range in memory. A leader that
@@ -19,7 +19,7 @@ type warmth struct {
 }
 
 // warmUp has storage cache the range, once in the replica's life. Any goroutine may call it.
-func (r *Replica) warmUp(space storage.Space, span ranges.Span) {
+func (r *Replica) warmUp(space engine.Space, span ranges.Span) {
 	if !r.warmth.begun.Swap(true) {
 		r.node.Engine.Warm(space, span, func() {
 			r.warmth.done.Store(true)

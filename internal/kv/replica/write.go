@@ -6,7 +6,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/kv/machine"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 const (
@@ -44,7 +44,7 @@ func (r *Replica) proposeWrites() {
 		for ; n < len(q.calls) && bytes < maxEntryBytes; n++ {
 			if c := q.calls[n]; r.admit(c) {
 				calls = append(calls, c)
-				bytes += machine.WriteBytes(c.req)
+				bytes += statemachine.WriteBytes(c.req)
 			}
 		}
 		if q.calls = q.calls[n:]; len(q.calls) == 0 {
@@ -74,7 +74,7 @@ func (r *Replica) admit(c call) bool {
 	return false
 }
 
-func (r *Replica) proposeBatch(calls []call, known machine.Values) {
+func (r *Replica) proposeBatch(calls []call, known statemachine.Values) {
 	l, now := r.lead, r.node.Now()
 	requests := r.node.requests[:0]
 	for _, c := range calls {
@@ -82,7 +82,7 @@ func (r *Replica) proposeBatch(calls []call, known machine.Values) {
 		r.traffic.offer(c.req.Key)
 	}
 	ageNow := func(req *wire.Request) time.Duration { return age(req, now) }
-	payload := machine.AppendWrites(r.node.payload, r.timing(now), requests, ageNow, known)
+	payload := statemachine.AppendWrites(r.node.payload, r.timing(now), requests, ageNow, known)
 	index := r.propose(payload)
 	if cap(payload) <= maxEntryBytes {
 		r.node.payload = payload[:0]

@@ -13,9 +13,9 @@ import (
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/disk/engine/memengine"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
-	"github.com/drover-kv/drover/internal/disk/storage"
-	"github.com/drover-kv/drover/internal/disk/storage/memengine"
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
 
@@ -194,23 +194,23 @@ func (m *member) WriteLog(job Job, batch *raftlog.Batch, done func()) {
 
 // A nullEngine forgets all that is written, and calls it durable.
 type nullEngine struct {
-	storage.Engine
-	written storage.Seq
+	engine.Engine
+	written engine.Seq
 }
 
-func (e *nullEngine) Write(*storage.Batch) storage.Seq { e.written++; return e.written }
-func (e *nullEngine) Durable() storage.Seq             { return e.written }
-func (*nullEngine) Backlog() int64                     { return 0 }
-func (*nullEngine) Flush()                             {}
+func (e *nullEngine) Write(*engine.Batch) engine.Seq { e.written++; return e.written }
+func (e *nullEngine) Durable() engine.Seq            { return e.written }
+func (*nullEngine) Backlog() int64                   { return 0 }
+func (*nullEngine) Flush()                           {}
 
-func (*nullEngine) Get(storage.Space, []byte, []byte) ([]byte, bool, error) { return nil, false, nil }
+func (*nullEngine) Get(engine.Space, []byte, []byte) ([]byte, bool, error) { return nil, false, nil }
 
-func (*nullEngine) GetCached(storage.Space, []byte, []byte) ([]byte, bool, bool) {
+func (*nullEngine) GetCached(engine.Space, []byte, []byte) ([]byte, bool, bool) {
 	return nil, false, true
 }
 
 // Measure finds every range large, so that scans are rare.
-func (*nullEngine) Measure(_ storage.Space, _ ranges.Span, visit func([]byte, int) bool) error {
+func (*nullEngine) Measure(_ engine.Space, _ ranges.Span, visit func([]byte, int) bool) error {
 	visit(nil, 1<<30)
 	return nil
 }

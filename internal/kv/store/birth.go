@@ -8,9 +8,9 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/disk/storage"
-	"github.com/drover-kv/drover/internal/kv/machine"
+	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/kv/replica"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 // A replica comes from one of four places: the founding of the cluster, this node's
@@ -23,17 +23,17 @@ var ErrNotNeeded = errors.New("the replica does not need a snapshot")
 var errFenced = errors.New("the replica has been removed from this node")
 
 // Found writes the first, empty replica of a range, before the store is opened.
-func Found(engine storage.Engine, desc *ranges.Descriptor) error {
-	_, err := engine.Stage(desc.ID).Commit(machine.New(0, desc).Records())
+func Found(db engine.Engine, desc *ranges.Descriptor) error {
+	_, err := db.Stage(desc.ID).Commit(statemachine.New(0, desc).Records())
 	return err
 }
 
 // load opens the replicas that storage holds. A crash may have left several states
 // of one range, of which the newest is the replica and the rest are garbage.
 func (s *Store) load() error {
-	newest := map[ranges.RangeID]*machine.State{}
-	err := s.node.Engine.Load(func(home storage.Home, records []storage.Record) error {
-		state, err := machine.Load(home, records)
+	newest := map[ranges.RangeID]*statemachine.State{}
+	err := s.node.Engine.Load(func(home engine.Home, records []engine.Record) error {
+		state, err := statemachine.Load(home, records)
 		if err != nil {
 			return err
 		}
@@ -76,7 +76,7 @@ func (s *Store) fits(desc *ranges.Descriptor, index ranges.Index, term ranges.Te
 	return w == nil || w.log.State().Replica != self.ID || replica.Continues(w.log, index, term)
 }
 
-func (s *Store) add(state *machine.State, written storage.Seq) *replica.Replica {
+func (s *Store) add(state *statemachine.State, written engine.Seq) *replica.Replica {
 	r := replica.Open(&s.shardOf(state.Desc.ID).node, state, written)
 	s.replicas[r.Range()] = r
 	s.readable.set(r.Range(), r)
@@ -109,7 +109,7 @@ func (s *Store) adopt(r *replica.Replica) {
 
 // born takes a part that has split off. This node may be so far behind that the part
 // has been removed since, or has come by snapshot; then only its data is left.
-func (s *Store) born(part *machine.State, written storage.Seq, whole replica.Standing) {
+func (s *Store) born(part *statemachine.State, written engine.Seq, whole replica.Standing) {
 	id := part.Desc.ID
 	if self, _ := part.Desc.On(s.node.ID); s.replicas[id] != nil || s.fenced(id, self.ID) {
 		s.discard(part.Home, part.Desc.Span)
@@ -172,9 +172,9 @@ func (s *Store) Release(o wire.Offer) {
 }
 
 // Install makes a replica of an admitted snapshot, which is durable at home.
-func (s *Store) Install(o wire.Offer, home storage.Home, records []storage.Record) error {
+func (s *Store) Install(o wire.Offer, home engine.Home, records []engine.Record) error {
 	defer s.Release(o)
-	state, err := machine.Load(home, records)
+	state, err := statemachine.Load(home, records)
 	if err != nil {
 		return err
 	}
@@ -211,7 +211,7 @@ func (s *Store) sender(o wire.Offer) *replica.Replica {
 }
 
 // OpenSnapshot freezes what o offered. The caller must close the view.
-func (s *Store) OpenSnapshot(o wire.Offer) (records []storage.Record, data storage.View, ok bool) {
+func (s *Store) OpenSnapshot(o wire.Offer) (records []engine.Record, data engine.View, ok bool) {
 	if r := s.sender(o); r != nil {
 		return r.OpenSnapshot(o)
 	}

@@ -5,8 +5,8 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
-	"github.com/drover-kv/drover/internal/disk/storage"
 )
 
 const (
@@ -62,8 +62,8 @@ type disk struct {
 	upkeptThrough raftlog.Position
 	choring       bool
 	flushAfter    time.Duration
-	unflushedAt   clock.Time  // Since when the log has waited for a flush, or zero.
-	awaited       storage.Seq // What was durable then.
+	unflushedAt   clock.Time // Since when the log has waited for a flush, or zero.
+	awaited       engine.Seq // What was durable then.
 
 	scrubAt clock.Time // When the next step of the scrub is due; Never while one is under way.
 }

@@ -4,10 +4,10 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
-	"github.com/drover-kv/drover/internal/disk/storage"
-	"github.com/drover-kv/drover/internal/kv/machine"
 	"github.com/drover-kv/drover/internal/kv/replica"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 // host is a shard as its replicas see it. See replica.Host.
@@ -78,7 +78,7 @@ func (h *host) Hash(id ranges.RangeID, nonce uint64, at ranges.Index, hash func(
 	})
 }
 
-func (h *host) Born(part *machine.State, written storage.Seq, whole replica.Standing) {
+func (h *host) Born(part *statemachine.State, written engine.Seq, whole replica.Standing) {
 	h.later(func(s *Store) { s.born(part, written, whole) })
 }
 

@@ -7,12 +7,12 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/disk/storage"
+	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
 
 // Reads are a few requests that arrived together, and nil after the last.
-type Reads [storage.MaxGets]*wire.Request
+type Reads [engine.MaxGets]*wire.Request
 
 // Prefetch makes the TryGets that follow cheaper, by having their waits for memory overlap.
 // It changes nothing, and any goroutine may call it.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
-	"github.com/drover-kv/drover/internal/disk/storage"
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
 
@@ -27,7 +27,7 @@ type cleanup struct {
 }
 
 type garbage struct {
-	home  storage.Home
+	home  engine.Home
 	span  ranges.Span
 	after raftlog.Position
 }
@@ -95,7 +95,7 @@ func (s *Store) retireRemoved() {
 }
 
 // discard has data deleted, once all that the log says so far is durable.
-func (s *Store) discard(home storage.Home, span ranges.Span) {
+func (s *Store) discard(home engine.Home, span ranges.Span) {
 	s.cleanup.garbage = append(s.cleanup.garbage, garbage{home, span, s.node.Log.Appended()})
 }
 
@@ -108,7 +108,7 @@ func (s *Store) tendCleanup(now clock.Time) clock.Time {
 		return c.sweepAt
 	}
 	c.sweepAt = now.Add(sweepEvery)
-	batch := &storage.Batch{}
+	batch := &engine.Batch{}
 	for len(c.garbage) > 0 && len(batch.Ops) < sweepSize && c.garbage[0].after <= s.node.Log.Synced() && !s.disk.stalled {
 		batch.Drop(c.garbage[0].home, c.garbage[0].span)
 		c.garbage = c.garbage[1:]

@@ -19,8 +19,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
-	"github.com/drover-kv/drover/internal/disk/storage"
 	"github.com/drover-kv/drover/internal/kv/liveness"
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
@@ -124,7 +124,7 @@ type Store struct {
 }
 
 // Open starts a store from what its log and its storage hold.
-func Open(cfg Config, env Env, log *raftlog.Log, engine storage.Engine) (*Store, error) {
+func Open(cfg Config, env Env, log *raftlog.Log, db engine.Engine) (*Store, error) {
 	s := &Store{
 		env:       env,
 		boot:      cfg.Boot,
@@ -139,7 +139,7 @@ func Open(cfg Config, env Env, log *raftlog.Log, engine storage.Engine) (*Store,
 	s.node = replica.Shared{
 		ID:          cfg.Node,
 		Log:         log,
-		Engine:      engine,
+		Engine:      db,
 		Peers:       liveness.New(cfg.Boot, env.Now(), (*watcher)(s)),
 		QuorumReads: cfg.QuorumReads,
 

@@ -13,12 +13,12 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/disk/engine/memengine"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/disk/raftlog/memfs"
-	"github.com/drover-kv/drover/internal/disk/storage"
-	"github.com/drover-kv/drover/internal/disk/storage/memengine"
-	"github.com/drover-kv/drover/internal/kv/machine"
 	"github.com/drover-kv/drover/internal/kv/replica"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 // These tests are for what the simulator leaves out: damage, memory and changes of settings.
@@ -72,14 +72,14 @@ func (l *lone) WriteLog(job Job, batch *raftlog.Batch, done func()) {
 	l.Run(job, batch.Write, done)
 }
 
-func (l *lone) Get(space storage.Space, key, buf []byte) ([]byte, bool, error) {
+func (l *lone) Get(space engine.Space, key, buf []byte) ([]byte, bool, error) {
 	value, found, err := l.Engine.Get(space, key, buf)
 	l.reads++
 	l.readBytes += len(value)
 	return value, found, err
 }
 
-func (l *lone) GetCached(space storage.Space, key, buf []byte) (value []byte, found, known bool) {
+func (l *lone) GetCached(space engine.Space, key, buf []byte) (value []byte, found, known bool) {
 	if !l.cached {
 		return buf, false, false
 	}
@@ -100,7 +100,7 @@ func (l *lone) run(s *Store, d time.Duration) {
 
 // commitSplit leaves a split in the log that storage knows nothing of.
 func (l *lone) commitSplit(part ranges.RangeID) {
-	whole, split := l.log.Group(ranges.FirstRange), machine.Split{Generation: 1, FirstID: part, Keys: []string{"m"}}
+	whole, split := l.log.Group(ranges.FirstRange), statemachine.Split{Generation: 1, FirstID: part, Keys: []string{"m"}}
 	whole.Reset(raftlog.State{Replica: 1, Term: 1}, 1, 1)
 	whole.Append(raftlog.State{Replica: 1, Term: 1, Commit: 2}, []*raftpb.Entry{{Index: new(uint64(2)), Term: new(uint64(1)), Data: split.Encode()}})
 }
@@ -271,7 +271,7 @@ func TestAPartWithoutDataWaitsOnlyForASplitThatMayCome(t *testing.T) {
 		if coming {
 			l.commitSplit(d.ID)
 		}
-		l.log.Group(d.ID).Reset(raftlog.State{Replica: 1, Term: 1}, machine.BirthIndex, 1)
+		l.log.Group(d.ID).Reset(raftlog.State{Replica: 1, Term: 1}, statemachine.BirthIndex, 1)
 		s, err := l.open()
 		l.must(err)
 		if err := s.Admit(wire.Offer{Desc: d, To: d.Replicas[0], From: d.Replicas[1], Applied: 1}); !errors.Is(err, want) {
@@ -314,10 +314,10 @@ func TestARemovalDoesNotOvertakeABirthOfTheSameTurn(t *testing.T) {
 		l.Engine = memengine.New()
 		l.must(Found(l, ranges.Founding(ranges.FirstRange, 1, 2, 3)))
 		l.commitSplit(part)
-		split, log := machine.Split{Generation: 2, FirstID: grandchild, Keys: []string{"t"}}, l.log.Group(part)
-		log.Reset(raftlog.State{Replica: 1, Term: 1}, machine.BirthIndex, 1)
-		entry := &raftpb.Entry{Index: new(uint64(machine.BirthIndex + 1)), Term: new(uint64(1)), Data: split.Encode()}
-		log.Append(raftlog.State{Replica: 1, Term: 1, Commit: machine.BirthIndex + 1}, []*raftpb.Entry{entry})
+		split, log := statemachine.Split{Generation: 2, FirstID: grandchild, Keys: []string{"t"}}, l.log.Group(part)
+		log.Reset(raftlog.State{Replica: 1, Term: 1}, statemachine.BirthIndex, 1)
+		entry := &raftpb.Entry{Index: new(uint64(statemachine.BirthIndex + 1)), Term: new(uint64(1)), Data: split.Encode()}
+		log.Append(raftlog.State{Replica: 1, Term: 1, Commit: statemachine.BirthIndex + 1}, []*raftpb.Entry{entry})
 		s, err := l.open()
 		l.must(err)
 

@@ -9,8 +9,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
-	"github.com/drover-kv/drover/internal/kv/machine"
 	"github.com/drover-kv/drover/internal/kv/replica"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 // askEvery is how often a waiting replica repeats its request for a snapshot.
@@ -34,7 +34,7 @@ type waitingReplica struct {
 
 	// stale is data that the log cannot bring up to date. It may be the last that is
 	// left of the range, so it stays on the disk until the wait ends.
-	stale *machine.State
+	stale *statemachine.State
 }
 
 // waitingReplicas are all of a store's, and what decides when they may ask.
@@ -68,7 +68,7 @@ func (s *Store) unborn(id ranges.RangeID) bool {
 }
 
 // keepStale holds on to state, which the range's log cannot bring up to date.
-func (s *Store) keepStale(state *machine.State) {
+func (s *Store) keepStale(state *statemachine.State) {
 	w := s.waiting.byRange[state.Desc.ID]
 	if w.stale == nil || w.stale.Applied < state.Applied {
 		w.stale, state = state, w.stale

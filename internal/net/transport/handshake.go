@@ -13,7 +13,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/rawio"
-	"github.com/drover-kv/drover/internal/testing/tether"
+	"github.com/drover-kv/drover/internal/testing/faultinject"
 )
 
 const (
@@ -84,7 +84,7 @@ func DialControl(ctx context.Context, addr string, tlsConfig *tls.Config) (net.C
 }
 
 func dial(ctx context.Context, addr string, tlsConfig *tls.Config, hello wire.Hello) (net.Conn, wire.Welcome, error) {
-	raw, err := tether.Dial(ctx, &net.Dialer{Timeout: connectTimeout}, addr)
+	raw, err := faultinject.Dial(ctx, &net.Dialer{Timeout: connectTimeout}, addr)
 	if err != nil {
 		return nil, wire.Welcome{}, err
 	}

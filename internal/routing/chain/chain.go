@@ -1,5 +1,5 @@
 // Package chain is the client's side of pipelining: it lets many commands on one key be in
-// flight together, and yet take effect in order and at most once. Package machine has
+// flight together, and yet take effect in order and at most once. Package statemachine has
 // the range's side. Nothing here does I/O or reads a clock, so the router and the
 // simulator drive the same code.
 //

@@ -12,9 +12,9 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/control"
+	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/identity"
-	"github.com/drover-kv/drover/internal/disk/storage"
-	"github.com/drover-kv/drover/internal/kv/machine"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 	"github.com/drover-kv/drover/internal/kv/store"
 )
 
@@ -41,11 +41,11 @@ const (
 // well, gets longer and longer pauses, so that the node does not restart in a loop.
 func noteDamage(ctx context.Context, cfg Config, dir *identity.Dir, cause error) error {
 	path := dir.PartPath(dataPart)
-	if err := storage.NoteDamage(path, storage.Options{}, cause); err != nil {
+	if err := engine.NoteDamage(path, engine.Options{}, cause); err != nil {
 		return fmt.Errorf("record that %v: %w", cause, err)
 	}
 	var pause time.Duration
-	for _, f := range storage.Findings(path, storage.Options{}) {
+	for _, f := range engine.Findings(path, engine.Options{}) {
 		if f.FalseAlarm && time.Since(f.Time) < alarmMemory {
 			pause = min(2*pause+100*time.Millisecond, longestPause)
 		}
@@ -69,11 +69,11 @@ func awaitBetterDisk(ctx context.Context, cfg Config, cause error) {
 
 // cure deals with damage that an earlier run has noted. The replicas that it gives up keep
 // their logs, and so wait for a copy once the store is open.
-func (w *worker) cure(dataDir string, options storage.Options) error {
+func (w *worker) cure(dataDir string, options engine.Options) error {
 	began := time.Now()
 	options.Room = func() ranges.Room { return diskRoom{}.measured(w.dir.Path()).levels() } // Nothing watches the disk yet.
-	finding, err := storage.Cure(dataDir, options, func(home storage.Home, records []storage.Record) (ranges.Span, error) {
-		state, err := machine.Load(home, records)
+	finding, err := engine.Cure(dataDir, options, func(home engine.Home, records []engine.Record) (ranges.Span, error) {
+		state, err := statemachine.Load(home, records)
 		if err != nil {
 			return ranges.Span{}, err
 		}
@@ -88,7 +88,7 @@ func (w *worker) cure(dataDir string, options storage.Options) error {
 		w.cfg.Log.Warn("took the damaged files out of the data", "files", finding.Damaged, "replicas_kept", finding.Kept, "took", time.Since(began))
 	}
 	aside, err := w.dir.SetAsideStores()
-	w.damage.Store(new(withSetAside(summarize(storage.Findings(dataDir, options)), aside)))
+	w.damage.Store(new(withSetAside(summarize(engine.Findings(dataDir, options)), aside)))
 	return err
 }
 
@@ -107,7 +107,7 @@ func withSetAside(d control.Damage, stores []identity.SetAsideStore) control.Dam
 	return d
 }
 
-func summarize(findings []storage.Finding) control.Damage {
+func summarize(findings []engine.Finding) control.Damage {
 	if len(findings) == 0 {
 		return control.Damage{}
 	}
@@ -156,7 +156,7 @@ func (w *worker) releaseKeptFiles(ctx context.Context) {
 // releaseCured is for the originals of cures. They share most files with the live data, but
 // grow as that is compacted, so they go as soon as they may.
 func (w *worker) releaseCured(ctx context.Context) (left bool, err error) {
-	kept, err := storage.KeptDirs(w.dir.PartPath(dataPart), storage.Options{})
+	kept, err := engine.KeptDirs(w.dir.PartPath(dataPart), engine.Options{})
 	if err != nil || len(kept) == 0 {
 		return false, err
 	}

@@ -6,7 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/testing/tether"
+	"github.com/drover-kv/drover/internal/testing/faultinject"
 )
 
 const (
@@ -62,7 +62,7 @@ func (r diskRoom) measured(dir string) diskRoom {
 	if unix.Statfs(dir, &fs) != nil {
 		return r
 	}
-	return r.with(tether.DiskRoom(usable(&fs)))
+	return r.with(faultinject.DiskRoom(usable(&fs)))
 }
 
 // usable leaves out the blocks that are reserved for root, as df does. Counted

@@ -11,10 +11,10 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/control"
-	"github.com/drover-kv/drover/internal/cluster/roster"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/kv/replica"
 	"github.com/drover-kv/drover/internal/kv/store"
-	"github.com/drover-kv/drover/internal/testing/tether"
+	"github.com/drover-kv/drover/internal/testing/faultinject"
 )
 
 // env is the world as the store sees it. It implements store.Env.
@@ -23,7 +23,7 @@ type env struct{ *worker }
 func (env) Now() clock.Time { return clock.Now() }
 
 func (e env) Send(to ranges.NodeID, m *wire.Message) {
-	if !tether.LosesAppends() || m.Raft.GetType() != raftpb.MsgApp {
+	if !faultinject.LosesAppends() || m.Raft.GetType() != raftpb.MsgApp {
 		e.peers.Send(to, m)
 	}
 }
@@ -58,7 +58,7 @@ func (e env) Notify(event replica.Event) {
 	if e.cfg.Log.Enabled(e.failed, slog.LevelDebug) {
 		e.cfg.Log.Debug(eventNames[event.Kind], "range", event.Desc, "replica", event.Replica, "term", event.Term, "reason", event.Reason)
 	}
-	tether.Tell(e.id.Node, event.Replica, event.Term, event.Kind == replica.Elected, event.Desc)
+	faultinject.Tell(e.id.Node, event.Replica, event.Term, event.Kind == replica.Elected, event.Desc)
 	e.control.Notify(event)
 }
 
@@ -78,7 +78,7 @@ func (w *worker) Pace() control.Pace {
 }
 
 // Adopt implements control.Host.
-func (w *worker) Adopt(r *roster.Roster) {
+func (w *worker) Adopt(r *membership.Roster) {
 	set := r.Settings()
 	w.db.SetScrubRate(set.ScrubBytesPerS)
 	w.transfers.SetRate(set.MoveBytesPerS)

@@ -16,7 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/drover-kv/drover/internal/cluster/control"
-	"github.com/drover-kv/drover/internal/cluster/roster"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/disk/identity"
 	"github.com/drover-kv/drover/internal/net/quota"
 	"github.com/drover-kv/drover/internal/net/transport"
@@ -131,7 +131,7 @@ func (l *life) openPorts() {
 	l.onClose(l.closeServer)
 	l.control = control.New(control.Config{
 		Dir: l.dir.Path(), Join: l.cfg.Join, Dial: l.dial, Log: l.cfg.Log,
-		Contact: roster.Contact{
+		Contact: membership.Contact{
 			Addr: l.ports.advertised, RESP: l.ports.public(l.ports.resp), HTTP: l.ports.public(l.ports.http), Zone: l.cfg.Zone,
 		},
 	})
@@ -167,7 +167,7 @@ func (l *life) join(ctx context.Context) error {
 	}
 	if id := l.dir.Identity(); id.Node == 0 {
 		l.notReady("waiting to join a cluster, or for `drover init`")
-		admitted, err := l.control.Admit(ctx, control.Application{Token: roster.Token(id.Token), Cluster: id.Cluster, Retires: id.Retired})
+		admitted, err := l.control.Admit(ctx, control.Application{Token: membership.Token(id.Token), Cluster: id.Cluster, Retires: id.Retired})
 		if err != nil {
 			return err
 		}
@@ -179,7 +179,7 @@ func (l *life) join(ctx context.Context) error {
 		}
 	}
 	id := l.dir.Identity()
-	return l.control.Assume(control.Identity{Cluster: id.Cluster, Node: id.Node, Token: roster.Token(id.Token)})
+	return l.control.Assume(control.Identity{Cluster: id.Cluster, Node: id.Node, Token: membership.Token(id.Token)})
 }
 
 func (l *life) notReady(why string) { l.unready.Store(&why) }

@@ -13,9 +13,9 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/engine/memengine"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/disk/raftlog/memfs"
-	"github.com/drover-kv/drover/internal/disk/storage/memengine"
 	"github.com/drover-kv/drover/internal/kv/store"
 	"github.com/drover-kv/drover/internal/net/transport"
 )
@@ -26,8 +26,8 @@ func TestAnEntryThatRotsUnderARunningNodeRestartsIt(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	files, engine := memfs.New(), memengine.New()
-	must(store.Found(engine, ranges.Founding(ranges.FirstRange, 1)))
+	files, db := memfs.New(), memengine.New()
+	must(store.Found(db, ranges.Founding(ranges.FirstRange, 1)))
 	log, err := raftlog.Open(files, raftlog.Options{CacheBytes: 1})
 	must(err)
 	g := log.Group(ranges.FirstRange)
@@ -42,7 +42,7 @@ func TestAnEntryThatRotsUnderARunningNodeRestartsIt(t *testing.T) {
 		files.Corrupt(name, func(content []byte) []byte { return bytes.ReplaceAll(content, []byte("victim"), []byte("rotten")) })
 	}
 
-	s, err := store.Open(store.Config{Node: 1, Boot: 1, Rand: rand.New(rand.NewPCG(1, 1))}, env{&worker{shardPool: newShardPool()}}, log, engine)
+	s, err := store.Open(store.Config{Node: 1, Boot: 1, Rand: rand.New(rand.NewPCG(1, 1))}, env{&worker{shardPool: newShardPool()}}, log, db)
 	must(err)
 	if err := newTestLoop(t, s).run(t.Context()); untrustworthy(err) || !errors.Is(err, raftlog.ErrLostEntry) {
 		t.Errorf("the loop ended with %v", err)

@@ -17,9 +17,9 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/cluster/control"
+	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/identity"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
-	"github.com/drover-kv/drover/internal/disk/storage"
 )
 
 // ErrRestart asks for Run to be called again, in a fresh process: after a fatal
@@ -63,14 +63,14 @@ func recoverFrom(ctx context.Context, cfg Config, dir *identity.Dir, cause error
 		}
 	case errors.Is(cause, raftlog.ErrLostEntry):
 		cfg.Log.Error("a replica cannot read an entry of its log; this node will start again, and have that replica copied afresh", "reason", cause)
-	case storage.IsDamaged(cause) && len(id.History) > 0:
+	case engine.IsDamaged(cause) && len(id.History) > 0:
 		if err := noteDamage(ctx, cfg, dir, cause); err != nil {
 			return recoverFrom(ctx, cfg, dir, err)
 		}
 	case errors.Is(cause, raftlog.ErrOutage):
 		cfg.Log.Error("cannot read the raft log, and will start again", "reason", cause)
 		sleep(ctx, time.Second)
-	case errors.Is(cause, storage.ErrCureMustWait):
+	case errors.Is(cause, engine.ErrCureMustWait):
 		awaitBetterDisk(ctx, cfg, cause)
 	case errors.Is(cause, syscall.ENOSPC) || exhausted(cfg.Dir):
 		cfg.Log.Error("stopped for lack of room on the disk, and will start again", "reason", cause)

@@ -13,7 +13,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/identity"
 	"github.com/drover-kv/drover/internal/routing/router"
-	"github.com/drover-kv/drover/internal/testing/local"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 // A command left unread in the socket would be applied whenever the node joined,
@@ -53,7 +53,7 @@ func TestACommandWaitsForANodeThatIsAboutToServe(t *testing.T) {
 
 // startUnjoined starts a node that waits for a cluster, and returns its Redis address.
 func startUnjoined(t *testing.T) string {
-	addr, release, err := local.ReserveAddr()
+	addr, release, err := localcluster.ReserveAddr()
 	if err != nil {
 		t.Fatal(err)
 	}

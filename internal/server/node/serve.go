@@ -7,7 +7,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/disk/storage"
+	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/kv/replica"
 	"github.com/drover-kv/drover/internal/kv/store"
 	"github.com/drover-kv/drover/internal/net/admission"
@@ -19,7 +19,7 @@ const (
 	maxWaitingReads = 8192
 
 	// readBufferBytes holds any value that is served from memory, and the page of a short scan.
-	readBufferBytes = 2 * storage.SmallValueBytes
+	readBufferBytes = 2 * engine.SmallValueBytes
 )
 
 var readBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}

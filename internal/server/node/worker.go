@@ -12,14 +12,14 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/control"
+	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/identity"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
-	"github.com/drover-kv/drover/internal/disk/storage"
 	"github.com/drover-kv/drover/internal/kv/replica"
+	"github.com/drover-kv/drover/internal/kv/snapshot"
 	"github.com/drover-kv/drover/internal/kv/store"
-	"github.com/drover-kv/drover/internal/kv/transfer"
 	"github.com/drover-kv/drover/internal/net/transport"
-	"github.com/drover-kv/drover/internal/testing/tether"
+	"github.com/drover-kv/drover/internal/testing/faultinject"
 )
 
 const (
@@ -42,7 +42,7 @@ type worker struct {
 	damage    atomic.Pointer[control.Damage] // What cures have found, and the log since it was opened.
 	logDamage int64                          // The loop's: how many of the log's findings that counts.
 
-	db        *storage.DB
+	db        *engine.DB
 	raftLog   *raftlog.Log // The loop's, once that runs.
 	store     *store.Store // Likewise, apart from TryRead.
 	settings  store.Settings
@@ -50,7 +50,7 @@ type worker struct {
 	shardPool *shardPool
 	meter     *meter
 	peers     *transport.Peers
-	transfers *transfer.Transfers
+	transfers *snapshot.Transfers
 	rangeIDs  *rangeIDs
 	disk      atomic.Pointer[diskRoom]
 
@@ -81,8 +81,8 @@ func (l *life) openWorker(ctx context.Context) (*worker, error) {
 
 	w.store, err = store.Open(store.Config{
 		Node: w.id.Node, Boot: w.id.History.Latest().Boot, QuorumReads: l.cfg.QuorumReads,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), SessionBudget: w.budget.sessions(), MaxPinnedBytes: tether.PinLimit(),
-		FlushAfter: store.UsualFlushAfter * time.Duration(w.dataOptions(true).MemtableBytes()/storage.UsualMemtableBytes),
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), SessionBudget: w.budget.sessions(), MaxPinnedBytes: faultinject.PinLimit(),
+		FlushAfter: store.UsualFlushAfter * time.Duration(w.dataOptions(true).MemtableBytes()/engine.UsualMemtableBytes),
 	}, env{w}, w.raftLog, w.db)
 	w.loop.store, w.loop.peers = w.store, w.peers
 	return w, err
@@ -128,8 +128,8 @@ func (w *worker) openFiles(ctx context.Context) error {
 	return err
 }
 
-func (w *worker) dataOptions(mustExist bool) storage.Options {
-	return storage.Options{
+func (w *worker) dataOptions(mustExist bool) engine.Options {
+	return engine.Options{
 		MemoryBytes: w.budget.storage, RowCacheBytes: w.budget.rows, DiskBytes: w.disk.Load().total, MustExist: mustExist,
 		Room: func() ranges.Room { return w.disk.Load().levels() }, OnLoan: w.budget.limitHeap, OnFatal: w.fail, Logger: w.cfg.Log,
 	}
@@ -137,12 +137,12 @@ func (w *worker) dataOptions(mustExist bool) storage.Options {
 
 // openData takes a missing directory for damage like any other: the log is what the
 // store cannot do without.
-func (w *worker) openData(options storage.Options) (err error) {
+func (w *worker) openData(options engine.Options) (err error) {
 	dir := w.dir.PartPath(dataPart)
 	if err := w.cure(dir, options); err != nil {
 		return err
 	}
-	if w.db, err = storage.Open(dir, options); err != nil {
+	if w.db, err = engine.Open(dir, options); err != nil {
 		return err
 	}
 	w.closers = append(w.closers, w.db.Close)
@@ -165,8 +165,8 @@ func (w *worker) connect() {
 	w.onClose(w.peers.Close)
 	// The server waits for snapshots being received, so it closes after transfers.
 	w.onClose(w.closeServer)
-	w.transfers = transfer.New(transfer.Config{
-		Do:        func(f func(transfer.Store)) { w.Do(func(s *store.Store) { f(s) }) },
+	w.transfers = snapshot.New(snapshot.Config{
+		Do:        func(f func(snapshot.Store)) { w.Do(func(s *store.Store) { f(s) }) },
 		NotNeeded: store.ErrNotNeeded, CheckRecords: replica.CheckRecords,
 		Engine: w.db, Dial: w.peers.DialSnapshot, Health: w.db.Health, Served: w.meter.timeServed, Log: w.cfg.Log,
 		Room: func() ranges.Room { return w.disk.Load().levels() },

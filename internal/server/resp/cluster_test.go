@@ -5,14 +5,14 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/drover-kv/drover/internal/testing/local"
-	"github.com/drover-kv/drover/internal/testing/local/localtest"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
+	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }
 
 func TestARealCluster(t *testing.T) {
-	cluster := localtest.Start(t, local.Options{})
+	cluster := localtest.Start(t, localcluster.Options{})
 	if _, err := cluster.Run(t.Context(), "split", "b", "cli:1", "k10", "k20"); err != nil {
 		t.Fatal(err)
 	}

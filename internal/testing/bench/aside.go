@@ -11,7 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/testing/bench/door"
 	"github.com/drover-kv/drover/internal/testing/bench/load"
 	"github.com/drover-kv/drover/internal/testing/bench/tally"
-	"github.com/drover-kv/drover/internal/testing/local"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/workload"
 )
 
@@ -49,7 +49,7 @@ func (r *rig) connect(ctx context.Context, perNode int) (load.Sender, error) {
 	return pool, openDoors(ctx, r.cluster.Nodes(), pool)
 }
 
-func openDoors(ctx context.Context, nodes []*local.Node, pools ...*door.Pool) error {
+func openDoors(ctx context.Context, nodes []*localcluster.Node, pools ...*door.Pool) error {
 	for _, pool := range pools {
 		for _, n := range nodes {
 			if err := pool.Add(ctx, n.RESP); err != nil {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/testing/bench/peak"
-	"github.com/drover-kv/drover/internal/testing/local/localtest"
+	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 	"github.com/drover-kv/drover/internal/testing/workload"
 )
 

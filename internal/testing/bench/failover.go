@@ -12,14 +12,14 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/testing/bench/tally"
-	"github.com/drover-kv/drover/internal/testing/local"
-	"github.com/drover-kv/drover/internal/testing/tether"
+	"github.com/drover-kv/drover/internal/testing/faultinject"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 // An outage is one way to take a node away, and to bring it back.
 type outage struct {
 	name       string
-	begin, end func(*local.Node, context.Context) error
+	begin, end func(*localcluster.Node, context.Context) error
 	hot        bool // It strikes the hot range's leader, and not the next node in turn.
 }
 
@@ -28,15 +28,15 @@ const gracefulStop = "stop"
 
 const slowDiskOutage = "slow disk"
 
-func always(do func(*local.Node)) func(*local.Node, context.Context) error {
-	return func(n *local.Node, _ context.Context) error { do(n); return nil }
+func always(do func(*localcluster.Node)) func(*localcluster.Node, context.Context) error {
+	return func(n *localcluster.Node, _ context.Context) error { do(n); return nil }
 }
 
 // failover takes nodes away one at a time, under load and then without.
 func (r *rig) failover(ctx context.Context, report *Report) error {
-	stop := outage{name: gracefulStop, begin: (*local.Node).Stop, end: (*local.Node).Restart}
-	kill := outage{name: "kill", begin: always((*local.Node).Kill), end: (*local.Node).Restart}
-	pause := outage{name: "pause", begin: always((*local.Node).Pause), end: always((*local.Node).Resume)}
+	stop := outage{name: gracefulStop, begin: (*localcluster.Node).Stop, end: (*localcluster.Node).Restart}
+	kill := outage{name: "kill", begin: always((*localcluster.Node).Kill), end: (*localcluster.Node).Restart}
+	pause := outage{name: "pause", begin: always((*localcluster.Node).Pause), end: always((*localcluster.Node).Resume)}
 	killHot := outage{name: "kill hot", begin: kill.begin, end: kill.end, hot: true}
 	from, began, err := r.steady(ctx)
 	if err != nil {
@@ -66,13 +66,13 @@ func (r *rig) failover(ctx context.Context, report *Report) error {
 // process. That comes late in the run because all their traffic then passes
 // through it, which adds to every latency.
 func (r *rig) tetherAll(ctx context.Context) (cutOff, slowDisk outage, err error) {
-	var isolated atomic.Pointer[local.Node]
+	var isolated atomic.Pointer[localcluster.Node]
 	for _, n := range r.cluster.Nodes() {
-		post, err := tether.NewPost(func(addr string) tether.Link {
+		post, err := faultinject.NewPost(func(addr string) faultinject.Link {
 			victim := isolated.Load()
 			cut := victim != nil && (victim == n) != (victim.Listen == addr)
-			return tether.Link{CutOut: cut, CutIn: cut, Lossy: true}
-		}, func(tether.Report) {})
+			return faultinject.Link{CutOut: cut, CutIn: cut, Lossy: true}
+		}, func(faultinject.Report) {})
 		if err != nil {
 			return cutOff, slowDisk, err
 		}
@@ -84,10 +84,10 @@ func (r *rig) tetherAll(ctx context.Context) (cutOff, slowDisk outage, err error
 			return cutOff, slowDisk, err
 		}
 	}
-	disk := func(delay time.Duration) func(*local.Node, context.Context) error {
-		return always(func(n *local.Node) { r.posts[n.Index].SetDisk(tether.Disk{Delay: delay}) })
+	disk := func(delay time.Duration) func(*localcluster.Node, context.Context) error {
+		return always(func(n *localcluster.Node) { r.posts[n.Index].SetDisk(faultinject.Disk{Delay: delay}) })
 	}
-	return outage{name: "cut off", begin: always(isolated.Store), end: always(func(*local.Node) { isolated.Store(nil) })},
+	return outage{name: "cut off", begin: always(isolated.Store), end: always(func(*localcluster.Node) { isolated.Store(nil) })},
 		outage{name: slowDiskOutage, begin: disk(100 * time.Millisecond), end: disk(0)}, nil
 }
 

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/drover-kv/drover/internal/testing/local"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 // The metrics that runs rely on.
@@ -28,7 +28,7 @@ const (
 	metricLogBytes  = "drover_log_disk_bytes"
 )
 
-func fetch(ctx context.Context, n *local.Node, path string) ([]byte, error) {
+func fetch(ctx context.Context, n *localcluster.Node, path string) ([]byte, error) {
 	resp, err := n.Get(ctx, path)
 	if err != nil {
 		return nil, err
@@ -42,7 +42,7 @@ func fetch(ctx context.Context, n *local.Node, path string) ([]byte, error) {
 
 // metric returns the sum of a metric's series on one node. A missing one is an
 // error: read as zero, it would look like a perfect result.
-func metric(ctx context.Context, n *local.Node, name string) (sum float64, err error) {
+func metric(ctx context.Context, n *localcluster.Node, name string) (sum float64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, answerIn)
 	defer cancel()
 	page, err := fetch(ctx, n, "/metrics")

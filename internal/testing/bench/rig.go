@@ -15,8 +15,8 @@ import (
 	"github.com/drover-kv/drover/internal/testing/bench/door"
 	"github.com/drover-kv/drover/internal/testing/bench/hoststat"
 	"github.com/drover-kv/drover/internal/testing/bench/load"
-	"github.com/drover-kv/drover/internal/testing/local"
-	"github.com/drover-kv/drover/internal/testing/tether"
+	"github.com/drover-kv/drover/internal/testing/faultinject"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/workload"
 )
 
@@ -27,14 +27,14 @@ const warmUp = 5 * time.Second
 type rig struct {
 	watcher
 	spec    Spec
-	cluster *local.Cluster
+	cluster *localcluster.Cluster
 	client  *client.Client
 	layout  workload.Layout
 	driver  *load.Driver
 	loop    *load.Loop
 	side    sideLoad // The mix, or hotkey's counter. It may be nil.
 	doors   []*door.Pool
-	posts   []*tether.Post // By node, once they are tethered.
+	posts   []*faultinject.Post // By node, once they are tethered.
 
 	steadyFrom  int64 // Unix time at which the warm-up ended.
 	movesBefore int
@@ -101,14 +101,14 @@ func (r *rig) start(ctx context.Context) (err error) {
 	r.stage(fmt.Sprintf("starting %d nodes", r.spec.Nodes))
 	starting, cancel := context.WithTimeout(ctx, 3*time.Minute)
 	defer cancel()
-	opts := local.Options{
+	opts := localcluster.Options{
 		Binary: r.spec.Binary, Dir: r.spec.Dir, Nodes: r.spec.Nodes, Peak: r.spec.NodesEnd, Flags: r.spec.NodeFlags, TLS: r.spec.TLS,
-		Env: []string{tether.ReadDelayEnv + "=" + r.spec.ReadDelay.String()},
+		Env: []string{faultinject.ReadDelayEnv + "=" + r.spec.ReadDelay.String()},
 	}
 	if slices.Contains(r.spec.Starving.Faults, "sync") {
 		opts.Prepare = r.tetherDisk
 	}
-	r.cluster, err = local.Start(starting, opts)
+	r.cluster, err = localcluster.Start(starting, opts)
 	if err != nil {
 		return err
 	}

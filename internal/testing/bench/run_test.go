@@ -9,7 +9,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/testing/bench/load"
 	"github.com/drover-kv/drover/internal/testing/bench/tally"
-	"github.com/drover-kv/drover/internal/testing/local/localtest"
+	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 	"github.com/drover-kv/drover/internal/testing/workload"
 )
 

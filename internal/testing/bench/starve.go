@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/cluster/api"
-	"github.com/drover-kv/drover/internal/testing/local"
-	"github.com/drover-kv/drover/internal/testing/tether"
+	"github.com/drover-kv/drover/internal/testing/faultinject"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 // Starving says which faults a run of starve goes through.
@@ -38,7 +38,7 @@ func (r *rig) starve(ctx context.Context, report *Report) error {
 	if err != nil {
 		return err
 	}
-	var joined []*local.Node
+	var joined []*localcluster.Node
 	for _, victim := range s.Victims {
 		for _, fault := range s.Faults {
 			if err := r.backToStart(ctx, joined); err != nil {
@@ -66,7 +66,7 @@ func (r *rig) starve(ctx context.Context, report *Report) error {
 }
 
 // backToStart drains and stops the nodes that joined, and waits until the rest are even.
-func (r *rig) backToStart(ctx context.Context, joined []*local.Node) error {
+func (r *rig) backToStart(ctx context.Context, joined []*localcluster.Node) error {
 	for _, n := range joined {
 		if err := r.admin.Drain(ctx, api.DrainRequest{Node: n.ID()}); err != nil {
 			return fmt.Errorf("drain %v: %w", n, err)
@@ -79,7 +79,7 @@ func (r *rig) backToStart(ctx context.Context, joined []*local.Node) error {
 	return err
 }
 
-func (r *rig) starveOne(ctx context.Context, report *Report, n *local.Node, fault, victim string) error {
+func (r *rig) starveOne(ctx context.Context, report *Report, n *localcluster.Node, fault, victim string) error {
 	const calm, aftermath = 10 * time.Second, 5 * time.Second
 	if err := r.pass(ctx, "calm", calm); err != nil {
 		return err
@@ -105,11 +105,11 @@ func (r *rig) starveOne(ctx context.Context, report *Report, n *local.Node, faul
 }
 
 // slowDown begins one of StarveFaults.
-func (r *rig) slowDown(n *local.Node, fault string) (end func() error, err error) {
+func (r *rig) slowDown(n *localcluster.Node, fault string) (end func() error, err error) {
 	switch fault {
 	case "sync":
-		r.posts[n.Index].SetDisk(tether.Disk{Delay: 100 * time.Millisecond})
-		return func() error { r.posts[n.Index].SetDisk(tether.Disk{}); return nil }, nil
+		r.posts[n.Index].SetDisk(faultinject.Disk{Delay: 100 * time.Millisecond})
+		return func() error { r.posts[n.Index].SetDisk(faultinject.Disk{}); return nil }, nil
 	case "loss":
 		return func() error { return n.LosePackets(0) }, n.LosePackets(0.05)
 	}
@@ -123,8 +123,8 @@ func (r *rig) slowDown(n *local.Node, fault string) (end func() error, err error
 }
 
 // tetherDisk lets the run slow a node's disk. The node's connections stay direct.
-func (r *rig) tetherDisk(n *local.Node) error {
-	post, err := tether.NewPost(nil, nil)
+func (r *rig) tetherDisk(n *localcluster.Node) error {
+	post, err := faultinject.NewPost(nil, nil)
 	if err == nil {
 		r.posts, n.Env = append(r.posts, post), append(n.Env, post.Env())
 	}

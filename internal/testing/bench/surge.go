@@ -15,7 +15,7 @@ import (
 	"github.com/drover-kv/drover/internal/testing/bench/door"
 	"github.com/drover-kv/drover/internal/testing/bench/load"
 	"github.com/drover-kv/drover/internal/testing/bench/tally"
-	"github.com/drover-kv/drover/internal/testing/local"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 const (
@@ -102,7 +102,7 @@ func (r *rig) surge(ctx context.Context, report *Report) error {
 	return nil
 }
 
-func (s *surgeRun) confine(nodes []*local.Node) error {
+func (s *surgeRun) confine(nodes []*localcluster.Node) error {
 	err := s.cores.leaveNodesCores()
 	for _, n := range nodes {
 		err = errors.Join(err, s.cores.give(n.Index, n.PID()))

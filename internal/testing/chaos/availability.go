@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/testing/history"
+	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
 const (
@@ -30,7 +30,7 @@ type probe struct {
 
 type attempt struct {
 	call, end time.Duration
-	outcome   history.Outcome
+	outcome   lincheck.Outcome
 	err       error
 }
 
@@ -65,7 +65,7 @@ func (a *availability) checkRefusals(p *probe) (found []Violation) {
 func (a *availability) check(p *probe) []Violation {
 	line, first, found := a.trace.lineage(p.key), 0, a.checkRefusals(p)
 	for i, at := range p.attempts {
-		if at.outcome != history.Answered && i < len(p.attempts)-1 {
+		if at.outcome != lincheck.Answered && i < len(p.attempts)-1 {
 			continue
 		}
 		descs := inForce(line, a.onset(p, first)-reportLag, at.end)
@@ -146,9 +146,9 @@ func (a *availability) checkRefusal(p *probe, line []version, at attempt) (v Vio
 		what = "was kept waiting"
 	case end < at.end:
 		return v, false
-	case at.outcome == history.Answered:
+	case at.outcome == lincheck.Answered:
 		what = "was answered"
-	case at.outcome == history.Unknown && !mute:
+	case at.outcome == lincheck.Unknown && !mute:
 		what = "was left in doubt"
 	default:
 		return v, false

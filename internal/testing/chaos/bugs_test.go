@@ -27,7 +27,7 @@ var bugs = []bug{
 		"kill-all", []Promise{Durable},
 	},
 	{
-		"forget-the-retry-record", "kv/machine/session.go", "case w.ID.Seq <= last.seq:", "case w.ID.Seq < last.seq:",
+		"forget-the-retry-record", "kv/statemachine/session.go", "case w.ID.Seq <= last.seq:", "case w.ID.Seq < last.seq:",
 		"kill,partition", []Promise{Durable},
 	},
 	{

@@ -18,7 +18,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/drover-kv/drover/internal/testing/history"
+	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
 // Options describe a run.
@@ -93,7 +93,7 @@ func Run(ctx context.Context, opts Options) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	record, err := history.Create(filepath.Join(dir, historyFile))
+	record, err := lincheck.Create(filepath.Join(dir, historyFile))
 	if err != nil {
 		return Result{}, err
 	}
@@ -101,9 +101,9 @@ func Run(ctx context.Context, opts Options) (Result, error) {
 	if r.world, err = newWorld(opts, dir); err == nil {
 		err = errors.Join(r.play(ctx, deck, record), ctx.Err(), r.close())
 	}
-	var ops []history.Op
+	var ops []lincheck.Op
 	if err = errors.Join(err, record.Close()); err == nil {
-		ops, err = history.Load(filepath.Join(dir, historyFile))
+		ops, err = lincheck.Load(filepath.Join(dir, historyFile))
 	}
 	if ctx.Err() != nil && !opts.Keep {
 		return Result{}, errors.Join(ctx.Err(), os.RemoveAll(dir))
@@ -119,7 +119,7 @@ func Run(ctx context.Context, opts Options) (Result, error) {
 }
 
 // play founds the cluster, troubles it, and lets it heal.
-func (r *run) play(ctx context.Context, deck []fault, record *history.File) (err error) {
+func (r *run) play(ctx context.Context, deck []fault, record *lincheck.File) (err error) {
 	if err := r.found(ctx); err != nil {
 		return err
 	}
@@ -143,7 +143,7 @@ func (r *run) play(ctx context.Context, deck []fault, record *history.File) (err
 }
 
 // judge makes the checks that need the whole record.
-func (r *run) judge(ops []history.Op) []history.Finding {
+func (r *run) judge(ops []lincheck.Op) []lincheck.Finding {
 	r.note("checking %d requests", len(ops))
 	findings := r.result.judgeHistory(ops, r.load.final, Patience)
 	r.record(r.result.Violations...)

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/drover-kv/drover/internal/testing/local/localtest"
+	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }

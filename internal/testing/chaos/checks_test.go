@@ -8,8 +8,8 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/testing/history"
-	"github.com/drover-kv/drover/internal/testing/tether"
+	"github.com/drover-kv/drover/internal/testing/faultinject"
+	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
 const second = time.Second
@@ -25,7 +25,7 @@ func expect(t *testing.T, name string, found []Violation, text string) {
 // onThree is a trace of one range on nodes 1 to 3.
 func onThree() *trace {
 	t := newTrace(&journal{began: time.Now(), out: io.Discard})
-	t.observe(0, ranges.Founding(ranges.FirstRange, 1, 2, 3), tether.Report{Replica: 1, Term: 1, Elected: true})
+	t.observe(0, ranges.Founding(ranges.FirstRange, 1, 2, 3), faultinject.Report{Replica: 1, Term: 1, Elected: true})
 	return t
 }
 
@@ -60,9 +60,9 @@ func down(at ...slot) func(*scene) {
 func TestStatusIsHeldAgainstLongSilences(t *testing.T) {
 	const s = time.Second
 	silent := []attempt{
-		{0, 1 * s, history.Answered, nil},
-		{1 * s, 5 * s, history.NotApplied, nil}, {5 * s, 13 * s, history.Unknown, nil},
-		{13 * s, 14 * s, history.Answered, nil},
+		{0, 1 * s, lincheck.Answered, nil},
+		{1 * s, 5 * s, lincheck.NotApplied, nil}, {5 * s, 13 * s, lincheck.Unknown, nil},
+		{13 * s, 14 * s, lincheck.Answered, nil},
 	}
 	for name, c := range map[string]struct {
 		door       slot
@@ -103,11 +103,11 @@ func TestSilenceIsJudgedByTheMajoritiesWithinReach(t *testing.T) {
 	} {
 		a := availability{scenes: struck(c.fault), trace: onThree(), within: 5 * second}
 		if c.desc != nil {
-			a.trace.observe(second, c.desc, tether.Report{})
+			a.trace.observe(second, c.desc, faultinject.Report{})
 		}
 		expect(t, name, a.check(&probe{key: "k", door: c.door, attempts: []attempt{
-			{call: 10 * second, end: 11 * second, outcome: history.NotApplied},
-			{call: 11 * second, end: 10*second + c.silence, outcome: history.Answered},
+			{call: 10 * second, end: 11 * second, outcome: lincheck.NotApplied},
+			{call: 11 * second, end: 10*second + c.silence, outcome: lincheck.Answered},
 		}}), c.want)
 	}
 }
@@ -123,10 +123,10 @@ func TestASlowProbeHasTheExcusesOfAFastOneAndNoMore(t *testing.T) {
 		"a fast probe was answered after the fault": {10 * second, 12500 * time.Millisecond, "no answer"},
 	} {
 		a := availability{scenes: struck(down(0, 1)), trace: onThree(), within: 5 * second}
-		a.trace.observe(c.changed, generation(2, voter(2), voter(3), voter(4)), tether.Report{})
+		a.trace.observe(c.changed, generation(2, voter(2), voter(3), voter(4)), faultinject.Report{})
 		expect(t, name, a.check(&probe{key: "k", door: noSlot, attempts: []attempt{
-			{call: c.answered, end: c.answered, outcome: history.Answered},
-			{call: 12800 * time.Millisecond, end: 20 * second, outcome: history.NotApplied},
+			{call: c.answered, end: c.answered, outcome: lincheck.Answered},
+			{call: 12800 * time.Millisecond, end: 20 * second, outcome: lincheck.NotApplied},
 		}}), c.want)
 	}
 }
@@ -136,11 +136,11 @@ func TestARangeWithoutAMajorityMustRefuse(t *testing.T) {
 		attempt
 		want string
 	}{
-		"refused":         {attempt{14 * second, 18 * second, history.NotApplied, nil}, ""},
-		"under the lease": {attempt{11 * second, 11 * second, history.Answered, nil}, ""},
-		"answered":        {attempt{14 * second, 14 * second, history.Answered, nil}, "was answered"},
-		"in doubt":        {attempt{14 * second, 15 * second, history.Unknown, nil}, "in doubt"},
-		"left hanging":    {attempt{14 * second, 22 * second, history.NotApplied, nil}, "kept waiting"},
+		"refused":         {attempt{14 * second, 18 * second, lincheck.NotApplied, nil}, ""},
+		"under the lease": {attempt{11 * second, 11 * second, lincheck.Answered, nil}, ""},
+		"answered":        {attempt{14 * second, 14 * second, lincheck.Answered, nil}, "was answered"},
+		"in doubt":        {attempt{14 * second, 15 * second, lincheck.Unknown, nil}, "in doubt"},
+		"left hanging":    {attempt{14 * second, 22 * second, lincheck.NotApplied, nil}, "kept waiting"},
 	} {
 		a := availability{scenes: struck(down(0, 1)), trace: onThree(), within: 5 * second}
 		expect(t, name, a.check(&probe{key: "k", door: noSlot, attempts: []attempt{c.attempt}}), c.want)
@@ -150,11 +150,11 @@ func TestARangeWithoutAMajorityMustRefuse(t *testing.T) {
 func TestRemovedReplicasAreWatched(t *testing.T) {
 	elect := func(replica ranges.ReplicaID, term ranges.Term) func(*trace) {
 		return func(t *trace) {
-			t.observe(20*second, ranges.Founding(ranges.FirstRange, 1, 2, 3), tether.Report{Replica: replica, Term: term, Elected: true})
+			t.observe(20*second, ranges.Founding(ranges.FirstRange, 1, 2, 3), faultinject.Report{Replica: replica, Term: term, Elected: true})
 		}
 	}
 	report := func(d *ranges.Descriptor) func(*trace) {
-		return func(t *trace) { t.observe(20*second, d, tether.Report{Term: 9}) }
+		return func(t *trace) { t.observe(20*second, d, faultinject.Report{Term: 9}) }
 	}
 	for name, c := range map[string]struct {
 		event func(*trace)
@@ -169,34 +169,34 @@ func TestRemovedReplicasAreWatched(t *testing.T) {
 		"replicas disagree":         {report(generation(5, voter(2), voter(3))), served{node: 2, id: ranges.FirstRange}, "another replica had"},
 	} {
 		trace := onThree()
-		trace.observe(10*second, generation(5, voter(2), voter(3), voter(4)), tether.Report{Term: 5})
+		trace.observe(10*second, generation(5, voter(2), voter(3), voter(4)), faultinject.Report{Term: 5})
 		c.event(trace)
 		expect(t, name, append(trace.violations, trace.check([]served{c.read})...), c.want)
 	}
 }
 
 func TestWritesAreCounted(t *testing.T) {
-	add := func(outcome history.Outcome, sum int64) history.Op {
-		return history.Op{Kind: wire.Increment, Key: "c", Outcome: outcome, Number: sum}
+	add := func(outcome lincheck.Outcome, sum int64) lincheck.Op {
+		return lincheck.Op{Kind: wire.Increment, Key: "c", Outcome: outcome, Number: sum}
 	}
-	put := func(outcome history.Outcome) history.Op {
-		return history.Op{Kind: wire.Put, Key: receipt(1, 1), Value: "v", Outcome: outcome}
+	put := func(outcome lincheck.Outcome) lincheck.Op {
+		return lincheck.Op{Kind: wire.Put, Key: receipt(1, 1), Value: "v", Outcome: outcome}
 	}
-	one := add(history.Answered, 1)
+	one := add(lincheck.Answered, 1)
 	for name, c := range map[string]struct {
-		ops   []history.Op
-		final history.Pair
+		ops   []lincheck.Op
+		final lincheck.Pair
 		want  string
 	}{
-		"unknown, and applied":     {[]history.Op{one, add(history.Unknown, 0)}, history.Pair{Key: "c", Value: "2"}, ""},
-		"unknown, and not applied": {[]history.Op{one, add(history.Unknown, 0), put(history.Unknown)}, history.Pair{Key: "c", Value: "1"}, ""},
-		"lost on the way":          {[]history.Op{one, one}, history.Pair{Key: "c", Value: "2"}, "lost"},
-		"lost at the end":          {[]history.Op{one}, history.Pair{}, "lost"},
-		"twice":                    {[]history.Op{one, add(history.Answered, 3)}, history.Pair{Key: "c", Value: "3"}, "twice"},
-		"despite a refusal":        {[]history.Op{one, add(history.NotApplied, 0)}, history.Pair{Key: "c", Value: "2"}, "refusal"},
-		"a receipt is gone":        {[]history.Op{put(history.Answered)}, history.Pair{}, "lost"},
-		"a refused receipt exists": {[]history.Op{put(history.NotApplied)}, history.Pair{Key: receipt(1, 1), Value: "v"}, "exists"},
+		"unknown, and applied":     {[]lincheck.Op{one, add(lincheck.Unknown, 0)}, lincheck.Pair{Key: "c", Value: "2"}, ""},
+		"unknown, and not applied": {[]lincheck.Op{one, add(lincheck.Unknown, 0), put(lincheck.Unknown)}, lincheck.Pair{Key: "c", Value: "1"}, ""},
+		"lost on the way":          {[]lincheck.Op{one, one}, lincheck.Pair{Key: "c", Value: "2"}, "lost"},
+		"lost at the end":          {[]lincheck.Op{one}, lincheck.Pair{}, "lost"},
+		"twice":                    {[]lincheck.Op{one, add(lincheck.Answered, 3)}, lincheck.Pair{Key: "c", Value: "3"}, "twice"},
+		"despite a refusal":        {[]lincheck.Op{one, add(lincheck.NotApplied, 0)}, lincheck.Pair{Key: "c", Value: "2"}, "refusal"},
+		"a receipt is gone":        {[]lincheck.Op{put(lincheck.Answered)}, lincheck.Pair{}, "lost"},
+		"a refused receipt exists": {[]lincheck.Op{put(lincheck.NotApplied)}, lincheck.Pair{Key: receipt(1, 1), Value: "v"}, "exists"},
 	} {
-		expect(t, name, checkDurable(c.ops, &history.Op{Pairs: []history.Pair{c.final}}), c.want)
+		expect(t, name, checkDurable(c.ops, &lincheck.Op{Pairs: []lincheck.Pair{c.final}}), c.want)
 	}
 }

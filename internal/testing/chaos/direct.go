@@ -9,7 +9,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/transport"
-	"github.com/drover-kv/drover/internal/testing/history"
+	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
 const directInterval = 50 * time.Millisecond
@@ -39,7 +39,7 @@ func (l *load) readSome(conn *transport.Conn) error {
 				continue
 			}
 			req := &wire.Request{Op: wire.Get, Range: d.ID, Key: key}
-			read := &directRead{load: l, node: conn.Remote().Node, id: d.ID, op: history.Begin(maxPerKey, req, l.world.now())}
+			read := &directRead{load: l, node: conn.Remote().Node, id: d.ID, op: lincheck.Begin(maxPerKey, req, l.world.now())}
 			if err := conn.Send(req, clock.Now().Add(requestTimeout), read); err != nil {
 				return err
 			}
@@ -52,13 +52,13 @@ type directRead struct {
 	load *load
 	node ranges.NodeID
 	id   ranges.RangeID
-	op   history.Op
+	op   lincheck.Op
 }
 
 func (d *directRead) Unanswered() {}
 
 func (d *directRead) Answered(resp wire.Response) {
-	if d.op.Finish(&resp, d.load.world.now()); d.op.Outcome != history.Answered {
+	if d.op.Finish(&resp, d.load.world.now()); d.op.Outcome != lincheck.Answered {
 		return
 	}
 	d.op.Got = shorten(d.op.Got)

@@ -14,16 +14,16 @@ import (
 
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/testing/history"
+	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
 // A door carries out an operation with a client that users have too. It fills in
 // the answer, and otherwise returns the error.
 type door interface {
-	do(context.Context, *history.Op) error
+	do(context.Context, *lincheck.Op) error
 	// outcome says what a user may conclude from an error, and whether it is one
 	// that the door's documentation allows.
-	outcome(error) (_ history.Outcome, documented bool)
+	outcome(error) (_ lincheck.Outcome, documented bool)
 }
 
 func code(ok bool) wire.Code {
@@ -35,7 +35,7 @@ func code(ok bool) wire.Code {
 
 type nativeDoor struct{ *client.Client }
 
-func (d nativeDoor) do(ctx context.Context, op *history.Op) (err error) {
+func (d nativeDoor) do(ctx context.Context, op *lincheck.Op) (err error) {
 	key, value, ok := []byte(op.Key), []byte(expand(op.Value)), true
 	switch op.Kind {
 	case wire.Get:
@@ -58,18 +58,18 @@ func (d nativeDoor) do(ctx context.Context, op *history.Op) (err error) {
 			if err != nil {
 				return err
 			}
-			op.Pairs = append(op.Pairs, history.Pair{Key: string(p.Key), Value: shorten(string(p.Value))})
+			op.Pairs = append(op.Pairs, lincheck.Pair{Key: string(p.Key), Value: shorten(string(p.Value))})
 		}
 	}
 	op.Code = code(ok)
 	return err
 }
 
-func (nativeDoor) outcome(err error) (history.Outcome, bool) {
+func (nativeDoor) outcome(err error) (lincheck.Outcome, bool) {
 	if errors.Is(err, client.ErrNotApplied) {
-		return history.NotApplied, true
+		return lincheck.NotApplied, true
 	}
-	return history.Unknown, errors.Is(err, client.ErrUnknown)
+	return lincheck.Unknown, errors.Is(err, client.ErrUnknown)
 }
 
 type redisDoor struct{ *redis.Client }
@@ -85,7 +85,7 @@ func newRedisDoor(addr string) redisDoor {
 	})}
 }
 
-func (d redisDoor) do(ctx context.Context, op *history.Op) (err error) {
+func (d redisDoor) do(ctx context.Context, op *lincheck.Op) (err error) {
 	switch set := []any{"SET", op.Key, expand(op.Value)}; op.Kind {
 	case wire.Get:
 		op.Got, err = d.Get(ctx, op.Key).Result()
@@ -109,7 +109,7 @@ func (d redisDoor) do(ctx context.Context, op *history.Op) (err error) {
 		var flat []string
 		flat, err = d.Do(ctx, "RANGE", op.Key, op.End, "LIMIT", fmt.Sprint(op.Limit)).StringSlice()
 		for ; len(flat) >= 2; flat = flat[2:] {
-			op.Pairs = append(op.Pairs, history.Pair{Key: flat[0], Value: shorten(flat[1])})
+			op.Pairs = append(op.Pairs, lincheck.Pair{Key: flat[0], Value: shorten(flat[1])})
 		}
 	}
 	if op.Code = code(err == nil); errors.Is(err, redis.Nil) {
@@ -118,15 +118,15 @@ func (d redisDoor) do(ctx context.Context, op *history.Op) (err error) {
 	return err
 }
 
-func (redisDoor) outcome(err error) (history.Outcome, bool) {
+func (redisDoor) outcome(err error) (lincheck.Outcome, bool) {
 	if reply, ok := errors.AsType[redis.Error](err); ok {
 		if strings.HasPrefix(reply.Error(), "TRYAGAIN ") {
-			return history.NotApplied, true
+			return lincheck.NotApplied, true
 		}
-		return history.Unknown, strings.HasPrefix(reply.Error(), "UNKNOWN ")
+		return lincheck.Unknown, strings.HasPrefix(reply.Error(), "UNKNOWN ")
 	}
 	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" {
-		return history.NotApplied, true
+		return lincheck.NotApplied, true
 	}
-	return history.Unknown, true // The connection broke.
+	return lincheck.Unknown, true // The connection broke.
 }

@@ -7,14 +7,14 @@ import (
 	"strconv"
 
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/testing/history"
+	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
 // checkDurable holds the writes against the final content by plain counting. It
 // overlaps with the search for a linearization, but shares no code with it, and
 // says in so many words what became of a write.
-func checkDurable(ops []history.Op, final *history.Op) (found []Violation) {
-	content, counters := map[string]string{}, map[string][]*history.Op{}
+func checkDurable(ops []lincheck.Op, final *lincheck.Op) (found []Violation) {
+	content, counters := map[string]string{}, map[string][]*lincheck.Op{}
 	for _, p := range final.Pairs {
 		content[p.Key] = p.Value
 	}
@@ -27,9 +27,9 @@ func checkDurable(ops []history.Op, final *history.Op) (found []Violation) {
 			continue
 		}
 		switch value, present := content[op.Key]; {
-		case op.Outcome == history.Answered && value != op.Value:
+		case op.Outcome == lincheck.Answered && value != op.Value:
 			found = append(found, Violation{Durable, op.Call, op.Return, fmt.Sprintf("lost: %q was acknowledged, and is now %q", op.Key, value)})
-		case op.Outcome == history.NotApplied && present:
+		case op.Outcome == lincheck.NotApplied && present:
 			found = append(found, Violation{Durable, op.Call, op.Return, fmt.Sprintf("%q was refused as not applied, and exists", op.Key)})
 		}
 	}
@@ -44,13 +44,13 @@ func checkDurable(ops []history.Op, final *history.Op) (found []Violation) {
 
 // checkCounter takes the increments, each by one, of a client that made them
 // one after another.
-func checkCounter(increments []*history.Op, total int64) (v Violation, bad bool) {
+func checkCounter(increments []*lincheck.Op, total int64) (v Violation, bad bool) {
 	var least, most int64
 	for _, op := range increments {
-		if op.Outcome != history.NotApplied {
+		if op.Outcome != lincheck.NotApplied {
 			most++
 		}
-		if op.Outcome != history.Answered {
+		if op.Outcome != lincheck.Answered {
 			continue
 		}
 		if fault := countFault(op.Number, least+1, most); fault != "" {

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/drover-kv/drover/internal/testing/history"
+	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 )
 
 // leaveEvidence writes what explains a run beside its history, logs and disks.
-func (r *run) leaveEvidence(dir string, findings []history.Finding) error {
+func (r *run) leaveEvidence(dir string, findings []lincheck.Finding) error {
 	files := map[string]func(io.Writer) error{
 		"verdict.txt":  r.writeVerdict,
 		"ranges.txt":   r.trace.write,
@@ -36,7 +36,7 @@ func (r *run) leaveEvidence(dir string, findings []history.Finding) error {
 	return drawFindings(dir, findings)
 }
 
-func drawFindings(dir string, findings []history.Finding) error {
+func drawFindings(dir string, findings []lincheck.Finding) error {
 	for i := range findings[:min(len(findings), maxPictures)] {
 		if err := writeFile(filepath.Join(dir, fmt.Sprintf("key-%d.html", i+1)), findings[i].WritePicture); err != nil {
 			return err

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/drover-kv/drover/internal/testing/tether"
+	"github.com/drover-kv/drover/internal/testing/faultinject"
 )
 
 const pauseTime = 30 * time.Second
@@ -118,13 +118,13 @@ func (r *run) members() []slot { return r.scene().where(func(c condition) bool {
 func (r *run) killFor(ctx context.Context, rng *rand.Rand, d time.Duration, at []slot) error {
 	if rng.IntN(2) == 0 {
 		r.note("cut the power to %v for %.1fs", r.names(at), d.Seconds())
-		r.setDisk(tether.Disk{Stalled: true}, at...)
+		r.setDisk(faultinject.Disk{Stalled: true}, at...)
 		sleep(ctx, 200*time.Millisecond)
 	} else {
 		r.note("kill %v for %.1fs", r.names(at), d.Seconds())
 	}
 	r.kill(at...)
-	r.setDisk(tether.Disk{}, at...)
+	r.setDisk(faultinject.Disk{}, at...)
 	if err := r.pass(ctx, d); err != nil {
 		return err
 	}
@@ -223,17 +223,17 @@ func (r *run) starve(ctx context.Context, rng *rand.Rand) error {
 
 func (r *run) slowDisk(ctx context.Context, rng *rand.Rand) error {
 	delay := between(rng, 20*time.Millisecond, 200*time.Millisecond).Round(time.Millisecond)
-	return r.diskFor(ctx, rng, fmt.Sprintf("slow by %v", delay), tether.Disk{Delay: delay}, r.pick(rng, 1+rng.IntN(2)))
+	return r.diskFor(ctx, rng, fmt.Sprintf("slow by %v", delay), faultinject.Disk{Delay: delay}, r.pick(rng, 1+rng.IntN(2)))
 }
 
 func (r *run) stalledDisk(ctx context.Context, rng *rand.Rand) error {
-	return r.diskFor(ctx, rng, "stall", tether.Disk{Stalled: true}, r.pick(rng, 1))
+	return r.diskFor(ctx, rng, "stall", faultinject.Disk{Stalled: true}, r.pick(rng, 1))
 }
 
-func (r *run) diskFor(ctx context.Context, rng *rand.Rand, what string, disk tether.Disk, at []slot) error {
+func (r *run) diskFor(ctx context.Context, rng *rand.Rand, what string, disk faultinject.Disk, at []slot) error {
 	d := spell(rng)
 	r.note("%s the disks of %v for %.1fs", what, r.names(at), d.Seconds())
 	r.setDisk(disk, at...)
-	defer r.setDisk(tether.Disk{}, at...)
+	defer r.setDisk(faultinject.Disk{}, at...)
 	return r.pass(ctx, d)
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/testing/history"
+	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
 // Patience is how long a run tries to decide one key's history.
@@ -15,12 +15,12 @@ const Patience = time.Minute
 // Recheck judges the history that a run left in dir, trying each key for up to
 // patience. A history speaks only to Durable and Linearizable.
 func Recheck(dir string, patience time.Duration) (Result, error) {
-	ops, err := history.Load(filepath.Join(dir, historyFile))
+	ops, err := lincheck.Load(filepath.Join(dir, historyFile))
 	if err != nil {
 		return Result{}, err
 	}
 	result := Result{Evidence: dir}
-	var final *history.Op
+	var final *lincheck.Op
 	if i := slices.IndexFunc(ops, readsEverything); i >= 0 {
 		final = &ops[i]
 	} else {
@@ -30,24 +30,24 @@ func Recheck(dir string, patience time.Duration) (Result, error) {
 	return result, drawFindings(dir, findings)
 }
 
-func readsEverything(op history.Op) bool {
-	return op.Kind == wire.Scan && op.Key == "" && op.Outcome == history.Answered
+func readsEverything(op lincheck.Op) bool {
+	return op.Kind == wire.Scan && op.Key == "" && op.Outcome == lincheck.Answered
 }
 
 // judgeHistory adds to r all that the requests alone can show. Final is nil if the
 // data was never read back.
-func (r *Result) judgeHistory(ops []history.Op, final *history.Op, patience time.Duration) []history.Finding {
+func (r *Result) judgeHistory(ops []lincheck.Op, final *lincheck.Op, patience time.Duration) []lincheck.Finding {
 	for i := range ops {
 		switch ops[i].Outcome {
-		case history.Answered:
+		case lincheck.Answered:
 			r.Answered++
-		case history.NotApplied:
+		case lincheck.NotApplied:
 			r.NotApplied++
-		case history.Unknown:
+		case lincheck.Unknown:
 			r.Unknown++
 		}
 	}
-	checked := history.Check(ops, patience)
+	checked := lincheck.Check(ops, patience)
 	r.Undecided = checked.Undecided
 	for _, f := range checked.Findings {
 		from, to := f.Span()

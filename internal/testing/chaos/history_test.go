@@ -7,27 +7,27 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/testing/history"
+	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
 func TestASavedHistoryIsJudgedAgain(t *testing.T) {
-	put := history.Op{Kind: wire.Put, Key: receipt(1, 1), Value: "v", Outcome: history.Answered, Call: 1, Return: 2}
-	empty := history.Op{Kind: wire.Scan, Outcome: history.Answered, Call: 3, Return: 4}
+	put := lincheck.Op{Kind: wire.Put, Key: receipt(1, 1), Value: "v", Outcome: lincheck.Answered, Call: 1, Return: 2}
+	empty := lincheck.Op{Kind: wire.Scan, Outcome: lincheck.Answered, Call: 3, Return: 4}
 	full := empty
-	full.Pairs = []history.Pair{{Key: put.Key, Value: put.Value}}
+	full.Pairs = []lincheck.Pair{{Key: put.Key, Value: put.Value}}
 	for _, c := range []struct {
-		ops      []history.Op
+		ops      []lincheck.Op
 		patience time.Duration
 		want     string
 	}{
-		{[]history.Op{put, full}, Patience, ""},
-		{[]history.Op{put, full}, 0, "(0 violated, 1 undecided)"},
-		{[]history.Op{put, empty}, Patience, "(1 violated, 0 undecided)"},
-		{[]history.Op{put, empty}, Patience, "lost: "},
-		{[]history.Op{put}, Patience, "not checked"},
+		{[]lincheck.Op{put, full}, Patience, ""},
+		{[]lincheck.Op{put, full}, 0, "(0 violated, 1 undecided)"},
+		{[]lincheck.Op{put, empty}, Patience, "(1 violated, 0 undecided)"},
+		{[]lincheck.Op{put, empty}, Patience, "lost: "},
+		{[]lincheck.Op{put}, Patience, "not checked"},
 	} {
 		dir := t.TempDir()
-		file, err := history.Create(filepath.Join(dir, historyFile))
+		file, err := lincheck.Create(filepath.Join(dir, historyFile))
 		check(t, err)
 		for _, op := range c.ops {
 			file.Add(op)

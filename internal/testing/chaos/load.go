@@ -12,7 +12,7 @@ import (
 
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/testing/history"
+	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
 // There are four kinds of key besides those of pipelines, interleaved so that every range has some.
@@ -58,7 +58,7 @@ func shorten(value string) string {
 // A load is all the clients of a run. It does not slow down when ranges do.
 type load struct {
 	world  *world
-	record *history.File
+	record *lincheck.File
 	native []nativeDoor
 	redis  [slots]redisDoor
 	tasks  sync.WaitGroup
@@ -69,15 +69,15 @@ type load struct {
 		lastSeen atomic.Pointer[string]
 	}
 	probes  []*probe
-	knocks  []*probe    // Their attempts overlap, and are added under mu.
-	healthy []period    // When status said so.
-	final   *history.Op // A scan of everything, after all else.
+	knocks  []*probe     // Their attempts overlap, and are added under mu.
+	healthy []period     // When status said so.
+	final   *lincheck.Op // A scan of everything, after all else.
 
 	mu     sync.Mutex
 	served []served
 }
 
-func startLoad(ctx context.Context, w *world, record *history.File, rng *rand.Rand) (*load, error) {
+func startLoad(ctx context.Context, w *world, record *lincheck.File, rng *rand.Rand) (*load, error) {
 	l := &load{world: w, record: record}
 	for range goClients {
 		c, err := client.Dial(ctx, w.cluster.Addrs())
@@ -156,10 +156,10 @@ func (l *load) closeDoors() {
 }
 
 // send makes one request and records it.
-func (l *load) send(ctx context.Context, d door, op *history.Op) error {
+func (l *load) send(ctx context.Context, d door, op *lincheck.Op) error {
 	op.Call = l.world.now()
 	err := d.do(ctx, op)
-	op.Return, op.Outcome = l.world.now(), history.Answered
+	op.Return, op.Outcome = l.world.now(), lincheck.Answered
 	if err != nil {
 		var documented bool
 		if op.Outcome, documented = d.outcome(err); !documented {
@@ -174,7 +174,7 @@ func (l *load) send(ctx context.Context, d door, op *history.Op) error {
 // a lease allows thus never hides that writes are not getting through.
 func (l *load) ask(ctx context.Context, p *probe, d door) {
 	for _, kind := range []wire.Op{wire.Increment, wire.Get} {
-		op := history.Op{Kind: kind, Key: p.key, Delta: 1}
+		op := lincheck.Op{Kind: kind, Key: p.key, Delta: 1}
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		err := l.send(ctx, d, &op)
 		cancel()
@@ -201,7 +201,7 @@ func (l *load) knock(ctx context.Context, n int) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	i := n % len(l.knocks)
-	p, op := l.knocks[i], history.Op{Kind: wire.Put, Key: l.knocks[i].key, Value: fmt.Sprint("n", n)}
+	p, op := l.knocks[i], lincheck.Op{Kind: wire.Put, Key: l.knocks[i].key, Value: fmt.Sprint("n", n)}
 	_, through := l.doorOf(i)
 	err := l.send(ctx, through, &op)
 	l.mu.Lock()
@@ -218,7 +218,7 @@ func (l *load) burst(ctx context.Context, rng *rand.Rand, n int) {
 	i := rng.IntN(registers)
 	r := &l.registers[i]
 	for j := range 1 + rng.IntN(maxPerKey) {
-		op := history.Op{Client: j, Kind: mix[rng.IntN(len(mix))], Key: register(i), Value: fmt.Sprintf("v%d-%d", n, j), Expected: "none"}
+		op := lincheck.Op{Client: j, Kind: mix[rng.IntN(len(mix))], Key: register(i), Value: fmt.Sprintf("v%d-%d", n, j), Expected: "none"}
 		if seen := r.lastSeen.Load(); seen != nil {
 			op.Expected = *seen
 		}
@@ -250,7 +250,7 @@ func (l *load) burst(ctx context.Context, rng *rand.Rand, n int) {
 func (l *load) readEverything(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, healTime)
 	defer cancel()
-	began, op := l.world.now(), &history.Op{Kind: wire.Scan}
+	began, op := l.world.now(), &lincheck.Op{Kind: wire.Scan}
 	c, err := client.Dial(ctx, l.world.cluster.Addrs())
 	if err == nil {
 		defer c.Close()

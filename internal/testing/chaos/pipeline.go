@@ -15,7 +15,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/testing/history"
+	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
 // A few connections to the Redis port share a new key, and each sends it a few pipelines of
@@ -53,9 +53,9 @@ func (l *load) pipe(ctx context.Context, d redisDoor, client int, key string) {
 	conn := d.Conn()
 	defer conn.Close()
 	for batch := range batchesPerConn {
-		var ops []history.Op
+		var ops []lincheck.Op
 		for write := 0; write < writesPerBatch; {
-			op := history.Op{Client: client, Kind: wire.Get, Key: key}
+			op := lincheck.Op{Client: client, Kind: wire.Get, Key: key}
 			if rand.IntN(3) > 0 {
 				op.Kind, op.Delta = wire.Increment, 1<<((client*batchesPerConn+batch)*writesPerBatch+write)
 				write++
@@ -71,7 +71,7 @@ func (l *load) pipe(ctx context.Context, d redisDoor, client int, key string) {
 
 // sendBatch reports whether the connection has survived. A write that got the reply UNKNOWN,
 // as opposed to none, is recorded with that code.
-func (l *load) sendBatch(ctx context.Context, d redisDoor, conn *redis.Conn, ops []history.Op) (survived bool) {
+func (l *load) sendBatch(ctx context.Context, d redisDoor, conn *redis.Conn, ops []lincheck.Op) (survived bool) {
 	pipe := conn.Pipeline()
 	var replies []*redis.Cmd
 	for _, op := range ops {
@@ -85,7 +85,7 @@ func (l *load) sendBatch(ctx context.Context, d redisDoor, conn *redis.Conn, ops
 	_, failed := pipe.Exec(ctx)
 	survived = true
 	for i, op := range ops {
-		op.Call, op.Return, op.Outcome = call, l.world.now(), history.Answered
+		op.Call, op.Return, op.Outcome = call, l.world.now(), lincheck.Answered
 		value, err := replies[i].Result()
 		if err == nil && value == nil {
 			err = failed // It was never sent.
@@ -106,7 +106,7 @@ func (l *load) sendBatch(ctx context.Context, d redisDoor, conn *redis.Conn, ops
 			op.Outcome, documented = d.outcome(err)
 			if !documented {
 				l.world.violate(Refuses, call, "%q: %v failed with an error that is not retryable: %v", op.Key, &op, err)
-			} else if op.Outcome == history.Unknown {
+			} else if op.Outcome == lincheck.Unknown {
 				op.Code = wire.Unknown
 			}
 		}
@@ -116,8 +116,8 @@ func (l *load) sendBatch(ctx context.Context, d redisDoor, conn *redis.Conn, ops
 }
 
 // checkPipelines holds each connection's commands against the final content of their key.
-func checkPipelines(ops []history.Op, content map[string]string) (found []Violation) {
-	byConn := map[string][]*history.Op{}
+func checkPipelines(ops []lincheck.Op, content map[string]string) (found []Violation) {
+	byConn := map[string][]*lincheck.Op{}
 	for i := range ops {
 		if op := &ops[i]; isPiped(op.Key) && op.Kind != wire.Scan {
 			conn := fmt.Sprint(op.Key, " ", op.Client)
@@ -136,19 +136,19 @@ func checkPipelines(ops []history.Op, content map[string]string) (found []Violat
 
 // checkPipeline returns the first of a connection's commands that breaks a promise, and how.
 // Values are sets of writes.
-func checkPipeline(sent []*history.Op, final int64) (_ *history.Op, fault string) {
+func checkPipeline(sent []*lincheck.Op, final int64) (_ *lincheck.Op, fault string) {
 	var own, earlier, seen int64
 	for _, op := range sent {
 		own |= op.Delta
 	}
-	var skipped *history.Op // It ended as UNKNOWN, and never applied.
+	var skipped *lincheck.Op // It ended as UNKNOWN, and never applied.
 	for _, op := range sent {
 		applied := final&op.Delta != 0
 		switch {
 		case op.Kind == wire.Get:
-		case !applied && op.Outcome == history.Answered:
+		case !applied && op.Outcome == lincheck.Answered:
 			return op, "was lost, or applied twice"
-		case applied && op.Outcome == history.NotApplied:
+		case applied && op.Outcome == lincheck.NotApplied:
 			return op, "applied, or another did twice"
 		case applied && skipped != nil && skipped.Call == op.Call:
 			return op, "applied without an earlier write of its pipeline, which ended as UNKNOWN"
@@ -156,7 +156,7 @@ func checkPipeline(sent []*history.Op, final int64) (_ *history.Op, fault string
 			skipped = op
 		}
 		earlier |= final & op.Delta
-		if op.Outcome != history.Answered {
+		if op.Outcome != lincheck.Answered {
 			continue
 		}
 		value := op.Number

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/drover-kv/drover/internal/testing/tether"
+	"github.com/drover-kv/drover/internal/testing/faultinject"
 )
 
 // These faults leave nodes running and reporting, but sick.
@@ -26,7 +26,7 @@ const (
 )
 
 // nearlyFullDisk has too little room for new replicas, and enough for writes.
-var nearlyFullDisk = tether.Room{Free: 500 << 20, Total: 8 << 30}
+var nearlyFullDisk = faultinject.Room{Free: 500 << 20, Total: 8 << 30}
 
 // nearlyFull goes on underneath the faults that follow. It excuses nothing.
 func (r *run) nearlyFull(_ context.Context, rng *rand.Rand) error {
@@ -42,7 +42,7 @@ func (r *run) nearlyFull(_ context.Context, rng *rand.Rand) error {
 // failedReads has some reads of the log and the data fail. It excuses nothing.
 func (r *run) failedReads(ctx context.Context, rng *rand.Rand) error {
 	share := 0.05 + 0.25*rng.Float64()
-	return r.diskFor(ctx, rng, fmt.Sprintf("fail %.0f%% of the reads of", 100*share), tether.Disk{FailedReads: share}, r.pick(rng, 1))
+	return r.diskFor(ctx, rng, fmt.Sprintf("fail %.0f%% of the reads of", 100*share), faultinject.Disk{FailedReads: share}, r.pick(rng, 1))
 }
 
 // lostAppends drops the appends that one node sends, while its other messages pass.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/drover-kv/drover/internal/testing/history"
+	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
 const (
@@ -33,8 +33,8 @@ func (l *load) watchStatus(ctx context.Context) {
 func (p *probe) silences() (found []period) {
 	for i, at := range p.attempts {
 		switch {
-		case at.outcome == history.Answered:
-		case i > 0 && p.attempts[i-1].outcome != history.Answered:
+		case at.outcome == lincheck.Answered:
+		case i > 0 && p.attempts[i-1].outcome != lincheck.Answered:
 			found[len(found)-1].to = at.end
 		default:
 			found = append(found, period{at.call, at.end})

@@ -10,7 +10,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/drover-kv/drover/client"
-	"github.com/drover-kv/drover/internal/testing/history"
+	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
 const (
@@ -100,7 +100,7 @@ func (s *surge) count(through door, stored bool, err error) {
 	}
 	if err == nil {
 		s.answered.Add(1)
-	} else if outcome, _ := through.outcome(err); outcome == history.NotApplied {
+	} else if outcome, _ := through.outcome(err); outcome == lincheck.NotApplied {
 		s.refused.Add(1)
 	} else {
 		s.unknown.Add(1)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/testing/tether"
+	"github.com/drover-kv/drover/internal/testing/faultinject"
 )
 
 // reportLag is how long a node's report may take to be recorded.
@@ -51,7 +51,7 @@ func newTrace(j *journal) *trace {
 	return &trace{journal: j, versions: map[ranges.RangeID][]version{}}
 }
 
-func (t *trace) add(r tether.Report) {
+func (t *trace) add(r faultinject.Report) {
 	in := codec.NewReader(r.Desc)
 	d := ranges.ReadDescriptor(in)
 	if in.Close() != nil {
@@ -61,7 +61,7 @@ func (t *trace) add(r tether.Report) {
 	t.observe(t.now(), d, r)
 }
 
-func (t *trace) observe(at time.Duration, d *ranges.Descriptor, r tether.Report) {
+func (t *trace) observe(at time.Duration, d *ranges.Descriptor, r faultinject.Report) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if r.Elected {

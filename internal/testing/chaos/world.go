@@ -16,8 +16,8 @@ import (
 
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/net/transport"
-	"github.com/drover-kv/drover/internal/testing/local"
-	"github.com/drover-kv/drover/internal/testing/tether"
+	"github.com/drover-kv/drover/internal/testing/faultinject"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 const (
@@ -32,9 +32,9 @@ const (
 // goroutine starts and stops nodes; any may look at the scene.
 type world struct {
 	*journal
-	cluster *local.Cluster
-	nodes   []*local.Node
-	posts   []*tether.Post
+	cluster *localcluster.Cluster
+	nodes   []*localcluster.Node
+	posts   []*faultinject.Post
 	trace   *trace
 
 	current atomic.Pointer[scene]
@@ -51,7 +51,7 @@ func newWorld(opts Options, dir string) (w *world, err error) {
 	w = &world{journal: &journal{began: time.Now(), out: cmp.Or(opts.Log, io.Discard)}}
 	w.trace = newTrace(w.journal)
 	w.current.Store(new(scene))
-	w.cluster, err = local.New(local.Options{
+	w.cluster, err = localcluster.New(localcluster.Options{
 		Binary: opts.Binary, Dir: dir, Nodes: slots, Flags: append([]string{"--memory", "256MiB"}, opts.Flags...),
 	})
 	if err != nil {
@@ -59,7 +59,7 @@ func newWorld(opts Options, dir string) (w *world, err error) {
 	}
 	w.nodes = w.cluster.Nodes()
 	for from, n := range w.nodes {
-		post, err := tether.NewPost(func(addr string) tether.Link { return w.link(slot(from), addr) }, w.trace.add)
+		post, err := faultinject.NewPost(func(addr string) faultinject.Link { return w.link(slot(from), addr) }, w.trace.add)
 		if err != nil {
 			return nil, errors.Join(err, w.close())
 		}
@@ -76,12 +76,12 @@ func (w *world) close() error {
 	return err
 }
 
-func (w *world) link(from slot, addr string) tether.Link {
-	s, to := w.scene(), slot(slices.IndexFunc(w.nodes, func(n *local.Node) bool { return n.Listen == addr }))
+func (w *world) link(from slot, addr string) faultinject.Link {
+	s, to := w.scene(), slot(slices.IndexFunc(w.nodes, func(n *localcluster.Node) bool { return n.Listen == addr }))
 	if to == noSlot {
-		return tether.Link{}
+		return faultinject.Link{}
 	}
-	return tether.Link{CutOut: s.drops(from, to), CutIn: s.drops(to, from), Lossy: s.lossy}
+	return faultinject.Link{CutOut: s.drops(from, to), CutIn: s.drops(to, from), Lossy: s.lossy}
 }
 
 func (w *world) scene() *scene { return w.current.Load() }
@@ -141,7 +141,7 @@ func (w *world) discard(i slot) error {
 	return os.RemoveAll(w.nodes[i].Dir)
 }
 
-func (w *world) setDisk(d tether.Disk, at ...slot) {
+func (w *world) setDisk(d faultinject.Disk, at ...slot) {
 	w.set(func(c *condition) { c.stalled, c.slow = d.Stalled, d.Delay > 0 }, at...)
 	for _, i := range at {
 		w.posts[i].SetDisk(d)
@@ -153,7 +153,7 @@ func (w *world) tend(ctx context.Context) error {
 	for i := range slot(slots) {
 		c, n := w.scene().nodes[i], w.nodes[i]
 		if w.roomAt[i] != 0 && w.now() >= w.roomAt[i] {
-			w.posts[i].SetRoom(tether.Room{})
+			w.posts[i].SetRoom(faultinject.Room{})
 			w.roomAt[i] = 0
 		}
 		if !c.running {

@@ -14,7 +14,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/testing/local"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 // An abuse is what each of many hostile clients does with its connection. Whenever
@@ -87,9 +87,9 @@ var (
 type hostile struct {
 	ctx              context.Context
 	tls              *tls.Config
-	target           ranges.RangeID // Holds the rows and the large values.
-	leader, follower *local.Node    // Of that range.
-	connected        func()         // Called when a connection has sent what it is going to, or has failed.
+	target           ranges.RangeID     // Holds the rows and the large values.
+	leader, follower *localcluster.Node // Of that range.
+	connected        func()             // Called when a connection has sent what it is going to, or has failed.
 }
 
 func (h *hostile) dial(addr string, use func(net.Conn) error) error {

@@ -22,8 +22,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/drover-kv/drover/client"
-	"github.com/drover-kv/drover/internal/testing/local"
-	"github.com/drover-kv/drover/internal/testing/local/localtest"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
+	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 )
 
 var (
@@ -64,7 +64,7 @@ func besiege(t *testing.T, memoryMiB, descriptors, rows int) besieged {
 	limited := filepath.Join(t.TempDir(), "drover")
 	script := fmt.Sprintf("#!/bin/sh\nulimit -n %d && exec %q \"$@\"\n", descriptors, localtest.Binary(t))
 	check(t, os.WriteFile(limited, []byte(script), 0o700))
-	opts := local.Options{Binary: limited, TLS: true, Flags: []string{"--memory", fmt.Sprintf("%dMiB", memoryMiB)}}
+	opts := localcluster.Options{Binary: limited, TLS: true, Flags: []string{"--memory", fmt.Sprintf("%dMiB", memoryMiB)}}
 	s := besieged{secured: secured{cluster{localtest.Start(t, opts), t}, nil}, memoryMiB: memoryMiB}
 	for _, role := range []string{"read-only", "read-write"} {
 		s.run("certs", "client", role, "--role", role, "--ca", s.AuthorityDir())
@@ -153,7 +153,7 @@ func (s besieged) suffer(t *testing.T, a abuse, length time.Duration) {
 	}
 }
 
-func holdsNothing(t *testing.T, n *local.Node) error {
+func holdsNothing(t *testing.T, n *localcluster.Node) error {
 	resp, err := n.Get(patient(t), "/metrics")
 	if err != nil {
 		return err
@@ -231,13 +231,13 @@ func (p *probe) awaitSuccess(ctx context.Context) {
 }
 
 // probes returns a client for each port of the nodes. Most connect anew for each request.
-func (s besieged) probes(t *testing.T, nodes ...*local.Node) (probes []*probe) {
+func (s besieged) probes(t *testing.T, nodes ...*localcluster.Node) (probes []*probe) {
 	add := func(name string, try func(context.Context) error) {
 		probes = append(probes, &probe{name: name, try: try, success: make(chan struct{})})
 	}
 	add("writes to another range", func(ctx context.Context) error { return s.db.Put(ctx, []byte("valid"), nil) })
 	secure := s.as(t, "read-write")
-	dialRedis := func(n *local.Node) *redis.Client {
+	dialRedis := func(n *localcluster.Node) *redis.Client {
 		return redis.NewClient(&redis.Options{
 			Addr: n.RESP, TLSConfig: secure,
 			MaxRetries: -1, DialerRetries: 1, ReadTimeout: 10 * time.Second, DialTimeout: 10 * time.Second,
@@ -249,15 +249,15 @@ func (s besieged) probes(t *testing.T, nodes ...*local.Node) (probes []*probe) {
 	kept := []*redis.Client{dialRedis(nodes[0]), dialRedis(nodes[1])}
 	t.Cleanup(func() { kept[0].Close(); kept[1].Close() })
 	add("kept Redis connections", func(ctx context.Context) error { return cmp.Or(askRedis(ctx, kept[0]), askRedis(ctx, kept[1])) })
-	onEach := func(name string, try func(context.Context, *local.Node) error) {
+	onEach := func(name string, try func(context.Context, *localcluster.Node) error) {
 		add(name, func(ctx context.Context) error { return cmp.Or(try(ctx, nodes[0]), try(ctx, nodes[1])) })
 	}
-	onEach("new Redis connections", func(ctx context.Context, n *local.Node) error {
+	onEach("new Redis connections", func(ctx context.Context, n *localcluster.Node) error {
 		db := dialRedis(n)
 		defer db.Close()
 		return askRedis(ctx, db)
 	})
-	onEach("new native connections", func(ctx context.Context, n *local.Node) error {
+	onEach("new native connections", func(ctx context.Context, n *localcluster.Node) error {
 		db, err := client.Dial(ctx, []string{n.Listen}, client.WithCerts(s.dir("read-write")))
 		if err != nil {
 			return err
@@ -266,7 +266,7 @@ func (s besieged) probes(t *testing.T, nodes ...*local.Node) (probes []*probe) {
 		_, _, err = db.Get(ctx, []byte("row000004"))
 		return err
 	})
-	onEach("new HTTP connections", func(ctx context.Context, n *local.Node) error {
+	onEach("new HTTP connections", func(ctx context.Context, n *localcluster.Node) error {
 		resp, err := n.Get(ctx, "/api/status")
 		if err != nil {
 			return err

@@ -17,8 +17,8 @@ import (
 
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/cluster/api"
-	"github.com/drover-kv/drover/internal/testing/local"
-	"github.com/drover-kv/drover/internal/testing/local/localtest"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
+	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 )
 
 // patience bounds every wait. It is there to end a hang, not to judge speed.
@@ -28,11 +28,11 @@ func TestMain(m *testing.M) { localtest.Main(m) }
 
 // A cluster is a local one whose every failure ends the test.
 type cluster struct {
-	*local.Cluster
+	*localcluster.Cluster
 	t *testing.T
 }
 
-func start(t *testing.T, opts local.Options) cluster {
+func start(t *testing.T, opts localcluster.Options) cluster {
 	t.Helper()
 	t.Parallel()
 	return cluster{localtest.Start(t, opts), t}
@@ -120,7 +120,7 @@ func (c cluster) sound() {
 	c.run("verify")
 }
 
-func (c cluster) startNodes(nodes ...*local.Node) {
+func (c cluster) startNodes(nodes ...*localcluster.Node) {
 	c.t.Helper()
 	for _, n := range nodes {
 		check(c.t, n.Start())
@@ -131,7 +131,7 @@ func (c cluster) startNodes(nodes ...*local.Node) {
 }
 
 // leaderOf returns the node that leads the range of key.
-func (c cluster) leaderOf(key string) (n *local.Node) {
+func (c cluster) leaderOf(key string) (n *localcluster.Node) {
 	c.t.Helper()
 	eventually(c.t, func() error {
 		if leader := c.ranges("--key", key)[0].Leader; leader != 0 {
@@ -144,7 +144,7 @@ func (c cluster) leaderOf(key string) (n *local.Node) {
 }
 
 // dial returns a client that knows only the given nodes.
-func (c cluster) dial(nodes ...*local.Node) *client.Client {
+func (c cluster) dial(nodes ...*localcluster.Node) *client.Client {
 	c.t.Helper()
 	var addrs []string
 	for _, n := range nodes {
@@ -156,11 +156,11 @@ func (c cluster) dial(nodes ...*local.Node) *client.Client {
 	return db
 }
 
-func (c cluster) others(not ...*local.Node) []*local.Node {
-	return slices.DeleteFunc(c.Nodes(), func(n *local.Node) bool { return slices.Contains(not, n) })
+func (c cluster) others(not ...*localcluster.Node) []*localcluster.Node {
+	return slices.DeleteFunc(c.Nodes(), func(n *localcluster.Node) bool { return slices.Contains(not, n) })
 }
 
-func httpGet(t *testing.T, n *local.Node, path string) string {
+func httpGet(t *testing.T, n *localcluster.Node, path string) string {
 	t.Helper()
 	resp, err := (&http.Client{Timeout: patience}).Get("http://" + n.HTTP + path)
 	check(t, err)
@@ -172,7 +172,7 @@ func httpGet(t *testing.T, n *local.Node, path string) string {
 	return string(body)
 }
 
-func metric(t *testing.T, n *local.Node, name string) float64 {
+func metric(t *testing.T, n *localcluster.Node, name string) float64 {
 	t.Helper()
 	_, rest, _ := strings.Cut(httpGet(t, n, "/metrics"), "\n"+name+" ")
 	text, _, _ := strings.Cut(rest, "\n")

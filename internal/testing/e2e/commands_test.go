@@ -14,12 +14,12 @@ import (
 
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/disk/identity"
-	"github.com/drover-kv/drover/internal/testing/local"
-	"github.com/drover-kv/drover/internal/testing/local/localtest"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
+	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 )
 
 func TestDataCommands(t *testing.T) {
-	c := start(t, local.Options{})
+	c := start(t, localcluster.Options{})
 	for _, k := range []string{"a", "m", "n", "z"} {
 		c.run("put", k, "value of "+k)
 	}
@@ -54,7 +54,7 @@ func TestDataCommands(t *testing.T) {
 }
 
 func TestOperatorCommands(t *testing.T) {
-	c := start(t, local.Options{Nodes: 4})
+	c := start(t, localcluster.Options{Nodes: 4})
 	c.refuses("already", "init")
 	c.prints("healthy", "status")
 	c.run("set", "dead-after", "7m")
@@ -66,7 +66,7 @@ func TestOperatorCommands(t *testing.T) {
 	c.run("moves", "pause")
 	c.prints("paused", "moves")
 	r := c.ranges()[0]
-	holds := func(n *local.Node) bool {
+	holds := func(n *localcluster.Node) bool {
 		return slices.ContainsFunc(c.ranges()[0].Replicas, func(r api.Replica) bool { return r.Node == n.ID() })
 	}
 	from, to := c.ByID(r.Leader), slices.DeleteFunc(c.Nodes(), holds)[0]
@@ -100,7 +100,7 @@ func TestOperatorCommands(t *testing.T) {
 }
 
 func TestReplicasSpreadOverZones(t *testing.T) {
-	c := start(t, local.Options{Nodes: 5, Zones: []string{"a", "a", "a", "b", "c"}})
+	c := start(t, localcluster.Options{Nodes: 5, Zones: []string{"a", "a", "a", "b", "c"}})
 	c.run("split", "g", "m", "t")
 	c.wait("--even")
 	for _, r := range c.ranges() {
@@ -115,7 +115,7 @@ func TestReplicasSpreadOverZones(t *testing.T) {
 }
 
 func TestRangesSplitBySize(t *testing.T) {
-	c := start(t, local.Options{})
+	c := start(t, localcluster.Options{})
 	c.run("set", "range-size", "1MiB")
 	db := c.dial(c.Nodes()...)
 	for i := range 64 {
@@ -182,7 +182,7 @@ func TestUpFindsItsDataAgain(t *testing.T) {
 }
 
 func TestNodesAreNamedByIDOrAddress(t *testing.T) {
-	c := start(t, local.Options{Nodes: 5})
+	c := start(t, localcluster.Options{Nodes: 5})
 	c.wait("--even")
 	c.run("moves", "pause")
 	nodes, r := c.status().Nodes, c.ranges()[0]

@@ -21,8 +21,8 @@ import (
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/identity"
-	"github.com/drover-kv/drover/internal/testing/local"
-	"github.com/drover-kv/drover/internal/testing/tether"
+	"github.com/drover-kv/drover/internal/testing/faultinject"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 const (
@@ -49,7 +49,7 @@ func (s *stocked) value(r, k int) []byte {
 }
 
 func stock(t *testing.T, nodes, valueBytes int) *stocked {
-	s := &stocked{cluster: start(t, local.Options{Nodes: nodes}), valueBytes: valueBytes}
+	s := &stocked{cluster: start(t, localcluster.Options{Nodes: nodes}), valueBytes: valueBytes}
 	s.run("set", "scrub-rate", "off")
 	split := []string{"split"}
 	for r := 1; r < storedRanges; r++ {
@@ -76,7 +76,7 @@ func stock(t *testing.T, nodes, valueBytes int) *stocked {
 }
 
 // flip changes one bit of text, in each of n's data files that match pattern and hold it.
-func (s *stocked) flip(n *local.Node, pattern string, text []byte) {
+func (s *stocked) flip(n *localcluster.Node, pattern string, text []byte) {
 	s.t.Helper()
 	paths, _ := filepath.Glob(filepath.Join(n.Dir, "store/data", pattern))
 	flipped := false
@@ -96,7 +96,7 @@ func (s *stocked) flip(n *local.Node, pattern string, text []byte) {
 }
 
 // rot damages a value in the middle of range r on n.
-func (s *stocked) rot(n *local.Node, r int) { s.flip(n, "*", s.value(r, storedKeys/2)) }
+func (s *stocked) rot(n *localcluster.Node, r int) { s.flip(n, "*", s.value(r, storedKeys/2)) }
 
 func (s *stocked) resume() {
 	s.startNodes(s.Nodes()...)
@@ -123,7 +123,7 @@ func (s *stocked) reads(except ...int) {
 }
 
 // found waits until status shows that each of the nodes has found damage.
-func (c cluster) found(nodes ...*local.Node) {
+func (c cluster) found(nodes ...*localcluster.Node) {
 	c.t.Helper()
 	eventually(c.t, func() error {
 		out, err := c.Run(patient(c.t), "status")
@@ -146,7 +146,7 @@ func (s *stocked) sameNodes() {
 	}
 }
 
-func keptFiles(n *local.Node) []string {
+func keptFiles(n *localcluster.Node) []string {
 	kept, _ := filepath.Glob(filepath.Join(n.Dir, "store/data.damaged-*"))
 	trash, _ := filepath.Glob(filepath.Join(n.Dir, "trash"))
 	return append(kept, trash...)
@@ -264,7 +264,7 @@ func TestDamageOnEveryNodeIsHealed(t *testing.T) {
 }
 
 // spoilFilter damages the Bloom filter of the table that holds the keys. No scan needs it.
-func (s *stocked) spoilFilter(n *local.Node) {
+func (s *stocked) spoilFilter(n *localcluster.Node) {
 	paths, _ := filepath.Glob(n.Dir + "/store/data/*.sst")
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
@@ -373,7 +373,7 @@ func TestAStoreThatIsSetAsideShowsInStatus(t *testing.T) {
 }
 
 // crampedDisk has too little room for a copy of anything, even of a damaged replica.
-var crampedDisk = tether.Room{Free: 200 << 20, Total: 8 << 30}
+var crampedDisk = faultinject.Room{Free: 200 << 20, Total: 8 << 30}
 
 // On a disk that is over half full, the files that are kept are in the way of the new copies.
 func TestKeptFilesMakeRoomOnceTheirRangesHaveTwoSoundCopies(t *testing.T) {
@@ -407,7 +407,7 @@ func TestKeptFilesMakeRoomOnceTheirRangesHaveTwoSoundCopies(t *testing.T) {
 			if cl.status().Settled() {
 				t.Error("the copies came without waiting for room")
 			}
-			cl.posts[n.Index].SetRoom(tether.Room{})
+			cl.posts[n.Index].SetRoom(faultinject.Room{})
 			l.finish()
 		})
 	}
@@ -415,7 +415,7 @@ func TestKeptFilesMakeRoomOnceTheirRangesHaveTwoSoundCopies(t *testing.T) {
 
 // Each copy has seen things of the others that the older ones have forgotten.
 func TestDisksRestoredFromDifferentMomentsAreSetAsideWhole(t *testing.T) {
-	c := start(t, local.Options{})
+	c := start(t, localcluster.Options{})
 	l := c.load()
 	var restores []func()
 	var ids []ranges.NodeID

@@ -14,7 +14,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/disk/identity"
-	"github.com/drover-kv/drover/internal/testing/local"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 // backUp copies a node's directory, and returns what puts the copy back.
@@ -58,7 +58,7 @@ func removeFiles(t *testing.T, pattern string) {
 
 // replaced waits until n is a new store, and its old one's replicas are gone.
 // dead-after is far longer than this waits.
-func (c cluster) replaced(n *local.Node, old ranges.NodeID) {
+func (c cluster) replaced(n *localcluster.Node, old ranges.NodeID) {
 	c.t.Helper()
 	eventually(c.t, func() error {
 		if id := n.ID(); id == old || id == 0 {
@@ -84,7 +84,7 @@ func TestASpoiledDiskRejoinsAsANewStore(t *testing.T) {
 		"damaged log": func(t *testing.T, dir string, _ func(string)) { flipBytes(t, dir+"/store/log/*") },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := start(t, local.Options{})
+			c := start(t, localcluster.Options{})
 			l, n := c.load(), c.Node(0)
 			old := n.ID()
 			check(t, n.Stop(patient(t)))
@@ -114,7 +114,7 @@ func TestANodeKeepsItsIDThroughTheLossOfItsData(t *testing.T) {
 		"damaged tables":   func(t *testing.T, data string) { flipBytes(t, data+"/*.sst") },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := start(t, local.Options{})
+			c := start(t, localcluster.Options{})
 			l, n := c.load(), c.Node(0)
 			id := n.ID()
 			check(t, n.Stop(patient(t)))
@@ -139,7 +139,7 @@ func TestANodeKeepsItsIDThroughTheLossOfItsData(t *testing.T) {
 func TestAnOldDiskCannotOutvoteAnAcknowledgedWrite(t *testing.T) {
 	for _, witness := range []string{"up first", "up late"} {
 		t.Run(witness, func(t *testing.T) {
-			cl := start(t, local.Options{})
+			cl := start(t, localcluster.Options{})
 			a, b, c := cl.Node(0), cl.Node(1), cl.Node(2)
 			cl.run("put", "k", "old")
 			old := b.ID()
@@ -179,7 +179,7 @@ func TestAnOldDiskCannotOutvoteAnAcknowledgedWrite(t *testing.T) {
 }
 
 func TestACloneLeavesItsRunningOriginalAlone(t *testing.T) {
-	c := start(t, local.Options{Peak: 4, Prepare: func(n *local.Node) error {
+	c := start(t, localcluster.Options{Peak: 4, Prepare: func(n *localcluster.Node) error {
 		if n.Index < 3 {
 			return nil
 		}
@@ -201,7 +201,7 @@ func TestACloneLeavesItsRunningOriginalAlone(t *testing.T) {
 
 // A snapshot of a running machine has the right boot, and only its log is short.
 func TestACopyFromTheSameBootIsCaught(t *testing.T) {
-	c := start(t, local.Options{})
+	c := start(t, localcluster.Options{})
 	l, n := c.load(), c.Node(1)
 	old := n.ID()
 	n.Pause()

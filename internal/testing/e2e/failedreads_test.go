@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/drover-kv/drover/internal/cluster/api"
-	"github.com/drover-kv/drover/internal/testing/local"
-	"github.com/drover-kv/drover/internal/testing/tether"
+	"github.com/drover-kv/drover/internal/testing/faultinject"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 // A leader that only tried its snapshot again would hold up the move for good, although
@@ -24,13 +24,13 @@ func TestALeaderThatCannotReadItsDataDoesNotHoldUpAMove(t *testing.T) {
 	}
 	c.wait()
 	r := c.ranges("--key", "zz0")[0]
-	holds := func(n *local.Node) bool {
+	holds := func(n *localcluster.Node) bool {
 		return slices.ContainsFunc(c.ranges("--key", "zz0")[0].Replicas, func(r api.Replica) bool { return r.Node == n.ID() && r.Role == "voter" })
 	}
 	leader, target := c.leaderOf("zz0"), slices.DeleteFunc(c.Nodes(), holds)[0]
 	source := c.others(leader, target)[0]
 
-	c.posts[leader.Index].SetDisk(tether.Disk{FailedReads: 1})
+	c.posts[leader.Index].SetDisk(faultinject.Disk{FailedReads: 1})
 	// The move stops the leader's node, which may be the one that owes the command its answer.
 	// That the move was made is shown below, by the target's taking the source's place.
 	out, err := c.Run(patient(t), "move", r.ID.String(), "--from", source.ID().String(), "--to", target.ID().String())
@@ -43,7 +43,7 @@ func TestALeaderThatCannotReadItsDataDoesNotHoldUpAMove(t *testing.T) {
 		}
 		return nil
 	})
-	c.posts[leader.Index].SetDisk(tether.Disk{})
+	c.posts[leader.Index].SetDisk(faultinject.Disk{})
 
 	eventually(t, func() error {
 		if !holds(target) || holds(source) {

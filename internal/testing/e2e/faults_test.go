@@ -14,14 +14,14 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/net/transport"
-	"github.com/drover-kv/drover/internal/testing/history"
-	"github.com/drover-kv/drover/internal/testing/local"
+	"github.com/drover-kv/drover/internal/testing/lincheck"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 var pause = flag.Duration("pause", 3*time.Second, "the least time for which a leader is paused")
 
 func TestKillingEachNodeLosesNothing(t *testing.T) {
-	c := start(t, local.Options{})
+	c := start(t, localcluster.Options{})
 	l := c.load()
 	for _, n := range c.Nodes() {
 		id := n.ID()
@@ -37,7 +37,7 @@ func TestKillingEachNodeLosesNothing(t *testing.T) {
 }
 
 func TestKillingAllNodesLosesNothing(t *testing.T) {
-	c := start(t, local.Options{})
+	c := start(t, localcluster.Options{})
 	l := c.load()
 	for round := range 3 {
 		c.Kill()
@@ -59,7 +59,7 @@ func TestKillingAllNodesLosesNothing(t *testing.T) {
 func TestAPausedLeaderGivesNoStaleRead(t *testing.T) {
 	for _, reads := range []string{"lease", "quorum"} {
 		t.Run(reads, func(t *testing.T) {
-			c := start(t, local.Options{Flags: []string{"--reads", reads}})
+			c := start(t, localcluster.Options{Flags: []string{"--reads", reads}})
 			l := c.load()
 			leader := c.leaderOf(key(1))
 			// Each connection is a runner in the race with the leader's own loop.
@@ -83,7 +83,7 @@ func TestAPausedLeaderGivesNoStaleRead(t *testing.T) {
 			time.Sleep(20 * time.Millisecond)
 			leader.Resume()
 			for i, answer := range answers {
-				op := history.Begin(loadClients, &wire.Request{Op: wire.Get, Key: []byte(key(i % keys))}, called)
+				op := lincheck.Begin(loadClients, &wire.Request{Op: wire.Get, Key: []byte(key(i % keys))}, called)
 				op.Finish(new(answer()), time.Since(l.began))
 				l.record.Add(op)
 			}
@@ -93,7 +93,7 @@ func TestAPausedLeaderGivesNoStaleRead(t *testing.T) {
 }
 
 func TestARollingRestartFailsNoRequest(t *testing.T) {
-	c := start(t, local.Options{})
+	c := start(t, localcluster.Options{})
 	l := c.load()
 	for _, n := range c.Nodes() {
 		check(t, n.Restart(patient(t)))
@@ -107,7 +107,7 @@ func TestARollingRestartFailsNoRequest(t *testing.T) {
 }
 
 func TestGrowingAndDrainingFailNoRequest(t *testing.T) {
-	c := start(t, local.Options{Peak: 5})
+	c := start(t, localcluster.Options{Peak: 5})
 	l := c.load()
 	_, err := c.Add(patient(t), 2)
 	check(t, err)
@@ -123,7 +123,7 @@ func TestGrowingAndDrainingFailNoRequest(t *testing.T) {
 }
 
 func TestUserRangesOutliveTheSystemRange(t *testing.T) {
-	c := start(t, local.Options{Nodes: 5})
+	c := start(t, localcluster.Options{Nodes: 5})
 	split := []string{"split"}
 	for i := 1; i < 20; i++ {
 		split = append(split, key(i))
@@ -132,7 +132,7 @@ func TestUserRangesOutliveTheSystemRange(t *testing.T) {
 	c.wait("--even")
 	c.run("moves", "pause")
 	list, system := c.ranges(), c.status().SystemRange.Replicas[:2]
-	down := []*local.Node{c.ByID(system[0].Node), c.ByID(system[1].Node)}
+	down := []*localcluster.Node{c.ByID(system[0].Node), c.ByID(system[1].Node)}
 	for _, n := range down {
 		n.Kill()
 	}
@@ -165,7 +165,7 @@ func TestUserRangesOutliveTheSystemRange(t *testing.T) {
 }
 
 func TestARangeWithoutAMajorityRefuses(t *testing.T) {
-	c := start(t, local.Options{})
+	c := start(t, localcluster.Options{})
 	c.run("put", "k", "before")
 	last := c.leaderOf("k")
 	for _, n := range c.others(last) {
@@ -188,7 +188,7 @@ func TestARangeWithoutAMajorityRefuses(t *testing.T) {
 
 func TestAFollowerThatIsFarBehindGetsASnapshot(t *testing.T) {
 	const memory = 128 // In MiB. It also limits the log.
-	c := start(t, local.Options{Flags: []string{"--memory", fmt.Sprint(memory << 20)}})
+	c := start(t, localcluster.Options{Flags: []string{"--memory", fmt.Sprint(memory << 20)}})
 	c.run("set", "log-retention", "1MiB")
 	c.run("set", "split-by-load", "false")
 	away := c.others(c.leaderOf(""))[0]
@@ -209,7 +209,7 @@ func TestAFollowerThatIsFarBehindGetsASnapshot(t *testing.T) {
 }
 
 // directReader connects to one node. Its Gets go there and nowhere else.
-func directReader(t *testing.T, n *local.Node, id ranges.RangeID) func(key string) (await func() wire.Response) {
+func directReader(t *testing.T, n *localcluster.Node, id ranges.RangeID) func(key string) (await func() wire.Response) {
 	conn, err := transport.Dial(patient(t), n.Listen, nil, transport.Identity{})
 	check(t, err)
 	t.Cleanup(conn.Close)

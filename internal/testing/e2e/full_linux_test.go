@@ -24,7 +24,7 @@ import (
 
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/kv/liveness"
-	"github.com/drover-kv/drover/internal/testing/local"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 var (
@@ -93,7 +93,7 @@ func untilAnswered(t *testing.T, call func(context.Context) error) error {
 }
 
 func TestFullDisksServeReadsAndDeletesAndGetTheirSpaceBack(t *testing.T) {
-	c := start(t, local.Options{Flags: []string{"--memory", *fullMemory}, Prepare: disksOfSize(t, *fullDiskMiB, 0, 1, 2)})
+	c := start(t, localcluster.Options{Flags: []string{"--memory", *fullMemory}, Prepare: disksOfSize(t, *fullDiskMiB, 0, 1, 2)})
 	db, stopWatching := c.dial(c.Nodes()...), c.watchFree()
 	value := make([]byte, *fullValueBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
@@ -145,7 +145,7 @@ func TestFullDisksServeReadsAndDeletesAndGetTheirSpaceBack(t *testing.T) {
 
 // Something else can always take the last byte.
 func TestANodeWithNoRoomAtAllSaysSoAndStartsWhenThereIs(t *testing.T) {
-	c := start(t, local.Options{Prepare: disksOfSize(t, *fullDiskMiB, 0)})
+	c := start(t, localcluster.Options{Prepare: disksOfSize(t, *fullDiskMiB, 0)})
 	n := c.Nodes()[0]
 	check(t, n.Stop(patient(t)))
 	other, err := os.Create(filepath.Join(n.Dir, "other"))
@@ -174,7 +174,7 @@ func TestANodeWithNoRoomAtAllSaysSoAndStartsWhenThereIs(t *testing.T) {
 // The others take writes without a full node, so its deletes lie behind puts that it lacks.
 func TestADiskThatFilledAloneGetsItsSpaceBack(t *testing.T) {
 	const keys = 600
-	c := start(t, local.Options{Prepare: smallDisks(t, 2)})
+	c := start(t, localcluster.Options{Prepare: smallDisks(t, 2)})
 	n, db := c.Nodes()[2], c.dial(c.Nodes()...)
 	isFull := func(want float64) func() error {
 		return func() error {

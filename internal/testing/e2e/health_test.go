@@ -15,15 +15,15 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/cluster/api"
-	"github.com/drover-kv/drover/internal/testing/local"
-	"github.com/drover-kv/drover/internal/testing/local/localtest"
-	"github.com/drover-kv/drover/internal/testing/tether"
+	"github.com/drover-kv/drover/internal/testing/faultinject"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
+	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 )
 
 // A faultyCluster is one whose nodes' links and disks can be made to fail.
 type faultyCluster struct {
 	cluster
-	posts []*tether.Post // By local.Node.Index.
+	posts []*faultinject.Post // By localcluster.Node.Index.
 
 	blocked  sync.Map // The addresses that no node can connect to.
 	isolated sync.Map // The indexes of the nodes that can connect to no other.
@@ -31,13 +31,13 @@ type faultyCluster struct {
 
 func startFaulty(t *testing.T, nodes int) *faultyCluster {
 	c := new(faultyCluster)
-	c.cluster = start(t, local.Options{Nodes: nodes, Prepare: func(n *local.Node) error {
-		post, err := tether.NewPost(func(addr string) tether.Link {
+	c.cluster = start(t, localcluster.Options{Nodes: nodes, Prepare: func(n *localcluster.Node) error {
+		post, err := faultinject.NewPost(func(addr string) faultinject.Link {
 			_, blocked := c.blocked.Load(addr)
 			_, isolated := c.isolated.Load(n.Index)
 			cut := addr != n.Listen && (blocked || isolated)
-			return tether.Link{CutOut: cut, CutIn: cut, Lossy: true}
-		}, func(tether.Report) {})
+			return faultinject.Link{CutOut: cut, CutIn: cut, Lossy: true}
+		}, func(faultinject.Report) {})
 		if err == nil {
 			t.Cleanup(post.Close)
 			c.posts, n.Env = append(c.posts, post), append(n.Env, post.Env())
@@ -47,24 +47,24 @@ func startFaulty(t *testing.T, nodes int) *faultyCluster {
 	return c
 }
 
-func (c *faultyCluster) stopDisk(n *local.Node) (cure func()) {
-	c.posts[n.Index].SetDisk(tether.Disk{Stalled: true})
-	return func() { c.posts[n.Index].SetDisk(tether.Disk{}) }
+func (c *faultyCluster) stopDisk(n *localcluster.Node) (cure func()) {
+	c.posts[n.Index].SetDisk(faultinject.Disk{Stalled: true})
+	return func() { c.posts[n.Index].SetDisk(faultinject.Disk{}) }
 }
 
-func (c *faultyCluster) blockPort(n *local.Node) (cure func()) {
+func (c *faultyCluster) blockPort(n *localcluster.Node) (cure func()) {
 	c.blocked.Store(n.Listen, true)
 	return func() { c.blocked.Delete(n.Listen) }
 }
 
-func (c *faultyCluster) isolate(n *local.Node) (cure func()) {
+func (c *faultyCluster) isolate(n *localcluster.Node) (cure func()) {
 	unblock := c.blockPort(n)
 	c.isolated.Store(n.Index, true)
 	return func() { unblock(); c.isolated.Delete(n.Index) }
 }
 
 // awaitOutput waits until a command, given to node at, prints want.
-func awaitOutput(t *testing.T, at *local.Node, want string, args ...string) {
+func awaitOutput(t *testing.T, at *localcluster.Node, want string, args ...string) {
 	t.Helper()
 	began := time.Now()
 	eventually(t, func() error {
@@ -79,7 +79,7 @@ func awaitOutput(t *testing.T, at *local.Node, want string, args ...string) {
 
 // The sick node goes on reporting to the planner, and no client writes anything.
 func TestANodeThatReportsButCannotReplicateIsReplaced(t *testing.T) {
-	for reason, sicken := range map[string]func(*faultyCluster, *local.Node) func(){
+	for reason, sicken := range map[string]func(*faultyCluster, *localcluster.Node) func(){
 		"disk stalled": (*faultyCluster).stopDisk,
 		"unreachable":  (*faultyCluster).blockPort,
 	} {
@@ -146,7 +146,7 @@ func TestARangeThatCommitsNothingIsUnavailable(t *testing.T) {
 }
 
 func TestANodeThatCannotServeSaysSo(t *testing.T) {
-	for reason, sicken := range map[string]func(*faultyCluster, *local.Node) func(){
+	for reason, sicken := range map[string]func(*faultyCluster, *localcluster.Node) func(){
 		"disk has stalled": (*faultyCluster).stopDisk,
 		"cut off":          (*faultyCluster).isolate,
 	} {
@@ -178,7 +178,7 @@ func TestANodeThatCannotServeSaysSo(t *testing.T) {
 }
 
 func TestANodeThatCanServeStaysReady(t *testing.T) {
-	staysReady := func(t *testing.T, nodes ...*local.Node) {
+	staysReady := func(t *testing.T, nodes ...*localcluster.Node) {
 		for began := time.Now(); time.Since(began) < 6*time.Second; time.Sleep(100 * time.Millisecond) {
 			for _, n := range nodes {
 				check(t, readyz(t, n))
@@ -187,13 +187,13 @@ func TestANodeThatCanServeStaysReady(t *testing.T) {
 	}
 	t.Run("one node", func(t *testing.T) {
 		t.Parallel()
-		c, err := local.Start(patient(t), local.Options{Binary: localtest.Binary(t), Nodes: 1})
+		c, err := localcluster.Start(patient(t), localcluster.Options{Binary: localtest.Binary(t), Nodes: 1})
 		check(t, err)
 		defer c.Close()
 		staysReady(t, c.Node(0))
 	})
 	t.Run("no replicas, no planner and no majority", func(t *testing.T) {
-		c := start(t, local.Options{})
+		c := start(t, localcluster.Options{})
 		c.run("moves", "pause")
 		added, err := c.Add(patient(t), 1)
 		check(t, err)
@@ -204,7 +204,7 @@ func TestANodeThatCanServeStaysReady(t *testing.T) {
 	})
 }
 
-func readyz(t *testing.T, n *local.Node) error {
+func readyz(t *testing.T, n *localcluster.Node) error {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	resp, err := n.Get(ctx, "/readyz")
@@ -218,7 +218,7 @@ func readyz(t *testing.T, n *local.Node) error {
 	return nil
 }
 
-func redisSet(t *testing.T, n *local.Node) (reply string) {
+func redisSet(t *testing.T, n *localcluster.Node) (reply string) {
 	conn, err := net.Dial("tcp", n.RESP)
 	check(t, err)
 	defer conn.Close()

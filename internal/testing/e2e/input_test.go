@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/net/transport"
-	"github.com/drover-kv/drover/internal/testing/local"
-	"github.com/drover-kv/drover/internal/testing/local/localtest"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
+	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 )
 
 func TestGarbageOnEveryPortHarmsNothing(t *testing.T) {
-	c := start(t, local.Options{})
+	c := start(t, localcluster.Options{})
 	l, n := c.load(), c.Node(0)
 	noise := make([]byte, 1<<16)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
@@ -63,7 +63,7 @@ func sendAndHangUp(t *testing.T, conn net.Conn, input []byte) {
 }
 
 func TestMistakesGetOneClearLine(t *testing.T) {
-	c := start(t, local.Options{})
+	c := start(t, localcluster.Options{})
 	c.run("put", "k", "kept")
 	node := func(dir string, flags ...string) []string {
 		return append([]string{"node", "--dir", dir, "--listen", "127.0.0.1:0", "--resp", "", "--http", ""}, flags...)
@@ -82,7 +82,7 @@ func TestMistakesGetOneClearLine(t *testing.T) {
 	refuses(t, "unknown command", "stauts")
 	refuses(t, "usage", "get")
 
-	stranger := localtest.Start(t, local.Options{})
+	stranger := localtest.Start(t, localcluster.Options{})
 	stranger.Kill()
 	refuses(t, "belongs to cluster", node(stranger.Node(0).Dir, "--join", taken.Listen)...)
 	refuses(t, "drover up", "status", "--addr", stranger.Node(0).Listen)

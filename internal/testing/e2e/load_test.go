@@ -11,7 +11,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/routing/router"
-	"github.com/drover-kv/drover/internal/testing/history"
+	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 type load struct {
 	cluster
 	began   time.Time
-	record  history.Record
+	record  lincheck.Record
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
@@ -86,7 +86,7 @@ func (l *load) client(ctx context.Context, id int) {
 func (l *load) do(r *router.Router, client int, req wire.Request) (wire.Response, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 	defer cancel()
-	op := history.Begin(client, &req, time.Since(l.began))
+	op := lincheck.Begin(client, &req, time.Since(l.began))
 	resp, err := r.Do(ctx, req)
 	if errors.Is(err, router.ErrNotApplied) {
 		resp = wire.Response{Code: wire.Unavailable}
@@ -128,7 +128,7 @@ func (l *load) finish() {
 		_, err := l.do(r, loadClients, wire.Request{Op: wire.Get, Key: []byte(key(k))})
 		check(l.t, err)
 	}
-	result := history.Check(l.record.Ops(), patience)
+	result := lincheck.Check(l.record.Ops(), patience)
 	l.t.Logf("checked %d operations, %d of unknown outcome", result.Ops, result.Unknown)
 	check(l.t, result.Err())
 	l.sound()

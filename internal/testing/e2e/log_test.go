@@ -9,11 +9,11 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/drover-kv/drover/internal/testing/local"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 // findInLog waits until some segment of n's log holds text, and returns where.
-func findInLog(t *testing.T, n *local.Node, text string) (path string, offset int) {
+func findInLog(t *testing.T, n *localcluster.Node, text string) (path string, offset int) {
 	t.Helper()
 	eventually(t, func() error {
 		paths, _ := filepath.Glob(n.Dir + "/store/log/*.seg")
@@ -43,12 +43,12 @@ func invertByte(t *testing.T, path string, offset int) {
 
 // After a kill the replica cannot do without the entry, and must be copied afresh.
 func TestARottenEntryCostsNoStore(t *testing.T) {
-	for name, how := range map[string]func(*testing.T, *local.Node){
-		"flushed":   func(t *testing.T, n *local.Node) { check(t, n.Stop(patient(t))) },
-		"unflushed": func(_ *testing.T, n *local.Node) { n.Kill() },
+	for name, how := range map[string]func(*testing.T, *localcluster.Node){
+		"flushed":   func(t *testing.T, n *localcluster.Node) { check(t, n.Stop(patient(t))) },
+		"unflushed": func(_ *testing.T, n *localcluster.Node) { n.Kill() },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := start(t, local.Options{})
+			c := start(t, localcluster.Options{})
 			c.run("put", "k", "a value that rots")
 			c.sound()
 			n := c.leaderOf("k")
@@ -72,7 +72,7 @@ func TestARottenEntryCostsNoStore(t *testing.T) {
 }
 
 func TestALeaderThatLosesAnEntryGoesOnAndSendsASnapshot(t *testing.T) {
-	c := start(t, local.Options{})
+	c := start(t, localcluster.Options{})
 	away := c.others(c.leaderOf("k"))[0]
 	away.Kill()
 	c.run("put", "k", "a value that rots")
@@ -97,7 +97,7 @@ func TestALeaderThatLosesAnEntryGoesOnAndSendsASnapshot(t *testing.T) {
 
 // A start would retire the store for this byte.
 func TestTheScrubHealsALogBeforeTheNextStart(t *testing.T) {
-	c := start(t, local.Options{})
+	c := start(t, localcluster.Options{})
 	n := c.Node(0)
 	id := n.ID()
 	c.run("put", "k", "a value that stays")
@@ -120,7 +120,7 @@ func TestTheScrubHealsALogBeforeTheNextStart(t *testing.T) {
 // Overwrites never fill the memtable, so only the log can ask for a flush.
 func TestOverwritingOneKeyStaysWithinMemory(t *testing.T) {
 	const memory, writers, valueBytes = 256 << 20, 4, 200_000
-	c := start(t, local.Options{Flags: []string{"--memory", "256MiB"}})
+	c := start(t, localcluster.Options{Flags: []string{"--memory", "256MiB"}})
 	c.run("set", "log-retention", "16MiB")
 	n := c.Node(0)
 	db, value := c.dial(n), bytes.Repeat([]byte{'v'}, valueBytes)

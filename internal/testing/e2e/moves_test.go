@@ -18,19 +18,19 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
-	"github.com/drover-kv/drover/internal/testing/local"
-	"github.com/drover-kv/drover/internal/testing/tether"
+	"github.com/drover-kv/drover/internal/testing/faultinject"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 var hotMoves = flag.Bool("hot-moves", false, "run the tests that move a large range under heavy writes, which take minutes")
 
 // smallDisks gives the nodes with these indexes a disk of 1 GiB, in memory. It is nearly
 // full with 512 MiB free, takes repairs down to 384, and is full at 256.
-func smallDisks(t *testing.T, indexes ...int) func(*local.Node) error {
+func smallDisks(t *testing.T, indexes ...int) func(*localcluster.Node) error {
 	return disksOfSize(t, 1024, indexes...)
 }
 
-func disksOfSize(t *testing.T, mib int64, indexes ...int) func(*local.Node) error {
+func disksOfSize(t *testing.T, mib int64, indexes ...int) func(*localcluster.Node) error {
 	dirs := map[int]string{}
 	for _, i := range indexes {
 		dirs[i] = t.TempDir()
@@ -39,7 +39,7 @@ func disksOfSize(t *testing.T, mib int64, indexes ...int) func(*local.Node) erro
 		}
 		t.Cleanup(func() { check(t, unix.Unmount(dirs[i], unix.MNT_DETACH)) })
 	}
-	return func(n *local.Node) error {
+	return func(n *localcluster.Node) error {
 		if dir, ok := dirs[n.Index]; ok {
 			n.Dir = filepath.Join(dir, "node")
 		}
@@ -48,7 +48,7 @@ func disksOfSize(t *testing.T, mib int64, indexes ...int) func(*local.Node) erro
 }
 
 // leaveFree fills a small disk until so many MiB are free.
-func (c cluster) leaveFree(n *local.Node, mib uint64) {
+func (c cluster) leaveFree(n *localcluster.Node, mib uint64) {
 	c.t.Helper()
 	var fs unix.Statfs_t
 	check(c.t, unix.Statfs(n.Dir, &fs))
@@ -58,7 +58,7 @@ func (c cluster) leaveFree(n *local.Node, mib uint64) {
 	check(c.t, unix.Fallocate(int(ballast.Fd()), 0, 0, int64(fs.Bavail*uint64(fs.Bsize)-mib<<20)))
 }
 
-func (c cluster) awaitNearlyFull(n *local.Node) {
+func (c cluster) awaitNearlyFull(n *localcluster.Node) {
 	c.t.Helper()
 	eventually(c.t, func() error {
 		if !slices.ContainsFunc(c.status().Nodes, func(s api.Node) bool { return s.ID == n.ID() && s.Full }) {
@@ -92,7 +92,7 @@ func (c cluster) awaitVoter(key string, on ranges.NodeID) {
 }
 
 func TestANearlyFullNodeCatchesUp(t *testing.T) {
-	c := start(t, local.Options{Flags: []string{"--memory", "256MiB"}, Prepare: smallDisks(t, 2)})
+	c := start(t, localcluster.Options{Flags: []string{"--memory", "256MiB"}, Prepare: smallDisks(t, 2)})
 	c.wait()
 	c.run("set", "log-retention", "8MiB")
 	n := c.Node(2)
@@ -114,7 +114,7 @@ func TestANearlyFullNodeCatchesUp(t *testing.T) {
 }
 
 func TestRepairFindsTheOnlyDiskThatTheRangeFits(t *testing.T) {
-	c := start(t, local.Options{Peak: 6, Prepare: smallDisks(t, 3, 4, 5)})
+	c := start(t, localcluster.Options{Peak: 6, Prepare: smallDisks(t, 3, 4, 5)})
 	c.wait()
 	c.run("moves", "pause")
 	c.run("set", "dead-after", "3s")
@@ -130,7 +130,7 @@ func TestRepairFindsTheOnlyDiskThatTheRangeFits(t *testing.T) {
 }
 
 func TestOneNodeInANewZoneGetsOnlyItsShare(t *testing.T) {
-	c := start(t, local.Options{Peak: 4, Prepare: func(n *local.Node) error {
+	c := start(t, localcluster.Options{Peak: 4, Prepare: func(n *localcluster.Node) error {
 		n.Zone = []string{"east", "east", "east", "eats"}[n.Index]
 		return nil
 	}})
@@ -158,8 +158,8 @@ func TestOneNodeInANewZoneGetsOnlyItsShare(t *testing.T) {
 // A hotRange is one range of 256 MB on the first three of four nodes, written at 20 MB/s.
 type hotRange struct {
 	cluster
-	target      *local.Node
-	disk        *tether.Post // The target's.
+	target      *localcluster.Node
+	disk        *faultinject.Post // The target's.
 	done, fails atomic.Int64
 }
 
@@ -168,11 +168,11 @@ func startHotRange(t *testing.T) *hotRange {
 		t.Skip("needs -hot-moves")
 	}
 	const keys, valueBytes, writers, perS = 64_000, 4000, 250, 5000
-	post, err := tether.NewPost(func(string) tether.Link { return tether.Link{} }, func(tether.Report) {})
+	post, err := faultinject.NewPost(func(string) faultinject.Link { return faultinject.Link{} }, func(faultinject.Report) {})
 	check(t, err)
 	t.Cleanup(post.Close)
 	h := &hotRange{disk: post}
-	h.cluster = start(t, local.Options{Peak: 4, Flags: []string{"--memory", "2GiB"}, Prepare: func(n *local.Node) error {
+	h.cluster = start(t, localcluster.Options{Peak: 4, Flags: []string{"--memory", "2GiB"}, Prepare: func(n *localcluster.Node) error {
 		if n.Index == 3 {
 			n.Env = append(n.Env, post.Env())
 		}
@@ -235,7 +235,7 @@ func TestALearnerWhoseDiskStopsDoesNotSlowItsRange(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	time.Sleep(100 * time.Millisecond) // It has begun to catch up.
-	h.disk.SetDisk(tether.Disk{Stalled: true})
+	h.disk.SetDisk(faultinject.Disk{Stalled: true})
 	if fewest := h.watch(patience, func() bool { return h.status().Moves.Abandoned > 0 }); fewest < 500 {
 		t.Errorf("the range took only %d writes in a second, of 5,000", fewest)
 	}

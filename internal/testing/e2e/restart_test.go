@@ -12,13 +12,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/drover-kv/drover/internal/testing/local"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 // A Redis connection ends with its node. The client must still know what became of each command:
 // one without a reply was not applied. Connections to the other nodes see nothing.
 func TestARollingRestartLeavesNoRedisCommandInDoubt(t *testing.T) {
-	c := start(t, local.Options{})
+	c := start(t, localcluster.Options{})
 	l := c.load()
 	ctx, stop := context.WithCancel(t.Context())
 	var clients sync.WaitGroup

@@ -24,7 +24,7 @@ import (
 	"github.com/drover-kv/drover/internal/net/certs"
 	"github.com/drover-kv/drover/internal/net/transport"
 	"github.com/drover-kv/drover/internal/routing/router"
-	"github.com/drover-kv/drover/internal/testing/local"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 // A secured cluster has a certificate and a password for each role, named after it.
@@ -34,7 +34,7 @@ type secured struct {
 }
 
 func TestSecurity(t *testing.T) {
-	s := secured{start(t, local.Options{TLS: true}), map[string]string{}}
+	s := secured{start(t, localcluster.Options{TLS: true}), map[string]string{}}
 	for _, role := range []string{"read-only", "read-write", "admin"} {
 		s.run("certs", "client", role, "--role", role, "--ca", s.AuthorityDir())
 		s.passwords[role] = strings.TrimSpace(s.run("certs", "password", role, "--role", role, "--ca", s.AuthorityDir()))

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/client"
-	"github.com/drover-kv/drover/internal/testing/local"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 var longSplits = flag.Bool("long-splits", false, "run TestSplittingAfterABulkLoad at full size, and log its times")
@@ -24,7 +24,7 @@ func TestSplittingAfterABulkLoad(t *testing.T) {
 	}
 	for _, size := range sizes {
 		t.Run(fmt.Sprintf("%d writers, %d cuts", size.writers, size.cuts), func(t *testing.T) {
-			opts := local.Options{Nodes: 3}
+			opts := localcluster.Options{Nodes: 3}
 			if *longSplits {
 				opts.Flags = []string{"--memory", "4GiB"}
 			}

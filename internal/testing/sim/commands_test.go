@@ -5,7 +5,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/kv/transfer/flow"
+	"github.com/drover-kv/drover/internal/kv/snapshot/flow"
 )
 
 // onNodes makes a command that acts on the nodes named, or on all.

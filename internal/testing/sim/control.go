@@ -8,12 +8,12 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/cluster/atlas"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
 	"github.com/drover-kv/drover/internal/cluster/latency"
+	"github.com/drover-kv/drover/internal/cluster/membership"
+	"github.com/drover-kv/drover/internal/cluster/rangemap"
 	"github.com/drover-kv/drover/internal/cluster/report"
 	"github.com/drover-kv/drover/internal/cluster/reporter"
-	"github.com/drover-kv/drover/internal/cluster/roster"
 	"github.com/drover-kv/drover/internal/kv/store"
 )
 
@@ -31,7 +31,7 @@ type control struct {
 	collector, sender sleeper
 	collections       int // So far. Only the timer of the last one counts.
 	registering       bool
-	gossiped          map[ranges.NodeID]atlas.Cursor
+	gossiped          map[ranges.NodeID]rangemap.Cursor
 
 	seat    *seat // Nil unless the process leads the system range.
 	history coordinator.History
@@ -68,9 +68,9 @@ func (s *sleeper) wait(d time.Duration, next func()) {
 // startControlPlane gives every node a roster that lists them all, and has each of their
 // processes report from now on.
 func (c *cluster) startControlPlane(deadAfter time.Duration, paused bool) {
-	r := roster.Alone(1, roster.Member{ID: 1, Token: 1})
+	r := membership.Alone(1, membership.Member{ID: 1, Token: 1})
 	for _, n := range c.nodes {
-		r.Register(roster.Token(n.id), c.contact(n.id))
+		r.Register(membership.Token(n.id), c.contact(n.id))
 	}
 	r.Paused = paused
 	must(r.Set("dead-after", deadAfter.String()))
@@ -82,17 +82,17 @@ func (c *cluster) startControlPlane(deadAfter time.Duration, paused bool) {
 	}
 }
 
-func (c *cluster) contact(id ranges.NodeID) roster.Contact {
-	return roster.Contact{Addr: id.String(), Zone: fmt.Sprint("z", int(id)%c.profile.zones)}
+func (c *cluster) contact(id ranges.NodeID) membership.Contact {
+	return membership.Contact{Addr: id.String(), Zone: fmt.Sprint("z", int(id)%c.profile.zones)}
 }
 
 func (n *node) zone() string { return n.c.contact(n.id).Zone }
 
 func (p *process) startControl() {
-	ctl := &control{p: p, collector: sleeper{p: p}, sender: sleeper{p: p}, gossiped: map[ranges.NodeID]atlas.Cursor{}}
+	ctl := &control{p: p, collector: sleeper{p: p}, sender: sleeper{p: p}, gossiped: map[ranges.NodeID]rangemap.Cursor{}}
 	run := p.c.Uint64() | 1
 	ctl.Reporter = reporter.New(reporter.Config{
-		Self: func() ranges.NodeID { return p.id }, Run: report.Run(run), Atlas: atlas.New(run), Now: p.Now, OnLoop: p.onLoop,
+		Self: func() ranges.NodeID { return p.id }, Run: report.Run(run), Atlas: rangemap.New(run), Now: p.Now, OnLoop: p.onLoop,
 		Vitals:        p.vitals,
 		WakeCollector: ctl.collector.wake, WakeSender: ctl.sender.wake, SystemTermChanged: func() { p.when(0, ctl.changeSeat) },
 	})
@@ -164,7 +164,7 @@ func (ctl *control) send() {
 		var reply report.Reply
 		mustDecode(encoded, reply.Read)
 		if len(reply.Roster) > 0 {
-			r, err := roster.Decode(reply.Roster)
+			r, err := membership.Decode(reply.Roster)
 			must(err)
 			ctl.offer(r)
 		}
@@ -214,8 +214,8 @@ func (ctl *control) seekPlanner(failed ranges.NodeID, pause time.Duration) {
 // would have said.
 func (ctl *control) gossip(with ranges.NodeID) {
 	type news struct {
-		roster *roster.Roster
-		atlas  atlas.Delta
+		roster *membership.Roster
+		atlas  rangemap.Delta
 	}
 	call(ctl.p, with, reporter.ReportTimeout, func(peer *process, answer func(news, error)) {
 		answer(news{peer.roster, peer.control.Atlas.Changes(ctl.gossiped[with], coordinator.FeedBytes)}, nil)
@@ -229,7 +229,7 @@ func (ctl *control) gossip(with ranges.NodeID) {
 }
 
 // offer adopts r if it is newer than the node's roster.
-func (ctl *control) offer(r *roster.Roster) {
+func (ctl *control) offer(r *membership.Roster) {
 	if r.Version > ctl.p.roster.Version {
 		ctl.p.c.checkRemoved(r)
 		ctl.p.roster = r
@@ -240,19 +240,19 @@ func (ctl *control) offer(r *roster.Roster) {
 // enrol registers the node again, once a second, for as long as its roster calls for that.
 func (ctl *control) enrol() {
 	p := ctl.p
-	app := coordinator.Application{Token: roster.Token(p.id), Contact: p.c.contact(p.id)}
+	app := coordinator.Application{Token: membership.Token(p.id), Contact: p.c.contact(p.id)}
 	if ctl.registering || !p.roster.MustRegister(p.id, app.Contact) {
 		return
 	}
 	ctl.registering = true
-	call(p, ctl.Planner(), 2*coordinator.SystemTimeout, func(planner *process, answer func(*roster.Roster, error)) {
+	call(p, ctl.Planner(), 2*coordinator.SystemTimeout, func(planner *process, answer func(*membership.Roster, error)) {
 		if planner.coordinator() == nil {
 			answer(nil, errNoPlanner)
 			return
 		}
 		s := planner.control.seat
 		s.do(func() { answer(s.co.Register(noWait, app)) })
-	}, func(r *roster.Roster, err error) {
+	}, func(r *membership.Roster, err error) {
 		if err == nil {
 			p.c.count("node-registers-again")
 			ctl.offer(r)

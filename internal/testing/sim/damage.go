@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/disk/storage"
-	"github.com/drover-kv/drover/internal/kv/machine"
+	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 // errUnreadable is what the engine returns in place of data that it cannot read.
@@ -21,7 +21,7 @@ type loss struct {
 
 // A storedReplica is one replica's share of a node's storage.
 type storedReplica struct {
-	home storage.Home
+	home engine.Home
 	desc *ranges.Descriptor
 }
 
@@ -102,7 +102,7 @@ func (n *node) restartWithout(lose func(stored storedReplica, costs []*rangeLedg
 		}
 		c.tracef("%v loses its data of %v", n.id, stored.desc)
 		c.count("replica-damaged")
-		var drop storage.Batch
+		var drop engine.Batch
 		drop.Drop(stored.home, stored.desc.Span)
 		n.data.Persist(n.data.Write(&drop))
 	}
@@ -111,8 +111,8 @@ func (n *node) restartWithout(lose func(stored storedReplica, costs []*rangeLedg
 }
 
 func (n *node) storedReplicas() (all []storedReplica) {
-	must(n.data.Load(func(home storage.Home, records []storage.Record) error {
-		state, err := machine.Load(home, records)
+	must(n.data.Load(func(home engine.Home, records []engine.Record) error {
+		state, err := statemachine.Load(home, records)
 		if err == nil {
 			all = append(all, storedReplica{home, state.Desc})
 		}
@@ -190,12 +190,12 @@ func (r *rangeLedger) revivable(group []*node) (able []*node, reach ranges.Index
 
 // lastCommittedOn returns the last committed entry that a replica's durable log holds.
 func (r *rangeLedger) lastCommittedOn(id ranges.ReplicaID) ranges.Index {
-	for i := r.last; i > machine.BirthIndex; i-- {
+	for i := r.last; i > statemachine.BirthIndex; i-- {
 		if e := r.entries[i]; e != nil && r.disk(id).through[ranges.Term(e.GetTerm())] >= i {
 			return i
 		}
 	}
-	return machine.BirthIndex
+	return statemachine.BirthIndex
 }
 
 // damaged reports whether any range lacks a replica, or may come to, because of damage.

@@ -9,14 +9,14 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/disk/engine/memengine"
 	"github.com/drover-kv/drover/internal/disk/raftlog/memfs"
-	"github.com/drover-kv/drover/internal/disk/storage"
-	"github.com/drover-kv/drover/internal/disk/storage/memengine"
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
 
 // An engine gives a memengine the timing of a disk.
-type engine struct {
+type faultyEngine struct {
 	*memengine.Engine
 	p        *process
 	flushing bool
@@ -26,8 +26,8 @@ type engine struct {
 	suspend func()
 }
 
-// Flush implements storage.Engine.
-func (e *engine) Flush() {
+// Flush implements engine.Engine.
+func (e *faultyEngine) Flush() {
 	e.Engine.Flush()
 	if e.flushing {
 		return
@@ -43,7 +43,7 @@ func (e *engine) Flush() {
 }
 
 // flushUnasked does what Pebble does when its memory fills up.
-func (e *engine) flushUnasked() {
+func (e *faultyEngine) flushUnasked() {
 	if every := e.p.c.profile.flushEvery; every > 0 {
 		e.p.when(e.p.c.around(every), func() {
 			e.Flush()
@@ -52,8 +52,8 @@ func (e *engine) flushUnasked() {
 	}
 }
 
-// Warm implements storage.Engine. Like the real one, it caches one span after another.
-func (e *engine) Warm(_ storage.Space, _ ranges.Span, done func()) {
+// Warm implements engine.Engine. Like the real one, it caches one span after another.
+func (e *faultyEngine) Warm(_ engine.Space, _ ranges.Span, done func()) {
 	c := e.p.c
 	c.inShards.Lock()
 	defer c.inShards.Unlock()
@@ -61,16 +61,16 @@ func (e *engine) Warm(_ storage.Space, _ ranges.Span, done func()) {
 	e.p.post(e.warmAt-c.now, done)
 }
 
-// Backlog implements storage.Engine.
-func (e *engine) Backlog() int64 {
+// Backlog implements engine.Engine.
+func (e *faultyEngine) Backlog() int64 {
 	if e.p.clogged {
 		return 1 << 30
 	}
 	return 0
 }
 
-// Write implements storage.Engine.
-func (e *engine) Write(b *storage.Batch) storage.Seq {
+// Write implements engine.Engine.
+func (e *faultyEngine) Write(b *engine.Batch) engine.Seq {
 	e.p.c.inShards.Lock()
 	defer e.p.c.inShards.Unlock()
 	for _, op := range b.Ops {
@@ -79,14 +79,14 @@ func (e *engine) Write(b *storage.Batch) storage.Seq {
 	return e.Engine.Write(b)
 }
 
-func (n *node) noteSpace(space storage.Space) {
+func (n *node) noteSpace(space engine.Space) {
 	if !slices.Contains(n.spaces, space) {
 		n.spaces = append(n.spaces, space)
 	}
 }
 
-// Get implements storage.Engine.
-func (e *engine) Get(space storage.Space, key, buf []byte) ([]byte, bool, error) {
+// Get implements engine.Engine.
+func (e *faultyEngine) Get(space engine.Space, key, buf []byte) ([]byte, bool, error) {
 	e.dawdle()
 	if err := e.p.readError(); err != nil {
 		return buf, false, err
@@ -96,12 +96,12 @@ func (e *engine) Get(space storage.Space, key, buf []byte) ([]byte, bool, error)
 
 // cached draws whether key is in memory: about three in four are, and other ones after each
 // write. The draw is a hash, since shards that run side by side call this too.
-func (e *engine) cached(key []byte) bool {
+func (e *faultyEngine) cached(key []byte) bool {
 	return crc32.Update(uint32(e.Written()), crc32.IEEETable, key)%4 != 0
 }
 
-// ScanCached implements storage.Engine.
-func (e *engine) ScanCached(space storage.Space, span ranges.Span, visit func(key, value []byte) bool) (known bool) {
+// ScanCached implements engine.Engine.
+func (e *faultyEngine) ScanCached(space engine.Space, span ranges.Span, visit func(key, value []byte) bool) (known bool) {
 	e.dawdle()
 	known = true
 	return e.Engine.ScanCached(space, span, func(key, value []byte) bool {
@@ -110,8 +110,8 @@ func (e *engine) ScanCached(space storage.Space, span ranges.Span, visit func(ke
 	}) && known
 }
 
-// GetCached implements storage.Engine.
-func (e *engine) GetCached(space storage.Space, key, buf []byte) (value []byte, found, known bool) {
+// GetCached implements engine.Engine.
+func (e *faultyEngine) GetCached(space engine.Space, key, buf []byte) (value []byte, found, known bool) {
 	if !e.cached(key) {
 		return buf, false, false
 	}
@@ -119,30 +119,30 @@ func (e *engine) GetCached(space storage.Space, key, buf []byte) (value []byte, 
 	return e.Engine.GetCached(space, key, buf)
 }
 
-// Scan implements storage.Engine.
-func (e *engine) Scan(space storage.Space, span ranges.Span, visit func(key, value []byte) bool) error {
+// Scan implements engine.Engine.
+func (e *faultyEngine) Scan(space engine.Space, span ranges.Span, visit func(key, value []byte) bool) error {
 	e.dawdle()
 	return e.View(space, span).Scan(visit)
 }
 
-// Measure implements storage.Engine.
-func (e *engine) Measure(space storage.Space, span ranges.Span, visit func(key []byte, valueBytes int) bool) error {
+// Measure implements engine.Engine.
+func (e *faultyEngine) Measure(space engine.Space, span ranges.Span, visit func(key []byte, valueBytes int) bool) error {
 	return e.View(space, span).Scan(func(key, value []byte) bool { return visit(key, len(value)) })
 }
 
-// View implements storage.Engine.
-func (e *engine) View(space storage.Space, span ranges.Span) storage.View {
+// View implements engine.Engine.
+func (e *faultyEngine) View(space engine.Space, span ranges.Span) engine.View {
 	return view{e.Engine.View(space, span), e.p.node}
 }
 
-// CachedView implements storage.Engine.
-func (e *engine) CachedView(space storage.Space, span ranges.Span) storage.View {
+// CachedView implements engine.Engine.
+func (e *faultyEngine) CachedView(space engine.Space, span ranges.Span) engine.View {
 	return e.View(space, span)
 }
 
 // A view fails part of the way through if its node's disk is unreadable.
 type view struct {
-	storage.View
+	engine.View
 	n *node
 }
 
@@ -152,7 +152,7 @@ func (v view) Scan(visit func(key, value []byte) bool) error {
 	return err
 }
 
-func (e *engine) dawdle() {
+func (e *faultyEngine) dawdle() {
 	if suspend := e.suspend; suspend != nil {
 		e.suspend = nil
 		suspend()

@@ -4,16 +4,16 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/disk/storage"
-	"github.com/drover-kv/drover/internal/kv/transfer/flow"
-	"github.com/drover-kv/drover/internal/kv/transfer/pace"
+	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/kv/snapshot/flow"
+	"github.com/drover-kv/drover/internal/kv/snapshot/pace"
 )
 
 // bytesPerChunk is how much simulated data pays for one chunk. Simulated ranges are
 // tiny, and at their true size no pace would ever hold one up.
 const bytesPerChunk = 256
 
-// pacing drives the shipped flow control of one process, as package transfer does.
+// pacing drives the shipped flow control of one process, as package snapshot does.
 type pacing struct {
 	flow   *flow.Control
 	meter  pace.Meter
@@ -32,7 +32,7 @@ func (p *process) startPacing() {
 func (p *process) keepPace() {
 	p.when(pace.Period, func() {
 		p.regulate(func() {
-			p.flow.EndWindow(p.c.wallClock(), p.meter.Take(), storage.Health{Stalled: p.clogged}, p.served)
+			p.flow.EndWindow(p.c.wallClock(), p.meter.Take(), engine.Health{Stalled: p.clogged}, p.served)
 		})
 		p.keepPace()
 	})

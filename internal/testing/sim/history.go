@@ -8,9 +8,9 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/disk/storage"
-	"github.com/drover-kv/drover/internal/kv/machine"
-	"github.com/drover-kv/drover/internal/testing/history"
+	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
+	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
 // checkHistory asks more of the operations than their clients could. The times are
@@ -18,7 +18,7 @@ import (
 // nobody answered must have done what the committed logs say. That also spares the
 // checker from trying every subset of the writes that waited out a fault.
 func (c *cluster) checkHistory() {
-	var ops []history.Op
+	var ops []lincheck.Op
 	writes := map[wire.WriteID]*operation{}
 	for _, op := range c.operations {
 		if op.req.Op.Writes() {
@@ -30,7 +30,7 @@ func (c *cluster) checkHistory() {
 		// Every answer counts: the stale one may well be the last, from a leader that wakes.
 		for _, s := range op.served {
 			if s.resp != nil && s.resp.Code.Final() {
-				read := history.Begin(op.id, &op.req, s.from)
+				read := lincheck.Begin(op.id, &op.req, s.from)
 				read.Finish(s.resp, s.until)
 				ops = append(ops, read)
 			}
@@ -64,7 +64,7 @@ func (c *cluster) checkHistory() {
 	for _, pl := range c.pipelines {
 		pl.checkOrder(versions, effects)
 	}
-	if err := history.Check(ops, 20*time.Second).Err(); err != nil {
+	if err := lincheck.Check(ops, 20*time.Second).Err(); err != nil {
 		c.violated(Linearizable, "%v", err)
 	}
 }
@@ -80,7 +80,7 @@ func (op *operation) firstAnswer() (first *service) {
 
 // applied sums up the attempts at a write that the log applies with result, and
 // that is over by end because a later one is.
-func (op *operation) applied(result *wire.Response, end time.Duration) history.Op {
+func (op *operation) applied(result *wire.Response, end time.Duration) lincheck.Op {
 	call := forever
 	for _, s := range op.served {
 		switch {
@@ -98,7 +98,7 @@ func (op *operation) applied(result *wire.Response, end time.Duration) history.O
 	if call == forever {
 		op.c.violated(Linearizable, "%s applies, although every attempt was refused", describeRequest(&op.req))
 	}
-	write := history.Begin(op.id, &op.req, call)
+	write := lincheck.Begin(op.id, &op.req, call)
 	write.Finish(result, end)
 	return write
 }
@@ -113,23 +113,23 @@ type effect struct {
 // It uses the store's own state machine, so it is no judge: it only makes claims,
 // which the checker then holds against its own model and against what reads saw.
 func (l *ledger) replay() (effects []effect) {
-	states, values, judged := map[ranges.RangeID]*machine.State{}, machine.Values{}, map[wire.WriteID]bool{}
+	states, values, judged := map[ranges.RangeID]*statemachine.State{}, statemachine.Values{}, map[wire.WriteID]bool{}
 	for _, r := range l.all { // A whole comes before its parts.
 		state := states[r.id]
 		if state == nil {
-			state = machine.New(0, r.descs[0])
+			state = statemachine.New(0, r.descs[0])
 		}
 		for i := state.Applied + 1; i <= r.last; i++ {
 			e := r.entries[i]
 			if e.GetType() != raftpb.EntryNormal || len(e.Data) == 0 {
 				continue
 			}
-			if writes, ok := machine.DecodeWrites(e.Data); ok {
+			if writes, ok := statemachine.DecodeWrites(e.Data); ok {
 				effects = replayWrites(effects, state, writes, values, judged)
-			} else if command, _ := machine.Decode(e.Data); command != nil {
-				if split, ok := command.(machine.Split); ok {
+			} else if command, _ := statemachine.Decode(e.Data); command != nil {
+				if split, ok := command.(statemachine.Split); ok {
 					split.Generation = state.Desc.Generation // Moves are not replayed.
-					for _, part := range state.Split(split, &storage.Batch{}) {
+					for _, part := range state.Split(split, &engine.Batch{}) {
 						states[part.Desc.ID] = part
 					}
 				}
@@ -139,22 +139,22 @@ func (l *ledger) replay() (effects []effect) {
 	return effects
 }
 
-func replayWrites(effects []effect, state *machine.State, writes machine.Writes, values machine.Values, judged map[wire.WriteID]bool) []effect {
+func replayWrites(effects []effect, state *statemachine.State, writes statemachine.Writes, values statemachine.Values, judged map[wire.WriteID]bool) []effect {
 	all := slices.Collect(writes.All())
 	for _, w := range all {
 		if _, watched := values[string(w.Key)]; !watched {
-			values[string(w.Key)] = machine.Value{}
+			values[string(w.Key)] = statemachine.Value{}
 		}
 	}
-	var batch storage.Batch
-	chains := slices.ContainsFunc(all, func(w machine.Write) bool { return w.Unanswered > 0 || w.Op == wire.OrderedGet })
-	state.Write(writes, values, &batch, func(result machine.Result) {
+	var batch engine.Batch
+	chains := slices.ContainsFunc(all, func(w statemachine.Write) bool { return w.Unanswered > 0 || w.Op == wire.OrderedGet })
+	state.Write(writes, values, &batch, func(result statemachine.Result) {
 		// A write has applied if it changed the data. One that changed nothing has if this is its
 		// first result, or else if it saved its session again. A chain's session is saved late, so
 		// the record in the batch may be that of an earlier write.
 		w := all[0]
-		changes := slices.ContainsFunc(batch.Ops, func(op storage.Op) bool { return op.Kind == storage.PutData || op.Kind == storage.DeleteData })
-		saves := !chains && slices.ContainsFunc(batch.Ops, func(op storage.Op) bool { return op.Kind == storage.PutRecord })
+		changes := slices.ContainsFunc(batch.Ops, func(op engine.Op) bool { return op.Kind == engine.PutData || op.Kind == engine.DeleteData })
+		saves := !chains && slices.ContainsFunc(batch.Ops, func(op engine.Op) bool { return op.Kind == engine.PutRecord })
 		if w.Op != wire.OrderedGet && (changes || saves || result.Code.Final() && !judged[w.ID]) {
 			effects, judged[w.ID] = append(effects, effect{w.ID, wire.Response{Code: result.Code, Number: result.Number}}), true
 		}

@@ -11,8 +11,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
-	"github.com/drover-kv/drover/internal/kv/machine"
 	"github.com/drover-kv/drover/internal/kv/replica"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 // A ledger is what is true of the cluster, which no node knows: it looks at every
@@ -227,7 +227,7 @@ func (l *ledger) commit(p *process, r *rangeLedger, before, now replica.Status) 
 }
 
 func (l *ledger) noteWrites(r *rangeLedger, e *raftpb.Entry) {
-	if writes, ok := machine.DecodeWrites(e.Data); ok && e.GetType() == raftpb.EntryNormal {
+	if writes, ok := statemachine.DecodeWrites(e.Data); ok && e.GetType() == raftpb.EntryNormal {
 		r.wroteAt = l.c.now
 		for w := range writes.All() {
 			l.committed[w.ID] = true

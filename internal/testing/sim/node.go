@@ -9,13 +9,13 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/cluster/roster"
+	"github.com/drover-kv/drover/internal/cluster/membership"
+	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/disk/engine/memengine"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/disk/raftlog/memfs"
-	"github.com/drover-kv/drover/internal/disk/storage"
-	"github.com/drover-kv/drover/internal/disk/storage/memengine"
+	"github.com/drover-kv/drover/internal/kv/snapshot/pace"
 	"github.com/drover-kv/drover/internal/kv/store"
-	"github.com/drover-kv/drover/internal/kv/transfer/pace"
 )
 
 // A node is a machine: a clock and a disk, and at times a process.
@@ -24,7 +24,7 @@ type node struct {
 	id      ranges.NodeID
 	process *process // Nil while it is down.
 	boot    wire.Boot
-	roster  *roster.Roster // Nil in a script that runs no control plane.
+	roster  *membership.Roster // Nil in a script that runs no control plane.
 
 	// The clock reads origin at true time zero, and gains gainPPM on it.
 	origin  clock.Time
@@ -32,7 +32,7 @@ type node struct {
 
 	files   *memfs.FS
 	data    *memengine.Engine
-	spaces  []storage.Space // All that have ever held data.
+	spaces  []engine.Space // All that have ever held data.
 	stalled bool
 	clogged bool          // The log moves, but storage takes nothing in.
 	slow    time.Duration // Added to all disk work.
@@ -62,7 +62,7 @@ type process struct {
 	*node
 	store   *store.Store
 	log     *raftlog.Log
-	engine  *engine
+	engine  *faultyEngine
 	control *control // Nil if the node has no roster.
 
 	dead      bool
@@ -125,7 +125,7 @@ func (n *node) start() {
 	n.boot++
 	c.tracef("%v starts, boot %d", n.id, n.boot)
 	p := &process{node: n, turnAt: forever, witness: newWitness()}
-	p.engine = &engine{Engine: n.data, p: p}
+	p.engine = &faultyEngine{Engine: n.data, p: p}
 	var err error
 	p.log, err = raftlog.Open(n.files, c.profile.log)
 	if err != nil {

@@ -8,7 +8,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
-	"github.com/drover-kv/drover/internal/cluster/roster"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 )
 
 // A command is a call that an operator makes on the coordinator.
@@ -60,15 +60,15 @@ func (c *cluster) join() {
 		return
 	}
 	id := ranges.NodeID(len(c.nodes) + 1)
-	var admitted *roster.Roster
+	var admitted *membership.Roster
 	c.command("join", func(co *coordinator.Coordinator) error {
-		r, err := co.Register(noWait, coordinator.Application{Token: roster.Token(id), Contact: c.contact(id)})
+		r, err := co.Register(noWait, coordinator.Application{Token: membership.Token(id), Contact: c.contact(id)})
 		if err == nil {
 			admitted = r
 		}
 		return err
 	}, func() {
-		if m, _ := admitted.ByToken(roster.Token(id)); m.ID != id {
+		if m, _ := admitted.ByToken(membership.Token(id)); m.ID != id {
 			c.violated(Invariant, "the machine that should be %v joins as %v", id, m.ID)
 		}
 		c.count("node-joins")
@@ -92,7 +92,7 @@ func (n *node) drain() {
 
 // checkRemoved requires that a node which r calls removed, and which an operator may
 // therefore switch off, has lost the voters that it had when its drain began.
-func (c *cluster) checkRemoved(r *roster.Roster) {
+func (c *cluster) checkRemoved(r *membership.Roster) {
 	for _, n := range c.nodes {
 		if m, _ := r.Member(n.id); !m.Removed {
 			continue

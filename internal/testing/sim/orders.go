@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/kv/machine"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 // maxRanges keeps runs short, and their few clients' attention on few ranges.
@@ -162,11 +162,11 @@ func (r *rangeLedger) grownAt() ranges.Index {
 	if !short(r.descs[0]) {
 		return 0
 	}
-	for i := machine.BirthIndex + 1; i <= r.last; i++ {
+	for i := statemachine.BirthIndex + 1; i <= r.last; i++ {
 		if e := r.entries[i]; e.GetType() == raftpb.EntryConfChangeV2 {
 			var change raftpb.ConfChangeV2
 			must(proto.Unmarshal(e.Data, &change))
-			if step, _ := machine.Decode(change.Context); !short(step.(machine.MoveStep).Desc) {
+			if step, _ := statemachine.Decode(change.Context); !short(step.(statemachine.MoveStep).Desc) {
 				return i
 			}
 		}

@@ -12,9 +12,9 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/report"
 	"github.com/drover-kv/drover/internal/cluster/reporter"
-	"github.com/drover-kv/drover/internal/cluster/roster"
 )
 
 // noWait is a context that has ended, so that a coordinator which is not ready says so
@@ -170,7 +170,7 @@ func (s *seat) Submit(_ context.Context, req *wire.Request) (wire.Response, erro
 }
 
 // Announce implements coordinator.Env.
-func (s *seat) Announce(_ context.Context, to []ranges.NodeID, r *roster.Roster) {
+func (s *seat) Announce(_ context.Context, to []ranges.NodeID, r *membership.Roster) {
 	for _, id := range to {
 		call(s.process, id, time.Second, func(p *process, _ func(bool, error)) { p.control.offer(r) }, func(bool, error) {})
 	}
@@ -180,11 +180,11 @@ func (s *seat) Announce(_ context.Context, to []ranges.NodeID, r *roster.Roster)
 func (s *seat) Hello(_ context.Context, addr string) (coordinator.Hello, error) {
 	i := slices.IndexFunc(s.c.nodes, func(n *node) bool { return n.id.String() == addr })
 	if i < 0 { // The machine that is joining, which becomes a node once it is admitted.
-		return coordinator.Hello{Token: roster.Token(len(s.c.nodes) + 1)}, nil
+		return coordinator.Hello{Token: membership.Token(len(s.c.nodes) + 1)}, nil
 	}
 	return block(s, func(done func(coordinator.Hello, error)) {
 		call(s.process, s.c.nodes[i].id, time.Second, func(p *process, answer func(coordinator.Hello, error)) {
-			answer(coordinator.Hello{Run: p.control.Run, Token: roster.Token(p.id), Node: p.id}, nil)
+			answer(coordinator.Hello{Run: p.control.Run, Token: membership.Token(p.id), Node: p.id}, nil)
 		}, done)
 	})
 }

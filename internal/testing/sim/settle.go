@@ -10,7 +10,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/disk/storage"
+	"github.com/drover-kv/drover/internal/disk/engine"
 )
 
 const (
@@ -215,7 +215,7 @@ func (c *cluster) checkData() {
 			continue
 		}
 		owned, homes := 0, map[ranges.RangeID]bool{}
-		must(n.data.Load(func(home storage.Home, _ []storage.Record) error {
+		must(n.data.Load(func(home engine.Home, _ []engine.Record) error {
 			s, ok := n.process.store.Status(home.Range)
 			if !ok || homes[home.Range] {
 				c.violated(Settles, "%v keeps records in %+v for no replica", n.id, home)
@@ -239,7 +239,7 @@ func (c *cluster) checkData() {
 	}
 }
 
-func (n *node) pairs(space storage.Space, span ranges.Span) (pairs []string) {
+func (n *node) pairs(space engine.Space, span ranges.Span) (pairs []string) {
 	must(n.data.Scan(space, span, func(key, value []byte) bool {
 		pairs = append(pairs, fmt.Sprintf("%s=%s", key, unpadded(value)))
 		return true

@@ -6,11 +6,11 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/disk/storage"
+	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/kv/replica"
+	shipped "github.com/drover-kv/drover/internal/kv/snapshot"
+	"github.com/drover-kv/drover/internal/kv/snapshot/flow"
 	"github.com/drover-kv/drover/internal/kv/store"
-	shipped "github.com/drover-kv/drover/internal/kv/transfer"
-	"github.com/drover-kv/drover/internal/kv/transfer/flow"
 )
 
 var (
@@ -18,7 +18,7 @@ var (
 	errUnwanted = errors.New("the snapshot is no longer wanted")
 )
 
-// A transfer stands in for the connections and goroutines of package transfer. It makes
+// A transfer stands in for the connections and goroutines of package snapshot. It makes
 // the same calls on the two stores and on their flow control, in the same order, with
 // room for a delay or a failure between any two.
 type transfer struct {
@@ -30,14 +30,14 @@ type transfer struct {
 	diskSince        map[*process]time.Duration // Since when an end has waited for its disk, or zero.
 
 	// The sender's half.
-	view   storage.View
+	view   engine.View
 	unpaid int // Chunks that the two budgets have yet to allow.
 	ended  bool
 
 	// The receiver's half.
 	intake   *flow.Intake // From its acceptance until the receiver is done.
-	records  []storage.Record
-	stage    storage.Stage
+	records  []engine.Record
+	stage    engine.Stage
 	admitted bool
 	received bool // It has everything, and will install whatever becomes of the sender.
 }

@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/testing/history"
+	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
 // behindQueues sends a minute of the main job's traffic to some shared keys,
 // through queues of 7 to 10 s. A few operations are given up on.
-func behindQueues(t *testing.T, seed uint64, answer answerer) []history.Op {
+func behindQueues(t *testing.T, seed uint64, answer answerer) []lincheck.Op {
 	const (
 		keys    = 64
 		revisit = sharedKeyCount * sharedBurst * time.Millisecond
@@ -66,7 +66,7 @@ func TestLongQueuesAreDecided(t *testing.T) {
 		limit *= 10 // The search is the same, and its speed is judged without the detector.
 	}
 	for seed := range uint64(4) {
-		if err := history.Check(behindQueues(t, seed, (*fakeStore).apply), limit).Err(); err != nil {
+		if err := lincheck.Check(behindQueues(t, seed, (*fakeStore).apply), limit).Err(); err != nil {
 			t.Errorf("seed %d: %.100v", seed, err)
 		}
 	}
@@ -76,7 +76,7 @@ func TestLongQueuesAreDecided(t *testing.T) {
 		}
 		return s.apply(req)
 	}
-	findings := history.Check(behindQueues(t, 1, stale), limit).Findings
+	findings := lincheck.Check(behindQueues(t, 1, stale), limit).Findings
 	if len(findings) == 0 || findings[0].Undecided {
 		t.Errorf("stale reads were not proved wrong: %v", findings)
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/testing/history"
+	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
 const sharedKeyCount = 1024
@@ -23,7 +23,7 @@ type sharedKeys struct {
 	chunks [][]sharedOp
 }
 
-// A sharedOp is a history.Op whose values are numbers. Having no pointers, a long
+// A sharedOp is a lincheck.Op whose values are numbers. Having no pointers, a long
 // history does not lengthen the collections that would show up as latency.
 type sharedOp struct {
 	call, returned       time.Duration
@@ -81,15 +81,15 @@ func (w *Workload) recordShared(op *Op, resp *wire.Response) {
 }
 
 // History returns every finished operation on the shared keys.
-func (w *Workload) History() []history.Op {
+func (w *Workload) History() []lincheck.Op {
 	w.shared.mu.Lock()
 	defer w.shared.mu.Unlock()
 	text := func(n int64) []byte { return strconv.AppendInt(nil, n, 10) }
-	var ops []history.Op
+	var ops []lincheck.Op
 	for _, chunk := range w.shared.chunks {
 		for _, rec := range chunk {
 			key := depotKey(w.part.nth(w.sharedDepot(int(rec.key))), "tally")
-			op := history.Begin(int(rec.writer), &wire.Request{Op: rec.kind, Key: key, Value: text(rec.value), Expected: text(rec.expected), Delta: 1}, rec.call)
+			op := lincheck.Begin(int(rec.writer), &wire.Request{Op: rec.kind, Key: key, Value: text(rec.value), Expected: text(rec.expected), Delta: 1}, rec.call)
 			op.Finish(&wire.Response{Code: rec.code, Value: text(rec.got), Number: rec.got}, rec.returned)
 			ops = append(ops, op)
 		}

@@ -13,7 +13,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/testing/history"
+	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
 // A fakeStore is a correct store, for a bug to be wrapped around.
@@ -135,7 +135,7 @@ func TestACorrectStorePasses(t *testing.T) {
 	}
 	for i, w := range ws {
 		eachUnit(w, s, w.ReadBack)
-		if err := history.Check(w.History(), time.Minute).Err(); err != nil {
+		if err := lincheck.Check(w.History(), time.Minute).Err(); err != nil {
 			t.Error(err)
 		}
 		next, _ := New(tiny, parts[i])
@@ -211,7 +211,7 @@ func TestBugsAreCaught(t *testing.T) {
 			return s.apply(req)
 		})
 		eachUnit(w, s, w.ReadBack)
-		if w.Violations().Count == 0 && history.Check(w.History(), time.Minute).Err() == nil {
+		if w.Violations().Count == 0 && lincheck.Check(w.History(), time.Minute).Err() == nil {
 			t.Errorf("%s went unnoticed", name)
 		}
 	}

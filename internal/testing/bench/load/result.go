@@ -10,7 +10,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/testing/bench/tally"
-	"github.com/drover-kv/drover/internal/testing/history"
+	"github.com/drover-kv/drover/internal/testing/lincheck"
 	"github.com/drover-kv/drover/internal/testing/workload"
 )
 
@@ -43,7 +43,7 @@ func (l *Loop) Finish(ctx context.Context, dir string, progress Progress) *Resul
 	if err := errors.Join(d.checkEach(ctx, d.workload.Units(), progress, d.workload.ReadBack), d.checkShared(ctx, wire.Get)); err != nil {
 		r.Problems = append(r.Problems, "the read-back did not finish: "+err.Error())
 	}
-	online, shared := d.workload.Violations(), history.Check(d.workload.History(), 30*time.Second)
+	online, shared := d.workload.Violations(), lincheck.Check(d.workload.History(), 30*time.Second)
 	r.Violations, r.SharedKeys, r.SharedOps = online.Count+len(shared.Findings), shared.Keys, shared.Ops
 	r.Undecided = shared.Undecided
 	r.Problems = append(r.Problems, online.Examples...)
@@ -56,7 +56,7 @@ func (l *Loop) Finish(ctx context.Context, dir string, progress Progress) *Resul
 }
 
 // savePicture says where the picture is, or why there is none.
-func savePicture(f *history.Finding, path string) string {
+func savePicture(f *lincheck.Finding, path string) string {
 	file, err := os.Create(path)
 	if err == nil {
 		err = errors.Join(f.WritePicture(file), file.Close())

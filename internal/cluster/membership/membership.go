@@ -1,0 +1,192 @@
+// Package membership is what the system range holds: the list of nodes, and the
+// settings. Every node also keeps a copy on its disk, so that it can find its
+// peers and honour the settings while the system range is down.
+package membership
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+const (
+	// FirstNode is the founder's ID.
+	FirstNode ranges.NodeID = 1
+
+	format = 1
+
+	// maxRemoved bounds how many removed nodes stay listed, for people to see.
+	maxRemoved = 256
+)
+
+// A Token is a random name that a store gives itself before it has a NodeID.
+type Token uint64
+
+// A Contact is where a node is.
+type Contact struct {
+	Addr string `json:"addr"` // Its advertised --listen address.
+	RESP string `json:"resp,omitempty"`
+	HTTP string `json:"http,omitempty"`
+	Zone string `json:"zone,omitempty"`
+}
+
+// A Member is one store that has joined.
+type Member struct {
+	ID    ranges.NodeID `json:"id"`
+	Token Token         `json:"token"`
+	Contact
+
+	// Dead says that its replicas are to be replaced: it was silent for too
+	// long, or another store has its address. It ends when the store registers
+	// again, since an intact disk may be a range's only way back to a majority.
+	Dead bool `json:"dead,omitempty"`
+	// Displaced is Dead because another store has its address.
+	Displaced bool `json:"displaced,omitempty"`
+	// Retired is Dead for good, because its disk cannot be trusted.
+	Retired  bool `json:"retired,omitempty"`
+	Draining bool `json:"draining,omitempty"`
+	// Removed says that it was Leaving, and has been emptied.
+	Removed bool `json:"removed,omitempty"`
+}
+
+// Leaving reports whether m is not expected to hold replicas again.
+func (m Member) Leaving() bool { return m.Draining || m.Displaced || m.Retired }
+
+// A Roster is immutable once shared: change a copy, made by Next.
+//
+// Invariants:
+//  1. Members is ordered by ID, and all IDs are below NextNode. Decode checks it.
+//  2. A store that was once listed and no longer is was Removed.
+type Roster struct {
+	Format   int               `json:"format"`
+	Cluster  wire.ClusterID    `json:"cluster"`
+	Version  uint64            `json:"version"` // Zero if the system range never held it.
+	NextNode ranges.NodeID     `json:"next_node"`
+	Members  []Member          `json:"members"`
+	Values   map[string]string `json:"settings,omitempty"` // Those that were set, as they were typed.
+	Paused   bool              `json:"paused,omitempty"`   // All moves but repairs are paused.
+}
+
+// Alone returns the roster of a node that knows of no other.
+func Alone(cluster wire.ClusterID, self Member) *Roster {
+	return &Roster{Format: format, Cluster: cluster, NextNode: self.ID + 1, Members: []Member{self}}
+}
+
+// Next returns a copy of r for the following version to be built on.
+func (r *Roster) Next() *Roster {
+	n := *r
+	n.Version++
+	n.Members, n.Values = slices.Clone(r.Members), maps.Clone(r.Values)
+	return &n
+}
+
+// Member returns the member with the given ID.
+func (r *Roster) Member(id ranges.NodeID) (Member, bool) {
+	if m := r.Edit(id); m != nil {
+		return *m, true
+	}
+	return Member{}, false
+}
+
+// Edit returns the member with the given ID in place, or nil.
+func (r *Roster) Edit(id ranges.NodeID) *Member {
+	i, found := slices.BinarySearchFunc(r.Members, id, func(m Member, id ranges.NodeID) int { return cmp.Compare(m.ID, id) })
+	if !found {
+		return nil
+	}
+	return &r.Members[i]
+}
+
+// ByToken returns the member that joined with the given token.
+func (r *Roster) ByToken(token Token) (Member, bool) {
+	if i := slices.IndexFunc(r.Members, func(m Member) bool { return m.Token == token }); i >= 0 {
+		return r.Members[i], true
+	}
+	return Member{}, false
+}
+
+// Register lists the store with the given token at contact, under a new ID if
+// it is new. Whoever else was listed at that address is evidently gone, and is
+// declared dead now rather than after dead-after.
+func (r *Roster) Register(token Token, contact Contact) ranges.NodeID {
+	known, ok := r.ByToken(token)
+	if !ok {
+		known.ID = r.NextNode
+		r.NextNode++
+		r.Members = append(r.Members, Member{ID: known.ID, Token: token})
+	}
+	for i := range r.Members {
+		if m := &r.Members[i]; m.ID == known.ID {
+			m.Contact, m.Dead, m.Displaced = contact, m.Retired, false
+			m.Removed = m.Removed && m.Leaving()
+		} else if m.Addr == contact.Addr {
+			m.Dead, m.Displaced = true, true
+		}
+	}
+	return known.ID
+}
+
+// MustRegister reports whether a store that is running at contact should register again,
+// to correct what r says of it.
+func (r *Roster) MustRegister(id ranges.NodeID, contact Contact) bool {
+	m, listed := r.Member(id)
+	return listed && !m.Retired && (m.Dead || m.Contact != contact)
+}
+
+// Retire gives up on a store for good.
+func (r *Roster) Retire(id ranges.NodeID) {
+	if m := r.Edit(id); m != nil {
+		m.Dead, m.Retired = true, true
+	}
+}
+
+// Prune forgets the oldest members that are removed and dead, if there are many.
+func (r *Roster) Prune() {
+	excess := -maxRemoved
+	for _, m := range r.Members {
+		if m.Removed && m.Dead {
+			excess++
+		}
+	}
+	r.Members = slices.DeleteFunc(r.Members, func(m Member) bool {
+		if !m.Removed || !m.Dead {
+			return false
+		}
+		excess--
+		return excess >= 0
+	})
+}
+
+// Encode returns r as JSON, which is small, rarely sent, and readable on disk.
+func (r *Roster) Encode() []byte {
+	b, err := json.Marshal(r)
+	if err != nil {
+		panic(err)
+	}
+	return b
+}
+
+// Decode reads and checks what Encode wrote.
+func Decode(b []byte) (*Roster, error) {
+	r := new(Roster)
+	if err := json.Unmarshal(b, r); err != nil {
+		return nil, err
+	}
+	if r.Format != format {
+		return nil, fmt.Errorf("roster has format %d, and this version reads only %d", r.Format, format)
+	}
+	var last ranges.NodeID
+	for _, m := range r.Members {
+		if m.ID <= last || m.ID >= r.NextNode {
+			return nil, errors.New("roster's members are out of order")
+		}
+		last = m.ID
+	}
+	return r, nil
+}

@@ -1,0 +1,93 @@
+package membership
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
+)
+
+func founded() *Roster { return Alone(7, Member{ID: FirstNode, Token: 1, Contact: Contact{Addr: "a"}}) }
+
+func TestJoiningTwiceGivesOneID(t *testing.T) {
+	r := founded()
+	if first, again := r.Register(2, Contact{Addr: "b"}), r.Register(2, Contact{Addr: "c"}); first != 2 || again != 2 {
+		t.Fatalf("got %v, then %v", first, again)
+	}
+	if m, _ := r.Member(2); m.Addr != "c" || len(r.Members) != 2 {
+		t.Errorf("got %+v", r.Members)
+	}
+}
+
+func TestADisplacedStoreMayReturnButARetiredOneMayNot(t *testing.T) {
+	r := founded()
+	newcomer := r.Register(2, Contact{Addr: "a"})
+	if old := r.Edit(FirstNode); !old.Dead || !old.Leaving() {
+		t.Fatalf("a store whose address was taken is %+v", old)
+	}
+	r.Edit(FirstNode).Removed = true
+	r.Register(1, Contact{Addr: "a"})
+	if old := r.Edit(FirstNode); old.Dead || old.Removed || !r.Edit(newcomer).Dead {
+		t.Fatalf("after its return: %+v", r.Members)
+	}
+	r.Retire(FirstNode)
+	if r.Register(1, Contact{Addr: "a"}); !r.Edit(FirstNode).Dead {
+		t.Error("a retired store came back to life")
+	}
+}
+
+func TestPruneForgetsOnlyTheOldestRemoved(t *testing.T) {
+	r := founded()
+	for token := range Token(maxRemoved + 2) {
+		r.Edit(r.Register(token+2, Contact{Addr: "b"})).Removed = true
+	}
+	r.Prune()
+	if r.Edit(FirstNode) == nil || r.Edit(2) != nil || r.Edit(3) == nil {
+		t.Errorf("%d are left, starting with %+v", len(r.Members), r.Members[:2])
+	}
+}
+
+func TestSettings(t *testing.T) {
+	r := founded()
+	for _, s := range r.List() {
+		if err := Check(s.Name, s.Default); err != nil {
+			t.Error(err)
+		}
+	}
+	for name, value := range map[string]string{"move-rate": "32MB/s", "keep-whole": "r7, 9", "split-by-load": "false"} {
+		if err := r.Set(name, value); err != nil {
+			t.Error(err)
+		}
+	}
+	for name, value := range map[string]string{"range-size": "1", "dead-after": "soon", "log-retention": "-4", "colour": "red"} {
+		if err := r.Set(name, value); api.CodeOf(err) != api.Invalid {
+			t.Errorf("%s=%s: %v", name, value, err)
+		}
+	}
+	want := Settings{RangeBytes: 256 << 20, DeadAfter: 5 * time.Minute, MoveBytesPerS: 32e6, KeepWhole: []ranges.RangeID{7, 9}, ScrubBytesPerS: 4 << 20}
+	if got := r.Settings(); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestSaveThenLoad(t *testing.T) {
+	dir, r := t.TempDir(), founded().Next()
+	if err := r.Save(dir); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := Load(dir); err != nil || !reflect.DeepEqual(got, r) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(founded().Encode())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if r, err := Decode(b); err == nil {
+			r.Settings()
+			r.Next().Register(9, Contact{})
+		}
+	})
+}

@@ -1,0 +1,147 @@
+package membership
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
+)
+
+// Settings are the cluster's settings, parsed.
+type Settings struct {
+	RangeBytes     int64
+	SplitByLoad    bool
+	DeadAfter      time.Duration
+	MoveBytesPerS  int64 // A fixed pace, which only storage that falls behind lowers. Zero is automatic.
+	KeepWhole      []ranges.RangeID
+	LogRetention   int64 // Bytes; zero for the log's own default.
+	ScrubBytesPerS int64 // Zero for no scrub.
+}
+
+type setting struct {
+	name, standard, help string
+	parse                func(s *Settings, value string) error
+}
+
+var settings = []setting{
+	{"range-size", "256MiB", "a range splits when it grows past this", func(s *Settings, v string) (err error) {
+		s.RangeBytes, err = parseBytes(v, 4<<10)
+		return err
+	}},
+	{"split-by-load", "true", "whether busy ranges split, whatever their size", func(s *Settings, v string) (err error) {
+		if s.SplitByLoad, err = strconv.ParseBool(v); err != nil {
+			return errors.New("true or false")
+		}
+		return nil
+	}},
+	{"dead-after", "5m", "a node that is silent for this long has its replicas replaced", func(s *Settings, v string) (err error) {
+		if s.DeadAfter, err = time.ParseDuration(v); err != nil || s.DeadAfter < time.Second {
+			return errors.New("a duration of at least 1s, such as 5m")
+		}
+		return nil
+	}},
+	{"move-rate", "auto", "the bytes a second that a node moves, whatever its latency; auto follows latency", func(s *Settings, v string) (err error) {
+		s.MoveBytesPerS, err = parseBytesOrAuto(strings.TrimSuffix(v, "/s"), 1<<10)
+		return err
+	}},
+	{"keep-whole", "none", "IDs of ranges that never split by themselves, with commas between", parseKeepWhole},
+	{"log-retention", "auto", "how much Raft log a node keeps for followers that are away", func(s *Settings, v string) (err error) {
+		s.LogRetention, err = parseBytesOrAuto(v, 1<<20)
+		return err
+	}},
+	{"scrub-rate", "4MiB", "the bytes a second at which a node reads its data to find damage early, or off; its log gets a quarter as much again", func(s *Settings, v string) (err error) {
+		if v == "off" {
+			return nil
+		}
+		if s.ScrubBytesPerS, err = parseBytes(strings.TrimSuffix(v, "/s"), 64<<10); err != nil {
+			return fmt.Errorf("off, or %w", err)
+		}
+		return nil
+	}},
+}
+
+func parseBytes(v string, least uint64) (int64, error) {
+	n, err := humanize.ParseBytes(v)
+	if err != nil || n < least || n > 1<<50 {
+		return 0, fmt.Errorf("a size of at least %s, such as 64MiB", humanize.IBytes(least))
+	}
+	return int64(n), nil
+}
+
+func parseBytesOrAuto(v string, least uint64) (int64, error) {
+	if v == "auto" {
+		return 0, nil
+	}
+	n, err := parseBytes(v, least)
+	if err != nil {
+		return 0, fmt.Errorf("auto, or %w", err)
+	}
+	return n, nil
+}
+
+func parseKeepWhole(s *Settings, v string) error {
+	if v == "none" || v == "" {
+		return nil
+	}
+	for field := range strings.SplitSeq(v, ",") {
+		id, err := strconv.ParseUint(strings.TrimPrefix(strings.TrimSpace(field), "r"), 10, 64)
+		if err != nil {
+			return errors.New("none, or range IDs such as 12,40")
+		}
+		s.KeepWhole = append(s.KeepWhole, ranges.RangeID(id))
+	}
+	return nil
+}
+
+// Settings returns r's settings. A value that only a newer version understands
+// counts as the default.
+func (r *Roster) Settings() Settings {
+	var s Settings
+	for _, def := range settings {
+		if v, set := r.Values[def.name]; !set || def.parse(&s, v) != nil {
+			_ = def.parse(&s, def.standard) // A test shows that defaults parse.
+		}
+	}
+	return s
+}
+
+// List returns r's settings as people see them.
+func (r *Roster) List() []api.Setting {
+	list := make([]api.Setting, len(settings))
+	for i, def := range settings {
+		list[i] = api.Setting{Name: def.name, Value: cmp.Or(r.Values[def.name], def.standard), Default: def.standard, Help: def.help}
+	}
+	return list
+}
+
+// Check returns nil if name is a setting that can take value.
+func Check(name, value string) error {
+	i := slices.IndexFunc(settings, func(def setting) bool { return def.name == name })
+	if i < 0 {
+		return api.Errorf(api.Invalid, "there is no setting %q: `drover set` lists them", name)
+	}
+	if err := settings[i].parse(new(Settings), value); err != nil {
+		return api.Errorf(api.Invalid, "%s cannot be %q: it takes %v", name, value, err)
+	}
+	return nil
+}
+
+// Set changes one setting.
+func (r *Roster) Set(name, value string) error {
+	if err := Check(name, value); err != nil {
+		return err
+	}
+	if r.Values == nil {
+		r.Values = map[string]string{}
+	}
+	r.Values[name] = value
+	return nil
+}

@@ -1,0 +1,91 @@
+package rangemap
+
+import (
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// A Cursor is how far a reader has followed one atlas. The zero Cursor, like one
+// from another atlas, asks for everything.
+//
+// The feed keeps no log of changes, so no reader can fall too far behind. Each
+// route carries the stamp of its last change, and a reader sweeps the key space
+// for those later than the start of its previous sweep.
+type Cursor struct {
+	epoch  uint64
+	since  stamp  // Every change up to this one has been read.
+	began  stamp  // The latest change when the current sweep began.
+	resume string // Where that sweep goes on; empty between sweeps.
+}
+
+// A Delta is one helping of the feed.
+type Delta struct {
+	Next    Cursor
+	encoded []byte // Routes, back to back.
+}
+
+// More reports whether the sweep stopped short for lack of room.
+func (d Delta) More() bool { return d.Next.resume != "" }
+
+// Changes returns about maxBytes of the routes that changed after c, and always
+// the system range's.
+func (a *Atlas) Changes(c Cursor, maxBytes int) Delta {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	if c.epoch != a.epoch {
+		c = Cursor{epoch: a.epoch}
+	}
+	if c.resume == "" {
+		c.began = a.latest
+	}
+	var encoded []byte
+	if a.system.Desc != nil {
+		encoded = a.system.Append(nil)
+	}
+	if c.since == a.latest {
+		return Delta{Next: c, encoded: encoded}
+	}
+	at, _ := a.seek(c.resume)
+	for i, p := range a.pages[at.page:] {
+		if p.latest <= c.since {
+			continue
+		}
+		if i > 0 && len(encoded) >= maxBytes {
+			c.resume = p.first
+			return Delta{Next: c, encoded: encoded}
+		}
+		for j, s := range p.slots {
+			if s.changed > c.since {
+				encoded = append(encoded, p.encoded(j)...)
+			}
+		}
+	}
+	return Delta{Next: Cursor{epoch: a.epoch, since: c.began}, encoded: encoded}
+}
+
+// Routes yields d's routes, as far as they are well formed.
+func (d Delta) Routes(yield func(ranges.Route) bool) {
+	for r := codec.NewReader(d.encoded); r.More(); {
+		if route := ranges.ReadRoute(r); r.Err() != nil || !yield(route) {
+			return
+		}
+	}
+}
+
+// Append appends c's encoding to b.
+func (c Cursor) Append(b []byte) []byte {
+	b = codec.AppendUint(b, c.epoch)
+	b = codec.AppendUint(b, c.since)
+	return codec.AppendBytes(codec.AppendUint(b, c.began), c.resume)
+}
+
+// ReadCursor reads a cursor.
+func ReadCursor(r *codec.Reader) Cursor {
+	return Cursor{epoch: codec.Uint[uint64](r), since: codec.Uint[stamp](r), began: codec.Uint[stamp](r), resume: string(r.Bytes())}
+}
+
+// Append appends d's encoding to b.
+func (d Delta) Append(b []byte) []byte { return codec.AppendBytes(d.Next.Append(b), d.encoded) }
+
+// ReadDelta reads a delta, which aliases the input.
+func ReadDelta(r *codec.Reader) Delta { return Delta{Next: ReadCursor(r), encoded: r.Bytes()} }

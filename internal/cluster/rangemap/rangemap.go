@@ -1,0 +1,153 @@
+// Package rangemap is the map of all ranges that every node keeps, so that any node
+// can send a client to any key. What it holds are hints: they may be stale, and
+// there may be gaps.
+//
+// Routes are kept encoded, in sorted pages, so that 70,000 of them are a few
+// thousand objects with nothing in them for the garbage collector to follow. A
+// range never changes its first key, and no two ranges share one, so that key
+// is the only index needed.
+package rangemap
+
+import (
+	"sort"
+	"sync"
+
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// An Atlas is safe for concurrent use. It does no I/O.
+type Atlas struct {
+	epoch uint64
+
+	mu     sync.RWMutex
+	system ranges.Route
+	pages  []*page // In key order. The first starts at the empty key; only it may be empty.
+	count  int
+	latest stamp
+}
+
+// A stamp counts the changes of one atlas.
+type stamp uint64
+
+// New returns an empty atlas. The epoch must differ from that of any other
+// atlas, so that one's cursors are not taken for another's, and is not zero.
+func New(epoch uint64) *Atlas { return &Atlas{epoch: epoch, pages: []*page{{}}} }
+
+// Merge adds what route knows to the atlas, returns the two combined, and
+// reports whether that was news.
+func (a *Atlas) Merge(route ranges.Route) (merged ranges.Route, learned bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if route.Desc.ID == ranges.SystemRange {
+		a.system, learned = a.system.Merge(route)
+		return a.system, learned
+	}
+
+	at, exact := a.seek(route.Desc.Span.Start)
+	p := a.pages[at.page]
+	var old ranges.Route
+	if exact {
+		if old = p.route(at.slot); old.Desc.ID != route.Desc.ID {
+			return route, false // It can only be from another cluster.
+		}
+	}
+	if merged, learned = old.Merge(route); !learned {
+		return merged, false
+	}
+	a.latest++
+	if exact {
+		p.replace(at.slot, merged, a.latest)
+	} else {
+		p.insert(at.slot+1, merged, a.latest)
+		a.count++
+		a.splitIfFull(at.page)
+	}
+	return merged, learned
+}
+
+// A place is the position of a route. Slot -1 lies before a page's first.
+type place struct{ page, slot int }
+
+// seek returns the last route that starts at or before key, and whether it
+// starts exactly there.
+func (a *Atlas) seek(key string) (place, bool) {
+	i := sort.Search(len(a.pages), func(i int) bool { return a.pages[i].first > key }) - 1
+	p := a.pages[i]
+	slot := sort.Search(len(p.slots), func(j int) bool { return string(p.start(j)) > key }) - 1
+	return place{i, slot}, slot >= 0 && string(p.start(slot)) == key
+}
+
+// System returns the route of the system range.
+func (a *Atlas) System() (ranges.Route, bool) {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return a.system, a.system.Desc != nil
+}
+
+// Len returns how many user ranges are known.
+func (a *Atlas) Len() int {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return a.count
+}
+
+// Lookup returns the route of the range that holds key. Where a stale span
+// overlaps a later range's, the later wins: it was cut from the other. In a gap
+// it returns false, with the route before the gap if there is one, since that
+// range's replicas are the likeliest to know what was cut from it.
+func (a *Atlas) Lookup(key []byte) (route ranges.Route, holds bool) {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	at, _ := a.seek(string(key))
+	if at.slot < 0 {
+		return ranges.Route{}, false
+	}
+	route = a.pages[at.page].route(at.slot)
+	return route, route.Desc.Span.Contains(key)
+}
+
+// From returns up to limit routes in key order, the first being the one that
+// Lookup returns or, if there is none, the next. It passes over gaps.
+func (a *Atlas) From(key []byte, limit int) []ranges.Route {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	at, _ := a.seek(string(key))
+	routes := make([]ranges.Route, 0, min(limit, a.count))
+	for at.slot = max(at.slot, 0); at.page < len(a.pages); at = (place{page: at.page + 1}) {
+		for p := a.pages[at.page]; at.slot < len(p.slots); at.slot++ {
+			if len(routes) == limit {
+				return routes
+			}
+			routes = append(routes, p.route(at.slot))
+		}
+	}
+	return routes
+}
+
+// IDs returns every user range's ID, in key order, at a fraction of All's cost.
+func (a *Atlas) IDs() []ranges.RangeID {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	ids := make([]ranges.RangeID, 0, a.count)
+	for _, p := range a.pages {
+		for i := range p.slots {
+			ids = append(ids, codec.Uint[ranges.RangeID](codec.NewReader(p.encoded(i))))
+		}
+	}
+	return ids
+}
+
+// All yields every user range's route once, in key order. It holds no lock
+// while it yields, so it shows some of the changes made meanwhile.
+func (a *Atlas) All(yield func(ranges.Route) bool) {
+	const batch = 512
+	for routes, seen := a.From(nil, batch), 0; len(routes) > seen; seen = 1 {
+		for _, route := range routes[seen:] {
+			if !yield(route) {
+				return
+			}
+		}
+		routes = a.From([]byte(routes[len(routes)-1].Desc.Span.Start), batch)
+	}
+}

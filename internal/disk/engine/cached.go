@@ -1,0 +1,226 @@
+package engine
+
+import (
+	"bytes"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/engine/keyindex"
+	"github.com/drover-kv/drover/internal/disk/engine/rowcache"
+)
+
+// A read in Pebble searches the memtables and several tables, which is dear even when all is
+// in memory. So there are two caches in front of it. The row cache holds whole values, and
+// keys that are known to have none. The key index lists all the keys in some spans. See
+// journal/cpu.md and journal/read-and-apply-cost.md.
+//
+// Invariant: what either says of a key is the latest in Pebble, unless the overlay has a
+// later write or, for a row, the key has been dropped. No layer after a row's Since has changed
+// it, apart from those in the overlay. The committer refreshes both before it lets a layer go.
+
+const (
+	// keyIndexShare is the key index's size, as a part of the row cache's.
+	keyIndexShare = 32
+
+	// shortScanKeys is the most keys that a scan from memory steps over. A longer scan would
+	// hold up its caller, and is not worth a place in the caches.
+	shortScanKeys = 64
+
+	// shortSortWrites is the most writes that a scan from memory first puts in order.
+	shortSortWrites = 8 * maxUnordered
+)
+
+// GetCached implements Engine.
+func (db *DB) GetCached(space Space, key, buf []byte) (value []byte, found, known bool) {
+	if db.Err() != nil {
+		return buf, false, false
+	}
+	return db.fromMemory(*db.queue.overlay.Load(), rowcache.KeyOf(uint32(space), key), buf, SmallValueBytes)
+}
+
+// Prefetch implements Engine. A Get from memory is a few misses in the processor's cache, one
+// after another. Here those of different keys overlap.
+func (db *DB) Prefetch(gets Gets) {
+	if db.enter() != nil {
+		return
+	}
+	defer db.leave()
+	var space [MaxGets]rowcache.Key
+	keys := space[:gets.Len]
+	for i := range keys {
+		keys[i] = rowcache.KeyOf(uint32(gets.Spaces[i]), gets.Keys[i])
+	}
+	open := db.queue.overlay.Load().open()
+	for _, key := range keys {
+		open.bucket(key).Load()
+	}
+	runtime.KeepAlive(db.rows.Prefetch(keys))
+}
+
+// fromMemory looks in o and then in the caches. It copies no value of over limit bytes.
+func (db *DB) fromMemory(o overlay, key rowcache.Key, buf []byte, limit int) (value []byte, found, known bool) {
+	switch n := o.find(key); {
+	case n == nil:
+	case !n.found:
+		return buf, false, true
+	case len(n.value) > limit:
+		return buf, false, false
+	default:
+		return append(buf, n.value...), true, true
+	}
+	if row, known := db.rows.Get(key, buf); known {
+		return row.Value, row.Found, true
+	}
+	if page := db.keys.Find(key.Space, key.Bytes); page != nil {
+		_, listed := page.Search(key.Bytes)
+		return buf, false, !listed
+	}
+	return buf, false, false
+}
+
+// ScanCached implements Engine.
+func (db *DB) ScanCached(space Space, span ranges.Span, visit func(key, value []byte) bool) (known bool) {
+	o := *db.queue.overlay.Load()
+	listed := listedKeys{index: db.keys}
+	if db.Err() != nil || o.unordered() > shortSortWrites || !listed.seek(uint32(space), []byte(span.Start)) {
+		return false
+	}
+	buf := buffers.Get().(*[]byte)
+	defer buffers.Put(buf)
+	recent := o.cursor(space, span)
+	if o.drops(space, span) {
+		return false
+	}
+	write, more := recent.next(), true
+	for steps := 0; more; steps++ {
+		key, exists, known := listed.peek(span)
+		if !known || steps == shortScanKeys {
+			return false
+		}
+		switch {
+		case write != nil && (!exists || bytes.Compare(write.key.Bytes, key) <= 0):
+			if exists && bytes.Equal(write.key.Bytes, key) {
+				listed.at++
+			}
+			if len(write.value) > SmallValueBytes {
+				return false
+			}
+			more = !write.found || visit(write.key.Bytes, write.value)
+			write = recent.next()
+		case exists:
+			row, known := db.rows.Get(rowcache.KeyOf(uint32(space), key), (*buf)[:0])
+			if *buf = row.Value; !known || !row.Found {
+				return false
+			}
+			more = visit(key, row.Value)
+			listed.at++
+		default:
+			more = false
+		}
+	}
+	// The caches had no write later than the cursor's, unless the open layer has come to be committed.
+	return !o.open().committing.Load()
+}
+
+// listedKeys walks the key index from page to page.
+type listedKeys struct {
+	index *keyindex.Index
+	page  *keyindex.Page
+	at    int
+}
+
+func (l *listedKeys) seek(space uint32, key []byte) (known bool) {
+	if l.page = l.index.Find(space, key); l.page != nil {
+		l.at, _ = l.page.Search(key)
+	}
+	return l.page != nil
+}
+
+// peek returns the next key, if one exists before span's end.
+func (l *listedKeys) peek(span ranges.Span) (key []byte, exists, known bool) {
+	for l.at == l.page.Len() {
+		end := l.page.Span.End
+		if end == "" || (span.End != "" && span.End <= end) {
+			return nil, false, true
+		}
+		if !l.seek(l.page.Space, []byte(end)) {
+			return nil, false, false
+		}
+	}
+	key = l.page.Key(l.at)
+	return key, span.Contains(key), true
+}
+
+// storedRow returns the value of the key at which it stands, using buf, if the row cache has it.
+// The caller vouches that a row is the one that it must see if no layer after asOf has changed it.
+func (db *DB) storedRow(it *pebble.Iterator, asOf rowcache.Version, buf *[]byte) (value []byte, cached bool) {
+	row, known := db.rows.Peek(rowKey(it.Key()), (*buf)[:0])
+	*buf = row.Value
+	return row.Value, known && row.Found && row.Since <= asOf
+}
+
+// scannedValue returns the value of a key that a scan found in Pebble, and can fill its row.
+// The scan began while open took writes, and saw no write of the key in the overlay, so its row
+// is not behind. Any later write is in open, or in a layer after it.
+func (db *DB) scannedValue(it *pebble.Iterator, open *layer, buf *[]byte, fill bool) (value []byte, cached bool, err error) {
+	if value, cached = db.storedRow(it, open.number-1, buf); cached {
+		return value, true, nil
+	}
+	if value, err = it.ValueAndErr(); err == nil && fill {
+		db.fillRow(open, rowKey(it.Key()), value, true)
+	}
+	return value, false, err
+}
+
+func rowKey(stored []byte) rowcache.Key {
+	space, _ := splitPrefix(stored)
+	return rowcache.KeyOf(uint32(space), stored[prefixBytes:])
+}
+
+// fillRow caches what a read found in Pebble. The read began while open took writes, and saw
+// no write of key in the overlay. So one can only be in open, or in a later layer. Once open is
+// being committed, it may be too late for the row to be corrected.
+func (db *DB) fillRow(open *layer, key rowcache.Key, value []byte, found bool) {
+	db.rows.Fill(key, rowcache.Row{Value: value, Found: found, Since: open.number - 1}, &open.committing)
+}
+
+// listKeys adds a page to the key index, so that the next scan from start need not use Pebble.
+func (db *DB) listKeys(space Space, start string) error {
+	gap, wanted := db.keys.Gap(uint32(space), start)
+	// Pebble has exactly the layers before the oldest, for as long as that is not being committed.
+	oldest := (*db.queue.overlay.Load())[0]
+	if !wanted || oldest.committing.Load() {
+		return nil
+	}
+	lower, upper := dataBounds(space, gap)
+	it, err := db.pebble.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	page := &keyindex.Page{Space: uint32(space), Span: gap}
+	for it.First(); it.Valid() && !page.Full(); it.Next() {
+		page.Append(it.Key()[prefixBytes:])
+	}
+	if it.Valid() {
+		page.Span.End = string(it.Key()[prefixBytes:])
+	}
+	if err := it.Close(); err != nil {
+		return db.noteDamage(err)
+	}
+	db.keys.Add(page, &oldest.committing)
+	return nil
+}
+
+// refreshCaches brings the keys that l writes up to date. It adds only the rows that will be
+// read here, so that what a node follows does not displace what it leads.
+func (db *DB) refreshCaches(l *layer) {
+	for _, d := range l.dropped() {
+		db.keys.Forget(uint32(d.home.Space), d.span)
+	}
+	for _, n := range l.order() {
+		db.rows.Set(n.key, rowcache.Row{Value: n.value, Found: n.found, Since: l.number}, n.readHere)
+		db.keys.Note(n.key.Space, n.key.Bytes, n.found)
+	}
+}

@@ -1,0 +1,256 @@
+package engine_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/engine"
+)
+
+// Readers keep filling the row cache while their key is rewritten, and now and then
+// deleted or made too large for it, with a commit after every write.
+func TestCachedRowsAreNeverStale(t *testing.T) {
+	db, err := engine.Open("db", engine.Options{FS: vfs.NewMem(), RowCacheBytes: 32 << 20})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	const key = "k"
+	versions := uint64(20_000)
+	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		versions = 3000 // The rest would take four minutes.
+	}
+	home := engine.Home{Space: 1, Range: 2}
+	var written atomic.Uint64
+	var readers sync.WaitGroup
+	for range 4 {
+		readers.Go(func() {
+			for least := written.Load(); least < versions; least = written.Load() {
+				value, found, err := db.Get(home.Space, []byte(key), nil)
+				if err != nil || (found && binary.BigEndian.Uint64(value) < least) {
+					t.Errorf("read %x (%v) after version %d was written", value[:min(len(value), 8)], err, least)
+					return
+				}
+			}
+		})
+	}
+	for version := uint64(1); version <= versions; version++ {
+		kind, value := engine.PutData, binary.BigEndian.AppendUint64(nil, version)
+		if version%100 == 0 {
+			value = append(value, make([]byte, 64<<10)...)
+		} else if version%3 == 0 {
+			kind, value = engine.DeleteData, nil
+		}
+		var b engine.Batch
+		b.Add(kind, home, []byte(key), value)
+		db.Write(&b)
+		written.Store(version)
+		if err := db.Load(func(engine.Home, []engine.Record) error { return nil }); err != nil { // Waits for the commit.
+			t.Error(err)
+		}
+	}
+	readers.Wait()
+}
+
+// openWithRows stores long values of a and b, which are then in a file and cached.
+func openWithRows(t *testing.T, fs vfs.FS, value string) *engine.DB {
+	db, err := engine.Open("db", engine.Options{FS: fs, RowCacheBytes: 32 << 20})
+	must(t, err)
+	t.Cleanup(func() { db.Close() })
+	b := &engine.Batch{ReadHere: true}
+	b.Add(engine.PutData, engine.Home{Space: 1}, []byte("a"), []byte("first"+value))
+	b.Add(engine.PutData, engine.Home{Space: 1}, []byte("b"), []byte("second"+value))
+	seq := db.Write(b)
+	db.Flush()
+	eventually(t, "the flush", func() bool { return db.Durable() == seq })
+	return db
+}
+
+func TestScanFetchesNoCachedValue(t *testing.T) {
+	fs, value := vfs.NewMem(), strings.Repeat(".", 1000)
+	db := openWithRows(t, fs, value)
+	damage(t, fs, "second", ".blob")
+	expect(t, "scan", scan(t, db, 1, everything), "a=first"+value+" b=second"+value)
+}
+
+func TestScanIgnoresRowsCachedAfterItBegan(t *testing.T) {
+	value := strings.Repeat(".", 1000)
+	db := openWithRows(t, vfs.NewMem(), value)
+	must(t, db.Scan(1, everything, func(key, got []byte) bool {
+		if string(key) == "b" {
+			expect(t, "b", string(got), "second"+value)
+		}
+		write(db, engine.Home{Space: 1}, "b=later"+value)
+		load(t, db) // Waits for the commit.
+		return true
+	}))
+}
+
+func TestGetCachedKnowsWhatWasWrittenOrReadHere(t *testing.T) {
+	db, home := openWithRows(t, vfs.NewMem(), ""), engine.Home{Space: 1}
+	all := func() string {
+		return getCached(db, 1, "a") + " " + getCached(db, 1, "b") + " " + getCached(db, 1, "c") + " " + getCached(db, 1, "d")
+	}
+	write(db, home, "b", "c=followed")
+	load(t, db) // Waits for the commit.
+	expect(t, "after the writes", all(), ">first missing unknown unknown")
+	get(t, db, 1, "c")
+	get(t, db, 1, "d")
+	expect(t, "after the reads", all(), ">first missing >followed missing")
+	write(db, home, "d=inserted")
+	load(t, db)
+	expect(t, "after an insert", all(), ">first missing >followed >inserted")
+	must(t, db.Close())
+	expect(t, "after Close", all(), "unknown unknown unknown unknown")
+}
+
+func TestOnlyACachedViewSparesTheDisk(t *testing.T) {
+	fs, value := vfs.NewMem(), strings.Repeat(".", 1000)
+	db := openWithRows(t, fs, value)
+	cached, plain := db.CachedView(1, everything), db.View(1, everything)
+	damage(t, fs, "second", ".blob")
+	expect(t, "the cached view", collect(t, cached.Scan), "a=first"+value+" b=second"+value)
+	expect(t, "the other finds the damage", engine.IsDamaged(plain.Scan(func(_, _ []byte) bool { return true })), true)
+}
+
+func TestACachedViewIgnoresLaterRows(t *testing.T) {
+	value := strings.Repeat(".", 1000)
+	db := openWithRows(t, vfs.NewMem(), value)
+	view := db.CachedView(1, everything)
+	write(db, engine.Home{Space: 1}, "b=later"+value)
+	load(t, db) // Waits for the commit.
+	expect(t, "view", collect(t, view.Scan), "a=first"+value+" b=second"+value)
+}
+
+func TestAScanTeachesTheNextWhichKeysExist(t *testing.T) {
+	db, home := openWithRows(t, vfs.NewMem(), ""), engine.Home{Space: 1}
+	expect(t, "at first", scanCached(db, 1, everything)+" "+getCached(db, 1, "z"), "unknown unknown")
+	scan(t, db, 1, everything)
+	expect(t, "after a scan", scanCached(db, 1, everything)+" "+getCached(db, 1, "z"), "a=first b=second missing")
+
+	write(db, home, "a", "c=followed")
+	load(t, db) // Waits for the commit.
+	expect(t, "with a row missing", scanCached(db, 1, everything)+" "+getCached(db, 1, "c"), "unknown unknown")
+	scan(t, db, 1, everything)
+	expect(t, "after another scan", scanCached(db, 1, everything), "b=second c=followed")
+
+	drop(db, home, everything)
+	load(t, db)
+	expect(t, "after a drop", scanCached(db, 1, everything), "unknown")
+}
+
+func TestASnapshotIsScannedFromMemoryAtOnce(t *testing.T) {
+	db := openCaching(t, 64<<20)
+	var pairs []string
+	for i := range 1000 { // They fill several pages of the key index.
+		pairs = append(pairs, fmt.Sprintf("%020d=v", i))
+	}
+	space := commitStage(t, db, 2, pairs...).Space
+	for i := range len(pairs) - 10 {
+		span := ranges.Span{Start: pairs[i][:20], End: pairs[i+10][:20]}
+		expect(t, "ten pairs", scanCached(db, space, span), strings.Join(pairs[i:i+10], " "))
+	}
+	expect(t, "a long scan", scanCached(db, space, everything), "unknown")
+}
+
+// One token moves among the keys, by batches that delete one key and put another. Meanwhile
+// pages of the key index are built, changed and forgotten. Every scan must see one token.
+func TestScansFromMemorySeeOneMoment(t *testing.T) {
+	db, home := openCaching(t, 64<<20), engine.Home{Space: 1}
+	move := func(from, to int) {
+		b := &engine.Batch{ReadHere: true}
+		b.Add(engine.DeleteData, home, fmt.Append(nil, from*7%50), nil)
+		b.Add(engine.PutData, home, fmt.Append(nil, to*7%50), binary.BigEndian.AppendUint64(nil, uint64(to)))
+		if to%16 == 0 {
+			b.Drop(home, ranges.Span{Start: "x"}) // It holds nothing, but its page is forgotten.
+		}
+		db.Write(b)
+	}
+	move(0, 1)
+	var written, fromMemory atomic.Uint64
+	var done atomic.Bool
+	var readers sync.WaitGroup
+	for range 3 {
+		readers.Go(func() {
+			for !done.Load() {
+				var tokens []uint64
+				least, visit := written.Load(), func(_, value []byte) bool {
+					tokens = append(tokens, binary.BigEndian.Uint64(value))
+					runtime.Gosched()
+					return true
+				}
+				if db.ScanCached(1, everything, visit) {
+					fromMemory.Add(1)
+				} else if tokens = nil; db.Scan(1, everything, visit) != nil {
+					t.Error("the scan failed")
+				}
+				if len(tokens) != 1 || tokens[0] < least {
+					t.Errorf("saw tokens %v after %d was written", tokens, least)
+					return
+				}
+			}
+		})
+	}
+	for i := 2; (i < 3000 || fromMemory.Load() < 1000) && !t.Failed(); i++ {
+		move(i-1, i)
+		written.Store(uint64(i))
+		if i%2 == 0 {
+			must(t, db.CatchUp())
+		}
+	}
+	done.Store(true)
+	readers.Wait()
+}
+
+// Tombstones make the listing of keys slow, so that a key is often committed in the middle of it.
+func TestAListOfKeysThatAWriteOvertookIsNotKept(t *testing.T) {
+	db := openCaching(t, 64<<20)
+	for space := range engine.Space(20) {
+		home, changes := engine.Home{Space: space + 1}, []string{"a=1"}
+		for i := range 4000 {
+			changes = append(changes, fmt.Sprint("z", i))
+		}
+		write(db, home, changes...)
+		must(t, db.CatchUp())
+		get(t, db, home.Space, "a")
+
+		var writer sync.WaitGroup
+		must(t, db.Scan(home.Space, ranges.Span{End: "b"}, func(_, _ []byte) bool {
+			writer.Go(func() {
+				write(db, home, "b=2")
+				_ = db.CatchUp() // A failure shows below.
+			})
+			return true
+		}))
+		writer.Wait()
+		expect(t, "the new key", get(t, db, home.Space, "b"), ">2")
+	}
+}
+
+func TestWarmCachesASpanAndNoMore(t *testing.T) {
+	db, home := openCaching(t, 64<<20), engine.Home{Space: 1}
+	var pairs []string
+	for i := range 1000 {
+		pairs = append(pairs, fmt.Sprintf("%020d=v", i))
+	}
+	write(db, home, pairs...) // As a follower would.
+	write(db, home, pairs[95][:20]+"="+strings.Repeat(".", 2*engine.SmallValueBytes))
+	must(t, db.CatchUp())
+	span := func(from, to int) ranges.Span { return ranges.Span{Start: pairs[from][:20], End: pairs[to][:20]} }
+
+	db.Warm(1, span(90, 900), func() {})
+	for i := 100; i < 900; i += 10 {
+		eventually(t, "a scan from memory", func() bool { return scanCached(db, 1, span(i, i+10)) == strings.Join(pairs[i:i+10], " ") })
+	}
+	expect(t, "outside the span", getCached(db, 1, pairs[89][:20])+" "+getCached(db, 1, pairs[900][:20]), "unknown unknown")
+}

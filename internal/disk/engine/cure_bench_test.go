@@ -1,0 +1,95 @@
+package engine_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/engine"
+)
+
+var (
+	cureBytes      = flag.Int("cure.bytes", 200<<20, "the size of BenchmarkCure's store")
+	cureValueBytes = flag.Int("cure.value", 1000, "the size of its values")
+)
+
+// BenchmarkCure flips a bit in one file of a store that was written in random order, so
+// that every flushed file spans all its 200 ranges. Each case goes on from the one before.
+func BenchmarkCure(b *testing.B) {
+	const rangeCount = 200
+	engine.UseRealTimes(b)
+	dir, opts := filepath.Join(b.TempDir(), "data"), engine.Options{MemoryBytes: 512 << 20}
+	perRange := *cureBytes / (*cureValueBytes + len(loadKey(0))) / rangeCount
+	db, err := engine.Open(dir, opts)
+	must(b, err)
+	value := bytes.Repeat([]byte{'v'}, *cureValueBytes)
+	for keys := range slices.Chunk(rand.Perm(rangeCount*perRange), 100) {
+		batch := &engine.Batch{}
+		for _, k := range keys {
+			batch.Add(engine.PutData, engine.Home{Space: 1}, loadKey(k), value)
+		}
+		batch.Add(engine.PutRecord, engine.Home{Space: 1, Range: ranges.RangeID(keys[0] / perRange)}, []byte("p"), nil)
+		db.Write(batch)
+		eventually(b, "the backlog shrinks", func() bool { return db.Backlog() < 16<<20 })
+	}
+	must(b, db.Close())
+
+	for _, c := range []struct {
+		name, pattern string
+		newest, named bool
+	}{
+		{"newest table", "*.sst", true, true}, {"oldest table", "*.sst", false, true},
+		{"blob file", "*.blob", false, true}, {"unnamed table", "*.sst", false, false},
+	} {
+		files := largeFiles(b, filepath.Join(dir, c.pattern))
+		if len(files) == 0 {
+			continue
+		} else if c.newest {
+			slices.Reverse(files)
+		}
+		content, err := os.ReadFile(files[0])
+		must(b, err)
+		content[rand.IntN(len(content)*3/4)] ^= 1
+		must(b, os.WriteFile(files[0], content, 0o600))
+		must(b, os.RemoveAll(dir+".findings")) // Or the cure would check every file.
+		must(b, engine.NoteDamage(dir, opts, engine.Blame(files[0], c.named)))
+
+		began := time.Now()
+		finding, err := engine.Cure(dir, opts, func(home engine.Home, _ []engine.Record) (ranges.Span, error) {
+			return ranges.Span{Start: string(loadKey(int(home.Range) * perRange)), End: string(loadKey(int(home.Range+1) * perRange))}, nil
+		})
+		must(b, err)
+		fmt.Printf("%s of %d KB: %v, wrote %d MB, kept %d replicas\n", c.name, len(content)>>10,
+			time.Since(began).Round(time.Millisecond), unsharedBytes(b, dir)>>20, finding.Kept)
+		must(b, os.RemoveAll(dir+".damaged-1"))
+	}
+}
+
+func largeFiles(b *testing.B, pattern string) []string {
+	paths, _ := filepath.Glob(pattern)
+	return slices.DeleteFunc(paths, func(path string) bool {
+		content, err := os.ReadFile(path)
+		must(b, err)
+		return len(content) < 64<<10 || bytes.Contains(content, []byte("batches")) // The second is the journal's.
+	})
+}
+
+// unsharedBytes returns the size of the files in dir that have no other link.
+func unsharedBytes(b *testing.B, dir string) (bytes int64) {
+	entries, err := os.ReadDir(dir)
+	must(b, err)
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil && info.Sys().(*syscall.Stat_t).Nlink == 1 {
+			bytes += info.Size()
+		}
+	}
+	return bytes
+}

@@ -1,0 +1,290 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// maxEvictions bounds the rounds of compaction that a damaged file may outlast.
+const maxEvictions = 3
+
+// A draft is the storage that a cure is making. Like a running DB, it stops at the first
+// damage that it meets.
+type draft struct {
+	db    *DB
+	batch *pebble.Batch
+}
+
+// A plan says what a draft takes out, and must copy back from the original.
+type plan struct {
+	cuts []interval // Excised from every table.
+
+	// The values of these blob files are written again. Their keys lie in blobKeys.
+	blobs    map[uint64]bool
+	blobKeys []interval
+}
+
+func (o *original) plan() plan {
+	if o.scope == wholeStore {
+		return plan{cuts: []interval{allKeys}}
+	}
+	p := plan{cuts: o.holes(), blobs: map[uint64]bool{}}
+	for _, f := range o.files {
+		switch {
+		case o.faults[f.name] == nil:
+		case o.scope == badFiles:
+			p.cuts = append(p.cuts, f.users...)
+		case isBlob(f.name):
+			p.blobs[f.blobID], p.blobKeys = true, append(p.blobKeys, f.users...)
+		}
+	}
+	p.cuts, p.blobKeys = union(p.cuts), union(p.blobKeys)
+	return p
+}
+
+// draftNothing makes an empty draft.
+func (c *cure) draftNothing(why error) (string, error) {
+	c.opts.Logger.Error("giving up all of this store's data; its files are kept", "reason", why)
+	c.finding.Kept = 0
+	return c.edit(nil, func(*draft) error { return nil })
+}
+
+// draft makes a draft that has those of the replicas that can be read in full.
+func (c *cure) draft(o *original, replicas []salvage) (string, error) {
+	p, shared := o.plan(), o.files
+	if c.scope == wholeStore {
+		shared = nil
+	}
+	return c.edit(shared, func(d *draft) error {
+		for _, cut := range p.cuts {
+			keys := pebble.KeyRange{Start: []byte(cut.start), End: []byte(cut.end)}
+			if err := cmp.Or(d.db.pebble.Excise(context.Background(), keys), d.db.Err()); err != nil {
+				return err
+			}
+		}
+		var kept []interval
+		for _, r := range replicas {
+			if err := d.restore(o, p, r); err == nil {
+				kept = append(kept, r.data, r.records)
+			} else if !o.explains(err) || d.db.Err() != nil {
+				return err
+			}
+		}
+		c.finding.Kept = len(kept) / 2
+		// This takes the journal too, whose changes are now under their own keys.
+		if err := d.clear(complement(kept)); err != nil {
+			return err
+		}
+		return d.evict(func(f liveFile) bool { return f.virtual || (shared != nil && c.faults[f.name] != nil) })
+	})
+}
+
+// edit makes a new directory with the original's shared files, or with none, and has
+// change edit it. It returns the directory once every new file there has been read back.
+func (c *cure) edit(shared []liveFile, change func(*draft) error) (string, error) {
+	c.drafts++
+	dir := fmt.Sprint(c.dir, draftSuffix, c.drafts)
+	if err := c.share(dir, shared); err != nil {
+		return "", err
+	}
+	d := &draft{db: newDB(dir, c.opts)}
+	return dir, d.db.unlessWedged(func() error {
+		if err := d.db.openBare(false); err != nil {
+			return err
+		}
+		d.batch = d.db.pebble.NewBatch()
+		err := change(d)
+		if err == nil {
+			err = d.checkNewFiles(shared)
+		}
+		return cmp.Or(d.db.Err(), err, d.db.closePebble(), d.db.Err())
+	})
+}
+
+// share links the files into dir, with the manifest and the markers that name it. Pebble
+// changes none of them: each Open begins a new manifest.
+func (c *cure) share(dir string, files []liveFile) error {
+	if err := c.fs.MkdirAll(dir, 0o700); err != nil || files == nil {
+		return err
+	}
+	names, err := retryRead(func() ([]string, error) { return c.fs.List(c.dir) })
+	if err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !isManifest(c.fs, name) && !strings.HasPrefix(name, "marker.") })
+	for _, f := range files {
+		names = append(names, f.name)
+	}
+	for _, name := range names {
+		if err := vfs.LinkOrCopy(c.fs, c.fs.PathJoin(c.dir, name), c.fs.PathJoin(dir, name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// restore copies from the original what the plan takes from one replica, and then applies
+// the journal's changes to its records.
+func (d *draft) restore(o *original, p plan, r salvage) error {
+	for _, part := range []interval{r.data, r.records} {
+		for _, cut := range p.cuts {
+			if err := o.scan(part.within(cut), nil, d.set); err != nil {
+				return err
+			}
+		}
+		for _, keys := range p.blobKeys {
+			if err := o.scan(part.within(keys), p.blobs, d.set); err != nil {
+				return err
+			}
+		}
+	}
+	for _, op := range r.changes {
+		// Adding to a batch without an index cannot fail, so such errors are not checked.
+		if key := appendRecordKey(nil, op.Home, op.Key); op.Kind == PutRecord {
+			_ = d.batch.Set(key, op.Value, nil)
+		} else {
+			_ = d.batch.Delete(key, nil)
+		}
+	}
+	return nil
+}
+
+func (d *draft) set(key, value []byte) error {
+	_ = d.batch.Set(key, value, nil)
+	if d.batch.Len() < layerBytes {
+		return nil
+	}
+	return d.commit()
+}
+
+func (d *draft) commit() error {
+	defer d.batch.Reset()
+	return cmp.Or(d.batch.Commit(pebble.NoSync), d.db.Err())
+}
+
+// clear deletes the keys in the gaps. Most have none, and then cost no tombstone.
+func (d *draft) clear(gaps []interval) error {
+	if err := d.flush(); err != nil {
+		return err
+	}
+	// A tombstone beyond the highest space would use up the spaces that it covers.
+	highest, err := d.db.highestSpace()
+	if err != nil {
+		return err
+	}
+	used := interval{allKeys.start, string(appendPrefix(nil, highest, math.MaxUint8))}
+	for _, gap := range gaps {
+		if gap = gap.within(used); gap.empty() {
+			continue
+		}
+		it, err := d.db.pebble.NewIter(gap.iterOptions())
+		if err != nil {
+			return err
+		}
+		if it.First() {
+			_ = d.batch.DeleteRange(padded(it.Key()), []byte(gap.end), nil)
+		}
+		if err := it.Close(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// evict compacts until no unwanted file is in use, and leaves everything flushed. A damaged
+// file that stayed would be found again by the scrub, or by a rewrite of its values. A
+// virtual table would have the values that were cut from it rewritten for ever.
+func (d *draft) evict(unwanted func(liveFile) bool) error {
+	for round := 0; ; round++ {
+		if err := d.flush(); err != nil {
+			return err
+		}
+		files, err := d.db.liveFiles()
+		files = slices.DeleteFunc(files, func(f liveFile) bool { return !unwanted(f) })
+		if err != nil || len(files) == 0 {
+			return err
+		}
+		if round == maxEvictions {
+			return &damageError{files[0].name, errors.New("compactions do not free it")}
+		}
+		var spans []interval
+		for _, f := range files {
+			for _, bounds := range f.users {
+				if err := d.rewriteKey([]byte(bounds.start)); err != nil {
+					return err
+				}
+				// A table goes whole into a compaction of any of its keys. But it gives up a
+				// blob file only when everything that hides its values has come down on it.
+				if !isBlob(f.name) {
+					bounds.end = bounds.start + "\x00"
+				}
+				spans = append(spans, bounds)
+			}
+		}
+		if err := d.compact(union(spans)); err != nil {
+			return err
+		}
+	}
+}
+
+// rewriteKey writes a key as it is. A compaction merely moves a table that overlaps no other.
+func (d *draft) rewriteKey(key []byte) error {
+	value, found, err := getCopy(d.db.pebble, key)
+	if err != nil {
+		return err
+	} else if found {
+		return d.set(key, value)
+	}
+	return d.batch.Delete(key, nil)
+}
+
+func (d *draft) flush() error {
+	if err := d.commit(); err != nil {
+		return err
+	}
+	flushed, err := d.db.pebble.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	return d.db.await(flushed)
+}
+
+func (d *draft) compact(spans []interval) error {
+	if err := d.flush(); err != nil {
+		return err
+	}
+	for _, span := range spans {
+		err := d.db.pebble.Compact(context.Background(), []byte(span.start), []byte(span.end), true)
+		if err := cmp.Or(d.db.Err(), err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkNewFiles keeps a disk that spoils what it is given from costing a replica at each cure.
+func (d *draft) checkNewFiles(shared []liveFile) error {
+	files, err := d.db.liveFiles()
+	if err != nil {
+		return err
+	}
+	for _, f := range files {
+		if len(shared) > 0 && f.number <= shared[len(shared)-1].number {
+			continue
+		}
+		if faults, err := d.db.inspect(f, nil); err != nil {
+			return err
+		} else if len(faults) > 0 {
+			return fmt.Errorf("%s does not read back as it was just written: %v", f.name, faults[0].Err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,219 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime/debug"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/blob"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// IsDamaged reports whether err says that the files are not what was written, or
+// can no longer be read. The storage then needs NoteDamage and Cure.
+func IsDamaged(err error) bool {
+	return isReported(err) || errors.Is(err, pebble.ErrCorruption) || pebble.IsCorruptionError(err)
+}
+
+// A damageError is damage that has been through reportDamage. Pebble does not know
+// it for corruption unless the cause is, which matters because Pebble 2.1 panics at
+// corruption in a blob file that it is opening.
+type damageError struct {
+	path  string
+	cause error
+}
+
+func (e *damageError) Error() string {
+	return fmt.Sprintf("%s is damaged: %v", cmp.Or(e.path, "a file"), e.cause)
+}
+
+func (e *damageError) Unwrap() error { return e.cause }
+
+func isReported(err error) bool {
+	_, reported := errors.AsType[*damageError](err)
+	return reported
+}
+
+// reportDamage stops the DB because a file is damaged, and returns an error for which
+// IsDamaged is true. All damage is reported here, before any caller learns of it. The
+// path is empty if Pebble does not say which file it is, as for a bad block of a blob
+// file. It may be called under Pebble's lock, and more than once for one file.
+func (db *DB) reportDamage(path string, cause error) error {
+	report := &damageError{path, cause}
+	if db.tolerate != nil {
+		db.tolerate(report)
+		return report
+	}
+	return db.fail(report)
+}
+
+// lostFiles reports whether Pebble failed to open because a file is missing, or
+// a table is not the size that it was. It marks neither as corruption, and gives
+// the second nothing but its text.
+func lostFiles(err error) bool {
+	return errors.Is(err, pebble.ErrDBDoesNotExist) || isMissing(err) ||
+		(err != nil && strings.Contains(err.Error(), "object size mismatch"))
+}
+
+// noteDamage reports the damage that an error from Pebble shows, if that is still to
+// be done, and returns the best explanation of the error. Pebble's own listener is not
+// told of damage in blob files.
+func (db *DB) noteDamage(err error) error {
+	if err == nil || isReported(err) {
+		return err
+	}
+	if !IsDamaged(err) {
+		return cmp.Or(db.Err(), err)
+	}
+	if info := pebble.ExtractDataCorruptionInfo(err); info != nil {
+		return db.reportDamage(info.Path, err)
+	}
+	return db.reportDamage("", err)
+}
+
+func isMissing(err error) bool { return errors.Is(err, os.ErrNotExist) }
+
+// checkBlobsExist does for files of separated values what Pebble does only for
+// tables. Its first read from a missing one would panic.
+func (db *DB) checkBlobsExist() error {
+	files, err := db.liveFiles()
+	present := map[uint64]bool{}
+	for _, object := range db.pebble.ObjProvider().List() {
+		present[uint64(object.DiskFileNum)] = true
+	}
+	for _, f := range files {
+		// Compactions have begun, and may have deleted a file since it was listed.
+		if !present[f.number] && db.isLive(f) {
+			return db.reportDamage(db.fs.PathJoin(db.dir, f.name), os.ErrNotExist)
+		}
+	}
+	db.blobsPresent.Store(err == nil)
+	return err
+}
+
+// Open looks for the damage that Pebble would overlook or panic at.
+func (fs *carefulFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	if isManifest(fs, name) {
+		synced, err := fs.syncedBytes(name)
+		if err != nil {
+			return nil, err
+		}
+		if err := fs.vet(name, func(file vfs.File) error { return vetManifest(file, synced) }); err != nil {
+			return nil, err
+		}
+	} else if isBlob(name) {
+		if err := fs.vet(name, vetBlobFooter); IsDamaged(err) {
+			// Pebble 2.1 panics if this error wraps one that it knows for corruption.
+			return nil, &damageError{name, errors.New("it cannot be opened")}
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	file, err := fs.openForReading(name, opts...)
+	if err == nil && isBlob(name) {
+		file = &blobFile{file, name, fs.db}
+	}
+	return file, err
+}
+
+// A blobFile is a file of separated values, open for reading. Pebble 2.1 panics
+// if its rewrite of one reads a bad block or gets an error, on a goroutine of its
+// own and before it tells a listener. So the rewrite never returns from that read.
+type blobFile struct {
+	vfs.File
+	name string
+	db   *DB
+}
+
+func (f *blobFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	if !f.db.rewriting.Load() {
+		return n, err
+	}
+	trouble := err
+	if err == nil && len(p) >= block.TrailerLen {
+		handle := block.Handle{Offset: uint64(offset), Length: uint64(len(p) - block.TrailerLen)}
+		trouble = block.ValidateChecksum(block.ChecksumTypeCRC32c, p, handle)
+	}
+	if trouble != nil && rewriteIsReadingBlock() {
+		if err == nil {
+			trouble = f.db.reportDamage(f.name, trouble)
+		}
+		f.db.halt(trouble)
+	}
+	return n, err
+}
+
+// rewriteIsReadingBlock asks the stack, as nothing else tells who is reading.
+// Any other reader copes with an error, and has a caller that waits for it. The
+// rewrite also reads the footer, which is no block.
+func rewriteIsReadingBlock() bool {
+	stack := debug.Stack()
+	return bytes.Contains(stack, []byte("blob.(*FileRewriter).")) && bytes.Contains(stack, []byte("block.(*Reader).Read("))
+}
+
+// vet checks a file that must exist, and reports any damage.
+func (fs *carefulFS) vet(name string, check func(vfs.File) error) error {
+	file, err := fs.openForReading(name)
+	if err == nil {
+		defer file.Close()
+		err = check(file)
+	}
+	if isMissing(err) || (IsDamaged(err) && !isReported(err)) {
+		return fs.db.reportDamage(name, err)
+	}
+	return err
+}
+
+func vetBlobFooter(file vfs.File) error {
+	readable, err := sstable.NewSimpleReadable(file)
+	if err == nil {
+		_, err = blob.NewFileReader(context.Background(), readable, blob.FileReaderOptions{})
+	}
+	return err
+}
+
+// vetManifest tells damage from a torn tail. Pebble stops at the first bad record
+// without a word, which would undo durable batches and snapshots. Each record is
+// synced before the next is written, so no good one can follow a torn one.
+func vetManifest(file io.Reader, synced int64) error {
+	content, err := io.ReadAll(file)
+	if err != nil {
+		return err
+	}
+	var good int64
+	for records := record.NewReader(bytes.NewReader(content), 0); readRecord(records); {
+		good = records.Offset()
+	}
+	if good < synced {
+		return fmt.Errorf("%w: the manifest is good up to byte %d, but was synced up to %d", pebble.ErrCorruption, good, synced)
+	}
+	// A record that fits one chunk is [checksum, 4 bytes][length, 2][1][payload].
+	const headerBytes, wholeRecord = 7, 1
+	for rest := content[good:]; len(rest) > headerBytes; rest = rest[1:] {
+		end := headerBytes + int(binary.LittleEndian.Uint16(rest[4:]))
+		if rest[6] == wholeRecord && end <= len(rest) && readRecord(record.NewReader(bytes.NewReader(rest[:end]), 0)) {
+			return fmt.Errorf("%w: the manifest has a bad record after byte %d, and good ones after it", pebble.ErrCorruption, good)
+		}
+	}
+	return nil
+}
+
+func readRecord(records *record.Reader) (ok bool) {
+	r, err := records.Next()
+	if err == nil {
+		_, err = io.Copy(io.Discard, r)
+	}
+	return err == nil
+}

@@ -1,0 +1,279 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/drover-kv/drover/internal/disk/engine/keyindex"
+	"github.com/drover-kv/drover/internal/disk/engine/readahead"
+	"github.com/drover-kv/drover/internal/disk/engine/rowcache"
+)
+
+// ErrClosed is returned by reads and stages that outlive their DB.
+var ErrClosed = errors.New("storage is closed")
+
+// A DB is the Engine on Pebble.
+//
+// Pebble makes a writer wait for every ingestion's manifest sync and for every
+// new memtable. So writes go behind: Write puts them in an overlay, which reads
+// consult first, and a goroutine commits them in order. See journal/spaces.md.
+type DB struct {
+	dir           string
+	opts          Options
+	fs            vfs.FS
+	cache         *pebble.Cache
+	pebble        *pebble.DB
+	tableOptions  sstable.WriterOptions
+	readerOptions sstable.ReaderOptions
+
+	bare bool // A cure has opened the DB, with openBare.
+
+	// tolerate, if set, is told of damage, which then does not stop the DB. That is only
+	// for a cure's original, which is read-only.
+	tolerate func(report error)
+
+	rows      *rowcache.Cache
+	keys      *keyindex.Index
+	loans     loans
+	toWarm    chan spaceSpan
+	queue     queue
+	committer committer
+	views     map[*view]struct{} // The committer's.
+
+	base         uint64 // The marker at Open.
+	durableMu    sync.Mutex
+	durable      atomic.Uint64
+	flushThrough atomic.Uint64
+	flushWanted  signal
+	flushed      signal
+
+	spreader     spreader
+	sweeper      sweeper
+	scrubber     scrubber
+	blobsPresent atomic.Bool  // Open has found every blob file, so background work may read them.
+	rewriting    atomic.Bool  // Pebble is rewriting a file of values; it does one at a time.
+	rewritten    atomic.Int64 // Bytes, which Pebble's own figures leave out.
+
+	lastSpace         atomic.Uint64
+	staging           stagingSpaces
+	ingestions        chan *ingestion
+	stagedCompactions stagedCompactions
+
+	reshaped signal
+	sample   atomic.Pointer[Metrics]
+	stalled  atomic.Bool
+	stalls   atomic.Int64
+
+	readahead                *readahead.Pool
+	fileReads, fileReadNanos atomic.Int64
+
+	workers sync.WaitGroup
+	callers atomic.Int64 // Calls that are using Pebble.
+	closing atomic.Bool
+	cause   atomic.Pointer[error] // Why the DB stopped; set before stopped closes.
+	failure atomic.Pointer[error] // The first that fail was given, even during Close.
+	stopped chan struct{}
+	wedge   sync.Once
+	wedged  chan struct{} // Closed by halt, after which Pebble cannot be closed.
+}
+
+var _ Engine = (*DB)(nil)
+
+// Open opens the storage in dir, creating it if there is none.
+func Open(dir string, opts Options) (*DB, error) {
+	db := newDB(dir, opts.withDefaults())
+	defer db.cache.Unref() // Pebble holds its own reference.
+	if err := db.unlessWedged(db.open); err != nil {
+		return nil, fmt.Errorf("open storage in %s: %w", dir, err)
+	}
+	for _, work := range []func(){db.commitLayers, db.flushOnRequest, db.watchFlushes, db.ingestStages, db.watchHealth, db.watchRoom, db.sweep, db.scrub, db.warmSpans} {
+		db.workers.Go(work)
+	}
+	return db, nil
+}
+
+func newDB(dir string, opts Options) *DB {
+	db := &DB{
+		dir: dir, opts: opts, cache: pebble.NewCache(opts.MemoryBytes + rowcache.Shards*opts.loanBytes()),
+		rows: &rowcache.Cache{}, keys: keyindex.New(opts.RowCacheBytes / keyIndexShare), toWarm: make(chan spaceSpan, maxWaitingSpans),
+		views: map[*view]struct{}{}, ingestions: make(chan *ingestion),
+		flushWanted: newSignal(), flushed: newSignal(), reshaped: newSignal(),
+		stopped: make(chan struct{}), wedged: make(chan struct{}),
+	}
+	db.fs = &carefulFS{opts.FS, db}
+	db.readahead = readahead.NewPool(opts.readaheadBytes())
+	for range rowcache.Shards {
+		db.loans.withheld = append(db.loans.withheld, db.cache.Reserve(int(opts.loanBytes())))
+	}
+	db.queue.init()
+	db.sweeper.init(db.conditions())
+	db.scrubber.rateChanged = newSignal()
+	return db
+}
+
+func (db *DB) open() (err error) {
+	if size := db.opts.RowCacheBytes; size > 0 {
+		if db.rows, err = rowcache.New(size); err != nil {
+			return err
+		}
+	}
+	options := db.pebbleOptions()
+	db.pebble, err = pebble.Open(db.dir, options)
+	if lostFiles(err) && !isReported(err) {
+		return db.reportDamage("", err)
+	} else if err != nil {
+		return db.noteDamage(err)
+	}
+	db.readerOptions = options.MakeReaderOptions()
+	db.tableOptions = options.MakeWriterOptions(0, db.pebble.TableFormat())
+	db.sample.Store(summarize(db.pebble.Metrics()))
+
+	var markerErr error
+	db.base, markerErr = db.readMarker()
+	highest, spaceErr := db.highestSpace()
+	staging := db.fs.PathJoin(db.dir, stagingDir)
+	if err := errors.Join(markerErr, spaceErr, db.checkBlobsExist(), db.fs.RemoveAll(staging), db.fs.MkdirAll(staging, 0o755)); err != nil {
+		return errors.Join(db.noteDamage(err), db.closePebble())
+	}
+	journaled, err := db.committer.journal.recover(db.pebble)
+	if err != nil {
+		return errors.Join(db.noteDamage(err), db.closePebble())
+	}
+	db.lastSpace.Store(uint64(max(highest, journaled)))
+	return nil
+}
+
+// Close makes all batches durable, waits for the calls under way, and closes
+// the files. It returns the error that stopped the DB, if one did.
+func (db *DB) Close() error {
+	if db.closing.Swap(true) {
+		return ErrClosed
+	}
+	return db.unlessWedged(func() error {
+		var err error
+		if db.queue.written.Load() > db.durable.Load() {
+			err = db.flush()
+		}
+		for db.callers.Load() > 0 {
+			time.Sleep(time.Millisecond)
+		}
+		db.stop(ErrClosed)
+		db.workers.Wait()
+		err = errors.Join(err, db.rows.Close())
+		for v := range db.views {
+			v.release()
+		}
+		err = errors.Join(err, db.closePebble())
+		if failure := db.failure.Load(); failure != nil {
+			return *failure
+		}
+		return err
+	})
+}
+
+// closePebble survives the leak check that Pebble fails after it could not open
+// a file. By then it has released its lock, and the node has files to set aside.
+func (db *DB) closePebble() (err error) {
+	defer func() {
+		if r := recover(); r != nil {
+			err = fmt.Errorf("close: %v", r)
+		}
+	}()
+	return db.pebble.Close()
+}
+
+// Err returns why the DB has stopped, or nil while it runs.
+func (db *DB) Err() error {
+	if cause := db.cause.Load(); cause != nil {
+		return *cause
+	}
+	return nil
+}
+
+func (db *DB) stop(cause error) (first bool) {
+	if first = db.cause.CompareAndSwap(nil, &cause); first {
+		close(db.stopped)
+	}
+	return first
+}
+
+// fail stops the DB for good, and returns err.
+func (db *DB) fail(err error) error {
+	db.failure.CompareAndSwap(nil, &err)
+	if db.stop(err) {
+		go db.opts.OnFatal(err)
+	}
+	return err
+}
+
+// halt is fail for a goroutine that must not go back into Pebble.
+func (db *DB) halt(err error) {
+	_ = db.fail(err)
+	db.wedge.Do(func() { close(db.wedged) })
+	select {}
+}
+
+// unlessWedged runs f, and gives up on it if Pebble will never return.
+func (db *DB) unlessWedged(f func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- f() }()
+	select {
+	case err := <-result:
+		return err
+	case <-db.wedged:
+		return *db.failure.Load()
+	}
+}
+
+// enter keeps Pebble, which panics once closed, open until leave.
+func (db *DB) enter() error {
+	db.callers.Add(1)
+	err := db.Err()
+	if err == nil && db.closing.Load() {
+		err = ErrClosed
+	}
+	if err != nil {
+		db.leave()
+	}
+	return err
+}
+
+func (db *DB) leave() { db.callers.Add(-1) }
+
+// await waits for done, and returns an error if the DB has stopped.
+func (db *DB) await(done <-chan struct{}) error {
+	select {
+	case <-done:
+	case <-db.stopped:
+	}
+	return db.Err()
+}
+
+// next waits for s, and reports whether the DB still runs.
+func (db *DB) next(s signal) bool { return db.await(s) == nil }
+
+func (db *DB) sleep(d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-db.stopped:
+	}
+}
+
+// A signal wakes one goroutine, once however often it was raised.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) raise() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}

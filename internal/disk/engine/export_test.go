@@ -1,0 +1,111 @@
+package engine
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+var realWaits = [...]time.Duration{surveyGap, leavingFor, blobRewriteAge, roomCheckGap}
+
+func shortenWaits() {
+	surveyGap, leavingFor, blobRewriteAge, roomCheckGap = 50*time.Millisecond, 200*time.Millisecond, 0, 200*time.Millisecond
+}
+
+func init() {
+	shortenWaits()
+	readPauses, retryPause = make([]time.Duration, len(readPauses)), time.Millisecond
+	outagePause = 0
+}
+
+// UseRealTimes undoes the shortening of waits until t ends.
+func UseRealTimes(t testing.TB) {
+	surveyGap, leavingFor, blobRewriteAge, roomCheckGap = realWaits[0], realWaits[1], realWaits[2], realWaits[3]
+	t.Cleanup(shortenWaits)
+}
+
+// FlushNow flushes without the pause that Flush keeps, and waits for it. A flush that it gives
+// up on may still use Pebble, so it counts as a caller, for which Close waits.
+func (db *DB) FlushNow() error {
+	db.callers.Add(1)
+	return db.unlessWedged(func() error {
+		defer db.leave()
+		return db.flush()
+	})
+}
+
+// CompactNow moves everything to the lowest level.
+func (db *DB) CompactNow() error {
+	return db.unlessWedged(func() error { return db.pebble.Compact(context.Background(), []byte{0}, []byte{0xff}, false) })
+}
+
+// Shape says where the bytes are, in MB.
+func (db *DB) Shape() (s string) {
+	m := db.pebble.Metrics()
+	for i, level := range m.Levels {
+		if level.TablesCount > 0 {
+			s += fmt.Sprintf("L%d %d ", i, (uint64(level.TablesSize)+level.EstimatedReferencesSize)/1e6)
+		}
+	}
+	return s + fmt.Sprintf("dead %d files %d obsolete %d rangedel %d rewrites %d", (m.BlobFiles.ValueSize-m.BlobFiles.ReferencedValueSize)/1e6, m.BlobFiles.LiveCount,
+		(m.BlobFiles.ObsoleteSize+m.BlobFiles.ZombieSize+m.Table.ObsoleteSize+m.Table.ZombieSize)/1e6, m.Table.Garbage.RangeDeletionsBytesEstimate/1e6, m.Compact.BlobFileRewriteCount)
+}
+
+// AllAtTheBottom reports whether only the lowest level has tables, apart from the journal's.
+func (db *DB) AllAtTheBottom() bool {
+	levels, _ := db.pebble.SSTables()
+	return !slices.ContainsFunc(slices.Concat(levels[:len(levels)-1]...), func(table pebble.SSTableInfo) bool {
+		_, section := splitPrefix(table.Largest.UserKey)
+		return section != metaSection
+	})
+}
+
+// DeadValueBytes returns what rewrites of blob files have yet to free.
+func (db *DB) DeadValueBytes() int64 { return summarize(db.pebble.Metrics()).deadValueBytes }
+
+// AwaitIdle waits until Pebble has nothing left to do, or the DB has stopped.
+func (db *DB) AwaitIdle() {
+	_ = db.unlessWedged(func() error {
+		for idle := 0; idle < 2 && db.Err() == nil; idle++ {
+			time.Sleep(200 * time.Microsecond)
+			m := db.pebble.Metrics()
+			if m.Compact.NumInProgress+m.Flush.NumInProgress+m.Table.PendingStatsCollectionCount > 0 || !m.Table.InitialStatsCollectionComplete || db.rewriting.Load() {
+				idle = -1
+			}
+		}
+		return nil
+	})
+}
+
+// IngestedAtTheBottom returns how many tables have entered Pebble in its lowest level.
+func (db *DB) IngestedAtTheBottom() uint64 {
+	levels := db.pebble.Metrics().Levels
+	return levels[len(levels)-1].TablesIngested
+}
+
+// ScrubNow checks every file at full speed.
+func (db *DB) ScrubNow() error {
+	db.scrubber.bytesPerS.Store(1 << 60)
+	return db.unlessWedged(func() error { return db.scrubPass(0) })
+}
+
+// CachesRows reports whether db has a row cache.
+func (db *DB) CachesRows() bool { return db.opts.RowCacheBytes > 0 }
+
+// Blame returns a report of damage, which may name its file.
+func Blame(path string, named bool) error {
+	if !named {
+		path = ""
+	}
+	return &damageError{path, pebble.ErrCorruption}
+}
+
+// CatchUp waits until the batches so far have been committed.
+func (db *DB) CatchUp() error { return db.catchUp() }
+
+// CompactedBytesNow returns what compactions have written, without waiting for the next sample.
+func (db *DB) CompactedBytesNow() int64 { return summarize(db.pebble.Metrics()).CompactedBytes }

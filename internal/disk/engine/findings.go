@@ -1,0 +1,132 @@
+package engine
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"io"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// noteName is the file, among Pebble's, that says that they need a cure. A cure
+	// replaces the whole directory, and so removes the note in the same step.
+	noteName = "DAMAGED"
+
+	// findingsSuffix names the file, beside Pebble's directory, that lists past findings.
+	findingsSuffix = ".findings"
+	maxFindings    = 32
+)
+
+// A Finding is one report of damage, and what the cure made of it.
+type Finding struct {
+	Number int       `json:"number"` // From 1, over the life of the store.
+	Time   time.Time `json:"time"`
+	File   string    `json:"file"` // Empty if the report named none.
+	Reason string    `json:"reason"`
+
+	// Damaged lists the files that failed their check.
+	Damaged []string `json:"damaged,omitempty"`
+	// FalseAlarm says that every file read well, and that nothing was changed.
+	FalseAlarm bool `json:"false_alarm,omitempty"`
+	// Kept counts the replicas that the cure left whole.
+	Kept int `json:"kept"`
+}
+
+// A note is a finding that awaits its cure.
+type note struct {
+	Finding
+	// Unfinished counts the cures that began and never returned.
+	Unfinished int `json:"unfinished"`
+}
+
+// NoteDamage durably asks the next Cure of dir to deal with an error for which IsDamaged
+// is true. If a crash comes first nothing is lost: the damage will be met again.
+func NoteDamage(dir string, opts Options, cause error) error {
+	fs := opts.withDefaults().FS
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	finding := Finding{Time: time.Now(), File: blamedFile(fs, cause), Reason: cause.Error()}
+	return errors.Join(writeJSON(fs, fs.PathJoin(dir, noteName), note{Finding: finding}), syncDir(fs, fs.PathDir(dir)))
+}
+
+// Findings returns the latest findings about the storage in dir, oldest first. They are
+// for operators, so a list that cannot be read counts as empty.
+func Findings(dir string, opts Options) (findings []Finding) {
+	_ = readJSON(opts.withDefaults().FS, dir+findingsSuffix, &findings)
+	return findings
+}
+
+// earlierFindings leaves out f itself, which an interrupted cure may have recorded.
+func earlierFindings(dir string, opts Options, f Finding) []Finding {
+	return slices.DeleteFunc(Findings(dir, opts), func(other Finding) bool { return other.Time.Equal(f.Time) })
+}
+
+// pebbleFileNumber finds the number in Pebble's error for a bad block.
+var pebbleFileNumber = regexp.MustCompile(`pebble: file (\d+)`)
+
+// blamedFile returns the name of the file that err is about, or nothing. For a blob
+// file Pebble tells it only in the error's text, so the result is a hint to be checked.
+func blamedFile(fs vfs.FS, err error) string {
+	if damage, ok := errors.AsType[*damageError](err); ok && damage.path != "" {
+		return fs.PathBase(damage.path)
+	}
+	if match := pebbleFileNumber.FindStringSubmatch(err.Error()); match != nil {
+		return match[1] + ".blob"
+	}
+	return ""
+}
+
+// readJSON leaves v as it is if the file can be read but not understood.
+func readJSON(fs vfs.FS, path string, v any) error {
+	text, err := retryRead(func() ([]byte, error) {
+		file, err := fs.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		return io.ReadAll(file)
+	})
+	if err == nil {
+		_ = json.Unmarshal(text, v)
+	}
+	return err
+}
+
+// writeJSON replaces a file durably.
+func writeJSON(fs vfs.FS, path string, v any) error {
+	text, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	file, err := fs.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(append(text, '\n'))
+	if err := cmp.Or(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return renameDurably(fs, path+".new", path)
+}
+
+// renameDurably renames within one directory.
+func renameDurably(fs vfs.FS, from, to string) error {
+	if err := fs.Rename(from, to); err != nil {
+		return err
+	}
+	return syncDir(fs, fs.PathDir(to))
+}
+
+func syncDir(fs vfs.FS, path string) error {
+	dir, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,149 @@
+package engine
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+const (
+	// The journal is folded when it is this share of a memtable. Its pages are
+	// then mostly deleted before they are flushed.
+	journalShare    = 16
+	maxJournalPages = 1024
+)
+
+// A journal is the changes of records that are not yet under their own keys.
+//
+// Every write changes two records, which nothing reads until the next start, and a
+// memtable's cost is by the key. So a layer's changes go into its Pebble batch as
+// one page, and now and then the pages are folded: one batch writes the last change
+// of each record, and deletes them all. See journal/records.md.
+//
+// Invariant: Pebble has pages 0 to pages-1, and changes is their contents. The true
+// records are those under their own keys, with the puts and deletes in changes
+// applied in order. A drop has already deleted the first, and voids the changes
+// before it.
+type journal struct {
+	changes []byte
+	pages   uint32
+	folded  int // How many records the last fold wrote. The next will find about as many.
+}
+
+func appendChange(b []byte, op *Op) []byte {
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, op.Kind), op.Home.Space), op.Home.Range)
+	return codec.AppendBytes(codec.AppendBytes(b, op.Key), op.Value)
+}
+
+// readChange returns an Op that aliases r's input. A drop has no span.
+func readChange(r *codec.Reader) Op {
+	op := Op{Kind: codec.Uint[OpKind](r)}
+	op.Home, op.Key = readName(r)
+	if op.Value = r.Bytes(); !op.changesRecords() {
+		r.Fail()
+	}
+	return op
+}
+
+func readName(r *codec.Reader) (Home, []byte) {
+	return Home{codec.Uint[Space](r), codec.Uint[ranges.RangeID](r)}, r.Bytes()
+}
+
+func (op *Op) changesRecords() bool {
+	return op.Kind == PutRecord || op.Kind == DeleteRecord || op.Kind == Drop
+}
+
+// addPage adds a layer's changes of records to the journal, and to b.
+func (j *journal) addPage(page []byte, b *pebble.Batch) {
+	if len(page) > 0 {
+		_ = b.Set(pageKey(j.pages), page, nil)
+		j.changes, j.pages = append(j.changes, page...), j.pages+1
+	}
+}
+
+// latest returns the last change of each record that no drop voids, in key order.
+func (j *journal) latest() []Op {
+	// The offset of each record's last change, by the bytes that name it there.
+	text, last, dropped := string(j.changes), make(map[string]int, j.folded), map[Home]int{}
+	for r := codec.NewReader(j.changes); r.More(); {
+		at := len(text) - r.Len()
+		kind := codec.Uint[OpKind](r)
+		start := len(text) - r.Len()
+		home, _ := readName(r)
+		if kind == Drop {
+			dropped[home] = at
+		} else {
+			last[text[start:len(text)-r.Len()]] = at
+		}
+		r.Bytes()
+	}
+	j.folded = len(last)
+	ops := make([]Op, 0, len(last))
+	for _, at := range last {
+		if op := readChange(codec.NewReader(j.changes[at:])); at >= dropped[op.Home] {
+			ops = append(ops, op)
+		}
+	}
+	slices.SortFunc(ops, func(a, b Op) int {
+		if a.Home != b.Home {
+			return a.Home.Compare(b.Home)
+		}
+		return bytes.Compare(a.Key, b.Key)
+	})
+	return ops
+}
+
+// fold empties the journal into the records' own keys. Only the committer may call it.
+func (db *DB) fold() {
+	c, j := &db.committer, &db.committer.journal
+	if j.pages == 0 {
+		return
+	}
+	defer c.batch.Reset()
+	for page := range j.pages {
+		_ = c.batch.Delete(pageKey(page), nil)
+	}
+	for _, op := range j.latest() {
+		c.key = appendRecordKey(c.key[:0], op.Home, op.Key)
+		c.emit(op.Value, op.Kind == PutRecord)
+	}
+	j.changes, j.pages = j.changes[:0], 0
+	if err := c.batch.Commit(pebble.NoSync); err != nil {
+		_ = db.fail(fmt.Errorf("fold: %w", err))
+	}
+}
+
+// recover reads the pages that the last run left. It returns the highest space that
+// they name, which may have no key of its own yet.
+func (j *journal) recover(p *pebble.DB) (highest Space, err error) {
+	it, err := p.NewIter(&pebble.IterOptions{LowerBound: pagePrefix, UpperBound: appendPrefix(nil, 0, metaSection+1)})
+	if err != nil {
+		return 0, err
+	}
+	for it.First(); it.Valid(); it.Next() {
+		page, err := it.ValueAndErr()
+		if err != nil {
+			return 0, closeIter(it, err)
+		}
+		space, err := vetPage(page)
+		if err != nil || !bytes.Equal(it.Key(), pageKey(j.pages)) {
+			return 0, closeIter(it, fmt.Errorf("%w: page %d of the journal is missing or malformed", pebble.ErrCorruption, j.pages))
+		}
+		highest = max(highest, space)
+		j.changes, j.pages = append(j.changes, page...), j.pages+1
+	}
+	return highest, it.Close()
+}
+
+func vetPage(page []byte) (highest Space, err error) {
+	r := codec.NewReader(page)
+	for r.More() {
+		highest = max(highest, readChange(r).Home.Space)
+	}
+	return highest, r.Close()
+}

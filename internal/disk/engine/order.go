@@ -1,0 +1,125 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/engine/rowcache"
+)
+
+// maxUnordered is how many of a layer's writes a scan looks at one by one. If more have come
+// since the layer was last put in order, the scan does that, also for the scans that follow.
+const maxUnordered = 128
+
+// A run is the last write of each key, in order, among a layer's first few. It never changes.
+type run struct {
+	nodes  []*node
+	writes int32 // How many of the layer's writes it reflects.
+}
+
+// since returns how many writes r lacks, up to newest.
+func (r *run) since(newest *node) int {
+	if newest == nil {
+		return 0
+	}
+	return int(newest.serial - r.writes)
+}
+
+// state returns the layer's writes as of one moment: a run, and a newest write that is no older.
+func (l *layer) state() (*run, *node) {
+	r := l.ordered.Load()
+	return r, l.newest.Load()
+}
+
+// order returns the last write of each key so far, in order. Any goroutine may call it.
+func (l *layer) order() []*node {
+	r, newest := l.state()
+	if r.since(newest) == 0 {
+		return r.nodes
+	}
+	fresh := l.sortedSince(r, newest, func(*node) bool { return true })
+	next := &run{nodes: overlaid(r.nodes, fresh), writes: newest.serial}
+	l.ordered.CompareAndSwap(r, next)
+	return next.nodes
+}
+
+// sortedSince returns the wanted writes that r lacks, up to newest: the last of each key, in order.
+func (l *layer) sortedSince(r *run, newest *node, wanted func(*node) bool) (nodes []*node) {
+	for n := newest; n != nil && n.serial > r.writes; n = n.earlier {
+		if wanted(n) && l.find(n.key, newest) == n {
+			nodes = append(nodes, n)
+		}
+	}
+	slices.SortFunc(nodes, func(a, b *node) int { return compareKeys(a.key, b.key) })
+	return nodes
+}
+
+func searchNodes(nodes []*node, key rowcache.Key) (i int, found bool) {
+	return slices.BinarySearchFunc(nodes, key, func(n *node, key rowcache.Key) int { return compareKeys(n.key, key) })
+}
+
+// overlaid merges two sorted lists. Where both have a key, it keeps the later list's write.
+func overlaid(earlier, later []*node) []*node {
+	merged := make([]*node, 0, len(earlier)+len(later))
+	for _, n := range later {
+		i, replaces := searchNodes(earlier, n.key)
+		merged = append(append(merged, earlier[:i]...), n)
+		if replaces {
+			i++
+		}
+		earlier = earlier[i:]
+	}
+	return append(merged, earlier...)
+}
+
+// unordered returns how many writes a scan of o might have to put in order.
+func (o overlay) unordered() (writes int) {
+	for _, l := range o {
+		r, newest := l.state()
+		writes += r.since(newest)
+	}
+	return writes
+}
+
+// A cursor walks the latest write of each key in a span of an overlay, as of one moment.
+type cursor struct {
+	space Space
+	span  ranges.Span
+	lists [][]*node // Each is sorted. Of two that have a key, the later has its later write.
+}
+
+func (o overlay) cursor(space Space, span ranges.Span) *cursor {
+	c := &cursor{space: space, span: span, lists: make([][]*node, 0, 2*len(o))}
+	start := rowcache.Key{Space: uint32(space), Bytes: []byte(span.Start)}
+	for _, l := range o {
+		r, newest := l.state()
+		ordered, rest := r.nodes, []*node(nil)
+		if r.since(newest) > maxUnordered {
+			ordered = l.order()
+		} else {
+			rest = l.sortedSince(r, newest, func(n *node) bool { return n.within(space, span) })
+		}
+		first, _ := searchNodes(ordered, start)
+		c.lists = append(c.lists, ordered[first:], rest)
+	}
+	return c
+}
+
+// next returns the write of the next key, or nil after the last.
+func (c *cursor) next() *node {
+	var least *node
+	for _, list := range c.lists {
+		if len(list) > 0 && (least == nil || compareKeys(list[0].key, least.key) <= 0) {
+			least = list[0]
+		}
+	}
+	if least == nil || !least.within(c.space, c.span) {
+		return nil
+	}
+	for i, list := range c.lists {
+		if len(list) > 0 && compareKeys(list[0].key, least.key) == 0 {
+			c.lists[i] = list[1:]
+		}
+	}
+	return least
+}

@@ -1,0 +1,208 @@
+package engine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/engine/rowcache"
+)
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Get implements Engine.
+func (db *DB) Get(space Space, key, buf []byte) ([]byte, bool, error) {
+	if err := db.enter(); err != nil {
+		return buf, false, err
+	}
+	defer db.leave()
+	o, hashed := *db.queue.overlay.Load(), rowcache.KeyOf(uint32(space), key)
+	if value, found, known := db.fromMemory(o, hashed, buf, math.MaxInt); known {
+		return value, found, nil
+	}
+	full := buffers.Get().(*[]byte)
+	defer buffers.Put(full)
+	*full = appendDataKey((*full)[:0], space, key)
+	value, closer, err := db.pebble.Get(*full)
+	if errors.Is(err, pebble.ErrNotFound) {
+		db.fillRow(o.open(), hashed, nil, false)
+		return buf, false, nil
+	} else if err != nil {
+		return buf, false, db.noteDamage(err)
+	}
+	result := append(buf, value...)
+	// Pebble reports a value that it could not fetch only here.
+	if err := closer.Close(); err != nil {
+		return buf, false, db.noteDamage(err)
+	}
+	db.fillRow(o.open(), hashed, result[len(buf):], true)
+	return result, true, nil
+}
+
+// Scan implements Engine. A short scan fills the row cache as Gets do. If it finds all its
+// rows there, only the list of keys was missing for ScanCached to serve it, so it adds that.
+func (db *DB) Scan(space Space, span ranges.Span, visit func(key, value []byte) bool) error {
+	if err := db.enter(); err != nil {
+		return err
+	}
+	defer db.leave()
+	open, buf := db.queue.overlay.Load().open(), buffers.Get().(*[]byte)
+	defer buffers.Put(buf)
+	steps, misses := 0, 0
+	err := db.merge(space, span, func(key []byte, stored *pebble.Iterator, value []byte) (bool, error) {
+		steps++
+		if stored == nil {
+			return visit(key, value), nil
+		}
+		value, cached, err := db.scannedValue(stored, open, buf, steps < shortScanKeys)
+		if !cached {
+			misses++
+		}
+		return err == nil && visit(key, value), err
+	})
+	if err == nil && misses == 0 && steps < shortScanKeys && db.opts.RowCacheBytes > 0 {
+		return db.listKeys(space, span.Start)
+	}
+	return err
+}
+
+// Measure implements Engine. It does not fetch separated values.
+func (db *DB) Measure(space Space, span ranges.Span, visit func(key []byte, valueBytes int) bool) error {
+	if err := db.enter(); err != nil {
+		return err
+	}
+	defer db.leave()
+	return db.merge(space, span, func(key []byte, stored *pebble.Iterator, value []byte) (bool, error) {
+		if stored != nil {
+			lazy := stored.LazyValue()
+			return visit(key, lazy.Len()), nil
+		}
+		return visit(key, len(value)), nil
+	})
+}
+
+// A pairVisitor is given a key, and either an iterator on it or its value.
+type pairVisitor func(key []byte, stored *pebble.Iterator, value []byte) (more bool, err error)
+
+// merge walks span in Pebble and in the overlay together, as of one moment.
+func (db *DB) merge(space Space, span ranges.Span, visit pairVisitor) error {
+	it, recent, err := db.freeze(space, span)
+	if err != nil {
+		return err
+	}
+	write, stored, more := recent.next(), it.First(), true
+	for more && err == nil && it.Error() == nil && (stored || write != nil) {
+		order := -1 // Of the stored key against the recent one.
+		if !stored {
+			order = 1
+		} else if write != nil {
+			order = bytes.Compare(it.Key()[prefixBytes:], write.key.Bytes)
+		}
+		if order < 0 {
+			more, err = visit(it.Key()[prefixBytes:], it, nil)
+		} else {
+			if write.found {
+				more, err = visit(write.key.Bytes, nil, write.value)
+			}
+			write = recent.next()
+		}
+		if order <= 0 && more {
+			stored = it.Next()
+		}
+	}
+	return db.noteDamage(closeIter(it, err))
+}
+
+// freeze returns an iterator over span, and the writes that it may lack.
+func (db *DB) freeze(space Space, span ranges.Span) (*pebble.Iterator, *cursor, error) {
+	lower, upper := dataBounds(space, span)
+	for {
+		o := db.queue.overlay.Load()
+		recent := o.cursor(space, span)
+		if o.drops(space, span) {
+			// Reading what is being dropped is too rare to deserve a fast path.
+			if err := db.catchUp(); err != nil {
+				return nil, nil, err
+			}
+			continue
+		}
+		it, err := db.pebble.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+		if err != nil {
+			return nil, nil, err
+		}
+		// Had a layer been sealed meanwhile, the iterator might be ahead of the cursor.
+		if db.queue.overlay.Load() == o {
+			return it, recent, nil
+		}
+		if err := it.Close(); err != nil {
+			return nil, nil, err
+		}
+	}
+}
+
+// closeIter returns err, or else the error that ended it early.
+func closeIter(it *pebble.Iterator, err error) error {
+	if closeErr := it.Close(); err == nil {
+		return closeErr
+	}
+	return err
+}
+
+// Load implements Engine.
+func (db *DB) Load(visit func(Home, []Record) error) error {
+	if err := db.enter(); err != nil {
+		return err
+	}
+	defer db.leave()
+	db.queue.then(db.fold)
+	if err := db.catchUp(); err != nil {
+		return err
+	}
+	it, err := db.pebble.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	for it.First(); it.Valid() && err == nil; {
+		if len(it.Key()) < prefixBytes {
+			return db.noteDamage(closeIter(it, foreignKey(it.Key())))
+		}
+		if space, s := splitPrefix(it.Key()); s < recordSection {
+			it.SeekGE(appendPrefix(nil, space, recordSection))
+			continue
+		}
+		var home Home
+		var records []Record
+		if home, records, err = readHome(it); err == nil {
+			err = visit(home, records)
+		}
+	}
+	return db.noteDamage(closeIter(it, err))
+}
+
+// readHome reads the records of the home that it has reached, and moves past.
+func readHome(it *pebble.Iterator) (home Home, records []Record, err error) {
+	space, s := splitPrefix(it.Key())
+	if s != recordSection || len(it.Key()) < homeBytes {
+		return home, nil, foreignKey(it.Key())
+	}
+	prefix := bytes.Clone(it.Key()[:homeBytes])
+	home = Home{space, ranges.RangeID(binary.BigEndian.Uint64(prefix[prefixBytes:]))}
+	for ; it.Valid() && bytes.HasPrefix(it.Key(), prefix); it.Next() {
+		value, err := it.ValueAndErr()
+		if err != nil {
+			return home, nil, err
+		}
+		records = append(records, Record{bytes.Clone(it.Key()[homeBytes:]), bytes.Clone(value)})
+	}
+	return home, records, it.Error()
+}
+
+func foreignKey(key []byte) error {
+	return fmt.Errorf("%w: key %q belongs to no space", pebble.ErrCorruption, key)
+}

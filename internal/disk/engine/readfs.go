@@ -1,0 +1,170 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/drover-kv/drover/internal/testing/faultinject"
+)
+
+// This file decides what a failed read means, before Pebble sees it:
+//
+//   - A read is tried again a few times, so a passing error costs nothing.
+//   - If the disk still cannot deliver the bytes, the file is damaged.
+//   - Any other error, such as a lack of descriptors, says nothing about the file.
+//
+// Pebble does not check every read that it makes, so one that fails in the end
+// stops the DB, which then writes nothing more to the manifest. A file that cannot
+// be opened is only an error for the caller. See journal/failed-io.md.
+
+// readPauses come before the second and later attempts at a read. Their sum is the longest
+// outage that costs nothing. Their number keeps a disk that fails reads at random, even one
+// in three, from restarting its node. Tests shorten them.
+var readPauses = []time.Duration{
+	0, 0, time.Millisecond, time.Millisecond, 2 * time.Millisecond,
+	4 * time.Millisecond, 8 * time.Millisecond, 32 * time.Millisecond, 63 * time.Millisecond,
+}
+
+// retryRead calls read until it gives an answer, or has had all its attempts. The
+// end of a file and its absence are answers.
+func retryRead[T any](read func() (T, error)) (T, error) {
+	result, err := read()
+	for _, pause := range readPauses {
+		if err == nil || errors.Is(err, io.EOF) || isMissing(err) {
+			break
+		}
+		time.Sleep(pause)
+		result, err = read()
+	}
+	return result, err
+}
+
+// isUnreadable reports whether err says that the disk has lost the bytes. File systems
+// give EBADMSG for a bad checksum of their own, and a device ENODATA for a bad sector.
+func isUnreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.ENODATA)
+}
+
+// checkReadable reports a file as damaged if err, which retries did not cure, says
+// that it is unreadable. It returns the error for the caller.
+func (fs *carefulFS) checkReadable(name string, err error) error {
+	if isUnreadable(err) && !fs.isStaged(name) {
+		return fs.db.reportDamage(name, err)
+	}
+	return err
+}
+
+// isStaged reports whether a file belongs to a stage, and so is not yet part of the store.
+func (fs *carefulFS) isStaged(name string) bool { return fs.PathBase(fs.PathDir(name)) == stagingDir }
+
+func (fs *carefulFS) List(dir string) ([]string, error) {
+	return retryRead(func() ([]string, error) { return fs.FS.List(dir) })
+}
+
+// GetDiskUsage hides a failure, which Pebble would report as one of a compaction, and so stop the
+// DB. Pebble wants the figure only to pace itself, and goes on with the last one that it had.
+func (fs *carefulFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := fs.FS.GetDiskUsage(path)
+	if err != nil {
+		return usage, vfs.ErrUnsupported
+	}
+	return usage, nil
+}
+
+func (fs *carefulFS) Stat(name string) (vfs.FileInfo, error) {
+	info, err := retryRead(func() (vfs.FileInfo, error) { return fs.FS.Stat(name) })
+	if !isTable(name) && !isBlob(name) {
+		return info, err // It may be a directory.
+	}
+	return info, fs.checkReadable(name, err)
+}
+
+// openForReading is Open without the search for damage that Pebble would overlook.
+func (fs *carefulFS) openForReading(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := retryRead(func() (vfs.File, error) { return fs.FS.Open(name, opts...) })
+	if err != nil {
+		return nil, fs.checkReadable(name, err)
+	}
+	// Pebble leaks a file whose Stat fails, so that is done here.
+	info, err := retryRead(file.Stat)
+	if err != nil {
+		_ = file.Close()
+		return nil, fs.checkReadable(name, err)
+	}
+	file = meteredFile{file, fs.db}
+	if isTable(name) || isBlob(name) {
+		file = fs.db.readahead.Wrap(file, info.Size())
+	}
+	return &readFile{file, name, info, fs}, nil
+}
+
+// A meteredFile counts and times the reads that reach the file system.
+type meteredFile struct {
+	vfs.File
+	db *DB
+}
+
+func (f meteredFile) ReadAt(p []byte, offset int64) (int, error) {
+	began := time.Now()
+	defer func() {
+		f.db.fileReads.Add(1)
+		f.db.fileReadNanos.Add(int64(time.Since(began)))
+	}()
+	faultinject.AwaitRead()
+	if err := faultinject.ReadError(); err != nil {
+		return 0, err
+	}
+	return f.File.ReadAt(p, offset)
+}
+
+// A readFile is any file of the store that is open for reading.
+type readFile struct {
+	vfs.File
+	name string
+	info vfs.FileInfo // As it was when opened.
+	fs   *carefulFS
+}
+
+func (f *readFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := retryRead(func() (int, error) { return f.File.ReadAt(p, offset) })
+	if errors.Is(err, io.EOF) && n < len(p) && !f.fs.isStaged(f.name) {
+		// Only tables and blob files are read in this way, and never past their end.
+		return n, f.fs.db.reportDamage(f.name, io.ErrUnexpectedEOF)
+	}
+	return n, f.check(err)
+}
+
+func (f *readFile) Read(p []byte) (int, error) {
+	n, err := retryRead(func() (int, error) {
+		n, err := f.File.Read(p)
+		if n > 0 {
+			return n, nil // The next call meets the error again, if it lasts.
+		}
+		return 0, err
+	})
+	return n, f.check(err)
+}
+
+func (f *readFile) Stat() (vfs.FileInfo, error) { return f.info, nil }
+
+// Close cannot lose anything, as nothing was written.
+func (f *readFile) Close() error {
+	_ = f.File.Close()
+	return nil
+}
+
+// check stops the DB if a read has failed for good.
+func (f *readFile) check(err error) error {
+	switch {
+	case err == nil || errors.Is(err, io.EOF) || f.fs.isStaged(f.name):
+		return err
+	case isUnreadable(err):
+		return f.fs.db.reportDamage(f.name, err)
+	}
+	return f.fs.db.fail(fmt.Errorf("read %s: %w", f.name, err))
+}

@@ -1,0 +1,64 @@
+package engine_test
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/engine"
+)
+
+func (s *stock) deleteEndingIn(digits string) {
+	for key := range s.values {
+		if strings.Contains(digits, key[len(key)-1:]) {
+			write(s.db, stockHome, key)
+			delete(s.values, key)
+		}
+	}
+}
+
+func TestAFullDiskGivesBackTheSpaceOfDeletesUnasked(t *testing.T) {
+	s := newStock(t)
+	must(t, s.db.Close())
+	var free atomic.Int64
+	db, err := engine.Open("db", engine.Options{FS: s.fs, MemoryBytes: 1 << 30, Room: func() ranges.Room {
+		return ranges.Room{Free: max(free.Load(), 200<<20), Margin: 512 << 20, Reserve: 256 << 20}
+	}})
+	must(t, err)
+	defer db.Close()
+	s.db = db
+	s.deleteEndingIn("0")
+	s.shrinks(1.08) // It begins at more than 1.11.
+
+	free.Store(1 << 30) // The shortage is over, but the deletes go on.
+	s.deleteEndingIn("1234")
+	s.shrinks(1.08)
+}
+
+func TestTheLastOfTheDiskIsLeftToTheLog(t *testing.T) {
+	var free, looks atomic.Int64
+	free.Store(10 << 20)
+	disk := vfs.NewMem()
+	db, err := engine.Open("db", engine.Options{FS: disk, Room: func() ranges.Room {
+		looks.Add(1)
+		return ranges.Room{Free: free.Load(), Margin: 512 << 20, Reserve: 256 << 20}
+	}})
+	must(t, err)
+	defer db.Close()
+	_, err = db.Stage(2).Commit([]engine.Record{{}})
+	expect(t, "a stage is refused", errors.Is(err, syscall.ENOSPC), true)
+
+	seq := write(db, engine.Home{Space: 9}, "k="+strings.Repeat(".", 1<<20))
+	db.Flush()
+	eventually(t, "the flush is put off", func() bool { return looks.Load() > 50 })
+	expect(t, "durable", db.Durable(), 0)
+	expect(t, "the write still needs room", db.UnwrittenBytes() >= 1<<20, true)
+
+	free.Store(100 << 20)
+	eventually(t, "the flush", func() bool { return db.Durable() == seq && db.UnwrittenBytes() == 0 })
+}

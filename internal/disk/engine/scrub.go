@@ -1,0 +1,189 @@
+package engine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/objstorage"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// leastPassBytes is what a pass over a smaller storage is paced as. It keeps an idle node
+	// from reading the same few files all the time.
+	leastPassBytes = 256 << 20
+
+	// cursorName is the file that holds the number of the last file that was scrubbed. It
+	// is not synced or checked: a wrong one only changes where the first pass begins.
+	cursorName = "SCRUBBED"
+)
+
+// A scrubber reads every file from the disk, slowly and in order, so that rot is found
+// while the other replicas of a range are still sound. It reads files and not keys, since a
+// scan is answered from the caches and skips the blocks that only compactions need.
+type scrubber struct {
+	bytesPerS   atomic.Int64
+	rateChanged signal
+
+	bytes, passes atomic.Int64
+}
+
+// SetScrubRate sets how fast the files are scrubbed. At zero, as after Open, they are not.
+func (db *DB) SetScrubRate(bytesPerS int64) {
+	if db.scrubber.bytesPerS.Swap(bytesPerS) != bytesPerS {
+		db.scrubber.rateChanged.raise()
+	}
+}
+
+func (db *DB) scrub() {
+	if db.paceScrub(1) != nil {
+		return
+	}
+	for below := db.readCursor(); db.Err() == nil; below = 0 {
+		before := db.scrubber.bytes.Load()
+		if err := db.scrubPass(below); err == nil {
+			db.scrubber.passes.Add(1)
+		} else if db.Err() == nil {
+			db.opts.Logger.Warn("the scrub could not check every file, and will try again", "err", err)
+		}
+		if below == 0 {
+			_ = db.paceScrub(leastPassBytes - (db.scrubber.bytes.Load() - before)) // The loop sees the error.
+		}
+	}
+}
+
+// scrubPass checks the manifest, and then the files whose numbers are below the given one,
+// or all if that is zero. It goes from the newest to the oldest, so that new files cannot
+// keep a pass that is often resumed from ending.
+func (db *DB) scrubPass(below uint64) error {
+	files, err := db.liveFiles()
+	if err != nil {
+		return err
+	}
+	provider, objects := db.pebble.ObjProvider(), map[uint64]objstorage.ObjectMetadata{}
+	for _, object := range provider.List() {
+		objects[uint64(object.DiskFileNum)] = object
+	}
+	trouble := db.scrubManifest()
+	for _, f := range slices.Backward(files) {
+		object := objects[f.number]
+		_, deleted := provider.Lookup(object.FileType, object.DiskFileNum)
+		if deleted != nil || (below != 0 && f.number >= below) || db.Err() != nil {
+			continue
+		}
+		if err := db.scrubFile(f); err != nil {
+			trouble = err
+		} else {
+			db.writeCursor(f.number)
+		}
+	}
+	if db.Err() != nil {
+		return db.Err()
+	}
+	db.writeCursor(0)
+	return trouble
+}
+
+func (db *DB) scrubFile(f liveFile) error {
+	faults, err := db.inspect(f, db.paceRead)
+	// The scrub holds no file back, so this one may have been deleted while it was read.
+	if len(faults) > 0 && db.isLive(f) {
+		return db.reportDamage(db.fs.PathJoin(db.dir, f.name), faults[0].Err)
+	}
+	return err
+}
+
+// scrubManifest checks as much of the current manifest as has been synced.
+func (db *DB) scrubManifest() error {
+	path, err := db.currentManifest()
+	if err != nil || path == "" {
+		return err
+	}
+	fault, err := db.inspectManifest(path)
+	if fault == nil {
+		return err
+	}
+	// Pebble may have begun another meanwhile, and deleted this one.
+	if current, err := db.currentManifest(); current != path {
+		return err
+	}
+	return db.reportDamage(path, fault)
+}
+
+// currentManifest returns the manifest that Pebble's newest marker names. A listing can
+// miss the marker while it is being replaced, and then the path is empty.
+func (db *DB) currentManifest() (path string, err error) {
+	names, err := db.fs.List(db.dir)
+	slices.Sort(names)
+	for _, name := range names {
+		if strings.HasPrefix(name, "marker.manifest.") {
+			path = db.fs.PathJoin(db.dir, name[strings.LastIndex(name, ".")+1:])
+		}
+	}
+	return path, err
+}
+
+// inspectManifest is inspect for a manifest.
+func (db *DB) inspectManifest(path string) (fault, err error) {
+	synced, err := (&carefulFS{db.opts.FS, db}).syncedBytes(path)
+	if err != nil {
+		return nil, err
+	}
+	r, err := db.openDirect(path, db.paceRead)
+	if isMissing(err) || isUnreadable(err) {
+		return err, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer r.file.Close()
+	content, fault := io.ReadAll(io.NewSectionReader(r, 0, synced))
+	if r.err != nil {
+		return nil, r.err
+	} else if fault != nil {
+		return fault, nil
+	}
+	return vetManifest(bytes.NewReader(content), synced), nil
+}
+
+func (db *DB) paceRead(bytes int) error {
+	db.scrubber.bytes.Add(int64(bytes))
+	return db.paceScrub(int64(bytes))
+}
+
+// paceScrub waits for as long as bytes take at the scrub's rate, and fails if the DB stops.
+func (db *DB) paceScrub(bytes int64) error {
+	for began := time.Now(); ; {
+		var due <-chan time.Time
+		if rate := db.scrubber.bytesPerS.Load(); rate > 0 {
+			due = time.After(time.Duration(float64(bytes)/float64(rate)*float64(time.Second)) - time.Since(began))
+		}
+		select {
+		case <-due:
+			return nil
+		case <-db.stopped:
+			return db.Err()
+		case <-db.scrubber.rateChanged:
+		}
+	}
+}
+
+func (db *DB) readCursor() uint64 {
+	var cursor [8]byte
+	if file, err := db.opts.FS.Open(db.fs.PathJoin(db.dir, cursorName)); err == nil {
+		defer file.Close()
+		_, _ = io.ReadFull(file, cursor[:])
+	}
+	return binary.LittleEndian.Uint64(cursor[:])
+}
+
+func (db *DB) writeCursor(number uint64) {
+	if file, err := db.opts.FS.OpenReadWrite(db.fs.PathJoin(db.dir, cursorName), vfs.WriteCategoryUnspecified); err == nil {
+		defer file.Close()
+		_, _ = file.WriteAt(binary.LittleEndian.AppendUint64(nil, number), 0)
+	}
+}

@@ -1,0 +1,113 @@
+package engine_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/drover-kv/drover/internal/disk/engine"
+)
+
+const fullSpeed = 1 << 60
+
+// Reads are answered from the caches, which are filled before the harm is done.
+func TestScrubFindsWhatReadsDoNot(t *testing.T) {
+	for _, pattern := range []string{"*.sst", "*.blob", "MANIFEST-*"} {
+		for name, harm := range map[string]func(path string, content []byte) error{
+			"flipped":   func(path string, b []byte) error { b[len(b)/2] ^= 1; return os.WriteFile(path, b, 0o600) },
+			"truncated": func(path string, b []byte) error { return os.Truncate(path, int64(len(b)/2)) },
+			"removed":   func(path string, _ []byte) error { return os.Remove(path) },
+		} {
+			t.Run(pattern+" "+name, func(t *testing.T) {
+				dir, fatal := t.TempDir(), make(chan error, 1)
+				db, err := engine.Open(dir, engine.Options{OnFatal: func(err error) { fatal <- err }})
+				must(t, err)
+				defer db.Close()
+				for i := range 1000 {
+					write(db, engine.Home{Space: 1}, fmt.Sprintf("k%03d=%s", i, separatedValue))
+				}
+				must(t, db.FlushNow())
+				db.SetScrubRate(fullSpeed)
+				eventually(t, "a clean pass", func() bool { return db.Metrics().ScrubPasses > 0 })
+				scan(t, db, 1, everything)
+
+				paths, _ := filepath.Glob(filepath.Join(dir, pattern))
+				path := slices.Max(paths)
+				content, err := os.ReadFile(path)
+				must(t, err)
+				must(t, harm(path, content))
+				eventually(t, "the node is told", func() bool { return len(fatal) > 0 })
+				if err := <-fatal; !engine.IsDamaged(err) || !strings.Contains(err.Error(), path) {
+					t.Errorf("told %v", err)
+				}
+			})
+		}
+	}
+}
+
+// Files and manifests come and go under the scrub, and are shortened as they are deleted.
+func TestScrubFindsNothingInABusySoundStore(t *testing.T) {
+	db, err := engine.Open(t.TempDir(), engine.Options{MemoryBytes: 8 << 20})
+	must(t, err)
+	db.SetScrubRate(fullSpeed)
+	rng := rand.New(rand.NewPCG(1, 1))
+	for round := range 40 {
+		view := db.View(1, everything) // Tables then hold several versions of a key.
+		for range 2000 {
+			write(db, engine.Home{Space: 1}, fmt.Sprintf("k%04d=%s", rng.IntN(3000), strings.Repeat("v", rng.IntN(2000))))
+		}
+		home := commitStage(t, db, 2, "a=1", "b="+separatedValue)
+		if round%2 == 0 {
+			drop(db, home, everything)
+		}
+		must(t, db.FlushNow())
+		must(t, view.Close())
+	}
+	must(t, db.CompactNow())
+	eventually(t, "rewrites end", func() bool { return db.DeadValueBytes() < 2<<20 })
+	passes := db.Metrics().ScrubPasses
+	eventually(t, "another pass", func() bool { return db.Metrics().ScrubPasses > passes+1 || db.Err() != nil })
+	must(t, db.Close())
+}
+
+func TestScrubGoesOnAfterARestart(t *testing.T) {
+	s := newSite(t, inlineBytes, func(s *site, db *engine.DB) {
+		for range 5 {
+			commitStage(t, db, siteRanges, "a=1")
+		}
+	})
+	// Each run is stopped at the second file that it reaches, so without a cursor none gets further.
+	reached := map[string]bool{}
+	for range s.files(".sst") {
+		var (
+			mu      sync.Mutex
+			cursors int
+		)
+		stop := make(chan struct{})
+		s.hook = func(op errorfs.Op) error {
+			mu.Lock()
+			defer mu.Unlock()
+			if op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, "SCRUBBED") {
+				if cursors++; cursors > 1 {
+					return os.ErrPermission
+				}
+				close(stop)
+			}
+			return nil
+		}
+		db, err := s.open()
+		must(t, err)
+		db.SetScrubRate(fullSpeed)
+		<-stop
+		must(t, db.Close())
+		reached[string(s.read(siteDir+"/SCRUBBED"))] = true
+	}
+	expect(t, "files reached", len(reached), len(s.files(".sst")))
+}

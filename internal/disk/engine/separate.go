@@ -1,0 +1,77 @@
+package engine
+
+import (
+	"bytes"
+	"math"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// maxValueFiles returns how many files of values a table may refer to. A compaction that would
+// pass it copies the values into new files, which is most of what a large store writes. But
+// each of those files needs a buffer in every compaction and snapshot that reads the table.
+func (o Options) maxValueFiles() int {
+	if o.readaheadBytes() < 64<<20 {
+		return 100
+	}
+	return 400
+}
+
+// stagedCompactions counts the running compactions that should separate a snapshot's values.
+//
+// Pebble can only ingest tables that have their values inside. It would leave them there,
+// and copy them at every compaction, until the table came to refer to maxValueFiles. So a node
+// that was filled by snapshots would write several times as much as an old one, for a long while.
+//
+// Pebble's policy is not told which compaction asks. Another one that starts meanwhile
+// therefore copies its values too, which is only early.
+type stagedCompactions struct{ running atomic.Int32 }
+
+func (s *stagedCompactions) began(info pebble.CompactionInfo) {
+	if mostlyStaged(info) {
+		s.running.Add(1)
+	}
+}
+
+func (s *stagedCompactions) ended(info pebble.CompactionInfo) {
+	if mostlyStaged(info) {
+		s.running.Add(-1)
+	}
+}
+
+// mostlyStaged reports whether most of the tables that a compaction merges into came from snapshots.
+func mostlyStaged(info pebble.CompactionInfo) bool {
+	if len(info.Input) == 0 {
+		return false
+	}
+	staged, lowest := 0, info.Input[len(info.Input)-1].Tables
+	for _, table := range lowest {
+		// The keys of an ingested table share one sequence number. Those of other tables have one
+		// each, or else none. A table of one key, which the journal's often is, shows nothing.
+		shared := table.SmallestSeqNum == table.LargestSeqNum && table.LargestSeqNum != 0
+		if shared && !bytes.Equal(table.Smallest.UserKey, table.Largest.UserKey) && len(table.GetBlobReferenceFiles()) == 0 {
+			staged++
+		}
+	}
+	return 2*staged > len(lowest)
+}
+
+// valueSeparationPolicy is asked at the start of each flush and compaction.
+func (db *DB) valueSeparationPolicy() pebble.ValueSeparationPolicy {
+	policy := pebble.ValueSeparationPolicy{
+		Enabled:               true,
+		MinimumSize:           256,
+		MaxBlobReferenceDepth: db.opts.maxValueFiles(),
+		RewriteMinimumAge:     blobRewriteAge,
+		TargetGarbageRatio:    math.Float64frombits(db.sweeper.deadShare.Load()),
+	}
+	switch room := db.opts.Room(); {
+	case !db.blobsPresent.Load():
+		// Pebble panics if a compaction or a rewrite reads a blob file that is missing.
+		policy.MaxBlobReferenceDepth, policy.TargetGarbageRatio = math.MaxInt32, 1
+	case db.stagedCompactions.running.Load() > 0 && room.Free > room.Margin: // Copies need room.
+		policy.MaxBlobReferenceDepth = 0
+	}
+	return policy
+}

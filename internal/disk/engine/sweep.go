@@ -1,0 +1,160 @@
+package engine
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/disk/engine/reclaim"
+)
+
+// Tests shorten these.
+var (
+	// surveyGap is the time between two looks at the tables that lead to nothing.
+	surveyGap = 2 * time.Second
+
+	// roomCheckGap is the time between two looks at whether the disk is nearly full.
+	roomCheckGap = 5 * time.Second
+
+	// leavingFor is how long after a drop more of them are expected.
+	leavingFor = 15 * time.Second
+
+	// blobRewriteAge spares a file of values from being rewritten while it is young
+	// and still losing many of them.
+	blobRewriteAge = 15 * time.Second
+)
+
+// fullFor is how long a disk is still treated as full once it has room again. The first
+// deletes end the shortage, and the rest would otherwise stay as bearable waste.
+const fullFor = time.Minute
+
+// A sweeper does what package reclaim decides. It sleeps while no file changes and
+// no waste is waiting.
+type sweeper struct {
+	due       signal
+	droppedAt atomic.Pointer[time.Time]
+	fullAt    atomic.Pointer[time.Time]
+	deadShare atomic.Uint64 // A float's bits, for Pebble.
+	buried    atomic.Int64  // Bytes under tombstones, at the last survey.
+}
+
+func (s *sweeper) init(c reclaim.Conditions) {
+	s.deadShare.Store(math.Float64bits(c.DeadShare()))
+	s.due = newSignal()
+	s.due.raise() // The last run may have left work.
+}
+
+func (db *DB) conditions() reclaim.Conditions {
+	room := db.opts.Room()
+	c := reclaim.Conditions{MemtableBytes: db.opts.MemtableBytes(), RoomBytes: room.Free - room.Margin}
+	if at := db.sweeper.fullAt.Load(); at != nil {
+		c.Full = time.Since(*at) < fullFor
+	}
+	if m := db.sample.Load(); m != nil {
+		c.DiskBytes = m.DiskBytes
+	}
+	if at := db.sweeper.droppedAt.Load(); at != nil {
+		c.Leaving = time.Since(*at) < leavingFor
+	}
+	return c
+}
+
+// compactionSlots returns the least and the most compactions that may run at once.
+func (db *DB) compactionSlots() (least, most int) {
+	if m := db.sample.Load(); m != nil && m.OverdueBytes > db.opts.MemtableBytes() {
+		return 2, 3
+	}
+	return 1, 3
+}
+
+// watchRoom starts the reclaiming of space on a disk that is nearly full. A delete frees
+// nothing until it is flushed, and deletes alone would take very long to fill a memtable.
+func (db *DB) watchRoom() {
+	var written uint64 // At the last look. A busy store has flushed that much by itself.
+	for ; db.Err() == nil; db.sleep(roomCheckGap) {
+		// A node refuses writes until it has somewhat more than its reserve again.
+		if room := db.opts.Room(); room.Free-db.UnwrittenBytes() < room.Reserve*3/2 {
+			db.sweeper.fullAt.Store(new(time.Now()))
+		}
+		if c := db.conditions(); c.Full || c.RoomBytes < 0 {
+			if db.durable.Load() < written {
+				db.Flush()
+			}
+			db.sweeper.due.raise()
+		}
+		written = db.queue.written.Load()
+	}
+}
+
+func (db *DB) sweep() {
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() { <-db.stopped; cancel() }()
+	for db.next(db.sweeper.due) {
+		// Pebble works out what a new table's tombstones hide a moment after it appears.
+		db.sleep(surveyGap)
+		for db.Err() == nil && db.sweepOnce(ctx) {
+		}
+	}
+}
+
+// sweepOnce reports whether it pushed a table down.
+func (db *DB) sweepOnce(ctx context.Context) bool {
+	c := db.conditions()
+	db.sweeper.deadShare.Store(math.Float64bits(c.DeadShare()))
+	survey, keyBytes, complete := db.survey()
+	if complete {
+		db.divideMemory(keyBytes)
+	}
+	db.sweeper.buried.Store(survey.DeletedBytes + survey.DroppedBytes)
+	m := db.sample.Load()
+	rewritesDue := c.RewritesDue(m.deadValueBytes, m.valueBytes)
+	if rewritesDue {
+		// Pebble does not notice that a file has come of age, or that its target has
+		// changed. Closing a snapshot makes it look for work.
+		_ = db.pebble.NewSnapshot().Close()
+	}
+	if rewritesDue || c.Leaving || !complete {
+		db.sweeper.due.raise()
+	}
+	table, rest := survey.Next(c)
+	if table == nil {
+		return false
+	}
+	// Naming any key of a table compacts all of it. Naming one that is in a memtable
+	// would force a flush too, so this names a gap between keys.
+	gap := append(slices.Clip(table.First), 0, 0)
+	began := time.Now()
+	if db.pebble.Compact(ctx, gap[:len(gap)-1], gap, false) != nil {
+		db.sweeper.due.raise() // The listener has dealt with the error.
+		return false
+	}
+	db.sleep(max(time.Duration(rest*float64(time.Since(began))), time.Millisecond))
+	return true
+}
+
+// survey is not complete if Pebble has yet to read some table's figures. keyBytes is about
+// what the tables would take without their values.
+func (db *DB) survey() (_ reclaim.Survey, keyBytes int64, complete bool) {
+	levels, err := db.pebble.SSTables()
+	var upper, bottom []reclaim.Table
+	complete = err == nil
+	for i, level := range levels {
+		tables := &upper
+		if i == len(levels)-1 {
+			tables = &bottom
+		}
+		for _, t := range level {
+			stats := t.TableStats
+			complete = complete && stats.NumEntries > 0
+			keyBytes += int64(stats.RawKeySize)
+			*tables = append(*tables, reclaim.Table{
+				First: t.Smallest.UserKey, Last: t.Largest.UserKey,
+				FileBytes: int64(t.Size), Bytes: int64(max(t.Size, stats.RawKeySize+stats.RawValueSize)),
+				DeletedBytes: int64(stats.PointDeletionsBytesEstimate), DroppedFileBytes: int64(stats.RangeDeletionsBytesEstimate),
+			})
+		}
+	}
+	return reclaim.Take(upper, bottom), keyBytes, complete
+}

@@ -1,0 +1,157 @@
+package engine_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/engine"
+)
+
+// A stock is 64 replicas of 1 MB in one space, whose files a test weighs.
+type stock struct {
+	t      *testing.T
+	fs     vfs.FS
+	db     *engine.DB
+	values map[string]string // What each key should hold.
+}
+
+const stockRanges, stockKeys, stockValueBytes = 64, 500, 2000
+
+var (
+	stockHome    = engine.Home{Space: 1}
+	stockPadding = strings.Repeat(".", stockValueBytes)
+)
+
+func stockKey(r, n int) string { return fmt.Sprintf("%02d/%04d", r, n) }
+
+func stockSpan(r int) ranges.Span { return ranges.Span{Start: stockKey(r, 0), End: stockKey(r+1, 0)} }
+
+func newStock(t *testing.T) *stock {
+	t.Parallel() // It mostly waits for paced writes.
+	s := &stock{t: t, fs: vfs.NewMem(), values: map[string]string{}}
+	s.db = open(t, s.fs)
+	for r := range stockRanges {
+		for n := range stockKeys {
+			s.put(stockKey(r, n), "first")
+		}
+	}
+	must(t, s.db.FlushNow())
+	must(t, s.db.CompactNow())
+	return s
+}
+
+func (s *stock) put(key, value string) {
+	s.values[key] = key + value
+	for write(s.db, stockHome, key+"="+key+value+stockPadding); s.db.Backlog() > 1<<20; {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (s *stock) dropHalf() {
+	for r := 0; r < stockRanges; r += 2 {
+		drop(s.db, stockHome, stockSpan(r))
+		for n := range stockKeys {
+			delete(s.values, stockKey(r, n))
+		}
+	}
+	must(s.t, s.db.FlushNow())
+}
+
+func (s *stock) fileBytes() (total int64) {
+	names, err := s.fs.List("db")
+	must(s.t, err)
+	for _, name := range names {
+		info, err := s.fs.Stat("db/" + name)
+		if err != nil {
+			return s.fileBytes() // It has been replaced, by a file that is not listed.
+		}
+		total += info.Size()
+	}
+	return total
+}
+
+// shrinks waits until the files are at most times the data, and checks all of it.
+func (s *stock) shrinks(times float64) {
+	s.t.Helper()
+	live := float64(len(s.values) * stockValueBytes)
+	var files float64
+	defer func() { s.t.Logf("the files are %.2f times the data", files/live) }()
+	eventually(s.t, "the space comes back", func() bool { files = float64(s.fileBytes()); return files <= times*live })
+	good := 0
+	must(s.t, s.db.Scan(stockHome.Space, everything, func(key, value []byte) bool {
+		expect(s.t, string(key), string(value), s.values[string(key)]+stockPadding)
+		good++
+		return true
+	}))
+	expect(s.t, "pairs", good, len(s.values))
+}
+
+func TestAnIdleStoreGivesBackTheSpaceOfDroppedReplicas(t *testing.T) {
+	s := newStock(t)
+	s.dropHalf()
+	s.shrinks(1.5)
+}
+
+func TestSpaceComesBackAfterARestart(t *testing.T) {
+	s := newStock(t)
+	view := s.db.View(stockHome.Space, everything) // It keeps the space until the restart.
+	s.dropHalf()
+	must(t, s.db.Close())
+	must(t, view.Close())
+	s.db = open(t, s.fs)
+	s.shrinks(1.5)
+}
+
+func TestDiskUseIsKnownAfterARestart(t *testing.T) {
+	s := newStock(t)
+	must(t, s.db.Close())
+	s.db = open(t, s.fs)
+	eventually(t, "disk use includes the values", func() bool {
+		m := s.db.Metrics()
+		return m.LiveBytes > 10<<20 && m.DiskBytes >= m.LiveBytes
+	})
+}
+
+func TestAViewKeepsWhatIsReclaimedAroundIt(t *testing.T) {
+	s := newStock(t)
+	view, compacted := s.db.View(stockHome.Space, stockSpan(0)), s.db.Metrics().Compactions
+	before := collect(t, view.Scan)
+	s.dropHalf()
+	eventually(t, "the drops are pushed down", func() bool { return s.db.Metrics().Compactions > compacted && s.db.AllAtTheBottom() })
+	expect(t, "the view is unchanged", collect(t, view.Scan) == before, true)
+	must(t, view.Close())
+	s.shrinks(1.5)
+}
+
+func TestAnIdleStoreGivesBackTheSpaceOfDeletedKeys(t *testing.T) {
+	s := newStock(t)
+	for key := range s.values {
+		if !strings.HasSuffix(key, "0") {
+			write(s.db, stockHome, key)
+			delete(s.values, key)
+		}
+	}
+	must(t, s.db.FlushNow())
+	s.shrinks(1.5 + 18.0/6.4) // The fixed allowance is large beside the 6.4 MB that are left.
+}
+
+func TestANearlyFullDiskKeepsLittleOfWhatWasOverwritten(t *testing.T) {
+	s := newStock(t)
+	must(t, s.db.Close())
+	db, err := engine.Open("db", engine.Options{FS: s.fs, MemoryBytes: 8 << 20, Room: func() ranges.Room { return ranges.Room{Margin: 1} }})
+	must(t, err)
+	defer db.Close()
+	s.db = db
+	random := rand.New(rand.NewPCG(1, 1))
+	for i := range stockRanges * stockKeys * 6 / 10 {
+		s.put(stockKey(random.IntN(stockRanges), random.IntN(stockKeys)), fmt.Sprint(i))
+	}
+	must(t, s.db.FlushNow())
+	s.shrinks(1.42)
+}

@@ -1,0 +1,204 @@
+package engine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// A layer takes writes for this long, or until it is this large. Nobody waits
+	// for it, and a key that is overwritten meanwhile costs Pebble nothing.
+	layerLinger = 200 * time.Millisecond
+	layerBytes  = 4 << 20
+	layerWrites = 4096
+)
+
+// A queue is the write-behind state of a DB.
+//
+// Invariant: every batch is in overlay, or in Pebble, or in both; and Pebble has
+// nothing of the overlay's last layer.
+type queue struct {
+	overlay atomic.Pointer[overlay]
+	backlog atomic.Int64
+	written atomic.Uint64 // The last Seq given out.
+
+	mu     sync.Mutex // Never held during a call to Pebble.
+	active *layer
+	now    tick   // Of the last Op.
+	filled signal // The active layer is no longer empty.
+	sealed signal // There is a sealed layer.
+}
+
+func (q *queue) init() {
+	q.active, q.filled, q.sealed = newLayer(1), newSignal(), newSignal()
+	q.overlay.Store(&overlay{q.active})
+}
+
+// Write implements Engine. It only indexes b, and never waits for Pebble.
+func (db *DB) Write(b *Batch) Seq {
+	q := &db.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	l := q.active
+	before, wasEmpty := l.bytes, l.last == 0
+	q.now = l.add(b, q.now)
+	q.backlog.Add(l.bytes - before)
+	seq := Seq(q.written.Add(1))
+	l.last = seq
+	if l.bytes >= layerBytes || l.writes >= layerWrites {
+		q.seal()
+	} else if wasEmpty {
+		q.filled.raise()
+	}
+	return seq
+}
+
+// Backlog implements Engine.
+func (db *DB) Backlog() int64 { return db.queue.backlog.Load() }
+
+// seal hands the active layer to the committer. The caller holds mu.
+func (q *queue) seal() {
+	pageBytes := len(q.active.page)
+	q.active = newLayer(q.active.number + 1)
+	q.active.page = make([]byte, 0, pageBytes+pageBytes/4)
+	next := append(slices.Clip(*q.overlay.Load()), q.active)
+	q.overlay.Store(&next)
+	q.sealed.raise()
+}
+
+// then runs f on the committer, when Pebble holds exactly the batches so far.
+func (q *queue) then(f func()) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	// An empty layer is not sealed: each layer costs every read a search.
+	if o := *q.overlay.Load(); q.active.last == 0 && len(o) > 1 {
+		l := o[len(o)-2]
+		l.then = append(l.then, f)
+		return
+	}
+	q.active.then = append(q.active.then, f)
+	q.seal()
+}
+
+// later runs f on the committer, after all that then has been given so far. Unlike then, it
+// does not end a layer that is taking writes: Pebble gets a busy key once for each layer.
+func (q *queue) later(f func()) {
+	q.mu.Lock()
+	lingering := q.active.last != 0
+	if lingering {
+		q.active.then = append(q.active.then, f)
+	}
+	q.mu.Unlock()
+	if !lingering {
+		q.then(f)
+	}
+}
+
+// retire forgets the oldest layer, which Pebble now holds.
+func (q *queue) retire() (then []func()) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	o := *q.overlay.Load()
+	rest := slices.Clone(o[1:])
+	q.overlay.Store(&rest)
+	q.backlog.Add(-o[0].bytes)
+	return o[0].then
+}
+
+// catchUp waits until Pebble holds all the batches so far.
+func (db *DB) catchUp() error {
+	done := make(chan struct{})
+	db.queue.then(func() { close(done) })
+	return db.await(done)
+}
+
+// commitLayers is the committer: the only goroutine that writes to Pebble.
+func (db *DB) commitLayers() {
+	q, c := &db.queue, &db.committer
+	c.batch = db.pebble.NewBatch(pebble.WithMaxRetainedSizeBytes(2 * layerBytes))
+	var due <-chan time.Time
+	for {
+		select {
+		case <-db.stopped:
+			return
+		case <-q.filled:
+			due = time.After(layerLinger)
+		case <-due:
+			q.then(func() {})
+		case <-q.sealed:
+		}
+		for o := *q.overlay.Load(); len(o) > 1 && db.Err() == nil; o = *q.overlay.Load() {
+			o[0].committing.Store(true)
+			if err := c.commit(o[0], db.base); err != nil {
+				db.fail(fmt.Errorf("commit: %w", err))
+				return
+			}
+			db.spreader.took(o[0].bytes, time.Now())
+			if len(o[0].dropped()) > 0 {
+				db.sweeper.droppedAt.Store(new(time.Now()))
+			}
+			db.refreshCaches(o[0])
+			for _, f := range q.retire() {
+				f()
+			}
+			if c.journal.pages >= maxJournalPages || int64(len(c.journal.changes)) >= db.opts.MemtableBytes()/journalShare {
+				db.fold()
+			}
+		}
+	}
+}
+
+// A committer turns layers into Pebble batches, leaving out what a layer itself
+// overwrites or drops. It emits keys in order, which a memtable takes fastest.
+type committer struct {
+	batch   *pebble.Batch
+	key     []byte
+	journal journal
+
+	// Any goroutine may use these.
+	unflushed unflushed
+	bytes     atomic.Int64 // Of all batches so far.
+}
+
+func (c *committer) commit(l *layer, base uint64) error {
+	if l.last == 0 {
+		return nil
+	}
+	defer c.batch.Reset()
+	// Adding to a batch without an index cannot fail, so errors are not checked.
+	_ = c.batch.Set(markerKey, binary.BigEndian.AppendUint64(nil, base+uint64(l.last)), nil)
+	drops := l.dropped()
+	for _, d := range drops {
+		if lower, upper := dataBounds(d.home.Space, d.span); !bytes.Equal(lower, upper) {
+			_ = c.batch.DeleteRange(lower, upper, nil)
+		}
+		lower, upper := recordBounds(d.home)
+		_ = c.batch.DeleteRange(lower, upper, nil)
+	}
+	for _, n := range l.order() {
+		if !slices.ContainsFunc(drops, func(d drop) bool { return d.at > n.at && n.within(d.home.Space, d.span) }) {
+			c.key = appendDataKey(c.key[:0], Space(n.key.Space), n.key.Bytes)
+			c.emit(n.value, n.found)
+		}
+	}
+	c.journal.addPage(l.page, c.batch)
+	c.unflushed.add(l.last, int64(c.batch.Len()))
+	c.bytes.Add(int64(c.batch.Len()))
+	return c.batch.Commit(pebble.NoSync)
+}
+
+// emit adds a put of c.key to the batch, or else a delete.
+func (c *committer) emit(value []byte, put bool) {
+	if put {
+		_ = c.batch.Set(c.key, value, nil)
+	} else {
+		_ = c.batch.Delete(c.key, nil)
+	}
+}

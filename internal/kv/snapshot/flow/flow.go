@@ -1,0 +1,174 @@
+// Package flow holds the rules by which a node lets snapshots in and out: which
+// offers it accepts, in what order they start, and when each chunk may move.
+//
+// It does no I/O, starts no goroutine and reads no clock, so package snapshot and the
+// simulator run the same rules. Nothing here is safe for concurrent use. Callbacks run
+// inside the call that makes them due, and must not call back into this package.
+package flow
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/kv/snapshot/pace"
+)
+
+// maxQueuedOffers bounds the offers of the lowest priority that may wait for a slot.
+// Each higher priority finds room for as many again.
+const maxQueuedOffers = 1024
+
+// The reasons for which an offer is refused.
+var (
+	ErrNoRoom    = errors.New("the disk has no room for the snapshot")
+	ErrQueueFull = errors.New("too many snapshots are waiting")
+)
+
+// A Control is one node's flow control for snapshots. Its owner calls Advance with the
+// time before and after any other use, and again when the wait that it returns is over.
+type Control struct {
+	In, Out Budget // Of chunks.
+	Starts  Budget // Of snapshots that arrive. See Counted.
+
+	receiving Slots
+	reserved  int64 // Bytes of the disk that running snapshots have been promised.
+
+	controller  pace.Controller
+	windowStart time.Time
+	served      time.Duration // As of windowStart.
+}
+
+// New returns a Control whose first window of the pace begins now.
+func New(now time.Time) *Control {
+	c := &Control{windowStart: now}
+	c.applyRate()
+	return c
+}
+
+// Advance meets the claims on all budgets that are due. It returns how long the next
+// one has to wait, or zero if none is waiting.
+func (c *Control) Advance(now time.Time) (wait time.Duration) {
+	for _, b := range c.budgets() {
+		if next := b.advance(now); next > 0 && (wait == 0 || next < wait) {
+			wait = next
+		}
+	}
+	return wait
+}
+
+func (c *Control) budgets() [3]*Budget { return [...]*Budget{&c.In, &c.Out, &c.Starts} }
+
+// An Intake is an offer that has been accepted.
+type Intake struct {
+	slot     *Slot
+	reserved int64
+}
+
+// Accept puts an offer in the queue for a slot, or refuses it. It takes the sender's
+// Load too, for the pace. Once granted has been called, the receiver waits for a claim on
+// Starts if Counted says so, and calls Start. An accepted offer must be ended with Finish,
+// started or not.
+func (c *Control) Accept(o wire.Offer, load float64, room ranges.Room, granted func()) (*Intake, error) {
+	if o.Bytes > RoomFor(o, room) {
+		return nil, ErrNoRoom
+	}
+	if len(c.receiving.queue) >= maxQueuedOffers*int(1+o.Priority) {
+		return nil, ErrQueueFull
+	}
+	c.controller.Hear(load)
+	c.applyRate()
+	return &Intake{slot: c.receiving.Request(o.Priority, o.Bytes, granted)}, nil
+}
+
+// Counted reports whether o has to wait for Starts. A range that lacks a replica matters
+// more than latency, and an operator who sets a rate expects to get it.
+func (c *Control) Counted(o wire.Offer) bool {
+	return o.Priority < ranges.Repair && !math.IsInf(c.controller.Pace().Snapshots, 1)
+}
+
+// Start sets aside disk space for an accepted offer, or refuses it after all: the
+// disk may have filled while it waited, and other snapshots need their space too.
+func (c *Control) Start(in *Intake, o wire.Offer, room ranges.Room) error {
+	if c.reserved+o.Bytes > RoomFor(o, room) {
+		return ErrNoRoom
+	}
+	in.reserved = o.Bytes
+	c.reserved += o.Bytes
+	// The next start also waits for as long as these bytes take. Otherwise ranges of a middling
+	// size would use up both limits at once. Large snapshots overlap, so that In is never idle.
+	if c.Counted(o) && !in.slot.large {
+		c.Starts.debit(float64(o.Bytes) / pace.SnapshotBytes)
+	}
+	return nil
+}
+
+// Finish gives back an offer's slot and its disk space.
+func (c *Control) Finish(in *Intake) {
+	c.reserved -= in.reserved
+	in.reserved = 0
+	c.receiving.Release(in.slot)
+}
+
+// RoomFor returns how many more bytes of the disk the snapshot that o offers may use.
+// If that turns negative, a snapshot that is under way must be broken off.
+func RoomFor(o wire.Offer, room ranges.Room) int64 {
+	switch {
+	case o.To.Role == ranges.Learner:
+		return room.ForMove(o.Desc.Move.Priority)
+	case o.Desc.ID == ranges.SystemRange: // It is small, and needed to move data off a full disk.
+		return room.ForVoter(ranges.Rescue)
+	}
+	return room.ForVoter(o.Priority)
+}
+
+// EndWindow sets the pace by what the node saw since the last call, which should have been
+// about a pace.Period ago. Served is the total time that clients' requests have spent in the node.
+func (c *Control) EndWindow(now time.Time, delays pace.Delays, health engine.Health, served time.Duration) {
+	length := max(now.Sub(c.windowStart), time.Millisecond)
+	c.controller.Step(pace.Window{Delays: delays, Health: health, Load: float64(served-c.served) / float64(length)})
+	c.windowStart, c.served = now, served
+	for _, b := range c.budgets() {
+		b.endWindow(length)
+	}
+	c.applyRate()
+}
+
+// SetRate fixes the bytes a second in each direction. Zero is automatic.
+func (c *Control) SetRate(bytesPerS int64) {
+	c.controller.Fix(pace.Rate(max(bytesPerS, 0)))
+	c.applyRate()
+}
+
+func (c *Control) applyRate() {
+	p := c.controller.Pace()
+	c.In.setRate(float64(p.Bytes) / ChunkBytes)
+	c.Out.setRate(float64(p.Bytes) / ChunkBytes)
+	if !math.IsInf(p.Snapshots, 1) { // Otherwise claims that already wait are met at the old rate.
+		c.Starts.setRate(p.Snapshots)
+	}
+}
+
+// Load returns how busy this node is with clients, to be sent with an offer.
+func (c *Control) Load() float64 { return c.controller.Load() }
+
+// A Status is the state of a Control, for operators.
+type Status struct {
+	RateBytesPerS int64      // The budget in each direction.
+	Limit         pace.Limit // What sets the pace. It is empty unless the pace holds snapshots up.
+
+	Receiving int
+	Queued    int // Offers that wait here for a slot.
+}
+
+// Status returns the present state.
+func (c *Control) Status() Status {
+	p := c.controller.Pace()
+	s := Status{RateBytesPerS: int64(p.Bytes), Receiving: len(c.receiving.holders), Queued: len(c.receiving.queue)}
+	if c.In.limiting() || c.Out.limiting() || c.Starts.limiting() {
+		s.Limit = p.Limit
+	}
+	return s
+}

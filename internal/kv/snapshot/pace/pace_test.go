@@ -1,0 +1,183 @@
+package pace
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/disk/engine"
+)
+
+const (
+	mb   Rate = 1 << 20
+	busy      = 20 // A Load.
+)
+
+// A plant is a node with one resource that moves can fill. Its queue holds what the
+// snapshots' windows allow, and one window in ten is slow whatever moves.
+type plant struct {
+	Controller
+	rng    *rand.Rand
+	signal Signal
+	delay  time.Duration // With no queue.
+	spare  Rate
+	load   float64
+	health engine.Health
+	queued Rate // Bytes.
+}
+
+func newPlant(signal Signal, spare Rate) *plant {
+	return &plant{rng: rand.New(rand.NewPCG(1, 2)), signal: signal, delay: time.Millisecond, spare: spare, load: busy}
+}
+
+// run moves as much as is allowed. It returns the mean rate, and the mean wait in the queue.
+func (p *plant) run(d time.Duration) (rate Rate, wait time.Duration) {
+	const maxQueued = 3 * mb / 2
+	windows, seconds := d/Period, Rate(Period.Seconds())
+	for range windows {
+		offered := p.queued + p.Pace().Bytes*seconds
+		moved := min(offered, p.spare*seconds)
+		p.queued = min(offered-moved, maxQueued)
+		queueing := time.Duration(float64(p.queued/p.spare) * float64(time.Second))
+		w := Window{Health: p.health, Load: p.load}
+		w.Delays[p.signal] = p.delay + queueing
+		if p.rng.IntN(10) == 0 {
+			w.Delays[p.signal] *= 4
+		}
+		p.Step(w)
+		rate, wait = rate+moved/seconds/Rate(windows), wait+queueing/windows
+	}
+	return rate, wait
+}
+
+func (p *plant) settled() Rate {
+	p.run(5 * time.Second)
+	rate, _ := p.run(time.Minute)
+	return rate
+}
+
+func within(t *testing.T, what string, got, least, most Rate) {
+	t.Helper()
+	if got < least*0.999 || got > most*1.001 {
+		t.Errorf("%s: %.1f MiB/s, want %.1f to %.1f", what, got/mb, least/mb, most/mb)
+	}
+}
+
+// So no node is left crawling because its machine is slow, and moves go on in an overload.
+func TestSlowRequestsAloneDoNotSlowMoves(t *testing.T) {
+	for _, load := range []float64{1, busy, 10_000} {
+		p := newPlant(Sync, 1000*mb)
+		p.load = load
+		within(t, "rate", p.settled(), Steady, Steady)
+		if pace := p.Pace(); pace.Snapshots != steadySnapshots || pace.Limit != Clients {
+			t.Errorf("at a load of %v: %+v", load, pace)
+		}
+	}
+}
+
+func TestTheFewerTheClientsTheFasterTheMoves(t *testing.T) {
+	for load, speed := range map[float64]Rate{0: idleSpeed, 0.25: 4, 0.5: 2} {
+		p := newPlant(Sync, 10_000*mb)
+		p.load = load
+		within(t, "rate", p.settled(), speed*Steady, speed*Steady)
+	}
+}
+
+func TestANewNodeKeepsThePaceOfItsBusySenders(t *testing.T) {
+	p := newPlant(Sync, 10_000*mb)
+	p.load = 0
+	for range 10 {
+		p.Hear(busy)
+		p.Hear(0)
+		rate, _ := p.run(10 * time.Second)
+		within(t, "between offers", rate, Steady, Steady)
+	}
+	p.run(time.Minute)
+	within(t, "a minute after the last", p.Pace().Bytes, idleSpeed*Steady, idleSpeed*Steady)
+}
+
+// Left at the steady pace, the queue would always be full.
+func TestASlowDiskOrLinkIsUsedButItsQueueIsKeptShort(t *testing.T) {
+	for _, signal := range []Signal{Sync, Transit} {
+		for _, spare := range []Rate{15 * mb, 30 * mb, 60 * mb} {
+			p := newPlant(signal, spare)
+			p.run(5 * time.Second)
+			rate, wait := p.run(time.Minute)
+			within(t, "rate", rate, spare*0.7, spare)
+			if full := time.Duration(float64(3*mb/2/spare) * float64(time.Second)); wait > full/3 {
+				t.Errorf("with %v MiB/s to spare, the mean wait is %v; that of a full queue is %v", spare/mb, wait, full)
+			}
+		}
+	}
+}
+
+// No severity is worse than the next, and one just over the target costs little.
+func TestADelayThatIsNotOursSlowsMovesByItsLength(t *testing.T) {
+	last := Steady
+	for delay := time.Millisecond; delay < time.Second; delay += delay / 4 {
+		p := newPlant(Sync, 1000*mb)
+		p.delay = delay
+		rate := p.settled()
+		within(t, delay.String(), rate, Floor, last)
+		if last = rate; delay < target {
+			within(t, delay.String(), rate, Steady*2/3, Steady)
+		}
+	}
+	within(t, "at last", last, Floor, Floor)
+}
+
+func TestABadSpellLeavesNoTrace(t *testing.T) {
+	p := newPlant(Sync, 1000*mb)
+	p.delay, p.health.Stalled = time.Second, true
+	p.run(time.Minute)
+	p.delay, p.health.Stalled = time.Millisecond, false
+	p.run(2 * time.Second)
+	rate, _ := p.run(time.Second)
+	within(t, "2 s later", rate, Steady, Steady)
+}
+
+func TestEachSignOfTroubleLeadsToTheFloor(t *testing.T) {
+	for w, limit := range map[Window]Limit{
+		{Delays: Delays{Sync: time.Second}}:             Disk,
+		{Delays: Delays{Transit: time.Second}}:          Network,
+		{Health: engine.Health{Sublevels: 48}}:          Storage,
+		{Health: engine.Health{DebtBytes: 16 << 30}}:    Storage,
+		{Health: engine.Health{BacklogBytes: 64 << 20}}: Storage,
+		{Health: engine.Health{Stalled: true}}:          Storage,
+	} {
+		var c Controller
+		for range 8 {
+			c.Step(w)
+		}
+		if pace := c.Pace(); pace.Bytes != Floor || pace.Snapshots < 1 || pace.Limit != limit {
+			t.Errorf("%+v: %+v", w, pace)
+		}
+	}
+}
+
+func TestFixedRateYieldsOnlyToStorage(t *testing.T) {
+	p := newPlant(Sync, 1000*mb)
+	p.Fix(32 * mb)
+	p.delay = time.Second
+	within(t, "with a slow disk", p.settled(), 32*mb, 32*mb)
+	p.health.Stalled = true
+	p.run(time.Second)
+	within(t, "stalled", p.Pace().Bytes, Floor, Floor)
+	p.Fix(mb)
+	within(t, "below the floor", p.settled(), mb, mb)
+}
+
+func TestMeterReportsTheMedian(t *testing.T) {
+	var m Meter
+	for _, middle := range []time.Duration{20 * time.Microsecond, 3 * time.Millisecond, 7 * time.Second} {
+		for range 100 {
+			m.Observe(Transit, -1)
+			m.Observe(Transit, time.Hour)
+		}
+		m.Observe(Transit, middle)
+		m.Observe(Sync, middle) // Too few to say anything.
+		if got := m.Take(); got[Transit] < middle || got[Transit] > middle+middle/16 || got[Sync] != 0 {
+			t.Errorf("%v for %v", got, middle)
+		}
+	}
+}

@@ -1,0 +1,276 @@
+package snapshot
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/kv/snapshot/flow"
+	"github.com/drover-kv/drover/internal/kv/snapshot/pace"
+)
+
+// roomCheckChunks is how often a running stream looks at the disk again.
+const roomCheckChunks = 256
+
+// Serve receives the snapshots that another node sends on conn, one after
+// another, until conn fails or stays idle. The caller then closes it.
+func (t *Transfers) Serve(from ranges.NodeID, conn net.Conn) {
+	if !t.begin() {
+		return
+	}
+	defer t.running.Done()
+	stop := context.AfterFunc(t.ctx, func() { conn.Close() })
+	defer stop()
+	l := newLink(conn)
+	for {
+		k, payload, err := l.read(2 * idleLife)
+		if err != nil || k != kindOffer {
+			return
+		}
+		answer := kindInstalled
+		switch err := t.receive(from, l, payload); {
+		case err == nil:
+			t.counters.received.Add(1)
+		case errors.Is(err, t.cfg.NotNeeded):
+			answer = kindDeclined
+		default:
+			t.counters.refused.Add(1)
+			t.cfg.Log.Debug("snapshot not received", "from", from, "err", err)
+			_ = l.write(kindRefused, []byte(err.Error())) // The sender may be gone.
+			return
+		}
+		if l.write(answer, nil) != nil {
+			return
+		}
+	}
+}
+
+func (t *Transfers) receive(from ranges.NodeID, l *link, payload []byte) error {
+	o, load, err := readOffer(payload)
+	if err != nil {
+		return err
+	} else if o.From.Node != from {
+		return fmt.Errorf("%v made an offer in the name of %v", from, o.From.Node)
+	}
+	var intake *flow.Intake
+	granted, room := make(chan struct{}), t.cfg.Room()
+	t.regulate(func() { intake, err = t.flow.Accept(o, load, room, func() { close(granted) }) })
+	if err != nil {
+		return err
+	}
+	defer t.regulate(func() { t.flow.Finish(intake) })
+	if _, err := await(t.ctx, granted, l.sayWait); err != nil {
+		return err
+	}
+	var counted bool
+	t.regulate(func() { counted = t.flow.Counted(o) })
+	if counted {
+		if err := t.spend(t.ctx, &t.flow.Starts, o.Priority, l.sayWait); err != nil {
+			return err
+		}
+	}
+	room = t.cfg.Room()
+	t.regulate(func() { err = t.flow.Start(intake, o, room) })
+	if err != nil {
+		return err
+	}
+	defer t.keepAlive(l)()
+	return t.admitAndInstall(l, o)
+}
+
+// keepAlive says "wait" until it is stopped, or nothing has been read for DiskPatience.
+func (t *Transfers) keepAlive(l *link) (stop func()) {
+	stopped, done, readAt := make(chan struct{}), make(chan struct{}), time.Now()
+	go func() {
+		defer close(done)
+		_, _ = await(t.ctx, stopped, func() error { // The reader will find a broken connection too.
+			if l.heard.Swap(false) {
+				readAt = time.Now()
+			} else if time.Since(readAt) > DiskPatience {
+				return nil
+			}
+			return l.sayWait()
+		})
+	}()
+	return func() {
+		close(stopped)
+		<-done
+	}
+}
+
+func (t *Transfers) admitAndInstall(l *link, o wire.Offer) error {
+	admitted := false // Only the loop touches it, as Close may end our wait for Admit.
+	defer t.cfg.Do(func(s Store) {
+		if admitted {
+			s.Release(o)
+		}
+	})
+	if err := t.ask(func(s Store) error {
+		err := s.Admit(o)
+		admitted = err == nil
+		return err
+	}); err != nil {
+		return err
+	}
+	home, records, err := t.download(l, o)
+	if err != nil {
+		return err
+	}
+	return t.ask(func(s Store) error {
+		admitted = false
+		return s.Install(o, home, records)
+	})
+}
+
+// ask runs f on the protocol loop and returns its error.
+func (t *Transfers) ask(f func(Store) error) error {
+	var answer error
+	if err := t.onLoop(func(s Store) { answer = f(s) }); err != nil {
+		return err
+	}
+	return answer
+}
+
+// download makes the snapshot durable in a fresh space, or leaves nothing.
+func (t *Transfers) download(l *link, o wire.Offer) (engine.Home, []engine.Record, error) {
+	if err := l.write(kindAccept, nil); err != nil {
+		return engine.Home{}, nil, err
+	}
+	in := t.startInflow(l, o)
+	stage := t.cfg.Engine.Stage(o.Desc.ID)
+	records, err := t.fill(stage, o, &snapshotReader{r: bufio.NewReader(in)})
+	in.stop()
+	if err != nil {
+		stage.Abort()
+		return engine.Home{}, nil, err
+	}
+	home, err := stage.Commit(records)
+	return home, records, err
+}
+
+func (t *Transfers) fill(stage engine.Stage, o wire.Offer, snapshot *snapshotReader) ([]engine.Record, error) {
+	records, err := snapshot.records()
+	if err == nil {
+		err = t.cfg.CheckRecords(o, records)
+	}
+	for err == nil {
+		var key, value []byte
+		switch key, value, err = snapshot.pair(); {
+		case err == io.EOF:
+			return records, nil
+		case err != nil:
+		case !o.Desc.Span.Contains(key):
+			err = fmt.Errorf("key %q is outside %v", key, o.Desc)
+		default:
+			err = stage.Add(key, value)
+		}
+	}
+	return nil, err
+}
+
+// An inflow reads one snapshot's chunks, while a goroutine grants them. A chunk
+// is paid for before it is granted, so whatever is sent is read at once, and the
+// pace never shows as a queue in the network.
+type inflow struct {
+	*Transfers
+	offer   wire.Offer
+	link    *link
+	window  chan struct{} // Holds one item for each chunk granted and not yet read.
+	rest    []byte
+	chunks  int
+	takenAt stamp // When the last chunk was read.
+	ended   bool
+	stop    func() // Ends the granting.
+}
+
+func (t *Transfers) startInflow(l *link, o wire.Offer) *inflow {
+	in := &inflow{Transfers: t, offer: o, link: l, window: make(chan struct{}, windowChunks)}
+	ctx, cancel := context.WithCancel(t.ctx)
+	paid := make(chan int)
+	go func() { paid <- in.grant(ctx) }()
+	in.stop = func() {
+		cancel()
+		if unused := <-paid - in.chunks; unused > 0 {
+			t.regulate(func() { t.flow.In.Refund(o.Priority, unused) })
+		}
+	}
+	return in
+}
+
+// grant returns how many chunks it has paid for.
+func (in *inflow) grant(ctx context.Context) (paid int) {
+	for {
+		select {
+		case in.window <- struct{}{}:
+		case <-ctx.Done():
+			return paid
+		}
+		if in.spend(ctx, &in.flow.In, in.offer.Priority, func() error { return nil }) != nil {
+			return paid
+		}
+		paid++
+		if in.link.write(kindGrant, in.link.now().bytes()) != nil {
+			return paid // The reader will find the connection broken too.
+		}
+	}
+}
+
+func (in *inflow) Read(p []byte) (int, error) {
+	for len(in.rest) == 0 {
+		if in.ended {
+			return 0, io.EOF
+		}
+		asked := in.link.now()
+		k, payload, err := in.link.read(Patience)
+		switch {
+		case err != nil:
+			return 0, err
+		case k == kindEnd:
+			in.ended = true
+		case k == kindChunk:
+			if err := in.take(payload, asked); err != nil {
+				return 0, err
+			}
+		case k != kindWait:
+			return 0, unexpected(k)
+		}
+	}
+	n := copy(p, in.rest)
+	in.rest = in.rest[n:]
+	return n, nil
+}
+
+// take takes a chunk, for which the receiver has been waiting since asked.
+func (in *inflow) take(payload []byte, asked stamp) error {
+	sent, chunk, err := cutStamp(payload)
+	if err != nil {
+		return err
+	}
+	queueing, now := in.link.queueing(sent), in.link.now()
+	if worked, waited := asked-in.takenAt, now-asked; worked > waited {
+		queueing = 0 // The chunk queued for the receiver, which holds up nobody else.
+	}
+	in.meter.Observe(pace.Transit, queueing)
+	in.takenAt = now
+	select {
+	case <-in.window:
+	default:
+		return unexpected(kindChunk)
+	}
+	// The offer's size was only an estimate, and others write to the disk too.
+	in.chunks++
+	if in.chunks%roomCheckChunks == 0 && flow.RoomFor(in.offer, in.cfg.Room()) < 0 {
+		return flow.ErrNoRoom
+	}
+	in.rest = chunk
+	in.counters.bytesReceived.Add(int64(len(chunk)))
+	giveWay(in.offer.Priority)
+	return nil
+}

@@ -1,0 +1,37 @@
+package snapshot
+
+import (
+	"sync/atomic"
+
+	"github.com/drover-kv/drover/internal/kv/snapshot/flow"
+)
+
+// Stats are figures for operators. Totals count from New.
+type Stats struct {
+	flow.Status
+	Sending int // Including offers that are waiting.
+
+	Sent          int64
+	SendsFailed   int64
+	Received      int64
+	Refused       int64 // Including snapshots that broke off.
+	BytesSent     int64
+	BytesReceived int64
+}
+
+type counters struct {
+	sending, sent, sendsFailed, received, refused, bytesSent, bytesReceived atomic.Int64
+}
+
+// Stats never waits.
+func (t *Transfers) Stats() Stats {
+	var status flow.Status
+	t.regulate(func() { status = t.flow.Status() })
+	c := &t.counters
+	return Stats{
+		Status: status, Sending: int(c.sending.Load()),
+		Sent: c.sent.Load(), SendsFailed: c.sendsFailed.Load(),
+		Received: c.received.Load(), Refused: c.refused.Load(),
+		BytesSent: c.bytesSent.Load(), BytesReceived: c.bytesReceived.Load(),
+	}
+}

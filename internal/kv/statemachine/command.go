@@ -1,0 +1,218 @@
+package statemachine
+
+import (
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// A Command is what an entry holds when it does not hold Writes: a Split, Measured
+// or Checksum, or a MoveStep inside one of Raft's changes of membership.
+type Command any
+
+// The first byte of a command. A new format takes a new number.
+const (
+	kindWrites uint8 = iota + 1
+	kindConditionalWrites
+	kindSplit
+	kindMeasured
+	kindChecksum
+	kindMoveStep
+	kindDecidedWrites // Conditional writes, of which some or all are decided.
+)
+
+// decidedBit is set in the op of a write that its result follows.
+const decidedBit wire.Op = 0x40
+
+// Writes is a batch of client writes. It stays encoded, as most entries are one.
+// An empty batch only lets time pass, so that an idle range forgets its sessions.
+type Writes struct {
+	Timing
+	encoded []byte
+}
+
+// Timing is what a batch says of the range's clock and its sessions.
+type Timing struct {
+	Elapsed time.Duration // By which the clock advances, in whole milliseconds.
+	Recall  time.Duration // For which idle sessions must be kept, in whole seconds. Zero keeps all.
+}
+
+func appendMillis(b []byte, d time.Duration) []byte { return codec.AppendInt(b, d.Milliseconds()) }
+
+func readMillis(r *codec.Reader) time.Duration { return time.Duration(r.Int()) * time.Millisecond }
+
+// roundAge rounds up to whole milliseconds, and adds one more: a leader carries the fraction
+// of one from entry to entry, so the range's clock can gain that much between two of them.
+func roundAge(age time.Duration) time.Duration {
+	return age.Truncate(time.Millisecond) + 2*time.Millisecond
+}
+
+// A Write is one of them. Its slices point into the entry.
+type Write struct {
+	Op         wire.Op
+	decided    bool   // See result.
+	Unanswered uint16 // See wire.Request.
+	ID         wire.WriteID
+	Age        time.Duration // From the request's Since until its entry was proposed.
+
+	Key, Value, Expected []byte
+	Delta                int64
+
+	// A conditional write is decided if its leader has tested the key already. Value
+	// is then what the key is to hold, if the result is OK.
+	result Result
+}
+
+// tests reports whether applying w takes its key's value.
+func (w *Write) tests() bool { return w.Op.Conditional() && !w.decided }
+
+func (w *Write) append(b []byte) []byte {
+	op := w.Op
+	if w.decided {
+		op |= decidedBit
+	}
+	b = codec.AppendUint(b, op)
+	b = codec.AppendFixed(b, w.ID.Session)
+	b = codec.AppendUint(b, w.ID.Seq)
+	b = appendMillis(codec.AppendUint(b, w.Unanswered), w.Age)
+	b = codec.AppendBytes(b, w.Key)
+	b = codec.AppendBytes(b, w.Value)
+	if w.decided {
+		return w.result.append(b)
+	}
+	return codec.AppendInt(codec.AppendBytes(b, w.Expected), w.Delta)
+}
+
+// WriteBytes bounds how much req adds to an entry.
+func WriteBytes(req *wire.Request) int {
+	return len(req.Key) + len(req.Value) + len(req.Expected) + 48
+}
+
+// AppendWrites appends the command that carries the requests. Their ages must come
+// from the same reading of the leader's clock as t.Elapsed does.
+//
+// It decides the conditional writes whose keys are in known, which must be what they
+// hold just before this entry. It uses known up.
+func AppendWrites(b []byte, t Timing, requests []*wire.Request, age func(*wire.Request) time.Duration, known Values) []byte {
+	kind := len(b)
+	b = appendMillis(append(b, kindWrites), t.Elapsed)
+	b = codec.AppendInt(b, t.Recall/time.Second)
+	for _, req := range requests {
+		w := Write{Op: req.Op, ID: req.ID, Key: req.Key, Value: req.Value, Expected: req.Expected, Delta: req.Delta}
+		w.Unanswered, w.Age = req.Unanswered, roundAge(age(req))
+		known.decide(&w)
+		if b = w.append(b); w.decided {
+			b[kind] = kindDecidedWrites
+		} else if w.tests() && b[kind] == kindWrites {
+			b[kind] = kindConditionalWrites
+		}
+	}
+	return b
+}
+
+// All yields the writes in order.
+func (c Writes) All() iter.Seq[Write] {
+	return func(yield func(Write) bool) {
+		for r := codec.NewReader(c.encoded); r.More(); {
+			var w Write
+			w.Op = codec.Uint[wire.Op](r)
+			w.ID.Session, w.ID.Seq = wire.SessionID(r.Fixed()), codec.Uint[uint64](r)
+			w.Unanswered, w.Age = codec.Uint[uint16](r), readMillis(r)
+			w.Key, w.Value = r.Bytes(), r.Bytes()
+			if w.decided = w.Op&decidedBit != 0; w.decided {
+				w.Op, w.result = w.Op&^decidedBit, readResult(r)
+			} else {
+				w.Expected, w.Delta = r.Bytes(), r.Int()
+			}
+			if r.Err() != nil || !yield(w) {
+				return
+			}
+		}
+	}
+}
+
+// A Split cuts the range at Keys.
+type Split struct {
+	Generation ranges.Generation
+	FirstID    ranges.RangeID
+	Elapsed    time.Duration // As in Timing. The new ranges start with the clock after it.
+	Keys       []string
+}
+
+// Encode returns c as an entry's payload.
+func (c Split) Encode() []byte {
+	b := codec.AppendUint(codec.AppendUint([]byte{kindSplit}, c.Generation), c.FirstID)
+	b = appendMillis(b, c.Elapsed)
+	for _, key := range c.Keys {
+		b = codec.AppendBytes(b, key)
+	}
+	return b
+}
+
+// Measured tells every replica what the leader found by scanning the range.
+type Measured struct {
+	End         string // Of the span scanned. A split since then voids the count.
+	Bytes, Keys int64
+	Mark        Mark // When the scan began.
+}
+
+// Encode returns c as an entry's payload.
+func (c Measured) Encode() []byte {
+	b := codec.AppendBytes([]byte{kindMeasured}, c.End)
+	return c.Mark.append(codec.AppendInt(codec.AppendInt(b, c.Bytes), c.Keys))
+}
+
+// A Checksum has every replica hash its state at this point of the log.
+type Checksum struct{ Nonce uint64 }
+
+// Encode returns c as an entry's payload.
+func (c Checksum) Encode() []byte { return codec.AppendUint([]byte{kindChecksum}, c.Nonce) }
+
+// A MoveStep rides in a change of membership, and gives the descriptor after it.
+type MoveStep struct {
+	Step   ranges.Step
+	Desc   *ranges.Descriptor
+	Reason string // Why, for Abandon.
+}
+
+// Encode returns c as a change's context.
+func (c MoveStep) Encode() []byte {
+	return codec.AppendBytes(c.Desc.Append([]byte{kindMoveStep, byte(c.Step)}), c.Reason)
+}
+
+// DecodeWrites reads data if it is a batch of writes.
+func DecodeWrites(data []byte) (Writes, bool) {
+	r := codec.NewReader(data)
+	if kind := codec.Uint[uint8](r); kind != kindWrites && kind != kindConditionalWrites && kind != kindDecidedWrites {
+		return Writes{}, false
+	}
+	t := Timing{Elapsed: readMillis(r), Recall: time.Duration(r.Int()) * time.Second}
+	return Writes{Timing: t, encoded: r.Rest()}, r.Err() == nil
+}
+
+// Decode reads a Command.
+func Decode(data []byte) (Command, error) {
+	var c Command
+	r := codec.NewReader(data)
+	switch kind := codec.Uint[uint8](r); kind {
+	case kindSplit:
+		split := Split{Generation: codec.Uint[ranges.Generation](r), FirstID: codec.Uint[ranges.RangeID](r), Elapsed: readMillis(r)}
+		for r.More() {
+			split.Keys = append(split.Keys, string(r.Bytes()))
+		}
+		c = split
+	case kindMeasured:
+		c = Measured{End: string(r.Bytes()), Bytes: r.Int(), Keys: r.Int(), Mark: readMark(r)}
+	case kindChecksum:
+		c = Checksum{Nonce: codec.Uint[uint64](r)}
+	case kindMoveStep:
+		c = MoveStep{Step: codec.Uint[ranges.Step](r), Desc: ranges.ReadDescriptor(r), Reason: string(r.Bytes())}
+	default:
+		return nil, fmt.Errorf("unknown command %d: written by a newer version?", kind)
+	}
+	return c, r.Close()
+}

@@ -1,0 +1,306 @@
+package statemachine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/engine"
+)
+
+// A Result is what a write's client is told.
+type Result struct {
+	Code   wire.Code
+	Number int64
+	Value  []byte // Of an OrderedGet. Nobody may change it.
+}
+
+// forRetries returns what is kept of result. That must be small, and share no memory with an entry.
+func (result Result) forRetries() Result {
+	if len(result.Value) > wire.MaxKeptValueBytes {
+		return Result{Code: wire.ValueLost}
+	}
+	result.Value = bytes.Clone(result.Value)
+	return result
+}
+
+// A session is what a range remembers of the latest write under one wire.SessionID.
+type session struct {
+	seq     uint64
+	usedAt  time.Duration // On the range's clock.
+	number  int64
+	code    wire.Code
+	chained bool // Its results are in sessions.kept, since there are several or one has a value.
+}
+
+func (last session) result() Result { return Result{Code: last.code, Number: last.number} }
+
+// sessions is how a range applies each write once. A session belongs to one range for
+// ever: its client sends it to no other, so a split gives the new ranges none.
+//
+// Invariants:
+//  1. A write that has applied here is either covered by its session's seq, or
+//     applied at or before forgotten.
+//  2. kept has a session exactly if it is chained.
+//  3. unsaved is empty between entries.
+type sessions struct {
+	// latest holds no pointers, so the garbage collector does not scan it.
+	latest map[wire.SessionID]session
+
+	// kept has the results from a chain's head through its latest write.
+	kept      map[wire.SessionID][]Result
+	keptBytes int
+
+	// unsaved is the chained session that the last write changed. Its record repeats all
+	// its results, so a run of writes to one session saves it only once.
+	unsaved wire.SessionID
+
+	// forgotten is the latest use of any session that has been dropped, or zero.
+	forgotten time.Duration
+}
+
+// What a session and each kept result take in memory, with their share of a map's
+// empty slots, and without any value.
+const sessionBytes, resultBytes = 80, 56
+
+// SessionBytes estimates the memory that the range's sessions take. It is zero only
+// if there are none.
+func (s *State) SessionBytes() int64 {
+	return int64(len(s.sessions.latest)*sessionBytes + s.sessions.keptBytes)
+}
+
+// judge decides what becomes of an attempt at w, whose session is last, or zero if the
+// range knows of none. Either the write is to apply now, or result answers it.
+//
+// The order of the cases is the protocol. In particular, Moved sends the client to
+// another range under another ID, so it may be said only once the first two cases have
+// shown that the write never applied here.
+func (s *State) judge(w *Write, last session) (result Result, applies bool) {
+	known := last.seq != 0
+	switch {
+	case w.ID.Seq <= last.seq:
+		return s.sessions.recall(w.ID, last), false
+	case !known && s.sessions.forgotten != 0 && s.clock-w.Age <= s.sessions.forgotten:
+		return Result{Code: wire.Forgotten}, false
+	case !s.Desc.Span.Contains(w.Key):
+		return Result{Code: wire.Moved}, false
+	case w.Unanswered == 0, known && w.ID.Seq == last.seq+1:
+		return Result{}, true
+	}
+	return Result{Code: wire.OutOfOrder}, false
+}
+
+// Recall returns the result of write id, if it has applied and the range still has that.
+func (s *State) Recall(id wire.WriteID) (Result, bool) {
+	last := s.sessions.latest[id.Session]
+	if id.Seq > last.seq {
+		return Result{}, false
+	}
+	result := s.sessions.recall(id, last)
+	return result, result.Code.Final()
+}
+
+// Outside answers an attempt whose key the range no longer holds. Such an attempt can
+// change nothing, so it needs no entry. Its age must have been taken after the last
+// applied entry was proposed.
+func (s *State) Outside(req *wire.Request, age time.Duration) Result {
+	result, applies := s.judge(&Write{ID: req.ID, Key: req.Key, Age: roundAge(age)}, s.sessions.latest[req.ID.Session])
+	if applies {
+		panic("the key is within " + s.Desc.String())
+	}
+	return result
+}
+
+// recall returns the result of a write that is not after last.
+func (ss *sessions) recall(id wire.WriteID, last session) Result {
+	back := last.seq - id.Seq
+	if back == 0 && !last.chained {
+		return last.result()
+	}
+	if kept := ss.kept[id.Session]; back < uint64(len(kept)) {
+		return kept[uint64(len(kept))-1-back]
+	}
+	return Result{Code: wire.Unknown} // Its client has had the answer, or has given up.
+}
+
+// remember makes w the latest write of its session, in place of last. It keeps the
+// results from the head of w's chain on, since the client has had all before that.
+func (s *State) remember(w *Write, last session, result Result, b *engine.Batch) {
+	ss, id := &s.sessions, w.ID.Session
+	if ss.unsaved != id {
+		s.saveUnsaved(b)
+	}
+	result = result.forRetries()
+	next := session{seq: w.ID.Seq, usedAt: s.clock, number: result.Number, code: result.Code}
+	next.chained = w.Unanswered > 0 || len(result.Value) > 0
+	ss.setLatest(id, next)
+	switch {
+	case next.chained && last.chained:
+		ss.keep(id, int(w.Unanswered), result)
+	case next.chained:
+		ss.setKept(id, []Result{last.result()})
+		ss.keep(id, int(w.Unanswered), result)
+	case last.chained:
+		ss.setKept(id, nil)
+	}
+	if next.chained {
+		ss.unsaved = id
+		return
+	}
+	ss.unsaved = 0
+	s.save(id, next, nil, b)
+}
+
+// saveUnsaved must end each entry.
+func (s *State) saveUnsaved(b *engine.Batch) {
+	if ss := &s.sessions; ss.unsaved != 0 {
+		s.save(ss.unsaved, ss.latest[ss.unsaved], ss.kept[ss.unsaved], b)
+		ss.unsaved = 0
+	}
+}
+
+func (s *State) save(id wire.SessionID, last session, kept []Result, b *engine.Batch) {
+	record := sessionRecord(b.Room(32+8*len(kept)), id, last, kept)
+	b.Add(engine.PutRecord, s.Home, record.Name, record.Value)
+}
+
+func (ss *sessions) setLatest(id wire.SessionID, last session) {
+	if ss.latest == nil {
+		ss.latest = map[wire.SessionID]session{}
+	}
+	ss.latest[id] = last
+}
+
+// keep adds result to a chained session, and drops all but the n before it.
+func (ss *sessions) keep(id wire.SessionID, n int, result Result) {
+	kept := ss.kept[id]
+	dropped := kept[:max(len(kept)-n, 0)]
+	ss.keptBytes += resultBytes + len(result.Value) - sizeOf(dropped)
+	clear(dropped)
+	ss.kept[id] = append(kept[len(dropped):], result)
+}
+
+func (ss *sessions) setKept(id wire.SessionID, kept []Result) {
+	ss.keptBytes += sizeOf(kept) - sizeOf(ss.kept[id])
+	if len(kept) == 0 {
+		delete(ss.kept, id)
+		return
+	}
+	if ss.kept == nil {
+		ss.kept = map[wire.SessionID][]Result{}
+	}
+	ss.kept[id] = kept
+}
+
+func sizeOf(results []Result) (size int) {
+	for _, result := range results {
+		size += resultBytes + len(result.Value)
+	}
+	return size
+}
+
+// sweepsPerRecall is how often a busy range looks for sessions to forget.
+const sweepsPerRecall = 4
+
+// advanceClock moves the range's clock on by t.Elapsed. Whenever that passes a multiple
+// of a part of t.Recall, it forgets the sessions that have been idle for all of t.Recall.
+func (s *State) advanceClock(t Timing, b *engine.Batch) {
+	s.clock += t.Elapsed
+	if period := t.Recall / sweepsPerRecall; t.Elapsed > 0 && period > 0 && s.clock%period < t.Elapsed {
+		s.forgetThrough(s.clock-t.Recall, b)
+	}
+}
+
+// forgetThrough drops the sessions that were last used at or before limit.
+func (s *State) forgetThrough(limit time.Duration, b *engine.Batch) {
+	ss := &s.sessions
+	var dropped []wire.SessionID
+	for id, last := range ss.latest {
+		if last.usedAt <= limit {
+			dropped = append(dropped, id)
+			ss.forgotten = max(ss.forgotten, last.usedAt)
+		}
+	}
+	slices.Sort(dropped)
+	for _, id := range dropped {
+		delete(ss.latest, id)
+		ss.setKept(id, nil)
+		b.Add(engine.DeleteRecord, s.Home, appendSessionName(nil, id), nil)
+	}
+	if len(dropped) > len(ss.latest)/2 {
+		ss.latest, ss.kept = shrunk(ss.latest), shrunk(ss.kept)
+	}
+}
+
+// shrunk returns a copy of m without the room that a map keeps after deletions.
+func shrunk[V any](m map[wire.SessionID]V) map[wire.SessionID]V {
+	if len(m) == 0 {
+		return nil
+	}
+	small := make(map[wire.SessionID]V, len(m))
+	maps.Copy(small, m)
+	return small
+}
+
+func appendSessionName(b []byte, id wire.SessionID) []byte {
+	return binary.BigEndian.AppendUint64(append(b, sessionPrefix), uint64(id))
+}
+
+// valueBit is set in the code of a result that a value follows.
+const valueBit wire.Code = 0x40
+
+func (result Result) append(b []byte) []byte {
+	if len(result.Value) > 0 {
+		return codec.AppendBytes(codec.AppendUint(b, result.Code|valueBit), result.Value)
+	}
+	return codec.AppendInt(codec.AppendUint(b, result.Code), result.Number)
+}
+
+func readResult(r *codec.Reader) Result {
+	code := codec.Uint[wire.Code](r)
+	if code&valueBit != 0 {
+		return Result{Code: code &^ valueBit, Value: bytes.Clone(r.Bytes())}
+	}
+	return Result{Code: code, Number: r.Int()}
+}
+
+// sessionRecord builds a record in room, which must be empty.
+func sessionRecord(room []byte, id wire.SessionID, last session, kept []Result) engine.Record {
+	b := appendSessionName(room, id)
+	n := len(b)
+	b = appendMillis(codec.AppendUint(b, last.seq), last.usedAt)
+	if !last.chained {
+		b = last.result().append(b)
+	}
+	for _, result := range kept {
+		b = result.append(b)
+	}
+	return engine.Record{Name: b[:n:n], Value: b[n:]}
+}
+
+// appendRecords appends a record for each session, in the same order on every replica.
+func (ss *sessions) appendRecords(records []engine.Record) []engine.Record {
+	for _, id := range slices.Sorted(maps.Keys(ss.latest)) {
+		records = append(records, sessionRecord(nil, id, ss.latest[id], ss.kept[id]))
+	}
+	return records
+}
+
+// load takes in what sessionRecord wrote.
+func (ss *sessions) load(id wire.SessionID, r *codec.Reader) {
+	seq, usedAt, result := codec.Uint[uint64](r), readMillis(r), readResult(r)
+	chained := r.More() || len(result.Value) > 0
+	if chained {
+		kept := []Result{result}
+		for r.More() {
+			result = readResult(r)
+			kept = append(kept, result)
+		}
+		ss.setKept(id, kept)
+	}
+	ss.setLatest(id, session{seq: seq, usedAt: usedAt, number: result.Number, code: result.Code, chained: chained})
+}

@@ -1,0 +1,159 @@
+package statemachine
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/engine"
+)
+
+// BirthIndex is where a new range's log starts, as if truncated. A replica with no
+// data can then never be caught up from the log alone, and miss what its range inherited.
+const BirthIndex ranges.Index = 1
+
+const birthTerm ranges.Term = 1
+
+// A State is all that a replica has applied, apart from the data itself.
+type State struct {
+	Home engine.Home
+	Desc *ranges.Descriptor
+
+	Applied     ranges.Index
+	AppliedTerm ranges.Term
+
+	// Term is no lower than the term in which entry Applied committed. A replica
+	// that starts from this state must not fall below it: it would tell a deposed
+	// leader that their logs agree up to Applied, and help it commit over them.
+	Term ranges.Term
+
+	Size Size
+
+	// clock is the sum of the time that leaders measured between their entries.
+	// It may lag real time, but never gains on it. It is never zero.
+	clock    time.Duration
+	sessions sessions
+}
+
+// New returns the state of a range that has applied nothing yet.
+func New(space engine.Space, desc *ranges.Descriptor) *State {
+	return &State{
+		Home:    engine.Home{Space: space, Range: desc.ID},
+		Desc:    desc,
+		Applied: BirthIndex, AppliedTerm: birthTerm, Term: birthTerm,
+		Size:  Size{growth: allGrowth},
+		clock: time.Millisecond,
+	}
+}
+
+// Newborn reports whether the range has applied nothing of its own.
+func (s *State) Newborn() bool { return s.Applied == BirthIndex }
+
+// Names of records. Their first byte doubles as the format's version.
+var (
+	descriptorName = []byte{'d'}
+	progressName   = []byte{'p'}
+)
+
+const sessionPrefix = 's'
+
+// SetDescriptor replaces the descriptor by its next generation.
+func (s *State) SetDescriptor(desc *ranges.Descriptor, b *engine.Batch) {
+	if desc.Generation != s.Desc.Generation+1 || desc.Validate() != nil {
+		panic(fmt.Sprintf("%v cannot follow %v", desc, s.Desc))
+	}
+	s.Desc = desc
+	b.Add(engine.PutRecord, s.Home, descriptorName, desc.Append(nil))
+}
+
+// Split applies c, and returns the states of the new ranges. There are none if the
+// range has changed since c was proposed. The sessions stay where they are, also
+// those of writes to keys that leave: retries of those still come to this range.
+func (s *State) Split(c Split, b *engine.Batch) []*State {
+	s.clock += c.Elapsed
+	if c.Generation != s.Desc.Generation {
+		return nil
+	}
+	descs, err := s.Desc.Split(c.Keys, c.FirstID)
+	if err != nil {
+		return nil
+	}
+	s.SetDescriptor(descs[0], b)
+	s.Size = s.Size.share(len(descs))
+	var parts []*State
+	for _, desc := range descs[1:] {
+		part := New(s.Home.Space, desc)
+		part.Size, part.clock = s.Size, s.clock
+		for _, r := range part.Records() {
+			b.Add(engine.PutRecord, part.Home, r.Name, r.Value)
+		}
+		parts = append(parts, part)
+	}
+	return parts
+}
+
+// SaveProgress must end every batch, so that the data and the log position that
+// it reflects survive a crash together.
+func (s *State) SaveProgress(b *engine.Batch) {
+	b.Add(engine.PutRecord, s.Home, progressName, s.appendProgress(b.Room(64)))
+}
+
+func (s *State) appendProgress(b []byte) []byte {
+	b = codec.AppendUint(b, s.Applied)
+	b = codec.AppendUint(b, s.AppliedTerm)
+	b = codec.AppendUint(b, s.Term)
+	b = appendMillis(appendMillis(b, s.clock), s.sessions.forgotten)
+	return s.Size.append(b)
+}
+
+// Records returns the whole state, as storage keeps it and snapshots carry it.
+func (s *State) Records() []engine.Record {
+	return s.sessions.appendRecords([]engine.Record{
+		{Name: descriptorName, Value: s.Desc.Append(nil)},
+		{Name: progressName, Value: s.appendProgress(nil)},
+	})
+}
+
+// Load is the inverse of Records. It keeps none of their bytes.
+func Load(home engine.Home, records []engine.Record) (*State, error) {
+	s := &State{Home: home}
+	for _, record := range records {
+		r := codec.NewReader(record.Value)
+		switch name := record.Name; {
+		case string(name) == string(descriptorName):
+			s.Desc = ranges.ReadDescriptor(r)
+		case string(name) == string(progressName):
+			s.Applied = codec.Uint[ranges.Index](r)
+			s.AppliedTerm = codec.Uint[ranges.Term](r)
+			s.Term = codec.Uint[ranges.Term](r)
+			s.clock, s.sessions.forgotten = readMillis(r), readMillis(r)
+			s.Size = readSize(r)
+		case len(name) == 9 && name[0] == sessionPrefix:
+			s.sessions.load(wire.SessionID(binary.BigEndian.Uint64(name[1:])), r)
+		default:
+			r.Fail()
+		}
+		if err := r.Close(); err != nil {
+			return nil, fmt.Errorf("record %q of %v: %w", record.Name, home.Range, err)
+		}
+	}
+	if s.Desc == nil || s.Desc.ID != home.Range || s.Applied == 0 || s.AppliedTerm == 0 || s.Term < s.AppliedTerm {
+		return nil, errors.New("incomplete records of " + home.Range.String())
+	}
+	return s, nil
+}
+
+// Prefetch reads what applying a write will need, and returns a sum of it. See replica.Prefetch.
+func (s *State) Prefetch() uint64 {
+	sum := uint64(s.Size.growth) + s.sessions.latest[0].seq + uint64(s.Desc.Replicas[0].ID)
+	for _, bound := range [...]string{s.Desc.Span.Start, s.Desc.Span.End} {
+		if bound != "" {
+			sum += uint64(bound[0])
+		}
+	}
+	return sum
+}

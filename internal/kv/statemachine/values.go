@@ -1,0 +1,123 @@
+package statemachine
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/engine"
+)
+
+// longestInteger is the length of the least int64, written out.
+const longestInteger = 20
+
+// maxReadBytes bounds the long values that one Fetch brings for OrderedGets, since an entry
+// of a few kilobytes can ask for gigabytes. Those beyond it are answered wire.ValueLost.
+const maxReadBytes = 32 << 20
+
+// A Value is what a key holds, if anything.
+type Value struct {
+	Bytes []byte
+	Found bool
+	cut   bool // Bytes are only its start.
+}
+
+// Values are the current values of the keys that conditional writes are about to
+// test, or as much of them as Needs asked for. Applying writes keeps them current.
+type Values map[string]Value
+
+// decide settles w, if it is conditional and v tells enough of its key. Either way
+// v then forgets the key: whether w takes effect depends on its session, which is
+// only looked at when it is applied, so no later decision may rest on it.
+func (v Values) decide(w *Write) {
+	old, known := v[string(w.Key)]
+	if !known || w.Op == wire.OrderedGet {
+		return
+	}
+	delete(v, string(w.Key))
+	if !w.tests() || (old.cut && len(w.Expected) >= len(old.Bytes)) {
+		return
+	}
+	value, result := evaluate(w, old)
+	if result.Code != wire.OK {
+		value = Value{}
+	}
+	w.Value, w.Expected, w.Delta, w.decided, w.result = value.Bytes, nil, 0, true, result
+}
+
+// Needs are the keys that conditional writes will test, or that OrderedGets will read.
+type Needs map[string]need
+
+type need struct {
+	longest int  // The length of the longest value that could pass, or be kept for a retry.
+	whole   bool // A longer one is wanted too, if there is room.
+}
+
+// Add notes what the entry with this payload needs.
+func (n *Needs) Add(data []byte) {
+	if len(data) == 0 || (data[0] != kindConditionalWrites && data[0] != kindDecidedWrites) {
+		return
+	}
+	writes, _ := DecodeWrites(data)
+	for w := range writes.All() {
+		if w.Op == wire.OrderedGet {
+			n.add(w.Key, need{longest: wire.MaxKeptValueBytes, whole: true})
+		} else if w.tests() {
+			n.AddKey(w.Key, w.Expected)
+		}
+	}
+}
+
+// AddKey notes what one conditional write needs.
+func (n *Needs) AddKey(key, expected []byte) {
+	n.add(key, need{longest: max(len(expected), longestInteger)})
+}
+
+func (n *Needs) add(key []byte, more need) {
+	if *n == nil {
+		*n = Needs{}
+	}
+	if old := (*n)[string(key)]; more.longest > old.longest || more.whole && !old.whole {
+		(*n)[string(key)] = need{longest: max(old.longest, more.longest), whole: old.whole || more.whole}
+	}
+}
+
+// Fetch gets the values, in any order. One that is too long to pass is cut to a byte
+// too long, which fails just the same. So they take little more memory than the
+// entries do, although a write of a few bytes may test a megabyte.
+func (n Needs) Fetch(get func(key, buf []byte) ([]byte, bool, error)) (Values, error) {
+	values := make(Values, len(n))
+	var buf []byte
+	room := maxReadBytes
+	for key, need := range n {
+		value, found, err := get([]byte(key), buf[:0])
+		if err != nil {
+			return nil, err
+		}
+		kept := value[:min(len(value), need.longest+1)]
+		if need.whole && len(value) <= room {
+			kept, room = value, room-len(value)
+		}
+		if values[key] = (Value{Bytes: bytes.Clone(kept), Found: found, cut: len(kept) < len(value)}); found {
+			buf = value
+		}
+	}
+	return values, nil
+}
+
+var errNotCached = errors.New("the value is not in memory")
+
+// Peek is Fetch for a caller that must not wait for the disk. It gets all the values or none.
+func (n Needs) Peek(db engine.Engine, space engine.Space) (values Values, known bool) {
+	if len(n) == 0 {
+		return nil, true
+	}
+	values, err := n.Fetch(func(key, buf []byte) ([]byte, bool, error) {
+		value, found, known := db.GetCached(space, key, buf)
+		if !known {
+			return nil, false, errNotCached
+		}
+		return value, found, nil
+	})
+	return values, err == nil
+}

@@ -1,0 +1,165 @@
+package faultinject
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	pollInterval = 5 * time.Millisecond
+
+	// lossTimeout is how long a connection outlasts the loss of its packets.
+	lossTimeout = 2 * time.Second
+)
+
+// A Link is how the network treats what a node exchanges with one address.
+// Either cut also holds up new connections, whose handshake goes both ways.
+type Link struct {
+	CutOut, CutIn bool
+	// Lossy breaks a connection whose bytes are held up for long. Otherwise they
+	// arrive, however late, when the cut ends.
+	Lossy bool
+}
+
+// A Post is the far end of one node's tether, across that node's restarts.
+type Post struct {
+	listener net.Listener
+	link     func(addr string) Link
+	report   func(Report)
+	stop     context.CancelFunc
+	tasks    sync.WaitGroup
+
+	mu     sync.Mutex
+	faults faults
+	lines  map[net.Conn]bool
+}
+
+// NewPost listens on loopback. It asks link about every address that the node
+// dials, for as long as the connection lasts. Both functions are called from
+// many goroutines. If both are nil, the node dials for itself and reports nothing.
+func NewPost(link func(addr string) Link, report func(Report)) (*Post, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	p := &Post{listener: listener, link: link, report: report, stop: stop, lines: map[net.Conn]bool{}}
+	p.faults.Direct = link == nil
+	p.tasks.Go(func() {
+		for ctx.Err() == nil {
+			if conn, err := listener.Accept(); err == nil {
+				p.tasks.Go(func() { p.serve(ctx, conn) })
+			}
+		}
+	})
+	return p, nil
+}
+
+// Env returns the NAME=value that ties a node to p.
+func (p *Post) Env() string { return envName + "=" + p.listener.Addr().String() }
+
+// SetDisk changes the node's disk, now and after restarts.
+func (p *Post) SetDisk(d Disk) { p.change(func(f *faults) { f.Disk = d }) }
+
+// SetRoom changes how full the node takes its disk to be, now and after restarts.
+func (p *Post) SetRoom(r Room) { p.change(func(f *faults) { f.Room = r }) }
+
+// SetPinLimit changes how much log a move may keep, from the node's next start.
+func (p *Post) SetPinLimit(bytes int64) { p.change(func(f *faults) { f.PinLimit = bytes }) }
+
+// LoseAppends says whether the node drops the Raft appends that it sends, now and after
+// restarts. Its other messages pass, as where the network loses only large packets.
+func (p *Post) LoseAppends(lose bool) { p.change(func(f *faults) { f.LoseAppends = lose }) }
+
+func (p *Post) change(edit func(*faults)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	edit(&p.faults)
+	for conn := range p.lines {
+		_ = json.NewEncoder(conn).Encode(p.faults) // Fails only if the node is gone.
+	}
+}
+
+// Close ends every connection.
+func (p *Post) Close() {
+	p.stop()
+	p.listener.Close()
+	p.tasks.Wait()
+}
+
+func (p *Post) serve(ctx context.Context, conn net.Conn) {
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	context.AfterFunc(ctx, func() { conn.Close() })
+	in := bufio.NewReader(conn)
+	var g greeting
+	if first, err := in.ReadBytes('\n'); err != nil || json.Unmarshal(first, &g) != nil {
+		return
+	}
+	if g.Dial != "" {
+		p.relay(ctx, conn, g.Dial)
+		return
+	}
+	p.mu.Lock()
+	p.lines[conn] = true
+	err := json.NewEncoder(conn).Encode(p.faults)
+	p.mu.Unlock()
+	for reports := json.NewDecoder(in); err == nil; {
+		var r Report
+		if err = reports.Decode(&r); err == nil {
+			p.report(r)
+		}
+	}
+	p.mu.Lock()
+	delete(p.lines, conn)
+	p.mu.Unlock()
+}
+
+func (p *Post) relay(ctx context.Context, node net.Conn, addr string) {
+	if !p.await(ctx, addr, func(l Link) (bool, bool) { return l.CutOut || l.CutIn, true }) {
+		return
+	}
+	peer, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return
+	}
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	context.AfterFunc(ctx, func() { peer.Close() })
+	if _, err := node.Write([]byte{1}); err != nil {
+		return
+	}
+	p.tasks.Go(func() {
+		p.pump(ctx, node, peer, addr, func(l Link) (bool, bool) { return l.CutIn, l.Lossy })
+		node.Close()
+	})
+	p.pump(ctx, peer, node, addr, func(l Link) (bool, bool) { return l.CutOut, l.Lossy })
+}
+
+// pump copies one direction. The end of the stream is held up like its bytes.
+func (p *Post) pump(ctx context.Context, to io.Writer, from io.Reader, addr string, cut func(Link) (held, lossy bool)) {
+	for buf := make([]byte, 16<<10); ; {
+		n, err := from.Read(buf)
+		if !p.await(ctx, addr, cut) || err != nil {
+			return
+		}
+		if _, err := to.Write(buf[:n]); err != nil {
+			return
+		}
+	}
+}
+
+// await reports whether the way cleared before the connection had to break.
+func (p *Post) await(ctx context.Context, addr string, cut func(Link) (held, lossy bool)) bool {
+	for began := time.Now(); ctx.Err() == nil; time.Sleep(pollInterval) {
+		if held, lossy := cut(p.link(addr)); !held || (lossy && time.Since(began) > lossTimeout) {
+			return !held
+		}
+	}
+	return false
+}
