@@ -115,7 +115,8 @@ func (c *Client) Scan(ctx context.Context, start, end []byte, limit int) iter.Se
 				return
 			}
 			for _, p := range page.Pairs {
-				if seen++; !yield(Pair(p), nil) || seen == limit {
+				seen++
+				if !yield(Pair(p), nil) || seen == limit {
 					return
 				}
 			}

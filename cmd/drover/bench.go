@@ -81,7 +81,8 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 			return usageError(cmd, fmt.Errorf("there is no door %q", spec.Door))
 		}
 		given := spec
-		if spec.Scale(*scale); *short {
+		spec.Scale(*scale)
+		if *short {
 			spec.Shorten()
 		}
 		// Lengths of time that were given win over --short.
@@ -97,7 +98,8 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 		maps.Copy(spec.Settings, given.Settings)
 		maps.Copy(spec.Settings, *settings)
 		if spec.Dir == "" {
-			if spec.Dir, err = os.MkdirTemp("", "drover-bench-"); err != nil {
+			spec.Dir, err = os.MkdirTemp("", "drover-bench-")
+			if err != nil {
 				return err
 			}
 		}
@@ -178,7 +180,8 @@ func (out *benchOutput) print(report *bench.Report, err error) error {
 	if err != nil {
 		return err
 	}
-	if report.Commit = out.commit; report.Commit == "" {
+	report.Commit = out.commit
+	if report.Commit == "" {
 		report.Commit = cmp.Or(builtFrom(), checkedOut(), "unknown")
 	}
 	report.Judge()

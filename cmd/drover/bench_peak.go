@@ -82,12 +82,14 @@ func runPeak(ctx context.Context, spec bench.PeakSpec) (_ *bench.PeakReport, err
 		}
 		defer os.RemoveAll(built)
 		fmt.Fprintf(os.Stderr, "Building %s.\n", source)
-		if spec.Etcd, err = bench.BuildEtcd(ctx, source, built); err != nil {
+		spec.Etcd, err = bench.BuildEtcd(ctx, source, built)
+		if err != nil {
 			return nil, err
 		}
 	}
 	if spec.Dir == "" {
-		if spec.Dir, err = os.MkdirTemp("", "drover-bench-"); err != nil {
+		spec.Dir, err = os.MkdirTemp("", "drover-bench-")
+		if err != nil {
 			return nil, err
 		}
 	}

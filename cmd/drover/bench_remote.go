@@ -37,7 +37,8 @@ func remoteCommand(cmd *cobra.Command, run func(context.Context, bench.Remote) (
 		defer c.Close()
 		progress := bench.NewProgress(os.Stderr)
 		report, err := run(cmd.Context(), bench.Remote{Admin: admin, Client: c, Show: progress.Show})
-		if progress.Close(); report == nil {
+		progress.Close()
+		if report == nil {
 			return err
 		}
 		return out.print(report, err)

@@ -140,7 +140,8 @@ directory, which you then copy to the nodes.`,
 	return authorityCommand(cmd, func(ca *certs.Authority, args []string) (err error) {
 		var role certs.Role
 		if !*remove {
-			if role, err = certs.ParseClientRole(*roleName); err != nil {
+			role, err = certs.ParseClientRole(*roleName)
+			if err != nil {
 				return fmt.Errorf("--role %w", err)
 			}
 		}

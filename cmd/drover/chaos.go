@@ -48,7 +48,8 @@ A run that fails leaves its history, its logs and pictures in a directory.
 			if err != nil {
 				return err
 			}
-			if fmt.Printf("\n%v", result); len(result.Violations) > 0 {
+			fmt.Printf("\n%v", result)
+			if len(result.Violations) > 0 {
 				return fmt.Errorf("seed %d %s; see verdict.txt and timeline.svg in %s", opts.Seed, chaosFailure(result), result.Evidence)
 			} else if opts.Keep {
 				fmt.Printf("The history and the logs are in %s.\n", result.Evidence)
@@ -74,7 +75,8 @@ func recheckChaos(dir string, patience time.Duration) error {
 		return err
 	}
 	fmt.Printf("Requests: %d answered, %d not applied, %d unknown.\n\n", result.Answered, result.NotApplied, result.Unknown)
-	if fmt.Print(result.Verdicts(chaos.Durable, chaos.Linearizable)); len(result.Violations) > 0 {
+	fmt.Print(result.Verdicts(chaos.Durable, chaos.Linearizable))
+	if len(result.Violations) > 0 {
 		return fmt.Errorf("the run in %s %s", dir, chaosFailure(result))
 	}
 	return nil

@@ -78,11 +78,15 @@ func putCommand() *cobra.Command {
 			value = []byte(args[1])
 		} else if isTerminal(os.Stdin) {
 			return errors.New("give a VALUE, or send one to standard input")
-		} else if value, err = io.ReadAll(io.LimitReader(os.Stdin, client.MaxValueBytes+1)); err != nil {
-			return err
-		} else if len(value) == 0 {
-			// More likely a script that forgot an argument than a wish to blank the key.
-			return errors.New(`give a VALUE ("" for an empty one), or send one to standard input`)
+		} else {
+			value, err = io.ReadAll(io.LimitReader(os.Stdin, client.MaxValueBytes+1))
+			if err != nil {
+				return err
+			}
+			if len(value) == 0 {
+				// More likely a script that forgot an argument than a wish to blank the key.
+				return errors.New(`give a VALUE ("" for an empty one), or send one to standard input`)
+			}
 		}
 		ctx, cancel := context.WithTimeout(ctx, requestWait)
 		defer cancel()

@@ -90,7 +90,8 @@ func findNodes(ctx context.Context, c api.Cluster, names ...nodeFlag) ([]ranges.
 	}
 	ids := make([]ranges.NodeID, len(names))
 	for i, name := range names {
-		if ids[i], err = name.among(status.Nodes); err != nil {
+		ids[i], err = name.among(status.Nodes)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -54,7 +54,8 @@ SIGTERM or Ctrl-C hands over the node's leaderships, and then it exits.`,
 			}
 			cfg.Memory, cfg.QuorumReads, cfg.Version = int64(memory), reads == "quorum", version()
 			cfg.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
-			if cfg.Keys, err = certs.Open(certsDir, cfg.Log); err != nil {
+			cfg.Keys, err = certs.Open(certsDir, cfg.Log)
+			if err != nil {
 				return fmt.Errorf("--certs: %w", err)
 			}
 			return runNode(cmd.Context(), cfg)

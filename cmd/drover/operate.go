@@ -53,7 +53,8 @@ func readKeys(file string) (keys []api.Key, err error) {
 	}
 	in := os.Stdin
 	if file != "-" {
-		if in, err = os.Open(file); err != nil {
+		in, err = os.Open(file)
+		if err != nil {
 			return nil, err
 		}
 		defer in.Close()

@@ -258,7 +258,8 @@ func awaitStatus(ctx context.Context, c api.Cluster, timeout time.Duration, pend
 		status, err := ask(limited, c.Status)
 		switch {
 		case err == nil:
-			if what, err = pending(status); what == "" || err != nil {
+			what, err = pending(status)
+			if what == "" || err != nil {
 				return err
 			}
 			reached = true

@@ -65,7 +65,8 @@ func up(ctx context.Context, opts localcluster.Options) error {
 			}
 		})
 	}
-	if running.Wait(); ctx.Err() == nil {
+	running.Wait()
+	if ctx.Err() == nil {
 		return errors.New("every node has exited; see their logs")
 	}
 	stopping, cancel := context.WithTimeout(context.WithoutCancel(ctx), 20*time.Second)

@@ -71,7 +71,8 @@ func (r *run) summarize(span history.Span) summary {
 			s.failed = append(s.failed, op)
 		}
 	}
-	if s.count = len(took); s.count > 0 {
+	s.count = len(took)
+	if s.count > 0 {
 		slices.Sort(took)
 		s.p99 = short(took[s.count*99/100])
 	}
@@ -122,7 +123,8 @@ func (r *run) watchReplicaIDs(ctx context.Context) {
 			if kr.Generation <= generation[kr.ID] {
 				continue
 			}
-			if generation[kr.ID] = kr.Generation; seen[kr.ID] == nil {
+			generation[kr.ID] = kr.Generation
+			if seen[kr.ID] == nil {
 				seen[kr.ID] = map[int]*sighting{}
 			}
 			present := map[int]bool{}
@@ -148,7 +150,8 @@ func (r *run) expectEven(nodes []*node, limit time.Duration) []keyRange {
 		for deadline := time.Now().Add(limit); ; {
 			r.do("wait", "--even", "--timeout", max(time.Second, short(time.Until(deadline))).String())
 			// Leaders may move at any time, so the list counts only if status still says even.
-			if ranges = r.ranges(); ranges != nil && r.status().Even {
+			ranges = r.ranges()
+			if ranges != nil && r.status().Even {
 				return
 			}
 			if time.Now().After(deadline) {

@@ -86,7 +86,8 @@ func (q *quorum) durable(id uint64) {
 	if !ok {
 		return
 	}
-	if w.copies++; w.copies < 2 {
+	w.copies++
+	if w.copies < 2 {
 		q.pending[id] = w
 		return
 	}

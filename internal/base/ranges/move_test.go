@@ -24,7 +24,8 @@ func TestMoveFollowsFromTheDescriptorAlone(t *testing.T) {
 		`r2 ["", max) gen=4 (n1/1 n2/2 n3/3:learner n4/4)`,
 		`r2 ["", max) gen=5 (n1/1 n2/2 n4/4)`,
 	} {
-		if d = d.After(d.NextStep()); d.String() != want || d.Validate() != nil {
+		d = d.After(d.NextStep())
+		if d.String() != want || d.Validate() != nil {
 			t.Fatalf("got %v (%v), want %s", d, d.Validate(), want)
 		}
 	}

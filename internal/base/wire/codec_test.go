@@ -146,7 +146,8 @@ func TestMessagesDoNotAliasTheirInput(t *testing.T) {
 		if err != nil || !proto.Equal(got.Raft, want.Raft) {
 			t.Fatalf("got %v, %v; want %v", got.Raft, err, want.Raft)
 		}
-		if got.Raft, want.Raft = nil, nil; !reflect.DeepEqual(got, want) {
+		got.Raft, want.Raft = nil, nil
+		if !reflect.DeepEqual(got, want) {
 			t.Fatalf("got %+v, want %+v", got, want)
 		}
 	}

@@ -106,7 +106,8 @@ func (m *Message) readBetweenReplicas(r *codec.Reader) {
 	case KindRaft:
 		m.Raft = readRaft(r, m.From, m.To)
 	case KindRemoved:
-		if m.Desc = ranges.ReadDescriptor(r); m.Desc.ID != m.Range {
+		m.Desc = ranges.ReadDescriptor(r)
+		if m.Desc.ID != m.Range {
 			r.Fail()
 		}
 	}

@@ -76,7 +76,8 @@ func FuzzHandler(f *testing.F) {
 		for method, path := range map[string]string{"GET": "ranges", "POST": "split"} {
 			req, rec := httptest.NewRequest(method, Prefix+path, strings.NewReader(body)), httptest.NewRecorder()
 			req.URL.RawQuery = query
-			if handler.ServeHTTP(rec, req); rec.Code != http.StatusOK && rec.Code != http.StatusBadRequest || !json.Valid(rec.Body.Bytes()) {
+			handler.ServeHTTP(rec, req)
+			if rec.Code != http.StatusOK && rec.Code != http.StatusBadRequest || !json.Valid(rec.Body.Bytes()) {
 				t.Errorf("%s: %d %q", path, rec.Code, rec.Body)
 			}
 		}

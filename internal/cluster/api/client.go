@@ -147,7 +147,8 @@ func post[T any](ctx context.Context, c *Client, path string, in any) (T, error)
 func (c *Client) call(ctx context.Context, method, path string, in, out any) (err error) {
 	var body []byte
 	if in != nil {
-		if body, err = json.Marshal(in); err != nil {
+		body, err = json.Marshal(in)
+		if err != nil {
 			return err
 		}
 	}
@@ -182,7 +183,8 @@ func (c *Client) callAt(ctx context.Context, method, target string, body []byte,
 	if resp.StatusCode != http.StatusOK {
 		return ReadError(resp)
 	}
-	if body, err = io.ReadAll(resp.Body); err != nil || out == nil {
+	body, err = io.ReadAll(resp.Body)
+	if err != nil || out == nil {
 		return err
 	}
 	return json.Unmarshal(body, out)

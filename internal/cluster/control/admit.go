@@ -86,7 +86,8 @@ func (c *Control) apply(ctx context.Context, app Application) (*membership.Roste
 			continue
 		}
 		var r *membership.Roster
-		if r, err = rpc.Call(ctx, c.rpc, rpc.Peer{Addr: addr}, callRelayJoin, request, joinTimeout); err == nil {
+		r, err = rpc.Call(ctx, c.rpc, rpc.Peer{Addr: addr}, callRelayJoin, request, joinTimeout)
+		if err == nil {
 			return r, r.Save(c.cfg.Dir)
 		}
 	}

@@ -68,7 +68,8 @@ func (c *cluster) await(what string, reached func(api.Status) bool) api.Status {
 	var last api.Status
 	for ; c.ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 		if s, err := c.admin.Status(c.ctx); err == nil {
-			if last = s; reached(s) {
+			last = s
+			if reached(s) {
 				return s
 			}
 		}

@@ -122,7 +122,8 @@ func (c *Control) enrolLoop(ctx context.Context) error {
 
 		var retry <-chan time.Time
 		if err != nil {
-			if retry = time.After(time.Second); err.Error() != complaint && ctx.Err() == nil {
+			retry = time.After(time.Second)
+			if err.Error() != complaint && ctx.Err() == nil {
 				complaint = err.Error()
 				c.cfg.Log.Warn("cannot bring this node's entry in the roster up to date", "error", err)
 			}

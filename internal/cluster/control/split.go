@@ -167,7 +167,8 @@ func (s *splitter) cutAll(ctx context.Context, keys []string) error {
 	s.obstacle = errors.New("a range has no leader")
 	for advanced := time.Now(); ; {
 		before := len(keys)
-		if keys = s.uncut(keys); len(keys) == 0 {
+		keys = s.uncut(keys)
+		if len(keys) == 0 {
 			return s.c.publish(ctx, nil)
 		}
 		if len(keys) < before {
@@ -176,7 +177,8 @@ func (s *splitter) cutAll(ctx context.Context, keys []string) error {
 			return api.Errorf(api.Unavailable, "%d keys are not split at yet: %v; see `drover status`, and run this again", len(keys), s.obstacle)
 		}
 		created := s.created
-		if s.round(ctx, keys); s.created == created {
+		s.round(ctx, keys)
+		if s.created == created {
 			s.c.link.outbox.raise() // For the planner's latest routes.
 			if !sleep(ctx, 2*pollInterval) {
 				return ctx.Err()

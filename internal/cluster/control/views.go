@@ -38,7 +38,8 @@ func (c *Control) ownStatus(ctx context.Context) api.Status {
 		leaders[route.Leader]++
 		voters := 0
 		for _, rep := range route.Desc.Replicas {
-			if replicas[rep.Node]++; up[rep.Node] && rep.Role != ranges.Learner {
+			replicas[rep.Node]++
+			if up[rep.Node] && rep.Role != ranges.Learner {
 				voters++
 			}
 		}
@@ -112,7 +113,8 @@ func (c *Control) Ranges(ctx context.Context, q api.RangeQuery) ([]api.Range, er
 	}
 	list := make([]api.Range, len(reports))
 	for i, r := range reports {
-		if list[i] = api.RangeOf(r); i > 0 && (list[i-1].End == "" || list[i-1].End > list[i].Start) {
+		list[i] = api.RangeOf(r)
+		if i > 0 && (list[i-1].End == "" || list[i-1].End > list[i].Start) {
 			list[i-1].End = list[i].Start // Its report is older than the split.
 		}
 	}

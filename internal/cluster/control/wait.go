@@ -76,7 +76,8 @@ func (c *Control) eachOnLoop(ctx context.Context, n int, f func(s *store.Store, 
 		err := c.onLoop(ctx, func(s *store.Store) {
 			for began := time.Now(); i < n; {
 				f(s, i)
-				if i++; i%perClockReading == 0 && time.Since(began) > sliceTime {
+				i++
+				if i%perClockReading == 0 && time.Since(began) > sliceTime {
 					return
 				}
 			}

@@ -28,7 +28,8 @@ func TestEvenNeedsEveryNodeToVouchForIt(t *testing.T) {
 			t.Fatalf("at the start: %+v", s)
 		}
 		spoil(r)
-		if r.pass(3 * time.Second); r.status().Even {
+		r.pass(3 * time.Second)
+		if r.status().Even {
 			t.Errorf("even in spite of %s", name)
 		}
 	}
@@ -46,7 +47,8 @@ func TestANewPlannerSaysNothingUntilAllHaveReported(t *testing.T) {
 	if s, err := r.Status(ctx); api.CodeOf(err) != api.Unavailable {
 		t.Fatalf("got %+v, %v", s, err)
 	}
-	if r.pass(time.Second); !r.status().Even {
+	r.pass(time.Second)
+	if !r.status().Even {
 		t.Errorf("got %+v", r.status())
 	}
 }
@@ -93,7 +95,8 @@ func TestANodeIsSlowWhenMostOfItsPeersSaySo(t *testing.T) {
 	r.reports[3].Peers.Peers, r.reports[3].Vitals.Sync = 2, time.Second
 	want := func(slow bool, why string) {
 		t.Helper()
-		if r.pass(time.Second); r.status().Nodes[2].Slow != slow {
+		r.pass(time.Second)
+		if r.status().Nodes[2].Slow != slow {
 			t.Errorf("slow is %v, although %s", !slow, why)
 		}
 	}
@@ -145,7 +148,8 @@ func TestAChangeOfUnknownOutcomeIsFoundOut(t *testing.T) {
 		t.Fatal(err)
 	}
 	r.unsure = false
-	if r.pass(time.Second); !r.status().Moves.Paused {
+	r.pass(time.Second)
+	if !r.status().Moves.Paused {
 		t.Error("the system range says paused, and the planner does not")
 	}
 }

@@ -151,11 +151,13 @@ func TestARestartedNodeIsNotCountedOnUntilItsPeersHaveSpoken(t *testing.T) {
 	r := newRig(t)
 	r.reports[3].Run++
 	for range 2 {
-		if r.pass(time.Second); r.status().Settled() {
+		r.pass(time.Second)
+		if r.status().Settled() {
 			t.Fatal("`wait` would return")
 		}
 	}
-	if r.pass(health.Limit); !r.status().Settled() {
+	r.pass(health.Limit)
+	if !r.status().Settled() {
 		t.Errorf("got %+v", r.status())
 	}
 }

@@ -113,7 +113,8 @@ func (h *History) movesPerS() float64 {
 	defer h.mu.Unlock()
 	var done, seconds int
 	for _, s := range newest(h.past.Samples, paceSamples) {
-		if done += s.MovesDone; done > 0 {
+		done += s.MovesDone
+		if done > 0 {
 			seconds++
 		}
 	}

@@ -159,7 +159,8 @@ func (c *Coordinator) updateRoster(ctx context.Context, change func(*membership.
 	}
 	old, write := c.Roster, wire.Request{Op: wire.PutIfAbsent, Key: []byte(rosterKey)}
 	if stored.Code == wire.OK {
-		if old, err = membership.Decode(stored.Value); err != nil {
+		old, err = membership.Decode(stored.Value)
+		if err != nil {
 			return err
 		}
 		c.adopt(old)
@@ -172,11 +173,13 @@ func (c *Coordinator) updateRoster(ctx context.Context, change func(*membership.
 		return err
 	}
 	// In doubt it writes all the same, so that the earlier write cannot apply later.
-	if write.Value = next.Encode(); stored.Code == wire.OK && !s.doubt && bytes.Equal(write.Value, unchanged) {
+	write.Value = next.Encode()
+	if stored.Code == wire.OK && !s.doubt && bytes.Equal(write.Value, unchanged) {
 		return nil
 	}
 	resp, err := s.do(ctx, write)
-	if s.doubt = err != nil || resp.Code != wire.OK; s.doubt {
+	s.doubt = err != nil || resp.Code != wire.OK
+	if s.doubt {
 		return api.Errorf(api.Unavailable, "the change was not confirmed, though it may yet take effect: try again")
 	}
 	c.adopt(next)

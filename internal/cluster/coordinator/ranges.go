@@ -55,7 +55,8 @@ func Heat(reports []ranges.Report, limit int) []api.Band {
 	bands := make([]api.Band, min(limit, len(reports)))
 	for i, r := range reports {
 		b := &bands[i*len(bands)/len(reports)]
-		if b.Ranges++; b.Ranges == 1 {
+		b.Ranges++
+		if b.Ranges == 1 {
 			b.Start = api.Key(r.Desc.Span.Start)
 		}
 		b.End = api.Key(r.Desc.Span.End)

@@ -103,7 +103,8 @@ func (e env) Submit(_ context.Context, req *wire.Request) (wire.Response, error)
 	case req.Op == wire.Get, req.Op == wire.PutIfAbsent && exists, req.Op == wire.CompareAndSet && !bytes.Equal(old, req.Expected):
 		return wire.Response{Code: wire.No}, nil
 	}
-	if e.stored[string(req.Key)] = req.Value; e.unsure {
+	e.stored[string(req.Key)] = req.Value
+	if e.unsure {
 		return wire.Response{Code: wire.Unknown}, nil
 	}
 	return wire.Response{}, nil

@@ -72,7 +72,8 @@ func (h *Histogram) Count() (total uint64) {
 func (h *Histogram) Quantile(q float64) time.Duration {
 	left := q * float64(h.Count())
 	for i, n := range h {
-		if left -= float64(n); n > 0 && left <= 0 {
+		left -= float64(n)
+		if n > 0 && left <= 0 {
 			return middle(i)
 		}
 	}

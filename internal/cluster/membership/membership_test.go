@@ -33,7 +33,8 @@ func TestADisplacedStoreMayReturnButARetiredOneMayNot(t *testing.T) {
 		t.Fatalf("after its return: %+v", r.Members)
 	}
 	r.Retire(FirstNode)
-	if r.Register(1, Contact{Addr: "a"}); !r.Edit(FirstNode).Dead {
+	r.Register(1, Contact{Addr: "a"})
+	if !r.Edit(FirstNode).Dead {
 		t.Error("a retired store came back to life")
 	}
 }

@@ -37,13 +37,15 @@ var settings = []setting{
 		return err
 	}},
 	{"split-by-load", "true", "whether busy ranges split, whatever their size", func(s *Settings, v string) (err error) {
-		if s.SplitByLoad, err = strconv.ParseBool(v); err != nil {
+		s.SplitByLoad, err = strconv.ParseBool(v)
+		if err != nil {
 			return errors.New("true or false")
 		}
 		return nil
 	}},
 	{"dead-after", "5m", "a node that is silent for this long has its replicas replaced", func(s *Settings, v string) (err error) {
-		if s.DeadAfter, err = time.ParseDuration(v); err != nil || s.DeadAfter < time.Second {
+		s.DeadAfter, err = time.ParseDuration(v)
+		if err != nil || s.DeadAfter < time.Second {
 			return errors.New("a duration of at least 1s, such as 5m")
 		}
 		return nil
@@ -61,7 +63,8 @@ var settings = []setting{
 		if v == "off" {
 			return nil
 		}
-		if s.ScrubBytesPerS, err = parseBytes(strings.TrimSuffix(v, "/s"), 64<<10); err != nil {
+		s.ScrubBytesPerS, err = parseBytes(strings.TrimSuffix(v, "/s"), 64<<10)
+		if err != nil {
 			return fmt.Errorf("off, or %w", err)
 		}
 		return nil

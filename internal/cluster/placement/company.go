@@ -46,7 +46,8 @@ func (p *Planner) company(c *choice, takers []*node) {
 		}
 	}
 	if n := c.find(func(n *node) bool { return n != c.from && lonely(n) && befriends(n, c.to) }); n != nil && len(staying) == 1 {
-		if p.follow(c, []*node{c.to, n}, takers); c.strangers == 0 {
+		p.follow(c, []*node{c.to, n}, takers)
+		if c.strangers == 0 {
 			return
 		}
 	}

@@ -121,7 +121,8 @@ func (p *Planner) followMove(now clock.Time, s *shard, was *ranges.Descriptor) {
 	source, _ := d.Replica(d.Move.Source)
 	target, _ := d.Replica(d.Move.Target)
 	h := hop{p.byID[source.Node], p.byID[target.Node]}
-	if f = s.flight; f == nil || f.kind != Move || f.hop != h {
+	f = s.flight
+	if f == nil || f.kind != Move || f.hop != h {
 		s.flight, s.onward = &flight{hop: h, kind: Move, target: target.ID, since: now}, nil
 	}
 	s.flight.priority = d.Move.Priority

@@ -52,7 +52,8 @@ func TestGrowthIsEvenInTheFewestMoves(t *testing.T) {
 				t.Errorf("a node has only %d peers, and before the growth one had %d", peers[0], before[0])
 			}
 			moves := m.moves
-			if m.run(5 * time.Minute); m.moves != moves || !m.Even() {
+			m.run(5 * time.Minute)
+			if m.moves != moves || !m.Even() {
 				t.Errorf("%d more moves afterwards", m.moves-moves)
 			}
 		})
@@ -116,7 +117,8 @@ func TestANewPlannerCarriesOn(t *testing.T) {
 	for range 3 {
 		m.run(7 * tick)
 		running := m.Summary().Running
-		if m.replacePlanner(); running == 0 || m.Summary().Running != running {
+		m.replacePlanner()
+		if running == 0 || m.Summary().Running != running {
 			t.Fatalf("%d moves were running, and %d adopted", running, m.Summary().Running)
 		}
 	}
@@ -133,7 +135,8 @@ func TestWindowsBoundMovesByCountAndBytes(t *testing.T) {
 		}
 		m.frozen = true
 		m.join(1)
-		if m.run(time.Minute); m.Totals(7).Incoming != want {
+		m.run(time.Minute)
+		if m.Totals(7).Incoming != want {
 			t.Errorf("%d ranges of %d bytes are on their way to one node, want %d", m.Totals(7).Incoming, bytes, want)
 		}
 	}

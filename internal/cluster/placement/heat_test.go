@@ -44,7 +44,8 @@ func (m *model) heat(writes, reads float64, spots int, width float64, stay time.
 func (h *heat) add(i int, share float64) {
 	h.shares[i] = max(h.shares[i]+share, 0)
 	r := h.m.ranges[i]
-	if r.WritesPerS, r.ReadsPerS = h.writes*h.shares[i], h.reads*h.shares[i]; h.hot[i] {
+	r.WritesPerS, r.ReadsPerS = h.writes*h.shares[i], h.reads*h.shares[i]
+	if h.hot[i] {
 		r.WritesPerS += 20_000
 	}
 	h.m.report(r)
@@ -208,7 +209,8 @@ func TestBytesAreLeftAloneWhileEmptyRangesFill(t *testing.T) {
 		m.report(r)
 		m.step()
 	}
-	if m.settle(time.Minute); m.moves > 0 {
+	m.settle(time.Minute)
+	if m.moves > 0 {
 		t.Errorf("%d moves", m.moves)
 	}
 }
@@ -218,7 +220,8 @@ func TestBytesAreEvenedWhileDataKeepsGrowing(t *testing.T) {
 	m := even(t, 6, 60, 0)
 	growth := make([]int64, len(m.ranges))
 	for i, r := range m.ranges {
-		if growth[i] = 1000; slices.ContainsFunc(r.Desc.Replicas, func(r ranges.Replica) bool { return r.Node == 1 }) {
+		growth[i] = 1000
+		if slices.ContainsFunc(r.Desc.Replicas, func(r ranges.Replica) bool { return r.Node == 1 }) {
 			growth[i] = 2000
 		}
 	}

@@ -242,7 +242,8 @@ func (m *model) settle(limit time.Duration) time.Duration {
 		if even && first == 0 {
 			first = m.now.Sub(start)
 		}
-		if quiet++; !even || m.moves+m.transfers != before {
+		quiet++
+		if !even || m.moves+m.transfers != before {
 			quiet = 0
 		}
 		if m.now.Sub(start) > limit {
@@ -327,7 +328,8 @@ func (m *model) wantZonesApart(limit int) {
 		zones := map[string]int{}
 		for _, replica := range r.Desc.Replicas {
 			n := m.nodes[replica.Node-1]
-			if zones[n.Zone]++; zones[n.Zone] > limit || n.Health == Dead || n.Draining || len(r.Desc.Replicas) != ranges.Copies {
+			zones[n.Zone]++
+			if zones[n.Zone] > limit || n.Health == Dead || n.Draining || len(r.Desc.Replicas) != ranges.Copies {
 				m.Fatalf("%v is badly placed: %+v", r.Desc, m.nodes)
 			}
 		}

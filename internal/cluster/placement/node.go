@@ -142,7 +142,8 @@ func (n *node) link(other *node, delta int) {
 	if i < 0 {
 		i, n.peers = len(n.peers), append(n.peers, peer{node: other})
 	}
-	if n.peers[i].shared += delta; n.peers[i].shared == 0 {
+	n.peers[i].shared += delta
+	if n.peers[i].shared == 0 {
 		n.peers = slices.Delete(n.peers, i, i+1)
 	}
 }

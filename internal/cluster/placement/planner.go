@@ -178,7 +178,8 @@ func (p *Planner) learn(now clock.Time, s *shard, r ranges.Route) {
 		p.enlist(s)
 		p.followMove(now, s, was.Desc)
 	}
-	if s.leader = p.byID[s.Leader]; !s.nodes.has(s.leader) {
+	s.leader = p.byID[s.Leader]
+	if !s.nodes.has(s.leader) {
 		s.leader = nil
 	}
 	if was.Leader != 0 && s.Leader != was.Leader {

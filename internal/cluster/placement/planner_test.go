@@ -30,7 +30,8 @@ func TestAFoundedClusterGainsReplicasAsNodesJoin(t *testing.T) {
 	m.run(time.Second)
 	m.wantProblem("too few replicas")
 	m.join(2)
-	if m.settle(time.Minute); m.moves != 4 {
+	m.settle(time.Minute)
+	if m.moves != 4 {
 		t.Fatalf("%d moves: %+v", m.moves, m.Summary())
 	}
 }
@@ -40,7 +41,8 @@ func TestLeadersSpreadAfterBulkSplits(t *testing.T) {
 	m.join(3)
 	m.create(3000, 1<<20, on(1, 2, 3))
 	m.settle(time.Minute)
-	if m.wantEven(); m.moves != 0 || m.transfers != 2000 {
+	m.wantEven()
+	if m.moves != 0 || m.transfers != 2000 {
 		t.Errorf("%d moves and %d transfers", m.moves, m.transfers)
 	}
 }
@@ -64,13 +66,15 @@ func TestLeadersAreRelayedToANodeThatIsNoPeer(t *testing.T) {
 func TestASilentNodeCausesNoMoves(t *testing.T) {
 	m := even(t, 6, 1000, 1<<20)
 	m.set(2, silent)
-	if m.run(3 * time.Second); len(m.history) > 0 || m.Even() || m.Summary().UnderReplicated != m.Totals(2).Replicas {
+	m.run(3 * time.Second)
+	if len(m.history) > 0 || m.Even() || m.Summary().UnderReplicated != m.Totals(2).Replicas {
 		t.Fatalf("%v, %+v", m.history, m.Summary())
 	}
 	m.run(2 * time.Minute)
 	m.wantProblem("n2 is silent")
 	m.set(2, back)
-	if m.settle(time.Minute); m.moves > 0 {
+	m.settle(time.Minute)
+	if m.moves > 0 {
 		t.Errorf("%d moves", m.moves)
 	}
 }
@@ -88,13 +92,15 @@ func TestPauseStopsEverythingButRepair(t *testing.T) {
 	m := even(t, 6, 1000, 1<<20)
 	m.SetPaused(true)
 	m.join(2)
-	if m.run(time.Minute); len(m.history) > 0 {
+	m.run(time.Minute)
+	if len(m.history) > 0 {
 		t.Fatal(m.history)
 	}
 	m.wantProblem("paused")
 	m.set(1, dead)
 	m.set(2, drained)
-	if m.run(time.Minute); m.Summary().UnderReplicated > 0 {
+	m.run(time.Minute)
+	if m.Summary().UnderReplicated > 0 {
 		t.Fatalf("%+v", m.Summary())
 	}
 	if i := slices.IndexFunc(m.history, func(o Order) bool { return o.Kind == Move && o.Priority != ranges.Repair }); i >= 0 {
@@ -116,7 +122,8 @@ func TestDrainMovesEachReplicaOnce(t *testing.T) {
 	}
 	m.settle(time.Hour)
 	m.wantZonesApart(3)
-	if m.wantEven(1, 2, 3, 4, 5, 6, 7); m.moves > least+least/50 {
+	m.wantEven(1, 2, 3, 4, 5, 6, 7)
+	if m.moves > least+least/50 {
 		t.Errorf("%d moves for %d replicas", m.moves, least)
 	}
 }
@@ -155,17 +162,20 @@ func TestCanDrainSaysWhyNot(t *testing.T) {
 func TestLeadersLeaveASlowNodeAndReplicasStay(t *testing.T) {
 	m := even(t, 6, 8750, 1<<20)
 	m.set(3, func(n *Node) { n.Slow = true })
-	if m.run(longSlowAfter - time.Second); m.Totals(3).Leaders < 1400 {
+	m.run(longSlowAfter - time.Second)
+	if m.Totals(3).Leaders < 1400 {
 		t.Errorf("it leads only %d ranges, though it may just have had too many", m.Totals(3).Leaders)
 	}
-	if m.run(2 * time.Second); m.Totals(3).Leaders > 0 {
+	m.run(2 * time.Second)
+	if m.Totals(3).Leaders > 0 {
 		t.Errorf("it still leads %d ranges", m.Totals(3).Leaders)
 	}
 	m.settle(time.Minute)
 	m.wantEven(1, 2, 4, 5, 6)
 	m.set(3, func(n *Node) { n.Slow = false })
 	m.settle(time.Minute)
-	if m.wantEven(); m.moves > 0 {
+	m.wantEven()
+	if m.moves > 0 {
 		t.Errorf("%d moves", m.moves)
 	}
 }
@@ -212,11 +222,13 @@ func TestASwampedClusterSwapsNothingButStillGrows(t *testing.T) {
 			m.report(r)
 		}
 	}
-	if m.run(time.Minute); len(m.history) > 0 {
+	m.run(time.Minute)
+	if len(m.history) > 0 {
 		t.Fatal(m.history[0])
 	}
 	m.join(2)
-	if m.run(time.Minute); m.moves == 0 {
+	m.run(time.Minute)
+	if m.moves == 0 {
 		t.Error("the new nodes got nothing")
 	}
 }
@@ -225,11 +237,13 @@ func TestASwampedClusterHandsLeadersOnlyToANodeThatLacksMany(t *testing.T) {
 	m := even(t, 6, 600, 1<<20)
 	m.SetSwamped(true)
 	m.set(3, func(n *Node) { n.Slow = true })
-	if m.run(time.Minute); m.Totals(3).Leaders > 0 {
+	m.run(time.Minute)
+	if m.Totals(3).Leaders > 0 {
 		t.Fatalf("a slow disk still leads %d ranges", m.Totals(3).Leaders)
 	}
 	m.set(3, func(n *Node) { n.Slow = false })
-	if m.run(time.Minute); m.Totals(3).Leaders < 75 || m.Totals(3).Leaders > 90 {
+	m.run(time.Minute)
+	if m.Totals(3).Leaders < 75 || m.Totals(3).Leaders > 90 {
 		t.Errorf("it has %d leaders back, of its share of 100", m.Totals(3).Leaders)
 	}
 }
@@ -238,17 +252,20 @@ func TestLoadUnderOverloadIsNoReasonToSwapAfterIt(t *testing.T) {
 	m := even(t, 6, 600, 1<<20)
 	m.SetSwamped(true)
 	for _, r := range m.ranges {
-		if r.ReadsPerS = 200; r.Leader == 1 {
+		r.ReadsPerS = 200
+		if r.Leader == 1 {
 			r.ReadsPerS = 400
 		}
 		m.report(r)
 	}
 	m.run(time.Minute)
 	m.SetSwamped(false)
-	if m.run(leaderSwapPatience / 2); len(m.history) > 0 {
+	m.run(leaderSwapPatience / 2)
+	if len(m.history) > 0 {
 		t.Fatal(m.history[0])
 	}
-	if m.run(leaderSwapPatience); len(m.history) == 0 {
+	m.run(leaderSwapPatience)
+	if len(m.history) == 0 {
 		t.Error("a load that lasts was not evened out")
 	}
 }
@@ -257,11 +274,13 @@ func TestBytesAreLeftAloneWhileDataPoursIn(t *testing.T) {
 	m := even(t, 6, 600, 0)
 	for i, r := range m.ranges {
 		r.Bytes = 1 << 20
-		if m.report(r); i%2 == 0 {
+		m.report(r)
+		if i%2 == 0 {
 			m.step()
 		}
 	}
-	if m.run(time.Minute); m.moves > 0 {
+	m.run(time.Minute)
+	if m.moves > 0 {
 		t.Errorf("%d moves for ranges that all end up alike", m.moves)
 	}
 }
@@ -277,7 +296,8 @@ func TestBusyRangesOnTheSameNodesAreParted(t *testing.T) {
 			}
 		}
 		m.run(5 * time.Minute)
-		if m.wantEven(); m.moves > 60 {
+		m.wantEven()
+		if m.moves > 60 {
 			t.Errorf("%d moves", m.moves)
 		}
 	}
@@ -315,7 +335,8 @@ func TestNothingIsBalancedOnAPartialView(t *testing.T) {
 	for _, r := range slices.Delete(slices.Clone(m.ranges), 50, 51) {
 		m.report(r)
 	}
-	if m.run(time.Minute); len(m.history) > 0 || m.Even() {
+	m.run(time.Minute)
+	if len(m.history) > 0 || m.Even() {
 		t.Fatal(m.history)
 	}
 	m.wantProblem("not been reported")
@@ -347,11 +368,13 @@ func TestStaleReportsAreIgnored(t *testing.T) {
 
 func TestAnIdlePlanVisitsNoRange(t *testing.T) {
 	m := even(t, 3, 1000, 1<<20)
-	if m.step(); m.visits > 0 {
+	m.step()
+	if m.visits > 0 {
 		t.Errorf("%d visits when even", m.visits)
 	}
 	m.set(1, dead)
-	if m.run(time.Minute); m.visits > 0 {
+	m.run(time.Minute)
+	if m.visits > 0 {
 		t.Errorf("%d visits with no node to repair onto", m.visits)
 	}
 	m.wantProblem("add a node")
@@ -442,7 +465,8 @@ func TestEveryClusterEvensOutOnceFaultsStop(t *testing.T) {
 			m.wantZonesApart(m.owedZoneLimit())
 			m.run(3 * time.Minute) // Long enough for any swap for the sake of load.
 			m.history = nil
-			if m.run(3 * time.Minute); len(m.history) > 0 || !m.Even() {
+			m.run(3 * time.Minute)
+			if len(m.history) > 0 || !m.Even() {
 				t.Errorf("it does not come to rest: %v %v", m.history, m.Problems(5))
 			}
 		})

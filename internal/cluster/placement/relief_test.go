@@ -136,13 +136,15 @@ func TestRequestsAreEvenedWhenAllElseIs(t *testing.T) {
 	})
 	m.lay([]table{{0.2, 1 << 20, 0, 0.9, 0.2}, {0.8, 1 << 20, 0, 0.1, 0.2}}, 100_000)
 	m.replacePlanner()
-	if m.run(time.Second); m.Even() || !strings.Contains(m.WhoIsUneven(), "requests") {
+	m.run(time.Second)
+	if m.Even() || !strings.Contains(m.WhoIsUneven(), "requests") {
 		t.Errorf("it is called even, or uneven because %q", m.WhoIsUneven())
 	}
 	m.settle(5 * time.Minute)
 	m.wantRequestsEven()
 	// Half of the 240 busy ranges need a replica on the other nodes, in exchange for a quiet one.
-	if t.Logf("%d moves", m.moves); m.moves > 240 {
+	t.Logf("%d moves", m.moves)
+	if m.moves > 240 {
 		t.Error("too many moves")
 	}
 }
@@ -173,7 +175,8 @@ func TestAnyMixOfTablesEvensOutAndComesToRest(t *testing.T) {
 				m.wantFewMoves(joining, 0.05)
 			}
 			m.history = nil
-			if m.run(3 * time.Minute); len(m.history) > 0 || !m.Even() {
+			m.run(3 * time.Minute)
+			if len(m.history) > 0 || !m.Even() {
 				t.Errorf("it does not come to rest: %v %v", m.history[:min(len(m.history), 5)], m.Problems(5))
 			}
 		})

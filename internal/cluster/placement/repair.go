@@ -69,7 +69,8 @@ func recount(total *int, counted *bool, counts bool) {
 	if *counted {
 		*total--
 	}
-	if *counted = counts; counts {
+	*counted = counts
+	if counts {
 		*total++
 	}
 }
@@ -81,7 +82,8 @@ func (p *Planner) enqueue(s *shard, q queueID) {
 	if s.queue != settled {
 		p.queues[s.queue].Remove(s.element)
 	}
-	if s.queue, s.element = q, nil; q != settled {
+	s.queue, s.element = q, nil
+	if q != settled {
 		s.element = p.queues[q].PushBack(s)
 	}
 }
@@ -151,7 +153,8 @@ func (p *Planner) serve(id queueID, try func(*shard)) {
 		s := q.Front().Value.(*shard)
 		q.MoveToBack(s.element)
 		p.visits++
-		if p.classify(s); s.queue == id && p.now >= s.retryAt {
+		p.classify(s)
+		if s.queue == id && p.now >= s.retryAt {
 			try(s)
 		}
 		if s.queue == id {
@@ -233,7 +236,8 @@ func (p *Planner) refuge(s *shard, from *node, priority ranges.Priority) (best *
 		}
 		cost := 0.0
 		for _, objects := range objections {
-			if cost *= 2; objects {
+			cost *= 2
+			if objects {
 				cost++
 			}
 		}

@@ -89,7 +89,8 @@ func TestZonesAreKeptApartOnceTheyAreLargeEnough(t *testing.T) {
 	m := even(t, 4, 1000, 1<<20, "a")
 	m.SetPaused(true)
 	m.join(4, "b", "c")
-	if m.run(time.Minute); len(m.history) > 0 {
+	m.run(time.Minute)
+	if len(m.history) > 0 {
 		t.Fatal(m.history[0])
 	}
 	m.wantProblem("paused")

@@ -109,7 +109,8 @@ func (z *zone) fill(level, room float64) {
 func (p *Planner) divideLeaders() {
 	var leaders, parts float64
 	for _, n := range p.nodes {
-		if n.leaderShare = 0; !n.leads() {
+		n.leaderShare = 0
+		if !n.leads() {
 			continue
 		}
 		replicas := float64(n.planned.replicas)

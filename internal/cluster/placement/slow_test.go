@@ -17,11 +17,13 @@ func TestOneOfTwoSlowReplicasMoves(t *testing.T) {
 	}
 	before := shared()
 	m.set(2, func(n *Node) { n.Slow = true })
-	if m.run(10 * time.Second); m.moves > 0 || before == 0 {
+	m.run(10 * time.Second)
+	if m.moves > 0 || before == 0 {
 		t.Fatalf("%d moves for one slow node, which shares %d ranges with the other", m.moves, before)
 	}
 	m.set(3, func(n *Node) { n.Slow = true })
-	if m.run(25 * time.Second); shared() > 0 || m.moves != before {
+	m.run(25 * time.Second)
+	if shared() > 0 || m.moves != before {
 		t.Errorf("after %d moves, %d of %d ranges still have two slow replicas", m.moves, shared(), before)
 	}
 }

@@ -54,7 +54,8 @@ func TestASlowReceiverDoesNotHoldUpTheOthers(t *testing.T) {
 		t.Run(fmt.Sprintf("%d to %d with %d ranges", c.from, c.to, c.ranges), func(t *testing.T) {
 			alike := timeToFill(t, c.from, c.to, c.ranges, 0, c.bytes, c.perS)
 			beside := timeToFill(t, c.from, c.to, c.ranges, c.slow, c.bytes, c.perS)
-			if t.Logf("%v, and %v beside slow nodes", alike, beside); beside > alike*5/4 {
+			t.Logf("%v, and %v beside slow nodes", alike, beside)
+			if beside > alike*5/4 {
 				t.Error("they were held up")
 			}
 		})

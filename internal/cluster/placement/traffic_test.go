@@ -99,7 +99,8 @@ func (c *chatter) step() {
 			continue
 		}
 		r := c.news[i]
-		if r.Node, r.Run, r.Surveyed, r.Atlas = id, 1<<63, 1<<63, c.cursors[i]; periodic {
+		r.Node, r.Run, r.Surveyed, r.Atlas = id, 1<<63, 1<<63, c.cursors[i]
+		if periodic {
 			r.Vitals = new(report.Vitals)
 		}
 		start := time.Now()

@@ -23,7 +23,8 @@ func (p *Planner) groupZones() {
 	byName := map[string]*zone{}
 	p.zones, p.members = nil, 0
 	for _, n := range p.nodes {
-		if n.zone = nil; !n.member() {
+		n.zone = nil
+		if !n.member() {
 			continue
 		}
 		if byName[n.Zone] == nil {

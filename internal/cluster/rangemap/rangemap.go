@@ -48,11 +48,13 @@ func (a *Atlas) Merge(route ranges.Route) (merged ranges.Route, learned bool) {
 	p := a.pages[at.page]
 	var old ranges.Route
 	if exact {
-		if old = p.route(at.slot); old.Desc.ID != route.Desc.ID {
+		old = p.route(at.slot)
+		if old.Desc.ID != route.Desc.ID {
 			return route, false // It can only be from another cluster.
 		}
 	}
-	if merged, learned = old.Merge(route); !learned {
+	merged, learned = old.Merge(route)
+	if !learned {
 		return merged, false
 	}
 	a.latest++

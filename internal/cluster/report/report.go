@@ -119,7 +119,8 @@ func (r *Report) Append(b []byte) []byte {
 	b = appendVerdicts(codec.AppendInt(codec.AppendInt(b, r.Peers.Peers), r.Peers.Live), r.Peers.Verdicts)
 	b = appendList(b, r.Peers.Slow, func(id ranges.NodeID, b []byte) []byte { return codec.AppendUint(b, id) })
 	b = codec.AppendBool(b, r.Peers.Abstains)
-	if b = codec.AppendBool(b, r.Vitals != nil); r.Vitals != nil {
+	b = codec.AppendBool(b, r.Vitals != nil)
+	if r.Vitals != nil {
 		b = r.Vitals.append(b)
 	}
 	return r.Atlas.Append(codec.AppendUint(b, r.Roster))
@@ -155,7 +156,8 @@ func (r *Reply) Read(in *codec.Reader) {
 }
 
 func (l Load) append(b []byte) []byte {
-	if b = codec.AppendBool(codec.AppendUint(b, l.Range), l.Leads); !l.Leads {
+	b = codec.AppendBool(codec.AppendUint(b, l.Range), l.Leads)
+	if !l.Leads {
 		return b
 	}
 	b = appendRate(appendRate(codec.AppendInt(b, l.Bytes), l.WritesPerS), l.ReadsPerS)
@@ -241,7 +243,8 @@ func readIO(in *codec.Reader) (io api.IO) {
 }
 
 func appendDamage(b []byte, d api.Damage) []byte {
-	if b = codec.AppendInt(b, d.Count); d.Count == 0 {
+	b = codec.AppendInt(b, d.Count)
+	if d.Count == 0 {
 		return b
 	}
 	return codec.AppendBytes(codec.AppendInt(b, d.At.Unix()), d.What)

@@ -25,7 +25,8 @@ func TestAReportSurvivesItsEncoding(t *testing.T) {
 	want := sample()
 	var got Report
 	in := codec.NewReader(want.Append(nil))
-	if got.Read(in); in.Close() != nil || !reflect.DeepEqual(got, want) {
+	got.Read(in)
+	if in.Close() != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v (%v)", got, in.Err())
 	}
 }

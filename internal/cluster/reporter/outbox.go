@@ -94,7 +94,8 @@ func (o *outbox) take() (r report.Report, through uint64) {
 	if len(o.routes) == 0 { // The planner drops the load of a range that it has not heard of.
 		r.Loads = takeSome(&o.loads, loadsPerReport)
 	}
-	if r.Backlog = len(o.routes)+len(o.loads) > 0; r.Backlog {
+	r.Backlog = len(o.routes)+len(o.loads) > 0
+	if r.Backlog {
 		return r, 0
 	}
 	r.Surveyed = o.pending

@@ -22,14 +22,16 @@ func TestASurveyCountsOnlyOnceAllOfItIsDelivered(t *testing.T) {
 	number := o.add(survey)
 
 	first, through := o.take()
-	if o.done(&first, through); first.Surveyed != 0 || !first.Backlog || len(first.Loads) > 0 || o.hasDelivered(number) {
+	o.done(&first, through)
+	if first.Surveyed != 0 || !first.Backlog || len(first.Loads) > 0 || o.hasDelivered(number) {
 		t.Fatal("the first part passes for the whole, or has loads ahead of their routes")
 	}
 	lost, _ := o.take()
 	o.add(parcel{loads: []report.Load{{Range: 1, Bytes: 2}}})
 	o.putBack(&lost)
 	last, through := o.take()
-	if o.done(&last, through); last.Surveyed != 7 || len(last.Routes) != 1 || !o.hasDelivered(number) {
+	o.done(&last, through)
+	if last.Surveyed != 7 || len(last.Routes) != 1 || !o.hasDelivered(number) {
 		t.Errorf("the last part has %d routes, and says it surveyed for %d", len(last.Routes), last.Surveyed)
 	}
 	if !slices.ContainsFunc(last.Loads, func(l report.Load) bool { return l.Range == 1 && l.Bytes == 2 }) {

@@ -125,7 +125,8 @@ func Call[In, Out any](ctx context.Context, n *Node, to Peer, m Method[In, Out],
 	if err != nil {
 		return out, err
 	}
-	if body, err = n.post(ctx, to, string(m), body); err == nil {
+	body, err = n.post(ctx, to, string(m), body)
+	if err == nil {
 		err = decode(body, &out)
 	}
 	return out, err

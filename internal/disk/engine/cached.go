@@ -111,7 +111,8 @@ func (db *DB) ScanCached(space Space, span ranges.Span, visit func(key, value []
 			write = recent.next()
 		case exists:
 			row, known := db.rows.Get(rowcache.KeyOf(uint32(space), key), (*buf)[:0])
-			if *buf = row.Value; !known || !row.Found {
+			*buf = row.Value
+			if !known || !row.Found {
 				return false
 			}
 			more = visit(key, row.Value)
@@ -132,7 +133,8 @@ type listedKeys struct {
 }
 
 func (l *listedKeys) seek(space uint32, key []byte) (known bool) {
-	if l.page = l.index.Find(space, key); l.page != nil {
+	l.page = l.index.Find(space, key)
+	if l.page != nil {
 		l.at, _ = l.page.Search(key)
 	}
 	return l.page != nil
@@ -165,10 +167,12 @@ func (db *DB) storedRow(it *pebble.Iterator, asOf rowcache.Version, buf *[]byte)
 // The scan began while open took writes, and saw no write of the key in the overlay, so its row
 // is not behind. Any later write is in open, or in a layer after it.
 func (db *DB) scannedValue(it *pebble.Iterator, open *layer, buf *[]byte, fill bool) (value []byte, cached bool, err error) {
-	if value, cached = db.storedRow(it, open.number-1, buf); cached {
+	value, cached = db.storedRow(it, open.number-1, buf)
+	if cached {
 		return value, true, nil
 	}
-	if value, err = it.ValueAndErr(); err == nil && fill {
+	value, err = it.ValueAndErr()
+	if err == nil && fill {
 		db.fillRow(open, rowKey(it.Key()), value, true)
 	}
 	return value, false, err

@@ -191,8 +191,11 @@ func TestScansFromMemorySeeOneMoment(t *testing.T) {
 				}
 				if db.ScanCached(1, everything, visit) {
 					fromMemory.Add(1)
-				} else if tokens = nil; db.Scan(1, everything, visit) != nil {
-					t.Error("the scan failed")
+				} else {
+					tokens = nil
+					if db.Scan(1, everything, visit) != nil {
+						t.Error("the scan failed")
+					}
 				}
 				if len(tokens) != 1 || tokens[0] < least {
 					t.Errorf("saw tokens %v after %d was written", tokens, least)

@@ -182,7 +182,8 @@ func (d *draft) clear(gaps []interval) error {
 	}
 	used := interval{allKeys.start, string(appendPrefix(nil, highest, math.MaxUint8))}
 	for _, gap := range gaps {
-		if gap = gap.within(used); gap.empty() {
+		gap = gap.within(used)
+		if gap.empty() {
 			continue
 		}
 		it, err := d.db.pebble.NewIter(gap.iterOptions())

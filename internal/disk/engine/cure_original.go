@@ -79,7 +79,8 @@ func (c *cure) openOriginal() (*original, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if o.files, err = o.db.liveFiles(); err != nil {
+	o.files, err = o.db.liveFiles()
+	if err != nil {
 		o.close()
 		return nil, err
 	}

@@ -120,7 +120,8 @@ func newDB(dir string, opts Options) *DB {
 
 func (db *DB) open() (err error) {
 	if size := db.opts.RowCacheBytes; size > 0 {
-		if db.rows, err = rowcache.New(size); err != nil {
+		db.rows, err = rowcache.New(size)
+		if err != nil {
 			return err
 		}
 	}
@@ -198,7 +199,8 @@ func (db *DB) Err() error {
 }
 
 func (db *DB) stop(cause error) (first bool) {
-	if first = db.cause.CompareAndSwap(nil, &cause); first {
+	first = db.cause.CompareAndSwap(nil, &cause)
+	if first {
 		close(db.stopped)
 	}
 	return first

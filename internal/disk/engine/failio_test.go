@@ -53,7 +53,8 @@ var ioWorks = map[string]func(*trial){
 			for i := 0; i < 16 && err == nil; i++ {
 				var value []byte
 				var found bool
-				if value, found, err = e.Get(2, trialKey(i), nil); err == nil {
+				value, found, err = e.Get(2, trialKey(i), nil)
+				if err == nil {
 					fmt.Fprintln(out, found, string(value))
 				}
 			}
@@ -166,7 +167,8 @@ func (r *trial) run(work func(*trial)) (failed bool) {
 	// Without a block cache, every read reaches the disk.
 	db, err := engine.Open("db", engine.Options{FS: r.disk, MemoryBytes: 1, MustExist: true, OnFatal: func(error) { r.disk.dbStopped.Store(true) }})
 	stopped, durable := err, engine.Seq(0)
-	if r.db = db; r.note(err) {
+	r.db = db
+	if r.note(err) {
 		defer db.Close()
 		if work != nil {
 			work(r)
@@ -177,7 +179,8 @@ func (r *trial) run(work func(*trial)) (failed bool) {
 	if db != nil {
 		db.AwaitIdle() // Background work may have met the fault at the last moment.
 		durable = db.Durable()
-		if stopped = db.Err(); errors.Is(stopped, engine.ErrClosed) {
+		stopped = db.Err()
+		if errors.Is(stopped, engine.ErrClosed) {
 			stopped = r.err
 		}
 	}
@@ -192,7 +195,8 @@ func (r *trial) run(work func(*trial)) (failed bool) {
 }
 
 func (r *trial) require(holds bool, problem string) {
-	if r.t.Helper(); !holds {
+	r.t.Helper()
+	if !holds {
 		r.t.Fatalf("after %d sound operations, %q failed: %s\nreported: %v", r.disk.sound, r.disk.first, problem, r.err)
 	}
 }
@@ -228,7 +232,8 @@ func (r *trial) checkRestart(disk vfs.FS, durable engine.Seq) {
 
 // checkCarriesOn requires a DB that has not stopped to work as ever, now that its disk does.
 func (r *trial) checkCarriesOn() {
-	if r.err = nil; r.db.Err() == nil {
+	r.err = nil
+	if r.db.Err() == nil {
 		r.change(5, 6)
 		r.flushAndCompact()
 		r.compare(readAll)

@@ -286,7 +286,8 @@ func TestLostOrTornFileIsDamage(t *testing.T) {
 					must(t, c.harm(fs, "db/"+name))
 				}
 			}
-			if db, err = engine.Open("db", engine.Options{FS: fs, MustExist: true}); err == nil {
+			db, err = engine.Open("db", engine.Options{FS: fs, MustExist: true})
+			if err == nil {
 				defer db.Close()
 				_, _, err = db.Get(1, []byte("k"), nil)
 			}

@@ -189,7 +189,8 @@ func (f *slicedFile) drain() error {
 		if !isDiskFull(err) || f.db.closing.Load() {
 			return f.fatal(fmt.Errorf("write %s: %w", f.name, err))
 		}
-		if time.Sleep(retryPause); !isBlob(f.name) {
+		time.Sleep(retryPause)
+		if !isBlob(f.name) {
 			return err
 		}
 	}

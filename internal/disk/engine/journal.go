@@ -44,7 +44,8 @@ func appendChange(b []byte, op *Op) []byte {
 func readChange(r *codec.Reader) Op {
 	op := Op{Kind: codec.Uint[OpKind](r)}
 	op.Home, op.Key = readName(r)
-	if op.Value = r.Bytes(); !op.changesRecords() {
+	op.Value = r.Bytes()
+	if !op.changesRecords() {
 		r.Fail()
 	}
 	return op

@@ -49,7 +49,8 @@ func TestRecordsSurviveRestartsWithoutALoad(t *testing.T) {
 				delete(want, home)
 			case n < 6:
 				b.Add(DeleteRecord, home, []byte(name), nil)
-				if delete(want[home], name); len(want[home]) == 0 {
+				delete(want[home], name)
+				if len(want[home]) == 0 {
 					delete(want, home)
 				}
 			default:
@@ -59,7 +60,8 @@ func TestRecordsSurviveRestartsWithoutALoad(t *testing.T) {
 				want[home][name] = strings.Repeat(fmt.Sprint(rng.Uint32()), rng.IntN(100))
 				b.Add(PutRecord, home, []byte(name), []byte(want[home][name]))
 			}
-			if db.Write(b); rng.IntN(4) == 0 {
+			db.Write(b)
+			if rng.IntN(4) == 0 {
 				check(t, db.catchUp())
 			}
 		}

@@ -56,7 +56,8 @@ func (r *reading) span() ranges.Span { return ranges.Span{Start: pastKey(r.from)
 func (r *reading) visit(key, value []byte) bool {
 	k, _ := strconv.Atoi(string(key[:2]))
 	number, _, _ := strings.Cut(string(value), " ")
-	if r.found[k], _ = strconv.Atoi(number); string(value) != pastValue(r.found[k]) {
+	r.found[k], _ = strconv.Atoi(number)
+	if string(value) != pastValue(r.found[k]) {
 		r.found[k] = -1
 	}
 	return true

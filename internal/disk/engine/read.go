@@ -178,7 +178,8 @@ func (db *DB) Load(visit func(Home, []Record) error) error {
 		}
 		var home Home
 		var records []Record
-		if home, records, err = readHome(it); err == nil {
+		home, records, err = readHome(it)
+		if err == nil {
 			err = visit(home, records)
 		}
 	}

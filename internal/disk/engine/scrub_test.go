@@ -95,7 +95,8 @@ func TestScrubGoesOnAfterARestart(t *testing.T) {
 			mu.Lock()
 			defer mu.Unlock()
 			if op.Kind == errorfs.OpFileWriteAt && strings.HasSuffix(op.Path, "SCRUBBED") {
-				if cursors++; cursors > 1 {
+				cursors++
+				if cursors > 1 {
 					return os.ErrPermission
 				}
 				close(stop)

@@ -221,7 +221,8 @@ func (s *site) run() (replicas map[ranges.RangeID]string, err error) {
 		return nil, err
 	}
 	defer db.Close()
-	if replicas, err = dump(db); err != nil {
+	replicas, err = dump(db)
+	if err != nil {
 		return nil, err
 	}
 	return replicas, db.ScrubNow()

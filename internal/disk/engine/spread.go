@@ -84,7 +84,8 @@ func (s *spreader) delay(l *lane, h Health, now time.Time) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	// The time spent making the slice counts, but an idle lane saves nothing up.
-	if l.free = l.free.Add(sliceBytes * time.Second / time.Duration(rate)); l.free.Before(now) {
+	l.free = l.free.Add(sliceBytes * time.Second / time.Duration(rate))
+	if l.free.Before(now) {
 		l.free = now
 	}
 	return l.free.Sub(now)

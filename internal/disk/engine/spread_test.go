@@ -67,7 +67,8 @@ func TestOpeningWithACompactionDue(t *testing.T) {
 	if err := raw.Close(); err != nil {
 		t.Fatal(err)
 	}
-	if db, err = Open(dir, Options{}); err != nil {
+	db, err = Open(dir, Options{})
+	if err != nil {
 		t.Fatal(err)
 	}
 	if err := db.Close(); err != nil {

@@ -84,7 +84,8 @@ func (s *stagingSpaces) endTablesAtStages(first []byte) (_ pebble.SpanPolicy, en
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, space := range s.sorted {
-		if end = appendPrefix(end[:0], space, metaSection); bytes.Compare(first, end) < 0 {
+		end = appendPrefix(end[:0], space, metaSection)
+		if bytes.Compare(first, end) < 0 {
 			return pebble.SpanPolicy{}, end, nil
 		}
 	}
@@ -167,7 +168,8 @@ func (s *stage) Commit(records []Record) (Home, error) {
 			return Home{}, err
 		}
 	}
-	if s.finishTable(); s.err != nil {
+	s.finishTable()
+	if s.err != nil {
 		return Home{}, s.err
 	}
 	if err := s.db.ingest(s.paths); err != nil {

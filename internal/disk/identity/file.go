@@ -50,7 +50,8 @@ func readFile(path string, body any) error {
 // writeFile replaces a file durably. A crash leaves the old one or the new.
 func writeFile(path string, body any) (err error) {
 	e := envelope{Format: formatVersion}
-	if e.Body, err = json.Marshal(body); err != nil {
+	e.Body, err = json.Marshal(body)
+	if err != nil {
 		return err
 	}
 	e.Checksum = e.sum()

@@ -53,7 +53,8 @@ func BenchmarkOpen(b *testing.B) {
 	dir := raftlog.Dir(b.TempDir())
 	l := open(b, dir, raftlog.Options{})
 	for i := range 2_000_000 {
-		if add(l.Group(ranges.RangeID(i%70_000)), 1000); i%1000 == 999 {
+		add(l.Group(ranges.RangeID(i%70_000)), 1000)
+		if i%1000 == 999 {
 			flush(b, l)
 		}
 	}

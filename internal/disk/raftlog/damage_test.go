@@ -54,7 +54,8 @@ func heal(t *testing.T, l *raftlog.Log) {
 	for range 100 {
 		l.Reclaim(oddOnly)
 		flush(t, l)
-		if doChore(t, l); !l.Healing() {
+		doChore(t, l)
+		if !l.Healing() {
 			return
 		}
 	}
@@ -89,7 +90,8 @@ func TestABadPayloadCostsOneEntry(t *testing.T) {
 			}
 			expectLost(t, l.Group(2), size)
 			moved := open(t, fs, small)
-			if expectLost(t, moved.Group(2), size); moved.DamagedFiles() != 0 || len(moved.WithLostEntries()) != 1 {
+			expectLost(t, moved.Group(2), size)
+			if moved.DamagedFiles() != 0 || len(moved.WithLostEntries()) != 1 {
 				t.Error("the moved log is damaged, or does not list the loss")
 			}
 		})
@@ -111,7 +113,8 @@ func TestALossEndsWithItsEntry(t *testing.T) {
 		fs.Flip(middleOf(l, 1, 100))
 		fs.Flip(middleOf(l, 3, 100))
 		g := open(t, fs, small).Group(2)
-		if c.change(g); g.Lost() != c.want {
+		c.change(g)
+		if g.Lost() != c.want {
 			t.Errorf("%s: lost %d, want %d", how, g.Lost(), c.want)
 		}
 	}
@@ -195,7 +198,8 @@ func TestAScrubThatIsOvertakenFindsNothing(t *testing.T) {
 		step.Do()
 		l.FinishScrub(step)
 	}
-	if scrub(l); l.DamagedFiles() != 0 {
+	scrub(l)
+	if l.DamagedFiles() != 0 {
 		t.Error("a sound file counts as damaged")
 	}
 }

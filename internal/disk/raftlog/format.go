@@ -223,7 +223,8 @@ func (r *record) append(b []byte) []byte {
 
 // readRecord reads the fields at the front of b, and returns their size.
 func readRecord(b []byte) (rec record, size int, ok bool) {
-	if size = int(b[0]); size == 0 || size > len(b) {
+	size = int(b[0])
+	if size == 0 || size > len(b) {
 		return record{}, 0, false
 	}
 	r := codec.NewReader(b[1:size])

@@ -166,7 +166,8 @@ func (g *Group) Truncate(i ranges.Index) {
 	}
 	g.Evict(i)
 	s := g.slot(i)
-	if g.slots = g.slots[i-g.truncated:]; len(g.slots) == 0 {
+	g.slots = g.slots[i-g.truncated:]
+	if len(g.slots) == 0 {
 		g.slots = nil
 	}
 	g.truncated, g.truncatedTerm, g.truncatedTotal = i, s.term, s.total

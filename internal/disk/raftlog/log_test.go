@@ -154,7 +154,8 @@ func TestAFetchSharesNothingWithTheLog(t *testing.T) {
 
 func TestAnIdleLogTakesLittleRoom(t *testing.T) {
 	l := open(t, memfs.New(), raftlog.Options{})
-	if churn(t, l, 10, everything); l.DiskBytes() > 16<<10 {
+	churn(t, l, 10, everything)
+	if l.DiskBytes() > 16<<10 {
 		t.Errorf("10 kB of entries take %d bytes", l.DiskBytes())
 	}
 }
@@ -186,7 +187,8 @@ func TestPinnedEntriesBlockUntilTheLimit(t *testing.T) {
 	if r := churn(t, l, 200, pinned); !r.Blocked || l.Group(1).Truncated() != 0 {
 		t.Errorf("under the limit: %+v, truncated through %d", r, l.Group(1).Truncated())
 	}
-	if churn(t, l, 800, pinned); l.DiskBytes() > 2*small.LimitBytes {
+	churn(t, l, 800, pinned)
+	if l.DiskBytes() > 2*small.LimitBytes {
 		t.Errorf("over the limit: %d bytes", l.DiskBytes())
 	}
 }
@@ -210,7 +212,8 @@ func TestReclaimRestsWhenStatesAloneExceedTheRetention(t *testing.T) {
 		l.Reclaim(everything)
 		flush(t, l)
 	}
-	if l.Reclaim(everything); l.Unsynced() != 0 {
+	l.Reclaim(everything)
+	if l.Unsynced() != 0 {
 		t.Error("an idle log is still writing")
 	}
 }
@@ -278,7 +281,8 @@ func TestAMoveFollowsChangesBetweenItsPieces(t *testing.T) {
 			flush(t, l)
 		}
 		for pieces := 0; pieces < 1000 && l.Reclaim(oddOnly).More; pieces++ {
-			if flush(t, l); pieces == 2 {
+			flush(t, l)
+			if pieces == 2 {
 				c.change(g)
 				g.Evict(g.Last())
 			}

@@ -51,7 +51,8 @@ func (r *recovery) run() error {
 			return err
 		}
 		var err error
-		if next, err = r.replaySegment(); err != nil {
+		next, err = r.replaySegment()
+		if err != nil {
 			return err
 		}
 	}
@@ -72,7 +73,8 @@ func (r *recovery) openFiles() error {
 	if err != nil {
 		return err
 	}
-	if r.markFile, err = r.fs.Open(markName); err != nil {
+	r.markFile, err = r.fs.Open(markName)
+	if err != nil {
 		return err
 	}
 	for _, name := range names {
@@ -81,7 +83,8 @@ func (r *recovery) openFiles() error {
 			continue
 		}
 		f := file{number: number}
-		if f.File, err = r.fs.Open(name); err != nil {
+		f.File, err = r.fs.Open(name)
+		if err != nil {
 			return err
 		}
 		f.size, err = f.Size()

@@ -93,7 +93,8 @@ func sweptModel(t *testing.T, seed uint64) *model {
 
 // live opens the log, uses every part of it for a while, and closes it.
 func (m *model) live(fs raftlog.FS, rounds int) (err error) {
-	if m.log, err = raftlog.Open(fs, m.opts); err != nil {
+	m.log, err = raftlog.Open(fs, m.opts)
+	if err != nil {
 		return err
 	}
 	m.synced = m.log.Synced()
@@ -235,7 +236,8 @@ func TestEachByteRotsInTurn(t *testing.T) {
 			}
 		}
 	}
-	if t.Log(outcomes); len(outcomes) != 3 {
+	t.Log(outcomes)
+	if len(outcomes) != 3 {
 		t.Error("some outcome never came")
 	}
 }

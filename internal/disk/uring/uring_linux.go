@@ -85,10 +85,12 @@ func (r *Ring) attach(eventFD int32) (err error) {
 		return errors.ErrUnsupported
 	}
 	const access = unix.PROT_READ | unix.PROT_WRITE
-	if r.rings, err = unix.Mmap(r.fd, 0, int(r.params.sq.array)+4*maxChain, access, unix.MAP_SHARED); err != nil {
+	r.rings, err = unix.Mmap(r.fd, 0, int(r.params.sq.array)+4*maxChain, access, unix.MAP_SHARED)
+	if err != nil {
 		return err
 	}
-	if r.entries, err = unix.Mmap(r.fd, requestsOffset, maxChain*int(unsafe.Sizeof(request{})), access, unix.MAP_SHARED); err != nil {
+	r.entries, err = unix.Mmap(r.fd, requestsOffset, maxChain*int(unsafe.Sizeof(request{})), access, unix.MAP_SHARED)
+	if err != nil {
 		return err
 	}
 	for i := range uint32(maxChain) {

@@ -51,7 +51,8 @@ func (p *pair) run(d time.Duration) {
 		p.elapsed += time.Millisecond
 		for i := range p.ends {
 			p.ends[i].Tick(p.now(i), wire.Beat{Healthy: !p.ends[i].stalled}, func(_ ranges.NodeID, b *wire.Beat) {
-				if p.ends[i].beats++; !p.ends[1-i].deaf {
+				p.ends[i].beats++
+				if !p.ends[1-i].deaf {
 					p.ends[1-i].Receive(ranges.NodeID(i+1), b, p.now(1-i))
 				}
 			})

@@ -99,7 +99,8 @@ func decode(data []byte) statemachine.Command {
 func (r *Replica) applyEntries(n int, values statemachine.Values) {
 	a := &r.applying
 	entries := a.entries[:n:n]
-	if a.entries = a.entries[n:]; len(a.entries) == 0 {
+	a.entries = a.entries[n:]
+	if len(a.entries) == 0 {
 		a.entries = nil
 	}
 	batch := &r.node.batch

@@ -69,7 +69,8 @@ func (r *Replica) resendFrom(first ranges.Index) {
 		if id == uint64(r.id) || ranges.Index(p.Next) != first {
 			return
 		}
-		if askers = append(askers, id); p.State == tracker.StateReplicate {
+		askers = append(askers, id)
+		if p.State == tracker.StateReplicate {
 			askers = append(askers, id) // The second time starts the next read.
 		}
 	})

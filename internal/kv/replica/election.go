@@ -182,7 +182,8 @@ func (r *Replica) standBack() {
 // PlanFirstElection sets when a part that has just split off campaigns: at once
 // where the whole was led, and elsewhere only if that fails.
 func (r *Replica) PlanFirstElection(lead bool) {
-	if r.election.newborn = true; lead {
+	r.election.newborn = true
+	if lead {
 		r.election.at = r.node.Now()
 	} else {
 		r.election.at = r.election.at.Add(3 * electionTime)

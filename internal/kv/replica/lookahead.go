@@ -46,7 +46,8 @@ func (r *Replica) lookAhead() (known statemachine.Values, ready bool) {
 	}
 	a.at, a.fetching = l.last, true
 	r.fetch(needs, func(values statemachine.Values) {
-		if a.fetching = false; len(r.writes.calls) > 0 {
+		a.fetching = false
+		if len(r.writes.calls) > 0 {
 			a.values = values
 			r.schedule()
 		}
@@ -58,7 +59,8 @@ func (r *Replica) lookAhead() (known statemachine.Values, ready bool) {
 func needsOf(calls []call) (needs statemachine.Needs) {
 	for n, bytes := 0, 0; n < len(calls) && bytes < maxEntryBytes; n++ {
 		req := calls[n].req
-		if bytes += statemachine.WriteBytes(req); req.Op.Conditional() && req.Op != wire.OrderedGet {
+		bytes += statemachine.WriteBytes(req)
+		if req.Op.Conditional() && req.Op != wire.OrderedGet {
 			needs.AddKey(req.Key, req.Expected)
 		}
 	}

@@ -287,7 +287,8 @@ func (r *Replica) ledStep(before *ranges.Descriptor, event Event) {
 	}
 	wish := r.lead.move.wish
 	r.lead.move = moveProgress{}
-	if event.Kind = MoveAbandoned; event.Step != ranges.Abandon {
+	event.Kind = MoveAbandoned
+	if event.Step != ranges.Abandon {
 		event.Kind = MoveDone
 		if wished, ok := d.On(wish); ok {
 			r.handOver(wished.ID)

@@ -182,7 +182,8 @@ func (r *Replica) read(l *lease, req *wire.Request, buf []byte) (resp wire.Respo
 		resp = page.resp
 	} else {
 		var found bool
-		if resp.Value, found, err = r.node.Engine.Get(l.space, req.Key, buf); !found {
+		resp.Value, found, err = r.node.Engine.Get(l.space, req.Key, buf)
+		if !found {
 			resp = wire.Response{Code: wire.No}
 		}
 	}
@@ -306,7 +307,8 @@ func (r *Replica) readAll(l *lease, calls []call) {
 			r.readAll(l, rest)
 		default: // The lease changed under the rest, which is no reason to refuse them.
 			r.reads.calls = slices.Concat(rest, r.reads.calls)
-			if r.schedule(); r.life != alive {
+			r.schedule()
+			if r.life != alive {
 				r.refuseCalls(wire.WrongRange)
 			}
 		}

@@ -47,7 +47,8 @@ func (r *Replica) proposeWrites() {
 				bytes += statemachine.WriteBytes(c.req)
 			}
 		}
-		if q.calls = q.calls[n:]; len(q.calls) == 0 {
+		q.calls = q.calls[n:]
+		if len(q.calls) == 0 {
 			q.calls = nil
 		}
 		if len(calls) > 0 {

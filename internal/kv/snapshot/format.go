@@ -68,7 +68,8 @@ func (s *snapshotReader) records() ([]engine.Record, error) {
 		var name, value []byte
 		name, value, err = s.pair()
 		records = append(records, engine.Record{Name: bytes.Clone(name), Value: bytes.Clone(value)})
-		if total += overheadBytes + len(name) + len(value); total > maxRecordBytes {
+		total += overheadBytes + len(name) + len(value)
+		if total > maxRecordBytes {
 			err = codec.ErrMalformed
 		}
 	}

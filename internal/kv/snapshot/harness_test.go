@@ -97,7 +97,8 @@ func (n *network) relay(from, to net.Conn, toReceiver bool) {
 		if n.tamper != nil {
 			b = n.tamper(toReceiver, offset, b)
 		}
-		if offset += read; len(b) > 0 {
+		offset += read
+		if len(b) > 0 {
 			queue <- b
 		}
 	}

@@ -74,7 +74,8 @@ func (t *Transfers) send(o wire.Offer) error {
 	if _, err := await(t.ctx, granted, func() error {
 		// Waiting is progress only while the streams ahead are alive.
 		before := signs
-		if signs = s.to.signsOfLife.Load(); signs == before {
+		signs = s.to.signsOfLife.Load()
+		if signs == before {
 			return nil
 		}
 		return s.reportProgress()
@@ -122,7 +123,8 @@ func (s *sender) listen() {
 	defer close(s.heard)
 	for s.err = nil; s.err == nil; {
 		k, payload, err := s.link.read(Patience)
-		if s.err = err; err != nil {
+		s.err = err
+		if err != nil {
 			break
 		}
 		s.answered = true
@@ -135,7 +137,8 @@ func (s *sender) listen() {
 			s.err = unexpected(k)
 		case k == kindGrant:
 			var granted stamp
-			if granted, _, s.err = cutStamp(payload); s.err == nil {
+			granted, _, s.err = cutStamp(payload)
+			if s.err == nil {
 				s.heard <- answer{k, granted - s.link.now()}
 			}
 		default:

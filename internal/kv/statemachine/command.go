@@ -105,7 +105,8 @@ func AppendWrites(b []byte, t Timing, requests []*wire.Request, age func(*wire.R
 		w := Write{Op: req.Op, ID: req.ID, Key: req.Key, Value: req.Value, Expected: req.Expected, Delta: req.Delta}
 		w.Unanswered, w.Age = req.Unanswered, roundAge(age(req))
 		known.decide(&w)
-		if b = w.append(b); w.decided {
+		b = w.append(b)
+		if w.decided {
 			b[kind] = kindDecidedWrites
 		} else if w.tests() && b[kind] == kindWrites {
 			b[kind] = kindConditionalWrites
@@ -123,7 +124,8 @@ func (c Writes) All() iter.Seq[Write] {
 			w.ID.Session, w.ID.Seq = wire.SessionID(r.Fixed()), codec.Uint[uint64](r)
 			w.Unanswered, w.Age = codec.Uint[uint16](r), readMillis(r)
 			w.Key, w.Value = r.Bytes(), r.Bytes()
-			if w.decided = w.Op&decidedBit != 0; w.decided {
+			w.decided = w.Op&decidedBit != 0
+			if w.decided {
 				w.Op, w.result = w.Op&^decidedBit, readResult(r)
 			} else {
 				w.Expected, w.Delta = r.Bytes(), r.Int()

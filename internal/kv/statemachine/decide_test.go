@@ -20,7 +20,8 @@ func fetchFrom(data Values, needs Needs) Values {
 func TestADecidedWriteIsAppliedWithoutReading(t *testing.T) {
 	var needs Needs
 	entry := encode(0, []*wire.Request{new(incr(7, 1))}, Values{"n": {Bytes: []byte("41"), Found: true}})
-	if needs.Add(entry); needs != nil {
+	needs.Add(entry)
+	if needs != nil {
 		t.Fatalf("it needs %v", needs)
 	}
 	writes, _ := DecodeWrites(entry)
@@ -57,7 +58,8 @@ func TestDecidingChangesNoOutcome(t *testing.T) {
 				ID: wire.WriteID{Session: 1 + wire.SessionID(dice.IntN(3)), Seq: 1 + dice.Uint64N(3)},
 			}
 			req.Unanswered = uint16(dice.Uint64N(req.ID.Seq))
-			if requests = append(requests, req); i < 3 && dice.IntN(4) > 0 {
+			requests = append(requests, req)
+			if i < 3 && dice.IntN(4) > 0 {
 				needs.AddKey(req.Key, req.Expected)
 			}
 		}

@@ -72,12 +72,14 @@ func TestOverwritesDoNotGrowTheEstimate(t *testing.T) {
 		}
 	}
 	for range 2 {
-		if fill(); !s.Size.Stale() {
+		fill()
+		if !s.Size.Stale() {
 			t.Fatal("no scan is due")
 		}
 		s.Measured(Measured{Bytes: 100_000, Keys: 100, Mark: s.Size.Mark()})
 	}
-	if fill(); s.Size.Bytes() != 100_000 {
+	fill()
+	if s.Size.Bytes() != 100_000 {
 		t.Fatalf("estimated %d bytes", s.Size.Bytes())
 	}
 }
@@ -123,7 +125,8 @@ func TestScansBackOffOnlyWhileTheSizeIsSteady(t *testing.T) {
 		c := Measured{Bytes: step.found, Keys: 100, Mark: s.Size.Mark()}
 		rest = s.Size.Rest(c, rest)
 		s.Measured(c)
-		if put(100); rest != step.rest || s.Size.Steady(1<<20) != step.steady {
+		put(100)
+		if rest != step.rest || s.Size.Steady(1<<20) != step.steady {
 			t.Errorf("scan %d: rest %v, steady %v", i, rest, s.Size.Steady(1<<20))
 		}
 		if s.Size.Steady(step.found + 99_999) {

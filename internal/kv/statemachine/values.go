@@ -98,7 +98,8 @@ func (n Needs) Fetch(get func(key, buf []byte) ([]byte, bool, error)) (Values, e
 		if need.whole && len(value) <= room {
 			kept, room = value, room-len(value)
 		}
-		if values[key] = (Value{Bytes: bytes.Clone(kept), Found: found, cut: len(kept) < len(value)}); found {
+		values[key] = (Value{Bytes: bytes.Clone(kept), Found: found, cut: len(kept) < len(value)})
+		if found {
 			buf = value
 		}
 	}

@@ -93,7 +93,8 @@ func increment(old Value, delta int64) (Value, Result) {
 	if old.Found {
 		var err error
 		// As in Redis, only the plain spelling is a number: not "+1" or "01".
-		if n, err = strconv.ParseInt(string(old.Bytes), 10, 64); err != nil || strconv.FormatInt(n, 10) != string(old.Bytes) {
+		n, err = strconv.ParseInt(string(old.Bytes), 10, 64)
+		if err != nil || strconv.FormatInt(n, 10) != string(old.Bytes) {
 			return old, Result{Code: wire.NotInteger}
 		}
 	}

@@ -32,7 +32,8 @@ func (a *alarms) push(x alarm) {
 func (a *alarms) pop() {
 	last := len(*a) - 1
 	(*a)[0], (*a)[last] = (*a)[last], alarm{}
-	if *a = (*a)[:last]; last > 0 {
+	*a = (*a)[:last]
+	if last > 0 {
 		heap.Fix(a, 0)
 	}
 }

@@ -66,7 +66,8 @@ func (s *Store) Resign(hurry bool) (left int) {
 		if !r.HasSuccessor() {
 			return
 		}
-		if left++; left <= atOnce {
+		left++
+		if left <= atOnce {
 			r.Resign()
 		}
 	})

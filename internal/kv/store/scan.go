@@ -26,7 +26,8 @@ func (s *Store) tendScans(now clock.Time) clock.Time {
 	for len(sc.queue) > 0 && now >= sc.next {
 		work, done, wanted := sc.queue[0].Scan()
 		sc.queue[0] = nil
-		if sc.queue = sc.queue[1:]; !wanted {
+		sc.queue = sc.queue[1:]
+		if !wanted {
 			continue
 		}
 		sc.next = clock.Never

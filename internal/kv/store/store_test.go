@@ -46,7 +46,8 @@ func newLone(t *testing.T) *lone {
 }
 
 func (l *lone) must(err error) {
-	if l.t.Helper(); err != nil {
+	l.t.Helper()
+	if err != nil {
 		l.t.Fatal(err)
 	}
 }
@@ -233,7 +234,8 @@ func TestAConditionalWriteIsReadForOnceAndWaitsLittleForThat(t *testing.T) {
 		s.Turn()
 		l.now = l.now.Add(time.Millisecond)
 	}
-	if l.run(s, 10*time.Millisecond); last.Number != 3 {
+	l.run(s, 10*time.Millisecond)
+	if last.Number != 3 {
 		t.Errorf("on a slow disk, got %+v", last)
 	}
 }

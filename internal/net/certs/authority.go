@@ -101,7 +101,8 @@ func (a *Authority) Issue(name string, role Role, hosts []string, lifetime time.
 	}
 	files := map[string][]byte{certFile: cert, keyFile: key}
 	for _, file := range shared {
-		if files[file], err = a.readOptional(file); err != nil {
+		files[file], err = a.readOptional(file)
+		if err != nil {
 			return "", err
 		}
 	}

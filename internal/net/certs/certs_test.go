@@ -118,7 +118,8 @@ func TestPasswords(t *testing.T) {
 			}
 		}
 		must(ca.SetPassword("shop", ""))
-		if time.Sleep(recheckAfter); node.Login("shop", early) != "" {
+		time.Sleep(recheckAfter)
+		if node.Login("shop", early) != "" {
 			t.Error("a removed password still works")
 		}
 		if _, err := NewAuthority(ca.dir); !errors.Is(err, fs.ErrExist) {

@@ -24,10 +24,12 @@ type set struct {
 }
 
 func (s *set) open() (err error) {
-	if s.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+	s.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
 		return os.NewSyscallError("epoll_create1", err)
 	}
-	if s.outerFD, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+	s.outerFD, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
 		s.Close()
 		return os.NewSyscallError("epoll_create1", err)
 	}

@@ -14,7 +14,8 @@ func TestASignalIsReadyFromRaiseUntilClear(t *testing.T) {
 	defer p.Close()
 	var signals [2]*Signal
 	for i := range signals {
-		if signals[i], err = NewSignal(); err != nil || p.Add(signals[i].FD()) != nil {
+		signals[i], err = NewSignal()
+		if err != nil || p.Add(signals[i].FD()) != nil {
 			t.Fatal("cannot watch a signal: ", err)
 		}
 	}

@@ -90,7 +90,8 @@ func (t *transfer) run(poll func(func(uintptr) bool) error, b []byte, patient bo
 	t.rest, t.patient, t.err = b, patient, nil
 	err := poll(t.step)
 	n := len(b) - len(t.rest)
-	if t.rest = nil; err == nil {
+	t.rest = nil
+	if err == nil {
 		err = t.err
 	}
 	return n, err

@@ -173,7 +173,8 @@ func TestClientThatDoesNotReadCostsBoundedMemory(t *testing.T) {
 	defer near.Close()
 	go serveClient(t.Context(), far, accountFor(far), &Services{Clients: serveFunc(func(_ Principal, c *Call) {
 		c.Reply(wire.Response{Value: value})
-		if served++; served == calls {
+		served++
+		if served == calls {
 			queued <- c.client.out.queuedBytes()
 		}
 	})}, new(grantor))

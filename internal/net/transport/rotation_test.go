@@ -39,7 +39,8 @@ func TestABusyClientSpreadsABoundedNumberOfSendsEvenly(t *testing.T) {
 					t.Errorf("connection %d of %d sent %d times in a second, want %d", i, conns, len(times), each)
 				}
 				for _, at := range times {
-					if atOnce[at]++; atOnce[at] > sendsPerStep {
+					atOnce[at]++
+					if atOnce[at] > sendsPerStep {
 						t.Fatalf("%d connections sent in a burst at %v", conns, at)
 					}
 				}

@@ -108,7 +108,8 @@ func (e Ended) All() iter.Seq[*Command] {
 	return func(yield func(*Command) bool) {
 		for c := e.first; c != nil; {
 			next := c.next
-			if c.next = nil; !yield(c) {
+			c.next = nil
+			if !yield(c) {
 				return
 			}
 			c = next

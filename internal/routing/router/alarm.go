@@ -113,7 +113,8 @@ func (w *wheel) turn() {
 		c.alarm.slot = nil
 	}
 	w.calls -= len(near)
-	if w.turning = w.calls > 0; w.turning {
+	w.turning = w.calls > 0
+	if w.turning {
 		time.AfterFunc(grain, w.turn)
 	}
 	w.mu.Unlock()

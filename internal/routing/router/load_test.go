@@ -122,7 +122,8 @@ func steadyLoad(b *testing.B, nodes int) {
 						req.Op, req.Value = wire.Put, value
 					}
 					r.Start(req, 0, func(_ wire.Response, err error) {
-						if took[i] = time.Since(began); err != nil {
+						took[i] = time.Since(began)
+						if err != nil {
 							b.Error(err)
 						}
 						calls.Done()

@@ -125,7 +125,8 @@ func (l *lookups) lookUp(g gap, key []byte, fresh bool) (found bool) {
 	}
 	slots <- struct{}{}
 	defer func() { <-slots }()
-	if _, found = l.router.table.find(key, g.system); !found {
+	_, found = l.router.table.find(key, g.system)
+	if !found {
 		l.ask(l.router.ctx, wire.Locate{System: g.system, Key: key, Limit: routesPerLookup, Fresh: fresh}, informant)
 		_, found = l.router.table.find(key, g.system)
 	}
@@ -154,7 +155,8 @@ func (l *lookups) ask(ctx context.Context, q wire.Locate, informant ranges.NodeI
 	defer cancel()
 	before := l.known(q)
 	hear := func(conn *transport.Conn) {
-		if l.hear(ctx, conn, q); l.known(q) != before {
+		l.hear(ctx, conn, q)
+		if l.known(q) != before {
 			cancel()
 		}
 	}

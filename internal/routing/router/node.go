@@ -108,7 +108,8 @@ func (n *node) dial(addr string) {
 	conn, err := n.nodes.dial(n, addr)
 	slow.Stop()
 	n.mu.Lock()
-	if n.dialing, n.dialError = false, err; err == nil {
+	n.dialing, n.dialError = false, err
+	if err == nil {
 		n.conn.Store(conn)
 		n.failures = 0
 	} else {

@@ -81,7 +81,8 @@ func (ns *nodes) someConnected(limit int) (conns []*transport.Conn) {
 		if conn == nil || slices.ContainsFunc(conns, func(c *transport.Conn) bool { return c.Remote() == conn.Remote() }) {
 			continue
 		}
-		if conns = append(conns, conn); len(conns) == limit {
+		conns = append(conns, conn)
+		if len(conns) == limit {
 			break
 		}
 	}
@@ -114,7 +115,8 @@ func (ns *nodes) trouble() error {
 	reasons := make([]string, len(ns.seeds))
 	for i, seed := range ns.seeds {
 		seed.mu.Lock()
-		if reasons[i] = seed.addr + " does not answer"; seed.dialError != nil {
+		reasons[i] = seed.addr + " does not answer"
+		if seed.dialError != nil {
 			reasons[i] = seed.dialError.Error()
 		}
 		seed.mu.Unlock()

@@ -68,7 +68,8 @@ func TestUnavailableRangeFailsAsNotAppliedAndHoldsUpNoOther(t *testing.T) {
 	}
 	for _, done := range failures {
 		err := <-done
-		if wantOutcome(t, err, ErrNotApplied); errors.Is(err, context.DeadlineExceeded) {
+		wantOutcome(t, err, ErrNotApplied)
+		if errors.Is(err, context.DeadlineExceeded) {
 			t.Fatalf("it waited out the whole retry window: %v", err)
 		}
 	}
@@ -273,7 +274,8 @@ func countUp(ctx context.Context, t *testing.T, r *Router, key string) {
 		case errors.Is(err, ErrUnknown):
 			unknown++
 		case err == nil:
-			if known++; resp.Number <= last || resp.Number > known+unknown {
+			known++
+			if resp.Number <= last || resp.Number > known+unknown {
 				t.Errorf("%s went from %d to %d, after %d known and %d unknown", key, last, resp.Number, known, unknown)
 				return
 			}

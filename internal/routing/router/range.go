@@ -314,7 +314,8 @@ func (s *rangeState) pop(n int) (freed []*call) {
 		if c := s.queue[0]; !c.ended.Load() {
 			freed = append(freed, c)
 		}
-		if s.queue[0], s.queue = nil, s.queue[1:]; len(s.queue) == 0 {
+		s.queue[0], s.queue = nil, s.queue[1:]
+		if len(s.queue) == 0 {
 			s.queue = nil
 		}
 	}

@@ -121,7 +121,8 @@ func (r *Router) Warm(ctx context.Context) error {
 	key := ""
 	for round := 0; ; {
 		if state, ok := r.table.find([]byte(key), false); ok {
-			if key, round = state.end(), 0; key == "" {
+			key, round = state.end(), 0
+			if key == "" {
 				break
 			}
 			continue
@@ -228,7 +229,8 @@ func (r *Router) Do(ctx context.Context, req wire.Request) (wire.Response, error
 	}
 	var timeout time.Duration
 	if deadline, ok := ctx.Deadline(); ok {
-		if timeout = time.Until(deadline); timeout <= 0 {
+		timeout = time.Until(deadline)
+		if timeout <= 0 {
 			return wire.Response{}, &callError{outcome: ErrNotApplied, cause: context.DeadlineExceeded}
 		}
 	}

@@ -26,7 +26,8 @@ func (t *table) find(key []byte, system bool) (state *rangeState, ok bool) {
 	if system {
 		return t.system, t.system != nil
 	}
-	if state = t.user.floor(key); state == nil {
+	state = t.user.floor(key)
+	if state == nil {
 		return nil, false
 	}
 	end := state.end()

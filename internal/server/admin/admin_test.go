@@ -40,7 +40,8 @@ func TestRoutes(t *testing.T) {
 	} {
 		req, rec := httptest.NewRequest(c.method, c.path, nil), httptest.NewRecorder()
 		req.Header.Set("Sec-Fetch-Site", c.site)
-		if handler.ServeHTTP(rec, req); rec.Code != c.want {
+		handler.ServeHTTP(rec, req)
+		if rec.Code != c.want {
 			t.Errorf("%+v: got %d", c, rec.Code)
 		}
 	}
@@ -53,7 +54,8 @@ func TestAPageThatPointsItsNameHereIsRefused(t *testing.T) {
 		"evil.example:7600": http.StatusForbidden, "localhost.evil.example": http.StatusForbidden,
 	} {
 		rec := httptest.NewRecorder()
-		if handler.ServeHTTP(rec, httptest.NewRequest("GET", "http://"+host+"/api/ranges", nil)); rec.Code != want {
+		handler.ServeHTTP(rec, httptest.NewRequest("GET", "http://"+host+"/api/ranges", nil))
+		if rec.Code != want {
 			t.Errorf("%s: got %d", host, rec.Code)
 		}
 	}

@@ -60,7 +60,8 @@ func (c Config) bind() (p ports, err error) {
 			p.close()
 		}
 	}()
-	if p.native, err = c.listen("--listen", c.Listen); err != nil {
+	p.native, err = c.listen("--listen", c.Listen)
+	if err != nil {
 		return p, err
 	}
 	p.advertised = cmp.Or(c.Advertise, p.native.Addr().String())
@@ -68,7 +69,8 @@ func (c Config) bind() (p ports, err error) {
 		return p, fmt.Errorf("other nodes cannot dial %s; give --advertise with this machine's own address", cmp.Or(c.Advertise, c.Listen))
 	}
 	if c.RESP != "" {
-		if p.resp, err = c.listen("--resp", c.RESP); err != nil {
+		p.resp, err = c.listen("--resp", c.RESP)
+		if err != nil {
 			return p, err
 		}
 	}

@@ -22,7 +22,8 @@ import (
 
 func TestAnEntryThatRotsUnderARunningNodeRestartsIt(t *testing.T) {
 	must := func(err error) {
-		if t.Helper(); err != nil {
+		t.Helper()
+		if err != nil {
 			t.Fatal(err)
 		}
 	}

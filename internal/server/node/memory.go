@@ -96,7 +96,8 @@ func (p *heapPacer) step(allocated, live uint64) (percent int, release bool) {
 	rate := float64(allocated) / heapInterval.Seconds()
 	p.bytesPerS = max(rate, p.bytesPerS*0.99)
 	p.burst = max(0, p.burst+(rate-idleBytesPerS)*heapInterval.Seconds())
-	if p.quiet += heapInterval; p.burst > idleBurst {
+	p.quiet += heapInterval
+	if p.burst > idleBurst {
 		p.quiet, p.burst = 0, idleBurst
 	}
 	if p.quiet >= idleAfter {

@@ -149,7 +149,8 @@ func TestAFullDiskRecoversWithAMargin(t *testing.T) {
 		free int64
 		full bool
 	}{{2 << 30, false}, {1<<30 - 1, true}, {1<<30 + 1, true}, {2 << 30, false}} {
-		if room = room.with(step.free, total); room.full != step.full || !room.levels().NearlyFull() {
+		room = room.with(step.free, total)
+		if room.full != step.full || !room.levels().NearlyFull() {
 			t.Errorf("%+v: %+v", step, room)
 		}
 	}

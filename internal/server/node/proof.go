@@ -65,7 +65,8 @@ func judge(id identity.Identity, history identity.History, join []string, heard 
 		case t.Node == id.Node && t.Running:
 			return fmt.Errorf("%w at %s", errTwin, addr)
 		case verdict == nil:
-			if verdict = history.Explain(t.Seen); verdict != nil {
+			verdict = history.Explain(t.Seen)
+			if verdict != nil {
 				verdict = fmt.Errorf("%w, by %s", verdict, addr)
 			}
 		}

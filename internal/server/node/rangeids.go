@@ -34,7 +34,8 @@ func newRangeIDs(node ranges.NodeID, next, reserved uint64) *rangeIDs {
 func (r *rangeIDs) take(n int) (first ranges.RangeID, ok bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if ok = r.next+uint64(n) <= min(r.reserved, rangeIDsPerNode); ok {
+	ok = r.next+uint64(n) <= min(r.reserved, rangeIDsPerNode)
+	if ok {
 		first = ranges.RangeID(uint64(r.node)*rangeIDsPerNode + r.next)
 		r.next += uint64(n)
 	}

@@ -35,7 +35,8 @@ func TestALargeRoundIsSharedAndAwaited(t *testing.T) {
 
 func TestASmallRoundWakesNobody(t *testing.T) {
 	c := &shardPool{wanted: make(chan *job, 3), unitCost: time.Microsecond}
-	if c.spread(16, int(workPerThread/time.Microsecond)-1, func(int) {}); len(c.wanted) > 0 {
+	c.spread(16, int(workPerThread/time.Microsecond)-1, func(int) {})
+	if len(c.wanted) > 0 {
 		t.Error("it asked for help")
 	}
 }

@@ -95,7 +95,8 @@ func (w *worker) openFiles(ctx context.Context) error {
 		return err
 	}
 	logOptions := raftlog.Options{CacheBytes: w.budget.logCache, LimitBytes: w.budget.logLimit(*w.disk.Load())}
-	if w.raftLog, err = raftlog.Open(raftlog.Dir(logDir), logOptions); err != nil {
+	w.raftLog, err = raftlog.Open(raftlog.Dir(logDir), logOptions)
+	if err != nil {
 		return err
 	}
 	w.closers = append(w.closers, w.raftLog.Close)
@@ -142,7 +143,8 @@ func (w *worker) openData(options engine.Options) (err error) {
 	if err := w.cure(dir, options); err != nil {
 		return err
 	}
-	if w.db, err = engine.Open(dir, options); err != nil {
+	w.db, err = engine.Open(dir, options)
+	if err != nil {
 		return err
 	}
 	w.closers = append(w.closers, w.db.Close)

@@ -234,7 +234,8 @@ func (c *conn) writeReplies() {
 func (c *conn) write(b []byte) error {
 	if raw := c.pipe.raw; raw != nil {
 		n, err := raw.Offer(b)
-		if b = b[n:]; err != nil || len(b) == 0 {
+		b = b[n:]
+		if err != nil || len(b) == 0 {
 			return err
 		}
 		defer raw.SetWriteDeadline(time.Time{}) // Or it would fail a later Offer.
@@ -242,7 +243,8 @@ func (c *conn) write(b []byte) error {
 	for len(b) > 0 {
 		c.socket.SetWriteDeadline(time.Now().Add(c.server.stall))
 		n, err := c.pipe.account.Write(c.socket, b[:min(len(b), writeChunkBytes)])
-		if b = b[n:]; err != nil {
+		b = b[n:]
+		if err != nil {
 			return err
 		}
 	}

@@ -57,7 +57,8 @@ func (d *doubts) check(c *command) {
 	hit := c.hasKey(func(key []byte) bool { return d.keys[string(key)] != nil })
 	if c.scan != nil {
 		for key := range d.keys {
-			if hit = c.scan.covers([]byte(key)); hit {
+			hit = c.scan.covers([]byte(key))
+			if hit {
 				break
 			}
 		}

@@ -166,7 +166,8 @@ func (p *pipeline) startPage(c *command, from []byte) {
 			p.startPage(c, r.Resume)
 			return
 		}
-		if p.observe(c.replySize); c.failed != "" {
+		p.observe(c.replySize)
+		if c.failed != "" {
 			s.pages = nil
 		}
 		p.requestEnded(c)

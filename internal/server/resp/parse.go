@@ -58,7 +58,8 @@ type parser struct {
 // keep the arguments, but not the list. After a refusal, parsing can go on.
 func (p *parser) next() ([][]byte, error) {
 	clear(p.args)
-	if p.args = p.args[:0]; cap(p.args) > keptArgs {
+	p.args = p.args[:0]
+	if cap(p.args) > keptArgs {
 		p.args = nil
 	}
 	if _, err := p.in.Peek(1); err != nil {
@@ -217,7 +218,8 @@ func (p *parser) inline(line []byte) ([][]byte, error) {
 	}
 	size := len(line)
 	for {
-		if line = bytes.TrimLeft(line, " \t"); len(line) == 0 {
+		line = bytes.TrimLeft(line, " \t")
+		if len(line) == 0 {
 			break
 		}
 		word, rest, ok := cutWord(line)

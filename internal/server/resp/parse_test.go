@@ -30,7 +30,8 @@ func seed(f *testing.F) {
 func parseAll(t *testing.T, input io.Reader) (commands [][][]byte) {
 	reserved := 0
 	p := parser{in: bufio.NewReaderSize(input, readBufferBytes), reserve: func(bytes int) error {
-		if reserved += bytes; bytes < 0 || reserved > maxCommandBytes+maxArgs*argOverhead {
+		reserved += bytes
+		if bytes < 0 || reserved > maxCommandBytes+maxArgs*argOverhead {
 			t.Fatalf("%d bytes reserved for one command", reserved)
 		}
 		return nil
@@ -41,7 +42,8 @@ func parseAll(t *testing.T, input io.Reader) (commands [][][]byte) {
 			return commands
 		}
 		for _, arg := range args {
-			if reserved -= len(arg); reserved < 0 || len(arg) > wire.MaxValueBytes {
+			reserved -= len(arg)
+			if reserved < 0 || len(arg) > wire.MaxValueBytes {
 				t.Fatalf("an argument of %d bytes was not reserved", len(arg))
 			}
 		}
@@ -82,7 +84,8 @@ func FuzzConnection(f *testing.F) {
 			near.Write(input)
 			near.Close()
 		}()
-		if s.serveConn(t.Context(), far, s.Quota.Admit(far)); s.held() != 0 {
+		s.serveConn(t.Context(), far, s.Quota.Admit(far))
+		if s.held() != 0 {
 			t.Fatalf("%d bytes are still held", s.held())
 		}
 	})

@@ -290,7 +290,8 @@ func (p *pipeline) collect() {
 		if c.inDoubt() {
 			p.doubts.answered(c)
 		}
-		if p.first, c.next = c.next, nil; p.first == nil {
+		p.first, c.next = c.next, nil
+		if p.first == nil {
 			p.last = nil
 		}
 	}

@@ -205,7 +205,8 @@ func TestClientsThatDoNotReadAreBoundedAndDropped(t *testing.T) {
 	}
 	var most int64
 	for deadline := time.Now().Add(time.Minute); most == 0 || d.conns.Load() > 0 && d.held() > 0; time.Sleep(time.Millisecond) {
-		if most = max(most, d.held()); time.Now().After(deadline) {
+		most = max(most, d.held())
+		if time.Now().After(deadline) {
 			t.Fatal("they were not dropped")
 		}
 		modest := d.dial()

@@ -54,7 +54,8 @@ func (r *rig) failover(ctx context.Context, report *Report) error {
 	}
 	r.stage("evening out")
 	change, err := r.follow(ctx, from, began, r.goal(r.spec.Nodes))
-	if report.setChange(change); err != nil {
+	report.setChange(change)
+	if err != nil {
 		return err
 	}
 	r.followLoad(nil)
@@ -80,7 +81,8 @@ func (r *rig) tetherAll(ctx context.Context) (cutOff, slowDisk outage, err error
 		r.stage("restarting " + n.String() + " on a tether")
 		restarting, cancel := context.WithTimeout(ctx, r.spec.Patience)
 		err = cmp.Or(n.Restart(restarting), sleep(ctx, time.Second))
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return cutOff, slowDisk, err
 		}
 	}

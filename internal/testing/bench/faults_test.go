@@ -26,7 +26,8 @@ func TestAFaultExcusesNoLateAnswer(t *testing.T) {
 		recorder.End(op, op.Due, op.Due+tc.took, false)
 		r := &Report{Change: Change{Began: 1000, Ended: 1100}, series: recorder.Series(0)}
 		faults, err := ParseFaults(tc.faults)
-		if r.JudgeFaults(faults); err != nil || (r.Err() == nil) != tc.passes {
+		r.JudgeFaults(faults)
+		if err != nil || (r.Err() == nil) != tc.passes {
 			t.Errorf("%s: %v, %v", name, err, r.Err())
 		}
 	}

@@ -105,7 +105,8 @@ func (r *rig) timeRestart(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	if r.driver, err = load.NewDriver(load.Native(r.client), r.layout, workload.Whole); err != nil {
+	r.driver, err = load.NewDriver(load.Native(r.client), r.layout, workload.Whole)
+	if err != nil {
 		return 0, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.spec.Patience)

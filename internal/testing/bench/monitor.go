@@ -61,7 +61,8 @@ func (m *monitor) tick(ctx context.Context) {
 		cancel()
 	}
 	m.update(func(f *Frame) {
-		if f.Load = recent; status.Nodes != nil {
+		f.Load = recent
+		if status.Nodes != nil {
 			f.Status, m.cpu[time.Now().Unix()] = status, status.Nodes
 		}
 		m.show(*f)

@@ -54,7 +54,8 @@ func metric(ctx context.Context, n *localcluster.Node, name string) (sum float64
 		line := lines.Text()
 		if strings.HasPrefix(line, name+" ") || strings.HasPrefix(line, name+"{") {
 			var value float64
-			if value, err = strconv.ParseFloat(line[strings.LastIndexByte(line, ' ')+1:], 64); err != nil {
+			value, err = strconv.ParseFloat(line[strings.LastIndexByte(line, ' ')+1:], 64)
+			if err != nil {
 				return 0, err
 			}
 			sum += value

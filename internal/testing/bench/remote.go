@@ -257,7 +257,8 @@ func Merge(paths []string, began, ended int64, dir string) (*Report, error) {
 		if record.IO != nil {
 			report.io = record.IO
 		}
-		if report.setChange(record.Change); record.Load != nil {
+		report.setChange(record.Change)
+		if record.Load != nil {
 			results = append(results, record.Load)
 		}
 	}

@@ -96,7 +96,8 @@ func (f *Fault) measure(series tally.Series) (failed int64) {
 	f.Figures["p99_back_s"], f.Figures["usual_p99_ms"] = never, usual
 	f.Figures["p99_after_5s_ms"] = series.Window(f.from+5, f.healed).WriteP99Ms
 	for unix, good := f.from, int64(0); unix < f.healed && good < stretch; unix++ {
-		if good++; series.Window(unix, unix+1).WriteP99Ms > cmp.Or(f.backWithin, 2)*usual {
+		good++
+		if series.Window(unix, unix+1).WriteP99Ms > cmp.Or(f.backWithin, 2)*usual {
 			good = 0
 		} else if good == stretch {
 			f.Figures["p99_back_s"] = float64(unix + 1 - stretch - f.from)

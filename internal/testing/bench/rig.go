@@ -112,7 +112,8 @@ func (r *rig) start(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if r.client, err = client.Dial(starting, r.cluster.Addrs(), client.WithTLS(r.cluster.Keys().Dialing())); err != nil {
+	r.client, err = client.Dial(starting, r.cluster.Addrs(), client.WithTLS(r.cluster.Keys().Dialing()))
+	if err != nil {
 		return errors.Join(err, r.cluster.Close())
 	}
 	r.admin = r.cluster.Admin()
@@ -214,13 +215,15 @@ func (r *rig) fill(ctx context.Context) (err error) {
 	if err := s.Rates.Validate(); err != nil {
 		return err
 	}
-	if r.layout, err = workload.NewLayout(s.Seed, s.Ranges, s.Bytes, s.HotBytes); err != nil {
+	r.layout, err = workload.NewLayout(s.Seed, s.Ranges, s.Bytes, s.HotBytes)
+	if err != nil {
 		return err
 	}
 	if s.SmallTable {
 		r.layout = r.layout.WithSmallTable()
 	}
-	if r.driver, err = load.NewDriver(load.Native(r.client), r.layout, workload.Whole); err != nil {
+	r.driver, err = load.NewDriver(load.Native(r.client), r.layout, workload.Whole)
+	if err != nil {
 		return err
 	}
 	if err := r.layOut(ctx, r.layout); err != nil {

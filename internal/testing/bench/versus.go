@@ -70,7 +70,8 @@ func Peak(ctx context.Context, spec PeakSpec, show func(Frame)) (*PeakReport, er
 	if spec.Etcd == "" {
 		return p, nil
 	}
-	if p.Etcd, err = driveEtcd(ctx, spec, show); err != nil {
+	p.Etcd, err = driveEtcd(ctx, spec, show)
+	if err != nil {
 		p.Problems = append(p.Problems, err.Error())
 		return p, ctx.Err()
 	}
@@ -211,7 +212,8 @@ func printSteps(w io.Writer, name string, steps peak.Steps) (notes []string) {
 	failure := ""
 	for _, s := range steps {
 		mark := ""
-		if failure = cmp.Or(failure, s.FirstFailure); s == steps.Best() {
+		failure = cmp.Or(failure, s.FirstFailure)
+		if s == steps.Best() {
 			mark = "best"
 		}
 		fmt.Fprintf(w, "%s\t%d\t%.0f\t%v\t%v\t%v\t%v\t%d\t%s\t\n", name, s.Callers, s.PerS, tally.Round(s.P50Ms), tally.Round(s.P99Ms),

@@ -59,10 +59,12 @@ const (
 // look returns a current view, trying for a while if the planner is changing.
 func (w *watcher) look(ctx context.Context) (v view, err error) {
 	err = retry(ctx, time.Minute, func(ctx context.Context) error {
-		if v.status, err = w.admin.Status(ctx); err != nil {
+		v.status, err = w.admin.Status(ctx)
+		if err != nil {
 			return err
 		}
-		if v.ranges, err = w.admin.Ranges(ctx, api.RangeQuery{}); err == nil && (v.status.Stale != "" || len(v.ranges) == 0) {
+		v.ranges, err = w.admin.Ranges(ctx, api.RangeQuery{})
+		if err == nil && (v.status.Stale != "" || len(v.ranges) == 0) {
 			return fmt.Errorf("the cluster's view of itself is stale: %s", v.status.Stale)
 		}
 		return err
@@ -132,7 +134,8 @@ func (w *watcher) awaitEven(ctx context.Context, g goal) (since view, first time
 				w.progress(moves.Done-doneBefore, moves.Done-doneBefore+moves.Running+moves.Remaining)
 			}
 			w.waiting(reason)
-			if since = (view{}); time.Since(began) > g.Patience {
+			since = (view{})
+			if time.Since(began) > g.Patience {
 				return since, first, &unevenError{g.Patience, reason}
 			}
 			continue
@@ -183,11 +186,13 @@ func (w *watcher) glance(ctx context.Context, g goal) (v view, reason string) {
 // inspect completes v, and says why it is not even.
 func (w *watcher) inspect(ctx context.Context, v *view, g goal) (reason string) {
 	var err error
-	if v.ranges, err = w.admin.Ranges(ctx, api.RangeQuery{}); err != nil {
+	v.ranges, err = w.admin.Ranges(ctx, api.RangeQuery{})
+	if err != nil {
 		return err.Error()
 	}
 	// The status is taken again, as removed replicas may be garbage by now.
-	if v.status, err = w.admin.Status(ctx); err != nil {
+	v.status, err = w.admin.Status(ctx)
+	if err != nil {
 		return err.Error()
 	}
 	v.at = time.Now()

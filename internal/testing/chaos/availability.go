@@ -70,7 +70,8 @@ func (a *availability) check(p *probe) []Violation {
 		}
 		descs := inForce(line, a.onset(p, first)-reportLag, at.end)
 		from, to := a.inexcusable(p, descs, p.attempts[first].call, at.end)
-		if a.longest = max(a.longest, to-from); to-from > a.within {
+		a.longest = max(a.longest, to-from)
+		if to-from > a.within {
 			found = append(found, Violation{Available, from, to, fmt.Sprintf("%v got no answer from %v; last error: %v",
 				p, inForce(line, from, from), p.attempts[max(first, i-1)].err)})
 		}

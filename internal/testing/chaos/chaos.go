@@ -98,7 +98,8 @@ func Run(ctx context.Context, opts Options) (Result, error) {
 		return Result{}, err
 	}
 	r := &run{opts: opts, result: Result{Seed: opts.Seed}}
-	if r.world, err = newWorld(opts, dir); err == nil {
+	r.world, err = newWorld(opts, dir)
+	if err == nil {
 		err = errors.Join(r.play(ctx, deck, record), ctx.Err(), r.close())
 	}
 	var ops []lincheck.Op
@@ -111,7 +112,8 @@ func Run(ctx context.Context, opts Options) (Result, error) {
 		return Result{}, fmt.Errorf("%w (the history and the nodes' logs are in %s)", err, dir)
 	}
 	findings := r.judge(ops)
-	if r.result.Violations = r.violations; !r.failed() && !opts.Keep {
+	r.result.Violations = r.violations
+	if !r.failed() && !opts.Keep {
 		return r.result, os.RemoveAll(dir)
 	}
 	r.result.Evidence = dir
@@ -123,7 +125,8 @@ func (r *run) play(ctx context.Context, deck []fault, record *lincheck.File) (er
 	if err := r.found(ctx); err != nil {
 		return err
 	}
-	if r.load, err = startLoad(ctx, r.world, record, r.random(streamLoad)); err != nil {
+	r.load, err = startLoad(ctx, r.world, record, r.random(streamLoad))
+	if err != nil {
 		return err
 	}
 	defer r.load.close()

@@ -21,7 +21,8 @@ func TestAShortRunKeepsEveryPromise(t *testing.T) {
 	if err != nil || len(result.Violations) > 0 {
 		t.Fatalf("%s\n%v\nerror: %v; evidence: %s", &story, result, err, result.Evidence)
 	}
-	if t.Logf("%s\n%v", &story, result); result.Faults == 0 || result.Moves == 0 || result.Answered == 0 {
+	t.Logf("%s\n%v", &story, result)
+	if result.Faults == 0 || result.Moves == 0 || result.Answered == 0 {
 		t.Error("the run did too little to show anything")
 	}
 }

@@ -58,7 +58,8 @@ type directRead struct {
 func (d *directRead) Unanswered() {}
 
 func (d *directRead) Answered(resp wire.Response) {
-	if d.op.Finish(&resp, d.load.world.now()); d.op.Outcome != lincheck.Answered {
+	d.op.Finish(&resp, d.load.world.now())
+	if d.op.Outcome != lincheck.Answered {
 		return
 	}
 	d.op.Got = shorten(d.op.Got)

@@ -100,7 +100,8 @@ func (d redisDoor) do(ctx context.Context, op *lincheck.Op) (err error) {
 		err = d.Do(ctx, append(set, "IFEQ", expand(op.Expected))...).Err()
 	case wire.DeleteIfPresent:
 		var deleted int64
-		if deleted, err = d.Del(ctx, op.Key).Result(); err == nil && deleted == 0 {
+		deleted, err = d.Del(ctx, op.Key).Result()
+		if err == nil && deleted == 0 {
 			err = redis.Nil
 		}
 	case wire.Increment:
@@ -112,7 +113,8 @@ func (d redisDoor) do(ctx context.Context, op *lincheck.Op) (err error) {
 			op.Pairs = append(op.Pairs, lincheck.Pair{Key: flat[0], Value: shorten(flat[1])})
 		}
 	}
-	if op.Code = code(err == nil); errors.Is(err, redis.Nil) {
+	op.Code = code(err == nil)
+	if errors.Is(err, redis.Nil) {
 		return nil
 	}
 	return err

@@ -162,7 +162,8 @@ func (l *load) send(ctx context.Context, d door, op *lincheck.Op) error {
 	op.Return, op.Outcome = l.world.now(), lincheck.Answered
 	if err != nil {
 		var documented bool
-		if op.Outcome, documented = d.outcome(err); !documented {
+		op.Outcome, documented = d.outcome(err)
+		if !documented {
 			l.world.violate(Refuses, op.Call, "%q: %v failed with an error that is not retryable: %v", op.Key, op, err)
 		}
 	}
@@ -178,7 +179,8 @@ func (l *load) ask(ctx context.Context, p *probe, d door) {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		err := l.send(ctx, d, &op)
 		cancel()
-		if p.attempts = append(p.attempts, attempt{op.Call, op.Return, op.Outcome, err}); err != nil {
+		p.attempts = append(p.attempts, attempt{op.Call, op.Return, op.Outcome, err})
+		if err != nil {
 			return
 		}
 	}
@@ -189,7 +191,8 @@ func (l *load) ask(ctx context.Context, p *probe, d door) {
 func (l *load) watch(ctx, running context.Context, p *probe, d door) {
 	for rest := watchInterval; sleep(running, rest/2+rand.N(rest)); {
 		l.ask(ctx, p, d)
-		if rest = watchInterval; p.attempts[len(p.attempts)-1].err != nil {
+		rest = watchInterval
+		if p.attempts[len(p.attempts)-1].err != nil {
 			rest = probeInterval // Time spent not asking would count as silence.
 		}
 	}

@@ -213,7 +213,8 @@ func (r *run) verify(ctx context.Context) {
 	var v api.Verification
 	began, err := r.now(), error(nil)
 	for range 3 {
-		if v, err = r.compareReplicas(ctx); err == nil && (v.OK() || len(v.Mismatches) > 0) {
+		v, err = r.compareReplicas(ctx)
+		if err == nil && (v.OK() || len(v.Mismatches) > 0) {
 			break
 		}
 	}

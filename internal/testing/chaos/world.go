@@ -91,7 +91,8 @@ func (w *world) change(edit func(*scene)) {
 	w.changes.Lock()
 	defer w.changes.Unlock()
 	s := *w.scene()
-	if edit(&s); s != *w.scene() {
+	edit(&s)
+	if s != *w.scene() {
 		s.from = w.now()
 		w.scenes = append(w.scenes, s)
 		w.current.Store(&s)
@@ -231,7 +232,8 @@ func (w *world) operate(ctx context.Context, timeout time.Duration, call func(co
 // status fails rather than return a stale one.
 func (w *world) status(ctx context.Context) (status api.Status, err error) {
 	err = w.operate(ctx, adminTimeout, func(ctx context.Context, c api.Cluster) error {
-		if status, err = c.Status(ctx); err == nil && status.Stale != "" {
+		status, err = c.Status(ctx)
+		if err == nil && status.Stale != "" {
 			return fmt.Errorf("the status is stale: %s", status.Stale)
 		}
 		return err

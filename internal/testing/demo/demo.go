@@ -30,7 +30,8 @@ func Spec() bench.Spec {
 // if that is a terminal of the given width. It leaves nothing behind, also when
 // ctx ends, except for the logs of a run that went wrong.
 func Run(ctx context.Context, spec bench.Spec, out io.Writer, width int) (err error) {
-	if spec.Dir, err = os.MkdirTemp("", "drover-demo-"); err != nil {
+	spec.Dir, err = os.MkdirTemp("", "drover-demo-")
+	if err != nil {
 		return err
 	}
 	defer func() {

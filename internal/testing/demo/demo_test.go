@@ -44,7 +44,8 @@ func TestAFrameReplacesTheLast(t *testing.T) {
 	v.show(frame)
 	lines := strings.Count(screen.String(), "\n")
 	screen.Reset()
-	if v.show(frame); lines != 8 || !strings.HasPrefix(screen.String(), "\r\x1b[8A") {
+	v.show(frame)
+	if lines != 8 || !strings.HasPrefix(screen.String(), "\r\x1b[8A") {
 		t.Errorf("after %d lines came %q", lines, screen.String())
 	}
 }

@@ -35,7 +35,8 @@ func (v *view) show(f bench.Frame) {
 	if f.Load != nil && f.Load != v.last.Load {
 		v.writes, v.reads = remember(v.writes, f.Load.WriteP99Ms), remember(v.reads, f.Load.ReadP99Ms)
 	}
-	if v.last = f; v.width == 0 {
+	v.last = f
+	if v.width == 0 {
 		v.log(f)
 		return
 	}

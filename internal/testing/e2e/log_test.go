@@ -19,7 +19,8 @@ func findInLog(t *testing.T, n *localcluster.Node, text string) (path string, of
 		paths, _ := filepath.Glob(n.Dir + "/store/log/*.seg")
 		for _, path = range paths {
 			content, _ := os.ReadFile(path)
-			if offset = bytes.Index(content, []byte(text)); offset >= 0 {
+			offset = bytes.Index(content, []byte(text))
+			if offset >= 0 {
 				return nil
 			}
 		}

@@ -64,7 +64,8 @@ func (r *redisCounter) run(ctx context.Context, t *testing.T) {
 		for in := bufio.NewReader(conn); err == nil && ctx.Err() == nil; time.Sleep(time.Millisecond) {
 			err = r.batch(t, conn, in)
 		}
-		if conn.Close(); err != nil {
+		conn.Close()
+		if err != nil {
 			r.breaks++
 		}
 	}

@@ -214,7 +214,8 @@ func (s secured) redis(t *testing.T) {
 		c.opts.Addr, c.opts.ReadTimeout = s.Node(0).RESP, patience
 		db := redis.NewClient(&c.opts)
 		get, set := db.Get(patient(t), "k").Err(), db.Set(patient(t), name, "v", 0).Err()
-		if db.Close(); !regexp.MustCompile(c.get).MatchString(fmt.Sprint(get)) || !regexp.MustCompile(c.set).MatchString(fmt.Sprint(set)) {
+		db.Close()
+		if !regexp.MustCompile(c.get).MatchString(fmt.Sprint(get)) || !regexp.MustCompile(c.set).MatchString(fmt.Sprint(set)) {
 			t.Errorf("%s: GET gave %v, and SET %v", name, get, set)
 		}
 	}

@@ -54,7 +54,8 @@ func TestAStallHoldsTheDiskButNotReports(t *testing.T) {
 	post.SetDisk(Disk{Stalled: true})
 	l := connect(post.listener.Addr().String())
 	go func() { l.awaitDisk(); close(passed) }()
-	if l.tell(Report{Term: 7}); (<-reports).Term != 7 {
+	l.tell(Report{Term: 7})
+	if (<-reports).Term != 7 {
 		t.Error("the report changed on its way")
 	}
 	select {

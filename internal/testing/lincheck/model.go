@@ -51,7 +51,8 @@ func (r register) increment(delta int64) (register, wire.Code) {
 	var n int64
 	if r.present {
 		var err error
-		if n, err = strconv.ParseInt(r.value, 10, 64); err != nil {
+		n, err = strconv.ParseInt(r.value, 10, 64)
+		if err != nil {
 			return r, wire.NotInteger
 		}
 	}
@@ -204,7 +205,8 @@ func pool(worlds []world) (pooled []world) {
 			for ; len(rest) > 0 && rest[0] < e; rest = rest[1:] {
 				doubts = append(doubts, rest[0])
 			}
-			if doubts = append(doubts, e); len(rest) > 0 && rest[0] == e {
+			doubts = append(doubts, e)
+			if len(rest) > 0 && rest[0] == e {
 				rest = rest[1:]
 			}
 		}

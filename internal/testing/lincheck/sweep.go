@@ -61,7 +61,8 @@ func (m *model) sweepParts(ctx context.Context, ops []*Op) ([]world, []*Op, porc
 		} else if len(worlds) == 0 {
 			return shown.worlds, ops[shown.next:end], porcupine.Illegal
 		}
-		if at = (mark{end, worlds}); at.next-recent.next >= contextOps {
+		at = (mark{end, worlds})
+		if at.next-recent.next >= contextOps {
 			shown, recent = recent, at
 		}
 	}

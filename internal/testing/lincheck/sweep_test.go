@@ -75,13 +75,15 @@ func TestSweepAgreesWithThePlainCheck(t *testing.T) {
 			m.pools = pools
 			_, _, verdict := m.sweepParts(t.Context(), sorted)
 			if passed := verdict == porcupine.Ok; passed != want {
-				if seen["erred, pools "+strconv.FormatBool(pools)]++; passed != pools || !m.narrowed.Load() {
+				seen["erred, pools "+strconv.FormatBool(pools)]++
+				if passed != pools || !m.narrowed.Load() {
 					t.Fatalf("pools=%v: want pass=%v for %+v", pools, want, ops)
 				}
 			}
 		}
 	}
-	if t.Log(seen); len(seen) < 4 || min(seen["legal true"], seen["legal false"]) < *rounds/10 {
+	t.Log(seen)
+	if len(seen) < 4 || min(seen["legal true"], seen["legal false"]) < *rounds/10 {
 		t.Errorf("the histories are one-sided: %v", seen)
 	}
 }
@@ -97,7 +99,8 @@ func lateDelete(deletes, reads int) []Op {
 	then := func(overlap bool, more ...Op) {
 		for _, op := range more {
 			op.Outcome, op.Call = Answered, time.Duration(10*len(ops))
-			if op.Return = op.Call + 5; overlap {
+			op.Return = op.Call + 5
+			if overlap {
 				op.Return += 10
 			}
 			ops, overlap = append(ops, op), false

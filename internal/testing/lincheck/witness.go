@@ -33,7 +33,8 @@ func followsAsGiven(ops []*Op, deadline time.Time) bool {
 			return false
 		}
 		var ok bool
-		if now, ok = now.explains(left[i]); !ok {
+		now, ok = now.explains(left[i])
+		if !ok {
 			return false
 		}
 		left = slices.Delete(left, i, i+1)

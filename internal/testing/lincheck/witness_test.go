@@ -28,7 +28,8 @@ func TestTheGivenOrderPassesNothingIllegal(t *testing.T) {
 			illegal++
 		}
 	}
-	if t.Log(passed, "passed;", illegal, "illegal"); min(passed, illegal) < *rounds/10 {
+	t.Log(passed, "passed;", illegal, "illegal")
+	if min(passed, illegal) < *rounds/10 {
 		t.Error("the histories are one-sided")
 	}
 }

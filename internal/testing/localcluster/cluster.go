@@ -76,7 +76,8 @@ func Start(ctx context.Context, opts Options) (*Cluster, error) {
 func New(opts Options) (c *Cluster, err error) {
 	c = &Cluster{opts: opts, temporary: opts.Dir == ""}
 	if opts.Binary == "" {
-		if c.opts.Binary, err = os.Executable(); err != nil {
+		c.opts.Binary, err = os.Executable()
+		if err != nil {
 			return nil, err
 		}
 	}

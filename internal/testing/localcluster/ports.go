@@ -51,7 +51,10 @@ func (p *portPool) assign(n *Node, fixed bool) (err error) {
 	for i, addr := range []*string{&n.Listen, &n.RESP, &n.HTTP} {
 		if fixed {
 			*addr = loopback(firstFixedPort + i*maxFixedNodes + n.Index)
-		} else if *addr, err = p.take(); err != nil {
+			continue
+		}
+		*addr, err = p.take()
+		if err != nil {
 			return err
 		}
 	}

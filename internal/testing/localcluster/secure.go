@@ -22,10 +22,12 @@ func (c *Cluster) secure() error {
 	if err != nil {
 		return err
 	}
-	if c.nodeCerts, err = ca.Issue("node", certs.Node, nil, certs.Lifetime); err != nil {
+	c.nodeCerts, err = ca.Issue("node", certs.Node, nil, certs.Lifetime)
+	if err != nil {
 		return err
 	}
-	if c.adminCerts, err = ca.Issue("admin", certs.Admin, nil, certs.Lifetime); err != nil {
+	c.adminCerts, err = ca.Issue("admin", certs.Admin, nil, certs.Lifetime)
+	if err != nil {
 		return err
 	}
 	c.keys, err = certs.Open(c.adminCerts, nil)

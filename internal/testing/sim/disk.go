@@ -36,7 +36,8 @@ func (e *faultyEngine) Flush() {
 	through := e.Written()
 	e.p.onDisk(e.p.c.around(e.p.c.profile.flush), func() {
 		e.Persist(through)
-		if e.flushing = false; e.FlushWanted() {
+		e.flushing = false
+		if e.FlushWanted() {
 			e.Flush()
 		}
 	})
@@ -201,12 +202,14 @@ func (p *process) tryRead(req *wire.Request, lasting time.Duration, then func(re
 	})
 	p.c.coroutines = append(p.c.coroutines, stop)
 	_, suspended := resume()
-	if p.engine.suspend = nil; !suspended {
+	p.engine.suspend = nil
+	if !suspended {
 		finish()
 		return
 	}
 	p.post(lasting, func() {
-		if resume(); !ok {
+		resume()
+		if !ok {
 			p.c.count("read-overtaken")
 		}
 		finish()
@@ -217,7 +220,8 @@ func (p *process) tryRead(req *wire.Request, lasting time.Duration, then func(re
 func (n *node) tearSync(write func() error) {
 	left := n.c.IntN(3)
 	n.files.SetHook(func(op memfs.Op, _ string) error {
-		if left--; left < 0 || op == memfs.SyncFile {
+		left--
+		if left < 0 || op == memfs.SyncFile {
 			return errors.New("the process is dead")
 		}
 		return nil

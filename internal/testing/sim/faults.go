@@ -61,7 +61,8 @@ func clog(n *node) func() {
 
 func fill(n *node) func() {
 	set := func(full bool) {
-		if n.full = full; n.process != nil {
+		n.full = full
+		if n.process != nil {
 			n.process.post(0, n.process.configure)
 		}
 	}

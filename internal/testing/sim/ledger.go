@@ -259,7 +259,8 @@ func majorities(d *ranges.Descriptor, counts func(ranges.Replica) bool) bool {
 		members, counted := 0, 0
 		for _, rep := range d.Replicas {
 			if rep.Role == ranges.Voter || rep.Role == alone {
-				if members++; counts(rep) {
+				members++
+				if counts(rep) {
 					counted++
 				}
 			}

@@ -136,7 +136,8 @@ func (n *node) start() {
 	cfg.SessionBudget = n.sessionBudget
 	n.process = p
 	c.ledger.logContents(p)() // All that Open found is durable.
-	if p.store, err = store.Open(cfg, p, p.log, p.engine); err != nil {
+	p.store, err = store.Open(cfg, p, p.log, p.engine)
+	if err != nil {
 		c.violated(Durable, "%v cannot start after an ordinary crash: %v", n.id, err)
 	}
 	p.noteLostEntries()

@@ -221,7 +221,8 @@ func (c *cluster) compareChecksums(id ranges.RangeID, nonce uint64) (compared in
 		if !ok {
 			continue
 		}
-		if compared++; compared == 1 {
+		compared++
+		if compared == 1 {
 			first = sum
 		} else if sum != first {
 			c.violated(Equal, "%v has checksum %+v for %v, and another replica %+v", n.id, sum, id, first)

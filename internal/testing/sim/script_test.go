@@ -261,7 +261,8 @@ func (s *script) fill(a args) {
 		done := false
 		req := wire.Request{Op: wire.Put, Key: []byte(a.words[0]), Value: bytes.Repeat([]byte{'.'}, 1<<10)}
 		s.client.do(req, answerWithin, func(resp wire.Response) {
-			if done = true; resp.Code != wire.OK {
+			done = true
+			if resp.Code != wire.OK {
 				s.violated(Available, "a write ends as %s", codeNames[resp.Code])
 			}
 		})

@@ -179,7 +179,8 @@ func (c *cluster) readAll(keys [][]byte) {
 	open := len(keys)
 	for _, key := range keys {
 		c.newClient().do(wire.Request{Op: wire.Get, Key: key}, answerWithin, func(resp wire.Response) {
-			if open--; !resp.Code.Final() {
+			open--
+			if !resp.Code.Final() {
 				c.violated(Available, "a read of %q ends as %s with no fault in force", key, codeNames[resp.Code])
 			}
 		})

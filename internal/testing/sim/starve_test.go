@@ -39,7 +39,8 @@ func undergo(t *testing.T, fault func(*node) (cure func())) (o ordeal) {
 		sent, key := s.now, fmt.Appendf(nil, "%c%d", 'b'+n%12, n%50)
 		open++
 		s.clientFor(key).do(wire.Request{Op: wire.Put, Key: key, Value: fmt.Append(nil, n)}, 10*time.Second, func(resp wire.Response) {
-			if open--; resp.Code != wire.OK {
+			open--
+			if resp.Code != wire.OK {
 				t.Errorf("a write ends as %s", codeNames[resp.Code])
 			}
 			o.slowest, o.waited = max(o.slowest, s.now-sent), o.waited+s.now-sent

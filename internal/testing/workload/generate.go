@@ -97,7 +97,8 @@ func (g *Generator) Next(due time.Duration) *Op {
 	for {
 		u := g.rng.Float64()
 		for _, c := range g.mix {
-			if u -= c.share; u < 0 {
+			u -= c.share
+			if u < 0 {
 				op := c.begin(g, due)
 				op.Due = due
 				return op

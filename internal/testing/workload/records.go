@@ -73,7 +73,8 @@ func (w *Workload) putRecord(op *Op, lose bool) *Op {
 	mu.Unlock()
 	op.Request.Value = w.value(op.item, op.version)
 	if op.Request.Op == wire.CompareAndSet {
-		if op.expected = op.before.acked; lose && op.expected > 0 {
+		op.expected = op.before.acked
+		if lose && op.expected > 0 {
 			op.expected--
 		}
 		op.Request.Expected = w.value(op.item, op.expected)

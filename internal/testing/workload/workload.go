@@ -80,7 +80,8 @@ func (w *Workload) violation(op *Op, format string, args ...any) {
 	const examples = 20
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.violations.Count++; len(w.violations.Examples) < examples {
+	w.violations.Count++
+	if len(w.violations.Examples) < examples {
 		where := fmt.Sprintf("op %d on %s, due at %v: ", op.Request.Op, op.Request.Key, op.Due)
 		w.violations.Examples = append(w.violations.Examples, where+fmt.Sprintf(format, args...))
 	}

@@ -261,7 +261,8 @@ func TestMixAndSeed(t *testing.T) {
 	near(t, "deletes", kinds[wire.Delete], 0.05*50_000, 0.08)
 	near(t, "conditionals", kinds[wire.Increment]+kinds[wire.CompareAndSet]+kinds[wire.PutIfAbsent]+kinds[wire.PutIfPresent], 5000, 0.1)
 	near(t, "hot writes", heat[layout.HotRange()], 20_000, 0.02)
-	if slices.Sort(heat); heat[990] < 10*heat[500] {
+	slices.Sort(heat)
+	if heat[990] < 10*heat[500] {
 		t.Errorf("heat is spread evenly: the 10th range has %v, the median %v", heat[990], heat[500])
 	}
 }

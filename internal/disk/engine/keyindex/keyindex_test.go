@@ -64,7 +64,8 @@ func TestAPageIsNeverWrong(t *testing.T) {
 func TestAPageThatComesTooLateIsRefused(t *testing.T) {
 	x, late := New(1<<20), new(atomic.Bool)
 	late.Store(true)
-	if x.Add(&Page{Space: 1}, late); x.Find(1, nil) != nil {
+	x.Add(&Page{Space: 1}, late)
+	if x.Find(1, nil) != nil {
 		t.Fatal("the index took the page")
 	}
 }

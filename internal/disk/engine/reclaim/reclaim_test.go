@@ -81,7 +81,8 @@ func TestRewritesWaitForReplicasToLeaveWhileThereIsRoom(t *testing.T) {
 	if leaving.RewritesDue(35, 100) || leaving.Overdue(35, 100) > 0 || !leaving.RewritesDue(50, 100) {
 		t.Errorf("bears %v", leaving.DeadShare())
 	}
-	if leaving.RoomBytes = 0; !leaving.RewritesDue(15, 100) {
+	leaving.RoomBytes = 0
+	if !leaving.RewritesDue(15, 100) {
 		t.Errorf("bears %v on a disk that is nearly full", leaving.DeadShare())
 	}
 }

@@ -21,7 +21,8 @@ func TestQueueIsInOrderOfPriority(t *testing.T) {
 	}
 	want := []ranges.Priority{ranges.Repair, ranges.Drain, ranges.Manual, ranges.Balance}
 	for i := range want {
-		if s.Release(running[i]); !slices.Equal(started, want[:i+1]) {
+		s.Release(running[i])
+		if !slices.Equal(started, want[:i+1]) {
 			t.Fatalf("%v have started, want %v", started, want[:i+1])
 		}
 	}

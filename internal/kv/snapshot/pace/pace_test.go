@@ -119,7 +119,8 @@ func TestADelayThatIsNotOursSlowsMovesByItsLength(t *testing.T) {
 		p.delay = delay
 		rate := p.settled()
 		within(t, delay.String(), rate, Floor, last)
-		if last = rate; delay < target {
+		last = rate
+		if delay < target {
 			within(t, delay.String(), rate, Steady*2/3, Steady)
 		}
 	}

@@ -176,7 +176,8 @@ func (c *Cluster) Move(key string, from, to ranges.NodeID) {
 		for desc.Move.Active() {
 			desc = desc.After(desc.NextStep())
 		}
-		if route.Desc = desc; route.Leader == from {
+		route.Desc = desc
+		if route.Leader == from {
 			route.Leader, route.Term = to, route.Term+1
 		}
 	})

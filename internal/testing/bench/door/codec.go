@@ -64,7 +64,8 @@ func readReply(in *bufio.Reader) (reply, error) {
 	for left := r.number; left > 0; left -= 2 {
 		var pair [2]reply
 		for i := range pair {
-			if pair[i], err = readItem(in); err != nil {
+			pair[i], err = readItem(in)
+			if err != nil {
 				return r, err
 			} else if left == 1 || pair[i].kind != '$' {
 				return r, fmt.Errorf("an array of %d that is not of keys and values", r.number)
@@ -90,7 +91,8 @@ func readItem(in *bufio.Reader) (r reply, err error) {
 		r.text = append(r.text, line...)
 		return r, nil
 	}
-	if r.number, err = strconv.ParseInt(string(line), 10, 64); err != nil || r.kind != '$' || r.number < 0 {
+	r.number, err = strconv.ParseInt(string(line), 10, 64)
+	if err != nil || r.kind != '$' || r.number < 0 {
 		return r, err
 	} else if r.number > wire.MaxValueBytes {
 		return r, fmt.Errorf("a value of %d bytes", r.number)

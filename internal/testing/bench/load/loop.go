@@ -51,7 +51,8 @@ func (d *Driver) Start(rates workload.Rates) *Loop {
 	l.startWriters(rates, Callers{}, d.now()+10*time.Millisecond)
 	l.active.Go(func() {
 		for n := 1; d.now() < time.Duration(l.stopAt.Load()); n++ {
-			if time.Sleep(100 * time.Millisecond); n%20 == 0 {
+			time.Sleep(100 * time.Millisecond)
+			if n%20 == 0 {
 				l.recorder.Collect()
 			}
 		}

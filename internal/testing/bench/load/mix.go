@@ -96,7 +96,8 @@ func (d *Driver) doAndFinish(ctx context.Context, req wire.Request, finish func(
 func write(row *versions.Row, key int) (_ wire.Request, finish func(*wire.Response), ok bool) {
 	value, ok := row.Begin(key)
 	return wire.Request{Op: wire.Put, Key: row.Key(key), Value: value}, func(resp *wire.Response) {
-		if row.End(key, resp.Code == wire.OK); resp.Code != wire.OK && resp.Code.Final() {
+		row.End(key, resp.Code == wire.OK)
+		if resp.Code != wire.OK && resp.Code.Final() {
 			row.Violation(key, "code %d from a put: %s", resp.Code, resp.Detail)
 		}
 	}, ok

@@ -147,7 +147,8 @@ func (d *driver) climb(ctx context.Context, name string, do request) (steps Step
 		if err != nil {
 			return nil, err
 		}
-		if steps = append(steps, step); step.PerS < 0.9*steps.Best().PerS {
+		steps = append(steps, step)
+		if step.PerS < 0.9*steps.Best().PerS {
 			break
 		}
 	}
@@ -171,7 +172,8 @@ func (d *driver) race(ctx context.Context) error {
 	})
 	c.measuring.Store(true)
 	err := sleep(ctx, min(time.Second, d.plan.Measure))
-	if c.stop(); err == nil && c.latencies().TotalCount() == 0 {
+	c.stop()
+	if err == nil && c.latencies().TotalCount() == 0 {
 		return errors.New("no read was answered while its key was written")
 	}
 	return err

@@ -49,7 +49,8 @@ func (r *Recorder) Begin(op *workload.Op) {
 	}
 	s := &r.stalls[op.Range]
 	s.mu.Lock()
-	if s.outstanding++; s.outstanding == 1 {
+	s.outstanding++
+	if s.outstanding == 1 {
 		s.since = max(s.since, op.Due)
 	}
 	s.mu.Unlock()
@@ -120,7 +121,8 @@ func (s *stall) end(now time.Duration, failed bool) (length time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.outstanding--
-	if length = now - s.since; !failed {
+	length = now - s.since
+	if !failed {
 		s.since = max(s.since, now)
 	}
 	return length

@@ -55,7 +55,8 @@ func (h Histogram) MarshalText() ([]byte, error) {
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (h *Histogram) UnmarshalText(text []byte) (err error) {
-	if h.micros, err = hdrhistogram.Decode(text); err != nil {
+	h.micros, err = hdrhistogram.Decode(text)
+	if err != nil {
 		return fmt.Errorf("histogram: %w", err)
 	}
 	return nil

@@ -146,7 +146,8 @@ func (r *Row) Violation(key int, format string, args ...any) {
 	const examples = 5
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.violations++; len(r.examples) < examples {
+	r.violations++
+	if len(r.examples) < examples {
 		r.examples = append(r.examples, fmt.Sprintf("%s: %s", r.Key(key), fmt.Sprintf(format, args...)))
 	}
 }

@@ -34,7 +34,8 @@ var build = sync.OnceValues(func() (path string, err error) {
 	if path := os.Getenv("DROVER_TEST_BINARY"); path != "" {
 		return path, nil
 	}
-	if buildDir, err = os.MkdirTemp("", "drover-build-"); err != nil {
+	buildDir, err = os.MkdirTemp("", "drover-build-")
+	if err != nil {
 		return "", err
 	}
 	path = filepath.Join(buildDir, "drover")
