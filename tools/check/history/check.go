@@ -1,4 +1,4 @@
-package lincheck
+package history
 
 import (
 	"cmp"

@@ -1,6 +1,6 @@
-// Package lincheck holds what clients sent and got back, and judges it.
+// Package history holds what clients sent and got back, and judges it.
 // It knows nothing of clusters, so a saved record can be judged again.
-package lincheck
+package history
 
 import (
 	"compress/gzip"
