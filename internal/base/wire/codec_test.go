@@ -69,7 +69,7 @@ func messages() []Message {
 		{Kind: KindSeek, Range: 9, From: 1, To: 2, Extra: filled[Extra]()},
 		{Kind: KindAbsent, Range: 9, From: 1, To: 2},
 		{Kind: KindRemoved, Range: 9, From: 1, To: 2, Desc: testDesc},
-		{Kind: KindBeat, Beat: new(filled[Beat]())},
+		{Kind: KindHeartbeat, Heartbeat: new(filled[Heartbeat]())},
 		{Kind: KindProbe, Probe: new(filled[Probe]())},
 		{Kind: KindForward, Forward: &forward},
 		{Kind: KindAnswer, Forward: &answer},

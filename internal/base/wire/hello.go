@@ -22,12 +22,12 @@ func (id ClusterID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
 type Lane uint8
 
 const (
-	LaneClient   Lane = iota + 1 // Requests and Locates.
-	LaneRaft                     // Messages that have no lane of their own.
-	LaneBeat                     // Beats.
-	LaneSnapshot                 // An Offer, and the data that follows it.
-	LaneControl                  // HTTP.
-	LaneAnswer                   // Answers to forwarded reads, which must not delay replication.
+	LaneClient    Lane = iota + 1 // Requests and Locates.
+	LaneRaft                      // Messages that have no lane of their own.
+	LaneHeartbeat                 // Heartbeats.
+	LaneSnapshot                  // An Offer, and the data that follows it.
+	LaneControl                   // HTTP.
+	LaneAnswer                    // Answers to forwarded reads, which must not delay replication.
 )
 
 // BetweenNodes reports whether only members of the cluster may use l.

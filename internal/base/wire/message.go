@@ -27,24 +27,24 @@ const (
 
 	// The other kinds pass between nodes, and name no replica.
 
-	KindBeat    // Carries Beat.
-	KindForward // Carries Forward, with a Request.
-	KindAnswer  // Carries Forward, with a Response.
-	KindProbe   // Carries Probe.
+	KindHeartbeat // Carries Heartbeat.
+	KindForward   // Carries Forward, with a Request.
+	KindAnswer    // Carries Forward, with a Response.
+	KindProbe     // Carries Probe.
 )
 
 // A Message goes from one node to another. The connection vouches for both
 // NodeIDs. Messages may be lost, late or repeated, and are immutable once sent.
 type Message struct {
-	Kind     Kind
-	Range    ranges.RangeID
-	From, To ranges.ReplicaID
-	Raft     *raftpb.Message // Its From and To equal the ones above.
-	Extra    Extra
-	Desc     *ranges.Descriptor
-	Beat     *Beat
-	Forward  *Forward
-	Probe    *Probe
+	Kind      Kind
+	Range     ranges.RangeID
+	From, To  ranges.ReplicaID
+	Raft      *raftpb.Message // Its From and To equal the ones above.
+	Extra     Extra
+	Desc      *ranges.Descriptor
+	Heartbeat *Heartbeat
+	Forward   *Forward
+	Probe     *Probe
 }
 
 // Extra is what replicas must tell each other that Raft's messages leave out.
@@ -73,11 +73,11 @@ type Boot uint32
 // only grow, also across restarts. Zero means no support.
 type Epoch uint64
 
-// A Beat is all that two idle nodes say to each other, however many ranges they
+// A Heartbeat is all that two idle nodes say to each other, however many ranges they
 // share. It asks for support, and gives it.
-type Beat struct {
+type Heartbeat struct {
 	Boot     Boot
-	Sent     clock.Time // The sender's clock. Greater in each beat of one boot.
+	Sent     clock.Time // The sender's clock. Greater in each heartbeat of one boot.
 	Healthy  bool       // The sender's disk is moving, so it deserves support.
 	Stalled  bool       // It is not. A sender that wants no support says neither.
 	Full     bool       // The sender's disk has no room for more data.
@@ -100,13 +100,13 @@ type Beat struct {
 	// later whether the sender has come back with an older disk.
 	Synced uint64
 
-	// The latest beat heard from the receiver, and the support given for it.
+	// The latest heartbeat heard from the receiver, and the support given for it.
 	EchoBoot Boot
 	Echo     clock.Time
 	Epoch    Epoch
 }
 
-// A Probe times a peer. Unlike a Beat, it waits in the same queues as Raft's messages.
+// A Probe times a peer. Unlike a Heartbeat, it waits in the same queues as Raft's messages.
 type Probe struct {
 	Sent   clock.Time // On the clock of the node that asks.
 	Answer bool

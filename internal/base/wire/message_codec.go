@@ -34,8 +34,8 @@ func (m *Message) Size() int {
 func (m *Message) Append(b []byte) []byte {
 	b = codec.AppendUint(b, m.Kind)
 	switch m.Kind {
-	case KindBeat:
-		return m.Beat.append(b)
+	case KindHeartbeat:
+		return m.Heartbeat.append(b)
 	case KindProbe:
 		return codec.AppendInt(codec.AppendBool(codec.AppendInt(b, m.Probe.Sent), m.Probe.Answer), m.Probe.Sync)
 	case KindForward:
@@ -62,8 +62,8 @@ func ReadMessage(r *codec.Reader) Message {
 	switch m.Kind {
 	case KindRaft, KindSeek, KindAbsent, KindRemoved:
 		m.readBetweenReplicas(r)
-	case KindBeat:
-		m.Beat = readBeat(r)
+	case KindHeartbeat:
+		m.Heartbeat = readHeartbeat(r)
 	case KindProbe:
 		m.Probe = &Probe{Sent: clock.Time(r.Int()), Answer: r.Bool(), Sync: time.Duration(r.Int())}
 	case KindForward:
@@ -135,7 +135,7 @@ func readExtra(r *codec.Reader) Extra {
 	}
 }
 
-func (t *Beat) append(b []byte) []byte {
+func (t *Heartbeat) append(b []byte) []byte {
 	b = codec.AppendUint(b, t.Boot)
 	b = codec.AppendInt(b, t.Sent)
 	b = codec.AppendBool(b, t.Healthy)
@@ -153,8 +153,8 @@ func (t *Beat) append(b []byte) []byte {
 	return codec.AppendUint(b, t.Epoch)
 }
 
-func readBeat(r *codec.Reader) *Beat {
-	return &Beat{
+func readHeartbeat(r *codec.Reader) *Heartbeat {
+	return &Heartbeat{
 		Boot:     codec.Uint[Boot](r),
 		Sent:     clock.Time(r.Int()),
 		Healthy:  r.Bool(),

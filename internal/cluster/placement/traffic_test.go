@@ -52,8 +52,8 @@ type chatter struct {
 	cursors  []rangemap.Cursor
 	news     []report.Report
 
-	messages, beatBytes, reportBytes, replyBytes int
-	feeding                                      time.Duration
+	messages, heartbeatBytes, reportBytes, replyBytes int
+	feeding                                           time.Duration
 }
 
 func (*chatter) Withdrawn(ranges.NodeID) {}
@@ -89,9 +89,9 @@ func (c *chatter) step() {
 	now := c.m.now
 	for i, tracker := range c.trackers {
 		id := ranges.NodeID(i + 1)
-		tracker.Tick(now, wire.Beat{Healthy: true, Synced: 1 << 32}, func(to ranges.NodeID, b *wire.Beat) {
+		tracker.Tick(now, wire.Heartbeat{Healthy: true, Synced: 1 << 32}, func(to ranges.NodeID, b *wire.Heartbeat) {
 			c.messages += 2
-			c.beatBytes += 2 * len((&wire.Message{Kind: wire.KindBeat, Beat: b}).Append(nil))
+			c.heartbeatBytes += 2 * len((&wire.Message{Kind: wire.KindHeartbeat, Heartbeat: b}).Append(nil))
 			c.trackers[to-1].Receive(id, b, now)
 		})
 		periodic := (now/clock.Time(tick)+clock.Time(i))%clock.Time(report.Interval/tick) == 0
@@ -115,16 +115,16 @@ func (c *chatter) step() {
 
 // measure returns a mean node's bytes a second.
 func (c *chatter) measure(what string, d time.Duration, step func()) float64 {
-	c.messages, c.beatBytes, c.reportBytes, c.replyBytes, c.feeding = 0, 0, 0, 0, 0
+	c.messages, c.heartbeatBytes, c.reportBytes, c.replyBytes, c.feeding = 0, 0, 0, 0, 0
 	moves, transfers := c.m.moves, c.m.transfers
 	for range d / tick {
 		step()
 		c.step()
 	}
 	each := func(count int) float64 { return float64(count) / d.Seconds() / float64(len(c.m.nodes)) }
-	bytes := each(c.beatBytes + c.reportBytes + c.replyBytes)
-	fmt.Printf("%4d nodes, %s: %.0f messages and %.0f bytes a second (beats %.0f, reports %.0f, replies %.0f); %d moves, %d changes of leader\n",
-		len(c.m.nodes), what, each(c.messages), bytes, each(c.beatBytes), each(c.reportBytes), each(c.replyBytes), c.m.moves-moves, c.m.transfers-transfers)
+	bytes := each(c.heartbeatBytes + c.reportBytes + c.replyBytes)
+	fmt.Printf("%4d nodes, %s: %.0f messages and %.0f bytes a second (heartbeats %.0f, reports %.0f, replies %.0f); %d moves, %d changes of leader\n",
+		len(c.m.nodes), what, each(c.messages), bytes, each(c.heartbeatBytes), each(c.reportBytes), each(c.replyBytes), c.m.moves-moves, c.m.transfers-transfers)
 	if _, loads := c.m.tally(c.m.ranges[1:]); slices.Max(loads) > 0 {
 		slices.Sort(loads)
 		fmt.Printf("     the node at the 90th percentile has %.2f times the median load\n", loads[len(loads)*9/10-1]/loads[len(loads)/2])

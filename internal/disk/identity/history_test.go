@@ -90,7 +90,7 @@ func TestAnOldLogUnderANewIdentityIsCaughtWithoutPeers(t *testing.T) {
 }
 
 // Stores crash before and after recording a boot, witnesses miss boots and
-// beats, and lose what they had not saved.
+// heartbeats, and lose what they had not saved.
 func TestCrashesAreNeverMistaken(t *testing.T) {
 	for seed := range uint64(200) {
 		rng := rand.New(rand.NewPCG(seed, 0))

@@ -9,7 +9,7 @@
 //
 // A crash is never mistaken for this, because a peer only ever sees what was
 // already durable: a boot is written before any connection names it, and a log
-// position is synced before any beat reports it.
+// position is synced before any heartbeat reports it.
 package identity
 
 import (

@@ -38,7 +38,7 @@ func (t *Tracker) Abstain(now clock.Time) {
 	defer t.mu.Unlock()
 	if !t.abstention.Holds(now) {
 		t.abstention.Begin(now)
-		t.nextRound = min(t.nextRound, now) // The peers must know before they elect.
+		t.nextInterval = min(t.nextInterval, now) // The peers must know before they elect.
 	}
 }
 

@@ -1,14 +1,14 @@
 // Package liveness replaces per-range heartbeats with promises between nodes.
 //
-// A node that hears a healthy beat from a peer supports that peer for the next
-// Promise: none of its replicas that follow a leader on the peer will vote for
-// anyone else. It says so in its own beats, by echoing the peer's clock. The peer
-// counts from when it sent the echoed beat, so it always stops relying on the
+// A node that hears a healthy heartbeat from a peer supports that peer for the next
+// SupportDuration: none of its replicas that follow a leader on the peer will vote for
+// anyone else. It says so in its own heartbeats, by echoing the peer's clock. The peer
+// counts from when it sent the echoed heartbeat, so it always stops relying on the
 // promise before the promiser stops keeping it.
 //
 // An unbroken stretch of support is an epoch. A follower stamps its answers with
 // the epoch that it stands under, and a leader counts that follower only while the
-// same epoch lasts. One beat thus renews the lease of every range that two nodes
+// same epoch lasts. One heartbeat thus renews the lease of every range that two nodes
 // share, and one lapse ends them all.
 //
 // The package does no I/O and reads no clock.
@@ -25,12 +25,12 @@ import (
 )
 
 const (
-	// Promise is how long support outlasts a beat, and so the least time that a
+	// SupportDuration is how long support outlasts a heartbeat, and so the least time that a
 	// failover takes.
-	Promise = 1200 * time.Millisecond
+	SupportDuration = 1200 * time.Millisecond
 
-	// Interval is the time between beats. An echo can be two intervals old when
-	// the next arrives, which leaves a lease over half a Promise of slack.
+	// Interval is the time between heartbeats. An echo can be two intervals old when
+	// the next arrives, which leaves a lease over half a SupportDuration of slack.
 	Interval = 200 * time.Millisecond
 )
 
@@ -57,12 +57,12 @@ type Tracker struct {
 	peers map[ranges.NodeID]*Peer
 	order []*Peer // For visiting the peers the same way in every run.
 
-	votesFrom clock.Time
-	lastEpoch wire.Epoch
-	lastSent  clock.Time
-	heard     uint64
-	nextRound clock.Time
-	owed      []*Peer // Due a beat before the next round.
+	votesFrom    clock.Time
+	lastEpoch    wire.Epoch
+	lastSent     clock.Time
+	heard        uint64
+	nextInterval clock.Time
+	owed         []*Peer // Due a heartbeat before the next round.
 
 	disk       health.Condition // Of this node.
 	abstention health.Backoff   // Guarded by mu.
@@ -81,14 +81,14 @@ type Tracker struct {
 // New returns the tracker of a node that has just started.
 func New(boot wire.Boot, now clock.Time, watcher Watcher) *Tracker {
 	t := &Tracker{
-		boot:      boot,
-		watcher:   watcher,
-		peers:     map[ranges.NodeID]*Peer{},
-		lastEpoch: wire.Epoch(boot) << 32,
-		nextRound: now,
+		boot:         boot,
+		watcher:      watcher,
+		peers:        map[ranges.NodeID]*Peer{},
+		lastEpoch:    wire.Epoch(boot) << 32,
+		nextInterval: now,
 	}
 	if boot > 1 {
-		t.votesFrom = now.Add(Promise)
+		t.votesFrom = now.Add(SupportDuration)
 	}
 	return t
 }
@@ -123,21 +123,21 @@ func (t *Tracker) Share(node ranges.NodeID, delta int) {
 	p.shared += delta
 }
 
-// Round returns a mark that only beats not yet sent can pass. See Peer.Confirms.
-func (t *Tracker) Round() clock.Time { return t.lastSent }
+// Mark returns a mark that only heartbeats not yet sent can pass. See Peer.Confirms.
+func (t *Tracker) Mark() clock.Time { return t.lastSent }
 
-// Hasten has the next Tick send a beat to every peer, since this node has news.
-func (t *Tracker) Hasten(now clock.Time) { t.nextRound = min(t.nextRound, now) }
+// Hasten has the next Tick send a heartbeat to every peer, since this node has news.
+func (t *Tracker) Hasten(now clock.Time) { t.nextInterval = min(t.nextInterval, now) }
 
-// Heard returns how many beats have arrived.
+// Heard returns how many heartbeats have arrived.
 func (t *Tracker) Heard() uint64 { return t.heard }
 
-// Ask has p promptly answer a beat that is later than round. At most one such
+// Ask has p promptly answer a heartbeat that is later than round. At most one such
 // question is in flight, so all who ask meanwhile share the next.
-func (t *Tracker) Ask(p *Peer, round clock.Time) {
+func (t *Tracker) Ask(p *Peer, mark clock.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if p.asked > round {
+	if p.asked > mark {
 		return
 	}
 	p.wanted = true
@@ -153,8 +153,8 @@ func (t *Tracker) owe(p *Peer) {
 	}
 }
 
-// Receive takes a beat. The time must have been read after the beat arrived.
-func (t *Tracker) Receive(from ranges.NodeID, b *wire.Beat, now clock.Time) {
+// Receive takes a heartbeat. The time must have been read after the heartbeat arrived.
+func (t *Tracker) Receive(from ranges.NodeID, b *wire.Heartbeat, now clock.Time) {
 	t.heard++
 	p := t.Peer(from)
 	if b.Boot < p.last.Boot || (b.Boot == p.last.Boot && b.Sent <= p.last.Sent) {
@@ -178,7 +178,7 @@ func (t *Tracker) Receive(from ranges.NodeID, b *wire.Beat, now clock.Time) {
 			p.given = t.lastEpoch
 			t.owe(p)
 		}
-		p.givenFor, p.givenUntil = b.Sent, now.Add(Promise)
+		p.givenFor, p.givenUntil = b.Sent, now.Add(SupportDuration)
 	}
 	if b.Urgent {
 		t.owe(p)
@@ -211,13 +211,13 @@ func (t *Tracker) withdraw(p *Peer) {
 	}
 }
 
-// Tick ends support that has run out, sends the beats that are due, and returns
-// when to call it next. It fills in each beat from own, which need only say how
+// Tick ends support that has run out, sends the heartbeats that are due, and returns
+// when to call it next. It fills in each heartbeat from own, which need only say how
 // this node's disk is doing.
-func (t *Tracker) Tick(now clock.Time, own wire.Beat, send func(ranges.NodeID, *wire.Beat)) clock.Time {
+func (t *Tracker) Tick(now clock.Time, own wire.Heartbeat, send func(ranges.NodeID, *wire.Heartbeat)) clock.Time {
 	t.stalled = own.Stalled
-	if now >= t.nextRound {
-		t.round(now)
+	if now >= t.nextInterval {
+		t.beginInterval(now)
 		t.compare(now)
 		t.judge(now, own.Stalled)
 	}
@@ -227,7 +227,7 @@ func (t *Tracker) Tick(now clock.Time, own wire.Beat, send func(ranges.NodeID, *
 	}
 	for _, p := range t.owed {
 		b := own
-		// A node that shares nothing only answers, or two such would beat for ever.
+		// A node that shares nothing only answers, or two such would heartbeat for ever.
 		b.Healthy = own.Healthy && p.shared > 0
 		b.EchoBoot, b.Echo, b.Epoch = p.last.Boot, p.givenFor, p.given
 		b.Finds = t.finding(p, now)
@@ -238,14 +238,14 @@ func (t *Tracker) Tick(now clock.Time, own wire.Beat, send func(ranges.NodeID, *
 		send(p.Node, &b)
 	}
 	t.owed = t.owed[:0]
-	return t.nextRound
+	return t.nextInterval
 }
 
-func (t *Tracker) round(now clock.Time) {
-	// After a pause of our own, the peers' beats are still on their way in.
+func (t *Tracker) beginInterval(now clock.Time) {
+	// After a pause of our own, the peers' heartbeats are still on their way in.
 	// Keeping a promise for longer is always safe, and spares an election storm.
-	paused := now.Sub(t.nextRound) > Interval
-	t.nextRound = now.Add(Interval)
+	paused := now.Sub(t.nextInterval) > Interval
+	t.nextInterval = now.Add(Interval)
 	for _, p := range t.order {
 		if paused {
 			p.givenUntil = max(p.givenUntil, now.Add(2*Interval))
@@ -254,7 +254,7 @@ func (t *Tracker) round(now clock.Time) {
 			t.withdraw(p)
 		}
 		if p.given != 0 {
-			t.nextRound = min(t.nextRound, p.givenUntil)
+			t.nextInterval = min(t.nextInterval, p.givenUntil)
 		}
 		if p.live && !p.support.Load().holds(now) {
 			p.live = false

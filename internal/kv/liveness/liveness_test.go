@@ -21,7 +21,7 @@ type end struct {
 	ratePercent time.Duration
 	stalled     bool
 	deaf        bool
-	beats       int
+	heartbeats  int
 }
 
 func (*end) Withdrawn(ranges.NodeID) {}
@@ -50,8 +50,8 @@ func (p *pair) run(d time.Duration) {
 	for range d / time.Millisecond {
 		p.elapsed += time.Millisecond
 		for i := range p.ends {
-			p.ends[i].Tick(p.now(i), wire.Beat{Healthy: !p.ends[i].stalled}, func(_ ranges.NodeID, b *wire.Beat) {
-				p.ends[i].beats++
+			p.ends[i].Tick(p.now(i), wire.Heartbeat{Healthy: !p.ends[i].stalled}, func(_ ranges.NodeID, b *wire.Heartbeat) {
+				p.ends[i].heartbeats++
 				if !p.ends[1-i].deaf {
 					p.ends[1-i].Receive(ranges.NodeID(i+1), b, p.now(1-i))
 				}
@@ -60,7 +60,7 @@ func (p *pair) run(d time.Duration) {
 	}
 }
 
-func TestLeaseEndsBeforeItsPromise(t *testing.T) {
+func TestLeaseEndsBeforeItsSupport(t *testing.T) {
 	p, rng := newPair(), rand.New(rand.NewPCG(1, 2))
 	epochs := map[wire.Epoch]bool{}
 	for range 300_000 {
@@ -68,9 +68,9 @@ func TestLeaseEndsBeforeItsPromise(t *testing.T) {
 			p.ends[rng.IntN(2)].deaf = rng.IntN(2) == 0
 		}
 		p.run(time.Millisecond)
-		if epoch := p.peer(0).Epoch(); p.peer(0).Backs(epoch, p.now(0)) {
+		if epoch := p.peer(0).Epoch(); p.peer(0).Supports(epoch, p.now(0)) {
 			epochs[epoch] = true
-			if p.peer(1).Given() != epoch {
+			if p.peer(1).GivenEpoch() != epoch {
 				t.Fatalf("at %v the slow clock relies on epoch %d, which has ended", p.elapsed, epoch)
 			}
 		}
@@ -84,13 +84,13 @@ func TestStalledDiskLosesSupport(t *testing.T) {
 	p := newPair()
 	p.run(time.Second)
 	p.ends[0].stalled = true
-	p.run(Promise + 2*Interval)
-	if p.peer(1).Given() != 0 || p.peer(0).Live() || p.peer(1).Fit() {
+	p.run(SupportDuration + 2*Interval)
+	if p.peer(1).GivenEpoch() != 0 || p.peer(0).Live() || p.peer(1).Fit() {
 		t.Fatal("a node with a stalled disk is still supported")
 	}
 }
 
-func TestRestartWaitsOutForgottenPromises(t *testing.T) {
+func TestRestartWaitsOutForgottenSupport(t *testing.T) {
 	p := newPair()
 	p.run(time.Second)
 	epoch := p.peer(0).Epoch()
@@ -99,22 +99,22 @@ func TestRestartWaitsOutForgottenPromises(t *testing.T) {
 	for p.now(1) < p.ends[1].VotesFrom() {
 		p.run(time.Millisecond)
 	}
-	if p.peer(0).Backs(epoch, p.now(0)) {
+	if p.peer(0).Supports(epoch, p.now(0)) {
 		t.Fatal("the restarted node may vote while its old promise is relied on")
 	}
 }
 
-func TestOnlyALaterBeatConfirms(t *testing.T) {
+func TestOnlyALaterHeartbeatConfirms(t *testing.T) {
 	p := newPair()
 	p.run(time.Second + 10*time.Millisecond)
-	round, epoch := p.ends[0].Round(), p.peer(0).Epoch()
-	if p.peer(0).Confirms(epoch, round) {
-		t.Fatal("confirmed by a beat that had already left")
+	mark, epoch := p.ends[0].Mark(), p.peer(0).Epoch()
+	if p.peer(0).Confirms(epoch, mark) {
+		t.Fatal("confirmed by a heartbeat that had already left")
 	}
-	p.ends[0].Ask(p.peer(0), round)
+	p.ends[0].Ask(p.peer(0), mark)
 	p.run(2 * time.Millisecond)
-	if !p.peer(0).Confirms(epoch, round) {
-		t.Fatal("an urgent beat was not answered at once")
+	if !p.peer(0).Confirms(epoch, mark) {
+		t.Fatal("an urgent heartbeat was not answered at once")
 	}
 }
 
@@ -123,10 +123,10 @@ func TestNodesThatShareNothingFallSilent(t *testing.T) {
 	p.run(time.Second)
 	p.ends[0].Share(2, -1)
 	p.ends[1].Share(1, -1)
-	p.run(2 * Promise)
-	before := p.ends[0].beats + p.ends[1].beats
-	p.run(Promise)
-	if after := p.ends[0].beats + p.ends[1].beats; after != before {
-		t.Fatalf("%d more beats", after-before)
+	p.run(2 * SupportDuration)
+	before := p.ends[0].heartbeats + p.ends[1].heartbeats
+	p.run(SupportDuration)
+	if after := p.ends[0].heartbeats + p.ends[1].heartbeats; after != before {
+		t.Fatalf("%d more heartbeats", after-before)
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
-// A node that finds a peer slow accuses it, in its beats, and the peer hands its leaderships
-// over. If the peer is too far behind for that, the node also shuns it: the peer's beats then
+// A node that finds a peer slow accuses it, in its heartbeats, and the peer hands its leaderships
+// over. If the peer is too far behind for that, the node also shuns it: the peer's heartbeats then
 // renew neither the promise nor the echo. The promise runs out as if they were lost, so
 // leases need no further argument. A replica that finds no leader has the shunning
 // suspended, which is a pardon. See journal/slow-nodes.md.
@@ -46,12 +46,14 @@ func (t *Tracker) Answered(from ranges.NodeID, answer *wire.Probe, now clock.Tim
 	t.Peer(from).delays.Answered(now, answer.Sent, answer.Sync)
 }
 
-func (p *Peer) heardLately(now clock.Time) bool { return p.lastAt != 0 && now.Sub(p.lastAt) < Promise }
+func (p *Peer) heardLately(now clock.Time) bool {
+	return p.lastAt != 0 && now.Sub(p.lastAt) < SupportDuration
+}
 
 // compare ends a window of the peers' delays.
 func (t *Tracker) compare(now clock.Time) {
 	if now.Sub(t.comparedAt) < Interval/2 {
-		return // This round of beats is an extra one.
+		return // This round of heartbeats is an extra one.
 	}
 	subjects, sharing, witnesses := t.subjects[:0], 0, 0
 	t.accused = false
@@ -92,7 +94,7 @@ func (t *Tracker) Shunned(p *Peer, now clock.Time) bool {
 	return !p.pardon.Holds(now)
 }
 
-// finding returns what this node's beats tell p of its speed.
+// finding returns what this node's heartbeats tell p of its speed.
 func (t *Tracker) finding(p *Peer, now clock.Time) health.Speed {
 	if t.Shunned(p, now) {
 		return health.Backlogged

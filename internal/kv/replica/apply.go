@@ -43,11 +43,11 @@ func (r *Replica) apply() {
 	if len(a.entries) == 0 || a.fetching || r.life >= spent {
 		return
 	}
-	if r.node.Receiving(r.Range()) {
+	if r.env.Receiving(r.Range()) {
 		return // A split applied now would be lost under the snapshot.
 	}
-	if r.node.Engine.Backlog() > maxBacklogBytes {
-		r.due(r.node.Now().Add(5 * time.Millisecond))
+	if r.env.Engine.Backlog() > maxBacklogBytes {
+		r.due(r.env.Now().Add(5 * time.Millisecond))
 		return
 	}
 	var needs statemachine.Needs
@@ -56,7 +56,7 @@ func (r *Replica) apply() {
 			needs.Add(e.Data)
 		}
 	}
-	if values, known := needs.Peek(r.node.Engine, r.state.Home.Space); known {
+	if values, known := needs.Peek(r.env.Engine, r.state.Home.Space); known {
 		r.applyEntries(len(a.entries), values)
 	} else {
 		r.fetchAndApply(len(a.entries), needs)
@@ -70,7 +70,7 @@ func (r *Replica) fetchAndApply(n int, needs statemachine.Needs) {
 	r.fetch(needs, func(values statemachine.Values) {
 		r.handleReady() // Raft may have stepped down since the last Advance.
 		r.applying.fetching = false
-		if r.life < spent && !r.node.Receiving(r.Range()) {
+		if r.life < spent && !r.env.Receiving(r.Range()) {
 			r.applyEntries(n, values)
 		}
 		r.schedule()
@@ -79,9 +79,9 @@ func (r *Replica) fetchAndApply(n int, needs statemachine.Needs) {
 
 // fetch reads values off the loop, and hands them to done back on it.
 func (r *Replica) fetch(needs statemachine.Needs, done func(statemachine.Values)) {
-	db, space := r.node.Engine, r.state.Home.Space
+	db, space := r.env.Engine, r.state.Home.Space
 	var values statemachine.Values
-	r.node.Read(func() (err error) {
+	r.env.Read(func() (err error) {
 		values, err = needs.Fetch(func(key, buf []byte) ([]byte, bool, error) { return db.Get(space, key, buf) })
 		return err
 	}, func() { done(values) })
@@ -103,7 +103,7 @@ func (r *Replica) applyEntries(n int, values statemachine.Values) {
 	if len(a.entries) == 0 {
 		a.entries = nil
 	}
-	batch := &r.node.batch
+	batch := &r.env.batch
 	for _, e := range entries {
 		if r.life >= spent {
 			return
@@ -142,7 +142,7 @@ func (r *Replica) applyWrites(writes statemachine.Writes, values statemachine.Va
 	calls := r.claim(r.state.Applied)
 	r.state.Write(writes, values, batch, func(result statemachine.Result) {
 		if len(calls) > 0 {
-			r.node.answers = append(r.node.answers, answer{calls[0], result})
+			r.env.answers = append(r.env.answers, answer{calls[0], result})
 			calls = calls[1:]
 		}
 	})
@@ -175,14 +175,14 @@ func (r *Replica) store(batch *engine.Batch) engine.Seq {
 	r.state.SaveProgress(batch)
 	r.countSessions(r.state.SessionBytes())
 	batch.ReadHere = r.lead != nil
-	seq := r.node.Engine.Write(batch)
+	seq := r.env.Engine.Write(batch)
 	batch.Reset()
-	d.wrote(r.state.Applied, seq, r.node.Engine.Durable())
+	d.wrote(r.state.Applied, seq, r.env.Engine.Durable())
 
-	for _, a := range r.node.answers {
+	for _, a := range r.env.answers {
 		r.answer(a.call, r.response(a.result))
 	}
-	clear(r.node.answers)
-	r.node.answers = r.node.answers[:0]
+	clear(r.env.answers)
+	r.env.answers = r.env.answers[:0]
 	return seq
 }

@@ -29,10 +29,10 @@ func (r *Replica) toSend(fetch *raftlog.Fetch) ([]*raftpb.Entry, error) {
 		return slices.Clip(b.entries), nil
 	}
 	if len(b.reading) > len(l.followers) || slices.Contains(b.reading, fetch.First) {
-		return nil, raft.ErrCompacted // The follower's next heartbeat brings us back.
+		return nil, raft.ErrCompacted // The follower's next Raft heartbeat brings us back.
 	}
 	b.reading = append(b.reading, fetch.First)
-	r.node.ReadBacklog(l.asker(fetch.First), fetch.Do, func() {
+	r.env.ReadBacklog(l.asker(fetch.First), fetch.Do, func() {
 		b.reading = slices.DeleteFunc(b.reading, func(i ranges.Index) bool { return i == fetch.First })
 		entries, err := r.log.FinishFetch(fetch)
 		if err != nil && !errors.Is(err, raftlog.ErrLostEntry) {
@@ -54,15 +54,15 @@ func (r *Replica) toSend(fetch *raftlog.Fetch) ([]*raftpb.Entry, error) {
 func (l *leadership) asker(first ranges.Index) (node ranges.NodeID) {
 	var nearest ranges.Index
 	for _, f := range l.followers {
-		if f.node.Live() && nearest <= f.match && f.match < first {
-			node, nearest = f.node.Node, f.match
+		if f.peer.Live() && nearest <= f.match && f.match < first {
+			node, nearest = f.peer.Node, f.match
 		}
 	}
 	return node
 }
 
 // resendFrom has Raft send to the followers whose next entry is first. It does that
-// on any answer to a heartbeat.
+// on any answer to a Raft heartbeat.
 func (r *Replica) resendFrom(first ranges.Index) {
 	var askers []uint64
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
@@ -94,7 +94,7 @@ func (r *Replica) DropLost() (wantsFlush bool) {
 	if r.life == alive && lost > r.state.Applied+ranges.Index(len(a.entries)) {
 		panic(fmt.Errorf("%w: %v has not applied entry %d: %w", ErrUnreadable, r, lost, raftlog.ErrLostEntry))
 	}
-	if lost > a.durability.through(r.node.Engine.Durable()) {
+	if lost > a.durability.through(r.env.Engine.Durable()) {
 		return lost <= r.state.Applied
 	}
 	r.log.Truncate(lost)

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// callPatience is how long a request waits here for an election, a handover or
+	// callPatience is how long a request waits here for an election, a leadership transfer or
 	// a lease. Those are quicker to wait out than to retry around.
 	callPatience = 500 * time.Millisecond
 
@@ -25,7 +25,7 @@ type call struct {
 	req     *wire.Request
 	reply   func(wire.Response)
 	arrived clock.Time
-	round   clock.Time // For a read: only beats after this can confirm it.
+	mark    clock.Time // For a read: only heartbeats after this can confirm it.
 
 	// recalled is set for a write that has been applied already. It is answered like a
 	// read: in the log it would wait as long as the attempt that its client gave up on.
@@ -46,7 +46,7 @@ type callQueue struct {
 
 // Submit takes a request, and sees that reply is called exactly once.
 func (r *Replica) Submit(req *wire.Request, reply func(wire.Response)) {
-	c := call{req: req, reply: reply, arrived: r.node.Now(), round: r.node.Peers.Round()}
+	c := call{req: req, reply: reply, arrived: r.env.Now(), mark: r.env.Peers.Mark()}
 	if req.Op.Writes() {
 		if result, applied := r.state.Recall(req.ID); applied {
 			c.recalled = new(r.response(result))
@@ -55,17 +55,17 @@ func (r *Replica) Submit(req *wire.Request, reply func(wire.Response)) {
 	q := r.queueOf(c)
 	switch {
 	case r.life != alive:
-		r.node.Reply(req, reply, r.refusal(wire.WrongRange))
+		r.env.Reply(req, reply, r.refusal(wire.WrongRange))
 	case c.recalled == nil && !r.state.Desc.Span.Contains(req.Key):
-		r.node.Reply(req, reply, r.outside(req))
-	case r.lead == nil && r.node.Peers.Slow():
-		r.node.Reply(req, reply, r.refusal(wire.NotLeader)) // The others will know the leader sooner.
+		r.env.Reply(req, reply, r.outside(req))
+	case r.lead == nil && r.env.Peers.Slow():
+		r.env.Reply(req, reply, r.refusal(wire.NotLeader)) // The others will know the leader sooner.
 	case r.crowded(q, req):
-		r.node.Reply(req, reply, wire.Response{Code: wire.Overloaded})
+		r.env.Reply(req, reply, wire.Response{Code: wire.Overloaded})
 	default:
 		q.calls = append(q.calls, c)
 		q.bytes += c.bytes()
-		r.node.PendingBytes.Add(c.bytes())
+		r.env.PendingBytes.Add(c.bytes())
 		r.schedule()
 	}
 }
@@ -78,7 +78,7 @@ func (r *Replica) crowded(q *callQueue, req *wire.Request) bool {
 	if req.Unanswered > 0 {
 		share = 2
 	}
-	return q.bytes > maxRangeBytes/share || r.node.PendingBytes.Load() > maxNodeBytes/share
+	return q.bytes > maxRangeBytes/share || r.env.PendingBytes.Load() > maxNodeBytes/share
 }
 
 // outside refuses a request for a key that has left the range. Any replica may: it has
@@ -87,7 +87,7 @@ func (r *Replica) outside(req *wire.Request) wire.Response {
 	if !req.Op.Writes() {
 		return r.refusal(wire.Moved)
 	}
-	return r.response(r.state.Outside(req, age(req, r.node.Clock())))
+	return r.response(r.state.Outside(req, age(req, r.env.Clock())))
 }
 
 func (r *Replica) response(result statemachine.Result) wire.Response {
@@ -106,8 +106,8 @@ func (r *Replica) queueOf(c call) *callQueue {
 
 func (r *Replica) answer(c call, resp wire.Response) {
 	r.queueOf(c).bytes -= c.bytes()
-	r.node.PendingBytes.Add(-c.bytes())
-	r.node.Reply(c.req, c.reply, resp)
+	r.env.PendingBytes.Add(-c.bytes())
+	r.env.Reply(c.req, c.reply, resp)
 }
 
 func (r *Replica) refuse(c call, code wire.Code) { r.answer(c, r.refusal(code)) }
@@ -126,12 +126,12 @@ func (r *Replica) refuseCalls(code wire.Code) { r.refuseOlder(clock.Never, code)
 // until a voter has caught up is busy, not cut off, and its clients should stay with it.
 func (r *Replica) expireCalls() {
 	code := wire.Unavailable
-	if l := r.lead; l != nil && (!l.serving || l.handover.phase != none) && l.cutOffAt == 0 && r.catchingUp() {
+	if l := r.lead; l != nil && (!l.serving || l.transfer.phase != none) && l.cutOffAt == 0 && r.catchingUp() {
 		code = wire.Overloaded
-	} else if l == nil && r.untaken != 0 && r.vote == r.untaken {
+	} else if l == nil && r.lastSuccessor != 0 && r.vote == r.lastSuccessor {
 		code = wire.NotLeader // Its successor has taken over, and may have nothing to send it.
 	}
-	r.refuseOlder(r.node.Now().Add(-callPatience), code)
+	r.refuseOlder(r.env.Now().Add(-callPatience), code)
 	for _, q := range [...]*callQueue{&r.reads, &r.writes} {
 		if len(q.calls) > 0 {
 			r.due(q.calls[0].arrived.Add(callPatience))

@@ -13,11 +13,11 @@
 //
 //	replica.go    a replica's life, and Advance
 //	timer.go      when it advances
-//	host.go       what it needs of its node; event.go is what it tells
+//	env.go       what it needs of its node; event.go is what it tells
 //	raft.go       Raft's view of the log and the membership
 //	ready.go      appending and sending, and what must wait for the disk
 //	message.go    receiving
-//	promise.go    why a follower will not vote, which is what a lease rests on
+//	support.go    why a follower will not vote, which is what a lease rests on
 //	election.go   finding a leader
 //	leader.go     being one; followers.go keeps the others up to date
 //	health.go     which voters keep up, and when a leader should make way
@@ -25,7 +25,7 @@
 //	call.go       requests that wait, for read.go or write.go
 //	apply.go      from committed entries to data
 //	recall.go     the range's clock, and how long it remembers writes
-//	move.go       the steps of a move, with snapshot.go and handover.go
+//	move.go       the steps of a move, with snapshot.go and transfer.go
 //	warm.go       how a successor fills its cache before it leads
 //	split.go      splits; size.go and meter.go say when one is due
 //	truncate.go   how much of the log is still needed

@@ -28,7 +28,7 @@ type election struct {
 	yielded  bool // The last try tied with another replica's, which goes first.
 	newborn  bool // The range has not had a leader yet.
 
-	pardonAt clock.Time // See heardCall. Zero if no other replica is known to lack a leader.
+	pardonAt clock.Time // See heardLeaderless. Zero if no other replica is known to lack a leader.
 
 	lastChange ranges.Index // No change of membership is later in the log.
 	checkAt    clock.Time   // For learners.
@@ -45,10 +45,10 @@ func (e *election) reconsider() {
 	}
 }
 
-// follow does the duties of a replica that does not lead.
-func (r *Replica) follow() {
+// advanceFollower does the duties of a replica that does not lead.
+func (r *Replica) advanceFollower() {
 	e := &r.election
-	if !r.bound() {
+	if !r.supportsLeader() {
 		if !r.majorityLive() {
 			r.refuseCalls(wire.Unavailable)
 		}
@@ -65,29 +65,29 @@ func (r *Replica) follow() {
 		if e.checkAt != 0 {
 			r.checkLeader()
 		}
-		e.checkAt = r.node.Now().Add(learnerCheck)
+		e.checkAt = r.env.Now().Add(learnerCheck)
 		r.due(e.checkAt)
 	}
 }
 
 func (r *Replica) seekLeader() {
-	e, now := &r.election, r.node.Now()
+	e, now := &r.election, r.env.Now()
 	if e.at == 0 {
-		e.at = now.Add(r.turnToStand())
+		e.at = now.Add(r.campaignDelay())
 	}
 	if !r.due(e.at) {
 		return
 	}
-	e.stranded = r.self().Role == ranges.Learner || r.node.Resigning || !r.majorityLive()
+	e.stranded = r.self().Role == ranges.Learner || r.env.Resigning || !r.majorityLive()
 	switch {
-	case r.disk.needed > r.node.Log.Synced() && len(r.disk.held) > 0:
+	case r.disk.needed > r.env.Log.Synced() && len(r.disk.held) > 0:
 		return // The last try has not left yet. The sync will bring us back.
 	case e.stranded && r.role != raft.StateCandidate:
-		r.disclaimToAll()
-	case !r.due(r.node.Peers.VotesFrom()):
+		r.denyLeadingToAll()
+	case !r.due(r.env.Peers.VotesFrom()):
 		return
 	case !e.slotted:
-		e.at, e.slotted = r.node.ElectionSlot(), true
+		e.at, e.slotted = r.env.ElectionSlot(), true
 		r.seekLeader()
 		return
 	default:
@@ -103,26 +103,26 @@ func (r *Replica) seekLeader() {
 	r.due(e.at)
 }
 
-// turnToStand returns how long to wait before campaigning. The voters that are up
+// campaignDelay returns how long to wait before campaigning. The voters that are up
 // take turns, in an order that differs by range: so votes rarely split, and the
 // ranges of a lost node spread over the others. One that does not hear us has no turn:
 // it is often the leader that has just stepped down for that very reason. Voters whose
 // nodes abstain come after the rest, and a leader that has just made way comes last of all.
-func (r *Replica) turnToStand() time.Duration {
-	if r.wasIgnored && r.madeWay != r.id && r.node.Peers.Abstains(r.node.Now()) {
+func (r *Replica) campaignDelay() time.Duration {
+	if r.wasIgnored && r.madeWay != r.id && r.env.Peers.Abstains(r.env.Now()) {
 		return r.jitter(electionTime/10) + ranges.Copies*electionTime // Another node may abstain for a fault that has ended.
 	}
-	return r.turnWithout(0)
+	return r.campaignDelayWithout(0)
 }
 
-// turnWithout is turnToStand, leaving out a replica that cannot win.
-func (r *Replica) turnWithout(loser ranges.ReplicaID) time.Duration {
+// campaignDelayWithout is campaignDelay, leaving out a replica that cannot win.
+func (r *Replica) campaignDelayWithout(loser ranges.ReplicaID) time.Duration {
 	// Even the first waits a moment, for the others' promises to run out too.
 	moment := r.jitter(electionTime / 10)
 	if r.madeWay == r.id {
 		return moment + (ranges.Copies+1)*electionTime
 	}
-	abstains := r.node.Peers.Abstains(r.node.Now())
+	abstains := r.env.Peers.Abstains(r.env.Now())
 	var ahead, alike, place uint64
 	for _, other := range r.state.Desc.Replicas {
 		if other.ID == r.id {
@@ -130,8 +130,8 @@ func (r *Replica) turnWithout(loser ranges.ReplicaID) time.Duration {
 			alike++
 			continue
 		}
-		switch peer := r.node.Peers.Peer(other.Node); {
-		case other.Role == ranges.Learner || other.ID == r.madeWay || other.ID == loser || peer.Given() == 0 || !peer.Live():
+		switch peer := r.env.Peers.Peer(other.Node); {
+		case other.Role == ranges.Learner || other.ID == r.madeWay || other.ID == loser || peer.GivenEpoch() == 0 || !peer.Live():
 		case peer.Abstains() == abstains:
 			alike++
 		case abstains:
@@ -159,23 +159,23 @@ func (r *Replica) weighCandidate(m *raftpb.Message) {
 	if length >= 0 || !waiting || e.slotted || r.madeWay == r.id {
 		return
 	}
-	switch now := r.node.Now(); {
-	case !r.node.Peers.Abstains(now):
+	switch now := r.env.Now(); {
+	case !r.env.Peers.Abstains(now):
 		e.at = now
 	case e.tries > 0:
-		e.at = min(e.at, now.Add(r.turnWithout(ranges.ReplicaID(m.GetFrom()))))
+		e.at = min(e.at, now.Add(r.campaignDelayWithout(ranges.ReplicaID(m.GetFrom()))))
 	}
 }
 
 // jitter returns between one and one and a half times d.
 func (r *Replica) jitter(d time.Duration) time.Duration {
-	return d + time.Duration(r.node.Rand.Int64N(int64(d/2)))
+	return d + time.Duration(r.env.Rand.Int64N(int64(d/2)))
 }
 
-// standBack leaves time for an election that is under way.
-func (r *Replica) standBack() {
-	if soonest := r.node.Now().Add(electionTime); r.election.at < soonest {
-		r.election.at, r.election.slotted = r.node.Now().Add(r.jitter(3*electionTime/2)), false
+// deferCampaign leaves time for an election that is under way.
+func (r *Replica) deferCampaign() {
+	if soonest := r.env.Now().Add(electionTime); r.election.at < soonest {
+		r.election.at, r.election.slotted = r.env.Now().Add(r.jitter(3*electionTime/2)), false
 	}
 }
 
@@ -184,7 +184,7 @@ func (r *Replica) standBack() {
 func (r *Replica) PlanFirstElection(lead bool) {
 	r.election.newborn = true
 	if lead {
-		r.election.at = r.node.Now()
+		r.election.at = r.env.Now()
 	} else {
 		r.election.at = r.election.at.Add(3 * electionTime)
 	}
@@ -192,7 +192,7 @@ func (r *Replica) PlanFirstElection(lead bool) {
 
 func (r *Replica) majorityLive() bool {
 	return r.state.Desc.Quorum(func(other ranges.Replica) bool {
-		return other.ID == r.id || r.node.Peers.Peer(other.Node).Live()
+		return other.ID == r.id || r.env.Peers.Peer(other.Node).Live()
 	})
 }
 
@@ -219,7 +219,7 @@ func (r *Replica) adoptCommit(from ranges.ReplicaID, hint wire.Extra) {
 		return
 	}
 	r.handleReady()
-	if term, ok := r.log.Term(hint.Commit); !ok || term != hint.CommitTerm || r.lead != nil || r.bound() {
+	if term, ok := r.log.Term(hint.Commit); !ok || term != hint.CommitTerm || r.lead != nil || r.supportsLeader() {
 		return
 	}
 	// Raft takes a commit index only from a leader, so pose as one. The term rises

@@ -12,17 +12,17 @@ import (
 	"github.com/drover-kv/drover/internal/kv/liveness"
 )
 
-// How long a leader lets a follower stay silent before it sends a heartbeat.
+// How long a leader lets a follower stay silent before it sends a Raft heartbeat.
 const (
 	lostAfter   = 200 * time.Millisecond // It lacks entries: something was lost.
 	noticeAfter = time.Second            // It lacks only news that the next write would bring.
-	urgeAfter   = 10 * time.Millisecond  // A move or a handover waits for its answer.
+	urgeAfter   = 10 * time.Millisecond  // A move or a leadership transfer waits for its answer.
 )
 
 // A follower is what the leader knows of another replica, voter or not.
 type follower struct {
 	id   ranges.ReplicaID
-	node *liveness.Peer
+	peer *liveness.Peer
 
 	match, applied, hold ranges.Index // As it last said. Match never falls.
 	epoch                wire.Epoch   // Of its promise.
@@ -53,7 +53,7 @@ func (r *Replica) listFollowers() {
 		if known := r.lead.follower(other.ID); known != nil {
 			followers = append(followers, *known)
 		} else if other.ID != r.id {
-			f := follower{id: other.ID, node: r.node.Peers.Peer(other.Node), since: r.node.Now()}
+			f := follower{id: other.ID, peer: r.env.Peers.Peer(other.Node), since: r.env.Now()}
 			f.health = newVoterHealth(&f)
 			followers = append(followers, f)
 		}
@@ -82,7 +82,7 @@ func (r *Replica) heardFollower(id ranges.ReplicaID, m *raftpb.Message, extra wi
 	if f == nil {
 		return
 	}
-	f.since = r.node.Now()
+	f.since = r.env.Now()
 	f.applied, f.hold, f.warm = extra.Applied, extra.Hold, extra.Warm
 	switch index := ranges.Index(m.GetIndex()); {
 	case m.GetType() == raftpb.MsgHeartbeatResp:
@@ -113,35 +113,35 @@ func (r *Replica) tendFollowers() {
 
 	for i := range l.followers {
 		f := &l.followers[i]
-		patience := noticeAfter
+		timeout := noticeAfter
 		switch {
-		case !f.node.Live() || (r.offering(f.id) && f.match < r.log.Truncated()):
+		case !f.peer.Live() || (r.offering(f.id) && f.match < r.log.Truncated()):
 			continue
-		case f.epoch != f.node.Epoch():
-			patience = lostAfter
+		case f.epoch != f.peer.Epoch():
+			timeout = lostAfter
 		case r.spare(f):
 			continue
 		case f.match < l.last:
-			patience = lostAfter
+			timeout = lostAfter
 		case f.applied >= r.commit && f.hold >= r.hold:
 			continue
-		case f.id == l.handover.to || f.id == r.state.Desc.Move.Target:
-			patience = urgeAfter
+		case f.id == l.transfer.to || f.id == r.state.Desc.Move.Target:
+			timeout = urgeAfter
 		}
-		if r.due(f.since.Add(patience)) {
-			r.heartbeat(f)
-			r.due(f.since.Add(patience))
+		if r.due(f.since.Add(timeout)) {
+			r.sendRaftHeartbeat(f)
+			r.due(f.since.Add(timeout))
 		}
 	}
 }
 
-// heartbeat tells f what has committed. Its answer renews its promise, and makes
+// sendRaftHeartbeat tells f what has committed. Its answer renews its promise, and makes
 // Raft resend what it lacks.
-func (r *Replica) heartbeat(f *follower) {
-	f.since = r.node.Now()
-	beat := r.newMessage(raftpb.MsgHeartbeat, f.id)
-	beat.Commit = new(uint64(min(f.match, r.commit))) // Past match, its log may not be ours.
-	r.send(beat)
+func (r *Replica) sendRaftHeartbeat(f *follower) {
+	f.since = r.env.Now()
+	heartbeat := r.newMessage(raftpb.MsgHeartbeat, f.id)
+	heartbeat.Commit = new(uint64(min(f.match, r.commit))) // Past match, its log may not be ours.
+	r.send(heartbeat)
 
 	// Raft falls silent when the entries that it would try are gone. Ask whether f
 	// can go on from the oldest that remain; if not, it needs a snapshot.
@@ -157,7 +157,7 @@ func (r *Replica) heartbeat(f *follower) {
 // reassure answers a follower that has lost sight of its leader.
 func (r *Replica) reassure(id ranges.ReplicaID) {
 	if f := r.lead.follower(id); f != nil {
-		r.heartbeat(f)
+		r.sendRaftHeartbeat(f)
 	}
 }
 

@@ -26,28 +26,28 @@ type voterHealth struct {
 }
 
 func newVoterHealth(f *follower) voterHealth {
-	return voterHealth{verdict: health.Unproven, comebacks: f.node.Comebacks()}
+	return voterHealth{verdict: health.Unproven, comebacks: f.peer.Comebacks()}
 }
 
 // measureAcks brings the meter of f's acknowledgements up to date. They count only under
 // its node's current epoch: after a restart, a replica may no longer have what it had.
 func (r *Replica) measureAcks(f *follower, limit time.Duration) {
-	acked, now := f.match, r.node.Now()
-	if f.epoch < f.node.Epoch() {
+	acked, now := f.match, r.env.Now()
+	if f.epoch < f.peer.Epoch() {
 		acked = 0
 	}
 	if f.health.acks.Observe(now, uint64(acked), uint64(r.lead.last), limit) > ignoredAfter/2 {
-		f.node.AnsweredLate(now)
+		f.peer.AnsweredLate(now)
 	}
 }
 
 func (r *Replica) measureProgress() {
-	r.lead.progress.Observe(r.node.Now(), uint64(r.state.Applied), uint64(r.lead.last), health.Limit)
+	r.lead.progress.Observe(r.env.Now(), uint64(r.state.Applied), uint64(r.lead.last), health.Limit)
 }
 
 // judge brings the verdicts up to date, and has them reported if they change.
 func (r *Replica) judge() {
-	l, now := r.lead, r.node.Now()
+	l, now := r.lead, r.env.Now()
 	changed := false
 	for i := range l.followers {
 		f := &l.followers[i]
@@ -69,14 +69,14 @@ func (r *Replica) judge() {
 	}
 	if changed || commits != l.commits {
 		l.commits = commits
-		r.node.Metered(r)
+		r.env.Metered(r)
 	}
 }
 
 func (r *Replica) judgeVoter(f *follower) {
-	h, now := &f.health, r.node.Now()
+	h, now := &f.health, r.env.Now()
 	// Trouble with the voter's node is reported once for the node, and not for each range.
-	troubled, offering := f.node.Trouble() != health.OK, r.offering(f.id)
+	troubled, offering := f.peer.Trouble() != health.OK, r.offering(f.id)
 	if h.excused {
 		h.acks.Excuse(now)
 	}
@@ -90,13 +90,13 @@ func (r *Replica) judgeVoter(f *follower) {
 		// must come sooner than that, so the voter gets only one repeat of its first append.
 		limit = 2 * lostAfter
 	}
-	if comebacks := f.node.Comebacks(); comebacks != h.comebacks {
+	if comebacks := f.peer.Comebacks(); comebacks != h.comebacks {
 		*h, limit = voterHealth{verdict: h.verdict, comebacks: comebacks, excused: h.excused}, health.Probation
 	}
 	r.measureAcks(f, limit)
 	h.applies.Observe(now, uint64(f.applied), uint64(r.commit), noticeAfter+health.Limit)
 	if offering {
-		r.due(h.acks.Due()) // Otherwise the heartbeats to a voter that owes something bring us back.
+		r.due(h.acks.Due()) // Otherwise the Raft heartbeats to a voter that owes something bring us back.
 	}
 	switch acks, applies := h.acks.Verdict(now), h.applies.Verdict(now); {
 	case acks.Missing() && offering:
@@ -125,8 +125,8 @@ func (r *Replica) verdicts() (verdicts ranges.NodeVerdicts) {
 // the fault may be this leader's. A node that has lately acknowledged anything late, for
 // any range, is overloaded instead, and would serve another leader no sooner.
 func (r *Replica) ignores(f *follower) bool {
-	now := r.node.Now()
-	return !f.health.excused && f.health.acks.Silence(now) >= ignoredAfter && now.Sub(f.node.LastLateAnswer()) >= ignoredAfter
+	now := r.env.Now()
+	return !f.health.excused && f.health.acks.Silence(now) >= ignoredAfter && now.Sub(f.peer.LastLateAnswer()) >= ignoredAfter
 }
 
 // ignored reports whether some follower ignores this leader.
@@ -138,40 +138,40 @@ func (r *Replica) ignored() bool {
 func (r *Replica) catchingUp() bool {
 	return slices.ContainsFunc(r.lead.followers, func(f follower) bool {
 		member, _ := r.state.Desc.Replica(f.id)
-		return member.Role != ranges.Learner && f.match < r.lead.last && f.health.acks.Silence(r.node.Now()) < ignoredAfter/2
+		return member.Role != ranges.Learner && f.match < r.lead.last && f.health.acks.Silence(r.env.Now()) < ignoredAfter/2
 	})
 }
 
-// majorityBehind reports whether to go on leading. That takes a live majority that does
+// hasQuorum reports whether to go on leading. That takes a live majority that does
 // not ignore this leader. If the majority has stalled disks in it and commits nothing,
 // while some voter is out of our reach, the others may well have a better one.
-func (r *Replica) majorityBehind() bool {
+func (r *Replica) hasQuorum() bool {
 	l := r.lead
-	stuck := r.commit < l.last && l.progress.Silence(r.node.Now()) > 0
-	choosy := stuck && slices.ContainsFunc(l.followers, func(f follower) bool { return !f.node.Live() })
+	stuck := r.commit < l.last && l.progress.Silence(r.env.Now()) > 0
+	choosy := stuck && slices.ContainsFunc(l.followers, func(f follower) bool { return !f.peer.Live() })
 	return r.state.Desc.Quorum(func(other ranges.Replica) bool {
 		f := l.follower(other.ID)
-		return f == nil || (f.node.Live() && !r.ignores(f) && !(choosy && f.node.Stalled()))
+		return f == nil || (f.peer.Live() && !r.ignores(f) && !(choosy && f.peer.Stalled()))
 	})
 }
 
-// loseMajority steps down for lack of one. If followers ignored this leader, the fault may
+// loseQuorum steps down for lack of one. If followers ignored this leader, the fault may
 // lie with its node, which then abstains from leading.
-func (r *Replica) loseMajority() {
+func (r *Replica) loseQuorum() {
 	if r.ignored() {
 		r.wasIgnored = true
-		r.node.Peers.Abstain(r.node.Now())
+		r.env.Peers.Abstain(r.env.Now())
 		r.makeWay()
 	} else {
-		r.stepDown()
+		r.forceStepDown()
 	}
 }
 
 // makeWay steps down for another replica to lead. This one has the longest log, and still
 // has the others' promises, so it would simply win again. It frees them, and stands last.
 func (r *Replica) makeWay() {
-	r.stepDown()
-	r.disclaimToAll()
+	r.forceStepDown()
+	r.denyLeadingToAll()
 	r.madeWay = r.id
-	r.election.at = r.node.Now().Add(r.turnToStand())
+	r.election.at = r.env.Now().Add(r.campaignDelay())
 }

@@ -30,56 +30,56 @@ type leadership struct {
 	progress health.Meter   // Of applying what it has proposed.
 	commits  health.Verdict // As the Report has it.
 
-	awaitedBeat uint64 // The count of beats heard when reads last began to wait for one.
+	awaitedHeartbeat uint64 // The count of heartbeats heard when reads last began to wait for one.
 
 	lookahead lookahead
 	proposals []proposal
 
 	backlog  backlog
 	move     moveProgress
-	handover handover
+	transfer leaderTransfer
 	split    *splitRequest
 	meter    meter
 }
 
-func (r *Replica) takeOffice() {
-	now, last := r.node.Now(), r.log.Last()
+func (r *Replica) becomeLeader() {
+	now, last := r.env.Now(), r.log.Last()
 	r.lead = &leadership{first: last, last: last, change: last, commits: health.Unproven}
 	r.lead.move.progressAt = now
-	r.promise, r.madeWay = promise{}, 0
+	r.support, r.madeWay = leaseSupport{}, 0
 	if r.election.tries > 0 && !r.election.newborn {
-		r.node.Elections.Add(1)
+		r.env.Elections.Add(1)
 	}
 	r.election.restart()
 	r.election.pardonAt, r.wasIgnored = 0, false
 	r.listFollowers()
-	r.node.Leaders.Add(1)
-	r.node.Notify(r.Event(Elected))
-	r.node.Rerouted(r)
+	r.env.Leaders.Add(1)
+	r.env.Notify(r.Event(Elected))
+	r.env.Rerouted(r)
 	r.schedule()
 }
 
-// abdicate ends the leadership. Writes in the log may yet commit under another
+// stepDown ends the leadership. Writes in the log may yet commit under another
 // leader; calls that were still waiting go on waiting, to learn who that is.
-func (r *Replica) abdicate() {
+func (r *Replica) stepDown() {
 	l := r.lead
 	r.lease.Store(nil)
 	r.traffic.sample.Store(nil)
 	r.lead = nil
-	r.node.Leaders.Add(-1)
+	r.env.Leaders.Add(-1)
 	for _, p := range l.proposals {
 		r.giveUp(p)
 	}
 	if l.split != nil {
 		l.split.finish(nil, ErrNotLeader)
 	}
-	r.node.Notify(r.Event(SteppedDown))
+	r.env.Notify(r.Event(SteppedDown))
 	r.schedule()
 }
 
-// stepDown makes Raft give up the leadership. The first check clears its record of
+// forceStepDown makes Raft give up the leadership. The first check clears its record of
 // who has answered, so the second finds that nobody has.
-func (r *Replica) stepDown() {
+func (r *Replica) forceStepDown() {
 	r.lease.Store(nil)
 	for range 2 {
 		r.step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
@@ -90,8 +90,8 @@ func (r *Replica) stepDown() {
 // Leads reports whether the replica leads, and has caught up enough to serve.
 func (r *Replica) Leads() (ranges.Term, bool) { return r.term, r.lead != nil && r.lead.serving }
 
-// rule does the duties of a leader.
-func (r *Replica) rule() {
+// advanceLeader does the duties of a leader.
+func (r *Replica) advanceLeader() {
 	l := r.lead
 	if !l.serving && r.state.Applied >= l.first {
 		l.serving = true
@@ -99,23 +99,23 @@ func (r *Replica) rule() {
 	}
 	r.expireProposals()
 	r.judge()
-	if !r.majorityBehind() {
+	if !r.hasQuorum() {
 		if l.cutOffAt == 0 {
-			l.cutOffAt = r.node.Now()
+			l.cutOffAt = r.env.Now()
 		}
 		if r.ignored() || r.due(l.cutOffAt.Add(quorumGrace)) { // One that is ignored has waited long enough.
-			r.loseMajority()
+			r.loseQuorum()
 		}
 		return
 	}
 	l.cutOffAt = 0
 	if l.serving {
 		r.serveReads()
-		r.driveHandover()
+		r.driveTransfer()
 		if r.lead == nil {
 			return
 		}
-		if l.handover.phase < draining {
+		if l.transfer.phase < draining {
 			r.proposeWrites()
 			r.driveMove()
 			r.driveSplit()
@@ -133,7 +133,7 @@ func (r *Replica) mayPropose() error {
 	switch {
 	case r.lead == nil:
 		return ErrNotLeader
-	case !r.lead.serving || r.lead.handover.phase >= draining:
+	case !r.lead.serving || r.lead.transfer.phase >= draining:
 		return ErrBusy
 	}
 	return nil
@@ -149,7 +149,7 @@ func (r *Replica) proposed(err error) ranges.Index {
 	l := r.lead
 	for i := range l.followers {
 		if f := &l.followers[i]; f.match == l.last {
-			f.since = r.node.Now()
+			f.since = r.env.Now()
 		}
 	}
 	l.last++

@@ -41,7 +41,7 @@ func (r *Replica) lookAhead() (known statemachine.Values, ready bool) {
 		return nil, true // Storage is behind the log, and a busy range must not wait for it.
 	}
 	needs := needsOf(r.writes.calls)
-	if values, known := needs.Peek(r.node.Engine, r.state.Home.Space); known || r.due(until) {
+	if values, known := needs.Peek(r.env.Engine, r.state.Home.Space); known || r.due(until) {
 		return values, true
 	}
 	a.at, a.fetching = l.last, true

@@ -37,15 +37,15 @@ func (r *Replica) heardZombie(sender ranges.Replica, m *wire.Message) {
 		return
 	}
 	if m.Kind == wire.KindSeek {
-		r.releaseFrom(sender.ID, m.Extra.Term)
+		r.endSupportFor(sender.ID, m.Extra.Term)
 	}
 	e := r.Event(Zombie)
 	e.From = sender.Node
-	r.node.Notify(e)
+	r.env.Notify(e)
 }
 
 func (r *Replica) tellRemoved(gone ranges.Replica) {
-	r.node.Send(gone.Node, wire.Message{Kind: wire.KindRemoved, Range: r.Range(), From: r.id, To: gone.ID, Desc: r.state.Desc})
+	r.env.Send(gone.Node, wire.Message{Kind: wire.KindRemoved, Range: r.Range(), From: r.id, To: gone.ID, Desc: r.state.Desc})
 }
 
 func (r *Replica) receiveRaft(sender ranges.Replica, m *raftpb.Message, extra wire.Extra) {
@@ -53,7 +53,7 @@ func (r *Replica) receiveRaft(sender ranges.Replica, m *raftpb.Message, extra wi
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		if term >= r.term {
-			r.bind(sender, term)
+			r.beginSupport(sender, term)
 			r.hold = max(r.hold, extra.Hold)
 			if extra.Warm {
 				r.prepareToLead()
@@ -63,7 +63,7 @@ func (r *Replica) receiveRaft(sender ranges.Replica, m *raftpb.Message, extra wi
 		if r.lead != nil && term == r.term {
 			r.heardFollower(sender.ID, m, extra)
 		} else if r.lead == nil && m.GetType() == raftpb.MsgHeartbeatResp {
-			r.disclaim(sender.ID)
+			r.denyLeading(sender.ID)
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		if !r.mayVote(sender.ID, m) {
@@ -71,7 +71,7 @@ func (r *Replica) receiveRaft(sender ranges.Replica, m *raftpb.Message, extra wi
 		}
 		if m.GetType() == raftpb.MsgPreVote {
 			r.weighCandidate(m)
-			r.heardCall()
+			r.heardLeaderless()
 		}
 		r.adoptChange(sender.ID, extra)
 		_ = r.raft.ForgetLeader() // Raft would stay loyal for ever, as it is never ticked.
@@ -81,10 +81,10 @@ func (r *Replica) receiveRaft(sender ranges.Replica, m *raftpb.Message, extra wi
 			return
 		}
 	case raftpb.MsgTimeoutNow:
-		if term != r.term || r.node.Resigning {
+		if term != r.term || r.env.Resigning {
 			return
 		}
-		r.releaseFrom(sender.ID, term) // It gave up its lease before it sent this.
+		r.endSupportFor(sender.ID, term) // It gave up its lease before it sent this.
 	}
 	changesTerm := term > r.term || m.GetType() == raftpb.MsgTimeoutNow
 	r.step(m)
@@ -117,7 +117,7 @@ func (r *Replica) nodeOf(id ranges.ReplicaID) (ranges.NodeID, bool) {
 // and another: support in either direction, or the connection.
 func (r *Replica) PeerChanged(node ranges.NodeID) {
 	member, isMember := r.state.Desc.On(node)
-	if r.life != alive || (!isMember && (r.promise.node == nil || r.promise.node.Node != node)) {
+	if r.life != alive || (!isMember && (r.support.peer == nil || r.support.peer.Node != node)) {
 		return
 	}
 	if r.lead != nil {

@@ -61,7 +61,7 @@ func (t *traffic) offer(key []byte) {
 
 func (r *Replica) countRead(key []byte) {
 	if r.traffic.reads.Add(1) == 1 {
-		r.node.Touched(r)
+		r.env.Touched(r)
 	}
 	r.traffic.offer(key)
 }
@@ -78,7 +78,7 @@ func (r *Replica) Report() ranges.Report {
 
 func (r *Replica) driveMeter() {
 	r.watchSize()
-	m, now := &r.lead.meter, r.node.Now()
+	m, now := &r.lead.meter, r.env.Now()
 	if m.since == 0 {
 		if m.writes == 0 && r.traffic.reads.Load() == 0 {
 			return
@@ -121,7 +121,7 @@ func (r *Replica) reportLoad() {
 	if rateMoved(m.now.writesPerS, m.reported.writesPerS) || rateMoved(m.now.readsPerS, m.reported.readsPerS) ||
 		math.Abs(m.now.bytes-m.reported.bytes) > m.reported.bytes/100 {
 		m.reported = m.now
-		r.node.Metered(r)
+		r.env.Metered(r)
 	}
 }
 
@@ -135,14 +135,14 @@ func (r *Replica) splitMeter(parts int) {
 	r.traffic.reads.Store(0)
 	r.traffic.sample.Store(nil)
 	if m.since != 0 {
-		m.since = r.node.Now()
+		m.since = r.env.Now()
 	}
 }
 
 // watchLoad samples the keys of a busy range, and splits it if that would divide its traffic.
 func (r *Replica) watchLoad(perS float64) {
 	m := &r.lead.meter
-	if perS < busyPerS || !r.node.Settings.SplitByLoad || !r.splitsItself() {
+	if perS < busyPerS || !r.env.Settings.SplitByLoad || !r.splitsItself() {
 		m.finder = loadsplit.Finder{}
 		r.traffic.sample.Store(nil)
 		return

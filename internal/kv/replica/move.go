@@ -66,16 +66,16 @@ func (r *Replica) Move(gen ranges.Generation, from, to ranges.NodeID, p ranges.P
 	l, d := r.lead, r.state.Desc
 	switch {
 	case gen != 0 && gen != d.Generation:
-		r.node.Rerouted(r)
+		r.env.Rerouted(r)
 		return fmt.Errorf("%v is at generation %d, not %d", d.ID, d.Generation, gen)
-	case r.changing() || l.split != nil || l.handover.phase != none:
+	case r.changing() || l.split != nil || l.transfer.phase != none:
 		return ErrBusy
 	}
 	next, err := d.BeginMove(from, to, p)
 	if err != nil {
 		return err
 	}
-	l.move = moveProgress{progressAt: r.node.Now(), wish: wish}
+	l.move = moveProgress{progressAt: r.env.Now(), wish: wish}
 	r.proposeStep(statemachine.MoveStep{Step: ranges.AddLearner, Desc: next})
 	return nil
 }
@@ -104,13 +104,13 @@ func (r *Replica) changing() bool { return r.state.Applied < r.lead.change }
 // driveMove takes the move's next step, if it is due.
 func (r *Replica) driveMove() {
 	step := r.state.Desc.NextStep()
-	if step == ranges.NoStep || r.changing() || r.lead.handover.phase != none {
+	if step == ranges.NoStep || r.changing() || r.lead.transfer.phase != none {
 		return
 	}
 	switch {
 	case step == ranges.EnterJoint:
 		r.awaitLearner()
-	case step == ranges.LeaveJoint && r.self().Role == ranges.Outgoing && r.handOverToAny(r.lead.move.wish):
+	case step == ranges.LeaveJoint && r.self().Role == ranges.Outgoing && r.transferToAny(r.lead.move.wish):
 		// The next leader goes on. If there is none to be had, we do, and leave
 		// the range to an election: staying joint would be worse.
 	default:
@@ -120,7 +120,7 @@ func (r *Replica) driveMove() {
 
 // awaitLearner promotes the learner once it has caught up, or gives up on it.
 func (r *Replica) awaitLearner() {
-	d, m, now := r.state.Desc, &r.lead.move, r.node.Now()
+	d, m, now := r.state.Desc, &r.lead.move, r.env.Now()
 	f := r.lead.follower(d.Move.Target)
 	advanced := m.noteLearner(now, min(f.match, f.applied), r.lag(f))
 	caughtUp := r.caughtUp(f) && f.applied >= r.log.Truncated()
@@ -129,16 +129,16 @@ func (r *Replica) awaitLearner() {
 	goodEnough := advanced && now.Sub(m.progressAt) >= slowAfter && r.repairing()
 	var stuck string
 	switch {
-	case !f.node.Live():
-		stuck = fmt.Sprintf("%v does not answer", f.node.Node)
-	case f.node.Stalled():
-		stuck = fmt.Sprintf("the disk of %v has stopped", f.node.Node)
+	case !f.peer.Live():
+		stuck = fmt.Sprintf("%v does not answer", f.peer.Node)
+	case f.peer.Stalled():
+		stuck = fmt.Sprintf("the disk of %v has stopped", f.peer.Node)
 	case f.match == 0 && m.snapshotErr != nil:
 		stuck = "the snapshot failed: " + m.snapshotErr.Error()
 	case f.match == 0:
 		stuck = "waiting for a snapshot"
 	case !caughtUp && !goodEnough:
-		stuck = fmt.Sprintf("%v does not keep up with the range's writes", f.node.Node)
+		stuck = fmt.Sprintf("%v does not keep up with the range's writes", f.peer.Node)
 	case !d.After(ranges.EnterJoint).Quorum(r.dependable):
 		stuck = "the new voters would have no healthy majority"
 	default:
@@ -149,7 +149,7 @@ func (r *Replica) awaitLearner() {
 	// the learner. Drains and repairs have to finish, so they are hurried instead: see
 	// snapshotPriority.
 	outrun := f.outrun || r.pinsTooMuch(max(r.lead.change, f.match))
-	lost := !f.node.Live() || f.node.Stalled()
+	lost := !f.peer.Live() || f.peer.Stalled()
 	switch {
 	case outrun && d.Move.Priority < ranges.Drain:
 		r.takeStep(ranges.Abandon, "the range is written faster than it can be copied")
@@ -171,13 +171,13 @@ func (r *Replica) repairing() bool {
 
 // pinsTooMuch reports whether the log after index is more than one replica may have kept for it.
 func (r *Replica) pinsTooMuch(index ranges.Index) bool {
-	return r.log.BytesAfter(index) > cmp.Or(r.node.MaxPinnedBytes, maxPinnedBytes)
+	return r.log.BytesAfter(index) > cmp.Or(r.env.MaxPinnedBytes, maxPinnedBytes)
 }
 
 func (r *Replica) setStuck(why string) {
 	if r.lead.move.stuck != why {
 		r.lead.move.stuck = why
-		r.node.Metered(r)
+		r.env.Metered(r)
 	}
 }
 
@@ -203,7 +203,7 @@ func (r *Replica) caughtUp(f *follower) bool {
 // dependable reports whether the range could count on a replica for its next write.
 func (r *Replica) dependable(other ranges.Replica) bool {
 	f := r.lead.follower(other.ID)
-	return f == nil || (f.node.Fit() && f.epoch == f.node.Epoch() && r.caughtUp(f))
+	return f == nil || (f.peer.Fit() && f.epoch == f.peer.Epoch() && r.caughtUp(f))
 }
 
 func (r *Replica) takeStep(step ranges.Step, reason string) {
@@ -256,24 +256,24 @@ func (r *Replica) applyMoveStep(e *raftpb.Entry) {
 	event := r.Event(Stepped)
 	event.Step, event.Move, event.Reason = c.Step, moveOf(before, c.Desc), c.Reason
 	event.From, event.To = nodeIn(event.Move.Source, before), nodeIn(event.Move.Target, before, c.Desc)
-	r.node.Notify(event)
+	r.env.Notify(event)
 	if r.lead != nil {
 		r.ledStep(before, event)
 	} else if r.unled() {
-		r.node.Rerouted(r)
+		r.env.Rerouted(r)
 	}
 }
 
 // ledStep is the leader's part in a step that has just been applied.
 func (r *Replica) ledStep(before *ranges.Descriptor, event Event) {
 	if r.self().Role == ranges.Learner {
-		r.abdicate() // Raft has stepped down, but will not say so until its next Ready.
+		r.stepDown() // Raft has stepped down, but will not say so until its next Ready.
 		return
 	}
 	d := r.state.Desc
 	r.listFollowers()
 	r.publishLease()
-	r.node.Rerouted(r)
+	r.env.Rerouted(r)
 	for _, other := range before.Replicas {
 		if d.Removed(other.ID) {
 			r.tellRemoved(other)
@@ -291,10 +291,10 @@ func (r *Replica) ledStep(before *ranges.Descriptor, event Event) {
 	if event.Step != ranges.Abandon {
 		event.Kind = MoveDone
 		if wished, ok := d.On(wish); ok {
-			r.handOver(wished.ID)
+			r.startTransfer(wished.ID)
 		}
 	}
-	r.node.Notify(event)
+	r.env.Notify(event)
 }
 
 func nodeIn(id ranges.ReplicaID, descs ...*ranges.Descriptor) ranges.NodeID {

@@ -61,7 +61,7 @@ type localMessage struct {
 }
 
 func (r *Replica) stepLocal(kind raftpb.MessageType, from uint64, entries []*raftpb.Entry) error {
-	m := &r.node.local
+	m := &r.env.local
 	m.kind, m.from = kind, from
 	m.Type, m.From, m.Entries = &m.kind, &m.from, entries
 	err := r.raft.Step(&m.Message)
@@ -72,7 +72,7 @@ func (r *Replica) stepLocal(kind raftpb.MessageType, from uint64, entries []*raf
 // proposeToRaft is RawNode.Propose. Raft copies the entry with its data, so the caller may
 // use data again.
 func (r *Replica) proposeToRaft(data []byte) error {
-	m := &r.node.local
+	m := &r.env.local
 	m.entry.Data, m.entries[0] = data, &m.entry
 	return r.stepLocal(raftpb.MsgProp, uint64(r.id), m.entries[:])
 }
@@ -91,7 +91,7 @@ func (s *raftStorage) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) 
 		return nil, raft.ErrCompacted
 	}
 	// Outside Ready, a leader reads entries only to send them.
-	if r := (*Replica)(s); r.lead != nil && !r.node.inReady {
+	if r := (*Replica)(s); r.lead != nil && !r.env.inReady {
 		if ranges.Index(lo) <= r.log.Lost() && r.raft.BasicStatus().RaftState == raft.StateLeader {
 			return nil, raft.ErrCompacted // As they soon will be. See DropLost.
 		}

@@ -24,17 +24,17 @@ type lease struct {
 	self       ranges.ReplicaID
 	start, end []byte // Less than the range's span while a split is in the log.
 	replicas   []ranges.Replica
-	backers    []backer
+	supporters []supporter
 
-	inlineKeys     [64]byte
-	inlineReplicas [ranges.Copies]ranges.Replica
-	inlineBackers  [ranges.Copies - 1]backer
+	inlineKeys       [64]byte
+	inlineReplicas   [ranges.Copies]ranges.Replica
+	inlineSupporters [ranges.Copies - 1]supporter
 }
 
-// A backer is a follower, and the epoch in which it last promised.
-type backer struct {
+// A supporter is a follower, and the epoch in which it last promised.
+type supporter struct {
 	id    ranges.ReplicaID
-	node  *liveness.Peer
+	peer  *liveness.Peer
 	epoch wire.Epoch
 }
 
@@ -43,15 +43,15 @@ func (l *lease) covers(key []byte) bool {
 }
 
 func (l *lease) holds(now clock.Time) bool {
-	return l.majority(func(b backer) bool { return b.node.Backs(b.epoch, now) })
+	return l.majority(func(b supporter) bool { return b.peer.Supports(b.epoch, now) })
 }
 
-func (l *lease) majority(bound func(backer) bool) bool {
+func (l *lease) majority(supports func(supporter) bool) bool {
 	desc := ranges.Descriptor{Replicas: l.replicas}
 	return desc.Quorum(func(r ranges.Replica) bool {
-		for _, b := range l.backers {
+		for _, b := range l.supporters {
 			if b.id == r.ID {
-				return bound(b)
+				return supports(b)
 			}
 		}
 		return r.ID == l.self
@@ -61,7 +61,7 @@ func (l *lease) majority(bound func(backer) bool) bool {
 // publishLease must follow every change to what a lease is made from.
 func (r *Replica) publishLease() {
 	l := r.lead
-	if !l.serving || l.handover.phase == sent {
+	if !l.serving || l.transfer.phase == sent {
 		r.lease.Store(nil)
 		return
 	}
@@ -73,9 +73,9 @@ func (r *Replica) publishLease() {
 	next := &lease{space: r.state.Home.Space, self: r.id}
 	keys := append(append(next.inlineKeys[:0], span.Start...), span.End...)
 	next.start, next.end = keys[:len(span.Start)], keys[len(span.Start):]
-	next.replicas, next.backers = append(next.inlineReplicas[:0], r.state.Desc.Replicas...), next.inlineBackers[:0]
+	next.replicas, next.supporters = append(next.inlineReplicas[:0], r.state.Desc.Replicas...), next.inlineSupporters[:0]
 	for _, f := range l.followers {
-		next.backers = append(next.backers, backer{id: f.id, node: f.node, epoch: f.epoch})
+		next.supporters = append(next.supporters, supporter{id: f.id, peer: f.peer, epoch: f.epoch})
 	}
 	r.lease.Store(next)
 }
@@ -83,13 +83,13 @@ func (r *Replica) publishLease() {
 // leaseFor returns the lease if it allows a read of key, and otherwise nil.
 //
 // now may be any reading of the clock that was taken after the request arrived, however
-// long ago, so one reading serves all the requests that have arrived together. Each backer
+// long ago, so one reading serves all the requests that have arrived together. Each supporter
 // has been bound without a break from when it last voted or followed in our term until after
 // now. So no later leader had been elected by then, and this replica has applied every write
 // that was answered before the request arrived. The data that is read afterwards is no older.
 func (r *Replica) leaseFor(key []byte, now clock.Time) *lease {
 	l := r.lease.Load()
-	if l == nil || r.node.QuorumReads || !l.covers(key) || !l.holds(now) {
+	if l == nil || r.env.QuorumReads || !l.covers(key) || !l.holds(now) {
 		return nil
 	}
 	return l
@@ -112,7 +112,7 @@ func (r *Replica) TryGet(key, buf []byte, now clock.Time) ([]byte, Lookup) {
 	if l == nil {
 		return buf, Unleased
 	}
-	value, found, known := r.node.Engine.GetCached(l.space, key, buf)
+	value, found, known := r.env.Engine.GetCached(l.space, key, buf)
 	switch {
 	case !known:
 		return buf, r.missed(l)
@@ -131,7 +131,7 @@ func (r *Replica) TryScan(req *wire.Request, buf []byte, now clock.Time) (wire.R
 		return wire.Response{}, Unleased
 	}
 	page, fits := newScanPage(l, req, buf), true
-	known := page.isEmpty() || r.node.Engine.ScanCached(l.space, page.span, func(key, value []byte) bool {
+	known := page.isEmpty() || r.env.Engine.ScanCached(l.space, page.span, func(key, value []byte) bool {
 		fits = page.hasRoom(key, value)
 		return fits && page.add(key, value)
 	})
@@ -147,7 +147,7 @@ func (r *Replica) TryScan(req *wire.Request, buf []byte, now clock.Time) (wire.R
 // TryRead serves a Get or a Scan if the lease allows, and may use buf for the response. It
 // waits for the disk if it must, and any goroutine may call it.
 func (r *Replica) TryRead(req *wire.Request, buf []byte) (wire.Response, bool, error) {
-	l := r.leaseFor(req.Key, r.node.Clock())
+	l := r.leaseFor(req.Key, r.env.Clock())
 	if l == nil {
 		return wire.Response{}, false, nil
 	}
@@ -177,12 +177,12 @@ func (r *Replica) read(l *lease, req *wire.Request, buf []byte) (resp wire.Respo
 	if req.Op == wire.Scan {
 		page := newScanPage(l, req, buf)
 		if !page.isEmpty() {
-			err = r.node.Engine.Scan(l.space, page.span, page.add)
+			err = r.env.Engine.Scan(l.space, page.span, page.add)
 		}
 		resp = page.resp
 	} else {
 		var found bool
-		resp.Value, found, err = r.node.Engine.Get(l.space, req.Key, buf)
+		resp.Value, found, err = r.env.Engine.Get(l.space, req.Key, buf)
 		if !found {
 			resp = wire.Response{Code: wire.No}
 		}
@@ -233,14 +233,14 @@ func (p *scanPage) add(key, value []byte) bool {
 }
 
 // serveReads takes the reads that TryRead could not. Each goes ahead under the
-// lease, or once a majority has answered a beat that left after it arrived.
+// lease, or once a majority has answered a heartbeat that left after it arrived.
 func (r *Replica) serveReads() {
 	l, q := r.lease.Load(), &r.reads
 	if l == nil || len(q.calls) == 0 {
 		return
 	}
-	now := r.node.Clock()
-	leased := !r.node.QuorumReads && l.holds(now)
+	now := r.env.Clock()
+	leased := !r.env.QuorumReads && l.holds(now)
 	var cleared []call
 	n := 0
 	for ; n < len(q.calls); n++ {
@@ -252,7 +252,7 @@ func (r *Replica) serveReads() {
 		if c.recalled == nil && !l.covers(c.req.Key) {
 			break
 		}
-		if !leased && !l.majority(func(b backer) bool { return b.node.Confirms(b.epoch, c.round) }) {
+		if !leased && !l.majority(func(b supporter) bool { return b.peer.Confirms(b.epoch, c.mark) }) {
 			r.confirm(l, c)
 			break
 		}
@@ -268,14 +268,14 @@ func (r *Replica) serveReads() {
 	}
 }
 
-// confirm asks the backers for the beat that c is waiting for.
+// confirm asks the supporters for the heartbeat that c is waiting for.
 func (r *Replica) confirm(l *lease, c call) {
-	for _, b := range l.backers {
-		r.node.Peers.Ask(b.node, c.round)
+	for _, b := range l.supporters {
+		r.env.Peers.Ask(b.peer, c.mark)
 	}
-	if r.lead.awaitedBeat != r.node.Peers.Heard() {
-		r.lead.awaitedBeat = r.node.Peers.Heard()
-		r.node.AwaitBeat(r)
+	if r.lead.awaitedHeartbeat != r.env.Peers.Heard() {
+		r.lead.awaitedHeartbeat = r.env.Peers.Heard()
+		r.env.AwaitHeartbeat(r)
 	}
 }
 
@@ -285,7 +285,7 @@ func (r *Replica) readAll(l *lease, calls []call) {
 	const mostBytes = wire.ScanPageBytes
 	var responses []wire.Response
 	held := 0
-	r.node.Read(func() error {
+	r.env.Read(func() error {
 		for i := 0; i < len(calls) && held < mostBytes; i++ {
 			resp, ok, err := r.read(l, calls[i].req, nil)
 			if !ok {

@@ -32,9 +32,9 @@ func (r *Replica) handleReady() {
 	if r.life >= spent || !r.raft.HasReady() {
 		return
 	}
-	r.node.inReady = true
+	r.env.inReady = true
 	rd := r.raft.Ready()
-	r.node.inReady = false
+	r.env.inReady = false
 	r.persist(&rd)
 	if rd.SoftState != nil {
 		r.changeRole(rd.SoftState.RaftState)
@@ -71,7 +71,7 @@ func (r *Replica) persist(rd *raft.Ready) {
 	if hard := rd.HardState; hard != nil {
 		if term := ranges.Term(hard.GetTerm()); term != r.term {
 			r.term = term
-			r.standBack()
+			r.deferCampaign()
 		}
 		r.vote, r.commit = ranges.ReplicaID(hard.GetVote()), ranges.Index(hard.GetCommit())
 	}
@@ -92,9 +92,9 @@ func (r *Replica) changeRole(role raft.StateType) {
 	r.role = role
 	switch {
 	case role == raft.StateLeader && r.lead == nil && r.life == alive:
-		r.takeOffice()
+		r.becomeLeader()
 	case role != raft.StateLeader && r.lead != nil:
-		r.abdicate()
+		r.stepDown()
 	}
 }
 
@@ -105,8 +105,8 @@ func (r *Replica) afterSync(m heldMessage) {
 	}
 	m.until = r.disk.needed
 	n := len(r.disk.held)
-	if m.until > r.node.Log.Synced() && (n == 0 || r.disk.held[n-1].until != m.until) {
-		r.node.AwaitSync(r, m.until)
+	if m.until > r.env.Log.Synced() && (n == 0 || r.disk.held[n-1].until != m.until) {
+		r.env.AwaitSync(r, m.until)
 	}
 	r.disk.held = append(r.disk.held, m)
 }
@@ -123,7 +123,7 @@ func (r *Replica) Synced() {
 }
 
 func (r *Replica) releaseSynced() {
-	held, synced := r.disk.held, r.node.Log.Synced()
+	held, synced := r.disk.held, r.env.Log.Synced()
 	n := 0
 	for ; n < len(held) && held[n].until <= synced; n++ {
 		switch m := held[n]; {
@@ -170,7 +170,7 @@ func (r *Replica) send(m *raftpb.Message) {
 			out.Extra.Warm = r.awaitsWarmth(f)
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		out.Extra = wire.Extra{Hold: r.hold, Applied: r.state.Applied, Epoch: r.stamp(to, ranges.Term(m.GetTerm()))}
+		out.Extra = wire.Extra{Hold: r.hold, Applied: r.state.Applied, Epoch: r.supportEpoch(to, ranges.Term(m.GetTerm()))}
 		out.Extra.Warm = r.warmth.done.Load()
 	case raftpb.MsgVote, raftpb.MsgPreVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		out.Extra = r.commitHint()
@@ -181,7 +181,7 @@ func (r *Replica) send(m *raftpb.Message) {
 func (r *Replica) sendTo(to ranges.ReplicaID, m wire.Message) {
 	if node, ok := r.nodeOf(to); ok && r.life == alive {
 		m.Range, m.From, m.To = r.Range(), r.id, to
-		r.node.Send(node, m)
+		r.env.Send(node, m)
 	}
 }
 

@@ -30,8 +30,8 @@ const (
 )
 
 func (r *Replica) recall() time.Duration {
-	short := func(f follower) bool { return f.node.Live() && f.node.OverSessionBudget() }
-	if r.node.OverSessionBudget || slices.ContainsFunc(r.lead.followers, short) {
+	short := func(f follower) bool { return f.peer.Live() && f.peer.OverSessionBudget() }
+	if r.env.OverSessionBudget || slices.ContainsFunc(r.lead.followers, short) {
 		return shortRecall
 	}
 	return longRecall
@@ -57,7 +57,7 @@ func (r *Replica) takeElapsed(now clock.Time) time.Duration {
 // A leader that serves applies only its own entries, and has counted their time already.
 func (r *Replica) noteClocked() {
 	if r.lead == nil || !r.lead.serving {
-		r.clockedAt = r.node.Now()
+		r.clockedAt = r.env.Now()
 	}
 }
 
@@ -67,7 +67,7 @@ func (r *Replica) noteClocked() {
 // It comes after the leader's other duties. While those have an earlier alarm, it sets none.
 func (r *Replica) forgetIfIdle() {
 	if r.sessionBytes > 0 && r.state.Applied == r.lead.last && r.due(r.clockedAt.Add(clock.AtMost(r.recall()))) {
-		r.propose(statemachine.AppendWrites(nil, r.timing(r.node.Now()), nil, nil, nil))
+		r.propose(statemachine.AppendWrites(nil, r.timing(r.env.Now()), nil, nil, nil))
 	}
 }
 
@@ -78,7 +78,7 @@ func (r *Replica) timing(now clock.Time) statemachine.Timing {
 // countSessions sets this replica's share of Shared.SessionBytes.
 func (r *Replica) countSessions(bytes int64) {
 	if bytes != r.sessionBytes {
-		r.node.SessionBytes.Add(bytes - r.sessionBytes)
+		r.env.SessionBytes.Add(bytes - r.sessionBytes)
 		r.sessionBytes = bytes
 	}
 }

@@ -23,7 +23,7 @@ import (
 //  3. lease is set only while lead is, and is cleared before any message leaves
 //     that could help another replica to lead.
 type Replica struct {
-	node  *Node
+	env   *Env
 	id    ranges.ReplicaID
 	state *statemachine.State
 	log   *raftlog.Group
@@ -46,7 +46,7 @@ type Replica struct {
 
 	disk     diskWait
 	applying applying
-	promise  promise
+	support  leaseSupport
 	election election
 	offers   []offer
 	copied   bool // Another replica has taken a snapshot from this one, or needed none.
@@ -54,8 +54,8 @@ type Replica struct {
 	strangers []ranges.Replica
 
 	lead            *leadership // Nil unless this replica leads.
-	noHandoverUntil clock.Time
-	untaken         ranges.ReplicaID // Was told to take over, and no leader has been heard since.
+	noTransferUntil clock.Time
+	lastSuccessor   ranges.ReplicaID // Was told to take over, and no leader has been heard since.
 	madeWay         ranges.ReplicaID // Stepped down for another to lead, and no leader has been heard since.
 	wasIgnored      bool             // Its last leadership ended because its followers ignored it.
 	reads, writes   callQueue
@@ -80,21 +80,21 @@ const (
 // Open starts a replica from its applied state, whether that was found at
 // start-up, split off or just installed. written is the batch that holds the
 // state, or zero if it is durable already.
-func Open(node *Node, state *statemachine.State, written engine.Seq) *Replica {
-	self, ok := state.Desc.On(node.ID)
+func Open(env *Env, state *statemachine.State, written engine.Seq) *Replica {
+	self, ok := state.Desc.On(env.ID)
 	if !ok {
-		panic(fmt.Sprintf("%v has no replica on %v", state.Desc, node.ID))
+		panic(fmt.Sprintf("%v has no replica on %v", state.Desc, env.ID))
 	}
-	r := &Replica{node: node, id: self.ID, state: state, log: node.Log.Group(state.Desc.ID)}
+	r := &Replica{env: env, id: self.ID, state: state, log: env.Log.Group(state.Desc.ID)}
 	r.timer = timer{deadline: clock.Never, alarm: clock.Never}
 	r.reconcileLog()
 	r.hold, r.replayThrough = r.log.Truncated(), r.commit
-	r.disk.needed = node.Log.Appended()
-	r.applying.durability.wrote(state.Applied, written, node.Engine.Durable())
+	r.disk.needed = env.Log.Appended()
+	r.applying.durability.wrote(state.Applied, written, env.Engine.Durable())
 	r.election.lastChange = r.log.Last()
-	r.election.at = max(node.Now(), node.Peers.VotesFrom()).Add(r.turnToStand())
+	r.election.at = max(env.Now(), env.Peers.VotesFrom()).Add(r.campaignDelay())
 	r.raft = newRawNode(r)
-	r.clockedAt = node.Clock()
+	r.clockedAt = env.Clock()
 	r.countSessions(state.SessionBytes())
 	r.share(+1)
 	r.schedule()
@@ -150,7 +150,7 @@ func (r *Replica) hardState() raftlog.State {
 func (r *Replica) share(delta int) {
 	for _, other := range r.state.Desc.Replicas {
 		if other.ID != r.id {
-			r.node.Peers.Share(other.Node, delta)
+			r.env.Peers.Share(other.Node, delta)
 		}
 	}
 }
@@ -182,9 +182,9 @@ func (r *Replica) Route() ranges.Route {
 	route := ranges.Route{Desc: r.state.Desc}
 	switch {
 	case r.lead != nil:
-		route.Leader, route.Term = r.node.ID, r.term
-	case r.bound():
-		route.Leader, route.Term = r.promise.node.Node, r.promise.term
+		route.Leader, route.Term = r.env.ID, r.term
+	case r.supportsLeader():
+		route.Leader, route.Term = r.support.peer.Node, r.support.term
 	}
 	return route
 }
@@ -193,7 +193,7 @@ func (r *Replica) standing() Standing {
 	switch {
 	case r.lead != nil:
 		return Leading
-	case r.bound():
+	case r.supportsLeader():
 		return Following
 	}
 	return Unled
@@ -201,7 +201,7 @@ func (r *Replica) standing() Standing {
 
 func (r *Replica) unled() bool { return r.standing() == Unled }
 
-func (r *Replica) String() string { return fmt.Sprintf("%v %v/%d", r.Range(), r.node.ID, r.id) }
+func (r *Replica) String() string { return fmt.Sprintf("%v %v/%d", r.Range(), r.env.ID, r.id) }
 
 func (r *Replica) self() ranges.Replica {
 	self, _ := r.state.Desc.Replica(r.id)
@@ -221,9 +221,9 @@ func (r *Replica) Advance() {
 	r.apply()
 	if r.life == alive {
 		if r.lead != nil {
-			r.rule()
+			r.advanceLeader()
 		} else {
-			r.follow()
+			r.advanceFollower()
 		}
 		r.expireCalls()
 		r.handleReady()
@@ -244,7 +244,7 @@ func (r *Replica) Remove() {
 	}
 	r.life = removed
 	r.stop()
-	r.node.Removed(r)
+	r.env.Removed(r)
 }
 
 // Alive reports whether the replica has been neither removed nor closed.
@@ -257,8 +257,8 @@ func (r *Replica) Retirable() bool {
 	if r.life < spent && r.state.Applied < r.commit {
 		return false
 	}
-	if r.node.Engine.Durable() < r.applying.lastSplit {
-		r.node.Engine.Flush()
+	if r.env.Engine.Durable() < r.applying.lastSplit {
+		r.env.Engine.Flush()
 		return false
 	}
 	return true
@@ -274,7 +274,7 @@ func (r *Replica) Close() {
 
 func (r *Replica) stop() {
 	if r.lead != nil {
-		r.abdicate()
+		r.stepDown()
 	}
 	r.refuseCalls(wire.WrongRange)
 	r.disk.held = nil

@@ -12,15 +12,15 @@ import "github.com/drover-kv/drover/internal/base/ranges"
 
 func (r *Replica) full(f *follower) bool {
 	if f == nil {
-		return r.node.Settings.DiskFull && r.Range() != ranges.SystemRange
+		return r.env.Settings.DiskFull && r.Range() != ranges.SystemRange
 	}
-	return f.node.Full() && r.Range() != ranges.SystemRange
+	return f.peer.Full() && r.Range() != ranges.SystemRange
 }
 
 func (r *Replica) majorityHasRoom() bool {
 	return r.state.Desc.Quorum(func(other ranges.Replica) bool {
 		f := r.lead.follower(other.ID)
-		return !r.full(f) && (f == nil || f.node.Live())
+		return !r.full(f) && (f == nil || f.peer.Live())
 	})
 }
 
@@ -32,7 +32,7 @@ func (r *Replica) spare(f *follower) bool { return r.full(f) && !r.gainsRoom(f) 
 
 // gainsRoom reports whether f is full, and should catch up for the sake of the deletes that it lacks.
 func (r *Replica) gainsRoom(f *follower) bool {
-	return r.full(f) && f.match < r.shrankAt && !f.node.LowReserve()
+	return r.full(f) && f.match < r.shrankAt && !f.peer.LowReserve()
 }
 
 // awaitsRoom reports whether this full leader's successor would have to wait, serving
@@ -47,5 +47,5 @@ func (r *Replica) awaitsRoom() bool {
 // leaveFullDisk reports whether writes should wait for a leader that has room. That
 // one may also reach a majority with room where this one does not.
 func (r *Replica) leaveFullDisk() bool {
-	return r.full(nil) && (r.lead.handover.phase != none || r.handOverToAny(0))
+	return r.full(nil) && (r.lead.transfer.phase != none || r.transferToAny(0))
 }

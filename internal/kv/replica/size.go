@@ -8,7 +8,7 @@ import (
 
 // sizeLimit returns the size above which the range splits.
 func (r *Replica) sizeLimit() int64 {
-	if limit := r.node.Settings.RangeBytes; limit > 0 && r.splitsItself() {
+	if limit := r.env.Settings.RangeBytes; limit > 0 && r.splitsItself() {
 		return limit
 	}
 	return math.MaxInt64
@@ -23,9 +23,9 @@ func (r *Replica) watchSize() {
 	}
 	stale := size.Stale() && (!size.Steady(r.sizeLimit()) || r.due(l.meter.restUntil))
 	// The first comparison only spares most calls the second, which searches KeepWhole.
-	if stale || (size.Bytes() > r.node.Settings.RangeBytes && size.Bytes() > r.sizeLimit() && size.Keys() != 1) {
+	if stale || (size.Bytes() > r.env.Settings.RangeBytes && size.Bytes() > r.sizeLimit() && size.Keys() != 1) {
 		l.meter.scanning = true
-		r.node.WantScan(r)
+		r.env.WantScan(r)
 	}
 }
 
@@ -36,7 +36,7 @@ func (r *Replica) Scan() (work func() error, done func(), wanted bool) {
 	if l == nil || !l.meter.scanning {
 		return nil, nil, false
 	}
-	db, space, span := r.node.Engine, r.state.Home.Space, r.state.Desc.Span
+	db, space, span := r.env.Engine, r.state.Home.Space, r.state.Desc.Span
 	found := statemachine.Measured{End: span.End, Mark: r.state.Size.Mark()}
 	cutter := cutter{limit: r.sizeLimit()}
 	work = func() error {
@@ -69,7 +69,7 @@ func (r *Replica) applyMeasured(c statemachine.Measured) {
 	if r.lead != nil {
 		m := &r.lead.meter
 		m.scanning, m.rest = false, before.Rest(c, m.rest)
-		m.restUntil = r.node.Now().Add(m.rest)
+		m.restUntil = r.env.Now().Add(m.rest)
 		r.reportLoad()
 	}
 }

@@ -25,10 +25,10 @@ func (r *Replica) accused() bool {
 		f := &r.lead.followers[i]
 		member, _ := r.state.Desc.Replica(f.id)
 		switch {
-		case !member.Role.InNewSet() || f.node.Abstains():
-		case f.node.Accuses():
+		case !member.Role.InNewSet() || f.peer.Abstains():
+		case f.peer.Accuses():
 			successor = successor || (r.willing(f) && r.couldLead(f))
-		case f.node.Live():
+		case f.peer.Live():
 			return false
 		}
 	}
@@ -36,9 +36,9 @@ func (r *Replica) accused() bool {
 }
 
 // willing reports whether f's node neither abstains nor seems slow from here.
-func (r *Replica) willing(f *follower) bool { return !f.node.Abstains() && !f.node.Slow() }
+func (r *Replica) willing(f *follower) bool { return !f.peer.Abstains() && !f.peer.Slow() }
 
-// hopeless reports whether this leader is too slow to be worth a handover, and the other voters
+// hopeless reports whether this leader is too slow to be worth a leadership transfer, and the other voters
 // could do without it. Either it is about to lose their support; or one of them accuses it and
 // its entries take long to commit. The rest may have no quick peers to compare it with.
 func (r *Replica) hopeless() bool {
@@ -46,11 +46,11 @@ func (r *Replica) hopeless() bool {
 	followers := func(are func(*liveness.Peer) bool) bool {
 		return r.state.Desc.Quorum(func(other ranges.Replica) bool {
 			f := l.follower(other.ID)
-			return f != nil && are(f.node)
+			return f != nil && are(f.peer)
 		})
 	}
-	late := l.progress.Waited(r.node.Now()) > health.Probation &&
-		slices.ContainsFunc(l.followers, func(f follower) bool { return f.node.Accuses() })
+	late := l.progress.Waited(r.env.Now()) > health.Probation &&
+		slices.ContainsFunc(l.followers, func(f follower) bool { return f.peer.Accuses() })
 	return followers((*liveness.Peer).Shuns) || (late && followers(func(p *liveness.Peer) bool { return p.Live() || p.Accuses() }))
 }
 
@@ -68,31 +68,31 @@ func (r *Replica) HeedAccusers() (shed bool, writesPerS float64) {
 		r.refuseCalls(wire.NotLeader)
 		return false, 0
 	default:
-		return l.serving && l.handover.phase == none && r.accused(), l.meter.now.writesPerS
+		return l.serving && l.transfer.phase == none && r.accused(), l.meter.now.writesPerS
 	}
 }
 
 // Shed starts to hand the leadership to a node that is not slow, and reports whether it could.
-func (r *Replica) Shed() bool { return r.handOverToWilling(0) }
+func (r *Replica) Shed() bool { return r.transferToWilling(0) }
 
-// heardCall notes that another replica is looking for a leader. If this one is too, and nodes
+// heardLeaderless notes that another replica is looking for a leader. If this one is too, and nodes
 // of the range shun each other, that may be why. This one then calls too, so that both know.
 //
 // Its own unanswered campaign is no such sign. The first follower to shun a leader would
 // pardon it before the second had noticed.
-func (r *Replica) heardCall() {
-	e, now := &r.election, r.node.Now()
+func (r *Replica) heardLeaderless() {
+	e, now := &r.election, r.env.Now()
 	if !r.unled() || e.pardonAt != 0 || !slices.ContainsFunc(r.state.Desc.Replicas, func(other ranges.Replica) bool {
 		if other.ID == r.id {
 			return false
 		}
-		peer := r.node.Peers.Peer(other.Node)
-		return peer.Shuns() || r.node.Peers.Shunned(peer, now)
+		peer := r.env.Peers.Peer(other.Node)
+		return peer.Shuns() || r.env.Peers.Shunned(peer, now)
 	}) {
 		return
 	}
 	e.pardonAt = now.Add(pardonAfter)
-	r.disclaimToAll()
+	r.denyLeadingToAll()
 }
 
 // pardonIfDue has this node support the range's other nodes again.
@@ -104,7 +104,7 @@ func (r *Replica) pardonIfDue() {
 	e.pardonAt = 0
 	for _, other := range r.state.Desc.Replicas {
 		if other.ID != r.id {
-			r.node.Peers.Pardon(r.node.Peers.Peer(other.Node), r.node.Now())
+			r.env.Peers.Pardon(r.env.Peers.Peer(other.Node), r.env.Now())
 		}
 	}
 }

@@ -36,9 +36,9 @@ func (r *Replica) offering(to ranges.ReplicaID) bool {
 // snapshot must reach the start of it, which hint names as committed.
 func (r *Replica) heardAbsent(id ranges.ReplicaID, hint wire.Extra) {
 	r.handleReady()
-	r.releaseFrom(id, hint.Term) // It has restarted, and so leads no term that its log knows of.
+	r.endSupportFor(id, hint.Term) // It has restarted, and so leads no term that its log knows of.
 	if r.lead != nil && hint.Commit > r.commit {
-		r.stepDown() // It might never find a majority with data to tell it that.
+		r.forceStepDown() // It might never find a majority with data to tell it that.
 	}
 	r.adoptCommit(id, hint)
 	if hasLog := hint.Term != 0; hasLog && r.unled() {
@@ -61,14 +61,14 @@ func (r *Replica) offerSnapshot(id ranges.ReplicaID) {
 
 // makeOffer offers a snapshot to a member that has not just been offered one.
 func (r *Replica) makeOffer(id ranges.ReplicaID, priority ranges.Priority) {
-	r.offers = slices.DeleteFunc(r.offers, func(o offer) bool { return o.ends <= r.node.Now() })
+	r.offers = slices.DeleteFunc(r.offers, func(o offer) bool { return o.ends <= r.env.Now() })
 	d := r.state.Desc
 	to, isMember := d.Replica(id)
 	if !isMember || slices.ContainsFunc(r.offers, func(o offer) bool { return o.to == id }) {
 		return
 	}
 	r.offers = append(r.offers, offer{to: id, ends: clock.Never})
-	r.node.Offer(wire.Offer{
+	r.env.Offer(wire.Offer{
 		Desc: d, From: r.self(), To: to, Applied: r.state.Applied, AppliedTerm: r.state.AppliedTerm,
 		Bytes: r.state.Size.Credible(), Priority: priority,
 	})
@@ -105,12 +105,12 @@ func (r *Replica) followerIfLeading(id ranges.ReplicaID) *follower {
 
 // majorityWithout reports whether the range could commit writes without a replica.
 func (r *Replica) majorityWithout(absent ranges.Replica) bool {
-	absentHasRoom := !r.node.Peers.Peer(absent.Node).Full()
+	absentHasRoom := !r.env.Peers.Peer(absent.Node).Full()
 	return r.state.Desc.Quorum(func(other ranges.Replica) bool {
 		if other.ID == r.id || other.ID == absent.ID {
 			return other.ID != absent.ID
 		}
-		peer := r.node.Peers.Peer(other.Node)
+		peer := r.env.Peers.Peer(other.Node)
 		return peer.Live() && !peer.Stalled() && !(peer.Full() && absentHasRoom) && !r.offering(other.ID)
 	})
 }
@@ -124,7 +124,7 @@ func (r *Replica) SnapshotProgress(o wire.Offer) bool {
 	}
 	if f := r.followerIfLeading(to.ID); f != nil {
 		if to.ID == r.state.Desc.Move.Target {
-			r.lead.move.progressAt = r.node.Now()
+			r.lead.move.progressAt = r.env.Now()
 		}
 		has := max(f.snapshotAt, f.match)
 		if f.snapshotAt != 0 && (has < r.log.Truncated() || r.pinsTooMuch(has)) {
@@ -151,20 +151,20 @@ func (r *Replica) Seed(node ranges.NodeID) bool {
 // split in its log but has not heard that it committed, and so leave the parts with
 // one copy. Hence the parts go first.
 func (r *Replica) OpenSnapshot(o wire.Offer) ([]engine.Record, engine.View, bool) {
-	if !r.SnapshotProgress(o) || (!r.state.Newborn() && r.node.SeedParts(r, o.To.Node)) {
+	if !r.SnapshotProgress(o) || (!r.state.Newborn() && r.env.SeedParts(r, o.To.Node)) {
 		return nil, nil, false
 	}
 	if f := r.followerIfLeading(o.To.ID); f != nil {
 		f.snapshotAt = r.state.Applied
 	}
-	return r.state.Records(), r.node.Engine.CachedView(r.state.Home.Space, r.state.Desc.Span), true
+	return r.state.Records(), r.env.Engine.CachedView(r.state.Home.Space, r.state.Desc.Span), true
 }
 
 // SnapshotEnded notes the end of o, good or bad. A replica that still needs a
 // snapshot will say so when it is next probed.
 func (r *Replica) SnapshotEnded(o wire.Offer, err error) {
 	if i := slices.Index(r.offers, offer{to: o.To.ID, ends: clock.Never}); i >= 0 {
-		r.offers[i].ends = r.node.Now().Add(offerRest)
+		r.offers[i].ends = r.env.Now().Add(offerRest)
 	}
 	r.copied = r.copied || err == nil
 	r.schedule()
@@ -197,5 +197,5 @@ func CheckRecords(o wire.Offer, records []engine.Record) error {
 
 // Succeed takes over the promise of the incarnation that a snapshot has replaced.
 func (r *Replica) Succeed(previous *Replica) {
-	r.promise, r.hold = previous.promise, max(r.hold, previous.hold)
+	r.support, r.hold = previous.support, max(r.hold, previous.hold)
 }

@@ -15,9 +15,9 @@ const (
 	// MaxSplitKeys is how many cuts one entry may make.
 	MaxSplitKeys = 256
 
-	// splitPatience is how long a split waits for a follower that lags. If that
+	// splitTimeout is how long a split waits for a follower that lags. If that
 	// one falls back on a snapshot, it will need one for every part.
-	splitPatience = time.Second
+	splitTimeout = time.Second
 )
 
 type splitRequest struct {
@@ -57,7 +57,7 @@ func (r *Replica) requestSplit(s *splitRequest) error {
 	if _, err := r.state.Desc.Split(s.keys, 1); err != nil {
 		return err
 	}
-	s.at = r.node.Now()
+	s.at = r.env.Now()
 	r.lead.split = s
 	r.schedule()
 	return nil
@@ -66,7 +66,7 @@ func (r *Replica) requestSplit(s *splitRequest) error {
 // splitsItself reports whether the range may split without being asked to.
 func (r *Replica) splitsItself() bool {
 	return r.Range() != ranges.SystemRange && !r.state.Desc.Move.Active() &&
-		!slices.Contains(r.node.Settings.KeepWhole, r.Range())
+		!slices.Contains(r.env.Settings.KeepWhole, r.Range())
 }
 
 func (r *Replica) driveSplit() {
@@ -76,17 +76,17 @@ func (r *Replica) driveSplit() {
 		return
 	}
 	for i := range l.followers {
-		if f := &l.followers[i]; f.node.Fit() && !r.caughtUp(f) && !r.due(s.at.Add(splitPatience)) {
+		if f := &l.followers[i]; f.peer.Fit() && !r.caughtUp(f) && !r.due(s.at.Add(splitTimeout)) {
 			return
 		}
 	}
-	firstID, ok := r.node.NewRangeIDs(len(s.keys))
+	firstID, ok := r.env.NewRangeIDs(len(s.keys))
 	if !ok {
 		l.split = nil
 		s.finish(nil, ErrBusy)
 		return
 	}
-	split := statemachine.Split{Generation: r.state.Desc.Generation, FirstID: firstID, Elapsed: r.takeElapsed(r.node.Now()), Keys: s.keys}
+	split := statemachine.Split{Generation: r.state.Desc.Generation, FirstID: firstID, Elapsed: r.takeElapsed(r.env.Now()), Keys: s.keys}
 	s.index = r.propose(split.Encode())
 	l.change, l.urgent = s.index, s.index
 	r.publishLease()
@@ -104,10 +104,10 @@ func (r *Replica) applySplit(c statemachine.Split) {
 	descs := []*ranges.Descriptor{r.state.Desc}
 	for _, part := range parts {
 		descs = append(descs, part.Desc)
-		r.node.Born(part, r.applying.lastSplit, r.standing())
+		r.env.Born(part, r.applying.lastSplit, r.standing())
 	}
 	if r.unled() {
-		r.node.Rerouted(r)
+		r.env.Rerouted(r)
 	}
 	event := r.Event(DidSplit)
 	if l := r.lead; l != nil {
@@ -115,11 +115,11 @@ func (r *Replica) applySplit(c statemachine.Split) {
 		l.split = nil
 		r.splitMeter(len(descs))
 		r.publishLease()
-		r.node.Rerouted(r)
+		r.env.Rerouted(r)
 		if s != nil {
 			event.Reason = s.reason
 			s.finish(descs, nil)
 		}
 	}
-	r.node.Notify(event)
+	r.env.Notify(event)
 }

@@ -20,13 +20,13 @@ func (r *Replica) Wake() { r.schedule() }
 func (r *Replica) schedule() {
 	if !r.timer.scheduled {
 		r.timer.scheduled = true
-		r.node.Schedule(r)
+		r.env.Schedule(r)
 	}
 }
 
 // due reports whether t has come, and if not, sees that Advance runs when it has.
 func (r *Replica) due(t clock.Time) bool {
-	if t <= r.node.Now() {
+	if t <= r.env.Now() {
 		return true
 	}
 	r.timer.deadline = min(r.timer.deadline, t)
@@ -39,13 +39,13 @@ func (r *Replica) due(t clock.Time) bool {
 func (r *Replica) setAlarm() {
 	if t := &r.timer; t.deadline < t.alarm {
 		t.alarm = t.deadline
-		r.node.RingAt(r, t.alarm)
+		r.env.RingAt(r, t.alarm)
 	}
 }
 
 // Ring says that a time which was passed to RingAt has come.
 func (r *Replica) Ring() {
-	t, now := &r.timer, r.node.Now()
+	t, now := &r.timer, r.env.Now()
 	if t.alarm > now {
 		return // An earlier alarm has replaced this one.
 	}

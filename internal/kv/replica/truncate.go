@@ -47,6 +47,6 @@ func (r *Replica) TruncateThrough(force bool) (through ranges.Index, wantsFlush 
 	if !force {
 		unneeded = min(unneeded, r.hold)
 	}
-	safe := r.applying.durability.through(r.node.Engine.Durable())
+	safe := r.applying.durability.through(r.env.Engine.Durable())
 	return min(unneeded, safe), safe < unneeded
 }

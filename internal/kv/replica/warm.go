@@ -21,9 +21,9 @@ type warmth struct {
 // warmUp has storage cache the range, once in the replica's life. Any goroutine may call it.
 func (r *Replica) warmUp(space engine.Space, span ranges.Span) {
 	if !r.warmth.begun.Swap(true) {
-		r.node.Engine.Warm(space, span, func() {
+		r.env.Engine.Warm(space, span, func() {
 			r.warmth.done.Store(true)
-			r.node.Touched(r)
+			r.env.Touched(r)
 		})
 	}
 }
@@ -51,10 +51,10 @@ func (r *Replica) reportWarmth() {
 // awaitsWarmth reports whether f is the successor, and is worth waiting for until it is warm.
 func (r *Replica) awaitsWarmth(f *follower) bool {
 	l := r.lead
-	if l.handover.phase != preparing || l.handover.to != f.id || f.warm {
+	if l.transfer.phase != preparing || l.transfer.to != f.id || f.warm {
 		return false
 	}
 	isRead := l.meter.now.readsPerS > 0 || r.traffic.reads.Load() > 0
-	hurried := r.node.Hurried || r.state.Desc.Joint() || r.full(nil) || r.node.Peers.Abstains(r.node.Now())
+	hurried := r.env.Hurried || r.state.Desc.Joint() || r.full(nil) || r.env.Peers.Abstains(r.env.Now())
 	return isRead && !hurried
 }

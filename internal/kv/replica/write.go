@@ -62,11 +62,11 @@ func (r *Replica) proposeWrites() {
 func (r *Replica) admit(c call) bool {
 	var code wire.Code
 	switch op := c.req.Op; {
-	case c.req.Deadline < r.node.Now():
+	case c.req.Deadline < r.env.Now():
 		code = wire.Expired
 	case op != wire.Delete && op != wire.DeleteIfPresent && op != wire.OrderedGet && !r.hasRoom():
 		code = wire.DiskFull
-	case r.log.BytesAfter(r.state.Applied) > maxUnappliedBytes || r.node.Engine.Backlog() > maxBacklogBytes:
+	case r.log.BytesAfter(r.state.Applied) > maxUnappliedBytes || r.env.Engine.Backlog() > maxBacklogBytes:
 		code = wire.Overloaded
 	default:
 		return true
@@ -76,20 +76,20 @@ func (r *Replica) admit(c call) bool {
 }
 
 func (r *Replica) proposeBatch(calls []call, known statemachine.Values) {
-	l, now := r.lead, r.node.Now()
-	requests := r.node.requests[:0]
+	l, now := r.lead, r.env.Now()
+	requests := r.env.requests[:0]
 	for _, c := range calls {
 		requests = append(requests, c.req)
 		r.traffic.offer(c.req.Key)
 	}
 	ageNow := func(req *wire.Request) time.Duration { return age(req, now) }
-	payload := statemachine.AppendWrites(r.node.payload, r.timing(now), requests, ageNow, known)
+	payload := statemachine.AppendWrites(r.env.payload, r.timing(now), requests, ageNow, known)
 	index := r.propose(payload)
 	if cap(payload) <= maxEntryBytes {
-		r.node.payload = payload[:0]
+		r.env.payload = payload[:0]
 	}
 	clear(requests)
-	r.node.requests = requests
+	r.env.requests = requests
 
 	l.meter.writes += int64(len(calls))
 	l.proposals = append(l.proposals, proposal{index: index, at: now, calls: calls})
@@ -103,7 +103,7 @@ func (r *Replica) claim(index ranges.Index) []call {
 		return nil
 	}
 	calls := l.proposals[0].calls
-	r.node.Peers.Commits.Note(r.node.Now().Sub(l.proposals[0].at))
+	r.env.Peers.Commits.Note(r.env.Now().Sub(l.proposals[0].at))
 	l.proposals = dropFront(l.proposals, 1)
 	return calls
 }

@@ -27,7 +27,7 @@ func TestABacklogWaitsForItsOwnPeerAlone(t *testing.T) {
 	l.must(err)
 	world := &congested{lone: l, clogged: true}
 	s.env = world
-	s.Receive(2, &wire.Message{Kind: wire.KindBeat, Beat: &wire.Beat{Boot: 1, Sent: 1, Healthy: true, EchoBoot: 1, Echo: l.now, Epoch: 1}})
+	s.Receive(2, &wire.Message{Kind: wire.KindHeartbeat, Heartbeat: &wire.Heartbeat{Boot: 1, Sent: 1, Healthy: true, EchoBoot: 1, Echo: l.now, Epoch: 1}})
 	done := map[ranges.NodeID]int{}
 	ask := func(peer ranges.NodeID) {
 		for range 50 {

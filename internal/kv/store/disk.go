@@ -104,7 +104,7 @@ func (s *Store) tendDisk(now clock.Time) clock.Time {
 		return min(d.nextSyncAt, d.upkeepAt)
 	}
 	if log.Appended() == d.upkeptThrough && log.Unsynced() == 0 && !log.Healing() && d.upkeepAt > now {
-		return clock.Never // The turns that beats cause are enough for an idle log.
+		return clock.Never // The turns that heartbeats cause are enough for an idle log.
 	}
 	return d.upkeepAt
 }

@@ -53,8 +53,8 @@ func (h *host) NewRangeIDs(n int) (ranges.RangeID, bool) { return h.store.env.Ne
 
 func (h *host) later(f func(*Store)) { (*shard)(h).afterwards(f) }
 
-func (h *host) AwaitBeat(r *replica.Replica) {
-	h.later(func(s *Store) { s.turns.awaitingBeat = append(s.turns.awaitingBeat, r) })
+func (h *host) AwaitHeartbeat(r *replica.Replica) {
+	h.later(func(s *Store) { s.turns.awaitingHeartbeat = append(s.turns.awaitingHeartbeat, r) })
 }
 
 func (h *host) Read(work func() error, done func()) { h.later(func(s *Store) { s.read(work, done) }) }

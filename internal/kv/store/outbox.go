@@ -19,7 +19,7 @@ func (s *Store) flushOutbox() {
 	}
 }
 
-func (s *Store) sendBeat(to ranges.NodeID, beat *wire.Beat) {
+func (s *Store) sendHeartbeat(to ranges.NodeID, heartbeat *wire.Heartbeat) {
 	s.messagesSent++
-	s.env.Send(to, &wire.Message{Kind: wire.KindBeat, Beat: beat})
+	s.env.Send(to, &wire.Message{Kind: wire.KindHeartbeat, Heartbeat: heartbeat})
 }

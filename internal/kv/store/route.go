@@ -11,9 +11,9 @@ import (
 // Receive takes a message from another node, for the next turn. It does not keep m itself.
 func (s *Store) Receive(from ranges.NodeID, m *wire.Message) {
 	switch m.Kind {
-	case wire.KindBeat:
-		s.node.Peers.Receive(from, m.Beat, s.refreshNow())
-		s.turns.awaitingBeat = wakeAll(s.turns.awaitingBeat)
+	case wire.KindHeartbeat:
+		s.node.Peers.Receive(from, m.Heartbeat, s.refreshNow())
+		s.turns.awaitingHeartbeat = wakeAll(s.turns.awaitingHeartbeat)
 	case wire.KindProbe:
 		s.receiveProbe(from, m.Probe)
 	case wire.KindForward:

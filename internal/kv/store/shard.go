@@ -26,7 +26,7 @@ const (
 // to do goes through afterwards.
 type shard struct {
 	store *Store
-	node  replica.Node
+	node  replica.Env
 
 	requests []request
 	mail     []letter
@@ -65,7 +65,7 @@ type syncWaiter struct {
 
 func newShard(s *Store, seed uint64) *shard {
 	sh := &shard{store: s}
-	sh.node = replica.Node{Host: (*host)(sh), Shared: &s.node, Rand: rand.New(rand.NewPCG(seed, 0))}
+	sh.node = replica.Env{Host: (*host)(sh), Shared: &s.node, Rand: rand.New(rand.NewPCG(seed, 0))}
 	return sh
 }
 

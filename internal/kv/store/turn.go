@@ -25,8 +25,8 @@ const (
 
 // turns is what the shards share in deciding which replicas advance next.
 type turns struct {
-	busy         []*shard // Those with a part in this turn.
-	awaitingBeat []*replica.Replica
+	busy              []*shard // Those with a part in this turn.
+	awaitingHeartbeat []*replica.Replica
 
 	eachPrefetches bool // In this turn, each shard prefetches for itself.
 
@@ -45,9 +45,9 @@ func (s *Store) Turn() clock.Time {
 	next = min(next, s.tendBacklogs(now))
 	s.watchSessions()
 	s.flushOutbox()
-	own := wire.Beat{Healthy: !s.disk.stalled, Stalled: s.disk.stalled, Full: s.node.Settings.DiskFull, Synced: uint64(s.disk.shown)}
+	own := wire.Heartbeat{Healthy: !s.disk.stalled, Stalled: s.disk.stalled, Full: s.node.Settings.DiskFull, Synced: uint64(s.disk.shown)}
 	own.LowReserve, own.OverSessionBudget, own.Stopping = s.node.Settings.LowReserve, s.node.OverSessionBudget, s.node.Resigning
-	next = min(next, s.node.Peers.Tick(now, own, s.sendBeat))
+	next = min(next, s.node.Peers.Tick(now, own, s.sendHeartbeat))
 	next = min(next, s.node.Peers.Probe(now, uint64(s.disk.shown), s.sendProbe), s.answerProbes(now))
 	for _, sh := range s.shards {
 		next = min(next, sh.next())

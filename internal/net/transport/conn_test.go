@@ -230,7 +230,7 @@ func FuzzFrameBodies(f *testing.F) {
 	f.Add(gets(3))
 	f.Add(wire.Locate{Limit: 1}.Append([]byte{byte(itemLocate), 1}))
 	f.Add((&wire.Response{Value: []byte("v")}).Append([]byte{2, byte(itemCall), 1}))
-	f.Add(beat(1).Append(nil))
+	f.Add(heartbeat(1).Append(nil))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		near, far := net.Pipe()
 		near.Close()

@@ -13,8 +13,8 @@ import (
 const (
 	// A link takes another message while it holds less than this. Old heartbeats are
 	// of no use, so there is room for few.
-	maxQueuedRaftBytes = 32 << 20
-	maxQueuedBeatBytes = 4 << 10
+	maxQueuedRaftBytes      = 32 << 20
+	maxQueuedHeartbeatBytes = 4 << 10
 
 	minRedial = 10 * time.Millisecond
 	maxRedial = 250 * time.Millisecond
@@ -71,8 +71,8 @@ func (l *link) reached() bool { return clock.Now().Sub(l.reachedAt) < suspectAft
 func (l *link) reserve() *frames {
 	limit, unsent := maxQueuedRaftBytes, 0
 	switch l.lane {
-	case wire.LaneBeat:
-		limit = maxQueuedBeatBytes
+	case wire.LaneHeartbeat:
+		limit = maxQueuedHeartbeatBytes
 	case wire.LaneAnswer:
 		limit = cmp.Or(l.peers.cfg.AnswerBytes, limit)
 	}
@@ -81,7 +81,7 @@ func (l *link) reserve() *frames {
 	} else {
 		l.dial()
 	}
-	if l.down && l.lane == wire.LaneBeat {
+	if l.down && l.lane == wire.LaneHeartbeat {
 		l.discard() // The latest heartbeat is kept, so that a peer that returns hears at once.
 	} else if l.down {
 		return nil

@@ -108,8 +108,8 @@ func (p *Peers) Unsent(to ranges.NodeID) int {
 // laneOf keeps heartbeats, and the data that forwarded reads return, out of replication's way.
 func laneOf(m *wire.Message) wire.Lane {
 	switch {
-	case m.Kind == wire.KindBeat:
-		return wire.LaneBeat
+	case m.Kind == wire.KindHeartbeat:
+		return wire.LaneHeartbeat
 	case m.Kind == wire.KindAnswer && m.Forward.Response.Size() > 0:
 		return wire.LaneAnswer
 	}

@@ -22,9 +22,9 @@ type testNode struct {
 	peerAddr atomic.Value
 	unread   atomic.Int32 // A lane that it does not read, or zero.
 
-	raft, beats chan wire.Message
-	unreachable chan ranges.NodeID
-	stop        func()
+	raft, heartbeats chan wire.Message
+	unreachable      chan ranges.NodeID
+	stop             func()
 
 	mu     sync.Mutex
 	posted []func()
@@ -37,7 +37,7 @@ func startNode(t *testing.T, id ranges.NodeID, server *Server, adjust func(*Peer
 	}
 	n := &testNode{
 		server: server, peer: 3 - id,
-		raft: make(chan wire.Message, 1000), beats: make(chan wire.Message, 1000), unreachable: make(chan ranges.NodeID, 1000),
+		raft: make(chan wire.Message, 1000), heartbeats: make(chan wire.Message, 1000), unreachable: make(chan ranges.NodeID, 1000),
 	}
 	cfg := PeerConfig{
 		Self: Identity{Cluster: 7, Node: id}, Poller: poller, Post: n.post,
@@ -50,7 +50,7 @@ func startNode(t *testing.T, id ranges.NodeID, server *Server, adjust func(*Peer
 			if from != n.peer {
 				t.Errorf("a message from %v", from)
 			}
-			map[bool]chan wire.Message{false: n.raft, true: n.beats}[m.Kind == wire.KindBeat] <- *m
+			map[bool]chan wire.Message{false: n.raft, true: n.heartbeats}[m.Kind == wire.KindHeartbeat] <- *m
 		},
 	}
 	if adjust != nil {
@@ -130,8 +130,8 @@ func (n *testNode) sendUntilHeard(peer *testNode, token int) {
 	}
 }
 
-func beat(n int) *wire.Message {
-	return &wire.Message{Kind: wire.KindBeat, Beat: &wire.Beat{Sent: clock.Time(n)}}
+func heartbeat(n int) *wire.Message {
+	return &wire.Message{Kind: wire.KindHeartbeat, Heartbeat: &wire.Heartbeat{Sent: clock.Time(n)}}
 }
 
 func numbered(n int, value []byte) *wire.Message {
@@ -240,7 +240,7 @@ func TestTheDialerJudgesThePeerThatWillSendOnItsConnection(t *testing.T) {
 	}
 }
 
-func TestStuckPeerCostsBoundedMemoryAndDelaysNoBeat(t *testing.T) {
+func TestStuckPeerCostsBoundedMemoryAndDelaysNoHeartbeat(t *testing.T) {
 	one, two := startPair(t, nil, nil)
 	two.sendUntilHeard(one, 0)
 	one.unread.Store(int32(wire.LaneRaft))
@@ -249,8 +249,8 @@ func TestStuckPeerCostsBoundedMemoryAndDelaysNoBeat(t *testing.T) {
 	for n := range sent {
 		two.send(numbered(n, value))
 	}
-	two.send(beat(1))
-	<-one.beats
+	two.send(heartbeat(1))
+	<-one.heartbeats
 	one.unread.Store(0)
 	<-two.unreachable
 	two.send(numbered(sent, nil))

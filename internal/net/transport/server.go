@@ -161,7 +161,7 @@ func (s *Server) serve(raw net.Conn, account *quota.Account) {
 	switch hello.Lane {
 	case wire.LaneClient:
 		err = serveClient(s.ctx, conn, account, services, &s.grantor)
-	case wire.LaneRaft, wire.LaneBeat, wire.LaneAnswer:
+	case wire.LaneRaft, wire.LaneHeartbeat, wire.LaneAnswer:
 		err = services.Peers.adopt(trusted, linkID{hello.From, hello.Lane}, conn, false)
 	case wire.LaneSnapshot:
 		defer context.AfterFunc(trusted, func() { raw.Close() })()

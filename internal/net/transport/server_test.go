@@ -52,7 +52,7 @@ func TestStrangersAreRefusedWithAReason(t *testing.T) {
 		{wire.Hello{Lane: wire.LaneClient, Cluster: 8}, "belongs to cluster"},
 		{wire.Hello{Lane: wire.LaneClient, To: 2}, "this is node n1, not n2"},
 		{wire.Hello{Lane: wire.LaneRaft, From: 2, To: 1}, "belongs to cluster"},
-		{wire.Hello{Lane: wire.LaneBeat, Cluster: 7, From: 2}, "this is node n1"},
+		{wire.Hello{Lane: wire.LaneHeartbeat, Cluster: 7, From: 2}, "this is node n1"},
 		{wire.Hello{Lane: wire.LaneSnapshot, Cluster: 7, To: 1}, "not a peer"},
 		{wire.Hello{Lane: 99}, "malformed"},
 	} {

@@ -4,7 +4,7 @@
 //
 //   - The client lane carries the native protocol, between a Conn and a Handler.
 //     It is multiplexed, and answers come in any order.
-//   - The Raft, beat and answer lanes carry Messages one way, between two nodes' Peers.
+//   - The Raft, heartbeat and answer lanes carry Messages one way, between two nodes' Peers.
 //   - The snapshot and control lanes are handed to their users as they are.
 //
 // The cost of the network is in the sends, not the bytes, so whatever has queued

@@ -319,13 +319,13 @@ func TestAWriteToALeaderThatIsLongGoneLeavesNoDoubt(t *testing.T) {
 	})
 	mustDo(t, r, increment("k"))
 	c.Intercept(refuseAll(wire.Unavailable))
-	time.Sleep(liveness.Promise)
+	time.Sleep(liveness.SupportDuration)
 	_, done := begin(r, increment("k"), patience)
 	wantOutcome(t, <-done, ErrNotApplied)
 
 	c.Intercept(nil)
 	back()
-	time.Sleep(liveness.Promise)
+	time.Sleep(liveness.SupportDuration)
 	if n := mustDo(t, r, increment("k")).Number; n != 2 {
 		t.Errorf("the counter is %d after two increments", n)
 	}

@@ -76,7 +76,7 @@ func (w *worker) collectStore(report gauge) {
 	report("session_bytes", "Memory in which replicas remember writes, so that a retry applies once.", f.SessionBytes)
 	report("session_budget_exceeded", "Whether this node's ranges remember writes for 5 s in place of 60 s, to save memory.", oneIf(f.OverSessionBudget))
 	report("stalled", "Whether this node's disk has stopped moving.", oneIf(f.Stalled))
-	report("messages_sent_total", "Messages to other nodes, beats included.", int64(f.MessagesSent))
+	report("messages_sent_total", "Messages to other nodes, heartbeats included.", int64(f.MessagesSent))
 	report("log_disk_bytes", "Size of the Raft log's files.", f.logBytes)
 	report("log_damaged_files_total", "Files of the Raft log in which a read or the scrub has found damage.", f.logDamage)
 }

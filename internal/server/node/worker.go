@@ -186,8 +186,8 @@ func (w *worker) self() transport.Identity {
 }
 
 func (w *worker) deliver(from ranges.NodeID, m *wire.Message) {
-	if m.Kind == wire.KindBeat {
-		w.witness.Observe(from, m.Beat.Boot, m.Beat.Synced)
+	if m.Kind == wire.KindHeartbeat {
+		w.witness.Observe(from, m.Heartbeat.Boot, m.Heartbeat.Synced)
 	}
 	w.store.Receive(from, m)
 }

@@ -38,7 +38,7 @@ var bugs = []bug{
 	{
 		"follower-serves-reads", "kv/replica/read.go", "l := r.leaseFor(key, now)",
 		`if r.lease.Load() == nil && r.state.Desc.Span.Contains(key) {
-				if v, ok, err := r.node.Engine.Get(r.state.Home.Space, key, buf); ok && err == nil {
+				if v, ok, err := r.env.Engine.Get(r.state.Home.Space, key, buf); ok && err == nil {
 					return v, Found
 				}
 			}

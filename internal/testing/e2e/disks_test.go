@@ -210,7 +210,7 @@ func TestACopyFromTheSameBootIsCaught(t *testing.T) {
 	n.Resume()
 	c.sound()
 	c.Node(0).Kill()
-	l.advances() // The third node has now had beats from n that report these writes.
+	l.advances() // The third node has now had heartbeats from n that report these writes.
 	n.Kill()
 	restore()
 	check(t, n.Start())

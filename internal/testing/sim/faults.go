@@ -96,13 +96,13 @@ func shutDown(n *node) func() {
 	}
 }
 
-// muffle loses one sort of message while beats go on arriving, as they do on a
+// muffle loses one sort of message while heartbeats go on arriving, as they do on a
 // connection of their own. The node then lags without anyone thinking it gone.
 func muffle(n *node) func() {
 	c := n.c
 	one := pick(c.dice, c.ledger.all).id
 	n.deafTo = oneOf(c.dice,
-		func(m *wire.Message) bool { return m.Kind != wire.KindBeat },
+		func(m *wire.Message) bool { return m.Kind != wire.KindHeartbeat },
 		func(m *wire.Message) bool { return m.Range == one },
 		func(m *wire.Message) bool { return m.Range > one },
 		func(m *wire.Message) bool { return m.Raft.GetCommit() > 0 && len(m.Raft.GetEntries()) == 0 },

@@ -22,7 +22,7 @@ type network struct {
 	// puts it back.
 	intercept func(from, to ranges.NodeID, m *wire.Message, deliver func()) (taken bool)
 
-	lastTalk time.Duration // When anything but a beat was last sent,
+	lastTalk time.Duration // When anything but a heartbeat was last sent,
 	lastSaid wire.Message  // and what it was.
 }
 
@@ -31,7 +31,7 @@ type link struct {
 	cuts int // How many faults are cutting it.
 	tail time.Duration
 
-	heldUntil time.Duration // Only beats pass before this.
+	heldUntil time.Duration // Only heartbeats pass before this.
 }
 
 func (n *network) connected(a, b ranges.NodeID) bool {
@@ -59,7 +59,7 @@ func (n *network) reconnect(from, to ranges.NodeID) {
 // Send implements store.Env.
 func (p *process) Send(to ranges.NodeID, m *wire.Message) {
 	c := p.c
-	if m.Kind != wire.KindBeat {
+	if m.Kind != wire.KindHeartbeat {
 		c.net.lastTalk, c.net.lastSaid = c.now, *m
 		p.checkSent(m)
 	}
@@ -118,7 +118,7 @@ func (n *network) deliver(from, to ranges.NodeID, encoded []byte) {
 		m := wire.ReadMessage(r)
 		must(r.Close())
 		c.hash(uint64(from)<<32|uint64(to), uint64(len(encoded)))
-		if c.tracing() && m.Kind != wire.KindBeat && m.Kind != wire.KindProbe {
+		if c.tracing() && m.Kind != wire.KindHeartbeat && m.Kind != wire.KindProbe {
 			c.tracef("  %v -> %v %s", from, to, describeMessage(&m))
 		}
 		p.store.Receive(from, &m)

@@ -24,7 +24,7 @@ var sicknesses = []fault{
 	{"mute", func(n *node) func() { return n.c.cutBetween([]*node{n}, n.others(), false) }},
 	{"deafen", func(n *node) func() { return n.c.cutBetween(n.others(), []*node{n}, false) }},
 	{"muffle", func(n *node) func() {
-		n.deafTo = func(m *wire.Message) bool { return m.Kind != wire.KindBeat }
+		n.deafTo = func(m *wire.Message) bool { return m.Kind != wire.KindHeartbeat }
 		return func() { n.deafTo = nil }
 	}},
 }

@@ -175,7 +175,7 @@ func (s *script) heal(args) {
 }
 
 func (s *script) intercept(from, to ranges.NodeID, m *wire.Message, deliver func()) bool {
-	if s.raftDelay > 0 && m.Kind != wire.KindBeat {
+	if s.raftDelay > 0 && m.Kind != wire.KindHeartbeat {
 		s.after(s.raftDelay, deliver)
 		return true
 	}

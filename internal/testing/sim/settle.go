@@ -166,7 +166,7 @@ func (c *cluster) remembering() string {
 	return ""
 }
 
-// talking complains unless the nodes have lately exchanged nothing but beats.
+// talking complains unless the nodes have lately exchanged nothing but heartbeats.
 func (c *cluster) talking() string {
 	if c.now-c.net.lastTalk < silence {
 		return "the idle cluster still sends " + describeMessage(&c.net.lastSaid)

@@ -7,7 +7,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
-// starvation is what keeps a node from being prompt, apart from its disk. Beats have a
+// starvation is what keeps a node from being prompt, apart from its disk. Heartbeats have a
 // connection of their own, so only the stops hold them up.
 type starvation struct {
 	stopped    float64       // The share of every starvePeriod for which its process does not run.
@@ -50,7 +50,7 @@ func lossyLink(n *node) func() { return n.losePackets(oneOf(n.c.dice, 0.01, 0.05
 // heldUp returns when a message that would arrive at a given time is handled, or false if never.
 func (n *network) heldUp(from, to ranges.NodeID, m *wire.Message, at time.Duration) (time.Duration, bool) {
 	c, l, receiver := n.c, &n.links[from][to], n.c.node(to)
-	if m.Kind == wire.KindBeat {
+	if m.Kind == wire.KindHeartbeat {
 		return at, true
 	}
 	loss := max(receiver.packetLoss, c.node(from).packetLoss)

@@ -9,18 +9,18 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
-// A handover passes the leadership on. It is best effort, and each phase has a
+// A leaderTransfer passes the leadership on. It is best effort, and each phase has a
 // deadline, since Raft would wait for a tick that never comes.
-type handover struct {
-	phase    handoverPhase
+type leaderTransfer struct {
+	phase    transferPhase
 	to       ranges.ReplicaID
 	deadline clock.Time
 }
 
-type handoverPhase uint8
+type transferPhase uint8
 
 const (
-	none      handoverPhase = iota
+	none      transferPhase = iota
 	preparing               // Writes go on while the successor catches up, and warms its cache.
 	draining                // Writes wait while the log empties.
 	// The successor has been told to campaign, and its votes override all
@@ -31,12 +31,12 @@ const (
 
 var phaseLimit = [...]time.Duration{preparing: time.Second, draining: 150 * time.Millisecond, sent: 250 * time.Millisecond}
 
-// How long a replica leaves off after a handover that failed, so that a successor
+// How long a replica leaves off after a leadership transfer that failed, so that a successor
 // that never takes over cannot keep the range from working. One that failed early
 // cost little.
 const (
-	handoverRest      = 3 * time.Second
-	earlyHandoverRest = time.Second
+	transferBackoff      = 3 * time.Second
+	earlyTransferBackoff = time.Second
 )
 
 // TransferLeader starts to hand the leadership to the replica on node to.
@@ -48,11 +48,11 @@ func (r *Replica) TransferLeader(to ranges.NodeID) error {
 	switch {
 	case !ok || !successor.Role.InNewSet():
 		return fmt.Errorf("%v has no voter of %v", to, r.Range())
-	case successor.ID != r.id && r.node.Peers.Peer(to).Abstains() && r.node.Peers.Peer(to).Slow():
+	case successor.ID != r.id && r.env.Peers.Peer(to).Abstains() && r.env.Peers.Peer(to).Slow():
 		return fmt.Errorf("%v abstains from leading, because it is slow", to)
-	case successor.ID != r.id && r.node.Peers.Peer(to).Abstains():
+	case successor.ID != r.id && r.env.Peers.Peer(to).Abstains():
 		return fmt.Errorf("%v abstains from leading, because its followers lately did not acknowledge its entries", to)
-	case successor.ID != r.id && !r.handOver(successor.ID):
+	case successor.ID != r.id && !r.startTransfer(successor.ID):
 		return ErrBusy
 	}
 	return nil
@@ -66,31 +66,31 @@ func (r *Replica) HasSuccessor() bool {
 // Resign starts to hand the leadership to anyone, unless that is under way or has to wait.
 func (r *Replica) Resign() {
 	if r.lead.serving {
-		r.handOverToAny(0)
+		r.transferToAny(0)
 	}
 }
 
 func (r *Replica) couldLead(f *follower) bool {
 	member, _ := r.state.Desc.Replica(f.id)
-	return member.Role.InNewSet() && f.node.Fit() && !f.node.Stopping() && !r.full(f)
+	return member.Role.InNewSet() && f.peer.Fit() && !f.peer.Stopping() && !r.full(f)
 }
 
-// handOverToAny picks a successor: the one on node wish, or else the newest replica
+// transferToAny picks a successor: the one on node wish, or else the newest replica
 // of a range that is moving, or else one that differs by range and, if possible, has caught up.
 // One that has failed to win
 // comes last: it may reach only this replica, and do nothing but depose it again. So does one
 // whose node abstains or is slow.
-func (r *Replica) handOverToAny(wish ranges.NodeID) bool {
-	return r.handOverToWilling(wish) || r.handOver(r.untaken) ||
-		slices.ContainsFunc(r.lead.followers, func(f follower) bool { return r.handOver(f.id) })
+func (r *Replica) transferToAny(wish ranges.NodeID) bool {
+	return r.transferToWilling(wish) || r.startTransfer(r.lastSuccessor) ||
+		slices.ContainsFunc(r.lead.followers, func(f follower) bool { return r.startTransfer(f.id) })
 }
 
-// handOverToWilling is handOverToAny without those that come last.
-func (r *Replica) handOverToWilling(wish ranges.NodeID) bool {
+// transferToWilling is transferToAny without those that come last.
+func (r *Replica) transferToWilling(wish ranges.NodeID) bool {
 	d := r.state.Desc
 	try := func(to ranges.ReplicaID) bool {
 		f := r.lead.follower(to)
-		return f != nil && to != r.untaken && r.willing(f) && r.handOver(to)
+		return f != nil && to != r.lastSuccessor && r.willing(f) && r.startTransfer(to)
 	}
 	if wished, ok := d.On(wish); (ok && try(wished.ID)) || try(d.Move.Target) {
 		return true
@@ -107,36 +107,36 @@ func (r *Replica) handOverToWilling(wish ranges.NodeID) bool {
 	return false
 }
 
-func (r *Replica) handOver(to ranges.ReplicaID) bool {
+func (r *Replica) startTransfer(to ranges.ReplicaID) bool {
 	l := r.lead
 	f := l.follower(to)
-	if f == nil || !r.couldLead(f) || l.handover.phase != none || r.node.Now() < r.noHandoverUntil {
+	if f == nil || !r.couldLead(f) || l.transfer.phase != none || r.env.Now() < r.noTransferUntil {
 		return false
 	}
-	l.handover.to = to
+	l.transfer.to = to
 	r.enterPhase(preparing)
 	if r.awaitsWarmth(f) {
-		r.heartbeat(f)
+		r.sendRaftHeartbeat(f)
 	}
 	r.schedule()
 	return true
 }
 
-func (r *Replica) enterPhase(phase handoverPhase) {
-	h := &r.lead.handover
-	h.phase, h.deadline = phase, r.node.Now().Add(phaseLimit[phase])
+func (r *Replica) enterPhase(phase transferPhase) {
+	h := &r.lead.transfer
+	h.phase, h.deadline = phase, r.env.Now().Add(phaseLimit[phase])
 }
 
-func (r *Replica) driveHandover() {
+func (r *Replica) driveTransfer() {
 	l := r.lead
-	h := &l.handover
+	h := &l.transfer
 	if h.phase == none {
 		return
 	}
 	successor, _ := r.state.Desc.Replica(h.to)
 	f := l.follower(h.to)
-	if f == nil || !successor.Role.InNewSet() || (f.node.Stopping() && h.phase != sent) {
-		*h = handover{}
+	if f == nil || !successor.Role.InNewSet() || (f.peer.Stopping() && h.phase != sent) {
+		*h = leaderTransfer{}
 		return
 	}
 	// A successor that has not applied its own promotion would ignore the call.
@@ -144,10 +144,10 @@ func (r *Replica) driveHandover() {
 		r.enterPhase(draining)
 	}
 	if h.phase == draining && f.applied >= l.change && f.match == l.last && r.state.Applied == l.last {
-		if r.untaken != 0 {
-			r.noHandoverUntil = r.node.Now().Add(handoverRest)
+		if r.lastSuccessor != 0 {
+			r.noTransferUntil = r.env.Now().Add(transferBackoff)
 		}
-		r.untaken = h.to
+		r.lastSuccessor = h.to
 		r.enterPhase(sent)
 		r.publishLease()
 		r.raft.TransferLeader(uint64(h.to))
@@ -157,9 +157,9 @@ func (r *Replica) driveHandover() {
 	}
 	switch {
 	case h.phase == sent:
-		r.noHandoverUntil = r.node.Now().Add(handoverRest)
-		r.stepDown()
-		r.election.at = r.node.Now()
+		r.noTransferUntil = r.env.Now().Add(transferBackoff)
+		r.forceStepDown()
+		r.election.at = r.env.Now()
 	case r.full(nil) && r.majorityHasRoom():
 		if r.catchingUp() {
 			r.enterPhase(preparing) // No other leader could commit any sooner, and this one serves reads.
@@ -170,7 +170,7 @@ func (r *Replica) driveHandover() {
 	case r.accused():
 		r.makeWay() // It is too slow even to hand over.
 	default:
-		r.noHandoverUntil = r.node.Now().Add(earlyHandoverRest)
-		*h = handover{}
+		r.noTransferUntil = r.env.Now().Add(earlyTransferBackoff)
+		*h = leaderTransfer{}
 	}
 }

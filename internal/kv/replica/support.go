@@ -18,92 +18,92 @@ import (
 //  2. the leader itself says that it has given up that term, or
 //  3. a leader of a later term, whose election one of these allowed, is heard or
 //     has left an entry in a candidate's log.
-type promise struct {
+type leaseSupport struct {
 	leader ranges.ReplicaID
-	node   *liveness.Peer
+	peer   *liveness.Peer
 	term   ranges.Term
 	epoch  wire.Epoch
 }
 
-func (r *Replica) bound() bool {
-	return r.promise.epoch != 0 && r.promise.epoch == r.promise.node.Given()
+func (r *Replica) supportsLeader() bool {
+	return r.support.epoch != 0 && r.support.epoch == r.support.peer.GivenEpoch()
 }
 
-// bind promises to follow the leader of term.
-func (r *Replica) bind(leader ranges.Replica, term ranges.Term) {
-	p := &r.promise
-	r.untaken, r.madeWay = 0, 0
+// beginSupport promises to follow the leader of term.
+func (r *Replica) beginSupport(leader ranges.Replica, term ranges.Term) {
+	p := &r.support
+	r.lastSuccessor, r.madeWay = 0, 0
 	if p.leader != leader.ID {
-		p.leader, p.node = leader.ID, r.node.Peers.Peer(leader.Node)
+		p.leader, p.peer = leader.ID, r.env.Peers.Peer(leader.Node)
 	}
-	p.term, p.epoch = term, p.node.Given()
-	if !r.bound() && !r.node.Peers.Shunned(p.node, r.node.Now()) {
-		r.standBack() // Its beats cannot be far behind.
+	p.term, p.epoch = term, p.peer.GivenEpoch()
+	if !r.supportsLeader() && !r.env.Peers.Shunned(p.peer, r.env.Now()) {
+		r.deferCampaign() // Its heartbeats cannot be far behind.
 	}
 }
 
-// stamp returns the epoch that an answer to the leader of term may vouch for.
-func (r *Replica) stamp(leader ranges.ReplicaID, term ranges.Term) wire.Epoch {
-	if r.bound() && r.promise.leader == leader && r.promise.term == term && r.term == term {
-		return r.promise.epoch
+// supportEpoch returns the epoch that an answer to the leader of term may vouch for.
+func (r *Replica) supportEpoch(leader ranges.ReplicaID, term ranges.Term) wire.Epoch {
+	if r.supportsLeader() && r.support.leader == leader && r.support.term == term && r.term == term {
+		return r.support.epoch
 	}
 	return 0
 }
 
-// releaseFrom ends the promise if it was made to leader for no later than term.
-func (r *Replica) releaseFrom(leader ranges.ReplicaID, term ranges.Term) {
-	if r.promise.leader == leader && r.promise.term <= term {
-		r.promise = promise{}
+// endSupportFor ends the promise if it was made to leader for no later than term.
+func (r *Replica) endSupportFor(leader ranges.ReplicaID, term ranges.Term) {
+	if r.support.leader == leader && r.support.term <= term {
+		r.support = leaseSupport{}
 	}
 }
 
 // mayVote reports whether Raft may see a request for a vote.
 func (r *Replica) mayVote(candidate ranges.ReplicaID, m *raftpb.Message) bool {
 	given := ranges.Term(m.GetTerm()) - 1 // The candidate leads no term up to this.
-	r.releaseFrom(candidate, given)
+	r.endSupportFor(candidate, given)
 	// An entry of a later term proves that a later leader was elected, whoever holds it.
 	// A higher term alone does not, so a removed replica can unseat nobody by campaigning.
 	logTerm := ranges.Term(m.GetLogTerm())
-	if logTerm > r.promise.term {
-		r.promise = promise{} // The old leader may be removed, and out of our reach.
+	if logTerm > r.support.term {
+		r.support = leaseSupport{} // The old leader may be removed, and out of our reach.
 	}
 	if r.lead != nil && logTerm > r.term {
-		r.stepDown() // The candidate may have joined since, and then no heartbeat would ask it.
+		r.forceStepDown() // The candidate may have joined since, and then no Raft heartbeat would ask it.
 	}
 	if string(m.Context) == transferContext {
 		// The leader of the term before asked for this, and its lease has ended.
-		r.releaseFrom(r.promise.leader, given)
-		return !r.bound()
+		r.endSupportFor(r.support.leader, given)
+		return !r.supportsLeader()
 	}
 	switch {
 	case r.lead != nil:
 		r.reassure(candidate)
 		return false
-	case r.bound():
+	case r.supportsLeader():
 		r.checkLeader()
 		return false
 	}
-	return r.node.Now() >= r.node.Peers.VotesFrom()
+	return r.env.Now() >= r.env.Peers.VotesFrom()
 }
 
-// checkLeader asks whether the leader still leads. Its node's beats do not say.
+// checkLeader asks whether the leader still leads. Its node's heartbeats do not say.
 func (r *Replica) checkLeader() {
-	r.send(r.newMessage(raftpb.MsgHeartbeatResp, r.promise.leader))
+	r.send(r.newMessage(raftpb.MsgHeartbeatResp, r.support.leader))
 }
 
-// disclaim tells a replica that this one does not lead, which frees it if it
+// denyLeading tells a replica that this one does not lead, which frees it if it
 // thought so. That must stay true of this term: so a candidate, which may yet win,
 // says nothing, and the others wait until a crash cannot take the term away.
-func (r *Replica) disclaim(to ranges.ReplicaID) {
+func (r *Replica) denyLeading(to ranges.ReplicaID) {
 	if r.role != raft.StateCandidate && r.role != raft.StateLeader {
 		r.afterSync(heldMessage{seek: to, term: r.term})
 	}
 }
 
-func (r *Replica) disclaimToAll() {
+func (r *Replica) denyLeadingToAll() {
 	for _, other := range r.state.Desc.Replicas {
 		if other.ID != r.id {
-			r.disclaim(other.ID)
+			r.denyLeading(other.ID)
 		}
 	}
 	r.releaseSynced()
@@ -122,14 +122,14 @@ func (r *Replica) heardSeek(from ranges.ReplicaID, extra wire.Extra) {
 		r.reassure(from)
 		return
 	}
-	followed := r.promise.leader == from
-	r.releaseFrom(from, extra.Term)
-	if followed && r.promise.leader == 0 {
+	followed := r.support.leader == from
+	r.endSupportFor(from, extra.Term)
+	if followed && r.support.leader == 0 {
 		r.madeWay = from
 		if r.role == raft.StateFollower && r.election.tries > 0 {
-			r.election.restart() // Its heartbeats ended our tries, so they are no reason to wait longer.
+			r.election.restart() // Its Raft heartbeats ended our tries, so they are no reason to wait longer.
 		}
 	}
-	r.heardCall()
+	r.heardLeaderless()
 	r.adoptChange(from, extra)
 }

@@ -21,9 +21,9 @@ var (
 	ErrBusy = errors.New("the range is busy with another change")
 )
 
-// A Node is the node as some of its replicas see it. Those that have the same Node
+// An Env is the node as some of its replicas see it. Those that have the same Env
 // run one at a time; others may run beside them.
-type Node struct {
+type Env struct {
 	Host
 	*Shared
 	Rand *rand.Rand
@@ -55,7 +55,7 @@ type Shared struct {
 	OverSessionBudget bool // SessionBytes is too high.
 
 	Leaders      atomic.Int64
-	Elections    atomic.Int64 // Won to replace a leader that was missed; not after a handover or a split.
+	Elections    atomic.Int64 // Won to replace a leader that was missed; not after a leadership transfer or a split.
 	PendingBytes atomic.Int64 // In requests not yet answered.
 	SessionBytes atomic.Int64 // In the sessions of replicas that are not closed.
 }
@@ -89,11 +89,11 @@ type Host interface {
 	Clock() clock.Time
 
 	// These ask for a call of Advance soon, of Ring at a time, of Synced once the log is
-	// durable through a position, and of Wake when the next beat arrives.
+	// durable through a position, and of Wake when the next heartbeat arrives.
 	Schedule(*Replica)
 	RingAt(*Replica, clock.Time)
 	AwaitSync(*Replica, raftlog.Position)
-	AwaitBeat(*Replica)
+	AwaitHeartbeat(*Replica)
 	// Touched is Schedule for other goroutines, and need not hurry.
 	Touched(*Replica)
 
