@@ -55,7 +55,7 @@ type DB struct {
 	flushed      signal
 
 	spreader     spreader
-	sweeper      sweeper
+	reclaimer    reclaimer
 	scrubber     scrubber
 	blobsPresent atomic.Bool  // Open has found every blob file, so background work may read them.
 	rewriting    atomic.Bool  // Pebble is rewriting a file of values; it does one at a time.
@@ -93,7 +93,7 @@ func Open(dir string, opts Options) (*DB, error) {
 	if err := db.unlessWedged(db.open); err != nil {
 		return nil, fmt.Errorf("open storage in %s: %w", dir, err)
 	}
-	for _, work := range []func(){db.commitLayers, db.flushOnRequest, db.watchFlushes, db.ingestStages, db.watchHealth, db.watchRoom, db.sweep, db.scrub, db.warmSpans} {
+	for _, work := range []func(){db.commitLayers, db.flushOnRequest, db.watchFlushes, db.ingestStages, db.watchHealth, db.watchRoom, db.reclaimSpace, db.scrub, db.warmSpans} {
 		db.workers.Go(work)
 	}
 	return db, nil
@@ -101,7 +101,7 @@ func Open(dir string, opts Options) (*DB, error) {
 
 func newDB(dir string, opts Options) *DB {
 	db := &DB{
-		dir: dir, opts: opts, cache: pebble.NewCache(opts.MemoryBytes + rowcache.Shards*opts.loanBytes()),
+		dir: dir, opts: opts, cache: pebble.NewCache(opts.MemoryBytes + rowcache.Stripes*opts.loanBytes()),
 		rows: &rowcache.Cache{}, keys: keyindex.New(opts.RowCacheBytes / keyIndexShare), toWarm: make(chan spaceSpan, maxWaitingSpans),
 		views: map[*view]struct{}{}, ingestions: make(chan *ingestion),
 		flushWanted: newSignal(), flushed: newSignal(), reshaped: newSignal(),
@@ -109,11 +109,11 @@ func newDB(dir string, opts Options) *DB {
 	}
 	db.fs = &carefulFS{opts.FS, db}
 	db.readahead = readahead.NewPool(opts.readaheadBytes())
-	for range rowcache.Shards {
+	for range rowcache.Stripes {
 		db.loans.withheld = append(db.loans.withheld, db.cache.Reserve(int(opts.loanBytes())))
 	}
 	db.queue.init()
-	db.sweeper.init(db.conditions())
+	db.reclaimer.init(db.conditions())
 	db.scrubber.rateChanged = newSignal()
 	return db
 }

@@ -83,7 +83,7 @@ func TestTheRowCacheLendsMemoryWhileThereAreManyKeys(t *testing.T) {
 		write(db, home, key(k)+"="+separatedValue)
 	}
 	must(t, db.FlushNow())
-	eventually(t, "every shard has lent", func() bool {
+	eventually(t, "every stripe has lent", func() bool {
 		expect(t, "a key", get(t, db, 1, key(rand.IntN(keys))), ">"+separatedValue)
 		return lent.Load() == 3<<18
 	})

@@ -59,7 +59,7 @@ func (db *DB) Metrics() Metrics {
 	cache := db.cache.Metrics()
 	m.CacheBytes, m.CacheHits, m.CacheMisses = cache.Size, cache.Hits, cache.Misses
 	m.Health, m.Stalls = db.Health(), db.stalls.Load()
-	m.DeadBytes = min(m.DeadBytes+db.sweeper.buried.Load(), m.DiskBytes)
+	m.DeadBytes = min(m.DeadBytes+db.reclaimer.deletedBytes.Load(), m.DiskBytes)
 	m.CompactedBytes += db.rewritten.Load()
 	m.ScrubbedBytes, m.ScrubPasses = db.scrubber.bytes.Load(), db.scrubber.passes.Load()
 	m.AppliedBytes, m.FileReads, m.FileReadTime = db.committer.bytes.Load(), db.fileReads.Load(), db.FileReadTime()
@@ -75,7 +75,7 @@ func (db *DB) watchHealth() {
 		m := summarize(db.pebble.Metrics())
 		m.OverdueBytes = db.conditions().Overdue(m.deadValueBytes, m.valueBytes)
 		db.sample.Store(m)
-		db.sweeper.due.raise()
+		db.reclaimer.due.raise()
 		db.sleep(sampleGap)
 	}
 }

@@ -64,7 +64,7 @@ func (db *DB) valueSeparationPolicy() pebble.ValueSeparationPolicy {
 		MinimumSize:           256,
 		MaxBlobReferenceDepth: db.opts.maxValueFiles(),
 		RewriteMinimumAge:     blobRewriteAge,
-		TargetGarbageRatio:    math.Float64frombits(db.sweeper.deadShare.Load()),
+		TargetGarbageRatio:    math.Float64frombits(db.reclaimer.deadShare.Load()),
 	}
 	switch room := db.opts.Room(); {
 	case !db.blobsPresent.Load():

@@ -205,7 +205,7 @@ func (s *site) rot(rs ...int) {
 	}
 }
 
-// run is one life of a node: it cures, opens and reads everything. Any damage is noted.
+// run is one boot of a node: it cures, opens and reads everything. Any damage is noted.
 func (s *site) run() (replicas map[ranges.RangeID]string, err error) {
 	defer func() {
 		*s = *s.fork() // A DB that has stopped may keep its lock.

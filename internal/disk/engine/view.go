@@ -9,9 +9,9 @@ import (
 	"github.com/drover-kv/drover/internal/disk/engine/rowcache"
 )
 
-// iteratorLife bounds how long a view keeps one iterator. An iterator pins the
+// maxIteratorAge bounds how long a view keeps one iterator. An iterator pins the
 // memtables and files of the whole store, and a paced snapshot can take minutes.
-const iteratorLife = time.Second
+const maxIteratorAge = time.Second
 
 // A view is a Pebble snapshot that the committer takes in its turn. That is
 // safe from drops because they are range tombstones: an excise would ignore it.
@@ -67,7 +67,7 @@ func (v *view) scanAWhile(lower, upper []byte, visit func(key, value []byte) boo
 		if err != nil || !visit(it.Key()[prefixBytes:], value) {
 			return nil, closeIter(it, err)
 		}
-		if time.Since(opened) > iteratorLife {
+		if time.Since(opened) > maxIteratorAge {
 			successor := append(append([]byte(nil), it.Key()...), 0)
 			return successor, closeIter(it, v.db.Err())
 		}

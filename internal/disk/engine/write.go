@@ -142,7 +142,7 @@ func (db *DB) commitLayers() {
 			}
 			db.spreader.took(o[0].bytes, time.Now())
 			if len(o[0].dropped()) > 0 {
-				db.sweeper.droppedAt.Store(new(time.Now()))
+				db.reclaimer.droppedAt.Store(new(time.Now()))
 			}
 			db.refreshCaches(o[0])
 			for _, f := range q.retire() {

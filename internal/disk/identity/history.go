@@ -14,28 +14,28 @@ import (
 var ErrOutdated = errors.New("the disk is an old or duplicated copy")
 
 const (
-	// maxLives bounds a History. A peer that has been away for more boots than
+	// maxBoots bounds a History. A peer that has been away for more boots than
 	// this can no longer contradict it.
-	maxLives = 32
+	maxBoots = 32
 
-	// unfinished is the End of a life that has not been seen to end.
+	// unfinished is the End of a boot that has not been seen to end.
 	unfinished = math.MaxUint64
 )
 
-// A Life is one boot of a store.
-type Life struct {
+// A BootRecord is one boot of a store.
+type BootRecord struct {
 	Boot  wire.Boot `json:"boot"`
 	Nonce uint64    `json:"nonce"` // Random: tells apart two copies that count alike.
 	End   uint64    `json:"end"`   // The log's position, as the next start found it.
 }
 
-// A History is a store's latest lives, with consecutive boots. It is immutable.
-type History []Life
+// A History is a store's latest boots, which are consecutive. It is immutable.
+type History []BootRecord
 
-// Latest returns the last life, or the zero Life before the first boot.
-func (h History) Latest() Life {
+// Latest returns the last boot, or the zero BootRecord before the first boot.
+func (h History) Latest() BootRecord {
 	if len(h) == 0 {
-		return Life{}
+		return BootRecord{}
 	}
 	return h[len(h)-1]
 }
@@ -54,10 +54,10 @@ func (h History) EndedAt(position uint64) (History, error) {
 	return h, nil
 }
 
-// Begin returns h with one more life.
+// Begin returns h with one more boot.
 func (h History) Begin(nonce uint64) History {
-	kept := h[max(0, len(h)+1-maxLives):]
-	return append(slices.Clone(kept), Life{Boot: h.Latest().Boot + 1, Nonce: nonce, End: unfinished})
+	kept := h[max(0, len(h)+1-maxBoots):]
+	return append(slices.Clone(kept), BootRecord{Boot: h.Latest().Boot + 1, Nonce: nonce, End: unfinished})
 }
 
 // A Sighting is the furthest that one peer has seen a store get. The zero
@@ -73,7 +73,7 @@ func (h History) Explain(s Sighting) error {
 	if latest := h.Latest().Boot; s.Boot > latest {
 		return fmt.Errorf("%w: it knows of %d boots, but boot %d has been seen", ErrOutdated, latest, s.Boot)
 	}
-	i := slices.IndexFunc(h, func(l Life) bool { return l.Boot == s.Boot })
+	i := slices.IndexFunc(h, func(l BootRecord) bool { return l.Boot == s.Boot })
 	switch {
 	case i < 0:
 		return nil
@@ -98,12 +98,12 @@ func (h History) Append(b []byte) []byte {
 func DecodeHistory(b []byte) (History, error) {
 	r := codec.NewReader(b)
 	n := r.Count()
-	if n == 0 || n > maxLives {
+	if n == 0 || n > maxBoots {
 		return nil, codec.ErrMalformed
 	}
 	h := make(History, n)
 	for i := range h {
-		h[i] = Life{Boot: codec.Uint[wire.Boot](r), Nonce: codec.Uint[uint64](r), End: codec.Uint[uint64](r)}
+		h[i] = BootRecord{Boot: codec.Uint[wire.Boot](r), Nonce: codec.Uint[uint64](r), End: codec.Uint[uint64](r)}
 		if h[i].Boot == 0 || h[i].Boot != h[0].Boot+wire.Boot(i) {
 			r.Fail()
 		}

@@ -104,7 +104,7 @@ func TestCrashesAreNeverMistaken(t *testing.T) {
 					t.Fatalf("seed %d: %v", seed, err)
 				}
 			case 1:
-				for range rng.IntN(2 * maxLives) {
+				for range rng.IntN(2 * maxBoots) {
 					d.boot(t, NewWitness(nil))
 				}
 			case 2:

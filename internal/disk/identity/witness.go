@@ -39,8 +39,8 @@ func (w *Witness) Admit(node ranges.NodeID, h History) error {
 	if err := h.Explain(before); err != nil {
 		return err
 	}
-	if life := h.Latest(); life.Boot > before.Boot {
-		w.seen[node] = Sighting{Boot: life.Boot, Nonce: life.Nonce}
+	if latest := h.Latest(); latest.Boot > before.Boot {
+		w.seen[node] = Sighting{Boot: latest.Boot, Nonce: latest.Nonce}
 		w.version++
 	}
 	return nil

@@ -36,7 +36,7 @@ func BenchmarkSteady(b *testing.B) {
 				syncs = append(syncs, time.Since(reclaimed))
 				onLoop, worstReclaim = onLoop+reclaimed.Sub(start), max(worstReclaim, reclaimed.Sub(appended))
 				if name == "recycled" {
-					doChore(b, l)
+					doMaintenance(b, l)
 				}
 			}
 			slices.Sort(syncs)

@@ -54,7 +54,7 @@ func heal(t *testing.T, l *raftlog.Log) {
 	for range 100 {
 		l.Reclaim(oddOnly)
 		flush(t, l)
-		doChore(t, l)
+		doMaintenance(t, l)
 		if !l.Healing() {
 			return
 		}

@@ -2,7 +2,7 @@
 // so that one sync serves them all.
 //
 // A Log belongs to one loop. It starts no goroutine and reads no clock: what
-// waits for the disk is handed out as a Batch, a Chore, a Fetch or a Scrub, to be run
+// waits for the disk is handed out as a Batch, a Maintenance, a Fetch or a Scrub, to be run
 // elsewhere and handed back. The exceptions are Group.Entries and Reclaim, which read a
 // bounded amount of the entries that have left the cache.
 // Different Groups may be used side by side, while the Log is asked only for Synced.
@@ -19,7 +19,7 @@
 //   - A group's State outlives the recycling of segments for ever.
 //   - Truncation is not durable: after Open a group may have older entries again.
 //
-// After an error from Batch.Write or Chore.Do the Log must only be closed. A
+// After an error from Batch.Write or Maintenance.Do the Log must only be closed. A
 // full disk shows as errors.Is(err, syscall.ENOSPC).
 package raftlog
 
@@ -91,14 +91,14 @@ type Log struct {
 	scrubbed Position // Where the next Scrub begins.
 
 	// Files on their way back into use.
-	released  []file // Unneeded, but the mark still includes them.
-	retired   []file // The mark excludes them, but may not be synced.
-	spares    []file
-	blank     file // An empty file for when there is no spare. It is not open until a Batch has made it.
-	chore     *Chore
-	lastFile  fileNumber
-	fillAfter Position // No spare is made before the log has come this far.
-	diskBytes int64
+	released    []file // Unneeded, but the mark still includes them.
+	retired     []file // The mark excludes them, but may not be synced.
+	spares      []file
+	blank       file // An empty file for when there is no spare. It is not open until a Batch has made it.
+	maintenance *Maintenance
+	lastFile    fileNumber
+	fillAfter   Position // No spare is made before the log has come this far.
+	diskBytes   int64
 }
 
 // A file holds a segment, or is waiting to.
@@ -165,7 +165,7 @@ func (l *Log) SetRetention(bytes int64) {
 	l.opts.RetentionBytes = cmp.Or(bytes, defaultRetentionBytes)
 }
 
-// Close releases the files, and drops what is unsynced. No Batch or Chore may
+// Close releases the files, and drops what is unsynced. No Batch or Maintenance may
 // still be running.
 func (l *Log) Close() error {
 	files := slices.Concat(l.released, l.retired, l.spares, []file{l.blank})
@@ -175,7 +175,7 @@ func (l *Log) Close() error {
 	if b := l.writing; b != nil {
 		files = slices.Concat(files, b.released, []file{b.blank})
 	}
-	if c := l.chore; c != nil {
+	if c := l.maintenance; c != nil {
 		files = slices.Concat(files, c.spares, c.surplus, c.postponed)
 	}
 	err := errors.Join(l.markFile.Sync(), l.markFile.Close())

@@ -65,11 +65,11 @@ func flush(t testing.TB, l *raftlog.Log) {
 	}
 }
 
-func doChore(t testing.TB, l *raftlog.Log) {
+func doMaintenance(t testing.TB, l *raftlog.Log) {
 	t.Helper()
-	if c := l.Chore(); c != nil {
+	if c := l.Maintenance(); c != nil {
 		must(t, c.Do())
-		l.FinishChore(c)
+		l.FinishMaintenance(c)
 	}
 }
 
@@ -90,7 +90,7 @@ func churn(t testing.TB, l *raftlog.Log, n int, allow raftlog.Truncator) (last r
 			last = l.Reclaim(allow)
 		}
 		flush(t, l)
-		doChore(t, l)
+		doMaintenance(t, l)
 	}
 	return last
 }
@@ -168,7 +168,7 @@ func TestALogThatIsOnlyTouchedStaysSmall(t *testing.T) {
 			l.Touch()
 			l.Reclaim(everything)
 			flush(t, l)
-			doChore(t, l)
+			doMaintenance(t, l)
 		}
 		if l.DiskBytes() > small.LimitBytes {
 			t.Fatalf("empty frames take %d bytes", l.DiskBytes())
@@ -248,7 +248,7 @@ func TestALargeLogIsMovedAPieceAtATime(t *testing.T) {
 			t.Fatalf("one batch has %d bytes", l.Unsynced())
 		}
 		flush(t, l)
-		doChore(t, l)
+		doMaintenance(t, l)
 	}
 	for _, g := range []*raftlog.Group{l.Group(2), open(t, fs.Clone(), small).Group(2)} {
 		if got, err := g.Entries(1, 151, math.MaxUint64); err != nil || !sameEntry(got[149], entry(150, 1, 1000)) {
@@ -338,8 +338,8 @@ func TestAFullDisk(t *testing.T) {
 	add(l.Group(1), 1000)
 	flush(t, l)
 	fs.SetHook(failing(memfs.Write, syscall.ENOSPC))
-	doChore(t, l)
-	if names, _ := fs.List(); len(names) != 2 || l.Chore() != nil {
+	doMaintenance(t, l)
+	if names, _ := fs.List(); len(names) != 2 || l.Maintenance() != nil {
 		t.Errorf("a spare that did not fit is left over or tried again at once: %v", names)
 	}
 	add(l.Group(1), 1000)

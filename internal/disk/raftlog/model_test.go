@@ -37,17 +37,17 @@ func (v version) term(i ranges.Index) ranges.Term {
 
 // A model drives a log at random, and remembers every version of every group.
 type model struct {
-	t        *testing.T
-	rng      *rand.Rand
-	fs       *memfs.FS
-	opts     raftlog.Options
-	log      *raftlog.Log
-	versions [modelGroups][]version
-	batch    *raftlog.Batch
-	chore    *raftlog.Chore
-	written  bool
-	choreRan bool
-	synced   raftlog.Position
+	t              *testing.T
+	rng            *rand.Rand
+	fs             *memfs.FS
+	opts           raftlog.Options
+	log            *raftlog.Log
+	versions       [modelGroups][]version
+	batch          *raftlog.Batch
+	maintenance    *raftlog.Maintenance
+	written        bool
+	maintenanceRan bool
+	synced         raftlog.Position
 }
 
 func (m *model) at(id int, p raftlog.Position) version {
@@ -95,7 +95,7 @@ func (m *model) between(lo, hi ranges.Index) ranges.Index {
 	return lo + ranges.Index(m.rng.IntN(int(hi-lo)+1))
 }
 
-// advanceBatch and advanceChore take one step, so that the two interleave.
+// advanceBatch and advanceMaintenance take one step, so that the two interleave.
 func (m *model) advanceBatch() {
 	switch {
 	case m.batch == nil:
@@ -109,16 +109,16 @@ func (m *model) advanceBatch() {
 	}
 }
 
-func (m *model) advanceChore() {
+func (m *model) advanceMaintenance() {
 	switch {
-	case m.chore == nil:
-		m.chore, m.choreRan = m.log.Chore(), false
-	case !m.choreRan:
-		must(m.t, m.chore.Do())
-		m.choreRan = true
+	case m.maintenance == nil:
+		m.maintenance, m.maintenanceRan = m.log.Maintenance(), false
+	case !m.maintenanceRan:
+		must(m.t, m.maintenance.Do())
+		m.maintenanceRan = true
 	default:
-		m.log.FinishChore(m.chore)
-		m.chore = nil
+		m.log.FinishMaintenance(m.maintenance)
+		m.maintenance = nil
 	}
 }
 
@@ -177,7 +177,7 @@ func (m *model) restart() {
 		m.fs.Crash(m.rng)
 	}
 	m.fs.SetHook(func(memfs.Op, string) error { m.checkCrash(); return nil })
-	m.log, m.batch, m.chore = open(m.t, m.fs, m.opts), nil, nil
+	m.log, m.batch, m.maintenance = open(m.t, m.fs, m.opts), nil, nil
 	m.check(m.log)
 	m.synced = m.log.Synced()
 	for id := range m.versions {
@@ -211,7 +211,7 @@ func (m *model) step() {
 	case n < 75:
 		m.advanceBatch()
 	case n < 87:
-		m.advanceChore()
+		m.advanceMaintenance()
 	case n < 96:
 		m.log.Reclaim(m.truncateThrough)
 	case n < 99:

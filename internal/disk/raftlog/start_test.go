@@ -45,7 +45,7 @@ func TestStartAndWriteMakeOneLog(t *testing.T) {
 			t.Fatalf("batch %d left the mark as it was", i)
 		}
 		l.Finish(batch)
-		doChore(t, l)
+		doMaintenance(t, l)
 	}
 	if started < batches/2 || started == batches {
 		t.Errorf("the ring took %d of %d batches, and should take all but those that grow a file", started, batches)

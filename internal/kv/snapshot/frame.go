@@ -52,7 +52,7 @@ var (
 type link struct {
 	conn      net.Conn
 	reader    *bufio.Reader
-	patience  time.Duration // Of the read that is under way.
+	timeout   time.Duration // Of the read that is under way.
 	in        []byte
 	inSum     uint32
 	opened    time.Time
@@ -72,7 +72,7 @@ func newLink(conn net.Conn) *link {
 
 // Read times silence and not whole frames, which a slow network may take long over.
 func (l *link) Read(p []byte) (int, error) {
-	if err := l.conn.SetReadDeadline(time.Now().Add(l.patience)); err != nil {
+	if err := l.conn.SetReadDeadline(time.Now().Add(l.timeout)); err != nil {
 		return 0, err
 	}
 	defer l.heard.Store(true)
@@ -89,7 +89,7 @@ func (l *link) write(k kind, payload ...[]byte) error {
 	binary.BigEndian.PutUint32(l.out[5:], uint32(len(l.out)-headerBytes))
 	l.outSum = crc32.Update(l.outSum, castagnoli, l.out[4:])
 	binary.BigEndian.PutUint32(l.out, l.outSum)
-	if err := l.conn.SetWriteDeadline(time.Now().Add(DiskPatience)); err != nil {
+	if err := l.conn.SetWriteDeadline(time.Now().Add(DiskTimeout)); err != nil {
 		return err
 	}
 	_, err := l.conn.Write(l.out)
@@ -99,8 +99,8 @@ func (l *link) write(k kind, payload ...[]byte) error {
 func (l *link) sayWait() error { return l.write(kindWait, nil) }
 
 // read returns the next frame. The payload lasts until the next call.
-func (l *link) read(patience time.Duration) (kind, []byte, error) {
-	l.patience = patience
+func (l *link) read(timeout time.Duration) (kind, []byte, error) {
+	l.timeout = timeout
 	var header [headerBytes]byte
 	if err := l.fill(header[:]); err != nil {
 		return 0, nil, err
@@ -157,4 +157,4 @@ func (l *link) queueing(s stamp) time.Duration {
 	return trip - l.leastTrip
 }
 
-func unexpected(k kind) error { return fmt.Errorf("a frame of kind %d came out of turn", k) }
+func unexpected(k kind) error { return fmt.Errorf("a frame of kind %d was not expected", k) }

@@ -24,7 +24,7 @@ var errNotNeeded = errors.New("not needed")
 
 // A peer is a node that has transfers, and a store that only keeps accounts.
 type peer struct {
-	*Transfers
+	*Manager
 	t         testing.TB
 	id        ranges.NodeID
 	engine    engine.Engine
@@ -151,7 +151,7 @@ func newPeer(t testing.TB, id ranges.NodeID, db engine.Engine, dial func(context
 		admitted: map[ranges.RangeID]bool{}, installed: map[ranges.RangeID]engine.Home{},
 	}
 	p.room.Store(1 << 40)
-	p.Transfers = New(Config{
+	p.Manager = New(Config{
 		Served:    p.served,
 		Do:        func(f func(Store)) { p.do(func() { f(p) }) },
 		NotNeeded: errNotNeeded, Engine: db, Dial: dial,

@@ -21,28 +21,28 @@ const roomCheckChunks = 256
 
 // Serve receives the snapshots that another node sends on conn, one after
 // another, until conn fails or stays idle. The caller then closes it.
-func (t *Transfers) Serve(from ranges.NodeID, conn net.Conn) {
-	if !t.begin() {
+func (m *Manager) Serve(from ranges.NodeID, conn net.Conn) {
+	if !m.begin() {
 		return
 	}
-	defer t.running.Done()
-	stop := context.AfterFunc(t.ctx, func() { conn.Close() })
+	defer m.running.Done()
+	stop := context.AfterFunc(m.ctx, func() { conn.Close() })
 	defer stop()
 	l := newLink(conn)
 	for {
-		k, payload, err := l.read(2 * idleLife)
+		k, payload, err := l.read(2 * idleTimeout)
 		if err != nil || k != kindOffer {
 			return
 		}
 		answer := kindInstalled
-		switch err := t.receive(from, l, payload); {
+		switch err := m.receive(from, l, payload); {
 		case err == nil:
-			t.counters.received.Add(1)
-		case errors.Is(err, t.cfg.NotNeeded):
+			m.counters.received.Add(1)
+		case errors.Is(err, m.cfg.NotNeeded):
 			answer = kindDeclined
 		default:
-			t.counters.refused.Add(1)
-			t.cfg.Log.Debug("snapshot not received", "from", from, "err", err)
+			m.counters.refused.Add(1)
+			m.cfg.Log.Debug("snapshot not received", "from", from, "err", err)
 			_ = l.write(kindRefused, []byte(err.Error())) // The sender may be gone.
 			return
 		}
@@ -52,7 +52,7 @@ func (t *Transfers) Serve(from ranges.NodeID, conn net.Conn) {
 	}
 }
 
-func (t *Transfers) receive(from ranges.NodeID, l *link, payload []byte) error {
+func (m *Manager) receive(from ranges.NodeID, l *link, payload []byte) error {
 	o, load, err := readOffer(payload)
 	if err != nil {
 		return err
@@ -60,40 +60,40 @@ func (t *Transfers) receive(from ranges.NodeID, l *link, payload []byte) error {
 		return fmt.Errorf("%v made an offer in the name of %v", from, o.From.Node)
 	}
 	var intake *flow.Intake
-	granted, room := make(chan struct{}), t.cfg.Room()
-	t.regulate(func() { intake, err = t.flow.Accept(o, load, room, func() { close(granted) }) })
+	granted, room := make(chan struct{}), m.cfg.Room()
+	m.withFlow(func() { intake, err = m.flow.Accept(o, load, room, func() { close(granted) }) })
 	if err != nil {
 		return err
 	}
-	defer t.regulate(func() { t.flow.Finish(intake) })
-	if _, err := await(t.ctx, granted, l.sayWait); err != nil {
+	defer m.withFlow(func() { m.flow.Finish(intake) })
+	if _, err := await(m.ctx, granted, l.sayWait); err != nil {
 		return err
 	}
 	var counted bool
-	t.regulate(func() { counted = t.flow.Counted(o) })
+	m.withFlow(func() { counted = m.flow.Counted(o) })
 	if counted {
-		if err := t.spend(t.ctx, &t.flow.Starts, o.Priority, l.sayWait); err != nil {
+		if err := m.spend(m.ctx, &m.flow.Starts, o.Priority, l.sayWait); err != nil {
 			return err
 		}
 	}
-	room = t.cfg.Room()
-	t.regulate(func() { err = t.flow.Start(intake, o, room) })
+	room = m.cfg.Room()
+	m.withFlow(func() { err = m.flow.Start(intake, o, room) })
 	if err != nil {
 		return err
 	}
-	defer t.keepAlive(l)()
-	return t.admitAndInstall(l, o)
+	defer m.keepAlive(l)()
+	return m.admitAndInstall(l, o)
 }
 
-// keepAlive says "wait" until it is stopped, or nothing has been read for DiskPatience.
-func (t *Transfers) keepAlive(l *link) (stop func()) {
+// keepAlive says "wait" until it is stopped, or nothing has been read for DiskTimeout.
+func (m *Manager) keepAlive(l *link) (stop func()) {
 	stopped, done, readAt := make(chan struct{}), make(chan struct{}), time.Now()
 	go func() {
 		defer close(done)
-		_, _ = await(t.ctx, stopped, func() error { // The reader will find a broken connection too.
+		_, _ = await(m.ctx, stopped, func() error { // The reader will find a broken connection too.
 			if l.heard.Swap(false) {
 				readAt = time.Now()
-			} else if time.Since(readAt) > DiskPatience {
+			} else if time.Since(readAt) > DiskTimeout {
 				return nil
 			}
 			return l.sayWait()
@@ -105,47 +105,47 @@ func (t *Transfers) keepAlive(l *link) (stop func()) {
 	}
 }
 
-func (t *Transfers) admitAndInstall(l *link, o wire.Offer) error {
+func (m *Manager) admitAndInstall(l *link, o wire.Offer) error {
 	admitted := false // Only the loop touches it, as Close may end our wait for Admit.
-	defer t.cfg.Do(func(s Store) {
+	defer m.cfg.Do(func(s Store) {
 		if admitted {
 			s.Release(o)
 		}
 	})
-	if err := t.ask(func(s Store) error {
+	if err := m.ask(func(s Store) error {
 		err := s.Admit(o)
 		admitted = err == nil
 		return err
 	}); err != nil {
 		return err
 	}
-	home, records, err := t.download(l, o)
+	home, records, err := m.download(l, o)
 	if err != nil {
 		return err
 	}
-	return t.ask(func(s Store) error {
+	return m.ask(func(s Store) error {
 		admitted = false
 		return s.Install(o, home, records)
 	})
 }
 
 // ask runs f on the protocol loop and returns its error.
-func (t *Transfers) ask(f func(Store) error) error {
+func (m *Manager) ask(f func(Store) error) error {
 	var answer error
-	if err := t.onLoop(func(s Store) { answer = f(s) }); err != nil {
+	if err := m.onLoop(func(s Store) { answer = f(s) }); err != nil {
 		return err
 	}
 	return answer
 }
 
 // download makes the snapshot durable in a fresh space, or leaves nothing.
-func (t *Transfers) download(l *link, o wire.Offer) (engine.Home, []engine.Record, error) {
+func (m *Manager) download(l *link, o wire.Offer) (engine.Home, []engine.Record, error) {
 	if err := l.write(kindAccept, nil); err != nil {
 		return engine.Home{}, nil, err
 	}
-	in := t.startInflow(l, o)
-	stage := t.cfg.Engine.Stage(o.Desc.ID)
-	records, err := t.fill(stage, o, &snapshotReader{r: bufio.NewReader(in)})
+	in := m.startInflow(l, o)
+	stage := m.cfg.Engine.Stage(o.Desc.ID)
+	records, err := m.fill(stage, o, &snapshotReader{r: bufio.NewReader(in)})
 	in.stop()
 	if err != nil {
 		stage.Abort()
@@ -155,10 +155,10 @@ func (t *Transfers) download(l *link, o wire.Offer) (engine.Home, []engine.Recor
 	return home, records, err
 }
 
-func (t *Transfers) fill(stage engine.Stage, o wire.Offer, snapshot *snapshotReader) ([]engine.Record, error) {
+func (m *Manager) fill(stage engine.Stage, o wire.Offer, snapshot *snapshotReader) ([]engine.Record, error) {
 	records, err := snapshot.records()
 	if err == nil {
-		err = t.cfg.CheckRecords(o, records)
+		err = m.cfg.CheckRecords(o, records)
 	}
 	for err == nil {
 		var key, value []byte
@@ -179,7 +179,7 @@ func (t *Transfers) fill(stage engine.Stage, o wire.Offer, snapshot *snapshotRea
 // is paid for before it is granted, so whatever is sent is read at once, and the
 // pace never shows as a queue in the network.
 type inflow struct {
-	*Transfers
+	*Manager
 	offer   wire.Offer
 	link    *link
 	window  chan struct{} // Holds one item for each chunk granted and not yet read.
@@ -190,15 +190,15 @@ type inflow struct {
 	stop    func() // Ends the granting.
 }
 
-func (t *Transfers) startInflow(l *link, o wire.Offer) *inflow {
-	in := &inflow{Transfers: t, offer: o, link: l, window: make(chan struct{}, windowChunks)}
-	ctx, cancel := context.WithCancel(t.ctx)
+func (m *Manager) startInflow(l *link, o wire.Offer) *inflow {
+	in := &inflow{Manager: m, offer: o, link: l, window: make(chan struct{}, windowChunks)}
+	ctx, cancel := context.WithCancel(m.ctx)
 	paid := make(chan int)
 	go func() { paid <- in.grant(ctx) }()
 	in.stop = func() {
 		cancel()
 		if unused := <-paid - in.chunks; unused > 0 {
-			t.regulate(func() { t.flow.In.Refund(o.Priority, unused) })
+			m.withFlow(func() { m.flow.In.Refund(o.Priority, unused) })
 		}
 	}
 	return in
@@ -228,7 +228,7 @@ func (in *inflow) Read(p []byte) (int, error) {
 			return 0, io.EOF
 		}
 		asked := in.link.now()
-		k, payload, err := in.link.read(Patience)
+		k, payload, err := in.link.read(SilenceTimeout)
 		switch {
 		case err != nil:
 			return 0, err
@@ -271,6 +271,6 @@ func (in *inflow) take(payload []byte, asked stamp) error {
 	}
 	in.rest = chunk
 	in.counters.bytesReceived.Add(int64(len(chunk)))
-	giveWay(in.offer.Priority)
+	yieldAfterChunk(in.offer.Priority)
 	return nil
 }

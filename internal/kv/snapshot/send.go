@@ -24,26 +24,26 @@ var chunkWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, c
 
 // Offer starts to send a snapshot, and returns at once: the protocol loop calls
 // it. Until Close, each call leads to exactly one Store.SnapshotEnded.
-func (t *Transfers) Offer(o wire.Offer) {
-	if !t.begin() {
+func (m *Manager) Offer(o wire.Offer) {
+	if !m.begin() {
 		return
 	}
-	t.counters.sending.Add(1)
+	m.counters.sending.Add(1)
 	go func() {
-		defer t.running.Done()
-		err := t.send(o)
-		t.counters.sending.Add(-1)
+		defer m.running.Done()
+		err := m.send(o)
+		m.counters.sending.Add(-1)
 		if err != nil {
-			t.counters.sendsFailed.Add(1)
+			m.counters.sendsFailed.Add(1)
 			err = fmt.Errorf("snapshot to %v: %w", o.To.Node, err)
 		}
-		t.cfg.Do(func(s Store) { s.SnapshotEnded(o, err) })
+		m.cfg.Do(func(s Store) { s.SnapshotEnded(o, err) })
 	}()
 }
 
 // A sender is one offer on its way.
 type sender struct {
-	*Transfers
+	*Manager
 	offer    wire.Offer
 	to       *target
 	link     *link
@@ -62,19 +62,19 @@ type answer struct {
 	offset stamp // Of a grant: its stamp, less the sender's time when it arrived.
 }
 
-func (t *Transfers) send(o wire.Offer) error {
-	s := &sender{Transfers: t, offer: o, to: t.holdTarget(o.To.Node), reported: time.Now()}
+func (m *Manager) send(o wire.Offer) error {
+	s := &sender{Manager: m, offer: o, to: m.holdTarget(o.To.Node), reported: time.Now()}
 	var slot *flow.Slot
 	granted := make(chan struct{})
-	t.regulate(func() { slot = s.to.slots.Request(o.Priority, 0, func() { close(granted) }) })
-	defer t.regulate(func() { s.to.slots.Release(slot) })
-	defer func() { t.releaseTarget(s.to, s.link) }()
+	m.withFlow(func() { slot = s.to.slots.Request(o.Priority, 0, func() { close(granted) }) })
+	defer m.withFlow(func() { s.to.slots.Release(slot) })
+	defer func() { m.releaseTarget(s.to, s.link) }()
 
-	signs := s.to.signsOfLife.Load()
-	if _, err := await(t.ctx, granted, func() error {
+	signs := s.to.activity.Load()
+	if _, err := await(m.ctx, granted, func() error {
 		// Waiting is progress only while the streams ahead are alive.
 		before := signs
-		signs = s.to.signsOfLife.Load()
+		signs = s.to.activity.Load()
 		if signs == before {
 			return nil
 		}
@@ -82,13 +82,13 @@ func (t *Transfers) send(o wire.Offer) error {
 	}); err != nil {
 		return err
 	}
-	if l := t.takeIdle(s.to); l != nil {
+	if l := m.takeIdle(s.to); l != nil {
 		// The receiver may have restarted since this connection was last used.
 		if err := s.sendOn(l); err == nil || s.answered {
 			return err
 		}
 	}
-	l, err := t.dial(o.To.Node)
+	l, err := m.dial(o.To.Node)
 	if err != nil {
 		return err
 	}
@@ -122,13 +122,13 @@ func (s *sender) sendOn(l *link) error {
 func (s *sender) listen() {
 	defer close(s.heard)
 	for s.err = nil; s.err == nil; {
-		k, payload, err := s.link.read(Patience)
+		k, payload, err := s.link.read(SilenceTimeout)
 		s.err = err
 		if err != nil {
 			break
 		}
 		s.answered = true
-		s.to.signsOfLife.Add(1)
+		s.to.activity.Add(1)
 		switch {
 		case k == kindWait:
 		case k == kindRefused:
@@ -153,7 +153,7 @@ func (s *sender) listen() {
 
 func (s *sender) converse() error {
 	var load float64
-	s.regulate(func() { load = s.flow.Load() })
+	s.withFlow(func() { load = s.flow.Load() })
 	if err := s.link.write(kindOffer, appendOffer(nil, s.offer, load)); err != nil {
 		return err
 	}
@@ -218,13 +218,13 @@ func (s *sender) Write(p []byte) (written int, err error) {
 		}
 		written += len(chunk)
 		s.counters.bytesSent.Add(int64(len(chunk)))
-		giveWay(s.offer.Priority)
+		yieldAfterChunk(s.offer.Priority)
 	}
 	return written, nil
 }
 
 func (s *sender) stayAlive() error {
-	s.to.signsOfLife.Add(1)
+	s.to.activity.Add(1)
 	if err := s.reportProgress(); err != nil {
 		return err
 	}

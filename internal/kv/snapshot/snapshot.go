@@ -13,7 +13,7 @@
 //	                       ←     installed, declined or refused
 //
 // No transfer has a deadline, and one rule ends a dead one: each end hangs up once
-// it has heard nothing for Patience. An end that is merely held up says "wait".
+// it has heard nothing for SilenceTimeout. An end that is merely held up says "wait".
 package snapshot
 
 import (
@@ -33,17 +33,17 @@ import (
 )
 
 const (
-	// Patience is how long either end bears silence. A machine that loses its power or
+	// SilenceTimeout is how long either end bears silence. A machine that loses its power or
 	// its network closes no connection, and until the transfer ends its receiver applies
 	// nothing and takes no other snapshot, while a majority may need it.
-	Patience = 1500 * time.Millisecond
+	SilenceTimeout = 1500 * time.Millisecond
 
 	// KeepAlive is how often an end says "wait". A sender does not say it while it waits
 	// for its own disk, since another replica may have one that works.
 	KeepAlive = 250 * time.Millisecond
 
-	// DiskPatience is how long a receiver says it while it waits for its own disk.
-	DiskPatience = 15 * time.Second
+	// DiskTimeout is how long a receiver says it while it waits for its own disk.
+	DiskTimeout = 15 * time.Second
 )
 
 // ErrClosed ends the transfers that are under way at Close.
@@ -83,8 +83,8 @@ type Config struct {
 	Log    *slog.Logger
 }
 
-// Transfers is all the snapshots that one node sends and receives.
-type Transfers struct {
+// Manager is all the snapshots that one node sends and receives.
+type Manager struct {
 	cfg      Config
 	meter    pace.Meter
 	counters counters
@@ -94,13 +94,13 @@ type Transfers struct {
 	running sync.WaitGroup
 
 	mu        sync.Mutex
-	flow      *flow.Control // Used only through regulate.
+	flow      *flow.Control // Used only through withFlow.
 	nextClaim *time.Timer   // Fires when a claim on a budget is due.
 	targets   map[ranges.NodeID]*target
 }
 
 // New starts the pacing of a node's transfers. Close stops it.
-func New(cfg Config) *Transfers {
+func New(cfg Config) *Manager {
 	if cfg.Health == nil {
 		cfg.Health = func() engine.Health { return engine.Health{} }
 	}
@@ -113,65 +113,65 @@ func New(cfg Config) *Transfers {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	t := &Transfers{cfg: cfg, flow: flow.New(time.Now()), targets: map[ranges.NodeID]*target{}}
-	t.ctx, t.cancel = context.WithCancel(context.Background())
-	t.running.Go(t.keepPace)
-	return t
+	m := &Manager{cfg: cfg, flow: flow.New(time.Now()), targets: map[ranges.NodeID]*target{}}
+	m.ctx, m.cancel = context.WithCancel(context.Background())
+	m.running.Go(m.updatePace)
+	return m
 }
 
 // Close breaks off all transfers and waits for them. Call it before closing the
 // engine, and not from the protocol loop.
-func (t *Transfers) Close() {
-	t.mu.Lock()
-	t.cancel()
-	t.mu.Unlock()
-	t.running.Wait()
-	t.closeIdle(0)
+func (m *Manager) Close() {
+	m.mu.Lock()
+	m.cancel()
+	m.mu.Unlock()
+	m.running.Wait()
+	m.closeIdle(0)
 }
 
 // begin counts a transfer that Close must wait for, unless it is too late.
-func (t *Transfers) begin() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.ctx.Err() != nil {
+func (m *Manager) begin() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.ctx.Err() != nil {
 		return false
 	}
-	t.running.Add(1)
+	m.running.Add(1)
 	return true
 }
 
 // ObserveSync takes how long one write and sync of the Raft log took. It is cheap, and any
 // goroutine may call it.
-func (t *Transfers) ObserveSync(d time.Duration) { t.meter.Observe(pace.Sync, d) }
+func (m *Manager) ObserveSync(d time.Duration) { m.meter.Observe(pace.Sync, d) }
 
 // SetRate fixes this node's bytes a second in each direction; zero is automatic.
-func (t *Transfers) SetRate(bytesPerS int64) { t.regulate(func() { t.flow.SetRate(bytesPerS) }) }
+func (m *Manager) SetRate(bytesPerS int64) { m.withFlow(func() { m.flow.SetRate(bytesPerS) }) }
 
-// regulate runs f, which may use package flow, and gives that package the time.
-func (t *Transfers) regulate(f func()) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+// withFlow runs f, which may use package flow, and gives that package the time.
+func (m *Manager) withFlow(f func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	now := time.Now()
-	t.flow.Advance(now)
+	m.flow.Advance(now)
 	f()
-	wait := t.flow.Advance(now)
+	wait := m.flow.Advance(now)
 	switch {
 	case wait == 0:
-	case t.nextClaim == nil:
-		t.nextClaim = time.AfterFunc(wait, func() { t.regulate(func() {}) })
+	case m.nextClaim == nil:
+		m.nextClaim = time.AfterFunc(wait, func() { m.withFlow(func() {}) })
 	default:
-		t.nextClaim.Reset(wait)
+		m.nextClaim.Reset(wait)
 	}
 }
 
 // spend waits until b grants one unit, and calls meanwhile every KeepAlive.
-func (t *Transfers) spend(ctx context.Context, b *flow.Budget, priority ranges.Priority, meanwhile func() error) error {
+func (m *Manager) spend(ctx context.Context, b *flow.Budget, priority ranges.Priority, meanwhile func() error) error {
 	var claim *flow.Claim
 	met := make(chan struct{})
-	t.regulate(func() { claim = b.Claim(priority, func() { close(met) }) })
+	m.withFlow(func() { claim = b.Claim(priority, func() { close(met) }) })
 	_, err := await(ctx, met, meanwhile)
 	if err != nil {
-		t.regulate(func() {
+		m.withFlow(func() {
 			if !b.Withdraw(claim) {
 				b.Refund(priority, 1)
 			}
@@ -180,40 +180,40 @@ func (t *Transfers) spend(ctx context.Context, b *flow.Budget, priority ranges.P
 	return err
 }
 
-// giveWay follows each chunk. Reading or storing a snapshot can keep a core for milliseconds,
+// yieldAfterChunk follows each chunk. Reading or storing a snapshot can keep a core for milliseconds,
 // and the kernel lets a thread that wakes there wait until the time slice ends. That thread
 // usually carries requests. Other kinds of move matter more than latency. See journal/cost-of-moves.md.
-func giveWay(priority ranges.Priority) {
+func yieldAfterChunk(priority ranges.Priority) {
 	if priority == ranges.Balance {
 		yieldCore()
 	}
 }
 
-func (t *Transfers) keepPace() {
+func (m *Manager) updatePace() {
 	for {
 		select {
-		case <-t.ctx.Done():
+		case <-m.ctx.Done():
 			return
 		case <-time.After(pace.Period):
 		}
-		delays, health, served := t.meter.Take(), t.cfg.Health(), t.cfg.Served()
-		t.regulate(func() { t.flow.EndWindow(time.Now(), delays, health, served) })
-		t.closeIdle(idleLife)
+		delays, health, served := m.meter.Take(), m.cfg.Health(), m.cfg.Served()
+		m.withFlow(func() { m.flow.EndWindow(time.Now(), delays, health, served) })
+		m.closeIdle(idleTimeout)
 	}
 }
 
 // onLoop runs f on the protocol loop and waits for it. After an error f may yet
 // run, so the caller must not read what f writes.
-func (t *Transfers) onLoop(f func(Store)) error {
+func (m *Manager) onLoop(f func(Store)) error {
 	done := make(chan struct{})
-	t.cfg.Do(func(s Store) {
+	m.cfg.Do(func(s Store) {
 		f(s)
 		close(done)
 	})
 	select {
 	case <-done:
 		return nil
-	case <-t.ctx.Done():
+	case <-m.ctx.Done():
 		return ErrClosed
 	}
 }

@@ -189,7 +189,7 @@ func TestOnlySilenceEndsATransfer(t *testing.T) {
 		if err := <-from.offer(2, 2, megabytes(4), ranges.Balance).ended; !errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, io.ErrUnexpectedEOF) {
 			t.Error(err)
 		}
-		between(t, start, Patience, Patience+time.Second)
+		between(t, start, SilenceTimeout, SilenceTimeout+time.Second)
 		to.holdsNothing()
 	})
 }
@@ -211,7 +211,7 @@ func TestEitherEndGivesUpOnSilenceByItself(t *testing.T) {
 			silent.Store(true)
 			lost := time.Now()
 			fails(t, s, "timeout")
-			between(t, lost, Patience-KeepAlive, Patience)
+			between(t, lost, SilenceTimeout-KeepAlive, SilenceTimeout)
 			synctest.Wait()
 			to.awaitsNothing()
 		})
@@ -229,7 +229,7 @@ func (stuck) Scan(func(key, value []byte) bool) error {
 func TestASenderStuckOnItsDiskLosesItsPlace(t *testing.T) {
 	scenario(t, func(t *testing.T, _ *network, from, to *peer) {
 		s := from.start(newOffer(2, 1, 2, 0, ranges.Repair), func() engine.View { return stuck{} })
-		time.Sleep(Patience + KeepAlive)
+		time.Sleep(SilenceTimeout + KeepAlive)
 		to.awaitsNothing()
 		fails(t, s, "snapshot to n2")
 		to.holdsNothing()
@@ -264,12 +264,12 @@ func (s *slowStage) Commit(records []engine.Record) (engine.Home, error) {
 
 func TestAReceiversDiskMayBeSlowButNotStuck(t *testing.T) {
 	scenario(t, func(t *testing.T, n *network, from, _ *peer) {
-		n.peers[3] = newPeer(t, 3, slowDisk{memengine.New(), DiskPatience - time.Second}, nil)
+		n.peers[3] = newPeer(t, 3, slowDisk{memengine.New(), DiskTimeout - time.Second}, nil)
 		n.peers[4] = newPeer(t, 4, slowDisk{memengine.New(), time.Minute}, nil)
 		succeeds(t, from.offer(2, 3, megabytes(4), ranges.Balance))
 		start := time.Now()
 		fails(t, from.offer(3, 4, megabytes(4), ranges.Balance), "timeout")
-		between(t, start, DiskPatience, DiskPatience+2*Patience)
+		between(t, start, DiskTimeout, DiskTimeout+2*SilenceTimeout)
 	})
 }
 

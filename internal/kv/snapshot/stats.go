@@ -24,10 +24,10 @@ type counters struct {
 }
 
 // Stats never waits.
-func (t *Transfers) Stats() Stats {
+func (m *Manager) Stats() Stats {
 	var status flow.Status
-	t.regulate(func() { status = t.flow.Status() })
-	c := &t.counters
+	m.withFlow(func() { status = m.flow.Status() })
+	c := &m.counters
 	return Stats{
 		Status: status, Sending: int(c.sending.Load()),
 		Sent: c.sent.Load(), SendsFailed: c.sendsFailed.Load(),

@@ -10,15 +10,15 @@ import (
 	"github.com/drover-kv/drover/internal/kv/snapshot/flow"
 )
 
-// idleLife is how long a connection waits for another offer. The receiver
+// idleTimeout is how long a connection waits for another offer. The receiver
 // keeps it for twice as long.
-const idleLife = 5 * time.Second
+const idleTimeout = 5 * time.Second
 
 // A target is a node that offers are being made to.
 type target struct {
-	signsOfLife atomic.Uint64 // From any of the streams that hold the slots.
+	activity atomic.Uint64 // From any of the streams that hold the slots.
 
-	// Under Transfers.mu.
+	// Under Manager.mu.
 	slots  flow.Slots // Offers past these wait here, without a connection.
 	offers int
 	idle   []idleLink
@@ -29,20 +29,20 @@ type idleLink struct {
 	since time.Time
 }
 
-func (t *Transfers) holdTarget(node ranges.NodeID) *target {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.targets[node] == nil {
-		t.targets[node] = &target{}
+func (m *Manager) holdTarget(node ranges.NodeID) *target {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.targets[node] == nil {
+		m.targets[node] = &target{}
 	}
-	t.targets[node].offers++
-	return t.targets[node]
+	m.targets[node].offers++
+	return m.targets[node]
 }
 
 // releaseTarget keeps reusable, unless it is nil, for the next offer.
-func (t *Transfers) releaseTarget(to *target, reusable *link) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+func (m *Manager) releaseTarget(to *target, reusable *link) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	to.offers--
 	if reusable != nil {
 		to.idle = append(to.idle, idleLink{reusable, time.Now()})
@@ -50,9 +50,9 @@ func (t *Transfers) releaseTarget(to *target, reusable *link) {
 }
 
 // takeIdle returns nil if there is no idle connection.
-func (t *Transfers) takeIdle(to *target) *link {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+func (m *Manager) takeIdle(to *target) *link {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if len(to.idle) == 0 {
 		return nil
 	}
@@ -62,10 +62,10 @@ func (t *Transfers) takeIdle(to *target) *link {
 	return l
 }
 
-func (t *Transfers) dial(node ranges.NodeID) (*link, error) {
-	ctx, cancel := context.WithTimeout(t.ctx, Patience)
+func (m *Manager) dial(node ranges.NodeID) (*link, error) {
+	ctx, cancel := context.WithTimeout(m.ctx, SilenceTimeout)
 	defer cancel()
-	conn, err := t.cfg.Dial(ctx, node)
+	conn, err := m.cfg.Dial(ctx, node)
 	if err != nil {
 		return nil, err
 	}
@@ -73,19 +73,19 @@ func (t *Transfers) dial(node ranges.NodeID) (*link, error) {
 }
 
 // closeIdle closes connections idle for at least age, and forgets unused targets.
-func (t *Transfers) closeIdle(age time.Duration) {
+func (m *Manager) closeIdle(age time.Duration) {
 	var expired []*link
-	t.mu.Lock()
-	for node, to := range t.targets {
+	m.mu.Lock()
+	for node, to := range m.targets {
 		for len(to.idle) > 0 && time.Since(to.idle[0].since) >= age {
 			expired = append(expired, to.idle[0].link)
 			to.idle = slices.Delete(to.idle, 0, 1)
 		}
 		if to.offers == 0 && len(to.idle) == 0 {
-			delete(t.targets, node)
+			delete(m.targets, node)
 		}
 	}
-	t.mu.Unlock()
+	m.mu.Unlock()
 	for _, l := range expired {
 		l.conn.Close()
 	}

@@ -203,14 +203,14 @@ func sizeOf(results []Result) (size int) {
 	return size
 }
 
-// sweepsPerRecall is how often a busy range looks for sessions to forget.
-const sweepsPerRecall = 4
+// expiriesPerRecall is how often a busy range looks for sessions to forget.
+const expiriesPerRecall = 4
 
 // advanceClock moves the range's clock on by t.Elapsed. Whenever that passes a multiple
 // of a part of t.Recall, it forgets the sessions that have been idle for all of t.Recall.
 func (s *State) advanceClock(t Timing, b *engine.Batch) {
 	s.clock += t.Elapsed
-	if period := t.Recall / sweepsPerRecall; t.Elapsed > 0 && period > 0 && s.clock%period < t.Elapsed {
+	if period := t.Recall / expiriesPerRecall; t.Elapsed > 0 && period > 0 && s.clock%period < t.Elapsed {
 		s.forgetThrough(s.clock-t.Recall, b)
 	}
 }

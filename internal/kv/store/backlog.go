@@ -35,9 +35,9 @@ func (s *Store) readBacklog(peer ranges.NodeID, read backlogRead) {
 	s.backlogs[i].waiting = append(s.backlogs[i].waiting, read)
 }
 
-// tendBacklogs starts the reads whose turn has come. A peer that has gone silent holds up
+// tickBacklogs starts the reads whose turn has come. A peer that has gone silent holds up
 // none, since another follower may need the same entries.
-func (s *Store) tendBacklogs(now clock.Time) (next clock.Time) {
+func (s *Store) tickBacklogs(now clock.Time) (next clock.Time) {
 	next = clock.Never
 	for _, b := range s.backlogs {
 		if s.env.Unsent(b.peer) > maxBacklogUnsent && s.node.Peers.Peer(b.peer).Live() {

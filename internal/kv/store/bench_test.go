@@ -73,7 +73,7 @@ type member struct {
 	trio  *trio
 	id    ranges.NodeID
 	store *Store
-	mail  [4][]byte // By sender.
+	inbox [4][]byte // By sender.
 	jobs  []func()
 }
 
@@ -91,7 +91,7 @@ func newTrio(tb testing.TB, count int) *trio {
 		for i := range count {
 			desc := ranges.Founding(ranges.FirstRange+ranges.RangeID(i), 1, 2, 3)
 			desc.Span = ranges.Span{Start: string(binary.BigEndian.AppendUint64(nil, uint64(i))), End: string(binary.BigEndian.AppendUint64(nil, uint64(i+1)))}
-			t.must(Found(m.Engine, desc))
+			t.must(Bootstrap(m.Engine, desc))
 		}
 		log, err := raftlog.Open(plainFS{}, raftlog.Options{RetentionBytes: 64 << 20})
 		t.must(err)
@@ -153,12 +153,12 @@ func (t *trio) round() {
 			done()
 		}
 		m.jobs = emptied(m.jobs)
-		for from, mail := range m.mail {
-			for r := codec.NewReader(mail); r.More(); t.messages++ {
+		for from, inbox := range m.inbox {
+			for r := codec.NewReader(inbox); r.More(); t.messages++ {
 				msg := wire.ReadMessage(r)
 				m.store.Receive(ranges.NodeID(from), &msg)
 			}
-			m.mail[from] = mail[:0]
+			m.inbox[from] = inbox[:0]
 		}
 		m.store.Turn()
 	}
@@ -173,8 +173,8 @@ func (m *member) Notify(e replica.Event) {
 }
 
 func (m *member) Send(to ranges.NodeID, msg *wire.Message) {
-	mail := &m.trio.members[to-1].mail[m.id]
-	*mail = msg.Append(*mail)
+	inbox := &m.trio.members[to-1].inbox[m.id]
+	*inbox = msg.Append(*inbox)
 }
 
 func (*member) Spread(tasks, _ int, do func(int)) {

@@ -60,7 +60,7 @@ type disk struct {
 
 	upkeepAt      clock.Time
 	upkeptThrough raftlog.Position
-	choring       bool
+	maintaining   bool
 	flushAfter    time.Duration
 	unflushedAt   clock.Time // Since when the log has waited for a flush, or zero.
 	awaited       engine.Seq // What was durable then.
@@ -68,7 +68,7 @@ type disk struct {
 	scrubAt clock.Time // When the next step of the scrub is due; Never while one is under way.
 }
 
-func (s *Store) tendDisk(now clock.Time) clock.Time {
+func (s *Store) tickDisk(now clock.Time) clock.Time {
 	d, log := &s.disk, s.node.Log
 	upkeep := now >= d.upkeepAt
 	if upkeep {
@@ -177,12 +177,12 @@ func (s *Store) reclaimLog(now clock.Time) {
 		s.node.Engine.Flush()
 	}
 
-	if !d.choring {
-		if chore := log.Chore(); chore != nil {
-			d.choring = true
-			s.env.Run(Background, chore.Do, func() {
-				log.FinishChore(chore)
-				d.choring = false
+	if !d.maintaining {
+		if maintenance := log.Maintenance(); maintenance != nil {
+			d.maintaining = true
+			s.env.Run(Background, maintenance.Do, func() {
+				log.FinishMaintenance(maintenance)
+				d.maintaining = false
 			})
 		}
 	}

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	forwardPatience = time.Second
-	maxForwards     = 1 << 15
+	forwardTimeout = time.Second
+	maxForwards    = 1 << 15
 )
 
 // forwards are requests passed on for clients that cannot reach the leader.
@@ -79,13 +79,13 @@ func (s *Store) answerForward(m *wire.Forward) {
 	}
 }
 
-func (s *Store) tendForwards(now clock.Time) clock.Time {
+func (s *Store) tickForwards(now clock.Time) clock.Time {
 	f := &s.forwards
 	for ; len(f.sent) > 0; f.sent = f.sent[1:] {
 		switch oldest := f.sent[0]; {
 		case oldest.reply == nil:
-		case now < oldest.at.Add(forwardPatience):
-			return oldest.at.Add(forwardPatience)
+		case now < oldest.at.Add(forwardTimeout):
+			return oldest.at.Add(forwardTimeout)
 		case oldest.writes:
 			oldest.reply(wire.Response{Code: wire.Unknown})
 		default:

@@ -25,10 +25,10 @@ func (h *host) AwaitSync(r *replica.Replica, through raftlog.Position) {
 	h.waiters = append(h.waiters, syncWaiter{through, r})
 }
 
-func (h *host) Send(to ranges.NodeID, m wire.Message) { h.sent = append(h.sent, letter{to, m}) }
+func (h *host) Send(to ranges.NodeID, m wire.Message) { h.outbox = append(h.outbox, envelope{to, m}) }
 
 func (h *host) Reply(req *wire.Request, to func(wire.Response), resp wire.Response) {
-	if h.apart {
+	if h.parallel {
 		h.replies = append(h.replies, reply{req, to, resp})
 	} else {
 		h.store.reply(reply{req, to, resp})
@@ -40,21 +40,21 @@ func (h *host) Receiving(id ranges.RangeID) bool { return h.store.receiving[id] 
 // These take a lock.
 
 func (h *host) Touched(r *replica.Replica) {
-	t := &h.store.turns
+	t := &h.store.scheduler
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.touched = append(t.touched, r)
 }
 
-func (h *host) ElectionSlot() clock.Time                 { return h.store.turns.electionSlot(h.Now()) }
+func (h *host) ElectionSlot() clock.Time                 { return h.store.scheduler.electionSlot(h.Now()) }
 func (h *host) NewRangeIDs(n int) (ranges.RangeID, bool) { return h.store.env.NewRangeIDs(n) }
 
 // These wait until the shard has rejoined the store.
 
-func (h *host) later(f func(*Store)) { (*shard)(h).afterwards(f) }
+func (h *host) later(f func(*Store)) { (*shard)(h).exclusively(f) }
 
 func (h *host) AwaitHeartbeat(r *replica.Replica) {
-	h.later(func(s *Store) { s.turns.awaitingHeartbeat = append(s.turns.awaitingHeartbeat, r) })
+	h.later(func(s *Store) { s.scheduler.awaitingHeartbeat = append(s.scheduler.awaitingHeartbeat, r) })
 }
 
 func (h *host) Read(work func() error, done func()) { h.later(func(s *Store) { s.read(work, done) }) }
@@ -79,7 +79,7 @@ func (h *host) Hash(id ranges.RangeID, nonce uint64, at ranges.Index, hash func(
 }
 
 func (h *host) Born(part *statemachine.State, written engine.Seq, whole replica.Standing) {
-	h.later(func(s *Store) { s.born(part, written, whole) })
+	h.later(func(s *Store) { s.addSplitPart(part, written, whole) })
 }
 
 func (h *host) Removed(r *replica.Replica) {

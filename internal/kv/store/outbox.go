@@ -11,11 +11,11 @@ func (s *Store) send(to ranges.NodeID, m wire.Message) { s.shardOf(m.Range).node
 // flushOutbox hands over the messages that the shards have gathered in this turn.
 func (s *Store) flushOutbox() {
 	for _, sh := range s.shards {
-		for i := range sh.sent {
-			s.env.Send(sh.sent[i].peer, &sh.sent[i].msg)
+		for i := range sh.outbox {
+			s.env.Send(sh.outbox[i].peer, &sh.outbox[i].msg)
 		}
-		s.messagesSent += uint64(len(sh.sent))
-		sh.sent = emptied(sh.sent)
+		s.messagesSent += uint64(len(sh.outbox))
+		sh.outbox = emptied(sh.outbox)
 	}
 }
 

@@ -14,16 +14,16 @@ import (
 // Deleting is paced. Every batch of deletions makes storage rebuild its list of
 // them, and leaves compaction to do.
 const (
-	sweepEvery = 250 * time.Millisecond
-	sweepSize  = 64
+	deleteEvery        = 250 * time.Millisecond
+	maxDeletesPerBatch = 64
 )
 
 // cleanup is the way out of a store. A removed replica is retired, which leaves a
 // tombstone and garbage; the garbage is deleted once the tombstone is durable.
 type cleanup struct {
-	removed []*replica.Replica // Waiting to be Retirable.
-	garbage []garbage
-	sweepAt clock.Time
+	removed  []*replica.Replica // Waiting to be Retirable.
+	garbage  []garbage
+	deleteAt clock.Time
 }
 
 type garbage struct {
@@ -56,17 +56,17 @@ func (s *Store) Learn(desc *ranges.Descriptor) {
 
 // remove acts on proof that replica id is removed, and so any before it on this node.
 func (s *Store) remove(rangeID ranges.RangeID, id ranges.ReplicaID) {
-	if s.unborn(rangeID) {
+	if s.awaitsSplitReplay(rangeID) {
 		return // It will hear again once it is there.
 	}
 	if r := s.replicas[rangeID]; r == nil {
-		s.bury(rangeID, id) // Its snapshot or its split may still be on the way.
+		s.writeTombstone(rangeID, id) // Its snapshot or its split may still be on the way.
 	} else if r.ID() <= id {
 		r.Remove()
 	}
 }
 
-func (s *Store) bury(rangeID ranges.RangeID, id ranges.ReplicaID) {
+func (s *Store) writeTombstone(rangeID ranges.RangeID, id ranges.ReplicaID) {
 	if !s.fenced(rangeID, id) {
 		s.node.Log.Group(rangeID).Reset(raftlog.State{Replica: id, Removed: true}, 0, 0)
 		s.endWait(rangeID)
@@ -87,7 +87,7 @@ func (s *Store) retireRemoved() {
 		if r.Range() != ranges.SystemRange {
 			s.byStart.Delete(r.Desc().Span.Start)
 		}
-		s.bury(r.Range(), r.ID())
+		s.writeTombstone(r.Range(), r.ID())
 		s.discard(r.Home(), r.Desc().Span)
 		s.env.Notify(r.Event(replica.Removed))
 		return true
@@ -99,17 +99,17 @@ func (s *Store) discard(home engine.Home, span ranges.Span) {
 	s.cleanup.garbage = append(s.cleanup.garbage, garbage{home, span, s.node.Log.Appended()})
 }
 
-func (s *Store) tendCleanup(now clock.Time) clock.Time {
+func (s *Store) tickCleanup(now clock.Time) clock.Time {
 	c := &s.cleanup
 	if len(c.removed)+len(c.garbage) == 0 {
 		return clock.Never
 	}
-	if now < c.sweepAt {
-		return c.sweepAt
+	if now < c.deleteAt {
+		return c.deleteAt
 	}
-	c.sweepAt = now.Add(sweepEvery)
+	c.deleteAt = now.Add(deleteEvery)
 	batch := &engine.Batch{}
-	for len(c.garbage) > 0 && len(batch.Ops) < sweepSize && c.garbage[0].after <= s.node.Log.Synced() && !s.disk.stalled {
+	for len(c.garbage) > 0 && len(batch.Ops) < maxDeletesPerBatch && c.garbage[0].after <= s.node.Log.Synced() && !s.disk.stalled {
 		batch.Drop(c.garbage[0].home, c.garbage[0].span)
 		c.garbage = c.garbage[1:]
 	}
@@ -117,5 +117,5 @@ func (s *Store) tendCleanup(now clock.Time) clock.Time {
 		s.node.Engine.Write(batch)
 	}
 	s.retireRemoved()
-	return c.sweepAt
+	return c.deleteAt
 }

@@ -13,7 +13,7 @@ func (s *Store) Receive(from ranges.NodeID, m *wire.Message) {
 	switch m.Kind {
 	case wire.KindHeartbeat:
 		s.node.Peers.Receive(from, m.Heartbeat, s.refreshNow())
-		s.turns.awaitingHeartbeat = wakeAll(s.turns.awaitingHeartbeat)
+		s.scheduler.awaitingHeartbeat = wakeAll(s.scheduler.awaitingHeartbeat)
 	case wire.KindProbe:
 		s.receiveProbe(from, m.Probe)
 	case wire.KindForward:
@@ -25,7 +25,7 @@ func (s *Store) Receive(from ranges.NodeID, m *wire.Message) {
 			return // The leader will send it again.
 		}
 		sh := s.shardOf(m.Range)
-		sh.mail = append(sh.mail, letter{from, *m})
+		sh.inbox = append(sh.inbox, envelope{from, *m})
 	}
 }
 
@@ -46,10 +46,10 @@ func (s *Store) deliver(from ranges.NodeID, m *wire.Message) {
 		if m.Desc.ID == m.Range && m.Desc.Removed(m.To) {
 			s.remove(m.Range, m.To)
 		}
-	case w != nil && w.log.State().Replica == m.To && !s.unborn(m.Range):
+	case w != nil && w.log.State().Replica == m.To && !s.awaitsSplitReplay(m.Range):
 		s.addSources(w, ranges.Replica{ID: m.From, Node: from})
 	case !s.fenced(m.Range, m.To):
-		s.orphans.add(from, *m, s.clock())
+		s.early.add(from, *m, s.clock())
 	case m.Kind == wire.KindRaft && m.Raft.GetType() == raftpb.MsgHeartbeatResp:
 		// The sender still follows a replica that is gone for good.
 		term := ranges.Term(m.Raft.GetTerm())

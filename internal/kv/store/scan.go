@@ -21,7 +21,7 @@ const (
 	maxScanRest    = 2 * time.Second
 )
 
-func (s *Store) tendScans(now clock.Time) clock.Time {
+func (s *Store) tickScans(now clock.Time) clock.Time {
 	sc := &s.scans
 	for len(sc.queue) > 0 && now >= sc.next {
 		work, done, wanted := sc.queue[0].Scan()

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	defaultShards    = 16 // A few times the cores that a turn may use, so that they finish together.
-	defaultShardTurn = 24
+	defaultShards          = 16 // A few times the cores that a turn may use, so that they finish together.
+	defaultAdvancesPerTurn = 24
 )
 
 // A shard is the replicas of some ranges, which take their turns one after another.
@@ -29,7 +29,7 @@ type shard struct {
 	node  replica.Env
 
 	requests []request
-	mail     []letter
+	inbox    []envelope
 	waiters  []syncWaiter
 	synced   raftlog.Position // As of the last look at waiters.
 	alarms   alarms
@@ -38,15 +38,15 @@ type shard struct {
 	cold       []*replica.Replica // Scratch space for prefetch,
 	prefetched uint64             // and its result.
 
-	apart    bool
+	parallel bool
 	deferred []func(*Store)
 	replies  []reply
-	strays   []letter // Mail that no replica was there to take.
-	sent     []letter
+	unrouted []envelope // Mail that no replica was there to take.
+	outbox   []envelope
 }
 
-// A letter is a message, and the node at its other end.
-type letter struct {
+// A envelope is a message, and the node at its other end.
+type envelope struct {
 	peer ranges.NodeID
 	msg  wire.Message
 }
@@ -73,7 +73,7 @@ func (s *Store) shardOf(id ranges.RangeID) *shard { return s.shards[uint64(id)%u
 
 // load estimates how many replicas the shard's next turn will visit.
 func (sh *shard) load() int {
-	n := len(sh.requests) + len(sh.mail) + min(len(sh.ready), sh.store.shardTurn)
+	n := len(sh.requests) + len(sh.inbox) + min(len(sh.ready), sh.store.advancesPerTurn)
 	if sh.synced != sh.node.Log.Synced() {
 		n += (len(sh.waiters) + 1) / 2 // Most only send an answer that is ready.
 	}
@@ -98,8 +98,8 @@ func (sh *shard) appendCold(cold []*replica.Replica) []*replica.Replica {
 	for i := range sh.requests {
 		cold = append(cold, sh.requests[i].replica)
 	}
-	for i := range sh.mail {
-		m := &sh.mail[i].msg
+	for i := range sh.inbox {
+		m := &sh.inbox[i].msg
 		if r := sh.store.replicas[m.Range]; r != nil && m.Raft.GetType() != raftpb.MsgAppResp {
 			cold = append(cold, r)
 		}
@@ -111,8 +111,8 @@ func (sh *shard) alarmed() bool { return len(sh.alarms) > 0 && sh.alarms[0].at <
 
 // turn does the shard's part of Store.Turn.
 func (sh *shard) turn() {
-	sh.apart = true
-	if sh.store.turns.eachPrefetches {
+	sh.parallel = true
+	if sh.store.scheduler.eachPrefetches {
 		sh.prefetch(sh)
 	}
 	for _, q := range sh.requests {
@@ -120,23 +120,23 @@ func (sh *shard) turn() {
 	}
 	sh.requests = emptied(sh.requests)
 	sh.releaseSynced()
-	for i := range sh.mail {
-		sh.open(&sh.mail[i])
+	for i := range sh.inbox {
+		sh.route(&sh.inbox[i])
 	}
-	sh.mail = emptied(sh.mail)
-	for n := 0; n <= sh.store.shardTurn/2 && sh.alarmed(); n++ {
+	sh.inbox = emptied(sh.inbox)
+	for n := 0; n <= sh.store.advancesPerTurn/2 && sh.alarmed(); n++ {
 		r := sh.alarms[0].replica
 		sh.alarms.pop()
 		r.Ring()
 	}
 	n := 0
-	for ; n < len(sh.ready) && n < sh.store.shardTurn; n++ { // Advancing one may ready it again.
+	for ; n < len(sh.ready) && n < sh.store.advancesPerTurn; n++ { // Advancing one may ready it again.
 		sh.ready[n].Advance()
 	}
 	rest := copy(sh.ready, sh.ready[n:])
 	clear(sh.ready[rest:])
 	sh.ready = sh.ready[:rest]
-	sh.apart = false
+	sh.parallel = false
 }
 
 func (sh *shard) releaseSynced() {
@@ -156,26 +156,26 @@ func (sh *shard) releaseSynced() {
 	sh.waiters = waiting
 }
 
-func (sh *shard) open(l *letter) {
-	if r := sh.store.addressee(&l.msg); r != nil {
-		r.Receive(l.peer, &l.msg)
+func (sh *shard) route(e *envelope) {
+	if r := sh.store.addressee(&e.msg); r != nil {
+		r.Receive(e.peer, &e.msg)
 	} else {
-		sh.strays = append(sh.strays, *l)
+		sh.unrouted = append(sh.unrouted, *e)
 	}
 }
 
-// afterwards runs f as soon as it can have the whole store to itself. That keeps the
+// exclusively runs f as soon as it can have the whole store to itself. That keeps the
 // order of one shard's calls, but not of different shards'.
-func (sh *shard) afterwards(f func(*Store)) {
-	if sh.apart || len(sh.deferred) > 0 {
+func (sh *shard) exclusively(f func(*Store)) {
+	if sh.parallel || len(sh.deferred) > 0 {
 		sh.deferred = append(sh.deferred, f)
 	} else {
 		f(sh.store)
 	}
 }
 
-// rejoin follows turn, once no shard is apart.
-func (sh *shard) rejoin() {
+// runDeferred follows turn, once no shard is apart.
+func (sh *shard) runDeferred() {
 	for i := 0; i < len(sh.deferred); i++ {
 		sh.deferred[i](sh.store)
 	}
@@ -186,13 +186,13 @@ func (sh *shard) rejoin() {
 	sh.replies = emptied(sh.replies)
 }
 
-// deliverStrays follows the rejoining of every shard. Until then a split may have been
-// applied whose parts are not yet born, and a removal would take one for lost: see unborn.
-func (sh *shard) deliverStrays() {
-	for i := range sh.strays {
-		sh.store.deliver(sh.strays[i].peer, &sh.strays[i].msg)
+// deliverUnrouted follows the rejoining of every shard. Until then a split may have been
+// applied whose parts are not yet born, and a removal would take one for lost: see awaitsSplitReplay.
+func (sh *shard) deliverUnrouted() {
+	for i := range sh.unrouted {
+		sh.store.deliver(sh.unrouted[i].peer, &sh.unrouted[i].msg)
 	}
-	sh.strays = emptied(sh.strays)
+	sh.unrouted = emptied(sh.unrouted)
 }
 
 // next returns when the shard will need another turn.

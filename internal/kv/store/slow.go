@@ -72,7 +72,7 @@ func (s *Store) receiveProbe(from ranges.NodeID, p *wire.Probe) {
 	for _, sh := range s.shards {
 		ready += len(sh.ready)
 	}
-	s.probes = append(s.probes, askedProbe{from, p.Sent, ready / (len(s.shards) * s.shardTurn)})
+	s.probes = append(s.probes, askedProbe{from, p.Sent, ready / (len(s.shards) * s.advancesPerTurn)})
 }
 
 // answerProbes says what a sync would add. To wait for a real sync would make a node with

@@ -40,11 +40,11 @@ type Config struct {
 	// than usual. Large memtables take longer to fill.
 	FlushAfter time.Duration
 
-	// ShardTurn is how many replicas of each shard advance before their messages leave.
+	// AdvancesPerTurn is how many replicas of each shard advance before their messages leave.
 	// MaxPinnedBytes is how much log a move may keep. Zero is the default for all three,
 	// which a simulator's few, small ranges would never reach.
-	Shards, ShardTurn int
-	MaxPinnedBytes    int64
+	Shards, AdvancesPerTurn int
+	MaxPinnedBytes          int64
 }
 
 // Settings are what may change while it runs.
@@ -95,9 +95,9 @@ type Store struct {
 	node replica.Shared
 	now  clock.Time // Zero when it must be read afresh.
 
-	shards    []*shard
-	shardTurn int
-	turnBusy  func(int) // For Env.Spread, made once.
+	shards          []*shard
+	advancesPerTurn int
+	turnBusy        func(int) // For Env.Spread, made once.
 
 	sessionBudget int64
 
@@ -105,15 +105,15 @@ type Store struct {
 	readable replicaTable // The same, for reads on other goroutines.
 	byStart  btree.Map[string, *replica.Replica]
 
-	turns    turns
-	disk     disk
-	backlogs []*backlog
-	orphans  orphans
-	waiting  waitingReplicas
-	forwards forwards
-	cleanup  cleanup
-	scans    scans
-	sums     checksums
+	scheduler scheduler
+	disk      disk
+	backlogs  []*backlog
+	early     earlyMessages
+	waiting   waitingReplicas
+	forwards  forwards
+	cleanup   cleanup
+	scans     scans
+	sums      checksums
 
 	alone             []*replica.Replica      // All that are Alone, and some that were.
 	receiving         map[ranges.RangeID]bool // Has admitted a snapshot.
@@ -126,13 +126,13 @@ type Store struct {
 // Open starts a store from what its log and its storage hold.
 func Open(cfg Config, env Env, log *raftlog.Log, db engine.Engine) (*Store, error) {
 	s := &Store{
-		env:       env,
-		boot:      cfg.Boot,
-		shards:    make([]*shard, cmp.Or(cfg.Shards, defaultShards)),
-		shardTurn: cmp.Or(cfg.ShardTurn, defaultShardTurn),
-		replicas:  map[ranges.RangeID]*replica.Replica{},
-		receiving: map[ranges.RangeID]bool{},
-		waiting:   waitingReplicas{byRange: map[ranges.RangeID]*waitingReplica{}},
+		env:             env,
+		boot:            cfg.Boot,
+		shards:          make([]*shard, cmp.Or(cfg.Shards, defaultShards)),
+		advancesPerTurn: cmp.Or(cfg.AdvancesPerTurn, defaultAdvancesPerTurn),
+		replicas:        map[ranges.RangeID]*replica.Replica{},
+		receiving:       map[ranges.RangeID]bool{},
+		waiting:         waitingReplicas{byRange: map[ranges.RangeID]*waitingReplica{}},
 
 		sessionBudget: cfg.SessionBudget,
 	}
@@ -149,7 +149,7 @@ func Open(cfg Config, env Env, log *raftlog.Log, db engine.Engine) (*Store, erro
 		s.shards[i] = newShard(s, cfg.Rand.Uint64())
 	}
 	s.disk.shown, s.disk.flushAfter = log.Synced(), max(cfg.FlushAfter, UsualFlushAfter)
-	s.turnBusy = func(i int) { s.turns.busy[i].turn() }
+	s.turnBusy = func(i int) { s.scheduler.busy[i].turn() }
 	if err := s.load(); err != nil {
 		return nil, err
 	}

@@ -41,7 +41,7 @@ func newLone(t *testing.T) *lone {
 	log, err := raftlog.Open(memfs.New(), raftlog.Options{})
 	l := &lone{Engine: memengine.New(), t: t, log: log, now: clock.Time(time.Hour), afterWork: func() {}}
 	l.must(err)
-	l.must(Found(l, ranges.Founding(ranges.FirstRange, 1)))
+	l.must(Bootstrap(l, ranges.Founding(ranges.FirstRange, 1)))
 	return l
 }
 
@@ -143,7 +143,7 @@ func TestWhatTheLogBringsBackIsNewsWithoutALeader(t *testing.T) {
 	const part = ranges.FirstRange + 1
 	l := newLone(t)
 	l.Engine = memengine.New()
-	l.must(Found(l, ranges.Founding(ranges.FirstRange, 1, 2, 3)))
+	l.must(Bootstrap(l, ranges.Founding(ranges.FirstRange, 1, 2, 3)))
 	l.commitSplit(part)
 	s, err := l.open()
 	l.must(err)
@@ -308,13 +308,13 @@ func TestARangeSplitsOnceAnotherIsKeptWholeInItsPlace(t *testing.T) {
 }
 
 // A crash undid two splits. The part's log holds the second, and is the only way back for
-// what that made. The part's shard may rejoin before the whole's, be the same, or come after.
+// what that made. The part's shard may run its deferred calls before the whole's, be the same, or come after.
 func TestARemovalDoesNotOvertakeABirthOfTheSameTurn(t *testing.T) {
 	const grandchild = ranges.RangeID(100)
 	for part := ranges.FirstRange + 1; part <= ranges.FirstRange+defaultShards; part++ {
 		l := newLone(t)
 		l.Engine = memengine.New()
-		l.must(Found(l, ranges.Founding(ranges.FirstRange, 1, 2, 3)))
+		l.must(Bootstrap(l, ranges.Founding(ranges.FirstRange, 1, 2, 3)))
 		l.commitSplit(part)
 		split, log := statemachine.Split{Generation: 2, FirstID: grandchild, Keys: []string{"t"}}, l.log.Group(part)
 		log.Reset(raftlog.State{Replica: 1, Term: 1}, statemachine.BirthIndex, 1)

@@ -23,8 +23,8 @@ const (
 	minPrefetched = 4
 )
 
-// turns is what the shards share in deciding which replicas advance next.
-type turns struct {
+// scheduler is what the shards share in deciding which replicas advance next.
+type scheduler struct {
 	busy              []*shard // Those with a part in this turn.
 	awaitingHeartbeat []*replica.Replica
 
@@ -41,8 +41,8 @@ func (s *Store) Turn() clock.Time {
 	s.wakeTouched()
 	next := s.shed(now)
 	s.turnShards()
-	next = min(next, s.tendOrphans(now), s.tendWaiting(now), s.tendForwards(now), s.tendCleanup(now), s.tendScans(now), s.tendDisk(now))
-	next = min(next, s.tendBacklogs(now))
+	next = min(next, s.tickEarlyMessages(now), s.tickWaiting(now), s.tickForwards(now), s.tickCleanup(now), s.tickScans(now), s.tickDisk(now))
+	next = min(next, s.tickBacklogs(now))
 	s.watchSessions()
 	s.flushOutbox()
 	own := wire.Heartbeat{Healthy: !s.disk.stalled, Stalled: s.disk.stalled, Full: s.node.Settings.DiskFull, Synced: uint64(s.disk.shown)}
@@ -57,7 +57,7 @@ func (s *Store) Turn() clock.Time {
 }
 
 func (s *Store) turnShards() {
-	t, load := &s.turns, 0
+	t, load := &s.scheduler, 0
 	t.busy = t.busy[:0]
 	for _, sh := range s.shards {
 		if n := sh.load(); n > 0 {
@@ -71,10 +71,10 @@ func (s *Store) turnShards() {
 	}
 	s.env.Spread(len(t.busy), load, s.turnBusy)
 	for _, sh := range t.busy {
-		sh.rejoin()
+		sh.runDeferred()
 	}
 	for _, sh := range t.busy {
-		sh.deliverStrays()
+		sh.deliverUnrouted()
 	}
 }
 
@@ -92,14 +92,14 @@ func (s *Store) refreshNow() clock.Time {
 }
 
 func (s *Store) wakeTouched() {
-	t := &s.turns
+	t := &s.scheduler
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.touched = wakeAll(t.touched)
 }
 
 // electionSlot may be called by shards that are apart.
-func (t *turns) electionSlot(now clock.Time) clock.Time {
+func (t *scheduler) electionSlot(now clock.Time) clock.Time {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.nextElection = max(t.nextElection, now.Add(-electionBurst*electionGap)).Add(electionGap)

@@ -52,10 +52,10 @@ func (s *Store) Waiting() []ranges.RangeID { return slices.Sorted(maps.Keys(s.wa
 // Waits reports whether Waiting lists a range.
 func (s *Store) Waits(id ranges.RangeID) bool { return s.waiting.byRange[id] != nil }
 
-// unborn reports whether a waiting replica may yet come back by itself, from a split
+// awaitsSplitReplay reports whether a waiting replica may yet come back by itself, from a split
 // that is about to be applied again. Until then its log must be left alone: it may hold
 // a split of its own, and that may be the only way back for the parts of that one.
-func (s *Store) unborn(id ranges.RangeID) bool {
+func (s *Store) awaitsSplitReplay(id ranges.RangeID) bool {
 	w := &s.waiting
 	if w.byRange[id] == nil {
 		return false
@@ -112,7 +112,7 @@ func (s *Store) addSources(w *waitingReplica, sources ...ranges.Replica) {
 // the entries up to there without knowing that they have committed. So ask tells it.
 func (s *Store) ask(w *waitingReplica, source ranges.Replica) {
 	id, state := w.log.ID(), w.log.State()
-	if s.receiving[id] || s.unborn(id) {
+	if s.receiving[id] || s.awaitsSplitReplay(id) {
 		return
 	}
 	term, _ := w.log.Term(w.log.Truncated())
@@ -122,7 +122,7 @@ func (s *Store) ask(w *waitingReplica, source ranges.Replica) {
 	})
 }
 
-func (s *Store) tendWaiting(now clock.Time) clock.Time {
+func (s *Store) tickWaiting(now clock.Time) clock.Time {
 	all := &s.waiting
 	if len(all.byRange) == 0 {
 		return clock.Never

@@ -39,7 +39,7 @@ func (w *worker) Collect(out chan<- prometheus.Metric) {
 	w.collectClients(report)
 	w.collectStore(report)
 	w.collectStorage(report)
-	w.collectTransfers(report, out)
+	w.collectSnapshots(report, out)
 	w.collectCluster(report, out)
 }
 
@@ -108,8 +108,8 @@ func (w *worker) collectStorage(report gauge) {
 
 var paceLimit = prometheus.NewDesc("drover_snapshot_limited", "What sets the pace of snapshots. Absent unless that pace holds them up.", []string{"reason"}, nil)
 
-func (w *worker) collectTransfers(report gauge, out chan<- prometheus.Metric) {
-	s := w.transfers.Stats()
+func (w *worker) collectSnapshots(report gauge, out chan<- prometheus.Metric) {
+	s := w.snapshots.Stats()
 	report("snapshot_budget_bytes_per_second", "The pace that snapshots are allowed, in each direction.", s.RateBytesPerS)
 	if s.Limit != "" {
 		out <- prometheus.MustNewConstMetric(paceLimit, prometheus.GaugeValue, 1, string(s.Limit))

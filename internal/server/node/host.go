@@ -32,14 +32,14 @@ func (e env) Unsent(to ranges.NodeID) int { return e.peers.Unsent(to) }
 
 func (e env) Spread(tasks, load int, do func(int)) { e.shardPool.spread(tasks, load, do) }
 
-func (e env) OfferSnapshot(o wire.Offer) { e.transfers.Offer(o) }
+func (e env) OfferSnapshot(o wire.Offer) { e.snapshots.Offer(o) }
 
 func (e env) NewRangeIDs(n int) (ranges.RangeID, bool) { return e.rangeIDs.take(n) }
 
 func (e env) Run(job store.Job, work func() error, done func()) {
 	workers := e.reads
 	if job == store.Background {
-		workers = e.chores
+		workers = e.background
 	}
 	workers.add(func() {
 		if err := work(); err != nil {
@@ -73,7 +73,7 @@ func (w *worker) Disk() control.Disk {
 
 // Pace implements control.Host.
 func (w *worker) Pace() control.Pace {
-	s := w.transfers.Stats()
+	s := w.snapshots.Stats()
 	return control.Pace{BytesPerS: s.RateBytesPerS, Limit: string(s.Limit)}
 }
 
@@ -81,7 +81,7 @@ func (w *worker) Pace() control.Pace {
 func (w *worker) Adopt(r *membership.Roster) {
 	set := r.Settings()
 	w.db.SetScrubRate(set.ScrubBytesPerS)
-	w.transfers.SetRate(set.MoveBytesPerS)
+	w.snapshots.SetRate(set.MoveBytesPerS)
 	w.Do(func(s *store.Store) {
 		w.raftLog.SetRetention(set.LogRetention)
 		w.settings = store.Settings{RangeBytes: set.RangeBytes, SplitByLoad: set.SplitByLoad, KeepWhole: set.KeepWhole, LogScrubBytesPerS: set.ScrubBytesPerS / 4}

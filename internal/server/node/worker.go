@@ -50,11 +50,11 @@ type worker struct {
 	shardPool *shardPool
 	meter     *meter
 	peers     *transport.Peers
-	transfers *snapshot.Transfers
+	snapshots *snapshot.Manager
 	rangeIDs  *rangeIDs
 	disk      atomic.Pointer[diskRoom]
 
-	syncs, reads, chores, clientReads, bulkReads *pool
+	syncs, reads, background, clientReads, bulkReads *pool
 }
 
 // openWorker opens the store. Nothing has been said to a peer when it returns.
@@ -71,9 +71,9 @@ func (l *life) openWorker(ctx context.Context) (*worker, error) {
 	}
 	l.onClose(w.loop.poller.Close)
 	w.shardPool = newShardPool()
-	w.syncs, w.reads, w.chores, w.clientReads = newPool(1), newPool(readWorkers), newPool(backgroundWorkers), newPool(w.budget.clientReaders())
+	w.syncs, w.reads, w.background, w.clientReads = newPool(1), newPool(readWorkers), newPool(backgroundWorkers), newPool(w.budget.clientReaders())
 	w.bulkReads = newPool(max(1, runtime.GOMAXPROCS(0)/2))
-	for _, p := range []*pool{w.bulkReads, w.syncs, w.reads, w.chores, w.clientReads} {
+	for _, p := range []*pool{w.bulkReads, w.syncs, w.reads, w.background, w.clientReads} {
 		l.onClose(p.close)
 	}
 	w.openRing()
@@ -115,7 +115,7 @@ func (w *worker) openFiles(ctx context.Context) error {
 	}
 	if before.Founder && len(history) == 0 {
 		for _, id := range []ranges.RangeID{ranges.SystemRange, ranges.FirstRange} {
-			if err := store.Found(w.db, ranges.Founding(id, before.Node)); err != nil {
+			if err := store.Bootstrap(w.db, ranges.Founding(id, before.Node)); err != nil {
 				return fmt.Errorf("found the cluster: %w", err)
 			}
 		}
@@ -165,20 +165,20 @@ func (w *worker) connect() {
 		},
 	})
 	w.onClose(w.peers.Close)
-	// The server waits for snapshots being received, so it closes after transfers.
+	// The server waits for snapshots being received, so it closes after their manager.
 	w.onClose(w.closeServer)
-	w.transfers = snapshot.New(snapshot.Config{
+	w.snapshots = snapshot.New(snapshot.Config{
 		Do:        func(f func(snapshot.Store)) { w.Do(func(s *store.Store) { f(s) }) },
 		NotNeeded: store.ErrNotNeeded, CheckRecords: replica.CheckRecords,
 		Engine: w.db, Dial: w.peers.DialSnapshot, Health: w.db.Health, Served: w.meter.timeServed, Log: w.cfg.Log,
 		Room: func() ranges.Room { return w.disk.Load().levels() },
 	})
-	w.onClose(w.transfers.Close)
+	w.onClose(w.snapshots.Close)
 
 	m, planner := w.meter, &w.control.Meters
 	m.write.planner = &planner.Write
 	m.read.planner = &planner.Read
-	m.sync.planner, m.sync.pacer = &planner.Sync, w.transfers.ObserveSync
+	m.sync.planner, m.sync.pacer = &planner.Sync, w.snapshots.ObserveSync
 }
 
 func (w *worker) self() transport.Identity {
@@ -228,7 +228,7 @@ func (w *worker) start() {
 		loop: w.loop, readers: w.clientReads, bulkReaders: w.bulkReads, quota: w.quota, meter: w.meter,
 		store: w.store, locate: w.control.Locate, fail: w.fail,
 	}
-	w.server.Activate(transport.Services{Self: w.self(), Peers: w.peers, Snapshots: w.transfers.Serve, Clients: clients, Served: w.meter.servedCost})
+	w.server.Activate(transport.Services{Self: w.self(), Peers: w.peers, Snapshots: w.snapshots.Serve, Clients: clients, Served: w.meter.servedCost})
 	w.routeRedis(clients)
 }
 

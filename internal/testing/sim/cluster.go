@@ -73,7 +73,7 @@ func newCluster(d dice, p profile, trace io.Writer) *cluster {
 		desc := ranges.Founding(id, founders...)
 		c.ledger.describe(desc)
 		for _, founder := range founders {
-			must(store.Found(c.node(founder).data, desc))
+			must(store.Bootstrap(c.node(founder).data, desc))
 		}
 	}
 	return c

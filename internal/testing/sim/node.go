@@ -132,7 +132,7 @@ func (n *node) start() {
 		c.violated(Durable, "%v cannot open its log after an ordinary crash: %v", n.id, err)
 	}
 	cfg := store.Config{Node: n.id, Boot: n.boot, QuorumReads: c.profile.quorumReads, Rand: rand.New(rand.NewPCG(c.Uint64(), 0))}
-	cfg.Shards, cfg.ShardTurn, cfg.MaxPinnedBytes = c.profile.shards, c.profile.shardTurn, c.profile.maxPinnedBytes
+	cfg.Shards, cfg.AdvancesPerTurn, cfg.MaxPinnedBytes = c.profile.shards, c.profile.advancesPerTurn, c.profile.maxPinnedBytes
 	cfg.SessionBudget = n.sessionBudget
 	n.process = p
 	c.ledger.logContents(p)() // All that Open found is durable.

@@ -19,8 +19,8 @@ type profile struct {
 	log             raftlog.Options
 
 	// Small ones leave replicas waiting after a turn, as a busy node does. Zero is the store's default.
-	shards, shardTurn int
-	maxPinnedBytes    int64
+	shards, advancesPerTurn int
+	maxPinnedBytes          int64
 
 	sessionBudget int64 // Of most nodes. Zero for no limit.
 
@@ -114,8 +114,8 @@ func drawProfile(d dice) profile {
 		valueBytes: oneOf(d, 8, 200, 600),
 		think:      d.between(100*ms, 600*ms),
 
-		shards:    oneOf(d, 0, 1, 2),
-		shardTurn: oneOf(d, 0, 1, 2),
+		shards:          oneOf(d, 0, 1, 2),
+		advancesPerTurn: oneOf(d, 0, 1, 2),
 
 		maxPinnedBytes: sometimes[int64](d, 0.3, 200, 2<<10),
 	}

@@ -91,11 +91,11 @@ func (t *transfer) keepAlive(end, other *process) {
 			return
 		}
 		onDisk := t.diskSince[end] != 0
-		stuck := onDisk && (sends || c.now-t.diskSince[end] > shipped.DiskPatience)
+		stuck := onDisk && (sends || c.now-t.diskSince[end] > shipped.DiskTimeout)
 		if !stuck && !t.broken && c.net.connected(end.id, other.id) {
 			t.heardAt[other] = c.now
 		}
-		if (sends || (t.admitted && !t.received)) && c.now-t.heardAt[end] >= shipped.Patience {
+		if (sends || (t.admitted && !t.received)) && c.now-t.heardAt[end] >= shipped.SilenceTimeout {
 			c.count("snapshot-silent")
 			t.hangUp(end, errBroken)
 			return

@@ -15,7 +15,7 @@ const hugePage = 2 << 20
 //
 // Lookups land all over it, and with small pages each of them also misses the
 // processor's table of pages. But the first touch of a huge page can take milliseconds,
-// which must not pass while a shard is locked. So a page may be huge only once a
+// which must not pass while a stripe is locked. So a page may be huge only once a
 // goroutine that holds no lock has been told to touch it.
 type memory struct {
 	bytes     []byte

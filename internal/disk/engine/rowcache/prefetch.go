@@ -9,15 +9,15 @@ const PrefetchKeys = 16
 //
 // It takes no lock, since it believes nothing that it reads. So it must not run beside Close.
 func (c *Cache) Prefetch(keys []Key) (sum uint64) {
-	if c.shards[0].index == nil {
+	if c.stripes[0].index == nil {
 		return 0
 	}
 	for _, key := range keys {
-		sum += uint64(c.shardOf(key).bucketOf(key)[0])
+		sum += uint64(c.stripeOf(key).bucketOf(key)[0])
 	}
 	var rows [PrefetchKeys]*byte
 	for i, key := range keys {
-		s := c.shardOf(key)
+		s := c.stripeOf(key)
 		for _, candidate := range s.bucketOf(key) {
 			if candidate%(1<<tagBits) == tagOf(key) {
 				rows[i] = &s.rowAt(candidate)[0]

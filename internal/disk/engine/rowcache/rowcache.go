@@ -20,8 +20,8 @@ const (
 	// MaxRowBytes keeps one large row from pushing out dozens of small ones.
 	MaxRowBytes = 16 << 10
 
-	// Shards is how many independent parts a Cache has.
-	Shards = 16
+	// Stripes is how many independent parts a Cache has.
+	Stripes = 16
 
 	bytesPerSlot = 256 // Of the ring, for each slot of the index.
 	tagBits      = 14
@@ -67,9 +67,9 @@ type Row struct {
 // A Cache may be used by any goroutine, also after Close. The zero Cache, and a closed
 // one, hold nothing.
 type Cache struct {
-	shards [Shards]shard
-	memory memory
-	spare  atomic.Bool // No new row has displaced an old one yet.
+	stripes [Stripes]stripe
+	memory  memory
+	spare   atomic.Bool // No new row has displaced an old one yet.
 }
 
 // A slot is a row's position, and below it a few bits of its key's hash. A position
@@ -80,29 +80,29 @@ type slot uint64
 type bucket [8]slot
 
 // Invariant: a key is in at most one slot whose row has not been overwritten.
-type shard struct {
+type stripe struct {
 	mu    sync.Mutex
 	index []bucket
 	ring  []byte
 	lap   atomic.Uint64 // How much of the ring is in use. Prefetch reads it without the lock.
 	head  uint64        // Starts a lap and a byte in, so that the zero slot is overwritten.
-	_     [64]byte      // Keeps the shards' locks on cache lines of their own.
+	_     [64]byte      // Keeps the stripes' locks on cache lines of their own.
 }
 
 // New returns a cache of about the given size. It takes a thirty-second of that at once,
 // for its index, and the rest only as it fills.
 func New(size int64) (*Cache, error) {
-	ringBytes := ringBytesFor(size / Shards)
+	ringBytes := ringBytesFor(size / Stripes)
 	buckets := ringBytes / bytesPerSlot / len(bucket{})
 	indexBytes := buckets * int(unsafe.Sizeof(bucket{}))
 	c := &Cache{}
-	if err := c.memory.reserve(Shards * (indexBytes + ringBytes)); err != nil {
+	if err := c.memory.reserve(Stripes * (indexBytes + ringBytes)); err != nil {
 		return nil, err
 	}
-	indexes, rings := c.memory.bytes[:Shards*indexBytes], c.memory.bytes[Shards*indexBytes:]
+	indexes, rings := c.memory.bytes[:Stripes*indexBytes], c.memory.bytes[Stripes*indexBytes:]
 	c.memory.prepare(indexes)
-	for i := range c.shards {
-		s := &c.shards[i]
+	for i := range c.stripes {
+		s := &c.stripes[i]
 		s.ring, s.head = rings[i*ringBytes:][:ringBytes], uint64(ringBytes)+1
 		s.lap.Store(uint64(ringBytes))
 		s.index = unsafe.Slice((*bucket)(unsafe.Pointer(&indexes[i*indexBytes])), buckets)
@@ -116,11 +116,11 @@ func ringBytesFor(size int64) int {
 	return max(int(size)/page*page, 8*MaxRowBytes)
 }
 
-// Resize empties one shard, and lets it hold about size bytes from now on, but no more than it
+// Resize empties one stripe, and lets it hold about size bytes from now on, but no more than it
 // could at first. The memory that it no longer needs goes back to the system. It must not run
 // beside Close or another Resize.
-func (c *Cache) Resize(shard int, size int64) {
-	s := &c.shards[shard]
+func (c *Cache) Resize(stripe int, size int64) {
+	s := &c.stripes[stripe]
 	s.mu.Lock()
 	lap := min(ringBytesFor(size), len(s.ring))
 	unused := s.ring[lap:]
@@ -133,8 +133,8 @@ func (c *Cache) Resize(shard int, size int64) {
 
 // Close frees the memory.
 func (c *Cache) Close() error {
-	for i := range c.shards {
-		s := &c.shards[i]
+	for i := range c.stripes {
+		s := &c.stripes[i]
 		s.mu.Lock()
 		s.index, s.ring = nil, nil
 		s.mu.Unlock()
@@ -145,30 +145,32 @@ func (c *Cache) Close() error {
 // Full reports whether a new row would displace an old one.
 func (c *Cache) Full() bool { return !c.spare.Load() }
 
-// A place is where a key belongs. Its shard is locked.
+// A place is where a key belongs. Its stripe is locked.
 type place struct {
-	*shard
+	*stripe
 	bucket *bucket // Nil if the cache has no memory.
 	tag    slot
 	slot   *slot  // Nil if the key is not cached.
 	row    []byte // From its header to the end of the ring.
 }
 
-// A hash's lowest bits choose the shard, the next make the tag, and the highest choose the bucket.
+// A hash's lowest bits choose the stripe, the next make the tag, and the highest choose the bucket.
 
-func (c *Cache) shardOf(key Key) *shard   { return &c.shards[key.Hash%Shards] }
-func tagOf(key Key) slot                  { return slot(key.Hash / Shards % (1 << tagBits)) }
-func (s *shard) bucketOf(key Key) *bucket { return &s.index[uint64(key.Hash)*uint64(len(s.index))>>32] }
+func (c *Cache) stripeOf(key Key) *stripe { return &c.stripes[key.Hash%Stripes] }
+func tagOf(key Key) slot                  { return slot(key.Hash / Stripes % (1 << tagBits)) }
+func (s *stripe) bucketOf(key Key) *bucket {
+	return &s.index[uint64(key.Hash)*uint64(len(s.index))>>32]
+}
 
-func (s *shard) rowAt(of slot) []byte { return s.ring[uint64(of>>tagBits)%s.lap.Load():] }
+func (s *stripe) rowAt(of slot) []byte { return s.ring[uint64(of>>tagBits)%s.lap.Load():] }
 
 func (c *Cache) lock(key Key) place {
-	s := c.shardOf(key)
+	s := c.stripeOf(key)
 	s.mu.Lock()
 	if s.index == nil {
-		return place{shard: s}
+		return place{stripe: s}
 	}
-	p := place{shard: s, bucket: s.bucketOf(key), tag: tagOf(key)}
+	p := place{stripe: s, bucket: s.bucketOf(key), tag: tagOf(key)}
 	for i, candidate := range p.bucket {
 		if candidate%(1<<tagBits) != p.tag || s.age(candidate) > s.lap.Load() {
 			continue
@@ -185,7 +187,7 @@ func (c *Cache) lock(key Key) place {
 func field(row []byte, at int) int { return int(binary.LittleEndian.Uint16(row[at:])) }
 
 // age returns how many bytes have been appended since a slot's row began.
-func (s *shard) age(of slot) uint64 { return s.head - uint64(of>>tagBits) }
+func (s *stripe) age(of slot) uint64 { return s.head - uint64(of>>tagBits) }
 
 // Get returns key's row, with the value appended to buf, and keeps the row for longer.
 func (c *Cache) Get(key Key, buf []byte) (_ Row, known bool) {

@@ -20,7 +20,7 @@ func open(t *testing.T) *Cache {
 
 func keyOf(s string) Key { return KeyOf(1, []byte(s)) }
 
-func TestAResizedShardHoldsOnlyItsNewSize(t *testing.T) {
+func TestAResizedStripeHoldsOnlyItsNewSize(t *testing.T) {
 	const keys, valueBytes, size = 40_000, 1000, 16 << 20
 	c, err := New(size)
 	if err != nil {
@@ -28,8 +28,8 @@ func TestAResizedShardHoldsOnlyItsNewSize(t *testing.T) {
 	}
 	defer c.Close()
 	for round, want := range []int{size, size / 4, size} {
-		for shard := range Shards {
-			c.Resize(shard, int64(want/Shards))
+		for stripe := range Stripes {
+			c.Resize(stripe, int64(want/Stripes))
 		}
 		value, held := bytes.Repeat([]byte{byte(round)}, valueBytes), 0
 		for n := range keys {

@@ -22,19 +22,19 @@ const (
 // compete, each priority gets four times the share of the one below. Strict
 // order would let a long repair starve a move that is already pinning a log.
 type Budget struct {
-	rate    float64 // Units a second.
-	balance float64 // A claim is met whenever this is not negative.
-	updated time.Time
-	spent   float64  // Since the window began.
-	use     float64  // The share of the rate that was spent in the last few windows.
-	claims  []*Claim // By turn.
-	turn    uint64   // Of the claim last met.
+	rate        float64 // Units a second.
+	balance     float64 // A claim is met whenever this is not negative.
+	updated     time.Time
+	spent       float64  // Since the window began.
+	use         float64  // The share of the rate that was spent in the last few windows.
+	claims      []*Claim // By virtualTime.
+	virtualTime uint64   // Of the claim last met.
 }
 
 // A Claim is a request for one unit.
 type Claim struct {
-	turn uint64
-	met  func()
+	virtualTime uint64
+	met         func()
 }
 
 // Claim asks for one unit, and has met called when it may be used. A rescue is only
@@ -46,9 +46,9 @@ func (b *Budget) Claim(priority ranges.Priority, met func()) *Claim {
 		met()
 		return c
 	}
-	c.turn = b.turn + 1<<(2*(ranges.Repair-priority))
+	c.virtualTime = b.virtualTime + 1<<(2*(ranges.Repair-priority))
 	i := len(b.claims)
-	for i > 0 && b.claims[i-1].turn > c.turn {
+	for i > 0 && b.claims[i-1].virtualTime > c.virtualTime {
 		i--
 	}
 	b.claims = slices.Insert(b.claims, i, c)
@@ -103,7 +103,7 @@ func (b *Budget) advance(now time.Time) time.Duration {
 	b.updated = now
 	for len(b.claims) > 0 && b.balance >= 0 {
 		c := b.claims[0]
-		b.claims, b.turn = slices.Delete(b.claims, 0, 1), c.turn
+		b.claims, b.virtualTime = slices.Delete(b.claims, 0, 1), c.virtualTime
 		b.debit(1)
 		c.met()
 	}

@@ -29,8 +29,8 @@ func (l *Log) spareBytes() int64 {
 	return min(l.maxSegmentBytes(), max(2*l.liveBytes(), l.opts.SegmentBytes/smallestShare))
 }
 
-// A Chore is slow file work that no record waits for.
-type Chore struct {
+// A Maintenance is slow file work that no record waits for.
+type Maintenance struct {
 	fs       FS
 	markFile File
 	spares   []file // Become spares.
@@ -43,14 +43,14 @@ type Chore struct {
 	postponed []file // Were to be reused or deleted.
 }
 
-// Chore returns work to be done and then passed to FinishChore. It returns nil
-// if there is none, or if a Chore is still out.
-func (l *Log) Chore() *Chore {
+// Maintenance returns work to be done and then passed to FinishMaintenance. It returns nil
+// if there is none, or if a Maintenance is still out.
+func (l *Log) Maintenance() *Maintenance {
 	wantSpare := len(l.spares) == 0 && l.synced >= l.fillAfter
-	if l.chore != nil || (len(l.retired) == 0 && !wantSpare) {
+	if l.maintenance != nil || (len(l.retired) == 0 && !wantSpare) {
 		return nil
 	}
-	c := &Chore{fs: l.fs, markFile: l.markFile}
+	m := &Maintenance{fs: l.fs, markFile: l.markFile}
 	// Segments are freed in bursts, as storage flushes, and all will be needed again
 	// before the next. One that is deleted instead is written twice, and its discard
 	// stalls the disk. See journal/disk-tail.md. But they must not take the log past its limit.
@@ -61,69 +61,69 @@ func (l *Log) Chore() *Chore {
 	}
 	for _, f := range l.retired {
 		if !f.discard && room > 0 && f.size >= size-size/4 && f.size <= 2*l.opts.SegmentBytes+pageBytes {
-			c.spares, room = append(c.spares, f), room-f.size
+			m.spares, room = append(m.spares, f), room-f.size
 		} else {
-			c.surplus = append(c.surplus, f)
+			m.surplus = append(m.surplus, f)
 		}
 	}
-	if wantSpare && len(c.spares) == 0 {
-		c.fill = l.newFile()
-		c.fill.size = size
+	if wantSpare && len(m.spares) == 0 {
+		m.fill = l.newFile()
+		m.fill.size = size
 	}
-	l.chore, l.retired = c, nil
-	return c
+	l.maintenance, l.retired = m, nil
+	return m
 }
 
 // Do does the work. It blocks, and may run on any goroutine. A lack of room or of
-// descriptors is not an error, since the log can do without: a later Chore tries again.
-func (c *Chore) Do() error {
-	err := c.recycle()
-	if err == nil && c.fill.number != 0 {
-		err = c.makeSpare()
+// descriptors is not an error, since the log can do without: a later Maintenance tries again.
+func (m *Maintenance) Do() error {
+	err := m.recycle()
+	if err == nil && m.fill.number != 0 {
+		err = m.makeSpare()
 	}
 	if err != nil {
 		return fmt.Errorf("preparing raft log segments: %w", err)
 	}
-	c.done = true
+	m.done = true
 	return nil
 }
 
-func (c *Chore) recycle() error {
-	if len(c.spares)+len(c.surplus) == 0 {
+func (m *Maintenance) recycle() error {
+	if len(m.spares)+len(m.surplus) == 0 {
 		return nil
 	}
 	// A restart that found an older mark would look for these files' content.
-	if err := c.markFile.Sync(); isShortage(err) {
-		c.postponed, c.spares, c.surplus = append(c.spares, c.surplus...), nil, nil
+	if err := m.markFile.Sync(); isShortage(err) {
+		m.postponed, m.spares, m.surplus = append(m.spares, m.surplus...), nil, nil
 	} else if err != nil {
 		return err
 	}
-	for i := range c.surplus {
-		if err := c.remove(&c.surplus[i]); err != nil {
+	for i := range m.surplus {
+		if err := m.remove(&m.surplus[i]); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *Chore) makeSpare() error {
-	f := c.fill
-	err := c.writeZeros(&f)
+func (m *Maintenance) makeSpare() error {
+	f := m.fill
+	err := m.writeZeros(&f)
 	if err == nil {
-		c.spares = append(c.spares, f)
+		m.spares = append(m.spares, f)
 		return nil
 	}
 	if isShortage(err) {
-		c.unfilled, err = true, nil
+		m.unfilled, err = true, nil
 	}
 	f.size = 0 // It never counted towards DiskBytes.
-	return errors.Join(err, c.remove(&f))
+	return errors.Join(err, m.remove(&f))
 }
 
 // writeZeros really writes them: blocks that are only reserved would still
 // change metadata at their first sync.
-func (c *Chore) writeZeros(f *file) error {
-	if err := create(c.fs, f); err != nil {
+func (m *Maintenance) writeZeros(f *file) error {
+	if err := create(m.fs, f); err != nil {
 		return err
 	}
 	zeros := make([]byte, min(f.size, fillStepBytes))
@@ -136,16 +136,16 @@ func (c *Chore) writeZeros(f *file) error {
 }
 
 // remove deletes f, which may be closed or absent already.
-func (c *Chore) remove(f *file) (err error) {
+func (m *Maintenance) remove(f *file) (err error) {
 	if f.File != nil {
 		err = f.Close()
 	}
 	f.File, f.discard = nil, true
 	if err == nil {
-		err = c.fs.Remove(f.number.name())
+		err = m.fs.Remove(f.number.name())
 	}
 	if isShortage(err) {
-		c.postponed = append(c.postponed, *f)
+		m.postponed = append(m.postponed, *f)
 		f.size = 0 // Its room is not free yet.
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -153,21 +153,21 @@ func (c *Chore) remove(f *file) (err error) {
 	return nil
 }
 
-// FinishChore takes back a Chore whose Do succeeded.
-func (l *Log) FinishChore(c *Chore) {
-	if c != l.chore || !c.done {
-		panic("raftlog: finished a chore that was not done")
+// FinishMaintenance takes back a Maintenance whose Do succeeded.
+func (l *Log) FinishMaintenance(m *Maintenance) {
+	if m != l.maintenance || !m.done {
+		panic("raftlog: finished a maintenance that was not done")
 	}
-	l.chore, l.spares = nil, append(l.spares, c.spares...)
-	for _, f := range c.surplus {
+	l.maintenance, l.spares = nil, append(l.spares, m.spares...)
+	for _, f := range m.surplus {
 		l.diskBytes -= f.size
 	}
 	// Postponed files wait for the next batch. That paces the attempts, and writes
 	// the mark anew, which a failed sync may have left clean in memory but not on disk.
-	l.released = append(l.released, c.postponed...)
-	if c.unfilled {
-		l.fillAfter = l.synced + Position(c.fill.size)
+	l.released = append(l.released, m.postponed...)
+	if m.unfilled {
+		l.fillAfter = l.synced + Position(m.fill.size)
 	} else {
-		l.diskBytes += c.fill.size
+		l.diskBytes += m.fill.size
 	}
 }

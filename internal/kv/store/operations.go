@@ -8,9 +8,9 @@ import (
 // Orders go to a range's leader. They fail with replica.ErrNotLeader, with
 // replica.ErrBusy, or with a reason for people. Accepted does not mean done.
 
-func (s *Store) order(id ranges.RangeID, give func(*replica.Replica) error) error {
+func (s *Store) withReplica(id ranges.RangeID, do func(*replica.Replica) error) error {
 	if r := s.replicas[id]; r != nil {
-		return give(r)
+		return do(r)
 	}
 	return replica.ErrNotLeader
 }
@@ -19,32 +19,32 @@ func (s *Store) order(id ranges.RangeID, give func(*replica.Replica) error) erro
 // generation gen. A zero gen is any; a zero from only adds a replica; a zero leader
 // means that it does not matter who leads afterwards.
 func (s *Store) Move(id ranges.RangeID, gen ranges.Generation, from, to ranges.NodeID, p ranges.Priority, leader ranges.NodeID) error {
-	return s.order(id, func(r *replica.Replica) error { return r.Move(gen, from, to, p, leader) })
+	return s.withReplica(id, func(r *replica.Replica) error { return r.Move(gen, from, to, p, leader) })
 }
 
 // CancelMove abandons a range's move.
 func (s *Store) CancelMove(id ranges.RangeID) error {
-	return s.order(id, (*replica.Replica).CancelMove)
+	return s.withReplica(id, (*replica.Replica).CancelMove)
 }
 
 // TransferLeader tries to have node to lead the range.
 func (s *Store) TransferLeader(id ranges.RangeID, to ranges.NodeID) error {
-	return s.order(id, func(r *replica.Replica) error { return r.TransferLeader(to) })
+	return s.withReplica(id, func(r *replica.Replica) error { return r.TransferLeader(to) })
 }
 
 // Split cuts a range at ascending keys, and calls done with the parts.
 func (s *Store) Split(id ranges.RangeID, keys []string, done func(parts []*ranges.Descriptor, err error)) {
-	afterwards := func(parts []*ranges.Descriptor, err error) {
-		s.shardOf(id).afterwards(func(*Store) { done(parts, err) })
+	deferredDone := func(parts []*ranges.Descriptor, err error) {
+		s.shardOf(id).exclusively(func(*Store) { done(parts, err) })
 	}
-	if err := s.order(id, func(r *replica.Replica) error { r.Split(keys, afterwards); return nil }); err != nil {
+	if err := s.withReplica(id, func(r *replica.Replica) error { r.Split(keys, deferredDone); return nil }); err != nil {
 		done(nil, err)
 	}
 }
 
 // StartChecksum has all replicas of a range hash themselves at one log position.
 func (s *Store) StartChecksum(id ranges.RangeID, nonce uint64) error {
-	return s.order(id, func(r *replica.Replica) error { return r.StartChecksum(nonce) })
+	return s.withReplica(id, func(r *replica.Replica) error { return r.StartChecksum(nonce) })
 }
 
 // Checksum returns this node's result of StartChecksum, once there is one.

@@ -11,32 +11,32 @@ import (
 )
 
 const (
-	// orphanWait is how long a message waits for its replica to be born. A part's
+	// earlyMessageTimeout is how long a message waits for its replica to be born. A part's
 	// messages often overtake the split, and answering them "absent" at once would
 	// fetch a snapshot of data that is about to be there.
-	orphanWait = time.Second
-	maxOrphans = 1 << 16
+	earlyMessageTimeout = time.Second
+	maxEarlyRanges      = 1 << 16
 )
 
-// orphans are messages for replicas that do not exist yet: for each range, the
+// earlyMessages are messages for replicas that do not exist yet: for each range, the
 // latest from each sender.
-type orphans struct {
-	byRange map[ranges.RangeID][]orphan
-	queue   []orphanedRange // In order of time.
+type earlyMessages struct {
+	byRange map[ranges.RangeID][]earlyMessage
+	queue   []earlyRange // In order of time.
 }
 
-type orphan struct {
+type earlyMessage struct {
 	from ranges.NodeID
 	msg  wire.Message
 }
 
-type orphanedRange struct {
+type earlyRange struct {
 	id ranges.RangeID
 	at clock.Time
 }
 
-func (o *orphans) add(from ranges.NodeID, m wire.Message, now clock.Time) {
-	if m.Kind == wire.KindAbsent || len(o.queue) >= maxOrphans {
+func (o *earlyMessages) add(from ranges.NodeID, m wire.Message, now clock.Time) {
+	if m.Kind == wire.KindAbsent || len(o.queue) >= maxEarlyRanges {
 		return
 	}
 	if raft := m.Raft; raft != nil && len(raft.Entries) > 0 {
@@ -44,7 +44,7 @@ func (o *orphans) add(from ranges.NodeID, m wire.Message, now clock.Time) {
 		m.Raft = &raftpb.Message{Type: raft.Type, From: raft.From, To: raft.To, Term: raft.Term, Index: raft.Index, LogTerm: raft.LogTerm, Commit: raft.Commit}
 	}
 	if o.byRange == nil {
-		o.byRange = map[ranges.RangeID][]orphan{}
+		o.byRange = map[ranges.RangeID][]earlyMessage{}
 	}
 	waiting := o.byRange[m.Range]
 	for i := range waiting {
@@ -54,29 +54,29 @@ func (o *orphans) add(from ranges.NodeID, m wire.Message, now clock.Time) {
 		}
 	}
 	if waiting == nil {
-		o.queue = append(o.queue, orphanedRange{m.Range, now})
+		o.queue = append(o.queue, earlyRange{m.Range, now})
 	}
-	o.byRange[m.Range] = append(waiting, orphan{from, m})
+	o.byRange[m.Range] = append(waiting, earlyMessage{from, m})
 }
 
-func (o *orphans) take(id ranges.RangeID) []orphan {
+func (o *earlyMessages) take(id ranges.RangeID) []earlyMessage {
 	waiting := o.byRange[id]
 	delete(o.byRange, id)
 	return waiting
 }
 
-// tendOrphans tells those who have waited in vain that the replica is absent.
-func (s *Store) tendOrphans(now clock.Time) clock.Time {
-	o := &s.orphans
+// tickEarlyMessages tells those who have waited in vain that the replica is absent.
+func (s *Store) tickEarlyMessages(now clock.Time) clock.Time {
+	o := &s.early
 	for ; len(o.queue) > 0; o.queue = o.queue[1:] {
 		oldest := o.queue[0]
-		if due := oldest.at.Add(orphanWait); due > now {
+		if due := oldest.at.Add(earlyMessageTimeout); due > now {
 			return due + 50*alarmGrain
 		}
 		for _, w := range o.take(oldest.id) {
 			s.send(w.from, wire.Message{Kind: wire.KindAbsent, Range: oldest.id, From: w.msg.To, To: w.msg.From})
 		}
 	}
-	*o = orphans{}
+	*o = earlyMessages{}
 	return clock.Never
 }

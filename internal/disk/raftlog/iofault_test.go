@@ -115,11 +115,11 @@ func (m *model) round() error {
 	}
 	m.log.Finish(batch)
 	m.synced = m.log.Synced()
-	if chore := m.log.Chore(); chore != nil {
-		if err := chore.Do(); err != nil {
+	if maintenance := m.log.Maintenance(); maintenance != nil {
+		if err := maintenance.Do(); err != nil {
 			return err
 		}
-		m.log.FinishChore(chore)
+		m.log.FinishMaintenance(maintenance)
 	}
 	step := m.log.Scrub()
 	step.Do()

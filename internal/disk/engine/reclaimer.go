@@ -30,32 +30,32 @@ var (
 // deletes end the shortage, and the rest would otherwise stay as bearable waste.
 const fullFor = time.Minute
 
-// A sweeper does what package reclaim decides. It sleeps while no file changes and
+// A reclaimer does what package reclaim decides. It sleeps while no file changes and
 // no waste is waiting.
-type sweeper struct {
-	due       signal
-	droppedAt atomic.Pointer[time.Time]
-	fullAt    atomic.Pointer[time.Time]
-	deadShare atomic.Uint64 // A float's bits, for Pebble.
-	buried    atomic.Int64  // Bytes under tombstones, at the last survey.
+type reclaimer struct {
+	due          signal
+	droppedAt    atomic.Pointer[time.Time]
+	fullAt       atomic.Pointer[time.Time]
+	deadShare    atomic.Uint64 // A float's bits, for Pebble.
+	deletedBytes atomic.Int64  // Bytes under tombstones, at the last survey.
 }
 
-func (s *sweeper) init(c reclaim.Conditions) {
-	s.deadShare.Store(math.Float64bits(c.DeadShare()))
-	s.due = newSignal()
-	s.due.raise() // The last run may have left work.
+func (r *reclaimer) init(c reclaim.Conditions) {
+	r.deadShare.Store(math.Float64bits(c.DeadShare()))
+	r.due = newSignal()
+	r.due.raise() // The last run may have left work.
 }
 
 func (db *DB) conditions() reclaim.Conditions {
 	room := db.opts.Room()
 	c := reclaim.Conditions{MemtableBytes: db.opts.MemtableBytes(), RoomBytes: room.Free - room.Margin}
-	if at := db.sweeper.fullAt.Load(); at != nil {
+	if at := db.reclaimer.fullAt.Load(); at != nil {
 		c.Full = time.Since(*at) < fullFor
 	}
 	if m := db.sample.Load(); m != nil {
 		c.DiskBytes = m.DiskBytes
 	}
-	if at := db.sweeper.droppedAt.Load(); at != nil {
+	if at := db.reclaimer.droppedAt.Load(); at != nil {
 		c.Leaving = time.Since(*at) < leavingFor
 	}
 	return c
@@ -76,38 +76,38 @@ func (db *DB) watchRoom() {
 	for ; db.Err() == nil; db.sleep(roomCheckGap) {
 		// A node refuses writes until it has somewhat more than its reserve again.
 		if room := db.opts.Room(); room.Free-db.UnwrittenBytes() < room.Reserve*3/2 {
-			db.sweeper.fullAt.Store(new(time.Now()))
+			db.reclaimer.fullAt.Store(new(time.Now()))
 		}
 		if c := db.conditions(); c.Full || c.RoomBytes < 0 {
 			if db.durable.Load() < written {
 				db.Flush()
 			}
-			db.sweeper.due.raise()
+			db.reclaimer.due.raise()
 		}
 		written = db.queue.written.Load()
 	}
 }
 
-func (db *DB) sweep() {
+func (db *DB) reclaimSpace() {
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() { <-db.stopped; cancel() }()
-	for db.next(db.sweeper.due) {
+	for db.next(db.reclaimer.due) {
 		// Pebble works out what a new table's tombstones hide a moment after it appears.
 		db.sleep(surveyGap)
-		for db.Err() == nil && db.sweepOnce(ctx) {
+		for db.Err() == nil && db.reclaimOnce(ctx) {
 		}
 	}
 }
 
-// sweepOnce reports whether it pushed a table down.
-func (db *DB) sweepOnce(ctx context.Context) bool {
+// reclaimOnce reports whether it pushed a table down.
+func (db *DB) reclaimOnce(ctx context.Context) bool {
 	c := db.conditions()
-	db.sweeper.deadShare.Store(math.Float64bits(c.DeadShare()))
+	db.reclaimer.deadShare.Store(math.Float64bits(c.DeadShare()))
 	survey, keyBytes, complete := db.survey()
 	if complete {
 		db.divideMemory(keyBytes)
 	}
-	db.sweeper.buried.Store(survey.DeletedBytes + survey.DroppedBytes)
+	db.reclaimer.deletedBytes.Store(survey.DeletedBytes + survey.DroppedBytes)
 	m := db.sample.Load()
 	rewritesDue := c.RewritesDue(m.deadValueBytes, m.valueBytes)
 	if rewritesDue {
@@ -116,7 +116,7 @@ func (db *DB) sweepOnce(ctx context.Context) bool {
 		_ = db.pebble.NewSnapshot().Close()
 	}
 	if rewritesDue || c.Leaving || !complete {
-		db.sweeper.due.raise()
+		db.reclaimer.due.raise()
 	}
 	table, rest := survey.Next(c)
 	if table == nil {
@@ -127,7 +127,7 @@ func (db *DB) sweepOnce(ctx context.Context) bool {
 	gap := append(slices.Clip(table.First), 0, 0)
 	began := time.Now()
 	if db.pebble.Compact(ctx, gap[:len(gap)-1], gap, false) != nil {
-		db.sweeper.due.raise() // The listener has dealt with the error.
+		db.reclaimer.due.raise() // The listener has dealt with the error.
 		return false
 	}
 	db.sleep(max(time.Duration(rest*float64(time.Since(began))), time.Millisecond))

@@ -22,8 +22,8 @@ var ErrNotNeeded = errors.New("the replica does not need a snapshot")
 
 var errFenced = errors.New("the replica has been removed from this node")
 
-// Found writes the first, empty replica of a range, before the store is opened.
-func Found(db engine.Engine, desc *ranges.Descriptor) error {
+// Bootstrap writes the first, empty replica of a range, before the store is opened.
+func Bootstrap(db engine.Engine, desc *ranges.Descriptor) error {
 	_, err := db.Stage(desc.ID).Commit(statemachine.New(0, desc).Records())
 	return err
 }
@@ -59,7 +59,7 @@ func (s *Store) load() error {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(newest)) {
-		if state := newest[id]; s.fits(state.Desc, state.Applied, state.AppliedTerm) {
+		if state := newest[id]; s.logContinues(state.Desc, state.Applied, state.AppliedTerm) {
 			s.add(state, 0)
 		} else {
 			s.keepStale(state)
@@ -68,9 +68,9 @@ func (s *Store) load() error {
 	return nil
 }
 
-// fits reports whether this node's replica in desc can start from a state that has
+// logContinues reports whether this node's replica in desc can start from a state that has
 // applied the entry at index and term. Only a waiting replica can find one too old.
-func (s *Store) fits(desc *ranges.Descriptor, index ranges.Index, term ranges.Term) bool {
+func (s *Store) logContinues(desc *ranges.Descriptor, index ranges.Index, term ranges.Term) bool {
 	w := s.waiting.byRange[desc.ID]
 	self, _ := desc.On(s.node.ID)
 	return w == nil || w.log.State().Replica != self.ID || replica.Continues(w.log, index, term)
@@ -100,28 +100,28 @@ func (s *Store) pruneAlone() {
 	s.alone = slices.DeleteFunc(s.alone, func(r *replica.Replica) bool { return !r.Alone() })
 }
 
-// adopt gives a new replica the messages that came before it.
-func (s *Store) adopt(r *replica.Replica) {
-	for _, o := range s.orphans.take(r.Range()) {
+// deliverEarlyMessages gives a new replica the messages that came before it.
+func (s *Store) deliverEarlyMessages(r *replica.Replica) {
+	for _, o := range s.early.take(r.Range()) {
 		s.deliver(o.from, &o.msg)
 	}
 }
 
-// born takes a part that has split off. This node may be so far behind that the part
+// addSplitPart takes a part that has split off. This node may be so far behind that the part
 // has been removed since, or has come by snapshot; then only its data is left.
-func (s *Store) born(part *statemachine.State, written engine.Seq, whole replica.Standing) {
+func (s *Store) addSplitPart(part *statemachine.State, written engine.Seq, whole replica.Standing) {
 	id := part.Desc.ID
 	if self, _ := part.Desc.On(s.node.ID); s.replicas[id] != nil || s.fenced(id, self.ID) {
 		s.discard(part.Home, part.Desc.Span)
 		return
 	}
-	if !s.fits(part.Desc, part.Applied, part.AppliedTerm) {
+	if !s.logContinues(part.Desc, part.Applied, part.AppliedTerm) {
 		s.keepStale(part)
 		return
 	}
 	r := s.add(part, written)
 	r.PlanFirstElection(whole == replica.Leading)
-	s.adopt(r)
+	s.deliverEarlyMessages(r)
 	if whole == replica.Unled {
 		s.reroute(id)
 	}
@@ -143,12 +143,12 @@ func (s *Store) Admit(o wire.Offer) error {
 	if s.node.Peers.Peer(o.From.Node).Stalled() {
 		return errors.New("the sender's disk has stopped") // It would keep out one that works.
 	}
-	if s.unborn(id) {
+	if s.awaitsSplitReplay(id) {
 		return replica.ErrBusy
 	}
 	s.Learn(o.Desc)
 	s.retireRemoved()
-	if !s.fits(o.Desc, o.Applied, o.AppliedTerm) {
+	if !s.logContinues(o.Desc, o.Applied, o.AppliedTerm) {
 		return ErrNotNeeded
 	}
 	if r := s.replicas[id]; r != nil {
@@ -184,7 +184,7 @@ func (s *Store) Install(o wire.Offer, home engine.Home, records []engine.Record)
 		s.discard(home, state.Desc.Span)
 		return errFenced
 	}
-	if (same && old.Applied() >= state.Applied) || !s.fits(state.Desc, state.Applied, state.AppliedTerm) {
+	if (same && old.Applied() >= state.Applied) || !s.logContinues(state.Desc, state.Applied, state.AppliedTerm) {
 		s.discard(home, state.Desc.Span)
 		return nil
 	}
@@ -198,7 +198,7 @@ func (s *Store) Install(o wire.Offer, home engine.Home, records []engine.Record)
 		r.Succeed(old)
 	}
 	s.env.Notify(r.Event(replica.Installed))
-	s.adopt(r)
+	s.deliverEarlyMessages(r)
 	return nil
 }
 
