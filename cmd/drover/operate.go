@@ -102,7 +102,7 @@ func setCommand() *cobra.Command {
 
 func completeSetting(_ *cobra.Command, args []string, _ string) (names []string, _ cobra.ShellCompDirective) {
 	if len(args) == 0 {
-		for _, s := range new(membership.Roster).List() {
+		for _, s := range new(membership.List).ListSettings() {
 			names = append(names, cobra.CompletionWithDesc(s.Name, s.Help))
 		}
 	}

@@ -78,14 +78,14 @@ func (c *Control) Admit(ctx context.Context, app Application) (Admission, error)
 }
 
 // apply tries once to join through each listed node that is in a cluster.
-func (c *Control) apply(ctx context.Context, app Application) (*membership.Roster, error) {
+func (c *Control) apply(ctx context.Context, app Application) (*membership.List, error) {
 	err := api.Errorf(api.Unfounded, "no node on the --join list is in a cluster; to found one, run `drover init`")
 	request := coordinator.Application{Token: app.Token, Contact: c.cfg.Contact, Retires: app.Retires}
 	for addr, hello := range c.greet(ctx, c.cfg.Join) {
 		if hello.Node == 0 || (app.Cluster != 0 && hello.Cluster != app.Cluster) {
 			continue
 		}
-		var r *membership.Roster
+		var r *membership.List
 		r, err = rpc.Call(ctx, c.rpc, rpc.Peer{Addr: addr}, callRelayJoin, request, joinTimeout)
 		if err == nil {
 			return r, r.Save(c.cfg.Dir)

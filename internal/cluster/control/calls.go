@@ -14,45 +14,45 @@ import (
 
 // Calls that any node serves.
 const (
-	callHello     rpc.Method[rpc.None, coordinator.Hello]                 = "hello"
-	callRelayJoin rpc.Method[coordinator.Application, *membership.Roster] = "relay-join"
-	callAnnounce  rpc.Method[[]byte, rpc.None]                            = "announce"
-	callOrders    rpc.Method[[]placement.Order, []string]                 = "orders"
-	callLocate    rpc.Method[inquiry, report.Routes]                      = "locate"
-	callGossip    rpc.Method[gossipAsk, report.Reply]                     = "gossip"
-	callHistory   rpc.Method[rpc.None, coordinator.Past]                  = "history"
-	callCut       rpc.Method[[]cut, cutResult]                            = "cut"
-	callChecksum  rpc.Method[checksumAsk, []checksumAnswer]               = "checksum"
+	callHello     rpc.Method[rpc.None, coordinator.Hello]               = "hello"
+	callRelayJoin rpc.Method[coordinator.Application, *membership.List] = "relay-join"
+	callAnnounce  rpc.Method[[]byte, rpc.None]                          = "announce"
+	callExecute   rpc.Method[[]placement.Operation, []string]           = "orders"
+	callLocate    rpc.Method[inquiry, report.Routes]                    = "locate"
+	callGossip    rpc.Method[gossipAsk, report.Reply]                   = "gossip"
+	callHistory   rpc.Method[rpc.None, coordinator.Past]                = "history"
+	callCut       rpc.Method[[]cut, cutResult]                          = "cut"
+	callChecksum  rpc.Method[checksumAsk, []checksumAnswer]             = "checksum"
 )
 
 // Calls that only the planner serves.
 const (
-	callReport   rpc.Method[report.Report, report.Reply]                 = "report"
-	callJoin     rpc.Method[coordinator.Application, *membership.Roster] = "join"
-	callStatus   rpc.Method[rpc.None, api.Status]                        = "status"
-	callRanges   rpc.Method[api.RangeQuery, report.Ranges]               = "ranges"
-	callHeat     rpc.Method[int, []api.Band]                             = "heat"
-	callTimeline rpc.Method[rpc.None, []api.Sample]                      = "timeline"
-	callEvents   rpc.Method[api.EventQuery, []api.Event]                 = "events"
-	callMoves    rpc.Method[rpc.None, api.Moves]                         = "moves"
-	callSettings rpc.Method[rpc.None, []api.Setting]                     = "settings"
-	callSet      rpc.Method[api.Setting, rpc.None]                       = "set"
-	callPause    rpc.Method[bool, rpc.None]                              = "pause"
-	callHold     rpc.Method[time.Duration, rpc.None]                     = "hold"
-	callDrain    rpc.Method[api.DrainRequest, rpc.None]                  = "drain"
+	callReport   rpc.Method[report.Report, report.Reply]               = "report"
+	callJoin     rpc.Method[coordinator.Application, *membership.List] = "join"
+	callStatus   rpc.Method[rpc.None, api.Status]                      = "status"
+	callRanges   rpc.Method[api.RangeQuery, report.Ranges]             = "ranges"
+	callHeat     rpc.Method[int, []api.Band]                           = "heat"
+	callTimeline rpc.Method[rpc.None, []api.Sample]                    = "timeline"
+	callEvents   rpc.Method[api.EventQuery, []api.Event]               = "events"
+	callMoves    rpc.Method[rpc.None, api.Moves]                       = "moves"
+	callSettings rpc.Method[rpc.None, []api.Setting]                   = "settings"
+	callSet      rpc.Method[api.Setting, rpc.None]                     = "set"
+	callPause    rpc.Method[bool, rpc.None]                            = "pause"
+	callHold     rpc.Method[time.Duration, rpc.None]                   = "hold"
+	callDrain    rpc.Method[api.DrainRequest, rpc.None]                = "drain"
 )
 
 // serve registers the handler of every call.
 func (c *Control) serve() {
 	rpc.Handle(c.rpc, callHello, func(context.Context, rpc.None) (coordinator.Hello, error) { return c.hello(), nil })
-	asMember(c, callRelayJoin, func(ctx context.Context, app coordinator.Application) (*membership.Roster, error) {
+	asMember(c, callRelayJoin, func(ctx context.Context, app coordinator.Application) (*membership.List, error) {
 		return onPlanner(ctx, c, callJoin, app)
 	})
 	asMember(c, callAnnounce, func(_ context.Context, encoded []byte) (rpc.None, error) {
 		c.members.offerEncoded(encoded)
 		return rpc.None{}, nil
 	})
-	asMember(c, callOrders, c.reporter.Obey)
+	asMember(c, callExecute, c.reporter.Execute)
 	asMember(c, callLocate, c.answerInquiry)
 	asMember(c, callGossip, c.answerGossip)
 	asMember(c, callHistory, func(context.Context, rpc.None) (coordinator.Past, error) { return c.history.Surrender(), nil })
@@ -109,7 +109,7 @@ func asMember[In, Out any](c *Control, m rpc.Method[In, Out], f func(context.Con
 // asPlanner serves m while this node is the planner.
 func asPlanner[In, Out any](c *Control, m rpc.Method[In, Out], f func(*coordinator.Coordinator, context.Context, In) (Out, error)) {
 	rpc.Handle(c.rpc, m, func(ctx context.Context, in In) (out Out, err error) {
-		if p := c.seat.holder.Load(); p != nil {
+		if p := c.leadership.coordinator.Load(); p != nil {
 			return f(p, ctx, in)
 		}
 		return out, errNoPlanner

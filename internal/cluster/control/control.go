@@ -1,16 +1,16 @@
 // Package control is one node's part in running the cluster: it joins, reports
-// to the planner, carries out its orders, keeps the atlas current, and serves
+// to the planner, carries out its operations, keeps the range map current, and serves
 // the operator. While the node leads the system range it also hosts the planner.
 //
-// No user range depends on any of this. With the system range down, the roster
-// comes from this node's disk and the atlas from its peers; only moves, joins
+// No user range depends on any of this. With the system range down, the member list
+// comes from this node's disk and the range map from its peers; only moves, joins
 // and changes of settings wait.
 //
 // A node uses it in this order:
 //
 //	c := control.New(cfg)     // Serve c.Handler() and api.Handler(c) from now on.
 //	c.Admit(ctx, application) // Only if the disk has no identity yet.
-//	c.Assume(identity)        // From now on Roster and Address answer.
+//	c.Assume(identity)        // From now on MemberList and Address answer.
 //	c.Run(ctx, host)          // Once the store's loop is running.
 //
 // It also passes every replica.Event to Notify, feeds Meters, and lets Locate
@@ -77,9 +77,9 @@ type Host interface {
 	Pace() Pace
 	// IO returns what the node has asked of its disk so far. It is called once a second.
 	IO() api.IO
-	// Adopt applies a roster's settings. It is called when Run starts and after
+	// Adopt applies a member list's settings. It is called when Run starts and after
 	// each change, one call at a time.
-	Adopt(*membership.Roster)
+	Adopt(*membership.List)
 }
 
 // Disk is the room on a node's disk.
@@ -101,10 +101,10 @@ type Meters struct {
 type Control struct {
 	Meters Meters
 
-	cfg   Config
-	run   report.Run
-	rpc   *rpc.Node
-	atlas *rangemap.Atlas
+	cfg      Config
+	run      report.Run
+	rpc      *rpc.Node
+	rangeMap *rangemap.Map
 
 	lobby    lobby
 	identity atomic.Pointer[Identity] // Nil until Assume.
@@ -116,8 +116,8 @@ type Control struct {
 	link     link
 	finder   finder
 
-	seat    seat
-	history *coordinator.History
+	leadership leadership
+	history    *coordinator.History
 }
 
 var _ api.Cluster = (*Control)(nil)
@@ -131,17 +131,17 @@ func New(cfg Config) *Control {
 		running: make(chan struct{}),
 		history: new(coordinator.History),
 	}
-	c.atlas = rangemap.New(uint64(c.run))
+	c.rangeMap = rangemap.New(uint64(c.run))
 	c.lobby.init()
 	c.members.init()
-	c.seat.init()
+	c.leadership.init()
 	c.link.init()
 	c.finder.init()
 	var cpu cpuMeter
 	c.reporter = reporter.New(reporter.Config{
-		Self: c.self, Run: c.run, Atlas: c.atlas, Now: clock.Now, OnLoop: c.eachOnLoop,
+		Self: c.self, Run: c.run, RangeMap: c.rangeMap, Now: clock.Now, OnLoop: c.eachOnLoop,
 		Vitals:        func() *report.Vitals { return c.vitals(&cpu) },
-		WakeCollector: c.link.news.raise, WakeSender: c.link.outbox.raise, SystemTermChanged: c.seat.changed.raise,
+		WakeCollector: c.link.news.raise, WakeSender: c.link.outbox.raise, SystemTermChanged: c.leadership.changed.raise,
 	})
 	c.serve()
 	return c
@@ -152,7 +152,7 @@ func New(cfg Config) *Control {
 func (c *Control) Handler() http.Handler { return c.rpc }
 
 // Assume takes on an identity, fresh from Admit or read from disk, and loads
-// the roster that was last seen. It is called once.
+// the member list that was last seen. It is called once.
 func (c *Control) Assume(id Identity) error {
 	if err := c.members.load(c.cfg, id); err != nil {
 		return err
@@ -171,18 +171,18 @@ func (c *Control) Run(ctx context.Context, host Host) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.enrolLoop(ctx) })
-	for _, loop := range []func(context.Context){c.collectLoop, c.seatLoop, c.reportLoop, c.gossipLoop} {
+	for _, loop := range []func(context.Context){c.collectLoop, c.leadershipLoop, c.reportLoop, c.gossipLoop} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	return group.Wait()
 }
 
-// Roster returns the latest node list and settings that this node has seen, or
+// MemberList returns the latest node list and settings that this node has seen, or
 // nil before Assume.
-func (c *Control) Roster() *membership.Roster { return c.members.current.Load() }
+func (c *Control) MemberList() *membership.List { return c.members.current.Load() }
 
 // Plans reports whether this node is the planner.
-func (c *Control) Plans() bool { return c.seat.holder.Load() != nil }
+func (c *Control) Plans() bool { return c.leadership.coordinator.Load() != nil }
 
 // Address returns where a node listens. It never blocks.
 func (c *Control) Address(id ranges.NodeID) (string, bool) { return c.members.address(id) }

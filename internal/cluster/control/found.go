@@ -97,7 +97,7 @@ func (c *Control) awaitFounders(ctx context.Context, others map[membership.Token
 		if err != nil || s.Stale != "" || s.Ranges == 0 || s.Unavailable > 0 {
 			continue
 		}
-		r := c.Roster()
+		r := c.MemberList()
 		for token := range others {
 			if _, joined := r.ByToken(token); joined {
 				delete(others, token)

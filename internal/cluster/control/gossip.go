@@ -21,14 +21,14 @@ const (
 // A gossipAsk asks a peer for what the planner would have said, and tells it
 // where the asker is.
 type gossipAsk struct {
-	node   ranges.NodeID
-	addr   string
-	roster uint64
-	atlas  rangemap.Cursor
+	node       ranges.NodeID
+	addr       string
+	memberList uint64
+	rangeMap   rangemap.Cursor
 }
 
 func (g *gossipAsk) Append(b []byte) []byte {
-	return g.atlas.Append(codec.AppendUint(codec.AppendBytes(codec.AppendUint(b, g.node), g.addr), g.roster))
+	return g.rangeMap.Append(codec.AppendUint(codec.AppendBytes(codec.AppendUint(b, g.node), g.addr), g.memberList))
 }
 
 func (g *gossipAsk) Read(r *codec.Reader) {
@@ -36,10 +36,10 @@ func (g *gossipAsk) Read(r *codec.Reader) {
 }
 
 func (c *Control) answerGossip(_ context.Context, g gossipAsk) (report.Reply, error) {
-	answer := report.Reply{Atlas: c.atlas.Changes(g.atlas, coordinator.FeedBytes)}
-	r := c.Roster()
-	if r.Version > g.roster {
-		answer.Roster = r.Encode()
+	answer := report.Reply{RangeMap: c.rangeMap.Changes(g.rangeMap, coordinator.FeedBytes)}
+	r := c.MemberList()
+	if r.Version > g.memberList {
+		answer.MemberList = r.Encode()
 	}
 	if _, listed := r.Member(g.node); listed {
 		c.members.meet(g.node, g.addr)
@@ -47,7 +47,7 @@ func (c *Control) answerGossip(_ context.Context, g gossipAsk) (report.Reply, er
 	return answer, nil
 }
 
-// gossipLoop keeps the atlas and the roster current while there is no planner.
+// gossipLoop keeps the range map and the member list current while there is no planner.
 // Each node passes on all that it knows, so news reaches everyone in a number of
 // rounds that grows with the logarithm of the cluster's size.
 func (c *Control) gossipLoop(ctx context.Context) {
@@ -66,10 +66,10 @@ func (c *Control) gossipLoop(ctx context.Context) {
 	}
 }
 
-// meetJoinList finds members at addresses that the roster does not have.
+// meetJoinList finds members at addresses that the member list does not have.
 func (c *Control) meetJoinList(ctx context.Context) {
 	for addr, h := range c.greet(ctx, c.cfg.Join) {
-		r := c.Roster()
+		r := c.MemberList()
 		if h.Cluster != r.Cluster || h.Node == 0 || h.Node == c.self() {
 			continue
 		}
@@ -83,15 +83,15 @@ func (c *Control) meetJoinList(ctx context.Context) {
 // gossipWith reads a peer's feed to its end, and returns how far it got.
 func (c *Control) gossipWith(ctx context.Context, id ranges.NodeID, cursor rangemap.Cursor) rangemap.Cursor {
 	for {
-		ask := gossipAsk{node: c.self(), addr: c.cfg.Contact.Addr, roster: c.Roster().Version, atlas: cursor}
+		ask := gossipAsk{node: c.self(), addr: c.cfg.Contact.Addr, memberList: c.MemberList().Version, rangeMap: cursor}
 		answer, err := rpc.Call(ctx, c.rpc, c.peer(id), callGossip, ask, gossipTimeout)
 		if err != nil {
 			return cursor
 		}
-		c.members.offerEncoded(answer.Roster)
-		c.reporter.Learn(ctx, answer.Atlas.Routes)
-		cursor = answer.Atlas.Next
-		if !sleep(ctx, reporter.ReportGap) || !answer.Atlas.More() || c.reporter.LostFor() == 0 {
+		c.members.offerEncoded(answer.MemberList)
+		c.reporter.Learn(ctx, answer.RangeMap.Routes)
+		cursor = answer.RangeMap.Next
+		if !sleep(ctx, reporter.ReportGap) || !answer.RangeMap.More() || c.reporter.LostFor() == 0 {
 			return cursor
 		}
 	}

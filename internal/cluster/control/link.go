@@ -57,7 +57,7 @@ func (c *Control) reportLoop(ctx context.Context) {
 	complained := false // Of the current outage.
 	refusals := rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
-		to, draft := c.plannerPeer(), c.reporter.Draft(c.Roster().Version)
+		to, draft := c.plannerPeer(), c.reporter.Draft(c.MemberList().Version)
 		reply, err := callPlanner(ctx, c, to, callReport, draft.Report, reporter.ReportTimeout)
 		if api.CodeOf(err) == api.Invalid {
 			refusals.Do(func() {
@@ -82,7 +82,7 @@ func (c *Control) reportLoop(ctx context.Context) {
 		if to.Node != c.self() {
 			c.link.planner.Store(uint32(to.Node))
 		}
-		c.members.offerEncoded(reply.Roster)
+		c.members.offerEncoded(reply.MemberList)
 		pause, idle := c.reporter.Delivered(ctx, draft, &reply)
 		if sleep(ctx, pause) && idle {
 			select {

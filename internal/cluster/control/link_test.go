@@ -36,7 +36,7 @@ func TestAReportThatThePlannerCannotReadDoesNotSilenceTheNode(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.members.meet(plannerID, server.Listener.Addr().String())
-	c.atlas.Merge(ranges.Route{Desc: ranges.Founding(ranges.SystemRange, plannerID), Leader: plannerID, Term: 1})
+	c.rangeMap.Merge(ranges.Route{Desc: ranges.Founding(ranges.SystemRange, plannerID), Leader: plannerID, Term: 1})
 	c.reporter.Publish([]ranges.Route{{Desc: ranges.Founding(ranges.FirstRange)}}) // It has no voter, so it is invalid.
 
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)

@@ -20,7 +20,7 @@ const (
 	inquiryTimeout = 250 * time.Millisecond
 
 	// Clients may cause this many calls to peers a second, in bursts of as many.
-	// Past that they get what the atlas has, and the feed puts it right.
+	// Past that they get what the range map has, and the feed puts it right.
 	inquiriesPerS = 400
 
 	// strangers is how many nodes are picked at random when the likely ones do
@@ -39,12 +39,12 @@ type finder struct {
 
 func (f *finder) init() { f.budget = rate.NewLimiter(inquiriesPerS, inquiriesPerS) }
 
-// An inquiry is a Locate that a peer answers from its own atlas.
+// An inquiry is a Locate that a peer answers from its own range map.
 type inquiry struct{ wire.Locate }
 
 func (q *inquiry) Read(r *codec.Reader) { q.Locate = wire.ReadLocate(r) }
 
-// Locate tells a client where ranges are. If the atlas lacks the key, or the
+// Locate tells a client where ranges are. If the range map lacks the key, or the
 // client found its answer wrong, it first asks peers, for half a second at most.
 func (c *Control) Locate(ctx context.Context, q wire.Locate) wire.Located {
 	routes := c.consult(q)
@@ -72,15 +72,15 @@ func (c *Control) Locate(ctx context.Context, q wire.Locate) wire.Located {
 	return located
 }
 
-// consult answers q from the atlas, up to the first gap.
+// consult answers q from the range map, up to the first gap.
 func (c *Control) consult(q wire.Locate) []ranges.Route {
 	if q.System {
-		if system, known := c.atlas.System(); known {
+		if system, known := c.rangeMap.System(); known {
 			return []ranges.Route{system}
 		}
 		return nil
 	}
-	routes := c.atlas.From(q.Key, int(q.Limit))
+	routes := c.rangeMap.From(q.Key, int(q.Limit))
 	if len(routes) == 0 || !routes[0].Desc.Span.Contains(q.Key) {
 		return nil
 	}
@@ -97,15 +97,15 @@ func (c *Control) answerInquiry(_ context.Context, q inquiry) (report.Routes, er
 		return c.consult(q.Locate), nil
 	}
 	// Even a route that stops short of the key helps: its replicas know more.
-	return c.atlas.From(q.Key, int(q.Limit)), nil
+	return c.rangeMap.From(q.Key, int(q.Limit)), nil
 }
 
 // nearest returns the route for q or, in a gap, the one before it, if any.
 func (c *Control) nearest(q wire.Locate) (route ranges.Route, holds bool) {
 	if q.System {
-		return c.atlas.System()
+		return c.rangeMap.System()
 	}
-	return c.atlas.Lookup(q.Key)
+	return c.rangeMap.Lookup(q.Key)
 }
 
 // inquire asks peers about q. Callers that ask about one range share a flight.
@@ -151,7 +151,7 @@ func (c *Control) likely(q wire.Locate) []ranges.NodeID {
 // someMembers returns up to n other members that may be up, in random order.
 func (c *Control) someMembers(n int) []ranges.NodeID {
 	var nodes []ranges.NodeID
-	for _, m := range c.Roster().Members {
+	for _, m := range c.MemberList().Members {
 		if m.ID != c.self() && !m.Displaced && !(m.Dead && m.Removed) {
 			nodes = append(nodes, m.ID)
 		}
@@ -173,7 +173,7 @@ func (c *Control) ask(ctx context.Context, q wire.Locate, nodes []ranges.NodeID)
 		go func() {
 			routes, err := rpc.Call(ctx, c.rpc, c.peer(id), callLocate, inquiry{q}, inquiryTimeout)
 			for _, route := range routes {
-				c.atlas.Merge(route)
+				c.rangeMap.Merge(route)
 			}
 			results <- err
 		}()

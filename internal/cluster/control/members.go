@@ -14,13 +14,13 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/rpc"
 )
 
-// members is this node's copy of the roster.
+// members is this node's copy of the member list.
 type members struct {
-	current atomic.Pointer[membership.Roster]
+	current atomic.Pointer[membership.List]
 	changed signal
 
 	// moved holds the addresses that nodes have given for themselves, where the
-	// roster has another. Without them, a system range whose nodes all changed
+	// member list has another. Without them, a system range whose nodes all changed
 	// address could never elect the planner that would record the new ones.
 	moved sync.Map // ranges.NodeID to string.
 }
@@ -60,8 +60,8 @@ func (m *members) meet(id ranges.NodeID, addr string) {
 	}
 }
 
-// offer adopts r if it is newer than the current roster.
-func (m *members) offer(r *membership.Roster) {
+// offer adopts r if it is newer than the current member list.
+func (m *members) offer(r *membership.List) {
 	for old := m.current.Load(); r.Cluster == old.Cluster && r.Version > old.Version; old = m.current.Load() {
 		if !m.current.CompareAndSwap(old, r) {
 			continue
@@ -89,19 +89,19 @@ func (c *Control) peer(id ranges.NodeID) rpc.Peer {
 	return rpc.Peer{Node: id, Addr: addr}
 }
 
-// enrolLoop acts on each new roster: it applies it, saves it, and corrects what
+// enrolLoop acts on each new member list: it applies it, saves it, and corrects what
 // it says of this node. It has a goroutine of its own because saving waits for
 // the disk, and a node with a slow disk must still be able to report that.
 func (c *Control) enrolLoop(ctx context.Context) error {
 	var (
 		id        = c.identity.Load()
-		adopted   = c.Roster()
+		adopted   = c.MemberList()
 		saved     uint64
 		complaint string
 	)
 	c.host.Adopt(adopted)
 	for {
-		r := c.Roster()
+		r := c.MemberList()
 		if r != adopted {
 			c.host.Adopt(r)
 			adopted = r
@@ -125,7 +125,7 @@ func (c *Control) enrolLoop(ctx context.Context) error {
 			retry = time.After(time.Second)
 			if err.Error() != complaint && ctx.Err() == nil {
 				complaint = err.Error()
-				c.cfg.Log.Warn("cannot bring this node's entry in the roster up to date", "error", err)
+				c.cfg.Log.Warn("cannot bring this node's entry in the member list up to date", "error", err)
 			}
 		}
 		select {

@@ -17,9 +17,9 @@ const (
 	// leaderPatience is how long an operator's call bears with a range that has
 	// no leader, or one that keeps refusing.
 	leaderPatience = 10 * time.Second
-	// reorderAfter is when an order that was accepted but never took effect, as
+	// resendAfter is when an operation that was accepted but never took effect, as
 	// when its leader fell, is given again.
-	reorderAfter = time.Second
+	resendAfter = time.Second
 )
 
 // refresh asks around for the range that holds key.
@@ -32,7 +32,7 @@ func (c *Control) refresh(ctx context.Context, key string) (ranges.Route, bool) 
 // current asks around for the latest route of the range that d describes.
 func (c *Control) current(ctx context.Context, d *ranges.Descriptor) ranges.Route {
 	q := wire.Locate{System: d.ID == ranges.SystemRange, Key: []byte(d.Span.Start), Limit: 1}
-	c.atlas.Merge(ranges.Route{Desc: d})
+	c.rangeMap.Merge(ranges.Route{Desc: d})
 	c.inquire(ctx, q)
 	route, _ := c.nearest(q)
 	return route
@@ -46,28 +46,28 @@ func (c *Control) findRange(ctx context.Context, id ranges.RangeID) (ranges.Rout
 	if err != nil {
 		return ranges.Route{}, err
 	}
-	c.atlas.Merge(reports[0].Route)
+	c.rangeMap.Merge(reports[0].Route)
 	return c.current(ctx, reports[0].Desc), nil
 }
 
-// insist gives an order to a range's leader until its descriptor shows the
-// effect. Next returns the order for the latest descriptor, or nil when done.
-func (c *Control) insist(ctx context.Context, route ranges.Route, next func(*ranges.Descriptor) (*placement.Order, error)) (ranges.Route, error) {
+// insist gives an operation to a range's leader until its descriptor shows the
+// effect. Next returns the operation for the latest descriptor, or nil when done.
+func (c *Control) insist(ctx context.Context, route ranges.Route, next func(*ranges.Descriptor) (*placement.Operation, error)) (ranges.Route, error) {
 	var accepted time.Time
 	obstacle := errors.New("it has no leader")
 	for began := time.Now(); time.Since(began) < leaderPatience; route = c.current(ctx, route.Desc) {
-		order, err := next(route.Desc)
-		if order == nil {
+		op, err := next(route.Desc)
+		if op == nil {
 			return route, err
 		}
-		if route.Leader != 0 && time.Since(accepted) > reorderAfter {
-			switch refusals, err := rpc.Call(ctx, c.rpc, c.peer(route.Leader), callOrders, []placement.Order{*order}, reporter.OrderTimeout); {
+		if route.Leader != 0 && time.Since(accepted) > resendAfter {
+			switch refusals, err := rpc.Call(ctx, c.rpc, c.peer(route.Leader), callExecute, []placement.Operation{*op}, reporter.OperationTimeout); {
 			case err != nil:
 				obstacle = err
 			case len(refusals) > 0 && refusals[0] != "":
 				obstacle = errors.New(refusals[0])
 			default:
-				accepted, obstacle = time.Now(), errors.New("its leader took the order, but could not commit it")
+				accepted, obstacle = time.Now(), errors.New("its leader took the operation, but could not commit it")
 			}
 		}
 		if !sleep(ctx, 2*pollInterval) {
@@ -86,8 +86,8 @@ func (c *Control) Move(ctx context.Context, m api.MoveRequest) error {
 	if err := c.checkNodes(ctx, m); err != nil {
 		return err
 	}
-	var target ranges.ReplicaID // The ID that the last order would give the new replica.
-	route, err = c.insist(ctx, route, func(d *ranges.Descriptor) (*placement.Order, error) {
+	var target ranges.ReplicaID // The ID that the last operation would give the new replica.
+	route, err = c.insist(ctx, route, func(d *ranges.Descriptor) (*placement.Operation, error) {
 		if r, _ := d.Replica(target); target != 0 && (r.Node == m.To || d.Removed(target)) {
 			return nil, nil
 		}
@@ -95,7 +95,7 @@ func (c *Control) Move(ctx context.Context, m api.MoveRequest) error {
 			return nil, api.Errorf(api.Refused, "%v: see `drover ranges` and `drover moves`", err)
 		}
 		target = d.NextReplica
-		return &placement.Order{Kind: placement.Move, Range: d.ID, Generation: d.Generation, From: m.From, To: m.To, Priority: ranges.Manual}, nil
+		return &placement.Operation{Kind: placement.Move, Range: d.ID, Generation: d.Generation, From: m.From, To: m.To, Priority: ranges.Manual}, nil
 	})
 	if err != nil {
 		return err
@@ -156,14 +156,14 @@ func (c *Control) CancelMove(ctx context.Context, id ranges.RangeID) error {
 	if target == 0 {
 		return api.Errorf(api.Refused, "%v is not moving: `drover moves` lists what is", id)
 	}
-	route, err = c.insist(ctx, route, func(d *ranges.Descriptor) (*placement.Order, error) {
+	route, err = c.insist(ctx, route, func(d *ranges.Descriptor) (*placement.Operation, error) {
 		if d.Removed(target) {
 			return nil, nil
 		}
 		if d.Move.Target != target || d.NextStep() != ranges.EnterJoint {
 			return nil, api.Errorf(api.Refused, "too late: the new replica of %v already votes; move it back with `drover move`", id)
 		}
-		return &placement.Order{Kind: placement.Cancel, Range: id}, nil
+		return &placement.Operation{Kind: placement.Cancel, Range: id}, nil
 	})
 	if err != nil {
 		return err

@@ -70,9 +70,9 @@ func (c *Control) Split(ctx context.Context, given []api.Key) (api.SplitResult, 
 	s := &splitter{c: c}
 	keys = s.uncut(slices.Compact(keys))
 
-	nodes := len(c.someMembers(len(c.Roster().Members))) + 1
+	nodes := len(c.someMembers(len(c.MemberList().Members))) + 1
 	for _, parts := range stages(nodes) {
-		if len(keys) >= 2*parts && c.atlas.Len() < parts/2 && nodes >= ranges.Copies {
+		if len(keys) >= 2*parts && c.rangeMap.Len() < parts/2 && nodes >= ranges.Copies {
 			if err := s.cutAll(ctx, dividers(keys, parts)); err != nil {
 				return s.result(keys), err
 			}
@@ -141,7 +141,7 @@ type splitter struct {
 	unsure   bool  // One has failed, and may have happened all the same.
 }
 
-// result counts the new ranges. The leaders know best, as the atlas may have lacked
+// result counts the new ranges. The leaders know best, as the range map may have lacked
 // a range that started at one of keys already; but they may not all have been heard.
 func (s *splitter) result(keys []string) api.SplitResult {
 	if s.unsure {
@@ -153,7 +153,7 @@ func (s *splitter) result(keys []string) api.SplitResult {
 // uncut returns those of keys at which no range is known to start.
 func (s *splitter) uncut(keys []string) []string {
 	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
-		route, holds := s.c.atlas.Lookup([]byte(key))
+		route, holds := s.c.rangeMap.Lookup([]byte(key))
 		return key == "" || (holds && route.Desc.Span.Start == key)
 	})
 }
@@ -193,7 +193,7 @@ func (s *splitter) cutAll(ctx context.Context, keys []string) error {
 func (s *splitter) round(ctx context.Context, keys []string) {
 	cuts := map[ranges.NodeID][]cut{}
 	for len(keys) > 0 {
-		route, holds := s.c.atlas.Lookup([]byte(keys[0]))
+		route, holds := s.c.rangeMap.Lookup([]byte(keys[0]))
 		n := 1
 		for holds && n < len(keys) && route.Desc.Span.Contains([]byte(keys[n])) {
 			n++
@@ -225,7 +225,7 @@ func (s *splitter) round(ctx context.Context, keys []string) {
 func (s *splitter) send(ctx context.Context, leader ranges.NodeID, cuts []cut) bool {
 	result, err := rpc.Call(ctx, s.c.rpc, s.c.peer(leader), callCut, cuts, cutTimeout)
 	for _, route := range result.routes {
-		s.c.atlas.Merge(route)
+		s.c.rangeMap.Merge(route)
 	}
 	s.c.reporter.Publish(result.routes)
 	s.mu.Lock()

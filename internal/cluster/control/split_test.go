@@ -23,11 +23,11 @@ func TestASplitThatWasNotAcknowledgedIsCounted(t *testing.T) {
 	close(c.running)
 	c.reporter.Failed(reporter.Draft{Began: 1}) // There is no planner to wait for.
 	whole := ranges.Founding(ranges.FirstRange, 1)
-	c.atlas.Merge(ranges.Route{Desc: whole, Leader: 1, Term: 1})
+	c.rangeMap.Merge(ranges.Route{Desc: whole, Leader: 1, Term: 1})
 	rpc.Handle(c.rpc, callCut, func(context.Context, []cut) (cutResult, error) {
 		parts, err := whole.Split([]string{"m", "t"}, whole.ID+1)
 		for _, part := range parts {
-			c.atlas.Merge(ranges.Route{Desc: part})
+			c.rangeMap.Merge(ranges.Route{Desc: part})
 		}
 		return cutResult{obstacle: replica.ErrNotLeader.Error()}, err
 	})

@@ -27,13 +27,13 @@ func (c *Control) Status(ctx context.Context) (api.Status, error) {
 	return s, err
 }
 
-// ownStatus does without the planner: it has the atlas, and can see who answers.
+// ownStatus does without the planner: it has the range map, and can see who answers.
 func (c *Control) ownStatus(ctx context.Context) api.Status {
 	const why = "there is no planner, so this is only what one node knows; moves wait, and other ranges serve as usual"
-	r, up := c.Roster(), c.rollCall(ctx)
+	r, up := c.MemberList(), c.rollCall(ctx)
 	s := api.Status{Cluster: r.Cluster.String(), Stale: why, Uneven: "there is no planner", Moves: api.MoveCounts{Paused: r.Paused}}
 	replicas, leaders := map[ranges.NodeID]int{}, map[ranges.NodeID]int{}
-	for route := range c.atlas.All {
+	for route := range c.rangeMap.All {
 		s.Ranges++
 		leaders[route.Leader]++
 		voters := 0
@@ -54,7 +54,7 @@ func (c *Control) ownStatus(ctx context.Context) api.Status {
 		}
 	}
 	s.Unavailable++ // The system range.
-	if system, known := c.atlas.System(); known {
+	if system, known := c.rangeMap.System(); known {
 		s.SystemRange = new(api.RangeOf(ranges.Report{Route: ranges.Route{Desc: system.Desc}}))
 	}
 	for _, m := range r.Members {
@@ -83,7 +83,7 @@ func (c *Control) addOwnDamage(ctx context.Context, s *api.Status) {
 
 // rollCall returns the members that answer.
 func (c *Control) rollCall(ctx context.Context) map[ranges.NodeID]bool {
-	r := c.Roster()
+	r := c.MemberList()
 	var addrs []string
 	for _, m := range r.Members {
 		if !m.Displaced {
@@ -102,7 +102,7 @@ func (c *Control) rollCall(ctx context.Context) map[ranges.NodeID]bool {
 // Isolated reports whether this node reaches no other, although there are others. While
 // its reports reach a planner, it need not ask.
 func (c *Control) Isolated(ctx context.Context) bool {
-	return c.ready() == nil && len(c.Roster().Members) > 1 && c.reporter.LostFor() > 0 && len(c.rollCall(ctx)) == 1
+	return c.ready() == nil && len(c.MemberList().Members) > 1 && c.reporter.LostFor() > 0 && len(c.rollCall(ctx)) == 1
 }
 
 // Ranges implements api.Cluster.
@@ -156,21 +156,21 @@ func (c *Control) ownRanges(ctx context.Context, q api.RangeQuery) ([]ranges.Rep
 	return reports, nil
 }
 
-// pick returns the routes in the atlas that q picks.
+// pick returns the routes in the range map that q picks.
 func (c *Control) pick(q api.RangeQuery) (routes []ranges.Route) {
 	if q.ID == ranges.SystemRange {
-		if route, known := c.atlas.System(); known {
+		if route, known := c.rangeMap.System(); known {
 			routes = append(routes, route)
 		}
 		return routes
 	}
 	if q.Key != nil {
-		if route, holds := c.atlas.Lookup([]byte(*q.Key)); holds {
+		if route, holds := c.rangeMap.Lookup([]byte(*q.Key)); holds {
 			routes = append(routes, route)
 		}
 		return routes
 	}
-	for route := range c.atlas.All {
+	for route := range c.rangeMap.All {
 		if q.ID == 0 || q.ID == route.Desc.ID {
 			routes = append(routes, route)
 		}
@@ -223,7 +223,7 @@ func (c *Control) Moves(ctx context.Context) (api.Moves, error) {
 func (c *Control) Settings(ctx context.Context) ([]api.Setting, error) {
 	list, err := onPlanner(ctx, c, callSettings, rpc.None{})
 	if errors.Is(err, errNoPlanner) {
-		return c.Roster().List(), nil
+		return c.MemberList().ListSettings(), nil
 	}
 	return list, err
 }

@@ -1,10 +1,10 @@
-// Package coordinator is the planner's seat: the part of the control plane that
+// Package coordinator is the part of the control plane that
 // runs only on the node that leads the system range. It turns the nodes'
-// reports into a view for package placement, sends out the resulting orders,
+// reports into a view for package placement, sends out the resulting operations,
 // and is the only writer of the system range.
 //
 // Nothing here is needed for safety, and two coordinators may briefly overlap:
-// the roster changes only by compare-and-set, and an order is only advice.
+// the member list changes only by compare-and-set, and an operation is only advice.
 //
 // The package starts no goroutine, and reaches the world only through its Env, so
 // that the simulator can run it.
@@ -33,7 +33,7 @@ const (
 	PlanInterval    = 100 * time.Millisecond
 	PersistInterval = 2 * PlanInterval
 
-	// FeedBytes bounds the atlas news in one reply. A new planner sends every
+	// FeedBytes bounds the range map news in one reply. A new planner sends every
 	// node a whole copy, which must not crowd out client traffic.
 	FeedBytes = 64 << 10
 )
@@ -45,21 +45,21 @@ type Env interface {
 	// Submit runs one request on this node's replica of the system range. It gives
 	// up after SystemTimeout.
 	Submit(ctx context.Context, req *wire.Request) (wire.Response, error)
-	// Announce tries once to give each of some nodes the roster.
-	Announce(ctx context.Context, to []ranges.NodeID, r *membership.Roster)
+	// Announce tries once to give each of some nodes the member list.
+	Announce(ctx context.Context, to []ranges.NodeID, r *membership.List)
 	// Hello asks who listens at an address.
 	Hello(ctx context.Context, addr string) (Hello, error)
 }
 
 // Config is what a Coordinator shares with the node that hosts it.
 type Config struct {
-	Self    ranges.NodeID
-	Env     Env
-	Atlas   *rangemap.Atlas
-	History *History
-	Log     *slog.Logger
-	// Roster is the node's own copy, which an empty system range starts from.
-	Roster *membership.Roster
+	Self     ranges.NodeID
+	Env      Env
+	RangeMap *rangemap.Map
+	History  *History
+	Log      *slog.Logger
+	// MemberList is the node's own copy, which an empty system range starts from.
+	MemberList *membership.List
 }
 
 // A Coordinator serves for one tenure. It is safe for concurrent use.
@@ -68,18 +68,18 @@ type Coordinator struct {
 	tenure report.Tenure
 	system system
 
-	mu           sync.Mutex
-	roster       *membership.Roster // As last read from or written to the system range.
-	planner      *placement.Planner
-	nodes        map[ranges.NodeID]*node // One for each member of the roster.
-	began        clock.Time
-	lastTick     clock.Time
-	heldUntil    clock.Time
-	swampedUntil clock.Time
-	warm         bool // Every node has reported in full, or has had the time to.
+	mu              sync.Mutex
+	memberList      *membership.List // As last read from or written to the system range.
+	planner         *placement.Planner
+	nodes           map[ranges.NodeID]*node // One for each member of the member list.
+	began           clock.Time
+	lastTick        clock.Time
+	heldUntil       clock.Time
+	overloadedUntil clock.Time
+	warm            bool // Every node has reported in full, or has had the time to.
 
 	outages    map[ranges.RangeID]outage
-	reasons    map[ranges.RangeID]string // Why each move in flight was ordered.
+	reasons    map[ranges.RangeID]string // Why each move in flight was scheduled.
 	ledger     ledger
 	countdowns map[ranges.NodeID]countdown // As last read from or written to the system range.
 
@@ -99,7 +99,7 @@ func Start(ctx context.Context, cfg Config) (*Coordinator, error) {
 		outages: map[ranges.RangeID]outage{},
 		reasons: map[ranges.RangeID]string{},
 	}
-	if err := c.updateRoster(ctx, func(*membership.Roster) error { return nil }); err != nil {
+	if err := c.updateMemberList(ctx, func(*membership.List) error { return nil }); err != nil {
 		return nil, err
 	}
 	if err := c.system.load(ctx, ledgerKey, &c.ledger); err != nil {
@@ -110,10 +110,10 @@ func Start(ctx context.Context, cfg Config) (*Coordinator, error) {
 	}
 	c.sampledDone, c.ledger.saved = c.ledger.Total.Done, c.ledger.Total
 
-	// The atlas supplies the ranges that no one will report because all their
+	// The range map supplies the ranges that no one will report because all their
 	// nodes are down. Its leaders may be long gone, so they must speak again.
 	now := c.Env.Now()
-	for route := range c.Atlas.All {
+	for route := range c.RangeMap.All {
 		c.planner.SetRoute(now, ranges.Route{Desc: route.Desc})
 	}
 	c.began, c.lastTick = now, now
@@ -122,9 +122,9 @@ func Start(ctx context.Context, cfg Config) (*Coordinator, error) {
 	return c, nil
 }
 
-// Plan returns the orders that are due, by the node that should get them. The host
-// delivers them, and passes the outcome to Ordered.
-func (c *Coordinator) Plan() map[ranges.NodeID][]placement.Order {
+// Plan returns the operations that are due, by the node that should get them. The host
+// delivers them, and passes the outcome to RecordOutcome.
+func (c *Coordinator) Plan() map[ranges.NodeID][]placement.Operation {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.Env.Now()
@@ -132,10 +132,10 @@ func (c *Coordinator) Plan() map[ranges.NodeID][]placement.Order {
 	if !c.warm {
 		return nil
 	}
-	c.planner.SetPaused(c.roster.Paused || now < c.heldUntil)
+	c.planner.SetPaused(c.memberList.Paused || now < c.heldUntil)
 	c.planner.SetDeadAfter(c.deadAfter())
-	c.planner.SetSwamped(now < c.swampedUntil)
-	batches := map[ranges.NodeID][]placement.Order{}
+	c.planner.SetOverloaded(now < c.overloadedUntil)
+	batches := map[ranges.NodeID][]placement.Operation{}
 	for _, o := range c.planner.Plan(now) {
 		batches[o.Via] = append(batches[o.Via], o)
 		if o.Kind == placement.Move {
@@ -152,13 +152,13 @@ func (c *Coordinator) Hold(d time.Duration) {
 	c.heldUntil = c.Env.Now().Add(d)
 }
 
-// Ordered takes in the outcome of one node's orders: an error if that is unknown, and
-// otherwise for each order why it was refused, or the empty string.
-func (c *Coordinator) Ordered(orders []placement.Order, refusals []string, err error) {
+// RecordOutcome takes in the outcome of one node's operations: an error if that is unknown, and
+// otherwise for each operation why it was refused, or the empty string.
+func (c *Coordinator) RecordOutcome(ops []placement.Operation, refusals []string, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.Env.Now()
-	for i, o := range orders {
+	for i, o := range ops {
 		if err != nil {
 			c.planner.Refused(now, o, err.Error())
 		} else if i < len(refusals) && refusals[i] != "" {
@@ -173,10 +173,10 @@ func (c *Coordinator) Ordered(orders []placement.Order, refusals []string, err e
 // Report takes in a node's report.
 func (c *Coordinator) Report(r report.Report) report.Reply {
 	for _, route := range r.Routes {
-		c.Atlas.Merge(route)
+		c.RangeMap.Merge(route)
 	}
 	reply := c.absorb(&r)
-	reply.Atlas = c.Atlas.Changes(r.Atlas, FeedBytes)
+	reply.RangeMap = c.RangeMap.Changes(r.RangeMap, FeedBytes)
 	return reply
 }
 
@@ -185,8 +185,8 @@ func (c *Coordinator) absorb(r *report.Report) report.Reply {
 	defer c.mu.Unlock()
 	now := c.Env.Now()
 	reply := report.Reply{Tenure: c.tenure}
-	if r.Roster < c.roster.Version {
-		reply.Roster = c.roster.Encode()
+	if r.MemberList < c.memberList.Version {
+		reply.MemberList = c.memberList.Encode()
 	}
 	n := c.nodes[r.Node]
 	if n == nil {
@@ -242,12 +242,12 @@ func (c *Coordinator) setLoad(now clock.Time, from *node, load report.Load) {
 	c.planner.SetRange(now, r)
 }
 
-// explain adds to the end of a move the reason for which it was ordered.
+// explain adds to the end of a move the reason for which it was scheduled.
 func (c *Coordinator) explain(e api.Event) api.Event {
 	if e.Kind != api.EventMoveDone && e.Kind != api.EventMoveAbandoned {
 		return e
 	}
-	if why, ordered := c.reasons[e.Range]; ordered {
+	if why, scheduled := c.reasons[e.Range]; scheduled {
 		delete(c.reasons, e.Range)
 		if e.Reason != "" {
 			why += "; " + e.Reason

@@ -25,7 +25,7 @@ func (c *Coordinator) judgeTrouble() {
 		verdict   health.Verdict
 	}
 	charges := map[ranges.NodeID]charge{}
-	for _, m := range c.roster.Members {
+	for _, m := range c.memberList.Members {
 		witness := c.nodes[m.ID]
 		if witness.silent || witness.peers.Live == 0 {
 			continue
@@ -36,7 +36,7 @@ func (c *Coordinator) judgeTrouble() {
 			}
 		}
 	}
-	for _, m := range c.roster.Members {
+	for _, m := range c.memberList.Members {
 		n, charged := c.nodes[m.ID], charges[m.ID]
 		trouble := n.peers.Verdicts.On(m.ID)
 		if trouble == health.OK && health.Convicts(charged.witnesses, n.peers.Peers) {
@@ -134,7 +134,7 @@ type countdown struct {
 
 // resumeCountdowns takes up those that were loaded from the system range.
 func (c *Coordinator) resumeCountdowns(now clock.Time) {
-	for _, m := range c.roster.Members {
+	for _, m := range c.memberList.Members {
 		n, saved := c.nodes[m.ID], c.countdowns[m.ID]
 		if saved.Suspect > 0 {
 			// It counts as silent sooner than others, but not before it could have reported.
@@ -155,7 +155,7 @@ func (c *Coordinator) currentCountdowns() map[ranges.NodeID]countdown {
 		step = PlanInterval // Otherwise a series of short tenures would lose most of its time to rounding.
 	}
 	round := func(d time.Duration) time.Duration { return min(d, c.deadAfter()).Truncate(step) }
-	for _, m := range c.roster.Members {
+	for _, m := range c.memberList.Members {
 		cd := countdown{Missing: round(c.planner.MissingFor(now, m.ID))}
 		n := c.nodes[m.ID]
 		if suspect := now.Sub(n.wellAt); suspect > freshFor || n.trouble != health.OK || n.inherited {
@@ -186,5 +186,5 @@ func (c *Coordinator) saveCountdowns(ctx context.Context) {
 }
 
 func (c *Coordinator) deadAfter() time.Duration {
-	return max(c.roster.Settings().DeadAfter, suspectAfter)
+	return max(c.memberList.Settings().DeadAfter, suspectAfter)
 }

@@ -32,7 +32,7 @@ type Application struct {
 
 // Register admits a new store, or takes back a known one that has moved or was
 // thought dead. Repeating it changes nothing.
-func (c *Coordinator) Register(ctx context.Context, app Application) (*membership.Roster, error) {
+func (c *Coordinator) Register(ctx context.Context, app Application) (*membership.List, error) {
 	// Claiming an address evicts whoever was listed there, so a mistyped
 	// --advertise must not be enough.
 	there, err := c.Env.Hello(ctx, app.Contact.Addr)
@@ -42,12 +42,12 @@ func (c *Coordinator) Register(ctx context.Context, app Application) (*membershi
 	if there.Token != app.Token || app.Token == 0 {
 		return nil, api.Errorf(api.Refused, "another node answers at %s: check --advertise", app.Contact.Addr)
 	}
-	if m, known := c.currentRoster().ByToken(app.Token); known && m.Addr != app.Contact.Addr {
+	if m, known := c.currentMemberList().ByToken(app.Token); known && m.Addr != app.Contact.Addr {
 		if old, err := c.Env.Hello(ctx, m.Addr); err == nil && old.Token == app.Token && old.Run != there.Run {
 			return nil, api.Errorf(api.Refused, "%v is still running at %s: this data directory is a copy of its own", m.ID, m.Addr)
 		}
 	}
-	err = c.updateRoster(ctx, func(r *membership.Roster) error {
+	err = c.updateMemberList(ctx, func(r *membership.List) error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		m, _ := r.ByToken(app.Token)
@@ -61,7 +61,7 @@ func (c *Coordinator) Register(ctx context.Context, app Application) (*membershi
 		r.Register(app.Token, app.Contact)
 		return nil
 	})
-	return c.currentRoster(), err
+	return c.currentMemberList(), err
 }
 
 // Drain marks a node to be emptied, or takes the mark back.
@@ -69,7 +69,7 @@ func (c *Coordinator) Drain(ctx context.Context, d api.DrainRequest) error {
 	if err := c.awaitWarm(ctx); err != nil {
 		return err
 	}
-	return c.updateRoster(ctx, func(r *membership.Roster) error {
+	return c.updateMemberList(ctx, func(r *membership.List) error {
 		m := r.Edit(d.Node)
 		if m == nil {
 			return api.Errorf(api.NotFound, "there is no node %v: `drover status` lists them", d.Node)
@@ -89,18 +89,18 @@ func (c *Coordinator) Drain(ctx context.Context, d api.DrainRequest) error {
 
 // Set changes a setting, and returns when every node that answers has it.
 func (c *Coordinator) Set(ctx context.Context, name, value string) error {
-	if err := c.updateRoster(ctx, func(r *membership.Roster) error { return r.Set(name, value) }); err != nil {
+	if err := c.updateMemberList(ctx, func(r *membership.List) error { return r.Set(name, value) }); err != nil {
 		return err
 	}
 	c.announce(ctx)
 	return nil
 }
 
-// announce sends the roster to the live nodes now. Those that miss it get it in
+// announce sends the member list to the live nodes now. Those that miss it get it in
 // the reply to their next report.
 func (c *Coordinator) announce(ctx context.Context) {
 	c.mu.Lock()
-	r := c.roster
+	r := c.memberList
 	var live []ranges.NodeID
 	for _, m := range r.Members {
 		if c.live(m.ID) {
@@ -113,32 +113,32 @@ func (c *Coordinator) announce(ctx context.Context) {
 
 // Pause stops or resumes balancing.
 func (c *Coordinator) Pause(ctx context.Context, paused bool) error {
-	return c.updateRoster(ctx, func(r *membership.Roster) error {
+	return c.updateMemberList(ctx, func(r *membership.List) error {
 		r.Paused = paused
 		return nil
 	})
 }
 
 // Settings lists the settings.
-func (c *Coordinator) Settings() []api.Setting { return c.currentRoster().List() }
+func (c *Coordinator) Settings() []api.Setting { return c.currentMemberList().ListSettings() }
 
-func (c *Coordinator) currentRoster() *membership.Roster {
+func (c *Coordinator) currentMemberList() *membership.List {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.roster
+	return c.memberList
 }
 
 // Persist writes to the system range what must outlast this coordinator.
 func (c *Coordinator) Persist(ctx context.Context) {
 	c.saveLedger(ctx)
 	c.saveCountdowns(ctx)
-	c.system.rosterMu.Lock()
+	c.system.memberListMu.Lock()
 	doubt := c.system.doubt
-	c.system.rosterMu.Unlock()
+	c.system.memberListMu.Unlock()
 	if len(c.verdicts()) == 0 && !doubt {
 		return
 	}
-	_ = c.updateRoster(ctx, func(r *membership.Roster) error { // The next call tries again.
+	_ = c.updateMemberList(ctx, func(r *membership.List) error { // The next call tries again.
 		for id, v := range c.verdicts() {
 			m := r.Edit(id)
 			m.Dead, m.Removed = m.Dead || v.dead, m.Removed || v.removed
@@ -148,16 +148,16 @@ func (c *Coordinator) Persist(ctx context.Context) {
 	})
 }
 
-// updateRoster reads the roster, and replaces it if change alters it.
-func (c *Coordinator) updateRoster(ctx context.Context, change func(*membership.Roster) error) error {
+// updateMemberList reads the member list, and replaces it if change alters it.
+func (c *Coordinator) updateMemberList(ctx context.Context, change func(*membership.List) error) error {
 	s := &c.system
-	s.rosterMu.Lock()
-	defer s.rosterMu.Unlock()
-	stored, err := s.do(ctx, wire.Request{Op: wire.Get, Key: []byte(rosterKey)})
+	s.memberListMu.Lock()
+	defer s.memberListMu.Unlock()
+	stored, err := s.do(ctx, wire.Request{Op: wire.Get, Key: []byte(memberListKey)})
 	if err != nil {
 		return err
 	}
-	old, write := c.Roster, wire.Request{Op: wire.PutIfAbsent, Key: []byte(rosterKey)}
+	old, write := c.MemberList, wire.Request{Op: wire.PutIfAbsent, Key: []byte(memberListKey)}
 	if stored.Code == wire.OK {
 		old, err = membership.Decode(stored.Value)
 		if err != nil {
@@ -186,14 +186,14 @@ func (c *Coordinator) updateRoster(ctx context.Context, change func(*membership.
 	return nil
 }
 
-func (c *Coordinator) adopt(r *membership.Roster) {
+func (c *Coordinator) adopt(r *membership.List) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	old, now := c.roster, c.Env.Now()
+	old, now := c.memberList, c.Env.Now()
 	if old != nil && old.Version >= r.Version {
 		return
 	}
-	c.roster = r
+	c.memberList = r
 	maps.DeleteFunc(c.nodes, func(id ranges.NodeID, _ *node) bool { return r.Edit(id) == nil })
 	for _, m := range r.Members {
 		if c.nodes[m.ID] == nil {
@@ -211,15 +211,15 @@ func (c *Coordinator) adopt(r *membership.Roster) {
 	c.judgeNodes(now)
 }
 
-func (c *Coordinator) recordChanges(old, r *membership.Roster) {
+func (c *Coordinator) recordChanges(old, r *membership.List) {
 	for _, m := range r.Members {
 		was, _ := old.Member(m.ID)
 		if what := describeChange(was, m); what != "" {
 			c.record(api.Event{Kind: api.EventNode, Node: m.ID, Reason: what})
 		}
 	}
-	before := old.List()
-	for i, s := range r.List() {
+	before := old.ListSettings()
+	for i, s := range r.ListSettings() {
 		if s != before[i] {
 			c.record(api.Event{Kind: api.EventSetting, Reason: fmt.Sprintf("%s was set to %s", s.Name, s.Value)})
 		}

@@ -26,11 +26,11 @@ const (
 	firstDoubt = 3 * time.Second
 	lastDoubt  = time.Minute
 
-	// The cluster is swamped when over a quarter of its nodes usually take this long
-	// over a write, and for swampedFor after. Clients hold an overloaded node's queue
+	// The cluster is overloaded when over a quarter of its nodes usually take this long
+	// over a write, and for overloadedFor after. Clients hold an overloaded node's queue
 	// not far above it, so most nodes are often below.
-	swampedWrite = 100 * time.Millisecond
-	swampedFor   = 10 * time.Second
+	overloadedWrite = 100 * time.Millisecond
+	overloadedFor   = 10 * time.Second
 )
 
 // A node is what this coordinator has heard from one member.
@@ -115,7 +115,7 @@ func StateOf(m membership.Member, answers bool) api.NodeState {
 
 // live reports whether a node is up and not given up on.
 func (c *Coordinator) live(id ranges.NodeID) bool {
-	m, listed := c.roster.Member(id)
+	m, listed := c.memberList.Member(id)
 	return listed && c.nodes[id].health(m) == placement.Live
 }
 
@@ -132,7 +132,7 @@ func (c *Coordinator) judgeNodes(now clock.Time) {
 	c.judgeTrouble()
 
 	waiting := false
-	for _, m := range c.roster.Members {
+	for _, m := range c.memberList.Members {
 		n := c.nodes[m.ID]
 		n.heard, n.wellAt = min(n.heard.Add(deaf), now), min(n.wellAt.Add(deaf), now)
 		// Until the view is warm, the peers that found it sick may not have been heard.
@@ -184,7 +184,7 @@ func (c *Coordinator) judgeSpeed() {
 			}
 		}
 	}
-	for _, m := range c.roster.Members {
+	for _, m := range c.memberList.Members {
 		n := c.nodes[m.ID]
 		// It stays slow while many still say so, as peers do not change their minds together.
 		slow := health.Convicts(witnesses[m.ID], n.peers.Peers) || (n.slow && health.Convicts(witnesses[m.ID], n.peers.Peers/2))
@@ -199,7 +199,7 @@ func (c *Coordinator) judgeSpeed() {
 	}
 }
 
-// judgeOverload finds whether the cluster is swamped.
+// judgeOverload finds whether the cluster is overloaded.
 func (c *Coordinator) judgeOverload(now clock.Time) {
 	var writes []time.Duration
 	for _, n := range c.nodes {
@@ -208,8 +208,8 @@ func (c *Coordinator) judgeOverload(now clock.Time) {
 		}
 	}
 	slices.Sort(writes)
-	if last := len(writes) - 1; last >= 0 && writes[last*3/4] > swampedWrite {
-		c.swampedUntil = now.Add(swampedFor)
+	if last := len(writes) - 1; last >= 0 && writes[last*3/4] > overloadedWrite {
+		c.overloadedUntil = now.Add(overloadedFor)
 	}
 }
 
@@ -224,7 +224,7 @@ func (c *Coordinator) verdicts() map[ranges.NodeID]verdict {
 		return nil
 	}
 	verdicts := map[ranges.NodeID]verdict{}
-	for _, m := range c.roster.Members {
+	for _, m := range c.memberList.Members {
 		n := c.nodes[m.ID]
 		v := verdict{
 			dead:    !m.Dead && now.Sub(n.wellAt) > deadAfter && (n.silent || n.trouble != health.OK),
@@ -255,7 +255,7 @@ func (c *Coordinator) empty(m membership.Member) bool {
 	case !n.silent && !m.Dead:
 		return current(n) && n.counts.Replicas+n.counts.Garbage == 0
 	}
-	return sum.Unavailable == 0 && !slices.ContainsFunc(c.roster.Members, func(other membership.Member) bool {
+	return sum.Unavailable == 0 && !slices.ContainsFunc(c.memberList.Members, func(other membership.Member) bool {
 		return c.live(other.ID) && !current(c.nodes[other.ID])
 	})
 }

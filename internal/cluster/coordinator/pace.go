@@ -24,7 +24,7 @@ func (c *Coordinator) paceLimits(running []placement.Running) []api.PaceLimit {
 	for _, m := range running {
 		receives[m.To] = true
 	}
-	for _, m := range c.roster.Members {
+	for _, m := range c.memberList.Members {
 		pace := c.nodes[m.ID].vitals.Pace
 		if !c.live(m.ID) || (pace.Limit == "" && !receives[m.ID]) {
 			continue

@@ -17,12 +17,12 @@ func (c *Coordinator) Ranges(ctx context.Context, q api.RangeQuery) ([]ranges.Re
 	if q.ID != 0 {
 		ids = append(ids, q.ID)
 	} else if q.Key == nil {
-		ids = c.Atlas.IDs()
-	} else if route, holds := c.Atlas.Lookup([]byte(*q.Key)); holds {
+		ids = c.RangeMap.IDs()
+	} else if route, holds := c.RangeMap.Lookup([]byte(*q.Key)); holds {
 		ids = append(ids, route.Desc.ID)
 	}
 	reports := make([]ranges.Report, 0, len(ids))
-	// In batches, so that reports and orders do not wait for the whole list.
+	// In batches, so that reports and operations do not wait for the whole list.
 	for batch := range slices.Chunk(ids, 1024) {
 		reports = c.describe(batch, reports)
 	}

@@ -48,8 +48,8 @@ func newRig(t *testing.T) *rig {
 func (r *rig) succeed() {
 	var err error
 	r.Coordinator, err = Start(r.t.Context(), Config{
-		Self: 1, Env: env{r}, Atlas: rangemap.New(1), History: new(History), Log: slog.New(slog.DiscardHandler),
-		Roster: membership.Alone(7, membership.Member{ID: 1, Token: 1}),
+		Self: 1, Env: env{r}, RangeMap: rangemap.New(1), History: new(History), Log: slog.New(slog.DiscardHandler),
+		MemberList: membership.Alone(7, membership.Member{ID: 1, Token: 1}),
 	})
 	r.must(err)
 }
@@ -110,7 +110,7 @@ func (e env) Submit(_ context.Context, req *wire.Request) (wire.Response, error)
 	return wire.Response{}, nil
 }
 
-func (env) Announce(context.Context, []ranges.NodeID, *membership.Roster) {}
+func (env) Announce(context.Context, []ranges.NodeID, *membership.List) {}
 
 func (e env) Hello(_ context.Context, addr string) (Hello, error) {
 	if h, ok := e.listeners[addr]; ok {

@@ -50,11 +50,11 @@ func (c *Coordinator) Status(ctx context.Context) (api.Status, error) {
 	c.judgeNodes(now)
 	sum := c.planner.Summary()
 	s := api.Status{
-		Cluster: c.roster.Cluster.String(), Planner: c.Self,
+		Cluster: c.memberList.Cluster.String(), Planner: c.Self,
 		Ranges: sum.Ranges, Unavailable: sum.Unavailable + c.countOutages(now), UnderReplicated: sum.UnderReplicated,
 		Moves: c.moveCounts(sum, c.planner.Moves()), Stale: c.whyStale(now, sum),
 	}
-	for _, m := range c.roster.Members {
+	for _, m := range c.memberList.Members {
 		n, t := c.nodes[m.ID], c.planner.Totals(m.ID)
 		v := &n.vitals
 		missing, why := c.missingOn(n)
@@ -113,7 +113,7 @@ func (c *Coordinator) countOutages(now clock.Time) (outages int) {
 }
 
 func (c *Coordinator) whyStale(now clock.Time, sum placement.Summary) string {
-	for _, m := range c.roster.Members {
+	for _, m := range c.memberList.Members {
 		if n := c.nodes[m.ID]; !n.surveyed && !n.silent && !m.Dead && c.planner.Totals(m.ID).Replicas > 0 {
 			return fmt.Sprintf("%v has not yet reported all its replicas", m.ID)
 		} else if n.restarted != 0 && now.Sub(n.restarted) < health.Limit {
@@ -144,7 +144,7 @@ func (c *Coordinator) whyUneven(now clock.Time, s api.Status) string {
 	case s.UnderReplicated > 0:
 		return fmt.Sprintf("%d ranges have fewer than %d voters that keep up", s.UnderReplicated, ranges.Copies)
 	}
-	for _, m := range c.roster.Members {
+	for _, m := range c.memberList.Members {
 		n, holds := c.nodes[m.ID], c.planner.Totals(m.ID).Replicas
 		switch {
 		case holds == 0 && (m.Dead || m.Removed || n.silent):
@@ -168,7 +168,7 @@ func (c *Coordinator) moveCounts(sum placement.Summary, running []placement.Runn
 	m := api.MoveCounts{
 		Running: sum.Running, Remaining: max(sum.Remaining-sum.Running, 0),
 		Done: c.ledger.Total.Done, Abandoned: c.ledger.Total.Abandoned,
-		Paused: c.roster.Paused, PerS: c.History.movesPerS(),
+		Paused: c.memberList.Paused, PerS: c.History.movesPerS(),
 	}
 	if sum.Remaining > 0 {
 		m.ReplicasMoved, m.RequestsMoved = sum.Moved.Replicas, sum.Moved.Requests

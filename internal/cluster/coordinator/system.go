@@ -13,7 +13,7 @@ import (
 
 // The keys of the system range.
 const (
-	rosterKey     = "roster"
+	memberListKey = "roster"
 	ledgerKey     = "moves"
 	countdownsKey = "countdowns"
 )
@@ -29,8 +29,8 @@ type system struct {
 	mu sync.Mutex // A session has one write outstanding.
 	id wire.WriteID
 
-	rosterMu sync.Mutex // Held from reading the roster to adopting its successor.
-	doubt    bool       // A write of the roster failed, but may have applied.
+	memberListMu sync.Mutex // Held from reading the member list to adopting its successor.
+	doubt        bool       // A write of the member list failed, but may have applied.
 }
 
 // do returns a response that is OK or No.

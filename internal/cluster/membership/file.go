@@ -8,8 +8,8 @@ import (
 
 const fileName = "roster.json"
 
-// Load reads the roster that Save left in dir.
-func Load(dir string) (*Roster, error) {
+// Load reads the member list that Save left in dir.
+func Load(dir string) (*List, error) {
 	b, err := os.ReadFile(filepath.Join(dir, fileName))
 	if err != nil {
 		return nil, err
@@ -17,8 +17,8 @@ func Load(dir string) (*Roster, error) {
 	return Decode(b)
 }
 
-// Save durably replaces the roster in dir. A crash leaves the old or the new.
-func (r *Roster) Save(dir string) error {
+// Save durably replaces the member list in dir. A crash leaves the old or the new.
+func (r *List) Save(dir string) error {
 	path := filepath.Join(dir, fileName)
 	f, err := os.Create(path + ".new")
 	if err != nil {

@@ -58,12 +58,12 @@ type Member struct {
 // Leaving reports whether m is not expected to hold replicas again.
 func (m Member) Leaving() bool { return m.Draining || m.Displaced || m.Retired }
 
-// A Roster is immutable once shared: change a copy, made by Next.
+// A List is immutable once shared: change a copy, made by Next.
 //
 // Invariants:
 //  1. Members is ordered by ID, and all IDs are below NextNode. Decode checks it.
 //  2. A store that was once listed and no longer is was Removed.
-type Roster struct {
+type List struct {
 	Format   int               `json:"format"`
 	Cluster  wire.ClusterID    `json:"cluster"`
 	Version  uint64            `json:"version"` // Zero if the system range never held it.
@@ -73,13 +73,13 @@ type Roster struct {
 	Paused   bool              `json:"paused,omitempty"`   // All moves but repairs are paused.
 }
 
-// Alone returns the roster of a node that knows of no other.
-func Alone(cluster wire.ClusterID, self Member) *Roster {
-	return &Roster{Format: format, Cluster: cluster, NextNode: self.ID + 1, Members: []Member{self}}
+// Alone returns the member list of a node that knows of no other.
+func Alone(cluster wire.ClusterID, self Member) *List {
+	return &List{Format: format, Cluster: cluster, NextNode: self.ID + 1, Members: []Member{self}}
 }
 
 // Next returns a copy of r for the following version to be built on.
-func (r *Roster) Next() *Roster {
+func (r *List) Next() *List {
 	n := *r
 	n.Version++
 	n.Members, n.Values = slices.Clone(r.Members), maps.Clone(r.Values)
@@ -87,7 +87,7 @@ func (r *Roster) Next() *Roster {
 }
 
 // Member returns the member with the given ID.
-func (r *Roster) Member(id ranges.NodeID) (Member, bool) {
+func (r *List) Member(id ranges.NodeID) (Member, bool) {
 	if m := r.Edit(id); m != nil {
 		return *m, true
 	}
@@ -95,7 +95,7 @@ func (r *Roster) Member(id ranges.NodeID) (Member, bool) {
 }
 
 // Edit returns the member with the given ID in place, or nil.
-func (r *Roster) Edit(id ranges.NodeID) *Member {
+func (r *List) Edit(id ranges.NodeID) *Member {
 	i, found := slices.BinarySearchFunc(r.Members, id, func(m Member, id ranges.NodeID) int { return cmp.Compare(m.ID, id) })
 	if !found {
 		return nil
@@ -104,7 +104,7 @@ func (r *Roster) Edit(id ranges.NodeID) *Member {
 }
 
 // ByToken returns the member that joined with the given token.
-func (r *Roster) ByToken(token Token) (Member, bool) {
+func (r *List) ByToken(token Token) (Member, bool) {
 	if i := slices.IndexFunc(r.Members, func(m Member) bool { return m.Token == token }); i >= 0 {
 		return r.Members[i], true
 	}
@@ -114,7 +114,7 @@ func (r *Roster) ByToken(token Token) (Member, bool) {
 // Register lists the store with the given token at contact, under a new ID if
 // it is new. Whoever else was listed at that address is evidently gone, and is
 // declared dead now rather than after dead-after.
-func (r *Roster) Register(token Token, contact Contact) ranges.NodeID {
+func (r *List) Register(token Token, contact Contact) ranges.NodeID {
 	known, ok := r.ByToken(token)
 	if !ok {
 		known.ID = r.NextNode
@@ -134,20 +134,20 @@ func (r *Roster) Register(token Token, contact Contact) ranges.NodeID {
 
 // MustRegister reports whether a store that is running at contact should register again,
 // to correct what r says of it.
-func (r *Roster) MustRegister(id ranges.NodeID, contact Contact) bool {
+func (r *List) MustRegister(id ranges.NodeID, contact Contact) bool {
 	m, listed := r.Member(id)
 	return listed && !m.Retired && (m.Dead || m.Contact != contact)
 }
 
 // Retire gives up on a store for good.
-func (r *Roster) Retire(id ranges.NodeID) {
+func (r *List) Retire(id ranges.NodeID) {
 	if m := r.Edit(id); m != nil {
 		m.Dead, m.Retired = true, true
 	}
 }
 
 // Prune forgets the oldest members that are removed and dead, if there are many.
-func (r *Roster) Prune() {
+func (r *List) Prune() {
 	excess := -maxRemoved
 	for _, m := range r.Members {
 		if m.Removed && m.Dead {
@@ -164,7 +164,7 @@ func (r *Roster) Prune() {
 }
 
 // Encode returns r as JSON, which is small, rarely sent, and readable on disk.
-func (r *Roster) Encode() []byte {
+func (r *List) Encode() []byte {
 	b, err := json.Marshal(r)
 	if err != nil {
 		panic(err)
@@ -173,18 +173,18 @@ func (r *Roster) Encode() []byte {
 }
 
 // Decode reads and checks what Encode wrote.
-func Decode(b []byte) (*Roster, error) {
-	r := new(Roster)
+func Decode(b []byte) (*List, error) {
+	r := new(List)
 	if err := json.Unmarshal(b, r); err != nil {
 		return nil, err
 	}
 	if r.Format != format {
-		return nil, fmt.Errorf("roster has format %d, and this version reads only %d", r.Format, format)
+		return nil, fmt.Errorf("the member list has format %d, and this version reads only %d", r.Format, format)
 	}
 	var last ranges.NodeID
 	for _, m := range r.Members {
 		if m.ID <= last || m.ID >= r.NextNode {
-			return nil, errors.New("roster's members are out of order")
+			return nil, errors.New("the listed members are out of order")
 		}
 		last = m.ID
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/api"
 )
 
-func founded() *Roster { return Alone(7, Member{ID: FirstNode, Token: 1, Contact: Contact{Addr: "a"}}) }
+func founded() *List { return Alone(7, Member{ID: FirstNode, Token: 1, Contact: Contact{Addr: "a"}}) }
 
 func TestJoiningTwiceGivesOneID(t *testing.T) {
 	r := founded()
@@ -52,7 +52,7 @@ func TestPruneForgetsOnlyTheOldestRemoved(t *testing.T) {
 
 func TestSettings(t *testing.T) {
 	r := founded()
-	for _, s := range r.List() {
+	for _, s := range r.ListSettings() {
 		if err := Check(s.Name, s.Default); err != nil {
 			t.Error(err)
 		}

@@ -106,7 +106,7 @@ func parseKeepWhole(s *Settings, v string) error {
 
 // Settings returns r's settings. A value that only a newer version understands
 // counts as the default.
-func (r *Roster) Settings() Settings {
+func (r *List) Settings() Settings {
 	var s Settings
 	for _, def := range settings {
 		if v, set := r.Values[def.name]; !set || def.parse(&s, v) != nil {
@@ -116,8 +116,8 @@ func (r *Roster) Settings() Settings {
 	return s
 }
 
-// List returns r's settings as people see them.
-func (r *Roster) List() []api.Setting {
+// ListSettings returns r's settings as people see them.
+func (r *List) ListSettings() []api.Setting {
 	list := make([]api.Setting, len(settings))
 	for i, def := range settings {
 		list[i] = api.Setting{Name: def.name, Value: cmp.Or(r.Values[def.name], def.standard), Default: def.standard, Help: def.help}
@@ -138,7 +138,7 @@ func Check(name, value string) error {
 }
 
 // Set changes one setting.
-func (r *Roster) Set(name, value string) error {
+func (r *List) Set(name, value string) error {
 	if err := Check(name, value); err != nil {
 		return err
 	}

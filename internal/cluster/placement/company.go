@@ -143,13 +143,13 @@ func (p *Planner) strangers(nodes nodeSet) (pairs int) {
 	return pairs
 }
 
-// travelOn orders the next move that was promised to s, if it still makes sense.
+// travelOn schedules the next move that was promised to s, if it still makes sense.
 func (p *Planner) travelOn(s *shard) {
 	h := s.onward[0]
 	switch {
 	case p.paused || s.short || s.unavailable || !h.to.welcomes() || !p.allows(&s.nodes, h):
 		p.change(s, func() { s.onward = nil })
 	case s.room(h, ranges.Balance):
-		p.orderMove(s, ranges.Balance, spreadReason, h, s.onward[1:]...)
+		p.scheduleMove(s, ranges.Balance, spreadReason, h, s.onward[1:]...)
 	}
 }

@@ -78,7 +78,7 @@ func (p *Planner) exchange() {
 		p.note(&n.bytesOffSince, !filling && p.bytesOff(n, bytesTrigger))
 		// Under overload a node's traffic is what it could serve, not what it was sent.
 		// And one that lacks leaders is about to get requests along with them.
-		judged := !p.swamped && !beyond(n.leaderSurplus(), n.leaderShare, tolerance)
+		judged := !p.overloaded && !beyond(n.leaderSurplus(), n.leaderShare, tolerance)
 		off, _ := p.fair[requests].off(n, leaderSwapTrigger)
 		p.note(&n.requestsOffSince, judged && off)
 		for k := range kinds {
@@ -87,7 +87,7 @@ func (p *Planner) exchange() {
 		}
 		n.noSwap = n.noSwap && n.lastingOffSince[requests] != 0
 	}
-	if p.swamped || p.spreading.active || p.promised+p.misplaced() > 0 {
+	if p.overloaded || p.spreading.active || p.promised+p.misplaced() > 0 {
 		return
 	}
 	due := p.where(func(n *node) bool {
@@ -237,7 +237,7 @@ func (p *Planner) swap(h hop, t trade) bool {
 	worthwhile := func(shift float64) bool { return shift >= t.least && shift <= min(0.75*gap, gap-t.least) }
 	// With few ranges, a node may have one to spare and the other none to return.
 	if t.traffic == nil && h.from.surplus() > 0 && h.to.surplus() < 0 && h.from.surplus()-h.to.surplus() > 1-slack && worthwhile(t.amount(heavy, h.from)) {
-		p.orderMove(heavy, ranges.Balance, t.reason, h)
+		p.scheduleMove(heavy, ranges.Balance, t.reason, h)
 		return true
 	}
 	light := p.nearest(back, t, t.amount(heavy, h.from)-gap/2, heavy)
@@ -256,11 +256,11 @@ func (p *Planner) swap(h hop, t trade) bool {
 		p.nextLoadSwap = max(p.nextLoadSwap, p.now.Add(-loadSwapBurst*loadSwapGap)).Add(loadSwapGap)
 	}
 	if t.leaders {
-		p.orderTransfer(heavy, h.to, t.reason)
-		p.orderTransfer(light, h.from, t.reason)
+		p.scheduleTransfer(heavy, h.to, t.reason)
+		p.scheduleTransfer(light, h.from, t.reason)
 	} else {
-		p.orderMove(heavy, ranges.Balance, t.reason, h)
-		p.orderMove(light, ranges.Balance, t.reason, back)
+		p.scheduleMove(heavy, ranges.Balance, t.reason, h)
+		p.scheduleMove(light, ranges.Balance, t.reason, back)
 	}
 	return true
 }

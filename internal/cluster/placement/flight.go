@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// An order that has not shown by then is given up. Should it show after
+	// An operation that has not shown by then is given up. Should it show after
 	// all, it is adopted like anyone else's move.
 	moveExpiry     = 10 * time.Second
 	transferExpiry = 3 * time.Second
@@ -24,10 +24,10 @@ const (
 	operatorRest = 30 * time.Second
 )
 
-// A flight is an order that was given, or a move that a descriptor shows.
+// A flight is an operation that was given, or a move that a descriptor shows.
 type flight struct {
 	hop
-	kind       OrderKind // Move or TransferLeader.
+	kind       OperationKind // Move or TransferLeader.
 	priority   ranges.Priority
 	target     ranges.ReplicaID // The ID that the move's new replica has, or will get.
 	since      clock.Time
@@ -78,9 +78,9 @@ func widen(window int64, priority ranges.Priority) int64 {
 	return window
 }
 
-// orderMove orders the first hop and promises the others.
-func (p *Planner) orderMove(s *shard, priority ranges.Priority, reason string, first hop, onward ...hop) {
-	o := Order{
+// scheduleMove schedules the first hop and promises the others.
+func (p *Planner) scheduleMove(s *shard, priority ranges.Priority, reason string, first hop, onward ...hop) {
+	o := Operation{
 		Kind: Move, Range: s.Desc.ID, Via: s.Leader, Generation: s.Desc.Generation,
 		To: first.to.ID, Priority: priority, Reason: reason,
 	}
@@ -90,15 +90,15 @@ func (p *Planner) orderMove(s *shard, priority ranges.Priority, reason string, f
 	if first.from == s.leader && first.to.leads() {
 		o.Leader = o.To
 	}
-	p.orders = append(p.orders, o)
+	p.ops = append(p.ops, o)
 	p.change(s, func() {
 		s.flight = &flight{hop: first, kind: Move, priority: priority, target: s.Desc.NextReplica, since: p.now}
 		s.onward = onward
 	})
 }
 
-func (p *Planner) orderTransfer(s *shard, to *node, reason string) {
-	p.orders = append(p.orders, Order{
+func (p *Planner) scheduleTransfer(s *shard, to *node, reason string) {
+	p.ops = append(p.ops, Operation{
 		Kind: TransferLeader, Range: s.Desc.ID, Via: s.Leader, Generation: s.Desc.Generation,
 		From: s.Leader, To: to.ID, Reason: reason,
 	})
@@ -149,7 +149,7 @@ func (p *Planner) endMove(now clock.Time, s *shard) {
 		s.fail(now)
 		s.restUntil = now.Add(operatorRest)
 	default:
-		s.flight, s.onward = nil, nil // A split came first, so the order is void.
+		s.flight, s.onward = nil, nil // A split came first, so the operation is void.
 	}
 }
 
@@ -168,9 +168,9 @@ func (s *shard) fail(now clock.Time) {
 	s.failedOn, s.flight, s.onward = s.flight.to, nil, nil
 }
 
-// Refused says that an order was turned down or could not be delivered. Orders
+// Refused says that an operation was turned down or could not be delivered. Operations
 // that are lost in silence expire by themselves, only later.
-func (p *Planner) Refused(now clock.Time, o Order, reason string) {
+func (p *Planner) Refused(now clock.Time, o Operation, reason string) {
 	s := p.shards[o.Range]
 	if s == nil || s.flight == nil || s.Desc.Move.Active() {
 		return
@@ -183,7 +183,7 @@ func (p *Planner) Refused(now clock.Time, o Order, reason string) {
 	}
 }
 
-// watchFlights expires orders, and cancels moves that have become harmful. The
+// watchFlights expires operations, and cancels moves that have become harmful. The
 // windows bound how many there are.
 func (p *Planner) watchFlights() {
 	for e := p.queues[flying].Front(); e != nil; {
@@ -199,7 +199,7 @@ func (p *Planner) watchFlights() {
 			}
 		} else if reason := p.whyCancel(s); reason != "" && p.now >= f.nextCancel {
 			f.nextCancel = p.now.Add(cancelInterval)
-			p.orders = append(p.orders, Order{
+			p.ops = append(p.ops, Operation{
 				Kind: Cancel, Range: s.Desc.ID, Via: s.Leader, Generation: s.Desc.Generation, Reason: reason,
 			})
 		}

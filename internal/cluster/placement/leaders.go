@@ -11,16 +11,16 @@ const (
 	// it takes back from its peers what they would have passed on.
 	silenceGrace = 5 * time.Second
 
-	// While the cluster is swamped, only a node with less than this much of its share,
+	// While the cluster is overloaded, only a node with less than this much of its share,
 	// such as one that has just come back, is worth a handover.
-	swampedShare = 0.75
+	overloadedShare = 0.75
 
 	leaderReason = "evening out leaders"
 )
 
 // spreadLeaders hands leaderships from nodes above their shares to nodes below.
 func (p *Planner) spreadLeaders() {
-	p.divideLeaders() // The moves just ordered have changed the shares.
+	p.divideLeaders() // The moves just scheduled have changed the shares.
 	nodes := p.where((*node).leads)
 	surplus := func(n *node) (float64, float64) { return n.leaderSurplus(), n.leaderShare }
 	if !p.handing.review(p.now, nodes, p.transfers > 0, surplus) ||
@@ -42,7 +42,7 @@ func (p *Planner) spreadLeaders() {
 				}
 				break
 			}
-			p.handing.lastOrder = p.now
+			p.handing.lastOperation = p.now
 		}
 	}
 }
@@ -50,7 +50,7 @@ func (p *Planner) spreadLeaders() {
 // relieves reports whether to is below its share, and a leader of from's would
 // bring the two closer.
 func (p *Planner) relieves(from, to *node) bool {
-	if p.swamped && float64(to.planned.leaders) >= to.leaderShare*swampedShare {
+	if p.overloaded && float64(to.planned.leaders) >= to.leaderShare*overloadedShare {
 		return false
 	}
 	return to.takesLeaders(p.now) && to.leaderSurplus() < 0 && narrows(from.leaderSurplus(), to.leaderSurplus())
@@ -83,7 +83,7 @@ func (p *Planner) handOver(from *node) bool {
 		return seen < choices
 	})
 	if best != nil {
-		p.orderTransfer(best, heir, leaderReason)
+		p.scheduleTransfer(best, heir, leaderReason)
 	}
 	return best != nil
 }
@@ -123,7 +123,7 @@ func (p *Planner) relay(from *node, deadEnds map[*node]bool) bool {
 		return false
 	}
 	for n := end; n != from; n = via[n].leader {
-		p.orderTransfer(via[n], n, leaderReason)
+		p.scheduleTransfer(via[n], n, leaderReason)
 	}
 	return true
 }

@@ -15,7 +15,7 @@ import (
 
 const tick = 100 * time.Millisecond
 
-// A model is a cluster that obeys a planner, one step of each move per tick.
+// A model is a cluster that carries out a planner's operations, one step of each move per tick.
 type model struct {
 	testing.TB
 	*Planner
@@ -25,7 +25,7 @@ type model struct {
 	ranges  []*ranges.Report
 	moving  []*ranges.Report
 	wishes  map[ranges.RangeID]ranges.NodeID
-	trouble float64 // The chance that an order is lost or refused, or a move abandoned.
+	trouble float64 // The chance that an operation is lost or refused, or a move abandoned.
 	frozen  bool    // Moves begin but do not advance.
 
 	hopeless []ranges.NodeID // Every move to these is abandoned.
@@ -35,7 +35,7 @@ type model struct {
 	reported func(*ranges.Report) // If not nil, it sees what the planner is told.
 
 	moves, transfers int
-	history          []Order
+	history          []Operation
 	planning         time.Duration
 }
 
@@ -157,13 +157,13 @@ func (m *model) step() {
 		return !r.Desc.Move.Active()
 	})
 	start := time.Now()
-	orders := m.Plan(m.now)
+	ops := m.Plan(m.now)
 	m.planning += time.Since(start)
-	for _, o := range orders {
-		m.obey(o)
+	for _, o := range ops {
+		m.execute(o)
 	}
 	if len(m.ranges) < 10_000 {
-		m.history = append(m.history, orders...)
+		m.history = append(m.history, ops...)
 	}
 }
 
@@ -184,7 +184,7 @@ func (m *model) advance(r *ranges.Report) {
 	m.report(r)
 }
 
-func (m *model) obey(o Order) {
+func (m *model) execute(o Operation) {
 	r := m.ranges[o.Range-1]
 	if o.Generation != r.Desc.Generation || o.Via != r.Leader {
 		m.Fatalf("%v was planned on a view that was never reported: %v", o, r.Desc)
@@ -247,7 +247,7 @@ func (m *model) settle(limit time.Duration) time.Duration {
 			quiet = 0
 		}
 		if m.now.Sub(start) > limit {
-			m.Fatalf("not settled after %v: %+v\n%v\nlast orders: %v", limit, m.Summary(), m.Problems(10), m.history[max(len(m.history)-5, 0):])
+			m.Fatalf("not settled after %v: %+v\n%v\nlast operations: %v", limit, m.Summary(), m.Problems(10), m.history[max(len(m.history)-5, 0):])
 		}
 	}
 	m.audit()
@@ -336,7 +336,7 @@ func (m *model) wantZonesApart(limit int) {
 	}
 }
 
-// peerCounts returns how many peers each node has, in ascending order.
+// peerCounts returns how many peers each node has, in ascending operation.
 func (m *model) peerCounts() (counts []int) {
 	peers := map[ranges.NodeID]map[ranges.NodeID]bool{}
 	for _, r := range m.ranges {

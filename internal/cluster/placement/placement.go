@@ -2,8 +2,8 @@
 //
 // A Planner is pure and deterministic: it does no I/O, reads no clock and draws
 // no random numbers. Its owner tells it of nodes and ranges as they change,
-// calls Plan about every 100 ms, and sends each order to the range's leader.
-// It needs no memory of its predecessors: moves are in the descriptors. Orders
+// calls Plan about every 100 ms, and sends each operation to the range's leader.
+// It needs no memory of its predecessors: moves are in the descriptors. Operations
 // are only advice, so a stale view costs a refusal, never safety.
 //
 // A Planner is not safe for concurrent use. Plan does a bounded amount of work,
@@ -39,28 +39,28 @@ type Node struct {
 	Room ranges.Room
 }
 
-// An OrderKind says which call of the store an Order stands for.
-type OrderKind uint8
+// An OperationKind says which call of the store an Operation stands for.
+type OperationKind uint8
 
 const (
-	Move           OrderKind = iota + 1 // Move a replica; without From, add one.
-	TransferLeader                      // Hand leadership to the node To.
-	Cancel                              // Abandon the range's move.
+	Move           OperationKind = iota + 1 // Move a replica; without From, add one.
+	TransferLeader                          // Hand leadership to the node To.
+	Cancel                                  // Abandon the range's move.
 )
 
-// An Order is one thing for a range's leader to do.
-type Order struct {
-	Kind       OrderKind
+// An Operation is one thing for a range's leader to do.
+type Operation struct {
+	Kind       OperationKind
 	Range      ranges.RangeID
-	Via        ranges.NodeID     // The range's leader as last reported: send the order there.
-	Generation ranges.Generation // Of the descriptor that the order was planned on.
+	Via        ranges.NodeID     // The range's leader as last reported: send the operation there.
+	Generation ranges.Generation // Of the descriptor that the operation was planned on.
 	From, To   ranges.NodeID
 	Priority   ranges.Priority
 	Leader     ranges.NodeID // Who should lead after a move; zero for no wish.
-	Reason     string        // For the history: why the order was given.
+	Reason     string        // For the history: why the operation was given.
 }
 
-func (o Order) String() string {
+func (o Operation) String() string {
 	switch o.Kind {
 	case Move:
 		return fmt.Sprintf("%v move %v->%v leader=%v (%s)", o.Range, o.From, o.To, o.Leader, o.Reason)
@@ -76,7 +76,7 @@ type Summary struct {
 	Complete        bool      // The known ranges cover every key, exactly once.
 	Unavailable     int       // Ranges without a leader, or without a live majority.
 	UnderReplicated int       // Ranges with fewer than three voters that keep up.
-	Running         int       // Moves ordered or under way.
+	Running         int       // Moves scheduled or under way.
 	Remaining       int       // An estimate of the moves still to finish, Running included.
 	Done            int       // Moves that this planner has seen succeed.
 	Moved           Fractions // Of what had to move when the moves under way began, or when this planner did.
@@ -90,15 +90,15 @@ type Totals struct {
 	Replicas, Leaders     int
 	Bytes                 int64
 	WritesPerS, ReadsPerS float64 // Of the ranges that it leads.
-	Incoming, Outgoing    int     // Moves ordered or under way.
+	Incoming, Outgoing    int     // Moves scheduled or under way.
 }
 
-// A Running move is one that was ordered or found in a descriptor, and has not ended.
+// A Running move is one that was scheduled or found in a descriptor, and has not ended.
 type Running struct {
 	Range    ranges.RangeID
 	From, To ranges.NodeID
 	Priority ranges.Priority
-	Step     ranges.Step // The next one; AddLearner until the order shows.
+	Step     ranges.Step // The next one; AddLearner until the operation shows.
 	Bytes    int64
 	Since    clock.Time
 	Stuck    string // The leader's reason, if it is not advancing.

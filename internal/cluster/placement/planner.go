@@ -22,7 +22,7 @@ const (
 	searchPause = time.Second
 )
 
-// A Planner holds a view of the cluster, and the orders that are in flight.
+// A Planner holds a view of the cluster, and the operations that are in flight.
 type Planner struct {
 	nodes  []*node // By ID.
 	byID   map[ranges.NodeID]*node
@@ -43,7 +43,7 @@ type Planner struct {
 	gaps        uint64
 	wasComplete bool // Until then, totals are too partial to balance on.
 	paused      bool
-	swamped     bool
+	overloaded  bool
 
 	deadAfter    time.Duration
 	inheritUntil clock.Time
@@ -72,7 +72,7 @@ type Planner struct {
 
 	// Of the current call of Plan.
 	visits int
-	orders []Order
+	ops    []Operation
 }
 
 // New returns a planner that knows nothing yet.
@@ -213,15 +213,15 @@ func (p *Planner) complete() bool { return p.gaps == 0 && p.shards[ranges.FirstR
 // leaders still leave slow and draining nodes.
 func (p *Planner) SetPaused(paused bool) { p.paused = paused }
 
-// SetSwamped says whether the cluster is overloaded. Swaps then wait, and leaders stay
+// SetOverloaded says whether the cluster is overloaded. Swaps then wait, and leaders stay
 // put: no node has room to relieve another, and a handover that times out costs an
 // election. New and returning nodes are still filled, since they are the cure.
-func (p *Planner) SetSwamped(swamped bool) { p.swamped = swamped }
+func (p *Planner) SetOverloaded(overloaded bool) { p.overloaded = overloaded }
 
-// Plan returns the orders to send now, which the caller may keep. Urgent work
+// Plan returns the operations to send now, which the caller may keep. Urgent work
 // goes first, and so has the first claim on the windows.
-func (p *Planner) Plan(now clock.Time) []Order {
-	p.now, p.visits, p.orders = now, 0, nil
+func (p *Planner) Plan(now clock.Time) []Operation {
+	p.now, p.visits, p.ops = now, 0, nil
 	if !p.wasComplete && p.complete() {
 		p.wasComplete = true
 		// To a new planner every node is new. Only an empty one has just joined.
@@ -247,7 +247,7 @@ func (p *Planner) Plan(now clock.Time) []Order {
 		p.spreadLeaders()
 		p.exchange()
 	}
-	return p.orders
+	return p.ops
 }
 
 // tired reports whether this call of Plan has searched enough.

@@ -103,7 +103,7 @@ func TestPauseStopsEverythingButRepair(t *testing.T) {
 	if m.Summary().UnderReplicated > 0 {
 		t.Fatalf("%+v", m.Summary())
 	}
-	if i := slices.IndexFunc(m.history, func(o Order) bool { return o.Kind == Move && o.Priority != ranges.Repair }); i >= 0 {
+	if i := slices.IndexFunc(m.history, func(o Operation) bool { return o.Kind == Move && o.Priority != ranges.Repair }); i >= 0 {
 		t.Fatal(m.history[i])
 	}
 	m.wantProblem("is draining, and moves are paused")
@@ -136,9 +136,9 @@ func TestRepairDoesNotWaitForBalancing(t *testing.T) {
 	m.history = nil
 	m.set(1, dead)
 	m.run(time.Second)
-	for _, want := range []Order{{Kind: Cancel}, {Kind: Move, Priority: ranges.Repair}} {
-		if !slices.ContainsFunc(m.history, func(o Order) bool { return o.Kind == want.Kind && o.Priority == want.Priority }) {
-			t.Errorf("no order like %+v", want)
+	for _, want := range []Operation{{Kind: Cancel}, {Kind: Move, Priority: ranges.Repair}} {
+		if !slices.ContainsFunc(m.history, func(o Operation) bool { return o.Kind == want.Kind && o.Priority == want.Priority }) {
+			t.Errorf("no operation like %+v", want)
 		}
 	}
 }
@@ -213,9 +213,9 @@ func TestBytesAreEvenedWhenCountsAlreadyAre(t *testing.T) {
 	m.wantEven()
 }
 
-func TestASwampedClusterSwapsNothingButStillGrows(t *testing.T) {
+func TestAnOverloadedClusterSwapsNothingButStillGrows(t *testing.T) {
 	m := even(t, 10, 2000, 1<<20)
-	m.SetSwamped(true)
+	m.SetOverloaded(true)
 	for _, r := range m.ranges {
 		if _, ok := r.Desc.On(1); ok {
 			r.Bytes *= 2
@@ -233,9 +233,9 @@ func TestASwampedClusterSwapsNothingButStillGrows(t *testing.T) {
 	}
 }
 
-func TestASwampedClusterHandsLeadersOnlyToANodeThatLacksMany(t *testing.T) {
+func TestAnOverloadedClusterHandsLeadersOnlyToANodeThatLacksMany(t *testing.T) {
 	m := even(t, 6, 600, 1<<20)
-	m.SetSwamped(true)
+	m.SetOverloaded(true)
 	m.set(3, func(n *Node) { n.Slow = true })
 	m.run(time.Minute)
 	if m.Totals(3).Leaders > 0 {
@@ -250,7 +250,7 @@ func TestASwampedClusterHandsLeadersOnlyToANodeThatLacksMany(t *testing.T) {
 
 func TestLoadUnderOverloadIsNoReasonToSwapAfterIt(t *testing.T) {
 	m := even(t, 6, 600, 1<<20)
-	m.SetSwamped(true)
+	m.SetOverloaded(true)
 	for _, r := range m.ranges {
 		r.ReadsPerS = 200
 		if r.Leader == 1 {
@@ -259,7 +259,7 @@ func TestLoadUnderOverloadIsNoReasonToSwapAfterIt(t *testing.T) {
 		m.report(r)
 	}
 	m.run(time.Minute)
-	m.SetSwamped(false)
+	m.SetOverloaded(false)
 	m.run(leaderSwapPatience / 2)
 	if len(m.history) > 0 {
 		t.Fatal(m.history[0])
@@ -320,8 +320,8 @@ func TestNoiseAndOneVeryHotRangeCauseNoChurn(t *testing.T) {
 		}
 		m.run(2 * time.Second)
 	}
-	if slices.ContainsFunc(m.history, func(o Order) bool { return o.Kind == Move }) || len(m.history) > 20 || !m.Even() {
-		t.Errorf("%d orders in ten minutes: %v", len(m.history), m.history)
+	if slices.ContainsFunc(m.history, func(o Operation) bool { return o.Kind == Move }) || len(m.history) > 20 || !m.Even() {
+		t.Errorf("%d operations in ten minutes: %v", len(m.history), m.history)
 	}
 }
 
@@ -473,7 +473,7 @@ func TestEveryClusterEvensOutOnceFaultsStop(t *testing.T) {
 	}
 }
 
-func TestTheSameInputsGiveTheSameOrders(t *testing.T) {
+func TestTheSameInputsGiveTheSameOperations(t *testing.T) {
 	for seed := range uint64(10) {
 		a := scramble(t, seed)
 		if b := scramble(t, seed); !slices.Equal(a.history, b.history) {

@@ -13,7 +13,7 @@ type queueID uint8
 
 const (
 	settled    queueID = iota
-	flying             // An order or a move is under way.
+	flying             // An operation or a move is under way.
 	fleeing            // Its leader is on a slow or draining node.
 	repairing          // It lacks a replica.
 	draining           // It has a replica on a draining node.
@@ -184,10 +184,10 @@ func (p *Planner) flee(s *shard) {
 	if s.leader.Draining {
 		reason = "its node is draining"
 	}
-	p.orderTransfer(s, s.heir(), reason)
+	p.scheduleTransfer(s, s.heir(), reason)
 }
 
-// replace orders the move that s needs.
+// replace schedules the move that s needs.
 func (p *Planner) replace(s *shard) {
 	from, priority, reason := p.need(s)
 	if s.unavailable {
@@ -202,7 +202,7 @@ func (p *Planner) replace(s *shard) {
 	case to == nil:
 		p.enqueue(s, parked)
 	case s.room(hop{from, to}, priority):
-		p.orderMove(s, priority, reason, hop{from, to})
+		p.scheduleMove(s, priority, reason, hop{from, to})
 	}
 }
 

@@ -48,7 +48,7 @@ func TestRepairGoesWhereTheRangeFits(t *testing.T) {
 	m.set(3, dead)
 	m.run(time.Minute)
 	m.wantProblem("no live node with room")
-	if slices.ContainsFunc(m.history, func(o Order) bool { return o.Range == ranges.FirstRange && o.Kind == Move }) {
+	if slices.ContainsFunc(m.history, func(o Operation) bool { return o.Range == ranges.FirstRange && o.Kind == Move }) {
 		t.Fatal(m.history)
 	}
 	m.set(6, free(710)) // It is still nearly full.
@@ -97,7 +97,7 @@ func TestZonesAreKeptApartOnceTheyAreLargeEnough(t *testing.T) {
 	m.SetPaused(false)
 	m.settle(time.Hour)
 	m.wantZonesApart(1)
-	if i := slices.IndexFunc(m.history, func(o Order) bool { return o.Priority != ranges.Balance }); i >= 0 {
+	if i := slices.IndexFunc(m.history, func(o Operation) bool { return o.Priority != ranges.Balance }); i >= 0 {
 		t.Fatal(m.history[i])
 	}
 }

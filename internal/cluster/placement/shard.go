@@ -24,14 +24,14 @@ type shard struct {
 
 	demand
 
-	flight *flight // Nil unless an order or a move is under way.
+	flight *flight // Nil unless an operation or a move is under way.
 	onward []hop   // Moves promised for afterwards.
 
-	failures  uint8      // Orders in a row that came to nothing.
+	failures  uint8      // Operations in a row that came to nothing.
 	failedOn  *node      // The target of the last of them.
 	abandoned []*node    // The targets on which its repair or drain has come to nothing.
-	retryAt   clock.Time // No order before this.
-	restUntil clock.Time // No order for the sake of balance before this.
+	retryAt   clock.Time // No operation before this.
+	restUntil clock.Time // No operation for the sake of balance before this.
 
 	unavailable, short bool  // As counted in the Summary.
 	crowding           uint8 // As counted in Planner.crowded, or zero.

@@ -15,7 +15,7 @@ const (
 	// so that noise around either line starts nothing.
 	trigger = 0.03
 
-	// A campaign that is inside the trigger ends after this long without an order.
+	// A campaign that is inside the trigger ends after this long without an operation.
 	campaignPatience = 3 * time.Second
 )
 
@@ -151,8 +151,8 @@ func narrows(a, b float64) bool { return a-b > 1+slack }
 
 // A campaign is a spell of evening out one count.
 type campaign struct {
-	active    bool
-	lastOrder clock.Time
+	active        bool
+	lastOperation clock.Time
 }
 
 // review starts the campaign if a node is beyond the trigger, and ends it when
@@ -164,7 +164,7 @@ func (c *campaign) review(now clock.Time, nodes []*node, busy bool, of func(*nod
 		far = far || beyond(surplus, share, trigger)
 		off = off || math.Abs(surplus) > 1-slack
 	}
-	c.active = far || c.active && off && (busy || now.Sub(c.lastOrder) < campaignPatience)
+	c.active = far || c.active && off && (busy || now.Sub(c.lastOperation) < campaignPatience)
 	return c.active
 }
 

@@ -52,7 +52,7 @@ func (p *Planner) wants(n *node) bool {
 	return n.welcomes() && n.surplus() < -slack
 }
 
-// fill orders a move to a node, if it can, from the giver that has most to spare.
+// fill schedules a move to a node, if it can, from the giver that has most to spare.
 func (p *Planner) fill(to *node, givers, takers []*node) bool {
 	if !fits(to.receiving, intake(max(int64(p.meanBytes), leastMoveBytes)), receiveWindowBytes) {
 		return false
@@ -84,13 +84,13 @@ func (p *Planner) fill(to *node, givers, takers []*node) bool {
 	return false
 }
 
-// send orders c's move, if its target has room, and promises those that go with it.
+// send schedules c's move, if its target has room, and promises those that go with it.
 func (p *Planner) send(c choice) bool {
 	if !c.room(c.hop, ranges.Balance) || slices.ContainsFunc(c.onward, func(h hop) bool { return overbooked(h.to) }) {
 		return false
 	}
-	p.orderMove(c.shard, ranges.Balance, spreadReason, c.hop, c.onward...)
-	p.spreading.lastOrder = p.now
+	p.scheduleMove(c.shard, ranges.Balance, spreadReason, c.hop, c.onward...)
+	p.spreading.lastOperation = p.now
 	return true
 }
 

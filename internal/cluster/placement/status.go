@@ -35,7 +35,7 @@ func (p *Planner) Spared(id ranges.NodeID) bool { return p.byID[id] != nil && p.
 func (p *Planner) WhoIsUneven() string {
 	_, largest := p.sizes.largest()
 	for _, n := range p.nodes {
-		if off := p.uneven(n, largest); off != "" && p.swamped {
+		if off := p.uneven(n, largest); off != "" && p.overloaded {
 			return fmt.Sprintf("%v has %s, and swaps wait while the cluster is overloaded", n.ID, off)
 		} else if off != "" {
 			return fmt.Sprintf("%v has %s", n.ID, off)
@@ -193,7 +193,7 @@ func (p *Planner) nodeProblems() (problems []Problem) {
 	p.divideShares()
 	_, largest := p.sizes.largest()
 	quiet := p.running+p.transfers == 0 && p.now.Sub(p.lastJoin) >= joinWindow &&
-		p.now.Sub(max(p.spreading.lastOrder, p.handing.lastOrder)) >= campaignPatience
+		p.now.Sub(max(p.spreading.lastOperation, p.handing.lastOperation)) >= campaignPatience
 	for _, n := range p.nodes {
 		var reason string
 		switch off := p.uneven(n, largest); {
@@ -223,7 +223,7 @@ func (p *Planner) whyStuck(s *shard) string {
 	case p.paused && (s.queue == draining || s.queue == crowding):
 		return need + ", and moves are paused"
 	case s.failures >= 3:
-		return fmt.Sprintf("%d orders in a row came to nothing: %s", s.failures, cmp.Or(s.Stuck, "no reason was given"))
+		return fmt.Sprintf("%d operations in a row came to nothing: %s", s.failures, cmp.Or(s.Stuck, "no reason was given"))
 	}
 	return ""
 }

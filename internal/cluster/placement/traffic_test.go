@@ -42,12 +42,12 @@ func found(tb testing.TB, nodes, count int) *model {
 }
 
 // A chatter is all that a model's nodes say when no client or move makes them: it
-// runs their trackers and the planner's atlas, and encodes each message. It counts
+// runs their trackers and the planner's range map, and encodes each message. It counts
 // what a node sends and receives, without the headers of TCP and HTTP, and leaves
 // out that the planner's node is also the far end of every report.
 type chatter struct {
 	m        *model
-	atlas    *rangemap.Atlas
+	rangeMap *rangemap.Map
 	trackers []*liveness.Tracker
 	cursors  []rangemap.Cursor
 	news     []report.Report
@@ -60,12 +60,12 @@ func (*chatter) Withdrawn(ranges.NodeID) {}
 func (*chatter) Changed(ranges.NodeID)   {}
 
 func newChatter(m *model) *chatter {
-	c := &chatter{m: m, atlas: rangemap.New(1 << 63), news: make([]report.Report, len(m.nodes))}
+	c := &chatter{m: m, rangeMap: rangemap.New(1 << 63), news: make([]report.Report, len(m.nodes))}
 	for range m.nodes {
 		c.trackers = append(c.trackers, liveness.New(1, m.now, c))
 	}
 	for _, r := range m.ranges {
-		c.atlas.Merge(r.Route)
+		c.rangeMap.Merge(r.Route)
 		for _, a := range r.Desc.Replicas {
 			for _, b := range r.Desc.Replicas {
 				if a != b {
@@ -74,10 +74,10 @@ func newChatter(m *model) *chatter {
 			}
 		}
 	}
-	c.cursors = slices.Repeat([]rangemap.Cursor{c.atlas.Changes(rangemap.Cursor{}, 1<<40).Next}, len(m.nodes))
+	c.cursors = slices.Repeat([]rangemap.Cursor{c.rangeMap.Changes(rangemap.Cursor{}, 1<<40).Next}, len(m.nodes))
 	m.reported = func(r *ranges.Report) {
 		news := &c.news[r.Leader-1]
-		if _, learned := c.atlas.Merge(r.Route); learned {
+		if _, learned := c.rangeMap.Merge(r.Route); learned {
 			news.Routes = append(news.Routes, r.Route)
 		}
 		news.Loads = append(news.Loads, report.Load{Range: r.Desc.ID, Leads: true, Bytes: r.Bytes, WritesPerS: r.WritesPerS, ReadsPerS: r.ReadsPerS})
@@ -99,14 +99,14 @@ func (c *chatter) step() {
 			continue
 		}
 		r := c.news[i]
-		r.Node, r.Run, r.Surveyed, r.Atlas = id, 1<<63, 1<<63, c.cursors[i]
+		r.Node, r.Run, r.Surveyed, r.RangeMap = id, 1<<63, 1<<63, c.cursors[i]
 		if periodic {
 			r.Vitals = new(report.Vitals)
 		}
 		start := time.Now()
-		reply := report.Reply{Tenure: 1 << 63, Atlas: c.atlas.Changes(r.Atlas, 1<<40)}
+		reply := report.Reply{Tenure: 1 << 63, RangeMap: c.rangeMap.Changes(r.RangeMap, 1<<40)}
 		c.feeding += time.Since(start)
-		c.news[i], c.cursors[i] = report.Report{}, reply.Atlas.Next
+		c.news[i], c.cursors[i] = report.Report{}, reply.RangeMap.Next
 		c.messages += 2
 		c.reportBytes += len(r.Append(nil))
 		c.replyBytes += len(reply.Append(nil))
@@ -129,7 +129,7 @@ func (c *chatter) measure(what string, d time.Duration, step func()) float64 {
 		slices.Sort(loads)
 		fmt.Printf("     the node at the 90th percentile has %.2f times the median load\n", loads[len(loads)*9/10-1]/loads[len(loads)/2])
 	}
-	fmt.Printf("     answering from the atlas took %.1f%% of a core\n", 100*c.feeding.Seconds()/d.Seconds())
+	fmt.Printf("     answering from the range map took %.1f%% of a core\n", 100*c.feeding.Seconds()/d.Seconds())
 	return bytes
 }
 

@@ -5,8 +5,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
-// A Cursor is how far a reader has followed one atlas. The zero Cursor, like one
-// from another atlas, asks for everything.
+// A Cursor is how far a reader has followed one range map. The zero Cursor, like one
+// from another range map, asks for everything.
 //
 // The feed keeps no log of changes, so no reader can fall too far behind. Each
 // route carries the stamp of its last change, and a reader sweeps the key space
@@ -29,24 +29,24 @@ func (d Delta) More() bool { return d.Next.resume != "" }
 
 // Changes returns about maxBytes of the routes that changed after c, and always
 // the system range's.
-func (a *Atlas) Changes(c Cursor, maxBytes int) Delta {
-	a.mu.RLock()
-	defer a.mu.RUnlock()
-	if c.epoch != a.epoch {
-		c = Cursor{epoch: a.epoch}
+func (m *Map) Changes(c Cursor, maxBytes int) Delta {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if c.epoch != m.epoch {
+		c = Cursor{epoch: m.epoch}
 	}
 	if c.resume == "" {
-		c.began = a.latest
+		c.began = m.latest
 	}
 	var encoded []byte
-	if a.system.Desc != nil {
-		encoded = a.system.Append(nil)
+	if m.system.Desc != nil {
+		encoded = m.system.Append(nil)
 	}
-	if c.since == a.latest {
+	if c.since == m.latest {
 		return Delta{Next: c, encoded: encoded}
 	}
-	at, _ := a.seek(c.resume)
-	for i, p := range a.pages[at.page:] {
+	at, _ := m.seek(c.resume)
+	for i, p := range m.pages[at.page:] {
 		if p.latest <= c.since {
 			continue
 		}
@@ -60,7 +60,7 @@ func (a *Atlas) Changes(c Cursor, maxBytes int) Delta {
 			}
 		}
 	}
-	return Delta{Next: Cursor{epoch: a.epoch, since: c.began}, encoded: encoded}
+	return Delta{Next: Cursor{epoch: m.epoch, since: c.began}, encoded: encoded}
 }
 
 // Routes yields d's routes, as far as they are well formed.

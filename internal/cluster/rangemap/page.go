@@ -73,9 +73,9 @@ func (p *page) part(first string, i, j int) *page {
 	return q
 }
 
-func (a *Atlas) splitIfFull(i int) {
-	p := a.pages[i]
+func (m *Map) splitIfFull(i int) {
+	p := m.pages[i]
 	if n := len(p.slots); n >= pageSlots {
-		a.pages = slices.Replace(a.pages, i, i+1, p.part(p.first, 0, n/2), p.part(string(p.start(n/2)), n/2, n))
+		m.pages = slices.Replace(m.pages, i, i+1, p.part(p.first, 0, n/2), p.part(string(p.start(n/2)), n/2, n))
 	}
 }

@@ -16,8 +16,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
-// An Atlas is safe for concurrent use. It does no I/O.
-type Atlas struct {
+// A Map is safe for concurrent use. It does no I/O.
+type Map struct {
 	epoch uint64
 
 	mu     sync.RWMutex
@@ -27,25 +27,25 @@ type Atlas struct {
 	latest stamp
 }
 
-// A stamp counts the changes of one atlas.
+// A stamp counts the changes of one range map.
 type stamp uint64
 
-// New returns an empty atlas. The epoch must differ from that of any other
-// atlas, so that one's cursors are not taken for another's, and is not zero.
-func New(epoch uint64) *Atlas { return &Atlas{epoch: epoch, pages: []*page{{}}} }
+// New returns an empty range map. The epoch must differ from that of any other
+// range map, so that one's cursors are not taken for another's, and is not zero.
+func New(epoch uint64) *Map { return &Map{epoch: epoch, pages: []*page{{}}} }
 
-// Merge adds what route knows to the atlas, returns the two combined, and
+// Merge adds what route knows to the range map, returns the two combined, and
 // reports whether that was news.
-func (a *Atlas) Merge(route ranges.Route) (merged ranges.Route, learned bool) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
+func (m *Map) Merge(route ranges.Route) (merged ranges.Route, learned bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if route.Desc.ID == ranges.SystemRange {
-		a.system, learned = a.system.Merge(route)
-		return a.system, learned
+		m.system, learned = m.system.Merge(route)
+		return m.system, learned
 	}
 
-	at, exact := a.seek(route.Desc.Span.Start)
-	p := a.pages[at.page]
+	at, exact := m.seek(route.Desc.Span.Start)
+	p := m.pages[at.page]
 	var old ranges.Route
 	if exact {
 		old = p.route(at.slot)
@@ -57,13 +57,13 @@ func (a *Atlas) Merge(route ranges.Route) (merged ranges.Route, learned bool) {
 	if !learned {
 		return merged, false
 	}
-	a.latest++
+	m.latest++
 	if exact {
-		p.replace(at.slot, merged, a.latest)
+		p.replace(at.slot, merged, m.latest)
 	} else {
-		p.insert(at.slot+1, merged, a.latest)
-		a.count++
-		a.splitIfFull(at.page)
+		p.insert(at.slot+1, merged, m.latest)
+		m.count++
+		m.splitIfFull(at.page)
 	}
 	return merged, learned
 }
@@ -73,51 +73,51 @@ type place struct{ page, slot int }
 
 // seek returns the last route that starts at or before key, and whether it
 // starts exactly there.
-func (a *Atlas) seek(key string) (place, bool) {
-	i := sort.Search(len(a.pages), func(i int) bool { return a.pages[i].first > key }) - 1
-	p := a.pages[i]
+func (m *Map) seek(key string) (place, bool) {
+	i := sort.Search(len(m.pages), func(i int) bool { return m.pages[i].first > key }) - 1
+	p := m.pages[i]
 	slot := sort.Search(len(p.slots), func(j int) bool { return string(p.start(j)) > key }) - 1
 	return place{i, slot}, slot >= 0 && string(p.start(slot)) == key
 }
 
 // System returns the route of the system range.
-func (a *Atlas) System() (ranges.Route, bool) {
-	a.mu.RLock()
-	defer a.mu.RUnlock()
-	return a.system, a.system.Desc != nil
+func (m *Map) System() (ranges.Route, bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.system, m.system.Desc != nil
 }
 
 // Len returns how many user ranges are known.
-func (a *Atlas) Len() int {
-	a.mu.RLock()
-	defer a.mu.RUnlock()
-	return a.count
+func (m *Map) Len() int {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.count
 }
 
 // Lookup returns the route of the range that holds key. Where a stale span
 // overlaps a later range's, the later wins: it was cut from the other. In a gap
 // it returns false, with the route before the gap if there is one, since that
 // range's replicas are the likeliest to know what was cut from it.
-func (a *Atlas) Lookup(key []byte) (route ranges.Route, holds bool) {
-	a.mu.RLock()
-	defer a.mu.RUnlock()
-	at, _ := a.seek(string(key))
+func (m *Map) Lookup(key []byte) (route ranges.Route, holds bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	at, _ := m.seek(string(key))
 	if at.slot < 0 {
 		return ranges.Route{}, false
 	}
-	route = a.pages[at.page].route(at.slot)
+	route = m.pages[at.page].route(at.slot)
 	return route, route.Desc.Span.Contains(key)
 }
 
 // From returns up to limit routes in key order, the first being the one that
 // Lookup returns or, if there is none, the next. It passes over gaps.
-func (a *Atlas) From(key []byte, limit int) []ranges.Route {
-	a.mu.RLock()
-	defer a.mu.RUnlock()
-	at, _ := a.seek(string(key))
-	routes := make([]ranges.Route, 0, min(limit, a.count))
-	for at.slot = max(at.slot, 0); at.page < len(a.pages); at = (place{page: at.page + 1}) {
-		for p := a.pages[at.page]; at.slot < len(p.slots); at.slot++ {
+func (m *Map) From(key []byte, limit int) []ranges.Route {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	at, _ := m.seek(string(key))
+	routes := make([]ranges.Route, 0, min(limit, m.count))
+	for at.slot = max(at.slot, 0); at.page < len(m.pages); at = (place{page: at.page + 1}) {
+		for p := m.pages[at.page]; at.slot < len(p.slots); at.slot++ {
 			if len(routes) == limit {
 				return routes
 			}
@@ -128,11 +128,11 @@ func (a *Atlas) From(key []byte, limit int) []ranges.Route {
 }
 
 // IDs returns every user range's ID, in key order, at a fraction of All's cost.
-func (a *Atlas) IDs() []ranges.RangeID {
-	a.mu.RLock()
-	defer a.mu.RUnlock()
-	ids := make([]ranges.RangeID, 0, a.count)
-	for _, p := range a.pages {
+func (m *Map) IDs() []ranges.RangeID {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	ids := make([]ranges.RangeID, 0, m.count)
+	for _, p := range m.pages {
 		for i := range p.slots {
 			ids = append(ids, codec.Uint[ranges.RangeID](codec.NewReader(p.encoded(i))))
 		}
@@ -142,14 +142,14 @@ func (a *Atlas) IDs() []ranges.RangeID {
 
 // All yields every user range's route once, in key order. It holds no lock
 // while it yields, so it shows some of the changes made meanwhile.
-func (a *Atlas) All(yield func(ranges.Route) bool) {
+func (m *Map) All(yield func(ranges.Route) bool) {
 	const batch = 512
-	for routes, seen := a.From(nil, batch), 0; len(routes) > seen; seen = 1 {
+	for routes, seen := m.From(nil, batch), 0; len(routes) > seen; seen = 1 {
 		for _, route := range routes[seen:] {
 			if !yield(route) {
 				return
 			}
 		}
-		routes = a.From([]byte(routes[len(routes)-1].Desc.Span.Start), batch)
+		routes = m.From([]byte(routes[len(routes)-1].Desc.Span.Start), batch)
 	}
 }

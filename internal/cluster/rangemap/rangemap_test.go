@@ -29,7 +29,7 @@ func TestLaterRangeWinsAndLeavesAGap(t *testing.T) {
 	parts, _ := whole.Split([]string{"g", "p"}, 3)
 	a := New(1)
 	if _, holds := a.Lookup([]byte("a")); holds {
-		t.Fatal("an empty atlas holds a key")
+		t.Fatal("an empty range map holds a key")
 	}
 	a.Merge(ranges.Route{Desc: whole})
 	a.Merge(ranges.Route{Desc: parts[1]})
@@ -65,7 +65,7 @@ func TestFeedConvergesWhileTheSourceChanges(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	parts := split(t, 2000)
 	source, copied := New(1), New(2)
-	cursor := Cursor{epoch: 9, since: 500} // From another atlas.
+	cursor := Cursor{epoch: 9, since: 500} // From another range map.
 	pull := func() (routes int, more bool) {
 		d := ReadDelta(codec.NewReader(source.Changes(cursor, 2000).Append(nil)))
 		for route := range d.Routes {

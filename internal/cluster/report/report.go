@@ -46,8 +46,8 @@ type Report struct {
 	Vitals *Vitals         // Once in each Interval.
 
 	// How far the node has followed what the planner knows.
-	Roster uint64
-	Atlas  rangemap.Cursor
+	MemberList uint64
+	RangeMap   rangemap.Cursor
 }
 
 // A Load is a node's account of one of its replicas. Unless it Leads, that is
@@ -100,10 +100,10 @@ type Vitals struct {
 
 // A Reply answers a Report.
 type Reply struct {
-	Tenure Tenure
-	Survey bool   // The counts do not add up: report every replica again.
-	Roster []byte // Empty unless it is newer than the node's.
-	Atlas  rangemap.Delta
+	Tenure     Tenure
+	Survey     bool   // The counts do not add up: report every replica again.
+	MemberList []byte // Empty unless it is newer than the node's.
+	RangeMap   rangemap.Delta
 }
 
 // Append appends r's encoding to b.
@@ -123,7 +123,7 @@ func (r *Report) Append(b []byte) []byte {
 	if r.Vitals != nil {
 		b = r.Vitals.append(b)
 	}
-	return r.Atlas.Append(codec.AppendUint(b, r.Roster))
+	return r.RangeMap.Append(codec.AppendUint(b, r.MemberList))
 }
 
 // Read reads r from in.
@@ -141,18 +141,18 @@ func (r *Report) Read(in *codec.Reader) {
 	if in.Bool() {
 		r.Vitals = readVitals(in)
 	}
-	r.Roster, r.Atlas = codec.Uint[uint64](in), rangemap.ReadCursor(in)
+	r.MemberList, r.RangeMap = codec.Uint[uint64](in), rangemap.ReadCursor(in)
 }
 
 // Append appends r's encoding to b.
 func (r *Reply) Append(b []byte) []byte {
 	b = codec.AppendBool(codec.AppendUint(b, r.Tenure), r.Survey)
-	return r.Atlas.Append(codec.AppendBytes(b, r.Roster))
+	return r.RangeMap.Append(codec.AppendBytes(b, r.MemberList))
 }
 
 // Read reads r from in, which it aliases.
 func (r *Reply) Read(in *codec.Reader) {
-	*r = Reply{Tenure: codec.Uint[Tenure](in), Survey: in.Bool(), Roster: in.Bytes(), Atlas: rangemap.ReadDelta(in)}
+	*r = Reply{Tenure: codec.Uint[Tenure](in), Survey: in.Bool(), MemberList: in.Bytes(), RangeMap: rangemap.ReadDelta(in)}
 }
 
 func (l Load) append(b []byte) []byte {

@@ -71,7 +71,7 @@ func (rp *Reporter) Notify(e replica.Event) {
 	rp.WakeCollector()
 }
 
-// Collect carries what changed from the store to the atlas and the outbox. If vitals
+// Collect carries what changed from the store to the range map and the outbox. If vitals
 // are due, they go along with it, and so do the ranges' sizes and rates. It never waits for the
 // network, so that with no planner this node can still tell clients and peers about
 // the ranges that it leads.
@@ -107,14 +107,14 @@ func (rp *Reporter) Collect(ctx context.Context) error {
 		return err
 	}
 	if system.Desc != nil {
-		rp.Atlas.Merge(system.Route)
+		rp.RangeMap.Merge(system.Route)
 	}
 	rp.observeSystem(system, leads)
 	if leads {
 		measure = append(measure, ranges.SystemRange)
 	}
 	for _, route := range batch.routes {
-		rp.Atlas.Merge(route)
+		rp.RangeMap.Merge(route)
 		measure = append(measure, route.Desc.ID)
 	}
 	reports, err := rp.Reports(ctx, measure)

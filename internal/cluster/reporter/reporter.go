@@ -1,5 +1,5 @@
 // Package reporter is a node's side of its exchange with the coordinator: it gathers
-// news from the store, makes reports of it, takes in the replies, and carries out orders.
+// news from the store, makes reports of it, takes in the replies, and carries out operations.
 //
 // It starts no goroutine, sets no timer and makes no call. Package control drives it on a
 // real node and package sim in the simulator, both in the same way:
@@ -27,7 +27,7 @@ const (
 	CollectGap = 25 * time.Millisecond
 
 	// ReportGap is the least time between reports, unless there is a backlog.
-	// It also paces a whole copy of the atlas.
+	// It also paces a whole copy of the range map.
 	ReportGap = 40 * time.Millisecond
 
 	// ReportTimeout is how long the sender waits for a reply.
@@ -43,10 +43,10 @@ const (
 
 // Config is what a Reporter needs of its node.
 type Config struct {
-	Self  func() ranges.NodeID
-	Run   report.Run
-	Atlas *rangemap.Atlas
-	Now   func() clock.Time
+	Self     func() ranges.NodeID
+	Run      report.Run
+	RangeMap *rangemap.Map
+	Now      func() clock.Time
 
 	// Vitals returns how the node has fared since the last call.
 	Vitals func() *report.Vitals
@@ -88,7 +88,7 @@ func New(cfg Config) *Reporter {
 
 // Planner returns the node that was last heard to lead the system range, or zero.
 func (rp *Reporter) Planner() ranges.NodeID {
-	system, _ := rp.Atlas.System()
+	system, _ := rp.RangeMap.System()
 	return system.Leader
 }
 
@@ -99,30 +99,30 @@ type Draft struct {
 	through uint64
 }
 
-// Draft returns the next report, for a node whose roster has the given version.
-func (rp *Reporter) Draft(roster uint64) Draft {
+// Draft returns the next report, for a node whose member list has the given version.
+func (rp *Reporter) Draft(memberList uint64) Draft {
 	d := Draft{Began: rp.Now()}
 	d.Report, d.through = rp.outbox.take()
-	d.Node, d.Run, d.Roster, d.Atlas = rp.Self(), rp.Run, roster, rp.cursor
+	d.Node, d.Run, d.MemberList, d.RangeMap = rp.Self(), rp.Run, memberList, rp.cursor
 	return d
 }
 
-// Delivered takes in the reply to d, except for its roster. The sender then waits for
+// Delivered takes in the reply to d, except for its member list. The sender then waits for
 // pause and, if idle, until it is woken. Only the collector starts a report, and it
 // needs the store's loop: so a node whose loop is stuck falls silent, as it should.
 func (rp *Reporter) Delivered(ctx context.Context, d Draft, reply *report.Reply) (pause time.Duration, idle bool) {
 	rp.outbox.done(&d.Report, d.through)
 	rp.lost.Store(0)
-	rp.cursor = reply.Atlas.Next
+	rp.cursor = reply.RangeMap.Next
 	if reply.Survey || reply.Tenure != rp.tenure {
 		rp.tenure = reply.Tenure
 		rp.requestSurvey(rp.tenure)
 	}
-	rp.Learn(ctx, reply.Atlas.Routes)
+	rp.Learn(ctx, reply.RangeMap.Routes)
 	if d.Backlog {
 		return 0, false
 	}
-	return ReportGap, !reply.Atlas.More()
+	return ReportGap, !reply.RangeMap.More()
 }
 
 // Failed puts d back in the outbox. The sender then asks its peers who the planner is,

@@ -8,8 +8,8 @@ import (
 	"github.com/drover-kv/drover/internal/kv/store"
 )
 
-// Survey goes through every local replica. The atlas learns from each, each
-// learns from the atlas whether it was removed, and the planner that asked, if
+// Survey goes through every local replica. The range map learns from each, each
+// learns from the range map whether it was removed, and the planner that asked, if
 // any, is told of all: a range that has no leader has no one else to speak for it.
 func (rp *Reporter) Survey(ctx context.Context, by report.Tenure) error {
 	var ids []ranges.RangeID
@@ -26,7 +26,7 @@ func (rp *Reporter) Survey(ctx context.Context, by report.Tenure) error {
 		if r.Desc == nil {
 			continue
 		}
-		if merged, _ := rp.Atlas.Merge(r.Route); merged.Desc.Generation > r.Desc.Generation {
+		if merged, _ := rp.RangeMap.Merge(r.Route); merged.Desc.Generation > r.Desc.Generation {
 			newer = append(newer, merged.Desc)
 		}
 		if r.Leader != rp.Self() {
@@ -45,8 +45,8 @@ func (rp *Reporter) Survey(ctx context.Context, by report.Tenure) error {
 func (rp *Reporter) Learn(ctx context.Context, routes func(yield func(ranges.Route) bool)) {
 	var descs []*ranges.Descriptor
 	for route := range routes {
-		rp.Atlas.Merge(route)
-		descs = append(descs, route.Desc) // Even if it is no news to the atlas: the planner's own has seen it all.
+		rp.RangeMap.Merge(route)
+		descs = append(descs, route.Desc) // Even if it is no news to the range map: the planner's own has seen it all.
 	}
 	_ = rp.teach(ctx, descs) // If it is cut short, the planner asks for a survey.
 }

@@ -78,7 +78,7 @@ func (w *worker) Pace() control.Pace {
 }
 
 // Adopt implements control.Host.
-func (w *worker) Adopt(r *membership.Roster) {
+func (w *worker) Adopt(r *membership.List) {
 	set := r.Settings()
 	w.db.SetScrubRate(set.ScrubBytesPerS)
 	w.snapshots.SetRate(set.MoveBytesPerS)

@@ -35,7 +35,7 @@ func (l *life) prove(ctx context.Context, history identity.History) error {
 	if id.Addr != "" {
 		patient[id.Addr] = false
 	}
-	for _, m := range l.control.Roster().Members {
+	for _, m := range l.control.MemberList().Members {
 		if m.ID != id.Node {
 			patient[m.Addr] = patient[m.Addr] || !(m.Dead || m.Retired || m.Removed)
 		}

@@ -59,7 +59,7 @@ func (w *worker) checkReadiness(ctx context.Context) error {
 		return errLoopStuck
 	case s.Verdicts.On(w.id.Node) == health.DiskStalled:
 		return errDiskStalled
-	case s.Replicas == 0 && s.Waiting > 0 && len(w.control.Roster().Members) == 1:
+	case s.Replicas == 0 && s.Waiting > 0 && len(w.control.MemberList().Members) == 1:
 		return errNoData
 	case s.Live > 0 || s.Leaders > 0:
 		return nil

@@ -202,7 +202,7 @@ func (w *worker) start() {
 	})
 	w.spawn(w.watchDisk)
 	w.spawn(w.governProcessors)
-	w.Adopt(w.control.Roster())
+	w.Adopt(w.control.MemberList())
 	for range w.shardPool.size() {
 		w.spawn(w.shardPool.standBy)
 	}

@@ -297,7 +297,7 @@ func TestOneNodeServesWhatIsSound(t *testing.T) {
 		lost []int
 	}{
 		"a range": {func(s *stocked) { s.rot(s.Node(0), 7) }, []int{7}},
-		// The roster is small, and shares its block with the first keys of the first range.
+		// The member list is small, and shares its block with the first keys of the first range.
 		"the system range": {func(s *stocked) { s.flip(s.Node(0), "*", []byte("scrub-rate")) }, []int{0}},
 	} {
 		t.Run(name, func(t *testing.T) {

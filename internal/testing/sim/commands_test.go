@@ -134,7 +134,7 @@ var commands = map[string]func(*script, args){
 	"move": ordering(func(p *process, a args) error {
 		return p.store.Move(a.rng, 0, nodeNamed(a.named["from"]), nodeNamed(a.named["to"]), a.priority(), 0)
 	}),
-	"learn": func(s *script, a args) { // As from the atlas.
+	"learn": func(s *script, a args) { // As from the range map.
 		p := s.node(a.nodes[0]).process
 		p.post(0, func() { p.store.Learn(s.ledger.byID[a.rng].latest()) })
 	},

@@ -33,8 +33,8 @@ type control struct {
 	registering       bool
 	gossiped          map[ranges.NodeID]rangemap.Cursor
 
-	seat    *seat // Nil unless the process leads the system range.
-	history coordinator.History
+	coordinatorHost *coordinatorHost // Nil unless the process leads the system range.
+	history         coordinator.History
 }
 
 // meters are the latencies that a process reports.
@@ -65,7 +65,7 @@ func (s *sleeper) wait(d time.Duration, next func()) {
 	})
 }
 
-// startControlPlane gives every node a roster that lists them all, and has each of their
+// startControlPlane gives every node a member list that lists them all, and has each of their
 // processes report from now on.
 func (c *cluster) startControlPlane(deadAfter time.Duration, paused bool) {
 	r := membership.Alone(1, membership.Member{ID: 1, Token: 1})
@@ -75,7 +75,7 @@ func (c *cluster) startControlPlane(deadAfter time.Duration, paused bool) {
 	r.Paused = paused
 	must(r.Set("dead-after", deadAfter.String()))
 	for _, n := range c.nodes {
-		n.roster = r
+		n.memberList = r
 		if n.process != nil {
 			n.process.startControl()
 		}
@@ -92,9 +92,9 @@ func (p *process) startControl() {
 	ctl := &control{p: p, collector: sleeper{p: p}, sender: sleeper{p: p}, gossiped: map[ranges.NodeID]rangemap.Cursor{}}
 	run := p.c.Uint64() | 1
 	ctl.Reporter = reporter.New(reporter.Config{
-		Self: func() ranges.NodeID { return p.id }, Run: report.Run(run), Atlas: rangemap.New(run), Now: p.Now, OnLoop: p.onLoop,
+		Self: func() ranges.NodeID { return p.id }, Run: report.Run(run), RangeMap: rangemap.New(run), Now: p.Now, OnLoop: p.onLoop,
 		Vitals:        p.vitals,
-		WakeCollector: ctl.collector.wake, WakeSender: ctl.sender.wake, SystemTermChanged: func() { p.when(0, ctl.changeSeat) },
+		WakeCollector: ctl.collector.wake, WakeSender: ctl.sender.wake, SystemTermChanged: func() { p.when(0, ctl.restartCoordinator) },
 	})
 	p.control = ctl
 	p.post(0, func() {
@@ -144,7 +144,7 @@ func (ctl *control) collect() {
 }
 
 func (ctl *control) send() {
-	p, to, draft := ctl.p, ctl.Planner(), ctl.Draft(ctl.p.roster.Version)
+	p, to, draft := ctl.p, ctl.Planner(), ctl.Draft(ctl.p.memberList.Version)
 	encoded := draft.Append(nil)
 	call(p, to, reporter.ReportTimeout, func(planner *process, answer func([]byte, error)) {
 		co := planner.coordinator()
@@ -163,8 +163,8 @@ func (ctl *control) send() {
 		}
 		var reply report.Reply
 		mustDecode(encoded, reply.Read)
-		if len(reply.Roster) > 0 {
-			r, err := membership.Decode(reply.Roster)
+		if len(reply.MemberList) > 0 {
+			r, err := membership.Decode(reply.MemberList)
 			must(err)
 			ctl.offer(r)
 		}
@@ -187,14 +187,14 @@ func mustDecode(encoded []byte, read func(*codec.Reader)) {
 // range's route, and sends the next report as soon as one of them names another planner.
 func (ctl *control) seekPlanner(failed ranges.NodeID, pause time.Duration) {
 	const inquiryTimeout = 250 * ms
-	p, awaited := ctl.p, len(ctl.p.roster.Members)
-	for _, m := range p.roster.Members {
+	p, awaited := ctl.p, len(ctl.p.memberList.Members)
+	for _, m := range p.memberList.Members {
 		call(p, m.ID, inquiryTimeout, func(peer *process, answer func(ranges.Route, error)) {
-			system, _ := peer.control.Atlas.System()
+			system, _ := peer.control.RangeMap.System()
 			answer(system, nil)
 		}, func(system ranges.Route, _ error) {
 			if system.Desc != nil {
-				ctl.Atlas.Merge(system)
+				ctl.RangeMap.Merge(system)
 			}
 			awaited--
 			if awaited >= 0 && ctl.Planner() != failed {
@@ -206,7 +206,7 @@ func (ctl *control) seekPlanner(failed ranges.NodeID, pause time.Duration) {
 		})
 	}
 	if ctl.LostFor() > reporter.GossipAfter {
-		ctl.gossip(pick(p.c.dice, p.roster.Members).ID)
+		ctl.gossip(pick(p.c.dice, p.memberList.Members).ID)
 	}
 }
 
@@ -214,45 +214,45 @@ func (ctl *control) seekPlanner(failed ranges.NodeID, pause time.Duration) {
 // would have said.
 func (ctl *control) gossip(with ranges.NodeID) {
 	type news struct {
-		roster *membership.Roster
-		atlas  rangemap.Delta
+		memberList *membership.List
+		rangeMap   rangemap.Delta
 	}
 	call(ctl.p, with, reporter.ReportTimeout, func(peer *process, answer func(news, error)) {
-		answer(news{peer.roster, peer.control.Atlas.Changes(ctl.gossiped[with], coordinator.FeedBytes)}, nil)
+		answer(news{peer.memberList, peer.control.RangeMap.Changes(ctl.gossiped[with], coordinator.FeedBytes)}, nil)
 	}, func(n news, err error) {
 		if err == nil {
-			ctl.offer(n.roster)
-			ctl.Learn(context.Background(), n.atlas.Routes)
-			ctl.gossiped[with] = n.atlas.Next
+			ctl.offer(n.memberList)
+			ctl.Learn(context.Background(), n.rangeMap.Routes)
+			ctl.gossiped[with] = n.rangeMap.Next
 		}
 	})
 }
 
-// offer adopts r if it is newer than the node's roster.
-func (ctl *control) offer(r *membership.Roster) {
-	if r.Version > ctl.p.roster.Version {
+// offer adopts r if it is newer than the node's member list.
+func (ctl *control) offer(r *membership.List) {
+	if r.Version > ctl.p.memberList.Version {
 		ctl.p.c.checkRemoved(r)
-		ctl.p.roster = r
+		ctl.p.memberList = r
 		ctl.enrol()
 	}
 }
 
-// enrol registers the node again, once a second, for as long as its roster calls for that.
+// enrol registers the node again, once a second, for as long as its member list calls for that.
 func (ctl *control) enrol() {
 	p := ctl.p
 	app := coordinator.Application{Token: membership.Token(p.id), Contact: p.c.contact(p.id)}
-	if ctl.registering || !p.roster.MustRegister(p.id, app.Contact) {
+	if ctl.registering || !p.memberList.MustRegister(p.id, app.Contact) {
 		return
 	}
 	ctl.registering = true
-	call(p, ctl.Planner(), 2*coordinator.SystemTimeout, func(planner *process, answer func(*membership.Roster, error)) {
+	call(p, ctl.Planner(), 2*coordinator.SystemTimeout, func(planner *process, answer func(*membership.List, error)) {
 		if planner.coordinator() == nil {
 			answer(nil, errNoPlanner)
 			return
 		}
-		s := planner.control.seat
+		s := planner.control.coordinatorHost
 		s.do(func() { answer(s.co.Register(noWait, app)) })
-	}, func(r *membership.Roster, err error) {
+	}, func(r *membership.List, err error) {
 		if err == nil {
 			p.c.count("node-registers-again")
 			ctl.offer(r)
@@ -297,7 +297,7 @@ func call[T any](from *process, to ranges.NodeID, timeout time.Duration, serve f
 	}
 }
 
-// startStaleNews shows stores descriptors of any age in noisy times, as a peer whose atlas
+// startStaleNews shows stores descriptors of any age in noisy times, as a peer whose range map
 // is out of date may.
 func (c *cluster) startStaleNews() {
 	c.every(oneOf(c.dice, 100*ms, time.Second), func() {

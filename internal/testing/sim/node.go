@@ -20,11 +20,11 @@ import (
 
 // A node is a machine: a clock and a disk, and at times a process.
 type node struct {
-	c       *cluster
-	id      ranges.NodeID
-	process *process // Nil while it is down.
-	boot    wire.Boot
-	roster  *membership.Roster // Nil in a script that runs no control plane.
+	c          *cluster
+	id         ranges.NodeID
+	process    *process // Nil while it is down.
+	boot       wire.Boot
+	memberList *membership.List // Nil in a script that runs no control plane.
 
 	// The clock reads origin at true time zero, and gains gainPPM on it.
 	origin  clock.Time
@@ -63,7 +63,7 @@ type process struct {
 	store   *store.Store
 	log     *raftlog.Log
 	engine  *faultyEngine
-	control *control // Nil if the node has no roster.
+	control *control // Nil if the node has no member list.
 
 	dead      bool
 	resigning bool
@@ -142,7 +142,7 @@ func (n *node) start() {
 	}
 	p.noteLostEntries()
 	c.checkNothingLost(p)
-	if n.roster != nil {
+	if n.memberList != nil {
 		p.startControl()
 	}
 	p.configure()

@@ -40,8 +40,8 @@ func (c *cluster) command(name string, run func(*coordinator.Coordinator) error,
 			then()
 			return
 		}
-		if p := c.planner(); p != nil && len(p.control.seat.tasks) == 0 {
-			s := p.control.seat
+		if p := c.planner(); p != nil && len(p.control.coordinatorHost.tasks) == 0 {
+			s := p.control.coordinatorHost
 			s.do(func() {
 				if err := run(s.co); cmd.err != nil {
 					cmd.err = err
@@ -60,7 +60,7 @@ func (c *cluster) join() {
 		return
 	}
 	id := ranges.NodeID(len(c.nodes) + 1)
-	var admitted *membership.Roster
+	var admitted *membership.List
 	c.command("join", func(co *coordinator.Coordinator) error {
 		r, err := co.Register(noWait, coordinator.Application{Token: membership.Token(id), Contact: c.contact(id)})
 		if err == nil {
@@ -73,7 +73,7 @@ func (c *cluster) join() {
 		}
 		c.count("node-joins")
 		n := c.addNode()
-		n.roster = admitted
+		n.memberList = admitted
 		n.start()
 	})
 }
@@ -92,7 +92,7 @@ func (n *node) drain() {
 
 // checkRemoved requires that a node which r calls removed, and which an operator may
 // therefore switch off, has lost the voters that it had when its drain began.
-func (c *cluster) checkRemoved(r *membership.Roster) {
+func (c *cluster) checkRemoved(r *membership.List) {
 	for _, n := range c.nodes {
 		if m, _ := r.Member(n.id); !m.Removed {
 			continue

@@ -376,7 +376,7 @@ func (s *script) settle(a args) {
 	keys = slices.CompactFunc(keys, bytes.Equal)
 	s.readAll(keys)
 	s.await(s.untidy, s.talking)
-	if s.nodes[0].roster != nil {
+	if s.nodes[0].memberList != nil {
 		s.await(s.commandPending, s.untidy, s.misreported)
 	}
 	s.checkData()

@@ -19,16 +19,16 @@ import (
 	"github.com/drover-kv/drover/internal/kv/store"
 )
 
-// A seat holds the coordinator, for as long as this node leads the system range.
-type seat struct {
-	changed signal // The reporter's SystemTerm has.
-	holder  atomic.Pointer[coordinator.Coordinator]
+// A leadership holds the coordinator, for as long as this node leads the system range.
+type leadership struct {
+	changed     signal // The reporter's SystemTerm has.
+	coordinator atomic.Pointer[coordinator.Coordinator]
 }
 
-func (s *seat) init() { s.changed = newSignal() }
+func (s *leadership) init() { s.changed = newSignal() }
 
-// seatLoop runs one coordinator for each term that this node leads.
-func (c *Control) seatLoop(ctx context.Context) {
+// leadershipLoop runs one coordinator for each term that this node leads.
+func (c *Control) leadershipLoop(ctx context.Context) {
 	for ctx.Err() == nil {
 		tenure, resign := context.WithCancel(ctx)
 		ended := make(chan struct{})
@@ -40,7 +40,7 @@ func (c *Control) seatLoop(ctx context.Context) {
 		}(c.reporter.SystemTerm() != 0)
 		select {
 		case <-ctx.Done():
-		case <-c.seat.changed:
+		case <-c.leadership.changed:
 		}
 		resign()
 		<-ended
@@ -50,7 +50,7 @@ func (c *Control) seatLoop(ctx context.Context) {
 func (c *Control) coordinate(ctx context.Context) {
 	for ; ctx.Err() == nil; sleep(ctx, reporter.RetryGap) {
 		co, err := coordinator.Start(ctx, coordinator.Config{
-			Self: c.self(), Env: world{c}, Atlas: c.atlas, History: c.history, Log: c.cfg.Log, Roster: c.Roster(),
+			Self: c.self(), Env: coordinatorEnv{c}, RangeMap: c.rangeMap, History: c.history, Log: c.cfg.Log, MemberList: c.MemberList(),
 		})
 		if err != nil {
 			if _, passing := errors.AsType[*api.Error](err); !passing {
@@ -59,11 +59,11 @@ func (c *Control) coordinate(ctx context.Context) {
 			}
 			continue
 		}
-		c.seat.holder.Store(co)
+		c.leadership.coordinator.Store(co)
 		c.link.outbox.raise()
 		go c.inheritHistory(ctx)
 		c.runCoordinator(ctx, co)
-		c.seat.holder.Store(nil)
+		c.leadership.coordinator.Store(nil)
 	}
 }
 
@@ -74,10 +74,10 @@ func (c *Control) runCoordinator(ctx context.Context, co *coordinator.Coordinato
 	tasks.Go(func() { every(ctx, report.Interval, co.Sample) })
 	tasks.Go(func() { every(ctx, coordinator.PersistInterval, func() { co.Persist(ctx) }) })
 	every(ctx, coordinator.PlanInterval, func() {
-		for via, orders := range co.Plan() {
+		for via, ops := range co.Plan() {
 			tasks.Go(func() {
-				refusals, err := rpc.Call(ctx, c.rpc, c.peer(via), callOrders, orders, reporter.OrderTimeout)
-				co.Ordered(orders, refusals, err)
+				refusals, err := rpc.Call(ctx, c.rpc, c.peer(via), callExecute, ops, reporter.OperationTimeout)
+				co.RecordOutcome(ops, refusals, err)
 			})
 		}
 	})
@@ -92,14 +92,14 @@ func (c *Control) inheritHistory(ctx context.Context) {
 	}
 }
 
-// world is the coordinator's Env.
-type world struct{ c *Control }
+// coordinatorEnv is the coordinator's Env.
+type coordinatorEnv struct{ c *Control }
 
-func (world) Now() clock.Time { return clock.Now() }
+func (coordinatorEnv) Now() clock.Time { return clock.Now() }
 
-func (world) Random() uint64 { return rand.Uint64() }
+func (coordinatorEnv) Random() uint64 { return rand.Uint64() }
 
-func (w world) Submit(ctx context.Context, req *wire.Request) (wire.Response, error) {
+func (w coordinatorEnv) Submit(ctx context.Context, req *wire.Request) (wire.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, coordinator.SystemTimeout)
 	defer cancel()
 	answer := make(chan wire.Response, 1)
@@ -112,7 +112,7 @@ func (w world) Submit(ctx context.Context, req *wire.Request) (wire.Response, er
 	}
 }
 
-func (w world) Announce(ctx context.Context, to []ranges.NodeID, r *membership.Roster) {
+func (w coordinatorEnv) Announce(ctx context.Context, to []ranges.NodeID, r *membership.List) {
 	var calls sync.WaitGroup
 	for _, id := range to {
 		calls.Go(func() { _, _ = rpc.Call(ctx, w.c.rpc, w.c.peer(id), callAnnounce, r.Encode(), helloTimeout) })
@@ -120,6 +120,6 @@ func (w world) Announce(ctx context.Context, to []ranges.NodeID, r *membership.R
 	calls.Wait()
 }
 
-func (w world) Hello(ctx context.Context, addr string) (coordinator.Hello, error) {
+func (w coordinatorEnv) Hello(ctx context.Context, addr string) (coordinator.Hello, error) {
 	return w.c.helloAt(ctx, addr)
 }

@@ -10,15 +10,15 @@ import (
 	"github.com/drover-kv/drover/internal/kv/store"
 )
 
-// OrderTimeout is how long the sender of orders waits for their outcome.
-const OrderTimeout = 2 * time.Second
+// OperationTimeout is how long the sender of operations waits for their outcome.
+const OperationTimeout = 2 * time.Second
 
-// Obey passes orders to the store, and returns for each why it was refused.
-func (rp *Reporter) Obey(ctx context.Context, orders []placement.Order) ([]string, error) {
-	refusals := make([]string, len(orders))
-	err := rp.OnLoop(ctx, len(orders), func(s *store.Store, i int) {
+// Execute passes operations to the store, and returns for each why it was refused.
+func (rp *Reporter) Execute(ctx context.Context, ops []placement.Operation) ([]string, error) {
+	refusals := make([]string, len(ops))
+	err := rp.OnLoop(ctx, len(ops), func(s *store.Store, i int) {
 		var err error
-		switch o := orders[i]; {
+		switch o := ops[i]; {
 		case o.Kind == placement.Move && o.Priority <= ranges.Repair:
 			err = s.Move(o.Range, o.Generation, o.From, o.To, o.Priority, o.Leader)
 		case o.Kind == placement.TransferLeader:
@@ -26,7 +26,7 @@ func (rp *Reporter) Obey(ctx context.Context, orders []placement.Order) ([]strin
 		case o.Kind == placement.Cancel:
 			err = s.CancelMove(o.Range)
 		default:
-			err = errors.New("this version does not know such an order")
+			err = errors.New("this version does not know such an operation")
 		}
 		if err != nil {
 			refusals[i] = err.Error()

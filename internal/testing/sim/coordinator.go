@@ -18,19 +18,19 @@ import (
 )
 
 // noWait is a context that has ended, so that a coordinator which is not ready says so
-// and does not wait in real time. A seat, as the coordinator's Env, ignores it.
+// and does not wait in real time. A coordinatorHost, as the coordinator's Env, ignores it.
 var noWait = func() context.Context {
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
 	return ctx
 }()
 
-// A seat runs the shipped coordinator for one term of the system range, and is its Env.
+// A coordinatorHost runs the shipped coordinator for one term of the system range, and is its Env.
 //
 // Some of the coordinator's methods wait for the system range, and hold a lock meanwhile.
 // Those run one after another on a coroutine, which gives way to the rest of the
 // simulation whenever it waits.
-type seat struct {
+type coordinatorHost struct {
 	*process
 	co     *coordinator.Coordinator // Nil until it has read the system range.
 	client *client
@@ -42,37 +42,37 @@ type seat struct {
 
 // coordinator returns the coordinator that p runs, or nil.
 func (p *process) coordinator() *coordinator.Coordinator {
-	if p == nil || p.control == nil || p.control.seat == nil {
+	if p == nil || p.control == nil || p.control.coordinatorHost == nil {
 		return nil
 	}
-	return p.control.seat.co
+	return p.control.coordinatorHost.co
 }
 
-// changeSeat drops the coordinator with all that it knows, and starts a new one if the
+// restartCoordinator drops the coordinator with all that it knows, and starts a new one if the
 // process leads the system range.
-func (ctl *control) changeSeat() {
-	ctl.seat = nil
+func (ctl *control) restartCoordinator() {
+	ctl.coordinatorHost = nil
 	if ctl.SystemTerm() == 0 {
 		return
 	}
 	c := ctl.p.c
-	s := &seat{process: ctl.p, client: c.newClient()}
+	s := &coordinatorHost{process: ctl.p, client: c.newClient()}
 	resume, stop := iter.Pull(s.work)
-	s.resume, c.coroutines, ctl.seat = resume, append(c.coroutines, stop), s
+	s.resume, c.coroutines, ctl.coordinatorHost = resume, append(c.coroutines, stop), s
 	s.do(s.open)
 }
 
-func (s *seat) current() bool { return s.control.seat == s }
+func (s *coordinatorHost) current() bool { return s.control.coordinatorHost == s }
 
 // do runs task on the coroutine, after the tasks before it.
-func (s *seat) do(task func()) {
+func (s *coordinatorHost) do(task func()) {
 	s.tasks = append(s.tasks, task)
 	if len(s.tasks) == 1 {
 		s.resume()
 	}
 }
 
-func (s *seat) work(yield func(struct{}) bool) {
+func (s *coordinatorHost) work(yield func(struct{}) bool) {
 	s.yield = yield
 	for alive := true; alive; alive = yield(struct{}{}) {
 		for ; len(s.tasks) > 0; s.tasks = s.tasks[1:] {
@@ -83,7 +83,7 @@ func (s *seat) work(yield func(struct{}) bool) {
 
 // block starts something, and suspends the running task until that calls done, which it
 // must do once and in a later event. It fails if the run ends first.
-func block[T any](s *seat, start func(done func(T, error))) (result T, err error) {
+func block[T any](s *coordinatorHost, start func(done func(T, error))) (result T, err error) {
 	err = errNoAnswer
 	start(func(r T, e error) {
 		result, err = r, e
@@ -93,13 +93,13 @@ func block[T any](s *seat, start func(done func(T, error))) (result T, err error
 	return result, err
 }
 
-func (s *seat) open() {
+func (s *coordinatorHost) open() {
 	if !s.current() {
 		return
 	}
 	ctl := s.control
 	co, err := coordinator.Start(noWait, coordinator.Config{
-		Self: s.id, Env: s, Atlas: ctl.Atlas, History: &ctl.history, Log: slog.New(seatLog{s}), Roster: s.roster,
+		Self: s.id, Env: s, RangeMap: ctl.RangeMap, History: &ctl.history, Log: slog.New(coordinatorLog{s}), MemberList: s.memberList,
 	})
 	if err != nil {
 		s.when(reporter.RetryGap, func() { s.do(s.open) })
@@ -117,7 +117,7 @@ func (s *seat) open() {
 	})
 }
 
-func (s *seat) periodically(period time.Duration, f func()) {
+func (s *coordinatorHost) periodically(period time.Duration, f func()) {
 	s.every(period, func() bool {
 		if s.current() {
 			f()
@@ -126,32 +126,32 @@ func (s *seat) periodically(period time.Duration, f func()) {
 	})
 }
 
-func (s *seat) plan() {
+func (s *coordinatorHost) plan() {
 	c, batches := s.c, s.co.Plan()
 	if len(batches) == 0 {
 		return
 	}
 	for _, via := range slices.Sorted(maps.Keys(batches)) {
-		orders := batches[via]
-		c.counts["planner-orders"] += len(orders)
-		call(s.process, via, reporter.OrderTimeout, func(p *process, answer func([]string, error)) {
-			answer(p.control.Obey(context.Background(), orders))
+		ops := batches[via]
+		c.counts["planner-operations"] += len(ops)
+		call(s.process, via, reporter.OperationTimeout, func(p *process, answer func([]string, error)) {
+			answer(p.control.Execute(context.Background(), ops))
 		}, func(refusals []string, err error) {
-			c.tracef("PLANNER on %v ordered %+v: %q %v", s.id, orders, refusals, err)
-			s.co.Ordered(orders, refusals, err)
+			c.tracef("PLANNER on %v sent %+v: %q %v", s.id, ops, refusals, err)
+			s.co.RecordOutcome(ops, refusals, err)
 		})
 	}
 }
 
 // Now implements coordinator.Env.
-func (s *seat) Now() clock.Time { return s.node.Now() }
+func (s *coordinatorHost) Now() clock.Time { return s.node.Now() }
 
 // Random implements coordinator.Env.
-func (s *seat) Random() uint64 { return s.c.Uint64() }
+func (s *coordinatorHost) Random() uint64 { return s.c.Uint64() }
 
 // Submit implements coordinator.Env. The request is recorded like any client's, so the
-// roster too must be linearizable.
-func (s *seat) Submit(_ context.Context, req *wire.Request) (wire.Response, error) {
+// member list too must be linearizable.
+func (s *coordinatorHost) Submit(_ context.Context, req *wire.Request) (wire.Response, error) {
 	c := s.c
 	op := &operation{client: s.client, req: *req, ids: []wire.WriteID{req.ID}, start: c.now}
 	op.req.Key = append([]byte{systemPrefix}, req.Key...)
@@ -170,14 +170,14 @@ func (s *seat) Submit(_ context.Context, req *wire.Request) (wire.Response, erro
 }
 
 // Announce implements coordinator.Env.
-func (s *seat) Announce(_ context.Context, to []ranges.NodeID, r *membership.Roster) {
+func (s *coordinatorHost) Announce(_ context.Context, to []ranges.NodeID, r *membership.List) {
 	for _, id := range to {
 		call(s.process, id, time.Second, func(p *process, _ func(bool, error)) { p.control.offer(r) }, func(bool, error) {})
 	}
 }
 
 // Hello implements coordinator.Env.
-func (s *seat) Hello(_ context.Context, addr string) (coordinator.Hello, error) {
+func (s *coordinatorHost) Hello(_ context.Context, addr string) (coordinator.Hello, error) {
 	i := slices.IndexFunc(s.c.nodes, func(n *node) bool { return n.id.String() == addr })
 	if i < 0 { // The machine that is joining, which becomes a node once it is admitted.
 		return coordinator.Hello{Token: membership.Token(len(s.c.nodes) + 1)}, nil
@@ -189,14 +189,14 @@ func (s *seat) Hello(_ context.Context, addr string) (coordinator.Hello, error) 
 	})
 }
 
-// seatLog is a slog.Handler that writes a coordinator's log to the trace.
-type seatLog struct{ s *seat }
+// coordinatorLog is a slog.Handler that writes a coordinator's log to the trace.
+type coordinatorLog struct{ s *coordinatorHost }
 
-func (l seatLog) Enabled(context.Context, slog.Level) bool { return l.s.c.tracing() }
-func (l seatLog) WithAttrs([]slog.Attr) slog.Handler       { return l }
-func (l seatLog) WithGroup(string) slog.Handler            { return l }
+func (l coordinatorLog) Enabled(context.Context, slog.Level) bool { return l.s.c.tracing() }
+func (l coordinatorLog) WithAttrs([]slog.Attr) slog.Handler       { return l }
+func (l coordinatorLog) WithGroup(string) slog.Handler            { return l }
 
-func (l seatLog) Handle(_ context.Context, r slog.Record) error {
+func (l coordinatorLog) Handle(_ context.Context, r slog.Record) error {
 	l.s.c.tracef("PLANNER on %v: %s %v", l.s.id, r.Message, slices.Collect(r.Attrs))
 	return nil
 }
