@@ -153,8 +153,15 @@ func checkMessagesArriveInOrderAndIntact(t *testing.T, from, to *testNode) {
 		if f := (<-to.raft).Forward; f.Token != uint64(n) || len(f.Request.Value) != size(n) {
 			t.Fatalf("message %d came as %d, with %d bytes", n, f.Token, len(f.Request.Value))
 		}
+		// These nodes send no heartbeats. One that heard nothing for suspectAfter would replace the connection.
+		to.send(numbered(n, nil))
 	}
-	if len(from.unreachable) > 0 {
+	for n := range 200 {
+		if token := (<-from.raft).Forward.Token; token != uint64(n) {
+			t.Fatalf("answer %d came as %d", n, token)
+		}
+	}
+	if len(from.unreachable)+len(to.unreachable) > 0 {
 		t.Fatal("a loss was reported")
 	}
 }
