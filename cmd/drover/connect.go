@@ -90,7 +90,7 @@ func ask[T any](ctx context.Context, question func(context.Context) (T, error)) 
 		attempt, cancel := context.WithTimeout(ctx, answerWait)
 		answer, err := question(attempt)
 		cancel()
-		if code := api.CodeOf(err); code != api.Unavailable && code != api.Unfounded {
+		if code := api.CodeOf(err); code != api.Unavailable && code != api.NotBootstrapped {
 			return answer, err
 		}
 		if time.Since(began) > startupWait || !sleep(ctx, 50*time.Millisecond) {

@@ -105,7 +105,7 @@ func initCommand() *cobra.Command {
 		defer startSpinner("founding the cluster").stop()
 		_, err := ask(ctx, func(ctx context.Context) (api.Status, error) {
 			status, err := c.Status(ctx)
-			if api.CodeOf(err) == api.Unfounded {
+			if api.CodeOf(err) == api.NotBootstrapped {
 				return status, nil
 			} else if err == nil {
 				err = api.Errorf(api.Refused, "cluster %s is already founded; to add a node, start it with --join", status.Cluster)

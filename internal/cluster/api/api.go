@@ -15,9 +15,9 @@ import (
 // A Cluster is everything that an operator can ask of a cluster, through any of
 // its nodes. Failures that a caller can act on are of type *Error.
 type Cluster interface {
-	// Init founds the cluster on this node. It returns once the nodes of the
+	// Init bootstraps the cluster on this node. It returns once the nodes of the
 	// join list that are up have joined and, given three, hold a replica each.
-	Init(ctx context.Context) (Founded, error)
+	Init(ctx context.Context) (InitResult, error)
 
 	// Status, Ranges and Heat answer even when no planner can be reached, from
 	// what this node knows. Status.Stale says so.
@@ -55,12 +55,12 @@ type Cluster interface {
 type Code string
 
 const (
-	Invalid     Code = "invalid"     // The request makes no sense.
-	NotFound    Code = "not_found"   // It names a node or range that does not exist.
-	Refused     Code = "refused"     // The cluster's state forbids it.
-	Denied      Code = "denied"      // The caller's role forbids it.
-	Unfounded   Code = "unfounded"   // The node belongs to no cluster yet.
-	Unavailable Code = "unavailable" // Try again.
+	Invalid         Code = "invalid"     // The request makes no sense.
+	NotFound        Code = "not_found"   // It names a node or range that does not exist.
+	Refused         Code = "refused"     // The cluster's state forbids it.
+	Denied          Code = "denied"      // The caller's role forbids it.
+	NotBootstrapped Code = "unfounded"   // The node belongs to no cluster yet.
+	Unavailable     Code = "unavailable" // Try again.
 )
 
 // An Error is a failure with a message for people, which says what to do next.

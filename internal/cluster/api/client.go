@@ -65,8 +65,8 @@ func NewClient(addrs []string, dial Dialer) *Client {
 // Close drops the client's idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
-func (c *Client) Init(ctx context.Context) (Founded, error) {
-	return post[Founded](ctx, c, "init", struct{}{})
+func (c *Client) Init(ctx context.Context) (InitResult, error) {
+	return post[InitResult](ctx, c, "init", struct{}{})
 }
 
 func (c *Client) Status(ctx context.Context) (Status, error) {
@@ -159,7 +159,7 @@ func (c *Client) call(ctx context.Context, method, path string, in, out any) (er
 		err = c.callAt(ctx, method, "http://"+c.addrs[at]+Prefix+path, body, out)
 		// A change that may have reached one node is not sent to a second.
 		harmless := method == http.MethodGet || errors.Is(err, errNotSent)
-		if code := CodeOf(err); code != Unfounded && (code != Unavailable || !harmless) {
+		if code := CodeOf(err); code != NotBootstrapped && (code != Unavailable || !harmless) {
 			c.current.Store(int32(at))
 			return err
 		}

@@ -52,7 +52,7 @@ func Handler(c Cluster) http.Handler {
 		return c.Events(ctx, EventQuery{Range: ranges.RangeID(n["range"]), Node: ranges.NodeID(n["node"]), Limit: int(n["limit"])})
 	})
 
-	servePost(mux, "init", func(ctx context.Context, _ struct{}) (Founded, error) { return c.Init(ctx) })
+	servePost(mux, "init", func(ctx context.Context, _ struct{}) (InitResult, error) { return c.Init(ctx) })
 	servePost(mux, "verify", func(ctx context.Context, _ struct{}) (Verification, error) { return c.Verify(ctx) })
 	servePost(mux, "split", func(ctx context.Context, r splitRequest) (SplitResult, error) { return c.Split(ctx, r.Keys) })
 	serveChange(mux, "move", c.Move)
@@ -124,12 +124,12 @@ func answer(w http.ResponseWriter, out any, err error) {
 }
 
 var statusOf = map[Code]int{
-	Invalid:     http.StatusBadRequest,
-	NotFound:    http.StatusNotFound,
-	Refused:     http.StatusConflict,
-	Denied:      http.StatusForbidden,
-	Unfounded:   http.StatusServiceUnavailable,
-	Unavailable: http.StatusServiceUnavailable,
+	Invalid:         http.StatusBadRequest,
+	NotFound:        http.StatusNotFound,
+	Refused:         http.StatusConflict,
+	Denied:          http.StatusForbidden,
+	NotBootstrapped: http.StatusServiceUnavailable,
+	Unavailable:     http.StatusServiceUnavailable,
 }
 
 // WriteError answers with err, in the form that ReadError reads.

@@ -6,8 +6,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
-// Founded is the outcome of Init.
-type Founded struct {
+// InitResult is the outcome of Init.
+type InitResult struct {
 	Cluster string `json:"cluster"`
 	Nodes   int    `json:"nodes"`
 }
@@ -40,7 +40,7 @@ func (s Status) Settled() bool {
 }
 
 // MoveCounts is the progress of replica moves. Done and Abandoned count from
-// the founding of the cluster.
+// the cluster's bootstrap.
 type MoveCounts struct {
 	Running     int     `json:"running"`
 	Remaining   int     `json:"remaining"` // An estimate of those not yet begun.

@@ -15,20 +15,20 @@ import (
 // Calls that any node serves.
 const (
 	callHello     rpc.Method[rpc.None, coordinator.Hello]               = "hello"
-	callRelayJoin rpc.Method[coordinator.Application, *membership.List] = "relay-join"
+	callRelayJoin rpc.Method[coordinator.JoinRequest, *membership.List] = "relay-join"
 	callAnnounce  rpc.Method[[]byte, rpc.None]                          = "announce"
 	callExecute   rpc.Method[[]placement.Operation, []string]           = "orders"
-	callLocate    rpc.Method[inquiry, report.Routes]                    = "locate"
+	callLocate    rpc.Method[peerLookup, report.Routes]                 = "locate"
 	callGossip    rpc.Method[gossipAsk, report.Reply]                   = "gossip"
 	callHistory   rpc.Method[rpc.None, coordinator.Past]                = "history"
-	callCut       rpc.Method[[]cut, cutResult]                          = "cut"
+	callSplit     rpc.Method[[]rangeSplit, splitOutcome]                = "cut"
 	callChecksum  rpc.Method[checksumAsk, []checksumAnswer]             = "checksum"
 )
 
 // Calls that only the planner serves.
 const (
 	callReport   rpc.Method[report.Report, report.Reply]               = "report"
-	callJoin     rpc.Method[coordinator.Application, *membership.List] = "join"
+	callJoin     rpc.Method[coordinator.JoinRequest, *membership.List] = "join"
 	callStatus   rpc.Method[rpc.None, api.Status]                      = "status"
 	callRanges   rpc.Method[api.RangeQuery, report.Ranges]             = "ranges"
 	callHeat     rpc.Method[int, []api.Band]                           = "heat"
@@ -45,18 +45,18 @@ const (
 // serve registers the handler of every call.
 func (c *Control) serve() {
 	rpc.Handle(c.rpc, callHello, func(context.Context, rpc.None) (coordinator.Hello, error) { return c.hello(), nil })
-	asMember(c, callRelayJoin, func(ctx context.Context, app coordinator.Application) (*membership.List, error) {
-		return onPlanner(ctx, c, callJoin, app)
+	asMember(c, callRelayJoin, func(ctx context.Context, req coordinator.JoinRequest) (*membership.List, error) {
+		return onPlanner(ctx, c, callJoin, req)
 	})
 	asMember(c, callAnnounce, func(_ context.Context, encoded []byte) (rpc.None, error) {
 		c.members.offerEncoded(encoded)
 		return rpc.None{}, nil
 	})
 	asMember(c, callExecute, c.reporter.Execute)
-	asMember(c, callLocate, c.answerInquiry)
+	asMember(c, callLocate, c.answerLookup)
 	asMember(c, callGossip, c.answerGossip)
-	asMember(c, callHistory, func(context.Context, rpc.None) (coordinator.Past, error) { return c.history.Surrender(), nil })
-	asMember(c, callCut, c.cut)
+	asMember(c, callHistory, func(context.Context, rpc.None) (coordinator.Past, error) { return c.history.Take(), nil })
+	asMember(c, callSplit, c.splitLocal)
 	asMember(c, callChecksum, c.checksums)
 	c.servePlanner()
 }

@@ -9,8 +9,8 @@
 // A node uses it in this order:
 //
 //	c := control.New(cfg)     // Serve c.Handler() and api.Handler(c) from now on.
-//	c.Admit(ctx, application) // Only if the disk has no identity yet.
-//	c.Assume(identity)        // From now on MemberList and Address answer.
+//	c.Join(ctx, application) // Only if the disk has no identity yet.
+//	c.SetIdentity(identity)        // From now on MemberList and Address answer.
 //	c.Run(ctx, host)          // Once the store's loop is running.
 //
 // It also passes every replica.Event to Notify, feeds Meters, and lets Locate
@@ -106,15 +106,15 @@ type Control struct {
 	rpc      *rpc.Node
 	rangeMap *rangemap.Map
 
-	lobby    lobby
-	identity atomic.Pointer[Identity] // Nil until Assume.
+	joining  joinState
+	identity atomic.Pointer[Identity] // Nil until SetIdentity.
 	members  members
 	host     Host // Set before running is closed.
 	running  chan struct{}
 
 	reporter *reporter.Reporter
 	link     link
-	finder   finder
+	lookups  lookups
 
 	leadership leadership
 	history    *coordinator.History
@@ -132,11 +132,11 @@ func New(cfg Config) *Control {
 		history: new(coordinator.History),
 	}
 	c.rangeMap = rangemap.New(uint64(c.run))
-	c.lobby.init()
+	c.joining.init()
 	c.members.init()
 	c.leadership.init()
 	c.link.init()
-	c.finder.init()
+	c.lookups.init()
 	var cpu cpuMeter
 	c.reporter = reporter.New(reporter.Config{
 		Self: c.self, Run: c.run, RangeMap: c.rangeMap, Now: clock.Now, OnLoop: c.eachOnLoop,
@@ -151,9 +151,9 @@ func New(cfg Config) *Control {
 // control lane. They can change the cluster: under TLS, admit only nodes.
 func (c *Control) Handler() http.Handler { return c.rpc }
 
-// Assume takes on an identity, fresh from Admit or read from disk, and loads
+// SetIdentity takes on an identity, fresh from Join or read from disk, and loads
 // the member list that was last seen. It is called once.
-func (c *Control) Assume(id Identity) error {
+func (c *Control) SetIdentity(id Identity) error {
 	if err := c.members.load(c.cfg, id); err != nil {
 		return err
 	}
@@ -163,14 +163,14 @@ func (c *Control) Assume(id Identity) error {
 }
 
 // Run does this node's part until ctx ends, when it returns nil, or until
-// ErrRetired. It is called once, after Assume.
+// ErrRetired. It is called once, after SetIdentity.
 func (c *Control) Run(ctx context.Context, host Host) error {
 	defer c.rpc.Close()
 	c.host = host
 	close(c.running)
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return c.enrolLoop(ctx) })
+	group.Go(func() error { return c.memberListLoop(ctx) })
 	for _, loop := range []func(context.Context){c.collectLoop, c.leadershipLoop, c.reportLoop, c.gossipLoop} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
@@ -178,7 +178,7 @@ func (c *Control) Run(ctx context.Context, host Host) error {
 }
 
 // MemberList returns the latest node list and settings that this node has seen, or
-// nil before Assume.
+// nil before SetIdentity.
 func (c *Control) MemberList() *membership.List { return c.members.current.Load() }
 
 // Plans reports whether this node is the planner.
@@ -187,7 +187,7 @@ func (c *Control) Plans() bool { return c.leadership.coordinator.Load() != nil }
 // Address returns where a node listens. It never blocks.
 func (c *Control) Address(id ranges.NodeID) (string, bool) { return c.members.address(id) }
 
-// self returns this node's ID. It is valid after Assume.
+// self returns this node's ID. It is valid after SetIdentity.
 func (c *Control) self() ranges.NodeID { return c.identity.Load().Node }
 
 // ready returns nil once Run has started, and otherwise what to tell a caller.
@@ -198,7 +198,7 @@ func (c *Control) ready() error {
 	default:
 	}
 	if c.identity.Load() == nil {
-		return api.Errorf(api.Unfounded, "this node belongs to no cluster yet: run `drover init` once, or check its --join list")
+		return api.Errorf(api.NotBootstrapped, "this node belongs to no cluster yet: run `drover init` once, or check its --join list")
 	}
 	return api.Errorf(api.Unavailable, "this node is still starting: try again")
 }

@@ -42,7 +42,7 @@ func (c *Control) answerGossip(_ context.Context, g gossipAsk) (report.Reply, er
 		answer.MemberList = r.Encode()
 	}
 	if _, listed := r.Member(g.node); listed {
-		c.members.meet(g.node, g.addr)
+		c.members.noteAddress(g.node, g.addr)
 	}
 	return answer, nil
 }
@@ -54,8 +54,8 @@ func (c *Control) gossipLoop(ctx context.Context) {
 	cursors := map[ranges.NodeID]rangemap.Cursor{}
 	for sleep(ctx, reporter.GossipAfter/2) {
 		for c.reporter.LostFor() > reporter.GossipAfter && ctx.Err() == nil {
-			c.meetJoinList(ctx)
-			for _, id := range c.someMembers(strangers) {
+			c.probeJoinList(ctx)
+			for _, id := range c.someMembers(randomPeers) {
 				if c.reporter.LostFor() == 0 {
 					break
 				}
@@ -66,14 +66,14 @@ func (c *Control) gossipLoop(ctx context.Context) {
 	}
 }
 
-// meetJoinList finds members at addresses that the member list does not have.
-func (c *Control) meetJoinList(ctx context.Context) {
-	for addr, h := range c.greet(ctx, c.cfg.Join) {
+// probeJoinList finds members at addresses that the member list does not have.
+func (c *Control) probeJoinList(ctx context.Context) {
+	for addr, h := range c.helloAll(ctx, c.cfg.Join) {
 		r := c.MemberList()
 		if h.Cluster != r.Cluster || h.Node == 0 || h.Node == c.self() {
 			continue
 		}
-		c.members.meet(h.Node, addr)
+		c.members.noteAddress(h.Node, addr)
 		if _, listed := r.Member(h.Node); !listed {
 			c.gossipWith(ctx, h.Node, rangemap.Cursor{})
 		}

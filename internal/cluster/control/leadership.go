@@ -55,7 +55,7 @@ func (c *Control) coordinate(ctx context.Context) {
 		if err != nil {
 			if _, passing := errors.AsType[*api.Error](err); !passing {
 				c.cfg.Log.Error("cannot read the system range", "error", err)
-				sleep(ctx, plannerPatience)
+				sleep(ctx, plannerElectionTimeout)
 			}
 			continue
 		}

@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// plannerPatience is how long a caller waits for a planner to be elected.
-	plannerPatience = 4 * time.Second
-	plannerTimeout  = 15 * time.Second
+	// plannerElectionTimeout is how long a caller waits for a planner to be elected.
+	plannerElectionTimeout = 4 * time.Second
+	plannerTimeout         = 15 * time.Second
 )
 
 var errNoPlanner = api.Errorf(api.Unavailable, "there is no planner: check that most of the system range's nodes are up, and try again")
@@ -68,11 +68,11 @@ func (c *Control) reportLoop(ctx context.Context) {
 			continue
 		} else if err != nil {
 			pause := c.reporter.Failed(draft)
-			if !complained && c.reporter.LostFor() > plannerPatience && ctx.Err() == nil {
+			if !complained && c.reporter.LostFor() > plannerElectionTimeout && ctx.Err() == nil {
 				complained = true
 				c.cfg.Log.Warn("cannot report to the planner", "planner", to.Node, "error", err)
 			}
-			c.inquire(ctx, wire.Locate{System: true, Limit: 1})
+			c.askPeers(ctx, wire.Locate{System: true, Limit: 1})
 			if c.reporter.Planner() == to.Node {
 				sleep(ctx, pause)
 			}
@@ -116,7 +116,7 @@ func onPlanner[In, Out any](ctx context.Context, c *Control, m rpc.Method[In, Ou
 		if api.CodeOf(err) != api.Unavailable {
 			return out, err
 		}
-		if c.reporter.LostFor() > plannerPatience || time.Since(began) > 2*plannerPatience {
+		if c.reporter.LostFor() > plannerElectionTimeout || time.Since(began) > 2*plannerElectionTimeout {
 			return out, errNoPlanner
 		}
 		c.link.outbox.raise() // An idle node may not have noticed yet.
@@ -133,7 +133,7 @@ func (c *Control) whilePlanner(ctx context.Context, planner ranges.NodeID) (cont
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
-		for sleep(ctx, 2*reporter.RetryGap) && c.plannerPeer().Node == planner && c.reporter.LostFor() < plannerPatience {
+		for sleep(ctx, 2*reporter.RetryGap) && c.plannerPeer().Node == planner && c.reporter.LostFor() < plannerElectionTimeout {
 		}
 	}()
 	return ctx, cancel
@@ -144,7 +144,7 @@ func (c *Control) whilePlanner(ctx context.Context, planner ranges.NodeID) (cont
 func (c *Control) publish(ctx context.Context, routes []ranges.Route) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, plannerTimeout, errNoPlanner)
 	defer cancel()
-	for n := c.reporter.Publish(routes); !c.reporter.HasDelivered(n) && c.reporter.LostFor() < plannerPatience; {
+	for n := c.reporter.Publish(routes); !c.reporter.HasDelivered(n) && c.reporter.LostFor() < plannerElectionTimeout; {
 		if !sleep(ctx, pollInterval/5) {
 			break
 		}

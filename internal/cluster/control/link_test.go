@@ -32,10 +32,10 @@ func TestAReportThatThePlannerCannotReadDoesNotSilenceTheNode(t *testing.T) {
 	c := New(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", addr)
 	}})
-	if err := c.Assume(Identity{Cluster: cluster, Node: self, Token: 1}); err != nil {
+	if err := c.SetIdentity(Identity{Cluster: cluster, Node: self, Token: 1}); err != nil {
 		t.Fatal(err)
 	}
-	c.members.meet(plannerID, server.Listener.Addr().String())
+	c.members.noteAddress(plannerID, server.Listener.Addr().String())
 	c.rangeMap.Merge(ranges.Route{Desc: ranges.Founding(ranges.SystemRange, plannerID), Leader: plannerID, Term: 1})
 	c.reporter.Publish([]ranges.Route{{Desc: ranges.Founding(ranges.FirstRange)}}) // It has no voter, so it is invalid.
 

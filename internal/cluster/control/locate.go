@@ -17,40 +17,40 @@ import (
 )
 
 const (
-	inquiryTimeout = 250 * time.Millisecond
+	lookupTimeout = 250 * time.Millisecond
 
 	// Clients may cause this many calls to peers a second, in bursts of as many.
 	// Past that they get what the range map has, and the feed puts it right.
-	inquiriesPerS = 400
+	lookupsPerS = 400
 
-	// strangers is how many nodes are picked at random when the likely ones do
+	// randomPeers is how many nodes are picked at random when the likely ones do
 	// not know. A node that hears the answer passes it on, so it spreads.
-	strangers = 16
+	randomPeers = 16
 
-	// inquiryRoutes is the most that a peer is asked for.
-	inquiryRoutes = 128
+	// lookupRoutes is the most that a peer is asked for.
+	lookupRoutes = 128
 )
 
-// A finder limits what this node asks of its peers.
-type finder struct {
+// A lookups limits what this node asks of its peers.
+type lookups struct {
 	flights singleflight.Group
 	budget  *rate.Limiter
 }
 
-func (f *finder) init() { f.budget = rate.NewLimiter(inquiriesPerS, inquiriesPerS) }
+func (f *lookups) init() { f.budget = rate.NewLimiter(lookupsPerS, lookupsPerS) }
 
-// An inquiry is a Locate that a peer answers from its own range map.
-type inquiry struct{ wire.Locate }
+// An peerLookup is a Locate that a peer answers from its own range map.
+type peerLookup struct{ wire.Locate }
 
-func (q *inquiry) Read(r *codec.Reader) { q.Locate = wire.ReadLocate(r) }
+func (q *peerLookup) Read(r *codec.Reader) { q.Locate = wire.ReadLocate(r) }
 
 // Locate tells a client where ranges are. If the range map lacks the key, or the
 // client found its answer wrong, it first asks peers, for half a second at most.
 func (c *Control) Locate(ctx context.Context, q wire.Locate) wire.Located {
-	routes := c.consult(q)
+	routes := c.lookupLocal(q)
 	if (len(routes) == 0 || q.Fresh) && c.ready() == nil {
-		c.inquire(ctx, q)
-		routes = c.consult(q)
+		c.askPeers(ctx, q)
+		routes = c.lookupLocal(q)
 	}
 	located := wire.Located{Routes: routes}
 	named := map[ranges.NodeID]bool{}
@@ -72,8 +72,8 @@ func (c *Control) Locate(ctx context.Context, q wire.Locate) wire.Located {
 	return located
 }
 
-// consult answers q from the range map, up to the first gap.
-func (c *Control) consult(q wire.Locate) []ranges.Route {
+// lookupLocal answers q from the range map, up to the first gap.
+func (c *Control) lookupLocal(q wire.Locate) []ranges.Route {
 	if q.System {
 		if system, known := c.rangeMap.System(); known {
 			return []ranges.Route{system}
@@ -92,9 +92,9 @@ func (c *Control) consult(q wire.Locate) []ranges.Route {
 	return routes
 }
 
-func (c *Control) answerInquiry(_ context.Context, q inquiry) (report.Routes, error) {
+func (c *Control) answerLookup(_ context.Context, q peerLookup) (report.Routes, error) {
 	if q.System {
-		return c.consult(q.Locate), nil
+		return c.lookupLocal(q.Locate), nil
 	}
 	// Even a route that stops short of the key helps: its replicas know more.
 	return c.rangeMap.From(q.Key, int(q.Limit)), nil
@@ -108,21 +108,21 @@ func (c *Control) nearest(q wire.Locate) (route ranges.Route, holds bool) {
 	return c.rangeMap.Lookup(q.Key)
 }
 
-// inquire asks peers about q. Callers that ask about one range share a flight.
-func (c *Control) inquire(ctx context.Context, q wire.Locate) {
-	q.Key, q.Limit = slices.Clone(q.Key), min(q.Limit, inquiryRoutes)
+// askPeers asks peers about q. Callers that ask about one range share a flight.
+func (c *Control) askPeers(ctx context.Context, q wire.Locate) {
+	q.Key, q.Limit = slices.Clone(q.Key), min(q.Limit, lookupRoutes)
 	flight := "gap " + string(q.Key)
 	if route, holds := c.nearest(q); holds {
 		flight = route.Desc.ID.String()
 	}
-	landed := c.finder.flights.DoChan(flight, func() (any, error) {
+	landed := c.lookups.flights.DoChan(flight, func() (any, error) {
 		ctx := context.WithoutCancel(ctx) // Others may be waiting for it too.
-		news, answers := c.ask(ctx, q, c.likely(q))
+		news, answers := c.ask(ctx, q, c.likelyToKnow(q))
 		route, holds := c.nearest(q)
 		// A lost node asks around, in case the system range has left all the
 		// nodes that it knew of.
 		if !holds || (!news && (answers == 0 || route.Leader == 0 || q.System)) {
-			c.ask(ctx, q, c.someMembers(strangers))
+			c.ask(ctx, q, c.someMembers(randomPeers))
 		}
 		return nil, nil
 	})
@@ -132,9 +132,9 @@ func (c *Control) inquire(ctx context.Context, q wire.Locate) {
 	}
 }
 
-// likely returns the nodes that should know best: the replicas last heard of,
+// likelyToKnow returns the nodes that should know best: the replicas last heard of,
 // and the planner.
-func (c *Control) likely(q wire.Locate) []ranges.NodeID {
+func (c *Control) likelyToKnow(q wire.Locate) []ranges.NodeID {
 	var nodes []ranges.NodeID
 	if c.reporter.LostFor() == 0 {
 		nodes = append(nodes, c.plannerPeer().Node)
@@ -164,14 +164,14 @@ func (c *Control) someMembers(n int) []ranges.NodeID {
 // as soon as one has improved the route, so that a paused node delays no one.
 func (c *Control) ask(ctx context.Context, q wire.Locate, nodes []ranges.NodeID) (improved bool, answers int) {
 	// Finding the planner has a pace of its own, which clients must not starve.
-	if (!q.System || q.Fresh) && !c.finder.budget.AllowN(time.Now(), len(nodes)) {
+	if (!q.System || q.Fresh) && !c.lookups.budget.AllowN(time.Now(), len(nodes)) {
 		return false, 0
 	}
 	before, held := c.nearest(q)
 	results := make(chan error, len(nodes))
 	for _, id := range nodes {
 		go func() {
-			routes, err := rpc.Call(ctx, c.rpc, c.peer(id), callLocate, inquiry{q}, inquiryTimeout)
+			routes, err := rpc.Call(ctx, c.rpc, c.peer(id), callLocate, peerLookup{q}, lookupTimeout)
 			for _, route := range routes {
 				c.rangeMap.Merge(route)
 			}

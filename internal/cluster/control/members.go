@@ -38,7 +38,7 @@ func (m *members) load(cfg Config, id Identity) error {
 		r = membership.Alone(id.Cluster, membership.Member{ID: id.Node, Token: id.Token, Contact: cfg.Contact})
 	}
 	m.current.Store(r)
-	m.meet(id.Node, cfg.Contact.Addr)
+	m.noteAddress(id.Node, cfg.Contact.Addr)
 	return nil
 }
 
@@ -53,8 +53,8 @@ func (m *members) address(id ranges.NodeID) (string, bool) {
 	return "", false
 }
 
-// meet notes the address that a node gave for itself.
-func (m *members) meet(id ranges.NodeID, addr string) {
+// noteAddress notes the address that a node gave for itself.
+func (m *members) noteAddress(id ranges.NodeID, addr string) {
 	if known, _ := m.address(id); known != addr {
 		m.moved.Store(id, addr)
 	}
@@ -89,15 +89,15 @@ func (c *Control) peer(id ranges.NodeID) rpc.Peer {
 	return rpc.Peer{Node: id, Addr: addr}
 }
 
-// enrolLoop acts on each new member list: it applies it, saves it, and corrects what
+// memberListLoop acts on each new member list: it applies it, saves it, and corrects what
 // it says of this node. It has a goroutine of its own because saving waits for
 // the disk, and a node with a slow disk must still be able to report that.
-func (c *Control) enrolLoop(ctx context.Context) error {
+func (c *Control) memberListLoop(ctx context.Context) error {
 	var (
-		id        = c.identity.Load()
-		adopted   = c.MemberList()
-		saved     uint64
-		complaint string
+		id         = c.identity.Load()
+		adopted    = c.MemberList()
+		saved      uint64
+		lastLogged string
 	)
 	c.host.Adopt(adopted)
 	for {
@@ -123,8 +123,8 @@ func (c *Control) enrolLoop(ctx context.Context) error {
 		var retry <-chan time.Time
 		if err != nil {
 			retry = time.After(time.Second)
-			if err.Error() != complaint && ctx.Err() == nil {
-				complaint = err.Error()
+			if err.Error() != lastLogged && ctx.Err() == nil {
+				lastLogged = err.Error()
 				c.cfg.Log.Warn("cannot bring this node's entry in the member list up to date", "error", err)
 			}
 		}
@@ -138,7 +138,7 @@ func (c *Control) enrolLoop(ctx context.Context) error {
 }
 
 func (c *Control) register(ctx context.Context, token membership.Token) error {
-	r, err := onPlanner(ctx, c, callJoin, coordinator.Application{Token: token, Contact: c.cfg.Contact})
+	r, err := onPlanner(ctx, c, callJoin, coordinator.JoinRequest{Token: token, Contact: c.cfg.Contact})
 	if err == nil {
 		c.members.offer(r)
 	}

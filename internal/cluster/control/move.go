@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// leaderPatience is how long an operator's call bears with a range that has
+	// leaderTimeout is how long an operator's call bears with a range that has
 	// no leader, or one that keeps refusing.
-	leaderPatience = 10 * time.Second
+	leaderTimeout = 10 * time.Second
 	// resendAfter is when an operation that was accepted but never took effect, as
 	// when its leader fell, is given again.
 	resendAfter = time.Second
@@ -25,7 +25,7 @@ const (
 // refresh asks around for the range that holds key.
 func (c *Control) refresh(ctx context.Context, key string) (ranges.Route, bool) {
 	q := wire.Locate{Key: []byte(key), Limit: 1}
-	c.inquire(ctx, q)
+	c.askPeers(ctx, q)
 	return c.nearest(q)
 }
 
@@ -33,7 +33,7 @@ func (c *Control) refresh(ctx context.Context, key string) (ranges.Route, bool) 
 func (c *Control) current(ctx context.Context, d *ranges.Descriptor) ranges.Route {
 	q := wire.Locate{System: d.ID == ranges.SystemRange, Key: []byte(d.Span.Start), Limit: 1}
 	c.rangeMap.Merge(ranges.Route{Desc: d})
-	c.inquire(ctx, q)
+	c.askPeers(ctx, q)
 	route, _ := c.nearest(q)
 	return route
 }
@@ -50,12 +50,12 @@ func (c *Control) findRange(ctx context.Context, id ranges.RangeID) (ranges.Rout
 	return c.current(ctx, reports[0].Desc), nil
 }
 
-// insist gives an operation to a range's leader until its descriptor shows the
+// sendUntilApplied gives an operation to a range's leader until its descriptor shows the
 // effect. Next returns the operation for the latest descriptor, or nil when done.
-func (c *Control) insist(ctx context.Context, route ranges.Route, next func(*ranges.Descriptor) (*placement.Operation, error)) (ranges.Route, error) {
+func (c *Control) sendUntilApplied(ctx context.Context, route ranges.Route, next func(*ranges.Descriptor) (*placement.Operation, error)) (ranges.Route, error) {
 	var accepted time.Time
-	obstacle := errors.New("it has no leader")
-	for began := time.Now(); time.Since(began) < leaderPatience; route = c.current(ctx, route.Desc) {
+	lastFailure := errors.New("it has no leader")
+	for began := time.Now(); time.Since(began) < leaderTimeout; route = c.current(ctx, route.Desc) {
 		op, err := next(route.Desc)
 		if op == nil {
 			return route, err
@@ -63,18 +63,18 @@ func (c *Control) insist(ctx context.Context, route ranges.Route, next func(*ran
 		if route.Leader != 0 && time.Since(accepted) > resendAfter {
 			switch refusals, err := rpc.Call(ctx, c.rpc, c.peer(route.Leader), callExecute, []placement.Operation{*op}, reporter.OperationTimeout); {
 			case err != nil:
-				obstacle = err
+				lastFailure = err
 			case len(refusals) > 0 && refusals[0] != "":
-				obstacle = errors.New(refusals[0])
+				lastFailure = errors.New(refusals[0])
 			default:
-				accepted, obstacle = time.Now(), errors.New("its leader took the operation, but could not commit it")
+				accepted, lastFailure = time.Now(), errors.New("its leader took the operation, but could not commit it")
 			}
 		}
 		if !sleep(ctx, 2*pollInterval) {
 			return route, ctx.Err()
 		}
 	}
-	return route, api.Errorf(api.Refused, "%v did not respond in %v: %v; see `drover moves`", route.Desc.ID, leaderPatience, obstacle)
+	return route, api.Errorf(api.Refused, "%v did not respond in %v: %v; see `drover moves`", route.Desc.ID, leaderTimeout, lastFailure)
 }
 
 // Move implements api.Cluster.
@@ -87,7 +87,7 @@ func (c *Control) Move(ctx context.Context, m api.MoveRequest) error {
 		return err
 	}
 	var target ranges.ReplicaID // The ID that the last operation would give the new replica.
-	route, err = c.insist(ctx, route, func(d *ranges.Descriptor) (*placement.Operation, error) {
+	route, err = c.sendUntilApplied(ctx, route, func(d *ranges.Descriptor) (*placement.Operation, error) {
 		if r, _ := d.Replica(target); target != 0 && (r.Node == m.To || d.Removed(target)) {
 			return nil, nil
 		}
@@ -156,7 +156,7 @@ func (c *Control) CancelMove(ctx context.Context, id ranges.RangeID) error {
 	if target == 0 {
 		return api.Errorf(api.Refused, "%v is not moving: `drover moves` lists what is", id)
 	}
-	route, err = c.insist(ctx, route, func(d *ranges.Descriptor) (*placement.Operation, error) {
+	route, err = c.sendUntilApplied(ctx, route, func(d *ranges.Descriptor) (*placement.Operation, error) {
 		if d.Removed(target) {
 			return nil, nil
 		}

@@ -16,15 +16,15 @@ import (
 
 const (
 	// keysPerCall bounds the ranges that one node is asked to create at a time.
-	keysPerCall = 1024
-	cutTimeout  = 20 * time.Second
+	keysPerCall      = 1024
+	splitCallTimeout = 20 * time.Second
 
 	// bulkKeys are enough to unbalance the cluster for a moment.
 	bulkKeys = 32
 
-	// splitPatience is how long Split goes on without creating a range. A range
+	// splitStallTimeout is how long Split goes on without creating a range. A range
 	// does not split in mid-move, and a large one takes a while to move.
-	splitPatience = time.Minute
+	splitStallTimeout = time.Minute
 
 	// spreadTime bounds the wait for one stage's ranges to spread, which is only
 	// an economy. The wait also ends if no move does for spreadStall.
@@ -32,11 +32,11 @@ const (
 	spreadStall = 4 * time.Second
 )
 
-// stages returns how many ranges there should be after each coarse cut.
+// stages returns how many ranges there should be after each coarse split.
 //
-// New ranges stay where their parent was, so cutting one range into 70,000 on 3
+// New ranges stay where their parent was, so splitting one range into 70,000 on 3
 // nodes of 48 would take 200,000 moves to even out. Instead fewer ranges spread
-// and are cut again. Only the first stage's are scattered, since the later cuts
+// and are split again. Only the first stage's are scattered, since the later splits
 // are even as they are. So it is as fine as its 3 nodes can hand out in half a minute:
 // neighbouring keys get hot together, and must not all be on the same nodes.
 func stages(nodes int) []int {
@@ -44,7 +44,7 @@ func stages(nodes int) []int {
 		mostScattered = 12_000
 		mostPerNode   = 250
 		// With this many, a range more or less is within the planner's tolerance,
-		// and the last cut needs no moves at all.
+		// and the last split needs no moves at all.
 		finePerNode = 40
 	)
 	perNode := min(max(mostScattered/nodes, 2), mostPerNode)
@@ -68,18 +68,18 @@ func (c *Control) Split(ctx context.Context, given []api.Key) (api.SplitResult, 
 	}
 	slices.Sort(keys)
 	s := &splitter{c: c}
-	keys = s.uncut(slices.Compact(keys))
+	keys = s.remaining(slices.Compact(keys))
 
 	nodes := len(c.someMembers(len(c.MemberList().Members))) + 1
 	for _, parts := range stages(nodes) {
 		if len(keys) >= 2*parts && c.rangeMap.Len() < parts/2 && nodes >= ranges.Copies {
-			if err := s.cutAll(ctx, dividers(keys, parts)); err != nil {
+			if err := s.splitAll(ctx, dividers(keys, parts)); err != nil {
 				return s.result(keys), err
 			}
 			c.awaitSpread(ctx)
 		}
 	}
-	err := s.cutAll(ctx, keys)
+	err := s.splitAll(ctx, keys)
 	return s.result(keys), err
 }
 
@@ -135,46 +135,46 @@ func (c *Control) awaitSpread(ctx context.Context) {
 type splitter struct {
 	c *Control
 
-	mu       sync.Mutex
-	created  int
-	obstacle error // Why the last cut that failed did.
-	unsure   bool  // One has failed, and may have happened all the same.
+	mu          sync.Mutex
+	created     int
+	lastFailure error // Why the last split that failed did.
+	unsure      bool  // One has failed, and may have happened all the same.
 }
 
 // result counts the new ranges. The leaders know best, as the range map may have lacked
 // a range that started at one of keys already; but they may not all have been heard.
 func (s *splitter) result(keys []string) api.SplitResult {
 	if s.unsure {
-		return api.SplitResult{Created: max(s.created, len(keys)-len(s.uncut(keys)))}
+		return api.SplitResult{Created: max(s.created, len(keys)-len(s.remaining(keys)))}
 	}
 	return api.SplitResult{Created: s.created}
 }
 
-// uncut returns those of keys at which no range is known to start.
-func (s *splitter) uncut(keys []string) []string {
+// remaining returns those of keys at which no range is known to start.
+func (s *splitter) remaining(keys []string) []string {
 	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
 		route, holds := s.c.rangeMap.Lookup([]byte(key))
 		return key == "" || (holds && route.Desc.Span.Start == key)
 	})
 }
 
-// cutAll returns when a range starts at each of the sorted keys, and the planner
+// splitAll returns when a range starts at each of the sorted keys, and the planner
 // knows it.
-func (s *splitter) cutAll(ctx context.Context, keys []string) error {
+func (s *splitter) splitAll(ctx context.Context, keys []string) error {
 	if len(keys) >= bulkKeys {
 		defer s.c.holdBalancing(ctx)()
 	}
-	s.obstacle = errors.New("a range has no leader")
+	s.lastFailure = errors.New("a range has no leader")
 	for advanced := time.Now(); ; {
 		before := len(keys)
-		keys = s.uncut(keys)
+		keys = s.remaining(keys)
 		if len(keys) == 0 {
 			return s.c.publish(ctx, nil)
 		}
 		if len(keys) < before {
 			advanced = time.Now()
-		} else if time.Since(advanced) > splitPatience {
-			return api.Errorf(api.Unavailable, "%d keys are not split at yet: %v; see `drover status`, and run this again", len(keys), s.obstacle)
+		} else if time.Since(advanced) > splitStallTimeout {
+			return api.Errorf(api.Unavailable, "%d keys are not split at yet: %v; see `drover status`, and run this again", len(keys), s.lastFailure)
 		}
 		created := s.created
 		s.round(ctx, keys)
@@ -191,7 +191,7 @@ func (s *splitter) cutAll(ctx context.Context, keys []string) error {
 // round asks each range that holds some of keys to split once, at as many of
 // them as one log entry takes. Leaders work at the same time.
 func (s *splitter) round(ctx context.Context, keys []string) {
-	cuts := map[ranges.NodeID][]cut{}
+	splits := map[ranges.NodeID][]rangeSplit{}
 	for len(keys) > 0 {
 		route, holds := s.c.rangeMap.Lookup([]byte(keys[0]))
 		n := 1
@@ -199,22 +199,22 @@ func (s *splitter) round(ctx context.Context, keys []string) {
 			n++
 		}
 		if holds && route.Leader != 0 {
-			cuts[route.Leader] = append(cuts[route.Leader], newCut(route.Desc.ID, dividers(keys[:n], replica.MaxSplitKeys+1)))
+			splits[route.Leader] = append(splits[route.Leader], newRangeSplit(route.Desc.ID, dividers(keys[:n], replica.MaxSplitKeys+1)))
 		}
 		keys = keys[n:]
 	}
 	var leaders sync.WaitGroup
-	for leader, cuts := range cuts {
+	for leader, splits := range splits {
 		leaders.Go(func() {
-			for len(cuts) > 0 {
+			for len(splits) > 0 {
 				n := 0
-				for size := 0; n < len(cuts) && size < keysPerCall; n++ {
-					size += len(cuts[n].Keys)
+				for size := 0; n < len(splits) && size < keysPerCall; n++ {
+					size += len(splits[n].Keys)
 				}
-				if !s.send(ctx, leader, cuts[:n]) {
+				if !s.send(ctx, leader, splits[:n]) {
 					return
 				}
-				cuts = cuts[n:]
+				splits = splits[n:]
 			}
 		})
 	}
@@ -222,8 +222,8 @@ func (s *splitter) round(ctx context.Context, keys []string) {
 }
 
 // send reports whether the leader answered.
-func (s *splitter) send(ctx context.Context, leader ranges.NodeID, cuts []cut) bool {
-	result, err := rpc.Call(ctx, s.c.rpc, s.c.peer(leader), callCut, cuts, cutTimeout)
+func (s *splitter) send(ctx context.Context, leader ranges.NodeID, splits []rangeSplit) bool {
+	result, err := rpc.Call(ctx, s.c.rpc, s.c.peer(leader), callSplit, splits, splitCallTimeout)
 	for _, route := range result.routes {
 		s.c.rangeMap.Merge(route)
 	}
@@ -231,11 +231,11 @@ func (s *splitter) send(ctx context.Context, leader ranges.NodeID, cuts []cut) b
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.created += result.created
-	s.unsure = s.unsure || err != nil || result.obstacle != ""
+	s.unsure = s.unsure || err != nil || result.lastFailure != ""
 	if err != nil {
-		s.obstacle = err
-	} else if result.obstacle != "" {
-		s.obstacle = errors.New(result.obstacle)
+		s.lastFailure = err
+	} else if result.lastFailure != "" {
+		s.lastFailure = errors.New(result.lastFailure)
 	}
 	return err == nil
 }

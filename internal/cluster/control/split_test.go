@@ -17,19 +17,19 @@ import (
 // A leader that is deposed with a split in its log cannot say whether it happened.
 func TestASplitThatWasNotAcknowledgedIsCounted(t *testing.T) {
 	c := New(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)})
-	if err := c.Assume(Identity{Cluster: 1, Node: 1, Token: 1}); err != nil {
+	if err := c.SetIdentity(Identity{Cluster: 1, Node: 1, Token: 1}); err != nil {
 		t.Fatal(err)
 	}
 	close(c.running)
 	c.reporter.Failed(reporter.Draft{Began: 1}) // There is no planner to wait for.
 	whole := ranges.Founding(ranges.FirstRange, 1)
 	c.rangeMap.Merge(ranges.Route{Desc: whole, Leader: 1, Term: 1})
-	rpc.Handle(c.rpc, callCut, func(context.Context, []cut) (cutResult, error) {
+	rpc.Handle(c.rpc, callSplit, func(context.Context, []rangeSplit) (splitOutcome, error) {
 		parts, err := whole.Split([]string{"m", "t"}, whole.ID+1)
 		for _, part := range parts {
 			c.rangeMap.Merge(ranges.Route{Desc: part})
 		}
-		return cutResult{obstacle: replica.ErrNotLeader.Error()}, err
+		return splitOutcome{lastFailure: replica.ErrNotLeader.Error()}, err
 	})
 	if result, err := c.Split(t.Context(), []api.Key{"m", "t"}); err != nil || result.Created != 2 {
 		t.Errorf("created %d: %v", result.Created, err)

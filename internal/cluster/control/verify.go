@@ -115,7 +115,7 @@ func (c *Control) Verify(ctx context.Context) (api.Verification, error) {
 	v := api.Verification{Mismatches: []api.Finding{}, Unchecked: []api.Finding{}}
 	settled := map[ranges.RangeID]bool{}
 	var failures []api.Finding // Of the latest round.
-	wasUp := c.rollCall(ctx)
+	wasUp := c.probeMembers(ctx)
 	advanced, recovering := time.Now(), false
 	for round := 0; round < verifyRounds || (recovering && time.Since(advanced) < recoveryWait); round++ {
 		if !sleep(ctx, time.Duration(min(round, verifyRounds))*2*reporter.RetryGap) {
@@ -172,7 +172,7 @@ func (c *Control) unsettled(ctx context.Context, settled map[ranges.RangeID]bool
 	if err != nil {
 		return nil, false, err
 	}
-	up := c.rollCall(ctx)
+	up := c.probeMembers(ctx)
 	for _, r := range slices.Concat(system, users) {
 		if settled[r.Desc.ID] {
 			continue
@@ -225,7 +225,7 @@ func inBatches(checks []*check, run func(leader ranges.NodeID, batch []*check, b
 	_ = leaders.Wait() // Failures are in the checks.
 }
 
-func (c *Control) runBatch(ctx context.Context, leader ranges.NodeID, batch []*check, patience time.Duration) {
+func (c *Control) runBatch(ctx context.Context, leader ranges.NodeID, batch []*check, timeout time.Duration) {
 	nonce := rand.Uint64() | 1
 	for i, a := range c.askChecksums(ctx, leader, checksumAsk{Start: true, Nonce: nonce}, batch) {
 		if a.Failure != "" {
@@ -243,7 +243,7 @@ func (c *Control) runBatch(ctx context.Context, leader ranges.NodeID, batch []*c
 		if len(byNode) == 0 {
 			return
 		}
-		late := !sleep(ctx, pause) || time.Since(advanced) > patience
+		late := !sleep(ctx, pause) || time.Since(advanced) > timeout
 		var mu sync.Mutex
 		var calls sync.WaitGroup
 		for node, checks := range byNode {

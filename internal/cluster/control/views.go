@@ -14,9 +14,9 @@ import (
 	"github.com/drover-kv/drover/internal/kv/store"
 )
 
-// tilingPatience is how long a list of ranges may wait for both halves of a
+// tilingTimeout is how long a list of ranges may wait for both halves of a
 // split to have been reported.
-const tilingPatience = 2 * time.Second
+const tilingTimeout = 2 * time.Second
 
 // Status implements api.Cluster.
 func (c *Control) Status(ctx context.Context) (api.Status, error) {
@@ -30,7 +30,7 @@ func (c *Control) Status(ctx context.Context) (api.Status, error) {
 // ownStatus does without the planner: it has the range map, and can see who answers.
 func (c *Control) ownStatus(ctx context.Context) api.Status {
 	const why = "there is no planner, so this is only what one node knows; moves wait, and other ranges serve as usual"
-	r, up := c.MemberList(), c.rollCall(ctx)
+	r, up := c.MemberList(), c.probeMembers(ctx)
 	s := api.Status{Cluster: r.Cluster.String(), Stale: why, Uneven: "there is no planner", Moves: api.MoveCounts{Paused: r.Paused}}
 	replicas, leaders := map[ranges.NodeID]int{}, map[ranges.NodeID]int{}
 	for route := range c.rangeMap.All {
@@ -81,8 +81,8 @@ func (c *Control) addOwnDamage(ctx context.Context, s *api.Status) {
 	}
 }
 
-// rollCall returns the members that answer.
-func (c *Control) rollCall(ctx context.Context) map[ranges.NodeID]bool {
+// probeMembers returns the members that answer.
+func (c *Control) probeMembers(ctx context.Context) map[ranges.NodeID]bool {
 	r := c.MemberList()
 	var addrs []string
 	for _, m := range r.Members {
@@ -91,7 +91,7 @@ func (c *Control) rollCall(ctx context.Context) map[ranges.NodeID]bool {
 		}
 	}
 	up := map[ranges.NodeID]bool{c.self(): true}
-	for _, h := range c.greet(ctx, addrs) {
+	for _, h := range c.helloAll(ctx, addrs) {
 		if h.Cluster == r.Cluster && h.Node != 0 {
 			up[h.Node] = true
 		}
@@ -102,7 +102,7 @@ func (c *Control) rollCall(ctx context.Context) map[ranges.NodeID]bool {
 // Isolated reports whether this node reaches no other, although there are others. While
 // its reports reach a planner, it need not ask.
 func (c *Control) Isolated(ctx context.Context) bool {
-	return c.ready() == nil && len(c.MemberList().Members) > 1 && c.reporter.LostFor() > 0 && len(c.rollCall(ctx)) == 1
+	return c.ready() == nil && len(c.MemberList().Members) > 1 && c.reporter.LostFor() > 0 && len(c.probeMembers(ctx)) == 1
 }
 
 // Ranges implements api.Cluster.
@@ -132,7 +132,7 @@ func (c *Control) listRanges(ctx context.Context, q api.RangeQuery) ([]ranges.Re
 			return nil, err
 		case q.ID != 0 && len(reports) == 0:
 			return nil, errNoRange(q.ID)
-		case q.ID != 0, q.Key != nil && len(reports) > 0, q.Key == nil && tiles(reports), time.Since(began) > tilingPatience:
+		case q.ID != 0, q.Key != nil && len(reports) > 0, q.Key == nil && tiles(reports), time.Since(began) > tilingTimeout:
 			return reports, nil
 		}
 	}
@@ -142,7 +142,7 @@ func (c *Control) ownRanges(ctx context.Context, q api.RangeQuery) ([]ranges.Rep
 	if q.Key != nil {
 		c.refresh(ctx, string(*q.Key))
 	}
-	up := c.rollCall(ctx)
+	up := c.probeMembers(ctx)
 	var reports []ranges.Report
 	for _, route := range c.pick(q) {
 		if !up[route.Leader] || !route.Desc.Quorum(func(r ranges.Replica) bool { return up[r.Node] }) {

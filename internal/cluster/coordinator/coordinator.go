@@ -229,7 +229,7 @@ func (c *Coordinator) setLoad(now clock.Time, from *node, load report.Load) {
 	}
 	switch {
 	case !load.Leads:
-		c.noteOutage(now, load.Range, handoverGrace)
+		c.noteOutage(now, load.Range, transferGrace)
 		return
 	case load.Commits == health.Unproven:
 		c.noteOutage(now, load.Range, newLeaderGrace)

@@ -126,12 +126,12 @@ func TestMovesAreCountedOnceAcrossPlannersAndRestarts(t *testing.T) {
 func TestAnAddressIsOnlyGivenToWhoeverAnswersThere(t *testing.T) {
 	r := newRig(t)
 	r.listeners["elsewhere"] = Hello{Token: 3, Run: 2}
-	for name, app := range map[string]Application{
+	for name, req := range map[string]JoinRequest{
 		"another's address": {Token: 9, Contact: membership.Contact{Addr: "addr3"}},
 		"no one's address":  {Token: 9, Contact: membership.Contact{Addr: "nowhere"}},
 		"a running copy":    {Token: 3, Contact: membership.Contact{Addr: "elsewhere"}},
 	} {
-		if _, err := r.Register(t.Context(), app); api.CodeOf(err) != api.Refused {
+		if _, err := r.Register(t.Context(), req); api.CodeOf(err) != api.Refused {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -184,7 +184,7 @@ func TestMovesDoNotPushNodeEventsOutOfTheHistory(t *testing.T) {
 	for id := range ranges.RangeID(2 * maxRangeEvents) {
 		old.add(api.Event{Kind: api.EventMoveDone, Range: id + 1})
 	}
-	heir.Inherit(old.Surrender())
+	heir.Inherit(old.Take())
 	if all, about := heir.Events(api.EventQuery{Limit: 1 << 30}), heir.Events(api.EventQuery{Node: 4}); len(all) != maxRangeEvents+1 || len(about) != 1 {
 		t.Errorf("%d events are kept, %d of them about the node", len(all), len(about))
 	}

@@ -94,7 +94,7 @@ type outage struct {
 
 // The grace for a range that may only be changing its leader.
 const (
-	handoverGrace  = report.Interval + report.Interval/2 // The old leader may report before the new one.
+	transferGrace  = report.Interval + report.Interval/2 // The old leader may report before the new one.
 	newLeaderGrace = health.Limit                        // The new one reports its first commit with its next vitals.
 )
 

@@ -49,7 +49,7 @@ func TestANodeThatItsPeersCannotReachIsDeadWhateverItSays(t *testing.T) {
 	}
 	r.pass(10 * time.Second)
 	r.expectStates(api.Live, api.Live, api.Dead)
-	if _, err := r.Register(t.Context(), Application{Token: 3, Contact: membership.Contact{Addr: "addr3"}}); api.CodeOf(err) != api.Refused {
+	if _, err := r.Register(t.Context(), JoinRequest{Token: 3, Contact: membership.Contact{Addr: "addr3"}}); api.CodeOf(err) != api.Refused {
 		t.Errorf("it came back by asking: %v", err)
 	}
 	for id := range r.reports {

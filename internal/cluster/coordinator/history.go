@@ -52,8 +52,8 @@ func (h *History) addSample(s api.Sample) {
 	h.past.Samples = newest(append(h.past.Samples, s), maxSamples)
 }
 
-// Surrender empties the history, and returns what it held.
-func (h *History) Surrender() Past {
+// Take empties the history, and returns what it held.
+func (h *History) Take() Past {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	past := h.past
@@ -61,7 +61,7 @@ func (h *History) Surrender() Past {
 	return past
 }
 
-// Inherit adds what another History surrendered.
+// Inherit adds what another History's Take returned.
 func (h *History) Inherit(p Past) {
 	h.mu.Lock()
 	defer h.mu.Unlock()

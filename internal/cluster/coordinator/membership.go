@@ -16,15 +16,15 @@ import (
 
 // A Hello is a node's answer to "who are you?".
 type Hello struct {
-	Run      report.Run
-	Token    membership.Token // Zero while it is starting.
-	Cluster  wire.ClusterID   // Zero unless it belongs to one, or once did.
-	Node     ranges.NodeID    // Zero until it has joined.
-	Founding bool
+	Run           report.Run
+	Token         membership.Token // Zero while it is starting.
+	Cluster       wire.ClusterID   // Zero unless it belongs to one, or once did.
+	Node          ranges.NodeID    // Zero until it has joined.
+	Bootstrapping bool             `json:"Founding"` // `drover init` is running on it.
 }
 
-// An Application asks for a store to be listed at an address.
-type Application struct {
+// An JoinRequest asks for a store to be listed at an address.
+type JoinRequest struct {
 	Token   membership.Token
 	Contact membership.Contact
 	Retires ranges.NodeID // The store that this one replaces, if any.
@@ -32,33 +32,33 @@ type Application struct {
 
 // Register admits a new store, or takes back a known one that has moved or was
 // thought dead. Repeating it changes nothing.
-func (c *Coordinator) Register(ctx context.Context, app Application) (*membership.List, error) {
+func (c *Coordinator) Register(ctx context.Context, req JoinRequest) (*membership.List, error) {
 	// Claiming an address evicts whoever was listed there, so a mistyped
 	// --advertise must not be enough.
-	there, err := c.Env.Hello(ctx, app.Contact.Addr)
+	there, err := c.Env.Hello(ctx, req.Contact.Addr)
 	if err != nil {
 		return nil, api.Errorf(api.Refused, "the cluster cannot reach this node: %v; check --advertise", err)
 	}
-	if there.Token != app.Token || app.Token == 0 {
-		return nil, api.Errorf(api.Refused, "another node answers at %s: check --advertise", app.Contact.Addr)
+	if there.Token != req.Token || req.Token == 0 {
+		return nil, api.Errorf(api.Refused, "another node answers at %s: check --advertise", req.Contact.Addr)
 	}
-	if m, known := c.currentMemberList().ByToken(app.Token); known && m.Addr != app.Contact.Addr {
-		if old, err := c.Env.Hello(ctx, m.Addr); err == nil && old.Token == app.Token && old.Run != there.Run {
+	if m, known := c.currentMemberList().ByToken(req.Token); known && m.Addr != req.Contact.Addr {
+		if old, err := c.Env.Hello(ctx, m.Addr); err == nil && old.Token == req.Token && old.Run != there.Run {
 			return nil, api.Errorf(api.Refused, "%v is still running at %s: this data directory is a copy of its own", m.ID, m.Addr)
 		}
 	}
 	err = c.updateMemberList(ctx, func(r *membership.List) error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		m, _ := r.ByToken(app.Token)
+		m, _ := r.ByToken(req.Token)
 		if n := c.nodes[m.ID]; n != nil {
-			if m.Dead && m.Contact == app.Contact && n.trouble != health.OK {
+			if m.Dead && m.Contact == req.Contact && n.trouble != health.OK {
 				return api.Errorf(api.Refused, "%v stays dead while it cannot replicate (%v)", m.ID, n.trouble)
 			}
 			n.heard, n.wellAt = c.Env.Now(), c.Env.Now()
 		}
-		r.Retire(app.Retires)
-		r.Register(app.Token, app.Contact)
+		r.Retire(req.Retires)
+		r.Register(req.Token, req.Contact)
 		return nil
 	})
 	return c.currentMemberList(), err
@@ -133,13 +133,13 @@ func (c *Coordinator) Persist(ctx context.Context) {
 	c.saveLedger(ctx)
 	c.saveCountdowns(ctx)
 	c.system.memberListMu.Lock()
-	doubt := c.system.doubt
+	unconfirmed := c.system.unconfirmed
 	c.system.memberListMu.Unlock()
-	if len(c.verdicts()) == 0 && !doubt {
+	if len(c.memberChanges()) == 0 && !unconfirmed {
 		return
 	}
 	_ = c.updateMemberList(ctx, func(r *membership.List) error { // The next call tries again.
-		for id, v := range c.verdicts() {
+		for id, v := range c.memberChanges() {
 			m := r.Edit(id)
 			m.Dead, m.Removed = m.Dead || v.dead, m.Removed || v.removed
 		}
@@ -172,14 +172,14 @@ func (c *Coordinator) updateMemberList(ctx context.Context, change func(*members
 	if err := change(next); err != nil {
 		return err
 	}
-	// In doubt it writes all the same, so that the earlier write cannot apply later.
+	// After an unconfirmed write it writes even if nothing changed, so that the earlier write cannot apply later.
 	write.Value = next.Encode()
-	if stored.Code == wire.OK && !s.doubt && bytes.Equal(write.Value, unchanged) {
+	if stored.Code == wire.OK && !s.unconfirmed && bytes.Equal(write.Value, unchanged) {
 		return nil
 	}
 	resp, err := s.do(ctx, write)
-	s.doubt = err != nil || resp.Code != wire.OK
-	if s.doubt {
+	s.unconfirmed = err != nil || resp.Code != wire.OK
+	if s.unconfirmed {
 		return api.Errorf(api.Unavailable, "the change was not confirmed, though it may yet take effect: try again")
 	}
 	c.adopt(next)

@@ -23,8 +23,8 @@ const (
 
 	// A node whose replica count disagrees with the view for this long is asked
 	// to go through its replicas. The wait doubles while that does not help.
-	firstDoubt = 3 * time.Second
-	lastDoubt  = time.Minute
+	firstSurveyWait   = 3 * time.Second
+	longestSurveyWait = time.Minute
 
 	// The cluster is overloaded when over a quarter of its nodes usually take this long
 	// over a write, and for overloadedFor after. Clients hold an overloaded node's queue
@@ -54,15 +54,15 @@ type node struct {
 	counts   report.Counts
 	vitals   report.Vitals
 
-	agreed   clock.Time // When its counts last raised no doubt.
-	patience time.Duration
+	agreed     clock.Time // When its replica count last agreed with the view, or had a reason not to.
+	surveyWait time.Duration
 
 	slow bool // Most of its peers find it so.
 }
 
 func (n *node) hear(now clock.Time, r *report.Report, tenure report.Tenure) {
 	if n.run != r.Run {
-		n.run, n.agreed, n.patience = r.Run, now, firstDoubt
+		n.run, n.agreed, n.surveyWait = r.Run, now, firstSurveyWait
 	}
 	n.heard, n.surveyed, n.backlog, n.counts = now, r.Surveyed == tenure, r.Backlog, r.Counts
 	n.peers, n.reportedAt = r.Peers, now
@@ -77,14 +77,14 @@ func (n *node) wantsSurvey(now clock.Time, t placement.Totals) bool {
 	if n.counts.Replicas == t.Replicas || t.Incoming+t.Outgoing > 0 || !n.surveyed || n.backlog {
 		n.agreed = now
 		if n.counts.Replicas == t.Replicas {
-			n.patience = firstDoubt
+			n.surveyWait = firstSurveyWait
 		}
 		return false
 	}
-	if now.Sub(n.agreed) < n.patience {
+	if now.Sub(n.agreed) < n.surveyWait {
 		return false
 	}
-	n.agreed, n.patience = now, min(2*n.patience, lastDoubt)
+	n.agreed, n.surveyWait = now, min(2*n.surveyWait, longestSurveyWait)
 	return true
 }
 
@@ -213,28 +213,28 @@ func (c *Coordinator) judgeOverload(now clock.Time) {
 	}
 }
 
-// A verdict is a change in a member that only the system range can make last.
-type verdict struct{ dead, removed bool }
+// A memberChange is a change in a member that only the system range can make last.
+type memberChange struct{ dead, removed bool }
 
-func (c *Coordinator) verdicts() map[ranges.NodeID]verdict {
+func (c *Coordinator) memberChanges() map[ranges.NodeID]memberChange {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now, deadAfter := c.Env.Now(), c.deadAfter()
 	if !c.warm || now.Sub(c.lastTick) > report.Interval {
 		return nil
 	}
-	verdicts := map[ranges.NodeID]verdict{}
+	changes := map[ranges.NodeID]memberChange{}
 	for _, m := range c.memberList.Members {
 		n := c.nodes[m.ID]
-		v := verdict{
+		v := memberChange{
 			dead:    !m.Dead && now.Sub(n.wellAt) > deadAfter && (n.silent || n.trouble != health.OK),
 			removed: !m.Removed && m.Leaving() && c.empty(m),
 		}
-		if v != (verdict{}) {
-			verdicts[m.ID] = v
+		if v != (memberChange{}) {
+			changes[m.ID] = v
 		}
 	}
-	return verdicts
+	return changes
 }
 
 // empty reports whether a member that is leaving holds no replica. It may have gained one

@@ -56,7 +56,7 @@ func (r *rig) succeed() {
 
 func (r *rig) join(token membership.Token, addr string) {
 	r.listeners[addr] = Hello{Token: token, Run: 1}
-	_, err := r.Register(r.t.Context(), Application{Token: token, Contact: membership.Contact{Addr: addr}})
+	_, err := r.Register(r.t.Context(), JoinRequest{Token: token, Contact: membership.Contact{Addr: addr}})
 	r.must(err)
 }
 

@@ -30,7 +30,7 @@ type system struct {
 	id wire.WriteID
 
 	memberListMu sync.Mutex // Held from reading the member list to adopting its successor.
-	doubt        bool       // A write of the member list failed, but may have applied.
+	unconfirmed  bool       // A write of the member list failed, but may have applied.
 }
 
 // do returns a response that is OK or No.

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// FirstNode is the founder's ID.
+	// FirstNode is the ID of the node that bootstraps the cluster.
 	FirstNode ranges.NodeID = 1
 
 	format = 1

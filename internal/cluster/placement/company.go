@@ -31,7 +31,7 @@ const (
 func spares(n *node) bool { return n.surplus() > 1-slack }
 
 // lonely reports whether one peer has most of n's ranges, and so would have to
-// take most of its leaders. The founders would stay so, if they only ever gave
+// take most of its leaders. The first three nodes would stay so, if they only ever gave
 // whole ranges away.
 func lonely(n *node) bool {
 	return slices.ContainsFunc(n.peers, func(p peer) bool { return float64(int(n.planned.replicas)-p.shared) < n.share/2 })

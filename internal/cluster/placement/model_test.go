@@ -362,7 +362,7 @@ func even(tb testing.TB, nodes, count int, meanBytes int64, zones ...string) *mo
 	m.join(nodes, zones...)
 	m.create(count, meanBytes, on(1, 2, 3))
 	m.settle(time.Hour)
-	m.run(2 * replicaSwapPatience) // The founders may be left with more than their share of writes.
+	m.run(2 * replicaSwapPatience) // The first three nodes may be left with more than their share of writes.
 	m.settle(time.Hour)
 	m.moves, m.transfers, m.history, m.planning = 0, 0, nil, 0
 	return m

@@ -23,7 +23,7 @@ func (m *model) wantProblem(text string) {
 	}
 }
 
-func TestAFoundedClusterGainsReplicasAsNodesJoin(t *testing.T) {
+func TestABootstrappedClusterGainsReplicasAsNodesJoin(t *testing.T) {
 	m := newModel(t, 1)
 	m.join(1)
 	m.create(1, 0, on(1))

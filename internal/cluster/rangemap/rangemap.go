@@ -95,9 +95,9 @@ func (m *Map) Len() int {
 }
 
 // Lookup returns the route of the range that holds key. Where a stale span
-// overlaps a later range's, the later wins: it was cut from the other. In a gap
+// overlaps a later range's, the later wins: it was split from the other. In a gap
 // it returns false, with the route before the gap if there is one, since that
-// range's replicas are the likeliest to know what was cut from it.
+// range's replicas are the likeliest to know what was split from it.
 func (m *Map) Lookup(key []byte) (route ranges.Route, holds bool) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()

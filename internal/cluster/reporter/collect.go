@@ -78,7 +78,7 @@ func (rp *Reporter) Notify(e replica.Event) {
 func (rp *Reporter) Collect(ctx context.Context) error {
 	vitals := rp.takeVitals()
 	var (
-		batch    = parcel{vitals: vitals}
+		batch    = update{vitals: vitals}
 		measure  []ranges.RangeID
 		system   ranges.Report
 		leads    bool

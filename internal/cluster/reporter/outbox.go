@@ -16,15 +16,15 @@ const (
 	loadsPerReport  = 4096
 )
 
-// A parcel is news for the planner. Zero fields say nothing.
-type parcel struct {
+// A update is news for the planner. Zero fields say nothing.
+type update struct {
 	routes   []ranges.Route
 	loads    []report.Load
 	events   []api.Event
 	counts   *report.Counts
 	vitals   *report.Vitals
 	peers    ranges.PeerView // Only along with vitals.
-	surveyed report.Tenure   // With this parcel, that planner has been sent every replica.
+	surveyed report.Tenure   // With this update, that planner has been sent every replica.
 }
 
 // An outbox holds what the planner has not acknowledged. It keeps only the
@@ -42,7 +42,7 @@ type outbox struct {
 	surveyed report.Tenure
 	pending  report.Tenure // Becomes surveyed once the maps have been emptied.
 
-	// Parcels are numbered, so that a caller can wait for its own.
+	// Updates are numbered, so that a caller can wait for its own.
 	added, delivered uint64
 }
 
@@ -50,8 +50,8 @@ func (o *outbox) init(wake func()) {
 	o.wake, o.routes, o.loads = wake, map[ranges.RangeID]ranges.Route{}, map[ranges.RangeID]report.Load{}
 }
 
-// add returns the parcel's number.
-func (o *outbox) add(p parcel) uint64 {
+// add returns the update's number.
+func (o *outbox) add(p update) uint64 {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.addRoutes(p.routes)
@@ -84,7 +84,7 @@ func (o *outbox) addEvents(events []api.Event) {
 }
 
 // take removes one report's worth, which must be passed to done or to putBack.
-// Unless a backlog remains, it also returns the number of the last parcel in it.
+// Unless a backlog remains, it also returns the number of the last update in it.
 func (o *outbox) take() (r report.Report, through uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -147,8 +147,8 @@ func (o *outbox) forgetSurvey() {
 	o.surveyed, o.pending = 0, 0
 }
 
-func (o *outbox) hasDelivered(parcel uint64) bool {
+func (o *outbox) hasDelivered(update uint64) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.delivered >= parcel
+	return o.delivered >= update
 }

@@ -14,7 +14,7 @@ import (
 func TestASurveyCountsOnlyOnceAllOfItIsDelivered(t *testing.T) {
 	var o outbox
 	o.init(func() {})
-	survey := parcel{surveyed: 7}
+	survey := update{surveyed: 7}
 	for id := range ranges.RangeID(routesPerReport + 1) {
 		survey.routes = append(survey.routes, ranges.Route{Desc: ranges.Founding(id+1, 1)})
 		survey.loads = append(survey.loads, report.Load{Range: id + 1, Bytes: 1})
@@ -27,7 +27,7 @@ func TestASurveyCountsOnlyOnceAllOfItIsDelivered(t *testing.T) {
 		t.Fatal("the first part passes for the whole, or has loads ahead of their routes")
 	}
 	lost, _ := o.take()
-	o.add(parcel{loads: []report.Load{{Range: 1, Bytes: 2}}})
+	o.add(update{loads: []report.Load{{Range: 1, Bytes: 2}}})
 	o.putBack(&lost)
 	last, through := o.take()
 	o.done(&last, through)
@@ -48,7 +48,7 @@ func TestASurveyThatWasRefusedIsMadeAgain(t *testing.T) {
 	reply := &report.Reply{Tenure: 7}
 	rp.Delivered(t.Context(), rp.Draft(0), reply)
 	rp.news.survey = 0
-	rp.outbox.add(parcel{surveyed: 7, routes: []ranges.Route{{Desc: ranges.Founding(2, 1)}}})
+	rp.outbox.add(update{surveyed: 7, routes: []ranges.Route{{Desc: ranges.Founding(2, 1)}}})
 	rp.Refused(rp.Draft(0))
 
 	next := rp.Draft(0)

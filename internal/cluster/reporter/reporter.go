@@ -154,7 +154,7 @@ func (rp *Reporter) LostFor() time.Duration {
 
 // Publish adds routes to a coming report, and returns a ticket for HasDelivered.
 func (rp *Reporter) Publish(routes []ranges.Route) (ticket uint64) {
-	return rp.outbox.add(parcel{routes: routes})
+	return rp.outbox.add(update{routes: routes})
 }
 
 // HasDelivered reports whether a planner has acknowledged what was published under ticket.

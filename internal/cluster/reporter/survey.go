@@ -20,7 +20,7 @@ func (rp *Reporter) Survey(ctx context.Context, by report.Tenure) error {
 	if err != nil {
 		return err
 	}
-	batch := parcel{surveyed: by}
+	batch := update{surveyed: by}
 	var newer []*ranges.Descriptor
 	for _, r := range reports {
 		if r.Desc == nil {
@@ -38,7 +38,7 @@ func (rp *Reporter) Survey(ctx context.Context, by report.Tenure) error {
 	if by != 0 {
 		rp.outbox.add(batch)
 	}
-	return rp.teach(ctx, newer)
+	return rp.showToStore(ctx, newer)
 }
 
 // Learn merges routes that came from other nodes.
@@ -48,12 +48,12 @@ func (rp *Reporter) Learn(ctx context.Context, routes func(yield func(ranges.Rou
 		rp.RangeMap.Merge(route)
 		descs = append(descs, route.Desc) // Even if it is no news to the range map: the planner's own has seen it all.
 	}
-	_ = rp.teach(ctx, descs) // If it is cut short, the planner asks for a survey.
+	_ = rp.showToStore(ctx, descs) // If it is cut short, the planner asks for a survey.
 }
 
-// teach shows descriptors to the store. A removed replica that slept through its
+// showToStore shows descriptors to the store. A removed replica that slept through its
 // removal hears from no leader, and would otherwise keep its data for ever. One that
 // has lost its data may have no other way to learn whom to ask for a snapshot.
-func (rp *Reporter) teach(ctx context.Context, descs []*ranges.Descriptor) error {
+func (rp *Reporter) showToStore(ctx context.Context, descs []*ranges.Descriptor) error {
 	return rp.OnLoop(ctx, len(descs), func(s *store.Store, i int) { s.Learn(descs[i]) })
 }

@@ -167,19 +167,19 @@ func (l *life) join(ctx context.Context) error {
 	}
 	if id := l.dir.Identity(); id.Node == 0 {
 		l.notReady("waiting to join a cluster, or for `drover init`")
-		admitted, err := l.control.Admit(ctx, control.Application{Token: membership.Token(id.Token), Cluster: id.Cluster, Retires: id.Retired})
+		admitted, err := l.control.Join(ctx, control.JoinRequest{Token: membership.Token(id.Token), Cluster: id.Cluster, Retires: id.Retired})
 		if err != nil {
 			return err
 		}
 		err = l.dir.Update(func(id *identity.Identity) {
-			id.Cluster, id.Node, id.Founder = admitted.Cluster, admitted.Node, admitted.Founder
+			id.Cluster, id.Node, id.Founder = admitted.Cluster, admitted.Node, admitted.Bootstrap
 		})
 		if err != nil {
 			return err
 		}
 	}
 	id := l.dir.Identity()
-	return l.control.Assume(control.Identity{Cluster: id.Cluster, Node: id.Node, Token: membership.Token(id.Token)})
+	return l.control.SetIdentity(control.Identity{Cluster: id.Cluster, Node: id.Node, Token: membership.Token(id.Token)})
 }
 
 func (l *life) notReady(why string) { l.unready.Store(&why) }

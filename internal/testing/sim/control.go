@@ -183,7 +183,7 @@ func mustDecode(encoded []byte, read func(*codec.Reader)) {
 	must(in.Close())
 }
 
-// seekPlanner stands in for the inquiry of package control. It asks every peer for the system
+// seekPlanner stands in for askPeers of package control. It asks every peer for the system
 // range's route, and sends the next report as soon as one of them names another planner.
 func (ctl *control) seekPlanner(failed ranges.NodeID, pause time.Duration) {
 	const inquiryTimeout = 250 * ms
@@ -240,7 +240,7 @@ func (ctl *control) offer(r *membership.List) {
 // enrol registers the node again, once a second, for as long as its member list calls for that.
 func (ctl *control) enrol() {
 	p := ctl.p
-	app := coordinator.Application{Token: membership.Token(p.id), Contact: p.c.contact(p.id)}
+	app := coordinator.JoinRequest{Token: membership.Token(p.id), Contact: p.c.contact(p.id)}
 	if ctl.registering || !p.memberList.MustRegister(p.id, app.Contact) {
 		return
 	}

@@ -62,7 +62,7 @@ func (c *cluster) join() {
 	id := ranges.NodeID(len(c.nodes) + 1)
 	var admitted *membership.List
 	c.command("join", func(co *coordinator.Coordinator) error {
-		r, err := co.Register(noWait, coordinator.Application{Token: membership.Token(id), Contact: c.contact(id)})
+		r, err := co.Register(noWait, coordinator.JoinRequest{Token: membership.Token(id), Contact: c.contact(id)})
 		if err == nil {
 			admitted = r
 		}

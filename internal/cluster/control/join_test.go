@@ -19,9 +19,9 @@ func TestInitWaitsForAListedNodeThatIsStillStarting(t *testing.T) {
 	var calls atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if calls.Add(1) == 2 {
-			late.lobby.mu.Lock()
-			late.lobby.applying = &Application{Token: 2}
-			late.lobby.mu.Unlock()
+			late.joining.mu.Lock()
+			late.joining.request = &JoinRequest{Token: 2}
+			late.joining.mu.Unlock()
 		}
 		late.Handler().ServeHTTP(w, r)
 	}))
@@ -29,8 +29,8 @@ func TestInitWaitsForAListedNodeThatIsStillStarting(t *testing.T) {
 	cfg.Join = []string{server.Listener.Addr().String()}
 	c := New(cfg)
 	defer c.rpc.Close()
-	go func() { <-c.lobby.found }()
-	if others, err := c.found(t.Context()); err != nil || !others[2] {
-		t.Errorf("founded with %v: %v", others, err)
+	go func() { <-c.joining.bootstrapped }()
+	if others, err := c.bootstrap(t.Context()); err != nil || !others[2] {
+		t.Errorf("bootstrapped with %v: %v", others, err)
 	}
 }

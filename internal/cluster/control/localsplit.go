@@ -14,53 +14,53 @@ import (
 	"github.com/drover-kv/drover/internal/kv/store"
 )
 
-// electionTime is how long a cut waits for its new ranges to elect leaders.
+// electionTime is how long a split waits for its new ranges to elect leaders.
 const electionTime = 3 * time.Second
 
-// A cut asks a range's leader to split it at ascending keys.
-type cut struct {
+// A rangeSplit asks a range's leader to split it at ascending keys.
+type rangeSplit struct {
 	Range ranges.RangeID
 	Keys  []api.Key
 }
 
-func newCut(id ranges.RangeID, keys []string) cut {
-	c := cut{Range: id, Keys: make([]api.Key, len(keys))}
+func newRangeSplit(id ranges.RangeID, keys []string) rangeSplit {
+	c := rangeSplit{Range: id, Keys: make([]api.Key, len(keys))}
 	for i, key := range keys {
 		c.Keys[i] = api.Key(key)
 	}
 	return c
 }
 
-type cutResult struct {
-	routes   report.Routes // Of every range that was named or created.
-	created  int
-	obstacle string // Why one of the cuts failed.
+type splitOutcome struct {
+	routes      report.Routes // Of every range that was named or created.
+	created     int
+	lastFailure string // Why one of the splits failed.
 }
 
-func (c *cutResult) Append(b []byte) []byte {
-	return codec.AppendBytes(codec.AppendInt(c.routes.Append(b), c.created), c.obstacle)
+func (c *splitOutcome) Append(b []byte) []byte {
+	return codec.AppendBytes(codec.AppendInt(c.routes.Append(b), c.created), c.lastFailure)
 }
 
-func (c *cutResult) Read(r *codec.Reader) {
+func (c *splitOutcome) Read(r *codec.Reader) {
 	c.routes.Read(r)
-	c.created, c.obstacle = int(r.Int()), string(r.Bytes())
+	c.created, c.lastFailure = int(r.Int()), string(r.Bytes())
 }
 
-// cut splits ranges that are led here. It returns when the parts have leaders,
+// splitLocal splits ranges that are led here. It returns when the parts have leaders,
 // which also keeps a bulk split from outrunning its elections.
-func (c *Control) cut(ctx context.Context, cuts []cut) (result cutResult, err error) {
+func (c *Control) splitLocal(ctx context.Context, splits []rangeSplit) (result splitOutcome, err error) {
 	type outcome struct {
 		id    ranges.RangeID
 		parts []*ranges.Descriptor
 		err   error
 	}
-	outcomes := make(chan outcome, len(cuts))
-	err = c.eachOnLoop(ctx, len(cuts), func(s *store.Store, i int) {
-		id := cuts[i].Range
+	outcomes := make(chan outcome, len(splits))
+	err = c.eachOnLoop(ctx, len(splits), func(s *store.Store, i int) {
+		id := splits[i].Range
 		done := func(parts []*ranges.Descriptor, err error) { outcomes <- outcome{id, parts, err} }
 		if r, held := s.Report(id); !held {
 			done(nil, replica.ErrNotLeader)
-		} else if keys := cuts[i].inside(r.Desc.Span); len(keys) == 0 {
+		} else if keys := splits[i].inside(r.Desc.Span); len(keys) == 0 {
 			done(nil, nil)
 		} else {
 			s.Split(id, keys, done)
@@ -70,13 +70,13 @@ func (c *Control) cut(ctx context.Context, cuts []cut) (result cutResult, err er
 		return result, err
 	}
 	var parts, failed []ranges.RangeID
-	for range cuts {
+	for range splits {
 		select {
 		case <-ctx.Done():
 			return result, ctx.Err()
 		case o := <-outcomes:
 			if o.err != nil {
-				result.obstacle = fmt.Sprintf("%v: %v", o.id, o.err)
+				result.lastFailure = fmt.Sprintf("%v: %v", o.id, o.err)
 			}
 			if len(o.parts) == 0 {
 				failed = append(failed, o.id)
@@ -97,7 +97,7 @@ func (c *Control) cut(ctx context.Context, cuts []cut) (result cutResult, err er
 }
 
 // inside returns the keys that still split span: the caller's view may be old.
-func (c cut) inside(span ranges.Span) []string {
+func (c rangeSplit) inside(span ranges.Span) []string {
 	var keys []string
 	for _, key := range c.Keys {
 		if k := string(key); k != span.Start && span.Contains([]byte(k)) {
@@ -110,8 +110,8 @@ func (c cut) inside(span ranges.Span) []string {
 }
 
 // routesOf returns the routes of local replicas, once they know their leaders or
-// patience has run out.
-func (c *Control) routesOf(ctx context.Context, ids []ranges.RangeID, patience time.Duration) (routes []ranges.Route, err error) {
+// the timeout has run out.
+func (c *Control) routesOf(ctx context.Context, ids []ranges.RangeID, timeout time.Duration) (routes []ranges.Route, err error) {
 	for began := time.Now(); len(ids) > 0; {
 		reports, err := c.reporter.Reports(ctx, ids)
 		if err != nil {
@@ -119,7 +119,7 @@ func (c *Control) routesOf(ctx context.Context, ids []ranges.RangeID, patience t
 		}
 		ids = nil
 		for _, r := range reports {
-			if r.Desc != nil && r.Leader == 0 && time.Since(began) < patience {
+			if r.Desc != nil && r.Leader == 0 && time.Since(began) < timeout {
 				ids = append(ids, r.Desc.ID)
 			} else if r.Desc != nil {
 				routes = append(routes, r.Route)

@@ -1,0 +1,134 @@
+package control
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/coordinator"
+	"github.com/drover-kv/drover/internal/cluster/membership"
+	"github.com/drover-kv/drover/internal/cluster/rpc"
+)
+
+const (
+	joinInterval = 200 * time.Millisecond
+	joinTimeout  = 5 * time.Second
+	helloTimeout = time.Second
+	initTimeout  = time.Minute
+)
+
+// An JoinRequest asks for an identity for an empty store.
+type JoinRequest struct {
+	// Token is random, not zero, and on disk before Join is called, so that a
+	// join interrupted by a crash yields the same NodeID when it is repeated.
+	Token membership.Token
+	// Cluster and Retires are set when this store replaces one that was found
+	// old or damaged. It will then join no other cluster, and bootstrap none.
+	Cluster wire.ClusterID
+	Retires ranges.NodeID
+}
+
+// An JoinResult is the answer to a JoinRequest.
+type JoinResult struct {
+	Identity
+	// Founder says that `drover init` chose this node, which must now write the
+	// first replicas of the system range and the first range.
+	Bootstrap bool
+}
+
+// A joinState is the state of a node that is waiting to join.
+type joinState struct {
+	mu            sync.Mutex
+	request       *JoinRequest
+	bootstrapping bool // An Init is looking around, or has bootstrapped the cluster.
+	bootstrapped  chan wire.ClusterID
+}
+
+func (l *joinState) init() { l.bootstrapped = make(chan wire.ClusterID) }
+
+// Join waits until a cluster on the join list takes this store in, or until
+// Init bootstraps one here. It fails only when ctx ends.
+func (c *Control) Join(ctx context.Context, req JoinRequest) (JoinResult, error) {
+	c.joining.mu.Lock()
+	c.joining.request = &req
+	c.joining.mu.Unlock()
+
+	var lastLogged string
+	for pause := time.Duration(0); ; pause = joinInterval {
+		select {
+		case <-ctx.Done():
+			return JoinResult{}, ctx.Err()
+		case cluster := <-c.joining.bootstrapped:
+			return JoinResult{Identity{Cluster: cluster, Node: membership.FirstNode, Token: req.Token}, true}, nil
+		case <-time.After(pause):
+		}
+		r, err := c.tryJoin(ctx, req)
+		if err == nil {
+			member, _ := r.ByToken(req.Token)
+			return JoinResult{Identity: Identity{Cluster: r.Cluster, Node: member.ID, Token: req.Token}}, nil
+		}
+		if err.Error() != lastLogged {
+			lastLogged = err.Error()
+			c.cfg.Log.Info("waiting to join a cluster", "reason", lastLogged)
+		}
+	}
+}
+
+// tryJoin tries once to join through each listed node that is in a cluster.
+func (c *Control) tryJoin(ctx context.Context, req JoinRequest) (*membership.List, error) {
+	err := api.Errorf(api.NotBootstrapped, "no node on the --join list is in a cluster; to bootstrap one, run `drover init`")
+	request := coordinator.JoinRequest{Token: req.Token, Contact: c.cfg.Contact, Retires: req.Retires}
+	for addr, hello := range c.helloAll(ctx, c.cfg.Join) {
+		if hello.Node == 0 || (req.Cluster != 0 && hello.Cluster != req.Cluster) {
+			continue
+		}
+		var r *membership.List
+		r, err = rpc.Call(ctx, c.rpc, rpc.Peer{Addr: addr}, callRelayJoin, request, joinTimeout)
+		if err == nil {
+			return r, r.Save(c.cfg.Dir)
+		}
+	}
+	return nil, err
+}
+
+// hello says who this node is, whether or not it has joined.
+func (c *Control) hello() coordinator.Hello {
+	h := coordinator.Hello{Run: c.run}
+	if id := c.identity.Load(); id != nil {
+		h.Cluster, h.Node, h.Token = id.Cluster, id.Node, id.Token
+		return h
+	}
+	c.joining.mu.Lock()
+	defer c.joining.mu.Unlock()
+	if req := c.joining.request; req != nil {
+		h.Cluster, h.Token, h.Bootstrapping = req.Cluster, req.Token, c.joining.bootstrapping
+	}
+	return h
+}
+
+func (c *Control) helloAt(ctx context.Context, addr string) (coordinator.Hello, error) {
+	return rpc.Call(ctx, c.rpc, rpc.Peer{Addr: addr}, callHello, rpc.None{}, helloTimeout)
+}
+
+// helloAll returns who answers at each of the addresses, leaving out this node.
+func (c *Control) helloAll(ctx context.Context, addrs []string) map[string]coordinator.Hello {
+	var (
+		mu     sync.Mutex
+		calls  sync.WaitGroup
+		hellos = map[string]coordinator.Hello{}
+	)
+	for _, addr := range addrs {
+		calls.Go(func() {
+			if h, err := c.helloAt(ctx, addr); err == nil && h.Run != c.run {
+				mu.Lock()
+				defer mu.Unlock()
+				hellos[addr] = h
+			}
+		})
+	}
+	calls.Wait()
+	return hellos
+}
