@@ -432,3 +432,52 @@ that ignores a newly sealed layer twice.
 restarts its node, and that node was probably the one that owed the command its answer. No promise covers that answer: a failed change may have happened. The test now accepts a broken
 connection there, and no other error. It still requires the damage to be reported, the target to become a voter, and the data to be sound.
 An independent check agreed that the old test was wrong, but saw that a repair could also make the target a voter. As it asked, the source must now have lost its replica too.
+
+## From 574dbce to 5142f04
+An independent check of every change to an existing test, script, kept bug, rule of the random runs, judgement of `chaos` and limit of `bench`, and of new tests that
+were changed after they had missed. It was by reading, except where a run is named. Tests have the names that they had then.
+
+### What this check shows, and is not fixed
+- **A busy range that answers nothing gets other ranges' calls refused.** `TestOneRangeCannotUseUpTheLimits` went with the rule that one range may have a quarter of a client's calls, but
+  its promise stands. Its successor, `TestARangeThatAnswersNothingHoldsUpNoOther`, stops its load at the first call that waits, and forgives one refusal. We had `routertest` ignore one key, sent that key
+  increments at a steady rate for 3 s, and wrote to another range of the same node every 10 ms. Each cell is one run. The silent range takes the connection's whole credit again as soon as its calls fall overdue.
+
+  | Writes a second to the silent range | Other writes that failed, and the longest wait, at `574dbce` | At `ed5d7d6` |
+  |---|---|---|
+  | 3,000 | 0 of 276; 7 ms | 0 of 273; 49 ms |
+  | 10,000 | 0 of 277; 9 ms | **123 of 273;** 1.06 s |
+  | 20,000 | 0 of 269; 4 ms | **220 of 267;** 1.05 s |
+- **Delay alone can now refuse calls.** The old `TestDelayAloneRefusesNothing` had a link of 700 ms, and the new one ends at 400. At 700 ms and half the capacity, the model refuses 711 to 4,111 calls a second.
+  Its cases of a stall for 2 s went too, since a call now waits for 1 s at most, by design.
+- **An overload ends later than it did.** `TestOverloadIsShedAndEnds` required calm within 1 s of twice the capacity, with callers who never retried. With callers who retry twice, the model takes up to 3 s at 1.6 times, 4 s at 4 times and 5 s at ten times.
+  The limit of `surge` is 3 s. `TestASlowLogIsOverloadThoughReadsAreQuick` has no successor, since the new model has only writes.
+- **A slow receiver can delay the others by more than its test allows.** Placement's `even` now lets its cluster settle for longer, which is right for a set-up. Without that, one case of the new
+  `TestASlowReceiverDoesNotHoldUpTheOthers` takes 1.30 times as long, against a limit of 1.25. Every other test passes both ways.
+
+### Weaker, and restored
+| Test | What was lost | Now |
+|---|---|---|
+| The random runs' `sound` | Any starved node or lossy link excused its ranges from answering, however mild. `chaos` grants no such excuse. | Only a node that is stopped for over 90%, loses over 5% or handles under 200 messages a second does. 6,000 seeds pass. With no excuse at all, 14 of 1,500 fail. |
+| `ignored_leader_needs_no_grace` | The write had had 2.1 s, and got 5.1 s. The old form was wrong: the new leader is elected after 2.03 s, and the client's pause then decided, by 9 ms. | It has 2.2 s, which is one pause more. |
+| `TestAdmissionHoldsAtEverySeverity` | It looked for recovery only 5 s after the surge, whatever the severity. | It looks from 2 s on after a mild surge, and from 3 or 4 s after all but the worst. |
+| The mix "few and busy" | Its skew was lowered from 0.5 to 0.3 when a node ended with 1.26 of the mean. That node's busiest range had 0.51 of the mean, which "even" leaves out, so the check was wrong and the workload was not. | `TestGrowthEvensOutAllButOutsizeRanges` has the old workload, and the rule as `docs/operating.md` words it. |
+| `TestWhileACommandWaitsItsTurn...` | Its successor has no command with several keys. | A second test has an `MSET` whose last key waits. Both still have a fake router, where the old one had the real one. |
+
+### The mechanism went, or the promise changed
+- **The brake, the lobbies, the lines and the window.** `TestTheExcessWaitsAndIsRefusedUnsent` and `TestAWaitForCreditEnds...` keep what mattered: a refusal is unsent, comes late enough to stop a spin, and each call applies once or not at all.
+  They succeed `TestAGrowingQueueIsRefusedUnsent`. `TestLastingRefusalsAreNotRetried` lost only the check on the grace that is gone.
+- **`bench overload`.** `surge` keeps its three limits, and adds p99, unknown writes and elections. It offers 1.6 and ten times in place of twice, and its callers retry.
+  Its recovery was loosened after the first runs: up to 3 s in which retries keep the attempts above the peak no longer count. That fits the target's words, "once the nodes can hold the load", but is **weaker than the old limit,**
+  and refusals cause those retries. Quote `recovered_after_surge_s` too, which has the old meaning. The severe phase also got more cores, and finds its peak on those.
+- **Relief and "behind".** Their tests went with them, and `bench` has one excuse less, so `TestEveryExcuseDuringTheHoldIsNamed` is as strict. `TestASwampedCluster...` lost its relief and gained an upper bound.
+- **`TestLeadersLeaveASlowNodeAndReplicasStay`** gives the planner 7 s in place of 1. The node now sheds its leaders itself, which `slow_leader_hands_over` and the sweep of severities check with no planner.
+- **The pace.** The tests of the learned baseline went with it, and no unit test now ties the pace to write latency; only the limits of `bench` do. The floor now takes 48 sublevels or 16 GiB of debt in the test, where 15 or 8 did,
+  since the pace now falls in proportion. That is a change of the system.
+
+### As strict, or stricter
+- **`overload_causes_no_election`** has the same load and the same check of the term. It asks for the verdicts while its write is outstanding. The old form passes too at `ed5d7d6`. **`silence_shows_across_planners`** watches three times as long.
+- **`TestFailedIO`.** On a dead disk a failed write is as good a reason to stop as a failed read, so the test was wrong to require the read's. It now orders the two and requires the same; other trials have the write fail first.
+  Without the ordering it passed 8 times, so the race is rare. `FlushNow` gives up only once the store has halted, and then returns its error, as `Close` does. A failed look at the free space must now cost nothing.
+- **`TestAWaitForCreditEnds...`** was wrong, since credit can come at any moment. It repeats only if the call was sent, and checks that outcome too.
+- **`TestAFailedReadStopsARewrite`** fails each read in turn. The test of the filter's damage finds the filter and no longer guesses. A move's source must have lost its replica.
+- No kept bug was removed, and `chaos` and the other runs of `bench` only gained judgements.

@@ -100,6 +100,37 @@ func (m *model) growForRelief(joining int, zones ...string) (moves, bytes float6
 	return moves / allMoves, bytes / allBytes
 }
 
+// A few of these ranges are outsize in the grown cluster. Each excuses only its own requests.
+func TestGrowthEvensOutAllButOutsizeRanges(t *testing.T) {
+	m := even(t, 15, 5000, 0)
+	m.lay([]table{{0.5, 1 << 20, 0.01, 0.04, 0.2}, {0.03, 100 << 10, 0, 0.9, 0.5}, {0.47, 1 << 20, 0.01, 0.04, 0.2}}, 450_000)
+	m.run(4 * time.Minute)
+	m.wantRequestsEven()
+	if _, bytes := m.growForRelief(10); bytes > 0.25 {
+		t.Errorf("half of the relief came after %.2f of the bytes", bytes)
+	}
+	m.wantRequestsEven()
+	m.run(2 * time.Minute)
+	if replicas, bytes, leaders, _ := m.spread(); max(replicas, bytes, leaders) > 0.04 {
+		t.Errorf("replicas are off by %.3f, bytes by %.3f and leaders by %.3f", replicas, bytes, leaders)
+	}
+	busiest, mean := make([]float64, len(m.nodes)), 0.0
+	for _, r := range m.ranges[1:] {
+		busiest[r.Leader-1] = max(busiest[r.Leader-1], r.WritesPerS+r.ReadsPerS)
+		mean += (r.WritesPerS + r.ReadsPerS) / float64(len(m.nodes))
+	}
+	for i, served := range m.served() {
+		most := 1 + requestTolerance
+		if share := busiest[i] / mean; share > outsizeShare {
+			most += share
+		}
+		if served < 1-requestTolerance || served > most {
+			t.Errorf("n%d serves %.2f of the mean, and may serve up to %.2f", i+1, served, most)
+		}
+	}
+	m.wantFewMoves(10, 0.02)
+}
+
 func TestGrowthEvensOutRequestsAndRelievesEarly(t *testing.T) {
 	for _, c := range []struct {
 		from, to, ranges int

@@ -123,6 +123,19 @@ func (b *creditless) Push(cmd *router.Command, now clock.Time) <-chan struct{} {
 	return sent
 }
 
+func TestEarlierCommandsAreAnsweredWhileOneKeyOfAnMSETWaitsForCredit(t *testing.T) {
+	backend := &creditless{counting: counting{fake: &fake{data: map[string][]byte{}}}, credit: make(chan struct{})}
+	d := open(t, func(d *door) { d.Backend, d.budget = backend, time.Hour })
+	defer d.stop()
+	giveCredit := sync.OnceFunc(func() { close(backend.credit) })
+	defer giveCredit()
+	c := d.dial()
+	c.send("SET z 1", "MSET y 2 late 3", "GET late")
+	c.expect("OK")
+	giveCredit()
+	c.expect("OK", "'3'")
+}
+
 func TestWhileACommandWaitsForCreditEarlierOnesAreAnsweredAndNoMoreAreRead(t *testing.T) {
 	backend := &creditless{counting: counting{fake: &fake{data: map[string][]byte{}}}, credit: make(chan struct{})}
 	d := open(t, func(d *door) { d.Backend, d.budget = backend, time.Hour })

@@ -177,7 +177,8 @@ func TestAdmissionHoldsAtEverySeverity(t *testing.T) {
 		capacity float64
 		unseen   bool
 	}{{1, 2000, false}, {1, 10_000, true}, {20, 5000, false}, {2000, 10_000, false}} {
-		for _, severity := range []float64{0.9, 1.05, 1.2, 1.6, 2.5, 4, 10} {
+		// From the given second on, all must be as before the surge. Its last retry ends in second 9.
+		for severity, recoveredIn := range map[float64]int{0.9: 0, 1.05: 9, 1.2: 9, 1.6: 10, 2.5: 11, 4: 11, 10: 12} {
 			name := fmt.Sprintf("%+v at %v times", shape, severity)
 			seconds := surgeModel{capacity: shape.capacity, unseen: shape.unseen, seconds: 13, clients: surging(shape.clients, shape.capacity, severity)}.run()
 			var surge surgeSecond
@@ -191,8 +192,7 @@ func TestAdmissionHoldsAtEverySeverity(t *testing.T) {
 				if s.longest > 2000 { // The Redis port gives up after 2.5 s.
 					t.Errorf("%s: a write was in flight for %d ms in second %d", name, s.longest, i)
 				}
-				// The last retry of the surge ends in second 9.
-				if (severity < 1 || i == 12) && (s.refused > 0 || s.p99() > 50) {
+				if i >= recoveredIn && (s.refused > 0 || s.p99() > 50) {
 					t.Errorf("%s: %d refusals and a p99 of %d ms in second %d", name, s.refused, s.p99(), i)
 				}
 			}

@@ -56,7 +56,7 @@ func (c *cluster) checkNobodyWaits(since time.Duration) {
 
 func (n *node) sound() bool {
 	return n.running() && !n.process.resigning && !n.stalled && !n.clogged && !n.full && n.slow == 0 && !n.hidden &&
-		n.deafTo == nil && !n.losesAppends && !n.unreadable && !n.starved()
+		n.deafTo == nil && !n.losesAppends && !n.unreadable && !n.crippled()
 }
 
 // hasMajority reports whether some sound nodes that all reach each other make a

@@ -23,7 +23,11 @@ const (
 	longestQueue = 4 * time.Second
 )
 
-func (s *starvation) starved() bool { return s.stopped > 0 || s.perMessage > 0 || s.packetLoss > 0 }
+// crippled reports whether the node is too starved to be counted on for a majority: it is stopped or
+// loses packets beyond the worst of bench starve, or cannot handle 200 messages a second.
+func (s *starvation) crippled() bool {
+	return s.stopped > 0.9 || s.packetLoss > 0.05 || s.perMessage > 5*ms
+}
 
 // untilRunning returns how much longer the process stays stopped.
 func (s *starvation) untilRunning(now time.Duration) time.Duration {
