@@ -433,7 +433,7 @@ restarts its node, and that node was probably the one that owed the command its 
 connection there, and no other error. It still requires the damage to be reported, the target to become a voter, and the data to be sound.
 An independent check agreed that the old test was wrong, but saw that a repair could also make the target a voter. As it asked, the source must now have lost its replica too.
 
-## From 574dbce to 5142f04
+## From 574dbce to 8d935a6
 An independent check of every change to an existing test, script, kept bug, rule of the random runs, judgement of `chaos` and limit of `bench`, and of new tests that
 were changed after they had missed. It was by reading, except where a run is named. Tests have the names that they had then.
 
@@ -480,4 +480,5 @@ were changed after they had missed. It was by reading, except where a run is nam
   Without the ordering it passed 8 times, so the race is rare. `FlushNow` gives up only once the store has halted, and then returns its error, as `Close` does. A failed look at the free space must now cost nothing.
 - **`TestAWaitForCreditEnds...`** was wrong, since credit can come at any moment. It repeats only if the call was sent, and checks that outcome too.
 - **`TestAFailedReadStopsARewrite`** fails each read in turn. The test of the filter's damage finds the filter and no longer guesses. A move's source must have lost its replica.
+- **`TestMessagesArriveInOrderAndIntact...`** was wrong to leave its sender without a sign of life, since real nodes send heartbeats. It sends the same messages, and now checks the answers too. It passed 5 times under the race detector.
 - No kept bug was removed, and `chaos` and the other runs of `bench` only gained judgements.
