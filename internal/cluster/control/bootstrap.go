@@ -5,56 +5,55 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
 	"github.com/drover-kv/drover/internal/cluster/membership"
 )
 
-// Init implements api.Cluster. It usually follows right after the nodes' start, so it
-// gives this one and the others a while to read their disks.
-func (c *Control) Init(ctx context.Context) (api.InitResult, error) {
-	for began := time.Now(); c.hello().Token == 0 && time.Since(began) < joinTimeout && sleep(ctx, pollInterval); {
+// tryBootstrap starts a new cluster on this node, unless a node on the join list belongs to one.
+// It returns the tokens of the other nodes that are up. It usually runs right after the nodes'
+// start, so it gives this node and the others a while to read their disks.
+func (a *Agent) tryBootstrap(ctx context.Context) (others map[membership.Token]bool, err error) {
+	for began := time.Now(); a.hello().Token == 0 && time.Since(began) < joinTimeout && sleep(ctx, pollInterval); {
 	}
-	if err := c.claimBootstrap(); err != nil {
-		return api.InitResult{}, err
+	if err := a.claimBootstrap(); err != nil {
+		return nil, err
 	}
-	others, err := c.bootstrap(ctx)
+	others, err = a.bootstrap(ctx)
 	if err != nil {
-		c.joining.mu.Lock()
-		defer c.joining.mu.Unlock()
-		c.joining.bootstrapping = false
-		return api.InitResult{}, err
+		a.joining.mu.Lock()
+		defer a.joining.mu.Unlock()
+		a.joining.bootstrapping = false
 	}
-	return c.awaitInitialNodes(ctx, others)
+	return others, err
 }
 
 // claimBootstrap is done before looking around. So of two Inits at once on nodes
 // that list each other, at least one sees the other and gives up.
-func (c *Control) claimBootstrap() error {
+func (a *Agent) claimBootstrap() error {
 	const already = "this node already belongs to cluster %v: init is needed only once"
-	if id := c.identity.Load(); id != nil {
+	if id := a.identity.Load(); id != nil {
 		return api.Errorf(api.Refused, already, id.Cluster)
 	}
-	c.joining.mu.Lock()
-	defer c.joining.mu.Unlock()
+	a.joining.mu.Lock()
+	defer a.joining.mu.Unlock()
 	switch {
-	case c.joining.request == nil:
+	case a.joining.request == nil:
 		return api.Errorf(api.Unavailable, "this node is still starting: try again")
-	case c.joining.request.Cluster != 0:
-		return api.Errorf(api.Refused, already, c.joining.request.Cluster)
-	case c.joining.bootstrapping:
+	case a.joining.request.Cluster != 0:
+		return api.Errorf(api.Refused, already, a.joining.request.Cluster)
+	case a.joining.bootstrapping:
 		return api.Errorf(api.Refused, "this node is already bootstrapping a cluster: see `drover status`")
 	}
-	c.joining.bootstrapping = true
+	a.joining.bootstrapping = true
 	return nil
 }
 
 // bootstrap hands Join a new cluster, and returns the other nodes that are up.
-func (c *Control) bootstrap(ctx context.Context) (others map[membership.Token]bool, err error) {
+func (a *Agent) bootstrap(ctx context.Context) (others map[membership.Token]bool, err error) {
 	others = map[membership.Token]bool{}
-	for addr, h := range c.helloAllStarted(ctx) {
+	for addr, h := range a.helloAllStarted(ctx) {
 		switch {
 		case h.Cluster != 0:
 			return nil, api.Errorf(api.Refused, "%s already belongs to cluster %v, and this node will join it: init is needed only once", addr, h.Cluster)
@@ -66,7 +65,7 @@ func (c *Control) bootstrap(ctx context.Context) (others map[membership.Token]bo
 		others[h.Token] = true
 	}
 	select {
-	case c.joining.bootstrapped <- wire.ClusterID(rand.Uint64() | 1):
+	case a.joining.bootstrapped <- wire.ClusterID(rand.Uint64() | 1):
 		return others, nil
 	case <-time.After(joinTimeout):
 		return nil, api.Errorf(api.Refused, "this node is joining a cluster: see `drover status`")
@@ -76,9 +75,9 @@ func (c *Control) bootstrap(ctx context.Context) (others map[membership.Token]bo
 }
 
 // helloAllStarted greets the join list, again and again while some are still starting.
-func (c *Control) helloAllStarted(ctx context.Context) map[string]coordinator.Hello {
+func (a *Agent) helloAllStarted(ctx context.Context) map[string]coordinator.Hello {
 	for began := time.Now(); ; {
-		hellos, starting := c.helloAll(ctx, c.cfg.Join), false
+		hellos, starting := a.helloAll(ctx, a.cfg.Join), false
 		for _, h := range hellos {
 			starting = starting || h.Token == 0
 		}
@@ -86,26 +85,4 @@ func (c *Control) helloAllStarted(ctx context.Context) map[string]coordinator.He
 			return hellos
 		}
 	}
-}
-
-// awaitInitialNodes waits for the other nodes to join and to take their replicas.
-func (c *Control) awaitInitialNodes(ctx context.Context, others map[membership.Token]bool) (api.InitResult, error) {
-	ctx, cancel := context.WithTimeout(ctx, initTimeout)
-	defer cancel()
-	for sleep(ctx, pollInterval) {
-		s, err := c.Status(ctx)
-		if err != nil || s.Stale != "" || s.Ranges == 0 || s.Unavailable > 0 {
-			continue
-		}
-		r := c.MemberList()
-		for token := range others {
-			if _, joined := r.ByToken(token); joined {
-				delete(others, token)
-			}
-		}
-		if len(others) == 0 && len(s.Nodes) == len(r.Members) && (s.Settled() || len(s.Nodes) < ranges.Copies) {
-			return api.InitResult{Cluster: s.Cluster, Nodes: len(s.Nodes)}, nil
-		}
-	}
-	return api.InitResult{}, api.Errorf(api.Refused, "the cluster was bootstrapped, but its nodes have not all joined and taken their replicas: see `drover status` and their logs")
 }

@@ -43,73 +43,73 @@ const (
 )
 
 // serve registers the handler of every call.
-func (c *Control) serve() {
-	rpc.Handle(c.rpc, callHello, func(context.Context, rpc.None) (coordinator.Hello, error) { return c.hello(), nil })
-	asMember(c, callRelayJoin, func(ctx context.Context, req coordinator.JoinRequest) (*membership.List, error) {
-		return onPlanner(ctx, c, callJoin, req)
+func (a *Agent) serve() {
+	rpc.Handle(a.rpc, callHello, func(context.Context, rpc.None) (coordinator.Hello, error) { return a.hello(), nil })
+	asMember(a, callRelayJoin, func(ctx context.Context, req coordinator.JoinRequest) (*membership.List, error) {
+		return onPlanner(ctx, a, callJoin, req)
 	})
-	asMember(c, callAnnounce, func(_ context.Context, encoded []byte) (rpc.None, error) {
-		c.members.offerEncoded(encoded)
+	asMember(a, callAnnounce, func(_ context.Context, encoded []byte) (rpc.None, error) {
+		a.members.offerEncoded(encoded)
 		return rpc.None{}, nil
 	})
-	asMember(c, callExecute, c.reporter.Execute)
-	asMember(c, callLocate, c.answerLookup)
-	asMember(c, callGossip, c.answerGossip)
-	asMember(c, callHistory, func(context.Context, rpc.None) (coordinator.Past, error) { return c.history.Take(), nil })
-	asMember(c, callSplit, c.splitLocal)
-	asMember(c, callChecksum, c.checksums)
-	c.servePlanner()
+	asMember(a, callExecute, a.reporter.Execute)
+	asMember(a, callLocate, a.answerLookup)
+	asMember(a, callGossip, a.answerGossip)
+	asMember(a, callHistory, func(context.Context, rpc.None) (coordinator.Past, error) { return a.history.Take(), nil })
+	asMember(a, callSplit, a.splitLocal)
+	asMember(a, callChecksum, a.checksums)
+	a.servePlanner()
 }
 
-func (c *Control) servePlanner() {
+func (a *Agent) servePlanner() {
 	type planner = *coordinator.Coordinator
-	asPlanner(c, callJoin, planner.Register)
-	asPlanner(c, callReport, func(p planner, _ context.Context, r report.Report) (report.Reply, error) {
+	asPlanner(a, callJoin, planner.Register)
+	asPlanner(a, callReport, func(p planner, _ context.Context, r report.Report) (report.Reply, error) {
 		return p.Report(r), nil
 	})
-	asPlanner(c, callStatus, func(p planner, ctx context.Context, _ rpc.None) (api.Status, error) { return p.Status(ctx) })
-	asPlanner(c, callMoves, func(p planner, ctx context.Context, _ rpc.None) (api.Moves, error) { return p.Moves(ctx) })
-	asPlanner(c, callRanges, func(p planner, ctx context.Context, q api.RangeQuery) (report.Ranges, error) {
+	asPlanner(a, callStatus, func(p planner, ctx context.Context, _ rpc.None) (api.Status, error) { return p.Status(ctx) })
+	asPlanner(a, callMoves, func(p planner, ctx context.Context, _ rpc.None) (api.Moves, error) { return p.Moves(ctx) })
+	asPlanner(a, callRanges, func(p planner, ctx context.Context, q api.RangeQuery) (report.Ranges, error) {
 		return p.Ranges(ctx, q)
 	})
-	asPlanner(c, callHeat, func(p planner, ctx context.Context, bands int) ([]api.Band, error) {
+	asPlanner(a, callHeat, func(p planner, ctx context.Context, bands int) ([]api.Band, error) {
 		all, err := p.Ranges(ctx, api.RangeQuery{})
 		return coordinator.Heat(all, bands), err
 	})
-	asPlanner(c, callTimeline, func(planner, context.Context, rpc.None) ([]api.Sample, error) { return c.history.Timeline(), nil })
-	asPlanner(c, callEvents, func(_ planner, _ context.Context, q api.EventQuery) ([]api.Event, error) {
-		return c.history.Events(q), nil
+	asPlanner(a, callTimeline, func(planner, context.Context, rpc.None) ([]api.Sample, error) { return a.history.Timeline(), nil })
+	asPlanner(a, callEvents, func(_ planner, _ context.Context, q api.EventQuery) ([]api.Event, error) {
+		return a.history.Events(q), nil
 	})
-	asPlanner(c, callSettings, func(p planner, _ context.Context, _ rpc.None) ([]api.Setting, error) { return p.Settings(), nil })
-	asPlanner(c, callSet, func(p planner, ctx context.Context, s api.Setting) (rpc.None, error) {
+	asPlanner(a, callSettings, func(p planner, _ context.Context, _ rpc.None) ([]api.Setting, error) { return p.Settings(), nil })
+	asPlanner(a, callSet, func(p planner, ctx context.Context, s api.Setting) (rpc.None, error) {
 		return rpc.None{}, p.Set(ctx, s.Name, s.Value)
 	})
-	asPlanner(c, callPause, func(p planner, ctx context.Context, paused bool) (rpc.None, error) {
+	asPlanner(a, callPause, func(p planner, ctx context.Context, paused bool) (rpc.None, error) {
 		return rpc.None{}, p.Pause(ctx, paused)
 	})
-	asPlanner(c, callHold, func(p planner, _ context.Context, d time.Duration) (rpc.None, error) {
+	asPlanner(a, callHold, func(p planner, _ context.Context, d time.Duration) (rpc.None, error) {
 		p.Hold(d)
 		return rpc.None{}, nil
 	})
-	asPlanner(c, callDrain, func(p planner, ctx context.Context, d api.DrainRequest) (rpc.None, error) {
+	asPlanner(a, callDrain, func(p planner, ctx context.Context, d api.DrainRequest) (rpc.None, error) {
 		return rpc.None{}, p.Drain(ctx, d)
 	})
 }
 
 // asMember serves m once this node is running.
-func asMember[In, Out any](c *Control, m rpc.Method[In, Out], f func(context.Context, In) (Out, error)) {
-	rpc.Handle(c.rpc, m, func(ctx context.Context, in In) (out Out, err error) {
-		if c.ready() != nil {
-			return out, api.Errorf(api.Unavailable, "%s is still starting: try again", c.cfg.Contact.Addr)
+func asMember[In, Out any](a *Agent, m rpc.Method[In, Out], f func(context.Context, In) (Out, error)) {
+	rpc.Handle(a.rpc, m, func(ctx context.Context, in In) (out Out, err error) {
+		if a.ready() != nil {
+			return out, api.Errorf(api.Unavailable, "%s is still starting: try again", a.cfg.Contact.Addr)
 		}
 		return f(ctx, in)
 	})
 }
 
 // asPlanner serves m while this node is the planner.
-func asPlanner[In, Out any](c *Control, m rpc.Method[In, Out], f func(*coordinator.Coordinator, context.Context, In) (Out, error)) {
-	rpc.Handle(c.rpc, m, func(ctx context.Context, in In) (out Out, err error) {
-		if p := c.leadership.coordinator.Load(); p != nil {
+func asPlanner[In, Out any](a *Agent, m rpc.Method[In, Out], f func(*coordinator.Coordinator, context.Context, In) (Out, error)) {
+	rpc.Handle(a.rpc, m, func(ctx context.Context, in In) (out Out, err error) {
+		if p := a.leadership.coordinator.Load(); p != nil {
 			return f(p, ctx, in)
 		}
 		return out, errNoPlanner

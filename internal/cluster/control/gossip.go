@@ -35,14 +35,14 @@ func (g *gossipAsk) Read(r *codec.Reader) {
 	*g = gossipAsk{codec.Uint[ranges.NodeID](r), string(r.Bytes()), codec.Uint[uint64](r), rangemap.ReadCursor(r)}
 }
 
-func (c *Control) answerGossip(_ context.Context, g gossipAsk) (report.Reply, error) {
-	answer := report.Reply{RangeMap: c.rangeMap.Changes(g.rangeMap, coordinator.FeedBytes)}
-	r := c.MemberList()
+func (a *Agent) answerGossip(_ context.Context, g gossipAsk) (report.Reply, error) {
+	answer := report.Reply{RangeMap: a.rangeMap.Changes(g.rangeMap, coordinator.FeedBytes)}
+	r := a.MemberList()
 	if r.Version > g.memberList {
 		answer.MemberList = r.Encode()
 	}
 	if _, listed := r.Member(g.node); listed {
-		c.members.noteAddress(g.node, g.addr)
+		a.members.noteAddress(g.node, g.addr)
 	}
 	return answer, nil
 }
@@ -50,16 +50,16 @@ func (c *Control) answerGossip(_ context.Context, g gossipAsk) (report.Reply, er
 // gossipLoop keeps the range map and the member list current while there is no planner.
 // Each node passes on all that it knows, so news reaches everyone in a number of
 // rounds that grows with the logarithm of the cluster's size.
-func (c *Control) gossipLoop(ctx context.Context) {
+func (a *Agent) gossipLoop(ctx context.Context) {
 	cursors := map[ranges.NodeID]rangemap.Cursor{}
 	for sleep(ctx, reporter.GossipAfter/2) {
-		for c.reporter.LostFor() > reporter.GossipAfter && ctx.Err() == nil {
-			c.probeJoinList(ctx)
-			for _, id := range c.someMembers(randomPeers) {
-				if c.reporter.LostFor() == 0 {
+		for a.reporter.LostFor() > reporter.GossipAfter && ctx.Err() == nil {
+			a.probeJoinList(ctx)
+			for _, id := range a.someMembers(randomPeers) {
+				if a.reporter.LostFor() == 0 {
 					break
 				}
-				cursors[id] = c.gossipWith(ctx, id, cursors[id])
+				cursors[id] = a.gossipWith(ctx, id, cursors[id])
 			}
 			sleep(ctx, gossipGap)
 		}
@@ -67,31 +67,31 @@ func (c *Control) gossipLoop(ctx context.Context) {
 }
 
 // probeJoinList finds members at addresses that the member list does not have.
-func (c *Control) probeJoinList(ctx context.Context) {
-	for addr, h := range c.helloAll(ctx, c.cfg.Join) {
-		r := c.MemberList()
-		if h.Cluster != r.Cluster || h.Node == 0 || h.Node == c.self() {
+func (a *Agent) probeJoinList(ctx context.Context) {
+	for addr, h := range a.helloAll(ctx, a.cfg.Join) {
+		r := a.MemberList()
+		if h.Cluster != r.Cluster || h.Node == 0 || h.Node == a.self() {
 			continue
 		}
-		c.members.noteAddress(h.Node, addr)
+		a.members.noteAddress(h.Node, addr)
 		if _, listed := r.Member(h.Node); !listed {
-			c.gossipWith(ctx, h.Node, rangemap.Cursor{})
+			a.gossipWith(ctx, h.Node, rangemap.Cursor{})
 		}
 	}
 }
 
 // gossipWith reads a peer's feed to its end, and returns how far it got.
-func (c *Control) gossipWith(ctx context.Context, id ranges.NodeID, cursor rangemap.Cursor) rangemap.Cursor {
+func (a *Agent) gossipWith(ctx context.Context, id ranges.NodeID, cursor rangemap.Cursor) rangemap.Cursor {
 	for {
-		ask := gossipAsk{node: c.self(), addr: c.cfg.Contact.Addr, memberList: c.MemberList().Version, rangeMap: cursor}
-		answer, err := rpc.Call(ctx, c.rpc, c.peer(id), callGossip, ask, gossipTimeout)
+		ask := gossipAsk{node: a.self(), addr: a.cfg.Contact.Addr, memberList: a.MemberList().Version, rangeMap: cursor}
+		answer, err := rpc.Call(ctx, a.rpc, a.peer(id), callGossip, ask, gossipTimeout)
 		if err != nil {
 			return cursor
 		}
-		c.members.offerEncoded(answer.MemberList)
-		c.reporter.Learn(ctx, answer.RangeMap.Routes)
+		a.members.offerEncoded(answer.MemberList)
+		a.reporter.Learn(ctx, answer.RangeMap.Routes)
 		cursor = answer.RangeMap.Next
-		if !sleep(ctx, reporter.ReportGap) || !answer.RangeMap.More() || c.reporter.LostFor() == 0 {
+		if !sleep(ctx, reporter.ReportGap) || !answer.RangeMap.More() || a.reporter.LostFor() == 0 {
 			return cursor
 		}
 	}

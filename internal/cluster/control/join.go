@@ -51,70 +51,70 @@ func (l *joinState) init() { l.bootstrapped = make(chan wire.ClusterID) }
 
 // Join waits until a cluster on the join list takes this store in, or until
 // Init bootstraps one here. It fails only when ctx ends.
-func (c *Control) Join(ctx context.Context, req JoinRequest) (JoinResult, error) {
-	c.joining.mu.Lock()
-	c.joining.request = &req
-	c.joining.mu.Unlock()
+func (a *Agent) Join(ctx context.Context, req JoinRequest) (JoinResult, error) {
+	a.joining.mu.Lock()
+	a.joining.request = &req
+	a.joining.mu.Unlock()
 
 	var lastLogged string
 	for pause := time.Duration(0); ; pause = joinInterval {
 		select {
 		case <-ctx.Done():
 			return JoinResult{}, ctx.Err()
-		case cluster := <-c.joining.bootstrapped:
+		case cluster := <-a.joining.bootstrapped:
 			return JoinResult{Identity{Cluster: cluster, Node: membership.FirstNode, Token: req.Token}, true}, nil
 		case <-time.After(pause):
 		}
-		r, err := c.tryJoin(ctx, req)
+		r, err := a.tryJoin(ctx, req)
 		if err == nil {
 			member, _ := r.ByToken(req.Token)
 			return JoinResult{Identity: Identity{Cluster: r.Cluster, Node: member.ID, Token: req.Token}}, nil
 		}
 		if err.Error() != lastLogged {
 			lastLogged = err.Error()
-			c.cfg.Log.Info("waiting to join a cluster", "reason", lastLogged)
+			a.cfg.Log.Info("waiting to join a cluster", "reason", lastLogged)
 		}
 	}
 }
 
 // tryJoin tries once to join through each listed node that is in a cluster.
-func (c *Control) tryJoin(ctx context.Context, req JoinRequest) (*membership.List, error) {
+func (a *Agent) tryJoin(ctx context.Context, req JoinRequest) (*membership.List, error) {
 	err := api.Errorf(api.NotBootstrapped, "no node on the --join list is in a cluster; to bootstrap one, run `drover init`")
-	request := coordinator.JoinRequest{Token: req.Token, Contact: c.cfg.Contact, Retires: req.Retires}
-	for addr, hello := range c.helloAll(ctx, c.cfg.Join) {
+	request := coordinator.JoinRequest{Token: req.Token, Contact: a.cfg.Contact, Retires: req.Retires}
+	for addr, hello := range a.helloAll(ctx, a.cfg.Join) {
 		if hello.Node == 0 || (req.Cluster != 0 && hello.Cluster != req.Cluster) {
 			continue
 		}
 		var r *membership.List
-		r, err = rpc.Call(ctx, c.rpc, rpc.Peer{Addr: addr}, callRelayJoin, request, joinTimeout)
+		r, err = rpc.Call(ctx, a.rpc, rpc.Peer{Addr: addr}, callRelayJoin, request, joinTimeout)
 		if err == nil {
-			return r, r.Save(c.cfg.Dir)
+			return r, r.Save(a.cfg.Dir)
 		}
 	}
 	return nil, err
 }
 
 // hello says who this node is, whether or not it has joined.
-func (c *Control) hello() coordinator.Hello {
-	h := coordinator.Hello{Run: c.run}
-	if id := c.identity.Load(); id != nil {
+func (a *Agent) hello() coordinator.Hello {
+	h := coordinator.Hello{Run: a.run}
+	if id := a.identity.Load(); id != nil {
 		h.Cluster, h.Node, h.Token = id.Cluster, id.Node, id.Token
 		return h
 	}
-	c.joining.mu.Lock()
-	defer c.joining.mu.Unlock()
-	if req := c.joining.request; req != nil {
-		h.Cluster, h.Token, h.Bootstrapping = req.Cluster, req.Token, c.joining.bootstrapping
+	a.joining.mu.Lock()
+	defer a.joining.mu.Unlock()
+	if req := a.joining.request; req != nil {
+		h.Cluster, h.Token, h.Bootstrapping = req.Cluster, req.Token, a.joining.bootstrapping
 	}
 	return h
 }
 
-func (c *Control) helloAt(ctx context.Context, addr string) (coordinator.Hello, error) {
-	return rpc.Call(ctx, c.rpc, rpc.Peer{Addr: addr}, callHello, rpc.None{}, helloTimeout)
+func (a *Agent) helloAt(ctx context.Context, addr string) (coordinator.Hello, error) {
+	return rpc.Call(ctx, a.rpc, rpc.Peer{Addr: addr}, callHello, rpc.None{}, helloTimeout)
 }
 
 // helloAll returns who answers at each of the addresses, leaving out this node.
-func (c *Control) helloAll(ctx context.Context, addrs []string) map[string]coordinator.Hello {
+func (a *Agent) helloAll(ctx context.Context, addrs []string) map[string]coordinator.Hello {
 	var (
 		mu     sync.Mutex
 		calls  sync.WaitGroup
@@ -122,7 +122,7 @@ func (c *Control) helloAll(ctx context.Context, addrs []string) map[string]coord
 	)
 	for _, addr := range addrs {
 		calls.Go(func() {
-			if h, err := c.helloAt(ctx, addr); err == nil && h.Run != c.run {
+			if h, err := a.helloAt(ctx, addr); err == nil && h.Run != a.run {
 				mu.Lock()
 				defer mu.Unlock()
 				hellos[addr] = h

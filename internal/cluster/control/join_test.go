@@ -15,7 +15,7 @@ func TestInitWaitsForAListedNodeThatIsStillStarting(t *testing.T) {
 	cfg.Dial = func(ctx context.Context, addr string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", addr)
 	}
-	late := New(cfg)
+	late := NewAgent(cfg)
 	var calls atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if calls.Add(1) == 2 {
@@ -27,10 +27,10 @@ func TestInitWaitsForAListedNodeThatIsStillStarting(t *testing.T) {
 	}))
 	defer server.Close()
 	cfg.Join = []string{server.Listener.Addr().String()}
-	c := New(cfg)
-	defer c.rpc.Close()
-	go func() { <-c.joining.bootstrapped }()
-	if others, err := c.bootstrap(t.Context()); err != nil || !others[2] {
+	a := NewAgent(cfg)
+	defer a.rpc.Close()
+	go func() { <-a.joining.bootstrapped }()
+	if others, err := a.bootstrap(t.Context()); err != nil || !others[2] {
 		t.Errorf("bootstrapped with %v: %v", others, err)
 	}
 }

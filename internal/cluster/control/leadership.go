@@ -28,47 +28,47 @@ type leadership struct {
 func (s *leadership) init() { s.changed = newSignal() }
 
 // leadershipLoop runs one coordinator for each term that this node leads.
-func (c *Control) leadershipLoop(ctx context.Context) {
+func (a *Agent) leadershipLoop(ctx context.Context) {
 	for ctx.Err() == nil {
 		tenure, resign := context.WithCancel(ctx)
 		ended := make(chan struct{})
 		go func(leads bool) {
 			defer close(ended)
 			if leads {
-				c.coordinate(tenure)
+				a.coordinate(tenure)
 			}
-		}(c.reporter.SystemTerm() != 0)
+		}(a.reporter.SystemTerm() != 0)
 		select {
 		case <-ctx.Done():
-		case <-c.leadership.changed:
+		case <-a.leadership.changed:
 		}
 		resign()
 		<-ended
 	}
 }
 
-func (c *Control) coordinate(ctx context.Context) {
+func (a *Agent) coordinate(ctx context.Context) {
 	for ; ctx.Err() == nil; sleep(ctx, reporter.RetryGap) {
 		co, err := coordinator.Start(ctx, coordinator.Config{
-			Self: c.self(), Env: coordinatorEnv{c}, RangeMap: c.rangeMap, History: c.history, Log: c.cfg.Log, MemberList: c.MemberList(),
+			Self: a.self(), Env: coordinatorEnv{a}, RangeMap: a.rangeMap, History: a.history, Log: a.cfg.Log, MemberList: a.MemberList(),
 		})
 		if err != nil {
 			if _, passing := errors.AsType[*api.Error](err); !passing {
-				c.cfg.Log.Error("cannot read the system range", "error", err)
+				a.cfg.Log.Error("cannot read the system range", "error", err)
 				sleep(ctx, plannerElectionTimeout)
 			}
 			continue
 		}
-		c.leadership.coordinator.Store(co)
-		c.link.outbox.raise()
-		go c.inheritHistory(ctx)
-		c.runCoordinator(ctx, co)
-		c.leadership.coordinator.Store(nil)
+		a.leadership.coordinator.Store(co)
+		a.link.outbox.raise()
+		go a.inheritHistory(ctx)
+		a.runCoordinator(ctx, co)
+		a.leadership.coordinator.Store(nil)
 	}
 }
 
 // runCoordinator does co's periodic work until ctx ends.
-func (c *Control) runCoordinator(ctx context.Context, co *coordinator.Coordinator) {
+func (a *Agent) runCoordinator(ctx context.Context, co *coordinator.Coordinator) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { every(ctx, report.Interval, co.Sample) })
@@ -76,7 +76,7 @@ func (c *Control) runCoordinator(ctx context.Context, co *coordinator.Coordinato
 	every(ctx, coordinator.PlanInterval, func() {
 		for via, ops := range co.Plan() {
 			tasks.Go(func() {
-				refusals, err := rpc.Call(ctx, c.rpc, c.peer(via), callExecute, ops, reporter.OperationTimeout)
+				refusals, err := rpc.Call(ctx, a.rpc, a.peer(via), callExecute, ops, reporter.OperationTimeout)
 				co.RecordOutcome(ops, refusals, err)
 			})
 		}
@@ -84,16 +84,16 @@ func (c *Control) runCoordinator(ctx context.Context, co *coordinator.Coordinato
 }
 
 // inheritHistory fetches the last planner's history, which is lost if it is down.
-func (c *Control) inheritHistory(ctx context.Context) {
-	if last := ranges.NodeID(c.link.planner.Swap(0)); last != 0 {
-		if past, err := rpc.Call(ctx, c.rpc, c.peer(last), callHistory, rpc.None{}, plannerTimeout); err == nil {
-			c.history.Inherit(past)
+func (a *Agent) inheritHistory(ctx context.Context) {
+	if last := ranges.NodeID(a.link.planner.Swap(0)); last != 0 {
+		if past, err := rpc.Call(ctx, a.rpc, a.peer(last), callHistory, rpc.None{}, plannerTimeout); err == nil {
+			a.history.Inherit(past)
 		}
 	}
 }
 
 // coordinatorEnv is the coordinator's Env.
-type coordinatorEnv struct{ c *Control }
+type coordinatorEnv struct{ a *Agent }
 
 func (coordinatorEnv) Now() clock.Time { return clock.Now() }
 
@@ -103,7 +103,7 @@ func (w coordinatorEnv) Submit(ctx context.Context, req *wire.Request) (wire.Res
 	ctx, cancel := context.WithTimeout(ctx, coordinator.SystemTimeout)
 	defer cancel()
 	answer := make(chan wire.Response, 1)
-	w.c.host.Do(func(s *store.Store) { s.Submit(req, func(resp wire.Response) { answer <- resp }) })
+	w.a.host.Do(func(s *store.Store) { s.Submit(req, func(resp wire.Response) { answer <- resp }) })
 	select {
 	case resp := <-answer:
 		return resp, nil
@@ -115,11 +115,11 @@ func (w coordinatorEnv) Submit(ctx context.Context, req *wire.Request) (wire.Res
 func (w coordinatorEnv) Announce(ctx context.Context, to []ranges.NodeID, r *membership.List) {
 	var calls sync.WaitGroup
 	for _, id := range to {
-		calls.Go(func() { _, _ = rpc.Call(ctx, w.c.rpc, w.c.peer(id), callAnnounce, r.Encode(), helloTimeout) })
+		calls.Go(func() { _, _ = rpc.Call(ctx, w.a.rpc, w.a.peer(id), callAnnounce, r.Encode(), helloTimeout) })
 	}
 	calls.Wait()
 }
 
 func (w coordinatorEnv) Hello(ctx context.Context, addr string) (coordinator.Hello, error) {
-	return w.c.helloAt(ctx, addr)
+	return w.a.helloAt(ctx, addr)
 }

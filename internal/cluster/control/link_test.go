@@ -29,21 +29,21 @@ func TestAReportThatThePlannerCannotReadDoesNotSilenceTheNode(t *testing.T) {
 	server := httptest.NewServer(planner)
 	defer server.Close()
 
-	c := New(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+	a := NewAgent(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, "tcp", addr)
 	}})
-	if err := c.SetIdentity(Identity{Cluster: cluster, Node: self, Token: 1}); err != nil {
+	if err := a.SetIdentity(Identity{Cluster: cluster, Node: self, Token: 1}); err != nil {
 		t.Fatal(err)
 	}
-	c.members.noteAddress(plannerID, server.Listener.Addr().String())
-	c.rangeMap.Merge(ranges.Route{Desc: ranges.Founding(ranges.SystemRange, plannerID), Leader: plannerID, Term: 1})
-	c.reporter.Publish([]ranges.Route{{Desc: ranges.Founding(ranges.FirstRange)}}) // It has no voter, so it is invalid.
+	a.members.noteAddress(plannerID, server.Listener.Addr().String())
+	a.rangeMap.Merge(ranges.Route{Desc: ranges.Founding(ranges.SystemRange, plannerID), Leader: plannerID, Term: 1})
+	a.reporter.Publish([]ranges.Route{{Desc: ranges.Founding(ranges.FirstRange)}}) // It has no voter, so it is invalid.
 
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	var sender sync.WaitGroup
 	defer sender.Wait()
 	defer cancel()
-	sender.Go(func() { c.reportLoop(ctx) })
+	sender.Go(func() { a.reportLoop(ctx) })
 	select {
 	case <-heard:
 	case <-ctx.Done():

@@ -24,11 +24,11 @@ type rangeSplit struct {
 }
 
 func newRangeSplit(id ranges.RangeID, keys []string) rangeSplit {
-	c := rangeSplit{Range: id, Keys: make([]api.Key, len(keys))}
+	s := rangeSplit{Range: id, Keys: make([]api.Key, len(keys))}
 	for i, key := range keys {
-		c.Keys[i] = api.Key(key)
+		s.Keys[i] = api.Key(key)
 	}
-	return c
+	return s
 }
 
 type splitOutcome struct {
@@ -37,25 +37,25 @@ type splitOutcome struct {
 	lastFailure string // Why one of the splits failed.
 }
 
-func (c *splitOutcome) Append(b []byte) []byte {
-	return codec.AppendBytes(codec.AppendInt(c.routes.Append(b), c.created), c.lastFailure)
+func (o *splitOutcome) Append(b []byte) []byte {
+	return codec.AppendBytes(codec.AppendInt(o.routes.Append(b), o.created), o.lastFailure)
 }
 
-func (c *splitOutcome) Read(r *codec.Reader) {
-	c.routes.Read(r)
-	c.created, c.lastFailure = int(r.Int()), string(r.Bytes())
+func (o *splitOutcome) Read(r *codec.Reader) {
+	o.routes.Read(r)
+	o.created, o.lastFailure = int(r.Int()), string(r.Bytes())
 }
 
 // splitLocal splits ranges that are led here. It returns when the parts have leaders,
 // which also keeps a bulk split from outrunning its elections.
-func (c *Control) splitLocal(ctx context.Context, splits []rangeSplit) (result splitOutcome, err error) {
+func (a *Agent) splitLocal(ctx context.Context, splits []rangeSplit) (result splitOutcome, err error) {
 	type outcome struct {
 		id    ranges.RangeID
 		parts []*ranges.Descriptor
 		err   error
 	}
 	outcomes := make(chan outcome, len(splits))
-	err = c.eachOnLoop(ctx, len(splits), func(s *store.Store, i int) {
+	err = a.eachOnLoop(ctx, len(splits), func(s *store.Store, i int) {
 		id := splits[i].Range
 		done := func(parts []*ranges.Descriptor, err error) { outcomes <- outcome{id, parts, err} }
 		if r, held := s.Report(id); !held {
@@ -87,19 +87,19 @@ func (c *Control) splitLocal(ctx context.Context, splits []rangeSplit) (result s
 			result.created += max(len(o.parts)-1, 0)
 		}
 	}
-	led, err := c.routesOf(ctx, parts, electionTime)
+	led, err := a.routesOf(ctx, parts, electionTime)
 	if err != nil {
 		return result, err
 	}
-	rest, err := c.routesOf(ctx, failed, 0)
+	rest, err := a.routesOf(ctx, failed, 0)
 	result.routes = append(led, rest...)
 	return result, err
 }
 
 // inside returns the keys that still split span: the caller's view may be old.
-func (c rangeSplit) inside(span ranges.Span) []string {
+func (s rangeSplit) inside(span ranges.Span) []string {
 	var keys []string
-	for _, key := range c.Keys {
+	for _, key := range s.Keys {
 		if k := string(key); k != span.Start && span.Contains([]byte(k)) {
 			keys = append(keys, k)
 		}
@@ -111,9 +111,9 @@ func (c rangeSplit) inside(span ranges.Span) []string {
 
 // routesOf returns the routes of local replicas, once they know their leaders or
 // the timeout has run out.
-func (c *Control) routesOf(ctx context.Context, ids []ranges.RangeID, timeout time.Duration) (routes []ranges.Route, err error) {
+func (a *Agent) routesOf(ctx context.Context, ids []ranges.RangeID, timeout time.Duration) (routes []ranges.Route, err error) {
 	for began := time.Now(); len(ids) > 0; {
-		reports, err := c.reporter.Reports(ctx, ids)
+		reports, err := a.reporter.Reports(ctx, ids)
 		if err != nil {
 			return nil, err
 		}

@@ -46,11 +46,11 @@ func (q *peerLookup) Read(r *codec.Reader) { q.Locate = wire.ReadLocate(r) }
 
 // Locate tells a client where ranges are. If the range map lacks the key, or the
 // client found its answer wrong, it first asks peers, for half a second at most.
-func (c *Control) Locate(ctx context.Context, q wire.Locate) wire.Located {
-	routes := c.lookupLocal(q)
-	if (len(routes) == 0 || q.Fresh) && c.ready() == nil {
-		c.askPeers(ctx, q)
-		routes = c.lookupLocal(q)
+func (a *Agent) Locate(ctx context.Context, q wire.Locate) wire.Located {
+	routes := a.lookupLocal(q)
+	if (len(routes) == 0 || q.Fresh) && a.ready() == nil {
+		a.askPeers(ctx, q)
+		routes = a.lookupLocal(q)
 	}
 	located := wire.Located{Routes: routes}
 	named := map[ranges.NodeID]bool{}
@@ -59,7 +59,7 @@ func (c *Control) Locate(ctx context.Context, q wire.Locate) wire.Located {
 			return
 		}
 		named[id] = true
-		if addr, known := c.Address(id); known {
+		if addr, known := a.Address(id); known {
 			located.Nodes = append(located.Nodes, wire.Address{Node: id, Addr: addr})
 		}
 	}
@@ -73,14 +73,14 @@ func (c *Control) Locate(ctx context.Context, q wire.Locate) wire.Located {
 }
 
 // lookupLocal answers q from the range map, up to the first gap.
-func (c *Control) lookupLocal(q wire.Locate) []ranges.Route {
+func (a *Agent) lookupLocal(q wire.Locate) []ranges.Route {
 	if q.System {
-		if system, known := c.rangeMap.System(); known {
+		if system, known := a.rangeMap.System(); known {
 			return []ranges.Route{system}
 		}
 		return nil
 	}
-	routes := c.rangeMap.From(q.Key, int(q.Limit))
+	routes := a.rangeMap.From(q.Key, int(q.Limit))
 	if len(routes) == 0 || !routes[0].Desc.Span.Contains(q.Key) {
 		return nil
 	}
@@ -92,37 +92,37 @@ func (c *Control) lookupLocal(q wire.Locate) []ranges.Route {
 	return routes
 }
 
-func (c *Control) answerLookup(_ context.Context, q peerLookup) (report.Routes, error) {
+func (a *Agent) answerLookup(_ context.Context, q peerLookup) (report.Routes, error) {
 	if q.System {
-		return c.lookupLocal(q.Locate), nil
+		return a.lookupLocal(q.Locate), nil
 	}
 	// Even a route that stops short of the key helps: its replicas know more.
-	return c.rangeMap.From(q.Key, int(q.Limit)), nil
+	return a.rangeMap.From(q.Key, int(q.Limit)), nil
 }
 
 // nearest returns the route for q or, in a gap, the one before it, if any.
-func (c *Control) nearest(q wire.Locate) (route ranges.Route, holds bool) {
+func (a *Agent) nearest(q wire.Locate) (route ranges.Route, holds bool) {
 	if q.System {
-		return c.rangeMap.System()
+		return a.rangeMap.System()
 	}
-	return c.rangeMap.Lookup(q.Key)
+	return a.rangeMap.Lookup(q.Key)
 }
 
 // askPeers asks peers about q. Callers that ask about one range share a flight.
-func (c *Control) askPeers(ctx context.Context, q wire.Locate) {
+func (a *Agent) askPeers(ctx context.Context, q wire.Locate) {
 	q.Key, q.Limit = slices.Clone(q.Key), min(q.Limit, lookupRoutes)
 	flight := "gap " + string(q.Key)
-	if route, holds := c.nearest(q); holds {
+	if route, holds := a.nearest(q); holds {
 		flight = route.Desc.ID.String()
 	}
-	landed := c.lookups.flights.DoChan(flight, func() (any, error) {
+	landed := a.lookups.flights.DoChan(flight, func() (any, error) {
 		ctx := context.WithoutCancel(ctx) // Others may be waiting for it too.
-		news, answers := c.ask(ctx, q, c.likelyToKnow(q))
-		route, holds := c.nearest(q)
+		news, answers := a.ask(ctx, q, a.likelyToKnow(q))
+		route, holds := a.nearest(q)
 		// A lost node asks around, in case the system range has left all the
 		// nodes that it knew of.
 		if !holds || (!news && (answers == 0 || route.Leader == 0 || q.System)) {
-			c.ask(ctx, q, c.someMembers(randomPeers))
+			a.ask(ctx, q, a.someMembers(randomPeers))
 		}
 		return nil, nil
 	})
@@ -134,25 +134,25 @@ func (c *Control) askPeers(ctx context.Context, q wire.Locate) {
 
 // likelyToKnow returns the nodes that should know best: the replicas last heard of,
 // and the planner.
-func (c *Control) likelyToKnow(q wire.Locate) []ranges.NodeID {
+func (a *Agent) likelyToKnow(q wire.Locate) []ranges.NodeID {
 	var nodes []ranges.NodeID
-	if c.reporter.LostFor() == 0 {
-		nodes = append(nodes, c.plannerPeer().Node)
+	if a.reporter.LostFor() == 0 {
+		nodes = append(nodes, a.plannerPeer().Node)
 	}
-	if route, _ := c.nearest(q); route.Desc != nil {
+	if route, _ := a.nearest(q); route.Desc != nil {
 		for _, r := range route.Desc.Replicas {
 			nodes = append(nodes, r.Node)
 		}
 	}
 	slices.Sort(nodes)
-	return slices.DeleteFunc(slices.Compact(nodes), func(id ranges.NodeID) bool { return id == 0 || id == c.self() })
+	return slices.DeleteFunc(slices.Compact(nodes), func(id ranges.NodeID) bool { return id == 0 || id == a.self() })
 }
 
 // someMembers returns up to n other members that may be up, in random order.
-func (c *Control) someMembers(n int) []ranges.NodeID {
+func (a *Agent) someMembers(n int) []ranges.NodeID {
 	var nodes []ranges.NodeID
-	for _, m := range c.MemberList().Members {
-		if m.ID != c.self() && !m.Displaced && !(m.Dead && m.Removed) {
+	for _, m := range a.MemberList().Members {
+		if m.ID != a.self() && !m.Displaced && !(m.Dead && m.Removed) {
 			nodes = append(nodes, m.ID)
 		}
 	}
@@ -162,18 +162,18 @@ func (c *Control) someMembers(n int) []ranges.NodeID {
 
 // ask puts q to nodes at once. It returns when all have answered or timed out, or
 // as soon as one has improved the route, so that a paused node delays no one.
-func (c *Control) ask(ctx context.Context, q wire.Locate, nodes []ranges.NodeID) (improved bool, answers int) {
+func (a *Agent) ask(ctx context.Context, q wire.Locate, nodes []ranges.NodeID) (improved bool, answers int) {
 	// Finding the planner has a pace of its own, which clients must not starve.
-	if (!q.System || q.Fresh) && !c.lookups.budget.AllowN(time.Now(), len(nodes)) {
+	if (!q.System || q.Fresh) && !a.lookups.budget.AllowN(time.Now(), len(nodes)) {
 		return false, 0
 	}
-	before, held := c.nearest(q)
+	before, held := a.nearest(q)
 	results := make(chan error, len(nodes))
 	for _, id := range nodes {
 		go func() {
-			routes, err := rpc.Call(ctx, c.rpc, c.peer(id), callLocate, peerLookup{q}, lookupTimeout)
+			routes, err := rpc.Call(ctx, a.rpc, a.peer(id), callLocate, peerLookup{q}, lookupTimeout)
 			for _, route := range routes {
-				c.rangeMap.Merge(route)
+				a.rangeMap.Merge(route)
 			}
 			results <- err
 		}()
@@ -183,7 +183,7 @@ func (c *Control) ask(ctx context.Context, q wire.Locate, nodes []ranges.NodeID)
 			continue
 		}
 		answers++
-		after, holds := c.nearest(q)
+		after, holds := a.nearest(q)
 		if holds && after.Leader != 0 &&
 			(!held || after.Desc.ID != before.Desc.ID || after.Desc.Generation > before.Desc.Generation || after.Term > before.Term) {
 			return true, answers

@@ -84,31 +84,31 @@ func (m *members) offerEncoded(b []byte) {
 	}
 }
 
-func (c *Control) peer(id ranges.NodeID) rpc.Peer {
-	addr, _ := c.Address(id)
+func (a *Agent) peer(id ranges.NodeID) rpc.Peer {
+	addr, _ := a.Address(id)
 	return rpc.Peer{Node: id, Addr: addr}
 }
 
 // memberListLoop acts on each new member list: it applies it, saves it, and corrects what
 // it says of this node. It has a goroutine of its own because saving waits for
 // the disk, and a node with a slow disk must still be able to report that.
-func (c *Control) memberListLoop(ctx context.Context) error {
+func (a *Agent) memberListLoop(ctx context.Context) error {
 	var (
-		id         = c.identity.Load()
-		adopted    = c.MemberList()
+		id         = a.identity.Load()
+		adopted    = a.MemberList()
 		saved      uint64
 		lastLogged string
 	)
-	c.host.Adopt(adopted)
+	a.host.Adopt(adopted)
 	for {
-		r := c.MemberList()
+		r := a.MemberList()
 		if r != adopted {
-			c.host.Adopt(r)
+			a.host.Adopt(r)
 			adopted = r
 		}
 		var err error
 		if r.Version > saved {
-			if err = r.Save(c.cfg.Dir); err == nil {
+			if err = r.Save(a.cfg.Dir); err == nil {
 				saved = r.Version
 			}
 		}
@@ -116,8 +116,8 @@ func (c *Control) memberListLoop(ctx context.Context) error {
 		if (!listed && id.Node < r.NextNode) || (me.Retired && me.Removed) {
 			return ErrRetired
 		}
-		if r.MustRegister(id.Node, c.cfg.Contact) {
-			err = errors.Join(err, c.register(ctx, id.Token))
+		if r.MustRegister(id.Node, a.cfg.Contact) {
+			err = errors.Join(err, a.register(ctx, id.Token))
 		}
 
 		var retry <-chan time.Time
@@ -125,22 +125,46 @@ func (c *Control) memberListLoop(ctx context.Context) error {
 			retry = time.After(time.Second)
 			if err.Error() != lastLogged && ctx.Err() == nil {
 				lastLogged = err.Error()
-				c.cfg.Log.Warn("cannot bring this node's entry in the member list up to date", "error", err)
+				a.cfg.Log.Warn("cannot bring this node's entry in the member list up to date", "error", err)
 			}
 		}
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-c.members.changed:
+		case <-a.members.changed:
 		case <-retry:
 		}
 	}
 }
 
-func (c *Control) register(ctx context.Context, token membership.Token) error {
-	r, err := onPlanner(ctx, c, callJoin, coordinator.JoinRequest{Token: token, Contact: c.cfg.Contact})
+func (a *Agent) register(ctx context.Context, token membership.Token) error {
+	r, err := onPlanner(ctx, a, callJoin, coordinator.JoinRequest{Token: token, Contact: a.cfg.Contact})
 	if err == nil {
-		c.members.offer(r)
+		a.members.offer(r)
 	}
 	return err
+}
+
+// probeMembers returns the members that answer.
+func (a *Agent) probeMembers(ctx context.Context) map[ranges.NodeID]bool {
+	r := a.MemberList()
+	var addrs []string
+	for _, m := range r.Members {
+		if !m.Displaced {
+			addrs = append(addrs, a.peer(m.ID).Addr)
+		}
+	}
+	up := map[ranges.NodeID]bool{a.self(): true}
+	for _, h := range a.helloAll(ctx, addrs) {
+		if h.Cluster == r.Cluster && h.Node != 0 {
+			up[h.Node] = true
+		}
+	}
+	return up
+}
+
+// Isolated reports whether this node reaches no other, although there are others. While
+// its reports reach a planner, it need not ask.
+func (a *Agent) Isolated(ctx context.Context) bool {
+	return a.ready() == nil && len(a.MemberList().Members) > 1 && a.reporter.LostFor() > 0 && len(a.probeMembers(ctx)) == 1
 }

@@ -10,13 +10,13 @@ import (
 )
 
 // vitals returns how this node has fared since the last call.
-func (c *Control) vitals(cpu *cpuMeter) *report.Vitals {
-	syncs := c.Meters.Sync.Take()
+func (a *Agent) vitals(cpu *cpuMeter) *report.Vitals {
+	syncs := a.Meters.Sync.Take()
 	return &report.Vitals{
-		Disk: c.host.Disk(), Damage: c.host.Damage(), Pace: c.host.Pace(), IO: c.host.IO(),
+		Disk: a.host.Disk(), Damage: a.host.Damage(), Pace: a.host.Pace(), IO: a.host.IO(),
 		CPU: cpu.cores(), Cores: runtime.NumCPU(),
 		Sync: syncs.Quantile(0.5), LongestSync: syncs.Quantile(1),
-		Write: c.Meters.Write.Take(), Read: c.Meters.Read.Take(),
+		Write: a.Meters.Write.Take(), Read: a.Meters.Read.Take(),
 	}
 }
 

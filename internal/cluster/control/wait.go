@@ -54,9 +54,9 @@ func every(ctx context.Context, interval time.Duration, f func()) {
 
 // onLoop runs f on the store's loop. After an error f may still run, so the
 // caller must then leave alone whatever f touches.
-func (c *Control) onLoop(ctx context.Context, f func(*store.Store)) error {
+func (a *Agent) onLoop(ctx context.Context, f func(*store.Store)) error {
 	done := make(chan struct{})
-	c.host.Do(func(s *store.Store) {
+	a.host.Do(func(s *store.Store) {
 		f(s)
 		close(done)
 	})
@@ -70,10 +70,10 @@ func (c *Control) onLoop(ctx context.Context, f func(*store.Store)) error {
 
 // eachOnLoop is onLoop for f(s, 0) to f(s, n-1), in slices between which the
 // loop does its other work.
-func (c *Control) eachOnLoop(ctx context.Context, n int, f func(s *store.Store, i int)) error {
+func (a *Agent) eachOnLoop(ctx context.Context, n int, f func(s *store.Store, i int)) error {
 	const perClockReading = 8
 	for i := 0; i < n; {
-		err := c.onLoop(ctx, func(s *store.Store) {
+		err := a.onLoop(ctx, func(s *store.Store) {
 			for began := time.Now(); i < n; {
 				f(s, i)
 				i++

@@ -83,7 +83,7 @@ func (l *life) openHTTP() {
 			Name: "drover_certificate_expiry_timestamp_seconds", Help: "When this node's certificate expires.",
 		}, func() float64 { return float64(keys.Certificate().NotAfter.Unix()) }))
 	}
-	public := admin.Handler(admin.Config{API: api.Handler(l.control), Ready: l.ready, Metrics: l.registry, Keys: keys})
+	public := admin.Handler(admin.Config{API: api.Handler(l.operator), Ready: l.ready, Metrics: l.registry, Keys: keys})
 	private := http.NewServeMux()
 	private.Handle("/", public)
 	private.Handle(control.Prefix, admin.Require(keys, certs.Node, l.control.Handler()))

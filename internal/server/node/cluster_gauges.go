@@ -23,7 +23,7 @@ func (w *worker) collectCluster(report gauge, out chan<- prometheus.Metric) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeWait)
 	defer cancel()
-	s, err := w.control.Status(ctx)
+	s, err := w.operator.Status(ctx)
 	if err != nil {
 		return
 	}
@@ -36,8 +36,8 @@ func (w *worker) collectCluster(report gauge, out chan<- prometheus.Metric) {
 	report("cluster_moves_remaining", "An estimate of the moves not yet begun.", int64(s.Moves.Remaining))
 	report("cluster_moves_stuck", "Moves that are getting nowhere.", int64(s.Moves.Stuck))
 	report("cluster_moves_paused", "Whether an operator has paused balancing and drains.", oneIf(s.Moves.Paused))
-	report("cluster_moves_done_total", "Moves done since the cluster was founded.", int64(s.Moves.Done))
-	report("cluster_moves_abandoned_total", "Moves abandoned since the cluster was founded.", int64(s.Moves.Abandoned))
+	report("cluster_moves_done_total", "Moves done since the cluster was bootstrapped.", int64(s.Moves.Done))
+	report("cluster_moves_abandoned_total", "Moves abandoned since the cluster was bootstrapped.", int64(s.Moves.Abandoned))
 
 	states := map[api.NodeState]float64{api.Live: 0, api.Suspect: 0, api.Dead: 0, api.Draining: 0, api.Removed: 0}
 	var slow, full int64

@@ -163,7 +163,7 @@ func (w *worker) releaseCured(ctx context.Context) (left bool, err error) {
 	// With room, the copies will come. Without, they may be waiting for these files to go.
 	cramped := w.crampedBy(kept...)
 	waiting, ok := ask(w, scrapeWait, func(s *store.Store) int { return s.Stats().Waiting })
-	if !ok || (waiting > 0 && !cramped) || !w.control.Superseded(ctx, w.id.Node, cramped) {
+	if !ok || (waiting > 0 && !cramped) || !w.operator.Superseded(ctx, w.id.Node, cramped) {
 		return true, nil
 	}
 	return false, w.discard(kept...)
@@ -177,7 +177,7 @@ func (w *worker) releaseSetAside(ctx context.Context) (left bool, err error) {
 		return s.Identity.Node == 0 || s.Identity.Cluster != w.id.Cluster // Nothing can be proved of it.
 	})
 	for _, s := range stores {
-		if w.crampedBy(s.Path) && w.control.Superseded(ctx, s.Identity.Node, true) {
+		if w.crampedBy(s.Path) && w.operator.Superseded(ctx, s.Identity.Node, true) {
 			return true, w.discard(s.Path) // That may have made room enough.
 		}
 	}

@@ -37,7 +37,8 @@ type life struct {
 	ports    ports
 	quota    *quota.Pool // What clients may take, on all ports together.
 	server   *transport.Server
-	control  *control.Control
+	control  *control.Agent
+	operator *control.Operator
 	witness  *witness
 	redis    *redisDoor
 	registry *prometheus.Registry
@@ -129,12 +130,13 @@ func (l *life) openPorts() {
 	l.quota = quota.NewPool(quota.LimitsFor(l.cfg.Memory, descriptorLimit()))
 	l.server = transport.NewServer(l.ports.native, l.cfg.Keys.Serving(), l.quota, l.cfg.Log)
 	l.onClose(l.closeServer)
-	l.control = control.New(control.Config{
+	l.control = control.NewAgent(control.Config{
 		Dir: l.dir.Path(), Join: l.cfg.Join, Dial: l.dial, Log: l.cfg.Log,
 		Contact: membership.Contact{
 			Addr: l.ports.advertised, RESP: l.ports.public(l.ports.resp), HTTP: l.ports.public(l.ports.http), Zone: l.cfg.Zone,
 		},
 	})
+	l.operator = control.NewOperator(l.control)
 	l.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	l.openHTTP()
 	l.openRedis()

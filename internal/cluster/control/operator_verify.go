@@ -17,7 +17,6 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/reporter"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
 	"github.com/drover-kv/drover/internal/kv/replica"
-	"github.com/drover-kv/drover/internal/kv/store"
 )
 
 const (
@@ -40,43 +39,6 @@ const (
 	checksumTime  = 5 * time.Second
 	slowBytesPerS = 8 << 20
 )
-
-const waitsForCopy = "has lost its data, and waits for a copy"
-
-// A checksumAsk starts the checksums of ranges led by a node, or fetches those
-// of its replicas.
-type checksumAsk struct {
-	Start  bool
-	Nonce  uint64
-	Ranges []ranges.RangeID
-}
-
-type checksumAnswer struct {
-	Sum     *replica.Checksum `json:",omitempty"` // Nil until it is computed.
-	Failure string            `json:",omitempty"` // Why it will not be.
-}
-
-func (c *Control) checksums(ctx context.Context, ask checksumAsk) ([]checksumAnswer, error) {
-	answers := make([]checksumAnswer, len(ask.Ranges))
-	err := c.eachOnLoop(ctx, len(answers), func(s *store.Store, i int) {
-		id := ask.Ranges[i]
-		if ask.Start {
-			if err := s.StartChecksum(id, ask.Nonce); err != nil {
-				answers[i].Failure = err.Error()
-			}
-		} else if sum, done := s.Checksum(id, ask.Nonce); done {
-			answers[i].Sum = &sum
-		} else if s.Waits(id) {
-			answers[i].Failure = waitsForCopy
-		} else if _, held := s.Report(id); !held {
-			answers[i].Failure = "holds no replica"
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	return answers, nil
-}
 
 // A check is the comparison of one range's voters.
 type check struct {
@@ -111,17 +73,17 @@ func (k *check) mismatch() string {
 }
 
 // Verify implements api.Cluster.
-func (c *Control) Verify(ctx context.Context) (api.Verification, error) {
+func (o *Operator) Verify(ctx context.Context) (api.Verification, error) {
 	v := api.Verification{Mismatches: []api.Finding{}, Unchecked: []api.Finding{}}
 	settled := map[ranges.RangeID]bool{}
 	var failures []api.Finding // Of the latest round.
-	wasUp := c.probeMembers(ctx)
+	wasUp := o.agent.probeMembers(ctx)
 	advanced, recovering := time.Now(), false
 	for round := 0; round < verifyRounds || (recovering && time.Since(advanced) < recoveryWait); round++ {
 		if !sleep(ctx, time.Duration(min(round, verifyRounds))*2*reporter.RetryGap) {
 			return v, ctx.Err()
 		}
-		checks, whole, err := c.unsettled(ctx, settled)
+		checks, whole, err := o.unsettled(ctx, settled)
 		if err != nil {
 			return v, err
 		}
@@ -132,7 +94,7 @@ func (c *Control) Verify(ctx context.Context) (api.Verification, error) {
 				k.fail(k.down, "does not answer")
 			}
 		}
-		c.runChecks(ctx, checks)
+		o.runChecks(ctx, checks)
 		failures = nil
 		for _, k := range checks {
 			recovering = recovering || k.copying || wasUp[k.down]
@@ -163,16 +125,16 @@ func (c *Control) Verify(ctx context.Context) (api.Verification, error) {
 }
 
 // unsettled returns a check for each range that has no verdict yet.
-func (c *Control) unsettled(ctx context.Context, settled map[ranges.RangeID]bool) (checks []*check, whole bool, err error) {
-	users, err := c.listRanges(ctx, api.RangeQuery{})
+func (o *Operator) unsettled(ctx context.Context, settled map[ranges.RangeID]bool) (checks []*check, whole bool, err error) {
+	users, err := o.listRanges(ctx, api.RangeQuery{})
 	if err != nil {
 		return nil, false, err
 	}
-	system, err := c.listRanges(ctx, api.RangeQuery{ID: ranges.SystemRange})
+	system, err := o.listRanges(ctx, api.RangeQuery{ID: ranges.SystemRange})
 	if err != nil {
 		return nil, false, err
 	}
-	up := c.probeMembers(ctx)
+	up := o.agent.probeMembers(ctx)
 	for _, r := range slices.Concat(system, users) {
 		if settled[r.Desc.ID] {
 			continue
@@ -193,9 +155,9 @@ func (c *Control) unsettled(ctx context.Context, settled map[ranges.RangeID]bool
 	return checks, tiles(users), nil
 }
 
-func (c *Control) runChecks(ctx context.Context, checks []*check) {
+func (o *Operator) runChecks(ctx context.Context, checks []*check) {
 	inBatches(checks, func(leader ranges.NodeID, batch []*check, bytes int64) {
-		c.runBatch(ctx, leader, batch, checksumTime+time.Duration(bytes/slowBytesPerS)*time.Second)
+		o.runBatch(ctx, leader, batch, checksumTime+time.Duration(bytes/slowBytesPerS)*time.Second)
 	})
 }
 
@@ -225,9 +187,9 @@ func inBatches(checks []*check, run func(leader ranges.NodeID, batch []*check, b
 	_ = leaders.Wait() // Failures are in the checks.
 }
 
-func (c *Control) runBatch(ctx context.Context, leader ranges.NodeID, batch []*check, timeout time.Duration) {
+func (o *Operator) runBatch(ctx context.Context, leader ranges.NodeID, batch []*check, timeout time.Duration) {
 	nonce := rand.Uint64() | 1
-	for i, a := range c.askChecksums(ctx, leader, checksumAsk{Start: true, Nonce: nonce}, batch) {
+	for i, a := range o.askChecksums(ctx, leader, checksumAsk{Start: true, Nonce: nonce}, batch) {
 		if a.Failure != "" {
 			batch[i].waiting = nil
 			batch[i].fail(leader, a.Failure)
@@ -248,7 +210,7 @@ func (c *Control) runBatch(ctx context.Context, leader ranges.NodeID, batch []*c
 		var calls sync.WaitGroup
 		for node, checks := range byNode {
 			calls.Go(func() {
-				answers := c.askChecksums(ctx, node, checksumAsk{Nonce: nonce}, checks)
+				answers := o.askChecksums(ctx, node, checksumAsk{Nonce: nonce}, checks)
 				mu.Lock()
 				defer mu.Unlock()
 				for i, a := range answers {
@@ -266,11 +228,11 @@ func (c *Control) runBatch(ctx context.Context, leader ranges.NodeID, batch []*c
 }
 
 // askChecksums returns one answer for each check, whatever happens.
-func (c *Control) askChecksums(ctx context.Context, node ranges.NodeID, ask checksumAsk, checks []*check) []checksumAnswer {
+func (o *Operator) askChecksums(ctx context.Context, node ranges.NodeID, ask checksumAsk, checks []*check) []checksumAnswer {
 	for _, k := range checks {
 		ask.Ranges = append(ask.Ranges, k.Desc.ID)
 	}
-	answers, err := rpc.Call(ctx, c.rpc, c.peer(node), callChecksum, ask, checksumTime)
+	answers, err := rpc.Call(ctx, o.agent.rpc, o.agent.peer(node), callChecksum, ask, checksumTime)
 	if err != nil || len(answers) != len(checks) {
 		return slices.Repeat([]checksumAnswer{{Failure: "does not answer"}}, len(checks))
 	}

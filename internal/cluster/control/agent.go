@@ -1,20 +1,3 @@
-// Package control is one node's part in running the cluster: it joins, reports
-// to the planner, carries out its operations, keeps the range map current, and serves
-// the operator. While the node leads the system range it also hosts the planner.
-//
-// No user range depends on any of this. With the system range down, the member list
-// comes from this node's disk and the range map from its peers; only moves, joins
-// and changes of settings wait.
-//
-// A node uses it in this order:
-//
-//	c := control.New(cfg)     // Serve c.Handler() and api.Handler(c) from now on.
-//	c.Join(ctx, application) // Only if the disk has no identity yet.
-//	c.SetIdentity(identity)        // From now on MemberList and Address answer.
-//	c.Run(ctx, host)          // Once the store's loop is running.
-//
-// It also passes every replica.Event to Notify, feeds Meters, and lets Locate
-// answer its clients.
 package control
 
 import (
@@ -97,8 +80,9 @@ type Meters struct {
 	Sync        latency.Recorder // Each sync of the Raft log; slow nodes are found by it.
 }
 
-// A Control is safe for concurrent use.
-type Control struct {
+// An Agent does one node's part in the control plane, for as long as the node runs. It is
+// safe for concurrent use.
+type Agent struct {
 	Meters Meters
 
 	cfg      Config
@@ -120,58 +104,56 @@ type Control struct {
 	history    *coordinator.History
 }
 
-var _ api.Cluster = (*Control)(nil)
-
-// New returns a Control that belongs to no cluster yet. It starts nothing.
-func New(cfg Config) *Control {
-	c := &Control{
+// NewAgent returns an Agent that belongs to no cluster yet. It starts nothing.
+func NewAgent(cfg Config) *Agent {
+	a := &Agent{
 		cfg:     cfg,
 		run:     report.Run(rand.Uint64() | 1),
 		rpc:     rpc.NewNode(cfg.Dial),
 		running: make(chan struct{}),
 		history: new(coordinator.History),
 	}
-	c.rangeMap = rangemap.New(uint64(c.run))
-	c.joining.init()
-	c.members.init()
-	c.leadership.init()
-	c.link.init()
-	c.lookups.init()
+	a.rangeMap = rangemap.New(uint64(a.run))
+	a.joining.init()
+	a.members.init()
+	a.leadership.init()
+	a.link.init()
+	a.lookups.init()
 	var cpu cpuMeter
-	c.reporter = reporter.New(reporter.Config{
-		Self: c.self, Run: c.run, RangeMap: c.rangeMap, Now: clock.Now, OnLoop: c.eachOnLoop,
-		Vitals:        func() *report.Vitals { return c.vitals(&cpu) },
-		WakeCollector: c.link.news.raise, WakeSender: c.link.outbox.raise, SystemTermChanged: c.leadership.changed.raise,
+	a.reporter = reporter.New(reporter.Config{
+		Self: a.self, Run: a.run, RangeMap: a.rangeMap, Now: clock.Now, OnLoop: a.eachOnLoop,
+		Vitals:        func() *report.Vitals { return a.vitals(&cpu) },
+		WakeCollector: a.link.news.raise, WakeSender: a.link.outbox.raise, SystemTermChanged: a.leadership.changed.raise,
 	})
-	c.serve()
-	return c
+	a.serve()
+	return a
 }
 
 // Handler serves the calls that nodes make to each other, under Prefix, on the
 // control lane. They can change the cluster: under TLS, admit only nodes.
-func (c *Control) Handler() http.Handler { return c.rpc }
+func (a *Agent) Handler() http.Handler { return a.rpc }
 
 // SetIdentity takes on an identity, fresh from Join or read from disk, and loads
 // the member list that was last seen. It is called once.
-func (c *Control) SetIdentity(id Identity) error {
-	if err := c.members.load(c.cfg, id); err != nil {
+func (a *Agent) SetIdentity(id Identity) error {
+	if err := a.members.load(a.cfg, id); err != nil {
 		return err
 	}
-	c.rpc.Identify(id.Cluster, id.Node)
-	c.identity.Store(&id)
+	a.rpc.Identify(id.Cluster, id.Node)
+	a.identity.Store(&id)
 	return nil
 }
 
 // Run does this node's part until ctx ends, when it returns nil, or until
 // ErrRetired. It is called once, after SetIdentity.
-func (c *Control) Run(ctx context.Context, host Host) error {
-	defer c.rpc.Close()
-	c.host = host
-	close(c.running)
+func (a *Agent) Run(ctx context.Context, host Host) error {
+	defer a.rpc.Close()
+	a.host = host
+	close(a.running)
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return c.memberListLoop(ctx) })
-	for _, loop := range []func(context.Context){c.collectLoop, c.leadershipLoop, c.reportLoop, c.gossipLoop} {
+	group.Go(func() error { return a.memberListLoop(ctx) })
+	for _, loop := range []func(context.Context){a.collectLoop, a.leadershipLoop, a.reportLoop, a.gossipLoop} {
 		group.Go(func() error { loop(ctx); return nil })
 	}
 	return group.Wait()
@@ -179,25 +161,25 @@ func (c *Control) Run(ctx context.Context, host Host) error {
 
 // MemberList returns the latest node list and settings that this node has seen, or
 // nil before SetIdentity.
-func (c *Control) MemberList() *membership.List { return c.members.current.Load() }
+func (a *Agent) MemberList() *membership.List { return a.members.current.Load() }
 
 // Plans reports whether this node is the planner.
-func (c *Control) Plans() bool { return c.leadership.coordinator.Load() != nil }
+func (a *Agent) Plans() bool { return a.leadership.coordinator.Load() != nil }
 
 // Address returns where a node listens. It never blocks.
-func (c *Control) Address(id ranges.NodeID) (string, bool) { return c.members.address(id) }
+func (a *Agent) Address(id ranges.NodeID) (string, bool) { return a.members.address(id) }
 
 // self returns this node's ID. It is valid after SetIdentity.
-func (c *Control) self() ranges.NodeID { return c.identity.Load().Node }
+func (a *Agent) self() ranges.NodeID { return a.identity.Load().Node }
 
 // ready returns nil once Run has started, and otherwise what to tell a caller.
-func (c *Control) ready() error {
+func (a *Agent) ready() error {
 	select {
-	case <-c.running:
+	case <-a.running:
 		return nil
 	default:
 	}
-	if c.identity.Load() == nil {
+	if a.identity.Load() == nil {
 		return api.Errorf(api.NotBootstrapped, "this node belongs to no cluster yet: run `drover init` once, or check its --join list")
 	}
 	return api.Errorf(api.Unavailable, "this node is still starting: try again")

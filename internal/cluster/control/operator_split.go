@@ -55,7 +55,7 @@ func stages(nodes int) []int {
 }
 
 // Split implements api.Cluster.
-func (c *Control) Split(ctx context.Context, given []api.Key) (api.SplitResult, error) {
+func (o *Operator) Split(ctx context.Context, given []api.Key) (api.SplitResult, error) {
 	var keys []string
 	for _, key := range given {
 		if len(key) > wire.MaxKeyBytes {
@@ -63,20 +63,20 @@ func (c *Control) Split(ctx context.Context, given []api.Key) (api.SplitResult, 
 		}
 		keys = append(keys, string(key))
 	}
-	if err := c.ready(); err != nil {
+	if err := o.agent.ready(); err != nil {
 		return api.SplitResult{}, err
 	}
 	slices.Sort(keys)
-	s := &splitter{c: c}
+	s := &splitter{operator: o, agent: o.agent}
 	keys = s.remaining(slices.Compact(keys))
 
-	nodes := len(c.someMembers(len(c.MemberList().Members))) + 1
+	nodes := len(o.agent.someMembers(len(o.agent.MemberList().Members))) + 1
 	for _, parts := range stages(nodes) {
-		if len(keys) >= 2*parts && c.rangeMap.Len() < parts/2 && nodes >= ranges.Copies {
+		if len(keys) >= 2*parts && o.agent.rangeMap.Len() < parts/2 && nodes >= ranges.Copies {
 			if err := s.splitAll(ctx, dividers(keys, parts)); err != nil {
 				return s.result(keys), err
 			}
-			c.awaitSpread(ctx)
+			o.awaitSpread(ctx)
 		}
 	}
 	err := s.splitAll(ctx, keys)
@@ -96,10 +96,10 @@ func dividers(keys []string, groups int) (picked []string) {
 
 // holdBalancing stops the planner from balancing until release is called.
 // Halfway through a bulk split, the nodes that were quickest seem overloaded.
-func (c *Control) holdBalancing(ctx context.Context) (release func()) {
+func (o *Operator) holdBalancing(ctx context.Context) (release func()) {
 	const lease = 2 * time.Second
 	hold := func(d time.Duration) {
-		_, _ = callPlanner(ctx, c, c.plannerPeer(), callHold, d, lease/4) // It only saves moves.
+		_, _ = callPlanner(ctx, o.agent, o.agent.plannerPeer(), callHold, d, lease/4) // It only saves moves.
 	}
 	hold(lease)
 	held, cancel := context.WithCancel(ctx)
@@ -117,11 +117,11 @@ func (c *Control) holdBalancing(ctx context.Context) (release func()) {
 }
 
 // awaitSpread waits for the cluster to even out, as long as it is getting there.
-func (c *Control) awaitSpread(ctx context.Context) {
+func (o *Operator) awaitSpread(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, spreadTime)
 	defer cancel()
 	for done, advanced := -1, time.Now(); time.Since(advanced) < spreadStall && sleep(ctx, 2*pollInterval); {
-		s, err := c.Status(ctx)
+		s, err := o.Status(ctx)
 		if err != nil || s.Even || s.Planner == 0 || s.Moves.Paused {
 			return
 		}
@@ -133,7 +133,8 @@ func (c *Control) awaitSpread(ctx context.Context) {
 
 // A splitter carries out one call of Split.
 type splitter struct {
-	c *Control
+	operator *Operator
+	agent    *Agent
 
 	mu          sync.Mutex
 	created     int
@@ -153,7 +154,7 @@ func (s *splitter) result(keys []string) api.SplitResult {
 // remaining returns those of keys at which no range is known to start.
 func (s *splitter) remaining(keys []string) []string {
 	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool {
-		route, holds := s.c.rangeMap.Lookup([]byte(key))
+		route, holds := s.agent.rangeMap.Lookup([]byte(key))
 		return key == "" || (holds && route.Desc.Span.Start == key)
 	})
 }
@@ -162,14 +163,14 @@ func (s *splitter) remaining(keys []string) []string {
 // knows it.
 func (s *splitter) splitAll(ctx context.Context, keys []string) error {
 	if len(keys) >= bulkKeys {
-		defer s.c.holdBalancing(ctx)()
+		defer s.operator.holdBalancing(ctx)()
 	}
 	s.lastFailure = errors.New("a range has no leader")
 	for advanced := time.Now(); ; {
 		before := len(keys)
 		keys = s.remaining(keys)
 		if len(keys) == 0 {
-			return s.c.publish(ctx, nil)
+			return s.agent.publish(ctx, nil)
 		}
 		if len(keys) < before {
 			advanced = time.Now()
@@ -179,11 +180,11 @@ func (s *splitter) splitAll(ctx context.Context, keys []string) error {
 		created := s.created
 		s.round(ctx, keys)
 		if s.created == created {
-			s.c.link.outbox.raise() // For the planner's latest routes.
+			s.agent.link.outbox.raise() // For the planner's latest routes.
 			if !sleep(ctx, 2*pollInterval) {
 				return ctx.Err()
 			}
-			s.c.refresh(ctx, keys[0])
+			s.operator.refresh(ctx, keys[0])
 		}
 	}
 }
@@ -193,7 +194,7 @@ func (s *splitter) splitAll(ctx context.Context, keys []string) error {
 func (s *splitter) round(ctx context.Context, keys []string) {
 	splits := map[ranges.NodeID][]rangeSplit{}
 	for len(keys) > 0 {
-		route, holds := s.c.rangeMap.Lookup([]byte(keys[0]))
+		route, holds := s.agent.rangeMap.Lookup([]byte(keys[0]))
 		n := 1
 		for holds && n < len(keys) && route.Desc.Span.Contains([]byte(keys[n])) {
 			n++
@@ -223,11 +224,11 @@ func (s *splitter) round(ctx context.Context, keys []string) {
 
 // send reports whether the leader answered.
 func (s *splitter) send(ctx context.Context, leader ranges.NodeID, splits []rangeSplit) bool {
-	result, err := rpc.Call(ctx, s.c.rpc, s.c.peer(leader), callSplit, splits, splitCallTimeout)
+	result, err := rpc.Call(ctx, s.agent.rpc, s.agent.peer(leader), callSplit, splits, splitCallTimeout)
 	for _, route := range result.routes {
-		s.c.rangeMap.Merge(route)
+		s.agent.rangeMap.Merge(route)
 	}
-	s.c.reporter.Publish(result.routes)
+	s.agent.reporter.Publish(result.routes)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.created += result.created

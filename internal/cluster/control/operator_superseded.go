@@ -17,10 +17,10 @@ import (
 //     copy; or
 //   - two replicas have just read all of it, and agree. This takes a committed entry, so
 //     they lack nothing that was acknowledged. It is tried only if compare is set.
-func (c *Control) Superseded(ctx context.Context, node ranges.NodeID, compare bool) bool {
+func (o *Operator) Superseded(ctx context.Context, node ranges.NodeID, compare bool) bool {
 	proved := map[ranges.RangeID]bool{}
 	for range verifyRounds {
-		checks, ok := c.dependingOn(ctx, node, proved)
+		checks, ok := o.dependingOn(ctx, node, proved)
 		if !ok || len(checks) == 0 || !compare {
 			return ok && len(checks) == 0
 		}
@@ -28,7 +28,7 @@ func (c *Control) Superseded(ctx context.Context, node ranges.NodeID, compare bo
 		if slices.ContainsFunc(checks, func(k *check) bool { return !k.hasTwoOthers(node) }) {
 			break
 		}
-		c.runChecks(ctx, checks)
+		o.runChecks(ctx, checks)
 		before := len(proved)
 		for _, k := range checks {
 			if len(k.sums) >= 2 && k.mismatch() == "" {
@@ -53,11 +53,11 @@ func (k *check) hasTwoOthers(node ranges.NodeID) bool {
 
 // dependingOn returns a check for each range that is not yet proved to do without node's
 // kept files. It is not ok unless the planner's view is complete and current.
-func (c *Control) dependingOn(ctx context.Context, node ranges.NodeID, proved map[ranges.RangeID]bool) (_ []*check, ok bool) {
-	if status, err := c.Status(ctx); err != nil || status.Stale != "" {
+func (o *Operator) dependingOn(ctx context.Context, node ranges.NodeID, proved map[ranges.RangeID]bool) (_ []*check, ok bool) {
+	if status, err := o.Status(ctx); err != nil || status.Stale != "" {
 		return nil, false
 	}
-	checks, whole, err := c.unsettled(ctx, proved)
+	checks, whole, err := o.unsettled(ctx, proved)
 	if err != nil || !whole {
 		return nil, false
 	}
@@ -65,11 +65,11 @@ func (c *Control) dependingOn(ctx context.Context, node ranges.NodeID, proved ma
 		replica, listed := k.Desc.On(node)
 		return !listed || replica.Role == ranges.Learner
 	})
-	if node != c.self() {
+	if node != o.agent.self() {
 		return checks, true
 	}
 	running := make([]bool, len(checks))
-	if c.eachOnLoop(ctx, len(checks), func(s *store.Store, i int) { _, running[i] = s.Report(checks[i].Desc.ID) }) != nil {
+	if o.agent.eachOnLoop(ctx, len(checks), func(s *store.Store, i int) { _, running[i] = s.Report(checks[i].Desc.ID) }) != nil {
 		return nil, false
 	}
 	var rest []*check

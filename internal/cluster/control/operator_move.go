@@ -23,45 +23,45 @@ const (
 )
 
 // refresh asks around for the range that holds key.
-func (c *Control) refresh(ctx context.Context, key string) (ranges.Route, bool) {
+func (o *Operator) refresh(ctx context.Context, key string) (ranges.Route, bool) {
 	q := wire.Locate{Key: []byte(key), Limit: 1}
-	c.askPeers(ctx, q)
-	return c.nearest(q)
+	o.agent.askPeers(ctx, q)
+	return o.agent.nearest(q)
 }
 
 // current asks around for the latest route of the range that d describes.
-func (c *Control) current(ctx context.Context, d *ranges.Descriptor) ranges.Route {
+func (o *Operator) current(ctx context.Context, d *ranges.Descriptor) ranges.Route {
 	q := wire.Locate{System: d.ID == ranges.SystemRange, Key: []byte(d.Span.Start), Limit: 1}
-	c.rangeMap.Merge(ranges.Route{Desc: d})
-	c.askPeers(ctx, q)
-	route, _ := c.nearest(q)
+	o.agent.rangeMap.Merge(ranges.Route{Desc: d})
+	o.agent.askPeers(ctx, q)
+	route, _ := o.agent.nearest(q)
 	return route
 }
 
-func (c *Control) findRange(ctx context.Context, id ranges.RangeID) (ranges.Route, error) {
+func (o *Operator) findRange(ctx context.Context, id ranges.RangeID) (ranges.Route, error) {
 	if id == 0 {
 		return ranges.Route{}, errNoRange(id)
 	}
-	reports, err := c.listRanges(ctx, api.RangeQuery{ID: id})
+	reports, err := o.listRanges(ctx, api.RangeQuery{ID: id})
 	if err != nil {
 		return ranges.Route{}, err
 	}
-	c.rangeMap.Merge(reports[0].Route)
-	return c.current(ctx, reports[0].Desc), nil
+	o.agent.rangeMap.Merge(reports[0].Route)
+	return o.current(ctx, reports[0].Desc), nil
 }
 
 // sendUntilApplied gives an operation to a range's leader until its descriptor shows the
 // effect. Next returns the operation for the latest descriptor, or nil when done.
-func (c *Control) sendUntilApplied(ctx context.Context, route ranges.Route, next func(*ranges.Descriptor) (*placement.Operation, error)) (ranges.Route, error) {
+func (o *Operator) sendUntilApplied(ctx context.Context, route ranges.Route, next func(*ranges.Descriptor) (*placement.Operation, error)) (ranges.Route, error) {
 	var accepted time.Time
 	lastFailure := errors.New("it has no leader")
-	for began := time.Now(); time.Since(began) < leaderTimeout; route = c.current(ctx, route.Desc) {
+	for began := time.Now(); time.Since(began) < leaderTimeout; route = o.current(ctx, route.Desc) {
 		op, err := next(route.Desc)
 		if op == nil {
 			return route, err
 		}
 		if route.Leader != 0 && time.Since(accepted) > resendAfter {
-			switch refusals, err := rpc.Call(ctx, c.rpc, c.peer(route.Leader), callExecute, []placement.Operation{*op}, reporter.OperationTimeout); {
+			switch refusals, err := rpc.Call(ctx, o.agent.rpc, o.agent.peer(route.Leader), callExecute, []placement.Operation{*op}, reporter.OperationTimeout); {
 			case err != nil:
 				lastFailure = err
 			case len(refusals) > 0 && refusals[0] != "":
@@ -78,16 +78,16 @@ func (c *Control) sendUntilApplied(ctx context.Context, route ranges.Route, next
 }
 
 // Move implements api.Cluster.
-func (c *Control) Move(ctx context.Context, m api.MoveRequest) error {
-	route, err := c.findRange(ctx, m.Range)
+func (o *Operator) Move(ctx context.Context, m api.MoveRequest) error {
+	route, err := o.findRange(ctx, m.Range)
 	if err != nil {
 		return err
 	}
-	if err := c.checkNodes(ctx, m); err != nil {
+	if err := o.checkNodes(ctx, m); err != nil {
 		return err
 	}
 	var target ranges.ReplicaID // The ID that the last operation would give the new replica.
-	route, err = c.sendUntilApplied(ctx, route, func(d *ranges.Descriptor) (*placement.Operation, error) {
+	route, err = o.sendUntilApplied(ctx, route, func(d *ranges.Descriptor) (*placement.Operation, error) {
 		if r, _ := d.Replica(target); target != 0 && (r.Node == m.To || d.Removed(target)) {
 			return nil, nil
 		}
@@ -104,19 +104,19 @@ func (c *Control) Move(ctx context.Context, m api.MoveRequest) error {
 		if !sleep(ctx, 2*pollInterval) {
 			return ctx.Err()
 		}
-		route = c.current(ctx, route.Desc)
+		route = o.current(ctx, route.Desc)
 	}
-	if err := c.publish(ctx, []ranges.Route{route}); err != nil {
+	if err := o.agent.publish(ctx, []ranges.Route{route}); err != nil {
 		return err
 	}
 	if route.Desc.Removed(target) {
-		return api.Errorf(api.Refused, "the move of %v was abandoned: %s", m.Range, c.whyAbandoned(ctx, m.Range))
+		return api.Errorf(api.Refused, "the move of %v was abandoned: %s", m.Range, o.whyAbandoned(ctx, m.Range))
 	}
 	return nil
 }
 
-func (c *Control) checkNodes(ctx context.Context, m api.MoveRequest) error {
-	s, err := c.Status(ctx)
+func (o *Operator) checkNodes(ctx context.Context, m api.MoveRequest) error {
+	s, err := o.Status(ctx)
 	if err != nil {
 		return err
 	}
@@ -137,9 +137,9 @@ func (c *Control) checkNodes(ctx context.Context, m api.MoveRequest) error {
 	return nil
 }
 
-func (c *Control) whyAbandoned(ctx context.Context, id ranges.RangeID) string {
+func (o *Operator) whyAbandoned(ctx context.Context, id ranges.RangeID) string {
 	sleep(ctx, 2*(reporter.CollectGap+reporter.ReportGap)) // For its leader to report.
-	events, _ := c.Events(ctx, api.EventQuery{Range: id, Limit: 1})
+	events, _ := o.Events(ctx, api.EventQuery{Range: id, Limit: 1})
 	if len(events) == 1 && events[0].Kind == api.EventMoveAbandoned && events[0].Reason != "" {
 		return events[0].Reason
 	}
@@ -147,8 +147,8 @@ func (c *Control) whyAbandoned(ctx context.Context, id ranges.RangeID) string {
 }
 
 // CancelMove implements api.Cluster.
-func (c *Control) CancelMove(ctx context.Context, id ranges.RangeID) error {
-	route, err := c.findRange(ctx, id)
+func (o *Operator) CancelMove(ctx context.Context, id ranges.RangeID) error {
+	route, err := o.findRange(ctx, id)
 	if err != nil {
 		return err
 	}
@@ -156,7 +156,7 @@ func (c *Control) CancelMove(ctx context.Context, id ranges.RangeID) error {
 	if target == 0 {
 		return api.Errorf(api.Refused, "%v is not moving: `drover moves` lists what is", id)
 	}
-	route, err = c.sendUntilApplied(ctx, route, func(d *ranges.Descriptor) (*placement.Operation, error) {
+	route, err = o.sendUntilApplied(ctx, route, func(d *ranges.Descriptor) (*placement.Operation, error) {
 		if d.Removed(target) {
 			return nil, nil
 		}
@@ -168,5 +168,5 @@ func (c *Control) CancelMove(ctx context.Context, id ranges.RangeID) error {
 	if err != nil {
 		return err
 	}
-	return c.publish(ctx, []ranges.Route{route})
+	return o.agent.publish(ctx, []ranges.Route{route})
 }

@@ -16,22 +16,22 @@ import (
 
 // A leader that is deposed with a split in its log cannot say whether it happened.
 func TestASplitThatWasNotAcknowledgedIsCounted(t *testing.T) {
-	c := New(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)})
-	if err := c.SetIdentity(Identity{Cluster: 1, Node: 1, Token: 1}); err != nil {
+	a := NewAgent(Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)})
+	if err := a.SetIdentity(Identity{Cluster: 1, Node: 1, Token: 1}); err != nil {
 		t.Fatal(err)
 	}
-	close(c.running)
-	c.reporter.Failed(reporter.Draft{Began: 1}) // There is no planner to wait for.
+	close(a.running)
+	a.reporter.Failed(reporter.Draft{Began: 1}) // There is no planner to wait for.
 	whole := ranges.Founding(ranges.FirstRange, 1)
-	c.rangeMap.Merge(ranges.Route{Desc: whole, Leader: 1, Term: 1})
-	rpc.Handle(c.rpc, callSplit, func(context.Context, []rangeSplit) (splitOutcome, error) {
+	a.rangeMap.Merge(ranges.Route{Desc: whole, Leader: 1, Term: 1})
+	rpc.Handle(a.rpc, callSplit, func(context.Context, []rangeSplit) (splitOutcome, error) {
 		parts, err := whole.Split([]string{"m", "t"}, whole.ID+1)
 		for _, part := range parts {
-			c.rangeMap.Merge(ranges.Route{Desc: part})
+			a.rangeMap.Merge(ranges.Route{Desc: part})
 		}
 		return splitOutcome{lastFailure: replica.ErrNotLeader.Error()}, err
 	})
-	if result, err := c.Split(t.Context(), []api.Key{"m", "t"}); err != nil || result.Created != 2 {
+	if result, err := NewOperator(a).Split(t.Context(), []api.Key{"m", "t"}); err != nil || result.Created != 2 {
 		t.Errorf("created %d: %v", result.Created, err)
 	}
 }
