@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -130,7 +129,7 @@ func (r *Replica) applyEntries(n int, values statemachine.Values) {
 	}
 	r.store(batch)
 	r.log.Evict(min(r.state.Applied, r.learnerHas()))
-	_ = r.stepLocal(raftpb.MsgStorageApplyResp, raft.LocalApplyThread, entries)
+	r.raft.MarkApplied(entries)
 }
 
 func (r *Replica) noteApplied(e *raftpb.Entry) {

@@ -7,7 +7,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
@@ -43,7 +42,8 @@ func (r *Replica) toSend(fetch *raftlog.Fetch) ([]*raftpb.Entry, error) {
 			return // DropLost deals with a lost entry.
 		}
 		b.entries = entries
-		r.resendFrom(fetch.First)
+		r.raft.ResendFrom(fetch.First, r.term)
+		r.schedule()
 		b.entries = nil
 	})
 	return nil, raft.ErrCompacted
@@ -59,27 +59,6 @@ func (l *leadership) asker(first ranges.Index) (node ranges.NodeID) {
 		}
 	}
 	return node
-}
-
-// resendFrom has Raft send to the followers whose next entry is first. It does that
-// on any answer to a Raft heartbeat.
-func (r *Replica) resendFrom(first ranges.Index) {
-	var askers []uint64
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if id == uint64(r.id) || ranges.Index(p.Next) != first {
-			return
-		}
-		askers = append(askers, id)
-		if p.State == tracker.StateReplicate {
-			askers = append(askers, id) // The second time starts the next read.
-		}
-	})
-	for _, id := range askers {
-		answer := r.newMessage(raftpb.MsgHeartbeatResp, r.id)
-		answer.From = new(id)
-		r.step(answer)
-	}
-	r.schedule()
 }
 
 // DropLost gets rid of the entries through the last one that the log has lost, and

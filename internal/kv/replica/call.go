@@ -38,7 +38,8 @@ func (c call) bytes() int64 { return int64(statemachine.WriteBytes(c.req) + call
 // A callQueue is calls in order of arrival.
 //
 // Invariant: Shared.PendingBytes is the sum of bytes over all queues. So a call that
-// Submit has queued must end in answer, and nowhere else.
+// Submit has queued must end in answer, and nowhere else. answer checks that bytes never
+// falls below zero.
 type callQueue struct {
 	calls []call
 	bytes int64 // Also of calls that have left the queue but are not answered.
@@ -105,7 +106,11 @@ func (r *Replica) queueOf(c call) *callQueue {
 }
 
 func (r *Replica) answer(c call, resp wire.Response) {
-	r.queueOf(c).bytes -= c.bytes()
+	q := r.queueOf(c)
+	q.bytes -= c.bytes()
+	if q.bytes < 0 {
+		panic(r.String() + " has answered more calls than it queued")
+	}
 	r.env.PendingBytes.Add(-c.bytes())
 	r.env.Reply(c.req, c.reply, resp)
 }

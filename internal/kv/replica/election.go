@@ -92,7 +92,7 @@ func (r *Replica) seekLeader() {
 		return
 	default:
 		e.yielded = false
-		_ = r.raft.Campaign()
+		r.raft.Campaign()
 	}
 	// Only a change in liveness or membership can help a stranded replica, and those wake it.
 	doublings := min(e.tries, 2)
@@ -222,15 +222,7 @@ func (r *Replica) adoptCommit(from ranges.ReplicaID, hint wire.Extra) {
 	if term, ok := r.log.Term(hint.Commit); !ok || term != hint.CommitTerm || r.lead != nil || r.supportsLeader() {
 		return
 	}
-	// Raft takes a commit index only from a leader, so pose as one. The term rises
-	// with it, for the reason given on statemachine.State.Term.
-	r.step(&raftpb.Message{
-		Type:   raftpb.MsgHeartbeat.Enum(),
-		From:   new(uint64(from)),
-		To:     new(uint64(r.id)),
-		Term:   new(uint64(max(r.term, hint.Term))),
-		Commit: new(uint64(hint.Commit)),
-	})
-	_ = r.raft.ForgetLeader()
+	// The term rises with the commit index, for the reason given on statemachine.State.Term.
+	r.raft.AdoptCommit(from, max(r.term, hint.Term), hint.Commit)
 	r.handleReady()
 }

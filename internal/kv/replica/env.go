@@ -11,6 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/kv/liveness"
+	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
@@ -33,8 +34,7 @@ type Env struct {
 	answers  []answer
 	batch    engine.Batch // Empty, except while a replica applies writes.
 	payload  []byte
-	local    localMessage
-	inReady  bool // Raft is gathering entries to apply, and cannot be put off.
+	raft     raftgroup.Scratch
 }
 
 // Shared is what all the replicas on one node share. They change it only through

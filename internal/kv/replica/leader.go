@@ -3,9 +3,6 @@ package replica
 import (
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/health"
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -77,13 +74,10 @@ func (r *Replica) stepDown() {
 	r.schedule()
 }
 
-// forceStepDown makes Raft give up the leadership. The first check clears its record of
-// who has answered, so the second finds that nobody has.
+// forceStepDown ends the lease and makes Raft give up the leadership, which leads to stepDown.
 func (r *Replica) forceStepDown() {
 	r.lease.Store(nil)
-	for range 2 {
-		r.step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
-	}
+	r.raft.StepDown()
 	r.handleReady()
 }
 
@@ -140,7 +134,7 @@ func (r *Replica) mayPropose() error {
 }
 
 // propose appends an entry with the given payload, and returns its index.
-func (r *Replica) propose(data []byte) ranges.Index { return r.proposed(r.proposeToRaft(data)) }
+func (r *Replica) propose(data []byte) ranges.Index { return r.proposed(r.raft.Propose(data)) }
 
 func (r *Replica) proposed(err error) ranges.Index {
 	if err != nil {

@@ -74,7 +74,7 @@ func (r *Replica) receiveRaft(sender ranges.Replica, m *raftpb.Message, extra wi
 			r.heardLeaderless()
 		}
 		r.adoptChange(sender.ID, extra)
-		_ = r.raft.ForgetLeader() // Raft would stay loyal for ever, as it is never ticked.
+		r.raft.ForgetLeader() // mayVote has decided. Raft, which is never ticked, would refuse for ever.
 	case raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		r.adoptChange(sender.ID, extra)
 		if r.election.yielded && m.GetType() == raftpb.MsgPreVoteResp && !m.GetReject() {
@@ -87,7 +87,7 @@ func (r *Replica) receiveRaft(sender ranges.Replica, m *raftpb.Message, extra wi
 		r.endSupportFor(sender.ID, term) // It gave up its lease before it sent this.
 	}
 	changesTerm := term > r.term || m.GetType() == raftpb.MsgTimeoutNow
-	r.step(m)
+	r.raft.Step(m)
 	if changesTerm {
 		r.handleReady() // The next message must be judged by the new term.
 	}

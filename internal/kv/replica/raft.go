@@ -3,78 +3,26 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"io"
-	"log"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
 )
 
 // ErrUnreadable is wrapped by the panic of any call that needs an entry which the
 // disk will not give back. Raft has no other way out, and cannot be used afterwards.
 var ErrUnreadable = errors.New("the log cannot be read")
 
-// The context with which Raft marks the votes of a leadership transfer.
-const transferContext = "CampaignTransfer"
-
-func newRawNode(r *Replica) *raft.RawNode {
-	rn, err := raft.NewRawNode(&raft.Config{
-		ID:      uint64(r.id),
-		Storage: (*raftStorage)(r),
-		Applied: uint64(r.state.Applied),
-		Logger:  quiet,
-
-		// Required, but never used: nothing calls Tick.
-		ElectionTick: 2, HeartbeatTick: 1,
-
-		// Small enough that catching one follower up never holds the loop long.
-		MaxSizePerMsg:            maxEntryBytes,
-		MaxCommittedSizePerReady: 2 * maxEntryBytes,
-		MaxInflightMsgs:          1024,
-		MaxInflightBytes:         4 << 20,
-
-		AsyncStorageWrites:        true,
-		CheckQuorum:               true,
-		PreVote:                   true,
-		StepDownOnRemoval:         true,
-		DisableProposalForwarding: true,
+func newRaftGroup(r *Replica) raftgroup.Group {
+	return raftgroup.New(raftgroup.Config{
+		ID:             r.id,
+		Storage:        (*raftStorage)(r),
+		Applied:        r.state.Applied,
+		Scratch:        &r.env.raft,
+		MaxAppendBytes: maxEntryBytes,
 	})
-	if err != nil {
-		panic(err)
-	}
-	return rn
-}
-
-// step gives Raft a message. Its only errors say that it ignored the message.
-func (r *Replica) step(m *raftpb.Message) { _ = r.raft.Step(m) }
-
-// A localMessage is room for a message that a replica gives to its own Raft, which keeps
-// no part of it. Making one afresh would take five allocations.
-type localMessage struct {
-	raftpb.Message
-	kind    raftpb.MessageType
-	from    uint64
-	entry   raftpb.Entry
-	entries [1]*raftpb.Entry
-}
-
-func (r *Replica) stepLocal(kind raftpb.MessageType, from uint64, entries []*raftpb.Entry) error {
-	m := &r.env.local
-	m.kind, m.from = kind, from
-	m.Type, m.From, m.Entries = &m.kind, &m.from, entries
-	err := r.raft.Step(&m.Message)
-	m.Entries, m.entry.Data = nil, nil
-	return err
-}
-
-// proposeToRaft is RawNode.Propose. Raft copies the entry with its data, so the caller may
-// use data again.
-func (r *Replica) proposeToRaft(data []byte) error {
-	m := &r.env.local
-	m.entry.Data, m.entries[0] = data, &m.entry
-	return r.stepLocal(raftpb.MsgProp, uint64(r.id), m.entries[:])
 }
 
 // raftStorage shows Raft the replica's log. Entries count as stored from the
@@ -91,11 +39,11 @@ func (s *raftStorage) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) 
 		return nil, raft.ErrCompacted
 	}
 	// Outside Ready, a leader reads entries only to send them.
-	if r := (*Replica)(s); r.lead != nil && !r.env.inReady {
-		if ranges.Index(lo) <= r.log.Lost() && r.raft.BasicStatus().RaftState == raft.StateLeader {
+	if r := (*Replica)(s); r.lead != nil && !r.raft.InReady() {
+		if ranges.Index(lo) <= r.log.Lost() && r.raft.IsLeader() {
 			return nil, raft.ErrCompacted // As they soon will be. See DropLost.
 		}
-		if fetch := r.log.Fetch(ranges.Index(lo), ranges.Index(hi), maxBytes); fetch != nil && r.raft.BasicStatus().RaftState == raft.StateLeader {
+		if fetch := r.log.Fetch(ranges.Index(lo), ranges.Index(hi), maxBytes); fetch != nil && r.raft.IsLeader() {
 			return r.toSend(fetch)
 		}
 	}
@@ -172,11 +120,3 @@ func confChange(step ranges.Step, move ranges.Move) *raftpb.ConfChangeV2 {
 	}
 	return cc
 }
-
-// quiet discards Raft's commentary without formatting it. Panics still panic.
-var quiet = quietLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}}
-
-type quietLogger struct{ *raft.DefaultLogger }
-
-func (quietLogger) Infof(string, ...any)    {}
-func (quietLogger) Warningf(string, ...any) {}

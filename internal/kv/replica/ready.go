@@ -7,6 +7,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
 )
 
 // diskWait holds back what a replica may say only once its log is durable.
@@ -32,25 +33,14 @@ func (r *Replica) handleReady() {
 	if r.life >= spent || !r.raft.HasReady() {
 		return
 	}
-	r.env.inReady = true
 	rd := r.raft.Ready()
-	r.env.inReady = false
 	r.persist(&rd)
 	if rd.SoftState != nil {
 		r.changeRole(rd.SoftState.RaftState)
 	}
-	for _, m := range rd.Messages {
-		if m.GetType() != raftpb.MsgStorageAppend {
-			continue
-		}
-		for _, resp := range m.Responses {
-			if resp.GetType() == raftpb.MsgStorageAppendResp {
-				r.step(resp)
-			} else {
-				r.afterSync(heldMessage{raft: resp})
-			}
-		}
-	}
+	r.raft.MarkStored(&rd, func(ack *raftpb.Message) {
+		r.afterSync(heldMessage{raft: ack})
+	})
 	r.applying.add(rd.CommittedEntries)
 	r.apply() // First, so that a follower's answers report it.
 	for _, m := range rd.Messages {
@@ -130,7 +120,7 @@ func (r *Replica) releaseSynced() {
 		case m.raft == nil:
 			r.sendSeek(m.seek, m.term)
 		case ranges.ReplicaID(m.raft.GetTo()) == r.id:
-			r.step(m.raft)
+			r.raft.Step(m.raft)
 			if r.raft.HasReady() {
 				r.schedule()
 			}
@@ -174,6 +164,10 @@ func (r *Replica) send(m *raftpb.Message) {
 		out.Extra.Warm = r.warmth.done.Load()
 	case raftpb.MsgVote, raftpb.MsgPreVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp:
 		out.Extra = r.commitHint()
+	case raftpb.MsgTimeoutNow:
+		if r.lease.Load() != nil {
+			panic(r.String() + " tells a successor to campaign, but still has its lease")
+		}
 	}
 	r.sendTo(to, out)
 }
@@ -187,5 +181,5 @@ func (r *Replica) sendTo(to ranges.ReplicaID, m wire.Message) {
 
 // newMessage returns a message from r in its current term, as Raft would make it.
 func (r *Replica) newMessage(kind raftpb.MessageType, to ranges.ReplicaID) *raftpb.Message {
-	return &raftpb.Message{Type: kind.Enum(), From: new(uint64(r.id)), To: new(uint64(to)), Term: new(uint64(r.term))}
+	return raftgroup.NewMessage(kind, r.id, to, r.term)
 }

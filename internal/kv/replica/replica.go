@@ -11,23 +11,24 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 // A Replica is one incarnation of a range on a node. Installing a snapshot makes a
 // new one, so work that outlives its replica finds it closed.
 //
-// Invariants:
+// Invariants, checked at the end of each Advance while the replica is alive:
 //  1. log.Truncated ≤ state.Applied ≤ commit ≤ log.Last.
-//  2. term is Raft's term between calls, and no lower than state.Term.
-//  3. lease is set only while lead is, and is cleared before any message leaves
-//     that could help another replica to lead.
+//  2. term is no lower than state.Term.
+//  3. lease is set only while lead is. It is also cleared before the leader tells a
+//     successor to campaign, which send checks.
 type Replica struct {
 	env   *Env
 	id    ranges.ReplicaID
 	state *statemachine.State
 	log   *raftlog.Group
-	raft  *raft.RawNode
+	raft  raftgroup.Group
 	life  life
 
 	term   ranges.Term
@@ -93,7 +94,7 @@ func Open(env *Env, state *statemachine.State, written engine.Seq) *Replica {
 	r.applying.durability.wrote(state.Applied, written, env.Engine.Durable())
 	r.election.lastChange = r.log.Last()
 	r.election.at = max(env.Now(), env.Peers.VotesFrom()).Add(r.campaignDelay())
-	r.raft = newRawNode(r)
+	r.raft = newRaftGroup(r)
 	r.clockedAt = env.Clock()
 	r.countSessions(state.SessionBytes())
 	r.share(+1)
@@ -234,6 +235,24 @@ func (r *Replica) Advance() {
 	}
 	r.timer.advancing = false
 	r.setAlarm()
+	if r.life == alive {
+		r.checkInvariants()
+	}
+}
+
+// checkInvariants panics if an invariant of Replica or of its timer is broken.
+func (r *Replica) checkInvariants() {
+	truncated, applied, last := r.log.Truncated(), r.state.Applied, r.log.Last()
+	switch {
+	case truncated > applied || applied > r.commit || r.commit > last:
+		panic(fmt.Sprintf("%v has truncated %d, applied %d, committed %d and appended %d", r, truncated, applied, r.commit, last))
+	case r.term < r.state.Term:
+		panic(fmt.Sprintf("%v is in term %d, but has applied entries in term %d", r, r.term, r.state.Term))
+	case r.lead == nil && r.lease.Load() != nil:
+		panic(fmt.Sprintf("%v has a lease, but does not lead", r))
+	case r.timer.alarm > r.timer.deadline:
+		panic(fmt.Sprintf("%v has its alarm at %d, after its deadline at %d", r, r.timer.alarm, r.timer.deadline))
+	}
 }
 
 // Remove tells the replica that its removal has committed. From now on it neither

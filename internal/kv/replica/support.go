@@ -7,6 +7,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/liveness"
+	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
 )
 
 // A promise binds a follower to its leader: it will neither vote nor campaign. The
@@ -70,7 +71,7 @@ func (r *Replica) mayVote(candidate ranges.ReplicaID, m *raftpb.Message) bool {
 	if r.lead != nil && logTerm > r.term {
 		r.forceStepDown() // The candidate may have joined since, and then no Raft heartbeat would ask it.
 	}
-	if string(m.Context) == transferContext {
+	if raftgroup.IsTransferVote(m) {
 		// The leader of the term before asked for this, and its lease has ended.
 		r.endSupportFor(r.support.leader, given)
 		return !r.supportsLeader()

@@ -150,7 +150,7 @@ func (r *Replica) driveTransfer() {
 		r.lastSuccessor = h.to
 		r.enterPhase(sent)
 		r.publishLease()
-		r.raft.TransferLeader(uint64(h.to))
+		r.raft.TransferLeader(h.to)
 	}
 	if !r.due(h.deadline) {
 		return
