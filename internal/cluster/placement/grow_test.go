@@ -48,7 +48,7 @@ func TestGrowthIsEvenInTheFewestMoves(t *testing.T) {
 			if peers[c.to/2] > c.maxPeers {
 				t.Errorf("want at most %d", c.maxPeers)
 			}
-			if c.from > meshNodes && min(before[0], peers[0]) < wantedPeers {
+			if c.from > meshNodes && min(before[0], peers[0]) < wantedScatterWidth {
 				t.Errorf("a node has only %d peers, and before the growth one had %d", peers[0], before[0])
 			}
 			moves := m.moves
@@ -87,7 +87,7 @@ func TestARepairHasSeveralSources(t *testing.T) {
 			}
 		}
 		t.Logf("%v: %d moves in %v from %d nodes, the busiest of which sent %d", lost, m.moves, m.now.Sub(began), len(sent), most)
-		if len(sent) < wantedPeers || most > m.moves/2 {
+		if len(sent) < wantedScatterWidth || most > m.moves/2 {
 			t.Error("too few nodes share the work")
 		}
 	}

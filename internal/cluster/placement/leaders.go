@@ -12,18 +12,18 @@ const (
 	silenceGrace = 5 * time.Second
 
 	// While the cluster is overloaded, only a node with less than this much of its share,
-	// such as one that has just come back, is worth a handover.
+	// such as one that has just come back, is worth a leadership transfer.
 	overloadedShare = 0.75
 
 	leaderReason = "evening out leaders"
 )
 
-// spreadLeaders hands leaderships from nodes above their shares to nodes below.
-func (p *Planner) spreadLeaders() {
+// balanceLeaders hands leaderships from nodes above their shares to nodes below.
+func (p *Planner) balanceLeaders() {
 	p.divideLeaders() // The moves just scheduled have changed the shares.
 	nodes := p.where((*node).leads)
 	surplus := func(n *node) (float64, float64) { return n.leaderSurplus(), n.leaderShare }
-	if !p.handing.review(p.now, nodes, p.transfers > 0, surplus) ||
+	if !p.leaderBalancing.review(p.now, nodes, p.transfers > 0, surplus) ||
 		p.lastSilent != 0 && p.now.Sub(p.lastSilent) < silenceGrace {
 		return
 	}
@@ -32,83 +32,83 @@ func (p *Planner) spreadLeaders() {
 	for _, from := range nodes {
 		// While replicas move they carry leaders along, and will put small
 		// differences right at no cost.
-		if p.now < from.nextHandOver || p.running > 0 && from.leaderSurplus() < trigger*p.userRanges()/float64(len(nodes)) {
+		if p.now < from.nextTransferSearch || p.running > 0 && from.leaderSurplus() < trigger*p.userRanges()/float64(len(nodes)) {
 			continue
 		}
-		for from.leaderSurplus() > slack && from.transfers < transferWindow && !p.tired() {
-			if !p.handOver(from) && !p.relay(from, deadEnds) {
+		for from.leaderSurplus() > slack && from.transfers < transferWindow && !p.outOfBudget() {
+			if !p.transferDirectly(from) && !p.transferByChain(from, deadEnds) {
 				if p.transfers == 0 || p.running > 0 {
-					from.nextHandOver = p.now.Add(searchPause)
+					from.nextTransferSearch = p.now.Add(searchPause)
 				}
 				break
 			}
-			p.handing.lastOperation = p.now
+			p.leaderBalancing.lastOperation = p.now
 		}
 	}
 }
 
-// relieves reports whether to is below its share, and a leader of from's would
+// transferHelps reports whether to is below its share, and a leader of from's would
 // bring the two closer.
-func (p *Planner) relieves(from, to *node) bool {
+func (p *Planner) transferHelps(from, to *node) bool {
 	if p.overloaded && float64(to.planned.leaders) >= to.leaderShare*overloadedShare {
 		return false
 	}
 	return to.takesLeaders(p.now) && to.leaderSurplus() < 0 && narrows(from.leaderSurplus(), to.leaderSurplus())
 }
 
-// handOver passes one of from's leaderships straight to a node that lacks one:
+// transferDirectly passes one of from's leaderships straight to a node that lacks one:
 // the one that does most for requests, as they all do the same for the count.
-func (p *Planner) handOver(from *node) bool {
-	if !slices.ContainsFunc(from.peers, func(to peer) bool { return p.relieves(from, to.node) }) {
+func (p *Planner) transferDirectly(from *node) bool {
+	if !slices.ContainsFunc(from.peers, func(to peer) bool { return p.transferHelps(from, to.node) }) {
 		return false
 	}
-	var best *shard
-	var heir *node
+	var best *rangeInfo
+	var successor *node
 	var bestGain float64
 	seen := 0
-	p.sample(from, maxSample, func(s *shard) bool {
-		if s.leader != from || !p.idle(s) {
+	p.sample(from, maxSample, func(ri *rangeInfo) bool {
+		if ri.leader != from || !p.idle(ri) {
 			return true
 		}
-		for _, to := range s.nodes.all() {
-			if !p.relieves(from, to) || to.transfers >= transferWindow {
+		for _, to := range ri.nodes.all() {
+			if !p.transferHelps(from, to) || to.transfers >= transferWindow {
 				continue
 			}
-			gain := p.fair[requests].closer(s, hop{from, to}, float64(from.planned.leaders-to.planned.leaders), 0)
-			if best == nil || gain > bestGain || gain == bestGain && to.leaderSurplus() < heir.leaderSurplus() {
-				best, heir, bestGain = s, to, gain
+			gain := p.fair[requests].closer(ri, hop{from, to}, float64(from.planned.leaders-to.planned.leaders), 0)
+			if best == nil || gain > bestGain || gain == bestGain && to.leaderSurplus() < successor.leaderSurplus() {
+				best, successor, bestGain = ri, to, gain
 			}
 			seen++
 		}
-		return seen < choices
+		return seen < candidatesPerChoice
 	})
 	if best != nil {
-		p.scheduleTransfer(best, heir, leaderReason)
+		p.scheduleTransfer(best, successor, leaderReason)
 	}
 	return best != nil
 }
 
-// relay is for a node whose peers all have enough. It finds the shortest chain
+// transferByChain is for a node whose peers all have enough. It finds the shortest chain
 // of transfers that ends at a node that has not; each node in between gains one
 // leader and loses another. Nodes that a failed search reached are dead ends for
 // later ones too, because those start from nodes with less to give.
-func (p *Planner) relay(from *node, deadEnds map[*node]bool) bool {
+func (p *Planner) transferByChain(from *node, deadEnds map[*node]bool) bool {
 	if p.running > 0 || deadEnds[from] {
 		return false
 	}
-	via := map[*node]*shard{from: nil} // The range by which each node was reached.
+	via := map[*node]*rangeInfo{from: nil} // The range by which each node was reached.
 	var end *node
-	for reached := []*node{from}; len(reached) > 0 && end == nil && !p.tired(); reached = reached[1:] {
-		p.sample(reached[0], maxSample/4, func(s *shard) bool {
-			if s.leader != reached[0] || !p.idle(s) {
+	for reached := []*node{from}; len(reached) > 0 && end == nil && !p.outOfBudget(); reached = reached[1:] {
+		p.sample(reached[0], maxSample/4, func(ri *rangeInfo) bool {
+			if ri.leader != reached[0] || !p.idle(ri) {
 				return true
 			}
-			for _, n := range s.nodes.all() {
+			for _, n := range ri.nodes.all() {
 				if _, seen := via[n]; seen || deadEnds[n] || !n.takesLeaders(p.now) || n.transfers >= transferWindow {
 					continue
 				}
-				via[n], reached = s, append(reached, n)
-				if p.relieves(from, n) {
+				via[n], reached = ri, append(reached, n)
+				if p.transferHelps(from, n) {
 					end = n
 					return false
 				}

@@ -43,7 +43,7 @@ func (p *Planner) SetVerdicts(observer ranges.NodeID, verdicts ranges.NodeVerdic
 	n := p.node(observer)
 	for _, v := range slices.Concat(n.verdicts, verdicts) {
 		if subject := p.byID[v.Node]; subject != nil && n.verdicts.On(v.Node) != verdicts.On(v.Node) {
-			subject.stale = len(subject.shards)
+			subject.stale = len(subject.ranges)
 		}
 	}
 	n.verdicts = verdicts
@@ -78,8 +78,8 @@ func (p *Planner) MissingOn(id ranges.NodeID) (voters int, why health.Verdict) {
 
 // MissingFrom returns a range's missing voters.
 func (p *Planner) MissingFrom(id ranges.RangeID) (missing ranges.NodeVerdicts) {
-	if s := p.shards[id]; s != nil {
-		for _, a := range s.absences {
+	if ri := p.ranges[id]; ri != nil {
+		for _, a := range ri.absences {
 			missing = append(missing, ranges.NodeVerdict{Node: a.node.ID, Verdict: a.verdict})
 		}
 	}
@@ -89,27 +89,27 @@ func (p *Planner) MissingFrom(id ranges.RangeID) (missing ranges.NodeVerdicts) {
 // LedBy yields the ranges that a node was last heard to lead.
 func (p *Planner) LedBy(id ranges.NodeID) iter.Seq[ranges.RangeID] {
 	return func(yield func(ranges.RangeID) bool) {
-		for _, s := range p.node(id).shards {
-			if s.Leader == id && !yield(s.Desc.ID) {
+		for _, ri := range p.node(id).ranges {
+			if ri.Leader == id && !yield(ri.Desc.ID) {
 				return
 			}
 		}
 	}
 }
 
-// findAbsences brings those of s up to date.
-func (p *Planner) findAbsences(s *shard) {
+// findAbsences brings those of ri up to date.
+func (p *Planner) findAbsences(ri *rangeInfo) {
 	var found []absence
-	for i, r := range s.Desc.Replicas {
-		a, was := s.absenceOf(s.nodes[i])
-		if verdict := p.verdictOn(s, s.nodes[i]); verdict != health.Unproven {
+	for i, r := range ri.Desc.Replicas {
+		a, was := ri.absenceOf(ri.nodes[i])
+		if verdict := p.verdictOn(ri, ri.nodes[i]); verdict != health.Unproven {
 			a.verdict = verdict
 		}
 		if !r.Role.InNewSet() || !a.verdict.Missing() {
 			continue
 		}
 		if !was {
-			a.node, a.since = s.nodes[i], p.now
+			a.node, a.since = ri.nodes[i], p.now
 			if a.node.inherited != 0 && p.now < p.inheritUntil {
 				a.since = a.node.inherited
 			}
@@ -117,10 +117,10 @@ func (p *Planner) findAbsences(s *shard) {
 		found = append(found, a)
 		a.count(+1)
 	}
-	for _, a := range s.absences {
+	for _, a := range ri.absences {
 		a.count(-1)
 	}
-	s.absences = found
+	ri.absences = found
 }
 
 func (a absence) count(sign int) {
@@ -136,37 +136,37 @@ func (a absence) count(sign int) {
 // may have been missing for dead-after.
 func (p *Planner) watchAbsences(n *node) {
 	if sum := &n.absences; sum.total > 0 && p.now.Sub(sum.since) > p.deadAfter && p.now >= sum.nextLook && n.stale == 0 {
-		n.stale, sum.nextLook = len(n.shards), p.now.Add(searchPause)
+		n.stale, sum.nextLook = len(n.ranges), p.now.Add(searchPause)
 	}
 }
 
-// verdictOn returns what the leader of s says of its voter on n.
-func (p *Planner) verdictOn(s *shard, n *node) health.Verdict {
-	if s.leader == nil {
+// verdictOn returns what the leader of ri says of its voter on n.
+func (p *Planner) verdictOn(ri *rangeInfo, n *node) health.Verdict {
+	if ri.leader == nil {
 		return health.Unproven
 	}
 	// The system range is replicated to full disks too.
-	if v := s.leader.verdicts.On(n.ID); v != health.OK && (v != health.DiskFull || s != p.system) {
+	if v := ri.leader.verdicts.On(n.ID); v != health.OK && (v != health.DiskFull || ri != p.system) {
 		return v
 	}
-	if n == s.leader {
+	if n == ri.leader {
 		return health.OK
 	}
-	if s.reportedBy != s.leader {
+	if ri.reportedBy != ri.leader {
 		return health.Unproven
 	}
-	return s.Voters.On(n.ID)
+	return ri.Voters.On(n.ID)
 }
 
-func (s *shard) absenceOf(n *node) (absence, bool) {
-	if i := slices.IndexFunc(s.absences, func(a absence) bool { return a.node == n }); i >= 0 {
-		return s.absences[i], true
+func (ri *rangeInfo) absenceOf(n *node) (absence, bool) {
+	if i := slices.IndexFunc(ri.absences, func(a absence) bool { return a.node == n }); i >= 0 {
+		return ri.absences[i], true
 	}
 	return absence{}, false
 }
 
-// lost reports whether the replica of s on n has been given up on, and must be replaced.
-func (p *Planner) lost(s *shard, n *node) bool {
-	a, missing := s.absenceOf(n)
+// lost reports whether the replica of ri on n has been given up on, and must be replaced.
+func (p *Planner) lost(ri *rangeInfo, n *node) bool {
+	a, missing := ri.absenceOf(n)
 	return n.Health == Dead || (missing && p.now.Sub(a.since) > p.deadAfter)
 }

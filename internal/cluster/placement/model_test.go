@@ -277,10 +277,10 @@ func (m *model) audit() {
 		n := m.byID[m.nodes[i].ID]
 		all := m.Totals(n.ID)
 		got := Totals{Replicas: all.Replicas, Leaders: all.Leaders, Bytes: all.Bytes}
-		if got != want || len(n.shards) != want.Replicas {
-			m.Fatalf("%v: the planner counts %+v in %d ranges, not %+v", n.ID, got, len(n.shards), want)
+		if got != want || len(n.ranges) != want.Replicas {
+			m.Fatalf("%v: the planner counts %+v in %d ranges, not %+v", n.ID, got, len(n.ranges), want)
 		}
-		if m.running+m.Planner.transfers+m.promised == 0 && (n.planned != n.held || n.sending|n.receiving|n.promised != 0) {
+		if m.running+m.Planner.transfers+m.reserved == 0 && (n.planned != n.held || n.sending|n.receiving|n.reserved != 0) {
 			m.Fatalf("%v: nothing is in flight, yet %+v", n.ID, n)
 		}
 	}
@@ -362,7 +362,7 @@ func even(tb testing.TB, nodes, count int, meanBytes int64, zones ...string) *mo
 	m.join(nodes, zones...)
 	m.create(count, meanBytes, on(1, 2, 3))
 	m.settle(time.Hour)
-	m.run(2 * replicaSwapPatience) // The first three nodes may be left with more than their share of writes.
+	m.run(2 * replicaSwapDelay) // The first three nodes may be left with more than their share of writes.
 	m.settle(time.Hour)
 	m.moves, m.transfers, m.history, m.planning = 0, 0, nil, 0
 	return m

@@ -19,7 +19,7 @@ const (
 
 	// Leader transfers in flight at one node: for balance, and to flee it.
 	transferWindow = 16
-	fleeWindow     = 512
+	evictionWindow = 512
 
 	// A node gets no leaders until it has had time to catch up. One that was
 	// slow waits longer, since it may only look well because it leads nothing.
@@ -56,9 +56,9 @@ type node struct {
 	troubledAt clock.Time    // When it last stopped being fit to lead.
 	lacksRoom  bool          // Some range would have been sent to it, had it fitted.
 
-	shards []*shard // The ranges whose descriptors name it, in no order.
-	cursor int      // Where sampling goes on in shards.
-	stale  int      // shards[:stale] have not been classified since it changed.
+	ranges []*rangeInfo // The ranges whose descriptors name it, in no order.
+	cursor int          // Where sampling goes on in ranges.
+	stale  int          // ranges[:stale] have not been classified since it changed.
 
 	verdicts  ranges.NodeVerdicts // Its own, on other nodes.
 	absences  absences
@@ -66,7 +66,7 @@ type node struct {
 
 	held          weight           // As reported.
 	writes, reads int64            // Per 1,000 s, so that sums do not drift.
-	planned       weight           // Once everything in flight or promised is done.
+	planned       weight           // Once everything in flight or reserved is done.
 	peers         []peer           // By planned replicas.
 	busiest       [kinds]histogram // Of its planned ranges, by their traffic.
 
@@ -74,12 +74,12 @@ type node struct {
 	leaderShare float64
 	capped      bool // Its share is what it has, because it can take no more.
 
-	receiving, sending, promised int64 // Window bytes.
+	receiving, sending, reserved int64 // Window bytes.
 	incoming, outgoing           int   // Moves.
 	transfers                    int
 
 	// A search that found nothing is not repeated before these times.
-	nextFill, nextHandOver, nextExchange clock.Time
+	nextMoveSearch, nextTransferSearch, nextSwapSearch clock.Time
 	// Since when it has been off its share, or zero.
 	bytesOffSince, requestsOffSince clock.Time
 	noSwap                          bool // Its requests are off, and the last search found no swap for them.
@@ -98,19 +98,19 @@ func (n *node) member() bool { return n.known && n.Health != Dead && !n.Draining
 // accepts reports whether n can take replicas other than for repair.
 func (n *node) accepts() bool { return n.member() && n.Health == Live && !n.Room.NearlyFull() }
 
-// hasRoom reports whether n's disk would accept a move of s.
-func (n *node) hasRoom(s *shard, priority ranges.Priority) bool {
-	return n.Room == ranges.Room{} || s.Bytes <= n.Room.ForMove(priority)
+// hasRoom reports whether n's disk would accept a move of ri.
+func (n *node) hasRoom(ri *rangeInfo, priority ranges.Priority) bool {
+	return n.Room == ranges.Room{} || ri.Bytes <= n.Room.ForMove(priority)
 }
 
-// welcomes reports whether n should take a replica for the sake of balance.
-func (n *node) welcomes() bool { return n.accepts() && !n.Slow }
+// takesForBalance reports whether n should take a replica for the sake of balance.
+func (n *node) takesForBalance() bool { return n.accepts() && !n.Slow }
 
 // leads reports whether n is meant to hold leaders.
 func (n *node) leads() bool { return n.member() && n.Health == Live && !n.Slow }
 
-// flees reports whether n's leaders should be taken from it.
-func (n *node) flees() bool { return !n.member() || n.Health != Live || n.longSlow }
+// mustShedLeaders reports whether n's leaders should be taken from it.
+func (n *node) mustShedLeaders() bool { return !n.member() || n.Health != Live || n.longSlow }
 
 func (n *node) takesLeaders(now clock.Time) bool { return n.leads() && now >= n.leadsFrom }
 
@@ -134,7 +134,7 @@ func (n *node) peerIndex(other *node) int {
 	return slices.IndexFunc(n.peers, func(p peer) bool { return p.node == other })
 }
 
-func (n *node) knows(other *node) bool { return n.peerIndex(other) >= 0 }
+func (n *node) hasPeer(other *node) bool { return n.peerIndex(other) >= 0 }
 
 // link counts delta more ranges in common with other.
 func (n *node) link(other *node, delta int) {
@@ -156,13 +156,13 @@ func fits(used, cost, window int64) bool { return used == 0 || used+cost <= wind
 // It strides through them, because neighbouring keys get hot together and must
 // not all be sent to one node. The stride is a prime above any length, so
 // successive calls reach every range before they repeat one.
-func (p *Planner) sample(n *node, limit int, visit func(*shard) bool) {
+func (p *Planner) sample(n *node, limit int, visit func(*rangeInfo) bool) {
 	const stride = 2654435761
-	size := len(n.shards)
+	size := len(n.ranges)
 	for range min(limit, size) {
 		n.cursor = int((int64(n.cursor) + stride) % int64(size))
 		p.visits++
-		if !visit(n.shards[n.cursor]) {
+		if !visit(n.ranges[n.cursor]) {
 			return
 		}
 	}

@@ -26,10 +26,10 @@ const (
 type Planner struct {
 	nodes  []*node // By ID.
 	byID   map[ranges.NodeID]*node
-	shards map[ranges.RangeID]*shard
-	system *shard                // It is repaired and drained, but has no part in shares or balance.
-	queues [queueCount]list.List // Of *shard.
-	unpark int                   // How many parked shards deserve another try.
+	ranges map[ranges.RangeID]*rangeInfo
+	system *rangeInfo            // It is repaired and drained, but has no part in shares or balance.
+	queues [queueCount]list.List // Of *range.
+	unpark int                   // How many parked ranges deserve another try.
 
 	zones     []*zone // Largest first.
 	members   int
@@ -48,23 +48,23 @@ type Planner struct {
 	deadAfter    time.Duration
 	inheritUntil clock.Time
 
-	sizes                histogram
-	byTraffic            [kinds]histogram
-	fair                 [kinds]fairShare
-	rising, warmingUp    timerList
-	meanBytes            float64    // Of a replica.
-	steadyMeanBytes      float64    // meanBytes when it last changed much,
-	steadySince          clock.Time // and when that was.
-	emptyRanges          int        // How many there were when last many had filled.
-	fillingUntil         clock.Time
-	rangeBytes           float64 // The largest range has at least this many.
-	weighing             bool    // Swaps for bytes are under way.
-	lastJoin, lastSilent clock.Time
-	nextLoadSwap         clock.Time
-	spreading, handing   campaign // Of replicas, and of leaders.
+	sizes                             histogram
+	byTraffic                         [kinds]histogram
+	fair                              [kinds]fairShare
+	rising, warmingUp                 timerList
+	meanBytes                         float64    // Of a replica.
+	steadyMeanBytes                   float64    // meanBytes when it last changed much,
+	steadySince                       clock.Time // and when that was.
+	emptyRanges                       int        // How many there were when last many had filled.
+	fillingUntil                      clock.Time
+	rangeBytes                        float64 // The largest range has at least this many.
+	swappingBytes                     bool    // Swaps for bytes are under way.
+	lastJoin, lastSilent              clock.Time
+	nextLoadSwap                      clock.Time
+	replicaBalancing, leaderBalancing balancingRun // Of replicas, and of leaders.
 
-	running, promised, transfers int
-	unavailable, short           int
+	running, reserved, transfers int
+	unavailable, underReplicated int
 	done                         int
 	mostLacking                  Fractions // Since the moves under way began.
 
@@ -79,7 +79,7 @@ type Planner struct {
 func New() *Planner {
 	return &Planner{
 		byID:      map[ranges.NodeID]*node{},
-		shards:    map[ranges.RangeID]*shard{},
+		ranges:    map[ranges.RangeID]*rangeInfo{},
 		zoneLimit: ranges.Copies,
 		deadAfter: math.MaxInt64,
 	}
@@ -132,20 +132,20 @@ func (p *Planner) SetNode(now clock.Time, to Node) {
 	if n.member() != was.member() || n.Zone != was.Zone {
 		p.groupZones()
 	}
-	n.stale, p.unpark = len(n.shards), p.queues[parked].Len()
+	n.stale, p.unpark = len(n.ranges), p.queues[parked].Len()
 }
 
 // SetRange adds a range or updates it. Reports may come late, twice or out of
 // order: older descriptors and leaders are ignored.
 func (p *Planner) SetRange(now clock.Time, r ranges.Report) {
 	p.now = now
-	s := p.shard(r.Desc.ID)
-	p.change(s, func() {
-		p.learn(now, s, r.Route)
-		if r.Desc.Generation == s.Desc.Generation && r.Leader == s.Leader {
-			s.Bytes, s.Stuck = max(r.Bytes, 0), r.Stuck
-			s.Voters, s.reportedBy = r.Voters, s.leader
-			p.setRates(s, r.WritesPerS, r.ReadsPerS)
+	ri := p.rangeInfo(r.Desc.ID)
+	p.change(ri, func() {
+		p.learn(now, ri, r.Route)
+		if r.Desc.Generation == ri.Desc.Generation && r.Leader == ri.Leader {
+			ri.Bytes, ri.Stuck = max(r.Bytes, 0), r.Stuck
+			ri.Voters, ri.reportedBy = r.Voters, ri.leader
+			p.setRates(ri, r.WritesPerS, r.ReadsPerS)
 		}
 	})
 }
@@ -153,41 +153,41 @@ func (p *Planner) SetRange(now clock.Time, r ranges.Report) {
 // SetRoute is SetRange for news without sizes or rates, which stay as they were.
 func (p *Planner) SetRoute(now clock.Time, r ranges.Route) {
 	p.now = now
-	s := p.shard(r.Desc.ID)
-	p.change(s, func() { p.learn(now, s, r) })
+	ri := p.rangeInfo(r.Desc.ID)
+	p.change(ri, func() { p.learn(now, ri, r) })
 }
 
-func (p *Planner) shard(id ranges.RangeID) *shard {
-	s := p.shards[id]
-	if s == nil {
-		s = &shard{}
-		p.shards[id] = s
+func (p *Planner) rangeInfo(id ranges.RangeID) *rangeInfo {
+	ri := p.ranges[id]
+	if ri == nil {
+		ri = &rangeInfo{}
+		p.ranges[id] = ri
 		if id == ranges.SystemRange {
-			p.system = s
+			p.system = ri
 		}
 	}
-	return s
+	return ri
 }
 
-// learn merges a route into s.
-func (p *Planner) learn(now clock.Time, s *shard, r ranges.Route) {
-	was := s.Route
-	s.Route, _ = was.Merge(r)
-	if s.Desc != was.Desc {
-		p.gaps += gap(s.Desc) - gap(was.Desc)
-		p.enlist(s)
-		p.followMove(now, s, was.Desc)
+// learn merges a route into ri.
+func (p *Planner) learn(now clock.Time, ri *rangeInfo, r ranges.Route) {
+	was := ri.Route
+	ri.Route, _ = was.Merge(r)
+	if ri.Desc != was.Desc {
+		p.gaps += gap(ri.Desc) - gap(was.Desc)
+		p.indexByNode(ri)
+		p.followMove(now, ri, was.Desc)
 	}
-	s.leader = p.byID[s.Leader]
-	if !s.nodes.has(s.leader) {
-		s.leader = nil
+	ri.leader = p.byID[ri.Leader]
+	if !ri.nodes.has(ri.leader) {
+		ri.leader = nil
 	}
-	if was.Leader != 0 && s.Leader != was.Leader {
-		if s.rates[requests].now > 0 {
-			p.warmingUp.start(&s.warmingUp, s, now.Add(rateWarmUp))
+	if was.Leader != 0 && ri.Leader != was.Leader {
+		if ri.rates[requests].now > 0 {
+			p.warmingUp.start(&ri.warmingUp, ri, now.Add(rateWarmUp))
 		}
-		if f := s.flight; f != nil && f.kind == TransferLeader {
-			s.flight, s.failures, s.failedOn = nil, 0, nil
+		if f := ri.pending; f != nil && f.kind == TransferLeader {
+			ri.pending, ri.failures, ri.failedOn = nil, 0, nil
 		}
 	}
 }
@@ -202,19 +202,19 @@ func gap(d *ranges.Descriptor) uint64 {
 // userRanges returns how many ranges there are to share out.
 func (p *Planner) userRanges() float64 {
 	if p.system != nil {
-		return float64(len(p.shards) - 1)
+		return float64(len(p.ranges) - 1)
 	}
-	return float64(len(p.shards))
+	return float64(len(p.ranges))
 }
 
-func (p *Planner) complete() bool { return p.gaps == 0 && p.shards[ranges.FirstRange] != nil }
+func (p *Planner) complete() bool { return p.gaps == 0 && p.ranges[ranges.FirstRange] != nil }
 
 // SetPaused stops or resumes all moves but repairs. Moves that have begun finish, and
 // leaders still leave slow and draining nodes.
 func (p *Planner) SetPaused(paused bool) { p.paused = paused }
 
 // SetOverloaded says whether the cluster is overloaded. Swaps then wait, and leaders stay
-// put: no node has room to relieve another, and a handover that times out costs an
+// put: no node has room to relieve another, and a leadership transfer that times out costs an
 // election. New and returning nodes are still filled, since they are the cure.
 func (p *Planner) SetOverloaded(overloaded bool) { p.overloaded = overloaded }
 
@@ -225,30 +225,30 @@ func (p *Planner) Plan(now clock.Time) []Operation {
 	if !p.wasComplete && p.complete() {
 		p.wasComplete = true
 		// To a new planner every node is new. Only an empty one has just joined.
-		if slices.ContainsFunc(p.nodes, func(n *node) bool { return n.member() && len(n.shards) == 0 }) {
+		if slices.ContainsFunc(p.nodes, func(n *node) bool { return n.member() && len(n.ranges) == 0 }) {
 			p.lastJoin = now
 		}
 	}
 	p.reclassify()
 	p.ageRates()
 	p.chooseZoneLimit()
-	p.watchFlights()
+	p.watchPending()
 	p.divideShares()
 	p.followProgress()
-	p.serve(fleeing, p.flee)
+	p.serve(evictingLeader, p.evictLeader)
 	p.serve(repairing, p.replace)
 	if !p.paused {
 		p.serve(draining, p.replace)
 	}
-	p.serve(travelling, p.travelOn)
+	p.serve(followingUp, p.scheduleFollowUp)
 	if p.wasComplete && !p.paused {
 		p.serve(crowding, p.replace)
-		p.spreadReplicas()
-		p.spreadLeaders()
-		p.exchange()
+		p.balanceReplicas()
+		p.balanceLeaders()
+		p.planSwaps()
 	}
 	return p.ops
 }
 
-// tired reports whether this call of Plan has searched enough.
-func (p *Planner) tired() bool { return p.visits > visitsPerPlan*(1+len(p.nodes)/128) }
+// outOfBudget reports whether this call of Plan has searched enough.
+func (p *Planner) outOfBudget() bool { return p.visits > visitsPerPlan*(1+len(p.nodes)/128) }

@@ -260,11 +260,11 @@ func TestLoadUnderOverloadIsNoReasonToSwapAfterIt(t *testing.T) {
 	}
 	m.run(time.Minute)
 	m.SetOverloaded(false)
-	m.run(leaderSwapPatience / 2)
+	m.run(leaderSwapDelay / 2)
 	if len(m.history) > 0 {
 		t.Fatal(m.history[0])
 	}
-	m.run(leaderSwapPatience)
+	m.run(leaderSwapDelay)
 	if len(m.history) == 0 {
 		t.Error("a load that lasts was not evened out")
 	}

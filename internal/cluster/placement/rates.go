@@ -66,67 +66,67 @@ func (r rate) expected() float64 { return float64(r.lasting) + float64(r.now-r.l
 
 // A demand is what the planner remembers of a range's traffic.
 type demand struct {
-	rates   [kinds]rate
-	buckets [kinds]bucket // Of rates.now.
-	weighed bool
-	least   float64 // The fewest requests a second since they last doubled.
-	lasting float64 // Requests a second.
+	rates    [kinds]rate
+	buckets  [kinds]bucket // Of rates.now.
+	measured bool
+	least    float64 // The fewest requests a second since they last doubled.
+	lasting  float64 // Requests a second.
 
 	rising    timer // Runs from when its requests doubled until they have lasted.
 	warmingUp timer // Runs from a change of leader until that leader's rates are believed.
 }
 
-// setRates takes in the rates that s's leader has reported.
-func (p *Planner) setRates(s *shard, writesPerS, readsPerS float64) {
+// setRates takes in the rates that ri's leader has reported.
+func (p *Planner) setRates(ri *rangeInfo, writesPerS, readsPerS float64) {
 	perS := writesPerS + readsPerS
-	if perS == 0 && s.warmingUp.running() {
+	if perS == 0 && ri.warmingUp.running() {
 		return
 	}
-	p.warmingUp.stop(&s.warmingUp)
-	s.WritesPerS, s.ReadsPerS = writesPerS, readsPerS
+	p.warmingUp.stop(&ri.warmingUp)
+	ri.WritesPerS, ri.ReadsPerS = writesPerS, readsPerS
 	switch {
-	case !s.weighed:
-		s.weighed, s.least = true, perS // A new planner must assume that it has lasted.
-	case perS > 2*s.least+rateNoise:
-		s.least = perS
-		p.rising.start(&s.rising, s, p.now.Add(lastingAfter))
+	case !ri.measured:
+		ri.measured, ri.least = true, perS // A new planner must assume that it has lasted.
+	case perS > 2*ri.least+rateNoise:
+		ri.least = perS
+		p.rising.start(&ri.rising, ri, p.now.Add(lastingAfter))
 	default:
-		s.least = min(s.least, perS)
+		ri.least = min(ri.least, perS)
 	}
-	s.weigh()
+	ri.deriveRates()
 }
 
-// weigh derives s.rates from what was reported.
-func (s *shard) weigh() {
-	perS := s.WritesPerS + s.ReadsPerS
-	if !s.rising.running() || perS < s.lasting {
-		s.lasting = perS
+// deriveRates derives ri.rates from what was reported.
+func (ri *rangeInfo) deriveRates() {
+	perS := ri.WritesPerS + ri.ReadsPerS
+	if !ri.rising.running() || perS < ri.lasting {
+		ri.lasting = perS
 	}
-	for k, now := range [kinds]float64{requests: perS, writes: s.WritesPerS} {
-		s.rates[k] = rate{now: int64(rateScale * now)}
+	for k, now := range [kinds]float64{requests: perS, writes: ri.WritesPerS} {
+		ri.rates[k] = rate{now: int64(rateScale * now)}
 		if perS > 0 {
-			s.rates[k].lasting = int64(rateScale * now * (s.lasting / perS))
+			ri.rates[k].lasting = int64(rateScale * now * (ri.lasting / perS))
 		}
-		s.buckets[k] = bucketOf(s.rates[k].now)
+		ri.buckets[k] = bucketOf(ri.rates[k].now)
 	}
 }
 
 // ageRates applies what the passing of time alone does to rates.
 func (p *Planner) ageRates() {
-	for s := range p.warmingUp.expire(p.now) {
-		p.change(s, func() { p.setRates(s, 0, 0) })
+	for ri := range p.warmingUp.expire(p.now) {
+		p.change(ri, func() { p.setRates(ri, 0, 0) })
 	}
-	for s := range p.rising.expire(p.now) {
-		p.change(s, s.weigh)
+	for ri := range p.rising.expire(p.now) {
+		p.change(ri, ri.deriveRates)
 	}
 }
 
-// on returns the traffic of one kind that s brings to one of its nodes.
-func (s *shard) on(n *node, k kind) rate {
-	if k == requests && n != s.leader {
+// on returns the traffic of one kind that ri brings to one of its nodes.
+func (ri *rangeInfo) on(n *node, k kind) rate {
+	if k == requests && n != ri.leader {
 		return rate{}
 	}
-	return s.rates[k]
+	return ri.rates[k]
 }
 
 // A fairShare says how much traffic of one kind each node should have.
@@ -190,16 +190,16 @@ func (f *fairShare) of(n *node) float64 { return f.part(n) * float64(f.with.now)
 
 func (f *fairShare) surplus(n *node) float64 { return float64(n.planned.traffic[f.kind].now) - f.of(n) }
 
-// closer returns how much sending the traffic of s along h lowers the nodes' squared errors,
-// when the giver has count more ranges to spare than the taker.
+// closer returns how much sending the traffic of ri along h lowers the nodes' squared errors,
+// when the source has count more ranges to spare than the target.
 //
 // The error is what would be left if the rest of those ranges were typical. With a haste of 0
 // a typical range is an average one, so traffic keeps in step with the count. With a haste of 1
 // it is the median one, so busy ranges go first, and quiet ones make up the count.
-func (f *fairShare) closer(s *shard, h hop, count, haste float64) float64 {
+func (f *fairShare) closer(ri *rangeInfo, h hop, count, haste float64) float64 {
 	surplus := func(n *node) float64 { return n.planned.traffic[f.kind].expected() - f.part(n)*f.with.expected() }
 	typical := f.mean - haste*(f.mean-f.median)
-	return closer(surplus(h.from)-surplus(h.to)-count*typical, s.rates[f.kind].expected()-typical, f.unit)
+	return closer(surplus(h.from)-surplus(h.to)-count*typical, ri.rates[f.kind].expected()-typical, f.unit)
 }
 
 // outsize returns the traffic of n's outsize range, or zero if it has none.
@@ -238,9 +238,9 @@ func (f *fairShare) off(n *node, fraction float64) (now, lasting bool) {
 
 // A timer is a range's place in a timerList.
 type timer struct {
-	element *list.Element
-	ends    clock.Time
-	shard   *shard
+	element   *list.Element
+	ends      clock.Time
+	rangeInfo *rangeInfo
 }
 
 func (t *timer) running() bool { return t.element != nil }
@@ -248,9 +248,9 @@ func (t *timer) running() bool { return t.element != nil }
 // A timerList holds timers of one length, so the first to start is the first to end.
 type timerList struct{ list list.List }
 
-func (l *timerList) start(t *timer, s *shard, ends clock.Time) {
+func (l *timerList) start(t *timer, ri *rangeInfo, ends clock.Time) {
 	l.stop(t)
-	*t = timer{l.list.PushBack(t), ends, s}
+	*t = timer{l.list.PushBack(t), ends, ri}
 }
 
 func (l *timerList) stop(t *timer) {
@@ -261,15 +261,15 @@ func (l *timerList) stop(t *timer) {
 }
 
 // expire stops the timers that have ended, as many as one Plan has time for, and yields their ranges.
-func (l *timerList) expire(now clock.Time) iter.Seq[*shard] {
-	return func(yield func(*shard) bool) {
+func (l *timerList) expire(now clock.Time) iter.Seq[*rangeInfo] {
+	return func(yield func(*rangeInfo) bool) {
 		for count := 0; l.list.Len() > 0 && count < visitsPerPlan/8; count++ {
 			t := l.list.Front().Value.(*timer)
 			if now < t.ends {
 				return
 			}
 			l.stop(t)
-			if !yield(t.shard) {
+			if !yield(t.rangeInfo) {
 				return
 			}
 		}

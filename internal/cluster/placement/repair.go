@@ -1,9 +1,6 @@
 package placement
 
 import (
-	"math"
-	"slices"
-
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
@@ -12,51 +9,51 @@ import (
 type queueID uint8
 
 const (
-	settled    queueID = iota
-	flying             // An operation or a move is under way.
-	fleeing            // Its leader is on a slow or draining node.
-	repairing          // It lacks a replica.
-	draining           // It has a replica on a draining node.
-	crowding           // It has too many replicas in one zone.
-	travelling         // It has moves promised.
-	parked             // It needs a move that is impossible until it or a node changes.
+	settled        queueID = iota
+	inProgress             // An operation or a move is under way.
+	evictingLeader         // Its leader is on a slow or draining node.
+	repairing              // It lacks a replica.
+	draining               // It has a replica on a draining node.
+	crowding               // It has too many replicas in one zone.
+	followingUp            // It has moves promised.
+	parked                 // It needs a move that is impossible until it or a node changes.
 	queueCount
 )
 
 // A queue is left for the next Plan after this many of its ranges had to wait.
 const maxWaits = 256
 
-// classify counts s as available or not, and puts it in the right queue.
-func (p *Planner) classify(s *shard) {
+// classify counts ri as available or not, and puts it in the right queue.
+func (p *Planner) classify(ri *rangeInfo) {
 	live := func(r ranges.Replica) bool { return p.byID[r.Node].Health == Live }
-	p.findAbsences(s)
+	p.findAbsences(ri)
 	voters := 0
-	for i, r := range s.Desc.Replicas {
-		if _, missing := s.absenceOf(s.nodes[i]); r.Role.InNewSet() && s.nodes[i].Health == Live && !missing {
+	for i, r := range ri.Desc.Replicas {
+		if _, missing := ri.absenceOf(ri.nodes[i]); r.Role.InNewSet() && ri.nodes[i].Health == Live && !missing {
 			voters++
 		}
 	}
-	quorum := voters == ranges.Copies && !s.Desc.Joint() || s.Desc.Quorum(live)
-	recount(&p.unavailable, &s.unavailable, s.leader == nil || s.leader.Health != Live || !quorum)
-	recount(&p.short, &s.short, voters < ranges.Copies)
-	p.countCrowding(s)
+	quorum := voters == ranges.Copies && !ri.Desc.Joint() || ri.Desc.Quorum(live)
+	recount(&p.unavailable, &ri.unavailable, ri.leader == nil || ri.leader.Health != Live || !quorum)
+	recount(&p.underReplicated, &ri.underReplicated, voters < ranges.Copies)
+	p.countCrowding(ri)
 
-	_, priority, reason := p.need(s)
+	_, priority, reason := p.neededMove(ri)
 	switch {
-	case s.flight != nil:
-		p.enqueue(s, flying)
-	case !s.unavailable && s.leader.flees() && s.heir() != nil && (reason == "" || s.failures == 0):
-		p.enqueue(s, fleeing) // But transfers that fail must not hold up a move.
+	case ri.pending != nil:
+		p.enqueue(ri, inProgress)
+	case !ri.unavailable && ri.leader.mustShedLeaders() && ri.successor() != nil && (reason == "" || ri.failures == 0):
+		p.enqueue(ri, evictingLeader) // But transfers that fail must not hold up a move.
 	case reason != "" && priority == ranges.Repair:
-		p.enqueue(s, repairing)
+		p.enqueue(ri, repairing)
 	case reason != "" && priority == ranges.Drain:
-		p.enqueue(s, draining)
+		p.enqueue(ri, draining)
 	case reason != "":
-		p.enqueue(s, crowding)
-	case len(s.onward) > 0:
-		p.enqueue(s, travelling)
+		p.enqueue(ri, crowding)
+	case len(ri.followUps) > 0:
+		p.enqueue(ri, followingUp)
 	default:
-		p.enqueue(s, settled)
+		p.enqueue(ri, settled)
 	}
 }
 
@@ -75,39 +72,39 @@ func recount(total *int, counted *bool, counts bool) {
 	}
 }
 
-func (p *Planner) enqueue(s *shard, q queueID) {
-	if s.queue == q {
+func (p *Planner) enqueue(ri *rangeInfo, q queueID) {
+	if ri.queue == q {
 		return
 	}
-	if s.queue != settled {
-		p.queues[s.queue].Remove(s.element)
+	if ri.queue != settled {
+		p.queues[ri.queue].Remove(ri.element)
 	}
-	s.queue, s.element = q, nil
+	ri.queue, ri.element = q, nil
 	if q != settled {
-		s.element = p.queues[q].PushBack(s)
+		ri.element = p.queues[q].PushBack(ri)
 	}
 }
 
-// need returns the replica that s must replace, or nil if it must add one. The
+// neededMove returns the replica that ri must replace, or nil if it must add one. The
 // reason is empty if it need do neither.
-func (p *Planner) need(s *shard) (from *node, priority ranges.Priority, reason string) {
-	if n := s.find(func(n *node) bool { return n.Health == Dead }); n != nil {
+func (p *Planner) neededMove(ri *rangeInfo) (from *node, priority ranges.Priority, reason string) {
+	if n := ri.find(func(n *node) bool { return n.Health == Dead }); n != nil {
 		return n, ranges.Repair, "its node is dead"
 	}
-	if n := s.find(func(n *node) bool { return p.lost(s, n) }); n != nil {
+	if n := ri.find(func(n *node) bool { return p.lost(ri, n) }); n != nil {
 		return n, ranges.Repair, "its replica has not kept up for dead-after"
 	}
-	if len(s.Desc.Replicas) < ranges.Copies {
+	if len(ri.Desc.Replicas) < ranges.Copies {
 		return nil, ranges.Repair, "too few replicas"
 	}
-	if n := s.find(func(n *node) bool { return n.Draining }); n != nil {
+	if n := ri.find(func(n *node) bool { return n.Draining }); n != nil {
 		return n, ranges.Drain, "its node is draining"
 	}
-	if n := s.secondSlow(); n != nil {
+	if n := ri.secondSlow(); n != nil {
 		return n, ranges.Drain, "two of its nodes are slow"
 	}
-	for _, n := range s.nodes.all() {
-		crowded := n.zone != nil && neighbours(&s.nodes, hop{n, n}) >= p.zoneLimit
+	for _, n := range ri.nodes.all() {
+		crowded := n.zone != nil && neighbours(&ri.nodes, hop{n, n}) >= p.zoneLimit
 		if crowded && (from == nil || n.surplus() > from.surplus()) {
 			from, reason = n, "too many replicas in one zone"
 		}
@@ -115,14 +112,14 @@ func (p *Planner) need(s *shard) (from *node, priority ranges.Priority, reason s
 	return from, ranges.Balance, reason
 }
 
-// secondSlow returns a node that has long been slow, if s has another. Every write then
+// secondSlow returns a node that has long been slow, if ri has another. Every write then
 // waits for one of them, wherever the range is led.
-func (s *shard) secondSlow() *node {
-	first := s.find(func(n *node) bool { return n.longSlow })
+func (ri *rangeInfo) secondSlow() *node {
+	first := ri.find(func(n *node) bool { return n.longSlow })
 	if first == nil {
 		return nil
 	}
-	return s.find(func(n *node) bool { return n.longSlow && n != first })
+	return ri.find(func(n *node) bool { return n.longSlow && n != first })
 }
 
 // reclassify catches up with changes of nodes. It goes down each node's ranges,
@@ -131,131 +128,77 @@ func (p *Planner) reclassify() {
 	for _, n := range p.nodes {
 		p.watchAbsences(n)
 		if long := n.Slow && p.now.Sub(n.slowSince) >= longSlowAfter; long != n.longSlow {
-			n.longSlow, n.stale = long, len(n.shards)
+			n.longSlow, n.stale = long, len(n.ranges)
 		}
 		for ; n.stale > 0 && p.visits < visitsPerPlan/2; p.visits++ {
 			n.stale--
-			p.classify(n.shards[n.stale])
+			p.classify(n.ranges[n.stale])
 		}
 	}
 	p.unpark = min(p.unpark, p.queues[parked].Len())
 	for ; p.unpark > 0 && p.visits < visitsPerPlan*3/4; p.visits++ {
 		p.unpark--
-		p.classify(p.queues[parked].Front().Value.(*shard))
+		p.classify(p.queues[parked].Front().Value.(*rangeInfo))
 	}
 }
 
 // serve offers each range of a queue to try, which takes it out of the queue or
 // leaves it to wait for its next turn.
-func (p *Planner) serve(id queueID, try func(*shard)) {
+func (p *Planner) serve(id queueID, try func(*rangeInfo)) {
 	q := &p.queues[id]
-	for turns, waits := q.Len(), 0; turns > 0 && waits < maxWaits*(1+len(p.nodes)/16) && !p.tired(); turns-- {
-		s := q.Front().Value.(*shard)
-		q.MoveToBack(s.element)
+	for left, waits := q.Len(), 0; left > 0 && waits < maxWaits*(1+len(p.nodes)/16) && !p.outOfBudget(); left-- {
+		ri := q.Front().Value.(*rangeInfo)
+		q.MoveToBack(ri.element)
 		p.visits++
-		p.classify(s)
-		if s.queue == id && p.now >= s.retryAt {
-			try(s)
+		p.classify(ri)
+		if ri.queue == id && p.now >= ri.retryAt {
+			try(ri)
 		}
-		if s.queue == id {
+		if ri.queue == id {
 			waits++
 		}
 	}
 }
 
-// heir returns the replica best placed to take over as leader, or nil.
-func (s *shard) heir() (best *node) {
-	for _, n := range s.nodes.all() {
-		if n == s.leader || !n.leads() {
+// successor returns the replica best placed to take over as leader, or nil.
+func (ri *rangeInfo) successor() (best *node) {
+	for _, n := range ri.nodes.all() {
+		if n == ri.leader || !n.leads() {
 			continue
 		}
-		if best == nil || best == s.failedOn || n != s.failedOn && n.leaderSurplus() < best.leaderSurplus() {
+		if best == nil || best == ri.failedOn || n != ri.failedOn && n.leaderSurplus() < best.leaderSurplus() {
 			best = n
 		}
 	}
 	return best
 }
 
-func (p *Planner) flee(s *shard) {
-	if s.leader.transfers >= fleeWindow {
+func (p *Planner) evictLeader(ri *rangeInfo) {
+	if ri.leader.transfers >= evictionWindow {
 		return
 	}
 	reason := "its node is slow"
-	if s.leader.Draining {
+	if ri.leader.Draining {
 		reason = "its node is draining"
 	}
-	p.scheduleTransfer(s, s.heir(), reason)
+	p.scheduleTransfer(ri, ri.successor(), reason)
 }
 
-// replace schedules the move that s needs.
-func (p *Planner) replace(s *shard) {
-	from, priority, reason := p.need(s)
-	if s.unavailable {
-		p.enqueue(s, parked)
+// replace schedules the move that ri needs.
+func (p *Planner) replace(ri *rangeInfo) {
+	from, priority, reason := p.neededMove(ri)
+	if ri.unavailable {
+		p.enqueue(ri, parked)
 		return
 	}
-	if !s.canSend(from, priority) || priority == ranges.Balance && p.now < s.restUntil {
+	if !ri.canSend(from, priority) || priority == ranges.Balance && p.now < ri.restUntil {
 		return
 	}
-	to := p.refuge(s, from, priority)
+	to := p.chooseReplacementTarget(ri, from, priority)
 	switch {
 	case to == nil:
-		p.enqueue(s, parked)
-	case s.room(hop{from, to}, priority):
-		p.scheduleMove(s, priority, reason, hop{from, to})
+		p.enqueue(ri, parked)
+	case ri.fitsWindows(hop{from, to}, priority):
+		p.scheduleMove(ri, priority, reason, hop{from, to})
 	}
-}
-
-// refuge returns the best node to take over from from, or nil if none can.
-func (p *Planner) refuge(s *shard, from *node, priority ranges.Priority) (best *node) {
-	// A third copy matters more than where it is, so one that is missing may
-	// go to a crowded zone, and is moved on when that becomes possible.
-	missing := from == nil || p.lost(s, from)
-	p.visits += len(p.nodes) / 16
-	least := math.Inf(1)
-	for _, n := range p.nodes {
-		h := hop{from, n}
-		if !n.member() || n.Health != Live || s.nodes.has(n) || !missing && !p.allows(&s.nodes, h) {
-			continue
-		}
-		if n.Slow && priority != ranges.Repair && !from.Draining {
-			continue
-		}
-		if !n.hasRoom(s, priority) {
-			n.lacksRoom = true
-			continue
-		}
-		// Each objection outweighs all later ones. A drain would rather wait for
-		// a node that is below its share than move a replica twice; a repair
-		// would not.
-		busy := !s.room(h, priority)
-		objections := [...]bool{
-			slices.Contains(s.abandoned, n), n.Room.NearlyFull(),
-			!p.allows(&s.nodes, h), n == s.failedOn, n.Slow, busy && missing, n.surplus() >= 0, busy,
-			p.members > meshNodes && s.find(func(m *node) bool { return m != from && !m.knows(n) }) != nil,
-		}
-		cost := 0.0
-		for _, objects := range objections {
-			cost *= 2
-			if objects {
-				cost++
-			}
-		}
-		// What is left lies between -1/2 and 1/2, and so only breaks ties.
-		cost += math.Atan(p.fullness(s, n)) / math.Pi
-		if cost < least {
-			best, least = n, cost
-		}
-	}
-	return best
-}
-
-// fullness is lower the better s suits n: n lacks replicas, and lacks bytes if
-// s is large or has too many if s is small.
-func (p *Planner) fullness(s *shard, n *node) float64 {
-	fullness := n.surplus()
-	if p.meanBytes > 0 {
-		fullness += (float64(s.Bytes)/p.meanBytes - 1) * p.extraBytes(n) / p.meanBytes
-	}
-	return fullness / max(n.share, 1)
 }

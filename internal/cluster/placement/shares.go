@@ -15,8 +15,8 @@ const (
 	// so that noise around either line starts nothing.
 	trigger = 0.03
 
-	// A campaign that is inside the trigger ends after this long without an operation.
-	campaignPatience = 3 * time.Second
+	// A run that is inside the trigger ends after this long without an operation.
+	balancingIdleTimeout = 3 * time.Second
 )
 
 // connected reports whether any range at all could go from a to b. With each copy
@@ -33,11 +33,11 @@ func (p *Planner) divideShares() {
 		n.share, n.capped = 0, false
 	}
 	for again := true; again; {
-		p.pour()
+		p.levelShares()
 		again = false
 		for _, n := range p.nodes {
-			stunted := n.Room.NearlyFull() || n.Slow && p.now.Sub(n.slowSince) >= slowGrace
-			if stunted && !n.capped && n.surplus() < 0 {
+			cannotGrow := n.Room.NearlyFull() || n.Slow && p.now.Sub(n.slowSince) >= slowGrace
+			if cannotGrow && !n.capped && n.surplus() < 0 {
 				n.share, n.capped, again = float64(n.planned.replicas), true, true
 			}
 		}
@@ -54,9 +54,9 @@ func (p *Planner) divideShares() {
 	p.divideLeaders()
 }
 
-// pour shares out the replicas among the members that are not capped, to one
+// levelShares shares out the replicas among the members that are not capped, to one
 // level, except in zones that are full below it.
-func (p *Planner) pour() {
+func (p *Planner) levelShares() {
 	count := p.userRanges()
 	for _, z := range p.zones {
 		z.full = false
@@ -83,17 +83,17 @@ func (p *Planner) pour() {
 }
 
 // fill raises z's shares to level, or as far as z has room.
-func (z *zone) fill(level, room float64) {
+func (z *zone) fill(level, fitsWindows float64) {
 	open := 0.0
 	for _, n := range z.nodes {
 		if n.capped {
-			room -= n.share
+			fitsWindows -= n.share
 		} else {
 			open++
 		}
 	}
-	if open > 0 && level*open > room {
-		level, z.full = max(room, 0)/open, true
+	if open > 0 && level*open > fitsWindows {
+		level, z.full = max(fitsWindows, 0)/open, true
 	}
 	for _, n := range z.nodes {
 		if !n.capped {
@@ -149,22 +149,22 @@ func beyond(surplus, share, fraction float64) bool {
 // of all surpluses, they cannot go round in circles.
 func narrows(a, b float64) bool { return a-b > 1+slack }
 
-// A campaign is a spell of evening out one count.
-type campaign struct {
+// A balancingRun is a spell of evening out one count.
+type balancingRun struct {
 	active        bool
 	lastOperation clock.Time
 }
 
-// review starts the campaign if a node is beyond the trigger, and ends it when
+// review starts the run if a node is beyond the trigger, and ends it when
 // all are at their shares or no more can be done. It reports whether it is on.
-func (c *campaign) review(now clock.Time, nodes []*node, busy bool, of func(*node) (surplus, share float64)) bool {
+func (c *balancingRun) review(now clock.Time, nodes []*node, busy bool, of func(*node) (surplus, share float64)) bool {
 	var far, off bool
 	for _, n := range nodes {
 		surplus, share := of(n)
 		far = far || beyond(surplus, share, trigger)
 		off = off || math.Abs(surplus) > 1-slack
 	}
-	c.active = far || c.active && off && (busy || now.Sub(c.lastOperation) < campaignPatience)
+	c.active = far || c.active && off && (busy || now.Sub(c.lastOperation) < balancingIdleTimeout)
 	return c.active
 }
 

@@ -8,7 +8,7 @@ import (
 func TestOneOfTwoSlowReplicasMoves(t *testing.T) {
 	m := even(t, 6, 600, 1<<20)
 	shared := func() (ranges int) {
-		for _, s := range m.Planner.shards {
+		for _, s := range m.Planner.ranges {
 			if s.nodes.has(m.byID[2]) && s.nodes.has(m.byID[3]) {
 				ranges++
 			}

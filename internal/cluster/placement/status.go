@@ -14,12 +14,12 @@ import (
 // and leaders, or within one range; and within 20% of its fair share of the requests
 // that have lasted. Shares are of user ranges only.
 func (p *Planner) Even() bool {
-	if !p.complete() || p.unavailable+p.short > 0 {
+	if !p.complete() || p.unavailable+p.underReplicated > 0 {
 		return false
 	}
 	for id := range p.queues {
 		// Leader transfers alone leave nothing behind that has to finish.
-		if waiting := p.queues[id].Len(); waiting > 0 && (queueID(id) != flying || p.running > 0) {
+		if waiting := p.queues[id].Len(); waiting > 0 && (queueID(id) != inProgress || p.running > 0) {
 			return false
 		}
 	}
@@ -48,7 +48,7 @@ func (p *Planner) WhoIsUneven() string {
 func (p *Planner) uneven(n *node, largestRange float64) string {
 	bytes := n.share * p.meanBytes
 	switch {
-	case !n.welcomes():
+	case !n.takesForBalance():
 		return ""
 	case beyond(float64(n.held.replicas)-n.share, n.share, tolerance):
 		return fmt.Sprintf("%d replicas against a share of %.0f", n.held.replicas, n.share)
@@ -76,12 +76,12 @@ func (p *Planner) Summary() Summary {
 		far = far || beyond(n.surplus(), n.share, trigger)
 	}
 	waiting := p.misplaced() + p.queues[parked].Len()
-	if far || p.spreading.active {
+	if far || p.replicaBalancing.active {
 		waiting = max(waiting, int(lacking+slack))
 	}
-	remaining := p.running + p.promised + waiting
+	remaining := p.running + p.reserved + waiting
 	return Summary{
-		Ranges: len(p.shards), Complete: p.complete(), Unavailable: p.unavailable, UnderReplicated: p.short,
+		Ranges: len(p.ranges), Complete: p.complete(), Unavailable: p.unavailable, UnderReplicated: p.underReplicated,
 		Running: p.running, Remaining: remaining, Done: p.done, Moved: p.moved(),
 	}
 }
@@ -101,7 +101,7 @@ func (p *Planner) lacking() (lack Fractions) {
 
 // followProgress keeps the most that nodes have lacked since the moves under way began.
 func (p *Planner) followProgress() {
-	if !p.spreading.active && p.running+p.promised+p.misplaced() == 0 {
+	if !p.replicaBalancing.active && p.running+p.reserved+p.misplaced() == 0 {
 		p.mostLacking = Fractions{}
 	}
 	lack := p.lacking()
@@ -127,8 +127,8 @@ func (p *Planner) Totals(id ranges.NodeID) Totals {
 		return Totals{}
 	}
 	held := n.held
-	if s := p.system; s != nil && s.nodes.has(n) {
-		s.addTo(nodeSet{n}, s.leader, +1, func(*node) *weight { return &held })
+	if ri := p.system; ri != nil && ri.nodes.has(n) {
+		ri.addTo(nodeSet{n}, ri.leader, +1, func(*node) *weight { return &held })
 	}
 	return Totals{
 		Replicas: int(held.replicas), Leaders: int(held.leaders), Bytes: held.bytes,
@@ -139,8 +139,8 @@ func (p *Planner) Totals(id ranges.NodeID) Totals {
 
 // Report returns the latest that is known of a range.
 func (p *Planner) Report(id ranges.RangeID) (ranges.Report, bool) {
-	if s := p.shards[id]; s != nil {
-		return s.Report, true
+	if ri := p.ranges[id]; ri != nil {
+		return ri.Report, true
 	}
 	return ranges.Report{}, false
 }
@@ -148,15 +148,15 @@ func (p *Planner) Report(id ranges.RangeID) (ranges.Report, bool) {
 // Moves returns the moves in flight, by range ID.
 func (p *Planner) Moves() []Running {
 	moves := make([]Running, 0, p.running)
-	for e := p.queues[flying].Front(); e != nil; e = e.Next() {
-		s := e.Value.(*shard)
-		f := s.flight
+	for e := p.queues[inProgress].Front(); e != nil; e = e.Next() {
+		ri := e.Value.(*rangeInfo)
+		f := ri.pending
 		if f.kind != Move {
 			continue
 		}
 		m := Running{
-			Range: s.Desc.ID, To: f.to.ID, Priority: f.priority, Step: max(s.Desc.NextStep(), ranges.AddLearner),
-			Bytes: s.Bytes, Since: f.since, Stuck: s.Stuck,
+			Range: ri.Desc.ID, To: f.to.ID, Priority: f.priority, Step: max(ri.Desc.NextStep(), ranges.AddLearner),
+			Bytes: ri.Bytes, Since: f.since, Stuck: ri.Stuck,
 		}
 		if f.from != nil {
 			m.From = f.from.ID
@@ -177,12 +177,12 @@ func (p *Planner) Problems(limit int) []Problem {
 		problems = append(problems, Problem{Reason: reason})
 	}
 	problems = append(problems, p.nodeProblems()...)
-	for _, id := range []queueID{parked, flying, repairing, draining, crowding, fleeing} {
+	for _, id := range []queueID{parked, inProgress, repairing, draining, crowding, evictingLeader} {
 		e := p.queues[id].Front()
-		for seen := 0; e != nil && len(problems) < limit && (id == flying || seen < maxWaits); e, seen = e.Next(), seen+1 {
-			s := e.Value.(*shard)
-			if reason := p.whyStuck(s); reason != "" {
-				problems = append(problems, Problem{Range: s.Desc.ID, Reason: reason})
+		for seen := 0; e != nil && len(problems) < limit && (id == inProgress || seen < maxWaits); e, seen = e.Next(), seen+1 {
+			ri := e.Value.(*rangeInfo)
+			if reason := p.whyStuck(ri); reason != "" {
+				problems = append(problems, Problem{Range: ri.Desc.ID, Reason: reason})
 			}
 		}
 	}
@@ -193,7 +193,7 @@ func (p *Planner) nodeProblems() (problems []Problem) {
 	p.divideShares()
 	_, largest := p.sizes.largest()
 	quiet := p.running+p.transfers == 0 && p.now.Sub(p.lastJoin) >= joinWindow &&
-		p.now.Sub(max(p.spreading.lastOperation, p.handing.lastOperation)) >= campaignPatience
+		p.now.Sub(max(p.replicaBalancing.lastOperation, p.leaderBalancing.lastOperation)) >= balancingIdleTimeout
 	for _, n := range p.nodes {
 		var reason string
 		switch off := p.uneven(n, largest); {
@@ -211,19 +211,19 @@ func (p *Planner) nodeProblems() (problems []Problem) {
 	return problems
 }
 
-func (p *Planner) whyStuck(s *shard) string {
-	_, _, need := p.need(s)
+func (p *Planner) whyStuck(ri *rangeInfo) string {
+	_, _, why := p.neededMove(ri)
 	switch {
-	case s.unavailable:
+	case ri.unavailable:
 		return "it has no leader, or no majority on live nodes"
-	case s.queue == parked:
-		return need + ", but no live node with room, in a suitable zone, lacks this range; add a node"
-	case s.Desc.Move.Active():
-		return s.Stuck
-	case p.paused && (s.queue == draining || s.queue == crowding):
-		return need + ", and moves are paused"
-	case s.failures >= 3:
-		return fmt.Sprintf("%d operations in a row came to nothing: %s", s.failures, cmp.Or(s.Stuck, "no reason was given"))
+	case ri.queue == parked:
+		return why + ", but no live node with room, in a suitable zone, lacks this range; add a node"
+	case ri.Desc.Move.Active():
+		return ri.Stuck
+	case p.paused && (ri.queue == draining || ri.queue == crowding):
+		return why + ", and moves are paused"
+	case ri.failures >= 3:
+		return fmt.Sprintf("%d operations in a row came to nothing: %s", ri.failures, cmp.Or(ri.Stuck, "no reason was given"))
 	}
 	return ""
 }
@@ -236,24 +236,24 @@ func (p *Planner) CanDrain(id ranges.NodeID) error {
 		return fmt.Errorf("there is no node %v", id)
 	}
 	rest := p.where(func(n *node) bool { return n.member() && n != leaving })
-	if len(rest) < ranges.Copies && len(leaving.shards) > 0 {
+	if len(rest) < ranges.Copies && len(leaving.ranges) > 0 {
 		return fmt.Errorf("only %d nodes would be left for the %d replicas of each range; add a node first", len(rest), ranges.Copies)
 	}
 	zones := len(p.zones)
 	if leaving.zone != nil && len(leaving.zone.nodes) == 1 {
 		zones--
 	}
-	for _, s := range leaving.shards {
-		if s.Desc.Move.Active() {
+	for _, ri := range leaving.ranges {
+		if ri.Desc.Move.Active() {
 			continue
 		}
-		if !s.Desc.Quorum(func(r ranges.Replica) bool { return p.byID[r.Node].Health == Live }) {
-			return fmt.Errorf("%v has no majority on live nodes, so it cannot move; bring its nodes back first", s.Desc.ID)
+		if !ri.Desc.Quorum(func(r ranges.Replica) bool { return p.byID[r.Node].Health == Live }) {
+			return fmt.Errorf("%v has no majority on live nodes, so it cannot move; bring its nodes back first", ri.Desc.ID)
 		}
 		if !slices.ContainsFunc(rest, func(n *node) bool {
-			return n.accepts() && !s.nodes.has(n) && neighbours(&s.nodes, hop{leaving, n}) < max(p.zoneLimit, leastZoneLimit(zones))
+			return n.accepts() && !ri.nodes.has(n) && neighbours(&ri.nodes, hop{leaving, n}) < max(p.zoneLimit, leastZoneLimit(zones))
 		}) {
-			return fmt.Errorf("no live node with room, in a suitable zone, can take %v; add a node first", s.Desc.ID)
+			return fmt.Errorf("no live node with room, in a suitable zone, can take %v; add a node first", ri.Desc.ID)
 		}
 	}
 	return nil

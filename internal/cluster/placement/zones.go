@@ -48,7 +48,7 @@ func (p *Planner) chooseZoneLimit() {
 	if limit != p.zoneLimit {
 		p.zoneLimit = limit
 		for _, n := range p.nodes {
-			n.stale = len(n.shards)
+			n.stale = len(n.ranges)
 		}
 	}
 }
@@ -80,10 +80,10 @@ func (p *Planner) exceeded(limit int) bool {
 	return slices.ContainsFunc(p.crowded[limit+1:], func(count int) bool { return count > 0 })
 }
 
-// countCrowding notes the most replicas that s will have in one zone. A range that is
+// countCrowding notes the most replicas that ri will have in one zone. A range that is
 // short of replicas has no separation to keep yet, and counts as having all in one.
-func (p *Planner) countCrowding(s *shard) {
-	goal, _ := s.goal()
+func (p *Planner) countCrowding(ri *rangeInfo) {
+	goal, _ := ri.goal()
 	most := 1
 	for _, n := range goal.all() {
 		if n.zone != nil {
@@ -93,9 +93,9 @@ func (p *Planner) countCrowding(s *shard) {
 	if most > ranges.Copies || len(goal.all()) < ranges.Copies {
 		most = ranges.Copies
 	}
-	p.crowded[s.crowding]--
+	p.crowded[ri.crowding]--
 	p.crowded[most]++
-	s.crowding = uint8(most)
+	ri.crowding = uint8(most)
 }
 
 // whyCrowded says why zones are kept apart less than their number allows, if they are.

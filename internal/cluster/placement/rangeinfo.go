@@ -9,14 +9,14 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
-// A shard is the planner's record of a range (a word that Go keeps for itself).
+// A rangeInfo is the planner's record of a range (a word that Go keeps for itself).
 //
 // Invariant: outside Planner.change, every node's totals include exactly what
-// account adds for the shard as it now is.
-type shard struct {
+// account adds for the range as it now is.
+type rangeInfo struct {
 	ranges.Report
 	nodes  nodeSet                  // Desc's nodes, in Desc's order.
-	slots  [ranges.Copies + 1]int32 // The shard's index in each node's shards.
+	slots  [ranges.Copies + 1]int32 // The range's index in each node's ranges.
 	leader *node                    // Nil unless the reported leader has a replica.
 
 	reportedBy *node // The leader that Voters came from.
@@ -24,8 +24,8 @@ type shard struct {
 
 	demand
 
-	flight *flight // Nil unless an operation or a move is under way.
-	onward []hop   // Moves promised for afterwards.
+	pending   *pendingOp // Nil unless an operation or a move is under way.
+	followUps []hop      // Moves promised for afterwards.
 
 	failures  uint8      // Operations in a row that came to nothing.
 	failedOn  *node      // The target of the last of them.
@@ -33,10 +33,10 @@ type shard struct {
 	retryAt   clock.Time // No operation before this.
 	restUntil clock.Time // No operation for the sake of balance before this.
 
-	unavailable, short bool  // As counted in the Summary.
-	crowding           uint8 // As counted in Planner.crowded, or zero.
-	queue              queueID
-	element            *list.Element
+	unavailable, underReplicated bool  // As counted in the Summary.
+	crowding                     uint8 // As counted in Planner.crowded, or zero.
+	queue                        queueID
+	element                      *list.Element
 }
 
 // A hop moves one replica. Without from, it adds one.
@@ -45,19 +45,19 @@ type hop struct{ from, to *node }
 // A nodeSet is the nodes of one range, followed by nils.
 type nodeSet [ranges.Copies + 1]*node
 
-func (s *nodeSet) all() []*node {
-	if end := slices.Index(s[:], nil); end >= 0 {
-		return s[:end]
+func (set *nodeSet) all() []*node {
+	if end := slices.Index(set[:], nil); end >= 0 {
+		return set[:end]
 	}
-	return s[:]
+	return set[:]
 }
 
-func (s *nodeSet) has(n *node) bool { return n != nil && slices.Contains(s[:], n) }
+func (set *nodeSet) has(n *node) bool { return n != nil && slices.Contains(set[:], n) }
 
-// after returns s once h is done. Part of h may be done already.
-func (s nodeSet) after(h hop) (next nodeSet) {
+// after returns set once h is done. Part of h may be done already.
+func (set nodeSet) after(h hop) (next nodeSet) {
 	kept := next[:0]
-	for _, n := range s.all() {
+	for _, n := range set.all() {
 		if n != h.from && n != h.to {
 			kept = append(kept, n)
 		}
@@ -66,43 +66,43 @@ func (s nodeSet) after(h hop) (next nodeSet) {
 	return next
 }
 
-// goal returns where s's replicas and leader will be when all that is in flight
+// goal returns where ri's replicas and leader will be when all that is in flight
 // or promised is done. Leadership goes along with the leader's replica.
-func (s *shard) goal() (nodes nodeSet, leader *node) {
-	nodes, leader = s.nodes, s.leader
+func (ri *rangeInfo) goal() (nodes nodeSet, leader *node) {
+	nodes, leader = ri.nodes, ri.leader
 	take := func(h hop) {
 		nodes = nodes.after(h)
 		if leader != nil && leader == h.from {
 			leader = h.to
 		}
 	}
-	if f := s.flight; f != nil && f.kind == Move {
+	if f := ri.pending; f != nil && f.kind == Move {
 		take(f.hop)
 	} else if f != nil && nodes.has(f.to) {
 		leader = f.to
 	}
-	for _, h := range s.onward {
+	for _, h := range ri.followUps {
 		take(h)
 	}
 	return nodes, leader
 }
 
-// cost returns how much of a window a move of s takes up.
-func (s *shard) cost() int64 { return max(s.Bytes, leastMoveBytes) }
+// cost returns how much of a window a move of ri takes up.
+func (ri *rangeInfo) cost() int64 { return max(ri.Bytes, leastMoveBytes) }
 
 // intake is cost at the receiver, which should have several senders however large the
 // ranges are: one of them may be slow.
 func intake(cost int64) int64 { return min(cost, receiveWindowBytes/3) }
 
-// change applies a change to s, and keeps all that is derived from it in step.
-func (p *Planner) change(s *shard, apply func()) {
-	before := p.account(s, -1)
+// change applies a change to ri, and keeps all that is derived from it in step.
+func (p *Planner) change(ri *rangeInfo, apply func()) {
+	before := p.account(ri, -1)
 	apply()
-	if after := p.account(s, +1); after != before {
+	if after := p.account(ri, +1); after != before {
 		linkAll(after, +1)
 		linkAll(before, -1)
 	}
-	p.classify(s)
+	p.classify(ri)
 }
 
 func linkAll(nodes nodeSet, delta int) {
@@ -115,77 +115,77 @@ func linkAll(nodes nodeSet, delta int) {
 	}
 }
 
-// account adds s to the totals, or with a sign of -1 takes it out of them. It
-// returns s's goal.
-func (p *Planner) account(s *shard, sign int64) nodeSet {
-	if s.Desc == nil {
+// account adds ri to the totals, or with a sign of -1 takes it out of them. It
+// returns ri's goal.
+func (p *Planner) account(ri *rangeInfo, sign int64) nodeSet {
+	if ri.Desc == nil {
 		return nodeSet{}
 	}
-	goal, leader := s.goal()
-	if s != p.system {
-		s.addTo(s.nodes, s.leader, sign, func(n *node) *weight { return &n.held })
-		s.addTo(goal, leader, sign, func(n *node) *weight { return &n.planned })
-		p.sizes.add(bucketOf(s.Bytes), sign)
+	goal, leader := ri.goal()
+	if ri != p.system {
+		ri.addTo(ri.nodes, ri.leader, sign, func(n *node) *weight { return &n.held })
+		ri.addTo(goal, leader, sign, func(n *node) *weight { return &n.planned })
+		p.sizes.add(bucketOf(ri.Bytes), sign)
 		for k := range kinds {
-			p.byTraffic[k].add(s.buckets[k], sign)
+			p.byTraffic[k].add(ri.buckets[k], sign)
 		}
 		for _, n := range goal.all() {
-			n.busiest[writes].add(s.buckets[writes], sign)
+			n.busiest[writes].add(ri.buckets[writes], sign)
 		}
 		if leader != nil {
-			leader.busiest[requests].add(s.buckets[requests], sign)
+			leader.busiest[requests].add(ri.buckets[requests], sign)
 		}
 	}
-	if s.leader != nil {
-		s.leader.writes += sign * int64(1000*s.WritesPerS)
-		s.leader.reads += sign * int64(1000*s.ReadsPerS)
+	if ri.leader != nil {
+		ri.leader.writes += sign * int64(1000*ri.WritesPerS)
+		ri.leader.reads += sign * int64(1000*ri.ReadsPerS)
 	}
-	for _, h := range s.onward {
-		h.to.promised += sign * s.cost()
-		p.promised += int(sign)
+	for _, h := range ri.followUps {
+		h.to.reserved += sign * ri.cost()
+		p.reserved += int(sign)
 	}
-	if s.flight != nil {
-		p.accountFlight(s, sign)
+	if ri.pending != nil {
+		p.accountPending(ri, sign)
 	}
 	return goal
 }
 
-func (s *shard) addTo(nodes nodeSet, leader *node, sign int64, of func(*node) *weight) {
+func (ri *rangeInfo) addTo(nodes nodeSet, leader *node, sign int64, of func(*node) *weight) {
 	for _, n := range nodes.all() {
 		w := of(n)
 		w.replicas += sign
-		w.bytes += sign * s.Bytes
-		w.traffic[writes].add(s.rates[writes], sign)
+		w.bytes += sign * ri.Bytes
+		w.traffic[writes].add(ri.rates[writes], sign)
 		if n == leader {
 			w.leaders += sign
-			w.traffic[requests].add(s.rates[requests], sign)
+			w.traffic[requests].add(ri.rates[requests], sign)
 		}
 	}
 }
 
-// enlist files s under the nodes of its descriptor, and under no others.
-func (p *Planner) enlist(s *shard) {
+// indexByNode files ri under the nodes of its descriptor, and under no others.
+func (p *Planner) indexByNode(ri *rangeInfo) {
 	var nodes nodeSet
 	var slots [len(nodes)]int32
-	for i, r := range s.Desc.Replicas {
+	for i, r := range ri.Desc.Replicas {
 		n := p.node(r.Node)
 		nodes[i] = n
-		if old := slices.Index(s.nodes[:], n); old >= 0 {
-			slots[i] = s.slots[old]
+		if old := slices.Index(ri.nodes[:], n); old >= 0 {
+			slots[i] = ri.slots[old]
 		} else {
-			slots[i], n.shards = int32(len(n.shards)), append(n.shards, s)
+			slots[i], n.ranges = int32(len(n.ranges)), append(n.ranges, ri)
 		}
 	}
-	for i, n := range s.nodes.all() {
+	for i, n := range ri.nodes.all() {
 		if !nodes.has(n) {
-			last := n.shards[len(n.shards)-1]
-			last.slots[slices.Index(last.nodes[:], n)] = s.slots[i]
-			n.shards[s.slots[i]] = last
-			n.shards = n.shards[:len(n.shards)-1]
-			n.stale = min(n.stale, len(n.shards))
+			last := n.ranges[len(n.ranges)-1]
+			last.slots[slices.Index(last.nodes[:], n)] = ri.slots[i]
+			n.ranges[ri.slots[i]] = last
+			n.ranges = n.ranges[:len(n.ranges)-1]
+			n.stale = min(n.stale, len(n.ranges))
 		}
 	}
-	s.nodes, s.slots = nodes, slots
+	ri.nodes, ri.slots = nodes, slots
 }
 
 // A histogram counts ranges by an amount, with 16 buckets to each doubling.

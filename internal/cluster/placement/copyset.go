@@ -1,0 +1,127 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// A node batches messages by peer, so the fewer peers it has the less it pays
+// for each write. If new nodes took single replicas, every node would soon share
+// ranges with every other. So a large cluster sends all of a range's replicas
+// to new nodes that already keep company. That takes no more moves: fewer
+// ranges go, and the old nodes gain no peers at all.
+const (
+	// Up to this size, a cluster has few peers whatever it does.
+	meshNodes = 12
+
+	// A node seeks this many peers, so that when it fails its leaders and its
+	// repairs are shared among several.
+	wantedScatterWidth = 6
+
+	// A node that has enough still obliges one that has not, up to this many. If
+	// it did not, the last three to choose would be left with only each other.
+	maxScatterWidth = 9
+
+	// Fewer targets than this would form an island too small for that.
+	leastCopysetTargets = 6
+)
+
+// hasSpareReplica reports whether n can give a replica without having to take one back.
+func hasSpareReplica(n *node) bool { return n.surplus() > 1-slack }
+
+// lowScatterWidth reports whether one peer has most of n's ranges, and so would have to
+// take most of its leaders. The first three nodes would stay so, if they only ever gave
+// whole ranges away.
+func lowScatterWidth(n *node) bool {
+	return slices.ContainsFunc(n.peers, func(p peer) bool { return float64(int(n.planned.replicas)-p.shared) < n.share/2 })
+}
+
+// completeCopyset completes c with the moves by which the range's other replicas follow.
+func (p *Planner) completeCopyset(c *candidate, targets []*node) {
+	staying := []*node{c.to}
+	for _, n := range c.nodes.all() {
+		if n != c.from && !hasSpareReplica(n) {
+			staying = append(staying, n)
+		}
+	}
+	if n := c.find(func(n *node) bool { return n != c.from && lowScatterWidth(n) && mayShareCopyset(n, c.to) }); n != nil && len(staying) == 1 {
+		p.assignFollowUps(c, []*node{c.to, n}, targets)
+		if c.unwantedPeers == 0 {
+			return
+		}
+	}
+	p.assignFollowUps(c, staying, targets)
+}
+
+// assignFollowUps finds a target for each replica that is not staying.
+func (p *Planner) assignFollowUps(c *candidate, staying, targets []*node) {
+	goal := c.nodes.after(c.hop)
+	c.followUps = nil
+	for _, from := range c.nodes.all() {
+		if from == c.from || slices.Contains(staying, from) {
+			continue
+		}
+		to := p.chooseCopysetTarget(&goal, from, staying, targets)
+		if to == nil {
+			break
+		}
+		h := hop{from, to}
+		c.followUps, goal, staying = append(c.followUps, h), goal.after(h), append(staying, to)
+	}
+	c.unwantedPeers = p.unwantedPeers(goal)
+}
+
+// overbooked reports whether n has been promised enough for now.
+func overbooked(n *node) bool { return n.reserved >= 2*receiveWindowBytes }
+
+// scatterCost counts against n each of others that would be a peer too many,
+// and for it each that would be a welcome one.
+func scatterCost(n *node, others []*node) (cost int) {
+	for _, other := range others {
+		switch {
+		case other.hasPeer(n):
+		case max(len(n.peers), len(other.peers)) < wantedScatterWidth:
+			cost -= 2
+		case widensScatter(n, other):
+			cost--
+		default:
+			cost += 2 * ranges.Copies
+		}
+	}
+	return cost
+}
+
+// widensScatter reports whether two nodes would do well to become peers.
+func widensScatter(a, b *node) bool {
+	return min(len(a.peers), len(b.peers)) < wantedScatterWidth && max(len(a.peers), len(b.peers)) < maxScatterWidth
+}
+
+func mayShareCopyset(a, b *node) bool { return widensScatter(a, b) || a.hasPeer(b) }
+
+// unwantedPeers counts the pairs that a range on nodes would make peers against
+// their wishes.
+func (p *Planner) unwantedPeers(nodes nodeSet) (pairs int) {
+	if p.members <= meshNodes {
+		return 0
+	}
+	for i, a := range nodes.all() {
+		for _, b := range nodes[:i] {
+			if !mayShareCopyset(a, b) {
+				pairs++
+			}
+		}
+	}
+	return pairs
+}
+
+// scheduleFollowUp schedules the next move that was promised to ri, if it still makes sense.
+func (p *Planner) scheduleFollowUp(ri *rangeInfo) {
+	h := ri.followUps[0]
+	switch {
+	case p.paused || ri.underReplicated || ri.unavailable || !h.to.takesForBalance() || !p.allows(&ri.nodes, h):
+		p.change(ri, func() { ri.followUps = nil })
+	case ri.fitsWindows(h, ranges.Balance):
+		p.scheduleMove(ri, ranges.Balance, replicaReason, h, ri.followUps[1:]...)
+	}
+}

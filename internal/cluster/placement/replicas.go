@@ -1,0 +1,237 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+const (
+	// For this long after a join, nodes are filled to only half their shares.
+	// More may be about to join, and what they leave over would move twice.
+	joinWindow = 6 * time.Second
+
+	// A choice is the best of this many suitable ranges, out of at most maxSample.
+	candidatesPerChoice = 16
+	maxSample           = 512
+
+	// How many sources are tried for one replica.
+	maxSources = 8
+
+	replicaReason = "evening out replicas"
+)
+
+// balanceReplicas moves replicas from nodes above their shares to nodes below.
+// No node both gives and takes, so the moves are as few as can be.
+func (p *Planner) balanceReplicas() {
+	members := p.where((*node).member)
+	if !p.replicaBalancing.review(p.now, members, p.running > 0, func(n *node) (float64, float64) { return n.surplus(), n.share }) {
+		return
+	}
+	targets := p.chooseBalanceTargets()
+	sources := p.where(func(n *node) bool { return n.member() && n.Health == Live && n.surplus() > 0 })
+	// Each round gives each target one replica, so that no target uses up the sources' windows.
+	for round := slices.Clone(targets); len(round) > 0; {
+		round = slices.DeleteFunc(round, func(to *node) bool {
+			return p.outOfBudget() || p.now < to.nextMoveSearch || !p.wantsReplica(to) || !p.moveOneTo(to, sources, targets)
+		})
+	}
+	if p.running+p.reserved == 0 && p.now.Sub(p.lastJoin) >= joinWindow {
+		p.detour(members)
+	}
+}
+
+// moveOneTo schedules a move to a node, if it can, from the source that has most to spare.
+func (p *Planner) moveOneTo(to *node, sources, targets []*node) bool {
+	if !fits(to.receiving, intake(max(int64(p.meanBytes), leastMoveBytes)), receiveWindowBytes) {
+		return false
+	}
+	var best candidate
+	tried := make([]*node, 0, maxSources)
+	for len(tried) < maxSources && (best.rangeInfo == nil || best.unwantedPeers > 0) {
+		var from *node
+		for _, n := range sources {
+			if (from == nil || n.surplus() > from.surplus()) && p.connected(n, to) &&
+				fits(n.sending, leastMoveBytes, sendWindowBytes) && !slices.Contains(tried, n) {
+				from = n
+			}
+		}
+		if from == nil || from.surplus() <= 0 || !narrows(from.surplus(), to.surplus()) {
+			break
+		}
+		if c := p.chooseRange(hop{from, to}, targets); c.rangeInfo != nil && (best.rangeInfo == nil || c.unwantedPeers < best.unwantedPeers) {
+			best = c
+		}
+		tried = append(tried, from)
+	}
+	if best.rangeInfo != nil {
+		return p.send(best)
+	}
+	if len(tried) > 0 && p.running == 0 {
+		to.nextMoveSearch = p.now.Add(searchPause)
+	}
+	return false
+}
+
+// send schedules c's move, if its target has room, and promises those that go with it.
+func (p *Planner) send(c candidate) bool {
+	if !c.fitsWindows(c.hop, ranges.Balance) || slices.ContainsFunc(c.followUps, func(h hop) bool { return overbooked(h.to) }) {
+		return false
+	}
+	p.scheduleMove(c.rangeInfo, ranges.Balance, replicaReason, c.hop, c.followUps...)
+	p.replicaBalancing.lastOperation = p.now
+	return true
+}
+
+// detour is for when zones leave no range that can go straight from a source to a
+// target. A node that is far off gives or takes through a chain of others, each
+// of which gains one replica and loses another.
+func (p *Planner) detour(members []*node) {
+	for _, far := range members {
+		if !beyond(far.surplus(), far.share, trigger) || p.now < far.nextSwapSearch || p.outOfBudget() {
+			continue
+		}
+		far.nextSwapSearch = p.now.Add(searchPause)
+		for _, h := range p.chain(far, members) {
+			if c := p.chooseRange(h, nil); c.rangeInfo == nil || !p.send(c) {
+				break
+			}
+		}
+	}
+}
+
+// chain returns the fewest hops that bring far nearer to its share, if any do.
+func (p *Planner) chain(far *node, members []*node) (hops []hop) {
+	outwards := func(near, next *node) hop {
+		if far.surplus() < 0 {
+			return hop{next, near}
+		}
+		return hop{near, next}
+	}
+	via := map[*node]*node{far: nil}
+	for reached := []*node{far}; len(reached) > 0; reached = reached[1:] {
+		for _, next := range members {
+			h := outwards(reached[0], next)
+			if _, seen := via[next]; seen || p.outOfBudget() || !h.to.takesForBalance() || !p.connected(h.from, h.to) {
+				continue
+			}
+			if p.chooseRange(h, nil).rangeInfo == nil {
+				continue
+			}
+			via[next], reached = reached[0], append(reached, next)
+			if whole := outwards(far, next); narrows(whole.from.surplus(), whole.to.surplus()) {
+				for n := next; n != far; n = via[n] {
+					hops = append(hops, outwards(via[n], n))
+				}
+				return hops
+			}
+		}
+	}
+	return nil
+}
+
+// idle reports whether ri may be disturbed for the sake of balance. While one of
+// its nodes is silent it has no replica to spare, and is left alone. So is the
+// system range: the planner runs on its leader.
+func (p *Planner) idle(ri *rangeInfo) bool {
+	return ri.queue == settled && !ri.underReplicated && !ri.unavailable && p.now >= ri.retryAt && ri != p.system
+}
+
+func (p *Planner) movable(ri *rangeInfo, h hop) bool {
+	return p.idle(ri) && p.now >= ri.restUntil && p.allows(&ri.nodes, h) && h.to.hasRoom(ri, ranges.Balance)
+}
+
+// A candidate is a range to send, and the moves by which its other replicas follow.
+type candidate struct {
+	*rangeInfo
+	hop
+	followUps     []hop
+	unwantedPeers int
+	gain          float64
+}
+
+// betterThan puts few new peers first, and then the more replicas that go together.
+func (c *candidate) betterThan(other *candidate) bool {
+	return other.rangeInfo == nil ||
+		cmp.Or(other.unwantedPeers-c.unwantedPeers, len(c.followUps)-len(other.followUps), cmp.Compare(c.gain, other.gain)) > 0
+}
+
+// chooseRange returns the range that is best sent along h, if any can be. Its other
+// replicas may follow to targets.
+func (p *Planner) chooseRange(h hop, targets []*node) (best candidate) {
+	together := p.members > meshNodes && len(targets) >= leastCopysetTargets
+	seen, heldUp := 0, false
+	p.sample(h.from, maxSample, func(ri *rangeInfo) bool {
+		if !p.movable(ri, h) {
+			return true
+		}
+		if !ri.canSend(h.from, ranges.Balance) {
+			heldUp = true
+			return true
+		}
+		c := candidate{rangeInfo: ri, hop: h}
+		if together {
+			p.completeCopyset(&c, targets)
+			seen += len(c.followUps) // These cost more to judge, so fewer are.
+		} else {
+			c.unwantedPeers = p.unwantedPeers(ri.nodes.after(h))
+		}
+		c.gain = p.gain(ri, h)
+		for _, next := range c.followUps {
+			c.gain += p.gain(ri, next)
+		}
+		if c.betterThan(&best) {
+			best = c
+		}
+		seen++
+		return seen < candidatesPerChoice
+	})
+	if heldUp && best.unwantedPeers > 0 {
+		return candidate{} // Peers are for good, and a better range may soon be free.
+	}
+	return best
+}
+
+// gain scores sending ri along h by how much it lowers the two nodes' squared errors in
+// requests, writes, bytes and leaders. Their numbers of replicas are being put right
+// anyway, so each error is what would be left if all their further moves were typical.
+func (p *Planner) gain(ri *rangeInfo, h hop) float64 {
+	const leadersPerReplica = 1.0 / ranges.Copies
+	// left is the part of the target's share that is still to come.
+	left := min(max(-h.to.surplus(), 1)/max(h.to.share, 1), 1)
+	replicas := float64(h.from.planned.replicas - h.to.planned.replicas)
+	leaders := float64(h.from.planned.leaders - h.to.planned.leaders)
+
+	// A source that must part with most of its ranges cannot choose which it keeps, so it gives
+	// them in step. Otherwise busy ranges go first, with a haste that falls as the target fills,
+	// so that the last moves can steer either way.
+	freedom := min(max(2-h.from.surplus()/max(h.from.share, 1), 0), 1)
+	haste := freedom * left
+	leader, relief := 0.0, p.fair[writes].closer(ri, h, h.from.surplus()-h.to.surplus(), haste)
+	if f := &p.fair[requests]; ri.leader == h.from {
+		// Even a quiet range relieves more as a leader than as a follower.
+		leader, relief = 1, relief+f.closer(ri, h, leaders, haste)+freedom*closer(leaders*f.median, f.median, f.unit)
+	}
+	if relief > 0 {
+		// Relief counts by the time that it takes: half of an average move's is fixed, and half goes with bytes.
+		relief /= (1 + float64(ri.Bytes)/max(p.meanBytes, 1)) / 2
+	}
+	// Only moves can even out bytes, so bytes count for more as the moves run out.
+	bytes := closer(p.extraBytes(h.from)-p.extraBytes(h.to), float64(ri.Bytes)-p.meanBytes, p.meanBytes) / left
+	return relief + bytes + closer(leaders-replicas*leadersPerReplica, leader-leadersPerReplica, 1)
+}
+
+func (p *Planner) extraBytes(n *node) float64 {
+	return float64(n.planned.bytes) - float64(n.planned.replicas)*p.meanBytes
+}
+
+// closer returns how much the sum of two nodes' squared errors falls, in units of the mean,
+// when they are gap apart and amount passes between them.
+func closer(gap, amount, mean float64) float64 {
+	if mean <= 0 {
+		return 0
+	}
+	return amount * (gap - amount) / mean / mean
+}

@@ -1,0 +1,117 @@
+package placement
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// This file chooses a move's target, the node that gets the new replica.
+//
+//   - To even out replicas, as when the cluster grows, chooseBalanceTargets picks the nodes
+//     first. moveOneTo then finds a source and a range for each.
+//   - For a repair, a drain or a crowded zone, the range and the source are given, and
+//     chooseReplacementTarget picks the node.
+//   - When a range's other replicas follow the first, chooseCopysetTarget picks their nodes.
+//
+// Two rarer kinds of move search for both of their nodes at once: see swapWithPartner and detour.
+
+// chooseBalanceTargets returns the nodes that are below their shares of replicas, the one that
+// lacks most first.
+func (p *Planner) chooseBalanceTargets() []*node {
+	targets := p.where(p.wantsReplica)
+	slices.SortStableFunc(targets, func(a, b *node) int { return cmp.Compare(a.surplus(), b.surplus()) })
+	return targets
+}
+
+// wantsReplica reports whether n should be given a replica for the sake of balance.
+func (p *Planner) wantsReplica(n *node) bool {
+	if p.now.Sub(p.lastJoin) < joinWindow {
+		return n.takesForBalance() && float64(n.planned.replicas+1) <= n.share/2
+	}
+	return n.takesForBalance() && n.surplus() < -slack
+}
+
+// chooseReplacementTarget returns the best node to take over from from, or nil if none can.
+func (p *Planner) chooseReplacementTarget(ri *rangeInfo, from *node, priority ranges.Priority) (best *node) {
+	// A third copy matters more than where it is, so one that is missing may
+	// go to a crowded zone, and is moved on when that becomes possible.
+	missing := from == nil || p.lost(ri, from)
+	p.visits += len(p.nodes) / 16
+	least := math.Inf(1)
+	for _, n := range p.nodes {
+		h := hop{from, n}
+		if !n.member() || n.Health != Live || ri.nodes.has(n) || !missing && !p.allows(&ri.nodes, h) {
+			continue
+		}
+		if n.Slow && priority != ranges.Repair && !from.Draining {
+			continue
+		}
+		if !n.hasRoom(ri, priority) {
+			n.lacksRoom = true
+			continue
+		}
+		// Each objection outweighs all later ones. A drain would rather wait for
+		// a node that is below its share than move a replica twice; a repair
+		// would not.
+		busy := !ri.fitsWindows(h, priority)
+		objections := [...]bool{
+			slices.Contains(ri.abandoned, n), n.Room.NearlyFull(),
+			!p.allows(&ri.nodes, h), n == ri.failedOn, n.Slow, busy && missing, n.surplus() >= 0, busy,
+			p.members > meshNodes && ri.find(func(m *node) bool { return m != from && !m.hasPeer(n) }) != nil,
+		}
+		cost := 0.0
+		for _, objects := range objections {
+			cost *= 2
+			if objects {
+				cost++
+			}
+		}
+		// What is left lies between -1/2 and 1/2, and so only breaks ties.
+		cost += math.Atan(p.fullness(ri, n)) / math.Pi
+		if cost < least {
+			best, least = n, cost
+		}
+	}
+	return best
+}
+
+// fullness is lower the better ri suits n: n lacks replicas, and lacks bytes if
+// ri is large or has too many if ri is small.
+func (p *Planner) fullness(ri *rangeInfo, n *node) float64 {
+	fullness := n.surplus()
+	if p.meanBytes > 0 {
+		fullness += (float64(ri.Bytes)/p.meanBytes - 1) * p.extraBytes(n) / p.meanBytes
+	}
+	return fullness / max(n.share, 1)
+}
+
+// chooseCopysetTarget returns the target that best joins the nodes that stay, or nil.
+func (p *Planner) chooseCopysetTarget(nodes *nodeSet, from *node, staying, targets []*node) (best *node) {
+	var least int
+	consider := func(n *node) {
+		if !p.wantsReplica(n) || !p.allows(nodes, hop{from, n}) {
+			return
+		}
+		cost := 2 * scatterCost(n, staying)
+		if overbooked(n) {
+			cost++
+		}
+		if best == nil || cost < least || cost == least && n.surplus() < best.surplus() {
+			best, least = n, cost
+		}
+	}
+	for _, peer := range staying[0].peers {
+		consider(peer.node)
+	}
+	seeking := slices.ContainsFunc(staying, func(n *node) bool { return len(n.peers) < wantedScatterWidth })
+	if best == nil || least > 1 || seeking {
+		p.visits += len(targets) / 16
+		for _, n := range targets {
+			consider(n)
+		}
+	}
+	return best
+}
