@@ -6,11 +6,11 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
-// A node batches messages by peer, so the fewer peers it has the less it pays
-// for each write. If new nodes took single replicas, every node would soon share
-// ranges with every other. So a large cluster sends all of a range's replicas
-// to new nodes that already keep company. That takes no more moves: fewer
-// ranges go, and the old nodes gain no peers at all.
+// A range's copyset is the set of nodes that hold it, and a node's scatter width is its number of
+// peers. A node batches messages by peer, so the lower its scatter width, the less it pays for each
+// write. If new nodes took single replicas, every node would soon be a peer of every other. So a
+// large cluster sends all of a range's replicas to new nodes that are already each other's peers.
+// That takes no more moves: fewer ranges go, and the old nodes gain no peers at all.
 const (
 	// Up to this size, a cluster has few peers whatever it does.
 	meshNodes = 12
@@ -19,20 +19,21 @@ const (
 	// repairs are shared among several.
 	wantedScatterWidth = 6
 
-	// A node that has enough still obliges one that has not, up to this many. If
-	// it did not, the last three to choose would be left with only each other.
+	// A node that has enough peers still accepts one that has too few, up to this many. Otherwise the
+	// last three nodes to choose would be left with only each other.
 	maxScatterWidth = 9
 
-	// Fewer targets than this would form an island too small for that.
+	// Whole copysets move only if there are this many targets. Fewer would be each other's only peers,
+	// and so stay below wantedScatterWidth.
 	leastCopysetTargets = 6
 )
 
 // hasSpareReplica reports whether n can give a replica without having to take one back.
 func hasSpareReplica(n *node) bool { return n.surplus() > 1-slack }
 
-// lowScatterWidth reports whether one peer has most of n's ranges, and so would have to
-// take most of its leaders. The first three nodes would stay so, if they only ever gave
-// whole ranges away.
+// lowScatterWidth reports whether one peer shares most of n's ranges, and so would have to take
+// most of its leaders if n failed. A cluster's first three nodes would stay like that if they only
+// ever gave whole ranges away.
 func lowScatterWidth(n *node) bool {
 	return slices.ContainsFunc(n.peers, func(p peer) bool { return float64(int(n.planned.replicas)-p.shared) < n.share/2 })
 }
@@ -54,7 +55,7 @@ func (p *Planner) completeCopyset(c *candidate, targets []*node) {
 	p.assignFollowUps(c, staying, targets)
 }
 
-// assignFollowUps finds a target for each replica that is not staying.
+// assignFollowUps gives c a follow-up move for each replica whose node is not in staying.
 func (p *Planner) assignFollowUps(c *candidate, staying, targets []*node) {
 	goal := c.nodes.after(c.hop)
 	c.followUps = nil
@@ -72,11 +73,12 @@ func (p *Planner) assignFollowUps(c *candidate, staying, targets []*node) {
 	c.unwantedPeers = p.unwantedPeers(goal)
 }
 
-// overbooked reports whether n has been promised enough for now.
+// overbooked reports whether so many follow-up moves are reserved for n that it should get no more
+// for now.
 func overbooked(n *node) bool { return n.reserved >= 2*receiveWindowBytes }
 
-// scatterCost counts against n each of others that would be a peer too many,
-// and for it each that would be a welcome one.
+// scatterCost scores putting n in a copyset with others; lower is better. Each new peer lowers the
+// cost if one of the two nodes lacks peers, and otherwise raises it.
 func scatterCost(n *node, others []*node) (cost int) {
 	for _, other := range others {
 		switch {
@@ -92,15 +94,17 @@ func scatterCost(n *node, others []*node) (cost int) {
 	return cost
 }
 
-// widensScatter reports whether two nodes would do well to become peers.
+// widensScatter reports whether two nodes should become peers: one has too few, and neither has too
+// many.
 func widensScatter(a, b *node) bool {
 	return min(len(a.peers), len(b.peers)) < wantedScatterWidth && max(len(a.peers), len(b.peers)) < maxScatterWidth
 }
 
+// mayShareCopyset reports whether a and b can hold a range together without gaining an unwanted
+// peer.
 func mayShareCopyset(a, b *node) bool { return widensScatter(a, b) || a.hasPeer(b) }
 
-// unwantedPeers counts the pairs that a range on nodes would make peers against
-// their wishes.
+// unwantedPeers counts the pairs among nodes that would become peers although they should not.
 func (p *Planner) unwantedPeers(nodes nodeSet) (pairs int) {
 	if p.members <= meshNodes {
 		return 0
@@ -115,7 +119,8 @@ func (p *Planner) unwantedPeers(nodes nodeSet) (pairs int) {
 	return pairs
 }
 
-// scheduleFollowUp schedules the next move that was promised to ri, if it still makes sense.
+// scheduleFollowUp schedules ri's next follow-up move, or drops them all if it no longer makes
+// sense.
 func (p *Planner) scheduleFollowUp(ri *rangeInfo) {
 	h := ri.followUps[0]
 	switch {

@@ -123,6 +123,7 @@ func (p *Planner) findAbsences(ri *rangeInfo) {
 	ri.absences = found
 }
 
+// count adds a to its node's sums, or with a sign of -1 takes it out of them.
 func (a absence) count(sign int) {
 	sum := &a.node.absences
 	if sum.total == 0 || a.since < sum.since {

@@ -164,6 +164,16 @@ func (m *model) step() {
 	}
 	if len(m.ranges) < 10_000 {
 		m.history = append(m.history, ops...)
+		if len(ops) > 0 && len(m.ranges) < 1000 {
+			m.checkInvariants()
+		}
+	}
+}
+
+func (m *model) checkInvariants() {
+	m.Helper()
+	if err := m.CheckInvariants(); err != nil {
+		m.Fatal(err)
 	}
 }
 
@@ -272,6 +282,7 @@ func (m *model) tally(list []*ranges.Report) (totals []Totals, loads []float64) 
 // audit checks the planner's running totals against a recount.
 func (m *model) audit() {
 	m.Helper()
+	m.checkInvariants()
 	totals, _ := m.tally(m.ranges)
 	for i, want := range totals {
 		n := m.byID[m.nodes[i].ID]

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -9,15 +10,16 @@ import (
 )
 
 const (
-	// A move takes up its range's size of a window, and at least leastMoveBytes.
-	// So a node receives 48 small ranges at a time, or three large ones. The
-	// receiver sets the pace; the window only has to keep its queue from running
-	// dry between two reports, without pinning logs for moves that must wait.
+	// A move takes up as much of a window as its range has bytes, and at least leastMoveBytes. So a
+	// node receives 48 small ranges at a time, or three large ones. The receiver paces the snapshots.
+	// The window only has to keep the receiver's queue from running dry between two reports, without
+	// pinning logs for moves that must wait.
 	receiveWindowBytes = 768 << 20
 	sendWindowBytes    = 2 * receiveWindowBytes
 	leastMoveBytes     = 16 << 20
 
-	// Leader transfers in flight at one node: for balance, and to flee it.
+	// The most leadership transfers that may be pending at one node: to even out leaders, and to evict
+	// them from a slow or draining node.
 	transferWindow = 16
 	evictionWindow = 512
 
@@ -43,40 +45,40 @@ type weight struct {
 	traffic                  [kinds]rate
 }
 
-// A node is a Node, with what it holds and what it should hold.
+// A node is a Node, with what it holds and what it should hold. See rangeInfo for the invariants.
 type node struct {
 	Node
-	known      bool          // SetNode has named it.
+	known      bool          // SetNode has been called for it.
 	zone       *zone         // Nil unless it is a member.
 	slowSince  clock.Time    // Meaningful while Slow.
 	longSlow   bool          // It has been slow for longSlowAfter.
-	spared     bool          // It is slow, or was and has not yet got its leaders back.
+	spared     bool          // It is or was slow, and has not yet got its leaders back. It has no share of requests.
 	leadsFrom  clock.Time    // It gets no leaders before this.
-	wait       time.Duration // The latest that led to leadsFrom.
+	wait       time.Duration // The delay from which leadsFrom was last set.
 	troubledAt clock.Time    // When it last stopped being fit to lead.
 	lacksRoom  bool          // Some range would have been sent to it, had it fitted.
 
 	ranges []*rangeInfo // The ranges whose descriptors name it, in no order.
-	cursor int          // Where sampling goes on in ranges.
-	stale  int          // ranges[:stale] have not been classified since it changed.
+	cursor int          // The index in ranges at which sample goes on.
+	stale  int          // ranges[:stale] have not been classified since this node changed.
 
-	verdicts  ranges.NodeVerdicts // Its own, on other nodes.
+	verdicts  ranges.NodeVerdicts // What this node, as a leader, says of other nodes.
 	absences  absences
 	inherited clock.Time // Since when an earlier planner found voters missing here, or zero.
 
-	held          weight           // As reported.
-	writes, reads int64            // Per 1,000 s, so that sums do not drift.
-	planned       weight           // Once everything in flight or reserved is done.
-	peers         []peer           // By planned replicas.
+	held          weight           // What it has now, as reported.
+	writes, reads int64            // In thousandths of a request a second, as integers, so that sums do not drift.
+	planned       weight           // What it will have once all pending and follow-up operations are done.
+	peers         []peer           // Its peers once those are done.
 	busiest       [kinds]histogram // Of its planned ranges, by their traffic.
 
 	share       float64 // Of replicas.
 	leaderShare float64
 	capped      bool // Its share is what it has, because it can take no more.
 
-	receiving, sending, reserved int64 // Window bytes.
-	incoming, outgoing           int   // Moves.
-	transfers                    int
+	receiving, sending, reserved int64 // Bytes of its windows that pending moves take up, and of follow-up moves to it.
+	incoming, outgoing           int   // Pending moves.
+	transfers                    int   // Pending leadership transfers, to or from it.
 
 	// A search that found nothing is not repeated before these times.
 	nextMoveSearch, nextTransferSearch, nextSwapSearch clock.Time
@@ -143,6 +145,9 @@ func (n *node) link(other *node, delta int) {
 		i, n.peers = len(n.peers), append(n.peers, peer{node: other})
 	}
 	n.peers[i].shared += delta
+	if n.peers[i].shared < 0 {
+		panic(fmt.Sprintf("placement: %v shares fewer than no ranges with %v", n.ID, other.ID))
+	}
 	if n.peers[i].shared == 0 {
 		n.peers = slices.Delete(n.peers, i, i+1)
 	}
@@ -151,11 +156,11 @@ func (n *node) link(other *node, delta int) {
 // fits reports whether a window has room. An empty one takes a range of any size.
 func fits(used, cost, window int64) bool { return used == 0 || used+cost <= window }
 
-// sample shows visit up to limit of n's ranges, until it returns false.
+// sample calls visit with up to limit of n's ranges, until visit returns false.
 //
-// It strides through them, because neighbouring keys get hot together and must
-// not all be sent to one node. The stride is a prime above any length, so
-// successive calls reach every range before they repeat one.
+// It strides through the ranges, because neighbouring keys get hot together and must not all be
+// sent to one node. The stride is a prime above any length, so successive calls reach every range
+// before they repeat one.
 func (p *Planner) sample(n *node, limit int, visit func(*rangeInfo) bool) {
 	const stride = 2654435761
 	size := len(n.ranges)

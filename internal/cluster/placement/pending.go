@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// An operation that has not shown by then is given up. Should it show after
-	// all, it is adopted like anyone else's move.
+	// An operation whose effect has not been reported within this time is given up. If such a move does
+	// begin later, the planner adopts it like one that an operator began.
 	moveExpiry     = 10 * time.Second
 	transferExpiry = 3 * time.Second
 
@@ -24,7 +24,8 @@ const (
 	operatorRest = 30 * time.Second
 )
 
-// A pendingOp is an operation that was given, or a move that a descriptor shows.
+// A pendingOp is an operation that Plan has returned and that has not ended, or a move that a
+// descriptor shows.
 type pendingOp struct {
 	hop
 	kind       OperationKind // Move or TransferLeader.
@@ -34,8 +35,8 @@ type pendingOp struct {
 	nextCancel clock.Time
 }
 
-// accountPending is the part of account that fills the windows. A move weighs on
-// the leader, which sends the snapshot, and on the node that deletes its copy.
+// accountPending is the part of account that fills the windows. A move counts against its target,
+// against the leader, which sends the snapshot, and against the source, which deletes its copy.
 func (p *Planner) accountPending(ri *rangeInfo, sign int64) {
 	f, count := ri.pending, int(sign)
 	if f.kind == TransferLeader {
@@ -56,11 +57,13 @@ func (p *Planner) accountPending(ri *rangeInfo, sign int64) {
 	}
 }
 
-// fitsWindows reports whether the windows allow h to begin.
+// fitsWindows reports whether the windows have room for a move of ri along h.
 func (ri *rangeInfo) fitsWindows(h hop, priority ranges.Priority) bool {
 	return fits(h.to.receiving, intake(ri.cost()), widen(receiveWindowBytes, priority)) && ri.canSend(h.from, priority)
 }
 
+// canSend reports whether the send windows of ri's leader, and of the source from, have room for a
+// move of ri. A repair does not wait for its source.
 func (ri *rangeInfo) canSend(from *node, priority ranges.Priority) bool {
 	window := widen(sendWindowBytes, priority)
 	if from != nil && priority != ranges.Repair && !fits(from.sending, ri.cost(), window) {
@@ -78,7 +81,7 @@ func widen(window int64, priority ranges.Priority) int64 {
 	return window
 }
 
-// scheduleMove schedules the first hop and promises the others.
+// scheduleMove adds a move along first to what Plan returns, and reserves the follow-ups.
 func (p *Planner) scheduleMove(ri *rangeInfo, priority ranges.Priority, reason string, first hop, followUps ...hop) {
 	o := Operation{
 		Kind: Move, Range: ri.Desc.ID, Via: ri.Leader, Generation: ri.Desc.Generation,
@@ -137,7 +140,7 @@ func (p *Planner) endMove(now clock.Time, ri *rangeInfo) {
 		p.done++
 		ri.pending, ri.failures, ri.failedOn, ri.abandoned = nil, 0, nil, nil
 		if target.Node != f.to.ID || ri.nodes.has(f.from) || ri.Desc.NextReplica != f.target+1 {
-			ri.followUps = nil // Not only our move happened.
+			ri.followUps = nil // Another move happened as well.
 		}
 		if f.priority == ranges.Manual {
 			ri.restUntil = now.Add(operatorRest)
@@ -153,8 +156,8 @@ func (p *Planner) endMove(now clock.Time, ri *rangeInfo) {
 	}
 }
 
-// noteAbandoned remembers a target that did not work, so that all others are tried before
-// it is again. A second failure on one target shows that they have been.
+// noteAbandoned remembers a target on which a move failed, so that all other nodes are tried before
+// that one is again. A second failure on one target shows that they all have been.
 func (ri *rangeInfo) noteAbandoned(target *node) {
 	if slices.Contains(ri.abandoned, target) {
 		ri.abandoned = nil
@@ -162,6 +165,7 @@ func (ri *rangeInfo) noteAbandoned(target *node) {
 	ri.abandoned = append(ri.abandoned, target)
 }
 
+// fail ends ri's pending operation, and backs off before the next.
 func (ri *rangeInfo) fail(now clock.Time) {
 	ri.retryAt = now.Add(firstRetry << min(ri.failures, 5))
 	ri.failures = min(ri.failures+1, 100)

@@ -1,13 +1,36 @@
-// Package placement decides where replicas and leaders should be.
+// Package placement is the planner: it decides which replicas and leaders move, and where to.
 //
-// A Planner is pure and deterministic: it does no I/O, reads no clock and draws
-// no random numbers. Its owner tells it of nodes and ranges as they change,
-// calls Plan about every 100 ms, and sends each operation to the range's leader.
-// It needs no memory of its predecessors: moves are in the descriptors. Operations
-// are only advice, so a stale view costs a refusal, never safety.
+// A Planner is pure and deterministic: it does no I/O, reads no clock and draws no random numbers.
+// It needs no memory of earlier planners, because every move is recorded in its range's descriptor.
+// Its operations are only advice, so a stale view costs a refusal, never safety. Plan does a
+// bounded amount of work, and with nothing to do it visits no range.
 //
-// A Planner is not safe for concurrent use. Plan does a bounded amount of work,
-// and with nothing to do it visits no range.
+// The caller must tell it of nodes and ranges as they change (SetNode, SetRange), call Plan about
+// every 100 ms, send each Operation to the range's leader, and pass refusals to Refused. A Planner
+// is not safe for concurrent use.
+//
+// # Where things are decided
+//
+// Start with Plan, in planner.go, which runs these in order of urgency:
+//
+//   - repair.go: which ranges need a move or a new leader because of a dead, draining or slow node,
+//     or a crowded zone. missing.go says when a voter is given up on.
+//   - replicas.go and leaders.go: evening out the numbers of replicas and of leaders.
+//   - swap.go: evening out bytes and traffic once those numbers are even.
+//
+// A move's target is chosen in target.go. shares.go and rates.go work out what each node should
+// have, zones.go and copyset.go restrict which nodes may hold a range together, and pending.go
+// tracks operations until they end.
+//
+// # Words
+//
+//   - A node's share is how much it should have, and its surplus is how much more it will have than
+//     that once all pending and follow-up moves are done. The surplus may be negative.
+//   - A hop is the source and the target of one move.
+//   - A follow-up is a move of another replica of the same range, which is reserved now and
+//     scheduled when the range's current move is done. A range makes one move at a time.
+//   - A window limits how much work may be pending at one node.
+//   - Two nodes are peers if they hold replicas of the same range.
 package placement
 
 import (

@@ -22,14 +22,18 @@ const (
 	searchPause = time.Second
 )
 
-// A Planner holds a view of the cluster, and the operations that are in flight.
+// A Planner holds a view of the cluster, and the operations that are pending.
+//
+// Invariants, which CheckInvariants checks along with those of rangeInfo:
+//  1. nodes is sorted by ID, and holds the same nodes as byID.
+//  2. unavailable, underReplicated, crowded and gaps are the sums over all ranges.
 type Planner struct {
 	nodes  []*node // By ID.
 	byID   map[ranges.NodeID]*node
 	ranges map[ranges.RangeID]*rangeInfo
 	system *rangeInfo            // It is repaired and drained, but has no part in shares or balance.
 	queues [queueCount]list.List // Of *range.
-	unpark int                   // How many parked ranges deserve another try.
+	unpark int                   // How many parked ranges are to be classified again, because a node has changed.
 
 	zones     []*zone // Largest first.
 	members   int
@@ -41,32 +45,32 @@ type Planner struct {
 	// gaps is the sum of the hashes of all starts, less that of all ends. They
 	// cancel when the spans tile the key space.
 	gaps        uint64
-	wasComplete bool // Until then, totals are too partial to balance on.
+	wasComplete bool // All ranges have been reported. Until then, totals are too partial to balance on.
 	paused      bool
 	overloaded  bool
 
 	deadAfter    time.Duration
 	inheritUntil clock.Time
 
-	sizes                             histogram
+	sizes                             histogram // Of all user ranges, by their bytes.
 	byTraffic                         [kinds]histogram
 	fair                              [kinds]fairShare
-	rising, warmingUp                 timerList
+	rising, warmingUp                 timerList  // See demand.
 	meanBytes                         float64    // Of a replica.
 	steadyMeanBytes                   float64    // meanBytes when it last changed much,
 	steadySince                       clock.Time // and when that was.
-	emptyRanges                       int        // How many there were when last many had filled.
+	emptyRanges                       int        // How many ranges were empty when filling last saw many get data.
 	fillingUntil                      clock.Time
 	rangeBytes                        float64 // The largest range has at least this many.
 	swappingBytes                     bool    // Swaps for bytes are under way.
 	lastJoin, lastSilent              clock.Time
 	nextLoadSwap                      clock.Time
-	replicaBalancing, leaderBalancing balancingRun // Of replicas, and of leaders.
+	replicaBalancing, leaderBalancing balancingRun // Whether each count is being evened out.
 
-	running, reserved, transfers int
+	running, reserved, transfers int // Pending moves, follow-up moves, and pending leadership transfers.
 	unavailable, underReplicated int
 	done                         int
-	mostLacking                  Fractions // Since the moves under way began.
+	mostLacking                  Fractions // The most that nodes have lacked since the moves under way began.
 
 	now clock.Time // Of the current call.
 
@@ -192,6 +196,7 @@ func (p *Planner) learn(now clock.Time, ri *rangeInfo, r ranges.Route) {
 	}
 }
 
+// gap returns d's part of Planner.gaps.
 func gap(d *ranges.Descriptor) uint64 {
 	if d == nil {
 		return 0
@@ -213,9 +218,9 @@ func (p *Planner) complete() bool { return p.gaps == 0 && p.ranges[ranges.FirstR
 // leaders still leave slow and draining nodes.
 func (p *Planner) SetPaused(paused bool) { p.paused = paused }
 
-// SetOverloaded says whether the cluster is overloaded. Swaps then wait, and leaders stay
-// put: no node has room to relieve another, and a leadership transfer that times out costs an
-// election. New and returning nodes are still filled, since they are the cure.
+// SetOverloaded says whether the cluster is overloaded. Swaps then wait, and leaders stay put: no
+// node has room to relieve another, and a leadership transfer that times out costs an election. New
+// and returning nodes are still filled, since they add capacity.
 func (p *Planner) SetOverloaded(overloaded bool) { p.overloaded = overloaded }
 
 // Plan returns the operations to send now, which the caller may keep. Urgent work
@@ -250,5 +255,5 @@ func (p *Planner) Plan(now clock.Time) []Operation {
 	return p.ops
 }
 
-// outOfBudget reports whether this call of Plan has searched enough.
+// outOfBudget reports whether this call of Plan has visited as many ranges as it may.
 func (p *Planner) outOfBudget() bool { return p.visits > visitsPerPlan*(1+len(p.nodes)/128) }

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"container/list"
+	"fmt"
 	"math"
 	"slices"
 
@@ -9,10 +10,16 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
-// A rangeInfo is the planner's record of a range (a word that Go keeps for itself).
+// A rangeInfo is the planner's record of a range.
 //
-// Invariant: outside Planner.change, every node's totals include exactly what
-// account adds for the range as it now is.
+// Invariants, which hold outside Planner.change, and which CheckInvariants checks:
+//  1. The totals of the planner and of each node are the sum of what account adds for each range as
+//     it now is. So whatever account reads may only be changed inside Planner.change.
+//  2. nodes are the nodes of Desc, and a node lists exactly the ranges that name it:
+//     nodes[i].ranges[slots[i]] is this range.
+//  3. Two nodes' count of shared ranges is that of the goals that have both.
+//  4. The range is in the list of its queue, unless that is settled. The queue is inProgress
+//     exactly if an operation is pending.
 type rangeInfo struct {
 	ranges.Report
 	nodes  nodeSet                  // Desc's nodes, in Desc's order.
@@ -24,8 +31,8 @@ type rangeInfo struct {
 
 	demand
 
-	pending   *pendingOp // Nil unless an operation or a move is under way.
-	followUps []hop      // Moves promised for afterwards.
+	pending   *pendingOp // Nil unless an operation is under way.
+	followUps []hop      // Moves of its other replicas, reserved for when the pending one is done.
 
 	failures  uint8      // Operations in a row that came to nothing.
 	failedOn  *node      // The target of the last of them.
@@ -67,7 +74,7 @@ func (set nodeSet) after(h hop) (next nodeSet) {
 }
 
 // goal returns where ri's replicas and leader will be when all that is in flight
-// or promised is done. Leadership goes along with the leader's replica.
+// or reserved is done. Leadership goes along with the leader's replica.
 func (ri *rangeInfo) goal() (nodes nodeSet, leader *node) {
 	nodes, leader = ri.nodes, ri.leader
 	take := func(h hop) {
@@ -90,8 +97,8 @@ func (ri *rangeInfo) goal() (nodes nodeSet, leader *node) {
 // cost returns how much of a window a move of ri takes up.
 func (ri *rangeInfo) cost() int64 { return max(ri.Bytes, leastMoveBytes) }
 
-// intake is cost at the receiver, which should have several senders however large the
-// ranges are: one of them may be slow.
+// intake returns how much of the receive window a move of the given cost takes up. It is capped so
+// that a receiver has several senders however large the ranges are: one of them may be slow.
 func intake(cost int64) int64 { return min(cost, receiveWindowBytes/3) }
 
 // change applies a change to ri, and keeps all that is derived from it in step.
@@ -105,6 +112,7 @@ func (p *Planner) change(ri *rangeInfo, apply func()) {
 	p.classify(ri)
 }
 
+// linkAll adds delta to the count of shared ranges of each pair among nodes.
 func linkAll(nodes nodeSet, delta int) {
 	for _, a := range nodes.all() {
 		for _, b := range nodes.all() {
@@ -178,6 +186,9 @@ func (p *Planner) indexByNode(ri *rangeInfo) {
 	}
 	for i, n := range ri.nodes.all() {
 		if !nodes.has(n) {
+			if n.ranges[ri.slots[i]] != ri {
+				panic(fmt.Sprintf("placement: %v is not in its slot on %v", ri.Desc.ID, n.ID))
+			}
 			last := n.ranges[len(n.ranges)-1]
 			last.slots[slices.Index(last.nodes[:], n)] = ri.slots[i]
 			n.ranges[ri.slots[i]] = last
@@ -208,6 +219,9 @@ func bucketOf(amount int64) bucket { return bucket(16 * math.Log2(float64(max(am
 
 func (h *histogram) add(b bucket, sign int64) {
 	h.counts[b] += int32(sign)
+	if h.counts[b] < 0 {
+		panic("placement: a range left a histogram's bucket that it was not in, so it changed outside Planner.change")
+	}
 	h.top = max(h.top, b)
 }
 
@@ -219,7 +233,7 @@ func (h *histogram) largest() (atLeast, atMost float64) {
 	return bucketStarts[h.top], bucketStarts[h.top+1] + 1
 }
 
-// above returns the amount that so many ranges are below, roughly.
+// above returns, roughly, the amount that count of the ranges are below.
 func (h *histogram) above(count float64) float64 {
 	b := bucket(0)
 	for ; b < h.top && count > float64(h.counts[b]); b++ {

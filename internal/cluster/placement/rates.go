@@ -68,9 +68,9 @@ func (r rate) expected() float64 { return float64(r.lasting) + float64(r.now-r.l
 type demand struct {
 	rates    [kinds]rate
 	buckets  [kinds]bucket // Of rates.now.
-	measured bool
-	least    float64 // The fewest requests a second since they last doubled.
-	lasting  float64 // Requests a second.
+	measured bool          // Its rates have been reported to this planner.
+	least    float64       // The fewest requests a second since they last doubled.
+	lasting  float64       // The requests a second that have lasted; see lastingAfter.
 
 	rising    timer // Runs from when its requests doubled until they have lasted.
 	warmingUp timer // Runs from a change of leader until that leader's rates are believed.
@@ -136,10 +136,10 @@ func (ri *rangeInfo) on(n *node, k kind) rate {
 // much only if that is so without its outsize range, and too little only if that is so with it.
 type fairShare struct {
 	kind
-	with, without rate    // For each unit of part.
+	with, without rate    // The mean traffic for each unit of part, with and without outsize ranges.
 	mean, median  float64 // The expected traffic of a range. The median is at most the mean.
-	unit          float64 // In which errors are counted.
-	floor         float64 // Tolerances are fractions of a share, or of this if it is more.
+	unit          float64 // The amount of traffic in which closer measures errors.
+	floor         float64 // Tolerances are fractions of a node's share, or of floor if that is more.
 }
 
 // part returns n's weight in the sharing out. Requests are shared equally, and writes as replicas are.
@@ -186,6 +186,7 @@ func (p *Planner) share(k kind, replicas float64) fairShare {
 	return f
 }
 
+// of returns n's fair share.
 func (f *fairShare) of(n *node) float64 { return f.part(n) * float64(f.with.now) }
 
 func (f *fairShare) surplus(n *node) float64 { return float64(n.planned.traffic[f.kind].now) - f.of(n) }
@@ -223,7 +224,7 @@ func (f *fairShare) off(n *node, fraction float64) (now, lasting bool) {
 	if part == 0 || f.of(n) < leastRequests*rateScale {
 		return false, false
 	}
-	// by returns how many times the allowance has is above share.
+	// by returns how far has is above the node's share, in multiples of the allowance.
 	by := func(has, share int64) float64 {
 		return (float64(has) - part*float64(share)) / (fraction * max(part*float64(share), f.floor))
 	}

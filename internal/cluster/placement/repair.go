@@ -9,14 +9,14 @@ import (
 type queueID uint8
 
 const (
-	settled        queueID = iota
-	inProgress             // An operation or a move is under way.
-	evictingLeader         // Its leader is on a slow or draining node.
-	repairing              // It lacks a replica.
-	draining               // It has a replica on a draining node.
-	crowding               // It has too many replicas in one zone.
-	followingUp            // It has moves promised.
-	parked                 // It needs a move that is impossible until it or a node changes.
+	settled        queueID = iota // It needs nothing, and is in no list.
+	inProgress                    // An operation or a move is under way.
+	evictingLeader                // Its leader is on a slow or draining node.
+	repairing                     // It lacks a replica.
+	draining                      // It has a replica on a draining node.
+	crowding                      // It has too many replicas in one zone.
+	followingUp                   // It has follow-up moves.
+	parked                        // It needs a move that is impossible until it or a node changes.
 	queueCount
 )
 
@@ -62,6 +62,8 @@ func (p *Planner) misplaced() int {
 	return p.queues[repairing].Len() + p.queues[draining].Len() + p.queues[crowding].Len()
 }
 
+// recount keeps total equal to the number of ranges whose flag counted is set, as one flag becomes
+// counts.
 func recount(total *int, counted *bool, counts bool) {
 	if *counted {
 		*total--
@@ -122,8 +124,9 @@ func (ri *rangeInfo) secondSlow() *node {
 	return ri.find(func(n *node) bool { return n.longSlow && n != first })
 }
 
-// reclassify catches up with changes of nodes. It goes down each node's ranges,
-// so that one which fills a hole, coming from the end, has been seen already.
+// reclassify classifies again the ranges of nodes that have changed, as many as one Plan has time
+// for. It goes through each node's ranges from the end. When a range leaves the node meanwhile, the
+// last one takes its slot, so none is missed.
 func (p *Planner) reclassify() {
 	for _, n := range p.nodes {
 		p.watchAbsences(n)
@@ -173,6 +176,7 @@ func (ri *rangeInfo) successor() (best *node) {
 	return best
 }
 
+// evictLeader transfers ri's leadership away from a node that must shed its leaders.
 func (p *Planner) evictLeader(ri *rangeInfo) {
 	if ri.leader.transfers >= evictionWindow {
 		return

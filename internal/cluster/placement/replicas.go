@@ -10,10 +10,10 @@ import (
 
 const (
 	// For this long after a join, nodes are filled to only half their shares.
-	// More may be about to join, and what they leave over would move twice.
+	// More may be about to join, and replicas above the smaller shares would then move twice.
 	joinWindow = 6 * time.Second
 
-	// A choice is the best of this many suitable ranges, out of at most maxSample.
+	// The range to move is the best of this many suitable ones, found among at most maxSample.
 	candidatesPerChoice = 16
 	maxSample           = 512
 
@@ -43,7 +43,8 @@ func (p *Planner) balanceReplicas() {
 	}
 }
 
-// moveOneTo schedules a move to a node, if it can, from the source that has most to spare.
+// moveOneTo schedules one move to the target to, and reports whether it could. It tries first the
+// source that has most to spare.
 func (p *Planner) moveOneTo(to *node, sources, targets []*node) bool {
 	if !fits(to.receiving, intake(max(int64(p.meanBytes), leastMoveBytes)), receiveWindowBytes) {
 		return false
@@ -75,7 +76,7 @@ func (p *Planner) moveOneTo(to *node, sources, targets []*node) bool {
 	return false
 }
 
-// send schedules c's move, if its target has room, and promises those that go with it.
+// send schedules c's move, if the windows have room, and reserves its follow-ups.
 func (p *Planner) send(c candidate) bool {
 	if !c.fitsWindows(c.hop, ranges.Balance) || slices.ContainsFunc(c.followUps, func(h hop) bool { return overbooked(h.to) }) {
 		return false
@@ -152,7 +153,7 @@ type candidate struct {
 	gain          float64
 }
 
-// betterThan puts few new peers first, and then the more replicas that go together.
+// betterThan prefers fewer unwanted peers, then more replicas that move together, then more gain.
 func (c *candidate) betterThan(other *candidate) bool {
 	return other.rangeInfo == nil ||
 		cmp.Or(other.unwantedPeers-c.unwantedPeers, len(c.followUps)-len(other.followUps), cmp.Compare(c.gain, other.gain)) > 0
@@ -189,7 +190,7 @@ func (p *Planner) chooseRange(h hop, targets []*node) (best candidate) {
 		return seen < candidatesPerChoice
 	})
 	if heldUp && best.unwantedPeers > 0 {
-		return candidate{} // Peers are for good, and a better range may soon be free.
+		return candidate{} // An unwanted peer stays for good, and a better range may soon fit the windows.
 	}
 	return best
 }

@@ -54,8 +54,8 @@ func (p *Planner) divideShares() {
 	p.divideLeaders()
 }
 
-// levelShares shares out the replicas among the members that are not capped, to one
-// level, except in zones that are full below it.
+// levelShares gives equal shares of the replicas to the members that are not capped. Where a zone
+// may not hold that much, its nodes get less, and the other zones' nodes get the rest.
 func (p *Planner) levelShares() {
 	count := p.userRanges()
 	for _, z := range p.zones {
@@ -149,7 +149,7 @@ func beyond(surplus, share, fraction float64) bool {
 // of all surpluses, they cannot go round in circles.
 func narrows(a, b float64) bool { return a-b > 1+slack }
 
-// A balancingRun is a spell of evening out one count.
+// A balancingRun is a period in which the planner evens out one count: replicas or leaders.
 type balancingRun struct {
 	active        bool
 	lastOperation clock.Time

@@ -14,15 +14,17 @@ import (
 // counts alone: two nodes swap a heavy range for a light one. Sizes and rates
 // are noisy, so a node must be off for a while, and a swap must be worth it.
 const (
-	// While data pours in or out, sizes say less about how they will end up. But
-	// it may never stop.
+	// A node's bytes must be off for this long before it swaps. While the mean size of ranges is
+	// changing, sizes say less about how they will end up, so the longer delay applies. That delay has
+	// a limit, because the data may never stop growing.
 	bytesSwapDelay         = 5 * time.Second
 	unsteadyBytesSwapDelay = 30 * time.Second
-	// Ranges that were split ahead of a bulk load fill one after another, and that
-	// does stop. It is taken to go on while one in a hundred fills this often.
+	// Ranges that were split ahead of a bulk load fill one after another, and swaps for bytes wait
+	// until that is over. It counts as going on while 1% of the ranges get their first data this often.
 	fillingGap = 10 * time.Second
-	// Bytes are left alone until a node is about to be uneven. Then all are brought
-	// within the goal, so that they can drift a long way before the next time.
+	// Bytes are left alone until a node is off its share by the trigger, and so about to be uneven.
+	// Then all nodes are brought within the goal, so that they can drift a long way before the next
+	// time.
 	bytesTrigger = 0.045
 	bytesGoal    = 0.015
 
@@ -30,7 +32,7 @@ const (
 	leaderSwapTrigger = 0.10
 	leaderSwapDelay   = 10 * time.Second
 	// If that is not enough, and it is about to be uneven, it swaps replicas. Together with
-	// lastingAfter, the patience leaves alone a hot spot that stays for up to three minutes.
+	// lastingAfter, the delay leaves alone a hot spot that stays for up to three minutes.
 	replicaSwapTrigger = 0.18
 	replicaSwapDelay   = 75 * time.Second
 
@@ -185,7 +187,8 @@ func (p *Planner) replicaSwapGoal(n *node, k kind) swapGoal {
 	return t
 }
 
-// swapWithPartner tries a swap between n and those that are furthest off the other way.
+// swapWithPartner tries a swap between n and each of the nodes that are furthest off their shares
+// in the opposite direction, and reports whether it scheduled one.
 func (p *Planner) swapWithPartner(n *node, nodes []*node, t swapGoal) bool {
 	sign := math.Copysign(1, t.surplus(n))
 	partners := slices.DeleteFunc(slices.Clone(nodes), func(other *node) bool {

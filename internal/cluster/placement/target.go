@@ -34,7 +34,8 @@ func (p *Planner) wantsReplica(n *node) bool {
 	return n.takesForBalance() && n.surplus() < -slack
 }
 
-// chooseReplacementTarget returns the best node to take over from from, or nil if none can.
+// chooseReplacementTarget returns the best node to replace ri's replica on from, or nil if no node
+// can. If from is nil, the move only adds a replica.
 func (p *Planner) chooseReplacementTarget(ri *rangeInfo, from *node, priority ranges.Priority) (best *node) {
 	// A third copy matters more than where it is, so one that is missing may
 	// go to a crowded zone, and is moved on when that becomes possible.
@@ -88,7 +89,8 @@ func (p *Planner) fullness(ri *rangeInfo, n *node) float64 {
 	return fullness / max(n.share, 1)
 }
 
-// chooseCopysetTarget returns the target that best joins the nodes that stay, or nil.
+// chooseCopysetTarget returns the one of targets that should take the replica on from, because it
+// best fits a copyset with the nodes in staying. It returns nil if none can.
 func (p *Planner) chooseCopysetTarget(nodes *nodeSet, from *node, staying, targets []*node) (best *node) {
 	var least int
 	consider := func(n *node) {
