@@ -4,10 +4,11 @@
 // A leader keeps a Meter for each voter, which costs nothing while the voter owes nothing.
 // Trouble that affects all of a node's replicas at once is kept in one Condition for the
 // node, so that it is also reported once. Both give a Verdict. Neither changes its verdict
-// for a short pause, nor takes it back at the first sign of life.
+// for a short pause, nor takes it back at the first sign of life. Callers must call Observe
+// whenever what they measure changes.
 //
-// Between keeping up and not lies being slow. Each node keeps Delays for each of its peers,
-// and Compare gives each a Speed.
+// A node can also keep up, and yet answer much later than the others. So each node times its
+// peers' answers to probes, in one Delays for each peer, and Compare gives each peer a Speed.
 //
 // The package does no I/O and reads no clock. All times are on the observer's clock.
 package health

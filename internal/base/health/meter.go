@@ -11,11 +11,9 @@ import (
 // target, at a time. When that is reached, the newest entry becomes the target. So it
 // takes constant space, and sees a follower that advances steadily but falls ever further
 // behind. The zero Meter is Unproven.
-//
-// Invariant: due is zero exactly when nothing was owed at the last observation.
 type Meter struct {
 	done, target uint64
-	since, due   clock.Time // When the target was chosen, and when it becomes late.
+	since, due   clock.Time // When the target was chosen, and when it becomes late. due is zero if nothing is owed.
 	movedAt      clock.Time // When done last rose, or something began to be owed.
 	last         Verdict    // For the last target that was reached.
 	proven       bool       // Some target has been reached.

@@ -153,7 +153,7 @@ func (d *Descriptor) next() *Descriptor {
 	return &n
 }
 
-// Split cuts d at keys, which must be ascending and strictly inside its span.
+// Split splits d at keys, which must be ascending and strictly inside its span.
 // The first part keeps d's ID; the others are numbered from firstID. A range in
 // mid-move does not split, so no part inherits half a move.
 func (d *Descriptor) Split(keys []string, firstID RangeID) ([]*Descriptor, error) {

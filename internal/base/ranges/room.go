@@ -4,7 +4,7 @@ package ranges
 // becomes more careful with it. All are in bytes. The planner and the receiver of a
 // snapshot both judge by it, so that no move is ordered only to be refused.
 //
-// Invariant: 0 <= Reserve <= Margin.
+// A node sets Margin to at least twice Reserve.
 type Room struct {
 	Free    int64
 	Margin  int64 // With less than this free, the disk is nearly full.

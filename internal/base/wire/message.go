@@ -14,10 +14,10 @@ import (
 type Kind uint8
 
 const (
-	// KindRaft carries Raft, and Extra.
+	// KindRaft carries a message of etcd raft in Raft, and Extra.
 	KindRaft Kind = iota + 1
 	// KindSeek says that the sender has no leader, and will lead no term up to
-	// Extra.Term. It is how a replica that cannot campaign frees its followers.
+	// Extra.Term. It ends the lease support of replicas that still follow the sender.
 	KindSeek
 	// KindAbsent says that the sender has no data and has not been removed, and so asks
 	// for a snapshot. If it has a log, Extra has its term and where that log begins.
@@ -53,7 +53,7 @@ type Extra struct {
 	// should be kept. Leaders send it and followers repeat it.
 	Hold ranges.Index
 
-	// From followers: their progress, and the promise that they stand under.
+	// From followers: the last entry applied, and the epoch in which they support this leader.
 	Applied ranges.Index
 	Epoch   Epoch
 
@@ -73,13 +73,14 @@ type Boot uint32
 // only grow, also across restarts. Zero means no support.
 type Epoch uint64
 
-// A Heartbeat is all that two idle nodes say to each other, however many ranges they
-// share. It asks for support, and gives it.
+// A Heartbeat is all that two idle nodes say to each other, however many ranges they share. It asks
+// for lease support, and gives it: see package liveness. It is not a Raft heartbeat, which belongs
+// to one range and travels as KindRaft.
 type Heartbeat struct {
 	Boot     Boot
 	Sent     clock.Time // The sender's clock. Greater in each heartbeat of one boot.
-	Healthy  bool       // The sender's disk is moving, so it deserves support.
-	Stalled  bool       // It is not. A sender that wants no support says neither.
+	Healthy  bool       // The sender's disk works, and it asks for support.
+	Stalled  bool       // The sender's disk has stopped. A sender that shares no range may say neither.
 	Full     bool       // The sender's disk has no room for more data.
 	Abstains bool       // The sender would rather not lead: it is slow, or its followers ignored it.
 	Urgent   bool       // Answer now, not at the next interval.

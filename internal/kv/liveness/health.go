@@ -23,7 +23,7 @@ func (p *Peer) Trouble() health.Verdict {
 func (p *Peer) Comebacks() uint32 { return p.comebacks }
 
 // AnsweredLate notes that one of p's voters has acknowledged entries, but late. Replicas
-// may call it side by side.
+// may call it concurrently.
 func (p *Peer) AnsweredLate(now clock.Time) { p.lastLateAt.Store(int64(now)) }
 
 // LastLateAnswer returns the time of the last call of AnsweredLate.
@@ -42,7 +42,7 @@ func (t *Tracker) Abstain(now clock.Time) {
 	}
 }
 
-// Abstains reports whether this node does so now, as it also does while it is slow.
+// Abstains reports whether this node would rather not lead: after Abstain, or while it is slow.
 func (t *Tracker) Abstains(now clock.Time) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -68,7 +68,7 @@ func (t *Tracker) judge(now clock.Time, stalled bool) {
 	}
 }
 
-// View returns the verdicts of this node, self.
+// View returns this node's verdicts on its peers and on its own disk. self is its ID.
 func (t *Tracker) View(self ranges.NodeID, now clock.Time) (view ranges.PeerView) {
 	view.Abstains = t.abstention.Holds(now)
 	add := func(node ranges.NodeID, c *health.Condition) {

@@ -1,17 +1,33 @@
-// Package liveness replaces per-range heartbeats with promises between nodes.
+// Package liveness tracks which nodes are alive, with one stream of heartbeats for each pair of
+// nodes in place of one for each range. Read leases rest on it. docs/protocol.md has a diagram.
 //
-// A node that hears a healthy heartbeat from a peer supports that peer for the next
-// SupportDuration: none of its replicas that follow a leader on the peer will vote for
-// anyone else. It says so in its own heartbeats, by echoing the peer's clock. The peer
-// counts from when it sent the echoed heartbeat, so it always stops relying on the
-// promise before the promiser stops keeping it.
+// # Lease support
 //
-// An unbroken stretch of support is an epoch. A follower stamps its answers with
-// the epoch that it stands under, and a leader counts that follower only while the
-// same epoch lasts. One heartbeat thus renews the lease of every range that two nodes
-// share, and one lapse ends them all.
+// A node F that receives a healthy heartbeat from a node L supports L for the next SupportDuration.
+// Meanwhile no replica on F that follows a leader on L votes or campaigns. F tells L so in its own
+// heartbeats, by echoing the time at which L sent the heartbeat.
 //
-// The package does no I/O and reads no clock.
+// An unbroken stretch of support is an epoch. Support that has lapsed resumes under a higher epoch. A
+// follower names the epoch in each answer to its leader, and the leader counts that follower toward
+// its lease only while the same epoch lasts. One heartbeat thus renews the leases of all the ranges
+// that two nodes share, and one lapse ends them all.
+//
+// The package promises that L stops counting on an epoch (Peer.Supports) before F ends it
+// (Peer.GivenEpoch), if neither clock drifts by more than 1%. The reason is that L counts from when it
+// sent the heartbeat, less a margin for drift, and F from when the heartbeat arrived.
+//
+// # Slow nodes
+//
+// Nodes also time each other with probes. A node accuses a peer that answers much later than the
+// others, which asks that peer to transfer its leaderships. It shuns a peer that is too slow even for
+// that: it stops renewing its support. A pardon suspends the shunning. A node abstains when it
+// would rather not lead, because it is slow or its followers have ignored it.
+//
+// # What callers must do
+//
+// The package does no I/O and reads no clock. Callers must call Tick and Probe by the times that those
+// return and after new input, give Receive a time that was read after the heartbeat arrived, use a
+// higher wire.Boot at each start, and neither vote nor campaign before VotesFrom.
 package liveness
 
 import (
@@ -25,16 +41,16 @@ import (
 )
 
 const (
-	// SupportDuration is how long support outlasts a heartbeat, and so the least time that a
-	// failover takes.
+	// SupportDuration is how long a node supports a peer after each heartbeat from it. No failover
+	// is quicker than this.
 	SupportDuration = 1200 * time.Millisecond
 
-	// Interval is the time between heartbeats. An echo can be two intervals old when
-	// the next arrives, which leaves a lease over half a SupportDuration of slack.
+	// Interval is the time between heartbeats. An echo can be two intervals old when the next one
+	// arrives, which still leaves a lease more than half of SupportDuration.
 	Interval = 200 * time.Millisecond
 )
 
-// A Watcher is told when the standing between this node and a peer changes.
+// A Watcher is told when support between this node and a peer changes.
 type Watcher interface {
 	// Withdrawn says that this node's support for the peer has ended, which
 	// frees the followers of its leaders.
@@ -45,15 +61,15 @@ type Watcher interface {
 	Changed(ranges.NodeID)
 }
 
-// A Tracker keeps one node's standing with all its peers.
+// A Tracker keeps the support that one node gives to its peers, and gets from them.
 //
-// Replicas may call Peer, Share, Ask, Abstain, Abstains, Shunned and Pardon side by side, but
-// not during the other methods.
+// Replicas may call Peer, Share, Ask, Abstain, Abstains, Shunned and Pardon concurrently, but
+// not while any other method runs.
 type Tracker struct {
 	boot    wire.Boot
 	watcher Watcher
 
-	mu    sync.Mutex // Keeps those three apart.
+	mu    sync.Mutex // Held by the methods that replicas may call concurrently.
 	peers map[ranges.NodeID]*Peer
 	order []*Peer // For visiting the peers the same way in every run.
 
@@ -62,16 +78,16 @@ type Tracker struct {
 	lastSent     clock.Time
 	heard        uint64
 	nextInterval clock.Time
-	owed         []*Peer // Due a heartbeat before the next round.
+	owed         []*Peer // The peers that the next Tick sends a heartbeat to.
 
-	disk       health.Condition // Of this node.
+	disk       health.Condition // The verdict on this node's own disk.
 	abstention health.Backoff   // Guarded by mu.
-	stalled    bool             // This node's disk, as of the last Tick.
+	stalled    bool             // This node's disk had stalled at the last Tick.
 
 	// See slow.go.
-	Commits       health.Commits // Of this node's leaders, who note them.
-	accused, slow bool           // Some peer finds this node slow; most do.
-	probeAt       clock.Time     // Zero if none is wanted.
+	Commits       health.Commits // How long writes take to commit. This node's leaders add to it.
+	accused, slow bool           // Whether any peer finds this node slow, and whether most do.
+	probeAt       clock.Time     // When to send the next probes. Zero if none are wanted.
 	probedLog     uint64
 	reprobe       bool
 	comparedAt    clock.Time
@@ -93,11 +109,11 @@ func New(boot wire.Boot, now clock.Time, watcher Watcher) *Tracker {
 	return t
 }
 
-// VotesFrom returns when this node may first vote or campaign. Promises are not
-// written down, so a node that restarts must assume that it has just made one.
+// VotesFrom returns when this node may first vote or campaign. Support is not written to disk, so
+// a node that restarts must assume that it gave some just before.
 func (t *Tracker) VotesFrom() clock.Time { return t.votesFrom }
 
-// Peer returns the standing with node. The result stays valid for ever.
+// Peer returns what this node knows of another. The result stays valid for ever.
 func (t *Tracker) Peer(node ranges.NodeID) *Peer {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -123,7 +139,8 @@ func (t *Tracker) Share(node ranges.NodeID, delta int) {
 	p.shared += delta
 }
 
-// Mark returns a mark that only heartbeats not yet sent can pass. See Peer.Confirms.
+// Mark returns the send time of the latest heartbeat. An echo of any later time answers a heartbeat
+// that had not left when Mark was called. See Peer.Confirms.
 func (t *Tracker) Mark() clock.Time { return t.lastSent }
 
 // Hasten has the next Tick send a heartbeat to every peer, since this node has news.
@@ -132,8 +149,8 @@ func (t *Tracker) Hasten(now clock.Time) { t.nextInterval = min(t.nextInterval, 
 // Heard returns how many heartbeats have arrived.
 func (t *Tracker) Heard() uint64 { return t.heard }
 
-// Ask has p promptly answer a heartbeat that is later than round. At most one such
-// question is in flight, so all who ask meanwhile share the next.
+// Ask has p answer a heartbeat that is later than mark, without waiting for the next Interval. At most
+// one such heartbeat is in flight to p, and all who ask meanwhile share the next.
 func (t *Tracker) Ask(p *Peer, mark clock.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -146,6 +163,7 @@ func (t *Tracker) Ask(p *Peer, mark clock.Time) {
 	}
 }
 
+// owe has the next Tick send p a heartbeat.
 func (t *Tracker) owe(p *Peer) {
 	if !p.owed {
 		p.owed = true
@@ -188,6 +206,7 @@ func (t *Tracker) Receive(from ranges.NodeID, b *wire.Heartbeat, now clock.Time)
 	}
 }
 
+// accept records the support that p has given this node.
 func (t *Tracker) accept(p *Peer, s *support, now clock.Time) {
 	previous := p.support.Swap(s)
 	if bootOf(s.epoch) != bootOf(previous.epoch) && previous.epoch != 0 {
@@ -204,6 +223,7 @@ func (t *Tracker) accept(p *Peer, s *support, now clock.Time) {
 
 func bootOf(e wire.Epoch) wire.Boot { return wire.Boot(e >> 32) }
 
+// withdraw ends this node's support for p.
 func (t *Tracker) withdraw(p *Peer) {
 	if p.given != 0 {
 		p.given = 0
@@ -227,7 +247,7 @@ func (t *Tracker) Tick(now clock.Time, own wire.Heartbeat, send func(ranges.Node
 	}
 	for _, p := range t.owed {
 		b := own
-		// A node that shares nothing only answers, or two such would heartbeat for ever.
+		// A node that shares nothing only answers, or two such would exchange heartbeats for ever.
 		b.Healthy = own.Healthy && p.shared > 0
 		b.EchoBoot, b.Echo, b.Epoch = p.last.Boot, p.givenFor, p.given
 		b.Finds = t.finding(p, now)
@@ -241,9 +261,10 @@ func (t *Tracker) Tick(now clock.Time, own wire.Heartbeat, send func(ranges.Node
 	return t.nextInterval
 }
 
+// beginInterval ends the support that has run out in either direction, and queues the regular heartbeats.
 func (t *Tracker) beginInterval(now clock.Time) {
 	// After a pause of our own, the peers' heartbeats are still on their way in.
-	// Keeping a promise for longer is always safe, and spares an election storm.
+	// Supporting a peer for longer is always safe, and spares an election storm.
 	paused := now.Sub(t.nextInterval) > Interval
 	t.nextInterval = now.Add(Interval)
 	for _, p := range t.order {

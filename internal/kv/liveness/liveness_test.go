@@ -100,7 +100,7 @@ func TestRestartWaitsOutForgottenSupport(t *testing.T) {
 		p.run(time.Millisecond)
 	}
 	if p.peer(0).Supports(epoch, p.now(0)) {
-		t.Fatal("the restarted node may vote while its old promise is relied on")
+		t.Fatal("the restarted node may vote while its old support is relied on")
 	}
 }
 

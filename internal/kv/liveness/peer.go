@@ -9,22 +9,22 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
-// A Peer is this node's standing with one other. Supports and Confirms may be called
-// from any goroutine; the rest only while the tracker is in neither Receive nor Tick.
+// A Peer is what this node knows of one other. Supports and Confirms may be called from any
+// goroutine. The other methods must not run during the tracker's Receive or Tick.
 type Peer struct {
 	Node   ranges.NodeID
 	shared int
 
-	last   wire.Heartbeat // The newest heartbeat heard,
-	lastAt clock.Time
+	last   wire.Heartbeat // The newest heartbeat from the peer.
+	lastAt clock.Time     // When it arrived.
 
-	// What we give. Invariant: given is cleared no sooner than givenUntil, unless
-	// the peer has restarted, and a cleared epoch never returns.
+	// The support that this node gives. given is cleared no sooner than givenUntil, unless the
+	// peer has restarted, and a cleared epoch never returns. TestLeaseEndsBeforeItsSupport checks it.
 	given      wire.Epoch
-	givenFor   clock.Time // On the peer's clock.
+	givenFor   clock.Time // When the heartbeat that last renewed it was sent, on the peer's clock.
 	givenUntil clock.Time
 
-	// What we get.
+	// The support that this node gets.
 	support atomic.Pointer[support]
 	live    bool
 
@@ -40,8 +40,8 @@ type Peer struct {
 	lastLateAt atomic.Int64 // A clock.Time.
 }
 
-// support is a peer's word that epoch still stood when it heard the heartbeat that we
-// sent at echo.
+// support is a peer's statement that it supported this node in epoch when it received the heartbeat
+// that this node sent at echo.
 type support struct {
 	epoch wire.Epoch
 	echo  clock.Time
@@ -57,10 +57,10 @@ func (p *Peer) GivenEpoch() wire.Epoch { return p.given }
 // Epoch returns the latest epoch in which p has supported us.
 func (p *Peer) Epoch() wire.Epoch { return p.support.Load().epoch }
 
-// Live reports whether heartbeats have lately made the round trip.
+// Live reports whether p has lately answered a heartbeat with its support.
 func (p *Peer) Live() bool { return p.live }
 
-// Fit reports whether p is live and its disk is moving.
+// Fit reports whether p is live and has said that its disk works.
 func (p *Peer) Fit() bool { return p.live && p.last.Healthy }
 
 // Stalled reports whether p has said that its disk has stopped. Fit cannot tell: a
@@ -79,14 +79,14 @@ func (p *Peer) LowReserve() bool { return p.last.LowReserve }
 // OverSessionBudget reports whether p has said that its sessions take too much memory.
 func (p *Peer) OverSessionBudget() bool { return p.last.OverSessionBudget }
 
-// Supports reports whether a promise that p made in epoch still binds it now.
+// Supports reports whether p is sure still to support this node in epoch, at now on this node's clock.
 func (p *Peer) Supports(epoch wire.Epoch, now clock.Time) bool {
 	s := p.support.Load()
 	return s.epoch == epoch && s.holds(now)
 }
 
-// Confirms reports whether a promise that p made in epoch still bound it at some
-// moment after Tracker.Mark returned round. It assumes nothing about clocks.
+// Confirms reports whether p supported this node in epoch at some moment after Tracker.Mark returned
+// mark. It assumes nothing about clocks.
 func (p *Peer) Confirms(epoch wire.Epoch, mark clock.Time) bool {
 	s := p.support.Load()
 	return epoch != 0 && s.epoch == epoch && s.echo > mark

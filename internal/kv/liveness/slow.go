@@ -10,11 +10,11 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
-// A node that finds a peer slow accuses it, in its heartbeats, and the peer hands its leaderships
-// over. If the peer is too far behind for that, the node also shuns it: the peer's heartbeats then
-// renew neither the promise nor the echo. The promise runs out as if they were lost, so
-// leases need no further argument. A replica that finds no leader has the shunning
-// suspended, which is a pardon. See journal/slow-nodes.md.
+// A node that finds a peer slow accuses it in its heartbeats, and the peer transfers its leaderships.
+// If the peer is too far behind for that, the node also shuns it: the peer's heartbeats then renew
+// neither the support nor the echo. The support runs out just as if they were lost, so shunning
+// cannot make a lease unsafe. A replica that finds no leader has the shunning suspended, which is
+// a pardon. See journal/slow-nodes.md.
 
 // probeGap is the time between two probes of a peer, at the least. It divides no period that
 // schedulers commonly have, so probes do not keep missing a pause that recurs.
@@ -50,10 +50,11 @@ func (p *Peer) heardLately(now clock.Time) bool {
 	return p.lastAt != 0 && now.Sub(p.lastAt) < SupportDuration
 }
 
-// compare ends a window of the peers' delays.
+// compare finds which peers were slow to answer probes since its last call, and whether most
+// peers find this node slow.
 func (t *Tracker) compare(now clock.Time) {
 	if now.Sub(t.comparedAt) < Interval/2 {
-		return // This round of heartbeats is an extra one.
+		return // This interval was cut short, and has too few probes.
 	}
 	subjects, sharing, witnesses := t.subjects[:0], 0, 0
 	t.accused = false

@@ -12,10 +12,10 @@ import (
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 )
 
-// A backlog is the entries that followers lack and that only the disk still has. They
-// lie scattered, at one read each, and a node that returns lacks some of every range.
-// Raft would have the loop wait for them. So it is told that they are gone, and once
-// they have been read elsewhere it is made to ask again.
+// A backlog is the entries that followers lack and that only the disk still has. They lie scattered
+// through the log, at one read each, and a node that returns lacks some of every range. Raft reads
+// entries synchronously, which would block the event loop. So toSend tells Raft that they are compacted,
+// reads them on another goroutine, and then has Raft ask again.
 type backlog struct {
 	reading []ranges.Index  // Where each read that is under way begins.
 	entries []*raftpb.Entry // Set only while Raft is asking again.

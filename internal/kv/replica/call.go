@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// callPatience is how long a request waits here for an election, a leadership transfer or
+	// callTimeout is how long a request waits here for an election, a leadership transfer or
 	// a lease. Those are quicker to wait out than to retry around.
-	callPatience = 500 * time.Millisecond
+	callTimeout = 500 * time.Millisecond
 
 	// What unanswered requests may hold, counted with callOverhead each. One range
 	// in trouble must not be able to use up its node's share.
@@ -136,10 +136,10 @@ func (r *Replica) expireCalls() {
 	} else if l == nil && r.lastSuccessor != 0 && r.vote == r.lastSuccessor {
 		code = wire.NotLeader // Its successor has taken over, and may have nothing to send it.
 	}
-	r.refuseOlder(r.env.Now().Add(-callPatience), code)
+	r.refuseOlder(r.env.Now().Add(-callTimeout), code)
 	for _, q := range [...]*callQueue{&r.reads, &r.writes} {
 		if len(q.calls) > 0 {
-			r.due(q.calls[0].arrived.Add(callPatience))
+			r.due(q.calls[0].arrived.Add(callTimeout))
 		}
 	}
 }

@@ -1,36 +1,46 @@
-// Package replica runs one copy of one range: a Raft group, and what Raft leaves
-// to its host.
+// Package replica runs one replica of one range: a member of a Raft group, and all that Raft
+// leaves to its host, such as elections, the read lease, moves and splits. docs/protocol.md
+// teaches those protocols.
 //
-// Raft is never ticked. A replica does nothing until a message, a request, the
-// disk or a change in some node's liveness gives it work, and it sets an alarm only
-// while something is owed. So an idle range costs memory and nothing else.
+// A Replica promises that
+//   - it answers each submitted request exactly once;
+//   - it reports a write as done only when a majority has synced it and this replica has applied it;
+//   - it serves a read only if no other leader had been elected when the read arrived;
+//   - it never blocks, except to read back committed log entries that have left memory;
+//   - an idle range costs memory and nothing else. Raft is never ticked, and a replica sets
+//     an alarm only while it waits for something.
 //
-// Methods record what happened and schedule the replica; Advance then does all
-// that is due, in a batch. One loop owns all of a node's replicas. Only TryGet,
-// TryScan and TryRead may be called from elsewhere.
+// Most methods only record what has happened, and ask the Host for a call of Advance. Advance then
+// does all that is due, in one batch. The caller, which is package store, must
+//   - call Advance, Ring, Synced and Wake when the replica has asked for them through its Host;
+//   - call PeerChanged whenever liveness or the connection to a peer changes;
+//   - never run two replicas of one Env at once. Only TryGet, TryScan, TryRead and
+//     PrefetchGets may be called from any goroutine;
+//   - keep a removed replica's log and data until it is Retirable.
 //
 // Each concern has a file. A good order to read them in:
 //
-//	replica.go    a replica's life, and Advance
-//	timer.go      when it advances
-//	env.go       what it needs of its node; event.go is what it tells
-//	raft.go       Raft's view of the log and the membership
+//	replica.go    opening, Advance and closing
+//	timer.go      when Advance is called
+//	env.go        what a replica needs from its node; event.go has what it reports
+//	raft.go       how Raft sees the log and the membership; package raftgroup drives Raft
 //	ready.go      appending and sending, and what must wait for the disk
 //	message.go    receiving
-//	support.go    why a follower will not vote, which is what a lease rests on
-//	election.go   finding a leader
-//	leader.go     being one; followers.go keeps the others up to date
-//	health.go     which voters keep up, and when a leader should make way
-//	slow.go       giving up the leadership of a slow node
-//	call.go       requests that wait, for read.go or write.go
+//	support.go    the follower's half of the lease: when it refuses to vote
+//	lease.go      the leader's half: the lease check
+//	election.go   when to campaign
+//	leader.go     a leader's duties; followers.go keeps its followers up to date
+//	transfer.go   leadership transfer; in warm.go the successor first fills its cache
+//	health.go     which voters keep up, and when a leader has lost its quorum
+//	slow.go       giving up a leadership because this node is slow
+//	call.go       the queues of requests, which read.go and write.go serve
 //	apply.go      from committed entries to data
-//	recall.go     the range's clock, and how long it remembers writes
-//	move.go       the steps of a move, with snapshot.go and transfer.go
-//	warm.go       how a successor fills its cache before it leads
-//	split.go      splits; size.go and meter.go say when one is due
+//	recall.go     how long the range remembers its clients' sessions
+//	move.go       the steps of a move; snapshot.go has the sender's side of a snapshot
+//	split.go      splits; size.go and meter.go decide when one is due
 //	truncate.go   how much of the log is still needed
 //
-// The rest can wait: backlog.go and lookahead.go keep reads of the disk off the
-// loop, prefetch.go hides cache misses, room.go copes with full disks, and checksum.go
+// The rest can wait: backlog.go and lookahead.go keep reads of the disk off the event loop,
+// prefetch.go hides the processor's cache misses, room.go copes with full disks, and checksum.go
 // and status.go serve checks.
 package replica

@@ -19,12 +19,13 @@ const (
 	learnerCheck = 5 * time.Second
 )
 
-// An election is a replica's search for a leader.
+// An election is a replica's search for a leader. It replaces Raft's election timeout: a replica
+// starts to search when its support for the last leader ends, and backs off after each failed try.
 type election struct {
 	at       clock.Time // When to act next. Zero while there is a leader.
 	tries    uint8
 	slotted  bool // at is a slot that the node has reserved for a campaign.
-	stranded bool // The last try found that this replica could not stand.
+	stranded bool // The last try found that this replica could not campaign, or not win.
 	yielded  bool // The last try tied with another replica's, which goes first.
 	newborn  bool // The range has not had a leader yet.
 
@@ -38,7 +39,7 @@ func (e *election) restart() {
 	e.at, e.tries, e.slotted, e.stranded, e.newborn = 0, 0, false, false, false
 }
 
-// reconsider ends a stranded replica's long wait, as it may be able to stand now.
+// reconsider ends a stranded replica's long wait, as it may be able to campaign now.
 func (e *election) reconsider() {
 	if e.stranded {
 		e.restart()
@@ -60,7 +61,7 @@ func (r *Replica) advanceFollower() {
 	e.pardonAt = 0
 	r.refuseCalls(wire.NotLeader)
 	r.reportWarmth()
-	// The notice that ends a learner is sent only once.
+	// A learner never campaigns, so it would not find out if it had missed the notice of its removal.
 	if r.self().Role == ranges.Learner && r.due(e.checkAt) {
 		if e.checkAt != 0 {
 			r.checkLeader()
@@ -103,11 +104,13 @@ func (r *Replica) seekLeader() {
 	r.due(e.at)
 }
 
-// campaignDelay returns how long to wait before campaigning. The voters that are up
-// take turns, in an order that differs by range: so votes rarely split, and the
-// ranges of a lost node spread over the others. One that does not hear us has no turn:
-// it is often the leader that has just stepped down for that very reason. Voters whose
-// nodes abstain come after the rest, and a leader that has just made way comes last of all.
+// campaignDelay returns how long to wait before campaigning. The voters campaign one electionTime
+// apart, in an order that differs by range. So votes rarely split, and the leaderships of a lost
+// node spread over the other nodes.
+//
+// A voter whose node is out of touch with this one has no place in the order: it is often the leader
+// that has just stepped down for that very reason. Voters whose nodes abstain from leading come after
+// the rest, and a leader that has just made way for another comes last of all.
 func (r *Replica) campaignDelay() time.Duration {
 	if r.wasIgnored && r.madeWay != r.id && r.env.Peers.Abstains(r.env.Now()) {
 		return r.jitter(electionTime/10) + ranges.Copies*electionTime // Another node may abstain for a fault that has ended.
@@ -115,9 +118,9 @@ func (r *Replica) campaignDelay() time.Duration {
 	return r.campaignDelayWithout(0)
 }
 
-// campaignDelayWithout is campaignDelay, leaving out a replica that cannot win.
+// campaignDelayWithout is campaignDelay, with a replica that cannot win left out of the order.
 func (r *Replica) campaignDelayWithout(loser ranges.ReplicaID) time.Duration {
-	// Even the first waits a moment, for the others' promises to run out too.
+	// Even the first waits a moment, for the other voters' support to run out too.
 	moment := r.jitter(electionTime / 10)
 	if r.madeWay == r.id {
 		return moment + (ranges.Copies+1)*electionTime
@@ -141,14 +144,16 @@ func (r *Replica) campaignDelayWithout(loser ranges.ReplicaID) time.Duration {
 	return moment + time.Duration(ahead+(place+uint64(r.Range()))%alike)*electionTime
 }
 
-// weighCandidate brings this replica's turn forward if one that asks for its pre-vote has
-// a shorter log. That one's turn is wasted, and need not be waited out. The same holds after
-// pre-votes have failed, perhaps only because the asker still had a leader then. A replica
-// whose node abstains keeps its place behind all but the asker, and backs off no longer than that.
+// compareCandidate compares this replica's log with that of a candidate that asks for a pre-vote.
+//
+// If the candidate's log is shorter, it cannot win, so this replica campaigns at once and does not
+// wait for its place in the order. It does so even after its own pre-votes have failed, perhaps only
+// because the candidate still supported a leader then. If this node abstains, the replica keeps its
+// place behind all voters but the candidate, and only cuts its backoff short.
 //
 // If both ask at once with equal logs, each would grant the other's pre-vote and then vote
 // for itself. The one with the higher ID gives up this try instead.
-func (r *Replica) weighCandidate(m *raftpb.Message) {
+func (r *Replica) compareCandidate(m *raftpb.Message) {
 	e, last := &r.election, r.log.Last()
 	term, _ := r.log.Term(last)
 	length := cmp.Or(cmp.Compare(ranges.Term(m.GetLogTerm()), term), cmp.Compare(ranges.Index(m.GetIndex()), last))
@@ -172,15 +177,15 @@ func (r *Replica) jitter(d time.Duration) time.Duration {
 	return d + time.Duration(r.env.Rand.Int64N(int64(d/2)))
 }
 
-// deferCampaign leaves time for an election that is under way.
+// deferCampaign puts off this replica's campaign, to leave time for an election that is under way.
 func (r *Replica) deferCampaign() {
 	if soonest := r.env.Now().Add(electionTime); r.election.at < soonest {
 		r.election.at, r.election.slotted = r.env.Now().Add(r.jitter(3*electionTime/2)), false
 	}
 }
 
-// PlanFirstElection sets when a part that has just split off campaigns: at once
-// where the whole was led, and elsewhere only if that fails.
+// PlanFirstElection sets when a range that has just split off campaigns: at once on the node that
+// led the range that split, and on the others only if that fails.
 func (r *Replica) PlanFirstElection(lead bool) {
 	r.election.newborn = true
 	if lead {
@@ -196,6 +201,7 @@ func (r *Replica) majorityLive() bool {
 	})
 }
 
+// commitHint returns what another replica needs for adoptCommit.
 func (r *Replica) commitHint() wire.Extra {
 	term, _ := r.log.Term(r.commit)
 	return wire.Extra{Term: r.term, Commit: r.commit, CommitTerm: term}
@@ -205,7 +211,7 @@ func (r *Replica) commitHint() wire.Extra {
 // replica does not know to have committed.
 //
 // Without it a range can deadlock with all but its leader up: only a demoted voter
-// knows that the joint configuration ended, so it cannot stand, while the others
+// knows that the joint configuration ended, so it cannot campaign, while the others
 // still need its vote and have a shorter log.
 func (r *Replica) adoptChange(from ranges.ReplicaID, hint wire.Extra) {
 	if r.commit < r.election.lastChange {

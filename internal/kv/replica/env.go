@@ -22,8 +22,8 @@ var (
 	ErrBusy = errors.New("the range is busy with another change")
 )
 
-// An Env is the node as some of its replicas see it. Those that have the same Env
-// run one at a time; others may run beside them.
+// An Env is what a replica has of its node. Replicas with the same Env run one at a time, and so
+// can share scratch space. Replicas with different Envs may run in parallel.
 type Env struct {
 	Host
 	*Shared
@@ -37,8 +37,8 @@ type Env struct {
 	raft     raftgroup.Scratch
 }
 
-// Shared is what all the replicas on one node share. They change it only through
-// methods that are safe side by side, and the host only while none of them runs.
+// Shared is what all the replicas on one node share. Replicas change it only through methods that
+// are safe for concurrent use. The host changes it only while no replica runs.
 type Shared struct {
 	ID          ranges.NodeID
 	Log         *raftlog.Log
@@ -60,11 +60,11 @@ type Shared struct {
 	SessionBytes atomic.Int64 // In the sessions of replicas that are not closed.
 }
 
-// A Standing is how a replica stands to its range's leader.
+// A Standing says whether a replica leads its range, follows a leader, or neither.
 type Standing uint8
 
 const (
-	Unled Standing = iota // It knows of none, as when it applies its log again after a restart.
+	Unled Standing = iota // It knows of no leader, as when it applies its log again after a restart.
 	Following
 	Leading
 )
@@ -88,8 +88,9 @@ type Host interface {
 	// Clock is the exact time. Any goroutine may call it.
 	Clock() clock.Time
 
-	// These ask for a call of Advance soon, of Ring at a time, of Synced once the log is
-	// durable through a position, and of Wake when the next heartbeat arrives.
+	// Schedule asks for a call of Advance soon, and RingAt for a call of Ring at a time. AwaitSync
+	// asks for Synced once the log is durable through a position, and AwaitHeartbeat for Wake when
+	// the next heartbeat arrives from any node.
 	Schedule(*Replica)
 	RingAt(*Replica, clock.Time)
 	AwaitSync(*Replica, raftlog.Position)
@@ -97,14 +98,16 @@ type Host interface {
 	// Touched is Schedule for other goroutines, and need not hurry.
 	Touched(*Replica)
 
+	// Send sends a message, which may be lost. Offer starts to send a snapshot, and ends in SnapshotEnded.
 	Send(ranges.NodeID, wire.Message)
 	Offer(wire.Offer)
 	// Reply answers req. To Moved it adds where the key is, if the node knows.
 	Reply(req *wire.Request, to func(wire.Response), resp wire.Response)
 
-	// Read runs work where it may wait for the disk, and then done back here.
+	// Read runs work on a goroutine that may wait for the disk, and then done where the replica runs.
 	Read(work func() error, done func())
-	// ReadBacklog is Read for entries that a follower on peer lacks. It waits until that can take them.
+	// ReadBacklog is Read for log entries that a follower on peer lacks. The work waits until the
+	// connection to peer has room for them.
 	ReadBacklog(peer ranges.NodeID, work, done func())
 	// WantScan asks for a call of Scan when the disk has time.
 	WantScan(*Replica)
@@ -117,7 +120,8 @@ type Host interface {
 
 	// Receiving reports whether a snapshot of the range is on its way in.
 	Receiving(ranges.RangeID) bool
-	// Born hands over a part that split off, in batch written.
+	// Born asks for a replica of a new range, which a split has made. Its state is in batch written.
+	// whole is the standing of the replica that split.
 	Born(part *statemachine.State, written engine.Seq, whole Standing)
 	// SeedParts offers to node each part split from whole that may still be Alone,
 	// and reports whether there was one.
@@ -125,8 +129,8 @@ type Host interface {
 	// Removed says that the replica wants to be retired.
 	Removed(*Replica)
 
-	// Rerouted and Metered say that a leader's Route, or its Report, is new. A
-	// replica that knows of no leader is Rerouted too, as none may ever speak for it.
+	// Rerouted says that the replica's Route has changed, and Metered that its Report has. Leaders call
+	// them. A replica that knows of no leader also calls Rerouted, since the range may never get one.
 	Rerouted(*Replica)
 	Metered(*Replica)
 	Notify(Event)

@@ -16,7 +16,7 @@ import (
 const (
 	lostAfter   = 200 * time.Millisecond // It lacks entries: something was lost.
 	noticeAfter = time.Second            // It lacks only news that the next write would bring.
-	urgeAfter   = 10 * time.Millisecond  // A move or a leadership transfer waits for its answer.
+	urgentAfter = 10 * time.Millisecond  // A move or a leadership transfer waits for its answer.
 )
 
 // A follower is what the leader knows of another replica, voter or not.
@@ -24,8 +24,8 @@ type follower struct {
 	id   ranges.ReplicaID
 	peer *liveness.Peer
 
-	match, applied, hold ranges.Index // As it last said. Match never falls.
-	epoch                wire.Epoch   // Of its promise.
+	match, applied, hold ranges.Index // From its last answer. match never falls.
+	epoch                wire.Epoch   // In which it last said that it supports this leader.
 
 	since   clock.Time // When it last answered, was asked, or began to owe an answer.
 	probing bool       // The next append matters even if it is empty.
@@ -77,6 +77,7 @@ func (r *Replica) worthSending(m *raftpb.Message) bool {
 	return len(m.Entries) > 0 || probing || (f.applied < l.urgent && l.urgent <= ranges.Index(m.GetCommit()))
 }
 
+// heardFollower takes a follower's answer to an append or a Raft heartbeat.
 func (r *Replica) heardFollower(id ranges.ReplicaID, m *raftpb.Message, extra wire.Extra) {
 	f := r.lead.follower(id)
 	if f == nil {
@@ -101,9 +102,9 @@ func (r *Replica) heardFollower(id ranges.ReplicaID, m *raftpb.Message, extra wi
 	r.measureAcks(f, health.Limit)
 }
 
-// tendFollowers stands in for Raft's heartbeats, for those followers only that are
+// driveFollowers stands in for Raft's heartbeats, for those followers only that are
 // up and lack something. When none does, the range falls silent.
-func (r *Replica) tendFollowers() {
+func (r *Replica) driveFollowers() {
 	l := r.lead
 	hold := r.commit
 	for i := range l.followers {
@@ -126,7 +127,7 @@ func (r *Replica) tendFollowers() {
 		case f.applied >= r.commit && f.hold >= r.hold:
 			continue
 		case f.id == l.transfer.to || f.id == r.state.Desc.Move.Target:
-			timeout = urgeAfter
+			timeout = urgentAfter
 		}
 		if r.due(f.since.Add(timeout)) {
 			r.sendRaftHeartbeat(f)
@@ -135,7 +136,7 @@ func (r *Replica) tendFollowers() {
 	}
 }
 
-// sendRaftHeartbeat tells f what has committed. Its answer renews its promise, and makes
+// sendRaftHeartbeat tells f what has committed. Its answer names its epoch of support, and makes
 // Raft resend what it lacks.
 func (r *Replica) sendRaftHeartbeat(f *follower) {
 	f.since = r.env.Now()
@@ -154,14 +155,14 @@ func (r *Replica) sendRaftHeartbeat(f *follower) {
 	}
 }
 
-// reassure answers a follower that has lost sight of its leader.
+// reassure sends a Raft heartbeat to a follower that doubts that it has a leader.
 func (r *Replica) reassure(id ranges.ReplicaID) {
 	if f := r.lead.follower(id); f != nil {
 		r.sendRaftHeartbeat(f)
 	}
 }
 
-// recheck has a follower asked at once for whatever it owes.
+// recheck has driveFollowers send a follower a Raft heartbeat at once, if it lacks anything.
 func (r *Replica) recheck(id ranges.ReplicaID) {
 	if f := r.lead.follower(id); f != nil {
 		f.since = 0

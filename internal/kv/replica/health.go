@@ -20,8 +20,8 @@ const ignoredAfter = 2 * time.Second
 // voterHealth is a leader's measure of one voter.
 type voterHealth struct {
 	acks, applies health.Meter
-	verdict       health.Verdict // As the Report has it.
-	comebacks     uint32         // Of its node, when the meters were started.
+	verdict       health.Verdict // As last reported to the planner.
+	comebacks     uint32         // Peer.Comebacks of the voter's node, when the meters were started.
 	excused       bool           // Its silence had a known cause at the last look.
 }
 
@@ -110,7 +110,7 @@ func (r *Replica) judgeVoter(f *follower) {
 	}
 }
 
-// verdicts returns those on the voters that are not OK.
+// verdicts returns the verdicts on those voters that are not OK.
 func (r *Replica) verdicts() (verdicts ranges.NodeVerdicts) {
 	for i := range r.lead.followers {
 		f := &r.lead.followers[i]
@@ -142,9 +142,12 @@ func (r *Replica) catchingUp() bool {
 	})
 }
 
-// hasQuorum reports whether to go on leading. That takes a live majority that does
-// not ignore this leader. If the majority has stalled disks in it and commits nothing,
-// while some voter is out of our reach, the others may well have a better one.
+// hasQuorum reports whether the leader should go on leading. It stands in for Raft's CheckQuorum, and
+// has no part in the safety of the lease. It takes a majority of voters whose nodes are live, and that
+// do not ignore this leader.
+//
+// A voter with a stalled disk normally counts. It does not while the range commits nothing and some
+// other voter is out of this leader's reach, since another leader might then find a better majority.
 func (r *Replica) hasQuorum() bool {
 	l := r.lead
 	stuck := r.commit < l.last && l.progress.Silence(r.env.Now()) > 0
@@ -155,7 +158,7 @@ func (r *Replica) hasQuorum() bool {
 	})
 }
 
-// loseQuorum steps down for lack of one. If followers ignored this leader, the fault may
+// loseQuorum steps down for lack of a quorum. If followers ignored this leader, the fault may
 // lie with its node, which then abstains from leading.
 func (r *Replica) loseQuorum() {
 	if r.ignored() {
@@ -167,8 +170,8 @@ func (r *Replica) loseQuorum() {
 	}
 }
 
-// makeWay steps down for another replica to lead. This one has the longest log, and still
-// has the others' promises, so it would simply win again. It frees them, and stands last.
+// makeWay steps down so that another replica leads. This replica has the longest log, and its followers
+// still support it, so it would simply win again. It therefore ends their support, and campaigns last.
 func (r *Replica) makeWay() {
 	r.forceStepDown()
 	r.denyLeadingToAll()

@@ -8,7 +8,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
-// quorumGrace is how long a leader outlasts its majority's support.
+// quorumGrace is how long a leader goes without a quorum before it steps down.
 const quorumGrace = 200 * time.Millisecond
 
 // A leadership is all that a replica keeps for one term as leader.
@@ -23,9 +23,9 @@ type leadership struct {
 	urgent  ranges.Index // The last entry whose commit followers must hear of at once.
 	serving bool
 
-	cutOffAt clock.Time     // Since when it has had no majority, or zero.
-	progress health.Meter   // Of applying what it has proposed.
-	commits  health.Verdict // As the Report has it.
+	cutOffAt clock.Time     // When the leader lost its quorum. Zero while it has one.
+	progress health.Meter   // How promptly proposed entries are applied.
+	commits  health.Verdict // Whether the range commits, as last reported to the planner.
 
 	awaitedHeartbeat uint64 // The count of heartbeats heard when reads last began to wait for one.
 
@@ -39,6 +39,7 @@ type leadership struct {
 	meter    meter
 }
 
+// becomeLeader is called when Raft has won an election.
 func (r *Replica) becomeLeader() {
 	now, last := r.env.Now(), r.log.Last()
 	r.lead = &leadership{first: last, last: last, change: last, commits: health.Unproven}
@@ -56,8 +57,9 @@ func (r *Replica) becomeLeader() {
 	r.schedule()
 }
 
-// stepDown ends the leadership. Writes in the log may yet commit under another
-// leader; calls that were still waiting go on waiting, to learn who that is.
+// stepDown is called when Raft no longer leads, or the replica stops. Writes that are in the log may
+// yet commit under another leader, so their outcome is unknown. Calls that are still queued go on
+// waiting, so that their refusal can name the new leader.
 func (r *Replica) stepDown() {
 	l := r.lead
 	r.lease.Store(nil)
@@ -84,7 +86,7 @@ func (r *Replica) forceStepDown() {
 // Leads reports whether the replica leads, and has caught up enough to serve.
 func (r *Replica) Leads() (ranges.Term, bool) { return r.term, r.lead != nil && r.lead.serving }
 
-// advanceLeader does the duties of a leader.
+// advanceLeader is a leader's part of Advance.
 func (r *Replica) advanceLeader() {
 	l := r.lead
 	if !l.serving && r.state.Applied >= l.first {
@@ -117,10 +119,10 @@ func (r *Replica) advanceLeader() {
 			r.forgetIfIdle()
 		}
 	}
-	r.tendFollowers()
+	r.driveFollowers()
 }
 
-// mayPropose is the check for proposals that come from outside Advance.
+// mayPropose returns an error unless the replica may propose now. Callers outside Advance must ask it.
 func (r *Replica) mayPropose() error {
 	r.schedule()
 	r.handleReady()

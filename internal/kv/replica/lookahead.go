@@ -6,10 +6,10 @@ import (
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
-// lookaheadPatience is how long a write waits for a lookahead before it goes into the
+// lookaheadTimeout is how long a write waits for a lookahead before it goes into the
 // log undecided, so that a slow disk does not get it refused. The alarm is one that
 // proposing it would have set anyway.
-const lookaheadPatience = lostAfter
+const lookaheadTimeout = lostAfter
 
 // A lookahead is a leader's read of the keys that its waiting writes will test. With
 // it the leader decides them, and no replica has to read in order to apply them. An
@@ -17,8 +17,8 @@ const lookaheadPatience = lostAfter
 // decisions hold whoever commits them. Keys that are in memory are read at once, and
 // only for the others do the writes wait.
 //
-// Invariant: values are what their keys hold once entry at is applied, provided that
-// at is still the last entry.
+// values are what their keys hold once entry at is applied. lookAhead uses them only if that
+// is still the last entry.
 type lookahead struct {
 	at       ranges.Index
 	fetching bool
@@ -30,7 +30,7 @@ type lookahead struct {
 // leadership, they are treated like any other that has not been proposed.
 func (r *Replica) lookAhead() (known statemachine.Values, ready bool) {
 	l, a := r.lead, &r.lead.lookahead
-	until := r.writes.calls[0].arrived.Add(lookaheadPatience)
+	until := r.writes.calls[0].arrived.Add(lookaheadTimeout)
 	known, a.values = a.values, nil
 	switch {
 	case a.fetching:

@@ -15,7 +15,7 @@ func (r *Replica) Receive(from ranges.NodeID, m *wire.Message) {
 	r.schedule()
 	sender := ranges.Replica{ID: m.From, Node: from}
 	if r.state.Desc.Removed(m.From) {
-		r.heardZombie(sender, m)
+		r.heardRemoved(sender, m)
 		return
 	}
 	r.meet(sender)
@@ -29,15 +29,15 @@ func (r *Replica) Receive(from ranges.NodeID, m *wire.Message) {
 	}
 }
 
-// heardZombie tells a removed replica so. Raft must not see its message: it would
+// heardRemoved tells a removed replica so. Raft must not see its message: it would
 // weigh the vote request of a candidate that is no member.
-func (r *Replica) heardZombie(sender ranges.Replica, m *wire.Message) {
+func (r *Replica) heardRemoved(sender ranges.Replica, m *wire.Message) {
 	r.tellRemoved(sender)
 	if m.Kind == wire.KindAbsent {
 		return
 	}
 	if m.Kind == wire.KindSeek {
-		r.endSupportFor(sender.ID, m.Extra.Term)
+		r.support.endFor(sender.ID, m.Extra.Term)
 	}
 	e := r.Event(Zombie)
 	e.From = sender.Node
@@ -70,7 +70,7 @@ func (r *Replica) receiveRaft(sender ranges.Replica, m *raftpb.Message, extra wi
 			return
 		}
 		if m.GetType() == raftpb.MsgPreVote {
-			r.weighCandidate(m)
+			r.compareCandidate(m)
 			r.heardLeaderless()
 		}
 		r.adoptChange(sender.ID, extra)
@@ -84,7 +84,7 @@ func (r *Replica) receiveRaft(sender ranges.Replica, m *raftpb.Message, extra wi
 		if term != r.term || r.env.Resigning {
 			return
 		}
-		r.endSupportFor(sender.ID, term) // It gave up its lease before it sent this.
+		r.support.endFor(sender.ID, term) // It gave up its lease before it sent this.
 	}
 	changesTerm := term > r.term || m.GetType() == raftpb.MsgTimeoutNow
 	r.raft.Step(m)

@@ -7,93 +7,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/disk/engine"
-	"github.com/drover-kv/drover/internal/kv/liveness"
 )
-
-// A lease is all that a read needs, frozen so that any goroutine can use it.
-//
-// It has no end of its own. It holds at a given moment if a majority of the current
-// voter sets is then bound to this leader, so it never rests on the promises of
-// replicas that a move has since replaced.
-//
-// A node has thousands, so a read rarely finds one in the processor's cache. The slices
-// therefore point into the lease itself where they fit, and one run of misses fetches it all.
-type lease struct {
-	space      engine.Space
-	self       ranges.ReplicaID
-	start, end []byte // Less than the range's span while a split is in the log.
-	replicas   []ranges.Replica
-	supporters []supporter
-
-	inlineKeys       [64]byte
-	inlineReplicas   [ranges.Copies]ranges.Replica
-	inlineSupporters [ranges.Copies - 1]supporter
-}
-
-// A supporter is a follower, and the epoch in which it last promised.
-type supporter struct {
-	id    ranges.ReplicaID
-	peer  *liveness.Peer
-	epoch wire.Epoch
-}
-
-func (l *lease) covers(key []byte) bool {
-	return bytes.Compare(l.start, key) <= 0 && (len(l.end) == 0 || bytes.Compare(key, l.end) < 0)
-}
-
-func (l *lease) holds(now clock.Time) bool {
-	return l.majority(func(b supporter) bool { return b.peer.Supports(b.epoch, now) })
-}
-
-func (l *lease) majority(supports func(supporter) bool) bool {
-	desc := ranges.Descriptor{Replicas: l.replicas}
-	return desc.Quorum(func(r ranges.Replica) bool {
-		for _, b := range l.supporters {
-			if b.id == r.ID {
-				return supports(b)
-			}
-		}
-		return r.ID == l.self
-	})
-}
-
-// publishLease must follow every change to what a lease is made from.
-func (r *Replica) publishLease() {
-	l := r.lead
-	if !l.serving || l.transfer.phase == sent {
-		r.lease.Store(nil)
-		return
-	}
-	span := r.state.Desc.Span
-	if l.split != nil && l.split.index != 0 {
-		// Followers may apply the split before we do, and take writes to the rest.
-		span.End = l.split.keys[0]
-	}
-	next := &lease{space: r.state.Home.Space, self: r.id}
-	keys := append(append(next.inlineKeys[:0], span.Start...), span.End...)
-	next.start, next.end = keys[:len(span.Start)], keys[len(span.Start):]
-	next.replicas, next.supporters = append(next.inlineReplicas[:0], r.state.Desc.Replicas...), next.inlineSupporters[:0]
-	for _, f := range l.followers {
-		next.supporters = append(next.supporters, supporter{id: f.id, peer: f.peer, epoch: f.epoch})
-	}
-	r.lease.Store(next)
-}
-
-// leaseFor returns the lease if it allows a read of key, and otherwise nil.
-//
-// now may be any reading of the clock that was taken after the request arrived, however
-// long ago, so one reading serves all the requests that have arrived together. Each supporter
-// has been bound without a break from when it last voted or followed in our term until after
-// now. So no later leader had been elected by then, and this replica has applied every write
-// that was answered before the request arrived. The data that is read afterwards is no older.
-func (r *Replica) leaseFor(key []byte, now clock.Time) *lease {
-	l := r.lease.Load()
-	if l == nil || r.env.QuorumReads || !l.covers(key) || !l.holds(now) {
-		return nil
-	}
-	return l
-}
 
 // A Lookup is how TryGet or TryScan ended.
 type Lookup uint8
@@ -163,7 +77,8 @@ func (r *Replica) missed(l *lease) Lookup {
 	return Uncached
 }
 
-// finishRead checks that what was just read under l was still ours, and if so counts the read.
+// finishRead checks that l is still the current lease after a read, and if so counts the read. If it is
+// not, the replica may have been removed or replaced meanwhile, and its data deleted.
 func (r *Replica) finishRead(l *lease, key []byte) bool {
 	if r.lease.Load() != l {
 		return false
@@ -232,8 +147,8 @@ func (p *scanPage) add(key, value []byte) bool {
 	return true
 }
 
-// serveReads takes the reads that TryRead could not. Each goes ahead under the
-// lease, or once a majority has answered a heartbeat that left after it arrived.
+// serveReads serves the reads that were queued because TryRead had no lease. Each goes ahead once the
+// lease holds, or once a majority has answered a heartbeat that left after the read arrived.
 func (r *Replica) serveReads() {
 	l, q := r.lease.Load(), &r.reads
 	if l == nil || len(q.calls) == 0 {
@@ -252,7 +167,7 @@ func (r *Replica) serveReads() {
 		if c.recalled == nil && !l.covers(c.req.Key) {
 			break
 		}
-		if !leased && !l.majority(func(b supporter) bool { return b.peer.Confirms(b.epoch, c.mark) }) {
+		if !leased && !l.confirmedAfter(c.mark) {
 			r.confirm(l, c)
 			break
 		}

@@ -35,7 +35,7 @@ type Replica struct {
 	vote   ranges.ReplicaID
 	commit ranges.Index
 	role   raft.StateType
-	hold   ranges.Index // Entries after this are kept for replicas that lack them.
+	hold   ranges.Index // The log keeps the entries after this, since some replica lacks them.
 
 	shrankAt      ranges.Index // What had committed when a scan last found the range to have shrunk. See room.go.
 	replayThrough ranges.Index // What its log knew to have committed when it was opened.
@@ -51,13 +51,13 @@ type Replica struct {
 	election election
 	offers   []offer
 	copied   bool // Another replica has taken a snapshot from this one, or needed none.
-	// strangers are senders that joined the range after our descriptor.
+	// strangers have sent messages, but joined the range too recently for the applied descriptor to list them.
 	strangers []ranges.Replica
 
 	lead            *leadership // Nil unless this replica leads.
 	noTransferUntil clock.Time
-	lastSuccessor   ranges.ReplicaID // Was told to take over, and no leader has been heard since.
-	madeWay         ranges.ReplicaID // Stepped down for another to lead, and no leader has been heard since.
+	lastSuccessor   ranges.ReplicaID // The replica that this one told to campaign. Zero once a leader is heard.
+	madeWay         ranges.ReplicaID // The leader, perhaps this replica, that stepped down for another. Zero once a leader is heard.
 	wasIgnored      bool             // Its last leadership ended because its followers ignored it.
 	reads, writes   callQueue
 
@@ -65,10 +65,10 @@ type Replica struct {
 	traffic traffic
 
 	warmth     warmth
-	owesWarmth bool // Its leader waits to hear that it is warm.
+	owesWarmth bool // The leader waits to hear that this replica has cached the range.
 }
 
-// A life is how far a replica is from its end. It only ever rises.
+// A life is a stage between a replica's opening and its closing. It only ever rises.
 type life uint8
 
 const (
@@ -114,9 +114,9 @@ func Continues(log *raftlog.Group, index ranges.Index, term ranges.Term) bool {
 	return index >= log.Truncated()
 }
 
-// reconcileLog makes the log agree with the applied state. The two are on
-// different disks' schedules, so either may be ahead. A log that exists before its
-// replica does is one whose birth a crash undid: its vote and entries still count.
+// reconcileLog makes the log agree with the applied state. The two are synced independently, so
+// after a crash either may be ahead. The log may even be older than the replica: a crash can undo the
+// split or the snapshot that created it. The vote and the entries in such a log still count.
 func (r *Replica) reconcileLog() {
 	saved := r.log.State()
 	if saved.Replica > r.id || (saved.Replica == r.id && (saved.Removed || !Continues(r.log, r.state.Applied, r.state.AppliedTerm))) {
@@ -146,8 +146,8 @@ func (r *Replica) hardState() raftlog.State {
 	return raftlog.State{Replica: r.id, Term: r.term, Vote: r.vote, Commit: r.commit}
 }
 
-// share tells liveness that this range does, or no longer does, tie this node to
-// those of its other replicas.
+// share tells liveness that this node shares one range more (+1) or fewer (-1) with the nodes of
+// the other replicas. Only nodes that share a range exchange heartbeats.
 func (r *Replica) share(delta int) {
 	for _, other := range r.state.Desc.Replicas {
 		if other.ID != r.id {

@@ -10,6 +10,7 @@ import "github.com/drover-kv/drover/internal/base/ranges"
 // A full follower that was sent nothing would never learn of the deletes that could
 // free it. So once its range has shrunk it may catch up, on half of its reserve.
 
+// full reports whether the disk of follower f is full, or this replica's own if f is nil.
 func (r *Replica) full(f *follower) bool {
 	if f == nil {
 		return r.env.Settings.DiskFull && r.Range() != ranges.SystemRange

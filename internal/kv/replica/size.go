@@ -15,7 +15,7 @@ func (r *Replica) sizeLimit() int64 {
 }
 
 // watchSize asks for a scan if the size is in doubt, or if the range may be too
-// large: the same scan finds where to cut it.
+// large: the same scan finds where to split it.
 func (r *Replica) watchSize() {
 	l, size := r.lead, &r.state.Size
 	if l.meter.scanning || l.split != nil {
@@ -38,12 +38,12 @@ func (r *Replica) Scan() (work func() error, done func(), wanted bool) {
 	}
 	db, space, span := r.env.Engine, r.state.Home.Space, r.state.Desc.Span
 	found := statemachine.Measured{End: span.End, Mark: r.state.Size.Mark()}
-	cutter := cutter{limit: r.sizeLimit()}
+	finder := splitKeyFinder{limit: r.sizeLimit()}
 	work = func() error {
 		return db.Measure(space, span, func(key []byte, valueBytes int) bool {
 			found.Keys++
 			found.Bytes += int64(len(key) + valueBytes)
-			cutter.add(key, int64(len(key)+valueBytes))
+			finder.add(key, int64(len(key)+valueBytes))
 			return true
 		})
 	}
@@ -53,8 +53,8 @@ func (r *Replica) Scan() (work func() error, done func(), wanted bool) {
 			return
 		}
 		r.propose(found.Encode())
-		if found.Bytes > cutter.limit && r.splitsItself() {
-			_ = r.requestSplit(&splitRequest{keys: cutter.finish(), reason: "size"}) // If not now, after the next scan.
+		if found.Bytes > finder.limit && r.splitsItself() {
+			_ = r.requestSplit(&splitRequest{keys: finder.finish(), reason: "size"}) // If not now, after the next scan.
 		}
 	}
 	return work, done, true
@@ -74,23 +74,23 @@ func (r *Replica) applyMeasured(c statemachine.Measured) {
 	}
 }
 
-// A cutter finds keys that divide a range into parts of half the limit.
-type cutter struct {
+// A splitKeyFinder finds keys that divide a range into parts of half the limit.
+type splitKeyFinder struct {
 	limit, part int64
 	keys        []string
 }
 
-func (c *cutter) add(key []byte, bytes int64) {
-	if c.part > 0 && c.part+bytes > c.limit/2 && len(c.keys) < MaxSplitKeys {
-		c.keys, c.part = append(c.keys, string(key)), 0
+func (f *splitKeyFinder) add(key []byte, bytes int64) {
+	if f.part > 0 && f.part+bytes > f.limit/2 && len(f.keys) < MaxSplitKeys {
+		f.keys, f.part = append(f.keys, string(key)), 0
 	}
-	c.part += bytes
+	f.part += bytes
 }
 
 // finish leaves a small remainder with the part before it.
-func (c *cutter) finish() []string {
-	if len(c.keys) > 1 && c.part < c.limit/4 {
-		return c.keys[:len(c.keys)-1]
+func (f *splitKeyFinder) finish() []string {
+	if len(f.keys) > 1 && f.part < f.limit/4 {
+		return f.keys[:len(f.keys)-1]
 	}
-	return c.keys
+	return f.keys
 }

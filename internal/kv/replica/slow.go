@@ -9,16 +9,17 @@ import (
 	"github.com/drover-kv/drover/internal/kv/liveness"
 )
 
-// A leader whose followers find its node slow gives the leadership up. If it does not, they
-// let its lease run out: see package liveness. This file is the replica's part in both.
+// This file is the replica's part in dealing with a slow node. Package liveness defines the words
+// accuse, shun, pardon and abstain. A leader whose followers accuse its node gives up the
+// leadership. If it does not, they shun the node, which lets the lease run out.
 
 // pardonAfter is how long replicas that know each other to be leaderless try to elect a
 // leader, before they suspect that their nodes' shunning is what prevents it.
 const pardonAfter = 3 * electionTime
 
-// accused reports whether the followers want another leader. That takes all who have a say,
-// or a leadership would pass round a ring of nodes that each accuse the next. One whose own
-// node abstains has none. Some follower must also be fit to lead instead.
+// accused reports whether the followers want another leader. Every live voter must accuse this node,
+// apart from those whose own nodes abstain. If one accuser were enough, a leadership could pass round a
+// ring of nodes that each accuse the next. Some accuser must also be fit to lead instead.
 func (r *Replica) accused() bool {
 	successor := false
 	for i := range r.lead.followers {
@@ -38,9 +39,9 @@ func (r *Replica) accused() bool {
 // willing reports whether f's node neither abstains nor seems slow from here.
 func (r *Replica) willing(f *follower) bool { return !f.peer.Abstains() && !f.peer.Slow() }
 
-// hopeless reports whether this leader is too slow to be worth a leadership transfer, and the other voters
-// could do without it. Either it is about to lose their support; or one of them accuses it and
-// its entries take long to commit. The rest may have no quick peers to compare it with.
+// hopeless reports whether this leader is too slow even for a leadership transfer, while the other voters
+// are a quorum without it. That is so if they shun its node. It is also so if its entries take long to
+// commit and just one of them accuses it, since the rest may have no quick peers to compare it with.
 func (r *Replica) hopeless() bool {
 	l := r.lead
 	followers := func(are func(*liveness.Peer) bool) bool {
@@ -72,14 +73,15 @@ func (r *Replica) HeedAccusers() (shed bool, writesPerS float64) {
 	}
 }
 
-// Shed starts to hand the leadership to a node that is not slow, and reports whether it could.
+// Shed starts to transfer the leadership to a node that is not slow, and reports whether it could.
 func (r *Replica) Shed() bool { return r.transferToWilling(0) }
 
-// heardLeaderless notes that another replica is looking for a leader. If this one is too, and nodes
-// of the range shun each other, that may be why. This one then calls too, so that both know.
+// heardLeaderless notes that another replica is looking for a leader. If this one has none either, and
+// nodes of the range shun each other, the shunning may be what prevents an election. This replica then
+// plans a pardon, and tells the others that it has no leader, so that they do the same.
 //
-// Its own unanswered campaign is no such sign. The first follower to shun a leader would
-// pardon it before the second had noticed.
+// Its own unanswered campaign is no reason for a pardon. The first follower to shun a leader would then
+// pardon it before the second had noticed that it is slow.
 func (r *Replica) heardLeaderless() {
 	e, now := &r.election, r.env.Now()
 	if !r.unled() || e.pardonAt != 0 || !slices.ContainsFunc(r.state.Desc.Replicas, func(other ranges.Replica) bool {

@@ -18,8 +18,8 @@ import (
 // vote. Raft never sees it. The receiver starts a new Replica from it, which the
 // leader's next probe finds to be further along.
 
-// offerRest is the pause between two offers to the same replica.
-const offerRest = 200 * time.Millisecond
+// offerBackoff is the pause between two offers to the same replica.
+const offerBackoff = 200 * time.Millisecond
 
 // An offer is a snapshot that is under way, or has only just ended.
 type offer struct {
@@ -36,7 +36,7 @@ func (r *Replica) offering(to ranges.ReplicaID) bool {
 // snapshot must reach the start of it, which hint names as committed.
 func (r *Replica) heardAbsent(id ranges.ReplicaID, hint wire.Extra) {
 	r.handleReady()
-	r.endSupportFor(id, hint.Term) // It has restarted, and so leads no term that its log knows of.
+	r.support.endFor(id, hint.Term) // It has restarted, and so leads no term that its log knows of.
 	if r.lead != nil && hint.Commit > r.commit {
 		r.forceStepDown() // It might never find a majority with data to tell it that.
 	}
@@ -115,8 +115,8 @@ func (r *Replica) majorityWithout(absent ranges.Replica) bool {
 	})
 }
 
-// SnapshotProgress notes that o is getting on, and reports whether it still should.
-// A paced snapshot that has become a rescue should not: it is offered again as one.
+// SnapshotProgress notes that the snapshot of o has advanced, and reports whether to go on sending it.
+// A paced snapshot stops if the range now needs it at priority Rescue, and is offered again at that.
 func (r *Replica) SnapshotProgress(o wire.Offer) bool {
 	to, isMember := r.state.Desc.Replica(o.To.ID)
 	if !isMember || r.life != alive {
@@ -164,7 +164,7 @@ func (r *Replica) OpenSnapshot(o wire.Offer) ([]engine.Record, engine.View, bool
 // snapshot will say so when it is next probed.
 func (r *Replica) SnapshotEnded(o wire.Offer, err error) {
 	if i := slices.Index(r.offers, offer{to: o.To.ID, ends: clock.Never}); i >= 0 {
-		r.offers[i].ends = r.env.Now().Add(offerRest)
+		r.offers[i].ends = r.env.Now().Add(offerBackoff)
 	}
 	r.copied = r.copied || err == nil
 	r.schedule()
@@ -183,7 +183,7 @@ func (r *Replica) SnapshotEnded(o wire.Offer, err error) {
 	r.recheck(o.To.ID)
 }
 
-// CheckRecords reports whether records are a state that o could have promised.
+// CheckRecords reports whether records are a state that matches the offer o.
 func CheckRecords(o wire.Offer, records []engine.Record) error {
 	state, err := statemachine.Load(engine.Home{Range: o.Desc.ID}, records)
 	if err != nil {
@@ -195,7 +195,7 @@ func CheckRecords(o wire.Offer, records []engine.Record) error {
 	return nil
 }
 
-// Succeed takes over the promise of the incarnation that a snapshot has replaced.
+// Succeed takes over the lease support of the incarnation that a snapshot has replaced.
 func (r *Replica) Succeed(previous *Replica) {
 	r.support, r.hold = previous.support, max(r.hold, previous.hold)
 }

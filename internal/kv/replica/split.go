@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// MaxSplitKeys is how many cuts one entry may make.
+	// MaxSplitKeys is how many keys one entry may split a range at.
 	MaxSplitKeys = 256
 
 	// splitTimeout is how long a split waits for a follower that lags. If that
@@ -34,7 +34,7 @@ func (s *splitRequest) finish(parts []*ranges.Descriptor, err error) {
 	}
 }
 
-// Split cuts the range at keys, and calls done, if it is not nil, with the parts.
+// Split splits the range at keys, and calls done, if it is not nil, with the parts.
 // After ErrNotLeader the split may yet happen.
 func (r *Replica) Split(keys []string, done func([]*ranges.Descriptor, error)) {
 	s := &splitRequest{keys: keys, reason: "requested", done: done}

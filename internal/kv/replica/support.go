@@ -10,15 +10,17 @@ import (
 	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
 )
 
-// A promise binds a follower to its leader: it will neither vote nor campaign. The
-// leader's lease rests on it, so it is kept here and not in Raft, which forgets its
-// leader on any message of a higher term.
+// A leaseSupport is a follower's commitment to its leader: while it is active, the follower neither
+// votes nor campaigns. The leader's lease rests on that. It is kept here because Raft forgets
+// its leader on any message of a higher term.
 //
-// Invariant: a promise ends only when
-//  1. this node's support for the leader's node ends,
+// Support ends only when
+//  1. this node's support for the leader's node ends (see package liveness),
 //  2. the leader itself says that it has given up that term, or
-//  3. a leader of a later term, whose election one of these allowed, is heard or
-//     has left an entry in a candidate's log.
+//  3. a leader of a later term is heard, or has left an entry in a candidate's log. That leader
+//     can only have been elected after the old lease ended.
+//
+// The simulator checks what follows from this: that no key ever has two replicas that serve it.
 type leaseSupport struct {
 	leader ranges.ReplicaID
 	peer   *liveness.Peer
@@ -26,11 +28,32 @@ type leaseSupport struct {
 	epoch  wire.Epoch
 }
 
-func (r *Replica) supportsLeader() bool {
-	return r.support.epoch != 0 && r.support.epoch == r.support.peer.GivenEpoch()
+// active reports whether this node has supported the leader's node without a break since the
+// leader was last heard.
+func (s *leaseSupport) active() bool { return s.epoch != 0 && s.epoch == s.peer.GivenEpoch() }
+
+// epochFor returns the epoch in which leader is supported for term, or zero if it is not.
+func (s *leaseSupport) epochFor(leader ranges.ReplicaID, term ranges.Term) wire.Epoch {
+	if s.active() && s.leader == leader && s.term == term {
+		return s.epoch
+	}
+	return 0
 }
 
-// beginSupport promises to follow the leader of term.
+// endFor ends the support if it is for leader, in term or an earlier one. The caller must know
+// that leader has given up its lease for those terms.
+func (s *leaseSupport) endFor(leader ranges.ReplicaID, term ranges.Term) {
+	if s.leader == leader && s.term <= term {
+		*s = leaseSupport{}
+	}
+}
+
+func (r *Replica) supportsLeader() bool {
+	return r.support.active()
+}
+
+// beginSupport is called for each append or Raft heartbeat from the leader of term. The support is
+// active only if this node supports the leader's node at this moment.
 func (r *Replica) beginSupport(leader ranges.Replica, term ranges.Term) {
 	p := &r.support
 	r.lastSuccessor, r.madeWay = 0, 0
@@ -39,41 +62,36 @@ func (r *Replica) beginSupport(leader ranges.Replica, term ranges.Term) {
 	}
 	p.term, p.epoch = term, p.peer.GivenEpoch()
 	if !r.supportsLeader() && !r.env.Peers.Shunned(p.peer, r.env.Now()) {
-		r.deferCampaign() // Its heartbeats cannot be far behind.
+		r.deferCampaign() // The leader's node is up, so its heartbeat should arrive soon.
 	}
 }
 
-// supportEpoch returns the epoch that an answer to the leader of term may vouch for.
+// supportEpoch returns the epoch to name in an answer to the leader of term. That leader will
+// count this replica toward its lease for as long as the epoch lasts. Zero commits to nothing.
 func (r *Replica) supportEpoch(leader ranges.ReplicaID, term ranges.Term) wire.Epoch {
-	if r.supportsLeader() && r.support.leader == leader && r.support.term == term && r.term == term {
-		return r.support.epoch
+	if term != r.term {
+		return 0
 	}
-	return 0
+	return r.support.epochFor(leader, term)
 }
 
-// endSupportFor ends the promise if it was made to leader for no later than term.
-func (r *Replica) endSupportFor(leader ranges.ReplicaID, term ranges.Term) {
-	if r.support.leader == leader && r.support.term <= term {
-		r.support = leaseSupport{}
-	}
-}
-
-// mayVote reports whether Raft may see a request for a vote.
+// mayVote reports whether Raft may see a request for a vote or a pre-vote. It is where a follower
+// keeps its commitment. It first ends the support if the request proves that the lease is over.
 func (r *Replica) mayVote(candidate ranges.ReplicaID, m *raftpb.Message) bool {
-	given := ranges.Term(m.GetTerm()) - 1 // The candidate leads no term up to this.
-	r.endSupportFor(candidate, given)
-	// An entry of a later term proves that a later leader was elected, whoever holds it.
-	// A higher term alone does not, so a removed replica can unseat nobody by campaigning.
+	given := ranges.Term(m.GetTerm()) - 1 // By campaigning, the candidate has given up every term up to this.
+	r.support.endFor(candidate, given)
+	// An entry of a later term in the candidate's log proves that a later leader was elected.
+	// A higher term alone does not, so a removed replica cannot depose a leader by campaigning.
 	logTerm := ranges.Term(m.GetLogTerm())
 	if logTerm > r.support.term {
-		r.support = leaseSupport{} // The old leader may be removed, and out of our reach.
+		r.support = leaseSupport{} // The old leader may have been removed, and would then never say so.
 	}
 	if r.lead != nil && logTerm > r.term {
-		r.forceStepDown() // The candidate may have joined since, and then no Raft heartbeat would ask it.
+		r.forceStepDown() // The candidate may be a new member, which this leader would never hear from otherwise.
 	}
 	if raftgroup.IsTransferVote(m) {
 		// The leader of the term before asked for this, and its lease has ended.
-		r.endSupportFor(r.support.leader, given)
+		r.support.endFor(r.support.leader, given)
 		return !r.supportsLeader()
 	}
 	switch {
@@ -87,14 +105,15 @@ func (r *Replica) mayVote(candidate ranges.ReplicaID, m *raftpb.Message) bool {
 	return r.env.Now() >= r.env.Peers.VotesFrom()
 }
 
-// checkLeader asks whether the leader still leads. Its node's heartbeats do not say.
+// checkLeader asks the leader whether it still leads this range, which the heartbeats of its node
+// do not say. It sends an unasked answer to a Raft heartbeat. A former leader replies with denyLeading.
 func (r *Replica) checkLeader() {
 	r.send(r.newMessage(raftpb.MsgHeartbeatResp, r.support.leader))
 }
 
-// denyLeading tells a replica that this one does not lead, which frees it if it
-// thought so. That must stay true of this term: so a candidate, which may yet win,
-// says nothing, and the others wait until a crash cannot take the term away.
+// denyLeading tells another replica that this one does not lead, and will not in this term. That
+// ends the other's support for it. The claim must stay true. So a candidate, which may yet win, says
+// nothing, and the message waits until the term is durable.
 func (r *Replica) denyLeading(to ranges.ReplicaID) {
 	if r.role != raft.StateCandidate && r.role != raft.StateLeader {
 		r.afterSync(heldMessage{seek: to, term: r.term})
@@ -118,17 +137,18 @@ func (r *Replica) sendSeek(to ranges.ReplicaID, term ranges.Term) {
 	r.sendTo(to, m)
 }
 
+// heardSeek takes the message of denyLeading: its sender does not lead, and is looking for a leader.
 func (r *Replica) heardSeek(from ranges.ReplicaID, extra wire.Extra) {
 	if r.lead != nil {
 		r.reassure(from)
 		return
 	}
 	followed := r.support.leader == from
-	r.endSupportFor(from, extra.Term)
+	r.support.endFor(from, extra.Term)
 	if followed && r.support.leader == 0 {
 		r.madeWay = from
 		if r.role == raft.StateFollower && r.election.tries > 0 {
-			r.election.restart() // Its Raft heartbeats ended our tries, so they are no reason to wait longer.
+			r.election.restart() // The earlier tries failed because it still led, so do not back off.
 		}
 	}
 	r.heardLeaderless()

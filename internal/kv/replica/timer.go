@@ -2,11 +2,11 @@ package replica
 
 import "github.com/drover-kv/drover/internal/base/clock"
 
-// A timer decides when a replica advances next. It is the only timer there is: every duty
-// asks for its deadline again in every Advance, so one that nobody repeats is dropped.
-// Most deadlines are for a loss that does not happen, and so never cause an Advance.
+// A timer decides when a replica advances next. No duty has a timer of its own. Instead each calls
+// due with its deadline in every Advance, so a deadline that is no longer asked for needs no cancelling.
+// Most deadlines guard against a lost message, and are dropped before they cause an Advance.
 //
-// Invariant: outside Advance, alarm ≤ deadline.
+// Invariant: outside Advance, alarm ≤ deadline. Replica.checkInvariants checks it.
 type timer struct {
 	scheduled bool // The host has been asked for an Advance.
 	advancing bool

@@ -9,8 +9,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
-// A leaderTransfer passes the leadership on. It is best effort, and each phase has a
-// deadline, since Raft would wait for a tick that never comes.
+// A leaderTransfer is a leadership transfer that is under way. It may fail. Each phase has a
+// deadline, since Raft would give up only after ticks, and never gets any.
 type leaderTransfer struct {
 	phase    transferPhase
 	to       ranges.ReplicaID
@@ -23,23 +23,23 @@ const (
 	none      transferPhase = iota
 	preparing               // Writes go on while the successor catches up, and warms its cache.
 	draining                // Writes wait while the log empties.
-	// The successor has been told to campaign, and its votes override all
-	// promises. That message may arrive at any time, so the lease is over for
-	// this term, and the only way on is a new one.
+	// The successor has been told to campaign, and followers grant it their votes although they
+	// support this leader. That message may arrive at any time. So the lease is over for this
+	// term, and if the transfer fails, the leader steps down and campaigns for a new term.
 	sent
 )
 
 var phaseLimit = [...]time.Duration{preparing: time.Second, draining: 150 * time.Millisecond, sent: 250 * time.Millisecond}
 
-// How long a replica leaves off after a leadership transfer that failed, so that a successor
-// that never takes over cannot keep the range from working. One that failed early
-// cost little.
+// How long a replica waits after a failed transfer before it starts another, so that a successor
+// that never takes over cannot keep the range from working. A transfer that fails before the
+// phase sent has cost little, and gets the shorter wait.
 const (
 	transferBackoff      = 3 * time.Second
 	earlyTransferBackoff = time.Second
 )
 
-// TransferLeader starts to hand the leadership to the replica on node to.
+// TransferLeader starts to transfer the leadership to the replica on node to.
 func (r *Replica) TransferLeader(to ranges.NodeID) error {
 	if err := r.mayPropose(); err != nil {
 		return err
@@ -63,7 +63,7 @@ func (r *Replica) HasSuccessor() bool {
 	return r.lead != nil && slices.ContainsFunc(r.lead.followers, func(f follower) bool { return r.couldLead(&f) })
 }
 
-// Resign starts to hand the leadership to anyone, unless that is under way or has to wait.
+// Resign starts to transfer the leadership to any voter, unless a transfer is under way or has to wait.
 func (r *Replica) Resign() {
 	if r.lead.serving {
 		r.transferToAny(0)
@@ -75,17 +75,20 @@ func (r *Replica) couldLead(f *follower) bool {
 	return member.Role.InNewSet() && f.peer.Fit() && !f.peer.Stopping() && !r.full(f)
 }
 
-// transferToAny picks a successor: the one on node wish, or else the newest replica
-// of a range that is moving, or else one that differs by range and, if possible, has caught up.
-// One that has failed to win
-// comes last: it may reach only this replica, and do nothing but depose it again. So does one
-// whose node abstains or is slow.
+// transferToAny picks a successor, starts a transfer to it, and reports whether it could. It prefers,
+// in this order:
+//  1. the replica on node wish;
+//  2. the target of the range's move;
+//  3. a follower that has caught up, and then one that has not, in an order that differs by range;
+//  4. the successor of the last transfer, which failed. It may reach only this replica, and do
+//     nothing but depose it again;
+//  5. a follower whose node abstains or is slow.
 func (r *Replica) transferToAny(wish ranges.NodeID) bool {
 	return r.transferToWilling(wish) || r.startTransfer(r.lastSuccessor) ||
 		slices.ContainsFunc(r.lead.followers, func(f follower) bool { return r.startTransfer(f.id) })
 }
 
-// transferToWilling is transferToAny without those that come last.
+// transferToWilling is transferToAny with only the first three choices.
 func (r *Replica) transferToWilling(wish ranges.NodeID) bool {
 	d := r.state.Desc
 	try := func(to ranges.ReplicaID) bool {
@@ -107,6 +110,7 @@ func (r *Replica) transferToWilling(wish ranges.NodeID) bool {
 	return false
 }
 
+// startTransfer starts a transfer to a follower, and reports whether it could.
 func (r *Replica) startTransfer(to ranges.ReplicaID) bool {
 	l := r.lead
 	f := l.follower(to)
@@ -127,6 +131,7 @@ func (r *Replica) enterPhase(phase transferPhase) {
 	h.phase, h.deadline = phase, r.env.Now().Add(phaseLimit[phase])
 }
 
+// driveTransfer takes a transfer to its next phase, or ends it if its deadline has passed.
 func (r *Replica) driveTransfer() {
 	l := r.lead
 	h := &l.transfer
@@ -139,7 +144,7 @@ func (r *Replica) driveTransfer() {
 		*h = leaderTransfer{}
 		return
 	}
-	// A successor that has not applied its own promotion would ignore the call.
+	// A successor that has not applied its own promotion would ignore the request to campaign.
 	if h.phase == preparing && f.applied >= l.change && r.caughtUp(f) && !r.awaitsRoom() && (!r.awaitsWarmth(f) || r.due(h.deadline)) {
 		r.enterPhase(draining)
 	}
@@ -168,7 +173,7 @@ func (r *Replica) driveTransfer() {
 		}
 		r.makeWay() // It can only refuse writes, and proposes nothing that would show a broken link.
 	case r.accused():
-		r.makeWay() // It is too slow even to hand over.
+		r.makeWay() // It is too slow even to transfer its leadership.
 	default:
 		r.noTransferUntil = r.env.Now().Add(earlyTransferBackoff)
 		*h = leaderTransfer{}

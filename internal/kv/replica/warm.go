@@ -34,7 +34,7 @@ func (r *Replica) CameWarm() {
 	r.warmth.done.Store(true)
 }
 
-// prepareToLead follows the leader's word that this replica is its successor.
+// prepareToLead starts to cache the range, because the leader has chosen this replica as its successor.
 func (r *Replica) prepareToLead() {
 	r.owesWarmth = !r.warmth.done.Load()
 	r.warmUp(r.state.Home.Space, r.state.Desc.Span)

@@ -16,9 +16,9 @@ const (
 	// maxUnappliedBytes bounds the log of a leader whose followers take nothing.
 	maxUnappliedBytes = 32 << 20
 
-	// proposalPatience is how long a write may be in the log before its client is
+	// proposalTimeout is how long a write may be in the log before its client is
 	// told that the outcome is unknown.
-	proposalPatience = 3 * time.Second
+	proposalTimeout = 3 * time.Second
 )
 
 // A proposal is an entry of this term whose clients are waiting. A leader keeps
@@ -93,7 +93,7 @@ func (r *Replica) proposeBatch(calls []call, known statemachine.Values) {
 
 	l.meter.writes += int64(len(calls))
 	l.proposals = append(l.proposals, proposal{index: index, at: now, calls: calls})
-	r.due(l.proposals[0].at.Add(proposalPatience))
+	r.due(l.proposals[0].at.Add(proposalTimeout))
 }
 
 // claim returns the calls that wait for entry index, if this replica proposed it.
@@ -109,7 +109,7 @@ func (r *Replica) claim(index ranges.Index) []call {
 }
 
 func (r *Replica) expireProposals() {
-	for l := r.lead; len(l.proposals) > 0 && r.due(l.proposals[0].at.Add(proposalPatience)); {
+	for l := r.lead; len(l.proposals) > 0 && r.due(l.proposals[0].at.Add(proposalTimeout)); {
 		r.giveUp(l.proposals[0])
 		l.proposals = dropFront(l.proposals, 1)
 	}
