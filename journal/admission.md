@@ -99,3 +99,11 @@ So we see no loss during the moves, but cannot rule out a small one before them.
 - A link or a commit that takes much over 50 ms limits a node to about 2,000 writes in flight beyond what they earn, and to 128 once most take over 200 ms.
 - Over 65,536 callers that retry at once, without end, at one node can spin.
 - A node has no metric for the calls that its clients refuse.
+
+## A silent range took its neighbours' credit
+[An independent check](test-changes.md) found that calls to a range which answers nothing took a connection's whole credit, again in each generation. With 10,000 writes a second to
+such a range, 141 of 264 writes to a healthy range on the same node were refused. The window that credits replaced had refused none, and its longest wait was 9 ms.
+
+A call now takes no credit if its range has answered nothing for 200 ms, while its node has served another call since and is not congested. In the same test, once each on a busy machine, 5 of 163 writes were
+refused at 10,000 a second, and none of 196 at 20,000. A quarter still waited, for up to 1.3 s, until the first calls had given their credit back. So this is mended only in part. Our first version did not ask that the node serve others. It let any number of writes go to a node that had
+stalled as a whole, where they would end as unknown, and `TestTheExcessWaitsAndIsRefusedUnsent` caught that.

@@ -438,7 +438,7 @@ An independent check of every change to an existing test, script, kept bug, rule
 were changed after they had missed. It was by reading, except where a run is named. Tests have the names that they had then.
 
 ### What this check shows, and is not fixed
-- **A busy range that answers nothing gets other ranges' calls refused.** `TestOneRangeCannotUseUpTheLimits` went with the rule that one range may have a quarter of a client's calls, but
+- **A busy range that answers nothing gets other ranges' calls refused** ([since mended in part](admission.md#a-silent-range-took-its-neighbours-credit)). `TestOneRangeCannotUseUpTheLimits` went with the rule that one range may have a quarter of a client's calls, but
   its promise stands. Its successor, `TestARangeThatAnswersNothingHoldsUpNoOther`, stops its load at the first call that waits, and forgives one refusal. We had `routertest` ignore one key, sent that key
   increments at a steady rate for 3 s, and wrote to another range of the same node every 10 ms. Each cell is one run. The silent range takes the connection's whole credit again as soon as its calls fall overdue.
 

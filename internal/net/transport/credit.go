@@ -27,6 +27,13 @@ type Applicant interface {
 // race may pass the credit by one call each. Send does not ask.
 func (c *Conn) HasCredit() bool { return !c.gateShut.Load() }
 
+// ServesPromptly reports whether the node has served a call since then, and is not congested.
+func (c *Conn) ServesPromptly(since clock.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.gate.ServesPromptly(since)
+}
+
 // AwaitCredit queues a, and never blocks or calls a itself. It does nothing if there is credit
 // after all or the connection has failed, nor if the queue is full, and then returns ErrBusy.
 func (c *Conn) AwaitCredit(a Applicant, cost admission.Cost, now clock.Time) (queued bool, _ error) {

@@ -13,10 +13,14 @@ import (
 type creditWait struct {
 	since    clock.Time      // When the call joined a connection's queue.
 	admitted *transport.Conn // The connection that has just given the call credit.
+	exempt   bool            // The latest attempt is for a silent range, and takes no credit.
 }
 
 // cost estimates the work that the call's request makes. The call must have a home.
 func (c *call) cost() admission.Cost {
+	if c.credit.exempt {
+		return 0
+	}
 	bytes := c.req.Size()
 	switch row := int(c.home.rowBytes.Load()); {
 	case c.req.Op == wire.Get && c.lane != nil:
@@ -32,17 +36,21 @@ func (c *call) cost() admission.Cost {
 }
 
 // sendWithCredit sends the call, or leaves it waiting for credit. A write that may have
-// applied needs none, since its outcome is owed. Unlocks.
+// applied needs none, since its outcome is owed. Nor does a call for a range that is silent while
+// its node serves others promptly: such calls would soon hold all the credit that the node's other
+// ranges need, and maxRangeCalls bounds them. Unlocks.
 func (c *call) sendWithCredit(t target) {
 	admitted := c.credit.admitted == t.conn
 	c.credit.admitted = nil
-	if admitted || t.conn.HasCredit() || c.mayApply() {
-		c.send(t)
-		return
-	}
 	now := c.since
 	if c.setback != nil {
 		now = clock.Now() // Otherwise the call has only just begun.
+	}
+	c.credit.exempt = c.home.silentOn(t.conn, now)
+	if admitted || c.credit.exempt || t.conn.HasCredit() || c.mayApply() {
+		c.home.awaitAnswer(now)
+		c.send(t)
+		return
 	}
 	queued, err := t.conn.AwaitCredit(c, c.cost(), now)
 	if err != nil {

@@ -203,3 +203,26 @@ func TestACallThatLosesOutWhileItsRangeServesOthersIsOverloaded(t *testing.T) {
 	wantOutcome(t, err, ErrNotApplied)
 	wantOutcome(t, err, ErrOverloaded)
 }
+
+func TestABusySilentRangeLeavesTheCreditToOthers(t *testing.T) {
+	t.Parallel()
+	c, r := start(t, 3, "m")
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		return string(call.Request.Key) == "a"
+	})
+	begin(r, increment("a"), 0)
+	time.Sleep(2 * admission.Late)
+	mustDo(t, r, increment("z"))
+	for n := range 10_000 { // Several times what any credit allows.
+		if silent, _ := begin(r, increment("a"), 0); waitsForCredit(silent) {
+			t.Fatalf("%d calls to the silent range have used up the credit", n)
+		}
+	}
+	healthy, done := begin(r, increment("z"), 0)
+	if waitsForCredit(healthy) {
+		t.Error("a call to the healthy range had to wait for credit")
+	}
+	if err := <-done; err != nil {
+		t.Error(err)
+	}
+}

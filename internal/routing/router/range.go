@@ -11,6 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/net/transport"
 )
 
@@ -43,6 +44,7 @@ type rangeState struct {
 	rowBytes atomic.Int64                      // A moving average of what reads have brought.
 
 	overloadedAt atomic.Int64 // A clock.Time: when a call last found no room, or was served ahead of others.
+	owedSince    atomic.Int64 // A clock.Time: when the first call since the last final answer was sent, or zero.
 
 	mu     sync.Mutex
 	leader ranges.NodeID // Zero when unknown.
@@ -198,6 +200,9 @@ func (s *rangeState) reach(id ranges.NodeID) target {
 func (s *rangeState) learn(from target, resp *wire.Response) (freed []*call, news bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if resp.Code.Final() {
+		s.owedSince.Store(0)
+	}
 	if resp.Code == wire.Overloaded {
 		s.noteOverload()
 	}
@@ -256,6 +261,17 @@ func (s *rangeState) merge(route ranges.Route) (news bool) {
 	s.desc.Store(merged.Desc)
 	s.leader, s.term, s.newest = merged.Leader, merged.Term, max(s.newest, merged.Term)
 	return news
+}
+
+// awaitAnswer notes that a call is being sent.
+func (s *rangeState) awaitAnswer(now clock.Time) { s.owedSince.CompareAndSwap(0, int64(now)) }
+
+// silentOn reports whether the range has answered none of its calls for longer than a node may
+// take, although conn's node has served another since then.
+func (s *rangeState) silentOn(conn *transport.Conn, now clock.Time) bool {
+	since := clock.Time(s.owedSince.Load())
+	overdue := since.Add(admission.Late)
+	return since != 0 && now > overdue && conn.ServesPromptly(overdue)
 }
 
 func (s *rangeState) noteOverload() { s.overloadedAt.Store(int64(clock.Now())) }
