@@ -1,7 +1,9 @@
-// Package api is the administrative interface of a cluster: its operations,
-// their JSON, and both ends of their HTTP form.
+// Package api is the administrative interface of a cluster: the operator's commands, their JSON,
+// and both ends of their HTTP form. control.Operator implements the commands.
 //
-// Fields may be added to the JSON, but never renamed or dropped: scripts read it.
+// Fields may be added to the JSON, but never renamed or dropped: scripts read it. Whoever mounts
+// Handler must check the caller's rights. A user of Client must retry by itself, if CodeOf says
+// that the error is worth it.
 package api
 
 import (

@@ -77,7 +77,7 @@ type Damage = api.Damage
 // Meters are the latencies that the node should feed, from any goroutine.
 type Meters struct {
 	Write, Read latency.Recorder // Client requests, from arrival to answer; for the dashboard.
-	Sync        latency.Recorder // Each sync of the Raft log; slow nodes are found by it.
+	Sync        latency.Recorder // Each sync of the Raft log.
 }
 
 // An Agent does one node's part in the control plane, for as long as the node runs. It is
@@ -86,15 +86,15 @@ type Agent struct {
 	Meters Meters
 
 	cfg      Config
-	run      report.Run
+	run      report.Run // Identifies this process to the coordinator.
 	rpc      *rpc.Node
 	rangeMap *rangemap.Map
 
-	joining  joinState
+	joining  joinState                // Used until the node has an identity.
 	identity atomic.Pointer[Identity] // Nil until SetIdentity.
 	members  members
-	host     Host // Set before running is closed.
-	running  chan struct{}
+	host     Host          // Set before running is closed.
+	running  chan struct{} // Closed when Run starts.
 
 	reporter *reporter.Reporter
 	link     link

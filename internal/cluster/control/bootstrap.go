@@ -29,8 +29,8 @@ func (a *Agent) tryBootstrap(ctx context.Context) (others map[membership.Token]b
 	return others, err
 }
 
-// claimBootstrap is done before looking around. So of two Inits at once on nodes
-// that list each other, at least one sees the other and gives up.
+// claimBootstrap marks this node as bootstrapping, before it asks the others what they are doing.
+// So of two Inits at once on nodes that list each other, at least one sees the other and gives up.
 func (a *Agent) claimBootstrap() error {
 	const already = "this node already belongs to cluster %v: init is needed only once"
 	if id := a.identity.Load(); id != nil {
@@ -50,7 +50,8 @@ func (a *Agent) claimBootstrap() error {
 	return nil
 }
 
-// bootstrap hands Join a new cluster, and returns the other nodes that are up.
+// bootstrap checks that no node on the join list is in a cluster, and passes a new cluster's ID to
+// the waiting Join. It returns the other nodes that are up.
 func (a *Agent) bootstrap(ctx context.Context) (others map[membership.Token]bool, err error) {
 	others = map[membership.Token]bool{}
 	for addr, h := range a.helloAllStarted(ctx) {
@@ -74,7 +75,8 @@ func (a *Agent) bootstrap(ctx context.Context) (others map[membership.Token]bool
 	}
 }
 
-// helloAllStarted greets the join list, again and again while some are still starting.
+// helloAllStarted calls helloAll on the join list, again and again while some nodes are still
+// starting.
 func (a *Agent) helloAllStarted(ctx context.Context) map[string]coordinator.Hello {
 	for began := time.Now(); ; {
 		hellos, starting := a.helloAll(ctx, a.cfg.Join), false

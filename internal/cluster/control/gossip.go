@@ -18,8 +18,8 @@ const (
 	gossipTimeout = 500 * time.Millisecond
 )
 
-// A gossipAsk asks a peer for what the planner would have said, and tells it
-// where the asker is.
+// A gossipAsk asks a peer for the changes to the member list and the range map that the planner
+// would have sent. It also tells the peer the asker's address.
 type gossipAsk struct {
 	node       ranges.NodeID
 	addr       string

@@ -20,7 +20,7 @@ const (
 	initTimeout  = time.Minute
 )
 
-// An JoinRequest asks for an identity for an empty store.
+// A JoinRequest asks for an identity for an empty store.
 type JoinRequest struct {
 	// Token is random, not zero, and on disk before Join is called, so that a
 	// join interrupted by a crash yields the same NodeID when it is repeated.
@@ -31,10 +31,10 @@ type JoinRequest struct {
 	Retires ranges.NodeID
 }
 
-// An JoinResult is the answer to a JoinRequest.
+// A JoinResult is the answer to a JoinRequest.
 type JoinResult struct {
 	Identity
-	// Founder says that `drover init` chose this node, which must now write the
+	// Bootstrap says that `drover init` chose this node, which must now write the
 	// first replicas of the system range and the first range.
 	Bootstrap bool
 }
@@ -42,9 +42,9 @@ type JoinResult struct {
 // A joinState is the state of a node that is waiting to join.
 type joinState struct {
 	mu            sync.Mutex
-	request       *JoinRequest
-	bootstrapping bool // An Init is looking around, or has bootstrapped the cluster.
-	bootstrapped  chan wire.ClusterID
+	request       *JoinRequest        // Nil until Join is called.
+	bootstrapping bool                // An Init is checking the join list, or has bootstrapped the cluster.
+	bootstrapped  chan wire.ClusterID // Passes the new cluster's ID from Init to Join.
 }
 
 func (l *joinState) init() { l.bootstrapped = make(chan wire.ClusterID) }

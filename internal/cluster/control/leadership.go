@@ -19,9 +19,9 @@ import (
 	"github.com/drover-kv/drover/internal/kv/store"
 )
 
-// A leadership holds the coordinator, for as long as this node leads the system range.
+// leadership holds the coordinator, for as long as this node leads the system range.
 type leadership struct {
-	changed     signal // The reporter's SystemTerm has.
+	changed     signal // Raised when the reporter's SystemTerm changes.
 	coordinator atomic.Pointer[coordinator.Coordinator]
 }
 
@@ -47,6 +47,7 @@ func (a *Agent) leadershipLoop(ctx context.Context) {
 	}
 }
 
+// coordinate starts a coordinator, trying again after failures, and runs it until ctx ends.
 func (a *Agent) coordinate(ctx context.Context) {
 	for ; ctx.Err() == nil; sleep(ctx, reporter.RetryGap) {
 		co, err := coordinator.Start(ctx, coordinator.Config{

@@ -126,9 +126,9 @@ func onPlanner[In, Out any](ctx context.Context, a *Agent, m rpc.Method[In, Out]
 	}
 }
 
-// whilePlanner returns a context that ends when there is no more point in waiting
-// for planner. A long list takes seconds, so a timeout could not tell a slow
-// answer from a paused node; the reports can.
+// whilePlanner returns a context that ends when planner is no longer the planner, or when this
+// node's reports have long been failing. A long list of ranges takes seconds to send, so a timeout
+// alone could not tell a slow answer from a paused node.
 func (a *Agent) whilePlanner(ctx context.Context, planner ranges.NodeID) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
@@ -139,8 +139,8 @@ func (a *Agent) whilePlanner(ctx context.Context, planner ranges.NodeID) (contex
 	return ctx, cancel
 }
 
-// publish returns once the planner knows of routes, so that an operator's next
-// call shows them. Without a planner it returns anyway: the next one will ask.
+// publish returns once the planner knows of routes, so that an operator's next call shows them.
+// Without a planner it returns anyway: the next one will ask every node for its ranges.
 func (a *Agent) publish(ctx context.Context, routes []ranges.Route) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, plannerTimeout, errNoPlanner)
 	defer cancel()

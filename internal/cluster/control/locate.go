@@ -20,18 +20,18 @@ const (
 	lookupTimeout = 250 * time.Millisecond
 
 	// Clients may cause this many calls to peers a second, in bursts of as many.
-	// Past that they get what the range map has, and the feed puts it right.
+	// Past that they get what the range map has, and the planner's next replies correct that.
 	lookupsPerS = 400
 
-	// randomPeers is how many nodes are picked at random when the likely ones do
-	// not know. A node that hears the answer passes it on, so it spreads.
+	// randomPeers is how many nodes are picked at random when those that are likely to know do not. A
+	// node that hears the answer passes it on, so it spreads.
 	randomPeers = 16
 
 	// lookupRoutes is the most that a peer is asked for.
 	lookupRoutes = 128
 )
 
-// A lookups limits what this node asks of its peers.
+// lookups limits what this node asks of its peers about routes.
 type lookups struct {
 	flights singleflight.Group
 	budget  *rate.Limiter
@@ -39,7 +39,7 @@ type lookups struct {
 
 func (f *lookups) init() { f.budget = rate.NewLimiter(lookupsPerS, lookupsPerS) }
 
-// An peerLookup is a Locate that a peer answers from its own range map.
+// A peerLookup is a Locate that a peer answers from its own range map.
 type peerLookup struct{ wire.Locate }
 
 func (q *peerLookup) Read(r *codec.Reader) { q.Locate = wire.ReadLocate(r) }
@@ -108,7 +108,7 @@ func (a *Agent) nearest(q wire.Locate) (route ranges.Route, holds bool) {
 	return a.rangeMap.Lookup(q.Key)
 }
 
-// askPeers asks peers about q. Callers that ask about one range share a flight.
+// askPeers asks peers about q. Callers that ask about one range share one set of calls.
 func (a *Agent) askPeers(ctx context.Context, q wire.Locate) {
 	q.Key, q.Limit = slices.Clone(q.Key), min(q.Limit, lookupRoutes)
 	flight := "gap " + string(q.Key)
@@ -119,7 +119,7 @@ func (a *Agent) askPeers(ctx context.Context, q wire.Locate) {
 		ctx := context.WithoutCancel(ctx) // Others may be waiting for it too.
 		news, answers := a.ask(ctx, q, a.likelyToKnow(q))
 		route, holds := a.nearest(q)
-		// A lost node asks around, in case the system range has left all the
+		// A node that cannot find the planner asks around, in case the system range has left all the
 		// nodes that it knew of.
 		if !holds || (!news && (answers == 0 || route.Leader == 0 || q.System)) {
 			a.ask(ctx, q, a.someMembers(randomPeers))

@@ -26,19 +26,19 @@ const (
 	// does not split in mid-move, and a large one takes a while to move.
 	splitStallTimeout = time.Minute
 
-	// spreadTime bounds the wait for one stage's ranges to spread, which is only
-	// an economy. The wait also ends if no move does for spreadStall.
+	// spreadTime bounds the wait for one stage's ranges to spread, which only saves moves. The wait
+	// also ends if no move finishes for spreadStall.
 	spreadTime  = time.Minute
 	spreadStall = 4 * time.Second
 )
 
-// stages returns how many ranges there should be after each coarse split.
+// stages returns how many ranges there should be after each stage of a bulk split, before the last.
 //
-// New ranges stay where their parent was, so splitting one range into 70,000 on 3
-// nodes of 48 would take 200,000 moves to even out. Instead fewer ranges spread
-// and are split again. Only the first stage's are scattered, since the later splits
-// are even as they are. So it is as fine as its 3 nodes can hand out in half a minute:
-// neighbouring keys get hot together, and must not all be on the same nodes.
+// New ranges stay on their parent's nodes, so splitting one range into 70,000 on 3 nodes of 48
+// would take 200,000 moves to even out. Instead Split makes fewer ranges, lets the planner spread
+// them, and splits those again. Only the first stage's ranges are scattered, because later splits
+// leave the nodes even. Neighbouring keys get hot together and must not all be on the same nodes,
+// so the first stage makes as many ranges as its 3 nodes can hand out in half a minute.
 func stages(nodes int) []int {
 	const (
 		mostScattered = 12_000
@@ -139,11 +139,12 @@ type splitter struct {
 	mu          sync.Mutex
 	created     int
 	lastFailure error // Why the last split that failed did.
-	unsure      bool  // One has failed, and may have happened all the same.
+	unsure      bool  // A split has failed, and may have happened all the same.
 }
 
-// result counts the new ranges. The leaders know best, as the range map may have lacked
-// a range that started at one of keys already; but they may not all have been heard.
+// result counts the new ranges. The leaders' answers are exact, whereas the range map may have
+// lacked a range that already started at one of keys. So the range map is used only if an answer is
+// missing.
 func (s *splitter) result(keys []string) api.SplitResult {
 	if s.unsure {
 		return api.SplitResult{Created: max(s.created, len(keys)-len(s.remaining(keys)))}

@@ -124,7 +124,8 @@ func (o *Operator) Verify(ctx context.Context) (api.Verification, error) {
 	return v, ctx.Err()
 }
 
-// unsettled returns a check for each range that has no verdict yet.
+// unsettled returns a check for each range that is not in settled, and whether the known ranges
+// cover every key.
 func (o *Operator) unsettled(ctx context.Context, settled map[ranges.RangeID]bool) (checks []*check, whole bool, err error) {
 	users, err := o.listRanges(ctx, api.RangeQuery{})
 	if err != nil {

@@ -27,7 +27,8 @@ func (o *Operator) Status(ctx context.Context) (api.Status, error) {
 	return s, err
 }
 
-// ownStatus does without the planner: it has the range map, and can see who answers.
+// ownStatus builds a status without the planner, from this node's range map and from which members
+// answer.
 func (o *Operator) ownStatus(ctx context.Context) api.Status {
 	const why = "there is no planner, so this is only what one node knows; moves wait, and other ranges serve as usual"
 	r, up := o.agent.MemberList(), o.agent.probeMembers(ctx)

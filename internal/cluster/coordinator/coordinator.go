@@ -1,13 +1,17 @@
-// Package coordinator is the part of the control plane that
-// runs only on the node that leads the system range. It turns the nodes'
-// reports into a view for package placement, sends out the resulting operations,
-// and is the only writer of the system range.
+// Package coordinator is the part of the control plane that runs only on the node that leads the
+// system range, which `drover status` calls the planner. It judges the nodes' health from their
+// reports, feeds a placement.Planner, hands out the resulting operations, and is the only writer of
+// the system range.
 //
-// Nothing here is needed for safety, and two coordinators may briefly overlap:
-// the member list changes only by compare-and-set, and an operation is only advice.
+// Nothing here is needed for safety, and two coordinators may briefly overlap: the member list
+// changes only by compare-and-set, and an operation is only advice. A new coordinator starts from
+// the system range and the nodes' reports. It plans nothing until it is warm: every node has sent
+// it a survey, which is a report of all its replicas, or has had the time to.
 //
-// The package starts no goroutine, and reaches the world only through its Env, so
-// that the simulator can run it.
+// The package starts no goroutine, and reaches the world only through its Env, so that the
+// simulator can run it. Its host must call Start for each term in which the node leads the system
+// range, pass it each node's Report, and call Plan, Persist and Sample at their intervals. The host
+// sends the operations that Plan returns, and passes the results to RecordOutcome.
 package coordinator
 
 import (
@@ -62,7 +66,8 @@ type Config struct {
 	MemberList *membership.List
 }
 
-// A Coordinator serves for one tenure. It is safe for concurrent use.
+// A Coordinator serves for one term of its node's leadership of the system range. It is safe for
+// concurrent use.
 type Coordinator struct {
 	Config
 	tenure report.Tenure
@@ -73,8 +78,8 @@ type Coordinator struct {
 	planner         *placement.Planner
 	nodes           map[ranges.NodeID]*node // One for each member of the member list.
 	began           clock.Time
-	lastTick        clock.Time
-	heldUntil       clock.Time
+	lastTick        clock.Time // When judgeNodes last ran. A long gap means that this process was paused.
+	heldUntil       clock.Time // See Hold.
 	overloadedUntil clock.Time
 	warm            bool // Every node has reported in full, or has had the time to.
 
@@ -83,8 +88,8 @@ type Coordinator struct {
 	ledger     ledger
 	countdowns map[ranges.NodeID]countdown // As last read from or written to the system range.
 
-	write, read latency.Histogram // Since the last sample.
-	sampledDone int
+	write, read latency.Histogram // The latencies that all nodes have reported since the last sample.
+	sampledDone int               // How many moves were done at the last sample.
 }
 
 // Start loads the system range and returns a coordinator that is ready to take
@@ -111,7 +116,7 @@ func Start(ctx context.Context, cfg Config) (*Coordinator, error) {
 	c.sampledDone, c.ledger.saved = c.ledger.Total.Done, c.ledger.Total
 
 	// The range map supplies the ranges that no one will report because all their
-	// nodes are down. Its leaders may be long gone, so they must speak again.
+	// nodes are down. The leaders that it names may be long gone, so they are left out.
 	now := c.Env.Now()
 	for route := range c.RangeMap.All {
 		c.planner.SetRoute(now, ranges.Route{Desc: route.Desc})
@@ -180,6 +185,8 @@ func (c *Coordinator) Report(r report.Report) report.Reply {
 	return reply
 }
 
+// absorb applies a report to the coordinator's view, and returns the reply without the range map's
+// changes.
 func (c *Coordinator) absorb(r *report.Report) report.Reply {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -193,7 +200,7 @@ func (c *Coordinator) absorb(r *report.Report) report.Reply {
 		return reply
 	}
 	if n.run != 0 && n.run != r.Run {
-		// It leads nothing now, and may have no replica left running that could say so.
+		// The node has restarted, so it leads nothing, and may have no replica running that could say so.
 		n.restarted, reply.Survey = now, true
 		for id := range c.planner.LedBy(n.id) {
 			c.noteOutage(now, id, 0)
@@ -242,7 +249,7 @@ func (c *Coordinator) setLoad(now clock.Time, from *node, load report.Load) {
 	c.planner.SetRange(now, r)
 }
 
-// explain adds to the end of a move the reason for which it was scheduled.
+// explain adds, to the event of a move's end, the reason for which the move was scheduled.
 func (c *Coordinator) explain(e api.Event) api.Event {
 	if e.Kind != api.EventMoveDone && e.Kind != api.EventMoveAbandoned {
 		return e

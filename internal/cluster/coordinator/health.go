@@ -15,10 +15,10 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/report"
 )
 
-// judgeTrouble finds the nodes that report, and yet cannot replicate at all. That takes
-// the word of two peers, and of most of those that the node shares ranges with. A node that
-// reaches none of its peers is no witness, since the broken links are probably its own.
-// A node's own word counts only against it.
+// judgeTrouble finds the nodes that report, and yet cannot replicate at all. At least two of a
+// node's peers must say so, and most of those that it shares ranges with. The verdicts of a node
+// that reaches none of its peers are ignored, since the broken links are probably its own. A node
+// that says that it cannot replicate is believed.
 func (c *Coordinator) judgeTrouble() {
 	type charge struct {
 		witnesses int
@@ -98,7 +98,8 @@ const (
 	newLeaderGrace = health.Limit                        // The new one reports its first commit with its next vitals.
 )
 
-// noteOutage begins one, or gives a new grace to one that does not count yet.
+// noteOutage begins an outage of a range. If one has begun already, but does not yet make the range
+// unavailable, it only gets the new grace.
 func (c *Coordinator) noteOutage(now clock.Time, id ranges.RangeID, grace time.Duration) {
 	o, known := c.outages[id]
 	if !known {
@@ -132,7 +133,7 @@ type countdown struct {
 	Missing time.Duration `json:",omitempty"` // How long some of its voters have been missing.
 }
 
-// resumeCountdowns takes up those that were loaded from the system range.
+// resumeCountdowns continues the countdowns that were loaded from the system range.
 func (c *Coordinator) resumeCountdowns(now clock.Time) {
 	for _, m := range c.memberList.Members {
 		n, saved := c.nodes[m.ID], c.countdowns[m.ID]
@@ -147,7 +148,8 @@ func (c *Coordinator) resumeCountdowns(now clock.Time) {
 	}
 }
 
-// currentCountdowns rounds them, and stops them at dead-after, so that they change rarely.
+// currentCountdowns returns the countdowns to save. They are rounded, and stop at dead-after, so
+// that they change rarely.
 func (c *Coordinator) currentCountdowns() map[ranges.NodeID]countdown {
 	now, current := c.Env.Now(), map[ranges.NodeID]countdown{}
 	step := report.Interval / 2
@@ -168,7 +170,8 @@ func (c *Coordinator) currentCountdowns() map[ranges.NodeID]countdown {
 	return current
 }
 
-// saveCountdowns writes them if they have changed. After a failure, the next call does.
+// saveCountdowns writes the countdowns to the system range if they have changed. After a failure,
+// the next call tries again.
 func (c *Coordinator) saveCountdowns(ctx context.Context) {
 	c.mu.Lock()
 	current := c.currentCountdowns()

@@ -25,6 +25,7 @@ type counted struct {
 	report.Tally
 }
 
+// enter counts the moves that a node has ended since its last report.
 func (l *ledger) enter(node ranges.NodeID, run report.Run, t report.Tally) {
 	last := l.Counted[node]
 	if last.Run != run {

@@ -186,6 +186,7 @@ func (c *Coordinator) updateMemberList(ctx context.Context, change func(*members
 	return nil
 }
 
+// adopt makes r the coordinator's member list, unless it has that version or a later one.
 func (c *Coordinator) adopt(r *membership.List) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

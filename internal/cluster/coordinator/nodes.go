@@ -26,9 +26,9 @@ const (
 	firstSurveyWait   = 3 * time.Second
 	longestSurveyWait = time.Minute
 
-	// The cluster is overloaded when over a quarter of its nodes usually take this long
-	// over a write, and for overloadedFor after. Clients hold an overloaded node's queue
-	// not far above it, so most nodes are often below.
+	// The cluster is overloaded when the median write takes this long on over a quarter of its nodes,
+	// and for overloadedFor afterwards. Admission control holds an overloaded node's latency not far
+	// above this line, so most nodes are often below it.
 	overloadedWrite = 100 * time.Millisecond
 	overloadedFor   = 10 * time.Second
 )
@@ -38,26 +38,26 @@ type node struct {
 	id        ranges.NodeID
 	run       report.Run // Zero until it has reported.
 	restarted clock.Time // When that run was first heard, if an earlier one was too.
-	heard     clock.Time // Its last report or, before that, when the wait began.
-	silent    bool
+	heard     clock.Time // When it last reported or, before its first report, when the wait for that began.
+	silent    bool       // It has not been heard for suspectAfter.
 
 	peers     ranges.PeerView
 	trouble   health.Verdict // Why it cannot replicate, or OK.
-	wellAt    clock.Time     // When it was last heard while it could. Dead-after counts from here.
+	wellAt    clock.Time     // When it was last heard while it could replicate. Dead-after counts from here.
 	inherited bool           // An earlier coordinator began its countdown, and this one has not yet ended it.
 
 	reportedAt clock.Time // Its last report. Unlike heard, nothing else moves it.
 	leavingAt  clock.Time // When this coordinator learned that it is to be emptied.
 
 	surveyed bool // This run has reported all its replicas.
-	backlog  bool
+	backlog  bool // It has more to report than its last report could hold.
 	counts   report.Counts
 	vitals   report.Vitals
 
 	agreed     clock.Time // When its replica count last agreed with the view, or had a reason not to.
 	surveyWait time.Duration
 
-	slow bool // Most of its peers find it so.
+	slow bool // Most of its peers find it slow.
 }
 
 func (n *node) hear(now clock.Time, r *report.Report, tenure report.Tenure) {
@@ -71,8 +71,9 @@ func (n *node) hear(now clock.Time, r *report.Report, tenure report.Tenure) {
 	}
 }
 
-// wantsSurvey finds replicas that no news will ever reach, such as one that was
-// installed just after its removal had been announced.
+// wantsSurvey reports whether n should report all its replicas again, because its own count of them
+// has long differed from the planner's. That finds replicas that no news would ever reach, such as
+// one that was installed just after its removal had been announced.
 func (n *node) wantsSurvey(now clock.Time, t placement.Totals) bool {
 	if n.counts.Replicas == t.Replicas || t.Incoming+t.Outgoing > 0 || !n.surveyed || n.backlog {
 		n.agreed = now
@@ -121,7 +122,7 @@ func (c *Coordinator) live(id ranges.NodeID) bool {
 
 // judgeNodes brings the planner's opinion of each node up to date.
 func (c *Coordinator) judgeNodes(now clock.Time) {
-	// While this process was paused it could hear no one, through no fault of theirs.
+	// While this process was paused it could hear no one, so that time does not count against the nodes.
 	var deaf time.Duration
 	if gap := now.Sub(c.lastTick); gap > report.Interval && c.lastTick != 0 {
 		deaf = gap
@@ -173,8 +174,8 @@ func (c *Coordinator) awaits(now clock.Time, m membership.Member) bool {
 	return now.Sub(c.began) < report.Interval || c.planner.Totals(m.ID).Replicas > 0 || !c.planner.Summary().Complete
 }
 
-// judgeSpeed finds the nodes that most of their peers find slow. Such a node gives up its
-// leaderships by itself. The planner must know, so as to give it nothing more.
+// judgeSpeed finds the nodes that most of their peers find slow. Such a node sheds its leaders by
+// itself. The planner must know of it, so as to give it nothing more.
 func (c *Coordinator) judgeSpeed() {
 	witnesses := map[ranges.NodeID]int{}
 	for _, witness := range c.nodes {

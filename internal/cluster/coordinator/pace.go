@@ -10,7 +10,7 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/placement"
 )
 
-// unpaced is the limit at a receiver that would take more than it gets.
+// unpaced is the reason shown for a receiver whose pace allows more than it is sent.
 const unpaced = "the senders, or the speed of the machines"
 
 // paceLimits groups the nodes by what limits their snapshots. It leaves out a node that only

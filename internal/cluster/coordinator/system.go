@@ -21,8 +21,8 @@ const (
 // SystemTimeout bounds one request to the system range.
 const SystemTimeout = 3 * time.Second
 
-// system reads and writes the system range through this node's own replica,
-// which is its leader for as long as the coordinator has any business running.
+// system reads and writes the system range through this node's own replica, which is the leader
+// unless this coordinator is about to be stopped.
 type system struct {
 	env Env
 

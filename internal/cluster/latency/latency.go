@@ -1,8 +1,8 @@
-// Package latency counts durations in buckets that are cheap to fill from many
-// goroutines, small to send, and can be added up across nodes.
+// Package latency counts durations in buckets that are cheap to fill from many goroutines, small to
+// send, and can be added up across nodes.
 //
-// A bucket is at most an eighth as wide as its bound, which is enough for a
-// chart and for telling a slow node from its peers, but not for a benchmark.
+// A bucket is at most an eighth as wide as its bound, which is enough for a chart and for detecting
+// overload, but not for a benchmark. Take empties a Recorder, so each must have only one reader.
 package latency
 
 import (

@@ -1,6 +1,9 @@
-// Package membership is what the system range holds: the list of nodes, and the
-// settings. Every node also keeps a copy on its disk, so that it can find its
-// peers and honour the settings while the system range is down.
+// Package membership defines the member list, which holds the cluster's nodes and its settings.
+//
+// The system range has the authoritative list, and only the coordinator changes it. Every node also
+// keeps a copy on its disk, so that it can find its peers and honour the settings while the system
+// range is down. A node ID is never reused. Callers must not change a List that others can see:
+// they change the copy that Next returns.
 package membership
 
 import (

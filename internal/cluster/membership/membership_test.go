@@ -9,10 +9,12 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/api"
 )
 
-func founded() *List { return Alone(7, Member{ID: FirstNode, Token: 1, Contact: Contact{Addr: "a"}}) }
+func bootstrapped() *List {
+	return Alone(7, Member{ID: FirstNode, Token: 1, Contact: Contact{Addr: "a"}})
+}
 
 func TestJoiningTwiceGivesOneID(t *testing.T) {
-	r := founded()
+	r := bootstrapped()
 	if first, again := r.Register(2, Contact{Addr: "b"}), r.Register(2, Contact{Addr: "c"}); first != 2 || again != 2 {
 		t.Fatalf("got %v, then %v", first, again)
 	}
@@ -22,7 +24,7 @@ func TestJoiningTwiceGivesOneID(t *testing.T) {
 }
 
 func TestADisplacedStoreMayReturnButARetiredOneMayNot(t *testing.T) {
-	r := founded()
+	r := bootstrapped()
 	newcomer := r.Register(2, Contact{Addr: "a"})
 	if old := r.Edit(FirstNode); !old.Dead || !old.Leaving() {
 		t.Fatalf("a store whose address was taken is %+v", old)
@@ -40,7 +42,7 @@ func TestADisplacedStoreMayReturnButARetiredOneMayNot(t *testing.T) {
 }
 
 func TestPruneForgetsOnlyTheOldestRemoved(t *testing.T) {
-	r := founded()
+	r := bootstrapped()
 	for token := range Token(maxRemoved + 2) {
 		r.Edit(r.Register(token+2, Contact{Addr: "b"})).Removed = true
 	}
@@ -51,7 +53,7 @@ func TestPruneForgetsOnlyTheOldestRemoved(t *testing.T) {
 }
 
 func TestSettings(t *testing.T) {
-	r := founded()
+	r := bootstrapped()
 	for _, s := range r.ListSettings() {
 		if err := Check(s.Name, s.Default); err != nil {
 			t.Error(err)
@@ -74,7 +76,7 @@ func TestSettings(t *testing.T) {
 }
 
 func TestSaveThenLoad(t *testing.T) {
-	dir, r := t.TempDir(), founded().Next()
+	dir, r := t.TempDir(), bootstrapped().Next()
 	if err := r.Save(dir); err != nil {
 		t.Fatal(err)
 	}
@@ -84,7 +86,7 @@ func TestSaveThenLoad(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	f.Add(founded().Encode())
+	f.Add(bootstrapped().Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if r, err := Decode(b); err == nil {
 			r.Settings()

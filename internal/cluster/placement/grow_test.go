@@ -73,7 +73,7 @@ func TestNodesThatJoinInThreesDoNotMeetEveryone(t *testing.T) {
 }
 
 func TestARepairHasSeveralSources(t *testing.T) {
-	for _, lost := range []ranges.NodeID{1, 20, 48} { // The first is a founder.
+	for _, lost := range []ranges.NodeID{1, 20, 48} { // The first is one of the original three.
 		m := even(t, 48, 9000, 1<<20)
 		m.set(lost, func(n *Node) { n.Health = Dead })
 		began, sent, most := m.now, map[ranges.NodeID]int{}, 0

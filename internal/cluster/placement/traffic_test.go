@@ -14,9 +14,9 @@ import (
 	"github.com/drover-kv/drover/internal/kv/liveness"
 )
 
-// found returns a cluster that was cut as a bulk split does it: coarsely, and again
+// bulkSplit returns a cluster that was split as a bulk split does it: coarsely, and again
 // each time that the parts have spread.
-func found(tb testing.TB, nodes, count int) *model {
+func bulkSplit(tb testing.TB, nodes, count int) *model {
 	first := min(8192/nodes, 100) * nodes
 	m := even(tb, nodes, first, 0)
 	for _, parts := range []int{first * (1 + 40*nodes/first), count} {
@@ -136,7 +136,7 @@ func (c *chatter) measure(what string, d time.Duration, step func()) float64 {
 // controlTraffic grows a cluster, and measures it idle and then under the traffic
 // of the main job, with a very hot range for every 80 nodes.
 func controlTraffic(tb testing.TB, from, to, count int) (idle, busy float64) {
-	m := found(tb, from, count)
+	m := bulkSplit(tb, from, count)
 	m.join(to - from)
 	m.settle(time.Hour)
 	peers := m.peerCounts()

@@ -18,7 +18,7 @@ type Cursor struct {
 	resume string // Where that sweep goes on; empty between sweeps.
 }
 
-// A Delta is one helping of the feed.
+// A Delta is one batch of a map's changes, and the cursor from which to ask for the next.
 type Delta struct {
 	Next    Cursor
 	encoded []byte // Routes, back to back.

@@ -1,11 +1,13 @@
-// Package rangemap is the map of all ranges that every node keeps, so that any node
-// can send a client to any key. What it holds are hints: they may be stale, and
-// there may be gaps.
+// Package rangemap is the map of all ranges that every node keeps, so that any node can send a
+// client to any key.
 //
-// Routes are kept encoded, in sorted pages, so that 70,000 of them are a few
-// thousand objects with nothing in them for the garbage collector to follow. A
-// range never changes its first key, and no two ranges share one, so that key
-// is the only index needed.
+// Routes may be merged in any order: an older descriptor or leader never replaces a newer one.
+// Callers must treat every route as a hint. It may be stale, and there may be gaps between routes.
+// One map follows another by calling Changes with a Cursor, and merging the result.
+//
+// Routes are kept encoded, in sorted pages, so that 70,000 of them are a few thousand objects with
+// nothing in them for the garbage collector to follow. A range never changes its first key, and no
+// two ranges share one, so that key is the only index needed.
 package rangemap
 
 import (

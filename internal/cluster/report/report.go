@@ -1,9 +1,10 @@
-// Package report is what a node and the planner tell each other, and its
-// encoding. It does no I/O.
+// Package report defines the messages between a node and the coordinator, which runs on the
+// planner's node, and their encoding. It does no I/O.
 //
-// A node sends only what changed since its last report was acknowledged, so an
-// idle one sends the same few bytes whatever it holds. Everything in a report
-// can safely be applied twice, except for its events.
+// A node sends only what changed since its last report was acknowledged, so an idle one sends the
+// same few bytes whatever it holds. Everything in a report can safely be applied twice, except for
+// its events. A node must report at least once in each Interval, and send again what was not
+// acknowledged.
 package report
 
 import (
@@ -22,9 +23,10 @@ import (
 const Interval = time.Second
 
 type (
-	// A Run is a random name for one life of a node's process.
+	// A Run is a random ID of a node's process. It changes at each restart.
 	Run uint64
-	// A Tenure is a random name for one planner's time in office. It is not zero.
+	// A Tenure is a random ID of a coordinator. It changes whenever the system range gets a new leader,
+	// and is not zero.
 	Tenure uint64
 )
 
@@ -45,13 +47,12 @@ type Report struct {
 	Peers  ranges.PeerView // As of the last Vitals.
 	Vitals *Vitals         // Once in each Interval.
 
-	// How far the node has followed what the planner knows.
+	// The version of the node's member list, and how far it has read the coordinator's range map.
 	MemberList uint64
 	RangeMap   rangemap.Cursor
 }
 
-// A Load is a node's account of one of its replicas. Unless it Leads, that is
-// all it says.
+// A Load is what a node reports of one of its replicas. If Leads is false, only Range is set.
 type Load struct {
 	Range      ranges.RangeID
 	Leads      bool

@@ -19,10 +19,10 @@ import (
 // maxEvents bounds the events that wait for a planner. The rest are dropped.
 const maxEvents = 4096
 
-// news is what waits for the collector.
+// news is what the store's loop has left for the collector.
 type news struct {
 	mu      sync.Mutex
-	deposed map[ranges.RangeID]struct{}
+	deposed map[ranges.RangeID]struct{} // Ranges that this node has stopped leading.
 	events  []api.Event
 	moves   report.Tally
 	survey  report.Tenure // Not zero: this planner wants every replica reported.
@@ -150,8 +150,9 @@ func (rp *Reporter) takeVitals() *report.Vitals {
 // UntilVitals returns how long the collector may wait if it is not woken.
 func (rp *Reporter) UntilVitals() time.Duration { return rp.vitalsDue.Sub(rp.Now()) }
 
-// observeSystem takes in the state of the local replica of the system range. A lease
-// that lapses does not end the coordinator, because starting a new one is expensive.
+// observeSystem updates SystemTerm from the local replica of the system range. The term counts from
+// when the replica first serves. A lease that lapses later does not end it, because starting a new
+// coordinator is expensive.
 func (rp *Reporter) observeSystem(system ranges.Report, serves bool) {
 	term, elected := system.Term, system.Leader == rp.Self()
 	if !elected || (!serves && rp.SystemTerm() != term) {
@@ -162,7 +163,7 @@ func (rp *Reporter) observeSystem(system ranges.Report, serves bool) {
 		rp.systemSince = rp.Now()
 		rp.SystemTermChanged()
 	}
-	// The replica is about to serve, or to judge a voter, and neither is an event.
+	// No event comes when the replica begins to serve or reaches a verdict on a voter, so poll.
 	unproven := slices.ContainsFunc(system.Voters, func(v ranges.NodeVerdict) bool { return v.Verdict == health.Unproven })
 	if elected && (term == 0 || (unproven && rp.Now().Sub(rp.systemSince) < health.Probation)) {
 		rp.WakeCollector()

@@ -16,7 +16,7 @@ const (
 	loadsPerReport  = 4096
 )
 
-// A update is news for the planner. Zero fields say nothing.
+// An update is one addition to the outbox. Its zero fields change nothing.
 type update struct {
 	routes   []ranges.Route
 	loads    []report.Load

@@ -1,13 +1,18 @@
-// Package reporter is a node's side of its exchange with the coordinator: it gathers
-// news from the store, makes reports of it, takes in the replies, and carries out operations.
+// Package reporter is a node's side of its exchange with the coordinator: it gathers changes from
+// the store, makes reports of them, takes in the replies, and executes the planner's operations.
 //
-// It starts no goroutine, sets no timer and makes no call. Package control drives it on a
-// real node and package sim in the simulator, both in the same way:
+// The latest state of each range reaches a coordinator in the end: a report that fails is put back,
+// and a new coordinator is sent a survey, which is a report of every replica. What waits to be sent
+// stays bounded however long there is no coordinator.
 //
-//   - The collector calls Survey once, and then Collect whenever it is woken or
-//     UntilVitals has passed, at least CollectGap apart.
-//   - The sender calls Draft, sends the report to Planner, and passes the outcome to
-//     Delivered, Failed or Refused, which say when the next report is due.
+// The package starts no goroutine, sets no timer and makes no network call. Package control drives
+// it on a real node and package sim in the simulator. Both must pass every replica.Event to Notify,
+// and run two loops:
+//
+//   - The collector calls Survey once, and then Collect whenever it is woken or UntilVitals has
+//     passed, at least CollectGap apart.
+//   - The sender calls Draft, sends the report to the node that Planner names, and passes the
+//     outcome to Delivered, Failed or Refused, which say when the next report is due.
 package reporter
 
 import (
@@ -144,7 +149,7 @@ func (rp *Reporter) Refused(d Draft) (pause time.Duration) {
 	return report.Interval / 2
 }
 
-// LostFor returns how long reports have been failing.
+// LostFor returns how long reports have been failing, or zero if the last one was delivered.
 func (rp *Reporter) LostFor() time.Duration {
 	if since := rp.lost.Load(); since != 0 {
 		return rp.Now().Sub(clock.Time(since))

@@ -8,9 +8,10 @@ import (
 	"github.com/drover-kv/drover/internal/kv/store"
 )
 
-// Survey goes through every local replica. The range map learns from each, each
-// learns from the range map whether it was removed, and the planner that asked, if
-// any, is told of all: a range that has no leader has no one else to speak for it.
+// Survey goes through every local replica. It merges each one's route into the range map, and tells
+// the store of any newer descriptor there, which may show that the replica was removed. Unless by
+// is zero, it also reports every replica to that coordinator. Followers are included, because
+// nobody else would report a range that has no leader.
 func (rp *Reporter) Survey(ctx context.Context, by report.Tenure) error {
 	var ids []ranges.RangeID
 	if err := rp.OnLoop(ctx, 1, func(s *store.Store, _ int) { ids = s.Ranges() }); err != nil {

@@ -1,7 +1,9 @@
 // Package rpc carries the control plane's calls between nodes, over HTTP.
 //
-// A call names the cluster and the node that it is meant for, and is refused by
-// any other: an address outlives the store that once had it.
+// A call names the cluster and the node that it is meant for, and is refused by any other: an
+// address outlives the store that once had it. A call that fails may still have been carried out,
+// so callers must make theirs safe to repeat. They must register all handlers before they use a
+// Node, and serve it only to other nodes: this package checks no one's rights.
 package rpc
 
 import (
