@@ -102,11 +102,16 @@ spent 7% of its time closing those that it evicted, and 82% waiting for a guest'
 With 100 ms the node took only about 5,300 a second, probably because handshakes take turns, and a client 100 ms away could never finish. The flood reconnects at once and the node has 1,280 places, so the other 6,900 connections
 wait in the kernel unless the node drops them faster than they come. It could do that only without answering them, valid ones included. The remedy is a longer queue, or a firewall. `.ci/run` runs only the short form, whose 600 clients fit in the queue.
 
+**Half-sent requests locked new clients out of a node under the race detector, on busy cores.** We suspected the new admission control, but `9cba9e0`, from before it, failed in the same way. Each hostile connection
+made the node allocate 1.5 MiB for a frame that it then dropped, and the detector makes fresh memory dear: page faults took 64% of the nodes' CPU. The queue of new connections then took longer than the 4 s for which a client dials.
+A large frame now arrives in borrowed pieces, and is allocated only once it is whole. Page faults then took 27%. On cores with five times too much to do, a new client still took 3 to 4 s.
+
 ## Passwords
 Certificates and passwords were reloaded together, so a broken certificate or one bad line kept every old password valid. They now reload apart. Old certificates are still kept, since a node without
 any is cut off, but only the passwords that can be read count. A Redis connection asks again once a second while it sends commands; HTTP already asked with each request.
 
 ## Not done
+- A node's Redis port dials its own native port when it first needs it, and so waits behind a flood of that port.
 - CPU is not shared out among clients. That belongs to admission control.
 - At `--memory 128MiB`, two floods peaked at 149 to 165 MiB, where 160 is the limit, and one kept a new native client out for over 4 s.
 - Accepting waits while every guest is young, so a flood slows new connections from other hosts too, peers' among them. One that overflows the kernel's backlog needs a firewall.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -139,17 +140,36 @@ func (r *frameReader) readHeader() (size int, err error) {
 	return bodySize(r.header[:], r.limit)
 }
 
-// readBody grows its buffer as bytes arrive, so a length alone costs little memory.
-func (r *frameReader) readBody(size int) ([]byte, error) {
-	var body []byte
-	for len(body) < size {
-		grown := make([]byte, min(size, max(2*fullFrameBytes, 4*len(body))))
-		if _, err := io.ReadFull(r.from, grown[copy(grown, body):]); err != nil {
-			return nil, err
-		}
-		body = grown
+func (r *frameReader) readBody(size int) (body []byte, err error) {
+	if size > 2*fullFrameBytes {
+		body, err = readInPieces(r.from, size)
+	} else {
+		body = make([]byte, size)
+		_, err = io.ReadFull(r.from, body)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return body, checkBody(r.header[:], body)
+}
+
+var piecePool = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
+
+// readInPieces allocates its result only once all of it has arrived, and until then borrows
+// memory as bytes come. So a length alone costs little, and a flood of large frames that are
+// never finished makes no garbage. Collecting that would take the cores from new connections.
+func readInPieces(from io.Reader, size int) ([]byte, error) {
+	var pieces [][]byte
+	for left := size; left > 0; left -= readBufferBytes {
+		borrowed := piecePool.Get().(*[readBufferBytes]byte)
+		defer piecePool.Put(borrowed)
+		piece := borrowed[:min(left, readBufferBytes)]
+		if _, err := io.ReadFull(from, piece); err != nil {
+			return nil, err
+		}
+		pieces = append(pieces, piece)
+	}
+	return bytes.Join(pieces, nil), nil
 }
 
 // cutFrame returns the body of the frame with which input begins, and what follows it.
