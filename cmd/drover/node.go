@@ -98,26 +98,26 @@ func initCommand() *cobra.Command {
 	return adminCommand(&cobra.Command{
 		Use:     "init",
 		GroupID: groupRun,
-		Short:   "Found a new cluster, once, on one of its waiting nodes",
+		Short:   "Bootstrap a new cluster, once, on one of its waiting nodes",
 		Example: "  drover init --addr 10.0.0.1:7400",
 		Args:    argCount(0),
 	}, func(ctx context.Context, c api.Cluster, _ []string) error {
-		defer startSpinner("founding the cluster").stop()
+		defer startSpinner("bootstrapping the cluster").stop()
 		_, err := ask(ctx, func(ctx context.Context) (api.Status, error) {
 			status, err := c.Status(ctx)
 			if api.CodeOf(err) == api.NotBootstrapped {
 				return status, nil
 			} else if err == nil {
-				err = api.Errorf(api.Refused, "cluster %s is already founded; to add a node, start it with --join", status.Cluster)
+				err = api.Errorf(api.Refused, "cluster %s is already bootstrapped; to add a node, start it with --join", status.Cluster)
 			}
 			return status, err
 		})
 		if err != nil {
 			return err
 		}
-		founded, err := c.Init(ctx)
+		result, err := c.Init(ctx)
 		if err == nil {
-			fmt.Printf("Founded cluster %s. Nodes so far: %d.\n", founded.Cluster, founded.Nodes)
+			fmt.Printf("Bootstrapped cluster %s. Nodes so far: %d.\n", result.Cluster, result.Nodes)
 		}
 		return err
 	})

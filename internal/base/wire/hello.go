@@ -12,7 +12,7 @@ import (
 // connection, ahead of the Hello.
 const Version = 3
 
-// A ClusterID is drawn at random when a cluster is founded. Zero means none.
+// A ClusterID is drawn at random when a cluster is bootstrapped. Zero means none.
 type ClusterID uint64
 
 func (id ClusterID) String() string { return fmt.Sprintf("%016x", uint64(id)) }

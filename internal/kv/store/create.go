@@ -13,7 +13,7 @@ import (
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
-// A replica comes from one of four places: the founding of the cluster, this node's
+// A replica comes from one of four places: the cluster's bootstrap, this node's
 // disk, a split, or a snapshot. In each case it starts from applied state, so no
 // replica ever votes without data. One that has lost its data waits: see waiting.go.
 

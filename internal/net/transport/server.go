@@ -55,7 +55,7 @@ type Server struct {
 }
 
 // NewServer starts accepting on l. Until Activate, only the control lane is
-// open: it is how a node is founded or joins. pool bounds its clients. tlsConfig,
+// open: it is how a node bootstraps or joins a cluster. pool bounds its clients. tlsConfig,
 // pool and log may be nil.
 func NewServer(l net.Listener, tlsConfig *tls.Config, pool *quota.Pool, log *slog.Logger) *Server {
 	s := &Server{listener: l, tls: tlsConfig, quota: quota.OrDefault(pool), log: orDiscard(log), logLimit: rate.Sometimes{First: 10, Interval: time.Second}}

@@ -116,7 +116,7 @@ func (w *worker) openFiles(ctx context.Context) error {
 	if before.Founder && len(history) == 0 {
 		for _, id := range []ranges.RangeID{ranges.SystemRange, ranges.FirstRange} {
 			if err := store.Bootstrap(w.db, ranges.Founding(id, before.Node)); err != nil {
-				return fmt.Errorf("found the cluster: %w", err)
+				return fmt.Errorf("bootstrap the cluster: %w", err)
 			}
 		}
 	}

@@ -120,7 +120,7 @@ func Run(ctx context.Context, opts Options) (Result, error) {
 	return r.result, r.leaveEvidence(dir, findings)
 }
 
-// play founds the cluster, troubles it, and lets it heal.
+// play bootstraps the cluster, troubles it, and lets it heal.
 func (r *run) play(ctx context.Context, deck []fault, record *lincheck.File) (err error) {
 	if err := r.found(ctx); err != nil {
 		return err

@@ -59,7 +59,7 @@ type Cluster struct {
 	ports portPool
 }
 
-// Start starts a cluster, founds it unless Dir already holds one, and returns
+// Start starts a cluster, bootstraps it unless Dir already holds one, and returns
 // when every node has joined. Ranges may still be short of replicas: see Wait.
 func Start(ctx context.Context, opts Options) (*Cluster, error) {
 	c, err := New(opts)
@@ -108,14 +108,14 @@ func New(opts Options) (c *Cluster, err error) {
 
 func (c *Cluster) boot(ctx context.Context) error {
 	nodes := c.Nodes()
-	founded := slices.ContainsFunc(nodes, func(n *Node) bool { return n.ID() != 0 })
+	bootstrapped := slices.ContainsFunc(nodes, func(n *Node) bool { return n.ID() != 0 })
 	if err := each(nodes, (*Node).Start); err != nil {
 		return err
 	}
 	if err := each(nodes, func(n *Node) error { return n.waitFor(ctx, "/healthz") }); err != nil {
 		return err
 	}
-	if !founded {
+	if !bootstrapped {
 		if _, err := nodes[0].Run(ctx, "init"); err != nil {
 			return err
 		}
