@@ -35,7 +35,7 @@ func nodeCommand() *cobra.Command {
 
 Start every node alike, with the same --join list. A new cluster then needs
 "drover init", once. A node added later joins by itself and takes its share.
-SIGTERM or Ctrl-C hands over the node's leaderships, and then it exits.`,
+SIGTERM or Ctrl-C transfers the node's leaderships, and then it exits.`,
 		Example: "  drover node --dir /var/lib/drover --listen 10.0.0.4:7400 --certs /etc/drover/certs \\\n" +
 			"    --join 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400",
 		Args: argCount(0),

@@ -59,8 +59,8 @@ type Descriptor struct {
 	Move        Move
 }
 
-// Founding returns the first descriptor of a range that holds every key.
-func Founding(id RangeID, nodes ...NodeID) *Descriptor {
+// InitialDescriptor returns the first descriptor of a range that holds every key.
+func InitialDescriptor(id RangeID, nodes ...NodeID) *Descriptor {
 	d := &Descriptor{ID: id, Generation: 1, NextReplica: 1}
 	for _, node := range nodes {
 		d.Replicas = append(d.Replicas, Replica{ID: d.NextReplica, Node: node})

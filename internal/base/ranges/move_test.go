@@ -18,7 +18,7 @@ func begin(t *testing.T, d *Descriptor, from, to NodeID) *Descriptor {
 }
 
 func TestMoveFollowsFromTheDescriptorAlone(t *testing.T) {
-	d := begin(t, Founding(2, 1, 2, 3), 3, 4)
+	d := begin(t, InitialDescriptor(2, 1, 2, 3), 3, 4)
 	for _, want := range []string{
 		`r2 ["", max) gen=3 (n1/1 n2/2 n3/3:outgoing n4/4:incoming)`,
 		`r2 ["", max) gen=4 (n1/1 n2/2 n3/3:learner n4/4)`,
@@ -35,14 +35,14 @@ func TestMoveFollowsFromTheDescriptorAlone(t *testing.T) {
 }
 
 func TestAbandonedIDIsSpent(t *testing.T) {
-	d := begin(t, begin(t, Founding(2, 1, 2, 3), 3, 4).After(Abandon), 3, 4)
+	d := begin(t, begin(t, InitialDescriptor(2, 1, 2, 3), 3, 4).After(Abandon), 3, 4)
 	if r, _ := d.On(4); r.ID != 5 || !d.Removed(4) {
 		t.Fatalf("%v reuses an ID", d)
 	}
 }
 
 func TestJointNeedsBothMajorities(t *testing.T) {
-	d := begin(t, Founding(2, 1, 2, 3), 3, 4).After(EnterJoint)
+	d := begin(t, InitialDescriptor(2, 1, 2, 3), 3, 4).After(EnterJoint)
 	for _, c := range []struct {
 		nodes []NodeID
 		want  bool
@@ -54,7 +54,7 @@ func TestJointNeedsBothMajorities(t *testing.T) {
 }
 
 func TestSplitRefusesBadKeysAndMovingRanges(t *testing.T) {
-	d := Founding(2, 1, 2, 3)
+	d := InitialDescriptor(2, 1, 2, 3)
 	for _, keys := range [][]string{{""}, {"b", "a"}, {"a", "a"}} {
 		if _, err := d.Split(keys, 10); err == nil {
 			t.Errorf("split at %q", keys)
@@ -66,7 +66,7 @@ func TestSplitRefusesBadKeysAndMovingRanges(t *testing.T) {
 }
 
 func FuzzRoute(f *testing.F) {
-	f.Add(Route{Desc: Founding(2, 1, 2, 3), Leader: 1, Term: 7}.Append(nil))
+	f.Add(Route{Desc: InitialDescriptor(2, 1, 2, 3), Leader: 1, Term: 7}.Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		r := codec.NewReader(b)
 		if route := ReadRoute(r); r.Close() == nil {

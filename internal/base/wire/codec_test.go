@@ -13,7 +13,7 @@ import (
 )
 
 var (
-	testDesc  = ranges.Founding(9, 4, 5, 6)
+	testDesc  = ranges.InitialDescriptor(9, 4, 5, 6)
 	testRoute = ranges.Route{Desc: testDesc, Leader: 5, Term: 3}
 	testID    = WriteID{Session: 1 << 60, Seq: 2}
 
@@ -167,7 +167,7 @@ func TestMessagesThatNoPeerSendsAreRefused(t *testing.T) {
 		"gap within":       func(m *Message) { *m.Raft.Entries[1].Index++ },
 		"future entry":     func(m *Message) { *m.Raft.Entries[1].Term++ },
 		"falling terms":    func(m *Message) { *m.Raft.Entries[1].Term-- },
-		"another's proof":  func(m *Message) { m.Kind, m.Desc = KindRemoved, ranges.Founding(10, 1) },
+		"another's proof":  func(m *Message) { m.Kind, m.Desc = KindRemoved, ranges.InitialDescriptor(10, 1) },
 		"invalid forward":  func(m *Message) { m.Kind, m.Forward = KindForward, &Forward{Request: &Request{Op: Put, Range: 9}} },
 	} {
 		m := appendMessage(2)

@@ -36,8 +36,8 @@ func TestAReportThatThePlannerCannotReadDoesNotSilenceTheNode(t *testing.T) {
 		t.Fatal(err)
 	}
 	a.members.noteAddress(plannerID, server.Listener.Addr().String())
-	a.rangeMap.Merge(ranges.Route{Desc: ranges.Founding(ranges.SystemRange, plannerID), Leader: plannerID, Term: 1})
-	a.reporter.Publish([]ranges.Route{{Desc: ranges.Founding(ranges.FirstRange)}}) // It has no voter, so it is invalid.
+	a.rangeMap.Merge(ranges.Route{Desc: ranges.InitialDescriptor(ranges.SystemRange, plannerID), Leader: plannerID, Term: 1})
+	a.reporter.Publish([]ranges.Route{{Desc: ranges.InitialDescriptor(ranges.FirstRange)}}) // It has no voter, so it is invalid.
 
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	var sender sync.WaitGroup

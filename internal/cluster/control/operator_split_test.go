@@ -22,7 +22,7 @@ func TestASplitThatWasNotAcknowledgedIsCounted(t *testing.T) {
 	}
 	close(a.running)
 	a.reporter.Failed(reporter.Draft{Began: 1}) // There is no planner to wait for.
-	whole := ranges.Founding(ranges.FirstRange, 1)
+	whole := ranges.InitialDescriptor(ranges.FirstRange, 1)
 	a.rangeMap.Merge(ranges.Route{Desc: whole, Leader: 1, Term: 1})
 	rpc.Handle(a.rpc, callSplit, func(context.Context, []rangeSplit) (splitOutcome, error) {
 		parts, err := whole.Split([]string{"m", "t"}, whole.ID+1)

@@ -23,7 +23,7 @@ func (r *rig) accuse(by ranges.NodeID, accused ...ranges.NodeID) {
 // lead makes a node the leader of the user range, with verdicts on itself and on n3.
 func (r *rig) lead(by ranges.NodeID, term ranges.Term, commits, third health.Verdict) {
 	rep := r.reports[by]
-	rep.Routes = append(rep.Routes, ranges.Route{Desc: ranges.Founding(ranges.FirstRange, 1, 2, 3), Leader: by, Term: term})
+	rep.Routes = append(rep.Routes, ranges.Route{Desc: ranges.InitialDescriptor(ranges.FirstRange, 1, 2, 3), Leader: by, Term: term})
 	rep.Loads = []report.Load{{Range: ranges.FirstRange, Leads: true, Commits: commits, Voters: ranges.NodeVerdicts{{Node: 3, Verdict: third}}}}
 }
 

@@ -38,8 +38,8 @@ func newRig(t *testing.T) *rig {
 		r.join(membership.Token(id), fmt.Sprintf("addr%d", id))
 		r.reports[id] = &report.Report{Node: id, Run: 1, Counts: report.Counts{Replicas: 2}, Vitals: &report.Vitals{Sync: time.Millisecond}}
 	}
-	r.reports[1].Routes = []ranges.Route{{Desc: ranges.Founding(ranges.SystemRange, 1, 2, 3), Leader: 1, Term: 1}}
-	r.reports[2].Routes = []ranges.Route{{Desc: ranges.Founding(ranges.FirstRange, 1, 2, 3), Leader: 2, Term: 1}}
+	r.reports[1].Routes = []ranges.Route{{Desc: ranges.InitialDescriptor(ranges.SystemRange, 1, 2, 3), Leader: 1, Term: 1}}
+	r.reports[2].Routes = []ranges.Route{{Desc: ranges.InitialDescriptor(ranges.FirstRange, 1, 2, 3), Leader: 2, Term: 1}}
 	r.pass(2 * time.Second)
 	return r
 }

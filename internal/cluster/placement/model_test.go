@@ -102,7 +102,7 @@ func (m *model) create(count int, meanBytes int64, place func(i int) []ranges.No
 	}
 	for i := range count + 1 {
 		nodes := place(i)
-		r := &ranges.Report{Route: ranges.Route{Desc: ranges.Founding(ranges.RangeID(i+1), nodes...), Leader: nodes[0], Term: 1}}
+		r := &ranges.Report{Route: ranges.Route{Desc: ranges.InitialDescriptor(ranges.RangeID(i+1), nodes...), Leader: nodes[0], Term: 1}}
 		if i > 0 {
 			r.Desc.Span = ranges.Span{Start: key(i), End: key(i + 1)}
 		}

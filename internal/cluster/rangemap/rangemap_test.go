@@ -17,7 +17,7 @@ func split(t testing.TB, n int) []*ranges.Descriptor {
 	for i := range keys {
 		keys[i] = fmt.Sprintf("shipment/%011d", i+1)
 	}
-	parts, err := ranges.Founding(ranges.FirstRange, 1, 2, 3).Split(keys, 3)
+	parts, err := ranges.InitialDescriptor(ranges.FirstRange, 1, 2, 3).Split(keys, 3)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -25,7 +25,7 @@ func split(t testing.TB, n int) []*ranges.Descriptor {
 }
 
 func TestLaterRangeWinsAndLeavesAGap(t *testing.T) {
-	whole := ranges.Founding(ranges.FirstRange, 1, 2, 3)
+	whole := ranges.InitialDescriptor(ranges.FirstRange, 1, 2, 3)
 	parts, _ := whole.Split([]string{"g", "p"}, 3)
 	a := New(1)
 	if _, holds := a.Lookup([]byte("a")); holds {
@@ -43,7 +43,7 @@ func TestLaterRangeWinsAndLeavesAGap(t *testing.T) {
 
 func TestMergeKeepsTheNewerOfEachPart(t *testing.T) {
 	for _, id := range []ranges.RangeID{ranges.SystemRange, ranges.FirstRange} {
-		old := ranges.Founding(id, 1, 2, 3)
+		old := ranges.InitialDescriptor(id, 1, 2, 3)
 		moving, _ := old.BeginMove(1, 4, ranges.Balance)
 		a := New(1)
 		for i, step := range []struct {

@@ -16,7 +16,7 @@ func TestASurveyCountsOnlyOnceAllOfItIsDelivered(t *testing.T) {
 	o.init(func() {})
 	survey := update{surveyed: 7}
 	for id := range ranges.RangeID(routesPerReport + 1) {
-		survey.routes = append(survey.routes, ranges.Route{Desc: ranges.Founding(id+1, 1)})
+		survey.routes = append(survey.routes, ranges.Route{Desc: ranges.InitialDescriptor(id+1, 1)})
 		survey.loads = append(survey.loads, report.Load{Range: id + 1, Bytes: 1})
 	}
 	number := o.add(survey)
@@ -48,7 +48,7 @@ func TestASurveyThatWasRefusedIsMadeAgain(t *testing.T) {
 	reply := &report.Reply{Tenure: 7}
 	rp.Delivered(t.Context(), rp.Draft(0), reply)
 	rp.news.survey = 0
-	rp.outbox.add(update{surveyed: 7, routes: []ranges.Route{{Desc: ranges.Founding(2, 1)}}})
+	rp.outbox.add(update{surveyed: 7, routes: []ranges.Route{{Desc: ranges.InitialDescriptor(2, 1)}}})
 	rp.Refused(rp.Draft(0))
 
 	next := rp.Draft(0)

@@ -201,7 +201,7 @@ func (pattern) Close() error { return nil }
 func megabytes(n int) pattern { return pattern{pairs: 16 * n, valueBytes: 64<<10 - 14} }
 
 func newOffer(id ranges.RangeID, from, to ranges.NodeID, bytes int, priority ranges.Priority) wire.Offer {
-	desc, _ := ranges.Founding(id, from).BeginMove(0, to, priority)
+	desc, _ := ranges.InitialDescriptor(id, from).BeginMove(0, to, priority)
 	desc.Span = ranges.Span{Start: "k", End: "l"}
 	return wire.Offer{Desc: desc, From: desc.Replicas[0], To: desc.Replicas[1], Bytes: int64(bytes), Priority: priority}
 }

@@ -98,7 +98,7 @@ func TestANearlyFullDiskTakesASnapshotForItsOwnVoter(t *testing.T) {
 	scenario(t, func(t *testing.T, _ *network, from, to *peer) {
 		to.cfg.Room = func() ranges.Room { return ranges.Room{Free: 300 << 20, Margin: 512 << 20, Reserve: 256 << 20} }
 		fails(t, from.offer(2, 2, megabytes(20), ranges.Balance), "no room")
-		desc := ranges.Founding(3, 1, 2, 3)
+		desc := ranges.InitialDescriptor(3, 1, 2, 3)
 		o := wire.Offer{Desc: desc, From: desc.Replicas[0], To: desc.Replicas[1], Bytes: 20 << 20, Priority: ranges.Repair}
 		succeeds(t, from.start(o, func() engine.View { return megabytes(20) }))
 	})

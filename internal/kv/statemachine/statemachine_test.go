@@ -12,7 +12,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/engine"
 )
 
-func newState() *State { return New(1, ranges.Founding(2, 1, 2, 3)) }
+func newState() *State { return New(1, ranges.InitialDescriptor(2, 1, 2, 3)) }
 
 // encode is AppendWrites for requests that have only just been sent.
 func encode(elapsed time.Duration, requests []*wire.Request, known Values) []byte {
@@ -138,7 +138,7 @@ func TestScansBackOffOnlyWhileTheSizeIsSteady(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add(encode(time.Second, []*wire.Request{new(incr(7, 1)), new(incr(8, 1))}, Values{"n": {}}))
 	f.Add(Split{Generation: 1, FirstID: 10, Keys: []string{"m"}}.Encode())
-	f.Add(MoveStep{Step: ranges.Abandon, Desc: ranges.Founding(2, 1)}.Encode())
+	f.Add(MoveStep{Step: ranges.Abandon, Desc: ranges.InitialDescriptor(2, 1)}.Encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if writes, ok := DecodeWrites(b); ok {
 			for range writes.All() {

@@ -89,7 +89,7 @@ func newTrio(tb testing.TB, count int) *trio {
 	for id := range ranges.NodeID(3) {
 		m := &member{trio: t, id: id + 1, nullEngine: nullEngine{Engine: memengine.New()}}
 		for i := range count {
-			desc := ranges.Founding(ranges.FirstRange+ranges.RangeID(i), 1, 2, 3)
+			desc := ranges.InitialDescriptor(ranges.FirstRange+ranges.RangeID(i), 1, 2, 3)
 			desc.Span = ranges.Span{Start: string(binary.BigEndian.AppendUint64(nil, uint64(i))), End: string(binary.BigEndian.AppendUint64(nil, uint64(i+1)))}
 			t.must(Bootstrap(m.Engine, desc))
 		}

@@ -53,8 +53,8 @@ func (s *Store) Checksum(id ranges.RangeID, nonce uint64) (replica.Checksum, boo
 	return sum, ok
 }
 
-// Resign stops the node from campaigning, starts to hand over some of its leaderships, and
-// returns how many are left to hand over. Call it until that is 0: the rest have nobody to
+// Resign stops the node from campaigning, starts to transfer some of its leaderships, and
+// returns how many are left to transfer. Call it until that is 0: the rest have nobody to
 // go to. In a hurry, it does not wait for successors to warm their caches.
 func (s *Store) Resign(hurry bool) (left int) {
 	const atOnce = 256 // More would hold each range's writes for longer.

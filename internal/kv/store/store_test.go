@@ -41,7 +41,7 @@ func newLone(t *testing.T) *lone {
 	log, err := raftlog.Open(memfs.New(), raftlog.Options{})
 	l := &lone{Engine: memengine.New(), t: t, log: log, now: clock.Time(time.Hour), afterWork: func() {}}
 	l.must(err)
-	l.must(Bootstrap(l, ranges.Founding(ranges.FirstRange, 1)))
+	l.must(Bootstrap(l, ranges.InitialDescriptor(ranges.FirstRange, 1)))
 	return l
 }
 
@@ -143,7 +143,7 @@ func TestWhatTheLogBringsBackIsNewsWithoutALeader(t *testing.T) {
 	const part = ranges.FirstRange + 1
 	l := newLone(t)
 	l.Engine = memengine.New()
-	l.must(Bootstrap(l, ranges.Founding(ranges.FirstRange, 1, 2, 3)))
+	l.must(Bootstrap(l, ranges.InitialDescriptor(ranges.FirstRange, 1, 2, 3)))
 	l.commitSplit(part)
 	s, err := l.open()
 	l.must(err)
@@ -269,7 +269,7 @@ func liveBytes() int64 {
 
 func TestAPartWithoutDataWaitsOnlyForASplitThatMayCome(t *testing.T) {
 	for coming, want := range map[bool]error{true: replica.ErrBusy, false: nil} {
-		l, d := newLone(t), ranges.Founding(ranges.FirstRange+1, 1, 2, 3)
+		l, d := newLone(t), ranges.InitialDescriptor(ranges.FirstRange+1, 1, 2, 3)
 		if coming {
 			l.commitSplit(d.ID)
 		}
@@ -314,7 +314,7 @@ func TestARemovalDoesNotOvertakeABirthOfTheSameTurn(t *testing.T) {
 	for part := ranges.FirstRange + 1; part <= ranges.FirstRange+defaultShards; part++ {
 		l := newLone(t)
 		l.Engine = memengine.New()
-		l.must(Bootstrap(l, ranges.Founding(ranges.FirstRange, 1, 2, 3)))
+		l.must(Bootstrap(l, ranges.InitialDescriptor(ranges.FirstRange, 1, 2, 3)))
 		l.commitSplit(part)
 		split, log := statemachine.Split{Generation: 2, FirstID: grandchild, Keys: []string{"t"}}, l.log.Group(part)
 		log.Reset(raftlog.State{Replica: 1, Term: 1}, statemachine.BirthIndex, 1)
@@ -323,7 +323,7 @@ func TestARemovalDoesNotOvertakeABirthOfTheSameTurn(t *testing.T) {
 		s, err := l.open()
 		l.must(err)
 
-		without := ranges.Founding(part, 1, 2, 3)
+		without := ranges.InitialDescriptor(part, 1, 2, 3)
 		without.Replicas = without.Replicas[1:]
 		s.Receive(2, &wire.Message{Kind: wire.KindRemoved, Range: part, From: 2, To: 1, Desc: without})
 		l.run(s, time.Second)

@@ -21,13 +21,13 @@ const askEvery = 500 * time.Millisecond
 // split was not yet durable.
 //
 // It runs no Raft, so it neither votes, leads, serves nor acknowledges. Its log keeps
-// its ID, term, vote and entries, so it has forgotten no promise. It asks the other
+// its ID, term, vote and entries, so it has forgotten no vote or acknowledgement. It asks the other
 // replicas for a snapshot, which any of them may send, and from there it goes on as
 // after a crash. See journal/waiting-replicas.md.
 //
 // Invariant: a range has a waitingReplica exactly when its log belongs to a replica that
 // is not removed and is not in Store.replicas. Only Open creates them, so none has a
-// promise to a leader to carry over.
+// lease support to carry over.
 type waitingReplica struct {
 	log     *raftlog.Group
 	sources []ranges.Replica // Whom to ask, the most recently heard of last.

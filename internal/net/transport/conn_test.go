@@ -28,7 +28,7 @@ func (f serveFunc) Serve(who Principal, calls []Call) {
 }
 
 func (serveFunc) Locate(context.Context, wire.Locate) wire.Located {
-	return wire.Located{Routes: slices.Repeat([]ranges.Route{{Desc: ranges.Founding(2, 1)}}, 5)}
+	return wire.Located{Routes: slices.Repeat([]ranges.Route{{Desc: ranges.InitialDescriptor(2, 1)}}, 5)}
 }
 
 var echo = serveFunc(func(_ Principal, c *Call) { c.Answer(wire.Response{Value: c.Request.Key}) })

@@ -67,7 +67,7 @@ func loaded(b *testing.B, nodes int) (r *Router, keys [][]byte, value []byte) {
 	for i := range keys {
 		keys[i] = fmt.Appendf(nil, "shipment/%08d", i)
 		leader := ranges.NodeID(1 + i%nodes)
-		desc := ranges.Founding(ranges.FirstRange+ranges.RangeID(i), leader)
+		desc := ranges.InitialDescriptor(ranges.FirstRange+ranges.RangeID(i), leader)
 		desc.Span.Start = string(keys[i])
 		r.table.add(ranges.Route{Desc: desc, Leader: leader, Term: 1})
 	}

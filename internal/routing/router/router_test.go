@@ -84,12 +84,12 @@ func TestLeaderMoveCostsOneRoundTrip(t *testing.T) {
 	wantPath(t, c, "n3")
 }
 
-func TestHandoverHintIsFollowedWithoutANewTerm(t *testing.T) {
+func TestLeadershipTransferHintIsFollowedWithoutANewTerm(t *testing.T) {
 	c, r := start(t, 3)
 	c.Intercept(func(node ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
 		resp := wire.Response{}
 		if node == 1 {
-			resp = wire.Response{Code: wire.NotLeader, Route: &ranges.Route{Desc: ranges.Founding(2, 1, 2, 3), Leader: 3, Term: 1}}
+			resp = wire.Response{Code: wire.NotLeader, Route: &ranges.Route{Desc: ranges.InitialDescriptor(2, 1, 2, 3), Leader: 3, Term: 1}}
 		}
 		call.Answer(resp)
 		return true
@@ -123,7 +123,7 @@ func TestRefusalThatNamesTheNewRangeSavesTheLookup(t *testing.T) {
 	c, r := start(t, 3)
 	c.Split("m")
 	c.Lead("x", 3)
-	parts, _ := ranges.Founding(2, 1, 2, 3).Split([]string{"m"}, 3)
+	parts, _ := ranges.InitialDescriptor(2, 1, 2, 3).Split([]string{"m"}, 3)
 	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
 		if call.Request.Range == 2 {
 			call.Answer(wire.Response{Code: wire.Moved, Route: &ranges.Route{Desc: parts[1], Leader: 3, Term: 2}})

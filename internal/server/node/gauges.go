@@ -70,7 +70,7 @@ func (w *worker) collectStore(report gauge) {
 	report("replicas", "Replicas on this node.", int64(f.Replicas))
 	report("replicas_waiting", "Replicas that have lost their data, and wait for a copy.", int64(f.Waiting))
 	report("leaders", "Ranges that this node leads.", int64(f.Leaders))
-	report("elections_total", "Elections won because a leader was missed. Handovers and splits do not count.", f.Elections)
+	report("elections_total", "Elections won because a leader was missed. Leadership transfers and splits do not count.", f.Elections)
 	report("garbage_replicas", "Removed replicas whose data is not yet deleted.", int64(f.Garbage))
 	report("pending_bytes", "Writes that are accepted and not yet applied.", int64(f.PendingBytes))
 	report("session_bytes", "Memory in which replicas remember writes, so that a retry applies once.", f.SessionBytes)

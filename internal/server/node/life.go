@@ -104,7 +104,7 @@ func (l *life) work(ctx context.Context) error {
 	if cause := context.Cause(l.failed); cause != nil {
 		l.cfg.Log.Error("this store cannot go on", "node", w.id.Node, "reason", cause)
 	} else {
-		w.handOver()
+		w.transferLeaderships()
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ func TestAnEntryThatRotsUnderARunningNodeRestartsIt(t *testing.T) {
 		}
 	}
 	files, db := memfs.New(), memengine.New()
-	must(store.Bootstrap(db, ranges.Founding(ranges.FirstRange, 1)))
+	must(store.Bootstrap(db, ranges.InitialDescriptor(ranges.FirstRange, 1)))
 	log, err := raftlog.Open(files, raftlog.Options{CacheBytes: 1})
 	must(err)
 	g := log.Group(ranges.FirstRange)

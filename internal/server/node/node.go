@@ -26,7 +26,7 @@ import (
 // error Pebble cannot be closed, and keeps its lock and its memory.
 var ErrRestart = errors.New("the node must start again")
 
-// Run runs a node until ctx ends, when it hands over its leaderships and returns
+// Run runs a node until ctx ends, when it transfers its leaderships and returns
 // nil, or until it cannot go on. It sets the process's memory limits.
 func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.validate(); err != nil {

@@ -26,7 +26,7 @@ const (
 	readWorkers       = 64 // Enough for 30,000 reads a second of a disk that takes 1 ms, with bursts.
 	backgroundWorkers = 2
 
-	// A node that stops has resignWait to hand over, and hurries in the second half. It then
+	// A node that stops has resignWait to transfer its leaderships, and hurries in the second half. It then
 	// has answerWait for its last answers.
 	resignWait = 10 * time.Second
 	answerWait = time.Second
@@ -115,7 +115,7 @@ func (w *worker) openFiles(ctx context.Context) error {
 	}
 	if before.Founder && len(history) == 0 {
 		for _, id := range []ranges.RangeID{ranges.SystemRange, ranges.FirstRange} {
-			if err := store.Bootstrap(w.db, ranges.Founding(id, before.Node)); err != nil {
+			if err := store.Bootstrap(w.db, ranges.InitialDescriptor(id, before.Node)); err != nil {
 				return fmt.Errorf("bootstrap the cluster: %w", err)
 			}
 		}
@@ -232,9 +232,9 @@ func (w *worker) start() {
 	w.routeRedis(clients)
 }
 
-// handOver gives away every leadership and answers what has been asked, so that
+// transferLeaderships gives away every leadership and answers what has been asked, so that
 // clients see no failure when the node then stops.
-func (w *worker) handOver() {
+func (w *worker) transferLeaderships() {
 	began := time.Now()
 	resign := func(s *store.Store) int { return s.Resign(time.Since(began) > resignWait/2) }
 	left, ok := ask(w, resignWait, resign)
@@ -242,7 +242,7 @@ func (w *worker) handOver() {
 		left, ok = ask(w, resignWait-time.Since(began), resign)
 	}
 	if !ok || left > 0 {
-		w.cfg.Log.Warn("could not hand over every leadership in time; those ranges will hold elections")
+		w.cfg.Log.Warn("could not transfer every leadership in time; those ranges will hold elections")
 	}
 	w.redis.stop()
 	// The pause also lets the last answers and messages leave their queues.

@@ -25,7 +25,7 @@ func expect(t *testing.T, name string, found []Violation, text string) {
 // onThree is a trace of one range on nodes 1 to 3.
 func onThree() *trace {
 	t := newTrace(&journal{began: time.Now(), out: io.Discard})
-	t.observe(0, ranges.Founding(ranges.FirstRange, 1, 2, 3), faultinject.Report{Replica: 1, Term: 1, Elected: true})
+	t.observe(0, ranges.InitialDescriptor(ranges.FirstRange, 1, 2, 3), faultinject.Report{Replica: 1, Term: 1, Elected: true})
 	return t
 }
 
@@ -150,7 +150,7 @@ func TestARangeWithoutAMajorityMustRefuse(t *testing.T) {
 func TestRemovedReplicasAreWatched(t *testing.T) {
 	elect := func(replica ranges.ReplicaID, term ranges.Term) func(*trace) {
 		return func(t *trace) {
-			t.observe(20*second, ranges.Founding(ranges.FirstRange, 1, 2, 3), faultinject.Report{Replica: replica, Term: term, Elected: true})
+			t.observe(20*second, ranges.InitialDescriptor(ranges.FirstRange, 1, 2, 3), faultinject.Report{Replica: replica, Term: term, Elected: true})
 		}
 	}
 	report := func(d *ranges.Descriptor) func(*trace) {

@@ -70,7 +70,7 @@ func newCluster(d dice, p profile, trace io.Writer) *cluster {
 		}
 	}
 	for _, id := range []ranges.RangeID{ranges.SystemRange, ranges.FirstRange} {
-		desc := ranges.Founding(id, founders...)
+		desc := ranges.InitialDescriptor(id, founders...)
 		c.ledger.describe(desc)
 		for _, founder := range founders {
 			must(store.Bootstrap(c.node(founder).data, desc))

@@ -70,7 +70,7 @@ func fill(n *node) func() {
 	return func() { set(false) }
 }
 
-// shutDown stops a node as SIGTERM does: it first hands over what it can.
+// shutDown stops a node as SIGTERM does: it first transfers what leaderships it can.
 func shutDown(n *node) func() {
 	p := n.process
 	if p == nil {

@@ -11,12 +11,12 @@ import (
 func TestEveryStepOfAMove(t *testing.T) {
 	steps := []string{
 		"add-learner", "snapshot-offered", "snapshot-admitted", "snapshot-opened", "snapshot-staged",
-		"snapshot-committed", "snapshot-installed", "enter-joint", "handover", "leave-joint", "remove-source",
+		"snapshot-committed", "snapshot-installed", "enter-joint", "leader-transfer", "leave-joint", "remove-source",
 	}
 	// n1 leads at first, n4 is the target, and n2 only looks on.
 	for _, source := range []string{"n3", "n1"} {
 		for _, step := range steps {
-			if step == "handover" && source != "n1" {
+			if step == "leader-transfer" && source != "n1" {
 				continue
 			}
 			for _, victim := range []string{"n1", "n2", "n3", "n4"} {

@@ -87,8 +87,8 @@ func (c *cluster) checkNoOtherIsDead(victim *node) {
 	}
 }
 
-// keepChangingPlanner has the system range's leader hand over once in each period. It
-// never tries the sick node, since a handover that fails would let the planner stay longer.
+// keepChangingPlanner has the system range's leader transfer its leadership once in each period. It
+// never tries the sick node, since a transfer that fails would let the planner stay longer.
 func (c *cluster) keepChangingPlanner(period time.Duration, sick ranges.NodeID) (stop func()) {
 	stopped := false
 	var change func()

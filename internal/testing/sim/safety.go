@@ -102,7 +102,7 @@ func (p *process) checkSent(m *wire.Message) {
 	c, candidate := p.c, m.From
 	switch t := m.Raft.GetType(); {
 	case t == raftpb.MsgTimeoutNow:
-		c.announce(moment{name: "handover", node: p.id, desc: c.ledger.byID[m.Range].latest(), leader: true})
+		c.announce(moment{name: "leader-transfer", node: p.id, desc: c.ledger.byID[m.Range].latest(), leader: true})
 		return
 	case t == raftpb.MsgVoteResp && !m.Raft.GetReject():
 		candidate = m.To

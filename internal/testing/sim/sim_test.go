@@ -25,7 +25,7 @@ var (
 
 // rareStates are those that a large run must reach, or it shows little.
 var rareStates = []string{
-	"commit-while-joint", "crash-in-mid-sync", "elected-while-joint", "handover", "move-abandoned", "move-done",
+	"commit-while-joint", "crash-in-mid-sync", "elected-while-joint", "leader-transfer", "move-abandoned", "move-done",
 	"node-destroyed", "node-drains", "node-joins", "probe-without-majority", "read-failed", "repairs-checked",
 	"entry-rots", "restart-for-lost-entry", "start-with-lost-entry",
 	"replica-damaged", "snapshot-broken", "snapshot-without-room", "split-many",

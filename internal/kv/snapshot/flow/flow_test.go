@@ -30,7 +30,7 @@ func TestQueueIsInOrderOfPriority(t *testing.T) {
 
 func TestTheMoreASnapshotIsNeededTheMoreOfTheDiskItMayUse(t *testing.T) {
 	offer := func(id ranges.RangeID, role ranges.Role, move, priority ranges.Priority) wire.Offer {
-		desc, _ := ranges.Founding(id, 1).BeginMove(0, 2, move)
+		desc, _ := ranges.InitialDescriptor(id, 1).BeginMove(0, 2, move)
 		return wire.Offer{Desc: desc, To: ranges.Replica{Role: role}, Bytes: 10, Priority: priority}
 	}
 	for name, c := range map[string]struct {

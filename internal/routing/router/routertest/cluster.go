@@ -83,7 +83,7 @@ func New(t testing.TB, n int) *Cluster {
 	}
 	c.resumed = sync.NewCond(&c.mu)
 	for _, id := range []ranges.RangeID{ranges.SystemRange, ranges.FirstRange} {
-		c.routes = append(c.routes, ranges.Route{Desc: ranges.Founding(id, 1, 2, 3), Leader: 1, Term: 1})
+		c.routes = append(c.routes, ranges.Route{Desc: ranges.InitialDescriptor(id, 1, 2, 3), Leader: 1, Term: 1})
 	}
 	for id := range ranges.NodeID(n) {
 		c.Start(id + 1)
