@@ -353,6 +353,7 @@ func compareEngines(t *testing.T, db *engine.DB, rng *rand.Rand) {
 		}
 		expect(t, at, scan(t, db, space, span), scan(t, model, space, span))
 		if drops || step%500 == 0 { // Load also waits until a Get must see the drop.
+			must(t, db.CheckInvariants())
 			expect(t, at, load(t, db), load(t, model))
 		}
 		if !dropped[space] {

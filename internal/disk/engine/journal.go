@@ -102,6 +102,9 @@ func (j *journal) latest() []Op {
 // fold empties the journal into the records' own keys. Only the committer may call it.
 func (db *DB) fold() {
 	c, j := &db.committer, &db.committer.journal
+	if (j.pages == 0) != (len(j.changes) == 0) {
+		panic(fmt.Sprintf("engine: the journal has %d pages and %d bytes", j.pages, len(j.changes)))
+	}
 	if j.pages == 0 {
 		return
 	}

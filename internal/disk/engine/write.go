@@ -47,6 +47,9 @@ func (db *DB) Write(b *Batch) Seq {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	l := q.active
+	if l.committing.Load() {
+		panic("engine: a write went to a layer that is being committed")
+	}
 	before, wasEmpty := l.bytes, l.last == 0
 	q.now = l.add(b, q.now)
 	q.backlog.Add(l.bytes - before)
@@ -106,6 +109,9 @@ func (q *queue) retire() (then []func()) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	o := *q.overlay.Load()
+	if o[0] == q.active || !o[0].committing.Load() {
+		panic("engine: retired a layer that Pebble does not hold")
+	}
 	rest := slices.Clone(o[1:])
 	q.overlay.Store(&rest)
 	q.backlog.Add(-o[0].bytes)

@@ -196,6 +196,7 @@ func TestRandomWorkSurvivesACrashAtEveryStep(t *testing.T) {
 			m.restart()
 			for range 2000 {
 				m.step()
+				must(t, m.log.CheckInvariants())
 			}
 			if most := int64(m.log.Appended() / 2); m.log.DiskBytes() > most {
 				t.Errorf("the log takes %d bytes after %d were written", m.log.DiskBytes(), m.log.Appended())

@@ -28,6 +28,7 @@ type backlog struct {
 type backlogRead struct{ work, done func() }
 
 func (s *Store) readBacklog(peer ranges.NodeID, read backlogRead) {
+	s.assertExclusive()
 	i := slices.IndexFunc(s.backlogs, func(b *backlog) bool { return b.peer == peer })
 	if i < 0 {
 		i, s.backlogs = len(s.backlogs), append(s.backlogs, &backlog{peer: peer})

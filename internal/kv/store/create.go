@@ -77,6 +77,7 @@ func (s *Store) logContinues(desc *ranges.Descriptor, index ranges.Index, term r
 }
 
 func (s *Store) add(state *statemachine.State, written engine.Seq) *replica.Replica {
+	s.assertExclusive()
 	r := replica.Open(&s.shardOf(state.Desc.ID).node, state, written)
 	s.replicas[r.Range()] = r
 	s.readable.set(r.Range(), r)

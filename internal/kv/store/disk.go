@@ -112,6 +112,7 @@ func (s *Store) tickDisk(now clock.Time) clock.Time {
 // read runs a Read job. These are watched too: a new leader that is stuck in one
 // proposes nothing, so no sync would ever show that its disk has stopped.
 func (s *Store) read(work func() error, done func()) {
+	s.assertExclusive()
 	d := &s.disk
 	d.reading++
 	s.env.Run(Read, work, func() {

@@ -92,6 +92,7 @@ func (h *host) Metered(r *replica.Replica)  { h.later(func(s *Store) { s.metered
 // SeedParts reaches into other shards. It comes only of OpenSnapshot, between turns.
 func (h *host) SeedParts(whole *replica.Replica, node ranges.NodeID) (seeding bool) {
 	s := h.store
+	s.assertExclusive()
 	s.pruneAlone()
 	for _, part := range s.alone {
 		// Its parts are among those to its right, and seeding others does no harm.

@@ -35,6 +35,12 @@ func TestReplicaTableAgreesWithAMap(t *testing.T) {
 		}
 		model[id] = []*replica.Replica{nil, new(replica.Replica)}[rng.IntN(2)]
 		table.set(id, model[id])
+		if step%100 != 0 {
+			continue
+		}
+		if _, err := table.check(); err != nil {
+			t.Fatalf("step %d: %v", step, err)
+		}
 	}
 	if table.get(0) != nil {
 		t.Error("found a replica of no range")

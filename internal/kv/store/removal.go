@@ -56,6 +56,7 @@ func (s *Store) Learn(desc *ranges.Descriptor) {
 
 // remove acts on proof that replica id is removed, and so any before it on this node.
 func (s *Store) remove(rangeID ranges.RangeID, id ranges.ReplicaID) {
+	s.assertExclusive()
 	if s.awaitsSplitReplay(rangeID) {
 		return // It will hear again once it is there.
 	}
@@ -74,6 +75,7 @@ func (s *Store) writeTombstone(rangeID ranges.RangeID, id ranges.ReplicaID) {
 }
 
 func (s *Store) retireRemoved() {
+	s.assertExclusive()
 	s.cleanup.removed = slices.DeleteFunc(s.cleanup.removed, func(r *replica.Replica) bool {
 		if s.replicas[r.Range()] != r {
 			return true // A snapshot for a later replica has replaced it.
@@ -96,6 +98,7 @@ func (s *Store) retireRemoved() {
 
 // discard has data deleted, once all that the log says so far is durable.
 func (s *Store) discard(home engine.Home, span ranges.Span) {
+	s.assertExclusive()
 	s.cleanup.garbage = append(s.cleanup.garbage, garbage{home, span, s.node.Log.Appended()})
 }
 

@@ -18,6 +18,7 @@ func (s *Store) TakeRerouted() []ranges.Route {
 }
 
 func (s *Store) reroute(id ranges.RangeID) {
+	s.assertExclusive()
 	s.rerouted.add(id)
 	s.metered.add(id)
 }

@@ -39,6 +39,7 @@ func (s *Store) addressee(m *wire.Message) *replica.Replica {
 
 // deliver acts on a message about a range. No message ever creates a replica.
 func (s *Store) deliver(from ranges.NodeID, m *wire.Message) {
+	s.assertExclusive()
 	switch r, w := s.addressee(m), s.waiting.byRange[m.Range]; {
 	case r != nil:
 		r.Receive(from, m)
@@ -87,6 +88,7 @@ type reply struct {
 }
 
 func (s *Store) reply(r reply) {
+	s.assertExclusive()
 	if r.resp.Code == wire.Moved {
 		if holder, ok := s.locate(r.req.Key); ok {
 			r.resp.Route = &holder

@@ -96,6 +96,7 @@ func (l *lone) run(s *Store, d time.Duration) {
 		for s.Turn(); len(l.jobs) > 0; l.jobs = l.jobs[1:] {
 			l.jobs[0]()
 		}
+		l.must(s.CheckInvariants())
 	}
 }
 

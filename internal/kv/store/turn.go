@@ -28,6 +28,7 @@ type scheduler struct {
 	busy              []*shard // Those with a part in this turn.
 	awaitingHeartbeat []*replica.Replica
 
+	parallel       bool // The busy shards are running, perhaps on several goroutines.
 	eachPrefetches bool // In this turn, each shard prefetches for itself.
 
 	mu           sync.Mutex
@@ -69,7 +70,9 @@ func (s *Store) turnShards() {
 	if !t.eachPrefetches {
 		s.shards[0].prefetch(t.busy...)
 	}
+	t.parallel = true
 	s.env.Spread(len(t.busy), load, s.turnBusy)
+	t.parallel = false
 	for _, sh := range t.busy {
 		sh.runDeferred()
 	}

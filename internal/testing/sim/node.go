@@ -267,6 +267,7 @@ func (p *process) turn() {
 	p.turnAt = forever
 	p.turnIn(max(wait*1000/time.Duration(1000+p.gainPPM/1000+1), 0) + 5*us)
 	p.c.ledger.observe(p)
+	must(p.store.CheckInvariants())
 	p.forgetHealed()
 	pending := p.afterTurn
 	p.afterTurn = nil

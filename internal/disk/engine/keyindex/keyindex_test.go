@@ -26,6 +26,25 @@ func build(space uint32, gap ranges.Span, exists *[keyCount]bool) *Page {
 	return p
 }
 
+// checkInvariant requires that the pages be in order, not overlap, and cost what x counts.
+func checkInvariant(t *testing.T, x *Index) {
+	t.Helper()
+	var cost int64
+	for i, e := range x.pages {
+		cost += e.page.cost()
+		if i == 0 {
+			continue
+		}
+		before := x.pages[i-1]
+		if end := before.page.Span.End; before.space > e.space || (before.space == e.space && (end == "" || end > e.start)) {
+			t.Fatalf("page %d overlaps or precedes the page before it", i)
+		}
+	}
+	if cost != x.cost {
+		t.Fatalf("the pages cost %d, but the index counts %d", cost, x.cost)
+	}
+}
+
 func TestAPageIsNeverWrong(t *testing.T) {
 	const limit = 100 << 10
 	x, rng, hits := New(limit), rand.New(rand.NewPCG(1, 2)), 0
@@ -51,6 +70,9 @@ func TestAPageIsNeverWrong(t *testing.T) {
 			if _, found := x.Find(space, key).Search(key); found != exists[space][i] {
 				t.Fatalf("step %d: key %d in space %d is listed: %v", step, i, space, found)
 			}
+		}
+		if step%100 == 0 {
+			checkInvariant(t, x)
 		}
 		if x.cost > limit {
 			t.Fatalf("step %d: the index takes %d bytes", step, x.cost)

@@ -204,6 +204,9 @@ func (pool *Pool) evict() {
 		pool.release(r)
 		r.evicted = true
 	}
+	if pool.bytes < 0 || (pool.bytes == 0) != (pool.buffered.Len() == 0) {
+		panic("readahead: the count of bytes disagrees with the list of buffers")
+	}
 }
 
 func (pool *Pool) release(r *run) {
