@@ -11,7 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/engine/rowcache"
 )
 
-// A read in Pebble searches the memtables and several tables, which is dear even when all is
+// A read in Pebble searches the memtables and several tables, which is costly even when all is
 // in memory. So there are two caches in front of it. The row cache holds whole values, and
 // keys that are known to have none. The key index lists all the keys in some spans. See
 // journal/cpu.md and journal/read-and-apply-cost.md.

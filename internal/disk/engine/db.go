@@ -45,9 +45,9 @@ type DB struct {
 	toWarm    chan spaceSpan
 	queue     queue
 	committer committer
-	views     map[*view]struct{} // The committer's.
+	views     map[*view]struct{} // The open views. Only the committer uses it.
 
-	base         uint64 // The marker at Open.
+	base         uint64 // How many batches earlier runs wrote: the value under markerKey at Open.
 	durableMu    sync.Mutex
 	durable      atomic.Uint64
 	flushThrough atomic.Uint64

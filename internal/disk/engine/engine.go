@@ -1,13 +1,3 @@
-// Package engine keeps a node's data: the keys and values of its replicas, and
-// a few records about each replica.
-//
-// Keys live in spaces. Every snapshot is installed into a fresh space, which the
-// parts of a later split share. So a snapshot never lands on old data, a late
-// delete never hits a new owner, and two replicas whose spans overlap can stand
-// side by side while one of them is stale.
-//
-// Storage has no log of its own. A crash undoes the latest writes, and the
-// caller replays them from the Raft log; Durable says how far that can reach.
 package engine
 
 import (

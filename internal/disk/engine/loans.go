@@ -10,7 +10,7 @@ import (
 // a store with many keys lends memory from the row cache to the block cache. It does so a stripe
 // at a time, as a stripe loses its rows when it is resized. See journal/deep.md.
 
-// loans is the reclaimer's.
+// loans records which stripes are lending. Only the reclaimer's goroutine uses it.
 //
 // Invariant: the row cache's stripes from len(withheld) on have each lent loanBytes, and the
 // block cache, which was made large enough for all loans, has the others withheld.

@@ -12,7 +12,7 @@ import (
 
 // Tests shorten these.
 var (
-	// surveyGap is the time between two looks at the tables that lead to nothing.
+	// surveyGap is the pause before each survey of the tables, unless the last one led to a compaction.
 	surveyGap = 2 * time.Second
 
 	// roomCheckGap is the time between two looks at whether the disk is nearly full.

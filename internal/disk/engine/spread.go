@@ -25,14 +25,14 @@ const (
 	intakeWindow = 500 * time.Millisecond
 )
 
-// A spreader slows flushes and compactions to a little more than the writes need.
+// A spreader rate-limits flushes and compactions to a little more than the writes need.
 // At full speed they come in bursts that take a core and all of a capped disk.
 type spreader struct {
 	flushes, compactions lane
 
 	intake   atomic.Int64 // Bytes a second, in the last window.
-	taken    int64        // The committer's: in this window,
-	openedAt time.Time    // which began then.
+	taken    int64        // Bytes in this window. Only the committer uses it.
+	openedAt time.Time    // When this window began. Only the committer uses it.
 }
 
 // A lane is a rate that several files share.
@@ -43,7 +43,7 @@ type lane struct {
 
 const rewriteCategory vfs.DiskWriteCategory = "pebble-blob-file-rewrite"
 
-// laneFor returns nil for staged tables, which their transfer paces.
+// laneFor returns nil for staged tables, which package snapshot paces.
 func (s *spreader) laneFor(category vfs.DiskWriteCategory) *lane {
 	switch category {
 	case "pebble-memtable-flush":
@@ -63,8 +63,9 @@ func (s *spreader) took(bytes int64, now time.Time) {
 	}
 }
 
-// rest follows a slice. Open and Close wait for compactions, and so are not slowed;
-// nor is there any Health before Open has taken the first sample.
+// rest sleeps after a file has written one slice, for as long as l's rate demands. It does not
+// sleep during Open or Close, which wait for compactions; nor is there a Health before Open has
+// taken the first sample.
 func (db *DB) rest(l *lane) {
 	if l != nil && db.sample.Load() != nil && !db.closing.Load() {
 		time.Sleep(db.spreader.delay(l, db.Health(), time.Now()))

@@ -13,16 +13,16 @@ import (
 // memtables and files of the whole store, and a paced snapshot can take minutes.
 const maxIteratorAge = time.Second
 
-// A view is a Pebble snapshot that the committer takes in its turn. That is
-// safe from drops because they are range tombstones: an excise would ignore it.
+// A view is a Pebble snapshot that the committer takes between two layers. A later drop cannot
+// harm it, because drops are range tombstones. Pebble's excise would ignore the snapshot.
 type view struct {
 	db       *DB
 	space    Space
 	span     ranges.Span
 	taken    chan struct{}
 	snapshot *pebble.Snapshot
-	cached   bool             // It may take values from the row cache,
-	asOf     rowcache.Version // if they are no later than this layer.
+	cached   bool             // The view may take values from the row cache.
+	asOf     rowcache.Version // Such a value must be no later than this layer.
 }
 
 // View implements Engine.
@@ -76,7 +76,7 @@ func (v *view) scanAWhile(lower, upper []byte, visit func(key, value []byte) boo
 }
 
 func (v *view) value(it *pebble.Iterator, buf *[]byte) ([]byte, error) {
-	if v.cached && it.LazyValue().Fetcher != nil { // Only a separated value is dear to fetch.
+	if v.cached && it.LazyValue().Fetcher != nil { // Only a separated value is costly to fetch.
 		if value, ok := v.db.storedRow(it, v.asOf, buf); ok {
 			return value, nil
 		}

@@ -20,10 +20,13 @@ const (
 	layerWrites = 4096
 )
 
-// A queue is the write-behind state of a DB.
+// A queue is the write-behind state of a DB. Write adds batches to the active layer, the last of
+// the overlay. When that layer is large or old enough it is sealed, and the committer goroutine
+// writes it to Pebble and then retires it.
 //
-// Invariant: every batch is in overlay, or in Pebble, or in both; and Pebble has
-// nothing of the overlay's last layer.
+// Invariant: every batch is in overlay, or in Pebble, or in both; and Pebble has nothing of the
+// overlay's last layer. Write and retire panic if the committer has the wrong layer, and the
+// tests' CheckInvariants compares the overlay with Pebble.
 type queue struct {
 	overlay atomic.Pointer[overlay]
 	backlog atomic.Int64
@@ -90,8 +93,9 @@ func (q *queue) then(f func()) {
 	q.seal()
 }
 
-// later runs f on the committer, after all that then has been given so far. Unlike then, it
-// does not end a layer that is taking writes: Pebble gets a busy key once for each layer.
+// later runs f on the committer, after every function that has been passed to then. Unlike then,
+// it does not seal a layer that is taking writes. Sealing early has a cost: a hot key is written
+// to Pebble once for each layer.
 func (q *queue) later(f func()) {
 	q.mu.Lock()
 	lingering := q.active.last != 0

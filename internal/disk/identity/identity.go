@@ -1,5 +1,5 @@
 // Package identity says whose a data directory is, and whether it can be
-// trusted to remember what that store has promised.
+// trusted to hold every vote and log entry that the store has acknowledged.
 //
 // Raft is safe only if a voter never forgets a vote or an acknowledged entry,
 // and a disk restored from a copy has forgotten both without knowing it. So each
@@ -7,7 +7,10 @@
 // A History that cannot explain a Sighting is not that store's present one. The
 // directory is then retired: its files are set aside, and it joins as a new store.
 //
-// A crash is never mistaken for this, because a peer only ever sees what was
+// Callers must make a boot durable before they connect to any peer, and must pass a peer's History
+// to Witness.Admit before they believe anything that the peer says.
+//
+// A crash is never mistaken for an old copy, because a peer only ever sees what was
 // already durable: a boot is written before any connection names it, and a log
 // position is synced before any heartbeat reports it.
 package identity

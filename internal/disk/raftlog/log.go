@@ -1,9 +1,14 @@
 // Package raftlog keeps the Raft logs of all of a node's ranges in one stream,
 // so that one sync serves them all.
 //
-// A Log belongs to one loop. It starts no goroutine and reads no clock: what
-// waits for the disk is handed out as a Batch, a Maintenance, a Fetch or a Scrub, to be run
-// elsewhere and handed back. The exceptions are Group.Entries and Reclaim, which read a
+// The stream is stored in segment files, which are recycled. It is a series of frames, one for
+// each sync, and a frame holds the records of any number of ranges. A small file, the mark, says
+// where the stream begins and how far it is known to be synced. A Group is one range's log.
+//
+// A Log belongs to one goroutine. It starts no goroutine and reads no clock. Work that waits for
+// the disk is handed out as a Batch, a Maintenance, a Fetch or a Scrub, which the caller must run
+// elsewhere and hand back. The caller must also call Reclaim regularly, or the log only grows.
+// Only Group.Entries and Reclaim wait for the disk themselves, to read a
 // bounded amount of the entries that have left the cache.
 // Different Groups may be used side by side, while the Log is asked only for Synced.
 //
@@ -64,6 +69,8 @@ const defaultRetentionBytes = 128 << 20
 //  2. Every group's entries, and its latest record, lie in segments.
 //  3. A file is reused only once a synced mark begins the log after it, and a
 //     mark does so only once the records that replace the file are synced.
+//
+// CheckInvariants checks the second, and those of each Group.
 type Log struct {
 	fs       FS
 	opts     Options
@@ -123,7 +130,7 @@ type segment struct {
 }
 
 // Group returns a range's log, which is empty if it never had one. The pointer
-// stays valid for the life of the Log.
+// stays valid until the Log is closed.
 func (l *Log) Group(id ranges.RangeID) *Group {
 	g := l.byID[id]
 	if g == nil {

@@ -29,7 +29,8 @@ func (l *Log) spareBytes() int64 {
 	return min(l.maxSegmentBytes(), max(2*l.liveBytes(), l.opts.SegmentBytes/smallestShare))
 }
 
-// A Maintenance is slow file work that no record waits for.
+// A Maintenance is slow work on segment files that no record waits for: recycling old segments,
+// deleting surplus ones, and filling a spare with zeros.
 type Maintenance struct {
 	fs       FS
 	markFile File

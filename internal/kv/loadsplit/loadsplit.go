@@ -1,17 +1,20 @@
-// Package loadsplit finds a key at which a busy range's requests divide, and will go on dividing.
+// Package loadsplit does load-based splitting: it finds a key that divides a busy range's
+// requests about evenly, and is likely to go on doing so.
 //
 // A key that halves one moment's requests is not enough. Where keys are ordered by time, the
 // requests soon move past any such key: the left part goes cold, and the right part is as busy
 // as the whole was. So a key must divide two samples alike that were taken some time apart.
 //
-// The package is pure. Its caller samples the keys of requests, one period at a time.
+// The package is pure. Its caller keeps a Finder for each busy range, samples about SampleKeys
+// keys of requests in each period, and passes them to Observe. If no key qualifies, as when one
+// hot key takes most requests, Observe finds none.
 package loadsplit
 
 import "slices"
 
 const (
-	// SampleKeys is how many keys a sample should have. A part of such a sample is
-	// within about 3% of the true part.
+	// SampleKeys is how many keys a sample should have. A fraction measured in such a sample
+	// is within about 3% of the true fraction.
 	SampleKeys = 256
 
 	// The two samples are shortTrial periods apart, or longTrial if the requests are moving
@@ -31,8 +34,8 @@ const (
 
 // A Finder follows one range for as long as it stays busy. The zero Finder is ready for use.
 type Finder struct {
-	first   sample // The one that began the trial.
-	periods int    // Since then.
+	first   sample // The earlier of the two samples to compare.
+	periods int    // How many periods have passed since first was taken.
 }
 
 // A sample is sorted keys.

@@ -56,7 +56,7 @@ type link struct {
 	in        []byte
 	inSum     uint32
 	opened    time.Time
-	leastTrip time.Duration // The receiver's: see queueing.
+	leastTrip time.Duration // The shortest round trip so far. Only the receiver uses it: see queueing.
 	heard     atomic.Bool   // Bytes have been read since keepAlive last looked.
 
 	writing sync.Mutex
@@ -70,7 +70,8 @@ func newLink(conn net.Conn) *link {
 	return l
 }
 
-// Read times silence and not whole frames, which a slow network may take long over.
+// Read applies the timeout to each read of the connection, and not to a whole frame, which may
+// take long on a slow network.
 func (l *link) Read(p []byte) (int, error) {
 	if err := l.conn.SetReadDeadline(time.Now().Add(l.timeout)); err != nil {
 		return 0, err

@@ -22,7 +22,7 @@ import (
 
 var errNotNeeded = errors.New("not needed")
 
-// A peer is a node that has transfers, and a store that only keeps accounts.
+// A peer is a node that has a Manager, and a store that only keeps accounts.
 type peer struct {
 	*Manager
 	t         testing.TB

@@ -129,7 +129,7 @@ func (m *Manager) admitAndInstall(l *link, o wire.Offer) error {
 	})
 }
 
-// ask runs f on the protocol loop and returns its error.
+// ask runs f on the event loop and returns its error.
 func (m *Manager) ask(f func(Store) error) error {
 	var answer error
 	if err := m.onLoop(func(s Store) { answer = f(s) }); err != nil {
@@ -247,7 +247,8 @@ func (in *inflow) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-// take takes a chunk, for which the receiver has been waiting since asked.
+// take accepts a chunk, and reports its delay in the network to the pace's meter. The receiver
+// began to wait for the chunk at the time asked.
 func (in *inflow) take(payload []byte, asked stamp) error {
 	sent, chunk, err := cutStamp(payload)
 	if err != nil {

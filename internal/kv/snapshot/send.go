@@ -17,12 +17,12 @@ import (
 	"github.com/drover-kv/drover/internal/kv/snapshot/flow"
 )
 
-// ErrUnwanted ends a transfer that the sender's own store has given up.
+// ErrUnwanted ends a stream that the sender's own store has given up.
 var ErrUnwanted = errors.New("the snapshot is no longer wanted")
 
 var chunkWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, chunkBytes) }}
 
-// Offer starts to send a snapshot, and returns at once: the protocol loop calls
+// Offer starts to send a snapshot, and returns at once: the event loop calls
 // it. Until Close, each call leads to exactly one Store.SnapshotEnded.
 func (m *Manager) Offer(o wire.Offer) {
 	if !m.begin() {
@@ -50,7 +50,7 @@ type sender struct {
 	reported time.Time
 	unwanted atomic.Bool
 
-	// What listen has heard on link. The rest may be read once heard is closed.
+	// heard carries the frames that listen reads. answered and err may be read once it is closed.
 	heard    chan answer
 	answered bool // The receiver has said something about this offer.
 	err      error
@@ -72,7 +72,7 @@ func (m *Manager) send(o wire.Offer) error {
 
 	signs := s.to.activity.Load()
 	if _, err := await(m.ctx, granted, func() error {
-		// Waiting is progress only while the streams ahead are alive.
+		// Waiting for a slot counts as progress only while the streams that hold the slots are alive.
 		before := signs
 		signs = s.to.activity.Load()
 		if signs == before {
@@ -259,7 +259,7 @@ func (s *sender) hear(meanwhile func() error) (answer, error) {
 	}
 }
 
-// reportProgress tells the store now and then that the transfer is alive. It does
+// reportProgress tells the store now and then that the stream is alive. It does
 // not wait for the loop, or a busy one would make the stream fall silent.
 func (s *sender) reportProgress() error {
 	if time.Since(s.reported) >= KeepAlive {

@@ -1,19 +1,3 @@
-// Package snapshot carries snapshots between nodes, no faster than the nodes'
-// other work can bear.
-//
-// A sender makes an offer and waits. The receiver grants it a slot, by priority,
-// and then grants each chunk; only after the first grant does the sender open
-// its data. Both ends spend from a budget that package pace sets. These rules are in
-// package flow; this package gives them connections, goroutines and a clock.
-//
-//	sender                       receiver
-//	offer                  →
-//	                       ←     wait…, then accept, declined or refused
-//	chunk…, end            ⇄     grant…
-//	                       ←     installed, declined or refused
-//
-// No transfer has a deadline, and one rule ends a dead one: each end hangs up once
-// it has heard nothing for SilenceTimeout. An end that is merely held up says "wait".
 package snapshot
 
 import (
@@ -34,7 +18,7 @@ import (
 
 const (
 	// SilenceTimeout is how long either end bears silence. A machine that loses its power or
-	// its network closes no connection, and until the transfer ends its receiver applies
+	// its network closes no connection, and until the stream ends its receiver applies
 	// nothing and takes no other snapshot, while a majority may need it.
 	SilenceTimeout = 1500 * time.Millisecond
 
@@ -42,14 +26,14 @@ const (
 	// for its own disk, since another replica may have one that works.
 	KeepAlive = 250 * time.Millisecond
 
-	// DiskTimeout is how long a receiver says it while it waits for its own disk.
+	// DiskTimeout is how long a receiver goes on saying "wait" while it waits for its own disk.
 	DiskTimeout = 15 * time.Second
 )
 
-// ErrClosed ends the transfers that are under way at Close.
+// ErrClosed ends the streams that are under way at Close.
 var ErrClosed = errors.New("the node is stopping")
 
-// Store is the snapshot side of a store. Its methods run on the protocol loop.
+// Store is the snapshot side of a store. Its methods run on the event loop.
 type Store interface {
 	OpenSnapshot(o wire.Offer) (records []engine.Record, data engine.View, ok bool)
 	SnapshotProgress(o wire.Offer) (wanted bool)
@@ -60,9 +44,9 @@ type Store interface {
 	Release(o wire.Offer)
 }
 
-// Config connects transfers to the rest of a node.
+// Config connects a Manager to the rest of a node.
 type Config struct {
-	// Do runs f on the protocol loop, in order, and is never called from it. It
+	// Do runs f on the event loop, in order, and is never called from it. It
 	// may drop f once the loop has stopped; Close then frees whoever waits.
 	Do func(f func(Store))
 
@@ -83,7 +67,7 @@ type Config struct {
 	Log    *slog.Logger
 }
 
-// Manager is all the snapshots that one node sends and receives.
+// A Manager sends and receives all the snapshots of one node. It is safe for concurrent use.
 type Manager struct {
 	cfg      Config
 	meter    pace.Meter
@@ -99,7 +83,7 @@ type Manager struct {
 	targets   map[ranges.NodeID]*target
 }
 
-// New starts the pacing of a node's transfers. Close stops it.
+// New returns a running Manager. Close stops it.
 func New(cfg Config) *Manager {
 	if cfg.Health == nil {
 		cfg.Health = func() engine.Health { return engine.Health{} }
@@ -119,8 +103,8 @@ func New(cfg Config) *Manager {
 	return m
 }
 
-// Close breaks off all transfers and waits for them. Call it before closing the
-// engine, and not from the protocol loop.
+// Close breaks off all streams and waits for them. Call it before closing the
+// engine, and not from the event loop.
 func (m *Manager) Close() {
 	m.mu.Lock()
 	m.cancel()
@@ -129,7 +113,7 @@ func (m *Manager) Close() {
 	m.closeIdle(0)
 }
 
-// begin counts a transfer that Close must wait for, unless it is too late.
+// begin counts a stream that Close must wait for, unless it is too late.
 func (m *Manager) begin() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -140,69 +124,7 @@ func (m *Manager) begin() bool {
 	return true
 }
 
-// ObserveSync takes how long one write and sync of the Raft log took. It is cheap, and any
-// goroutine may call it.
-func (m *Manager) ObserveSync(d time.Duration) { m.meter.Observe(pace.Sync, d) }
-
-// SetRate fixes this node's bytes a second in each direction; zero is automatic.
-func (m *Manager) SetRate(bytesPerS int64) { m.withFlow(func() { m.flow.SetRate(bytesPerS) }) }
-
-// withFlow runs f, which may use package flow, and gives that package the time.
-func (m *Manager) withFlow(f func()) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	now := time.Now()
-	m.flow.Advance(now)
-	f()
-	wait := m.flow.Advance(now)
-	switch {
-	case wait == 0:
-	case m.nextClaim == nil:
-		m.nextClaim = time.AfterFunc(wait, func() { m.withFlow(func() {}) })
-	default:
-		m.nextClaim.Reset(wait)
-	}
-}
-
-// spend waits until b grants one unit, and calls meanwhile every KeepAlive.
-func (m *Manager) spend(ctx context.Context, b *flow.Budget, priority ranges.Priority, meanwhile func() error) error {
-	var claim *flow.Claim
-	met := make(chan struct{})
-	m.withFlow(func() { claim = b.Claim(priority, func() { close(met) }) })
-	_, err := await(ctx, met, meanwhile)
-	if err != nil {
-		m.withFlow(func() {
-			if !b.Withdraw(claim) {
-				b.Refund(priority, 1)
-			}
-		})
-	}
-	return err
-}
-
-// yieldAfterChunk follows each chunk. Reading or storing a snapshot can keep a core for milliseconds,
-// and the kernel lets a thread that wakes there wait until the time slice ends. That thread
-// usually carries requests. Other kinds of move matter more than latency. See journal/cost-of-moves.md.
-func yieldAfterChunk(priority ranges.Priority) {
-	if priority == ranges.Balance {
-		yieldCore()
-	}
-}
-
-func (m *Manager) updatePace() {
-	for {
-		select {
-		case <-m.ctx.Done():
-			return
-		case <-time.After(pace.Period):
-		}
-		delays, health, served := m.meter.Take(), m.cfg.Health(), m.cfg.Served()
-		m.withFlow(func() { m.flow.EndWindow(time.Now(), delays, health, served) })
-		m.closeIdle(idleTimeout)
-	}
-}
-
-// onLoop runs f on the protocol loop and waits for it. After an error f may yet
+// onLoop runs f on the event loop and waits for it. After an error f may yet
 // run, so the caller must not read what f writes.
 func (m *Manager) onLoop(f func(Store)) error {
 	done := make(chan struct{})

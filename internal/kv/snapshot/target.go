@@ -16,7 +16,7 @@ const idleTimeout = 5 * time.Second
 
 // A target is a node that offers are being made to.
 type target struct {
-	activity atomic.Uint64 // From any of the streams that hold the slots.
+	activity atomic.Uint64 // Counts signs that any stream which holds a slot is alive.
 
 	// Under Manager.mu.
 	slots  flow.Slots // Offers past these wait here, without a connection.

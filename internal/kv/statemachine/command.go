@@ -51,7 +51,7 @@ func roundAge(age time.Duration) time.Duration {
 	return age.Truncate(time.Millisecond) + 2*time.Millisecond
 }
 
-// A Write is one of them. Its slices point into the entry.
+// A Write is one write of a batch. Its slices point into the entry.
 type Write struct {
 	Op         wire.Op
 	decided    bool   // See result.
@@ -96,7 +96,7 @@ func WriteBytes(req *wire.Request) int {
 // from the same reading of the leader's clock as t.Elapsed does.
 //
 // It decides the conditional writes whose keys are in known, which must be what they
-// hold just before this entry. It uses known up.
+// hold just before this entry. It removes from known the keys that it writes.
 func AppendWrites(b []byte, t Timing, requests []*wire.Request, age func(*wire.Request) time.Duration, known Values) []byte {
 	kind := len(b)
 	b = appendMillis(append(b, kindWrites), t.Elapsed)
@@ -137,7 +137,7 @@ func (c Writes) All() iter.Seq[Write] {
 	}
 }
 
-// A Split cuts the range at Keys.
+// A Split splits the range at Keys.
 type Split struct {
 	Generation ranges.Generation
 	FirstID    ranges.RangeID

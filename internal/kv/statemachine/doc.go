@@ -1,8 +1,17 @@
-// Package statemachine is the state machine that each range's log drives: what the
-// entries mean, and what applying them does to the data.
+// Package statemachine is the replicated state machine of a range: it defines the commands in the
+// range's log, and what applying them does to the data. The commands are batches of writes, splits,
+// steps of a move, measurements of size, and checksums.
 //
-// Everything here is deterministic and free of I/O. Changes go into a batch that
-// the caller writes, and the values that conditional writes need are passed in.
-// Replicas that have applied the same entries have the same State, apart from
-// Home and Term.
+// It promises that:
+//
+//   - Applying is deterministic. Replicas that have applied the same entries have the same
+//     State, apart from Home and Term. The only clock is the one that the entries carry.
+//   - A write applies at most once, however often it is retried. See session.go, and
+//     docs/protocol.md.
+//
+// Applying does no I/O, so callers must:
+//
+//   - Pass in the values that conditional writes test. Needs collects the keys, and fetches them.
+//   - End each engine.Batch with SaveProgress and write it to the engine, so that the data and
+//     the applied index survive a crash together.
 package statemachine

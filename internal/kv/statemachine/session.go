@@ -39,8 +39,10 @@ type session struct {
 
 func (last session) result() Result { return Result{Code: last.code, Number: last.number} }
 
-// sessions is how a range applies each write once. A session belongs to one range for
-// ever: its client sends it to no other, so a split gives the new ranges none.
+// sessions is how a range applies each write exactly once. A session is a numbered series of one
+// client's writes to one range. It belongs to that range for ever: its client sends it to no other,
+// so a split gives the new ranges no sessions. A chain is the writes of a session that the client has
+// sent without waiting for answers, and its head is the first of them.
 //
 // Invariants:
 //  1. A write that has applied here is either covered by its session's seq, or
@@ -104,9 +106,9 @@ func (s *State) Recall(id wire.WriteID) (Result, bool) {
 	return result, result.Code.Final()
 }
 
-// Outside answers an attempt whose key the range no longer holds. Such an attempt can
-// change nothing, so it needs no entry. Its age must have been taken after the last
-// applied entry was proposed.
+// Outside answers an attempt whose key the range no longer holds. Such an attempt can change
+// nothing, so it needs no log entry. The caller must have measured age after the last applied
+// entry was proposed.
 func (s *State) Outside(req *wire.Request, age time.Duration) Result {
 	result, applies := s.judge(&Write{ID: req.ID, Key: req.Key, Age: roundAge(age)}, s.sessions.latest[req.ID.Session])
 	if applies {

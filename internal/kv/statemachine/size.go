@@ -22,7 +22,7 @@ type Size struct {
 
 const allGrowth = 256
 
-// So little is not worth a scan, however small the range.
+// A change smaller than this is not worth a scan, however small the range.
 const fewBytes, fewKeys = 16 << 10, 16
 
 // A Mark is a running total of a range's writes.
@@ -31,7 +31,7 @@ type Mark struct{ bytes, changes int64 }
 // Bytes returns the estimate.
 func (s Size) Bytes() int64 { return s.bytes + (s.now.bytes-s.scanned.bytes)*s.growth/allGrowth }
 
-// Credible is Bytes for those who would move ranges because of it. A range that was
+// Credible is a cautious Bytes, for decisions to move ranges. A range that was
 // filled and is now overwritten seems to swell for as long as its scan is overdue,
 // so none is believed to have more than doubled.
 func (s Size) Credible() int64 { return min(s.Bytes(), 2*s.bytes+fewBytes) }

@@ -7,13 +7,13 @@ import (
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
 
-// An alarm is a replica's wish for a call of Ring.
+// An alarm is a replica's timer: the shard calls the replica's Ring at the given time.
 type alarm struct {
 	at      clock.Time
 	replica *replica.Replica
 }
 
-// alarms is a heap. An alarm is never cancelled: ringing for nothing costs little.
+// alarms is a heap, earliest first. An alarm is never cancelled, since a needless Ring costs little.
 type alarms []alarm
 
 func (a alarms) Len() int           { return len(a) }

@@ -10,7 +10,8 @@ import (
 
 // A node that returns lacks entries of every range, and Raft limits only what each range has in
 // flight. Sent all at once, they would hold up the loop, and with it the ranges that serve
-// clients. So the reads for one peer take turns, and wait while its connection is behind.
+// clients. So only a few reads of the log run at once for each peer, and none starts while
+// the connection to that peer has much unsent.
 
 const (
 	backlogReadsAtOnce = 2
@@ -36,8 +37,8 @@ func (s *Store) readBacklog(peer ranges.NodeID, read backlogRead) {
 	s.backlogs[i].waiting = append(s.backlogs[i].waiting, read)
 }
 
-// tickBacklogs starts the reads whose turn has come. A peer that has gone silent holds up
-// none, since another follower may need the same entries.
+// tickBacklogs starts the queued reads for which there is room. The reads for a peer that has
+// gone silent are not held back, since another follower may be waiting for the same entries.
 func (s *Store) tickBacklogs(now clock.Time) (next clock.Time) {
 	next = clock.Never
 	for _, b := range s.backlogs {

@@ -5,7 +5,7 @@ import (
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
 
-// checksums keeps the latest results until whoever asked comes for them.
+// checksums keeps the latest results of StartChecksum, for Checksum to return.
 type checksums struct {
 	byID  map[checksumID]replica.Checksum
 	order []checksumID

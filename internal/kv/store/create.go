@@ -15,7 +15,7 @@ import (
 
 // A replica comes from one of four places: the cluster's bootstrap, this node's
 // disk, a split, or a snapshot. In each case it starts from applied state, so no
-// replica ever votes without data. One that has lost its data waits: see waiting.go.
+// replica ever votes without data. A replica that has lost its data waits: see waiting.go.
 
 // ErrNotNeeded declines a snapshot that would bring the replica nothing.
 var ErrNotNeeded = errors.New("the replica does not need a snapshot")
@@ -68,14 +68,17 @@ func (s *Store) load() error {
 	return nil
 }
 
-// logContinues reports whether this node's replica in desc can start from a state that has
-// applied the entry at index and term. Only a waiting replica can find one too old.
+// logContinues reports whether the log of this node's replica in desc can continue from a state
+// that has applied the entry at index and term. It is false only for a waiting replica, whose
+// log may have been truncated past that entry.
 func (s *Store) logContinues(desc *ranges.Descriptor, index ranges.Index, term ranges.Term) bool {
 	w := s.waiting.byRange[desc.ID]
 	self, _ := desc.On(s.node.ID)
 	return w == nil || w.log.State().Replica != self.ID || replica.Continues(w.log, index, term)
 }
 
+// add opens a replica on state and enters it in the store's indexes. written is the engine's
+// batch that holds state, or zero if state is already durable.
 func (s *Store) add(state *statemachine.State, written engine.Seq) *replica.Replica {
 	s.assertExclusive()
 	r := replica.Open(&s.shardOf(state.Desc.ID).node, state, written)
@@ -108,8 +111,9 @@ func (s *Store) deliverEarlyMessages(r *replica.Replica) {
 	}
 }
 
-// addSplitPart takes a part that has split off. This node may be so far behind that the part
-// has been removed since, or has come by snapshot; then only its data is left.
+// addSplitPart creates the replica of a range that has just split off. This node may lag so far
+// that the part's replica has been removed since, or has already arrived by snapshot. The data
+// that the split left for it is then discarded.
 func (s *Store) addSplitPart(part *statemachine.State, written engine.Seq, whole replica.Standing) {
 	id := part.Desc.ID
 	if self, _ := part.Desc.On(s.node.ID); s.replicas[id] != nil || s.fenced(id, self.ID) {
@@ -142,7 +146,7 @@ func (s *Store) Admit(o wire.Offer) error {
 		return ErrNotNeeded
 	}
 	if s.node.Peers.Peer(o.From.Node).Stalled() {
-		return errors.New("the sender's disk has stopped") // It would keep out one that works.
+		return errors.New("the sender's disk has stopped") // Its snapshot would block one from a healthy sender.
 	}
 	if s.awaitsSplitReplay(id) {
 		return replica.ErrBusy
@@ -219,13 +223,15 @@ func (s *Store) OpenSnapshot(o wire.Offer) (records []engine.Record, data engine
 	return nil, nil, false
 }
 
-// SnapshotProgress notes that o is getting on, and reports whether it still should.
+// SnapshotProgress notes that the snapshot o is making progress, and reports whether its
+// sender still wants it to be sent.
 func (s *Store) SnapshotProgress(o wire.Offer) (wanted bool) {
 	r := s.sender(o)
 	return r != nil && r.SnapshotProgress(o)
 }
 
-// SnapshotEnded says that the transfer of o is over, for whatever reason.
+// SnapshotEnded reports that the sending of o is over. err is nil if the receiver installed
+// the snapshot or did not need it.
 func (s *Store) SnapshotEnded(o wire.Offer, err error) {
 	if r := s.sender(o); r != nil {
 		r.SnapshotEnded(o, err)

@@ -40,20 +40,20 @@ const (
 	scrubRest = 10 * time.Second
 )
 
-// disk shares the log among the replicas, and watches that the disk moves.
+// disk is the state of the log's group commit, upkeep and scrub, and of the watch for a stalled disk.
 type disk struct {
 	syncingSince clock.Time    // Zero unless a sync is in flight.
-	syncedAt     clock.Time    // When the last one began.
-	lastSync     time.Duration // How long the last one that ended took.
-	nextSyncAt   clock.Time    // The next one begins no sooner.
+	syncedAt     clock.Time    // When the last sync began.
+	lastSync     time.Duration // How long the last completed sync took.
+	nextSyncAt   clock.Time    // The next sync begins no sooner.
 	stalled      bool
 
-	// shown is the synced position that peers are told. Each peer writes that to its own
-	// disk, so it leaves out probes.
+	// shown is the synced position that heartbeats report. A peer writes each new value to its
+	// own disk (see package identity), so the syncs of ProbeLog jobs do not advance it.
 	shown raftlog.Position
 
-	reading int        // Jobs in flight.
-	readAt  clock.Time // When there were last none, or one ended; zero for just now.
+	reading int        // Read jobs in flight.
+	readAt  clock.Time // When no read was in flight, or a read last ended. Zero means just now.
 
 	backlog   int64
 	backlogAt clock.Time // When storage last had little to do, or got some done.
@@ -63,11 +63,13 @@ type disk struct {
 	maintaining   bool
 	flushAfter    time.Duration
 	unflushedAt   clock.Time // Since when the log has waited for a flush, or zero.
-	awaited       engine.Seq // What was durable then.
+	awaited       engine.Seq // The engine's durable batch at unflushedAt.
 
 	scrubAt clock.Time // When the next step of the scrub is due; Never while one is under way.
 }
 
+// tickDisk starts the syncs and the upkeep of the log that are due, and decides whether the disk
+// has stalled. Like each tick method, it returns when it next needs a turn.
 func (s *Store) tickDisk(now clock.Time) clock.Time {
 	d, log := &s.disk, s.node.Log
 	upkeep := now >= d.upkeepAt
@@ -109,8 +111,8 @@ func (s *Store) tickDisk(now clock.Time) clock.Time {
 	return d.upkeepAt
 }
 
-// read runs a Read job. These are watched too: a new leader that is stuck in one
-// proposes nothing, so no sync would ever show that its disk has stopped.
+// read runs a Read job, and times it for the detection of stalls. A new leader that is stuck in
+// a read proposes nothing, so no sync would ever show that its disk has stopped.
 func (s *Store) read(work func() error, done func()) {
 	s.assertExclusive()
 	d := &s.disk
@@ -148,13 +150,15 @@ func (s *Store) syncLog(now clock.Time, job Job) {
 	})
 }
 
+// reclaimLog truncates the replicas' logs so that old segments can be freed, asks the engine for a
+// flush if truncation is waiting for one, and starts the log's segment maintenance.
 func (s *Store) reclaimLog(now clock.Time) {
 	d, log := &s.disk, s.node.Log
 	var wantsFlush bool
 	result := log.Reclaim(func(g *raftlog.Group, force bool) (ranges.Index, bool) {
 		r := s.replicas[g.ID()]
 		if r == nil {
-			return 0, false // It waits for a snapshot, or to be born again from a split that a crash undid.
+			return 0, false // It waits for a snapshot, or for the replay of a split that a crash undid.
 		}
 		through, unflushed := r.TruncateThrough(force)
 		wantsFlush = wantsFlush || unflushed

@@ -11,15 +11,15 @@ import (
 )
 
 const (
-	// earlyMessageTimeout is how long a message waits for its replica to be born. A part's
-	// messages often overtake the split, and answering them "absent" at once would
-	// fetch a snapshot of data that is about to be there.
+	// earlyMessageTimeout is how long a message waits for its replica to be created. The messages
+	// of a range that has just split off often arrive before this node has applied the split.
+	// Answering "absent" at once would fetch a snapshot of data that is about to be there.
 	earlyMessageTimeout = time.Second
 	maxEarlyRanges      = 1 << 16
 )
 
-// earlyMessages are messages for replicas that do not exist yet: for each range, the
-// latest from each sender.
+// earlyMessages holds messages for replicas that do not exist yet. For each range it keeps the
+// latest message from each sender.
 type earlyMessages struct {
 	byRange map[ranges.RangeID][]earlyMessage
 	queue   []earlyRange // In order of time.
@@ -40,7 +40,7 @@ func (o *earlyMessages) add(from ranges.NodeID, m wire.Message, now clock.Time) 
 		return
 	}
 	if raft := m.Raft; raft != nil && len(raft.Entries) > 0 {
-		// Without its entries it is small, and still draws an answer.
+		// Keep the message without its entries. It is then small, and the replica still answers it.
 		m.Raft = &raftpb.Message{Type: raft.Type, From: raft.From, To: raft.To, Term: raft.Term, Index: raft.Index, LogTerm: raft.LogTerm, Commit: raft.Commit}
 	}
 	if o.byRange == nil {
@@ -65,7 +65,7 @@ func (o *earlyMessages) take(id ranges.RangeID) []earlyMessage {
 	return waiting
 }
 
-// tickEarlyMessages tells those who have waited in vain that the replica is absent.
+// tickEarlyMessages answers "absent" to the messages whose replica has not appeared in time.
 func (s *Store) tickEarlyMessages(now clock.Time) clock.Time {
 	o := &s.early
 	for ; len(o.queue) > 0; o.queue = o.queue[1:] {

@@ -19,8 +19,8 @@ type forwards struct {
 	sent      []forwarded // Their tokens are consecutive, and end with lastToken.
 	lastToken uint64
 
-	// seen is the latest forward from each node. Older ones are dropped: a copy
-	// could otherwise apply after its original had been refused as not applied.
+	// seen is the latest forwarded request from each node. Any that is not newer is dropped: a
+	// duplicate could otherwise apply after its original had been answered as not applied.
 	seen map[ranges.NodeID]forwardID
 }
 

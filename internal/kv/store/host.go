@@ -10,10 +10,10 @@ import (
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
-// host is a shard as its replicas see it. See replica.Host.
+// host implements replica.Host for the replicas of one shard.
 type host shard
 
-// These need nothing that other shards may be changing.
+// The following methods touch nothing that another shard may be changing.
 
 func (h *host) Now() clock.Time   { return h.store.clock() }
 func (h *host) Clock() clock.Time { return h.store.env.Now() }
@@ -37,7 +37,7 @@ func (h *host) Reply(req *wire.Request, to func(wire.Response), resp wire.Respon
 
 func (h *host) Receiving(id ranges.RangeID) bool { return h.store.receiving[id] }
 
-// These take a lock.
+// The following methods share state with other shards, under a lock.
 
 func (h *host) Touched(r *replica.Replica) {
 	t := &h.store.scheduler
@@ -49,7 +49,7 @@ func (h *host) Touched(r *replica.Replica) {
 func (h *host) ElectionSlot() clock.Time                 { return h.store.scheduler.electionSlot(h.Now()) }
 func (h *host) NewRangeIDs(n int) (ranges.RangeID, bool) { return h.store.env.NewRangeIDs(n) }
 
-// These wait until the shard has rejoined the store.
+// The following methods change the store, so their work is deferred while shards run in parallel.
 
 func (h *host) later(f func(*Store)) { (*shard)(h).exclusively(f) }
 
@@ -89,13 +89,14 @@ func (h *host) Removed(r *replica.Replica) {
 func (h *host) Rerouted(r *replica.Replica) { h.later(func(s *Store) { s.reroute(r.Range()) }) }
 func (h *host) Metered(r *replica.Replica)  { h.later(func(s *Store) { s.metered.add(r.Range()) }) }
 
-// SeedParts reaches into other shards. It comes only of OpenSnapshot, between turns.
+// SeedParts touches replicas of other shards. That is safe because only OpenSnapshot leads to
+// it, and OpenSnapshot is called between turns.
 func (h *host) SeedParts(whole *replica.Replica, node ranges.NodeID) (seeding bool) {
 	s := h.store
 	s.assertExclusive()
 	s.pruneAlone()
 	for _, part := range s.alone {
-		// Its parts are among those to its right, and seeding others does no harm.
+		// The ranges that split from whole lie to its right. Seeding other ranges too does no harm.
 		if part.Desc().Span.Start > whole.Desc().Span.Start && whole.Range() != ranges.SystemRange {
 			seeding = part.Seed(node) || seeding
 		}
@@ -103,7 +104,7 @@ func (h *host) SeedParts(whole *replica.Replica, node ranges.NodeID) (seeding bo
 	return seeding
 }
 
-// watcher is a Store as its liveness tracker sees it.
+// watcher receives the liveness tracker's notices about peers.
 type watcher Store
 
 func (w *watcher) Withdrawn(node ranges.NodeID) { (*Store)(w).peerChanged(node) }

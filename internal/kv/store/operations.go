@@ -5,8 +5,9 @@ import (
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
 
-// Orders go to a range's leader. They fail with replica.ErrNotLeader, with
-// replica.ErrBusy, or with a reason for people. Accepted does not mean done.
+// The operations in this file must be called at a range's leader. They fail with
+// replica.ErrNotLeader, with replica.ErrBusy, or with a reason to show to an operator.
+// A nil error means that the operation has started, not that it is done.
 
 func (s *Store) withReplica(id ranges.RangeID, do func(*replica.Replica) error) error {
 	if r := s.replicas[id]; r != nil {
@@ -32,7 +33,7 @@ func (s *Store) TransferLeader(id ranges.RangeID, to ranges.NodeID) error {
 	return s.withReplica(id, func(r *replica.Replica) error { return r.TransferLeader(to) })
 }
 
-// Split cuts a range at ascending keys, and calls done with the parts.
+// Split splits a range at ascending keys, and calls done with the parts.
 func (s *Store) Split(id ranges.RangeID, keys []string, done func(parts []*ranges.Descriptor, err error)) {
 	deferredDone := func(parts []*ranges.Descriptor, err error) {
 		s.shardOf(id).exclusively(func(*Store) { done(parts, err) })

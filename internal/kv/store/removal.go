@@ -11,21 +11,22 @@ import (
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
 
-// Deleting is paced. Every batch of deletions makes storage rebuild its list of
-// them, and leaves compaction to do.
+// Deletes are throttled. Each batch of them makes Pebble rebuild its list of range
+// tombstones, and causes compactions.
 const (
 	deleteEvery        = 250 * time.Millisecond
 	maxDeletesPerBatch = 64
 )
 
-// cleanup is the way out of a store. A removed replica is retired, which leaves a
-// tombstone and garbage; the garbage is deleted once the tombstone is durable.
+// cleanup is the removed replicas that are not gone yet. Each is first retired: the store closes it
+// and writes its tombstone. Its data is then garbage, which is deleted once the tombstone is durable.
 type cleanup struct {
 	removed  []*replica.Replica // Waiting to be Retirable.
 	garbage  []garbage
 	deleteAt clock.Time
 }
 
+// garbage is data that no replica owns. It may be deleted once the log is synced through after.
 type garbage struct {
 	home  engine.Home
 	span  ranges.Span
@@ -43,8 +44,9 @@ func (s *Store) fenced(rangeID ranges.RangeID, id ranges.ReplicaID) bool {
 	return id < state.Replica || (id == state.Replica && state.Removed)
 }
 
-// Learn takes any committed descriptor, and removes what it proves removed. Nothing
-// is ever removed for want of news. A waiting replica learns from it whom to ask.
+// Learn takes any committed descriptor. If that proves that this node's replica has been removed
+// from the range, Learn removes it; silence alone never removes a replica. A waiting replica
+// learns from the descriptor whom to ask for a snapshot.
 func (s *Store) Learn(desc *ranges.Descriptor) {
 	if g := s.node.Log.Lookup(desc.ID); g != nil && g.State().Replica != 0 && desc.Removed(g.State().Replica) {
 		s.remove(desc.ID, g.State().Replica)
@@ -54,11 +56,12 @@ func (s *Store) Learn(desc *ranges.Descriptor) {
 	}
 }
 
-// remove acts on proof that replica id is removed, and so any before it on this node.
+// remove acts on proof that replica id has been removed from its range. That also proves the
+// removal of any earlier replica of the range on this node.
 func (s *Store) remove(rangeID ranges.RangeID, id ranges.ReplicaID) {
 	s.assertExclusive()
 	if s.awaitsSplitReplay(rangeID) {
-		return // It will hear again once it is there.
+		return // The replica will be told again once the split has recreated it.
 	}
 	if r := s.replicas[rangeID]; r == nil {
 		s.writeTombstone(rangeID, id) // Its snapshot or its split may still be on the way.
@@ -74,6 +77,8 @@ func (s *Store) writeTombstone(rangeID ranges.RangeID, id ranges.ReplicaID) {
 	}
 }
 
+// retireRemoved closes the removed replicas that have no work in flight, writes their tombstones
+// and discards their data.
 func (s *Store) retireRemoved() {
 	s.assertExclusive()
 	s.cleanup.removed = slices.DeleteFunc(s.cleanup.removed, func(r *replica.Replica) bool {

@@ -29,7 +29,7 @@ func (s *Store) Receive(from ranges.NodeID, m *wire.Message) {
 	}
 }
 
-// addressee returns the replica that should see m, if there is one.
+// addressee returns the replica that m is addressed to, if it is here. Notices of removal are for the store.
 func (s *Store) addressee(m *wire.Message) *replica.Replica {
 	if r := s.replicas[m.Range]; r != nil && r.ID() == m.To && m.Kind != wire.KindRemoved {
 		return r
@@ -104,7 +104,7 @@ func (s *Store) locate(key []byte) (route ranges.Route, ok bool) {
 		return false
 	})
 	if route.Leader == 0 {
-		route.Leader = s.node.ID // A guess, in no term: parts campaign where the whole was led.
+		route.Leader = s.node.ID // Only a guess: a new range campaigns on the node that led its parent.
 	}
 	return route, ok
 }

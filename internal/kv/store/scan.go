@@ -7,9 +7,9 @@ import (
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
 
-// scans are the leaders' measurements of their ranges. One runs at a time, and is
-// followed by a rest many times as long, so that they take a small, fixed share of
-// the node however much is written.
+// scans is the queue of leaders that want to measure the size of their ranges. One scan runs at a
+// time, and a pause many times as long follows it. So scans take a small, fixed share of the
+// node, however much is written.
 type scans struct {
 	queue []*replica.Replica
 	next  clock.Time

@@ -18,12 +18,12 @@ const (
 	defaultAdvancesPerTurn = 24
 )
 
-// A shard is the replicas of some ranges, which take their turns one after another.
-// Different shards may take theirs on different cores. See journal/cores.md.
+// A shard is the replicas of some ranges. In a turn they advance one after another, while other
+// shards may run on other cores. See journal/cores.md.
 //
-// Invariant: while it is apart, a shard changes only itself, its own replicas and what
-// replica.Shared allows, and nothing changes the rest of the store. All else that it has
-// to do goes through afterwards.
+// Invariant: while shards run in parallel, a shard changes only itself, its own replicas and what
+// replica.Shared allows, and nothing changes the rest of the store. All other changes go through
+// exclusively. Store.assertExclusive checks this.
 type shard struct {
 	store *Store
 	node  replica.Env
@@ -31,27 +31,27 @@ type shard struct {
 	requests []request
 	inbox    []envelope
 	waiters  []syncWaiter
-	synced   raftlog.Position // As of the last look at waiters.
+	synced   raftlog.Position // The log's synced position when waiters was last examined.
 	alarms   alarms
 	ready    []*replica.Replica
 
-	cold       []*replica.Replica // Scratch space for prefetch,
-	prefetched uint64             // and its result.
+	cold       []*replica.Replica // Scratch space for prefetch.
+	prefetched uint64             // Keeps the compiler from dropping the loads of prefetch.
 
-	parallel bool
+	parallel bool // The shard is in its turn, perhaps beside others.
 	deferred []func(*Store)
 	replies  []reply
-	unrouted []envelope // Mail that no replica was there to take.
+	unrouted []envelope // Messages from the inbox that found no replica.
 	outbox   []envelope
 }
 
-// A envelope is a message, and the node at its other end.
+// An envelope is a message with its sender, or with its recipient if it is outgoing.
 type envelope struct {
 	peer ranges.NodeID
 	msg  wire.Message
 }
 
-// A request is one that its replica has yet to see.
+// A request is a client's request that its replica has not been given yet.
 type request struct {
 	replica *replica.Replica
 	req     *wire.Request
@@ -164,8 +164,8 @@ func (sh *shard) route(e *envelope) {
 	}
 }
 
-// exclusively runs f as soon as it can have the whole store to itself. That keeps the
-// order of one shard's calls, but not of different shards'.
+// exclusively runs f when no shard is running: at once if possible, and otherwise at the end of
+// the turn's parallel part. The calls of one shard keep their order, but not those of different shards.
 func (sh *shard) exclusively(f func(*Store)) {
 	if sh.parallel || len(sh.deferred) > 0 {
 		sh.deferred = append(sh.deferred, f)
@@ -174,7 +174,8 @@ func (sh *shard) exclusively(f func(*Store)) {
 	}
 }
 
-// runDeferred follows turn, once no shard is apart.
+// runDeferred runs the calls and sends the replies that the shard put off during its turn.
+// No shard may still be running.
 func (sh *shard) runDeferred() {
 	for i := 0; i < len(sh.deferred); i++ {
 		sh.deferred[i](sh.store)
@@ -186,8 +187,9 @@ func (sh *shard) runDeferred() {
 	sh.replies = emptied(sh.replies)
 }
 
-// deliverUnrouted follows the rejoining of every shard. Until then a split may have been
-// applied whose parts are not yet born, and a removal would take one for lost: see awaitsSplitReplay.
+// deliverUnrouted gives the store the messages that found no replica. It must follow runDeferred of
+// every shard. Until then a split may have been applied whose new replicas do not exist yet, and a
+// notice of removal would take one of them for lost: see awaitsSplitReplay.
 func (sh *shard) deliverUnrouted() {
 	for i := range sh.unrouted {
 		sh.store.deliver(sh.unrouted[i].peer, &sh.unrouted[i].msg)

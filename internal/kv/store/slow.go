@@ -11,16 +11,16 @@ import (
 )
 
 const (
-	// A node that is accused of being slow goes through its leaders every shedEvery, and hands
-	// them over at a pace that would leave it none after shedTime. So one that only has too
-	// much to do is found prompt again part of the way. If it dropped all at once, its peers
-	// would be the next to have too much.
+	// A node that its peers accuse of being slow examines its leaders every shedEvery, and transfers
+	// leaderships at a rate that would leave it none after shedTime. A node that is merely overloaded
+	// thus recovers part of the way, and keeps the rest. If it shed all at once, its peers would be
+	// the next to be overloaded.
 	shedEvery = 100 * time.Millisecond
 	shedTime  = 2 * time.Second
 )
 
-// shed has the leaders on a slow node give up their leaderships. It calls them directly,
-// because their turns to advance may be far down the very backlog that makes the node slow.
+// shed does leader shedding: the leaders on a slow node give up their leaderships. It calls them
+// directly, because they may be far down the very queue of ready replicas that makes the node slow.
 func (s *Store) shed(now clock.Time) (next clock.Time) {
 	if !s.node.Peers.Accused() || s.node.Leaders.Load() == 0 {
 		s.shedAt = 0
@@ -59,7 +59,7 @@ func (s *Store) shed(now clock.Time) (next clock.Time) {
 type askedProbe struct {
 	from  ranges.NodeID
 	sent  clock.Time
-	turns int // That it must still wait.
+	turns int // How many more turns it waits.
 }
 
 // receiveProbe has a probe wait for as many turns as a replica would that became ready now.
@@ -75,8 +75,9 @@ func (s *Store) receiveProbe(from ranges.NodeID, p *wire.Probe) {
 	s.probes = append(s.probes, askedProbe{from, p.Sent, ready / (len(s.shards) * s.advancesPerTurn)})
 }
 
-// answerProbes says what a sync would add. To wait for a real sync would make a node with
-// nothing to write seem quicker than the others.
+// answerProbes answers the probes that have waited long enough. Each answer states how long a sync
+// takes here, instead of waiting for one: a node with nothing to write would otherwise seem
+// faster than the others.
 func (s *Store) answerProbes(now clock.Time) (next clock.Time) {
 	sync := s.disk.lastSync
 	if s.disk.syncingSince != 0 {

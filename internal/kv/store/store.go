@@ -1,11 +1,3 @@
-// Package store is all the replicas of one node: it gives them their turns, routes
-// to them, shares the disk among them, and sees to their births and ends.
-//
-// One goroutine at a time, the loop, owns a Store. It makes any number of calls, and then
-// calls Turn, which does the work that they caused in a batch: one log sync and one
-// send per peer. Within a turn, shards of the replicas may work side by side. Only
-// the reads in readable.go may be called from elsewhere. A Store never blocks and starts no
-// goroutine; the world reaches it through Env, so the simulator runs the code that ships.
 package store
 
 import (
@@ -40,14 +32,16 @@ type Config struct {
 	// than usual. Large memtables take longer to fill.
 	FlushAfter time.Duration
 
-	// AdvancesPerTurn is how many replicas of each shard advance before their messages leave.
-	// MaxPinnedBytes is how much log a move may keep. Zero is the default for all three,
-	// which a simulator's few, small ranges would never reach.
+	// Shards is how many shards the replicas are divided into. AdvancesPerTurn is how many
+	// replicas of each shard may advance in one turn, and so before their messages leave.
+	// MaxPinnedBytes is how much log a move may keep from being truncated. Zero selects the
+	// default for each. The simulator lowers them, since its few, small ranges would never
+	// reach the defaults.
 	Shards, AdvancesPerTurn int
 	MaxPinnedBytes          int64
 }
 
-// Settings are what may change while it runs.
+// Settings are the options that may change while a store runs. See Configure.
 type Settings = replica.Settings
 
 // A Job is a kind of work that waits for the disk.
@@ -76,28 +70,29 @@ type Env interface {
 	// Spread calls do with each number below tasks, in any order or side by side, and
 	// returns when all have. Together they will visit about load replicas.
 	Spread(tasks, load int, do func(task int))
-	// OfferSnapshot starts a transfer, which ends in one call of SnapshotEnded.
+	// OfferSnapshot starts to send a snapshot. That ends in one call of Store.SnapshotEnded.
 	OfferSnapshot(wire.Offer)
 	// NewRangeIDs returns n consecutive IDs that the cluster has never used.
 	// Spread's tasks may call it.
 	NewRangeIDs(n int) (first ranges.RangeID, ok bool)
+	// Notify reports a change in a replica, such as an election or a step of a move.
 	Notify(replica.Event)
 }
 
 // A Store is one node's replicas.
 //
-// Invariant: replicas, readable and byStart hold the same replicas (byStart
-// without the system range), at most one for each range, and none that its range's
-// log fences.
+// Invariant: replicas, readable and byStart hold the same replicas (byStart without the
+// system range), at most one for each range, and none that a tombstone fences.
+// CheckInvariants checks it.
 type Store struct {
 	env  Env
 	boot wire.Boot
 	node replica.Shared
-	now  clock.Time // Zero when it must be read afresh.
+	now  clock.Time // The cached time of this turn, or zero if the clock must be read. See clock.
 
 	shards          []*shard
 	advancesPerTurn int
-	turnBusy        func(int) // For Env.Spread, made once.
+	turnBusy        func(int) // Runs the i-th busy shard. It is made once, so that a turn allocates no closure.
 
 	sessionBudget int64
 
@@ -115,8 +110,8 @@ type Store struct {
 	scans     scans
 	sums      checksums
 
-	alone             []*replica.Replica      // All that are Alone, and some that were.
-	receiving         map[ranges.RangeID]bool // Has admitted a snapshot.
+	alone             []*replica.Replica      // Every replica for which Alone is true, and some for which it once was.
+	receiving         map[ranges.RangeID]bool // The ranges between Admit and Install or Release.
 	probes            []askedProbe
 	shedAt            clock.Time
 	messagesSent      uint64

@@ -23,16 +23,16 @@ const (
 	minPrefetched = 4
 )
 
-// scheduler is what the shards share in deciding which replicas advance next.
+// scheduler is the state of scheduling that the shards have in common.
 type scheduler struct {
-	busy              []*shard // Those with a part in this turn.
+	busy              []*shard // The shards that have work in this turn.
 	awaitingHeartbeat []*replica.Replica
 
 	parallel       bool // The busy shards are running, perhaps on several goroutines.
 	eachPrefetches bool // In this turn, each shard prefetches for itself.
 
 	mu           sync.Mutex
-	touched      []*replica.Replica // By readers.
+	touched      []*replica.Replica // Replicas that reads on other goroutines want woken.
 	nextElection clock.Time
 }
 
@@ -101,7 +101,7 @@ func (s *Store) wakeTouched() {
 	t.touched = wakeAll(t.touched)
 }
 
-// electionSlot may be called by shards that are apart.
+// electionSlot returns when the next campaign on this node may start. Shards may call it in parallel.
 func (t *scheduler) electionSlot(now clock.Time) clock.Time {
 	t.mu.Lock()
 	defer t.mu.Unlock()

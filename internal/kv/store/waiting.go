@@ -52,9 +52,10 @@ func (s *Store) Waiting() []ranges.RangeID { return slices.Sorted(maps.Keys(s.wa
 // Waits reports whether Waiting lists a range.
 func (s *Store) Waits(id ranges.RangeID) bool { return s.waiting.byRange[id] != nil }
 
-// awaitsSplitReplay reports whether a waiting replica may yet come back by itself, from a split
-// that is about to be applied again. Until then its log must be left alone: it may hold
-// a split of its own, and that may be the only way back for the parts of that one.
+// awaitsSplitReplay reports whether a waiting replica may yet be recreated without a snapshot,
+// because another replica is still replaying its log and may apply the split that made it. Until
+// then the waiting replica's log must be left alone. That log may hold a further split, which may
+// be the only way to recreate the ranges that came from it.
 func (s *Store) awaitsSplitReplay(id ranges.RangeID) bool {
 	w := &s.waiting
 	if w.byRange[id] == nil {
@@ -108,8 +109,8 @@ func (s *Store) addSources(w *waitingReplica, sources ...ranges.Replica) {
 	}
 }
 
-// ask requests a snapshot. It must reach the start of w's log, and the source may hold
-// the entries up to there without knowing that they have committed. So ask tells it.
+// ask requests a snapshot from source. The snapshot must reach the start of w's log. The source
+// may hold the entries up to there without knowing that they are committed, so the request says so.
 func (s *Store) ask(w *waitingReplica, source ranges.Replica) {
 	id, state := w.log.ID(), w.log.State()
 	if s.receiving[id] || s.awaitsSplitReplay(id) {

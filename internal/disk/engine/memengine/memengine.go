@@ -1,4 +1,4 @@
-// Package memengine is a engine.Engine in memory, for the simulator and tests.
+// Package memengine is an engine.Engine in memory, for the simulator and tests.
 //
 // It starts no goroutine and reads no clock: batches become durable only when
 // its owner calls Persist, and Crash loses only what its caller's seed decides.

@@ -1,5 +1,5 @@
-// Package reclaim decides what storage must do to get dead bytes off its disk.
-// It is pure: it is shown the tables, and names one to push down.
+// Package reclaim decides what the storage engine must do to get dead bytes off its disk.
+// It is pure: its caller surveys Pebble's tables with Take, and compacts the table that Next names.
 //
 // A dead value goes in two steps. A compaction must bring whatever killed it down
 // onto its key; only then is it known to be dead, and its file can be rewritten.

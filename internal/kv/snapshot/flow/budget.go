@@ -18,20 +18,21 @@ const (
 	burst = 4 * time.Millisecond
 )
 
-// A Budget hands out units, such as one direction's chunks, evenly over time. When streams
-// compete, each priority gets four times the share of the one below. Strict
-// order would let a long repair starve a move that is already pinning a log.
+// A Budget is a token bucket. It hands out units, such as one direction's chunks, evenly over time.
+// Competing streams share it by weighted fair queueing: each priority gets four times the share of
+// the one below. Strict priority would let a long repair starve a move that is already pinning a log.
 type Budget struct {
 	rate        float64 // Units a second.
 	balance     float64 // A claim is met whenever this is not negative.
 	updated     time.Time
 	spent       float64  // Since the window began.
 	use         float64  // The share of the rate that was spent in the last few windows.
-	claims      []*Claim // By virtualTime.
+	claims      []*Claim // In order of virtual time.
 	virtualTime uint64   // Of the claim last met.
 }
 
-// A Claim is a request for one unit.
+// A Claim is a request for one unit. Claims are met in order of virtual time, which is further
+// ahead for a lower priority.
 type Claim struct {
 	virtualTime uint64
 	met         func()

@@ -1,5 +1,5 @@
-// Package flow holds the rules by which a node lets snapshots in and out: which
-// offers it accepts, in what order they start, and when each chunk may move.
+// Package flow enforces snapshot pacing. It decides which offers a node accepts, in what order
+// they start (Slots), and when each chunk may move (Budget), at the rate that package pace chooses.
 //
 // It does no I/O, starts no goroutine and reads no clock, so package snapshot and the
 // simulator run the same rules. Nothing here is safe for concurrent use. Callbacks run

@@ -113,7 +113,9 @@ func storagePressure(h engine.Health) float64 {
 	return max(float64(h.Sublevels)/12, float64(h.BacklogBytes)/(16<<20), float64(h.DebtBytes)/float64(max(4<<30, h.LiveBytes)))
 }
 
-// Pace returns the present pace.
+// Pace returns the present pace. If a queue stands at the disk, in the network or in the engine,
+// the pace falls below Steady with the square of the worst pressure, but not below Floor. Otherwise
+// it is Steady while clients keep a request or more in the node, and rises as they keep fewer.
 func (c *Controller) Pace() Pace {
 	pressure, limit := c.storage, Storage
 	if c.fixed != 0 {

@@ -1,0 +1,79 @@
+package snapshot
+
+import (
+	"context"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/kv/snapshot/flow"
+	"github.com/drover-kv/drover/internal/kv/snapshot/pace"
+)
+
+// This file connects snapshot pacing to the clock. updatePace has package pace choose the
+// rate, and spend makes each chunk wait for its share of that rate in package flow.
+
+// ObserveSync takes how long one write and sync of the Raft log took. It is cheap, and any
+// goroutine may call it.
+func (m *Manager) ObserveSync(d time.Duration) { m.meter.Observe(pace.Sync, d) }
+
+// SetRate fixes this node's bytes a second in each direction; zero is automatic.
+func (m *Manager) SetRate(bytesPerS int64) { m.withFlow(func() { m.flow.SetRate(bytesPerS) }) }
+
+// withFlow runs f, which may use m.flow, under the lock. It advances the budgets to the present
+// before and after f, and sets a timer for the next claim that has to wait.
+func (m *Manager) withFlow(f func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := time.Now()
+	m.flow.Advance(now)
+	f()
+	wait := m.flow.Advance(now)
+	switch {
+	case wait == 0:
+	case m.nextClaim == nil:
+		m.nextClaim = time.AfterFunc(wait, func() { m.withFlow(func() {}) })
+	default:
+		m.nextClaim.Reset(wait)
+	}
+}
+
+// spend is where a stream is paced. It waits until b grants one unit, which is a chunk or the start
+// of a snapshot. It calls meanwhile every KeepAlive, and gives up if that fails.
+func (m *Manager) spend(ctx context.Context, b *flow.Budget, priority ranges.Priority, meanwhile func() error) error {
+	var claim *flow.Claim
+	met := make(chan struct{})
+	m.withFlow(func() { claim = b.Claim(priority, func() { close(met) }) })
+	_, err := await(ctx, met, meanwhile)
+	if err != nil {
+		m.withFlow(func() {
+			if !b.Withdraw(claim) {
+				b.Refund(priority, 1)
+			}
+		})
+	}
+	return err
+}
+
+// yieldAfterChunk lets other threads use this core. Reading or storing a snapshot can keep a core
+// for milliseconds, and the kernel makes a thread that wakes there wait until the time slice ends.
+// That thread usually carries requests. Only moves for balance yield: repairs matter more than
+// latency. See journal/cost-of-moves.md.
+func yieldAfterChunk(priority ranges.Priority) {
+	if priority == ranges.Balance {
+		yieldCore()
+	}
+}
+
+// updatePace passes the measurements of each pace.Period to the controller, until Close.
+func (m *Manager) updatePace() {
+	for {
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-time.After(pace.Period):
+		}
+		delays, health, served := m.meter.Take(), m.cfg.Health(), m.cfg.Served()
+		m.withFlow(func() { m.flow.EndWindow(time.Now(), delays, health, served) })
+		m.closeIdle(idleTimeout)
+	}
+}

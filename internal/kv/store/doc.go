@@ -1,0 +1,41 @@
+// Package store holds all the replicas of one node. It routes messages and requests to them,
+// schedules their work, shares one Raft log and one storage engine among them, and creates
+// and removes them.
+//
+// # How it is driven
+//
+// One goroutine, the node's event loop, owns a Store. In each of its rounds the loop passes in
+// what has arrived (Receive, Submit, the completions of jobs), which mostly only queues work.
+// It then calls Turn, which does that work as a batch: it advances the replicas, starts at most
+// one sync of the log for all of them (group commit), and hands over their messages. The replicas
+// are divided into shards by range ID, and within a turn the shards may run in parallel.
+//
+// A Store starts no goroutine, and it waits for the disk only to read back log entries that
+// have left memory. The clock, the network and the disk reach it through Env, so the simulator
+// runs the code that ships.
+//
+// # What it promises
+//
+//   - A node has at most one replica of a range, and a removed replica never returns. The
+//     tombstone is durable before the replica's data is deleted.
+//   - No Raft message creates a replica. A replica always starts from applied state, so it
+//     never votes without data.
+//   - Submit answers each request exactly once.
+//
+// # What callers must do
+//
+//   - Call every method on the loop, except the reads in readable.go.
+//   - Call Turn after any other calls, and again no later than the time that it returns.
+//   - Follow each successful Admit of a snapshot with exactly one Install or Release.
+//
+// # Where things are
+//
+//	turn.go, shard.go  scheduling of the replicas
+//	route.go, early.go incoming messages and requests
+//	readable.go        reads under a lease, off the loop (package replica checks the lease)
+//	create.go          bootstrap, restart, splits and snapshots
+//	removal.go         tombstones, and deletion of data
+//	waiting.go         replicas whose data was damaged
+//	disk.go            group commit, log truncation, detection of a stalled disk
+//	slow.go            leader shedding, and the probes that find slow nodes
+package store
