@@ -15,7 +15,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/engine/blockcheck"
 )
 
-// The directories of a cure lie beside the storage's own, and take its name with a suffix.
+// The directories of a cure lie beside the DB's own, and take its name with a suffix.
 const (
 	draftSuffix = ".draft-"   // Being edited. Any start may delete it.
 	curedSuffix = ".cured"    // Complete, and about to take the original's place.
@@ -53,7 +53,7 @@ const (
 	wholeStore              // Everything: the draft starts empty.
 )
 
-// A cure takes the damaged files out of a storage that is not open.
+// A cure takes the damaged files out of a DB that is not open.
 //
 // Pebble cannot be trusted around a bad block (see journal/damage.md), so the cure never
 // edits the original. It edits a draft, which shares the original's files through hard
@@ -246,7 +246,7 @@ func (c *cure) distrust(o *original) bool {
 func (c *cure) checkDisk() error { return readJSON(c.fs, c.notePath(), new(note)) }
 
 // mayPass reports whether the cure should wait and look again before it believes err. It
-// does so once, since an outage that stopped the storage may not be over.
+// does so once, since an outage that stopped the DB may not be over.
 func (c *cure) mayPass(err error) bool { return isUnreadable(err) && !c.waited }
 
 // commit records the finding, and puts the draft in the original's place.

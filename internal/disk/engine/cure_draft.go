@@ -16,7 +16,7 @@ import (
 // maxEvictions bounds the rounds of compaction that a damaged file may outlast.
 const maxEvictions = 3
 
-// A draft is the storage that a cure is making. Like a running DB, it stops at the first
+// A draft is the DB that a cure is making. Like a running DB, it stops at the first
 // damage that it meets.
 type draft struct {
 	db    *DB

@@ -22,7 +22,7 @@ import (
 // found, and without the journal no replica knows how far its data reaches in its log.
 var errAllLost = errors.New("no replica can be trusted")
 
-// An original is the damaged storage, open for a cure to read. A read that meets damage
+// An original is the damaged DB, open for a cure to read. A read that meets damage
 // fails, but does not stop the reads after it.
 type original struct {
 	*cure

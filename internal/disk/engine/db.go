@@ -86,7 +86,7 @@ type DB struct {
 
 var _ Engine = (*DB)(nil)
 
-// Open opens the storage in dir, creating it if there is none.
+// Open opens the DB in dir, creating it if there is none.
 func Open(dir string, opts Options) (*DB, error) {
 	db := newDB(dir, opts.withDefaults())
 	defer db.cache.Unref() // Pebble holds its own reference.

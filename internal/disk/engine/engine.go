@@ -10,10 +10,10 @@ import (
 // SmallValueBytes is the most that GetCached copies, which takes about a microsecond.
 const SmallValueBytes = rowcache.MaxRowBytes
 
-// A Space is a key space of its own within one node's storage.
+// A Space is a key space of its own within one node's engine.
 type Space uint32
 
-// A Seq numbers the batches written since the storage was opened, from 1.
+// A Seq numbers the batches written since the DB was opened, from 1.
 type Seq uint64
 
 // A Record is a named fact about one replica, stored atomically with its data.
@@ -30,7 +30,7 @@ func (h Home) Compare(other Home) int {
 	return cmp.Or(cmp.Compare(h.Space, other.Space), cmp.Compare(h.Range, other.Range))
 }
 
-// An Engine is storage as a store uses it. DB is the real one; the simulator has
+// An Engine is what a store needs of a storage engine. DB is the real one; the simulator has
 // another. Only Load, Get, Scan and a View's methods may wait for the disk.
 // Replicas of different ranges may call it side by side.
 type Engine interface {

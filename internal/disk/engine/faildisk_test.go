@@ -57,7 +57,7 @@ var (
 	}
 )
 
-// canBeOutlasted reports whether the fault is a shortage, which storage may wait out.
+// canBeOutlasted reports whether the fault is a shortage, which the engine may wait out.
 func (f ioFault) canBeOutlasted() bool { return f.err != syscall.EIO }
 
 // limit returns the number of failures after which the disk works again.

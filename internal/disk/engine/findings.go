@@ -55,7 +55,7 @@ func NoteDamage(dir string, opts Options, cause error) error {
 	return errors.Join(writeJSON(fs, fs.PathJoin(dir, noteName), note{Finding: finding}), syncDir(fs, fs.PathDir(dir)))
 }
 
-// Findings returns the latest findings about the storage in dir, oldest first. They are
+// Findings returns the latest findings about the DB in dir, oldest first. They are
 // for operators, so a list that cannot be read counts as empty.
 func Findings(dir string, opts Options) (findings []Finding) {
 	_ = readJSON(opts.withDefaults().FS, dir+findingsSuffix, &findings)

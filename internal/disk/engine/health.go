@@ -10,7 +10,7 @@ import (
 // its main lock. An idle DB takes none.
 const sampleGap = 250 * time.Millisecond
 
-// Health says whether storage keeps up. These signs rise well before requests
+// Health says whether the engine keeps up. These signs rise well before requests
 // slow down, so whoever adds optional work should heed them.
 type Health struct {
 	Sublevels    int   // Of L0. Reads pay for each.

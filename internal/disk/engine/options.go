@@ -49,7 +49,7 @@ type Options struct {
 	// node must stop, since nothing that it writes will become durable.
 	OnFatal func(error)
 
-	// MustExist says that the storage has been opened before, so that to find
+	// MustExist says that the DB has been opened before, so that to find
 	// none, or only some of its files, is damage.
 	MustExist bool
 

@@ -10,7 +10,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/engine/rowcache"
 )
 
-// A tick numbers the Ops written since the storage was opened, from 1.
+// A tick numbers the Ops written since the DB was opened, from 1.
 type tick uint64
 
 // maxSlabSize is how many nodes are allocated at a time, at most.

@@ -217,7 +217,7 @@ func TestARewriteThatCannotOpenItsInputIsNotRepeated(t *testing.T) {
 	expect(t, "attempts", created.Load(), 1)
 }
 
-// The sender of a snapshot only tries again. Unless storage stops, a leader with a bad
+// The sender of a snapshot only tries again. Unless the engine stops, a leader with a bad
 // sector would hold up its range's repair for good.
 func TestAViewOfAnUnreadableFileStopsTheDB(t *testing.T) {
 	fs := hooked(separated(t), func(op errorfs.Op) error {

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// leastPassBytes is what a pass over a smaller storage is paced as. It keeps an idle node
+	// leastPassBytes is what a pass over a smaller DB is paced as. It keeps an idle node
 	// from reading the same few files all the time.
 	leastPassBytes = 256 << 20
 

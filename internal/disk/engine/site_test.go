@@ -28,7 +28,7 @@ const (
 	separateBytes = 1000 // and these go to a blob file.
 )
 
-// A site is a closed storage whose ranges lie side by side, as splits leave them.
+// A site is a closed DB whose ranges lie side by side, as splits leave them.
 type site struct {
 	t          *testing.T
 	mem        *vfs.MemFS

@@ -14,7 +14,7 @@ import (
 var ErrDamaged = errors.New("the data directory is damaged")
 
 // formatVersion covers all of a data directory: its layout, the files kept here,
-// storage's keys and journal, and machine's entries and records. Those carry no
+// engine's keys and journal, and statemachine's entries and records. Those carry no
 // version of their own, and this one is read before any of them is opened. A test
 // of each pins its bytes, and says to raise this.
 const formatVersion = 3

@@ -52,7 +52,7 @@ func (l *Log) Maintenance() *Maintenance {
 		return nil
 	}
 	m := &Maintenance{fs: l.fs, markFile: l.markFile}
-	// Segments are freed in bursts, as storage flushes, and all will be needed again
+	// Segments are freed in bursts, as the engine flushes, and all will be needed again
 	// before the next. One that is deleted instead is written twice, and its discard
 	// stalls the disk. See journal/disk-tail.md. But they must not take the log past its limit.
 	size := l.spareBytes()

@@ -24,7 +24,7 @@ const (
 	maxPieceEntries = 1024
 )
 
-// A Truncator says how far g may be truncated, and whether a flush of storage would let
+// A Truncator says how far g may be truncated, and whether a flush of the engine would let
 // it go further. With force, it keeps nothing for the sake of other replicas. The group
 // may be one without a replica. A Truncator must not change the Log.
 type Truncator func(g *Group, force bool) (through ranges.Index, flushHelps bool)

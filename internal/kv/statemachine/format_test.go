@@ -8,7 +8,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
-// These bytes are in every node's log and storage, and pass between nodes.
+// These bytes are in every node's log and engine, and pass between nodes.
 func TestTheFormatOnDiskIsPinned(t *testing.T) {
 	s, add := newState(), incr(7, 1)
 	write(s, Values{"n": {}}, time.Second, add)

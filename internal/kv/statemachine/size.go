@@ -66,7 +66,7 @@ func (s Size) ShrankFrom(before Size) bool {
 
 // Rest returns for how long a steady range is spared a scan after c, given the last
 // such rest. A small range that is overwritten fast is always stale, and dear to
-// scan, as storage steps over every version of each key. So the rest lengthens
+// scan, as the engine steps over every version of each key. So the rest lengthens
 // while scans find nothing new. Its limit is how late a change of habit is seen.
 func (s Size) Rest(c Measured, last time.Duration) time.Duration {
 	const shortest, longest = 250 * time.Millisecond, 10 * time.Second

@@ -110,7 +110,7 @@ func (s *State) appendProgress(b []byte) []byte {
 	return s.Size.append(b)
 }
 
-// Records returns the whole state, as storage keeps it and snapshots carry it.
+// Records returns the whole state, as the engine keeps it and snapshots carry it.
 func (s *State) Records() []engine.Record {
 	return s.sessions.appendRecords([]engine.Record{
 		{Name: descriptorName, Value: s.Desc.Append(nil)},

@@ -20,7 +20,7 @@ import (
 )
 
 // BenchmarkWrite measures what a write costs the event loops of its three replicas together:
-// the store, Raft, the log and the encoding of messages, but no sockets, disk or storage.
+// the store, Raft, the log and the encoding of messages, but no sockets, disk or Pebble.
 // The time includes the garbage collector's.
 func BenchmarkWrite(b *testing.B) {
 	for _, c := range []struct {

@@ -28,7 +28,7 @@ func Bootstrap(db engine.Engine, desc *ranges.Descriptor) error {
 	return err
 }
 
-// load opens the replicas that storage holds. A crash may have left several states
+// load opens the replicas that the engine holds. A crash may have left several states
 // of one range, of which the newest is the replica and the rest are garbage.
 func (s *Store) load() error {
 	newest := map[ranges.RangeID]*statemachine.State{}

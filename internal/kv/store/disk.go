@@ -33,7 +33,7 @@ const (
 	// for are synced.
 	upkeepEvery = 50 * time.Millisecond
 
-	// UsualFlushAfter is the least time that the log waits for storage to flush by itself.
+	// UsualFlushAfter is the least time that the log waits for the engine to flush by itself.
 	UsualFlushAfter = 10 * time.Second
 
 	// scrubRest is the pause between two passes over the log, which may be very short.
@@ -56,7 +56,7 @@ type disk struct {
 	readAt  clock.Time // When no read was in flight, or a read last ended. Zero means just now.
 
 	backlog   int64
-	backlogAt clock.Time // When storage last had little to do, or got some done.
+	backlogAt clock.Time // When the engine last had little to do, or got some done.
 
 	upkeepAt      clock.Time
 	upkeptThrough raftlog.Position
@@ -88,7 +88,7 @@ func (s *Store) tickDisk(now clock.Time) clock.Time {
 		s.syncLog(now, ProbeLog)
 	}
 
-	// Storage that is far behind makes the replicas wait, so its backlog stops
+	// An engine that is far behind makes the replicas wait, so its backlog stops
 	// growing. Only a fall shows that it is moving.
 	const littleBacklog = 16 << 20
 	backlog := s.node.Engine.Backlog()

@@ -28,7 +28,7 @@ type Config struct {
 	// forget sooner. Zero is no limit.
 	SessionBudget int64
 
-	// FlushAfter is how long the log waits for storage to flush by itself, if that is longer
+	// FlushAfter is how long the log waits for the engine to flush by itself, if that is longer
 	// than usual. Large memtables take longer to fill.
 	FlushAfter time.Duration
 
@@ -118,7 +118,7 @@ type Store struct {
 	rerouted, metered rangeSet
 }
 
-// Open starts a store from what its log and its storage hold.
+// Open starts a store from what its log and its engine hold.
 func Open(cfg Config, env Env, log *raftlog.Log, db engine.Engine) (*Store, error) {
 	s := &Store{
 		env:             env,

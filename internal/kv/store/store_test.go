@@ -33,7 +33,7 @@ type lone struct {
 	jobs      []func()
 	reads     int
 	readBytes int
-	cached    bool   // Storage has its keys in memory.
+	cached    bool   // The engine has its keys in memory.
 	afterWork func() // Between a job and the news of it.
 }
 
@@ -100,14 +100,14 @@ func (l *lone) run(s *Store, d time.Duration) {
 	}
 }
 
-// commitSplit leaves a split in the log that storage knows nothing of.
+// commitSplit leaves a split in the log that the engine knows nothing of.
 func (l *lone) commitSplit(part ranges.RangeID) {
 	whole, split := l.log.Group(ranges.FirstRange), statemachine.Split{Generation: 1, FirstID: part, Keys: []string{"m"}}
 	whole.Reset(raftlog.State{Replica: 1, Term: 1}, 1, 1)
 	whole.Append(raftlog.State{Replica: 1, Term: 1, Commit: 2}, []*raftpb.Entry{{Index: new(uint64(2)), Term: new(uint64(1)), Data: split.Encode()}})
 }
 
-// Storage is from before a split, and the log says how far the part had got.
+// The engine's data is from before a split, and the log says how far the part had got.
 func TestAPartThatStorageHasLostWaitsWithItsLog(t *testing.T) {
 	const part = ranges.FirstRange + 1
 	for name, c := range map[string]struct {

@@ -130,7 +130,7 @@ type file struct {
 	buf  []byte
 }
 
-// block returns a block's content, which lasts until the next call. Storage does not
+// block returns a block's content, which lasts until the next call. The engine does not
 // compress, and uses Pebble's default checksum.
 func (f *file) block(h block.Handle) ([]byte, error) {
 	n := int(h.Length) + block.TrailerLen

@@ -106,13 +106,13 @@ func Take(upper, bottom []Table) (s Survey) {
 // Conditions are what decides how much waste is borne.
 type Conditions struct {
 	MemtableBytes int64
-	DiskBytes     int64 // All of storage's files.
+	DiskBytes     int64 // All of the engine's files.
 	RoomBytes     int64 // Until the disk is nearly full; negative past that.
 	Full          bool  // The disk takes only deletes, or is close to that, or was a moment ago.
 	Leaving       bool  // A replica was dropped a moment ago.
 }
 
-// ease is 1 while storage could grow by a quarter, and falls to 0 as the room goes.
+// ease is 1 while the engine could grow by a quarter, and falls to 0 as the room goes.
 func (c Conditions) ease() float64 {
 	return min(max(4*float64(c.RoomBytes)/float64(max(c.DiskBytes, 1)), 0), 1)
 }

@@ -83,7 +83,7 @@ type Controller struct {
 	disk, network, storage float64
 }
 
-// Fix sets an operator's rate, which only storage that is falling behind can lower.
+// Fix sets an operator's rate, which only an engine that is falling behind can lower.
 // Zero returns to the automatic pace.
 func (c *Controller) Fix(rate Rate) { c.fixed = rate }
 
