@@ -1,32 +1,35 @@
 #!/usr/bin/env bash
-# Measures `drover bench grow` in the checkout that is the current directory, and prints
+# Measures `bench grow` in the checkout that is the current directory, and prints
 # one last line of figures. The checkout may be of this commit or of 054a3ef, and both are
 # measured over the same windows. Needs jq.
 #
 #     grow.sh build
-#     grow.sh run [FLAGS OF drover bench grow]
+#     grow.sh run [FLAGS OF drover-lab bench grow]
 #
 # `build` changes a checkout of 054a3ef: it gives its benchmark this commit's
 # windows.go. The nodes, the client and the load stay as they were.
 set -euo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
 
+program=drover-lab
+[[ -d cmd/$program ]] || program=drover # 054a3ef has only one program.
+
 build() {
 	if [[ -d internal/bench && ! -e internal/bench/windows.go ]]; then
 		patch -p1 <"$here/054a3ef.patch"
-		cp "$here/../../internal/testing/bench/windows.go" internal/bench/
+		sed 's|/internal/testing/|/internal/|' "$here/../../internal/testing/bench/windows.go" >internal/bench/windows.go
 	fi
-	go build -o drover ./cmd/drover
+	go build -o "$program" "./cmd/$program"
 }
 
 run() {
 	local status=0 flags=(--short --before 2m --patience 3m)
-	if [[ $(./drover bench grow --help) == *--report-only* ]]; then
+	if [[ $("./$program" bench grow --help) == *--report-only* ]]; then
 		flags+=(--report-only)
 	fi
 	dir=$(mktemp -d "${TMPDIR:-/tmp}/drover-grow-XXXXXX")
 	sync # 054a3ef does not do this itself.
-	./drover bench grow --dir "$dir/run" "${flags[@]}" "$@" >"$dir/report.txt" || status=$?
+	"./$program" bench grow --dir "$dir/run" "${flags[@]}" "$@" >"$dir/report.txt" || status=$?
 	sed '$d' "$dir/report.txt"
 	tail -n 1 "$dir/report.txt" >"$dir/report.json"
 	jq -r '{

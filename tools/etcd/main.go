@@ -1,4 +1,4 @@
-// Etcd is the other half of `drover bench peak`: it runs three real etcd members,
+// Etcd is the other half of `drover-lab bench peak`: it runs three real etcd members,
 // drives them with the same loop as Drover, and prints the outcome as JSON. It is a
 // module of its own, so that Drover does not depend on etcd.
 //
@@ -38,7 +38,7 @@ func main() {
 		go afterStdin(stop)
 		err = drive(ctx, args[1], args[2], args[3:])
 	default:
-		err = errors.New("this program is run by `drover bench peak`")
+		err = errors.New("this program is run by `drover-lab bench peak`")
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Runs the floor on this machine, at the rates of `drover bench grow`.
+# Runs the floor on this machine, at the rates of `drover-lab bench grow`.
 # Usage: tools/floor/local.sh [NODES [WRITES [READS [SECONDS]]]]
 # The logs go under $TMPDIR, which should be on the disk that bench will use.
 set -eu

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/drover-kv/drover/internal/disk/throttleddelete"
-	"github.com/drover-kv/drover/internal/testing/faultinject"
 )
 
 // sliceBytes is how much of a table is handed to the disk at a time. A sync of the
@@ -72,7 +71,7 @@ func (fs *carefulFS) createIfRoom(name string, category vfs.DiskWriteCategory) (
 // Remove frees obsolete tables gradually. Pebble calls it for them on a goroutine
 // that nothing waits for.
 func (fs *carefulFS) Remove(name string) error {
-	if fs.FS == vfs.Default && !fs.db.closing.Load() && (isTable(name) || isBlob(name)) {
+	if vfs.Root(fs.FS) == vfs.Default && !fs.db.closing.Load() && (isTable(name) || isBlob(name)) {
 		return throttleddelete.Remove(name)
 	}
 	return fs.FS.Remove(name)
@@ -131,7 +130,6 @@ func (f checkedFile) SyncTo(length int64) (fullSync bool, err error) {
 }
 
 func (f checkedFile) check(err error) error {
-	faultinject.AwaitDisk()
 	if err == nil {
 		return nil
 	}

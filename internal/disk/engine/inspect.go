@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/drover-kv/drover/internal/disk/engine/blockcheck"
-	"github.com/drover-kv/drover/internal/testing/faultinject"
 )
 
 // A liveFile is a table or a blob file that Pebble's current version uses.
@@ -180,9 +179,6 @@ func (r *directReader) load(start, end int64) error {
 	buf := r.window[:n]
 	r.window, r.windowAt = buf[:0], start
 	_, err := retryRead(func() (int, error) {
-		if err := faultinject.ReadError(); err != nil {
-			return 0, err
-		}
 		got, err := r.file.ReadAt(buf, start)
 		if int64(got) >= end-start {
 			return got, nil // The last page of a file is short.

@@ -135,7 +135,7 @@ func FuzzPage(f *testing.F) {
 	})
 }
 
-// BenchmarkFold finds the latest of 8 MB of changes, as under `drover bench peak`.
+// BenchmarkFold finds the latest of 8 MB of changes, as under `drover-lab bench peak`.
 func BenchmarkFold(b *testing.B) {
 	var j journal
 	for len(j.changes) < 8<<20 {

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/drover-kv/drover/internal/testing/faultinject"
 )
 
 // This file decides what a failed read means, before Pebble sees it:
@@ -115,10 +113,6 @@ func (f meteredFile) ReadAt(p []byte, offset int64) (int, error) {
 		f.db.fileReads.Add(1)
 		f.db.fileReadNanos.Add(int64(time.Since(began)))
 	}()
-	faultinject.AwaitRead()
-	if err := faultinject.ReadError(); err != nil {
-		return 0, err
-	}
 	return f.File.ReadAt(p, offset)
 }
 

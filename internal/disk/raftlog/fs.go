@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/disk/throttleddelete"
-	"github.com/drover-kv/drover/internal/testing/faultinject"
 )
 
 // An FS is the one directory that a Log owns. A Batch, a Chore and the loop may
@@ -55,13 +54,32 @@ func (d Dir) List() ([]string, error) {
 }
 
 // Open implements FS.
-func (d Dir) Open(name string) (File, error) {
+func (d Dir) Open(name string) (File, error) { return d.open(name, nil) }
+
+func (d Dir) open(name string, wrap func(OSFile) OSFile) (File, error) {
 	f, err := os.OpenFile(filepath.Join(string(d), name), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	return osFile{f}, nil
+	if wrap == nil {
+		return retryingFile{osFile{f}}, nil
+	}
+	return retryingFile{wrap(osFile{f})}, nil
 }
+
+// Wrapped returns d with wrap, unless that is nil, laid over each file that it opens.
+// The wrapper lies beneath the retries of failed reads, where a disk would.
+func (d Dir) Wrapped(wrap func(OSFile) OSFile) FS { return wrappedDir{d, wrap} }
+
+type wrappedDir struct {
+	Dir
+	wrap func(OSFile) OSFile
+}
+
+func (d wrappedDir) Open(name string) (File, error) { return d.open(name, d.wrap) }
+
+// IsMark reports whether f is the mark, a small file that a Batch writes but does not sync.
+func IsMark(f OSFile) bool { return filepath.Base(f.Name()) == markName }
 
 // Remove implements FS.
 func (d Dir) Remove(name string) error { return throttleddelete.Remove(filepath.Join(string(d), name)) }
@@ -75,7 +93,23 @@ func (d Dir) Sync() error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
+// An OSFile is a File of the operating system, or a wrapper that embeds one.
+type OSFile interface {
+	File
+	// Name returns the file's path.
+	Name() string
+	// Descriptor returns the file's, if writing to it is now the same as calling WriteAt.
+	Descriptor() (fd int, ok bool)
+
+	uncache(offset, length int64)
+}
+
 type osFile struct{ *os.File }
+
+func (f osFile) Descriptor() (fd int, ok bool) { return int(f.Fd()), true }
+
+// A retryingFile outlasts a brief failure of the disk's reads.
+type retryingFile struct{ OSFile }
 
 // A read that fails with EIO is made again. The first few tries follow at once, because the event
 // loop makes thousands of reads after a restart, and a disk that fails some at random must not stop it.
@@ -87,12 +121,9 @@ const (
 	ioErrorPause = 10 * time.Millisecond
 )
 
-func (f osFile) ReadAt(b []byte, offset int64) (n int, err error) {
+func (f retryingFile) ReadAt(b []byte, offset int64) (n int, err error) {
 	err = outlastEIO(time.Sleep, func() error {
-		n, err = 0, faultinject.ReadError()
-		if err == nil {
-			n, err = f.File.ReadAt(b, offset)
-		}
+		n, err = f.OSFile.ReadAt(b, offset)
 		return err
 	})
 	return n, err
@@ -109,13 +140,6 @@ func outlastEIO(sleep func(time.Duration), read func() error) error {
 	return err
 }
 
-func (f osFile) WriteAt(b []byte, offset int64) (int, error) {
-	if len(b) != markBytes { // A mark is not synced, so no disk is waited for.
-		faultinject.AwaitDisk()
-	}
-	return f.File.WriteAt(b, offset)
-}
-
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {
@@ -124,11 +148,10 @@ func (f osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
-// descriptor returns f's, if writing to it is the same as f.WriteAt. That is not so
-// while a test slows the disk.
+// descriptor returns f's, if writing to it is the same as f.WriteAt.
 func descriptor(f File) (fd int, ok bool) {
-	if f, ok := f.(osFile); ok && !faultinject.SlowsDisk() {
-		return int(f.Fd()), true
+	if f, ok := f.(OSFile); ok {
+		return f.Descriptor()
 	}
 	return 0, false
 }
@@ -154,7 +177,7 @@ func readAt(f File, b []byte, offset int64) error {
 
 // uncache has the next read of a part of f go to the disk, where the system allows that.
 func uncache(f File, offset, length int64) {
-	if f, ok := f.(interface{ uncache(offset, length int64) }); ok {
+	if f, ok := f.(OSFile); ok {
 		f.uncache(offset, length)
 	}
 }

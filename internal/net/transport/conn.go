@@ -87,13 +87,13 @@ type pending struct {
 
 // Dial connects to a node, which must match whatever is not zero in want.
 func Dial(ctx context.Context, addr string, tlsConfig *tls.Config, want Identity) (*Conn, error) {
-	return DialFrom(ctx, 0, addr, tlsConfig, want)
+	return Dialer(nil).DialFrom(ctx, 0, addr, tlsConfig, want)
 }
 
 // DialFrom is Dial for a node that passes on its own clients' requests, or for a client
 // if from is zero. A node's connection is not counted among the clients'.
-func DialFrom(ctx context.Context, from ranges.NodeID, addr string, tlsConfig *tls.Config, want Identity) (*Conn, error) {
-	conn, welcome, err := dial(ctx, addr, tlsConfig, wire.Hello{Lane: wire.LaneClient, From: from, Cluster: want.Cluster, To: want.Node})
+func (d Dialer) DialFrom(ctx context.Context, from ranges.NodeID, addr string, tlsConfig *tls.Config, want Identity) (*Conn, error) {
+	conn, welcome, err := d.dial(ctx, addr, tlsConfig, wire.Hello{Lane: wire.LaneClient, From: from, Cluster: want.Cluster, To: want.Node})
 	if err != nil {
 		return nil, err
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/rawio"
-	"github.com/drover-kv/drover/internal/testing/faultinject"
 )
 
 const (
@@ -77,14 +76,32 @@ func readOpening[T any](from io.Reader, read func(*codec.Reader) T) (opening T, 
 	return opening, r.Close()
 }
 
+// A Dialer opens the connection on which a handshake then takes place, and gives up when
+// ctx ends. The nil Dialer uses TCP.
+type Dialer func(ctx context.Context, addr string) (net.Conn, error)
+
+func (d Dialer) connect(ctx context.Context, addr string) (net.Conn, error) {
+	if d == nil {
+		return (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", addr)
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	return d(ctx, addr)
+}
+
 // DialControl opens a connection for HTTP to a node's --listen address.
 func DialControl(ctx context.Context, addr string, tlsConfig *tls.Config) (net.Conn, error) {
-	conn, _, err := dial(ctx, addr, tlsConfig, wire.Hello{Lane: wire.LaneControl})
+	return Dialer(nil).DialControl(ctx, addr, tlsConfig)
+}
+
+// DialControl is the function of that name, through d.
+func (d Dialer) DialControl(ctx context.Context, addr string, tlsConfig *tls.Config) (net.Conn, error) {
+	conn, _, err := d.dial(ctx, addr, tlsConfig, wire.Hello{Lane: wire.LaneControl})
 	return conn, err
 }
 
-func dial(ctx context.Context, addr string, tlsConfig *tls.Config, hello wire.Hello) (net.Conn, wire.Welcome, error) {
-	raw, err := faultinject.Dial(ctx, &net.Dialer{Timeout: connectTimeout}, addr)
+func (d Dialer) dial(ctx context.Context, addr string, tlsConfig *tls.Config, hello wire.Hello) (net.Conn, wire.Welcome, error) {
+	raw, err := d.connect(ctx, addr)
 	if err != nil {
 		return nil, wire.Welcome{}, err
 	}

@@ -17,9 +17,10 @@ import (
 
 // A PeerConfig connects Peers to the rest of a node.
 type PeerConfig struct {
-	Self Identity
-	TLS  *tls.Config
-	Log  *slog.Logger
+	Self   Identity
+	TLS    *tls.Config
+	Dialer Dialer
+	Log    *slog.Logger
 
 	// Poller is the event loop's. Post has that loop run f, and never blocks.
 	Poller *poll.Poller
@@ -173,7 +174,7 @@ func (p *Peers) dial(ctx context.Context, id linkID) (net.Conn, wire.Welcome, er
 		return nil, wire.Welcome{}, fmt.Errorf("the address of %v is not known", id.to)
 	}
 	hello := wire.Hello{Lane: id.lane, Cluster: p.cfg.Self.Cluster, From: p.cfg.Self.Node, To: id.to, History: p.cfg.History}
-	conn, welcome, err := dial(ctx, addr, p.cfg.TLS, hello)
+	conn, welcome, err := p.cfg.Dialer.dial(ctx, addr, p.cfg.TLS, hello)
 	if errors.Is(err, errDisowned) && p.cfg.Disowned != nil {
 		p.cfg.Disowned(id.to, err)
 	}

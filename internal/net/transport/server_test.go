@@ -56,7 +56,7 @@ func TestStrangersAreRefusedWithAReason(t *testing.T) {
 		{wire.Hello{Lane: wire.LaneSnapshot, Cluster: 7, To: 1}, "not a peer"},
 		{wire.Hello{Lane: 99}, "malformed"},
 	} {
-		_, _, err := dial(t.Context(), addr, nil, test.hello)
+		_, _, err := Dialer(nil).dial(t.Context(), addr, nil, test.hello)
 		wantRefusal(t, err, test.want)
 	}
 }
@@ -124,9 +124,9 @@ func TestTLS(t *testing.T) {
 	roundTrip(t, connect(t, addr, ca.config("alice", "reader")), "alice reader")
 
 	snapshot := wire.Hello{Lane: wire.LaneSnapshot, Cluster: 7, From: 2, To: 1}
-	_, _, err := dial(t.Context(), addr, ca.config("alice", "admin"), snapshot)
+	_, _, err := Dialer(nil).dial(t.Context(), addr, ca.config("alice", "admin"), snapshot)
 	wantRefusal(t, err, "node's certificate")
-	if conn, _, err := dial(t.Context(), addr, ca.config("n2", roleNode), snapshot); err != nil {
+	if conn, _, err := Dialer(nil).dial(t.Context(), addr, ca.config("n2", roleNode), snapshot); err != nil {
 		t.Error(err)
 	} else {
 		conn.Close()

@@ -22,6 +22,7 @@ type nodes struct {
 	ctx      context.Context
 	self     ranges.NodeID // Zero outside a node.
 	tls      *tls.Config
+	dialer   transport.Dialer
 	dialPeer func(context.Context, ranges.NodeID) (*transport.Conn, error)
 	bracket  transport.Bracket
 	rotation *transport.Rotation
@@ -33,7 +34,7 @@ type nodes struct {
 }
 
 func newNodes(ctx context.Context, cfg Config) *nodes {
-	ns := &nodes{ctx: ctx, rotation: transport.NewRotation(), self: cfg.Self, tls: cfg.TLS, dialPeer: cfg.DialPeer, bracket: cfg.Bracket}
+	ns := &nodes{ctx: ctx, rotation: transport.NewRotation(), self: cfg.Self, tls: cfg.TLS, dialer: cfg.Dialer, dialPeer: cfg.DialPeer, bracket: cfg.Bracket}
 	ns.cluster.Store(uint64(cfg.Cluster))
 	ns.byID.Store(&map[ranges.NodeID]*node{})
 	for _, addr := range cfg.Seeds {
@@ -129,7 +130,7 @@ func (ns *nodes) connect(n *node, addr string) (*transport.Conn, error) {
 	if ns.dialPeer != nil && n.bulk != nil && n.id != ns.self {
 		return ns.dialPeer(ns.ctx, n.id)
 	}
-	return transport.DialFrom(ns.ctx, ns.self, addr, ns.tls, transport.Identity{Cluster: wire.ClusterID(ns.cluster.Load()), Node: n.id})
+	return ns.dialer.DialFrom(ns.ctx, ns.self, addr, ns.tls, transport.Identity{Cluster: wire.ClusterID(ns.cluster.Load()), Node: n.id})
 }
 
 func (ns *nodes) dial(n *node, addr string) (*transport.Conn, error) {

@@ -58,6 +58,7 @@ type Config struct {
 
 	// For a router within a node. All are optional.
 	Self     ranges.NodeID
+	Dialer   transport.Dialer
 	DialPeer func(context.Context, ranges.NodeID) (*transport.Conn, error) // For other nodes, except for large calls.
 	Get      LocalGet
 	Bracket  transport.Bracket // Told of answers that come together.

@@ -31,6 +31,8 @@ type Config struct {
 	Keys        *certs.Keyring // Nil for no TLS.
 	Insecure    bool           // Allows addresses beyond loopback without TLS.
 	Log         *slog.Logger
+
+	Platform Platform
 }
 
 func (c Config) validate() error {

@@ -59,9 +59,9 @@ func noteDamage(ctx context.Context, cfg Config, dir *identity.Dir, cause error)
 // awaitBetterDisk returns when a cure that failed for the given cause is worth another try.
 func awaitBetterDisk(ctx context.Context, cfg Config, cause error) {
 	cfg.Log.Error("this node will start again when its disk has recovered, or has more room", "reason", cause)
-	before := diskRoom{}.measured(cfg.Dir)
+	before := diskRoom{}.measured(cfg.Platform, cfg.Dir)
 	for began := time.Now(); sleep(ctx, cureRetry) && time.Since(began) < crampedRetry; {
-		if !errors.Is(cause, syscall.ENOSPC) || before.measured(cfg.Dir).free > before.free+before.reserve()/4 {
+		if !errors.Is(cause, syscall.ENOSPC) || before.measured(cfg.Platform, cfg.Dir).free > before.free+before.reserve()/4 {
 			return
 		}
 	}
@@ -71,7 +71,7 @@ func awaitBetterDisk(ctx context.Context, cfg Config, cause error) {
 // their logs, and so wait for a copy once the store is open.
 func (w *worker) cure(dataDir string, options engine.Options) error {
 	began := time.Now()
-	options.Room = func() ranges.Room { return diskRoom{}.measured(w.dir.Path()).levels() } // Nothing watches the disk yet.
+	options.Room = func() ranges.Room { return diskRoom{}.measured(w.cfg.Platform, w.dir.Path()).levels() } // Nothing watches the disk yet.
 	finding, err := engine.Cure(dataDir, options, func(home engine.Home, records []engine.Record) (ranges.Span, error) {
 		state, err := statemachine.Load(home, records)
 		if err != nil {

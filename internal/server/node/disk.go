@@ -6,7 +6,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/testing/faultinject"
 )
 
 const (
@@ -51,18 +50,21 @@ func (r diskRoom) lowReserve() bool { return r.free-r.unwritten < r.reserve()/2 
 
 // exhausted reports whether dir's disk has too little room even to open a store. Storage
 // leaves four times as much, so only something else can fill a disk so far.
-func exhausted(dir string) bool {
-	room := diskRoom{}.measured(dir)
+func (p Platform) exhausted(dir string) bool {
+	room := diskRoom{}.measured(p, dir)
 	return room.free < min(room.reserve()/16, 16<<20)
 }
 
 // measured returns r after looking at dir, or unchanged if that fails.
-func (r diskRoom) measured(dir string) diskRoom {
+func (r diskRoom) measured(p Platform, dir string) diskRoom {
 	var fs unix.Statfs_t
 	if unix.Statfs(dir, &fs) != nil {
 		return r
 	}
-	return r.with(faultinject.DiskRoom(usable(&fs)))
+	if p.DiskSize != nil {
+		return r.with(p.DiskSize(usable(&fs)))
+	}
+	return r.with(usable(&fs))
 }
 
 // usable leaves out the blocks that are reserved for root, as df does. Counted

@@ -5,8 +5,6 @@ import (
 	"log/slog"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
@@ -14,7 +12,6 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/kv/replica"
 	"github.com/drover-kv/drover/internal/kv/store"
-	"github.com/drover-kv/drover/internal/testing/faultinject"
 )
 
 // env is the world as the store sees it. It implements store.Env.
@@ -23,7 +20,7 @@ type env struct{ *worker }
 func (env) Now() clock.Time { return clock.Now() }
 
 func (e env) Send(to ranges.NodeID, m *wire.Message) {
-	if !faultinject.LosesAppends() || m.Raft.GetType() != raftpb.MsgApp {
+	if drops := e.cfg.Platform.Drops; drops == nil || !drops(m) {
 		e.peers.Send(to, m)
 	}
 }
@@ -58,7 +55,9 @@ func (e env) Notify(event replica.Event) {
 	if e.cfg.Log.Enabled(e.failed, slog.LevelDebug) {
 		e.cfg.Log.Debug(eventNames[event.Kind], "range", event.Desc, "replica", event.Replica, "term", event.Term, "reason", event.Reason)
 	}
-	faultinject.Tell(e.id.Node, event.Replica, event.Term, event.Kind == replica.Elected, event.Desc)
+	if observe := e.cfg.Platform.Observe; observe != nil {
+		observe(e.id.Node, event)
+	}
 	e.control.Notify(event)
 }
 
@@ -109,7 +108,7 @@ func (w *worker) measureDisk() {
 	before := *w.disk.Load()
 	room := before
 	room.unwritten = w.db.UnwrittenBytes()
-	room = room.measured(w.dir.Path())
+	room = room.measured(w.cfg.Platform, w.dir.Path())
 	w.disk.Store(&room)
 	if room.full != before.full || room.lowReserve() != before.lowReserve() {
 		w.Do(w.configure)

@@ -112,11 +112,11 @@ func (l *life) work(ctx context.Context) error {
 // awaitRoom waits while the disk is too full even to open a store. The ports are open
 // meanwhile, so that clients are refused at once and an operator is told why.
 func (l *life) awaitRoom(ctx context.Context) error {
-	if exhausted(l.cfg.Dir) {
+	if l.cfg.Platform.exhausted(l.cfg.Dir) {
 		l.notReady("waiting for room on its disk")
 		l.cfg.Log.Error("the disk is full; this node will start when there is room", "dir", l.cfg.Dir)
 	}
-	for exhausted(l.cfg.Dir) {
+	for l.cfg.Platform.exhausted(l.cfg.Dir) {
 		if !sleep(ctx, diskInterval) {
 			return ctx.Err()
 		}
@@ -156,7 +156,7 @@ func (l *life) serveHTTP(listener net.Listener, handler http.Handler) {
 func (l *life) closeServer() { _ = l.server.Close() }
 
 func (l *life) dial(ctx context.Context, addr string) (net.Conn, error) {
-	return transport.DialControl(ctx, addr, l.cfg.Keys.Dialing())
+	return l.cfg.Platform.Dialer.DialControl(ctx, addr, l.cfg.Keys.Dialing())
 }
 
 // join gives the directory an identity if it has none, and takes that on.

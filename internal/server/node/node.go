@@ -72,7 +72,7 @@ func recoverFrom(ctx context.Context, cfg Config, dir *identity.Dir, cause error
 		sleep(ctx, time.Second)
 	case errors.Is(cause, engine.ErrCureMustWait):
 		awaitBetterDisk(ctx, cfg, cause)
-	case errors.Is(cause, syscall.ENOSPC) || exhausted(cfg.Dir):
+	case errors.Is(cause, syscall.ENOSPC) || cfg.Platform.exhausted(cfg.Dir):
 		cfg.Log.Error("stopped for lack of room on the disk, and will start again", "reason", cause)
 		sleep(ctx, time.Second)
 	default:

@@ -113,7 +113,7 @@ func (w *worker) routeRedis(native *door) {
 		return
 	}
 	r := router.New(router.Config{
-		Seeds: []string{w.ports.native.Addr().String()}, TLS: w.cfg.Keys.Dialing(), Cluster: w.id.Cluster,
+		Seeds: []string{w.ports.native.Addr().String()}, TLS: w.cfg.Keys.Dialing(), Dialer: w.cfg.Platform.Dialer, Cluster: w.id.Cluster,
 		Self: w.id.Node, DialPeer: w.peers.Dial, Get: native.get, Bracket: &w.redis.courier,
 	})
 	w.redis.route(r)

@@ -19,7 +19,6 @@ import (
 	"github.com/drover-kv/drover/internal/kv/snapshot"
 	"github.com/drover-kv/drover/internal/kv/store"
 	"github.com/drover-kv/drover/internal/net/transport"
-	"github.com/drover-kv/drover/internal/testing/faultinject"
 )
 
 const (
@@ -60,7 +59,7 @@ type worker struct {
 // openWorker opens the store. Nothing has been said to a peer when it returns.
 func (l *life) openWorker(ctx context.Context) (*worker, error) {
 	w := &worker{life: l, budget: newBudget(l.cfg.Memory), meter: newMeter(l.registry)}
-	w.disk.Store(new(diskRoom{}.measured(l.dir.Path())))
+	w.disk.Store(new(diskRoom{}.measured(l.cfg.Platform, l.dir.Path())))
 	if err := w.openFiles(ctx); err != nil {
 		return nil, err
 	}
@@ -81,7 +80,7 @@ func (l *life) openWorker(ctx context.Context) (*worker, error) {
 
 	w.store, err = store.Open(store.Config{
 		Node: w.id.Node, Boot: w.id.History.Latest().Boot, QuorumReads: l.cfg.QuorumReads,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), SessionBudget: w.budget.sessions(), MaxPinnedBytes: faultinject.PinLimit(),
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), SessionBudget: w.budget.sessions(), MaxPinnedBytes: l.cfg.Platform.MaxPinnedBytes,
 		FlushAfter: store.UsualFlushAfter * time.Duration(w.dataOptions(true).MemtableBytes()/engine.UsualMemtableBytes),
 	}, env{w}, w.raftLog, w.db)
 	w.loop.store, w.loop.peers = w.store, w.peers
@@ -95,7 +94,7 @@ func (w *worker) openFiles(ctx context.Context) error {
 		return err
 	}
 	logOptions := raftlog.Options{CacheBytes: w.budget.logCache, LimitBytes: w.budget.logLimit(*w.disk.Load())}
-	w.raftLog, err = raftlog.Open(raftlog.Dir(logDir), logOptions)
+	w.raftLog, err = raftlog.Open(raftlog.Dir(logDir).Wrapped(w.cfg.Platform.WrapLogFile), logOptions)
 	if err != nil {
 		return err
 	}
@@ -131,7 +130,7 @@ func (w *worker) openFiles(ctx context.Context) error {
 
 func (w *worker) dataOptions(mustExist bool) engine.Options {
 	return engine.Options{
-		MemoryBytes: w.budget.storage, RowCacheBytes: w.budget.rows, DiskBytes: w.disk.Load().total, MustExist: mustExist,
+		FS: w.cfg.Platform.DataFS, MemoryBytes: w.budget.storage, RowCacheBytes: w.budget.rows, DiskBytes: w.disk.Load().total, MustExist: mustExist,
 		Room: func() ranges.Room { return w.disk.Load().levels() }, OnLoan: w.budget.limitHeap, OnFatal: w.fail, Logger: w.cfg.Log,
 	}
 }
@@ -154,7 +153,7 @@ func (w *worker) openData(options engine.Options) (err error) {
 // connect sets up what the store sends through.
 func (w *worker) connect() {
 	w.peers = transport.NewPeers(transport.PeerConfig{
-		Self: w.self(), TLS: w.cfg.Keys.Dialing(), Log: w.cfg.Log, Address: w.control.Address,
+		Self: w.self(), TLS: w.cfg.Keys.Dialing(), Dialer: w.cfg.Platform.Dialer, Log: w.cfg.Log, Address: w.control.Address,
 		Poller: w.loop.poller, Post: w.loop.post, Deliver: w.deliver,
 		Unreachable: func(node ranges.NodeID) { w.store.Unreachable(node) },
 		History:     string(w.id.History.Append(nil)),

@@ -12,7 +12,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/testing/bench/tally"
-	"github.com/drover-kv/drover/internal/testing/faultinject"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
@@ -45,7 +44,7 @@ func (r *rig) failover(ctx context.Context, report *Report) error {
 	if err := r.sufferEach(ctx, report, "", stop, kill, pause, killHot); err != nil {
 		return err
 	}
-	cutOff, slowDisk, err := r.tetherAll(ctx)
+	cutOff, slowDisk, err := r.proxyAll(ctx)
 	if err != nil {
 		return err
 	}
@@ -63,22 +62,20 @@ func (r *rig) failover(ctx context.Context, report *Report) error {
 	return r.sufferEach(ctx, report, ", idle", kill, pause, cutOff)
 }
 
-// tetherAll restarts the nodes in turn so that their links and disks obey this
+// proxyAll restarts the nodes in turn so that their links and disks obey this
 // process. That comes late in the run because all their traffic then passes
 // through it, which adds to every latency.
-func (r *rig) tetherAll(ctx context.Context) (cutOff, slowDisk outage, err error) {
+func (r *rig) proxyAll(ctx context.Context) (cutOff, slowDisk outage, err error) {
 	var isolated atomic.Pointer[localcluster.Node]
 	for _, n := range r.cluster.Nodes() {
-		post, err := faultinject.NewPost(func(addr string) faultinject.Link {
+		err := r.attachProxy(n, func(addr string) bool {
 			victim := isolated.Load()
-			cut := victim != nil && (victim == n) != (victim.Listen == addr)
-			return faultinject.Link{CutOut: cut, CutIn: cut, Lossy: true}
-		}, func(faultinject.Report) {})
+			return victim != nil && (victim == n) != (victim.Listen == addr)
+		})
 		if err != nil {
 			return cutOff, slowDisk, err
 		}
-		r.posts, n.Env = append(r.posts, post), append(n.Env, post.Env())
-		r.stage("restarting " + n.String() + " on a tether")
+		r.stage("restarting " + n.String() + " behind a fault proxy")
 		restarting, cancel := context.WithTimeout(ctx, r.spec.Patience)
 		err = cmp.Or(n.Restart(restarting), sleep(ctx, time.Second))
 		cancel()
@@ -87,7 +84,7 @@ func (r *rig) tetherAll(ctx context.Context) (cutOff, slowDisk outage, err error
 		}
 	}
 	disk := func(delay time.Duration) func(*localcluster.Node, context.Context) error {
-		return always(func(n *localcluster.Node) { r.posts[n.Index].SetDisk(faultinject.Disk{Delay: delay}) })
+		return always(func(n *localcluster.Node) { r.proxies[n.Index].DelayDisk(delay) })
 	}
 	return outage{name: "cut off", begin: always(isolated.Store), end: always(func(*localcluster.Node) { isolated.Store(nil) })},
 		outage{name: slowDiskOutage, begin: disk(100 * time.Millisecond), end: disk(0)}, nil

@@ -284,7 +284,7 @@ func Merge(paths []string, began, ended int64, dir string) (*Report, error) {
 // commonStretch returns the seconds in which all parts were warm and running.
 func commonStretch(results []*load.Result) (from, to int64, err error) {
 	if len(results) == 0 {
-		return 0, 0, errors.New("none of the files is from `drover bench load`")
+		return 0, 0, errors.New("none of the files is from `drover-lab bench load`")
 	}
 	parts := map[workload.Part]bool{}
 	_, to = results[0].Series.Bounds()

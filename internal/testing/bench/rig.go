@@ -15,7 +15,6 @@ import (
 	"github.com/drover-kv/drover/internal/testing/bench/door"
 	"github.com/drover-kv/drover/internal/testing/bench/hoststat"
 	"github.com/drover-kv/drover/internal/testing/bench/load"
-	"github.com/drover-kv/drover/internal/testing/faultinject"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/workload"
 )
@@ -34,7 +33,7 @@ type rig struct {
 	loop    *load.Loop
 	side    sideLoad // The mix, or hotkey's counter. It may be nil.
 	doors   []*door.Pool
-	posts   []*faultinject.Post // By node, once they are tethered.
+	proxies []FaultProxy // By node, in the runs that inject faults.
 
 	steadyFrom  int64 // Unix time at which the warm-up ended.
 	movesBefore int
@@ -103,10 +102,12 @@ func (r *rig) start(ctx context.Context) (err error) {
 	defer cancel()
 	opts := localcluster.Options{
 		Binary: r.spec.Binary, Dir: r.spec.Dir, Nodes: r.spec.Nodes, Peak: r.spec.NodesEnd, Flags: r.spec.NodeFlags, TLS: r.spec.TLS,
-		Env: []string{faultinject.ReadDelayEnv + "=" + r.spec.ReadDelay.String()},
+	}
+	if r.spec.ReadDelay > 0 {
+		opts.Flags = append(slices.Clip(opts.Flags), "--read-delay", r.spec.ReadDelay.String())
 	}
 	if slices.Contains(r.spec.Starving.Faults, "sync") {
-		opts.Prepare = r.tetherDisk
+		opts.Prepare = func(n *localcluster.Node) error { return r.attachProxy(n, nil) }
 	}
 	r.cluster, err = localcluster.Start(starting, opts)
 	if err != nil {
@@ -120,6 +121,18 @@ func (r *rig) start(ctx context.Context) (err error) {
 	r.followCluster(r.admin)
 	r.update(func(f *Frame) { f.Dashboard = r.cluster.Node(0).URL() })
 	return nil
+}
+
+// attachProxy lets the run decide a node's faults, from the node's next start. See Spec.NewFaultProxy.
+func (r *rig) attachProxy(n *localcluster.Node, isCut func(addr string) bool) error {
+	if r.spec.NewFaultProxy == nil {
+		return fmt.Errorf("%s injects faults, which only drover-lab can do", r.spec.Run)
+	}
+	proxy, err := r.spec.NewFaultProxy(isCut)
+	if err == nil {
+		r.proxies, n.Flags = append(r.proxies, proxy), append(n.Flags, proxy.Flag())
+	}
+	return err
 }
 
 // close keeps the logs, and deletes the data.
@@ -138,8 +151,8 @@ func (r *rig) close() {
 	for _, n := range r.cluster.Nodes() {
 		os.RemoveAll(n.Dir)
 	}
-	for _, post := range r.posts {
-		post.Close()
+	for _, proxy := range r.proxies {
+		proxy.Close()
 	}
 }
 

@@ -38,9 +38,23 @@ type Spec struct {
 	Dir       string // Takes the logs, the series, and the nodes' data while they run.
 	Binary    string // Empty for this program.
 	NodeFlags []string
-	ReadDelay time.Duration // Added to every read of a data file.
+	ReadDelay time.Duration // Added to every read of a data file. Only drover-lab's nodes can do that.
 	TLS       bool
 	Profile   bool // Save CPU profiles. Taking them costs a little latency.
+
+	// NewFaultProxy is needed by failover and starve, whose nodes must be drover-lab's. It is
+	// passed in so that drover, whose demo is a run of this package, links no fault injection.
+	// isCut says whether the node is now cut off from an address. If it is nil, the node's
+	// connections do not pass through the proxy.
+	NewFaultProxy func(isCut func(addr string) bool) (FaultProxy, error)
+}
+
+// A FaultProxy decides the faults of the node that was started with its Flag.
+type FaultProxy interface {
+	Flag() string
+	// DelayDisk adds a delay to every write of the log and every sync of the data.
+	DelayDisk(time.Duration)
+	Close()
 }
 
 // Timing says how long to wait for a cluster to be even, and to stay so.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/cluster/api"
-	"github.com/drover-kv/drover/internal/testing/faultinject"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
@@ -108,8 +107,8 @@ func (r *rig) starveOne(ctx context.Context, report *Report, n *localcluster.Nod
 func (r *rig) slowDown(n *localcluster.Node, fault string) (end func() error, err error) {
 	switch fault {
 	case "sync":
-		r.posts[n.Index].SetDisk(faultinject.Disk{Delay: 100 * time.Millisecond})
-		return func() error { r.posts[n.Index].SetDisk(faultinject.Disk{}); return nil }, nil
+		r.proxies[n.Index].DelayDisk(100 * time.Millisecond)
+		return func() error { r.proxies[n.Index].DelayDisk(0); return nil }, nil
 	case "loss":
 		return func() error { return n.LosePackets(0) }, n.LosePackets(0.05)
 	}
@@ -120,15 +119,6 @@ func (r *rig) slowDown(n *localcluster.Node, fault string) (end func() error, er
 	}
 	resume := n.Starve(percent / 100)
 	return func() error { resume(); return nil }, nil
-}
-
-// tetherDisk lets the run slow a node's disk. The node's connections stay direct.
-func (r *rig) tetherDisk(n *localcluster.Node) error {
-	post, err := faultinject.NewPost(nil, nil)
-	if err == nil {
-		r.posts, n.Env = append(r.posts, post), append(n.Env, post.Env())
-	}
-	return err
 }
 
 func (r *Report) judgeStarving(l *limits) {

@@ -107,12 +107,12 @@ func (b bug) build(t *testing.T) (binary string) {
 		t.Fatalf("%s has %q %d times", b.file, b.right, n)
 	}
 	dir := t.TempDir()
-	wrong, overlay, binary := filepath.Join(dir, "wrong.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "drover")
+	wrong, overlay, binary := filepath.Join(dir, "wrong.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "drover-lab")
 	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{original: wrong}})
 	check(t, err)
 	check(t, os.WriteFile(overlay, replace, 0o600))
 	check(t, os.WriteFile(wrong, []byte(strings.Replace(string(source), b.right, b.wrong, 1)), 0o600))
-	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, "../../../cmd/drover").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, "../../../cmd/drover-lab").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
 	return binary

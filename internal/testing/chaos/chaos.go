@@ -27,7 +27,7 @@ type Options struct {
 	For    time.Duration // How long new faults keep coming.
 	Faults []string      // Which of FaultNames to inject; all if empty.
 	Flags  []string      // More flags for every node.
-	Binary string        // The drover program; this one if empty.
+	Binary string        // The drover-lab program; this one if empty.
 	Dir    string        // Where the run's own directory goes; the temporary one if empty.
 	Keep   bool          // Leave the evidence of a run that passes, too.
 	Log    io.Writer     // Is told of each fault as it happens.

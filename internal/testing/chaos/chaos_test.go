@@ -14,7 +14,7 @@ func TestAShortRunKeepsEveryPromise(t *testing.T) {
 	var story strings.Builder
 	result, err := Run(t.Context(), Options{
 		Seed: 1, For: 10 * time.Second, Faults: []string{"kill-all", "wiped-disk", "partition"},
-		Binary: localtest.Binary(t), Log: &story,
+		Binary: localtest.LabBinary(t), Log: &story,
 		// Other packages' tests share the machine, so speed is not judged here.
 		AnswerWithin: time.Minute,
 	})

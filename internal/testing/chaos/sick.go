@@ -33,7 +33,7 @@ func (r *run) nearlyFull(_ context.Context, rng *rand.Rand) error {
 	at := r.pick(rng, 1+rng.IntN(2))
 	r.note("the disks of %v are nearly full for %v", r.names(at), nearlyFullFor)
 	for _, i := range at {
-		r.posts[i].SetRoom(nearlyFullDisk)
+		r.proxies[i].SetRoom(nearlyFullDisk)
 		r.roomAt[i] = r.now() + nearlyFullFor
 	}
 	return nil
@@ -60,11 +60,11 @@ func (r *run) loseAppendsFor(ctx context.Context, d time.Duration, at []slot) er
 	r.note("lose the appends of %v for %.1fs", r.names(at), d.Seconds())
 	r.set(func(c *condition) { c.losesAppends = true }, at...)
 	for _, i := range at {
-		r.posts[i].LoseAppends(true)
+		r.proxies[i].LoseAppends(true)
 	}
 	err := r.pass(ctx, d)
 	for _, i := range at {
-		r.posts[i].LoseAppends(false)
+		r.proxies[i].LoseAppends(false)
 	}
 	r.set(func(c *condition) { c.losesAppends = false }, at...)
 	return err
@@ -78,7 +78,7 @@ func (r *run) pinLimit(ctx context.Context, rng *rand.Rand) error {
 		limit = 0
 	}
 	for _, i := range at {
-		r.posts[i].SetPinLimit(limit)
+		r.proxies[i].SetPinLimit(limit)
 	}
 	r.note("set the pin limit of %v to %d", r.names(at), limit)
 	return r.killFor(ctx, rng, between(rng, 0, time.Second), at)

@@ -34,7 +34,7 @@ type world struct {
 	*journal
 	cluster *localcluster.Cluster
 	nodes   []*localcluster.Node
-	posts   []*faultinject.Post
+	proxies []*faultinject.Proxy
 	trace   *trace
 
 	current atomic.Pointer[scene]
@@ -59,19 +59,19 @@ func newWorld(opts Options, dir string) (w *world, err error) {
 	}
 	w.nodes = w.cluster.Nodes()
 	for from, n := range w.nodes {
-		post, err := faultinject.NewPost(func(addr string) faultinject.Link { return w.link(slot(from), addr) }, w.trace.add)
+		proxy, err := faultinject.NewProxy(func(addr string) faultinject.Link { return w.link(slot(from), addr) }, w.trace.add)
 		if err != nil {
 			return nil, errors.Join(err, w.close())
 		}
-		w.posts, n.Env = append(w.posts, post), append(n.Env, post.Env())
+		w.proxies, n.Flags = append(w.proxies, proxy), append(n.Flags, proxy.Flag())
 	}
 	return w, nil
 }
 
 func (w *world) close() error {
 	err := w.cluster.Close()
-	for _, post := range w.posts {
-		post.Close()
+	for _, proxy := range w.proxies {
+		proxy.Close()
 	}
 	return err
 }
@@ -145,7 +145,7 @@ func (w *world) discard(i slot) error {
 func (w *world) setDisk(d faultinject.Disk, at ...slot) {
 	w.set(func(c *condition) { c.stalled, c.slow = d.Stalled, d.Delay > 0 }, at...)
 	for _, i := range at {
-		w.posts[i].SetDisk(d)
+		w.proxies[i].SetDisk(d)
 	}
 }
 
@@ -154,7 +154,7 @@ func (w *world) tend(ctx context.Context) error {
 	for i := range slot(slots) {
 		c, n := w.scene().nodes[i], w.nodes[i]
 		if w.roomAt[i] != 0 && w.now() >= w.roomAt[i] {
-			w.posts[i].SetRoom(faultinject.Room{})
+			w.proxies[i].SetRoom(faultinject.Room{})
 			w.roomAt[i] = 0
 		}
 		if !c.running {

@@ -387,7 +387,7 @@ func TestKeptFilesMakeRoomOnceTheirRangesHaveTwoSoundCopies(t *testing.T) {
 			kept := func() bool { _, err := os.Stat(filepath.Join(n.Dir, c.kept)); return err == nil }
 			check(t, n.Stop(patient(t)))
 			removeFiles(t, filepath.Join(n.Dir, c.harm))
-			cl.posts[n.Index].SetRoom(crampedDisk)
+			cl.proxies[n.Index].SetRoom(crampedDisk)
 
 			// With only one other copy in reach, the files stay however short the room is.
 			other.Pause()
@@ -407,7 +407,7 @@ func TestKeptFilesMakeRoomOnceTheirRangesHaveTwoSoundCopies(t *testing.T) {
 			if cl.status().Settled() {
 				t.Error("the copies came without waiting for room")
 			}
-			cl.posts[n.Index].SetRoom(faultinject.Room{})
+			cl.proxies[n.Index].SetRoom(faultinject.Room{})
 			l.finish()
 		})
 	}

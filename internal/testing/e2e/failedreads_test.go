@@ -30,7 +30,7 @@ func TestALeaderThatCannotReadItsDataDoesNotHoldUpAMove(t *testing.T) {
 	leader, target := c.leaderOf("zz0"), slices.DeleteFunc(c.Nodes(), holds)[0]
 	source := c.others(leader, target)[0]
 
-	c.posts[leader.Index].SetDisk(faultinject.Disk{FailedReads: 1})
+	c.proxies[leader.Index].SetDisk(faultinject.Disk{FailedReads: 1})
 	// The move stops the leader's node, which may be the one that owes the command its answer.
 	// That the move was made is shown below, by the target's taking the source's place.
 	out, err := c.Run(patient(t), "move", r.ID.String(), "--from", source.ID().String(), "--to", target.ID().String())
@@ -43,7 +43,7 @@ func TestALeaderThatCannotReadItsDataDoesNotHoldUpAMove(t *testing.T) {
 		}
 		return nil
 	})
-	c.posts[leader.Index].SetDisk(faultinject.Disk{})
+	c.proxies[leader.Index].SetDisk(faultinject.Disk{})
 
 	eventually(t, func() error {
 		if !holds(target) || holds(source) {

@@ -23,7 +23,7 @@ import (
 // A faultyCluster is one whose nodes' links and disks can be made to fail.
 type faultyCluster struct {
 	cluster
-	posts []*faultinject.Post // By localcluster.Node.Index.
+	proxies []*faultinject.Proxy // By localcluster.Node.Index.
 
 	blocked  sync.Map // The addresses that no node can connect to.
 	isolated sync.Map // The indexes of the nodes that can connect to no other.
@@ -31,16 +31,16 @@ type faultyCluster struct {
 
 func startFaulty(t *testing.T, nodes int) *faultyCluster {
 	c := new(faultyCluster)
-	c.cluster = start(t, localcluster.Options{Nodes: nodes, Prepare: func(n *localcluster.Node) error {
-		post, err := faultinject.NewPost(func(addr string) faultinject.Link {
+	c.cluster = start(t, localcluster.Options{Binary: localtest.LabBinary(t), Nodes: nodes, Prepare: func(n *localcluster.Node) error {
+		proxy, err := faultinject.NewProxy(func(addr string) faultinject.Link {
 			_, blocked := c.blocked.Load(addr)
 			_, isolated := c.isolated.Load(n.Index)
 			cut := addr != n.Listen && (blocked || isolated)
 			return faultinject.Link{CutOut: cut, CutIn: cut, Lossy: true}
 		}, func(faultinject.Report) {})
 		if err == nil {
-			t.Cleanup(post.Close)
-			c.posts, n.Env = append(c.posts, post), append(n.Env, post.Env())
+			t.Cleanup(proxy.Close)
+			c.proxies, n.Flags = append(c.proxies, proxy), append(n.Flags, proxy.Flag())
 		}
 		return err
 	}})
@@ -48,8 +48,8 @@ func startFaulty(t *testing.T, nodes int) *faultyCluster {
 }
 
 func (c *faultyCluster) stopDisk(n *localcluster.Node) (cure func()) {
-	c.posts[n.Index].SetDisk(faultinject.Disk{Stalled: true})
-	return func() { c.posts[n.Index].SetDisk(faultinject.Disk{}) }
+	c.proxies[n.Index].SetDisk(faultinject.Disk{Stalled: true})
+	return func() { c.proxies[n.Index].SetDisk(faultinject.Disk{}) }
 }
 
 func (c *faultyCluster) blockPort(n *localcluster.Node) (cure func()) {
@@ -117,21 +117,21 @@ func TestANodeThatReportsButCannotReplicateIsReplaced(t *testing.T) {
 func TestALeaderWhoseAppendsAreLostMakesWay(t *testing.T) {
 	c := startFaulty(t, 3)
 	l := c.load()
-	post := c.posts[c.leaderOf(key(1)).Index]
-	post.LoseAppends(true)
+	proxy := c.proxies[c.leaderOf(key(1)).Index]
+	proxy.LoseAppends(true)
 	began := time.Now()
 	l.advances()
 	t.Logf("every range took writes again after %.1fs", time.Since(began).Seconds())
 	awaitOutput(t, c.Node(0), "abstains from leading", "status")
-	post.LoseAppends(false)
+	proxy.LoseAppends(false)
 	l.finish()
 }
 
 func TestARangeThatCommitsNothingIsUnavailable(t *testing.T) {
 	c := startFaulty(t, 3)
 	l := c.load()
-	for _, post := range c.posts {
-		post.LoseAppends(true)
+	for _, proxy := range c.proxies {
+		proxy.LoseAppends(true)
 	}
 	eventually(t, func() error {
 		if s := c.status(); s.Unavailable < loadRanges {
@@ -139,8 +139,8 @@ func TestARangeThatCommitsNothingIsUnavailable(t *testing.T) {
 		}
 		return nil
 	})
-	for _, post := range c.posts {
-		post.LoseAppends(false)
+	for _, proxy := range c.proxies {
+		proxy.LoseAppends(false)
 	}
 	l.finish()
 }

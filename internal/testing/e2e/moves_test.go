@@ -20,6 +20,7 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/testing/faultinject"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
+	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 )
 
 var hotMoves = flag.Bool("hot-moves", false, "run the tests that move a large range under heavy writes, which take minutes")
@@ -159,7 +160,7 @@ func TestOneNodeInANewZoneGetsOnlyItsShare(t *testing.T) {
 type hotRange struct {
 	cluster
 	target      *localcluster.Node
-	disk        *faultinject.Post // The target's.
+	disk        *faultinject.Proxy // The target's.
 	done, fails atomic.Int64
 }
 
@@ -168,13 +169,13 @@ func startHotRange(t *testing.T) *hotRange {
 		t.Skip("needs -hot-moves")
 	}
 	const keys, valueBytes, writers, perS = 64_000, 4000, 250, 5000
-	post, err := faultinject.NewPost(func(string) faultinject.Link { return faultinject.Link{} }, func(faultinject.Report) {})
+	proxy, err := faultinject.NewProxy(func(string) faultinject.Link { return faultinject.Link{} }, func(faultinject.Report) {})
 	check(t, err)
-	t.Cleanup(post.Close)
-	h := &hotRange{disk: post}
-	h.cluster = start(t, localcluster.Options{Peak: 4, Flags: []string{"--memory", "2GiB"}, Prepare: func(n *localcluster.Node) error {
+	t.Cleanup(proxy.Close)
+	h := &hotRange{disk: proxy}
+	h.cluster = start(t, localcluster.Options{Binary: localtest.LabBinary(t), Peak: 4, Flags: []string{"--memory", "2GiB"}, Prepare: func(n *localcluster.Node) error {
 		if n.Index == 3 {
-			n.Env = append(n.Env, post.Env())
+			n.Flags = append(n.Flags, proxy.Flag())
 		}
 		return nil
 	}})

@@ -1,9 +1,11 @@
 package faultinject
 
 import (
+	"context"
 	"errors"
 	"net"
 	"os"
+	"reflect"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,15 +18,24 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+// Otherwise a benchmark would measure nodes other than those that ship.
+func TestWithoutFaultsANodeRunsOnTheOperatingSystem(t *testing.T) {
+	if p := must(Platform("", 0)); !reflect.ValueOf(p).IsZero() {
+		t.Errorf("the platform is %+v", p)
+	}
+}
+
 func TestACutHoldsOneDirectionUntilItHeals(t *testing.T) {
 	var link atomic.Value
 	link.Store(Link{})
-	post := must(NewPost(func(string) Link { return link.Load().(Link) }, nil))
-	defer post.Close()
+	proxy := must(NewProxy(func(string) Link { return link.Load().(Link) }, nil))
+	defer proxy.Close()
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	dial := func(timeout time.Duration) (net.Conn, error) {
-		return dialThrough(t.Context(), &net.Dialer{Timeout: timeout}, post.listener.Addr().String(), listener.Addr().String())
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		return dialThrough(ctx, proxy.listener.Addr().String(), listener.Addr().String())
 	}
 	node, peer, b := must(dial(time.Minute)), must(listener.Accept()), make([]byte, 1)
 	defer node.Close()
@@ -49,10 +60,10 @@ func TestACutHoldsOneDirectionUntilItHeals(t *testing.T) {
 
 func TestAStallHoldsTheDiskButNotReports(t *testing.T) {
 	reports, passed := make(chan Report), make(chan struct{})
-	post := must(NewPost(nil, func(r Report) { reports <- r }))
-	defer post.Close()
-	post.SetDisk(Disk{Stalled: true})
-	l := connect(post.listener.Addr().String())
+	proxy := must(NewProxy(nil, func(r Report) { reports <- r }))
+	defer proxy.Close()
+	proxy.SetDisk(Disk{Stalled: true})
+	l := must(connect(proxy.listener.Addr().String()))
 	go func() { l.awaitDisk(); close(passed) }()
 	l.tell(Report{Term: 7})
 	if (<-reports).Term != 7 {
@@ -63,6 +74,22 @@ func TestAStallHoldsTheDiskButNotReports(t *testing.T) {
 		t.Error("a stalled disk moved")
 	case <-time.After(100 * time.Millisecond):
 	}
-	post.SetDisk(Disk{})
+	proxy.SetDisk(Disk{})
 	<-passed
+}
+
+func TestAReadDelayTouchesOnlyTheDataFiles(t *testing.T) {
+	const delay = 20 * time.Millisecond
+	p := must(Platform("", delay))
+	file := must(p.DataFS.Open("fs.go"))
+	defer file.Close()
+	began := time.Now()
+	must(file.ReadAt(make([]byte, 1), 0))
+	if took := time.Since(began); took < delay {
+		t.Errorf("a read took only %v", took)
+	}
+	p.DataFS = nil
+	if !reflect.ValueOf(p).IsZero() {
+		t.Errorf("the rest of the platform is %+v", p)
+	}
 }

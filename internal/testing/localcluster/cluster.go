@@ -23,7 +23,7 @@ import (
 // Options describe a cluster. The zero value is three nodes of this program, on
 // free ports, in a directory that Close deletes.
 type Options struct {
-	Binary string // The drover program.
+	Binary string // The drover or drover-lab program.
 	Dir    string // Holds node1/, node1.log, node2/, ... Close keeps it.
 	Nodes  int    // How many to start. All that Dir already holds start too.
 

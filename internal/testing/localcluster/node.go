@@ -232,7 +232,7 @@ func (n *Node) LastWords() string {
 			return lines[i]
 		}
 	}
-	return strings.TrimPrefix(lines[len(lines)-1], "drover: ")
+	return strings.TrimPrefix(strings.TrimPrefix(lines[len(lines)-1], "drover: "), "drover-lab: ")
 }
 
 func (n *Node) current() *process {

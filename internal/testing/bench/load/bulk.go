@@ -49,7 +49,7 @@ func (d *Driver) Preload(ctx context.Context, progress Progress) error {
 	if _, found, err := d.readMarker(ctx); err != nil {
 		return err
 	} else if found {
-		return errors.New("this part has been preloaded already; go on with `drover bench load`")
+		return errors.New("this part has been preloaded already; go on with `drover-lab bench load`")
 	}
 	const writers = 2048
 	err := each(ctx, d.workload.Units(), writers, progress, func(ctx context.Context, unit int) error {
@@ -74,7 +74,7 @@ func Open(ctx context.Context, send Sender, part workload.Part, progress Progres
 	case err != nil:
 		return nil, err
 	case !found:
-		return nil, errors.New("this part has not been preloaded; run `drover bench preload` first")
+		return nil, errors.New("this part has not been preloaded; run `drover-lab bench preload` first")
 	case m.Part != part:
 		return nil, fmt.Errorf("the data was preloaded in %d parts, and must be loaded in as many", m.Part.Of)
 	}

@@ -1,4 +1,4 @@
-// Package localtest gives tests the drover program, and clusters that run it.
+// Package localtest gives tests the programs drover and drover-lab, and clusters that run them.
 //
 // A package that uses it must call Main from its TestMain.
 package localtest
@@ -20,44 +20,68 @@ import (
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
-var buildDir string
+// A program is built at most once, when a test first asks for it.
+type program struct {
+	name     string
+	variable string // If this variable of the environment is set, it names a build to use instead.
 
-// Main runs the tests, and then deletes the program if one was built.
-func Main(m *testing.M) {
-	m.Run()
-	if buildDir != "" {
-		os.RemoveAll(buildDir)
-	}
+	once      sync.Once
+	dir, path string
+	err       error
 }
 
-var build = sync.OnceValues(func() (path string, err error) {
-	if path := os.Getenv("DROVER_TEST_BINARY"); path != "" {
+var (
+	drover    = program{name: "drover", variable: "DROVER_TEST_BINARY"}
+	droverLab = program{name: "drover-lab", variable: "DROVER_TEST_LAB_BINARY"}
+)
+
+// Main runs the tests, and then deletes the programs that were built.
+func Main(m *testing.M) {
+	m.Run()
+	os.RemoveAll(drover.dir)
+	os.RemoveAll(droverLab.dir)
+}
+
+// Binary returns the path of drover, built once, with the race detector if
+// the test has it. DROVER_TEST_BINARY names one to use instead.
+func Binary(t testing.TB) string {
+	t.Helper()
+	return drover.get(t)
+}
+
+// LabBinary is Binary for drover-lab, whose nodes a test needs in order to inject
+// faults. DROVER_TEST_LAB_BINARY names one to use instead.
+func LabBinary(t testing.TB) string {
+	t.Helper()
+	return droverLab.get(t)
+}
+
+func (p *program) get(t testing.TB) string {
+	t.Helper()
+	p.once.Do(func() { p.path, p.err = p.build() })
+	if p.err != nil {
+		t.Fatal(p.err)
+	}
+	return p.path
+}
+
+func (p *program) build() (path string, err error) {
+	if path := os.Getenv(p.variable); path != "" {
 		return path, nil
 	}
-	buildDir, err = os.MkdirTemp("", "drover-build-")
+	p.dir, err = os.MkdirTemp("", "drover-build-")
 	if err != nil {
 		return "", err
 	}
-	path = filepath.Join(buildDir, "drover")
+	path = filepath.Join(p.dir, p.name)
 	args := []string{"build", "-buildvcs=false", "-o", path}
 	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		args = append(args, "-race")
 	}
-	if out, err := exec.Command("go", append(args, "github.com/drover-kv/drover/cmd/drover")...).CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build drover: %w\n%s", err, out)
+	if out, err := exec.Command("go", append(args, "github.com/drover-kv/drover/cmd/"+p.name)...).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build %s: %w\n%s", p.name, err, out)
 	}
 	return path, nil
-})
-
-// Binary returns the path of the program, built once, with the race detector if
-// the test has it. DROVER_TEST_BINARY names one to use instead.
-func Binary(t testing.TB) string {
-	t.Helper()
-	path, err := build()
-	if err != nil {
-		t.Fatal(err)
-	}
-	return path
 }
 
 // Start returns a cluster in which every range has all its voters, if it has the nodes

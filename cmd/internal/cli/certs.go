@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"errors"
@@ -17,7 +17,7 @@ func init() { register(certsCommand()) }
 func certsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "certs",
-		GroupID: groupRun,
+		GroupID: GroupRun,
 		Short:   "Make certificates and passwords; alone, list them",
 		Long: `Make certificates and passwords; alone, list them.
 
@@ -32,7 +32,7 @@ keys. An admin also changes the cluster and takes profiles.`,
   drover certs client alice --role admin
   drover certs password shop --role read-write
   drover status --addr 10.0.0.1:7400 --certs certs/alice`,
-		Args: argCount(0),
+		Args: ArgCount(0),
 	}
 	cmd.PersistentFlags().String("ca", "certs", "the authority's `directory`")
 	cmd.AddCommand(certsCACommand(), certsNodeCommand(), certsClientCommand(), certsPasswordCommand())
@@ -72,7 +72,7 @@ func certsCACommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "ca",
 		Short: "Make the cluster's certificate authority, once",
-		Args:  argCount(0),
+		Args:  ArgCount(0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			dir := cmd.Flag("ca").Value.String()
 			if _, err := certs.NewAuthority(dir); errors.Is(err, fs.ErrExist) {
@@ -110,7 +110,7 @@ func certsClientCommand() *cobra.Command {
 		Use:     "client NAME --role ROLE",
 		Short:   "Make or renew a client's certificate",
 		Example: "  drover certs client alice --role admin",
-		Args:    argCount(1),
+		Args:    ArgCount(1),
 	}
 	roleName, lifetime := roleFlag(cmd), lifetimeFlag(cmd)
 	return authorityCommand(cmd, func(ca *certs.Authority, args []string) error {
@@ -134,7 +134,7 @@ func certsPasswordCommand() *cobra.Command {
 that NAME had. Only its digest is kept, in the file "passwords" of each node's
 directory, which you then copy to the nodes.`,
 		Example: "  drover certs password shop --role read-write",
-		Args:    argCount(1),
+		Args:    ArgCount(1),
 	}
 	roleName, remove := roleFlag(cmd), cmd.Flags().Bool("remove", false, "take the password away")
 	return authorityCommand(cmd, func(ca *certs.Authority, args []string) (err error) {
@@ -158,7 +158,7 @@ directory, which you then copy to the nodes.`,
 }
 
 func roleFlag(cmd *cobra.Command) *string {
-	defer offer(cmd, "role", string(certs.ReadOnly), string(certs.ReadWrite), string(certs.Admin))
+	defer Offer(cmd, "role", string(certs.ReadOnly), string(certs.ReadWrite), string(certs.Admin))
 	return cmd.Flags().String("role", "", "the `role`: read-only, read-write or admin")
 }
 

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"context"
@@ -21,7 +21,7 @@ func upCommand() *cobra.Command {
 	var freePorts bool
 	cmd := &cobra.Command{
 		Use:     "up [-- NODE FLAGS]",
-		GroupID: groupRun,
+		GroupID: GroupRun,
 		Short:   "Run a cluster on this machine, until Ctrl-C",
 		Long: `Run a cluster on this machine, one process per node, until Ctrl-C.
 
@@ -29,10 +29,10 @@ Run again, it has its data. Run again with more nodes, it grows.`,
 		Example: "  drover up\n  drover up --nodes 5 --dir /tmp/herd -- --reads quorum",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
-				return usageError(cmd, fmt.Errorf("unexpected argument %q", args[0]))
+				return UsageError(cmd, fmt.Errorf("unexpected argument %q", args[0]))
 			}
 			if opts.Nodes < 1 || opts.Dir == "" {
-				return usageError(cmd, errors.New("a cluster needs a --dir, and --nodes of at least 1"))
+				return UsageError(cmd, errors.New("a cluster needs a --dir, and --nodes of at least 1"))
 			}
 			opts.Flags, opts.FixedPorts = args, !freePorts
 			return up(cmd.Context(), opts)

@@ -9,28 +9,29 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/drover-kv/drover/client"
+	"github.com/drover-kv/drover/cmd/internal/cli"
 	"github.com/drover-kv/drover/internal/testing/bench"
 	"github.com/drover-kv/drover/internal/testing/workload"
 )
 
 // remoteCommand completes cmd as a piece of a run on someone else's cluster.
 func remoteCommand(cmd *cobra.Command, run func(context.Context, bench.Remote) (*bench.Report, error)) *cobra.Command {
-	t, out := targetFlags(cmd), outputFlags(cmd.Flags())
-	cmd.Args = argCount(0)
+	t, out := cli.TargetFlags(cmd), outputFlags(cmd.Flags())
+	cmd.Args = cli.ArgCount(0)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		admin, err := t.admin()
+		admin, err := t.Admin()
 		if err != nil {
 			return err
 		}
 		defer admin.Close()
-		if _, err := ask(cmd.Context(), admin.Status); err != nil {
+		if _, err := cli.Ask(cmd.Context(), admin.Status); err != nil {
 			return err
 		}
-		addrs, err := t.addresses()
+		addrs, err := t.Addresses()
 		if err != nil {
 			return err
 		}
-		c, err := client.Dial(cmd.Context(), addrs, client.WithTLS(t.tls))
+		c, err := client.Dial(cmd.Context(), addrs, client.WithTLS(t.TLS))
 		if err != nil {
 			return err
 		}
@@ -65,14 +66,14 @@ func benchPreloadCommand() *cobra.Command {
 		Short: "Split an empty cluster and fill it, from one machine or several",
 		Long: `Split an empty cluster and fill it. Each of N load machines runs this at the same
 time, with its own --part and otherwise the same flags.`,
-		Example: "  drover bench preload --addr 10.0.0.1:7400 --part 3/16 --ranges 70000 --bytes 180GB",
+		Example: "  drover-lab bench preload --addr 10.0.0.1:7400 --part 3/16 --ranges 70000 --bytes 180GB",
 	}
 	spec, part, flags := bench.Kinds()[0].Spec, workload.Whole, cmd.Flags()
 	flags.Var((*partFlag)(&part), "part", "this machine's part of the keys, counting from 0")
 	flags.Uint64Var(&spec.Seed, "seed", 1, "decides the data and the requests")
 	flags.IntVar(&spec.Ranges, "ranges", spec.Ranges, "how many ranges")
-	flags.Var((*sizeFlag)(&spec.Bytes), "bytes", "how much data, in all parts together")
-	flags.Var((*sizeFlag)(&spec.HotBytes), "hot-bytes", "the least size of the hot range")
+	flags.Var((*cli.SizeFlag)(&spec.Bytes), "bytes", "how much data, in all parts together")
+	flags.Var((*cli.SizeFlag)(&spec.HotBytes), "hot-bytes", "the least size of the hot range")
 	flags.DurationVar(&spec.Patience, "patience", spec.Patience, "how long the ranges may take to spread")
 	return remoteCommand(cmd, func(ctx context.Context, remote bench.Remote) (*bench.Report, error) {
 		layout, err := workload.NewLayout(spec.Seed, spec.Ranges, spec.Bytes, spec.HotBytes)
@@ -92,7 +93,7 @@ func benchLoadCommand() *cobra.Command {
 Rates are those of all parts together. SIGINT or SIGTERM ends the traffic early,
 and the checks still run; a second one ends the command. On data that has seen a
 load before, this first reads its whole part, so allow for that before timing.`,
-		Example: "  drover bench load --addr 10.0.0.1:7400 --part 3/16 --writes 400000 --reads 1500000 --for 15m --out load-3.json",
+		Example: "  drover-lab bench load --addr 10.0.0.1:7400 --part 3/16 --writes 400000 --reads 1500000 --for 15m --out load-3.json",
 	}
 	traffic, flags := bench.Traffic{Part: workload.Whole, Rates: bench.Kinds()[0].Spec.Rates}, cmd.Flags()
 	flags.Var((*partFlag)(&traffic.Part), "part", "this machine's part of the keys, as it was preloaded")
@@ -113,7 +114,7 @@ func benchWatchCommand() *cobra.Command {
 		Short: "Time a cluster from its next join or drain until it is even",
 		Long: `Time a cluster from its next join or drain until it is even, and then verify it.
 Start this under load, before the nodes join. It has a replica of the hot range moved.`,
-		Example: "  drover bench watch --addr 10.0.0.1:7400 --to 80 --out watch.json",
+		Example: "  drover-lab bench watch --addr 10.0.0.1:7400 --to 80 --out watch.json",
 	}
 	timing, flags := bench.Kinds()[0].Spec.Timing, cmd.Flags()
 	nodes := flags.Int("to", 0, "how many live nodes there will be")
@@ -129,7 +130,7 @@ func benchReportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "report FILE...",
 		Short:   "Merge the files of load and watch into one report",
-		Example: "  drover bench report --run full load-*.json watch.json",
+		Example: "  drover-lab bench report --run full load-*.json watch.json",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	flags := cmd.Flags()

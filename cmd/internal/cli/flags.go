@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"context"
@@ -84,7 +84,7 @@ func (f *nodeFlag) among(nodes []api.Node) (ranges.NodeID, error) {
 
 // findNodes returns the IDs of the named nodes, or an error if the cluster does not list them all.
 func findNodes(ctx context.Context, c api.Cluster, names ...nodeFlag) ([]ranges.NodeID, error) {
-	status, err := ask(ctx, c.Status)
+	status, err := Ask(ctx, c.Status)
 	if err != nil {
 		return nil, err
 	}
@@ -98,17 +98,17 @@ func findNodes(ctx context.Context, c api.Cluster, names ...nodeFlag) ([]ranges.
 	return ids, nil
 }
 
-// A sizeFlag is a number of bytes, written with or without a unit.
-type sizeFlag int64
+// A SizeFlag is a number of bytes, written with or without a unit.
+type SizeFlag int64
 
-func (f *sizeFlag) Type() string   { return "size" }
-func (f *sizeFlag) String() string { return size(int64(*f)) }
+func (f *SizeFlag) Type() string   { return "size" }
+func (f *SizeFlag) String() string { return size(int64(*f)) }
 
-func (f *sizeFlag) Set(text string) error {
+func (f *SizeFlag) Set(text string) error {
 	n, err := humanize.ParseBytes(text)
 	if err != nil || n > math.MaxInt64 {
 		return fmt.Errorf("%q is not a size, such as 512MiB or 4GiB", text)
 	}
-	*f = sizeFlag(n)
+	*f = SizeFlag(n)
 	return nil
 }

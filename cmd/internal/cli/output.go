@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"encoding/json"
@@ -18,7 +18,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
-func printJSON(w io.Writer, v any) error { return json.NewEncoder(w).Encode(v) }
+// PrintJSON prints v on one line.
+func PrintJSON(w io.Writer, v any) error { return json.NewEncoder(w).Encode(v) }
 
 // A table prints aligned columns when it is flushed.
 type table struct{ *tabwriter.Writer }

@@ -10,16 +10,17 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
 
+	"github.com/drover-kv/drover/cmd/internal/cli"
 	"github.com/drover-kv/drover/internal/testing/bench"
+	"github.com/drover-kv/drover/internal/testing/faultinject"
 	"github.com/drover-kv/drover/internal/testing/workload"
 )
-
-func init() { register(benchCommand()) }
 
 func benchCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -37,10 +38,10 @@ A run first calls sync, and then syncs a page of its own every 10 ms. The report
 the likely cause of each slow second, and series.csv in --dir has every second.
 
 For a cluster of many machines, put a run together from preload, load, watch and report.`,
-		Example: "  drover bench grow\n  drover bench grow --short --scale 0.05 --report-only --html grow.html",
+		Example: "  drover-lab bench grow\n  drover-lab bench grow --short --scale 0.05 --report-only --html grow.html",
 		Args:    cobra.ArbitraryArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return usageError(cmd, errors.New("name a run, such as grow"))
+			return cli.UsageError(cmd, errors.New("name a run, such as grow"))
 		},
 	}
 	for _, kind := range bench.Kinds() {
@@ -59,7 +60,7 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 	settings := flags.StringToString("set", nil, "cluster settings, as `name=value`")
 	if (spec.NodesEnd > spec.Nodes && spec.Starving.Length == 0) || spec.Door != "" {
 		flags.StringVar(&spec.Door, "door", cmp.Or(spec.Door, bench.DoorNative), "how the load comes in: native or redis")
-		offer(cmd, "door", bench.DoorNative, bench.DoorRedis)
+		cli.Offer(cmd, "door", bench.DoorNative, bench.DoorRedis)
 	}
 	if spec.NodesEnd > spec.Nodes && spec.Starving.Length == 0 {
 		flags.BoolVar(&spec.Mix, "mix", false, "add large values, long scans and append-only keys, on ranges of their own and timed apart")
@@ -75,11 +76,12 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 	out := outputFlags(flags)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
-			return usageError(cmd, fmt.Errorf("unexpected argument %q", args[0]))
+			return cli.UsageError(cmd, fmt.Errorf("unexpected argument %q", args[0]))
 		}
 		if spec.Door != "" && spec.Door != bench.DoorNative && spec.Door != bench.DoorRedis {
-			return usageError(cmd, fmt.Errorf("there is no door %q", spec.Door))
+			return cli.UsageError(cmd, fmt.Errorf("there is no door %q", spec.Door))
 		}
+		spec.NewFaultProxy = newFaultProxy
 		given := spec
 		spec.Scale(*scale)
 		if *short {
@@ -113,6 +115,23 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 	return cmd
 }
 
+// A faultProxy implements bench.FaultProxy.
+type faultProxy struct{ *faultinject.Proxy }
+
+func newFaultProxy(isCut func(addr string) bool) (bench.FaultProxy, error) {
+	if isCut == nil {
+		proxy, err := faultinject.NewProxy(nil, nil)
+		return faultProxy{proxy}, err
+	}
+	proxy, err := faultinject.NewProxy(func(addr string) faultinject.Link {
+		cut := isCut(addr)
+		return faultinject.Link{CutOut: cut, CutIn: cut, Lossy: true}
+	}, func(faultinject.Report) {})
+	return faultProxy{proxy}, err
+}
+
+func (p faultProxy) DelayDisk(delay time.Duration) { p.SetDisk(faultinject.Disk{Delay: delay}) }
+
 // syncDisks has the kernel write out what other programs have left dirty. It would
 // otherwise do so minutes later, in one piece, and stall every log on that disk. This
 // stalls the whole machine's disk now, so the demo and the tests leave it out.
@@ -130,7 +149,7 @@ func specFlags(flags *pflag.FlagSet, spec *bench.Spec) {
 	}
 	flags.IntVar(&spec.Ranges, "ranges", spec.Ranges, "how many ranges")
 	if spec.Bytes > 0 {
-		flags.Var((*sizeFlag)(&spec.Bytes), "bytes", "how much data")
+		flags.Var((*cli.SizeFlag)(&spec.Bytes), "bytes", "how much data")
 		rateFlags(flags, &spec.Rates)
 	}
 	if spec.Counter.Total() > 0 {
@@ -191,7 +210,7 @@ func (out *benchOutput) print(report *bench.Report, err error) error {
 	if out.page != "" {
 		err = report.SavePage(out.page)
 	}
-	err = errors.Join(printJSON(os.Stdout, report), err)
+	err = errors.Join(cli.PrintJSON(os.Stdout, report), err)
 	return errors.Join(forgiveMisses(report.Err(), out.reportOnly), err)
 }
 

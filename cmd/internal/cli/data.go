@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"bufio"
@@ -21,14 +21,14 @@ const requestWait = 10 * time.Second
 
 // dataCommand completes cmd as one that reads or writes keys.
 func dataCommand(cmd *cobra.Command, run func(context.Context, *client.Client, []string) error) *cobra.Command {
-	t := targetFlags(cmd)
+	t := TargetFlags(cmd)
 	cmd.GroupID = groupData
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		addrs, err := t.addresses()
+		addrs, err := t.Addresses()
 		if err != nil {
 			return err
 		}
-		c, err := client.Dial(cmd.Context(), addrs, client.WithTLS(t.tls))
+		c, err := client.Dial(cmd.Context(), addrs, client.WithTLS(t.TLS))
 		if err != nil {
 			return unreachable(err)
 		}
@@ -50,7 +50,7 @@ func getCommand() *cobra.Command {
 		Use:     "get KEY",
 		Short:   "Print a key's value; fail if it has none",
 		Example: "  drover get greeting\n  drover get greeting --addr 10.0.0.1:7400 --certs certs/alice",
-		Args:    argCount(1),
+		Args:    ArgCount(1),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		ctx, cancel := context.WithTimeout(ctx, requestWait)
 		defer cancel()
@@ -71,7 +71,7 @@ func putCommand() *cobra.Command {
 		Use:     "put KEY [VALUE]",
 		Short:   "Set a key's value, durably",
 		Example: "  drover put greeting hello\n  drover put -- balance -5\n  drover put photo < photo.jpg",
-		Args:    argCount(1, 2),
+		Args:    ArgCount(1, 2),
 	}, func(ctx context.Context, c *client.Client, args []string) (err error) {
 		var value []byte
 		if len(args) == 2 {
@@ -99,7 +99,7 @@ func delCommand() *cobra.Command {
 		Use:     "del KEY",
 		Short:   "Delete a key",
 		Example: "  drover del greeting",
-		Args:    argCount(1),
+		Args:    ArgCount(1),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		ctx, cancel := context.WithTimeout(ctx, requestWait)
 		defer cancel()
@@ -117,7 +117,7 @@ func scanCommand() *cobra.Command {
 Each line is a key, a tab and a value. Text that would break the line is quoted.
 An empty END means no bound. A scan across ranges is not one snapshot.`,
 		Example: "  drover scan user/ user0\n  drover scan '' '' --limit 10",
-		Args:    argCount(2),
+		Args:    ArgCount(2),
 	}, func(ctx context.Context, c *client.Client, args []string) error {
 		out := bufio.NewWriter(os.Stdout)
 		for pair, err := range c.Scan(ctx, []byte(args[0]), []byte(args[1]), int(limit)) {

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"context"
@@ -17,19 +17,21 @@ import (
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
-func init() { register(nodeCommand(), initCommand()) }
+func init() { register(initCommand()) }
 
-func nodeCommand() *cobra.Command {
+// NodeCommand returns the command that runs a node. If configure is not nil, it has the
+// last word on the node's configuration.
+func NodeCommand(configure func(*node.Config) error) *cobra.Command {
 	var (
 		cfg             node.Config
-		memory          = sizeFlag(4 << 30)
+		memory          = SizeFlag(4 << 30)
 		reads, certsDir string
 		level           slog.Level
 		exitWithStdin   bool
 	)
 	cmd := &cobra.Command{
 		Use:     "node --dir D [--join H:P,...]",
-		GroupID: groupRun,
+		GroupID: GroupRun,
 		Short:   "Run one node",
 		Long: `Run one node.
 
@@ -38,13 +40,13 @@ Start every node alike, with the same --join list. A new cluster then needs
 SIGTERM or Ctrl-C transfers the node's leaderships, and then it exits.`,
 		Example: "  drover node --dir /var/lib/drover --listen 10.0.0.4:7400 --certs /etc/drover/certs \\\n" +
 			"    --join 10.0.0.1:7400,10.0.0.2:7400,10.0.0.3:7400",
-		Args: argCount(0),
+		Args: ArgCount(0),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if reads != "lease" && reads != "quorum" {
-				return usageError(cmd, fmt.Errorf("--reads must be lease or quorum, not %q", reads))
+				return UsageError(cmd, fmt.Errorf("--reads must be lease or quorum, not %q", reads))
 			}
 			if cfg.Dir == "" {
-				return usageError(cmd, errors.New("give --dir, the directory for this node's data"))
+				return UsageError(cmd, errors.New("give --dir, the directory for this node's data"))
 			}
 			if exitWithStdin {
 				go func() {
@@ -57,6 +59,11 @@ SIGTERM or Ctrl-C transfers the node's leaderships, and then it exits.`,
 			cfg.Keys, err = certs.Open(certsDir, cfg.Log)
 			if err != nil {
 				return fmt.Errorf("--certs: %w", err)
+			}
+			if configure != nil {
+				if err := configure(&cfg); err != nil {
+					return err
+				}
 			}
 			return runNode(cmd.Context(), cfg)
 		},
@@ -72,7 +79,7 @@ SIGTERM or Ctrl-C transfers the node's leaderships, and then it exits.`,
 	f.StringVar(&cfg.Zone, "zone", "", "the rack or `zone`; a range's replicas are kept in different ones")
 	f.Var(&memory, "memory", "how much memory to use")
 	f.StringVar(&reads, "reads", "lease", "lease, or quorum: slower, but assumes nothing about clocks")
-	offer(cmd, "reads", "lease", "quorum")
+	Offer(cmd, "reads", "lease", "quorum")
 	f.StringVar(&certsDir, "certs", "", "this node's `directory` from drover certs node; every port then uses TLS")
 	f.BoolVar(&cfg.Insecure, "insecure", false, "allow addresses beyond loopback without TLS: anyone who reaches them has full control")
 	f.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
@@ -97,13 +104,13 @@ func runNode(ctx context.Context, cfg node.Config) error {
 func initCommand() *cobra.Command {
 	return adminCommand(&cobra.Command{
 		Use:     "init",
-		GroupID: groupRun,
+		GroupID: GroupRun,
 		Short:   "Bootstrap a new cluster, once, on one of its waiting nodes",
 		Example: "  drover init --addr 10.0.0.1:7400",
-		Args:    argCount(0),
+		Args:    ArgCount(0),
 	}, func(ctx context.Context, c api.Cluster, _ []string) error {
 		defer startSpinner("bootstrapping the cluster").stop()
-		_, err := ask(ctx, func(ctx context.Context) (api.Status, error) {
+		_, err := Ask(ctx, func(ctx context.Context) (api.Status, error) {
 			status, err := c.Status(ctx)
 			if api.CodeOf(err) == api.NotBootstrapped {
 				return status, nil

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"cmp"
@@ -25,28 +25,28 @@ const (
 	answerWait = 15 * time.Second
 )
 
-// A target is the cluster that a command talks to.
-type target struct {
+// A Target is the cluster that a command talks to.
+type Target struct {
 	addrs []string
 	certs string
-	tls   *tls.Config // Set by addresses.
+	TLS   *tls.Config // Set by Addresses.
 }
 
-// targetFlags adds the flags that say where the cluster is.
-func targetFlags(cmd *cobra.Command) *target {
-	t := new(target)
+// TargetFlags adds the flags that say where the cluster is.
+func TargetFlags(cmd *cobra.Command) *Target {
+	t := new(Target)
 	cmd.Flags().StringSliceVar(&t.addrs, "addr", nil, "the --listen `addresses` of some nodes (default: the cluster of drover up)")
 	cmd.Flags().StringVar(&t.certs, "certs", "", "your `directory` from drover certs client, if the cluster uses TLS")
 	return t
 }
 
-// addresses checks the flags, and returns the nodes to try.
-func (t *target) addresses() ([]string, error) {
+// Addresses checks the flags, and returns the nodes to try.
+func (t *Target) Addresses() ([]string, error) {
 	keys, err := certs.Open(t.certs, nil)
 	if err != nil {
 		return nil, fmt.Errorf("--certs: %w", err)
 	}
-	t.tls = keys.Dialing()
+	t.TLS = keys.Dialing()
 	if len(t.addrs) == 0 {
 		return localcluster.FixedAddrs(3), nil
 	}
@@ -58,22 +58,22 @@ func (t *target) addresses() ([]string, error) {
 	return t.addrs, nil
 }
 
-// admin returns a client of the cluster's administrative interface.
-func (t *target) admin() (*api.Client, error) {
-	addrs, err := t.addresses()
+// Admin returns a client of the cluster's administrative interface.
+func (t *Target) Admin() (*api.Client, error) {
+	addrs, err := t.Addresses()
 	if err != nil {
 		return nil, err
 	}
 	return api.NewClient(addrs, func(ctx context.Context, addr string) (net.Conn, error) {
-		return transport.DialControl(ctx, addr, t.tls)
+		return transport.DialControl(ctx, addr, t.TLS)
 	}), nil
 }
 
 // adminCommand completes cmd as one that operates a cluster.
 func adminCommand(cmd *cobra.Command, run func(context.Context, api.Cluster, []string) error) *cobra.Command {
-	t := targetFlags(cmd)
+	t := TargetFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		c, err := t.admin()
+		c, err := t.Admin()
 		if err != nil {
 			return err
 		}
@@ -83,9 +83,9 @@ func adminCommand(cmd *cobra.Command, run func(context.Context, api.Cluster, []s
 	return cmd
 }
 
-// ask puts a question that changes nothing, and repeats it for a few seconds
+// Ask puts a question that changes nothing, and repeats it for a few seconds
 // while the cluster is starting or between leaders.
-func ask[T any](ctx context.Context, question func(context.Context) (T, error)) (T, error) {
+func Ask[T any](ctx context.Context, question func(context.Context) (T, error)) (T, error) {
 	for began := time.Now(); ; {
 		attempt, cancel := context.WithTimeout(ctx, answerWait)
 		answer, err := question(attempt)
@@ -107,7 +107,7 @@ func ask[T any](ctx context.Context, question func(context.Context) (T, error)) 
 func change(ctx context.Context, c api.Cluster, doing string, do func() error) error {
 	defer startSpinner(doing).stop()
 	for began := time.Now(); ; {
-		status, err := ask(ctx, c.Status)
+		status, err := Ask(ctx, c.Status)
 		if err != nil {
 			return err
 		}

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"context"
@@ -24,7 +24,7 @@ func moveCommand() *cobra.Command {
 		Short:   "Move one replica of a range to another node",
 		Long:    "Move one replica of a range to another node.\n\nBalancing may later move it again, unless you run `drover moves pause`.",
 		Example: "  drover move r2 --from n1 --to n4 --wait",
-		Args:    argCount(1),
+		Args:    ArgCount(1),
 	}
 	cmd.Flags().Var(&from, "from", "the node that gives up its replica, by ID or address")
 	cmd.Flags().Var(&to, "to", "the node that gets it")
@@ -34,7 +34,7 @@ func moveCommand() *cobra.Command {
 			return err
 		}
 		if from.String() == "" || to.String() == "" {
-			return usageError(cmd, errors.New("give both --from and --to"))
+			return UsageError(cmd, errors.New("give both --from and --to"))
 		}
 		ids, err := findNodes(ctx, c, from, to)
 		if err != nil {
@@ -60,14 +60,14 @@ func movesCommand() *cobra.Command {
 		Use:     "moves",
 		Short:   "Show what is moving, what is stuck and why; or pause, resume or cancel",
 		Example: "  drover moves\n  drover moves pause\n  drover moves cancel r42",
-		Args:    argCount(0),
+		Args:    ArgCount(0),
 	}, func(ctx context.Context, c api.Cluster, _ []string) error {
-		moves, err := ask(ctx, c.Moves)
+		moves, err := Ask(ctx, c.Moves)
 		if err != nil {
 			return err
 		}
 		if asJSON {
-			return printJSON(os.Stdout, moves)
+			return PrintJSON(os.Stdout, moves)
 		}
 		return printMoves(moves)
 	})
@@ -138,7 +138,7 @@ func moveSummary(m api.MoveCounts) string {
 }
 
 func pauseCommand(name, short string, paused bool, done string) *cobra.Command {
-	return adminCommand(&cobra.Command{Use: name, Short: short, Args: argCount(0)},
+	return adminCommand(&cobra.Command{Use: name, Short: short, Args: ArgCount(0)},
 		func(ctx context.Context, c api.Cluster, _ []string) error {
 			if err := change(ctx, c, "telling the planner", func() error { return c.PauseMoves(ctx, paused) }); err != nil {
 				return err
@@ -149,7 +149,7 @@ func pauseCommand(name, short string, paused bool, done string) *cobra.Command {
 }
 
 func cancelCommand() *cobra.Command {
-	return adminCommand(&cobra.Command{Use: "cancel RANGE", Short: "Abandon a range's move", Args: argCount(1)},
+	return adminCommand(&cobra.Command{Use: "cancel RANGE", Short: "Abandon a range's move", Args: ArgCount(1)},
 		func(ctx context.Context, c api.Cluster, args []string) error {
 			var id ranges.RangeID
 			if err := rangeFlag(&id).Set(args[0]); err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/drover-kv/drover/cmd/internal/cli"
 	"github.com/drover-kv/drover/internal/testing/bench"
 )
 
@@ -23,7 +24,7 @@ func benchPeakCommand() *cobra.Command {
 Writes and linearizable reads are measured apart, in a closed loop, from more and more
 callers. Each store's best step counts. etcd is built from tools/etcd of the checkout
 that this is run in, which takes minutes the first time.`,
-		Example: "  drover bench peak\n  go -C tools/etcd build -o /tmp/etcd . && drover bench peak --short --etcd /tmp/etcd",
+		Example: "  drover-lab bench peak\n  go -C tools/etcd build -o /tmp/etcd . && drover-lab bench peak --short --etcd /tmp/etcd",
 	}
 	var spec bench.PeakSpec
 	flags, plan := cmd.Flags(), &spec.Plan
@@ -44,14 +45,14 @@ that this is run in, which takes minutes the first time.`,
 	reportOnly := flags.Bool("report-only", false, reportOnlyUsage)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
-			return usageError(cmd, fmt.Errorf("unexpected argument %q", args[0]))
+			return cli.UsageError(cmd, fmt.Errorf("unexpected argument %q", args[0]))
 		}
 		if *short && !flags.Changed("for") {
 			plan.Measure = 3 * time.Second
 		}
 		plan.WarmUp, spec.NodeFlags = plan.Measure/4, args
 		if err := plan.Validate(); err != nil {
-			return usageError(cmd, err)
+			return cli.UsageError(cmd, err)
 		}
 		report, err := runPeak(cmd.Context(), spec)
 		if err != nil {
@@ -62,7 +63,7 @@ that this is run in, which takes minutes the first time.`,
 		if !*jsonOnly {
 			report.Print(os.Stdout)
 		}
-		return errors.Join(printJSON(os.Stdout, report), forgiveMisses(report.Err(), *reportOnly))
+		return errors.Join(cli.PrintJSON(os.Stdout, report), forgiveMisses(report.Err(), *reportOnly))
 	}
 	return cmd
 }

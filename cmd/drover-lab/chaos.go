@@ -9,10 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/drover-kv/drover/cmd/internal/cli"
 	"github.com/drover-kv/drover/internal/testing/chaos"
 )
-
-func init() { register(chaosCommand()) }
 
 func chaosCommand() *cobra.Command {
 	var (
@@ -33,8 +32,8 @@ from the seed which of these to do next:
 
 A run that fails leaves its history, its logs and pictures in a directory.
 --recheck judges such a history again, and runs nothing.`,
-		Example: "  drover chaos --for 10m\n  drover chaos --seed 7 --faults pause,one-way",
-		Args:    argCount(0),
+		Example: "  drover-lab chaos --for 10m\n  drover-lab chaos --seed 7 --faults pause,one-way",
+		Args:    cli.ArgCount(0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if recheck != "" {
 				return recheckChaos(recheck, patience)

@@ -26,8 +26,8 @@ type Link struct {
 	Lossy bool
 }
 
-// A Post is the far end of one node's tether, across that node's restarts.
-type Post struct {
+// A Proxy decides one node's faults and relays its connections, across that node's restarts.
+type Proxy struct {
 	listener net.Listener
 	link     func(addr string) Link
 	report   func(Report)
@@ -36,19 +36,19 @@ type Post struct {
 
 	mu     sync.Mutex
 	faults faults
-	lines  map[net.Conn]bool
+	agents map[net.Conn]bool
 }
 
-// NewPost listens on loopback. It asks link about every address that the node
+// NewProxy listens on loopback. It asks link about every address that the node
 // dials, for as long as the connection lasts. Both functions are called from
 // many goroutines. If both are nil, the node dials for itself and reports nothing.
-func NewPost(link func(addr string) Link, report func(Report)) (*Post, error) {
+func NewProxy(link func(addr string) Link, report func(Report)) (*Proxy, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	p := &Post{listener: listener, link: link, report: report, stop: stop, lines: map[net.Conn]bool{}}
+	p := &Proxy{listener: listener, link: link, report: report, stop: stop, agents: map[net.Conn]bool{}}
 	p.faults.Direct = link == nil
 	p.tasks.Go(func() {
 		for ctx.Err() == nil {
@@ -60,39 +60,39 @@ func NewPost(link func(addr string) Link, report func(Report)) (*Post, error) {
 	return p, nil
 }
 
-// Env returns the NAME=value that ties a node to p.
-func (p *Post) Env() string { return envName + "=" + p.listener.Addr().String() }
+// Flag returns the argument of `drover-lab node` that has the node obey p.
+func (p *Proxy) Flag() string { return "--" + ProxyFlag + "=" + p.listener.Addr().String() }
 
 // SetDisk changes the node's disk, now and after restarts.
-func (p *Post) SetDisk(d Disk) { p.change(func(f *faults) { f.Disk = d }) }
+func (p *Proxy) SetDisk(d Disk) { p.change(func(f *faults) { f.Disk = d }) }
 
 // SetRoom changes how full the node takes its disk to be, now and after restarts.
-func (p *Post) SetRoom(r Room) { p.change(func(f *faults) { f.Room = r }) }
+func (p *Proxy) SetRoom(r Room) { p.change(func(f *faults) { f.Room = r }) }
 
 // SetPinLimit changes how much log a move may keep, from the node's next start.
-func (p *Post) SetPinLimit(bytes int64) { p.change(func(f *faults) { f.PinLimit = bytes }) }
+func (p *Proxy) SetPinLimit(bytes int64) { p.change(func(f *faults) { f.PinLimit = bytes }) }
 
 // LoseAppends says whether the node drops the Raft appends that it sends, now and after
 // restarts. Its other messages pass, as where the network loses only large packets.
-func (p *Post) LoseAppends(lose bool) { p.change(func(f *faults) { f.LoseAppends = lose }) }
+func (p *Proxy) LoseAppends(lose bool) { p.change(func(f *faults) { f.LoseAppends = lose }) }
 
-func (p *Post) change(edit func(*faults)) {
+func (p *Proxy) change(edit func(*faults)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	edit(&p.faults)
-	for conn := range p.lines {
+	for conn := range p.agents {
 		_ = json.NewEncoder(conn).Encode(p.faults) // Fails only if the node is gone.
 	}
 }
 
 // Close ends every connection.
-func (p *Post) Close() {
+func (p *Proxy) Close() {
 	p.stop()
 	p.listener.Close()
 	p.tasks.Wait()
 }
 
-func (p *Post) serve(ctx context.Context, conn net.Conn) {
+func (p *Proxy) serve(ctx context.Context, conn net.Conn) {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	context.AfterFunc(ctx, func() { conn.Close() })
@@ -106,7 +106,7 @@ func (p *Post) serve(ctx context.Context, conn net.Conn) {
 		return
 	}
 	p.mu.Lock()
-	p.lines[conn] = true
+	p.agents[conn] = true
 	err := json.NewEncoder(conn).Encode(p.faults)
 	p.mu.Unlock()
 	for reports := json.NewDecoder(in); err == nil; {
@@ -116,11 +116,11 @@ func (p *Post) serve(ctx context.Context, conn net.Conn) {
 		}
 	}
 	p.mu.Lock()
-	delete(p.lines, conn)
+	delete(p.agents, conn)
 	p.mu.Unlock()
 }
 
-func (p *Post) relay(ctx context.Context, node net.Conn, addr string) {
+func (p *Proxy) relay(ctx context.Context, node net.Conn, addr string) {
 	if !p.await(ctx, addr, func(l Link) (bool, bool) { return l.CutOut || l.CutIn, true }) {
 		return
 	}
@@ -142,7 +142,7 @@ func (p *Post) relay(ctx context.Context, node net.Conn, addr string) {
 }
 
 // pump copies one direction. The end of the stream is held up like its bytes.
-func (p *Post) pump(ctx context.Context, to io.Writer, from io.Reader, addr string, cut func(Link) (held, lossy bool)) {
+func (p *Proxy) pump(ctx context.Context, to io.Writer, from io.Reader, addr string, cut func(Link) (held, lossy bool)) {
 	for buf := make([]byte, 16<<10); ; {
 		n, err := from.Read(buf)
 		if !p.await(ctx, addr, cut) || err != nil {
@@ -155,7 +155,7 @@ func (p *Post) pump(ctx context.Context, to io.Writer, from io.Reader, addr stri
 }
 
 // await reports whether the way cleared before the connection had to break.
-func (p *Post) await(ctx context.Context, addr string, cut func(Link) (held, lossy bool)) bool {
+func (p *Proxy) await(ctx context.Context, addr string, cut func(Link) (held, lossy bool)) bool {
 	for began := time.Now(); ctx.Err() == nil; time.Sleep(pollInterval) {
 		if held, lossy := cut(p.link(addr)); !held || (lossy && time.Since(began) > lossTimeout) {
 			return !held

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"bufio"
@@ -33,7 +33,7 @@ func splitCommand() *cobra.Command {
 			keys = append(keys, api.Key(arg))
 		}
 		if len(keys) == 0 {
-			return usageError(cmd, errors.New("give at least one key"))
+			return UsageError(cmd, errors.New("give at least one key"))
 		}
 		var result api.SplitResult
 		err = change(ctx, c, fmt.Sprintf("splitting at %d keys", len(keys)), func() (err error) {
@@ -77,18 +77,18 @@ func setCommand() *cobra.Command {
 		Use:               "set [NAME VALUE]",
 		Short:             "List the cluster's settings, or change one",
 		Example:           "  drover set\n  drover set move-rate 50MB",
-		Args:              argCount(0, 2),
+		Args:              ArgCount(0, 2),
 		ValidArgsFunction: completeSetting,
 	}, func(ctx context.Context, c api.Cluster, args []string) error {
 		if len(args) == 2 {
 			return change(ctx, c, "setting "+args[0], func() error { return c.Set(ctx, args[0], args[1]) })
 		}
-		settings, err := ask(ctx, c.Settings)
+		settings, err := Ask(ctx, c.Settings)
 		if err != nil {
 			return err
 		}
 		if asJSON {
-			return printJSON(os.Stdout, settings)
+			return PrintJSON(os.Stdout, settings)
 		}
 		t := newTable(os.Stdout, "NAME", "VALUE", "DEFAULT", "MEANING")
 		for _, s := range settings {
@@ -114,14 +114,14 @@ func verifyCommand() *cobra.Command {
 		Use:   "verify",
 		Short: "Check that all replicas of each range hold the same data",
 		Long:  "Check that all replicas of each range hold the same data.\n\nThey are compared at equal log positions, so it is safe under load.",
-		Args:  argCount(0),
+		Args:  ArgCount(0),
 	}, func(ctx context.Context, c api.Cluster, _ []string) error {
 		began := time.Now()
 		v, err := verify(ctx, c)
 		if err != nil {
 			return err
 		}
-		if status, err := ask(ctx, c.Status); err == nil {
+		if status, err := Ask(ctx, c.Status); err == nil {
 			printDamage(os.Stdout, status, began.Truncate(time.Second))
 		}
 		for _, f := range v.Mismatches {

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"bytes"
@@ -23,14 +23,14 @@ func statusCommand() *cobra.Command {
 		Use:     "status",
 		Short:   "Show the cluster's health, its nodes and the progress of moves",
 		Example: "  drover status --watch\n  drover status --json | jq .moves",
-		Args:    argCount(0),
+		Args:    ArgCount(0),
 	}, func(ctx context.Context, c api.Cluster, _ []string) error {
 		for {
 			var page bytes.Buffer
 			if watch && !asJSON && isTerminal(os.Stdout) {
 				page.WriteString("\x1b[H\x1b[2J")
 			}
-			status, err := ask(ctx, c.Status)
+			status, err := Ask(ctx, c.Status)
 			switch {
 			case watch && ctx.Err() != nil:
 				return nil
@@ -39,7 +39,7 @@ func statusCommand() *cobra.Command {
 			case err != nil:
 				fmt.Fprintln(os.Stderr, "drover:", err)
 			case asJSON:
-				_ = printJSON(&page, status) // A buffer cannot fail.
+				_ = PrintJSON(&page, status) // A buffer cannot fail.
 			default:
 				printStatus(&page, status)
 			}
@@ -131,7 +131,7 @@ func rangesCommand() *cobra.Command {
 		Use:     "ranges",
 		Short:   "List the ranges, and where their replicas are",
 		Example: "  drover ranges --key shipment/42",
-		Args:    argCount(0),
+		Args:    ArgCount(0),
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.Flags().StringVar(&key, "key", "", "show only the range that holds this `key`")
@@ -140,12 +140,12 @@ func rangesCommand() *cobra.Command {
 		if cmd.Flags().Changed("key") {
 			query.Key = new(api.Key(key))
 		}
-		list, err := ask(ctx, func(ctx context.Context) ([]api.Range, error) { return c.Ranges(ctx, query) })
+		list, err := Ask(ctx, func(ctx context.Context) ([]api.Range, error) { return c.Ranges(ctx, query) })
 		if err != nil {
 			return err
 		}
 		if asJSON {
-			return printJSON(os.Stdout, list)
+			return PrintJSON(os.Stdout, list)
 		}
 		t := newTable(os.Stdout, "RANGE", "START", "END", "LEADER", "REPLICAS", "DATA", "WRITES/S", "READS/S")
 		for _, r := range list {
@@ -175,7 +175,7 @@ func eventsCommand() *cobra.Command {
 		Use:     "events",
 		Short:   "Show the recent history of moves, splits and nodes, with reasons",
 		Example: "  drover events --range r1000000007    why did this range move?",
-		Args:    argCount(0),
+		Args:    ArgCount(0),
 	}, func(ctx context.Context, c api.Cluster, _ []string) error {
 		// An ID is not looked up, because the history may hold nodes that are no longer listed.
 		query.Node = node.id
@@ -186,12 +186,12 @@ func eventsCommand() *cobra.Command {
 			}
 			query.Node = ids[0]
 		}
-		events, err := ask(ctx, func(ctx context.Context) ([]api.Event, error) { return c.Events(ctx, query) })
+		events, err := Ask(ctx, func(ctx context.Context) ([]api.Event, error) { return c.Events(ctx, query) })
 		if err != nil {
 			return err
 		}
 		if asJSON {
-			return printJSON(os.Stdout, events)
+			return PrintJSON(os.Stdout, events)
 		}
 		t := newTable(os.Stdout, "TIME", "EVENT", "ABOUT", "REASON")
 		for _, e := range events {
@@ -225,7 +225,7 @@ func waitCommand() *cobra.Command {
 		Use:     "wait",
 		Short:   "Wait until every range has a leader and three voters that keep up",
 		Example: "  drover wait --even --timeout 2h    after adding nodes",
-		Args:    argCount(0),
+		Args:    ArgCount(0),
 	}, func(ctx context.Context, c api.Cluster, _ []string) error {
 		return awaitStatus(ctx, c, timeout, func(s api.Status) (string, error) {
 			switch {
@@ -255,7 +255,7 @@ func awaitStatus(ctx context.Context, c api.Cluster, timeout time.Duration, pend
 	spin := startSpinner(what)
 	defer spin.stop()
 	for pause := 20 * time.Millisecond; ; pause = min(pause*3/2, 250*time.Millisecond) {
-		status, err := ask(limited, c.Status)
+		status, err := Ask(limited, c.Status)
 		switch {
 		case err == nil:
 			what, err = pending(status)

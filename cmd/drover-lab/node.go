@@ -1,0 +1,27 @@
+package main
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/drover-kv/drover/cmd/internal/cli"
+	"github.com/drover-kv/drover/internal/server/node"
+	"github.com/drover-kv/drover/internal/testing/faultinject"
+)
+
+// nodeCommand is drover's, with two more flags. They are flags, which drover refuses, so
+// that a test that starts the wrong program cannot pass for want of its faults.
+func nodeCommand() *cobra.Command {
+	var (
+		proxy     string
+		readDelay time.Duration
+	)
+	cmd := cli.NodeCommand(func(cfg *node.Config) (err error) {
+		cfg.Platform, err = faultinject.Platform(proxy, readDelay)
+		return err
+	})
+	cmd.Flags().StringVar(&proxy, faultinject.ProxyFlag, "", "the `address` of the test that decides this node's faults")
+	cmd.Flags().DurationVar(&readDelay, "read-delay", 0, "add this to every read of a data file, as a slower disk would")
+	return cmd
+}

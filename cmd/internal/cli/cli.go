@@ -1,0 +1,107 @@
+// Package cli is the command line that drover and drover-lab share: running a node,
+// reading and writing keys, and operating a cluster. It turns flags into calls, and no more.
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// The headings of the help. A command names one as its GroupID, or falls under
+// groupOperate.
+const (
+	GroupRun     = "run"
+	groupData    = "data"
+	groupOperate = "operate"
+)
+
+// commands is filled by each file's init.
+var commands []*cobra.Command
+
+func register(more ...*cobra.Command) { commands = append(commands, more...) }
+
+// Main runs a program that has the commands of root and those of this package, and
+// exits if it fails. The program adds a NodeCommand to root itself.
+func Main(root *cobra.Command) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	if err := complete(root).ExecuteContext(ctx); err != nil {
+		if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+			err = errors.New("interrupted")
+		}
+		fmt.Fprintln(os.Stderr, root.Name()+":", strings.Join(strings.Fields(strings.TrimPrefix(err.Error(), "drover: ")), " "))
+		os.Exit(1)
+	}
+}
+
+func complete(root *cobra.Command) *cobra.Command {
+	root.Version, root.SilenceUsage, root.SilenceErrors = version(), true, true
+	root.PersistentPreRunE = flagsFromEnvironment
+	root.SetFlagErrorFunc(UsageError)
+	root.AddGroup(
+		&cobra.Group{ID: GroupRun, Title: "Run a cluster:"},
+		&cobra.Group{ID: groupData, Title: "Read and write:"},
+		&cobra.Group{ID: groupOperate, Title: "Operate:"},
+	)
+	for _, cmd := range commands {
+		cmd.GroupID = cmp.Or(cmd.GroupID, groupOperate)
+		root.AddCommand(cmd)
+	}
+	return root
+}
+
+func flagsFromEnvironment(cmd *cobra.Command, _ []string) (err error) {
+	cmd.Flags().VisitAll(func(f *pflag.Flag) {
+		name := "DROVER_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
+		if value := os.Getenv(name); value != "" && !f.Changed && err == nil {
+			if err = f.Value.Set(value); err != nil {
+				err = fmt.Errorf("%s=%s: %w", name, value, err)
+			}
+		}
+	})
+	return err
+}
+
+// UsageError adds to err where to find the help of cmd.
+func UsageError(cmd *cobra.Command, err error) error {
+	return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
+}
+
+// ArgCount accepts any of the given numbers of arguments.
+func ArgCount(counts ...int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		for _, count := range counts {
+			if len(args) == count {
+				return nil
+			}
+		}
+		return UsageError(cmd, fmt.Errorf("usage: %s", cmd.UseLine()))
+	}
+}
+
+// argsAtLeast accepts that many arguments or more.
+func argsAtLeast(count int) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error { return ArgCount(max(count, len(args)))(cmd, args) }
+}
+
+// Offer gives the shell a flag's values to complete.
+func Offer(cmd *cobra.Command, flag string, values ...string) {
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc(flag, cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp)))
+}
+
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(unknown)"
+}

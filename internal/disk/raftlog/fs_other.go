@@ -1,0 +1,6 @@
+//go:build !linux
+
+package raftlog
+
+// uncache does nothing, because only Linux takes the advice.
+func (osFile) uncache(offset, length int64) {}
