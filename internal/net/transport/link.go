@@ -65,7 +65,9 @@ func (l *link) sender() *peerConn {
 }
 
 // reached reports whether the peer's dials still seem to reach this node.
-func (l *link) reached() bool { return clock.Now().Sub(l.reachedAt) < suspectAfter }
+func (l *link) reached() bool { return clock.Now().Sub(l.reachedAt) < l.suspectAfter() }
+
+func (l *link) suspectAfter() time.Duration { return cmp.Or(l.peers.cfg.suspectAfter, suspectAfter) }
 
 // reserve returns the frames to append one item to, or nil if the item must be dropped.
 func (l *link) reserve() *frames {
@@ -200,7 +202,7 @@ func (l *link) dropOne(latest *peerConn) (dropped *peerConn) {
 	switch {
 	case latest.dialed && !l.reached():
 		dropped, l.accepted = l.accepted, nil
-	case !latest.dialed && clock.Now().Sub(l.dialed.since) >= suspectAfter:
+	case !latest.dialed && clock.Now().Sub(l.dialed.since) >= l.suspectAfter():
 		dropped, l.dialed = l.dialed, nil // The peer has given up on it.
 	case l.to < l.peers.cfg.Self.Node:
 		dropped, l.dialed = l.dialed, nil

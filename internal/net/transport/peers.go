@@ -9,6 +9,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
@@ -48,6 +49,8 @@ type PeerConfig struct {
 	History  string
 	Vouch    func(from ranges.NodeID, history string) (context.Context, error)
 	Disowned func(by ranges.NodeID, reason error)
+
+	suspectAfter time.Duration // Replaces the constant, for tests whose nodes send no heartbeats.
 }
 
 // Peers exchanges messages with other nodes, on behalf of a node's event loop. In each of

@@ -85,6 +85,12 @@ func startPair(t *testing.T, serving *tls.Config, adjust func(*PeerConfig)) (one
 	return one, two
 }
 
+// startSteadyPair is for tests of one lasting connection. The nodes send no heartbeats,
+// so they would otherwise replace it whenever a busy machine left it quiet for a second.
+func startSteadyPair(t *testing.T, config *tls.Config) (one, two *testNode) {
+	return startPair(t, config, func(cfg *PeerConfig) { cfg.TLS, cfg.suspectAfter = config, time.Hour })
+}
+
 func (n *testNode) find(peer *testNode) { n.peerAddr.Store(peer.server.listener.Addr().String()) }
 
 func (n *testNode) run(ctx context.Context, poller *poll.Poller) {
@@ -175,7 +181,7 @@ func checkMessagesArriveInOrderAndIntact(t *testing.T, from, to *testNode) {
 }
 
 func TestMessagesArriveInOrderAndIntactOnOneConnection(t *testing.T) {
-	one, two := startPair(t, nil, nil)
+	one, two := startSteadyPair(t, nil)
 	checkMessagesArriveInOrderAndIntact(t, two, one)
 	checkMessagesArriveInOrderAndIntact(t, one, two)
 	if one.connections() != 1 || two.connections() != 1 {
@@ -185,7 +191,7 @@ func TestMessagesArriveInOrderAndIntactOnOneConnection(t *testing.T) {
 
 func TestMessagesArriveInOrderAndIntactUnderTLS(t *testing.T) {
 	config := newAuthority(t).config("n", roleNode)
-	one, two := startPair(t, config, func(cfg *PeerConfig) { cfg.TLS = config })
+	one, two := startSteadyPair(t, config)
 	checkMessagesArriveInOrderAndIntact(t, two, one)
 	checkMessagesArriveInOrderAndIntact(t, one, two)
 }

@@ -26,7 +26,7 @@ func dialPeer(t *testing.T, from *testNode) *Conn {
 
 func TestAPeersRequestsShareTheRaftConnection(t *testing.T) {
 	for role, config := range map[string]*tls.Config{"": nil, roleNode: newAuthority(t).config("n", roleNode)} {
-		one, two := startPair(t, config, func(cfg *PeerConfig) { cfg.TLS = config })
+		one, two := startSteadyPair(t, config)
 		large := bytes.Repeat([]byte("v"), 3*streamWindow)
 		for _, n := range []*testNode{one, two} {
 			n.serveStreams(serveFunc(func(who Principal, c *Call) { c.Answer(wire.Response{Value: append([]byte(who.Role), large...)}) }))
@@ -38,7 +38,14 @@ func TestAPeersRequestsShareTheRaftConnection(t *testing.T) {
 				if err := conn.Send(&wire.Request{Op: wire.Get, Range: 2, Key: []byte("k")}, clock.Never, answers); err != nil {
 					t.Fatal(err)
 				}
-				if resp := <-answers; string(resp.Value) != role+string(large) {
+				resp := <-answers
+				if resp.Code == wire.Unknown { // A busy machine has made the node seem silent. The answer must still come.
+					select {
+					case resp = <-answers:
+					case <-conn.Done():
+					}
+				}
+				if string(resp.Value) != role+string(large) {
 					t.Fatalf("the answer to a %q did not arrive intact", role)
 				}
 			}
