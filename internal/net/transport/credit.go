@@ -34,6 +34,13 @@ func (c *Conn) ServesPromptly(since clock.Time) bool {
 	return c.gate.ServesPromptly(since)
 }
 
+// Congested reports whether the node has said that its calls are late.
+func (c *Conn) Congested() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.gate.Congested()
+}
+
 // AwaitCredit queues a, and never blocks or calls a itself. It does nothing if there is credit
 // after all or the connection has failed, nor if the queue is full, and then returns ErrBusy.
 func (c *Conn) AwaitCredit(a Applicant, cost admission.Cost, now clock.Time) (queued bool, _ error) {

@@ -204,6 +204,30 @@ func TestACallThatLosesOutWhileItsRangeServesOthersIsOverloaded(t *testing.T) {
 	wantOutcome(t, err, ErrOverloaded)
 }
 
+func TestASilentRangeTakesNoCreditAtItsNextNodeEither(t *testing.T) {
+	t.Parallel()
+	c, r := start(t, 3, "m")
+	arrived := make(chan bool, 1)
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		select {
+		case arrived <- true:
+		default:
+		}
+		return string(call.Request.Key) == "a"
+	})
+	begin(r, increment("a"), 0)
+	<-arrived
+	time.Sleep(2 * admission.Late)
+	mustDo(t, r, increment("z"))
+	begin(r, increment("a"), 0)
+	c.Kill(1)
+	for n := range 10_000 {
+		if silent, _ := begin(r, increment("a"), 0); waitsForCredit(silent) {
+			t.Fatalf("%d calls to the silent range have used up the credit", n)
+		}
+	}
+}
+
 func TestABusySilentRangeLeavesTheCreditToOthers(t *testing.T) {
 	t.Parallel()
 	c, r := start(t, 3, "m")

@@ -45,6 +45,7 @@ type rangeState struct {
 
 	overloadedAt atomic.Int64 // A clock.Time: when a call last found no room, or was served ahead of others.
 	owedSince    atomic.Int64 // A clock.Time: when the first call since the last final answer was sent, or zero.
+	silentSince  atomic.Int64 // What owedSince was when the range was last found silent.
 
 	mu     sync.Mutex
 	leader ranges.NodeID // Zero when unknown.
@@ -267,11 +268,21 @@ func (s *rangeState) merge(route ranges.Route) (news bool) {
 func (s *rangeState) awaitAnswer(now clock.Time) { s.owedSince.CompareAndSwap(0, int64(now)) }
 
 // silentOn reports whether the range has answered none of its calls for longer than a node may
-// take, although conn's node has served another since then.
+// take, although conn's node has served another since then. That finding holds for any node that
+// is not congested, until the range answers: its calls may go on to a node that has served nothing yet.
 func (s *rangeState) silentOn(conn *transport.Conn, now clock.Time) bool {
 	since := clock.Time(s.owedSince.Load())
 	overdue := since.Add(admission.Late)
-	return since != 0 && now > overdue && conn.ServesPromptly(overdue)
+	switch {
+	case since == 0 || now <= overdue:
+		return false
+	case s.silentSince.Load() == int64(since):
+		return !conn.Congested()
+	case conn.ServesPromptly(overdue):
+		s.silentSince.Store(int64(since))
+		return true
+	}
+	return false
 }
 
 func (s *rangeState) noteOverload() { s.overloadedAt.Store(int64(clock.Now())) }
