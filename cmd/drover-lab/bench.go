@@ -58,9 +58,9 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 	short := flags.Bool("short", false, "end within 8 minutes: at most 3 minutes of moves, and no hold")
 	scale := flags.Float64("scale", 1, "multiply the ranges, the data and the rates by this")
 	settings := flags.StringToString("set", nil, "cluster settings, as `name=value`")
-	if (spec.NodesEnd > spec.Nodes && spec.Starving.Length == 0) || spec.Door != "" {
-		flags.StringVar(&spec.Door, "door", cmp.Or(spec.Door, bench.DoorNative), "how the load comes in: native or redis")
-		cli.Offer(cmd, "door", bench.DoorNative, bench.DoorRedis)
+	if (spec.NodesEnd > spec.Nodes && spec.Starving.Length == 0) || spec.Frontend != "" {
+		flags.StringVar(&spec.Frontend, "door", cmp.Or(spec.Frontend, bench.FrontendNative), "how the load comes in: native or redis")
+		cli.Offer(cmd, "door", bench.FrontendNative, bench.FrontendRedis)
 	}
 	if spec.NodesEnd > spec.Nodes && spec.Starving.Length == 0 {
 		flags.BoolVar(&spec.Mix, "mix", false, "add large values, long scans and append-only keys, on ranges of their own and timed apart")
@@ -78,8 +78,8 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 		if len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
 			return cli.UsageError(cmd, fmt.Errorf("unexpected argument %q", args[0]))
 		}
-		if spec.Door != "" && spec.Door != bench.DoorNative && spec.Door != bench.DoorRedis {
-			return cli.UsageError(cmd, fmt.Errorf("there is no door %q", spec.Door))
+		if spec.Frontend != "" && spec.Frontend != bench.FrontendNative && spec.Frontend != bench.FrontendRedis {
+			return cli.UsageError(cmd, fmt.Errorf("there is no frontend %q", spec.Frontend))
 		}
 		spec.NewFaultProxy = newFaultProxy
 		given := spec

@@ -231,7 +231,7 @@ func TestWithNoPlannerARestartedNodeStillKnowsEveryRange(t *testing.T) {
 	c.must(c.admin.Set(c.ctx, "range-size", "64MiB"))
 	system := c.ranges(api.RangeQuery{ID: ranges.SystemRange})[0]
 	down := []ranges.NodeID{system.Replicas[0].Node, system.Replicas[1].Node}
-	all, door := c.ranges(api.RangeQuery{}), c.elsewhere(system)
+	all, frontend := c.ranges(api.RangeQuery{}), c.elsewhere(system)
 	c.await("saved", func(api.Status) bool {
 		return !slices.ContainsFunc(c.Nodes(), func(n *localcluster.Node) bool { return !hasSetting(n, "range-size") })
 	})
@@ -241,8 +241,8 @@ func TestWithNoPlannerARestartedNodeStillKnowsEveryRange(t *testing.T) {
 			c.must(n.Start())
 		}
 	}
-	c.must(door.WaitReady(c.ctx))
-	db, err := client.Dial(c.ctx, []string{door.Listen})
+	c.must(frontend.WaitReady(c.ctx))
+	db, err := client.Dial(c.ctx, []string{frontend.Listen})
 	c.must(err)
 	defer db.Close()
 	var lost int
@@ -253,7 +253,7 @@ func TestWithNoPlannerARestartedNodeStillKnowsEveryRange(t *testing.T) {
 			c.must(db.Put(c.ctx, []byte(r.Start+"."), nil))
 		}
 	}
-	c.through(door)
+	c.through(frontend)
 	s := c.await("complete", func(s api.Status) bool { return s.Ranges == len(all) && s.Unavailable == lost+1 })
 	if s.Even || s.Stale == "" || s.Planner != 0 || len(c.ranges(api.RangeQuery{})) != len(all) {
 		t.Errorf("got %+v", s)

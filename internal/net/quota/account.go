@@ -32,7 +32,7 @@ type Account struct {
 
 	timeouts int // In a row, of Throttle.
 
-	owed, hasTurn atomic.Bool // A ClientHello awaits its answer; it is being answered.
+	owed, hasSlot atomic.Bool // A ClientHello awaits its answer; it is being answered.
 
 	// Guarded by the Pool's lock.
 	since     time.Time // When a guest was admitted, or its ClientHello answered.

@@ -189,13 +189,13 @@ func TestAGuestCannotFillTheBuffersOfTLS(t *testing.T) {
 	}
 }
 
-func TestFailedHandshakesGiveBackTheirTurns(t *testing.T) {
+func TestFailedHandshakesGiveBackTheirSlots(t *testing.T) {
 	p := OrDefault(nil)
 	for range cap(p.handshakes) + 1 {
 		v := visit(t, p, "10.0.0.1")
 		go tls.Client(v.far, &tls.Config{ServerName: "node"}).Handshake()
 		if v.Secure(v.socket, new(tls.Config)).Handshake() == nil || len(p.handshakes) > 0 {
-			t.Fatal("a server without a certificate shook hands, or kept its turn")
+			t.Fatal("a server without a certificate shook hands, or kept its slot")
 		}
 	}
 }

@@ -36,21 +36,21 @@ type guarded struct {
 // NetConn returns the connection beneath, as tls.Conn's does.
 func (g *guarded) NetConn() net.Conn { return g.Conn }
 
-// beginAnswer waits for a turn to answer a ClientHello. Without turns, a flood makes a
+// beginAnswer waits for a slot to answer a ClientHello. Without slots, a flood makes a
 // thousand goroutines runnable, and the node's own work waits behind all of them.
 func (a *Account) beginAnswer() {
 	a.owed.Store(true)
 	a.pool.handshakes <- struct{}{}
-	a.hasTurn.Store(true)
+	a.hasSlot.Store(true)
 	if a.standing() == closed {
 		a.endAnswer() // Close has come and gone.
 	}
 }
 
-// endAnswer ends the turn, if the account has one. The connection's next read, write or
+// endAnswer ends the slot, if the account has one. The connection's next read, write or
 // Close does so. It restarts the guest's time, since the wait was not its fault.
 func (a *Account) endAnswer() {
-	if !a.hasTurn.Load() || !a.hasTurn.Swap(false) {
+	if !a.hasSlot.Load() || !a.hasSlot.Swap(false) {
 		return
 	}
 	<-a.pool.handshakes

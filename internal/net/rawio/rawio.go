@@ -22,20 +22,20 @@ const maxCallBytes = 128 << 10
 type Conn struct {
 	*net.TCPConn
 	raw     syscall.RawConn
-	in, out transfer
+	in, out operation
 
 	detached *Socket // See Detach.
 }
 
-// A transfer is the Read or Write in progress. It lives in the Conn so that a
+// A operation is the Read or Write in progress. It lives in the Conn so that a
 // call allocates nothing.
-type transfer struct {
-	mu      sync.Mutex
-	step    func(fd uintptr) (finished bool)
-	rest    []byte
-	patient bool // A write waits for room.
-	starved bool // A read has found the socket empty.
-	err     error
+type operation struct {
+	mu       sync.Mutex
+	step     func(fd uintptr) (finished bool)
+	rest     []byte
+	blocking bool // A write waits for room.
+	starved  bool // A read has found the socket empty.
+	err      error
 }
 
 // Wrap returns a *Conn if conn is TCP, and otherwise conn.
@@ -84,10 +84,10 @@ func (c *Conn) Write(b []byte) (int, error) {
 // Write that is in progress.
 func (c *Conn) Offer(b []byte) (int, error) { return c.out.run(c.raw.Write, b, false) }
 
-func (t *transfer) run(poll func(func(uintptr) bool) error, b []byte, patient bool) (int, error) {
+func (t *operation) run(poll func(func(uintptr) bool) error, b []byte, blocking bool) (int, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.rest, t.patient, t.err = b, patient, nil
+	t.rest, t.blocking, t.err = b, blocking, nil
 	err := poll(t.step)
 	n := len(b) - len(t.rest)
 	t.rest = nil
@@ -97,7 +97,7 @@ func (t *transfer) run(poll func(func(uintptr) bool) error, b []byte, patient bo
 	return n, err
 }
 
-func (t *transfer) read(fd uintptr) bool {
+func (t *operation) read(fd uintptr) bool {
 	for {
 		switch n, err := read(fd, t.rest[:min(len(t.rest), maxCallBytes)]); {
 		case err == syscall.EINTR:
@@ -116,13 +116,13 @@ func (t *transfer) read(fd uintptr) bool {
 	}
 }
 
-func (t *transfer) write(fd uintptr) bool {
+func (t *operation) write(fd uintptr) bool {
 	for len(t.rest) > 0 {
 		switch n, err := write(fd, t.rest[:min(len(t.rest), maxCallBytes)]); {
 		case err == nil:
 			t.rest = t.rest[n:]
 		case err == syscall.EAGAIN:
-			return !t.patient
+			return !t.blocking
 		case err != syscall.EINTR:
 			t.err = os.NewSyscallError("write", err)
 			return true

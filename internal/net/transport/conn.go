@@ -53,7 +53,7 @@ type Conn struct {
 	conn    net.Conn
 	remote  Identity
 	out     *outbox
-	turn    member
+	member  member
 	stream  *stream // Set if conn is one. A node's rounds then take the place of the rotation.
 	bracket atomic.Pointer[Bracket]
 	done    chan struct{}
@@ -127,7 +127,7 @@ func newConn(conn net.Conn, welcome wire.Welcome) *Conn {
 		reading:  clock.Reading{Theirs: welcome.Clock, Ours: clock.Now()},
 	}
 	c.watch = time.AfterFunc(math.MaxInt64, c.tick)
-	c.turn.send = c.sendQueued
+	c.member.send = c.sendQueued
 	if s, ok := conn.(*stream); ok {
 		c.stream = s
 		s.gatherWith(c.sendQueued)
@@ -188,7 +188,7 @@ func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, cost admissio
 		c.out.kick()
 	} else if !c.scheduled {
 		c.scheduled = true
-		c.askForTurn()
+		c.scheduleSend()
 	}
 	return nil
 }
@@ -200,12 +200,12 @@ func (c *Conn) Join(r *Rotation) {
 	c.rotation = r
 }
 
-// askForTurn has sendQueued called.
-func (c *Conn) askForTurn() {
+// scheduleSend has sendQueued called.
+func (c *Conn) scheduleSend() {
 	if c.stream != nil {
-		c.stream.askForTurn()
+		c.stream.scheduleSend()
 	} else {
-		c.rotation.join(&c.turn)
+		c.rotation.join(&c.member)
 	}
 }
 

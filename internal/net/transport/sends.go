@@ -16,7 +16,7 @@ type Sends struct{ due []*outbox }
 
 func (s *Sends) add(o *outbox) {
 	if within, ok := o.socket.(*stream); ok {
-		within.askForTurn() // The answers leave with the round's messages.
+		within.scheduleSend() // The answers leave with the round's messages.
 	} else if o.listed.Load() != s {
 		o.listed.Store(s)
 		s.due = append(s.due, o)

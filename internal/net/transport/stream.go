@@ -204,14 +204,14 @@ func (s *stream) flush() {
 	c.link.list()
 }
 
-// askForTurn has the loop gather and flush at the end of its current or next round.
-func (s *stream) askForTurn() {
+// scheduleSend has the loop gather and flush at the end of its current or next round.
+func (s *stream) scheduleSend() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.schedule()
 }
 
-// schedule is askForTurn with mu held.
+// schedule is scheduleSend with mu held.
 func (s *stream) schedule() {
 	if s.due {
 		return

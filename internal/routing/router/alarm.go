@@ -11,7 +11,7 @@ import (
 const (
 	grain = 50 * time.Millisecond
 
-	// slots reach further than patience, which is the latest first alarm.
+	// slots reach further than refusalTimeout, which is the latest first alarm.
 	slots = 128
 
 	// There are several wheels only so that callers seldom meet at a lock.
@@ -23,12 +23,12 @@ const (
 // cost its client a fifth of its CPU, which the nodes needed to work it off.
 //
 // Invariant: a call that has not ended is in a slot, has a timer, or is about to be
-// given one by turn. If any is in a slot, a turn is due.
+// given one by tick. If any is in a slot, a tick is due.
 type wheel struct {
 	mu      sync.Mutex // Taken after a call's.
 	slots   [slots][]*call
 	calls   int
-	turning bool
+	ticking bool
 	emptied int64 // The latest grain whose slot has been.
 }
 
@@ -66,12 +66,12 @@ func (c *call) stopAlarm() {
 
 // add returns false if c's alarm is too near.
 func (w *wheel) add(c *call, now clock.Time) bool {
-	at := grainOf(c.alarm.due) - 2 // A turn may come a grain late, and then take a while.
+	at := grainOf(c.alarm.due) - 2 // A tick may come a grain late, and then take a while.
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if !w.turning {
-		w.turning, w.emptied = true, grainOf(now)
-		time.AfterFunc(grain, w.turn)
+	if !w.ticking {
+		w.ticking, w.emptied = true, grainOf(now)
+		time.AfterFunc(grain, w.tick)
 	}
 	if at <= w.emptied {
 		return false
@@ -98,9 +98,9 @@ func (w *wheel) remove(c *call) {
 	w.calls--
 }
 
-// turn empties the slots whose time has come. After a long pause it may meet calls
+// tick empties the slots whose time has come. After a long pause it may meet calls
 // that are a whole revolution early, and their timers are right all the same.
-func (w *wheel) turn() {
+func (w *wheel) tick() {
 	var near []*call
 	now := grainOf(clock.Now())
 	w.mu.Lock()
@@ -113,9 +113,9 @@ func (w *wheel) turn() {
 		c.alarm.slot = nil
 	}
 	w.calls -= len(near)
-	w.turning = w.calls > 0
-	if w.turning {
-		time.AfterFunc(grain, w.turn)
+	w.ticking = w.calls > 0
+	if w.ticking {
+		time.AfterFunc(grain, w.tick)
 	}
 	w.mu.Unlock()
 	for _, c := range near {

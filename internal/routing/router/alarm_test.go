@@ -20,7 +20,7 @@ func TestEveryAlarmRingsAndNoneEarly(t *testing.T) {
 	for i := range 3000 {
 		began, timeout, cancel := clock.Now(), time.Duration(1+i%600)*time.Millisecond, i%7 < 3
 		if cancel {
-			timeout += patience
+			timeout += refusalTimeout
 		}
 		ended.Add(1)
 		c := r.begin(&wire.Request{Op: wire.Get}, began, timeout, receiverFunc(func(_ wire.Response, err error) {

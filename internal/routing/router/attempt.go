@@ -61,7 +61,7 @@ func (a *attempt) conclude(resp wire.Response, news bool) {
 	case resp.Code != wire.Unknown:
 		c.open--
 	}
-	if resp.Code.Final() && !(turnedAway(resp.Code) && c.mayApply()) {
+	if resp.Code.Final() && !(rejectedByFrontend(resp.Code) && c.mayApply()) {
 		c.finish(resp, nil)
 		return
 	}
@@ -73,9 +73,9 @@ func (a *attempt) conclude(resp wire.Response, news bool) {
 	c.refused(a.target.node, &resp, news)
 }
 
-// turnedAway reports whether code comes from a node's port. Unlike the other final
+// rejectedByFrontend reports whether code comes from a node's port. Unlike the other final
 // answers, which come from the log, it says nothing of other attempts.
-func turnedAway(code wire.Code) bool { return code == wire.Invalid || code == wire.Denied }
+func rejectedByFrontend(code wire.Code) bool { return code == wire.Invalid || code == wire.Denied }
 
 // refused decides what follows the latest attempt, which has brought no outcome. Unlocks.
 func (c *call) refused(by *node, resp *wire.Response, news bool) {
@@ -88,11 +88,11 @@ func (c *call) refused(by *node, resp *wire.Response, news bool) {
 	case resp.Code == wire.DiskFull && !c.mayApply():
 		// The range answers, so calls that have backed off need wait no longer.
 		freed := c.home.release(freedPerAnswer)
-		c.setback = why
+		c.lastErr = why
 		c.fail(nil)
 		resumeAll(freed)
-	case turnedAway(resp.Code), resp.Code == wire.Forgotten && c.mayApply():
-		c.setback = why
+	case rejectedByFrontend(resp.Code), resp.Code == wire.Forgotten && c.mayApply():
+		c.lastErr = why
 		c.fail(nil)
 	case resp.Code == wire.Expired && clock.Now() >= c.until:
 		c.fail(context.DeadlineExceeded) // The machine slept, and the alarm with it.

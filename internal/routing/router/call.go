@@ -29,14 +29,14 @@ const maxHops = 3
 // Methods marked "unlocks" are entered with mu held and release it, since done
 // and other calls must run without it.
 type call struct {
-	router *Router
-	done   Receiver
-	lane   *laneCall // If set, the call stands for its head, and has no done, session or attempts of its own.
-	began  clock.Time
-	until  clock.Time
-	spare  time.Duration // See late.
-	system bool
-	ended  atomic.Bool // Set under mu.
+	router  *Router
+	done    Receiver
+	chained *chainCall // If set, the call stands for its head, and has no done, session or attempts of its own.
+	began   clock.Time
+	until   clock.Time
+	spare   time.Duration // See late.
+	system  bool
+	ended   atomic.Bool // Set under mu.
 
 	mu        sync.Mutex // Taken before any other lock.
 	req       wire.Request
@@ -48,10 +48,10 @@ type call struct {
 	moves     int           // How often it has been told wire.Moved.
 	hops      int           // Since it last backed off.
 	refuser   ranges.NodeID // The last node to let it down.
-	setback   error         // Why it is taking long; nil if nothing went wrong.
+	lastErr   error         // Why it is taking long; nil if nothing went wrong.
 	alarm     alarm
-	lastAlarm bool // The next alarm is the deadline, not the end of patience.
-	impatient bool
+	lastAlarm bool // The next alarm is the deadline, not the end of refusalTimeout.
+	overdue   bool
 }
 
 // cancel ends the call now, unless it has ended. Its error will wrap cause.
@@ -102,7 +102,7 @@ func (c *call) late() bool {
 }
 
 func (c *call) unavailable() bool {
-	why, refused := c.setback.(refusal)
+	why, refused := c.lastErr.(refusal)
 	return refused && why.code == wire.Unavailable
 }
 
@@ -133,7 +133,7 @@ func (c *call) attemptAt(home *rangeState, ok bool) {
 		return
 	}
 	if !ok {
-		c.setback = errNoRoute
+		c.lastErr = errNoRoute
 		queued, missed := r.lookups.wait(gap{after: home, system: c.system}, c)
 		if !queued {
 			c.fail(ErrOverloaded)
@@ -157,7 +157,7 @@ func (c *call) attemptAt(home *rangeState, ok bool) {
 	case t.conn != nil:
 		c.sendWithCredit(t)
 	case t.node != nil:
-		c.setback = errUnreachable
+		c.lastErr = errUnreachable
 		c.mu.Unlock()
 		t.node.afterDial(c.resume)
 	default:
@@ -168,7 +168,7 @@ func (c *call) attemptAt(home *rangeState, ok bool) {
 // moveTo counts the call against home, and gives a write an ID in one of home's sessions.
 // Only a new call can be turned away.
 func (c *call) moveTo(home *rangeState) bool {
-	needsID := c.req.Op.Writes() && c.lane == nil
+	needsID := c.req.Op.Writes() && c.chained == nil
 	if c.home != nil {
 		c.home.leave(c.req.ID)
 		c.req.ID = home.adopt(needsID)
@@ -184,18 +184,18 @@ func (c *call) moveTo(home *rangeState) bool {
 
 // send makes one attempt. Unlocks.
 func (c *call) send(t target) {
-	if c.lane != nil {
-		c.lane.send(t)
+	if c.chained != nil {
+		c.chained.send(t)
 		return
 	}
-	if c.open == 0 && c.setback != nil {
+	if c.open == 0 && c.lastErr != nil {
 		c.since = clock.Now() // Otherwise the call has only just begun.
 	}
 	a := &c.first
 	if a.call != nil {
 		a = new(attempt)
 	} else {
-		c.setback = nil // Waiting for a route or a dial was no failure after all.
+		c.lastErr = nil // Waiting for a route or a dial was no failure after all.
 	}
 	*a = attempt{call: c, home: c.home, target: t, moves: c.moves}
 	c.req.Forward, c.req.Since = t.forward, c.since
@@ -219,13 +219,13 @@ func (c *call) retryUnsent(conn *transport.Conn, err error) {
 	c.retry(err, !errors.Is(err, transport.ErrBusy))
 }
 
-// retry follows a setback with another attempt: at once if that may help and the
+// retry follows a failed attempt with another attempt: at once if that may help and the
 // range is not known to be in trouble, or else from the range's queue. Unlocks.
-func (c *call) retry(setback error, atOnce bool) {
-	c.setback = setback
+func (c *call) retry(lastErr error, atOnce bool) {
+	c.lastErr = lastErr
 	switch {
-	case c.impatient && !c.mayApply():
-		c.losePatience()
+	case c.overdue && !c.mayApply():
+		c.failRefused()
 	case c.unavailable() && c.late():
 		c.fail(context.DeadlineExceeded)
 	case atOnce && (c.hops == 0 || (c.hops < maxHops && !c.home.troubled())):
@@ -241,34 +241,34 @@ func (c *call) retry(setback error, atOnce bool) {
 
 // mayApply reports whether a write may have applied, or may still.
 func (c *call) mayApply() bool {
-	if c.lane != nil {
-		return c.lane.chain.Pinned()
+	if c.chained != nil {
+		return c.chained.chain.Pinned()
 	}
 	return c.open > 0 && c.req.Op.Writes()
 }
 
-// ring is the alarm. A write that may have applied outlasts patience, because an
+// ring is the alarm. A write that may have applied outlasts refusalTimeout, because an
 // outcome is worth more to its caller than an early "unknown".
 func (c *call) ring() {
 	switch {
 	case !c.lock():
-	case c.lane != nil && c.lane.timeLeft() > 0: // A later command has become the head.
-		c.alarm.timer.Reset(c.lane.timeLeft())
+	case c.chained != nil && c.chained.timeLeft() > 0: // A later command has become the head.
+		c.alarm.timer.Reset(c.chained.timeLeft())
 		c.mu.Unlock()
 	case c.lastAlarm:
 		c.fail(context.DeadlineExceeded)
-	case c.setback != nil && !c.mayApply():
-		c.losePatience()
+	case c.lastErr != nil && !c.mayApply():
+		c.failRefused()
 	default:
-		c.impatient, c.lastAlarm = true, true
+		c.overdue, c.lastAlarm = true, true
 		c.alarm.timer.Reset(c.until.Sub(clock.Now()))
 		c.mu.Unlock()
 	}
 }
 
-// losePatience ends a call that has been refused for too long. If its range was overloaded
+// failRefused ends a call that has been refused for too long. If its range was overloaded
 // meanwhile, that is the reason, whichever refusal happened to come last. Unlocks.
-func (c *call) losePatience() {
+func (c *call) failRefused() {
 	if c.home != nil && c.home.overloadedSince(c.began) {
 		c.fail(ErrOverloaded)
 	} else {
@@ -278,12 +278,12 @@ func (c *call) losePatience() {
 
 // fail ends the call without an answer. Unlocks.
 func (c *call) fail(cause error) {
-	err := &callError{outcome: ErrNotApplied, cause: cause, setback: c.setback}
-	if c.setback == errNoRoute && !c.router.nodes.anyConnected() {
-		err.setback = c.router.nodes.trouble()
+	err := &callError{outcome: ErrNotApplied, cause: cause, lastErr: c.lastErr}
+	if c.lastErr == errNoRoute && !c.router.nodes.anyConnected() {
+		err.lastErr = c.router.nodes.trouble()
 	}
-	if c.lane != nil {
-		c.lane.giveUp(err.cause, err.setback)
+	if c.chained != nil {
+		c.chained.giveUp(err.cause, err.lastErr)
 		return
 	}
 	if c.mayApply() {

@@ -23,8 +23,8 @@ func (c *call) cost() admission.Cost {
 	}
 	bytes := c.req.Size()
 	switch row := int(c.home.rowBytes.Load()); {
-	case c.req.Op == wire.Get && c.lane != nil:
-		bytes += max(row, int(c.lane.answerBytes))
+	case c.req.Op == wire.Get && c.chained != nil:
+		bytes += max(row, int(c.chained.answerBytes))
 	case c.req.Op == wire.Get:
 		bytes += row
 	case c.req.Op == wire.Scan && c.req.Limit > 0:
@@ -43,7 +43,7 @@ func (c *call) sendWithCredit(t target) {
 	admitted := c.credit.admitted == t.conn
 	c.credit.admitted = nil
 	now := c.since
-	if c.setback != nil {
+	if c.lastErr != nil {
 		now = clock.Now() // Otherwise the call has only just begun.
 	}
 	c.credit.exempt = c.home.silentOn(t.conn, now)
@@ -54,7 +54,7 @@ func (c *call) sendWithCredit(t target) {
 	}
 	queued, err := t.conn.AwaitCredit(c, c.cost(), now)
 	if err != nil {
-		c.setback = errNoCredit
+		c.lastErr = errNoCredit
 		c.fail(ErrOverloaded)
 		return
 	}
@@ -62,7 +62,7 @@ func (c *call) sendWithCredit(t target) {
 		c.send(t)
 		return
 	}
-	c.credit.since, c.setback = now, errNoCredit
+	c.credit.since, c.lastErr = now, errNoCredit
 	c.home.overloadedAt.Store(int64(now))
 	c.leaveRange() // Otherwise the range would see a session for each call that has waited.
 	c.mu.Unlock()
@@ -86,36 +86,36 @@ func (c *call) Admitted(conn *transport.Conn) {
 // Refused implements transport.Applicant.
 func (c *call) Refused() { c.cancel(ErrOverloaded) }
 
-// A pacer holds back whoever has started a lane, until the lane's call is sent. The call may
+// backpressure holds back whoever has started a key queue, until the key queue's call is sent. The call may
 // first wait for a route, a dial or a ping, and only then for credit. A caller that went on
 // meanwhile would put its whole pipeline in the queue for credit at once, and see it refused.
 //
 // The caller is also let go when the call meets trouble, which must not delay other ranges.
-// The call's lock guards a pacer.
-type pacer struct {
+// The call's lock guards these fields.
+type backpressure struct {
 	released atomic.Bool   // It may be read without the lock.
 	over     chan struct{} // Closed on release. Nil unless the caller waits.
 }
 
-// releaseCaller lets the caller who started the call's lane go on. The lock must be held.
+// releaseCaller lets the caller who started the call's key queue go on. The lock must be held.
 func (c *call) releaseCaller() {
-	if c.lane == nil || c.lane.pacer.released.Load() {
+	if c.chained == nil || c.chained.backpressure.released.Load() {
 		return
 	}
-	c.lane.pacer.released.Store(true)
-	if over := c.lane.pacer.over; over != nil {
+	c.chained.backpressure.released.Store(true)
+	if over := c.chained.backpressure.over; over != nil {
 		close(over)
 	}
 }
 
 // callerWait returns nil, or a channel that releaseCaller closes.
-func (c *laneCall) callerWait() <-chan struct{} {
-	if c.pacer.released.Load() || !c.lock() {
+func (c *chainCall) callerWait() <-chan struct{} {
+	if c.backpressure.released.Load() || !c.lock() {
 		return nil
 	}
 	defer c.mu.Unlock()
-	if !c.pacer.released.Load() {
-		c.pacer.over = make(chan struct{})
+	if !c.backpressure.released.Load() {
+		c.backpressure.over = make(chan struct{})
 	}
-	return c.pacer.over
+	return c.backpressure.over
 }

@@ -28,13 +28,13 @@ var (
 
 type callError struct {
 	outcome error // ErrNotApplied or ErrUnknown.
-	cause   error // What ended the call, unless it was the setback.
-	setback error // The latest one, if any.
+	cause   error // What ended the call, unless that was lastErr.
+	lastErr error // The latest one, if any.
 }
 
 func (e *callError) Error() string {
 	text := e.outcome.Error()
-	for _, err := range []error{e.cause, e.setback} {
+	for _, err := range []error{e.cause, e.lastErr} {
 		if err != nil {
 			text += ": " + err.Error()
 		}
@@ -42,9 +42,9 @@ func (e *callError) Error() string {
 	return text
 }
 
-// Unwrap leaves out the setback, so that a dial's timeout cannot pass for the caller's.
+// Unwrap leaves out the lastErr, so that a dial's timeout cannot pass for the caller's.
 func (e *callError) Unwrap() []error {
-	overloaded := e.setback == errNoCredit && e.outcome == ErrNotApplied
+	overloaded := e.lastErr == errNoCredit && e.outcome == ErrNotApplied
 	switch {
 	case overloaded && (e.cause == nil || e.cause == ErrOverloaded):
 		return refusedAsOverload

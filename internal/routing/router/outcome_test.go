@@ -79,7 +79,7 @@ func TestUnavailableRangeFailsAsNotAppliedAndHoldsUpNoOther(t *testing.T) {
 	}
 }
 
-func TestWriteOfUnknownOutcomeOutlastsPatience(t *testing.T) {
+func TestWriteOfUnknownOutcomeOutlastsTheRefusalTimeout(t *testing.T) {
 	t.Parallel()
 	c, r := start(t, 3)
 	c.Intercept(refuseAll(wire.Unknown))
@@ -297,7 +297,7 @@ func TestSlowRefusalsOfARangeWithoutAMajorityLeaveNoDoubt(t *testing.T) {
 	})
 	var outcomes []<-chan error
 	for i := range 8 {
-		_, done := begin(r, increment("k"), patience-time.Duration(i)*maxBackoff)
+		_, done := begin(r, increment("k"), refusalTimeout-time.Duration(i)*maxBackoff)
 		outcomes = append(outcomes, done)
 	}
 	for _, done := range outcomes {
@@ -320,7 +320,7 @@ func TestAWriteToALeaderThatIsLongGoneLeavesNoDoubt(t *testing.T) {
 	mustDo(t, r, increment("k"))
 	c.Intercept(refuseAll(wire.Unavailable))
 	time.Sleep(liveness.SupportDuration)
-	_, done := begin(r, increment("k"), patience)
+	_, done := begin(r, increment("k"), refusalTimeout)
 	wantOutcome(t, <-done, ErrNotApplied)
 
 	c.Intercept(nil)
@@ -358,7 +358,7 @@ func TestCallsThatHaveBackedOffLearnThatTheDiskIsFull(t *testing.T) {
 	}
 }
 
-// The last refusal says little of why a call ran out of patience: leaders change under overload too.
+// The last refusal says little of why a call ran into refusalTimeout: leaders change under overload too.
 func TestACallThatOverloadHasHeldUpSaysSoWhateverRefusedItLast(t *testing.T) {
 	t.Parallel()
 	c, r := start(t, 3)
@@ -397,7 +397,7 @@ func TestACallThatWaitsBehindOthersForARangeThatServesIsOverloaded(t *testing.T)
 		req := increment("k")
 		r.start(&req, 0, receiverFunc(func(_ wire.Response, err error) { ended <- err }))
 	}
-	time.Sleep(patience / 4)
+	time.Sleep(refusalTimeout / 4)
 	serving.Store(true)
 	for err := range ended {
 		if errors.Is(err, ErrNotApplied) {

@@ -34,7 +34,7 @@ func TestLastingRefusalsEndAsOverload(t *testing.T) {
 }
 
 // queued reports whether c waits for credit. Its lock must be held.
-func queued(c *call) bool { return c.setback == errNoCredit && c.home == nil }
+func queued(c *call) bool { return c.lastErr == errNoCredit && c.home == nil }
 
 // waitsForCredit is queued for a caller without the lock.
 func waitsForCredit(c *call) bool {
@@ -163,8 +163,8 @@ func TestCallsThatWaitForANodeThatDiesGoElsewhere(t *testing.T) {
 	}
 }
 
-// A write in flight outlasts patience, so the overload that held it up may be older than that.
-func TestACallThatOutlastsPatienceRemembersItsOverload(t *testing.T) {
+// A write in flight outlasts refusalTimeout, so the overload that held it up may be older than that.
+func TestACallThatOutlastsTheRefusalTimeoutRemembersItsOverload(t *testing.T) {
 	t.Parallel()
 	c, r := start(t, 3)
 	var arrivals atomic.Int32
@@ -172,7 +172,7 @@ func TestACallThatOutlastsPatienceRemembersItsOverload(t *testing.T) {
 		if arrivals.Add(1) == 1 {
 			call.Reply(wire.Response{Code: wire.Overloaded})
 		} else {
-			time.AfterFunc(patience+patience/8, func() { call.Reply(wire.Response{Code: wire.NotLeader}) })
+			time.AfterFunc(refusalTimeout+refusalTimeout/8, func() { call.Reply(wire.Response{Code: wire.NotLeader}) })
 		}
 		return true
 	})
@@ -181,7 +181,7 @@ func TestACallThatOutlastsPatienceRemembersItsOverload(t *testing.T) {
 	wantOutcome(t, err, ErrOverloaded)
 }
 
-// A call can spend its patience anywhere on a busy machine, not only in a queue of ours. If its
+// A call can use up refusalTimeout anywhere on a busy machine, not only in a queue of ours. If its
 // range served others meanwhile, the range was not down, and the caller should try again.
 func TestACallThatLosesOutWhileItsRangeServesOthersIsOverloaded(t *testing.T) {
 	t.Parallel()
@@ -192,7 +192,7 @@ func TestACallThatLosesOutWhileItsRangeServesOthersIsOverloaded(t *testing.T) {
 		if arrivals.Add(1) > 1 {
 			return false
 		}
-		time.AfterFunc(patience+patience/8, func() { call.Reply(wire.Response{Code: wire.NotLeader}) })
+		time.AfterFunc(refusalTimeout+refusalTimeout/8, func() { call.Reply(wire.Response{Code: wire.NotLeader}) })
 		arrived <- true
 		return true
 	})

@@ -115,14 +115,14 @@ func (s *rangeState) takeSession() (id wire.WriteID) {
 	return wire.WriteID{Session: wire.SessionID(1 + rand.Uint64N(math.MaxUint64))}
 }
 
-// openSession is takeSession for a lane.
+// openSession is takeSession for a key queue.
 func (s *rangeState) openSession() wire.WriteID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.takeSession()
 }
 
-// closeSession makes a lane's session idle again. If id is zero, s may be nil.
+// closeSession makes a key queue's session idle again. If id is zero, s may be nil.
 func (s *rangeState) closeSession(id wire.WriteID) {
 	if id.Session == 0 {
 		return
@@ -238,7 +238,7 @@ func (s *rangeState) learn(from target, resp *wire.Response) (freed []*call, new
 		freed = s.pop(freedPerAnswer)
 	}
 	if resp.Code.Final() && s.calls > 1 {
-		s.noteOverload() // The range serves, so if another call runs out of patience it has lost out to the rest.
+		s.noteOverload() // The range serves, so if another call runs into refusalTimeout it has lost out to the rest.
 	}
 	return freed, news
 }

@@ -1,5 +1,5 @@
 // Package router takes a request to the leader of its range, and sees it through.
-// It is the engine of the public client and of the Redis door.
+// It is the engine of the public client and of the Redis frontend.
 //
 // What it knows of ranges and nodes is only ever a hint, repaired by the refusals
 // that stale hints earn. What it promises does not rest on them:
@@ -31,9 +31,9 @@ import (
 )
 
 const (
-	// patience is how long a call that can still be withdrawn puts up with
+	// refusalTimeout is how long a call that can still be withdrawn puts up with
 	// refusals. It is long enough for an election, or a few.
-	patience = 4 * time.Second
+	refusalTimeout = 4 * time.Second
 
 	minBackoff = time.Millisecond
 	maxBackoff = 100 * time.Millisecond
@@ -110,7 +110,7 @@ func (r *Router) Connect(ctx context.Context) error {
 		if err := r.sleep(ctx, backoff(round)); err != nil {
 			return fmt.Errorf("%w: %w", err, r.nodes.trouble())
 		}
-		if time.Since(start) > patience {
+		if time.Since(start) > refusalTimeout {
 			return r.nodes.trouble()
 		}
 	}
@@ -205,10 +205,10 @@ func (c *call) begin(r *Router, now clock.Time, timeout time.Duration) {
 	}
 	r.calls.Add(1)
 	c.router, c.system = r, c.req.Range == ranges.SystemRange
-	c.until, c.lastAlarm, c.spare = now.Add(timeout), timeout <= patience, min(timeout, patience)/4
+	c.until, c.lastAlarm, c.spare = now.Add(timeout), timeout <= refusalTimeout, min(timeout, refusalTimeout)/4
 	c.began, c.since = now, now
 	c.mu.Lock()
-	c.setAlarm(now, min(timeout, patience))
+	c.setAlarm(now, min(timeout, refusalTimeout))
 }
 
 // enter checks a new call. If that cannot go on, enter ends it, and unlocks.

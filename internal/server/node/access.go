@@ -42,7 +42,7 @@ func denial(who transport.Principal, req *wire.Request) string {
 	return ""
 }
 
-// redisAccess judges Redis clients itself, since the door behind it passes their
+// redisAccess judges Redis clients itself, since the frontend behind it passes their
 // commands on with the node's own certificate.
 func redisAccess(keys *certs.Keyring) resp.Authenticator {
 	if keys == nil {
@@ -76,24 +76,24 @@ func accessOf(role certs.Role) resp.Access {
 
 // openHTTP serves the control lane and the --http port. Only the first has the
 // calls between nodes.
-func (l *life) openHTTP() {
-	keys := l.cfg.Keys
+func (inc *incarnation) openHTTP() {
+	keys := inc.cfg.Keys
 	if keys != nil {
-		l.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		inc.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "drover_certificate_expiry_timestamp_seconds", Help: "When this node's certificate expires.",
 		}, func() float64 { return float64(keys.Certificate().NotAfter.Unix()) }))
 	}
-	public := admin.Handler(admin.Config{API: api.Handler(l.operator), Ready: l.ready, Metrics: l.registry, Keys: keys})
+	public := admin.Handler(admin.Config{API: api.Handler(inc.operator), Ready: inc.ready, Metrics: inc.registry, Keys: keys})
 	private := http.NewServeMux()
 	private.Handle("/", public)
-	private.Handle(control.Prefix, admin.Require(keys, certs.Node, l.control.Handler()))
-	private.Handle("GET "+testimonyPath, admin.Require(keys, certs.Node, l.witness))
-	l.serveHTTP(l.server.Control(), private)
-	if l.ports.http == nil {
+	private.Handle(control.Prefix, admin.Require(keys, certs.Node, inc.control.Handler()))
+	private.Handle("GET "+testimonyPath, admin.Require(keys, certs.Node, inc.witness))
+	inc.serveHTTP(inc.server.Control(), private)
+	if inc.ports.http == nil {
 		return
 	}
-	if keys == nil && !l.cfg.Insecure {
+	if keys == nil && !inc.cfg.Insecure {
 		public = admin.LocalNamesOnly(public)
 	}
-	l.serveHTTP(admin.Listener(l.ports.http, keys.ServingGuests(), l.quota), public)
+	inc.serveHTTP(admin.Listener(inc.ports.http, keys.ServingGuests(), inc.quota), public)
 }

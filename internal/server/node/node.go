@@ -45,13 +45,13 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stop()
 	governor.Go(func() { governHeap(governing, newBudget(cfg.Memory)) })
 
-	if err := live(ctx, cfg, dir); err != nil {
+	if err := runIncarnation(ctx, cfg, dir); err != nil {
 		return recoverFrom(ctx, cfg, dir, err)
 	}
 	return nil
 }
 
-// recoverFrom returns ErrRestart if another life can follow one that ended in cause.
+// recoverFrom returns ErrRestart if another incarnation can follow one that ended in cause.
 func recoverFrom(ctx context.Context, cfg Config, dir *identity.Dir, cause error) error {
 	id := dir.Identity()
 	switch {

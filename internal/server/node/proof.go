@@ -26,21 +26,21 @@ const (
 var errTwin = fmt.Errorf("%w: its store is already running", identity.ErrOutdated)
 
 // prove asks around whether history is the whole of this store's past.
-func (l *life) prove(ctx context.Context, history identity.History) error {
-	id := l.dir.Identity()
-	patient := map[string]bool{} // Whether each address is worth a second try.
-	for _, addr := range l.cfg.Join {
-		patient[addr] = false
+func (inc *incarnation) prove(ctx context.Context, history identity.History) error {
+	id := inc.dir.Identity()
+	retryable := map[string]bool{} // Whether each address is worth a second try.
+	for _, addr := range inc.cfg.Join {
+		retryable[addr] = false
 	}
 	if id.Addr != "" {
-		patient[id.Addr] = false
+		retryable[id.Addr] = false
 	}
-	for _, m := range l.control.MemberList().Members {
+	for _, m := range inc.control.MemberList().Members {
 		if m.ID != id.Node {
-			patient[m.Addr] = patient[m.Addr] || !(m.Dead || m.Retired || m.Removed)
+			retryable[m.Addr] = retryable[m.Addr] || !(m.Dead || m.Retired || m.Removed)
 		}
 	}
-	return judge(id, history, l.cfg.Join, l.hearings(ctx, id, patient))
+	return judge(id, history, inc.cfg.Join, inc.hearings(ctx, id, retryable))
 }
 
 // judge weighs what was heard at each address.
@@ -75,26 +75,26 @@ func judge(id identity.Identity, history identity.History, join []string, heard 
 }
 
 // hearings collects the testimony of other processes.
-func (l *life) hearings(ctx context.Context, id identity.Identity, patient map[string]bool) map[string]testimony {
+func (inc *incarnation) hearings(ctx context.Context, id identity.Identity, retryable map[string]bool) map[string]testimony {
 	ctx, cancel := context.WithTimeout(ctx, proofWait)
 	defer cancel()
 	client := &http.Client{Transport: &http.Transport{
 		DisableKeepAlives: true,
-		DialContext:       func(ctx context.Context, _, addr string) (net.Conn, error) { return l.dial(ctx, addr) },
+		DialContext:       func(ctx context.Context, _, addr string) (net.Conn, error) { return inc.dial(ctx, addr) },
 	}}
 	var (
 		mu     sync.Mutex
 		asking sync.WaitGroup
 		heard  = map[string]testimony{}
 	)
-	for addr, again := range patient {
+	for addr, again := range retryable {
 		asking.Go(func() {
 			url := fmt.Sprintf("http://%s%s?node=%d", addr, testimonyPath, id.Node)
 			t, err := hear(ctx, client, url)
 			for err != nil && again && sleep(ctx, proofRetry) {
 				t, err = hear(ctx, client, url)
 			}
-			if err == nil && t.Process != l.witness.process {
+			if err == nil && t.Process != inc.witness.process {
 				mu.Lock()
 				defer mu.Unlock()
 				heard[addr] = t

@@ -20,7 +20,7 @@ var (
 	errNoData      = errors.New("this node cannot serve: it has lost the data of every range, and there is no other node")
 )
 
-// watchReadiness keeps life.unfit up to date until ctx ends.
+// watchReadiness keeps incarnation.unfit up to date until ctx ends.
 func (w *worker) watchReadiness(ctx context.Context) {
 	connected := time.Now()
 	every(ctx, liveness.Interval, func() {
@@ -71,8 +71,8 @@ func (w *worker) checkReadiness(ctx context.Context) error {
 }
 
 // cannotServe returns why a node that is running cannot serve, or nil.
-func (l *life) cannotServe() error {
-	if err := l.unfit.Load(); err != nil {
+func (inc *incarnation) cannotServe() error {
+	if err := inc.unfit.Load(); err != nil {
 		return *err
 	}
 	return nil

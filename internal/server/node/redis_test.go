@@ -39,7 +39,7 @@ func TestANodeThatHasNotJoinedRefusesRedisCommands(t *testing.T) {
 }
 
 func TestACommandWaitsForANodeThatIsAboutToServe(t *testing.T) {
-	d := &redisDoor{ready: func() error { return nil }, unfit: func() error { return nil }}
+	d := &redisFrontend{ready: func() error { return nil }, unfit: func() error { return nil }}
 	answer := make(chan wire.Code, 1)
 	// The router answers an oversized key by itself, which shows that it got there.
 	d.Start(wire.Request{Op: wire.Get, Key: make([]byte, wire.MaxKeyBytes+1)}, time.Minute, func(r wire.Response, _ error) { answer <- r.Code })
@@ -65,7 +65,7 @@ func startUnjoined(t *testing.T) string {
 	}
 	ctx, stop := context.WithCancel(t.Context())
 	ended := make(chan error)
-	go func() { ended <- live(ctx, cfg, dir) }()
+	go func() { ended <- runIncarnation(ctx, cfg, dir) }()
 	t.Cleanup(func() {
 		stop()
 		if err := <-ended; err != nil {

@@ -32,9 +32,9 @@ const (
 	resignPoll = 10 * time.Millisecond
 )
 
-// A worker is the part of a life that has a store.
+// A worker is the part of an incarnation that has a store.
 type worker struct {
-	*life
+	*incarnation
 	id     identity.Identity
 	budget budget
 
@@ -57,9 +57,9 @@ type worker struct {
 }
 
 // openWorker opens the store. Nothing has been said to a peer when it returns.
-func (l *life) openWorker(ctx context.Context) (*worker, error) {
-	w := &worker{life: l, budget: newBudget(l.cfg.Memory), meter: newMeter(l.registry)}
-	w.disk.Store(new(diskRoom{}.measured(l.cfg.Platform, l.dir.Path())))
+func (inc *incarnation) openWorker(ctx context.Context) (*worker, error) {
+	w := &worker{incarnation: inc, budget: newBudget(inc.cfg.Memory), meter: newMeter(inc.registry)}
+	w.disk.Store(new(diskRoom{}.measured(inc.cfg.Platform, inc.dir.Path())))
 	if err := w.openFiles(ctx); err != nil {
 		return nil, err
 	}
@@ -68,19 +68,19 @@ func (l *life) openWorker(ctx context.Context) (*worker, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.onClose(w.loop.poller.Close)
+	inc.onClose(w.loop.poller.Close)
 	w.shardPool = newShardPool()
 	w.syncs, w.reads, w.background, w.clientReads = newPool(1), newPool(readWorkers), newPool(backgroundWorkers), newPool(w.budget.clientReaders())
 	w.bulkReads = newPool(max(1, runtime.GOMAXPROCS(0)/2))
 	for _, p := range []*pool{w.bulkReads, w.syncs, w.reads, w.background, w.clientReads} {
-		l.onClose(p.close)
+		inc.onClose(p.close)
 	}
 	w.openRing()
 	w.connect()
 
 	w.store, err = store.Open(store.Config{
-		Node: w.id.Node, Boot: w.id.History.Latest().Boot, QuorumReads: l.cfg.QuorumReads,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), SessionBudget: w.budget.sessions(), MaxPinnedBytes: l.cfg.Platform.MaxPinnedBytes,
+		Node: w.id.Node, Boot: w.id.History.Latest().Boot, QuorumReads: inc.cfg.QuorumReads,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), SessionBudget: w.budget.sessions(), MaxPinnedBytes: inc.cfg.Platform.MaxPinnedBytes,
 		FlushAfter: store.UsualFlushAfter * time.Duration(w.dataOptions(true).MemtableBytes()/engine.UsualMemtableBytes),
 	}, env{w}, w.raftLog, w.db)
 	w.loop.store, w.loop.peers = w.store, w.peers
@@ -191,7 +191,7 @@ func (w *worker) deliver(from ranges.NodeID, m *wire.Message) {
 	w.store.Receive(from, m)
 }
 
-// start sets the store to work, and opens the doors.
+// start sets the store to work, and opens the frontends.
 func (w *worker) start() {
 	w.spawn(w.witness.keep)
 	w.spawn(func(ctx context.Context) {
@@ -223,7 +223,7 @@ func (w *worker) start() {
 	w.spawn(w.releaseKeptFiles)
 	w.registry.MustRegister(w)
 	w.witness.running.Store(true)
-	clients := &door{
+	clients := &nativeFrontend{
 		loop: w.loop, readers: w.clientReads, bulkReaders: w.bulkReads, quota: w.quota, meter: w.meter,
 		store: w.store, locate: w.control.Locate, fail: w.fail,
 	}

@@ -13,7 +13,7 @@ import (
 func TestGoRedis(t *testing.T) { tryGoRedis(t, &redis.Options{Addr: open(t, nil).addr}) }
 
 func TestGoRedisWithAPassword(t *testing.T) {
-	addr := open(t, func(d *door) { d.Auth = passwords{} }).addr
+	addr := open(t, func(d *frontend) { d.Auth = passwords{} }).addr
 	tryGoRedis(t, &redis.Options{Addr: addr, Username: "ann", Password: "write"})
 }
 

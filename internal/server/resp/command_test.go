@@ -130,7 +130,7 @@ func (w *withdrawable) Login(user, password string) Access {
 
 func TestAWithdrawnPasswordEndsItsLogins(t *testing.T) {
 	auth := new(withdrawable)
-	c := open(t, func(d *door) { d.Auth = auth }).dial()
+	c := open(t, func(d *frontend) { d.Auth = auth }).dial()
 	c.script("AUTH read => OK\nGET a => nil")
 	auth.withdrawn.Store(true)
 	time.Sleep(recheckInterval)
@@ -142,7 +142,7 @@ func (passwords) Login(user, password string) Access {
 }
 
 func TestRoles(t *testing.T) {
-	c := open(t, func(d *door) { d.Auth = passwords{} }).dial()
+	c := open(t, func(d *frontend) { d.Auth = passwords{} }).dial()
 	c.sendRaw(encode("AUTH", strings.Repeat("x", maxGuestBytes)))
 	c.expect("-NOAUTH")
 	c.script(`
@@ -164,7 +164,7 @@ func TestRoles(t *testing.T) {
 func TestTLS(t *testing.T) {
 	lender := httptest.NewTLSServer(nil) // Of a certificate.
 	lender.Close()
-	d := open(t, func(d *door) { d.Auth, d.TLS = passwords{}, &tls.Config{Certificates: lender.TLS.Certificates} })
+	d := open(t, func(d *frontend) { d.Auth, d.TLS = passwords{}, &tls.Config{Certificates: lender.TLS.Certificates} })
 	newClient(t, tls.Client(d.dial().Conn, &tls.Config{InsecureSkipVerify: true})).script(`
 		GET a => nil
 		SET a 1 => -NOPERM`)

@@ -80,7 +80,7 @@ func (s *server) serveConn(ctx context.Context, raw net.Conn, account *quota.Acc
 	c.pipe.release(c.reserved)
 	c.pipe.endInput()
 	<-written
-	c.pipe.abandon() // A lane may still be trying to end a doubt.
+	c.pipe.abandon() // A key queue may still be trying to end a doubt.
 	if half, ok := c.socket.(interface{ CloseWrite() error }); ok && !errors.Is(err, io.EOF) {
 		// Closing with input unread resets the connection, which can destroy
 		// replies that the client has not read yet.

@@ -36,7 +36,7 @@ func TestAClientThatDoesNotReadHoldsUpNoAnswersAndLosesNoBytes(t *testing.T) {
 	const count = 1000
 	work := make(chan func(), 2*count)
 	value := func(i int) string { return strings.Repeat(fmt.Sprintf("%04d", i), 5000) }
-	d := open(t, func(d *door) {
+	d := open(t, func(d *frontend) {
 		d.Backend = bracketed{d.fake, work}
 		for i := range count {
 			d.fake.data[fmt.Sprint(i)] = []byte(value(i))
@@ -65,7 +65,7 @@ func TestAClientThatDoesNotReadHoldsUpNoAnswersAndLosesNoBytes(t *testing.T) {
 
 func TestLongValuesAndPagesKeepTheirPlaceAmongShortOnes(t *testing.T) {
 	long := strings.Repeat("v", leastPieceBytes)
-	c := open(t, func(d *door) {
+	c := open(t, func(d *frontend) {
 		d.fake.data = map[string][]byte{"a": []byte("1"), "b": []byte(long), "c": []byte("3"), "d": []byte("4"), "e": []byte(long)}
 	}).dial()
 	c.script(strings.ReplaceAll(`
@@ -84,7 +84,7 @@ func TestABulkLoadIsSlowedNotRefused(t *testing.T) {
 		time.AfterFunc(50*time.Millisecond, func() { call.Reply(wire.Response{}) })
 		return true
 	})
-	d := open(t, func(d *door) { d.Backend, d.budget = r, time.Minute })
+	d := open(t, func(d *frontend) { d.Backend, d.budget = r, time.Minute })
 	defer d.stop()
 	// Together they have far more than the node gives credit for.
 	const conns, depth = 40, 1000
@@ -125,7 +125,7 @@ func (b *creditless) Push(cmd *router.Command, now clock.Time) <-chan struct{} {
 
 func TestEarlierCommandsAreAnsweredWhileOneKeyOfAnMSETWaitsForCredit(t *testing.T) {
 	backend := &creditless{counting: counting{fake: &fake{data: map[string][]byte{}}}, credit: make(chan struct{})}
-	d := open(t, func(d *door) { d.Backend, d.budget = backend, time.Hour })
+	d := open(t, func(d *frontend) { d.Backend, d.budget = backend, time.Hour })
 	defer d.stop()
 	giveCredit := sync.OnceFunc(func() { close(backend.credit) })
 	defer giveCredit()
@@ -138,7 +138,7 @@ func TestEarlierCommandsAreAnsweredWhileOneKeyOfAnMSETWaitsForCredit(t *testing.
 
 func TestWhileACommandWaitsForCreditEarlierOnesAreAnsweredAndNoMoreAreRead(t *testing.T) {
 	backend := &creditless{counting: counting{fake: &fake{data: map[string][]byte{}}}, credit: make(chan struct{})}
-	d := open(t, func(d *door) { d.Backend, d.budget = backend, time.Hour })
+	d := open(t, func(d *frontend) { d.Backend, d.budget = backend, time.Hour })
 	defer d.stop()
 	giveCredit := sync.OnceFunc(func() { close(backend.credit) })
 	defer giveCredit()

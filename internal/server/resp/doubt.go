@@ -10,7 +10,7 @@ import (
 // Of the commands on a key that had been read when a write to it was answered UNKNOWN, only a
 // prefix may apply. So those that are read before the client has been told are refused.
 //
-// Later ones could go ahead, since their lane orders them after the write. But the client may
+// Later ones could go ahead, since their key queue orders them after the write. But the client may
 // have sent them before it could know, and would rather have them refused too. They may still be in
 // the socket, and nothing marks where they end. As a courtesy, refusals go on until one of these holds:
 const (
@@ -34,7 +34,7 @@ type doubt struct {
 }
 
 // add records c's keys, and fails the scans that wait for it. Other commands that
-// have been read are in the keys' lanes, and end with it there.
+// have been read are in the keys' key queues, and end with it there.
 func (d *doubts) add(c *command) {
 	if d.keys == nil {
 		d.keys = map[string]*doubt{}

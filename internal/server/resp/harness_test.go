@@ -23,9 +23,9 @@ import (
 
 // A fake is a Backend with one map. Its scans return two pairs a page.
 type fake struct {
-	mu    sync.Mutex
-	data  map[string][]byte
-	lanes map[*router.Lane][]*router.Command
+	mu        sync.Mutex
+	data      map[string][]byte
+	keyQueues map[*router.KeyQueue][]*router.Command
 
 	// before, if set, runs on a goroutine of its own ahead of each request. If
 	// it returns an error, the request ends with that.
@@ -46,14 +46,14 @@ func (f *fake) Start(req wire.Request, timeout time.Duration, done func(wire.Res
 	}()
 }
 
-// Push carries out a lane's commands one at a time. When one fails, so do those behind it.
+// Push carries out a key queue's commands one at a time. When one fails, so do those behind it.
 func (f *fake) Push(cmd *router.Command, _ clock.Time) <-chan struct{} {
 	f.mu.Lock()
-	if f.lanes == nil {
-		f.lanes = map[*router.Lane][]*router.Command{}
+	if f.keyQueues == nil {
+		f.keyQueues = map[*router.KeyQueue][]*router.Command{}
 	}
-	first := len(f.lanes[cmd.Lane]) == 0
-	f.lanes[cmd.Lane] = append(f.lanes[cmd.Lane], cmd)
+	first := len(f.keyQueues[cmd.KeyQueue]) == 0
+	f.keyQueues[cmd.KeyQueue] = append(f.keyQueues[cmd.KeyQueue], cmd)
 	f.mu.Unlock()
 	if first && f.before == nil && !cmd.Held.Load() {
 		f.run(cmd)
@@ -77,10 +77,10 @@ func (f *fake) run(cmd *router.Command) {
 		resp = f.apply(req)
 	}
 	f.mu.Lock()
-	behind := f.lanes[cmd.Lane][1:]
-	f.lanes[cmd.Lane] = behind
+	behind := f.keyQueues[cmd.KeyQueue][1:]
+	f.keyQueues[cmd.KeyQueue] = behind
 	if err != nil || len(behind) == 0 {
-		delete(f.lanes, cmd.Lane)
+		delete(f.keyQueues, cmd.KeyQueue)
 	}
 	f.mu.Unlock()
 	cmd.To.Receive(resp, err)
@@ -135,8 +135,8 @@ func (f *fake) apply(req wire.Request) (r wire.Response) {
 	return r
 }
 
-// A door is a server under test.
-type door struct {
+// A frontend is a server under test.
+type frontend struct {
 	testing.TB
 	*server
 	fake *fake
@@ -145,13 +145,13 @@ type door struct {
 	stop func() // Shuts down, and waits.
 }
 
-// open starts a door, after letting the test change it.
-func open(tb testing.TB, change func(*door)) *door {
+// open starts a frontend, after letting the test change it.
+func open(tb testing.TB, change func(*frontend)) *frontend {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		tb.Fatal(err)
 	}
-	d := &door{TB: tb, fake: &fake{data: map[string][]byte{}}, addr: l.Addr().String(), port: l}
+	d := &frontend{TB: tb, fake: &fake{data: map[string][]byte{}}, addr: l.Addr().String(), port: l}
 	d.server = newServer(Config{Backend: d.fake})
 	if change != nil {
 		change(d)
@@ -183,7 +183,7 @@ type client struct {
 	in *bufio.Reader
 }
 
-func (d *door) dial() *client { return dial(d.TB, d.addr) }
+func (d *frontend) dial() *client { return dial(d.TB, d.addr) }
 
 func dial(tb testing.TB, addr string) *client {
 	socket, err := net.Dial("tcp", addr)

@@ -16,13 +16,13 @@ import (
 type keys struct {
 	seed      maphash.Seed
 	byHash    map[uint64]*keyState
-	doubtful  []*keyState // Their lanes were in doubt when last seen.
+	doubtful  []*keyState // Their key queues were in doubt when last seen.
 	stopped   int         // The sum of the keys' own.
 	abandoned bool
 }
 
 type keyState struct {
-	lane     router.Lane
+	keyQueue router.KeyQueue
 	key      []byte
 	hash     uint64
 	collides *keyState // Another key with the same hash.
@@ -57,12 +57,12 @@ func (ks *keys) check(c *command) {
 	case ks.stopped > 0 && c.hasKey(stopped):
 		// The write may yet end as UNKNOWN, and then nothing may have applied in its place.
 		c.fail(tryAgain, "an earlier command on the same key has failed")
-	case c.scan != nil && slices.ContainsFunc(ks.doubtful, func(k *keyState) bool { return k.lane.InDoubt() && c.scan.covers(k.key) }):
-		c.fail(tryAgain, behindUnknown) // A scan is in no lane, so the write could overtake it.
+	case c.scan != nil && slices.ContainsFunc(ks.doubtful, func(k *keyState) bool { return k.keyQueue.InDoubt() && c.scan.covers(k.key) }):
+		c.fail(tryAgain, behindUnknown) // A scan is in no key queue, so the write could overtake it.
 	}
 }
 
-// enter gives a new part its key's lane.
+// enter gives a new part its key's key queue.
 func (ks *keys) enter(p *part) {
 	k, hash := ks.find(p.Key)
 	if k == nil {
@@ -70,7 +70,7 @@ func (ks *keys) enter(p *part) {
 		k.key, k.hash, k.collides = append(k.key[:0], p.Key...), hash, ks.byHash[hash]
 		ks.byHash[hash] = k
 	}
-	p.state, p.Lane, p.CaughtUp = k, &k.lane, k.unfinished == 0
+	p.state, p.KeyQueue, p.CaughtUp = k, &k.keyQueue, k.unfinished == 0
 	k.unfinished++
 }
 
@@ -78,7 +78,7 @@ func (ks *keys) enter(p *part) {
 // later commands off until its own command has finished.
 func (ks *keys) answered(p *part, err error) {
 	k := p.state
-	if err != nil && !k.doubtful && k.lane.InDoubt() {
+	if err != nil && !k.doubtful && k.keyQueue.InDoubt() {
 		k.doubtful, ks.doubtful = true, append(ks.doubtful, k)
 	}
 	if err != nil && p.Op.Writes() {
@@ -108,7 +108,7 @@ func (ks *keys) drop(k *keyState) {
 // sweep forgets the doubts that have ended.
 func (ks *keys) sweep() {
 	ks.doubtful = slices.DeleteFunc(ks.doubtful, func(k *keyState) bool {
-		if k.lane.InDoubt() {
+		if k.keyQueue.InDoubt() {
 			return false
 		}
 		k.doubtful = false
@@ -133,18 +133,18 @@ func (ks *keys) removeIfUnused(k *keyState) {
 		delete(ks.byHash, k.hash)
 	}
 	k.collides = nil
-	if !ks.abandoned && k.lane.Reusable() {
+	if !ks.abandoned && k.keyQueue.Reusable() {
 		keyStates.Put(k)
 	}
 }
 
-// abandon refuses all later commands, and returns the lanes that the caller must abandon.
-func (ks *keys) abandon() (lanes []*router.Lane) {
+// abandon refuses all later commands, and returns the key queues that the caller must abandon.
+func (ks *keys) abandon() (keyQueues []*router.KeyQueue) {
 	ks.abandoned = true
 	for _, k := range ks.byHash {
 		for ; k != nil; k = k.collides {
-			lanes = append(lanes, &k.lane)
+			keyQueues = append(keyQueues, &k.keyQueue)
 		}
 	}
-	return lanes
+	return keyQueues
 }

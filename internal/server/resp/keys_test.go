@@ -12,11 +12,11 @@ import (
 	"github.com/drover-kv/drover/internal/routing/router"
 )
 
-// gated opens a door whose requests wait until one for the key "go" comes, by when
+// gated opens a frontend whose requests wait until one for the key "go" comes, by when
 // all that was sent ahead of that is in the pipeline. Writes of "lost" end unknown.
 func gated(t *testing.T) *client {
 	gate := make(chan struct{})
-	return open(t, func(d *door) {
+	return open(t, func(d *frontend) {
 		d.fake.before = func(req wire.Request, _ time.Duration) error {
 			if string(req.Key) == "go" {
 				close(gate)
@@ -59,7 +59,7 @@ func TestCommandsThatWereNotSentAfterAnUnknownWriteAreRefused(t *testing.T) {
 
 func TestAPipelineOnFewKeysActsAsIfRunInOrder(t *testing.T) {
 	rng := rand.New(rand.NewPCG(3, 4))
-	c := open(t, func(d *door) {
+	c := open(t, func(d *frontend) {
 		d.fake.before = func(wire.Request, time.Duration) error { time.Sleep(rand.N(100 * time.Microsecond)); return nil }
 	}).dial()
 	serial := open(t, nil).dial()

@@ -28,9 +28,9 @@ const (
 // taken for writing.
 //
 // Invariants:
-//  1. The reader pushes each part of a command to its key's lane, and so in the order sent.
-//     A scan has no lane. It starts only when the earlier commands that touch it have
-//     finished, and later ones that touch it are held in their lanes until it has.
+//  1. The reader pushes each part of a command to its key's key queue, and so in the order sent.
+//     A scan has no key queue. It starts only when the earlier commands that touch it have
+//     finished, and later ones that touch it are held in their key queues until it has.
 //  2. The queue's first command is unfinished: finished ones move to replies.
 //  3. The account holds held, and expects forecast.
 //  4. If there are replies, someone is bound to write them: see announce.
@@ -133,10 +133,10 @@ func (p *pipeline) abandon() {
 			c.fail(tryAgain, "the connection broke")
 		}
 	}
-	lanes := p.keys.abandon()
+	keyQueues := p.keys.abandon()
 	p.mu.Unlock()
-	for _, lane := range lanes {
-		lane.Abandon()
+	for _, keyQueue := range keyQueues {
+		keyQueue.Abandon()
 	}
 }
 

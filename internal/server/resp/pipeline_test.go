@@ -46,7 +46,7 @@ func wantSerialReplies(t *testing.T, c *client) {
 }
 
 func TestAPipelineActsAsIfRunInOrder(t *testing.T) {
-	wantSerialReplies(t, open(t, func(d *door) {
+	wantSerialReplies(t, open(t, func(d *frontend) {
 		d.fake.before = func(wire.Request, time.Duration) error {
 			time.Sleep(rand.N(300 * time.Microsecond))
 			return nil
@@ -57,7 +57,7 @@ func TestAPipelineActsAsIfRunInOrder(t *testing.T) {
 func TestCommandsOnOtherKeysRunConcurrently(t *testing.T) {
 	var all sync.WaitGroup
 	all.Add(5)
-	c := open(t, func(d *door) {
+	c := open(t, func(d *frontend) {
 		d.fake.before = func(wire.Request, time.Duration) error {
 			all.Done()
 			all.Wait()
@@ -73,7 +73,7 @@ func TestCommandsOnOtherKeysRunConcurrently(t *testing.T) {
 
 // fickle fails writes of the values "lost" and "refused", and all on the key
 // "down". Like the router, it takes a while to give up on a write.
-func fickle(d *door) {
+func fickle(d *frontend) {
 	d.fake.before = func(req wire.Request, _ time.Duration) error {
 		switch {
 		case string(req.Value) == "lost":
@@ -118,7 +118,7 @@ func TestAfterUnknownPipelinedCommandsOnTheKeyAreRefused(t *testing.T) {
 
 func TestNothingTakesThePlaceOfAFailedPartWhileTheRestOfItsWriteIsAtWork(t *testing.T) {
 	refused, proceed := make(chan bool), make(chan bool)
-	d := open(t, func(d *door) {
+	d := open(t, func(d *frontend) {
 		d.fake.before = func(req wire.Request, _ time.Duration) error {
 			switch string(req.Value) {
 			case "refused":
@@ -166,7 +166,7 @@ func (s heldSocket) Read(b []byte) (int, error) {
 }
 
 func TestANodeThatIsHeldUpDoesNotTakeItsClientForQuiet(t *testing.T) {
-	c := open(t, func(d *door) { fickle(d); d.port = heldPort{d.port} }).dial()
+	c := open(t, func(d *frontend) { fickle(d); d.port = heldPort{d.port} }).dial()
 	c.script("SET plums lost => -UNKNOWN\n" + strings.Repeat("ECHO a => 'a'\n", 16*maxPipelineRequests) + "SET plums 1 => -TRYAGAIN")
 }
 
@@ -182,7 +182,7 @@ func TestAClientMaySendALongPipelineBeforeItReads(t *testing.T) {
 func TestManyLargeReadsAreSlowedNotRefused(t *testing.T) {
 	value := strings.Repeat("v", wire.MaxValueBytes)
 	var lines []string
-	c := open(t, func(d *door) {
+	c := open(t, func(d *frontend) {
 		d.Quota = withBytes(24 << 20)
 		d.fake.before = func(wire.Request, time.Duration) error { time.Sleep(5 * time.Millisecond); return nil }
 		for i := range 100 {
@@ -196,7 +196,7 @@ func TestManyLargeReadsAreSlowedNotRefused(t *testing.T) {
 }
 
 func TestClientsThatDoNotReadAreBoundedAndDropped(t *testing.T) {
-	d := open(t, func(d *door) {
+	d := open(t, func(d *frontend) {
 		d.Quota, d.stall = withBytes(8<<20), time.Second
 		d.fake.data["big"] = make([]byte, wire.MaxValueBytes)
 	})
@@ -220,10 +220,10 @@ func TestClientsThatDoNotReadAreBoundedAndDropped(t *testing.T) {
 
 func TestSlowIdleAndExcessConnectionsAreDropped(t *testing.T) {
 	const short = 50 * time.Millisecond
-	open(t, func(d *door) { d.idle = short }).dial().expect("closed")
-	open(t, func(d *door) { d.stall, d.Auth = short, passwords{} }).dial().expect("closed")
+	open(t, func(d *frontend) { d.idle = short }).dial().expect("closed")
+	open(t, func(d *frontend) { d.stall, d.Auth = short, passwords{} }).dial().expect("closed")
 
-	c := open(t, func(d *door) { d.stall = short }).dial()
+	c := open(t, func(d *frontend) { d.stall = short }).dial()
 	c.sendRaw("*2\r\n$3\r\nGET\r\n$1000000\r\n")
 	go func() {
 		for err := error(nil); err == nil; time.Sleep(short / 10) {
@@ -232,7 +232,7 @@ func TestSlowIdleAndExcessConnectionsAreDropped(t *testing.T) {
 	}()
 	c.expect("closed")
 
-	d := open(t, func(d *door) { d.Quota = quota.NewPool(quota.Limits{Connections: 2, Clients: 1}) })
+	d := open(t, func(d *frontend) { d.Quota = quota.NewPool(quota.Limits{Connections: 2, Clients: 1}) })
 	first := d.dial()
 	first.script("PING => PONG")
 	d.dial().script("PING => PONG")
@@ -241,7 +241,7 @@ func TestSlowIdleAndExcessConnectionsAreDropped(t *testing.T) {
 
 func TestAFloodDoesNotEvictAClientBeforeItsFirstCommand(t *testing.T) {
 	const clients = 4
-	d := open(t, func(d *door) { d.Quota = quota.NewPool(quota.Limits{Connections: 100, Clients: clients}) })
+	d := open(t, func(d *frontend) { d.Quota = quota.NewPool(quota.Limits{Connections: 100, Clients: clients}) })
 	newcomer := d.dial()
 	for range 10 * clients {
 		d.dial().script("PING => PONG")
@@ -250,7 +250,7 @@ func TestAFloodDoesNotEvictAClientBeforeItsFirstCommand(t *testing.T) {
 }
 
 func TestSilentConnectionsDoNotEvictAClient(t *testing.T) {
-	d := open(t, func(d *door) { d.Quota = quota.NewPool(quota.Limits{Connections: 100, Clients: 2}) })
+	d := open(t, func(d *frontend) { d.Quota = quota.NewPool(quota.Limits{Connections: 100, Clients: 2}) })
 	c := d.dial()
 	c.script("SET a 1 => OK")
 	for range 40 {
@@ -262,7 +262,7 @@ func TestSilentConnectionsDoNotEvictAClient(t *testing.T) {
 
 func TestAReadThatHasFailedAsksForNoMoreValues(t *testing.T) {
 	backend := &counting{fake: &fake{data: map[string][]byte{"big": make([]byte, wire.MaxValueBytes)}}}
-	c := open(t, func(d *door) { d.Backend, d.Quota = backend, withBytes(4<<20) }).dial()
+	c := open(t, func(d *frontend) { d.Backend, d.Quota = backend, withBytes(4<<20) }).dial()
 	c.script("MGET" + strings.Repeat(" big", 30) + " => -TRYAGAIN")
 	if n := backend.pushed.Load(); n > 5 {
 		t.Errorf("%d values were read, though only four fit", n)
@@ -272,7 +272,7 @@ func TestAReadThatHasFailedAsksForNoMoreValues(t *testing.T) {
 func TestTheRouterIsWarnedOfLargeReadsOnlyWhenMemoryIsShort(t *testing.T) {
 	for budget, want := range map[int64]bool{64 << 20: false, 2 << 20: true} {
 		backend := &counting{fake: &fake{data: map[string][]byte{}}}
-		c := open(t, func(d *door) { d.Backend, d.Quota = backend, withBytes(budget) }).dial()
+		c := open(t, func(d *frontend) { d.Backend, d.Quota = backend, withBytes(budget) }).dial()
 		c.script("EXISTS a b c d e f g h => 0")
 		if got := backend.expected.Load(); got > 0 != want {
 			t.Errorf("with a budget of %d bytes, the router was to expect %d", budget, got)
@@ -294,7 +294,7 @@ func (c *counting) Push(cmd *router.Command, now clock.Time) <-chan struct{} {
 
 func TestShutdownAnswersWhatHasBegun(t *testing.T) {
 	begun, proceed := make(chan bool), make(chan bool)
-	d := open(t, func(d *door) {
+	d := open(t, func(d *frontend) {
 		d.fake.before = func(wire.Request, time.Duration) error {
 			close(begun)
 			<-proceed
@@ -311,7 +311,7 @@ func TestShutdownAnswersWhatHasBegun(t *testing.T) {
 	busy.expect("OK", "closed")
 }
 
-// BenchmarkPipeline measures the door alone: its backend answers at once.
+// BenchmarkPipeline measures the frontend alone: its backend answers at once.
 func BenchmarkPipeline(b *testing.B) {
 	const depth = 20
 	value := strings.Repeat("v", 1000)
@@ -331,7 +331,7 @@ func BenchmarkPipeline(b *testing.B) {
 func TestShutdownAnswersAllThatItHasRead(t *testing.T) {
 	begun, proceed := make(chan bool), make(chan bool)
 	begin := sync.OnceFunc(func() { close(begun) })
-	d := open(t, func(d *door) {
+	d := open(t, func(d *frontend) {
 		d.fake.before = func(wire.Request, time.Duration) error {
 			begin()
 			<-proceed

@@ -1,7 +1,7 @@
-// Package resp is the Redis door: it serves RESP2, and carries out each command
+// Package resp is the Redis frontend: it serves RESP2, and carries out each command
 // through the router, wherever its keys are.
 //
-// Commands of one connection run concurrently. Those on one key go through a router.Lane,
+// Commands of one connection run concurrently. Those on one key go through a router.KeyQueue,
 // and so take effect in the order sent. Replies go out in order. An error that
 // starts with UNKNOWN means that the command may have been applied, in whole or
 // in part; any other means that none of it was, or will be.

@@ -8,19 +8,19 @@ import (
 	"slices"
 	"text/tabwriter"
 
-	"github.com/drover-kv/drover/internal/testing/bench/door"
 	"github.com/drover-kv/drover/internal/testing/bench/load"
+	"github.com/drover-kv/drover/internal/testing/bench/redisload"
 	"github.com/drover-kv/drover/internal/testing/bench/tally"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/workload"
 )
 
-// This file has the two ways to vary a run that adds nodes: the Redis door, and the mix.
+// This file has the two ways to vary a run that adds nodes: the Redis frontend, and the mix.
 
-// The values of Spec.Door. Empty means DoorNative.
+// The values of Spec.Frontend. Empty means FrontendNative.
 const (
-	DoorNative = "native"
-	DoorRedis  = "redis"
+	FrontendNative = "native"
+	FrontendRedis  = "redis"
 )
 
 // pipelineDepth is how many requests a connection to a Redis port may have unanswered.
@@ -36,20 +36,20 @@ type sideLoad interface {
 // connect returns a new way in for requests. Natively there is only one, so the
 // mix shares its connections with the workload, as in an application with one client.
 func (r *rig) connect(ctx context.Context, perNode int) (load.Sender, error) {
-	if r.spec.Door != DoorRedis {
+	if r.spec.Frontend != FrontendRedis {
 		return load.Native(r.client), nil
 	}
 	depth := pipelineDepth
 	if r.spec.Run == "surge" {
 		depth = surgePipelineDepth
 	}
-	pool := door.NewPool(perNode, depth, r.cluster.Keys().Dialing())
+	pool := redisload.NewPool(perNode, depth, r.cluster.Keys().Dialing())
 	pool.Mixed = r.spec.Run == "surge"
-	r.doors = append(r.doors, pool)
-	return pool, openDoors(ctx, r.cluster.Nodes(), pool)
+	r.frontends = append(r.frontends, pool)
+	return pool, openFrontends(ctx, r.cluster.Nodes(), pool)
 }
 
-func openDoors(ctx context.Context, nodes []*localcluster.Node, pools ...*door.Pool) error {
+func openFrontends(ctx context.Context, nodes []*localcluster.Node, pools ...*redisload.Pool) error {
 	for _, pool := range pools {
 		for _, n := range nodes {
 			if err := pool.Add(ctx, n.RESP); err != nil {
@@ -60,9 +60,9 @@ func openDoors(ctx context.Context, nodes []*localcluster.Node, pools ...*door.P
 	return nil
 }
 
-// useDoor has the workload, which has been preloaded natively, go through the spec's door.
-func (r *rig) useDoor(ctx context.Context) error {
-	if r.spec.Door != DoorRedis {
+// useFrontend has the workload, which has been preloaded natively, go through the spec's frontend.
+func (r *rig) useFrontend(ctx context.Context) error {
+	if r.spec.Frontend != FrontendRedis {
 		return nil
 	}
 	perNode := 8
@@ -118,7 +118,7 @@ func (r *Report) addSide(result load.SideResult) {
 }
 
 func (r *Report) printAside(w io.Writer) {
-	if r.Door == DoorRedis {
+	if r.Frontend == FrontendRedis {
 		fmt.Fprint(w, "All requests went through the nodes' Redis ports.\n\n")
 	}
 	if len(r.Mix) == 0 {

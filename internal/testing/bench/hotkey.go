@@ -43,8 +43,8 @@ func (r *rig) hotkey(ctx context.Context, report *Report) error {
 }
 
 func (r *rig) newCounter() *load.Counter {
-	if r.spec.Door != DoorRedis {
+	if r.spec.Frontend != FrontendRedis {
 		return load.NewCounter(load.Native(r.client), r.spec.Counter)
 	}
-	return load.NewPipelinedCounter(r.doors[0].Pipelines(), r.spec.Counter)
+	return load.NewPipelinedCounter(r.frontends[0].Pipelines(), r.spec.Counter)
 }

@@ -58,7 +58,7 @@ func (r *Report) Judge() {
 		r.judgeGrowth(&l, 100)
 		l.atMost("write p99 in the first 30 s of load ÷ before", r.coldOverSteady(), 2)
 		// The other ways to send the load are judged against a plain run, not by these.
-		if r.Door != DoorRedis && !r.TLS && len(r.Mix) == 0 {
+		if r.Frontend != FrontendRedis && !r.TLS && len(r.Mix) == 0 {
 			l.atMost("write p99 in the worst 10 s (ms)", r.During.Worst10sMs, 12)
 			l.atMost("write p99 on the hot range (ms)", r.During.HotP99Ms, 12)
 			l.atMost("write p99.9 (ms)", r.During.WriteP999Ms, 20)

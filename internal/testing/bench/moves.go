@@ -37,7 +37,7 @@ func (r *rig) grow(ctx context.Context, report *Report) error {
 	if err != nil {
 		return err
 	}
-	if err := openDoors(joining, joined, r.doors...); err != nil {
+	if err := openFrontends(joining, joined, r.frontends...); err != nil {
 		return err
 	}
 	r.profile(ctx, "during", 2*time.Second, r.spec.Patience)

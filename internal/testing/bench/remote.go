@@ -13,8 +13,8 @@ import (
 
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/cluster/api"
-	"github.com/drover-kv/drover/internal/testing/bench/door"
 	"github.com/drover-kv/drover/internal/testing/bench/load"
+	"github.com/drover-kv/drover/internal/testing/bench/redisload"
 	"github.com/drover-kv/drover/internal/testing/workload"
 )
 
@@ -106,14 +106,14 @@ func (r Remote) Load(ctx context.Context, t Traffic, enough <-chan struct{}, pat
 	report := &Report{Run: "load"}
 	send, counter := load.Native(r.Client), load.NewCounter(load.Native(r.Client), t.Counter)
 	if len(t.Redis) > 0 {
-		pool := door.NewPool(hotkeyConnections, pipelineDepth, nil)
+		pool := redisload.NewPool(hotkeyConnections, pipelineDepth, nil)
 		defer pool.Close()
 		for _, addr := range t.Redis {
 			if err := pool.Add(ctx, addr); err != nil {
 				return nil, err
 			}
 		}
-		report.Door, send, counter = DoorRedis, pool, load.NewPipelinedCounter(pool.Pipelines(), t.Counter)
+		report.Frontend, send, counter = FrontendRedis, pool, load.NewPipelinedCounter(pool.Pipelines(), t.Counter)
 	}
 	driver, err := load.Open(ctx, send, t.Part, m.progress)
 	if err != nil {

@@ -17,11 +17,11 @@ import (
 // A Report is the outcome of a run. Scripts read its JSON, so fields may be added
 // but not renamed.
 type Report struct {
-	Run    string `json:"run"`
-	Commit string `json:"commit"`
-	Seed   uint64 `json:"seed"`
-	TLS    bool   `json:"tls,omitempty"`
-	Door   string `json:"door,omitempty"`
+	Run      string `json:"run"`
+	Commit   string `json:"commit"`
+	Seed     uint64 `json:"seed"`
+	TLS      bool   `json:"tls,omitempty"`
+	Frontend string `json:"door,omitempty"`
 	Change
 
 	WritesPerS float64 `json:"writes_per_s"` // Offered, and so also answered unless Failed.

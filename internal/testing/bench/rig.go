@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/client"
-	"github.com/drover-kv/drover/internal/testing/bench/door"
 	"github.com/drover-kv/drover/internal/testing/bench/hoststat"
 	"github.com/drover-kv/drover/internal/testing/bench/load"
+	"github.com/drover-kv/drover/internal/testing/bench/redisload"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/workload"
 )
@@ -25,15 +25,15 @@ const warmUp = 5 * time.Second
 // A rig is a cluster on this machine, and the load on it.
 type rig struct {
 	watcher
-	spec    Spec
-	cluster *localcluster.Cluster
-	client  *client.Client
-	layout  workload.Layout
-	driver  *load.Driver
-	loop    *load.Loop
-	side    sideLoad // The mix, or hotkey's counter. It may be nil.
-	doors   []*door.Pool
-	proxies []FaultProxy // By node, in the runs that inject faults.
+	spec      Spec
+	cluster   *localcluster.Cluster
+	client    *client.Client
+	layout    workload.Layout
+	driver    *load.Driver
+	loop      *load.Loop
+	side      sideLoad // The mix, or hotkey's counter. It may be nil.
+	frontends []*redisload.Pool
+	proxies   []FaultProxy // By node, in the runs that inject faults.
 
 	steadyFrom  int64 // Unix time at which the warm-up ended.
 	movesBefore int
@@ -53,7 +53,7 @@ func runOnThisMachine(ctx context.Context, spec Spec, show func(Frame), run func
 	}
 	defer probe.Stop()
 
-	report := &Report{Run: spec.Run, Seed: spec.Seed, TLS: spec.TLS, Door: spec.Door, oneMachine: true}
+	report := &Report{Run: spec.Run, Seed: spec.Seed, TLS: spec.TLS, Frontend: spec.Frontend, oneMachine: true}
 	watched, cancel := r.untilCrash(ctx)
 	defer cancel()
 	err = run(r, watched, report)
@@ -138,7 +138,7 @@ func (r *rig) attachProxy(n *localcluster.Node, isCut func(addr string) bool) er
 // close keeps the logs, and deletes the data.
 func (r *rig) close() {
 	r.client.Close()
-	for _, pool := range r.doors {
+	for _, pool := range r.frontends {
 		pool.Close()
 	}
 	if r.side != nil {
@@ -249,7 +249,7 @@ func (r *rig) fill(ctx context.Context) (err error) {
 	if err := r.driver.Preload(ctx, r.progress); err != nil {
 		return err
 	}
-	if err := cmp.Or(r.useDoor(ctx), r.fillMix(ctx)); err != nil {
+	if err := cmp.Or(r.useFrontend(ctx), r.fillMix(ctx)); err != nil {
 		return err
 	}
 	if _, err := r.settle(ctx, "evening out the data"); err != nil {

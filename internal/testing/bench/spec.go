@@ -26,9 +26,9 @@ type Spec struct {
 	Settings   map[string]string
 
 	// Only for runs without faults.
-	Door    string         // How the load comes in.
-	Mix     bool           // Add a load.Mix.
-	Counter workload.Rates // Increments and reads of the busy key of hotkey.
+	Frontend string         // How the load comes in.
+	Mix      bool           // Add a load.Mix.
+	Counter  workload.Rates // Increments and reads of the busy key of hotkey.
 
 	Starving Starving // Only for starve.
 
@@ -115,7 +115,7 @@ func Kinds() []Kind {
 	surge.Rates = grow.Rates.Times(0.4) // Where the search for the peak starts.
 
 	hotkey := failover
-	hotkey.Run, hotkey.Door = "hotkey", DoorRedis
+	hotkey.Run, hotkey.Frontend = "hotkey", FrontendRedis
 	hotkey.Counter = workload.Rates{Writes: 10_000, Reads: 40_000}
 
 	idle := Spec{Run: "idle", Nodes: 48, NodesEnd: 48, Ranges: 70_000, Before: 30 * time.Second, Timing: Timing{Patience: 15 * time.Minute}}

@@ -12,8 +12,8 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/drover-kv/drover/internal/testing/bench/door"
 	"github.com/drover-kv/drover/internal/testing/bench/load"
+	"github.com/drover-kv/drover/internal/testing/bench/redisload"
 	"github.com/drover-kv/drover/internal/testing/bench/tally"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
@@ -113,7 +113,7 @@ func (s *surgeRun) confine(nodes []*localcluster.Node) error {
 // surgeOnFewCores offers native clients' severe surge. A node's core answers more requests than
 // several cores of the load can make and retry, so for this the nodes share a few.
 func (s *surgeRun) surgeOnFewCores(ctx context.Context) error {
-	if s.spec.Door == DoorRedis {
+	if s.spec.Frontend == FrontendRedis {
 		return nil
 	}
 	var pids []int
@@ -138,7 +138,7 @@ func (s *surgeRun) findOwnPeak(ctx context.Context) error {
 	if err := s.confine(s.cluster.Nodes()); err != nil {
 		return err
 	}
-	if s.spec.Door == DoorRedis {
+	if s.spec.Frontend == FrontendRedis {
 		return s.findPeak(ctx, s.spec.Rates.Total()/2, "peak_per_s")
 	}
 	return s.findPeak(ctx, s.spec.Rates.Total(), "peak_per_s")
@@ -233,7 +233,7 @@ func (s *surgeRun) join(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := cmp.Or(s.confine(joined), openDoors(joining, joined, s.doors[:min(1, len(s.doors))]...)); err != nil {
+		if err := cmp.Or(s.confine(joined), openFrontends(joining, joined, s.frontends[:min(1, len(s.frontends))]...)); err != nil {
 			return err
 		}
 		change, err = s.follow(ctx, from, began, goal{Timing: Timing{Patience: s.spec.Patience}, live: s.spec.NodesEnd})
@@ -258,7 +258,7 @@ func (s *surgeRun) offerSurge(ctx context.Context, name string, times float64, l
 }
 
 func (s *surgeRun) surgeOfConnections(ctx context.Context) error {
-	if s.spec.Door != DoorRedis {
+	if s.spec.Frontend != FrontendRedis {
 		return nil
 	}
 	return s.endure(ctx, func() error { return s.offerConnections(ctx) })
@@ -267,9 +267,9 @@ func (s *surgeRun) surgeOfConnections(ctx context.Context) error {
 // offerConnections runs a closed loop on ever more connections. The best step is the peak for such clients.
 func (s *surgeRun) offerConnections(ctx context.Context) error {
 	const depth = 2 // One step's last request may still be open when the next begins.
-	pool := door.NewPool(surgeConnections/2/s.spec.Nodes, depth, s.cluster.Keys().Dialing())
-	s.doors = append(s.doors, pool)
-	if err := openDoors(ctx, s.cluster.Nodes(), pool); err != nil {
+	pool := redisload.NewPool(surgeConnections/2/s.spec.Nodes, depth, s.cluster.Keys().Dialing())
+	s.frontends = append(s.frontends, pool)
+	if err := openFrontends(ctx, s.cluster.Nodes(), pool); err != nil {
 		return err
 	}
 	all, best := pool.Pipelines(), 0.0

@@ -21,10 +21,10 @@ const (
 	longestProbeRest = probeInterval * 3 / 2
 )
 
-// A probe is the attempts on one key through one door.
+// A probe is the attempts on one key through one frontend.
 type probe struct {
 	key      string
-	door     slot // The node whose Redis door it uses; noSlot for the Go client.
+	frontend slot // The node whose Redis frontend it uses; noSlot for the Go client.
 	attempts []attempt
 }
 
@@ -35,10 +35,10 @@ type attempt struct {
 }
 
 func (p *probe) String() string {
-	if p.door == noSlot {
+	if p.frontend == noSlot {
 		return fmt.Sprintf("%q, through the Go client,", p.key)
 	}
-	return fmt.Sprintf("%q, through the Redis door of node%d,", p.key, p.door+1)
+	return fmt.Sprintf("%q, through the Redis frontend of node%d,", p.key, p.frontend+1)
 }
 
 // availability judges probes by what the faults of the moment allowed.
@@ -107,7 +107,7 @@ func (a *availability) inexcusable(p *probe, descs []*ranges.Descriptor, began, 
 		start, worst := max(began, a.scenes[first].from), a.scenes[first]
 		for i := first; i < len(a.scenes) && a.scenes[i].from < ended; i++ {
 			worst = worst.worstWith(&a.scenes[i])
-			if slices.ContainsFunc(descs, func(d *ranges.Descriptor) bool { return !worst.mustAnswer(d, p.door) }) {
+			if slices.ContainsFunc(descs, func(d *ranges.Descriptor) bool { return !worst.mustAnswer(d, p.frontend) }) {
 				break
 			}
 			if end := min(ended, a.sceneEnd(i)); end-start > to-from {
@@ -130,7 +130,7 @@ func (a *availability) sceneEnd(i int) time.Duration {
 func (a *availability) checkRefusal(p *probe, line []version, at attempt) (v Violation, bad bool) {
 	i := a.sceneAt(at.call)
 	s, end := &a.scenes[i], min(at.end, a.sceneEnd(i))
-	if at.call < s.from+leaseGrace || (p.door != noSlot && !s.nodes[p.door].sound()) {
+	if at.call < s.from+leaseGrace || (p.frontend != noSlot && !s.nodes[p.frontend].sound()) {
 		return v, false
 	}
 	descs := inForce(line, s.from-reportLag, at.end+reportLag)
@@ -140,7 +140,7 @@ func (a *availability) checkRefusal(p *probe, line []version, at attempt) (v Vio
 	a.hopeless++
 	// What is sent to a node that says nothing may be waiting there still.
 	mute := len(s.where(func(c condition) bool { return c.paused || c.stalled })) > 0 ||
-		(p.door != noSlot && !s.linkedToAll(p.door, s.where(func(c condition) bool { return c.member })))
+		(p.frontend != noSlot && !s.linkedToAll(p.frontend, s.where(func(c condition) bool { return c.member })))
 	var what string
 	switch {
 	case end-at.call > refuseWithin && !mute:

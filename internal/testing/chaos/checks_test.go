@@ -65,7 +65,7 @@ func TestStatusIsHeldAgainstLongSilences(t *testing.T) {
 		{13 * s, 14 * s, lincheck.Answered, nil},
 	}
 	for name, c := range map[string]struct {
-		door       slot
+		frontend   slot
 		said       period
 		violations int
 	}{
@@ -74,7 +74,7 @@ func TestStatusIsHeldAgainstLongSilences(t *testing.T) {
 		"answered after it may have ended": {noSlot, period{12 * s, 14 * s}, 0},
 		"only a Redis port was silent":     {0, period{11 * s, 12 * s}, 0},
 	} {
-		if found, _ := checkStatus([]*probe{{door: c.door, attempts: silent}}, []period{c.said}); len(found) != c.violations {
+		if found, _ := checkStatus([]*probe{{frontend: c.frontend, attempts: silent}}, []period{c.said}); len(found) != c.violations {
 			t.Errorf("%s: found %v", name, found)
 		}
 	}
@@ -84,28 +84,28 @@ func TestSilenceIsJudgedByTheMajoritiesWithinReach(t *testing.T) {
 	joint := generation(2, ranges.Replica{ID: 1, Node: 1, Role: ranges.Outgoing}, voter(2), voter(3),
 		ranges.Replica{ID: 4, Node: 4, Role: ranges.Incoming})
 	for name, c := range map[string]struct {
-		fault   func(*scene)
-		door    slot
-		desc    *ranges.Descriptor
-		silence time.Duration
-		want    string
+		fault    func(*scene)
+		frontend slot
+		desc     *ranges.Descriptor
+		silence  time.Duration
+		want     string
 	}{
-		"a quick failover":     {down(0), noSlot, nil, 4 * second, ""},
-		"a slow failover":      {down(0), noSlot, nil, 6 * second, "no answer"},
-		"no majority":          {down(0, 1), noSlot, nil, 20 * second, ""},
-		"no new majority":      {down(2, 3), noSlot, joint, 20 * second, ""},
-		"both majorities":      {down(0, 3), noSlot, joint, 6 * second, "no answer"},
-		"a slow disk":          {func(s *scene) { s.nodes[0].slow, s.nodes[1].slow = true, true }, noSlot, nil, 6 * second, "no answer"},
-		"one link is cut":      {func(s *scene) { s.cut[0][1] = true }, noSlot, nil, 6 * second, "no answer"},
-		"the last link is cut": {func(s *scene) { down(2)(s); s.cut[0][1] = true }, noSlot, nil, 6 * second, ""},
-		"the door is cut off":  {func(s *scene) { s.nodes[5].cutOff = true }, 5, nil, 6 * second, ""},
-		"the door is half cut": {func(s *scene) { s.cut[5][0] = true }, 5, nil, 6 * second, "no answer"},
+		"a quick failover":         {down(0), noSlot, nil, 4 * second, ""},
+		"a slow failover":          {down(0), noSlot, nil, 6 * second, "no answer"},
+		"no majority":              {down(0, 1), noSlot, nil, 20 * second, ""},
+		"no new majority":          {down(2, 3), noSlot, joint, 20 * second, ""},
+		"both majorities":          {down(0, 3), noSlot, joint, 6 * second, "no answer"},
+		"a slow disk":              {func(s *scene) { s.nodes[0].slow, s.nodes[1].slow = true, true }, noSlot, nil, 6 * second, "no answer"},
+		"one link is cut":          {func(s *scene) { s.cut[0][1] = true }, noSlot, nil, 6 * second, "no answer"},
+		"the last link is cut":     {func(s *scene) { down(2)(s); s.cut[0][1] = true }, noSlot, nil, 6 * second, ""},
+		"the frontend is cut off":  {func(s *scene) { s.nodes[5].cutOff = true }, 5, nil, 6 * second, ""},
+		"the frontend is half cut": {func(s *scene) { s.cut[5][0] = true }, 5, nil, 6 * second, "no answer"},
 	} {
 		a := availability{scenes: struck(c.fault), trace: onThree(), within: 5 * second}
 		if c.desc != nil {
 			a.trace.observe(second, c.desc, faultinject.Report{})
 		}
-		expect(t, name, a.check(&probe{key: "k", door: c.door, attempts: []attempt{
+		expect(t, name, a.check(&probe{key: "k", frontend: c.frontend, attempts: []attempt{
 			{call: 10 * second, end: 11 * second, outcome: lincheck.NotApplied},
 			{call: 11 * second, end: 10*second + c.silence, outcome: lincheck.Answered},
 		}}), c.want)
@@ -124,7 +124,7 @@ func TestASlowProbeHasTheExcusesOfAFastOneAndNoMore(t *testing.T) {
 	} {
 		a := availability{scenes: struck(down(0, 1)), trace: onThree(), within: 5 * second}
 		a.trace.observe(c.changed, generation(2, voter(2), voter(3), voter(4)), faultinject.Report{})
-		expect(t, name, a.check(&probe{key: "k", door: noSlot, attempts: []attempt{
+		expect(t, name, a.check(&probe{key: "k", frontend: noSlot, attempts: []attempt{
 			{call: c.answered, end: c.answered, outcome: lincheck.Answered},
 			{call: 12800 * time.Millisecond, end: 20 * second, outcome: lincheck.NotApplied},
 		}}), c.want)
@@ -143,7 +143,7 @@ func TestARangeWithoutAMajorityMustRefuse(t *testing.T) {
 		"left hanging":    {attempt{14 * second, 22 * second, lincheck.NotApplied, nil}, "kept waiting"},
 	} {
 		a := availability{scenes: struck(down(0, 1)), trace: onThree(), within: 5 * second}
-		expect(t, name, a.check(&probe{key: "k", door: noSlot, attempts: []attempt{c.attempt}}), c.want)
+		expect(t, name, a.check(&probe{key: "k", frontend: noSlot, attempts: []attempt{c.attempt}}), c.want)
 	}
 }
 

@@ -59,8 +59,8 @@ func shorten(value string) string {
 type load struct {
 	world  *world
 	record *lincheck.File
-	native []nativeDoor
-	redis  [slots]redisDoor
+	native []nativeFrontend
+	redis  [slots]redisFrontend
 	tasks  sync.WaitGroup
 	cancel context.CancelFunc
 
@@ -82,22 +82,22 @@ func startLoad(ctx context.Context, w *world, record *lincheck.File, rng *rand.R
 	for range goClients {
 		c, err := client.Dial(ctx, w.cluster.Addrs())
 		if err != nil {
-			l.closeDoors()
+			l.closeFrontends()
 			return nil, err
 		}
-		l.native = append(l.native, nativeDoor{c})
+		l.native = append(l.native, nativeFrontend{c})
 	}
 	// Requests under way when the load stops are left to finish, under ctx.
 	running, cancel := context.WithCancel(ctx)
 	l.cancel = cancel
 	for i := range slot(slots) {
-		l.redis[i] = newRedisDoor(w.nodes[i].RESP)
+		l.redis[i] = newRedisFrontend(w.nodes[i].RESP)
 		l.tasks.Go(func() { l.readDirectly(running, i) })
 	}
 	for i := range registers / probeSpacing {
-		at, through := l.doorOf(i)
-		p := &probe{key: counter(i * probeSpacing), door: at}
-		l.probes, l.knocks = append(l.probes, p), append(l.knocks, &probe{key: knocker(i * probeSpacing), door: at})
+		at, through := l.frontendOf(i)
+		p := &probe{key: counter(i * probeSpacing), frontend: at}
+		l.probes, l.knocks = append(l.probes, p), append(l.knocks, &probe{key: knocker(i * probeSpacing), frontend: at})
 		l.tasks.Go(func() {
 			for sleep(running, probeInterval/2+rand.N(probeInterval)) {
 				l.ask(ctx, p, through)
@@ -105,7 +105,7 @@ func startLoad(ctx context.Context, w *world, record *lincheck.File, rng *rand.R
 		})
 	}
 	for i := range registers {
-		p := &probe{key: watched(i), door: noSlot}
+		p := &probe{key: watched(i), frontend: noSlot}
 		l.probes = append(l.probes, p)
 		l.tasks.Go(func() { l.watch(ctx, running, p, l.native[i%goClients]) })
 	}
@@ -126,8 +126,8 @@ func startLoad(ctx context.Context, w *world, record *lincheck.File, rng *rand.R
 	return l, nil
 }
 
-// doorOf deals the doors out to the probes.
-func (l *load) doorOf(i int) (slot, door) {
+// frontendOf deals the frontends out to the probes.
+func (l *load) frontendOf(i int) (slot, frontend) {
 	if i%2 == 0 {
 		return noSlot, l.native[i%goClients]
 	}
@@ -141,10 +141,10 @@ func (l *load) stop() {
 
 func (l *load) close() {
 	l.stop()
-	l.closeDoors()
+	l.closeFrontends()
 }
 
-func (l *load) closeDoors() {
+func (l *load) closeFrontends() {
 	for _, d := range l.native {
 		d.Close()
 	}
@@ -156,7 +156,7 @@ func (l *load) closeDoors() {
 }
 
 // send makes one request and records it.
-func (l *load) send(ctx context.Context, d door, op *lincheck.Op) error {
+func (l *load) send(ctx context.Context, d frontend, op *lincheck.Op) error {
 	op.Call = l.world.now()
 	err := d.do(ctx, op)
 	op.Return, op.Outcome = l.world.now(), lincheck.Answered
@@ -173,7 +173,7 @@ func (l *load) send(ctx context.Context, d door, op *lincheck.Op) error {
 
 // ask has a probe write or, after a write that was answered, read. A read that
 // a lease allows thus never hides that writes are not getting through.
-func (l *load) ask(ctx context.Context, p *probe, d door) {
+func (l *load) ask(ctx context.Context, p *probe, d frontend) {
 	for _, kind := range []wire.Op{wire.Increment, wire.Get} {
 		op := lincheck.Op{Kind: kind, Key: p.key, Delta: 1}
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -187,8 +187,8 @@ func (l *load) ask(ctx context.Context, p *probe, d door) {
 }
 
 // watch is a slow probe, of which there is one beside each register. A small range
-// may have no other, or only one whose Redis door belongs to a node that has left.
-func (l *load) watch(ctx, running context.Context, p *probe, d door) {
+// may have no other, or only one whose Redis frontend belongs to a node that has left.
+func (l *load) watch(ctx, running context.Context, p *probe, d frontend) {
 	for rest := watchInterval; sleep(running, rest/2+rand.N(rest)); {
 		l.ask(ctx, p, d)
 		rest = watchInterval
@@ -205,7 +205,7 @@ func (l *load) knock(ctx context.Context, n int) {
 	defer cancel()
 	i := n % len(l.knocks)
 	p, op := l.knocks[i], lincheck.Op{Kind: wire.Put, Key: l.knocks[i].key, Value: fmt.Sprint("n", n)}
-	_, through := l.doorOf(i)
+	_, through := l.frontendOf(i)
 	err := l.send(ctx, through, &op)
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -230,7 +230,7 @@ func (l *load) burst(ctx context.Context, rng *rand.Rand, n int) {
 		} else if j == 0 && n%4 == 0 {
 			op.Kind, op.Key = wire.Put, receipt(i, n)
 		}
-		through := door(l.native[rng.IntN(goClients)])
+		through := frontend(l.native[rng.IntN(goClients)])
 		if at := rng.IntN(2 * slots); at < slots && l.world.scene().nodes[at].running {
 			through = l.redis[at]
 		}
@@ -257,7 +257,7 @@ func (l *load) readEverything(ctx context.Context) {
 	c, err := client.Dial(ctx, l.world.cluster.Addrs())
 	if err == nil {
 		defer c.Close()
-		err = l.send(ctx, nativeDoor{c}, op)
+		err = l.send(ctx, nativeFrontend{c}, op)
 	}
 	if err != nil {
 		l.world.violate(Durable, began, "not checked: the data cannot be read back: %v", err)

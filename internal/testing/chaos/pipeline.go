@@ -49,7 +49,7 @@ func (l *load) keepPiping(ctx, running context.Context, n int) {
 }
 
 // pipe sends one connection's batches, and records each in the order sent.
-func (l *load) pipe(ctx context.Context, d redisDoor, client int, key string) {
+func (l *load) pipe(ctx context.Context, d redisFrontend, client int, key string) {
 	conn := d.Conn()
 	defer conn.Close()
 	for batch := range batchesPerConn {
@@ -71,7 +71,7 @@ func (l *load) pipe(ctx context.Context, d redisDoor, client int, key string) {
 
 // sendBatch reports whether the connection has survived. A write that got the reply UNKNOWN,
 // as opposed to none, is recorded with that code.
-func (l *load) sendBatch(ctx context.Context, d redisDoor, conn *redis.Conn, ops []lincheck.Op) (survived bool) {
+func (l *load) sendBatch(ctx context.Context, d redisFrontend, conn *redis.Conn, ops []lincheck.Op) (survived bool) {
 	pipe := conn.Pipeline()
 	var replies []*redis.Cmd
 	for _, op := range ops {

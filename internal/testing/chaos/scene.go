@@ -91,15 +91,15 @@ func (s scene) worstWith(other *scene) scene {
 }
 
 // mustAnswer reports whether a majority of each of d's voter sets is sound and
-// all linked with each other, and with the door unless that is noSlot.
-func (s *scene) mustAnswer(d *ranges.Descriptor, door slot) bool {
-	if door != noSlot && (!s.nodes[door].sound() || s.nodes[door].leaving) {
+// all linked with each other, and with the frontend unless that is noSlot.
+func (s *scene) mustAnswer(d *ranges.Descriptor, frontend slot) bool {
+	if frontend != noSlot && (!s.nodes[frontend].sound() || s.nodes[frontend].leaving) {
 		return false
 	}
 	for chosen := range 1 << len(d.Replicas) {
 		var clique []slot
-		if door != noSlot {
-			clique = append(clique, door)
+		if frontend != noSlot {
+			clique = append(clique, frontend)
 		}
 		agrees := map[ranges.ReplicaID]bool{}
 		for i, r := range d.Replicas {

@@ -49,7 +49,7 @@ func (p *probe) silences() (found []period) {
 func checkStatus(probes []*probe, healthy []period) (found []Violation, judged int) {
 	for _, p := range probes {
 		for _, silence := range p.silences() {
-			if p.door != noSlot || silence.to-silence.from <= noticeWithin {
+			if p.frontend != noSlot || silence.to-silence.from <= noticeWithin {
 				continue
 			}
 			judged++

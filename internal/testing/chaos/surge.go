@@ -41,13 +41,13 @@ func (r *run) surge(ctx context.Context, rng *rand.Rand) error {
 	var callers sync.WaitGroup
 	running, stop := context.WithCancel(ctx)
 	for range surgeCallers {
-		callers.Go(func() { s.callNatively(running, nativeDoor{c}) })
+		callers.Go(func() { s.callNatively(running, nativeFrontend{c}) })
 	}
 	for _, at := range r.members() {
-		door := newRedisDoor(r.nodes[at].RESP)
-		defer door.Close()
+		frontend := newRedisFrontend(r.nodes[at].RESP)
+		defer frontend.Close()
 		for range surgePipelines {
-			callers.Go(func() { s.pipeline(running, door) })
+			callers.Go(func() { s.pipeline(running, frontend) })
 		}
 	}
 	err = r.pass(ctx, d)
@@ -65,36 +65,36 @@ func (r *run) surge(ctx context.Context, rng *rand.Rand) error {
 	return err
 }
 
-func (s *surge) callNatively(running context.Context, door nativeDoor) {
+func (s *surge) callNatively(running context.Context, frontend nativeFrontend) {
 	for running.Err() == nil {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(running), requestTimeout)
-		stored, err := door.PutIfPresent(ctx, []byte(absentKey()), nil)
+		stored, err := frontend.PutIfPresent(ctx, []byte(absentKey()), nil)
 		cancel()
-		s.count(door, stored, err)
+		s.count(frontend, stored, err)
 	}
 }
 
-func (s *surge) pipeline(running context.Context, door redisDoor) {
+func (s *surge) pipeline(running context.Context, frontend redisFrontend) {
 	ctx := context.WithoutCancel(running)
 	for running.Err() == nil {
 		// A deep pipeline is read slowly, so the client must not give up on it.
-		pipe := door.WithTimeout(healTime).Pipeline()
+		pipe := frontend.WithTimeout(healTime).Pipeline()
 		for range surgePipelineDepth {
 			pipe.Do(ctx, "SET", absentKey(), "", "XX")
 		}
 		commands, _ := pipe.Exec(ctx) // Each command has its own error.
 		for _, command := range commands {
 			if err := command.Err(); errors.Is(err, redis.Nil) {
-				s.count(door, false, nil)
+				s.count(frontend, false, nil)
 			} else {
-				s.count(door, err == nil, err)
+				s.count(frontend, err == nil, err)
 			}
 		}
 		sleep(running, burstInterval) // A node that is down refuses at once.
 	}
 }
 
-func (s *surge) count(through door, stored bool, err error) {
+func (s *surge) count(through frontend, stored bool, err error) {
 	if stored {
 		s.applied.Add(1)
 	}

@@ -46,9 +46,9 @@ func TestDataCommands(t *testing.T) {
 	c.prints("agree", "verify")
 
 	for _, n := range c.Nodes() {
-		door := redis.NewClient(&redis.Options{Addr: n.RESP})
-		defer door.Close()
-		check(t, door.Incr(patient(t), "visits").Err())
+		frontend := redis.NewClient(&redis.Options{Addr: n.RESP})
+		defer frontend.Close()
+		check(t, frontend.Incr(patient(t), "visits").Err())
 	}
 	c.prints("3\n", "get", "visits")
 }

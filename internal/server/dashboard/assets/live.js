@@ -1,7 +1,7 @@
 // Polls the node, and keeps the page honest about how old its data is.
 'use strict';
 
-const patienceMs = 4000; // How late an answer may be before its cards fade.
+const staleAfterMs = 4000; // How late an answer may be before its cards fade.
 const shownMoves = 50;
 const lullSeconds = 15; // A longer gap between moves ends a stretch of them.
 
@@ -38,7 +38,7 @@ async function poll(feed) {
 }
 
 const opened = Date.now();
-const isOld = feed => feed.heard ? Date.now() - feed.heard > feed.everyMs + patienceMs : feed.error || Date.now() - opened > patienceMs;
+const isOld = feed => feed.heard ? Date.now() - feed.heard > feed.everyMs + staleAfterMs : feed.error || Date.now() - opened > staleAfterMs;
 
 function showAge() {
   for (const card of document.querySelectorAll('[data-feed]')) card.classList.toggle('old', !!isOld(feeds[card.dataset.feed]));

@@ -9,38 +9,38 @@ import (
 	"github.com/drover-kv/drover/internal/routing/chain"
 )
 
-// A laneCall drives a Lane's chain from its first command until it is empty or fails. Its call
+// A chainCall drives a KeyQueue's chain from its first command until it is empty or fails. Its call
 // stands for whichever command is the head: that finds a node, backs off and runs out of time
 // as any call does. The commands behind the head follow it on the same connection, so that they
 // arrive in order. All of them count as one call against the router's limits.
-type laneCall struct {
+type chainCall struct {
 	call
-	of      *Lane
+	of      *KeyQueue
 	timeout time.Duration
 
 	answerBytes int32 // The first command's AnswerBytes.
 
 	// The rest is guarded by call.mu.
-	chain       chain.Chain
-	pacer       pacer
-	sessionHome *rangeState // The range that the chain is aimed at.
-	target      target      // Of the head's latest attempt.
-	routing     bool        // The call waits somewhere, and send will follow. Until then nothing goes to target.
-	progress    clock.Time  // When a command last succeeded and left others behind.
-	adopted     bool        // The read that ends a doubt has taken the deadline of the command behind it.
-	firstLink   link        // Saves most calls an allocation.
+	chain        chain.Chain
+	backpressure backpressure
+	sessionHome  *rangeState // The range that the chain is aimed at.
+	target       target      // Of the head's latest attempt.
+	routing      bool        // The call waits somewhere, and send will follow. Until then nothing goes to target.
+	progress     clock.Time  // When a command last succeeded and left others behind.
+	adopted      bool        // The read that ends a doubt has taken the deadline of the command behind it.
+	firstLink    link        // Saves most calls an allocation.
 }
 
-// A link is one sending of one of a lane's commands.
+// A link is one sending of one of a key queue's commands.
 type link struct {
-	call    *laneCall
+	call    *chainCall
 	home    *rangeState
 	target  target
 	attempt chain.Attempt
 }
 
 // push adds a command behind the others. Unlocks.
-func (c *laneCall) push(cmd *chain.Command) {
+func (c *chainCall) push(cmd *chain.Command) {
 	if head := c.chain.Head(); head.To == nil && !c.adopted {
 		// The read that ends a doubt must not cut short the time of a command that comes behind it.
 		head.Deadline, c.until, c.adopted = cmd.Deadline, cmd.Deadline, true
@@ -50,7 +50,7 @@ func (c *laneCall) push(cmd *chain.Command) {
 }
 
 // released follows the clearing of cmd.Held. Unlocks.
-func (c *laneCall) released(cmd *chain.Command, renew bool) {
+func (c *chainCall) released(cmd *chain.Command, renew bool) {
 	now := clock.Now()
 	if renew {
 		c.progress = now
@@ -68,7 +68,7 @@ func (c *laneCall) released(cmd *chain.Command, renew bool) {
 
 // timeLeft returns how long the head may still take. One that is held waits for something
 // with a limit of its own, so it is only looked at again shortly.
-func (c *laneCall) timeLeft() time.Duration {
+func (c *chainCall) timeLeft() time.Duration {
 	left := c.until.Sub(clock.Now())
 	if c.chain.Head().Held.Load() {
 		return max(left, grain)
@@ -77,7 +77,7 @@ func (c *laneCall) timeLeft() time.Duration {
 }
 
 // advance sends what may be sent. Unlocks.
-func (c *laneCall) advance() {
+func (c *chainCall) advance() {
 	switch {
 	case c.routing:
 	case c.chain.NeedsRoute():
@@ -92,13 +92,13 @@ func (c *laneCall) advance() {
 }
 
 // send makes an attempt at the head, and at all that may follow it. Unlocks.
-func (c *laneCall) send(t target) {
+func (c *chainCall) send(t target) {
 	now := c.since
-	if c.first.call != nil || c.setback != nil {
+	if c.first.call != nil || c.lastErr != nil {
 		now = clock.Now() // Otherwise the call has only just begun.
 	}
 	if c.first.call == nil {
-		c.first.call, c.setback = &c.call, nil // Waiting for a route or a dial was no failure after all.
+		c.first.call, c.lastErr = &c.call, nil // Waiting for a route or a dial was no failure after all.
 	}
 	c.sessionHome.closeSession(c.chain.Aim(c.home.id))
 	c.sessionHome, c.target, c.routing = c.home, t, false
@@ -106,7 +106,7 @@ func (c *laneCall) send(t target) {
 }
 
 // sendDue sends to target what the chain offers. Unlocks.
-func (c *laneCall) sendDue(now clock.Time) {
+func (c *chainCall) sendDue(now clock.Time) {
 	for cmd := c.chain.Next(); cmd != nil; cmd = c.chain.Next() {
 		c.renew(cmd)
 		l := &c.firstLink
@@ -129,7 +129,7 @@ func (c *laneCall) sendDue(now clock.Time) {
 }
 
 // renew gives a command that has not been sent its time anew, if it has waited behind a success.
-func (c *laneCall) renew(cmd *chain.Command) {
+func (c *chainCall) renew(cmd *chain.Command) {
 	if cmd.Waiting() && c.progress != 0 {
 		cmd.Deadline = max(cmd.Deadline, c.progress.Add(c.timeout))
 	}
@@ -165,7 +165,7 @@ func (l *link) conclude(resp *wire.Response, news bool) {
 }
 
 // succeeded follows the end of the head with an answer. Unlocks.
-func (c *laneCall) succeeded() {
+func (c *chainCall) succeeded() {
 	head := c.chain.Head()
 	if head == nil {
 		c.sessionHome.closeSession(c.chain.Release())
@@ -180,16 +180,16 @@ func (c *laneCall) succeeded() {
 	}
 	c.progress = clock.Now()
 	c.renew(head)
-	c.req, c.until, c.setback, c.hops, c.refuser = requestOf(head), head.Deadline, nil, 0, 0
+	c.req, c.until, c.lastErr, c.hops, c.refuser = requestOf(head), head.Deadline, nil, 0, 0
 	c.advance()
 }
 
 // giveUp ends every command, and the call. Unlocks.
-func (c *laneCall) giveUp(cause, setback error) {
+func (c *chainCall) giveUp(cause, lastErr error) {
 	done, home := c.chain.GiveUp(), c.sessionHome
 	c.of.broken.Store(true)
 	c.of.doubt.Store(c.chain.InDoubt())
-	var next *laneCall
+	var next *chainCall
 	switch {
 	case !c.chain.InDoubt():
 		home.closeSession(c.chain.Release())
@@ -204,20 +204,20 @@ func (c *laneCall) giveUp(cause, setback error) {
 	if next != nil {
 		home.park(&next.call) // It backs off, since whatever ended the last call may last.
 	}
-	report(done, cause, setback)
+	report(done, cause, lastErr)
 }
 
 // report tells the commands' receivers how they ended.
-func report(done chain.Ended, cause, setback error) {
+func report(done chain.Ended, cause, lastErr error) {
 	for cmd := range done.All() {
 		switch resp, outcome := cmd.Outcome(); {
 		case cmd.To == nil:
 		case outcome == chain.Answered:
 			cmd.To.Receive(resp, nil)
 		case outcome == chain.Unknown:
-			cmd.To.Receive(resp, &callError{outcome: ErrUnknown, cause: cause, setback: setback})
+			cmd.To.Receive(resp, &callError{outcome: ErrUnknown, cause: cause, lastErr: lastErr})
 		default:
-			cmd.To.Receive(resp, &callError{outcome: ErrNotApplied, cause: cause, setback: setback})
+			cmd.To.Receive(resp, &callError{outcome: ErrNotApplied, cause: cause, lastErr: lastErr})
 		}
 	}
 }

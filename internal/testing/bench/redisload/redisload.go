@@ -1,4 +1,4 @@
-// Package door sends the load's requests as Redis commands, so that a run through
+// Package redisload sends the load's requests as Redis commands, so that a run through
 // the Redis port has the same workload and the same checks as any other.
 //
 // It behaves as a pipelining client behind a load balancer: it knows nothing of
@@ -6,7 +6,7 @@
 // in one write. Replies come in order, so reads, writes and bulky
 // requests should not share a connection, and by default they do not. A connection that
 // breaks stays broken, which suits only runs without faults.
-package door
+package redisload
 
 import (
 	"bufio"

@@ -17,12 +17,12 @@ import (
 	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
-// A door carries out an operation with a client that users have too. It fills in
+// A frontend carries out an operation with a client that users have too. It fills in
 // the answer, and otherwise returns the error.
-type door interface {
+type frontend interface {
 	do(context.Context, *lincheck.Op) error
 	// outcome says what a user may conclude from an error, and whether it is one
-	// that the door's documentation allows.
+	// that the frontend's documentation allows.
 	outcome(error) (_ lincheck.Outcome, documented bool)
 }
 
@@ -33,9 +33,9 @@ func code(ok bool) wire.Code {
 	return wire.No
 }
 
-type nativeDoor struct{ *client.Client }
+type nativeFrontend struct{ *client.Client }
 
-func (d nativeDoor) do(ctx context.Context, op *lincheck.Op) (err error) {
+func (d nativeFrontend) do(ctx context.Context, op *lincheck.Op) (err error) {
 	key, value, ok := []byte(op.Key), []byte(expand(op.Value)), true
 	switch op.Kind {
 	case wire.Get:
@@ -65,18 +65,18 @@ func (d nativeDoor) do(ctx context.Context, op *lincheck.Op) (err error) {
 	return err
 }
 
-func (nativeDoor) outcome(err error) (lincheck.Outcome, bool) {
+func (nativeFrontend) outcome(err error) (lincheck.Outcome, bool) {
 	if errors.Is(err, client.ErrNotApplied) {
 		return lincheck.NotApplied, true
 	}
 	return lincheck.Unknown, errors.Is(err, client.ErrUnknown)
 }
 
-type redisDoor struct{ *redis.Client }
+type redisFrontend struct{ *redis.Client }
 
-func newRedisDoor(addr string) redisDoor {
+func newRedisFrontend(addr string) redisFrontend {
 	logging.Disable() // It would report every dial of a node that is down.
-	return redisDoor{redis.NewClient(&redis.Options{
+	return redisFrontend{redis.NewClient(&redis.Options{
 		Addr: addr, PoolSize: 256, ReadTimeout: 3 * time.Second,
 		// The client's own retries would repeat a write of unknown outcome.
 		MaxRetries: -1, DialerRetries: 1,
@@ -85,7 +85,7 @@ func newRedisDoor(addr string) redisDoor {
 	})}
 }
 
-func (d redisDoor) do(ctx context.Context, op *lincheck.Op) (err error) {
+func (d redisFrontend) do(ctx context.Context, op *lincheck.Op) (err error) {
 	switch set := []any{"SET", op.Key, expand(op.Value)}; op.Kind {
 	case wire.Get:
 		op.Got, err = d.Get(ctx, op.Key).Result()
@@ -120,7 +120,7 @@ func (d redisDoor) do(ctx context.Context, op *lincheck.Op) (err error) {
 	return err
 }
 
-func (redisDoor) outcome(err error) (lincheck.Outcome, bool) {
+func (redisFrontend) outcome(err error) (lincheck.Outcome, bool) {
 	if reply, ok := errors.AsType[redis.Error](err); ok {
 		if strings.HasPrefix(reply.Error(), "TRYAGAIN ") {
 			return lincheck.NotApplied, true

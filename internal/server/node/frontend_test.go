@@ -50,7 +50,7 @@ func (d stuckDisk) TryRead(req *wire.Request, _ []byte) (wire.Response, bool, er
 // serveStuck connects to a node with so many readers, and a stuckDisk.
 func serveStuck(t *testing.T, readers int) (_ *transport.Conn, unstick func()) {
 	stuck := make(stuckDisk)
-	d := &door{loop: newTestLoop(t, nil), readers: newPool(readers), quota: quota.OrDefault(nil), meter: newMeter(prometheus.NewRegistry()), store: stuck}
+	d := &nativeFrontend{loop: newTestLoop(t, nil), readers: newPool(readers), quota: quota.OrDefault(nil), meter: newMeter(prometheus.NewRegistry()), store: stuck}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)

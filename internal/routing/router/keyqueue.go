@@ -18,29 +18,29 @@ var (
 	errValueLost     = errors.New("the value was too long to be kept for another attempt")
 )
 
-// A Lane is one caller's commands on one key. They are in flight together, and take effect in
+// A KeyQueue is one caller's commands on one key. They are in flight together, and take effect in
 // the order in which they were pushed: see package chain. If the oldest fails, all end with it.
 //
-// The zero Lane is ready for use. Only one goroutine at a time may push.
-type Lane struct {
-	// current is nil while the lane is empty and not in doubt. A call that ends
+// The zero KeyQueue is ready for use. Only one goroutine at a time may push.
+type KeyQueue struct {
+	// current is nil while the key queue is empty and not in doubt. A call that ends
 	// replaces it under its own lock, before it tells anyone.
-	current atomic.Pointer[laneCall]
+	current atomic.Pointer[chainCall]
 
 	doubt, broken, abandoned atomic.Bool
 }
 
-// A Command is a read or a write in a Lane. Its To is told once how it ended, as by Submit.
+// A Command is a read or a write in a KeyQueue. Its To is told once how it ended, as by Submit.
 type Command struct {
 	chain.Command
-	Lane *Lane
+	KeyQueue *KeyQueue
 
 	// Timeout replaces Deadline if the command has to wait behind others that succeed. Otherwise
 	// a long pipeline could run out of time on a healthy cluster.
 	Timeout time.Duration
 
-	// CaughtUp says that the caller has been told the outcome of all the lane's earlier commands.
-	// After a failure the lane refuses any other, so that none passes a write that ended as unknown
+	// CaughtUp says that the caller has been told the outcome of all the key queue's earlier commands.
+	// After a failure the key queue refuses any other, so that none passes a write that ended as unknown
 	// before the caller could decide whether it should.
 	CaughtUp bool
 
@@ -55,17 +55,17 @@ func (cmd *Command) Refuse(why error) {
 }
 
 // InDoubt reports whether a write that ended as unknown could still take effect. It cannot
-// overtake a later command of the lane, but a read that went another way could miss it.
-// The lane sends a read of its own to end the doubt.
-func (l *Lane) InDoubt() bool { return l.doubt.Load() }
+// overtake a later command of the key queue, but a read that went another way could miss it.
+// The key queue sends a read of its own to end the doubt.
+func (l *KeyQueue) InDoubt() bool { return l.doubt.Load() }
 
-// Reusable reports whether the lane is as good as new, for any key and any caller.
-func (l *Lane) Reusable() bool {
+// Reusable reports whether the key queue is as good as new, for any key and any caller.
+func (l *KeyQueue) Reusable() bool {
 	return l.current.Load() == nil && !l.doubt.Load() && !l.abandoned.Load()
 }
 
-// lock returns the lane's call, locked, or nil if it has none.
-func (l *Lane) lock() *laneCall {
+// lock returns the key queue's call, locked, or nil if it has none.
+func (l *KeyQueue) lock() *chainCall {
 	for {
 		if c := l.current.Load(); c == nil || c.lock() {
 			return c
@@ -73,8 +73,8 @@ func (l *Lane) lock() *laneCall {
 	}
 }
 
-// Abandon ends the lane's commands and refuses later ones. Nothing more is sent.
-func (l *Lane) Abandon() {
+// Abandon ends the key queue's commands and refuses later ones. Nothing more is sent.
+func (l *KeyQueue) Abandon() {
 	l.abandoned.Store(true)
 	if c := l.lock(); c != nil {
 		c.fail(errAbandoned)
@@ -85,20 +85,20 @@ func (l *Lane) Abandon() {
 // held, it cannot run out of time. With renew, it has waited for something that succeeded, and
 // so gets its Timeout anew.
 func (cmd *Command) Release(renew bool) {
-	c := cmd.Lane.lock() // First, or the alarm could find it neither held nor renewed.
+	c := cmd.KeyQueue.lock() // First, or the alarm could find it neither held nor renewed.
 	cmd.Held.Store(false)
 	if c == nil {
-		c = cmd.Lane.lock() // It may just have been pushed.
+		c = cmd.KeyQueue.lock() // It may just have been pushed.
 	}
 	if c != nil {
 		c.released(&cmd.Command, renew)
 	}
 }
 
-// Push adds cmd to its lane. It never blocks, but may run Config.Get. If cmd has to wait for
+// Push adds cmd to its key queue. It never blocks, but may run Config.Get. If cmd has to wait for
 // credit, or for the connection that gives it, Push returns a channel that is closed when the wait
 // is over. A caller that would rather be slowed than refused pushes nothing until then. Only
-// a command that starts a lane may have to wait, since the chain bounds what the others add.
+// a command that starts a key queue may have to wait, since the chain bounds what the others add.
 //
 // now is a recent reading of the clock. cmd.Deadline must be within wire.RetryWindow of it.
 func (r *Router) Push(cmd *Command, now clock.Time) (waiting <-chan struct{}) {
@@ -107,8 +107,8 @@ func (r *Router) Push(cmd *Command, now clock.Time) (waiting <-chan struct{}) {
 		cmd.To.Receive(wire.Response{Code: wire.Invalid, Detail: err.Error()}, nil)
 		return nil
 	}
-	c := cmd.Lane.lock()
-	why := cmd.Lane.admit(cmd)
+	c := cmd.KeyQueue.lock()
+	why := cmd.KeyQueue.admit(cmd)
 	switch {
 	case why != nil && c != nil:
 		c.mu.Unlock()
@@ -118,12 +118,12 @@ func (r *Router) Push(cmd *Command, now clock.Time) (waiting <-chan struct{}) {
 	case c != nil:
 		c.push(&cmd.Command)
 	default:
-		return r.startLane(cmd, now)
+		return r.startChain(cmd, now)
 	}
 	return nil
 }
 
-func (l *Lane) admit(cmd *Command) error {
+func (l *KeyQueue) admit(cmd *Command) error {
 	switch {
 	case l.abandoned.Load():
 		return errAbandoned
@@ -140,13 +140,13 @@ func requestOf(cmd *chain.Command) wire.Request {
 	return wire.Request{Op: cmd.Op, Key: cmd.Key, Value: cmd.Value, Expected: cmd.Expected, Delta: cmd.Delta}
 }
 
-// startLane is Push for an empty lane.
-func (r *Router) startLane(cmd *Command, now clock.Time) (waiting <-chan struct{}) {
+// startChain is Push for an empty key queue.
+func (r *Router) startChain(cmd *Command, now clock.Time) (waiting <-chan struct{}) {
 	home, ok := r.table.find(cmd.Key, false)
 	if ok && cmd.Op == wire.Get && !cmd.Held.Load() && r.getHere(home, cmd) {
 		return nil
 	}
-	c := r.beginLane(cmd.Lane, &cmd.Command, now, cmd.Timeout)
+	c := r.beginChain(cmd.KeyQueue, &cmd.Command, now, cmd.Timeout)
 	c.chain.Push(&cmd.Command)
 	c.answerBytes = cmd.AnswerBytes
 	if c.enter() {
@@ -171,22 +171,22 @@ func (r *Router) getHere(home *rangeState, cmd *Command) bool {
 	return served
 }
 
-// beginLane makes a call the lane's current one, and returns it locked. head is to be its first command.
-func (r *Router) beginLane(lane *Lane, head *chain.Command, now clock.Time, timeout time.Duration) *laneCall {
-	c := &laneCall{of: lane, timeout: timeout, routing: true}
-	c.lane, c.req = c, requestOf(head)
+// beginChain makes a call the key queue's current one, and returns it locked. head is to be its first command.
+func (r *Router) beginChain(keyQueue *KeyQueue, head *chain.Command, now clock.Time, timeout time.Duration) *chainCall {
+	c := &chainCall{of: keyQueue, timeout: timeout, routing: true}
+	c.chained, c.req = c, requestOf(head)
 	c.begin(r, now, max(head.Deadline.Sub(now), 1))
 	c.lastAlarm = true
-	lane.current.Store(c)
+	keyQueue.current.Store(c)
 	return c
 }
 
 // endDoubt follows a call that has ended in doubt with one that keeps its chain, and
 // whose first command is a read for nobody. Once that applies, the writes in doubt never can.
-func (c *laneCall) endDoubt() *laneCall {
+func (c *chainCall) endDoubt() *chainCall {
 	now := clock.Now()
 	read := &chain.Command{Op: wire.Get, Key: bytes.Clone(c.req.Key), Deadline: now.Add(c.timeout)}
-	next := c.router.beginLane(c.of, read, now, c.timeout)
+	next := c.router.beginChain(c.of, read, now, c.timeout)
 	next.chain, next.sessionHome = c.chain, c.sessionHome
 	next.chain.Push(read)
 	next.mu.Unlock()

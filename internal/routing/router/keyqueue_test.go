@@ -17,27 +17,27 @@ import (
 	"github.com/drover-kv/drover/internal/net/transport"
 )
 
-func command(lane *Lane, req wire.Request, timeout time.Duration, done func(wire.Response, error)) *Command {
-	cmd := &Command{Lane: lane, Timeout: timeout}
+func command(keyQueue *KeyQueue, req wire.Request, timeout time.Duration, done func(wire.Response, error)) *Command {
+	cmd := &Command{KeyQueue: keyQueue, Timeout: timeout}
 	cmd.Op, cmd.Key, cmd.Value, cmd.Delta = req.Op, req.Key, req.Value, req.Delta
 	cmd.Deadline, cmd.To = clock.Now().Add(timeout), receiverFunc(done)
 	return cmd
 }
 
-// alone returns a command with a lane of its own.
+// alone returns a command with a key queue of its own.
 func alone(req wire.Request, done func(wire.Response, error)) *Command {
-	return command(new(Lane), req, time.Minute, done)
+	return command(new(KeyQueue), req, time.Minute, done)
 }
 
 // pipeline pushes commands on the key "k": i for an increment, and r for a read.
 // The function that it returns waits for their outcomes.
-func pipeline(r *Router, lane *Lane, timeout time.Duration, script string) func() []string {
+func pipeline(r *Router, keyQueue *KeyQueue, timeout time.Duration, script string) func() []string {
 	outcomes := make([]string, len(script))
 	var ended sync.WaitGroup
 	for i, letter := range script {
 		req := map[rune]wire.Request{'i': increment("k"), 'r': get("k")}[letter]
 		ended.Add(1)
-		cmd := command(lane, req, timeout, func(resp wire.Response, err error) {
+		cmd := command(keyQueue, req, timeout, func(resp wire.Response, err error) {
 			switch {
 			case errors.Is(err, ErrUnknown):
 				outcomes[i] = "unknown"
@@ -66,7 +66,7 @@ func wantOutcomes(t *testing.T, got []string, want ...string) {
 	}
 }
 
-func TestALanesCommandsAreInFlightTogether(t *testing.T) {
+func TestAKeyQueuesCommandsAreInFlightTogether(t *testing.T) {
 	c, r := start(t, 3)
 	var all sync.WaitGroup
 	all.Add(4)
@@ -79,10 +79,10 @@ func TestALanesCommandsAreInFlightTogether(t *testing.T) {
 		}()
 		return true
 	})
-	wantOutcomes(t, pipeline(r, new(Lane), time.Minute, "irir")(), "1", "=1", "2", "=2")
+	wantOutcomes(t, pipeline(r, new(KeyQueue), time.Minute, "irir")(), "1", "=1", "2", "=2")
 }
 
-func TestALaneKeepsItsOrderThroughRefusalsLostAnswersElectionsAndSplits(t *testing.T) {
+func TestAKeyQueueKeepsItsOrderThroughRefusalsLostAnswersElectionsAndSplits(t *testing.T) {
 	c, r := start(t, 3)
 	var attempts atomic.Int32
 	c.Intercept(func(_ ranges.NodeID, call *transport.Call, serve func() wire.Response) bool {
@@ -109,10 +109,10 @@ func TestALaneKeepsItsOrderThroughRefusalsLostAnswersElectionsAndSplits(t *testi
 			script, want = append(script, 'r'), append(want, "="+strconv.Itoa(sum))
 		}
 	}
-	wantOutcomes(t, pipeline(r, new(Lane), time.Minute, string(script))(), want...)
+	wantOutcomes(t, pipeline(r, new(KeyQueue), time.Minute, string(script))(), want...)
 }
 
-func TestAWriteInDoubtCannotOvertakeALaterCommandOfItsLane(t *testing.T) {
+func TestAWriteInDoubtCannotOvertakeALaterCommandOfItsKeyQueue(t *testing.T) {
 	for _, later := range []string{"", "r", "i"} {
 		c, r := start(t, 3)
 		mustDo(t, r, increment("k"))
@@ -125,16 +125,16 @@ func TestAWriteInDoubtCannotOvertakeALaterCommandOfItsLane(t *testing.T) {
 			held <- serve
 			return true
 		})
-		lane := new(Lane)
-		wait := pipeline(r, lane, time.Minute, "ii")
+		keyQueue := new(KeyQueue)
+		wait := pipeline(r, keyQueue, time.Minute, "ii")
 		first, second := <-held, <-held
 		c.Intercept(nil)
-		lane.lock().fail(errAbandoned) // As its alarm would.
+		keyQueue.lock().fail(errAbandoned) // As its alarm would.
 		wantOutcomes(t, wait(), "unknown", "unknown")
 
 		want := map[string][]string{"": {}, "r": {"=1"}, "i": {"2"}}[later]
-		wantOutcomes(t, pipeline(r, lane, time.Minute, later)(), want...)
-		for !lane.Reusable() {
+		wantOutcomes(t, pipeline(r, keyQueue, time.Minute, later)(), want...)
+		for !keyQueue.Reusable() {
 			time.Sleep(time.Millisecond)
 		}
 		before := mustDo(t, r, get("k"))
@@ -154,25 +154,25 @@ func TestWhenTheHeadFailsSoDoAllBehindItUntilTheCallerKnows(t *testing.T) {
 		}
 		return true
 	})
-	lane := new(Lane)
-	wantOutcomes(t, pipeline(r, lane, time.Minute, "iri")(), "refused", "refused", "refused")
+	keyQueue := new(KeyQueue)
+	wantOutcomes(t, pipeline(r, keyQueue, time.Minute, "iri")(), "refused", "refused", "refused")
 	c.Intercept(nil)
 	ended := make(chan error, 1)
-	r.Push(command(lane, increment("k"), time.Minute, func(_ wire.Response, err error) { ended <- err }), clock.Now())
+	r.Push(command(keyQueue, increment("k"), time.Minute, func(_ wire.Response, err error) { ended <- err }), clock.Now())
 	wantOutcome(t, <-ended, ErrNotApplied)
-	wantOutcomes(t, pipeline(r, lane, time.Minute, "ir")(), "1", "=1")
+	wantOutcomes(t, pipeline(r, keyQueue, time.Minute, "ir")(), "1", "=1")
 }
 
 func TestWaitingBehindSuccessesCostsNoTime(t *testing.T) {
 	c, r := start(t, 3)
-	lane, ended := new(Lane), make(chan error, 2)
+	keyQueue, ended := new(KeyQueue), make(chan error, 2)
 	proceed := make(chan struct{})
 	c.Intercept(func(ranges.NodeID, *transport.Call, func() wire.Response) bool {
 		<-proceed
 		return false
 	})
 	for _, req := range []wire.Request{get("k"), increment("k")} {
-		cmd := command(lane, req, time.Minute, func(_ wire.Response, err error) { ended <- err })
+		cmd := command(keyQueue, req, time.Minute, func(_ wire.Response, err error) { ended <- err })
 		if req.Op.Writes() {
 			cmd.Deadline = clock.Now() // It has waited for all of its time.
 		}
@@ -186,11 +186,11 @@ func TestWaitingBehindSuccessesCostsNoTime(t *testing.T) {
 
 func TestAHeldCommandHoldsUpThoseBehindIt(t *testing.T) {
 	_, r := start(t, 3)
-	lane := new(Lane)
-	held := command(lane, increment("k"), time.Minute, func(wire.Response, error) {})
+	keyQueue := new(KeyQueue)
+	held := command(keyQueue, increment("k"), time.Minute, func(wire.Response, error) {})
 	held.Held.Store(true)
 	r.Push(held, clock.Now())
-	wait := pipeline(r, lane, time.Minute, "ri")
+	wait := pipeline(r, keyQueue, time.Minute, "ri")
 	if resp := mustDo(t, r, get("k")); resp.Code != wire.No {
 		t.Fatalf("the key holds %s", resp.Value)
 	}
@@ -203,10 +203,10 @@ func TestCommandsBehindAHeadThatRunsOutOfTimeGetNoTimeOfTheirOwn(t *testing.T) {
 	c.Intercept(func(_ ranges.NodeID, _ *transport.Call, _ func() wire.Response) bool {
 		return true
 	})
-	lane, ended := new(Lane), make(chan error, 2)
-	head := command(lane, get("k"), 50*time.Millisecond, func(_ wire.Response, err error) { ended <- err })
+	keyQueue, ended := new(KeyQueue), make(chan error, 2)
+	head := command(keyQueue, get("k"), 50*time.Millisecond, func(_ wire.Response, err error) { ended <- err })
 	r.Push(head, clock.Now())
-	r.Push(command(lane, increment("k"), time.Minute, func(_ wire.Response, err error) { ended <- err }), clock.Now())
+	r.Push(command(keyQueue, increment("k"), time.Minute, func(_ wire.Response, err error) { ended <- err }), clock.Now())
 	wantOutcome(t, <-ended, ErrNotApplied)
 	wantOutcome(t, <-ended, ErrNotApplied)
 }
@@ -240,7 +240,7 @@ func TestAPusherWaitsUntilItsCommandIsSent(t *testing.T) {
 			return false
 		}
 		<-waiting
-		call := cmd.Lane.lock()
+		call := cmd.KeyQueue.lock()
 		defer call.mu.Unlock()
 		return call.mayApply()
 	}

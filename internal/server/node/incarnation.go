@@ -1,0 +1,225 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/drover-kv/drover/internal/cluster/control"
+	"github.com/drover-kv/drover/internal/cluster/membership"
+	"github.com/drover-kv/drover/internal/disk/identity"
+	"github.com/drover-kv/drover/internal/net/quota"
+	"github.com/drover-kv/drover/internal/net/transport"
+	"github.com/drover-kv/drover/internal/server/admin"
+)
+
+// How long an incarnation may take to close its files. Not closing them loses nothing.
+const (
+	closeWait   = 15 * time.Second
+	abandonWait = 500 * time.Millisecond // After a failure, when they may never close.
+)
+
+// An incarnation is one stretch of a process as one store: it opens its ports, joins if
+// it must, proves its disk, and works until it is stopped or something fails.
+type incarnation struct {
+	cfg      Config
+	dir      *identity.Dir
+	ports    ports
+	quota    *quota.Pool // What clients may take, on all ports together.
+	server   *transport.Server
+	control  *control.Agent
+	operator *control.Operator
+	witness  *witness
+	redis    *redisFrontend
+	registry *prometheus.Registry
+	unready  atomic.Pointer[string] // Why not; nil when it is ready.
+	unfit    atomic.Pointer[error]  // See cannotServe.
+
+	// failed ends with the first error that the incarnation cannot outlast.
+	failed context.Context
+	fail   context.CancelCauseFunc
+
+	closers []func() error // Run last to first.
+}
+
+// runIncarnation returns nil if the incarnation ended because ctx did.
+func runIncarnation(ctx context.Context, cfg Config, dir *identity.Dir) error {
+	witness, err := newWitness(dir, cfg.Log)
+	if err != nil {
+		return err
+	}
+	ports, err := cfg.bind()
+	if err != nil {
+		return err
+	}
+	inc := &incarnation{cfg: cfg, dir: dir, ports: ports, witness: witness, registry: prometheus.NewRegistry()}
+	inc.failed, inc.fail = context.WithCancelCause(context.WithoutCancel(ctx))
+	defer inc.fail(nil)
+	inc.notReady("starting")
+	inc.openPorts()
+
+	working, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(inc.failed, cancel)()
+	if err := inc.work(working); err != nil && working.Err() == nil {
+		inc.fail(err)
+	}
+	wait := closeWait
+	if inc.failed.Err() != nil {
+		wait = abandonWait
+	}
+	err = inc.close(wait)
+	return cmp.Or(context.Cause(inc.failed), err)
+}
+
+func (inc *incarnation) work(ctx context.Context) error {
+	if err := inc.awaitRoom(ctx); err != nil {
+		return err
+	}
+	if err := inc.join(ctx); err != nil {
+		return err
+	}
+	inc.notReady("checking its disk")
+	w, err := inc.openWorker(ctx)
+	if err != nil {
+		return err
+	}
+	w.start()
+	inc.unready.Store(nil)
+	inc.cfg.Log.Info("serving", "version", inc.cfg.Version, "node", w.id.Node, "cluster", w.id.Cluster, "boot", w.id.History.Latest().Boot,
+		"listen", inc.ports.advertised, "resp", inc.ports.public(inc.ports.resp), "http", inc.ports.public(inc.ports.http))
+
+	<-ctx.Done()
+	inc.notReady("stopping")
+	if cause := context.Cause(inc.failed); cause != nil {
+		inc.cfg.Log.Error("this store cannot go on", "node", w.id.Node, "reason", cause)
+	} else {
+		w.transferLeaderships()
+	}
+	return nil
+}
+
+// awaitRoom waits while the disk is too full even to open a store. The ports are open
+// meanwhile, so that clients are refused at once and an operator is told why.
+func (inc *incarnation) awaitRoom(ctx context.Context) error {
+	if inc.cfg.Platform.exhausted(inc.cfg.Dir) {
+		inc.notReady("waiting for room on its disk")
+		inc.cfg.Log.Error("the disk is full; this node will start when there is room", "dir", inc.cfg.Dir)
+	}
+	for inc.cfg.Platform.exhausted(inc.cfg.Dir) {
+		if !sleep(ctx, diskInterval) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// openPorts starts all that a node offers before it has a store.
+func (inc *incarnation) openPorts() {
+	inc.onClose(inc.ports.close)
+	inc.quota = quota.NewPool(quota.LimitsFor(inc.cfg.Memory, descriptorLimit()))
+	inc.server = transport.NewServer(inc.ports.native, inc.cfg.Keys.Serving(), inc.quota, inc.cfg.Log)
+	inc.onClose(inc.closeServer)
+	inc.control = control.NewAgent(control.Config{
+		Dir: inc.dir.Path(), Join: inc.cfg.Join, Dial: inc.dial, Log: inc.cfg.Log,
+		Contact: membership.Contact{
+			Addr: inc.ports.advertised, RESP: inc.ports.public(inc.ports.resp), HTTP: inc.ports.public(inc.ports.http), Zone: inc.cfg.Zone,
+		},
+	})
+	inc.operator = control.NewOperator(inc.control)
+	inc.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	inc.openHTTP()
+	inc.openRedis()
+}
+
+func (inc *incarnation) serveHTTP(listener net.Listener, handler http.Handler) {
+	server := admin.NewServer(handler, inc.cfg.Log)
+	inc.spawn(func(ctx context.Context) {
+		defer context.AfterFunc(ctx, func() { server.Close() })()
+		if err := server.Serve(listener); ctx.Err() == nil && !errors.Is(err, net.ErrClosed) {
+			inc.fail(fmt.Errorf("serve HTTP: %w", err))
+		}
+	})
+}
+
+// closeServer may be called twice, so its error means nothing.
+func (inc *incarnation) closeServer() { _ = inc.server.Close() }
+
+func (inc *incarnation) dial(ctx context.Context, addr string) (net.Conn, error) {
+	return inc.cfg.Platform.Dialer.DialControl(ctx, addr, inc.cfg.Keys.Dialing())
+}
+
+// join gives the directory an identity if it has none, and takes that on.
+func (inc *incarnation) join(ctx context.Context) error {
+	aside, err := inc.dir.SetAside()
+	if err != nil {
+		return err
+	} else if aside != "" {
+		inc.cfg.Log.Warn("set aside the files of an earlier store; they stay until their room is needed and their ranges have sound copies", "path", aside)
+	}
+	if id := inc.dir.Identity(); id.Node == 0 {
+		inc.notReady("waiting to join a cluster, or for `drover init`")
+		admitted, err := inc.control.Join(ctx, control.JoinRequest{Token: membership.Token(id.Token), Cluster: id.Cluster, Retires: id.Retired})
+		if err != nil {
+			return err
+		}
+		err = inc.dir.Update(func(id *identity.Identity) {
+			id.Cluster, id.Node, id.Founder = admitted.Cluster, admitted.Node, admitted.Bootstrap
+		})
+		if err != nil {
+			return err
+		}
+	}
+	id := inc.dir.Identity()
+	return inc.control.SetIdentity(control.Identity{Cluster: id.Cluster, Node: id.Node, Token: membership.Token(id.Token)})
+}
+
+func (inc *incarnation) notReady(why string) { inc.unready.Store(&why) }
+
+func (inc *incarnation) ready() error {
+	if why := inc.unready.Load(); why != nil {
+		return errors.New("this node is " + *why)
+	}
+	return inc.cannotServe()
+}
+
+func (inc *incarnation) onClose(f func()) {
+	inc.closers = append(inc.closers, func() error { f(); return nil })
+}
+
+// spawn runs f until its turn comes in closing, or until the result is called.
+func (inc *incarnation) spawn(f func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(inc.failed))
+	var running sync.WaitGroup
+	running.Go(func() { f(ctx) })
+	stop = func() { cancel(); running.Wait() }
+	inc.onClose(stop)
+	return stop
+}
+
+func (inc *incarnation) close(wait time.Duration) error {
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		for _, closer := range slices.Backward(inc.closers) {
+			err = errors.Join(err, closer())
+		}
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-time.After(wait):
+		return errors.New("could not close its files in time; the disk may be stalled or full")
+	}
+}
