@@ -174,6 +174,9 @@ func (g *Gate[T]) pop(newest bool) (w waiting[T]) {
 	}
 	g.queued -= w.cost
 	if len(g.queue) == 0 {
+		if g.queued != 0 {
+			panic(fmt.Sprintf("admission: an empty queue has a cost of %d", g.queued))
+		}
 		g.queue = nil // A surge's array is large.
 	}
 	return w

@@ -1,5 +1,7 @@
 package admission
 
+import "fmt"
+
 const (
 	// A node reviews its Pool once in each Period in which requests arrive.
 	Period = 2 * Horizon
@@ -61,6 +63,9 @@ func (p *Pool) Review(served, late Cost) {
 		size = max(size-size/4, leastPool)
 	} else {
 		size = min(size+size/4, fullPool)
+	}
+	if size < leastPool || size > fullPool {
+		panic(fmt.Sprintf("admission: the pool has a size of %d", size))
 	}
 	p.withheld = fullPool - size
 	p.reviews++

@@ -61,6 +61,9 @@ type member struct {
 func (r *Rotation) join(m *member) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if len(r.waiting) > 0 && !r.running {
+		panic("transport: connections wait in a rotation that is not running")
+	}
 	if m.waiting {
 		return
 	}

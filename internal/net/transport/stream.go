@@ -34,7 +34,8 @@ var errNoLink = errors.New("the node cannot be reached")
 // carries the requests that a node's Redis port forwards. Its bytes leave and arrive with the
 // loop's rounds, so they cost no system call of their own.
 //
-// Invariant: if the stream has anything to tell the other end, it is among Peers.dueStreams.
+// Invariant: a stream that has output, flags or half a window of credit to send is listed in
+// Peers.dueStreams, exactly once, or is being flushed.
 type stream struct {
 	net.Conn // The Raft connection, for its addresses and its certificate only.
 
@@ -170,6 +171,9 @@ func (p *Peers) flushStreams() {
 	p.mu.Unlock()
 	for _, s := range due {
 		s.mu.Lock()
+		if !s.due {
+			panic("transport: a stream is listed as due twice")
+		}
 		gather := s.gather
 		s.due = false
 		s.mu.Unlock()

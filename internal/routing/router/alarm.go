@@ -90,6 +90,9 @@ func (w *wheel) remove(c *call) {
 	if slot == nil {
 		return
 	}
+	if !w.ticking || (*slot)[c.alarm.index] != c {
+		panic("router: a call is not in its slot of the timer wheel, or no tick is due")
+	}
 	last := len(*slot) - 1
 	moved := (*slot)[last]
 	(*slot)[c.alarm.index], moved.alarm.index = moved, c.alarm.index

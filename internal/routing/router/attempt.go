@@ -61,6 +61,9 @@ func (a *attempt) conclude(resp wire.Response, news bool) {
 	case resp.Code != wire.Unknown:
 		c.open--
 	}
+	if c.open < 0 {
+		panic("router: a call has more answers than attempts")
+	}
 	if resp.Code.Final() && !(rejectedByFrontend(resp.Code) && c.mayApply()) {
 		c.finish(resp, nil)
 		return

@@ -168,6 +168,9 @@ func (c *call) attemptAt(home *rangeState, ok bool) {
 // moveTo counts the call against home, and gives a write an ID in one of home's sessions.
 // Only a new call can be turned away.
 func (c *call) moveTo(home *rangeState) bool {
+	if c.mayApply() {
+		panic("router: a write that may have applied is leaving its range")
+	}
 	needsID := c.req.Op.Writes() && c.chained == nil
 	if c.home != nil {
 		c.home.leave(c.req.ID)
@@ -302,6 +305,9 @@ func (c *call) finish(resp wire.Response, err error) {
 
 // end gives back all that the call holds. Unlocks.
 func (c *call) end() {
+	if c.ended.Load() {
+		panic("router: a call has ended twice")
+	}
 	c.ended.Store(true)
 	c.stopAlarm()
 	c.leaveRange()

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -137,6 +138,9 @@ func (s *rangeState) leave(id wire.WriteID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.calls--
+	if s.calls < 0 {
+		panic(fmt.Sprintf("router: more calls have left %v than entered it", s.id))
+	}
 	if s.calls == 0 {
 		s.backoffs = 0
 	}
@@ -337,6 +341,9 @@ func (s *rangeState) release(n int) (freed []*call) {
 
 // pop takes the n oldest calls that have not ended from the queue.
 func (s *rangeState) pop(n int) (freed []*call) {
+	if len(s.queue) > 0 && !s.ticking {
+		panic(fmt.Sprintf("router: calls are queued for %v with no tick due", s.id))
+	}
 	for len(s.queue) > 0 && len(freed) < n {
 		if c := s.queue[0]; !c.ended.Load() {
 			freed = append(freed, c)
