@@ -1,5 +1,6 @@
-// Package admission decides how much work a node's clients may have in flight, and what
-// becomes of the rest. It is the only such control, for the Go client and for the Redis port.
+// Package admission is admission control: it decides how much work a node's clients may have in
+// flight, and what becomes of the rest. It is the only such control, for the Go client and for
+// the Redis port.
 //
 // A call is sent only with credit. A connection's credit is what the node answers on it
 // in one [Horizon], plus the share of a [Pool] that the node grants it. By Little's law,
@@ -11,7 +12,9 @@
 // A call without credit waits in the connection's [Gate], unsent, and is refused after
 // [MaxWait]. The wait is what slows callers who retry, so nothing has to recognize them.
 //
-// The package does no I/O, reads no clock and takes no lock. See journal/admission.md.
+// The package does no I/O, reads no clock and takes no lock. Callers pass in the time,
+// serialize their calls, and give back each Ticket once. Package transport does so in credit.go.
+// See journal/admission.md.
 package admission
 
 import "time"

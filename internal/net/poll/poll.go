@@ -4,7 +4,8 @@
 // event loop would rather let bytes gather, and read them all at the start of its next
 // round. So it takes its sockets away from the runtime, and watches them with a Poller.
 //
-// Other goroutines wake the loop through a Signal. All else is for the loop alone.
+// Other goroutines wake the loop through a Signal. Everything else in this package
+// must be called only from the loop's goroutine.
 package poll
 
 import "time"

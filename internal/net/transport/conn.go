@@ -27,8 +27,8 @@ const maxOpenCalls = 1 << 16
 // ErrBusy says that nothing was sent, although the connection is sound.
 var ErrBusy = errors.New("the connection has too much outstanding")
 
-// ErrStale declines a write to a node that has not been heard for a while. It may be long
-// gone, and the write's outcome would then be unknown for nothing. Ping it first.
+// ErrStale declines a write to a node that has sent nothing for a while. The node may be
+// gone, and the write's outcome would then be needlessly unknown. Ping it first.
 var ErrStale = errors.New("the node has not been heard of late")
 
 var (
@@ -200,7 +200,7 @@ func (c *Conn) Join(r *Rotation) {
 	c.rotation = r
 }
 
-// scheduleSend has sendQueued called.
+// scheduleSend arranges a call of sendQueued, by the rotation or at the end of the node's round.
 func (c *Conn) scheduleSend() {
 	if c.stream != nil {
 		c.stream.scheduleSend()
@@ -209,7 +209,7 @@ func (c *Conn) scheduleSend() {
 	}
 }
 
-// sendQueued is the connection's turn. It never blocks.
+// sendQueued sends the requests that have gathered. It never blocks.
 func (c *Conn) sendQueued() {
 	c.mu.Lock()
 	c.scheduled = false

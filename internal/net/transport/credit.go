@@ -24,7 +24,7 @@ type Applicant interface {
 }
 
 // HasCredit reports whether a new call may be sent now. It takes no lock, so callers that
-// race may pass the credit by one call each. Send does not ask.
+// race may pass the credit by one call each. Send itself does not check for credit.
 func (c *Conn) HasCredit() bool { return !c.gateShut.Load() }
 
 // ServesPromptly reports whether the node has served a call since then, and is not congested.
@@ -56,7 +56,7 @@ func (c *Conn) AwaitCredit(a Applicant, cost admission.Cost, now clock.Time) (qu
 	return true, nil
 }
 
-// publishGate follows any change to the gate. mu must be held.
+// publishGate updates what HasCredit reads. Call it after any change to the gate. mu must be held.
 func (c *Conn) publishGate() {
 	if shut := !c.gate.Open(); shut != c.gateShut.Load() {
 		c.gateShut.Store(shut)

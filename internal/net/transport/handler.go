@@ -116,7 +116,7 @@ func (c *Call) respond(resp *wire.Response) (queued int) {
 		}
 		resp = &wire.Response{Code: wire.Overloaded, Detail: "too many answers are waiting to be read"}
 		if c.Request.Op == wire.OrderedGet {
-			resp.Code = wire.ValueLost // It has had its turn, so it cannot be refused.
+			resp.Code = wire.ValueLost // The command has already applied, so it cannot be refused.
 		}
 	}
 	queued, _ = conn.out.put(itemCall, c.id, math.MaxInt, resp.Append)

@@ -109,7 +109,7 @@ func (o *outbox) isClosed() bool {
 	return o.closed
 }
 
-// kick has run flush soon.
+// kick wakes the goroutine in run, which flushes.
 func (o *outbox) kick() { signal(o.wake) }
 
 // linger sends what is queued within maxLinger.

@@ -23,10 +23,11 @@ const (
 	shortestSleep = 20 * time.Microsecond
 )
 
-// A Rotation is the one rule for when a client's requests leave. A send costs both ends far
-// more than the requests in it, and packets that leave in a burst only wait in the network's
-// queues, where waiting makes no batch larger. So the connections that have requests take
-// turns, a few in each step, and requests gather while their connection waits.
+// A Rotation coalesces a client's writes to its sockets, and alone decides when its requests
+// leave. A send costs both ends far more than the requests in it, and packets that leave in a
+// burst only wait in the network's queues, where waiting makes no batch larger. So the
+// connections that have requests take turns, a few in each step, and requests gather while their
+// connection waits.
 //
 // The length of a step follows the number of open requests, because a client cannot tell
 // whether its callers wait for their answers. If they do, they lose throughput to any delay

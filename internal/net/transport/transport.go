@@ -1,6 +1,7 @@
 // Package transport carries everything that reaches a node's --listen port.
 //
-// A connection opens with a versioned hello that names its lane. After that:
+// A lane is a kind of traffic that has TCP connections of its own, so that no kind waits behind
+// another. A connection opens with a versioned hello that names its lane. After that:
 //
 //   - The client lane carries the native protocol, between a Conn and a Handler.
 //     It is multiplexed, and answers come in any order.
@@ -11,6 +12,10 @@
 // up for a connection leaves in one write. A node sends its answers once for each
 // batch of input and once for each round of its loop. A client's connections take turns;
 // see Rotation.
+//
+// Delivery is not promised. A client learns of a request that may be lost through
+// Waiter.Unanswered, and a node of a lost Raft message through PeerConfig.Unreachable.
+// Retrying is left to them. Neither callback may block.
 //
 // Callers supply TLS configurations, or nil for none. A server's must require
 // and verify client certificates if roles are to mean anything.

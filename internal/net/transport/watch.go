@@ -9,6 +9,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
+// This file detects a node that has fallen silent, by pinging it while answers are owed.
 // A node is judged by its connection, not by each request: a slow range says
 // nothing about the node, and a paused node need not be found out once for each
 // request. The watch counts ticks rather than time, so that a pause of the client
@@ -18,7 +19,8 @@ const (
 	pingTicks   = 2
 	silentTicks = 6
 
-	// staleAfter is less than a lease, after which a range without a majority owes a refusal.
+	// staleAfter is how long a node may send nothing before writes to it fail with ErrStale. It is
+	// less than a lease, after which a write to a range without a majority must end as a refusal.
 	staleAfter = time.Second
 )
 

@@ -18,9 +18,9 @@ const (
 	wheels = 8
 )
 
-// A wheel keeps calls until their alarms are nearly due, and only then gives each a
-// timer. Hardly any call lasts that long. With a timer each from the start, a backlog
-// cost its client a fifth of its CPU, which the nodes needed to work it off.
+// A wheel is a timer wheel. It keeps calls until their alarms are nearly due, and only then gives
+// each a runtime timer. Hardly any call lasts that long. With a timer each from the start, a
+// backlog cost its client a fifth of its CPU, which the nodes needed to work it off.
 //
 // Invariant: a call that has not ended is in a slot, has a timer, or is about to be
 // given one by tick. If any is in a slot, a tick is due.
@@ -29,10 +29,10 @@ type wheel struct {
 	slots   [slots][]*call
 	calls   int
 	ticking bool
-	emptied int64 // The latest grain whose slot has been.
+	emptied int64 // The latest grain whose slot has been emptied.
 }
 
-// An alarm is a call's next one.
+// An alarm is a call's next timeout: refusalTimeout or its deadline.
 type alarm struct {
 	due   clock.Time
 	timer *time.Timer // Under the call's lock, as is wheel.
@@ -55,7 +55,7 @@ func (c *call) setAlarm(now clock.Time, while time.Duration) {
 
 func (c *call) startTimer() { c.alarm.timer = time.AfterFunc(c.alarm.due.Sub(clock.Now()), c.ring) }
 
-// stopAlarm is for a locked call that has ended.
+// stopAlarm cancels the alarm of a call that has ended. c must be locked.
 func (c *call) stopAlarm() {
 	if c.alarm.timer != nil {
 		c.alarm.timer.Stop()

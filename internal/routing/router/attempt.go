@@ -12,7 +12,7 @@ type attempt struct {
 	call    *call
 	home    *rangeState
 	target  target
-	moves   int  // The call's, when this was sent.
+	moves   int  // The value of call.moves when the attempt was sent.
 	settled bool // The call has moved on, so only a final answer still matters.
 }
 
@@ -39,7 +39,7 @@ func (a *attempt) Answered(resp wire.Response) {
 	resumeAll(freed)
 }
 
-// hear learns what it can from any answer. See learn.
+// hear updates the cached routes and the range's average row size from an answer. It returns what learn does.
 func (s *rangeState) hear(from target, resp *wire.Response) (freed []*call, news bool) {
 	if resp.Route != nil && resp.Route.Desc.ID != s.id {
 		s.router.table.add(*resp.Route) // The range that a split gave the key to.
@@ -76,7 +76,7 @@ func (a *attempt) conclude(resp wire.Response, news bool) {
 	c.refused(a.target.node, &resp, news)
 }
 
-// rejectedByFrontend reports whether code comes from a node's port. Unlike the other final
+// rejectedByFrontend reports whether code comes from a node's frontend. Unlike the other final
 // answers, which come from the log, it says nothing of other attempts.
 func rejectedByFrontend(code wire.Code) bool { return code == wire.Invalid || code == wire.Denied }
 
@@ -102,7 +102,7 @@ func (c *call) refused(by *node, resp *wire.Response, news bool) {
 	case resp.Code == wire.Overloaded, resp.Code == wire.DiskFull:
 		c.retry(why, false)
 	case resp.Code == wire.NotLeader && resp.Route != nil && resp.Route.Leader == c.refuser:
-		c.retry(why, false) // It is about to serve.
+		c.retry(why, false) // The node has been elected, and is about to serve.
 	default:
 		c.retry(why, true)
 	}

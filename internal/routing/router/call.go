@@ -31,27 +31,27 @@ const maxHops = 3
 type call struct {
 	router  *Router
 	done    Receiver
-	chained *chainCall // If set, the call stands for its head, and has no done, session or attempts of its own.
+	chained *chainCall // Set if the call routes the oldest command of a KeyQueue. It then has no done, session or attempts of its own.
 	began   clock.Time
 	until   clock.Time
-	spare   time.Duration // See late.
+	spare   time.Duration // The time that a write to an unavailable range keeps in reserve. See late.
 	system  bool
 	ended   atomic.Bool // Set under mu.
 
 	mu        sync.Mutex // Taken before any other lock.
 	req       wire.Request
 	credit    creditWait
-	home      *rangeState // The range that it counts against.
-	first     attempt     // Saves most calls an allocation.
+	home      *rangeState // The range that the call is routed to, and whose limit it counts against.
+	first     attempt     // Storage for the first attempt, which saves most calls an allocation.
 	open      int
 	since     clock.Time    // No later than the sending of any attempt that is open.
 	moves     int           // How often it has been told wire.Moved.
-	hops      int           // Since it last backed off.
-	refuser   ranges.NodeID // The last node to let it down.
-	lastErr   error         // Why it is taking long; nil if nothing went wrong.
+	hops      int           // Immediate retries since the call last backed off.
+	refuser   ranges.NodeID // The last node that refused an attempt or did not answer it.
+	lastErr   error         // Why the call last had to wait or retry; nil if it has not.
 	alarm     alarm
 	lastAlarm bool // The next alarm is the deadline, not the end of refusalTimeout.
-	overdue   bool
+	overdue   bool // refusalTimeout has passed, so the call fails as soon as it is known not to have applied.
 }
 
 // cancel ends the call now, unless it has ended. Its error will wrap cause.
@@ -71,7 +71,7 @@ func (c *call) lock() bool {
 	return true
 }
 
-// resume is how a place where the call has waited moves it on.
+// resume makes the next attempt of a call that has waited for a dial, a lookup or a retry.
 func (c *call) resume() {
 	if c.lock() {
 		c.attempt()
@@ -89,10 +89,10 @@ func (c *call) resumeUnlessLate() {
 	}
 }
 
-// late reports whether a write that has only been refused is nearly out of time. One
-// more attempt would hardly succeed, and if the deadline found it in flight the caller
-// would get "unknown" in place of a refusal that is safe to retry. A range without a
-// majority owes such a refusal, also on a busy machine, so there it keeps more to spare.
+// late reports whether a write that has only been refused is nearly out of time. One more attempt
+// would hardly succeed, and if the deadline found it in flight the caller would get "unknown" in
+// place of a refusal that is safe to retry. A write to a range without a majority must end with
+// such a refusal even on a busy machine, so it keeps a larger reserve.
 func (c *call) late() bool {
 	spare := maxBackoff
 	if c.unavailable() {
@@ -125,7 +125,7 @@ func (c *call) attempt() {
 	c.attemptAt(home, ok)
 }
 
-// attemptAt is attempt, given what the table said. Unlocks.
+// attemptAt is attempt, given the result of table.find for the key. Unlocks.
 func (c *call) attemptAt(home *rangeState, ok bool) {
 	r := c.router
 	if r.ctx.Err() != nil {
@@ -166,7 +166,7 @@ func (c *call) attemptAt(home *rangeState, ok bool) {
 }
 
 // moveTo counts the call against home, and gives a write an ID in one of home's sessions.
-// Only a new call can be turned away.
+// It returns false if home is at its limit, which applies only to a call that had no range before.
 func (c *call) moveTo(home *rangeState) bool {
 	if c.mayApply() {
 		panic("router: a write that may have applied is leaving its range")
@@ -250,8 +250,9 @@ func (c *call) mayApply() bool {
 	return c.open > 0 && c.req.Op.Writes()
 }
 
-// ring is the alarm. A write that may have applied outlasts refusalTimeout, because an
-// outcome is worth more to its caller than an early "unknown".
+// ring runs when the alarm expires, at refusalTimeout and at the deadline. A write that may have
+// applied outlasts refusalTimeout, because an outcome is worth more to its caller than an early
+// "unknown".
 func (c *call) ring() {
 	switch {
 	case !c.lock():

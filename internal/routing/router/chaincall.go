@@ -23,16 +23,16 @@ type chainCall struct {
 	// The rest is guarded by call.mu.
 	chain        chain.Chain
 	backpressure backpressure
-	sessionHome  *rangeState // The range that the chain is aimed at.
-	target       target      // Of the head's latest attempt.
-	routing      bool        // The call waits somewhere, and send will follow. Until then nothing goes to target.
-	progress     clock.Time  // When a command last succeeded and left others behind.
-	adopted      bool        // The read that ends a doubt has taken the deadline of the command behind it.
-	firstLink    link        // Saves most calls an allocation.
+	sessionHome  *rangeState  // The range that the chain is aimed at.
+	target       target       // Of the head's latest attempt.
+	routing      bool         // The call waits somewhere, and send will follow. Until then nothing goes to target.
+	progress     clock.Time   // When a command last succeeded and left others behind.
+	adopted      bool         // The read that ends a doubt has taken the deadline of the command behind it.
+	firstAttempt chainAttempt // Saves most calls an allocation.
 }
 
-// A link is one sending of one of a key queue's commands.
-type link struct {
+// A chainAttempt is one sending of one of a key queue's commands.
+type chainAttempt struct {
 	call    *chainCall
 	home    *rangeState
 	target  target
@@ -109,12 +109,12 @@ func (c *chainCall) send(t target) {
 func (c *chainCall) sendDue(now clock.Time) {
 	for cmd := c.chain.Next(); cmd != nil; cmd = c.chain.Next() {
 		c.renew(cmd)
-		l := &c.firstLink
+		l := &c.firstAttempt
 		if l.call != nil {
-			l = new(link)
+			l = new(chainAttempt)
 		}
 		// Send takes the request through a pointer, so one on the stack would escape.
-		*l = link{call: c, home: c.home, target: c.target, attempt: c.chain.Send(&c.req, now, c.home.openSession)}
+		*l = chainAttempt{call: c, home: c.home, target: c.target, attempt: c.chain.Send(&c.req, now, c.home.openSession)}
 		c.req.Forward = c.target.forward
 		err := c.target.conn.SendCosting(c.cost(), &c.req, cmd.Deadline, l)
 		if err != nil && c.chain.Hear(l.attempt, &wire.Response{Code: wire.Unavailable}) {
@@ -136,16 +136,16 @@ func (c *chainCall) renew(cmd *chain.Command) {
 }
 
 // Unanswered implements transport.Waiter.
-func (l *link) Unanswered() { l.conclude(&wire.Response{Code: wire.Unknown}, false) }
+func (l *chainAttempt) Unanswered() { l.conclude(&wire.Response{Code: wire.Unknown}, false) }
 
 // Answered implements transport.Waiter.
-func (l *link) Answered(resp wire.Response) {
+func (l *chainAttempt) Answered(resp wire.Response) {
 	freed, news := l.home.hear(l.target, &resp)
 	l.conclude(&resp, news)
 	resumeAll(freed)
 }
 
-func (l *link) conclude(resp *wire.Response, news bool) {
+func (l *chainAttempt) conclude(resp *wire.Response, news bool) {
 	c := l.call
 	if !c.lock() {
 		return

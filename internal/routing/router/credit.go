@@ -36,7 +36,7 @@ func (c *call) cost() admission.Cost {
 }
 
 // sendWithCredit sends the call, or leaves it waiting for credit. A write that may have
-// applied needs none, since its outcome is owed. Nor does a call for a range that is silent while
+// applied needs none, since its caller must learn the outcome. Nor does a call for a range that is silent while
 // its node serves others promptly: such calls would soon hold all the credit that the node's other
 // ranges need, and maxRangeCalls bounds them. Unlocks.
 func (c *call) sendWithCredit(t target) {
@@ -86,9 +86,9 @@ func (c *call) Admitted(conn *transport.Conn) {
 // Refused implements transport.Applicant.
 func (c *call) Refused() { c.cancel(ErrOverloaded) }
 
-// backpressure holds back whoever has started a key queue, until the key queue's call is sent. The call may
-// first wait for a route, a dial or a ping, and only then for credit. A caller that went on
-// meanwhile would put its whole pipeline in the queue for credit at once, and see it refused.
+// backpressure makes the caller who pushed to an empty KeyQueue wait until that call is sent. The
+// call may first wait for a route, a dial or a ping, and only then for credit. A caller that went
+// on meanwhile would put its whole pipeline in the queue for credit at once, and see it refused.
 //
 // The caller is also let go when the call meets trouble, which must not delay other ranges.
 // The call's lock guards these fields.

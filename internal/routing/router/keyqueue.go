@@ -44,8 +44,8 @@ type Command struct {
 	// before the caller could decide whether it should.
 	CaughtUp bool
 
-	// AnswerBytes is how long the caller fears that a read's value is. Its cost counts that
-	// in place of the range's average, if it is more.
+	// AnswerBytes is the caller's estimate of the size of a read's value. Admission control
+	// charges the read for that or for the range's average, whichever is more.
 	AnswerBytes int32
 }
 
@@ -81,9 +81,9 @@ func (l *KeyQueue) Abandon() {
 	}
 }
 
-// Release lets a command go that was pushed with Held set, or that is about to be. While it is
-// held, it cannot run out of time. With renew, it has waited for something that succeeded, and
-// so gets its Timeout anew.
+// Release lets a command be sent that was pushed, or is about to be pushed, with Held set.
+// A held command cannot time out. Set renew if what the command waited for succeeded: its
+// Timeout then starts again.
 func (cmd *Command) Release(renew bool) {
 	c := cmd.KeyQueue.lock() // First, or the alarm could find it neither held nor renewed.
 	cmd.Held.Store(false)
@@ -182,7 +182,7 @@ func (r *Router) beginChain(keyQueue *KeyQueue, head *chain.Command, now clock.T
 }
 
 // endDoubt follows a call that has ended in doubt with one that keeps its chain, and
-// whose first command is a read for nobody. Once that applies, the writes in doubt never can.
+// whose first command is a read whose result is discarded. Once that applies, the writes in doubt never can.
 func (c *chainCall) endDoubt() *chainCall {
 	now := clock.Now()
 	read := &chain.Command{Op: wire.Get, Key: bytes.Clone(c.req.Key), Deadline: now.Add(c.timeout)}

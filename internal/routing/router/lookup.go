@@ -116,18 +116,18 @@ func (l *lookups) pick(g gap) *call {
 }
 
 func (l *lookups) lookUp(g gap, key []byte, fresh bool) (found bool) {
-	slots, informant := l.fresh, ranges.NodeID(0)
+	slots, preferred := l.fresh, ranges.NodeID(0)
 	if !fresh {
 		slots = l.first
 		if g.after != nil {
-			informant = g.after.knownLeader() // If the gap is a split, it knows first.
+			preferred = g.after.knownLeader() // If the gap is a split, it knows first.
 		}
 	}
 	slots <- struct{}{}
 	defer func() { <-slots }()
 	_, found = l.router.table.find(key, g.system)
 	if !found {
-		l.ask(l.router.ctx, wire.Locate{System: g.system, Key: key, Limit: routesPerLookup, Fresh: fresh}, informant)
+		l.ask(l.router.ctx, wire.Locate{System: g.system, Key: key, Limit: routesPerLookup, Fresh: fresh}, preferred)
 		_, found = l.router.table.find(key, g.system)
 	}
 	return found
@@ -147,10 +147,10 @@ func (l *lookups) askLater(q wire.Locate, slots chan struct{}) bool {
 	}
 }
 
-// ask puts q to a node, preferably informant, and if q is fresh to a few more. It
+// ask puts q to a node, the preferred one if it can, and if q is fresh to a few more. It
 // returns once all have answered or one has had news. A failure is like an empty
 // answer: the table tells the caller whether to go on.
-func (l *lookups) ask(ctx context.Context, q wire.Locate, informant ranges.NodeID) {
+func (l *lookups) ask(ctx context.Context, q wire.Locate, preferred ranges.NodeID) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	before := l.known(q)
@@ -166,7 +166,7 @@ func (l *lookups) ask(ctx context.Context, q wire.Locate, informant ranges.NodeI
 			others.Go(func() { hear(conn) })
 		}
 	}
-	if conn := l.router.nodes.informant(ctx, informant, q.Fresh); conn != nil {
+	if conn := l.router.nodes.preferred(ctx, preferred, q.Fresh); conn != nil {
 		hear(conn)
 	}
 	others.Wait()

@@ -15,28 +15,29 @@ const (
 	// dialWait is how long calls wait for a dial before they try other replicas.
 	dialWait = 250 * time.Millisecond
 
-	// doubtInterval is how often an unreachable node's address is looked up.
-	doubtInterval = time.Second
+	// addressLookupInterval is how often an unreachable node's address is looked up.
+	addressLookupInterval = time.Second
 )
 
-// A node is dialed only when it is wanted, so one that has left costs nothing.
-// Calls wait for a dial only if nothing is known against the node; after a
-// failure it is redialed in the background while they go elsewhere.
+// A node is the router's connection to one node of the cluster. It is dialed only when a
+// call needs it, so a node that has left the cluster costs nothing.
+// Calls wait for a dial only if the node has neither failed a dial nor fallen silent.
+// Otherwise it is redialed in the background while they try other replicas.
 type node struct {
 	nodes *nodes
 	id    ranges.NodeID
 	conn  atomic.Pointer[transport.Conn] // The latest, which may have closed.
-	bulk  *node                          // The same again, for large calls. Nil for a seed.
+	bulk  *node                          // A second connection to the same node, for large calls. Nil for a seed.
 
-	mu        sync.Mutex
-	addr      string // Empty when unknown.
-	dialing   bool
-	hopeful   bool // The dial is worth waiting for.
-	waiters   []func()
-	failures  int // Dials in a row.
-	dialError error
-	nextDial  clock.Time
-	nextDoubt clock.Time
+	mu           sync.Mutex
+	addr         string // Empty when unknown.
+	dialing      bool
+	worthWaiting bool // The dial is worth waiting for.
+	waiters      []func()
+	failures     int // Dials in a row.
+	dialError    error
+	nextDial     clock.Time
+	nextLookup   clock.Time
 }
 
 // connected returns the node's connection, if it is fit for use.
@@ -68,16 +69,16 @@ func (n *node) reach() (conn *transport.Conn, dialing bool) {
 		return n.connected(), false // A silent one is kept: it is the first to hear of a recovery.
 	}
 	if !n.dialing && n.addr != "" && clock.Now() >= n.nextDial {
-		n.dialing, n.hopeful = true, n.failures == 0 && (old == nil || !old.Silent())
+		n.dialing, n.worthWaiting = true, n.failures == 0 && (old == nil || !old.Silent())
 		go n.dial(n.addr)
 	}
-	return nil, n.hopeful
+	return nil, n.worthWaiting
 }
 
 // afterDial calls f when the dial has ended or is no longer worth waiting for.
 func (n *node) afterDial(f func()) {
 	n.mu.Lock()
-	if n.hopeful {
+	if n.worthWaiting {
 		n.waiters = append(n.waiters, f)
 		n.mu.Unlock()
 		return
@@ -122,7 +123,7 @@ func (n *node) dial(addr string) {
 // endWait releases mu, and then the waiters.
 func (n *node) endWait() {
 	waiters := n.waiters
-	n.hopeful, n.waiters = false, nil
+	n.worthWaiting, n.waiters = false, nil
 	n.mu.Unlock()
 	for _, f := range waiters {
 		f()
@@ -140,12 +141,12 @@ func (n *node) setAddress(addr string) {
 	}
 }
 
-// doubtAddress reports whether it is time to look up an unreachable node again.
-func (n *node) doubtAddress() bool {
+// addressLookupDue reports whether it is time to look up an unreachable node again.
+func (n *node) addressLookupDue() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if now := clock.Now(); now >= n.nextDoubt {
-		n.nextDoubt = now.Add(doubtInterval)
+	if now := clock.Now(); now >= n.nextLookup {
+		n.nextLookup = now.Add(addressLookupInterval)
 		return true
 	}
 	return n.addr == ""

@@ -90,9 +90,9 @@ func (ns *nodes) someConnected(limit int) (conns []*transport.Conn) {
 	return conns
 }
 
-// informant returns a connection to ask for routes, or nil. Connected nodes come
+// preferred returns a connection to ask for routes, or nil. Connected nodes come
 // first, unless it is they that have been of no help.
-func (ns *nodes) informant(ctx context.Context, preferred ranges.NodeID, widely bool) *transport.Conn {
+func (ns *nodes) preferred(ctx context.Context, preferred ranges.NodeID, widely bool) *transport.Conn {
 	if preferred != 0 {
 		if conn := ns.get(preferred).connected(); conn != nil {
 			return conn

@@ -24,8 +24,8 @@ const (
 	// freedPerAnswer is how fast a queue drains once its range answers again.
 	freedPerAnswer = 4
 
-	// After this many backoffs in a row, the route itself is in doubt.
-	doubtfulBackoffs = 5
+	// After this many backoffs in a row, the route may be stale, and is looked up again.
+	staleRouteBackoffs = 5
 
 	minRefresh = 20 * time.Millisecond
 	maxRefresh = 500 * time.Millisecond
@@ -90,7 +90,7 @@ func (s *rangeState) admit(write bool) (id wire.WriteID, ok bool) {
 	return s.enter(write), true
 }
 
-// adopt is admit for a call that a split has moved here, which is never turned away.
+// adopt is admit for a call that a split has moved here, which is exempt from the limit.
 func (s *rangeState) adopt(write bool) wire.WriteID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -194,14 +194,14 @@ func (s *rangeState) reach(id ranges.NodeID) target {
 	if conn != nil || dialing {
 		return target{node: n, conn: conn}
 	}
-	if n.doubtAddress() {
+	if n.addressLookupDue() {
 		s.refresh(s.router.lookups.silent)
 	}
 	return target{}
 }
 
 // learn updates the route from an answer. It returns the calls that should leave
-// the queue, and whether the answer told of a new term or descriptor.
+// the queue, and whether the answer brought news: a new term or a new descriptor.
 func (s *rangeState) learn(from target, resp *wire.Response) (freed []*call, news bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -214,7 +214,7 @@ func (s *rangeState) learn(from target, resp *wire.Response) (freed []*call, new
 	node := from.node.id
 	deposed := resp.Code == wire.Unavailable || resp.Code == wire.Unknown || resp.Code == wire.WrongRange
 	if s.leader == node && resp.Code == wire.NotLeader {
-		// Its hint counts even without a new term: it may be handing over.
+		// Its hint counts even without a new term: it may be transferring its leadership.
 		s.leader = 0
 	}
 	if resp.Route != nil && resp.Route.Desc.ID == s.id {
@@ -242,7 +242,7 @@ func (s *rangeState) learn(from target, resp *wire.Response) (freed []*call, new
 		freed = s.pop(freedPerAnswer)
 	}
 	if resp.Code.Final() && s.calls > 1 {
-		s.noteOverload() // The range serves, so if another call runs into refusalTimeout it has lost out to the rest.
+		s.noteOverload() // The range is serving, so another call that reaches refusalTimeout has failed from overload.
 	}
 	return freed, news
 }
@@ -321,7 +321,7 @@ func (s *rangeState) tick() {
 	freed := s.pop(1)
 	if s.router.ctx.Err() != nil {
 		freed = append(freed, s.pop(len(s.queue))...)
-	} else if len(freed) > 0 && s.backoffs >= doubtfulBackoffs {
+	} else if len(freed) > 0 && s.backoffs >= staleRouteBackoffs {
 		s.refresh(s.router.lookups.silent)
 	}
 	s.ticking = false

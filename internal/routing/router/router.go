@@ -1,8 +1,10 @@
-// Package router takes a request to the leader of its range, and sees it through.
-// It is the engine of the public client and of the Redis frontend.
+// Package router sends a request to the leader of its key's range, and retries it until it
+// has an outcome or runs out of time. The public client and the Redis frontend are built on it.
+// A call is one request, and an attempt is one sending of that request.
 //
-// What it knows of ranges and nodes is only ever a hint, repaired by the refusals
-// that stale hints earn. What it promises does not rest on them:
+// The router caches each range's replicas and leader. The cache is only a hint: a node refuses
+// a request that was routed wrongly, and the refusal corrects the cache. These promises hold
+// however stale the cache is:
 //
 //   - While any attempt at a write may have applied, all further ones carry the same
 //     WriteID to the same range, even if a split has moved the key. None can enter the
@@ -12,6 +14,10 @@
 //   - A range in trouble delays no other, and cannot use up the router's limits.
 //   - A call waits, unsent, until its node's connection has credit. If none comes soon, it
 //     fails with ErrOverloaded. See package admission.
+//
+// Callers must leave a request's slices unchanged until its call ends, must not block in a
+// callback, and must Close the Router. Calls are not ordered among themselves. To order the
+// commands on one key, push them to a KeyQueue.
 package router
 
 import (
@@ -31,8 +37,8 @@ import (
 )
 
 const (
-	// refusalTimeout is how long a call that can still be withdrawn puts up with
-	// refusals. It is long enough for an election, or a few.
+	// refusalTimeout is how long a call that is known not to have applied is retried
+	// after refusals. It is long enough for an election, or a few.
 	refusalTimeout = 4 * time.Second
 
 	minBackoff = time.Millisecond
@@ -61,7 +67,7 @@ type Config struct {
 	Dialer   transport.Dialer
 	DialPeer func(context.Context, ranges.NodeID) (*transport.Conn, error) // For other nodes, except for large calls.
 	Get      LocalGet
-	Bracket  transport.Bracket // Told of answers that come together.
+	Bracket  transport.Bracket // Is told when a batch of answers begins and ends.
 }
 
 // A LocalGet serves a Get of a range that the router's node leads, if that is quick. It may
@@ -198,7 +204,7 @@ func (r *Router) begin(req *wire.Request, now clock.Time, timeout time.Duration,
 	return c
 }
 
-// begin readies a call that has its request, and locks it.
+// begin sets the deadline and the alarm of a call that has its request, and locks the call.
 func (c *call) begin(r *Router, now clock.Time, timeout time.Duration) {
 	if timeout <= 0 || timeout > wire.RetryWindow {
 		timeout = wire.RetryWindow
@@ -211,7 +217,7 @@ func (c *call) begin(r *Router, now clock.Time, timeout time.Duration) {
 	c.setAlarm(now, min(timeout, refusalTimeout))
 }
 
-// enter checks a new call. If that cannot go on, enter ends it, and unlocks.
+// enter reports whether a new call is valid and within maxCalls. If not, it ends the call and unlocks it.
 func (c *call) enter() bool {
 	if err := c.req.CheckSizes(); err != nil {
 		c.finish(wire.Response{Code: wire.Invalid, Detail: err.Error()}, nil)

@@ -1,6 +1,6 @@
-// Package admin is a node's HTTP face: the dashboard, the JSON API, metrics, health
+// Package admin serves a node's HTTP port: the dashboard, the JSON API, metrics, health
 // checks and profiles, each for those whose role allows it.
-// It serves from the moment the node starts, before it has joined.
+// It serves from the moment the node starts, before it has joined a cluster.
 package admin
 
 import (

@@ -87,7 +87,7 @@ func (inc *incarnation) openHTTP() {
 	private := http.NewServeMux()
 	private.Handle("/", public)
 	private.Handle(control.Prefix, admin.Require(keys, certs.Node, inc.control.Handler()))
-	private.Handle("GET "+testimonyPath, admin.Require(keys, certs.Node, inc.witness))
+	private.Handle("GET "+sightingPath, admin.Require(keys, certs.Node, inc.witness))
 	inc.serveHTTP(inc.server.Control(), private)
 	if inc.ports.http == nil {
 		return

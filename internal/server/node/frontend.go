@@ -32,10 +32,10 @@ type leaseReader interface {
 	TryRead(req *wire.Request, buf []byte) (wire.Response, bool, error)
 }
 
-// A nativeFrontend serves the native protocol. Reads under a lease never touch the loop. A read that
-// is small, and all in memory, is answered on its connection's goroutine. Every other
-// read goes to a pool, so that a cold read, a long scan or a large value holds up no other
-// request. All else goes to the loop, a batch at a time.
+// A nativeFrontend serves the native protocol. Reads under a lease never touch the loop. A read
+// that is small, and all in memory, is answered on its connection's goroutine. Every other read
+// goes to a pool, so that a cold read, a long scan or a large value holds up no other request.
+// All else goes to the loop, a batch at a time.
 //
 // While clients' memory is nearly spent, bulky reads wait for a few workers of their own.
 // Their answers are then often dropped, and in the usual pool they would keep small reads
@@ -152,7 +152,7 @@ func (f *nativeFrontend) offload(s submission) {
 	}
 	workers.add(func() {
 		if workers == f.readers && f.isBulk(s) {
-			f.offload(s) // Its connection has shown meanwhile what it asks for.
+			f.offload(s) // While s waited, its connection's answers turned out to be large.
 		} else {
 			f.read(s, workers)
 		}
@@ -187,8 +187,8 @@ func (f *nativeFrontend) read(s submission, workers *pool) {
 // get serves a Get of this node's own Redis frontend on the caller's goroutine, if its range
 // holds a lease and the value is small and in memory.
 func (f *nativeFrontend) get(id ranges.RangeID, key, buf []byte) (wire.Response, bool) {
-	// A reading from when the command arrived would not do. The connection's earlier write
-	// to the key may have been applied since, by another leader.
+	// The lease must be checked against the time now, not that of the command's arrival. The
+	// connection's earlier write to the key may have been applied since, by another leader.
 	began := clock.Now()
 	value, lookup := f.store.TryGet(id, key, buf, began)
 	if lookup == replica.Unleased || lookup == replica.Uncached {

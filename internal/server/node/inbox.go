@@ -34,7 +34,7 @@ const (
 // a time by swapping slices, so that neither side allocates. Adding to it never blocks, and
 // costs a system call only if the loop has to be woken.
 //
-// Clients' calls are refused beyond a limit, which small and large calls have apart, so that
+// Clients' calls are refused beyond a limit. Small and large calls are counted separately, so that
 // a few of the largest values cannot get everyone's small writes refused. Functions are
 // bounded by their senders.
 type inbox struct {

@@ -29,8 +29,9 @@ const (
 	abandonWait = 500 * time.Millisecond // After a failure, when they may never close.
 )
 
-// An incarnation is one stretch of a process as one store: it opens its ports, joins if
-// it must, proves its disk, and works until it is stopped or something fails.
+// An incarnation is one run of a node with one store. It opens the ports, joins the cluster if
+// the store is new, verifies that the disk is not an old copy, and serves until it is stopped
+// or something fails.
 type incarnation struct {
 	cfg      Config
 	dir      *identity.Dir
@@ -42,10 +43,10 @@ type incarnation struct {
 	witness  *witness
 	redis    *redisFrontend
 	registry *prometheus.Registry
-	unready  atomic.Pointer[string] // Why not; nil when it is ready.
+	unready  atomic.Pointer[string] // Why the node is not ready; nil when it is.
 	unfit    atomic.Pointer[error]  // See cannotServe.
 
-	// failed ends with the first error that the incarnation cannot outlast.
+	// failed ends with the first error that is fatal to the incarnation.
 	failed context.Context
 	fail   context.CancelCauseFunc
 
@@ -159,7 +160,7 @@ func (inc *incarnation) dial(ctx context.Context, addr string) (net.Conn, error)
 	return inc.cfg.Platform.Dialer.DialControl(ctx, addr, inc.cfg.Keys.Dialing())
 }
 
-// join gives the directory an identity if it has none, and takes that on.
+// join gives the directory an identity if it has none, and passes the identity to the control plane.
 func (inc *incarnation) join(ctx context.Context) error {
 	aside, err := inc.dir.SetAside()
 	if err != nil {
@@ -197,7 +198,7 @@ func (inc *incarnation) onClose(f func()) {
 	inc.closers = append(inc.closers, func() error { f(); return nil })
 }
 
-// spawn runs f until its turn comes in closing, or until the result is called.
+// spawn runs f on a goroutine. The context of f ends when stop is called, by the caller or by close.
 func (inc *incarnation) spawn(f func(context.Context)) (stop func()) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(inc.failed))
 	var running sync.WaitGroup

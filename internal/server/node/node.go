@@ -1,10 +1,15 @@
 // Package node wires one node together. It is the only place where the real
 // clock, disk and network meet the logic.
 //
-// The loop owns the store, and everything reaches it through its
-// inbox. Whatever waits for the disk runs in pools. A node that finds its data damaged
-// starts again as itself, and gives up the replicas that it cannot read. One whose disk
-// proves old, or whose log is damaged, retires that store and starts again as a new one.
+// One goroutine, the event loop (loop.go), owns the store. Other goroutines must not call the
+// store, except for reads under a lease (frontend.go): they leave work in the loop's inbox.
+// Whatever waits for the disk runs in worker pools, so that the loop does not.
+//
+// An incarnation (incarnation.go) is one run of the node, from opening its ports to closing them.
+// A node that finds its data damaged starts again under the same node ID, and gives up the
+// replicas that it cannot read. A node whose disk proves to be an old copy (verify.go), or whose
+// log is damaged, retires its store and starts again under a new node ID. Either way Run
+// returns ErrRestart, and the caller must call it again in a fresh process.
 package node
 
 import (

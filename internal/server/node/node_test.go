@@ -21,17 +21,17 @@ func TestJudge(t *testing.T) {
 	history := identity.History{{Boot: 1, Nonce: 11, End: 100}}
 	later := identity.Sighting{Boot: 2}
 	for name, c := range map[string]struct {
-		heard map[string]testimony
+		heard map[string]sightingReport
 		want  string
 	}{
 		"no one is up":     {nil, ""},
-		"a crash":          {map[string]testimony{"a": {Cluster: 7, Seen: identity.Sighting{Boot: 1, Nonce: 11, Synced: 100}}}, ""},
-		"one witness":      {map[string]testimony{"a": {Cluster: 7}, "b": {Cluster: 7, Seen: later}, "c": {Cluster: 7}}, "old or duplicated"},
-		"a running twin":   {map[string]testimony{"a": {Cluster: 7, Seen: later}, "c": {Cluster: 7, Node: 2, Running: true}}, "already running"},
-		"another cluster":  {map[string]testimony{"a": {Cluster: 8}}, "belongs to cluster"},
-		"a reused address": {map[string]testimony{"a": {Cluster: 8, Node: 2, Running: true, Seen: later}, "b": {Cluster: 7}}, ""},
+		"a crash":          {map[string]sightingReport{"a": {Cluster: 7, Seen: identity.Sighting{Boot: 1, Nonce: 11, Synced: 100}}}, ""},
+		"one witness":      {map[string]sightingReport{"a": {Cluster: 7}, "b": {Cluster: 7, Seen: later}, "c": {Cluster: 7}}, "old or duplicated"},
+		"a running twin":   {map[string]sightingReport{"a": {Cluster: 7, Seen: later}, "c": {Cluster: 7, Node: 2, Running: true}}, "already running"},
+		"another cluster":  {map[string]sightingReport{"a": {Cluster: 8}}, "belongs to cluster"},
+		"a reused address": {map[string]sightingReport{"a": {Cluster: 8, Node: 2, Running: true, Seen: later}, "b": {Cluster: 7}}, ""},
 	} {
-		err := judge(id, history, []string{"a", "b"}, c.heard)
+		err := checkSightings(id, history, []string{"a", "b"}, c.heard)
 		if (err == nil) != (c.want == "") || (err != nil && !strings.Contains(err.Error(), c.want)) {
 			t.Errorf("%s: %v", name, err)
 		}

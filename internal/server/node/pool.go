@@ -5,8 +5,8 @@ import (
 	"sync"
 )
 
-// crowd is a backlog that means a pool is short of CPU, or of disk.
-const crowd = 32
+// yieldBacklog is the number of waiting jobs at which workers yield the processor after each job.
+const yieldBacklog = 32
 
 // A pool runs jobs that wait for the disk, in order, on goroutines that it
 // starts as they are needed. Adding a job never blocks, so each caller must
@@ -61,10 +61,10 @@ func (p *pool) work() {
 		}
 		job := p.jobs[0]
 		p.jobs[0], p.jobs = nil, p.jobs[1:]
-		crowded := len(p.jobs) >= crowd
+		backlogged := len(p.jobs) >= yieldBacklog
 		p.mu.Unlock()
 		job()
-		if crowded {
+		if backlogged {
 			// Go lets a goroutine that never blocks run for 10 ms. The loop and the
 			// log's sync would wait that long for each worker, at each step of a write.
 			runtime.Gosched()

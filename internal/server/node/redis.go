@@ -21,7 +21,7 @@ import (
 // to be applied long after their clients had given up.
 type redisFrontend struct {
 	router  atomic.Pointer[router.Router]
-	courier resp.Courier
+	batcher resp.ReplyBatcher
 	ready   func() error
 	unfit   func() error // Why the node cannot serve, although it has a router.
 	stop    func()       // Answers the commands that have begun. It may be called twice.
@@ -97,7 +97,7 @@ func (inc *incarnation) openRedis() {
 		return
 	}
 	cfg := resp.Config{
-		Backend: inc.redis, Courier: &inc.redis.courier, TLS: inc.cfg.Keys.ServingGuests(), Auth: redisAccess(inc.cfg.Keys),
+		Backend: inc.redis, ReplyBatcher: &inc.redis.batcher, TLS: inc.cfg.Keys.ServingGuests(), Auth: redisAccess(inc.cfg.Keys),
 		Version: inc.cfg.Version, Quota: inc.quota,
 	}
 	inc.redis.stop = inc.spawn(func(ctx context.Context) {
@@ -114,7 +114,7 @@ func (w *worker) routeRedis(native *nativeFrontend) {
 	}
 	r := router.New(router.Config{
 		Seeds: []string{w.ports.native.Addr().String()}, TLS: w.cfg.Keys.Dialing(), Dialer: w.cfg.Platform.Dialer, Cluster: w.id.Cluster,
-		Self: w.id.Node, DialPeer: w.peers.Dial, Get: native.get, Bracket: &w.redis.courier,
+		Self: w.id.Node, DialPeer: w.peers.Dial, Get: native.get, Bracket: &w.redis.batcher,
 	})
 	w.redis.route(r)
 	// The frontend now closes ahead of the store, which its last commands need.

@@ -19,24 +19,25 @@ import (
 )
 
 const (
-	// testimonyPath is served on the control lane, from the moment a node starts:
+	// sightingPath is served on the control lane, from the moment a node starts:
 	// when a whole cluster restarts, everyone is asking at once.
-	testimonyPath = "/testimony"
+	sightingPath = "/testimony"
 
 	// saveInterval is how much of its peers' progress a crash makes a node forget.
 	saveInterval = time.Second
 )
 
-// A testimony says who is answering, and what it has seen of the store that asks.
-type testimony struct {
-	Process uint64            `json:"process"` // Random, so that a node knows its own voice.
+// A sightingReport says who is answering, and what it has seen of the store that asks.
+type sightingReport struct {
+	Process uint64            `json:"process"` // Random, so that a node can tell when it has dialed itself.
 	Cluster wire.ClusterID    `json:"cluster"`
 	Node    ranges.NodeID     `json:"node"`
-	Running bool              `json:"running"` // Its store has proved itself.
+	Running bool              `json:"running"` // Its store has been verified, and is serving.
 	Seen    identity.Sighting `json:"seen"`
 }
 
-// A witness is this node's part in catching other stores' old disks.
+// A witness records how far each peer's store has got, so that a peer which restarts from
+// an old copy of its disk is detected.
 type witness struct {
 	*identity.Witness
 	dir     *identity.Dir
@@ -49,7 +50,7 @@ type witness struct {
 	trust map[ranges.NodeID]*trust
 }
 
-// trust is what the connections of one boot of one peer live on.
+// A trust holds the context of all connections from one boot of one peer. Revoking it closes them.
 type trust struct {
 	boot   wire.Boot
 	ctx    context.Context
@@ -131,7 +132,7 @@ func (w *witness) keep(ctx context.Context) {
 func (w *witness) ServeHTTP(rw http.ResponseWriter, r *http.Request) {
 	asker, _ := strconv.ParseUint(r.URL.Query().Get("node"), 10, 32) // No one has been seen as node zero.
 	id := w.dir.Identity()
-	_ = json.NewEncoder(rw).Encode(testimony{ // The asker has gone.
+	_ = json.NewEncoder(rw).Encode(sightingReport{ // An error only means that the asker has gone.
 		Process: w.process, Cluster: id.Cluster, Node: id.Node,
 		Running: w.running.Load(), Seen: w.Seen(ranges.NodeID(asker)),
 	})

@@ -103,7 +103,7 @@ func (w *worker) openFiles(ctx context.Context) error {
 	before := w.dir.Identity()
 	history, err := before.History.EndedAt(uint64(w.raftLog.Synced()))
 	if err == nil {
-		err = w.prove(ctx, history)
+		err = w.verifyDisk(ctx, history)
 	}
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return err

@@ -17,25 +17,25 @@ const (
 	maxOffers     = 16
 )
 
-// A Courier writes the replies to answers that came together. It is a
-// transport.Bracket. The zero Courier is ready for use.
+// A ReplyBatcher writes the replies to answers that came together. It is a
+// transport.Bracket. The zero ReplyBatcher is ready for use.
 //
 // Invariant: if due is not empty, a Close is to come.
-type Courier struct {
+type ReplyBatcher struct {
 	mu   sync.Mutex
 	open int
 	due  []*pipeline
 }
 
 // Open says that answers are coming, and that Close will follow at once.
-func (c *Courier) Open() {
+func (c *ReplyBatcher) Open() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.open++
 }
 
 // Close writes the replies that are due, and never blocks.
-func (c *Courier) Close() {
+func (c *ReplyBatcher) Close() {
 	var space [maxOffers]*pipeline
 	c.mu.Lock()
 	c.open--
@@ -51,7 +51,7 @@ func (c *Courier) Close() {
 }
 
 // list reports whether p's replies will be offered.
-func (c *Courier) list(p *pipeline) bool {
+func (c *ReplyBatcher) list(p *pipeline) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.open == 0 || len(c.due) == maxOffers {
@@ -65,7 +65,7 @@ func (c *Courier) list(p *pipeline) bool {
 func (p *pipeline) announce() {
 	switch {
 	case p.reading, p.writing, p.listed:
-	case p.raw != nil && p.server.Courier.list(p):
+	case p.raw != nil && p.server.ReplyBatcher.list(p):
 		p.listed = true
 	default:
 		p.ready.Signal()

@@ -44,9 +44,9 @@ func TestAClientThatDoesNotReadHoldsUpNoAnswersAndLosesNoBytes(t *testing.T) {
 	})
 	go func() {
 		for answer := range work {
-			d.Courier.Open()
+			d.ReplyBatcher.Open()
 			answer()
-			d.Courier.Close()
+			d.ReplyBatcher.Close()
 		}
 	}()
 	defer close(work)

@@ -16,9 +16,9 @@ import (
 const (
 	// The socket was empty for this long before more came.
 	quietTime = 10 * time.Millisecond
-	// A client that is never quiet has had this long, and is not behind.
+	// The client has had this long to read the reply, and the node has caught up with its input.
 	doubtTime = time.Second
-	// It has had this long.
+	// The client has had this long to read the reply, whatever else is true.
 	maxDoubtTime = 30 * time.Second
 )
 
@@ -34,7 +34,7 @@ type doubt struct {
 }
 
 // add records c's keys, and fails the scans that wait for it. Other commands that
-// have been read are in the keys' key queues, and end with it there.
+// have been read are behind c in their KeyQueues, and fail with it there.
 func (d *doubts) add(c *command) {
 	if d.keys == nil {
 		d.keys = map[string]*doubt{}

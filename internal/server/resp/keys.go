@@ -17,7 +17,7 @@ type keys struct {
 	seed      maphash.Seed
 	byHash    map[uint64]*keyState
 	doubtful  []*keyState // Their key queues were in doubt when last seen.
-	stopped   int         // The sum of the keys' own.
+	stopped   int         // The sum of keyState.stopped over all keys.
 	abandoned bool
 }
 
@@ -62,7 +62,7 @@ func (ks *keys) check(c *command) {
 	}
 }
 
-// enter gives a new part its key's key queue.
+// enter assigns a new part to the KeyQueue of its key.
 func (ks *keys) enter(p *part) {
 	k, hash := ks.find(p.Key)
 	if k == nil {
@@ -90,7 +90,7 @@ func (ks *keys) answered(p *part, err error) {
 	ks.drop(k)
 }
 
-// leave is for each part of a command that has finished.
+// leave removes a part from its key. Call it for each part of a command that has finished.
 func (ks *keys) leave(p *part) {
 	if k := p.state; k != nil {
 		p.state = nil

@@ -52,7 +52,7 @@ type pipeline struct {
 	replies     backlog
 	reading     bool // The reader runs, and will offer the replies before it waits.
 	writing     bool // Someone has taken replies, and is writing them.
-	listed      bool // With the courier.
+	listed      bool // With the batcher.
 
 	requests  int // Of the commands in the queue.
 	held      int // Bytes.

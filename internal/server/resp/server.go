@@ -5,6 +5,8 @@
 // and so take effect in the order sent. Replies go out in order. An error that
 // starts with UNKNOWN means that the command may have been applied, in whole or
 // in part; any other means that none of it was, or will be.
+//
+// The caller supplies a Backend, which is a router.Router or stands in front of one.
 package resp
 
 import (
@@ -51,12 +53,12 @@ type Authenticator interface {
 
 // Config says how to serve. Only Backend is required.
 type Config struct {
-	Backend Backend
-	Courier *Courier      // Saves wake-ups, if it brackets the answers of Backend.
-	TLS     *tls.Config   // If set, every connection must use it.
-	Auth    Authenticator // If nil, everyone may read and write.
-	Version string        // Drover's, for INFO.
-	Quota   *quota.Pool   // Bounds the connections, and the commands and replies that they hold.
+	Backend      Backend
+	ReplyBatcher *ReplyBatcher // Saves wake-ups, if it brackets the answers of Backend.
+	TLS          *tls.Config   // If set, every connection must use it.
+	Auth         Authenticator // If nil, everyone may read and write.
+	Version      string        // Drover's, for INFO.
+	Quota        *quota.Pool   // Bounds the connections, and the commands and replies that they hold.
 }
 
 // limits are the bounds that tests shrink.
@@ -81,8 +83,8 @@ func Serve(ctx context.Context, l net.Listener, cfg Config) error {
 
 func newServer(cfg Config) *server {
 	cfg.Quota = quota.OrDefault(cfg.Quota)
-	if cfg.Courier == nil {
-		cfg.Courier = new(Courier)
+	if cfg.ReplyBatcher == nil {
+		cfg.ReplyBatcher = new(ReplyBatcher)
 	}
 	return &server{Config: cfg, limits: limits{
 		budget: 2500 * time.Millisecond, stall: 30 * time.Second, idle: time.Hour,

@@ -16,17 +16,18 @@ import (
 )
 
 const (
-	// proofWait is the longest that a starting store waits for its peers. One
+	// verifyTimeout is the longest that a starting store waits for its peers. One
 	// that turns up later still checks the store before it listens to it.
-	proofWait  = 2 * time.Second
-	proofRetry = 50 * time.Millisecond
+	verifyTimeout = 2 * time.Second
+	verifyRetry   = 50 * time.Millisecond
 )
 
-// errTwin is the case of a copied disk whose original is still at work.
+// errTwin is the case of a copied disk whose original is still running.
 var errTwin = fmt.Errorf("%w: its store is already running", identity.ErrOutdated)
 
-// prove asks around whether history is the whole of this store's past.
-func (inc *incarnation) prove(ctx context.Context, history identity.History) error {
+// verifyDisk asks the other nodes what they have seen of this store. It fails if any has seen
+// more than history records, because the disk is then an old copy. See journal/old-disks.md.
+func (inc *incarnation) verifyDisk(ctx context.Context, history identity.History) error {
 	id := inc.dir.Identity()
 	retryable := map[string]bool{} // Whether each address is worth a second try.
 	for _, addr := range inc.cfg.Join {
@@ -40,11 +41,11 @@ func (inc *incarnation) prove(ctx context.Context, history identity.History) err
 			retryable[m.Addr] = retryable[m.Addr] || !(m.Dead || m.Retired || m.Removed)
 		}
 	}
-	return judge(id, history, inc.cfg.Join, inc.hearings(ctx, id, retryable))
+	return checkSightings(id, history, inc.cfg.Join, inc.collectSightings(ctx, id, retryable))
 }
 
-// judge weighs what was heard at each address.
-func judge(id identity.Identity, history identity.History, join []string, heard map[string]testimony) error {
+// checkSightings compares the report from each address with the store's own identity and history.
+func checkSightings(id identity.Identity, history identity.History, join []string, heard map[string]sightingReport) error {
 	var foreign string
 	var native bool
 	for _, addr := range join {
@@ -74,9 +75,10 @@ func judge(id identity.Identity, history identity.History, join []string, heard 
 	return verdict
 }
 
-// hearings collects the testimony of other processes.
-func (inc *incarnation) hearings(ctx context.Context, id identity.Identity, retryable map[string]bool) map[string]testimony {
-	ctx, cancel := context.WithTimeout(ctx, proofWait)
+// collectSightings asks each address for its sightingReport, and returns those that came in time
+// from other processes.
+func (inc *incarnation) collectSightings(ctx context.Context, id identity.Identity, retryable map[string]bool) map[string]sightingReport {
+	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
 	defer cancel()
 	client := &http.Client{Transport: &http.Transport{
 		DisableKeepAlives: true,
@@ -85,14 +87,14 @@ func (inc *incarnation) hearings(ctx context.Context, id identity.Identity, retr
 	var (
 		mu     sync.Mutex
 		asking sync.WaitGroup
-		heard  = map[string]testimony{}
+		heard  = map[string]sightingReport{}
 	)
 	for addr, again := range retryable {
 		asking.Go(func() {
-			url := fmt.Sprintf("http://%s%s?node=%d", addr, testimonyPath, id.Node)
-			t, err := hear(ctx, client, url)
-			for err != nil && again && sleep(ctx, proofRetry) {
-				t, err = hear(ctx, client, url)
+			url := fmt.Sprintf("http://%s%s?node=%d", addr, sightingPath, id.Node)
+			t, err := fetchSighting(ctx, client, url)
+			for err != nil && again && sleep(ctx, verifyRetry) {
+				t, err = fetchSighting(ctx, client, url)
 			}
 			if err == nil && t.Process != inc.witness.process {
 				mu.Lock()
@@ -105,7 +107,7 @@ func (inc *incarnation) hearings(ctx context.Context, id identity.Identity, retr
 	return heard
 }
 
-func hear(ctx context.Context, client *http.Client, url string) (t testimony, err error) {
+func fetchSighting(ctx context.Context, client *http.Client, url string) (t sightingReport, err error) {
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return t, err
