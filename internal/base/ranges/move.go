@@ -16,8 +16,8 @@ const (
 	Drain                   // Emptying a node.
 	Repair                  // The range is short of a copy.
 
-	// Rescue is for no move, but for a snapshot that cannot wait for the pace: its range has
-	// no majority without it, or is written so fast that a paced one would never do.
+	// Rescue is never the priority of a move. It marks a snapshot that is not paced, because its
+	// range has no majority without it, or is written so fast that a paced one would never catch up.
 	Rescue
 )
 

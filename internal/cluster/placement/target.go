@@ -14,7 +14,8 @@ import (
 //     first. moveOneTo then finds a source and a range for each.
 //   - For a repair, a drain or a crowded zone, the range and the source are given, and
 //     chooseReplacementTarget picks the node.
-//   - When a range's other replicas follow the first, chooseCopysetTarget picks their nodes.
+//   - In a large cluster all of a range's replicas may move together (see copyset.go).
+//     chooseCopysetTarget then picks the nodes for those after the first.
 //
 // Two rarer kinds of move search for both of their nodes at once: see swapWithPartner and detour.
 

@@ -29,7 +29,7 @@ func (r *Replica) Receive(from ranges.NodeID, m *wire.Message) {
 	}
 }
 
-// heardRemoved tells a removed replica so. Raft must not see its message: it would
+// heardRemoved tells a sender that it has been removed. Raft must not see its message: it would
 // weigh the vote request of a candidate that is no member.
 func (r *Replica) heardRemoved(sender ranges.Replica, m *wire.Message) {
 	r.tellRemoved(sender)

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// A move is abandoned when its target is unfit, or gets nowhere, this long.
+	// A move is abandoned after lostTargetAfter without progress if its target does not answer or
+	// its disk has stalled, and after stuckAfter without progress in any case.
 	lostTargetAfter = 5 * time.Second
 	stuckAfter      = 30 * time.Second
 
@@ -34,7 +35,7 @@ const (
 // descriptor, and a new leader takes it up with blank notes.
 //
 // No move slows its range's writes. A learner that cannot keep up with them could not
-// keep up as a voter either, so nothing lasting would be gained.
+// keep up as a voter either, so slowing them would gain nothing lasting.
 type moveProgress struct {
 	progressAt  clock.Time    // When the snapshot last advanced, or the learner last gained.
 	applied     ranges.Index  // What the learner has both stored and applied.
@@ -111,8 +112,8 @@ func (r *Replica) driveMove() {
 	case step == ranges.EnterJoint:
 		r.awaitLearner()
 	case step == ranges.LeaveJoint && r.self().Role == ranges.Outgoing && r.transferToAny(r.lead.move.wish):
-		// The next leader goes on. If there is none to be had, we do, and leave
-		// the range to an election: staying joint would be worse.
+		// The next leader takes the step. If no transfer can start, this leader takes it below and
+		// leaves the range to an election, since staying joint would be worse.
 	default:
 		r.takeStep(step, "")
 	}
@@ -146,8 +147,8 @@ func (r *Replica) awaitLearner() {
 		return
 	}
 	// Log from before the move is kept for some other replica, and is not held against
-	// the learner. Drains and repairs have to finish, so they are hurried instead: see
-	// snapshotPriority.
+	// the learner. Drains and repairs have to finish, so their snapshots lose their pacing
+	// instead: see snapshotPriority.
 	outrun := f.outrun || r.pinsTooMuch(max(r.lead.change, f.match))
 	lost := !f.peer.Live() || f.peer.Stalled()
 	switch {

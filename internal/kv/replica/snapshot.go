@@ -195,7 +195,8 @@ func CheckRecords(o wire.Offer, records []engine.Record) error {
 	return nil
 }
 
-// Succeed takes over the lease support of the incarnation that a snapshot has replaced.
+// Succeed takes over the lease support of the Replica that a snapshot has replaced, and keeps
+// the log that it kept for others.
 func (r *Replica) Succeed(previous *Replica) {
 	r.support, r.hold = previous.support, max(r.hold, previous.hold)
 }

@@ -12,6 +12,8 @@
 // A call without credit waits in the connection's [Gate], unsent, and is refused after
 // [MaxWait]. The wait is what slows callers who retry, so nothing has to recognize them.
 //
+// The node's Pool and each connection's Gate are driven by package transport.
+//
 // The package does no I/O, reads no clock and takes no lock. Callers pass in the time,
 // serialize their calls, and give back each Ticket once. Package transport does so in credit.go.
 // See journal/admission.md.

@@ -67,7 +67,7 @@ func NewGate[T any]() Gate[T] { return Gate[T]{grant: Grant{Share: leastPool}} }
 // SetGrant takes in the node's latest Grant.
 func (g *Gate[T]) SetGrant(grant Grant) { g.grant = grant }
 
-// Congested is that of the node's latest Grant.
+// Congested reports whether the node's latest Grant says that its calls have been late.
 func (g *Gate[T]) Congested() bool { return g.grant.Congested }
 
 // ServesPromptly reports whether the node has served a call since then, and is not congested.

@@ -268,7 +268,7 @@ func TestCommitNoticesMayBeDropped(t *testing.T) {
 	c.two.wantApplied("a", "b")
 }
 
-// See replica's tendFollowers.
+// See driveFollowers in package replica.
 func TestALostAppendIsRepeatedOnlyAfterAHeartbeat(t *testing.T) {
 	c := newCluster(t)
 	c.lose = to(3)
