@@ -482,3 +482,4 @@ were changed after they had missed. It was by reading, except where a run is nam
 - **`TestAFailedReadStopsARewrite`** fails each read in turn. The test of the filter's damage finds the filter and no longer guesses. A move's source must have lost its replica.
 - **`TestMessagesArriveInOrderAndIntact...`** was wrong to leave its sender without a sign of life, since real nodes send heartbeats. It sends the same messages, and now checks the answers too. It passed 5 times under the race detector.
 - No kept bug was removed, and `chaos` and the other runs of `bench` only gained judgements.
+- **`TestMessagesArriveInOrderAndIntact...` at 4a7638b and cdb424a (an independent check)** is as strict as before: the messages and the checks of order, length, loss and one connection are unchanged. Replacement is still tested by `TestBlackHoledLinkIsReplaced` and `TestANodeThatNoDialReachesIsStillHeard`, and the latter fails when the redial is taken out. One gap remains: the package's tests all pass if input no longer renews `reachedAt`, so none shows that a connection in use is kept for more than a second.
