@@ -22,10 +22,6 @@ type testNode struct {
 	peerAddr atomic.Value
 	unread   atomic.Int32 // A lane that it does not read, or zero.
 
-	// reached stands in for the heartbeats that a real peer sends. Without them, a node that
-	// is short of CPU hears nothing for suspectAfter, and replaces a sound connection.
-	reached atomic.Bool
-
 	raft, heartbeats chan wire.Message
 	unreachable      chan ranges.NodeID
 	stop             func()
@@ -107,9 +103,6 @@ func (n *testNode) run(ctx context.Context, poller *poll.Poller) {
 		for _, f := range posted {
 			f()
 		}
-		if n.reached.Load() {
-			n.link(linkID{n.peer, wire.LaneRaft}).reachedAt = clock.Now()
-		}
 		n.Flush()
 	}
 }
@@ -153,8 +146,6 @@ func numbered(n int, value []byte) *wire.Message {
 }
 
 func checkMessagesArriveInOrderAndIntact(t *testing.T, from, to *testNode) {
-	from.reached.Store(true)
-	to.reached.Store(true)
 	size := func(n int) int {
 		if n%50 == 49 {
 			return 900_000 // More than a round reads.
@@ -168,6 +159,7 @@ func checkMessagesArriveInOrderAndIntact(t *testing.T, from, to *testNode) {
 		if f := (<-to.raft).Forward; f.Token != uint64(n) || len(f.Request.Value) != size(n) {
 			t.Fatalf("message %d came as %d, with %d bytes", n, f.Token, len(f.Request.Value))
 		}
+		// These nodes send no heartbeats. One that heard nothing for suspectAfter would replace the connection.
 		to.send(numbered(n, nil))
 	}
 	for n := range 200 {
