@@ -15,15 +15,15 @@ var (
 
 // collectCluster reports the whole cluster, but only from the planner, so that a
 // scrape never waits for another node and no figure is counted twice.
-func (w *worker) collectCluster(report gauge, out chan<- prometheus.Metric) {
-	plans := w.control.Plans()
+func (h *storeHost) collectCluster(report gauge, out chan<- prometheus.Metric) {
+	plans := h.control.Plans()
 	report("planner", "Whether this node is the planner, and so has the cluster's metrics.", oneIf(plans))
 	if !plans {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), scrapeWait)
 	defer cancel()
-	s, err := w.operator.Status(ctx)
+	s, err := h.operator.Status(ctx)
 	if err != nil {
 		return
 	}

@@ -69,9 +69,9 @@ func awaitBetterDisk(ctx context.Context, cfg Config, cause error) {
 
 // cure deals with damage that an earlier run has noted. The replicas that it gives up keep
 // their logs, and so wait for a copy once the store is open.
-func (w *worker) cure(dataDir string, options engine.Options) error {
+func (h *storeHost) cure(dataDir string, options engine.Options) error {
 	began := time.Now()
-	options.Room = func() ranges.Room { return diskRoom{}.measured(w.cfg.Platform, w.dir.Path()).levels() } // Nothing watches the disk yet.
+	options.Room = func() ranges.Room { return diskRoom{}.measured(h.cfg.Platform, h.dir.Path()).levels() } // Nothing watches the disk yet.
 	finding, err := engine.Cure(dataDir, options, func(home engine.Home, records []engine.Record) (ranges.Span, error) {
 		state, err := statemachine.Load(home, records)
 		if err != nil {
@@ -83,12 +83,12 @@ func (w *worker) cure(dataDir string, options engine.Options) error {
 		return err
 	}
 	if finding != nil && finding.FalseAlarm {
-		w.cfg.Log.Warn("the data reads well after all, and is left as it is", "reported", finding.Reason)
+		h.cfg.Log.Warn("the data reads well after all, and is left as it is", "reported", finding.Reason)
 	} else if finding != nil {
-		w.cfg.Log.Warn("took the damaged files out of the data", "files", finding.Damaged, "replicas_kept", finding.Kept, "took", time.Since(began))
+		h.cfg.Log.Warn("took the damaged files out of the data", "files", finding.Damaged, "replicas_kept", finding.Kept, "took", time.Since(began))
 	}
-	aside, err := w.dir.SetAsideStores()
-	w.damage.Store(new(withSetAside(summarize(engine.Findings(dataDir, options)), aside)))
+	aside, err := h.dir.SetAsideStores()
+	h.damage.Store(new(withSetAside(summarize(engine.Findings(dataDir, options)), aside)))
 	return err
 }
 
@@ -128,25 +128,25 @@ func summarize(findings []engine.Finding) control.Damage {
 }
 
 // Damage implements control.Host. What the log has found shows in the next call.
-func (w *worker) Damage() control.Damage {
-	w.Do(func(*store.Store) {
-		if files := w.raftLog.DamagedFiles(); files > w.logDamage {
-			count := w.damage.Load().Count + int(files-w.logDamage)
-			w.damage.Store(&control.Damage{Count: count, At: time.Now(), What: "damage in the Raft log"})
-			w.logDamage = files
+func (h *storeHost) Damage() control.Damage {
+	h.Do(func(*store.Store) {
+		if files := h.raftLog.DamagedFiles(); files > h.logDamage {
+			count := h.damage.Load().Count + int(files-h.logDamage)
+			h.damage.Store(&control.Damage{Count: count, At: time.Now(), What: "damage in the Raft log"})
+			h.logDamage = files
 		}
 	})
-	return *w.damage.Load()
+	return *h.damage.Load()
 }
 
 // releaseKeptFiles deletes what cures and retirements have kept, once it can no longer be
 // anyone's last copy. It returns when nothing is left.
-func (w *worker) releaseKeptFiles(ctx context.Context) {
+func (h *storeHost) releaseKeptFiles(ctx context.Context) {
 	for pause := time.Second; sleep(ctx, pause); pause = min(pause*5/4, longestPause) {
-		curedLeft, curedErr := w.releaseCured(ctx)
-		asideLeft, asideErr := w.releaseSetAside(ctx)
-		if err := errors.Join(w.dir.EmptyTrash(ctx), curedErr, asideErr); err != nil && ctx.Err() == nil {
-			w.cfg.Log.Warn("cannot delete files that were kept after damage", "reason", err)
+		curedLeft, curedErr := h.releaseCured(ctx)
+		asideLeft, asideErr := h.releaseSetAside(ctx)
+		if err := errors.Join(h.dir.EmptyTrash(ctx), curedErr, asideErr); err != nil && ctx.Err() == nil {
+			h.cfg.Log.Warn("cannot delete files that were kept after damage", "reason", err)
 		} else if !curedLeft && !asideLeft {
 			return
 		}
@@ -155,44 +155,44 @@ func (w *worker) releaseKeptFiles(ctx context.Context) {
 
 // releaseCured is for the originals of cures. They share most files with the live data, but
 // grow as that is compacted, so they go as soon as they may.
-func (w *worker) releaseCured(ctx context.Context) (left bool, err error) {
-	kept, err := engine.KeptDirs(w.dir.PartPath(dataPart), engine.Options{})
+func (h *storeHost) releaseCured(ctx context.Context) (left bool, err error) {
+	kept, err := engine.KeptDirs(h.dir.PartPath(dataPart), engine.Options{})
 	if err != nil || len(kept) == 0 {
 		return false, err
 	}
 	// With room, the copies will come. Without, they may be waiting for these files to go.
-	cramped := w.crampedBy(kept...)
-	waiting, ok := ask(w, scrapeWait, func(s *store.Store) int { return s.Stats().Waiting })
-	if !ok || (waiting > 0 && !cramped) || !w.operator.Superseded(ctx, w.id.Node, cramped) {
+	cramped := h.crampedBy(kept...)
+	waiting, ok := ask(h, scrapeWait, func(s *store.Store) int { return s.Stats().Waiting })
+	if !ok || (waiting > 0 && !cramped) || !h.operator.Superseded(ctx, h.id.Node, cramped) {
 		return true, nil
 	}
-	return false, w.discard(kept...)
+	return false, h.discard(kept...)
 }
 
 // releaseSetAside is for retired stores. They are left for the operator to look at, unless
 // their room is needed.
-func (w *worker) releaseSetAside(ctx context.Context) (left bool, err error) {
-	stores, err := w.dir.SetAsideStores()
+func (h *storeHost) releaseSetAside(ctx context.Context) (left bool, err error) {
+	stores, err := h.dir.SetAsideStores()
 	stores = slices.DeleteFunc(stores, func(s identity.SetAsideStore) bool {
-		return s.Identity.Node == 0 || s.Identity.Cluster != w.id.Cluster // Nothing can be proved of it.
+		return s.Identity.Node == 0 || s.Identity.Cluster != h.id.Cluster // Nothing can be proved of it.
 	})
 	for _, s := range stores {
-		if w.crampedBy(s.Path) && w.operator.Superseded(ctx, s.Identity.Node, true) {
-			return true, w.discard(s.Path) // That may have made room enough.
+		if h.crampedBy(s.Path) && h.operator.Superseded(ctx, s.Identity.Node, true) {
+			return true, h.discard(s.Path) // That may have made room enough.
 		}
 	}
 	return len(stores) > 0, err
 }
 
 // crampedBy reports whether the disk lacks the room for a second copy of what the paths hold.
-func (w *worker) crampedBy(paths ...string) bool {
-	return w.disk.Load().levels().ForMove(ranges.Balance) < identity.TreeBytes(paths...)
+func (h *storeHost) crampedBy(paths ...string) bool {
+	return h.disk.Load().levels().ForMove(ranges.Balance) < identity.TreeBytes(paths...)
 }
 
-func (w *worker) discard(paths ...string) (err error) {
+func (h *storeHost) discard(paths ...string) (err error) {
 	for _, path := range paths {
-		w.cfg.Log.Info("deleting files that were kept, now that their ranges have sound copies", "path", path)
-		err = errors.Join(err, w.dir.Discard(path))
+		h.cfg.Log.Info("deleting files that were kept, now that their ranges have sound copies", "path", path)
+		err = errors.Join(err, h.dir.Discard(path))
 	}
 	return err
 }

@@ -17,11 +17,11 @@ type gauge func(name, help string, value int64)
 
 // Describe implements prometheus.Collector. It promises nothing, since what a
 // scrape holds depends on whether the loop answers.
-func (w *worker) Describe(chan<- *prometheus.Desc) {}
+func (h *storeHost) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector, with the figures that cost nothing
 // until someone asks.
-func (w *worker) Collect(out chan<- prometheus.Metric) {
+func (h *storeHost) Collect(out chan<- prometheus.Metric) {
 	var report gauge = func(name, help string, value int64) {
 		kind := prometheus.GaugeValue
 		if strings.HasSuffix(name, "_total") {
@@ -29,22 +29,22 @@ func (w *worker) Collect(out chan<- prometheus.Metric) {
 		}
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("drover_"+name, help, nil, nil), kind, float64(value))
 	}
-	disk := w.disk.Load()
-	report("node_id", "The ID of this node's store.", int64(w.id.Node))
+	disk := h.disk.Load()
+	report("node_id", "The ID of this node's store.", int64(h.id.Node))
 	report("disk_free_bytes", "Room on the data disk.", disk.free)
 	report("disk_size_bytes", "Size of the data disk.", disk.total)
 	report("disk_full", "Whether writes are refused for lack of room.", oneIf(disk.full))
-	report("memory_budget_bytes", "What --memory allows.", w.budget.total)
-	report("requests_open", "Requests that the store has yet to answer.", w.loop.open.Load())
-	w.collectClients(report)
-	w.collectStore(report)
-	w.collectStorage(report)
-	w.collectSnapshots(report, out)
-	w.collectCluster(report, out)
+	report("memory_budget_bytes", "What --memory allows.", h.budget.total)
+	report("requests_open", "Requests that the store has yet to answer.", h.loop.open.Load())
+	h.collectClients(report)
+	h.collectStore(report)
+	h.collectStorage(report)
+	h.collectSnapshots(report, out)
+	h.collectCluster(report, out)
 }
 
-func (w *worker) collectClients(report gauge) {
-	u := w.quota.Usage()
+func (h *storeHost) collectClients(report gauge) {
+	u := h.quota.Usage()
 	report("client_connections", "Authenticated connections of clients, on all ports.", int64(u.Clients))
 	report("client_connections_limit", "How many of those there may be.", int64(u.Limits.Clients))
 	report("guest_connections", "Connections that have yet to authenticate.", int64(u.Guests))
@@ -56,13 +56,13 @@ func (w *worker) collectClients(report gauge) {
 	report("clients_stalled_total", "Connections closed for holding scarce memory without sending or reading.", u.Evicted.Stalled)
 }
 
-func (w *worker) collectStore(report gauge) {
+func (h *storeHost) collectStore(report gauge) {
 	type figures struct {
 		store.Stats
 		logBytes, logDamage int64
 	}
-	f, ok := ask(w, scrapeWait, func(s *store.Store) figures {
-		return figures{s.Stats(), w.raftLog.DiskBytes(), w.raftLog.DamagedFiles()}
+	f, ok := ask(h, scrapeWait, func(s *store.Store) figures {
+		return figures{s.Stats(), h.raftLog.DiskBytes(), h.raftLog.DamagedFiles()}
 	})
 	if !ok {
 		return
@@ -81,8 +81,8 @@ func (w *worker) collectStore(report gauge) {
 	report("log_damaged_files_total", "Files of the Raft log in which a read or the scrub has found damage.", f.logDamage)
 }
 
-func (w *worker) collectStorage(report gauge) {
-	m := w.db.Metrics()
+func (h *storeHost) collectStorage(report gauge) {
+	m := h.db.Metrics()
 	report("storage_disk_bytes", "Size of the data's files.", m.DiskBytes)
 	report("storage_reclaimable_bytes", "Of the data's files, what is known to be dead. An estimate.", m.DeadBytes)
 	report("storage_l0_sublevels", "Sublevels of L0; reads pay for each.", int64(m.Sublevels))
@@ -101,15 +101,15 @@ func (w *worker) collectStorage(report gauge) {
 	report("storage_ingested_bytes_total", "Bytes of snapshots ingested as tables.", m.IngestedBytes)
 	report("storage_scrubbed_bytes_total", "Bytes that the scrub has read from the disk.", m.ScrubbedBytes)
 	report("storage_scrub_passes_total", "Times that the scrub has reached the last of the data's files.", m.ScrubPasses)
-	damage := w.damage.Load()
+	damage := h.damage.Load()
 	report("damage_found_total", "Times that this store has found a file damaged or unreadable. Those of its data count across restarts.", int64(damage.Count))
 	report("damage_last_timestamp_seconds", "When it last did, or zero.", max(damage.At.Unix(), 0))
 }
 
 var paceLimit = prometheus.NewDesc("drover_snapshot_limited", "What sets the pace of snapshots. Absent unless that pace holds them up.", []string{"reason"}, nil)
 
-func (w *worker) collectSnapshots(report gauge, out chan<- prometheus.Metric) {
-	s := w.snapshots.Stats()
+func (h *storeHost) collectSnapshots(report gauge, out chan<- prometheus.Metric) {
+	s := h.snapshots.Stats()
 	report("snapshot_budget_bytes_per_second", "The pace that snapshots are allowed, in each direction.", s.RateBytesPerS)
 	if s.Limit != "" {
 		out <- prometheus.MustNewConstMetric(paceLimit, prometheus.GaugeValue, 1, string(s.Limit))

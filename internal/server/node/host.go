@@ -15,7 +15,7 @@ import (
 )
 
 // env is the world as the store sees it. It implements store.Env.
-type env struct{ *worker }
+type env struct{ *storeHost }
 
 func (env) Now() clock.Time { return clock.Now() }
 
@@ -62,60 +62,60 @@ func (e env) Notify(event replica.Event) {
 }
 
 // Do implements control.Host.
-func (w *worker) Do(f func(*store.Store)) { w.loop.post(func() { f(w.store) }) }
+func (h *storeHost) Do(f func(*store.Store)) { h.loop.post(func() { f(h.store) }) }
 
 // Disk implements control.Host.
-func (w *worker) Disk() control.Disk {
-	room := w.disk.Load()
+func (h *storeHost) Disk() control.Disk {
+	room := h.disk.Load()
 	return control.Disk{Room: room.levels(), Total: room.total}
 }
 
 // Pace implements control.Host.
-func (w *worker) Pace() control.Pace {
-	s := w.snapshots.Stats()
+func (h *storeHost) Pace() control.Pace {
+	s := h.snapshots.Stats()
 	return control.Pace{BytesPerS: s.RateBytesPerS, Limit: string(s.Limit)}
 }
 
 // Adopt implements control.Host.
-func (w *worker) Adopt(r *membership.List) {
+func (h *storeHost) Adopt(r *membership.List) {
 	set := r.Settings()
-	w.db.SetScrubRate(set.ScrubBytesPerS)
-	w.snapshots.SetRate(set.MoveBytesPerS)
-	w.Do(func(s *store.Store) {
-		w.raftLog.SetRetention(set.LogRetention)
-		w.settings = store.Settings{RangeBytes: set.RangeBytes, SplitByLoad: set.SplitByLoad, KeepWhole: set.KeepWhole, LogScrubBytesPerS: set.ScrubBytesPerS / 4}
-		w.configure(s)
+	h.db.SetScrubRate(set.ScrubBytesPerS)
+	h.snapshots.SetRate(set.MoveBytesPerS)
+	h.Do(func(s *store.Store) {
+		h.raftLog.SetRetention(set.LogRetention)
+		h.settings = store.Settings{RangeBytes: set.RangeBytes, SplitByLoad: set.SplitByLoad, KeepWhole: set.KeepWhole, LogScrubBytesPerS: set.ScrubBytesPerS / 4}
+		h.configure(s)
 	})
 }
 
-func (w *worker) configure(s *store.Store) {
-	room := w.disk.Load()
-	w.settings.DiskFull, w.settings.LowReserve = room.full, room.lowReserve()
-	s.Configure(w.settings)
+func (h *storeHost) configure(s *store.Store) {
+	room := h.disk.Load()
+	h.settings.DiskFull, h.settings.LowReserve = room.full, room.lowReserve()
+	s.Configure(h.settings)
 }
 
-func (w *worker) watchDisk(ctx context.Context) {
+func (h *storeHost) watchDisk(ctx context.Context) {
 	for interval := time.Duration(0); sleep(ctx, interval); {
-		w.measureDisk()
+		h.measureDisk()
 		interval = diskInterval
-		if room := w.disk.Load(); room.free-room.unwritten < room.levels().Margin {
+		if room := h.disk.Load(); room.free-room.unwritten < room.levels().Margin {
 			interval = nearlyFullInterval
 		}
 	}
 }
 
-func (w *worker) measureDisk() {
-	before := *w.disk.Load()
+func (h *storeHost) measureDisk() {
+	before := *h.disk.Load()
 	room := before
-	room.unwritten = w.db.UnwrittenBytes()
-	room = room.measured(w.cfg.Platform, w.dir.Path())
-	w.disk.Store(&room)
+	room.unwritten = h.db.UnwrittenBytes()
+	room = room.measured(h.cfg.Platform, h.dir.Path())
+	h.disk.Store(&room)
 	if room.full != before.full || room.lowReserve() != before.lowReserve() {
-		w.Do(w.configure)
+		h.Do(h.configure)
 	}
 	if room.full && !before.full {
-		w.cfg.Log.Error("the disk is full: refusing writes until there is room", "free_bytes", room.free)
+		h.cfg.Log.Error("the disk is full: refusing writes until there is room", "free_bytes", room.free)
 	} else if before.full && !room.full {
-		w.cfg.Log.Info("the disk has room again", "free_bytes", room.free)
+		h.cfg.Log.Info("the disk has room again", "free_bytes", room.free)
 	}
 }

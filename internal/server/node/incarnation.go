@@ -91,21 +91,21 @@ func (inc *incarnation) work(ctx context.Context) error {
 		return err
 	}
 	inc.notReady("checking its disk")
-	w, err := inc.openWorker(ctx)
+	h, err := inc.openStoreHost(ctx)
 	if err != nil {
 		return err
 	}
-	w.start()
+	h.start()
 	inc.unready.Store(nil)
-	inc.cfg.Log.Info("serving", "version", inc.cfg.Version, "node", w.id.Node, "cluster", w.id.Cluster, "boot", w.id.History.Latest().Boot,
+	inc.cfg.Log.Info("serving", "version", inc.cfg.Version, "node", h.id.Node, "cluster", h.id.Cluster, "boot", h.id.History.Latest().Boot,
 		"listen", inc.ports.advertised, "resp", inc.ports.public(inc.ports.resp), "http", inc.ports.public(inc.ports.http))
 
 	<-ctx.Done()
 	inc.notReady("stopping")
 	if cause := context.Cause(inc.failed); cause != nil {
-		inc.cfg.Log.Error("this store cannot go on", "node", w.id.Node, "reason", cause)
+		inc.cfg.Log.Error("this store cannot go on", "node", h.id.Node, "reason", cause)
 	} else {
-		w.transferLeaderships()
+		h.transferLeaderships()
 	}
 	return nil
 }

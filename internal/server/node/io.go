@@ -10,9 +10,9 @@ import (
 )
 
 // IO implements control.Host.
-func (w *worker) IO() api.IO {
-	io, m := deviceIO(w.dir.Path()), w.db.Metrics()
-	reads, _ := w.meter.read.count(0)
+func (h *storeHost) IO() api.IO {
+	io, m := deviceIO(h.dir.Path()), h.db.Metrics()
+	reads, _ := h.meter.read.count(0)
 	io.ClientReads, io.AppliedBytes = int64(reads), m.AppliedBytes
 	io.FileReads, io.FileReadUs = m.FileReads, m.FileReadTime.Microseconds()
 	return io

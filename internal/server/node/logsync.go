@@ -7,14 +7,14 @@ import (
 )
 
 // openRing lets the loop sync the log through io_uring, where the system allows that.
-func (w *worker) openRing() {
-	ring, err := uring.New(w.loop.inbox.wake.FD())
+func (h *storeHost) openRing() {
+	ring, err := uring.New(h.loop.inbox.wake.FD())
 	if err != nil {
-		w.cfg.Log.Info("syncing the raft log without io_uring, which takes a little more CPU", "reason", err)
+		h.cfg.Log.Info("syncing the raft log without io_uring, which takes a little more CPU", "reason", err)
 		return
 	}
-	w.loop.ring = ring
-	w.onClose(ring.Close)
+	h.loop.ring = ring
+	h.onClose(ring.Close)
 }
 
 // WriteLog starts a sync of the log, whose end starts the loop's next round. The usual batch

@@ -43,7 +43,7 @@ func TestAnEntryThatRotsUnderARunningNodeRestartsIt(t *testing.T) {
 		files.Corrupt(name, func(content []byte) []byte { return bytes.ReplaceAll(content, []byte("victim"), []byte("rotten")) })
 	}
 
-	s, err := store.Open(store.Config{Node: 1, Boot: 1, Rand: rand.New(rand.NewPCG(1, 1))}, env{&worker{shardPool: newShardPool()}}, log, db)
+	s, err := store.Open(store.Config{Node: 1, Boot: 1, Rand: rand.New(rand.NewPCG(1, 1))}, env{&storeHost{shardPool: newShardPool()}}, log, db)
 	must(err)
 	if err := newTestLoop(t, s).run(t.Context()); untrustworthy(err) || !errors.Is(err, raftlog.ErrLostEntry) {
 		t.Errorf("the loop ended with %v", err)

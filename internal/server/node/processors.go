@@ -43,13 +43,13 @@ func (s *spareProcessors) step(reading, interval time.Duration) int {
 }
 
 // governProcessors keeps spare processors for the reads that wait for the disk.
-func (w *worker) governProcessors(ctx context.Context) {
+func (h *storeHost) governProcessors(ctx context.Context) {
 	usual := runtime.GOMAXPROCS(0)
 	defer runtime.GOMAXPROCS(usual)
 	var spare spareProcessors
-	before := w.db.FileReadTime()
+	before := h.db.FileReadTime()
 	every(ctx, diskWaitInterval, func() {
-		now := w.db.FileReadTime()
+		now := h.db.FileReadTime()
 		runtime.GOMAXPROCS(usual + spare.step(now-before, diskWaitInterval)) // This does nothing unless the number changes.
 		before = now
 	})

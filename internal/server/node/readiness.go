@@ -21,33 +21,33 @@ var (
 )
 
 // watchReadiness keeps incarnation.unfit up to date until ctx ends.
-func (w *worker) watchReadiness(ctx context.Context) {
+func (h *storeHost) watchReadiness(ctx context.Context) {
 	connected := time.Now()
 	every(ctx, liveness.Interval, func() {
-		err := w.checkReadiness(ctx)
+		err := h.checkReadiness(ctx)
 		if !errors.Is(err, errCutOff) {
 			connected = time.Now()
 		} else if time.Since(connected) < health.Probation {
 			err = nil // Its peers may only be starting.
 		}
-		if before := w.cannotServe(); errors.Is(err, before) || ctx.Err() != nil {
+		if before := h.cannotServe(); errors.Is(err, before) || ctx.Err() != nil {
 			return
 		}
-		w.unfit.Store(&err)
+		h.unfit.Store(&err)
 		if err != nil {
-			w.cfg.Log.Error("failing /readyz", "reason", err)
+			h.cfg.Log.Error("failing /readyz", "reason", err)
 		} else {
-			w.cfg.Log.Info("this node can serve again")
+			h.cfg.Log.Info("this node can serve again")
 		}
 	})
 }
 
-func (w *worker) checkReadiness(ctx context.Context) error {
+func (h *storeHost) checkReadiness(ctx context.Context) error {
 	type state struct {
 		ranges.PeerView
 		store.Stats
 	}
-	s, answered := ask(w, health.Limit, func(s *store.Store) state {
+	s, answered := ask(h, health.Limit, func(s *store.Store) state {
 		stats := s.Stats()
 		if _, held := s.Status(ranges.SystemRange); held {
 			stats.Replicas-- // It serves no client.
@@ -57,13 +57,13 @@ func (w *worker) checkReadiness(ctx context.Context) error {
 	switch {
 	case !answered:
 		return errLoopStuck
-	case s.Verdicts.On(w.id.Node) == health.DiskStalled:
+	case s.Verdicts.On(h.id.Node) == health.DiskStalled:
 		return errDiskStalled
-	case s.Replicas == 0 && s.Waiting > 0 && len(w.control.MemberList().Members) == 1:
+	case s.Replicas == 0 && s.Waiting > 0 && len(h.control.MemberList().Members) == 1:
 		return errNoData
 	case s.Live > 0 || s.Leaders > 0:
 		return nil
-	case w.control.Isolated(ctx):
+	case h.control.Isolated(ctx):
 		// Otherwise it serves nothing itself, but can still route commands to others.
 		return errCutOff
 	}

@@ -108,18 +108,18 @@ func (inc *incarnation) openRedis() {
 }
 
 // routeRedis starts carrying out their commands.
-func (w *worker) routeRedis(native *nativeFrontend) {
-	if w.ports.resp == nil {
+func (h *storeHost) routeRedis(native *nativeFrontend) {
+	if h.ports.resp == nil {
 		return
 	}
 	r := router.New(router.Config{
-		Seeds: []string{w.ports.native.Addr().String()}, TLS: w.cfg.Keys.Dialing(), Dialer: w.cfg.Platform.Dialer, Cluster: w.id.Cluster,
-		Self: w.id.Node, DialPeer: w.peers.Dial, Get: native.get, Bracket: &w.redis.batcher,
+		Seeds: []string{h.ports.native.Addr().String()}, TLS: h.cfg.Keys.Dialing(), Dialer: h.cfg.Platform.Dialer, Cluster: h.id.Cluster,
+		Self: h.id.Node, DialPeer: h.peers.Dial, Get: native.get, Bracket: &h.redis.batcher,
 	})
-	w.redis.route(r)
+	h.redis.route(r)
 	// The frontend now closes ahead of the store, which its last commands need.
-	w.onClose(func() {
-		w.redis.stop()
+	h.onClose(func() {
+		h.redis.stop()
 		r.Close()
 	})
 }

@@ -1,0 +1,267 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/control"
+	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/disk/identity"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/kv/replica"
+	"github.com/drover-kv/drover/internal/kv/snapshot"
+	"github.com/drover-kv/drover/internal/kv/store"
+	"github.com/drover-kv/drover/internal/net/transport"
+)
+
+const (
+	readWorkers       = 64 // Enough for 30,000 reads a second of a disk that takes 1 ms, with bursts.
+	backgroundWorkers = 2
+
+	// A node that stops has resignWait to transfer its leaderships, and hurries in the second half. It then
+	// has answerWait for its last answers.
+	resignWait = 10 * time.Second
+	answerWait = time.Second
+	resignPoll = 10 * time.Millisecond
+)
+
+// A storeHost is the part of an incarnation that exists once its store is open: the store,
+// and the engine, log, loop, connections and worker pools that serve it.
+type storeHost struct {
+	*incarnation
+	id     identity.Identity
+	budget budget
+
+	damage    atomic.Pointer[control.Damage] // What cures have found, and the log since it was opened.
+	logDamage int64                          // The loop's: how many of the log's findings that counts.
+
+	db        *engine.DB
+	raftLog   *raftlog.Log // The loop's, once that runs.
+	store     *store.Store // Likewise, apart from TryRead.
+	settings  store.Settings
+	loop      *loop
+	shardPool *shardPool
+	meter     *meter
+	peers     *transport.Peers
+	snapshots *snapshot.Manager
+	rangeIDs  *rangeIDs
+	disk      atomic.Pointer[diskRoom]
+
+	syncs, reads, background, clientReads, bulkReads *pool
+}
+
+// openStoreHost opens the store. Nothing has been said to a peer when it returns.
+func (inc *incarnation) openStoreHost(ctx context.Context) (*storeHost, error) {
+	h := &storeHost{incarnation: inc, budget: newBudget(inc.cfg.Memory), meter: newMeter(inc.registry)}
+	h.disk.Store(new(diskRoom{}.measured(inc.cfg.Platform, inc.dir.Path())))
+	if err := h.openFiles(ctx); err != nil {
+		return nil, err
+	}
+	var err error
+	h.loop, err = newLoop(h.budget.inbox, h.meter)
+	if err != nil {
+		return nil, err
+	}
+	inc.onClose(h.loop.poller.Close)
+	h.shardPool = newShardPool()
+	h.syncs, h.reads, h.background, h.clientReads = newPool(1), newPool(readWorkers), newPool(backgroundWorkers), newPool(h.budget.clientReaders())
+	h.bulkReads = newPool(max(1, runtime.GOMAXPROCS(0)/2))
+	for _, p := range []*pool{h.bulkReads, h.syncs, h.reads, h.background, h.clientReads} {
+		inc.onClose(p.close)
+	}
+	h.openRing()
+	h.connect()
+
+	h.store, err = store.Open(store.Config{
+		Node: h.id.Node, Boot: h.id.History.Latest().Boot, QuorumReads: inc.cfg.QuorumReads,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), SessionBudget: h.budget.sessions(), MaxPinnedBytes: inc.cfg.Platform.MaxPinnedBytes,
+		FlushAfter: store.UsualFlushAfter * time.Duration(h.dataOptions(true).MemtableBytes()/engine.UsualMemtableBytes),
+	}, env{h}, h.raftLog, h.db)
+	h.loop.store, h.loop.peers = h.store, h.peers
+	return h, err
+}
+
+// openFiles proves the disk, and only then records a new boot.
+func (h *storeHost) openFiles(ctx context.Context) error {
+	logDir, err := h.dir.Part(logPart)
+	if err != nil {
+		return err
+	}
+	logOptions := raftlog.Options{CacheBytes: h.budget.logCache, LimitBytes: h.budget.logLimit(*h.disk.Load())}
+	h.raftLog, err = raftlog.Open(raftlog.Dir(logDir).Wrapped(h.cfg.Platform.WrapLogFile), logOptions)
+	if err != nil {
+		return err
+	}
+	h.closers = append(h.closers, h.raftLog.Close)
+
+	before := h.dir.Identity()
+	history, err := before.History.EndedAt(uint64(h.raftLog.Synced()))
+	if err == nil {
+		err = h.verifyDisk(ctx, history)
+	}
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return err
+	}
+
+	if err := h.openData(h.dataOptions(len(history) > 0)); err != nil {
+		return err
+	}
+	if before.Founder && len(history) == 0 {
+		for _, id := range []ranges.RangeID{ranges.SystemRange, ranges.FirstRange} {
+			if err := store.Bootstrap(h.db, ranges.InitialDescriptor(id, before.Node)); err != nil {
+				return fmt.Errorf("bootstrap the cluster: %w", err)
+			}
+		}
+	}
+	err = h.dir.Update(func(id *identity.Identity) {
+		id.History, id.Addr = history.Begin(rand.Uint64()), h.ports.advertised
+		id.RangeIDs += rangeIDsAhead
+	})
+	h.id = h.dir.Identity()
+	h.rangeIDs = newRangeIDs(h.id.Node, before.RangeIDs, h.id.RangeIDs)
+	return err
+}
+
+func (h *storeHost) dataOptions(mustExist bool) engine.Options {
+	return engine.Options{
+		FS: h.cfg.Platform.DataFS, MemoryBytes: h.budget.storage, RowCacheBytes: h.budget.rows, DiskBytes: h.disk.Load().total, MustExist: mustExist,
+		Room: func() ranges.Room { return h.disk.Load().levels() }, OnLoan: h.budget.limitHeap, OnFatal: h.fail, Logger: h.cfg.Log,
+	}
+}
+
+// openData takes a missing directory for damage like any other: the log is what the
+// store cannot do without.
+func (h *storeHost) openData(options engine.Options) (err error) {
+	dir := h.dir.PartPath(dataPart)
+	if err := h.cure(dir, options); err != nil {
+		return err
+	}
+	h.db, err = engine.Open(dir, options)
+	if err != nil {
+		return err
+	}
+	h.closers = append(h.closers, h.db.Close)
+	return nil
+}
+
+// connect sets up what the store sends through.
+func (h *storeHost) connect() {
+	h.peers = transport.NewPeers(transport.PeerConfig{
+		Self: h.self(), TLS: h.cfg.Keys.Dialing(), Dialer: h.cfg.Platform.Dialer, Log: h.cfg.Log, Address: h.control.Address,
+		Poller: h.loop.poller, Post: h.loop.post, Deliver: h.deliver,
+		Unreachable: func(node ranges.NodeID) { h.store.Unreachable(node) },
+		History:     string(h.id.History.Append(nil)),
+		AnswerBytes: h.budget.inbox,
+		Vouch:       h.witness.vouch,
+		Disowned: func(by ranges.NodeID, reason error) {
+			h.fail(fmt.Errorf("%w, says %v: %v", identity.ErrOutdated, by, reason))
+		},
+	})
+	h.onClose(h.peers.Close)
+	// The server waits for snapshots being received, so it closes after their manager.
+	h.onClose(h.closeServer)
+	h.snapshots = snapshot.New(snapshot.Config{
+		Do:        func(f func(snapshot.Store)) { h.Do(func(s *store.Store) { f(s) }) },
+		NotNeeded: store.ErrNotNeeded, CheckRecords: replica.CheckRecords,
+		Engine: h.db, Dial: h.peers.DialSnapshot, Health: h.db.Health, Served: h.meter.timeServed, Log: h.cfg.Log,
+		Room: func() ranges.Room { return h.disk.Load().levels() },
+	})
+	h.onClose(h.snapshots.Close)
+
+	m, planner := h.meter, &h.control.Meters
+	m.write.planner = &planner.Write
+	m.read.planner = &planner.Read
+	m.sync.planner, m.sync.pacer = &planner.Sync, h.snapshots.ObserveSync
+}
+
+func (h *storeHost) self() transport.Identity {
+	return transport.Identity{Cluster: h.id.Cluster, Node: h.id.Node}
+}
+
+func (h *storeHost) deliver(from ranges.NodeID, m *wire.Message) {
+	if m.Kind == wire.KindHeartbeat {
+		h.witness.Observe(from, m.Heartbeat.Boot, m.Heartbeat.Synced)
+	}
+	h.store.Receive(from, m)
+}
+
+// start sets the store to work, and opens the frontends.
+func (h *storeHost) start() {
+	h.spawn(h.witness.keep)
+	h.spawn(func(ctx context.Context) {
+		h.rangeIDs.refill(ctx, func(reserved uint64) error {
+			return h.dir.Update(func(id *identity.Identity) { id.RangeIDs = reserved })
+		})
+	})
+	h.spawn(h.watchDisk)
+	h.spawn(h.governProcessors)
+	h.Adopt(h.control.MemberList())
+	for range h.shardPool.size() {
+		h.spawn(h.shardPool.standBy)
+	}
+	h.spawn(func(ctx context.Context) {
+		// After a failure the store must fall silent at once, not in the usual order of closing.
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(h.failed, cancel)()
+		if err := h.loop.run(ctx); err != nil {
+			h.fail(err)
+		}
+	})
+	h.spawn(func(ctx context.Context) {
+		if err := h.control.Run(ctx, h); err != nil {
+			h.fail(err)
+		}
+	})
+	h.spawn(h.watchReadiness)
+	h.spawn(h.releaseKeptFiles)
+	h.registry.MustRegister(h)
+	h.witness.running.Store(true)
+	clients := &nativeFrontend{
+		loop: h.loop, readers: h.clientReads, bulkReaders: h.bulkReads, quota: h.quota, meter: h.meter,
+		store: h.store, locate: h.control.Locate, fail: h.fail,
+	}
+	h.server.Activate(transport.Services{Self: h.self(), Peers: h.peers, Snapshots: h.snapshots.Serve, Clients: clients, Served: h.meter.servedCost})
+	h.routeRedis(clients)
+}
+
+// transferLeaderships gives away every leadership and answers what has been asked, so that
+// clients see no failure when the node then stops.
+func (h *storeHost) transferLeaderships() {
+	began := time.Now()
+	resign := func(s *store.Store) int { return s.Resign(time.Since(began) > resignWait/2) }
+	left, ok := ask(h, resignWait, resign)
+	for left > 0 && time.Since(began) < resignWait && sleep(h.failed, resignPoll) {
+		left, ok = ask(h, resignWait-time.Since(began), resign)
+	}
+	if !ok || left > 0 {
+		h.cfg.Log.Warn("could not transfer every leadership in time; those ranges will hold elections")
+	}
+	h.redis.stop()
+	// The pause also lets the last answers and messages leave their queues.
+	for since := time.Now(); sleep(h.failed, 5*resignPoll); {
+		if h.loop.open.Load() == 0 || time.Since(since) > answerWait {
+			break
+		}
+	}
+	h.cfg.Log.Info("stopping", "after", time.Since(began).Round(time.Millisecond))
+}
+
+// ask runs f on the loop, and waits a while for its result.
+func ask[T any](h *storeHost, wait time.Duration, f func(*store.Store) T) (result T, ok bool) {
+	answer := make(chan T, 1)
+	h.Do(func(s *store.Store) { answer <- f(s) })
+	select {
+	case result = <-answer:
+		return result, true
+	case <-time.After(wait):
+		return result, false
+	}
+}
