@@ -483,3 +483,27 @@ were changed after they had missed. It was by reading, except where a run is nam
 - **`TestMessagesArriveInOrderAndIntact...`** was wrong to leave its sender without a sign of life, since real nodes send heartbeats. It sends the same messages, and now checks the answers too. It passed 5 times under the race detector.
 - No kept bug was removed, and `chaos` and the other runs of `bench` only gained judgements.
 - **`TestMessagesArriveInOrderAndIntact...` at 4a7638b and cdb424a (an independent check)** is as strict as before: the messages and the checks of order, length, loss and one connection are unchanged. Replacement is still tested by `TestBlackHoledLinkIsReplaced` and `TestANodeThatNoDialReachesIsStillHeard`, and the latter fails when the redial is taken out. One gap remains: the package's tests all pass if input no longer renews `reachedAt`, so none shows that a connection in use is kept for more than a second.
+
+## From cf59cba to 0099ae3
+An independent check of five changes, by reading and by the single runs named.
+
+- **The router's tests of credit (`cf59cba`): as strict.** `useUpCredit` and `TestTheExcessWaitsAndIsRefusedUnsent` only ask in a new way whether a call waits; the load and the checks are the same.
+  `TestAWaitForCreditEnds...` cannot end until an unsent call has met its deadline as not applied and overloaded, and a sent one must end as unknown. Both passed.
+- **`TestAPeersRequestsShareTheRaftConnection` (`cdb424a`): as strict about sharing.** It still requires every answer intact, under the right role, and one connection. It now lets an early `Unknown` precede the answer,
+  and turns replacement off. So it no longer notices, as it could by chance, a node that is wrongly taken for silent.
+- **`ack-before-sync` and `leader-counts-itself-early` (`50f24c5`): as strict.** They plant the same mistakes, for the same script and promise. Both were caught, as `durable broken`.
+- **Faults through `node.Platform` (`675d1d9`): as strict, and they reach the nodes.** No limit or check of `e2e` or `chaos` changed. Every old hook has a successor: the dials of peers, snapshots, control and the Redis router,
+  writes and reads of the log, syncs and reads of data (direct reads too), room, lost appends, the pin limit and events. `drover` rejects the flag, so the wrong binary cannot pass without faults.
+  The tests of failed reads and of lost appends passed, and each needs its fault to show. `chaos` was only read.
+- **`overload-many-clients`: a real check of 2,000 connected clients, but weaker than its first form,** which was never committed and is judged from its description. It still checks every increment, doubt, memory and recovery.
+  It has a quarter of the calls, no longer has the clients all connect at once, and excuses the recorded clients. It asks only one write from each range in 5 s, has no floor on what is served, and does not require a refusal.
+  Nothing replaces the cold start; that needs clients in processes of their own.
+
+  **Our one run of it failed, and was not repeated.** It did overload the nodes: 84,457 calls were served and 140,963 refused. No answer was wrong. But service fell from 9,082 to about 1,200 a second, one range took no write for 5 s,
+  one client got 2 calls against a median of 33, 29 recorded writes ended in doubt, and 61 of 67 calls still failed 3 s afterwards. The machine was running other tests (a bare sync took 1.49 s, and a sleep ended 1.25 s late),
+  so the cause is open.
+
+### `slow-one` judged a node that "even" leaves out
+It reported "even, but not in leaders" for a node that was still marked slow, which `docs/operating.md` exempts. It now waits until no node is marked slow, and then judges all five as before.
+Both waits share the old 90 s, and a mark that stays is a failure. It passed its one run: the mark cleared after 7.7 s, and the cluster was even 10.8 s later. `slow-two` ends in the old way, and can fail for the same wrong reason.
+This change was made by the author of this check, so it still needs a check of its own.

@@ -35,7 +35,18 @@ func oneSlowNode(r *run) {
 		r.expectStalls(f.name, span, 2*time.Second)
 		r.expectNoFailure(f.name, span)
 	}
-	r.expectEven(r.nodes, 90*time.Second)
+	r.expectEvenOnceWell(90 * time.Second)
+}
+
+// expectEvenOnceWell first waits until no node is marked slow, since "even" leaves such a node out.
+// Both waits share the limit.
+func (r *run) expectEvenOnceWell(limit time.Duration) {
+	deadline := time.Now().Add(limit)
+	r.within(limit, "no node is marked slow", func() bool {
+		s := r.status()
+		return s.Planner != 0 && !slices.ContainsFunc(s.Nodes, func(n nodeStatus) bool { return n.Slow })
+	})
+	r.expectEven(r.nodes, time.Until(deadline))
 }
 
 func twoSlowNodes(r *run) {
