@@ -115,8 +115,30 @@ Its usual p99 was 33 ms, and 319 ms late in the stop of 25%, so it says nothing 
 
 So there are more constants, not fewer. Ten decide who is slow, and three of those are there only to leave busy clusters alone.
 
+## Does shedding help on machines as they come?
+Nodes with no injected fault were called slow so often that `flood` could not stay even for a minute, and we expected to raise the bar. So we grew a cluster from 6 to 10 cloud VMs of 4 cores, four times on the same machines, with
+`grow`'s rates and 2 GB. Two runs had a build that only recorded each window and accused nobody. In the first pair, one node was also stopped for 25% and then for 50% of the time, for 20 s each, after the growth. Times are in ms.
+
+| | Off | On | Off | On |
+|---|---|---|---|---|
+| Write p99 before | 45.6 | Not known | 29.3 | 21.5 |
+| Write p99 during | 37.9 | Not known | 29.4 | 23.0 |
+| Write p99 after | 32.6 | Not known | 32.1 | 13.1 |
+| Write p99 of the whole run, on the first load machine | 43.5 | 33.5 | | |
+| Time until even, s | 79 | About 92, but it did not hold for 60 s | 79 | 102, with two nodes excused |
+| Times that a node was called slow | | 19 | | 11 |
+
+The records are [the first](../docs/results/shedding-off-1.json), [the third](../docs/results/shedding-off-2.json) and [the fourth](../docs/results/shedding-on-2.json). **Shedding took about a fifth off write p99 in both pairs, and cost time until even.** Latency comes first, so the bar
+stays. Two pairs are few, and the run without shedding came first in each.
+
+The recorded windows show why no bar tells these nodes from a starved one. For 20 s at a time, a node with no injected fault had queues 5 to 11 ms longer than its peers'. The node that we stopped for 25% had 13 ms.
+Replayed with a margin of 10 ms in place of 2.5, the 16 accusations before the injected fault became 9, and with a factor of 3 in place of 2 they became 6.
+
+What delays "even" is that a slow node's leaders go to its few partners, which are then over their shares until the planner has spread them. That is not mended.
+
 ## What is left
-- On 4-core VMs near their limit, a node is still called slow about every 20 s with no fault injected. Its queues then are as long as those of one stopped for a quarter of the time. We have no run of the same build without shedding, so we cannot say whether that helps or harms p99.
+- [An independent check](independent-check.md) saw a node keep its leaderships for over 10 s, when another had been slow 3 s earlier. Its machine was overloaded, so the cause may be the higher bar or the rule for busy observers.
+- On 4-core VMs near their limit, a node is still called slow about every 20 s with no fault injected. Its queues then are as long as those of one stopped for a quarter of the time. Shedding then [helps p99, and delays "even"](#does-shedding-help-on-machines-as-they-come).
 - Stalls that strike less than about once a second are never noticed, and nor is anything when half of a node's peers are slow.
 - A slow node does all of a follower's work, and puts none off.
 - A route that becomes longer for good looks like a queue, until either node restarts.
