@@ -21,7 +21,7 @@ import (
 )
 
 // IsDamaged reports whether err says that the files are not what was written, or
-// can no longer be read. The DB then needs NoteDamage and Cure.
+// can no longer be read. The DB then needs NoteDamage and Salvage.
 func IsDamaged(err error) bool {
 	return isReported(err) || errors.Is(err, pebble.ErrCorruption) || pebble.IsCorruptionError(err)
 }

@@ -33,10 +33,10 @@ type DB struct {
 	tableOptions  sstable.WriterOptions
 	readerOptions sstable.ReaderOptions
 
-	bare bool // A cure has opened the DB, with openBare.
+	bare bool // A salvage has opened the DB, with openBare.
 
 	// tolerate, if set, is told of damage, which then does not stop the DB. That is only
-	// for a cure's original, which is read-only.
+	// for a salvage's original, which is read-only.
 	tolerate func(report error)
 
 	rows      *rowcache.Cache

@@ -18,7 +18,7 @@
 //   - Keep the Raft log of every batch after Durable, and replay it after a crash. The engine
 //     has no write-ahead log of its own.
 //   - Stop writing while Backlog is large, since Write never refuses.
-//   - Call Cure before each Open. A cure is the recovery from damage: it takes out the damaged
+//   - Call Salvage before each Open. A salvage is the recovery from damage: it takes out the damaged
 //     files, and the replicas that cannot be read without them.
 //
 // # Where things are
@@ -29,5 +29,5 @@
 //	view.go, stage.go     the reading of a snapshot, and its ingestion
 //	spread.go             the rate limit on flushes and compactions
 //	reclaimer.go          compactions that free disk space
-//	scrub.go, cure.go     the search for damage, and the recovery from it
+//	scrub.go, salvage.go  the search for damage, and the recovery from it
 package engine

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// noteName is the file, among Pebble's, that says that they need a cure. A cure
+	// noteName is the file, among Pebble's, that says that they need a salvage. A salvage
 	// replaces the whole directory, and so removes the note in the same step.
 	noteName = "DAMAGED"
 
@@ -22,7 +22,7 @@ const (
 	maxFindings    = 32
 )
 
-// A Finding is one report of damage, and what the cure made of it.
+// A Finding is one report of damage, and what the salvage made of it.
 type Finding struct {
 	Number int       `json:"number"` // From 1, over the life of the store.
 	Time   time.Time `json:"time"`
@@ -33,18 +33,18 @@ type Finding struct {
 	Damaged []string `json:"damaged,omitempty"`
 	// FalseAlarm says that every file read well, and that nothing was changed.
 	FalseAlarm bool `json:"false_alarm,omitempty"`
-	// Kept counts the replicas that the cure left whole.
+	// Kept counts the replicas that the salvage left whole.
 	Kept int `json:"kept"`
 }
 
-// A note is a finding that awaits its cure.
+// A note is a finding that awaits its salvage.
 type note struct {
 	Finding
-	// Unfinished counts the cures that began and never returned.
+	// Unfinished counts the salvages that began and never returned.
 	Unfinished int `json:"unfinished"`
 }
 
-// NoteDamage durably asks the next Cure of dir to deal with an error for which IsDamaged
+// NoteDamage durably asks the next Salvage of dir to deal with an error for which IsDamaged
 // is true. If a crash comes first nothing is lost: the damage will be met again.
 func NoteDamage(dir string, opts Options, cause error) error {
 	fs := opts.withDefaults().FS
@@ -62,7 +62,7 @@ func Findings(dir string, opts Options) (findings []Finding) {
 	return findings
 }
 
-// earlierFindings leaves out f itself, which an interrupted cure may have recorded.
+// earlierFindings leaves out f itself, which an interrupted salvage may have recorded.
 func earlierFindings(dir string, opts Options, f Finding) []Finding {
 	return slices.DeleteFunc(Findings(dir, opts), func(other Finding) bool { return other.Time.Equal(f.Time) })
 }

@@ -25,7 +25,7 @@ type liveFile struct {
 }
 
 // liveFiles returns the files in the order of their numbers. A large storage has millions of
-// references to blob files, so their users are listed only for a cure.
+// references to blob files, so their users are listed only for a salvage.
 func (db *DB) liveFiles() ([]liveFile, error) {
 	// Pebble takes a version apart once it is replaced. Only an iterator holds one, and
 	// it does not say which.

@@ -48,7 +48,7 @@ func isUnreadable(err error) bool {
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.ENODATA)
 }
 
-// checkReadable reports a file as damaged if err, which retries did not cure, says
+// checkReadable reports a file as damaged if err, which retries did not end, says
 // that it is unreadable. It returns the error for the caller.
 func (fs *carefulFS) checkReadable(name string, err error) error {
 	if isUnreadable(err) && !fs.isStaged(name) {

@@ -205,7 +205,7 @@ func (s *site) rot(rs ...int) {
 	}
 }
 
-// run is one boot of a node: it cures, opens and reads everything. Any damage is noted.
+// run is one boot of a node: it salvages, opens and reads everything. Any damage is noted.
 func (s *site) run() (replicas map[ranges.RangeID]string, err error) {
 	defer func() {
 		*s = *s.fork() // A DB that has stopped may keep its lock.
@@ -213,7 +213,7 @@ func (s *site) run() (replicas map[ranges.RangeID]string, err error) {
 			must(s.t, engine.NoteDamage(siteDir, engine.Options{FS: s.mem}, err))
 		}
 	}()
-	if _, err := engine.Cure(siteDir, s.options(), spanOf); err != nil {
+	if _, err := engine.Salvage(siteDir, s.options(), spanOf); err != nil {
 		return nil, err
 	}
 	db, err := s.open()

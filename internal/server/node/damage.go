@@ -31,13 +31,13 @@ const (
 	// longestPause bounds that, and the time between two looks at kept files.
 	longestPause = time.Minute
 
-	// A cure that a failing disk could not bear is tried again after cureRetry. One that had no
+	// A salvage that a failing disk could not bear is tried again after salvageRetry. One that had no
 	// room waits until there is more, or for crampedRetry.
-	cureRetry    = 5 * time.Second
+	salvageRetry = 5 * time.Second
 	crampedRetry = 10 * time.Minute
 )
 
-// noteDamage has the next start cure the data. A disk that keeps failing, and then reading
+// noteDamage has the next start salvage the data. A disk that keeps failing, and then reading
 // well, gets longer and longer pauses, so that the node does not restart in a loop.
 func noteDamage(ctx context.Context, cfg Config, dir *identity.Dir, cause error) error {
 	path := dir.PartPath(dataPart)
@@ -56,23 +56,23 @@ func noteDamage(ctx context.Context, cfg Config, dir *identity.Dir, cause error)
 	return nil
 }
 
-// awaitBetterDisk returns when a cure that failed for the given cause is worth another try.
+// awaitBetterDisk returns when a salvage that failed for the given cause is worth another try.
 func awaitBetterDisk(ctx context.Context, cfg Config, cause error) {
 	cfg.Log.Error("this node will start again when its disk has recovered, or has more room", "reason", cause)
 	before := diskRoom{}.measured(cfg.Platform, cfg.Dir)
-	for began := time.Now(); sleep(ctx, cureRetry) && time.Since(began) < crampedRetry; {
+	for began := time.Now(); sleep(ctx, salvageRetry) && time.Since(began) < crampedRetry; {
 		if !errors.Is(cause, syscall.ENOSPC) || before.measured(cfg.Platform, cfg.Dir).free > before.free+before.reserve()/4 {
 			return
 		}
 	}
 }
 
-// cure deals with damage that an earlier run has noted. The replicas that it gives up keep
+// salvage deals with damage that an earlier run has noted. The replicas that it gives up keep
 // their logs, and so wait for a copy once the store is open.
-func (h *storeHost) cure(dataDir string, options engine.Options) error {
+func (h *storeHost) salvage(dataDir string, options engine.Options) error {
 	began := time.Now()
 	options.Room = func() ranges.Room { return diskRoom{}.measured(h.cfg.Platform, h.dir.Path()).levels() } // Nothing watches the disk yet.
-	finding, err := engine.Cure(dataDir, options, func(home engine.Home, records []engine.Record) (ranges.Span, error) {
+	finding, err := engine.Salvage(dataDir, options, func(home engine.Home, records []engine.Record) (ranges.Span, error) {
 		state, err := statemachine.Load(home, records)
 		if err != nil {
 			return ranges.Span{}, err
@@ -139,23 +139,23 @@ func (h *storeHost) Damage() control.Damage {
 	return *h.damage.Load()
 }
 
-// releaseKeptFiles deletes what cures and retirements have kept, once it can no longer be
+// releaseKeptFiles deletes what salvages and retirements have kept, once it can no longer be
 // anyone's last copy. It returns when nothing is left.
 func (h *storeHost) releaseKeptFiles(ctx context.Context) {
 	for pause := time.Second; sleep(ctx, pause); pause = min(pause*5/4, longestPause) {
-		curedLeft, curedErr := h.releaseCured(ctx)
+		salvagedLeft, salvagedErr := h.releaseSalvaged(ctx)
 		asideLeft, asideErr := h.releaseSetAside(ctx)
-		if err := errors.Join(h.dir.EmptyTrash(ctx), curedErr, asideErr); err != nil && ctx.Err() == nil {
+		if err := errors.Join(h.dir.EmptyTrash(ctx), salvagedErr, asideErr); err != nil && ctx.Err() == nil {
 			h.cfg.Log.Warn("cannot delete files that were kept after damage", "reason", err)
-		} else if !curedLeft && !asideLeft {
+		} else if !salvagedLeft && !asideLeft {
 			return
 		}
 	}
 }
 
-// releaseCured is for the originals of cures. They share most files with the live data, but
+// releaseSalvaged is for the originals of salvages. They share most files with the live data, but
 // grow as that is compacted, so they go as soon as they may.
-func (h *storeHost) releaseCured(ctx context.Context) (left bool, err error) {
+func (h *storeHost) releaseSalvaged(ctx context.Context) (left bool, err error) {
 	kept, err := engine.KeptDirs(h.dir.PartPath(dataPart), engine.Options{})
 	if err != nil || len(kept) == 0 {
 		return false, err

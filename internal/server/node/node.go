@@ -75,7 +75,7 @@ func recoverFrom(ctx context.Context, cfg Config, dir *identity.Dir, cause error
 	case errors.Is(cause, raftlog.ErrOutage):
 		cfg.Log.Error("cannot read the raft log, and will start again", "reason", cause)
 		sleep(ctx, time.Second)
-	case errors.Is(cause, engine.ErrCureMustWait):
+	case errors.Is(cause, engine.ErrSalvageMustWait):
 		awaitBetterDisk(ctx, cfg, cause)
 	case errors.Is(cause, syscall.ENOSPC) || cfg.Platform.exhausted(cfg.Dir):
 		cfg.Log.Error("stopped for lack of room on the disk, and will start again", "reason", cause)

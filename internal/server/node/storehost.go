@@ -39,7 +39,7 @@ type storeHost struct {
 	id     identity.Identity
 	budget budget
 
-	damage    atomic.Pointer[control.Damage] // What cures have found, and the log since it was opened.
+	damage    atomic.Pointer[control.Damage] // What salvages have found, and the log since it was opened.
 	logDamage int64                          // The loop's: how many of the log's findings that counts.
 
 	db        *engine.DB
@@ -140,7 +140,7 @@ func (h *storeHost) dataOptions(mustExist bool) engine.Options {
 // store cannot do without.
 func (h *storeHost) openData(options engine.Options) (err error) {
 	dir := h.dir.PartPath(dataPart)
-	if err := h.cure(dir, options); err != nil {
+	if err := h.salvage(dir, options); err != nil {
 		return err
 	}
 	h.db, err = engine.Open(dir, options)

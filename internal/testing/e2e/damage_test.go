@@ -378,8 +378,8 @@ var crampedDisk = faultinject.Room{Free: 200 << 20, Total: 8 << 30}
 // On a disk that is over half full, the files that are kept are in the way of the new copies.
 func TestKeptFilesMakeRoomOnceTheirRangesHaveTwoSoundCopies(t *testing.T) {
 	for name, c := range map[string]struct{ harm, kept string }{
-		"the original of a cure": {"store/data/MANIFEST*", "store/data.damaged-1"},
-		"a retired store":        {"store/log/*", "set-aside-1"},
+		"the original of a salvage": {"store/data/MANIFEST*", "store/data.damaged-1"},
+		"a retired store":           {"store/log/*", "set-aside-1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cl := startFaulty(t, 3)

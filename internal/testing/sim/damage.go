@@ -61,7 +61,7 @@ func (p *process) failed(err error) bool {
 }
 
 // meetDamage restarts a node that has a bad block, without the replicas that it costs.
-// The real cure may take any that share a file with the block, or all of them.
+// The real salvage may take any that share a file with the block, or all of them.
 func (n *node) meetDamage() {
 	if !n.unreadable || !n.running() {
 		n.unreadable, n.rotten = false, false

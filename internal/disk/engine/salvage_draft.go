@@ -16,7 +16,7 @@ import (
 // maxEvictions bounds the rounds of compaction that a damaged file may outlast.
 const maxEvictions = 3
 
-// A draft is the DB that a cure is making. Like a running DB, it stops at the first
+// A draft is the DB that a salvage is making. Like a running DB, it stops at the first
 // damage that it meets.
 type draft struct {
 	db    *DB
@@ -51,19 +51,19 @@ func (o *original) plan() plan {
 }
 
 // draftNothing makes an empty draft.
-func (c *cure) draftNothing(why error) (string, error) {
-	c.opts.Logger.Error("giving up all of this store's data; its files are kept", "reason", why)
-	c.finding.Kept = 0
-	return c.edit(nil, func(*draft) error { return nil })
+func (s *salvager) draftNothing(why error) (string, error) {
+	s.opts.Logger.Error("giving up all of this store's data; its files are kept", "reason", why)
+	s.finding.Kept = 0
+	return s.edit(nil, func(*draft) error { return nil })
 }
 
 // draft makes a draft that has those of the replicas that can be read in full.
-func (c *cure) draft(o *original, replicas []salvage) (string, error) {
+func (s *salvager) draft(o *original, replicas []readableReplica) (string, error) {
 	p, shared := o.plan(), o.files
-	if c.scope == wholeStore {
+	if s.scope == wholeStore {
 		shared = nil
 	}
-	return c.edit(shared, func(d *draft) error {
+	return s.edit(shared, func(d *draft) error {
 		for _, cut := range p.cuts {
 			keys := pebble.KeyRange{Start: []byte(cut.start), End: []byte(cut.end)}
 			if err := cmp.Or(d.db.pebble.Excise(context.Background(), keys), d.db.Err()); err != nil {
@@ -78,24 +78,24 @@ func (c *cure) draft(o *original, replicas []salvage) (string, error) {
 				return err
 			}
 		}
-		c.finding.Kept = len(kept) / 2
+		s.finding.Kept = len(kept) / 2
 		// This takes the journal too, whose changes are now under their own keys.
 		if err := d.clear(complement(kept)); err != nil {
 			return err
 		}
-		return d.evict(func(f liveFile) bool { return f.virtual || (shared != nil && c.faults[f.name] != nil) })
+		return d.evict(func(f liveFile) bool { return f.virtual || (shared != nil && s.faults[f.name] != nil) })
 	})
 }
 
 // edit makes a new directory with the original's shared files, or with none, and has
 // change edit it. It returns the directory once every new file there has been read back.
-func (c *cure) edit(shared []liveFile, change func(*draft) error) (string, error) {
-	c.drafts++
-	dir := fmt.Sprint(c.dir, draftSuffix, c.drafts)
-	if err := c.share(dir, shared); err != nil {
+func (s *salvager) edit(shared []liveFile, change func(*draft) error) (string, error) {
+	s.drafts++
+	dir := fmt.Sprint(s.dir, draftSuffix, s.drafts)
+	if err := s.share(dir, shared); err != nil {
 		return "", err
 	}
-	d := &draft{db: newDB(dir, c.opts)}
+	d := &draft{db: newDB(dir, s.opts)}
 	return dir, d.db.unlessWedged(func() error {
 		if err := d.db.openBare(false); err != nil {
 			return err
@@ -111,20 +111,20 @@ func (c *cure) edit(shared []liveFile, change func(*draft) error) (string, error
 
 // share links the files into dir, with the manifest and the markers that name it. Pebble
 // changes none of them: each Open begins a new manifest.
-func (c *cure) share(dir string, files []liveFile) error {
-	if err := c.fs.MkdirAll(dir, 0o700); err != nil || files == nil {
+func (s *salvager) share(dir string, files []liveFile) error {
+	if err := s.fs.MkdirAll(dir, 0o700); err != nil || files == nil {
 		return err
 	}
-	names, err := retryRead(func() ([]string, error) { return c.fs.List(c.dir) })
+	names, err := retryRead(func() ([]string, error) { return s.fs.List(s.dir) })
 	if err != nil {
 		return err
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return !isManifest(c.fs, name) && !strings.HasPrefix(name, "marker.") })
+	names = slices.DeleteFunc(names, func(name string) bool { return !isManifest(s.fs, name) && !strings.HasPrefix(name, "marker.") })
 	for _, f := range files {
 		names = append(names, f.name)
 	}
 	for _, name := range names {
-		if err := vfs.LinkOrCopy(c.fs, c.fs.PathJoin(c.dir, name), c.fs.PathJoin(dir, name)); err != nil {
+		if err := vfs.LinkOrCopy(s.fs, s.fs.PathJoin(s.dir, name), s.fs.PathJoin(dir, name)); err != nil {
 			return err
 		}
 	}
@@ -133,7 +133,7 @@ func (c *cure) share(dir string, files []liveFile) error {
 
 // restore copies from the original what the plan takes from one replica, and then applies
 // the journal's changes to its records.
-func (d *draft) restore(o *original, p plan, r salvage) error {
+func (d *draft) restore(o *original, p plan, r readableReplica) error {
 	for _, part := range []interval{r.data, r.records} {
 		for _, cut := range p.cuts {
 			if err := o.scan(part.within(cut), nil, d.set); err != nil {
@@ -271,7 +271,7 @@ func (d *draft) compact(spans []interval) error {
 	return nil
 }
 
-// checkNewFiles keeps a disk that spoils what it is given from costing a replica at each cure.
+// checkNewFiles keeps a disk that spoils what it is given from costing a replica at each salvage.
 func (d *draft) checkNewFiles(shared []liveFile) error {
 	files, err := d.db.liveFiles()
 	if err != nil {

@@ -22,10 +22,10 @@ import (
 // found, and without the journal no replica knows how far its data reaches in its log.
 var errAllLost = errors.New("no replica can be trusted")
 
-// An original is the damaged DB, open for a cure to read. A read that meets damage
+// An original is the damaged DB, open for a salvage to read. A read that meets damage
 // fails, but does not stop the reads after it.
 type original struct {
-	*cure
+	*salvager
 	db      *DB
 	files   []liveFile
 	missing map[string]bool
@@ -33,13 +33,13 @@ type original struct {
 	lastReport atomic.Pointer[error]
 }
 
-// A salvage is a replica of the original whose records could be read.
-type salvage struct {
+// A readableReplica is a replica of the original whose records could be read.
+type readableReplica struct {
 	data, records interval
 	changes       []Op // Of its records, in the journal.
 }
 
-// openBare opens Pebble for a cure, with no background work of Pebble's or of the DB's.
+// openBare opens Pebble for a salvage, with no background work of Pebble's or of the DB's.
 // It never vouches for the blob files, so no compaction reads one.
 func (db *DB) openBare(readOnly bool) (err error) {
 	db.readahead.Salvage = true
@@ -59,20 +59,20 @@ func (db *DB) openBare(readOnly bool) (err error) {
 	return err
 }
 
-func (c *cure) openOriginal() (*original, error) {
-	names, err := retryRead(func() ([]string, error) { return c.fs.List(c.dir) })
+func (s *salvager) openOriginal() (*original, error) {
+	names, err := retryRead(func() ([]string, error) { return s.fs.List(s.dir) })
 	if err != nil {
 		return nil, err
 	}
 	// Pebble refuses to open if it cannot parse these, but does not need them.
 	for _, name := range names {
 		if strings.HasPrefix(name, "OPTIONS-") {
-			if err := c.fs.Remove(c.fs.PathJoin(c.dir, name)); err != nil {
+			if err := s.fs.Remove(s.fs.PathJoin(s.dir, name)); err != nil {
 				return nil, err
 			}
 		}
 	}
-	o := &original{cure: c, db: newDB(c.dir, c.opts), missing: map[string]bool{}}
+	o := &original{salvager: s, db: newDB(s.dir, s.opts), missing: map[string]bool{}}
 	o.db.tolerate = func(report error) { o.lastReport.Store(&report) }
 	if err := o.db.openBare(true); IsDamaged(err) || lostFiles(err) || errors.Is(err, pebble.ErrDBNotPristine) {
 		return nil, fmt.Errorf("%w: %w", errAllLost, err)
@@ -135,7 +135,7 @@ func (o *original) checked(read func() error) error {
 }
 
 // explains reports whether the faults that are known account for a failed read. Only then
-// is a replica given up. Any other failure makes the cure start over, and look harder.
+// is a replica given up. Any other failure makes the salvage start over, and look harder.
 func (o *original) explains(err error) bool {
 	if !IsDamaged(err) {
 		return false
@@ -184,7 +184,7 @@ func padded(key []byte) []byte {
 }
 
 // readReplicas returns the replicas whose records can be read.
-func (o *original) readReplicas() ([]salvage, error) {
+func (o *original) readReplicas() ([]readableReplica, error) {
 	j, err := o.readJournal()
 	if o.explains(err) {
 		return nil, fmt.Errorf("%w: the journal: %w", errAllLost, err)
@@ -204,7 +204,7 @@ func (o *original) readReplicas() ([]salvage, error) {
 			return nil, err
 		}
 	}
-	var replicas []salvage
+	var replicas []readableReplica
 	for _, home := range slices.SortedFunc(maps.Keys(changes), Home.Compare) {
 		records, err := o.readRecords(home, changes[home])
 		if o.explains(err) || (err == nil && len(records) == 0) {
@@ -216,7 +216,7 @@ func (o *original) readReplicas() ([]salvage, error) {
 		if err != nil {
 			return nil, err
 		}
-		replicas = append(replicas, salvage{intervalOf(dataBounds(home.Space, span)), intervalOf(recordBounds(home)), changes[home]})
+		replicas = append(replicas, readableReplica{intervalOf(dataBounds(home.Space, span)), intervalOf(recordBounds(home)), changes[home]})
 	}
 	return replicas, nil
 }

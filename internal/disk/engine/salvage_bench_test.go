@@ -17,20 +17,20 @@ import (
 )
 
 var (
-	cureBytes      = flag.Int("cure.bytes", 200<<20, "the size of BenchmarkCure's store")
-	cureValueBytes = flag.Int("cure.value", 1000, "the size of its values")
+	salvageBytes      = flag.Int("salvage.bytes", 200<<20, "the size of BenchmarkSalvage's store")
+	salvageValueBytes = flag.Int("salvage.value", 1000, "the size of its values")
 )
 
-// BenchmarkCure flips a bit in one file of a store that was written in random order, so
+// BenchmarkSalvage flips a bit in one file of a store that was written in random order, so
 // that every flushed file spans all its 200 ranges. Each case goes on from the one before.
-func BenchmarkCure(b *testing.B) {
+func BenchmarkSalvage(b *testing.B) {
 	const rangeCount = 200
 	engine.UseRealTimes(b)
 	dir, opts := filepath.Join(b.TempDir(), "data"), engine.Options{MemoryBytes: 512 << 20}
-	perRange := *cureBytes / (*cureValueBytes + len(loadKey(0))) / rangeCount
+	perRange := *salvageBytes / (*salvageValueBytes + len(loadKey(0))) / rangeCount
 	db, err := engine.Open(dir, opts)
 	must(b, err)
-	value := bytes.Repeat([]byte{'v'}, *cureValueBytes)
+	value := bytes.Repeat([]byte{'v'}, *salvageValueBytes)
 	for keys := range slices.Chunk(rand.Perm(rangeCount*perRange), 100) {
 		batch := &engine.Batch{}
 		for _, k := range keys {
@@ -59,11 +59,11 @@ func BenchmarkCure(b *testing.B) {
 		must(b, err)
 		content[rand.IntN(len(content)*3/4)] ^= 1
 		must(b, os.WriteFile(files[0], content, 0o600))
-		must(b, os.RemoveAll(dir+".findings")) // Or the cure would check every file.
+		must(b, os.RemoveAll(dir+".findings")) // Or the salvage would check every file.
 		must(b, engine.NoteDamage(dir, opts, engine.Blame(files[0], c.named)))
 
 		began := time.Now()
-		finding, err := engine.Cure(dir, opts, func(home engine.Home, _ []engine.Record) (ranges.Span, error) {
+		finding, err := engine.Salvage(dir, opts, func(home engine.Home, _ []engine.Record) (ranges.Span, error) {
 			return ranges.Span{Start: string(loadKey(int(home.Range) * perRange)), End: string(loadKey(int(home.Range+1) * perRange))}, nil
 		})
 		must(b, err)

@@ -22,7 +22,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/engine"
 )
 
-var cureSeeds = flag.Int("cure-seeds", 40, "how many stores TestCureOfRandomDamage harms")
+var salvageSeeds = flag.Int("salvage-seeds", 40, "how many stores TestSalvageOfRandomDamage harms")
 
 func TestABadBlockCostsOneReplica(t *testing.T) {
 	eachLayout(t, func(s *site) {
@@ -166,7 +166,7 @@ func TestAnUnreadableSectorCostsOneReplica(t *testing.T) {
 		cause := db.ScrubNow()
 		db.Close()
 		must(s.t, engine.NoteDamage(siteDir, opts, cause))
-		_, err = engine.Cure(siteDir, opts, spanOf)
+		_, err = engine.Salvage(siteDir, opts, spanOf)
 		must(s.t, err)
 		s.heals(7)
 	})
@@ -191,7 +191,7 @@ func TestASoundStoreIsNotTakenForADamagedOne(t *testing.T) {
 
 		s.hook = failReads("", func() bool { return true })
 		_, err = s.run()
-		expect(t, "while no file reads, the cure waits", errors.Is(err, engine.ErrCureMustWait), true)
+		expect(t, "while no file reads, the salvage waits", errors.Is(err, engine.ErrSalvageMustWait), true)
 
 		s.hook = nil
 		s.heals()
@@ -210,7 +210,7 @@ func TestAReportThatNoCheckBearsOutDoesNotRecur(t *testing.T) {
 		before := append(s.files(".sst"), s.files(".blob")...)
 		for range 2 {
 			must(t, engine.NoteDamage(siteDir, s.options(), engine.Blame(name, name != "")))
-			_, err := engine.Cure(siteDir, s.options(), spanOf)
+			_, err := engine.Salvage(siteDir, s.options(), spanOf)
 			must(t, err)
 		}
 		found := engine.Findings(siteDir, s.options())
@@ -223,12 +223,12 @@ func TestAReportThatNoCheckBearsOutDoesNotRecur(t *testing.T) {
 	}
 }
 
-func TestACureWithoutRoomChangesNothing(t *testing.T) {
+func TestASalvageWithoutRoomChangesNothing(t *testing.T) {
 	s := noted(t)
 	opts := s.options()
 	opts.Room = func() ranges.Room { return ranges.Room{Free: 0, Reserve: 1 << 20} }
-	_, err := engine.Cure(siteDir, opts, spanOf)
-	expect(t, "it waits for room", errors.Is(err, engine.ErrCureMustWait) && errors.Is(err, syscall.ENOSPC), true)
+	_, err := engine.Salvage(siteDir, opts, spanOf)
+	expect(t, "it waits for room", errors.Is(err, engine.ErrSalvageMustWait) && errors.Is(err, syscall.ENOSPC), true)
 	s.fork().heals(4, siteRanges)
 }
 
@@ -242,7 +242,7 @@ func noted(t *testing.T) *site {
 	return s
 }
 
-func TestCureSurvivesAPowerCutAtAnyStep(t *testing.T) {
+func TestSalvageSurvivesAPowerCutAtAnyStep(t *testing.T) {
 	s := noted(t)
 	var (
 		mu      sync.Mutex
@@ -258,7 +258,7 @@ func TestCureSurvivesAPowerCutAtAnyStep(t *testing.T) {
 		}
 		return nil
 	})
-	_, err := engine.Cure(siteDir, opts, spanOf)
+	_, err := engine.Salvage(siteDir, opts, spanOf)
 	must(t, err)
 	t.Log(len(crashes), "power cuts")
 	for _, s.mem = range append(crashes, s.mem.CrashClone(vfs.CrashCloneCfg{})) {
@@ -266,9 +266,9 @@ func TestCureSurvivesAPowerCutAtAnyStep(t *testing.T) {
 	}
 }
 
-func TestCureSurvivesAnyFailedOperation(t *testing.T) {
+func TestSalvageSurvivesAnyFailedOperation(t *testing.T) {
 	damaged := noted(t)
-	step := max(1, 1000 / *cureSeeds)
+	step := max(1, 1000 / *salvageSeeds)
 	for victim, reached := int64(1), true; reached; victim += int64(step) {
 		var ops atomic.Int64
 		s := damaged.fork()
@@ -278,19 +278,19 @@ func TestCureSurvivesAnyFailedOperation(t *testing.T) {
 			}
 			return nil
 		}
-		_, err := engine.Cure(siteDir, s.options(), spanOf)
-		expect(t, "the cure's error is damage", engine.IsDamaged(err), false)
+		_, err := engine.Salvage(siteDir, s.options(), spanOf)
+		expect(t, "the salvage's error is damage", engine.IsDamaged(err), false)
 		reached, s.hook = ops.Load() >= victim, nil
 		s.fork().heals(4, siteRanges)
 	}
 }
 
-// A cure that keeps killing its process is followed by one that shows Pebble no bad file.
-func TestCuresThatNeverReturnLeadToACopyOfEverything(t *testing.T) {
+// A salvage that keeps killing its process is followed by one that shows Pebble no bad file.
+func TestSalvagesThatNeverReturnLeadToACopyOfEverything(t *testing.T) {
 	s := noted(t)
 	for range 3 {
 		var died *site
-		_, _ = engine.Cure(siteDir, s.options(), func(engine.Home, []engine.Record) (ranges.Span, error) {
+		_, _ = engine.Salvage(siteDir, s.options(), func(engine.Home, []engine.Record) (ranges.Span, error) {
 			died = s.fork()
 			return ranges.Span{}, io.EOF
 		})
@@ -321,13 +321,13 @@ func (s *site) reads(r int) bool {
 	}) == nil
 }
 
-func TestCureOfRandomDamage(t *testing.T) {
+func TestSalvageOfRandomDamage(t *testing.T) {
 	var sound []*site
 	for _, valueBytes := range []int{inlineBytes, separateBytes} {
 		sound = append(sound, newSite(t, valueBytes, nil), newSite(t, valueBytes, compacted), newSite(t, valueBytes, layered), newSite(t, valueBytes, layered))
 	}
 	costs := map[string]int{}
-	for seed := range *cureSeeds {
+	for seed := range *salvageSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s, rng := sound[seed%len(sound)].fork(), rand.New(rand.NewPCG(uint64(seed), 0))
 			s.t = t
