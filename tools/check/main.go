@@ -25,8 +25,8 @@ import (
 	"github.com/drover-kv/drover/tools/check/history"
 )
 
-// laneCores is how many cores a scenario has to itself.
-const laneCores = 4
+// slotCores is how many cores a scenario has to itself.
+const slotCores = 4
 
 var (
 	dir     = flag.String("dir", filepath.Join(os.TempDir(), "drover-check"), "where to keep data, logs and records")
@@ -83,15 +83,15 @@ func playAll(binary, pattern string) error {
 	}
 	close(queue)
 	total, cores := len(queue), allowedCores()
-	if total == 0 || len(cores) < laneCores {
-		return fmt.Errorf("%d scenarios match and %d cores are allowed; need one, and %d", total, len(cores), laneCores)
+	if total == 0 || len(cores) < slotCores {
+		return fmt.Errorf("%d scenarios match and %d cores are allowed; need one, and %d", total, len(cores), slotCores)
 	}
 	var failed atomic.Int32
-	var lanes sync.WaitGroup
-	for lane := range slices.Chunk(cores[:len(cores)/laneCores*laneCores], laneCores) {
-		lanes.Go(func() {
+	var slots sync.WaitGroup
+	for slot := range slices.Chunk(cores[:len(cores)/slotCores*slotCores], slotCores) {
+		slots.Go(func() {
 			for name := range queue {
-				out, err := pinned(lane, self, "-child", "-dir", *dir, "-seed", fmt.Sprint(*seed), binary, name).CombinedOutput()
+				out, err := pinned(slot, self, "-child", "-dir", *dir, "-seed", fmt.Sprint(*seed), binary, name).CombinedOutput()
 				os.Stdout.Write(out)
 				if err != nil {
 					failed.Add(1)
@@ -99,7 +99,7 @@ func playAll(binary, pattern string) error {
 			}
 		})
 	}
-	lanes.Wait()
+	slots.Wait()
 	if n := failed.Load(); n > 0 {
 		return fmt.Errorf("%d of %d scenarios failed", n, total)
 	}

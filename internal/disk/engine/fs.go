@@ -54,7 +54,7 @@ func (fs *carefulFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 		return fs.trackManifest(checked)
 	}
 	if isTable(name) || isBlob(name) {
-		return &slicedFile{checkedFile: checked, lane: fs.db.spreader.laneFor(category), buf: sliceBuffers.Get().(*[sliceBytes]byte)}, nil
+		return &slicedFile{checkedFile: checked, limiter: fs.db.spreader.limiterFor(category), buf: sliceBuffers.Get().(*[sliceBytes]byte)}, nil
 	}
 	return checked, nil
 }
@@ -150,7 +150,7 @@ func (f checkedFile) fatal(err error) error {
 // call for each block and leaves the last megabyte for the final sync.
 type slicedFile struct {
 	checkedFile
-	lane     *lane
+	limiter  *limiter
 	buf      *[sliceBytes]byte
 	buffered int
 	written  int64
@@ -170,7 +170,7 @@ func (f *slicedFile) Write(p []byte) (int, error) {
 		if _, err := f.SyncTo(f.written); err != nil {
 			return 0, err
 		}
-		f.db.rest(f.lane)
+		f.db.rest(f.limiter)
 	}
 	return len(p), nil
 }

@@ -28,23 +28,23 @@ const (
 // A spreader rate-limits flushes and compactions to a little more than the writes need.
 // At full speed they come in bursts that take a core and all of a capped disk.
 type spreader struct {
-	flushes, compactions lane
+	flushes, compactions limiter
 
 	intake   atomic.Int64 // Bytes a second, in the last window.
 	taken    int64        // Bytes in this window. Only the committer uses it.
 	openedAt time.Time    // When this window began. Only the committer uses it.
 }
 
-// A lane is a rate that several files share.
-type lane struct {
+// A limiter holds the writes of several files to one rate.
+type limiter struct {
 	mu   sync.Mutex
-	free time.Time
+	free time.Time // When the slices written so far have been paid for.
 }
 
 const rewriteCategory vfs.DiskWriteCategory = "pebble-blob-file-rewrite"
 
-// laneFor returns nil for staged tables, which package snapshot paces.
-func (s *spreader) laneFor(category vfs.DiskWriteCategory) *lane {
+// limiterFor returns nil for staged tables, which package snapshot paces.
+func (s *spreader) limiterFor(category vfs.DiskWriteCategory) *limiter {
 	switch category {
 	case "pebble-memtable-flush":
 		return &s.flushes
@@ -66,14 +66,14 @@ func (s *spreader) took(bytes int64, now time.Time) {
 // rest sleeps after a file has written one slice, for as long as l's rate demands. It does not
 // sleep during Open or Close, which wait for compactions; nor is there a Health before Open has
 // taken the first sample.
-func (db *DB) rest(l *lane) {
+func (db *DB) rest(l *limiter) {
 	if l != nil && db.sample.Load() != nil && !db.closing.Load() {
 		time.Sleep(db.spreader.delay(l, db.Health(), time.Now()))
 	}
 }
 
 // delay returns how long l must rest after writing a slice.
-func (s *spreader) delay(l *lane, h Health, now time.Time) time.Duration {
+func (s *spreader) delay(l *limiter, h Health, now time.Time) time.Duration {
 	if h.Stalled {
 		return 0
 	}
@@ -84,7 +84,7 @@ func (s *spreader) delay(l *lane, h Health, now time.Time) time.Duration {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	// The time spent making the slice counts, but an idle lane saves nothing up.
+	// The time spent making the slice counts, but an idle limiter saves nothing up.
 	l.free = l.free.Add(sliceBytes * time.Second / time.Duration(rate))
 	if l.free.Before(now) {
 		l.free = now

@@ -25,7 +25,7 @@ func TestBackgroundWritesKeepAheadOfTheIntake(t *testing.T) {
 		start := time.Now()
 		s.took(0, start.Add(-time.Second))
 		s.took(c.intake, start)
-		for l, want := range map[*lane]int{&s.flushes: c.flushMiB, &s.compactions: c.compactionMiB} {
+		for l, want := range map[*limiter]int{&s.flushes: c.flushMiB, &s.compactions: c.compactionMiB} {
 			written := 0
 			for now := start; now.Sub(start) < time.Second; written += sliceBytes {
 				now = now.Add(s.delay(l, c.health, now))

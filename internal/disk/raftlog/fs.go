@@ -11,7 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/throttleddelete"
 )
 
-// An FS is the one directory that a Log owns. A Batch, a Chore and the loop may
+// An FS is the one directory that a Log owns. A Batch, segment maintenance and the loop may
 // all use it at once.
 type FS interface {
 	// List names the files, in order.

@@ -40,18 +40,18 @@ type Pool struct {
 	depth   int
 
 	mu            sync.Mutex
-	reads, writes lane
+	reads, writes connSet
 }
 
-// A lane is the connections for one kind of request.
-type lane struct {
+// A connSet is the connections for one kind of request.
+type connSet struct {
 	atomic.Pointer[[]*conn]
 	latest atomic.Pointer[conn]
 }
 
 // pick returns the connection that is about to write anyway. Failing that, it is
 // the shorter of two queues, as one with a slow reply at its head is long.
-func (l *lane) pick() *conn {
+func (l *connSet) pick() *conn {
 	if c := l.latest.Load(); c != nil && c.gathering.Load() {
 		return c
 	}
@@ -83,7 +83,7 @@ func (p *Pool) Add(ctx context.Context, addr string) error {
 		dial = (&tls.Dialer{Config: p.tls}).DialContext
 	}
 	for range p.perNode {
-		for _, lane := range []*lane{&p.reads, &p.writes} {
+		for _, set := range []*connSet{&p.reads, &p.writes} {
 			socket, err := dial(ctx, "tcp", addr)
 			if err != nil {
 				return err
@@ -91,7 +91,7 @@ func (p *Pool) Add(ctx context.Context, addr string) error {
 			c := &conn{socket: rawio.Wrap(socket), wake: make(chan struct{}, 1), replies: make(chan awaited, p.depth)}
 			go c.writeLoop()
 			go c.readLoop()
-			lane.Store(new(append(slices.Clone(*lane.Load()), c)))
+			set.Store(new(append(slices.Clone(*set.Load()), c)))
 		}
 	}
 	return nil
@@ -107,11 +107,11 @@ func (p *Pool) Close() {
 // Start has the contract of router.Router's, but a scan comes in one page, and
 // there is no call to cancel. Some node must have been added.
 func (p *Pool) Start(req wire.Request, timeout time.Duration, done func(wire.Response, error)) {
-	lane := &p.reads
+	set := &p.reads
 	if p.Mixed && rand.IntN(2) == 0 || !p.Mixed && req.Op.Writes() {
-		lane = &p.writes
+		set = &p.writes
 	}
-	lane.pick().Start(req, timeout, done)
+	set.pick().Start(req, timeout, done)
 }
 
 // Pipelines returns all connections, for a caller that chooses among them itself. Each
