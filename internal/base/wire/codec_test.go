@@ -66,7 +66,7 @@ func messages() []Message {
 	forward, answer := filled[Forward](), filled[Forward]()
 	forward.Request, answer.Response = &requests[7], &responses[2]
 	return []Message{
-		{Kind: KindSeek, Range: 9, From: 1, To: 2, Extra: filled[Extra]()},
+		{Kind: KindNotLeading, Range: 9, From: 1, To: 2, Extra: filled[Extra]()},
 		{Kind: KindAbsent, Range: 9, From: 1, To: 2},
 		{Kind: KindRemoved, Range: 9, From: 1, To: 2, Desc: testDesc},
 		{Kind: KindHeartbeat, Heartbeat: new(filled[Heartbeat]())},

@@ -16,9 +16,9 @@ type Kind uint8
 const (
 	// KindRaft carries a message of etcd raft in Raft, and Extra.
 	KindRaft Kind = iota + 1
-	// KindSeek says that the sender has no leader, and will lead no term up to
+	// KindNotLeading says that the sender has no leader, and will lead no term up to
 	// Extra.Term. It ends the lease support of replicas that still follow the sender.
-	KindSeek
+	KindNotLeading
 	// KindAbsent says that the sender has no data and has not been removed, and so asks
 	// for a snapshot. If it has a log, Extra has its term and where that log begins.
 	KindAbsent
@@ -60,7 +60,7 @@ type Extra struct {
 	// Warm asks a follower to cache the range, since it is to lead. From a follower it says that it has.
 	Warm bool
 
-	// With votes and seeks: the sender's true term, and its last committed entry.
+	// With votes and KindNotLeading: the sender's true term, and its last committed entry.
 	Term       ranges.Term
 	Commit     ranges.Index
 	CommitTerm ranges.Term

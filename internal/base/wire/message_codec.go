@@ -60,7 +60,7 @@ func (m *Message) Append(b []byte) []byte {
 func ReadMessage(r *codec.Reader) Message {
 	m := Message{Kind: codec.Uint[Kind](r)}
 	switch m.Kind {
-	case KindRaft, KindSeek, KindAbsent, KindRemoved:
+	case KindRaft, KindNotLeading, KindAbsent, KindRemoved:
 		m.readBetweenReplicas(r)
 	case KindHeartbeat:
 		m.Heartbeat = readHeartbeat(r)

@@ -19,14 +19,14 @@ const tick = 100 * time.Millisecond
 type model struct {
 	testing.TB
 	*Planner
-	rng     *rand.Rand
-	now     clock.Time
-	nodes   []Node // Node i+1 is at i.
-	ranges  []*ranges.Report
-	moving  []*ranges.Report
-	wishes  map[ranges.RangeID]ranges.NodeID
-	trouble float64 // The chance that an operation is lost or refused, or a move abandoned.
-	frozen  bool    // Moves begin but do not advance.
+	rng              *rand.Rand
+	now              clock.Time
+	nodes            []Node // Node i+1 is at i.
+	ranges           []*ranges.Report
+	moving           []*ranges.Report
+	preferredLeaders map[ranges.RangeID]ranges.NodeID
+	trouble          float64 // The chance that an operation is lost or refused, or a move abandoned.
+	frozen           bool    // Moves begin but do not advance.
 
 	hopeless []ranges.NodeID // Every move to these is abandoned.
 
@@ -42,7 +42,7 @@ type model struct {
 func newModel(tb testing.TB, seed uint64) *model {
 	return &model{
 		TB: tb, Planner: New(), rng: rand.New(rand.NewPCG(seed, 1)), now: clock.Time(time.Hour),
-		wishes: map[ranges.RangeID]ranges.NodeID{},
+		preferredLeaders: map[ranges.RangeID]ranges.NodeID{},
 	}
 }
 
@@ -76,18 +76,18 @@ func (m *model) available(r *ranges.Report) bool {
 	return m.live(r.Leader) && r.Desc.Quorum(func(r ranges.Replica) bool { return m.live(r.Node) })
 }
 
-func (m *model) elect(r *ranges.Report, wish ranges.NodeID) {
+func (m *model) elect(r *ranges.Report, preferred ranges.NodeID) {
 	var voters []ranges.NodeID
 	for _, replica := range r.Desc.Replicas {
 		if replica.Role.InNewSet() && m.live(replica.Node) {
 			voters = append(voters, replica.Node)
 		}
 	}
-	if !slices.Contains(voters, wish) && len(voters) > 0 {
-		wish = voters[m.rng.IntN(len(voters))]
+	if !slices.Contains(voters, preferred) && len(voters) > 0 {
+		preferred = voters[m.rng.IntN(len(voters))]
 	}
 	if len(voters) > 0 {
-		r.Leader, r.Term = wish, r.Term+1
+		r.Leader, r.Term = preferred, r.Term+1
 	}
 }
 
@@ -188,7 +188,7 @@ func (m *model) advance(r *ranges.Report) {
 	}
 	r.Desc = r.Desc.After(step)
 	if leader, _ := r.Desc.On(r.Leader); !leader.Role.InNewSet() {
-		m.elect(r, m.wishes[r.Desc.ID])
+		m.elect(r, m.preferredLeaders[r.Desc.ID])
 		m.transfers++
 	}
 	m.report(r)
@@ -212,7 +212,7 @@ func (m *model) execute(o Operation) {
 			m.Fatalf("%v goes to %+v", o, to)
 		}
 		m.begin(r, o.From, o.To, o.Priority)
-		m.wishes[o.Range] = o.Leader
+		m.preferredLeaders[o.Range] = o.Leader
 		m.moves++
 	case TransferLeader:
 		if replica, ok := r.Desc.On(o.To); !ok || replica.Role != ranges.Voter {

@@ -79,7 +79,7 @@ type Operation struct {
 	Generation ranges.Generation // Of the descriptor that the operation was planned on.
 	From, To   ranges.NodeID
 	Priority   ranges.Priority
-	Leader     ranges.NodeID // Who should lead after a move; zero for no wish.
+	Leader     ranges.NodeID // Who should lead after a move; zero if any voter will do.
 	Reason     string        // For the history: why the operation was given.
 }
 

@@ -22,8 +22,8 @@ func (r *Replica) Receive(from ranges.NodeID, m *wire.Message) {
 	switch m.Kind {
 	case wire.KindRaft:
 		r.receiveRaft(sender, m.Raft, m.Extra)
-	case wire.KindSeek:
-		r.heardSeek(sender.ID, m.Extra)
+	case wire.KindNotLeading:
+		r.heardNotLeading(sender.ID, m.Extra)
 	case wire.KindAbsent:
 		r.heardAbsent(sender.ID, m.Extra)
 	}
@@ -36,7 +36,7 @@ func (r *Replica) heardRemoved(sender ranges.Replica, m *wire.Message) {
 	if m.Kind == wire.KindAbsent {
 		return
 	}
-	if m.Kind == wire.KindSeek {
+	if m.Kind == wire.KindNotLeading {
 		r.support.endFor(sender.ID, m.Extra.Term)
 	}
 	e := r.Event(Zombie)

@@ -37,12 +37,12 @@ const (
 // No move slows its range's writes. A learner that cannot keep up with them could not
 // keep up as a voter either, so slowing them would gain nothing lasting.
 type moveProgress struct {
-	progressAt  clock.Time    // When the snapshot last advanced, or the learner last gained.
-	applied     ranges.Index  // What the learner has both stored and applied.
-	leastLag    int64         // The nearest that the learner has come to the leader.
-	wish        ranges.NodeID // Who should lead afterwards.
-	stuck       string
-	snapshotErr error // Why the last one failed.
+	progressAt      clock.Time    // When the snapshot last advanced, or the learner last gained.
+	applied         ranges.Index  // What the learner has both stored and applied.
+	leastLag        int64         // The nearest that the learner has come to the leader.
+	preferredLeader ranges.NodeID // Who should lead afterwards.
+	stuck           string
+	snapshotErr     error // Why the last one failed.
 }
 
 // noteLearner takes how far the learner is, and reports whether it has advanced. That
@@ -59,8 +59,8 @@ func (m *moveProgress) noteLearner(now clock.Time, applied ranges.Index, lag int
 }
 
 // Move starts to replace the replica on node from by one on node to. Afterwards
-// node wish should lead, if it is not zero.
-func (r *Replica) Move(gen ranges.Generation, from, to ranges.NodeID, p ranges.Priority, wish ranges.NodeID) error {
+// node preferredLeader should lead, if it is not zero.
+func (r *Replica) Move(gen ranges.Generation, from, to ranges.NodeID, p ranges.Priority, preferredLeader ranges.NodeID) error {
 	if err := r.mayPropose(); err != nil {
 		return err
 	}
@@ -76,7 +76,7 @@ func (r *Replica) Move(gen ranges.Generation, from, to ranges.NodeID, p ranges.P
 	if err != nil {
 		return err
 	}
-	l.move = moveProgress{progressAt: r.env.Now(), wish: wish}
+	l.move = moveProgress{progressAt: r.env.Now(), preferredLeader: preferredLeader}
 	r.proposeStep(statemachine.MoveStep{Step: ranges.AddLearner, Desc: next})
 	return nil
 }
@@ -111,7 +111,7 @@ func (r *Replica) driveMove() {
 	switch {
 	case step == ranges.EnterJoint:
 		r.awaitLearner()
-	case step == ranges.LeaveJoint && r.self().Role == ranges.Outgoing && r.transferToAny(r.lead.move.wish):
+	case step == ranges.LeaveJoint && r.self().Role == ranges.Outgoing && r.transferToAny(r.lead.move.preferredLeader):
 		// The next leader takes the step. If no transfer can start, this leader takes it below and
 		// leaves the range to an election, since staying joint would be worse.
 	default:
@@ -286,13 +286,13 @@ func (r *Replica) ledStep(before *ranges.Descriptor, event Event) {
 	if d.Move.Active() {
 		return
 	}
-	wish := r.lead.move.wish
+	preferredLeader := r.lead.move.preferredLeader
 	r.lead.move = moveProgress{}
 	event.Kind = MoveAbandoned
 	if event.Step != ranges.Abandon {
 		event.Kind = MoveDone
-		if wished, ok := d.On(wish); ok {
-			r.startTransfer(wished.ID)
+		if preferred, ok := d.On(preferredLeader); ok {
+			r.startTransfer(preferred.ID)
 		}
 	}
 	r.env.Notify(event)

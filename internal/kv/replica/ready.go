@@ -17,10 +17,10 @@ type diskWait struct {
 }
 
 type heldMessage struct {
-	until raftlog.Position
-	raft  *raftpb.Message  // Either this,
-	seek  ranges.ReplicaID // or a seek to this replica,
-	term  ranges.Term      // about this term.
+	until        raftlog.Position
+	raft         *raftpb.Message  // Either this,
+	notLeadingTo ranges.ReplicaID // or a KindNotLeading to this replica,
+	term         ranges.Term      // about this term.
 }
 
 // handleReady takes what Raft has decided: it appends, applies and sends.
@@ -118,7 +118,7 @@ func (r *Replica) releaseSynced() {
 	for ; n < len(held) && held[n].until <= synced; n++ {
 		switch m := held[n]; {
 		case m.raft == nil:
-			r.sendSeek(m.seek, m.term)
+			r.sendNotLeading(m.notLeadingTo, m.term)
 		case ranges.ReplicaID(m.raft.GetTo()) == r.id:
 			r.raft.Step(m.raft)
 			if r.raft.HasReady() {

@@ -195,8 +195,8 @@ func CheckRecords(o wire.Offer, records []engine.Record) error {
 	return nil
 }
 
-// Succeed takes over the lease support of the Replica that a snapshot has replaced, and keeps
+// InheritFrom takes over the lease support of the Replica that a snapshot has replaced, and keeps
 // the log that it kept for others.
-func (r *Replica) Succeed(previous *Replica) {
+func (r *Replica) InheritFrom(previous *Replica) {
 	r.support, r.hold = previous.support, max(r.hold, previous.hold)
 }

@@ -116,7 +116,7 @@ func (r *Replica) checkLeader() {
 // nothing, and the message waits until the term is durable.
 func (r *Replica) denyLeading(to ranges.ReplicaID) {
 	if r.role != raft.StateCandidate && r.role != raft.StateLeader {
-		r.afterSync(heldMessage{seek: to, term: r.term})
+		r.afterSync(heldMessage{notLeadingTo: to, term: r.term})
 	}
 }
 
@@ -129,16 +129,16 @@ func (r *Replica) denyLeadingToAll() {
 	r.releaseSynced()
 }
 
-func (r *Replica) sendSeek(to ranges.ReplicaID, term ranges.Term) {
-	m := wire.Message{Kind: wire.KindSeek, Extra: wire.Extra{Term: term}}
+func (r *Replica) sendNotLeading(to ranges.ReplicaID, term ranges.Term) {
+	m := wire.Message{Kind: wire.KindNotLeading, Extra: wire.Extra{Term: term}}
 	if term == r.term {
 		m.Extra = r.commitHint()
 	}
 	r.sendTo(to, m)
 }
 
-// heardSeek takes the message of denyLeading: its sender does not lead, and is looking for a leader.
-func (r *Replica) heardSeek(from ranges.ReplicaID, extra wire.Extra) {
+// heardNotLeading takes the message of denyLeading: its sender does not lead, and is looking for a leader.
+func (r *Replica) heardNotLeading(from ranges.ReplicaID, extra wire.Extra) {
 	if r.lead != nil {
 		r.reassure(from)
 		return

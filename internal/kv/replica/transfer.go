@@ -77,25 +77,25 @@ func (r *Replica) couldLead(f *follower) bool {
 
 // transferToAny picks a successor, starts a transfer to it, and reports whether it could. It prefers,
 // in this order:
-//  1. the replica on node wish;
+//  1. the replica on node preferredLeader;
 //  2. the target of the range's move;
 //  3. a follower that has caught up, and then one that has not, in an order that differs by range;
 //  4. the successor of the last transfer, which failed. It may reach only this replica, and do
 //     nothing but depose it again;
 //  5. a follower whose node abstains or is slow.
-func (r *Replica) transferToAny(wish ranges.NodeID) bool {
-	return r.transferToWilling(wish) || r.startTransfer(r.lastSuccessor) ||
+func (r *Replica) transferToAny(preferredLeader ranges.NodeID) bool {
+	return r.transferToWilling(preferredLeader) || r.startTransfer(r.lastSuccessor) ||
 		slices.ContainsFunc(r.lead.followers, func(f follower) bool { return r.startTransfer(f.id) })
 }
 
 // transferToWilling is transferToAny with only the first three choices.
-func (r *Replica) transferToWilling(wish ranges.NodeID) bool {
+func (r *Replica) transferToWilling(preferredLeader ranges.NodeID) bool {
 	d := r.state.Desc
 	try := func(to ranges.ReplicaID) bool {
 		f := r.lead.follower(to)
 		return f != nil && to != r.lastSuccessor && r.willing(f) && r.startTransfer(to)
 	}
-	if wished, ok := d.On(wish); (ok && try(wished.ID)) || try(d.Move.Target) {
+	if preferred, ok := d.On(preferredLeader); (ok && try(preferred.ID)) || try(d.Move.Target) {
 		return true
 	}
 	followers := r.lead.followers

@@ -200,7 +200,7 @@ func (s *Store) Install(o wire.Offer, home engine.Home, records []engine.Record)
 	r := s.add(state, 0)
 	r.CameWarm()
 	if same {
-		r.Succeed(old)
+		r.InheritFrom(old)
 	}
 	s.env.Notify(r.Event(replica.Installed))
 	s.deliverEarlyMessages(r)

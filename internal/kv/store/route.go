@@ -54,7 +54,7 @@ func (s *Store) deliver(from ranges.NodeID, m *wire.Message) {
 	case m.Kind == wire.KindRaft && m.Raft.GetType() == raftpb.MsgHeartbeatResp:
 		// The sender still follows a replica that is gone for good.
 		term := ranges.Term(m.Raft.GetTerm())
-		s.send(from, wire.Message{Kind: wire.KindSeek, Range: m.Range, From: m.To, To: m.From, Extra: wire.Extra{Term: term}})
+		s.send(from, wire.Message{Kind: wire.KindNotLeading, Range: m.Range, From: m.To, To: m.From, Extra: wire.Extra{Term: term}})
 	}
 }
 

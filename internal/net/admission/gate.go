@@ -10,7 +10,7 @@ import (
 
 const (
 	// Once its oldest call has waited this long, a long queue is served newest first. If it cannot
-	// serve all calls, those that it does serve then have short waits. See Gate.stands.
+	// serve all calls, those that it does serve then have short waits. See Gate.hasStandingQueue.
 	standingWait = MaxWait / 4
 
 	// maxWaiting bounds a queue. A call that has waited costs its client more than one that is
@@ -137,7 +137,7 @@ func (g *Gate[T]) Wait(call T, cost Cost, now clock.Time) (queued bool) {
 // them, or else call Release again.
 func (g *Gate[T]) Release() (admitted []T) {
 	for credit := g.credit(); credit > 0 && len(g.queue) > 0; {
-		w := g.pop(g.stands())
+		w := g.pop(g.hasStandingQueue())
 		admitted, credit = append(admitted, w.call), credit-w.cost
 	}
 	return admitted
@@ -159,10 +159,12 @@ func (g *Gate[T]) Drain() (calls []T) {
 	return calls
 }
 
-// stands reports whether the queue is both old and long. One that fits within the limit is served
+// hasStandingQueue reports whether the queue is both old and long. One that fits within the limit is served
 // in one round trip, and is old only because of a pause. Were it served newest first, callers who
 // come back as soon as they are admitted would pass the others until those were refused.
-func (g *Gate[T]) stands() bool { return g.oldestWait() >= standingWait && g.queued > g.limit() }
+func (g *Gate[T]) hasStandingQueue() bool {
+	return g.oldestWait() >= standingWait && g.queued > g.limit()
+}
 
 func (g *Gate[T]) oldestWait() time.Duration { return g.now.Sub(g.queue[0].since) }
 

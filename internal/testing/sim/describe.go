@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	kindNames = [...]string{"", "Raft", "Seek", "Absent", "Removed", "NodeHeartbeat", "Forward", "Answer", "Probe"}
+	kindNames = [...]string{"", "Raft", "NotLeading", "Absent", "Removed", "NodeHeartbeat", "Forward", "Answer", "Probe"}
 	opNames   = [...]string{"", "get", "scan", "put", "delete", "delete-if-present", "put-if-absent", "put-if-present", "compare-and-set", "increment", "ordered-get"}
 	codeNames = [...]string{
 		"ok", "no", "not-integer", "invalid", "denied",

@@ -105,7 +105,7 @@ func (n *network) filters(from, to ranges.NodeID, m *wire.Message) bool {
 // decisive reports whether m is one of the rare messages that change who leads.
 func decisive(m *wire.Message) bool {
 	t := m.Raft.GetType()
-	return m.Kind == wire.KindSeek || t == raftpb.MsgTimeoutNow || t == raftpb.MsgVote || t == raftpb.MsgVoteResp
+	return m.Kind == wire.KindNotLeading || t == raftpb.MsgTimeoutNow || t == raftpb.MsgVote || t == raftpb.MsgVoteResp
 }
 
 func (n *network) deliver(from, to ranges.NodeID, encoded []byte) {
