@@ -57,12 +57,12 @@ type Cluster interface {
 type Code string
 
 const (
-	Invalid         Code = "invalid"     // The request makes no sense.
-	NotFound        Code = "not_found"   // It names a node or range that does not exist.
-	Refused         Code = "refused"     // The cluster's state forbids it.
-	Denied          Code = "denied"      // The caller's role forbids it.
-	NotBootstrapped Code = "unfounded"   // The node belongs to no cluster yet.
-	Unavailable     Code = "unavailable" // Try again.
+	Invalid         Code = "invalid"          // The request makes no sense.
+	NotFound        Code = "not_found"        // It names a node or range that does not exist.
+	Refused         Code = "refused"          // The cluster's state forbids it.
+	Denied          Code = "denied"           // The caller's role forbids it.
+	NotBootstrapped Code = "not_bootstrapped" // The node belongs to no cluster yet.
+	Unavailable     Code = "unavailable"      // Try again.
 )
 
 // An Error is a failure with a message for people, which says what to do next.

@@ -17,11 +17,11 @@ const (
 	callHello     rpc.Method[rpc.None, coordinator.Hello]               = "hello"
 	callRelayJoin rpc.Method[coordinator.JoinRequest, *membership.List] = "relay-join"
 	callAnnounce  rpc.Method[[]byte, rpc.None]                          = "announce"
-	callExecute   rpc.Method[[]placement.Operation, []string]           = "orders"
+	callExecute   rpc.Method[[]placement.Operation, []string]           = "execute"
 	callLocate    rpc.Method[peerLookup, report.Routes]                 = "locate"
 	callGossip    rpc.Method[gossipAsk, report.Reply]                   = "gossip"
 	callHistory   rpc.Method[rpc.None, coordinator.Past]                = "history"
-	callSplit     rpc.Method[[]rangeSplit, splitOutcome]                = "cut"
+	callSplit     rpc.Method[[]rangeSplit, splitOutcome]                = "split"
 	callChecksum  rpc.Method[checksumAsk, []checksumAnswer]             = "checksum"
 )
 

@@ -20,7 +20,7 @@ type Hello struct {
 	Token         membership.Token // Zero while it is starting.
 	Cluster       wire.ClusterID   // Zero unless it belongs to one, or once did.
 	Node          ranges.NodeID    // Zero until it has joined.
-	Bootstrapping bool             `json:"Founding"` // `drover init` is running on it.
+	Bootstrapping bool             // `drover init` is running on it.
 }
 
 // An JoinRequest asks for a store to be listed at an address.

@@ -32,8 +32,8 @@ type Identity struct {
 	// Token names this directory's request to join, so that asking again after
 	// a crash or a lost answer yields the same NodeID.
 	Token uint64 `json:"token"`
-	// Founder says that the store's first boot creates the cluster's ranges.
-	Founder bool `json:"founder,omitempty"`
+	// Bootstrap says that the store's first boot creates the cluster's ranges.
+	Bootstrap bool `json:"bootstrap,omitempty"`
 	// Retired is the store that this directory held before, if it is gone for good.
 	Retired ranges.NodeID `json:"retired,omitempty"`
 	// RetiredFor is why the store was retired. Only the copy among its files has this.

@@ -175,7 +175,7 @@ func (inc *incarnation) join(ctx context.Context) error {
 			return err
 		}
 		err = inc.dir.Update(func(id *identity.Identity) {
-			id.Cluster, id.Node, id.Founder = admitted.Cluster, admitted.Node, admitted.Bootstrap
+			id.Cluster, id.Node, id.Bootstrap = admitted.Cluster, admitted.Node, admitted.Bootstrap
 		})
 		if err != nil {
 			return err

@@ -113,7 +113,7 @@ func (h *storeHost) openFiles(ctx context.Context) error {
 	if err := h.openData(h.dataOptions(len(history) > 0)); err != nil {
 		return err
 	}
-	if before.Founder && len(history) == 0 {
+	if before.Bootstrap && len(history) == 0 {
 		for _, id := range []ranges.RangeID{ranges.SystemRange, ranges.FirstRange} {
 			if err := store.Bootstrap(h.db, ranges.InitialDescriptor(id, before.Node)); err != nil {
 				return fmt.Errorf("bootstrap the cluster: %w", err)

@@ -21,7 +21,7 @@ import (
 const (
 	// sightingPath is served on the control lane, from the moment a node starts:
 	// when a whole cluster restarts, everyone is asking at once.
-	sightingPath = "/testimony"
+	sightingPath = "/sighting"
 
 	// saveInterval is how much of its peers' progress a crash makes a node forget.
 	saveInterval = time.Second

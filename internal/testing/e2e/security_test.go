@@ -129,7 +129,7 @@ func (s secured) native(t *testing.T) {
 	control := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
 		return transport.DialControl(ctx, addr, admin)
 	}}
-	for _, call := range []string{"POST /control/v1/orders", "POST /control/v1/hello", "GET /testimony"} {
+	for _, call := range []string{"POST /control/v1/execute", "POST /control/v1/hello", "GET /sighting"} {
 		if got := statusOf(t, control, "http://"+n.Listen, call, nil); got != http.StatusForbidden {
 			t.Errorf("an admin's %s got %d", call, got)
 		}
