@@ -47,17 +47,17 @@ func startFaulty(t *testing.T, nodes int) *faultyCluster {
 	return c
 }
 
-func (c *faultyCluster) stopDisk(n *localcluster.Node) (cure func()) {
+func (c *faultyCluster) stopDisk(n *localcluster.Node) (heal func()) {
 	c.proxies[n.Index].SetDisk(faultinject.Disk{Stalled: true})
 	return func() { c.proxies[n.Index].SetDisk(faultinject.Disk{}) }
 }
 
-func (c *faultyCluster) blockPort(n *localcluster.Node) (cure func()) {
+func (c *faultyCluster) blockPort(n *localcluster.Node) (heal func()) {
 	c.blocked.Store(n.Listen, true)
 	return func() { c.blocked.Delete(n.Listen) }
 }
 
-func (c *faultyCluster) isolate(n *localcluster.Node) (cure func()) {
+func (c *faultyCluster) isolate(n *localcluster.Node) (heal func()) {
 	unblock := c.blockPort(n)
 	c.isolated.Store(n.Index, true)
 	return func() { unblock(); c.isolated.Delete(n.Index) }
@@ -89,7 +89,7 @@ func TestANodeThatReportsButCannotReplicateIsReplaced(t *testing.T) {
 			c.wait("--even")
 			planner := c.ByID(c.status().Planner)
 			sick := c.others(planner)[0]
-			cure := sicken(c, sick)
+			heal := sicken(c, sick)
 
 			awaitOutput(t, planner, fmt.Sprintf("%v: %s", sick.ID(), reason), "status")
 			awaitOutput(t, planner, fmt.Sprintf("%v(%s)", sick.ID(), reason), "ranges")
@@ -100,11 +100,11 @@ func TestANodeThatReportsButCannotReplicateIsReplaced(t *testing.T) {
 			_, err := planner.Run(patient(t), "set", "dead-after", "5s")
 			check(t, err)
 			awaitOutput(t, planner, "healthy", "status")
-			cure()
+			heal()
 			c.run("set", "dead-after", "5m")
 			eventually(t, func() error {
 				if nodes := c.status().Nodes; slices.ContainsFunc(nodes, func(n api.Node) bool { return n.State != api.Live }) {
-					return fmt.Errorf("after the cure: %+v", nodes)
+					return fmt.Errorf("after healing: %+v", nodes)
 				}
 				return nil
 			})
@@ -153,7 +153,7 @@ func TestANodeThatCannotServeSaysSo(t *testing.T) {
 		t.Run(reason, func(t *testing.T) {
 			c := startFaulty(t, 3)
 			sick := c.Node(0)
-			cure := sicken(c, sick)
+			heal := sicken(c, sick)
 			began := time.Now()
 			eventually(t, func() error {
 				if err := readyz(t, sick); err == nil || !strings.Contains(err.Error(), reason) {
@@ -171,7 +171,7 @@ func TestANodeThatCannotServeSaysSo(t *testing.T) {
 			for _, n := range c.others(sick) {
 				eventually(t, func() error { return readyz(t, n) })
 			}
-			cure()
+			heal()
 			eventually(t, func() error { return readyz(t, sick) })
 		})
 	}

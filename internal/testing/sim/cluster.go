@@ -63,17 +63,17 @@ func newCluster(d dice, p profile, trace io.Writer) *cluster {
 	c := &cluster{dice: d, profile: p, trace: trace, counts: Counts{}, nextRange: ranges.FirstRange + 1}
 	c.net.c = c
 	c.ledger = ledger{c: c, byID: map[ranges.RangeID]*rangeLedger{}, committed: map[wire.WriteID]bool{}}
-	var founders []ranges.NodeID
+	var initialVoters []ranges.NodeID
 	for i := range p.nodes {
-		if n := c.addNode(); i < p.founders {
-			founders = append(founders, n.id)
+		if n := c.addNode(); i < p.initialVoters {
+			initialVoters = append(initialVoters, n.id)
 		}
 	}
 	for _, id := range []ranges.RangeID{ranges.SystemRange, ranges.FirstRange} {
-		desc := ranges.InitialDescriptor(id, founders...)
+		desc := ranges.InitialDescriptor(id, initialVoters...)
 		c.ledger.describe(desc)
-		for _, founder := range founders {
-			must(store.Bootstrap(c.node(founder).data, desc))
+		for _, voter := range initialVoters {
+			must(store.Bootstrap(c.node(voter).data, desc))
 		}
 	}
 	return c

@@ -20,7 +20,7 @@ func onNodes(f func(*node)) func(*script, args) {
 }
 
 func hurting(f func(*node) func()) func(*script, args) {
-	return func(s *script, a args) { onNodes(func(n *node) { s.cures = append(s.cures, f(n)) })(s, a) }
+	return func(s *script, a args) { onNodes(func(n *node) { s.healers = append(s.healers, f(n)) })(s, a) }
 }
 
 var commands = map[string]func(*script, args){
@@ -38,7 +38,7 @@ var commands = map[string]func(*script, args){
 	"unclog":    onNodes(func(n *node) { n.clogged = false }),
 	"cut": func(s *script, a args) { // The first node from the others.
 		for _, other := range a.nodes[1:] {
-			s.cures = append(s.cures, s.net.cut(a.nodes[0], other), s.net.cut(other, a.nodes[0]))
+			s.healers = append(s.healers, s.net.cut(a.nodes[0], other), s.net.cut(other, a.nodes[0]))
 		}
 	},
 	"slow": func(s *script, a args) {
@@ -89,7 +89,7 @@ var commands = map[string]func(*script, args){
 	"delay":  func(s *script, a args) { s.raftDelay = duration(a.named["by"]) }, // All messages but heartbeats between nodes.
 	"trickle": func(s *script, a args) { // Lets one held message through "every=D", until "heal".
 		stopped := false
-		s.cures = append(s.cures, func() { stopped = true })
+		s.healers = append(s.healers, func() { stopped = true })
 		s.every(duration(a.named["every"]), func() {
 			if !stopped && len(s.held) > 0 {
 				s.after(0, s.held[0])
@@ -129,7 +129,7 @@ var commands = map[string]func(*script, args){
 	"offer":     (*script).offer,
 	"load":      (*script).load,
 
-	// Orders, for r2 unless another range is named.
+	// An operator's commands, for r2 unless another range is named.
 	"lead": (*script).lead,
 	"move": ordering(func(p *process, a args) error {
 		return p.store.Move(a.rng, 0, nodeNamed(a.named["from"]), nodeNamed(a.named["to"]), a.priority(), 0)
@@ -151,9 +151,9 @@ var commands = map[string]func(*script, args){
 		s.await(s.misreported)
 	},
 	"keep-changing-planner": func(s *script, a args) {
-		s.cures = append(s.cures, s.keepChangingPlanner(duration(a.named["every"]), nodeNamed(a.named["sparing"])))
+		s.healers = append(s.healers, s.keepChangingPlanner(duration(a.named["every"]), nodeNamed(a.named["sparing"])))
 	},
-	"watch-status": func(s *script, _ args) { s.cures = append(s.cures, s.watchStatus()) }, // It keeps writing, too.
+	"watch-status": func(s *script, _ args) { s.healers = append(s.healers, s.watchStatus()) }, // It keeps writing, too.
 	"drain":        onNodes((*node).drain),
 	"status":       (*script).showStatus,
 

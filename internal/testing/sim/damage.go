@@ -26,7 +26,7 @@ type storedReplica struct {
 }
 
 // rot makes the node's next read of its data fail, and that damage takes some of its
-// replicas. The cure stands for the scrub, which finds the damage if no read has.
+// replicas. Healing stands for the scrub, which finds the damage if no read has.
 func rot(n *node) func() {
 	n.unreadable, n.rotten = true, true
 	return n.meetDamage

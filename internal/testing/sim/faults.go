@@ -8,10 +8,10 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
-// A fault is one way of hurting a node. Applying it returns the cure.
+// A fault is one way of hurting a node. Applying it returns a function that heals it.
 type fault struct {
 	name  string
-	apply func(n *node) (cure func())
+	apply func(n *node) (heal func())
 }
 
 func (f fault) String() string { return f.name }
@@ -174,7 +174,7 @@ type nemesis struct {
 type wound struct {
 	fault
 	victim *node
-	cure   func()
+	heal   func()
 	until  time.Duration
 }
 
@@ -231,30 +231,30 @@ func (n *nemesis) strike(victim *node) {
 	}
 	c.tracef("FAULT %s %v for %v", w.name, victim.id, length)
 	c.count("fault-" + w.name)
-	w.cure, w.until = w.apply(victim), c.now+length
+	w.heal, w.until = w.apply(victim), c.now+length
 	n.active = append(n.active, w)
-	c.after(length, n.cureDue)
+	c.after(length, n.healDue)
 }
 
-// cureDue ends the faults whose time is up. In quiet times all faults stay.
-func (n *nemesis) cureDue() {
+// healDue ends the faults whose time is up. In quiet times all faults stay.
+func (n *nemesis) healDue() {
 	if n.c.noisy {
-		n.cureUntil(n.c.now)
+		n.healUntil(n.c.now)
 	}
 }
 
-func (n *nemesis) cureUntil(t time.Duration) { n.cure(func(w *wound) bool { return w.until <= t }) }
+func (n *nemesis) healUntil(t time.Duration) { n.heal(func(w *wound) bool { return w.until <= t }) }
 
-// cureHarsh ends all faults but those under which every repair must still finish.
-func (n *nemesis) cureHarsh() {
-	n.cure(func(w *wound) bool { return w.name != "nearly-full" && w.name != "slow-moves" })
+// healHarsh ends all faults but those under which every repair must still finish.
+func (n *nemesis) healHarsh() {
+	n.heal(func(w *wound) bool { return w.name != "nearly-full" && w.name != "slow-moves" })
 }
 
-func (n *nemesis) cure(due func(*wound) bool) {
+func (n *nemesis) heal(due func(*wound) bool) {
 	n.active = slices.DeleteFunc(n.active, func(w *wound) bool {
 		if due(w) {
-			n.c.tracef("CURE %s %v", w.name, w.victim.id)
-			w.cure()
+			n.c.tracef("HEAL %s %v", w.name, w.victim.id)
+			w.heal()
 		}
 		return due(w)
 	})

@@ -44,9 +44,9 @@ func rotLog(n *node) func() {
 }
 
 // rotEntry flips a byte of entry i, once a later frame proves that the entry was synced.
-// Until then a power cut would make the damage look like a torn write. The cure restarts
+// Until then a power cut would make the damage look like a torn write. Healing restarts
 // the node if it still has the entry, so that no damage is left to be found later.
-func (n *node) rotEntry(g *raftlog.Group, i ranges.Index, inHeader bool) (cure func()) {
+func (n *node) rotEntry(g *raftlog.Group, i ranges.Index, inHeader bool) (heal func()) {
 	p := n.process
 	name, offset, synced := g.Locate(i)
 	if !synced || g.BytesAfter(i-1) == g.BytesAfter(i) || g.Lost() != 0 {

@@ -12,11 +12,11 @@ import (
 // own, with many things switched off: with all faults on at once, each hides the
 // states that the others need.
 type profile struct {
-	nodes, founders int
-	zones           int
-	quorumReads     bool
-	settings        store.Settings
-	log             raftlog.Options
+	nodes, initialVoters int
+	zones                int
+	quorumReads          bool
+	settings             store.Settings
+	log                  raftlog.Options
 
 	// Small ones leave replicas waiting after a turn, as a busy node does. Zero is the store's default.
 	shards, advancesPerTurn int
@@ -44,8 +44,8 @@ type profile struct {
 	ambush   float64       // The chance that a moment draws a fault.
 	lull     time.Duration // How long faults then stay as they are.
 
-	orders    []order
-	orderGap  time.Duration
+	adminOps  []adminOp
+	adminGap  time.Duration
 	planning  bool // The planner moves replicas during the faults too, not only after them.
 	deadAfter time.Duration
 	sickness  bool // Before the end, one node stays sick until it is replaced.
@@ -58,7 +58,7 @@ type profile struct {
 // plainProfile has no noise and no faults, and is where scripts take place.
 func plainProfile(nodes int) profile {
 	return profile{
-		nodes: nodes, founders: min(nodes, 3), zones: 1,
+		nodes: nodes, initialVoters: min(nodes, 3), zones: 1,
 		settings: store.Settings{RangeBytes: 1 << 30},
 		log:      raftlog.Options{SegmentBytes: 8 << 10, RetentionBytes: 8 << 10, LimitBytes: 256 << 10},
 		latency:  ms, sync: ms, flush: 10 * ms, flushEvery: time.Second, turn: 10 * us,
@@ -70,11 +70,11 @@ func plainProfile(nodes int) profile {
 func drawProfile(d dice) profile {
 	segment := oneOf[int64](d, 4<<10, 4<<10, 8<<10, 64<<10)
 	p := profile{
-		nodes:       oneOf(d, 3, 4, 4, 4, 5, 5, 6),
-		founders:    oneOf(d, 1, 3, 3, 3),
-		zones:       oneOf(d, 1, 1, 3),
-		quorumReads: d.chance(0.25),
-		settings:    store.Settings{RangeBytes: oneOf[int64](d, 1<<30, 1<<30, 600, 1500), SplitByLoad: d.chance(0.5)},
+		nodes:         oneOf(d, 3, 4, 4, 4, 5, 5, 6),
+		initialVoters: oneOf(d, 1, 3, 3, 3),
+		zones:         oneOf(d, 1, 1, 3),
+		quorumReads:   d.chance(0.25),
+		settings:      store.Settings{RangeBytes: oneOf[int64](d, 1<<30, 1<<30, 600, 1500), SplitByLoad: d.chance(0.5)},
 		log: raftlog.Options{
 			SegmentBytes:   segment,
 			RetentionBytes: segment,
@@ -102,8 +102,8 @@ func drawProfile(d dice) profile {
 		ambush:   sometimes(d, 0.8, 0.02, 0.05, 0.15),
 		lull:     d.between(500*ms, 5*time.Second),
 
-		orders:    subset(d, allOrders, 0.5),
-		orderGap:  d.between(100*ms, time.Second),
+		adminOps:  subset(d, allAdminOps, 0.5),
+		adminGap:  d.between(100*ms, time.Second),
 		planning:  d.chance(0.5),
 		sickness:  d.chance(0.2),
 		deadAfter: oneOf(d, 3*time.Second, 6*time.Second),
@@ -121,7 +121,7 @@ func drawProfile(d dice) profile {
 	}
 	p.settings.LogScrubBytesPerS = sometimes[int64](d, 0.5, 4<<10, 1<<20)
 	p.warm = p.transferStep
-	p.planning = p.planning || p.founders == 1
+	p.planning = p.planning || p.initialVoters == 1
 	if d.chance(0.02) { // Long enough for ranges to forget the writes that they have seen.
 		p.longest, p.lull, p.think = 200*time.Second, 70*time.Second, time.Second
 	} else if p.quorumReads && d.chance(0.5) { // These reads promise to need no clocks.
@@ -134,10 +134,10 @@ func drawProfile(d dice) profile {
 }
 
 func (p profile) String() string {
-	return fmt.Sprintf("nodes=%d founders=%d zones=%d quorum-reads=%v %+v log=%+v\n"+
+	return fmt.Sprintf("nodes=%d initial-voters=%d zones=%d quorum-reads=%v %+v log=%+v\n"+
 		"\tlatency=%v sync=%v flush=%v/%v turn=%v drift=%dppm loss=%v late=%v repeat=%v longest=%v\n"+
-		"\tfaults=%v orders=%v planning=%v dead-after=%v pin-limit=%d session-budget=%d",
-		p.nodes, p.founders, p.zones, p.quorumReads, p.settings, p.log,
+		"\tfaults=%v admin-ops=%v planning=%v dead-after=%v pin-limit=%d session-budget=%d",
+		p.nodes, p.initialVoters, p.zones, p.quorumReads, p.settings, p.log,
 		p.latency, p.sync, p.flush, p.flushEvery, p.turn, p.driftPPM, p.loss, p.late, p.repeat, p.longest,
-		p.faults, p.orders, p.planning, p.deadAfter, p.maxPinnedBytes, p.sessionBudget)
+		p.faults, p.adminOps, p.planning, p.deadAfter, p.maxPinnedBytes, p.sessionBudget)
 }

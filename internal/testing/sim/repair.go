@@ -31,7 +31,7 @@ var sicknesses = []fault{
 
 // checkSickNodeReplaced makes one node of a tidy cluster sick, under load, while the system
 // range changes its leader more often than dead-after. The node's voters must be replaced in
-// time, and it must be given up on, but no other node. Then it is cured.
+// time, and it must be given up on, but no other node. Then it is healed.
 func (c *cluster) checkSickNodeReplaced() {
 	staying := c.stayingNodes()
 	if len(staying) <= ranges.Copies {
@@ -40,7 +40,7 @@ func (c *cluster) checkSickNodeReplaced() {
 	victim, sickness := pick(c.dice, staying), pick(c.dice, sicknesses)
 	c.tracef("SICKNESS %s %v", sickness.name, victim.id)
 	c.count("sick-for-good")
-	cure, stopWatching := sickness.apply(victim), c.watchStatus()
+	heal, stopWatching := sickness.apply(victim), c.watchStatus()
 	stopChanging := c.keepChangingPlanner(c.between(time.Second, c.profile.deadAfter), victim.id)
 	limit, began := c.profile.deadAfter+repairSlack, c.now
 	for ; ; c.runFor(250 * ms) {
@@ -61,8 +61,8 @@ func (c *cluster) checkSickNodeReplaced() {
 		c.checkCalledDead(victim, max(began+limit, c.now+answerWithin))
 	}
 	stopWatching()
-	c.tracef("CURE %s %v", sickness.name, victim.id)
-	cure()
+	c.tracef("HEAL %s %v", sickness.name, victim.id)
+	heal()
 }
 
 // checkCalledDead requires that the status call victim dead by a deadline. The planner must
@@ -96,7 +96,7 @@ func (c *cluster) keepChangingPlanner(period time.Duration, sick ranges.NodeID) 
 		if stopped {
 			return
 		}
-		c.give(order{"change-planner", func(p *process, d *ranges.Descriptor) error {
+		c.request(adminOp{"change-planner", func(p *process, d *ranges.Descriptor) error {
 			for _, i := range c.Perm(len(d.Replicas)) {
 				if to := d.Replicas[i].Node; to != p.id && to != sick && p.store.TransferLeader(d.ID, to) == nil {
 					return nil

@@ -26,7 +26,7 @@ var traceScripts = flag.Bool("story", false, "print the trace of scripts and of 
 // is on throughout, and each scenario ends by healing and tidying the cluster.
 //
 // A file starts with "cluster nodes=N", which founds r1 and r2 on n1 to n3 (or on
-// "founders=N") and has n1 lead both. It may add "quorum-reads", and "flush=D" for
+// "initial-voters=N") and has n1 lead both. It may add "quorum-reads", and "flush=D" for
 // how long storage takes to make its writes durable.
 // "pin-limit=BYTES" and "log-limit=BYTES" change
 // how much log a snapshot may hold back, and how much a node may keep.
@@ -46,7 +46,7 @@ func TestScripts(t *testing.T) {
 				var nodes int
 				d.ScanArgs(t, "nodes", &nodes)
 				p := plainProfile(nodes)
-				d.MaybeScanArgs(t, "founders", &p.founders)
+				d.MaybeScanArgs(t, "initial-voters", &p.initialVoters)
 				if d.HasArg("flush") {
 					var flush string
 					d.ScanArgs(t, "flush", &flush)
@@ -68,12 +68,12 @@ func TestScripts(t *testing.T) {
 
 type script struct {
 	*cluster
-	t      *testing.T
-	client *client
-	out    strings.Builder
-	cures  []func()
-	holds  []args
-	held   []func()
+	t       *testing.T
+	client  *client
+	out     strings.Builder
+	healers []func()
+	holds   []args
+	held    []func()
 
 	raftDelay  time.Duration
 	markedTerm ranges.Term
@@ -167,11 +167,11 @@ func duration(text string) time.Duration {
 }
 
 func (s *script) heal(args) {
-	for _, cure := range s.cures {
-		cure()
+	for _, heal := range s.healers {
+		heal()
 	}
 	s.raftDelay = 0
-	s.cures, s.holds, s.snapshotsHeld = nil, nil, false
+	s.healers, s.holds, s.snapshotsHeld = nil, nil, false
 }
 
 func (s *script) intercept(from, to ranges.NodeID, m *wire.Message, deliver func()) bool {
@@ -275,7 +275,7 @@ func (s *script) fill(a args) {
 // A write that fails, or takes half a second, ends the script.
 func (s *script) load(a args) {
 	stopped, writes := false, 0
-	s.cures = append(s.cures, func() { stopped = true })
+	s.healers = append(s.healers, func() { stopped = true })
 	var write func()
 	write = func() {
 		if stopped {
@@ -299,7 +299,7 @@ func (s *script) load(a args) {
 func (s *script) rotLog(a args) {
 	n := s.node(a.nodes[0])
 	g := n.process.log.Lookup(a.rng)
-	s.cures = append(s.cures, n.rotEntry(g, g.Last(), slices.Contains(a.words, "header")))
+	s.healers = append(s.healers, n.rotEntry(g, g.Last(), slices.Contains(a.words, "header")))
 	if !s.runUntil(time.Second, func() bool { return n.rottenEntry.flipped }) {
 		s.violated(Available, "the entry never rots")
 	}

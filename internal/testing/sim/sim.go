@@ -90,7 +90,7 @@ func (c *cluster) play() {
 	for range 1 + c.IntN(3) {
 		c.tracef("STORM")
 		c.noisy = true
-		enemy.cureDue()
+		enemy.healDue()
 		c.runFor(c.between(3*time.Second, 12*time.Second))
 		c.tracef("LULL with %d faults", len(enemy.active))
 		c.noisy = false
@@ -103,11 +103,11 @@ func (c *cluster) play() {
 	c.tracef("END")
 	stopOperator()
 	c.resumePlanning(c.profile.deadAfter)
-	enemy.cureHarsh()
+	enemy.healHarsh()
 	if len(enemy.active) > 0 || c.profile.maxPinnedBytes > 0 {
 		c.checkRepairs()
 	}
-	enemy.cureUntil(forever)
+	enemy.healUntil(forever)
 	c.checkAvailable()
 	load.stopped = true
 	if c.profile.sickness {

@@ -35,12 +35,12 @@ func (s *starvation) untilRunning(now time.Duration) time.Duration {
 }
 
 // starveCPU stops a node for a share of the time. A message takes work of the rest.
-func (n *node) starveCPU(stopped float64, work time.Duration) (cure func()) {
+func (n *node) starveCPU(stopped float64, work time.Duration) (heal func()) {
 	n.stopped, n.perMessage = stopped, time.Duration(float64(work)/(1-stopped))
 	return func() { n.stopped, n.perMessage, n.busyUntil = 0, 0, 0 }
 }
 
-func (n *node) losePackets(share float64) (cure func()) {
+func (n *node) losePackets(share float64) (heal func()) {
 	n.packetLoss = share
 	return func() { n.packetLoss = 0 }
 }

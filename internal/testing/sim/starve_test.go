@@ -23,7 +23,7 @@ func (o ordeal) String() string {
 }
 
 // undergo writes to twelve ranges of three nodes, with no planner, while n1 has a fault.
-func undergo(t *testing.T, fault func(*node) (cure func())) (o ordeal) {
+func undergo(t *testing.T, fault func(*node) (heal func())) (o ordeal) {
 	p := plainProfile(3)
 	p.latency, p.sync, p.log.LimitBytes = 200*us, 500*us, 8<<20
 	s := newScript(t, p)
@@ -34,7 +34,7 @@ func undergo(t *testing.T, fault func(*node) (cure func())) (o ordeal) {
 	const before, length = time.Second, 8 * time.Second
 	began, open := s.now+before, 0
 	var late []time.Duration
-	s.after(before, func() { s.cures = append(s.cures, fault(s.node(1))) })
+	s.after(before, func() { s.healers = append(s.healers, fault(s.node(1))) })
 	for n := 0; s.now < began+length; n++ {
 		sent, key := s.now, fmt.Appendf(nil, "%c%d", 'b'+n%12, n%50)
 		open++

@@ -14,52 +14,52 @@ import (
 // maxRanges keeps runs short, and their few clients' attention on few ranges.
 const maxRanges = 7
 
-// An order is something that an operator asks of a range's leader, or does to
+// An adminOp is something that an operator asks of a range's leader, or does to
 // the cluster.
-type order struct {
+type adminOp struct {
 	name string
-	give func(p *process, desc *ranges.Descriptor) error
+	run  func(p *process, desc *ranges.Descriptor) error
 }
 
-func (o order) String() string { return o.name }
+func (o adminOp) String() string { return o.name }
 
-var allOrders = []order{
-	{"move", orderMove},
-	{"move", orderMove},
-	{"move", orderMove},
-	{"move-chain", orderMoveChain},
+var allAdminOps = []adminOp{
+	{"move", requestMove},
+	{"move", requestMove},
+	{"move", requestMove},
+	{"move-chain", requestMoveChain},
 	{"cancel", func(p *process, d *ranges.Descriptor) error { return p.store.CancelMove(d.ID) }},
 	{"transfer", func(p *process, d *ranges.Descriptor) error {
 		return p.store.TransferLeader(d.ID, pick(p.c.dice, d.Replicas).Node)
 	}},
-	{"split", orderSplit},
+	{"split", requestSplit},
 	{"checksum", func(p *process, d *ranges.Descriptor) error { return p.c.startChecksum(p, d.ID) }},
-	{"resize", orderResize},
+	{"resize", requestResize},
 }
 
 func (c *cluster) startOperator() (stop func()) {
 	stopped := false
-	c.every(c.profile.orderGap, func() {
+	c.every(c.profile.adminGap, func() {
 		if !stopped {
-			c.give(pick(c.dice, c.profile.orders), pick(c.dice, c.ledger.all))
+			c.request(pick(c.dice, c.profile.adminOps), pick(c.dice, c.ledger.all))
 		}
 	})
 	return func() { stopped = true }
 }
 
-// give sends an order to the node that was last elected to lead a range.
-func (c *cluster) give(o order, r *rangeLedger) {
+// request sends o to the node that was last elected to lead a range.
+func (c *cluster) request(o adminOp, r *rangeLedger) {
 	if r.leader.Node == 0 {
 		return
 	}
 	if p := c.node(r.leader.Node).process; p != nil {
 		p.post(c.around(c.profile.latency), func() {
-			c.tracef("ORDER %s %v at %v: %v", o.name, r.id, p.id, o.give(p, r.latest()))
+			c.tracef("ADMIN %s %v at %v: %v", o.name, r.id, p.id, o.run(p, r.latest()))
 		})
 	}
 }
 
-func orderMove(p *process, d *ranges.Descriptor) error {
+func requestMove(p *process, d *ranges.Descriptor) error {
 	c := p.c
 	from := pick(c.dice, d.Replicas).Node
 	if len(d.Replicas) < ranges.Copies && c.chance(0.7) {
@@ -74,21 +74,21 @@ func orderMove(p *process, d *ranges.Descriptor) error {
 	return p.store.Move(d.ID, 0, from, to, ranges.Priority(c.IntN(4)), leader)
 }
 
-// orderMoveChain moves one range again and again, so that a node that misses a
+// requestMoveChain moves one range again and again, so that a node that misses a
 // few seconds wakes several configurations behind.
-func orderMoveChain(p *process, d *ranges.Descriptor) error {
+func requestMoveChain(p *process, d *ranges.Descriptor) error {
 	c := p.c
 	for range 4 {
 		c.after(c.between(50*ms, 2000*ms), func() {
 			if c.noisy {
-				c.give(order{"move", orderMove}, c.ledger.byID[d.ID])
+				c.request(adminOp{"move", requestMove}, c.ledger.byID[d.ID])
 			}
 		})
 	}
-	return orderMove(p, d)
+	return requestMove(p, d)
 }
 
-func orderSplit(p *process, d *ranges.Descriptor) error {
+func requestSplit(p *process, d *ranges.Descriptor) error {
 	c := p.c
 	var keys []string
 	for i := range c.profile.keys {
@@ -109,8 +109,8 @@ func orderSplit(p *process, d *ranges.Descriptor) error {
 	return nil
 }
 
-// orderResize has a node join, drain or die for good, while enough others remain.
-func orderResize(p *process, _ *ranges.Descriptor) error {
+// requestResize has a node join, drain or die for good, while enough others remain.
+func requestResize(p *process, _ *ranges.Descriptor) error {
 	c := p.c
 	n, staying := pick(c.dice, c.nodes), c.stayingNodes()
 	switch {
