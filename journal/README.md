@@ -52,6 +52,7 @@ All packages were once directly in `internal/`. Each is now in one of eight fold
 | | take office; abdicate | become leader; step down |
 | | `majorityBehind` | `hasQuorum` |
 | | cut (a range); cutter | split; `splitKeyFinder` |
+| | seek (the message); wish | `KindNotLeading`; preferred leader |
 | | `replica.Node` | `replica.Env` |
 | The store | turn (of the loop) | round. A turn is now only the store's part of one |
 | | mail; letter; strays | inbox; envelope; unrouted messages |
@@ -60,6 +61,8 @@ All packages were once directly in `internal/`. Each is now in one of eight fold
 | | transfer (of data) | snapshot stream |
 | The disk | chore | segment maintenance |
 | | erode | throttled delete |
+| | cure | salvage |
+| | lane (of the spreader) | limiter |
 | | sweeper | reclaimer |
 | | shard (of the row cache) | stripe |
 | | life (of a disk) | boot record |
@@ -88,6 +91,7 @@ All packages were once directly in `internal/`. Each is now in one of eight fold
 | | setback | `lastErr` |
 | | courier | `ReplyBatcher` |
 | Testing | tether; post | fault injection; fault proxy |
+| | order (of an operator); cure (of a fault); founder | admin op; heal; initial voter |
 
 Some words name mechanisms that have been removed. The pacer, spacer and metronome were forms of write coalescing, which
 `transport.Rotation` and the loop's rounds now do. The window (a concurrency limit), the brake (a retry budget), and the lobby and

@@ -89,7 +89,7 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 		}
 		// Lengths of time that were given win over --short.
 		for name, restore := range map[string]func(){
-			"before": func() { spec.Before = given.Before }, "patience": func() { spec.Patience = given.Patience },
+			"before": func() { spec.Before = given.Before }, "patience": func() { spec.EvenTimeout = given.EvenTimeout },
 			"hold": func() { spec.Hold = given.Hold }, "linger": func() { spec.Linger = given.Linger },
 		} {
 			if flags.Changed(name) {
@@ -171,7 +171,7 @@ func rateFlags(flags *pflag.FlagSet, rates *workload.Rates) {
 }
 
 func timingFlags(flags *pflag.FlagSet, t *bench.Timing) {
-	flags.DurationVar(&t.Patience, "patience", t.Patience, "how long the cluster may take to get even")
+	flags.DurationVar(&t.EvenTimeout, "patience", t.EvenTimeout, "how long the cluster may take to get even")
 	flags.DurationVar(&t.Hold, "hold", t.Hold, "how long it must then stay even")
 	flags.DurationVar(&t.Linger, "linger", t.Linger, "how long after that to go on counting moves")
 }

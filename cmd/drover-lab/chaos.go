@@ -17,7 +17,7 @@ func chaosCommand() *cobra.Command {
 	var (
 		opts           chaos.Options
 		reads, recheck string
-		patience       time.Duration
+		timeout        time.Duration
 	)
 	cmd := &cobra.Command{
 		Use:     "chaos [--seed N] [--for T]",
@@ -36,7 +36,7 @@ A run that fails leaves its history, its logs and pictures in a directory.
 		Args:    cli.ArgCount(0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if recheck != "" {
-				return recheckChaos(recheck, patience)
+				return recheckChaos(recheck, timeout)
 			}
 			if opts.Seed == 0 {
 				opts.Seed = 1 + rand.Uint64N(1e6)
@@ -64,12 +64,12 @@ A run that fails leaves its history, its logs and pictures in a directory.
 	f.StringVar(&reads, "reads", "lease", "how the nodes serve reads: lease or quorum")
 	f.BoolVar(&opts.Keep, "keep", false, "leave the history and the logs even if the run passes")
 	f.StringVar(&recheck, "recheck", "", "judge the history that a run left in this `directory`")
-	f.DurationVar(&patience, "patience", chaos.Patience, "with --recheck, how long to try each key")
+	f.DurationVar(&timeout, "patience", chaos.CheckTimeout, "with --recheck, how long to try each key")
 	return cmd
 }
 
-func recheckChaos(dir string, patience time.Duration) error {
-	result, err := chaos.Recheck(dir, patience)
+func recheckChaos(dir string, timeout time.Duration) error {
+	result, err := chaos.Recheck(dir, timeout)
 	if err != nil {
 		return err
 	}

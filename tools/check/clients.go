@@ -18,8 +18,8 @@ import (
 	"github.com/drover-kv/drover/tools/check/history"
 )
 
-// patience is how long a caller waits for an answer.
-const patience = 20 * time.Second
+// callTimeout is how long a caller waits for an answer.
+const callTimeout = 20 * time.Second
 
 func (r *run) dial() *client.Client {
 	db, err := client.Dial(context.Background(), r.addrs())
@@ -29,7 +29,7 @@ func (r *run) dial() *client.Client {
 
 // call sends op with the Go client, records it, and returns it with its answer.
 func (r *run) call(db *client.Client, op history.Op) history.Op {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
 	key, value := []byte(op.Key), encode(op.Key, op.Value)
 	var err error
@@ -129,7 +129,7 @@ func (r *run) pipeline(c *redisConn, ops []history.Op) bool {
 
 func (c *redisConn) readReply(op *history.Op) error {
 	if c.in.Buffered() == 0 {
-		if err := c.SetReadDeadline(time.Now().Add(patience)); err != nil {
+		if err := c.SetReadDeadline(time.Now().Add(callTimeout)); err != nil {
 			return err
 		}
 	}

@@ -47,7 +47,7 @@ func (r *run) newFlood() *flood {
 func (f *flood) stop() {
 	f.group.stop()
 	for began := time.Now(); f.open.Load() > 0; time.Sleep(10 * time.Millisecond) {
-		if time.Since(began) > patience+5*time.Second {
+		if time.Since(began) > callTimeout+5*time.Second {
 			f.r.fail("%d calls of Start were not done within their timeout", f.open.Swap(0))
 		}
 	}
@@ -72,7 +72,7 @@ func (f *flood) count(t *tally, o history.Outcome, sum int64, why func() string)
 // increment starts one increment, and calls then with its outcome.
 func (f *flood) increment(db *client.Client, t *tally, then func(history.Outcome)) {
 	f.open.Add(1)
-	db.Start(client.Increment(t.key, 1), patience, func(res client.Result, err error) {
+	db.Start(client.Increment(t.key, 1), callTimeout, func(res client.Result, err error) {
 		o := outcome(err)
 		f.count(t, o, res.Number, func() string { return err.Error() })
 		then(o)
@@ -173,7 +173,7 @@ func (f *flood) skewed(db *client.Client, perSecond float64) {
 			return
 		}
 		least := t.done.Load()
-		db.Start(client.Get(t.key), patience, func(res client.Result, err error) {
+		db.Start(client.Get(t.key), callTimeout, func(res client.Result, err error) {
 			if err != nil {
 				f.refused.Add(1)
 				return

@@ -97,7 +97,7 @@ func overloadByManyClients(r *run) {
 	var clients []*client.Client
 	for range 2000 {
 		db := r.dial()
-		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 		err := db.Warm(ctx)
 		cancel()
 		r.must("warm a client", err)

@@ -59,7 +59,7 @@ func (m *moveProgress) noteLearner(now clock.Time, applied ranges.Index, lag int
 }
 
 // Move starts to replace the replica on node from by one on node to. Afterwards
-// node preferredLeader should lead, if it is not zero.
+// the node preferredLeader should lead, if that is not zero.
 func (r *Replica) Move(gen ranges.Generation, from, to ranges.NodeID, p ranges.Priority, preferredLeader ranges.NodeID) error {
 	if err := r.mayPropose(); err != nil {
 		return err

@@ -14,7 +14,7 @@ func TestGrowThroughRedisWithTheMix(t *testing.T) {
 	report, err := Run(t.Context(), Spec{
 		Run: "grow", Seed: 1, Nodes: 3, NodesEnd: 4, Ranges: 6, Bytes: 2 * mb, Frontend: FrontendRedis, Mix: true,
 		Rates:  workload.Rates{Writes: 200, Hot: 20, Reads: 200},
-		Timing: Timing{Patience: 2 * time.Minute},
+		Timing: Timing{EvenTimeout: 2 * time.Minute},
 		Dir:    t.TempDir(), Binary: localtest.Binary(t), NodeFlags: []string{"--memory", "256MiB"},
 	}, func(Frame) {})
 	if err != nil {
@@ -30,7 +30,7 @@ func TestHotkeyOnRealNodes(t *testing.T) {
 	report, err := Run(t.Context(), Spec{
 		Run: "hotkey", Seed: 1, Nodes: 3, NodesEnd: 3, Ranges: 6, Bytes: 2 * mb, Frontend: FrontendRedis,
 		Rates: workload.Rates{Writes: 60, Hot: 20, Reads: 100}, Counter: workload.Rates{Writes: 100, Reads: 400},
-		Before: 2 * time.Second, Timing: Timing{Patience: 2 * time.Minute},
+		Before: 2 * time.Second, Timing: Timing{EvenTimeout: 2 * time.Minute},
 		Dir: t.TempDir(), Binary: localtest.Binary(t), NodeFlags: []string{"--memory", "256MiB"},
 	}, func(Frame) {})
 	if err != nil {

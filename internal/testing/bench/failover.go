@@ -76,7 +76,7 @@ func (r *rig) proxyAll(ctx context.Context) (cutOff, slowDisk outage, err error)
 			return cutOff, slowDisk, err
 		}
 		r.stage("restarting " + n.String() + " behind a fault proxy")
-		restarting, cancel := context.WithTimeout(ctx, r.spec.Patience)
+		restarting, cancel := context.WithTimeout(ctx, r.spec.EvenTimeout)
 		err = cmp.Or(n.Restart(restarting), sleep(ctx, time.Second))
 		cancel()
 		if err != nil {
@@ -121,7 +121,7 @@ func (r *rig) suffer(ctx context.Context, report *Report, o outage) error {
 		}
 	}
 	victim, led := r.cluster.ByID(id), r.ledBy(from, id)
-	ctx, cancel := context.WithTimeout(ctx, r.spec.Patience)
+	ctx, cancel := context.WithTimeout(ctx, r.spec.EvenTimeout)
 	defer cancel()
 
 	stage := fmt.Sprintf("%s %v", o.name, id)

@@ -109,7 +109,7 @@ func (r *rig) timeRestart(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, r.spec.Patience)
+	ctx, cancel := context.WithTimeout(ctx, r.spec.EvenTimeout)
 	defer cancel()
 	n := r.cluster.ByID(v.ranges[0].Leader)
 	n.Kill()

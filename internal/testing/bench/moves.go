@@ -40,7 +40,7 @@ func (r *rig) grow(ctx context.Context, report *Report) error {
 	if err := openFrontends(joining, joined, r.frontends...); err != nil {
 		return err
 	}
-	r.profile(ctx, "during", 2*time.Second, r.spec.Patience)
+	r.profile(ctx, "during", 2*time.Second, r.spec.EvenTimeout)
 	change, err := r.followWithHotMove(ctx, from, began, r.goal(r.spec.NodesEnd))
 	report.setChange(change)
 	report.CPUBefore = r.cpuBefore(from, began)
@@ -64,7 +64,7 @@ func (r *rig) shrink(ctx context.Context, report *Report) error {
 			return fmt.Errorf("drain %v: %w", id, err)
 		}
 	}
-	r.profile(ctx, "during", 2*time.Second, r.spec.Patience)
+	r.profile(ctx, "during", 2*time.Second, r.spec.EvenTimeout)
 	change, err := r.follow(ctx, from, began, r.goal(left))
 	report.setChange(change)
 	report.CPUBefore = r.cpuBefore(from, began)
@@ -120,8 +120,8 @@ func (r *rig) chase(ctx context.Context, report *Report) error {
 		return err
 	}
 	r.stage("moving the hot range")
-	r.profile(ctx, "during", 0, r.spec.Patience)
-	moving, cancel := context.WithTimeout(ctx, r.spec.Patience)
+	r.profile(ctx, "during", 0, r.spec.EvenTimeout)
+	moving, cancel := context.WithTimeout(ctx, r.spec.EvenTimeout)
 	defer cancel()
 	sources := nodesOf(from.hot())
 	snapshots, longestLog := r.counter(ctx, metricSnapshots), r.peak(moving, metricLogBytes)

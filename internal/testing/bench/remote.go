@@ -42,7 +42,7 @@ func (r Remote) watcher(ctx context.Context) *watcher {
 
 // Preload writes one part of the data. Part 0 first makes the ranges, and every
 // part waits for them to spread, which is cheapest while they are empty.
-func (r Remote) Preload(ctx context.Context, layout workload.Layout, part workload.Part, patience time.Duration) error {
+func (r Remote) Preload(ctx context.Context, layout workload.Layout, part workload.Part, timeout time.Duration) error {
 	driver, err := load.NewDriver(load.Native(r.Client), layout, part)
 	if err != nil {
 		return err
@@ -55,7 +55,7 @@ func (r Remote) Preload(ctx context.Context, layout workload.Layout, part worklo
 		}
 	}
 	w.stage("waiting for the ranges to spread")
-	err = retry(ctx, patience, func(ctx context.Context) error {
+	err = retry(ctx, timeout, func(ctx context.Context) error {
 		status, err := r.Admin.Status(ctx)
 		// Once another part is writing, the cluster may not be even again for long.
 		begun := slices.ContainsFunc(status.Nodes, func(n api.Node) bool { return n.Bytes > mb })

@@ -183,7 +183,7 @@ func (r *rig) configure(ctx context.Context, settings map[string]string) error {
 // settle waits until the cluster is even with the nodes that it started with.
 func (r *rig) settle(ctx context.Context, stage string) (view, error) {
 	r.stage(stage)
-	v, _, err := r.awaitEven(ctx, goal{live: r.spec.Nodes, Timing: Timing{Patience: r.spec.Patience}})
+	v, _, err := r.awaitEven(ctx, goal{live: r.spec.Nodes, Timing: Timing{EvenTimeout: r.spec.EvenTimeout}})
 	if err != nil {
 		return v, fmt.Errorf("%s: %w", stage, err)
 	}

@@ -59,9 +59,9 @@ type FaultProxy interface {
 
 // Timing says how long to wait for a cluster to be even, and to stay so.
 type Timing struct {
-	Patience time.Duration // The most that it may take to get even.
-	Hold     time.Duration // It counts as even once it has been so for this long.
-	Linger   time.Duration // Further moves are counted for this long after that.
+	EvenTimeout time.Duration // The most that it may take to get even.
+	Hold        time.Duration // It counts as even once it has been so for this long.
+	Linger      time.Duration // Further moves are counted for this long after that.
 }
 
 // A Kind is a run that this machine can do by itself.
@@ -78,7 +78,7 @@ func Kinds() []Kind {
 	grow := Spec{
 		Run: "grow", Nodes: 6, NodesEnd: 10, Ranges: 8750, Bytes: 5000 * mb,
 		Rates:  workload.Rates{Writes: 50_000, Hot: 20_000, Reads: 187_500},
-		Before: 2 * time.Minute, Timing: Timing{Patience: 15 * time.Minute, Hold: time.Minute},
+		Before: 2 * time.Minute, Timing: Timing{EvenTimeout: 15 * time.Minute, Hold: time.Minute},
 	}
 	flood := grow
 	flood.Run, flood.Nodes, flood.NodesEnd = "flood", 3, 5
@@ -118,7 +118,7 @@ func Kinds() []Kind {
 	hotkey.Run, hotkey.Frontend = "hotkey", FrontendRedis
 	hotkey.Counter = workload.Rates{Writes: 10_000, Reads: 40_000}
 
-	idle := Spec{Run: "idle", Nodes: 48, NodesEnd: 48, Ranges: 70_000, Before: 30 * time.Second, Timing: Timing{Patience: 15 * time.Minute}}
+	idle := Spec{Run: "idle", Nodes: 48, NodesEnd: 48, Ranges: 70_000, Before: 30 * time.Second, Timing: Timing{EvenTimeout: 15 * time.Minute}}
 
 	return []Kind{
 		{"Add nodes under peak traffic: the main job", grow, (*rig).grow},
@@ -137,7 +137,7 @@ func Kinds() []Kind {
 
 // Shorten makes a run end within 8 minutes, for comparing two commits.
 func (s *Spec) Shorten() {
-	s.Timing = Timing{Patience: 3 * time.Minute}
+	s.Timing = Timing{EvenTimeout: 3 * time.Minute}
 }
 
 // Scale multiplies the ranges, the data and the rates by f. Runs with a large hot

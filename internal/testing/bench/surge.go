@@ -236,7 +236,7 @@ func (s *surgeRun) join(ctx context.Context) error {
 		if err := cmp.Or(s.confine(joined), openFrontends(joining, joined, s.frontends[:min(1, len(s.frontends))]...)); err != nil {
 			return err
 		}
-		change, err = s.follow(ctx, from, began, goal{Timing: Timing{Patience: s.spec.Patience}, live: s.spec.NodesEnd})
+		change, err = s.follow(ctx, from, began, goal{Timing: Timing{EvenTimeout: s.spec.EvenTimeout}, live: s.spec.NodesEnd})
 		return err
 	})
 	if err != nil {

@@ -57,7 +57,7 @@ func Peak(ctx context.Context, spec PeakSpec, show func(Frame)) (*PeakReport, er
 	if err := spec.Plan.Validate(); err != nil {
 		return nil, err
 	}
-	spec.Nodes, spec.NodesEnd, spec.Patience = peak.Nodes, peak.Nodes, 2*time.Minute
+	spec.Nodes, spec.NodesEnd, spec.EvenTimeout = peak.Nodes, peak.Nodes, 2*time.Minute
 	p := &PeakReport{Run: "peak", Cores: runtime.GOMAXPROCS(0), Plan: spec.Plan}
 	report, err := runOnThisMachine(ctx, spec.Spec, show, func(r *rig, ctx context.Context, _ *Report) error {
 		return r.saturate(ctx, p)

@@ -74,12 +74,12 @@ func (w *watcher) look(ctx context.Context) (v view, err error) {
 }
 
 // retry repeats try until it succeeds, or returns its last error.
-func retry(ctx context.Context, patience time.Duration, try func(context.Context) error) error {
+func retry(ctx context.Context, timeout time.Duration, try func(context.Context) error) error {
 	for began := time.Now(); ; {
 		attempt, cancel := context.WithTimeout(ctx, answerIn)
 		err := try(attempt)
 		cancel()
-		if err == nil || time.Since(began) > patience {
+		if err == nil || time.Since(began) > timeout {
 			return err
 		}
 		if err := sleep(ctx, pollEvery); err != nil {
@@ -135,8 +135,8 @@ func (w *watcher) awaitEven(ctx context.Context, g goal) (since view, first time
 			}
 			w.waiting(reason)
 			since = (view{})
-			if time.Since(began) > g.Patience {
-				return since, first, &unevenError{g.Patience, reason}
+			if time.Since(began) > g.EvenTimeout {
+				return since, first, &unevenError{g.EvenTimeout, reason}
 			}
 			continue
 		}

@@ -35,7 +35,7 @@ func timeToEven(t *testing.T, script func(time.Duration, *api.Status)) (took tim
 		w := &watcher{monitor: startMonitor(t.Context(), func(Frame) {}), admin: c, excuseWeak: true}
 		defer w.stop()
 		var v view
-		v, _, err = w.awaitEven(t.Context(), goal{live: 5, Timing: Timing{Patience: 5 * time.Minute, Hold: time.Minute}})
+		v, _, err = w.awaitEven(t.Context(), goal{live: 5, Timing: Timing{EvenTimeout: 5 * time.Minute, Hold: time.Minute}})
 		took, excused = v.at.Sub(c.began), v.excused
 	})
 	return took, excused, err

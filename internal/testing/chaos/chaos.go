@@ -148,7 +148,7 @@ func (r *run) play(ctx context.Context, deck []fault, record *lincheck.File) (er
 // judge makes the checks that need the whole record.
 func (r *run) judge(ops []lincheck.Op) []lincheck.Finding {
 	r.note("checking %d requests", len(ops))
-	findings := r.result.judgeHistory(ops, r.load.final, Patience)
+	findings := r.result.judgeHistory(ops, r.load.final, CheckTimeout)
 	r.record(r.result.Violations...)
 	r.note("checked each key's history")
 	r.record(r.trace.check(r.load.served)...)

@@ -9,12 +9,12 @@ import (
 	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
-// Patience is how long a run tries to decide one key's history.
-const Patience = time.Minute
+// CheckTimeout is how long a run tries to decide one key's history.
+const CheckTimeout = time.Minute
 
 // Recheck judges the history that a run left in dir, trying each key for up to
-// patience. A history speaks only to Durable and Linearizable.
-func Recheck(dir string, patience time.Duration) (Result, error) {
+// timeout. A history speaks only to Durable and Linearizable.
+func Recheck(dir string, timeout time.Duration) (Result, error) {
 	ops, err := lincheck.Load(filepath.Join(dir, historyFile))
 	if err != nil {
 		return Result{}, err
@@ -26,7 +26,7 @@ func Recheck(dir string, patience time.Duration) (Result, error) {
 	} else {
 		result.Violations = []Violation{{Promise: Durable, Detail: "not checked: the history does not end with a read of everything"}}
 	}
-	findings := result.judgeHistory(ops, final, patience)
+	findings := result.judgeHistory(ops, final, timeout)
 	return result, drawFindings(dir, findings)
 }
 
@@ -36,7 +36,7 @@ func readsEverything(op lincheck.Op) bool {
 
 // judgeHistory adds to r all that the requests alone can show. Final is nil if the
 // data was never read back.
-func (r *Result) judgeHistory(ops []lincheck.Op, final *lincheck.Op, patience time.Duration) []lincheck.Finding {
+func (r *Result) judgeHistory(ops []lincheck.Op, final *lincheck.Op, timeout time.Duration) []lincheck.Finding {
 	for i := range ops {
 		switch ops[i].Outcome {
 		case lincheck.Answered:
@@ -47,7 +47,7 @@ func (r *Result) judgeHistory(ops []lincheck.Op, final *lincheck.Op, patience ti
 			r.Unknown++
 		}
 	}
-	checked := lincheck.Check(ops, patience)
+	checked := lincheck.Check(ops, timeout)
 	r.Undecided = checked.Undecided
 	for _, f := range checked.Findings {
 		from, to := f.Span()

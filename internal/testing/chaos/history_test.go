@@ -16,15 +16,15 @@ func TestASavedHistoryIsJudgedAgain(t *testing.T) {
 	full := empty
 	full.Pairs = []lincheck.Pair{{Key: put.Key, Value: put.Value}}
 	for _, c := range []struct {
-		ops      []lincheck.Op
-		patience time.Duration
-		want     string
+		ops     []lincheck.Op
+		timeout time.Duration
+		want    string
 	}{
-		{[]lincheck.Op{put, full}, Patience, ""},
+		{[]lincheck.Op{put, full}, CheckTimeout, ""},
 		{[]lincheck.Op{put, full}, 0, "(0 violated, 1 undecided)"},
-		{[]lincheck.Op{put, empty}, Patience, "(1 violated, 0 undecided)"},
-		{[]lincheck.Op{put, empty}, Patience, "lost: "},
-		{[]lincheck.Op{put}, Patience, "not checked"},
+		{[]lincheck.Op{put, empty}, CheckTimeout, "(1 violated, 0 undecided)"},
+		{[]lincheck.Op{put, empty}, CheckTimeout, "lost: "},
+		{[]lincheck.Op{put}, CheckTimeout, "not checked"},
 	} {
 		dir := t.TempDir()
 		file, err := lincheck.Create(filepath.Join(dir, historyFile))
@@ -33,7 +33,7 @@ func TestASavedHistoryIsJudgedAgain(t *testing.T) {
 			file.Add(op)
 		}
 		check(t, file.Close())
-		result, err := Recheck(dir, c.patience)
+		result, err := Recheck(dir, c.timeout)
 		check(t, err)
 		if got := result.Verdicts(Durable, Linearizable); !strings.Contains(got, c.want) || (c.want == "") != (len(result.Violations) == 0) {
 			t.Errorf("want %q, got:\n%s", c.want, got)

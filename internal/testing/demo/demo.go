@@ -19,7 +19,7 @@ func Spec() bench.Spec {
 	return bench.Spec{
 		Run: "grow", Seed: 1, Nodes: 3, NodesEnd: 6, Ranges: 300, Bytes: 100_000_000,
 		Rates:  workload.Rates{Writes: 500, Hot: 100, Reads: 2000},
-		Before: 20 * time.Second, Timing: bench.Timing{Patience: 4 * time.Minute, Hold: 10 * time.Second},
+		Before: 20 * time.Second, Timing: bench.Timing{EvenTimeout: 4 * time.Minute, Hold: 10 * time.Second},
 		NodeFlags: []string{"--memory", "256MiB"},
 		// Left to itself, so small a move would be over before anyone could watch it.
 		Settings: map[string]string{"move-rate": "1500KB"},

@@ -17,7 +17,7 @@ func (s secured) alerts(t *testing.T) {
 	eventually(t, func() error {
 		var scraped strings.Builder
 		for _, n := range s.Nodes() {
-			resp, err := n.Get(patient(t), "/metrics")
+			resp, err := n.Get(testContext(t), "/metrics")
 			check(t, err)
 			_, err = io.Copy(&scraped, resp.Body)
 			resp.Body.Close()

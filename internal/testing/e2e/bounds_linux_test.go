@@ -73,10 +73,10 @@ func besiege(t *testing.T, memoryMiB, descriptors, rows int) besieged {
 	s.run("split", "valid")
 
 	var err error
-	s.db, err = client.Dial(patient(t), s.Addrs(), client.WithCerts(s.dir("read-write")))
+	s.db, err = client.Dial(testContext(t), s.Addrs(), client.WithCerts(s.dir("read-write")))
 	check(t, err)
 	t.Cleanup(func() { s.db.Close() })
-	group, ctx := errgroup.WithContext(patient(t))
+	group, ctx := errgroup.WithContext(testContext(t))
 	group.SetLimit(256)
 	for i := range rows + 4 {
 		key, size := fmt.Sprint("large", i), 1<<20
@@ -103,7 +103,7 @@ func besiege(t *testing.T, memoryMiB, descriptors, rows int) besieged {
 func (s besieged) suffer(t *testing.T, a abuse, length time.Duration) {
 	s.t = t
 	leader := s.leaderOf("row")
-	ctx, stop := context.WithCancel(patient(t))
+	ctx, stop := context.WithCancel(testContext(t))
 	h := hostile{ctx: ctx, tls: s.as(t, "read-only"), target: s.ranges("--key", "row")[0].ID, leader: leader, follower: s.others(leader)[0]}
 	h.tls.ServerName = "localhost"
 	probes := s.probes(t, h.leader, h.follower)
@@ -154,7 +154,7 @@ func (s besieged) suffer(t *testing.T, a abuse, length time.Duration) {
 }
 
 func holdsNothing(t *testing.T, n *localcluster.Node) error {
-	resp, err := n.Get(patient(t), "/metrics")
+	resp, err := n.Get(testContext(t), "/metrics")
 	if err != nil {
 		return err
 	}

@@ -21,8 +21,8 @@ import (
 	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 )
 
-// patience bounds every wait. It is there to end a hang, not to judge speed.
-const patience = 90 * time.Second
+// hangTimeout bounds every wait. It is there to end a hang, not to judge speed.
+const hangTimeout = 90 * time.Second
 
 func TestMain(m *testing.M) { localtest.Main(m) }
 
@@ -38,8 +38,8 @@ func start(t *testing.T, opts localcluster.Options) cluster {
 	return cluster{localtest.Start(t, opts), t}
 }
 
-func patient(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+func testContext(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -58,15 +58,15 @@ func eventually(t *testing.T, reached func() error) {
 		err := reached()
 		if err == nil {
 			return
-		} else if time.Since(began) > patience {
-			t.Fatalf("still, after %v: %v", patience, err)
+		} else if time.Since(began) > hangTimeout {
+			t.Fatalf("still, after %v: %v", hangTimeout, err)
 		}
 	}
 }
 
 func (c cluster) run(args ...string) string {
 	c.t.Helper()
-	out, err := c.Run(patient(c.t), args...)
+	out, err := c.Run(testContext(c.t), args...)
 	if err != nil {
 		c.t.Fatalf("%v\n%s", err, out)
 	}
@@ -89,7 +89,7 @@ func (c cluster) refuses(want string, args ...string) {
 func refuses(t *testing.T, want string, args ...string) {
 	t.Helper()
 	var stderr bytes.Buffer
-	cmd := exec.CommandContext(patient(t), localtest.Binary(t), args...)
+	cmd := exec.CommandContext(testContext(t), localtest.Binary(t), args...)
 	cmd.Stderr = &stderr
 	if err := cmd.Run(); err == nil || strings.Count(stderr.String(), "\n") != 1 || !strings.Contains(stderr.String(), want) {
 		t.Errorf("%.80v ended with %v and %q; want one line with %q", args, err, &stderr, want)
@@ -110,7 +110,7 @@ func (c cluster) ranges(args ...string) (list []api.Range) {
 
 func (c cluster) wait(args ...string) {
 	c.t.Helper()
-	c.run(append([]string{"wait", "--timeout", (patience - 5*time.Second).String()}, args...)...)
+	c.run(append([]string{"wait", "--timeout", (hangTimeout - 5*time.Second).String()}, args...)...)
 }
 
 // sound waits for the cluster to heal, and compares all replicas.
@@ -126,7 +126,7 @@ func (c cluster) startNodes(nodes ...*localcluster.Node) {
 		check(c.t, n.Start())
 	}
 	for _, n := range nodes {
-		check(c.t, n.WaitReady(patient(c.t)))
+		check(c.t, n.WaitReady(testContext(c.t)))
 	}
 }
 
@@ -150,7 +150,7 @@ func (c cluster) dial(nodes ...*localcluster.Node) *client.Client {
 	for _, n := range nodes {
 		addrs = append(addrs, n.Listen)
 	}
-	db, err := client.Dial(patient(c.t), addrs)
+	db, err := client.Dial(testContext(c.t), addrs)
 	check(c.t, err)
 	c.t.Cleanup(func() { db.Close() })
 	return db
@@ -162,7 +162,7 @@ func (c cluster) others(not ...*localcluster.Node) []*localcluster.Node {
 
 func httpGet(t *testing.T, n *localcluster.Node, path string) string {
 	t.Helper()
-	resp, err := (&http.Client{Timeout: patience}).Get("http://" + n.HTTP + path)
+	resp, err := (&http.Client{Timeout: hangTimeout}).Get("http://" + n.HTTP + path)
 	check(t, err)
 	defer resp.Body.Close()
 	body, err := io.ReadAll(resp.Body)

@@ -48,7 +48,7 @@ func TestDataCommands(t *testing.T) {
 	for _, n := range c.Nodes() {
 		frontend := redis.NewClient(&redis.Options{Addr: n.RESP})
 		defer frontend.Close()
-		check(t, frontend.Incr(patient(t), "visits").Err())
+		check(t, frontend.Incr(testContext(t), "visits").Err())
 	}
 	c.prints("3\n", "get", "visits")
 }
@@ -76,14 +76,14 @@ func TestOperatorCommands(t *testing.T) {
 		t.Errorf("after the move: %+v", c.ranges())
 	}
 	c.prints("move-done", "events", "--range", r.ID.String())
-	if _, err := c.Run(patient(t), "moves", "cancel", r.ID.String()); err == nil {
+	if _, err := c.Run(testContext(t), "moves", "cancel", r.ID.String()); err == nil {
 		t.Error("cancelled a move that had ended")
 	}
 	c.run("moves", "resume")
 
 	c.run("drain", to.ID().String(), "--wait")
 	c.prints("removed", "status")
-	if _, err := c.Run(patient(t), "drain", from.ID().String()); err == nil || holds(to) {
+	if _, err := c.Run(testContext(t), "drain", from.ID().String()); err == nil || holds(to) {
 		t.Errorf("draining down to two nodes gave %v, with %+v", err, c.ranges())
 	}
 	c.run("drain", to.ID().String(), "--undo")
@@ -119,7 +119,7 @@ func TestRangesSplitBySize(t *testing.T) {
 	c.run("set", "range-size", "1MiB")
 	db := c.dial(c.Nodes()...)
 	for i := range 64 {
-		check(t, db.Put(patient(t), []byte(key(i)), make([]byte, 64<<10)))
+		check(t, db.Put(testContext(t), []byte(key(i)), make([]byte, 64<<10)))
 	}
 	eventually(t, func() error {
 		if list := c.ranges(); len(list) < 4 {
@@ -133,7 +133,7 @@ func TestRangesSplitBySize(t *testing.T) {
 // up runs `drover up` until stop is called with a signal.
 func up(t *testing.T, dir string) (addr string, stop func(os.Signal) error) {
 	t.Helper()
-	cmd := exec.CommandContext(patient(t), localtest.Binary(t), "up", "--dir", dir, "--free-ports")
+	cmd := exec.CommandContext(testContext(t), localtest.Binary(t), "up", "--dir", dir, "--free-ports")
 	cmd.Stderr = t.Output()
 	stdout, err := cmd.StdoutPipe()
 	check(t, err)
@@ -154,7 +154,7 @@ func TestUpFindsItsDataAgain(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	drover := func(args ...string) string {
-		out, err := exec.CommandContext(patient(t), localtest.Binary(t), args...).CombinedOutput()
+		out, err := exec.CommandContext(testContext(t), localtest.Binary(t), args...).CombinedOutput()
 		if err != nil {
 			t.Fatalf("%v: %v: %s", args, err, out)
 		}

@@ -61,7 +61,7 @@ func stock(t *testing.T, nodes, valueBytes int) *stocked {
 	for r := range storedRanges {
 		writers.Go(func() (err error) {
 			for k := 0; k < storedKeys && err == nil; k++ {
-				err = db.Put(patient(t), storedKey(r, k), s.value(r, k))
+				err = db.Put(testContext(t), storedKey(r, k), s.value(r, k))
 			}
 			return err
 		})
@@ -70,7 +70,7 @@ func stock(t *testing.T, nodes, valueBytes int) *stocked {
 	s.run("verify") // Every replica has now applied every write.
 	for _, n := range s.Nodes() {
 		s.ids = append(s.ids, n.ID())
-		check(t, n.Stop(patient(t)))
+		check(t, n.Stop(testContext(t)))
 	}
 	return s
 }
@@ -112,7 +112,7 @@ func (s *stocked) reads(except ...int) {
 	for r := range storedRanges {
 		for k := 0; k < storedKeys && !slices.Contains(except, r); k++ {
 			eventually(s.t, func() error {
-				got, _, err := db.Get(patient(s.t), storedKey(r, k))
+				got, _, err := db.Get(testContext(s.t), storedKey(r, k))
 				if err == nil && !bytes.Equal(got, s.value(r, k)) {
 					s.t.Fatalf("%s reads as %.30q", storedKey(r, k), got)
 				}
@@ -126,7 +126,7 @@ func (s *stocked) reads(except ...int) {
 func (c cluster) found(nodes ...*localcluster.Node) {
 	c.t.Helper()
 	eventually(c.t, func() error {
-		out, err := c.Run(patient(c.t), "status")
+		out, err := c.Run(testContext(c.t), "status")
 		for _, n := range nodes {
 			if !strings.Contains(out, fmt.Sprintf("Damage   %v ", n.ID())) {
 				return errors.Join(fmt.Errorf("%v has found no damage:\n%s", n, out), err, n.Crashed())
@@ -199,7 +199,7 @@ func TestTwoFlippedBitsAreHealed(t *testing.T) {
 // scrub asks again if the node that it asks finds damage before it has answered.
 func (s *stocked) scrub() {
 	eventually(s.t, func() error {
-		_, err := s.Run(patient(s.t), "set", "scrub-rate", "1GiB")
+		_, err := s.Run(testContext(s.t), "set", "scrub-rate", "1GiB")
 		return err
 	})
 }
@@ -221,7 +221,7 @@ func TestDamageThatAGetFindsIsHealed(t *testing.T) {
 			}
 			unharmed[r] = false
 			s.rot(n, r)
-			if got, _, err := db.Get(patient(t), storedKey(r, storedKeys/2)); err != nil || !bytes.Equal(got, s.value(r, storedKeys/2)) {
+			if got, _, err := db.Get(testContext(t), storedKey(r, storedKeys/2)); err != nil || !bytes.Equal(got, s.value(r, storedKeys/2)) {
 				t.Fatalf("the damaged key reads as %.30q, %v", got, err)
 			}
 			s.wait()
@@ -385,7 +385,7 @@ func TestKeptFilesMakeRoomOnceTheirRangesHaveTwoSoundCopies(t *testing.T) {
 			cl := startFaulty(t, 3)
 			l, n, other := cl.load(), cl.Node(0), cl.Node(1)
 			kept := func() bool { _, err := os.Stat(filepath.Join(n.Dir, c.kept)); return err == nil }
-			check(t, n.Stop(patient(t)))
+			check(t, n.Stop(testContext(t)))
 			removeFiles(t, filepath.Join(n.Dir, c.harm))
 			cl.proxies[n.Index].SetRoom(crampedDisk)
 
@@ -421,7 +421,7 @@ func TestDisksRestoredFromDifferentMomentsAreSetAsideWhole(t *testing.T) {
 	var ids []ranges.NodeID
 	var copies []map[string]int64
 	for _, n := range c.Nodes() {
-		check(t, n.Stop(patient(t)))
+		check(t, n.Stop(testContext(t)))
 		restores, ids, copies = append(restores, backUp(t, n.Dir)), append(ids, n.ID()), append(copies, dataFiles(t, n.Dir+"/store"))
 		c.startNodes(n)
 		c.wait()
@@ -434,7 +434,7 @@ func TestDisksRestoredFromDifferentMomentsAreSetAsideWhole(t *testing.T) {
 	// The newest copy is the witness against the other two.
 	check(t, c.Node(2).Start())
 	eventually(t, func() error {
-		resp, err := c.Node(2).Get(patient(t), "/healthz")
+		resp, err := c.Node(2).Get(testContext(t), "/healthz")
 		if err != nil {
 			return err
 		}

@@ -87,12 +87,12 @@ func TestASpoiledDiskRejoinsAsANewStore(t *testing.T) {
 			c := start(t, localcluster.Options{})
 			l, n := c.load(), c.Node(0)
 			old := n.ID()
-			check(t, n.Stop(patient(t)))
+			check(t, n.Stop(testContext(t)))
 			restores := map[string]func(){"": backUp(t, n.Dir), "store/log": backUp(t, n.Dir+"/store/log")}
 			c.startNodes(n)
 			l.advances()
 			c.sound()
-			check(t, n.Stop(patient(t)))
+			check(t, n.Stop(testContext(t)))
 			spoil(t, n.Dir, func(part string) { restores[part]() })
 			check(t, n.Start())
 			c.replaced(n, old)
@@ -117,7 +117,7 @@ func TestANodeKeepsItsIDThroughTheLossOfItsData(t *testing.T) {
 			c := start(t, localcluster.Options{})
 			l, n := c.load(), c.Node(0)
 			id := n.ID()
-			check(t, n.Stop(patient(t)))
+			check(t, n.Stop(testContext(t)))
 			spoil(t, n.Dir+"/store/data")
 			c.startNodes(n)
 			c.found(n)
@@ -143,13 +143,13 @@ func TestAnOldDiskCannotOutvoteAnAcknowledgedWrite(t *testing.T) {
 			a, b, c := cl.Node(0), cl.Node(1), cl.Node(2)
 			cl.run("put", "k", "old")
 			old := b.ID()
-			check(t, b.Stop(patient(t)))
+			check(t, b.Stop(testContext(t)))
 			restore := backUp(t, b.Dir)
 			cl.startNodes(b)
 			a.Kill()
 			cl.run("put", "seen", "C has heard B's next boot")
 			cl.startNodes(a)
-			check(t, c.Stop(patient(t)))
+			check(t, c.Stop(testContext(t)))
 			cl.run("put", "k", "new")
 			cl.Kill()
 
@@ -163,7 +163,7 @@ func TestAnOldDiskCannotOutvoteAnAcknowledgedWrite(t *testing.T) {
 			}
 			db := cl.dial(c)
 			eventually(t, func() error {
-				if got, _, err := db.Get(patient(t), []byte("k")); !errors.Is(err, client.ErrNotApplied) {
+				if got, _, err := db.Get(testContext(t), []byte("k")); !errors.Is(err, client.ErrNotApplied) {
 					t.Fatalf("without A, k reads as %q, %v", got, err)
 				} else if b.ID() == old {
 					return errors.New("B has not retired")
@@ -187,10 +187,10 @@ func TestACloneLeavesItsRunningOriginalAlone(t *testing.T) {
 	}})
 	l, original := c.load(), c.Node(0)
 	id := original.ID()
-	check(t, original.Stop(patient(t)))
+	check(t, original.Stop(testContext(t)))
 	check(t, os.CopyFS(filepath.Join(c.Dir(), "clone"), os.DirFS(original.Dir)))
 	c.startNodes(original)
-	added, err := c.Add(patient(t), 1)
+	added, err := c.Add(testContext(t), 1)
 	check(t, err)
 	c.wait("--even")
 	l.finish()

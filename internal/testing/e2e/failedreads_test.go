@@ -20,7 +20,7 @@ func TestALeaderThatCannotReadItsDataDoesNotHoldUpAMove(t *testing.T) {
 	c.run("moves", "pause")
 	c.putRandom(64, 16<<10)
 	for _, n := range c.Nodes() { // This leaves the values on disk, and in no cache.
-		check(t, n.Restart(patient(t)))
+		check(t, n.Restart(testContext(t)))
 	}
 	c.wait()
 	r := c.ranges("--key", "zz0")[0]
@@ -33,7 +33,7 @@ func TestALeaderThatCannotReadItsDataDoesNotHoldUpAMove(t *testing.T) {
 	c.proxies[leader.Index].SetDisk(faultinject.Disk{FailedReads: 1})
 	// The move stops the leader's node, which may be the one that owes the command its answer.
 	// That the move was made is shown below, by the target's taking the source's place.
-	out, err := c.Run(patient(t), "move", r.ID.String(), "--from", source.ID().String(), "--to", target.ID().String())
+	out, err := c.Run(testContext(t), "move", r.ID.String(), "--from", source.ID().String(), "--to", target.ID().String())
 	if err != nil && !strings.Contains(err.Error(), "EOF") && !strings.Contains(err.Error(), "connection reset") {
 		t.Fatalf("%v\n%s", err, out)
 	}
@@ -52,7 +52,7 @@ func TestALeaderThatCannotReadItsDataDoesNotHoldUpAMove(t *testing.T) {
 		return nil
 	})
 	c.sound()
-	if value, _, err := c.dial(c.others(source)...).Get(patient(t), []byte("zz0")); err != nil || len(value) != 16<<10 {
+	if value, _, err := c.dial(c.others(source)...).Get(testContext(t), []byte("zz0")); err != nil || len(value) != 16<<10 {
 		t.Errorf("afterwards a read gives %d bytes and %v", len(value), err)
 	}
 }

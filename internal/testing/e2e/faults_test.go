@@ -96,7 +96,7 @@ func TestARollingRestartFailsNoRequest(t *testing.T) {
 	c := start(t, localcluster.Options{})
 	l := c.load()
 	for _, n := range c.Nodes() {
-		check(t, n.Restart(patient(t)))
+		check(t, n.Restart(testContext(t)))
 		l.advances()
 		c.wait()
 		if got := metric(t, n, "drover_snapshots_received_total"); got != 0 {
@@ -109,7 +109,7 @@ func TestARollingRestartFailsNoRequest(t *testing.T) {
 func TestGrowingAndDrainingFailNoRequest(t *testing.T) {
 	c := start(t, localcluster.Options{Peak: 5})
 	l := c.load()
-	_, err := c.Add(patient(t), 2)
+	_, err := c.Add(testContext(t), 2)
 	check(t, err)
 	c.wait("--even")
 	for _, n := range c.status().Nodes {
@@ -118,7 +118,7 @@ func TestGrowingAndDrainingFailNoRequest(t *testing.T) {
 		}
 	}
 	c.run("drain", c.Node(0).ID().String(), "--wait")
-	check(t, c.Node(0).Stop(patient(t)))
+	check(t, c.Node(0).Stop(testContext(t)))
 	l.finishUnharmed()
 }
 
@@ -146,8 +146,8 @@ func TestUserRangesOutliveTheSystemRange(t *testing.T) {
 		for _, n := range c.others(down...) {
 			db := c.dial(n)
 			for _, r := range slices.DeleteFunc(slices.Clone(list), func(r api.Range) bool { return !hasMajority(r) }) {
-				check(t, db.Put(patient(t), []byte(r.Start), []byte(value)))
-				if got, _, err := db.Get(patient(t), []byte(r.Start)); err != nil || string(got) != value {
+				check(t, db.Put(testContext(t), []byte(r.Start), []byte(value)))
+				if got, _, err := db.Get(testContext(t), []byte(r.Start)); err != nil || string(got) != value {
 					t.Fatalf("%v through %v: %q, %v", r.ID, n, got, err)
 				}
 			}
@@ -173,12 +173,12 @@ func TestARangeWithoutAMajorityRefuses(t *testing.T) {
 	}
 	db := c.dial(last)
 	eventually(t, func() error { // Reads may succeed until the lease ends.
-		if _, _, err := db.Get(patient(t), []byte("k")); !errors.Is(err, client.ErrNotApplied) {
+		if _, _, err := db.Get(testContext(t), []byte("k")); !errors.Is(err, client.ErrNotApplied) {
 			return errors.Join(errors.New("reads are not refused"), err)
 		}
 		return nil
 	})
-	if err := db.Put(patient(t), []byte("k"), []byte("refused")); !errors.Is(err, client.ErrNotApplied) {
+	if err := db.Put(testContext(t), []byte("k"), []byte("refused")); !errors.Is(err, client.ErrNotApplied) {
 		t.Errorf("a write ended with %v", err)
 	}
 	c.startNodes(c.others(last)...)
@@ -196,7 +196,7 @@ func TestAFollowerThatIsFarBehindGetsASnapshot(t *testing.T) {
 	db, value := c.dial(c.others(away)...), make([]byte, 1<<20)
 	for i := range 2 * memory {
 		value[0] = byte(i)
-		check(t, db.Put(patient(t), []byte(key(i%32)), value))
+		check(t, db.Put(testContext(t), []byte(key(i%32)), value))
 	}
 	c.startNodes(away)
 	eventually(t, func() error {
@@ -210,12 +210,12 @@ func TestAFollowerThatIsFarBehindGetsASnapshot(t *testing.T) {
 
 // directReader connects to one node. Its Gets go there and nowhere else.
 func directReader(t *testing.T, n *localcluster.Node, id ranges.RangeID) func(key string) (await func() wire.Response) {
-	conn, err := transport.Dial(patient(t), n.Listen, nil, transport.Identity{})
+	conn, err := transport.Dial(testContext(t), n.Listen, nil, transport.Identity{})
 	check(t, err)
 	t.Cleanup(conn.Close)
 	return func(key string) func() wire.Response {
 		answer := make(waiter, 2)
-		check(t, conn.Send(&wire.Request{Op: wire.Get, Range: id, Key: []byte(key)}, clock.Now().Add(patience), answer))
+		check(t, conn.Send(&wire.Request{Op: wire.Get, Range: id, Key: []byte(key)}, clock.Now().Add(hangTimeout), answer))
 		return func() wire.Response { return <-answer }
 	}
 }

@@ -83,7 +83,7 @@ func refusedAsFull(err error) bool {
 
 // untilAnswered repeats a call for as long as the cluster is overloaded.
 func untilAnswered(t *testing.T, call func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
 	defer cancel()
 	for {
 		if err := call(ctx); !errors.Is(err, client.ErrOverloaded) || ctx.Err() != nil {
@@ -109,7 +109,7 @@ func TestFullDisksServeReadsAndDeletesAndGetTheirSpaceBack(t *testing.T) {
 	}
 	filled, freeWhenRefused := keys*int64(len(value)), c.leastFree()
 	t.Logf("refused after %d MiB and %.1f s, with %d MiB free", filled>>20, time.Since(began).Seconds(), freeWhenRefused>>20)
-	if got, _, err := db.Get(patient(t), scatteredKey(0)); err != nil || !bytes.Equal(got, value) {
+	if got, _, err := db.Get(testContext(t), scatteredKey(0)); err != nil || !bytes.Equal(got, value) {
 		t.Fatalf("a read of a full disk gave %d bytes and %v", len(got), err)
 	}
 
@@ -147,7 +147,7 @@ func TestFullDisksServeReadsAndDeletesAndGetTheirSpaceBack(t *testing.T) {
 func TestANodeWithNoRoomAtAllSaysSoAndStartsWhenThereIs(t *testing.T) {
 	c := start(t, localcluster.Options{Prepare: disksOfSize(t, *fullDiskMiB, 0)})
 	n := c.Nodes()[0]
-	check(t, n.Stop(patient(t)))
+	check(t, n.Stop(testContext(t)))
 	other, err := os.Create(filepath.Join(n.Dir, "other"))
 	check(t, err)
 	defer other.Close()
@@ -156,7 +156,7 @@ func TestANodeWithNoRoomAtAllSaysSoAndStartsWhenThereIs(t *testing.T) {
 	}
 	check(t, n.Start())
 	eventually(t, func() error {
-		resp, err := (&http.Client{Timeout: patience}).Get("http://" + n.HTTP + "/readyz")
+		resp, err := (&http.Client{Timeout: hangTimeout}).Get("http://" + n.HTTP + "/readyz")
 		if err != nil {
 			return err
 		}
@@ -167,7 +167,7 @@ func TestANodeWithNoRoomAtAllSaysSoAndStartsWhenThereIs(t *testing.T) {
 		return nil
 	})
 	check(t, other.Truncate(0))
-	check(t, n.WaitReady(patient(t)))
+	check(t, n.WaitReady(testContext(t)))
 	c.sound()
 }
 
@@ -191,7 +191,7 @@ func TestADiskThatFilledAloneGetsItsSpaceBack(t *testing.T) {
 	time.Sleep(2 * liveness.Interval) // The leaders hear of it.
 	c.putRandom(10, 256<<10)
 	for i := range keys {
-		check(t, db.Delete(patient(t), fmt.Appendf(nil, "zz%d", i)))
+		check(t, db.Delete(testContext(t), fmt.Appendf(nil, "zz%d", i)))
 	}
 	eventually(t, isFull(0))
 	c.sound()

@@ -68,7 +68,7 @@ func awaitOutput(t *testing.T, at *localcluster.Node, want string, args ...strin
 	t.Helper()
 	began := time.Now()
 	eventually(t, func() error {
-		out, err := at.Run(patient(t), args...)
+		out, err := at.Run(testContext(t), args...)
 		if err == nil && !strings.Contains(out, want) {
 			err = fmt.Errorf("%v prints, without %q:\n%s", args, want, out)
 		}
@@ -93,11 +93,11 @@ func TestANodeThatReportsButCannotReplicateIsReplaced(t *testing.T) {
 
 			awaitOutput(t, planner, fmt.Sprintf("%v: %s", sick.ID(), reason), "status")
 			awaitOutput(t, planner, fmt.Sprintf("%v(%s)", sick.ID(), reason), "ranges")
-			if _, err := planner.Run(patient(t), "wait", "--timeout", "1s"); err == nil {
+			if _, err := planner.Run(testContext(t), "wait", "--timeout", "1s"); err == nil {
 				t.Fatal("`wait` would let a rolling restart go on to stop another node")
 			}
 
-			_, err := planner.Run(patient(t), "set", "dead-after", "5s")
+			_, err := planner.Run(testContext(t), "set", "dead-after", "5s")
 			check(t, err)
 			awaitOutput(t, planner, "healthy", "status")
 			heal()
@@ -187,7 +187,7 @@ func TestANodeThatCanServeStaysReady(t *testing.T) {
 	}
 	t.Run("one node", func(t *testing.T) {
 		t.Parallel()
-		c, err := localcluster.Start(patient(t), localcluster.Options{Binary: localtest.Binary(t), Nodes: 1})
+		c, err := localcluster.Start(testContext(t), localcluster.Options{Binary: localtest.Binary(t), Nodes: 1})
 		check(t, err)
 		defer c.Close()
 		staysReady(t, c.Node(0))
@@ -195,7 +195,7 @@ func TestANodeThatCanServeStaysReady(t *testing.T) {
 	t.Run("no replicas, no planner and no majority", func(t *testing.T) {
 		c := start(t, localcluster.Options{})
 		c.run("moves", "pause")
-		added, err := c.Add(patient(t), 1)
+		added, err := c.Add(testContext(t), 1)
 		check(t, err)
 		c.run("set", "dead-after", "1h") // Every node then has the new node list.
 		c.Node(0).Kill()
@@ -205,7 +205,7 @@ func TestANodeThatCanServeStaysReady(t *testing.T) {
 }
 
 func readyz(t *testing.T, n *localcluster.Node) error {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
 	defer cancel()
 	resp, err := n.Get(ctx, "/readyz")
 	check(t, err)

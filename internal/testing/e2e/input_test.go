@@ -36,7 +36,7 @@ func TestGarbageOnEveryPortHarmsNothing(t *testing.T) {
 			check(t, err)
 			sendAndHangUp(t, conn, input)
 		}
-		conn, err := transport.DialControl(patient(t), n.Listen, nil)
+		conn, err := transport.DialControl(testContext(t), n.Listen, nil)
 		check(t, err)
 		sendAndHangUp(t, conn, input)
 	}
@@ -52,7 +52,7 @@ func TestGarbageOnEveryPortHarmsNothing(t *testing.T) {
 func sendAndHangUp(t *testing.T, conn net.Conn, input []byte) {
 	t.Helper()
 	defer conn.Close()
-	check(t, conn.SetDeadline(time.Now().Add(patience)))
+	check(t, conn.SetDeadline(time.Now().Add(hangTimeout)))
 	go func() {
 		_, _ = conn.Write(input) // The node may hang up first.
 		_ = conn.(interface{ CloseWrite() error }).CloseWrite()

@@ -128,7 +128,7 @@ func (l *load) finish() {
 		_, err := l.do(r, loadClients, wire.Request{Op: wire.Get, Key: []byte(key(k))})
 		check(l.t, err)
 	}
-	result := lincheck.Check(l.record.Ops(), patience)
+	result := lincheck.Check(l.record.Ops(), hangTimeout)
 	l.t.Logf("checked %d operations, %d of unknown outcome", result.Ops, result.Unknown)
 	check(l.t, result.Err())
 	l.sound()

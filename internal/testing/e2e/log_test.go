@@ -45,7 +45,7 @@ func invertByte(t *testing.T, path string, offset int) {
 // After a kill the replica cannot do without the entry, and must be copied afresh.
 func TestARottenEntryCostsNoStore(t *testing.T) {
 	for name, how := range map[string]func(*testing.T, *localcluster.Node){
-		"flushed":   func(t *testing.T, n *localcluster.Node) { check(t, n.Stop(patient(t))) },
+		"flushed":   func(t *testing.T, n *localcluster.Node) { check(t, n.Stop(testContext(t))) },
 		"unflushed": func(_ *testing.T, n *localcluster.Node) { n.Kill() },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -129,7 +129,7 @@ func TestOverwritingOneKeyStaysWithinMemory(t *testing.T) {
 	for range writers {
 		running.Go(func() {
 			for range 3 * memory / 2 / valueBytes / writers {
-				if err := db.Put(patient(t), []byte("k"), value); err != nil {
+				if err := db.Put(testContext(t), []byte("k"), value); err != nil {
 					t.Error(err)
 					return
 				}

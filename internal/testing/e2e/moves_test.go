@@ -76,7 +76,7 @@ func (c cluster) putRandom(keys, valueBytes int) {
 	for i := range keys {
 		value := make([]byte, valueBytes)
 		_, _ = random.Read(value) // It cannot fail.
-		check(c.t, db.Put(patient(c.t), fmt.Appendf(nil, "zz%d", i), value))
+		check(c.t, db.Put(testContext(c.t), fmt.Appendf(nil, "zz%d", i), value))
 	}
 }
 
@@ -97,7 +97,7 @@ func TestANearlyFullNodeCatchesUp(t *testing.T) {
 	c.wait()
 	c.run("set", "log-retention", "8MiB")
 	n := c.Node(2)
-	check(t, n.Stop(patient(t)))
+	check(t, n.Stop(testContext(t)))
 	for range 40 { // Enough for the others to drop the log that it lacks.
 		c.putRandom(10, 1<<20)
 	}
@@ -111,7 +111,7 @@ func TestANearlyFullNodeCatchesUp(t *testing.T) {
 		return nil
 	})
 	c.Node(0).Kill()
-	eventually(t, func() error { return c.dial(n).Put(patient(t), []byte("zz0"), nil) })
+	eventually(t, func() error { return c.dial(n).Put(testContext(t), []byte("zz0"), nil) })
 }
 
 func TestRepairFindsTheOnlyDiskThatTheRangeFits(t *testing.T) {
@@ -120,7 +120,7 @@ func TestRepairFindsTheOnlyDiskThatTheRangeFits(t *testing.T) {
 	c.run("moves", "pause")
 	c.run("set", "dead-after", "3s")
 	c.putRandom(40, 1<<20)
-	added, err := c.Add(patient(t), 3)
+	added, err := c.Add(testContext(t), 3)
 	check(t, err)
 	for i, free := range []uint64{400, 400, 500} {
 		c.leaveFree(added[i], free)
@@ -142,7 +142,7 @@ func TestOneNodeInANewZoneGetsOnlyItsShare(t *testing.T) {
 	}
 	c.run(split...)
 	c.run("moves", "pause")
-	_, err := c.Add(patient(t), 1)
+	_, err := c.Add(testContext(t), 1)
 	check(t, err)
 	time.Sleep(2 * time.Second) // Twenty plans.
 	if got := c.status().Nodes[3].Replicas; got > 0 {
@@ -183,7 +183,7 @@ func startHotRange(t *testing.T) *hotRange {
 	h.run("moves", "pause")
 	h.run("set", "split-by-load", "false")
 	h.run("set", "range-size", "1GiB")
-	added, err := h.Add(patient(t), 1)
+	added, err := h.Add(testContext(t), 1)
 	check(t, err)
 	h.target = added[0]
 
@@ -231,13 +231,13 @@ func (h *hotRange) watch(limit time.Duration, reached func() bool) (fewest int64
 func TestALearnerWhoseDiskStopsDoesNotSlowItsRange(t *testing.T) {
 	h := startHotRange(t)
 	h.run("set", "move-rate", "32MB")
-	check(t, h.Admin().Move(patient(t), api.MoveRequest{Range: ranges.FirstRange, From: h.Node(2).ID(), To: h.target.ID()}))
+	check(t, h.Admin().Move(testContext(t), api.MoveRequest{Range: ranges.FirstRange, From: h.Node(2).ID(), To: h.target.ID()}))
 	for metric(t, h.target, "drover_snapshots_received_total") == 0 {
 		time.Sleep(10 * time.Millisecond)
 	}
 	time.Sleep(100 * time.Millisecond) // It has begun to catch up.
 	h.disk.SetDisk(faultinject.Disk{Stalled: true})
-	if fewest := h.watch(patience, func() bool { return h.status().Moves.Abandoned > 0 }); fewest < 500 {
+	if fewest := h.watch(hangTimeout, func() bool { return h.status().Moves.Abandoned > 0 }); fewest < 500 {
 		t.Errorf("the range took only %d writes in a second, of 5,000", fewest)
 	}
 }

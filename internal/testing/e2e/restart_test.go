@@ -31,14 +31,14 @@ func TestARollingRestartLeavesNoRedisCommandInDoubt(t *testing.T) {
 	}
 	for _, n := range c.Nodes() {
 		l.advances()
-		check(t, n.Restart(patient(t)))
+		check(t, n.Restart(testContext(t)))
 		c.wait()
 	}
 	stop()
 	clients.Wait()
 	db := c.dial(c.Nodes()...)
 	for _, counter := range counters {
-		got, _, err := db.Get(patient(t), []byte(counter.key))
+		got, _, err := db.Get(testContext(t), []byte(counter.key))
 		check(t, err)
 		if string(got) != strconv.Itoa(counter.acknowledged) || counter.breaks > 1 {
 			t.Errorf("%s is %s after %d acknowledged increments, and %d connections broke", counter.key, got, counter.acknowledged, counter.breaks)

@@ -48,11 +48,11 @@ func TestSecurity(t *testing.T) {
 	t.Run("alert rules name real metrics", s.alerts)
 
 	s.prints("kept", "get", "k")
-	added, err := s.Add(patient(t), 1)
+	added, err := s.Add(testContext(t), 1)
 	check(t, err)
 	s.run("moves", "pause")
 	s.run("move", "r2", "--from", s.Node(0).ID().String(), "--to", added[0].ID().String(), "--wait")
-	check(t, s.Node(1).Restart(patient(t)))
+	check(t, s.Node(1).Restart(testContext(t)))
 	s.sound()
 }
 
@@ -90,7 +90,7 @@ func (s secured) reload(t *testing.T) {
 }
 
 func (s secured) native(t *testing.T) {
-	ctx, n := patient(t), s.Node(0)
+	ctx, n := testContext(t), s.Node(0)
 	for holder, want := range map[string]error{"read-only": client.ErrDenied, "read-write": nil} {
 		db, err := client.Dial(ctx, s.Addrs(), client.WithCerts(s.dir(holder)))
 		check(t, err)
@@ -154,7 +154,7 @@ func (s secured) commands(t *testing.T) {
 
 func statusOf(t *testing.T, via http.RoundTripper, base, call string, prepare func(*http.Request)) int {
 	method, path, _ := strings.Cut(call, " ")
-	req, err := http.NewRequestWithContext(patient(t), method, base+path, strings.NewReader("{}"))
+	req, err := http.NewRequestWithContext(testContext(t), method, base+path, strings.NewReader("{}"))
 	check(t, err)
 	if prepare != nil {
 		prepare(req)
@@ -211,9 +211,9 @@ func (s secured) redis(t *testing.T) {
 		"a reader":         {redis.Options{TLSConfig: s.as(t, "read-only")}, "<nil>", "NOPERM"},
 		"a writer":         {redis.Options{TLSConfig: s.as(t, "read-write")}, "<nil>", "<nil>"},
 	} {
-		c.opts.Addr, c.opts.ReadTimeout = s.Node(0).RESP, patience
+		c.opts.Addr, c.opts.ReadTimeout = s.Node(0).RESP, hangTimeout
 		db := redis.NewClient(&c.opts)
-		get, set := db.Get(patient(t), "k").Err(), db.Set(patient(t), name, "v", 0).Err()
+		get, set := db.Get(testContext(t), "k").Err(), db.Set(testContext(t), name, "v", 0).Err()
 		db.Close()
 		if !regexp.MustCompile(c.get).MatchString(fmt.Sprint(get)) || !regexp.MustCompile(c.set).MatchString(fmt.Sprint(set)) {
 			t.Errorf("%s: GET gave %v, and SET %v", name, get, set)

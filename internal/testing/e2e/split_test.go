@@ -57,7 +57,7 @@ func TestSplittingAfterABulkLoad(t *testing.T) {
 // bulkLoad puts keys from user/0000 on. The writers share as few clients as can carry them.
 func (c cluster) bulkLoad(writers, puts int) {
 	const writersPerClient = 20_000
-	ctx := patient(c.t)
+	ctx := testContext(c.t)
 	var db *client.Client
 	var running sync.WaitGroup
 	for w := range writers {

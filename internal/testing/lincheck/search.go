@@ -218,13 +218,13 @@ func describeWorlds(worlds []world) string {
 
 // explain fills in the reason and the picture.
 func (f *Finding) explain() {
-	const patience = 2 * time.Second
+	const timeout = 2 * time.Second
 	ops := f.part
 	f.Reason = "VIOLATED: not linearizable"
 	if f.Undecided {
 		f.Reason = "UNDECIDED: the check ran out of time"
 	}
-	_, f.info = porcupine.CheckOperationsVerbose(f.model, layOut(ops), patience)
+	_, f.info = porcupine.CheckOperationsVerbose(f.model, layOut(ops), timeout)
 	var longest []int
 	for _, order := range f.info.PartialLinearizations()[0] {
 		if len(order) > len(longest) {

@@ -10,8 +10,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
-// attemptPatience is how long a client waits before it tries another node.
-const attemptPatience = 500 * ms
+// attemptTimeout is how long a client waits before it tries another node.
+const attemptTimeout = 500 * ms
 
 // A client runs one operation at a time, and keeps the routes that it learns
 // until they fail it.
@@ -52,12 +52,12 @@ func (cl *client) nextID(to ranges.RangeID) wire.WriteID {
 // An operation is a request and all the attempts at it.
 type operation struct {
 	*client
-	req      wire.Request
-	start    time.Duration
-	patience time.Duration
-	then     func(wire.Response)
-	served   []*service     // The attempts that reached a store.
-	ids      []wire.WriteID // Of a write, one for each range that it went to.
+	req     wire.Request
+	start   time.Duration
+	timeout time.Duration
+	then    func(wire.Response)
+	served  []*service     // The attempts that reached a store.
+	ids     []wire.WriteID // Of a write, one for each range that it went to.
 
 	attempts  int
 	awaited   int             // The attempt that is not yet given up on, or zero.
@@ -77,9 +77,9 @@ type service struct {
 }
 
 // do starts req, and calls then with a response that sums up all attempts.
-func (cl *client) do(req wire.Request, patience time.Duration, then func(wire.Response)) {
+func (cl *client) do(req wire.Request, timeout time.Duration, then func(wire.Response)) {
 	c := cl.c
-	op := &operation{client: cl, req: req, start: c.now, patience: patience, then: then}
+	op := &operation{client: cl, req: req, start: c.now, timeout: timeout, then: then}
 	c.operations = append(c.operations, op)
 	op.attempt()
 }
@@ -95,7 +95,7 @@ func (op *operation) attempt() {
 	op.req.Range, op.req.Forward = to, forward
 	req, attempt := op.req, op.attempts
 	op.awaited, op.target = attempt, target.id
-	c.after(attemptPatience, func() {
+	c.after(attemptTimeout, func() {
 		if op.awaited == attempt && !op.finished {
 			op.retry(wire.Unavailable, 0)
 		}
@@ -229,9 +229,9 @@ func (op *operation) retry(code wire.Code, wait time.Duration) {
 	delete(op.routes, string(op.req.Key))
 	if c := op.c; c.noisy && c.profile.sessionBudget != 0 && op.inDoubt() && c.chance(0.1) {
 		pause := c.between(4*time.Second, 10*time.Second) // About as long as the range remembers.
-		wait, op.patience = wait+pause, op.patience+pause
+		wait, op.timeout = wait+pause, op.timeout+pause
 	}
-	if op.c.now+wait-op.start >= op.patience {
+	if op.c.now+wait-op.start >= op.timeout {
 		if op.inDoubt() {
 			code = wire.Unknown
 		}

@@ -49,7 +49,7 @@ func (c *cluster) newPipeline(key []byte) *pipeline {
 }
 
 // push adds a command, which is sent at the next flush.
-func (pl *pipeline) push(req wire.Request, patience time.Duration, then func(wire.Response)) *piped {
+func (pl *pipeline) push(req wire.Request, timeout time.Duration, then func(wire.Response)) *piped {
 	c := pl.c
 	op := &piped{operation: &operation{client: pl.client, req: req, start: c.now, then: then}}
 	cmd := &op.command
@@ -57,7 +57,7 @@ func (pl *pipeline) push(req wire.Request, patience time.Duration, then func(wir
 	cmd.Arrival, cmd.To = pl.arrivals+1, op
 	c.operations, pl.commands = append(c.operations, op.operation), append(pl.commands, op)
 	pl.chain.Push(cmd)
-	c.after(patience, func() {
+	c.after(timeout, func() {
 		if !op.finished {
 			pl.giveUp()
 		}
@@ -114,7 +114,7 @@ func (pl *pipeline) send(op *piped) {
 		op.ids, op.req.ID, op.req.Range = append(op.ids, req.ID), req.ID, req.Range
 	}
 	first, heard, target := op.attempts == 1, false, pl.target
-	c.after(attemptPatience, func() {
+	c.after(attemptTimeout, func() {
 		if !heard {
 			pl.hear(attempt, wire.Response{Code: wire.Unknown})
 		}

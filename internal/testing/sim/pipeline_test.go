@@ -19,15 +19,15 @@ func (s *script) pipeline(a args) {
 		i = len(s.pipelines)
 		s.newPipeline(key)
 	}
-	pl, patience := s.pipelines[i], answerWithin
+	pl, timeout := s.pipelines[i], answerWithin
 	if retrying := a.named["retrying"]; retrying != "" {
-		patience = duration(retrying)
+		timeout = duration(retrying)
 	}
 	verbs := slices.DeleteFunc(slices.Clone(a.words[1:]), func(word string) bool { return word == "&" })
 	var answers []string
 	for i, verb := range verbs {
 		req := map[string]wire.Request{"get": {Op: wire.Get, Key: key}, "increment": {Op: wire.Increment, Key: key, Delta: 1}}[verb]
-		op := pl.push(req, patience, func(resp wire.Response) {
+		op := pl.push(req, timeout, func(resp wire.Response) {
 			if !resp.Code.Final() && resp.Code != wire.Unknown {
 				answers = append(answers, "refused")
 			} else {

@@ -212,31 +212,31 @@ func request(op wire.Op) func(*script, args) {
 		case wire.Increment:
 			req.Delta = 1
 		}
-		cl, patience, where, done := s.newClient(), answerWithin, "", false
+		cl, timeout, where, done := s.newClient(), answerWithin, "", false
 		if r := s.ledger.owner(req.Key); r.leader.Node != 0 {
 			cl.routes[a.words[0]] = ranges.Route{Desc: r.latest(), Leader: r.leader.Node}
 		}
 		if at := a.named["at"]; at != "" {
-			cl.only, patience, where = nodeNamed(at), 100*ms, " at "+at
+			cl.only, timeout, where = nodeNamed(at), 100*ms, " at "+at
 		}
 		if via := a.named["via"]; via != "" {
-			cl.only, cl.forwards, patience, where = nodeNamed(via), true, 100*ms, " via "+via
+			cl.only, cl.forwards, timeout, where = nodeNamed(via), true, 100*ms, " via "+via
 		}
 		if lasting := a.named["lasting"]; lasting != "" {
-			cl.readTime, patience = duration(lasting), 2*duration(lasting)
+			cl.readTime, timeout = duration(lasting), 2*duration(lasting)
 		}
 		if delay := a.named["first-delayed"]; delay != "" {
 			cl.firstDelay = duration(delay)
 		}
 		if retrying := a.named["retrying"]; retrying != "" {
-			patience = duration(retrying)
+			timeout = duration(retrying)
 		}
 		background := slices.Contains(a.words, "&")
 		inPlace, place := slices.Contains(a.words, "in-place"), fmt.Sprintf("(no answer %d)", s.out.Len())
 		if inPlace {
 			s.printf("%s", place)
 		}
-		cl.do(req, patience, func(resp wire.Response) {
+		cl.do(req, timeout, func(resp wire.Response) {
 			done = true
 			answer := describeResponse(op, &resp)
 			if !resp.Code.Final() && resp.Code != wire.Unknown {
