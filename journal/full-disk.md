@@ -110,3 +110,11 @@ began just before a real outage also has `ErrOverloaded`, beside the true reason
 
 After that fix the test passed three times of three beside other tests, where it had failed twice of twice. It also passed in one run of the whole package under the race detector, on 17 cores of its own.
 It failed once more, with the same message and no trace, in a run of all packages on 15 cores with a load of over 100. Its nodes were then holding elections every few seconds.
+
+**The cause of that message** showed at last in a trace of the client, with three copies of the whole package running side by side. There were two faults, both in the client.
+
+- **It blamed nodes for its own reader.** Each answer releases waiting calls, and the connection's reader sends them. In a starved process that took over 300 ms for one frame of answers.
+  The reader heard nothing meanwhile, so the node was taken for silent, and all its calls were sent again through the other two. That kept their readers busy in turn: a retry storm
+  against three nodes that were answering. Silence now counts only while the reader is waiting for bytes (`TestANodeIsNotBlamedWhileTheClientIsTooBusyToRead`).
+- **An old call could move the time of the range's latest overload backwards,** to its own start. Younger calls then ended without `ErrOverloaded` (`TestAnOldCallDoesNotBackdateAnOverload`).
+  The trace showed calls of 7 s that ended so while their range was serving; this was the only way there that we found.

@@ -57,8 +57,10 @@ type Conn struct {
 	stream  *stream // Set if conn is one. A node's rounds then take the place of the rotation.
 	bracket atomic.Pointer[Bracket]
 	done    chan struct{}
-	heard   atomic.Bool // Bytes have come since the last tick.
-	silent  atomic.Bool
+
+	listening atomic.Bool // The reader is waiting for bytes.
+	heard     atomic.Bool // Bytes have come since the last tick.
+	silent    atomic.Bool
 
 	gateShut atomic.Bool // What gate.Open would deny, for HasCredit.
 

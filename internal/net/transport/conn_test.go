@@ -112,6 +112,27 @@ func TestSlowAnswerIsNotSilence(t *testing.T) {
 	roundTrip(t, c, "k")
 }
 
+// A busyWaiter keeps the connection's reader for longer than a node may be silent.
+type busyWaiter chan struct{}
+
+func (busyWaiter) Unanswered() {}
+
+func (w busyWaiter) Answered(wire.Response) {
+	close(w)
+	time.Sleep(3 * silentTicks * watchTick)
+}
+
+func TestANodeIsNotBlamedWhileTheClientIsTooBusyToRead(t *testing.T) {
+	t.Parallel()
+	_, c := serve(t, echo)
+	busy := make(busyWaiter)
+	if err := c.Send(&wire.Request{Op: wire.Get, Range: 2, Key: []byte("first")}, 0, busy); err != nil {
+		t.Fatal(err)
+	}
+	<-busy
+	roundTrip(t, c, "second")
+}
+
 func TestSilenceIsReportedOnceAndEndsWithTheNextByte(t *testing.T) {
 	t.Parallel()
 	resume := make(chan struct{})

@@ -13,7 +13,8 @@ import (
 // A node is judged by its connection, not by each request: a slow range says
 // nothing about the node, and a paused node need not be found out once for each
 // request. The watch counts ticks rather than time, so that a pause of the client
-// itself is not blamed on the node.
+// itself is not blamed on the node. For the same reason it counts only while the client is
+// waiting to read: a reader that is busy with earlier answers cannot hear later ones.
 const (
 	watchTick   = 50 * time.Millisecond
 	pingTicks   = 2
@@ -49,7 +50,7 @@ func (c *Conn) startWatch() {
 func (c *Conn) tick() {
 	c.mu.Lock()
 	c.quiet++
-	if c.heard.Swap(false) {
+	if c.heard.Swap(false) || !c.listening.Load() {
 		c.quiet = 0
 	}
 	var unanswered []Waiter
@@ -94,7 +95,9 @@ func (c *Conn) giveUp() (unanswered []Waiter) {
 type listeningReader struct{ *Conn }
 
 func (r listeningReader) Read(b []byte) (int, error) {
+	r.listening.Store(true)
 	n, err := r.conn.Read(b)
+	r.listening.Store(false)
 	if n > 0 {
 		r.heard.Store(true)
 		r.silent.Store(false)

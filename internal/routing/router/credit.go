@@ -63,7 +63,7 @@ func (c *call) sendWithCredit(t target) {
 		return
 	}
 	c.credit.since, c.lastErr = now, errNoCredit
-	c.home.overloadedAt.Store(int64(now))
+	c.home.noteOverload()
 	c.leaveRange() // Otherwise the range would see a session for each call that has waited.
 	c.mu.Unlock()
 }

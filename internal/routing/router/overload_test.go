@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/admission"
@@ -202,6 +203,20 @@ func TestACallThatLosesOutWhileItsRangeServesOthersIsOverloaded(t *testing.T) {
 	err := <-done
 	wantOutcome(t, err, ErrNotApplied)
 	wantOutcome(t, err, ErrOverloaded)
+}
+
+// A call may reach the queue for credit long after it began, for example after waiting for a ping.
+func TestAnOldCallDoesNotBackdateAnOverload(t *testing.T) {
+	t.Parallel()
+	_, r, _ := startHolding(t)
+	req := increment("k")
+	old := r.begin(&req, clock.Now(), 0, receiverFunc(func(wire.Response, error) {}))
+	later := clock.Now()
+	useUpCredit(r, "k")
+	old.attempt()
+	if home, _ := r.table.find(req.Key, false); !home.overloadedSince(later) {
+		t.Fatal("calls that began after the old one would not be told of the overload")
+	}
 }
 
 func TestASilentRangeTakesNoCreditAtItsNextNodeEither(t *testing.T) {
