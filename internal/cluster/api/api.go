@@ -21,7 +21,7 @@ type Cluster interface {
 	// join list that are up have joined and, given three, hold a replica each.
 	Init(ctx context.Context) (InitResult, error)
 
-	// Status, Ranges and Heat answer even when no planner can be reached, from
+	// The calls from Status to Settings answer even when no planner can be reached, from
 	// what this node knows. Status.Stale says so.
 	Status(ctx context.Context) (Status, error)
 	// Ranges lists user ranges in key order.

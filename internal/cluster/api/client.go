@@ -74,7 +74,10 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 }
 
 func (c *Client) Ranges(ctx context.Context, q RangeQuery) ([]Range, error) {
-	query := url.Values{"id": {number(q.ID)}}
+	query := url.Values{"id": {number(q.ID)}, "limit": {strconv.Itoa(q.Limit)}}
+	if q.Unavailable {
+		query.Set("unavailable", "true")
+	}
 	if q.Key != nil {
 		query.Set("key", string(*q.Key))
 	}

@@ -38,7 +38,7 @@ func Handler(c Cluster) http.Handler {
 	serveGet(mux, "moves", withoutQuery(c.Moves))
 	serveGet(mux, "settings", withoutQuery(c.Settings))
 	serveGet(mux, "ranges", func(ctx context.Context, q query) ([]Range, error) {
-		pick := RangeQuery{ID: ranges.RangeID(q.numbers["id"])}
+		pick := RangeQuery{ID: ranges.RangeID(q.numbers["id"]), Unavailable: q.Get("unavailable") == "true", Limit: int(q.numbers["limit"])}
 		if q.Has("key") {
 			pick.Key = new(Key(q.Get("key")))
 		}

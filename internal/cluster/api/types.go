@@ -77,6 +77,7 @@ type Node struct {
 	Zone  string        `json:"zone"`
 	State NodeState     `json:"state"`
 
+	// A node that is suspect or dead leads nothing and serves nothing, whatever it last reported.
 	Replicas   int     `json:"replicas"`
 	Leaders    int     `json:"leaders"`
 	Bytes      int64   `json:"bytes"`
@@ -146,11 +147,13 @@ type Range struct {
 	Start      Key               `json:"start"`
 	End        Key               `json:"end"` // Empty for no bound.
 	Generation ranges.Generation `json:"generation"`
-	Leader     ranges.NodeID     `json:"leader"` // Zero when there is none.
+	Leader     ranges.NodeID     `json:"leader"` // Zero when the range is unavailable.
 	Bytes      int64             `json:"bytes"`
 	WritesPerS float64           `json:"writes_per_s"`
 	ReadsPerS  float64           `json:"reads_per_s"`
 	Replicas   []Replica         `json:"replicas"`
+	// Unavailable says why the range cannot serve; empty if it can.
+	Unavailable string `json:"unavailable,omitempty"`
 }
 
 // A Replica is one copy of a range.
@@ -174,38 +177,78 @@ func RangeOf(r ranges.Report) Range {
 	return Range{
 		ID: r.Desc.ID, Start: Key(r.Desc.Span.Start), End: Key(r.Desc.Span.End),
 		Generation: r.Desc.Generation, Leader: r.Leader, Replicas: replicas,
-		Bytes: r.Bytes, WritesPerS: r.WritesPerS, ReadsPerS: r.ReadsPerS,
+		Bytes: r.Bytes, WritesPerS: r.WritesPerS, ReadsPerS: r.ReadsPerS, Unavailable: whyUnavailable(r),
 	}
+}
+
+func whyUnavailable(r ranges.Report) string {
+	switch {
+	case r.Leader != 0:
+		return ""
+	case !r.Desc.Quorum(func(rep ranges.Replica) bool { return !r.Voters.On(rep.Node).Missing() }):
+		return "no majority"
+	}
+	return "no leader that commits"
 }
 
 // A RangeQuery picks ranges. The zero query picks every user range.
 type RangeQuery struct {
 	Key *Key           // Only the range that holds this key.
 	ID  ranges.RangeID // Only this range, which may be the system range.
+
+	Unavailable bool // Only those that have no leader.
+	Limit       int  // Only the first so many, unless it is zero.
 }
 
 // A Band is a run of neighbouring ranges.
 type Band struct {
-	Start      Key     `json:"start"`
-	End        Key     `json:"end"`
-	Ranges     int     `json:"ranges"`
-	Moving     int     `json:"moving"`
-	Bytes      int64   `json:"bytes"`
-	WritesPerS float64 `json:"writes_per_s"`
-	ReadsPerS  float64 `json:"reads_per_s"`
+	Start       Key     `json:"start"`
+	End         Key     `json:"end"`
+	Ranges      int     `json:"ranges"`
+	Moving      int     `json:"moving"`
+	Unavailable int     `json:"unavailable"`
+	Bytes       int64   `json:"bytes"`
+	WritesPerS  float64 `json:"writes_per_s"`
+	ReadsPerS   float64 `json:"reads_per_s"`
 }
 
 // A Sample is one second of the whole cluster, with latency as nodes measure it.
 type Sample struct {
-	Time         time.Time `json:"time"`
-	WritesPerS   float64   `json:"writes_per_s"`
-	ReadsPerS    float64   `json:"reads_per_s"`
-	WriteP50Ms   float64   `json:"write_p50_ms"`
-	WriteP99Ms   float64   `json:"write_p99_ms"`
-	ReadP50Ms    float64   `json:"read_p50_ms"`
-	ReadP99Ms    float64   `json:"read_p99_ms"`
-	MovesRunning int       `json:"moves_running"`
-	MovesDone    int       `json:"moves_done"` // In this second.
+	Time time.Time `json:"time"`
+	// Node is set if the sample covers only that node, because there is no planner.
+	Node ranges.NodeID `json:"node,omitempty"`
+
+	WritesPerS   float64  `json:"writes_per_s"`
+	ReadsPerS    float64  `json:"reads_per_s"`
+	WriteP50Ms   float64  `json:"write_p50_ms"`
+	WriteP99Ms   float64  `json:"write_p99_ms"`
+	ReadP50Ms    float64  `json:"read_p50_ms"`
+	ReadP99Ms    float64  `json:"read_p99_ms"`
+	MovesRunning int      `json:"moves_running"`
+	MovesDone    int      `json:"moves_done"`        // In this second.
+	Failures     Failures `json:"failures,omitzero"` // In this second.
+}
+
+// Failures counts the requests that nodes did not serve. Apart from Redis, these are attempts,
+// which a client may have repeated with success. Redirections to another node do not count.
+type Failures struct {
+	Unavailable int64 `json:"unavailable"` // Refused, because the range has no leader or no majority.
+	Overloaded  int64 `json:"overloaded"`  // Refused, because the node was behind or the deadline had passed.
+	DiskFull    int64 `json:"disk_full"`   // Refused for lack of room.
+	Unknown     int64 `json:"unknown"`     // Writes that may or may not have applied.
+	Redis       int64 `json:"redis"`       // Redis commands that ended in TRYAGAIN or UNKNOWN.
+}
+
+// Counts returns the address of each count, in a fixed order.
+func (f *Failures) Counts() [5]*int64 {
+	return [...]*int64{&f.Unavailable, &f.Overloaded, &f.DiskFull, &f.Unknown, &f.Redis}
+}
+
+// Add adds other's counts to f.
+func (f *Failures) Add(other Failures) {
+	for i, count := range other.Counts() {
+		*f.Counts()[i] += *count
+	}
 }
 
 // The kinds of Event.
@@ -239,6 +282,8 @@ type EventQuery struct {
 // Moves is what is moving, what is stuck, and why.
 type Moves struct {
 	MoveCounts
+	// Stale says why the list may be old, and why only Running and Paused are counted. It is usually empty.
+	Stale string `json:"stale,omitempty"`
 	Moves []Move `json:"moves"` // Stuck ones first, then oldest first.
 	// Blocked says why moves that are needed cannot begin.
 	Blocked []string `json:"blocked"`

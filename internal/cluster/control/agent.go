@@ -74,10 +74,13 @@ type Pace = report.Pace
 // Damage is what a store has found wrong with its files.
 type Damage = api.Damage
 
-// Meters are the latencies that the node should feed, from any goroutine.
+// Meters are the measurements that the node should feed, from any goroutine.
 type Meters struct {
 	Write, Read latency.Recorder // Client requests, from arrival to answer; for the dashboard.
 	Sync        latency.Recorder // Each sync of the Raft log.
+
+	// Requests that were not served. See api.Failures.
+	Unavailable, Overloaded, DiskFull, Unknown, RedisErrors atomic.Int64
 }
 
 // An Agent does one node's part in the control plane, for as long as the node runs. It is
@@ -102,6 +105,10 @@ type Agent struct {
 
 	leadership leadership
 	history    *coordinator.History
+
+	// What this node can show of itself while there is no planner.
+	lastVitals  atomic.Pointer[report.Vitals]
+	ownTimeline coordinator.History
 }
 
 // NewAgent returns an Agent that belongs to no cluster yet. It starts nothing.

@@ -15,6 +15,7 @@ import (
 // Calls that any node serves.
 const (
 	callHello     rpc.Method[rpc.None, coordinator.Hello]               = "hello"
+	callDescribe  rpc.Method[rpc.None, api.Node]                        = "describe"
 	callRelayJoin rpc.Method[coordinator.JoinRequest, *membership.List] = "relay-join"
 	callAnnounce  rpc.Method[[]byte, rpc.None]                          = "announce"
 	callExecute   rpc.Method[[]placement.Operation, []string]           = "execute"
@@ -52,6 +53,7 @@ func (a *Agent) serve() {
 		a.members.offerEncoded(encoded)
 		return rpc.None{}, nil
 	})
+	asMember(a, callDescribe, a.describeSelf)
 	asMember(a, callExecute, a.reporter.Execute)
 	asMember(a, callLocate, a.answerLookup)
 	asMember(a, callGossip, a.answerGossip)

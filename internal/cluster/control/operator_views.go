@@ -9,9 +9,7 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
 	"github.com/drover-kv/drover/internal/cluster/membership"
-	"github.com/drover-kv/drover/internal/cluster/report"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
-	"github.com/drover-kv/drover/internal/kv/store"
 )
 
 // tilingTimeout is how long a list of ranges may wait for both halves of a
@@ -25,61 +23,6 @@ func (o *Operator) Status(ctx context.Context) (api.Status, error) {
 		return o.ownStatus(ctx), nil
 	}
 	return s, err
-}
-
-// ownStatus builds a status without the planner, from this node's range map and from which members
-// answer.
-func (o *Operator) ownStatus(ctx context.Context) api.Status {
-	const why = "there is no planner, so this is only what one node knows; moves wait, and other ranges serve as usual"
-	r, up := o.agent.MemberList(), o.agent.probeMembers(ctx)
-	s := api.Status{Cluster: r.Cluster.String(), Stale: why, Uneven: "there is no planner", Moves: api.MoveCounts{Paused: r.Paused}}
-	replicas, leaders := map[ranges.NodeID]int{}, map[ranges.NodeID]int{}
-	for route := range o.agent.rangeMap.All {
-		s.Ranges++
-		leaders[route.Leader]++
-		voters := 0
-		for _, rep := range route.Desc.Replicas {
-			replicas[rep.Node]++
-			if up[rep.Node] && rep.Role != ranges.Learner {
-				voters++
-			}
-		}
-		if !up[route.Leader] || !route.Desc.Quorum(func(rep ranges.Replica) bool { return up[rep.Node] }) {
-			s.Unavailable++
-		}
-		if voters < ranges.Copies {
-			s.UnderReplicated++
-		}
-		if route.Desc.Move.Active() {
-			s.Moves.Running++
-		}
-	}
-	s.Unavailable++ // The system range.
-	if system, known := o.agent.rangeMap.System(); known {
-		s.SystemRange = new(api.RangeOf(ranges.Report{Route: ranges.Route{Desc: system.Desc}}))
-	}
-	for _, m := range r.Members {
-		s.Nodes = append(s.Nodes, api.Node{
-			ID: m.ID, Addr: m.Addr, RESP: m.RESP, HTTP: m.HTTP, Zone: m.Zone,
-			State: coordinator.StateOf(m, up[m.ID]), Replicas: replicas[m.ID], Leaders: leaders[m.ID],
-		})
-		if m.ID == o.agent.self() {
-			o.addOwnDamage(ctx, &s)
-		}
-	}
-	return s
-}
-
-// addOwnDamage fills in this node's entry, which is the last. Damage may be why there is
-// no planner.
-func (o *Operator) addOwnDamage(ctx context.Context, s *api.Status) {
-	ctx, cancel := context.WithTimeout(ctx, report.Interval)
-	defer cancel()
-	var waiting int
-	if o.agent.eachOnLoop(ctx, 1, func(s *store.Store, _ int) { waiting = s.Stats().Waiting }) == nil {
-		self := &s.Nodes[len(s.Nodes)-1]
-		s.Waiting, self.Waiting, self.Damage = waiting, waiting, o.agent.host.Damage()
-	}
 }
 
 // Ranges implements api.Cluster.
@@ -107,30 +50,14 @@ func (o *Operator) listRanges(ctx context.Context, q api.RangeQuery) ([]ranges.R
 		switch {
 		case err != nil:
 			return nil, err
+		case q.Unavailable || q.Limit > 0:
+			return reports, nil // Gaps are expected.
 		case q.ID != 0 && len(reports) == 0:
 			return nil, errNoRange(q.ID)
 		case q.ID != 0, q.Key != nil && len(reports) > 0, q.Key == nil && tiles(reports), time.Since(began) > tilingTimeout:
 			return reports, nil
 		}
 	}
-}
-
-func (o *Operator) ownRanges(ctx context.Context, q api.RangeQuery) ([]ranges.Report, error) {
-	if q.Key != nil {
-		o.refresh(ctx, string(*q.Key))
-	}
-	up := o.agent.probeMembers(ctx)
-	var reports []ranges.Report
-	for _, route := range o.pick(q) {
-		if !up[route.Leader] || !route.Desc.Quorum(func(r ranges.Replica) bool { return up[r.Node] }) {
-			route.Leader = 0
-		}
-		reports = append(reports, ranges.Report{Route: route})
-	}
-	if q.ID != 0 && len(reports) == 0 {
-		return nil, errNoRange(q.ID)
-	}
-	return reports, nil
 }
 
 // pick returns the routes in the range map that q picks.
@@ -183,17 +110,29 @@ func (o *Operator) Heat(ctx context.Context, bands int) ([]api.Band, error) {
 
 // Timeline implements api.Cluster.
 func (o *Operator) Timeline(ctx context.Context) ([]api.Sample, error) {
-	return onPlanner(ctx, o.agent, callTimeline, rpc.None{})
+	samples, err := onPlanner(ctx, o.agent, callTimeline, rpc.None{})
+	if errors.Is(err, errNoPlanner) {
+		return o.agent.ownTimeline.Timeline(), nil
+	}
+	return samples, err
 }
 
 // Events implements api.Cluster.
 func (o *Operator) Events(ctx context.Context, q api.EventQuery) ([]api.Event, error) {
-	return onPlanner(ctx, o.agent, callEvents, q)
+	events, err := onPlanner(ctx, o.agent, callEvents, q)
+	if errors.Is(err, errNoPlanner) {
+		return o.ownEvents(q), nil
+	}
+	return events, err
 }
 
 // Moves implements api.Cluster.
 func (o *Operator) Moves(ctx context.Context) (api.Moves, error) {
-	return onPlanner(ctx, o.agent, callMoves, rpc.None{})
+	moves, err := onPlanner(ctx, o.agent, callMoves, rpc.None{})
+	if errors.Is(err, errNoPlanner) {
+		return o.ownMoves(), nil
+	}
+	return moves, err
 }
 
 // Settings implements api.Cluster.

@@ -6,18 +6,27 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/report"
 )
 
 // vitals returns how this node has fared since the last call.
 func (a *Agent) vitals(cpu *cpuMeter) *report.Vitals {
-	syncs := a.Meters.Sync.Take()
-	return &report.Vitals{
+	m := &a.Meters
+	syncs := m.Sync.Take()
+	v := &report.Vitals{
 		Disk: a.host.Disk(), Damage: a.host.Damage(), Pace: a.host.Pace(), IO: a.host.IO(),
 		CPU: cpu.cores(), Cores: runtime.NumCPU(),
 		Sync: syncs.Quantile(0.5), LongestSync: syncs.Quantile(1),
-		Write: a.Meters.Write.Take(), Read: a.Meters.Read.Take(),
+		Write: m.Write.Take(), Read: m.Read.Take(),
+		Failures: api.Failures{
+			Unavailable: m.Unavailable.Swap(0), Overloaded: m.Overloaded.Swap(0), DiskFull: m.DiskFull.Swap(0),
+			Unknown: m.Unknown.Swap(0), Redis: m.RedisErrors.Swap(0),
+		},
 	}
+	a.lastVitals.Store(v)
+	a.ownTimeline.AddVitals(a.self(), v)
+	return v
 }
 
 type cpuMeter struct {

@@ -89,6 +89,7 @@ type Coordinator struct {
 	countdowns map[ranges.NodeID]countdown // As last read from or written to the system range.
 
 	write, read latency.Histogram // The latencies that all nodes have reported since the last sample.
+	failures    api.Failures      // And the failures.
 	sampledDone int               // How many moves were done at the last sample.
 }
 
@@ -223,6 +224,7 @@ func (c *Coordinator) absorb(r *report.Report) report.Reply {
 	if r.Vitals != nil {
 		c.write.Add(&r.Vitals.Write)
 		c.read.Add(&r.Vitals.Read)
+		c.failures.Add(r.Vitals.Failures)
 	}
 	c.ledger.enter(r.Node, r.Run, r.Counts.Moves)
 	reply.Survey = n.wantsSurvey(now, c.planner.Totals(n.id)) || reply.Survey

@@ -6,7 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/report"
 )
 
 const (
@@ -50,6 +52,14 @@ func (h *History) addSample(s api.Sample) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.past.Samples = newest(append(h.past.Samples, s), maxSamples)
+}
+
+// AddVitals adds a sample that covers one node alone.
+func (h *History) AddVitals(node ranges.NodeID, v *report.Vitals) {
+	s := newSample(&v.Write, &v.Read, v.Failures)
+	s.Node = node
+	s.WritesPerS, s.ReadsPerS = v.Rates()
+	h.addSample(s)
 }
 
 // Take empties the history, and returns what it held.

@@ -21,26 +21,44 @@ func (c *Coordinator) Ranges(ctx context.Context, q api.RangeQuery) ([]ranges.Re
 	} else if route, holds := c.RangeMap.Lookup([]byte(*q.Key)); holds {
 		ids = append(ids, route.Desc.ID)
 	}
-	reports := make([]ranges.Report, 0, len(ids))
+	var reports []ranges.Report
 	// In batches, so that reports and operations do not wait for the whole list.
 	for batch := range slices.Chunk(ids, 1024) {
-		reports = c.describe(batch, reports)
+		reports = append(reports, Narrow(c.describe(batch), q)...)
+		if q.Limit > 0 && len(reports) >= q.Limit {
+			return reports[:q.Limit], nil
+		}
 	}
 	return reports, nil
 }
 
-func (c *Coordinator) describe(ids []ranges.RangeID, reports []ranges.Report) []ranges.Report {
+// describe returns the ranges' reports. A range that is unavailable has no leader and no traffic.
+func (c *Coordinator) describe(ids []ranges.RangeID) []ranges.Report {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now := c.Env.Now()
+	now, reports := c.Env.Now(), make([]ranges.Report, 0, len(ids))
 	for _, id := range ids {
 		if r, known := c.planner.Report(id); known {
-			if !c.live(r.Leader) || c.out(now, id) {
-				r.Leader = 0
+			if !CanServe(r.Route, c.live) || c.out(now, id) {
+				r.Leader, r.WritesPerS, r.ReadsPerS = 0, 0, 0
 			}
 			r.Voters = c.missingFrom(r.Desc)
 			reports = append(reports, r)
 		}
+	}
+	return reports
+}
+
+// CanServe reports whether a range has its leader and a majority of its voters on nodes that are up.
+func CanServe(r ranges.Route, up func(ranges.NodeID) bool) bool {
+	return up(r.Leader) && r.Desc.Quorum(func(rep ranges.Replica) bool { return up(rep.Node) })
+}
+
+// Narrow applies q's Unavailable and Limit to reports, in place.
+func Narrow(reports []ranges.Report, q api.RangeQuery) []ranges.Report {
+	reports = slices.DeleteFunc(reports, func(r ranges.Report) bool { return q.Unavailable && r.Leader != 0 })
+	if q.Limit > 0 {
+		return reports[:min(len(reports), q.Limit)]
 	}
 	return reports
 }
@@ -65,6 +83,9 @@ func Heat(reports []ranges.Report, limit int) []api.Band {
 		b.ReadsPerS += r.ReadsPerS
 		if r.Desc.Move.Active() {
 			b.Moving++
+		}
+		if r.Leader == 0 {
+			b.Unavailable++
 		}
 	}
 	return bands

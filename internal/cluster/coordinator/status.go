@@ -12,6 +12,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/latency"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/placement"
 	"github.com/drover-kv/drover/internal/cluster/report"
 )
@@ -55,21 +56,9 @@ func (c *Coordinator) Status(ctx context.Context) (api.Status, error) {
 		Moves: c.moveCounts(sum, c.planner.Moves()), Stale: c.whyStale(now, sum),
 	}
 	for _, m := range c.memberList.Members {
-		n, t := c.nodes[m.ID], c.planner.Totals(m.ID)
-		v := &n.vitals
-		missing, why := c.missingOn(n)
-		s.Nodes = append(s.Nodes, api.Node{
-			ID: m.ID, Addr: m.Addr, RESP: m.RESP, HTTP: m.HTTP, Zone: m.Zone, State: StateOf(m, c.live(m.ID)),
-			Replicas: t.Replicas, Leaders: t.Leaders, Bytes: t.Bytes, WritesPerS: max(t.WritesPerS, 0), ReadsPerS: max(t.ReadsPerS, 0),
-			Missing: missing, MissingReason: why, Abstains: n.peers.Abstains && !n.silent,
-			Waiting: n.counts.Waiting, Damage: v.Damage, IO: v.IO,
-			Garbage: n.counts.Garbage, Slow: c.planner.Spared(m.ID),
-			Full: v.Disk.NearlyFull(), DiskFree: v.Disk.Free, DiskTotal: v.Disk.Total,
-			CPU: v.CPU, Cores: v.Cores, WriteP99Ms: millis(&v.Write, 0.99), ReadP99Ms: millis(&v.Read, 0.99),
-			LongestSyncMs: float64(v.LongestSync.Microseconds()) / 1000,
-		})
+		s.Nodes = append(s.Nodes, c.describeNode(m))
 		if c.live(m.ID) {
-			s.Waiting += n.counts.Waiting
+			s.Waiting += c.nodes[m.ID].counts.Waiting
 		}
 	}
 	if s.Waiting > 0 && !sum.Complete {
@@ -85,6 +74,36 @@ func (c *Coordinator) Status(ctx context.Context) (api.Status, error) {
 	return s, nil
 }
 
+// describeNode returns a member's entry in the status.
+func (c *Coordinator) describeNode(m membership.Member) api.Node {
+	n, t := c.nodes[m.ID], c.planner.Totals(m.ID)
+	shown := api.Node{
+		ID: m.ID, Addr: m.Addr, RESP: m.RESP, HTTP: m.HTTP, Zone: m.Zone, State: StateOf(m, c.live(m.ID)),
+		Replicas: t.Replicas, Bytes: t.Bytes, Waiting: n.counts.Waiting, Garbage: n.counts.Garbage,
+		Abstains: n.peers.Abstains && !n.silent, Slow: c.planner.Spared(m.ID) && !n.silent,
+	}
+	shown.Missing, shown.MissingReason = c.missingOn(n)
+	// The planner's view names a node as the leader until another is elected, which may be never.
+	if c.live(m.ID) {
+		shown.Leaders, shown.WritesPerS, shown.ReadsPerS = t.Leaders, max(t.WritesPerS, 0), max(t.ReadsPerS, 0)
+	}
+	if n.silent {
+		// What it last said of its disk still holds, but its activity is over.
+		ShowVitals(&shown, &report.Vitals{Disk: n.vitals.Disk, Damage: n.vitals.Damage, IO: n.vitals.IO, Cores: n.vitals.Cores})
+	} else {
+		ShowVitals(&shown, &n.vitals)
+	}
+	return shown
+}
+
+// ShowVitals fills in the fields of n that come from its node's vitals.
+func ShowVitals(n *api.Node, v *report.Vitals) {
+	n.Full, n.DiskFree, n.DiskTotal = v.Disk.NearlyFull(), v.Disk.Free, v.Disk.Total
+	n.Damage, n.IO, n.CPU, n.Cores = v.Damage, v.IO, v.CPU, v.Cores
+	n.WriteP99Ms, n.ReadP99Ms = millis(&v.Write, 0.99), millis(&v.Read, 0.99)
+	n.LongestSyncMs = float64(v.LongestSync.Microseconds()) / 1000
+}
+
 // leaveOut takes the system range out of the counts, so that they add up to the
 // list of ranges.
 func leaveOut(s *api.Status, system ranges.Report) {
@@ -94,7 +113,7 @@ func leaveOut(s *api.Status, system ranges.Report) {
 		if _, holds := system.Desc.On(n.ID); holds {
 			n.Replicas, n.Bytes = n.Replicas-1, max(n.Bytes-system.Bytes, 0)
 		}
-		if n.ID == system.Leader {
+		if n.ID == system.Leader && n.Leaders > 0 {
 			n.Leaders--
 			n.WritesPerS, n.ReadsPerS = max(n.WritesPerS-system.WritesPerS, 0), max(n.ReadsPerS-system.ReadsPerS, 0)
 		}
@@ -105,7 +124,7 @@ func leaveOut(s *api.Status, system ranges.Report) {
 func (c *Coordinator) countOutages(now clock.Time) (outages int) {
 	for id := range c.outages {
 		r, _ := c.planner.Report(id)
-		if c.out(now, id) && c.live(r.Leader) && r.Desc.Quorum(func(rep ranges.Replica) bool { return c.live(rep.Node) }) {
+		if c.out(now, id) && CanServe(r.Route, c.live) {
 			outages++
 		}
 	}
@@ -191,6 +210,14 @@ var doing = map[ranges.Step]string{
 	ranges.RemoveSource: "removing the source",
 }
 
+// DescribeMove returns what a range's descriptor alone says of its move, which must be active.
+func DescribeMove(d *ranges.Descriptor) api.Move {
+	source, _ := d.Replica(d.Move.Source)
+	target, _ := d.Replica(d.Move.Target)
+	why := d.Move.Priority.String()
+	return api.Move{Range: d.ID, From: source.Node, To: target.Node, Priority: why, Reason: why, Step: doing[max(d.NextStep(), ranges.AddLearner)]}
+}
+
 // Moves implements that of api.Cluster.
 func (c *Coordinator) Moves(ctx context.Context) (api.Moves, error) {
 	if err := c.awaitWarm(ctx); err != nil {
@@ -223,21 +250,24 @@ func (c *Coordinator) Moves(ctx context.Context) (api.Moves, error) {
 func (c *Coordinator) Sample() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s := api.Sample{
-		Time:       time.Now(),
-		WriteP50Ms: millis(&c.write, 0.5), WriteP99Ms: millis(&c.write, 0.99),
-		ReadP50Ms: millis(&c.read, 0.5), ReadP99Ms: millis(&c.read, 0.99),
-		MovesRunning: c.planner.Summary().Running, MovesDone: c.ledger.Total.Done - c.sampledDone,
-	}
+	s := newSample(&c.write, &c.read, c.failures)
+	s.MovesRunning, s.MovesDone = c.planner.Summary().Running, c.ledger.Total.Done-c.sampledDone
 	for id := range c.nodes {
 		if t := c.planner.Totals(id); c.live(id) {
 			s.WritesPerS += max(t.WritesPerS, 0)
 			s.ReadsPerS += max(t.ReadsPerS, 0)
 		}
 	}
-	c.write, c.read, c.sampledDone = latency.Histogram{}, latency.Histogram{}, c.ledger.Total.Done
+	c.write, c.read, c.failures, c.sampledDone = latency.Histogram{}, latency.Histogram{}, api.Failures{}, c.ledger.Total.Done
 	if c.warm {
 		c.History.addSample(s)
+	}
+}
+
+func newSample(write, read *latency.Histogram, failures api.Failures) api.Sample {
+	return api.Sample{
+		Time: time.Now(), Failures: failures,
+		WriteP50Ms: millis(write, 0.5), WriteP99Ms: millis(write, 0.99), ReadP50Ms: millis(read, 0.5), ReadP99Ms: millis(read, 0.99),
 	}
 }
 

@@ -97,6 +97,12 @@ type Vitals struct {
 	Sync        time.Duration // The median sync of the log; zero if there was none.
 	LongestSync time.Duration // Of the log, since the last report.
 	Write, Read latency.Histogram
+	Failures    api.Failures
+}
+
+// Rates returns how many writes and reads the node served each second.
+func (v *Vitals) Rates() (writesPerS, readsPerS float64) {
+	return float64(v.Write.Count()) / Interval.Seconds(), float64(v.Read.Count()) / Interval.Seconds()
 }
 
 // A Reply answers a Report.
@@ -205,7 +211,11 @@ func (v *Vitals) append(b []byte) []byte {
 	}
 	b = codec.AppendInt(codec.AppendInt(appendRate(b, v.CPU), v.Cores), v.Sync)
 	b = codec.AppendInt(b, v.LongestSync)
-	return v.Read.Append(v.Write.Append(b))
+	b = v.Read.Append(v.Write.Append(b))
+	for _, count := range v.Failures.Counts() {
+		b = codec.AppendInt(b, *count)
+	}
+	return b
 }
 
 func readVitals(in *codec.Reader) *Vitals {
@@ -215,7 +225,7 @@ func readVitals(in *codec.Reader) *Vitals {
 		Pace:   readPace(in),
 		IO:     readIO(in),
 		CPU:    readRate(in), Cores: int(in.Int()), Sync: time.Duration(in.Int()), LongestSync: time.Duration(in.Int()),
-		Write: latency.Read(in), Read: latency.Read(in),
+		Write: latency.Read(in), Read: latency.Read(in), Failures: readFailures(in),
 	}
 }
 
@@ -241,6 +251,13 @@ func readIO(in *codec.Reader) (io api.IO) {
 		*count = in.Int()
 	}
 	return io
+}
+
+func readFailures(in *codec.Reader) (f api.Failures) {
+	for _, count := range f.Counts() {
+		*count = in.Int()
+	}
+	return f
 }
 
 func appendDamage(b []byte, d api.Damage) []byte {

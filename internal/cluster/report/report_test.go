@@ -17,7 +17,7 @@ func sample() Report {
 		Loads:  []Load{{Range: 2, Leads: true, Bytes: 10, WritesPerS: 1.25, ReadsPerS: 7, Stuck: "why"}, {Range: 8}},
 		Events: []api.Event{{Kind: api.EventMoveDone, Range: 2, From: 1, To: 4, Reason: "because"}},
 		Counts: Counts{Replicas: 1, Garbage: 2, Waiting: 5, Moves: Tally{Done: 3, Abandoned: 4}},
-		Vitals: &Vitals{Disk: Disk{Room: ranges.Room{Free: 1, Margin: 3, Reserve: 2}, Total: 4}, Pace: Pace{BytesPerS: 5, Limit: "disk"}, IO: api.IO{ClientReads: 9, DiskWrittenBytes: 1 << 40}, CPU: 0.5, Cores: 8, Sync: 6, LongestSync: 7, Write: latency.Histogram{9: 1}},
+		Vitals: &Vitals{Disk: Disk{Room: ranges.Room{Free: 1, Margin: 3, Reserve: 2}, Total: 4}, Pace: Pace{BytesPerS: 5, Limit: "disk"}, IO: api.IO{ClientReads: 9, DiskWrittenBytes: 1 << 40}, CPU: 0.5, Cores: 8, Sync: 6, LongestSync: 7, Write: latency.Histogram{9: 1}, Failures: api.Failures{Unavailable: 3, Redis: 1}},
 	}
 }
 

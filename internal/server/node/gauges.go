@@ -38,7 +38,7 @@ func (h *storeHost) Collect(out chan<- prometheus.Metric) {
 	report("requests_open", "Requests that the store has yet to answer.", h.loop.open.Load())
 	h.collectClients(report)
 	h.collectStore(report)
-	h.collectStorage(report)
+	h.collectStorage(report, out)
 	h.collectSnapshots(report, out)
 	h.collectCluster(report, out)
 }
@@ -47,11 +47,11 @@ func (h *storeHost) collectClients(report gauge) {
 	u := h.quota.Usage()
 	report("client_connections", "Authenticated connections of clients, on all ports.", int64(u.Clients))
 	report("client_connections_limit", "How many of those there may be.", int64(u.Limits.Clients))
-	report("guest_connections", "Connections that have yet to authenticate.", int64(u.Guests))
+	report("unauthenticated_connections", "Connections that have yet to authenticate.", int64(u.Guests))
 	report("client_buffer_bytes", "Requests and answers held beyond each connection's allowance.", u.Bytes)
 	report("client_expected_bytes", "A forecast of the answers to requests that are being served.", u.Expected)
 	report("client_buffer_limit_bytes", "The budget for held and expected bytes.", u.Limits.Bytes)
-	report("guests_evicted_total", "Connections closed before they had authenticated, to make room for others.", u.Evicted.Guests)
+	report("unauthenticated_evicted_total", "Connections closed before they had authenticated, to make room for others.", u.Evicted.Guests)
 	report("clients_evicted_total", "Authenticated connections closed to make room for others.", u.Evicted.Clients)
 	report("clients_stalled_total", "Connections closed for holding scarce memory without sending or reading.", u.Evicted.Stalled)
 }
@@ -81,7 +81,9 @@ func (h *storeHost) collectStore(report gauge) {
 	report("log_damaged_files_total", "Files of the Raft log in which a read or the scrub has found damage.", f.logDamage)
 }
 
-func (h *storeHost) collectStorage(report gauge) {
+var fileReadTime = prometheus.NewDesc("drover_storage_file_read_seconds_total", "Time spent in reads of data files.", nil, nil)
+
+func (h *storeHost) collectStorage(report gauge, out chan<- prometheus.Metric) {
 	m := h.db.Metrics()
 	report("storage_disk_bytes", "Size of the data's files.", m.DiskBytes)
 	report("storage_reclaimable_bytes", "Of the data's files, what is known to be dead. An estimate.", m.DeadBytes)
@@ -93,7 +95,7 @@ func (h *storeHost) collectStorage(report gauge) {
 	report("storage_cache_hits_total", "Blocks found in the cache.", m.CacheHits)
 	report("storage_cache_misses_total", "Blocks read from files.", m.CacheMisses)
 	report("storage_file_reads_total", "Reads of data files, including those that the page cache answered.", m.FileReads)
-	report("storage_file_read_microseconds_total", "Time that those reads took.", m.FileReadTime.Microseconds())
+	out <- prometheus.MustNewConstMetric(fileReadTime, prometheus.CounterValue, m.FileReadTime.Seconds())
 	report("storage_applied_bytes_total", "Bytes of the writes that Pebble has taken.", m.AppliedBytes)
 	report("storage_stalls_total", "Times that Pebble stopped taking writes.", m.Stalls)
 	report("storage_flushed_bytes_total", "Bytes written by flushes.", m.FlushedBytes)

@@ -99,6 +99,7 @@ type meter struct {
 	loopBusy                   atomic.Int64 // Nanoseconds.
 
 	unserved map[wire.Code]prometheus.Counter
+	failures map[wire.Code]*atomic.Int64 // Those of the unserved that the planner is told of.
 	events   map[replica.EventKind]prometheus.Counter
 }
 
@@ -151,6 +152,9 @@ func (m *meter) served(op wire.Op, code wire.Code, took time.Duration) {
 	case code > wire.NotInteger:
 		if counter := m.unserved[code]; counter != nil {
 			counter.Inc()
+		}
+		if count := m.failures[code]; count != nil {
+			count.Add(1)
 		}
 	case op.Writes():
 		m.write.record(took)

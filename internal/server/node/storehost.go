@@ -179,6 +179,10 @@ func (h *storeHost) connect() {
 	m.write.planner = &planner.Write
 	m.read.planner = &planner.Read
 	m.sync.planner, m.sync.pacer = &planner.Sync, h.snapshots.ObserveSync
+	m.failures = map[wire.Code]*atomic.Int64{
+		wire.Unavailable: &planner.Unavailable, wire.Overloaded: &planner.Overloaded, wire.Expired: &planner.Overloaded,
+		wire.DiskFull: &planner.DiskFull, wire.Unknown: &planner.Unknown,
+	}
 }
 
 func (h *storeHost) self() transport.Identity {

@@ -1,0 +1,152 @@
+package control
+
+// This file answers an operator's questions while there is no planner, from this node's copies of
+// the member list and the range map, and from what the other nodes say of themselves.
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/coordinator"
+	"github.com/drover-kv/drover/internal/cluster/rpc"
+	"github.com/drover-kv/drover/internal/kv/store"
+)
+
+const staleWithoutPlanner = "there is no planner, so this is only what one node knows; moves wait, and other ranges serve as usual"
+
+// A census holds what each member that answered said of itself.
+type census map[ranges.NodeID]api.Node
+
+// takeCensus asks all members at once to describe themselves.
+func (a *Agent) takeCensus(ctx context.Context) census {
+	var (
+		mu      sync.Mutex
+		calls   sync.WaitGroup
+		answers = census{}
+	)
+	for _, m := range a.MemberList().Members {
+		calls.Go(func() {
+			if n, err := rpc.Call(ctx, a.rpc, a.peer(m.ID), callDescribe, rpc.None{}, helloTimeout); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[m.ID] = n
+			}
+		})
+	}
+	calls.Wait()
+	return answers
+}
+
+// describeSelf returns the part of this node's entry in the status that only it knows.
+func (a *Agent) describeSelf(ctx context.Context, _ rpc.None) (n api.Node, _ error) {
+	if v := a.lastVitals.Load(); v != nil {
+		coordinator.ShowVitals(&n, v)
+		n.WritesPerS, n.ReadsPerS = v.Rates()
+	}
+	n.Damage = a.host.Damage()
+	// The loop may be stuck, and the caller should get the rest all the same.
+	ctx, cancel := context.WithTimeout(ctx, helloTimeout/2)
+	defer cancel()
+	var waiting int
+	if a.eachOnLoop(ctx, 1, func(s *store.Store, _ int) { waiting = s.Stats().Waiting }) == nil {
+		n.Waiting = waiting
+	}
+	return n, nil
+}
+
+func (c census) up(id ranges.NodeID) bool {
+	_, answered := c[id]
+	return answered
+}
+
+// report marks a route's voters that did not answer, and leaves out its leader if the range cannot serve.
+func (c census) report(route ranges.Route) ranges.Report {
+	r := ranges.Report{Route: route}
+	if !coordinator.CanServe(route, c.up) {
+		r.Leader = 0
+	}
+	for _, rep := range route.Desc.Replicas {
+		if rep.Role != ranges.Learner && !c.up(rep.Node) {
+			r.Voters = append(r.Voters, ranges.NodeVerdict{Node: rep.Node, Verdict: health.Unreachable})
+		}
+	}
+	return r
+}
+
+func (o *Operator) ownStatus(ctx context.Context) api.Status {
+	list, nodes := o.agent.MemberList(), o.agent.takeCensus(ctx)
+	s := api.Status{Cluster: list.Cluster.String(), Stale: staleWithoutPlanner, Uneven: "there is no planner", Moves: api.MoveCounts{Paused: list.Paused}}
+	replicas, leaders := map[ranges.NodeID]int{}, map[ranges.NodeID]int{}
+	for route := range o.agent.rangeMap.All {
+		s.Ranges++
+		voters := 0
+		for _, rep := range route.Desc.Replicas {
+			replicas[rep.Node]++
+			if nodes.up(rep.Node) && rep.Role != ranges.Learner {
+				voters++
+			}
+		}
+		if coordinator.CanServe(route, nodes.up) {
+			leaders[route.Leader]++
+		} else {
+			s.Unavailable++
+		}
+		if voters < ranges.Copies {
+			s.UnderReplicated++
+		}
+		if route.Desc.Move.Active() {
+			s.Moves.Running++
+		}
+	}
+	s.Unavailable++ // The system range.
+	if system, known := o.agent.rangeMap.System(); known {
+		s.SystemRange = new(api.RangeOf(nodes.report(ranges.Route{Desc: system.Desc})))
+	}
+	for _, m := range list.Members {
+		n := nodes[m.ID]
+		n.ID, n.Addr, n.RESP, n.HTTP, n.Zone = m.ID, m.Addr, m.RESP, m.HTTP, m.Zone
+		n.State, n.Replicas, n.Leaders = coordinator.StateOf(m, nodes.up(m.ID)), replicas[m.ID], leaders[m.ID]
+		s.Nodes, s.Waiting = append(s.Nodes, n), s.Waiting+n.Waiting
+	}
+	return s
+}
+
+func (o *Operator) ownRanges(ctx context.Context, q api.RangeQuery) ([]ranges.Report, error) {
+	if q.Key != nil {
+		o.refresh(ctx, string(*q.Key))
+	}
+	nodes := o.agent.takeCensus(ctx)
+	var reports []ranges.Report
+	for _, route := range o.pick(q) {
+		reports = append(reports, nodes.report(route))
+	}
+	if q.ID != 0 && len(reports) == 0 {
+		return nil, errNoRange(q.ID)
+	}
+	return coordinator.Narrow(reports, q), nil
+}
+
+// ownMoves lists the moves that have begun. Their leaders go on with them without a planner.
+func (o *Operator) ownMoves() api.Moves {
+	moves := api.Moves{Stale: staleWithoutPlanner, Moves: []api.Move{}, Blocked: []string{"there is no planner, so no move or repair can begin"}}
+	for route := range o.agent.rangeMap.All {
+		if route.Desc.Move.Active() {
+			moves.Moves = append(moves.Moves, coordinator.DescribeMove(route.Desc))
+		}
+	}
+	moves.Running, moves.Paused = len(moves.Moves), o.agent.MemberList().Paused
+	return moves
+}
+
+// ownEvents returns the history that this node still has from its own time as the planner, if any.
+// The last event, whatever q asks for, says that the rest is missing.
+func (o *Operator) ownEvents(q api.EventQuery) []api.Event {
+	return append(o.agent.history.Events(q), api.Event{
+		Time: time.Now().Add(-o.agent.reporter.LostFor()), Kind: api.EventPlanner, Node: o.agent.self(),
+		Reason: "lost the planner, which keeps the history; this node has only what it recorded while it was the planner",
+	})
+}
