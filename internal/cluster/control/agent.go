@@ -31,6 +31,10 @@ const Prefix = rpc.Prefix
 // its last replica has been replaced. The node must rejoin as a new one.
 var ErrRetired = errors.New("the cluster has retired this node's identity")
 
+// ErrForgotten ends Run when the cluster no longer lists this store. The node must not rejoin by
+// itself, since an operator has removed it and takes it to be empty.
+var ErrForgotten = errors.New("the cluster has removed this node and forgotten it; to add this machine again, give it an empty --dir")
+
 // Config is what a node knows before it has an identity.
 type Config struct {
 	Dir     string             // An existing directory, for the file roster.json.
@@ -152,7 +156,7 @@ func (a *Agent) SetIdentity(id Identity) error {
 }
 
 // Run does this node's part until ctx ends, when it returns nil, or until
-// ErrRetired. It is called once, after SetIdentity.
+// ErrRetired or ErrForgotten. It is called once, after SetIdentity.
 func (a *Agent) Run(ctx context.Context, host Host) error {
 	defer a.rpc.Close()
 	a.host = host

@@ -152,7 +152,7 @@ func (a *Agent) likelyToKnow(q wire.Locate) []ranges.NodeID {
 func (a *Agent) someMembers(n int) []ranges.NodeID {
 	var nodes []ranges.NodeID
 	for _, m := range a.MemberList().Members {
-		if m.ID != a.self() && !m.Displaced && !(m.Dead && m.Removed) {
+		if m.ID != a.self() && !m.Displaced && !m.Gone() {
 			nodes = append(nodes, m.ID)
 		}
 	}

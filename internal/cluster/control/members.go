@@ -112,12 +112,14 @@ func (a *Agent) memberListLoop(ctx context.Context) error {
 				saved = r.Version
 			}
 		}
-		me, listed := r.Member(id.Node)
-		if (!listed && id.Node < r.NextNode) || (me.Retired && me.Removed) {
+		if r.Forgotten(id.Node) {
+			return ErrForgotten
+		}
+		if me, _ := r.Member(id.Node); me.Retired && me.Removed {
 			return ErrRetired
 		}
 		if r.MustRegister(id.Node, a.cfg.Contact) {
-			err = errors.Join(err, a.register(ctx, id.Token))
+			err = errors.Join(err, a.register(ctx, id))
 		}
 
 		var retry <-chan time.Time
@@ -137,8 +139,8 @@ func (a *Agent) memberListLoop(ctx context.Context) error {
 	}
 }
 
-func (a *Agent) register(ctx context.Context, token membership.Token) error {
-	r, err := onPlanner(ctx, a, callJoin, coordinator.JoinRequest{Token: token, Contact: a.cfg.Contact})
+func (a *Agent) register(ctx context.Context, id *Identity) error {
+	r, err := onPlanner(ctx, a, callJoin, coordinator.JoinRequest{Token: id.Token, Node: id.Node, Contact: a.cfg.Contact})
 	if err == nil {
 		a.members.offer(r)
 	}

@@ -214,6 +214,11 @@ func (c *Coordinator) absorb(r *report.Report) report.Reply {
 			c.noteElection(now, route)
 		}
 		c.planner.SetRoute(now, route)
+		for _, rep := range route.Desc.Replicas {
+			if c.memberList.Forgotten(rep.Node) { // The planner would otherwise wait for that node to return.
+				c.planner.SetNode(now, placement.Node{ID: rep.Node, Health: placement.Dead})
+			}
+		}
 	}
 	for _, load := range r.Loads {
 		c.setLoad(now, n, load)

@@ -125,12 +125,13 @@ func (c *Coordinator) out(now clock.Time, id ranges.RangeID) bool {
 	return known && now.Sub(o.since) >= o.grace
 }
 
-// A countdown is how far a node has come toward dead-after. Countdowns are kept in the
+// A countdown is how far a node has come toward dead-after or forget-after. Countdowns are kept in the
 // system range, so that each planner goes on where the last one stopped. They are
 // durations, so no two clocks are compared, and time without a planner is not counted.
 type countdown struct {
 	Suspect time.Duration `json:",omitempty"` // How long it has been silent or unable to replicate.
 	Missing time.Duration `json:",omitempty"` // How long some of its voters have been missing.
+	Gone    time.Duration `json:",omitempty"` // How long it has been both removed and dead.
 }
 
 // resumeCountdowns continues the countdowns that were loaded from the system range.
@@ -141,6 +142,9 @@ func (c *Coordinator) resumeCountdowns(now clock.Time) {
 			// It counts as silent sooner than others, but not before it could have reported.
 			n.heard = now.Add(-min(saved.Suspect, suspectAfter-freshFor))
 			n.wellAt, n.inherited = now.Add(-saved.Suspect), true
+		}
+		if m.Gone() {
+			n.goneAt = now.Add(-saved.Gone)
 		}
 		if saved.Missing > 0 {
 			c.planner.Inherit(now, m.ID, saved.Missing)
@@ -157,7 +161,12 @@ func (c *Coordinator) currentCountdowns() map[ranges.NodeID]countdown {
 		step = PlanInterval // Otherwise a series of short tenures would lose most of its time to rounding.
 	}
 	round := func(d time.Duration) time.Duration { return min(d, c.deadAfter()).Truncate(step) }
+	goneStep := c.memberList.Settings().ForgetAfter / 16
 	for _, m := range c.memberList.Members {
+		if m.Gone() {
+			current[m.ID] = countdown{Gone: now.Sub(c.nodes[m.ID].goneAt).Truncate(goneStep)}
+			continue
+		}
 		cd := countdown{Missing: round(c.planner.MissingFor(now, m.ID))}
 		n := c.nodes[m.ID]
 		if suspect := now.Sub(n.wellAt); suspect > freshFor || n.trouble != health.OK || n.inherited {

@@ -23,15 +23,17 @@ type Hello struct {
 	Bootstrapping bool             // `drover init` is running on it.
 }
 
-// An JoinRequest asks for a store to be listed at an address.
+// A JoinRequest asks for a store to be listed at an address.
 type JoinRequest struct {
 	Token   membership.Token
 	Contact membership.Contact
 	Retires ranges.NodeID // The store that this one replaces, if any.
+	Node    ranges.NodeID // The store's own ID, if it has joined before.
 }
 
 // Register admits a new store, or takes back a known one that has moved or was
-// thought dead. Repeating it changes nothing.
+// thought dead. Repeating it changes nothing. A forgotten store is not taken back, which it learns
+// from the list that is returned.
 func (c *Coordinator) Register(ctx context.Context, req JoinRequest) (*membership.List, error) {
 	// Claiming an address evicts whoever was listed there, so a mistyped
 	// --advertise must not be enough.
@@ -50,6 +52,9 @@ func (c *Coordinator) Register(ctx context.Context, req JoinRequest) (*membershi
 	err = c.updateMemberList(ctx, func(r *membership.List) error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
+		if r.Forgotten(req.Node) {
+			return nil
+		}
 		m, _ := r.ByToken(req.Token)
 		if n := c.nodes[m.ID]; n != nil {
 			if m.Dead && m.Contact == req.Contact && n.trouble != health.OK {
@@ -142,8 +147,10 @@ func (c *Coordinator) Persist(ctx context.Context) {
 		for id, v := range c.memberChanges() {
 			m := r.Edit(id)
 			m.Dead, m.Removed = m.Dead || v.dead, m.Removed || v.removed
+			if v.forgotten {
+				r.Forget(id)
+			}
 		}
-		r.Prune()
 		return nil
 	})
 }
@@ -205,6 +212,11 @@ func (c *Coordinator) adopt(r *membership.List) {
 		} else if n.leavingAt == 0 {
 			n.leavingAt = now
 		}
+		if n := c.nodes[m.ID]; !m.Gone() {
+			n.goneAt = 0
+		} else if n.goneAt == 0 {
+			n.goneAt = now
+		}
 	}
 	if old != nil {
 		c.recordChanges(old, r)
@@ -217,6 +229,11 @@ func (c *Coordinator) recordChanges(old, r *membership.List) {
 		was, _ := old.Member(m.ID)
 		if what := describeChange(was, m); what != "" {
 			c.record(api.Event{Kind: api.EventNode, Node: m.ID, Reason: what})
+		}
+	}
+	for _, m := range old.Members {
+		if r.Forgotten(m.ID) {
+			c.record(api.Event{Kind: api.EventNode, Node: m.ID, Reason: "node is forgotten: it was removed and dead for forget-after"})
 		}
 	}
 	before := old.ListSettings()

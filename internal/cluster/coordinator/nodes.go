@@ -48,6 +48,7 @@ type node struct {
 
 	reportedAt clock.Time // Its last report. Unlike heard, nothing else moves it.
 	leavingAt  clock.Time // When this coordinator learned that it is to be emptied.
+	goneAt     clock.Time // When it came to be both removed and dead, or zero. Forget-after counts from here.
 
 	surveyed bool // This run has reported all its replicas.
 	backlog  bool // It has more to report than its last report could hold.
@@ -215,12 +216,12 @@ func (c *Coordinator) judgeOverload(now clock.Time) {
 }
 
 // A memberChange is a change in a member that only the system range can make last.
-type memberChange struct{ dead, removed bool }
+type memberChange struct{ dead, removed, forgotten bool }
 
 func (c *Coordinator) memberChanges() map[ranges.NodeID]memberChange {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now, deadAfter := c.Env.Now(), c.deadAfter()
+	now, deadAfter, forgetAfter := c.Env.Now(), c.deadAfter(), c.memberList.Settings().ForgetAfter
 	if !c.warm || now.Sub(c.lastTick) > report.Interval {
 		return nil
 	}
@@ -228,8 +229,9 @@ func (c *Coordinator) memberChanges() map[ranges.NodeID]memberChange {
 	for _, m := range c.memberList.Members {
 		n := c.nodes[m.ID]
 		v := memberChange{
-			dead:    !m.Dead && now.Sub(n.wellAt) > deadAfter && (n.silent || n.trouble != health.OK),
-			removed: !m.Removed && m.Leaving() && c.empty(m),
+			dead:      !m.Dead && now.Sub(n.wellAt) > deadAfter && (n.silent || n.trouble != health.OK),
+			removed:   !m.Removed && m.Leaving() && c.empty(m),
+			forgotten: m.Gone() && n.silent && now.Sub(n.goneAt) > forgetAfter && c.planner.Totals(m.ID).Replicas == 0,
 		}
 		if v != (memberChange{}) {
 			changes[m.ID] = v

@@ -23,9 +23,6 @@ const (
 	FirstNode ranges.NodeID = 1
 
 	format = 1
-
-	// maxRemoved bounds how many removed nodes stay listed, for people to see.
-	maxRemoved = 256
 )
 
 // A Token is a random name that a store gives itself before it has a NodeID.
@@ -61,11 +58,14 @@ type Member struct {
 // Leaving reports whether m is not expected to hold replicas again.
 func (m Member) Leaving() bool { return m.Draining || m.Displaced || m.Retired }
 
+// Gone reports whether m holds nothing and is not expected to run again.
+func (m Member) Gone() bool { return m.Removed && m.Dead }
+
 // A List is immutable once shared: change a copy, made by Next.
 //
 // Invariants:
 //  1. Members is ordered by ID, and all IDs are below NextNode. Decode checks it.
-//  2. A store that was once listed and no longer is was Removed.
+//  2. A store that was once listed and no longer is was Removed, and is never listed again.
 type List struct {
 	Format   int               `json:"format"`
 	Cluster  wire.ClusterID    `json:"cluster"`
@@ -149,21 +149,15 @@ func (r *List) Retire(id ranges.NodeID) {
 	}
 }
 
-// Prune forgets the oldest members that are removed and dead, if there are many.
-func (r *List) Prune() {
-	excess := -maxRemoved
-	for _, m := range r.Members {
-		if m.Removed && m.Dead {
-			excess++
-		}
-	}
-	r.Members = slices.DeleteFunc(r.Members, func(m Member) bool {
-		if !m.Removed || !m.Dead {
-			return false
-		}
-		excess--
-		return excess >= 0
-	})
+// Forget takes a member off the list, provided that it is removed and dead.
+func (r *List) Forget(id ranges.NodeID) {
+	r.Members = slices.DeleteFunc(r.Members, func(m Member) bool { return m.ID == id && m.Gone() })
+}
+
+// Forgotten reports whether id was given out, and is no longer listed. Such a store is barred for
+// good. The list needs no record of it for that, since NextNode only grows.
+func (r *List) Forgotten(id ranges.NodeID) bool {
+	return id != 0 && id < r.NextNode && r.Edit(id) == nil
 }
 
 // Encode returns r as JSON, which is small, rarely sent, and readable on disk.

@@ -41,14 +41,18 @@ func TestADisplacedStoreMayReturnButARetiredOneMayNot(t *testing.T) {
 	}
 }
 
-func TestPruneForgetsOnlyTheOldestRemoved(t *testing.T) {
+func TestAForgottenIDIsNotGivenOutAgain(t *testing.T) {
 	r := bootstrapped()
-	for token := range Token(maxRemoved + 2) {
-		r.Edit(r.Register(token+2, Contact{Addr: "b"})).Removed = true
+	last := r.Register(2, Contact{Addr: "b"})
+	r.Forget(last)
+	if r.Forgotten(last) {
+		t.Fatal("a live node was forgotten")
 	}
-	r.Prune()
-	if r.Edit(FirstNode) == nil || r.Edit(2) != nil || r.Edit(3) == nil {
-		t.Errorf("%d are left, starting with %+v", len(r.Members), r.Members[:2])
+	r.Edit(last).Removed, r.Edit(last).Dead = true, true
+	r.Forget(last)
+	next := r.Register(3, Contact{Addr: "b"})
+	if next <= last || !r.Forgotten(last) || r.Forgotten(next) || r.Forgotten(next+1) || r.Forgotten(0) {
+		t.Errorf("after %v was forgotten and %v joined: %+v", last, next, r)
 	}
 }
 
@@ -69,7 +73,7 @@ func TestSettings(t *testing.T) {
 			t.Errorf("%s=%s: %v", name, value, err)
 		}
 	}
-	want := Settings{RangeBytes: 256 << 20, DeadAfter: 5 * time.Minute, MoveBytesPerS: 32e6, KeepWhole: []ranges.RangeID{7, 9}, ScrubBytesPerS: 4 << 20}
+	want := Settings{RangeBytes: 256 << 20, DeadAfter: 5 * time.Minute, ForgetAfter: time.Hour, MoveBytesPerS: 32e6, KeepWhole: []ranges.RangeID{7, 9}, ScrubBytesPerS: 4 << 20}
 	if got := r.Settings(); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v", got)
 	}

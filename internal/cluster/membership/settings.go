@@ -20,6 +20,7 @@ type Settings struct {
 	RangeBytes     int64
 	SplitByLoad    bool
 	DeadAfter      time.Duration
+	ForgetAfter    time.Duration
 	MoveBytesPerS  int64 // A fixed pace, which only storage that falls behind lowers. Zero is automatic.
 	KeepWhole      []ranges.RangeID
 	LogRetention   int64 // Bytes; zero for the log's own default.
@@ -44,11 +45,12 @@ var settings = []setting{
 		return nil
 	}},
 	{"dead-after", "5m", "a node that is silent for this long has its replicas replaced", func(s *Settings, v string) (err error) {
-		s.DeadAfter, err = time.ParseDuration(v)
-		if err != nil || s.DeadAfter < time.Second {
-			return errors.New("a duration of at least 1s, such as 5m")
-		}
-		return nil
+		s.DeadAfter, err = parseDuration(v)
+		return err
+	}},
+	{"forget-after", "1h", "a removed node that has been dead for this long leaves the list of nodes, and can never return", func(s *Settings, v string) (err error) {
+		s.ForgetAfter, err = parseDuration(v)
+		return err
 	}},
 	{"move-rate", "auto", "the bytes a second that a node moves, whatever its latency; auto follows latency", func(s *Settings, v string) (err error) {
 		s.MoveBytesPerS, err = parseBytesOrAuto(strings.TrimSuffix(v, "/s"), 1<<10)
@@ -69,6 +71,14 @@ var settings = []setting{
 		}
 		return nil
 	}},
+}
+
+func parseDuration(v string) (time.Duration, error) {
+	d, err := time.ParseDuration(v)
+	if err != nil || d < time.Second {
+		return 0, errors.New("a duration of at least 1s, such as 5m")
+	}
+	return d, nil
 }
 
 func parseBytes(v string, least uint64) (int64, error) {

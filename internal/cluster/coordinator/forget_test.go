@@ -1,0 +1,91 @@
+package coordinator
+
+import (
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/membership"
+	"github.com/drover-kv/drover/internal/cluster/placement"
+	"github.com/drover-kv/drover/internal/cluster/report"
+)
+
+// withRemovedNode returns a rig whose n4 has been drained, and still runs.
+func withRemovedNode(t *testing.T) *rig {
+	r := newRig(t)
+	r.must(r.Set(t.Context(), "dead-after", "5s"))
+	r.must(r.Set(t.Context(), "forget-after", "160s"))
+	r.join(4, "addr4")
+	r.reports[4] = &report.Report{Node: 4, Run: 1}
+	r.pass(2 * time.Second)
+	r.must(r.Drain(t.Context(), api.DrainRequest{Node: 4}))
+	r.pass(2 * time.Second)
+	return r
+}
+
+func (r *rig) expectState(id ranges.NodeID, want api.NodeState) {
+	r.t.Helper()
+	var got api.NodeState
+	for _, n := range r.status().Nodes {
+		if n.ID == id {
+			got = n.State
+		}
+	}
+	if got != want {
+		r.t.Fatalf("%v is %q, not %q", id, got, want)
+	}
+}
+
+const unlisted api.NodeState = ""
+
+func TestARemovedNodeIsForgottenOnceItHasLongBeenDead(t *testing.T) {
+	r := withRemovedNode(t)
+	r.pass(5 * time.Minute)
+	r.expectState(4, api.Removed)
+
+	delete(r.reports, 4)
+	for range 4 { // No one planner lasts for forget-after.
+		r.pass(35 * time.Second)
+		r.expectState(4, api.Removed)
+		r.succeed()
+	}
+	r.pass(70 * time.Second)
+	r.expectState(4, unlisted)
+}
+
+func TestADeadNodeThatWasNotRemovedIsNotForgotten(t *testing.T) {
+	r := withRemovedNode(t)
+	delete(r.reports, 3)
+	r.pass(5 * time.Minute)
+	r.expectState(3, api.Dead)
+}
+
+func TestAForgottenStoreCannotReturn(t *testing.T) {
+	r := withRemovedNode(t)
+	delete(r.reports, 4)
+	r.pass(3 * time.Minute)
+	list, err := r.Register(t.Context(), JoinRequest{Token: 4, Node: 4, Contact: membership.Contact{Addr: "addr4"}})
+	r.must(err)
+	if !list.Forgotten(4) || len(list.Members) != 3 {
+		t.Fatalf("after it tried: %+v", list.Members)
+	}
+	r.join(5, "addr4")
+	if m, _ := r.currentMemberList().ByToken(5); m.ID != 5 {
+		t.Errorf("a new store at its address is %v", m.ID)
+	}
+}
+
+// A node that was displaced counts as empty without its own word, so it may hold a replica after all.
+func TestAReplicaOnAForgottenNodeIsReplaced(t *testing.T) {
+	r := withRemovedNode(t)
+	delete(r.reports, 4)
+	r.pass(3 * time.Minute)
+	r.reports[2].Routes = []ranges.Route{{Desc: ranges.InitialDescriptor(ranges.FirstRange, 1, 2, 4), Leader: 2, Term: 1}}
+	r.succeed()
+	r.pass(3 * time.Second)
+	moves := r.planner.Moves()
+	if len(moves) != 1 || moves[0] != (placement.Running{Range: ranges.FirstRange, From: 4, To: 3, Priority: ranges.Repair, Step: ranges.AddLearner, Since: moves[0].Since}) {
+		t.Errorf("the moves are %+v", moves)
+	}
+}
