@@ -78,7 +78,7 @@ func adminCommand(cmd *cobra.Command, run func(context.Context, api.Cluster, []s
 			return err
 		}
 		defer c.Close()
-		return run(cmd.Context(), c, args)
+		return t.advise(run(cmd.Context(), c, args))
 	}
 	return cmd
 }
@@ -117,12 +117,26 @@ func change(ctx context.Context, c api.Cluster, doing string, do func() error) e
 	}
 }
 
+var errNoAnswer = errors.New("no node answers")
+
+// unreachable explains a failure to connect to any node.
 func unreachable(err error) error {
 	// The router reports each node's failure as text, so there is no type to test.
 	if strings.Contains(err.Error(), "certificate") {
 		return fmt.Errorf("%w; check --certs, which needs a directory from this cluster's `drover certs client`", err)
 	}
-	return fmt.Errorf("no node answers (%s); start a cluster with `drover up`, or give --addr", strings.TrimPrefix(err.Error(), "drover: "))
+	return fmt.Errorf("%w (%s)", errNoAnswer, strings.TrimPrefix(err.Error(), "drover: "))
+}
+
+// advise adds what to do if err says that no node answers, which depends on whether the user named any.
+func (t *Target) advise(err error) error {
+	switch {
+	case !errors.Is(err, errNoAnswer):
+		return err
+	case len(t.addrs) == 0:
+		return fmt.Errorf("%w; start a cluster with `drover up`, or give --addr", err)
+	}
+	return fmt.Errorf("%w; only %s was tried, so put the --listen address of any node that is up in --addr or DROVER_ADDR", err, strings.Join(t.addrs, ","))
 }
 
 // sleep reports whether d passed before ctx ended.

@@ -30,7 +30,7 @@ func dataCommand(cmd *cobra.Command, run func(context.Context, *client.Client, [
 		}
 		c, err := client.Dial(cmd.Context(), addrs, client.WithTLS(t.TLS))
 		if err != nil {
-			return unreachable(err)
+			return t.advise(unreachable(err))
 		}
 		defer c.Close()
 		switch err := run(cmd.Context(), c, args); {

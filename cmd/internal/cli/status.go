@@ -62,8 +62,15 @@ func printStatus(w io.Writer, s api.Status) {
 	if !s.Even {
 		balance = strings.TrimSuffix("uneven: "+s.Uneven, ": ")
 	}
-	fmt.Fprintf(w, "Cluster  %s, planned by %s\n", s.Cluster, nodeName(s.Planner))
+	planner := "planned by " + nodeName(s.Planner)
+	if s.Planner == 0 {
+		planner = "no planner"
+	}
+	fmt.Fprintf(w, "Cluster  %s, %s\n", s.Cluster, planner)
 	fmt.Fprintf(w, "Ranges   %d, %s\n", s.Ranges, health)
+	if s.Unavailable > 0 {
+		fmt.Fprintln(w, "         `drover ranges --unavailable` lists the keys that cannot be served")
+	}
 	fmt.Fprintf(w, "Load     %s\n", balance)
 	fmt.Fprintf(w, "Moves    %s\n", moveSummary(s.Moves))
 	printDamage(w, s, time.Time{})
@@ -84,11 +91,11 @@ func printStatus(w io.Writer, s api.Status) {
 		if n.Full {
 			state += ", nearly full"
 		}
-		data, writes, reads := size(n.Bytes), rate(n.WritesPerS), rate(n.ReadsPerS)
+		data := size(n.Bytes)
 		if s.Planner == 0 {
-			data, writes, reads = "?", "?", "?" // In an outage, "0 B" would look like a loss.
+			data = "?" // Only the planner knows sizes, and in an outage "0 B" would look like lost data.
 		}
-		t.row(n.ID, n.Addr, cmp.Or(n.Zone, "-"), state, n.Replicas, n.Leaders, data, writes, reads)
+		t.row(n.ID, n.Addr, cmp.Or(n.Zone, "-"), state, n.Replicas, n.Leaders, data, rate(n.WritesPerS), rate(n.ReadsPerS))
 	}
 	t.Flush()
 }
@@ -127,16 +134,17 @@ func unsettled(s api.Status) string {
 func rangesCommand() *cobra.Command {
 	var asJSON bool
 	var key string
+	var query api.RangeQuery
 	cmd := &cobra.Command{
 		Use:     "ranges",
 		Short:   "List the ranges, and where their replicas are",
-		Example: "  drover ranges --key shipment/42",
+		Example: "  drover ranges --key shipment/42\n  drover ranges --unavailable",
 		Args:    ArgCount(0),
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.Flags().StringVar(&key, "key", "", "show only the range that holds this `key`")
+	cmd.Flags().BoolVar(&query.Unavailable, "unavailable", false, "show only the ranges that cannot serve")
 	return adminCommand(cmd, func(ctx context.Context, c api.Cluster, _ []string) error {
-		var query api.RangeQuery
 		if cmd.Flags().Changed("key") {
 			query.Key = new(api.Key(key))
 		}
@@ -150,10 +158,17 @@ func rangesCommand() *cobra.Command {
 		t := newTable(os.Stdout, "RANGE", "START", "END", "LEADER", "REPLICAS", "DATA", "WRITES/S", "READS/S")
 		for _, r := range list {
 			t.row(r.ID, cmp.Or(printable(string(r.Start)), "(first)"), cmp.Or(printable(string(r.End)), "(last)"),
-				nodeName(r.Leader), replicaList(r.Replicas), size(r.Bytes), rate(r.WritesPerS), rate(r.ReadsPerS))
+				leaderName(r), replicaList(r.Replicas), size(r.Bytes), rate(r.WritesPerS), rate(r.ReadsPerS))
 		}
 		return t.Flush()
 	})
+}
+
+func leaderName(r api.Range) string {
+	if r.Unavailable != "" {
+		return "UNAVAILABLE: " + r.Unavailable
+	}
+	return nodeName(r.Leader)
 }
 
 func replicaList(replicas []api.Replica) string {

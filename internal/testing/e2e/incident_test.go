@@ -1,0 +1,94 @@
+package e2e
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/client"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
+)
+
+func TestTheLastNodeSaysWhatItKnows(t *testing.T) {
+	c := start(t, localcluster.Options{})
+	c.run("split", "m")
+	c.wait()
+	if list := c.ranges("--unavailable"); len(list) != 0 {
+		t.Errorf("in a healthy cluster, %+v are unavailable", list)
+	}
+	last, lost := c.Node(0), c.others(c.Node(0))
+	db := c.dial(last)
+	for _, n := range lost {
+		n.Kill()
+	}
+	eventually(t, func() error {
+		if s := c.status(); s.Planner != 0 || s.Unavailable != 3 {
+			return fmt.Errorf("the status is %+v", s)
+		}
+		return nil
+	})
+
+	for _, n := range c.status().Nodes {
+		if survives := n.ID == last.ID(); n.Leaders != 0 || (n.State == api.Live) != survives || (n.DiskTotal > 0) != survives {
+			t.Errorf("%+v", n)
+		}
+	}
+	list := c.ranges("--unavailable")
+	if len(list) != 2 || list[1].Start != "m" || list[1].Unavailable != "no majority" {
+		t.Errorf("unavailable: %+v", list)
+	}
+	c.prints(lost[0].ID().String()+"(unreachable)", "ranges", "--unavailable")
+	c.prints("no planner", "moves")
+	c.prints("lost the planner", "events")
+
+	eventually(t, func() error {
+		db.Start(client.Get([]byte("k")), 5*time.Second, func(client.Result, error) {})
+		var samples []api.Sample
+		check(t, json.Unmarshal([]byte(httpGet(t, last, "/api/timeline")), &samples))
+		if !slices.ContainsFunc(samples, func(s api.Sample) bool { return s.Node == last.ID() && s.Failures.Unavailable > 0 }) {
+			return errors.New("the timeline has no refusals")
+		}
+		return nil
+	})
+	refuses(t, "only "+lost[0].Listen+" was tried", "status", "--addr", lost[0].Listen)
+}
+
+func TestAForgottenNodeStaysOut(t *testing.T) {
+	c := start(t, localcluster.Options{Nodes: 4})
+	c.run("set", "dead-after", "3s")
+	c.run("set", "forget-after", "1s")
+	n := c.ByID(4) // The highest ID is the one most easily given out again.
+	c.run("drain", n.Listen, "--wait")
+	n.Kill()
+	eventually(t, func() error {
+		if nodes := c.status().Nodes; len(nodes) != 3 {
+			return fmt.Errorf("the nodes are %+v", nodes)
+		}
+		return nil
+	})
+	c.run("set", "dead-after", "5m")
+
+	for range 2 { // The second time, its own copy of the member list tells it.
+		check(t, n.Start())
+		select {
+		case <-n.Exited():
+		case <-testContext(t).Done():
+			t.Fatal("the forgotten node still runs")
+		}
+	}
+	if log, err := os.ReadFile(n.LogFile); err != nil || !strings.Contains(string(log), "give it an empty --dir") {
+		t.Errorf("its log does not say what to do (%v):\n%s", err, log)
+	}
+	check(t, os.RemoveAll(n.Dir))
+	c.startNodes(n)
+	if nodes := c.status().Nodes; len(nodes) != 4 || nodes[3].ID != 5 {
+		t.Errorf("with an empty directory, the nodes are %+v", nodes)
+	}
+	c.sound()
+}
