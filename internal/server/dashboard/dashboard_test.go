@@ -71,21 +71,27 @@ func (h herd) Moves(context.Context) (api.Moves, error) {
 	return m, nil
 }
 
-func (herd) Timeline(context.Context) (samples []api.Sample, _ error) {
+func (h herd) Timeline(context.Context) (samples []api.Sample, _ error) {
 	noise := rand.New(rand.NewPCG(1, 1))
 	for i := range 900 {
 		s := api.Sample{Time: time.Unix(int64(1e9+i), 0), WritesPerS: 4e5, ReadsPerS: 15e5, WriteP50Ms: 2, WriteP99Ms: 5 + noise.Float64(), ReadP50Ms: 0.1, ReadP99Ms: 1}
 		if i >= 300 {
 			s.MovesRunning, s.MovesDone = 128, 56
 		}
+		if h.troubled && i >= 800 {
+			s.Failures.Unavailable = 4321
+		}
 		samples = append(samples, s)
 	}
 	return samples, nil
 }
 
-func (herd) Heat(_ context.Context, count int) ([]api.Band, error) {
+func (h herd) Heat(_ context.Context, count int) ([]api.Band, error) {
 	bands := slices.Repeat([]api.Band{{Ranges: 70_000 / count, Bytes: 60 << 30, WritesPerS: 1300, ReadsPerS: 5000}}, count)
 	bands[40].WritesPerS, bands[90].Moving = 21_000, 1
+	if h.troubled {
+		bands[200].Unavailable = 2
+	}
 	return bands, nil
 }
 
@@ -94,6 +100,9 @@ func (herd) Events(_ context.Context, q api.EventQuery) ([]api.Event, error) {
 }
 
 func (herd) Ranges(_ context.Context, q api.RangeQuery) ([]api.Range, error) {
+	if q.Unavailable {
+		return []api.Range{{ID: 88, Start: "order/7", End: markup, Unavailable: "no majority", Replicas: []api.Replica{{Node: 21, Role: "voter", Missing: "unreachable"}}}}, nil
+	}
 	return []api.Range{{ID: 77, Start: *q.Key, End: markup, Leader: 2, Replicas: []api.Replica{{Node: 2, Role: "voter"}, {Node: 60, Role: "learner"}}}}, nil
 }
 
@@ -154,7 +163,25 @@ func TestGrowing(t *testing.T) {
 
 func TestTrouble(t *testing.T) {
 	render(t, serve(t, api.Handler(herd{troubled: true})), 3,
-		`id="headline">2 ranges unavailable`, "1 node suspect (n21", "1 node slow (n34", "3,700 ranges short", "Stuck: the target is silent")
+		`id="headline">2 ranges unavailable`, "1 node suspect (n21", "1 node slow (n34", "3,700 ranges short", "Stuck: the target is silent",
+		`<td>r88</td><td><code>"order/7" to `, "no majority", "n21 (unreachable)", "<span>2 ranges</span>", `<td class="u-value">4,321</td>`)
+}
+
+// leaderless is what one node can say of a cluster whose system range is down.
+type leaderless struct{ herd }
+
+func (l leaderless) Status(ctx context.Context) (api.Status, error) {
+	s, err := l.herd.Status(ctx)
+	s.Planner, s.Stale, s.SystemRange = 0, "there is no planner", &api.Range{ID: ranges.SystemRange, Unavailable: "no majority", Replicas: []api.Replica{}}
+	return s, err
+}
+
+func (leaderless) Timeline(context.Context) ([]api.Sample, error) {
+	return []api.Sample{{Time: time.Unix(1e9, 0), Node: 7, WritesPerS: 5}}, nil
+}
+
+func TestNoPlanner(t *testing.T) {
+	render(t, serve(t, api.Handler(leaderless{herd{troubled: true}})), 3, "No planner (nothing is repaired", "The system range", "at n7 alone")
 }
 
 func TestOldDataIsCalledOld(t *testing.T) {

@@ -46,9 +46,9 @@ function duration(seconds) {
 }
 
 // timeChart plots named lines from zero up, and shades each of spans().
-function timeChart(parent, {names, unit, height, elapsed, spans}) {
+function timeChart(parent, {names, unit, height, elapsed, spans, tints = ['main', 'second', 'bad']}) {
   const show = unit === 'ms' ? millis : brief;
-  const stroke = i => () => names.length <= 3 ? color(['main', 'second', 'bad'][i]) : `hsl(${215 + i * 137.5} 50% 55%)`;
+  const stroke = i => () => names.length <= tints.length ? color(tints[i]) : `hsl(${215 + i * 137.5} 50% 55%)`;
   const axis = {stroke: () => color('muted'), font: '11px Inter, system-ui, sans-serif', ticks: {show: false}};
   const when = t => elapsed ? `${t} s` : clock(t * 1000);
   // Without a cursor, the legend gives the last value.

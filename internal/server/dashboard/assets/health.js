@@ -15,9 +15,10 @@ function troubles(status, blocked) {
     const nodes = members.filter(test), names = nodes.slice(0, 8).map(n => nodeName(n.id)).join(', ');
     add(nodes.length, 'warn', `${plural(nodes.length, 'node')} ${what}`, `${names}${nodes.length > 8 ? ' and more' : ''}: ${detail}`);
   };
-  add(status.unavailable, 'bad', `${plural(status.unavailable, 'range')} unavailable`, 'no leader, no majority, or nothing commits');
-  add(status.stale, 'warn', 'These figures may be old or partial', status.stale);
-  addNodes(n => n.state === 'dead', 'dead', 'replicas are being replaced');
+  add(status.unavailable, 'bad', `${plural(status.unavailable, 'range')} unavailable`, 'they are listed below');
+  add(!status.planner, 'warn', 'No planner', 'nothing is repaired or moved, and sizes are unknown, until most of the system range\'s nodes are back');
+  add(status.planner && status.stale, 'warn', 'These figures may be old or partial', status.stale);
+  addNodes(n => n.state === 'dead', 'dead', 'replicas are replaced wherever a range has a majority');
   addNodes(n => n.state === 'suspect', 'suspect', 'replicas are replaced after dead-after');
   add(status.under_replicated, 'warn', `${plural(status.under_replicated, 'range')} short of replicas`, 'fewer than three voters keep up');
   for (const reason of new Set(members.filter(n => n.missing).map(n => n.missing_reason))) {
@@ -45,13 +46,13 @@ function showVerdict(list, calm) {
 
 function showFigures(status, latest) {
   const members = status.nodes.filter(isMember), up = members.filter(n => !isDown(n));
-  const known = text => status.planner ? text : '–'; // Only the planner has sizes and rates.
+  if (latest?.node) latest = null; // One node's latency is not the cluster's.
   const figures = {
     'Nodes': up.length === members.length ? count(up.length) : `${up.length} of ${members.length}`,
     'Ranges': count(status.ranges),
-    'Stored': known(bytes(sum(members, n => n.bytes))),
-    'Writes/s': known(brief(sum(up, n => n.writes_per_s))),
-    'Reads/s': known(brief(sum(up, n => n.reads_per_s))),
+    'Stored': status.planner ? bytes(sum(members, n => n.bytes)) : '–',
+    'Writes/s': brief(sum(up, n => n.writes_per_s)),
+    'Reads/s': brief(sum(up, n => n.reads_per_s)),
     'Write p99': millis(latest?.write_p99_ms),
     'Read p99': millis(latest?.read_p99_ms),
   };

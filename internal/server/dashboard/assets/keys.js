@@ -8,11 +8,14 @@ const spanText = ({start, end}) => `${start ? keyText(start) : 'the first key'} 
 const keyQuery = key => [...key].map(c => /^[\udc80-\udcff]$/.test(c) ? '%' + (c.charCodeAt(0) & 0xff).toString(16) : encodeURIComponent(c.toWellFormed())).join('');
 
 let bands = [];
+// Each strip has a name, a band's intensity, the text for its peak band, and a colour. A strip
+// without that text marks bands rather than grading them.
 const strips = [
   ['Writes', b => b.writes_per_s / b.ranges, b => `${brief(b.writes_per_s)}/s`, 'heat'],
   ['Reads', b => b.reads_per_s / b.ranges, b => `${brief(b.reads_per_s)}/s`, 'heat'],
   ['Data', b => b.bytes / b.ranges, b => bytes(b.bytes), 'second'],
   ['Moving', b => b.moving, b => count(b.moving), 'moving'],
+  ['Unavailable', b => b.unavailable ? 1 : 0, null, 'bad'],
 ].map(([name, of, show, tint]) => {
   const canvas = el('canvas'), scale = el('span');
   const bandAt = event => bands[Math.floor(event.offsetX / canvas.clientWidth * bands.length)];
@@ -25,7 +28,8 @@ const strips = [
 
 function describeBand(b) {
   $('band').textContent = b
-    ? `${spanText(b)}: ${plural(b.ranges, 'range')}, ${bytes(b.bytes)}, ${count(b.writes_per_s)} writes/s, ${count(b.reads_per_s)} reads/s`
+    ? `${spanText(b)}: ${plural(b.ranges, 'range')}, ${bytes(b.bytes)}, ${count(b.writes_per_s)} writes/s, ${count(b.reads_per_s)} reads/s` +
+      (b.unavailable ? `, ${count(b.unavailable)} unavailable` : '')
     : 'first key to last';
 }
 
@@ -34,14 +38,14 @@ function showHeat(fresh) {
   for (const {of, show, tint, canvas, scale} of strips) {
     const values = bands.map(of), top = Math.max(...values, 0), peak = bands[values.indexOf(top)];
     // Strongest is at least thrice the mean, or an even load would look hot all over.
-    const strongest = Math.max(top, 3 * sum(values, v => v) / values.length);
+    const strongest = show ? Math.max(top, 3 * sum(values, v => v) / values.length) : top;
     const ctx = Object.assign(canvas, {width: bands.length || 1, height: 1}).getContext('2d');
     ctx.fillStyle = color(tint);
     values.forEach((value, i) => {
       ctx.globalAlpha = value > 0 ? Math.min(1, 0.08 + 0.92 * value / strongest) : 0; // A hair over 1 would be ignored.
       ctx.fillRect(i, 0, 1, 1);
     });
-    scale.textContent = top ? `peak ${show(peak)} in ${plural(peak.ranges, 'range')}` : '–';
+    scale.textContent = !top ? '–' : show ? `peak ${show(peak)} in ${plural(peak.ranges, 'range')}` : plural(sum(bands, b => b.unavailable), 'range');
   }
 }
 
@@ -51,6 +55,15 @@ function eventTable(events) {
   return table(['Time', 'Event', 'About', 'Why.wide'], events.toReversed().map(e => [clock(e.time), e.kind.replace('-', ' '), subject(e), e.reason]));
 }
 
+function replicaList(r) {
+  const replica = rep => {
+    const note = rep.missing ?? (rep.node === r.leader ? 'leader' : rep.role === 'voter' ? '' : rep.role);
+    const text = nodeName(rep.node) + (note ? ` (${note})` : '');
+    return rep.missing ? el('span.warn-text', text) : text;
+  };
+  return el('span', ...r.replicas.flatMap((rep, i) => i ? [', ', replica(rep)] : [replica(rep)]));
+}
+
 let lookups = 0;
 async function lookUp(key) {
   const turn = ++lookups;
@@ -58,10 +71,9 @@ async function lookUp(key) {
   try {
     const [r] = await get('ranges?key=' + keyQuery(key)) ?? [];
     if (!r) throw new Error('no range has been reported for this key yet');
-    const replica = rep => nodeName(rep.node) + (rep.node === r.leader ? ' (leader)' : rep.role === 'voter' ? '' : ` (${rep.role})`);
     shown = [
-      el('p', el('code', keyText(key)), ' is in ', el('b', 'r' + r.id), `, from ${spanText(r)}, on ${r.replicas.map(replica).join(', ')}. `,
-        r.leader ? '' : el('span.bad-text', 'It has no leader. '),
+      el('p', el('code', keyText(key)), ' is in ', el('b', 'r' + r.id), `, from ${spanText(r)}, on `, replicaList(r), '. ',
+        r.unavailable ? el('span.bad-text', `It is unavailable: ${r.unavailable}. `) : '',
         el('span.muted', `${bytes(r.bytes)}, ${count(r.writes_per_s)} writes/s, ${count(r.reads_per_s)} reads/s.`)),
       await get(`events?range=${r.id}&limit=5`).then(eventTable, error => el('p.muted', `No history: ${error.message}`)),
     ];

@@ -3,7 +3,8 @@
 
 const staleAfterMs = 4000; // How late an answer may be before its cards fade.
 const shownMoves = 50;
-const lullSeconds = 15; // A longer gap between moves ends a stretch of them.
+const shownUnavailable = 100;
+const gapSeconds = 15; // A longer gap between moves ends a stretch of them.
 
 async function get(path) {
   // Not a relative URL: fetch refuses those of a page whose own has a password.
@@ -13,18 +14,22 @@ async function get(path) {
   throw new Error(text.startsWith('{') ? JSON.parse(text).error : text);
 }
 
-// Each feed has at most one request out, and a hidden page asks nothing. The heat
-// map is the only one whose cost grows with the number of ranges.
+// Each feed has at most one request out, and a hidden page asks nothing. Only the heat map and
+// the list of unavailable ranges cost more as ranges multiply, so those are asked for less often then.
 const feeds = {
   status: {path: 'status', everyMs: 1000, show: showStatus},
   moves: {path: 'moves', everyMs: 2000, show: showMoves},
   timeline: {path: 'timeline', everyMs: 2000, show: showTimeline},
   events: {path: 'events?limit=40', everyMs: 3000, show: events => $('events').replaceChildren(eventTable(events))},
   heat: {path: 'heat?bands=300', everyMs: 3000, show: showHeat},
+  unavailable: {path: `ranges?unavailable=true&limit=${shownUnavailable}`, everyMs: 1000, show: showUnavailable, idle: () => !feeds.status.data?.unavailable},
 };
 
 async function poll(feed) {
-  if (!document.hidden) {
+  if (feed.idle?.()) {
+    [feed.heard, feed.error] = [Date.now(), null];
+    feed.show([]);
+  } else if (!document.hidden) {
     try {
       feed.data = await get(feed.path);
       feed.show(feed.data);
@@ -58,11 +63,22 @@ function showAge() {
 
 function showStatus(status) {
   feeds.heat.everyMs = 3000 + status.ranges / 5;
+  feeds.unavailable.everyMs = 1000 + status.ranges / 10;
   $('cluster').textContent = `cluster ${status.cluster}, ${status.planner ? 'planned by ' + nodeName(status.planner) : 'no planner'}`;
   showFigures(status, isOld(feeds.timeline) ? null : feeds.timeline.data?.at(-1));
   showProgress(status);
   showShares(status);
   showNodes(status);
+}
+
+function showUnavailable(list) {
+  const status = feeds.status.data, system = status?.system_range;
+  const row = (r, keys) => ['r' + r.id, keys, el('span.bad-text', r.unavailable), replicaList(r)];
+  const rows = (list ?? []).map(r => row(r, el('code', spanText(r))));
+  if (system?.unavailable) rows.unshift(row(system, 'The system range, which holds no keys of yours'));
+  $('outage').hidden = !rows.length;
+  $('unavailable').replaceChildren(table(['Range', 'Keys', 'Why', 'Replicas.wide'], rows),
+    list?.length === shownUnavailable ? el('p.muted', `These are the first ${shownUnavailable}: drover ranges --unavailable lists all.`) : '');
 }
 
 // The stretch of moves under way. The timeline says where it began, if that was
@@ -76,7 +92,7 @@ function showProgress({moves, even, uneven, planner}) {
     stretch = null;
   } else if (left && planner && !stretch && feeds.timeline.heard) {
     const latest = feeds.timeline.data?.at(-1), last = busy.at(-1);
-    const recent = last && Date.parse(latest.time) / 1000 - last.to < lullSeconds ? last : null;
+    const recent = last && Date.parse(latest.time) / 1000 - last.to < gapSeconds ? last : null;
     stretch = {since: recent ? recent.from * 1000 : Date.now(), doneBefore: moves.done - (recent?.done ?? 0)};
   }
   const moving = left && stretch && planner, done = moving ? Math.max(0, moves.done - stretch.doneBefore) : 0;
@@ -89,11 +105,18 @@ function showProgress({moves, even, uneven, planner}) {
     : moves.seconds_left ? `About ${duration(moves.seconds_left)} left, at ${precise.format(moves.per_s)} moves a second` : '';
 }
 
+// A second without requests has no latency, rather than a perfect one.
+const latency = field => s => s[field] || null;
+const failures = kind => s => s.failures?.[kind] ?? 0;
 const charts = [
-  ['writes', 'ms', {p99: 'write_p99_ms', p50: 'write_p50_ms'}],
-  ['reads', 'ms', {p99: 'read_p99_ms', p50: 'read_p50_ms'}],
-  ['rates', '', {writes: 'writes_per_s', reads: 'reads_per_s'}],
-].map(([id, unit, lines]) => ({unit, lines, plot: timeChart($(id), {names: Object.keys(lines), unit, height: 160, spans: () => busy})}));
+  {id: 'rates', lines: {writes: s => s.writes_per_s, reads: s => s.reads_per_s}},
+  {id: 'failures', tints: ['bad', 'warn', 'moving', 'main', 'muted'], lines: {
+    'unavailable': failures('unavailable'), 'overloaded': failures('overloaded'), 'disk full': failures('disk_full'),
+    'outcome unknown': failures('unknown'), 'Redis errors': failures('redis'),
+  }},
+  {id: 'writes', unit: 'ms', lines: {p99: latency('write_p99_ms'), p50: latency('write_p50_ms')}},
+  {id: 'reads', unit: 'ms', lines: {p99: latency('read_p99_ms'), p50: latency('read_p50_ms')}},
+].map(({id, unit, tints, lines}) => ({lines, plot: timeChart($(id), {names: Object.keys(lines), unit, tints, height: 140, spans: () => busy})}));
 
 function showTimeline(samples) {
   const points = [];
@@ -103,24 +126,27 @@ function showTimeline(samples) {
     if (t - before > 3) points.push({t: before + 1}); // There was no planner: leave a gap.
     points.push({...s, t});
     if (s.moves_running || s.moves_done) {
-      if (!(t - busy.at(-1)?.to < lullSeconds)) busy.push({name: 'moves', from: t - 1, done: 0});
+      if (!(t - busy.at(-1)?.to < gapSeconds)) busy.push({name: 'moves', from: t - 1, done: 0});
       busy.at(-1).to = t;
       busy.at(-1).done += s.moves_done;
     }
   }
   const shown = points.filter(p => p.t >= points.at(-1).t - 60 * $('minutes').value);
-  for (const {unit, lines, plot} of charts) {
-    // A second without requests has no latency, rather than a perfect one.
-    const values = field => shown.map(p => (unit ? p[field] || null : p[field] ?? null));
-    plot.setData([shown.map(p => p.t), ...Object.values(lines).map(values)]);
+  for (const {lines, plot} of charts) {
+    plot.setData([shown.map(p => p.t), ...Object.values(lines).map(of => shown.map(p => p.time ? of(p) : null))]);
+  }
+  const only = points.at(-1)?.node;
+  for (const scope of document.querySelectorAll('.scope')) {
+    scope.className = only ? 'warn-text scope' : 'muted scope';
+    scope.textContent = only ? `at ${nodeName(only)} alone, since there is no planner` : 'at the nodes';
   }
   if (feeds.status.data) showFigures(feeds.status.data, points.at(-1));
 }
 
 function showMoves(m) {
-  $('move-counts').textContent = `${count(m.running)} running; ${count(m.done)} done and ${count(m.abandoned)} abandoned in all`;
+  $('move-counts').textContent = `${count(m.running)} running` + (m.stale ? '' : `; ${count(m.done)} done and ${count(m.abandoned)} abandoned in all`);
   const rows = m.moves.slice(0, shownMoves).map(move => [
-    'r' + move.range, `${nodeName(move.from)} → ${nodeName(move.to)}`, move.step, duration(move.seconds),
+    'r' + move.range, `${nodeName(move.from)} → ${nodeName(move.to)}`, move.step, m.stale ? '–' : duration(move.seconds),
     move.stuck ? el('span.warn-text', 'Stuck: ' + move.stuck) : move.reason,
   ]);
   $('moves').replaceChildren(
