@@ -45,7 +45,8 @@ func TestSecurity(t *testing.T) {
 	t.Run("commands", s.commands)
 	t.Run("http", s.http)
 	t.Run("redis", s.redis)
-	t.Run("alert rules name real metrics", s.alerts)
+	t.Run("metrics pass the lint", s.lintMetrics)
+	t.Run("alerts and panels name real metrics", s.deployedNames)
 
 	s.prints("kept", "get", "k")
 	added, err := s.Add(testContext(t), 1)
