@@ -62,6 +62,7 @@ All packages were once directly in `internal/`. Each is now in one of eight fold
 | The disk | chore | segment maintenance |
 | | erode | throttled delete |
 | | cure | salvage |
+| | move (of a range's entries within the Raft log) | relocation |
 | | lane (of the spreader) | limiter |
 | | sweeper | reclaimer |
 | | shard (of the row cache) | stripe |

@@ -24,12 +24,12 @@ type frame struct {
 	bytes   []byte // Empty, or room for the header and then records.
 	entries []int  // Where in bytes each entry begins.
 
-	movedBytes int64 // What entries that Reclaim moved take of bytes.
+	relocatedBytes int64 // How much of bytes is entries that Reclaim relocated.
 }
 
 func (f *frame) end() Position { return f.start + Position(len(f.bytes)) }
 
-func (f *frame) freshBytes() int64 { return int64(len(f.bytes)) - f.movedBytes }
+func (f *frame) freshBytes() int64 { return int64(len(f.bytes)) - f.relocatedBytes }
 
 // entry returns the entry that begins at offset, and its position.
 func (f *frame) entry(offset int) (encodedEntry, Position) {
@@ -56,11 +56,11 @@ type Batch struct {
 	fs       FS
 	markFile File
 	frame    frame
-	segment  *segment // For the loop alone.
+	segment  *segment // Only the Log's goroutine may use it, so Write works on the copy in file.
 	file     file
 	offset   int64
-	next     fileNumber // If the frame is its segment's last.
-	blank    file       // If it has a number, is created for the next segment.
+	next     fileNumber // The next segment's file, if the frame is the last of its own.
+	blank    file       // A file that Write creates for the next segment, if it has a number.
 	mark     mark
 	released []file
 	failure  error
@@ -68,7 +68,7 @@ type Batch struct {
 }
 
 // Seal returns all that is unsynced as a Batch, to be written and then passed
-// to Finish. It returns nil if there is nothing, or if a Batch is still out.
+// to Finish. It returns nil if there is nothing, or if the last Batch is not finished.
 // Either way, it brings the cache back within its bound.
 func (l *Log) Seal() *Batch {
 	l.trimCache()
@@ -76,7 +76,7 @@ func (l *Log) Seal() *Batch {
 		return nil
 	}
 	l.accountIfEmpty(l.pending)
-	l.pending.bytes = slices.Grow(l.pending.bytes, pageBytes) // Padding it must not copy it in every sync.
+	l.pending.bytes = slices.Grow(l.pending.bytes, pageBytes) // Leaves room to pad the frame without copying it.
 	head, oldest, end := l.head(), l.segments[0], l.pending.end()
 	b := &Batch{
 		fs: l.fs, markFile: l.markFile, failure: l.failure,
@@ -123,8 +123,8 @@ func (l *Log) full(head *segment) bool {
 	return int64(l.pending.start-head.start) >= capacity-capacity/32
 }
 
-// roll starts a segment, in a spare file if there is one. Without, it appends
-// to the blank file: that is slower than overwriting, but faster than waiting.
+// roll starts a segment, in a spare file if there is one. Without a spare, the segment
+// is appended to the blank file: that is slower than overwriting, but faster than waiting.
 func (l *Log) roll() fileNumber {
 	s := &segment{start: l.pending.start, prepared: len(l.spares) > 0}
 	if s.prepared {
@@ -178,7 +178,7 @@ func (b *Batch) paddingBytes() int {
 }
 
 func (b *Batch) sealedBytes() []byte {
-	// Meanwhile the loop may read entries here, but never their checksums.
+	// The Log's goroutine may be reading entries from the frame, but not the checksums that seal writes.
 	b.mark.salt.seal(b.frame, b.next)
 	return append(b.frame.bytes, make([]byte, b.paddingBytes())...)
 }
@@ -212,7 +212,7 @@ func (l *Log) Finish(b *Batch) {
 		l.blank = b.blank
 	}
 	l.writing, l.synced = nil, b.mark.synced
-	l.retired = append(l.retired, b.released...)
+	l.unused = append(l.unused, b.released...)
 	if cap(b.frame.bytes) <= maxIdleBufferBytes {
 		l.idle = frame{bytes: b.frame.bytes[:0], entries: b.frame.entries[:0]}
 	}

@@ -16,8 +16,8 @@ const (
 	maxIdleCacheSlots = 8
 )
 
-// The cache holds each group's newest entries until they are evicted. If that
-// takes too long, the groups that have been caching for longest lose theirs.
+// The cache holds each group's newest entries until the group's owner evicts them. If it
+// outgrows Options.CacheBytes first, the groups that entered it earliest lose all of theirs.
 type cache struct {
 	bytes atomic.Int64
 	queue []*Group // Includes every group with cached entries, once.
@@ -68,7 +68,8 @@ func (g *Group) cache(entries []*raftpb.Entry) {
 	}
 }
 
-// trimCache touches any Group, and so cannot be part of Append.
+// trimCache brings the cache within its bound. It cannot be part of Append, because it changes
+// other Groups, which other goroutines may be using then.
 func (l *Log) trimCache() {
 	for c := &l.cache; c.bytes.Load() > l.opts.CacheBytes; {
 		victim := c.queue[0]
@@ -84,7 +85,8 @@ func cacheCost(entries []*raftpb.Entry) (bytes int64) {
 	return bytes
 }
 
-// Prefetch reads what an append will need, and returns a sum of it. See replica.Prefetch.
+// Prefetch loads into the CPU's cache the memory that an append will need. Its result only keeps
+// the compiler from dropping the loads. See replica.Prefetch.
 func (g *Group) Prefetch() uint64 { return uint64(g.ordinal) + uint64(g.slot(g.Last()).total) }
 
 // PrefetchEntry does the same for the oldest cached entry, which is the next to be applied.

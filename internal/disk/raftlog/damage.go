@@ -34,9 +34,9 @@ func (l *Log) WithLostEntries() []*Group {
 	return l.damage.groups
 }
 
-// condemn has Reclaim drop s, whatever the retention. Whatever the damage seems to be,
-// it may include the records, and those would cost the whole log at the next Open.
-func (l *Log) condemn(s *segment) {
+// markDamaged has Reclaim drop s, regardless of the retention. Even if only a payload is known to
+// be bad, a record's fields may be too, and that would make the next Open fail.
+func (l *Log) markDamaged(s *segment) {
 	if !s.damaged {
 		s.damaged = true
 		l.damage.files++
@@ -45,7 +45,7 @@ func (l *Log) condemn(s *segment) {
 }
 
 // Lost returns the highest index after Truncated whose payload is known to be
-// unreadable, or 0. The entry keeps its place and its term, since its owner may have
+// unreadable, or 0. The entry keeps its place and its term, since the replica may have
 // acknowledged it, until it is truncated or replaced.
 func (g *Group) Lost() ranges.Index {
 	if len(g.lost) == 0 {
@@ -64,7 +64,7 @@ func (g *Group) lose(i ranges.Index) {
 	l := g.log
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.condemn(l.locate(g.slot(i).at))
+	l.markDamaged(l.locate(g.slot(i).at))
 	if !slices.Contains(l.damage.groups, g) {
 		l.damage.groups = append(l.damage.groups, g)
 	}

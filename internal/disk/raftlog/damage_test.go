@@ -89,10 +89,10 @@ func TestABadPayloadCostsOneEntry(t *testing.T) {
 				t.Errorf("%s is still there", name)
 			}
 			expectLost(t, l.Group(2), size)
-			moved := open(t, fs, small)
-			expectLost(t, moved.Group(2), size)
-			if moved.DamagedFiles() != 0 || len(moved.WithLostEntries()) != 1 {
-				t.Error("the moved log is damaged, or does not list the loss")
+			relocated := open(t, fs, small)
+			expectLost(t, relocated.Group(2), size)
+			if relocated.DamagedFiles() != 0 || len(relocated.WithLostEntries()) != 1 {
+				t.Error("the relocated log is damaged, or does not list the loss")
 			}
 		})
 	}

@@ -44,7 +44,7 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
-// A salt is a log's secret, and seeds its checksums.
+// A salt is a random number that seeds all of one log's checksums. Clients never learn it.
 type salt uint32
 
 func (s salt) sum(at Position, b []byte) uint32 {
@@ -181,13 +181,13 @@ func (s salt) badPayloads(f frame) (bad []Position) {
 type recordKind uint8
 
 const (
-	appendRecord recordKind = iota // Replaces the entries after prev.
-	resetRecord                    // Replaces all entries.
-	pieceRecord                    // Holds some entries of a move, and changes nothing yet.
-	movedRecord                    // Holds the last entries of a move, and replaces all entries with the move's.
+	appendRecord    recordKind = iota // Replaces the entries after prev.
+	resetRecord                       // Replaces all entries.
+	pieceRecord                       // Holds some entries of a relocation, and changes nothing yet.
+	relocatedRecord                   // Holds the last entries of a relocation, and replaces all entries with the relocation's.
 )
 
-func (k recordKind) ofAMove() bool { return k >= pieceRecord }
+func (k recordKind) isRelocation() bool { return k >= pieceRecord }
 
 // A record repeats the group's whole state and the entry that its own entries
 // follow. Replay can therefore start at any segment, and truncating a group
@@ -199,7 +199,7 @@ type record struct {
 	prev     ranges.Index
 	prevTerm ranges.Term
 	entries  uint32
-	resumes  bool // For a move: an earlier piece holds the entries through prev.
+	resumes  bool // For a relocation: an earlier piece holds the entries through prev.
 }
 
 func (r *record) append(b []byte) []byte {
@@ -214,7 +214,7 @@ func (r *record) append(b []byte) []byte {
 	b = codec.AppendUint(b, r.prev)
 	b = codec.AppendUint(b, r.prevTerm)
 	b = codec.AppendUint(b, r.entries)
-	if r.kind.ofAMove() {
+	if r.kind.isRelocation() {
 		b = codec.AppendBool(b, r.resumes)
 	}
 	b[start] = byte(len(b) - start)
@@ -242,17 +242,17 @@ func readRecord(b []byte) (rec record, size int, ok bool) {
 		prevTerm: codec.Uint[ranges.Term](r),
 		entries:  codec.Uint[uint32](r),
 	}
-	if rec.kind.ofAMove() {
+	if rec.kind.isRelocation() {
 		rec.resumes = r.Bool()
 	}
-	return rec, size, r.Close() == nil && rec.kind <= movedRecord
+	return rec, size, r.Close() == nil && rec.kind <= relocatedRecord
 }
 
-// An encodedEntry is exactly one entry's bytes. Its checksum is filled in off
-// the loop, just before it is written.
+// An encodedEntry is exactly one entry's bytes. Its checksum is filled in by the
+// Batch, just before it is written.
 type encodedEntry []byte
 
-// lostKind is the type of the empty entry that a move writes in place of a lost one.
+// lostKind is the type of the empty entry that a relocation writes in place of a lost one.
 const lostKind raftpb.EntryType = 0xff
 
 func appendEntry(b []byte, e *raftpb.Entry) []byte {

@@ -11,7 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/throttleddelete"
 )
 
-// An FS is the one directory that a Log owns. A Batch, segment maintenance and the loop may
+// An FS is the one directory that a Log owns. A Batch, a Maintenance and the Log's own goroutine may
 // all use it at once.
 type FS interface {
 	// List names the files, in order.
@@ -98,7 +98,7 @@ type OSFile interface {
 	File
 	// Name returns the file's path.
 	Name() string
-	// Descriptor returns the file's, if writing to it is now the same as calling WriteAt.
+	// Descriptor returns the file descriptor, if writing to that is now the same as calling WriteAt.
 	Descriptor() (fd int, ok bool)
 
 	uncache(offset, length int64)
@@ -108,13 +108,13 @@ type osFile struct{ *os.File }
 
 func (f osFile) Descriptor() (fd int, ok bool) { return int(f.Fd()), true }
 
-// A retryingFile outlasts a brief failure of the disk's reads.
+// A retryingFile repeats reads that fail, so that a brief failure of the disk goes unnoticed.
 type retryingFile struct{ OSFile }
 
 // A read that fails with EIO is made again. The first few tries follow at once, because the event
 // loop makes thousands of reads after a restart, and a disk that fails some at random must not stop it.
-// The rest each follow a pause, so that they do not all meet the same brief outage. This is here
-// because the Log itself has no clock.
+// The rest each follow a pause, so that they do not all meet the same brief outage. The pauses
+// are in this wrapper because the Log itself must not use a clock.
 const (
 	promptTries  = 2
 	pausedTries  = 3
@@ -122,14 +122,14 @@ const (
 )
 
 func (f retryingFile) ReadAt(b []byte, offset int64) (n int, err error) {
-	err = outlastEIO(time.Sleep, func() error {
+	err = retryEIO(time.Sleep, func() error {
 		n, err = f.OSFile.ReadAt(b, offset)
 		return err
 	})
 	return n, err
 }
 
-func outlastEIO(sleep func(time.Duration), read func() error) error {
+func retryEIO(sleep func(time.Duration), read func() error) error {
 	err := read()
 	for try := 0; try < promptTries+pausedTries && errors.Is(err, syscall.EIO); try++ {
 		if try >= promptTries {
@@ -148,7 +148,7 @@ func (f osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
-// descriptor returns f's, if writing to it is the same as f.WriteAt.
+// descriptor returns f's file descriptor, if writing to that is the same as f.WriteAt.
 func descriptor(f File) (fd int, ok bool) {
 	if f, ok := f.(OSFile); ok {
 		return f.Descriptor()
@@ -207,7 +207,7 @@ func create(fs FS, f *file) error {
 	return nil
 }
 
-// isShortage reports whether err is a lack of room or of descriptors, which passes.
+// isShortage reports whether err is a lack of disk space or of file descriptors. Both are temporary.
 func isShortage(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) ||
 		errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)

@@ -12,7 +12,7 @@ func TestADiskThatFailsAFifthOfItsReadsSeldomCausesAPause(t *testing.T) {
 	dice := rand.New(rand.NewPCG(1, 1))
 	var slept time.Duration
 	for range 2500 {
-		_ = outlastEIO(func(d time.Duration) { slept += d }, func() error {
+		_ = retryEIO(func(d time.Duration) { slept += d }, func() error {
 			if dice.IntN(5) == 0 {
 				return syscall.EIO
 			}
@@ -27,7 +27,7 @@ func TestADiskThatFailsAFifthOfItsReadsSeldomCausesAPause(t *testing.T) {
 func TestAReadOutlastsABriefOutageAndGivesUpOnALongOne(t *testing.T) {
 	for outage, want := range map[time.Duration]error{25 * time.Millisecond: nil, time.Hour: syscall.EIO} {
 		var now time.Duration
-		err := outlastEIO(func(d time.Duration) { now += d }, func() error {
+		err := retryEIO(func(d time.Duration) { now += d }, func() error {
 			if now < outage {
 				return syscall.EIO
 			}

@@ -17,11 +17,11 @@ type State struct {
 	Commit  ranges.Index // As last appended, so it may be below Truncated.
 }
 
-// A Group is one range's share of the Log. Every change shows at once, and is
+// A Group is one range's share of the Log. Every change can be read at once, and is
 // durable when Log.Synced reaches the Position that it returned.
 //
 // Invariants:
-//  1. slots[i] is entry truncated.index+1+i, and their positions ascend.
+//  1. slots[i] is entry truncated+1+i, and their positions ascend.
 //  2. cached is a suffix of the same entries.
 //  3. lost ascends, and lies within (truncated, Last].
 type Group struct {
@@ -40,7 +40,7 @@ type Group struct {
 	lost           []ranges.Index
 }
 
-// A slot locates an entry. It has no pointers, so the collector skips it.
+// A slot locates an entry. It has no pointers, so the garbage collector skips it.
 type slot struct {
 	at    Position
 	term  ranges.Term
@@ -103,8 +103,8 @@ func (g *Group) write(r record, entries []*raftpb.Entry) Position {
 	l := g.log
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if g.moving() && (r.kind == resetRecord || (r.kind == appendRecord && r.prev < l.move.Last())) {
-		l.move = nil // Its pieces hold entries that are being replaced.
+	if g.relocating() && (r.kind == resetRecord || (r.kind == appendRecord && r.prev < l.relocation.Last())) {
+		l.relocation = nil // The entries that it has copied are being replaced, so it must start again.
 	}
 	f := &l.pending
 	f.open()
@@ -118,31 +118,32 @@ func (g *Group) write(r record, entries []*raftpb.Entry) Position {
 		}
 		into.extend(f.addEntry(e), ranges.Term(e.GetTerm()), len(e.GetData()), e.GetType() == lostKind)
 	}
-	if !r.kind.ofAMove() {
+	if !r.kind.isRelocation() {
 		l.account(int(f.end() - start))
 	}
 	return f.end()
 }
 
 // begin indexes a record of the head segment, except for its entries. It returns the
-// Group that those extend: g itself, or the move that g is to take over.
+// Group that the caller must add the entries to: g itself, or Log.relocation if the record
+// is a piece of a relocation that is not yet complete.
 func (g *Group) begin(r *record, at Position) *Group {
 	l := g.log
 	if head := l.head(); g.latest <= head.start {
-		head.holders = append(head.holders, g.ordinal)
+		head.writers = append(head.writers, g.ordinal)
 	}
 	switch {
 	case r.kind == appendRecord:
 		g.slots, g.lost = g.slots[:r.prev-g.truncated], g.lost[:g.lostThrough(r.prev)]
 	case r.kind == pieceRecord:
 		if !r.resumes {
-			l.move = &Group{id: g.id, truncated: r.prev, truncatedTerm: r.prevTerm}
+			l.relocation = &Group{id: g.id, truncated: r.prev, truncatedTerm: r.prevTerm}
 		}
-		return l.move
+		return l.relocation
 	case r.resumes:
-		m := l.move
+		m := l.relocation
 		g.truncated, g.truncatedTerm, g.truncatedTotal = m.truncated, m.truncatedTerm, m.truncatedTotal
-		g.slots, g.lost, l.move = m.slots, m.lost, nil
+		g.slots, g.lost, l.relocation = m.slots, m.lost, nil
 	default:
 		g.truncated, g.truncatedTerm, g.slots, g.lost = r.prev, r.prevTerm, nil, nil
 	}
@@ -174,7 +175,7 @@ func (g *Group) Truncate(i ranges.Index) {
 	g.lost = g.lost[g.lostThrough(i):]
 }
 
-// slot requires Truncated <= i <= Last.
+// slot returns the slot of entry i. It requires Truncated <= i <= Last.
 func (g *Group) slot(i ranges.Index) slot {
 	if i == g.truncated {
 		return slot{term: g.truncatedTerm, total: g.truncatedTotal}

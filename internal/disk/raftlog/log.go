@@ -5,12 +5,17 @@
 // each sync, and a frame holds the records of any number of ranges. A small file, the mark, says
 // where the stream begins and how far it is known to be synced. A Group is one range's log.
 //
-// A Log belongs to one goroutine. It starts no goroutine and reads no clock. Work that waits for
+// Space is freed from the oldest segment on. If a group still needs entries or its state there,
+// Reclaim relocates the group: it writes all of the group's entries again in the newest segment,
+// which is called the head.
+//
+// A Log belongs to one goroutine, the node's event loop. It starts no goroutine and reads no clock. Work that waits for
 // the disk is handed out as a Batch, a Maintenance, a Fetch or a Scrub, which the caller must run
 // elsewhere and hand back. The caller must also call Reclaim regularly, or the log only grows.
 // Only Group.Entries and Reclaim wait for the disk themselves, to read a
 // bounded amount of the entries that have left the cache.
-// Different Groups may be used side by side, while the Log is asked only for Synced.
+// Different goroutines may use different Groups at once, provided that no method of the Log but
+// Synced is called meanwhile.
 //
 // It promises that:
 //   - Open finds a prefix of the records that were appended, which reaches at
@@ -18,10 +23,10 @@
 //   - A bad payload costs one entry, which keeps its index and term. See Group.Lost.
 //     Open reports any other damage to synced records as ErrDamaged.
 //   - Neither is mistaken for a torn write, with one exception: after a power loss,
-//     damage to a last batch that nothing has followed. See Touch.
+//     damage to the last frame is taken for one. See Touch.
 //   - Damage that is found while the Log is open, by a read or a Scrub, is healed:
-//     Reclaim drops the segment once it has moved what is still needed of it.
-//   - A group's State outlives the recycling of segments for ever.
+//     Reclaim drops the segment once it has relocated what is still needed of it.
+//   - A group's State is never lost to the recycling of segments.
 //   - Truncation is not durable: after Open a group may have older entries again.
 //
 // After an error from Batch.Write or Maintenance.Do the Log must only be closed. A
@@ -56,7 +61,7 @@ type Position uint64
 type Options struct {
 	SegmentBytes   int64 // The size that segment files grow to: 16 MiB.
 	RetentionBytes int64 // This much is kept even if nobody needs it: 128 MiB.
-	LimitBytes     int64 // Beyond this and twice the retention, Reclaim forces: 4 GiB.
+	LimitBytes     int64 // Beyond this and twice the retention, entries are not kept for lagging replicas: 4 GiB.
 	CacheBytes     int64 // Bounds the entries kept in memory: 64 MiB.
 }
 
@@ -67,8 +72,8 @@ const defaultRetentionBytes = 128 << 20
 // Invariants:
 //  1. At most one frame is ever written but not synced.
 //  2. Every group's entries, and its latest record, lie in segments.
-//  3. A file is reused only once a synced mark begins the log after it, and a
-//     mark does so only once the records that replace the file are synced.
+//  3. A file is reused only once a synced mark says that the log begins after it. A mark
+//     says so only once the records that were relocated out of the file are synced.
 //
 // CheckInvariants checks the second, and those of each Group.
 type Log struct {
@@ -79,7 +84,7 @@ type Log struct {
 	failure  error // A failed read in Reclaim, for the next Batch to report.
 
 	// mu guards what Groups change of the Log: the pending frame, the head segment's
-	// accounts, the cache's queue, the move and the record of damage.
+	// accounts, the cache's queue, the relocation and the record of damage.
 	mu sync.Mutex
 
 	groups []*Group // In order of creation.
@@ -91,15 +96,16 @@ type Log struct {
 	synced     Position
 	pending    frame  // Not yet sealed.
 	writing    *Batch // Sealed, not yet finished.
-	idle       frame  // Buffers for the next pending frame.
+	idle       frame  // Holds only the buffers that the next pending frame will reuse.
 
-	move     *Group // The pieces written so far of the one move that is under way.
-	damage   damage
-	scrubbed Position // Where the next Scrub begins.
+	relocation *Group // Indexes the entries copied so far by the relocation that is under way, if any.
+	damage     damage
+	scrubbed   Position // Where the next Scrub begins.
 
-	// Files on their way back into use.
+	// A file that no longer holds a segment goes through released and unused, and is then
+	// deleted or becomes one of the spares, which are ready to hold a new segment.
 	released    []file // Unneeded, but the mark still includes them.
-	retired     []file // The mark excludes them, but may not be synced.
+	unused      []file // The mark excludes them, but may not be synced.
 	spares      []file
 	blank       file // An empty file for when there is no spare. It is not open until a Batch has made it.
 	maintenance *Maintenance
@@ -123,10 +129,11 @@ type segment struct {
 	prepared bool // Its blocks were written before, so syncs change no metadata.
 	damaged  bool
 
-	// Indexes into Log.groups of those that wrote here and may still need it.
-	holders []uint32
-	// Bytes that callers appended, and that Reclaim carried away from here.
-	freshBytes, movedBytes int64
+	// The groups that wrote in this segment and may still need it, as indexes into Log.groups.
+	writers []uint32
+	// freshBytes is what callers appended here, which leaves out relocated copies.
+	// relocatedBytes is what Reclaim has copied in order to free this segment.
+	freshBytes, relocatedBytes int64
 }
 
 // Group returns a range's log, which is empty if it never had one. The pointer
@@ -175,7 +182,7 @@ func (l *Log) SetRetention(bytes int64) {
 // Close releases the files, and drops what is unsynced. No Batch or Maintenance may
 // still be running.
 func (l *Log) Close() error {
-	files := slices.Concat(l.released, l.retired, l.spares, []file{l.blank})
+	files := slices.Concat(l.released, l.unused, l.spares, []file{l.blank})
 	for _, s := range l.segments {
 		files = append(files, s.file)
 	}
@@ -205,8 +212,8 @@ func (l *Log) account(bytes int) {
 	l.freshBytes += int64(bytes)
 }
 
-// accountIfEmpty charges for a frame without records. An idle log that is touched
-// would otherwise grow for ever, without reaching its retention.
+// accountIfEmpty charges for a frame without records. Otherwise the empty frames that Touch
+// asks for would not count towards the retention, and an idle log would grow for ever.
 func (l *Log) accountIfEmpty(f frame) {
 	if len(f.bytes) == headerBytes {
 		l.account(headerBytes)

@@ -193,7 +193,7 @@ func TestPinnedEntriesBlockUntilTheLimit(t *testing.T) {
 	}
 }
 
-func TestASmallPinnedLogIsMovedRatherThanWaitedFor(t *testing.T) {
+func TestASmallPinnedLogIsRelocatedRatherThanWaitedFor(t *testing.T) {
 	l := open(t, memfs.New(), small)
 	add(l.Group(2), 100)
 	r := churn(t, l, 200, oddOnly)
@@ -232,7 +232,7 @@ func TestALargeLogWaitsForAFlushThatIsAskedForEarly(t *testing.T) {
 	}
 }
 
-func TestALargeLogIsMovedAPieceAtATime(t *testing.T) {
+func TestALargeLogIsRelocatedAPieceAtATime(t *testing.T) {
 	fs := memfs.New()
 	l := open(t, fs, small)
 	for range 150 {
@@ -252,7 +252,7 @@ func TestALargeLogIsMovedAPieceAtATime(t *testing.T) {
 	}
 	for _, g := range []*raftlog.Group{l.Group(2), open(t, fs.Clone(), small).Group(2)} {
 		if got, err := g.Entries(1, 151, math.MaxUint64); err != nil || !sameEntry(got[149], entry(150, 1, 1000)) {
-			t.Errorf("the moved log is wrong: %v", err)
+			t.Errorf("the relocated log is wrong: %v", err)
 		}
 	}
 	if l.Group(1).Truncated() == 0 {
@@ -260,7 +260,7 @@ func TestALargeLogIsMovedAPieceAtATime(t *testing.T) {
 	}
 }
 
-func TestAMoveFollowsChangesBetweenItsPieces(t *testing.T) {
+func TestARelocationFollowsChangesBetweenItsPieces(t *testing.T) {
 	replaced := []*raftpb.Entry{entry(2, 2, 1000)}
 	for i := range ranges.Index(298) {
 		replaced = append(replaced, entry(i+3, 2, 1000))
@@ -293,13 +293,13 @@ func TestAMoveFollowsChangesBetweenItsPieces(t *testing.T) {
 		}
 		for _, g := range []*raftlog.Group{g, open(t, fs, small).Group(2)} {
 			if got, err := g.Entries(2, 3, 0); err != nil || !sameEntry(got[0], entry(2, c.term, 1000)) || g.Last() != 300 {
-				t.Errorf("%s: the moved log is wrong: %v", name, err)
+				t.Errorf("%s: the relocated log is wrong: %v", name, err)
 			}
 		}
 	}
 }
 
-func TestAFetchThatIsOvertakenByAMoveIsNotDamage(t *testing.T) {
+func TestAFetchThatIsOvertakenByARelocationIsNotDamage(t *testing.T) {
 	for name, before := range map[string]int{"segment deleted": 0, "segment reused": 300} {
 		l := open(t, raftlog.Dir(t.TempDir()+"/log"), small)
 		churn(t, l, before, everything)

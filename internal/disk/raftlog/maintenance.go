@@ -11,8 +11,8 @@ const (
 	// queues behind much.
 	fillStepBytes = 256 << 10
 
-	// The smallest segment, and the traffic that earns a log its first spare, as
-	// parts of Options.SegmentBytes.
+	// Options.SegmentBytes divided by smallestShare is the size of the smallest segment. Divided
+	// by firstSpareShare, it is how much a new log must write before it is given a spare.
 	smallestShare   = 16
 	firstSpareShare = 256
 )
@@ -34,33 +34,34 @@ func (l *Log) spareBytes() int64 {
 type Maintenance struct {
 	fs       FS
 	markFile File
-	spares   []file // Become spares.
-	surplus  []file // Are deleted.
-	fill     file   // If it has a number, is created full of zeros.
+	spares   []file // The files to keep for reuse.
+	surplus  []file // The files to delete.
+	fill     file   // A spare to create and fill with zeros, if it has a number.
 	done     bool
 
-	// What a shortage prevented.
-	unfilled  bool
-	postponed []file // Were to be reused or deleted.
+	// What could not be done for lack of disk space or of file descriptors.
+	unfilled  bool   // The new spare was not made.
+	postponed []file // These were neither reused nor deleted.
 }
 
 // Maintenance returns work to be done and then passed to FinishMaintenance. It returns nil
-// if there is none, or if a Maintenance is still out.
+// if there is none, or if the last Maintenance is not finished.
 func (l *Log) Maintenance() *Maintenance {
 	wantSpare := len(l.spares) == 0 && l.synced >= l.fillAfter
-	if l.maintenance != nil || (len(l.retired) == 0 && !wantSpare) {
+	if l.maintenance != nil || (len(l.unused) == 0 && !wantSpare) {
 		return nil
 	}
 	m := &Maintenance{fs: l.fs, markFile: l.markFile}
 	// Segments are freed in bursts, as the engine flushes, and all will be needed again
-	// before the next. One that is deleted instead is written twice, and its discard
-	// stalls the disk. See journal/disk-tail.md. But they must not take the log past its limit.
+	// before the next flush. Deleting one costs filling its replacement with zeros, and the
+	// disk stalls while it discards the blocks (journal/disk-tail.md). So they are kept as spares, as
+	// far as that leaves the log within its limit.
 	size := l.spareBytes()
 	room := max(l.opts.RetentionBytes/2, min(l.opts.LimitBytes/4, l.opts.LimitBytes-l.liveBytes())) + 2*size
 	for _, f := range l.spares {
 		room -= f.size
 	}
-	for _, f := range l.retired {
+	for _, f := range l.unused {
 		if !f.discard && room > 0 && f.size >= size-size/4 && f.size <= 2*l.opts.SegmentBytes+pageBytes {
 			m.spares, room = append(m.spares, f), room-f.size
 		} else {
@@ -71,7 +72,7 @@ func (l *Log) Maintenance() *Maintenance {
 		m.fill = l.newFile()
 		m.fill.size = size
 	}
-	l.maintenance, l.retired = m, nil
+	l.maintenance, l.unused = m, nil
 	return m
 }
 
@@ -121,7 +122,7 @@ func (m *Maintenance) makeSpare() error {
 	return errors.Join(err, m.remove(&f))
 }
 
-// writeZeros really writes them: blocks that are only reserved would still
+// writeZeros creates f and fills it. It does not use fallocate, because blocks that are only reserved would still
 // change metadata at their first sync.
 func (m *Maintenance) writeZeros(f *file) error {
 	if err := create(m.fs, f); err != nil {

@@ -31,14 +31,14 @@ func Open(fs FS, opts Options) (*Log, error) {
 	return l, nil
 }
 
-// A recovery is a Log being read back. Files start out as retired, and leave
-// that list as the chain reaches them.
+// A recovery is a Log being read back. Every file starts out in Log.unused, and leaves
+// that list when replay, which follows the chain of segments, reaches it.
 type recovery struct {
 	*Log
-	mark    mark
-	content []byte // Of the head segment's file.
-	holes   []int  // Where content has pages that could not be read.
-	unsure  frame  // The last frame, if no mark says that its sync returned.
+	mark        mark
+	content     []byte // All of the head segment's file.
+	holes       []int  // Where content has pages that could not be read.
+	unconfirmed frame  // The last frame, if no mark says that its sync returned.
 }
 
 func (r *recovery) run() error {
@@ -59,13 +59,13 @@ func (r *recovery) run() error {
 	if err := r.checkEnd(); err != nil {
 		return err
 	}
-	r.move = nil
+	r.relocation = nil
 	for _, g := range r.groups {
 		if g.Lost() != 0 {
 			r.damage.groups = append(r.damage.groups, g)
 		}
 	}
-	return r.settle()
+	return r.makeDurable()
 }
 
 func (r *recovery) openFiles() error {
@@ -88,7 +88,7 @@ func (r *recovery) openFiles() error {
 			return err
 		}
 		f.size, err = f.Size()
-		r.retired = append(r.retired, f)
+		r.unused = append(r.unused, f)
 		r.lastFile, r.diskBytes = max(r.lastFile, number), r.diskBytes+f.size
 		if err != nil {
 			return err
@@ -103,8 +103,8 @@ func (r *recovery) readMark() error {
 	if err != nil {
 		return err
 	}
-	if len(r.retired) == 0 && b == [markBytes]byte{} {
-		// The salt changes checksums and nothing else, so runs still repeat.
+	if len(r.unused) == 0 && b == [markBytes]byte{} {
+		// The salt changes checksums and nothing else, so a simulated run still repeats.
 		rand.Read(b[:4])
 		r.mark = mark{salt: salt(le.Uint32(b[:])), firstFile: 1}
 		return nil
@@ -120,14 +120,14 @@ func (r *recovery) enter(number fileNumber) (err error) {
 	}
 	s := &segment{file: file{number: number}, start: r.pending.start}
 	r.segments, r.lastFile, r.content = append(r.segments, s), max(r.lastFile, number), r.content[:0]
-	i := slices.IndexFunc(r.retired, func(f file) bool { return f.number == number })
+	i := slices.IndexFunc(r.unused, func(f file) bool { return f.number == number })
 	if i < 0 && s.start == 0 {
 		return nil // The log is new, or else checkEnd finds proof that it is not.
 	} else if i < 0 {
 		return r.damaged("the file is missing")
 	}
-	s.file = r.retired[i]
-	r.retired = slices.Delete(r.retired, i, i+1)
+	s.file = r.unused[i]
+	r.unused = slices.Delete(r.unused, i, i+1)
 	r.content = slices.Grow(r.content, int(s.size))[:s.size]
 	r.holes, err = r.read(s.file, r.content)
 	return err
@@ -156,7 +156,7 @@ func (r *recovery) read(f file, b []byte) (holes []int, err error) {
 		}
 		suspects = append(suspects, offset)
 	}
-	// An outage may have ended meanwhile, and only a bad sector fails again.
+	// The disk as a whole may have been failing, and have recovered. Only a bad sector fails again.
 	for _, offset := range suspects {
 		err := readPage(offset)
 		if err == nil {
@@ -177,7 +177,7 @@ func (r *recovery) read(f file, b []byte) (holes []int, err error) {
 // readsAnother reports whether some file other than f can be read. If none can, it is
 // the disk that is failing, and the log on it may be sound.
 func (r *recovery) readsAnother(f file) bool {
-	others := r.retired
+	others := r.unused
 	if f.number != 0 {
 		others = []file{{File: r.markFile, size: markBytes}}
 	}
@@ -216,7 +216,7 @@ func (r *recovery) replaySegment() (next fileNumber, err error) {
 			} else if !synced {
 				break
 			}
-			r.condemn(r.head())
+			r.markDamaged(r.head())
 		}
 		if !r.replayFrame(f, bad) {
 			return 0, r.damaged("a record does not follow from those before it")
@@ -224,7 +224,7 @@ func (r *recovery) replaySegment() (next fileNumber, err error) {
 		last, next, r.synced, r.pending.start = f, after, f.end(), frameStart(f.end())
 	}
 	if last.end() > r.mark.synced {
-		r.unsure = frame{start: last.start, bytes: slices.Clone(last.bytes)}
+		r.unconfirmed = frame{start: last.start, bytes: slices.Clone(last.bytes)}
 	}
 	return next, nil
 }
@@ -238,10 +238,10 @@ func (l *Log) replayFrame(f frame, bad []Position) bool {
 		g := l.Group(rec.group)
 		switch {
 		case rec.kind == appendRecord && (g.latest == 0 || rec.prev < g.truncated):
-			rec.kind = resetRecord // What it follows went with an earlier segment.
-		case rec.resumes && !g.moving():
-			rec.resumes = false // So did the earlier pieces.
-		case rec.kind == appendRecord && rec.prev > g.Last(), rec.resumes && rec.prev != l.move.Last():
+			rec.kind = resetRecord // The entries before it were in a segment that has been freed.
+		case rec.resumes && !g.relocating():
+			rec.resumes = false // The earlier pieces were in a segment that has been freed.
+		case rec.kind == appendRecord && rec.prev > g.Last(), rec.resumes && rec.prev != l.relocation.Last():
 			return false
 		}
 		into := g.begin(&rec, f.start+Position(offset))
@@ -252,7 +252,7 @@ func (l *Log) replayFrame(f frame, bad []Position) bool {
 			into.extend(at, e.term(), len(e.data()), isBad || e.kind() == lostKind)
 			offset += len(e)
 		}
-		if !rec.kind.ofAMove() {
+		if !rec.kind.isRelocation() {
 			l.account(offset - start)
 		}
 	}
@@ -281,8 +281,8 @@ func (r *recovery) checkEnd() error {
 	return nil
 }
 
-// wasSynced reports whether there is proof that a sync returned which reached through,
-// a position in the head segment. A frame is written only once the one before it is
+// wasSynced reports whether there is proof that the log was synced up to the position
+// through, which is in the head segment. A frame is written only once the one before it is
 // synced, so any later header is as good a proof as the mark.
 func (r *recovery) wasSynced(through Position) (bool, error) {
 	if through <= r.mark.synced {
@@ -293,7 +293,7 @@ func (r *recovery) wasSynced(through Position) (bool, error) {
 			return true, nil
 		}
 	}
-	for _, f := range r.retired {
+	for _, f := range r.unused {
 		var header [headerBytes]byte
 		if _, err := r.read(f, header[:]); err != nil {
 			return false, err
@@ -310,13 +310,14 @@ func (r *recovery) damaged(what string) error {
 	return fmt.Errorf("%w: at byte %d of %s, %s", ErrDamaged, r.pending.start-head.start, head.number.name(), what)
 }
 
-// settle makes durable both what replay found and what it did not.
-func (r *recovery) settle() error {
+// makeDurable makes sure that a later replay finds all that this one did, and no torn frame that
+// this one left out.
+func (r *recovery) makeDurable() error {
 	// The last frame may be only in the page cache, and after a failed sync not
 	// even dirty there, so it is written again.
-	if len(r.unsure.bytes) > 0 {
-		s := r.locate(r.unsure.start)
-		if err := writeSynced(s, r.unsure.bytes, int64(r.unsure.start-s.start)); err != nil {
+	if len(r.unconfirmed.bytes) > 0 {
+		s := r.locate(r.unconfirmed.start)
+		if err := writeSynced(s, r.unconfirmed.bytes, int64(r.unconfirmed.start-s.start)); err != nil {
 			return err
 		}
 	}

@@ -75,7 +75,7 @@ func (g *Group) fit(lo, hi ranges.Index, maxBytes uint64) ranges.Index {
 	})))
 }
 
-// onDisk reports whether entry i is there and nowhere else. Such entries come first.
+// onDisk reports whether entry i can only be read from disk. All entries before it then are too.
 func (g *Group) onDisk(i ranges.Index) bool { return i <= g.uncached() && g.slot(i).at < g.log.synced }
 
 // A Fetch is a read of consecutive entries from disk, to be done and then passed to
@@ -86,11 +86,11 @@ type Fetch struct {
 	extents []extent
 
 	entries []*raftpb.Entry
-	err     error // Why the entry after those could not be read.
+	err     error // Why the entry after the last of entries could not be read.
 }
 
 // An extent is one entry's encoding. It has a copy of what it needs of its segment,
-// which the loop changes at every sync.
+// which the Log changes at every sync.
 type extent struct {
 	file       file
 	fileStart  Position
@@ -148,7 +148,7 @@ func (f *Fetch) reread(x extent, e encodedEntry) error {
 func (x extent) into(b []byte) error { return readAt(x.file, b, int64(x.start-x.fileStart)) }
 
 // FinishFetch returns what f has read, as far as the entries still lie where f looked
-// for them. The rest have been truncated, replaced or moved since, and what f found in
+// for them. The rest have been truncated, replaced or relocated since, and what f found in
 // their place means nothing. So the result may be empty, and the caller then asks again.
 //
 // An error is about an entry that g still has there. If it wraps ErrLostEntry, g has
@@ -172,7 +172,7 @@ func (g *Group) FinishFetch(f *Fetch) ([]*raftpb.Entry, error) {
 	return f.entries, nil
 }
 
-// together returns as many of the first extents as one read should take, as one.
+// together merges as many of the first extents as one read should take.
 func together(extents []extent) extent {
 	all := extents[0]
 	for _, x := range extents[1:] {
@@ -191,7 +191,7 @@ type loadedEntry struct {
 	kind        raftpb.EntryType
 }
 
-// fill decodes e, and passes its payload through own.
+// fill decodes e into d. The function own returns the payload to keep: a copy, if e's buffer is reused.
 func (d *loadedEntry) fill(index ranges.Index, e encodedEntry, own func([]byte) []byte) *raftpb.Entry {
 	d.index, d.term, d.kind = uint64(index), uint64(e.term()), e.kind()
 	d.entry.Index, d.entry.Term, d.entry.Type = &d.index, &d.term, &d.kind

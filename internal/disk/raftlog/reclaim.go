@@ -12,20 +12,20 @@ import (
 )
 
 const (
-	// The work of one Reclaim, in groups visited. Moving an entry takes a read,
-	// and counts as several.
-	reclaimBudget  = 256
-	movedEntryCost = 4
+	// One call of Reclaim visits at most reclaimBudget groups. Relocating an entry takes a
+	// read, and counts as relocatedEntryCost visits.
+	reclaimBudget      = 256
+	relocatedEntryCost = 4
 
-	// Up to one part in this many of a segment is copied to get rid of it, unless
-	// there is no other way. A larger move is made in pieces of that size.
-	movedShare = 8
-	// maxPieceEntries bounds the reads for one piece of a move, as entries lie scattered.
+	// To free a segment, Reclaim relocates at most its size divided by relocatedShare, unless there
+	// is no other way. A larger relocation is written in pieces of that size.
+	relocatedShare = 8
+	// maxPieceEntries bounds the reads for one piece of a relocation, since a group's entries are scattered.
 	maxPieceEntries = 1024
 )
 
 // A Truncator says how far g may be truncated, and whether a flush of the engine would let
-// it go further. With force, it keeps nothing for the sake of other replicas. The group
+// it go further. If force is set, it keeps nothing for the sake of other replicas. The group
 // may be one without a replica. A Truncator must not change the Log.
 type Truncator func(g *Group, force bool) (through ranges.Index, flushHelps bool)
 
@@ -41,9 +41,9 @@ type Reclaimed struct {
 // Reclaim does a bounded amount of work towards freeing the oldest segment, if that lies
 // beyond the retention or the log is Healing. The records that it adds go out with the next Seal.
 //
-// It truncates each group with entries there no further than it needs to, with force
-// once the Log is past its limit. If that is not enough, it moves a small log to the
-// head, and waits for a large one. A large log is moved only as a last resort, when the
+// It truncates each group that has entries there, no further than it needs to, and sets force
+// once the Log is past its limit. If entries remain, it relocates a small group to the head, and
+// waits until a large one can be truncated. A large group is relocated only as a last resort, when the
 // segment must go and no flush would help, and then a piece at a time.
 func (l *Log) Reclaim(allow Truncator) Reclaimed {
 	if l.head().damaged {
@@ -51,42 +51,42 @@ func (l *Log) Reclaim(allow Truncator) Reclaimed {
 	}
 	for budget := reclaimBudget; l.overdue(); budget-- {
 		oldest := l.segments[0]
-		// A batch may move as much again as callers have appended to it, so that a move
-		// keeps pace with them and does not flood a slow disk.
-		if budget <= 0 || l.pending.movedBytes >= l.pieceBytes()+l.pending.freshBytes() {
+		// A frame may hold one piece, plus as many relocated bytes as callers have appended to it.
+		// A relocation thus keeps up with the writes, and does not flood a slow disk.
+		if budget <= 0 || l.pending.relocatedBytes >= l.pieceBytes()+l.pending.freshBytes() {
 			return Reclaimed{More: true}
 		}
-		if len(oldest.holders) == 0 {
+		if len(oldest.writers) == 0 {
 			l.releaseOldest()
 			continue
 		}
-		g := l.groups[oldest.holders[0]]
+		g := l.groups[oldest.writers[0]]
 		held, flushHelps := l.truncateOldest(g, allow)
 		if !held {
-			oldest.holders, l.move = oldest.holders[1:], nil
+			oldest.writers, l.relocation = oldest.writers[1:], nil
 			continue
 		}
-		if !g.moving() && !l.beginMove(g, flushHelps) {
+		if !g.relocating() && !l.beginRelocation(g, flushHelps) {
 			return Reclaimed{Blocked: true, FlushNow: flushHelps && (l.Healing() || l.liveBytes() > l.limitBytes()/2)}
 		}
-		moved, err := g.movePiece()
+		relocated, err := g.relocatePiece()
 		if errors.Is(err, ErrLostEntry) {
-			return Reclaimed{More: true} // The group's owner sees the loss before it is written down.
+			return Reclaimed{More: true} // The replica must learn of the loss before a placeholder is written.
 		} else if err != nil {
 			l.failure = err
 			l.pending.open()
 		}
-		budget -= moved * movedEntryCost
+		budget -= relocated * relocatedEntryCost
 	}
 	return Reclaimed{}
 }
 
 func (l *Log) limitBytes() int64 { return max(l.opts.LimitBytes, 2*l.opts.RetentionBytes) }
-func (l *Log) pieceBytes() int64 { return l.opts.SegmentBytes / movedShare }
+func (l *Log) pieceBytes() int64 { return l.opts.SegmentBytes / relocatedShare }
 
-// overdue reports whether the log could do without its oldest segment. Moved
+// overdue reports whether the log could do without its oldest segment. Relocated
 // records do not count towards the retention: a log whose groups alone exceed
-// it would otherwise chase its own tail for ever.
+// it would otherwise relocate them again and again.
 func (l *Log) overdue() bool {
 	return len(l.segments) > 1 && l.failure == nil &&
 		(l.writing == nil || l.writing.segment != l.segments[0]) &&
@@ -108,31 +108,31 @@ func (l *Log) truncateOldest(g *Group, allow Truncator) (held, flushHelps bool) 
 	return g.latest < end, false
 }
 
-// beginMove reports whether g is to be moved rather than waited for. If so, it charges
+// beginRelocation reports whether g is to be relocated rather than waited for. If so, it charges
 // the oldest segment for that.
-func (l *Log) beginMove(g *Group, flushHelps bool) bool {
+func (l *Log) beginRelocation(g *Group, flushHelps bool) bool {
 	oldest := l.segments[0]
 	bytes := g.BytesAfter(g.truncated) + int64(len(g.slots))*entryHeaderBytes
-	// A lost entry is better truncated than carried along.
-	cheap := bytes == 0 || (oldest.movedBytes+bytes <= l.maxSegmentBytes()/movedShare && !(flushHelps && g.Lost() != 0))
+	// A lost entry is better truncated than relocated.
+	cheap := bytes == 0 || (oldest.relocatedBytes+bytes <= l.maxSegmentBytes()/relocatedShare && !(flushHelps && g.Lost() != 0))
 	lastResort := !flushHelps && (l.Healing() || l.liveBytes() > l.limitBytes())
 	if !cheap && !lastResort {
 		return false
 	}
-	oldest.movedBytes += bytes
+	oldest.relocatedBytes += bytes
 	return true
 }
 
-// moving reports whether some pieces of g have been written, and the last has not.
-func (g *Group) moving() bool { return g.log.move != nil && g.log.move.id == g.id }
+// relocating reports whether some pieces of g have been written, and the last has not.
+func (g *Group) relocating() bool { return g.log.relocation != nil && g.log.relocation.id == g.id }
 
-// movePiece writes g's next entries again at the head, and returns how many. The group
+// relocatePiece writes g's next entries again at the head, and returns how many. The group
 // goes on using the old copies until the last piece, so a crash in between changes nothing.
-func (g *Group) movePiece() (moved int, err error) {
+func (g *Group) relocatePiece() (relocated int, err error) {
 	l := g.log
-	r := record{kind: movedRecord, state: g.state, prev: g.truncated}
-	if g.moving() && l.move.Last() > g.truncated {
-		r.prev, r.resumes = l.move.Last(), true
+	r := record{kind: relocatedRecord, state: g.state, prev: g.truncated}
+	if g.relocating() && l.relocation.Last() > g.truncated {
+		r.prev, r.resumes = l.relocation.Last(), true
 	}
 	r.prevTerm, _ = g.Term(r.prev)
 	entries, err := g.piece(r.prev + 1)
@@ -144,13 +144,13 @@ func (g *Group) movePiece() (moved int, err error) {
 	}
 	truncated, before := g.truncated, l.pending.end()
 	if after := g.write(r, entries); len(entries) > 0 {
-		l.pending.movedBytes += int64(after - before)
+		l.pending.relocatedBytes += int64(after - before)
 	}
 	g.Truncate(truncated) // The first pieces may be from before the latest truncation.
 	return len(entries), nil
 }
 
-// piece returns as many entries from lo on as one record should move, with
+// piece returns as many entries from lo on as one record should relocate, with
 // placeholders for those that are known to be lost.
 func (g *Group) piece(lo ranges.Index) (entries []*raftpb.Entry, err error) {
 	if lo > g.Last() {

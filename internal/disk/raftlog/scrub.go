@@ -1,10 +1,11 @@
 package raftlog
 
-// A Scrub reads at least one frame, and otherwise this part of Options.SegmentBytes.
+// A Scrub reads Options.SegmentBytes divided by scrubShare, or one frame if that is larger.
 const scrubShare = 64
 
 // A Scrub is one step of a pass that checks the log's files. Damage to a record costs
-// the whole log if Open finds it, and nothing while the index is still in memory.
+// the whole log if Open finds it. Found earlier it costs nothing, since the record can be
+// written again from the index in memory.
 type Scrub struct {
 	salt      salt
 	stepBytes int64
@@ -16,7 +17,7 @@ type Scrub struct {
 }
 
 // Scrub returns the next step, to be done and then passed to FinishScrub. The caller
-// sets the pace, and has one step out at a time.
+// sets the pace, and finishes each step before it asks for the next.
 func (l *Log) Scrub() *Scrub {
 	s := &Scrub{salt: l.salt, stepBytes: max(l.opts.SegmentBytes/scrubShare, headerBytes)}
 	from := max(l.scrubbed, l.segments[0].start)
@@ -102,7 +103,7 @@ func (l *Log) FinishScrub(s *Scrub) (bytes int64, passed bool) {
 		return markBytes, true
 	case s.frames.start < l.segments[0].start: // The file may have been reused since.
 	case isDamage(s.err):
-		l.condemn(l.locate(s.frames.start))
+		l.markDamaged(l.locate(s.frames.start))
 		l.scrubbed = frameStart(s.frames.end)
 	default:
 		l.scrubbed = s.frames.start + Position(s.checkedBytes)
