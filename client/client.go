@@ -26,13 +26,14 @@
 // split. A range whose nodes are short of memory remembers writes for only 5
 // seconds, and a retry that comes later than that fails with ErrUnknown.
 //
-// Anything else that the cluster keeps refusing, as it does when a range has
+// An operation that the cluster keeps refusing, as it does when a range has
 // lost its majority, fails with ErrNotApplied after about 4 seconds.
 // An error caused by the context also wraps the context's error.
 //
 // # Overload
 //
-// An operation is sent only when its node has credit for it, and otherwise waits
+// Each node limits how many operations a Client may have in flight there, and lowers
+// the limit when it falls behind. An operation beyond the limit waits, unsent,
 // in the Client. It fails with [ErrOverloaded] and [ErrNotApplied] after a second
 // of that, or at once if 65,536 others already wait for the same node.
 package client
@@ -94,7 +95,7 @@ type options struct {
 	err error
 }
 
-// WithCerts connects with TLS, as the holder of a directory that `drover certs
+// WithCerts connects with TLS, using the certificates in a directory that `drover certs
 // client` made. Later connections pick up renewed files. An empty dir means no TLS.
 func WithCerts(dir string) Option {
 	return func(o *options) {

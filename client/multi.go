@@ -62,7 +62,7 @@ func (c *Client) MultiPut(ctx context.Context, pairs ...Pair) error {
 	case applied == 0:
 		return errs[0]
 	}
-	// The cause is not wrapped: it says "not applied", which is true of one key only.
+	// The cause is not wrapped, because ErrNotApplied is true of its key but not of the whole call.
 	partial := fmt.Errorf("%w: %d of %d keys were set; one that was not: %v", ErrUnknown, applied, len(distinct), errs[0])
 	if err := ctx.Err(); err != nil {
 		return fmt.Errorf("%w: %w", partial, err)

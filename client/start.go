@@ -84,7 +84,7 @@ func (c *Client) Start(op Op, timeout time.Duration, done func(Result, error)) {
 	c.router.Submit(&op.req, timeout, callback(done))
 }
 
-// A callback is a router.Receiver.
+// A callback adapts the function given to Start to router.Receiver, without an allocation.
 type callback func(Result, error)
 
 func (done callback) Receive(resp wire.Response, err error) {

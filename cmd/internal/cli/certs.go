@@ -53,7 +53,7 @@ keys. An admin also changes the cluster and takes profiles.`,
 	})
 }
 
-// authorityCommand completes cmd as one that needs the authority.
+// authorityCommand has cmd call run with the certificate authority that --ca names.
 func authorityCommand(cmd *cobra.Command, run func(*certs.Authority, []string) error) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		dir := cmd.Flag("ca").Value.String()

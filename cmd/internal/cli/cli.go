@@ -1,5 +1,6 @@
 // Package cli is the command line that drover and drover-lab share: running a node,
-// reading and writing keys, and operating a cluster. It turns flags into calls, and no more.
+// reading and writing keys, and operating a cluster. It only turns flags into calls and prints
+// the results. A command that fails exits non-zero, with one line that says what to do.
 package cli
 
 import (
@@ -25,7 +26,7 @@ const (
 	groupOperate = "operate"
 )
 
-// commands is filled by each file's init.
+// commands holds the commands that both programs have. Each file's init function registers its own.
 var commands []*cobra.Command
 
 func register(more ...*cobra.Command) { commands = append(commands, more...) }
@@ -60,6 +61,8 @@ func complete(root *cobra.Command) *cobra.Command {
 	return root
 }
 
+// flagsFromEnvironment gives each flag that is not on the command line the value of its
+// environment variable, such as DROVER_ADDR for --addr.
 func flagsFromEnvironment(cmd *cobra.Command, _ []string) (err error) {
 	cmd.Flags().VisitAll(func(f *pflag.Flag) {
 		name := "DROVER_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
@@ -94,7 +97,7 @@ func argsAtLeast(count int) cobra.PositionalArgs {
 	return func(cmd *cobra.Command, args []string) error { return ArgCount(max(count, len(args)))(cmd, args) }
 }
 
-// Offer gives the shell a flag's values to complete.
+// Offer sets the values that shell completion offers for a flag.
 func Offer(cmd *cobra.Command, flag string, values ...string) {
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc(flag, cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp)))
 }

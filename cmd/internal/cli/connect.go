@@ -21,7 +21,7 @@ import (
 const (
 	// startupWait is how long a command waits for a node that is still starting.
 	startupWait = 5 * time.Second
-	// answerWait is how long a question may take before another node is asked.
+	// answerWait bounds one attempt of a call that changes nothing.
 	answerWait = 15 * time.Second
 )
 
@@ -69,7 +69,7 @@ func (t *Target) Admin() (*api.Client, error) {
 	}), nil
 }
 
-// adminCommand completes cmd as one that operates a cluster.
+// adminCommand adds the flags of a Target to cmd, and has it call run with that cluster's API.
 func adminCommand(cmd *cobra.Command, run func(context.Context, api.Cluster, []string) error) *cobra.Command {
 	t := TargetFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -83,8 +83,8 @@ func adminCommand(cmd *cobra.Command, run func(context.Context, api.Cluster, []s
 	return cmd
 }
 
-// Ask puts a question that changes nothing, and repeats it for a few seconds
-// while the cluster is starting or between leaders.
+// Ask makes a call that changes nothing. It retries for a few seconds while the cluster is
+// starting or is electing a planner.
 func Ask[T any](ctx context.Context, question func(context.Context) (T, error)) (T, error) {
 	for began := time.Now(); ; {
 		attempt, cancel := context.WithTimeout(ctx, answerWait)
@@ -102,8 +102,8 @@ func Ask[T any](ctx context.Context, question func(context.Context) (T, error)) 
 	}
 }
 
-// change waits for the cluster to answer, and then makes a change once. A
-// failed change may have happened, so repeating it is left to the operator.
+// change waits a few seconds for the cluster's status to be current, and then calls do once, while
+// a spinner shows doing. A change that fails may have happened, so it is not retried.
 func change(ctx context.Context, c api.Cluster, doing string, do func() error) error {
 	defer startSpinner(doing).stop()
 	for began := time.Now(); ; {

@@ -19,7 +19,7 @@ func init() { register(getCommand(), putCommand(), delCommand(), scanCommand()) 
 // requestWait bounds one get, put or delete.
 const requestWait = 10 * time.Second
 
-// dataCommand completes cmd as one that reads or writes keys.
+// dataCommand adds the flags of a Target to cmd, and has it call run with a client of that cluster.
 func dataCommand(cmd *cobra.Command, run func(context.Context, *client.Client, []string) error) *cobra.Command {
 	t := TargetFlags(cmd)
 	cmd.GroupID = groupData
@@ -84,7 +84,7 @@ func putCommand() *cobra.Command {
 				return err
 			}
 			if len(value) == 0 {
-				// More likely a script that forgot an argument than a wish to blank the key.
+				// A script has more likely forgotten an argument than meant to store an empty value.
 				return errors.New(`give a VALUE ("" for an empty one), or send one to standard input`)
 			}
 		}

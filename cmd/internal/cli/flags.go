@@ -60,8 +60,8 @@ func (f *nodeFlag) Set(text string) error {
 	return nil
 }
 
-// among returns the node that f names. An address outlives its stores, so it
-// stands for the one that is not dead, or else for the newest.
+// among returns the node that f names. Several stores may have had the same address, as when
+// a disk was replaced. The address then names the one that is neither dead nor removed, or else the newest.
 func (f *nodeFlag) among(nodes []api.Node) (ranges.NodeID, error) {
 	var found ranges.NodeID
 	for _, n := range nodes {

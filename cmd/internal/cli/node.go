@@ -19,8 +19,8 @@ import (
 
 func init() { register(initCommand()) }
 
-// NodeCommand returns the command that runs a node. If configure is not nil, it has the
-// last word on the node's configuration.
+// NodeCommand returns the command that runs a node. If configure is not nil, it is called
+// after the flags have been read, and may change the node's configuration.
 func NodeCommand(configure func(*node.Config) error) *cobra.Command {
 	var (
 		cfg             node.Config
@@ -89,7 +89,8 @@ SIGTERM or Ctrl-C transfers the node's leaderships, and then it exits.`,
 	return cmd
 }
 
-// runNode restarts in place, keeping the process ID that a supervisor watches.
+// runNode runs a node. If the node must start again, it executes this program anew, which keeps the
+// process ID that a supervisor watches.
 func runNode(ctx context.Context, cfg node.Config) error {
 	if err := node.Run(ctx, cfg); !errors.Is(err, node.ErrRestart) {
 		return err

@@ -141,8 +141,8 @@ func verifyCommand() *cobra.Command {
 	})
 }
 
-// verify asks again if the node that is comparing goes away. It restarts if it finds
-// damage in its own data.
+// verify retries if the node that runs the comparison goes away. That is to be expected, because a
+// node restarts when it finds damage in its own data.
 func verify(ctx context.Context, c api.Cluster) (v api.Verification, err error) {
 	const attempts = 3
 	for range attempts {

@@ -62,8 +62,8 @@ func printable(text string) string {
 
 func isTerminal(f *os.File) bool { return term.IsTerminal(int(f.Fd())) }
 
-// A spinner tells whoever watches stderr what a long wait is for. Scripts see
-// nothing, so that a failure stays one line.
+// A spinner shows on stderr what a long wait is for. It prints nothing unless stderr is a
+// terminal, so a script that captures a failure gets one line.
 type spinner struct {
 	text chan string
 	done chan struct{}

@@ -257,8 +257,9 @@ func waitCommand() *cobra.Command {
 	return cmd
 }
 
-// awaitStatus polls until pending has nothing left to name. A cluster that has
-// never answered is probably a wrong address, and is not awaited for ever.
+// awaitStatus polls the status until pending, which describes what is still awaited, returns the
+// empty string. Without a timeout it waits for ever, unless the cluster has never answered: the
+// address is then probably wrong.
 func awaitStatus(ctx context.Context, c api.Cluster, timeout time.Duration, pending func(api.Status) (string, error)) error {
 	limited := ctx
 	if timeout > 0 {

@@ -86,7 +86,7 @@ func startSettled(ctx context.Context, opts localcluster.Options) (*localcluster
 	if err != nil || len(c.Nodes()) < 3 {
 		return c, err
 	}
-	// Settling may take long after a node was lost, and the cluster is of use meanwhile.
+	// If a node was lost, its replicas may take long to replace, and the cluster can serve meanwhile.
 	settling, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	if err := c.Wait(settling); err != nil && ctx.Err() == nil {
