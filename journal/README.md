@@ -93,6 +93,7 @@ All packages were once directly in `internal/`. Each is now in one of eight fold
 | | courier | `ReplyBatcher` |
 | Testing | tether; post | fault injection; fault proxy |
 | | order (of an operator); cure (of a fault); founder | admin op; heal; initial voter |
+| | sweep; world; doubt (in lincheck) | breadth-first search; key state; indeterminate write |
 
 Some words name mechanisms that have been removed. The pacer, spacer and metronome were forms of write coalescing, which
 `transport.Rotation` and the loop's rounds now do. The window (a concurrency limit), the brake (a retry budget), and the lobby and

@@ -44,7 +44,7 @@ func (r register) apply(op *Op) (next register, code wire.Code) {
 	case wire.Increment:
 		return r.increment(op.Delta)
 	}
-	panic(fmt.Sprintf("history: %v is not an operation on one key", op))
+	panic(fmt.Sprintf("lincheck: %v is not an operation on one key", op))
 }
 
 func (r register) increment(delta int64) (register, wire.Code) {
@@ -80,24 +80,24 @@ func (r register) explains(op *Op) (next register, ok bool) {
 // An effect is an index into model.effects.
 type effect int32
 
-// A world is one way that a key may stand: its register, and the writes of
-// unknown outcome that have not applied and still may. Worlds are immutable.
-type world struct {
+// A keyState is one state that a key may be in: its register, and its indeterminate writes.
+// Those are the writes of unknown outcome that have not applied and still may. It is immutable.
+type keyState struct {
 	register
-	doubts []effect // Sorted; an effect appears once for each such write.
+	indeterminate []effect // Sorted; an effect appears once for each such write.
 }
 
-func (w world) equal(other world) bool {
-	return w.register == other.register && slices.Equal(w.doubts, other.doubts)
+func (w keyState) equal(other keyState) bool {
+	return w.register == other.register && slices.Equal(w.indeterminate, other.indeterminate)
 }
 
 // covers reports whether whatever can follow other can also follow w.
-func (w world) covers(other world) bool {
+func (w keyState) covers(other keyState) bool {
 	if w.register != other.register {
 		return false
 	}
-	needed := other.doubts
-	for _, e := range w.doubts {
+	needed := other.indeterminate
+	for _, e := range w.indeterminate {
 		if len(needed) > 0 && needed[0] == e {
 			needed = needed[1:]
 		}
@@ -105,18 +105,17 @@ func (w world) covers(other world) bool {
 	return len(needed) == 0
 }
 
-// A model steps the worlds of one key.
+// A model steps the possible states of one key.
 //
-// The usual way to check a write of unknown outcome leaves it open for ever,
-// which doubles the search with each one. Here it is an instant at its call that
-// adds a doubt, and doubts are spent only when an answer cannot be explained
-// without them. That loses no explanation: a write that may apply now may also
-// apply later.
+// The usual way to check a write of unknown outcome leaves it open for ever, which doubles the
+// search with each one. Here such a write ends at its call, where it is added to the state's
+// indeterminate writes. One of those is applied only when an answer cannot be explained without
+// it. That loses no explanation: a write that may apply now may also apply later.
 //
-// Doubts can explain an answer in many ways, and nearly always any will do. So
-// the model follows only width of them. An order found like that is a real one,
-// but finding none proves something only if the model never narrowed. A model that
-// pools errs the other way: it keeps every explanation, and admits false ones.
+// Indeterminate writes can explain an answer in many ways, and nearly always any will do. So the
+// model follows at most width states. An order found like that is a real one, but finding none
+// proves something only if the model never narrowed. A model that pools errs the other way: it
+// keeps every explanation, and admits false ones.
 type model struct {
 	effects  []Op
 	read     []bool // By effect: some get returned its value, and may need it.
@@ -162,63 +161,63 @@ func newModel(ops []*Op, width int) *model {
 	return m
 }
 
-// step returns the worlds that may follow op; none if op is impossible.
-func (m *model) step(ctx context.Context, worlds []world, op *Op) []world {
-	var next []world
-	for _, w := range worlds {
+// step returns the states that may follow op; none if op is impossible.
+func (m *model) step(ctx context.Context, states []keyState, op *Op) []keyState {
+	var next []keyState
+	for _, w := range states {
 		if op.Outcome == Unknown {
-			at, _ := slices.BinarySearch(w.doubts, m.of[op])
-			next = append(next, world{w.register, slices.Insert(slices.Clone(w.doubts), at, m.of[op])})
+			at, _ := slices.BinarySearch(w.indeterminate, m.of[op])
+			next = append(next, keyState{w.register, slices.Insert(slices.Clone(w.indeterminate), at, m.of[op])})
 		} else if r, ok := w.explains(op); ok {
-			next = include(next, world{r, w.doubts})
-		} else if len(w.doubts) > 0 {
-			next = m.spendDoubts(ctx, w, op, next)
+			next = include(next, keyState{r, w.indeterminate})
+		} else if len(w.indeterminate) > 0 {
+			next = m.applyIndeterminate(ctx, w, op, next)
 		}
 	}
 	return next
 }
 
-// narrow keeps the search within its width. It may reorder worlds.
-func (m *model) narrow(worlds []world) []world {
-	if len(worlds) <= m.width {
-		return worlds
+// narrow keeps the search within its width. It may reorder states.
+func (m *model) narrow(states []keyState) []keyState {
+	if len(states) <= m.width {
+		return states
 	}
 	m.narrowed.Store(true)
 	if m.pools {
-		return pool(worlds)
+		return pool(states)
 	}
-	slices.SortStableFunc(worlds, func(a, b world) int { return m.worth(b) - m.worth(a) })
-	return worlds[:m.width]
+	slices.SortStableFunc(states, func(a, b keyState) int { return m.worth(b) - m.worth(a) })
+	return states[:m.width]
 }
 
-// pool returns, for each register, the least world that covers all that have it.
-func pool(worlds []world) (pooled []world) {
-	for _, w := range worlds {
-		i := slices.IndexFunc(pooled, func(p world) bool { return p.register == w.register })
+// pool returns, for each register, the least state that covers all that have it.
+func pool(states []keyState) (pooled []keyState) {
+	for _, w := range states {
+		i := slices.IndexFunc(pooled, func(p keyState) bool { return p.register == w.register })
 		if i < 0 {
 			pooled = append(pooled, w)
 			continue
 		}
-		var doubts []effect
-		rest := w.doubts
-		for _, e := range pooled[i].doubts {
+		var indeterminate []effect
+		rest := w.indeterminate
+		for _, e := range pooled[i].indeterminate {
 			for ; len(rest) > 0 && rest[0] < e; rest = rest[1:] {
-				doubts = append(doubts, rest[0])
+				indeterminate = append(indeterminate, rest[0])
 			}
-			doubts = append(doubts, e)
+			indeterminate = append(indeterminate, e)
 			if len(rest) > 0 && rest[0] == e {
 				rest = rest[1:]
 			}
 		}
-		pooled[i].doubts = append(doubts, rest...)
+		pooled[i].indeterminate = append(indeterminate, rest...)
 	}
 	return pooled
 }
 
-// worth guesses how much w's doubts will be needed.
-func (m *model) worth(w world) int {
-	worth := len(w.doubts)
-	for _, e := range w.doubts {
+// worth guesses how much w's indeterminate writes will be needed.
+func (m *model) worth(w keyState) int {
+	worth := len(w.indeterminate)
+	for _, e := range w.indeterminate {
 		if m.read[e] {
 			worth += 10
 		}
@@ -226,34 +225,34 @@ func (m *model) worth(w world) int {
 	return worth
 }
 
-// spendDoubts adds to found every shortest way for from's doubts to explain op.
-func (m *model) spendDoubts(ctx context.Context, from world, op *Op, found []world) []world {
-	reached := map[register][]world{from.register: {from}}
-	queue := []world{from}
+// applyIndeterminate adds to found every shortest way for from's indeterminate writes to explain op.
+func (m *model) applyIndeterminate(ctx context.Context, from keyState, op *Op, found []keyState) []keyState {
+	reached := map[register][]keyState{from.register: {from}}
+	queue := []keyState{from}
 	for tried := 0; tried < len(queue) && ctx.Err() == nil; tried++ {
 		if tried > 4*m.width && !m.pools {
 			m.narrowed.Store(true)
 			break
 		}
 		w := queue[tried]
-		for i, e := range w.doubts {
+		for i, e := range w.indeterminate {
 			write := &m.effects[e]
-			// Nothing is gained by spending a doubt and then overwriting it blindly.
-			wasteful := !write.Kind.Conditional() && len(w.doubts) < len(from.doubts)
-			if wasteful || (i > 0 && w.doubts[i-1] == e) {
+			// Nothing is gained by applying an indeterminate write and then overwriting it blindly.
+			wasteful := !write.Kind.Conditional() && len(w.indeterminate) < len(from.indeterminate)
+			if wasteful || (i > 0 && w.indeterminate[i-1] == e) {
 				continue
 			}
 			r, _ := w.apply(write)
 			if r == w.register {
 				continue
 			}
-			after := world{r, slices.Delete(slices.Clone(w.doubts), i, i+1)}
-			if slices.ContainsFunc(reached[r], func(old world) bool { return old.covers(after) }) {
+			after := keyState{r, slices.Delete(slices.Clone(w.indeterminate), i, i+1)}
+			if slices.ContainsFunc(reached[r], func(old keyState) bool { return old.covers(after) }) {
 				continue
 			}
 			reached[r] = append(reached[r], after)
 			if r, ok := after.explains(op); ok {
-				found = include(found, world{r, after.doubts})
+				found = include(found, keyState{r, after.indeterminate})
 			} else {
 				queue = append(queue, after)
 			}
@@ -262,10 +261,10 @@ func (m *model) spendDoubts(ctx context.Context, from world, op *Op, found []wor
 	return found
 }
 
-// include adds w to worlds, of which none covers another.
-func include(worlds []world, w world) []world {
-	if slices.ContainsFunc(worlds, func(old world) bool { return old.covers(w) }) {
-		return worlds
+// include adds w to states, of which none covers another.
+func include(states []keyState, w keyState) []keyState {
+	if slices.ContainsFunc(states, func(old keyState) bool { return old.covers(w) }) {
+		return states
 	}
-	return append(slices.DeleteFunc(worlds, w.covers), w)
+	return append(slices.DeleteFunc(states, w.covers), w)
 }

@@ -17,13 +17,13 @@ import (
 // later is still an order with it moved here. So a position allows nothing else.
 // That only ever rules orders out, so it cannot let a wrong history pass.
 type position struct {
-	worlds []world
+	states []keyState
 	open   []*Op // Not yet placed, and may come next.
 	later  []*Op // By call. Each was called after one of open had closed.
 	forced *Op   // The only one of open worth trying, if there is one.
 }
 
-func newPosition(worlds []world, open, later []*Op) *position {
+func newPosition(states []keyState, open, later []*Op) *position {
 	closes := time.Duration(math.MaxInt64)
 	for _, op := range open {
 		closes = min(closes, op.closes())
@@ -31,7 +31,7 @@ func newPosition(worlds []world, open, later []*Op) *position {
 	for ; len(later) > 0 && later[0].Call <= closes; later = later[1:] {
 		open, closes = append(open, later[0]), min(closes, later[0].closes())
 	}
-	p := &position{worlds: worlds, open: open, later: later}
+	p := &position{states: states, open: open, later: later}
 	if i := slices.IndexFunc(open, p.harmless); i >= 0 {
 		p.forced = open[i]
 	}
@@ -39,7 +39,7 @@ func newPosition(worlds []world, open, later []*Op) *position {
 }
 
 // harmless reports whether placing op now closes off nothing. A write of unknown
-// outcome only adds a doubt, which need never be spent.
+// outcome only adds an indeterminate write, which need never be applied.
 func (p *position) harmless(op *Op) bool {
 	if op.Outcome == Unknown {
 		return true
@@ -47,13 +47,13 @@ func (p *position) harmless(op *Op) bool {
 	if op.Kind != wire.Get && op.Code == wire.OK {
 		return false
 	}
-	return !slices.ContainsFunc(p.worlds, func(w world) bool {
+	return !slices.ContainsFunc(p.states, func(w keyState) bool {
 		_, ok := w.explains(op)
 		return !ok
 	})
 }
 
-// after returns the position once op has led to worlds.
-func (p *position) after(op *Op, worlds []world) *position {
-	return newPosition(worlds, slices.DeleteFunc(slices.Clone(p.open), func(other *Op) bool { return other == op }), p.later)
+// after returns the position once op has led to states.
+func (p *position) after(op *Op, states []keyState) *position {
+	return newPosition(states, slices.DeleteFunc(slices.Clone(p.open), func(other *Op) bool { return other == op }), p.later)
 }

@@ -49,12 +49,12 @@ func (f *Finding) WritePicture(w io.Writer) error {
 // A mark is a moment with no operation open, and a state that may hold there.
 type mark struct {
 	next   int
-	worlds []world
+	states []keyState
 }
 
 // checkKey returns nil if ops are linearizable. Porcupine decides most keys at
-// once, and copes best when many operations overlap; a sweep copes best with a
-// long history that has many writes in doubt. Either one's verdict is final.
+// once, and copes best when many operations overlap; a breadth-first search copes best with a
+// long history that has many indeterminate writes. Either one's verdict is final.
 // Between them comes the order in which the writes were given, which can only pass.
 func checkKey(key string, ops []*Op, timeout time.Duration) *Finding {
 	given := slices.Clone(ops)
@@ -65,7 +65,7 @@ func checkKey(key string, ops []*Op, timeout time.Duration) *Finding {
 		return nil
 	}
 	if f != nil && f.Undecided {
-		f = sweepKey(key, ops, began.Add(timeout/2))
+		f = checkBreadthFirst(key, ops, began.Add(timeout/2))
 	}
 	if f != nil && f.Undecided {
 		f = searchKey(key, ops, began.Add(timeout))
@@ -94,20 +94,20 @@ func searchKey(key string, ops []*Op, deadline time.Time) *Finding {
 // the last. That was one of several possible states, so a part that fails is
 // tried again together with more and more of what came before. If it fails even
 // from the very start, it is returned.
-func (m *model) searchParts(ops []*Op, deadline time.Time) ([]world, []*Op, porcupine.CheckResult) {
-	marks := []mark{{worlds: []world{{}}}}
+func (m *model) searchParts(ops []*Op, deadline time.Time) ([]keyState, []*Op, porcupine.CheckResult) {
+	marks := []mark{{states: []keyState{{}}}}
 	for marks[len(marks)-1].next < len(ops) {
 		last := marks[len(marks)-1]
 		end := partEnd(ops, last.next, partOps)
 		for back := 1; ; back *= 2 {
 			from := marks[len(marks)-1]
-			worlds, verdict := m.search(from.worlds, ops[from.next:end], deadline)
+			states, verdict := m.search(from.states, ops[from.next:end], deadline)
 			if verdict == porcupine.Ok {
-				marks = append(marks, mark{end, worlds})
+				marks = append(marks, mark{end, states})
 				break
 			}
 			if verdict == porcupine.Unknown || len(marks) == 1 {
-				return last.worlds, ops[last.next:end], verdict
+				return last.states, ops[last.next:end], verdict
 			}
 			marks = marks[:max(1, len(marks)-back)]
 		}
@@ -135,19 +135,19 @@ func (op *Op) closes() time.Duration {
 	return op.Return
 }
 
-// search looks for an order of ops, and returns the worlds that it ends in.
-func (m *model) search(from []world, ops []*Op, deadline time.Time) ([]world, porcupine.CheckResult) {
+// search looks for an order of ops, and returns the states that it ends in.
+func (m *model) search(from []keyState, ops []*Op, deadline time.Time) ([]keyState, porcupine.CheckResult) {
 	left := time.Until(deadline)
 	if left <= 0 {
 		return nil, porcupine.Unknown
 	}
 	// Porcupine does not return its final state, so a last step hands it out.
-	final := make(chan []world, 1)
+	final := make(chan []keyState, 1)
 	spec := m.spec(from, ops)
 	step := spec.StepContext
 	spec.StepContext = func(ctx context.Context, state, input, output any) (bool, any) {
 		if input == nil {
-			final <- state.(*position).worlds
+			final <- state.(*position).states
 			return true, state
 		}
 		return step(ctx, state, input, output)
@@ -161,7 +161,7 @@ func (m *model) search(from []world, ops []*Op, deadline time.Time) ([]world, po
 	return <-final, verdict
 }
 
-func (m *model) spec(from []world, ops []*Op) porcupine.Model {
+func (m *model) spec(from []keyState, ops []*Op) porcupine.Model {
 	return porcupine.Model{
 		Init: func() any { return newPosition(from, nil, ops) },
 		StepContext: func(ctx context.Context, state, input, _ any) (bool, any) {
@@ -169,7 +169,7 @@ func (m *model) spec(from []world, ops []*Op) porcupine.Model {
 			if p.forced != nil && p.forced != op {
 				return false, nil
 			}
-			next := m.narrow(m.step(ctx, p.worlds, op))
+			next := m.narrow(m.step(ctx, p.states, op))
 			if len(next) == 0 {
 				return false, nil
 			}
@@ -177,10 +177,10 @@ func (m *model) spec(from []world, ops []*Op) porcupine.Model {
 		},
 		// Porcupine compares only states that have placed the same operations.
 		Equal: func(a, b any) bool {
-			return slices.EqualFunc(a.(*position).worlds, b.(*position).worlds, world.equal)
+			return slices.EqualFunc(a.(*position).states, b.(*position).states, keyState.equal)
 		},
 		DescribeOperation: func(input, _ any) string { return input.(*Op).String() },
-		DescribeState:     func(state any) string { return describeWorlds(state.(*position).worlds) },
+		DescribeState:     func(state any) string { return describeWorlds(state.(*position).states) },
 	}
 }
 
@@ -202,15 +202,15 @@ func layOut(ops []*Op) []porcupine.Operation {
 	return operations
 }
 
-func describeWorlds(worlds []world) string {
-	texts := make([]string, len(worlds))
-	for i, w := range worlds {
+func describeWorlds(states []keyState) string {
+	texts := make([]string, len(states))
+	for i, w := range states {
 		texts[i] = "absent"
 		if w.present {
 			texts[i] = fmt.Sprintf("%.40q", w.value)
 		}
-		if len(w.doubts) > 0 {
-			texts[i] += fmt.Sprintf(" with %d writes in doubt", len(w.doubts))
+		if len(w.indeterminate) > 0 {
+			texts[i] += fmt.Sprintf(" with %d indeterminate writes", len(w.indeterminate))
 		}
 	}
 	return strings.Join(texts, " or ")

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxPositions bounds a sweep's memory. It takes a dozen writes that all
+	// maxPositions bounds the search's memory. It takes a dozen writes that all
 	// overlap to reach it, and those are better left to Porcupine.
 	maxPositions = 1 << 14
 
@@ -17,25 +17,24 @@ const (
 	contextOps = 20
 )
 
-// sweepKey decides ops by following every order at once, so it never goes back.
+// checkBreadthFirst decides ops by following every order at once, so it never backtracks.
 //
-// Porcupine follows one order, and takes a doubt to excuse it wherever a better
-// order needed none. When a doubt is really needed, thousands of operations later,
-// it must undo all the ways to have wasted it. In a sweep the thrifty order covers
-// the wasteful ones as soon as they meet.
+// Porcupine searches depth first. It may use up an indeterminate write to explain an answer that
+// another order explains without one. If that write is needed thousands of operations later,
+// Porcupine must undo every way of having wasted it. In a breadth-first search, the state that
+// still has the write covers those that do not, as soon as their orders meet.
 //
-// The worlds that remain can still be too many. Dropping some can only fail a
-// right history, and pooling their doubts can only pass a wrong one. So a pass
-// counts only from the first, and a failure only from the second, or from a sweep
-// that did neither.
-func sweepKey(key string, ops []*Op, deadline time.Time) *Finding {
+// The states that remain can still be too many. Dropping some can only fail a right history, and
+// pooling their indeterminate writes can only pass a wrong one. So a pass counts only if nothing
+// was pooled, and a failure only if nothing was dropped.
+func checkBreadthFirst(key string, ops []*Op, deadline time.Time) *Finding {
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
 	for width := 1; ; width *= 4 {
 		for _, pools := range []bool{false, true} {
 			m := newModel(ops, width)
 			m.pools = pools
-			from, part, verdict := m.sweepParts(ctx, ops)
+			from, part, verdict := m.advanceParts(ctx, ops)
 			switch exact := !m.narrowed.Load(); {
 			case verdict == porcupine.Unknown:
 				return &Finding{Key: key, Undecided: true}
@@ -49,19 +48,19 @@ func sweepKey(key string, ops []*Op, deadline time.Time) *Finding {
 	}
 }
 
-// sweepParts carries the worlds over each moment at which nothing is open. If
-// none is left, it returns the last operations, and the worlds before them.
-func (m *model) sweepParts(ctx context.Context, ops []*Op) ([]world, []*Op, porcupine.CheckResult) {
-	at := mark{worlds: []world{{}}}
+// advanceParts carries the states over each moment at which nothing is open. If
+// none is left, it returns the last operations, and the states before them.
+func (m *model) advanceParts(ctx context.Context, ops []*Op) ([]keyState, []*Op, porcupine.CheckResult) {
+	at := mark{states: []keyState{{}}}
 	for shown, recent := at, at; at.next < len(ops); {
 		end := partEnd(ops, at.next, 1)
-		worlds, complete := m.sweep(ctx, at.worlds, ops[at.next:end])
+		states, complete := m.advance(ctx, at.states, ops[at.next:end])
 		if !complete {
 			return nil, nil, porcupine.Unknown
-		} else if len(worlds) == 0 {
-			return shown.worlds, ops[shown.next:end], porcupine.Illegal
+		} else if len(states) == 0 {
+			return shown.states, ops[shown.next:end], porcupine.Illegal
 		}
-		at = (mark{end, worlds})
+		at = (mark{end, states})
 		if at.next-recent.next >= contextOps {
 			shown, recent = recent, at
 		}
@@ -69,8 +68,8 @@ func (m *model) sweepParts(ctx context.Context, ops []*Op) ([]world, []*Op, porc
 	return nil, nil, porcupine.Ok
 }
 
-// sweep returns the worlds in which any order of ops may end.
-func (m *model) sweep(ctx context.Context, from []world, ops []*Op) (worlds []world, complete bool) {
+// advance returns the states in which any order of ops may end.
+func (m *model) advance(ctx context.Context, from []keyState, ops []*Op) (states []keyState, complete bool) {
 	f := frontier{number: make(map[*Op]uint64, len(ops))}
 	for i, op := range ops {
 		f.number[op] = uint64(i)
@@ -80,24 +79,24 @@ func (m *model) sweep(ctx context.Context, from []world, ops []*Op) (worlds []wo
 		for _, p := range f.take(m) {
 			for _, op := range p.open {
 				if p.forced == nil || p.forced == op {
-					f.add(p.after(op, m.step(ctx, p.worlds, op)))
+					f.add(p.after(op, m.step(ctx, p.states, op)))
 				}
 			}
-			// A step that ctx cut short has left worlds out.
+			// A step that ctx cut short has left states out.
 			if ctx.Err() != nil || len(f.positions) > maxPositions {
 				return nil, false
 			}
 		}
 	}
 	for _, p := range f.take(m) {
-		worlds = append(worlds, p.worlds...)
+		states = append(states, p.states...)
 	}
-	return worlds, true
+	return states, true
 }
 
 // A frontier gathers the positions that have placed equally many operations.
 //
-// Invariant: the worlds of each position have one register, and no two positions
+// Invariant: the states of each position have one register, and no two positions
 // have both the same register and the same operations open.
 type frontier struct {
 	number    map[*Op]uint64
@@ -118,13 +117,13 @@ func (f *frontier) add(p *position) {
 	if f.index == nil {
 		f.index = map[place]*position{}
 	}
-	for _, w := range p.worlds {
+	for _, w := range p.states {
 		at := place{w.register, string(open)}
 		if f.index[at] == nil {
 			f.index[at] = &position{open: p.open, later: p.later}
 			f.positions = append(f.positions, f.index[at])
 		}
-		f.index[at].worlds = include(f.index[at].worlds, w)
+		f.index[at].states = include(f.index[at].states, w)
 	}
 }
 
@@ -132,7 +131,7 @@ func (f *frontier) add(p *position) {
 func (f *frontier) take(m *model) []*position {
 	taken := f.positions
 	for i, p := range taken {
-		taken[i] = newPosition(m.narrow(p.worlds), p.open, p.later)
+		taken[i] = newPosition(m.narrow(p.states), p.open, p.later)
 	}
 	f.positions = nil
 	clear(f.index)

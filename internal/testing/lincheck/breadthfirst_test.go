@@ -16,7 +16,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
-var rounds = flag.Int("rounds", 10000, "how many histories TestSweepAgreesWithThePlainCheck tries")
+var rounds = flag.Int("rounds", 10000, "how many histories TestBreadthFirstAgreesWithThePlainCheck tries")
 
 func byCall(ops []Op) (sorted []*Op) {
 	for i := range ops {
@@ -58,22 +58,22 @@ func smallHistory(rng *rand.Rand) []Op {
 	return ops
 }
 
-// Check would leave such small histories to Porcupine, so the sweep is asked itself.
+// Check would leave such small histories to Porcupine, so this calls the breadth-first search directly.
 // Each of its two shortcuts may err, but only in its own direction.
-func TestSweepAgreesWithThePlainCheck(t *testing.T) {
+func TestBreadthFirstAgreesWithThePlainCheck(t *testing.T) {
 	rng := rand.New(rand.NewPCG(7, 8))
 	seen := map[string]int{}
 	for range *rounds {
 		ops := smallHistory(rng)
 		want, sorted := plainCheck(ops), byCall(ops)
-		if f := sweepKey("", sorted, time.Now().Add(time.Minute)); (f == nil) != want || (f != nil && f.Undecided) {
+		if f := checkBreadthFirst("", sorted, time.Now().Add(time.Minute)); (f == nil) != want || (f != nil && f.Undecided) {
 			t.Fatalf("want pass=%v, got %+v for %+v", want, f, ops)
 		}
 		seen["legal "+strconv.FormatBool(want)]++
 		for _, pools := range []bool{false, true} {
 			m := newModel(sorted, 1)
 			m.pools = pools
-			_, _, verdict := m.sweepParts(t.Context(), sorted)
+			_, _, verdict := m.advanceParts(t.Context(), sorted)
 			if passed := verdict == porcupine.Ok; passed != want {
 				seen["erred, pools "+strconv.FormatBool(pools)]++
 				if passed != pools || !m.narrowed.Load() {
@@ -119,7 +119,7 @@ func lateDelete(deletes, reads int) []Op {
 	return ops
 }
 
-func TestDoubtsThatAreNeededLateAreDecided(t *testing.T) {
+func TestIndeterminatesThatAreNeededLateAreDecided(t *testing.T) {
 	if err := Check(lateDelete(20, 20), time.Minute).Err(); err != nil {
 		t.Errorf("%.200v", err)
 	}
@@ -128,8 +128,8 @@ func TestDoubtsThatAreNeededLateAreDecided(t *testing.T) {
 	}
 }
 
-func TestASweepThatRunsOutOfTimeDecidesNothing(t *testing.T) {
-	if f := sweepKey("", byCall(inTurn(put("x"), get("x"))), time.Now()); f == nil || !f.Undecided {
+func TestABreadthFirstSearchThatRunsOutOfTimeDecidesNothing(t *testing.T) {
+	if f := checkBreadthFirst("", byCall(inTurn(put("x"), get("x"))), time.Now()); f == nil || !f.Undecided {
 		t.Errorf("got %v", f)
 	}
 }
@@ -154,8 +154,8 @@ func TestAFileHoldsWhatWasAdded(t *testing.T) {
 
 func TestAPoolCoversAllThatWentIntoIt(t *testing.T) {
 	x := register{true, "x"}
-	got := pool([]world{{x, []effect{1, 1, 3}}, {doubts: []effect{2}}, {x, []effect{0, 1, 3, 3, 4}}})
-	if want := []world{{x, []effect{0, 1, 1, 3, 3, 4}}, {doubts: []effect{2}}}; !slices.EqualFunc(got, want, world.equal) {
+	got := pool([]keyState{{x, []effect{1, 1, 3}}, {indeterminate: []effect{2}}, {x, []effect{0, 1, 3, 3, 4}}})
+	if want := []keyState{{x, []effect{0, 1, 1, 3, 3, 4}}, {indeterminate: []effect{2}}}; !slices.EqualFunc(got, want, keyState.equal) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
