@@ -66,9 +66,9 @@ type Delays struct {
 
 	distance time.Duration // The shortest round trip ever. To be far away is not to be slow.
 
-	// Of this window.
+	// What the current window has measured.
 	queues  []time.Duration // Round trips, less the distance.
-	longest time.Duration   // Of those, and of the wait for an answer.
+	longest time.Duration   // The longest of those, or of the wait for an answer that has not come.
 	sync    time.Duration   // The shortest.
 
 	longestBefore time.Duration // In the window before.

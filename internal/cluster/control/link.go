@@ -54,7 +54,7 @@ func (a *Agent) collectLoop(ctx context.Context) {
 
 // reportLoop is the reporter's sender.
 func (a *Agent) reportLoop(ctx context.Context) {
-	complained := false // Of the current outage.
+	complained := false // Whether the current outage has been logged.
 	refusals := rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
 		to, draft := a.plannerPeer(), a.reporter.Draft(a.MemberList().Version)

@@ -138,7 +138,7 @@ func (o *Operator) checkNodes(ctx context.Context, m api.MoveRequest) error {
 }
 
 func (o *Operator) whyAbandoned(ctx context.Context, id ranges.RangeID) string {
-	sleep(ctx, 2*(reporter.CollectGap+reporter.ReportGap)) // For its leader to report.
+	sleep(ctx, 2*(reporter.CollectGap+reporter.ReportGap)) // Gives the range's leader time to report.
 	events, _ := o.Events(ctx, api.EventQuery{Range: id, Limit: 1})
 	if len(events) == 1 && events[0].Kind == api.EventMoveAbandoned && events[0].Reason != "" {
 		return events[0].Reason

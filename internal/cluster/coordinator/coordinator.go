@@ -89,7 +89,7 @@ type Coordinator struct {
 	countdowns map[ranges.NodeID]countdown // As last read from or written to the system range.
 
 	write, read latency.Histogram // The latencies that all nodes have reported since the last sample.
-	failures    api.Failures      // And the failures.
+	failures    api.Failures      // The failures that they have reported since then.
 	sampledDone int               // How many moves were done at the last sample.
 }
 

@@ -72,7 +72,7 @@ type node struct {
 	peers         []peer           // Its peers once those are done.
 	busiest       [kinds]histogram // Of its planned ranges, by their traffic.
 
-	share       float64 // Of replicas.
+	share       float64 // How many replicas it should have.
 	leaderShare float64
 	capped      bool // Its share is what it has, because it can take no more.
 

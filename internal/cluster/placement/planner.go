@@ -32,7 +32,7 @@ type Planner struct {
 	byID   map[ranges.NodeID]*node
 	ranges map[ranges.RangeID]*rangeInfo
 	system *rangeInfo            // It is repaired and drained, but has no part in shares or balance.
-	queues [queueCount]list.List // Of *range.
+	queues [queueCount]list.List // Their elements are *rangeInfo.
 	unpark int                   // How many parked ranges are to be classified again, because a node has changed.
 
 	zones     []*zone // Largest first.
@@ -56,7 +56,7 @@ type Planner struct {
 	byTraffic                         [kinds]histogram
 	fair                              [kinds]fairShare
 	rising, warmingUp                 timerList  // See demand.
-	meanBytes                         float64    // Of a replica.
+	meanBytes                         float64    // The mean size of a replica.
 	steadyMeanBytes                   float64    // meanBytes when it last changed much,
 	steadySince                       clock.Time // and when that was.
 	emptyRanges                       int        // How many ranges were empty when filling last saw many get data.
@@ -72,9 +72,9 @@ type Planner struct {
 	done                         int
 	mostLacking                  Fractions // The most that nodes have lacked since the moves under way began.
 
-	now clock.Time // Of the current call.
+	now clock.Time // The time that was passed to the current call.
 
-	// Of the current call of Plan.
+	// How many ranges the current call of Plan has visited, and what it will return.
 	visits int
 	ops    []Operation
 }

@@ -20,7 +20,7 @@ type page struct {
 }
 
 type slot struct {
-	end     uint32 // Of its encoding in data.
+	end     uint32 // Where its encoding ends in data.
 	changed stamp
 }
 

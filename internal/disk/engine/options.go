@@ -148,7 +148,7 @@ func (db *DB) pebbleOptions() *pebble.Options {
 	x.EnableColumnarBlocks = always
 	x.ReadSamplingMultiplier = -1 // Reads must not cause writes.
 	x.FileCacheShards = 8
-	x.CompactionGarbageFractionForMaxConcurrency = func() float64 { return 0 } // Nor drops a burst.
+	x.CompactionGarbageFractionForMaxConcurrency = func() float64 { return 0 } // Deleted data must not start a burst of compactions.
 	x.ValueSeparationPolicy = db.valueSeparationPolicy
 	o.EnsureDefaults()
 	return o

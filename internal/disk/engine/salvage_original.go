@@ -36,7 +36,7 @@ type original struct {
 // A readableReplica is a replica of the original whose records could be read.
 type readableReplica struct {
 	data, records interval
-	changes       []Op // Of its records, in the journal.
+	changes       []Op // The journal's changes to its records.
 }
 
 // openBare opens Pebble for a salvage, with no background work of Pebble's or of the DB's.

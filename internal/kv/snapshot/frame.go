@@ -52,7 +52,7 @@ var (
 type link struct {
 	conn      net.Conn
 	reader    *bufio.Reader
-	timeout   time.Duration // Of the read that is under way.
+	timeout   time.Duration // The limit on the read that is under way.
 	in        []byte
 	inSum     uint32
 	opened    time.Time

@@ -21,7 +21,7 @@ const longWait = 2 * time.Millisecond
 type Poller struct {
 	set
 	ready    []int
-	meanWait time.Duration // Of the last dozen or so.
+	meanWait time.Duration // A moving average over about the last dozen waits.
 }
 
 // New returns a Poller that watches nothing.

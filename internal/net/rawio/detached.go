@@ -22,7 +22,7 @@ type Socket struct {
 	drained bool // The last read emptied it, so another would only cost a system call.
 
 	output []byte
-	sent   int // Of output.
+	sent   int // How many bytes of output have been sent.
 }
 
 // Detach takes the connection away from the runtime. From then on c's Read and Write are

@@ -46,7 +46,7 @@ type stream struct {
 	mu                 sync.Mutex
 	readable, writable sync.Cond
 	input, output      []byte
-	read               int    // Of input.
+	read               int    // How many bytes of input have been read.
 	credit             int    // What may still be written.
 	consumed           int    // What has been read, and not yet returned as credit.
 	flags              uint8  // For the next frame.

@@ -178,7 +178,7 @@ func (h *storeHost) releaseSetAside(ctx context.Context) (left bool, err error) 
 	})
 	for _, s := range stores {
 		if h.crampedBy(s.Path) && h.operator.Superseded(ctx, s.Identity.Node, true) {
-			return true, h.discard(s.Path) // That may have made room enough.
+			return true, h.discard(s.Path) // Deleting this one may have made enough room.
 		}
 	}
 	return len(stores) > 0, err

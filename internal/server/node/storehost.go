@@ -40,11 +40,11 @@ type storeHost struct {
 	budget budget
 
 	damage    atomic.Pointer[control.Damage] // What salvages have found, and the log since it was opened.
-	logDamage int64                          // The loop's: how many of the log's findings that counts.
+	logDamage int64                          // How many of the log's findings damage includes. Only the loop uses it.
 
 	db        *engine.DB
-	raftLog   *raftlog.Log // The loop's, once that runs.
-	store     *store.Store // Likewise, apart from TryRead.
+	raftLog   *raftlog.Log // Once the loop runs, only the loop may use it.
+	store     *store.Store // The same holds, except for reads under a lease.
 	settings  store.Settings
 	loop      *loop
 	shardPool *shardPool

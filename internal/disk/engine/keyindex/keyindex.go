@@ -31,7 +31,7 @@ type Page struct {
 	Span  ranges.Span
 
 	keys []byte   // In order, end to end.
-	ends []uint32 // Of each key in keys.
+	ends []uint32 // Where each key ends in keys.
 }
 
 // Append adds a key that follows all the others.

@@ -61,7 +61,7 @@ type run struct {
 	first, last int64 // Where its first and its latest read began.
 	end         int64 // Where the latest read, or else the buffer, ends.
 
-	size    int64 // Of its latest buffer.
+	size    int64 // The size of its latest buffer.
 	probeIn int   // Once it has lost a buffer, how many it must use up before size doubles.
 	evicted bool  // It has lost its latest buffer.
 
