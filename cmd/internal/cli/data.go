@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +20,11 @@ const requestWait = 10 * time.Second
 
 // dataCommand adds the flags of a Target to cmd, and has it call run with a client of that cluster.
 func dataCommand(cmd *cobra.Command, run func(context.Context, *client.Client, []string) error) *cobra.Command {
-	t := TargetFlags(cmd)
+	return dataCommandOn(TargetFlags(cmd), cmd, run)
+}
+
+// dataCommandOn is dataCommand for a command that has its target's flags already.
+func dataCommandOn(t *Target, cmd *cobra.Command, run func(context.Context, *client.Client, []string) error) *cobra.Command {
 	cmd.GroupID = groupData
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		addrs, err := t.Addresses()
@@ -105,29 +108,4 @@ func delCommand() *cobra.Command {
 		defer cancel()
 		return c.Delete(ctx, []byte(args[0]))
 	})
-}
-
-func scanCommand() *cobra.Command {
-	var limit uint32
-	cmd := dataCommand(&cobra.Command{
-		Use:   "scan START END",
-		Short: "Print keys and values in order, from START up to but not including END",
-		Long: `Print keys and values in order, from START up to but not including END.
-
-Each line is a key, a tab and a value. Text that would break the line is quoted.
-An empty END means no bound. A scan across ranges is not one snapshot.`,
-		Example: "  drover scan user/ user0\n  drover scan '' '' --limit 10",
-		Args:    ArgCount(2),
-	}, func(ctx context.Context, c *client.Client, args []string) error {
-		out := bufio.NewWriter(os.Stdout)
-		for pair, err := range c.Scan(ctx, []byte(args[0]), []byte(args[1]), int(limit)) {
-			if err != nil {
-				return errors.Join(err, out.Flush())
-			}
-			fmt.Fprintf(out, "%s\t%s\n", printable(string(pair.Key)), printable(string(pair.Value)))
-		}
-		return out.Flush()
-	})
-	cmd.Flags().Uint32Var(&limit, "limit", 0, "print at most `N` pairs")
-	return cmd
 }

@@ -70,10 +70,11 @@ type Config struct {
 // concurrent use.
 type Coordinator struct {
 	Config
-	tenure report.Tenure
 	system system
 
 	mu              sync.Mutex
+	tenure          report.Tenure
+	dropped         int              // RangeMap.Dropped, when the planner was made.
 	memberList      *membership.List // As last read from or written to the system range.
 	planner         *placement.Planner
 	nodes           map[ranges.NodeID]*node // One for each member of the member list.
@@ -99,6 +100,7 @@ func Start(ctx context.Context, cfg Config) (*Coordinator, error) {
 	c := &Coordinator{
 		Config:  cfg,
 		tenure:  report.Tenure(cfg.Env.Random() | 1),
+		dropped: cfg.RangeMap.Dropped(),
 		system:  system{env: cfg.Env, id: wire.WriteID{Session: wire.SessionID(cfg.Env.Random() | 1)}},
 		planner: placement.New(),
 		nodes:   map[ranges.NodeID]*node{},
@@ -116,16 +118,35 @@ func Start(ctx context.Context, cfg Config) (*Coordinator, error) {
 	}
 	c.sampledDone, c.ledger.saved = c.ledger.Total.Done, c.ledger.Total
 
-	// The range map supplies the ranges that no one will report because all their
-	// nodes are down. The leaders that it names may be long gone, so they are left out.
 	now := c.Env.Now()
+	c.beginView(now)
+	c.resumeCountdowns(now)
+	c.record(api.Event{Kind: api.EventPlanner, Node: c.Self, Reason: "became the planner"})
+	return c, nil
+}
+
+// beginView gives a new planner the range map, which supplies the ranges that no one will report
+// because all their nodes are down. The leaders that it names may be long gone, so they are left out.
+func (c *Coordinator) beginView(now clock.Time) {
 	for route := range c.RangeMap.All {
 		c.planner.SetRoute(now, ranges.Route{Desc: route.Desc})
 	}
 	c.began, c.lastTick = now, now
-	c.resumeCountdowns(now)
-	c.record(api.Event{Kind: api.EventPlanner, Node: c.Self, Reason: "became the planner"})
-	return c, nil
+}
+
+// forgetReplacedRanges starts the view afresh if a recovery has replaced ranges, since a planner
+// never forgets one. Under a new tenure, every node reports all its replicas again.
+func (c *Coordinator) forgetReplacedRanges(now clock.Time) {
+	dropped := c.RangeMap.Dropped()
+	if dropped == c.dropped {
+		return
+	}
+	c.dropped, c.tenure, c.planner, c.warm = dropped, report.Tenure(c.Env.Random()|1), placement.New(), false
+	clear(c.outages)
+	for _, n := range c.nodes {
+		n.surveyed = false
+	}
+	c.beginView(now)
 }
 
 // Plan returns the operations that are due, by the node that should get them. The host
@@ -134,6 +155,7 @@ func (c *Coordinator) Plan() map[ranges.NodeID][]placement.Operation {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.Env.Now()
+	c.forgetReplacedRanges(now)
 	c.judgeNodes(now)
 	if !c.warm {
 		return nil
@@ -210,6 +232,9 @@ func (c *Coordinator) absorb(r *report.Report) report.Reply {
 	n.hear(now, r, c.tenure)
 	c.planner.SetVerdicts(n.id, r.Peers.Verdicts)
 	for _, route := range r.Routes {
+		if c.RangeMap.Replaced(route.Desc) {
+			continue
+		}
 		if route.Leader == n.id {
 			c.noteElection(now, route)
 		}

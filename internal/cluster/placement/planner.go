@@ -212,7 +212,7 @@ func (p *Planner) userRanges() float64 {
 	return float64(len(p.ranges))
 }
 
-func (p *Planner) complete() bool { return p.gaps == 0 && p.ranges[ranges.FirstRange] != nil }
+func (p *Planner) complete() bool { return p.gaps == 0 && p.userRanges() > 0 }
 
 // SetPaused stops or resumes all moves but repairs. Moves that have begun finish, and
 // leaders still leave slow and draining nodes.

@@ -63,6 +63,14 @@ func (p *page) replace(i int, route ranges.Route, now stamp) {
 	p.slots[i].changed, p.latest = now, now
 }
 
+func (p *page) remove(i int) {
+	from, to := p.offset(i), int(p.slots[i].end)
+	p.data, p.slots = slices.Delete(p.data, from, to), slices.Delete(p.slots, i, i+1)
+	for j := i; j < len(p.slots); j++ {
+		p.slots[j].end -= uint32(to - from)
+	}
+}
+
 // part returns a page with a copy of p's slots from i up to j.
 func (p *page) part(first string, i, j int) *page {
 	base := p.offset(i)

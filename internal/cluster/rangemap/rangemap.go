@@ -7,10 +7,12 @@
 //
 // Routes are kept encoded, in sorted pages, so that 70,000 of them are a few thousand objects with
 // nothing in them for the garbage collector to follow. A range never changes its first key, and no
-// two ranges share one, so that key is the only index needed.
+// two ranges share one, so that key is the only index needed. A route leaves the map only when a
+// recovery has replaced its range: see ranges.Descriptor.Replaces.
 package rangemap
 
 import (
+	"slices"
 	"sort"
 	"sync"
 
@@ -27,6 +29,8 @@ type Map struct {
 	pages  []*page // In key order. The first starts at the empty key; only it may be empty.
 	count  int
 	latest stamp
+
+	dropped int // How many routes have left the map.
 }
 
 // A stamp counts the changes of one range map.
@@ -47,14 +51,21 @@ func (m *Map) Merge(route ranges.Route) (merged ranges.Route, learned bool) {
 	}
 
 	at, exact := m.seek(route.Desc.Span.Start)
-	p := m.pages[at.page]
 	var old ranges.Route
-	if exact {
-		old = p.route(at.slot)
-		if old.Desc.ID != route.Desc.ID {
-			return route, false // It can only be from another cluster.
+	if at.slot >= 0 {
+		old = m.pages[at.page].route(at.slot)
+	}
+	if old.Desc == nil || old.Desc.ID != route.Desc.ID {
+		if old.Desc != nil && (old.Desc.Replaces(route.Desc) || exact && !route.Desc.Replaces(old.Desc)) {
+			return route, false // Its range has been replaced, or it is from another cluster.
+		}
+		old = ranges.Route{}
+		if route.Desc.Generation.Recovery() > 0 {
+			m.dropReplaced(route.Desc)
+			at, exact = m.seek(route.Desc.Span.Start)
 		}
 	}
+	p := m.pages[at.page]
 	merged, learned = old.Merge(route)
 	if !learned {
 		return merged, false
@@ -68,6 +79,40 @@ func (m *Map) Merge(route ranges.Route) (merged ranges.Route, learned bool) {
 		m.splitIfFull(at.page)
 	}
 	return merged, learned
+}
+
+// dropReplaced removes the routes of the ranges that d replaces.
+func (m *Map) dropReplaced(d *ranges.Descriptor) {
+	from, _ := m.seek(d.Span.Start)
+	for i := from.page; i < len(m.pages) && (d.Span.End == "" || m.pages[i].first < d.Span.End); i++ {
+		p := m.pages[i]
+		for slot := len(p.slots) - 1; slot >= 0; slot-- {
+			if d.Span.Contains(p.start(slot)) && d.Replaces(p.route(slot).Desc) {
+				p.remove(slot)
+				m.count--
+				m.dropped++
+			}
+		}
+		if i > 0 && len(p.slots) == 0 {
+			m.pages = slices.Delete(m.pages, i, i+1)
+			i--
+		} else if i > 0 {
+			p.first = string(p.start(0))
+		}
+	}
+}
+
+// Dropped returns how many routes have been removed, because a recovery replaced their ranges.
+func (m *Map) Dropped() int {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.dropped
+}
+
+// Replaced reports whether the map shows that a recovery has replaced the range that d describes.
+func (m *Map) Replaced(d *ranges.Descriptor) bool {
+	holder, holds := m.Lookup([]byte(d.Span.Start))
+	return holds && d.ID != ranges.SystemRange && holder.Desc.Replaces(d)
 }
 
 // A place is the position of a route. Slot -1 lies before a page's first.

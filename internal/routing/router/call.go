@@ -117,7 +117,11 @@ func (c *call) key() ([]byte, bool) {
 
 // attempt sends the request, or leaves the call waiting until it can. Unlocks.
 func (c *call) attempt() {
-	if c.mayApply() {
+	if c.mayApply() && c.home.replaced.Load() {
+		c.lastErr = errReplaced
+		c.fail(nil)
+		return
+	} else if c.mayApply() {
 		c.attemptAt(c.home, true) // No other range can know whether it applied.
 		return
 	}

@@ -187,6 +187,9 @@ func (c *chainCall) succeeded() {
 // giveUp ends every command, and the call. Unlocks.
 func (c *chainCall) giveUp(cause, lastErr error) {
 	done, home := c.chain.GiveUp(), c.sessionHome
+	if home != nil && home.replaced.Load() {
+		c.chain = chain.Chain{} // That range applies nothing more, so no write is left in doubt.
+	}
 	c.of.broken.Store(true)
 	c.of.doubt.Store(c.chain.InDoubt())
 	var next *chainCall

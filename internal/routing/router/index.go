@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sort"
 	"strings"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
 const maxLeafEntries = 128
@@ -58,6 +60,10 @@ func (l *level[V]) insert(i int, key string, value V) {
 	*l = pack(slices.Insert(l.keys(), i, key), slices.Insert(l.values, i, value))
 }
 
+func (l *level[V]) remove(i int) {
+	*l = pack(slices.Delete(l.keys(), i, i+1), slices.Delete(l.values, i, i+1))
+}
+
 // floor returns the last range that starts at or before key, or nil.
 func (x *index) floor(key []byte) *rangeState {
 	i := x.leaves.floor(key)
@@ -85,5 +91,28 @@ func (x *index) add(start string, state *rangeState) {
 		right := pack(keys[half:], slices.Clone(leaf.values[half:]))
 		*leaf = pack(keys[:half], slices.Clone(leaf.values[:half]))
 		x.leaves.insert(i+1, keys[half], &right)
+	}
+}
+
+// remove takes out the ranges that start within span and that drop picks.
+func (x *index) remove(span ranges.Span, drop func(*rangeState) bool) {
+	leaves := &x.leaves
+	for i := max(leaves.floor([]byte(span.Start)), 0); i < len(leaves.values) && (span.End == "" || leaves.key(i) < span.End); i++ {
+		leaf := leaves.values[i]
+		for j := len(leaf.values) - 1; j >= 0; j-- {
+			if span.Contains([]byte(leaf.key(j))) && drop(leaf.values[j]) {
+				leaf.remove(j)
+			}
+		}
+		// Every leaf but the first stands under the start of its first range.
+		if i == 0 || len(leaf.values) > 0 && leaf.key(0) == leaves.key(i) {
+			continue
+		}
+		leaves.remove(i)
+		if len(leaf.values) == 0 {
+			i--
+		} else {
+			leaves.insert(i, leaf.key(0), leaf)
+		}
 	}
 }

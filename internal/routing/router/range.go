@@ -43,6 +43,7 @@ type rangeState struct {
 	id       ranges.RangeID
 	desc     atomic.Pointer[ranges.Descriptor] // Set under mu.
 	rowBytes atomic.Int64                      // A moving average of what reads have brought.
+	replaced atomic.Bool                       // A recovery has given its keys to new ranges, so it will never answer again.
 
 	overloadedAt atomic.Int64 // A clock.Time: when a call last found no room, or was served ahead of others.
 	owedSince    atomic.Int64 // A clock.Time: when the first call since the last final answer was sent, or zero.
@@ -363,6 +364,9 @@ func (s *rangeState) refresh(slots chan struct{}) {
 		return
 	}
 	q := wire.Locate{System: s.id == ranges.SystemRange, Key: []byte(s.desc.Load().Span.Start), Limit: 1, Fresh: s.refreshes > 0}
+	if q.Fresh {
+		q.Limit = 2 // A recovery may have rebuilt the range's later keys, but not its first.
+	}
 	if s.router.lookups.askLater(q, slots) {
 		s.nextRefresh = now.Add(min(minRefresh<<min(s.refreshes, 20), maxRefresh))
 		s.refreshes++

@@ -8,8 +8,8 @@ import (
 
 // A table finds the range of a key.
 //
-// A range's start never changes and ranges never merge, so entries are only ever
-// added. One that has split unnoticed does no harm: each new part shadows it.
+// A range's start never changes and ranges never merge, so an entry goes only when a recovery has
+// replaced its range. One that has split unnoticed does no harm: each new part shadows it.
 type table struct {
 	router *Router
 
@@ -52,9 +52,19 @@ func (t *table) stateFor(route ranges.Route) *rangeState {
 	}
 	start := route.Desc.Span.Start
 	state := t.user.floor([]byte(start))
-	if state == nil || state.desc.Load().Span.Start != start {
-		state = newRangeState(t.router, route)
-		t.user.add(start, state)
+	if state != nil {
+		known := state.desc.Load()
+		if known.Replaces(route.Desc) || known.Span.Start == start && !route.Desc.Replaces(known) {
+			return state
+		}
 	}
+	if route.Desc.Generation.Recovery() > 0 {
+		t.user.remove(route.Desc.Span, func(old *rangeState) bool {
+			old.replaced.Store(route.Desc.Replaces(old.desc.Load()))
+			return old.replaced.Load()
+		})
+	}
+	state = newRangeState(t.router, route)
+	t.user.add(start, state)
 	return state
 }

@@ -199,6 +199,15 @@ func (c *Cluster) Split(keys ...string) {
 	})
 }
 
+// Rebuild replaces all user ranges by one new range on one node, as a recovery may. The data stays.
+func (c *Cluster) Rebuild(on ranges.NodeID) {
+	c.locked(func() {
+		desc := ranges.InitialDescriptor(ranges.RangeID(len(c.routes)+1), on)
+		desc.Generation = ranges.Recovery(1).FirstGeneration()
+		c.routes = append(c.routes[:1], ranges.Route{Desc: desc, Leader: on, Term: 1})
+	})
+}
+
 func (n *node) Locate(ctx context.Context, q wire.Locate) wire.Located {
 	found, slow := n.locate(q)
 	if slow {
@@ -253,7 +262,11 @@ func (n *node) Serve(_ transport.Principal, calls []transport.Call) {
 func (n *node) serve(q *wire.Request) wire.Response {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	route := n.routes[slices.IndexFunc(n.routes, func(r ranges.Route) bool { return r.Desc.ID == q.Range })]
+	i := slices.IndexFunc(n.routes, func(r ranges.Route) bool { return r.Desc.ID == q.Range })
+	if i < 0 {
+		return wire.Response{Code: wire.WrongRange}
+	}
+	route := n.routes[i]
 	data := n.data[q.Range == ranges.SystemRange]
 	id := session{q.Range, q.ID.Session}
 	repeated := q.Op.Writes() && q.ID.Seq <= n.sessions[id].seq

@@ -1,0 +1,143 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/drover-kv/drover/client"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
+)
+
+func scanCommand() *cobra.Command {
+	var limit uint32
+	var skip bool
+	cmd := &cobra.Command{
+		Use:   "scan START END",
+		Short: "Print keys and values in order, from START up to but not including END",
+		Long: `Print keys and values in order, from START up to but not including END.
+
+Each line is a key, a tab and a value. Text that would break the line is quoted.
+An empty END means no bound. A scan across ranges is not one snapshot.
+
+A range that is unavailable ends the scan with an error. With --skip-unavailable
+the scan goes on, and names on standard error each span that it left out.`,
+		Example: "  drover scan user/ user0\n  drover scan '' '' --limit 10",
+		Args:    ArgCount(2),
+	}
+	cmd.Flags().Uint32Var(&limit, "limit", 0, "print at most `N` pairs")
+	cmd.Flags().BoolVar(&skip, "skip-unavailable", false, "leave out the ranges that do not answer")
+	t := TargetFlags(cmd)
+	return dataCommandOn(t, cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
+		s := &scanner{client: c, out: bufio.NewWriter(os.Stdout), limit: int(limit)}
+		if span := (ranges.Span{Start: args[0], End: args[1]}); skip {
+			err = s.printAvailable(ctx, t, span)
+		} else {
+			_, err = s.print(ctx, span)
+		}
+		return errors.Join(err, s.out.Flush())
+	})
+}
+
+// A scanner prints pairs, up to a limit unless that is zero.
+type scanner struct {
+	client         *client.Client
+	out            *bufio.Writer
+	limit, printed int
+}
+
+// print prints the pairs of span. If it fails, it returns the part of span that it did not reach.
+func (s *scanner) print(ctx context.Context, span ranges.Span) (rest ranges.Span, err error) {
+	for pair, err := range s.client.Scan(ctx, []byte(span.Start), []byte(span.End), s.limit-s.printed) {
+		if err != nil {
+			return span, err
+		}
+		fmt.Fprintf(s.out, "%s\t%s\n", printable(string(pair.Key)), printable(string(pair.Value)))
+		span.Start = string(pair.Key) + "\x00"
+		s.printed++
+	}
+	return span, nil
+}
+
+// printAvailable prints span range by range, and passes over those that refuse.
+func (s *scanner) printAvailable(ctx context.Context, t *Target, span ranges.Span) error {
+	admin, err := t.Admin()
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	list, err := Ask(ctx, func(ctx context.Context) ([]api.Range, error) { return admin.Ranges(ctx, api.RangeQuery{}) })
+	if err != nil {
+		return err
+	}
+	parts := divide(span, list)
+	s.tryLeaderless(ctx, parts)
+	for _, part := range parts {
+		if s.limit > 0 && s.printed == s.limit {
+			break
+		}
+		rest, err := part.Span, part.refusal
+		if err == nil {
+			rest, err = s.print(ctx, part.Span)
+		}
+		if ctx.Err() == nil && errors.Is(err, client.ErrNotApplied) {
+			fmt.Fprintf(os.Stderr, "skipped %v, which is unavailable\n", rest)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A scanPart is the keys of a scan that lie in one range, or between two.
+type scanPart struct {
+	ranges.Span
+	leaderless bool
+	refusal    error
+}
+
+// divide cuts span at the bounds of the listed ranges, which are in order.
+func divide(span ranges.Span, list []api.Range) (parts []scanPart) {
+	add := func(part ranges.Span, leaderless bool) {
+		if within, ok := part.Intersect(span); ok {
+			parts = append(parts, scanPart{Span: within, leaderless: leaderless})
+		}
+	}
+	reached := ""
+	for _, r := range list {
+		if reached < string(r.Start) {
+			add(ranges.Span{Start: reached, End: string(r.Start)}, true)
+		}
+		add(ranges.Span{Start: string(r.Start), End: string(r.End)}, r.Leader == 0)
+		reached = string(r.End)
+	}
+	if reached != "" || len(list) == 0 {
+		add(ranges.Span{Start: reached}, true)
+	}
+	return parts
+}
+
+// tryLeaderless asks the parts that seem to have no leader for a pair, many at once. A client takes
+// seconds to give up on a range, and hundreds may be down.
+func (s *scanner) tryLeaderless(ctx context.Context, parts []scanPart) {
+	var tries errgroup.Group
+	tries.SetLimit(256)
+	for i, part := range parts {
+		if !part.leaderless {
+			continue
+		}
+		tries.Go(func() error {
+			for _, err := range s.client.Scan(ctx, []byte(part.Start), []byte(part.End), 1) {
+				parts[i].refusal = err
+			}
+			return nil
+		})
+	}
+	_ = tries.Wait() // None fails.
+}
