@@ -106,6 +106,7 @@ type Agent struct {
 	reporter *reporter.Reporter
 	link     link
 	lookups  lookups
+	keyspace keyspace
 
 	leadership leadership
 	history    *coordinator.History
@@ -130,6 +131,7 @@ func NewAgent(cfg Config) *Agent {
 	a.leadership.init()
 	a.link.init()
 	a.lookups.init()
+	a.keyspace.init()
 	var cpu cpuMeter
 	a.reporter = reporter.New(reporter.Config{
 		Self: a.self, Run: a.run, RangeMap: a.rangeMap, Now: clock.Now, OnLoop: a.eachOnLoop,

@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
+	"github.com/drover-kv/drover/internal/cluster/cursors"
 	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/placement"
 	"github.com/drover-kv/drover/internal/cluster/report"
@@ -20,6 +21,8 @@ const (
 	callAnnounce  rpc.Method[[]byte, rpc.None]                          = "announce"
 	callExecute   rpc.Method[[]placement.Operation, []string]           = "execute"
 	callLocate    rpc.Method[peerLookup, report.Routes]                 = "locate"
+	callCursor    rpc.Method[cursors.Cursor, cursorKey]                 = "cursor"
+	callCountKeys rpc.Method[rpc.None, keyCount]                        = "count-keys"
 	callGossip    rpc.Method[gossipAsk, report.Reply]                   = "gossip"
 	callHistory   rpc.Method[rpc.None, coordinator.Past]                = "history"
 	callSplit     rpc.Method[[]rangeSplit, splitOutcome]                = "split"
@@ -56,6 +59,8 @@ func (a *Agent) serve() {
 	asMember(a, callDescribe, a.describeSelf)
 	asMember(a, callExecute, a.reporter.Execute)
 	asMember(a, callLocate, a.answerLookup)
+	asMember(a, callCursor, a.answerCursor)
+	asMember(a, callCountKeys, a.countLedKeys)
 	asMember(a, callGossip, a.answerGossip)
 	asMember(a, callHistory, func(context.Context, rpc.None) (coordinator.Past, error) { return a.history.Take(), nil })
 	asMember(a, callSplit, a.splitLocal)

@@ -39,6 +39,12 @@ func (s Size) Credible() int64 { return min(s.Bytes(), 2*s.bytes+fewBytes) }
 // Keys returns how many keys the last scan found.
 func (s Size) Keys() int64 { return s.keys }
 
+// EstimateKeys returns about how many keys there are now, taking new ones to be as large as the old.
+// Nothing is known between a split and the next scan.
+func (s Size) EstimateKeys() (keys int64, known bool) {
+	return int64(float64(s.keys) * float64(s.Credible()) / float64(max(s.bytes, 1))), !s.guessed
+}
+
 // Mark returns the total so far.
 func (s Size) Mark() Mark { return s.now }
 

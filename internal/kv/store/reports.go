@@ -43,6 +43,14 @@ func (s *Store) Status(id ranges.RangeID) (replica.Status, bool) {
 	return replica.Status{}, false
 }
 
+// LedKeys returns about how many keys a range holds, if this node leads it and has measured it.
+func (s *Store) LedKeys(id ranges.RangeID) (keys int64, known bool) {
+	if _, leads := s.Leads(id); !leads {
+		return 0, false
+	}
+	return s.replicas[id].EstimateKeys()
+}
+
 // Ranges lists the ranges that have a replica here.
 func (s *Store) Ranges() []ranges.RangeID {
 	ids := make([]ranges.RangeID, 0, len(s.replicas))

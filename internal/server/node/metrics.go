@@ -51,6 +51,12 @@ type timing struct {
 	counts [timingBuckets + 1]atomic.Uint64
 }
 
+func newTiming(registry prometheus.Registerer, name, help string, labels prometheus.Labels) *timing {
+	t := &timing{desc: prometheus.NewDesc(name, help, nil, labels)}
+	registry.MustRegister(t)
+	return t
+}
+
 func (t *timing) record(d time.Duration) { t.recordN(d, 1) }
 
 // recordN counts n events that each took d.
@@ -105,17 +111,12 @@ type meter struct {
 
 func newMeter(registry prometheus.Registerer) *meter {
 	factory := promauto.With(registry)
-	histogram := func(name, help string, labels prometheus.Labels) *timing {
-		t := &timing{desc: prometheus.NewDesc(name, help, nil, labels)}
-		registry.MustRegister(t)
-		return t
-	}
 	const request, requestHelp = "drover_request_duration_seconds", "Requests served, from arrival to answer."
 	m := &meter{
-		write:   histogram(request, requestHelp, prometheus.Labels{"kind": "write"}),
-		read:    histogram(request, requestHelp, prometheus.Labels{"kind": "read"}),
-		sync:    histogram("drover_log_sync_duration_seconds", "Writes and syncs of the Raft log.", nil),
-		loopLag: histogram("drover_loop_lag_seconds", "How long work waited for the protocol loop.", nil),
+		write:   newTiming(registry, request, requestHelp, prometheus.Labels{"kind": "write"}),
+		read:    newTiming(registry, request, requestHelp, prometheus.Labels{"kind": "read"}),
+		sync:    newTiming(registry, "drover_log_sync_duration_seconds", "Writes and syncs of the Raft log.", nil),
+		loopLag: newTiming(registry, "drover_loop_lag_seconds", "How long work waited for the protocol loop.", nil),
 
 		unserved: counters(factory, "drover_requests_unserved_total", "Attempts that were refused, or ended unknown.", "reason", refusalNames),
 		events:   counters(factory, "drover_replica_events_total", "What has happened to this node's replicas.", "kind", eventNames),

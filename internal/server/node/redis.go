@@ -96,9 +96,10 @@ func (inc *incarnation) openRedis() {
 	if inc.ports.resp == nil {
 		return
 	}
+	meter := newRedisMeter(inc.registry)
 	cfg := resp.Config{
-		Backend: inc.redis, ReplyBatcher: &inc.redis.batcher, TLS: inc.cfg.Keys.ServingGuests(), Auth: redisAccess(inc.cfg.Keys),
-		Version: inc.cfg.Version, Quota: inc.quota,
+		Backend: inc.redis, Cluster: inc.control, ReplyBatcher: &inc.redis.batcher, TLS: inc.cfg.Keys.ServingGuests(), Auth: redisAccess(inc.cfg.Keys),
+		Version: inc.cfg.Version, Quota: inc.quota, Observe: meter.observe, Connections: &meter.connections,
 	}
 	inc.redis.stop = inc.spawn(func(ctx context.Context) {
 		if err := resp.Serve(ctx, inc.ports.resp, cfg); err != nil {

@@ -18,8 +18,28 @@ func TestARealCluster(t *testing.T) {
 	}
 	t.Run("commands", func(t *testing.T) { dial(t, cluster.Node(0).RESP).script(everyCommand) })
 	t.Run("pipeline", func(t *testing.T) { wantSerialReplies(t, dial(t, cluster.Node(1).RESP)) })
+	t.Run("scan", func(t *testing.T) {
+		wantACompleteScan(t, dial(t, cluster.Node(0).RESP), dial(t, cluster.Node(1).RESP), dial(t, cluster.Node(2).RESP))
+	})
+	t.Run("dbsize", func(t *testing.T) { wantALargeDatabaseEstimated(t, dial(t, cluster.Node(1).RESP)) })
 	t.Run("go-redis", func(t *testing.T) { tryGoRedis(t, &redis.Options{Addr: cluster.Node(2).RESP}) })
 	t.Run("tools", func(t *testing.T) { tryRedisTools(t, cluster.Node(2).RESP) })
+
+	t.Run("cursor of a node that has restarted", func(t *testing.T) {
+		cursor, _ := dial(t, cluster.Node(1).RESP).scan("SCAN 0 COUNT 1")
+		cluster.Node(1).Kill()
+		c := dial(t, cluster.Node(0).RESP)
+		c.script("SCAN " + cursor + " => -TRYAGAIN")
+		if err := cluster.Node(1).Start(); err != nil {
+			t.Fatal(err)
+		}
+		c.eventually("SCAN "+cursor, func(reply string) bool {
+			if reply[0] != '-' {
+				t.Fatalf("the scan went on with %s", reply)
+			}
+			return reply == "-ERR"
+		})
+	})
 
 	t.Run("no majority", func(t *testing.T) {
 		cluster.Node(1).Kill()

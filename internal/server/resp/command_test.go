@@ -1,9 +1,13 @@
 package resp
 
 import (
+	"bufio"
 	"crypto/tls"
+	"maps"
+	"net"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -33,6 +37,20 @@ const everyCommand = `
 	INCR b => -ERR
 	MGET b z c b "" => ['it's' nil '' 'it's' 'empty']
 	EXISTS a z a => 2
+	STRLEN d => 3
+	STRLEN z => 0
+	TYPE c => string
+	TYPE z => none
+	DBSIZE => 5
+	KEYS [a-c] => ['a' 'b' 'c']
+	SCAN 0 => ['0' ['' 'a' 'b' 'c' 'd']]
+	SCAN 0 MATCH ? TYPE string COUNT 100 => ['0' ['a' 'b' 'c' 'd']]
+	SCAN 0 MATCH b* => ['0' ['b']]
+	SCAN 0 TYPE hash => ['0' []]
+	SCAN 0 COUNT 0 => -ERR
+	SCAN 0 MATCH => -ERR
+	SCAN -1 => -ERR
+	SCAN 12345 => -ERR
 	RANGE a d => ['a' '0' 'b' 'it's' 'c' '']
 	RANGE "" "" LIMIT 3 => ['' 'empty' 'a' '0' 'b' 'it's']
 	RANGE a z LIMIT 0 => []
@@ -56,7 +74,15 @@ const everyCommand = `
 	ECHO hi => 'hi'
 	SELECT 0 => OK
 	SELECT 1 => -ERR
-	HELLO 3 => -NOPROTO
+	HELLO 4 => -NOPROTO
+	CLUSTER SLOTS => -ERR
+	CLIENT TRACKING ON OPTIN => OK
+	CLIENT CACHING YES => -ERR
+	CLIENT TRACKING ON => -ERR
+	CLIENT TRACKING ON OPTOUT => -ERR
+	CLIENT TRACKING ON BCAST => -ERR
+	CLIENT TRACKING ON OPTIN REDIRECT 1 => -ERR
+	CLIENT TRACKING OFF => OK
 	CLIENT SETNAME me => OK
 	CLIENT GETNAME => 'me'
 	CONFIG GET save => ['save' '']
@@ -65,6 +91,98 @@ const everyCommand = `
 	SET late 1 => closed`
 
 func TestCommands(t *testing.T) { open(t, nil).dial().script(everyCommand) }
+
+func TestHelloChangesTheProtocolOnlyOfLaterReplies(t *testing.T) {
+	slow := func(d *frontend) {
+		d.fake.before = func(wire.Request, time.Duration) error { time.Sleep(5 * time.Millisecond); return nil }
+	}
+	open(t, slow).dial().script(`
+		GET a => nil
+		HELLO 3 NOSUCH => -ERR
+		GET a => nil
+		HELLO 3 => {'server':'drover' 'version':'7.0.0' 'proto':3 'id':1 'mode':'standalone' 'role':'master' 'modules':[]}
+		GET a => null
+		SET a 1 XX => null
+		MGET a b => [null null]
+		CLIENT GETNAME => null
+		CONFIG GET save => {'save':''}
+		HELLO 2 => ['server' 'drover' 'version' '7.0.0' 'proto' 2 'id' 1 'mode' 'standalone' 'role' 'master' 'modules' []]
+		GET a => nil`)
+}
+
+// phpredis waits for each reply, and goes on although MULTI has failed.
+func TestCommandsSentOneAtATimeAfterMultiAreRefused(t *testing.T) {
+	c := open(t, nil).dial()
+	for _, end := range []string{"EXEC", "DISCARD"} {
+		for _, line := range []string{"MULTI", "SET a 1", "PING", "NOSUCH", "MULTI", "INCR a", end} {
+			c.script(line + " => -ERR")
+			time.Sleep(2 * quietTime)
+		}
+		c.script("GET a => nil")
+	}
+}
+
+func TestMultiIsNoticedWhenTheNodeHasNoMemoryLeft(t *testing.T) {
+	d := open(t, func(d *frontend) { d.Quota = withBytes(1 << 20) })
+	socket, _ := net.Pipe()
+	account := d.Quota.Admit(socket)
+	defer account.Close()
+	account.Hold(2 << 20)
+	defer account.Hold(-2 << 20)
+	c := &conn{access: ReadWrite, pipe: newPipeline(d.server, account)}
+	defer func() { c.pipe.release(c.reserved) }()
+	p := parser{in: bufio.NewReader(strings.NewReader(encode("GET", "a") + encode("MULTI"))), reserve: c.reserve}
+	if _, err := p.next(); err == nil {
+		t.Fatal("the node had room after all")
+	}
+	if _, err := p.next(); err != nil {
+		t.Errorf("MULTI was refused unread: %v", err)
+	}
+}
+
+func TestAFeatureThatIsLeftOutIsNamed(t *testing.T) {
+	c := open(t, nil).dial()
+	for line, want := range map[string]string{
+		"EVALSHA abc 0": "-ERR unknown command 'evalsha': Drover runs no Lua", "HSET a b c": "no hashes", "WATCH a": "no transactions",
+		"NOSUCH": "-ERR unknown command 'nosuch'\r\n", "CLUSTER SLOTS": "cluster",
+	} {
+		c.send(line)
+		if got, _ := c.in.ReadString('\n'); !strings.Contains(got, want) {
+			t.Errorf("%s => %q, want %q in it", line, got, want)
+		}
+	}
+}
+
+func TestEachReplyIsObservedOnce(t *testing.T) {
+	var mu sync.Mutex
+	seen := map[Replies]int{}
+	open(t, func(d *frontend) {
+		fickle(d)
+		d.Observe = func(r Replies) {
+			mu.Lock()
+			defer mu.Unlock()
+			seen[Replies{Command: r.Command, Kind: r.Kind, Error: r.Error}] += r.Count
+		}
+	}).dial().script(`
+		SET a 1 => OK
+		GET a => '1'
+		SET b 1 => OK
+		GET down => -TRYAGAIN
+		MSET c 1 d refused => -UNKNOWN
+		PING => PONG
+		NOSUCH => -ERR
+		GET => -ERR`)
+	want := map[Replies]int{
+		{Command: "set", Kind: Write}: 2, {Command: "get", Kind: Read}: 1, {Command: "ping"}: 1,
+		{Command: "get", Kind: Read, Error: tryAgain}: 1, {Command: "mset", Kind: Write, Error: unknown}: 1,
+		{Error: "ERR"}: 1, {Command: "get", Error: "ERR"}: 1,
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	if !maps.Equal(seen, want) {
+		t.Errorf("observed %v, want %v", seen, want)
+	}
+}
 
 func TestTooLargeChangesNothingAndKeepsTheConnection(t *testing.T) {
 	key, value := strings.Repeat("k", wire.MaxKeyBytes), strings.Repeat("v", wire.MaxValueBytes)
@@ -157,7 +275,9 @@ func TestRoles(t *testing.T) {
 		SET a 1 => -NOPERM
 		DEL a => -NOPERM
 		INCR a => -NOPERM
-		HELLO 2 AUTH ann write => ['server' 'drover' 'version' '6.2.0' 'mode' 'standalone' 'role' 'master' 'proto' 2 'id' 1 'modules' []]
+		HELLO 3 AUTH ann wrong => -WRONGPASS
+		GET a => nil
+		HELLO 2 AUTH ann write => ['server' 'drover' 'version' '7.0.0' 'proto' 2 'id' 1 'mode' 'standalone' 'role' 'master' 'modules' []]
 		INCR a => 1`)
 }
 

@@ -17,6 +17,10 @@ const (
 	// A client that has not logged in may send no larger command than this.
 	maxGuestBytes = 8 << 10
 
+	// A command this small is never refused for lack of memory. Were MULTI refused unseen,
+	// the commands behind it would be carried out.
+	oneWordBytes = argOverhead + 16
+
 	// A client must take this much of its replies within each stall limit.
 	writeChunkBytes = 256 << 10
 
@@ -37,7 +41,8 @@ type conn struct {
 	access   Access
 	password *credentials // Nil unless access came from a password.
 	name     []byte
-	inMulti  bool
+	resp3    bool
+	inMulti  bool // MULTI has been refused, and neither EXEC nor DISCARD has come since.
 	quitting bool
 
 	reserved   int       // For the command being read.
@@ -143,7 +148,7 @@ func (c *conn) readCommands() error {
 		}
 		switch err.(type) {
 		case nil:
-			c.submit(replying(nil))
+			c.submit(replying(nil)) // A blank line has no reply.
 		case refusal:
 			c.submit(refusing(err.Error()))
 		case protocolError:
@@ -157,7 +162,7 @@ func (c *conn) readCommands() error {
 }
 
 func (c *conn) submit(cmd *command) {
-	cmd.held, c.reserved = c.reserved, 0
+	cmd.held, cmd.resp3, c.reserved = c.reserved, c.resp3, 0
 	c.pipe.submit(cmd)
 }
 
@@ -166,7 +171,7 @@ func (c *conn) reserve(bytes int) error {
 	switch {
 	case c.access == NoAccess && c.reserved+bytes > maxGuestBytes:
 		return errNoAuth
-	case !c.pipe.reserve(bytes):
+	case !c.pipe.reserve(bytes, c.reserved+bytes > oneWordBytes):
 		return refusal("TRYAGAIN " + noMemory)
 	}
 	c.reserved += bytes
@@ -199,7 +204,6 @@ func (c *conn) Read(b []byte) (int, error) {
 	waited := c.tcp == nil || c.tcp.Waited()
 	quiet, behind := waited && !c.midCommand && time.Since(began) >= quietTime, c.midCommand || c.backlog
 	c.pipe.resume(quiet, behind)
-	c.inMulti = c.inMulti && behind && !quiet
 	c.midCommand, c.backlog = true, n >= min(len(b), readBufferBytes/16)
 	return n, err
 }

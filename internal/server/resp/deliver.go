@@ -115,6 +115,7 @@ func (p *pipeline) takeReplies() backlog {
 	replies := p.replies
 	p.replies, p.writing = backlog{}, true
 	p.doubts.told()
+	p.tally.flush(p.server.Observe)
 	return replies
 }
 

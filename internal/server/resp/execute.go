@@ -13,8 +13,9 @@ import (
 
 const (
 	tryAgain = "TRYAGAIN"
+	unknown  = "UNKNOWN"
 
-	// maxReplyBytes bounds the values of one MGET or RANGE.
+	// maxReplyBytes bounds the values of one MGET or RANGE, and the keys of one SCAN or KEYS.
 	maxReplyBytes = 32 << 20
 )
 
@@ -23,7 +24,7 @@ const (
 func (p *pipeline) start(due []*command) {
 	for _, c := range due {
 		if c.scan != nil {
-			p.startPage(c, c.scan.start)
+			p.startScan(c)
 		}
 		for i := range c.parts {
 			c.parts[i].Release(!c.behindFailure)
@@ -103,8 +104,11 @@ func (c *command) note(r *wire.Response, err error) bool {
 // keep takes from a response what the reply needs.
 func (p *pipeline) keep(c *command, part *part, r *wire.Response) {
 	part.ok = true
-	if c.shape == newNumber {
+	switch c.shape {
+	case newNumber:
 		c.number = r.Number
+	case valueLength:
+		c.number = int64(len(r.Value))
 	}
 	if c.op == wire.Get {
 		p.observe(len(r.Value))
@@ -147,29 +151,4 @@ func (p *pipeline) requestEnded(c *command) {
 	}
 	p.mu.Unlock()
 	p.start(due)
-}
-
-// startPage asks for the next page of a scan.
-func (p *pipeline) startPage(c *command, from []byte) {
-	s := c.scan
-	req := wire.Request{Op: wire.Scan, Key: from, End: s.end, Limit: uint32(s.limit - s.pairs)}
-	p.server.Backend.Start(req, c.timeLeft(), func(r wire.Response, err error) {
-		// Until the scan finishes, only its one outstanding request touches these.
-		page := encodePage(r.Pairs)
-		s.pages, s.pairs = append(s.pages, page), s.pairs+len(r.Pairs)
-		p.mu.Lock()
-		more := c.note(&r, err) && p.makeRoom(c, len(page)) && s.pairs < s.limit && len(r.Resume) > 0 && s.covers(r.Resume)
-		if more && clock.Now() >= c.deadline {
-			c.fail(tryAgain, "time ran out; a scan with a LIMIT, or of fewer ranges, takes less")
-		} else if more {
-			p.mu.Unlock()
-			p.startPage(c, r.Resume)
-			return
-		}
-		p.observe(c.replySize)
-		if c.failed != "" {
-			s.pages = nil
-		}
-		p.requestEnded(c)
-	})
 }

@@ -21,11 +21,13 @@ import (
 	"github.com/drover-kv/drover/internal/routing/router"
 )
 
-// A fake is a Backend with one map. Its scans return two pairs a page.
+// A fake is a Backend and a Cluster with one map. Its scans return two pairs a page.
 type fake struct {
 	mu        sync.Mutex
 	data      map[string][]byte
 	keyQueues map[*router.KeyQueue][]*router.Command
+	cursors   [][]byte // Cursor n is at n-1.
+	estimate  int64
 
 	// before, if set, runs on a goroutine of its own ahead of each request. If
 	// it returns an error, the request ends with that.
@@ -135,6 +137,30 @@ func (f *fake) apply(req wire.Request) (r wire.Response) {
 	return r
 }
 
+func (f *fake) SaveCursor(key []byte) uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.cursors = append(f.cursors, key)
+	return uint64(len(f.cursors))
+}
+
+// silentCursor is of a node that does not answer.
+const silentCursor = 1 << 50
+
+func (f *fake) FindCursor(_ context.Context, cursor uint64) ([]byte, bool, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch {
+	case cursor == silentCursor:
+		return nil, false, errors.New("no answer")
+	case cursor > uint64(len(f.cursors)):
+		return nil, false, nil
+	}
+	return f.cursors[cursor-1], true, nil
+}
+
+func (f *fake) EstimateKeys(context.Context) (int64, error) { return f.estimate, nil }
+
 // A frontend is a server under test.
 type frontend struct {
 	testing.TB
@@ -152,7 +178,7 @@ func open(tb testing.TB, change func(*frontend)) *frontend {
 		tb.Fatal(err)
 	}
 	d := &frontend{TB: tb, fake: &fake{data: map[string][]byte{}}, addr: l.Addr().String(), port: l}
-	d.server = newServer(Config{Backend: d.fake})
+	d.server = newServer(Config{Backend: d.fake, Cluster: d.fake})
 	if change != nil {
 		change(d)
 	}
@@ -209,7 +235,9 @@ func (c *client) sendRaw(text string) {
 	}
 }
 
-func encode(args ...string) string { return string(appendStrings(nil, args...)) }
+func encode(args ...string) string {
+	return string(appendStrings(appendArray(nil, len(args)), args...))
+}
 
 // reply reads a reply. Of an error it gives only the first word; "closed" means
 // that the server hung up.
@@ -226,6 +254,14 @@ func (c *client) reply() string {
 		return strings.Fields(line)[0]
 	case line == nilReply:
 		return "nil"
+	case line == nilReply3:
+		return "null"
+	case line[0] == '%':
+		entries := make([]string, n)
+		for i := range entries {
+			entries[i] = c.reply() + ":" + c.reply()
+		}
+		return "{" + strings.Join(entries, " ") + "}"
 	case line[0] == '$':
 		data := make([]byte, n+2)
 		io.ReadFull(c.in, data)

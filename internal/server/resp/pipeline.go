@@ -50,9 +50,10 @@ type pipeline struct {
 	scans       []*command // Unfinished.
 	doubts      doubts
 	replies     backlog
-	reading     bool // The reader runs, and will offer the replies before it waits.
-	writing     bool // Someone has taken replies, and is writing them.
-	listed      bool // With the batcher.
+	tally       tally // Of those replies.
+	reading     bool  // The reader runs, and will offer the replies before it waits.
+	writing     bool  // Someone has taken replies, and is writing them.
+	listed      bool  // With the batcher.
 
 	requests  int // Of the commands in the queue.
 	held      int // Bytes.
@@ -80,10 +81,10 @@ func (p *pipeline) hold(bytes int, mayRefuse bool) bool {
 	return true
 }
 
-func (p *pipeline) reserve(bytes int) bool {
+func (p *pipeline) reserve(bytes int, mayRefuse bool) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.hold(bytes, true)
+	return p.hold(bytes, mayRefuse)
 }
 
 func (p *pipeline) release(bytes int) {
@@ -150,7 +151,7 @@ func (p *pipeline) endInput() {
 
 // submit queues a command, and starts it unless it is a scan that has to wait.
 func (p *pipeline) submit(c *command) {
-	c.pipe, c.deadline = p, p.now.Add(p.server.budget)
+	c.pipe, c.readAt, c.deadline = p, p.now, p.now.Add(p.server.budget)
 	p.mu.Lock()
 	if c.shape != literal {
 		p.doubts.check(c)
@@ -177,7 +178,7 @@ func (p *pipeline) submit(c *command) {
 	switch {
 	case !starts:
 	case c.scan != nil:
-		p.startPage(c, c.scan.start)
+		p.startScan(c)
 	default:
 		p.push(c)
 	}
@@ -285,6 +286,7 @@ func (p *pipeline) collect() {
 	for c := p.first; c != nil && c.finished; c = p.first {
 		before := p.replies.len()
 		p.replies.addReply(c)
+		p.tally.add(c, p.server.Observe)
 		p.hold(p.replies.len()-before-c.held, false)
 		p.requests -= max(len(c.parts), 1)
 		if c.inDoubt() {

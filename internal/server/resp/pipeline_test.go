@@ -26,7 +26,8 @@ func randomCommands(rng *rand.Rand, count int) (lines []string) {
 			"GET " + key(), "INCR " + key(), fmt.Sprint("SET ", key(), " ", i), "SET " + key() + " 0 NX",
 			"MGET " + key() + " " + key(), "DEL " + key() + " " + key(), "EXISTS " + key() + " " + key(),
 			fmt.Sprint("MSET ", key(), " ", i, " ", key(), " ", -i), "RANGE " + key() + " " + key(), "PING",
-		}[rng.IntN(10)])
+			"KEYS " + key()[:2] + "*",
+		}[rng.IntN(11)])
 	}
 	return lines
 }
@@ -204,7 +205,7 @@ func TestClientsThatDoNotReadAreBoundedAndDropped(t *testing.T) {
 		d.dial().sendRaw(strings.Repeat("GET big\r\n", 500))
 	}
 	var most int64
-	for deadline := time.Now().Add(time.Minute); most == 0 || d.conns.Load() > 0 && d.held() > 0; time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); most == 0 || d.Connections.Load() > 0 && d.held() > 0; time.Sleep(time.Millisecond) {
 		most = max(most, d.held())
 		if time.Now().After(deadline) {
 			t.Fatal("they were not dropped")

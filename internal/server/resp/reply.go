@@ -9,9 +9,26 @@ import (
 )
 
 const (
-	okReply  = "+OK\r\n"
-	nilReply = "$-1\r\n"
+	okReply   = "+OK\r\n"
+	nilReply  = "$-1\r\n"
+	nilReply3 = "_\r\n"
 )
+
+// appendNil and appendMap are all that RESP3 changes in the replies of the commands that Drover has.
+func appendNil(b []byte, resp3 bool) []byte {
+	if resp3 {
+		return append(b, nilReply3...)
+	}
+	return append(b, nilReply...)
+}
+
+// appendMap begins a map, which RESP2 sends as a flat array of key, value.
+func appendMap(b []byte, entries int, resp3 bool) []byte {
+	if resp3 {
+		return appendNumber(b, '%', int64(entries))
+	}
+	return appendArray(b, 2*entries)
+}
 
 // appendError appends an error reply. The text may quote the client, so line
 // ends are taken out: one would pass for the start of the next reply.
@@ -38,7 +55,6 @@ func appendBulk[T string | []byte](b []byte, data T) []byte {
 }
 
 func appendStrings(b []byte, items ...string) []byte {
-	b = appendArray(b, len(items))
 	for _, item := range items {
 		b = appendBulk(b, item)
 	}
@@ -49,13 +65,18 @@ func appendStrings(b []byte, items ...string) []byte {
 type shape uint8
 
 const (
-	literal    shape = iota // The reply was known without asking the cluster.
-	oneValue                // GET
-	manyValues              // MGET
-	okOrNil                 // SET, MSET
-	okCount                 // DEL, EXISTS, SETNX
-	newNumber               // INCR and the like
-	pairList                // RANGE
+	literal     shape = iota // The reply was known without asking the cluster.
+	oneValue                 // GET
+	manyValues               // MGET
+	okOrNil                  // SET, MSET
+	okCount                  // DEL, EXISTS, SETNX
+	newNumber                // INCR and the like
+	valueLength              // STRLEN
+	typeName                 // TYPE
+	pairList                 // RANGE
+	keyList                  // KEYS
+	keyPage                  // SCAN
+	keyCount                 // DBSIZE
 )
 
 // A backlog is replies that have yet to be written. Long values and pages stay where
@@ -107,37 +128,61 @@ func (b *backlog) addReply(c *command) {
 	}
 	switch {
 	case c.inDoubt():
-		b.tail = appendError(b.tail, "UNKNOWN the command may have been applied: "+c.why)
+		b.tail = appendError(b.tail, unknown+" the command may have been applied: "+c.why)
 	case c.failed != "":
 		b.tail = appendError(b.tail, c.failed+" "+c.why)
-	case c.shape == oneValue:
+	default:
+		b.addResult(c)
+	}
+}
+
+// addResult adds the reply to a command that has succeeded.
+func (b *backlog) addResult(c *command) {
+	switch c.shape {
+	case literal:
+		b.add(c.text)
+	case oneValue:
 		b.addValue(&c.parts[0])
-	case c.shape == manyValues:
+	case manyValues:
 		b.tail = appendArray(b.tail, len(c.parts))
 		for i := range c.parts {
 			b.addValue(&c.parts[i])
 		}
-	case c.shape == okOrNil && c.oks == 0:
-		b.tail = append(b.tail, nilReply...)
-	case c.shape == okOrNil:
-		b.tail = append(b.tail, okReply...)
-	case c.shape == okCount:
+	case okOrNil:
+		if c.oks == 0 {
+			b.tail = appendNil(b.tail, c.resp3)
+		} else {
+			b.tail = append(b.tail, okReply...)
+		}
+	case okCount:
 		b.tail = appendInt(b.tail, int64(c.oks))
-	case c.shape == newNumber:
+	case newNumber, valueLength, keyCount:
 		b.tail = appendInt(b.tail, c.number)
-	case c.shape == pairList:
-		b.tail = appendArray(b.tail, 2*c.scan.pairs)
+	case typeName:
+		if c.oks == 0 {
+			b.tail = append(b.tail, "+none\r\n"...)
+		} else {
+			b.tail = append(b.tail, "+string\r\n"...)
+		}
+	case keyPage:
+		b.tail = appendCursor(b.tail, c.scan.cursor)
+		fallthrough
+	case pairList, keyList:
+		b.tail = appendArray(b.tail, c.scan.items)
 		for _, page := range c.scan.pages {
 			b.add(page)
 		}
-	default:
-		b.add(c.text)
 	}
+}
+
+// appendCursor begins the reply to SCAN. An array of keys must follow.
+func appendCursor(b []byte, cursor uint64) []byte {
+	return appendBulk(appendArray(b, 2), strconv.FormatUint(cursor, 10))
 }
 
 func (b *backlog) addValue(p *part) {
 	if !p.ok {
-		b.tail = append(b.tail, nilReply...)
+		b.tail = appendNil(b.tail, p.of.resp3)
 		return
 	}
 	b.tail = appendNumber(b.tail, '$', int64(len(p.read)))

@@ -1,4 +1,4 @@
-// Package resp is the Redis frontend: it serves RESP2, and carries out each command
+// Package resp is the Redis frontend: it serves RESP2 and RESP3, and carries out each command
 // through the router, wherever its keys are.
 //
 // Commands of one connection run concurrently. Those on one key go through a router.KeyQueue,
@@ -6,7 +6,7 @@
 // starts with UNKNOWN means that the command may have been applied, in whole or
 // in part; any other means that none of it was, or will be.
 //
-// The caller supplies a Backend, which is a router.Router or stands in front of one.
+// The caller supplies a Backend, which is a router.Router or stands in front of one, and a Cluster.
 package resp
 
 import (
@@ -31,6 +31,17 @@ type Backend interface {
 	Push(cmd *router.Command, now clock.Time) (waiting <-chan struct{})
 }
 
+// A Cluster knows what no single range does. It is called concurrently.
+type Cluster interface {
+	// SaveCursor returns a number other than zero, by which any node can find key for a while.
+	SaveCursor(key []byte) uint64
+	// FindCursor returns the key that a cursor stands for. It is not found if it was never
+	// issued or has been forgotten. An error means that there is no telling just now.
+	FindCursor(ctx context.Context, cursor uint64) (key []byte, found bool, err error)
+	// EstimateKeys returns about how many keys there are. It may miss a few in each range.
+	EstimateKeys(ctx context.Context) (int64, error)
+}
+
 // Access is what a connection may do.
 type Access uint8
 
@@ -51,14 +62,17 @@ type Authenticator interface {
 	Login(user, password string) Access
 }
 
-// Config says how to serve. Only Backend is required.
+// Config says how to serve. Only Backend and Cluster are required.
 type Config struct {
 	Backend      Backend
+	Cluster      Cluster
 	ReplyBatcher *ReplyBatcher // Saves wake-ups, if it brackets the answers of Backend.
 	TLS          *tls.Config   // If set, every connection must use it.
 	Auth         Authenticator // If nil, everyone may read and write.
 	Version      string        // Drover's, for INFO.
 	Quota        *quota.Pool   // Bounds the connections, and the commands and replies that they hold.
+	Observe      func(Replies) // Is told of replies as they leave, concurrently. It must not block.
+	Connections  *atomic.Int64 // Is kept at the number of open connections.
 }
 
 // limits are the bounds that tests shrink.
@@ -71,7 +85,7 @@ type limits struct {
 type server struct {
 	Config
 	limits
-	conns, lastID atomic.Int64
+	lastID atomic.Int64
 }
 
 // Serve serves l until ctx ends, and closes it. It then answers the commands
@@ -85,6 +99,12 @@ func newServer(cfg Config) *server {
 	cfg.Quota = quota.OrDefault(cfg.Quota)
 	if cfg.ReplyBatcher == nil {
 		cfg.ReplyBatcher = new(ReplyBatcher)
+	}
+	if cfg.Observe == nil {
+		cfg.Observe = func(Replies) {}
+	}
+	if cfg.Connections == nil {
+		cfg.Connections = new(atomic.Int64)
 	}
 	return &server{Config: cfg, limits: limits{
 		budget: 2500 * time.Millisecond, stall: 30 * time.Second, idle: time.Hour,
@@ -103,9 +123,9 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 		switch {
 		case err == nil:
 			account := s.Quota.Admit(socket)
-			s.conns.Add(1)
+			s.Connections.Add(1)
 			running.Go(func() {
-				defer s.conns.Add(-1)
+				defer s.Connections.Add(-1)
 				s.serveConn(ctx, rawio.Wrap(socket), account)
 			})
 		case ctx.Err() != nil:

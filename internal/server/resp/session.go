@@ -2,6 +2,8 @@ package resp
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
@@ -12,8 +14,8 @@ import (
 
 const (
 	// Clients choose features by this, so it names a Redis that has all of ours
-	// but IFEQ.
-	redisVersion = "6.2.0"
+	// but IFEQ and DELIFEQ.
+	redisVersion = "7.0.0"
 
 	// A wrong password holds its connection up for this long.
 	loginPenalty = 200 * time.Millisecond
@@ -23,7 +25,8 @@ const (
 
 	maxNameBytes = 256
 
-	errMulti = "ERR transactions are not supported; commands sent along with MULTI are not carried out"
+	errMulti = "ERR Drover has no transactions; every command from MULTI up to EXEC or DISCARD is refused"
+	errCache = "ERR Drover sends no invalidations, so a client must not cache what it reads"
 )
 
 func ok() *command { return replying([]byte(okReply)) }
@@ -70,10 +73,14 @@ func (c *conn) recheckPassword() {
 	}
 }
 
-// hello turns RESP3 down, upon which clients fall back to RESP2.
+// hello changes the protocol from its own reply on. Earlier commands keep theirs.
 func (c *conn) hello(args [][]byte) *command {
-	if len(args) > 0 && string(args[0]) != "2" {
-		return refusing("NOPROTO unsupported protocol version")
+	resp3, name := c.resp3, c.name
+	if len(args) > 0 {
+		resp3 = string(args[0]) == "3"
+		if !resp3 && string(args[0]) != "2" {
+			return refusing("NOPROTO unsupported protocol version")
+		}
 	}
 	for options := args[min(len(args), 1):]; len(options) > 0; {
 		switch {
@@ -83,7 +90,7 @@ func (c *conn) hello(args [][]byte) *command {
 			}
 			options = options[3:]
 		case is(options[0], "SETNAME") && len(options) >= 2 && len(options[1]) <= maxNameBytes:
-			c.name, options = options[1], options[2:]
+			name, options = options[1], options[2:]
 		default:
 			return refusing(errSyntax)
 		}
@@ -91,12 +98,15 @@ func (c *conn) hello(args [][]byte) *command {
 	if c.access == NoAccess {
 		return refusing(string(errNoAuth))
 	}
-	b := appendArray(nil, 14)
-	for _, word := range []string{"server", "drover", "version", redisVersion, "mode", "standalone", "role", "master"} {
-		b = appendBulk(b, word)
+	c.resp3, c.name = resp3, name
+	protocol := int64(2)
+	if resp3 {
+		protocol = 3
 	}
-	b = appendInt(appendBulk(b, "proto"), 2)
+	b := appendStrings(appendMap(nil, 7, resp3), "server", "drover", "version", redisVersion)
+	b = appendInt(appendBulk(b, "proto"), protocol)
 	b = appendInt(appendBulk(b, "id"), c.id)
+	b = appendStrings(b, "mode", "standalone", "role", "master")
 	return replying(appendArray(appendBulk(b, "modules"), 0))
 }
 
@@ -127,17 +137,43 @@ func (c *conn) client(args [][]byte) *command {
 		c.name = args[1]
 		return ok()
 	case is(args[0], "GETNAME") && len(c.name) == 0:
-		return replying([]byte(nilReply))
+		return replying(appendNil(nil, c.resp3))
 	case is(args[0], "GETNAME"):
 		return replying(appendBulk(nil, c.name))
 	case is(args[0], "ID"):
 		return replying(appendInt(nil, c.id))
+	case is(args[0], "TRACKING"):
+		return tracking(args[1:])
+	case is(args[0], "CACHING"):
+		return refusing(errCache)
 	}
-	return refusing("ERR unknown subcommand: CLIENT takes ID, SETINFO, SETNAME and GETNAME")
+	return refusing("ERR unknown subcommand: CLIENT takes ID, SETINFO, SETNAME, GETNAME and TRACKING")
+}
+
+// tracking accepts only the modes in which nothing is tracked. Under OPTIN, which rueidis asks for
+// when it connects, a read is tracked only after CLIENT CACHING YES, and that is refused.
+func tracking(args [][]byte) *command {
+	if len(args) == 1 && is(args[0], "OFF") || len(args) == 2 && is(args[0], "ON") && is(args[1], "OPTIN") {
+		return ok()
+	}
+	return refusing(errCache)
+}
+
+// cluster answers as a Redis without cluster mode does. rueidis looks for the word "cluster" in that.
+func (c *conn) cluster([][]byte) *command {
+	return refusing("ERR This instance has cluster support disabled: any node takes any key, so use an ordinary client")
 }
 
 // describeCommands has nothing to say, but redis-cli asks when it starts.
-func (c *conn) describeCommands([][]byte) *command { return replying(appendArray(nil, 0)) }
+func (c *conn) describeCommands(args [][]byte) *command {
+	switch {
+	case len(args) == 0:
+		return replying(appendArray(nil, 0))
+	case is(args[0], "DOCS"):
+		return replying(appendMap(nil, 0, c.resp3))
+	}
+	return refusing("ERR unknown subcommand: COMMAND takes only DOCS")
+}
 
 // config answers the two questions of redis-benchmark.
 func (c *conn) config(args [][]byte) *command {
@@ -153,19 +189,31 @@ func (c *conn) config(args [][]byte) *command {
 			}
 		}
 	}
-	return replying(appendStrings(nil, found...))
+	return replying(appendStrings(appendMap(nil, len(found)/2, c.resp3), found...))
 }
 
-func (c *conn) info([][]byte) *command {
-	return replying(appendBulk(nil, fmt.Sprintf(
-		"# Server\r\nredis_version:%s\r\nredis_mode:standalone\r\nserver_name:drover\r\ndrover_version:%s\r\n\r\n"+
-			"# Clients\r\nconnected_clients:%d\r\n\r\n# Persistence\r\nloading:0\r\n\r\n"+
-			"# Replication\r\nrole:master\r\n\r\n# Cluster\r\ncluster_enabled:0\r\n",
-		redisVersion, c.server.Version, c.server.conns.Load())))
+func (c *conn) info(args [][]byte) *command {
+	asked := func(name string) bool {
+		return slices.ContainsFunc(args, func(arg []byte) bool { return is(arg, name) })
+	}
+	all := len(args) == 0 || asked("default") || asked("all") || asked("everything")
+	var sections []string
+	for _, section := range [][]string{
+		{"Server", "redis_version:" + redisVersion, "redis_mode:standalone", "server_name:drover", "drover_version:" + c.server.Version},
+		{"Clients", fmt.Sprint("connected_clients:", c.server.Connections.Load())},
+		{"Persistence", "loading:0"},
+		{"Replication", "role:master"},
+		{"Cluster", "cluster_enabled:0"},
+	} {
+		if all || asked(section[0]) {
+			sections = append(sections, "# "+strings.Join(section, "\r\n")+"\r\n")
+		}
+	}
+	return replying(appendBulk(nil, strings.Join(sections, "\r\n")))
 }
 
-// multi refuses a transaction. Libraries send its commands without waiting for
-// that answer, and would report as failed what had been applied piecemeal.
+// multi refuses a transaction, and with it the commands that follow. Many libraries
+// send those whatever MULTI answers, and would report as failed what had been applied piecemeal.
 func (c *conn) multi([][]byte) *command {
 	c.inMulti = true
 	return refusing(errMulti)

@@ -1,0 +1,159 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/cursors"
+	"github.com/drover-kv/drover/internal/cluster/rpc"
+	"github.com/drover-kv/drover/internal/kv/store"
+)
+
+// This file answers what the Redis commands SCAN and DBSIZE must ask of other nodes.
+// Neither needs the planner.
+
+const (
+	// cursorBytes holds about 40,000 cursors of short keys, or 2,000 of the longest.
+	cursorBytes = 8 << 20
+
+	// maxKeyspaceCalls bounds the calls in flight to other nodes, for cursors and for counts each.
+	maxKeyspaceCalls = 64
+
+	findCursorTimeout = time.Second
+
+	// A count of keys waits this long for the nodes, and then serves all callers for as long as
+	// keyCountLife. So clients cannot keep the nodes busy going through their replicas.
+	keyCountTimeout = 500 * time.Millisecond
+	keyCountLife    = time.Second
+)
+
+// keyspace is the Agent's state for this file.
+type keyspace struct {
+	cursors     *cursors.Table
+	cursorCalls *semaphore.Weighted
+
+	counting  singleflight.Group // Its one flight guards the fields below.
+	countedAt time.Time
+	keys      int64
+}
+
+func (k *keyspace) init() {
+	k.cursors, k.cursorCalls = cursors.NewTable(cursorBytes), semaphore.NewWeighted(maxKeyspaceCalls)
+}
+
+// A cursorKey is what a node remembers of a cursor.
+type cursorKey struct {
+	Key   []byte `json:"key"`
+	Found bool   `json:"found"`
+}
+
+// SaveCursor returns a number by which any node can find key, until this one restarts or needs the room.
+func (a *Agent) SaveCursor(key []byte) uint64 { return uint64(a.keyspace.cursors.Save(a.self(), key)) }
+
+func (a *Agent) answerCursor(_ context.Context, c cursors.Cursor) (cursorKey, error) {
+	key, found := a.keyspace.cursors.Use(c)
+	return cursorKey{key, found}, nil
+}
+
+// FindCursor returns the key that any node's SaveCursor was given. It fails if that node does not answer.
+func (a *Agent) FindCursor(ctx context.Context, cursor uint64) (key []byte, found bool, err error) {
+	if err := a.ready(); err != nil {
+		return nil, false, err
+	}
+	c := cursors.Cursor(cursor)
+	if key, found := a.keyspace.cursors.Use(c); found {
+		return key, true, nil
+	}
+	for _, m := range a.MemberList().Members {
+		if !c.MayBeOf(m.ID) || m.ID == a.self() || m.Dead {
+			continue
+		}
+		answer, failure := a.askForCursor(ctx, m.ID, c)
+		if answer.Found {
+			return answer.Key, true, nil
+		} else if failure != nil {
+			err = fmt.Errorf("the cursor is kept by %v, which did not answer; try again, or begin again with cursor 0: %w", m.ID, failure)
+		}
+	}
+	return nil, false, err
+}
+
+func (a *Agent) askForCursor(ctx context.Context, node ranges.NodeID, c cursors.Cursor) (cursorKey, error) {
+	if err := a.keyspace.cursorCalls.Acquire(ctx, 1); err != nil {
+		return cursorKey{}, err
+	}
+	defer a.keyspace.cursorCalls.Release(1)
+	return rpc.Call(ctx, a.rpc, a.peer(node), callCursor, c, findCursorTimeout)
+}
+
+// A keyCount is the estimated keys of some ranges.
+type keyCount struct {
+	Keys   int64 `json:"keys"`
+	Ranges int64 `json:"ranges"`
+}
+
+// countLedKeys adds up the ranges that this node leads, and has measured since they last split.
+func (a *Agent) countLedKeys(ctx context.Context, _ rpc.None) (keyCount, error) {
+	var ids []ranges.RangeID
+	if err := a.onLoop(ctx, func(s *store.Store) { ids = s.Ranges() }); err != nil {
+		return keyCount{}, err
+	}
+	var count keyCount
+	err := a.eachOnLoop(ctx, len(ids), func(s *store.Store, i int) {
+		if keys, known := s.LedKeys(ids[i]); known && ids[i] != ranges.SystemRange {
+			count.Keys += keys
+			count.Ranges++
+		}
+	})
+	if err != nil {
+		return keyCount{}, err // The loop may still be writing to count.
+	}
+	return count, nil
+}
+
+// EstimateKeys returns about how many keys the cluster holds, from what each range's leader found when it
+// last measured its size. A range for which no leader answers is taken to be an average one.
+func (a *Agent) EstimateKeys(ctx context.Context) (int64, error) {
+	if err := a.ready(); err != nil {
+		return 0, err
+	}
+	k := &a.keyspace
+	keys, _, _ := k.counting.Do("", func() (any, error) {
+		if time.Since(k.countedAt) > keyCountLife {
+			count := a.askForKeyCounts(context.WithoutCancel(ctx)) // Others may be waiting for it too.
+			k.keys = int64(float64(count.Keys) * float64(a.rangeMap.Len()) / float64(max(count.Ranges, 1)))
+			k.countedAt = time.Now()
+		}
+		return k.keys, nil
+	})
+	return keys.(int64), nil
+}
+
+func (a *Agent) askForKeyCounts(ctx context.Context) (total keyCount) {
+	ctx, cancel := context.WithTimeout(ctx, keyCountTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	var calls errgroup.Group
+	calls.SetLimit(maxKeyspaceCalls)
+	for _, m := range a.MemberList().Members {
+		if m.Dead {
+			continue
+		}
+		calls.Go(func() error {
+			count, err := rpc.Call(ctx, a.rpc, a.peer(m.ID), callCountKeys, rpc.None{}, keyCountTimeout)
+			mu.Lock()
+			defer mu.Unlock()
+			total.Keys, total.Ranges = total.Keys+count.Keys, total.Ranges+count.Ranges
+			return err
+		})
+	}
+	_ = calls.Wait() // The caller makes up for the nodes that did not answer.
+	return total
+}

@@ -1,0 +1,88 @@
+package resp
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// A scan is the state of a command that reads a span of keys: RANGE, SCAN, KEYS or DBSIZE.
+type scan struct {
+	start, end []byte // An empty end is no bound.
+	limit      int    // The most keys to read.
+
+	pattern pattern // Picks the keys that SCAN and KEYS return.
+	cursor  uint64  // The cursor that SCAN was given, and once it has finished, the one that it returns.
+
+	read  int      // Keys so far.
+	items int      // Strings in pages.
+	pages [][]byte // Encoded.
+}
+
+func (s *scan) covers(key []byte) bool {
+	return bytes.Compare(s.start, key) <= 0 && (len(s.end) == 0 || bytes.Compare(key, s.end) < 0)
+}
+
+// pageFrom returns the request for the page that begins at a key.
+func (s *scan) pageFrom(key []byte) wire.Request {
+	return wire.Request{Op: wire.Scan, Key: key, End: s.end, Limit: uint32(s.limit - s.read)}
+}
+
+// goesOn reports whether the span has more keys after a page.
+func (s *scan) goesOn(page *wire.Response) bool { return len(page.Resume) > 0 && s.covers(page.Resume) }
+
+func buildRange(_ *conn, args [][]byte) *command {
+	s := &scan{start: args[0], end: args[1], limit: math.MaxInt32}
+	if len(args) > 2 {
+		if len(args) != 4 || !is(args[2], "LIMIT") {
+			return refusing(errSyntax + ": RANGE start end [LIMIT n]")
+		}
+		limit, ok := parseInt(args[3])
+		if !ok || limit < 0 {
+			return refusing(errNoInteger)
+		}
+		s.limit = int(min(limit, math.MaxInt32))
+	}
+	switch {
+	case max(len(s.start), len(s.end)) > wire.MaxBoundBytes:
+		return refusing(errLongKey)
+	case s.limit == 0 || !s.covers(s.start):
+		return replying(appendArray(nil, 0))
+	}
+	return &command{op: wire.Scan, shape: pairList, scan: s}
+}
+
+// startScan must be called without the lock.
+func (p *pipeline) startScan(c *command) {
+	if c.shape == pairList {
+		p.startPage(c, c.scan.start)
+	} else {
+		go p.walk(c)
+	}
+}
+
+// startPage asks for the next page of a RANGE.
+func (p *pipeline) startPage(c *command, from []byte) {
+	s := c.scan
+	p.server.Backend.Start(s.pageFrom(from), c.timeLeft(), func(r wire.Response, err error) {
+		// Until the scan finishes, only its one outstanding request touches these.
+		page := encodePage(r.Pairs)
+		s.pages, s.read, s.items = append(s.pages, page), s.read+len(r.Pairs), s.items+2*len(r.Pairs)
+		p.mu.Lock()
+		more := c.note(&r, err) && p.makeRoom(c, len(page)) && s.read < s.limit && s.goesOn(&r)
+		if more && clock.Now() >= c.deadline {
+			c.fail(tryAgain, "time ran out; a scan with a LIMIT, or of fewer ranges, takes less")
+		} else if more {
+			p.mu.Unlock()
+			p.startPage(c, r.Resume)
+			return
+		}
+		p.observe(c.replySize)
+		if c.failed != "" {
+			s.pages = nil
+		}
+		p.requestEnded(c)
+	})
+}

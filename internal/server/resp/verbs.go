@@ -1,0 +1,158 @@
+package resp
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// A verb describes one command name.
+type verb struct {
+	name             string
+	access           Access
+	minArgs, maxArgs int // After the name.
+	build            func(c *conn, args [][]byte) *command
+}
+
+const many = math.MaxInt
+
+var verbs = byName([]verb{
+	{"get", ReadOnly, 1, 1, onKeys(wire.Get, oneValue)},
+	{"mget", ReadOnly, 1, many, onKeys(wire.Get, manyValues)},
+	{"exists", ReadOnly, 1, many, onKeys(wire.Get, okCount)},
+	{"strlen", ReadOnly, 1, 1, onKeys(wire.Get, valueLength)},
+	{"type", ReadOnly, 1, 1, onKeys(wire.Get, typeName)},
+	{"set", ReadWrite, 2, many, buildSet},
+	{"setnx", ReadWrite, 2, 2, onPairs(wire.PutIfAbsent, okCount)},
+	{"mset", ReadWrite, 2, many, onPairs(wire.Put, okOrNil)},
+	{"del", ReadWrite, 1, many, onKeys(wire.DeleteIfPresent, okCount)},
+	{"unlink", ReadWrite, 1, many, onKeys(wire.DeleteIfPresent, okCount)},
+	{"incr", ReadWrite, 1, 1, adding(+1)},
+	{"decr", ReadWrite, 1, 1, adding(-1)},
+	{"incrby", ReadWrite, 2, 2, adding(+1)},
+	{"decrby", ReadWrite, 2, 2, adding(-1)},
+
+	{"range", ReadOnly, 2, 4, buildRange},
+	{"scan", ReadOnly, 1, many, buildScan},
+	{"keys", ReadOnly, 1, 1, buildKeys},
+	{"dbsize", ReadOnly, 0, 0, buildDBSize},
+
+	{"auth", NoAccess, 1, 2, (*conn).auth},
+	{"hello", NoAccess, 0, many, (*conn).hello},
+	{"quit", NoAccess, 0, many, (*conn).quit},
+	{"ping", ReadOnly, 0, 1, (*conn).ping},
+	{"echo", ReadOnly, 1, 1, (*conn).ping},
+	{"select", ReadOnly, 1, 1, (*conn).selectDB},
+	{"client", ReadOnly, 1, many, (*conn).client},
+	{"cluster", ReadOnly, 1, many, (*conn).cluster},
+	{"command", ReadOnly, 0, many, (*conn).describeCommands},
+	{"config", ReadOnly, 1, many, (*conn).config},
+	{"info", ReadOnly, 0, many, (*conn).info},
+	{"multi", ReadOnly, 0, many, (*conn).multi},
+	{"exec", ReadOnly, 0, 0, (*conn).endMulti},
+	{"discard", ReadOnly, 0, 0, (*conn).endMulti},
+})
+
+func byName(list []verb) map[string]*verb {
+	named := make(map[string]*verb, len(list))
+	for i := range list {
+		named[list[i].name] = &list[i]
+	}
+	return named
+}
+
+// Commands returns the names of all commands, in lower case.
+func Commands() []string { return slices.Sorted(maps.Keys(verbs)) }
+
+const (
+	errSyntax    = "ERR syntax error"
+	errNoInteger = "ERR value is not an integer or out of range"
+	errLongKey   = "ERR a key is longer than 4 KiB"
+	errNoAuth    = refusal("NOAUTH Authentication required.")
+)
+
+// build checks a command, all of it before any of it is carried out.
+func (c *conn) build(args [][]byte) *command {
+	name := args[0][:min(len(args[0]), 64)]
+	for i, letter := range name {
+		if 'A' <= letter && letter <= 'Z' {
+			name[i] += 'a' - 'A'
+		}
+	}
+	v := verbs[string(name)]
+	if v == nil {
+		return refusing(unknownCommand(string(name)))
+	}
+	cmd := c.buildVerb(v, args[1:])
+	cmd.verb = v
+	return cmd
+}
+
+func (c *conn) buildVerb(v *verb, args [][]byte) *command {
+	switch {
+	case c.inMulti && v.name != "exec" && v.name != "discard" && v.name != "quit":
+		return refusing(errMulti)
+	case c.access == NoAccess && v.access > NoAccess:
+		return refusing(string(errNoAuth))
+	case c.access < v.access:
+		return refusing("NOPERM this connection may only read")
+	case len(args) < v.minArgs || len(args) > v.maxArgs || v.name == "mset" && len(args)%2 != 0:
+		return refusing(fmt.Sprintf("ERR wrong number of arguments for '%s' command", v.name))
+	}
+	cmd := v.build(c, args)
+	if cmd.hasKey(func(key []byte) bool { return len(key) > wire.MaxKeyBytes }) {
+		return refusing(errLongKey)
+	}
+	return cmd
+}
+
+func is(arg []byte, word string) bool {
+	return len(arg) == len(word) && bytes.EqualFold(arg, []byte(word))
+}
+
+// parseInt reads a number as Redis does: in its one plain spelling.
+func parseInt(arg []byte) (int64, bool) {
+	n, err := strconv.ParseInt(string(arg[:min(len(arg), 32)]), 10, 64)
+	return n, err == nil && strconv.FormatInt(n, 10) == string(arg)
+}
+
+// leftOut lists the commands of Redis's features that Drover does not have, by the reason that a client is given.
+var leftOut = map[string]string{
+	"Drover runs no Lua scripts; for a lock or a conditional write, use SET with NX or IFEQ, and DELIFEQ": "eval evalsha eval_ro evalsha_ro script fcall fcall_ro function",
+	"Drover has no transactions; to change a key only if nobody else has, use SET with IFEQ":              "watch unwatch msetnx rename renamenx",
+	"Drover has no publish and subscribe":                              "publish subscribe unsubscribe psubscribe punsubscribe spublish ssubscribe sunsubscribe pubsub",
+	"Drover has no command that deletes all keys; use SCAN and UNLINK": "flushdb flushall",
+
+	"Drover stores only strings, and has no hashes": "hset hsetnx hmset hget hmget hgetall hdel hexists hincrby hincrbyfloat hkeys hvals hlen hstrlen hscan hrandfield " +
+		"hgetdel hgetex hsetex hexpire hpexpire httl hpttl hpersist",
+	"Drover stores only strings, and has no lists": "lpush rpush lpushx rpushx lpop rpop lmpop blpop brpop blmpop lmove blmove rpoplpush brpoplpush " +
+		"lrange llen lindex linsert lpos lrem lset ltrim sort",
+	"Drover stores only strings, and has no sets": "sadd srem smembers sismember smismember scard spop srandmember smove sscan " +
+		"sdiff sdiffstore sinter sintercard sinterstore sunion sunionstore",
+	"Drover stores only strings, and has no sorted sets": "zadd zrem zcard zcount zincrby zscore zmscore zrank zrevrank zscan zpopmin zpopmax bzpopmin bzpopmax " +
+		"zrange zrevrange zrangebyscore zrevrangebyscore zrangebylex zremrangebyscore zremrangebyrank zremrangebylex " +
+		"zunion zunionstore zinter zinterstore zdiff geoadd geodist geopos geosearch",
+	"Drover stores only strings, and has no streams":                 "xadd xread xreadgroup xrange xrevrange xlen xack xdel xtrim xgroup xinfo xpending xclaim xautoclaim",
+	"Drover stores only strings, and has no bitmaps or HyperLogLogs": "setbit getbit bitcount bitpos bitop bitfield pfadd pfcount pfmerge",
+}
+
+var whyLeftOut = func() map[string]string {
+	reasons := map[string]string{}
+	for reason, names := range leftOut {
+		for name := range strings.FieldsSeq(names) {
+			reasons[name] = ": " + reason
+		}
+	}
+	return reasons
+}()
+
+// unknownCommand begins as Redis's error does, since libraries look for those words to fall back on another command.
+func unknownCommand(name string) string {
+	return fmt.Sprintf("ERR unknown command '%s'%s", name, whyLeftOut[name])
+}

@@ -1,0 +1,181 @@
+package resp
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"strconv"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// This file has the commands that walk over keys and return no values: SCAN, KEYS and DBSIZE.
+
+const (
+	defaultScanCount = 10
+
+	// DBSIZE counts the keys if there seem to be fewer than this. The cluster's estimate may
+	// miss a few keys in each range, which in a small database could be all of them.
+	maxCountedKeys = 10_000
+
+	errLongPattern = "ERR a pattern is longer than 4 KiB"
+	lostCursor     = "invalid cursor: it was never issued, or its node has restarted or forgotten it; begin again with cursor 0"
+)
+
+func newWalk(shape shape, match pattern, limit int64) *command {
+	if len(match) > wire.MaxKeyBytes {
+		return refusing(errLongPattern)
+	}
+	s := &scan{pattern: match, limit: int(min(limit, math.MaxInt32))}
+	s.start, s.end = match.span()
+	return &command{op: wire.Scan, shape: shape, scan: s}
+}
+
+func buildKeys(_ *conn, args [][]byte) *command { return newWalk(keyList, args[0], math.MaxInt32) }
+
+func buildDBSize(*conn, [][]byte) *command { return newWalk(keyCount, nil, maxCountedKeys) }
+
+func buildScan(_ *conn, args [][]byte) *command {
+	cursor, err := strconv.ParseUint(string(args[0][:min(len(args[0]), 32)]), 10, 64)
+	if err != nil || len(args[0]) > 32 {
+		return refusing("ERR invalid cursor")
+	}
+	match, count, wantsStrings := pattern("*"), int64(defaultScanCount), true
+	for options := args[1:]; len(options) > 0; options = options[2:] {
+		switch {
+		case len(options) == 1:
+			return refusing(errSyntax)
+		case is(options[0], "MATCH"):
+			match = options[1]
+		case is(options[0], "TYPE"):
+			wantsStrings = is(options[1], "string")
+		case is(options[0], "COUNT"):
+			var ok bool
+			count, ok = parseInt(options[1])
+			if !ok {
+				return refusing(errNoInteger)
+			} else if count < 1 {
+				return refusing(errSyntax)
+			}
+		default:
+			return refusing(errSyntax)
+		}
+	}
+	if !wantsStrings {
+		return replying(appendArray(appendCursor(nil, 0), 0))
+	}
+	c := newWalk(keyPage, match, count)
+	if c.scan != nil {
+		c.scan.cursor = cursor
+	}
+	return c
+}
+
+// walk carries out c. It has a goroutine of its own, because it may wait for other nodes, and because a
+// costly pattern must not hold up the goroutine that brings other clients' answers.
+func (p *pipeline) walk(c *command) {
+	ctx, cancel := context.WithTimeout(context.Background(), c.timeLeft())
+	defer cancel()
+	switch c.shape {
+	case keyPage:
+		p.scanKeys(ctx, c)
+	case keyCount:
+		p.countKeys(ctx, c)
+	default:
+		p.readKeys(c, c.scan.start)
+	}
+	p.mu.Lock()
+	if c.failed != "" {
+		c.scan.pages = nil
+	}
+	p.requestEnded(c)
+}
+
+func (p *pipeline) scanKeys(ctx context.Context, c *command) {
+	s, from := c.scan, c.scan.start
+	if s.cursor != 0 {
+		key, found, err := p.server.Cluster.FindCursor(ctx, s.cursor)
+		switch {
+		case err != nil:
+			p.fail(c, tryAgain, err.Error())
+			return
+		case !found:
+			p.fail(c, "ERR", lostCursor)
+			return
+		case bytes.Compare(key, from) > 0: // The pattern may differ from the last call's.
+			from = key
+		}
+	}
+	s.cursor = 0
+	if !s.covers(from) {
+		return
+	}
+	if next := p.readKeys(c, from); next != nil {
+		s.cursor = p.server.Cluster.SaveCursor(next)
+	}
+}
+
+func (p *pipeline) countKeys(ctx context.Context, c *command) {
+	estimate, err := p.server.Cluster.EstimateKeys(ctx)
+	switch {
+	case err != nil:
+		p.fail(c, tryAgain, err.Error())
+	case estimate >= maxCountedKeys:
+		c.number = estimate
+	case p.readKeys(c, nil) == nil:
+		c.number = int64(c.scan.read)
+	default:
+		c.number = max(estimate, int64(c.scan.read))
+	}
+}
+
+// readKeys reads pages until the scan's span or its limit ends. SCAN and DBSIZE also stop once half of
+// their time has passed, as it may on thousands of empty ranges. readKeys returns the key at which to go
+// on, or nil if there is none or c has failed.
+func (p *pipeline) readKeys(c *command, from []byte) (next []byte) {
+	for s := c.scan; ; {
+		r, err := p.call(s.pageFrom(from), c)
+		var page []byte
+		pageBytes := 0
+		for _, pair := range r.Pairs {
+			pageBytes += len(pair.Key) + len(pair.Value)
+			if c.shape != keyCount && s.pattern.matches(pair.Key) {
+				page, s.items = appendBulk(page, pair.Key), s.items+1
+			}
+		}
+		s.pages, s.read = append(s.pages, page), s.read+len(r.Pairs)
+
+		p.mu.Lock()
+		p.observe(pageBytes) // The values come too, and take memory until here.
+		more := c.note(&r, err) && p.makeRoom(c, len(page)) && s.goesOn(&r)
+		p.mu.Unlock()
+		switch left := c.timeLeft(); {
+		case !more:
+			return nil
+		case c.shape != keyList && (s.read >= s.limit || left < p.server.budget/2 || c.replySize > maxReplyBytes/2):
+			return r.Resume
+		case left < p.server.budget/10:
+			p.fail(c, tryAgain, "time ran out; SCAN goes through any number of keys")
+			return nil
+		}
+		from = r.Resume
+	}
+}
+
+// call makes one request for c, and waits for it.
+func (p *pipeline) call(req wire.Request, c *command) (r wire.Response, err error) {
+	done := make(chan struct{})
+	p.server.Backend.Start(req, c.timeLeft(), func(answer wire.Response, failure error) {
+		r, err = answer, failure
+		close(done)
+	})
+	<-done
+	return r, err
+}
+
+// fail is command.fail for a caller that does not hold the lock.
+func (p *pipeline) fail(c *command, kind, why string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c.fail(kind, why)
+}

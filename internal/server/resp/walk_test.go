@@ -1,0 +1,140 @@
+package resp
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// scan sends a SCAN whose keys have no spaces, and returns its reply.
+func (c *client) scan(line string) (cursor string, keys []string) {
+	c.Helper()
+	c.send(line)
+	reply := c.reply()
+	if reply[0] != '[' {
+		c.Fatalf("%s => %s", line, reply)
+	}
+	words := strings.FieldsFunc(reply, func(r rune) bool { return strings.ContainsRune("[]' ", r) })
+	return words[0], words[1:]
+}
+
+// eventually repeats a command until its reply will do.
+func (c *client) eventually(line string, done func(reply string) bool) {
+	c.Helper()
+	for giveUp := time.Now().Add(30 * time.Second); ; time.Sleep(20 * time.Millisecond) {
+		c.send(line)
+		if reply := c.reply(); done(reply) {
+			return
+		} else if time.Now().After(giveUp) {
+			c.Fatalf("%s => %s", line, reply)
+		}
+	}
+}
+
+// wantACompleteScan sends each call on another connection, as a pool behind a load balancer does. It repeats
+// each call, and deletes what it finds, which would throw off a cursor that was an offset.
+func wantACompleteScan(t *testing.T, clients ...*client) {
+	var want, got []string
+	for i := range 90 {
+		key := fmt.Sprintf("k%02d-%s-%d", i/3, strings.Repeat("long", 50), i%3)
+		clients[0].script("SET " + key + " v => OK")
+		if i%3 != 1 {
+			want = append(want, key)
+		}
+	}
+	for cursor, calls := "0", 0; cursor != "0" || calls == 0; calls++ {
+		line := "SCAN " + cursor + " MATCH k*-[02] COUNT 7"
+		_, first := clients[calls%len(clients)].scan(line)
+		c := clients[(calls+2)%len(clients)]
+		var keys []string
+		cursor, keys = c.scan(line)
+		if !slices.Equal(first, keys) || len(keys) > 7 {
+			t.Fatalf("%s gave %v, and then %v", line, first, keys)
+		}
+		for _, key := range keys {
+			c.script("UNLINK " + key + " => 1")
+		}
+		got = append(got, keys...)
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("the scan found %d keys of %d", len(got), len(want))
+	}
+}
+
+func TestAScanMayGoOnOnAnotherConnection(t *testing.T) {
+	d := open(t, nil)
+	wantACompleteScan(t, d.dial(), d.dial(), d.dial())
+	d.dial().script(fmt.Sprintf("SCAN %d => -TRYAGAIN", silentCursor))
+}
+
+func TestAScanReadsOnlyTheKeysWithItsPatternsPrefix(t *testing.T) {
+	open(t, func(d *frontend) {
+		d.fake.before = func(req wire.Request, _ time.Duration) error {
+			if string(req.Key) != "a*b" || string(req.End) != "a*c" {
+				t.Errorf("the scan read from %q to %q", req.Key, req.End)
+			}
+			return nil
+		}
+	}).dial().script(`SCAN 0 MATCH a\*b?c* => ['0' []]`)
+}
+
+func TestASlowScanReturnsWhatItHasAndACursor(t *testing.T) {
+	c := open(t, func(d *frontend) {
+		d.budget = 40 * time.Millisecond
+		d.fake.data = map[string][]byte{"a": nil, "b": nil, "c": nil}
+		d.fake.before = func(wire.Request, time.Duration) error { time.Sleep(d.budget); return nil }
+	}).dial()
+	c.script("SCAN 0 COUNT 1000 => ['1' ['a' 'b']]")
+	c.script("SCAN 1 COUNT 1000 => ['0' ['c']]")
+	c.script("KEYS * => -TRYAGAIN")
+}
+
+func TestDBSizeCountsASmallDatabaseAndEstimatesALargeOne(t *testing.T) {
+	for estimate, want := range map[int64]string{0: "3", 50: "3", 5 * maxCountedKeys: "50000"} {
+		open(t, func(d *frontend) { d.fake.estimate = estimate }).dial().script("MSET a 1 b 2 c 3 => OK\nDBSIZE => " + want)
+	}
+}
+
+func wantALargeDatabaseEstimated(t *testing.T, c *client) {
+	const keys, batch = 2 * maxCountedKeys, 500
+	for first := 0; first < keys; first += batch {
+		args := []string{"MSET"}
+		for i := range batch {
+			args = append(args, fmt.Sprintf("%c-many-%05d", "acz"[i%3], first+i), "value")
+		}
+		c.sendRaw(encode(args...))
+		c.expect("OK")
+	}
+	c.eventually("DBSIZE", func(reply string) bool {
+		n, _ := strconv.Atoi(reply)
+		return n > keys*3/4 && n < keys*5/4
+	})
+}
+
+func TestPatterns(t *testing.T) {
+	for text, keys := range map[string]struct{ match, miss []string }{
+		"*":             {[]string{"", "a/b"}, nil},
+		"":              {[]string{""}, []string{"a"}},
+		"a?c":           {[]string{"abc", "a\xffc"}, []string{"ac", "aéc"}},
+		"a*b*c":         {[]string{"abc", "abbcbc"}, []string{"abcb", "acb"}},
+		"[^a-c][c-a]":   {[]string{"db"}, []string{"bb", "dd"}},
+		`\*[\]x]\`:      {[]string{`*]\`, `*x\`}, []string{`a]\`, `*\\`}},
+		"[ab":           {[]string{"a"}, []string{"[ab"}},
+		"a\xff\xff*":    {[]string{"a\xff\xff\xff"}, []string{"b"}},
+		"\xff*":         {[]string{"\xff\xff"}, []string{"a"}},
+		"*a*a*a*a*a*ab": {nil, []string{strings.Repeat("a", wire.MaxKeyBytes)}},
+	} {
+		p, span := pattern(text), new(scan)
+		span.start, span.end = p.span()
+		for _, key := range slices.Concat(keys.match, keys.miss) {
+			if want := slices.Contains(keys.match, key); p.matches([]byte(key)) != want || want && !span.covers([]byte(key)) {
+				t.Errorf("%q, whose span is %q to %q, is wrong about %.20q", text, span.start, span.end, key)
+			}
+		}
+	}
+}
