@@ -77,7 +77,8 @@ func FuzzParser(f *testing.F) {
 func FuzzConnection(f *testing.F) {
 	seed(f)
 	f.Fuzz(func(t *testing.T, input []byte) {
-		s := newServer(Config{Backend: &fake{data: map[string][]byte{}}})
+		backend := &fake{data: map[string][]byte{}}
+		s := newServer(Config{Backend: backend, Cluster: backend})
 		near, far := net.Pipe()
 		go io.Copy(io.Discard, near)
 		go func() {
