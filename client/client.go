@@ -79,6 +79,10 @@ var (
 	// ErrDenied reports an operation that the client's certificate does not allow.
 	ErrDenied = errors.New("permission denied")
 
+	// ErrUnsupported reports an operation that needs a newer version of the cluster.
+	// It will work once the cluster's upgrade has been finished.
+	ErrUnsupported = errors.New("not supported by this cluster's version")
+
 	// ErrNotInteger reports an Increment of a value that is not a decimal
 	// int64, or one that would overflow.
 	ErrNotInteger = errors.New("value is not an integer, or would overflow")
@@ -206,6 +210,8 @@ func failure(resp wire.Response, err error) error {
 		return fmt.Errorf("%w: %s", ErrInvalid, resp.Detail)
 	case resp.Code == wire.Denied:
 		return fmt.Errorf("%w: %s", ErrDenied, resp.Detail)
+	case resp.Code == wire.Unsupported:
+		return fmt.Errorf("%w: %s", ErrUnsupported, resp.Detail)
 	}
 	return nil
 }

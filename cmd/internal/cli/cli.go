@@ -16,6 +16,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/drover-kv/drover/internal/base/version"
 )
 
 // The headings of the help. A command names one as its GroupID, or falls under
@@ -46,7 +48,7 @@ func Main(root *cobra.Command) {
 }
 
 func complete(root *cobra.Command) *cobra.Command {
-	root.Version, root.SilenceUsage, root.SilenceErrors = version(), true, true
+	root.Version, root.SilenceUsage, root.SilenceErrors = buildVersion(), true, true
 	root.PersistentPreRunE = flagsFromEnvironment
 	root.SetFlagErrorFunc(UsageError)
 	root.AddGroup(
@@ -102,9 +104,14 @@ func Offer(cmd *cobra.Command, flag string, values ...string) {
 	cobra.CheckErr(cmd.RegisterFlagCompletionFunc(flag, cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp)))
 }
 
-func version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
+// buildVersion returns the program's version, with its commit if the build recorded that.
+func buildVersion() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				return fmt.Sprintf("%v (commit %.12s)", version.Binary, setting.Value)
+			}
+		}
 	}
-	return "(unknown)"
+	return version.Binary.String()
 }

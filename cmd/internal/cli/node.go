@@ -54,7 +54,7 @@ SIGTERM or Ctrl-C transfers the node's leaderships, and then it exits.`,
 					os.Exit(1)
 				}()
 			}
-			cfg.Memory, cfg.QuorumReads, cfg.Version = int64(memory), reads == "quorum", version()
+			cfg.Memory, cfg.QuorumReads, cfg.Version = int64(memory), reads == "quorum", buildVersion()
 			cfg.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
 			cfg.Keys, err = certs.Open(certsDir, cfg.Log)
 			if err != nil {

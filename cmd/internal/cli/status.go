@@ -67,6 +67,7 @@ func printStatus(w io.Writer, s api.Status) {
 		planner = "no planner"
 	}
 	fmt.Fprintf(w, "Cluster  %s, %s\n", s.Cluster, planner)
+	fmt.Fprintf(w, "Version  %s\n", versionSummary(s))
 	fmt.Fprintf(w, "Ranges   %d, %s\n", s.Ranges, health)
 	if s.Unavailable > 0 {
 		fmt.Fprintln(w, "         `drover ranges --unavailable` lists the keys that cannot be served")
@@ -76,7 +77,7 @@ func printStatus(w io.Writer, s api.Status) {
 	printDamage(w, s, time.Time{})
 	fmt.Fprintln(w)
 
-	t := newTable(w, "NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADERS", "DATA", "WRITES/S", "READS/S")
+	t := newTable(w, "NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADERS", "DATA", "WRITES/S", "READS/S", "VERSION")
 	for _, n := range s.Nodes {
 		state := string(n.State)
 		if n.Missing > 0 {
@@ -95,7 +96,7 @@ func printStatus(w io.Writer, s api.Status) {
 		if s.Planner == 0 {
 			data = "?" // Only the planner knows sizes, and in an outage "0 B" would look like lost data.
 		}
-		t.row(n.ID, n.Addr, cmp.Or(n.Zone, "-"), state, n.Replicas, n.Leaders, data, rate(n.WritesPerS), rate(n.ReadsPerS))
+		t.row(n.ID, n.Addr, cmp.Or(n.Zone, "-"), state, n.Replicas, n.Leaders, data, rate(n.WritesPerS), rate(n.ReadsPerS), n.Version)
 	}
 	t.Flush()
 }

@@ -46,6 +46,20 @@ func AppendBytes[T ~string | ~[]byte](b []byte, v T) []byte {
 	return append(AppendCount(b, len(v)), v...)
 }
 
+// sizeBytes is the width of a section's length.
+const sizeBytes = 3
+
+// BeginSection starts a part of an encoding that a reader can skip without understanding it. The
+// caller appends the part, which must be shorter than 16 MiB, and passes start to EndSection.
+func BeginSection(b []byte) (_ []byte, start int) { return append(b, 0, 0, 0), len(b) }
+
+// EndSection fills in the length of the section that ends where b does.
+func EndSection(b []byte, start int) []byte {
+	n := len(b) - start - sizeBytes
+	b[start], b[start+1], b[start+2] = byte(n), byte(n>>8), byte(n>>16)
+	return b
+}
+
 // A Reader consumes an encoding. After the first error every read yields zero.
 type Reader struct {
 	rest   []byte
@@ -107,6 +121,20 @@ func (r *Reader) Bytes() []byte {
 	v := r.rest[:n:n]
 	r.rest = r.rest[n:]
 	return v
+}
+
+// Section reads what lies between BeginSection and EndSection. The result aliases the input.
+func (r *Reader) Section() []byte {
+	if len(r.rest) >= sizeBytes {
+		end := sizeBytes + (int(r.rest[0]) | int(r.rest[1])<<8 | int(r.rest[2])<<16)
+		if end <= len(r.rest) {
+			v := r.rest[sizeBytes:end:end]
+			r.rest = r.rest[end:]
+			return v
+		}
+	}
+	r.Fail()
+	return nil
 }
 
 // Len returns how much input is left.

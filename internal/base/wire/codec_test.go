@@ -46,7 +46,11 @@ var (
 // filled sets every scalar field, so that one which is added to a type but not to
 // its encoding fails the round trip.
 func filled[T any]() (v T) {
-	fields := reflect.ValueOf(&v).Elem()
+	fill(reflect.ValueOf(&v).Elem())
+	return v
+}
+
+func fill(fields reflect.Value) {
 	for i := range fields.NumField() {
 		switch f := fields.Field(i); {
 		case f.CanUint():
@@ -57,9 +61,10 @@ func filled[T any]() (v T) {
 			f.SetBool(true)
 		case f.Kind() == reflect.String:
 			f.SetString("text")
+		case f.Kind() == reflect.Struct:
+			fill(f)
 		}
 	}
-	return v
 }
 
 func messages() []Message {

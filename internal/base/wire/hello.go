@@ -6,11 +6,29 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 )
 
-// Version numbers every encoding in this package. It is sent once on each
-// connection, ahead of the Hello.
-const Version = 3
+// Version is sent once on each connection, ahead of the Hello, and both ends must have the same.
+// Raising it would rule out a rolling upgrade, so releases are told apart by Versions instead.
+const Version = 4
+
+// Versions are what each end of a connection says of its age.
+type Versions struct {
+	Binary  version.Version
+	Cluster version.Version // As far as the sender has heard. It is zero except between nodes.
+}
+
+func (v Versions) append(b []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(b, v.Binary), v.Cluster)
+}
+
+// readVersions reads the end of a Hello or a Welcome, and skips whatever a later version has added.
+func readVersions(r *codec.Reader) Versions {
+	v := Versions{Binary: codec.Uint[version.Version](r), Cluster: codec.Uint[version.Version](r)}
+	r.Rest()
+	return v
+}
 
 // A ClusterID is drawn at random when a cluster is bootstrapped. Zero means none.
 type ClusterID uint64
@@ -43,6 +61,8 @@ type Hello struct {
 	// History is a node's account of its disk's past, for the other to check.
 	// It is a string so that a Hello owns it and can be compared.
 	History string
+
+	Versions Versions
 }
 
 // Append appends h's encoding to b.
@@ -50,7 +70,7 @@ func (h Hello) Append(b []byte) []byte {
 	b = codec.AppendUint(b, h.Lane)
 	b = codec.AppendUint(b, h.Cluster)
 	b = codec.AppendUint(codec.AppendUint(b, h.From), h.To)
-	return codec.AppendBytes(b, h.History)
+	return h.Versions.append(codec.AppendBytes(b, h.History))
 }
 
 // ReadHello reads a hello.
@@ -61,6 +81,8 @@ func ReadHello(r *codec.Reader) Hello {
 		From:    codec.Uint[ranges.NodeID](r),
 		To:      codec.Uint[ranges.NodeID](r),
 		History: string(r.Bytes()),
+
+		Versions: readVersions(r),
 	}
 	if h.Lane < LaneClient || h.Lane > LaneAnswer {
 		r.Fail()
@@ -81,6 +103,9 @@ type Welcome struct {
 
 	// History is as in Hello, for the Raft lane, on which both nodes send.
 	History string
+
+	// Versions come with a refusal too, so that a node learns that it is too old.
+	Versions Versions
 }
 
 // Append appends w's encoding to b.
@@ -88,7 +113,7 @@ func (w Welcome) Append(b []byte) []byte {
 	b = codec.AppendBytes(b, w.Refusal)
 	b = codec.AppendUint(b, w.Cluster)
 	b = codec.AppendInt(codec.AppendUint(b, w.Node), w.Clock)
-	return codec.AppendBytes(codec.AppendBool(b, w.Disowned), w.History)
+	return w.Versions.append(codec.AppendBytes(codec.AppendBool(b, w.Disowned), w.History))
 }
 
 // ReadWelcome reads a welcome.
@@ -101,5 +126,6 @@ func ReadWelcome(r *codec.Reader) Welcome {
 
 		Disowned: r.Bool(),
 		History:  string(r.Bytes()),
+		Versions: readVersions(r),
 	}
 }

@@ -69,7 +69,7 @@ func ReadMessage(r *codec.Reader) Message {
 	case KindForward:
 		m.Forward = readForwardHeader(r)
 		q := ReadRequest(r)
-		if q.Validate() != nil {
+		if !q.Newer && q.Validate() != nil {
 			r.Fail()
 		}
 		detach(&q.Key, &q.Value, &q.Expected, &q.End)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 )
 
 // The limits that clients and nodes must agree on.
@@ -43,6 +44,8 @@ const (
 	// OrderedGet is a Get that has a place in a chain, so that it sees the writes before it
 	// and none after it. It changes nothing, but is sent, logged and retried as a write is.
 	OrderedGet
+
+	opLimit
 )
 
 // Writes reports whether op goes through the log.
@@ -94,6 +97,10 @@ type Request struct {
 
 	// Forward asks a follower to pass the request on to the leader, once.
 	Forward bool
+
+	// Newer is set by ReadRequest if the request has an op or a field of a later version. The
+	// other fields then mean nothing, and the answer must be TooNew.
+	Newer bool
 }
 
 // A Code is how an attempt ended.
@@ -134,11 +141,25 @@ const (
 	// whose value was too long to keep or to send. No further attempt will bring it.
 	ValueLost
 
+	// Unsupported is a final answer: the request needs a newer node, or an upgrade to be
+	// finished. See Detail.
+	Unsupported
+
 	codeLimit
 )
 
 // Final reports whether c settles the operation.
-func (c Code) Final() bool { return c < NotLeader }
+func (c Code) Final() bool { return c < NotLeader || c == Unsupported }
+
+// Rejected reports whether c turns the request down before it reaches the log. Unlike the other
+// final answers, which come from the log, it says nothing of other attempts.
+func (c Code) Rejected() bool { return c == Invalid || c == Denied || c == Unsupported }
+
+// TooNew returns the answer to a Request that is Newer.
+func TooNew() Response {
+	detail := "the node runs version " + version.Binary.String() + ", which does not know this request: upgrade every node, and run `drover upgrade finish`"
+	return Response{Code: Unsupported, Detail: detail}
+}
 
 // A Pair is a key and its value.
 type Pair struct{ Key, Value []byte }

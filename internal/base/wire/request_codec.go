@@ -8,6 +8,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 )
 
 // MaxBoundBytes limits the bounds of a scan. The least key after a key is one
@@ -51,7 +52,7 @@ func (q *Request) CheckSizes() error {
 		keyLimit = MaxBoundBytes
 	}
 	switch key, value := max(len(q.Key), len(q.End)), max(len(q.Value), len(q.Expected)); {
-	case q.Op < Get || q.Op > OrderedGet:
+	case q.Op < Get || q.Op >= opLimit:
 		return fmt.Errorf("unknown operation %d", q.Op)
 	case key > keyLimit:
 		return fmt.Errorf("key of %d bytes is over the limit of %d", key, MaxKeyBytes)
@@ -80,6 +81,7 @@ func (op Op) hasValue() bool {
 
 // Append appends q's encoding to b, leaving out the fields that its op ignores.
 func (q *Request) Append(b []byte) []byte {
+	b, start := codec.BeginSection(b)
 	b = codec.AppendUint(b, q.Op)
 	b = codec.AppendBool(b, q.Forward)
 	b = codec.AppendUint(b, q.Range)
@@ -102,13 +104,18 @@ func (q *Request) Append(b []byte) []byte {
 	case Increment:
 		b = codec.AppendInt(b, q.Delta)
 	}
-	return b
+	return codec.EndSection(b, start)
 }
 
 // ReadRequest reads a request, whose slices alias the input. It is left to
 // Validate to find fault with it, so that the sender can be told what is wrong.
-func ReadRequest(r *codec.Reader) Request {
-	q := Request{Op: codec.Uint[Op](r), Forward: r.Bool(), Range: codec.Uint[ranges.RangeID](r), Key: readBytes(r)}
+func ReadRequest(outer *codec.Reader) Request {
+	r := codec.NewReader(outer.Section())
+	q := Request{Op: codec.Uint[Op](r)}
+	if q.Op >= opLimit {
+		return Request{Newer: true}
+	}
+	q.Forward, q.Range, q.Key = r.Bool(), codec.Uint[ranges.RangeID](r), readBytes(r)
 	q.Deadline = clock.Time(r.Int())
 	if q.Op.Writes() {
 		q.ID = WriteID{Session: SessionID(r.Fixed()), Seq: codec.Uint[uint64](r)}
@@ -125,6 +132,11 @@ func ReadRequest(r *codec.Reader) Request {
 		q.Expected = readBytes(r)
 	case Increment:
 		q.Delta = r.Int()
+	}
+	if r.Err() != nil {
+		outer.Fail()
+	} else if r.More() {
+		return Request{Newer: true}
 	}
 	return q
 }
@@ -182,7 +194,7 @@ func (p *Response) Append(b []byte) []byte {
 func ReadResponse(r *codec.Reader) Response {
 	p := Response{Code: codec.Uint[Code](r)}
 	fields := codec.Uint[uint8](r)
-	if p.Code >= codeLimit || fields >= withUnknownField {
+	if fields >= withUnknownField {
 		r.Fail()
 		return Response{}
 	}
@@ -207,6 +219,9 @@ func ReadResponse(r *codec.Reader) Response {
 	if fields&withRoute != 0 {
 		route := ranges.ReadRoute(r)
 		p.Route = &route
+	}
+	if p.Code >= codeLimit {
+		return Response{Code: Unknown, Detail: fmt.Sprintf("the answer has code %d, which version %v does not know", p.Code, version.Binary)}
 	}
 	return p
 }

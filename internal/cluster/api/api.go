@@ -12,6 +12,7 @@ import (
 	"fmt"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 )
 
 // A Cluster is everything that an operator can ask of a cluster, through any of
@@ -51,6 +52,12 @@ type Cluster interface {
 	Set(ctx context.Context, name, value string) error
 	// Verify compares the checksums of each range's replicas at one log index.
 	Verify(ctx context.Context) (Verification, error)
+
+	// Upgrade asks each node for its version.
+	Upgrade(ctx context.Context) (Upgrade, error)
+	// FinishUpgrade raises the cluster's version to that of its nodes, and returns it. It is
+	// Refused while a node is older than another, or does not answer. Repeating it is harmless.
+	FinishUpgrade(ctx context.Context) (version.Version, error)
 }
 
 // A Code says what a caller can do about an Error.

@@ -83,3 +83,16 @@ func FuzzHandler(f *testing.F) {
 		}
 	})
 }
+
+func TestWhatALaterVersionAsksIsRefusedForGood(t *testing.T) {
+	server := httptest.NewServer(Handler(parseOnly{}))
+	defer server.Close()
+	c := NewClient([]string{server.Listener.Addr().String()}, nil)
+	defer c.Close()
+	if err := c.call(t.Context(), http.MethodPost, "merge", struct{}{}, nil); CodeOf(err) != NotFound {
+		t.Errorf("an unknown command: %v", err)
+	}
+	if err := c.call(t.Context(), http.MethodPost, "split", map[string]bool{"dry_run": true}, nil); CodeOf(err) != Invalid {
+		t.Errorf("an unknown option: %v", err)
+	}
+}

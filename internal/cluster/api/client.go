@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 )
 
 // A Dialer opens a connection that speaks HTTP to a node, securing it if need be.
@@ -131,6 +132,15 @@ func (c *Client) Set(ctx context.Context, name, value string) error {
 
 func (c *Client) Verify(ctx context.Context) (Verification, error) {
 	return post[Verification](ctx, c, "verify", struct{}{})
+}
+
+func (c *Client) Upgrade(ctx context.Context) (Upgrade, error) {
+	return get[Upgrade](ctx, c, "upgrade", nil)
+}
+
+func (c *Client) FinishUpgrade(ctx context.Context) (version.Version, error) {
+	result, err := post[finishResult](ctx, c, "upgrade/finish", struct{}{})
+	return result.Version, err
 }
 
 func number[T ~uint32 | ~uint64](v T) string { return strconv.FormatUint(uint64(v), 10) }

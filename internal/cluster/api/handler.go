@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 )
 
 // Prefix starts the path of every operation.
@@ -37,6 +38,7 @@ func Handler(c Cluster) http.Handler {
 	serveGet(mux, "timeline", withoutQuery(c.Timeline))
 	serveGet(mux, "moves", withoutQuery(c.Moves))
 	serveGet(mux, "settings", withoutQuery(c.Settings))
+	serveGet(mux, "upgrade", withoutQuery(c.Upgrade))
 	serveGet(mux, "ranges", func(ctx context.Context, q query) ([]Range, error) {
 		pick := RangeQuery{ID: ranges.RangeID(q.numbers["id"]), Unavailable: q.Get("unavailable") == "true", Limit: int(q.numbers["limit"])}
 		if q.Has("key") {
@@ -60,6 +62,13 @@ func Handler(c Cluster) http.Handler {
 	serveChange(mux, "moves/cancel", func(ctx context.Context, r cancelRequest) error { return c.CancelMove(ctx, r.Range) })
 	serveChange(mux, "moves/pause", func(ctx context.Context, r pauseRequest) error { return c.PauseMoves(ctx, r.Paused) })
 	serveChange(mux, "settings", func(ctx context.Context, s Setting) error { return c.Set(ctx, s.Name, s.Value) })
+	servePost(mux, "upgrade/finish", func(ctx context.Context, _ struct{}) (finishResult, error) {
+		reached, err := c.FinishUpgrade(ctx)
+		return finishResult{reached}, err
+	})
+	mux.HandleFunc(Prefix, func(w http.ResponseWriter, r *http.Request) {
+		WriteError(w, Errorf(NotFound, "this node runs version %v, which has no %s %s: see `drover upgrade`", version.Binary, r.Method, r.URL.Path))
+	})
 	return mux
 }
 
@@ -101,8 +110,10 @@ func serveGet[T any](mux *http.ServeMux, path string, op func(context.Context, q
 func servePost[In, Out any](mux *http.ServeMux, path string, op func(context.Context, In) (Out, error)) {
 	mux.HandleFunc("POST "+Prefix+path, func(w http.ResponseWriter, r *http.Request) {
 		var in In
-		if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes)).Decode(&in); err != nil {
-			WriteError(w, Errorf(Invalid, "the request is not the JSON that %s takes: %v", r.URL.Path, err))
+		body := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequestBytes))
+		body.DisallowUnknownFields() // To ignore a newer version's option would be to make another change than was asked for.
+		if err := body.Decode(&in); err != nil {
+			WriteError(w, Errorf(Invalid, "the request is not the JSON that %s takes in version %v: %v", r.URL.Path, version.Binary, err))
 			return
 		}
 		out, err := op(r.Context(), in)

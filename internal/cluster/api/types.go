@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 )
 
 // InitResult is the outcome of Init.
@@ -14,7 +15,8 @@ type InitResult struct {
 
 // Status is the whole cluster at a glance.
 type Status struct {
-	Cluster string `json:"cluster"`
+	Cluster string          `json:"cluster"`
+	Version version.Version `json:"version"` // The cluster's. A node's may be newer.
 	// Even is true only from a complete and current view. Uneven says why not.
 	Even   bool   `json:"even"`
 	Uneven string `json:"uneven,omitempty"`
@@ -76,6 +78,8 @@ type Node struct {
 	HTTP  string        `json:"http,omitempty"`
 	Zone  string        `json:"zone"`
 	State NodeState     `json:"state"`
+
+	Version version.Version `json:"version"` // Of the binary that it runs, or last ran.
 
 	// A node that is suspect or dead leads nothing and serves nothing, whatever it last reported.
 	Replicas   int     `json:"replicas"`

@@ -12,6 +12,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
@@ -42,6 +43,10 @@ type Config struct {
 	Join    []string           // The --join list, which may name this node too.
 	Dial    api.Dialer         // Opens a control connection to a --listen address.
 	Log     *slog.Logger
+
+	// These durably bar older binaries from the node's directory. RecordVersion also notes that the
+	// cluster has reached the version, for the Identity of the node's next start.
+	MarkDirectory, RecordVersion func(version.Version) error
 }
 
 // An Identity is a store's place in a cluster. The node keeps it on disk.
@@ -49,6 +54,8 @@ type Identity struct {
 	Cluster wire.ClusterID
 	Node    ranges.NodeID
 	Token   membership.Token
+
+	ClusterVersion version.Version
 }
 
 // A Host is the running node, as this package needs it. Any goroutine may call it.
@@ -67,6 +74,8 @@ type Host interface {
 	// Adopt applies a member list's settings. It is called when Run starts and after
 	// each change, one call at a time.
 	Adopt(*membership.List)
+	// AdoptVersion says that Agent.ClusterVersion has risen. It does not block.
+	AdoptVersion()
 }
 
 // Disk is the room on a node's disk.
@@ -100,6 +109,7 @@ type Agent struct {
 	joining  joinState                // Used until the node has an identity.
 	identity atomic.Pointer[Identity] // Nil until SetIdentity.
 	members  members
+	version  clusterVersion
 	host     Host          // Set before running is closed.
 	running  chan struct{} // Closed when Run starts.
 
@@ -152,13 +162,14 @@ func (a *Agent) SetIdentity(id Identity) error {
 	if err := a.members.load(a.cfg, id); err != nil {
 		return err
 	}
+	a.version.current.Store(uint32(id.ClusterVersion))
 	a.rpc.Identify(id.Cluster, id.Node)
 	a.identity.Store(&id)
 	return nil
 }
 
 // Run does this node's part until ctx ends, when it returns nil, or until
-// ErrRetired or ErrForgotten. It is called once, after SetIdentity.
+// ErrRetired, ErrForgotten or a version.TooOldError. It is called once, after SetIdentity.
 func (a *Agent) Run(ctx context.Context, host Host) error {
 	defer a.rpc.Close()
 	a.host = host

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
 	"github.com/drover-kv/drover/internal/cluster/cursors"
@@ -27,6 +28,7 @@ const (
 	callHistory   rpc.Method[rpc.None, coordinator.Past]                = "history"
 	callSplit     rpc.Method[[]rangeSplit, splitOutcome]                = "split"
 	callChecksum  rpc.Method[checksumAsk, []checksumAnswer]             = "checksum"
+	callMark      rpc.Method[version.Version, rpc.None]                 = "mark"
 )
 
 // Calls that only the planner serves.
@@ -44,17 +46,19 @@ const (
 	callPause    rpc.Method[bool, rpc.None]                            = "pause"
 	callHold     rpc.Method[time.Duration, rpc.None]                   = "hold"
 	callDrain    rpc.Method[api.DrainRequest, rpc.None]                = "drain"
+	callRaise    rpc.Method[coordinator.RaiseRequest, rpc.None]        = "raise"
 )
 
 // serve registers the handler of every call.
 func (a *Agent) serve() {
 	rpc.Handle(a.rpc, callHello, func(context.Context, rpc.None) (coordinator.Hello, error) { return a.hello(), nil })
+	rpc.Handle(a.rpc, callMark, a.markDirectory)
 	asMember(a, callRelayJoin, func(ctx context.Context, req coordinator.JoinRequest) (*membership.List, error) {
 		return onPlanner(ctx, a, callJoin, req)
 	})
 	asMember(a, callAnnounce, func(_ context.Context, encoded []byte) (rpc.None, error) {
-		a.members.offerEncoded(encoded)
-		return rpc.None{}, nil
+		a.offerEncoded(encoded)
+		return rpc.None{}, a.LearnVersion(a.MemberList().ClusterVersion)
 	})
 	asMember(a, callDescribe, a.describeSelf)
 	asMember(a, callExecute, a.reporter.Execute)
@@ -97,6 +101,9 @@ func (a *Agent) servePlanner() {
 	asPlanner(a, callHold, func(p planner, _ context.Context, d time.Duration) (rpc.None, error) {
 		p.Hold(d)
 		return rpc.None{}, nil
+	})
+	asPlanner(a, callRaise, func(p planner, ctx context.Context, req coordinator.RaiseRequest) (rpc.None, error) {
+		return rpc.None{}, p.Raise(ctx, req)
 	})
 	asPlanner(a, callDrain, func(p planner, ctx context.Context, d api.DrainRequest) (rpc.None, error) {
 		return rpc.None{}, p.Drain(ctx, d)

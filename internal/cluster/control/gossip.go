@@ -88,7 +88,7 @@ func (a *Agent) gossipWith(ctx context.Context, id ranges.NodeID, cursor rangema
 		if err != nil {
 			return cursor
 		}
-		a.members.offerEncoded(answer.MemberList)
+		a.offerEncoded(answer.MemberList)
 		a.reporter.Learn(ctx, answer.RangeMap.Routes)
 		cursor = answer.RangeMap.Next
 		if !sleep(ctx, reporter.ReportGap) || !answer.RangeMap.More() || a.reporter.LostFor() == 0 {

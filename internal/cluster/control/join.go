@@ -2,10 +2,13 @@ package control
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
@@ -50,7 +53,7 @@ type joinState struct {
 func (l *joinState) init() { l.bootstrapped = make(chan wire.ClusterID) }
 
 // Join waits until a cluster on the join list takes this store in, or until
-// Init bootstraps one here. It fails only when ctx ends.
+// Init bootstraps one here. It fails only when ctx ends, or with a version.TooOldError.
 func (a *Agent) Join(ctx context.Context, req JoinRequest) (JoinResult, error) {
 	a.joining.mu.Lock()
 	a.joining.request = &req
@@ -62,13 +65,16 @@ func (a *Agent) Join(ctx context.Context, req JoinRequest) (JoinResult, error) {
 		case <-ctx.Done():
 			return JoinResult{}, ctx.Err()
 		case cluster := <-a.joining.bootstrapped:
-			return JoinResult{Identity{Cluster: cluster, Node: membership.FirstNode, Token: req.Token}, true}, nil
+			return JoinResult{Identity{Cluster: cluster, Node: membership.FirstNode, Token: req.Token, ClusterVersion: version.Binary}, true}, nil
 		case <-time.After(pause):
 		}
 		r, err := a.tryJoin(ctx, req)
 		if err == nil {
 			member, _ := r.ByToken(req.Token)
-			return JoinResult{Identity: Identity{Cluster: r.Cluster, Node: member.ID, Token: req.Token}}, nil
+			return JoinResult{Identity: Identity{Cluster: r.Cluster, Node: member.ID, Token: req.Token, ClusterVersion: r.ClusterVersion}}, nil
+		}
+		if _, tooOld := errors.AsType[version.TooOldError](err); tooOld {
+			return JoinResult{}, fmt.Errorf("cannot join the cluster: %w", err)
 		}
 		if err.Error() != lastLogged {
 			lastLogged = err.Error()
@@ -85,6 +91,9 @@ func (a *Agent) tryJoin(ctx context.Context, req JoinRequest) (*membership.List,
 		if hello.Node == 0 || (req.Cluster != 0 && hello.Cluster != req.Cluster) {
 			continue
 		}
+		if err := hello.ClusterVersion.Admit(version.Binary); err != nil {
+			return nil, err
+		}
 		var r *membership.List
 		r, err = rpc.Call(ctx, a.rpc, rpc.Peer{Addr: addr}, callRelayJoin, request, joinTimeout)
 		if err == nil {
@@ -96,7 +105,7 @@ func (a *Agent) tryJoin(ctx context.Context, req JoinRequest) (*membership.List,
 
 // hello says who this node is, whether or not it has joined.
 func (a *Agent) hello() coordinator.Hello {
-	h := coordinator.Hello{Run: a.run}
+	h := coordinator.Hello{Run: a.run, Version: version.Binary, ClusterVersion: a.ClusterVersion()}
 	if id := a.identity.Load(); id != nil {
 		h.Cluster, h.Node, h.Token = id.Cluster, id.Node, id.Token
 		return h

@@ -82,7 +82,7 @@ func (a *Agent) reportLoop(ctx context.Context) {
 		if to.Node != a.self() {
 			a.link.planner.Store(uint32(to.Node))
 		}
-		a.members.offerEncoded(reply.MemberList)
+		a.offerEncoded(reply.MemberList)
 		pause, idle := a.reporter.Delivered(ctx, draft, &reply)
 		if sleep(ctx, pause) && idle {
 			select {

@@ -36,6 +36,7 @@ func (m *members) load(cfg Config, id Identity) error {
 	}
 	if err != nil || r.Cluster != id.Cluster {
 		r = membership.Alone(id.Cluster, membership.Member{ID: id.Node, Token: id.Token, Contact: cfg.Contact})
+		r.ClusterVersion = id.ClusterVersion
 	}
 	m.current.Store(r)
 	m.noteAddress(id.Node, cfg.Contact.Addr)
@@ -75,12 +76,13 @@ func (m *members) offer(r *membership.List) {
 	}
 }
 
-func (m *members) offerEncoded(b []byte) {
+// offerEncoded is offer for a list from another node, unless this binary is too old for it.
+func (a *Agent) offerEncoded(b []byte) {
 	if len(b) == 0 {
 		return
 	}
-	if r, err := membership.Decode(b); err == nil {
-		m.offer(r)
+	if r, err := membership.Decode(b); err == nil && r.Cluster == a.MemberList().Cluster && a.checkBinary(r.ClusterVersion) == nil {
+		a.members.offer(r)
 	}
 }
 
@@ -101,13 +103,16 @@ func (a *Agent) memberListLoop(ctx context.Context) error {
 	)
 	a.host.Adopt(adopted)
 	for {
+		if tooOld := a.version.tooOld.Load(); tooOld != nil {
+			return *tooOld
+		}
 		r := a.MemberList()
 		if r != adopted {
 			a.host.Adopt(r)
 			adopted = r
 		}
-		var err error
-		if r.Version > saved {
+		err := a.LearnVersion(r.ClusterVersion)
+		if err == nil && r.Version > saved {
 			if err = r.Save(a.cfg.Dir); err == nil {
 				saved = r.Version
 			}

@@ -79,7 +79,7 @@ func (c census) report(route ranges.Route) ranges.Report {
 
 func (o *Operator) ownStatus(ctx context.Context) api.Status {
 	list, nodes := o.agent.MemberList(), o.agent.takeCensus(ctx)
-	s := api.Status{Cluster: list.Cluster.String(), Stale: staleWithoutPlanner, Uneven: "there is no planner", Moves: api.MoveCounts{Paused: list.Paused}}
+	s := api.Status{Cluster: list.Cluster.String(), Version: o.agent.ClusterVersion(), Stale: staleWithoutPlanner, Uneven: "there is no planner", Moves: api.MoveCounts{Paused: list.Paused}}
 	replicas, leaders := map[ranges.NodeID]int{}, map[ranges.NodeID]int{}
 	for route := range o.agent.rangeMap.All {
 		s.Ranges++
@@ -108,7 +108,7 @@ func (o *Operator) ownStatus(ctx context.Context) api.Status {
 	}
 	for _, m := range list.Members {
 		n := nodes[m.ID]
-		n.ID, n.Addr, n.RESP, n.HTTP, n.Zone = m.ID, m.Addr, m.RESP, m.HTTP, m.Zone
+		n.ID, n.Addr, n.RESP, n.HTTP, n.Zone, n.Version = m.ID, m.Addr, m.RESP, m.HTTP, m.Zone, m.Version
 		n.State, n.Replicas, n.Leaders = coordinator.StateOf(m, nodes.up(m.ID)), replicas[m.ID], leaders[m.ID]
 		s.Nodes, s.Waiting = append(s.Nodes, n), s.Waiting+n.Waiting
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/health"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/membership"
@@ -21,6 +22,9 @@ type Hello struct {
 	Cluster       wire.ClusterID   // Zero unless it belongs to one, or once did.
 	Node          ranges.NodeID    // Zero until it has joined.
 	Bootstrapping bool             // `drover init` is running on it.
+
+	Version        version.Version // Of its binary.
+	ClusterVersion version.Version // As far as it has heard.
 }
 
 // A JoinRequest asks for a store to be listed at an address.
@@ -52,6 +56,9 @@ func (c *Coordinator) Register(ctx context.Context, req JoinRequest) (*membershi
 	err = c.updateMemberList(ctx, func(r *membership.List) error {
 		c.mu.Lock()
 		defer c.mu.Unlock()
+		if err := r.ClusterVersion.Admit(req.Contact.Version); err != nil {
+			return api.Errorf(api.Refused, "%v", err)
+		}
 		if r.Forgotten(req.Node) {
 			return nil
 		}
@@ -242,6 +249,9 @@ func (c *Coordinator) recordChanges(old, r *membership.List) {
 			c.record(api.Event{Kind: api.EventSetting, Reason: fmt.Sprintf("%s was set to %s", s.Name, s.Value)})
 		}
 	}
+	if r.ClusterVersion != old.ClusterVersion {
+		c.record(api.Event{Kind: api.EventSetting, Reason: fmt.Sprintf("the upgrade to version %v was finished", r.ClusterVersion)})
+	}
 	if r.Paused && !old.Paused {
 		c.record(api.Event{Kind: api.EventSetting, Reason: "balancing and drains were paused"})
 	} else if old.Paused && !r.Paused {
@@ -267,6 +277,8 @@ func describeChange(was, m membership.Member) string {
 		return "node is draining"
 	case was.Draining && !m.Draining:
 		return "node is no longer draining"
+	case m.Version != was.Version && m.Addr == was.Addr:
+		return fmt.Sprintf("node now runs version %v", m.Version)
 	case m.Contact != was.Contact:
 		return fmt.Sprintf("node is now at %s, in zone %q", m.Addr, m.Zone)
 	}

@@ -51,7 +51,7 @@ func (c *Coordinator) Status(ctx context.Context) (api.Status, error) {
 	c.judgeNodes(now)
 	sum := c.planner.Summary()
 	s := api.Status{
-		Cluster: c.memberList.Cluster.String(), Planner: c.Self,
+		Cluster: c.memberList.Cluster.String(), Version: c.memberList.ClusterVersion, Planner: c.Self,
 		Ranges: sum.Ranges, Unavailable: sum.Unavailable + c.countOutages(now), UnderReplicated: sum.UnderReplicated,
 		Moves: c.moveCounts(sum, c.planner.Moves()), Stale: c.whyStale(now, sum),
 	}
@@ -78,7 +78,7 @@ func (c *Coordinator) Status(ctx context.Context) (api.Status, error) {
 func (c *Coordinator) describeNode(m membership.Member) api.Node {
 	n, t := c.nodes[m.ID], c.planner.Totals(m.ID)
 	shown := api.Node{
-		ID: m.ID, Addr: m.Addr, RESP: m.RESP, HTTP: m.HTTP, Zone: m.Zone, State: StateOf(m, c.live(m.ID)),
+		ID: m.ID, Addr: m.Addr, RESP: m.RESP, HTTP: m.HTTP, Zone: m.Zone, Version: m.Version, State: StateOf(m, c.live(m.ID)),
 		Replicas: t.Replicas, Bytes: t.Bytes, Waiting: n.counts.Waiting, Garbage: n.counts.Garbage,
 		Abstains: n.peers.Abstains && !n.silent, Slow: c.planner.Spared(m.ID) && !n.silent,
 	}

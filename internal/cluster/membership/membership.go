@@ -15,6 +15,7 @@ import (
 	"slices"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -28,12 +29,14 @@ const (
 // A Token is a random name that a store gives itself before it has a NodeID.
 type Token uint64
 
-// A Contact is where a node is.
+// A Contact is where a node is, and what it runs.
 type Contact struct {
 	Addr string `json:"addr"` // Its advertised --listen address.
 	RESP string `json:"resp,omitempty"`
 	HTTP string `json:"http,omitempty"`
 	Zone string `json:"zone,omitempty"`
+
+	Version version.Version `json:"version"` // Of its binary.
 }
 
 // A Member is one store that has joined.
@@ -74,6 +77,11 @@ type List struct {
 	Members  []Member          `json:"members"`
 	Values   map[string]string `json:"settings,omitempty"` // Those that were set, as they were typed.
 	Paused   bool              `json:"paused,omitempty"`   // All moves but repairs are paused.
+
+	// ClusterVersion says which formats the nodes may write, and only rises. See package version.
+	// A node whose binary is older must neither adopt the list nor pass it on, since it would drop
+	// the fields that it does not know.
+	ClusterVersion version.Version `json:"cluster_version"`
 }
 
 // Alone returns the member list of a node that knows of no other.

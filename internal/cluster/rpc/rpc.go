@@ -22,6 +22,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
 )
@@ -173,7 +174,7 @@ func (n *Node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (n *Node) serve(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	h, known := n.handlers[strings.TrimPrefix(r.URL.Path, versionPrefix)]
 	if !known || r.Method != http.MethodPost {
-		return nil, api.Errorf(api.NotFound, "this version has no call %s %s", r.Method, r.URL.Path)
+		return nil, api.Errorf(api.NotFound, "%s runs version %v, which has no call %s %s", r.Host, version.Binary, r.Method, r.URL.Path)
 	}
 	if to := r.Header.Get(addressee); to != "" && to != n.self.Load().String() {
 		return nil, api.Errorf(api.Unavailable, "%s is not at %s", to, r.Host)

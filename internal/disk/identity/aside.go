@@ -33,7 +33,7 @@ func (d *Dir) Retire(reason string, livesOn bool) error {
 		return err
 	}
 	return d.Update(func(id *Identity) {
-		next := Identity{Cluster: id.Cluster, Token: rand.Uint64() | 1, Retired: id.Node}
+		next := Identity{Cluster: id.Cluster, Token: rand.Uint64() | 1, Retired: id.Node, ClusterVersion: id.ClusterVersion, OldestBinary: id.OldestBinary}
 		if livesOn {
 			next.Retired = 0
 		}

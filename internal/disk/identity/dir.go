@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -42,7 +43,8 @@ func Read(path string) (Identity, error) {
 }
 
 // Open locks a data directory, which it creates if need be. One whose identity
-// is missing or damaged is a new one.
+// is missing or damaged is a new one. It fails, and changes nothing, if this binary
+// is too old for the directory.
 func Open(path string) (*Dir, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, fmt.Errorf("cannot create the data directory: %w", err)
@@ -70,6 +72,9 @@ func (d *Dir) load() (err error) {
 		if err = d.Update(func(id *Identity) { *id = Identity{Token: rand.Uint64() | 1} }); err == nil {
 			err = syncDir(filepath.Dir(filepath.Clean(d.path)))
 		}
+	}
+	if tooOld := d.id.OldestBinary.Admit(version.Binary); tooOld != nil {
+		return fmt.Errorf("cannot use the data directory %s: %w", d.path, tooOld)
 	}
 	return err
 }

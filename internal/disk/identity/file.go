@@ -15,8 +15,9 @@ var ErrDamaged = errors.New("the data directory is damaged")
 
 // formatVersion covers all of a data directory: its layout, the files kept here,
 // engine's keys and journal, and statemachine's entries and records. Those carry no
-// version of their own, and this one is read before any of them is opened. A test
-// of each pins its bytes, and says to raise this.
+// version of their own, and a test of each pins its bytes. Raising this would strand
+// every directory, so formats are extended instead, behind the cluster's version.
+// See Identity.OldestBinary.
 const formatVersion = 3
 
 // An envelope is a file that people can read, and that shows when it has rotted.

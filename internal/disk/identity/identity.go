@@ -17,6 +17,7 @@ package identity
 
 import (
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -25,6 +26,7 @@ import (
 // Invariants:
 //  1. Without a Node, no store's files are in use, and History is empty.
 //  2. With an empty History, the store has never spoken to a peer.
+//  3. ClusterVersion is at most OldestBinary. Neither ever falls, and both are kept on retiring.
 type Identity struct {
 	Cluster wire.ClusterID `json:"cluster"` // Zero until it first joins; kept on retiring.
 	Node    ranges.NodeID  `json:"node"`    // Zero until it has joined.
@@ -38,6 +40,11 @@ type Identity struct {
 	Retired ranges.NodeID `json:"retired,omitempty"`
 	// RetiredFor is why the store was retired. Only the copy among its files has this.
 	RetiredFor string `json:"retired_for,omitempty"`
+
+	// ClusterVersion is the cluster's version, as far as this node has heard.
+	ClusterVersion version.Version `json:"cluster_version,omitempty"`
+	// OldestBinary is the oldest version that can read all that the directory may hold.
+	OldestBinary version.Version `json:"oldest_binary,omitempty"`
 
 	// Addr is where the latest boot could be reached.
 	Addr    string  `json:"addr,omitempty"`

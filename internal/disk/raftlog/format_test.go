@@ -41,6 +41,6 @@ func TestTheFormatOnDiskIsPinned(t *testing.T) {
 	l.Group(1).Append(State{Replica: 6, Term: 3}, []*raftpb.Entry{{Index: new(uint64(5)), Term: new(uint64(3)), Data: []byte("v")}})
 	got := fmt.Sprintf("%x %x", mark{salt: 1, firstFile: 2, first: 3, synced: 4}.encode(), l.pending.bytes[headerBytes:])
 	if got != "9a68235002000000010000000200000003000000000000000400000000000000 0b010106000000000402000b00010600030000040201000000000100000003000000000000000076" {
-		t.Errorf("the format has changed, so raise formatVersion: %s", got)
+		t.Errorf("the format has changed, and logs in the old one must stay readable (see package version): %s", got)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
@@ -78,6 +79,10 @@ type Settings struct {
 	LowReserve  bool // The full disk has used half of its reserve as well.
 
 	LogScrubBytesPerS int64 // The pace at which the log's files are checked. Zero means never.
+
+	// ClusterVersion says which formats a replica may begin to use. It may be behind that of
+	// other nodes, so it must never decide how an entry or a snapshot is read or applied.
+	ClusterVersion version.Version
 }
 
 // A Host does for replicas all that reaches beyond one range. No method blocks.

@@ -28,7 +28,7 @@ func TestTheFormatOnDiskIsPinned(t *testing.T) {
 		{s.Records(), "[{64 020000010301010002020003030004000000} {70 010101d20f00000000000804800400} {730000000000000007 02d20f00020002}]"},
 	} {
 		if got := fmt.Sprintf("%x", c.what); got != c.want {
-			t.Errorf("a format has changed, so raise identity's formatVersion and wire.Version:\n got %s\nwant %s", got, c.want)
+			t.Errorf("a format has changed, which only a new cluster version allows (see package version):\n got %s\nwant %s", got, c.want)
 		}
 	}
 }

@@ -62,11 +62,16 @@ func (s *Store) serveForward(from ranges.NodeID, m *wire.Forward) {
 		f.seen = map[ranges.NodeID]forwardID{}
 	}
 	f.seen[from] = id
+	reply := func(resp wire.Response) {
+		s.send(from, wire.Message{Kind: wire.KindAnswer, Forward: &wire.Forward{Boot: id.boot, Token: id.token, Response: &resp}})
+	}
+	if m.Request.Newer {
+		reply(wire.TooNew())
+		return
+	}
 	req := *m.Request
 	req.Forward = false
-	s.Submit(&req, func(resp wire.Response) {
-		s.send(from, wire.Message{Kind: wire.KindAnswer, Forward: &wire.Forward{Boot: id.boot, Token: id.token, Response: &resp}})
-	})
+	s.Submit(&req, reply)
 }
 
 func (s *Store) answerForward(m *wire.Forward) {

@@ -292,6 +292,10 @@ func (c *servedConn) admit(id uint64, req *wire.Request, frame *requestFrame) {
 	}
 	frame.users.Add(1)
 	c.account.Expect(int(call.expected))
+	if req.Newer {
+		call.Answer(wire.TooNew())
+		return
+	}
 	if err := req.Validate(); err != nil {
 		call.Answer(wire.Response{Code: wire.Invalid, Detail: err.Error()})
 		return

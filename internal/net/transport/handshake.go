@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/rawio"
 )
@@ -64,8 +66,8 @@ func readOpening[T any](from io.Reader, read func(*codec.Reader) T) (opening T, 
 	if string(preamble[:len(magic)]) != magic {
 		return opening, errNotDrover
 	}
-	if version := preamble[len(magic)]; version != wire.Version {
-		return opening, fmt.Errorf("%w: protocol version %d cannot talk to version %d", errRefused, version, wire.Version)
+	if theirs := preamble[len(magic)]; theirs != wire.Version {
+		return opening, fmt.Errorf("%w: protocol version %d cannot talk to version %d", errRefused, theirs, wire.Version)
 	}
 	body, err := (&frameReader{from: from, limit: maxHelloFrame}).read()
 	if err != nil {
@@ -73,7 +75,10 @@ func readOpening[T any](from io.Reader, read func(*codec.Reader) T) (opening T, 
 	}
 	r := codec.NewReader(body)
 	opening = read(r)
-	return opening, r.Close()
+	if err := r.Close(); err != nil {
+		return *new(T), err
+	}
+	return opening, nil
 }
 
 // A Dialer opens the connection on which a handshake then takes place, and gives up when
@@ -100,6 +105,7 @@ func (d Dialer) DialControl(ctx context.Context, addr string, tlsConfig *tls.Con
 	return conn, err
 }
 
+// dial also returns the welcome that brought a refusal.
 func (d Dialer) dial(ctx context.Context, addr string, tlsConfig *tls.Config, hello wire.Hello) (net.Conn, wire.Welcome, error) {
 	raw, err := d.connect(ctx, addr)
 	if err != nil {
@@ -121,7 +127,7 @@ func (d Dialer) dial(ctx context.Context, addr string, tlsConfig *tls.Config, he
 	}
 	welcome, err := greetInTime(ctx, conn, hello)
 	if err != nil {
-		return nil, wire.Welcome{}, fmt.Errorf("%s: %w", addr, err)
+		return nil, welcome, fmt.Errorf("%s: %w", addr, err)
 	}
 	return conn, welcome, nil
 }
@@ -142,6 +148,7 @@ func greetInTime(ctx context.Context, conn net.Conn, hello wire.Hello) (wire.Wel
 }
 
 func greet(conn net.Conn, hello wire.Hello) (wire.Welcome, error) {
+	hello.Versions.Binary = cmp.Or(hello.Versions.Binary, version.Binary)
 	if err := writeOpening(conn, hello.Append); err != nil {
 		if notTLS, ok := errors.AsType[tls.RecordHeaderError](err); ok && string(notTLS.RecordHeader[:len(magic)]) == magic {
 			err = fmt.Errorf("%w: the node does not use TLS; connect without certificates", errRefused)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/poll"
 )
@@ -49,6 +50,12 @@ type PeerConfig struct {
 	History  string
 	Vouch    func(from ranges.NodeID, history string) (context.Context, error)
 	Disowned func(by ranges.NodeID, reason error)
+
+	// Versions go out in every handshake, and CheckVersions judges those that come in from a node of
+	// this cluster, even with a refusal. It may block. The connection is refused if it fails. Either
+	// function may be nil.
+	Versions      func() wire.Versions
+	CheckVersions func(wire.Versions) error
 
 	suspectAfter time.Duration // Replaces the constant, for tests whose nodes send no heartbeats.
 }
@@ -176,8 +183,16 @@ func (p *Peers) dial(ctx context.Context, id linkID) (net.Conn, wire.Welcome, er
 	if !ok {
 		return nil, wire.Welcome{}, fmt.Errorf("the address of %v is not known", id.to)
 	}
-	hello := wire.Hello{Lane: id.lane, Cluster: p.cfg.Self.Cluster, From: p.cfg.Self.Node, To: id.to, History: p.cfg.History}
+	hello := wire.Hello{Lane: id.lane, Cluster: p.cfg.Self.Cluster, From: p.cfg.Self.Node, To: id.to, History: p.cfg.History, Versions: p.versions()}
 	conn, welcome, err := p.cfg.Dialer.dial(ctx, addr, p.cfg.TLS, hello)
+	if welcome.Cluster == hello.Cluster {
+		if mismatch := p.checkVersions(welcome.Versions); mismatch != nil {
+			if conn != nil {
+				socket(conn).Close()
+			}
+			return nil, wire.Welcome{}, fmt.Errorf("%s: %w: %w", addr, errRefused, mismatch)
+		}
+	}
 	if errors.Is(err, errDisowned) && p.cfg.Disowned != nil {
 		p.cfg.Disowned(id.to, err)
 	}
@@ -203,6 +218,21 @@ func (p *Peers) vouch(peer ranges.NodeID, history string) (context.Context, erro
 		return nil, disowned{err}
 	}
 	return trusted, nil
+}
+
+// versions returns what this node tells its peers of its age.
+func (p *Peers) versions() wire.Versions {
+	if p == nil || p.cfg.Versions == nil {
+		return wire.Versions{Binary: version.Binary}
+	}
+	return p.cfg.Versions()
+}
+
+func (p *Peers) checkVersions(peer wire.Versions) error {
+	if p == nil || p.cfg.CheckVersions == nil {
+		return nil
+	}
+	return p.cfg.CheckVersions(peer)
 }
 
 // history returns what this node tells its peers of its disk.

@@ -17,6 +17,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/net/quota"
@@ -134,12 +135,20 @@ func (s *Server) serve(raw net.Conn, account *quota.Account) {
 	if err == nil {
 		err = s.admit(hello, who, services)
 	}
+	welcome := wire.Welcome{Versions: wire.Versions{Binary: version.Binary}}
+	if err == nil && services != nil {
+		welcome.Cluster, welcome.Node = services.Self.Cluster, services.Self.Node
+	}
 	var trusted context.Context
 	if err == nil && hello.Lane.BetweenNodes() {
-		trusted, err = services.Peers.vouch(hello.From, hello.History)
+		welcome.Versions = services.Peers.versions()
+		err = services.Peers.checkVersions(hello.Versions)
+		if err == nil {
+			trusted, err = services.Peers.vouch(hello.From, hello.History)
+		}
 	}
 	if err != nil {
-		s.refuse(conn, err)
+		s.refuse(conn, welcome, err)
 		return
 	}
 	// Without TLS, whoever says that it is a node is trusted as one.
@@ -148,10 +157,7 @@ func (s *Server) serve(raw net.Conn, account *quota.Account) {
 	} else {
 		account.Authenticate(who.Name)
 	}
-	welcome := wire.Welcome{Clock: clock.Now()}
-	if services != nil {
-		welcome.Cluster, welcome.Node = services.Self.Cluster, services.Self.Node
-	}
+	welcome.Clock = clock.Now()
 	if hello.Lane == wire.LaneRaft {
 		welcome.History = services.Peers.history()
 	}
@@ -216,14 +222,15 @@ func (s *Server) admit(hello wire.Hello, who Principal, services *Services) erro
 	return nil
 }
 
-func (s *Server) refuse(conn net.Conn, reason error) {
+func (s *Server) refuse(conn net.Conn, welcome wire.Welcome, reason error) {
 	if errors.Is(reason, io.EOF) || errors.Is(reason, net.ErrClosed) {
 		return // A port check, or shutdown.
 	}
 	if _, ordinary := reason.(wrongNode); !ordinary && reason != errNotReady {
 		s.complain(conn.RemoteAddr(), reason)
 	}
-	if writeOpening(conn, wire.Welcome{Refusal: reason.Error(), Disowned: errors.Is(reason, errDisowned)}.Append) != nil {
+	welcome.Refusal, welcome.Disowned = reason.Error(), errors.Is(reason, errDisowned)
+	if writeOpening(conn, welcome.Append) != nil {
 		return
 	}
 	// Closing with input unread resets the connection, which can overtake the reason.

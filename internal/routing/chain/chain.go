@@ -195,8 +195,8 @@ func (ch *Chain) Hear(a Attempt, resp *wire.Response) (headFailed bool) {
 		return false
 	}
 	switch code := resp.Code; {
-	case c.stage == linked && (code == wire.Invalid || code == wire.Denied):
-		c.open-- // These come from a node's port, not from the log, so they only refuse the attempt.
+	case c.stage == linked && code.Rejected():
+		c.open-- // It does not come from the log, so it only refuses the attempt.
 	case code.Final(), code == wire.ValueLost:
 		ch.answer(c, resp)
 		return false

@@ -64,7 +64,7 @@ func (a *attempt) conclude(resp wire.Response, news bool) {
 	if c.open < 0 {
 		panic("router: a call has more answers than attempts")
 	}
-	if resp.Code.Final() && !(rejectedByFrontend(resp.Code) && c.mayApply()) {
+	if resp.Code.Final() && !(resp.Code.Rejected() && c.mayApply()) {
 		c.finish(resp, nil)
 		return
 	}
@@ -75,10 +75,6 @@ func (a *attempt) conclude(resp wire.Response, news bool) {
 	a.settled = true
 	c.refused(a.target.node, &resp, news)
 }
-
-// rejectedByFrontend reports whether code comes from a node's frontend. Unlike the other final
-// answers, which come from the log, it says nothing of other attempts.
-func rejectedByFrontend(code wire.Code) bool { return code == wire.Invalid || code == wire.Denied }
 
 // refused decides what follows the latest attempt, which has brought no outcome. Unlocks.
 func (c *call) refused(by *node, resp *wire.Response, news bool) {
@@ -94,7 +90,7 @@ func (c *call) refused(by *node, resp *wire.Response, news bool) {
 		c.lastErr = why
 		c.fail(nil)
 		resumeAll(freed)
-	case rejectedByFrontend(resp.Code), resp.Code == wire.Forgotten && c.mayApply():
+	case resp.Code.Rejected(), resp.Code == wire.Forgotten && c.mayApply():
 		c.lastErr = why
 		c.fail(nil)
 	case resp.Code == wire.Expired && clock.Now() >= c.until:

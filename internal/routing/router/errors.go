@@ -97,7 +97,7 @@ func refusalText(code wire.Code) string {
 		return "%v has no disk space for %v"
 	case wire.Expired:
 		return "%v got the write to %v too late"
-	case wire.Invalid, wire.Denied:
+	case wire.Invalid, wire.Denied, wire.Unsupported:
 		return "%v turned down a retry in %v"
 	}
 	return "%v gave no outcome for %v"

@@ -91,6 +91,7 @@ func (h *storeHost) Adopt(r *membership.List) {
 func (h *storeHost) configure(s *store.Store) {
 	room := h.disk.Load()
 	h.settings.DiskFull, h.settings.LowReserve = room.full, room.lowReserve()
+	h.settings.ClusterVersion = h.control.ClusterVersion()
 	s.Configure(h.settings)
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/control"
 	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/disk/identity"
@@ -97,7 +98,7 @@ func (inc *incarnation) work(ctx context.Context) error {
 	}
 	h.start()
 	inc.unready.Store(nil)
-	inc.cfg.Log.Info("serving", "version", inc.cfg.Version, "node", h.id.Node, "cluster", h.id.Cluster, "boot", h.id.History.Latest().Boot,
+	inc.cfg.Log.Info("serving", "version", inc.cfg.Version, "cluster_version", inc.control.ClusterVersion(), "node", h.id.Node, "cluster", h.id.Cluster, "boot", h.id.History.Latest().Boot,
 		"listen", inc.ports.advertised, "resp", inc.ports.public(inc.ports.resp), "http", inc.ports.public(inc.ports.http))
 
 	<-ctx.Done()
@@ -135,7 +136,9 @@ func (inc *incarnation) openPorts() {
 		Dir: inc.dir.Path(), Join: inc.cfg.Join, Dial: inc.dial, Log: inc.cfg.Log,
 		Contact: membership.Contact{
 			Addr: inc.ports.advertised, RESP: inc.ports.public(inc.ports.resp), HTTP: inc.ports.public(inc.ports.http), Zone: inc.cfg.Zone,
+			Version: version.Binary,
 		},
+		RecordVersion: inc.dir.RecordVersion, MarkDirectory: inc.dir.Mark,
 	})
 	inc.operator = control.NewOperator(inc.control)
 	inc.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -176,13 +179,14 @@ func (inc *incarnation) join(ctx context.Context) error {
 		}
 		err = inc.dir.Update(func(id *identity.Identity) {
 			id.Cluster, id.Node, id.Bootstrap = admitted.Cluster, admitted.Node, admitted.Bootstrap
+			id.RaiseVersion(admitted.ClusterVersion)
 		})
 		if err != nil {
 			return err
 		}
 	}
 	id := inc.dir.Identity()
-	return inc.control.SetIdentity(control.Identity{Cluster: id.Cluster, Node: id.Node, Token: membership.Token(id.Token)})
+	return inc.control.SetIdentity(control.Identity{Cluster: id.Cluster, Node: id.Node, Token: membership.Token(id.Token), ClusterVersion: id.ClusterVersion})
 }
 
 func (inc *incarnation) notReady(why string) { inc.unready.Store(&why) }

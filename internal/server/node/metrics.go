@@ -24,7 +24,7 @@ var refusalNames = map[wire.Code]string{
 	wire.Invalid: "invalid", wire.Denied: "denied", wire.NotLeader: "not_leader", wire.WrongRange: "wrong_range",
 	wire.Unavailable: "unavailable", wire.Overloaded: "overloaded", wire.DiskFull: "disk_full",
 	wire.Expired: "expired", wire.Unknown: "unknown",
-	wire.Moved: "moved", wire.Forgotten: "forgotten", wire.OutOfOrder: "out_of_order",
+	wire.Moved: "moved", wire.Forgotten: "forgotten", wire.OutOfOrder: "out_of_order", wire.Unsupported: "unsupported",
 }
 
 var eventNames = map[replica.EventKind]string{

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/routing/router"
 	"github.com/drover-kv/drover/internal/server/resp"
@@ -99,7 +100,7 @@ func (inc *incarnation) openRedis() {
 	meter := newRedisMeter(inc.registry)
 	cfg := resp.Config{
 		Backend: inc.redis, Cluster: inc.control, ReplyBatcher: &inc.redis.batcher, TLS: inc.cfg.Keys.ServingGuests(), Auth: redisAccess(inc.cfg.Keys),
-		Version: inc.cfg.Version, Quota: inc.quota, Observe: meter.observe, Connections: &meter.connections,
+		Version: version.Binary.String(), Quota: inc.quota, Observe: meter.observe, Connections: &meter.connections,
 	}
 	inc.redis.stop = inc.spawn(func(ctx context.Context) {
 		if err := resp.Serve(ctx, inc.ports.resp, cfg); err != nil {

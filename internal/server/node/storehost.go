@@ -160,6 +160,7 @@ func (h *storeHost) connect() {
 		History:     string(h.id.History.Append(nil)),
 		AnswerBytes: h.budget.inbox,
 		Vouch:       h.witness.vouch,
+		Versions:    h.versions, CheckVersions: h.checkVersions,
 		Disowned: func(by ranges.NodeID, reason error) {
 			h.fail(fmt.Errorf("%w, says %v: %v", identity.ErrOutdated, by, reason))
 		},

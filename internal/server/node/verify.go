@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/disk/identity"
 )
 
@@ -58,6 +59,12 @@ func checkSightings(id identity.Identity, history identity.History, join []strin
 	if foreign != "" && !native {
 		return fmt.Errorf("the data directory belongs to cluster %v, but %s is in cluster %v; correct --join, or give an empty --dir",
 			id.Cluster, foreign, heard[foreign].Cluster)
+	}
+	// A binary that is too old must leave the directory as it is, whatever else is wrong with that.
+	for _, t := range heard {
+		if err := t.ClusterVersion.Admit(version.Binary); err != nil && t.Cluster == id.Cluster {
+			return err
+		}
 	}
 	var verdict error
 	for _, addr := range slices.Sorted(maps.Keys(heard)) {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/identity"
 )
@@ -34,6 +35,8 @@ type sightingReport struct {
 	Node    ranges.NodeID     `json:"node"`
 	Running bool              `json:"running"` // Its store has been verified, and is serving.
 	Seen    identity.Sighting `json:"seen"`
+
+	ClusterVersion version.Version `json:"cluster_version"`
 }
 
 // A witness records how far each peer's store has got, so that a peer which restarts from
@@ -133,7 +136,7 @@ func (w *witness) ServeHTTP(rw http.ResponseWriter, r *http.Request) {
 	asker, _ := strconv.ParseUint(r.URL.Query().Get("node"), 10, 32) // No one has been seen as node zero.
 	id := w.dir.Identity()
 	_ = json.NewEncoder(rw).Encode(sightingReport{ // An error only means that the asker has gone.
-		Process: w.process, Cluster: id.Cluster, Node: id.Node,
+		Process: w.process, Cluster: id.Cluster, Node: id.Node, ClusterVersion: id.ClusterVersion,
 		Running: w.running.Load(), Seen: w.Seen(ranges.NodeID(asker)),
 	})
 }

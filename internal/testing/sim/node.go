@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/disk/engine"
@@ -157,6 +158,7 @@ func (n *node) start() {
 func (p *process) configure() {
 	settings := p.c.profile.settings
 	settings.DiskFull, settings.LowReserve = p.full, p.full && p.lowReserve
+	settings.ClusterVersion = version.Binary
 	p.store.Configure(settings)
 }
 

@@ -123,7 +123,7 @@ func (w *Workload) Finish(op *Op, resp *wire.Response, at time.Duration) {
 	if op.shared != nil {
 		op.shared.returned = at
 	}
-	if resp.Code == wire.Invalid || resp.Code == wire.Denied {
+	if resp.Code.Rejected() {
 		w.violation(op, "a valid request was rejected: %s", resp.Detail)
 	}
 	op.check(w, op, resp)

@@ -98,10 +98,10 @@ function showNodes(status) {
     n.damage?.what, n.waiting && `${count(n.waiting)} waiting for a copy`].filter(Boolean).join(', '));
   const numbers = ['Replicas', 'Leaders', 'Data', 'Disk free', 'Cores in use', 'Writes/s', 'Reads/s', 'Write p99', 'Read p99'];
   const rows = status.nodes.toSorted((a, b) => urgency(a) - urgency(b)).map(n => [
-    nodeName(n.id), n.addr, n.zone || '–', state(n), count(n.replicas), count(n.leaders), status.planner ? bytes(n.bytes) : '–',
+    nodeName(n.id), n.addr, n.zone || '–', n.version, state(n), count(n.replicas), count(n.leaders), status.planner ? bytes(n.bytes) : '–',
     // What a silent node last said of itself is no longer news.
     ...[bytes(n.disk_free), n.cpu.toFixed(2), count(n.writes_per_s), count(n.reads_per_s), millis(n.write_p99_ms), millis(n.read_p99_ms)]
       .map(text => isDown(n) || !n.disk_total ? '–' : text),
   ]);
-  $('nodes').replaceChildren(table(['Node', 'Address', 'Zone', 'State', ...numbers.map(name => name + '.number')], rows));
+  $('nodes').replaceChildren(table(['Node', 'Address', 'Zone', 'Version', 'State', ...numbers.map(name => name + '.number')], rows));
 }

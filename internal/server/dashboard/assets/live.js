@@ -64,7 +64,8 @@ function showAge() {
 function showStatus(status) {
   feeds.heat.everyMs = 3000 + status.ranges / 5;
   feeds.unavailable.everyMs = 1000 + status.ranges / 10;
-  $('cluster').textContent = `cluster ${status.cluster}, ${status.planner ? 'planned by ' + nodeName(status.planner) : 'no planner'}`;
+  const upgrading = status.nodes.some(n => n.state !== 'removed' && n.version !== status.version);
+  $('cluster').textContent = `cluster ${status.cluster}, version ${status.version}${upgrading ? ' (an upgrade is unfinished)' : ''}, ${status.planner ? 'planned by ' + nodeName(status.planner) : 'no planner'}`;
   showFigures(status, isOld(feeds.timeline) ? null : feeds.timeline.data?.at(-1));
   showProgress(status);
   showShares(status);

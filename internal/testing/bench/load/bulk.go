@@ -122,7 +122,7 @@ func (d *Driver) do(ctx context.Context, req wire.Request) (*wire.Response, erro
 	ended := make(chan error, 1)
 	c := &call{d: d, req: req, deadline: d.now() + wire.RetryWindow, done: func(r *wire.Response, err error) {
 		resp = new(r.Clone())
-		if r.Code == wire.Invalid || r.Code == wire.Denied {
+		if r.Code.Rejected() {
 			err = errors.New(r.Detail)
 		}
 		ended <- err
