@@ -28,9 +28,10 @@ const (
 // CHANGELOG.md says what each version has brought.
 const (
 	V0_1 Version = 1 * minor
+	V0_2 Version = 2 * minor
 
 	// Binary is the version of this program.
-	Binary = V0_1
+	Binary = V0_2
 )
 
 func (v Version) String() string {
