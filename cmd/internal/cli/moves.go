@@ -81,7 +81,7 @@ func movesCommand() *cobra.Command {
 }
 
 func printMoves(moves api.Moves) error {
-	fmt.Println("Moves:", moveSummary(moves.MoveCounts))
+	fmt.Println("Moves:", moveSummary(moves.MoveCounts, moves.Stale == ""))
 	for _, why := range moves.Blocked {
 		fmt.Println("Blocked:", why)
 	}
@@ -120,8 +120,12 @@ func paceSummary(limit api.PaceLimit) string {
 	return text
 }
 
-func moveSummary(m api.MoveCounts) string {
-	text := fmt.Sprintf("%d running, %d to go, %d done, %d abandoned", m.Running, m.Remaining, m.Done, m.Abandoned)
+// moveSummary leaves out the counts that only a planner has, unless they are from one.
+func moveSummary(m api.MoveCounts, fromPlanner bool) string {
+	text := fmt.Sprintf("%d running", m.Running)
+	if fromPlanner {
+		text += fmt.Sprintf(", %d to go, %d done, %d abandoned", m.Remaining, m.Done, m.Abandoned)
+	}
 	if m.Stuck > 0 {
 		text += fmt.Sprintf(", %d stuck", m.Stuck)
 	}
@@ -229,6 +233,6 @@ func drained(id ranges.NodeID) func(api.Status) (string, error) {
 		case s.Nodes[i].State == api.Live:
 			return "", fmt.Errorf("someone undid the drain of %v; see `drover events`", id)
 		}
-		return fmt.Sprintf("%v holds %d replicas; moves: %s", id, s.Nodes[i].Replicas, moveSummary(s.Moves)), nil
+		return fmt.Sprintf("%v holds %d replicas; moves: %s", id, s.Nodes[i].Replicas, moveSummary(s.Moves, true)), nil
 	}
 }

@@ -73,7 +73,7 @@ func printStatus(w io.Writer, s api.Status) {
 		fmt.Fprintln(w, "         `drover ranges --unavailable` lists the keys that cannot be served")
 	}
 	fmt.Fprintf(w, "Load     %s\n", balance)
-	fmt.Fprintf(w, "Moves    %s\n", moveSummary(s.Moves))
+	fmt.Fprintf(w, "Moves    %s\n", moveSummary(s.Moves, s.Planner != 0))
 	printDamage(w, s, time.Time{})
 	fmt.Fprintln(w)
 
@@ -92,10 +92,7 @@ func printStatus(w io.Writer, s api.Status) {
 		if n.Full {
 			state += ", nearly full"
 		}
-		data := size(n.Bytes)
-		if s.Planner == 0 {
-			data = "?" // Only the planner knows sizes, and in an outage "0 B" would look like lost data.
-		}
+		data := reportedSize(n.Bytes, n.Replicas > 0 && (s.Planner == 0 || n.State == api.Suspect || n.State == api.Dead))
 		t.row(n.ID, n.Addr, cmp.Or(n.Zone, "-"), state, n.Replicas, n.Leaders, data, rate(n.WritesPerS), rate(n.ReadsPerS), n.Version)
 	}
 	t.Flush()
@@ -159,10 +156,19 @@ func rangesCommand() *cobra.Command {
 		t := newTable(os.Stdout, "RANGE", "START", "END", "LEADER", "REPLICAS", "DATA", "WRITES/S", "READS/S")
 		for _, r := range list {
 			t.row(r.ID, cmp.Or(printable(string(r.Start)), "(first)"), cmp.Or(printable(string(r.End)), "(last)"),
-				leaderName(r), replicaList(r.Replicas), size(r.Bytes), rate(r.WritesPerS), rate(r.ReadsPerS))
+				leaderName(r), replicaList(r.Replicas), reportedSize(r.Bytes, r.Unavailable != ""), rate(r.WritesPerS), rate(r.ReadsPerS))
 		}
 		return t.Flush()
 	})
+}
+
+// reportedSize prints a size that only a range's leader can report to the planner. In an outage, zero
+// means that no report has come, and "0 B" would look like lost data.
+func reportedSize(bytes int64, inOutage bool) string {
+	if bytes == 0 && inOutage {
+		return "?"
+	}
+	return size(bytes)
 }
 
 func leaderName(r api.Range) string {
@@ -248,7 +254,7 @@ func waitCommand() *cobra.Command {
 			case !s.Settled():
 				return "ranges: " + unsettled(s), nil
 			case even && !s.Even:
-				return fmt.Sprintf("not even: %s; moves: %s", s.Uneven, moveSummary(s.Moves)), nil
+				return fmt.Sprintf("not even: %s; moves: %s", s.Uneven, moveSummary(s.Moves, true)), nil
 			}
 			return "", nil
 		})

@@ -21,8 +21,10 @@ function troubles(status, blocked) {
   addNodes(n => n.state === 'dead', 'dead', 'replicas are replaced wherever a range has a majority');
   addNodes(n => n.state === 'suspect', 'suspect', 'replicas are replaced after dead-after');
   add(status.under_replicated, 'warn', `${plural(status.under_replicated, 'range')} short of replicas`, 'fewer than three voters keep up');
-  for (const reason of new Set(members.filter(n => n.missing).map(n => n.missing_reason))) {
-    addNodes(n => n.missing && n.missing_reason === reason, 'with voters missing', reason);
+  // Nodes that are down and unreachable have been named above.
+  const lacksVoters = n => n.missing && !(isDown(n) && n.missing_reason === 'unreachable');
+  for (const reason of new Set(members.filter(lacksVoters).map(n => n.missing_reason))) {
+    addNodes(n => lacksVoters(n) && n.missing_reason === reason, 'with voters missing', reason);
   }
   add(status.waiting, 'warn', `${plural(status.waiting, 'replica')} waiting for a copy`, 'their data was damaged, and is being fetched from the other replicas');
   addNodes(recentlyDamaged, 'found damage in the last day', 'if it happens again, drain the node and replace its disk');
@@ -30,7 +32,7 @@ function troubles(status, blocked) {
   addNodes(n => n.full, 'nearly full', 'add nodes or disk');
   addNodes(n => n.slow, 'slow', 'peers get answers much later than from the others, so no ranges are led there');
   add(status.moves.stuck, 'warn', `${plural(status.moves.stuck, 'move')} stuck`, 'the reasons are under Moves');
-  add(blocked.length && !status.moves.paused, 'warn', 'Some moves cannot begin', blocked[0]);
+  add(blocked.length && !status.moves.paused && !status.unavailable, 'warn', 'Some moves cannot begin', blocked[0]);
   return list;
 }
 
@@ -98,7 +100,7 @@ function showNodes(status) {
     n.damage?.what, n.waiting && `${count(n.waiting)} waiting for a copy`].filter(Boolean).join(', '));
   const numbers = ['Replicas', 'Leaders', 'Data', 'Disk free', 'Cores in use', 'Writes/s', 'Reads/s', 'Write p99', 'Read p99'];
   const rows = status.nodes.toSorted((a, b) => urgency(a) - urgency(b)).map(n => [
-    nodeName(n.id), n.addr, n.zone || '–', n.version, state(n), count(n.replicas), count(n.leaders), status.planner ? bytes(n.bytes) : '–',
+    nodeName(n.id), n.addr, n.zone || '–', n.version, state(n), count(n.replicas), count(n.leaders), status.planner && (n.bytes || !isDown(n)) ? bytes(n.bytes) : '–',
     // What a silent node last said of itself is no longer news.
     ...[bytes(n.disk_free), n.cpu.toFixed(2), count(n.writes_per_s), count(n.reads_per_s), millis(n.write_p99_ms), millis(n.read_p99_ms)]
       .map(text => isDown(n) || !n.disk_total ? '–' : text),

@@ -74,7 +74,7 @@ async function lookUp(key) {
     shown = [
       el('p', el('code', keyText(key)), ' is in ', el('b', 'r' + r.id), `, from ${spanText(r)}, on `, replicaList(r), '. ',
         r.unavailable ? el('span.bad-text', `It is unavailable: ${r.unavailable}. `) : '',
-        el('span.muted', `${bytes(r.bytes)}, ${count(r.writes_per_s)} writes/s, ${count(r.reads_per_s)} reads/s.`)),
+        el('span.muted', r.bytes ? `${bytes(r.bytes)}, ${count(r.writes_per_s)} writes/s, ${count(r.reads_per_s)} reads/s.` : '')),
       await get(`events?range=${r.id}&limit=5`).then(eventTable, error => el('p.muted', `No history: ${error.message}`)),
     ];
   } catch (error) {

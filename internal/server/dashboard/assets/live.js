@@ -78,6 +78,7 @@ function showUnavailable(list) {
   const rows = (list ?? []).map(r => row(r, el('code', spanText(r))));
   if (system?.unavailable) rows.unshift(row(system, 'The system range, which holds no keys of yours'));
   $('outage').hidden = !rows.length;
+  $('outage-count').textContent = plural(Math.max(rows.length, status?.unavailable ?? 0), 'unavailable range');
   $('unavailable').replaceChildren(table(['Range', 'Keys', 'Why', 'Replicas.wide'], rows),
     list?.length === shownUnavailable ? el('p.muted', `These are the first ${shownUnavailable}: drover ranges --unavailable lists all.`) : '');
 }
@@ -113,7 +114,7 @@ const charts = [
   {id: 'rates', lines: {writes: s => s.writes_per_s, reads: s => s.reads_per_s}},
   {id: 'failures', tints: ['bad', 'warn', 'moving', 'main', 'muted'], lines: {
     'unavailable': failures('unavailable'), 'overloaded': failures('overloaded'), 'disk full': failures('disk_full'),
-    'outcome unknown': failures('unknown'), 'Redis errors': failures('redis'),
+    'unknown': failures('unknown'), 'Redis errors': failures('redis'),
   }},
   {id: 'writes', unit: 'ms', lines: {p99: latency('write_p99_ms'), p50: latency('write_p50_ms')}},
   {id: 'reads', unit: 'ms', lines: {p99: latency('read_p99_ms'), p50: latency('read_p50_ms')}},
