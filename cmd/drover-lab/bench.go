@@ -59,8 +59,8 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 	scale := flags.Float64("scale", 1, "multiply the ranges, the data and the rates by this")
 	settings := flags.StringToString("set", nil, "cluster settings, as `name=value`")
 	if (spec.NodesEnd > spec.Nodes && spec.Starving.Length == 0) || spec.Frontend != "" {
-		flags.StringVar(&spec.Frontend, "door", cmp.Or(spec.Frontend, bench.FrontendNative), "how the load comes in: native or redis")
-		cli.Offer(cmd, "door", bench.FrontendNative, bench.FrontendRedis)
+		flags.StringVar(&spec.Frontend, "frontend", cmp.Or(spec.Frontend, bench.FrontendNative), "how the load comes in: native or redis")
+		cli.Offer(cmd, "frontend", bench.FrontendNative, bench.FrontendRedis)
 	}
 	if spec.NodesEnd > spec.Nodes && spec.Starving.Length == 0 {
 		flags.BoolVar(&spec.Mix, "mix", false, "add large values, long scans and append-only keys, on ranges of their own and timed apart")
@@ -89,7 +89,7 @@ func benchRunCommand(kind bench.Kind) *cobra.Command {
 		}
 		// Lengths of time that were given win over --short.
 		for name, restore := range map[string]func(){
-			"before": func() { spec.Before = given.Before }, "patience": func() { spec.EvenTimeout = given.EvenTimeout },
+			"before": func() { spec.Before = given.Before }, "timeout": func() { spec.EvenTimeout = given.EvenTimeout },
 			"hold": func() { spec.Hold = given.Hold }, "linger": func() { spec.Linger = given.Linger },
 		} {
 			if flags.Changed(name) {
@@ -171,7 +171,7 @@ func rateFlags(flags *pflag.FlagSet, rates *workload.Rates) {
 }
 
 func timingFlags(flags *pflag.FlagSet, t *bench.Timing) {
-	flags.DurationVar(&t.EvenTimeout, "patience", t.EvenTimeout, "how long the cluster may take to get even")
+	flags.DurationVar(&t.EvenTimeout, "timeout", t.EvenTimeout, "how long the cluster may take to get even")
 	flags.DurationVar(&t.Hold, "hold", t.Hold, "how long it must then stay even")
 	flags.DurationVar(&t.Linger, "linger", t.Linger, "how long after that to go on counting moves")
 }

@@ -74,7 +74,7 @@ time, with its own --part and otherwise the same flags.`,
 	flags.IntVar(&spec.Ranges, "ranges", spec.Ranges, "how many ranges")
 	flags.Var((*cli.SizeFlag)(&spec.Bytes), "bytes", "how much data, in all parts together")
 	flags.Var((*cli.SizeFlag)(&spec.HotBytes), "hot-bytes", "the least size of the hot range")
-	flags.DurationVar(&spec.EvenTimeout, "patience", spec.EvenTimeout, "how long the ranges may take to spread")
+	flags.DurationVar(&spec.EvenTimeout, "timeout", spec.EvenTimeout, "how long the ranges may take to spread")
 	return remoteCommand(cmd, func(ctx context.Context, remote bench.Remote) (*bench.Report, error) {
 		layout, err := workload.NewLayout(spec.Seed, spec.Ranges, spec.Bytes, spec.HotBytes)
 		if err != nil {

@@ -64,7 +64,7 @@ A run that fails leaves its history, its logs and pictures in a directory.
 	f.StringVar(&reads, "reads", "lease", "how the nodes serve reads: lease or quorum")
 	f.BoolVar(&opts.Keep, "keep", false, "leave the history and the logs even if the run passes")
 	f.StringVar(&recheck, "recheck", "", "judge the history that a run left in this `directory`")
-	f.DurationVar(&timeout, "patience", chaos.CheckTimeout, "with --recheck, how long to try each key")
+	f.DurationVar(&timeout, "timeout", chaos.CheckTimeout, "with --recheck, how long to try each key")
 	return cmd
 }
 

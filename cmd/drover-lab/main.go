@@ -4,13 +4,20 @@
 package main
 
 import (
+	"cmp"
+
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/drover-kv/drover/cmd/internal/cli"
 )
 
 // groupTest is the heading of the help under which this program's own commands fall.
 const groupTest = "test"
+
+// oldFlags maps the names that flags once had to their present ones, so that one command line can
+// measure both this commit and an older one.
+var oldFlags = map[string]string{"door": "frontend", "patience": "timeout"}
 
 func main() {
 	root := &cobra.Command{
@@ -25,5 +32,8 @@ A flag that is not given is read from the environment: --addr from DROVER_ADDR, 
 	}
 	root.AddGroup(&cobra.Group{ID: groupTest, Title: "Measure and test:"})
 	root.AddCommand(benchCommand(), chaosCommand(), nodeCommand())
+	root.SetGlobalNormalizationFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
+		return pflag.NormalizedName(cmp.Or(oldFlags[name], name))
+	})
 	cli.Main(root)
 }
