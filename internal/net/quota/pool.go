@@ -1,6 +1,9 @@
 // Package quota bounds what clients may take of a node, over all of its ports together:
 // how many connections they have, and how many bytes of requests and answers those hold.
 //
+// A connection is a guest until it has authenticated. It is then a client, or a peer if it is
+// from another node. A party is all the connections of one credential or, for guests, of one host.
+//
 // A limit is never enforced by turning a newcomer away, because whoever had filled it
 // could then lock everyone else out. Instead the cost falls on those who hold the most,
 // or use it least:

@@ -97,7 +97,7 @@ func (inc *incarnation) openRedis() {
 	if inc.ports.resp == nil {
 		return
 	}
-	meter := newRedisMeter(inc.registry)
+	meter := newRedisMeter(inc.registry, &inc.control.Meters.RedisErrors)
 	cfg := resp.Config{
 		Backend: inc.redis, Cluster: inc.control, ReplyBatcher: &inc.redis.batcher, TLS: inc.cfg.Keys.ServingGuests(), Auth: redisAccess(inc.cfg.Keys),
 		Version: version.Binary.String(), Quota: inc.quota, Observe: meter.observe, Connections: &meter.connections,

@@ -17,9 +17,10 @@ type redisMeter struct {
 	commands    map[string]prometheus.Counter // By resp.Replies.Command.
 	errors      map[string]prometheus.Counter // By resp.Replies.Error.
 	read, write *timing
+	unserved    *atomic.Int64 // Commands that ended in TRYAGAIN or UNKNOWN, for the dashboard.
 }
 
-func newRedisMeter(registry prometheus.Registerer) *redisMeter {
+func newRedisMeter(registry prometheus.Registerer, unserved *atomic.Int64) *redisMeter {
 	commands, errors := map[string]string{"": "other"}, map[string]string{}
 	for _, name := range resp.Commands() {
 		commands[name] = name
@@ -30,6 +31,7 @@ func newRedisMeter(registry prometheus.Registerer) *redisMeter {
 	factory := promauto.With(registry)
 	const duration, durationHelp = "drover_redis_command_duration_seconds", "Redis commands that succeeded, from their reading until their reply is ready to leave."
 	m := &redisMeter{
+		unserved: unserved,
 		commands: counters(factory, "drover_redis_commands_total", "Redis commands answered, with or without an error.", "command", commands),
 		errors:   counters(factory, "drover_redis_errors_total", "Error replies to Redis commands, by their first word.", "error", errors),
 		read:     newTiming(registry, duration, durationHelp, prometheus.Labels{"kind": "read"}),
@@ -47,6 +49,9 @@ func (m *redisMeter) observe(r resp.Replies) {
 	case r.Error != "":
 		if counter := m.errors[r.Error]; counter != nil {
 			counter.Add(float64(r.Count))
+		}
+		if r.Error == "TRYAGAIN" || r.Error == "UNKNOWN" {
+			m.unserved.Add(int64(r.Count))
 		}
 	case r.Kind == resp.Read:
 		m.read.recordN(r.Took, r.Count)

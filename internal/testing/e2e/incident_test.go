@@ -2,13 +2,13 @@ package e2e
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/cluster/api"
@@ -47,12 +47,21 @@ func TestTheLastNodeSaysWhatItKnows(t *testing.T) {
 	c.prints("no planner", "moves")
 	c.prints("lost the planner", "events")
 
+	frontend := redis.NewClient(&redis.Options{Addr: last.RESP, MaxRetries: -1, ReadTimeout: hangTimeout})
+	defer frontend.Close()
 	eventually(t, func() error {
 		db.Start(client.Get([]byte("k")), 5*time.Second, func(client.Result, error) {})
+		if err := frontend.Get(testContext(t), "k").Err(); !redis.HasErrorPrefix(err, "TRYAGAIN") {
+			t.Fatalf("a read of a range without a majority ended with %v", err)
+		}
 		var samples []api.Sample
 		check(t, json.Unmarshal([]byte(httpGet(t, last, "/api/timeline")), &samples))
-		if !slices.ContainsFunc(samples, func(s api.Sample) bool { return s.Node == last.ID() && s.Failures.Unavailable > 0 }) {
-			return errors.New("the timeline has no refusals")
+		var all api.Failures
+		for _, s := range samples {
+			all.Add(s.Failures)
+		}
+		if all.Unavailable == 0 || all.Redis == 0 || samples[0].Node != last.ID() {
+			return fmt.Errorf("the timeline of %v has %+v", samples[0].Node, all)
 		}
 		return nil
 	})
