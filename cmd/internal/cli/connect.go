@@ -64,9 +64,12 @@ func (t *Target) Admin() (*api.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return api.NewClient(addrs, func(ctx context.Context, addr string) (net.Conn, error) {
-		return transport.DialControl(ctx, addr, t.TLS)
-	}), nil
+	return api.NewClient(addrs, t.dial), nil
+}
+
+// dial opens a control connection to a node. Addresses must have been called.
+func (t *Target) dial(ctx context.Context, addr string) (net.Conn, error) {
+	return transport.DialControl(ctx, addr, t.TLS)
 }
 
 // adminCommand adds the flags of a Target to cmd, and has it call run with that cluster's API.

@@ -82,6 +82,7 @@ SIGTERM or Ctrl-C transfers the node's leaderships, and then it exits.`,
 	Offer(cmd, "reads", "lease", "quorum")
 	f.StringVar(&certsDir, "certs", "", "this node's `directory` from drover certs node; every port then uses TLS")
 	f.BoolVar(&cfg.Insecure, "insecure", false, "allow addresses beyond loopback without TLS: anyone who reaches them has full control")
+	f.StringSliceVar(&cfg.BackupURLs, "backup-urls", nil, "the only `URLs` below which this node reads and writes backups (default: any)")
 	f.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	f.BoolVar(&exitWithStdin, "exit-with-stdin", false, "exit at once when standard input closes, so as not to outlive a parent")
 	_ = f.MarkHidden("exit-with-stdin") // Fails only for a flag that does not exist.

@@ -72,6 +72,9 @@ func (a *Agent) Locate(ctx context.Context, q wire.Locate) wire.Located {
 	return located
 }
 
+// RouteOf returns the route of the range that holds key, if this node's range map has it. It never blocks.
+func (a *Agent) RouteOf(key []byte) (ranges.Route, bool) { return a.rangeMap.Lookup(key) }
+
 // lookupLocal answers q from the range map, up to the first gap.
 func (a *Agent) lookupLocal(q wire.Locate) []ranges.Route {
 	if q.System {

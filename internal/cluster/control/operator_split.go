@@ -25,11 +25,6 @@ const (
 	// splitStallTimeout is how long Split goes on without creating a range. A range
 	// does not split in mid-move, and a large one takes a while to move.
 	splitStallTimeout = time.Minute
-
-	// spreadTime bounds the wait for one stage's ranges to spread, which only saves moves. The wait
-	// also ends if no move finishes for spreadStall.
-	spreadTime  = time.Minute
-	spreadStall = 4 * time.Second
 )
 
 // stages returns how many ranges there should be after each stage of a bulk split, before the last.
@@ -76,7 +71,7 @@ func (o *Operator) Split(ctx context.Context, given []api.Key) (api.SplitResult,
 			if err := s.splitAll(ctx, dividers(keys, parts)); err != nil {
 				return s.result(keys), err
 			}
-			o.awaitSpread(ctx)
+			api.AwaitSpread(ctx, o)
 		}
 	}
 	err := s.splitAll(ctx, keys)
@@ -113,21 +108,6 @@ func (o *Operator) holdBalancing(ctx context.Context) (release func()) {
 		cancel()
 		renewing.Wait()
 		hold(0)
-	}
-}
-
-// awaitSpread waits for the cluster to even out, as long as it is getting there.
-func (o *Operator) awaitSpread(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, spreadTime)
-	defer cancel()
-	for done, advanced := -1, time.Now(); time.Since(advanced) < spreadStall && sleep(ctx, 2*pollInterval); {
-		s, err := o.Status(ctx)
-		if err != nil || s.Even || s.Planner == 0 || s.Moves.Paused {
-			return
-		}
-		if s.Moves.Done != done {
-			done, advanced = s.Moves.Done, time.Now()
-		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -52,6 +53,18 @@ func (m *Manager) spend(ctx context.Context, b *flow.Budget, priority ranges.Pri
 		})
 	}
 	return err
+}
+
+// PaceOut waits until the node may send one chunk of bulk data that is not a snapshot, such as a backup.
+// That data shares the pace with snapshots, at the priority of a move for balance.
+func (m *Manager) PaceOut(ctx context.Context) error { return m.paceOther(ctx, &m.flow.Out) }
+
+// PaceIn is PaceOut for data that the node receives.
+func (m *Manager) PaceIn(ctx context.Context) error { return m.paceOther(ctx, &m.flow.In) }
+
+func (m *Manager) paceOther(ctx context.Context, b *flow.Budget) error {
+	yieldAfterChunk(ranges.Balance)
+	return cmp.Or(m.spend(ctx, b, ranges.Balance, func() error { return nil }), ctx.Err())
 }
 
 // yieldAfterChunk lets other threads use this core. Reading or storing a snapshot can keep a core

@@ -189,6 +189,16 @@ func (r *Router) Submit(req *wire.Request, timeout time.Duration, to Receiver) {
 	r.start(req, timeout, to)
 }
 
+// SubmitUntil is Submit for a write that must not enter a log after the deadline, even if this
+// process is paused between choosing the deadline and sending the write.
+func (r *Router) SubmitUntil(req *wire.Request, deadline clock.Time, to Receiver) {
+	if now := clock.Now(); now >= deadline {
+		to.Receive(wire.Response{}, &callError{outcome: ErrNotApplied, cause: context.DeadlineExceeded})
+	} else if c := r.begin(req, now, deadline.Sub(now), to); c.enter() {
+		c.attempt()
+	}
+}
+
 func (r *Router) start(req *wire.Request, timeout time.Duration, done Receiver) *call {
 	c := r.begin(req, clock.Now(), timeout, done)
 	if c.enter() {

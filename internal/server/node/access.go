@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/drover-kv/drover/internal/backup/worker"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
@@ -87,6 +88,7 @@ func (inc *incarnation) openHTTP() {
 	private := http.NewServeMux()
 	private.Handle("/", public)
 	private.Handle(control.Prefix, admin.Require(keys, certs.Node, inc.control.Handler()))
+	private.Handle(worker.Prefix, admin.Require(keys, certs.Admin, http.HandlerFunc(inc.serveBackups)))
 	private.Handle("GET "+sightingPath, admin.Require(keys, certs.Node, inc.witness))
 	inc.serveHTTP(inc.server.Control(), private)
 	if inc.ports.http == nil {

@@ -30,6 +30,7 @@ type Config struct {
 	QuorumReads bool
 	Keys        *certs.Keyring // Nil for no TLS.
 	Insecure    bool           // Allows addresses beyond loopback without TLS.
+	BackupURLs  []string       // The places within which backups may be; empty for anywhere.
 	Log         *slog.Logger
 
 	Platform Platform
@@ -46,6 +47,9 @@ func (c Config) validate() error {
 	}
 	if _, _, err := net.SplitHostPort(c.Advertise); err != nil && c.Advertise != "" {
 		return fmt.Errorf("--advertise %q is not HOST:PORT", c.Advertise)
+	}
+	if _, err := c.backupPlaces(); err != nil {
+		return err
 	}
 	return checkKeys(c.Keys)
 }

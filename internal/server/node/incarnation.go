@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/drover-kv/drover/internal/backup/worker"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/control"
 	"github.com/drover-kv/drover/internal/cluster/membership"
@@ -43,6 +44,7 @@ type incarnation struct {
 	operator *control.Operator
 	witness  *witness
 	redis    *redisFrontend
+	backups  atomic.Pointer[worker.Worker] // Nil until the store runs.
 	registry *prometheus.Registry
 	unready  atomic.Pointer[string] // Why the node is not ready; nil when it is.
 	unfit    atomic.Pointer[error]  // See cannotServe.

@@ -235,6 +235,7 @@ func (h *storeHost) start() {
 	}
 	h.server.Activate(transport.Services{Self: h.self(), Peers: h.peers, Snapshots: h.snapshots.Serve, Clients: clients, Served: h.meter.servedCost})
 	h.routeRedis(clients)
+	h.startBackups()
 }
 
 // transferLeaderships gives away every leadership and answers what has been asked, so that

@@ -1,0 +1,159 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/drover-kv/drover/internal/backup/archive"
+	"github.com/drover-kv/drover/internal/backup/bucket"
+	"github.com/drover-kv/drover/internal/backup/job"
+)
+
+func init() { register(backupCommand(), restoreCommand()) }
+
+const backupPlaces = `The nodes read and write the files, not this command. So file:///DIR must be the
+same shared directory on every node, and for s3://BUCKET/PREFIX each node needs
+credentials in its own environment, such as AWS_ACCESS_KEY_ID.`
+
+func backupCommand() *cobra.Command {
+	return jobCommand(&cobra.Command{
+		Use:   "backup --to URL",
+		Short: "Copy all keys to a shared directory or to S3, while the cluster serves",
+		Long: `Copy all keys to a shared directory or to S3, while the cluster serves.
+
+Each key gets a value that it held at some moment during the backup. The backup
+is not one instant across keys. It is paced like moves: see move-rate in "drover set".
+
+` + backupPlaces,
+		Example: "  drover backup --to file:///mnt/backups/$(date +%F)\n  drover backup --to s3://my-bucket/drover/$(date +%F)",
+	}, "to", func(ctx context.Context, cfg job.Config) (archive.Summary, string, error) {
+		m, err := job.Backup(ctx, cfg)
+		if err != nil {
+			return archive.Summary{}, "", err
+		}
+		return m.Summary, fmt.Sprintf("Backed up %s to %s", contents(m), cfg.URL), nil
+	})
+}
+
+func restoreCommand() *cobra.Command {
+	var checkOnly bool
+	cmd := jobCommand(&cobra.Command{
+		Use:   "restore --from URL",
+		Short: "Load a backup into an empty cluster",
+		Long: `Load a backup into an empty cluster, of any size.
+
+An incomplete or damaged backup is refused before anything is written. If the restore
+is interrupted, the same command resumes it. Keep clients away until it has finished.
+
+` + backupPlaces,
+		Example: "  drover restore --from s3://my-bucket/drover/2027-01-05\n  drover restore --from file:///mnt/backups/2027-01-05 --check",
+	}, "from", func(ctx context.Context, cfg job.Config) (archive.Summary, string, error) {
+		if checkOnly {
+			m, err := job.Check(ctx, cfg)
+			if err != nil {
+				return archive.Summary{}, "", err
+			}
+			return m.Summary, fmt.Sprintf("The backup of %s is sound. Checked %s", m.Began.Format(time.RFC3339), contents(m)), nil
+		}
+		r, err := job.Restore(ctx, cfg)
+		if err != nil {
+			return archive.Summary{}, "", err
+		}
+		outcome := fmt.Sprintf("Restored %s from the backup of %s", contents(r.Manifest), r.Began.Format(time.RFC3339))
+		if r.Skipped > 0 {
+			outcome = fmt.Sprintf("Resumed after %d of %d parts. %s", r.Skipped, len(r.Parts), outcome)
+		}
+		return r.Summary, outcome, nil
+	})
+	cmd.Flags().BoolVar(&checkOnly, "check", false, "only read and check the backup; any cluster can do that")
+	return cmd
+}
+
+func contents(m *archive.Manifest) string {
+	return fmt.Sprintf("%s keys (%s)", humanize.Comma(m.Keys), size(m.Bytes))
+}
+
+// jobCommand completes cmd as one that works on the backup that urlFlag names. run returns
+// the backup's summary, and the start of a sentence that says what was done.
+func jobCommand(cmd *cobra.Command, urlFlag string, run func(context.Context, job.Config) (archive.Summary, string, error)) *cobra.Command {
+	var url string
+	var asJSON bool
+	t := TargetFlags(cmd)
+	cmd.Flags().StringVar(&url, urlFlag, "", "the backup's `URL`: file:///DIR or s3://BUCKET/PREFIX")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print only the backup's summary, as JSON")
+	cmd.Args = ArgCount(0)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if url == "" {
+			return UsageError(cmd, errors.New("give --"+urlFlag))
+		}
+		if _, err := bucket.Parse(url); err != nil {
+			return fmt.Errorf("--%s: %w", urlFlag, err)
+		}
+		admin, err := t.Admin()
+		if err != nil {
+			return err
+		}
+		defer admin.Close()
+		status, err := Ask(cmd.Context(), admin.Status)
+		if err != nil {
+			return err
+		}
+		began, display := time.Now(), &progressDisplay{spinner: startSpinner("starting"), lines: !asJSON && !isTerminal(os.Stderr)}
+		summary, outcome, err := run(cmd.Context(), job.Config{URL: url, Status: status, Dial: t.dial, Report: display.show})
+		display.spinner.stop()
+		if err != nil {
+			return err
+		}
+		if asJSON {
+			return PrintJSON(os.Stdout, summary)
+		}
+		fmt.Printf("%s in %v.\n", outcome, time.Since(began).Round(100*time.Millisecond))
+		return nil
+	}
+	return cmd
+}
+
+// progressLineGap is the time between two lines of progress in a log.
+const progressLineGap = 2 * time.Second
+
+// A progressDisplay shows a job's progress on a terminal, or else prints a line now and then.
+type progressDisplay struct {
+	spinner *spinner
+	lines   bool
+
+	stage          job.Stage
+	began, printed time.Time // The start of the stage, and the last line.
+}
+
+func (d *progressDisplay) show(p job.Progress) {
+	if p.Stage != d.stage {
+		d.stage, d.began, d.printed = p.Stage, time.Now(), time.Time{}
+	}
+	text := describeProgress(p, time.Since(d.began))
+	d.spinner.set(text)
+	if d.lines && time.Since(d.printed) >= progressLineGap {
+		fmt.Println(text)
+		d.printed = time.Now()
+	}
+}
+
+func describeProgress(p job.Progress, elapsed time.Duration) string {
+	text := cmp.Or(string(p.Stage), "starting")
+	if total := max(p.Total, p.Done); total > 0 {
+		text += fmt.Sprintf(": %d%%, %s of %s", 100*p.Done/total, size(p.Done), size(total))
+	}
+	if perS := float64(p.Done) / elapsed.Seconds(); p.Done > 0 {
+		text += fmt.Sprintf(", %s/s, %v left", size(int64(perS)), seconds(float64(max(p.Total-p.Done, 0))/perS))
+	}
+	if p.Trouble != nil {
+		text += "; retrying: " + p.Trouble.Error()
+	}
+	return text
+}

@@ -1,0 +1,121 @@
+package bucket
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/drover-kv/drover/internal/backup/bucket/s3test"
+)
+
+func content(text string) Content {
+	return Content{ReadSeeker: strings.NewReader(text), Size: int64(len(text)), SHA256: fmt.Sprintf("%x", sha256.Sum256([]byte(text)))}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func open(url string) Bucket { return must(must(Parse(url)).Open()) }
+
+// conforms checks what Bucket promises, of a place that does not exist yet.
+func conforms(t *testing.T, url string) {
+	b, ctx := open(url), t.Context()
+	lists := func(want map[string]int64) {
+		t.Helper()
+		if got, err := b.List(ctx); err != nil || !maps.Equal(got, want) {
+			t.Fatalf("listed %v, %v; want %v", got, err, want)
+		}
+	}
+	lists(nil)
+	if _, err := b.Get(ctx, "a"); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("a missing file gave %v", err)
+	}
+	large := strings.Repeat("0123456789", syncBytes/4)
+	err := errors.Join(b.Put(ctx, "a", content("old")), b.Put(ctx, "a", content(large)), b.Put(ctx, "b", content("b")),
+		open(url+"/below").Put(ctx, "c", content("c")), open(url+"-beside").Put(ctx, "d", content("d")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	lists(map[string]int64{"a": int64(len(large)), "b": 1})
+
+	cut := content("cut short")
+	cut.Size++
+	if b.Put(ctx, "a", cut) == nil {
+		t.Fatal("content that ended early was stored")
+	}
+	file := must(b.Get(ctx, "a"))
+	defer file.Close()
+	if string(must(io.ReadAll(file))) != large {
+		t.Fatal("the content has changed")
+	}
+	if err := errors.Join(b.Remove(ctx, "a"), b.Remove(ctx, "a")); err != nil {
+		t.Fatal(err)
+	}
+	lists(map[string]int64{"b": 1})
+}
+
+func TestDirectory(t *testing.T) { conforms(t, "file://"+t.TempDir()+"/new/backup") }
+
+func TestDirectoryFollowsNoLinkOutOfItself(t *testing.T) {
+	dir, secret := t.TempDir(), filepath.Join(t.TempDir(), "secret")
+	if err := errors.Join(os.WriteFile(secret, nil, 0o600), os.Symlink(secret, filepath.Join(dir, "a"))); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := directory(dir).Get(t.Context(), "a"); err == nil {
+		t.Fatal("read a file outside the directory")
+	}
+}
+
+func TestS3(t *testing.T) {
+	server := s3test.Start(t)
+	for _, variable := range server.Env("tester") {
+		name, value, _ := strings.Cut(variable, "=")
+		t.Setenv(name, value)
+	}
+	s3Client = newS3Client // The shared one may be that of an earlier run.
+	conforms(t, "s3://"+s3test.Bucket+"/new/backup")
+
+	for status, temporary := range map[int]bool{http.StatusForbidden: false, http.StatusServiceUnavailable: true} {
+		server.Intercept(func(*http.Request, string) int { return status })
+		if err := open("s3://"+s3test.Bucket).Put(t.Context(), "a", content("a")); err == nil || errors.Is(err, ErrTemporary) != temporary {
+			t.Errorf("status %d gave %v", status, err)
+		}
+	}
+}
+
+func TestURLs(t *testing.T) {
+	for _, url := range []string{"", "/dir", "file://dir", "file:dir", "s3:///prefix", "https://host/x", "s3://key:secret@b/p", "s3://b/p?endpoint=elsewhere"} {
+		if _, err := Parse(url); err == nil || strings.Contains(err.Error(), "secret") {
+			t.Errorf("%q gave %v", url, err)
+		}
+	}
+	for _, c := range []struct {
+		inner, outer string
+		within       bool
+	}{
+		{"file:///mnt/b", "file:///mnt/b/", true},
+		{"file:///mnt/b/x", "file:///mnt/b", true},
+		{"file:///mnt/bx", "file:///mnt/b", false},
+		{"file:///mnt/b/../etc", "file:///mnt/b", false},
+		{"file:///mnt/b/%2e%2e/etc", "file:///mnt/b", false},
+		{"s3://b/x", "s3://b", true},
+		{"s3://other/x", "s3://b", false},
+		{"s3://b/x", "file:///", false},
+	} {
+		if must(Parse(c.inner)).Within(must(Parse(c.outer))) != c.within {
+			t.Errorf("%+v is false", c)
+		}
+	}
+}

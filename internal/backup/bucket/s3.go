@@ -1,0 +1,109 @@
+package bucket
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"sync"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+// s3Client is shared, because it holds connections, and credentials that it renews.
+var s3Client = sync.OnceValues(newS3Client)
+
+func newS3Client() (*minio.Core, error) {
+	text := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
+	endpoint, err := url.Parse(text)
+	if err != nil || (endpoint.Scheme != "http" && endpoint.Scheme != "https") || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, fmt.Errorf("AWS_ENDPOINT_URL is %q, and should be like https://HOST:PORT", text)
+	}
+	return minio.NewCore(endpoint.Host, &minio.Options{
+		Secure: endpoint.Scheme == "https",
+		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{}}),
+		// Longer trouble is for the caller to wait out, who can tell the operator of it.
+		MaxRetries: 3,
+	})
+}
+
+// An s3 is a Bucket in S3, or in a service that speaks its protocol.
+type s3 struct {
+	client *minio.Core
+	bucket string
+	prefix string // Empty, or ends with a slash.
+}
+
+func openS3(bucket, path string) (Bucket, error) {
+	client, err := s3Client()
+	if err != nil {
+		return nil, err
+	}
+	return s3{client: client, bucket: bucket, prefix: strings.TrimLeft(path+"/", "/")}, nil
+}
+
+// Put makes one request, so a node that dies leaves no unfinished upload to be paid for.
+func (s s3) Put(ctx context.Context, name string, content Content) error {
+	// The option stops the library from hashing the content a second time.
+	options := minio.PutObjectOptions{DisableContentSha256: true}
+	_, err := s.client.PutObject(ctx, s.bucket, s.prefix+name, content, content.Size, "", content.SHA256, options)
+	return classify(err)
+}
+
+func (s s3) Get(ctx context.Context, name string) (io.ReadCloser, error) {
+	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
+	if err != nil {
+		return nil, classify(err)
+	}
+	return download{body}, nil
+}
+
+// A download tells a broken connection from a file that is cut short.
+type download struct{ io.ReadCloser }
+
+func (d download) Read(p []byte) (int, error) {
+	n, err := d.ReadCloser.Read(p)
+	if err != io.EOF {
+		err = classify(err)
+	}
+	return n, err
+}
+
+func (s s3) List(ctx context.Context) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix}) {
+		if object.Err != nil {
+			return nil, classify(object.Err)
+		}
+		if name := strings.TrimPrefix(object.Key, s.prefix); !strings.Contains(name, "/") {
+			sizes[name] = object.Size
+		}
+	}
+	return sizes, ctx.Err()
+}
+
+func (s s3) Remove(ctx context.Context, name string) error {
+	return classify(s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{}))
+}
+
+// classify takes every failure for a temporary one, unless S3 has refused the request itself.
+func classify(err error) error {
+	response := minio.ToErrorResponse(err)
+	switch status := response.StatusCode; {
+	case err == nil:
+		return nil
+	case response.Code == minio.NoSuchKey:
+		return fs.ErrNotExist
+	case response.Code == "RequestTimeout", status == http.StatusRequestTimeout, status == http.StatusTooManyRequests:
+	case status >= http.StatusMultipleChoices && status < http.StatusInternalServerError:
+		return fmt.Errorf("S3 says %s: %w", response.Code, err)
+	}
+	return fmt.Errorf("%w: %w", ErrTemporary, err)
+}

@@ -1,0 +1,153 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/backup/archive"
+	"github.com/drover-kv/drover/internal/backup/worker"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/rpc"
+)
+
+// spansPerPart bounds a request, and the time that a part of empty ranges takes.
+const spansPerPart = 256
+
+// Backup writes a backup of all keys to cfg.URL, which must not hold a complete one. Each
+// key has a value that it held at some moment of the call.
+func Backup(ctx context.Context, cfg Config) (*archive.Manifest, error) {
+	j, stop := start(ctx, cfg)
+	defer stop()
+	m := &archive.Manifest{Summary: archive.Summary{ID: archive.NewID(), Cluster: cfg.Status.Cluster, Began: time.Now().UTC()}}
+
+	if _, err := j.listUnfinished(ctx); err != nil {
+		return nil, err
+	}
+	if err := j.Write(ctx, archive.MarkerName, []byte(m.ID)); err != nil {
+		return nil, err
+	}
+	list, err := onAnyNode(ctx, j, func(ctx context.Context, node rpc.Peer) ([]api.Range, error) {
+		return viaAdmin(ctx, j, node.Addr, func(admin *api.Client, ctx context.Context) ([]api.Range, error) {
+			return admin.Ranges(ctx, api.RangeQuery{})
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := j.writeParts(ctx, m, divide(list)); err != nil {
+		return nil, err
+	}
+	m.Ended = time.Now().UTC()
+	return m, j.finishBackup(ctx, m)
+}
+
+// listUnfinished lists the files at the job's URL, and fails if they are a complete backup.
+func (j *job) listUnfinished(ctx context.Context) (archive.Sizes, error) {
+	present, err := call(ctx, j, worker.ListFiles, j.URL)
+	if _, complete := present[archive.ManifestName]; complete {
+		return nil, fmt.Errorf("%s already holds a backup; give each its own place", j.URL)
+	}
+	return present, err
+}
+
+// divide cuts the key space at the start of each range, and gives each span to the range's leader. The
+// spans hold every key exactly once, however stale or incomplete the list is. It is only a guess at who
+// can read them.
+func divide(list []api.Range) []task[archive.Span] {
+	tasks := []task[archive.Span]{{}}
+	for _, r := range list {
+		if last := &tasks[len(tasks)-1]; r.Start > last.item.Start {
+			last.item.End = r.Start
+			tasks = append(tasks, task[archive.Span]{item: archive.Span{Start: r.Start}})
+		}
+		last := &tasks[len(tasks)-1]
+		last.node, last.bytes = r.Leader, r.Bytes
+	}
+	return tasks
+}
+
+// writeParts has the nodes store all spans, and adds the parts to m. A part counts only if its node's
+// answer arrives. Otherwise its spans are written again, so no two parts of m overlap.
+func (j *job) writeParts(ctx context.Context, m *archive.Manifest, tasks []task[archive.Span]) error {
+	var total int64
+	for i, t := range tasks {
+		total += t.bytes
+		if i > 0 {
+			m.Splits = append(m.Splits, t.item.Start)
+		}
+	}
+	j.enter(Writing, total)
+	return dispatch(ctx, j, tasks, spansPerPart, func(ctx context.Context, node rpc.Peer, batch []task[archive.Span]) ([]task[archive.Span], error) {
+		slices.SortFunc(batch, func(a, b task[archive.Span]) int { return a.item.Compare(b.item) })
+		req := worker.WriteRequest{URL: j.URL, Backup: m.ID}
+		for _, t := range batch {
+			req.Spans = append(req.Spans, t.item)
+		}
+		written, err := rpc.Call(ctx, j.rpc, node, worker.WritePart, req, callTimeout)
+		if err != nil {
+			return nil, err
+		}
+		if part := written.Part; part != nil {
+			j.update(func(p *Progress) {
+				m.Parts = append(m.Parts, *part)
+				m.Add(part.Counts)
+				p.advance(part.Bytes)
+			})
+		}
+		return unwritten(batch, written), nil
+	})
+}
+
+// unwritten returns the tasks that remain of a batch.
+func unwritten(batch []task[archive.Span], written worker.Written) (remaining []task[archive.Span]) {
+	for _, rest := range written.Rest {
+		t := batch[rest.Of]
+		if rest.Start != t.item.Start {
+			t.item.Start, t.bytes, t.failures = rest.Start, max(0, t.bytes-written.Part.Bytes), 0
+		}
+		t.node = rest.Leader
+		if rest.Refusal != "" {
+			t.failure = errors.New(rest.Refusal)
+		}
+		remaining = append(remaining, t)
+	}
+	return remaining
+}
+
+// finishBackup writes the manifest, once it has seen that all parts are in the same place.
+func (j *job) finishBackup(ctx context.Context, m *archive.Manifest) error {
+	j.enter(Finishing, 0)
+	present, err := j.listUnfinished(ctx)
+	if err != nil {
+		return err
+	}
+	if marker, err := j.Read(ctx, archive.MarkerName); err != nil {
+		return err
+	} else if archive.ID(marker) != m.ID {
+		return fmt.Errorf("another backup is being written to %s; give each its own place", j.URL)
+	}
+	if err := m.CheckPresent(present); err != nil {
+		return err
+	}
+	if err := m.Save(ctx, j); err != nil {
+		return err
+	}
+	j.remove(ctx, m.Leftovers(present))
+	return nil
+}
+
+// remove deletes the marker, and what failed attempts have left. A failure is ignored: the backup is complete
+// without this, and a careful operator's credentials may not allow deleting.
+func (j *job) remove(ctx context.Context, names []string) {
+	var tasks []task[string]
+	for _, name := range names {
+		tasks = append(tasks, task[string]{item: name})
+	}
+	_ = dispatch(ctx, j, tasks, 1, func(ctx context.Context, node rpc.Peer, batch []task[string]) ([]task[string], error) {
+		_, err := rpc.Call(ctx, j.rpc, node, worker.RemoveFile, worker.FileRequest{URL: j.URL, Name: batch[0].item}, callTimeout)
+		return nil, err
+	})
+}

@@ -1,0 +1,201 @@
+package job
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/drover-kv/drover/internal/backup/archive"
+	"github.com/drover-kv/drover/internal/backup/worker"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/rpc"
+)
+
+const (
+	// retryGap is how long a task waits after a failure, and restTime how long a node does.
+	retryGap = 200 * time.Millisecond
+	restTime = time.Second
+
+	// A job fails when one task has failed at least giveUpFailures times in a row, over
+	// at least giveUpTime. That outlasts an election and a restart.
+	giveUpFailures = 4
+	giveUpTime     = time.Minute
+
+	anyNode ranges.NodeID = 0
+)
+
+// A task is a piece of a job that one node does.
+type task[T any] struct {
+	item  T
+	node  ranges.NodeID // Who should do it, or anyNode.
+	bytes int64         // An estimate.
+
+	failure      error // Set by whoever returns the task after a failed attempt.
+	failures     int
+	failingSince time.Time
+}
+
+// A doer has a node do a batch of tasks, and returns those that remain. If it fails with the
+// code api.Unavailable, other nodes are given the batch. Any other error ends the job.
+type doer[T any] func(ctx context.Context, node rpc.Peer, batch []task[T]) (remaining []task[T], err error)
+
+// A dispatcher keeps all nodes busy with tasks. Only the goroutine of dispatch uses it.
+//
+// Invariant: each task that is not done is in exactly one of queues, delayed and a running call.
+type dispatcher[T any] struct {
+	job      *job
+	do       doer[T]
+	maxBatch int
+
+	queues  map[ranges.NodeID][]task[T] // Stacks, so a task that is retried is tried again soon.
+	delayed []task[T]                   // These join the queues at the next tick.
+	running map[ranges.NodeID]int       // Calls.
+	resting map[ranges.NodeID]time.Time // Until when a node that has failed is left alone.
+	left    int                         // Tasks that are not done.
+
+	calls    sync.WaitGroup
+	outcomes chan outcome[T]
+}
+
+type outcome[T any] struct {
+	node      ranges.NodeID
+	batch     []task[T]
+	remaining []task[T]
+	err       error
+}
+
+// dispatch returns when all tasks are done, or one cannot be. A batch has at most maxBatch tasks,
+// and about the bytes of one part. No call of do outlasts dispatch.
+func dispatch[T any](ctx context.Context, j *job, tasks []task[T], maxBatch int, do doer[T]) error {
+	d := &dispatcher[T]{
+		job: j, do: do, maxBatch: maxBatch, left: len(tasks), outcomes: make(chan outcome[T]),
+		queues: map[ranges.NodeID][]task[T]{}, running: map[ranges.NodeID]int{}, resting: map[ranges.NodeID]time.Time{},
+	}
+	defer d.calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tick := time.NewTicker(retryGap)
+	defer tick.Stop()
+
+	d.enqueue(tasks)
+	for d.left > 0 {
+		d.assign(ctx)
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-tick.C:
+			d.enqueue(d.delayed)
+			d.delayed = nil
+		case o := <-d.outcomes:
+			if err := d.conclude(o); err != nil && ctx.Err() == nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// enqueue puts tasks ahead of all others, in their order.
+func (d *dispatcher[T]) enqueue(tasks []task[T]) {
+	for _, t := range slices.Backward(tasks) {
+		d.queues[t.node] = append(d.queues[t.node], t)
+	}
+}
+
+// release lets any node take the tasks of one that cannot do them.
+func (d *dispatcher[T]) release(node ranges.NodeID) {
+	d.queues[anyNode] = append(d.queues[anyNode], d.queues[node]...)
+	delete(d.queues, node)
+}
+
+// assign starts calls until every node that can work is busy. Each node gets one before any gets a second.
+func (d *dispatcher[T]) assign(ctx context.Context) {
+	nodes := *d.job.nodes.Load()
+	for node := range d.queues {
+		if _, listed := nodes[node]; !listed && node != anyNode {
+			d.release(node)
+		}
+	}
+	for calls := range worker.Slots {
+		for node, addr := range nodes {
+			if d.running[node] > calls || time.Now().Before(d.resting[node]) {
+				continue
+			}
+			if batch := d.take(node); len(batch) > 0 {
+				d.running[node]++
+				d.calls.Go(func() { d.run(ctx, rpc.Peer{Node: node, Addr: addr}, batch) })
+			}
+		}
+	}
+}
+
+// take removes a batch for node from the queues. Tasks that have no node come first: the
+// nodes that they turn out to belong to might otherwise be idle.
+func (d *dispatcher[T]) take(node ranges.NodeID) (batch []task[T]) {
+	var bytes int64
+	for _, from := range []ranges.NodeID{anyNode, node} {
+		queue := d.queues[from]
+		for len(queue) > 0 && len(batch) < d.maxBatch && bytes < archive.PartBytes {
+			t := queue[len(queue)-1]
+			queue, batch, bytes = queue[:len(queue)-1], append(batch, t), bytes+t.bytes
+		}
+		d.queues[from] = queue
+	}
+	return batch
+}
+
+func (d *dispatcher[T]) run(ctx context.Context, node rpc.Peer, batch []task[T]) {
+	alive, stop := d.job.whileAlive(ctx, node)
+	defer stop()
+	remaining, err := d.do(alive, node, batch)
+	select {
+	case d.outcomes <- outcome[T]{node.Node, batch, remaining, err}:
+	case <-ctx.Done():
+	}
+}
+
+// conclude takes the outcome of a call, and returns an error if the job must end.
+func (d *dispatcher[T]) conclude(o outcome[T]) error {
+	d.running[o.node]--
+	if o.err != nil && api.CodeOf(o.err) != api.Unavailable {
+		return o.err
+	} else if o.err != nil {
+		d.resting[o.node] = time.Now().Add(restTime)
+		d.release(o.node)
+		o.remaining = o.batch
+		for i := range o.remaining {
+			o.remaining[i].node, o.remaining[i].failure = anyNode, o.err
+		}
+	}
+	d.left += len(o.remaining) - len(o.batch)
+	var ready []task[T]
+	for _, t := range o.remaining {
+		if t.failure == nil {
+			ready = append(ready, t)
+		} else if err := d.retry(t); err != nil {
+			return err
+		}
+	}
+	d.enqueue(ready)
+	return nil
+}
+
+// retry delays a task that has failed, or gives up on it.
+func (d *dispatcher[T]) retry(t task[T]) error {
+	if t.failures == 0 {
+		t.failingSince = time.Now()
+	}
+	t.failures++
+	if t.failures >= giveUpFailures {
+		if time.Since(t.failingSince) > giveUpTime {
+			return fmt.Errorf("gave up after a minute: %w; see `drover status`, and run this again", t.failure)
+		}
+		d.job.update(func(p *Progress) { p.Trouble = t.failure })
+	}
+	t.failure = nil
+	d.delayed = append(d.delayed, t)
+	return nil
+}

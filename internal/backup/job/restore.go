@@ -1,0 +1,250 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/drover-kv/drover/internal/backup/archive"
+	"github.com/drover-kv/drover/internal/backup/worker"
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/rpc"
+)
+
+// checkpointGap is how often a restore records which parts it has loaded.
+const checkpointGap = 500 * time.Millisecond
+
+// Check reads all of the backup at cfg.URL, and fails if it is incomplete or damaged. It changes nothing.
+func Check(ctx context.Context, cfg Config) (*archive.Manifest, error) {
+	j, stop := start(ctx, cfg)
+	defer stop()
+	m, err := j.loadManifest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return m, j.eachPart(ctx, Checking, worker.CheckPart, m, worker.Restore{}, nil)
+}
+
+// Restored is the result of Restore.
+type Restored struct {
+	*archive.Manifest
+	Skipped int // Parts that an interrupted restore had already loaded.
+}
+
+// Restore loads the backup at cfg.URL into an empty cluster, or resumes doing so. It changes nothing in the
+// cluster before it has read and checked all that it will load. Once it has succeeded, no write of its can
+// overwrite one of a client's.
+func Restore(ctx context.Context, cfg Config) (Restored, error) {
+	j, stop := start(ctx, cfg)
+	defer stop()
+	m, err := j.loadManifest(ctx)
+	if err != nil {
+		return Restored{}, err
+	}
+	r := &restore{job: j, manifest: m}
+	mine, err := r.survey(ctx)
+	if err != nil {
+		return Restored{}, err
+	}
+	if err := j.eachPart(ctx, Checking, worker.CheckPart, m, mine, nil); err != nil {
+		return Restored{}, fmt.Errorf("%w; nothing was written", err)
+	}
+	if err := r.claim(ctx, mine); err != nil {
+		return Restored{}, err
+	}
+	for _, step := range []func(context.Context) error{r.split, r.load, r.finish} {
+		if err := step(ctx); err != nil {
+			return Restored{}, fmt.Errorf("%w; the restore is unfinished, and the same command resumes it", err)
+		}
+	}
+	return Restored{Manifest: m, Skipped: len(m.Parts) - len(unloaded(m, mine))}, nil
+}
+
+// loadManifest also checks that all the parts are there.
+func (j *job) loadManifest(ctx context.Context) (*archive.Manifest, error) {
+	present, err := call(ctx, j, worker.ListFiles, j.URL)
+	if err != nil {
+		return nil, err
+	}
+	if len(present) == 0 {
+		return nil, fmt.Errorf("there is no backup at %s, as the nodes see it; check the URL, and that every node has the same storage there", j.URL)
+	}
+	if _, complete := present[archive.ManifestName]; !complete {
+		return nil, fmt.Errorf("the backup at %s is incomplete, since it has no %s; use another", j.URL, archive.ManifestName)
+	}
+	m, err := archive.Load(ctx, j)
+	if api.CodeOf(err) == api.NotFound {
+		return nil, fmt.Errorf("%w: %w", archive.ErrDamaged, err)
+	} else if err != nil {
+		return nil, err
+	}
+	return m, m.CheckPresent(present)
+}
+
+// unloaded returns a task for each part that is not loaded yet. Their order is random, because
+// neighbours often belong to one range, and would all wait for its leader.
+func unloaded(m *archive.Manifest, record worker.Restore) (tasks []task[int]) {
+	for _, i := range rand.Perm(len(m.Parts)) {
+		if !record.Has(i) {
+			tasks = append(tasks, task[int]{item: i, bytes: m.Parts[i].Bytes})
+		}
+	}
+	return tasks
+}
+
+// eachPart has some node call method for each part that is not loaded yet. If done is not nil, it is
+// sent the place of each part that has succeeded, and must have room for all.
+func (j *job) eachPart(ctx context.Context, stage Stage, method rpc.Method[worker.PartRequest, rpc.None], m *archive.Manifest, record worker.Restore, done chan<- int) error {
+	tasks := unloaded(m, record)
+	var total int64
+	for _, t := range tasks {
+		total += t.bytes
+	}
+	j.enter(stage, total)
+	return dispatch(ctx, j, tasks, 1, func(ctx context.Context, node rpc.Peer, batch []task[int]) ([]task[int], error) {
+		i := batch[0].item
+		if _, err := rpc.Call(ctx, j.rpc, node, method, worker.PartRequest{URL: j.URL, Part: m.Parts[i], Run: record.Run}, callTimeout); err != nil {
+			return nil, err
+		}
+		j.update(func(p *Progress) { p.advance(m.Parts[i].Bytes) })
+		if done != nil {
+			done <- i
+		}
+		return nil, nil
+	})
+}
+
+// A restore is the job of Restore.
+type restore struct {
+	*job
+	manifest *archive.Manifest
+	record   worker.Restore // What the system range is known to hold.
+	resumed  bool
+}
+
+// survey returns the record with which this run will begin, or an error if the cluster cannot take the backup.
+func (r *restore) survey(ctx context.Context) (worker.Restore, error) {
+	found, err := call(ctx, r.job, worker.Survey, r.manifest.Counts)
+	mine := worker.Restore{Backup: r.manifest.ID, Run: rand.Uint64()}
+	r.record = found.Restore
+	switch {
+	case err != nil || found.Key == nil:
+	case found.Restore.Backup == mine.Backup:
+		mine.Loaded, r.resumed = found.Restore.Loaded, true
+	case found.Restore.Backup != "":
+		err = fmt.Errorf("the cluster holds an unfinished restore of another backup, %s; resume that, or start a new cluster", found.Restore.Backup)
+	default:
+		err = notEmpty(*found.Key)
+	}
+	return mine, err
+}
+
+func notEmpty(key api.Key) error {
+	return fmt.Errorf("the cluster is not empty: it holds the key %.40q; restore into a new one", key)
+}
+
+// claim makes this run the owner of the cluster's restore.
+func (r *restore) claim(ctx context.Context, mine worker.Restore) error {
+	displaces := r.record.Backup != ""
+	if err := r.swap(ctx, mine); err != nil || r.resumed {
+		return err
+	}
+	// Checking the backup may have taken hours, so the cluster must be found empty once more.
+	if displaces && !awaitPermits(ctx) {
+		return ctx.Err()
+	}
+	found, err := call(ctx, r.job, worker.Survey, r.manifest.Counts)
+	if err == nil && found.Key != nil {
+		err = errors.Join(notEmpty(*found.Key), r.swap(ctx, worker.Restore{}))
+	}
+	return err
+}
+
+// awaitPermits waits until no write can enter a log that an earlier record of the restore has permitted.
+func awaitPermits(ctx context.Context) bool {
+	return sleep(ctx, clock.AtMost(worker.PermitTime))
+}
+
+func (r *restore) swap(ctx context.Context, record worker.Restore) error {
+	_, err := call(ctx, r.job, worker.SwapRestore, worker.RestoreChange{Old: r.record, New: record})
+	if err == nil {
+		r.record = record
+	}
+	return err
+}
+
+// split makes the ranges that the backup's cluster had, and lets them spread while they are still empty.
+func (r *restore) split(ctx context.Context) error {
+	if len(r.manifest.Splits) == 0 || len(r.record.Loaded) > 0 {
+		return nil
+	}
+	r.enter(Splitting, 0)
+	_, err := onAnyNode(ctx, r.job, func(ctx context.Context, node rpc.Peer) (api.SplitResult, error) {
+		return viaAdmin(ctx, r.job, node.Addr, func(admin *api.Client, ctx context.Context) (api.SplitResult, error) {
+			result, err := admin.Split(ctx, r.manifest.Splits)
+			if err == nil {
+				api.AwaitSpread(ctx, admin)
+			}
+			return result, err
+		})
+	})
+	return err
+}
+
+// load has the nodes load all parts, and records now and then which they have finished.
+func (r *restore) load(ctx context.Context) error {
+	loaded, finished := make(chan int, len(r.manifest.Parts)), make(chan struct{})
+	group, ctx := errgroup.WithContext(ctx)
+	began := r.record
+	group.Go(func() error {
+		err := r.eachPart(ctx, Loading, worker.LoadPart, r.manifest, began, loaded)
+		if err == nil {
+			close(finished)
+		}
+		return err
+	})
+	group.Go(func() error {
+		for last := false; !last; {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-finished:
+				last = true
+			case <-time.After(checkpointGap):
+			}
+			if err := r.checkpoint(ctx, loaded, last); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// checkpoint adds the parts that wait in loaded to the record.
+func (r *restore) checkpoint(ctx context.Context, loaded <-chan int, complete bool) error {
+	var parts []int
+	for len(loaded) > 0 {
+		parts = append(parts, <-loaded)
+	}
+	if len(parts) == 0 && !complete {
+		return nil
+	}
+	record := r.record.With(parts)
+	record.Complete = complete
+	return r.swap(ctx, record)
+}
+
+// finish waits out any node that still believes that it is loading a part, and then deletes the record.
+func (r *restore) finish(ctx context.Context) error {
+	r.enter(Finishing, 0)
+	if !awaitPermits(ctx) {
+		return ctx.Err()
+	}
+	return r.swap(ctx, worker.Restore{})
+}

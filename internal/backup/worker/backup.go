@@ -1,0 +1,189 @@
+package worker
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/drover-kv/drover/internal/backup/archive"
+	"github.com/drover-kv/drover/internal/backup/bucket"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/kv/snapshot/flow"
+)
+
+// partTime ends a part that is slow to fill, so that progress shows and a failure loses little.
+const partTime = 5 * time.Second
+
+// pageBuffers hold one page of a scan, unless its last pair is large.
+var pageBuffers = sync.Pool{New: func() any { return new([wire.ScanPageBytes + flow.ChunkBytes]byte) }}
+
+// A WriteRequest asks for one part of a backup.
+type WriteRequest struct {
+	URL    string
+	Backup archive.ID
+	Spans  []archive.Span // In order. The node should lead their ranges.
+}
+
+// Written answers a WriteRequest. Each key of the request is in either the part's spans or the rest.
+type Written struct {
+	Part *archive.Part // Nil if the node could read nothing.
+	Rest []Rest
+}
+
+// A Rest is the end of a requested span, or all of it, that is not in the part.
+type Rest struct {
+	Of     int // The span's place in the request.
+	Start  api.Key
+	Leader ranges.NodeID // Whom to ask next; zero if that is not known.
+	// Refusal says why the node could not read on. It is empty if the part was just full.
+	Refusal string `json:",omitempty"`
+}
+
+// writePart reads as much of the spans as fills a part, and stores it.
+//
+// It reads by linearizable scans, a page at a time. So each key has a value that it held during the call,
+// a deposed leader can contribute nothing, and no snapshot of the data is kept open. If a range splits
+// or moves meanwhile, the pages that were read stay valid, and the caller is told who has the rest.
+//
+// Each byte is paced twice, as it is read and as it is sent. Reading costs CPU and disk, and
+// sending a whole part at the speed of the link would build a queue in front of Raft's messages.
+func (w *Worker) writePart(ctx context.Context, req WriteRequest) (written Written, err error) {
+	if !slices.IsSortedFunc(req.Spans, archive.Span.Compare) {
+		return written, api.Errorf(api.Invalid, "the spans of a part must be in order")
+	}
+	if err := w.checkMarker(ctx, req); err != nil {
+		return written, err
+	}
+	err = w.inSlot(ctx, func(content *bytes.Buffer) error {
+		page := pageBuffers.Get().(*[wire.ScanPageBytes + flow.ChunkBytes]byte)
+		defer pageBuffers.Put(page)
+		e := &exporter{
+			Config: w.cfg, out: archive.NewPartWriter(req.Backup, content), page: page[:0],
+			pacer: pacer{ctx: ctx, wait: w.cfg.Node.PaceOut}, began: time.Now(),
+		}
+		for i, span := range req.Spans {
+			if rest, err := e.export(ctx, span); err != nil {
+				return err
+			} else if rest != nil {
+				rest.Of = i
+				written.Rest = append(written.Rest, *rest)
+			}
+		}
+		if part := e.out.Finish(); len(part.Spans) > 0 {
+			written.Part = &part
+			return w.store(ctx, req.URL, part.File, content.Bytes())
+		}
+		return nil
+	})
+	return written, err
+}
+
+// checkMarker makes sure that this node sees the same directory as the one that began the backup.
+func (w *Worker) checkMarker(ctx context.Context, req WriteRequest) error {
+	marker, err := w.readFile(ctx, FileRequest{URL: req.URL, Name: archive.MarkerName})
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return api.Errorf(api.Refused, "this node does not see the backup that was begun at %s; every node must have the same storage there", req.URL)
+	case err == nil && archive.ID(marker) != req.Backup:
+		return api.Errorf(api.Refused, "another backup is being written to %s; give each its own place", req.URL)
+	}
+	return err
+}
+
+func (w *Worker) store(ctx context.Context, url string, file archive.File, content []byte) error {
+	b, err := w.openFile(url, file.Name)
+	if err != nil {
+		return err
+	}
+	source := bytes.NewReader(content)
+	paced := struct {
+		io.Reader
+		io.Seeker
+	}{&pacedReader{Reader: source, pacer: pacer{ctx: ctx, wait: w.cfg.Node.PaceOut}}, source}
+	return b.Put(ctx, file.Name, bucket.Content{ReadSeeker: paced, Size: file.Size, SHA256: file.SHA256})
+}
+
+// An exporter fills one part from the node's own replicas.
+type exporter struct {
+	Config
+	out   *archive.PartWriter
+	page  []byte
+	pacer pacer
+	began time.Time
+}
+
+// export adds as much of span to the part as it can, and returns what is left, if anything.
+func (e *exporter) export(ctx context.Context, span archive.Span) (rest *Rest, err error) {
+	for next := span.Start; rest == nil; {
+		if e.out.Full() || time.Since(e.began) > partTime {
+			rest = &Rest{Start: next, Leader: e.Self}
+			break
+		}
+		page, err := e.scan(ctx, archive.Span{Start: next, End: span.End})
+		if err != nil {
+			return nil, err
+		}
+		if page.Code != wire.OK {
+			rest = e.refused(next, page)
+			break
+		}
+		if err := e.add(page); err != nil {
+			return nil, err
+		}
+		if len(page.Resume) == 0 {
+			e.out.Cover(span)
+			return nil, nil
+		}
+		next = api.Key(page.Resume)
+	}
+	if rest.Start != span.Start {
+		e.out.Cover(archive.Span{Start: span.Start, End: rest.Start})
+	}
+	return rest, nil
+}
+
+// scan returns the first page of span, or a refusal that has the best route that the node knows.
+func (e *exporter) scan(ctx context.Context, span archive.Span) (wire.Response, error) {
+	key := []byte(span.Start)
+	route, known := e.Node.Locate(key)
+	if !known {
+		return wire.Response{Code: wire.WrongRange}, nil
+	}
+	page, err := e.Node.Read(ctx, &wire.Request{Op: wire.Scan, Range: route.Desc.ID, Key: key, End: []byte(span.End)}, e.page)
+	if page.Route == nil {
+		page.Route = &route
+	}
+	return page, err
+}
+
+func (e *exporter) refused(start api.Key, refusal wire.Response) *Rest {
+	rest := &Rest{Start: start, Refusal: fmt.Sprintf("%v does not know the range of %q", e.Self, start)}
+	if route := refusal.Route; route != nil {
+		rest.Leader = route.Leader
+		rest.Refusal = fmt.Sprintf("no leader serves %v, which holds %q, as far as %v knows", route.Desc.ID, start, e.Self)
+	}
+	return rest
+}
+
+// add appends a page to the part, and waits for the pace. Even an empty page costs a chunk,
+// which paces a cluster of many small ranges.
+func (e *exporter) add(page wire.Response) error {
+	bytes := 0
+	for _, pair := range page.Pairs {
+		e.out.Add(archive.Record{Key: pair.Key, Value: pair.Value})
+		bytes += len(pair.Key) + len(pair.Value) + pairCost
+	}
+	return e.pacer.pay(max(bytes, flow.ChunkBytes))
+}
+
+// pairCost is charged to the pace for each pair, besides its bytes. Stepping to the next key takes about
+// as much CPU as copying this much, so without it a range of counters would be read flat out.
+const pairCost = 128

@@ -1,0 +1,120 @@
+package worker
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/drover-kv/drover/internal/backup/archive"
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/routing/router"
+)
+
+const (
+	// PermitTime is how long a node may go on writing after it has seen that a restore is under way.
+	//
+	// A node may be paused or cut off in the middle of a part, while another loads that part, the restore
+	// ends and clients begin to write. If the first node then went on, it would overwrite their writes. So
+	// none of its writes can enter a log after its permit has run out, and a restore waits for this long
+	// between marking itself complete and telling the operator.
+	PermitTime = 3 * time.Second
+
+	// A batch is the writes that a loader has in flight. It fills a few log entries.
+	batchKeys  = 512
+	batchBytes = 1 << 20
+
+	// A loader gives up its part when no write has succeeded for loadStall, which outlasts an election.
+	loadStall  = 15 * time.Second
+	retryPause = 100 * time.Millisecond
+)
+
+// A loader writes records to the cluster, as ordinary puts. Every attempt at a key writes the same value,
+// so a put whose outcome is unknown is simply sent again.
+type loader struct {
+	db     *router.Router
+	run    uint64
+	permit clock.Time // Until when writes may enter a log. See PermitTime.
+
+	batch []*put
+	bytes int
+}
+
+// A put is one write of a batch. It implements router.Receiver.
+type put struct {
+	req  wire.Request
+	err  error
+	done *sync.WaitGroup
+}
+
+func (p *put) Receive(resp wire.Response, err error) {
+	_, p.err = settled(resp, err)
+	p.done.Done()
+}
+
+func (l *loader) add(ctx context.Context, r archive.Record) error {
+	l.batch = append(l.batch, &put{req: wire.Request{Op: wire.Put, Key: bytes.Clone(r.Key), Value: bytes.Clone(r.Value)}})
+	l.bytes += len(r.Key) + len(r.Value)
+	if len(l.batch) < batchKeys && l.bytes < batchBytes {
+		return nil
+	}
+	return l.flush(ctx)
+}
+
+// flush returns when the whole batch is written.
+func (l *loader) flush(ctx context.Context) error {
+	for advanced := time.Now(); len(l.batch) > 0; {
+		before := len(l.batch)
+		err := l.renewPermit(ctx)
+		if err == nil {
+			err = l.send()
+		}
+		if len(l.batch) < before {
+			advanced = time.Now()
+		}
+		temporary := errors.Is(err, router.ErrNotApplied) || errors.Is(err, router.ErrUnknown)
+		if err != nil && (!temporary || time.Since(advanced) > loadStall || !sleep(ctx, retryPause)) {
+			return err
+		}
+	}
+	l.bytes = 0
+	return ctx.Err()
+}
+
+// renewPermit makes sure that most of a permit is left.
+func (l *loader) renewPermit(ctx context.Context) error {
+	asked := clock.Now()
+	if l.permit.Sub(asked) > PermitTime*2/3 {
+		return nil
+	}
+	restore, _, err := readRestore(ctx, l.db)
+	if err != nil {
+		return err
+	}
+	if restore.Backup == "" || restore.Run != l.run || restore.Complete {
+		return errTakenOver
+	}
+	l.permit = asked.Add(PermitTime)
+	return nil
+}
+
+// send tries each write of the batch until the permit runs out, and leaves in it those that failed.
+func (l *loader) send() (err error) {
+	var done sync.WaitGroup
+	done.Add(len(l.batch))
+	for _, p := range l.batch {
+		p.done = &done
+		l.db.SubmitUntil(&p.req, l.permit, p)
+	}
+	done.Wait()
+	failed := l.batch[:0]
+	for _, p := range l.batch {
+		if p.err != nil {
+			failed, err = append(failed, p), p.err
+		}
+	}
+	l.batch = failed
+	return err
+}

@@ -1,0 +1,180 @@
+package worker
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"github.com/drover-kv/drover/internal/backup/archive"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/rpc"
+	"github.com/drover-kv/drover/internal/routing/router"
+)
+
+const (
+	// restoreKey is where the system range keeps the Restore, as JSON. Its value is empty if there is none.
+	restoreKey = "restore"
+
+	// systemTimeout bounds one request to the system range.
+	systemTimeout = 5 * time.Second
+)
+
+// A Restore is the record of an unfinished restore. The zero Restore means that there is none.
+type Restore struct {
+	Backup archive.ID `json:"backup"`
+	// Run identifies the command that owns the restore. A command that resumes it takes it over.
+	Run uint64 `json:"run"`
+	// Loaded has a bit for each part that is in the cluster, by its place in the index. See Has.
+	Loaded []byte `json:"loaded"`
+	// Complete says that all parts are loaded, so that nothing more may be written.
+	Complete bool `json:"complete"`
+}
+
+// Has reports whether a part has been loaded.
+func (r Restore) Has(part int) bool {
+	return part/8 < len(r.Loaded) && r.Loaded[part/8]&(1<<(part%8)) != 0
+}
+
+// With returns a copy of r in which the parts have been loaded too.
+func (r Restore) With(parts []int) Restore {
+	r.Loaded = bytes.Clone(r.Loaded)
+	for _, part := range parts {
+		r.Loaded = append(r.Loaded, make([]byte, max(0, part/8+1-len(r.Loaded)))...)
+		r.Loaded[part/8] |= 1 << (part % 8)
+	}
+	return r
+}
+
+func (r Restore) encode() []byte {
+	if r.Backup == "" {
+		return nil
+	}
+	encoded, _ := json.Marshal(r) // These types cannot fail.
+	return encoded
+}
+
+// readRestore also reports whether the system range has the key at all.
+func readRestore(ctx context.Context, db *router.Router) (r Restore, stored bool, err error) {
+	resp, err := onSystemRange(ctx, db, wire.Request{Op: wire.Get})
+	if err == nil && len(resp.Value) > 0 {
+		err = json.Unmarshal(resp.Value, &r)
+	}
+	return r, resp.Code == wire.OK, err
+}
+
+func onSystemRange(ctx context.Context, db *router.Router, req wire.Request) (wire.Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, systemTimeout)
+	defer cancel()
+	req.Range, req.Key = ranges.SystemRange, []byte(restoreKey)
+	return settled(db.Do(ctx, req))
+}
+
+// settled turns every answer but OK and No into an error.
+func settled(resp wire.Response, err error) (wire.Response, error) {
+	if err == nil && resp.Code != wire.OK && resp.Code != wire.No {
+		err = errors.New(resp.Detail)
+	}
+	return resp, err
+}
+
+// A Vacancy says whether a cluster can take a restore.
+type Vacancy struct {
+	Key     *api.Key // One that the cluster holds; nil if it is empty.
+	Restore Restore
+}
+
+// survey looks for a key and for an unfinished restore. It fails if the cluster cannot take data like that counted.
+func (w *Worker) survey(ctx context.Context, _ archive.Counts) (v Vacancy, err error) {
+	db := w.cfg.Node.NewRouter()
+	defer db.Close()
+	v.Restore, _, err = readRestore(ctx, db)
+	for req := (wire.Request{Op: wire.Scan, Limit: 1}); err == nil; {
+		var page wire.Response
+		page, err = settled(db.Do(ctx, req))
+		if len(page.Pairs) > 0 {
+			v.Key = new(api.Key(page.Pairs[0].Key))
+		}
+		if v.Key != nil || len(page.Resume) == 0 {
+			break
+		}
+		req.Key = page.Resume
+	}
+	return v, err
+}
+
+// A RestoreChange replaces the record of a restore.
+type RestoreChange struct{ Old, New Restore }
+
+var errTakenOver = api.Errorf(api.Refused, "another `drover restore` has taken over, or is under way; run only one at a time")
+
+// swapRestore makes the change if the record is still the old one. It succeeds if the record already is the new one.
+func (w *Worker) swapRestore(ctx context.Context, change RestoreChange) (rpc.None, error) {
+	db := w.cfg.Node.NewRouter()
+	defer db.Close()
+	for {
+		current, stored, err := readRestore(ctx, db)
+		req := wire.Request{Op: wire.CompareAndSet, Expected: change.Old.encode(), Value: change.New.encode()}
+		switch {
+		case err != nil || bytes.Equal(current.encode(), req.Value):
+			return rpc.None{}, err
+		case !bytes.Equal(current.encode(), req.Expected):
+			return rpc.None{}, errTakenOver
+		case !stored:
+			req.Op, req.Expected = wire.PutIfAbsent, nil
+		}
+		if resp, err := onSystemRange(ctx, db, req); err != nil || resp.Code == wire.OK {
+			return rpc.None{}, err
+		}
+		if !sleep(ctx, retryPause) {
+			return rpc.None{}, ctx.Err()
+		}
+	}
+}
+
+// A PartRequest names a part to check or to load.
+type PartRequest struct {
+	URL  string
+	Part archive.Part
+	Run  uint64 // For LoadPart: that of the Restore.
+}
+
+// checkPart reads a whole part, and fails if anything is wrong with it.
+func (w *Worker) checkPart(ctx context.Context, req PartRequest) (rpc.None, error) {
+	return rpc.None{}, w.withPart(ctx, req, func(content []byte) error {
+		return req.Part.Read(content, func(archive.Record) error { return nil })
+	})
+}
+
+// loadPart puts all the keys of a part into the cluster.
+func (w *Worker) loadPart(ctx context.Context, req PartRequest) (rpc.None, error) {
+	return rpc.None{}, w.withPart(ctx, req, func(content []byte) error {
+		l := &loader{db: w.cfg.Node.NewRouter(), run: req.Run}
+		defer l.db.Close()
+		if err := req.Part.Read(content, func(r archive.Record) error { return l.add(ctx, r) }); err != nil {
+			return err
+		}
+		return l.flush(ctx)
+	})
+}
+
+func (w *Worker) withPart(ctx context.Context, req PartRequest, use func(content []byte) error) error {
+	return w.inSlot(ctx, func(content *bytes.Buffer) error {
+		if err := w.fetch(ctx, req.URL, req.Part.Name, content, w.cfg.Node.PaceIn); err != nil {
+			return err
+		}
+		return use(content.Bytes())
+	})
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

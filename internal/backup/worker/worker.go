@@ -1,0 +1,144 @@
+// Package worker does one node's share of a backup or a restore. It reads and writes the backup's
+// files, so that the data never passes through the operator's machine.
+//
+// A Worker remembers nothing between calls, and every call is safe to repeat, here or on another node.
+// Package job makes the calls. They can read and write all keys, and files as the node's user, so whoever
+// serves them must admit only admins.
+package worker
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"net/http"
+	"slices"
+
+	"github.com/drover-kv/drover/internal/backup/archive"
+	"github.com/drover-kv/drover/internal/backup/bucket"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/rpc"
+	"github.com/drover-kv/drover/internal/routing/router"
+)
+
+// Prefix starts the path of every call.
+const Prefix = rpc.Prefix + "v1/backup/"
+
+// The calls. Each is documented at the method of Worker that has its name.
+const (
+	Ping        rpc.Method[rpc.None, rpc.None]      = "backup/ping"
+	ListFiles   rpc.Method[string, archive.Sizes]   = "backup/list-files"
+	ReadFile    rpc.Method[FileRequest, []byte]     = "backup/read-file"
+	WriteFile   rpc.Method[FileRequest, rpc.None]   = "backup/write-file"
+	RemoveFile  rpc.Method[FileRequest, rpc.None]   = "backup/remove-file"
+	WritePart   rpc.Method[WriteRequest, Written]   = "backup/write-part"
+	CheckPart   rpc.Method[PartRequest, rpc.None]   = "backup/check-part"
+	LoadPart    rpc.Method[PartRequest, rpc.None]   = "backup/load-part"
+	Survey      rpc.Method[archive.Counts, Vacancy] = "backup/survey"
+	SwapRestore rpc.Method[RestoreChange, rpc.None] = "backup/swap-restore"
+)
+
+// Slots is how many parts a node works on at once, for all callers together. Each takes
+// archive.MaxFileBytes of memory. With two, one part is read while the other is stored.
+const Slots = 2
+
+// A Node is the running node, as a Worker needs it. Any goroutine may call it.
+type Node interface {
+	// Locate returns the node's idea of the range that holds key.
+	Locate(key []byte) (ranges.Route, bool)
+	// Read serves a linearizable read from the node's own replica of req.Range, or refuses it as the
+	// node would refuse a client. The response may use buf.
+	Read(ctx context.Context, req *wire.Request, buf []byte) (wire.Response, error)
+	// NewRouter returns a router that may use the system range. The caller closes it.
+	NewRouter() *router.Router
+	// PaceOut and PaceIn wait until the node may send, or receive, one more flow.ChunkBytes.
+	PaceOut(ctx context.Context) error
+	PaceIn(ctx context.Context) error
+}
+
+// Config connects a Worker to its node.
+type Config struct {
+	Cluster wire.ClusterID
+	Self    ranges.NodeID
+	Node    Node
+	// Allowed are the places within which backups may be. If there are none, any place is allowed.
+	Allowed []bucket.Location
+}
+
+// A Worker serves the calls under Prefix.
+type Worker struct {
+	cfg   Config
+	rpc   *rpc.Node
+	slots chan struct{}
+	ctx   context.Context
+	stop  context.CancelFunc
+}
+
+// New returns a Worker, which costs nothing until it is called.
+func New(cfg Config) *Worker {
+	w := &Worker{cfg: cfg, rpc: rpc.NewNode(nil), slots: make(chan struct{}, Slots)}
+	w.ctx, w.stop = context.WithCancel(context.Background())
+	w.rpc.Identify(cfg.Cluster, cfg.Self)
+	handle(w, Ping, w.ping)
+	handle(w, ListFiles, w.listFiles)
+	handle(w, ReadFile, w.readFile)
+	handle(w, WriteFile, w.writeFile)
+	handle(w, RemoveFile, w.removeFile)
+	handle(w, WritePart, w.writePart)
+	handle(w, CheckPart, w.checkPart)
+	handle(w, LoadPart, w.loadPart)
+	handle(w, Survey, w.survey)
+	handle(w, SwapRestore, w.swapRestore)
+	return w
+}
+
+// ServeHTTP implements http.Handler.
+func (w *Worker) ServeHTTP(out http.ResponseWriter, r *http.Request) { w.rpc.ServeHTTP(out, r) }
+
+// Close cancels all calls. It does not wait for them, since one may be stuck in a network file system.
+func (w *Worker) Close() { w.stop() }
+
+// handle serves m until Close. Every failure names the node, and has the code that says whether to try again.
+func handle[In, Out any](w *Worker, m rpc.Method[In, Out], f func(context.Context, In) (Out, error)) {
+	rpc.Handle(w.rpc, m, func(caller context.Context, in In) (Out, error) {
+		ctx, cancel := context.WithCancel(w.ctx)
+		defer cancel()
+		defer context.AfterFunc(caller, cancel)()
+		out, err := f(ctx, in)
+		if err != nil {
+			err = api.Errorf(codeOf(ctx, err), "%v: %v", w.cfg.Self, err)
+		}
+		return out, err
+	})
+}
+
+func codeOf(ctx context.Context, err error) api.Code {
+	if known, ok := errors.AsType[*api.Error](err); ok {
+		return known.Code
+	}
+	switch {
+	case ctx.Err() != nil, errors.Is(err, bucket.ErrTemporary), errors.Is(err, router.ErrNotApplied), errors.Is(err, router.ErrUnknown):
+		return api.Unavailable
+	case errors.Is(err, fs.ErrNotExist):
+		return api.NotFound
+	}
+	return api.Refused
+}
+
+// ping tells a caller who waits for a long call that the node still runs.
+func (w *Worker) ping(ctx context.Context, _ rpc.None) (rpc.None, error) {
+	return rpc.None{}, ctx.Err()
+}
+
+// open returns the bucket at url, if this node may use it.
+func (w *Worker) open(url string) (bucket.Bucket, error) {
+	place, err := bucket.Parse(url)
+	if err != nil {
+		return nil, api.Errorf(api.Invalid, "%v", err)
+	}
+	if len(w.cfg.Allowed) > 0 && !slices.ContainsFunc(w.cfg.Allowed, place.Within) {
+		return nil, api.Errorf(api.Denied, "%v is not within this node's --backup-urls, %v", place, w.cfg.Allowed)
+	}
+	return place.Open()
+}

@@ -1,0 +1,80 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"github.com/drover-kv/drover/internal/backup/bucket"
+	"github.com/drover-kv/drover/internal/backup/worker"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/kv/store"
+	"github.com/drover-kv/drover/internal/routing/router"
+)
+
+// backupPlaces parses --backup-urls.
+func (c Config) backupPlaces() (places []bucket.Location, err error) {
+	for _, url := range c.BackupURLs {
+		place, err := bucket.Parse(url)
+		if err != nil {
+			return nil, fmt.Errorf("--backup-urls: %w", err)
+		}
+		places = append(places, place)
+	}
+	return places, nil
+}
+
+// serveBackups serves the calls of `drover backup` and `drover restore`, once the node has a store.
+func (inc *incarnation) serveBackups(w http.ResponseWriter, r *http.Request) {
+	if backups := inc.backups.Load(); backups != nil {
+		backups.ServeHTTP(w, r)
+		return
+	}
+	api.WriteError(w, api.Errorf(api.Unavailable, "%s is still starting: try again", inc.ports.advertised))
+}
+
+// startBackups lets the node take part in backups and restores.
+func (h *storeHost) startBackups() {
+	allowed, _ := h.cfg.backupPlaces() // The configuration has been validated.
+	backups := worker.New(worker.Config{Cluster: h.id.Cluster, Self: h.id.Node, Node: backupNode{h}, Allowed: allowed})
+	h.onClose(backups.Close)
+	h.backups.Store(backups)
+}
+
+// A backupNode implements worker.Node.
+type backupNode struct{ h *storeHost }
+
+func (n backupNode) Locate(key []byte) (ranges.Route, bool) { return n.h.control.RouteOf(key) }
+
+func (n backupNode) PaceOut(ctx context.Context) error { return n.h.snapshots.PaceOut(ctx) }
+
+func (n backupNode) PaceIn(ctx context.Context) error { return n.h.snapshots.PaceIn(ctx) }
+
+// Read bypasses the frontend, so that a backup counts neither in clients' latencies nor as the load
+// that slows snapshot pacing.
+func (n backupNode) Read(ctx context.Context, req *wire.Request, buf []byte) (wire.Response, error) {
+	resp, served, err := n.h.store.TryRead(req, buf)
+	if err != nil {
+		if ctx.Err() == nil { // Otherwise the engine may only have been closed.
+			n.h.fail(err)
+		}
+		return resp, api.Errorf(api.Unavailable, "this node cannot read its disk: %v", err)
+	} else if served {
+		return resp, nil
+	}
+	answer := make(chan wire.Response, 1)
+	n.h.Do(func(s *store.Store) { s.Submit(req, func(resp wire.Response) { answer <- resp }) })
+	select {
+	case resp = <-answer:
+		return resp, nil
+	case <-ctx.Done():
+		return resp, ctx.Err()
+	}
+}
+
+func (n backupNode) NewRouter() *router.Router {
+	h := n.h
+	return router.New(router.Config{Seeds: []string{h.ports.native.Addr().String()}, TLS: h.cfg.Keys.Dialing(), Dialer: h.cfg.Platform.Dialer, Cluster: h.id.Cluster})
+}
