@@ -19,7 +19,10 @@ const spansPerPart = 256
 // Backup writes a backup of all keys to cfg.URL, which must not hold a complete one. Each
 // key has a value that it held at some moment of the call.
 func Backup(ctx context.Context, cfg Config) (*archive.Manifest, error) {
-	j, stop := start(ctx, cfg)
+	j, stop, err := start(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
 	defer stop()
 	m := &archive.Manifest{Summary: archive.Summary{ID: archive.NewID(), Cluster: cfg.Status.Cluster, Began: time.Now().UTC()}}
 

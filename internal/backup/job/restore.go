@@ -12,6 +12,7 @@ import (
 	"github.com/drover-kv/drover/internal/backup/archive"
 	"github.com/drover-kv/drover/internal/backup/worker"
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
 )
@@ -21,7 +22,10 @@ const checkpointGap = 500 * time.Millisecond
 
 // Check reads all of the backup at cfg.URL, and fails if it is incomplete or damaged. It changes nothing.
 func Check(ctx context.Context, cfg Config) (*archive.Manifest, error) {
-	j, stop := start(ctx, cfg)
+	j, stop, err := start(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
 	defer stop()
 	m, err := j.loadManifest(ctx)
 	if err != nil {
@@ -40,10 +44,16 @@ type Restored struct {
 // cluster before it has read and checked all that it will load. Once it has succeeded, no write of its can
 // overwrite one of a client's.
 func Restore(ctx context.Context, cfg Config) (Restored, error) {
-	j, stop := start(ctx, cfg)
+	j, stop, err := start(ctx, cfg)
+	if err != nil {
+		return Restored{}, err
+	}
 	defer stop()
 	m, err := j.loadManifest(ctx)
 	if err != nil {
+		return Restored{}, err
+	}
+	if err := cfg.Status.Version.Require(version.V0_2, "a backup with keys that expire"); err != nil && m.Expiring > 0 {
 		return Restored{}, err
 	}
 	r := &restore{job: j, manifest: m}
@@ -129,7 +139,7 @@ type restore struct {
 
 // survey returns the record with which this run will begin, or an error if the cluster cannot take the backup.
 func (r *restore) survey(ctx context.Context) (worker.Restore, error) {
-	found, err := call(ctx, r.job, worker.Survey, r.manifest.Counts)
+	found, err := call(ctx, r.job, worker.Survey, rpc.None{})
 	mine := worker.Restore{Backup: r.manifest.ID, Run: rand.Uint64()}
 	r.record = found.Restore
 	switch {
@@ -158,7 +168,7 @@ func (r *restore) claim(ctx context.Context, mine worker.Restore) error {
 	if displaces && !awaitPermits(ctx) {
 		return ctx.Err()
 	}
-	found, err := call(ctx, r.job, worker.Survey, r.manifest.Counts)
+	found, err := call(ctx, r.job, worker.Survey, rpc.None{})
 	if err == nil && found.Key != nil {
 		err = errors.Join(notEmpty(*found.Key), r.swap(ctx, worker.Restore{}))
 	}

@@ -87,8 +87,8 @@ type Vacancy struct {
 	Restore Restore
 }
 
-// survey looks for a key and for an unfinished restore. It fails if the cluster cannot take data like that counted.
-func (w *Worker) survey(ctx context.Context, _ archive.Counts) (v Vacancy, err error) {
+// survey looks for a key and for an unfinished restore.
+func (w *Worker) survey(ctx context.Context, _ rpc.None) (v Vacancy, err error) {
 	db := w.cfg.Node.NewRouter()
 	defer db.Close()
 	v.Restore, _, err = readRestore(ctx, db)

@@ -35,7 +35,7 @@ const (
 	WritePart   rpc.Method[WriteRequest, Written]   = "backup/write-part"
 	CheckPart   rpc.Method[PartRequest, rpc.None]   = "backup/check-part"
 	LoadPart    rpc.Method[PartRequest, rpc.None]   = "backup/load-part"
-	Survey      rpc.Method[archive.Counts, Vacancy] = "backup/survey"
+	Survey      rpc.Method[rpc.None, Vacancy]       = "backup/survey"
 	SwapRestore rpc.Method[RestoreChange, rpc.None] = "backup/swap-restore"
 )
 
