@@ -143,7 +143,7 @@ func (c *Cluster) layOut(count int) ([]*Node, error) {
 	first := len(c.nodes)
 	for i := first; i < first+count; i++ {
 		n := &Node{
-			Index: i, Dir: c.nodeDir(i), LogFile: c.nodeDir(i) + ".log", cluster: c,
+			Index: i, Dir: c.nodeDir(i), LogFile: c.nodeDir(i) + ".log", Binary: c.opts.Binary, cluster: c,
 			Flags: slices.Clone(c.opts.Flags), Env: slices.Clone(c.opts.Env),
 		}
 		if len(c.opts.Zones) > 0 {
@@ -200,12 +200,12 @@ func (c *Cluster) Addrs() []string {
 
 // Run runs a drover command against the cluster, and returns what it printed.
 func (c *Cluster) Run(ctx context.Context, args ...string) (string, error) {
-	return c.run(ctx, c.Addrs(), args)
+	return c.run(ctx, c.opts.Binary, c.Addrs(), args)
 }
 
-func (c *Cluster) run(ctx context.Context, addrs, args []string) (string, error) {
+func (c *Cluster) run(ctx context.Context, binary string, addrs, args []string) (string, error) {
 	var stdout, stderr bytes.Buffer
-	cmd := exec.CommandContext(ctx, c.opts.Binary, args...)
+	cmd := exec.CommandContext(ctx, binary, args...)
 	cmd.Env = append(append(os.Environ(), c.opts.Env...), "DROVER_ADDR="+strings.Join(addrs, ","), "DROVER_CERTS="+c.adminCerts)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	if err := cmd.Run(); err != nil {

@@ -29,6 +29,7 @@ type Node struct {
 	Listen, RESP, HTTP string
 	Advertise          string // What others dial; empty for Listen.
 	Zone               string
+	Binary             string   // The program that it runs, and that Run uses.
 	Flags, Env         []string // These win over what the cluster would choose.
 
 	cluster *Cluster
@@ -53,7 +54,7 @@ func (n *Node) ID() ranges.NodeID {
 
 // Start starts the process, and does not wait for it to serve.
 func (n *Node) Start() error {
-	cmd := exec.Command(n.cluster.opts.Binary, n.args()...)
+	cmd := exec.Command(n.Binary, n.args()...)
 	cmd.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(n.cluster.procs()), "DROVER_CERTS="+n.cluster.nodeCerts)
 	cmd.Env = append(cmd.Env, n.Env...)
 	// In a group of its own, the node does not see the terminal's Ctrl-C. And
@@ -136,7 +137,7 @@ func (n *Node) runsAlone() bool {
 
 // Run runs a drover command against this node alone.
 func (n *Node) Run(ctx context.Context, args ...string) (string, error) {
-	return n.cluster.run(ctx, []string{n.Listen}, args)
+	return n.cluster.run(ctx, n.Binary, []string{n.Listen}, args)
 }
 
 // Stop sends SIGTERM and waits for the exit. If ctx ends first, it kills.

@@ -5,6 +5,7 @@ package localtest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -17,13 +18,16 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
+	"github.com/drover-kv/drover/internal/testing/release"
 )
 
 // A program is built at most once, when a test first asks for it.
 type program struct {
 	name     string
-	variable string // If this variable of the environment is set, it names a build to use instead.
+	variable string          // If this variable of the environment is set, it names a build to use instead.
+	release  version.Version // Zero for this build.
 
 	once      sync.Once
 	dir, path string
@@ -33,6 +37,7 @@ type program struct {
 var (
 	drover    = program{name: "drover", variable: "DROVER_TEST_BINARY"}
 	droverLab = program{name: "drover-lab", variable: "DROVER_TEST_LAB_BINARY"}
+	oldDrover = program{name: "drover", variable: "DROVER_TEST_OLD_BINARY", release: version.V0_1}
 )
 
 // Main runs the tests, and then deletes the programs that were built.
@@ -40,6 +45,7 @@ func Main(m *testing.M) {
 	m.Run()
 	os.RemoveAll(drover.dir)
 	os.RemoveAll(droverLab.dir)
+	os.RemoveAll(oldDrover.dir)
 }
 
 // Binary returns the path of drover, built once, with the race detector if
@@ -56,10 +62,19 @@ func LabBinary(t testing.TB) string {
 	return droverLab.get(t)
 }
 
+// OldBinary returns the path of drover 0.1.0, and skips the test if there is no git history to
+// build it from. DROVER_TEST_OLD_BINARY names one to use instead.
+func OldBinary(t testing.TB) string {
+	t.Helper()
+	return oldDrover.get(t)
+}
+
 func (p *program) get(t testing.TB) string {
 	t.Helper()
 	p.once.Do(func() { p.path, p.err = p.build() })
-	if p.err != nil {
+	if errors.Is(p.err, release.ErrNoHistory) {
+		t.Skip(p.err)
+	} else if p.err != nil {
 		t.Fatal(p.err)
 	}
 	return p.path
@@ -72,6 +87,9 @@ func (p *program) build() (path string, err error) {
 	p.dir, err = os.MkdirTemp("", "drover-build-")
 	if err != nil {
 		return "", err
+	}
+	if p.release != 0 {
+		return release.Build(context.Background(), p.release, p.name, p.dir)
 	}
 	path = filepath.Join(p.dir, p.name)
 	args := []string{"build", "-buildvcs=false", "-o", path}

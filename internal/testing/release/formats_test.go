@@ -1,0 +1,56 @@
+package release
+
+import (
+	"bytes"
+	"encoding/hex"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/report"
+)
+
+// recoders each decode one kind of message, and encode it again.
+var recoders = map[string]func(*codec.Reader) []byte{
+	"request":  func(r *codec.Reader) []byte { return new(wire.ReadRequest(r)).Append(nil) },
+	"response": func(r *codec.Reader) []byte { return new(wire.ReadResponse(r)).Append(nil) },
+	"message":  func(r *codec.Reader) []byte { return new(wire.ReadMessage(r)).Append(nil) },
+	"offer":    func(r *codec.Reader) []byte { return wire.ReadOffer(r).Append(nil) },
+	"locate":   func(r *codec.Reader) []byte { return wire.ReadLocate(r).Append(nil) },
+	"located":  func(r *codec.Reader) []byte { return wire.ReadLocated(r).Append(nil) },
+	"report":   recode[report.Report],
+	"reply":    recode[report.Reply],
+	"ranges":   recode[report.Ranges],
+}
+
+func recode[T any, P interface {
+	*T
+	Read(*codec.Reader)
+	Append([]byte) []byte
+}](r *codec.Reader) []byte {
+	message := P(new(T))
+	message.Read(r)
+	return message.Append(nil)
+}
+
+// The file holds messages as 0.1.0 encoded them, and must never change. A message that uses nothing
+// new must keep its bytes, or this build could not run beside that one.
+func TestMessagesOfTheFirstVersionKeepTheirBytes(t *testing.T) {
+	text, err := os.ReadFile("testdata/messages-0.1.0.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for line := range strings.Lines(string(text)) {
+		kind, digits, _ := strings.Cut(strings.TrimSpace(line), " ")
+		want, err := hex.DecodeString(digits)
+		if err != nil {
+			t.Fatal(err)
+		}
+		r := codec.NewReader(want)
+		if got := recoders[kind](r); r.Close() != nil || !bytes.Equal(got, want) {
+			t.Errorf("the %s %x became %x (%v): see \"Changing a format\" in CONTRIBUTING.md", kind, want, got, r.Err())
+		}
+	}
+}

@@ -1,0 +1,77 @@
+// Package release builds the programs of an earlier version, from the repository's history.
+// CHANGELOG.md gives each version's commit.
+package release
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/drover-kv/drover/internal/base/version"
+)
+
+// ErrNoHistory means that the working directory is not in a clone that has the version's commit.
+var ErrNoHistory = errors.New("an earlier version is built from git history, so run this in a full clone of Drover")
+
+// Build builds a program of version v, drover or drover-lab, into dir, and returns its path.
+func Build(ctx context.Context, v version.Version, program, dir string) (string, error) {
+	root, commit, err := find(ctx, v)
+	if err != nil {
+		return "", err
+	}
+	source, err := os.MkdirTemp("", "drover-release-")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(source)
+	path, err := filepath.Abs(filepath.Join(dir, program+"-"+v.String()))
+	if err != nil {
+		return "", err
+	}
+	for _, step := range [][]string{
+		{"git", "-C", root, "archive", "--output", filepath.Join(source, "source.tar"), commit},
+		{"tar", "-C", source, "-xf", filepath.Join(source, "source.tar")},
+		{"go", "build", "-C", source, "-buildvcs=false", "-o", path, "./cmd/" + program},
+	} {
+		if _, err := run(ctx, step...); err != nil {
+			return "", fmt.Errorf("build %s %v: %w", program, v, err)
+		}
+	}
+	return path, nil
+}
+
+// find returns the root of the clone, and the commit of version v.
+func find(ctx context.Context, v version.Version) (root, commit string, err error) {
+	root, err = run(ctx, "git", "rev-parse", "--show-toplevel")
+	if err != nil {
+		return "", "", fmt.Errorf("%w (%v)", ErrNoHistory, err)
+	}
+	changelog, err := os.ReadFile(filepath.Join(root, "CHANGELOG.md"))
+	if err != nil {
+		return "", "", fmt.Errorf("%w (%v)", ErrNoHistory, err)
+	}
+	heading := regexp.MustCompile(`(?m)^## ` + regexp.QuoteMeta(v.String()) + "\\s+Commit `([0-9a-f]{40})`")
+	match := heading.FindSubmatch(changelog)
+	if match == nil {
+		return "", "", fmt.Errorf("CHANGELOG.md gives no commit for version %v", v)
+	}
+	commit = string(match[1])
+	if _, err := run(ctx, "git", "-C", root, "cat-file", "-e", commit); err != nil {
+		return "", "", fmt.Errorf("%w (it lacks commit %s)", ErrNoHistory, commit)
+	}
+	return root, commit, nil
+}
+
+func run(ctx context.Context, command ...string) (string, error) {
+	out, err := exec.CommandContext(ctx, command[0], command[1:]...).CombinedOutput()
+	text := strings.TrimSpace(string(out))
+	if err != nil {
+		return "", fmt.Errorf("%s: %w: %s", command[0], err, text)
+	}
+	return text, nil
+}
