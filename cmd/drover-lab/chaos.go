@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -10,14 +11,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/drover-kv/drover/cmd/internal/cli"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/testing/chaos"
+	"github.com/drover-kv/drover/internal/testing/release"
 )
 
 func chaosCommand() *cobra.Command {
 	var (
-		opts           chaos.Options
-		reads, recheck string
-		timeout        time.Duration
+		opts                        chaos.Options
+		reads, recheck, upgradeFrom string
+		timeout                     time.Duration
 	)
 	cmd := &cobra.Command{
 		Use:     "chaos [--seed N] [--for T]",
@@ -30,9 +33,12 @@ from the seed which of these to do next:
 
   ` + strings.Join(chaos.FaultNames(), "\n  ") + `
 
+With --upgrade-from, the cluster begins at an earlier version. Between the faults it
+is upgraded to this one, taken back, upgraded again, and then the upgrade is finished.
+
 A run that fails leaves its history, its logs and pictures in a directory.
 --recheck judges such a history again, and runs nothing.`,
-		Example: "  drover-lab chaos --for 10m\n  drover-lab chaos --seed 7 --faults pause,one-way",
+		Example: "  drover-lab chaos --for 10m\n  drover-lab chaos --seed 7 --faults pause,one-way\n  drover-lab chaos --upgrade-from 0.1.0",
 		Args:    cli.ArgCount(0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if recheck != "" {
@@ -40,6 +46,15 @@ A run that fails leaves its history, its logs and pictures in a directory.
 			}
 			if opts.Seed == 0 {
 				opts.Seed = 1 + rand.Uint64N(1e6)
+			}
+			scratch, err := os.MkdirTemp("", "drover-old-")
+			if err != nil {
+				return err
+			}
+			defer os.RemoveAll(scratch)
+			opts.UpgradeFrom, err = oldProgram(cmd.Context(), upgradeFrom, scratch)
+			if err != nil {
+				return err
 			}
 			opts.Log, opts.Flags = os.Stdout, []string{"--reads", reads}
 			fmt.Printf("Seed %d, for %v.\n", opts.Seed, opts.For)
@@ -62,10 +77,21 @@ A run that fails leaves its history, its logs and pictures in a directory.
 	f.StringSliceVar(&opts.Faults, "faults", nil, "inject only the faults with these `names`")
 	f.StringVar(&opts.Dir, "dir", "", "the `directory` to work under (default: the temporary one)")
 	f.StringVar(&reads, "reads", "lease", "how the nodes serve reads: lease or quorum")
+	f.StringVar(&upgradeFrom, "upgrade-from", "", "begin at this `version`, built from git history, or with the drover-lab at this path")
 	f.BoolVar(&opts.Keep, "keep", false, "leave the history and the logs even if the run passes")
 	f.StringVar(&recheck, "recheck", "", "judge the history that a run left in this `directory`")
 	f.DurationVar(&timeout, "timeout", chaos.CheckTimeout, "with --recheck, how long to try each key")
 	return cmd
+}
+
+// oldProgram returns the program that --upgrade-from names, which it may have to build in dir.
+func oldProgram(ctx context.Context, from, dir string) (string, error) {
+	var v version.Version
+	if v.UnmarshalText([]byte(from)) != nil {
+		return from, nil
+	}
+	fmt.Printf("Building version %v.\n", v)
+	return release.Build(ctx, v, "drover-lab", dir)
 }
 
 func recheckChaos(dir string, timeout time.Duration) error {

@@ -127,7 +127,7 @@ func (a *availability) sceneEnd(i int) time.Duration {
 
 // checkRefusal judges an attempt that was made well after its range had lost
 // every way to a majority.
-func (a *availability) checkRefusal(p *probe, line []version, at attempt) (v Violation, bad bool) {
+func (a *availability) checkRefusal(p *probe, line []rangeVersion, at attempt) (v Violation, bad bool) {
 	i := a.sceneAt(at.call)
 	s, end := &a.scenes[i], min(at.end, a.sceneEnd(i))
 	if at.call < s.from+leaseGrace || (p.frontend != noSlot && !s.nodes[p.frontend].sound()) {

@@ -32,6 +32,10 @@ type Options struct {
 	Keep   bool          // Leave the evidence of a run that passes, too.
 	Log    io.Writer     // Is told of each fault as it happens.
 
+	// UpgradeFrom is the drover-lab program of an earlier version. If it is set, the cluster begins
+	// with that, and the run lasts at least until it has been upgraded. See upgrade.
+	UpgradeFrom string
+
 	// AnswerWithin is how long a range with a majority may be silent. It is the
 	// promised 5 s unless set, which only a machine too busy to keep time needs.
 	AnswerWithin time.Duration
@@ -77,9 +81,10 @@ func (j *journal) failed() bool {
 // A run is everything that lasts from the first fault to the verdict.
 type run struct {
 	*world
-	opts   Options
-	load   *load
-	result Result
+	opts    Options
+	load    *load
+	upgrade upgrade
+	result  Result
 }
 
 // Run makes one run. An error means that no verdict was reached.
@@ -122,6 +127,7 @@ func Run(ctx context.Context, opts Options) (Result, error) {
 
 // play bootstraps the cluster, troubles it, and lets it heal.
 func (r *run) play(ctx context.Context, deck []fault, record *lincheck.File) (err error) {
+	r.prepareUpgrade()
 	if err := r.found(ctx); err != nil {
 		return err
 	}
@@ -177,8 +183,9 @@ const (
 	streamLoad = iota
 	streamDeck
 	streamSplits
-	streamMovers        // And up, one for each.
-	streamFaults = 1000 // And up, one for each.
+	streamMovers  // And up, one for each.
+	streamUpgrade = 999
+	streamFaults  = 1000 // And up, one for each.
 )
 
 func (r *run) random(stream int) *rand.Rand {

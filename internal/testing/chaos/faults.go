@@ -72,8 +72,8 @@ func chooseFaults(names []string) (deck []fault, err error) {
 // injectFaults deals from a shuffled deck, so that even a short run sees many
 // kinds. It stops at the first violation, which more faults would only bury.
 func (r *run) injectFaults(ctx context.Context, deck []fault) error {
-	shuffler := r.random(streamDeck)
-	for end := r.now() + r.opts.For; r.now() < end && !r.failed(); r.result.Faults++ {
+	shuffler, upgrader := r.random(streamDeck), r.random(streamUpgrade)
+	for began := r.now(); (r.now() < began+r.opts.For || !r.upgrade.finished.Load()) && !r.failed(); r.result.Faults++ {
 		n := r.result.Faults
 		if n%len(deck) == 0 {
 			shuffler.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
@@ -83,6 +83,9 @@ func (r *run) injectFaults(ctx context.Context, deck []fault) error {
 			return err
 		}
 		if err := r.advanceDrains(ctx); err != nil {
+			return err
+		}
+		if err := r.advanceUpgrade(ctx, upgrader, r.now()-began); err != nil {
 			return err
 		}
 		if err := deck[n%len(deck)].inject(r, ctx, rng); err != nil {

@@ -20,9 +20,10 @@ const (
 	Heals        Promise = "when faults stop, load evens out and all replicas are equal"
 	Truthful     Promise = "status never says healthy while a range has been silent for 10 s"
 	Survives     Promise = "no node crashes, and only spoiled disks are given up"
+	Upgrades     Promise = "two versions agree, and an upgrade finishes only once no old node remains"
 )
 
-// Promises lists them all.
+// Promises lists those that every run checks.
 var Promises = []Promise{Durable, Linearizable, Available, Refuses, Sheds, Fenced, Heals, Truthful, Survives}
 
 // A Violation is one breach of a promise, at times counted from the run's start.
@@ -42,6 +43,7 @@ type Result struct {
 	Violations []Violation
 	Undecided  int    // How many of them are only a key whose check ran out of time.
 	Evidence   string // The directory that the run left behind, if it did.
+	Upgraded   bool   // The run included an upgrade.
 
 	Faults, Ranges, Moves         int
 	Elections, JointElections     int
@@ -59,7 +61,11 @@ func (r Result) String() string {
 		r.Answered, r.NotApplied, r.Unknown, r.DirectReads, r.HopelessRequests)
 	fmt.Fprintf(&b, "Status said healthy %d times, which were held against %d silences of over %v.\n", r.HealthyStatuses, r.LongSilences, noticeWithin)
 	fmt.Fprintf(&b, "The longest that a range with a majority was silent: %.1fs.\n\n", r.LongestSilenceDespiteMajority.Seconds())
-	return b.String() + r.Verdicts(Promises...)
+	b.WriteString(r.Verdicts(Promises...))
+	if r.Upgraded {
+		b.WriteString(r.Verdicts(Upgrades))
+	}
+	return b.String()
 }
 
 // Verdicts says of each promise whether it was kept.

@@ -17,8 +17,8 @@ import (
 // reportLag is how long a node's report may take to be recorded.
 const reportLag = 2 * time.Second
 
-// A version is one generation of a range, which has committed.
-type version struct {
+// A rangeVersion is one generation of a range, which has committed.
+type rangeVersion struct {
 	*ranges.Descriptor
 	seen time.Duration // When the first replica reported it.
 	term ranges.Term   // The least term in which one did; it committed no later.
@@ -43,12 +43,12 @@ type served struct {
 type trace struct {
 	*journal
 	mu        sync.Mutex
-	versions  map[ranges.RangeID][]version // By generation.
+	versions  map[ranges.RangeID][]rangeVersion // By generation.
 	elections []election
 }
 
 func newTrace(j *journal) *trace {
-	return &trace{journal: j, versions: map[ranges.RangeID][]version{}}
+	return &trace{journal: j, versions: map[ranges.RangeID][]rangeVersion{}}
 }
 
 func (t *trace) add(r faultinject.Report) {
@@ -69,12 +69,12 @@ func (t *trace) observe(at time.Duration, d *ranges.Descriptor, r faultinject.Re
 	}
 	// A report that names no term says nothing of when its descriptor committed.
 	term, versions := cmp.Or(r.Term, math.MaxUint64), t.versions[d.ID]
-	i, known := slices.BinarySearchFunc(versions, d.Generation, func(v version, g ranges.Generation) int {
+	i, known := slices.BinarySearchFunc(versions, d.Generation, func(v rangeVersion, g ranges.Generation) int {
 		return cmp.Compare(v.Generation, g)
 	})
 	switch {
 	case !known:
-		t.versions[d.ID] = slices.Insert(versions, i, version{d, at, term})
+		t.versions[d.ID] = slices.Insert(versions, i, rangeVersion{d, at, term})
 	case versions[i].String() != d.String():
 		t.violate(Fenced, at, "%v has %v, but another replica had %v", r.Node, d, versions[i])
 	default:
@@ -105,7 +105,7 @@ func (t *trace) votingOn(node ranges.NodeID) *ranges.Descriptor {
 
 // lineage returns every version that has held key, oldest first. Generations
 // go on counting across splits.
-func (t *trace) lineage(key string) (line []version) {
+func (t *trace) lineage(key string) (line []rangeVersion) {
 	for id, versions := range t.versions {
 		for _, v := range versions {
 			if id != ranges.SystemRange && v.Span.Contains([]byte(key)) {
@@ -113,13 +113,13 @@ func (t *trace) lineage(key string) (line []version) {
 			}
 		}
 	}
-	slices.SortFunc(line, func(a, b version) int { return cmp.Compare(a.Generation, b.Generation) })
+	slices.SortFunc(line, func(a, b rangeVersion) int { return cmp.Compare(a.Generation, b.Generation) })
 	return line
 }
 
 // inForce returns the versions of line that were the newest known at some
 // moment between from and to.
-func inForce(line []version, from, to time.Duration) (found []*ranges.Descriptor) {
+func inForce(line []rangeVersion, from, to time.Duration) (found []*ranges.Descriptor) {
 	for _, v := range slices.Backward(line) {
 		if v.seen <= to {
 			found = append(found, v.Descriptor)
