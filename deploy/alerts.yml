@@ -97,6 +97,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is turning requests away."
+      - alert: DroverVersionsDiffer
+        expr: count by (job) (count by (job, version) (drover_version_info)) > 1
+        for: 1d
+        labels: {severity: ticket}
+        annotations:
+          summary: "The nodes have run different versions for a day. `drover upgrade` lists them."
       - alert: DroverCertificateExpiring
         expr: drover_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {severity: ticket}
