@@ -10,9 +10,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
+	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/disk/identity"
+	"github.com/drover-kv/drover/internal/net/transport"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 )
@@ -50,7 +53,7 @@ func (u upgrade) cannotFinish(why string) {
 	}
 }
 
-// exitsAsTooOld starts n with the old program, unless it runs, and waits for it to give up.
+// exitsAsTooOld waits for n, which was started with the old program, to give up.
 func (u upgrade) exitsAsTooOld(n *localcluster.Node) {
 	u.t.Helper()
 	select {
@@ -137,6 +140,57 @@ func TestANodeThatMissedAnUpgradeMustCatchUpBeforeItReturns(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// One node cannot write its mark, and then goes back. The others are marked, but must go on serving with it.
+func TestAFinishThatFailsHalfwayLeavesTheOldVersionInForce(t *testing.T) {
+	u := startUpgrade(t, 3)
+	unmarked, marked := u.Node(0), u.Node(1)
+	u.install(u.current, u.Nodes()...)
+	obstacle := filepath.Join(unmarked.Dir, "identity.json.new")
+	check(t, os.Mkdir(obstacle, 0o700))
+	u.cannotFinish("some nodes can no longer go back")
+	check(t, os.Remove(obstacle))
+
+	u.install(u.old, unmarked)
+	u.cannotFinish("an old version still runs")
+	marked.Kill()
+	marked.Binary = u.old
+	check(t, marked.Start())
+	u.exitsAsTooOld(marked)
+	u.run("put", "k", "v") // This needs the old node and a marked one.
+
+	u.install(u.current, marked, unmarked)
+	u.prints("now at version", "upgrade", "finish")
+	u.sound()
+}
+
+// A peer that has heard of a finish may send new formats before the member list arrives.
+func TestAHandshakeMarksANewNodeAndEndsAnOldOne(t *testing.T) {
+	u := startUpgrade(t, 1)
+	n := u.Node(0)
+	greet := func() {
+		id, err := identity.Read(n.Dir)
+		check(t, err)
+		peer := transport.NewPeers(transport.PeerConfig{
+			Self:     transport.Identity{Cluster: id.Cluster, Node: id.Node + 1},
+			Address:  func(ranges.NodeID) (string, bool) { return n.Listen, true },
+			Versions: func() wire.Versions { return wire.Versions{Binary: version.Binary, Cluster: version.Binary} },
+		})
+		// The node refuses a peer without a history, but only after it has taken in the versions.
+		if _, err := peer.DialSnapshot(testContext(t), id.Node); err == nil {
+			t.Fatal("the node took a stranger for a peer")
+		}
+	}
+	greet()
+	u.exitsAsTooOld(n)
+
+	n.Binary = u.current
+	u.startNodes(n)
+	greet()
+	if id, err := identity.Read(n.Dir); err != nil || id.OldestBinary != version.Binary {
+		t.Errorf("after the handshake the directory is marked for %v: %v", id.OldestBinary, err)
+	}
 }
 
 func TestANewClusterHasTheVersionOfItsProgram(t *testing.T) {

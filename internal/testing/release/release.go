@@ -15,8 +15,9 @@ import (
 	"github.com/drover-kv/drover/internal/base/version"
 )
 
-// ErrNoHistory means that the working directory is not in a clone that has the version's commit.
-var ErrNoHistory = errors.New("an earlier version is built from git history, so run this in a full clone of Drover")
+// ErrNoSource means that the working directory is not in a clone that has the version's commit, or
+// that the modules which that commit requires cannot be fetched.
+var ErrNoSource = errors.New("building an earlier version takes a full clone of Drover, and that version's Go modules")
 
 // Build builds a program of version v, drover or drover-lab, into dir, and returns its path.
 func Build(ctx context.Context, v version.Version, program, dir string) (string, error) {
@@ -36,11 +37,16 @@ func Build(ctx context.Context, v version.Version, program, dir string) (string,
 	for _, step := range [][]string{
 		{"git", "-C", root, "archive", "--output", filepath.Join(source, "source.tar"), commit},
 		{"tar", "-C", source, "-xf", filepath.Join(source, "source.tar")},
-		{"go", "build", "-C", source, "-buildvcs=false", "-o", path, "./cmd/" + program},
 	} {
 		if _, err := run(ctx, step...); err != nil {
-			return "", fmt.Errorf("build %s %v: %w", program, v, err)
+			return "", fmt.Errorf("unpack version %v: %w", v, err)
 		}
+	}
+	if _, err := run(ctx, "go", "list", "-C", source, "-buildvcs=false", "-deps", "./cmd/"+program); err != nil {
+		return "", fmt.Errorf("%w (%v)", ErrNoSource, err)
+	}
+	if _, err := run(ctx, "go", "build", "-C", source, "-buildvcs=false", "-o", path, "./cmd/"+program); err != nil {
+		return "", fmt.Errorf("build %s %v: %w", program, v, err)
 	}
 	return path, nil
 }
@@ -49,11 +55,11 @@ func Build(ctx context.Context, v version.Version, program, dir string) (string,
 func find(ctx context.Context, v version.Version) (root, commit string, err error) {
 	root, err = run(ctx, "git", "rev-parse", "--show-toplevel")
 	if err != nil {
-		return "", "", fmt.Errorf("%w (%v)", ErrNoHistory, err)
+		return "", "", fmt.Errorf("%w (%v)", ErrNoSource, err)
 	}
 	changelog, err := os.ReadFile(filepath.Join(root, "CHANGELOG.md"))
 	if err != nil {
-		return "", "", fmt.Errorf("%w (%v)", ErrNoHistory, err)
+		return "", "", fmt.Errorf("%w (%v)", ErrNoSource, err)
 	}
 	heading := regexp.MustCompile(`(?m)^## ` + regexp.QuoteMeta(v.String()) + "\\s+Commit `([0-9a-f]{40})`")
 	match := heading.FindSubmatch(changelog)
@@ -62,7 +68,7 @@ func find(ctx context.Context, v version.Version) (root, commit string, err erro
 	}
 	commit = string(match[1])
 	if _, err := run(ctx, "git", "-C", root, "cat-file", "-e", commit); err != nil {
-		return "", "", fmt.Errorf("%w (it lacks commit %s)", ErrNoHistory, commit)
+		return "", "", fmt.Errorf("%w (it lacks commit %s)", ErrNoSource, commit)
 	}
 	return root, commit, nil
 }

@@ -62,7 +62,7 @@ func LabBinary(t testing.TB) string {
 	return droverLab.get(t)
 }
 
-// OldBinary returns the path of drover 0.1.0, and skips the test if there is no git history to
+// OldBinary returns the path of drover 0.1.0, and skips the test if there is no source to
 // build it from. DROVER_TEST_OLD_BINARY names one to use instead.
 func OldBinary(t testing.TB) string {
 	t.Helper()
@@ -72,7 +72,7 @@ func OldBinary(t testing.TB) string {
 func (p *program) get(t testing.TB) string {
 	t.Helper()
 	p.once.Do(func() { p.path, p.err = p.build() })
-	if errors.Is(p.err, release.ErrNoHistory) {
+	if errors.Is(p.err, release.ErrNoSource) {
 		t.Skip(p.err)
 	} else if p.err != nil {
 		t.Fatal(p.err)
