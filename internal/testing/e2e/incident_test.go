@@ -68,13 +68,16 @@ func TestTheLastNodeSaysWhatItKnows(t *testing.T) {
 	refuses(t, "only "+lost[0].Listen+" was tried", "status", "--addr", lost[0].Listen)
 }
 
+// The node is paused throughout its removal, so it wakes with all its replicas, as the leader of some.
 func TestAForgottenNodeStaysOut(t *testing.T) {
 	c := start(t, localcluster.Options{Nodes: 4})
+	l := c.load()
+	c.wait("--even")
 	c.run("set", "dead-after", "3s")
 	c.run("set", "forget-after", "1s")
 	n := c.ByID(4) // The highest ID is the one most easily given out again.
+	n.Pause()
 	c.run("drain", n.Listen, "--wait")
-	n.Kill()
 	eventually(t, func() error {
 		if nodes := c.status().Nodes; len(nodes) != 3 {
 			return fmt.Errorf("the nodes are %+v", nodes)
@@ -83,14 +86,18 @@ func TestAForgottenNodeStaysOut(t *testing.T) {
 	})
 	c.run("set", "dead-after", "5m")
 
-	for range 2 { // The second time, its own copy of the member list tells it.
-		check(t, n.Start())
+	exits := func() {
+		t.Helper()
 		select {
 		case <-n.Exited():
 		case <-testContext(t).Done():
 			t.Fatal("the forgotten node still runs")
 		}
 	}
+	n.Resume()
+	exits()
+	check(t, n.Start())
+	exits()
 	if log, err := os.ReadFile(n.LogFile); err != nil || !strings.Contains(string(log), "give it an empty --dir") {
 		t.Errorf("its log does not say what to do (%v):\n%s", err, log)
 	}
@@ -99,5 +106,5 @@ func TestAForgottenNodeStaysOut(t *testing.T) {
 	if nodes := c.status().Nodes; len(nodes) != 4 || nodes[3].ID != 5 {
 		t.Errorf("with an empty directory, the nodes are %+v", nodes)
 	}
-	c.sound()
+	l.finish()
 }
