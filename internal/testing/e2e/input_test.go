@@ -85,7 +85,7 @@ func TestMistakesGetOneClearLine(t *testing.T) {
 	stranger := localtest.Start(t, localcluster.Options{})
 	stranger.Kill()
 	refuses(t, "belongs to cluster", node(stranger.Node(0).Dir, "--join", taken.Listen)...)
-	refuses(t, "drover up", "status", "--addr", stranger.Node(0).Listen)
+	refuses(t, "any node that is up", "status", "--addr", stranger.Node(0).Listen)
 	c.prints("kept", "get", "k")
 	c.sound()
 }
