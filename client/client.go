@@ -14,6 +14,13 @@
 // however often it is retried. There are no transactions: MultiGet, MultiPut and
 // Scan are atomic for each key, not across keys.
 //
+// # Expiry
+//
+// A key may have a time to live. It never expires before that has passed since the call began,
+// and never comes back once anyone has seen it expired. No wall clock matters. It may expire
+// late: by a second and 2.1%, and by more if its range changes leader (see docs/guarantees.md).
+// Increment keeps a key's time to live, and a put without one removes it.
+//
 // # Errors
 //
 // An operation that got no answer fails in one of two ways, which errors.Is
@@ -73,7 +80,7 @@ var (
 
 	// The remaining errors changed nothing, and a retry would get them again.
 
-	// ErrInvalid reports a key or value that is too large.
+	// ErrInvalid reports a key, value or time to live that is too large, or an option that an Op does not take.
 	ErrInvalid = errors.New("invalid request")
 
 	// ErrDenied reports an operation that the client's certificate does not allow.
@@ -182,6 +189,12 @@ func (c *Client) PutIfPresent(ctx context.Context, key, value []byte) (stored bo
 func (c *Client) CompareAndSet(ctx context.Context, key, expected, value []byte) (swapped bool, err error) {
 	_, swapped, err = c.do(ctx, wire.Request{Op: wire.CompareAndSet, Key: key, Expected: expected, Value: value})
 	return swapped, err
+}
+
+// CompareAndDelete removes key only if its value is expected, and reports whether it did.
+func (c *Client) CompareAndDelete(ctx context.Context, key, expected []byte) (deleted bool, err error) {
+	_, deleted, err = c.do(ctx, CompareAndDelete(key, expected).req)
+	return deleted, err
 }
 
 // Increment adds delta, which may be negative, to the decimal integer at key and

@@ -8,7 +8,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
-// An Op is an operation for [Client.Start]. The functions that make one have the
+// An Op is an operation for [Client.Start] or [Client.Do]. The functions that make one have the
 // names and meanings of the Client's blocking methods.
 type Op struct{ req wire.Request }
 
@@ -44,6 +44,11 @@ func Increment(key []byte, delta int64) Op {
 	return Op{wire.Request{Op: wire.Increment, Key: key, Delta: delta}}
 }
 
+// CompareAndDelete removes key if its value is expected. The Result's OK says whether it did.
+func CompareAndDelete(key, expected []byte) Op {
+	return Op{wire.Request{Op: wire.CompareAndDelete, Key: key, Expected: expected}}
+}
+
 // ScanPage reads the first page of the pairs from start up to but not including end. An
 // empty end means no upper bound, and a limit of zero or less means as many as fit a page.
 // The Result has the Pairs, and in Resume the start of the next page. A page ends where
@@ -58,7 +63,7 @@ type Result struct {
 	OK bool
 
 	Value  []byte // Of a Get.
-	Number int64  // Of an Increment.
+	Number int64  // Of an Increment. Of a TTL, the milliseconds left.
 	Pairs  []Pair // Of a ScanPage, in key order.
 	Resume []byte // Of a ScanPage: where the next page starts. Empty once the scan has reached its end.
 }
@@ -92,6 +97,20 @@ func (done callback) Receive(resp wire.Response, err error) {
 		done(Result{}, err)
 		return
 	}
+	done(resultOf(&resp), nil)
+}
+
+// Do is Start for a caller that waits. Like the other blocking methods, it keeps no slice
+// of op, and the slices that it returns are the caller's.
+func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
+	resp, _, err := c.do(ctx, op.req)
+	if err != nil {
+		return Result{}, err
+	}
+	return resultOf(&resp), nil
+}
+
+func resultOf(resp *wire.Response) Result {
 	result := Result{OK: resp.Code == wire.OK, Value: resp.Value, Number: resp.Number, Resume: resp.Resume}
 	if len(resp.Pairs) > 0 {
 		result.Pairs = make([]Pair, len(resp.Pairs))
@@ -99,7 +118,7 @@ func (done callback) Receive(resp wire.Response, err error) {
 			result.Pairs[i] = Pair(p)
 		}
 	}
-	done(result, nil)
+	return result
 }
 
 // Warm learns where every range is and connects to every node, so that the first operations

@@ -13,7 +13,9 @@ import (
 	"github.com/drover-kv/drover/client"
 )
 
-func init() { register(getCommand(), putCommand(), delCommand(), scanCommand()) }
+func init() {
+	register(getCommand(), putCommand(), delCommand(), scanCommand(), expireCommand(), persistCommand(), ttlCommand())
+}
 
 // requestWait bounds one get, put or delete.
 const requestWait = 10 * time.Second
@@ -49,31 +51,26 @@ func dataCommandOn(t *Target, cmd *cobra.Command, run func(context.Context, *cli
 }
 
 func getCommand() *cobra.Command {
-	return dataCommand(&cobra.Command{
+	return existingKeyCommand(&cobra.Command{
 		Use:     "get KEY",
 		Short:   "Print a key's value; fail if it has none",
 		Example: "  drover get greeting\n  drover get greeting --addr 10.0.0.1:7400 --certs certs/alice",
 		Args:    ArgCount(1),
-	}, func(ctx context.Context, c *client.Client, args []string) error {
-		ctx, cancel := context.WithTimeout(ctx, requestWait)
-		defer cancel()
+	}, func(ctx context.Context, c *client.Client, args []string) (bool, error) {
 		value, found, err := c.Get(ctx, []byte(args[0]))
-		if err != nil {
-			return err
+		if found {
+			_, err = os.Stdout.Write(append(value, '\n'))
 		}
-		if !found {
-			return fmt.Errorf("key %q not found", args[0])
-		}
-		_, err = os.Stdout.Write(append(value, '\n'))
-		return err
+		return found, err
 	})
 }
 
 func putCommand() *cobra.Command {
-	return dataCommand(&cobra.Command{
+	var ttl ttlValue
+	cmd := dataCommand(&cobra.Command{
 		Use:     "put KEY [VALUE]",
 		Short:   "Set a key's value, durably",
-		Example: "  drover put greeting hello\n  drover put -- balance -5\n  drover put photo < photo.jpg",
+		Example: "  drover put greeting hello\n  drover put -- balance -5\n  drover put photo < photo.jpg\n  drover put session/42 alice --ttl 30m",
 		Args:    ArgCount(1, 2),
 	}, func(ctx context.Context, c *client.Client, args []string) (err error) {
 		var value []byte
@@ -93,8 +90,13 @@ func putCommand() *cobra.Command {
 		}
 		ctx, cancel := context.WithTimeout(ctx, requestWait)
 		defer cancel()
+		if ttl != 0 {
+			return c.PutWithTTL(ctx, []byte(args[0]), value, time.Duration(ttl))
+		}
 		return c.Put(ctx, []byte(args[0]), value)
 	})
+	cmd.Flags().Var(&ttl, "ttl", "have the key expire after this long, such as 90s or 24h")
+	return cmd
 }
 
 func delCommand() *cobra.Command {

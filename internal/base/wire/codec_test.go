@@ -27,6 +27,11 @@ var (
 		{Op: PutIfPresent, Range: 9, Value: []byte("v"), ID: testID},
 		{Op: CompareAndSet, Range: 9, Key: []byte("k"), Value: []byte("v"), Expected: []byte("e"), ID: testID},
 		{Op: Increment, Range: 9, Key: []byte("k"), Delta: -3, ID: testID},
+		{Op: Get, Range: 9, Key: []byte("k"), Options: Options{Flags: ReturnTTL}},
+		{Op: Put, Range: 9, Value: []byte("v"), Options: Options{TTL: MaxTTL, Flags: ReturnOld}, ID: testID},
+		{Op: CompareAndDelete, Range: 9, Expected: []byte("e"), ID: testID},
+		{Op: Append, Range: 9, Value: []byte("v"), ID: testID},
+		{Op: Expire, Range: 9, Options: Options{TTL: -1, Flags: IfSooner}, ID: testID},
 	}
 	responses = []Response{
 		{},
@@ -192,7 +197,11 @@ func TestValidate(t *testing.T) {
 	}
 	for i, q := range []Request{
 		{Range: 9},
-		{Op: OrderedGet + 1, Range: 9, ID: testID},
+		{Op: opLimit, Range: 9, ID: testID},
+		{Op: Get, Range: 9, Options: Options{TTL: 1}},
+		{Op: Increment, Range: 9, Options: Options{Flags: ReturnOld}, ID: testID},
+		{Op: Put, Range: 9, Options: Options{TTL: 1, Flags: KeepTTL}, ID: testID},
+		{Op: Put, Range: 9, Options: Options{TTL: MaxTTL + 1}, ID: testID},
 		{Op: Get},
 		{Op: Get, Range: 9, Key: key},
 		{Op: Scan, Range: 9, End: append(key, 0)},

@@ -23,7 +23,8 @@ const (
 	// MaxChain is how many writes of one session may be unanswered at once.
 	MaxChain = 128
 
-	// MaxKeptValueBytes is the longest value that a range keeps for the retry of an OrderedGet.
+	// MaxKeptValueBytes is the longest value that a range keeps for the retry of an OrderedGet,
+	// or of a write with ReturnOld.
 	MaxKeptValueBytes = 256
 )
 
@@ -44,6 +45,10 @@ const (
 	// OrderedGet is a Get that has a place in a chain, so that it sees the writes before it
 	// and none after it. It changes nothing, but is sent, logged and retried as a write is.
 	OrderedGet
+
+	CompareAndDelete
+	Append // Answers with the new length, or with No if that would be over MaxValueBytes.
+	Expire // Changes the time to live of a key that exists. See Options.
 
 	opLimit
 )
@@ -75,10 +80,11 @@ type Request struct {
 	Range    ranges.RangeID // No node passes a request to another range.
 	Key      []byte         // For Scan, the first key.
 	Value    []byte
-	Expected []byte // CompareAndSet.
+	Expected []byte // CompareAndSet and CompareAndDelete.
 	Delta    int64  // Increment.
 	End      []byte // Scan: the bound, exclusive; empty for none.
 	Limit    uint32 // Scan: the most pairs; zero for as many as fit a page.
+	Options  Options
 
 	ID WriteID // Writes only.
 
@@ -137,8 +143,8 @@ const (
 	// OutOfOrder refuses a write because the one before it in its chain has not applied.
 	OutOfOrder
 
-	// ValueLost answers an OrderedGet that has had its turn, so that its chain goes on, but
-	// whose value was too long to keep or to send. No further attempt will bring it.
+	// ValueLost answers an OrderedGet or a write with ReturnOld that has applied, so that its chain
+	// goes on, but whose value was too long to keep or to send. No further attempt will bring it.
 	ValueLost
 
 	// Unsupported is a final answer: the request needs a newer node, or an upgrade to be
@@ -167,8 +173,8 @@ type Pair struct{ Key, Value []byte }
 // A Response answers one Request.
 type Response struct {
 	Code   Code
-	Value  []byte // Get and OrderedGet.
-	Number int64  // Increment: the new value.
+	Value  []byte // Get and OrderedGet. See also ReturnOld.
+	Number int64  // Increment: the new value. Append: the new length. See also Flags.
 	Pairs  []Pair // Scan.
 	Resume []byte // Scan: where to go on, in this range or the next; empty when End was reached.
 	Detail string // For people.

@@ -45,7 +45,7 @@ func (p *Response) Clone() Response {
 }
 
 // CheckSizes is the part of Validate that does not depend on routing: it checks
-// the op, and the lengths of keys and values.
+// the op and its options, and the lengths of keys and values.
 func (q *Request) CheckSizes() error {
 	keyLimit := MaxKeyBytes
 	if q.Op == Scan {
@@ -58,6 +58,8 @@ func (q *Request) CheckSizes() error {
 		return fmt.Errorf("key of %d bytes is over the limit of %d", key, MaxKeyBytes)
 	case value > MaxValueBytes:
 		return fmt.Errorf("value of %d bytes is over the limit of %d", value, MaxValueBytes)
+	case q.Options != Options{}:
+		return q.Options.check(q.Op)
 	}
 	return nil
 }
@@ -76,13 +78,17 @@ func (q *Request) Validate() error {
 }
 
 func (op Op) hasValue() bool {
-	return op == Put || op == PutIfAbsent || op == PutIfPresent || op == CompareAndSet
+	return op == Put || op == PutIfAbsent || op == PutIfPresent || op == CompareAndSet || op == Append
 }
 
 // Append appends q's encoding to b, leaving out the fields that its op ignores.
 func (q *Request) Append(b []byte) []byte {
 	b, start := codec.BeginSection(b)
-	b = codec.AppendUint(b, q.Op)
+	if q.Options == (Options{}) {
+		b = codec.AppendUint(b, q.Op)
+	} else {
+		b = q.Options.Append(codec.AppendUint(b, q.Op|OptionsBit))
+	}
 	b = codec.AppendBool(b, q.Forward)
 	b = codec.AppendUint(b, q.Range)
 	b = codec.AppendBytes(b, q.Key)
@@ -99,7 +105,7 @@ func (q *Request) Append(b []byte) []byte {
 	switch q.Op {
 	case Scan:
 		b = codec.AppendUint(codec.AppendBytes(b, q.End), q.Limit)
-	case CompareAndSet:
+	case CompareAndSet, CompareAndDelete:
 		b = codec.AppendBytes(b, q.Expected)
 	case Increment:
 		b = codec.AppendInt(b, q.Delta)
@@ -112,7 +118,10 @@ func (q *Request) Append(b []byte) []byte {
 func ReadRequest(outer *codec.Reader) Request {
 	r := codec.NewReader(outer.Section())
 	q := Request{Op: codec.Uint[Op](r)}
-	if q.Op >= opLimit {
+	if q.Op&OptionsBit != 0 {
+		q.Op, q.Options = q.Op&^OptionsBit, ReadOptions(r)
+	}
+	if q.Op >= opLimit || q.Options.Flags >= flagLimit {
 		return Request{Newer: true}
 	}
 	q.Forward, q.Range, q.Key = r.Bool(), codec.Uint[ranges.RangeID](r), readBytes(r)
@@ -128,7 +137,7 @@ func ReadRequest(outer *codec.Reader) Request {
 	switch q.Op {
 	case Scan:
 		q.End, q.Limit = readBytes(r), codec.Uint[uint32](r)
-	case CompareAndSet:
+	case CompareAndSet, CompareAndDelete:
 		q.Expected = readBytes(r)
 	case Increment:
 		q.Delta = r.Int()

@@ -50,15 +50,19 @@ func (r *Replica) apply() {
 		return
 	}
 	var needs statemachine.Needs
-	for _, e := range a.entries {
-		if e.GetType() == raftpb.EntryNormal {
-			needs.Add(e.Data)
+	n := 0
+	for whole := 0; n < len(a.entries) && whole < maxWholeValues; n++ {
+		if e := a.entries[n]; e.GetType() == raftpb.EntryNormal {
+			whole += needs.Add(e.Data)
 		}
 	}
+	if n < len(a.entries) {
+		r.schedule()
+	}
 	if values, known := needs.Peek(r.env.Engine, r.state.Home.Space); known {
-		r.applyEntries(len(a.entries), values)
+		r.applyEntries(n, values)
 	} else {
-		r.fetchAndApply(len(a.entries), needs)
+		r.fetchAndApply(n, needs)
 	}
 }
 
@@ -161,6 +165,10 @@ func (r *Replica) applyAlone(e *raftpb.Entry) {
 		r.applyMeasured(c)
 	case statemachine.Checksum:
 		r.applyChecksum(c)
+	case statemachine.Marker:
+		r.applyMarker(c)
+	case statemachine.Swept:
+		r.applySwept(c)
 	}
 }
 
@@ -176,6 +184,9 @@ func (r *Replica) store(batch *engine.Batch) engine.Seq {
 	batch.ReadHere = r.lead != nil
 	seq := r.env.Engine.Write(batch)
 	batch.Reset()
+	if r.state.Marked() { // Any sooner, a read could hold this clock against a value that the batch renews.
+		r.storedClock.Store(int64(r.state.Clock()))
+	}
 	d.wrote(r.state.Applied, seq, r.env.Engine.Durable())
 
 	for _, a := range r.env.answers {

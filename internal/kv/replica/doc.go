@@ -8,7 +8,7 @@
 //   - it serves a read only if no other leader had been elected when the read arrived;
 //   - it never blocks, except to read back committed log entries that have left memory;
 //   - an idle range costs memory and nothing else. Raft is never ticked, and a replica sets
-//     an alarm only while it waits for something.
+//     an alarm only while it waits for something, as it does while it has expiring keys.
 //
 // Most methods only record what has happened, and ask the Host for a call of Advance. Advance then
 // does all that is due, in one batch. The caller, which is package store, must
@@ -36,6 +36,7 @@
 //	call.go       the queues of requests, which read.go and write.go serve
 //	apply.go      from committed entries to data
 //	recall.go     how long the range remembers its clients' sessions
+//	expiry.go     when entries must carry time, for keys to expire; sweep.go deletes those
 //	move.go       the steps of a move; snapshot.go has the sender's side of a snapshot
 //	split.go      splits; size.go and meter.go decide when one is due
 //	truncate.go   how much of the log is still needed

@@ -114,8 +114,9 @@ type Host interface {
 	// ReadBacklog is Read for log entries that a follower on peer lacks. The work waits until the
 	// connection to peer has room for them.
 	ReadBacklog(peer ranges.NodeID, work, done func())
-	// WantScan asks for a call of Scan when the disk has time.
+	// WantScan asks for a call of Scan when the disk has time, and WantSweep for one of Sweep.
 	WantScan(*Replica)
+	WantSweep(*Replica)
 	// Hash computes and keeps a checksum.
 	Hash(id ranges.RangeID, nonce uint64, at ranges.Index, hash func() (uint64, error))
 

@@ -31,12 +31,20 @@ type leadership struct {
 
 	lookahead lookahead
 	proposals []proposal
+	givenUp   ranges.Index // The last entry that has left proposals before it was applied.
 
 	backlog  backlog
 	move     moveProgress
 	transfer leaderTransfer
 	split    *splitRequest
 	meter    meter
+
+	origin         origin        // Set once it serves.
+	wantedClock    time.Duration // Reads wait for the range's clock to come this far.
+	proposedMarker bool
+	sweep          *sweep       // Nil unless one is under way.
+	sweepEntry     ranges.Index // The last entry that a sweep proposed.
+	nextSweep      clock.Time   // No sweep of keys that are due begins before this.
 }
 
 // becomeLeader is called when Raft has won an election.
@@ -90,7 +98,7 @@ func (r *Replica) Leads() (ranges.Term, bool) { return r.term, r.lead != nil && 
 func (r *Replica) advanceLeader() {
 	l := r.lead
 	if !l.serving && r.state.Applied >= l.first {
-		l.serving = true
+		l.serving, l.origin = true, originOf(r.state.Clock(), r.clockedAt)
 		r.publishLease()
 	}
 	r.expireProposals()
@@ -116,6 +124,7 @@ func (r *Replica) advanceLeader() {
 			r.driveMove()
 			r.driveSplit()
 			r.driveMeter()
+			r.driveExpiry()
 			r.forgetIfIdle()
 		}
 	}

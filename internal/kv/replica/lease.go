@@ -27,7 +27,8 @@ import (
 type lease struct {
 	space      engine.Space
 	self       ranges.ReplicaID
-	start, end []byte // Less than the range's span while a split is in the log.
+	expiry     *leaseExpiry // Nil unless the range has a marker.
+	start, end []byte       // Less than the range's span while a split is in the log.
 	replicas   []ranges.Replica
 	supporters []supporter
 
@@ -85,7 +86,7 @@ func (l *lease) majority(supports func(supporter) bool) bool {
 }
 
 // publishLease replaces the leader's lease. It must be called after any change to the descriptor,
-// to a follower's epoch, or to the state of a split or a leadership transfer.
+// to the marker, to a follower's epoch, or to the state of a split or a leadership transfer.
 //
 // There is no lease until the leader has applied an entry of its own term, nor after it has told a
 // successor to campaign, since followers vote in that election whomever they support.
@@ -100,7 +101,11 @@ func (r *Replica) publishLease() {
 		// Followers may apply the split before we do, and take writes to the rest.
 		span.End = l.split.keys[0]
 	}
-	r.lease.Store(newLease(r.id, r.state.Desc.Replicas, l.followers, r.state.Home.Space, span))
+	next := newLease(r.id, r.state.Desc.Replicas, l.followers, r.state.Home.Space, span)
+	if r.state.Marked() {
+		next.expiry = &leaseExpiry{marker: r.state.Decoder().Marker, origin: l.origin}
+	}
+	r.lease.Store(next)
 }
 
 // leaseFor is the lease check. It returns the lease if that allows a read of key, and otherwise nil.

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
@@ -60,7 +59,7 @@ func needsOf(calls []call) (needs statemachine.Needs) {
 	for n, bytes := 0, 0; n < len(calls) && bytes < maxEntryBytes; n++ {
 		req := calls[n].req
 		bytes += statemachine.WriteBytes(req)
-		if req.Op.Conditional() && req.Op != wire.OrderedGet {
+		if statemachine.Decidable(req.Op, req.Options) {
 			needs.AddKey(req.Key, req.Expected)
 		}
 	}

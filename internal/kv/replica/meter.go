@@ -29,6 +29,7 @@ type meter struct {
 	finder loadsplit.Finder
 
 	scanning  bool          // From asking for a scan until its result is applied.
+	shrunk    bool          // A sweep has freed much since the last scan began.
 	rest      time.Duration // After the last scan. It holds only while the size is steady.
 	restUntil clock.Time
 }

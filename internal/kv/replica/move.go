@@ -213,6 +213,7 @@ func (r *Replica) takeStep(step ranges.Step, reason string) {
 }
 
 func (r *Replica) proposeStep(c statemachine.MoveStep) {
+	r.commitTime() // A new replica counts time only from its snapshot, or from a later entry.
 	cc := confChange(c.Step, moveOf(r.state.Desc, c.Desc))
 	cc.Context = c.Encode()
 	r.lead.change = r.proposed(r.raft.ProposeConfChange(cc))

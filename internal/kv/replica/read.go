@@ -7,6 +7,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 // A Lookup is how TryGet or TryScan ended.
@@ -17,25 +18,32 @@ const (
 	Uncached               // The request must go to TryRead, which may wait.
 	Missing
 	Found
+
+	overdue // A key is due to expire, and no entry has done that yet. Callers are told Unleased.
 )
 
-// TryGet serves a Get from memory if the lease allows, and appends the value to buf. It never
+// TryGet serves a Get from memory if the lease allows, and may use buf for the value. It never
 // waits, and any goroutine may call it. now must have been read after the request arrived.
 func (r *Replica) TryGet(key, buf []byte, now clock.Time) ([]byte, Lookup) {
 	l := r.leaseFor(key, now)
 	if l == nil {
 		return buf, Unleased
 	}
-	value, found, known := r.env.Engine.GetCached(l.space, key, buf)
+	at := r.readClock(l, now)
+	value, found, known := r.env.Engine.GetCached(l.space, key, buf[:0])
+	lookup := Found
 	switch {
 	case !known:
 		return buf, r.missed(l)
-	case !r.finishRead(l, key):
-		return buf, Unleased
 	case !found:
-		return buf, Missing
+		lookup = Missing
+	case l.expiry != nil:
+		value, _, lookup = at.open(value)
 	}
-	return value, Found
+	if lookup == overdue || !r.finishRead(l, key) {
+		return buf, Unleased
+	}
+	return value, lookup
 }
 
 // TryScan is TryGet for a Scan, which it serves only if the page fits into buf.
@@ -44,7 +52,7 @@ func (r *Replica) TryScan(req *wire.Request, buf []byte, now clock.Time) (wire.R
 	if l == nil {
 		return wire.Response{}, Unleased
 	}
-	page, fits := newScanPage(l, req, buf), true
+	page, fits := newScanPage(l, r.readClock(l, now), req, buf), true
 	known := page.isEmpty() || r.env.Engine.ScanCached(l.space, page.span, func(key, value []byte) bool {
 		fits = page.hasRoom(key, value)
 		return fits && page.add(key, value)
@@ -52,7 +60,7 @@ func (r *Replica) TryScan(req *wire.Request, buf []byte, now clock.Time) (wire.R
 	switch {
 	case !known || !fits:
 		return wire.Response{}, r.missed(l)
-	case !r.finishRead(l, req.Key):
+	case page.overdue || !r.finishRead(l, req.Key):
 		return wire.Response{}, Unleased
 	}
 	return page.resp, Found
@@ -61,11 +69,13 @@ func (r *Replica) TryScan(req *wire.Request, buf []byte, now clock.Time) (wire.R
 // TryRead serves a Get or a Scan if the lease allows, and may use buf for the response. It
 // waits for the disk if it must, and any goroutine may call it.
 func (r *Replica) TryRead(req *wire.Request, buf []byte) (wire.Response, bool, error) {
-	l := r.leaseFor(req.Key, r.env.Clock())
+	now := r.env.Clock()
+	l := r.leaseFor(req.Key, now)
 	if l == nil {
 		return wire.Response{}, false, nil
 	}
-	return r.read(l, req, buf)
+	resp, lookup, err := r.read(l, req, buf, now)
+	return resp, lookup == Found, err
 }
 
 // missed follows a read that was not in memory. A leader that had no time to warm its cache
@@ -87,25 +97,41 @@ func (r *Replica) finishRead(l *lease, key []byte) bool {
 	return true
 }
 
-// read fetches from storage what l has allowed.
-func (r *Replica) read(l *lease, req *wire.Request, buf []byte) (resp wire.Response, ok bool, err error) {
+// read fetches from storage what l has allowed, for a request that had arrived by now.
+// It returns Found if it has a response, whatever that says.
+func (r *Replica) read(l *lease, req *wire.Request, buf []byte, now clock.Time) (resp wire.Response, _ Lookup, err error) {
+	at, isOverdue := r.readClock(l, now), false
 	if req.Op == wire.Scan {
-		page := newScanPage(l, req, buf)
+		page := newScanPage(l, at, req, buf)
 		if !page.isEmpty() {
 			err = r.env.Engine.Scan(l.space, page.span, page.add)
 		}
-		resp = page.resp
+		resp, isOverdue = page.resp, page.overdue
 	} else {
-		var found bool
-		resp.Value, found, err = r.env.Engine.Get(l.space, req.Key, buf)
-		if !found {
-			resp = wire.Response{Code: wire.No}
-		}
+		resp, isOverdue, err = r.get(l, at, req, buf)
 	}
-	if err != nil || !r.finishRead(l, req.Key) {
-		return wire.Response{}, false, err
+	switch {
+	case err == nil && isOverdue:
+		return wire.Response{}, overdue, nil
+	case err != nil || !r.finishRead(l, req.Key):
+		return wire.Response{}, Unleased, err
 	}
-	return resp, true, nil
+	return resp, Found, nil
+}
+
+func (r *Replica) get(l *lease, at readClock, req *wire.Request, buf []byte) (_ wire.Response, isOverdue bool, _ error) {
+	stored, found, err := r.env.Engine.Get(l.space, req.Key, buf[:0])
+	if !found {
+		return wire.Response{Code: wire.No}, false, err
+	}
+	switch value, ttl, lookup := at.open(stored); {
+	case lookup != Found:
+		return wire.Response{Code: wire.No}, lookup == overdue, err
+	case req.Options.Has(wire.ReturnTTL):
+		return wire.Response{Number: statemachine.MillisLeft(ttl)}, false, err
+	default:
+		return wire.Response{Value: value}, false, err
+	}
 }
 
 // A scanPage gathers the response to a Scan.
@@ -115,10 +141,13 @@ type scanPage struct {
 	free  []byte // Room for further pairs.
 	bytes int
 	resp  wire.Response
+
+	at      readClock
+	overdue bool // It has met an overdue key, and is of no use.
 }
 
-func newScanPage(l *lease, req *wire.Request, buf []byte) *scanPage {
-	p := &scanPage{span: ranges.Span{Start: string(req.Key), End: string(req.End)}, limit: int(req.Limit), free: buf[:0]}
+func newScanPage(l *lease, at readClock, req *wire.Request, buf []byte) *scanPage {
+	p := &scanPage{at: at, span: ranges.Span{Start: string(req.Key), End: string(req.End)}, limit: int(req.Limit), free: buf[:0]}
 	if len(l.end) > 0 && (p.span.End == "" || string(l.end) < p.span.End) {
 		p.span.End, p.resp.Resume = string(l.end), bytes.Clone(l.end)
 	}
@@ -129,11 +158,17 @@ func (p *scanPage) isEmpty() bool { return p.span.End != "" && p.span.End <= p.s
 
 func (p *scanPage) hasRoom(key, value []byte) bool { return len(key)+len(value) <= cap(p.free) }
 
-// add copies a pair, and reports whether the scan should go on.
-func (p *scanPage) add(key, value []byte) bool {
+// add copies a pair unless it has expired, and reports whether the scan should go on.
+func (p *scanPage) add(key, stored []byte) bool {
 	if p.bytes >= wire.ScanPageBytes || (p.limit > 0 && len(p.resp.Pairs) == p.limit) {
 		p.resp.Resume = bytes.Clone(key)
 		return false
+	}
+	value, _, lookup := p.at.open(stored)
+	if lookup != Found {
+		p.bytes += len(key) + len(stored) // So a page does bounded work, and may be empty.
+		p.overdue = lookup == overdue
+		return !p.overdue
 	}
 	if !p.hasRoom(key, value) {
 		p.free = make([]byte, 0, len(key)+len(value))
@@ -164,7 +199,7 @@ func (r *Replica) serveReads() {
 			r.refuse(c, wire.Moved)
 			continue
 		}
-		if c.recalled == nil && !l.covers(c.req.Key) {
+		if c.recalled == nil && !l.covers(c.req.Key) || r.awaitsClock(c) {
 			break
 		}
 		if !leased && !l.confirmedAfter(c.mark) {
@@ -202,8 +237,9 @@ func (r *Replica) readAll(l *lease, calls []call) {
 	held := 0
 	r.env.Read(func() error {
 		for i := 0; i < len(calls) && held < mostBytes; i++ {
-			resp, ok, err := r.read(l, calls[i].req, nil)
-			if !ok {
+			resp, lookup, err := r.read(l, calls[i].req, nil, calls[i].arrived)
+			if lookup != Found {
+				calls[i].overdue = lookup == overdue
 				return err
 			}
 			responses, held = append(responses, resp), held+len(resp.Value)
@@ -220,7 +256,7 @@ func (r *Replica) readAll(l *lease, calls []call) {
 		case len(rest) == 0:
 		case held >= mostBytes:
 			r.readAll(l, rest)
-		default: // The lease changed under the rest, which is no reason to refuse them.
+		default: // The lease has changed or a key is overdue, which is no reason to refuse the rest.
 			r.reads.calls = slices.Concat(rest, r.reads.calls)
 			r.schedule()
 			if r.life != alive {

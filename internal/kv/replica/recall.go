@@ -42,11 +42,13 @@ func age(req *wire.Request, now clock.Time) time.Duration {
 	return clock.AtMost(max(now.Sub(req.Since), 0))
 }
 
+// localMillisecond is how far this node's clock must advance for the range's to gain
+// a millisecond. It allows for this node's clock being 1% fast.
+const localMillisecond = time.Millisecond + time.Millisecond/100
+
 // takeElapsed returns how far an entry that is proposed at now advances the range's clock.
-// That is in whole milliseconds, with the rest left for the next entry, and allows for
-// this node's clock being 1% fast.
+// That is in whole milliseconds, with the rest left for the next entry.
 func (r *Replica) takeElapsed(now clock.Time) time.Duration {
-	const localMillisecond = time.Millisecond + time.Millisecond/100
 	millis := max(now.Sub(r.clockedAt), 0) / localMillisecond
 	r.clockedAt = r.clockedAt.Add(millis * localMillisecond)
 	return millis * time.Millisecond
@@ -67,8 +69,13 @@ func (r *Replica) noteClocked() {
 // It comes after the leader's other duties. While those have an earlier alarm, it sets none.
 func (r *Replica) forgetIfIdle() {
 	if r.sessionBytes > 0 && r.state.Applied == r.lead.last && r.due(r.clockedAt.Add(clock.AtMost(r.recall()))) {
-		r.propose(statemachine.AppendWrites(nil, r.timing(r.env.Now()), nil, nil, nil))
+		r.proposeTick()
 	}
+}
+
+// proposeTick proposes an entry that only advances the range's clock.
+func (r *Replica) proposeTick() {
+	r.propose(statemachine.AppendWrites(nil, r.timing(r.env.Now()), nil, nil, nil))
 }
 
 func (r *Replica) timing(now clock.Time) statemachine.Timing {

@@ -64,6 +64,10 @@ type Replica struct {
 	lease   atomic.Pointer[lease]
 	traffic traffic
 
+	// storedClock is the range's clock as of the data in the engine, for reads on other goroutines.
+	// It is kept only while the range has a marker.
+	storedClock atomic.Int64
+
 	warmth     warmth
 	owesWarmth bool // The leader waits to hear that this replica has cached the range.
 }
@@ -96,6 +100,7 @@ func Open(env *Env, state *statemachine.State, written engine.Seq) *Replica {
 	r.election.at = max(env.Now(), env.Peers.VotesFrom()).Add(r.campaignDelay())
 	r.raft = newRaftGroup(r)
 	r.clockedAt = env.Clock()
+	r.storedClock.Store(int64(state.Clock()))
 	r.countSessions(state.SessionBytes())
 	r.share(+1)
 	r.schedule()

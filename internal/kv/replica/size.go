@@ -24,7 +24,7 @@ func (r *Replica) watchSize() {
 	if l.meter.scanning || l.split != nil {
 		return
 	}
-	stale := size.Stale() && (!size.Steady(r.sizeLimit()) || r.due(l.meter.restUntil))
+	stale := l.meter.shrunk || size.Stale() && (!size.Steady(r.sizeLimit()) || r.due(l.meter.restUntil))
 	// The first comparison only spares most calls the second, which searches KeepWhole.
 	if stale || (size.Bytes() > r.env.Settings.RangeBytes && size.Bytes() > r.sizeLimit() && size.Keys() != 1) {
 		l.meter.scanning = true
@@ -39,6 +39,7 @@ func (r *Replica) Scan() (work func() error, done func(), wanted bool) {
 	if l == nil || !l.meter.scanning {
 		return nil, nil, false
 	}
+	l.meter.shrunk = false
 	db, space, span := r.env.Engine, r.state.Home.Space, r.state.Desc.Span
 	found := statemachine.Measured{End: span.End, Mark: r.state.Size.Mark()}
 	finder := splitKeyFinder{limit: r.sizeLimit()}

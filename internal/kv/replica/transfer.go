@@ -146,6 +146,7 @@ func (r *Replica) driveTransfer() {
 	}
 	// A successor that has not applied its own promotion would ignore the request to campaign.
 	if h.phase == preparing && f.applied >= l.change && r.caughtUp(f) && !r.awaitsRoom() && (!r.awaitsWarmth(f) || r.due(h.deadline)) {
+		r.commitTime() // The successor may have restarted since the last entry.
 		r.enterPhase(draining)
 	}
 	if h.phase == draining && f.applied >= l.change && f.match == l.last && r.state.Applied == l.last {

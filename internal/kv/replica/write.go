@@ -13,6 +13,10 @@ const (
 	// maxEntryBytes ends a batch of writes. The write that crosses it is included.
 	maxEntryBytes = 256 << 10
 
+	// maxWholeValues bounds the writes of one entry for which statemachine.NeedsWhole holds.
+	// A replica stops gathering entries to apply together once they have as many.
+	maxWholeValues = 32
+
 	// maxUnappliedBytes bounds the log of a leader whose followers take nothing.
 	maxUnappliedBytes = 32 << 20
 
@@ -44,7 +48,7 @@ func (r *Replica) proposeWrites() {
 		for ; n < len(q.calls) && bytes < maxEntryBytes; n++ {
 			if c := q.calls[n]; r.admit(c) {
 				calls = append(calls, c)
-				bytes += statemachine.WriteBytes(c.req)
+				bytes += entryShare(c.req)
 			}
 		}
 		q.calls = q.calls[n:]
@@ -57,6 +61,14 @@ func (r *Replica) proposeWrites() {
 	}
 }
 
+// entryShare returns how much of maxEntryBytes req uses up.
+func entryShare(req *wire.Request) int {
+	if statemachine.NeedsWhole(req.Op, req.Options) {
+		return max(statemachine.WriteBytes(req), maxEntryBytes/maxWholeValues)
+	}
+	return statemachine.WriteBytes(req)
+}
+
 // admit refuses a write that must not enter the log, and reports whether it may. A write
 // whose key has left the range while it waited may: applying it gives the right answer.
 func (r *Replica) admit(c call) bool {
@@ -64,7 +76,7 @@ func (r *Replica) admit(c call) bool {
 	switch op := c.req.Op; {
 	case c.req.Deadline < r.env.Now():
 		code = wire.Expired
-	case op != wire.Delete && op != wire.DeleteIfPresent && op != wire.OrderedGet && !r.hasRoom():
+	case op != wire.Delete && op != wire.DeleteIfPresent && op != wire.CompareAndDelete && op != wire.OrderedGet && !r.hasRoom():
 		code = wire.DiskFull
 	case r.log.BytesAfter(r.state.Applied) > maxUnappliedBytes || r.env.Engine.Backlog() > maxBacklogBytes:
 		code = wire.Overloaded
@@ -81,7 +93,14 @@ func (r *Replica) proposeBatch(calls []call, known statemachine.Values) {
 	for _, c := range calls {
 		requests = append(requests, c.req)
 		r.traffic.offer(c.req.Key)
+		if c.req.Options.TTL > 0 {
+			r.ensureMarker()
+		}
+		if l.sweep != nil {
+			l.sweep.noteWrite(c.req, l.origin.estimate(now))
+		}
 	}
+	r.state.KeepUndecided(known)
 	ageNow := func(req *wire.Request) time.Duration { return age(req, now) }
 	payload := statemachine.AppendWrites(r.env.payload, r.timing(now), requests, ageNow, known)
 	index := r.propose(payload)
@@ -111,6 +130,7 @@ func (r *Replica) claim(index ranges.Index) []call {
 func (r *Replica) expireProposals() {
 	for l := r.lead; len(l.proposals) > 0 && r.due(l.proposals[0].at.Add(proposalTimeout)); {
 		r.giveUp(l.proposals[0])
+		l.givenUp = l.proposals[0].index
 		l.proposals = dropFront(l.proposals, 1)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 // The chunks of a snapshot, joined, are: the number of records, the records, and
@@ -86,7 +87,7 @@ func (s *snapshotReader) pair() (key, value []byte, err error) {
 	if err != nil {
 		return nil, nil, cutShort(err)
 	}
-	if keyBytes > wire.MaxKeyBytes || valueBytes > wire.MaxValueBytes {
+	if keyBytes > wire.MaxKeyBytes || valueBytes > uint64(statemachine.MaxStoredBytes) {
 		return nil, nil, codec.ErrMalformed
 	}
 	n := int(keyBytes + valueBytes)

@@ -10,8 +10,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
-// A Command is what an entry holds when it does not hold Writes: a Split, Measured
-// or Checksum, or a MoveStep inside one of Raft's changes of membership.
+// A Command is what an entry holds when it does not hold Writes: a Split, Measured, Checksum,
+// Marker or Swept, or a MoveStep inside one of Raft's changes of membership.
 type Command any
 
 // The first byte of a command. A new format takes a new number.
@@ -25,11 +25,17 @@ const (
 	kindDecidedWrites // Conditional writes, of which some or all are decided.
 )
 
+// The commands that need version 0.2.0. So does a write for which wire.Request.NeedsExpiry holds.
+const (
+	kindMarker uint8 = iota + 16
+	kindSwept
+)
+
 // decidedBit is set in the op of a write that its result follows.
 const decidedBit wire.Op = 0x40
 
 // Writes is a batch of client writes. It stays encoded, as most entries are one.
-// An empty batch only lets time pass, so that an idle range forgets its sessions.
+// An empty batch only lets time pass, so that keys expire and an idle range forgets its sessions.
 type Writes struct {
 	Timing
 	encoded []byte
@@ -39,6 +45,14 @@ type Writes struct {
 type Timing struct {
 	Elapsed time.Duration // By which the clock advances, in whole milliseconds.
 	Recall  time.Duration // For which idle sessions must be kept, in whole seconds. Zero keeps all.
+}
+
+func (t Timing) append(b []byte) []byte {
+	return codec.AppendInt(appendMillis(b, t.Elapsed), t.Recall/time.Second)
+}
+
+func readTiming(r *codec.Reader) Timing {
+	return Timing{Elapsed: readMillis(r), Recall: time.Duration(r.Int()) * time.Second}
 }
 
 func appendMillis(b []byte, d time.Duration) []byte { return codec.AppendInt(b, d.Milliseconds()) }
@@ -61,6 +75,7 @@ type Write struct {
 
 	Key, Value, Expected []byte
 	Delta                int64
+	Options              wire.Options
 
 	// A conditional write is decided if its leader has tested the key already. Value
 	// is then what the key is to hold, if the result is OK.
@@ -68,14 +83,30 @@ type Write struct {
 }
 
 // tests reports whether applying w takes its key's value.
-func (w *Write) tests() bool { return w.Op.Conditional() && !w.decided }
+func (w *Write) tests() bool { return (w.Op.Conditional() || w.Options.Flags != 0) && !w.decided }
+
+// NeedsWhole reports whether applying a write takes all of its key's value, however long that is.
+// An entry of a few such writes can take many megabytes to apply, so leaders limit them.
+func NeedsWhole(op wire.Op, o wire.Options) bool {
+	return op == wire.Append || op == wire.Expire || o.Has(wire.ReturnOld)
+}
+
+// Decidable reports whether a leader may decide a write. All that a decided write
+// can say is which value its key is to hold, with no deadline.
+func Decidable(op wire.Op, o wire.Options) bool {
+	return op.Conditional() && op < wire.OrderedGet && o == wire.Options{}
+}
 
 func (w *Write) append(b []byte) []byte {
 	op := w.Op
 	if w.decided {
 		op |= decidedBit
 	}
-	b = codec.AppendUint(b, op)
+	if w.Options == (wire.Options{}) {
+		b = codec.AppendUint(b, op)
+	} else {
+		b = w.Options.Append(codec.AppendUint(b, op|wire.OptionsBit))
+	}
 	b = codec.AppendFixed(b, w.ID.Session)
 	b = codec.AppendUint(b, w.ID.Seq)
 	b = appendMillis(codec.AppendUint(b, w.Unanswered), w.Age)
@@ -99,11 +130,10 @@ func WriteBytes(req *wire.Request) int {
 // hold just before this entry. It removes from known the keys that it writes.
 func AppendWrites(b []byte, t Timing, requests []*wire.Request, age func(*wire.Request) time.Duration, known Values) []byte {
 	kind := len(b)
-	b = appendMillis(append(b, kindWrites), t.Elapsed)
-	b = codec.AppendInt(b, t.Recall/time.Second)
+	b = t.append(append(b, kindWrites))
 	for _, req := range requests {
 		w := Write{Op: req.Op, ID: req.ID, Key: req.Key, Value: req.Value, Expected: req.Expected, Delta: req.Delta}
-		w.Unanswered, w.Age = req.Unanswered, roundAge(age(req))
+		w.Options, w.Unanswered, w.Age = req.Options, req.Unanswered, roundAge(age(req))
 		known.decide(&w)
 		b = w.append(b)
 		if w.decided {
@@ -121,6 +151,9 @@ func (c Writes) All() iter.Seq[Write] {
 		for r := codec.NewReader(c.encoded); r.More(); {
 			var w Write
 			w.Op = codec.Uint[wire.Op](r)
+			if w.Op&wire.OptionsBit != 0 {
+				w.Op, w.Options = w.Op&^wire.OptionsBit, wire.ReadOptions(r)
+			}
 			w.ID.Session, w.ID.Seq = wire.SessionID(r.Fixed()), codec.Uint[uint64](r)
 			w.Unanswered, w.Age = codec.Uint[uint16](r), readMillis(r)
 			w.Key, w.Value = r.Bytes(), r.Bytes()
@@ -192,8 +225,7 @@ func DecodeWrites(data []byte) (Writes, bool) {
 	if kind := codec.Uint[uint8](r); kind != kindWrites && kind != kindConditionalWrites && kind != kindDecidedWrites {
 		return Writes{}, false
 	}
-	t := Timing{Elapsed: readMillis(r), Recall: time.Duration(r.Int()) * time.Second}
-	return Writes{Timing: t, encoded: r.Rest()}, r.Err() == nil
+	return Writes{Timing: readTiming(r), encoded: r.Rest()}, r.Err() == nil
 }
 
 // Decode reads a Command.
@@ -213,6 +245,10 @@ func Decode(data []byte) (Command, error) {
 		c = Checksum{Nonce: codec.Uint[uint64](r)}
 	case kindMoveStep:
 		c = MoveStep{Step: codec.Uint[ranges.Step](r), Desc: ranges.ReadDescriptor(r), Reason: string(r.Bytes())}
+	case kindMarker:
+		c = readMarker(r)
+	case kindSwept:
+		c = readSwept(r)
 	default:
 		return nil, fmt.Errorf("unknown command %d: written by a newer version?", kind)
 	}

@@ -16,7 +16,7 @@ import (
 type Result struct {
 	Code   wire.Code
 	Number int64
-	Value  []byte // Of an OrderedGet. Nobody may change it.
+	Value  []byte // Of an OrderedGet, or a write with wire.ReturnOld. Nobody may change it.
 }
 
 // forRetries returns what is kept of result. That must be small, and share no memory with an entry.
@@ -252,10 +252,14 @@ func appendSessionName(b []byte, id wire.SessionID) []byte {
 	return binary.BigEndian.AppendUint64(append(b, sessionPrefix), uint64(id))
 }
 
-// valueBit is set in the code of a result that a value follows.
-const valueBit wire.Code = 0x40
+// valueBit is set in the code of a result that a value follows, in place of a number.
+// With oldBit too, the value answers wire.ReturnOld, and so the number is 1.
+const valueBit, oldBit wire.Code = 0x40, 0x20
 
 func (result Result) append(b []byte) []byte {
+	if len(result.Value) > 0 && result.Number != 0 {
+		result.Code |= oldBit
+	}
 	if len(result.Value) > 0 {
 		return codec.AppendBytes(codec.AppendUint(b, result.Code|valueBit), result.Value)
 	}
@@ -264,6 +268,9 @@ func (result Result) append(b []byte) []byte {
 
 func readResult(r *codec.Reader) Result {
 	code := codec.Uint[wire.Code](r)
+	if code&oldBit != 0 {
+		return Result{Code: code &^ (valueBit | oldBit), Number: 1, Value: bytes.Clone(r.Bytes())}
+	}
 	if code&valueBit != 0 {
 		return Result{Code: code &^ valueBit, Value: bytes.Clone(r.Bytes())}
 	}

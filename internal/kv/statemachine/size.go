@@ -70,6 +70,9 @@ func (s Size) ShrankFrom(before Size) bool {
 	return !before.guessed && before.bytes-s.bytes > before.bytes/steadyShare
 }
 
+// FarAbove reports whether the estimate is more above bytes than a steady range's would be.
+func (s Size) FarAbove(bytes int64) bool { return s.Bytes()-bytes > s.Bytes()/steadyShare }
+
 // Rest returns for how long a steady range is spared a scan after c, given the last
 // such rest. A small range that is overwritten fast is always stale, and dear to
 // scan, as the engine steps over every version of each key. So the rest lengthens

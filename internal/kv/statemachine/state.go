@@ -37,6 +37,7 @@ type State struct {
 	// It may lag real time, but never gains on it. It is never zero.
 	clock    time.Duration
 	sessions sessions
+	expiry   expiry
 }
 
 // New returns the state of a range that has applied nothing yet.
@@ -56,6 +57,7 @@ func (s *State) Newborn() bool { return s.Applied == BirthIndex }
 // Names of records. Their first byte doubles as the format's version.
 var (
 	descriptorName = []byte{'d'}
+	markerName     = []byte{'m'}
 	progressName   = []byte{'p'}
 )
 
@@ -83,11 +85,12 @@ func (s *State) Split(c Split, b *engine.Batch) []*State {
 		return nil
 	}
 	s.SetDescriptor(descs[0], b)
-	s.Size = s.Size.share(len(descs))
+	s.Size, s.expiry.AtLeast = s.Size.share(len(descs)), 0
 	var parts []*State
 	for _, desc := range descs[1:] {
 		part := New(s.Home.Space, desc)
-		part.Size, part.clock = s.Size, s.clock
+		part.Size = s.Size
+		part.Inherit(s)
 		for _, r := range part.Records() {
 			b.Add(engine.PutRecord, part.Home, r.Name, r.Value)
 		}
@@ -107,15 +110,23 @@ func (s *State) appendProgress(b []byte) []byte {
 	b = codec.AppendUint(b, s.AppliedTerm)
 	b = codec.AppendUint(b, s.Term)
 	b = appendMillis(appendMillis(b, s.clock), s.sessions.forgotten)
-	return s.Size.append(b)
+	b = s.Size.append(b)
+	if s.expiry.Due != 0 { // Without it, version 0.1.0 can read the record.
+		b = s.expiry.append(b)
+	}
+	return b
 }
 
 // Records returns the whole state, as the engine keeps it and snapshots carry it.
 func (s *State) Records() []engine.Record {
-	return s.sessions.appendRecords([]engine.Record{
+	records := []engine.Record{
 		{Name: descriptorName, Value: s.Desc.Append(nil)},
 		{Name: progressName, Value: s.appendProgress(nil)},
-	})
+	}
+	if marker := s.expiry.marker; s.Marked() {
+		records = append(records, engine.Record{Name: markerName, Value: marker[:]})
+	}
+	return s.sessions.appendRecords(records)
 }
 
 // Load is the inverse of Records. It keeps none of their bytes.
@@ -132,6 +143,11 @@ func Load(home engine.Home, records []engine.Record) (*State, error) {
 			s.Term = codec.Uint[ranges.Term](r)
 			s.clock, s.sessions.forgotten = readMillis(r), readMillis(r)
 			s.Size = readSize(r)
+			if r.More() {
+				s.expiry.Expiring = readExpiring(r)
+			}
+		case string(name) == string(markerName):
+			s.expiry.marker = readMarker(r)
 		case len(name) == 9 && name[0] == sessionPrefix:
 			s.sessions.load(wire.SessionID(binary.BigEndian.Uint64(name[1:])), r)
 		default:
@@ -141,7 +157,8 @@ func Load(home engine.Home, records []engine.Record) (*State, error) {
 			return nil, fmt.Errorf("record %q of %v: %w", record.Name, home.Range, err)
 		}
 	}
-	if s.Desc == nil || s.Desc.ID != home.Range || s.Applied == 0 || s.AppliedTerm == 0 || s.Term < s.AppliedTerm {
+	if s.Desc == nil || s.Desc.ID != home.Range || s.Applied == 0 || s.AppliedTerm == 0 || s.Term < s.AppliedTerm ||
+		s.expiry.Due != 0 && !s.Marked() {
 		return nil, errors.New("incomplete records of " + home.Range.String())
 	}
 	return s, nil
@@ -149,7 +166,7 @@ func Load(home engine.Home, records []engine.Record) (*State, error) {
 
 // Prefetch reads what applying a write will need, and returns a sum of it. See replica.Prefetch.
 func (s *State) Prefetch() uint64 {
-	sum := uint64(s.Size.growth) + s.sessions.latest[0].seq + uint64(s.Desc.Replicas[0].ID)
+	sum := uint64(s.Size.growth) + uint64(s.expiry.Due) + s.sessions.latest[0].seq + uint64(s.Desc.Replicas[0].ID)
 	for _, bound := range [...]string{s.Desc.Span.Start, s.Desc.Span.End} {
 		if bound != "" {
 			sum += uint64(bound[0])

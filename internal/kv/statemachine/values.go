@@ -3,6 +3,7 @@ package statemachine
 import (
 	"bytes"
 	"errors"
+	"time"
 
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
@@ -20,10 +21,12 @@ type Value struct {
 	Bytes []byte
 	Found bool
 	cut   bool // Bytes are only its start.
+
+	deadline time.Duration // On the range's clock, or zero for none. In Values it is still within Bytes.
 }
 
-// Values are the current values of the keys that conditional writes are about to
-// test, or as much of them as Needs asked for. Applying writes keeps them current.
+// Values are what the engine holds of the keys that conditional writes are about to
+// test, or as much of that as Needs asked for. Applying writes keeps them current.
 type Values map[string]Value
 
 // decide settles w, if it is conditional and v tells enough of its key. Either way
@@ -35,10 +38,10 @@ func (v Values) decide(w *Write) {
 		return
 	}
 	delete(v, string(w.Key))
-	if !w.tests() || (old.cut && len(w.Expected) >= len(old.Bytes)) {
+	if !Decidable(w.Op, w.Options) || (old.cut && len(w.Expected) >= len(old.Bytes)) {
 		return
 	}
-	value, result := evaluate(w, old)
+	value, result := evaluate(w, old, 0)
 	if result.Code != wire.OK {
 		value = Value{}
 	}
@@ -53,19 +56,24 @@ type need struct {
 	whole   bool // A longer one is wanted too, if there is room.
 }
 
-// Add notes what the entry with this payload needs.
-func (n *Needs) Add(data []byte) {
+// Add notes what the entry with this payload needs. It returns for how many of its writes NeedsWhole holds.
+func (n *Needs) Add(data []byte) (whole int) {
 	if len(data) == 0 || (data[0] != kindConditionalWrites && data[0] != kindDecidedWrites) {
-		return
+		return 0
 	}
 	writes, _ := DecodeWrites(data)
 	for w := range writes.All() {
-		if w.Op == wire.OrderedGet {
+		switch {
+		case w.Op == wire.OrderedGet && !w.Options.Has(wire.ReturnTTL):
 			n.add(w.Key, need{longest: wire.MaxKeptValueBytes, whole: true})
-		} else if w.tests() {
+		case NeedsWhole(w.Op, w.Options):
+			n.add(w.Key, need{longest: wire.MaxValueBytes})
+			whole++
+		case w.tests():
 			n.AddKey(w.Key, w.Expected)
 		}
 	}
+	return whole
 }
 
 // AddKey notes what one conditional write needs.
@@ -82,7 +90,7 @@ func (n *Needs) add(key []byte, more need) {
 	}
 }
 
-// Fetch gets the values, in any order. One that is too long to pass is cut to a byte
+// Fetch gets the values, in any order. One that is too long to pass is cut to a header and a byte
 // too long, which fails just the same. So they take little more memory than the
 // entries do, although a write of a few bytes may test a megabyte.
 func (n Needs) Fetch(get func(key, buf []byte) ([]byte, bool, error)) (Values, error) {
@@ -94,7 +102,7 @@ func (n Needs) Fetch(get func(key, buf []byte) ([]byte, bool, error)) (Values, e
 		if err != nil {
 			return nil, err
 		}
-		kept := value[:min(len(value), need.longest+1)]
+		kept := value[:min(len(value), headerBytes+need.longest+1)]
 		if need.whole && len(value) <= room {
 			kept, room = value, room-len(value)
 		}

@@ -46,6 +46,25 @@ func BenchmarkWrite(b *testing.B) {
 	}
 }
 
+// BenchmarkGet measures what a read under a lease costs, apart from the engine's own work.
+func BenchmarkGet(b *testing.B) {
+	for name, count := range map[string]int{"cold": 8750, "hot": 1} {
+		b.Run(name, func(b *testing.B) {
+			t, key := newTrio(b, count), make([]byte, 16)
+			for _, m := range t.members {
+				m.value = benchValue
+			}
+			for b.Loop() {
+				i := t.rand.IntN(count)
+				binary.BigEndian.PutUint64(key, uint64(i))
+				if _, lookup := t.leaders[i].store.TryGet(ranges.FirstRange+ranges.RangeID(i), key, nil, t.now); lookup != replica.Found {
+					b.Fatalf("a read ends as %d", lookup)
+				}
+			}
+		})
+	}
+}
+
 func processTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
@@ -196,6 +215,7 @@ func (m *member) WriteLog(job Job, batch *raftlog.Batch, done func()) {
 type nullEngine struct {
 	engine.Engine
 	written engine.Seq
+	value   []byte // What GetCached finds, unless it is nil.
 }
 
 func (e *nullEngine) Write(*engine.Batch) engine.Seq { e.written++; return e.written }
@@ -205,8 +225,8 @@ func (*nullEngine) Flush()                           {}
 
 func (*nullEngine) Get(engine.Space, []byte, []byte) ([]byte, bool, error) { return nil, false, nil }
 
-func (*nullEngine) GetCached(engine.Space, []byte, []byte) ([]byte, bool, bool) {
-	return nil, false, true
+func (e *nullEngine) GetCached(engine.Space, []byte, []byte) ([]byte, bool, bool) {
+	return e.value, e.value != nil, true
 }
 
 // Measure finds every range large, so that scans are rare.

@@ -69,6 +69,10 @@ func (h *host) WantScan(r *replica.Replica) {
 	h.later(func(s *Store) { s.scans.queue = append(s.scans.queue, r) })
 }
 
+func (h *host) WantSweep(r *replica.Replica) {
+	h.later(func(s *Store) { s.sweeps.queue = append(s.sweeps.queue, r) })
+}
+
 func (h *host) Hash(id ranges.RangeID, nonce uint64, at ranges.Index, hash func() (uint64, error)) {
 	sum := replica.Checksum{Index: at}
 	h.later(func(s *Store) {

@@ -32,7 +32,7 @@ func (s *Store) Prefetch(reads Reads) {
 	replica.PrefetchGets(s.node.Engine, replicas[:n], keys)
 }
 
-// TryGet serves a Get from memory under the range's lease, and appends the value to buf.
+// TryGet serves a Get from memory under the range's lease, and may use buf for the value.
 // It never waits, and any goroutine may call it. See replica.TryGet for what now must be.
 func (s *Store) TryGet(id ranges.RangeID, key, buf []byte, now clock.Time) ([]byte, replica.Lookup) {
 	if r := s.readable.get(id); r != nil {

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
@@ -68,7 +69,9 @@ func (s *Store) peerChanged(node ranges.NodeID) {
 // Submit takes a valid request for the next turn, and calls reply exactly once, on the loop.
 func (s *Store) Submit(req *wire.Request, reply func(wire.Response)) {
 	r := s.replicas[req.Range]
-	switch {
+	switch cluster := s.node.Settings.ClusterVersion; {
+	case req.NeedsExpiry() && cluster < version.V0_2:
+		reply(wire.Response{Code: wire.Unsupported, Detail: cluster.Require(version.V0_2, "this command").Error()})
 	case r == nil && s.waiting.byRange[req.Range] != nil:
 		reply(wire.Response{Code: wire.Unavailable, Detail: "this node's copy of the range was damaged, and it waits for another"})
 	case r == nil:

@@ -7,7 +7,7 @@ import (
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
 
-// scans is the queue of leaders that want to measure the size of their ranges. One scan runs at a
+// scans is a queue of leaders that want to read through their ranges. One scan runs at a
 // time, and a pause many times as long follows it. So scans take a small, fixed share of the
 // node, however much is written.
 type scans struct {
@@ -22,9 +22,13 @@ const (
 )
 
 func (s *Store) tickScans(now clock.Time) clock.Time {
-	sc := &s.scans
+	return min(s.startScan(&s.scans, (*replica.Replica).Scan, now), s.startScan(&s.sweeps, (*replica.Replica).Sweep, now))
+}
+
+// startScan starts the next scan of sc if it is due, and returns when to look again.
+func (s *Store) startScan(sc *scans, begin func(*replica.Replica) (func() error, func(), bool), now clock.Time) clock.Time {
 	for len(sc.queue) > 0 && now >= sc.next {
-		work, done, wanted := sc.queue[0].Scan()
+		work, done, wanted := begin(sc.queue[0])
 		sc.queue[0] = nil
 		sc.queue = sc.queue[1:]
 		if !wanted {

@@ -107,7 +107,8 @@ type Store struct {
 	waiting   waitingReplicas
 	forwards  forwards
 	cleanup   cleanup
-	scans     scans
+	scans     scans // Of size.
+	sweeps    scans // Of expired keys. They have their own queue, so that they delay no split.
 	sums      checksums
 
 	alone             []*replica.Replica      // Every replica for which Alone is true, and some for which it once was.

@@ -115,7 +115,7 @@ func (c *Call) respond(resp *wire.Response) (queued int) {
 			return queued
 		}
 		resp = &wire.Response{Code: wire.Overloaded, Detail: "too many answers are waiting to be read"}
-		if c.Request.Op == wire.OrderedGet {
+		if c.Request.Op.Writes() {
 			resp.Code = wire.ValueLost // The command has already applied, so it cannot be refused.
 		}
 	}

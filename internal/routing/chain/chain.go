@@ -87,7 +87,7 @@ func (ch *Chain) Push(c *Command) {
 // canServe reports whether c's answer will do for the command right behind it. Both must be
 // reads, and the later one must have come before c was sent, or the answer could be stale.
 func (c *Command) canServe(later *Command) bool {
-	return c.Op == wire.Get && later.Op == wire.Get && !later.Held.Load() &&
+	return c.Op == wire.Get && later.Op == wire.Get && c.Options == later.Options && !later.Held.Load() &&
 		(c.stage == waiting || later.Arrival != 0 && later.Arrival == c.Arrival)
 }
 
@@ -152,7 +152,7 @@ func (ch *Chain) Send(req *wire.Request, now clock.Time, open func() wire.WriteI
 	} else if c.stage == waiting {
 		c.stage = leased
 	}
-	*req = wire.Request{Op: c.Op, Range: ch.home, Key: c.Key, Value: c.Value, Expected: c.Expected, Delta: c.Delta}
+	*req = wire.Request{Op: c.Op, Range: ch.home, Key: c.Key, Value: c.Value, Expected: c.Expected, Delta: c.Delta, Options: c.Options}
 	if c.stage == linked {
 		if c.open == 0 {
 			c.since = now

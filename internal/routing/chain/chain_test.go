@@ -52,6 +52,27 @@ func TestReadsShareARequestOnlyIfItIsFreshForAll(t *testing.T) {
 	}
 }
 
+func TestReadsOfATimeToLiveShareOnlyWithEachOther(t *testing.T) {
+	var ch Chain
+	ch.Aim(2)
+	ttl := wire.Options{Flags: wire.ReturnTTL}
+	for _, c := range []*Command{{Op: wire.Put}, {Op: wire.Get}, {Op: wire.Get, Options: ttl}, {Op: wire.Get, Options: ttl}} {
+		ch.Push(c)
+	}
+	_, attempts := sendAll(&ch)
+	for i, a := range attempts {
+		ch.Hear(a, &wire.Response{Number: int64(i)})
+	}
+	var numbers []int64
+	for c := range ch.Collect().All() {
+		resp, _ := c.Outcome()
+		numbers = append(numbers, resp.Number)
+	}
+	if !slices.Equal(numbers, []int64{0, 1, 2, 2}) {
+		t.Errorf("the answers are those of the requests %v", numbers)
+	}
+}
+
 func TestALeasedReadTravelsAlone(t *testing.T) {
 	var ch Chain
 	ch.Aim(2)

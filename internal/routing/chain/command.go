@@ -18,6 +18,7 @@ type Receiver interface {
 type Command struct {
 	Key, Value, Expected []byte // As in wire.Request.
 	Delta                int64
+	Options              wire.Options
 	Op                   wire.Op // Any but wire.Scan and wire.OrderedGet.
 
 	// Held keeps the command, and all behind it, from being sent. It may only be cleared.
@@ -77,7 +78,7 @@ type Outcome uint8
 const (
 	Answered   Outcome = iota
 	NotApplied         // It has changed nothing, and never will.
-	Unknown            // It is a write that may have applied, or may yet.
+	Unknown            // It is a write that may have applied, or may yet, or one whose answer is lost for good.
 )
 
 // Outcome says how c ended. The response is set only with Answered. If c was the head when it was
@@ -91,7 +92,7 @@ func (c *Command) Outcome() (wire.Response, Outcome) {
 	switch {
 	case c.answered && c.code != wire.ValueLost:
 		return wire.Response{Code: c.code, Value: value, Number: c.number, Detail: c.detail}, Answered
-	case c.doubtful:
+	case c.doubtful, c.answered && c.Op.Writes():
 		return wire.Response{}, Unknown
 	}
 	return wire.Response{}, NotApplied
@@ -126,7 +127,7 @@ func (e *Ended) add(c *Command) {
 	for sharer := c.sharers; sharer != nil; { // The latest comes first, so each goes in right behind c.
 		earlier := sharer.next
 		sharer.stage, sharer.answered = ended, c.answered
-		sharer.code, sharer.read, sharer.detail = c.code, c.read, c.detail
+		sharer.code, sharer.number, sharer.read, sharer.detail = c.code, c.number, c.read, c.detail
 		if c.next == nil {
 			last = sharer
 		}

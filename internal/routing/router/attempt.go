@@ -55,6 +55,10 @@ func (a *attempt) conclude(resp wire.Response, news bool) {
 	case a.moves != c.moves: // It is known not to apply, and is no longer counted.
 		c.mu.Unlock()
 		return
+	case resp.Code == wire.ValueLost: // The attempt stays open, since the write has applied.
+		c.lastErr = errValueLost
+		c.fail(nil)
+		return
 	case resp.Code == wire.Moved && !a.settled:
 		c.open = 0
 		c.moves++

@@ -137,13 +137,13 @@ func (l *KeyQueue) admit(cmd *Command) error {
 }
 
 func requestOf(cmd *chain.Command) wire.Request {
-	return wire.Request{Op: cmd.Op, Key: cmd.Key, Value: cmd.Value, Expected: cmd.Expected, Delta: cmd.Delta}
+	return wire.Request{Op: cmd.Op, Key: cmd.Key, Value: cmd.Value, Expected: cmd.Expected, Delta: cmd.Delta, Options: cmd.Options}
 }
 
 // startChain is Push for an empty key queue.
 func (r *Router) startChain(cmd *Command, now clock.Time) (waiting <-chan struct{}) {
 	home, ok := r.table.find(cmd.Key, false)
-	if ok && cmd.Op == wire.Get && !cmd.Held.Load() && r.getHere(home, cmd) {
+	if ok && cmd.Op == wire.Get && cmd.Options.Flags == 0 && !cmd.Held.Load() && r.getHere(home, cmd) {
 		return nil
 	}
 	c := r.beginChain(cmd.KeyQueue, &cmd.Command, now, cmd.Timeout)

@@ -36,6 +36,20 @@ func TestUnknownIsResolvedByRetrying(t *testing.T) {
 	}
 }
 
+func TestAWriteWhoseOldValueIsLostIsUnknown(t *testing.T) {
+	c, r := start(t, 3)
+	var seen atomic.Int32
+	c.Intercept(func(node ranges.NodeID, call *transport.Call, serve func() wire.Response) bool {
+		seen.Add(1)
+		return refuseAll(wire.ValueLost)(node, call, serve)
+	})
+	_, done := begin(r, wire.Request{Op: wire.Put, Key: []byte("k"), Options: wire.Options{Flags: wire.ReturnOld}}, 0)
+	wantOutcome(t, <-done, ErrUnknown)
+	if seen.Load() != 1 {
+		t.Errorf("it was sent %d times, although no attempt could bring the value", seen.Load())
+	}
+}
+
 func TestLaterRefusalsDoNotClearUnknown(t *testing.T) {
 	t.Parallel()
 	for _, code := range []wire.Code{wire.NotLeader, wire.Unavailable, wire.Overloaded, wire.DiskFull, wire.Expired, wire.Denied} {

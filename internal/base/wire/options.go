@@ -1,0 +1,83 @@
+package wire
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/codec"
+)
+
+// MaxTTL is the longest time to live. It leaves a range's clock room to add it.
+const MaxTTL = 200 * 365 * 24 * time.Hour
+
+// Options vary what an op does. The zero Options are what version 0.1.0 knows.
+type Options struct {
+	// TTL is the time to live that a put or an Expire gives its key, counted from when the write
+	// applies. Zero is none. A negative one has passed already, so the write deletes the key.
+	TTL   time.Duration
+	Flags Flags
+}
+
+// Flags are the options that are either on or off.
+type Flags uint8
+
+const (
+	// KeepTTL has a put leave the key's time to live as it is. Increment and Append always do.
+	KeepTTL Flags = 1 << iota
+
+	// ReturnOld has a write answer with what the key held, whether or not its condition holds.
+	// The response's Number is 1 if the key existed, and its Value is the old value.
+	ReturnOld
+
+	// ReturnTTL has a Get answer with no value. The response's Number is the milliseconds
+	// that the key has left, or zero if it never expires.
+	ReturnTTL
+
+	// The conditions of an Expire. A key with no time to live counts as having an endless one.
+	IfNoTTL
+	IfTTL
+	IfLater  // The key would expire later than it does now.
+	IfSooner // The key would expire sooner.
+
+	flagLimit
+)
+
+// Has reports whether flag is set.
+func (o Options) Has(flag Flags) bool { return o.Flags&flag != 0 }
+
+// NeedsExpiry reports whether q is one that only a cluster of version 0.2.0 or later may take.
+func (q *Request) NeedsExpiry() bool { return q.Op > OrderedGet || q.Options != Options{} }
+
+// check reports why o makes no sense with op, if it makes none.
+func (o Options) check(op Op) error {
+	var allowed Flags
+	takesTTL := false
+	switch op {
+	case Get, OrderedGet:
+		allowed = ReturnTTL
+	case Put, PutIfAbsent, PutIfPresent, CompareAndSet:
+		allowed, takesTTL = KeepTTL|ReturnOld, !o.Has(KeepTTL)
+	case DeleteIfPresent, CompareAndDelete:
+		allowed = ReturnOld
+	case Expire:
+		allowed, takesTTL = ReturnOld|IfNoTTL|IfTTL|IfLater|IfSooner, true
+	}
+	switch {
+	case o.Flags&^allowed != 0, o.TTL != 0 && !takesTTL:
+		return fmt.Errorf("operation %d does not take the options %+v", op, o)
+	case o.TTL > MaxTTL:
+		return fmt.Errorf("time to live of %v is over the limit of 200 years", o.TTL)
+	}
+	return nil
+}
+
+// OptionsBit is set in an encoded op if the encoding has Options too.
+const OptionsBit Op = 0x20
+
+// Append appends o's encoding to b.
+func (o Options) Append(b []byte) []byte { return codec.AppendInt(codec.AppendUint(b, o.Flags), o.TTL) }
+
+// ReadOptions reads options.
+func ReadOptions(r *codec.Reader) Options {
+	return Options{Flags: codec.Uint[Flags](r), TTL: time.Duration(r.Int())}
+}

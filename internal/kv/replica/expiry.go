@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
+)
+
+// This file is the leader's part in expiry. A key expires when an entry brings the range's clock to
+// its deadline, so the leader must see that entries carry time whenever that matters: before a read
+// of a key that is due, before another replica takes over, and now and then in between.
+// docs/protocol.md has the argument, and sweep.go frees the space.
+
+// tickPeriod is the longest that a range with expiring keys goes without an entry. Time that no entry
+// has carried is lost if the next leader has restarted since, and makes keys that much late.
+const tickPeriod = 10 * time.Minute
+
+// An origin is the time on a leader's clock at which its range's clock would have read zero. It holds
+// for a whole term, since takeElapsed loses nothing to rounding.
+type origin clock.Time
+
+func originOf(rangeClock time.Duration, at clock.Time) origin {
+	return origin(at.Add(-rangeClock / time.Millisecond * localMillisecond))
+}
+
+// estimate returns the range's clock after an entry that is proposed at now.
+func (o origin) estimate(now clock.Time) time.Duration {
+	return now.Sub(clock.Time(o)) / localMillisecond * time.Millisecond
+}
+
+// when is the inverse of estimate.
+func (o origin) when(rangeClock time.Duration) clock.Time {
+	return clock.Time(o).Add(rangeClock / time.Millisecond * localMillisecond)
+}
+
+// leaseExpiry is what reads under a lease need in a range that has a marker.
+type leaseExpiry struct {
+	marker statemachine.Marker
+	origin origin
+}
+
+// A readClock says which keys have expired for one read. The zero readClock finds no deadlines.
+type readClock struct {
+	statemachine.Decoder               // With the clock of the last entry applied.
+	lag                  time.Duration // By which the leader's estimate is ahead of that.
+}
+
+// readClock must be called before the data is read. A later clock could be past the deadline
+// of a value that had been replaced in time.
+func (r *Replica) readClock(l *lease, now clock.Time) (c readClock) {
+	if e := l.expiry; e != nil {
+		c.Marker, c.Clock = e.marker, time.Duration(r.storedClock.Load())
+		c.lag = max(e.origin.estimate(now)-c.Clock, 0)
+	}
+	return c
+}
+
+// open returns the value within stored, and the time that it has left, if it is Found. A key that
+// is due only by the leader's estimate is overdue. It is not Missing yet, because the next leader's
+// estimate could be lower, and bring it back.
+func (c *readClock) open(stored []byte) (value []byte, ttl time.Duration, _ Lookup) {
+	value, ttl, live := c.Decode(stored)
+	switch {
+	case !live:
+		return nil, 0, Missing
+	case ttl == 0:
+		return value, 0, Found
+	case ttl <= c.lag:
+		return nil, 0, overdue
+	}
+	return value, ttl - c.lag, Found
+}
+
+// ensureMarker precedes the proposal of a write with a time to live.
+func (r *Replica) ensureMarker() {
+	if r.state.Marked() || r.lead.proposedMarker {
+		return
+	}
+	var m statemachine.Marker
+	binary.BigEndian.PutUint64(m[:], r.env.Rand.Uint64()|1<<63)
+	binary.BigEndian.PutUint64(m[8:], r.env.Rand.Uint64())
+	r.propose(m.Encode())
+	r.lead.proposedMarker = true
+}
+
+// applyMarker replaces the lease before any value has a header, so that a read which
+// does not know the marker is not answered.
+func (r *Replica) applyMarker(m statemachine.Marker) {
+	r.state.SetMarker(m, &r.env.batch)
+	r.store(&r.env.batch)
+	if r.lead != nil {
+		r.publishLease()
+	}
+}
+
+// awaitsClock reports whether c is a read that must wait for an entry to expire a key.
+func (r *Replica) awaitsClock(c call) bool {
+	l := r.lead
+	if !c.overdue || r.state.Clock() >= l.origin.estimate(c.arrived) {
+		return false
+	}
+	l.wantedClock = l.origin.estimate(c.arrived)
+	return true
+}
+
+// driveExpiry proposes the entries that reads wait for, and those that a quiet range needs.
+func (r *Replica) driveExpiry() {
+	l, expiring := r.lead, r.state.Expiring()
+	if l.wantedClock > r.state.Clock() && l.wantedClock > l.origin.estimate(r.clockedAt) {
+		r.proposeTick()
+	}
+	if expiring.Due == 0 {
+		return
+	}
+	quiet := r.due(r.clockedAt.Add(tickPeriod))
+	// A range that may have no expiring keys left finds out, so that it can sleep again.
+	unsure := quiet && expiring.AtLeast == 0
+	if unsure || r.due(max(l.origin.when(expiring.Due), l.nextSweep)) {
+		r.startSweep()
+	}
+	// A short sweep's last entry does for a tick.
+	if quiet && (l.sweep == nil || r.due(r.clockedAt.Add(tickPeriod+time.Second))) {
+		r.proposeTick()
+	}
+}
+
+// Tick has a range with expiring keys commit the time that has passed since its last entry.
+func (r *Replica) Tick() error {
+	err := r.mayPropose()
+	if err == nil {
+		r.commitTime()
+	}
+	return err
+}
+
+func (r *Replica) commitTime() {
+	if r.state.Expiring().Due != 0 && r.env.Now().Sub(r.clockedAt) >= localMillisecond {
+		r.proposeTick()
+	}
+}

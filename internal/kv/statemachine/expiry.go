@@ -1,0 +1,221 @@
+package statemachine
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/engine"
+)
+
+// A key with a time to live has a deadline on its range's clock. The key is absent from the first
+// entry that brings the clock to that deadline, although it stays in the engine until it is swept.
+//
+// The engine holds the deadline in a header before the value: the range's Marker, and eight bytes.
+// Any other value is stored as it is. So a key without a time to live costs nothing, and a blind put
+// removes a deadline without knowing of it. See journal/expiry.md.
+
+// A Marker begins every header in a range. It is zero until the range's first write with a time to
+// live, for which the leader draws it at random. So no value that is stored by then begins with it,
+// and a later one that does is given a header with no deadline.
+type Marker [16]byte
+
+const headerBytes = len(Marker{}) + 8
+
+// MaxStoredBytes is the longest value that a range puts into the engine.
+const MaxStoredBytes = wire.MaxValueBytes + headerBytes
+
+// Encode returns the payload of the entry that gives a range this marker, unless it has one.
+func (m Marker) Encode() []byte { return append([]byte{kindMarker}, m[:]...) }
+
+func readMarker(r *codec.Reader) (m Marker) {
+	if copy(m[:], r.Rest()) != len(m) || m == (Marker{}) {
+		r.Fail()
+	}
+	return m
+}
+
+// begins reports whether b begins with the marker.
+func (m *Marker) begins(b []byte) bool {
+	return *m != Marker{} && len(b) >= len(m) && Marker(b) == *m
+}
+
+// cut splits what the engine holds into the value and its deadline, which is zero if there is none.
+func (m *Marker) cut(stored []byte) (value []byte, deadline time.Duration) {
+	if !m.begins(stored) {
+		return stored, 0
+	}
+	return stored[headerBytes:], time.Duration(binary.BigEndian.Uint64(stored[len(m):]))
+}
+
+// join is the inverse of cut.
+func (m *Marker) join(value []byte, deadline time.Duration) []byte {
+	if deadline == 0 && !m.begins(value) {
+		return value
+	}
+	if *m == (Marker{}) {
+		panic("a deadline in a range that has no marker")
+	}
+	stored := append(make([]byte, 0, headerBytes+len(value)), m[:]...)
+	return append(binary.BigEndian.AppendUint64(stored, uint64(deadline)), value...)
+}
+
+// A Decoder reads a range's stored values as of one reading of the range's clock.
+type Decoder struct {
+	Marker Marker
+	Clock  time.Duration
+}
+
+// Decoder returns the Decoder for the data as it is now.
+func (s *State) Decoder() Decoder { return Decoder{Marker: s.expiry.marker, Clock: s.clock} }
+
+// Decode returns the value within stored, and the time that it has left, which is zero if it
+// never expires. If it is not live, it has expired.
+func (d *Decoder) Decode(stored []byte) (value []byte, ttl time.Duration, live bool) {
+	value, deadline := d.Marker.cut(stored)
+	if deadline == 0 {
+		return value, 0, true
+	}
+	return value, deadline - d.Clock, deadline > d.Clock
+}
+
+// deadlineMargin is added to each time to live. A leader carries a fraction of a millisecond from
+// entry to entry, so the range's clock can gain that much on real time between two of them.
+const deadlineMargin = time.Millisecond
+
+// Deadline returns the deadline of a key that is given ttl by an entry that leaves the clock at now.
+func Deadline(now, ttl time.Duration) time.Duration {
+	return now + (ttl + time.Millisecond - 1).Truncate(time.Millisecond) + deadlineMargin
+}
+
+// MillisLeft is the answer to wire.ReturnTTL for a live key of which Decode returns ttl.
+func MillisLeft(ttl time.Duration) int64 {
+	if ttl == 0 {
+		return 0
+	}
+	return max((ttl - deadlineMargin).Milliseconds(), 1)
+}
+
+// Expiring sums up a range's keys that have deadlines, whether or not those have passed.
+type Expiring struct {
+	Due     time.Duration // No deadline is earlier. It is zero only if there are none.
+	AtLeast int64         // There are no fewer such keys than this.
+}
+
+// Add accounts for a write that may give its key deadline.
+func (e *Expiring) Add(deadline time.Duration) {
+	if e.Due == 0 || deadline < e.Due {
+		e.Due = deadline
+	}
+}
+
+// wrote accounts for a write that has left its key with deadline, or with none. What the key had
+// before is not known, since most writes do not look.
+func (e *Expiring) wrote(deadline time.Duration) {
+	if deadline != 0 {
+		e.Add(deadline)
+		e.AtLeast = max(e.AtLeast, 1)
+	} else if e.AtLeast > 0 {
+		e.AtLeast--
+	}
+}
+
+// expiry is the part of a State that is about times to live.
+//
+// Invariant: Due is zero while marker is.
+type expiry struct {
+	marker Marker
+	Expiring
+}
+
+// Expiring returns the summary of the range's deadlines.
+func (s *State) Expiring() Expiring { return s.expiry.Expiring }
+
+// Clock returns the range's clock, as of the last entry applied.
+func (s *State) Clock() time.Duration { return s.clock }
+
+// Marked reports whether the range has a marker.
+func (s *State) Marked() bool { return s.expiry.marker != Marker{} }
+
+// SetMarker applies m.
+func (s *State) SetMarker(m Marker, b *engine.Batch) {
+	if !s.Marked() {
+		s.expiry.marker = m
+		b.Add(engine.PutRecord, s.Home, markerName, s.expiry.marker[:])
+	}
+}
+
+// Inherit prepares a new state to take over some or all of the data of another. It copies what
+// gives that data its meaning: the clock and the marker.
+func (s *State) Inherit(from *State) {
+	s.clock, s.expiry = from.clock, from.expiry
+	s.expiry.AtLeast = 0
+}
+
+// open returns what a key holds for a write, given what the engine has of it.
+func (s *State) open(stored Value) Value {
+	stored.Bytes, stored.deadline = s.expiry.marker.cut(stored.Bytes)
+	if stored.deadline != 0 && stored.deadline <= s.clock {
+		return Value{}
+	}
+	return stored
+}
+
+// KeepUndecided removes from known the keys that have deadlines, so that AppendWrites decides
+// no write to them. A decided write is applied as a blind put, which would drop the deadline.
+func (s *State) KeepUndecided(known Values) {
+	if !s.Marked() {
+		return
+	}
+	for key, v := range known {
+		if s.expiry.marker.begins(v.Bytes) {
+			delete(known, key)
+		}
+	}
+}
+
+// Swept deletes keys that have expired. Like a decided write it reads nothing: its leader vouches
+// that, with all earlier entries applied, these keys have deadlines that this entry's clock has reached.
+type Swept struct {
+	Timing
+	Keys []string
+
+	// Last says that a sweep of the whole range ends with this entry, and that Left is true after it.
+	Last bool
+	Left Expiring
+}
+
+// Encode returns c as an entry's payload.
+func (c Swept) Encode() []byte {
+	b := c.Left.append(codec.AppendBool(c.Timing.append([]byte{kindSwept}), c.Last))
+	for _, key := range c.Keys {
+		b = codec.AppendBytes(b, key)
+	}
+	return b
+}
+
+func readSwept(r *codec.Reader) Swept {
+	c := Swept{Timing: readTiming(r), Last: r.Bool(), Left: readExpiring(r)}
+	for r.More() {
+		c.Keys = append(c.Keys, string(r.Bytes()))
+	}
+	return c
+}
+
+// Sweep applies c.
+func (s *State) Sweep(c Swept, b *engine.Batch) {
+	s.advanceClock(c.Timing, b)
+	for _, key := range c.Keys {
+		if key := []byte(key); s.Desc.Span.Contains(key) {
+			s.change(key, Value{}, b)
+		}
+	}
+	if c.Last {
+		s.expiry.Expiring = c.Left
+	}
+}
+
+func (e Expiring) append(b []byte) []byte { return codec.AppendInt(appendMillis(b, e.Due), e.AtLeast) }
+
+func readExpiring(r *codec.Reader) Expiring { return Expiring{Due: readMillis(r), AtLeast: r.Int()} }
