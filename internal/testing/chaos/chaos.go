@@ -158,6 +158,9 @@ func (r *run) judge(ops []lincheck.Op) []lincheck.Finding {
 	r.record(r.result.Violations...)
 	r.note("checked each key's history")
 	r.record(r.trace.check(r.load.served)...)
+	late, expired := checkExpiry(ops, r.trace.elections)
+	r.record(late...)
+	r.result.ExpiredKeys = expired
 	a := availability{scenes: r.scenes, trace: r.trace, within: r.opts.AnswerWithin}
 	for _, p := range r.load.probes {
 		r.record(a.check(p)...)

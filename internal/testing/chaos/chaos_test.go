@@ -22,7 +22,7 @@ func TestAShortRunKeepsEveryPromise(t *testing.T) {
 		t.Fatalf("%s\n%v\nerror: %v; evidence: %s", &story, result, err, result.Evidence)
 	}
 	t.Logf("%s\n%v", &story, result)
-	if result.Faults == 0 || result.Moves == 0 || result.Answered == 0 {
+	if result.Faults == 0 || result.Moves == 0 || result.Answered == 0 || result.ExpiredKeys == 0 {
 		t.Error("the run did too little to show anything")
 	}
 }

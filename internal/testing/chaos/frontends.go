@@ -37,6 +37,12 @@ type nativeFrontend struct{ *client.Client }
 
 func (d nativeFrontend) do(ctx context.Context, op *lincheck.Op) (err error) {
 	key, value, ok := []byte(op.Key), []byte(expand(op.Value)), true
+	if op.TTL > 0 {
+		put := map[wire.Op]func(key, value []byte) client.Op{wire.Put: client.Put, wire.PutIfAbsent: client.PutIfAbsent, wire.PutIfPresent: client.PutIfPresent}
+		result, err := d.Do(ctx, put[op.Kind](key, value).WithTTL(op.TTL))
+		op.Code = code(result.OK)
+		return err
+	}
 	switch op.Kind {
 	case wire.Get:
 		value, ok, err = d.Get(ctx, key)
@@ -66,7 +72,7 @@ func (d nativeFrontend) do(ctx context.Context, op *lincheck.Op) (err error) {
 }
 
 func (nativeFrontend) outcome(err error) (lincheck.Outcome, bool) {
-	if errors.Is(err, client.ErrNotApplied) {
+	if errors.Is(err, client.ErrNotApplied) || errors.Is(err, client.ErrUnsupported) { // A time to live, before an upgrade is finished.
 		return lincheck.NotApplied, true
 	}
 	return lincheck.Unknown, errors.Is(err, client.ErrUnknown)

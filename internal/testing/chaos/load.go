@@ -15,7 +15,7 @@ import (
 	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
-// There are four kinds of key besides those of pipelines, interleaved so that every range has some.
+// There are four kinds of key besides those of pipelines and those that expire, interleaved so that every range has some.
 // Registers are fought over. Receipts are written once, so that the loss of any
 // acknowledged write stays visible. Counters belong to one probe each, and
 // knockers take the writes that ask whether a range refuses as it should.
@@ -111,6 +111,9 @@ func startLoad(ctx context.Context, w *world, record *lincheck.File, rng *rand.R
 	}
 	for i := range pipelinedKeys {
 		l.tasks.Go(func() { l.keepPiping(ctx, running, i) })
+	}
+	for i := range expiringClients {
+		l.tasks.Go(func() { l.keepExpiring(ctx, running, i) })
 	}
 	l.tasks.Go(func() { l.watchStatus(running) })
 	l.tasks.Go(func() {

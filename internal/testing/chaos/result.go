@@ -12,19 +12,20 @@ type Promise string
 // The promises, each checked and reported under its own name.
 const (
 	Durable      Promise = "nothing acknowledged is lost, reordered or applied twice"
-	Linearizable Promise = "each key's history is linearizable"
+	Linearizable Promise = "each key's history is linearizable, and none expires early or comes back"
 	Available    Promise = "a range that can reach its majorities answers in time"
 	Refuses      Promise = "a range that cannot refuses with a retryable error"
 	Sheds        Promise = "overload alone ends no write as unknown"
 	Fenced       Promise = "no removed replica leads or serves, and no replica ID comes back"
 	Heals        Promise = "when faults stop, load evens out and all replicas are equal"
 	Truthful     Promise = "status never says healthy while a range has been silent for 10 s"
+	Expires      Promise = "no key outlives its time by over a second and 2.1%, under one leader"
 	Survives     Promise = "no node crashes, and only spoiled disks are given up"
 	Upgrades     Promise = "two versions agree, and an upgrade finishes only once no old node remains"
 )
 
 // Promises lists those that every run checks.
-var Promises = []Promise{Durable, Linearizable, Available, Refuses, Sheds, Fenced, Heals, Truthful, Survives}
+var Promises = []Promise{Durable, Linearizable, Expires, Available, Refuses, Sheds, Fenced, Heals, Truthful, Survives}
 
 // A Violation is one breach of a promise, at times counted from the run's start.
 type Violation struct {
@@ -49,6 +50,7 @@ type Result struct {
 	Elections, JointElections     int
 	Answered, NotApplied, Unknown int
 	DirectReads, HopelessRequests int
+	ExpiredKeys                   int
 	LongSilences, HealthyStatuses int
 	LongestSilenceDespiteMajority time.Duration
 }
@@ -59,6 +61,7 @@ func (r Result) String() string {
 		r.Seed, r.Faults, r.Ranges, r.Moves, r.Elections, r.JointElections)
 	fmt.Fprintf(&b, "Requests: %d answered, %d not applied, %d unknown; %d read straight from a node, %d judged without a majority.\n",
 		r.Answered, r.NotApplied, r.Unknown, r.DirectReads, r.HopelessRequests)
+	fmt.Fprintf(&b, "Keys that were seen to expire: %d.\n", r.ExpiredKeys)
 	fmt.Fprintf(&b, "Status said healthy %d times, which were held against %d silences of over %v.\n", r.HealthyStatuses, r.LongSilences, noticeWithin)
 	fmt.Fprintf(&b, "The longest that a range with a majority was silent: %.1fs.\n\n", r.LongestSilenceDespiteMajority.Seconds())
 	b.WriteString(r.Verdicts(Promises...))

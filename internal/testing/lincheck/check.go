@@ -17,7 +17,7 @@ import (
 type Result struct {
 	Keys      int
 	Ops       int       // Those that say something about a key; a scan counts once for each.
-	Unknown   int       // How many of those were writes of unknown outcome.
+	Unknown   int       // How many of those were writes of unknown outcome, or times to live.
 	Findings  []Finding // The undecided last, and otherwise in key order. Empty if the history passes.
 	Undecided int       // How many of the findings.
 }
@@ -80,6 +80,9 @@ func partition(ops []Op) (byKey map[string][]*Op, malformed []Finding) {
 			malformed = append(malformed, Finding{Key: op.Key, Reason: op.String() + " returned before its call"})
 		case op.Kind != wire.Scan:
 			byKey[op.Key] = append(byKey[op.Key], op)
+			if op.TTL > 0 {
+				byKey[op.Key] = append(byKey[op.Key], expiryOf(op))
+			}
 		case scanFault(op) != "":
 			malformed = append(malformed, Finding{Key: op.Key, Reason: op.String() + ": " + scanFault(op)})
 		default:
@@ -105,6 +108,12 @@ func partition(ops []Op) (byKey map[string][]*Op, malformed []Finding) {
 		}
 	}
 	return byKey, malformed
+}
+
+// expiryOf returns the expiry of the value that put wrote, as a write of unknown outcome.
+func expiryOf(put *Op) *Op {
+	at := put.Call + put.TTL
+	return &Op{Client: put.Client, Call: at, Return: at, Kind: wire.CompareAndDelete, Key: put.Key, Expected: put.Value}
 }
 
 // scanEnd returns the key before which an answered scan saw everything.

@@ -41,6 +41,8 @@ func (r register) apply(op *Op) (next register, code wire.Code) {
 		return when(r.present, set)
 	case wire.CompareAndSet:
 		return when(r.present && r.value == op.Expected, set)
+	case wire.CompareAndDelete:
+		return when(r.present && r.value == op.Expected, register{})
 	case wire.Increment:
 		return r.increment(op.Delta)
 	}

@@ -38,6 +38,10 @@ type Op struct {
 	End      string `json:",omitzero"` // Scan: the bound, exclusive; empty for none.
 	Limit    uint32 `json:",omitzero"` // Scan: the most pairs; zero for no limit.
 
+	// TTL is the time to live of a put, whose Value no other write to the key may have. The
+	// value may vanish at any moment from that long after Call, and must then stay gone.
+	TTL time.Duration `json:",omitzero"`
+
 	Outcome Outcome
 	Code    wire.Code // OK, No or NotInteger, if Answered.
 	Got     string    `json:",omitzero"` // Get.
@@ -94,6 +98,8 @@ func (op *Op) request() string {
 		return fmt.Sprintf("put-if-present(%.40q)", op.Value)
 	case wire.CompareAndSet:
 		return fmt.Sprintf("compare-and-set(%.40q, %.40q)", op.Expected, op.Value)
+	case wire.CompareAndDelete:
+		return fmt.Sprintf("expiry-of(%.40q)", op.Expected)
 	case wire.Increment:
 		return fmt.Sprintf("increment(%d)", op.Delta)
 	}

@@ -29,6 +29,8 @@ type client struct {
 	forwards bool
 	// How long a node's engine takes over this client's reads.
 	readTime time.Duration
+	// With it, that time passes after the engine has found the value, and not before.
+	readsEarly bool
 	// How long the network holds up its first attempts.
 	firstDelay time.Duration
 }
@@ -125,12 +127,14 @@ func (op *operation) attempt() {
 // deliver takes an attempt to a running node, and brings back the answer unless that is lost.
 func (op *operation) deliver(target *node, req *wire.Request, delay, readTime time.Duration, answered func(wire.Response)) {
 	c, p := op.c, target.process
+	c.expiring = c.expiring || req.Options.TTL > 0
 	p.post(delay, func() {
 		s := &service{from: c.now}
 		if req.Op == wire.OrderedGet {
 			s.from = op.start // A retry repeats what an earlier attempt read.
 		}
 		op.served = append(op.served, s)
+		p.engine.suspendsAfter = op.readsEarly || isExpiringKey(req.Key) && c.chance(0.5)
 		p.serve(req, readTime, func(resp wire.Response) {
 			s.until, s.resp = c.now, &resp
 			if resp.Code == wire.Unavailable {
@@ -212,6 +216,9 @@ func (op *operation) answered(attempt int, resp wire.Response) {
 			op.c.count("doubt-ended-by-moved")
 		}
 		op.undecided, op.movedAt = 0, attempt
+	case resp.Code == wire.ValueLost:
+		op.finish(wire.Response{Code: wire.Unknown})
+		return
 	case resp.Code == wire.Forgotten && op.inDoubt():
 		op.c.count("retry-forgotten")
 		op.finish(wire.Response{Code: wire.Unknown})
@@ -271,7 +278,7 @@ func (p *process) serve(req *wire.Request, readTime time.Duration, reply func(wi
 			})
 		})
 	}
-	if req.Op.Writes() {
+	if req.Op.Writes() || req.NeedsExpiry() {
 		submit()
 		return
 	}

@@ -43,6 +43,7 @@ type cluster struct {
 	ledger     ledger
 	operations []*operation
 	pipelines  []*pipeline
+	expiring   bool // Some request has had a time to live.
 	counts     Counts
 	watch      func(moment)
 

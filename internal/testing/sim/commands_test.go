@@ -53,6 +53,10 @@ var commands = map[string]func(*script, args){
 	}),
 	"resume-round": onNodes(func(n *node) { slices.Reverse(n.process.held); n.resume() }), // The newest input comes first.
 	"slow-clock":   onNodes(func(n *node) { n.setClockRate(-800_000) }),                   // To a fifth of its speed, for good.
+	"clock-gains":  func(s *script, a args) { onNodes(func(n *node) { n.setClockRate(int64(a.number("ppm"))) })(s, a) },
+	"late-scans": func(s *script, a args) { // They read at once, and end "by=D" later.
+		hurting(func(n *node) func() { n.lateScans = duration(a.named["by"]); return func() { n.lateScans = 0 } })(s, a)
+	},
 	"damage": func(s *script, a args) { // Restarts them without their data of the range.
 		onNodes(func(n *node) {
 			n.restartWithout(func(stored storedReplica, _ []*rangeLedger) bool { return stored.home.Range == a.rng })
@@ -121,9 +125,11 @@ var commands = map[string]func(*script, args){
 	// but lets it forward. With "&", the script goes on without the answer, and with
 	// "quietly" that is only counted. With
 	// "in-place" it is printed where the request was made, and not when it arrives.
+	// A write may have "ttl=D". A get that is "lasting=D" has its value from the start with "reads-first".
 	"get":       request(wire.Get),
 	"put":       request(wire.Put),
 	"increment": request(wire.Increment),
+	"expire":    request(wire.Expire),
 	"pipeline":  (*script).pipeline,
 	"fill":      (*script).fill,
 	"offer":     (*script).offer,
@@ -173,6 +179,15 @@ var commands = map[string]func(*script, args){
 	},
 	"sessions": func(s *script, a args) {
 		onNodes(func(n *node) { s.printf("%v keeps %d bytes of sessions", n.id, n.process.store.Stats().SessionBytes) })(s, a)
+	},
+	"stored": func(s *script, a args) { // Looks into the engines, without a request.
+		copies := 0
+		for _, n := range s.nodes {
+			for _, space := range n.spaces {
+				copies += len(n.pairs(space, ranges.Span{Start: a.words[0], End: a.words[0] + "\x00"}))
+			}
+		}
+		s.printf("%s is stored %d times", a.words[0], copies)
 	},
 	"entries": func(s *script, a args) { s.printf("%v has committed through %d", a.rng, s.ledger.byID[a.rng].last) },
 	"mark":    func(s *script, _ args) { clear(s.counts); s.markedTerm = s.highestTerm() },

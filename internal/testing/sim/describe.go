@@ -12,7 +12,7 @@ import (
 
 var (
 	kindNames = [...]string{"", "Raft", "NotLeading", "Absent", "Removed", "NodeHeartbeat", "Forward", "Answer", "Probe"}
-	opNames   = [...]string{"", "get", "scan", "put", "delete", "delete-if-present", "put-if-absent", "put-if-present", "compare-and-set", "increment", "ordered-get"}
+	opNames   = [...]string{"", "get", "scan", "put", "delete", "delete-if-present", "put-if-absent", "put-if-present", "compare-and-set", "increment", "ordered-get", "compare-and-delete", "append", "expire"}
 	codeNames = [...]string{
 		"ok", "no", "not-integer", "invalid", "denied",
 		"not-leader", "wrong-range", "unavailable", "overloaded", "disk-full", "expired", "unknown",
@@ -61,6 +61,9 @@ func describeRequest(req *wire.Request) string {
 	s := fmt.Sprintf("%s %v %s", opNames[req.Op], req.Range, req.Key)
 	if req.Op.Writes() {
 		s += fmt.Sprintf(" %s id=%04x/%d", unpadded(req.Value), uint16(req.ID.Session), req.ID.Seq)
+	}
+	if req.Options != (wire.Options{}) {
+		s += fmt.Sprintf(" %+v", req.Options)
 	}
 	if req.Forward {
 		s += " (forward)"

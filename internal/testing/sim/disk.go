@@ -23,7 +23,8 @@ type faultyEngine struct {
 	warmAt   time.Duration // When it will have cached all that it was asked to.
 
 	// suspend, if set, lets the world go on in the middle of the next read.
-	suspend func()
+	suspend       func()
+	suspendsAfter bool // For a Get, that is once it has the value.
 }
 
 // Flush implements engine.Engine.
@@ -88,7 +89,11 @@ func (n *node) noteSpace(space engine.Space) {
 
 // Get implements engine.Engine.
 func (e *faultyEngine) Get(space engine.Space, key, buf []byte) ([]byte, bool, error) {
-	e.dawdle()
+	if e.suspendsAfter {
+		defer e.dawdle()
+	} else {
+		e.dawdle()
+	}
 	if err := e.p.readError(); err != nil {
 		return buf, false, err
 	}
@@ -116,7 +121,11 @@ func (e *faultyEngine) GetCached(space engine.Space, key, buf []byte) (value []b
 	if !e.cached(key) {
 		return buf, false, false
 	}
-	e.dawdle()
+	if e.suspendsAfter {
+		defer e.dawdle()
+	} else {
+		e.dawdle()
+	}
 	return e.Engine.GetCached(space, key, buf)
 }
 

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,8 +21,11 @@ import (
 // checker from trying every subset of the writes that waited out a fault.
 func (c *cluster) checkHistory() {
 	var ops []lincheck.Op
-	writes := map[wire.WriteID]*operation{}
+	writes, expiring := map[wire.WriteID]*operation{}, map[string][]expiringWrite{}
 	for _, op := range c.operations {
+		if op.req.NeedsExpiry() {
+			expiring[string(op.req.Key)] = nil
+		}
 		if op.req.Op.Writes() {
 			for _, id := range op.ids {
 				writes[id] = op
@@ -29,7 +34,9 @@ func (c *cluster) checkHistory() {
 		}
 		// Every answer counts: the stale one may well be the last, from a leader that wakes.
 		for _, s := range op.served {
-			if s.resp != nil && s.resp.Code.Final() {
+			if s.resp != nil && s.resp.Code == wire.OK && op.req.Options.Has(wire.ReturnTTL) {
+				c.checkTimeLeft(op, s.resp.Number)
+			} else if s.resp != nil && s.resp.Code.Final() {
 				read := lincheck.Begin(op.id, &op.req, s.from)
 				read.Finish(s.resp, s.until)
 				ops = append(ops, read)
@@ -52,9 +59,18 @@ func (c *cluster) checkHistory() {
 			end = c.now
 		}
 		write := op.applied(&e.resp, end)
-		ops, nextEnds[write.Key] = append(ops, write), write.Return
+		nextEnds[write.Key] = write.Return
+		if later, expires := expiring[write.Key]; expires {
+			expiring[write.Key] = append(later, expiringWrite{e, &op.req, write})
+		} else {
+			ops = append(ops, write)
+		}
 	}
 	slices.Reverse(ops[reads:])
+	for _, key := range slices.Sorted(maps.Keys(expiring)) {
+		slices.Reverse(expiring[key])
+		ops = append(ops, c.explainExpiry(key, expiring[key], ops[:reads])...)
+	}
 	for _, op := range c.operations {
 		if op.req.Op.Writes() && !applied[op] && op.firstAnswer() != nil {
 			c.violated(Durable, "%s was acknowledged, but no log applies it", describeRequest(&op.req))
@@ -87,7 +103,7 @@ func (op *operation) applied(result *wire.Response, end time.Duration) lincheck.
 		case s.resp == nil || s.resp.Code == wire.Unknown:
 		case !s.resp.Code.Final():
 			continue
-		case s.resp.Code != result.Code || s.resp.Number != result.Number:
+		case s.resp.Code != result.Code || s.resp.Number != result.Number || !bytes.Equal(s.resp.Value, result.Value):
 			op.c.violated(Linearizable, "%s first applies as %q, but is answered %q",
 				describeRequest(&op.req), describeResponse(op.req.Op, result), describeResponse(op.req.Op, s.resp))
 		default:
@@ -105,8 +121,9 @@ func (op *operation) applied(result *wire.Response, end time.Duration) lincheck.
 
 // An effect is an attempt that applied, as opposed to one that was only answered.
 type effect struct {
-	id   wire.WriteID
-	resp wire.Response
+	id     wire.WriteID
+	resp   wire.Response
+	metKey bool // The key existed, and had not expired.
 }
 
 // replay applies the committed logs, and returns the effects, in order for each key.
@@ -127,36 +144,54 @@ func (l *ledger) replay() (effects []effect) {
 			if writes, ok := statemachine.DecodeWrites(e.Data); ok {
 				effects = replayWrites(effects, state, writes, values, judged)
 			} else if command, _ := statemachine.Decode(e.Data); command != nil {
-				if split, ok := command.(statemachine.Split); ok {
-					split.Generation = state.Desc.Generation // Moves are not replayed.
-					for _, part := range state.Split(split, &engine.Batch{}) {
-						states[part.Desc.ID] = part
-					}
-				}
+				l.replayCommand(command, state, states, values)
 			}
 		}
 	}
 	return effects
 }
 
-func replayWrites(effects []effect, state *statemachine.State, writes statemachine.Writes, values statemachine.Values, judged map[wire.WriteID]bool) []effect {
-	all := slices.Collect(writes.All())
-	for _, w := range all {
-		if _, watched := values[string(w.Key)]; !watched {
-			values[string(w.Key)] = statemachine.Value{}
+func (l *ledger) replayCommand(command statemachine.Command, state *statemachine.State, states map[ranges.RangeID]*statemachine.State, values statemachine.Values) {
+	var batch engine.Batch
+	switch c := command.(type) {
+	case statemachine.Split:
+		c.Generation = state.Desc.Generation // Moves are not replayed.
+		for _, part := range state.Split(c, &batch) {
+			states[part.Desc.ID] = part
+		}
+	case statemachine.Marker:
+		state.SetMarker(c, &batch)
+	case statemachine.Swept:
+		state.Sweep(c, &batch)
+		for _, key := range c.Keys {
+			l.c.count("key-swept")
+			delete(values, key)
 		}
 	}
+}
+
+func replayWrites(effects []effect, state *statemachine.State, writes statemachine.Writes, values statemachine.Values, judged map[wire.WriteID]bool) []effect {
+	all := slices.Collect(writes.All())
+	before := statemachine.Values{}
+	for _, w := range all {
+		before[string(w.Key)] = values[string(w.Key)]
+	}
+	maps.Copy(values, before) // So that it watches all of them.
 	var batch engine.Batch
 	chains := slices.ContainsFunc(all, func(w statemachine.Write) bool { return w.Unanswered > 0 || w.Op == wire.OrderedGet })
 	state.Write(writes, values, &batch, func(result statemachine.Result) {
 		// A write has applied if it changed the data. One that changed nothing has if this is its
 		// first result, or else if it saved its session again. A chain's session is saved late, so
 		// the record in the batch may be that of an earlier write.
-		w := all[0]
+		w, decoder := all[0], state.Decoder()
+		old := before[string(w.Key)]
+		_, _, live := decoder.Decode(old.Bytes)
+		before[string(w.Key)] = values[string(w.Key)]
 		changes := slices.ContainsFunc(batch.Ops, func(op engine.Op) bool { return op.Kind == engine.PutData || op.Kind == engine.DeleteData })
 		saves := !chains && slices.ContainsFunc(batch.Ops, func(op engine.Op) bool { return op.Kind == engine.PutRecord })
 		if w.Op != wire.OrderedGet && (changes || saves || result.Code.Final() && !judged[w.ID]) {
-			effects, judged[w.ID] = append(effects, effect{w.ID, wire.Response{Code: result.Code, Number: result.Number}}), true
+			resp := wire.Response{Code: result.Code, Number: result.Number, Value: result.Value}
+			effects, judged[w.ID] = append(effects, effect{w.ID, resp, old.Found && live}), true
 		}
 		all, batch.Ops = all[1:], nil
 	})

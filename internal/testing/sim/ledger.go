@@ -23,6 +23,7 @@ type ledger struct {
 	byID map[ranges.RangeID]*rangeLedger
 
 	committed map[wire.WriteID]bool // The writes that are in some committed entry.
+	offices   []office              // Kept from the first request with a time to live.
 }
 
 type rangeLedger struct {
@@ -36,6 +37,7 @@ type rangeLedger struct {
 	leaders    map[ranges.Term]ranges.ReplicaID
 	leader     ranges.Replica // The last to be elected.
 	leaderTerm ranges.Term
+	servedTerm ranges.Term // The last that is in offices.
 
 	disks  map[ranges.ReplicaID]*diskRecord
 	buried map[ranges.NodeID]ranges.ReplicaID // The last that each node has removed for good.
@@ -195,6 +197,9 @@ func (l *ledger) observe(p *process) {
 			l.c.count("two-configs-behind")
 		}
 		l.commit(p, r, before, now)
+	}
+	if l.c.expiring {
+		l.noteOffices(p)
 	}
 }
 

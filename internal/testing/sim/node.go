@@ -39,6 +39,8 @@ type node struct {
 	slow    time.Duration // Added to all disk work.
 	starvation
 
+	lateScans time.Duration // Added between the end of background work and the news of it.
+
 	unreadable    bool         // The next read of its data fails,
 	rotten        bool         // and costs it some replicas.
 	losses        []loss       // Replicas whose data it has lost and not yet got back.
@@ -321,6 +323,9 @@ func (p *process) Run(job store.Job, work func() error, done func()) {
 		wait := p.lag()
 		if c.noisy && c.chance(c.profile.late/4) {
 			wait = c.between(ms, 300*ms)
+		}
+		if job == store.Background {
+			wait += p.lateScans
 		}
 		p.post(wait, done)
 	})

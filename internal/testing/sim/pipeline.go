@@ -54,7 +54,7 @@ func (pl *pipeline) push(req wire.Request, timeout time.Duration, then func(wire
 	op := &piped{operation: &operation{client: pl.client, req: req, start: c.now, then: then}}
 	cmd := &op.command
 	cmd.Op, cmd.Key, cmd.Value, cmd.Expected, cmd.Delta = req.Op, req.Key, req.Value, req.Expected, req.Delta
-	cmd.Arrival, cmd.To = pl.arrivals+1, op
+	cmd.Options, cmd.Arrival, cmd.To = req.Options, pl.arrivals+1, op
 	c.operations, pl.commands = append(c.operations, op.operation), append(pl.commands, op)
 	pl.chain.Push(cmd)
 	c.after(timeout, func() {
@@ -245,7 +245,7 @@ func (pl *pipeline) checkOrder(v versions, effects []effect) {
 	var lastWrite, lastSeen, skipped int
 	for i, op := range pl.commands {
 		if !op.req.Op.Writes() {
-			if op.outcome != wire.OK || !op.finished {
+			if op.outcome != wire.OK || !op.finished || op.req.Options.Has(wire.ReturnTTL) {
 				continue
 			}
 			at := v.ofValue[[2]string{string(pl.key), string(op.read)}]
@@ -262,7 +262,7 @@ func (pl *pipeline) checkOrder(v versions, effects []effect) {
 			pl.c.violated(Linearizable, "command %d of client %d, %s, applies without one before it", i, pl.id, describeRequest(&op.req))
 		case at <= max(lastWrite, lastSeen):
 			pl.c.violated(Linearizable, "command %d of client %d, %s, passes an earlier one", i, pl.id, describeRequest(&op.req))
-		case effects[at-1].resp.Code == wire.OK:
+		case effects[at-1].resp.Code == wire.OK && op.req.Op != wire.Expire: // That leaves the value of an earlier write.
 			lastWrite, lastSeen = at, at
 		default:
 			lastWrite = at

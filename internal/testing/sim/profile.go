@@ -53,6 +53,7 @@ type profile struct {
 	clients, keys, valueBytes int
 	pipelines                 int // Clients that have many commands on one key in flight.
 	think                     time.Duration
+	expiringKeys              int // Further keys, with clients of their own, that are given times to live.
 }
 
 // plainProfile has no noise and no faults, and is where scripts take place.
@@ -129,6 +130,7 @@ func drawProfile(d dice) profile {
 	}
 	if p.driftPPM <= 10_000 { // Forgetting within seconds is safe only with clocks as good as we assume.
 		p.sessionBudget = sometimes[int64](d, 0.4, 1, 1, 1000)
+		p.expiringKeys = sometimes(d, 0.5, 1, 2, p.keys) // So is expiry.
 	}
 	return p
 }

@@ -212,6 +212,9 @@ func request(op wire.Op) func(*script, args) {
 		case wire.Increment:
 			req.Delta = 1
 		}
+		if ttl := a.named["ttl"]; ttl != "" {
+			req.Options.TTL = duration(ttl)
+		}
 		cl, timeout, where, done := s.newClient(), answerWithin, "", false
 		if r := s.ledger.owner(req.Key); r.leader.Node != 0 {
 			cl.routes[a.words[0]] = ranges.Route{Desc: r.latest(), Leader: r.leader.Node}
@@ -224,6 +227,7 @@ func request(op wire.Op) func(*script, args) {
 		}
 		if lasting := a.named["lasting"]; lasting != "" {
 			cl.readTime, timeout = duration(lasting), 2*duration(lasting)
+			cl.readsEarly = slices.Contains(a.words, "reads-first")
 		}
 		if delay := a.named["first-delayed"]; delay != "" {
 			cl.firstDelay = duration(delay)

@@ -21,6 +21,7 @@ const (
 // finish makes the checks that are due once all faults have stopped.
 func (c *cluster) finish(keys [][]byte) {
 	c.await(c.commandPending, c.untidy, c.uneven)
+	c.await(c.unswept) // Before anything reads the keys.
 	c.readAll(keys)
 	c.checkChecksums()
 	if c.profile.sessionBudget != 0 { // In every run, the wait would cost too much.

@@ -35,6 +35,7 @@ const (
 	Settles      Promise = "settles"      // When faults stop, load evens out and nothing is left over.
 	Repairs      Promise = "repairs"      // A node that stays sick is replaced, and no other.
 	Honest       Promise = "honest"       // The status never says healthy while a range is silent.
+	Expires      Promise = "expires"      // A key expires neither early nor late.
 	Invariant    Promise = "invariant"    // The code's own assertions hold.
 )
 

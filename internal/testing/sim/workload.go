@@ -31,15 +31,24 @@ func (c *cluster) startWorkload() *workload {
 	for i := range c.profile.clients {
 		cl := c.newClient()
 		cl.careless = i%2 == 1
-		w.next(cl)
+		w.next(cl, w.keys)
 	}
 	for range c.profile.pipelines {
 		w.keepPiping(c.newPipeline(pick(c.dice, w.keys[1:min(3, len(w.keys))])), new(int))
 	}
+	plain := len(w.keys)
+	for i := range c.profile.expiringKeys {
+		w.keys = append(w.keys, expiringKey(i))
+	}
+	if expiring := w.keys[plain:]; len(expiring) > 0 {
+		w.next(c.newClient(), expiring)
+		w.next(c.newClient(), expiring)
+		w.keepPiping(c.newPipeline(expiring[0]), new(int))
+	}
 	return w
 }
 
-func (w *workload) next(cl *client) {
+func (w *workload) next(cl *client, keys [][]byte) {
 	c := w.c
 	think := c.around(c.profile.think)
 	if !c.noisy {
@@ -51,15 +60,15 @@ func (w *workload) next(cl *client) {
 		if w.stopped {
 			return
 		}
-		req := w.request(pick(c.dice, w.keys))
+		req := w.request(pick(c.dice, keys))
 		cl.do(req, c.between(200*ms, 10*time.Second), func(resp wire.Response) {
-			if req.Op == wire.Get && resp.Code == wire.OK {
+			if req.Op == wire.Get && req.Options.Flags == 0 && resp.Code == wire.OK {
 				w.seen[string(req.Key)] = resp.Value
 			}
 			if resp.Code == wire.Unknown && c.chance(0.5) {
 				clear(cl.sessions)
 			}
-			w.next(cl)
+			w.next(cl, keys)
 		})
 	})
 }
@@ -69,7 +78,7 @@ func (w *workload) next(cl *client) {
 func (w *workload) request(key []byte) wire.Request {
 	c := w.c
 	req := wire.Request{Op: pick(c.dice, allOps), Key: key}
-	if key[len(key)-1]%2 == 0 && req.Op.Writes() {
+	if key[len(key)-1]%2 == 0 && req.Op.Writes() && !isExpiringKey(key) {
 		req.Op = wire.Increment
 	}
 	switch req.Op {
@@ -88,6 +97,9 @@ func (w *workload) request(key []byte) wire.Request {
 		req.Expected, req.Value = w.seen[string(key)], w.value()
 	case wire.Put, wire.PutIfAbsent, wire.PutIfPresent:
 		req.Value = w.value()
+	}
+	if isExpiringKey(key) {
+		return w.withExpiry(req)
 	}
 	return req
 }
