@@ -46,6 +46,7 @@ type disk struct {
 	syncedAt     clock.Time    // When the last sync began.
 	lastSync     time.Duration // How long the last completed sync took.
 	nextSyncAt   clock.Time    // The next sync begins no sooner.
+	inGap        bool          // Replicas wait for the next sync, and it is not due yet.
 	stalled      bool
 
 	// shown is the synced position that heartbeats report. A peer writes each new value to its
@@ -79,8 +80,8 @@ func (s *Store) tickDisk(now clock.Time) clock.Time {
 		s.scrubLog(now)
 	}
 	waiters := s.syncWaiters()
-	gathering := waiters > 0 && now < d.nextSyncAt
-	if (upkeep || waiters > 0) && !gathering {
+	d.inGap = waiters > 0 && now < d.nextSyncAt
+	if (upkeep || waiters > 0) && !d.inGap {
 		s.syncLog(now, SyncLog)
 	}
 	if d.syncingSince == 0 && now.Sub(d.syncedAt) >= probeAfter && log.Unsynced() == 0 {
@@ -102,7 +103,7 @@ func (s *Store) tickDisk(now clock.Time) clock.Time {
 	d.stalled = now.Sub(d.backlogAt) > 4*stalledAfter || now.Sub(d.readAt) > 2*stalledAfter ||
 		(d.syncingSince != 0 && now.Sub(d.syncingSince) > stalledAfter)
 
-	if gathering {
+	if d.inGap {
 		return min(d.nextSyncAt, d.upkeepAt)
 	}
 	if log.Appended() == d.upkeptThrough && log.Unsynced() == 0 && !log.Healing() && d.upkeepAt > now {
@@ -110,6 +111,10 @@ func (s *Store) tickDisk(now clock.Time) clock.Time {
 	}
 	return d.upkeepAt
 }
+
+// InSyncGap reports whether the last turn put off a sync for which replicas wait. That turn's
+// result is then no later than the end of the gap.
+func (s *Store) InSyncGap() bool { return s.disk.inGap }
 
 // read runs a Read job, and times it for the detection of stalls. A new leader that is stuck in
 // a read proposes nothing, so no sync would ever show that its disk has stopped.

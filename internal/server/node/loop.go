@@ -27,6 +27,7 @@ const (
 type protocol interface {
 	Submit(req *wire.Request, reply func(wire.Response))
 	Turn() clock.Time
+	InSyncGap() bool
 }
 
 // A network is the loop's connections to other nodes. See transport.Peers.
@@ -39,10 +40,10 @@ type network interface {
 // in rounds. A round takes all that has arrived, lets the store act on it, starts a sync of
 // the log, and sends once on each connection.
 //
-// While that sync lasts the loop waits for the disk alone. Messages gather in their sockets
-// meanwhile, so sending one wakes no thread. The busier the node, the more each round takes
-// in, and the less each request costs. With no sync under way, anything starts a round at
-// once. This is the node's only rule for when to send. See journal/rounds.md.
+// While that sync lasts, or the gap before the next one, the loop waits for the disk alone.
+// Messages gather in their sockets meanwhile, so sending one wakes no thread. The busier the node,
+// the more each round takes in, and the less each request costs. When nothing waits for the disk,
+// anything starts a round at once. This is the node's only rule for when to send. See journal/rounds.md.
 type loop struct {
 	inbox  *inbox
 	poller *poll.Poller
@@ -137,13 +138,27 @@ func (l *loop) submit() {
 // wait follows the round that began then, and returns the descriptors that the next should read.
 func (l *loop) wait(began time.Duration, next clock.Time) (readable []int) {
 	idle := next.Sub(clock.Now())
-	if left := began + maxDiskWait - sinceStart(); l.syncing && idle > 0 && left > 0 && l.inbox.mayWait(syncFinished) {
+	waited := sinceStart()
+	if left := l.diskWait(waited-began, idle); left > 0 && l.inbox.mayWait(syncFinished) {
 		l.inbox.wake.Await(left)
+		idle -= sinceStart() - waited
 	}
 	if idle <= 0 || !l.inbox.mayWait(ordinary) {
 		idle = 0
 	}
 	return l.poller.Wait(idle)
+}
+
+// diskWait returns for how long the loop should wait for the disk alone, after a round that
+// took busy. The store wants its next turn after idle.
+func (l *loop) diskWait(busy, idle time.Duration) time.Duration {
+	switch {
+	case l.syncing && idle > 0:
+		return maxDiskWait - busy
+	case l.store.InSyncGap():
+		return min(maxDiskWait-busy, idle)
+	}
+	return 0
 }
 
 // unlessUnreadable calls f, and returns the error if it panics with replica.ErrUnreadable.

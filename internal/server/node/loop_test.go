@@ -66,9 +66,13 @@ func newTestLoop(t *testing.T, s protocol) *loop {
 }
 
 // An idleStore counts its turns, and never asks for another.
-type idleStore struct{ turns int }
+type idleStore struct {
+	turns int
+	inGap bool
+}
 
 func (*idleStore) Submit(*wire.Request, func(wire.Response)) {}
+func (s *idleStore) InSyncGap() bool                         { return s.inGap }
 func (s *idleStore) Turn() clock.Time                        { s.turns++; return clock.Never }
 
 // runLoop runs l until the result is called.
@@ -103,6 +107,27 @@ func TestTheLoopWakesForEachPostAndThenSleeps(t *testing.T) {
 			t.Errorf("%d posts took %d turns", posts, s.turns)
 		}
 		l.post(func() { t.Error("a function ran after the loop had stopped") })
+	}
+}
+
+func TestHowLongTheLoopWaitsForTheDiskAlone(t *testing.T) {
+	const busy, soon = maxDiskWait / 5, maxDiskWait / 10
+	for _, c := range []struct {
+		name           string
+		syncing, inGap bool
+		idle, want     time.Duration
+	}{
+		{"nothing waits for the disk", false, false, time.Second, 0},
+		{"a sync is under way", true, false, time.Second, maxDiskWait - busy},
+		{"the store has more work", true, true, 0, 0},
+		{"a long gap", false, true, time.Second, maxDiskWait - busy},
+		{"the gap ends soon", false, true, soon, soon},
+	} {
+		l := newTestLoop(t, &idleStore{inGap: c.inGap})
+		l.syncing = c.syncing
+		if got := l.diskWait(busy, c.idle); got != c.want {
+			t.Errorf("%s: the loop waits for %v, want %v", c.name, got, c.want)
+		}
 	}
 }
 
