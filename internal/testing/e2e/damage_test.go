@@ -297,15 +297,15 @@ func TestOneNodeServesWhatIsSound(t *testing.T) {
 		lost []int
 	}{
 		"a range": {func(s *stocked) { s.rot(s.Node(0), 7) }, []int{7}},
-		// The member list is small, and shares its block with the first keys of the first range.
-		"the system range": {func(s *stocked) { s.flip(s.Node(0), "*", []byte("scrub-rate")) }, []int{0}},
+		// The member list is large enough to be kept in a blob file, where it shares no block with other keys.
+		"the system range": {func(s *stocked) { s.flip(s.Node(0), "*.blob", []byte("scrub-rate")) }, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := stock(t, 1, smallValues)
 			c.harm(s)
 			check(t, s.Node(0).Start())
 			s.pids = []int{s.Node(0).PID()}
-			if c.lost[0] != 0 {
+			if len(c.lost) > 0 { // Otherwise the planner finds the damage as it starts.
 				s.scrub()
 			}
 			s.found(s.Node(0))
@@ -321,6 +321,9 @@ func TestOneNodeServesWhatIsSound(t *testing.T) {
 			}
 			if status := s.status(); status.Waiting == 0 || status.Unavailable == 0 || len(keptFiles(s.Node(0))) != 1 {
 				t.Errorf("%d waiting, %d unavailable, kept %v", status.Waiting, status.Unavailable, keptFiles(s.Node(0)))
+			}
+			if len(c.lost) == 0 {
+				s.refuses("there is no planner", "set", "dead-after", "7m")
 			}
 			s.sameNodes()
 		})
