@@ -99,6 +99,18 @@ func (d *Descriptor) Joint() bool {
 	return joint
 }
 
+// Replicated reports whether the range has as many voters as it should, not counting one that
+// is only being promoted.
+func (d *Descriptor) Replicated() bool {
+	voters := 0
+	for _, r := range d.Replicas {
+		if r.Role.InOldSet() {
+			voters++
+		}
+	}
+	return voters >= Copies
+}
+
 // Quorum reports whether the replicas that agree are a majority of every voter
 // set that the range needs.
 func (d *Descriptor) Quorum(agrees func(Replica) bool) bool {

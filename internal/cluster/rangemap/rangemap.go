@@ -115,6 +115,30 @@ func (m *Map) Replaced(d *ranges.Descriptor) bool {
 	return holds && d.ID != ranges.SystemRange && holder.Desc.Replaces(d)
 }
 
+// Healed reports whether the map proves that all the keys that are fenced have been rebuilt since,
+// and have three voters again.
+func (m *Map) Healed(fences ranges.Fences) bool {
+	for _, f := range fences {
+		healed := func(route ranges.Route, known bool) bool {
+			return known && route.Desc.Generation.Recovery() >= f.Recovery && route.Desc.Replicated()
+		}
+		if f.System && !healed(m.System()) {
+			return false
+		}
+		for _, span := range f.Spans {
+			for more := true; more; {
+				route, holds := m.Lookup([]byte(span.Start))
+				if !healed(route, holds) {
+					return false
+				}
+				span.Start = route.Desc.Span.End
+				more = span.Start != "" && span.Contains([]byte(span.Start))
+			}
+		}
+	}
+	return true
+}
+
 // A place is the position of a route. Slot -1 lies before a page's first.
 type place struct{ page, slot int }
 

@@ -83,6 +83,7 @@ func (rp *Reporter) Collect(ctx context.Context) error {
 		system   ranges.Report
 		leads    bool
 		surveyBy report.Tenure
+		fences   ranges.Fences // Only if they have set replicas aside.
 	)
 	err := rp.OnLoop(ctx, 1, func(s *store.Store, _ int) {
 		stats := s.Stats()
@@ -92,6 +93,9 @@ func (rp *Reporter) Collect(ctx context.Context) error {
 		if vitals != nil {
 			measure, batch.peers = s.TakeMetered(), s.Peers()
 			s.SetCPU(vitals.CPU / float64(max(vitals.Cores, 1)))
+		}
+		if vitals != nil && stats.Aside > 0 {
+			fences = s.Fences()
 		}
 		n := &rp.news
 		n.mu.Lock()
@@ -125,6 +129,9 @@ func (rp *Reporter) Collect(ctx context.Context) error {
 		batch.loads = append(batch.loads, rp.loadOf(measure[i], r))
 	}
 	rp.outbox.add(batch)
+	if err := rp.deleteAsideIfHealed(ctx, fences); err != nil {
+		return err
+	}
 	if surveyBy != 0 {
 		// A node finds a new planner only by reporting. If planners changed as often as it
 		// reports, it could otherwise find every one of them just before its end.

@@ -52,6 +52,15 @@ func (rp *Reporter) Learn(ctx context.Context, routes func(yield func(ranges.Rou
 	_ = rp.showToStore(ctx, descs) // If it is cut short, the planner asks for a survey.
 }
 
+// deleteAsideIfHealed has the store delete the replicas that fences have set aside, once the range
+// map shows that nobody needs them.
+func (rp *Reporter) deleteAsideIfHealed(ctx context.Context, fences ranges.Fences) error {
+	if len(fences) == 0 || !rp.RangeMap.Healed(fences) {
+		return nil
+	}
+	return rp.OnLoop(ctx, 1, func(s *store.Store, _ int) { s.DeleteAside(fences) })
+}
+
 // showToStore shows descriptors to the store. A removed replica that slept through its
 // removal hears from no leader, and would otherwise keep its data for ever. One that
 // has lost its data may have no other way to learn whom to ask for a snapshot.

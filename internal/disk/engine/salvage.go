@@ -243,7 +243,12 @@ func (s *salvager) distrust(o *original) bool {
 }
 
 // checkDisk fails while the whole disk does not read, when every file looks damaged.
-func (s *salvager) checkDisk() error { return readJSON(s.fs, s.notePath(), new(note)) }
+func (s *salvager) checkDisk() error {
+	if err := readJSON(s.fs, s.notePath(), new(note)); !isMissing(err) { // An Archive may have no note.
+		return err
+	}
+	return nil
+}
 
 // mayPass reports whether the salvage should wait and look again before it believes err. It
 // does so once, since an outage that stopped the DB may not be over.

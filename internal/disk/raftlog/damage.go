@@ -54,6 +54,9 @@ func (g *Group) Lost() ranges.Index {
 	return g.lost[len(g.lost)-1]
 }
 
+// AllLost returns, in order, every index of which Lost is the highest.
+func (g *Group) AllLost() []ranges.Index { return slices.Clone(g.lost) }
+
 // lose notes that entry i cannot be read.
 func (g *Group) lose(i ranges.Index) {
 	n, known := slices.BinarySearch(g.lost, i)

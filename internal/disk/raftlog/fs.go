@@ -78,6 +78,23 @@ type wrappedDir struct {
 
 func (d wrappedDir) Open(name string) (File, error) { return d.open(name, d.wrap) }
 
+// ReadOnly returns fs with every change left out, for reading the log of a retired store. Open
+// would otherwise write to it.
+func ReadOnly(fs FS) FS { return readOnlyFS{fs} }
+
+type readOnlyFS struct{ FS }
+
+func (fs readOnlyFS) Open(name string) (File, error) {
+	f, err := fs.FS.Open(name)
+	return readOnlyFile{f}, err
+}
+
+func (readOnlyFS) Remove(string) error { return nil }
+
+type readOnlyFile struct{ File }
+
+func (readOnlyFile) WriteAt(b []byte, _ int64) (int, error) { return len(b), nil }
+
 // IsMark reports whether f is the mark, a small file that a Batch writes but does not sync.
 func IsMark(f OSFile) bool { return filepath.Base(f.Name()) == markName }
 

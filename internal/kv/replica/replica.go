@@ -170,6 +170,9 @@ func (r *Replica) Range() ranges.RangeID { return r.state.Desc.ID }
 // Desc returns the applied descriptor.
 func (r *Replica) Desc() *ranges.Descriptor { return r.state.Desc }
 
+// State returns what the replica has applied. The caller must not change it.
+func (r *Replica) State() *statemachine.State { return r.state }
+
 // Home returns where the replica's data is.
 func (r *Replica) Home() engine.Home { return r.state.Home }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,7 +15,7 @@ import (
 )
 
 // A replica comes from one of four places: the cluster's bootstrap, this node's
-// disk, a split, or a snapshot. In each case it starts from applied state, so no
+// disk, a split, or a snapshot. (A recovery is a fifth: see fence.go.) In each case it starts from applied state, so no
 // replica ever votes without data. A replica that has lost its data waits: see waiting.go.
 
 // ErrNotNeeded declines a snapshot that would bring the replica nothing.
@@ -41,8 +42,7 @@ func (s *Store) load() error {
 		if !ok {
 			return fmt.Errorf("%v does not belong on %v: is this another node's data?", state.Desc, s.node.ID)
 		}
-		// Replicas of one range share one history, so a later ID has applied more.
-		if other := newest[home.Range]; !s.fenced(home.Range, self.ID) && (other == nil || other.Applied < state.Applied) {
+		if other := newest[home.Range]; !s.fenced(home.Range, self.ID) && (other == nil || newer(state, other)) {
 			newest[home.Range], state = state, other
 		}
 		if state != nil {
@@ -59,13 +59,23 @@ func (s *Store) load() error {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(newest)) {
-		if state := newest[id]; s.logContinues(state.Desc, state.Applied, state.AppliedTerm) {
+		switch state := newest[id]; {
+		case s.fences.Void(state.Desc):
+			s.setAside(id, state)
+		case s.logContinues(state.Desc, state.Applied, state.AppliedTerm):
 			s.add(state, 0)
-		} else {
+		default:
 			s.keepStale(state)
 		}
 	}
+	s.setAsideWaiting()
 	return nil
+}
+
+// newer reports whether a is a later state of a range than b. The replicas of a range share one
+// history, so a later ID has applied more. Only a rebuilt system range starts its log afresh.
+func newer(a, b *statemachine.State) bool {
+	return cmp.Or(cmp.Compare(a.Desc.Generation, b.Desc.Generation), cmp.Compare(a.Applied, b.Applied)) > 0
 }
 
 // logContinues reports whether the log of this node's replica in desc can continue from a state
@@ -85,6 +95,7 @@ func (s *Store) add(state *statemachine.State, written engine.Seq) *replica.Repl
 	s.replicas[r.Range()] = r
 	s.readable.set(r.Range(), r)
 	s.endWait(r.Range())
+	s.endAside(r.Range())
 	if len(s.waiting.byRange) > 0 && r.Replaying() {
 		s.waiting.replaying = append(s.waiting.replaying, r)
 	}
@@ -120,6 +131,10 @@ func (s *Store) addSplitPart(part *statemachine.State, written engine.Seq, whole
 		s.discard(part.Home, part.Desc.Span)
 		return
 	}
+	if s.fences.Void(part.Desc) {
+		s.setAside(id, part)
+		return
+	}
 	if !s.logContinues(part.Desc, part.Applied, part.AppliedTerm) {
 		s.keepStale(part)
 		return
@@ -142,7 +157,7 @@ func (s *Store) Admit(o wire.Offer) error {
 	if s.receiving[id] {
 		return replica.ErrBusy
 	}
-	if s.fenced(id, o.To.ID) {
+	if s.fenced(id, o.To.ID) || s.fences.Void(o.Desc) {
 		return ErrNotNeeded
 	}
 	if s.node.Peers.Peer(o.From.Node).Stalled() {
@@ -185,7 +200,7 @@ func (s *Store) Install(o wire.Offer, home engine.Home, records []engine.Record)
 	}
 	old := s.replicas[o.Desc.ID]
 	same := old != nil && old.ID() == o.To.ID
-	if s.fenced(o.Desc.ID, o.To.ID) || (same && !old.Alive()) {
+	if s.fenced(o.Desc.ID, o.To.ID) || s.fences.Void(state.Desc) || (same && !old.Alive()) {
 		s.discard(home, state.Desc.Span)
 		return errFenced
 	}

@@ -36,6 +36,7 @@
 //	create.go          bootstrap, restart, splits and snapshots
 //	removal.go         tombstones, and deletion of data
 //	waiting.go         replicas whose data was damaged
+//	fence.go           replicas that a recovery has set aside, and those that it has rebuilt
 //	disk.go            group commit, log truncation, detection of a stalled disk
 //	slow.go            leader shedding, and the probes that find slow nodes
 package store

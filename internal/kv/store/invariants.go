@@ -50,13 +50,16 @@ func (s *Store) checkIndexes() error {
 	return nil
 }
 
-// checkLogs checks that each log without a tombstone has a running or a waiting replica, but
+// checkLogs checks that each log that has no tombstone and is not set aside has a running or a waiting replica, but
 // not both, and that no other range has either.
 func (s *Store) checkLogs() error {
 	live := 0
 	for g := range s.node.Log.Groups() {
 		state := g.State()
-		if state.Replica == 0 || state.Removed {
+		if s.isAside(g.ID()) && (s.replicas[g.ID()] != nil || s.Waits(g.ID())) {
+			return fmt.Errorf("%v is set aside, but also runs or waits", g.ID())
+		}
+		if state.Replica == 0 || state.Removed || s.isAside(g.ID()) {
 			continue
 		}
 		live++

@@ -63,6 +63,9 @@ func (s *Store) remove(rangeID ranges.RangeID, id ranges.ReplicaID) {
 	if s.awaitsSplitReplay(rangeID) {
 		return // The replica will be told again once the split has recreated it.
 	}
+	if s.isAside(rangeID) && rangeID != ranges.SystemRange {
+		return // It may be the last copy. Only the system range needs its place for another.
+	}
 	if r := s.replicas[rangeID]; r == nil {
 		s.writeTombstone(rangeID, id) // Its snapshot or its split may still be on the way.
 	} else if r.ID() <= id {
@@ -74,6 +77,7 @@ func (s *Store) writeTombstone(rangeID ranges.RangeID, id ranges.ReplicaID) {
 	if !s.fenced(rangeID, id) {
 		s.node.Log.Group(rangeID).Reset(raftlog.State{Replica: id, Removed: true}, 0, 0)
 		s.endWait(rangeID)
+		s.endAside(rangeID)
 	}
 }
 
@@ -88,17 +92,22 @@ func (s *Store) retireRemoved() {
 		if !r.Retirable() {
 			return false
 		}
-		r.Close()
-		delete(s.replicas, r.Range())
-		s.readable.set(r.Range(), nil)
-		if r.Range() != ranges.SystemRange {
-			s.byStart.Delete(r.Desc().Span.Start)
-		}
+		s.stop(r)
 		s.writeTombstone(r.Range(), r.ID())
 		s.discard(r.Home(), r.Desc().Span)
 		s.env.Notify(r.Event(replica.Removed))
 		return true
 	})
+}
+
+// stop closes r, and takes it out of the store's indexes.
+func (s *Store) stop(r *replica.Replica) {
+	r.Close()
+	delete(s.replicas, r.Range())
+	s.readable.set(r.Range(), nil)
+	if r.Range() != ranges.SystemRange {
+		s.byStart.Delete(r.Desc().Span.Start)
+	}
 }
 
 // discard has data deleted, once all that the log says so far is durable.

@@ -99,6 +99,7 @@ type Stats struct {
 	Replicas, Leaders int
 	Elections         int64 // Won to replace a leader that was missed.
 	Waiting           int   // Replicas that have lost their data, and wait for a snapshot.
+	Aside             int   // Replicas that a recovery has set aside.
 	Garbage           int   // Removed replicas whose data is not yet deleted.
 	PendingBytes      int64 // In requests not yet answered.
 	SessionBytes      int64
@@ -114,6 +115,7 @@ func (s *Store) Stats() Stats {
 		Leaders:      int(s.node.Leaders.Load()),
 		Elections:    s.node.Elections.Load(),
 		Waiting:      len(s.waiting.byRange),
+		Aside:        len(s.aside),
 		Garbage:      len(s.cleanup.removed) + len(s.cleanup.garbage),
 		PendingBytes: s.node.PendingBytes.Load(),
 		Stalled:      s.disk.stalled,

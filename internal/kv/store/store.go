@@ -15,6 +15,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/kv/liveness"
 	"github.com/drover-kv/drover/internal/kv/replica"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 // Config is what a store is started with.
@@ -23,6 +24,7 @@ type Config struct {
 	Boot        wire.Boot // From 1, and greater at every start.
 	QuorumReads bool
 	Rand        *rand.Rand
+	Fences      ranges.Fences // What Store.Fences last returned.
 
 	// SessionBudget is how many bytes the replicas' sessions may take before their ranges
 	// forget sooner. Zero is no limit.
@@ -111,6 +113,9 @@ type Store struct {
 	sweeps    scans // Of expired keys. They have their own queue, so that they delay no split.
 	sums      checksums
 
+	fences ranges.Fences
+	aside  map[ranges.RangeID]*statemachine.State // Nil for a log without data. See fence.go.
+
 	alone             []*replica.Replica      // Every replica for which Alone is true, and some for which it once was.
 	receiving         map[ranges.RangeID]bool // The ranges between Admit and Install or Release.
 	probes            []askedProbe
@@ -129,6 +134,9 @@ func Open(cfg Config, env Env, log *raftlog.Log, db engine.Engine) (*Store, erro
 		replicas:        map[ranges.RangeID]*replica.Replica{},
 		receiving:       map[ranges.RangeID]bool{},
 		waiting:         waitingReplicas{byRange: map[ranges.RangeID]*waitingReplica{}},
+
+		fences: cfg.Fences,
+		aside:  map[ranges.RangeID]*statemachine.State{},
 
 		sessionBudget: cfg.SessionBudget,
 	}

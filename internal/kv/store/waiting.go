@@ -26,7 +26,7 @@ const askEvery = 500 * time.Millisecond
 // after a crash. See journal/waiting-replicas.md.
 //
 // Invariant: a range has a waitingReplica exactly when its log belongs to a replica that
-// is not removed and is not in Store.replicas. Only Open creates them, so none has a
+// is neither removed, set aside nor in Store.replicas. Only Open creates them, so none has a
 // lease support to carry over.
 type waitingReplica struct {
 	log     *raftlog.Group

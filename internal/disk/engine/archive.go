@@ -1,0 +1,165 @@
+package engine
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/engine/blockcheck"
+)
+
+// An Archive is the files of a DB that no longer runs, open for reading: the original that a salvage
+// has kept, or the data of a retired store. It may be damaged anywhere. A read that meets damage
+// fails, and does not stop later ones. One goroutine at a time may use an Archive.
+type Archive struct {
+	*original
+	inspected map[string]bool
+}
+
+// OpenArchive opens dir, which no one else may have open.
+func OpenArchive(dir string, opts Options) (*Archive, error) {
+	opts.OnFatal = nil
+	opts = opts.withDefaults()
+	s := &salvager{dir: dir, opts: opts, fs: opts.FS, faults: map[string][]blockcheck.Fault{}}
+	o, err := s.openOriginal()
+	if err != nil {
+		return nil, err
+	}
+	return &Archive{original: o, inspected: map[string]bool{}}, nil
+}
+
+// Close releases the files.
+func (a *Archive) Close() { a.close() }
+
+// Load returns the records of every home whose records can be read.
+func (a *Archive) Load() (records map[Home][]Record, err error) {
+	a.spanOf = func(home Home, found []Record) (ranges.Span, error) {
+		records[home] = found
+		return ranges.Span{}, nil
+	}
+	err = a.learning(func() error {
+		records = map[Home][]Record{}
+		_, err := a.readReplicas()
+		return err
+	})
+	return records, err
+}
+
+// learning runs read, and again for as long as it fails at damage whose extent was not known.
+// Checking every file first would take as long as reading the whole store.
+func (a *Archive) learning(read func() error) error {
+	for {
+		err := read()
+		if !IsDamaged(err) || a.scope == wholeStore {
+			return err
+		}
+		blamed := blamedFile(a.fs, err)
+		if a.inspected[blamed] || !slices.ContainsFunc(a.files, func(f liveFile) bool { return f.name == blamed }) {
+			a.scope = wholeStore
+		}
+		for _, f := range a.files {
+			if a.inspected[f.name] || f.name != blamed && a.scope != wholeStore {
+				continue
+			}
+			a.inspected[f.name] = true
+			a.faults[f.name], err = a.db.inspect(f, nil)
+			if err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// Unreadable reads all of span, and returns the keys for which that fails.
+func (a *Archive) Unreadable(space Space, span ranges.Span) (ranges.Spans, error) {
+	whole := intervalOf(dataBounds(space, span))
+	var bad []interval
+	err := a.learning(func() (err error) {
+		bad = nil
+		for _, part := range partition(a.holes()) {
+			bad, err = a.appendUnreadable(bad, part.within(whole))
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	spans := make([]ranges.Span, len(bad))
+	for i, keys := range bad {
+		spans[i].Start = keys.start[prefixBytes:]
+		if keys.end != whole.end || span.End != "" {
+			spans[i].End = keys.end[prefixBytes:]
+		}
+	}
+	return ranges.Union(spans...), err
+}
+
+// appendUnreadable appends what cannot be read of part, within which no bad block begins or ends.
+// A bad block of a table costs all of part, since nobody knows which keys it held or deleted.
+// A bad value in a blob file costs only its key.
+func (a *Archive) appendUnreadable(bad []interval, part interval) ([]interval, error) {
+	for !part.empty() {
+		key, first, err := a.firstBadValue(part)
+		switch {
+		case err == nil:
+			return bad, nil
+		case !a.explains(err):
+			return nil, err
+		case key == "" || !isBlob(blamedFile(a.fs, err)):
+			return append(bad, part), nil
+		case first:
+			bad = append(bad, interval{part.start, key + "\x00"}) // This joins a run of bad values into one span.
+		default:
+			bad = append(bad, interval{key, key + "\x00"})
+		}
+		part.start = key + "\x00"
+	}
+	return bad, nil
+}
+
+// firstBadValue reads part until that fails. If it fails at a value, it returns that value's key,
+// and whether that was the first in part.
+func (a *Archive) firstBadValue(part interval) (key string, first bool, err error) {
+	err = a.checked(func() error {
+		it, err := a.db.pebble.NewIter(part.iterOptions())
+		if err != nil {
+			return err
+		}
+		first = true
+		for it.First(); it.Valid(); it.Next() {
+			at := string(it.Key())
+			if _, err := it.ValueAndErr(); err != nil {
+				key = at
+				return closeIter(it, err)
+			}
+			first = false
+		}
+		return it.Close()
+	})
+	return key, first, err
+}
+
+var errScanEnded = errors.New("the visitor has ended the scan")
+
+// Scan is Engine's. If it fails, nothing that it has visited can be trusted.
+func (a *Archive) Scan(space Space, span ranges.Span, visit func(key, value []byte) bool) error {
+	err := a.scan(intervalOf(dataBounds(space, span)), nil, func(key, value []byte) error {
+		if !visit(key[prefixBytes:], value) {
+			return errScanEnded
+		}
+		return nil
+	})
+	if errors.Is(err, errScanEnded) {
+		return nil
+	}
+	return err
+}
+
+// Get is Engine's. It scans, and so needs no table's filter, which Unreadable has not read.
+func (a *Archive) Get(space Space, key, buf []byte) (value []byte, found bool, err error) {
+	err = a.Scan(space, ranges.Span{Start: string(key), End: string(key) + "\x00"}, func(_, stored []byte) bool {
+		value, found = append(buf, stored...), true
+		return false
+	})
+	return value, found, err
+}

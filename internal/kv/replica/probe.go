@@ -1,0 +1,31 @@
+package replica
+
+import "github.com/drover-kv/drover/internal/base/ranges"
+
+// A Probe is an entry that changes nothing, by which a leader shows that its range can commit.
+// Counting the live voters of a descriptor cannot show that: the descriptor may be an old one.
+type Probe struct {
+	term  ranges.Term
+	index ranges.Index
+}
+
+// StartProbe proposes a probe.
+func (r *Replica) StartProbe() (Probe, error) {
+	if err := r.mayPropose(); err != nil {
+		return Probe{}, err
+	}
+	r.lead.urgent = r.propose(nil)
+	return Probe{r.term, r.lead.urgent}, nil
+}
+
+// Probed returns nil if p has committed, and no change of the descriptor is under way that could
+// leave the range without a majority. It returns ErrBusy while that may yet come.
+func (r *Replica) Probed(p Probe) error {
+	switch {
+	case r.lead == nil || r.term != p.term:
+		return ErrNotLeader
+	case r.state.Applied < p.index || r.changing():
+		return ErrBusy
+	}
+	return nil
+}
