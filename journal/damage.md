@@ -125,4 +125,4 @@ An idle node with 320 MB of data used 1.6% and 1.7% of a core with the scrub off
 - The scrub turns a bad manifest into the loss of the node's data at once, although the running process still knows what the manifest should say.
   Pebble offers no way to have a new one written.
 - A node without room for its cure stays down until it is given some.
-- In a cluster of one node, the original is never deleted, and comes to hold a whole old copy of the data. No command reads it yet.
+- In a cluster of one node, the original is never deleted, and comes to hold a whole old copy of the data. [`drover recover`](recover.md) reads it.

@@ -75,6 +75,9 @@ func printStatus(w io.Writer, s api.Status) {
 	fmt.Fprintf(w, "Load     %s\n", balance)
 	fmt.Fprintf(w, "Moves    %s\n", moveSummary(s.Moves, s.Planner != 0))
 	printDamage(w, s, time.Time{})
+	for _, r := range s.Recoveries {
+		fmt.Fprintf(w, "Earlier  %s\n", describeRecovery(r))
+	}
 	fmt.Fprintln(w)
 
 	t := newTable(w, "NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADERS", "DATA", "WRITES/S", "READS/S", "VERSION")

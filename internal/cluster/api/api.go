@@ -52,6 +52,9 @@ type Cluster interface {
 	Set(ctx context.Context, name, value string) error
 	// Verify compares the checksums of each range's replicas at one log index.
 	Verify(ctx context.Context) (Verification, error)
+	// Recover rebuilds the ranges that can no longer commit, or says how it would. It needs no
+	// planner, takes as long as copying those ranges does, and may be repeated after any failure.
+	Recover(ctx context.Context, req RecoverRequest) (Recovery, error)
 
 	// Upgrade asks each node for its version.
 	Upgrade(ctx context.Context) (Upgrade, error)

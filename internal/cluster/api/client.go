@@ -134,6 +134,10 @@ func (c *Client) Verify(ctx context.Context) (Verification, error) {
 	return post[Verification](ctx, c, "verify", struct{}{})
 }
 
+func (c *Client) Recover(ctx context.Context, req RecoverRequest) (Recovery, error) {
+	return post[Recovery](ctx, c, "recover", req)
+}
+
 func (c *Client) Upgrade(ctx context.Context) (Upgrade, error) {
 	return get[Upgrade](ctx, c, "upgrade", nil)
 }

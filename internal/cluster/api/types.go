@@ -34,6 +34,8 @@ type Status struct {
 	SystemRange *Range        `json:"system_range,omitempty"`
 	Moves       MoveCounts    `json:"moves"`
 	Nodes       []Node        `json:"nodes"` // By ID.
+
+	Recoveries []RecoveryRecord `json:"recoveries,omitempty"` // All that the cluster has had.
 }
 
 // Settled reports whether every range is known to have a leader and three voters that keep up.

@@ -19,6 +19,7 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/latency"
 	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/rangemap"
+	"github.com/drover-kv/drover/internal/cluster/recovery"
 	"github.com/drover-kv/drover/internal/cluster/report"
 	"github.com/drover-kv/drover/internal/cluster/reporter"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
@@ -43,6 +44,7 @@ type Config struct {
 	Join    []string           // The --join list, which may name this node too.
 	Dial    api.Dialer         // Opens a control connection to a --listen address.
 	Log     *slog.Logger
+	Disk    recovery.Disk
 
 	// These durably bar older binaries from the node's directory. RecordVersion also notes that the
 	// cluster has reached the version, for the Identity of the node's next start.

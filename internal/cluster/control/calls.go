@@ -10,6 +10,7 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/cursors"
 	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/placement"
+	"github.com/drover-kv/drover/internal/cluster/recovery"
 	"github.com/drover-kv/drover/internal/cluster/report"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
 )
@@ -28,30 +29,33 @@ const (
 	callHistory   rpc.Method[rpc.None, coordinator.Past]                = "history"
 	callSplit     rpc.Method[[]rangeSplit, splitOutcome]                = "split"
 	callChecksum  rpc.Method[checksumAsk, []checksumAnswer]             = "checksum"
+	callRecover   rpc.Method[recovery.Request, []byte]                  = "recover"
 	callMark      rpc.Method[version.Version, rpc.None]                 = "mark"
 )
 
 // Calls that only the planner serves.
 const (
-	callReport   rpc.Method[report.Report, report.Reply]               = "report"
-	callJoin     rpc.Method[coordinator.JoinRequest, *membership.List] = "join"
-	callStatus   rpc.Method[rpc.None, api.Status]                      = "status"
-	callRanges   rpc.Method[api.RangeQuery, report.Ranges]             = "ranges"
-	callHeat     rpc.Method[int, []api.Band]                           = "heat"
-	callTimeline rpc.Method[rpc.None, []api.Sample]                    = "timeline"
-	callEvents   rpc.Method[api.EventQuery, []api.Event]               = "events"
-	callMoves    rpc.Method[rpc.None, api.Moves]                       = "moves"
-	callSettings rpc.Method[rpc.None, []api.Setting]                   = "settings"
-	callSet      rpc.Method[api.Setting, rpc.None]                     = "set"
-	callPause    rpc.Method[bool, rpc.None]                            = "pause"
-	callHold     rpc.Method[time.Duration, rpc.None]                   = "hold"
-	callDrain    rpc.Method[api.DrainRequest, rpc.None]                = "drain"
-	callRaise    rpc.Method[coordinator.RaiseRequest, rpc.None]        = "raise"
+	callReport    rpc.Method[report.Report, report.Reply]               = "report"
+	callJoin      rpc.Method[coordinator.JoinRequest, *membership.List] = "join"
+	callStatus    rpc.Method[rpc.None, api.Status]                      = "status"
+	callRanges    rpc.Method[api.RangeQuery, report.Ranges]             = "ranges"
+	callHeat      rpc.Method[int, []api.Band]                           = "heat"
+	callTimeline  rpc.Method[rpc.None, []api.Sample]                    = "timeline"
+	callEvents    rpc.Method[api.EventQuery, []api.Event]               = "events"
+	callMoves     rpc.Method[rpc.None, api.Moves]                       = "moves"
+	callSettings  rpc.Method[rpc.None, []api.Setting]                   = "settings"
+	callSet       rpc.Method[api.Setting, rpc.None]                     = "set"
+	callPause     rpc.Method[bool, rpc.None]                            = "pause"
+	callHold      rpc.Method[time.Duration, rpc.None]                   = "hold"
+	callDrain     rpc.Method[api.DrainRequest, rpc.None]                = "drain"
+	callRecovered rpc.Method[coordinator.RecoveryEnd, rpc.None]         = "recovered"
+	callRaise     rpc.Method[coordinator.RaiseRequest, rpc.None]        = "raise"
 )
 
 // serve registers the handler of every call.
 func (a *Agent) serve() {
 	rpc.Handle(a.rpc, callHello, func(context.Context, rpc.None) (coordinator.Hello, error) { return a.hello(), nil })
+	rpc.Handle(a.rpc, callRecover, recovery.NewSurvivor(recoveryEnv{a}, recoveryHost{a.cfg.Disk, a}).Serve)
 	rpc.Handle(a.rpc, callMark, a.markDirectory)
 	asMember(a, callRelayJoin, func(ctx context.Context, req coordinator.JoinRequest) (*membership.List, error) {
 		return onPlanner(ctx, a, callJoin, req)
@@ -104,6 +108,9 @@ func (a *Agent) servePlanner() {
 	})
 	asPlanner(a, callRaise, func(p planner, ctx context.Context, req coordinator.RaiseRequest) (rpc.None, error) {
 		return rpc.None{}, p.Raise(ctx, req)
+	})
+	asPlanner(a, callRecovered, func(p planner, ctx context.Context, end coordinator.RecoveryEnd) (rpc.None, error) {
+		return rpc.None{}, p.RecordRecovery(ctx, end)
 	})
 	asPlanner(a, callDrain, func(p planner, ctx context.Context, d api.DrainRequest) (rpc.None, error) {
 		return rpc.None{}, p.Drain(ctx, d)

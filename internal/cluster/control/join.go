@@ -45,12 +45,15 @@ type JoinResult struct {
 // A joinState is the state of a node that is waiting to join.
 type joinState struct {
 	mu            sync.Mutex
-	request       *JoinRequest        // Nil until Join is called.
-	bootstrapping bool                // An Init is checking the join list, or has bootstrapped the cluster.
-	bootstrapped  chan wire.ClusterID // Passes the new cluster's ID from Init to Join.
+	request       *JoinRequest          // Nil until Join is called.
+	bootstrapping bool                  // An Init is checking the join list, or has bootstrapped the cluster.
+	bootstrapped  chan wire.ClusterID   // Passes the new cluster's ID from Init to Join.
+	enrolled      chan *membership.List // Passes to Join a list in which a recovery has entered this store.
 }
 
-func (l *joinState) init() { l.bootstrapped = make(chan wire.ClusterID) }
+func (l *joinState) init() {
+	l.bootstrapped, l.enrolled = make(chan wire.ClusterID), make(chan *membership.List)
+}
 
 // Join waits until a cluster on the join list takes this store in, or until
 // Init bootstraps one here. It fails only when ctx ends, or with a version.TooOldError.
@@ -61,14 +64,18 @@ func (a *Agent) Join(ctx context.Context, req JoinRequest) (JoinResult, error) {
 
 	var lastLogged string
 	for pause := time.Duration(0); ; pause = joinInterval {
+		var r *membership.List
+		var err error
 		select {
 		case <-ctx.Done():
 			return JoinResult{}, ctx.Err()
 		case cluster := <-a.joining.bootstrapped:
 			return JoinResult{Identity{Cluster: cluster, Node: membership.FirstNode, Token: req.Token, ClusterVersion: version.Binary}, true}, nil
+		case r = <-a.joining.enrolled:
+			err = r.Save(a.cfg.Dir)
 		case <-time.After(pause):
+			r, err = a.tryJoin(ctx, req)
 		}
-		r, err := a.tryJoin(ctx, req)
 		if err == nil {
 			member, _ := r.ByToken(req.Token)
 			return JoinResult{Identity: Identity{Cluster: r.Cluster, Node: member.ID, Token: req.Token, ClusterVersion: r.ClusterVersion}}, nil

@@ -23,7 +23,7 @@ const (
 	plannerTimeout         = 15 * time.Second
 )
 
-var errNoPlanner = api.Errorf(api.Unavailable, "there is no planner: check that most of the system range's nodes are up, and try again")
+var errNoPlanner = api.Errorf(api.Unavailable, "there is no planner: check that most of the system range's nodes are up, and try again; if they are gone for good, see `drover recover --help`")
 
 // A link is the state of the goroutines that drive this node's reporter.
 type link struct {

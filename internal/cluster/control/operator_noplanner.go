@@ -80,6 +80,7 @@ func (c census) report(route ranges.Route) ranges.Report {
 func (o *Operator) ownStatus(ctx context.Context) api.Status {
 	list, nodes := o.agent.MemberList(), o.agent.takeCensus(ctx)
 	s := api.Status{Cluster: list.Cluster.String(), Version: o.agent.ClusterVersion(), Stale: staleWithoutPlanner, Uneven: "there is no planner", Moves: api.MoveCounts{Paused: list.Paused}}
+	s.Recoveries = list.Recoveries
 	replicas, leaders := map[ranges.NodeID]int{}, map[ranges.NodeID]int{}
 	for route := range o.agent.rangeMap.All {
 		s.Ranges++

@@ -18,6 +18,11 @@ import (
 //   - two replicas have just read all of it, and agree. This takes a committed entry, so
 //     they lack nothing that was acknowledged. It is tried only if compare is set.
 func (o *Operator) Superseded(ctx context.Context, node ranges.NodeID, compare bool) bool {
+	// A range that a recovery has rebuilt from these files may have no second copy yet.
+	var fences ranges.Fences
+	if o.agent.onLoop(ctx, func(s *store.Store) { fences = s.Fences() }) != nil || !o.agent.rangeMap.Healed(fences) {
+		return false
+	}
 	proved := map[ranges.RangeID]bool{}
 	for range verifyRounds {
 		checks, ok := o.dependingOn(ctx, node, proved)

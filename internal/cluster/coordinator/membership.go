@@ -167,11 +167,11 @@ func (c *Coordinator) updateMemberList(ctx context.Context, change func(*members
 	s := &c.system
 	s.memberListMu.Lock()
 	defer s.memberListMu.Unlock()
-	stored, err := s.do(ctx, wire.Request{Op: wire.Get, Key: []byte(memberListKey)})
+	stored, err := s.do(ctx, wire.Request{Op: wire.Get, Key: []byte(MemberListKey)})
 	if err != nil {
 		return err
 	}
-	old, write := c.MemberList, wire.Request{Op: wire.PutIfAbsent, Key: []byte(memberListKey)}
+	old, write := c.MemberList, wire.Request{Op: wire.PutIfAbsent, Key: []byte(MemberListKey)}
 	if stored.Code == wire.OK {
 		old, err = membership.Decode(stored.Value)
 		if err != nil {
@@ -252,6 +252,9 @@ func (c *Coordinator) recordChanges(old, r *membership.List) {
 	if r.ClusterVersion != old.ClusterVersion {
 		c.record(api.Event{Kind: api.EventSetting, Reason: fmt.Sprintf("the upgrade to version %v was finished", r.ClusterVersion)})
 	}
+	if last := r.LastRecovery(); last != old.LastRecovery() {
+		c.record(api.Event{Kind: api.EventSetting, Reason: fmt.Sprintf("recovery %d has ended: `drover status` sums it up", last)})
+	}
 	if r.Paused && !old.Paused {
 		c.record(api.Event{Kind: api.EventSetting, Reason: "balancing and drains were paused"})
 	} else if old.Paused && !r.Paused {
@@ -266,7 +269,7 @@ func describeChange(was, m membership.Member) string {
 	case m.Removed && !was.Removed:
 		return "node is removed: it holds nothing"
 	case m.Retired && !was.Retired:
-		return "node is dead: its disk could not be trusted, and a new store has retired it"
+		return "node is dead: a new store has retired it, or a recovery has given it up"
 	case m.Displaced && !was.Displaced:
 		return "node is dead: another store has its address"
 	case m.Dead && !was.Dead:

@@ -53,7 +53,7 @@ func (c *Coordinator) Status(ctx context.Context) (api.Status, error) {
 	s := api.Status{
 		Cluster: c.memberList.Cluster.String(), Version: c.memberList.ClusterVersion, Planner: c.Self,
 		Ranges: sum.Ranges, Unavailable: sum.Unavailable + c.countOutages(now), UnderReplicated: sum.UnderReplicated,
-		Moves: c.moveCounts(sum, c.planner.Moves()), Stale: c.whyStale(now, sum),
+		Moves: c.moveCounts(sum, c.planner.Moves()), Stale: c.whyStale(now, sum), Recoveries: c.memberList.Recoveries,
 	}
 	for _, m := range c.memberList.Members {
 		s.Nodes = append(s.Nodes, c.describeNode(m))

@@ -13,7 +13,7 @@ import (
 
 // The keys of the system range.
 const (
-	memberListKey = "roster"
+	MemberListKey = "roster"
 	ledgerKey     = "moves"
 	countdownsKey = "countdowns"
 )

@@ -17,6 +17,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/api"
 )
 
 const (
@@ -51,7 +52,7 @@ type Member struct {
 	Dead bool `json:"dead,omitempty"`
 	// Displaced is Dead because another store has its address.
 	Displaced bool `json:"displaced,omitempty"`
-	// Retired is Dead for good, because its disk cannot be trusted.
+	// Retired is Dead for good, because its disk cannot be trusted or a recovery has barred it.
 	Retired  bool `json:"retired,omitempty"`
 	Draining bool `json:"draining,omitempty"`
 	// Removed says that it was Leaving, and has been emptied.
@@ -82,6 +83,10 @@ type List struct {
 	// A node whose binary is older must neither adopt the list nor pass it on, since it would drop
 	// the fields that it does not know.
 	ClusterVersion version.Version `json:"cluster_version"`
+
+	// Bar is that of the latest recovery, which also bars all that earlier ones did.
+	Bar        ranges.Bar           `json:"bar,omitzero"`
+	Recoveries []api.RecoveryRecord `json:"recoveries,omitempty"`
 }
 
 // Alone returns the member list of a node that knows of no other.

@@ -60,6 +60,20 @@ func writeFile(path string, body any) (err error) {
 	if err != nil {
 		return err
 	}
+	return replaceFile(path, text)
+}
+
+// SaveReport durably keeps v as JSON for people to read, and returns the file's path.
+func (d *Dir) SaveReport(name string, v any) (string, error) {
+	text, err := json.MarshalIndent(v, "", "  ")
+	if err != nil {
+		return "", err
+	}
+	path := filepath.Join(d.path, name+".json")
+	return path, replaceFile(path, text)
+}
+
+func replaceFile(path string, text []byte) error {
 	f, err := os.Create(path + ".new")
 	if err != nil {
 		return err

@@ -52,4 +52,9 @@ type Identity struct {
 
 	// RangeIDs bounds the range numbers that the store may have given out.
 	RangeIDs uint64 `json:"range_ids"`
+
+	// Bar and Fences are what recoveries have bound the store to. They are here so that it cannot
+	// lose them and keep its identity. Fences is an encoded ranges.Fences.
+	Bar    ranges.Bar `json:"bar,omitzero"`
+	Fences []byte     `json:"fences,omitempty"`
 }

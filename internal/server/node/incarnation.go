@@ -69,6 +69,7 @@ func runIncarnation(ctx context.Context, cfg Config, dir *identity.Dir) error {
 	inc := &incarnation{cfg: cfg, dir: dir, ports: ports, witness: witness, registry: prometheus.NewRegistry()}
 	inc.failed, inc.fail = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer inc.fail(nil)
+	witness.barred = inc.barred
 	inc.notReady("starting")
 	inc.openPorts()
 
@@ -140,7 +141,7 @@ func (inc *incarnation) openPorts() {
 			Addr: inc.ports.advertised, RESP: inc.ports.public(inc.ports.resp), HTTP: inc.ports.public(inc.ports.http), Zone: inc.cfg.Zone,
 			Version: version.Binary,
 		},
-		RecordVersion: inc.dir.RecordVersion, MarkDirectory: inc.dir.Mark,
+		RecordVersion: inc.dir.RecordVersion, MarkDirectory: inc.dir.Mark, Disk: recoveryDisk{inc},
 	})
 	inc.operator = control.NewOperator(inc.control)
 	inc.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))

@@ -64,7 +64,10 @@ func (inc *incarnation) openStoreHost(ctx context.Context) (*storeHost, error) {
 	if err := h.openFiles(ctx); err != nil {
 		return nil, err
 	}
-	var err error
+	fences, err := ranges.DecodeFences(h.id.Fences)
+	if err != nil {
+		return nil, fmt.Errorf("the fences in this store's identity: %w", err)
+	}
 	h.loop, err = newLoop(h.budget.inbox, h.meter)
 	if err != nil {
 		return nil, err
@@ -80,7 +83,7 @@ func (inc *incarnation) openStoreHost(ctx context.Context) (*storeHost, error) {
 	h.connect()
 
 	h.store, err = store.Open(store.Config{
-		Node: h.id.Node, Boot: h.id.History.Latest().Boot, QuorumReads: inc.cfg.QuorumReads,
+		Node: h.id.Node, Boot: h.id.History.Latest().Boot, QuorumReads: inc.cfg.QuorumReads, Fences: fences,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), SessionBudget: h.budget.sessions(), MaxPinnedBytes: inc.cfg.Platform.MaxPinnedBytes,
 		FlushAfter: store.UsualFlushAfter * time.Duration(h.dataOptions(true).MemtableBytes()/engine.UsualMemtableBytes),
 	}, env{h}, h.raftLog, h.db)

@@ -72,6 +72,8 @@ func checkSightings(id identity.Identity, history identity.History, join []strin
 		case t.Cluster != id.Cluster:
 		case t.Node == id.Node && t.Running:
 			return fmt.Errorf("%w at %s", errTwin, addr)
+		case t.Barred:
+			verdict = fmt.Errorf("%w, says %s", errBarred, addr)
 		case verdict == nil:
 			verdict = history.Explain(t.Seen)
 			if verdict != nil {

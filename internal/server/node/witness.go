@@ -35,6 +35,7 @@ type sightingReport struct {
 	Node    ranges.NodeID     `json:"node"`
 	Running bool              `json:"running"` // Its store has been verified, and is serving.
 	Seen    identity.Sighting `json:"seen"`
+	Barred  bool              `json:"barred,omitempty"` // A recovery has given up the store that asks.
 
 	ClusterVersion version.Version `json:"cluster_version"`
 }
@@ -48,6 +49,7 @@ type witness struct {
 	process uint64
 	running atomic.Bool
 	booted  chan struct{} // Signals a peer's new boot, which is saved at once.
+	barred  func(ranges.NodeID) bool
 
 	mu    sync.Mutex
 	trust map[ranges.NodeID]*trust
@@ -73,6 +75,7 @@ func newWitness(dir *identity.Dir, log *slog.Logger) (*witness, error) {
 	return &witness{
 		Witness: identity.NewWitness(seen), dir: dir, log: log, process: rand.Uint64(),
 		booted: make(chan struct{}, 1), trust: map[ranges.NodeID]*trust{},
+		barred: func(ranges.NodeID) bool { return false },
 	}, nil
 }
 
@@ -85,6 +88,9 @@ func (w *witness) vouch(from ranges.NodeID, encoded string) (context.Context, er
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.barred(from) {
+		return nil, fmt.Errorf("%v: %w", from, errBarred)
+	}
 	if err := w.Admit(from, history); err != nil {
 		return nil, fmt.Errorf("%v: %w", from, err)
 	}
@@ -102,6 +108,17 @@ func (w *witness) vouch(from ranges.NodeID, encoded string) (context.Context, er
 		}
 	}
 	return t.ctx, nil
+}
+
+// cutOffBarred closes the connections of the stores that are barred.
+func (w *witness) cutOffBarred() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for id, t := range w.trust {
+		if w.barred(id) {
+			t.revoke()
+		}
+	}
 }
 
 // keep saves the sightings as they change, and once more when ctx ends. A save that fails
@@ -137,6 +154,6 @@ func (w *witness) ServeHTTP(rw http.ResponseWriter, r *http.Request) {
 	id := w.dir.Identity()
 	_ = json.NewEncoder(rw).Encode(sightingReport{ // An error only means that the asker has gone.
 		Process: w.process, Cluster: id.Cluster, Node: id.Node, ClusterVersion: id.ClusterVersion,
-		Running: w.running.Load(), Seen: w.Seen(ranges.NodeID(asker)),
+		Running: w.running.Load(), Seen: w.Seen(ranges.NodeID(asker)), Barred: w.barred(ranges.NodeID(asker)),
 	})
 }

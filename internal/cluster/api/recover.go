@@ -1,0 +1,88 @@
+package api
+
+import (
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
+)
+
+// A NodeName names a node by its ID, or else by one of its addresses.
+type NodeName struct {
+	ID   ranges.NodeID `json:"id,omitempty"`
+	Addr string        `json:"addr,omitempty"`
+}
+
+// A RecoverRequest asks for the keys of every range that can no longer commit to be rebuilt.
+type RecoverRequest struct {
+	Lost       []NodeName `json:"lost"`        // The stores that are gone for good.
+	AllowEmpty bool       `json:"allow_empty"` // Keys of which no copy can be read are to be recreated as empty.
+	Yes        bool       `json:"yes"`         // Without it nothing changes, and the answer is only a plan.
+}
+
+// A Recovery is what a recovery would do, or has done.
+type Recovery struct {
+	RecoveryRecord
+	Survivors []ranges.NodeID `json:"survivors"`
+
+	// Needed is false if carrying out the plan would achieve nothing.
+	Needed bool `json:"needed"`
+	// Finishes is the version to which it raises the cluster's, if an upgrade was not finished.
+	Finishes version.Version `json:"finishes,omitzero"`
+
+	Working int        `json:"working"` // The user ranges that can commit, and are left alone.
+	System  *DeadSpan  `json:"system,omitempty"`
+	Spans   []DeadSpan `json:"spans"` // All other user keys, in order.
+
+	// Interrupted are the keys that earlier recoveries rebuilt, without getting to say so.
+	// Like Spans, they may have lost their latest writes.
+	Interrupted []KeySpan `json:"interrupted,omitempty"`
+
+	Notes   []string         `json:"notes,omitempty"`   // About kept files that could not be read.
+	Earlier []RecoveryRecord `json:"earlier,omitempty"` // The recoveries that the cluster has had.
+}
+
+// A RecoveryRecord is what the member list keeps of a recovery, for ever.
+type RecoveryRecord struct {
+	Number  ranges.Recovery `json:"number"` // Zero in a plan.
+	Time    time.Time       `json:"time"`
+	Lost    []ranges.NodeID `json:"lost"`
+	Rebuilt int             `json:"rebuilt"` // How many spans may have lost their latest writes.
+	Emptied int             `json:"emptied"` // How many were recreated without their keys.
+	Missing int             `json:"missing"` // How many were left unavailable, for want of a copy.
+}
+
+// A KeySpan is the keys from Start up to but not including End. An empty End is no bound.
+type KeySpan struct {
+	Start Key `json:"start"`
+	End   Key `json:"end"`
+}
+
+// KeySpanOf returns the JSON form of a span.
+func KeySpanOf(s ranges.Span) KeySpan { return KeySpan{Key(s.Start), Key(s.End)} }
+
+// Span is the inverse of KeySpanOf.
+func (s KeySpan) Span() ranges.Span { return ranges.Span{Start: string(s.Start), End: string(s.End)} }
+
+// A Remedy is what becomes of dead keys.
+type Remedy string
+
+const (
+	Rebuilt Remedy = "rebuilt" // From a copy and the logs. They may lack their latest writes.
+	Emptied Remedy = "emptied" // No copy can be read, and they start again with no values.
+	Missing Remedy = "missing" // No copy can be read, and they stay unavailable.
+)
+
+// A DeadSpan is keys whose range can no longer commit.
+type DeadSpan struct {
+	KeySpan
+	Remedy  Remedy `json:"remedy"`
+	Damaged bool   `json:"damaged,omitempty"` // Their best copy cannot be read here.
+
+	// The copy from which they are rebuilt.
+	Node    ranges.NodeID  `json:"node,omitempty"`
+	Dir     string         `json:"dir,omitempty"` // Within the node's directory, if it is among kept files.
+	Range   ranges.RangeID `json:"range,omitempty"`
+	Bytes   int64          `json:"bytes,omitempty"`   // Of the whole copy; an estimate.
+	Entries int            `json:"entries,omitempty"` // Of that range's logs, which the copy has not applied.
+}

@@ -1,0 +1,185 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/membership"
+	"github.com/drover-kv/drover/internal/cluster/recovery/plan"
+)
+
+// A census is the nodes that take part in a recovery.
+type census struct {
+	plan.Census
+	survivors []roll // By ID.
+	lost      []ranges.NodeID
+
+	// joining are the nodes that wait to join, and have kept files of the store that they retired.
+	joining []roll
+}
+
+// takeCensus asks the node at self, and every node that it or any of the others knows of.
+func takeCensus(ctx context.Context, env Env, self string, named []api.NodeName) (*census, error) {
+	first, err := methodRoll.call(ctx, env, self, true)
+	if err != nil {
+		return nil, err
+	} else if first.Members == nil {
+		return nil, api.Errorf(api.NotBootstrapped, "this node belongs to no cluster yet: give --addr the address of one that has survived")
+	}
+	c := &census{Census: plan.Census{Members: first.Members}}
+	var silent []string
+	for asked, next := []string{}, []string{self}; len(next) > 0; {
+		rolls := make([]*roll, len(next))
+		err := env.Each(len(next), func(i int) (err error) {
+			rolls[i], err = askRoll(ctx, env, next[i], first.Members.Cluster)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		var heard []string
+		for i, r := range rolls {
+			if r == nil {
+				silent = append(silent, next[i])
+				continue
+			}
+			c.add(*r)
+			heard = append(heard, r.Addresses...)
+		}
+		asked = append(asked, next...)
+		slices.Sort(heard)
+		next = slices.DeleteFunc(slices.Compact(heard), func(addr string) bool { return slices.Contains(asked, addr) })
+	}
+	slices.SortFunc(c.survivors, func(a, b roll) int { return cmp.Compare(a.Self.ID, b.Self.ID) })
+	if err := c.askSilent(ctx, env, silent); err != nil {
+		return nil, err
+	}
+	ids, lost, err := plan.Sort(c.Census, named)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range ids {
+		if !slices.Contains(c.survivorIDs(), id) {
+			return nil, api.Errorf(api.Refused, "%v answers other nodes, but not %s: mend the network between them", id, self)
+		}
+	}
+	if c.interrupted() { // It may have retired its lost stores already.
+		lost = append(lost, c.Bar.Lost...)
+		slices.Sort(lost)
+	}
+	c.lost = slices.Compact(lost)
+	return c, nil
+}
+
+// askRoll returns nil if no node of the cluster answers at addr.
+func askRoll(ctx context.Context, env Env, addr string, cluster wire.ClusterID) (*roll, error) {
+	hello, err := env.Hello(ctx, addr)
+	if err != nil || hello.Cluster != cluster && hello.Cluster != 0 {
+		return nil, ctx.Err()
+	} else if hello.Token == 0 {
+		return nil, api.Errorf(api.Unavailable, "%s is still starting: if that lasts, its log says why", addr)
+	}
+	r, err := methodRoll.call(ctx, env, addr, true)
+	switch {
+	case api.CodeOf(err) == api.NotFound && hello.Cluster == cluster:
+		return nil, api.Errorf(api.Refused, "%s runs a version older than %v, which cannot take part: restart it with this one, "+
+			"or if it is to be given up, stop it for good", addr, membership.RecoveryVersion)
+	case api.CodeOf(err) == api.NotFound, err == nil && (r.Members == nil || r.Members.Cluster != cluster):
+		return nil, nil // It has never been in this cluster.
+	case err != nil:
+		return nil, api.Errorf(api.CodeOf(err), "%s: %v", addr, err)
+	}
+	return &r, nil
+}
+
+// add takes in a node's answer, which may have come from another of its addresses before.
+func (c *census) add(r roll) {
+	if slices.ContainsFunc(slices.Concat(c.survivors, c.joining), func(other roll) bool { return other.Self.Token == r.Self.Token }) {
+		return
+	}
+	if r.Members.Version > c.Members.Version {
+		c.Members = r.Members
+	}
+	for _, bar := range []ranges.Bar{r.Bar, r.Members.Bar} {
+		if cmp.Or(cmp.Compare(bar.Recovery, c.Bar.Recovery), cmp.Compare(bar.Below, c.Bar.Below)) > 0 {
+			c.Bar = bar
+		}
+	}
+	c.Named, c.Retired = append(c.Named, r.Named...), append(c.Retired, r.Retired)
+	if r.Self.ID != 0 {
+		c.survivors, c.Answer = append(c.survivors, r), append(c.Answer, r.Self.ID)
+	} else if r.HasKept {
+		c.joining = append(c.joining, r)
+	}
+}
+
+// askSilent has every survivor try the addresses at which this node has found nobody.
+func (c *census) askSilent(ctx context.Context, env Env, silent []string) error {
+	answers, err := callAll(ctx, env, c.survivors, methodReach, silent)
+	for _, hello := range slices.Concat(answers...) {
+		if hello.Cluster == c.Members.Cluster && hello.Node != 0 {
+			c.Answer = append(c.Answer, hello.Node)
+		}
+	}
+	return err
+}
+
+// interrupted reports whether the latest recovery has left no record.
+func (c *census) interrupted() bool { return c.Bar.Recovery > c.Members.LastRecovery() }
+
+func (c *census) survivorIDs() (ids []ranges.NodeID) {
+	for _, r := range c.survivors {
+		ids = append(ids, r.Self.ID)
+	}
+	return ids
+}
+
+// unknownIDs is how many node IDs a lost planner may have given out without any survivor's hearing of it.
+const unknownIDs = 10_000
+
+// nextNode returns an ID beyond all that the survivors know of.
+func (c *census) nextNode() ranges.NodeID {
+	return max(c.Members.NextNode, c.Bar.Below, slices.Max(slices.Concat(c.Named, c.Answer, c.Retired))+1)
+}
+
+// joinTimeout is how long a node that waits to join may take to do so, once there is a planner.
+const joinTimeout = time.Minute
+
+// awaitJoined returns when each of the nodes runs a store.
+func awaitJoined(ctx context.Context, env Env, nodes []roll) error {
+	return retry(ctx, env, joinTimeout, func() error {
+		rolls, err := callAll(ctx, env, nodes, methodRoll, true)
+		if i := slices.IndexFunc(rolls, func(r roll) bool { return r.Self.ID == 0 }); err == nil && i >= 0 {
+			return api.Errorf(api.Unavailable, "%s has kept files that may be needed, but does not join the cluster: see its log", rolls[i].Self.Addr)
+		}
+		return err
+	})
+}
+
+// retry calls f until it succeeds or fails for good, for about as long as timeout.
+func retry(ctx context.Context, env Env, timeout time.Duration, f func() error) error {
+	const pause = 250 * time.Millisecond
+	for waited := time.Duration(0); ; waited += pause {
+		if err := f(); api.CodeOf(err) != api.Unavailable || waited >= timeout {
+			return err
+		}
+		if err := env.Sleep(ctx, pause); err != nil {
+			return err
+		}
+	}
+}
+
+// callAll makes the same call on each of the nodes.
+func callAll[In, Out any](ctx context.Context, env Env, nodes []roll, m method[In, Out], in In) ([]Out, error) {
+	answers := make([]Out, len(nodes))
+	err := env.Each(len(nodes), func(i int) (err error) {
+		answers[i], err = m.call(ctx, env, nodes[i].Self.Addr, in)
+		return err
+	})
+	return answers, err
+}

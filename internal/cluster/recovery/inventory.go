@@ -1,0 +1,291 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/recovery/plan"
+	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
+	"github.com/drover-kv/drover/internal/kv/store"
+)
+
+// KeptFiles are what a node has kept of stores that it retired, and of its data from before damage.
+type KeptFiles interface {
+	// Kept names the directories that hold a cluster's data, and those that hold its logs.
+	Kept(wire.ClusterID) (data, logs []string, err error)
+	// These open one of them, and change nothing that it holds.
+	OpenData(dir string) (Archive, error)
+	OpenLog(dir string) (*raftlog.Log, error)
+}
+
+// A reader is the data of a store or of an Archive.
+type reader interface {
+	Get(space engine.Space, key, buf []byte) (value []byte, found bool, err error)
+	Scan(space engine.Space, span ranges.Span, visit func(key, value []byte) bool) error
+}
+
+// An Archive is kept data. See engine.Archive.
+type Archive interface {
+	reader
+	Load() (map[engine.Home][]engine.Record, error)
+	Unreadable(engine.Space, ranges.Span) (ranges.Spans, error)
+	Close()
+}
+
+// archives holds kept files open from a recovery's first use of them until its end, or else
+// until the next begins. It lets one goroutine at a time use them.
+type archives struct {
+	files KeptFiles
+
+	mu   sync.Mutex
+	data map[string]*openData
+	logs map[string]*raftlog.Log
+}
+
+type openData struct {
+	Archive
+	records map[engine.Home][]engine.Record
+}
+
+func (a *archives) withData(dir string, f func(*openData) error) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.data[dir] == nil {
+		archive, err := a.files.OpenData(dir)
+		if err != nil {
+			return err
+		}
+		records, err := archive.Load()
+		if err != nil {
+			archive.Close()
+			return err
+		}
+		a.data = with(a.data, dir, &openData{archive, records})
+	}
+	return f(a.data[dir])
+}
+
+func (a *archives) withLog(dir string, f func(*raftlog.Log) error) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.logs[dir] == nil {
+		log, err := a.files.OpenLog(dir)
+		if err != nil {
+			return err
+		}
+		a.logs = with(a.logs, dir, log)
+	}
+	return f(a.logs[dir])
+}
+
+func with[V any](m map[string]V, key string, value V) map[string]V {
+	if m == nil {
+		m = map[string]V{}
+	}
+	m[key] = value
+	return m
+}
+
+func (a *archives) close() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, data := range a.data {
+		data.Close()
+	}
+	for _, log := range a.logs {
+		_ = log.Close() // Nothing was written.
+	}
+	a.data, a.logs = nil, nil
+}
+
+// An archiveReader reads the kept data in one directory.
+type archiveReader struct {
+	archives *archives
+	dir      string
+}
+
+func (r archiveReader) Get(space engine.Space, key, buf []byte) (value []byte, found bool, err error) {
+	err = r.archives.withData(r.dir, func(data *openData) error {
+		value, found, err = data.Get(space, key, buf)
+		return err
+	})
+	return value, found, err
+}
+
+func (r archiveReader) Scan(space engine.Space, span ranges.Span, visit func(key, value []byte) bool) error {
+	return r.archives.withData(r.dir, func(data *openData) error { return data.Scan(space, span, visit) })
+}
+
+type inventoryRequest struct {
+	Cluster wire.ClusterID
+	Dead    ranges.Fence
+}
+
+// wants returns the dead keys that a replica holds.
+func (req inventoryRequest) wants(d *ranges.Descriptor) ranges.Spans {
+	if d.ID != ranges.SystemRange {
+		return req.Dead.Spans.Within(d.Span)
+	} else if req.Dead.System {
+		return ranges.Spans{d.Span}
+	}
+	return nil
+}
+
+// An inventory is one node's copies of dead keys, and all its logs. Even the log of a working range
+// may be needed, to carry a copy from before a split into the part that is dead.
+type inventory struct {
+	Copies []plan.Copy
+	Logs   []plan.Log
+	Notes  []string
+}
+
+func (s *Survivor) inventory(ctx context.Context, req inventoryRequest) (inventory, error) {
+	self, inv := s.host.Self(), new(inventory)
+	if self.ID != 0 {
+		if err := s.host.OnLoop(ctx, func(st *store.Store) { inv.addStore(plan.Place{Node: self.ID}, st, req) }); err != nil {
+			return inventory{}, err
+		}
+	}
+	s.archives.close() // The directories may have changed since.
+	data, logs, err := s.host.Kept(req.Cluster)
+	if err != nil {
+		return inventory{}, fmt.Errorf("list the files that %s has kept: %w", self.Addr, err)
+	}
+	// Files that cannot be read at all must not stand in the way for ever.
+	note := func(dir string, err error) {
+		if err != nil {
+			inv.Notes = append(inv.Notes, fmt.Sprintf("%s at %s cannot be read: %v", dir, self.Addr, err))
+		}
+	}
+	for _, dir := range data {
+		note(dir, s.archives.withData(dir, func(data *openData) error { return inv.addData(ctx, plan.Place{Node: self.ID, Dir: dir}, data, req) }))
+	}
+	for _, dir := range logs {
+		note(dir, s.archives.withLog(dir, func(log *raftlog.Log) error {
+			for g := range log.Groups() {
+				inv.addLog(plan.Place{Node: self.ID, Dir: dir}, g)
+			}
+			return nil
+		}))
+	}
+	return *inv, ctx.Err()
+}
+
+func (inv *inventory) addStore(place plan.Place, st *store.Store, req inventoryRequest) {
+	for _, id := range st.Held() {
+		state, log := st.Holding(id)
+		if state != nil && len(req.wants(state.Desc)) > 0 {
+			inv.Copies = append(inv.Copies, copyOf(place, state))
+		}
+		if log != nil {
+			inv.addLog(place, log)
+		}
+	}
+}
+
+// addData reads every dead key in data, to learn which of them can be read.
+func (inv *inventory) addData(ctx context.Context, place plan.Place, data *openData, req inventoryRequest) error {
+	for _, home := range slices.SortedFunc(maps.Keys(data.records), engine.Home.Compare) {
+		state, err := statemachine.Load(home, data.records[home])
+		if err != nil {
+			return err
+		}
+		wanted, c := req.wants(state.Desc), copyOf(place, state)
+		for _, span := range wanted {
+			unreadable, err := data.Unreadable(home.Space, span)
+			if err != nil {
+				return err
+			}
+			c.Unreadable = append(c.Unreadable, unreadable...)
+		}
+		if len(wanted) > 0 {
+			inv.Copies = append(inv.Copies, c)
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func copyOf(place plan.Place, state *statemachine.State) plan.Copy {
+	return plan.Copy{
+		Place: place, Space: state.Home.Space, Desc: state.Desc,
+		Applied: plan.Position{Index: state.Applied, Term: state.AppliedTerm}, Bytes: state.Size.Credible(),
+	}
+}
+
+func (inv *inventory) addLog(place plan.Place, g *raftlog.Group) {
+	if g.Last() == g.Truncated() {
+		return
+	}
+	term := func(i ranges.Index) ranges.Term {
+		term, _ := g.Term(i)
+		return term
+	}
+	log := plan.Log{
+		Place: place, Range: g.ID(), Replica: g.State().Replica,
+		Base: plan.Position{Index: g.Truncated(), Term: term(g.Truncated())}, Unreadable: g.AllLost(),
+	}
+	for i := g.Truncated() + 1; i <= g.Last(); i++ {
+		if term(i) != term(i+1) {
+			log.Ends = append(log.Ends, plan.Position{Index: i, Term: term(i)})
+		}
+	}
+	inv.Logs = append(inv.Logs, log)
+}
+
+// fetchBytes bounds the entries in one answer, for which the store's loop may have to read the disk.
+const fetchBytes = 1 << 20
+
+type entriesRequest struct {
+	Range ranges.RangeID
+	plan.Segment
+}
+
+// An entry is what a replay needs of one of Raft's.
+type entry struct {
+	Type raftpb.EntryType
+	Data []byte
+}
+
+// entries returns the first entries of a segment, and at least one.
+func (s *Survivor) entries(ctx context.Context, req entriesRequest) ([]entry, error) {
+	var found []entry
+	read := func(g *raftlog.Group) error {
+		if g == nil || req.First <= g.Truncated() || req.Last > g.Last() {
+			return errChanged(req.Range)
+		}
+		loaded, err := g.Entries(req.First, req.Last+1, fetchBytes)
+		for _, e := range loaded {
+			if ranges.Term(e.GetTerm()) != req.Term {
+				return errChanged(req.Range)
+			}
+			found = append(found, entry{e.GetType(), e.Data})
+		}
+		return err
+	}
+	var result error
+	if req.Dir != "" {
+		result = s.archives.withLog(req.Dir, func(log *raftlog.Log) error { return read(log.Lookup(req.Range)) })
+	} else if err := s.host.OnLoop(ctx, func(st *store.Store) { _, g := st.Holding(req.Range); result = read(g) }); err != nil {
+		return nil, err
+	}
+	return found, result
+}
+
+// errChanged ends a recovery that has drawn on a lagging replica of a working range, which has since
+// moved on. The next will find what that replica has become.
+func errChanged(id ranges.RangeID) error {
+	return api.Errorf(api.Unavailable, "a replica of %v has changed while it was being read", id)
+}

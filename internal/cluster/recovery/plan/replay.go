@@ -1,0 +1,92 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// A Position names one entry of a range's log.
+type Position struct {
+	Index ranges.Index
+	Term  ranges.Term
+}
+
+// A Log is the outline of one replica's Raft log.
+type Log struct {
+	Place
+	Range   ranges.RangeID
+	Replica ranges.ReplicaID
+
+	// Base is the entry before the first. Ends has the last entry of each term that follows it.
+	Base Position
+	Ends []Position
+
+	Unreadable []ranges.Index // In order.
+}
+
+func (l *Log) last() Position {
+	if len(l.Ends) == 0 {
+		return l.Base
+	}
+	return l.Ends[len(l.Ends)-1]
+}
+
+// termAt returns the term of an entry, or zero if l does not reach it.
+func (l *Log) termAt(index ranges.Index) ranges.Term {
+	if index == l.Base.Index {
+		return l.Base.Term
+	}
+	if i := slices.IndexFunc(l.Ends, func(end Position) bool { return end.Index >= index }); i >= 0 && index > l.Base.Index {
+		return l.Ends[i].Term
+	}
+	return 0
+}
+
+// compare puts first the log that is more up to date, as Raft's elections judge that.
+func (l *Log) compare(other *Log) int {
+	return cmp.Or(cmp.Compare(other.last().Term, l.last().Term), cmp.Compare(other.last().Index, l.last().Index), l.Place.compare(other.Place))
+}
+
+// A Segment is consecutive entries of one term, to be read from one log.
+type Segment struct {
+	Place
+	Term        ranges.Term
+	First, Last ranges.Index
+}
+
+// Replay returns the entries to apply to a copy of the range that desc describes, which has applied
+// through at, given that range's surviving logs.
+//
+// Each next entry comes from the most up-to-date log that holds the one before, which
+// need not be the copy's own. Entries that are not known to have committed are included: the leader
+// that acknowledged them may be lost, and no survivor may have heard.
+func Replay(desc *ranges.Descriptor, at Position, logs []Log) (segments []Segment) {
+	logs = slices.SortedFunc(slices.Values(logs), func(a, b Log) int { return a.compare(&b) })
+	if desc.ID == ranges.SystemRange {
+		// Each recovery starts this range's log afresh, so the same index and term may name another entry.
+		logs = slices.DeleteFunc(logs, func(l Log) bool { return l.Replica.SystemRecovery() != desc.Generation.Recovery() })
+	}
+	for {
+		next := Position{Index: at.Index + 1}
+		// Only a log with that very entry may stand in for one in which it is unreadable.
+		source := slices.IndexFunc(logs, func(l Log) bool {
+			if l.termAt(at.Index) != at.Term || l.termAt(next.Index) == 0 {
+				return false
+			}
+			next.Term = cmp.Or(next.Term, l.termAt(next.Index))
+			_, unreadable := slices.BinarySearch(l.Unreadable, next.Index)
+			return l.termAt(next.Index) == next.Term && !unreadable
+		})
+		if source < 0 {
+			return segments
+		}
+		if n, place := len(segments), logs[source].Place; n > 0 && segments[n-1].Place == place && segments[n-1].Term == next.Term {
+			segments[n-1].Last++
+		} else {
+			segments = append(segments, Segment{Place: place, Term: next.Term, First: next.Index, Last: next.Index})
+		}
+		at = next
+	}
+}

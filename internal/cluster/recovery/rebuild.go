@@ -1,0 +1,316 @@
+package recovery
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/membership"
+	"github.com/drover-kv/drover/internal/cluster/recovery/plan"
+	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
+	"github.com/drover-kv/drover/internal/kv/store"
+)
+
+// A job is what one survivor is to rebuild.
+type job struct {
+	Bar    ranges.Bar
+	Report api.Recovery
+
+	System    *systemJob
+	Stretches []plan.Stretch // One without a copy is to be empty.
+
+	Logs      []plan.Log // Of all nodes.
+	Survivors []membership.Member
+}
+
+type systemJob struct {
+	From    *plan.Copy // Nil if there is none. The member list is all that a cluster cannot do without.
+	Members *membership.List
+}
+
+func (s *Survivor) rebuild(ctx context.Context, j job) (none, error) {
+	if err := s.host.SaveReport(j.Report); err != nil {
+		return false, err
+	}
+	logs := map[ranges.RangeID][]plan.Log{}
+	for _, log := range j.Logs {
+		logs[log.Range] = append(logs[log.Range], log)
+	}
+	build := func(stretch plan.Stretch, system *systemJob) error {
+		b := &builder{Survivor: s, job: &j, logs: logs, system: system, from: stretch.From, changes: map[string]change{}}
+		state, err := b.open(ctx)
+		if err == nil {
+			err = b.replay(ctx, state, stretch.Span)
+		}
+		if err != nil {
+			return api.Errorf(api.CodeOf(err), "%v cannot rebuild %v: %v", s.host.Self().ID, stretch.Span, err)
+		}
+		return nil
+	}
+	if j.System != nil {
+		if err := build(plan.Stretch{From: j.System.From}, j.System); err != nil {
+			return false, err
+		}
+	}
+	for _, stretch := range j.Stretches {
+		if err := build(stretch, nil); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// A builder rebuilds one stretch. It leaves the copy as it is: what the logs change is kept in
+// memory, and merged with the copy into a fresh space.
+type builder struct {
+	*Survivor
+	job    *job
+	logs   map[ranges.RangeID][]plan.Log
+	system *systemJob // Set if the stretch is the system range.
+
+	db      engine.Engine
+	from    *plan.Copy // Nil if the stretch is to be empty.
+	data    reader     // Of from.
+	changes map[string]change
+}
+
+// A change is what a key holds after the replay.
+type change struct {
+	value   []byte
+	deleted bool
+}
+
+// open returns the state of the copy, which the caller may change.
+func (b *builder) open(ctx context.Context) (*statemachine.State, error) {
+	var records []engine.Record
+	err := b.during(ctx, b.job.Bar.Recovery, func(st *store.Store) error {
+		b.db = st.Engine()
+		state, err := b.inStore(st)
+		if state != nil {
+			b.data, records = b.db, state.Records()
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if b.from == nil {
+		return statemachine.New(0, &ranges.Descriptor{}), nil // No range has this ID, and so no log.
+	}
+	home := engine.Home{Space: b.from.Space, Range: b.from.Desc.ID}
+	if b.from.Dir != "" {
+		b.data = archiveReader{&b.archives, b.from.Dir}
+		if err := b.archives.withData(b.from.Dir, func(data *openData) error { records = data.records[home]; return nil }); err != nil {
+			return nil, err
+		}
+	}
+	return statemachine.Load(home, records)
+}
+
+// inStore returns the state of the copy if that is in the node's own store. It fails unless the
+// copy is still just as it was chosen. Only a lagging replica of a working range can change.
+func (b *builder) inStore(st *store.Store) (*statemachine.State, error) {
+	if b.from == nil || b.from.Dir != "" {
+		return nil, nil
+	}
+	state, _ := st.Holding(b.from.Desc.ID)
+	if state == nil || state.Home.Space != b.from.Space || state.Applied != b.from.Applied.Index {
+		return nil, errChanged(b.from.Desc.ID)
+	}
+	return state, nil
+}
+
+// replay carries state to the end of the surviving logs, and installs its keys within span. After a
+// split it does the same for each part, since each has a log and a clock of its own.
+func (b *builder) replay(ctx context.Context, state *statemachine.State, span ranges.Span) error {
+	id := state.Desc.ID
+	for _, segment := range plan.Replay(state.Desc, plan.Position{Index: state.Applied, Term: state.AppliedTerm}, b.logs[id]) {
+		for segment.First <= segment.Last {
+			entries, err := methodEntries.call(ctx, b.env, b.job.addressOf(segment.Node), entriesRequest{id, segment})
+			if err != nil {
+				return err
+			}
+			segment.First += ranges.Index(len(entries))
+			for _, e := range entries {
+				if err := b.applyAndFollow(ctx, state, span, e); err != nil {
+					return err
+				}
+				var holds bool
+				span, holds = span.Intersect(state.Desc.Span)
+				if !holds {
+					return nil
+				}
+			}
+		}
+	}
+	return b.install(ctx, state, span)
+}
+
+func (j *job) addressOf(id ranges.NodeID) string {
+	return j.Survivors[slices.IndexFunc(j.Survivors, func(m membership.Member) bool { return m.ID == id })].Addr
+}
+
+// applyAndFollow applies one entry, and replays each range that it splits off within span.
+func (b *builder) applyAndFollow(ctx context.Context, state *statemachine.State, span ranges.Span, e entry) error {
+	if e.Type == raftpb.EntryConfChangeV2 {
+		var cc raftpb.ConfChangeV2
+		if err := proto.Unmarshal(e.Data, &cc); err != nil {
+			return err
+		}
+		e.Data = cc.Context
+	}
+	var batch engine.Batch
+	// What a write does to a key outside span matters to no key within it.
+	parts, err := state.Replay(e.Data, &batch, func(key, buf []byte) ([]byte, bool, error) {
+		if !span.Contains(key) {
+			return nil, false, nil
+		}
+		return b.get(key, buf)
+	})
+	if err != nil {
+		return err
+	}
+	for _, op := range batch.Ops {
+		if (op.Kind == engine.PutData || op.Kind == engine.DeleteData) && span.Contains(op.Key) {
+			b.changes[string(op.Key)] = change{value: bytes.Clone(op.Value), deleted: op.Kind == engine.DeleteData}
+		}
+	}
+	for _, part := range parts {
+		if within, holds := span.Intersect(part.Desc.Span); holds {
+			if err := b.replay(ctx, part, within); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (b *builder) get(key, buf []byte) ([]byte, bool, error) {
+	if c, changed := b.changes[string(key)]; changed || b.from == nil {
+		return append(buf, c.value...), changed && !c.deleted, nil
+	}
+	return b.data.Get(b.from.Space, key, buf)
+}
+
+// install makes a new range of the keys in span, as they are after old's replay.
+func (b *builder) install(ctx context.Context, old *statemachine.State, span ranges.Span) error {
+	desc, err := b.describe(ctx, span)
+	if err != nil {
+		return err
+	}
+	if b.from != nil && b.host.Room().ForVoter(ranges.Rescue) < b.from.Bytes {
+		return api.Errorf(api.Refused, "its disk has no room for a second copy of %d bytes: make room, and run `drover recover` again", b.from.Bytes)
+	}
+	stage := b.db.Stage(desc.ID)
+	size := statemachine.Measured{End: span.End}
+	err = b.merge(span, func(key, value []byte) error {
+		size.Bytes, size.Keys = size.Bytes+int64(len(key)+len(value)), size.Keys+1
+		return cmp.Or(ctx.Err(), stage.Add(key, value))
+	})
+	if err == nil {
+		err = b.during(ctx, b.job.Bar.Recovery, func(st *store.Store) error { _, err := b.inStore(st); return err })
+	}
+	if err != nil {
+		stage.Abort()
+		return err
+	}
+	state := statemachine.New(0, desc)
+	state.Measured(size)
+	state.Inherit(old)
+	if b.system != nil {
+		// Of two routes to one range, the leader of the later term is believed.
+		state.Term = ranges.Term(desc.Generation)
+	}
+	records := state.Records()
+	home, err := stage.Commit(records)
+	if err != nil {
+		return err
+	}
+	// The range is durable, and would start with the node. So it must start now, whatever became of the caller.
+	var result error
+	err = b.host.OnLoop(context.WithoutCancel(ctx), func(st *store.Store) { result = st.InstallRebuilt(home, records) })
+	if err != nil {
+		return err
+	}
+	return result
+}
+
+// describe returns the descriptor of a rebuilt range. No lost store can have used its IDs: a user
+// range takes its own from this store, and the system range's replicas start far beyond all earlier ones.
+func (b *builder) describe(ctx context.Context, span ranges.Span) (*ranges.Descriptor, error) {
+	recovery := b.job.Bar.Recovery
+	id, replica := ranges.SystemRange, recovery.FirstSystemReplica()
+	var err error
+	if b.system != nil {
+		err = b.restartMembers()
+	} else {
+		replica = 1
+		err = retry(ctx, b.env, shortCall, func() error {
+			return b.during(ctx, recovery, func(st *store.Store) (err error) {
+				id, err = st.NewRangeID()
+				return err
+			})
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &ranges.Descriptor{
+		ID: id, Span: span, Generation: recovery.FirstGeneration(),
+		Replicas: []ranges.Replica{{ID: replica, Node: b.host.Self().ID}}, NextReplica: replica + 1,
+	}, nil
+}
+
+// restartMembers puts the new member list among the system range's changes. Written any later, the
+// old list would for a moment give out node IDs that the lost stores may have given out.
+func (b *builder) restartMembers() error {
+	members, key := b.system.Members, b.host.MemberListKey()
+	stored, found, err := b.get([]byte(key), nil)
+	if err != nil {
+		return err
+	}
+	if found {
+		replayed, err := membership.Decode(stored)
+		if err != nil {
+			return fmt.Errorf("the member list: %w", err)
+		}
+		if replayed.Version > members.Version {
+			members = replayed
+		}
+	}
+	b.changes[key] = change{value: members.Restart(b.job.Bar, b.job.Survivors).Encode()}
+	return nil
+}
+
+// merge visits the copy's pairs in span, in order, with the changes applied.
+func (b *builder) merge(span ranges.Span, visit func(key, value []byte) error) (err error) {
+	changed := slices.DeleteFunc(slices.Sorted(maps.Keys(b.changes)), func(key string) bool { return !span.Contains([]byte(key)) })
+	visitChanged := func(more func(key string) bool) {
+		for ; err == nil && len(changed) > 0 && more(changed[0]); changed = changed[1:] {
+			if c := b.changes[changed[0]]; !c.deleted {
+				err = visit([]byte(changed[0]), c.value)
+			}
+		}
+	}
+	if b.from != nil {
+		scanErr := b.data.Scan(b.from.Space, span, func(key, value []byte) bool {
+			visitChanged(func(next string) bool { return next < string(key) })
+			if _, replaced := b.changes[string(key)]; err == nil && !replaced {
+				err = visit(key, value)
+			}
+			return err == nil
+		})
+		err = cmp.Or(err, scanErr)
+	}
+	visitChanged(func(string) bool { return true })
+	return err
+}

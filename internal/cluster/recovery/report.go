@@ -1,0 +1,73 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/membership"
+	"github.com/drover-kv/drover/internal/cluster/recovery/plan"
+)
+
+// report says what follows from a survey, for people.
+func (r *run) report(s *survey) api.Recovery {
+	report := api.Recovery{
+		RecoveryRecord: api.RecoveryRecord{Number: s.dead.Recovery, Time: r.now, Lost: r.lost},
+		Survivors:      r.survivorIDs(), Working: len(s.working), Notes: s.Notes, Earlier: r.Members.Recoveries,
+		Interrupted: r.unrecorded(s),
+	}
+	if r.Members.ClusterVersion < membership.RecoveryVersion {
+		report.Finishes = membership.RecoveryVersion
+	}
+	logs := map[ranges.RangeID][]plan.Log{}
+	for _, log := range s.Logs {
+		logs[log.Range] = append(logs[log.Range], log)
+	}
+	if s.dead.System {
+		report.System = new(describeStretch(plan.Stretch{From: s.system}, logs, true))
+	} else {
+		report.Working--
+	}
+	counts := map[api.Remedy]int{}
+	for _, stretch := range s.stretches {
+		span := describeStretch(stretch, logs, r.req.AllowEmpty)
+		report.Spans = append(report.Spans, span)
+		counts[span.Remedy]++
+	}
+	report.Rebuilt, report.Emptied, report.Missing = counts[api.Rebuilt]+len(report.Interrupted), counts[api.Emptied], counts[api.Missing]
+
+	// A crash during a recovery can leave a log of a replaced range that no fence names, and that waits for ever.
+	leftOver := len(s.dead.Spans) == 0 && slices.ContainsFunc(s.dead.Ranges, func(id ranges.RangeID) bool { return !s.fences.Lists(id) })
+	report.Needed = len(r.lost) > 0 || s.dead.System || report.Rebuilt+report.Emptied > 0 || leftOver || r.interrupted()
+	return report
+}
+
+// unrecorded returns the keys that work again thanks to recoveries that have left no record.
+func (r *run) unrecorded(s *survey) (spans []api.KeySpan) {
+	var fenced []ranges.Span
+	for _, f := range s.fences {
+		if f.Recovery > r.Members.LastRecovery() {
+			fenced = append(fenced, f.Spans...)
+		}
+	}
+	working := s.dead.Spans.Complement()
+	for _, span := range ranges.Union(fenced...) {
+		for _, part := range working.Within(span) {
+			spans = append(spans, api.KeySpanOf(part))
+		}
+	}
+	return spans
+}
+
+func describeStretch(stretch plan.Stretch, logs map[ranges.RangeID][]plan.Log, allowEmpty bool) api.DeadSpan {
+	span := api.DeadSpan{KeySpan: api.KeySpanOf(stretch.Span), Remedy: api.Missing, Damaged: stretch.Damaged}
+	if c := stretch.From; c != nil {
+		span.Remedy, span.Node, span.Dir, span.Range, span.Bytes = api.Rebuilt, c.Node, c.Dir, c.Desc.ID, c.Bytes
+		for _, segment := range plan.Replay(c.Desc, c.Applied, logs[c.Desc.ID]) {
+			span.Entries += int(segment.Last-segment.First) + 1
+		}
+	} else if allowEmpty {
+		span.Remedy = api.Emptied
+	}
+	return span
+}

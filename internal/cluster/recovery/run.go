@@ -1,0 +1,288 @@
+package recovery
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/coordinator"
+	"github.com/drover-kv/drover/internal/cluster/membership"
+	"github.com/drover-kv/drover/internal/cluster/recovery/plan"
+)
+
+const (
+	// supportLapse outlasts the support that a survivor may have given to a store that it then barred.
+	// Such a store can have no lease afterwards, and no leader takes it for a healthy voter.
+	supportLapse = 2 * time.Second
+
+	// A range is dead if it has not committed a probe by the time that probeInterval has passed
+	// quietRounds times without progress, which is several elections. While snapshots arrive for such
+	// ranges, that is progress, until there have been mostRounds.
+	probeInterval = 500 * time.Millisecond
+	quietRounds   = 10
+	mostRounds    = 600
+
+	// recordTimeout is how long the system range may take to have a planner.
+	recordTimeout = time.Minute
+)
+
+// Run carries out req from the node at the address self, or without req.Yes returns what it would do.
+// now dates the record. If the error's api.Code is Unavailable, it is worth running again at once.
+func Run(ctx context.Context, env Env, self string, req api.RecoverRequest, now time.Time) (api.Recovery, error) {
+	r := &run{env: env, self: self, req: req, now: now}
+	if err := r.count(ctx); err != nil {
+		return api.Recovery{}, err
+	}
+	defer func() { // Files that stay open only cost memory until the next recovery.
+		_, _ = callAll(context.WithoutCancel(ctx), env, slices.Concat(r.survivors, r.joining), methodClose, true)
+	}()
+	if !req.Yes {
+		return r.dryRun(ctx)
+	}
+	if len(r.joining) > 0 {
+		if err := r.admitJoining(ctx); err != nil {
+			return api.Recovery{}, err
+		}
+	}
+	report, err := r.recover(ctx, false)
+	if err != nil {
+		return api.Recovery{}, err
+	}
+	end := coordinator.RecoveryEnd{Bar: r.Bar, Record: report.RecoveryRecord}
+	return report, retry(ctx, env, recordTimeout, func() error { return env.Record(ctx, end) })
+}
+
+// A run is the state of one call of Run.
+type run struct {
+	env  Env
+	self string
+	req  api.RecoverRequest
+	now  time.Time
+	*census
+}
+
+func (r *run) count(ctx context.Context) error {
+	c, err := takeCensus(ctx, r.env, r.self, r.req.Lost)
+	if err == nil {
+		r.census = c
+	}
+	return err
+}
+
+// admitJoining gives a store to each node that has retired its own, since only a store can rebuild
+// ranges from the files that it kept. A node joins through the system range, so that comes first.
+func (r *run) admitJoining(ctx context.Context) error {
+	if len(r.survivors) == 0 {
+		first := r.joining[:1]
+		if _, err := callAll(ctx, r.env, first, methodEnrol, enrolment{r.Members, r.nextNode() + unknownIDs}); err != nil {
+			return err
+		}
+		if err := awaitJoined(ctx, r.env, first); err != nil {
+			return err
+		}
+		if err := r.count(ctx); err != nil || len(r.joining) == 0 {
+			return err
+		}
+	}
+	if _, err := r.recover(ctx, true); err != nil {
+		return err
+	}
+	if err := awaitJoined(ctx, r.env, r.joining); err != nil {
+		return err
+	}
+	return r.count(ctx)
+}
+
+func (r *run) dryRun(ctx context.Context) (api.Recovery, error) {
+	s, err := r.probe(ctx, false)
+	if err == nil {
+		err = r.choose(ctx, s, slices.Concat(r.survivors, r.joining))
+	}
+	if err != nil {
+		return api.Recovery{}, err
+	}
+	return r.report(s), nil
+}
+
+// recover takes the steps from the bar to the rebuilding, under a new number.
+func (r *run) recover(ctx context.Context, onlySystem bool) (api.Recovery, error) {
+	if err := r.bar(ctx); err != nil {
+		return api.Recovery{}, err
+	}
+	s, err := r.probe(ctx, onlySystem)
+	if err != nil {
+		return api.Recovery{}, err
+	}
+	s.dead.Recovery = r.Bar.Recovery
+	if s.dead.System {
+		r.Bar.Below += unknownIDs
+	}
+	if !s.dead.Empty() {
+		if _, err := callAll(ctx, r.env, r.survivors, methodFence, fenceRequest{s.dead, r.Bar.Below}); err != nil {
+			return api.Recovery{}, err
+		}
+	}
+	if err := r.choose(ctx, s, r.survivors); err != nil {
+		return api.Recovery{}, err
+	}
+	if err := r.checkAllFenced(s); err != nil {
+		return api.Recovery{}, err
+	}
+	report := r.report(s)
+	jobs := r.assign(s, report)
+	return report, r.env.Each(len(jobs), func(i int) error {
+		_, err := methodRebuild.call(ctx, r.env, r.survivors[i].Self.Addr, jobs[i])
+		return err
+	})
+}
+
+func (r *run) bar(ctx context.Context) error {
+	if r.Bar.Recovery >= ranges.LastRecovery {
+		return api.Errorf(api.Refused, "this cluster has used up its %d recoveries: restore a backup into a new one", ranges.LastRecovery)
+	}
+	r.Bar = ranges.Bar{Recovery: r.Bar.Recovery + 1, Survivors: r.survivorIDs(), Below: r.nextNode(), Lost: r.lost}
+	rolls, err := callAll(ctx, r.env, r.survivors, methodBar, barRequest{r.Members.Cluster, r.Bar})
+	if err != nil {
+		return err
+	}
+	r.survivors = rolls
+	return r.env.Sleep(ctx, supportLapse)
+}
+
+// A survey is which keys are dead, and what is left of them.
+type survey struct {
+	fences  ranges.Fences // Of earlier recoveries, on any survivor.
+	working map[ranges.RangeID]*ranges.Descriptor
+	dead    ranges.Fence
+
+	inventory
+	system    *plan.Copy
+	stretches []plan.Stretch
+}
+
+// probe finds the dead keys.
+func (r *run) probe(ctx context.Context, onlySystem bool) (*survey, error) {
+	s := &survey{working: map[ranges.RangeID]*ranges.Descriptor{}}
+	var held []ranges.RangeID
+	for _, node := range r.survivors {
+		held = append(held, node.Held...)
+		for _, f := range node.Fences {
+			if !slices.ContainsFunc(s.fences, func(known ranges.Fence) bool { return known.Recovery == f.Recovery }) {
+				s.fences = append(s.fences, f)
+			}
+		}
+	}
+	for round, quiet := 0, 0; ; round++ {
+		results, err := callAll(ctx, r.env, r.survivors, methodProbe, slices.Sorted(maps.Keys(s.working)))
+		if err != nil {
+			return nil, err
+		}
+		quiet++
+		if s.learn(results) {
+			quiet = 0
+		}
+		if onlySystem {
+			s.dead.Spans = nil
+		}
+		// A range of which no replica runs cannot come back, so there is no need to wait for it.
+		hopeless := quiet > 1 && !slices.ContainsFunc(results, func(result probeResult) bool { return result.Tried > 0 })
+		if s.dead.Empty() || hopeless || quiet >= quietRounds || round >= mostRounds {
+			break
+		}
+		if err := r.env.Sleep(ctx, probeInterval); err != nil {
+			return nil, err
+		}
+	}
+	// These ranges were born before any probe, so no probed range still counted their keys as its own.
+	if !onlySystem {
+		slices.Sort(held)
+		s.dead.Ranges = slices.DeleteFunc(slices.Compact(held), func(id ranges.RangeID) bool {
+			return id == ranges.SystemRange || s.working[id] != nil
+		})
+	}
+	return s, nil
+}
+
+// learn takes in one round of probes, and reports whether it shows progress. A range that an interrupted
+// recovery has fenced on any survivor is dead although it may commit: it would never have three voters.
+func (s *survey) learn(results []probeResult) (progress bool) {
+	for _, result := range results {
+		for _, d := range result.Working {
+			if !s.fences.Void(d) {
+				s.working[d.ID], progress = d, true
+			}
+		}
+	}
+	for _, result := range results {
+		progress = progress || slices.ContainsFunc(result.Receiving, func(id ranges.RangeID) bool { return s.working[id] == nil })
+	}
+	var served []ranges.Span
+	for _, d := range s.working {
+		if d.ID != ranges.SystemRange {
+			served = append(served, d.Span)
+		}
+	}
+	s.dead = ranges.Fence{System: s.working[ranges.SystemRange] == nil, Spans: ranges.Union(served...).Complement()}
+	return progress
+}
+
+// choose picks the copies from among those of some nodes.
+func (r *run) choose(ctx context.Context, s *survey, nodes []roll) error {
+	if !s.dead.System && len(s.dead.Spans) == 0 {
+		return nil
+	}
+	inventories, err := callAll(ctx, r.env, nodes, methodInventory, inventoryRequest{r.Members.Cluster, s.dead})
+	for i, inv := range inventories {
+		for j := range inv.Copies {
+			if nodes[i].Self.ID == 0 {
+				inv.Copies[j].Dir += " at " + nodes[i].Self.Addr // It has no ID to be known by, and is only in a plan.
+			}
+		}
+		s.Copies, s.Logs, s.Notes = append(s.Copies, inv.Copies...), append(s.Logs, inv.Logs...), append(s.Notes, inv.Notes...)
+	}
+	s.system, s.stretches = plan.ChooseSystem(s.Copies), plan.Choose(s.dead.Spans, s.Copies)
+	return err
+}
+
+// checkAllFenced fails if a range that was taken for dead has a replica on a node that joined after the
+// census. That node has no fence, and its log would be missed.
+func (r *run) checkAllFenced(s *survey) error {
+	for _, c := range s.Copies {
+		for _, rep := range c.Desc.Replicas {
+			if c.Dir == "" && rep.Node >= r.Bar.Below && (ranges.Fences{s.dead}).Void(c.Desc) {
+				return api.Errorf(api.Unavailable, "%v has joined during the recovery", rep.Node)
+			}
+		}
+	}
+	return nil
+}
+
+// assign returns each survivor's job. A copy is rebuilt where it is, and empty ranges are dealt out.
+func (r *run) assign(s *survey, report api.Recovery) []job {
+	var members []membership.Member
+	for _, node := range r.survivors {
+		members = append(members, node.Self)
+	}
+	jobs := slices.Repeat([]job{{Bar: r.Bar, Report: report, Survivors: members}}, len(members))
+	jobFor := func(from *plan.Copy, turn int) *job {
+		if from == nil {
+			return &jobs[turn%len(jobs)]
+		}
+		j := &jobs[slices.Index(r.Bar.Survivors, from.Node)]
+		j.Logs = s.Logs
+		return j
+	}
+	if s.dead.System {
+		jobFor(s.system, 0).System = &systemJob{From: s.system, Members: r.Members}
+	}
+	for i, stretch := range s.stretches {
+		if stretch.From != nil || r.req.AllowEmpty {
+			j := jobFor(stretch.From, i)
+			j.Stretches = append(j.Stretches, stretch)
+		}
+	}
+	return jobs
+}

@@ -1,0 +1,347 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/client"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
+)
+
+func (c cluster) recovery(args ...string) (r api.Recovery) {
+	c.t.Helper()
+	check(c.t, json.Unmarshal([]byte(c.run(append([]string{"recover", "--json"}, args...)...)), &r))
+	return r
+}
+
+func lostFlag(ids ...ranges.NodeID) string {
+	return "--lost=" + strings.ReplaceAll(strings.Trim(fmt.Sprint(ids), "[]"), " ", ",")
+}
+
+// wipeAndStart gives each of the nodes an empty disk.
+func (c cluster) wipeAndStart(nodes ...*localcluster.Node) {
+	c.t.Helper()
+	for _, n := range nodes {
+		check(c.t, os.RemoveAll(n.Dir))
+		check(c.t, n.Start())
+	}
+}
+
+// counters increments one key in each range, until it is stopped.
+type counters struct {
+	stop            func()
+	acked, doubtful [storedRanges]int64
+}
+
+func counterKey(r int) []byte { return fmt.Appendf(nil, "r%02d/counter", r) }
+
+func startCounters(t *testing.T, db *client.Client) *counters {
+	ctx, cancel := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	c := &counters{stop: func() { cancel(); writers.Wait() }}
+	t.Cleanup(c.stop)
+	for r := range storedRanges {
+		writers.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				if _, err := db.Increment(ctx, counterKey(r), 1); err == nil {
+					c.acked[r]++
+				} else if errors.Is(err, client.ErrUnknown) {
+					c.doubtful[r]++
+				}
+			}
+		})
+	}
+	return c
+}
+
+// check requires that no increment applied twice, and that none was lost outside the spans that r lists.
+func (c *counters) check(t *testing.T, db *client.Client, r api.Recovery) {
+	for i := range storedRanges {
+		value, _, err := db.Get(testContext(t), counterKey(i))
+		check(t, err)
+		count, _ := strconv.ParseInt(string(value), 10, 64)
+		listed := slices.ContainsFunc(r.Spans, func(s api.DeadSpan) bool { return s.Span().Contains(counterKey(i)) })
+		if count > c.acked[i]+c.doubtful[i] || count < c.acked[i] && !listed {
+			t.Errorf("%s is %d after %d increments and %d in doubt; its span is listed: %v", counterKey(i), count, c.acked[i], c.doubtful[i], listed)
+		}
+	}
+}
+
+// spareOneRange moves a replica, if need be, so that the loss of two nodes leaves the range of key
+// its majority. Otherwise it would be chance whether any range kept one.
+func (c cluster) spareOneRange(key string, lost []*localcluster.Node) ranges.RangeID {
+	r := c.ranges("--key", key)[0]
+	holds := func(n *localcluster.Node) bool {
+		return slices.ContainsFunc(r.Replicas, func(rep api.Replica) bool { return rep.Node == n.ID() })
+	}
+	if others := c.others(lost...); holds(lost[0]) && holds(lost[1]) {
+		to := others[slices.IndexFunc(others, func(n *localcluster.Node) bool { return !holds(n) })]
+		c.run("move", r.ID.String(), "--from", lost[0].ID().String(), "--to", to.ID().String(), "--wait")
+	}
+	return r.ID
+}
+
+// doomOneRange is the opposite of spareOneRange.
+func (c cluster) doomOneRange(key string, lost []*localcluster.Node) {
+	for _, to := range lost {
+		r := c.ranges("--key", key)[0]
+		if !slices.ContainsFunc(r.Replicas, func(rep api.Replica) bool { return rep.Node == to.ID() }) {
+			from := r.Replicas[slices.IndexFunc(r.Replicas, func(rep api.Replica) bool { return !slices.Contains(lost, c.ByID(rep.Node)) })]
+			c.run("move", r.ID.String(), "--from", from.Node.String(), "--to", to.ID().String(), "--wait")
+		}
+	}
+}
+
+// systemNodes returns n of the nodes that hold the system range.
+func (c cluster) systemNodes(n int) (nodes []*localcluster.Node, ids []ranges.NodeID) {
+	for _, rep := range c.status().SystemRange.Replicas[:n] {
+		nodes, ids = append(nodes, c.ByID(rep.Node)), append(ids, rep.Node)
+	}
+	return nodes, ids
+}
+
+func TestRecoverFromTheLossOfTwoNodesAndTheSystemRange(t *testing.T) {
+	s := stock(t, 5, smallValues)
+	s.resume()
+	s.wait()
+	s.run("moves", "pause")
+	eventually(t, func() error {
+		if running := s.status().Moves.Running; running > 0 {
+			return fmt.Errorf("%d moves are running", running)
+		}
+		return nil
+	})
+	lost, ids := s.systemNodes(2)
+	spared := s.spareOneRange("r03", lost)
+	s.doomOneRange("r04", lost)
+	db := s.dial(s.Nodes()...) // It must follow the recovery without being dialed again.
+	load := startCounters(t, db)
+
+	s.refuses("for good first", "recover", lostFlag(ids...), "--yes")
+	lost[0].Kill()
+	lost[1].Kill()
+	s.refuses("no answer from "+ids[1].String(), "recover", lostFlag(ids[0]), "--yes")
+
+	var asked sync.WaitGroup
+	asked.Go(func() {
+		out, err := s.Run(testContext(t), "scan", "", "", "--skip-unavailable")
+		if err != nil || strings.Contains(out, "r04/00") || !strings.Contains(out, "r03/00") {
+			t.Errorf("a scan of what is available ended with %v, and printed %.300q", err, out)
+		}
+	})
+	s.prints("Nothing has been changed", "recover", "--lost", ids[0].String()+","+lost[1].Listen)
+	asked.Wait()
+	if status := s.status(); status.Planner != 0 {
+		t.Fatalf("the plan alone has brought back the planner: %+v", status)
+	}
+
+	report := s.recovery(lostFlag(ids...), "--yes")
+	if report.System == nil || report.Rebuilt == 0 || report.Rebuilt+report.Working != storedRanges {
+		t.Errorf("the report is %+v", report)
+	}
+	s.sound()
+	s.reads()
+	load.stop()
+	load.check(t, db, report)
+	if now := s.ranges("--key", "r03")[0].ID; now != spared {
+		t.Errorf("%v could commit, but was replaced by %v", spared, now)
+	}
+
+	// A lost store that returns must start afresh, under an ID that its planner cannot have given out.
+	check(t, lost[0].Start())
+	s.replaced(lost[0], ids[0])
+	if lost[0].ID() < 10_000 {
+		t.Errorf("%v has joined as %v", ids[0], lost[0].ID())
+	}
+	for _, n := range s.others(lost...) {
+		if _, err := os.Stat(filepath.Join(n.Dir, "recovery-1.json")); err != nil {
+			t.Error(err)
+		}
+		n.Kill()
+	}
+	s.startNodes(s.others(lost...)...)
+	s.sound()
+	s.reads()
+	s.prints("recovery 1, at", "status")
+	s.prints("nothing to recover", "recover", lostFlag(ids...), "--yes")
+}
+
+func TestRecoverGoesOnAfterAnInterruption(t *testing.T) {
+	s := stock(t, 3, smallValues)
+	survivor, lost := s.Node(0), s.others(s.Node(0))
+	s.wipeAndStart(lost...)
+	s.startNodes(survivor)
+
+	ended := make(chan error, 1)
+	go func() {
+		_, err := survivor.Run(testContext(t), "recover", lostFlag(s.ids[1:]...), "--yes")
+		ended <- err
+	}()
+	// The report is written after the fence, and before the first range is rebuilt.
+	for began := time.Now(); time.Since(began) < hangTimeout; time.Sleep(time.Millisecond) {
+		if _, err := os.Stat(filepath.Join(survivor.Dir, "recovery-1.json")); err == nil {
+			break
+		}
+	}
+	survivor.Kill()
+	t.Logf("the first run ended with: %v", <-ended)
+	s.startNodes(survivor)
+
+	s.run("recover", "--yes")
+	s.sound()
+	s.reads()
+	if all := s.status().Recoveries; len(all) != 1 || all[0].Rebuilt == 0 || !slices.Equal(all[0].Lost, slices.Sorted(slices.Values(s.ids[1:]))) {
+		t.Errorf("the recoveries on record are %+v", all)
+	}
+}
+
+// readsOutside checks that each key reads as it was written, unless it is in a span of which report has
+// no copy. It returns how many keys are.
+func (s *stocked) readsOutside(report api.Recovery) (given int) {
+	db := s.dial(s.Nodes()...)
+	for r := range storedRanges {
+		for k := range storedKeys {
+			i := slices.IndexFunc(report.Spans, func(span api.DeadSpan) bool {
+				return span.Remedy != api.Rebuilt && span.Span().Contains(storedKey(r, k))
+			})
+			want := s.value(r, k)
+			if i >= 0 {
+				given, want = given+1, nil
+			}
+			if i >= 0 && report.Spans[i].Remedy == api.Missing {
+				continue
+			}
+			if got, _, err := db.Get(testContext(s.t), storedKey(r, k)); err != nil || !bytes.Equal(got, want) {
+				s.t.Fatalf("%s reads as %.30q, %v", storedKey(r, k), got, err)
+			}
+		}
+	}
+	return given
+}
+
+func TestRecoverKeepsWhatCanBeReadOfTheOnlyCopy(t *testing.T) {
+	for name, valueBytes := range map[string]int{"table": smallValues, "blob": largeValues} {
+		t.Run(name, func(t *testing.T) {
+			s := stock(t, 1, valueBytes)
+			s.rot(s.Node(0), 7)
+			s.resume()
+			s.scrub()
+			s.found(s.Node(0))
+
+			s.refuses("--allow-empty", "recover", "--yes")
+			partial := s.recovery()
+			soon, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			if _, _, err := s.dial(s.Node(0)).Get(soon, storedKey(7, storedKeys/2)); !errors.Is(err, client.ErrNotApplied) {
+				t.Errorf("a read of the damaged key ended with %v", err)
+			}
+			if lost := s.readsOutside(partial); lost == 0 || lost >= storedKeys || !partial.Spans[0].Damaged {
+				t.Errorf("%d keys cannot be read, by %+v", lost, partial)
+			}
+
+			t.Logf("%d keys are given up", s.readsOutside(s.recovery("--allow-empty", "--yes")))
+			s.run("put", string(storedKey(7, storedKeys/2)), "again")
+			eventually(t, func() error {
+				if status := s.status(); status.Stale != "" || status.Unavailable+status.Waiting > 0 {
+					return fmt.Errorf("the status is %+v", status)
+				}
+				return nil
+			})
+			if len(keptFiles(s.Node(0))) != 1 {
+				t.Error("the damaged files are gone, although their keys have one copy")
+			}
+		})
+	}
+}
+
+func TestRecoverJoinsCopiesThatAreDamagedInDifferentPlaces(t *testing.T) {
+	s := stock(t, 3, largeValues)
+	for i, n := range s.Nodes() {
+		s.flip(n, "*", s.value(7, []int{5, 30, 55}[i]))
+	}
+	s.resume()
+	s.scrub()
+	s.found(s.Nodes()...)
+	if report := s.recovery("--yes"); report.Rebuilt < 2 || report.Missing > 0 || len(report.Lost) > 0 {
+		t.Errorf("the report is %+v", report)
+	}
+	s.sound()
+	s.reads()
+	eventually(t, func() error {
+		if kept := keptFiles(s.Node(0)); len(kept) > 0 {
+			return fmt.Errorf("%v is still kept", kept)
+		}
+		return nil
+	})
+}
+
+// Stores whose logs are gone retire, and cannot join again without the system range.
+func TestRecoverReadsStoresThatAreSetAside(t *testing.T) {
+	s := stock(t, 3, smallValues)
+	s.resume()
+	s.wait()
+	s.Node(0).Kill()
+	s.run("put", "r05/late", "only two have this")
+	for _, n := range s.Nodes()[1:] {
+		check(t, n.Stop(testContext(t)))
+	}
+	removeFiles(t, filepath.Join(s.Node(1).Dir, "store/log"))
+	s.startNodes(s.Node(0))
+	check(t, s.Node(1).Start())
+	s.wipeAndStart(s.Node(2))
+	eventually(t, func() error {
+		_, err := os.Stat(filepath.Join(s.Node(1).Dir, "set-aside-1"))
+		return err
+	})
+
+	s.prints("set-aside-1/data", "recover", lostFlag(s.ids[2]), "--yes")
+	s.sound()
+	s.reads()
+	s.prints("only two have this", "get", "r05/late")
+}
+
+func TestRecoverOneNodeThatHasRetiredItsStore(t *testing.T) {
+	s := stock(t, 1, smallValues)
+	s.flip(s.Node(0), "../../identity.json", []byte("luster"))
+	check(t, s.Node(0).Start())
+	s.run("recover", lostFlag(s.ids[0]), "--yes")
+	s.reads()
+}
+
+func TestRecoverFinishesAnUpgrade(t *testing.T) {
+	u := startUpgrade(t, 3)
+	u.run("put", "key", "value")
+	u.run("verify")
+	survivor, lost := u.Node(0), u.others(u.Node(0))
+	gone := lostFlag(lost[0].ID(), lost[1].ID())
+	u.install(u.current, survivor)
+	lost[0].Kill()
+	u.refuses("older than 0.2.0", "recover", lostFlag(lost[0].ID()), "--yes")
+	lost[1].Kill()
+
+	u.prints("Recovering finishes it", "recover", gone, "--yes")
+	u.prints("value", "get", "key")
+	if got := u.status().Version; got != version.V0_2 {
+		t.Errorf("the cluster's version is %v", got)
+	}
+	check(t, survivor.Stop(testContext(t)))
+	survivor.Binary = u.old
+	check(t, survivor.Start())
+	u.exitsAsTooOld(survivor)
+	survivor.Binary = u.current
+	u.startNodes(survivor)
+}
