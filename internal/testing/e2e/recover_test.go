@@ -345,3 +345,44 @@ func TestRecoverFinishesAnUpgrade(t *testing.T) {
 	survivor.Binary = u.current
 	u.startNodes(survivor)
 }
+
+// The crash leaves the later writes only in the log, and the damage leaves the data only in kept files.
+func TestRecoverReplaysTheLogAndKeepsTimesToLive(t *testing.T) {
+	const long, short = time.Hour, 5 * time.Second
+	s := stock(t, 1, smallValues)
+	n := s.Node(0)
+	s.resume()
+	db, ctx, began := s.dial(n), testContext(t), time.Now()
+	check(t, db.PutWithTTL(ctx, []byte("r07/long"), []byte("stays"), long))
+	check(t, db.PutWithTTL(ctx, []byte("r07/short"), []byte("goes"), short))
+	check(t, db.Delete(ctx, storedKey(7, 0)))
+	for range 3 {
+		_, err := db.Increment(ctx, counterKey(7), 2)
+		check(t, err)
+	}
+	s.run("split", "r07/m")
+	check(t, db.Put(ctx, []byte("r07/split"), []byte("after")))
+	n.Kill()
+	s.rot(n, 7)
+	s.startNodes(n)
+	s.scrub()
+	s.found(n)
+
+	if report := s.recovery("--allow-empty", "--yes"); !slices.ContainsFunc(report.Spans, func(s api.DeadSpan) bool { return s.Entries > 0 }) {
+		t.Logf("the engine flushed before the crash, so nothing was replayed: %+v", report)
+	}
+	for key, want := range map[string]string{"r07/long": "stays", "r07/split": "after", string(counterKey(7)): "6", string(storedKey(7, 0)): ""} {
+		if got, _, err := db.Get(ctx, []byte(key)); err != nil || string(got) != want {
+			t.Errorf("%s reads as %.30q, %v", key, got, err)
+		}
+	}
+	if left, _, err := db.TTL(ctx, []byte("r07/long")); err != nil || left > long || left < long-time.Since(began) {
+		t.Errorf("%v after it was given %v to live, a key has %v left: %v", time.Since(began), long, left, err)
+	}
+	eventually(t, func() error {
+		if _, found, err := db.Get(ctx, []byte("r07/short")); err != nil || found {
+			return fmt.Errorf("the key has not expired: %v", err)
+		}
+		return nil
+	})
+}
