@@ -26,7 +26,6 @@ type call struct {
 	reply   func(wire.Response)
 	arrived clock.Time
 	mark    clock.Time // For a read: only heartbeats after this can confirm it.
-	overdue bool       // It is a read that has met an overdue key.
 
 	// recalled is set for a write that has been applied already. It is answered like a
 	// read: in the log it would wait as long as the attempt that its client gave up on.

@@ -50,7 +50,8 @@ type readClock struct {
 // readClock must be called before the data is read. A later clock could be past the deadline
 // of a value that had been replaced in time.
 func (r *Replica) readClock(l *lease, now clock.Time) (c readClock) {
-	if e := l.expiry; e != nil {
+	if l.marked {
+		e := r.expiry.Load()
 		c.Marker, c.Clock = e.marker, time.Duration(r.storedClock.Load())
 		c.lag = max(e.origin.estimate(now)-c.Clock, 0)
 	}
@@ -95,20 +96,20 @@ func (r *Replica) applyMarker(m statemachine.Marker) {
 	}
 }
 
-// awaitsClock reports whether c is a read that must wait for an entry to expire a key.
-func (r *Replica) awaitsClock(c call) bool {
-	l := r.lead
-	if !c.overdue || r.state.Clock() >= l.origin.estimate(c.arrived) {
-		return false
+// awaitClock holds up the queued reads until an entry has expired all the keys that are due by now.
+func (r *Replica) awaitClock() {
+	if l := r.lead; l != nil && l.serving {
+		l.wantedClock = l.origin.estimate(r.env.Now())
 	}
-	l.wantedClock = l.origin.estimate(c.arrived)
-	return true
 }
 
 // driveExpiry proposes the entries that reads wait for, and those that a quiet range needs.
 func (r *Replica) driveExpiry() {
+	if !r.state.Marked() {
+		return
+	}
 	l, expiring := r.lead, r.state.Expiring()
-	if l.wantedClock > r.state.Clock() && l.wantedClock > l.origin.estimate(r.clockedAt) {
+	if l.wantedClock > l.origin.estimate(r.clockedAt) {
 		r.proposeTick()
 	}
 	if expiring.Due == 0 {
@@ -126,15 +127,7 @@ func (r *Replica) driveExpiry() {
 	}
 }
 
-// Tick has a range with expiring keys commit the time that has passed since its last entry.
-func (r *Replica) Tick() error {
-	err := r.mayPropose()
-	if err == nil {
-		r.commitTime()
-	}
-	return err
-}
-
+// commitTime has a range with expiring keys commit the time that has passed since its last entry.
 func (r *Replica) commitTime() {
 	if r.state.Expiring().Due != 0 && r.env.Now().Sub(r.clockedAt) >= localMillisecond {
 		r.proposeTick()

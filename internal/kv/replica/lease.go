@@ -27,13 +27,13 @@ import (
 type lease struct {
 	space      engine.Space
 	self       ranges.ReplicaID
-	expiry     *leaseExpiry // Nil unless the range has a marker.
-	start, end []byte       // Less than the range's span while a split is in the log.
+	start, end []byte // Less than the range's span while a split is in the log.
 	replicas   []ranges.Replica
 	supporters []supporter
 
 	inlineKeys       [64]byte
 	inlineReplicas   [ranges.Copies]ranges.Replica
+	marked           bool // The range has a marker, so reads need Replica.expiry. Here it takes no room.
 	inlineSupporters [ranges.Copies - 1]supporter
 }
 
@@ -103,7 +103,8 @@ func (r *Replica) publishLease() {
 	}
 	next := newLease(r.id, r.state.Desc.Replicas, l.followers, r.state.Home.Space, span)
 	if r.state.Marked() {
-		next.expiry = &leaseExpiry{marker: r.state.Decoder().Marker, origin: l.origin}
+		next.marked = true
+		r.expiry.Store(&leaseExpiry{marker: r.state.Decoder().Marker, origin: l.origin})
 	}
 	r.lease.Store(next)
 }

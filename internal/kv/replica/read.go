@@ -29,7 +29,10 @@ func (r *Replica) TryGet(key, buf []byte, now clock.Time) ([]byte, Lookup) {
 	if l == nil {
 		return buf, Unleased
 	}
-	at := r.readClock(l, now)
+	var at readClock
+	if l.marked { // The call alone would cost other ranges something.
+		at = r.readClock(l, now)
+	}
 	value, found, known := r.env.Engine.GetCached(l.space, key, buf[:0])
 	lookup := Found
 	switch {
@@ -37,7 +40,7 @@ func (r *Replica) TryGet(key, buf []byte, now clock.Time) ([]byte, Lookup) {
 		return buf, r.missed(l)
 	case !found:
 		lookup = Missing
-	case l.expiry != nil:
+	case l.marked:
 		value, _, lookup = at.open(value)
 	}
 	if lookup == overdue || !r.finishRead(l, key) {
@@ -186,7 +189,7 @@ func (p *scanPage) add(key, stored []byte) bool {
 // lease holds, or once a majority has answered a heartbeat that left after the read arrived.
 func (r *Replica) serveReads() {
 	l, q := r.lease.Load(), &r.reads
-	if l == nil || len(q.calls) == 0 {
+	if l == nil || len(q.calls) == 0 || r.state.Clock() < r.lead.wantedClock {
 		return
 	}
 	now := r.env.Clock()
@@ -199,7 +202,7 @@ func (r *Replica) serveReads() {
 			r.refuse(c, wire.Moved)
 			continue
 		}
-		if c.recalled == nil && !l.covers(c.req.Key) || r.awaitsClock(c) {
+		if c.recalled == nil && !l.covers(c.req.Key) {
 			break
 		}
 		if !leased && !l.confirmedAfter(c.mark) {
@@ -234,12 +237,12 @@ func (r *Replica) confirm(l *lease, c call) {
 func (r *Replica) readAll(l *lease, calls []call) {
 	const mostBytes = wire.ScanPageBytes
 	var responses []wire.Response
-	held := 0
+	held, isOverdue := 0, false
 	r.env.Read(func() error {
 		for i := 0; i < len(calls) && held < mostBytes; i++ {
 			resp, lookup, err := r.read(l, calls[i].req, nil, calls[i].arrived)
 			if lookup != Found {
-				calls[i].overdue = lookup == overdue
+				isOverdue = lookup == overdue
 				return err
 			}
 			responses, held = append(responses, resp), held+len(resp.Value)
@@ -249,6 +252,9 @@ func (r *Replica) readAll(l *lease, calls []call) {
 		}
 		return nil
 	}, func() {
+		if isOverdue {
+			r.awaitClock()
+		}
 		for i, resp := range responses {
 			r.answer(calls[i], resp)
 		}

@@ -64,9 +64,9 @@ type Replica struct {
 	lease   atomic.Pointer[lease]
 	traffic traffic
 
-	// storedClock is the range's clock as of the data in the engine, for reads on other goroutines.
-	// It is kept only while the range has a marker.
-	storedClock atomic.Int64
+	// These are for reads on other goroutines, and are kept only while the range has a marker.
+	expiry      atomic.Pointer[leaseExpiry] // It is stored before the lease that it belongs to.
+	storedClock atomic.Int64                // The range's clock as of the data in the engine.
 
 	warmth     warmth
 	owesWarmth bool // The leader waits to hear that this replica has cached the range.

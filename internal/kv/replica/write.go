@@ -96,7 +96,7 @@ func (r *Replica) proposeBatch(calls []call, known statemachine.Values) {
 		if c.req.Options.TTL > 0 {
 			r.ensureMarker()
 		}
-		if l.sweep != nil {
+		if r.state.Marked() && l.sweep != nil {
 			l.sweep.noteWrite(c.req, l.origin.estimate(now))
 		}
 	}

@@ -1,7 +1,9 @@
 package statemachine
 
 import (
+	"cmp"
 	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/codec"
@@ -153,13 +155,55 @@ func (s *State) Inherit(from *State) {
 	s.expiry.AtLeast = 0
 }
 
-// open returns what a key holds for a write, given what the engine has of it.
-func (s *State) open(stored Value) Value {
-	stored.Bytes, stored.deadline = s.expiry.marker.cut(stored.Bytes)
-	if stored.deadline != 0 && stored.deadline <= s.clock {
-		return Value{}
+// open returns what a key holds for a write, and its deadline, given what the engine has of it.
+func (s *State) open(stored Value) (_ Value, deadline time.Duration) {
+	stored.Bytes, deadline = s.expiry.marker.cut(stored.Bytes)
+	if deadline != 0 && deadline <= s.clock {
+		return Value{}, 0
 	}
-	return stored
+	return stored, deadline
+}
+
+// deadlineAfter returns the deadline that w gives a key that has old, and whether the conditions
+// of w allow that. Zero is none.
+func (s *State) deadlineAfter(w *Write, old time.Duration) (next time.Duration, allowed bool) {
+	o := w.Options
+	switch {
+	case o.TTL > 0:
+		next = Deadline(s.clock, o.TTL)
+	case o.TTL < 0:
+		next = s.clock
+	case o.Has(wire.KeepTTL), w.Op == wire.Increment, w.Op == wire.Append:
+		next = old
+	}
+	const never = time.Duration(math.MaxInt64)
+	from, to := cmp.Or(old, never), cmp.Or(next, never)
+	return next, (!o.Has(wire.IfNoTTL) || from == never) && (!o.Has(wire.IfTTL) || from != never) &&
+		(!o.Has(wire.IfLater) || to > from) && (!o.Has(wire.IfSooner) || to < from)
+}
+
+// writeExpiring is what applying w takes in a range that has a marker, or if w has options. It returns
+// the result, and what the engine is to hold if that is OK.
+func (s *State) writeExpiring(w *Write, stored Value) (Value, Result) {
+	old, deadline := s.open(stored)
+	value, result := evaluate(w, old)
+	deadline, allowed := s.deadlineAfter(w, deadline)
+	if w.Options.Has(wire.ReturnOld) && old.Found {
+		result.Number, result.Value = 1, old.Bytes
+	}
+	if !allowed {
+		result.Code = wire.No
+	}
+	switch {
+	case result.Code != wire.OK:
+		return stored, result
+	case !value.Found || w.Options.TTL < 0:
+		value, deadline = Value{}, 0
+	default:
+		value.Bytes = s.expiry.marker.join(value.Bytes, deadline)
+	}
+	s.expiry.wrote(deadline)
+	return value, result
 }
 
 // KeepUndecided removes from known the keys that have deadlines, so that AppendWrites decides
@@ -209,6 +253,7 @@ func (s *State) Sweep(c Swept, b *engine.Batch) {
 	for _, key := range c.Keys {
 		if key := []byte(key); s.Desc.Span.Contains(key) {
 			s.change(key, Value{}, b)
+			s.expiry.wrote(0)
 		}
 	}
 	if c.Last {

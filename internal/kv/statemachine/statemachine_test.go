@@ -45,8 +45,8 @@ func TestAValueCutShortIsJudgedAsTheWhole(t *testing.T) {
 			values, _ := needs.Fetch(func(_, buf []byte) ([]byte, bool, error) { return append(buf, old...), true, nil })
 			writes, _ := DecodeWrites(data)
 			for w := range writes.All() {
-				_, want := evaluate(&w, Value{Bytes: []byte(old), Found: true}, 0)
-				if _, got := evaluate(&w, values[""], 0); !same(got, want) {
+				_, want := evaluate(&w, Value{Bytes: []byte(old), Found: true})
+				if _, got := evaluate(&w, values[""]); !same(got, want) {
 					t.Errorf("%+v on %q got %+v, want %+v", w, old, got, want)
 				}
 			}

@@ -3,7 +3,6 @@ package statemachine
 import (
 	"bytes"
 	"errors"
-	"time"
 
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
@@ -21,8 +20,6 @@ type Value struct {
 	Bytes []byte
 	Found bool
 	cut   bool // Bytes are only its start.
-
-	deadline time.Duration // On the range's clock, or zero for none. In Values it is still within Bytes.
 }
 
 // Values are what the engine holds of the keys that conditional writes are about to
@@ -41,7 +38,7 @@ func (v Values) decide(w *Write) {
 	if !Decidable(w.Op, w.Options) || (old.cut && len(w.Expected) >= len(old.Bytes)) {
 		return
 	}
-	value, result := evaluate(w, old, 0)
+	value, result := evaluate(w, old)
 	if result.Code != wire.OK {
 		value = Value{}
 	}
