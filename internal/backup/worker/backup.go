@@ -13,6 +13,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/backup/archive"
 	"github.com/drover-kv/drover/internal/backup/bucket"
+	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
@@ -157,7 +158,8 @@ func (e *exporter) scan(ctx context.Context, span archive.Span) (wire.Response, 
 	if !known {
 		return wire.Response{Code: wire.WrongRange}, nil
 	}
-	page, err := e.Node.Read(ctx, &wire.Request{Op: wire.Scan, Range: route.Desc.ID, Key: key, End: []byte(span.End)}, e.page)
+	req := wire.Request{Op: wire.Scan, Range: route.Desc.ID, Key: key, End: []byte(span.End), Options: wire.Options{Flags: wire.ReturnTTL}}
+	page, err := e.Node.Read(ctx, &req, e.page)
 	if page.Route == nil {
 		page.Route = &route
 	}
@@ -176,10 +178,13 @@ func (e *exporter) refused(start api.Key, refusal wire.Response) *Rest {
 // add appends a page to the part, and waits for the pace. Even an empty page costs a chunk,
 // which paces a cluster of many small ranges.
 func (e *exporter) add(page wire.Response) error {
-	bytes := 0
+	bytes, millisLeft := 0, codec.NewReader(page.Value)
 	for _, pair := range page.Pairs {
-		e.out.Add(archive.Record{Key: pair.Key, Value: pair.Value})
+		e.out.Add(archive.Record{Key: pair.Key, Value: pair.Value, TTL: time.Duration(millisLeft.Int()) * time.Millisecond})
 		bytes += len(pair.Key) + len(pair.Value) + pairCost
+	}
+	if millisLeft.Close() != nil {
+		panic("a scan has not given one time to live for each pair")
 	}
 	return e.pacer.pay(max(bytes, flow.ChunkBytes))
 }

@@ -55,7 +55,8 @@ func (p *put) Receive(resp wire.Response, err error) {
 }
 
 func (l *loader) add(ctx context.Context, r archive.Record) error {
-	l.batch = append(l.batch, &put{req: wire.Request{Op: wire.Put, Key: bytes.Clone(r.Key), Value: bytes.Clone(r.Value)}})
+	req := wire.Request{Op: wire.Put, Key: bytes.Clone(r.Key), Value: bytes.Clone(r.Value), Options: wire.Options{TTL: min(r.TTL, wire.MaxTTL)}}
+	l.batch = append(l.batch, &put{req: req})
 	l.bytes += len(r.Key) + len(r.Value)
 	if len(l.batch) < batchKeys && l.bytes < batchBytes {
 		return nil

@@ -31,6 +31,9 @@ const (
 
 	// ReturnTTL has a Get answer with no value. The response's Number is the milliseconds
 	// that the key has left, or zero if it never expires.
+	//
+	// A node's own backup also sets it on a Scan, which no client may. That response's Value
+	// holds such a number for each pair, as codec.AppendInt writes it.
 	ReturnTTL
 
 	// The conditions of an Expire. A key with no time to live counts as having an endless one.

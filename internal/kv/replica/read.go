@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
@@ -145,12 +146,14 @@ type scanPage struct {
 	bytes int
 	resp  wire.Response
 
-	at      readClock
-	overdue bool // It has met an overdue key, and is of no use.
+	withTTLs bool // See wire.ReturnTTL.
+	at       readClock
+	overdue  bool // It has met an overdue key, and is of no use.
 }
 
 func newScanPage(l *lease, at readClock, req *wire.Request, buf []byte) *scanPage {
 	p := &scanPage{at: at, span: ranges.Span{Start: string(req.Key), End: string(req.End)}, limit: int(req.Limit), free: buf[:0]}
+	p.withTTLs = req.Options.Has(wire.ReturnTTL)
 	if len(l.end) > 0 && (p.span.End == "" || string(l.end) < p.span.End) {
 		p.span.End, p.resp.Resume = string(l.end), bytes.Clone(l.end)
 	}
@@ -167,7 +170,7 @@ func (p *scanPage) add(key, stored []byte) bool {
 		p.resp.Resume = bytes.Clone(key)
 		return false
 	}
-	value, _, lookup := p.at.open(stored)
+	value, ttl, lookup := p.at.open(stored)
 	if lookup != Found {
 		p.bytes += len(key) + len(stored) // So a page does bounded work, and may be empty.
 		p.overdue = lookup == overdue
@@ -182,6 +185,9 @@ func (p *scanPage) add(key, stored []byte) bool {
 	pair := append(append(p.free, key...), value...)
 	p.resp.Pairs = append(p.resp.Pairs, wire.Pair{Key: pair[:len(key):len(key)], Value: slices.Clip(pair[len(key):])})
 	p.free, p.bytes = pair[len(pair):], p.bytes+len(pair)+8
+	if p.withTTLs {
+		p.resp.Value = codec.AppendInt(p.resp.Value, statemachine.MillisLeft(ttl))
+	}
 	return true
 }
 

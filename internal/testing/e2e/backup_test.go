@@ -15,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/backup/archive"
@@ -394,6 +395,51 @@ func TestPausedNodeCannotOverwriteAfterTheRestore(t *testing.T) {
 	loader.Resume()
 	c.sound()
 	c.contents().mustEqual(t, data)
+}
+
+func TestRestoreKeepsRemainingTimesToLive(t *testing.T) {
+	source := start(t, localcluster.Options{Nodes: 1})
+	const aged = 2 * time.Second
+	db, ctx, sent := source.dial(source.Node(0)), testContext(t), time.Now()
+	check(t, db.Put(ctx, []byte("kept"), []byte("for ever")))
+	check(t, db.PutWithTTL(ctx, []byte("hour"), []byte("v"), time.Hour))
+	check(t, db.PutWithTTL(ctx, []byte("brief"), []byte("v"), aged/2))
+	source.run("split", "c")
+	time.Sleep(aged) // No entry carries this time to the range of the hour's key.
+	url := "file://" + t.TempDir()
+	source.run("backup", "--to", url)
+
+	c := source.another(localcluster.Options{Nodes: 1})
+	c.run("restore", "--from", url)
+	db = c.dial(c.Node(0))
+	// A restore ends worker.PermitTime after its last write. A range's clock runs 1% slow.
+	ttl, _, err := db.TTL(ctx, []byte("hour"))
+	if least, most := time.Hour-time.Since(sent), time.Hour-(aged+worker.PermitTime)*9/10; err != nil || ttl < least || ttl > most {
+		t.Errorf("the key has %v left, and should have %v to %v: %v", ttl, least, most, err)
+	}
+	if ttl, _, err := db.TTL(ctx, []byte("kept")); err != nil || ttl != 0 {
+		t.Errorf("a key that never expires has %v left: %v", ttl, err)
+	}
+	c.contents().mustEqual(t, dataset{"kept": "for ever", "hour": "v"})
+}
+
+func TestBackupDuringAnUpgrade(t *testing.T) {
+	u := startUpgrade(t, 3)
+	dir := "file://" + t.TempDir()
+	u.run("put", "k", "v")
+	u.refuses("upgrade it first", "backup", "--to", dir+"/plain")
+	u.install(u.current, u.Nodes()...)
+	u.run("backup", "--to", dir+"/plain")
+	u.run("del", "k")
+
+	newer := u.another(localcluster.Options{Nodes: 1})
+	newer.run("put", "k", "v", "--ttl", "1h")
+	newer.run("backup", "--to", dir+"/expiring")
+	u.refuses("drover upgrade finish", "restore", "--from", dir+"/expiring")
+
+	u.run("restore", "--from", dir+"/plain")
+	u.install(u.old, u.Nodes()...)
+	u.contents().mustEqual(t, dataset{"k": "v"})
 }
 
 func TestBackupNeedsTheSameStorageOnEveryNode(t *testing.T) {
