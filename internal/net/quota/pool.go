@@ -169,6 +169,17 @@ func (p *Pool) Admit(socket net.Conn) *Account {
 	return a
 }
 
+// AdmitPeer is Admit for a connection that is already known to be a node's. It never waits.
+func (p *Pool) AdmitPeer(socket net.Conn) *Account {
+	limitUnsent(socket)
+	a := &Account{pool: p, socket: socket}
+	a.class.Store(int32(peer))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.peers.add(a, "")
+	return a
+}
+
 func hostOf(socket net.Conn) string {
 	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
 	return host

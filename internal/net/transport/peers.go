@@ -199,10 +199,10 @@ func (p *Peers) dial(ctx context.Context, id linkID) (net.Conn, wire.Welcome, er
 	return conn, welcome, err
 }
 
-// accept has a stream that a peer has opened served.
+// accept has a stream that a peer has opened served. It runs on the event loop.
 func (p *Peers) accept(s *stream) {
 	if server := p.server.Load(); server != nil {
-		server.start(s)
+		server.start(s, server.quota.AdmitPeer(s), server.serve)
 	} else {
 		s.Close()
 	}

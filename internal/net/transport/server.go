@@ -52,6 +52,7 @@ type Server struct {
 	grantor  grantor
 	ctx      context.Context
 	stop     context.CancelFunc
+	starting sync.RWMutex // Held to stop, so that nothing is added to running once Close waits for it.
 	running  sync.WaitGroup
 }
 
@@ -88,7 +89,9 @@ func (s *Server) Activate(services Services) {
 // Close closes the port and every connection, and waits until no call into the
 // Services is running. Those must therefore not block for ever.
 func (s *Server) Close() error {
+	s.starting.Lock()
 	s.stop()
+	s.starting.Unlock()
 	err := s.listener.Close()
 	s.running.Wait()
 	return err
@@ -105,21 +108,26 @@ func (s *Server) accept() {
 			time.Sleep(acceptRetry)
 			continue
 		}
-		s.start(raw)
+		s.start(raw, s.quota.Admit(raw), s.serve)
 	}
 }
 
-// start serves a connection, or a peer's stream, on a goroutine of its own.
-func (s *Server) start(raw net.Conn) {
-	account := s.quota.Admit(raw)
+// start runs serve for a connection, or a peer's stream, on a goroutine of its own. It does not block.
+func (s *Server) start(raw net.Conn, account *quota.Account, serve func(net.Conn, *quota.Account)) {
 	hangUp := func() {
 		raw.Close()
 		account.Close()
 	}
+	s.starting.RLock()
+	defer s.starting.RUnlock()
+	if s.ctx.Err() != nil {
+		hangUp()
+		return
+	}
 	s.running.Go(func() {
 		defer hangUp()
 		defer context.AfterFunc(s.ctx, hangUp)()
-		s.serve(rawio.Wrap(raw), account)
+		serve(rawio.Wrap(raw), account)
 	})
 }
 

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"crypto/tls"
+	"net"
 	"testing"
 
 	"github.com/drover-kv/drover/internal/base/clock"
@@ -53,6 +54,24 @@ func TestAPeersRequestsShareTheRaftConnection(t *testing.T) {
 		if one.connections() != 1 || two.connections() != 1 {
 			t.Errorf("the nodes have %d and %d connections", one.connections(), two.connections())
 		}
+	}
+}
+
+// The event loop accepts streams. It must not wait, as a newcomer does, until a guest may be evicted.
+func TestAStreamNeedsNoPlaceAmongClients(t *testing.T) {
+	one, two := startSteadyPair(t, nil)
+	one.serveStreams(echo)
+	two.serveStreams(echo)
+	roundTrip(t, dialPeer(t, one), "the nodes are connected")
+	pool := two.server.quota
+	for range pool.Usage().Limits.Connections - pool.Usage().Guests {
+		guest, _ := net.Pipe()
+		pool.Admit(guest)
+	}
+	before := pool.Usage().Evicted
+	roundTrip(t, dialPeer(t, one), "k")
+	if pool.Usage().Evicted != before {
+		t.Error("the stream waited for a guest's place")
 	}
 }
 

@@ -24,6 +24,7 @@ type nodes struct {
 	tls      *tls.Config
 	dialer   transport.Dialer
 	dialPeer func(context.Context, ranges.NodeID) (*transport.Conn, error)
+	dialSelf func(context.Context) (*transport.Conn, error)
 	bracket  transport.Bracket
 	rotation *transport.Rotation
 	cluster  atomic.Uint64 // A wire.ClusterID. Never changes once it is not zero.
@@ -34,7 +35,7 @@ type nodes struct {
 }
 
 func newNodes(ctx context.Context, cfg Config) *nodes {
-	ns := &nodes{ctx: ctx, rotation: transport.NewRotation(), self: cfg.Self, tls: cfg.TLS, dialer: cfg.Dialer, dialPeer: cfg.DialPeer, bracket: cfg.Bracket}
+	ns := &nodes{ctx: ctx, rotation: transport.NewRotation(), self: cfg.Self, tls: cfg.TLS, dialer: cfg.Dialer, dialPeer: cfg.DialPeer, dialSelf: cfg.DialSelf, bracket: cfg.Bracket}
 	ns.cluster.Store(uint64(cfg.Cluster))
 	ns.byID.Store(&map[ranges.NodeID]*node{})
 	for _, addr := range cfg.Seeds {
@@ -127,6 +128,9 @@ func (ns *nodes) trouble() error {
 
 // connect opens a connection for n, which has the given address.
 func (ns *nodes) connect(n *node, addr string) (*transport.Conn, error) {
+	if ns.dialSelf != nil && (n.id == ns.self || n.id == 0) {
+		return ns.dialSelf(ns.ctx)
+	}
 	if ns.dialPeer != nil && n.bulk != nil && n.id != ns.self {
 		return ns.dialPeer(ns.ctx, n.id)
 	}

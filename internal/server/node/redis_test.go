@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/disk/identity"
+	"github.com/drover-kv/drover/internal/net/transport"
 	"github.com/drover-kv/drover/internal/routing/router"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
@@ -19,16 +21,7 @@ import (
 // A command left unread in the socket would be applied whenever the node joined,
 // over whatever its client had written since through other nodes.
 func TestANodeThatHasNotJoinedRefusesRedisCommands(t *testing.T) {
-	addr := startUnjoined(t)
-	conn, err := net.Dial("tcp", addr)
-	for giveUp := time.Now().Add(10 * time.Second); err != nil && time.Now().Before(giveUp); time.Sleep(10 * time.Millisecond) {
-		conn, err = net.Dial("tcp", addr)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	conn.SetDeadline(time.Now().Add(10 * time.Second))
+	conn := dialRedis(t, startUnjoined(t, Platform{}).RESP)
 	replies := bufio.NewReader(conn)
 	for _, command := range []string{"SET k v", "GET k", "MSET a 1 b 2", "RANGE a z"} {
 		fmt.Fprintf(conn, "%s\r\n", command)
@@ -51,14 +44,54 @@ func TestACommandWaitsForANodeThatIsAboutToServe(t *testing.T) {
 	}
 }
 
-// startUnjoined starts a node that waits for a cluster, and returns its Redis address.
-func startUnjoined(t *testing.T) string {
-	addr, release, err := localcluster.ReserveAddr()
+// A dial that never ends stands for one that waits behind a flood of the native port.
+func TestTheRedisPortDoesNotDependOnTheNativePort(t *testing.T) {
+	cfg := startUnjoined(t, Platform{Dialer: func(ctx context.Context, _ string) (net.Conn, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}})
+	conn := dialRedis(t, cfg.RESP)
+	operator := api.NewClient([]string{cfg.Listen}, func(ctx context.Context, addr string) (net.Conn, error) {
+		return transport.DialControl(ctx, addr, nil)
+	})
+	if _, err := operator.Init(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	for replies, reply := bufio.NewReader(conn), ""; reply != "+OK\r\n"; time.Sleep(10 * time.Millisecond) {
+		fmt.Fprint(conn, "SET k v\r\n")
+		next, err := replies.ReadString('\n')
+		if err != nil {
+			t.Fatalf("%v, after %q", err, reply)
+		}
+		reply = next
+	}
+}
+
+// dialRedis waits for a port to open.
+func dialRedis(t *testing.T, addr string) net.Conn {
+	conn, err := net.Dial("tcp", addr)
+	for giveUp := time.Now().Add(10 * time.Second); err != nil && time.Now().Before(giveUp); time.Sleep(10 * time.Millisecond) {
+		conn, err = net.Dial("tcp", addr)
+	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(release)
-	cfg := Config{Dir: t.TempDir(), Listen: "127.0.0.1:0", RESP: addr, Memory: 1 << 30, Log: slog.New(slog.DiscardHandler)}
+	t.Cleanup(func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(10 * time.Second))
+	return conn
+}
+
+// startUnjoined starts a node that waits for a cluster.
+func startUnjoined(t *testing.T, platform Platform) Config {
+	reserve := func() string {
+		addr, release, err := localcluster.ReserveAddr()
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(release)
+		return addr
+	}
+	cfg := Config{Dir: t.TempDir(), Listen: reserve(), RESP: reserve(), Platform: platform, Memory: 1 << 30, Log: slog.New(slog.DiscardHandler)}
 	dir, err := identity.Open(cfg.Dir)
 	if err != nil {
 		t.Fatal(err)
@@ -73,5 +106,5 @@ func startUnjoined(t *testing.T) string {
 		}
 		dir.Close()
 	})
-	return cfg.RESP
+	return cfg
 }
