@@ -18,6 +18,8 @@ func TestARealCluster(t *testing.T) {
 	}
 	t.Run("commands", func(t *testing.T) { dial(t, cluster.Node(0).RESP).script(everyCommand) })
 	t.Run("pipeline", func(t *testing.T) { wantSerialReplies(t, dial(t, cluster.Node(1).RESP)) })
+	t.Run("beside Redis", func(t *testing.T) { wantTheRepliesOfRedis(t, dial(t, cluster.Node(0).RESP)) })
+	t.Run("expiry", func(t *testing.T) { wantConditionsAndExpiry(t, dial(t, cluster.Node(1).RESP)) })
 	t.Run("scan", func(t *testing.T) {
 		wantACompleteScan(t, dial(t, cluster.Node(0).RESP), dial(t, cluster.Node(1).RESP), dial(t, cluster.Node(2).RESP))
 	})

@@ -15,11 +15,12 @@ type command struct {
 	verb   *verb // Nil if the name is not one of ours.
 	readAt clock.Time
 	shape  shape
-	resp3  bool // The connection's protocol when the command was read.
+	unit   timeUnit // Of the reply of shape expiry.
+	resp3  bool     // The connection's protocol when the command was read.
 	op     wire.Op
 	parts  []part  // A request for each key. None for a scan or a literal.
 	only   [1]part // Saves most commands an allocation.
-	number int64   // The reply of shape newNumber.
+	number int64   // The reply, if it is a number that a response gave.
 	scan   *scan
 	text   []byte // A literal reply.
 

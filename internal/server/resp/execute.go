@@ -70,7 +70,11 @@ func (part *part) Receive(r wire.Response, err error) {
 	c := part.of
 	p := c.pipe
 	p.mu.Lock()
-	if c.note(&r, err) {
+	found := c.note(&r, err)
+	if c.shape == oldValue {
+		found = err == nil && r.Number == 1 // Whether or not the write's condition held.
+	}
+	if found {
 		p.keep(c, part, &r)
 	}
 	p.keys.answered(part, err)
@@ -93,6 +97,8 @@ func (c *command) note(r *wire.Response, err error) bool {
 		return true
 	case r.Code == wire.NotInteger:
 		c.fail("ERR", "value is not an integer or out of range")
+	case r.Code == wire.No && c.op == wire.Append:
+		c.fail("ERR", "the value would be longer than 1 MiB")
 	case r.Code == wire.Denied:
 		c.fail("NOPERM", r.Detail)
 	case r.Code != wire.No:
@@ -109,11 +115,13 @@ func (p *pipeline) keep(c *command, part *part, r *wire.Response) {
 		c.number = r.Number
 	case valueLength:
 		c.number = int64(len(r.Value))
+	case expiry:
+		c.number = c.unit.express(r.Number, time.Now())
 	}
-	if c.op == wire.Get {
+	if c.op == wire.Get || c.shape == oldValue {
 		p.observe(len(r.Value))
 	}
-	if (c.shape == oneValue || c.shape == manyValues) && p.makeRoom(c, len(r.Value)) {
+	if (c.shape == oneValue || c.shape == oldValue || c.shape == manyValues) && p.makeRoom(c, len(r.Value)) {
 		// The response lends its value. That will do if it is copied into the replies at once.
 		part.read = r.Value
 		if c != p.first || c.pending > 1 || len(r.Value) >= leastPieceBytes {
@@ -124,7 +132,8 @@ func (p *pipeline) keep(c *command, part *part, r *wire.Response) {
 
 func (p *pipeline) observe(valueBytes int) { p.valueSize = max(valueBytes, p.valueSize-p.valueSize/16) }
 
-// makeRoom holds bytes for a read's reply, or else fails the read.
+// makeRoom holds bytes for the values in a reply, or else fails the command. A write that has
+// applied then ends as UNKNOWN.
 func (p *pipeline) makeRoom(c *command, bytes int) bool {
 	switch c.replySize += bytes; {
 	case c.failed != "":

@@ -219,7 +219,7 @@ func (p *pipeline) order(c *command) {
 // predict sets aside room in the pipeline for a read's reply, so that a client
 // which asks for many large values is slowed down instead of refused.
 func (p *pipeline) predict(c *command) {
-	if !c.op.Writes() {
+	if !c.op.Writes() || c.shape == oldValue {
 		c.forecast = p.valueSize * max(len(c.parts), 1)
 		p.forecast += c.forecast
 		p.account.Expect(c.forecast)

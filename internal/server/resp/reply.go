@@ -67,11 +67,13 @@ type shape uint8
 const (
 	literal     shape = iota // The reply was known without asking the cluster.
 	oneValue                 // GET
+	oldValue                 // GETSET, and other writes that answer as GET would have before them
 	manyValues               // MGET
 	okOrNil                  // SET, MSET
 	okCount                  // DEL, EXISTS, SETNX
 	newNumber                // INCR and the like
 	valueLength              // STRLEN
+	expiry                   // TTL and the like
 	typeName                 // TYPE
 	pairList                 // RANGE
 	keyList                  // KEYS
@@ -141,7 +143,7 @@ func (b *backlog) addResult(c *command) {
 	switch c.shape {
 	case literal:
 		b.add(c.text)
-	case oneValue:
+	case oneValue, oldValue:
 		b.addValue(&c.parts[0])
 	case manyValues:
 		b.tail = appendArray(b.tail, len(c.parts))
@@ -157,6 +159,11 @@ func (b *backlog) addResult(c *command) {
 	case okCount:
 		b.tail = appendInt(b.tail, int64(c.oks))
 	case newNumber, valueLength, keyCount:
+		b.tail = appendInt(b.tail, c.number)
+	case expiry:
+		if c.oks == 0 {
+			c.number = noSuchKey
+		}
 		b.tail = appendInt(b.tail, c.number)
 	case typeName:
 		if c.oks == 0 {

@@ -6,7 +6,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
-// This file builds the commands on keys.
+// This file builds the commands on keys and their values.
 
 func onKeys(op wire.Op, shape shape) func(*conn, [][]byte) *command {
 	return func(_ *conn, args [][]byte) *command { return newCommand(op, shape, args, 1) }
@@ -16,20 +16,56 @@ func onPairs(op wire.Op, shape shape) func(*conn, [][]byte) *command {
 	return func(_ *conn, args [][]byte) *command { return newCommand(op, shape, args, 2) }
 }
 
+// withOptions gives a command on one key its options.
+func (c *command) withOptions(options wire.Options) *command {
+	c.only[0].Options = options
+	return c
+}
+
+// returningOld builds a write whose reply is the value that its key had.
+func returningOld(op wire.Op) func(*conn, [][]byte) *command {
+	return func(_ *conn, args [][]byte) *command {
+		return newCommand(op, oldValue, args, len(args)).withOptions(wire.Options{Flags: wire.ReturnOld})
+	}
+}
+
+var setConditions = map[string]wire.Op{"nx": wire.PutIfAbsent, "xx": wire.PutIfPresent, "ifeq": wire.CompareAndSet}
+
 func buildSet(_ *conn, args [][]byte) *command {
 	c := newCommand(wire.Put, okOrNil, args[:2], 2)
-	switch options := args[2:]; {
-	case len(options) == 0:
-	case len(options) == 1 && is(options[0], "NX"):
-		c.op = wire.PutIfAbsent
-	case len(options) == 1 && is(options[0], "XX"):
-		c.op = wire.PutIfPresent
-	case len(options) == 2 && is(options[0], "IFEQ"):
-		c.op, c.only[0].Expected = wire.CompareAndSet, options[1]
-	default:
-		return refusing(errSyntax + ": SET takes one of NX, XX and IFEQ old; keys never expire")
+	if len(args) == 2 {
+		return c
 	}
-	c.only[0].Op = c.op
+	p, lifetime := &c.only[0], lifetimeOption{}
+	for options := args[2:]; len(options) > 0; {
+		word, used := lower(options[0]), 1
+		switch op, isCondition := setConditions[string(word)]; {
+		case op == wire.CompareAndSet && len(options) == 1:
+			used = 0
+		case isCondition && (c.op == wire.Put || c.op == op):
+			c.op, p.Op = op, op
+			if op == wire.CompareAndSet {
+				p.Expected, used = options[1], 2
+			}
+		case string(word) == "get":
+			c.shape, p.Options.Flags = oldValue, p.Options.Flags|wire.ReturnOld
+		default:
+			used = lifetime.take(options, "keepttl")
+		}
+		if used == 0 {
+			return refusing(errSyntax)
+		}
+		options = options[used:]
+	}
+	if lifetime.name == "keepttl" {
+		p.Options.Flags |= wire.KeepTTL
+	}
+	return lifetime.applyTo(c, "set")
+}
+
+func buildDelIfEq(_ *conn, args [][]byte) *command {
+	c := newCommand(wire.CompareAndDelete, okCount, args[:1], 1)
+	c.only[0].Expected = args[1]
 	return c
 }
 

@@ -33,10 +33,27 @@ var verbs = byName([]verb{
 	{"mset", ReadWrite, 2, many, onPairs(wire.Put, okOrNil)},
 	{"del", ReadWrite, 1, many, onKeys(wire.DeleteIfPresent, okCount)},
 	{"unlink", ReadWrite, 1, many, onKeys(wire.DeleteIfPresent, okCount)},
+	{"delifeq", ReadWrite, 2, 2, buildDelIfEq},
+	{"getset", ReadWrite, 2, 2, returningOld(wire.Put)},
+	{"getdel", ReadWrite, 1, 1, returningOld(wire.DeleteIfPresent)},
+	{"append", ReadWrite, 2, 2, onPairs(wire.Append, newNumber)},
 	{"incr", ReadWrite, 1, 1, adding(+1)},
 	{"decr", ReadWrite, 1, 1, adding(-1)},
 	{"incrby", ReadWrite, 2, 2, adding(+1)},
 	{"decrby", ReadWrite, 2, 2, adding(-1)},
+
+	{"setex", ReadWrite, 3, 3, settingFor("setex", "ex")},
+	{"psetex", ReadWrite, 3, 3, settingFor("psetex", "px")},
+	{"getex", ReadWrite, 1, many, buildGetEx},
+	{"expire", ReadWrite, 2, many, expiring("expire", "ex")},
+	{"pexpire", ReadWrite, 2, many, expiring("pexpire", "px")},
+	{"expireat", ReadWrite, 2, many, expiring("expireat", "exat")},
+	{"pexpireat", ReadWrite, 2, many, expiring("pexpireat", "pxat")},
+	{"persist", ReadWrite, 1, 1, buildPersist},
+	{"ttl", ReadOnly, 1, 1, readingTTL("ex")},
+	{"pttl", ReadOnly, 1, 1, readingTTL("px")},
+	{"expiretime", ReadOnly, 1, 1, readingTTL("exat")},
+	{"pexpiretime", ReadOnly, 1, 1, readingTTL("pxat")},
 
 	{"range", ReadOnly, 2, 4, buildRange},
 	{"scan", ReadOnly, 1, many, buildScan},
@@ -79,12 +96,7 @@ const (
 
 // build checks a command, all of it before any of it is carried out.
 func (c *conn) build(args [][]byte) *command {
-	name := args[0][:min(len(args[0]), 64)]
-	for i, letter := range name {
-		if 'A' <= letter && letter <= 'Z' {
-			name[i] += 'a' - 'A'
-		}
-	}
+	name := lower(args[0])
 	v := verbs[string(name)]
 	if v == nil {
 		return refusing(unknownCommand(string(name)))
@@ -110,6 +122,17 @@ func (c *conn) buildVerb(v *verb, args [][]byte) *command {
 		return refusing(errLongKey)
 	}
 	return cmd
+}
+
+// lower puts a command's name or an option into lower case, in place. It cuts off one that is too long to be either.
+func lower(word []byte) []byte {
+	word = word[:min(len(word), 64)]
+	for i, letter := range word {
+		if 'A' <= letter && letter <= 'Z' {
+			word[i] += 'a' - 'A'
+		}
+	}
+	return word
 }
 
 func is(arg []byte, word string) bool {
