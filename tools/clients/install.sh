@@ -1,0 +1,12 @@
+#!/usr/bin/env bash
+# Installs the clients that these tests try, apart from Go's. It needs Debian, root and npm.
+set -euo pipefail
+cd "$(dirname "$0")"
+
+packages=(redis-tools python3-redis python3-django-redis python3-flask-caching php-cli php-redis)
+if ! dpkg -s "${packages[@]}" >/dev/null 2>&1; then
+  apt-get update -qq
+  apt-get install -y -qq --no-install-recommends "${packages[@]}" >/dev/null
+fi
+# This brings a Node of its own, since the current Keyv and connect-redis need version 22.
+npm ci --prefix node --no-audit --no-fund --loglevel error
