@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/quota"
 	"github.com/drover-kv/drover/internal/routing/router"
@@ -158,6 +159,8 @@ func (f *fake) FindCursor(_ context.Context, cursor uint64) ([]byte, bool, error
 	}
 	return f.cursors[cursor-1], true, nil
 }
+
+func (f *fake) ClusterVersion() version.Version { return version.V0_1 } // It has no expiry.
 
 func (f *fake) EstimateKeys(context.Context) (int64, error) { return f.estimate, nil }
 

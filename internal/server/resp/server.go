@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/quota"
 	"github.com/drover-kv/drover/internal/net/rawio"
@@ -38,6 +39,8 @@ type Cluster interface {
 	// FindCursor returns the key that a cursor stands for. It is not found if it was never
 	// issued or has been forgotten. An error means that there is no telling just now.
 	FindCursor(ctx context.Context, cursor uint64) (key []byte, found bool, err error)
+	// ClusterVersion returns the cluster's version, or zero if that is not known yet. It does not block.
+	ClusterVersion() version.Version
 	// EstimateKeys returns about how many keys there are. It may miss a few in each range.
 	EstimateKeys(ctx context.Context) (int64, error)
 }

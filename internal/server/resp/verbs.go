@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
@@ -121,7 +122,22 @@ func (c *conn) buildVerb(v *verb, args [][]byte) *command {
 	if cmd.hasKey(func(key []byte) bool { return len(key) > wire.MaxKeyBytes }) {
 		return refusing(errLongKey)
 	}
+	if err := c.checkVersion(cmd); err != nil {
+		return refusing("ERR " + err.Error())
+	}
 	return cmd
+}
+
+// checkVersion fails a command that the cluster cannot take until its upgrade is finished. The key's
+// leader would refuse it too, but that would end the commands behind it, and all would get TRYAGAIN.
+func (c *conn) checkVersion(cmd *command) error {
+	if req := (wire.Request{Op: cmd.op, Options: cmd.only[0].Options}); !req.NeedsExpiry() {
+		return nil
+	}
+	if cluster := c.server.Cluster.ClusterVersion(); cluster != 0 {
+		return cluster.Require(version.V0_2, "this command")
+	}
+	return nil
 }
 
 // lower puts a command's name or an option into lower case, in place. It cuts off one that is too long to be either.

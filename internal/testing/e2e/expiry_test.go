@@ -3,8 +3,11 @@ package e2e
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
@@ -98,4 +101,25 @@ func TestExpiryIsRefusedUntilTheUpgradeIsFinished(t *testing.T) {
 	if out, err := u.Node(0).Run(testContext(t), "scan", "", ""); err != nil || out != "k\tv\nold\tfrom 0.1.0\n" {
 		t.Errorf("an old client's scan gives %q, %v", out, err)
 	}
+}
+
+// A library retries TRYAGAIN, so the Redis port must say ERR, and say what to do.
+func TestRedisClientsAreToldToFinishTheUpgrade(t *testing.T) {
+	u := startUpgrade(t, 3)
+	ctx := testContext(t)
+	db := redis.NewClient(&redis.Options{Addr: u.Node(0).RESP})
+	defer db.Close()
+	for _, n := range u.Nodes() {
+		u.install(u.current, n)
+		for _, args := range [][]any{{"SETEX", "k", 100, "new"}, {"GETSET", "k", "new"}, {"APPEND", "k", "new"}, {"TTL", "k"}} {
+			pipe := db.Pipeline()
+			before, refused, after := pipe.Set(ctx, "k", "old", 0), pipe.Do(ctx, args...), pipe.Get(ctx, "k")
+			_, _ = pipe.Exec(ctx) // Each command has its own error.
+			if why := fmt.Sprint(refused.Err()); before.Err() != nil || after.Val() != "old" || !strings.HasPrefix(why, "ERR ") || !strings.Contains(why, "upgrade") {
+				t.Fatalf("%v; %v; %v", before, refused, after)
+			}
+		}
+	}
+	u.run("upgrade", "finish")
+	check(t, db.SetEx(ctx, "k", "new", time.Hour).Err())
 }
