@@ -121,5 +121,5 @@ func TestRedisClientsAreToldToFinishTheUpgrade(t *testing.T) {
 		}
 	}
 	u.run("upgrade", "finish")
-	check(t, db.SetEx(ctx, "k", "new", time.Hour).Err())
+	check(t, db.Set(ctx, "k", "new", time.Hour).Err())
 }
