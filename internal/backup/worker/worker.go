@@ -126,7 +126,7 @@ func codeOf(ctx context.Context, err error) api.Code {
 	return api.Refused
 }
 
-// ping tells a caller who waits for a long call that the node still runs.
+// ping tells a caller who waits for a long call that the node still serves.
 func (w *Worker) ping(ctx context.Context, _ rpc.None) (rpc.None, error) {
 	return rpc.None{}, ctx.Err()
 }

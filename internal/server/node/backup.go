@@ -26,21 +26,21 @@ func (c Config) backupPlaces() (places []bucket.Location, err error) {
 	return places, nil
 }
 
-// serveBackups serves the calls of `drover backup` and `drover restore`, once the node has a store.
+// serveBackups serves the calls of `drover backup` and `drover restore` while the node is ready. A node whose
+// disk has stalled thus fails the command's pings, and its work goes to others.
 func (inc *incarnation) serveBackups(w http.ResponseWriter, r *http.Request) {
-	if backups := inc.backups.Load(); backups != nil {
-		backups.ServeHTTP(w, r)
+	if err := inc.ready(); err != nil {
+		api.WriteError(w, api.Errorf(api.Unavailable, "%s: %v", inc.ports.advertised, err))
 		return
 	}
-	api.WriteError(w, api.Errorf(api.Unavailable, "%s is still starting: try again", inc.ports.advertised))
+	inc.backups.ServeHTTP(w, r)
 }
 
 // startBackups lets the node take part in backups and restores.
 func (h *storeHost) startBackups() {
 	allowed, _ := h.cfg.backupPlaces() // The configuration has been validated.
-	backups := worker.New(worker.Config{Cluster: h.id.Cluster, Self: h.id.Node, Node: backupNode{h}, Allowed: allowed})
-	h.onClose(backups.Close)
-	h.backups.Store(backups)
+	h.backups = worker.New(worker.Config{Cluster: h.id.Cluster, Self: h.id.Node, Node: backupNode{h}, Allowed: allowed})
+	h.onClose(h.backups.Close)
 }
 
 // A backupNode implements worker.Node.

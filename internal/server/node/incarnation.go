@@ -44,7 +44,7 @@ type incarnation struct {
 	operator *control.Operator
 	witness  *witness
 	redis    *redisFrontend
-	backups  atomic.Pointer[worker.Worker] // Nil until the store runs.
+	backups  *worker.Worker // Set before the node is ready.
 	registry *prometheus.Registry
 	unready  atomic.Pointer[string] // Why the node is not ready; nil when it is.
 	unfit    atomic.Pointer[error]  // See cannotServe.

@@ -1,0 +1,75 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/drover-kv/drover/internal/backup/worker"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/rpc"
+)
+
+// threeNodes returns a job whose calls must take less than pingGap, since it has no network.
+func threeNodes() *job {
+	j := &job{Config: Config{Report: func(Progress) {}}}
+	j.adopt(api.Status{Nodes: []api.Node{{ID: 1}, {ID: 2}, {ID: 3}}})
+	return j
+}
+
+func TestEachTaskIsDoneOnceWhereItCanBe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Node 3 is down, and node 4 is not listed. Only node 1 can do even tasks, and node 2 odd ones.
+		var tasks []task[int]
+		want := map[int]int{}
+		for i := range 1000 {
+			tasks, want[i] = append(tasks, task[int]{item: i, node: ranges.NodeID(i % 5)}), 1
+		}
+		var mu sync.Mutex
+		done, running := map[int]int{}, map[ranges.NodeID]int{}
+		err := dispatch(t.Context(), threeNodes(), tasks, 7, func(_ context.Context, node rpc.Peer, batch []task[int]) (remaining []task[int], _ error) {
+			mu.Lock()
+			running[node.Node]++
+			if running[node.Node] > worker.Slots || len(batch) > 7 {
+				t.Errorf("%v has %d calls, one of %d tasks", node.Node, running[node.Node], len(batch))
+			}
+			mu.Unlock()
+			time.Sleep(pingGap / 2)
+			mu.Lock()
+			defer mu.Unlock()
+			running[node.Node]--
+			if node.Node == 3 {
+				return nil, errors.New("connection refused")
+			}
+			for _, t := range batch {
+				if able := ranges.NodeID(1 + t.item%2); able == node.Node {
+					done[t.item]++
+				} else {
+					t.node, t.failure = able, errors.New("not the leader")
+					remaining = append(remaining, t)
+				}
+			}
+			return remaining, nil
+		})
+		if err != nil || !maps.Equal(done, want) {
+			t.Fatalf("%d tasks were done, or some twice: %v", len(done), err)
+		}
+	})
+}
+
+func TestOnlyTemporaryFailuresAreRetriedAndNotForEver(t *testing.T) {
+	for code, wait := range map[api.Code]time.Duration{api.Unavailable: giveUpTime, api.Refused: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			began, failure := time.Now(), api.Errorf(code, "no")
+			_, err := onAnyNode(t.Context(), threeNodes(), func(context.Context, rpc.Peer) (int, error) { return 0, failure })
+			if took := time.Since(began); !errors.Is(err, failure) || took < wait || took > wait*11/10 {
+				t.Errorf("%s ended with %v after %v", code, err, took)
+			}
+		})
+	}
+}
