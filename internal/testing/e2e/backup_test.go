@@ -118,21 +118,26 @@ func (d dataset) mustEqual(t *testing.T, want dataset) {
 
 // A background is a command that is running.
 type background struct {
-	kill  context.CancelFunc
-	ended chan struct{}
-	out   string
-	err   error
+	cancel context.CancelFunc
+	ended  chan struct{}
+	out    string
+	err    error
 }
 
 func (c cluster) inBackground(args ...string) *background {
-	ctx, kill := context.WithCancel(testContext(c.t))
-	b := &background{kill: kill, ended: make(chan struct{})}
+	ctx, cancel := context.WithCancel(testContext(c.t))
+	b := &background{cancel: cancel, ended: make(chan struct{})}
 	go func() {
 		defer close(b.ended)
 		b.out, b.err = c.Run(ctx, args...)
 	}()
 	c.t.Cleanup(func() { <-b.ended })
 	return b
+}
+
+func (b *background) kill() {
+	b.cancel()
+	<-b.ended
 }
 
 // await waits for an event that the command causes while it runs.
