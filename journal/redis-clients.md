@@ -74,3 +74,13 @@ A pipelined `GET` costs a real cluster about 8,000 ns, and a `SET` 40,000 ([redi
 The Redis port reached its own node through the native port, and so queued behind a flood ([node-bounds](node-bounds.md#not-done)). It now makes a private connection on loopback, with no handshake.
 While mending that we found worse. Another node's stream of Redis requests was admitted as a guest, on the event loop, and a newcomer waits until the oldest guest has had half a second.
 So a flood could stop the loop for that long, or for longer if the port's own newcomers kept winning the free places. Neither kind of connection now needs a place among the guests.
+
+## Not mended
+The long form of `TestNoClientExhaustsANode/many_unread_Redis_gets` fails, and did so before this work. While 1,000 connections ask for 1 MiB values and read none, a few small commands
+of valid Redis clients are refused for lack of credit, probably because they wait in the same queue as the large reads. These are the commands that failed in each run of 10 s, on a busy machine:
+
+| Commit | Failed |
+|---|---|
+| `b5b2671`, before this work | 4, 5, 4 |
+| Just before the private connection | 3, 7, 9, 4 |
+| With it | 5, 4, 3, 6, 4 |
