@@ -73,7 +73,7 @@ func chooseFaults(names []string) (deck []fault, err error) {
 // kinds. It stops at the first violation, which more faults would only bury.
 func (r *run) injectFaults(ctx context.Context, deck []fault) error {
 	shuffler, upgrader := r.random(streamDeck), r.random(streamUpgrade)
-	for began := r.now(); (r.now() < began+r.opts.For || !r.upgrade.finished.Load()) && !r.failed(); r.result.Faults++ {
+	for began := r.now(); (r.now() < began+r.opts.For || r.upgrade.pending()) && !r.failed(); r.result.Faults++ {
 		n := r.result.Faults
 		if n%len(deck) == 0 {
 			shuffler.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })

@@ -21,7 +21,7 @@ const (
 	Truthful     Promise = "status never says healthy while a range has been silent for 10 s"
 	Expires      Promise = "no key outlives its time by over a second and 2.1%, under one leader"
 	Survives     Promise = "no node crashes, and only spoiled disks are given up"
-	Upgrades     Promise = "two versions agree, and an upgrade finishes only once no old node remains"
+	Upgrades     Promise = "two versions agree, and nothing new is used until no old node remains"
 )
 
 // Promises lists those that every run checks.

@@ -3,13 +3,14 @@ package chaos
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
 // An upgrade takes a cluster from an old program to this one, back again and forward once more,
@@ -20,9 +21,11 @@ type upgrade struct {
 	old, current string // The programs. In a run without an upgrade, old is empty.
 	halves       int    // How many halves of passes are done.
 
-	// finished is true once new formats may be used, which in a run without an upgrade is always.
-	finished atomic.Bool
+	finishing time.Duration // When the run began to ask for the finish in earnest, or zero.
+	finished  bool
 }
+
+func (u *upgrade) pending() bool { return u.old != "" && !u.finished }
 
 const (
 	upgradePasses = 3
@@ -32,7 +35,6 @@ const (
 func (r *run) prepareUpgrade() {
 	u := &r.upgrade
 	u.old, u.current = r.opts.UpgradeFrom, r.nodes[0].Binary
-	u.finished.Store(u.old == "")
 	if u.old != "" {
 		r.result.Upgraded = true
 		for _, n := range r.nodes {
@@ -46,7 +48,7 @@ func (r *run) prepareUpgrade() {
 func (r *run) advanceUpgrade(ctx context.Context, rng *rand.Rand, elapsed time.Duration) error {
 	u := &r.upgrade
 	switch {
-	case u.finished.Load() || elapsed < r.opts.For*time.Duration(u.halves)/(upgradeHalves+2):
+	case !u.pending() || elapsed < r.opts.For*time.Duration(u.halves)/(upgradeHalves+2):
 		return nil
 	case u.halves == upgradeHalves:
 		return r.finishUpgrade(ctx)
@@ -134,16 +136,38 @@ func (r *run) tryFinish(ctx context.Context) error {
 // finishUpgrade waits out whatever lasting faults keep a node from answering.
 func (r *run) finishUpgrade(ctx context.Context) error {
 	var why, failure error
-	began := r.now()
+	r.upgrade.finishing = r.now()
 	ok, err := r.await(ctx, healTime, func() bool {
 		failure, why = r.advanceDrains(ctx), r.tryFinish(ctx)
 		return why == nil || failure != nil
 	})
 	if err == nil && !ok {
-		r.violate(Upgrades, began, "it could not be finished: %v", why)
+		r.violate(Upgrades, r.upgrade.finishing, "it could not be finished: %v", why)
 	} else if why == nil {
 		r.note("the upgrade is finished")
-		r.upgrade.finished.Store(true)
+		r.upgrade.finished = true
 	}
 	return errors.Join(err, failure)
+}
+
+// checkGate checks that times to live, which the load asks for all along, were refused until the
+// finish and taken after it.
+func (u *upgrade) checkGate(ops []lincheck.Op) []Violation {
+	if u.old == "" {
+		return nil
+	}
+	taken := false
+	for _, op := range ops {
+		if op.TTL == 0 || op.Outcome != lincheck.Answered {
+			continue
+		}
+		if u.finishing == 0 || op.Return < u.finishing {
+			return []Violation{{Upgrades, op.Call, op.Return, fmt.Sprintf("a new feature worked before the finish: %v", &op)}}
+		}
+		taken = true
+	}
+	if u.finished && !taken {
+		return []Violation{{Upgrades, u.finishing, u.finishing, "no time to live was taken after the finish"}}
+	}
+	return nil
 }
