@@ -49,7 +49,10 @@ const (
 func (o Options) Has(flag Flags) bool { return o.Flags&flag != 0 }
 
 // NeedsExpiry reports whether q is one that only a cluster of version 0.2.0 or later may take.
-func (q *Request) NeedsExpiry() bool { return q.Op > OrderedGet || q.Options != Options{} }
+// A Scan with options is a node's own, and reaches neither the log nor the network.
+func (q *Request) NeedsExpiry() bool {
+	return q.Op > OrderedGet || q.Options != Options{} && q.Op != Scan
+}
 
 // check reports why o makes no sense with op, if it makes none.
 func (o Options) check(op Op) error {

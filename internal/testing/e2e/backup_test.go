@@ -447,6 +447,21 @@ func TestBackupDuringAnUpgrade(t *testing.T) {
 	u.contents().mustEqual(t, dataset{"k": "v"})
 }
 
+// Without a lease, a backup's scans pass through the store's check of the cluster's version.
+func TestBackupWithoutLeasesDuringAnUpgrade(t *testing.T) {
+	u := startUpgrade(t, 1)
+	u.run("put", "k", "v")
+	n := u.Node(0)
+	check(t, n.Stop(testContext(t)))
+	n.Binary, n.Flags = u.current, append(n.Flags, "--reads", "quorum")
+	u.startNodes(n)
+	dir := "file://" + t.TempDir()
+	u.run("backup", "--to", dir)
+	u.run("del", "k")
+	u.run("restore", "--from", dir)
+	u.contents().mustEqual(t, dataset{"k": "v"})
+}
+
 func TestBackupNeedsTheSameStorageOnEveryNode(t *testing.T) {
 	c := start(t, localcluster.Options{Prepare: func(n *localcluster.Node) error {
 		n.Env = s3test.Start(t).Env(n.String())
