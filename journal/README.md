@@ -16,7 +16,7 @@ Many use names that have since changed: see [Old words](#old-words).
 ## By subject
 | Subject | Entries |
 |---|---|
-| Consensus | [raft-library](raft-library.md), [reads](reads.md), [conditional-writes](conditional-writes.md), [expiry](expiry.md), [health](health.md), [slow-nodes](slow-nodes.md), [restarts](restarts.md), [old-disks](old-disks.md), [waiting-replicas](waiting-replicas.md), [recover](recover.md) |
+| Consensus | [raft-library](raft-library.md), [reads](reads.md), [conditional-writes](conditional-writes.md), [expiry](expiry.md), [health](health.md), [slow-nodes](slow-nodes.md), [restarts](restarts.md), [upgrades](upgrades.md), [old-disks](old-disks.md), [waiting-replicas](waiting-replicas.md), [recover](recover.md) |
 | The disk | [raft-log](raft-log.md), [log-sync](log-sync.md), [damage](damage.md), [log-damage](log-damage.md), [spaces](spaces.md), [values](values.md), [records](records.md), [disk-use](disk-use.md), [full-disk](full-disk.md), [failed-io](failed-io.md), [deep](deep.md), [backup](backup.md) |
 | Moves | [planner](planner.md), [even-requests](even-requests.md), [relief-first](relief-first.md), [load-splits](load-splits.md), [placement](placement.md), [control-plane](control-plane.md), [incidents](incidents.md), [moving-data](moving-data.md), [learned-pace](learned-pace.md), [snapshot-senders](snapshot-senders.md), [cost-of-moves](cost-of-moves.md), [dead-streams](dead-streams.md), [repair](repair.md) |
 | Clients and the network | [client](client.md), [sending](sending.md), [many-connections](many-connections.md), [paused-links](paused-links.md), [redis-door](redis-door.md), [redis-clients](redis-clients.md), [pipelining](pipelining.md), [metronome](metronome.md), [client-sending](client-sending.md), [overload](overload.md), [admission](admission.md), [security](security.md), [node-bounds](node-bounds.md) |
