@@ -38,12 +38,28 @@ var (
 func (c cluster) leastFree() int64 {
 	least := int64(math.MaxInt64)
 	for _, n := range c.Nodes() {
-		var fs unix.Statfs_t
-		if unix.Statfs(n.Dir, &fs) == nil {
-			least = min(least, int64(fs.Bavail)*fs.Bsize)
-		}
+		least = min(least, freeBytes(n))
 	}
 	return least
+}
+
+func freeBytes(n *localcluster.Node) int64 {
+	var fs unix.Statfs_t
+	if unix.Statfs(n.Dir, &fs) != nil {
+		return math.MaxInt64
+	}
+	return int64(fs.Bavail) * fs.Bsize
+}
+
+// dataBytes returns the size of n's data files, which leaves out its Raft log.
+func dataBytes(n *localcluster.Node) (total int64) {
+	paths, _ := filepath.Glob(filepath.Join(n.Dir, "store/data/*"))
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil { // A compaction may have deleted it.
+			total += info.Size()
+		}
+	}
+	return total
 }
 
 // watchFree returns a function that stops it, and tells the least that was ever free.
@@ -107,7 +123,11 @@ func TestFullDisksServeReadsAndDeletesAndGetTheirSpaceBack(t *testing.T) {
 	if !refusedAsFull(err) {
 		t.Fatalf("the fill ended with %v", err)
 	}
-	filled, freeWhenRefused := keys*int64(len(value)), c.leastFree()
+	filled, unwritten := keys*int64(len(value)), map[*localcluster.Node]int64{}
+	for _, n := range c.Nodes() {
+		unwritten[n] = max(0, filled-dataBytes(n))
+	}
+	freeWhenRefused := c.leastFree()
 	t.Logf("refused after %d MiB and %.1f s, with %d MiB free", filled>>20, time.Since(began).Seconds(), freeWhenRefused>>20)
 	if got, _, err := db.Get(testContext(t), scatteredKey(0)); err != nil || !bytes.Equal(got, value) {
 		t.Fatalf("a read of a full disk gave %d bytes and %v", len(got), err)
@@ -128,10 +148,18 @@ func TestFullDisksServeReadsAndDeletesAndGetTheirSpaceBack(t *testing.T) {
 	t.Logf("deleted in %.1f s, with %d MiB free", time.Since(began).Seconds(), c.leastFree()>>20)
 
 	began = time.Now()
-	want := freeWhenRefused + filled/2**fullDeletePercent/100
+	deleted := filled * *fullDeletePercent / 100
 	eventually(t, func() error {
-		if free := c.leastFree(); free < want {
-			return fmt.Errorf("%d MiB are free, not %d", free>>20, want>>20)
+		for _, n := range c.Nodes() {
+			// A node refuses before the writes in its memory have taken their room, so the goal can be
+			// more than all the deletes free. A node that has nothing left to free does not owe that room.
+			want, data := freeWhenRefused+deleted/2, dataBytes(n)
+			if data <= filled-deleted+deleted/16 {
+				want -= unwritten[n]
+			}
+			if free := freeBytes(n); free < want {
+				return fmt.Errorf("%v has %d MiB free, not %d, and %d MiB of data", n, free>>20, want>>20, data>>20)
+			}
 		}
 		return put(0)
 	})
