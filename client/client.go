@@ -31,7 +31,8 @@
 // The client retries a write of unknown outcome until its context ends, or for
 // 60 seconds. It asks the range that it first sent the write to, even after a
 // split. A range whose nodes are short of memory remembers writes for only 5
-// seconds, and a retry that comes later than that fails with ErrUnknown.
+// seconds, and a retry that comes later than that fails with ErrUnknown. So does a
+// write whose retries have been refused for lack of disk space for about 4 seconds.
 //
 // An operation that the cluster keeps refusing, as it does when a range has
 // lost its majority, fails with ErrNotApplied after about 4 seconds.

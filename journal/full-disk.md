@@ -101,7 +101,7 @@ exempted "cannot reach a majority" from the rule that it reports an overload. It
 
 With [credits](admission.md) in place of the old limits, it failed once more in 15 stressed runs, with "n2 does not lead r2". That run had no trace. Traces of others showed writes that stayed in doubt for
 over 10 s, and the router looked back only 4 s for an overload. It now looks back to the start of the call (`TestACallThatOutlastsPatienceRemembersItsOverload`).
-Those traces also showed a weakness that remains. A put that is in doubt when every disk fills is refused at each retry, so it ends as unknown only after the full minute.
+Those traces also showed that a put which is in doubt when every disk fills was refused at each retry, and ended as unknown only after the full minute. [That is mended below](#a-put-in-doubt).
 
 **A second cause** showed only beside the package's other tests: "no replica of the range can be reached", in 4 runs of 4. The trace had calls that were never sent in their 4 s, while the range
 served others. The starved process was the client, so they had waited in no queue that the router watched. We stopped listing the places where a call can wait. If its range has served
@@ -118,3 +118,17 @@ It failed once more, with the same message and no trace, in a run of all package
   against three nodes that were answering. Silence now counts only while the reader is waiting for bytes (`TestANodeIsNotBlamedWhileTheClientIsTooBusyToRead`).
 - **An old call could move the time of the range's latest overload backwards,** to its own start. Younger calls then ended without `ErrOverloaded` (`TestAnOldCallDoesNotBackdateAnOverload`).
   The trace showed calls of 7 s that ended so while their range was serving; this was the only way there that we found.
+
+## A put in doubt
+A leader answers the retry of a write that has applied from its sessions, on a full disk too. But if the first attempt was lost, each retry is refused, and no refusal proves that the first will never arrive.
+The client therefore retried for its whole minute, and its caller was not told of the full disk until then.
+
+| Option | Why not |
+|---|---|
+| Let retries into the log, out of the reserve | A thousand writers with large values could use all of it |
+| Log an entry that only ends the doubt | It would give a true "not applied", but needs a new format for a rare case |
+| End a write that is over 4 s old at its first such refusal | In an overload its first attempt may still be in the log, and about to commit |
+| **End it as unknown once the range has refused such writes for 4 s** | Kept. Unknown is always true, and the error names the full disk |
+
+The time is kept for the range and not for each call, because the range retries only one call at each tick. `TestWritesInDoubtEndOnceTheDisksHaveStayedFull` failed before, and
+`TestAWriteLongInDoubtOutlastsAShortLackOfSpace` guards against the third option. The price is that a write which would have found room later in its minute now ends as unknown. Redis commands keep their own, shorter deadline.

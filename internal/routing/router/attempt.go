@@ -88,7 +88,7 @@ func (c *call) refused(by *node, resp *wire.Response, news bool) {
 		c.hops = 0
 	}
 	switch {
-	case resp.Code == wire.DiskFull && !c.mayApply():
+	case resp.Code == wire.DiskFull && !c.awaitsRoom():
 		// The range answers, so calls that have backed off need wait no longer.
 		freed := c.home.release(freedPerAnswer)
 		c.lastErr = why

@@ -254,6 +254,17 @@ func (c *call) mayApply() bool {
 	return c.open > 0 && c.req.Op.Writes()
 }
 
+// awaitsRoom reports whether a write that has just been refused for lack of space should be retried. One
+// that may have applied is, since an earlier attempt may be about to commit. But if none has while the range
+// has stayed full for refusalTimeout, only room can end the doubt, and that may take an operator.
+func (c *call) awaitsRoom() bool {
+	if !c.mayApply() {
+		return false
+	}
+	fullFor := c.home.noteFull(clock.Now())
+	return !c.overdue || fullFor < refusalTimeout
+}
+
 // ring runs when the alarm expires, at refusalTimeout and at the deadline. A write that may have
 // applied outlasts refusalTimeout, because an outcome is worth more to its caller than an early
 // "unknown".

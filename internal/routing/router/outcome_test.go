@@ -128,6 +128,52 @@ func TestDiskFullFailsWithoutRetrying(t *testing.T) {
 	wantPath(t, c, "n1")
 }
 
+// Nothing can end such a write's doubt until there is room, which may take an operator.
+func TestWritesInDoubtEndOnceTheDisksHaveStayedFull(t *testing.T) {
+	t.Parallel()
+	const calls = 200
+	c, r := start(t, 3)
+	var sessions sync.Map
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		code := wire.Unknown
+		if _, retried := sessions.LoadOrStore(call.Request.ID, true); retried {
+			code = wire.DiskFull
+		}
+		call.Reply(wire.Response{Code: code})
+		return true
+	})
+	var outcomes []<-chan error
+	for range calls {
+		_, done := begin(r, increment("k"), 0)
+		outcomes = append(outcomes, done)
+	}
+	for _, done := range outcomes {
+		err := <-done
+		wantOutcome(t, err, ErrUnknown)
+		if errors.Is(err, context.DeadlineExceeded) || !strings.Contains(err.Error(), "no disk space") {
+			t.Fatalf("a call ended with %v", err)
+		}
+	}
+}
+
+// A disk often fills while an earlier attempt is still in the log, and about to commit.
+func TestAWriteLongInDoubtOutlastsAShortLackOfSpace(t *testing.T) {
+	t.Parallel()
+	c, r := start(t, 3)
+	began, refusals := time.Now(), new(atomic.Int32)
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		code := wire.DiskFull
+		if time.Since(began) < refusalTimeout+time.Second/2 {
+			code = wire.Unknown
+		} else if refusals.Add(1) > 2 {
+			return false
+		}
+		call.Reply(wire.Response{Code: code})
+		return true
+	})
+	mustDo(t, r, increment("k"))
+}
+
 // hold leaves every request for key unanswered, and reports each.
 func hold(c *routertest.Cluster, key string) <-chan wire.Request {
 	held := make(chan wire.Request, maxRangeCalls)

@@ -62,6 +62,9 @@ type rangeState struct {
 	ticking  bool
 	backoffs int // Since the last answer.
 
+	// The first and the last of the latest series of refusals, for lack of space, of writes in doubt.
+	fullSince, fullAt clock.Time
+
 	nextProbe   clock.Time
 	nextRefresh clock.Time
 	refreshes   int // Since the last answer.
@@ -294,6 +297,18 @@ func (s *rangeState) noteOverload() { s.overloadedAt.Store(int64(clock.Now())) }
 
 func (s *rangeState) overloadedSince(t clock.Time) bool {
 	return clock.Time(s.overloadedAt.Load()) >= t
+}
+
+// noteFull records that a write in doubt was refused for lack of space, and returns for how long such
+// writes have been. One is retried at each tick, so a gap of many ticks ends the series.
+func (s *rangeState) noteFull(now clock.Time) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.fullAt == 0 || now.Sub(s.fullAt) > refusalTimeout/2 {
+		s.fullSince = now
+	}
+	s.fullAt = now
+	return now.Sub(s.fullSince)
 }
 
 func (s *rangeState) troubled() bool {
