@@ -110,7 +110,7 @@ Someone who had seen only the documents and the program listed the promises afre
 |---|---|---|
 | `9195a61`, `4a84984` | 7.1 million | Ranges stayed down while a node's inbound port was swallowed ([rounds](rounds.md#what-went-wrong)). Unread `MGET`s passed the memory limit, and floods closed a new client's connection ([node-bounds](node-bounds.md)). `/readyz`, `drain` and `status` fell short of their documents. All are fixed |
 | `6b4cae2`, the same harness | 3.8 million | Nothing |
-| `6b4cae2`, added scenarios | 1.2 million | **A passing outage of reads retired sound stores** ([log-damage](log-damage.md)), which is fixed. A finding in the Raft log is forgotten at a restart, which is not |
+| `6b4cae2`, added scenarios | 1.2 million | **A passing outage of reads retired sound stores** ([log-damage](log-damage.md)), which is fixed. A finding in the Raft log was forgotten at a restart, which was [mended later](log-damage.md#a-finding-outlasts-a-restart) |
 
 The harness's author had changed several scenarios after they failed. A second person found four of those changes weaker, and a third added the stricter forms back. One of those found the retired stores.
 Two of the added scenarios fail because their fault misses its target, and were left so.

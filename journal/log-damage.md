@@ -124,3 +124,11 @@ outage ended. Our own tests had failed all files at once, or a single sector.
 `Open` now reads each suspect page again after the rest of its file, and takes more than 64 of them for an outage, after which the node starts again as itself
 (`TestAnOutageOfAnyLengthDuringOpenIsNotDamage`). The price is that a node with so many truly bad pages in one segment never rejoins by itself: its replicas are replaced after `dead-after`,
 and someone must empty its directory. A segment of under 64 pages that stays unreadable through both passes, while the mark reads, still counts as damaged.
+
+## A finding outlasts a restart
+The log heals by deleting the damaged segment, and the node counted that only in memory. So a restart cleared the `Damage` line of the status and silenced the alert, although the disk was as bad as before.
+The node now asks the log once a second, and as it stops, and saves the count and the time in `store/log.findings` before it reports them (`TestAFindingInTheLogOutlastsRestarts`, which failed before).
+The data's own list of findings was not used, since salvages number their kept directories and pace their restarts by it. Version 0.1.0 ignores the new file.
+
+A kill within a second of a finding can still lose it. Damage that a restart meets again, before it has healed, counts twice. And a bad record still costs the store if the node restarts between the finding and the healing,
+which takes at most a flush and the relocation of what the segment holds.

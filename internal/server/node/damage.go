@@ -35,6 +35,9 @@ const (
 	// room waits until there is more, or for crampedRetry.
 	salvageRetry = 5 * time.Second
 	crampedRetry = 10 * time.Minute
+
+	// logDamageInterval is the time between two looks at what the Raft log has found.
+	logDamageInterval = time.Second
 )
 
 // noteDamage has the next start salvage the data. A disk that keeps failing, and then reading
@@ -88,7 +91,8 @@ func (h *storeHost) salvage(dataDir string, options engine.Options) error {
 		h.cfg.Log.Warn("took the damaged files out of the data", "files", finding.Damaged, "replicas_kept", finding.Kept, "took", time.Since(began))
 	}
 	aside, err := h.dir.SetAsideStores()
-	h.damage.Store(new(withSetAside(summarize(engine.Findings(dataDir, options)), aside)))
+	damage := withLogFindings(summarize(engine.Findings(dataDir, options)), h.dir.LogFindings())
+	h.damage.Store(new(withSetAside(damage, aside)))
 	return err
 }
 
@@ -127,16 +131,43 @@ func summarize(findings []engine.Finding) control.Damage {
 	return control.Damage{Count: last.Number, At: last.Time, What: what}
 }
 
-// Damage implements control.Host. What the log has found shows in the next call.
-func (h *storeHost) Damage() control.Damage {
-	h.Do(func(*store.Store) {
-		if files := h.raftLog.DamagedFiles(); files > h.logDamage {
-			count := h.damage.Load().Count + int(files-h.logDamage)
-			h.damage.Store(&control.Damage{Count: count, At: time.Now(), What: "damage in the Raft log"})
-			h.logDamage = files
+// Damage implements control.Host.
+func (h *storeHost) Damage() control.Damage { return *h.damage.Load() }
+
+// withLogFindings adds findings in the Raft log to d.
+func withLogFindings(d control.Damage, found identity.LogFindings) control.Damage {
+	d.Count += found.Count
+	if found.Latest.After(d.At) {
+		d.At, d.What = found.Latest, "damage in the Raft log"
+	}
+	return d
+}
+
+// watchLogDamage passes on what the log finds.
+func (h *storeHost) watchLogDamage(ctx context.Context) {
+	for interval := time.Duration(0); sleep(ctx, interval); interval = logDamageInterval {
+		answer := make(chan int64, 1)
+		h.Do(func(*store.Store) { answer <- h.raftLog.DamagedFiles() })
+		select {
+		case files := <-answer:
+			h.noteLogDamage(files)
+		case <-ctx.Done():
 		}
-	})
-	return *h.damage.Load()
+	}
+}
+
+// noteLogDamage takes in how many damaged files the log has found since it was opened. The log
+// heals by deleting them, so after a restart only the saved count tells of the bad disk.
+func (h *storeHost) noteLogDamage(files int64) {
+	if files == h.logDamage {
+		return
+	}
+	found := identity.LogFindings{Count: int(files - h.logDamage), Latest: time.Now()}
+	if err := h.dir.AddLogFindings(found); err != nil {
+		h.cfg.Log.Warn("cannot record that the Raft log was damaged, so a restart will forget it", "reason", err)
+	}
+	h.logDamage = files
+	h.damage.Store(new(withLogFindings(*h.damage.Load(), found)))
 }
 
 // releaseKeptFiles deletes what salvages and retirements have kept, once it can no longer be

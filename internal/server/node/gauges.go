@@ -105,7 +105,7 @@ func (h *storeHost) collectStorage(report gauge, out chan<- prometheus.Metric) {
 	report("storage_scrubbed_bytes_total", "Bytes that the scrub has read from the disk.", m.ScrubbedBytes)
 	report("storage_scrub_passes_total", "Times that the scrub has reached the last of the data's files.", m.ScrubPasses)
 	damage := h.damage.Load()
-	report("damage_found_total", "Times that this store has found a file damaged or unreadable. Those of its data count across restarts.", int64(damage.Count))
+	report("damage_found_total", "Times that this store has found a file damaged or unreadable. It counts across restarts.", int64(damage.Count))
 	report("damage_last_timestamp_seconds", "When it last did, or zero.", max(damage.At.Unix(), 0))
 }
 

@@ -39,8 +39,8 @@ type storeHost struct {
 	id     identity.Identity
 	budget budget
 
-	damage    atomic.Pointer[control.Damage] // What salvages have found, and the log since it was opened.
-	logDamage int64                          // How many of the log's findings damage includes. Only the loop uses it.
+	damage    atomic.Pointer[control.Damage] // What salvages and the log have found.
+	logDamage int64                          // How many of the log's findings since it was opened damage includes. Only noteLogDamage uses it.
 
 	db        *engine.DB
 	raftLog   *raftlog.Log // Once the loop runs, only the loop may use it.
@@ -202,6 +202,7 @@ func (h *storeHost) deliver(from ranges.NodeID, m *wire.Message) {
 
 // start sets the store to work, and opens the frontends.
 func (h *storeHost) start() {
+	h.onClose(func() { h.noteLogDamage(h.raftLog.DamagedFiles()) }) // This runs once all that is spawned below has stopped.
 	h.spawn(h.witness.keep)
 	h.spawn(func(ctx context.Context) {
 		h.rangeIDs.refill(ctx, func(reserved uint64) error {
@@ -229,6 +230,7 @@ func (h *storeHost) start() {
 		}
 	})
 	h.spawn(h.watchReadiness)
+	h.spawn(h.watchLogDamage)
 	h.spawn(h.releaseKeptFiles)
 	h.registry.MustRegister(h)
 	h.witness.running.Store(true)

@@ -96,6 +96,16 @@ func TestALeaderThatLosesAnEntryGoesOnAndSendsASnapshot(t *testing.T) {
 	}
 }
 
+func awaitDeletion(t *testing.T, segment string) {
+	t.Helper()
+	eventually(t, func() error {
+		if _, err := os.Stat(segment); err == nil {
+			return errors.New("the damaged segment is still there")
+		}
+		return nil
+	})
+}
+
 // A start would retire the store for this byte.
 func TestTheScrubHealsALogBeforeTheNextStart(t *testing.T) {
 	c := start(t, localcluster.Options{})
@@ -104,18 +114,34 @@ func TestTheScrubHealsALogBeforeTheNextStart(t *testing.T) {
 	c.run("put", "k", "a value that stays")
 	path, _ := findInLog(t, n, "a value that stays")
 	invertByte(t, path, 8) // In the first frame's header.
-	eventually(t, func() error {
-		if _, err := os.Stat(path); err == nil {
-			return errors.New("the damaged segment is still there")
-		}
-		return nil
-	})
+	awaitDeletion(t, path)
 	n.Kill()
 	c.startNodes(n)
 	c.prints("a value that stays", "get", "k")
 	if n.ID() != id {
 		t.Errorf("%v is now %v", id, n.ID())
 	}
+}
+
+// The scrub leaves no trace of the damage in the log, and the operator must still learn of the bad disk.
+func TestAFindingInTheLogOutlastsRestarts(t *testing.T) {
+	c := start(t, localcluster.Options{})
+	n := c.Node(0)
+	c.run("put", "k", "a value that stays")
+	path, _ := findInLog(t, n, "a value that stays")
+	invertByte(t, path, 8)
+	c.found(n)
+	awaitDeletion(t, path)
+	foundAt := metric(t, n, "drover_damage_last_timestamp_seconds")
+	for range 2 {
+		n.Kill()
+		c.startNodes(n)
+		count, at := metric(t, n, "drover_damage_found_total"), metric(t, n, "drover_damage_last_timestamp_seconds")
+		if count != 1 || at != foundAt {
+			t.Fatalf("after a restart %v counts %v findings, the last at %v and not %v", n, count, at, foundAt)
+		}
+	}
+	c.found(n)
 }
 
 // Overwrites never fill the memtable, so only the log can ask for a flush.
