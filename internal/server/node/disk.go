@@ -15,6 +15,9 @@ const (
 	// nearlyFullInterval is that time on a nearly full disk. It is short enough that a
 	// node at full speed writes only a small part of its reserve in between.
 	nearlyFullInterval = 20 * time.Millisecond
+
+	// fastestFill is more than a node can write in diskInterval, to its log and its data together.
+	fastestFill = 1 << 30
 )
 
 // diskRoom is the state of the file system that holds the data directory.
@@ -43,6 +46,15 @@ func (r diskRoom) with(free, total int64) diskRoom {
 	}
 	r.full = free-r.unwritten < need
 	return r
+}
+
+// nextLook returns how long the next look at the disk may wait. A small disk can go from above its
+// margin to deep into its reserve within diskInterval, and storage may then lack the room to free any.
+func (r diskRoom) nextLook() time.Duration {
+	if r.free-r.unwritten < max(r.levels().Margin, r.reserve()+fastestFill) {
+		return nearlyFullInterval
+	}
+	return diskInterval
 }
 
 // lowReserve reports whether half of the reserve is gone as well.

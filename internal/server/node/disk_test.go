@@ -13,3 +13,18 @@ func TestBlocksReservedForRootDoNotMakeADiskNearlyFull(t *testing.T) {
 		t.Errorf("with 11 GiB of 44 free, the disk is nearly full: %+v", room.levels())
 	}
 }
+
+func TestAFastWriterIsNoticedEarlyInTheReserve(t *testing.T) {
+	const bytesPerS = 1 << 30
+	for _, total := range []int64{384 << 20, 2 << 30, 100 << 30, 4 << 40} {
+		for start := total / 2; start <= total; start += total / 64 {
+			room := diskRoom{}.with(start, total)
+			for !room.full {
+				room = room.with(room.free-int64(room.nextLook().Seconds()*bytesPerS), total)
+			}
+			if room.lowReserve() {
+				t.Fatalf("a disk of %d MiB is found full with %d MiB of its reserve of %d left", total>>20, room.free>>20, room.reserve()>>20)
+			}
+		}
+	}
+}

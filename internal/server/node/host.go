@@ -96,12 +96,8 @@ func (h *storeHost) configure(s *store.Store) {
 }
 
 func (h *storeHost) watchDisk(ctx context.Context) {
-	for interval := time.Duration(0); sleep(ctx, interval); {
+	for interval := time.Duration(0); sleep(ctx, interval); interval = h.disk.Load().nextLook() {
 		h.measureDisk()
-		interval = diskInterval
-		if room := h.disk.Load(); room.free-room.unwritten < room.levels().Margin {
-			interval = nearlyFullInterval
-		}
 	}
 }
 
