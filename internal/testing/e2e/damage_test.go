@@ -293,19 +293,22 @@ func filterOffset(t *testing.T, path string) uint64 {
 
 func TestOneNodeServesWhatIsSound(t *testing.T) {
 	for name, c := range map[string]struct {
-		harm func(*stocked)
-		lost []int
+		harm        func(*stocked)
+		lost        []int
+		losesSystem bool
 	}{
-		"a range": {func(s *stocked) { s.rot(s.Node(0), 7) }, []int{7}},
+		"a range": {func(s *stocked) { s.rot(s.Node(0), 7) }, []int{7}, false},
 		// The member list is large enough to be kept in a blob file, where it shares no block with other keys.
-		"the system range": {func(s *stocked) { s.flip(s.Node(0), "*.blob", []byte("scrub-rate")) }, nil},
+		"the system range": {func(s *stocked) { s.flip(s.Node(0), "*.blob", []byte("scrub-rate")) }, nil, true},
+		// Its key lies in a table, and shares a block with the first keys of the first range.
+		"the system range and its neighbour": {func(s *stocked) { s.flip(s.Node(0), "*.sst", s.value(0, 0)) }, []int{0}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := stock(t, 1, smallValues)
 			c.harm(s)
 			check(t, s.Node(0).Start())
 			s.pids = []int{s.Node(0).PID()}
-			if len(c.lost) > 0 { // Otherwise the planner finds the damage as it starts.
+			if !c.losesSystem { // Otherwise the planner finds the damage as it starts.
 				s.scrub()
 			}
 			s.found(s.Node(0))
@@ -322,7 +325,7 @@ func TestOneNodeServesWhatIsSound(t *testing.T) {
 			if status := s.status(); status.Waiting == 0 || status.Unavailable == 0 || len(keptFiles(s.Node(0))) != 1 {
 				t.Errorf("%d waiting, %d unavailable, kept %v", status.Waiting, status.Unavailable, keptFiles(s.Node(0)))
 			}
-			if len(c.lost) == 0 {
+			if c.losesSystem {
 				s.refuses("there is no planner", "set", "dead-after", "7m")
 			}
 			s.sameNodes()

@@ -68,8 +68,15 @@ func TestTheLastNodeSaysWhatItKnows(t *testing.T) {
 	refuses(t, "only "+lost[0].Listen+" was tried", "status", "--addr", lost[0].Listen)
 }
 
-// The node is paused throughout its removal, so it wakes with all its replicas, as the leader of some.
+// The node is paused throughout its removal, so it returns with all its replicas and an old member list.
 func TestAForgottenNodeStaysOut(t *testing.T) {
+	t.Run("it wakes as a leader", func(t *testing.T) { wantAForgottenNodeToStayOut(t, (*localcluster.Node).Resume) })
+	t.Run("it restarts", func(t *testing.T) {
+		wantAForgottenNodeToStayOut(t, func(n *localcluster.Node) { n.Kill(); check(t, n.Start()) })
+	})
+}
+
+func wantAForgottenNodeToStayOut(t *testing.T, bringBack func(*localcluster.Node)) {
 	c := start(t, localcluster.Options{Nodes: 4})
 	l := c.load()
 	c.wait("--even")
@@ -94,7 +101,7 @@ func TestAForgottenNodeStaysOut(t *testing.T) {
 			t.Fatal("the forgotten node still runs")
 		}
 	}
-	n.Resume()
+	bringBack(n)
 	exits()
 	check(t, n.Start())
 	exits()
