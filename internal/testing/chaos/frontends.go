@@ -72,7 +72,7 @@ func (d nativeFrontend) do(ctx context.Context, op *lincheck.Op) (err error) {
 }
 
 func (nativeFrontend) outcome(err error) (lincheck.Outcome, bool) {
-	if errors.Is(err, client.ErrNotApplied) || errors.Is(err, client.ErrUnsupported) { // A time to live, before an upgrade is finished.
+	if errors.Is(err, client.ErrNotApplied) {
 		return lincheck.NotApplied, true
 	}
 	return lincheck.Unknown, errors.Is(err, client.ErrUnknown)

@@ -37,6 +37,8 @@ type world struct {
 	proxies []*faultinject.Proxy
 	trace   *trace
 
+	beganOld bool // The cluster began at an earlier version.
+
 	current atomic.Pointer[scene]
 	changes sync.Mutex
 	scenes  []scene
@@ -48,7 +50,7 @@ type world struct {
 }
 
 func newWorld(opts Options, dir string) (w *world, err error) {
-	w = &world{journal: &journal{began: time.Now(), out: cmp.Or(opts.Log, io.Discard)}}
+	w = &world{journal: &journal{began: time.Now(), out: cmp.Or(opts.Log, io.Discard)}, beganOld: opts.UpgradeFrom != ""}
 	w.trace = newTrace(w.journal)
 	w.current.Store(new(scene))
 	w.cluster, err = localcluster.New(localcluster.Options{
