@@ -132,3 +132,22 @@ The client therefore retried for its whole minute, and its caller was not told o
 
 The time is kept for the range and not for each call, because the range retries only one call at each tick. `TestWritesInDoubtEndOnceTheDisksHaveStayedFull` failed before, and
 `TestAWriteLongInDoubtOutlastsAShortLackOfSpace` guards against the third option. The price is that a write which would have found room later in its minute now ends as unknown. Redis commands keep their own, shorter deadline.
+
+## A goal that could not be met, and a disk that was noticed too late
+The test failed once with "188 MiB are free, not 195". Its goal was the free space at the first refusal, plus half of the deleted bytes. We listed each node's files through eight runs.
+All ended alike: the data shrank to the 18% that were kept (24 to 29 MiB), and the log held 153 to 181 MiB, mostly its retention. So 188 MiB free is what a node has that has freed everything.
+But a node counts the writes in its memory as used, and refuses while they have yet to take their room. That run had 133 MiB free at the refusal, with a reserve of 96. **The test was wrong:** its goal
+included room that accepted writes were about to take. We did not see that failure again; in 75 passing runs the old goal came within 7 MiB of all that could be freed.
+[The replacement](test-changes.md#the-goal-of-the-full-disk) keeps the goal for any node that has something left to free.
+
+Repeating the test found **a fault of the system** as well. In one run of 36 a node stayed at 34 MiB free for good, with 146 MiB of data: each attempt to write its files met the quarter of the reserve that is kept for the log, and was given up.
+The fill had gone on for 188 MiB, where most end at 150. A node looked at its disk every 20 ms only below the margin, and otherwise every 250 ms. On this disk the margin is 96 MiB above the reserve,
+and the log and the data together took about 450 MiB a second. A node now looks every 20 ms whenever it is within 1 GiB of its reserve (`TestAFastWriterIsNoticedEarlyInTheReserve`, which failed before). That changes nothing on disks of over about 12 GiB.
+
+| Build | Runs | Failed | Written until the refusal, MiB | Least free, MiB |
+|---|---|---|---|---|
+| Before | 36 | 1 | 141 to 190 | 17 or less, to 123 |
+| After | 40 | 0 | 136 to 163 | 58 to 125 |
+
+Three or four copies ran side by side, on a machine with a load of 20 to 60. A node that does get so deep into its reserve still stays there. Giving up the log's retention would free it once,
+but it would then take writes again until the log had nothing left to give, so we did not build that.

@@ -506,4 +506,33 @@ An independent check of five changes, by reading and by the single runs named.
 ### `slow-one` judged a node that "even" leaves out
 It reported "even, but not in leaders" for a node that was still marked slow, which `docs/operating.md` exempts. It now waits until no node is marked slow, and then judges all five as before.
 Both waits share the old 90 s, and a mark that stays is a failure. It passed its one run: the mark cleared after 7.7 s, and the cluster was even 10.8 s later. `slow-two` ends in the old way, and can fail for the same wrong reason.
-This change was made by the author of this check, so it still needs a check of its own.
+This change was made by the author of this check, so it had a check of its own, below.
+
+## From 5ec1e5d to 85482ae
+An independent check of every change to an existing test, script, kept bug, judgement of `chaos`, limit of `bench` and scenario of `tools/check`. It was by reading, except where a run is named.
+The commits that only rename were compared word by word, and change no number or condition. No limit of `bench` changed.
+
+### Weaker, and restored
+| Test | Was the old test wrong? | What was lost | Now |
+|---|---|---|---|
+| `TestOneNodeServesWhatIsSound/the_system_range` (be70674) | Yes. The member list had moved to a blob file, so damage to it rightly spares the first range. The new case reads more keys, and requires the planner to be gone. | No case damaged a table block of the system range any more, or lost it together with a user's range. | A third case does. All three passed three times. |
+| `TestAForgottenNodeStaysOut` (4d2d4cf) | No. The new form is harder, with a paused leader and a checked load. | No node *started* with a member list that still named it. | It runs both ways. Both passed three times. |
+| `chaos`, on errors that are not retryable (ca9294d) | Only for a time to live before an upgrade is finished. | `ErrUnsupported` counted as a proper refusal of any request, in any run. | It does only for a time to live, in a run that began at an older version. |
+
+### As strict
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `slow-one` (5ec1e5d) | Yes. `docs/operating.md` leaves a slow node out of "even", and shows it as slow until its leaders are back. The scenario judged all five nodes at once. | Yes. It judges the same five by the same 5% within the same 90 s, and a mark that stays now fails too. `slow-two` still has the old flaw, which can only fail it wrongly. |
+| `TestPruneForgetsOnlyTheOldestRemoved` (844d4bb) | Its mechanism went: a removed node is now forgotten after a time, not beyond a count. | Yes. Its successor still requires that a live node stays, and adds that no ID returns. |
+| The metrics that alerts name (b7be648) | No. | Stricter. The same check also covers the Grafana dashboard. |
+| `TestMistakesGetOneClearLine` (f18c56e) | Yes. It required the advice `drover up` for a user who had named a node. | Yes, for the new advice. |
+| The Redis scripts (ea27970, b875014) | `HELLO 3` and `SET ... EX 10` are now served. | Yes. `HELLO 4` and `EX 0` meet the same refusals. |
+| `TestValidate`, the pinned formats, `TestTheLastNodeSaysWhatItKnows`, the dashboard's tests | No. | Yes. They gain cases, or a new message. No pinned byte changed. |
+| The simulator and `lincheck`, for expiry (ca9294d) | No. | Yes. Only keys that were given a time to live may vanish, and they have clients of their own. A retry's value is now compared too. Seeds draw differently, and all run at the newest version. |
+| Nine kept bugs (b5b2671, c68f1bf, 0e86a97) | Their context moved. | Yes. Each plants the same mistake, and each was run and caught. |
+| Skipping the upgrade tests (3a6bc6c) | They needed the old version's modules, which a machine may lack. | They now also skip if those cannot be listed. `.ci/run` still fails then, in its run of `chaos`. |
+
+### The goal of the full disk
+`TestFullDisksServeReadsAndDeletesAndGetTheirSpaceBack` [could ask for more room than the deletes free](full-disk.md#a-goal-that-could-not-be-met-and-a-disk-that-was-noticed-too-late). Its load, its timing and its goal are unchanged, with one exception.
+A node whose data files have lost 15/16 of the deleted bytes does not owe the room that its accepted writes had yet to take at the refusal. The new form fails when a full disk does not flush its deletes,
+and it caught a node that was stuck in its reserve. This change was made by the author of this check, so it still needs a check of its own.
