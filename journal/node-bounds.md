@@ -111,7 +111,6 @@ Certificates and passwords were reloaded together, so a broken certificate or on
 any is cut off, but only the passwords that can be read count. A Redis connection asks again once a second while it sends commands; HTTP already asked with each request.
 
 ## Not done
-- A node's Redis port dials its own native port when it first needs it, and so waits behind a flood of that port.
 - CPU is not shared out among clients. That belongs to admission control.
 - At `--memory 128MiB`, two floods peaked at 149 to 165 MiB, where 160 is the limit, and one kept a new native client out for over 4 s.
 - Accepting waits while every guest is young, so a flood slows new connections from other hosts too, peers' among them. One that overflows the kernel's backlog needs a firewall.

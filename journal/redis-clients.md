@@ -75,12 +75,16 @@ The Redis port reached its own node through the native port, and so queued behin
 While mending that we found worse. Another node's stream of Redis requests was admitted as a guest, on the event loop, and a newcomer waits until the oldest guest has had half a second.
 So a flood could stop the loop for that long, or for longer if the port's own newcomers kept winning the free places. Neither kind of connection now needs a place among the guests.
 
-## Not mended
-The long form of `TestNoClientExhaustsANode/many_unread_Redis_gets` fails, and did so before this work. While 1,000 connections ask for 1 MiB values and read none, a few small commands
-of valid Redis clients are refused for lack of credit, probably because they wait in the same queue as the large reads. These are the commands that failed in each run of 10 s, on a busy machine:
+## Short scans behind large gets
+The long form of `TestNoClientExhaustsANode/many_unread_Redis_gets` failed, also before this work. While 1,000 connections ask for 1 MiB values and read none, a few small commands
+of valid Redis clients were refused for lack of credit. These are the commands that failed in each run of 10 s, on a busy machine:
 
 | Commit | Failed |
 |---|---|
 | `b5b2671`, before this work | 4, 5, 4 |
 | Just before the private connection | 3, 7, 9, 4 |
 | With it | 5, 4, 3, 6, 4 |
+
+Each was a `RANGE` of two small rows. The router guessed a scan's size from all the reads of its range, which the flood had raised to 1 MiB a row, so the scan
+queued with the large reads. It now guesses from earlier scans alone (`TestLargeGetsDoNotMakeAShortScanBulky`). No command failed in the runs since.
+A small `GET` whose value is not in the node's own memory can still wait behind large ones of its range.

@@ -18,24 +18,34 @@ const (
 
 // bulky reports whether req, or its answer, is likely to be large.
 func (s *rangeState) bulky(req *wire.Request) bool {
-	switch row := max(s.rowBytes.Load(), leastRowBytes); req.Op {
-	case wire.Get:
-		return row >= bulkBytes
-	case wire.Scan:
-		return req.Limit == 0 || int64(req.Limit)*row >= bulkBytes
+	if req.Op == wire.Get || req.Op == wire.Scan {
+		return s.answerBytes(req) >= bulkBytes
 	}
 	return req.Size() >= bulkBytes
 }
 
+// answerBytes guesses the size of the answer to req.
+func (s *rangeState) answerBytes(req *wire.Request) int {
+	switch {
+	case req.Op == wire.Get:
+		return int(s.getRowBytes.Load())
+	case req.Op == wire.Scan && req.Limit > 0:
+		return int(min(int64(req.Limit)*max(s.scanRowBytes.Load(), leastRowBytes), wire.ScanPageBytes))
+	case req.Op == wire.Scan:
+		return wire.ScanPageBytes
+	}
+	return 0
+}
+
 // weigh learns from an answer. It may lose an update to a race, which a guess can afford.
 func (s *rangeState) weigh(resp *wire.Response) {
-	row := len(resp.Value)
+	row, average := len(resp.Value), &s.getRowBytes
 	if len(resp.Pairs) > 0 {
-		row = len(resp.Pairs[0].Key) + len(resp.Pairs[0].Value)
+		row, average = len(resp.Pairs[0].Key)+len(resp.Pairs[0].Value), &s.scanRowBytes
 	}
 	if row > 0 {
-		old := s.rowBytes.Load()
-		s.rowBytes.Store(old + (int64(row)-old)/16)
+		old := average.Load()
+		average.Store(old + (int64(row)-old)/16)
 	}
 }
 

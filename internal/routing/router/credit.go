@@ -21,18 +21,11 @@ func (c *call) cost() admission.Cost {
 	if c.credit.exempt {
 		return 0
 	}
-	bytes := c.req.Size()
-	switch row := int(c.home.rowBytes.Load()); {
-	case c.req.Op == wire.Get && c.chained != nil:
-		bytes += max(row, int(c.chained.answerBytes))
-	case c.req.Op == wire.Get:
-		bytes += row
-	case c.req.Op == wire.Scan && c.req.Limit > 0:
-		bytes += min(int(c.req.Limit)*max(row, leastRowBytes), wire.ScanPageBytes)
-	case c.req.Op == wire.Scan:
-		bytes += wire.ScanPageBytes
+	answer := c.home.answerBytes(&c.req)
+	if c.req.Op == wire.Get && c.chained != nil {
+		answer = max(answer, int(c.chained.answerBytes))
 	}
-	return admission.CostOf(c.req.Op.Writes(), bytes)
+	return admission.CostOf(c.req.Op.Writes(), c.req.Size()+answer)
 }
 
 // sendWithCredit sends the call, or leaves it waiting for credit. A write that may have

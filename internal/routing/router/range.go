@@ -39,11 +39,14 @@ const (
 //
 // Invariant: if the queue is not empty, a tick is due.
 type rangeState struct {
-	router   *Router
-	id       ranges.RangeID
-	desc     atomic.Pointer[ranges.Descriptor] // Set under mu.
-	rowBytes atomic.Int64                      // A moving average of what reads have brought.
-	replaced atomic.Bool                       // A recovery has given its keys to new ranges, so it will never answer again.
+	router *Router
+	id     ranges.RangeID
+	desc   atomic.Pointer[ranges.Descriptor] // Set under mu.
+
+	// These are moving averages of the rows that reads have brought. They are kept apart because
+	// gets favor popular keys, which say nothing of the rows that a scan meets.
+	getRowBytes, scanRowBytes atomic.Int64
+	replaced                  atomic.Bool // A recovery has given its keys to new ranges, so it will never answer again.
 
 	overloadedAt atomic.Int64 // A clock.Time: when a call last found no room, or was served ahead of others.
 	owedSince    atomic.Int64 // A clock.Time: when the first call since the last final answer was sent, or zero.
