@@ -146,11 +146,13 @@ func (d *progressDisplay) show(p job.Progress) {
 
 func describeProgress(p job.Progress, elapsed time.Duration) string {
 	text := cmp.Or(string(p.Stage), "starting")
-	if total := max(p.Total, p.Done); total > 0 {
-		text += fmt.Sprintf(": %d%%, %s of %s", 100*p.Done/total, size(p.Done), size(total))
-	}
-	if perS := float64(p.Done) / elapsed.Seconds(); p.Done > 0 {
-		text += fmt.Sprintf(", %s/s, %v left", size(int64(perS)), seconds(float64(max(p.Total-p.Done, 0))/perS))
+	perS := float64(p.Done) / elapsed.Seconds()
+	switch {
+	case p.Done > p.Total: // The estimate was too low, so how much is left is not known.
+		text += fmt.Sprintf(": %s, %s/s", size(p.Done), size(int64(perS)))
+	case p.Done > 0:
+		text += fmt.Sprintf(": %d%%, %s of %s, %s/s, %v left",
+			100*p.Done/p.Total, size(p.Done), size(p.Total), size(int64(perS)), seconds(float64(p.Total-p.Done)/perS))
 	}
 	if p.Trouble != nil {
 		text += "; retrying: " + p.Trouble.Error()

@@ -222,7 +222,7 @@ func TestBackupUnderLoadAndFaults(t *testing.T) {
 	}
 	backup.await(t, stored) // So the backup has outlasted all of this.
 	c.run("set", "move-rate", "auto")
-	if out := backup.succeeds(t); !strings.Contains(out, "%, ") {
+	if out := backup.succeeds(t); !strings.Contains(out, "B/s") {
 		t.Errorf("no progress in %q", out)
 	}
 	latest := map[string]int64{}
