@@ -108,6 +108,9 @@ func printPlan(w io.Writer, r api.Recovery) {
 	for _, earlier := range r.Earlier {
 		fmt.Fprintf(w, "Earlier    %s\n", describeRecovery(earlier))
 	}
+	for _, s := range r.EarlierSpans {
+		fmt.Fprintf(w, "           %v was dead then, and may have lost writes\n", s.Span())
+	}
 	fmt.Fprintf(w, "Survivors  %s\n", nodeList(r.Survivors))
 	if len(r.Lost) > 0 {
 		fmt.Fprintf(w, "Lost       %s, to be barred for ever. They must be stopped for good: two that are only cut off would go on serving\n", nodeList(r.Lost))

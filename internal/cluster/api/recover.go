@@ -38,8 +38,12 @@ type Recovery struct {
 	// Like Spans, they may have lost their latest writes.
 	Interrupted []KeySpan `json:"interrupted,omitempty"`
 
-	Notes   []string         `json:"notes,omitempty"`   // About kept files that could not be read.
-	Earlier []RecoveryRecord `json:"earlier,omitempty"` // The recoveries that the cluster has had.
+	Notes []string `json:"notes,omitempty"` // About kept files that could not be read.
+
+	// Earlier are the recoveries that the cluster has had, and EarlierSpans the keys that they found dead.
+	// A command that is interrupted at its very end has not printed those, so the next one must.
+	Earlier      []RecoveryRecord `json:"earlier,omitempty"`
+	EarlierSpans []KeySpan        `json:"earlier_spans,omitempty"`
 }
 
 // A RecoveryRecord is what the member list keeps of a recovery, for ever.

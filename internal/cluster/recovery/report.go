@@ -14,8 +14,8 @@ func (r *run) report(s *survey) api.Recovery {
 	report := api.Recovery{
 		RecoveryRecord: api.RecoveryRecord{Number: s.dead.Recovery, Time: r.now, Lost: r.lost},
 		Survivors:      r.survivorIDs(), Working: len(s.working), Notes: s.Notes, Earlier: r.Members.Recoveries,
-		Interrupted: r.unrecorded(s),
 	}
+	report.EarlierSpans, report.Interrupted = r.fencedBefore(s)
 	if r.Members.ClusterVersion < membership.RecoveryVersion {
 		report.Finishes = membership.RecoveryVersion
 	}
@@ -42,21 +42,27 @@ func (r *run) report(s *survey) api.Recovery {
 	return report
 }
 
-// unrecorded returns the keys that work again thanks to recoveries that have left no record.
-func (r *run) unrecorded(s *survey) (spans []api.KeySpan) {
-	var fenced []ranges.Span
+// fencedBefore returns the keys that earlier recoveries found dead. Those of recoveries that have left
+// no record come apart, and only if they work again: the others are in this recovery's own report.
+func (r *run) fencedBefore(s *survey) (recorded, interrupted []api.KeySpan) {
+	var old, recent []ranges.Span
 	for _, f := range s.fences {
-		if f.Recovery > r.Members.LastRecovery() {
-			fenced = append(fenced, f.Spans...)
+		if f.Recovery <= r.Members.LastRecovery() {
+			old = append(old, f.Spans...)
+		} else {
+			recent = append(recent, f.Spans...)
 		}
+	}
+	for _, span := range ranges.Union(old...) {
+		recorded = append(recorded, api.KeySpanOf(span))
 	}
 	working := s.dead.Spans.Complement()
-	for _, span := range ranges.Union(fenced...) {
+	for _, span := range ranges.Union(recent...) {
 		for _, part := range working.Within(span) {
-			spans = append(spans, api.KeySpanOf(part))
+			interrupted = append(interrupted, api.KeySpanOf(part))
 		}
 	}
-	return spans
+	return recorded, interrupted
 }
 
 func describeStretch(stretch plan.Stretch, logs map[ranges.RangeID][]plan.Log, allowEmpty bool) api.DeadSpan {

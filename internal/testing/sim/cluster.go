@@ -28,7 +28,9 @@ type cluster struct {
 	nextRange ranges.RangeID
 	clients   int
 
-	coroutines []func() // Each ends one, so that none outlives the run.
+	coroutines []func()  // Each ends one, so that none outlives the run.
+	task       *task     // The last to be resumed.
+	disaster   *disaster // Nil in an ordinary run.
 
 	// noisy turns on the profile's random losses and delays. Without it, only the
 	// faults that are in force get in the way.
@@ -63,7 +65,7 @@ type moment struct {
 func newCluster(d dice, p profile, trace io.Writer) *cluster {
 	c := &cluster{dice: d, profile: p, trace: trace, counts: Counts{}, nextRange: ranges.FirstRange + 1}
 	c.net.c = c
-	c.ledger = ledger{c: c, byID: map[ranges.RangeID]*rangeLedger{}, committed: map[wire.WriteID]bool{}}
+	c.ledger = ledger{c: c, byID: map[ranges.RangeID]*rangeLedger{}, committedAt: map[wire.WriteID]position{}}
 	var initialVoters []ranges.NodeID
 	for i := range p.nodes {
 		if n := c.addNode(); i < p.initialVoters {

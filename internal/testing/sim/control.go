@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
 	"github.com/drover-kv/drover/internal/cluster/latency"
 	"github.com/drover-kv/drover/internal/cluster/membership"
@@ -83,7 +84,11 @@ func (c *cluster) startControlPlane(deadAfter time.Duration, paused bool) {
 }
 
 func (c *cluster) contact(id ranges.NodeID) membership.Contact {
-	return membership.Contact{Addr: id.String(), Zone: fmt.Sprint("z", int(id)%c.profile.zones)}
+	contact := membership.Contact{Addr: id.String(), Zone: fmt.Sprint("z", int(id)%c.profile.zones)}
+	if c.disaster != nil { // Only a recovery gives a simulated cluster a version, which nodes must then have.
+		contact.Version = version.Binary
+	}
+	return contact
 }
 
 func (n *node) zone() string { return n.c.contact(n.id).Zone }

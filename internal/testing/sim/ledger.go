@@ -22,8 +22,9 @@ type ledger struct {
 	all  []*rangeLedger // In order of birth.
 	byID map[ranges.RangeID]*rangeLedger
 
-	committed map[wire.WriteID]bool // The writes that are in some committed entry.
-	offices   []office              // Kept from the first request with a time to live.
+	committedAt map[wire.WriteID]position // The first committed entry that holds each write.
+	replaced    []*rangeLedger            // By a recovery, and so no longer in all.
+	offices     []office                  // Kept from the first request with a time to live.
 }
 
 type rangeLedger struct {
@@ -76,19 +77,37 @@ func (r *rangeLedger) disk(id ranges.ReplicaID) *diskRecord {
 	return r.disks[id]
 }
 
-// owner returns the range that holds key now.
-func (l *ledger) owner(key []byte) *rangeLedger {
-	i := slices.IndexFunc(l.all, func(r *rangeLedger) bool { return holds(r.latest(), key) })
-	if i < 0 {
+// owner returns the range that holds key now. During a recovery that may be one which is partly replaced.
+func (l *ledger) owner(key []byte) (owner *rangeLedger) {
+	for _, list := range [...][]*rangeLedger{l.all, l.replaced} {
+		for _, r := range list {
+			if d := r.latest(); holds(d, key) && (owner == nil || d.Generation.Recovery() > owner.latest().Generation.Recovery()) {
+				owner = r
+			}
+		}
+	}
+	if owner == nil {
 		l.c.violated(Equal, "no range holds %q", key)
 	}
-	return l.all[i]
+	return owner
+}
+
+// noteReplaced takes out of all the ranges that a recovery has replaced by the one that d describes.
+func (l *ledger) noteReplaced(d *ranges.Descriptor) {
+	l.all = slices.DeleteFunc(slices.Clone(l.all), func(r *rangeLedger) bool {
+		replaced := (d.ID == ranges.SystemRange) == (r.id == ranges.SystemRange) && d.Replaces(r.latest())
+		if replaced {
+			l.replaced = append(l.replaced, r)
+		}
+		return replaced
+	})
 }
 
 // describe records a descriptor that some replica has applied.
 func (l *ledger) describe(d *ranges.Descriptor) *rangeLedger {
 	r := l.byID[d.ID]
-	if r == nil {
+	if r == nil || d.Generation.Recovery() > r.latest().Generation.Recovery() { // The system range keeps its ID.
+		l.noteReplaced(d)
 		r = &rangeLedger{
 			id: d.ID, entries: map[ranges.Index]*raftpb.Entry{}, leaders: map[ranges.Term]ranges.ReplicaID{},
 			disks: map[ranges.ReplicaID]*diskRecord{}, buried: map[ranges.NodeID]ranges.ReplicaID{},
@@ -235,7 +254,9 @@ func (l *ledger) noteWrites(r *rangeLedger, e *raftpb.Entry) {
 	if writes, ok := statemachine.DecodeWrites(e.Data); ok && e.GetType() == raftpb.EntryNormal {
 		r.wroteAt = l.c.now
 		for w := range writes.All() {
-			l.committed[w.ID] = true
+			if _, earlier := l.committedAt[w.ID]; !earlier {
+				l.committedAt[w.ID] = position{r, ranges.Index(e.GetIndex())}
+			}
 		}
 	}
 }

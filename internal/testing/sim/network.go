@@ -110,7 +110,7 @@ func decisive(m *wire.Message) bool {
 
 func (n *network) deliver(from, to ranges.NodeID, encoded []byte) {
 	c, p := n.c, n.c.node(to).process
-	if p == nil || n.links[from][to].cuts > 0 {
+	if p == nil || n.links[from][to].cuts > 0 || p.bar.Bars(from) {
 		return
 	}
 	p.asSoonAsAwake(func() {

@@ -11,6 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/membership"
+	"github.com/drover-kv/drover/internal/cluster/recovery"
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/engine/memengine"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
@@ -57,6 +58,8 @@ type node struct {
 	draining     bool
 	destroyed    bool // It never comes back.
 
+	recoveryDisk
+
 	drained map[ranges.RangeID]ranges.ReplicaID // The voters that it had when its drain began.
 }
 
@@ -67,6 +70,8 @@ type process struct {
 	log     *raftlog.Log
 	engine  *faultyEngine
 	control *control // Nil if the node has no member list.
+
+	survivor *recovery.Survivor // Nil until a recovery calls.
 
 	dead      bool
 	resigning bool
@@ -136,7 +141,7 @@ func (n *node) start() {
 	}
 	cfg := store.Config{Node: n.id, Boot: n.boot, QuorumReads: c.profile.quorumReads, Rand: rand.New(rand.NewPCG(c.Uint64(), 0))}
 	cfg.Shards, cfg.AdvancesPerTurn, cfg.MaxPinnedBytes = c.profile.shards, c.profile.advancesPerTurn, c.profile.maxPinnedBytes
-	cfg.SessionBudget = n.sessionBudget
+	cfg.SessionBudget, cfg.Fences = n.sessionBudget, n.fences
 	n.process = p
 	c.ledger.logContents(p)() // All that Open found is durable.
 	p.store, err = store.Open(cfg, p, p.log, p.engine)

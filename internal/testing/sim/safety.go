@@ -45,6 +45,11 @@ func (p *process) Notify(e replica.Event) {
 		}
 	case replica.Removed:
 		m.name, p.localKnown = "replica-removed", false
+		if p.store.Fences().Void(e.Desc) { // It runs again if the node dies before the fence is saved.
+			m.name = "replica-set-aside"
+			c.disaster.checkDead(r)
+			break
+		}
 		p.afterTurn = append(p.afterTurn, func() { p.burials = append(p.burials, burial{r, e.Replica, p.log.Appended()}) })
 	case replica.Zombie:
 		m.name = "zombie-told"
@@ -60,7 +65,7 @@ func (p *process) Notify(e replica.Event) {
 func (c *cluster) checkNothingLost(p *process) {
 	for _, r := range c.ledger.all {
 		g := p.log.Lookup(r.id)
-		if _, present := p.store.Status(r.id); present || g == nil || g.State().Removed {
+		if _, present := p.store.Status(r.id); present || g == nil || g.State().Removed || p.fences.Void(r.latest()) {
 			continue
 		}
 		_, member := r.latest().Replica(g.State().Replica)
@@ -190,7 +195,7 @@ func (c *cluster) checkAnswer(p *process, a *arrival, resp *wire.Response) {
 	if resp.Code > wire.NotInteger {
 		c.violated(Available, "%v calls %s %s: %s", p.id, describeRequest(req), codeNames[resp.Code], resp.Detail)
 	}
-	if req.Op.Writes() && !c.ledger.committed[req.ID] {
+	if _, committed := c.ledger.committedAt[req.ID]; req.Op.Writes() && !committed {
 		c.violated(Durable, "%v acknowledges %s, which is in no committed entry", p.id, describeRequest(req))
 	}
 	s, ok := p.store.Status(req.Range)

@@ -36,6 +36,7 @@ const (
 	Repairs      Promise = "repairs"      // A node that stays sick is replaced, and no other.
 	Honest       Promise = "honest"       // The status never says healthy while a range is silent.
 	Expires      Promise = "expires"      // A key expires neither early nor late.
+	Recovers     Promise = "recovers"     // `drover recover` keeps all that has survived, and says what may not have.
 	Invariant    Promise = "invariant"    // The code's own assertions hold.
 )
 
@@ -69,9 +70,13 @@ func run(seed uint64, trace io.Writer, sideBySide bool) Result {
 	d := newDice(seed)
 	c := newCluster(d, drawProfile(d), trace)
 	c.sideBySide = sideBySide
+	return c.result(seed, c.play)
+}
+
+func (c *cluster) result(seed uint64, play func()) Result {
 	defer c.close()
 	c.tracef("seed %d: %v", seed, c.profile)
-	v := c.catch(c.play)
+	v := c.catch(play)
 	return Result{Violation: v, Counts: c.counts, Elapsed: c.now, Digest: c.digest}
 }
 

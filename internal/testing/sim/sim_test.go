@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"runtime"
@@ -17,10 +18,11 @@ import (
 )
 
 var (
-	seeds     = flag.Uint64("seeds", 60, "how many seeds TestSeeds runs")
-	firstSeed = flag.Uint64("from", 1, "the first of them")
-	failures  = flag.Int("failures", 10, "stop after this many have failed")
-	replay    = flag.Uint64("replay", 0, "the seed that TestReplay traces")
+	seeds      = flag.Uint64("seeds", 60, "how many seeds TestSeeds runs")
+	firstSeed  = flag.Uint64("from", 1, "the first of them")
+	failures   = flag.Int("failures", 10, "stop after this many have failed")
+	replay     = flag.Uint64("replay", 0, "the seed that TestReplay traces")
+	disastrous = flag.Bool("disaster", false, "the seed is one of TestDisasters")
 )
 
 // rareStates are those that a large run must reach, or it shows little.
@@ -37,7 +39,17 @@ var rareStates = []string{
 // TestSeeds runs seeds on all cores:
 //
 //	go test ./internal/testing/sim -run Seeds -v -timeout 0 -seeds 100000
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, Run, rareStates) }
+
+// TestDisasters does the same for runs that end in `drover recover`.
+func TestDisasters(t *testing.T) {
+	runSeeds(t, RunDisaster, []string{
+		"survivor-is-joint", "survivor-missed-a-split", "store-set-aside", "ranges-held-up", "acknowledged-write-lost", "unanswered-write-kept",
+		"recovery-interrupted-at-bar", "recovery-interrupted-at-fence", "recovery-interrupted-at-rebuild", "recovery-interrupted-at-entries",
+	})
+}
+
+func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, rareStates []string) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // Runs leave much garbage and keep nothing.
 	var (
 		mu          sync.Mutex
@@ -63,7 +75,7 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := taken.Add(1); i <= *seeds; i = taken.Add(1) {
-				if seed := *firstSeed + i - 1; !record(seed, Run(seed, nil)) {
+				if seed := *firstSeed + i - 1; !record(seed, run(seed, nil)) {
 					taken.Store(*seeds)
 				}
 			}
@@ -72,7 +84,7 @@ func TestSeeds(t *testing.T) {
 	workers.Wait()
 	t.Logf("%d seeds, %d failed, %.1f simulated hours\n%s", ran, failed, simulated.Hours(), table(total))
 	if failed > 0 {
-		t.Log("to trace one: go test ./internal/testing/sim -run Replay -v -replay SEED")
+		t.Log("to trace one: go test ./internal/testing/sim -run Replay -v -replay SEED, with -disaster for one of TestDisasters")
 		return
 	}
 	for _, name := range rareStates {
@@ -108,7 +120,11 @@ func TestReplay(t *testing.T) {
 		t.Skip("needs -replay SEED")
 	}
 	out := bufio.NewWriter(os.Stdout)
-	r := Run(*replay, out)
+	run := Run
+	if *disastrous {
+		run = RunDisaster
+	}
+	r := run(*replay, out)
 	must(out.Flush())
 	if r.Violation != nil {
 		t.Error(r.Violation)

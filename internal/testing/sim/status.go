@@ -54,7 +54,7 @@ func (n *node) trueStatus() (state api.NodeState, replicas, leaders int) {
 		}
 	}
 	switch {
-	case n.draining:
+	case n.draining, n.destroyed && n.c.disaster != nil:
 		return api.Removed, replicas, leaders
 	case n.destroyed:
 		return api.Dead, replicas, leaders
