@@ -22,7 +22,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/engine"
 )
 
-var salvageSeeds = flag.Int("salvage-seeds", 40, "how many stores TestSalvageOfRandomDamage harms")
+var salvageSeeds = flag.Int("salvage-seeds", 40, "how many stores TestSalvageOfRandomDamage harms; the test of archives harms half as many")
 
 func TestABadBlockCostsOneReplica(t *testing.T) {
 	eachLayout(t, func(s *site) {

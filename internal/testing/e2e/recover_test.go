@@ -133,7 +133,7 @@ func TestRecoverFromTheLossOfTwoNodesAndTheSystemRange(t *testing.T) {
 
 	s.refuses("for good first", "recover", lostFlag(ids...), "--yes")
 	lost[0].Kill()
-	lost[1].Kill()
+	lost[1].Pause()
 	s.refuses("no answer from "+ids[1].String(), "recover", lostFlag(ids[0]), "--yes")
 
 	var asked sync.WaitGroup
@@ -163,9 +163,12 @@ func TestRecoverFromTheLossOfTwoNodesAndTheSystemRange(t *testing.T) {
 
 	// A lost store that returns must start afresh, under an ID that its planner cannot have given out.
 	check(t, lost[0].Start())
-	s.replaced(lost[0], ids[0])
-	if lost[0].ID() < 10_000 {
-		t.Errorf("%v has joined as %v", ids[0], lost[0].ID())
+	lost[1].Resume()
+	for i, n := range lost {
+		s.replaced(n, ids[i])
+		if n.ID() < 10_000 {
+			t.Errorf("%v has joined as %v", ids[i], n.ID())
+		}
 	}
 	for _, n := range s.others(lost...) {
 		if _, err := os.Stat(filepath.Join(n.Dir, "recovery-1.json")); err != nil {

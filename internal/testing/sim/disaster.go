@@ -201,6 +201,10 @@ func (d *disaster) beforeCall(ctx context.Context, method string) error {
 		d.interruptions--
 		c.count("recovery-interrupted-at-" + method)
 		victim, interrupt := pick(c.dice, c.stayingNodes()), d.interrupt
+		if c.chance(0.3) { // The other survivors may never be told of this step.
+			interrupt()
+			return nil
+		}
 		c.after(c.between(10*us, 4*(c.profile.latency+c.profile.turn)), func() {
 			if c.chance(0.4) {
 				interrupt()

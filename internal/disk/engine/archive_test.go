@@ -1,0 +1,84 @@
+package engine_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/engine"
+)
+
+func pairsIn(a *engine.Archive, space engine.Space, span ranges.Span) (pairs [][2]string, err error) {
+	err = a.Scan(space, span, func(key, value []byte) bool {
+		pairs = append(pairs, [2]string{string(key), string(value)})
+		return true
+	})
+	return pairs, err
+}
+
+// Whatever an archive does not call unreadable must read, and read as it was written. An older
+// version of a key must never show through a bad block.
+func TestAnArchiveGivesWhatIsSoundAndNothingElse(t *testing.T) {
+	var sites []*site
+	for _, valueBytes := range []int{inlineBytes, separateBytes} {
+		sites = append(sites, newSite(t, valueBytes, nil), newSite(t, valueBytes, compacted), newSite(t, valueBytes, layered), newSite(t, valueBytes, layered))
+	}
+	partly := 0
+	for seed := range *salvageSeeds / 2 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s, rng := sites[seed%len(sites)].fork(), rand.New(rand.NewPCG(uint64(seed), 1))
+			s.t = t
+			sound, err := engine.OpenArchive(siteDir, s.fork().options())
+			must(t, err)
+			defer sound.Close()
+			want, err := sound.Load()
+			must(t, err)
+			for range 1 + rng.IntN(3)*rng.IntN(2) {
+				s.harm(rng)
+			}
+			damaged, err := engine.OpenArchive(siteDir, s.options())
+			must(t, err)
+			defer damaged.Close()
+			got, err := damaged.Load()
+			if err != nil && !engine.IsDamaged(err) {
+				t.Fatal(err)
+			}
+			for home, records := range got {
+				if err == nil && !reflect.DeepEqual(records, want[home]) {
+					t.Fatalf("%v has the records %q", home, records)
+				}
+				if err == nil && compareReadable(t, sound, damaged, home) {
+					partly++
+				}
+			}
+		})
+	}
+	t.Log(partly, "replicas could be read in part")
+	if partly == 0 {
+		t.Error("no damage left a part of a replica")
+	}
+}
+
+// compareReadable reports whether some of a replica's keys can be read, and some cannot.
+func compareReadable(t *testing.T, sound, damaged *engine.Archive, home engine.Home) (partly bool) {
+	span := siteSpan(int(home.Range))
+	unreadable, err := damaged.Unreadable(home.Space, span)
+	must(t, err)
+	for _, part := range unreadable.Complement().Within(span) {
+		want, err := pairsIn(sound, home.Space, part)
+		must(t, err)
+		if got, err := pairsIn(damaged, home.Space, part); err != nil || !slices.Equal(got, want) {
+			t.Fatalf("%v, outside %v, has %d pairs for %d: %v", part, unreadable, len(got), len(want), err)
+		}
+		for _, pair := range want {
+			if value, _, err := damaged.Get(home.Space, []byte(pair[0]), nil); err != nil || string(value) != pair[1] {
+				t.Fatalf("%q, outside %v, reads as %.30q: %v", pair[0], unreadable, value, err)
+			}
+		}
+		partly = partly || len(want) > 0 && len(unreadable) > 0
+	}
+	return partly
+}
