@@ -389,3 +389,37 @@ func TestRecoverReplaysTheLogAndKeepsTimesToLive(t *testing.T) {
 		return nil
 	})
 }
+
+func TestRecoverWaitsForADiskThatTurnsUp(t *testing.T) {
+	c := start(t, localcluster.Options{Nodes: 4, TLS: true})
+	c.run("moves", "pause")
+	c.run("split", "m")
+	c.run("put", "a", "left")
+	c.run("put", "z", "right")
+	c.wait()
+	lost := c.others(c.Node(0))
+	c.doomOneRange("z", lost)
+	c.run("verify")
+	var ids []ranges.NodeID
+	for _, n := range lost {
+		ids = append(ids, n.ID())
+		n.Kill()
+	}
+	if out, err := c.Run(testContext(t), "recover", lostFlag(ids...), "--yes"); err == nil || !strings.Contains(out, "no copy has survived") {
+		t.Fatalf("without a copy, recover ended with %v and printed %s", err, out)
+	}
+	if out, err := c.Run(testContext(t), "get", "z"); err == nil || !strings.Contains(err.Error(), "not applied") {
+		t.Errorf("a key without a copy reads as %q, %v", out, err)
+	}
+
+	check(t, lost[0].Start())
+	eventually(t, func() error {
+		if id := lost[0].ID(); id == ids[0] || id == 0 {
+			return fmt.Errorf("%v is still store %v", lost[0], id)
+		}
+		return nil
+	})
+	c.prints("set-aside-1/data", "recover", "--yes")
+	c.prints("left", "get", "a")
+	c.prints("right", "get", "z")
+}
