@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -52,7 +53,7 @@ func (r *run) surge(ctx context.Context, rng *rand.Rand) error {
 	}
 	err = r.pass(ctx, d)
 	stop()
-	callers.Wait()
+	err = cmp.Or(err, r.awaitCallers(ctx, &callers))
 
 	r.note("the surge had %d answers, %d refusals and %d unknown outcomes", s.answered.Load(), s.refused.Load(), s.unknown.Load())
 	if n := s.applied.Load(); n > 0 {
@@ -62,6 +63,19 @@ func (r *run) surge(ctx context.Context, rng *rand.Rand) error {
 	if n := s.unknown.Load(); n > 0 && len(unsound) == 0 && r.scene() == before {
 		r.violate(Sheds, began, "%d writes ended as unknown, with no fault but the surge", n)
 	}
+	return err
+}
+
+// awaitCallers goes on tending the nodes while the last calls end. A pipeline to a paused node ends
+// only when that node is woken.
+func (r *run) awaitCallers(ctx context.Context, callers *sync.WaitGroup) error {
+	var ended atomic.Bool
+	go func() {
+		callers.Wait()
+		ended.Store(true)
+	}()
+	_, err := r.await(ctx, healTime, ended.Load)
+	callers.Wait()
 	return err
 }
 
