@@ -47,6 +47,8 @@ type Gate[T any] struct {
 
 	queue  []waiting[T] // Oldest first.
 	queued Cost         // Of the calls in queue.
+
+	refusedAt clock.Time // When a call was last refused.
 }
 
 type waiting[T any] struct {
@@ -126,6 +128,7 @@ func (g *Gate[T]) Answered(t Ticket, served bool) {
 // Wait queues a call, unless the queue is full. The caller must then refuse it.
 func (g *Gate[T]) Wait(call T, cost Cost, now clock.Time) (queued bool) {
 	if len(g.queue) >= maxWaiting {
+		g.refusedAt = now
 		return false
 	}
 	g.queue = append(g.queue, waiting[T]{call, cost, now})
@@ -136,19 +139,28 @@ func (g *Gate[T]) Wait(call T, cost Cost, now clock.Time) (queued bool) {
 // Release takes from the queue the calls for which there is credit. The caller must send
 // them, or else call Release again.
 func (g *Gate[T]) Release() (admitted []T) {
-	for credit := g.credit(); credit > 0 && len(g.queue) > 0; {
+	for credit := g.credit(); credit > 0 && len(g.queue) > 0 && !g.onlyStale(); {
 		w := g.pop(g.hasStandingQueue())
 		admitted, credit = append(admitted, w.call), credit-w.cost
 	}
 	return admitted
 }
 
-// Expire takes from the queue the calls that have waited for MaxWait. The caller must refuse them.
+// Expire takes from the queue the calls that have waited for MaxWait, and the stale ones if no
+// other call is there to use the credit. The caller must refuse them.
 func (g *Gate[T]) Expire() (refused []T) {
-	for len(g.queue) > 0 && g.oldestWait() >= MaxWait {
-		refused = append(refused, g.pop(false).call)
+	stale := len(g.queue) > 0 && g.credit() > 0 && g.onlyStale()
+	for len(g.queue) > 0 && (stale || g.oldestWait() >= MaxWait) {
+		refused, g.refusedAt = append(refused, g.pop(false).call), g.now
 	}
 	return refused
+}
+
+// onlyStale reports whether the queue holds only calls that are not worth sending. A queue that
+// has lately refused a call cannot serve all of its calls, so it serves none that has waited for
+// standingWait. Until a first refusal, it may just be working off a pause.
+func (g *Gate[T]) onlyStale() bool {
+	return g.now.Sub(g.queue[len(g.queue)-1].since) >= standingWait && g.now.Sub(g.refusedAt) < MaxWait && g.hasStandingQueue()
 }
 
 // Drain empties the queue of a connection that has failed.
