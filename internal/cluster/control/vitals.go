@@ -1,11 +1,11 @@
 package control
 
 import (
-	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/drover-kv/drover/internal/base/cores"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/report"
 )
@@ -16,7 +16,7 @@ func (a *Agent) vitals(cpu *cpuMeter) *report.Vitals {
 	syncs := m.Sync.Take()
 	v := &report.Vitals{
 		Disk: a.host.Disk(), Damage: a.host.Damage(), Pace: a.host.Pace(), IO: a.host.IO(),
-		CPU: cpu.cores(), Cores: runtime.NumCPU(),
+		CPU: cpu.cores(), Cores: cores.Usable(),
 		Sync: syncs.Quantile(0.5), LongestSync: syncs.Quantile(1),
 		Write: m.Write.Take(), Read: m.Read.Take(),
 		Failures: api.Failures{

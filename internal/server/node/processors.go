@@ -4,6 +4,8 @@ import (
 	"context"
 	"runtime"
 	"time"
+
+	"github.com/drover-kv/drover/internal/base/cores"
 )
 
 const (
@@ -42,7 +44,9 @@ func (s *spareProcessors) step(reading, interval time.Duration) int {
 	return s.count
 }
 
-// governProcessors keeps spare processors for the reads that wait for the disk.
+// governProcessors keeps spare processors for the reads that wait for the disk. It also gives up
+// the processors of cores that are taken from the process. The collector fills every idle processor,
+// and its threads would otherwise leave the loop only a fraction of the cores that remain.
 func (h *storeHost) governProcessors(ctx context.Context) {
 	usual := runtime.GOMAXPROCS(0)
 	defer runtime.GOMAXPROCS(usual)
@@ -50,7 +54,8 @@ func (h *storeHost) governProcessors(ctx context.Context) {
 	before := h.db.FileReadTime()
 	every(ctx, diskWaitInterval, func() {
 		now := h.db.FileReadTime()
-		runtime.GOMAXPROCS(usual + spare.step(now-before, diskWaitInterval)) // This does nothing unless the number changes.
+		wanted := min(usual, cores.Usable()+1) + spare.step(now-before, diskWaitInterval)
+		runtime.GOMAXPROCS(wanted) // This does nothing unless the number changes.
 		before = now
 	})
 }

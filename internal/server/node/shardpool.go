@@ -39,11 +39,13 @@ type job struct {
 	failure atomic.Pointer[error]
 }
 
-// newShardPool leaves half of the cores to reads, the network and storage.
 func newShardPool() *shardPool {
-	threads := min(max(runtime.GOMAXPROCS(0)/2, 1), maxThreads)
-	return &shardPool{wanted: make(chan *job, threads-1)}
+	return &shardPool{wanted: make(chan *job, extraThreads())}
 }
+
+// extraThreads returns how many threads may help the loop. It leaves half of the cores to reads, the
+// network and storage.
+func extraThreads() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), maxThreads) - 1 }
 
 func (p *shardPool) size() int { return cap(p.wanted) }
 
@@ -66,7 +68,7 @@ func (p *shardPool) spread(tasks, load int, do func(task int)) {
 	}
 	var took time.Duration
 	if extra := min(int(time.Duration(load)*p.unitCost/workPerThread), tasks-1, p.size()); extra > 0 {
-		took = p.share(extra, tasks, do)
+		took = p.share(min(extra, extraThreads()), tasks, do) // The process may have lost cores.
 	} else {
 		began := sinceStart()
 		for task := range tasks {

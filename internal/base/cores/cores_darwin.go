@@ -1,0 +1,6 @@
+package cores
+
+import "runtime"
+
+// Usable returns how many cores the process may run on. macOS confines no process.
+func Usable() int { return runtime.NumCPU() }
