@@ -27,22 +27,33 @@ func (p *Planner) balanceLeaders() {
 		p.lastSilent != 0 && p.now.Sub(p.lastSilent) < silenceGrace {
 		return
 	}
-	slices.SortStableFunc(nodes, func(a, b *node) int { return cmp.Compare(b.leaderSurplus(), a.leaderSurplus()) })
+	// While replicas move they carry leaders along, and will put small
+	// differences right at no cost.
+	least := trigger * p.userRanges() / float64(len(nodes))
+	givers := slices.DeleteFunc(nodes, func(n *node) bool {
+		return p.now < n.nextTransferSearch || p.running > 0 && n.leaderSurplus() < least
+	})
+	mostFirst := func(a, b *node) int { return cmp.Compare(b.leaderSurplus(), a.leaderSurplus()) }
+	slices.SortStableFunc(givers, mostFirst)
 	deadEnds := map[*node]bool{}
-	for _, from := range nodes {
-		// While replicas move they carry leaders along, and will put small
-		// differences right at no cost.
-		if p.now < from.nextTransferSearch || p.running > 0 && from.leaderSurplus() < trigger*p.userRanges()/float64(len(nodes)) {
-			continue
-		}
-		for from.leaderSurplus() > slack && from.transfers < transferWindow && !p.outOfBudget() {
-			if !p.transferDirectly(from) && !p.transferByChain(from, deadEnds) {
-				if p.transfers == 0 || p.running > 0 {
-					from.nextTransferSearch = p.now.Add(searchPause)
-				}
-				break
-			}
+	// While a node that was slow gets its leaders back, the cluster is even if the others are even
+	// among themselves. So each leadership then comes from the node that has most at that moment.
+	inStep := slices.ContainsFunc(p.nodes, func(n *node) bool { return n.spared })
+	for len(givers) > 0 && !p.outOfBudget() {
+		from := givers[0]
+		switch {
+		case from.leaderSurplus() <= slack || from.transfers >= transferWindow:
+			givers = givers[1:]
+		case p.transferDirectly(from) || p.transferByChain(from, deadEnds):
 			p.leaderBalancing.lastOperation = p.now
+			for i := 1; inStep && i < len(givers) && mostFirst(givers[i], from) < 0; i++ {
+				givers[i-1], givers[i] = givers[i], from
+			}
+		default:
+			if p.transfers == 0 || p.running > 0 {
+				from.nextTransferSearch = p.now.Add(searchPause)
+			}
+			givers = givers[1:]
 		}
 	}
 }

@@ -110,7 +110,7 @@ func (p *Planner) divideLeaders() {
 	var leaders, parts float64
 	for _, n := range p.nodes {
 		n.leaderShare = 0
-		if !n.leads() {
+		if !n.leads() || p.awaitsLeaders(n) {
 			continue
 		}
 		replicas := float64(n.planned.replicas)
@@ -128,11 +128,23 @@ func (p *Planner) divideLeaders() {
 		parts += n.leaderShare
 	}
 	for _, n := range p.nodes {
+		if p.awaitsLeaders(n) {
+			n.leaderShare = float64(n.planned.leaders)
+			continue
+		}
 		if parts > 0 {
 			n.leaderShare *= leaders / parts
 		}
 		n.spared = n.Slow || (n.spared && n.leaderSurplus() < 0 && beyond(n.leaderSurplus(), n.leaderShare, trigger))
 	}
+}
+
+// awaitsLeaders reports whether n was slow, lacks leaders, and may not be given any yet. Its share is then what it
+// has. With a full share it would be the only node below its share, so the others would stay as uneven
+// among themselves as its shedding left them.
+func (p *Planner) awaitsLeaders(n *node) bool {
+	lacks := float64(n.planned.leaders)*float64(p.members) < p.userRanges()
+	return lacks && n.spared && n.leads() && !n.takesLeaders(p.now)
 }
 
 // slack absorbs rounding, so that "exactly one range" falls on the same side always.

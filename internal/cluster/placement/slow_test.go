@@ -1,8 +1,11 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
 func TestOneOfTwoSlowReplicasMoves(t *testing.T) {
@@ -26,4 +29,33 @@ func TestOneOfTwoSlowReplicasMoves(t *testing.T) {
 	if shared() > 0 || m.moves != before {
 		t.Errorf("after %d moves, %d of %d ranges still have two slow replicas", m.moves, shared(), before)
 	}
+}
+
+// A node sheds its leaders by itself, and may be well again before the planner has spread them.
+func TestTheOthersGetEvenWhileANodeWaitsForItsLeaders(t *testing.T) {
+	m := even(t, 10, 900, 1<<20)
+	m.set(10, func(n *Node) { n.Slow = true })
+	m.step()
+	for _, r := range m.ranges {
+		if r.Leader == 10 {
+			m.elect(r, r.Desc.Replicas[slices.IndexFunc(r.Desc.Replicas, func(r ranges.Replica) bool { return r.Node != 10 })].Node)
+			m.report(r)
+		}
+	}
+	m.set(10, func(n *Node) { n.Slow = false })
+	m.run(afterSlow / 2)
+	if _, _, off, _ := m.spread(1, 2, 3, 4, 5, 6, 7, 8, 9); off > trigger || m.Totals(10).Leaders > 0 {
+		t.Errorf("the others' leaders are off by %.0f%%, and the node that was slow has %d", 100*off, m.Totals(10).Leaders)
+	}
+	if m.Even() || !m.Spared(10) {
+		t.Errorf("while it waits, even is %v and spared is %v", m.Even(), m.Spared(10))
+	}
+	// The others also stay even while its leaders return.
+	for began := m.now; m.Spared(10) && m.now.Sub(began) < time.Minute; m.step() {
+		if _, _, off, _ := m.spread(1, 2, 3, 4, 5, 6, 7, 8, 9); off > tolerance {
+			t.Fatalf("with %d leaders back, the others are off by %.0f%%", m.Totals(10).Leaders, 100*off)
+		}
+	}
+	m.settle(time.Minute)
+	m.wantEven()
 }

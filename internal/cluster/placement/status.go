@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
@@ -54,6 +55,8 @@ func (p *Planner) uneven(n *node, largestRange float64) string {
 		return fmt.Sprintf("%d replicas against a share of %.0f", n.held.replicas, n.share)
 	case math.Abs(float64(n.held.bytes)-bytes) > max(tolerance*bytes, largestRange):
 		return fmt.Sprintf("%d bytes against a share of %.0f", n.held.bytes, bytes)
+	case p.awaitsLeaders(n):
+		return fmt.Sprintf("%d leaders, and gets no more for %v, because it was slow", n.held.leaders, n.leadsFrom.Sub(p.now).Round(time.Second))
 	case beyond(float64(n.held.leaders)-n.leaderShare, n.leaderShare, tolerance):
 		return fmt.Sprintf("%d leaders against a share of %.0f", n.held.leaders, n.leaderShare)
 	}
@@ -201,7 +204,7 @@ func (p *Planner) nodeProblems() (problems []Problem) {
 			reason = "is silent, or cannot replicate; its ranges are not balanced until it returns or counts as dead"
 		case off != "" && p.paused:
 			reason = "has " + off + ", and balancing is paused"
-		case off != "" && quiet:
+		case off != "" && quiet && !p.awaitsLeaders(n):
 			reason = "has " + off + ", and no range is free to even that out now"
 		default:
 			continue
