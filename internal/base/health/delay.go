@@ -24,6 +24,9 @@ const (
 	// longQueue is one that clients notice even if it is rare.
 	longQueue = Backlog / 4
 
+	// A commit is late if it takes this much longer than the way to the farthest peer.
+	lateCommit = longQueue / 4
+
 	// A peer is late in a window if its queues take lateFactor times as long as is usual, and
 	// lateMargin longer. The margin lets a node be busy among idle ones.
 	lateFactor = 2
@@ -38,9 +41,9 @@ const (
 	slowScore = 8
 	longScore = 3
 
-	// While one peer is slow, and for reliefTime after, the others carry its load. It then takes
-	// lateFactor twice over for another to be late, or each would pass the load on to the next.
-	reliefTime = 10 * time.Second
+	// For reliefTime after one peer has become slow, the others take over its leaders, with cold caches.
+	// It then takes lateFactor twice over for another to be late, or each would pass the load on to the next.
+	reliefTime = 5 * time.Second
 
 	// An observer minds only long queues and slow disks if its part of one peer's load would
 	// take it over this share of its cores. A weaker node is better than none to a busy cluster.
@@ -74,7 +77,7 @@ type Delays struct {
 	longestBefore time.Duration // In the window before.
 	score         int
 	speed         Speed
-	slowAt        clock.Time // When its speed was last not Prompt.
+	slowSince     clock.Time // When its speed last ceased to be Prompt.
 }
 
 // maxSamples is more than a window has, unless it ends a long silence.
@@ -141,7 +144,7 @@ type Commits struct {
 
 // Note takes in how long the observer took to commit an entry.
 func (c *Commits) Note(took time.Duration) {
-	if took > time.Duration(c.distance.Load())+longQueue/4 {
+	if took > time.Duration(c.distance.Load())+lateCommit {
 		c.excess.Add(1)
 	} else {
 		c.excess.Add(-1)
@@ -162,24 +165,37 @@ func Compare(since, now clock.Time, peers []Subject, own *Commits) {
 	roomy := own.CPU*float64(len(peers)+1) <= mostCPU*float64(len(peers))
 	findUsual(peers, func(p Subject) time.Duration { return p.queue }, func(p *Subject, d time.Duration) { p.usualQueue = d })
 	findUsual(peers, func(p Subject) time.Duration { return p.sync }, func(p *Subject, d time.Duration) { p.usualSync = d })
-	relieving := slices.ContainsFunc(peers, func(p Subject) bool { return p.latelySlow(now) })
+	relieving := slices.ContainsFunc(peers, func(p Subject) bool { return p.becameSlowLately(now) })
 	for _, p := range peers {
 		p.factor = lateFactor
-		if relieving && !p.latelySlow(now) {
+		wasPrompt := p.speed == Prompt
+		if relieving && wasPrompt {
 			p.factor *= lateFactor
-		}
-		if p.speed != Prompt {
-			p.slowAt = now
 		}
 		if p.HeardAt >= since {
 			p.judge(overloaded, roomy)
+		}
+		if wasPrompt && p.speed != Prompt {
+			p.slowSince = now
 		}
 		p.queues, p.longestBefore, p.longest, p.sync = p.queues[:0], p.longest, 0, 0
 	}
 }
 
-func (d *Delays) latelySlow(now clock.Time) bool {
-	return d.slowAt != 0 && now.Sub(d.slowAt) < reliefTime
+func (d *Delays) becameSlowLately(now clock.Time) bool {
+	return d.slowSince != 0 && now.Sub(d.slowSince) < reliefTime
+}
+
+// Urgency says how many times faster than a mildly slow node the observer must shed its leaders, if
+// it is the one that is slow. Its own delay is in all its round trips, so the median peer's queue shows it.
+// A write meets that queue twice, and the urgency rises above one once that makes commits late.
+// The peers must have been through Compare.
+func Urgency(peers []Subject) float64 {
+	if len(peers) == 0 {
+		return 1
+	}
+	slices.SortStableFunc(peers, func(a, b Subject) int { return cmp.Compare(a.queue, b.queue) })
+	return max(1, float64(2*peers[(len(peers)-1)/2].queue)/float64(lateCommit))
 }
 
 // sumUp sets queue to the window's 90th percentile, since a node that lacks CPU for a quarter

@@ -87,6 +87,8 @@ type Tracker struct {
 	// See slow.go.
 	Commits       health.Commits // How long writes take to commit. This node's leaders add to it.
 	accused, slow bool           // Whether any peer finds this node slow, and whether most do.
+	accusedByMost bool           // Most peers accuse this node.
+	urgency       float64        // See health.Urgency.
 	probeAt       clock.Time     // When to send the next probes. Zero if none are wanted.
 	probedLog     uint64
 	reprobe       bool

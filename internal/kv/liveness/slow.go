@@ -56,8 +56,7 @@ func (t *Tracker) compare(now clock.Time) {
 	if now.Sub(t.comparedAt) < Interval/2 {
 		return // This interval was cut short, and has too few probes.
 	}
-	subjects, sharing, witnesses := t.subjects[:0], 0, 0
-	t.accused = false
+	subjects, sharing, witnesses, accusers := t.subjects[:0], 0, 0, 0
 	for _, p := range t.order {
 		if p.shared == 0 || !p.heardLately(now) {
 			p.delays, p.last.Finds = health.Delays{}, health.Prompt
@@ -66,14 +65,17 @@ func (t *Tracker) compare(now clock.Time) {
 		subjects = append(subjects, health.Subject{Delays: &p.delays, Weight: p.shared, HeardAt: p.lastAt})
 		t.reprobe = t.reprobe || p.delays.Owed() // The probe may have been lost.
 		sharing++
-		t.accused = t.accused || p.Accuses()
+		if p.Accuses() {
+			accusers++
+		}
 		if p.last.Finds != health.Prompt {
 			witnesses++
 		}
 	}
 	health.Compare(t.comparedAt, now, subjects, &t.Commits)
 	t.subjects, t.comparedAt = subjects, now
-	t.slow = health.Convicts(witnesses, sharing)
+	t.accused, t.accusedByMost = accusers > 0, health.Convicts(accusers, sharing)
+	t.slow, t.urgency = health.Convicts(witnesses, sharing), health.Urgency(subjects)
 }
 
 // Slow reports whether this node finds p slow, or did a moment ago.
@@ -118,3 +120,9 @@ func (t *Tracker) Slow() bool { return t.slow }
 
 // Accused reports whether some peer finds this node slow.
 func (t *Tracker) Accused() bool { return t.accused }
+
+// AccusedByMost reports whether most of its peers find this node slow.
+func (t *Tracker) AccusedByMost() bool { return t.accusedByMost }
+
+// Urgency returns this node's health.Urgency as of the last window.
+func (t *Tracker) Urgency() float64 { return t.urgency }

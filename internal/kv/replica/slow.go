@@ -19,7 +19,8 @@ const pardonAfter = 3 * electionTime
 
 // accused reports whether the followers want another leader. Every live voter must accuse this node,
 // apart from those whose own nodes abstain. If one accuser were enough, a leadership could pass round a
-// ring of nodes that each accuse the next. Some accuser must also be fit to lead instead.
+// ring of nodes that each accuse the next. Some accuser must also be fit to lead instead. Once most of
+// the node's peers accuse it, they speak for all its followers.
 func (r *Replica) accused() bool {
 	successor := false
 	for i := range r.lead.followers {
@@ -27,7 +28,7 @@ func (r *Replica) accused() bool {
 		member, _ := r.state.Desc.Replica(f.id)
 		switch {
 		case !member.Role.InNewSet() || f.peer.Abstains():
-		case f.peer.Accuses():
+		case f.peer.Accuses() || r.env.Peers.AccusedByMost():
 			successor = successor || (r.willing(f) && r.couldLead(f))
 		case f.peer.Live():
 			return false
@@ -74,7 +75,23 @@ func (r *Replica) HeedAccusers() (shed bool, writesPerS float64) {
 }
 
 // Shed starts to transfer the leadership to a node that is not slow, and reports whether it could.
-func (r *Replica) Shed() bool { return r.transferToWilling(0) }
+// given counts the leaderships that this node has shed to each peer. Shed prefers the follower that has
+// had the fewest, and adds to the count. That choice of two is enough to spread them almost evenly, even
+// over peers that share very different numbers of ranges with this node.
+func (r *Replica) Shed(given map[ranges.NodeID]int) bool {
+	var preferred ranges.NodeID
+	for i := range r.lead.followers {
+		f := &r.lead.followers[i]
+		if r.willing(f) && r.couldLead(f) && r.caughtUp(f) && (preferred == 0 || given[f.peer.Node] < given[preferred]) {
+			preferred = f.peer.Node
+		}
+	}
+	if !r.transferToWilling(preferred) {
+		return false
+	}
+	given[r.lead.follower(r.lead.transfer.to).peer.Node]++
+	return true
+}
 
 // heardLeaderless notes that another replica is looking for a leader. If this one has none either, and
 // nodes of the range shun each other, the shunning may be what prevents an election. This replica then

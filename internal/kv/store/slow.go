@@ -14,7 +14,7 @@ const (
 	// A node that its peers accuse of being slow examines its leaders every shedEvery, and transfers
 	// leaderships at a rate that would leave it none after shedTime. A node that is merely overloaded
 	// thus recovers part of the way, and keeps the rest. If it shed all at once, its peers would be
-	// the next to be overloaded.
+	// the next to be overloaded. A node whose queue is long goes faster in proportion: see health.Urgency.
 	shedEvery = 100 * time.Millisecond
 	shedTime  = 2 * time.Second
 )
@@ -23,11 +23,14 @@ const (
 // directly, because they may be far down the very queue of ready replicas that makes the node slow.
 func (s *Store) shed(now clock.Time) (next clock.Time) {
 	if !s.node.Peers.Accused() || s.node.Leaders.Load() == 0 {
-		s.shedAt = 0
+		s.shedAt, s.shedTo = 0, nil
 		return clock.Never
 	}
 	if now < s.shedAt {
 		return s.shedAt
+	}
+	if s.shedTo == nil {
+		s.shedTo = map[ranges.NodeID]int{}
 	}
 	elapsed := shedEvery + now.Sub(cmp.Or(s.shedAt, now))
 	s.shedAt = now.Add(shedEvery)
@@ -46,9 +49,9 @@ func (s *Store) shed(now clock.Time) (next clock.Time) {
 	if last := len(accused) - 1; last > 0 {
 		accused[busiest], accused[last] = accused[last], accused[busiest]
 	}
-	left := 1 + int(float64(len(s.replicas))/ranges.Copies*elapsed.Seconds()/shedTime.Seconds())
+	left := 1 + int(float64(len(s.replicas))/ranges.Copies*s.node.Peers.Urgency()*elapsed.Seconds()/shedTime.Seconds())
 	for _, r := range accused {
-		if left > 0 && r.Shed() {
+		if left > 0 && r.Shed(s.shedTo) {
 			left--
 		}
 	}

@@ -120,6 +120,7 @@ type Store struct {
 	receiving         map[ranges.RangeID]bool // The ranges between Admit and Install or Release.
 	probes            []askedProbe
 	shedAt            clock.Time
+	shedTo            map[ranges.NodeID]int // How many leaderships each peer has been given since this node was accused.
 	messagesSent      uint64
 	rerouted, metered rangeSet
 }
