@@ -130,6 +130,7 @@ func (s *surgeRun) surgeOnFewCores(ctx context.Context) error {
 	if err := s.findPeak(ctx, rate, "peak_on_few_cores_per_s"); err != nil {
 		return err
 	}
+	s.profile(ctx, "ten-times", stepTime, s.spec.Before/2-stepTime)
 	return s.endure(ctx, func() error { return s.offerSurge(ctx, "ten times", severeSurge, s.spec.Before/2) })
 }
 
