@@ -23,11 +23,16 @@ func observeCommitting(took time.Duration, peers ...fakePeer) []Speed {
 }
 
 // observeBusy is observeCommitting for an observer that uses a share of its cores.
-func observeBusy(cpu float64, took time.Duration, peers ...fakePeer) (speeds []Speed) {
+func observeBusy(cpu float64, took time.Duration, peers ...fakePeer) []Speed {
+	return observeFor(20, cpu, took, peers...)
+}
+
+// observeFor is observeBusy for so many windows.
+func observeFor(windows int, cpu float64, took time.Duration, peers ...fakePeer) (speeds []Speed) {
 	own := Commits{CPU: cpu}
 	const window = 200 * time.Millisecond
 	delays, now := make([]Delays, len(peers)), clock.Time(time.Hour)
-	for n := range 20 {
+	for n := range windows {
 		var subjects []Subject
 		for i, p := range peers {
 			trip := p.distance + time.Duration(min(n, 1))*p.queue // It is idle at first.
@@ -54,6 +59,28 @@ func TestRelievingASlowPeerIsNoReasonToBeSlow(t *testing.T) {
 	// The last peer's long queue is noticed first.
 	if got := observe(well, well, well, busier, fakePeer{ms, 150 * ms, ms, 100}); got[3] != Prompt || got[4] != Slow {
 		t.Errorf("beside a slower one, the verdicts are %v", got)
+	}
+}
+
+func TestOneSlowPeerDoesNotHideAnotherForLong(t *testing.T) {
+	const ms, windowsIn8s = time.Millisecond, 40
+	well, weak, starved := fakePeer{ms, 4 * ms, ms, 100}, fakePeer{ms, 12 * ms, ms, 100}, fakePeer{ms, 150 * ms, ms, 100}
+	if got := observeFor(windowsIn8s, 0, 0, well, well, well, weak, starved); got[3] != Slow || got[4] != Slow {
+		t.Errorf("the verdicts are %v", got)
+	}
+}
+
+func TestUrgencyRisesWithTheObserversOwnQueue(t *testing.T) {
+	urgency := func(queuesMs ...time.Duration) float64 {
+		var peers []Subject
+		for _, queue := range queuesMs {
+			peers = append(peers, Subject{queue: queue * time.Millisecond})
+		}
+		return Urgency(peers)
+	}
+	got := []float64{urgency(), urgency(8, 10, 12), urgency(1, 300, 1), urgency(300, 1), urgency(90, 110, 100)}
+	if want := []float64{1, 1, 1, 1, 8}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }
 

@@ -50,6 +50,29 @@ func TestAQueueIsServedInOrderUntilItStands(t *testing.T) {
 	wantCalls(t, g.Drain(), "d")
 }
 
+func TestAQueueThatRefusesCallsSendsNoStaleOne(t *testing.T) {
+	for _, refusing := range []bool{false, true} {
+		g, ticket := shutGate(true)
+		if refusing {
+			g.Wait("a", WriteCost, at(0))
+		}
+		g.Wait("b", WriteCost, at(MaxWait/2))
+		g.Wait("c", WriteCost, at(MaxWait/2))
+		g.Advance(at(MaxWait))
+		g.Expire()
+		g.Answered(ticket, false)
+		if !refusing {
+			wantCalls(t, g.Release(), "c") // It may be working off a pause.
+			continue
+		}
+		wantCalls(t, g.Release())
+		wantCalls(t, g.Expire(), "b", "c")
+		if !g.Open() {
+			t.Error("the credit is not free for a new call")
+		}
+	}
+}
+
 func TestAnOverdueCallHoldsCreditOnlyOnACongestedNode(t *testing.T) {
 	for _, congested := range []bool{false, true} {
 		g, ticket := shutGate(congested)

@@ -196,8 +196,9 @@ func TestAdmissionHoldsAtEverySeverity(t *testing.T) {
 					t.Errorf("%s: %d refusals and a p99 of %d ms in second %d", name, s.refused, s.p99(), i)
 				}
 			}
-			// A mild surge also serves calls that have waited for long, since it has few newer ones.
-			if p99 := surge.p99(); p99 > 1200 || severity >= 4 && p99 > 500 {
+			// Until its first refusal, a mild surge also serves calls that have waited for long. With thousands
+			// of clients, one call from each is in flight for longer, too.
+			if p99 := surge.p99(); p99 > 1000 || p99 > 500 && (severity >= 4 || severity >= 1.6 && shape.clients < 1000) {
 				t.Errorf("%s: p99 of the answered attempts is %d ms", name, p99)
 			}
 		}

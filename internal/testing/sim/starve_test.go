@@ -99,3 +99,22 @@ func TestNoSeverityIsWorseThanBothHealthyAndDead(t *testing.T) {
 		try(fmt.Sprintf("loss=%v", loss), loss >= 0.02, func(n *node) func() { return n.losePackets(loss) })
 	}
 }
+
+// A node that gives all its leaderships to one peer makes that peer the next to be slow.
+func TestASlowNodeSharesItsLeadersEqually(t *testing.T) {
+	p := plainProfile(3)
+	p.latency, p.sync, p.log.LimitBytes = 200*us, 500*us, 8<<20
+	s := newScript(t, p)
+	s.run("split c d e f g h i j k l m\nwait 1s")
+	// The ranges that n1 leads have even IDs, so a choice by ID would send them all one way.
+	for _, r := range s.ledger.all[1:] {
+		s.run(fmt.Sprintf("lead %v n%d", r.id, 1+r.id%2))
+	}
+	leaders := func(id ranges.NodeID) int { return s.node(id).process.store.Stats().Leaders }
+	had, second, third := leaders(1), leaders(2), leaders(3)
+	s.run("starve n1 percent=50 work=10us\nload k kib=0\nwait 5s")
+	toSecond, toThird := leaders(2)-second, leaders(3)-third
+	if leaders(1) > 0 || max(toSecond, toThird) > (had+1)/2 {
+		t.Errorf("of %d leaderships n1 keeps %d, n2 got %d, and n3 got %d", had, leaders(1), toSecond, toThird)
+	}
+}
