@@ -143,8 +143,12 @@ func (p *Planner) divideLeaders() {
 // has. With a full share it would be the only node below its share, so the others would stay as uneven
 // among themselves as its shedding left them.
 func (p *Planner) awaitsLeaders(n *node) bool {
-	lacks := float64(n.planned.leaders)*float64(p.members) < p.userRanges()
-	return lacks && n.spared && n.leads() && !n.takesLeaders(p.now)
+	if !n.spared || !n.leads() || n.takesLeaders(p.now) {
+		return false
+	}
+	mean := p.userRanges() / float64(p.members)
+	surplus := float64(n.planned.leaders) - mean
+	return surplus < 0 && beyond(surplus, mean, trigger)
 }
 
 // slack absorbs rounding, so that "exactly one range" falls on the same side always.
