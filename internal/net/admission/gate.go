@@ -33,10 +33,9 @@ const (
 //     while nothing is in flight.
 //  2. Each call that Wait has taken is returned exactly once, by Release, Expire or Drain.
 type Gate[T any] struct {
-	now      clock.Time
-	grant    Grant
-	earned   float64    // The cost of the answers in one Horizon, as a moving average.
-	servedAt clock.Time // When a call was last served.
+	now    clock.Time
+	grant  Grant
+	earned float64 // The cost of the answers in one Horizon, as a moving average.
 
 	// inFlight is the cost of unanswered calls of this generation, and of the one before.
 	// Older calls are overdue and hold no credit, so that a range which answers nothing
@@ -71,11 +70,6 @@ func (g *Gate[T]) SetGrant(grant Grant) { g.grant = grant }
 
 // Congested reports whether the node's latest Grant says that its calls have been late.
 func (g *Gate[T]) Congested() bool { return g.grant.Congested }
-
-// ServesPromptly reports whether the node has served a call since then, and is not congested.
-func (g *Gate[T]) ServesPromptly(since clock.Time) bool {
-	return g.servedAt > since && !g.grant.Congested
-}
 
 // Advance tells the Gate the time. Call it before a batch of answers, and at least once
 // in each Horizon while calls wait.
@@ -114,7 +108,6 @@ func (g *Gate[T]) Sent(cost Cost) Ticket {
 // is quick however long the node's queue is.
 func (g *Gate[T]) Answered(t Ticket, served bool) {
 	if served {
-		g.servedAt = g.now
 		g.earned += float64(t.cost) * float64(Horizon) / float64(rateWindow)
 	}
 	if age := g.generation - t.generation; age < uint32(len(g.inFlight)) {

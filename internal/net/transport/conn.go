@@ -74,6 +74,8 @@ type Conn struct {
 	gate     admission.Gate[Applicant]
 	refusing bool // A tick is in refuse.
 
+	lastServed clock.Time // The latest pending.since of any call that was served.
+
 	rotation  *Rotation
 	scheduled bool // A call of sendQueued is to come.
 	counted   int  // What it adds to the rotation's open requests.
@@ -84,7 +86,8 @@ type Conn struct {
 type pending struct {
 	waiter Waiter
 	ticket admission.Ticket
-	told   bool // Unanswered has been called.
+	since  clock.Time // No later than its sending.
+	told   bool       // Unanswered has been called.
 }
 
 // Dial connects to a node, which must match whatever is not zero in want.
@@ -165,11 +168,12 @@ func (c *Conn) SendCosting(cost admission.Cost, req *wire.Request, until clock.T
 	if req.Op.Writes() && clock.Now().Sub(c.reading.Ours) > staleAfter {
 		return ErrStale
 	}
+	since := req.Since
 	req.Since, req.Deadline = c.reading.Translate(req.Since), c.reading.Translate(until)
-	return c.send(itemCall, req.Append, cost, w)
+	return c.send(itemCall, req.Append, cost, since, w)
 }
 
-func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, cost admission.Cost, w Waiter) error {
+func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, cost admission.Cost, since clock.Time, w Waiter) error {
 	switch {
 	case c.closed:
 		return errClosed
@@ -183,7 +187,7 @@ func (c *Conn) send(kind itemKind, appendBody func([]byte) []byte, cost admissio
 	if !ok {
 		return ErrBusy
 	}
-	c.pending[c.lastID] = pending{waiter: w, ticket: c.gate.Sent(cost)}
+	c.pending[c.lastID] = pending{waiter: w, ticket: c.gate.Sent(cost), since: since}
 	c.publishGate()
 	c.startWatch()
 	if queued > smallWriteBytes {
@@ -252,7 +256,7 @@ func (w locateWaiter) Unanswered()            { w <- nil }
 func (c *Conn) Locate(ctx context.Context, q wire.Locate) (wire.Located, error) {
 	w := make(locateWaiter, 2)
 	c.mu.Lock()
-	err := c.send(itemLocate, q.Append, 0, w)
+	err := c.send(itemLocate, q.Append, 0, 0, w)
 	c.mu.Unlock()
 	if err != nil {
 		return wire.Located{}, err
@@ -359,5 +363,8 @@ func (c *Conn) take(id uint64, code wire.Code) Waiter {
 	}
 	delete(c.pending, id)
 	c.gate.Answered(p.ticket, code.Final())
+	if code.Final() {
+		c.lastServed = max(c.lastServed, p.since)
+	}
 	return p.waiter
 }

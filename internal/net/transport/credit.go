@@ -27,11 +27,12 @@ type Applicant interface {
 // race may pass the credit by one call each. Send itself does not check for credit.
 func (c *Conn) HasCredit() bool { return !c.gateShut.Load() }
 
-// ServesPromptly reports whether the node has served a call since then, and is not congested.
+// ServesPromptly reports whether the node has served a call that was sent after since, and is not
+// congested. An answer to an earlier call shows nothing: a node with a long queue gives those too.
 func (c *Conn) ServesPromptly(since clock.Time) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.gate.ServesPromptly(since)
+	return c.lastServed > since && !c.gate.Congested()
 }
 
 // Congested reports whether the node has said that its calls are late.

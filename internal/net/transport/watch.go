@@ -30,7 +30,7 @@ const (
 func (c *Conn) Ping(then func()) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.send(itemPing, noBody, 0, pingWaiter(sync.OnceFunc(then)))
+	return c.send(itemPing, noBody, 0, 0, pingWaiter(sync.OnceFunc(then)))
 }
 
 type pingWaiter func()
@@ -84,7 +84,8 @@ func (c *Conn) tick() {
 func (c *Conn) giveUp() (unanswered []Waiter) {
 	for id, p := range c.pending {
 		if !p.told {
-			c.pending[id] = pending{waiter: p.waiter, ticket: p.ticket, told: true}
+			p.told = true
+			c.pending[id] = p
 			unanswered = append(unanswered, p.waiter)
 		}
 	}

@@ -265,3 +265,32 @@ func TestABusySilentRangeLeavesTheCreditToOthers(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// With a long queue in a node's socket, every range is late while the node goes on serving older calls.
+// If that counted as silence, no call would need credit just when the node is overloaded.
+func TestARangeThatWaitsInTheNodesQueueIsNotSilent(t *testing.T) {
+	t.Parallel()
+	c, r := start(t, 3, "m")
+	mustDo(t, r, increment("a"))
+	older := make(chan func(), 1)
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, serve func() wire.Response) bool {
+		if string(call.Request.Key) == "z" {
+			older <- func() { call.Reply(serve()) }
+		}
+		return true
+	})
+	_, done := begin(r, increment("z"), 0)
+	reply := <-older
+	begin(r, increment("a"), 0)
+	time.Sleep(2 * admission.Late)
+	reply()
+	if err := <-done; err != nil {
+		t.Fatal(err)
+	}
+	for range 20_000 { // Several times what any credit allows.
+		if late, _ := begin(r, increment("a"), 0); waitsForCredit(late) {
+			return
+		}
+	}
+	t.Error("the calls needed no credit")
+}

@@ -279,7 +279,7 @@ func (s *rangeState) merge(route ranges.Route) (news bool) {
 func (s *rangeState) awaitAnswer(now clock.Time) { s.owedSince.CompareAndSwap(0, int64(now)) }
 
 // silentOn reports whether the range has answered none of its calls for longer than a node may
-// take, although conn's node has served another since then. That finding holds for any node that
+// take, although conn's node has served a call that was sent after that. That finding holds for any node that
 // is not congested, until the range answers: its calls may go on to a node that has served nothing yet.
 func (s *rangeState) silentOn(conn *transport.Conn, now clock.Time) bool {
 	since := clock.Time(s.owedSince.Load())
