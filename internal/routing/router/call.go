@@ -85,6 +85,7 @@ func (c *call) resumeUnlessLate() {
 	case c.late():
 		c.fail(context.DeadlineExceeded)
 	default:
+		c.credit.probing = true
 		c.attempt()
 	}
 }

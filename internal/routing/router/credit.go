@@ -13,6 +13,7 @@ import (
 type creditWait struct {
 	since    clock.Time      // When the call joined a connection's queue.
 	admitted *transport.Conn // The connection that has just given the call credit.
+	probing  bool            // The range's backoff has just let the call go.
 	exempt   bool            // The latest attempt is for a silent range, and takes no credit.
 }
 
@@ -29,17 +30,23 @@ func (c *call) cost() admission.Cost {
 }
 
 // sendWithCredit sends the call, or leaves it waiting for credit. A write that may have
-// applied needs none, since its caller must learn the outcome. Nor does a call for a range that is silent while
-// its node serves others promptly: such calls would soon hold all the credit that the node's other
-// ranges need, and maxRangeCalls bounds them. Unlocks.
+// applied needs none, since its caller must learn the outcome.
+//
+// Calls for a range that is silent while its node serves others promptly would soon hold all the credit
+// that the node's other ranges need. So new ones wait in the range's queue, and only retries and the
+// backoff's probes are sent, without credit. To send them all would flood a node that was merely busy. Unlocks.
 func (c *call) sendWithCredit(t target) {
-	admitted := c.credit.admitted == t.conn
-	c.credit.admitted = nil
+	admitted, probing := c.credit.admitted == t.conn, c.credit.probing
+	c.credit.admitted, c.credit.probing = nil, false
 	now := c.since
 	if c.lastErr != nil {
 		now = clock.Now() // Otherwise the call has only just begun.
 	}
 	c.credit.exempt = c.home.silentOn(t.conn, now)
+	if neverSent := c.first.call == nil; c.credit.exempt && neverSent && !probing && !admitted {
+		c.retry(errSilentRange, false)
+		return
+	}
 	if admitted || c.credit.exempt || t.conn.HasCredit() || c.mayApply() {
 		c.home.awaitAnswer(now)
 		c.send(t)

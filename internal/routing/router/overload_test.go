@@ -266,6 +266,34 @@ func TestABusySilentRangeLeavesTheCreditToOthers(t *testing.T) {
 	}
 }
 
+// A busy range with slow commits seems silent too, so silence must not open a way round the credit.
+func TestNewCallsToASilentRangeWaitUnsent(t *testing.T) {
+	t.Parallel()
+	c, r := start(t, 3, "m")
+	var arrived atomic.Int64
+	var answering atomic.Bool
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		arrived.Add(1)
+		return string(call.Request.Key) == "a" && !answering.Load()
+	})
+	begin(r, increment("a"), 0)
+	time.Sleep(2 * admission.Late)
+	mustDo(t, r, increment("z"))
+	const calls = 10_000
+	var last <-chan error
+	for range calls {
+		_, last = begin(r, increment("a"), 0)
+	}
+	mustDo(t, r, increment("z")) // It arrives behind all that were sent.
+	if n := arrived.Load(); n > calls/10 {
+		t.Errorf("%d calls were sent", n)
+	}
+	answering.Store(true)
+	if err := <-last; err != nil && !errors.Is(err, ErrOverloaded) {
+		t.Errorf("once the range answers, a call that has waited ends with %v", err)
+	}
+}
+
 // With a long queue in a node's socket, every range is late while the node goes on serving older calls.
 // If that counted as silence, no call would need credit just when the node is overloaded.
 func TestARangeThatWaitsInTheNodesQueueIsNotSilent(t *testing.T) {
