@@ -124,5 +124,16 @@ func (t *Tracker) Accused() bool { return t.accused }
 // AccusedByMost reports whether most of its peers find this node slow.
 func (t *Tracker) AccusedByMost() bool { return t.accusedByMost }
 
+// ShunnedByMost reports whether most of its peers have said that they shun this node.
+func (t *Tracker) ShunnedByMost() bool {
+	shunning := 0
+	for _, p := range t.order {
+		if p.shared > 0 && p.Shuns() {
+			shunning++
+		}
+	}
+	return health.Convicts(shunning, len(t.subjects))
+}
+
 // Urgency returns this node's health.Urgency as of the last window.
 func (t *Tracker) Urgency() float64 { return t.urgency }

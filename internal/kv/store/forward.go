@@ -41,6 +41,9 @@ func (s *Store) forward(r *replica.Replica, req *wire.Request, reply func(wire.R
 	if leader == 0 || leader == s.node.ID || len(f.sent) >= maxForwards || !s.node.Peers.Peer(leader).Prompt(s.clock()) {
 		return false
 	}
+	if s.node.Peers.Shunned(s.node.Peers.Peer(leader), s.clock()) {
+		return false // The request would wait behind that node's backlog, and outlast its leadership.
+	}
 	onward := *req
 	f.lastToken++
 	reading, leaderBoot := s.node.Peers.Peer(leader).Clock()

@@ -7,6 +7,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/liveness"
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
 
@@ -17,17 +18,27 @@ const (
 	// the next to be overloaded. A node whose queue is long goes faster in proportion: see health.Urgency.
 	shedEvery = 100 * time.Millisecond
 	shedTime  = 2 * time.Second
+
+	// A node that most peers shun turns its clients away for turnAwayTime, in which its ranges elect other
+	// leaders. Clients would otherwise learn of those only from this node, range by range, behind its
+	// backlog. The time is limited because a range may have no better leader.
+	turnAwayTime = 2 * liveness.SupportDuration
 )
 
 // shed does leader shedding: the leaders on a slow node give up their leaderships. It calls them
 // directly, because they may be far down the very queue of ready replicas that makes the node slow.
 func (s *Store) shed(now clock.Time) (next clock.Time) {
+	s.turnedAway = s.turnedAway && s.node.Peers.Accused()
 	if !s.node.Peers.Accused() || s.node.Leaders.Load() == 0 {
 		s.shedAt, s.shedTo = 0, nil
 		return clock.Never
 	}
 	if now < s.shedAt {
 		return s.shedAt
+	}
+	if !s.turnedAway && s.node.Peers.ShunnedByMost() {
+		s.turnedAway = true
+		s.env.TurnAwayClients(now.Add(turnAwayTime))
 	}
 	if s.shedTo == nil {
 		s.shedTo = map[ranges.NodeID]int{}

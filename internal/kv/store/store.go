@@ -79,6 +79,8 @@ type Env interface {
 	NewRangeIDs(n int) (first ranges.RangeID, ok bool)
 	// Notify reports a change in a replica, such as an election or a step of a move.
 	Notify(replica.Event)
+	// TurnAwayClients breaks the clients' connections, and refuses new ones until then.
+	TurnAwayClients(until clock.Time)
 }
 
 // A Store is one node's replicas.
@@ -119,6 +121,7 @@ type Store struct {
 	alone             []*replica.Replica      // Every replica for which Alone is true, and some for which it once was.
 	receiving         map[ranges.RangeID]bool // The ranges between Admit and Install or Release.
 	probes            []askedProbe
+	turnedAway        bool // Clients have been turned away since this node was accused.
 	shedAt            clock.Time
 	shedTo            map[ranges.NodeID]int // How many leaderships each peer has been given since this node was accused.
 	messagesSent      uint64

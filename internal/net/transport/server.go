@@ -50,6 +50,7 @@ type Server struct {
 	services atomic.Pointer[Services]
 	control  *controlListener
 	grantor  grantor
+	clients  atomic.Pointer[clientEpoch]
 	ctx      context.Context
 	stop     context.CancelFunc
 	starting sync.RWMutex // Held to stop, so that nothing is added to running once Close waits for it.
@@ -64,6 +65,7 @@ func NewServer(l net.Listener, tlsConfig *tls.Config, pool *quota.Pool, log *slo
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.control = newControlListener(s.ctx, l.Addr())
 	s.grantor.started = time.Now()
+	s.clients.Store(s.newClientEpoch(0))
 	s.running.Go(s.accept)
 	return s
 }
@@ -85,6 +87,22 @@ func (s *Server) Activate(services Services) {
 		services.Peers.server.Store(s)
 	}
 }
+
+// A clientEpoch is the clients' connections that were accepted between two calls of TurnAwayClients.
+type clientEpoch struct {
+	opens clock.Time
+	ctx   context.Context
+	end   context.CancelFunc
+}
+
+func (s *Server) newClientEpoch(opens clock.Time) *clientEpoch {
+	ctx, end := context.WithCancel(s.ctx)
+	return &clientEpoch{opens: opens, ctx: ctx, end: end}
+}
+
+// TurnAwayClients closes the connections of the client lane, and refuses new ones until then. Clients
+// retry their open calls at other replicas, as if the node had died. It never blocks.
+func (s *Server) TurnAwayClients(until clock.Time) { s.clients.Swap(s.newClientEpoch(until)).end() }
 
 // Close closes the port and every connection, and waits until no call into the
 // Services is running. Those must therefore not block for ever.
@@ -143,6 +161,10 @@ func (s *Server) serve(raw net.Conn, account *quota.Account) {
 	if err == nil {
 		err = s.admit(hello, who, services)
 	}
+	clients := s.clients.Load()
+	if err == nil && hello.Lane == wire.LaneClient && clock.Now() < clients.opens {
+		err = errBacklogged
+	}
 	welcome := wire.Welcome{Versions: wire.Versions{Binary: version.Binary}}
 	if err == nil && services != nil {
 		welcome.Cluster, welcome.Node = services.Self.Cluster, services.Self.Node
@@ -174,6 +196,10 @@ func (s *Server) serve(raw net.Conn, account *quota.Account) {
 	}
 	switch hello.Lane {
 	case wire.LaneClient:
+		defer context.AfterFunc(clients.ctx, func() {
+			raw.Close()
+			account.Close()
+		})()
 		err = serveClient(s.ctx, conn, account, services, &s.grantor)
 	case wire.LaneRaft, wire.LaneHeartbeat, wire.LaneAnswer:
 		err = services.Peers.adopt(trusted, linkID{hello.From, hello.Lane}, conn, false)
@@ -206,6 +232,8 @@ func (s *Server) readHello(raw net.Conn, account *quota.Account) (net.Conn, wire
 
 var errNotReady = errors.New("this node is not serving yet: it is starting, or waiting for `drover init` or to join")
 
+var errBacklogged = errors.New("this node is too far behind with its work, and takes no clients for a moment")
+
 // wrongNode is no news to this end: an address outlives the store that had it.
 type wrongNode struct{ is, wanted ranges.NodeID }
 
@@ -234,7 +262,7 @@ func (s *Server) refuse(conn net.Conn, welcome wire.Welcome, reason error) {
 	if errors.Is(reason, io.EOF) || errors.Is(reason, net.ErrClosed) {
 		return // A port check, or shutdown.
 	}
-	if _, ordinary := reason.(wrongNode); !ordinary && reason != errNotReady {
+	if _, ordinary := reason.(wrongNode); !ordinary && reason != errNotReady && reason != errBacklogged {
 		s.complain(conn.RemoteAddr(), reason)
 	}
 	welcome.Refusal, welcome.Disowned = reason.Error(), errors.Is(reason, errDisowned)

@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
@@ -186,4 +187,29 @@ func FuzzOpening(f *testing.F) {
 	writeOpening(&good, wire.Hello{Lane: wire.LaneRaft, Cluster: 7, From: 2, To: 1}.Append)
 	f.Add(good.Bytes())
 	f.Fuzz(func(t *testing.T, b []byte) { readOpening(bytes.NewReader(b), wire.ReadHello) })
+}
+
+func TestClientsAreTurnedAwayForAWhile(t *testing.T) {
+	s, addr := listen(t, nil)
+	s.Activate(Services{Self: self})
+	conn, err := Dial(t.Context(), addr, nil, self)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.TurnAwayClients(clock.Never)
+	<-conn.Done()
+	_, err = Dial(t.Context(), addr, nil, self)
+	wantRefusal(t, err, "too far behind")
+	control, err := DialControl(t.Context(), addr, nil)
+	if err != nil {
+		t.Fatalf("an operator is turned away too: %v", err)
+	}
+	control.Close()
+
+	s.TurnAwayClients(clock.Now())
+	conn, err = Dial(t.Context(), addr, nil, self)
+	if err != nil {
+		t.Fatalf("after that time: %v", err)
+	}
+	conn.Close()
 }

@@ -29,6 +29,8 @@ func (e env) Unsent(to ranges.NodeID) int { return e.peers.Unsent(to) }
 
 func (e env) Spread(tasks, load int, do func(int)) { e.shardPool.spread(tasks, load, do) }
 
+func (e env) TurnAwayClients(until clock.Time) { e.server.TurnAwayClients(until) }
+
 func (e env) OfferSnapshot(o wire.Offer) { e.snapshots.Offer(o) }
 
 func (e env) NewRangeIDs(n int) (ranges.RangeID, bool) { return e.rangeIDs.take(n) }

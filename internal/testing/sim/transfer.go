@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
@@ -41,6 +42,9 @@ type transfer struct {
 	admitted bool
 	received bool // It has everything, and will install whatever becomes of the sender.
 }
+
+// TurnAwayClients implements store.Env. Simulated clients have no connections.
+func (*process) TurnAwayClients(clock.Time) {}
 
 // OfferSnapshot implements store.Env.
 func (p *process) OfferSnapshot(o wire.Offer) {
