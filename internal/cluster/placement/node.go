@@ -35,7 +35,7 @@ const (
 	slowGrace = 30 * time.Second
 
 	// A slow node sheds leaders by itself until it keeps up. If it is still slow after this
-	// long, it loses the rest, and a range with two such nodes moves one replica.
+	// long, it loses the rest, and a small range with two such nodes moves one replica.
 	longSlowAfter = 6 * time.Second
 )
 
@@ -52,6 +52,7 @@ type node struct {
 	zone       *zone         // Nil unless it is a member.
 	slowSince  clock.Time    // Meaningful while Slow.
 	longSlow   bool          // It has been slow for longSlowAfter.
+	stillSlow  bool          // It has been slow for slowGrace.
 	spared     bool          // It is or was slow, and has not yet got its leaders back. It has no share of requests.
 	leadsFrom  clock.Time    // It gets no leaders before this.
 	wait       time.Duration // The delay from which leadsFrom was last set.

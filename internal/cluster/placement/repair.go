@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"time"
+
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
@@ -115,13 +117,15 @@ func (p *Planner) neededMove(ri *rangeInfo) (from *node, priority ranges.Priorit
 }
 
 // secondSlow returns a node that has long been slow, if ri has another. Every write then
-// waits for one of them, wherever the range is led.
+// waits for one of them, wherever the range is led. A large range waits for longer: most slowness
+// would be over before its copy was, and the copy would then be moved back.
 func (ri *rangeInfo) secondSlow() *node {
-	first := ri.find(func(n *node) bool { return n.longSlow })
+	slow := func(n *node) bool { return n.stillSlow || n.longSlow && ri.Bytes <= leastMoveBytes }
+	first := ri.find(slow)
 	if first == nil {
 		return nil
 	}
-	return ri.find(func(n *node) bool { return n.longSlow && n != first })
+	return ri.find(func(n *node) bool { return slow(n) && n != first })
 }
 
 // reclassify classifies again the ranges of nodes that have changed, as many as one Plan has time
@@ -130,8 +134,9 @@ func (ri *rangeInfo) secondSlow() *node {
 func (p *Planner) reclassify() {
 	for _, n := range p.nodes {
 		p.watchAbsences(n)
-		if long := n.Slow && p.now.Sub(n.slowSince) >= longSlowAfter; long != n.longSlow {
-			n.longSlow, n.stale = long, len(n.ranges)
+		slowFor := func(d time.Duration) bool { return n.Slow && p.now.Sub(n.slowSince) >= d }
+		if long, still := slowFor(longSlowAfter), slowFor(slowGrace); long != n.longSlow || still != n.stillSlow {
+			n.longSlow, n.stillSlow, n.stale = long, still, len(n.ranges)
 		}
 		for ; n.stale > 0 && p.visits < visitsPerPlan/2; p.visits++ {
 			n.stale--

@@ -36,7 +36,7 @@ func (p *Planner) divideShares() {
 		p.levelShares()
 		again = false
 		for _, n := range p.nodes {
-			cannotGrow := n.Room.NearlyFull() || n.Slow && p.now.Sub(n.slowSince) >= slowGrace
+			cannotGrow := n.Room.NearlyFull() || n.stillSlow
 			if cannotGrow && !n.capped && n.surplus() < 0 {
 				n.share, n.capped, again = float64(n.planned.replicas), true, true
 			}

@@ -31,6 +31,23 @@ func TestOneOfTwoSlowReplicasMoves(t *testing.T) {
 	}
 }
 
+func TestALargeRangeOutwaitsAShortSpellOfTwoSlowNodes(t *testing.T) {
+	m := even(t, 6, 60, 256<<20)
+	for id := range ranges.NodeID(2) {
+		m.set(2+id, func(n *Node) { n.Slow = true })
+	}
+	m.run(slowGrace - time.Second)
+	if m.moves > 0 {
+		t.Errorf("%d large ranges have moved already", m.moves)
+	}
+	m.run(25 * time.Second)
+	for _, ri := range m.Planner.ranges {
+		if ri.nodes.has(m.byID[2]) && ri.nodes.has(m.byID[3]) {
+			t.Fatalf("%v still has two slow replicas, after %d moves", ri.Desc.ID, m.moves)
+		}
+	}
+}
+
 // A node sheds its leaders by itself, and may be well again before the planner has spread them.
 func TestTheOthersGetEvenWhileANodeWaitsForItsLeaders(t *testing.T) {
 	m := even(t, 10, 900, 1<<20)
