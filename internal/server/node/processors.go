@@ -54,8 +54,9 @@ func (h *storeHost) governProcessors(ctx context.Context) {
 	before := h.db.FileReadTime()
 	every(ctx, diskWaitInterval, func() {
 		now := h.db.FileReadTime()
-		wanted := min(usual, cores.Usable()+1) + spare.step(now-before, diskWaitInterval)
-		runtime.GOMAXPROCS(wanted) // This does nothing unless the number changes.
+		processors := min(usual, cores.Usable()+1)
+		h.shardPool.fit(processors)
+		runtime.GOMAXPROCS(processors + spare.step(now-before, diskWaitInterval)) // This does nothing unless the number changes.
 		before = now
 	})
 }

@@ -21,7 +21,8 @@ const (
 // uses more cores when its load needs them, and only then. The loop takes tasks like any of
 // them, and so never waits for one that has not begun.
 type shardPool struct {
-	wanted chan *job // Has room for each of them.
+	wanted chan *job    // Has room for each of them.
+	idle   atomic.Int32 // How many of them are not to be woken, because the process has lost cores.
 
 	// unitCost is a moving average of the time that the tasks took, for each unit of their
 	// load. It lets a slow machine use more threads sooner. It belongs to the loop.
@@ -40,14 +41,19 @@ type job struct {
 }
 
 func newShardPool() *shardPool {
-	return &shardPool{wanted: make(chan *job, extraThreads())}
+	return &shardPool{wanted: make(chan *job, extraThreads(runtime.GOMAXPROCS(0)))}
 }
 
-// extraThreads returns how many threads may help the loop. It leaves half of the cores to reads, the
+// extraThreads returns how many threads may help the loop. It leaves half of the processors to reads, the
 // network and storage.
-func extraThreads() int { return min(max(runtime.GOMAXPROCS(0)/2, 1), maxThreads) - 1 }
+func extraThreads(processors int) int { return min(max(processors/2, 1), maxThreads) - 1 }
 
 func (p *shardPool) size() int { return cap(p.wanted) }
+
+// fit leaves idle the goroutines for which so many processors have no room.
+func (p *shardPool) fit(processors int) {
+	p.idle.Store(int32(max(p.size()-extraThreads(processors), 0)))
+}
 
 // standBy is one of the pool's goroutines.
 func (p *shardPool) standBy(ctx context.Context) {
@@ -67,8 +73,8 @@ func (p *shardPool) spread(tasks, load int, do func(task int)) {
 		return
 	}
 	var took time.Duration
-	if extra := min(int(time.Duration(load)*p.unitCost/workPerThread), tasks-1, p.size()); extra > 0 {
-		took = p.share(min(extra, extraThreads()), tasks, do) // The process may have lost cores.
+	if extra := min(int(time.Duration(load)*p.unitCost/workPerThread), tasks-1, p.size()-int(p.idle.Load())); extra > 0 {
+		took = p.share(extra, tasks, do)
 	} else {
 		began := sinceStart()
 		for task := range tasks {
