@@ -43,7 +43,7 @@
 // Each node limits how many operations a Client may have in flight there, and lowers
 // the limit when it falls behind. An operation beyond the limit waits, unsent,
 // in the Client. It fails with [ErrOverloaded] and [ErrNotApplied] after a second
-// of that, or at once if 65,536 others already wait for the same node.
+// of that, sooner while others are failing so, or at once if 65,536 others already wait for the same node.
 package client
 
 import (

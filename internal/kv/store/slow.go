@@ -28,20 +28,24 @@ const (
 // shed does leader shedding: the leaders on a slow node give up their leaderships. It calls them
 // directly, because they may be far down the very queue of ready replicas that makes the node slow.
 func (s *Store) shed(now clock.Time) (next clock.Time) {
-	s.turnedAway = s.turnedAway && s.node.Peers.Accused()
-	if !s.node.Peers.Accused() || s.node.Leaders.Load() == 0 {
-		s.shedAt, s.shedTo = 0, nil
+	peers, leads := s.node.Peers, s.node.Leaders.Load() > 0
+	switch {
+	case !peers.Accused():
+		s.shedTo, s.turnedAway = nil, false
+	case s.shedTo == nil && leads:
+		s.shedTo = map[ranges.NodeID]int{}
+	}
+	// Clients wait here only if the node has led since it was accused, but then also after it has stepped down.
+	if s.shedTo != nil && !s.turnedAway && peers.ShunnedByMost() {
+		s.turnedAway = true
+		s.env.TurnAwayClients(now.Add(turnAwayTime))
+	}
+	if !peers.Accused() || !leads {
+		s.shedAt = 0
 		return clock.Never
 	}
 	if now < s.shedAt {
 		return s.shedAt
-	}
-	if !s.turnedAway && s.node.Peers.ShunnedByMost() {
-		s.turnedAway = true
-		s.env.TurnAwayClients(now.Add(turnAwayTime))
-	}
-	if s.shedTo == nil {
-		s.shedTo = map[ranges.NodeID]int{}
 	}
 	elapsed := shedEvery + now.Sub(cmp.Or(s.shedAt, now))
 	s.shedAt = now.Add(shedEvery)
@@ -60,7 +64,7 @@ func (s *Store) shed(now clock.Time) (next clock.Time) {
 	if last := len(accused) - 1; last > 0 {
 		accused[busiest], accused[last] = accused[last], accused[busiest]
 	}
-	left := 1 + int(float64(len(s.replicas))/ranges.Copies*s.node.Peers.Urgency()*elapsed.Seconds()/shedTime.Seconds())
+	left := 1 + int(float64(len(s.replicas))/ranges.Copies*peers.Urgency()*elapsed.Seconds()/shedTime.Seconds())
 	for _, r := range accused {
 		if left > 0 && r.Shed(s.shedTo) {
 			left--

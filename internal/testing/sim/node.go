@@ -86,6 +86,8 @@ type process struct {
 	meters
 	pacing
 	witness
+
+	turnAways int // Calls of TurnAwayClients.
 }
 
 func (c *cluster) addNode() *node {

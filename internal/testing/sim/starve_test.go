@@ -12,10 +12,11 @@ import (
 
 // An ordeal is what clients saw of a fault.
 type ordeal struct {
-	slowest time.Duration // Of all writes.
-	waited  time.Duration // By all writes together.
-	lateP99 time.Duration // Of those sent 5 s or more into the fault.
-	leaders int           // On the victim, at the end.
+	slowest   time.Duration // Of all writes.
+	waited    time.Duration // By all writes together.
+	lateP99   time.Duration // Of those sent 5 s or more into the fault.
+	leaders   int           // On the victim, at the end.
+	turnAways int           // How often the victim turned its clients away.
 }
 
 func (o ordeal) String() string {
@@ -53,6 +54,7 @@ func undergo(t *testing.T, fault func(*node) (heal func())) (o ordeal) {
 	s.runUntil(time.Minute, func() bool { return open == 0 })
 	if victim := s.node(1); victim.running() {
 		o.leaders = victim.process.store.Stats().Leaders
+		o.turnAways = victim.process.turnAways
 	}
 	slices.Sort(late)
 	o.lateP99 = late[len(late)*99/100]
@@ -97,6 +99,14 @@ func TestNoSeverityIsWorseThanBothHealthyAndDead(t *testing.T) {
 	}
 	for _, loss := range []float64{0.0002, 0.001, 0.005, 0.02, 0.05, 0.2, 0.5} {
 		try(fmt.Sprintf("loss=%v", loss), loss >= 0.02, func(n *node) func() { return n.losePackets(loss) })
+	}
+}
+
+func TestOnlyABackloggedNodeTurnsItsClientsAway(t *testing.T) {
+	for stopped, want := range map[float64]int{0.5: 0, 0.95: 1} {
+		if o := undergo(t, func(n *node) func() { return n.starveCPU(stopped, 250*us) }); o.turnAways != want {
+			t.Errorf("stopped for %v of the time, it did so %d times", stopped, o.turnAways)
+		}
 	}
 }
 

@@ -43,8 +43,8 @@ type transfer struct {
 	received bool // It has everything, and will install whatever becomes of the sender.
 }
 
-// TurnAwayClients implements store.Env. Simulated clients have no connections.
-func (*process) TurnAwayClients(clock.Time) {}
+// TurnAwayClients implements store.Env. Simulated clients have no connections, so it only counts.
+func (p *process) TurnAwayClients(clock.Time) { p.turnAways++ }
 
 // OfferSnapshot implements store.Env.
 func (p *process) OfferSnapshot(o wire.Offer) {
