@@ -142,9 +142,12 @@ type Commits struct {
 	distance atomic.Int64 // A time.Duration: that of the farthest peer.
 }
 
+// Distance returns the shortest round trip to the farthest peer. It is safe for concurrent use.
+func (c *Commits) Distance() time.Duration { return time.Duration(c.distance.Load()) }
+
 // Note takes in how long the observer took to commit an entry.
 func (c *Commits) Note(took time.Duration) {
-	if took > time.Duration(c.distance.Load())+lateCommit {
+	if took > c.Distance()+lateCommit {
 		c.excess.Add(1)
 	} else {
 		c.excess.Add(-1)

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"time"
+
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
@@ -57,6 +59,9 @@ func (s *Store) Ranges() []ranges.RangeID {
 	s.each(func(r *replica.Replica) { ids = append(ids, r.Range()) })
 	return ids
 }
+
+// Distance returns the shortest round trip to the farthest peer. Any goroutine may call it.
+func (s *Store) Distance() time.Duration { return s.node.Peers.Commits.Distance() }
 
 // Leads reports whether this node leads the range and can serve it.
 func (s *Store) Leads(id ranges.RangeID) (ranges.Term, bool) {

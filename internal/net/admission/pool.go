@@ -1,12 +1,15 @@
 package admission
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 const (
 	// A node reviews its Pool once in each Period in which requests arrive.
 	Period = 2 * Horizon
 
-	// A call is late if the node has taken longer than Late to serve it.
+	// A call is late anywhere once it has taken longer than Late. See also LateAfter.
 	Late = 4 * Horizon
 
 	// A full pool is room for about 2,000 writes or 32 MiB, beyond what answers earn. It is
@@ -14,6 +17,17 @@ const (
 	fullPool  Cost = 16 << 10
 	leastPool      = fullPool / 16
 )
+
+// LateAfter returns how long a node may take to serve a call before its Pool counts the call as late.
+// distance is the round trip to the node's farthest peer. In an overload the pool settles where half of
+// the work is late, so this is about the median latency then. A commit across a long distance must
+// not pass for a queue, or the pool would shrink to its least under any load.
+func LateAfter(distance time.Duration) time.Duration {
+	if distance > Horizon/2 {
+		return Late
+	}
+	return Late / 2
+}
 
 // A Grant is what a node tells each of its connections.
 type Grant struct {

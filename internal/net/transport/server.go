@@ -33,7 +33,8 @@ type Services struct {
 	Peers   *Peers
 
 	// Served returns the cost of all calls that Clients has served so far, and of those
-	// among them that took longer than admission.Late. Without it, none counts as late.
+	// among them that were late: see admission.LateAfter. Without it, none counts as late.
+	// It is not called concurrently.
 	Served func() (all, late admission.Cost)
 
 	// Snapshots runs on a goroutine of its own. conn is closed when it returns.

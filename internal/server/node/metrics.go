@@ -140,10 +140,26 @@ func (m *meter) timeServed() time.Duration {
 	return time.Duration(m.write.sum.Load()+m.read.sum.Load()) * time.Microsecond
 }
 
-// servedCost is transport.Services.Served. It reads the histograms, so it costs a request nothing.
-func (m *meter) servedCost() (all, late admission.Cost) {
-	reads, lateReads := m.read.count(admission.Late)
-	writes, lateWrites := m.write.count(admission.Late)
+// servedTotals returns a transport.Services.Served. It reads the histograms, so it costs a request nothing.
+// distance returns the round trip to the farthest peer.
+func (m *meter) servedTotals(distance func() time.Duration) func() (all, late admission.Cost) {
+	var total, counted admission.Cost // counted is what servedCost last found late, by limit.
+	limit := admission.LateAfter(0)
+	return func() (all, late admission.Cost) {
+		all, late = m.servedCost(limit)
+		total, counted = total+late-counted, late
+		if next := admission.LateAfter(distance()); next != limit {
+			limit = next
+			_, counted = m.servedCost(limit)
+		}
+		return all, total
+	}
+}
+
+// servedCost returns the cost of all calls so far, and of those that took longer than limit.
+func (m *meter) servedCost(limit time.Duration) (all, late admission.Cost) {
+	reads, lateReads := m.read.count(limit)
+	writes, lateWrites := m.write.count(limit)
 	return reads + writes*admission.WriteCost, lateReads + lateWrites*admission.WriteCost
 }
 

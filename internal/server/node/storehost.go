@@ -238,7 +238,8 @@ func (h *storeHost) start() {
 		loop: h.loop, readers: h.clientReads, bulkReaders: h.bulkReads, quota: h.quota, meter: h.meter,
 		store: h.store, locate: h.control.Locate, fail: h.fail,
 	}
-	h.server.Activate(transport.Services{Self: h.self(), Peers: h.peers, Snapshots: h.snapshots.Serve, Clients: clients, Served: h.meter.servedCost})
+	served := h.meter.servedTotals(h.store.Distance)
+	h.server.Activate(transport.Services{Self: h.self(), Peers: h.peers, Snapshots: h.snapshots.Serve, Clients: clients, Served: served})
 	h.routeRedis(clients)
 	h.startBackups()
 }

@@ -92,7 +92,7 @@ func (s *surgeState) serve() {
 		f.answerAt = s.now + s.latency
 		s.queue, s.answered = s.queue[1:], append(s.answered, f)
 		s.served += admission.WriteCost
-		if !s.unseen && s.now-f.sent > int(admission.Late.Milliseconds()) {
+		if !s.unseen && s.now-f.sent > int(admission.LateAfter(time.Duration(s.latency)*time.Millisecond).Milliseconds()) {
 			s.late += admission.WriteCost
 		}
 	}
