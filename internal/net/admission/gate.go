@@ -149,12 +149,15 @@ func (g *Gate[T]) Expire() (refused []T) {
 	return refused
 }
 
-// onlyStale reports whether the queue holds only calls that are not worth sending. A queue that
+// Stale reports whether a call that has waited since then is not worth sending. A queue that
 // has lately refused a call cannot serve all of its calls, so it serves none that has waited for
 // standingWait. Until a first refusal, it may just be working off a pause.
-func (g *Gate[T]) onlyStale() bool {
-	return g.now.Sub(g.queue[len(g.queue)-1].since) >= standingWait && g.now.Sub(g.refusedAt) < MaxWait && g.hasStandingQueue()
+func (g *Gate[T]) Stale(since, now clock.Time) bool {
+	return now.Sub(since) >= standingWait && now.Sub(g.refusedAt) < MaxWait && len(g.queue) > 0 && g.hasStandingQueue()
 }
+
+// onlyStale reports whether even the newest call in the queue is Stale.
+func (g *Gate[T]) onlyStale() bool { return g.Stale(g.queue[len(g.queue)-1].since, g.now) }
 
 // Drain empties the queue of a connection that has failed.
 func (g *Gate[T]) Drain() (calls []T) {

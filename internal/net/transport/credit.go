@@ -35,6 +35,13 @@ func (c *Conn) ServesPromptly(since clock.Time) bool {
 	return c.lastServed > since && !c.gate.Congested()
 }
 
+// FindsStale reports whether a call that has waited elsewhere since then should be refused. See admission.Gate.Stale.
+func (c *Conn) FindsStale(since, now clock.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.gate.Stale(since, now)
+}
+
 // Congested reports whether the node has said that its calls are late.
 func (c *Conn) Congested() bool {
 	c.mu.Lock()

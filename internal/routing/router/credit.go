@@ -14,7 +14,7 @@ type creditWait struct {
 	since    clock.Time      // When the call joined a connection's queue.
 	admitted *transport.Conn // The connection that has just given the call credit.
 	probing  bool            // The range's backoff has just let the call go.
-	exempt   bool            // The latest attempt is for a silent range, and takes no credit.
+	exempt   bool            // The latest attempt is a retry at a silent range, and takes no credit.
 }
 
 // cost estimates the work that the call's request makes. The call must have a home.
@@ -33,8 +33,9 @@ func (c *call) cost() admission.Cost {
 // applied needs none, since its caller must learn the outcome.
 //
 // Calls for a range that is silent while its node serves others promptly would soon hold all the credit
-// that the node's other ranges need. So new ones wait in the range's queue, and only retries and the
-// backoff's probes are sent, without credit. To send them all would flood a node that was merely busy. Unlocks.
+// that the node's other ranges need. So its retries take none, and its new calls wait in the range's queue,
+// from which the backoff lets one go at a time. No new call is sent without credit, since the ranges
+// of a node that is merely busy can seem silent too. Unlocks.
 func (c *call) sendWithCredit(t target) {
 	admitted, probing := c.credit.admitted == t.conn, c.credit.probing
 	c.credit.admitted, c.credit.probing = nil, false
@@ -42,9 +43,15 @@ func (c *call) sendWithCredit(t target) {
 	if c.lastErr != nil {
 		now = clock.Now() // Otherwise the call has only just begun.
 	}
-	c.credit.exempt = c.home.silentOn(t.conn, now)
-	if neverSent := c.first.call == nil; c.credit.exempt && neverSent && !probing && !admitted {
+	silent, isNew := c.home.silentOn(t.conn, now), c.first.call == nil
+	c.credit.exempt = silent && !isNew
+	switch {
+	case silent && isNew && !probing && !admitted:
 		c.retry(errSilentRange, false)
+		return
+	case c.lastErr == errSilentRange && t.conn.FindsStale(c.began, now):
+		c.lastErr = errNoCredit
+		c.fail(ErrOverloaded)
 		return
 	}
 	if admitted || c.credit.exempt || t.conn.HasCredit() || c.mayApply() {
