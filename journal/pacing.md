@@ -53,7 +53,7 @@ check for slow nodes kept unsettling the leaders. A node whose host took its cor
 - At `edb979f`, with a stricter check, the first run was even for nearly a minute and was then unsettled several times. We ended it 270 s after the join, and it left no report.
 - In the last run one node lost 0.95 cores to its host, and was slow to the end. Write p99 was 36.6 ms after the moves, which is higher than during them.
 
-One more run of `5477b2b` was stopped while it loaded its data. What is left to do is to keep the other nodes' leaders even while a slow node sheds or regains its own.
+One more run of `5477b2b` was stopped while it loaded its data. The other nodes' leaders are [now kept nearly even](slow-nodes.md#keeping-the-other-nodes-even) while a slow node sheds or regains its own, but the run still misses its limit.
 
 Under the learned baseline, the senders' budgets averaged from 28 to 71 MB/s, and the receivers' went unused. Under absolute signals, every node kept the steady pace throughout the run in which we sampled it.
 

@@ -39,7 +39,7 @@ The first version (`4d7c328`) dropped all of a slow node's leaders at once. On o
 two seconds, its leaders landed on cold caches elsewhere, and those nodes were accused in turn. Most lateness there comes of load, and ends when part of the load goes. So now:
 
 - A node sheds at a pace that would take 2 s, only while it is still late, and its busiest range last.
-- While one peer is slow, and for 10 s after, another must have four times the usual queue.
+- For 5 s after one peer has become slow, another must have four times the usual queue. At first that lasted until 10 s after the peer was well again.
 - An observer that is overloaded accuses nobody. One that would pass 75% of its cores by taking its part of the load minds only long queues and disks. That last rule came of `deep`, and has not been measured there.
 
 Each column is one growth from 12 to 20 such VMs, the same ones, at 100,000 writes and 375,000 reads a second. Other changes landed between the two builds.
@@ -134,10 +134,60 @@ stays. Two pairs are few, and the run without shedding came first in each.
 The recorded windows show why no bar tells these nodes from a starved one. For 20 s at a time, a node with no injected fault had queues 5 to 11 ms longer than its peers'. The node that we stopped for 25% had 13 ms.
 Replayed with a margin of 10 ms in place of 2.5, the 16 accusations before the injected fault became 9, and with a factor of 3 in place of 2 they became 6.
 
-What delays "even" is that a slow node's leaders go to its few partners, which are then over their shares until the planner has spread them. That is not mended.
+What delays "even" is that a slow node's leaders go to its few partners, which are then over their shares until the planner has spread them. The next section goes on from there.
+
+## Keeping the other nodes even
+We ran `flood` with every window of every observer recorded, beside the time that each VM's host took from it. **The nodes that were called slow were slow:** their hosts were then taking about
+one core of four or more, for 10 to 100 s. Replaying the windows with a factor of 3 in place of 2, and no higher bar after another node, gave 11 convictions, as the rule in force did. So the bar stays, and we looked at what
+kept the *other* nodes uneven, since a slow node is excused.
+
+| Cause | What we saw | Change |
+|---|---|---|
+| A node that was well again, but not yet allowed leaders, had a full share. It was then the only node below its share, so the planner moved nothing | Others led 10 to 14 ranges each, for up to 20 s | Its share is what it has, until it may take more |
+| The successor was chosen by the range's ID | In the planner's model of `grow`, one peer would get up to 165 of a node's 875 leaders, and another 25 | Each leadership goes to the follower that has been given fewer. The most is then 111 |
+| Leaders returned from one node at a time | In the model, the others were 8% apart meanwhile | Each comes from the node that has most |
+| Two nodes that were slow for 6 s had their common ranges moved, and later moved back | 45 more moves of 256 MB in four minutes | A range of over 16 MiB waits for 30 s |
+
+A node now also sheds all its ranges once most of its peers accuse it. Before, it kept each range that had a follower which had not noticed yet.
+
+These are all the runs, on 4-core cloud VMs. The three of `grow` had the same machines, in this order, with 2 GB and 60 s before the join. "Others uneven" counts the seconds after the growth's moves in which a node that was not excused
+had too many or too few leaders. No request failed in a run that finished, and no answer was wrong. The records are in [slow-nodes-even.json](../docs/results/slow-nodes-even.json).
+
+| Run | Changes | First even, s | Held for 60 s from, s | Others uneven | Its longest stretch, s | Write p99 before, ms | During, ms | Moves ÷ the least |
+|---|---|---|---|---|---|---|---|---|
+| `grow` | The first three | 83 | 96 | 13 of 76 | 7 | 98.3 | 70.7 | 1.00 |
+| `grow` | None | 96 | 127 | 32 of 114 | 11 | 33.3 | 39.7 | 1.00 |
+| `grow` | The first three | 82 | **Not by 140** | 11 of 76 | 3 | 34.0 | 27.0 | 1.00 |
+| `flood`, other machines, stopped early | None | About 120 | **Not by 190** | 43 of 99 | 20 | | | 1.00 |
+| `flood` | The first three | 132 | **Not by 360** | 78 of 277 | 21 | 34.8 | **90.6** | **1.38** |
+| `flood` | All four | 144 | **Not by 240** | 16 of 314 | 4 | 43.0 | **97.8** | 1.00 |
+
+**The others are even again sooner, but `flood` still misses its 70 MB/s.** In its last run a node became slow every 22 s. Each time, the others are off their shares for about a second, by a range or two of ten, and that starts the minute afresh.
+We see no way to hide that second without making a slow node wait for the planner. And on these machines the moves alone ran at 57 to 68 MB/s.
+The last two runs also missed the limit for write p99 during ÷ before, by far. Their hosts took a core from several nodes at once, and their load had only 4 cores and was 7 ms late. We have no run of the old code on those machines,
+so we cannot say that these changes are free of blame.
+
+## A starved node and its clients
+A node now sheds faster in proportion to its own queue, from 12.5 ms on. It sees that queue in the round trips of its own probes. At a quarter of `grow`'s rates, five stops of 90% then had stalls of 227 to 911 ms.
+
+At the full rates, on six 4-core VMs, the same fault stalled ranges for over 4 s, although the node led nothing after about 2 s. **Its clients did not know that.** The node still answered a little, so they did not take it for
+silent. They learnt of each range's new leader only from the starved node, behind its backlog and with hardly any credit. So a node that most peers shun now breaks its clients' connections, and refuses new ones for two lease durations.
+The clients then do what they do for a dead node. The time is limited because a range may have no better leader, and followers forward nothing to a node that they shun.
+
+| One node stopped for 90%: longest stall, ms | Without | With |
+|---|---|---|
+| 4 nodes on an 8-core VM, at three quarters of `grow`'s rates for each. Two VMs, in opposite orders | 1,598, 1,621, **2,248**; **2,284**, 1,147, **2,573** | 1,086, 1,110, 1,577; 1,089, 1,766, 1,321 |
+| 6 VMs of 4 cores at `grow`'s full rates, with three nodes in turn for 20 s each | **4,126, 4,804, 4,872** | **2,308, 2,227,** 1,941 |
+| The slowest request there, ms | 9,634 | 2,310 |
+
+In the last two rows, "with" also has [the repairs of admission control](admission.md#a-way-round-the-credit). No request failed in any run. The records are in [starve-turn-away.json](../docs/results/starve-turn-away.json).
+**At the full rates the limit of 2 s is still missed, twice in three.** About 0.9 s go by until the peers shun the node, and 1.2 s until its leases end. A node so starved cannot step down from 1,500 ranges any sooner.
+
+**The limit for a stop of 25% is not shown to be met.** Two such stops at a quarter of the rates had p99 back in 0 and 8 s. At the full rates, p99 over three stops was 27 to 31 ms, and ordinary seconds there had 14 to 95, so those machines cannot show it.
 
 ## What is left
-- [An independent check](independent-check.md) saw a node keep its leaderships for over 10 s, when another had been slow 3 s earlier. Its machine was overloaded, so the cause may be the higher bar or the rule for busy observers.
+- [An independent check](independent-check.md) saw a node keep its leaderships for over 10 s, when another had been slow 3 s earlier. The higher bar now ends sooner (`TestOneSlowPeerDoesNotHideAnotherForLong`). But that machine was overloaded, so the cause may have been the rule for busy observers, which stays.
+- While replicas move, leaders go only straight to a peer, so the others can stay uneven for longer.
 - On 4-core VMs near their limit, a node is still called slow about every 20 s with no fault injected. Its queues then are as long as those of one stopped for a quarter of the time. Shedding then [helps p99, and delays "even"](#does-shedding-help-on-machines-as-they-come).
 - Stalls that strike less than about once a second are never noticed, and nor is anything when half of a node's peers are slow.
 - A slow node does all of a follower's work, and puts none off.
