@@ -102,6 +102,10 @@ spent 7% of its time closing those that it evicted, and 82% waiting for a guest'
 With 100 ms the node took only about 5,300 a second, probably because handshakes take turns, and a client 100 ms away could never finish. The flood reconnects at once and the node has 1,280 places, so the other 6,900 connections
 wait in the kernel unless the node drops them faster than they come. It could do that only without answering them, valid ones included. The remedy is a longer queue, or a firewall. `.ci/run` runs only the short form, whose 600 clients fit in the queue.
 
+Later the long form did fail: a new Go client could not connect in its 4 s. The kernel drops most first packets during such a flood, and TCP repeats one only after a second, so the client had eight tries.
+It now starts another connection every 250 ms until one is made. In five pairs of runs, the slowest new client took 2.2, 4.3 (failed), 2.6, 1.8 and 3.5 s before, and 1.8, 2.0, 1.6, 2.5 and 1.6 s after.
+That only improves its odds. A larger flood still needs a firewall.
+
 **Half-sent requests locked new clients out of a node under the race detector, on busy cores.** We suspected the new admission control, but `9cba9e0`, from before it, failed in the same way. Each hostile connection
 made the node allocate 1.5 MiB for a frame that it then dropped, and the detector makes fresh memory dear: page faults took 64% of the nodes' CPU. The queue of new connections then took longer than the 4 s for which a client dials.
 A large frame now arrives in borrowed pieces, and is allocated only once it is whole. Page faults then took 27%. On cores with five times too much to do, a new client still took 3 to 4 s.

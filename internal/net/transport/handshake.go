@@ -87,7 +87,7 @@ type Dialer func(ctx context.Context, addr string) (net.Conn, error)
 
 func (d Dialer) connect(ctx context.Context, addr string) (net.Conn, error) {
 	if d == nil {
-		return (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", addr)
+		d = dialTCP
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
