@@ -51,7 +51,7 @@ A node's version is part of its contact in the member list, so a restart with an
 
 ## How it is tested
 Tests build 0.1.0 from its commit, so the old side is never an imitation. `drover-lab chaos --upgrade-from 0.1.0` upgrades, goes back and upgrades again between its usual faults, then finishes and goes on.
-Its load asks for times to live from the start. These are all the runs:
+Since `e258af2`, its load asks for times to live from the start. These are all the runs:
 
 | Commit | Seed | Faults | Requests answered | Verdict |
 |---|---|---|---|---|
@@ -62,6 +62,10 @@ Its load asks for times to live from the start. These are all the runs:
 | `e258af2` | 4 | 15 | 500,843 | Passed |
 | `e258af2`, with the check of the gate | 1, as in CI | 7 | 61,508 | Passed |
 | The same, with the gate taken out on purpose | 1, as in CI | 2 | 40,312 | Failed, as it should: old nodes crashed on an unknown entry |
+| `85482ae` | 5 | 52 | 838,173 | Passed |
+| `b60f8d2` | 6 | 37 | 578,708 | Passed |
+| `68fce66` | 1, as in CI | 7 | 52,883 | Passed |
+| `68fce66` | 7 | 22 | 344,814 | Passed |
 
 Taking out the marks, the handshake's part, or the refusal for a silent node each made an end-to-end test fail.
 
