@@ -40,3 +40,51 @@ does the rest. If no store is left at all, one such node takes a new ID by itsel
 The bar marks each survivor's directory, as a finish does, and all other stores are barred. So the condition for raising the version holds, and the plan says that it will be raised.
 
 **Times to live** are deadlines on a range's own clock. A stretch comes from one copy and inherits that copy's clock, as replayed. Where the replay meets a split, each part becomes a range of its own, since each has its own clock from there on.
+
+## What it takes
+Five node processes on one busy machine, with two cores' worth of threads each. Two of the system range's three nodes were killed, wiped and started again, while 40 Redis connections
+incremented counters through the other three. These are all the runs.
+
+| Ranges | Data | Ranges rebuilt | `scan --skip-unavailable`, s | The plan, s | `--yes`, s | Then until three voters, s | Longest pause of a working range, s | Keys or increments lost |
+|---|---|---|---|---|---|---|---|---|
+| 197 | 200 MB | 58 | 6.3 | 5.6 | 13.8 | 2.2 | 0.24 | 0 |
+| 5,000 | 20 MB | 1,516 | 25.1 | 5.8 | 15.9 | 4.3 | 0.14 | 0 |
+| 16 | 600 MB | 5 | 9.1 | 5.6 | 14.6 | 6.2 | 0.86 | 0 |
+
+About 13 s of `--yes` is waiting: 5.5 s for each of two rounds of probes, the plan's and its own, and 2 s for support to lapse. No store larger than these was tried.
+With one bad bit in the only copy of a range of 60 keys, 19 could not be read if it lay in a table, and 2 if in a blob file.
+
+## How it is checked
+**The choices** have table tests, in `recovery/plan`. **Real processes** run the cases of the guide, in `e2e/recover_test.go`.
+`TestAnArchiveGivesWhatIsSoundAndNothingElse` damages files at random, and requires that all that is not called unreadable reads as it was written. 600 seeds passed.
+
+**The simulator** runs the shipped recovery (`TestDisasters`). It destroys up to three nodes, most often within a millisecond of a split or of a step of a move, damages replicas on the others, and sets stores aside.
+It then recovers under load, with crashes, interruptions, and working ranges that are held up until they are taken for dead. Each write of its workload has a decimal digit of its own in a counter,
+so the result shows how often each applied. From its own record of the disks it works out which writes a recovery has no excuse to lose. It does not make nodes join, so it has no node that waits with a retired store.
+
+10,000 seeds passed. In them 2,876 surviving replicas were joint, 209 had missed a split, and 6,106 recoveries had to be repeated. They lost 24,191 acknowledged writes, all within the listed spans, and kept 12,791 that had no answer.
+
+| Deliberate bug | Caught by |
+|---|---|
+| Only the copy's own log is replayed | Seed 4 |
+| The replay skips splits | Seed 17 |
+| The copy is chosen by its applied index alone | Seed 49 |
+| A rebuilt range does not inherit its clock and marker | Seed 4 |
+| A restart forgets the fences | Seed 30 |
+| What was set aside is deleted at once | Seed 1 |
+| The planner keeps replaced ranges | Seed 3 |
+| A probe overlooks the fences of an interrupted recovery | No seed of 600, until interruptions could come between two survivors' fences. Then seed 284 |
+| A probe does not wait for its entry | No seed of 600. `TestAProbeWaitsForAMajority` was written for it |
+| A part that is born among fenced keys runs | No seed of 600. `TestAPartThatIsBornAmongFencedKeysNeverRuns` was written for it |
+
+## What went wrong on the way
+- Seed 1525 killed the command between its record and its output. The next run then had nothing to do, and nobody was told which spans had lost writes. The plan now lists the spans of earlier recoveries too.
+- Seed 7041 lost a write that the check said had survived. The only copy was from before a split, and the only log that led from it to the split was a working range's, which was truncated between two attempts.
+  A fence does not stop that, since a working range must go on truncating. So the check was wrong, and now excuses such a write if the recovery had to be repeated.
+- The other failures of the first runs, 23 in 2,100 seeds, were faults of the new checks and stand-ins.
+
+## What is left
+- A copy whose records, journal or manifest cannot be read is not used, although most of its keys could be. Nothing says which range they belonged to, or how much of the log they reflect.
+- The log of a retired store is used only if all of it opens.
+- What the logs change in one stretch is held in memory until the stretch is installed. A node rebuilds one stretch at a time, unpaced, and the command shows no progress.
+- While a span stays unavailable, the ranges may not tile the keys, and the planner then repairs but does not balance.
