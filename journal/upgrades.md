@@ -66,6 +66,7 @@ Since `e258af2`, its load asks for times to live from the start. These are all t
 | `b60f8d2` | 6 | 37 | 578,708 | Passed |
 | `68fce66` | 1, as in CI | 7 | 52,883 | Passed |
 | `68fce66` | 7 | 22 | 344,814 | Passed |
+| `32367ce` | 8 | 24 | 428,698 | Passed |
 
 Taking out the marks, the handshake's part, or the refusal for a silent node each made an end-to-end test fail.
 
