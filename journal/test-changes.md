@@ -508,7 +508,7 @@ It reported "even, but not in leaders" for a node that was still marked slow, wh
 Both waits share the old 90 s, and a mark that stays is a failure. It passed its one run: the mark cleared after 7.7 s, and the cluster was even 10.8 s later. `slow-two` ends in the old way, and can fail for the same wrong reason.
 This change was made by the author of this check, so it had a check of its own, below.
 
-## From 5ec1e5d to 85482ae
+## From 5ec1e5d to 620a6d7
 An independent check of every change to an existing test, script, kept bug, judgement of `chaos`, limit of `bench` and scenario of `tools/check`. It was by reading, except where a run is named.
 The commits that only rename were compared word by word, and change no number or condition. No limit of `bench` changed.
 
@@ -518,6 +518,7 @@ The commits that only rename were compared word by word, and change no number or
 | `TestOneNodeServesWhatIsSound/the_system_range` (be70674) | Yes. The member list had moved to a blob file, so damage to it rightly spares the first range. The new case reads more keys, and requires the planner to be gone. | No case damaged a table block of the system range any more, or lost it together with a user's range. | A third case does. All three passed three times. |
 | `TestAForgottenNodeStaysOut` (4d2d4cf) | No. The new form is harder, with a paused leader and a checked load. | No node *started* with a member list that still named it. | It runs both ways. Both passed three times. |
 | `chaos`, on errors that are not retryable (ca9294d) | Only for a time to live before an upgrade is finished. | `ErrUnsupported` counted as a proper refusal of any request, in any run. | It does only for a time to live, in a run that began at an older version. |
+| `TestBackupUnderLoadAndFaults` (9bfab7c) | Yes. A backup that has passed its estimate now shows no percentage. | Nothing checked the percentage any more. | `TestProgressHasAPercentageUntilItPassesItsEstimate` does. |
 
 ### As strict
 | Change | Was the old test wrong? | Is the new one as strict? |
@@ -530,6 +531,10 @@ The commits that only rename were compared word by word, and change no number or
 | `TestValidate`, the pinned formats, `TestTheLastNodeSaysWhatItKnows`, the dashboard's tests | No. | Yes. They gain cases, or a new message. No pinned byte changed. |
 | The simulator and `lincheck`, for expiry (ca9294d) | No. | Yes. Only keys that were given a time to live may vanish, and they have clients of their own. A retry's value is now compared too. Seeds draw differently, and all run at the newest version. |
 | Nine kept bugs (b5b2671, c68f1bf, 0e86a97) | Their context moved. | Yes. Each plants the same mistake, and each was run and caught. |
+| The simulator, for recoveries (7c97d49) | No. | Yes. Each new excuse needs a fence, a bar or a disaster, and an ordinary seed has none. |
+| `TestRecoverFromTheLossOfTwoNodesAndTheSystemRange` (d99959c) | No. | Stricter. One lost node is now paused, and must be replaced when it wakes. The other is still killed and restarted. |
+| The surge of `chaos` (d34b5b3) | Yes. It stopped waking nodes while it waited for its callers, so a pause of 30 s could last for minutes. | Yes. The load and the judgements are the same, and a pause lasts as long as was drawn. |
+| `TestAdmissionHoldsAtEverySeverity` (f06fa4e, 2d9b8d4) | No. | Stricter: p99 may be 1 s in place of 1.2, and 500 ms in more cases. Its model of a node follows the node's new rule for what is late. |
 | Skipping the upgrade tests (3a6bc6c) | They needed the old version's modules, which a machine may lack. | They now also skip if those cannot be listed. `.ci/run` still fails then, in its run of `chaos`. |
 
 ### The goal of the full disk
