@@ -9,7 +9,7 @@ and saw a million requests fail and 189,000 writes end as unknown.
 - **A connection's credit is what the node answers on it in 50 ms, plus a share of the node's pool.** By Little's law the first part holds the wait at about 50 ms,
   wherever the queue is, with no clock compared. That matters because a node cannot time a read that lies in its socket.
 - **The node divides the pool equally** among the connections that it has heard in the last second or two. It shrinks the pool while most of its work takes over
-  200 ms. Equal shares on top of what each connection earns make busy clients converge on equal rates, and leave a modest one alone.
+  100 ms, which [at first was 200](#a-way-round-the-credit). Equal shares on top of what each connection earns make busy clients converge on equal rates, and leave a modest one alone.
 - **A write costs 8 reads,** and each 2 KiB one more. Otherwise quick reads would earn the credit for a long queue of writes.
 - **A call without credit waits, unsent, in one queue for its connection,** and is refused after a second, or at once if 65,536 wait. Once the oldest has waited 250 ms,
   the newest goes first, unless one round trip will serve them all. A Redis connection is not read while a command of its waits. A write that may have applied needs no credit.
@@ -93,10 +93,10 @@ So we see no loss during the moves, but cannot rule out a small one before them.
 
 ## Still open
 - The simulator's cluster has no CPU to run short of, so the sweep in `sim/admission_test.go` runs the real pool and gate against a node that is one queue, not against replicas.
-- Between 1.05 and about 2 times the capacity, the queue has few new calls, and also serves old ones. The model's p99 is then up to 1 s, against 0.45 s at ten times.
+- Until its first refusal, a queue also serves old calls. So in the first seconds of a mild surge the model's p99 is up to 1 s.
 - A connection may always have one call in flight, so thousands of clients are bounded by the limit on connections. Natively that has been tried only in the model, with 2,000.
 - A deep Redis pipeline is slowed and not refused, so its latency in an overload is its client's depth divided by the rate.
-- A link or a commit that takes much over 50 ms limits a node to about 2,000 writes in flight beyond what they earn, and to 128 once most take over 200 ms.
+- A link or a commit that takes much over 50 ms limits a node to about 2,000 writes in flight beyond what they earn, and to 128 once most take over 100 ms, or 200 ms if some peer is over 25 ms away.
 - Over 65,536 callers that retry at once, without end, at one node can spin.
 - A node has no metric for the calls that its clients refuse.
 
@@ -107,3 +107,49 @@ such a range, 141 of 264 writes to a healthy range on the same node were refused
 A call now takes no credit if its range has answered nothing for 200 ms, while its node has served another call since and is not congested. In the same test, once each on a busy machine, 5 of 163 writes were
 refused at 10,000 a second, and none of 196 at 20,000. A quarter still waited, for up to 1.3 s, until the first calls had given their credit back. So this is mended only in part. Our first version did not ask that the node serve others. It let any number of writes go to a node that had
 stalled as a whole, where they would end as unknown, and `TestTheExcessWaitsAndIsRefusedUnsent` caught that.
+
+## A way round the credit
+We had put the misses of `surge` down to the load generator. That was only part of it. At ten times the peak, probes showed single nodes with 5 s of work queued, which credit should never allow, and up to 2,089 elections followed.
+**The cause was the exemption of the last section.** A busy range whose commits take over 200 ms seems silent, and tens of thousands of its writes then went to the node at once. These are the changes, in the order in which we made them:
+
+1. **A queue that is refusing calls sends none that has waited 250 ms.** Before, over 1% of the answered calls had waited for up to a second. In the model at 1.6 times, with up to 20 clients, p99 is now 256 to 359 ms.
+2. **A node follows the number of cores that it may use.** `surge` confines running nodes to one core. They kept the threads and the collector's workers of several, which had to share that core with the loop. We did not measure this change apart from the VMs' noise.
+3. **Only an answer to a later call shows that a node serves others.** A node with a long queue in its socket answers earlier calls too. This was not enough, since reads pass writes.
+4. **New calls to a silent range wait in the range's queue, unsent,** and its backoff lets one go at a time.
+5. **The pool shrinks once most calls take 100 ms.** It settles where half of the work is late, so 200 ms made that the median. A node with a far peer keeps 200 ms.
+6. **The backoff's probes need credit too.** When all of a node's thousand ranges seemed silent, the probes alone were more than it could serve. Now no new call is sent without credit.
+
+These are all the runs, each with 3 nodes that grow to 4 on an 8-core cloud VM. That leaves the load 4 cores, or 7 at ten times, where the full run has 23. With the usual mix it then often cannot make its requests,
+and † marks a p99 of which the load's own lag was over half. So we also ran a mix of two writes to each read, whose peak is a third as many requests. Misses are bold, and times are in ms unless marked.
+No request failed in any run, no write ended as unknown, and no answer was wrong. The runs gave the growth only 10 to 30 s, so none got even. The records are in [surge-no-bypass.json](../docs/results/surge-no-bypass.json).
+
+| Changes | Mix | 1.6 times: answers ÷ peak | p99 | While a node joins: answers ÷ peak | p99 | Ten times: answers ÷ peak | p99 | Elections | Until p99 is normal, s |
+|---|---|---|---|---|---|---|---|---|---|
+| None | Usual | 1.11 | **782** | 1.19 | **819** | 1.37 | **623** † | **861** | **7** |
+| 1 | Usual | **0.75** | **3,473** † | 0.85 | **8,454** † | 1.23 | **590** | 0 | **7** |
+| 1, 2 | Usual | 1.05 | 406 | 1.16 | 401 | 1.22 | **1,925** † | **1** | 2 |
+| 1, 2 | Usual |  |  |  |  | 0.96 | **3,277** | **2,029** | **8** |
+| 1 to 3 | Usual | 0.98 | 373 | 1.03 | 332 | **0.62** | **8,782** | **2,062** | **7** |
+| 1 to 3 | Usual | 1.18 | 483 | 0.92 | **524** † | **0.54** | **7,307** | **2,089** | 1 |
+| 1 to 4 | Usual | 1.04 | 377 | 1.10 | 420 | **0.72** | **2,408** † | **17** | **7** |
+| 1 to 4 | Usual | 1.08 | 406 | 1.26 | 455 | **0.55** | **3,113** † | **27** | **7** |
+| 1 to 4 | Writes | 1.10 | 352 | 1.19 | 350 | 0.89 | **1,028** | **7** | **7** |
+| 1 to 5 | Writes | 0.91 | 272 | 0.92 | 291 | 1.08 | 342 | 0 | **9** |
+| 1 to 5 | Writes | 0.95 | 299 | **0.84** | 266 | 0.95 | **668** † | 0 | 1 |
+| 1 to 5 | Writes | 1.22 | 365 | 1.24 | 315 | 1.04 | 387 | 0 | 3 |
+| 1 to 5 | Writes | 0.98 | 276 | 0.97 | 305 | **0.67** | **4,391** | **4** | 1 |
+| 1 to 5 | Usual | 0.99 | **1,303** † | 1.03 | **2,572** † | 0.93 | 406 | **2** | 2 |
+| All | Writes | 1.02 | 362 | 1.04 | 332 | **0.54** | 455 | **1** | **5** |
+| All | Writes | 1.08 | 332 | 1.07 | 311 | 0.98 | 397 | 0 | 2 |
+| All | Writes | 1.01 | 283 | 0.94 | 375 | **0.60** | **610** | 0 | **4** |
+| All | Usual | 0.86 | **5,767** † | 1.00 | **10,000** † | 1.32 | **655** † | 0 | **7** |
+
+**With all changes and a load that keeps up, the share and p99 at 1.6 times meet their limits in three runs of three. At ten times they do in one, and one run had an election.** The collapses are gone: p99 there is at most 0.7 s, where it reached 8.8 s.
+The share at ten times says little on these VMs. The three nodes then share one core, whose speed varies twofold from one second to the next, and the peak is its best five seconds. We cannot rule out that the last change lowered it.
+Recovery still takes over 3 s in most runs. For the first three seconds the callers' retries keep the nodes overloaded, and after that single seconds of over twice the normal p99 start the count again.
+In the one run of all changes with the usual mix, the load fell 6 to 10 s behind. A run on a machine large enough for that load is still owed. We looked for a cheaper refusal, but its 5 µs are spread evenly over the client and the load.
+
+## Two reports that were not overload
+- **A `chaos` surge beside a paused node lasted 126 s, and ended 3,000 writes as unknown.** The fault was in `chaos`. It waited for the surge's Redis pipelines on the goroutine that wakes paused nodes, so the pause lasted until six pipelines of 500 timed out,
+  after two minutes. `chaos --faults pause,surge --seed 1` repeated that exactly. It now wakes nodes while it waits.
+- **`overload-many-clients` failed twice on a busy machine.** On a VM of its own it passed, before the changes above. We did not reproduce the failures, so their cause is not known.
