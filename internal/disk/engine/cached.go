@@ -222,9 +222,13 @@ func (db *DB) listKeys(space Space, start string) error {
 func (db *DB) refreshCaches(l *layer) {
 	for _, d := range l.dropped() {
 		db.keys.Forget(uint32(d.home.Space), d.span)
+		db.committer.undroppedSince = db.queue.overlay.Load().open().number
 	}
 	for _, n := range l.order() {
-		db.rows.Set(n.key, rowcache.Row{Value: n.value, Found: n.found, Since: l.number}, n.readHere)
-		db.keys.Note(n.key.Space, n.key.Bytes, n.found)
+		old, replaced := db.rows.Set(n.key, rowcache.Row{Value: n.value, Found: n.found, Since: l.number}, n.readHere)
+		// Most writes overwrite a key. Its old row then shows that the index is right as it is.
+		if !replaced || old.Found != n.found || old.Since < db.committer.undroppedSince {
+			db.keys.Note(n.key.Space, n.key.Bytes, n.found)
+		}
 	}
 }

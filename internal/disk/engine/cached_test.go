@@ -149,6 +149,18 @@ func TestAScanTeachesTheNextWhichKeysExist(t *testing.T) {
 	expect(t, "after a drop", scanCached(db, 1, everything), "unknown")
 }
 
+// The row of a dropped key stays in the cache, and says nothing about whether the key index lists it.
+func TestAKeyThatIsWrittenAgainAfterADropIsListed(t *testing.T) {
+	db, home := openWithRows(t, vfs.NewMem(), ""), engine.Home{Space: 1}
+	drop(db, home, everything)
+	load(t, db) // Waits for the commit.
+	scan(t, db, 1, everything)
+	expect(t, "after the drop", scanCached(db, 1, everything), "")
+	write(db, home, "a=again")
+	load(t, db)
+	expect(t, "after the write", scanCached(db, 1, everything), "a=again")
+}
+
 func TestASnapshotIsScannedFromMemoryAtOnce(t *testing.T) {
 	db := openCaching(t, 64<<20)
 	var pairs []string

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/drover-kv/drover/internal/disk/engine/rowcache"
 )
 
 const (
@@ -171,6 +173,10 @@ type committer struct {
 	batch   *pebble.Batch
 	key     []byte
 	journal journal
+
+	// undroppedSince is the least Since of a row that cannot be of a dropped key: the layer that was
+	// open once Pebble had the last drop.
+	undroppedSince rowcache.Version
 
 	// Any goroutine may use these.
 	unflushed unflushed

@@ -228,12 +228,18 @@ func (c *Cache) Fill(key Key, row Row, tooLate *atomic.Bool) {
 }
 
 // Set replaces key's row. A key that is not cached is left out, unless add is set.
-func (c *Cache) Set(key Key, row Row, add bool) {
+// It returns the row that was there, without its value.
+func (c *Cache) Set(key Key, row Row, add bool) (old Row, replaced bool) {
 	p := c.lock(key)
 	defer p.mu.Unlock()
-	if add || p.slot != nil {
+	replaced = p.slot != nil
+	if replaced {
+		old = Row{Found: field(p.row, valueLengthAt) != noValue, Since: Version(binary.LittleEndian.Uint64(p.row[sinceAt:]))}
+	}
+	if add || replaced {
 		c.store(p, key, row)
 	}
+	return old, replaced
 }
 
 func (c *Cache) store(p place, key Key, row Row) {
