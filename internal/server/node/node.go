@@ -44,6 +44,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer dir.Close()
 
+	shortenTimeSlices()
 	var governor sync.WaitGroup
 	defer governor.Wait()
 	governing, stop := context.WithCancel(context.WithoutCancel(ctx))
