@@ -10,6 +10,9 @@ import (
 	"github.com/drover-kv/drover/internal/kv/replica"
 )
 
+// heavyLoad is work for every thread of a pool from startPool.
+const heavyLoad = int(maxThreads * workPerThread / time.Microsecond)
+
 func startPool(t *testing.T, size int) *shardPool {
 	c := &shardPool{wanted: make(chan *job, size), unitCost: time.Microsecond}
 	for range size {
@@ -27,7 +30,7 @@ func meeting(n int, then func()) func(int) {
 
 func TestALargeRoundIsSharedAndAwaited(t *testing.T) {
 	var ended atomic.Int32
-	startPool(t, 3).spread(4, 1000, meeting(4, func() { ended.Add(1) }))
+	startPool(t, 3).spread(4, heavyLoad, meeting(4, func() { ended.Add(1) }))
 	if ended.Load() != 4 {
 		t.Errorf("spread returned after %d of 4 tasks", ended.Load())
 	}
@@ -45,7 +48,7 @@ func TestTheLoopDoesNotWaitForAPoolThatGetsNoCore(t *testing.T) {
 	c := &shardPool{wanted: make(chan *job, 3), unitCost: time.Microsecond}
 	var done [16]int
 	for range 5 {
-		c.spread(len(done), 1000, func(task int) { done[task]++ })
+		c.spread(len(done), heavyLoad, func(task int) { done[task]++ })
 	}
 	for len(c.wanted) > 0 {
 		(<-c.wanted).work() // They wake at last.
@@ -59,7 +62,7 @@ func TestTheLoopDoesNotWaitForAPoolThatGetsNoCore(t *testing.T) {
 
 func TestAnUnreadableLogReachesTheLoopFromItsPool(t *testing.T) {
 	err := unlessUnreadable(func() {
-		startPool(t, 1).spread(2, 1000, meeting(2, func() { panic(replica.ErrUnreadable) }))
+		startPool(t, 1).spread(2, heavyLoad, meeting(2, func() { panic(replica.ErrUnreadable) }))
 	})
 	if !errors.Is(err, replica.ErrUnreadable) {
 		t.Errorf("got %v", err)
