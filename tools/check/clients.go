@@ -79,6 +79,7 @@ type redisConn struct {
 	net.Conn
 	in      *bufio.Reader
 	id, seq int
+	old     bool // Its node runs the old program.
 }
 
 var redisConns atomic.Int64
@@ -90,12 +91,13 @@ func (n *node) dialRedis() (*redisConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &redisConn{Conn: conn, in: bufio.NewReader(conn), id: int(redisConns.Add(1))}, nil
+	return &redisConn{Conn: conn, in: bufio.NewReader(conn), id: int(redisConns.Add(1)), old: n.old.Load()}, nil
 }
 
 // pipeline sends ops in one go and fills in their answers. It reports whether the connection is still good.
 func (r *run) pipeline(c *redisConn, ops []history.Op) bool {
 	var out []byte
+	call := r.now()
 	for _, op := range ops {
 		command := []string{redisCommands[op.Kind], op.Key}
 		if command[0] == "SET" {
@@ -104,12 +106,11 @@ func (r *run) pipeline(c *redisConn, ops []history.Op) bool {
 		if op.Kind == history.Swap {
 			command = append(command, "IFEQ", op.Expect)
 		}
-		out = fmt.Appendf(out, "*%d\r\n", len(command))
-		for _, arg := range command {
-			out = fmt.Appendf(out, "$%d\r\n%s\r\n", len(arg), arg)
+		if op.Command != nil {
+			command = r.spell(op, call)
 		}
+		out = appendCommand(out, command...)
 	}
-	call := r.now()
 	go c.Write(out) // A failure shows as a missing reply.
 	var err error
 	for i := range ops {
@@ -127,11 +128,22 @@ func (r *run) pipeline(c *redisConn, ops []history.Op) bool {
 	return err == nil
 }
 
+func appendCommand(out []byte, command ...string) []byte {
+	out = fmt.Appendf(out, "*%d\r\n", len(command))
+	for _, arg := range command {
+		out = fmt.Appendf(out, "$%d\r\n%s\r\n", len(arg), arg)
+	}
+	return out
+}
+
 func (c *redisConn) readReply(op *history.Op) error {
 	if c.in.Buffered() == 0 {
 		if err := c.SetReadDeadline(time.Now().Add(callTimeout)); err != nil {
 			return err
 		}
+	}
+	if op.Command != nil {
+		return c.readCommandReply(op)
 	}
 	line, err := c.in.ReadString('\n')
 	if err != nil {

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -24,11 +25,13 @@ type node struct {
 	r       *run
 	id      int
 	ip, dir string
+	program string
 	pid     atomic.Int64
 	process *os.Process
 	exited  chan struct{}
 	down    atomic.Bool // Killed, paused, slowed or cut off on purpose, so commands avoid it.
 	ending  atomic.Bool // Its exit is expected.
+	old     atomic.Bool // It runs the old program.
 	cut     atomic.Bool // No byte passes between it and other nodes.
 }
 
@@ -48,13 +51,17 @@ func (n *node) addr() string {
 // found starts a cluster with one range for each bucket, and waits until it is even.
 func (r *run) found(nodes int) {
 	r.addNodes(nodes)
+	r.do("wait", "--timeout", "30s")
+	r.splitBuckets()
+	r.do("wait", "--even", "--timeout", "60s")
+}
+
+func (r *run) splitBuckets() {
 	var keys []string
 	for b := 1; b < buckets; b++ {
 		keys = append(keys, keyIn(b, ""))
 	}
-	r.do("wait", "--timeout", "30s")
 	r.do(append([]string{"split"}, keys...)...)
-	r.do("wait", "--even", "--timeout", "60s")
 }
 
 // addNodes starts nodes, and waits until they have joined.
@@ -62,7 +69,8 @@ func (r *run) addNodes(count int) []*node {
 	first := len(r.nodes)
 	for i := first + 1; i <= first+count; i++ {
 		pid := os.Getpid()
-		n := &node{r: r, ip: fmt.Sprintf("127.%d.%d.%d", 1+pid/256%250, pid%256, i), dir: filepath.Join(r.dir, fmt.Sprint("node", i))}
+		n := &node{r: r, ip: fmt.Sprintf("127.%d.%d.%d", 1+pid/256%250, pid%256, r.firstHost+i), dir: filepath.Join(r.dir, fmt.Sprint("node", r.firstHost+i))}
+		n.program = cmp.Or(r.program, r.binary)
 		r.mu.Lock()
 		r.nodes = append(r.nodes, n)
 		r.mu.Unlock()
@@ -93,12 +101,13 @@ func (n *node) start() {
 	for _, peer := range n.r.nodes[:min(3, len(n.r.nodes))] {
 		join = append(join, peer.addr())
 	}
-	cmd := pinned(n.r.nodeCores, append([]string{n.r.binary, "node", "--dir", n.dir, "--listen", n.listen(), "--advertise", n.addr(),
+	cmd := pinned(n.r.nodeCores, append([]string{n.program, "node", "--dir", n.dir, "--listen", n.listen(), "--advertise", n.addr(),
 		"--resp", n.respAddr(), "--http", n.httpAddr(), "--join", strings.Join(join, ",")}, n.r.nodeFlags...)...)
 	log, err := os.OpenFile(n.dir+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 	n.r.must("open a log", err)
 	defer log.Close()
 	cmd.Stdout, cmd.Stderr = log, log
+	n.old.Store(n.program != n.r.binary)
 	n.r.must("start a node", cmd.Start())
 	exited := make(chan struct{})
 	n.process, n.exited = cmd.Process, exited
@@ -196,9 +205,18 @@ func (r *run) addrs() []string {
 
 // drover runs a command against the cluster, and returns what it printed.
 func (r *run) drover(args ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
+	return r.execute(r.binary, 3*time.Minute, args...)
+}
+
+// execute is drover with any version's program, which is killed after limit.
+func (r *run) execute(program string, limit time.Duration, args ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, r.binary, args...)
+	return r.executeUntil(ctx, program, args...)
+}
+
+func (r *run) executeUntil(ctx context.Context, program string, args ...string) (string, error) {
+	cmd := exec.CommandContext(ctx, program, args...)
 	cmd.Env = append(os.Environ(), "DROVER_ADDR="+strings.Join(r.addrs(), ","))
 	var stderr strings.Builder
 	cmd.Stderr = &stderr
@@ -256,12 +274,18 @@ func (s status) healthy() bool { return s.Planner != 0 && s.Unavailable+s.UnderR
 
 type keyRange struct {
 	ID, Generation, Leader int
-	Start                  string
+	Start, End             string
 	Bytes                  float64
-	Replicas               []struct {
-		ID, Node int
-		Role     string
-	}
+	Replicas               []rangeReplica
+}
+
+func (kr keyRange) isOn(n *node) bool {
+	return slices.ContainsFunc(kr.Replicas, func(replica rangeReplica) bool { return replica.Node == n.id })
+}
+
+type rangeReplica struct {
+	ID, Node int
+	Role     string
 }
 
 // status returns the zero value if the command fails.

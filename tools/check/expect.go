@@ -31,7 +31,7 @@ func (r *run) expectAvailable() {
 }
 
 // expectStalls checks the longest time in span for which a bucket took no write. That includes the probe's own pause of up to 150 ms.
-func (r *run) expectStalls(when string, span history.Span, limit time.Duration) {
+func (r *run) expectStalls(when string, span history.Span, limit time.Duration, except ...int) {
 	writes := map[string][]time.Duration{}
 	for _, op := range r.recorded() {
 		if isProbe(op) && op.Outcome == history.Done {
@@ -41,7 +41,7 @@ func (r *run) expectStalls(when string, span history.Span, limit time.Duration) 
 	var longest history.Span
 	var where string
 	for b := range buckets {
-		if gap := history.LongestGap(writes[keyIn(b, "")], span); gap.Length() > longest.Length() {
+		if gap := history.LongestGap(writes[keyIn(b, "")], span); gap.Length() > longest.Length() && !slices.Contains(except, b) {
 			longest, where = gap, keyIn(b, "")
 		}
 	}

@@ -89,18 +89,22 @@ func (n *node) flipBit() error {
 			path, size = file, info.Size()
 		}
 	}
+	return n.flipBitAt(path, size/2)
+}
+
+func (n *node) flipBitAt(path string, offset int64) error {
 	f, err := os.OpenFile(path, os.O_RDWR|os.O_SYNC, 0)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
 	b := []byte{0}
-	if _, err := f.ReadAt(b, size/2); err != nil {
+	if _, err := f.ReadAt(b, offset); err != nil {
 		return err
 	}
 	b[0] ^= 0x10
-	n.r.note("flipped a bit at byte %d of %s on %v", size/2, filepath.Base(path), n)
-	_, err = f.WriteAt(b, size/2)
+	n.r.note("flipped a bit at byte %d of %s on %v", offset, filepath.Base(path), n)
+	_, err = f.WriteAt(b, offset)
 	return err
 }
 

@@ -31,6 +31,7 @@ const slotCores = 4
 var (
 	dir     = flag.String("dir", filepath.Join(os.TempDir(), "drover-check"), "where to keep data, logs and records")
 	seed    = flag.Uint64("seed", 1, "chooses the victims of faults")
+	old     = flag.String("old", "", "the program of the version before BINARY's, without which the upgrades are skipped")
 	recheck = flag.String("recheck", "", "judge a saved record again, and run nothing")
 	child   = flag.Bool("child", false, "run the one named scenario in this process")
 )
@@ -77,7 +78,11 @@ func playAll(binary, pattern string) error {
 	slices.SortStableFunc(scenarios, func(a, b scenario) int { return cmp.Compare(b.seconds, a.seconds) })
 	queue := make(chan string, len(scenarios))
 	for _, s := range scenarios {
-		if match.MatchString(s.name) {
+		switch {
+		case !match.MatchString(s.name):
+		case strings.Contains(s.name, "upgrade") && *old == "":
+			fmt.Printf("skip %s: it needs -old\n", s.name)
+		default:
 			queue <- s.name
 		}
 	}
@@ -91,7 +96,7 @@ func playAll(binary, pattern string) error {
 	for slot := range slices.Chunk(cores[:len(cores)/slotCores*slotCores], slotCores) {
 		slots.Go(func() {
 			for name := range queue {
-				out, err := pinned(slot, self, "-child", "-dir", *dir, "-seed", fmt.Sprint(*seed), binary, name).CombinedOutput()
+				out, err := pinned(slot, self, "-child", "-dir", *dir, "-old", *old, "-seed", fmt.Sprint(*seed), binary, name).CombinedOutput()
 				os.Stdout.Write(out)
 				if err != nil {
 					failed.Add(1)

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/tools/check/history"
@@ -26,17 +27,26 @@ type run struct {
 	// Set these before the cluster starts.
 	nodeFlags []string
 	nodeCores []int
-	proxied   bool // Links between nodes can be cut.
+	proxied   bool   // Links between nodes can be cut.
+	program   string // What new nodes run, if not binary.
+	firstHost int    // Sets the addresses of a second cluster apart.
 
 	load    *group        // What runs until the scenario's end.
 	loaded  time.Duration // When the load began.
 	floods  []*flood
 	outages []history.Span // When the probes need not be served.
 	crowded bool           // An overload leaves the recorded clients less than they ask for.
+	excuse  func()         // Rewrites the record, to allow for what a recovery may have lost.
+
+	grace atomic.Int64 // How much later than on a calm cluster a key that is set now may expire.
+
+	// New commands must be refused until gateShut, and served from gateOpen.
+	gateShut, gateOpen atomic.Int64
 
 	mu       sync.Mutex
 	nodes    []*node
 	ops      []history.Op
+	latest   time.Duration // The longest that a watched key was seen to outlive its deadline.
 	report   []string
 	failures int
 }
@@ -104,6 +114,9 @@ func (r *run) finish() {
 		return
 	}
 	r.expectAvailable()
+	if r.excuse != nil {
+		r.excuse()
+	}
 	r.readBack()
 	if out, err := r.drover("verify"); err != nil {
 		r.fail("verify: %v: %s", err, out)

@@ -38,6 +38,12 @@ var scenarios = []scenario{
 	{"overload-redis", 35, overloadByRedis},
 	{"overload-retries", 35, overloadByRetries},
 	{"overload-grow", 60, growthInOverload},
+	{"expiry", 75, expiryUnderFaults},
+	{"upgrade", 75, rollingUpgrade},
+	{"backup", 60, backupUnderFaults},
+	{"recover", 80, recoverWithLateDisk},
+	{"recover-in-upgrade", 60, recoverDuringUpgrade},
+	{"recover-damage", 35, recoverFromDamage},
 }
 
 // strikeDuringMoves inflicts each kind of fault twice, on one node at a time, so that every range keeps a majority.
@@ -117,20 +123,7 @@ func truthUnderFaults(r *run) {
 	}
 	r.outages = append(r.outages, r.during(r.loseMajority))
 	time.Sleep(6 * time.Second)
-	r.outages = append(r.outages, r.during(func() {
-		r.log("kill all nodes")
-		for _, n := range r.nodes {
-			n.ending.Store(true)
-			n.signal(syscall.SIGKILL)
-		}
-		for _, n := range r.nodes {
-			n.kill()
-			n.start()
-		}
-		for _, n := range r.nodes {
-			n.awaitReady()
-		}
-	}))
+	r.outages = append(r.outages, r.during(r.restartAll))
 	time.Sleep(6 * time.Second)
 }
 

@@ -31,6 +31,9 @@ func checkKey(ops []Op) error {
 			return fmt.Errorf("an answer that is not documented: %v", op)
 		}
 	}
+	if hasCommands(ops) {
+		return checkCommands(ops)
+	}
 	if isCounter(ops) {
 		return checkCounter(ops)
 	}
@@ -117,6 +120,7 @@ func checkRegister(ops []Op) error {
 		case op.Outcome != Done:
 			continue
 		}
+		op.Conn = max(op.Conn, 0)
 		if _, ok := conns[op.Conn]; !ok {
 			conns[op.Conn] = len(conns)
 		}

@@ -2,7 +2,7 @@ package history
 
 import (
 	"path/filepath"
-	"slices"
+	"reflect"
 	"testing"
 	"time"
 )
@@ -62,13 +62,14 @@ func TestASavedRecordCanBeDoctored(t *testing.T) {
 		op(Put, "a", 1, 2), op(Put, "b", 3, 4), op(Get, "b", 5, 6),
 		op(Put, "a", 1, 2).at("once"), op(Get, "a", 5, 6).at("once"),
 		op(Increment, "1", 1, 2).at("n"), op(Get, "1", 5, 6).at("n"),
+		do(1, "SET a PX 100", "OK"), do(50, "GET", "a"), do(200, "GET", ""), restored(300, 400, "", "-2"), op(Get, "", time.Second, time.Second).at("c"),
 	}
 	path := filepath.Join(t.TempDir(), "record")
 	if err := Save(path, record); err != nil {
 		t.Fatal(err)
 	}
 	loaded, err := Load(path)
-	if err != nil || !slices.Equal(loaded, record) {
+	if err != nil || !reflect.DeepEqual(loaded, record) {
 		t.Fatalf("loaded %v, %v", loaded, err)
 	}
 	if n, err := Doctor(loaded); n != len(forgeries) || err != nil {

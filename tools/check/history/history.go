@@ -19,6 +19,7 @@ const (
 	Put       Kind = "put" // Of the empty value, a delete.
 	Swap      Kind = "swap"
 	Increment Kind = "increment" // By one.
+	Change    Kind = "change"    // A Command that may write. One that only reads is a Get.
 )
 
 // An Outcome is what the client was told.
@@ -40,10 +41,16 @@ type Op struct {
 	Value        string        `json:",omitempty"` // Written, read, or the sum of an increment.
 	Expect       string        `json:",omitempty"` // Of a Swap.
 	Mismatch     bool          `json:",omitempty"` // A Swap found another value.
-	Conn, Seq    int           `json:",omitempty"` // The Redis connection and the place on it; 0 for the Go client.
+	Conn, Seq    int           `json:",omitempty"` // The Redis connection and the place on it; 0 or less if there is no order.
 	Call, Return time.Duration // Since the scenario began.
 	Outcome      Outcome
 	Err          string `json:",omitempty"`
+
+	// These describe an operation in Redis's terms. See command.go.
+	Command []string      `json:",omitempty"` // Without its key.
+	Reply   string        `json:",omitempty"` // A value, a number, "OK" or "ERR". Nil is empty.
+	TTL     time.Duration `json:",omitempty"` // The time to live that Command gives, from Call.
+	Grace   time.Duration `json:",omitempty"` // How much later faults may make that expiry.
 }
 
 // InDoubt reports whether op is a write that may or may not have applied.
@@ -52,6 +59,10 @@ func (op Op) InDoubt() bool {
 }
 
 func (op Op) String() string {
+	if op.Command != nil {
+		return fmt.Sprintf("%.24s on %s -> %.24q [%.3fs, %.3fs] conn %d: %s %s",
+			op.Command, op.Key, op.Reply, op.Call.Seconds(), op.Return.Seconds(), op.Conn, op.Outcome, op.Err)
+	}
 	return fmt.Sprintf("%s %s %q [%.3fs, %.3fs] conn %d: %s %s",
 		op.Kind, op.Key, op.Value, op.Call.Seconds(), op.Return.Seconds(), op.Conn, op.Outcome, op.Err)
 }

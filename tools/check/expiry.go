@@ -1,0 +1,73 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+	"time"
+)
+
+// faultGrace is how much later a key may expire for the faults that strike while it lives. The
+// documents allow the time without a leader, and a second for each change of leader.
+const faultGrace = 10 * time.Second
+
+// split cuts some buckets in two, amid the keys with the given name. It does not wait, since a split waits for its range's move.
+func (r *run) split(name string) {
+	for range 8 {
+		key := keyIn(r.rand.IntN(buckets), name)
+		r.load.Go(func(ctx context.Context) {
+			_, err := r.executeUntil(ctx, r.binary, "split", key)
+			r.log("split at %s: %v", key, err)
+		})
+	}
+}
+
+// varyReads has the nodes read without leases if the seed is even.
+func (r *run) varyReads() {
+	if *seed%2 == 0 {
+		r.nodeFlags = append(r.nodeFlags, "--reads", "quorum")
+	}
+}
+
+// expiryUnderFaults runs all commands through moves, splits, faults, and the death of all nodes at once.
+func expiryUnderFaults(r *run) {
+	r.proxied = true
+	r.varyReads()
+	r.found(4)
+	r.preload()
+	r.do("set", "move-rate", "400KB")
+	r.grace.Store(int64(faultGrace))
+	r.startCommands()
+	r.startLoad()
+	added := r.addNodes(1)
+	r.split("lease/30")
+	r.strikeDuringMoves(added)
+	r.split(fmt.Sprintf("mixed/%03d", int(r.now().Seconds())))
+	r.outages = append(r.outages, r.during(r.restartAll))
+	time.Sleep(6 * time.Second)
+	r.do("wait", "--even", "--timeout", "60s")
+	r.grace.Store(0)
+	time.Sleep(8 * time.Second)
+	r.load.stop()
+	r.note("a watched key outlived its deadline by at most %v", short(r.latest))
+}
+
+func (r *run) restartAll() { r.restart(r.nodes) }
+
+// restart kills the nodes at once, and starts them again.
+func (r *run) restart(nodes []*node) {
+	r.log("kill %v at once", nodes)
+	for _, n := range nodes {
+		n.ending.Store(true)
+		n.signal(syscall.SIGKILL)
+	}
+	for _, n := range nodes {
+		n.kill()
+		n.start()
+	}
+	for _, n := range nodes {
+		n.awaitReady()
+	}
+}
