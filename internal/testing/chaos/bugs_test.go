@@ -46,6 +46,14 @@ var bugs = []bug{
 		"partition", []Promise{Linearizable},
 	},
 	{
+		"expire-early", "kv/statemachine/expiry.go", "next = Deadline(s.clock, o.TTL)", "next = Deadline(s.clock, o.TTL*9/10)",
+		"kill", []Promise{Linearizable},
+	},
+	{
+		"expire-late", "kv/statemachine/expiry.go", "next = Deadline(s.clock, o.TTL)", "next = Deadline(s.clock, o.TTL+1500*time.Millisecond)",
+		"kill", []Promise{Expires},
+	},
+	{
 		"trust-an-old-disk", "disk/identity/history.go", "Explain(s Sighting) error {", "Explain(s Sighting) error {\n	s = Sighting{}",
 		"old-disk", []Promise{Survives, Heals, Durable},
 	},

@@ -53,7 +53,8 @@ func (l *load) keepExpiring(ctx, running context.Context, client int) {
 
 func (l *load) sendThroughAny(ctx context.Context, op *lincheck.Op) error {
 	through := frontend(l.native[rand.IntN(goClients)])
-	if at := rand.IntN(2 * slots); at < slots && l.world.scene().nodes[at].running && op.TTL == 0 {
+	// Until an upgrade is finished, a time to live must be refused. Only the Go client says so in a way that send knows.
+	if at := rand.IntN(2 * slots); at < slots && l.world.scene().nodes[at].running && (op.TTL == 0 || !l.world.beganOld) {
 		through = l.redis[at]
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)

@@ -92,7 +92,11 @@ func newRedisFrontend(addr string) redisFrontend {
 }
 
 func (d redisFrontend) do(ctx context.Context, op *lincheck.Op) (err error) {
-	switch set := []any{"SET", op.Key, expand(op.Value)}; op.Kind {
+	set := []any{"SET", op.Key, expand(op.Value)}
+	if op.TTL > 0 {
+		set = append(set, "PX", op.TTL.Milliseconds())
+	}
+	switch op.Kind {
 	case wire.Get:
 		op.Got, err = d.Get(ctx, op.Key).Result()
 		op.Got = shorten(op.Got)
