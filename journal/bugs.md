@@ -223,3 +223,9 @@ runs with faults happened to lose nodes without the hot range. A move is now cha
 replica still followed it. Seeds 4698, 14817 and 19687 at `d744538`, three of 20,000, all had this cause, and `b176780` fixed it ([health.md](health.md)). That change also redraws the seeds, so their passing proved nothing:
 we replayed the last two at `d744538` with the fix switched on only when the probe began. The right voter was then elected within 0.5 s of the leader stepping down. Our first guess for 19687, that the voter's node abstained, was wrong,
 but a script showed that the fix did miss that case. Such a voter now waits for its ordinary turn at most; `backed_off_abstainer_stands_in_turn`. It can still miss that turn if the third replica's pre-votes are lost.
+
+**A range that needed its slow node made that node give up the leadership, and could then elect nobody.** One voter's disk had stalled, and the leader was a second behind with its messages. It stepped down because
+the other two seemed to be a quorum without it, which the stalled one was not. A leader whose transfer timed out did not ask at all. Then each candidate gave up on the slow node's vote after 450 ms at most, however far it had backed
+off for the pre-votes. Now a slow leader stays while the others need it (`slow_leader_is_needed`), and a candidate waits as long for votes as for pre-votes (`slow_voter_votes_in_time`). Seed 15789, one of 8,500 that were run when expiry was added.
+The fixes redraw that seed, so its passing proves nothing. We replayed it with only some of them, which left the run alone until the faults were in place. The first range then answered, but **the seed still failed in each such replay:** a leader
+that its one live follower shuns still steps down, and an election and a write take at least four round trips through a backlog of a second. That case remains.

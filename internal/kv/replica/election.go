@@ -184,6 +184,14 @@ func (r *Replica) deferCampaign() {
 	}
 }
 
+// awaitVotes gives the votes of a new candidate as long as its try gave the pre-votes. With
+// only what is left of the try, a voter that is slow to answer would always vote too late.
+func (r *Replica) awaitVotes() {
+	if e := &r.election; e.tries > 1 && !e.slotted {
+		e.at = max(e.at, r.env.Now().Add(r.jitter(electionTime<<min(e.tries-1, 2))))
+	}
+}
+
 // PlanFirstElection sets when a range that has just split off campaigns: at once on the node that
 // led the range that split, and on the others only if that fails.
 func (r *Replica) PlanFirstElection(lead bool) {

@@ -85,6 +85,8 @@ func (r *Replica) changeRole(role raft.StateType) {
 		r.becomeLeader()
 	case role != raft.StateLeader && r.lead != nil:
 		r.stepDown()
+	case role == raft.StateCandidate:
+		r.awaitVotes()
 	}
 }
 

@@ -45,15 +45,24 @@ func (r *Replica) willing(f *follower) bool { return !f.peer.Abstains() && !f.pe
 // commit and just one of them accuses it, since the rest may have no quick peers to compare it with.
 func (r *Replica) hopeless() bool {
 	l := r.lead
-	followers := func(are func(*liveness.Peer) bool) bool {
-		return r.state.Desc.Quorum(func(other ranges.Replica) bool {
-			f := l.follower(other.ID)
-			return f != nil && are(f.peer)
-		})
-	}
 	late := l.progress.Waited(r.env.Now()) > health.Probation &&
 		slices.ContainsFunc(l.followers, func(f follower) bool { return f.peer.Accuses() })
-	return followers((*liveness.Peer).Shuns) || (late && followers(func(p *liveness.Peer) bool { return p.Live() || p.Accuses() }))
+	return r.quorumOfFollowers((*liveness.Peer).Shuns) || (late && r.dispensable())
+}
+
+// dispensable reports whether the other voters are a quorum without this leader. If they are not, an
+// election would wait for this slow node at each step, and so would the next leader's entries.
+func (r *Replica) dispensable() bool {
+	return r.quorumOfFollowers(func(p *liveness.Peer) bool { return p.Live() || p.Accuses() })
+}
+
+// quorumOfFollowers reports whether the followers that pass the test are a quorum. One whose
+// disk has stalled does not count, since it can neither vote nor acknowledge.
+func (r *Replica) quorumOfFollowers(test func(*liveness.Peer) bool) bool {
+	return r.state.Desc.Quorum(func(other ranges.Replica) bool {
+		f := r.lead.follower(other.ID)
+		return f != nil && !f.peer.Stalled() && test(f.peer)
+	})
 }
 
 // HeedAccusers steps down if this leader is hopelessly slow. Otherwise it reports whether the

@@ -173,7 +173,7 @@ func (r *Replica) driveTransfer() {
 			return
 		}
 		r.makeWay() // It can only refuse writes, and proposes nothing that would show a broken link.
-	case r.accused():
+	case r.accused() && r.dispensable():
 		r.makeWay() // It is too slow even to transfer its leadership.
 	default:
 		r.noTransferUntil = r.env.Now().Add(earlyTransferBackoff)
