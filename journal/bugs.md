@@ -226,6 +226,8 @@ but a script showed that the fix did miss that case. Such a voter now waits for 
 
 **A range that needed its slow node made that node give up the leadership, and could then elect nobody.** One voter's disk had stalled, and the leader was a second behind with its messages. It stepped down because
 the other two seemed to be a quorum without it, which the stalled one was not. A leader whose transfer timed out did not ask at all. Then each candidate gave up on the slow node's vote after 450 ms at most, however far it had backed
-off for the pre-votes. Now a slow leader stays while the others need it (`slow_leader_is_needed`), and a candidate waits as long for votes as for pre-votes (`slow_voter_votes_in_time`). Seed 15789, one of 8,500 that were run when expiry was added.
+off for the pre-votes. Now a slow leader stays while the others need it (`slow_leader_is_needed`), and a candidate waits as long for votes as for pre-votes (`slow_voter_votes_in_time`). Seed 15789 found these.
 The fixes redraw that seed, so its passing proves nothing. We replayed it with only some of them, which left the run alone until the faults were in place. The first range then answered, but **the seed still failed in each such replay:** a leader
 that its one live follower shuns still steps down, and an election and a write take at least four round trips through a backlog of a second. That case remains.
+Of the seeds from 10001 to 22000, that one failed before the fixes, and two others after them, so the fixes show no gain in the rate. **Both are open.** In 12258, which has no expiring keys, one voter is deaf and another over a second behind.
+In 14243 a leader whose storage takes nothing in holds a joint range for 2.8 s, and its successor's appends are lost for 2 s more. None gave a wrong answer.

@@ -29,3 +29,30 @@ The price is 24 bytes for each expiring key, and that a stored value means nothi
 ## What the checks missed at first
 The simulator's first check modelled an expiry as a blind delete that could happen up to the end of the next write. So it could also explain the loss of that write, and passed a sweep that deleted a rewritten key.
 The kept bug `sweep-deletes-rewritten-key` showed that. An expiry now deletes only the value that it belongs to.
+
+## What other keys pay
+The store's benchmarks, run alternately on a busy machine, in ns of CPU. Each figure is a median. No version allocates more often than before.
+
+| | Before (5 runs) | First version (5) | Before (4) | Now (4) |
+|---|---|---|---|---|
+| A write among 8,750 ranges | 39,350 | 39,671 | 40,837 | 41,338 |
+| A write to one busy range | 4,009 | 4,228 | 3,860 | 4,004 |
+| A read among 8,750 ranges, without the engine | 207 | 236 (4 runs) | 242 | 235 |
+| A read of one busy range, without the engine | 52 | 54 (4 runs) | 51 | 60 |
+
+We had guessed that a test for a missing marker would be free. But the first version grew a lease past 256 bytes, a call from 40 to 48, and a value past what Go keeps in registers. All three are back to their old sizes.
+Three more pairs of runs then gave 3,685 against 3,709 for a write to a busy range, and 51 against 55 for a read. So a cost of about 1% of a write is left, or up to 4% on a busy range, and a few ns of a read. The runs' ranges overlap in every row.
+
+## What expiring keys pay
+Three nodes on one machine took 20,000 puts a second of new keys with 200 bytes, in 17 ranges, for 35 s. There were two runs each way.
+
+| | No time to live | 5 s to live |
+|---|---|---|
+| Write p99, ms | 5.4, 3.9 | 5.7, 6.6 |
+| CPU of all nodes, s | 50, 50 | 63, 67 |
+| Size when the load ended, MB | 150, 151 | 25, 25 |
+| Size 10 s later, with no reads, MB | 153, 153 | 0, 0 |
+
+Meanwhile 32 keys with 2 s to live were 22 to 31 ms late. In the simulator, a day's key on a quiet range whose leader crashed every hour was swept between 13 and 16 minutes late, and its range committed 190 entries.
+
+**Not measured:** a sweep of full-size ranges that are not in memory. It reads every value, so a few expiring keys among many others make a range read all of itself, as often as once a minute.
