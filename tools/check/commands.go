@@ -67,7 +67,8 @@ func (c *caller) send(ops ...history.Op) []history.Op {
 	} else {
 		if c.conn == nil {
 			nodes := c.r.allNodes()
-			if c.conn, _ = nodes[rand.N(len(nodes))].dialRedis(); c.conn == nil {
+			c.conn, _ = nodes[rand.N(len(nodes))].dialRedis()
+			if c.conn == nil {
 				return nil
 			}
 		}
@@ -381,7 +382,8 @@ func (r *run) scanAll(ctx context.Context, pattern string) []string {
 			r.expect(strings.HasPrefix(refusal, "ERR invalid cursor"), "SCAN got %s", refusal)
 			return nil
 		default:
-			if cursor, found = items[0], append(found, items[1:]...); cursor == "0" {
+			cursor, found = items[0], append(found, items[1:]...)
+			if cursor == "0" {
 				return found
 			}
 		}
