@@ -74,3 +74,5 @@ changes nothing on a disk that takes longer than that, such as the shared one ab
 ## Another wrong guess
 The log's files are filled with zeros in pieces of 256 KB, so the page cache holds them in units of that size, and the kernel charges a node 220 KB of output for each sync.
 That is only bookkeeping. A synced write of 12 KB took 39 to 55 µs of CPU as it is, 41 to 55 with the zeros dropped from the cache, and 36 to 43 with direct I/O.
+
+The gap was [later lengthened](cpu-budget.md), and the loop now waits through it. That entry also settles the question of short time slices.
