@@ -3,7 +3,7 @@
 **The problem.** On the machine that `grow` is judged on, a request had come to cost the nodes 41 µs at `e70ef89`, where it had cost 34 at `7da2abb`. The limit is half of
 `054a3ef`'s 68. Write p99 during the moves was 0.61 of that commit's, where the limit is 0.6.
 
-**We did not find all of the 7 µs, and that machine was not available for this work.** One cause was found and removed. The other gains trade the median write for CPU.
+**We did not find all of the 7 µs, and that machine was not available for this work.** One cause was found and removed. Further gains traded the median write for CPU, and were not kept.
 
 ## Method
 A temporary build changed its settings every second, in all nodes at once and in a shuffled order. A figure is the median of one setting's 11 to 25 seconds.
@@ -27,12 +27,12 @@ Each row adds to the one above. These are the medians of five VMs, each with 3 n
 | | CPU, µs | Rounds a second | Write p50 | Write p99 before | Write p99 during |
 |---|---|---|---|---|---|
 | As it was | 44.6 | 4,250 | 1.95 | 6.4 | 13.6 |
-| The loop waits for the disk alone in the gap too, and the key index is searched less | 42.1 | 2,200 | 2.44 | 5.8 | 13.1 |
+| **The loop waits for the disk alone in the gap too, and the key index is searched less** (kept) | 42.1 | 2,200 | 2.44 | 5.8 | 13.1 |
 | The gap is up to 1.5 ms, not 0.9 | 40.0 | 2,040 | 2.59 | 5.2 | 13.6 |
-| **The wait is up to 750 µs, not 500** (kept) | 38.9 | 1,750 | 3.04 | 7.6 | 13.8 |
+| The wait is up to 750 µs, not 500 (`7004b5b`) | 38.9 | 1,750 | 3.04 | 7.6 | 13.8 |
 
 In a second set of five runs, the last row's p99 was 0.78 to 1.34 times the second row's before the moves, and 0.75 to 1.26 times during them. So we see no change in the tail.
-On 32 cores the first and last rows gave 25.8 and 22.8 µs. The wait also sets how much work makes a round use another thread, which is now 375 µs.
+On 32 cores the first and last rows gave 25.8 and 22.8 µs. The wait also sets how much work makes a round use another thread: half of it.
 
 **The price is the median write, which is 0.8 to 1.1 ms slower on a busy node with a fast disk.** Callers who wait for their answers lose throughput in proportion, unless they are very few or very many:
 
@@ -49,6 +49,9 @@ That VM's speed varied twofold. So we ran the last two rows six more times on tw
 58 and 56. With 4,096 the medians were 83 and 92. On 12 cores of the larger VM, 1,024 callers made 111 and 119 with the old, and 121 and 112 with the new. **So 16 to 256 callers lose about 40%,** and we could not show a loss with more.
 
 We looked for a rule that spares them, and found none: to a node, 16 such callers look just like `grow`'s load.
+
+**So we took the last two rows out again.** They were two constants fitted to one benchmark's CPU limit, which they would probably still have missed. They did nothing for write p99,
+and most applications are callers who wait. The second row stays, and probably accounts for about half of the loss above; we did not measure that apart.
 
 ## Short time slices
 [An earlier trial](group-commit.md#waiting-for-a-core) had too few runs to show whether time slices of 100 µs help. Here each of six runs compared them twice, under the second and the last row above.

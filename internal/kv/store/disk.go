@@ -17,9 +17,9 @@ const (
 	// sync for which many replicas waited is followed by a gap, in which the next batch gathers.
 	// The gap is counted from the start of the sync, so a slow disk never has one. It grows with
 	// the number of replicas, so a few callers who wait for their answers hardly meet it.
-	// See journal/group-commit.md and journal/cpu-budget.md.
+	// See journal/group-commit.md.
 	syncGapPerReplica = 150 * time.Microsecond
-	maxSyncGap        = 1500 * time.Microsecond
+	maxSyncGap        = 900 * time.Microsecond
 
 	// stalledAfter is how long the disk may stand still before the node stops
 	// asking for support, and so loses its leaderships.

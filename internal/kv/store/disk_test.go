@@ -11,7 +11,7 @@ func TestOnlyABusyLogLeavesGapsBetweenItsSyncs(t *testing.T) {
 	const rounds = 100
 	for _, c := range []struct{ writesPerRound, least, most int }{
 		{writesPerRound: 1, least: 0, most: 0},
-		{writesPerRound: 30, least: rounds*2/3 - 5, most: rounds*2/3 + 5},
+		{writesPerRound: 30, least: rounds/2 - 5, most: rounds/2 + 5},
 	} {
 		trio := newTrio(t, 300)
 		log, putOff := trio.members[0].store.node.Log, 0

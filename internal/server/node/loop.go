@@ -17,7 +17,7 @@ import (
 const (
 	// maxDiskWait is how long after the start of a round the next one starts at the latest,
 	// if there is work for it. It bounds what a slow disk adds to work that does not need it.
-	maxDiskWait = 750 * time.Microsecond
+	maxDiskWait = 500 * time.Microsecond
 
 	// sendRetry is how soon a socket that was full is tried again.
 	sendRetry = time.Millisecond
