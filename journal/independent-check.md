@@ -115,3 +115,23 @@ Someone who had seen only the documents and the program listed the promises afre
 The harness's author had changed several scenarios after they failed. A second person found four of those changes weaker, and a third added the stricter forms back. One of those found the retired stores.
 Two of the added scenarios fail because their fault misses its target, and were left so.
 Not covered: a failed sync of the log alone through io_uring, old or cloned disks, zones, clocks and quorum reads.
+
+## The sixth round: expiry, upgrades, backups and recovery
+This round worked from the documents and the programs alone, and added six scenarios to [tools/check](../tools/check/README.md#expiry-upgrades-backups-and-recovery), whose README lists the promises.
+They ran 34 times, at `ca4f84b`, `68fce66`, `7b0921a`, `d17a359`, `2fe7282` and `38a604b`, beside a real 0.1.0, and recorded 16 million requests. **None had a wrong answer:** no key expired early or came back,
+every restored value had been held during its backup, and no recovery lost anything but the last writes of the spans that it listed. All six passed at `38a604b`.
+Amid faults a watched key outlived its deadline by at most 3.0 s. Without its excuses for listed spans, the check does see the writes that each recovery from lost nodes really lost.
+
+| Finding | State |
+|---|---|
+| Of eleven older scenarios that ran once at `2fe7282`, `faults-grow` failed. `status` said even, while `ranges` gave two of seven nodes 15 and 12 of 96 leaders | Open. The cause is not known, and the run was not repeated |
+| `drover split` waits in silence while its range is being moved. With `move-rate` at 300 KB it took up to 51 s. The moves are inferred from the timing | Open, and not documented |
+| One flipped bit in the largest table of a cluster's only node made `recover --allow-empty` empty every key. That table was the journal of records | As documented, and the plan said so. `recover-damage` now damages the tables of clients' keys, since that run checked nothing |
+
+Three of the 34 runs failed through mistakes in the new checks, which were corrected:
+- Reads of a backup and of scans were ordered as if they shared a connection. The saved record passes without that order.
+- The cluster of one node was made to wait for three voters.
+- Gaps were measured after the history of emptied spans had been dropped, and a node with 0.1.0 was expected to know new commands.
+
+**Not covered:** S3, changes of wall clocks, power loss, that expired keys' space comes back, RESP3, `SCAN`'s `TYPE`, `DBSIZE`, the commands that count in seconds, parts of a backup as large as 16 MiB,
+and recovery when all three copies are damaged. Lateness amid faults is held only to 10 s, and not to the documented sum for each change of leader. The `slow` and `grow` scenarios were not run in this round.
