@@ -153,8 +153,9 @@ func TestFullDisksServeReadsAndDeletesAndGetTheirSpaceBack(t *testing.T) {
 		for _, n := range c.Nodes() {
 			// A node refuses before the writes in its memory have taken their room, so the goal can be
 			// more than all the deletes free. A node that has nothing left to free does not owe that room.
-			want, data := freeWhenRefused+deleted/2, dataBytes(n)
-			if data <= filled-deleted+deleted/16 {
+			// Files that lack most of what was kept are not its data files, and prove nothing.
+			want, data, kept := freeWhenRefused+deleted/2, dataBytes(n), filled-deleted
+			if kept/2 <= data && data <= kept+deleted/16 {
 				want -= unwritten[n]
 			}
 			if free := freeBytes(n); free < want {
