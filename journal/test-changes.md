@@ -541,3 +541,20 @@ The commits that only rename were compared word by word, and change no number or
 `TestFullDisksServeReadsAndDeletesAndGetTheirSpaceBack` [could ask for more room than the deletes free](full-disk.md#a-goal-that-could-not-be-met-and-a-disk-that-was-noticed-too-late). Its load, its timing and its goal are unchanged, with one exception.
 A node whose data files have lost 15/16 of the deleted bytes does not owe the room that its accepted writes had yet to take at the refusal. The new form fails when a full disk does not flush its deletes,
 and it caught a node that was stuck in its reserve. This change was made by the author of this check, so it still needs a check of its own.
+
+## From 620a6d7 to 1982808, and the goal of the full disk
+An independent check, by reading except where a run is named. It leaves out the script `slow_leader_is_needed`. No seed, limit of `bench` or limit of a scenario changed, and no test or kept bug was removed.
+
+**The goal of the full disk (f30622f) is looser, and rightly.** The old goal counted room that accepted writes were about to take. A node is excused only that room, and only once its data files have lost 15/16 of the deleted bytes,
+where the old goal asked for half. But the excuse had no floor: if the files had moved to another directory, their size would have read zero, and any node would have passed. It now also needs the files to hold at least half of what was kept.
+That form passed its three runs. One gap remains: on an excused node, a Raft log that stays too large by up to the excused room goes unnoticed.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| The surge of `chaos` (d34b5b3), checked again | Yes. No paused node was woken while it waited for its callers. | Yes. It still waits for every caller, and judges the same counts. A node that exits meanwhile is now noticed sooner. |
+| `TestAdmissionHoldsAtEverySeverity` (f06fa4e, 2d9b8d4), checked again | No. | Stricter: every p99 that failed before still fails. Its model takes the rule for lateness from the product. It passed its one run. |
+| `TestOnlyABusyLogLeavesGapsBetweenItsSyncs` (7004b5b, 1982808) | No. It followed a constant, which was then put back. | It is as it was. |
+| The tests of the shard pool (7004b5b) | No. Their load was a literal that depended on `maxDiskWait`. | Yes. They ask for as many threads, with the same checks. |
+| The kept bug `late-leader-needs-all-accusers` (5b30139) | Its context moved. | Yes. It plants the same mistake. It was run, and its script caught it. |
+| `chaos`, on expiry (414565e) | No. | Stricter. Times to live also go through the Redis port, except in upgrades, and there are two more kept bugs. |
+| `tools/check` (2fe7282, 38a604b) | No. | Yes. The exempt buckets, the excuse for a recovery and the skip without `-old` serve only new scenarios. Keys with no Redis command go to the same checkers. A pipeline's call is now timed before it is encoded, which widens its interval by that much. |
