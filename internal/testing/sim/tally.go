@@ -33,9 +33,12 @@ type counter struct {
 	ttl    time.Duration
 	writes []*operation // The i-th adds unit(i). With a ttl, the first is a put.
 
-	// Whether each write had survived the disaster, and whether that was so without the logs of working
-	// ranges. Those go on being truncated, so a recovery that has to be repeated may not find them.
+	// Whether each write had survived the disaster, and whether that was so without the log of a working
+	// range from which the key has split. Such a log goes on being truncated.
 	survived, lasts []bool
+
+	// reachable is whether each write could still be reached when the key was first rebuilt. It is nil until then.
+	reachable []bool
 }
 
 const counterDigits = 12
@@ -100,19 +103,43 @@ func (t *tally) noteWhatSurvives() {
 	for _, r := range c.ledger.all {
 		t.working[r] = c.hasMajority(r, r.latest().Generation)
 	}
-	var all, frozen []*raftlog.Group
+	for _, n := range t.counters {
+		t.mark(n, n.survived, remnants, groupsOf(logs, nil))
+		t.mark(n, n.lasts, remnants, groupsOf(logs, func(id ranges.RangeID) bool {
+			r := c.ledger.byID[id]
+			return t.working[r] && !holds(r.latest(), n.key)
+		}))
+	}
+}
+
+// noteRebuilt looks again at what is left of the keys of a range that a recovery has just rebuilt.
+func (t *tally) noteRebuilt(d *ranges.Descriptor) {
+	remnants, logs := t.c.remains()
+	remnants = slices.DeleteFunc(remnants, func(rem remnant) bool { return rem.state.Desc.Generation.Recovery() > 0 })
+	for _, n := range t.counters {
+		if n.reachable == nil && holds(d, n.key) {
+			n.reachable = make([]bool, counterDigits)
+			t.mark(n, n.reachable, remnants, groupsOf(logs, nil))
+		}
+	}
+}
+
+// truncatedAway reports whether the entries that led to n's i-th write were only in the log of a working
+// range, which dropped them before a repeated recovery rebuilt the key.
+func (t *tally) truncatedAway(n *counter, i int) bool {
+	return t.repeated && !n.lasts[i] && n.reachable != nil && !n.reachable[i]
+}
+
+// groupsOf returns all that logs hold, except the ranges that omit selects in running stores. omit may be nil.
+func groupsOf(logs []survivingLog, omit func(ranges.RangeID) bool) (groups []*raftlog.Group) {
 	for _, log := range logs {
 		for g := range log.Groups() {
-			all = append(all, g)
-			if log.kept || !t.working[c.ledger.byID[g.ID()]] {
-				frozen = append(frozen, g)
+			if log.kept || omit == nil || !omit(g.ID()) {
+				groups = append(groups, g)
 			}
 		}
 	}
-	for _, n := range t.counters {
-		t.mark(n, n.survived, remnants, all)
-		t.mark(n, n.lasts, remnants, frozen)
-	}
+	return groups
 }
 
 // mark sets found for each of n's acknowledged writes that some remnant can reach with logs.
@@ -249,10 +276,12 @@ func (t *tally) judge(n *counter, value string, readAt time.Duration, warned boo
 		case times == 1 && answer == nil:
 			c.count("unanswered-write-kept")
 		case times == 1 || answer == nil || answer.until > readAt || mayHaveExpired:
-		case n.survived[i] && (n.lasts[i] || !t.repeated) || answer.until > t.judgedAt:
+		case n.survived[i] && !t.truncatedAway(n, i) || answer.until > t.judgedAt:
 			c.violated(Recovers, "%s is lost or has expired early, although it survived; the key holds %q", describeRequest(&op.req), value)
 		case !warned:
 			c.violated(Recovers, "%s is lost, and no span that the recovery lists holds its key", describeRequest(&op.req))
+		case n.survived[i]:
+			c.count("acknowledged-write-truncated-away")
 		default:
 			c.count("acknowledged-write-lost")
 		}
