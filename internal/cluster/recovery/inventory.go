@@ -1,7 +1,9 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -161,24 +163,36 @@ func (s *Survivor) inventory(ctx context.Context, req inventoryRequest) (invento
 	if err != nil {
 		return inventory{}, fmt.Errorf("list the files that %s has kept: %w", self.Addr, err)
 	}
-	// Files that cannot be read at all must not stand in the way for ever.
-	note := func(dir string, err error) {
-		if err != nil {
-			inv.Notes = append(inv.Notes, fmt.Sprintf("%s at %s cannot be read: %v", dir, self.Addr, err))
+	for _, dir := range data {
+		err := s.archives.withData(dir, func(data *openData) error { return inv.addData(ctx, plan.Place{Node: self.ID, Dir: dir}, data, req) })
+		if err := cmp.Or(ctx.Err(), inv.excuse(dir, self.Addr, err)); err != nil {
+			return inventory{}, err
 		}
 	}
-	for _, dir := range data {
-		note(dir, s.archives.withData(dir, func(data *openData) error { return inv.addData(ctx, plan.Place{Node: self.ID, Dir: dir}, data, req) }))
-	}
 	for _, dir := range logs {
-		note(dir, s.archives.withLog(dir, func(log *raftlog.Log) error {
+		err := s.archives.withLog(dir, func(log *raftlog.Log) error {
 			for g := range log.Groups() {
 				inv.addLog(plan.Place{Node: self.ID, Dir: dir}, g)
 			}
 			return nil
-		}))
+		})
+		if err := inv.excuse(dir, self.Addr, err); err != nil {
+			return inventory{}, err
+		}
 	}
 	return *inv, ctx.Err()
+}
+
+// excuse turns a failure to read a directory into a note if it is damage, which must not stand in the way
+// for ever. Any other failure may pass. It ends the recovery, which would give up for good what only these files hold.
+func (inv *inventory) excuse(dir, addr string, err error) error {
+	if errors.Is(err, engine.ErrAllLost) || errors.Is(err, raftlog.ErrDamaged) {
+		inv.Notes = append(inv.Notes, fmt.Sprintf("%s at %s cannot be read: %v", dir, addr, err))
+	} else if err != nil {
+		return api.Errorf(api.Refused, "cannot read %s at %s, which may hold the best copy of some keys: %v; "+
+			"mend that, or move the directory away to do without it", dir, addr, err)
+	}
+	return nil
 }
 
 func (inv *inventory) addStore(place plan.Place, st *store.Store, req inventoryRequest) {
@@ -197,8 +211,9 @@ func (inv *inventory) addStore(place plan.Place, st *store.Store, req inventoryR
 func (inv *inventory) addData(ctx context.Context, place plan.Place, data *openData, req inventoryRequest) error {
 	for _, home := range slices.SortedFunc(maps.Keys(data.records), engine.Home.Compare) {
 		state, err := statemachine.Load(home, data.records[home])
-		if err != nil {
-			return err
+		if err != nil { // The other replicas may be sound.
+			inv.Notes = append(inv.Notes, fmt.Sprintf("a replica in %s cannot be read: %v", place.Dir, err))
+			continue
 		}
 		wanted, c := req.wants(state.Desc), copyOf(place, state)
 		for _, span := range wanted {

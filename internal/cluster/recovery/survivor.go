@@ -93,7 +93,7 @@ type roll struct {
 	Members   *membership.List
 	Addresses []string
 	Bar       ranges.Bar
-	HasKept   bool // It keeps files of an earlier store, or from before damage.
+	HasKept   bool // It may keep files of an earlier store, or from before damage.
 
 	// These are empty for a node that waits to join.
 	Fences ranges.Fences
@@ -104,8 +104,8 @@ type roll struct {
 func (s *Survivor) roll(ctx context.Context, _ none) (roll, error) {
 	r := roll{Self: s.host.Self(), Retired: s.host.Retired(), Members: s.host.Members(), Addresses: s.host.Addresses(), Bar: s.host.Bar()}
 	if r.Members != nil {
-		data, _, _ := s.host.Kept(r.Members.Cluster) // The inventory reports a failure.
-		r.HasKept = len(data) > 0
+		data, logs, err := s.host.Kept(r.Members.Cluster)
+		r.HasKept = len(data)+len(logs) > 0 || err != nil // The inventory reports the failure.
 	}
 	if r.Self.ID == 0 {
 		return r, nil

@@ -16,7 +16,8 @@ type Archive struct {
 	inspected map[string]bool
 }
 
-// OpenArchive opens dir, which no one else may have open.
+// OpenArchive opens dir, which no one else may have open. It and Load fail with ErrAllLost for damage
+// that no replica outlasts. Any other error of an Archive may pass.
 func OpenArchive(dir string, opts Options) (*Archive, error) {
 	opts.OnFatal = nil
 	opts = opts.withDefaults()

@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -43,7 +44,7 @@ func TestAnArchiveGivesWhatIsSoundAndNothingElse(t *testing.T) {
 			must(t, err)
 			defer damaged.Close()
 			got, err := damaged.Load()
-			if err != nil && !engine.IsDamaged(err) {
+			if err != nil && !errors.Is(err, engine.ErrAllLost) {
 				t.Fatal(err)
 			}
 			for home, records := range got {

@@ -179,7 +179,7 @@ func (s *salvager) lookHarder(err error, foundMore bool) bool {
 // attempt returns the directory of a finished draft, or nothing after a false alarm.
 func (s *salvager) attempt() (string, error) {
 	o, err := s.openOriginal()
-	if errors.Is(err, errAllLost) && !s.mayPass(err) {
+	if errors.Is(err, ErrAllLost) && !s.mayPass(err) {
 		if err := s.checkDisk(); err != nil {
 			return "", err
 		}
@@ -197,7 +197,7 @@ func (s *salvager) attempt() (string, error) {
 		return "", nil
 	}
 	replicas, err := o.readReplicas()
-	if errors.Is(err, errAllLost) {
+	if errors.Is(err, ErrAllLost) {
 		return s.draftNothing(err)
 	} else if err != nil {
 		return "", err

@@ -18,9 +18,9 @@ import (
 	"github.com/drover-kv/drover/internal/disk/engine/blockcheck"
 )
 
-// errAllLost reports damage that no replica outlasts. Without the manifest nothing can be
+// ErrAllLost reports damage that no replica outlasts. Without the manifest nothing can be
 // found, and without the journal no replica knows how far its data reaches in its log.
-var errAllLost = errors.New("no replica can be trusted")
+var ErrAllLost = errors.New("no replica can be trusted")
 
 // An original is the damaged DB, open for a salvage to read. A read that meets damage
 // fails, but does not stop the reads after it.
@@ -75,7 +75,7 @@ func (s *salvager) openOriginal() (*original, error) {
 	o := &original{salvager: s, db: newDB(s.dir, s.opts), missing: map[string]bool{}}
 	o.db.tolerate = func(report error) { o.lastReport.Store(&report) }
 	if err := o.db.openBare(true); IsDamaged(err) || lostFiles(err) || errors.Is(err, pebble.ErrDBNotPristine) {
-		return nil, fmt.Errorf("%w: %w", errAllLost, err)
+		return nil, fmt.Errorf("%w: %w", ErrAllLost, err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -187,7 +187,7 @@ func padded(key []byte) []byte {
 func (o *original) readReplicas() ([]readableReplica, error) {
 	j, err := o.readJournal()
 	if o.explains(err) {
-		return nil, fmt.Errorf("%w: the journal: %w", errAllLost, err)
+		return nil, fmt.Errorf("%w: the journal: %w", ErrAllLost, err)
 	} else if err != nil {
 		return nil, err
 	}

@@ -292,29 +292,45 @@ func TestRecoverJoinsCopiesThatAreDamagedInDifferentPlaces(t *testing.T) {
 	})
 }
 
-// Stores whose logs are gone retire, and cannot join again without the system range.
+// A store whose log or identity is gone retires, and cannot join again without the system range.
+// Here what is left of it has the only copy of a write.
 func TestRecoverReadsStoresThatAreSetAside(t *testing.T) {
-	s := stock(t, 3, smallValues)
-	s.resume()
-	s.wait()
-	s.Node(0).Kill()
-	s.run("put", "r05/late", "only two have this")
-	for _, n := range s.Nodes()[1:] {
-		check(t, n.Stop(testContext(t)))
-	}
-	removeFiles(t, filepath.Join(s.Node(1).Dir, "store/log"))
-	s.startNodes(s.Node(0))
-	check(t, s.Node(1).Start())
-	s.wipeAndStart(s.Node(2))
-	eventually(t, func() error {
-		_, err := os.Stat(filepath.Join(s.Node(1).Dir, "set-aside-1"))
-		return err
-	})
+	for left, gone := range map[string]string{"data": "log", "log": "data"} {
+		t.Run("only the "+left, func(t *testing.T) {
+			s := stock(t, 3, smallValues)
+			s.resume()
+			s.wait()
+			s.Node(0).Kill()
+			s.run("put", "r05/late", "only two have this")
+			if left == "data" {
+				// A follower has a write only in its log until it hears of the commit. The next append tells it.
+				s.run("put", "r05/later", "this one may be lost")
+			}
+			for _, n := range s.Nodes()[1:] {
+				check(t, n.Stop(testContext(t)))
+			}
+			removeFiles(t, filepath.Join(s.Node(1).Dir, "store", gone))
+			lost := s.ids[2:]
+			if left == "log" { // A store does not retire for the loss of its data alone.
+				s.flip(s.Node(1), "../../identity.json", []byte("luster"))
+				lost = s.ids[1:]
+			}
+			s.startNodes(s.Node(0))
+			check(t, s.Node(1).Start())
+			s.wipeAndStart(s.Node(2))
+			eventually(t, func() error {
+				_, err := os.Stat(filepath.Join(s.Node(1).Dir, "set-aside-1"))
+				return err
+			})
 
-	s.prints("set-aside-1/data", "recover", lostFlag(s.ids[2]), "--yes")
-	s.sound()
-	s.reads()
-	s.prints("only two have this", "get", "r05/late")
+			if out := s.run("recover", lostFlag(lost...), "--yes"); left == "data" && !strings.Contains(out, "set-aside-1/data") {
+				t.Errorf("recover does not name the store that was set aside: %s", out)
+			}
+			s.sound()
+			s.reads()
+			s.prints("only two have this", "get", "r05/late")
+		})
+	}
 }
 
 func TestRecoverOneNodeThatHasRetiredItsStore(t *testing.T) {
