@@ -80,11 +80,15 @@ so the result shows how often each applied. From its own record of the disks it 
 ## What went wrong on the way
 - Seed 1525 killed the command between its record and its output. The next run then had nothing to do, and nobody was told which spans had lost writes. The plan now lists the spans of earlier recoveries too.
 - Seed 7041 lost a write that the check said had survived. The only copy was from before a split, and the only log that led from it to the split was a working range's, which was truncated between two attempts.
-  A fence does not stop that, since a working range must go on truncating. So the check was wrong, and now excuses such a write if the recovery had to be repeated.
+  A fence does not stop that, since a working range must go on truncating. So the check was wrong. It now excuses such a write only if the recovery was repeated and the entries were really gone:
+  see [the independent check](test-changes.md#what-a-repeated-recovery-may-lose).
+- A retired store that had kept only its log took no part while it could not join, so the writes that only that log held were lost.
+- Any failure to read kept files, even a wrong permission, was taken for damage, so `--allow-empty` could give up sound keys. Such a failure now ends the recovery.
 - The other failures of the first runs, 23 in 2,100 seeds, were faults of the new checks and stand-ins.
 
 ## What is left
 - A copy whose records, journal or manifest cannot be read is not used, although most of its keys could be. Nothing says which range they belonged to, or how much of the log they reflect.
-- The log of a retired store is used only if all of it opens.
+- The log of a retired store is used only if all of it opens. A retired store whose own copy of `identity.json` cannot be read is not used, and the plan does not mention it.
+- A disk that fails every read of kept data for longer than the engine's retries is taken for damage.
 - What the logs change in one stretch is held in memory until the stretch is installed. A node rebuilds one stretch at a time, unpaced, and the command shows no progress.
 - While a span stays unavailable, the ranges may not tile the keys, and the planner then repairs but does not balance.

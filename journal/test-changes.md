@@ -558,3 +558,31 @@ That form passed its three runs. One gap remains: on an excused node, a Raft log
 | The kept bug `late-leader-needs-all-accusers` (5b30139) | Its context moved. | Yes. It plants the same mistake. It was run, and its script caught it. |
 | `chaos`, on expiry (414565e) | No. | Stricter. Times to live also go through the Redis port, except in upgrades, and there are two more kept bugs. |
 | `tools/check` (2fe7282, 38a604b) | No. | Yes. The exempt buckets, the excuse for a recovery and the skip without `-old` serve only new scenarios. Keys with no Redis command go to the same checkers. A pipeline's call is now timed before it is encoded, which widens its interval by that much. |
+
+## Two tests of `drover recover`
+These were judged by an independent check of the recovery. It also made the two changes, so they still need a check of their own.
+
+### What a repeated recovery may lose
+After seed 7041 of `TestDisasters` failed, its check excused any lost write that needed a working range's log, once a recovery had been repeated. **The first check was wrong, and the second was too loose.**
+
+The seed was replayed at 7c97d49 with the first check, and with the logs' bounds in the trace. The only copies of the key were kept files from before a split, which had applied entries 341 and 343 of a range that still worked.
+One log of that range began after entry 304 at the first attempt, which a crash ended. Two seconds later, before the second attempt had made any change, it began after entry 361.
+The promise excepts a write if the entries before it are lost, and the same write is lost if the operator starts two seconds later. To keep the entries, a working range would have to stop truncating for as long as the operator takes,
+so the system was left alone. The guide now states the case.
+
+The second check did not ask whether the entries were gone. It also covered the log of the key's own range, if that was taken for dead by mistake, which must lose nothing.
+The check now looks at the disks again when a key is rebuilt. It excuses a write only if the recovery was repeated, the write needed the log of a working range from which the key had split, and it can no longer be reached.
+All that it excuses, the second check excused too.
+
+| Run | Second check | Now |
+|---|---|---|
+| Seed 7041 at 7c97d49 | Passes | Passes, with 11 writes excused |
+| Seeds 1 to 12,000 at 7b0921a | Not run | All pass. 2 writes are excused, in 7,247 repeated recoveries |
+| A deliberate bug: no recovery after the first reads a working range's log | Of the three seeds to the right, only 970 fails | Seeds 970, 5259 and 7894 fail, of 8,000 |
+
+### The write that a retired store did not have
+`TestRecoverReadsStoresThatAreSetAside` lost its last write in 5 of 9 runs with two threads. **The test was wrong.** It stopped two nodes straight after the write, wiped one, and removed the other's log.
+In eight more runs the disks were read before that. In the four that failed, the spared node had stored the entry but not applied it, so the test itself deleted the last copy. In the four that passed, it had applied it.
+
+A second write to the range now tells the follower of the commit, and the test requires all that it did before. A new case leaves only the log, and needs no second write. That case failed, and found [a bug](recover.md#what-went-wrong-on-the-way).
+After the fix both passed 15 runs of 15 with two threads. In three of those, all the tests of `recover` shared two cores with two busy loops, and passed.
