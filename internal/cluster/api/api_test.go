@@ -62,6 +62,29 @@ func TestClientSkipsDeadAddressAndKeepsErrors(t *testing.T) {
 	}
 }
 
+// waiting is a node that belongs to no cluster yet.
+type waiting struct{ Cluster }
+
+func (waiting) Status(context.Context) (Status, error) {
+	return Status{}, Errorf(NotBootstrapped, "waiting")
+}
+
+// `drover init` depends on this answer, also when a node that it names is not up yet.
+func TestDeadAddressDoesNotHideANodesAnswer(t *testing.T) {
+	deadServer := httptest.NewServer(nil)
+	liveServer := httptest.NewServer(Handler(waiting{}))
+	defer liveServer.Close()
+	deadServer.Close()
+	dead, live := deadServer.Listener.Addr().String(), liveServer.Listener.Addr().String()
+	for _, addrs := range [][]string{{dead, live}, {live, dead}} {
+		c := NewClient(addrs, nil)
+		if _, err := c.Status(t.Context()); CodeOf(err) != NotBootstrapped {
+			t.Errorf("with only %s up, %v gave: %v", live, addrs, err)
+		}
+		c.Close()
+	}
+}
+
 // parseOnly takes whatever request the handler has made sense of.
 type parseOnly struct{ Cluster }
 

@@ -173,7 +173,11 @@ func (c *Client) call(ctx context.Context, method, path string, in, out any) (er
 	first := int(c.current.Load())
 	for i := range c.addrs {
 		at := (first + i) % len(c.addrs)
-		err = c.callAt(ctx, method, "http://"+c.addrs[at]+Prefix+path, body, out)
+		latest := c.callAt(ctx, method, "http://"+c.addrs[at]+Prefix+path, body, out)
+		if i > 0 && errors.Is(latest, errNotSent) && !errors.Is(err, errNotSent) {
+			continue // What an earlier node said tells more than that this one is down.
+		}
+		err = latest
 		// A change that may have reached one node is not sent to a second.
 		harmless := method == http.MethodGet || errors.Is(err, errNotSent)
 		if code := CodeOf(err); code != NotBootstrapped && (code != Unavailable || !harmless) {

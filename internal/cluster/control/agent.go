@@ -206,7 +206,7 @@ func (a *Agent) ready() error {
 	default:
 	}
 	if a.identity.Load() == nil {
-		return api.Errorf(api.NotBootstrapped, "this node belongs to no cluster yet: run `drover init` once, or check its --join list")
+		return api.Errorf(api.NotBootstrapped, "this node belongs to no cluster yet: for a new cluster, run `drover init` once; otherwise ask another node, or check this one's --join list")
 	}
 	return api.Errorf(api.Unavailable, "this node is still starting: try again")
 }
