@@ -114,7 +114,7 @@ func jobCommand(cmd *cobra.Command, urlFlag string, run func(context.Context, jo
 		if asJSON {
 			return PrintJSON(os.Stdout, summary)
 		}
-		fmt.Printf("%s in %v.\n", outcome, time.Since(began).Round(100*time.Millisecond))
+		fmt.Printf("%s in %v.\n", outcome, time.Since(began).Round(10*time.Millisecond))
 		return nil
 	}
 	return cmd

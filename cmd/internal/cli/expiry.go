@@ -17,14 +17,21 @@ type ttlValue time.Duration
 func (v *ttlValue) Set(text string) error {
 	ttl, err := time.ParseDuration(text)
 	if err != nil || ttl <= 0 {
-		return errors.New("give a time to live such as 500ms, 90s or 24h")
+		return errors.New("give a time to live such as 500ms, 90s or 24h, with no unit above hours")
 	}
 	*v = ttlValue(ttl)
 	return nil
 }
 
-func (v *ttlValue) String() string { return time.Duration(*v).String() }
-func (*ttlValue) Type() string     { return "duration" }
+// String is empty while v is unset, so that the help offers no default that Set would refuse.
+func (v *ttlValue) String() string {
+	if *v == 0 {
+		return ""
+	}
+	return time.Duration(*v).String()
+}
+
+func (*ttlValue) Type() string { return "duration" }
 
 // existingKeyCommand completes cmd as one that fails unless the key in its first argument exists.
 func existingKeyCommand(cmd *cobra.Command, run func(context.Context, *client.Client, []string) (found bool, err error)) *cobra.Command {

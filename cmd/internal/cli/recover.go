@@ -109,7 +109,7 @@ func printPlan(w io.Writer, r api.Recovery) {
 		fmt.Fprintf(w, "Earlier    %s\n", describeRecovery(earlier))
 	}
 	for _, s := range r.EarlierSpans {
-		fmt.Fprintf(w, "           %v was dead then, and may have lost writes\n", s.Span())
+		fmt.Fprintf(w, "           %v could not commit then, and may have lost writes\n", s.Span())
 	}
 	fmt.Fprintf(w, "Survivors  %s\n", nodeList(r.Survivors))
 	if len(r.Lost) > 0 {

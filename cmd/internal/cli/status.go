@@ -71,6 +71,13 @@ func printStatus(w io.Writer, s api.Status) {
 	fmt.Fprintf(w, "Ranges   %d, %s\n", s.Ranges, health)
 	if s.Unavailable > 0 {
 		fmt.Fprintln(w, "         `drover ranges --unavailable` lists the keys that cannot be served")
+		if s.SystemRange != nil && s.SystemRange.Unavailable != "" {
+			fmt.Fprintln(w, "         The count includes the system range, which holds none of your keys and is not in that list")
+		}
+		fmt.Fprintln(w, "         Start any missing node with its directory. If the disks are gone for good, see `drover recover --help`")
+	}
+	if s.Restoring != "" {
+		fmt.Fprintf(w, "Restore  unfinished, of backup %s: keep clients away, and if `drover restore` has stopped, run it again\n", s.Restoring)
 	}
 	fmt.Fprintf(w, "Load     %s\n", balance)
 	fmt.Fprintf(w, "Moves    %s\n", moveSummary(s.Moves, s.Planner != 0))

@@ -15,15 +15,10 @@ import (
 	"github.com/drover-kv/drover/internal/routing/router"
 )
 
-const (
-	// restoreKey is where the system range keeps the Restore, as JSON. Its value is empty if there is none.
-	restoreKey = "restore"
+// systemTimeout bounds one request to the system range.
+const systemTimeout = 5 * time.Second
 
-	// systemTimeout bounds one request to the system range.
-	systemTimeout = 5 * time.Second
-)
-
-// A Restore is the record of an unfinished restore. The zero Restore means that there is none.
+// A Restore is the record of an unfinished restore, kept under api.RestoreKey. The zero Restore means that there is none.
 type Restore struct {
 	Backup archive.ID `json:"backup"`
 	// Run identifies the command that owns the restore. A command that resumes it takes it over.
@@ -69,7 +64,7 @@ func readRestore(ctx context.Context, db *router.Router) (r Restore, stored bool
 func onSystemRange(ctx context.Context, db *router.Router, req wire.Request) (wire.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, systemTimeout)
 	defer cancel()
-	req.Range, req.Key = ranges.SystemRange, []byte(restoreKey)
+	req.Range, req.Key = ranges.SystemRange, []byte(api.RestoreKey)
 	return settled(db.Do(ctx, req))
 }
 

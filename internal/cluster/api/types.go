@@ -36,7 +36,14 @@ type Status struct {
 	Nodes       []Node        `json:"nodes"` // By ID.
 
 	Recoveries []RecoveryRecord `json:"recoveries,omitempty"` // All that the cluster has had.
+	// Restoring is the ID of the backup whose restore is running or was interrupted. It is empty
+	// if there is none, and also while the system range does not answer.
+	Restoring string `json:"restoring,omitempty"`
 }
+
+// RestoreKey is where the system range keeps the record of an unfinished restore. That is a JSON
+// object whose field "backup" is the backup's ID. The value is empty or missing if there is none.
+const RestoreKey = "restore"
 
 // Settled reports whether every range is known to have a leader and three voters that keep up.
 func (s Status) Settled() bool {

@@ -82,7 +82,12 @@ func (a *Agent) servePlanner() {
 	asPlanner(a, callReport, func(p planner, _ context.Context, r report.Report) (report.Reply, error) {
 		return p.Report(r), nil
 	})
-	asPlanner(a, callStatus, func(p planner, ctx context.Context, _ rpc.None) (api.Status, error) { return p.Status(ctx) })
+	asPlanner(a, callStatus, func(p planner, ctx context.Context, _ rpc.None) (api.Status, error) {
+		restoring := a.restoring(ctx)
+		s, err := p.Status(ctx)
+		s.Restoring = restoring
+		return s, err
+	})
 	asPlanner(a, callMoves, func(p planner, ctx context.Context, _ rpc.None) (api.Moves, error) { return p.Moves(ctx) })
 	asPlanner(a, callRanges, func(p planner, ctx context.Context, q api.RangeQuery) (report.Ranges, error) {
 		return p.Ranges(ctx, q)

@@ -54,7 +54,7 @@ func (h herd) Status(context.Context) (api.Status, error) {
 		})
 	}
 	if h.troubled {
-		s.Unavailable, s.UnderReplicated = 2, 3700
+		s.Unavailable, s.UnderReplicated, s.Restoring = 2, 3700, "10844a7a8d2a0b59"
 		s.Nodes[20].State, s.Nodes[33].Slow = api.Suspect, true
 	}
 	return s, nil
@@ -163,7 +163,7 @@ func TestGrowing(t *testing.T) {
 
 func TestTrouble(t *testing.T) {
 	render(t, serve(t, api.Handler(herd{troubled: true})), 3,
-		`id="headline">2 ranges unavailable`, "1 node suspect (n21", "1 node slow (n34", "3,700 ranges short", "Stuck: the target is silent",
+		`id="headline">2 ranges unavailable`, "1 node suspect (n21", "1 node slow (n34", "3,700 ranges short", "Stuck: the target is silent", "A restore is unfinished",
 		`<td>r88</td><td><code>"order/7" to `, "no majority", "n21 (unreachable)", "<span>2 ranges</span>", `<td class="u-value">4,321</td>`)
 }
 

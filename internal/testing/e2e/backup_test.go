@@ -353,8 +353,17 @@ func TestRestoreResumes(t *testing.T) {
 		}
 		return 0
 	})
+	eventually(t, func() error {
+		if out := c.run("status"); !strings.Contains(out, "Restore  unfinished") {
+			return fmt.Errorf("the status hides the unfinished restore:\n%s", out)
+		}
+		return nil
+	})
 	c.refuses("another backup", "restore", "--from", s3URL+"-again")
 	c.prints("Resumed after 1 of", "restore", "--from", s3URL)
+	if s := c.status(); s.Restoring != "" {
+		t.Errorf("the status still shows a restore of %s", s.Restoring)
+	}
 	c.contents().mustEqual(t, want)
 	c.sound()
 }

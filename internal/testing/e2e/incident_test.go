@@ -44,6 +44,7 @@ func TestTheLastNodeSaysWhatItKnows(t *testing.T) {
 		t.Errorf("unavailable: %+v", list)
 	}
 	c.prints(lost[0].ID().String()+"(unreachable)", "ranges", "--unavailable")
+	c.prints("includes the system range", "status")
 	c.prints("no planner", "moves")
 	c.prints("lost the planner", "events")
 

@@ -15,11 +15,12 @@ function troubles(status, blocked) {
     const nodes = members.filter(test), names = nodes.slice(0, 8).map(n => nodeName(n.id)).join(', ');
     add(nodes.length, 'warn', `${plural(nodes.length, 'node')} ${what}`, `${names}${nodes.length > 8 ? ' and more' : ''}: ${detail}`);
   };
-  add(status.unavailable, 'bad', `${plural(status.unavailable, 'range')} unavailable`, 'they are listed below');
+  add(status.unavailable, 'bad', `${plural(status.unavailable, 'range')} unavailable`, 'start any missing node with its directory; if the disks are gone for good, see "drover recover --help"');
+  add(status.restoring, 'warn', 'A restore is unfinished', 'keep clients away, and if "drover restore" has stopped, run it again');
   add(!status.planner, 'warn', 'No planner', 'nothing is repaired or moved, and sizes are unknown, until most of the system range\'s nodes are back');
   add(status.planner && status.stale, 'warn', 'These figures may be old or partial', status.stale);
   addNodes(n => n.state === 'dead', 'dead', 'replicas are replaced wherever a range has a majority');
-  addNodes(n => n.state === 'suspect', 'suspect', 'replicas are replaced after dead-after');
+  addNodes(n => n.state === 'suspect', 'suspect', 'after dead-after, replicas are replaced wherever a range has a majority');
   add(status.under_replicated, 'warn', `${plural(status.under_replicated, 'range')} short of replicas`, 'fewer than three voters keep up');
   // Nodes that are down and unreachable have been named above.
   const lacksVoters = n => n.missing && !(isDown(n) && n.missing_reason === 'unreachable');
