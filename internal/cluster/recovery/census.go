@@ -68,6 +68,10 @@ func takeCensus(ctx context.Context, env Env, self string, named []api.NodeName)
 			return nil, api.Errorf(api.Refused, "%v answers other nodes, but not %s: mend the network between them", id, self)
 		}
 	}
+	if len(c.survivors)+len(c.joining) == 0 {
+		return nil, api.Errorf(api.Refused, "no node that answers has a store or kept files, so there is nothing to recover from: "+
+			"start one that has, or restore a backup into a new cluster")
+	}
 	if c.interrupted() { // It may have retired its lost stores already.
 		lost = append(lost, c.Bar.Lost...)
 		slices.Sort(lost)

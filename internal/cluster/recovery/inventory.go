@@ -16,6 +16,7 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/recovery/plan"
 	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/disk/identity"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 	"github.com/drover-kv/drover/internal/kv/store"
@@ -23,11 +24,19 @@ import (
 
 // KeptFiles are what a node has kept of stores that it retired, and of its data from before damage.
 type KeptFiles interface {
-	// Kept names the directories that hold a cluster's data, and those that hold its logs.
-	Kept(wire.ClusterID) (data, logs []string, err error)
-	// These open one of them, and change nothing that it holds.
+	Kept(wire.ClusterID) (Kept, error)
+	// These open one of the directories, and change nothing that it holds.
 	OpenData(dir string) (Archive, error)
 	OpenLog(dir string) (*raftlog.Log, error)
+}
+
+// Kept names the directories of a node's kept files.
+type Kept struct {
+	Data, Logs []string // Of the cluster that was asked about.
+
+	// Unidentified are the retired stores whose identity does not read, each with the failure.
+	// They may be another cluster's, so they are never used.
+	Unidentified map[string]error
 }
 
 // A reader is the data of a store or of an Archive.
@@ -159,17 +168,23 @@ func (s *Survivor) inventory(ctx context.Context, req inventoryRequest) (invento
 		}
 	}
 	s.archives.close() // The directories may have changed since.
-	data, logs, err := s.host.Kept(req.Cluster)
+	kept, err := s.host.Kept(req.Cluster)
 	if err != nil {
 		return inventory{}, fmt.Errorf("list the files that %s has kept: %w", self.Addr, err)
 	}
-	for _, dir := range data {
+	for _, dir := range slices.Sorted(maps.Keys(kept.Unidentified)) {
+		err := fmt.Errorf("its identity is unknown, so none of its keys can be used: %w", kept.Unidentified[dir])
+		if err := inv.excuse(dir, self.Addr, err); err != nil {
+			return inventory{}, err
+		}
+	}
+	for _, dir := range kept.Data {
 		err := s.archives.withData(dir, func(data *openData) error { return inv.addData(ctx, plan.Place{Node: self.ID, Dir: dir}, data, req) })
 		if err := cmp.Or(ctx.Err(), inv.excuse(dir, self.Addr, err)); err != nil {
 			return inventory{}, err
 		}
 	}
-	for _, dir := range logs {
+	for _, dir := range kept.Logs {
 		err := s.archives.withLog(dir, func(log *raftlog.Log) error {
 			for g := range log.Groups() {
 				inv.addLog(plan.Place{Node: self.ID, Dir: dir}, g)
@@ -186,7 +201,7 @@ func (s *Survivor) inventory(ctx context.Context, req inventoryRequest) (invento
 // excuse turns a failure to read a directory into a note if it is damage, which must not stand in the way
 // for ever. Any other failure may pass. It ends the recovery, which would give up for good what only these files hold.
 func (inv *inventory) excuse(dir, addr string, err error) error {
-	if errors.Is(err, engine.ErrAllLost) || errors.Is(err, raftlog.ErrDamaged) {
+	if errors.Is(err, engine.ErrAllLost) || errors.Is(err, raftlog.ErrDamaged) || errors.Is(err, identity.ErrDamaged) {
 		inv.Notes = append(inv.Notes, fmt.Sprintf("%s at %s cannot be read: %v", dir, addr, err))
 	} else if err != nil {
 		return api.Errorf(api.Refused, "cannot read %s at %s, which may hold the best copy of some keys: %v; "+

@@ -11,6 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/disk/identity"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
@@ -21,6 +22,7 @@ type retiredHost struct {
 	Host
 	Archive
 	listErr, dataErr, logErr error
+	identityErr              error // Of another retired store.
 	readErr                  error // Of the first replica's keys.
 	badRecords               bool  // Of the first replica.
 }
@@ -32,13 +34,16 @@ func (h retiredHost) Addresses() []string       { return nil }
 func (h retiredHost) Bar() ranges.Bar           { return ranges.Bar{} }
 func (h retiredHost) Close()                    {}
 
-func (h retiredHost) Kept(wire.ClusterID) (data, logs []string, err error) {
+func (h retiredHost) Kept(wire.ClusterID) (Kept, error) {
+	kept := Kept{Data: []string{"data"}}
 	if h.listErr != nil {
-		return nil, nil, h.listErr
+		return Kept{}, h.listErr
 	} else if h.logErr != nil {
-		logs = []string{"log"}
+		kept.Logs = []string{"log"}
+	} else if h.identityErr != nil {
+		kept.Unidentified = map[string]error{"other": h.identityErr}
 	}
-	return []string{"data"}, logs, nil
+	return kept, nil
 }
 
 func (h retiredHost) OpenData(string) (Archive, error)     { return h, h.dataErr }
@@ -76,6 +81,8 @@ func TestAnInventoryLeavesOutOnlyWhatIsDamaged(t *testing.T) {
 		"data without files":             {host: retiredHost{dataErr: noData}},
 		"a damaged log":                  {host: retiredHost{logErr: fmt.Errorf("opening: %w", raftlog.ErrDamaged)}, copies: 2},
 		"one replica's records":          {host: retiredHost{badRecords: true}, copies: 1},
+		"a damaged identity":             {host: retiredHost{identityErr: identity.ErrDamaged}, copies: 2},
+		"no permission for an identity":  {host: retiredHost{identityErr: syscall.EACCES}, fails: true},
 		"no permission":                  {host: retiredHost{dataErr: syscall.EACCES}, fails: true},
 		"too many open files for a read": {host: retiredHost{readErr: syscall.EMFILE}, fails: true},
 		"an outage of the log's disk":    {host: retiredHost{logErr: raftlog.ErrOutage}, fails: true},

@@ -104,8 +104,8 @@ type roll struct {
 func (s *Survivor) roll(ctx context.Context, _ none) (roll, error) {
 	r := roll{Self: s.host.Self(), Retired: s.host.Retired(), Members: s.host.Members(), Addresses: s.host.Addresses(), Bar: s.host.Bar()}
 	if r.Members != nil {
-		data, logs, err := s.host.Kept(r.Members.Cluster)
-		r.HasKept = len(data)+len(logs) > 0 || err != nil // The inventory reports the failure.
+		kept, err := s.host.Kept(r.Members.Cluster)
+		r.HasKept = len(kept.Data)+len(kept.Logs)+len(kept.Unidentified) > 0 || err != nil // The inventory reports the failure.
 	}
 	if r.Self.ID == 0 {
 		return r, nil

@@ -21,6 +21,7 @@ type SetAsideStore struct {
 	// Identity is the store's own, as of its retirement. If the directory's identity file
 	// was lost, it is as of the store's first boot, and failing that it is zero.
 	Identity Identity
+	Err      error // Why Identity is zero: ErrDamaged, or a failure that may pass.
 }
 
 // Retire gives up the store's identity for good; SetAside then moves its files, which
@@ -77,7 +78,10 @@ func (d *Dir) SetAsideStores() (stores []SetAsideStore, err error) {
 	for _, entry := range entries {
 		if strings.HasPrefix(entry.Name(), asidePrefix) {
 			s := SetAsideStore{Path: filepath.Join(d.path, entry.Name())}
-			s.Identity, _ = Read(s.Path) // A store whose identity cannot be read has none.
+			s.Identity, s.Err = Read(s.Path)
+			if errors.Is(s.Err, fs.ErrNotExist) {
+				s.Err = fmt.Errorf("%w: %s is missing", ErrDamaged, filepath.Join(s.Path, identityFile))
+			}
 			if info, err := entry.Info(); err == nil {
 				s.Time = info.ModTime()
 			}

@@ -70,23 +70,28 @@ func (d recoveryDisk) SaveReport(report api.Recovery) error {
 }
 
 // Kept names directories relative to the node's own.
-func (d recoveryDisk) Kept(cluster wire.ClusterID) (data, logs []string, err error) {
-	data, err = engine.KeptDirs(d.dir.PartPath(dataPart), engine.Options{})
+func (d recoveryDisk) Kept(cluster wire.ClusterID) (recovery.Kept, error) {
+	var logs []string
+	unidentified := map[string]error{}
+	data, err := engine.KeptDirs(d.dir.PartPath(dataPart), engine.Options{})
 	if err != nil && !os.IsNotExist(err) { // A node that waits to join has no store.
-		return nil, nil, err
+		return recovery.Kept{}, err
 	}
 	stores, err := d.dir.SetAsideStores()
 	if err != nil {
-		return nil, nil, err
+		return recovery.Kept{}, err
 	}
 	for _, s := range stores {
+		if s.Err != nil {
+			unidentified[filepath.Base(s.Path)] = s.Err
+		}
 		if s.Identity.Node == 0 || s.Identity.Cluster != cluster {
 			continue
 		}
 		earlier, _ := engine.KeptDirs(filepath.Join(s.Path, dataPart), engine.Options{}) // Opening the data will fail likewise.
 		data, logs = append(append(data, filepath.Join(s.Path, dataPart)), earlier...), append(logs, filepath.Join(s.Path, logPart))
 	}
-	return d.relative(data), d.relative(logs), nil
+	return recovery.Kept{Data: d.relative(data), Logs: d.relative(logs), Unidentified: unidentified}, nil
 }
 
 // relative returns those of paths that exist, relative to the node's directory.

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -339,6 +340,33 @@ func TestRecoverOneNodeThatHasRetiredItsStore(t *testing.T) {
 	check(t, s.Node(0).Start())
 	s.run("recover", lostFlag(s.ids[0]), "--yes")
 	s.reads()
+}
+
+// Files without an identity may be another cluster's, so a recovery cannot use them. The operator must
+// hear of them before giving up the keys that they may hold.
+func TestRecoverNamesAStoreThatItCannotIdentify(t *testing.T) {
+	s := stock(t, 1, smallValues)
+	s.flip(s.Node(0), "../../identity.json", []byte("luster"))
+	s.flip(s.Node(0), "../identity.json", []byte("luster"))
+	files := dataFiles(t, filepath.Join(s.Node(0).Dir, "store"))
+	check(t, s.Node(0).Start())
+
+	s.prints("set-aside-1", "recover", lostFlag(s.ids[0]), "--allow-empty")
+	report := s.recovery(lostFlag(s.ids[0]), "--allow-empty", "--yes")
+	if report.Rebuilt > 0 || report.Emptied == 0 || len(report.Notes) != 1 || !strings.Contains(report.Notes[0], "set-aside-1") {
+		t.Errorf("the report is %+v", report)
+	}
+	if !maps.Equal(dataFiles(t, filepath.Join(s.Node(0).Dir, "set-aside-1")), files) {
+		t.Error("the files that were left out have changed")
+	}
+}
+
+func TestRecoverRefusesWhenNothingIsLeft(t *testing.T) {
+	s := stock(t, 1, smallValues)
+	s.flip(s.Node(0), "../../identity.json", []byte("luster"))
+	check(t, os.RemoveAll(filepath.Join(s.Node(0).Dir, "store")))
+	check(t, s.Node(0).Start())
+	s.refuses("nothing to recover from", "recover", lostFlag(s.ids[0]), "--allow-empty", "--yes")
 }
 
 func TestRecoverFinishesAnUpgrade(t *testing.T) {

@@ -198,8 +198,8 @@ func (s survivor) SaveFences(fences ranges.Fences) (err error) {
 	return err
 }
 
-func (s survivor) Kept(wire.ClusterID) (data, logs []string, err error) {
-	return slices.Sorted(maps.Keys(s.keptData)), slices.Sorted(maps.Keys(s.keptLogs)), nil
+func (s survivor) Kept(wire.ClusterID) (recovery.Kept, error) {
+	return recovery.Kept{Data: slices.Sorted(maps.Keys(s.keptData)), Logs: slices.Sorted(maps.Keys(s.keptLogs))}, nil
 }
 
 func (s survivor) OpenLog(dir string) (*raftlog.Log, error) {
