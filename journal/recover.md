@@ -84,11 +84,13 @@ so the result shows how often each applied. From its own record of the disks it 
   see [the independent check](test-changes.md#what-a-repeated-recovery-may-lose).
 - A retired store that had kept only its log took no part while it could not join, so the writes that only that log held were lost.
 - Any failure to read kept files, even a wrong permission, was taken for damage, so `--allow-empty` could give up sound keys. Such a failure now ends the recovery.
+- A retired store whose own copy of `identity.json` did not read was left out in silence, also under `--allow-empty`. Damage to that file now gives a note, and any other failure a refusal.
+  The test for this also found that a recovery with no store and no kept files divided by zero. It now refuses.
 - The other failures of the first runs, 23 in 2,100 seeds, were faults of the new checks and stand-ins.
 
 ## What is left
 - A copy whose records, journal or manifest cannot be read is not used, although most of its keys could be. Nothing says which range they belonged to, or how much of the log they reflect.
-- The log of a retired store is used only if all of it opens. A retired store whose own copy of `identity.json` cannot be read is not used, and the plan does not mention it.
+- The log of a retired store is used only if all of it opens. A retired store whose own copy of `identity.json` cannot be read is not used, since it may be another cluster's. The plan names it.
 - A disk that fails every read of kept data for longer than the engine's retries is taken for damage.
 - What the logs change in one stretch is held in memory until the stretch is installed. A node rebuilds one stretch at a time, unpaced, and the command shows no progress.
 - While a span stays unavailable, the ranges may not tile the keys, and the planner then repairs but does not balance.
