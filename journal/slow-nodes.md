@@ -7,7 +7,7 @@ orders to the very node that was too slow to follow them. And when a disk that a
 ## Noticing
 [The measure of health](health.md) is how promptly a node acknowledges, as its peers see it. We meant to use the delays of real acknowledgements, and rejected that on paper.
 A node that only leads acknowledges nothing, one that leads nothing observes nothing, and a replica that catches up is late on a node that is well. So while there are writes,
-each node sends each peer a **probe** every 7 ms, in the same queues as Raft's messages. An idle cluster sends none. Five times a second it compares its peers (`health/delay.go`).
+each node sends each peer a **probe** every 7 ms, in the same queues as Raft's messages. An idle cluster sends none, and a peer that is 400 ms behind gets only ten a second. Five times a second it compares its peers (`health/delay.go`).
 
 | A peer is late in a window if | Why |
 |---|---|
@@ -24,7 +24,7 @@ The sync's length is the one figure that a node states about itself, in its answ
 1. **Accuse.** Beats tell a peer that it is slow. A leader whose followers all say so hands over, without the planner.
 2. **Shun.** If the queue is over 400 ms, the peer's beats also renew neither the promise nor the echo. Its leases run out as if it were dead, so they need no new argument.
    A leader that hears this steps down at once, which saves the wait.
-3. **Pardon.** Two leaderless replicas that hear each other for 600 ms have their nodes support each other again. Otherwise two survivors that shun each other would never elect.
+3. **Pardon.** Two leaderless replicas that hear each other for 600 ms have their nodes support each other again. Otherwise two survivors that shun each other would never elect. No pardon holds for a node that [hears nothing](bugs.md).
 4. **The planner** gives a node that most peers accuse no replicas and no leaders. After 6 s it takes any leaders that are left, and moves one replica of each range with two such nodes.
    Voters that stay missing are replaced after `dead-after`, as before.
 

@@ -33,7 +33,7 @@ func (t *Tracker) Probe(now clock.Time, logged uint64, send func(ranges.NodeID, 
 	t.probedLog, t.reprobe, t.probeAt = logged, false, 0
 	probe := &wire.Probe{Sent: now}
 	for _, p := range t.order {
-		if p.shared > 0 && p.heardLately(now) {
+		if p.shared > 0 && p.heardLately(now) && !p.delays.Swamped(now) {
 			p.delays.Probed(now)
 			send(p.Node, probe)
 		}
@@ -94,8 +94,12 @@ func (t *Tracker) Shunned(p *Peer, now clock.Time) bool {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return !p.pardon.Holds(now)
+	return !p.pardon.Holds(now) || !p.hears()
 }
+
+// hears reports whether p's heartbeats show that this node's reach it. Otherwise no pardon holds for p: it
+// could not be part of this node's majority, and could not answer a follower that asks whether it still leads.
+func (p *Peer) hears() bool { return p.live || p.Accuses() }
 
 // finding returns what this node's heartbeats tell p of its speed.
 func (t *Tracker) finding(p *Peer, now clock.Time) health.Speed {
