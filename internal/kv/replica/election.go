@@ -111,6 +111,9 @@ func (r *Replica) seekLeader() {
 // A voter whose node is out of touch with this one has no place in the order: it is often the leader
 // that has just stepped down for that very reason. Voters whose nodes abstain from leading come after
 // the rest, and a leader that has just made way for another comes last of all.
+//
+// In a joint range, the voters that stay come before the two that change places. A range has a majority
+// although both of those are faulty, and it has no time to find that out by electing each in turn.
 func (r *Replica) campaignDelay() time.Duration {
 	if r.wasIgnored && r.madeWay != r.id && r.env.Peers.Abstains(r.env.Now()) {
 		return r.jitter(electionTime/10) + ranges.Copies*electionTime // Another node may abstain for a fault that has ended.
@@ -125,7 +128,7 @@ func (r *Replica) campaignDelayWithout(loser ranges.ReplicaID) time.Duration {
 	if r.madeWay == r.id {
 		return moment + (ranges.Copies+1)*electionTime
 	}
-	abstains := r.env.Peers.Abstains(r.env.Now())
+	own := campaignRank(r.self().Role, r.env.Peers.Abstains(r.env.Now()))
 	var ahead, alike, place uint64
 	for _, other := range r.state.Desc.Replicas {
 		if other.ID == r.id {
@@ -135,13 +138,24 @@ func (r *Replica) campaignDelayWithout(loser ranges.ReplicaID) time.Duration {
 		}
 		switch peer := r.env.Peers.Peer(other.Node); {
 		case other.Role == ranges.Learner || other.ID == r.madeWay || other.ID == loser || peer.GivenEpoch() == 0 || !peer.Live():
-		case peer.Abstains() == abstains:
+		case campaignRank(other.Role, peer.Abstains()) == own:
 			alike++
-		case abstains:
+		case campaignRank(other.Role, peer.Abstains()) < own:
 			ahead++
 		}
 	}
 	return moment + time.Duration(ahead+(place+uint64(r.Range()))%alike)*electionTime
+}
+
+// campaignRank orders the kinds of voter. A lower rank campaigns sooner.
+func campaignRank(role ranges.Role, abstains bool) (rank int) {
+	if abstains {
+		rank = 2
+	}
+	if role != ranges.Voter {
+		rank++
+	}
+	return rank
 }
 
 // compareCandidate compares this replica's log with that of a candidate that asks for a pre-vote.
