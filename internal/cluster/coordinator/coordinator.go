@@ -255,6 +255,7 @@ func (c *Coordinator) absorb(r *report.Report) report.Reply {
 		c.write.Add(&r.Vitals.Write)
 		c.read.Add(&r.Vitals.Read)
 		c.failures.Add(r.Vitals.Failures)
+		n.leadsOutage = c.leadsOutage(now, n.id)
 	}
 	c.ledger.enter(r.Node, r.Run, r.Counts.Moves)
 	reply.Survey = n.wantsSurvey(now, c.planner.Totals(n.id)) || reply.Survey

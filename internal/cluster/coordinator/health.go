@@ -125,6 +125,16 @@ func (c *Coordinator) out(now clock.Time, id ranges.RangeID) bool {
 	return known && now.Sub(o.since) >= o.grace
 }
 
+// leadsOutage reports whether a node is the last known leader of a range that is out.
+func (c *Coordinator) leadsOutage(now clock.Time, node ranges.NodeID) bool {
+	for id := range c.outages {
+		if r, _ := c.planner.Report(id); r.Leader == node && c.out(now, id) {
+			return true
+		}
+	}
+	return false
+}
+
 // A countdown is how far a node has come toward dead-after or forget-after. Countdowns are kept in the
 // system range, so that each planner goes on where the last one stopped. They are
 // durations, so no two clocks are compared, and time without a planner is not counted.

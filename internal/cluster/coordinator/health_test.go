@@ -147,6 +147,32 @@ func TestARestartedNodeLeadsNothing(t *testing.T) {
 	}
 }
 
+// A report that its sender had given up on arrives after a newer one, and says that the sender does not lead
+// a range. The range is idle, so only a survey would mention it again.
+func TestALateReportLeavesNoRangeUnavailable(t *testing.T) {
+	r := newRig(t)
+	late, survey := *r.reports[2], *r.reports[2]
+	late.Loads = []report.Load{{Range: ranges.FirstRange}}
+	survey.Loads = []report.Load{{Range: ranges.FirstRange, Leads: true}}
+	r.Report(late)
+	r.pass(2 * time.Second)
+	if s := r.status(); s.Unavailable != 1 {
+		t.Fatalf("the late report was not believed, so this test shows nothing: %+v", s)
+	}
+	for range 10 {
+		r.now = r.now.Add(report.Interval)
+		for _, rep := range r.reports {
+			if r.Report(*rep).Survey && rep.Node == 2 {
+				r.Report(survey)
+			}
+		}
+		r.Plan()
+	}
+	if s := r.status(); s.Unavailable != 0 {
+		t.Errorf("got %+v", s)
+	}
+}
+
 func TestARestartedNodeIsNotCountedOnUntilItsPeersHaveSpoken(t *testing.T) {
 	r := newRig(t)
 	r.reports[3].Run++

@@ -21,7 +21,7 @@ const (
 	// sending their full reports.
 	surveyTime = 10 * time.Second
 
-	// A node whose replica count disagrees with the view for this long is asked
+	// A node that disagrees with the view for this long is asked
 	// to go through its replicas. The wait doubles while that does not help.
 	firstSurveyWait   = 3 * time.Second
 	longestSurveyWait = time.Minute
@@ -55,8 +55,9 @@ type node struct {
 	counts   report.Counts
 	vitals   report.Vitals
 
-	agreed     clock.Time // When its replica count last agreed with the view, or had a reason not to.
-	surveyWait time.Duration
+	leadsOutage bool       // At its last vitals, the view had it lead a range that is unavailable.
+	agreed      clock.Time // When it last agreed with the view, or had a reason not to. See wantsSurvey.
+	surveyWait  time.Duration
 
 	slow bool // Most of its peers find it slow.
 }
@@ -73,12 +74,14 @@ func (n *node) hear(now clock.Time, r *report.Report, tenure report.Tenure) {
 }
 
 // wantsSurvey reports whether n should report all its replicas again, because its own count of them
-// has long differed from the planner's. That finds replicas that no news would ever reach, such as
-// one that was installed just after its removal had been announced.
+// has long differed from the planner's, or a range that it is said to lead has long been unavailable. That
+// corrects what no news would ever reach: a replica that was installed just after its removal had been
+// announced, or an idle range of which a late report has overwritten a newer one.
 func (n *node) wantsSurvey(now clock.Time, t placement.Totals) bool {
-	if n.counts.Replicas == t.Replicas || t.Incoming+t.Outgoing > 0 || !n.surveyed || n.backlog {
+	agrees := n.counts.Replicas == t.Replicas && !n.leadsOutage
+	if agrees || t.Incoming+t.Outgoing > 0 || !n.surveyed || n.backlog {
 		n.agreed = now
-		if n.counts.Replicas == t.Replicas {
+		if agrees {
 			n.surveyWait = firstSurveyWait
 		}
 		return false
