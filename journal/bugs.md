@@ -229,5 +229,22 @@ the other two seemed to be a quorum without it, which the stalled one was not. A
 off for the pre-votes. Now a slow leader stays while the others need it (`slow_leader_is_needed`), and a candidate waits as long for votes as for pre-votes (`slow_voter_votes_in_time`). Seed 15789 found these.
 The fixes redraw that seed, so its passing proves nothing. We replayed it with only some of them, which left the run alone until the faults were in place. The first range then answered, but **the seed still failed in each such replay:** a leader
 that its one live follower shuns still steps down, and an election and a write take at least four round trips through a backlog of a second. That case remains.
-Of the seeds from 10001 to 22000, that one failed before the fixes, and two others after them, so the fixes show no gain in the rate. **Both are open.** In 12258, which has no expiring keys, one voter is deaf and another over a second behind.
+Of the seeds from 10001 to 22000, that one failed before the fixes, and two others after them, so the fixes show no gain in the rate. Both are dealt with below. In 12258, which has no expiring keys, one voter is deaf and another over a second behind.
 In 14243 a leader whose storage takes nothing in holds a joint range for 2.8 s, and its successor's appends are lost for 2 s more. None gave a wrong answer.
+
+**Three silences of over 5 s.** Seeds 5451 and 14243 failed among the first 20,000 at `d34f21e`, and 12258 a little earlier. The fixes redraw them, so we replayed each on its own commit with the fixes switched on only when its probe began. All three then passed.
+- *Probes kept a starved voter 2 s behind* (12258). It could handle 280 messages a second, and about three in four were probes or their answers. A vote took longer than any candidate waits.
+  A peer that is 400 ms behind now gets ten probes a second; `probes_swamp_no_voter`. Its queue then stayed under 630 ms. A lower threshold would shorten it further, but would change what the measure of slowness sees on real nodes, which we did not measure.
+  **This is not the end of it.** With the fix switched on when the starvation began, the seed ran differently and failed: a leader's appends were lost for 2.4 s, and the next election went through that queue.
+- *A joint range elected both of its faulty voters in turn* (14243). The incoming one applied nothing and held the range for 2.8 s, and then the outgoing one lost its appends for 2 s. Only a joint range has a majority with two faulty voters, and only if they are those two.
+  The voters that stay now campaign first; `staying_voter_stands_first`. A changing voter can still win if its log is longer, or if the others abstain. We did not shorten either wait, since that would move leaderships in every overload.
+- *A late append bound a follower to a leader that had restarted without its data* (5451). Such a replica tells those that it hears from that it no longer leads, but this node heard nothing. Its peers shunned it for that, which would have freed the follower, but they had pardoned it during the election.
+  No pardon now holds for a node that shows no sign of hearing; `deaf_node_gets_no_pardon`. **One case remains,** which a script showed and no seed has. If only that range's messages to the node are lost, nobody shuns it, and the followers stay bound until it hears from one or gets the range map.
+  To close that, an append would have to name its sender's boot, which changes a format.
+
+**A late report had the status call a sound range unavailable, for as long as it stayed idle.** Reports have no order. The planner took word that a node did not lead a range after newer word that it did, and nothing mentioned the range again.
+It now asks for a survey from a node that is said to lead a range that has been unavailable for 3 s, as it does when their counts of replicas differ; `TestALateReportLeavesNoRangeUnavailable`. Seeds 10517 and 11749, once the three fixes above had redrawn them.
+
+**A node with a stalled disk is called dead for only a moment. This is open.** It sees itself listed as dead and registers again, which revives it and starts its countdown afresh. Its voters are replaced all the same, since they have a countdown of their own.
+In seed 14485 the node was dead at 43.5 s, back at 43.9 s and dead again at 51.7 s, just too late for the check. A real node saves the member list before it registers, so a disk that has wholly stopped should hold it back, but we did not try that.
+The planner cannot simply refuse, because a new one has not yet heard that the node is in trouble.

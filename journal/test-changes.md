@@ -586,3 +586,21 @@ In eight more runs the disks were read before that. In the four that failed, the
 
 A second write to the range now tells the follower of the commit, and the test requires all that it did before. A new case leaves only the log, and needs no second write. That case failed, and found [a bug](recover.md#what-went-wrong-on-the-way).
 After the fix both passed 15 runs of 15 with two threads. In three of those, all the tests of `recover` shared two cores with two busy loops, and passed.
+
+## Two changes to elections (5b30139), and the script `slow_leader_is_needed` (d34f21e)
+An independent check. Seeds cannot judge these changes: about one in 10,000 fails with or without them, and each change redraws them all. So we took each change out, and ran families of scripts that differ only in their delays. The figures are writes that were answered.
+
+| Family | With both | Without the first | Without the second |
+|---|---|---|---|
+| One voter's disk has stalled, and the accused leader takes the range's messages 1.1 to 1.7 s late | 20 of 20 | **0** | 20 |
+| The same, but only acknowledgements are late, by 0.8 to 1.4 s | 20 of 20, with no election | 20, with 10 elections | 20 |
+| The leader crashes, and one survivor takes the range's messages 0.3 to 1 s late | 20 of 40 | 20 | **14** |
+| The same, but that survivor's pre-votes are lost, and the client waits 9 s | 40 of 40 | 40 | **20** |
+| The leader crashes, and votes are lost for 2.1 to 3.5 s, so that a longer wait could only hurt | 40 of 40 | 40 | 40 |
+
+**Both changes stay:** the first, that a slow leader stays while the others need it, and the second, that a candidate waits longer for votes. Each gains where it was meant to, and neither lost in any family. Neither touches a lease, since they only put off a step down or a campaign.
+The third row also shows the limit that the guarantees state. No script checked the half of the first change that is about a failed transfer. `needed_leader_is_slow_to_vote` and the kept bug `failed-transfer-deposes-needed-leader` now do.
+
+**The replacement was right in its reason, but weaker, and is now mended.** The first form dropped the leader's answers to probes, so its follower could shun it, which is meant to end a leadership. Its demand for no election therefore held only by chance: in 12 of 20 variants at `d34f21e`, where the
+form itself saw three elections and still had its write answered. The new form held in all 20, and catches the same kept bug. But it lost the first form's other demand, which is a promise: that the range answers although its needed leader may be shunned.
+`needed_leader_is_shunned` restores that, with the first form's faults and timing.
