@@ -248,3 +248,11 @@ It now asks for a survey from a node that is said to lead a range that has been 
 **A node with a stalled disk is called dead for only a moment. This is open.** It sees itself listed as dead and registers again, which revives it and starts its countdown afresh. Its voters are replaced all the same, since they have a countdown of their own.
 In seed 14485 the node was dead at 43.5 s, back at 43.9 s and dead again at 51.7 s, just too late for the check. A real node saves the member list before it registers, so a disk that has wholly stopped should hold it back, but we did not try that.
 The planner cannot simply refuse, because a new one has not yet heard that the node is in trouble.
+
+| Seeds 1 to 20,000 | Failed |
+|---|---|
+| At `d34f21e`, and again at `317ef4f` | 5451, 14243 |
+| With the fixes for the three silences | 10517, 11749, 14485 |
+| With the survey as well | 14485 |
+
+So few failures show no change in the rate. The scripts are the evidence for each fix.
