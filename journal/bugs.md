@@ -256,3 +256,7 @@ The planner cannot simply refuse, because a new one has not yet heard that the n
 | With the survey as well | 14485 |
 
 So few failures show no change in the rate. The scripts are the evidence for each fix.
+
+**Refused snapshots keep a candidate from backing off. This is open.** Seed 26514 was the one failure among the next 10,000. One voter was about half a second behind, and another lacked the range and had a full disk, so it asked for snapshots and refused each.
+The end of any snapshot restarts the sender's search for a leader, even a refusal. So the candidate's waits kept falling back to the shortest, and it gave up each term just before the vote came. That rule is older than the fixes above.
+A refusal should probably leave the back-off alone. We have not tried that, and there is no script for it yet.
