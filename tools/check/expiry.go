@@ -17,9 +17,13 @@ const faultGrace = 10 * time.Second
 func (r *run) split(name string) {
 	for range 8 {
 		key := keyIn(r.rand.IntN(buckets), name)
+		r.splitsAsked.Add(1)
 		r.load.Go(func(ctx context.Context) {
 			_, err := r.executeUntil(ctx, r.binary, "split", key)
 			r.log("split at %s: %v", key, err)
+			if err == nil {
+				r.splitsDone.Add(1)
+			}
 		})
 	}
 }

@@ -38,6 +38,8 @@ type run struct {
 	crowded bool           // An overload leaves the recorded clients less than they ask for.
 	excuse  func()         // Rewrites the record, to allow for what a recovery may have lost.
 
+	splitsAsked, splitsDone atomic.Int64 // Under load, where a fault may end any one of them.
+
 	grace atomic.Int64 // How much later than on a calm cluster a key that is set now may expire.
 
 	// New commands must be refused until gateShut, and served from gateOpen.
@@ -114,6 +116,10 @@ func (r *run) finish() {
 		return
 	}
 	r.expectAvailable()
+	if asked, done := r.splitsAsked.Load(), r.splitsDone.Load(); asked > 0 {
+		r.note("%d of %d splits succeeded", done, asked)
+		r.expect(done > 0, "no split succeeded")
+	}
 	if r.excuse != nil {
 		r.excuse()
 	}
