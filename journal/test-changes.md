@@ -604,3 +604,29 @@ The third row also shows the limit that the guarantees state. No script checked 
 **The replacement was right in its reason, but weaker, and is now mended.** The first form dropped the leader's answers to probes, so its follower could shun it, which is meant to end a leadership. Its demand for no election therefore held only by chance: in 12 of 20 variants at `d34f21e`, where the
 form itself saw three elections and still had its write answered. The new form held in all 20, and catches the same kept bug. But it lost the first form's other demand, which is a promise: that the range answers although its needed leader may be shunned.
 `needed_leader_is_shunned` restores that, with the first form's faults and timing.
+
+## From a891951 on, and the corrections to the new outside checks
+An independent check, by one who wrote none of these changes. No seed, limit or kept bug changed, and no test was removed.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| The floor under the full disk's excuse (8140388) | Yes. It would have excused files that it could not see. | Stricter, since it only adds a condition to the excuse. It passed its one run. |
+| The excuse for a repeated recovery (b45ab37) | Yes, too loose. The first check, before that, asked for more than is promised. | Stricter than the one that it replaces. We planted the bug again, that no later recovery reads a working range's log, and seeds 970, 5259 and 7894 each failed. Seeds 1 to 2,000 pass, and excuse no write in 1,222 repeated recoveries. |
+| `TestRecoverReadsStoresThatAreSetAside` (cf1d66a) | Yes. An acknowledged write need only be in a follower's log, and the test deleted that log. | Stricter. With kept data ignored, only the case of the data fails, and with kept logs ignored, only that of the log. Both passed 4 runs of 4. |
+| `TestAnArchiveGivesWhatIsSoundAndNothingElse` (cf1d66a) | No. | Stricter. `Load` gives `ErrAllLost` only for errors that the old condition allowed too. |
+| `TestTrouble`, `TestRestoreResumes`, `TestTheLastNodeSaysWhatItKnows` (d9fe55e) | No. | Stricter. They only gain assertions. |
+
+One gap remains in the simulator's excuse. It looks at the logs when a rebuilt range first runs, and not when the recovery read them, so it also excuses entries that were truncated in between, or whose node is down just then.
+
+The three corrections in [the sixth round](independent-check.md#the-sixth-round-expiry-upgrades-backups-and-recovery) were compared with the drafts that failed, and with those runs' reports.
+
+| Correction | Was the check wrong? | Is it as strict now? |
+|---|---|---|
+| Reads of backups and scans have no order among themselves | Yes. They overlap, and share no connection. | Yes. They are still bound by real time, and each Redis connection keeps its order. |
+| A cluster of one node does not wait for three voters | Yes. That wait could never end. | Yes. Its writes, the last scan and `verify` are still checked. |
+| Gaps are measured before the emptied spans' history is dropped | Yes. It counted the dropped writes as a stall. | Yes. The limit is the same, and now sees the whole record. |
+| A node with 0.1.0 may refuse new commands after the upgrade is finished | Yes. It cannot know them. | Yes. Only connections to that program are excused, and what it refuses must not apply. |
+
+**One loosening was not listed.** The first draft required each split under load to succeed. Since a split waits for its range's move, the final form did not wait, and only logged a failure, so a run with no split at all would have passed.
+A fault may rightly end any one split, so a scenario now reports how many succeeded, and fails if none did. `expiry`, `backup`, `upgrade`, `recover` and `recover-in-upgrade` then passed one run each, with 16 of 16, 21 of 24, 10 of 16, 7 of 8 and 8 of 8.
+The other splits lost their connection, or were cancelled when the load ended. That change was made by the author of this check.
