@@ -13,6 +13,10 @@ import (
 // memtables and files of the whole store, and a paced snapshot can take minutes.
 const maxIteratorAge = time.Second
 
+// shortViewBytes is how many bytes of separated values a view fetches one by one, before it turns
+// to windows. A range that is small, or that is in the row cache, is not worth their memory and goroutines.
+const shortViewBytes = 1 << 20
+
 // A view is a Pebble snapshot that the committer takes between two layers. A later drop cannot
 // harm it, because drops are range tombstones. Pebble's excise would ignore the snapshot.
 type view struct {
@@ -48,14 +52,19 @@ func (v *view) Scan(visit func(key, value []byte) bool) error {
 	defer v.db.leave()
 	err := v.db.await(v.taken)
 	lower, upper := dataBounds(v.space, v.span)
-	for lower != nil && err == nil {
-		lower, err = v.scanAWhile(lower, upper, visit)
+	fetched := 0
+	for lower != nil && err == nil && fetched < shortViewBytes {
+		lower, err = v.scanAWhile(lower, upper, &fetched, visit)
+	}
+	if err == nil {
+		err = v.scanWindows(lower, upper, visit)
 	}
 	return v.db.noteDamage(err)
 }
 
-// scanAWhile returns the key at which to go on, or nil at the end.
-func (v *view) scanAWhile(lower, upper []byte, visit func(key, value []byte) bool) ([]byte, error) {
+// scanAWhile returns the key at which to go on, or nil at the end. It adds to fetched
+// the bytes of the values that were not at hand.
+func (v *view) scanAWhile(lower, upper []byte, fetched *int, visit func(key, value []byte) bool) ([]byte, error) {
 	it, err := v.snapshot.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return nil, err
@@ -63,11 +72,15 @@ func (v *view) scanAWhile(lower, upper []byte, visit func(key, value []byte) boo
 	var buf []byte
 	opened := time.Now()
 	for it.First(); it.Valid(); it.Next() {
-		value, err := v.value(it, &buf)
+		value, ok := v.valueAtHand(it, &buf)
+		if !ok {
+			value, err = it.ValueAndErr()
+			*fetched += len(value)
+		}
 		if err != nil || !visit(it.Key()[prefixBytes:], value) {
 			return nil, closeIter(it, err)
 		}
-		if time.Since(opened) > maxIteratorAge {
+		if *fetched >= shortViewBytes || time.Since(opened) > maxIteratorAge {
 			successor := append(append([]byte(nil), it.Key()...), 0)
 			return successor, closeIter(it, v.db.Err())
 		}
@@ -75,13 +88,17 @@ func (v *view) scanAWhile(lower, upper []byte, visit func(key, value []byte) boo
 	return nil, it.Close()
 }
 
-func (v *view) value(it *pebble.Iterator, buf *[]byte) ([]byte, error) {
-	if v.cached && it.LazyValue().Fetcher != nil { // Only a separated value is costly to fetch.
-		if value, ok := v.db.storedRow(it, v.asOf, buf); ok {
-			return value, nil
+// valueAtHand returns the value at which it stands, unless that must be fetched from a file of values.
+func (v *view) valueAtHand(it *pebble.Iterator, buf *[]byte) (value []byte, ok bool) {
+	switch lazy := it.LazyValue(); {
+	case lazy.Fetcher == nil:
+		return lazy.ValueOrHandle, true
+	case v.cached:
+		if row, cached := v.db.storedRow(it, v.asOf, buf); cached {
+			return row, true
 		}
 	}
-	return it.ValueAndErr()
+	return nil, false
 }
 
 // Close does not wait: releasing a snapshot takes Pebble's main lock.
