@@ -202,7 +202,7 @@ func (f *nativeFrontend) get(id ranges.RangeID, key, buf []byte) (wire.Response,
 }
 
 func (f *nativeFrontend) refuse(s submission) {
-	f.finish(s, wire.Response{Code: wire.Overloaded, Detail: "the node is behind"}, (*transport.Call).Reply)
+	f.finish(s, wire.Response{Code: wire.Overloaded, Detail: "the node is behind"}, (*transport.Call).ReplySoon)
 }
 
 func (f *nativeFrontend) finish(s submission, resp wire.Response, respond func(*transport.Call, wire.Response)) {
