@@ -71,9 +71,60 @@ the preload had left one node far behind. At 70% of the rate, once it had caught
   A weaker VM therefore has no room left for sending snapshots.
 - **A node was killed at 3.1 GB,** by glibc's arenas and not by the buffers. With one arena (`4cd84ab`), nodes stay near 2,100 MiB.
 
+## A second look at slow reads
+**The limits are still missed at the full rate.** The nearest run held 60% of it, with each node kept off one of its eight cores. All runs below had the same ten VMs and slow reads, and
+were of `620a6d7`, with or without the two changes that follow. The hosts took up to 47% of one VM's CPU, up to 39% of a second's and up to 35% of a third's.
+
+| Build | Rate | Read p99 | Write p99 | Refused | Failed | MB/s into a new node |
+|---|---|---|---|---|---|---|
+| Without, and later with; no growth | 100% | 380 to 1,250 in sampled seconds | 43 to 1,070 | 2.6 million attempts by one node in two minutes | Not counted | |
+| **With** | 60% | **29.6, then 22.0** | 35.8, then 30.3 | **0** | 0 | **61** |
+| Without, stopped 125 s after the join | 60% | 51.5, then 47.4 | 47.6, then 50.4 | 0 | 0 | About 35 |
+
+The first row is seven minutes of one load, during which we tried the settings below. Its nodes were preloaded with fast reads. The second moved its 120 replicas in 125 s, and every answer and the read-back were right.
+It then **never stayed even for a minute,** as two nodes counted as slow by turns, and we stopped it after 150 s more. So its JSON (`deep-60-slow-windows.json`) has no rate: that is 7.7 GB ÷ 125 s.
+A comparison of its replicas was stopped after 100 s, unfinished. Nodes peaked at 2,184 MiB.
+
+The third (`deep-60-slow.json`) had moved 66 replicas in the same 125 s. **The machines explain part of that difference:** before its join a read of a file took 1.13 ms, against 0.75 in the second run,
+and its worse latency before the join cannot be owed to snapshots. So the benchmark below is the better evidence for the windows.
+
+**The delay blocks as a read does, and costs a little more.** It is 4 to 6% of a node's CPU, where the real reads are 16 to 18%. It is harsher than a slow disk in two ways: a thread
+sleeps twice for each read, and a read that the page cache answers waits too. We left it as it is.
+
+**Threads piled up on one core.** We had blamed a lack of CPU, but a saturated node on a quiet host was idle for a quarter of the time, while its threads waited 30 s in each second for a core.
+These VMs' disks have one queue. Up to 28 runnable threads stood on the core that takes its interrupts, while other cores had none. Each row below is of live nodes, for 3 s at a time:
+
+| | Threads waiting for a core, before | After | A read, in ms, before | After |
+|---|---|---|---|---|
+| `taskset` to the other seven cores, two nodes | 13; 14 | 5 to 7; 7 to 12 | 0.84; 0.82 | 0.59 to 0.61; 0.62 to 0.69 |
+| `rq_affinity` of 2, two nodes | 32; 38 | 10 to 18; 28 to 29 | 1.15; 1.47 | 0.69 to 0.84; 1.08 to 1.24 |
+| No change, one node | 25 | 23 to 24 | 1.15 | 1.11 to 1.15 |
+
+Both help. `taskset` on all nodes did not rescue the full rate, since the weakest VM could serve only 20,000 of its 31,250 reads a second. The two growths used it.
+It is [advice for operators](../docs/operating.md), because the node cannot know what else its machine's cores are for.
+
+**A long view is read in windows** (`engine/window.go`). It gathers the keys of 4 MiB of pairs, and then eight goroutines fetch the missing values, each from one file at a time and in ascending order. So readahead
+sees the same runs as before, and the number of reads is the same. Parallel scans of neighbouring spans would have cut those runs up. `BenchmarkColdView` reads 64 MB from 200 files; these are MB/s in three runs on a busy machine:
+
+| A read takes | Neighbours in one file | One by one | In windows |
+|---|---|---|---|
+| 1 ms | 60 | 27, 25, 26 | **122, 98, 98** |
+| 1 ms | 1 | 26, 23, 23 | **45, 41, 42** |
+| No time | 60 | 598, 497, 494 | 507, 329, 349 |
+| No time | 1 | 372, 274, 262 | 259, 173, 185 |
+
+Windows lose up to a third when the files are in memory, since each value is found twice. So a view fetches its first MiB of values one by one, as before, and a range of `grow` ends sooner than that.
+Neither `grow` nor `flood` was run again.
+
+**Refusals share sends.** A node whose queue of reads was full sent each refusal by itself, which was 6 and 8% of its CPU in two profiles, just when it had none to spare. Refusals now wait up to 0.5 ms for company,
+as answers from the disk do. In five profiles of the same overload they then took at most 0.6%.
+
+**Tried and dropped:** 124 shards in Pebble's block cache, not 32. Readers waited 3 to 5 s in each second for its read locks, against 9 to 11 on the other nodes, but we could see no more reads served. Pebble has no option for it either.
+
 ## What is left
-- **With slow reads a snapshot goes at 4 to 10 MB/s.** Its one goroutine waits for each read, and gets 10 to 30 KB from it: the preload leaves each file with pieces of 60 KB that lie seconds apart in the stream,
-  so the buffers are evicted in between. It needs several reads in flight. The pace should also heed the queue of clients' reads.
+- **A get that misses costs about 100 µs of CPU** with slow reads, and such gets are over half of a node's work. No one part stands out: the system calls are two fifths, and finding the key is another two.
+  We have not tried reading through io_uring, with which a goroutine could wait without holding a thread.
+- **The pace should heed the queue of clients' reads.**
 - **Shedding leaders from a node that is merely busier** ([slow-nodes](slow-nodes.md)) gives the others more load on cold caches. It began the refusals in several of the runs above.
 - **A bulk load can outrun compaction on a small node.** With `--memory 800MiB`, one compaction of the whole store let level 0 reach its limit, and the node then needed snapshots.
 - **In `grow`,** at a quarter of its size on a busy machine, a request cost 40.5 and 36.0 µs before these changes (`5477b2b`), and 43.4 and 35.8 µs with them. Latency was too noisy there to compare.
