@@ -630,3 +630,5 @@ The three corrections in [the sixth round](independent-check.md#the-sixth-round-
 **One loosening was not listed.** The first draft required each split under load to succeed. Since a split waits for its range's move, the final form did not wait, and only logged a failure, so a run with no split at all would have passed.
 A fault may rightly end any one split, so a scenario now reports how many succeeded, and fails if none did. `expiry`, `backup`, `upgrade`, `recover` and `recover-in-upgrade` then passed one run each, with 16 of 16, 21 of 24, 10 of 16, 7 of 8 and 8 of 8.
 The other splits lost their connection, or were cancelled when the load ended. That change was made by the author of this check.
+
+The other commits up to 4921306 only add tests, scripts and kept bugs. Each of the four new kept bugs was run, and its script caught it.
