@@ -124,8 +124,8 @@ Amid faults a watched key outlived its deadline by at most 3.0 s. Without its ex
 
 | Finding | State |
 |---|---|
-| Of eleven older scenarios that ran once at `2fe7282`, `faults-grow` failed. `status` said even, while `ranges` gave two of seven nodes 15 and 12 of 96 leaders | Open. The cause is not known, and the run was not repeated |
-| `drover split` waits in silence while its range is being moved. With `move-rate` at 300 KB it took up to 51 s. The moves are inferred from the timing | Open, and not documented |
+| Of eleven older scenarios that ran once at `2fe7282`, `faults-grow` failed. `status` said even, while `ranges` gave two of seven nodes 15 and 12 of 96 leaders | Open. The counts fit a slow node that is excused, or a swap of two leaders between the check's three questions, but the record shows neither |
+| `drover split` waits in silence while its range is being moved. With `move-rate` at 300 KB it took up to 51 s. The moves are inferred from the timing | As designed. The command's help now says so |
 | One flipped bit in the largest table of a cluster's only node made `recover --allow-empty` empty every key. That table was the journal of records | As documented, and the plan said so. `recover-damage` now damages the tables of clients' keys, since that run checked nothing |
 
 Three of the 34 runs failed through mistakes in the new checks, which were corrected:

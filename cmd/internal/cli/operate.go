@@ -21,6 +21,7 @@ func splitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "split KEY... | --file F",
 		Short:   "Start a new range at each key",
+		Long:    "Start a new range at each key. A range that is being moved splits once its move has ended, and the command waits for that.",
 		Example: "  drover split m t\n  seq -f 'user/%04g' 1 9999 | drover split --file -",
 	}
 	cmd.Flags().StringVar(&file, "file", "", "read the keys from this `file`, one a line; - for standard input")

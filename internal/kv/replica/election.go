@@ -128,34 +128,18 @@ func (r *Replica) campaignDelayWithout(loser ranges.ReplicaID) time.Duration {
 	if r.madeWay == r.id {
 		return moment + (ranges.Copies+1)*electionTime
 	}
-	own := campaignRank(r.self().Role, r.env.Peers.Abstains(r.env.Now()))
-	var ahead, alike, place uint64
+	order := campaignOrder{rank: campaignRank(r.self().Role, r.env.Peers.Abstains(r.env.Now()))}
 	for _, other := range r.state.Desc.Replicas {
 		if other.ID == r.id {
-			place = alike
-			alike++
+			order.addSelf()
 			continue
 		}
-		switch peer := r.env.Peers.Peer(other.Node); {
-		case other.Role == ranges.Learner || other.ID == r.madeWay || other.ID == loser || peer.GivenEpoch() == 0 || !peer.Live():
-		case campaignRank(other.Role, peer.Abstains()) == own:
-			alike++
-		case campaignRank(other.Role, peer.Abstains()) < own:
-			ahead++
+		peer := r.env.Peers.Peer(other.Node)
+		if other.Role != ranges.Learner && other.ID != r.madeWay && other.ID != loser && peer.GivenEpoch() != 0 && peer.Live() {
+			order.addRival(campaignRank(other.Role, peer.Abstains()))
 		}
 	}
-	return moment + time.Duration(ahead+(place+uint64(r.Range()))%alike)*electionTime
-}
-
-// campaignRank orders the kinds of voter. A lower rank campaigns sooner.
-func campaignRank(role ranges.Role, abstains bool) (rank int) {
-	if abstains {
-		rank = 2
-	}
-	if role != ranges.Voter {
-		rank++
-	}
-	return rank
+	return moment + time.Duration(order.place(r.Range()))*electionTime
 }
 
 // compareCandidate compares this replica's log with that of a candidate that asks for a pre-vote.
