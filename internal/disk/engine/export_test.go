@@ -3,7 +3,9 @@ package engine
 import (
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -73,12 +75,22 @@ func (db *DB) AwaitIdle() {
 		for idle := 0; idle < 2 && db.Err() == nil; idle++ {
 			time.Sleep(200 * time.Microsecond)
 			m := db.pebble.Metrics()
-			if m.Compact.NumInProgress+m.Flush.NumInProgress+m.Table.PendingStatsCollectionCount > 0 || !m.Table.InitialStatsCollectionComplete || db.rewriting.Load() {
+			if m.Compact.NumInProgress+m.Flush.NumInProgress+m.Table.PendingStatsCollectionCount > 0 || !m.Table.InitialStatsCollectionComplete || db.rewriting.Load() || db.loadingTableStats() {
 				idle = -1
 			}
 		}
 		return nil
 	})
+}
+
+// loadingTableStats reports whether Pebble is reading new tables for their statistics. Its
+// metrics count only the tables that it has not begun, so this looks at its private state.
+func (db *DB) loadingTableStats() bool {
+	state := reflect.ValueOf(db.pebble).Elem().FieldByName("mu")
+	mu := (*sync.Mutex)(state.FieldByName("Mutex").Addr().UnsafePointer())
+	mu.Lock()
+	defer mu.Unlock()
+	return state.FieldByName("tableStats").FieldByName("loading").Bool()
 }
 
 // IngestedAtTheBottom returns how many tables have entered Pebble in its lowest level.

@@ -116,20 +116,22 @@ func (d *failingDisk) setArmed(armed bool) {
 // letFirstReadFinish holds up any operation but a read while the DB may still be retrying
 // the read that failed first. On a dead disk, the failure of a write in the background
 // would otherwise race with that read to be the reason why the DB stops.
+// The caller holds mu, so that no read can fail first between this check and op's own failure.
 func (d *failingDisk) letFirstReadFinish(op diskOp) {
-	d.mu.Lock()
-	racing := d.armed && d.fault.name == "dead disk" && d.first.name == "pread" && !strings.Contains(d.first.path, "staging") && op.name != "pread"
-	end := d.firstAt.Add(time.Second)
-	d.mu.Unlock()
-	for racing && !d.dbStopped.Load() && time.Now().Before(end) {
+	for d.armed && d.fault.name == "dead disk" && d.first.name == "pread" && !strings.Contains(d.first.path, "staging") && op.name != "pread" {
+		if d.dbStopped.Load() || time.Since(d.firstAt) > time.Second {
+			return
+		}
+		d.mu.Unlock()
 		time.Sleep(time.Millisecond)
+		d.mu.Lock()
 	}
 }
 
 func (d *failingDisk) inject(op diskOp) error {
-	d.letFirstReadFinish(op)
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.letFirstReadFinish(op)
 	if !d.armed || (d.fault.ops != nil && !op.isOneOf(d.fault.ops)) {
 		return nil
 	}
