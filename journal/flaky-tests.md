@@ -37,3 +37,12 @@ none of 40 after. But 10 of those 40, all on one core that ran at half the other
 
 **The third.** Side by side on one loaded machine, before the fix three runs in ten took over 100 s and one of those gave up.
 After it, the longest of 22 took 62 s.
+
+## `TestFailedIO` on busy cores
+The sweep failed in one run of `.ci/run`, and in 3 of 24 processes that repeated its cases of rewrites, drops and compactions side by side. The stack of each first failure showed three races, all in the harness. No rule of the test changed.
+
+- The test mends the disk and judges the DB once that is idle. `AwaitIdle` missed two readers in the background: Pebble's, of new tables' statistics, and ours, of how far a flush reached.
+  Their errors then arrived after the judgement. It now waits for both.
+- On a dead disk, the harness holds up writes until the read that failed first has had its retries. It checked that and failed the write under separate locks, so a write could slip past.
+
+Afterwards 192 of 192 such processes passed, at a load average of over 100.

@@ -69,18 +69,28 @@ func (db *DB) AllAtTheBottom() bool {
 // DeadValueBytes returns what rewrites of blob files have yet to free.
 func (db *DB) DeadValueBytes() int64 { return summarize(db.pebble.Metrics()).deadValueBytes }
 
-// AwaitIdle waits until Pebble has nothing left to do, or the DB has stopped.
+// AwaitIdle waits until the DB has nothing left to do, or the DB has stopped.
 func (db *DB) AwaitIdle() {
 	_ = db.unlessWedged(func() error {
 		for idle := 0; idle < 2 && db.Err() == nil; idle++ {
 			time.Sleep(200 * time.Microsecond)
 			m := db.pebble.Metrics()
-			if m.Compact.NumInProgress+m.Flush.NumInProgress+m.Table.PendingStatsCollectionCount > 0 || !m.Table.InitialStatsCollectionComplete || db.rewriting.Load() || db.loadingTableStats() {
+			if m.Compact.NumInProgress+m.Flush.NumInProgress+m.Table.PendingStatsCollectionCount > 0 || !m.Table.InitialStatsCollectionComplete ||
+				db.rewriting.Load() || db.loadingTableStats() || db.advancingDurable() {
 				idle = -1
 			}
 		}
 		return nil
 	})
+}
+
+// advancingDurable reports whether the DB has yet to read how far the latest flush reached.
+func (db *DB) advancingDurable() bool {
+	if len(db.flushed) > 0 || !db.durableMu.TryLock() {
+		return true
+	}
+	db.durableMu.Unlock()
+	return false
 }
 
 // loadingTableStats reports whether Pebble is reading new tables for their statistics. Its
