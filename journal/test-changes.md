@@ -632,3 +632,20 @@ A fault may rightly end any one split, so a scenario now reports how many succee
 The other splits lost their connection, or were cancelled when the load ended. That change was made by the author of this check.
 
 The other commits up to 4921306 only add tests, scripts and kept bugs. Each of the four new kept bugs was run, and its script caught it.
+
+## From cb83e4b to c8dc1ba, and the count of splits
+An independent check, by one who wrote none of these changes. No seed, limit, workload or assertion was loosened, and no test was removed.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `TestFailedIO` waits for the reading of tables' statistics (4c7ff7a) | Yes. Pebble empties its list of pending tables before it reads them, so its metrics showed an idle DB during those reads. | Yes. The wait only gains a condition, and the disk stays faulty throughout the first wait, so those reads now meet the fault and are judged. |
+| It waits for the reading of a flush's marker (c8dc1ba) | Yes. That read runs on a goroutine of ours, after Pebble counts the flush as finished. | Yes, for the same reason. |
+| Its dead disk holds up a write, and fails it, under one lock (4c7ff7a) | Yes. A read could fail first in between. The test then required a report of damage from a DB that the write had rightly stopped. | Yes. The same operations are held up, for the same second at most. |
+| `tools/check` fails if no split succeeds (3440036) | Yes, too loose. | Stricter, since it only adds a condition. The counts are read after the load has stopped. It is a weak floor, which one split of 24 would meet. |
+| The kept bug `moving-voter-stands-first` (c8dc1ba) | No. Its function moved to another file. | Yes. It changes the same line, and the patch applies. |
+
+We ran the full sweep of `TestFailedIO` on shape 0, once with each harness. Both passed: the old one failed 3,684 operations in turn, and the new one 3,704.
+We then planted two bugs. With Pebble's background errors ignored, the same three cases failed under both harnesses.
+With the error from reading the marker ignored, both passed, probably because the file system beneath has already stopped the DB by then.
+
+`AwaitIdle` still samples. It misses the marker's reader if that has taken its signal but not yet its lock, at two samples in a row, so a rare false failure remains possible.
