@@ -169,8 +169,12 @@ func (r *Replica) SnapshotEnded(o wire.Offer, err error) {
 	r.copied = r.copied || err == nil
 	r.schedule()
 	if r.lead == nil {
-		if r.election.tries > 0 {
-			r.election.restart() // The receiver can vote now, or must be asked again.
+		// After a failure the next try asks the receiver again. That try must not come sooner, because a
+		// receiver may refuse every offer, and a slow voter's vote needs the time that backing off gives it.
+		if err != nil {
+			r.election.reconsider()
+		} else if r.election.tries > 0 {
+			r.election.restart() // The receiver can vote now.
 		}
 		return
 	}
