@@ -12,6 +12,7 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
 	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
+	"github.com/drover-kv/drover/internal/kv/store"
 )
 
 // members is this node's copy of the member list.
@@ -144,7 +145,16 @@ func (a *Agent) memberListLoop(ctx context.Context) error {
 	}
 }
 
+// register corrects this node's entry in the member list, unless its disk has stalled. A new planner may
+// not know of the stall yet, and would take the node back only to wait out its countdown again.
 func (a *Agent) register(ctx context.Context, id *Identity) error {
+	var stalled bool
+	if err := a.onLoop(ctx, func(s *store.Store) { stalled = s.Stats().Stalled }); err != nil {
+		return err
+	}
+	if stalled {
+		return errors.New("its disk has stalled")
+	}
 	r, err := onPlanner(ctx, a, callJoin, coordinator.JoinRequest{Token: id.Token, Node: id.Node, Contact: a.cfg.Contact})
 	if err == nil {
 		a.members.offer(r)

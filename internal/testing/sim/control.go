@@ -243,6 +243,7 @@ func (ctl *control) offer(r *membership.List) {
 }
 
 // enrol registers the node again, once a second, for as long as its member list calls for that.
+// Like a real node, it waits while its disk is stalled.
 func (ctl *control) enrol() {
 	p := ctl.p
 	app := coordinator.JoinRequest{Token: membership.Token(p.id), Contact: p.c.contact(p.id)}
@@ -250,6 +251,14 @@ func (ctl *control) enrol() {
 		return
 	}
 	ctl.registering = true
+	again := func() {
+		ctl.registering = false
+		ctl.enrol()
+	}
+	if p.store.Stats().Stalled {
+		p.when(time.Second, again)
+		return
+	}
 	call(p, ctl.Planner(), 2*coordinator.SystemTimeout, func(planner *process, answer func(*membership.List, error)) {
 		if planner.coordinator() == nil {
 			answer(nil, errNoPlanner)
@@ -262,10 +271,7 @@ func (ctl *control) enrol() {
 			p.c.count("node-registers-again")
 			ctl.offer(r)
 		}
-		p.when(time.Second, func() {
-			ctl.registering = false
-			ctl.enrol()
-		})
+		p.when(time.Second, again)
 	})
 }
 
