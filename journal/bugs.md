@@ -245,18 +245,21 @@ In 14243 a leader whose storage takes nothing in holds a joint range for 2.8 s, 
 **A late report had the status call a sound range unavailable, for as long as it stayed idle.** Reports have no order. The planner took word that a node did not lead a range after newer word that it did, and nothing mentioned the range again.
 It now asks for a survey from a node that is said to lead a range that has been unavailable for 3 s, as it does when their counts of replicas differ; `TestALateReportLeavesNoRangeUnavailable`. Seeds 10517 and 11749, once the three fixes above had redrawn them.
 
-**A node with a stalled disk is called dead for only a moment. This is open.** It sees itself listed as dead and registers again, which revives it and starts its countdown afresh. Its voters are replaced all the same, since they have a countdown of their own.
+**A node with a stalled disk was called dead for only a moment.** It saw itself listed as dead and registered again. If the planner had just changed, that revived it and started its countdown afresh. Its voters were replaced all the same, since they have a countdown of their own.
 In seed 14485 the node was dead at 43.5 s, back at 43.9 s and dead again at 51.7 s, just too late for the check. A real node saves the member list before it registers, so a disk that has wholly stopped should hold it back, but we did not try that.
-The planner cannot simply refuse, because a new one has not yet heard that the node is in trouble.
+The planner cannot simply refuse, because a new one has not yet heard that the node is in trouble. So a node now does not register while its own disk is stalled; `stalled_node_stays_dead`.
+The simulator has its own copy of that step, so the script shows the rule and not the agent's code. No test holds a real node back in this way. A node that is dead because its peers cannot reach it may still be revived by a new planner.
 
 | Seeds 1 to 20,000 | Failed |
 |---|---|
 | At `d34f21e`, and again at `317ef4f` | 5451, 14243 |
 | With the fixes for the three silences | 10517, 11749, 14485 |
 | With the survey as well | 14485 |
+| With the fixes for the stalled node and for refused snapshots (below) as well | None, nor among the next 10,000 |
 
 So few failures show no change in the rate. The scripts are the evidence for each fix.
 
-**Refused snapshots keep a candidate from backing off. This is open.** Seed 26514 was the one failure among the next 10,000. One voter was about half a second behind, and another lacked the range and had a full disk, so it asked for snapshots and refused each.
-The end of any snapshot restarts the sender's search for a leader, even a refusal. So the candidate's waits kept falling back to the shortest, and it gave up each term just before the vote came. That rule is older than the fixes above.
-A refusal should probably leave the back-off alone. We have not tried that, and there is no script for it yet.
+**Refused snapshots kept a candidate from backing off.** Seed 26514 was the one failure among the next 10,000. One voter was about half a second behind, and another lacked the range and had a full disk, so it asked for snapshots and refused each.
+The end of any snapshot restarted the sender's search for a leader, even a refusal. So the candidate's waits kept falling back to the shortest, and it gave up each term just before the vote came. That rule is older than the fixes above.
+A snapshot that fails now leaves the back-off alone, and only ends the long wait of a replica that could not campaign; `refused_snapshots_hurry_no_candidate`. The price is that a candidate may ask a receiver again up to 1.2 s later than before.
+The script depends on when the refusals fall: two variants that shifted them passed with the mistake in place. The kept bug `refusal-ends-back-off` will show if it stops catching it.
