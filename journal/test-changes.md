@@ -649,3 +649,7 @@ We then planted two bugs. With Pebble's background errors ignored, the same thre
 With the error from reading the marker ignored, both passed, probably because the file system beneath has already stopped the DB by then.
 
 `AwaitIdle` still samples. It misses the marker's reader if that has taken its signal but not yet its lock, at two samples in a row, so a rare false failure remains possible.
+
+**The simulator's nodes no longer register while their disk is stalled (783a7d1).** This was checked by reading. It changes the simulator's copy of a node, and none of its checks, seeds or limits.
+The old copy was right for the old agent. The new one tests the same `Stats().Stalled` as the agent now does, before each try, and also tries again after a second.
+As [the bug's entry](bugs.md) says, the script therefore tests the rule, and would still pass if the agent lost it. The other commits up to 7ee8ac8 only add scripts and a kept bug to the tests.
