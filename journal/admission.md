@@ -149,7 +149,28 @@ The share at ten times says little on these VMs. The three nodes then share one 
 Recovery still takes over 3 s in most runs. For the first three seconds the callers' retries keep the nodes overloaded, and after that single seconds of over twice the normal p99 start the count again.
 In the one run of all changes with the usual mix, the load fell 6 to 10 s behind. A run on a machine large enough for that load is still owed. We looked for a cheaper refusal, but its 5 µs are spread evenly over the client and the load.
 
-## Two reports that were not overload
-- **A `chaos` surge beside a paused node lasted 126 s, and ended 3,000 writes as unknown.** The fault was in `chaos`. It waited for the surge's Redis pipelines on the goroutine that wakes paused nodes, so the pause lasted until six pipelines of 500 timed out,
-  after two minutes. `chaos --faults pause,surge --seed 1` repeated that exactly. It now wakes nodes while it waits, and with the same seed the surge then ended 2 s after the node woke, with no unknown outcome.
-- **`overload-many-clients` failed twice on a busy machine.** On a VM of its own it passed, once before the changes above and once after, as did the nine other scenarios of overload and slowness after them. We did not reproduce the failures, so their cause is not known.
+## A report that was not overload
+**A `chaos` surge beside a paused node lasted 126 s, and ended 3,000 writes as unknown.** The fault was in `chaos`. It waited for the surge's Redis pipelines on the goroutine that wakes paused nodes, so the pause lasted until six pipelines of 500 timed out,
+after two minutes. `chaos --faults pause,surge --seed 1` repeated that exactly. It now wakes nodes while it waits, and with the same seed the surge then ended 2 s after the node woke, with no unknown outcome.
+
+## A collapse that is still open
+`overload-many-clients` of `tools/check` sets 2,000 clients on three nodes that share one core. It failed twice on a busy machine, and then passed twice on a VM, so we blamed the machine. That was wrong.
+At `7ee8ac8` an independent check saw it fail on a VM: next to nothing was served for 59 s, **42 of them after the flood had been canceled,** and 30,690 writes ended as unknown. No answer was wrong.
+
+It repeats if three busy loops share the nodes' core, which is the first of the four that the check is given:
+
+    for i in 1 2 3; do timeout 75 taskset -c 0 sh -c 'while :; do :; done' & done
+    taskset -c 0-3 go run -C tools/check . /abs/drover overload-many-clients
+
+We suspected two recent changes, and switched each off. Neither is the cause.
+
+| Build | Runs that collapsed, of two |
+|---|---|
+| As it is | 1. The other run missed one of the scenario's limits |
+| Without the second TCP connection after 250 ms | 2 |
+| Without turning clients away from a shunned node | 1 |
+| Without both | 2 |
+
+Without the busy loops, the first two builds each passed three runs of three. A run either keeps serving about 9,000 calls a second or falls to almost none, so something sustains the collapse.
+The nodes' loops stop answering, their listen queues overflow, and clients report that no replica can be reached. Our guess, not yet tested, is work that needs no credit:
+clients that take a starved node for silent resend their writes in doubt, ping it and dial it again, and nothing bounds that for the node as a whole.

@@ -135,3 +135,13 @@ Three of the 34 runs failed through mistakes in the new checks, which were corre
 
 **Not covered:** S3, changes of wall clocks, power loss, that expired keys' space comes back, RESP3, `SCAN`'s `TYPE`, `DBSIZE`, the commands that count in seconds, parts of a backup as large as 16 MiB,
 and recovery when all three copies are damaged. Lateness amid faults is held only to 10 s, and not to the documented sum for each change of leader. The `slow` and `grow` scenarios were not run in this round.
+
+## The sixth round, repeated after the last fixes
+Someone else ran all 24 scenarios once at `7ee8ac8`, with seed 7351, on cloud VMs. They recorded 7.7 million requests, and **no answer was wrong. Two scenarios failed,** and neither is fixed.
+
+| Scenario | What happened |
+|---|---|
+| `overload-many-clients` | The cluster [collapsed for a minute](admission.md#a-collapse-that-is-still-open) |
+| `recover-in-upgrade` | None of eight `drover split` commands had returned 4.2 s after the planner was killed, when the scenario killed three more nodes. The scenario requires that one succeeds. The command probably waits up to 4 s for a lost planner. All else in it held |
+
+`chaos --seed 4001 --for 15m` passed beside them, with 119 faults and 2.0 million requests. The longest silence of a range with a majority was 3.2 s.
