@@ -91,9 +91,9 @@ func (d *Delays) Probed(now clock.Time) {
 	d.probed, d.owedSince = now, cmp.Or(d.owedSince, now)
 }
 
-// Swamped reports whether a probe should be left out now. Probes share the queue that they measure, and can
+// SkipProbe reports whether a probe should be left out now. Probes share the queue that they measure, and can
 // be most of it. So a peer that is a Backlog behind gets only enough of them to show when it has caught up.
-func (d *Delays) Swamped(now clock.Time) bool {
+func (d *Delays) SkipProbe(now clock.Time) bool {
 	return d.Owed() && now.Sub(d.owedSince) > d.distance+Backlog && now.Sub(d.probed) < longQueue
 }
 

@@ -33,7 +33,7 @@ func (t *Tracker) Probe(now clock.Time, logged uint64, send func(ranges.NodeID, 
 	t.probedLog, t.reprobe, t.probeAt = logged, false, 0
 	probe := &wire.Probe{Sent: now}
 	for _, p := range t.order {
-		if p.shared > 0 && p.heardLately(now) && !p.delays.Swamped(now) {
+		if p.shared > 0 && p.heardLately(now) && !p.delays.SkipProbe(now) {
 			p.delays.Probed(now)
 			send(p.Node, probe)
 		}
