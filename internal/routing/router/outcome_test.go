@@ -418,13 +418,12 @@ func TestCallsThatHaveBackedOffLearnThatTheDiskIsFull(t *testing.T) {
 	}
 }
 
-// The last refusal says little of why a call ran into refusalTimeout: leaders change under overload too.
-func TestACallThatOverloadHasHeldUpSaysSoWhateverRefusedItLast(t *testing.T) {
-	t.Parallel()
+// overloadedOnceAmid returns the error of a call that is refused once as overloaded, and otherwise with usual.
+func overloadedOnceAmid(t *testing.T, usual wire.Code) error {
 	c, r := start(t, 3)
 	var arrivals atomic.Int32
 	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
-		code := wire.NotLeader
+		code := usual
 		if arrivals.Add(1) == 10 { // After a few backoffs.
 			code = wire.Overloaded
 		}
@@ -432,6 +431,13 @@ func TestACallThatOverloadHasHeldUpSaysSoWhateverRefusedItLast(t *testing.T) {
 		return true
 	})
 	_, err := r.Do(t.Context(), increment("k"))
+	return err
+}
+
+// The last refusal says little of why a call ran into refusalTimeout: leaders change under overload too.
+func TestACallThatOverloadHasHeldUpSaysSoWhateverRefusedItLast(t *testing.T) {
+	t.Parallel()
+	err := overloadedOnceAmid(t, wire.NotLeader)
 	wantOutcome(t, err, ErrNotApplied)
 	if !errors.Is(err, ErrOverloaded) {
 		t.Errorf("the call ended with %v", err)
@@ -472,17 +478,7 @@ func TestACallThatWaitsBehindOthersForARangeThatServesIsOverloaded(t *testing.T)
 // A leader that overload has starved loses its majority for a moment. The call's time went on the overload.
 func TestACallThatOverloadHasHeldUpSaysSoThoughItsLeaderWasDeposed(t *testing.T) {
 	t.Parallel()
-	c, r := start(t, 3)
-	var arrivals atomic.Int32
-	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
-		code := wire.Unavailable
-		if arrivals.Add(1) == 10 { // After a few backoffs.
-			code = wire.Overloaded
-		}
-		call.Reply(wire.Response{Code: code})
-		return true
-	})
-	_, err := r.Do(t.Context(), increment("k"))
+	err := overloadedOnceAmid(t, wire.Unavailable)
 	wantOutcome(t, err, ErrNotApplied)
 	if !errors.Is(err, ErrOverloaded) || !strings.Contains(err.Error(), "cannot reach a majority") {
 		t.Errorf("the call ended with %v, and should give both reasons", err)
