@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/net/certs"
 	"github.com/drover-kv/drover/internal/net/transport"
@@ -96,7 +97,7 @@ func Ask[T any](ctx context.Context, question func(context.Context) (T, error)) 
 		if code := api.CodeOf(err); code != api.Unavailable && code != api.NotBootstrapped {
 			return answer, err
 		}
-		if time.Since(began) > startupWait || !sleep(ctx, 50*time.Millisecond) {
+		if time.Since(began) > startupWait || !clock.Sleep(ctx, 50*time.Millisecond) {
 			if _, fromNode := errors.AsType[*api.Error](err); !fromNode {
 				err = unreachable(err)
 			}
@@ -114,7 +115,7 @@ func change(ctx context.Context, c api.Cluster, doing string, do func() error) e
 		if err != nil {
 			return err
 		}
-		if status.Stale == "" || time.Since(began) > startupWait || !sleep(ctx, 50*time.Millisecond) {
+		if status.Stale == "" || time.Since(began) > startupWait || !clock.Sleep(ctx, 50*time.Millisecond) {
 			return cmp.Or(ctx.Err(), do())
 		}
 	}
@@ -140,14 +141,4 @@ func (t *Target) advise(err error) error {
 		return fmt.Errorf("%w; start a cluster with `drover up`, or give --addr", err)
 	}
 	return fmt.Errorf("%w; only %s was tried, so put the --listen address of any node that is up in --addr or DROVER_ADDR", err, strings.Join(t.addrs, ","))
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
 )
@@ -94,7 +95,7 @@ func askRecover(ctx context.Context, c api.Cluster, req api.RecoverRequest, doin
 	const attempts = 5
 	for attempt := 1; ; attempt++ {
 		r, err = c.Recover(ctx, req)
-		if api.CodeOf(err) != api.Unavailable || attempt == attempts || !sleep(ctx, time.Duration(attempt)*time.Second/2) {
+		if api.CodeOf(err) != api.Unavailable || attempt == attempts || !clock.Sleep(ctx, time.Duration(attempt)*time.Second/2) {
 			break
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/cluster/api"
 )
 
@@ -43,7 +44,7 @@ func statusCommand() *cobra.Command {
 			default:
 				printStatus(&page, status)
 			}
-			if _, err := page.WriteTo(os.Stdout); err != nil || !watch || !sleep(ctx, time.Second) {
+			if _, err := page.WriteTo(os.Stdout); err != nil || !watch || !clock.Sleep(ctx, time.Second) {
 				return err
 			}
 		}
@@ -302,7 +303,7 @@ func awaitStatus(ctx context.Context, c api.Cluster, timeout time.Duration, pend
 			what = err.Error()
 		}
 		spin.set(what)
-		if !sleep(limited, pause) {
+		if !clock.Sleep(limited, pause) {
 			return cmp.Or(ctx.Err(), fmt.Errorf("gave up after %v: %s; see `drover status` and `drover moves`", timeout, what))
 		}
 	}

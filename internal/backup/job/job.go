@@ -16,6 +16,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/backup/archive"
 	"github.com/drover-kv/drover/internal/backup/worker"
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
@@ -107,7 +108,7 @@ func (j *job) adopt(status api.Status) {
 
 // watchNodes asks one node after another for the list of nodes, until ctx ends.
 func (j *job) watchNodes(ctx context.Context) {
-	for sleep(ctx, statusGap) {
+	for clock.Sleep(ctx, statusGap) {
 		for _, addr := range *j.nodes.Load() {
 			asking, cancel := context.WithTimeout(ctx, pingTimeout)
 			status, err := viaAdmin(asking, j, addr, (*api.Client).Status)
@@ -131,7 +132,7 @@ func viaAdmin[T any](ctx context.Context, j *job, addr string, ask func(*api.Cli
 func (j *job) whileAlive(ctx context.Context, node rpc.Peer) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
-		for sleep(ctx, pingGap) {
+		for clock.Sleep(ctx, pingGap) {
 			if _, err := rpc.Call(ctx, j.rpc, node, worker.Ping, rpc.None{}, pingTimeout); err != nil {
 				cancel(err)
 			}
@@ -182,13 +183,3 @@ func (j *job) enter(stage Stage, total int64) {
 }
 
 func (p *Progress) advance(bytes int64) { p.Done, p.Trouble = p.Done+bytes, nil }
-
-// sleep waits for d, and returns false if ctx ends first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}

@@ -177,7 +177,7 @@ func (r *restore) claim(ctx context.Context, mine worker.Restore) error {
 
 // awaitPermits waits until no write can enter a log that an earlier record of the restore has permitted.
 func awaitPermits(ctx context.Context) bool {
-	return sleep(ctx, clock.AtMost(worker.PermitTime))
+	return clock.Sleep(ctx, clock.AtMost(worker.PermitTime))
 }
 
 func (r *restore) swap(ctx context.Context, record worker.Restore) error {

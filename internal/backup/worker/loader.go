@@ -76,7 +76,7 @@ func (l *loader) flush(ctx context.Context) error {
 			advanced = time.Now()
 		}
 		temporary := errors.Is(err, router.ErrNotApplied) || errors.Is(err, router.ErrUnknown)
-		if err != nil && (!temporary || time.Since(advanced) > loadStall || !sleep(ctx, retryPause)) {
+		if err != nil && (!temporary || time.Since(advanced) > loadStall || !clock.Sleep(ctx, retryPause)) {
 			return err
 		}
 	}

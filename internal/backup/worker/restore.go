@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/backup/archive"
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
@@ -124,7 +125,7 @@ func (w *Worker) swapRestore(ctx context.Context, change RestoreChange) (rpc.Non
 		if resp, err := onSystemRange(ctx, db, req); err != nil || resp.Code == wire.OK {
 			return rpc.None{}, err
 		}
-		if !sleep(ctx, retryPause) {
+		if !clock.Sleep(ctx, retryPause) {
 			return rpc.None{}, ctx.Err()
 		}
 	}
@@ -163,13 +164,4 @@ func (w *Worker) withPart(ctx context.Context, req PartRequest, use func(content
 		}
 		return use(content.Bytes())
 	})
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
@@ -15,7 +16,7 @@ import (
 // It returns the tokens of the other nodes that are up. It usually runs right after the nodes'
 // start, so it gives this node and the others a while to read their disks.
 func (a *Agent) tryBootstrap(ctx context.Context) (others map[membership.Token]bool, err error) {
-	for began := time.Now(); a.hello().Token == 0 && time.Since(began) < joinTimeout && sleep(ctx, pollInterval); {
+	for began := time.Now(); a.hello().Token == 0 && time.Since(began) < joinTimeout && clock.Sleep(ctx, pollInterval); {
 	}
 	if err := a.claimBootstrap(); err != nil {
 		return nil, err
@@ -83,7 +84,7 @@ func (a *Agent) helloAllStarted(ctx context.Context) map[string]coordinator.Hell
 		for _, h := range hellos {
 			starting = starting || h.Token == 0
 		}
-		if !starting || time.Since(began) > joinTimeout || !sleep(ctx, pollInterval) {
+		if !starting || time.Since(began) > joinTimeout || !clock.Sleep(ctx, pollInterval) {
 			return hellos
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
@@ -52,7 +53,7 @@ func (a *Agent) answerGossip(_ context.Context, g gossipAsk) (report.Reply, erro
 // rounds that grows with the logarithm of the cluster's size.
 func (a *Agent) gossipLoop(ctx context.Context) {
 	cursors := map[ranges.NodeID]rangemap.Cursor{}
-	for sleep(ctx, reporter.GossipAfter/2) {
+	for clock.Sleep(ctx, reporter.GossipAfter/2) {
 		for a.reporter.LostFor() > reporter.GossipAfter && ctx.Err() == nil {
 			a.probeJoinList(ctx)
 			for _, id := range a.someMembers(randomPeers) {
@@ -61,7 +62,7 @@ func (a *Agent) gossipLoop(ctx context.Context) {
 				}
 				cursors[id] = a.gossipWith(ctx, id, cursors[id])
 			}
-			sleep(ctx, gossipGap)
+			clock.Sleep(ctx, gossipGap)
 		}
 	}
 }
@@ -91,7 +92,7 @@ func (a *Agent) gossipWith(ctx context.Context, id ranges.NodeID, cursor rangema
 		a.offerEncoded(answer.MemberList)
 		a.reporter.Learn(ctx, answer.RangeMap.Routes)
 		cursor = answer.RangeMap.Next
-		if !sleep(ctx, reporter.ReportGap) || !answer.RangeMap.More() || a.reporter.LostFor() == 0 {
+		if !clock.Sleep(ctx, reporter.ReportGap) || !answer.RangeMap.More() || a.reporter.LostFor() == 0 {
 			return cursor
 		}
 	}

@@ -49,14 +49,14 @@ func (a *Agent) leadershipLoop(ctx context.Context) {
 
 // coordinate starts a coordinator, trying again after failures, and runs it until ctx ends.
 func (a *Agent) coordinate(ctx context.Context) {
-	for ; ctx.Err() == nil; sleep(ctx, reporter.RetryGap) {
+	for ; ctx.Err() == nil; clock.Sleep(ctx, reporter.RetryGap) {
 		co, err := coordinator.Start(ctx, coordinator.Config{
 			Self: a.self(), Env: coordinatorEnv{a}, RangeMap: a.rangeMap, History: a.history, Log: a.cfg.Log, MemberList: a.MemberList(),
 		})
 		if err != nil {
 			if _, passing := errors.AsType[*api.Error](err); !passing {
 				a.cfg.Log.Error("cannot read the system range", "error", err)
-				sleep(ctx, plannerElectionTimeout)
+				clock.Sleep(ctx, plannerElectionTimeout)
 			}
 			continue
 		}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
@@ -43,7 +44,7 @@ func (a *Agent) collectLoop(ctx context.Context) {
 	if a.reporter.Survey(ctx, 0) != nil {
 		return
 	}
-	for a.reporter.Collect(ctx) == nil && sleep(ctx, reporter.CollectGap) {
+	for a.reporter.Collect(ctx) == nil && clock.Sleep(ctx, reporter.CollectGap) {
 		select {
 		case <-ctx.Done():
 		case <-time.After(a.reporter.UntilVitals()):
@@ -64,7 +65,7 @@ func (a *Agent) reportLoop(ctx context.Context) {
 				a.cfg.Log.Error("the planner cannot read this node's report, which is a bug", "planner", to.Node, "error", err,
 					"report", fmt.Sprintf("%.16384x", draft.Append(nil)))
 			})
-			sleep(ctx, a.reporter.Refused(draft))
+			clock.Sleep(ctx, a.reporter.Refused(draft))
 			continue
 		} else if err != nil {
 			pause := a.reporter.Failed(draft)
@@ -74,7 +75,7 @@ func (a *Agent) reportLoop(ctx context.Context) {
 			}
 			a.askPeers(ctx, wire.Locate{System: true, Limit: 1})
 			if a.reporter.Planner() == to.Node {
-				sleep(ctx, pause)
+				clock.Sleep(ctx, pause)
 			}
 			continue
 		}
@@ -84,7 +85,7 @@ func (a *Agent) reportLoop(ctx context.Context) {
 		}
 		a.offerEncoded(reply.MemberList)
 		pause, idle := a.reporter.Delivered(ctx, draft, &reply)
-		if sleep(ctx, pause) && idle {
+		if clock.Sleep(ctx, pause) && idle {
 			select {
 			case <-ctx.Done():
 			case <-a.link.outbox:
@@ -120,7 +121,7 @@ func onPlanner[In, Out any](ctx context.Context, a *Agent, m rpc.Method[In, Out]
 			return out, errNoPlanner
 		}
 		a.link.outbox.raise() // An idle node may not have noticed yet.
-		if !sleep(ctx, reporter.RetryGap/2) {
+		if !clock.Sleep(ctx, reporter.RetryGap/2) {
 			return out, ctx.Err()
 		}
 	}
@@ -133,7 +134,7 @@ func (a *Agent) whilePlanner(ctx context.Context, planner ranges.NodeID) (contex
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
-		for sleep(ctx, 2*reporter.RetryGap) && a.plannerPeer().Node == planner && a.reporter.LostFor() < plannerElectionTimeout {
+		for clock.Sleep(ctx, 2*reporter.RetryGap) && a.plannerPeer().Node == planner && a.reporter.LostFor() < plannerElectionTimeout {
 		}
 	}()
 	return ctx, cancel
@@ -145,7 +146,7 @@ func (a *Agent) publish(ctx context.Context, routes []ranges.Route) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, plannerTimeout, errNoPlanner)
 	defer cancel()
 	for n := a.reporter.Publish(routes); !a.reporter.HasDelivered(n) && a.reporter.LostFor() < plannerElectionTimeout; {
-		if !sleep(ctx, pollInterval/5) {
+		if !clock.Sleep(ctx, pollInterval/5) {
 			break
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
@@ -125,7 +126,7 @@ func (a *Agent) routesOf(ctx context.Context, ids []ranges.RangeID, timeout time
 				routes = append(routes, r.Route)
 			}
 		}
-		if len(ids) > 0 && !sleep(ctx, pollInterval/5) {
+		if len(ids) > 0 && !clock.Sleep(ctx, pollInterval/5) {
 			return nil, ctx.Err()
 		}
 	}

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/membership"
@@ -33,7 +34,7 @@ func (o *Operator) Init(ctx context.Context) (api.InitResult, error) {
 func (o *Operator) awaitInitialNodes(ctx context.Context, others map[membership.Token]bool) (api.InitResult, error) {
 	ctx, cancel := context.WithTimeout(ctx, initTimeout)
 	defer cancel()
-	for sleep(ctx, pollInterval) {
+	for clock.Sleep(ctx, pollInterval) {
 		s, err := o.Status(ctx)
 		if err != nil || s.Stale != "" || s.Ranges == 0 || s.Unavailable > 0 {
 			continue

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
@@ -70,7 +71,7 @@ func (o *Operator) sendUntilApplied(ctx context.Context, route ranges.Route, nex
 				accepted, lastFailure = time.Now(), errors.New("its leader took the operation, but could not commit it")
 			}
 		}
-		if !sleep(ctx, 2*pollInterval) {
+		if !clock.Sleep(ctx, 2*pollInterval) {
 			return route, ctx.Err()
 		}
 	}
@@ -101,7 +102,7 @@ func (o *Operator) Move(ctx context.Context, m api.MoveRequest) error {
 		return err
 	}
 	for m.Wait && route.Desc.Move.Target == target {
-		if !sleep(ctx, 2*pollInterval) {
+		if !clock.Sleep(ctx, 2*pollInterval) {
 			return ctx.Err()
 		}
 		route = o.current(ctx, route.Desc)
@@ -138,7 +139,7 @@ func (o *Operator) checkNodes(ctx context.Context, m api.MoveRequest) error {
 }
 
 func (o *Operator) whyAbandoned(ctx context.Context, id ranges.RangeID) string {
-	sleep(ctx, 2*(reporter.CollectGap+reporter.ReportGap)) // Gives the range's leader time to report.
+	clock.Sleep(ctx, 2*(reporter.CollectGap+reporter.ReportGap)) // Gives the range's leader time to report.
 	events, _ := o.Events(ctx, api.EventQuery{Range: id, Limit: 1})
 	if len(events) == 1 && events[0].Kind == api.EventMoveAbandoned && events[0].Reason != "" {
 		return events[0].Reason

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
@@ -100,7 +101,7 @@ func (o *Operator) holdBalancing(ctx context.Context) (release func()) {
 	held, cancel := context.WithCancel(ctx)
 	var renewing sync.WaitGroup
 	renewing.Go(func() {
-		for sleep(held, lease/4) {
+		for clock.Sleep(held, lease/4) {
 			hold(lease)
 		}
 	})
@@ -162,7 +163,7 @@ func (s *splitter) splitAll(ctx context.Context, keys []string) error {
 		s.round(ctx, keys)
 		if s.created == created {
 			s.agent.link.outbox.raise() // The reply to a report brings the planner's latest routes.
-			if !sleep(ctx, 2*pollInterval) {
+			if !clock.Sleep(ctx, 2*pollInterval) {
 				return ctx.Err()
 			}
 			s.operator.refresh(ctx, keys[0])

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/reporter"
@@ -80,7 +81,7 @@ func (o *Operator) Verify(ctx context.Context) (api.Verification, error) {
 	wasUp := o.agent.probeMembers(ctx)
 	advanced, recovering := time.Now(), false
 	for round := 0; round < verifyRounds || (recovering && time.Since(advanced) < recoveryWait); round++ {
-		if !sleep(ctx, time.Duration(min(round, verifyRounds))*2*reporter.RetryGap) {
+		if !clock.Sleep(ctx, time.Duration(min(round, verifyRounds))*2*reporter.RetryGap) {
 			return v, ctx.Err()
 		}
 		checks, whole, err := o.unsettled(ctx, settled)
@@ -206,7 +207,7 @@ func (o *Operator) runBatch(ctx context.Context, leader ranges.NodeID, batch []*
 		if len(byNode) == 0 {
 			return
 		}
-		late := !sleep(ctx, pause) || time.Since(advanced) > timeout
+		late := !clock.Sleep(ctx, pause) || time.Since(advanced) > timeout
 		var mu sync.Mutex
 		var calls sync.WaitGroup
 		for node, checks := range byNode {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
@@ -42,7 +43,7 @@ func (o *Operator) Ranges(ctx context.Context, q api.RangeQuery) ([]api.Range, e
 }
 
 func (o *Operator) listRanges(ctx context.Context, q api.RangeQuery) ([]ranges.Report, error) {
-	for began := time.Now(); ; sleep(ctx, 2*pollInterval) {
+	for began := time.Now(); ; clock.Sleep(ctx, 2*pollInterval) {
 		reports, err := onPlanner(ctx, o.agent, callRanges, q)
 		if errors.Is(err, errNoPlanner) {
 			return o.ownRanges(ctx, q)

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
@@ -51,7 +52,7 @@ func (recoveryEnv) Each(n int, f func(int) error) error {
 }
 
 func (recoveryEnv) Sleep(ctx context.Context, d time.Duration) error {
-	sleep(ctx, d)
+	clock.Sleep(ctx, d)
 	return ctx.Err()
 }
 

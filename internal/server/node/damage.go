@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/control"
 	"github.com/drover-kv/drover/internal/disk/engine"
@@ -55,7 +56,7 @@ func noteDamage(ctx context.Context, cfg Config, dir *identity.Dir, cause error)
 	}
 	cfg.Log.Error("the data is damaged: restarting as the same node, to give up the replicas that cannot be read",
 		"node", dir.Identity().Node, "reason", cause, "pause", pause)
-	sleep(ctx, pause)
+	clock.Sleep(ctx, pause)
 	return nil
 }
 
@@ -63,7 +64,7 @@ func noteDamage(ctx context.Context, cfg Config, dir *identity.Dir, cause error)
 func awaitBetterDisk(ctx context.Context, cfg Config, cause error) {
 	cfg.Log.Error("this node will start again when its disk has recovered, or has more room", "reason", cause)
 	before := diskRoom{}.measured(cfg.Platform, cfg.Dir)
-	for began := time.Now(); sleep(ctx, salvageRetry) && time.Since(began) < crampedRetry; {
+	for began := time.Now(); clock.Sleep(ctx, salvageRetry) && time.Since(began) < crampedRetry; {
 		if !errors.Is(cause, syscall.ENOSPC) || before.measured(cfg.Platform, cfg.Dir).free > before.free+before.reserve()/4 {
 			return
 		}
@@ -145,7 +146,7 @@ func withLogFindings(d control.Damage, found identity.LogFindings) control.Damag
 
 // watchLogDamage passes on what the log finds.
 func (h *storeHost) watchLogDamage(ctx context.Context) {
-	for interval := time.Duration(0); sleep(ctx, interval); interval = logDamageInterval {
+	for interval := time.Duration(0); clock.Sleep(ctx, interval); interval = logDamageInterval {
 		answer := make(chan int64, 1)
 		h.Do(func(*store.Store) { answer <- h.raftLog.DamagedFiles() })
 		select {
@@ -173,7 +174,7 @@ func (h *storeHost) noteLogDamage(files int64) {
 // releaseKeptFiles deletes what salvages and retirements have kept, once it can no longer be
 // anyone's last copy. It returns when nothing is left.
 func (h *storeHost) releaseKeptFiles(ctx context.Context) {
-	for pause := time.Second; sleep(ctx, pause); pause = min(pause*5/4, longestPause) {
+	for pause := time.Second; clock.Sleep(ctx, pause); pause = min(pause*5/4, longestPause) {
 		salvagedLeft, salvagedErr := h.releaseSalvaged(ctx)
 		asideLeft, asideErr := h.releaseSetAside(ctx)
 		if err := errors.Join(h.dir.EmptyTrash(ctx), salvagedErr, asideErr); err != nil && ctx.Err() == nil {

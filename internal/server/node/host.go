@@ -98,7 +98,7 @@ func (h *storeHost) configure(s *store.Store) {
 }
 
 func (h *storeHost) watchDisk(ctx context.Context) {
-	for interval := time.Duration(0); sleep(ctx, interval); interval = h.disk.Load().nextLook() {
+	for interval := time.Duration(0); clock.Sleep(ctx, interval); interval = h.disk.Load().nextLook() {
 		h.measureDisk()
 	}
 }

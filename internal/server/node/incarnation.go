@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/drover-kv/drover/internal/backup/worker"
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/control"
 	"github.com/drover-kv/drover/internal/cluster/membership"
@@ -122,7 +123,7 @@ func (inc *incarnation) awaitRoom(ctx context.Context) error {
 		inc.cfg.Log.Error("the disk is full; this node will start when there is room", "dir", inc.cfg.Dir)
 	}
 	for inc.cfg.Platform.exhausted(inc.cfg.Dir) {
-		if !sleep(ctx, diskInterval) {
+		if !clock.Sleep(ctx, diskInterval) {
 			return ctx.Err()
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/cluster/control"
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/identity"
@@ -75,12 +76,12 @@ func recoverFrom(ctx context.Context, cfg Config, dir *identity.Dir, cause error
 		}
 	case errors.Is(cause, raftlog.ErrOutage):
 		cfg.Log.Error("cannot read the raft log, and will start again", "reason", cause)
-		sleep(ctx, time.Second)
+		clock.Sleep(ctx, time.Second)
 	case errors.Is(cause, engine.ErrSalvageMustWait):
 		awaitBetterDisk(ctx, cfg, cause)
 	case errors.Is(cause, syscall.ENOSPC) || cfg.Platform.exhausted(cfg.Dir):
 		cfg.Log.Error("stopped for lack of room on the disk, and will start again", "reason", cause)
-		sleep(ctx, time.Second)
+		clock.Sleep(ctx, time.Second)
 	default:
 		return cause
 	}
@@ -94,14 +95,4 @@ func recoverFrom(ctx context.Context, cfg Config, dir *identity.Dir, cause error
 func untrustworthy(err error) bool {
 	return errors.Is(err, identity.ErrOutdated) || errors.Is(err, identity.ErrDamaged) ||
 		errors.Is(err, raftlog.ErrDamaged) || errors.Is(err, control.ErrRetired)
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

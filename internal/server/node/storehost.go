@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/control"
@@ -250,7 +251,7 @@ func (h *storeHost) transferLeaderships() {
 	began := time.Now()
 	resign := func(s *store.Store) int { return s.Resign(time.Since(began) > resignWait/2) }
 	left, ok := ask(h, resignWait, resign)
-	for left > 0 && time.Since(began) < resignWait && sleep(h.failed, resignPoll) {
+	for left > 0 && time.Since(began) < resignWait && clock.Sleep(h.failed, resignPoll) {
 		left, ok = ask(h, resignWait-time.Since(began), resign)
 	}
 	if !ok || left > 0 {
@@ -258,7 +259,7 @@ func (h *storeHost) transferLeaderships() {
 	}
 	h.redis.stop()
 	// The pause also lets the last answers and messages leave their queues.
-	for since := time.Now(); sleep(h.failed, 5*resignPoll); {
+	for since := time.Now(); clock.Sleep(h.failed, 5*resignPoll); {
 		if h.loop.open.Load() == 0 || time.Since(since) > answerWait {
 			break
 		}

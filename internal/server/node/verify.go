@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/disk/identity"
 )
@@ -102,7 +103,7 @@ func (inc *incarnation) collectSightings(ctx context.Context, id identity.Identi
 		asking.Go(func() {
 			url := fmt.Sprintf("http://%s%s?node=%d", addr, sightingPath, id.Node)
 			t, err := fetchSighting(ctx, client, url)
-			for err != nil && again && sleep(ctx, verifyRetry) {
+			for err != nil && again && clock.Sleep(ctx, verifyRetry) {
 				t, err = fetchSighting(ctx, client, url)
 			}
 			if err == nil && t.Process != inc.witness.process {

@@ -18,12 +18,12 @@ const directInterval = 50 * time.Millisecond
 // soon learns to avoid a deposed leader or a removed replica, and so would
 // rarely catch one answering.
 func (l *load) readDirectly(ctx context.Context, at slot) {
-	for sleep(ctx, directInterval) {
+	for clock.Sleep(ctx, directInterval) {
 		conn, err := transport.Dial(ctx, l.world.nodes[at].Listen, nil, transport.Identity{})
 		if err != nil {
 			continue
 		}
-		for err == nil && sleep(ctx, directInterval) {
+		for err == nil && clock.Sleep(ctx, directInterval) {
 			err = l.readSome(conn)
 		}
 		conn.Close()

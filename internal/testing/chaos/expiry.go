@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/testing/lincheck"
@@ -29,7 +30,7 @@ func isExpiring(key string) bool       { return strings.Contains(key, "@") }
 
 // keepExpiring sees one key after another expire, until running ends.
 func (l *load) keepExpiring(ctx, running context.Context, client int) {
-	for n := 0; sleep(running, expiryPoll); n++ {
+	for n := 0; clock.Sleep(running, expiryPoll); n++ {
 		key := expiring(rand.IntN(registers), client, n)
 		ttl := 100*time.Millisecond + rand.N(3*time.Second).Truncate(time.Millisecond)
 		put := lincheck.Op{Client: client, Kind: wire.Put, Key: key, Value: "first", TTL: ttl}
@@ -37,7 +38,7 @@ func (l *load) keepExpiring(ctx, running context.Context, client int) {
 			continue
 		}
 		renews := n%3 == 0 // Close to the deadline, so that the write races with expiry and with the sweep.
-		for missed := 0; missed < readsAfterExpiry && sleep(running, rand.N(2*expiryPoll)); {
+		for missed := 0; missed < readsAfterExpiry && clock.Sleep(running, rand.N(2*expiryPoll)); {
 			op := lincheck.Op{Client: client, Kind: wire.Get, Key: key}
 			if renews && l.world.now() > put.Call+ttl-expiryPoll {
 				op.Kind, op.Value, op.TTL, renews = []wire.Op{wire.Put, wire.PutIfAbsent, wire.PutIfPresent}[rand.IntN(3)], "second", ttl, false

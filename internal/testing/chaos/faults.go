@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/testing/faultinject"
 )
 
@@ -122,7 +123,7 @@ func (r *run) killFor(ctx context.Context, rng *rand.Rand, d time.Duration, at [
 	if rng.IntN(2) == 0 {
 		r.note("cut the power to %v for %.1fs", r.names(at), d.Seconds())
 		r.setDisk(faultinject.Disk{Stalled: true}, at...)
-		sleep(ctx, 200*time.Millisecond)
+		clock.Sleep(ctx, 200*time.Millisecond)
 	} else {
 		r.note("kill %v for %.1fs", r.names(at), d.Seconds())
 	}

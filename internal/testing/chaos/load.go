@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/client"
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
@@ -100,7 +101,7 @@ func startLoad(ctx context.Context, w *world, record *lincheck.File, rng *rand.R
 		p := &probe{key: counter(i * probeSpacing), frontend: at}
 		l.probes, l.knocks = append(l.probes, p), append(l.knocks, &probe{key: knocker(i * probeSpacing), frontend: at})
 		l.tasks.Go(func() {
-			for sleep(running, probeInterval/2+rand.N(probeInterval)) {
+			for clock.Sleep(running, probeInterval/2+rand.N(probeInterval)) {
 				l.ask(ctx, p, through)
 			}
 		})
@@ -118,12 +119,12 @@ func startLoad(ctx context.Context, w *world, record *lincheck.File, rng *rand.R
 	}
 	l.tasks.Go(func() { l.watchStatus(running) })
 	l.tasks.Go(func() {
-		for n := 0; sleep(running, burstInterval); n++ {
+		for n := 0; clock.Sleep(running, burstInterval); n++ {
 			l.burst(ctx, rng, n)
 		}
 	})
 	l.tasks.Go(func() {
-		for n := 0; sleep(running, knockInterval); n++ {
+		for n := 0; clock.Sleep(running, knockInterval); n++ {
 			l.tasks.Go(func() { l.knock(ctx, n) })
 		}
 	})
@@ -195,7 +196,7 @@ func (l *load) ask(ctx context.Context, p *probe, d frontend) {
 // watch is a slow probe, of which there is one beside each register. A small range
 // may have no other, or only one whose Redis frontend belongs to a node that has left.
 func (l *load) watch(ctx, running context.Context, p *probe, d frontend) {
-	for rest := watchInterval; sleep(running, rest/2+rand.N(rest)); {
+	for rest := watchInterval; clock.Sleep(running, rest/2+rand.N(rest)); {
 		l.ask(ctx, p, d)
 		rest = watchInterval
 		if p.attempts[len(p.attempts)-1].err != nil {

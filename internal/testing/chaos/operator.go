@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
 )
@@ -72,7 +73,7 @@ func (r *run) startChurn(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	tasks.Go(func() {
-		for rng := r.random(streamSplits); sleep(ctx, max(r.opts.For/laterSplits, time.Second)); {
+		for rng := r.random(streamSplits); clock.Sleep(ctx, max(r.opts.For/laterSplits, time.Second)); {
 			key := api.Key(register(1 + rng.IntN(registers-1)))
 			_ = r.operate(ctx, adminTimeout, func(ctx context.Context, c api.Cluster) error {
 				_, err := c.Split(ctx, []api.Key{key})
@@ -82,7 +83,7 @@ func (r *run) startChurn(ctx context.Context) (stop func()) {
 	})
 	for i := range movers {
 		tasks.Go(func() {
-			for rng := r.random(streamMovers + i); sleep(ctx, between(rng, 0, 800*time.Millisecond)); {
+			for rng := r.random(streamMovers + i); clock.Sleep(ctx, between(rng, 0, 800*time.Millisecond)); {
 				_ = r.operate(ctx, adminTimeout, func(ctx context.Context, c api.Cluster) error { return r.moveOne(ctx, c, rng) })
 			}
 		})
@@ -104,7 +105,7 @@ func (r *run) moveOne(ctx context.Context, c api.Cluster, rng *rand.Rand) error 
 	if err := c.Move(ctx, move); err != nil || rng.IntN(8) != 0 {
 		return err
 	}
-	sleep(ctx, between(rng, 0, 20*time.Millisecond))
+	clock.Sleep(ctx, between(rng, 0, 20*time.Millisecond))
 	return c.CancelMove(ctx, d.ID)
 }
 

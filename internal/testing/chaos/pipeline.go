@@ -14,6 +14,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
@@ -36,7 +37,7 @@ func isPiped(key string) bool { return strings.Contains(key, "|") }
 
 // keepPiping is the nth of the tasks that go from one such key to the next.
 func (l *load) keepPiping(ctx, running context.Context, n int) {
-	for ; sleep(running, rand.N(2*pipeInterval)); n += pipelinedKeys {
+	for ; clock.Sleep(running, rand.N(2*pipeInterval)); n += pipelinedKeys {
 		key := piped(rand.IntN(registers), n)
 		var conns sync.WaitGroup
 		for client := range connsPerKey {

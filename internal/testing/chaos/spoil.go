@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
 )
 
 // spoil harms the disk of a node that holds replicas, and returns only when the
@@ -62,7 +64,7 @@ func (r *run) oldDisk(ctx context.Context, rng *rand.Rand) error {
 			err = errors.Join(os.CopyFS(backup, os.DirFS(n.Dir)), r.start(ctx, i))
 		} else {
 			n.Pause()
-			sleep(ctx, 100*time.Millisecond) // Lets system calls under way finish.
+			clock.Sleep(ctx, 100*time.Millisecond) // Lets system calls under way finish.
 			err = os.CopyFS(backup, os.DirFS(n.Dir))
 			n.Resume()
 		}

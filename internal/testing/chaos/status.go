@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
@@ -20,7 +21,7 @@ type period struct{ from, to time.Duration }
 
 // watchStatus keeps asking for the status, and records when it said healthy.
 func (l *load) watchStatus(ctx context.Context) {
-	for sleep(ctx, statusInterval) {
+	for clock.Sleep(ctx, statusInterval) {
 		asked := l.world.now()
 		if status, err := l.world.status(ctx); err == nil && status.Settled() {
 			l.healthy = append(l.healthy, period{asked, l.world.now()})

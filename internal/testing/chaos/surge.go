@@ -11,6 +11,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"github.com/drover-kv/drover/client"
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/testing/lincheck"
 )
 
@@ -104,7 +105,7 @@ func (s *surge) pipeline(running context.Context, frontend redisFrontend) {
 				s.count(frontend, err == nil, err)
 			}
 		}
-		sleep(running, burstInterval) // A node that is down refuses at once.
+		clock.Sleep(running, burstInterval) // A node that is down refuses at once.
 	}
 }
 

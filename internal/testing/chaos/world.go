@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/net/transport"
 	"github.com/drover-kv/drover/internal/testing/faultinject"
@@ -170,7 +171,7 @@ func (w *world) tend(ctx context.Context) error {
 			if err := w.start(ctx, i); err != nil {
 				return err
 			}
-			sleep(ctx, time.Second) // It may end again at once.
+			clock.Sleep(ctx, time.Second) // It may end again at once.
 			continue
 		}
 		if c.paused && w.now() >= w.wakeAt[i] {
@@ -198,7 +199,7 @@ func (w *world) tend(ctx context.Context) error {
 
 // await tends the nodes until done, or for at most d, and reports which it was.
 func (w *world) await(ctx context.Context, d time.Duration, done func() bool) (bool, error) {
-	for end := w.now() + d; ; sleep(ctx, 50*time.Millisecond) {
+	for end := w.now() + d; ; clock.Sleep(ctx, 50*time.Millisecond) {
 		if err := w.tend(ctx); err != nil {
 			return false, err
 		}
