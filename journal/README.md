@@ -16,11 +16,11 @@ Many use names that have since changed: see [Old words](#old-words).
 ## By subject
 | Subject | Entries |
 |---|---|
-| Consensus | [raft-library](raft-library.md), [reads](reads.md), [conditional-writes](conditional-writes.md), [expiry](expiry.md), [health](health.md), [slow-nodes](slow-nodes.md), [restarts](restarts.md), [upgrades](upgrades.md), [old-disks](old-disks.md), [waiting-replicas](waiting-replicas.md), [recover](recover.md) |
+| Consensus | [raft-library](raft-library.md), [reads](reads.md), [conditional-writes](conditional-writes.md), [expiry](expiry.md), [health](health.md), [slow-nodes](slow-nodes.md), [lapses](lapses.md), [shunning-on-suspicion](shunning-on-suspicion.md), [restarts](restarts.md), [upgrades](upgrades.md), [old-disks](old-disks.md), [waiting-replicas](waiting-replicas.md), [recover](recover.md) |
 | The disk | [raft-log](raft-log.md), [log-sync](log-sync.md), [damage](damage.md), [log-damage](log-damage.md), [spaces](spaces.md), [values](values.md), [records](records.md), [disk-use](disk-use.md), [full-disk](full-disk.md), [failed-io](failed-io.md), [deep](deep.md), [backup](backup.md) |
-| Moves | [planner](planner.md), [even-requests](even-requests.md), [relief-first](relief-first.md), [load-splits](load-splits.md), [placement](placement.md), [control-plane](control-plane.md), [incidents](incidents.md), [moving-data](moving-data.md), [learned-pace](learned-pace.md), [snapshot-senders](snapshot-senders.md), [cost-of-moves](cost-of-moves.md), [dead-streams](dead-streams.md), [repair](repair.md) |
-| Clients and the network | [client](client.md), [sending](sending.md), [many-connections](many-connections.md), [paused-links](paused-links.md), [redis-door](redis-door.md), [redis-clients](redis-clients.md), [pipelining](pipelining.md), [metronome](metronome.md), [client-sending](client-sending.md), [overload](overload.md), [admission](admission.md), [security](security.md), [node-bounds](node-bounds.md) |
-| The hunt for the tail, in order | [baseline](baseline.md), [cpu](cpu.md), [disk-tail](disk-tail.md), [wake-ups](wake-ups.md), [cores](cores.md), [rounds](rounds.md), [after-rounds](after-rounds.md), [thin-path](thin-path.md), [read-and-apply-cost](read-and-apply-cost.md), [group-commit](group-commit.md), [cpu-budget](cpu-budget.md); also [heap](heap.md), [first-touches](first-touches.md) |
+| Moves | [planner](planner.md), [even-requests](even-requests.md), [relief-first](relief-first.md), [load-splits](load-splits.md), [placement](placement.md), [control-plane](control-plane.md), [relays](relays.md), [incidents](incidents.md), [moving-data](moving-data.md), [learned-pace](learned-pace.md), [snapshot-senders](snapshot-senders.md), [cost-of-moves](cost-of-moves.md), [dead-streams](dead-streams.md), [repair](repair.md) |
+| Clients and the network | [client](client.md), [sending](sending.md), [many-connections](many-connections.md), [paused-links](paused-links.md), [redis-door](redis-door.md), [redis-clients](redis-clients.md), [pipelining](pipelining.md), [metronome](metronome.md), [client-sending](client-sending.md), [overload](overload.md), [admission](admission.md), [many-clients](many-clients.md), [security](security.md), [node-bounds](node-bounds.md) |
+| The hunt for the tail, in order | [baseline](baseline.md), [cpu](cpu.md), [disk-tail](disk-tail.md), [wake-ups](wake-ups.md), [cores](cores.md), [rounds](rounds.md), [after-rounds](after-rounds.md), [thin-path](thin-path.md), [read-and-apply-cost](read-and-apply-cost.md), [group-commit](group-commit.md), [cpu-budget](cpu-budget.md), [tail-trials](tail-trials.md), [redis-and-idle](redis-and-idle.md); also [heap](heap.md), [first-touches](first-touches.md), [huge-pages](huge-pages.md) |
 | Runs | [measuring](measuring.md), [flood](flood.md), [rehearsal](rehearsal.md), [real-machines](real-machines.md), [etcd](etcd.md); [beyond](beyond.md), on 18 TB and 1,000 nodes |
 | Testing | [chaos](chaos.md), [simulating-the-control-plane](simulating-the-control-plane.md), [long-histories](long-histories.md), [independent-check](independent-check.md), [test-changes](test-changes.md), [flaky-tests](flaky-tests.md) |
 
@@ -54,6 +54,7 @@ All packages were once directly in `internal/`. Each is now in one of eight fold
 | | cut (a range); cutter | split; `splitKeyFinder` |
 | | seek (the message); wish | `KindNotLeading`; preferred leader |
 | | `replica.Node` | `replica.Env` |
+| | recall (how long sessions are kept); tick (an entry) | retention; clock entry |
 | The store | turn (of the loop) | round. A turn is now only the store's part of one |
 | | mail; letter; strays | inbox; envelope; unrouted messages |
 | | orphans | early messages |
@@ -72,6 +73,7 @@ All packages were once directly in `internal/`. Each is now in one of eight fold
 | | seat | coordinator leadership |
 | | found (a cluster) | bootstrap |
 | | `Control` | `control.Agent` and `control.Operator` |
+| | roll; survey (in a recovery) | `nodeInfo`; diagnosis |
 | The planner | order; obey | operation; execute |
 | | flight | pending operation |
 | | shard | `rangeInfo` |

@@ -12,7 +12,7 @@ and saw a million requests fail and 189,000 writes end as unknown.
   100 ms, which [at first was 200](#a-way-round-the-credit). Equal shares on top of what each connection earns make busy clients converge on equal rates, and leave a modest one alone.
 - **A write costs 8 reads,** and each 2 KiB one more. Otherwise quick reads would earn the credit for a long queue of writes.
 - **A call without credit waits, unsent, in one queue for its connection,** and is refused after a second, or at once if 65,536 wait. Once the oldest has waited 250 ms,
-  the newest goes first, unless one round trip will serve them all. A Redis connection is not read while a command of its waits. A write that may have applied needs no credit.
+  the newest goes first, unless one round trip will serve them all. A Redis connection is not read while a command of its waits. A write that may have applied needed no credit, [at first](many-clients.md).
 - **An overdue call holds no credit, unless the node is congested.** So a range that answers nothing keeps no other waiting for more than 0.7 s.
 - **Expired work is dropped.** Reads now carry their deadline, as writes did.
 - There is no separate retry budget. A retry needs credit like any call, a refusal earns none, and a range's retries already back off together.
@@ -94,7 +94,7 @@ So we see no loss during the moves, but cannot rule out a small one before them.
 ## Still open
 - The simulator's cluster has no CPU to run short of, so the sweep in `sim/admission_test.go` runs the real pool and gate against a node that is one queue, not against replicas.
 - Until its first refusal, a queue also serves old calls. So in the first seconds of a mild surge the model's p99 is up to 1 s.
-- A connection may always have one call in flight, so thousands of clients are bounded by the limit on connections. Natively that has been tried only in the model, with 2,000.
+- A connection may always have one call in flight, so thousands of clients are bounded by the limit on connections. Natively that has been [tried with up to 3,500](many-clients.md).
 - A deep Redis pipeline is slowed and not refused, so its latency in an overload is its client's depth divided by the rate.
 - A link or a commit that takes much over 50 ms limits a node to about 2,000 writes in flight beyond what they earn, and to 128 once most take over 100 ms, or 200 ms if some peer is over 25 ms away.
 - Over 65,536 callers that retry at once, without end, at one node can spin.
@@ -153,7 +153,7 @@ In the one run of all changes with the usual mix, the load fell 6 to 10 s behind
 **A `chaos` surge beside a paused node lasted 126 s, and ended 3,000 writes as unknown.** The fault was in `chaos`. It waited for the surge's Redis pipelines on the goroutine that wakes paused nodes, so the pause lasted until six pipelines of 500 timed out,
 after two minutes. `chaos --faults pause,surge --seed 1` repeated that exactly. It now wakes nodes while it waits, and with the same seed the surge then ended 2 s after the node woke, with no unknown outcome.
 
-## A collapse that is still open
+## A collapse under thousands of clients
 `overload-many-clients` of `tools/check` sets 2,000 clients on three nodes that share one core. It failed twice on a busy machine, and then passed twice on a VM, so we blamed the machine. That was wrong.
 At `7ee8ac8` an independent check saw it fail on a VM: next to nothing was served for 59 s, **42 of them after the flood had been canceled,** and 30,690 writes ended as unknown. No answer was wrong.
 
@@ -172,5 +172,4 @@ We suspected two recent changes, and switched each off. Neither is the cause.
 | Without both | 2 |
 
 Without the busy loops, the first two builds each passed three runs of three. A run either keeps serving about 9,000 calls a second or falls to almost none, so something sustains the collapse.
-The nodes' loops stop answering, their listen queues overflow, and clients report that no replica can be reached. Our guess, not yet tested, is work that needs no credit:
-clients that take a starved node for silent resend their writes in doubt, ping it and dial it again, and nothing bounds that for the node as a whole.
+[many-clients.md](many-clients.md) has the cause, and what we changed.

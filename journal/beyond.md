@@ -14,13 +14,13 @@ Three replicas make 54 TB: 1,125 GB on each of 48 nodes, and 675 GB on each of 8
 | Reads of the disk | 0.57 for each get at 4 times memory, and 0.88 at 10, compaction included | About one for each get: 30,000 a second, and 250 MB/s. That is local NVMe. A volume of 16,000 operations a second serves under half of the rate |
 | Writes to the disk | 2.5 bytes for each byte before values are copied, and 4 to 5.9 in a store that copies them all the time, log included | About 6, or 150 MB/s: 13 TB a day, five times the disk's size |
 | CPU | 3.7 cores at 4 times memory, 4.3 at 10, and 0.9 more with reads that take 0.4 ms | Eight cores with fast reads. With slow ones, eight did not hold the rate |
-| The afternoon | 63.5 MB/s into a new node with fast reads; 10 to 35 with slow ones | 3 hours; or 5 to 19. Four hours take 47 MB/s |
+| The afternoon | 63.5 MB/s into a new node with fast reads; 61 with slow ones, at 60% of the rate | About 3 hours. Four hours take 47 MB/s |
 | Links | 25,000 writes of 1 KB on a node's replicas, and 31,250 reads, a second | About 50 MB/s out of an old node before any move. With 48 more for moves, 1 Gbit/s is four fifths full: use 10 |
 | Memory | 11 KB a replica; 35 bytes for each key led | 48 MB for the protocol, and 13 GB of keys. The block cache has 16 GiB, and borrows up to 12 more from the row cache |
 | Open files | 6,000 for 13 GB, with memtables of 64 MiB | Memtables are 1 GiB there, and files eight times as large: about 65,000. A node may keep 500,000 open |
 
 **What breaks first is a slow disk.** With local NVMe, nodes of eight cores held the rate while they grew. With 0.3 ms more for each read they did not: each wait costs
-CPU too, and they refused requests even before the join. A snapshot also has only one read in flight, so the growth then takes two to six times as long.
+CPU too, and they refused requests even before the join. A node then needs [about five cores that are really its own](deep.md#what-bounds-slow-reads), before any move.
 
 After that, in the order that we expect to meet them:
 1. **Compaction in a deep tree.** No store has held more than about 13 GB, or been overwritten more than once at that size. With memtables of 1 GiB a terabyte has the
@@ -42,7 +42,7 @@ After that, in the order that we expect to meet them:
 
 **What breaks first is a change of planner.** A new one sends every node the whole atlas: 0.5 GB at 80 nodes, and 95 GB at
 1,000. Each node asks for up to 1.6 MB/s, so the planner's link is full for 76 s at 10 Gbit/s, and its own ranges' traffic
-suffers. No range depends on the planner, so answers stay right. The cure is to compare digests of pages, and send only those that differ.
+suffers. No range depends on the planner, so answers stay right. We expected the cure to be digests of pages. It was [relays](relays.md).
 
 **Second is the last hop.** Replicas have few peers, but a client talks to every node. Batches are what make a request cheap, and
 135,000 requests a second over 1,000 connections come one at a time, even [8 ms apart](many-connections.md). Each Redis door is such a client, which

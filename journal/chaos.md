@@ -101,3 +101,25 @@ A run also asks for the status four times a second, and fails if that said healt
 The first form of this check could not fail. It lost the appends for 12 to 15 s, but a probe's request lasts 8 s, and only a request that has
 failed proves a silence. So it saw 8 s, and passed on code that was known to say healthy throughout. With the longer fault it reported 263
 violations on that code. The result now says how many silences were long enough to be judged.
+
+## Checks that judged nothing
+At `127170b` two things were wrong. The deliberate bug `lead-on-without-a-majority` survived, and the 90 s run of `.ci/run` reported "0 judged without a majority" beside an "ok" for that promise.
+We guessed that the second explained the first. It did not: they have separate causes.
+
+**The bug no longer broke any promise that was checked.** A leader that is cut off proposes nothing and refuses each call after 0.5 s, whether or not it steps down, so its refusals were right. It used to keep the followers
+that still heard it from electing another, and the check of availability caught that. But a node that hears nobody answers no probes, so its followers now [shun it](slow-nodes.md), and elect another anyway.
+That explanation comes from reading the code. What remains of the bug is that the replica goes on naming itself as leader. The run already reads straight from each node, so it now judges the refusals of those reads:
+a replica that has had no way to a majority for 3 s must not name itself. The bug's seed, faults and length are as they were. Only this promise now counts as catching it, since on an overloaded machine a slow failover once did.
+
+**The seed never took a majority away for long enough.** Its one `kill-majority` lasted 0.1 s, and a request is judged only if it begins 3 s into such a fault. The checks of status and of overload were left to chance in the same way.
+
+| Option | Why, or why not |
+|---|---|
+| Another seed, or longer faults | It changes the test, and the next new kind of fault would redraw the run again |
+| A finale, after the run has healed | Chosen. The run so far is untouched, and no other fault excuses what the finale causes. It costs about 40 s |
+
+The finale is a surge of 5 s, and then an outage. That kills one node and isolates another, and later kills both, choosing two that leave the system range its majority. A run with all kinds of fault now fails if any check
+had nothing to judge, and a run with `--faults` prints "not tried" for such a check. A request also counts as judged only if it ended within the fault and had no excuse for an unknown outcome. Before, it counted in any case.
+
+The same seed then judged 77 requests without a majority, 1,307 refusals by replicas that were cut off, 852,294 writes of a surge and 354 long silences, and passed.
+A new deliberate bug, a status that calls every range healthy, is caught by the finale alone.

@@ -98,4 +98,4 @@ with a wait that doubles from 3 s to a minute. This is from reading the callers.
 ## Not done
 - History and the timeline are in the planner's memory. They are handed to its successor, but lost if it crashes.
 - With no planner, `status` and `ranges` have no sizes or rates.
-- A new planner sends every node the whole atlas, even if the node's copy is current.
+- A new planner sends the whole atlas to each node that reads from it, even if the node's copy is current. Since [relays](relays.md), those are a few dozen at most.

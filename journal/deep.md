@@ -121,6 +121,35 @@ as answers from the disk do. In five profiles of the same overload they then too
 
 **Tried and dropped:** 124 shards in Pebble's block cache, not 32. Readers waited 3 to 5 s in each second for its read locks, against 9 to 11 on the other nodes, but we could see no more reads served. Pebble has no option for it either.
 
+## What bounds slow reads
+**The bound is CPU, and it is not removed.** One node without replicas ran on a quiet cloud VM of 8 cores, with slow reads. It had what a node of `deep` leads: 4.3 GB and 31,250 reads a second.
+It also led 16,000 writes a second ([the record](../docs/results/flood-trials.json)). It held that rate with no refusal, on 4.5 to 5.1 cores, and made 15,000 reads of the disk a second. The median second's read p99 was 7 to 18 ms in each stretch of 10 s.
+
+| Part of the node's CPU, in a profile of 3 s | Share |
+|---|---|
+| Clients' reads that miss the caches | 62% |
+| Of the whole: `pread`, with the page cache and the device's queue | 17% |
+| Finding keys in the memtables and tables | 22% |
+| The added delay's own system call | 4% |
+| Go's scheduler | 7% |
+| The event loop | 6% |
+
+Four settings then took turns, for 2 s at a time and 8 s each. None saved CPU, and their latencies are too few to tell apart.
+
+| Setting | Cores | Mean read in the node, ms | Read p99 in the median second, ms |
+|---|---|---|---|
+| As it is, with 41 processors | 4.87 | 2.0 | 14.6 |
+| 25 processors | 4.90 | 1.9 | 15.0 |
+| 81 processors | 4.98 | 1.6 | 15.8 |
+| Gets use an iterator, and [leave values out of the block cache](flood.md#a-cheaper-sender) | 4.95 | 1.4 | 11.8 |
+
+So the processors are not the bound. Nor were the 64 readers, since no queue built up before them. A node needs about five real cores, and a VM whose host
+takes two fifths of its eight has fewer.
+
+**Past that bound the load does not degrade gently.** We confined the node to three cores. Within 10 s the load generator, on five cores, was using over four of them, largely to grow the stacks of its
+retries' goroutines. The node then used half of its three cores, and next to nothing was answered in the second in which it was due. That was still so 15 s after the node had its cores back.
+This build was from before [admission control bounded the work that a late node brings on itself](admission.md). It probably explains why the earlier runs missed by so far, and not narrowly.
+
 ## What is left
 - **A get that misses costs about 100 µs of CPU** with slow reads, and such gets are over half of a node's work. No one part stands out: the system calls are two fifths, and finding the key is another two.
   We have not tried reading through io_uring, with which a goroutine could wait without holding a thread.

@@ -113,3 +113,79 @@ it stayed at two under the first controller, and none of these variants was kept
 Ratios under 1 come from spikes in "before". "Before" also starts with cold caches, and falls by a few ms as they fill, so
 every ratio here is somewhat flattering. From `ad83c1d` on, read p99 during the moves was 14 to 97 ms in this table, against
 8 to 14 before; the cause was not found.
+
+## A cheaper sender
+**`flood` is still missed.** Its moves are fast enough, but they more than double write p99, and the cluster does not stay even for a minute. This section says where the time and the latency go.
+Every node's CPU, disk, metrics and round trips were recorded each second.
+
+### One whole run
+This is [`a41e1fe` with the change below](../docs/results/flood-6-to-10.json), with a load machine of 6 cores. The time to get even was limited to 4 minutes, and the load was stopped and the caps lifted for the last 26 s of that.
+No request failed, no answer was wrong, and the replicas agreed. The largest resident set was 2,201 MiB.
+
+| Write p99 before, ms | During | Ratio (1.4) | First even after | MB/s into a new node until then | Held for 60 s | Longest stall, ms |
+|---|---|---|---|---|---|---|
+| 14.7 | 36.4 | **2.48** | 116 s | 71.6 | **No:** for about 40 and 50 s | 870 |
+
+**The time.** Each new node took in 76 or 77 MB/s of its 80, from the first seconds on. The last move ended after 115 s. So there is no ramp, gap or tail worth removing.
+In a trial the planner ordered four large moves for each receiver, not three. But three already kept all slots full in 98% of the seconds, so that was not kept.
+
+**The latency arises at the senders, and follows their rate.** These are the old nodes' own measurements during the moves:
+
+| In a second in which the node | Its writes that took over 12.8 ms |
+|---|---|
+| Sent nothing | 0.9% |
+| Sent up to 45 MB/s | 5.4% |
+| Sent 45 to 70 MB/s | 19% |
+| Sent more | 16% |
+| Collected garbage; did not | 20%; 9% |
+
+- **It is not the capped disk.** A sync took 0.7 to 1.0 ms on average, against 0.5 to 0.8 before. No node reached the cap of 31 MB in a tenth of a second, though new nodes came to 30.
+- **It is not catching up.** Write p99 was 34 ms in the median second in which no snapshot ended, and 30 in those in which some did.
+- **Cores and the link both take part, in shares that we do not know.** Before any move, the VMs used 2.5 of their 4 cores, and some thread waited for a core half of the time.
+  The 90th percentile of a bare round trip from an old node rose from about 3.6 ms to 5 or 6.
+
+**The nodes that were called slow were slow.** After the moves there were six accusations in two minutes, all of two nodes. One lost 0.9 cores to its host, and the other's loop had 1.4 to 2 times the lag of the rest, all through the run.
+Neither was receiving snapshots, and their syncs took about 1 ms. But the verdict does not last: a node that has shed its leaders looks well within seconds, gets them back, and is accused again.
+
+### Trials
+Two growths from 3 to 5 nodes had half the data and half the load. The settings took turns within each, by the wall clock, so that all met the same machines. Neither was read back.
+Each figure is the geometric mean of about 20 seconds' write p99, so differences of a tenth mean little. [The records](../docs/results/flood-trials.json) have every second.
+
+| Trial | Setting | Write p99, ms |
+|---|---|---|
+| First | Before the join | 16.7 |
+| | Snapshots paused | 19.5 |
+| | A window's values are fetched at once, as they used to be | 36.8 |
+| | They are fetched in step with the sending | 36.4 |
+| | That, with 2 chunks in flight and not 8 | 33.9 |
+| | That, with 1 ms of burst and not 4 | 33.8 |
+| Second, from 40 s after the join | In step, and each value is found only once | 26.3 |
+| | That, and past the block cache (`c5f44fd`) | 22.4 |
+| | That, with no spare processors | 20.3 |
+| | That, with 3 chunks in flight | 18.2 |
+| Second, the first 40 s | The same four | 67.0, 45.9, 46.2, 49.0 |
+
+In those first 40 s a host took a core from one of the three old nodes. It shed nearly all its leaders onto two senders with cold caches, and the leaders then went round all three.
+
+**What was built** (`c5f44fd`). Reading a snapshot took a fifth of a sender's CPU. It found each value twice, and put each block of values into Pebble's cache, which cost about as much as reading it.
+A window now keeps its values' handles, and `engine/uncached` fetches them into buffers of its own. That package reads two private fields of Pebble's, which has no option for this.
+The next window is fetched in step with the sending of the present one. That alone showed no gain in p99, but it ends the pause of a stream at each window.
+`BenchmarkColdView`, in MB/s, twice each on a busy machine:
+
+| A read takes | Neighbours in one file | Before | After |
+|---|---|---|---|
+| No time | 1 | 134, 117 | 269, 278 |
+| No time | 60 | 155, 192 | 225, 312 |
+| 1 ms | 1 | 30, 35 | 33, 32 |
+| 1 ms | 60 | 94, 98 | **65, 63** |
+
+The last row is a loss, probably since windows now begin small and a file may be divided between two goroutines. A receiver has three streams, which together still exceed its pace.
+
+**We removed it again.** Its gain in write p99 is about the size of the noise, and it loses a third where reads are slow. That is too little for code that reaches into a library's private fields,
+on the path that copies all data. It does halve the CPU of reading a snapshot, so it is worth taking up again if Pebble gives iterators a way past the cache. The whole run above was made with it.
+
+**What should be tried next.** Fewer chunks in flight were a little better in both trials, but cost up to a fifth of the speed, and would cost more between distant nodes.
+Having no spare processors helped writes, probably because the collector takes a quarter of them however few the cores are. But it raised a sender's mean read from 1.5 ms to as much as 6.
+The pace also takes no notice of a sender that is short of cores, and the planner does not even out the senders: their means ran from 20 to 56 MB/s.
+
+*Our wrong guess* was that fetching 4 MiB on eight goroutines at once was the cause of the high p99.

@@ -63,7 +63,7 @@ heartbeat says so, and it is sent nothing until that is back.
   again (a quarter), or whose leader has restarted since the scan. It is then missing like any other voter, and is replaced if there is another node.
 - With values too small to be kept apart from their keys, one compaction can need more than the reserve. It is then given up and tried again. The run with
   200-byte values came down to the limit of a quarter of the reserve and recovered, but nothing bounds the size of a compaction.
-- A store that something else has filled past three quarters of its reserve serves reads and deletes, but cannot flush, and so frees nothing by itself.
+- A store that something else has filled past three quarters of its reserve cannot flush, and so frees nothing by itself, unless [its log has room to lend](#a-node-deep-in-its-reserve).
 - A large disk gets its space back at the pace of its compactions, which was not measured.
 
 ## A refusal with the wrong reason
@@ -149,5 +149,11 @@ and the log and the data together took about 450 MiB a second. A node now looks 
 | Before | 36 | 1 | 141 to 190 | 17 or less, to 123 |
 | After | 40 | 0 | 136 to 163 | 58 to 125 |
 
-Three or four copies ran side by side, on a machine with a load of 20 to 60. A node that does get so deep into its reserve still stays there. Giving up the log's retention would free it once,
-but it would then take writes again until the log had nothing left to give, so we did not build that.
+Three or four copies ran side by side, on a machine with a load of 20 to 60. 
+## A node deep in its reserve
+Such a node still stayed there. Its log had 128 MiB of retention that nobody needed, but to give that up would free the node only once: it would take writes again until the log had nothing left to give.
+So the log now *lends* its room. Once half of the reserve is gone, it drops its retention and its spare files, and the node goes on counting those bytes as used when it decides whether to take writes.
+Deletes and compactions may use them. The loan ends when the disk is no longer full by that count.
+
+`TestANodeDeepInItsReserveFreesWhatIsDeleted` leaves one node 40 MiB of its reserve of 256, and deletes all keys. Without the loan it still had 136 MiB of data after 90 s. With it the test passes, and the node still refuses writes.
+A node whose log is already small has nothing to lend, and a restart forgets the loan.

@@ -141,7 +141,49 @@ Someone else ran all 24 scenarios once at `7ee8ac8`, with seed 7351, on cloud VM
 
 | Scenario | What happened |
 |---|---|
-| `overload-many-clients` | The cluster [collapsed for a minute](admission.md#a-collapse-that-is-still-open) |
+| `overload-many-clients` | The cluster [collapsed for a minute](admission.md#a-collapse-under-thousands-of-clients) |
 | `recover-in-upgrade` | None of eight `drover split` commands had returned 4.2 s after the planner was killed, when the scenario killed three more nodes. The scenario requires that one succeeds. The command probably waits up to 4 s for a lost planner. All else in it held |
 
 `chaos --seed 4001 --for 15m` passed beside them, with 119 faults and 2.0 million requests. The longest silence of a range with a majority was 3.2 s.
+
+### What became of two findings
+**The splits that did not return.** The wait was in two places. The command first asked for a current status, which waits for a new planner and then for every node's survey. And the node then waited up to 4 s to tell a planner of the new ranges.
+The command now asks for nothing first, and the node stops waiting once a report has failed. `recover-in-upgrade` then passed with the same seed, in one run, with 8 of 8 splits. A split that waits for a move now says so.
+
+**Even, with 15 and 12 of 96 leaders.** We found no fault in the rule. `TestLeadersAreEvenWithinOneRangeUnlessANodeIsSpared` gives the planner 20,000 steps of random elections and slow nodes, and it never calls such counts even unless a node is excused as slow.
+Two things give exactly those counts, and the record cannot tell them apart:
+- A slow node has 12 and is left out. The other six then share 84, so 15 is within one range of a share of 14. That is the documented rule, but only the node's own entry in the status showed it. `status` and `wait --even` now name each node that they leave out.
+- Two nodes with 14 and 13 swap leaders to even out requests, and the list is taken between the two transfers. The status is uneven at that moment, but it can be even just before and just after.
+
+The scenario allows for neither, and was not changed.
+
+## The seventh round
+Someone who had seen only the documents, the harness and the programs ran all 24 scenarios once at `da89014`, unchanged, with seed 9146, on three cloud VMs and beside a real 0.1.0.
+They recorded 7.6 million requests and tallied 23.4 million more. **No answer was wrong,** and all 133 planted ones were caught. Where it is checked, the longest silence of a range with a majority was 2.0 s.
+The two scenarios that had failed at `7ee8ac8` passed. **Two others failed,** which had passed there. Neither was run again.
+
+| Scenario | What happened |
+|---|---|
+| `slow-two` | 3.9 s after two slow nodes had recovered, `wait --even` returned and `status` said even. The five nodes led 0, 16, 26, 27 and 27 of 96 ranges. The planner had logged 2.1 s before that both were no longer slow |
+| `slow-one` | 11 s after the last slow node had recovered, `status` marked no node as slow and said even. That node led 17 ranges, against a share of 19.2 |
+
+Both fit a rule that is new in `da89014`: a node that was slow is left out of "even" until it has its leaders back. That is an inference, since the harness does not record whom the status leaves out.
+Under that rule `wait --even` can return while a sound node leads nothing, and both scenarios ended there, so neither showed that the leaders do return.
+In `slow-one` the mark also went before the node had its share, although [Operating](../docs/operating.md#slow-nodes) says that it stays until the leaders are back.
+
+`chaos --seed 5273 --for 12m` passed all 11 of its checks on a fourth VM, with 96 faults, 3,102 moves and 1.7 million requests. The longest silence of a range with a majority was 2.1 s.
+At that commit its check that load evens out took the status's word for "even", so it could not have seen what the two scenarios did.
+
+**New or changed since `7ee8ac8`, and not checked by the harness:**
+- `status` and `wait --even` name the nodes that "even" leaves out. A node that was slow is left out for at most a minute, and a lapse lasts at most 20 s and ends on a move, a join, a restart or a new planner.
+- Without a planner, `status` and `ranges` count a range as available only if a node serves it. The harness takes any status without a planner as sick, and does not judge its counts.
+- A growing queue is noticed in about 0.6 s; the harness allows 10 s until the node leads nothing. A merely slow node stays the planner.
+- The clients of a node with thousands of them notice within 2.4 s that it is paused or cut off. No scenario has both so many clients and such a fault.
+- A node that is deep in its disk's reserve gives up its `log-retention`.
+- Relays of the range map, which need more than 15 nodes, and `drover_control_sent_bytes_total`.
+- `drover split` names the move that it waits for. Without TLS, other nodes' calls do not count against the limit for clients.
+
+What the harness's README lists as [not checked](../tools/check/README.md#not-checked) is still not.
+
+The looser rule for even was then [taken out](lapses.md).
+The same harness, unchanged and with the same seed, then passed all 24 scenarios on one machine of 32 cores, with 7.5 million requests recorded. That run had the code of `7b90175`, and was made by the author of the fix.

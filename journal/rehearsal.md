@@ -95,3 +95,115 @@ failed, the slowest took 1.5 s, and it was even after 167 s, in 9,760 moves with
 ## The rehearsal for seed 5
 6 → 10 nodes of 6 cores at `5da1f4f`, without faults, while hosts took up to 1.2 cores from a node. Write p99 was 62 ms before, **51.2 during (3.7 times the floor's)** and 22.9 after.
 It was even in 113 s with the least moves, and no request failed.
+
+## 12 → 20 machines of 4 cores at `da89014`: missed
+**One run,** seed 26, on cloud VMs as they came: 17,500 ranges, 10 GB, 100,000 writes (20,000 of them on the hot range) and 375,000 reads a second, from four load machines of 8 cores.
+The nodes had `--memory 12GiB`, and were **built without cgo,** as the container image is. So Pebble's cache was on Go's heap, which matters below.
+The [report](../docs/results/12-to-20-da89014.json), [each node's figures](../docs/results/12-to-20-da89014-nodes.csv) and [each time that a node was called slow](../docs/results/12-to-20-da89014-slow.csv) are kept.
+
+| ms | Seconds | Write p50 | p99 | Hot p99 | Read p99 | Longest stall |
+|---|---|---|---|---|---|---|
+| The floor, 2 ms and 6 peers: median of the four load machines | 60 | 9.5 | 23.2 | | 17.1 | |
+| The worst of those four | 60 | 11.1 | 39.5 | | 34.3 | |
+| The first 30 s | 30 | 46.8 | 2,261 | 1,147 | 2,130 | 7,115 |
+| Before | 60 | 22.8 | 983 | 1,999 | 918 | 2,918 |
+| **During** (until nine tenths had moved) | 83 | 14.6 | **169** | 162 | **49.9** | 2,597 |
+| Until even | 289 | 13.1 | 79.9 | 118 | 24.2 | 2,597 |
+| After | 302 | 12.9 | 42.5 | 77.3 | 20.5 | 396 |
+
+| Must | Result |
+|---|---|
+| No wrong answer | Met: no violation, all data read back, and all replicas agreed |
+| No failed request | **Missed: 102,281 failed.** All were due 54 to 81 s after the load began, before any move |
+| Write and read p99 within 1.5 times the floor's | **Missed: 7.3 and 2.9 times.** Against the worst load machine's floor, 4.3 and 1.45 |
+| Even within 240 s, and held for 60 s | **Missed: 289 s.** The moves ended after 102 s, and it was first even after 165 s, but leaders kept leaving nodes that were called slow |
+| Longest stall of at most 2 s | **Missed: 2.6 s** |
+| Moves ÷ the least; further moves | Met: 21,000, which is the least, and none in the next 302 s |
+
+The hold passed only because this commit's `watch` rides out lapses. It excused nine of the twenty nodes, and nodes served from 0.16 to 1.7 times the mean of requests.
+At `6b3835f`, [write p99 was 124 ms before and 75 during](rounds.md#on-machines-of-4-cores), and no request failed. That was on other VMs, so it does not prove a regression.
+
+The floor's seven trials of 6 s had a mean write p99 of 26 to 37 ms. Two tied at 26, and we took the one whose worst load machine was better. Hosts took 0.05 to 0.6 cores from a node during the floor, and
+0.8 to 2.3 from a load machine. None was replaced. The load's lag was 3.3 ms at p99 during the moves.
+
+### The nodes
+Each cell gives the least and the most among the nodes. Latencies are the nodes' own, interpolated in buckets that double. A sync's time includes the wait for the loop to notice its end.
+
+| | Before | During, old | During, new | After |
+|---|---|---|---|---|
+| Cores of the process | 1.6–1.9 | 1.2–1.5 | 1.1–1.2 | 1.1–1.4 |
+| Cores that the host took | 0.04–0.5 | 0.03–0.7 | 0.06–1.1 | 0.08–0.7 |
+| Idle cores | 0.9–1.2 | 0.9–1.4 | 1.0–1.6 | 1.2–1.6 |
+| The loop was busy, % | 79–90 | 69–88 | 53–65 | 57–78 |
+| Sync p50; p99, ms | 0.6–0.9; 7–12 | 0.5–1.0; 4–12 | 0.4–1.1; 3–11 | 0.4–0.8; 3–7 |
+| Leaders, mean | 509–3,024 | 425–1,962 | 199–514 | 580–970 |
+| Write p99, ms | 185–367 | 77–252 | 25–79 | 21–71 |
+
+The VMs' network tunnel took about 0.4 cores, and the kernel's workers 0.25 more. These are a node's cores by cause, from profiles of 15 s:
+
+| | Before, 12 nodes | During, 3 old | During, 2 new | After, 4 old |
+|---|---|---|---|---|
+| The loop and its shards | 0.59 | 0.48 | 0.34 | 0.45 |
+| Gets from Pebble | 0.22 | 0.04 | 0 | 0.05 |
+| Other reads, and scans | 0.17 | 0.07 | 0.05 | 0.08 |
+| Memtable, flushes and compaction | 0.29 | 0.23 | 0.13 | 0.24 |
+| Network, outside the loop | 0.12 | 0.07 | 0.06 | 0.06 |
+| Go's scheduler | 0.09 | 0.05 | 0.06 | 0.05 |
+| Warming a new leader's cache | 0.09 | 0.05 | 0 | 0 |
+| Garbage collection | 0.06 | 0.07 | 0.02 | 0.02 |
+| Snapshots | 0 | 0.01 | 0.14 | 0 |
+| **All, with the rest** | **1.70** | **1.16** | **0.92** | **1.01** |
+
+The first profile was taken while requests were failing, some 17 s after the first of them. A load process used 1.7 to 2.2 cores, and at least 2.7 of its machine's were idle. In its profiles the client
+took 0.9 to 1.5 cores, the workload and its checks 0.2 to 0.4, Go's scheduler 0.3 and sockets 0.2, alike before and during.
+
+### What made it slow
+**1. On twelve busy nodes, shedding passes the overload round.** In the minute before the join, `status` named a median of eight of the twelve as slow, and at most ten. About 1,000 leaderships
+changed hands each second, and there were 2,601 elections, though no node was down. A node that was called slow typically lost all its leaders within two seconds. Others then led up to 3,500, where the share is 1,458, and were called slow in turn.
+The failures came in this state, as the client's refusals for overload. Meanwhile the nodes' own write p99 was only 240 to 510 ms, and each had 0.6 idle cores or more, so most of those 10 s were spent in the client.
+We made no run without shedding, so we cannot say how much of the overload it caused.
+
+**2. Most slow writes come with a garbage collection on their leader.** A node allocates 100 to 240 MB a second, and collects every 11 to 17 s. In three traces, marking took 84, 98 and 234 ms, on 1.4 to 2.5 cores.
+
+| | The load on 12 nodes | The moves | From then on |
+|---|---|---|---|
+| Writes that took their leader over 51 ms, % | 35 | 2.7 | 0.47 |
+| Seconds in which a collection ends, and those just before: % of all | 18 | 12 | 16 |
+| Their share of those writes, % | 34 | **66** | **82** |
+| The share of other seconds in which the host took over half a core, % | 6 | 12 | 3 |
+
+This is a correlation, and a backlog also allocates. To test it, we restarted the twenty nodes after the run, every other one from a build with cgo (of `5b1d84d`, a little older), and ran the same load for three minutes.
+
+| One trial, ten nodes of each | Without cgo | With cgo |
+|---|---|---|
+| The heap's goal, GB | 2.9–4.7 | 1.3–1.6 |
+| Writes over 51 ms, % | 0.68 | 0.26 |
+| A node's median write p99 in the seconds of a collection; in undisturbed ones, ms | 37; 21 | 24; 20 |
+
+The half with cgo did better although it led the hot range. But clients saw a write p99 of 42.5 ms, just as before the restart. So a growth with cgo may do better than this run, and has yet to be made.
+
+**3. The loop falls off a cliff.** One node went from 82% busy, 620 syncs a second and a median write of 8 ms to 100%, 46 syncs and 118 ms within two seconds, at an unchanged 10,400 writes a second.
+A compaction had begun, its host took nothing, and 0.8 cores stayed idle. Such seconds, with under 100 syncs, were 12% of the minute before the join, and had 55% of its writes over 51 ms. During the moves they were 1%, and had 42%.
+The process uses more CPU in them, not less, so longer rounds do not pay for themselves. We did not find out why.
+
+**The slow writes were on the busiest leaders, more than on the weakest machines.** Before the join, n1, n3 and n10 had 49% of the writes over 51 ms. They led the most writes, and their hosts took at most 0.1 cores.
+During the moves n3 had 23%, n2 13% (its host took 0.7 cores), and n12 and n5 9% each. Afterwards n1 had 52% and n18 16%: they led the hot range in turn, and n1 was also the planner.
+
+### Was a node that was called slow really slow?
+The planner recorded 149 such verdicts. We compared the node with the median of the others in the three seconds before each.
+
+| | Seconds | Verdicts | Its host took 0.4 cores or more | Else, it had just collected garbage | Neither |
+|---|---|---|---|---|---|
+| The preload | 61 | 7 | 6 | not looked at | 1 |
+| No load | 123 | 10 | 10 | 0 | 0 |
+| The load on 12 nodes | 176 | 67 | 19 | 34 | 14 |
+| The moves | 102 | 20 | 7 | 13 | 0 |
+| From then on | 492 | 45 | 39 | 5 | 1 |
+
+**Nearly every such node was late, but on twelve nodes it was seldom a slow machine.** Under load, the p99 of the wait for its loop was typically four times the others', and under twice in only 8 of 132 cases.
+But every one of the twelve was called slow, for a median of 2.4 s, and 48 of those 67 verdicts fell on machines whose hosts took little. On twenty nodes the rule mostly finds real theft. That comes and goes within
+seconds, and reached 15 nodes, so about 250 leaderships a second still changed hands, and the cluster did not stay even.
+
+### What may have disturbed the run
+Each machine's counters and metrics were read every second, and so was `status`. Three nodes were also traced for 2 s before the last minute, and five after the hold. The load began although nodes were still being called slow:
+on the idle cluster that had not stopped in two minutes.

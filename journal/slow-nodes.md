@@ -185,6 +185,8 @@ In the last two rows, "with" also has [the repairs of admission control](admissi
 
 **The limit for a stop of 25% is not shown to be met.** Two such stops at a quarter of the rates had p99 back in 0 and 8 s. At the full rates, p99 over three stops was 27 to 31 ms, and ordinary seconds there had 14 to 95, so those machines cannot show it.
 
+[A later entry](shunning-on-suspicion.md) breaks that stall down, and changes when shunning begins and how a window is judged.
+
 ## What is left
 - [An independent check](independent-check.md) saw a node keep its leaderships for over 10 s, when another had been slow 3 s earlier. The higher bar now ends sooner (`TestOneSlowPeerDoesNotHideAnotherForLong`). But that machine was overloaded, so the cause may have been the rule for busy observers, which stays.
 - While replicas move, leaders go only straight to a peer, so the others can stay uneven for longer.
@@ -193,3 +195,9 @@ In the last two rows, "with" also has [the repairs of admission control](admissi
 - A slow node does all of a follower's work, and puts none off.
 - A route that becomes longer for good looks like a queue, until either node restarts.
 - A restarted node is called slow for a few seconds while it catches up.
+
+## Still open: leaders that go round
+On twelve busy machines of 4 cores, [most nodes were called slow at once](rehearsal.md), and passed their leaders round. An idle cluster can do it too. In one run of `bench idle` at `45825c6`, a node was called slow
+three times in a row, 23 s apart, each time while it was getting its 1,458 leaders back. `127170b` also called nodes slow while it made the ranges, 14 times against 11 in one pair of runs. Eight idle nodes did not reproduce it.
+
+The rule [became more eager](shunning-on-suspicion.md) just before those runs, and the two rules have not been compared on many machines. That is the next thing to measure.

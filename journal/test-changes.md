@@ -653,3 +653,67 @@ With the error from reading the marker ignored, both passed, probably because th
 **The simulator's nodes no longer register while their disk is stalled (783a7d1).** This was checked by reading. It changes the simulator's copy of a node, and none of its checks, seeds or limits.
 The old copy was right for the old agent. The new one tests the same `Stats().Stalled` as the agent now does, before each try, and also tries again after a second.
 As [the bug's entry](bugs.md) says, the script therefore tests the rule, and would still pass if the agent lost it. The other commits up to 7ee8ac8 only add scripts and a kept bug to the tests.
+
+## A slow node keeps the system range
+`TestASlowNodeSharesItsLeadersEqually` failed when [the planner was made to stay on a slow node](relays.md#the-planner-that-would-not-stay), because it counted the system range among the leaderships that must all go.
+It now counts user ranges. Its fault, load and times are the same, none of the six may stay, and a peer may get three of them where it could get four of seven. `slow_planner_stays` says what becomes of the system range.
+Its author made this change, and [an independent check](#from-127170b-to-da89014) accepted it.
+
+## The hold rides out a lapse
+All of this change was later [taken out](lapses.md), and its tests are again as they were before `da89014`. So are the heal checks that the next section adapts to it.
+
+[The reasons](lapses.md) are given apart. Their author made these changes. **[An independent check](#from-127170b-to-da89014) took back the one to `bench`**, which the next paragraphs describe.
+
+**How `bench` judges even.** Runs on one machine, which excuse no node, are judged as before. On several machines, a hold begins and ends only with a look that passes the old rule, so `seconds_to_first_even` cannot be shorter.
+A look in between that fails the old rule used to restart the hold. It no longer does if all of these are so:
+
+- A look passed the old rule less than 20 s ago.
+- The status names at least one live node as `slow` or `lapsed`.
+- All that the old rule asks of ranges, replicas, bytes, garbage, live nodes and moves still holds. A `lapsed` node is not excused from any of that.
+- Each other node's leaders pass the old rule, or lie between the mean and the mean plus all that the named nodes lack of it, give or take 5% or one range. That mean is over the live nodes that are not nearly full.
+- Each other node's requests pass the old rule over those same nodes, with what the named nodes lack of the mean added to the upper limit only.
+
+**This rule is looser than the old one, on purpose.** `seconds_to_even` is the start of the hold that lasted, so it is shorter in a run in which a lapse would have restarted the hold. The report then names the node in `excused`.
+`TestTheHoldRidesOutOnlyAShortLapseOfANamedNode` has a case for each condition. In one way the rule is stricter: the status now stops calling a node `slow` a minute after it may lead again, even if it still lacks leaders.
+
+**Two tests of placement.** `TestTheOthersGetEvenWhileANodeWaitsForItsLeaders` required that the cluster is *not* even while a named node waits for its leaders. That was the flap, and it now requires the opposite.
+`TestLeadersAreEvenWithinOneRangeUnlessANodeIsSpared` now calls `Unsettle` before it asks, so that it goes on testing the rule without lapses, with the same seed and limits.
+
+## From 127170b to da89014
+An independent check, by one who wrote none of these changes. Three of them made a check weaker, and those checks are as strict again. No test was removed, and no seed or workload changed.
+
+### Weaker, and put right
+| Change | Why it was weaker | What we did |
+|---|---|---|
+| `bench`'s hold rides out a lapse | The target is a cluster that stays even for 60 s. The new rule's own test passed one that was uneven for a third of the time, and it excused any node that had lost a leadership, slow or not. The old rule was not wrong: the cluster missed it. | `bench` has its old rule again, and its test of the new one is gone. The status keeps the new rule. |
+| The status calls a cluster even while a node waits for its leaders | No test was edited. But chaos and the simulator both take that word as proof that leaders even out after the faults, so they stopped waiting for the node. | Both now also require that no excused node is short of leaders (`Status.ShortOfLeaders`). That is a little stricter than before, when a node that was still slow could lead nothing. |
+| Chaos's finale came before the only comparison of replicas | Its outage outlasts `dead-after`, so a replica that the drawn faults had left different could be replaced unseen. | Replicas are compared before the finale too. |
+
+The end-to-end tests and `tools/check` also use `drover wait --even`, mostly to prepare a cluster. They now accept a named node that lacks leaders, and we left them so.
+
+### As strict as before
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| The rest of chaos's finale, and "not tried" | Yes. It printed "ok" for checks that had judged nothing. | Stricter. The finale has a random stream of its own, and follows the drawn faults. |
+| Chaos's check of stepping down | It is new. | It only adds violations. `mayAnswer` was rewritten with the same meaning. |
+| Its count of requests without a majority | Yes. It counted requests that could not have failed the check. | The verdicts are the same, and only the count is lower. |
+| `lead-on-without-a-majority` counts only stepping down | Yes. The bug broke neither of the old promises any more. | Yes. Its faults, seed and length are the same, and a slow failover no longer passes for a catch. We checked this by reading only. |
+| Three kept bugs name new scripts: `refused_snapshots_keep_the_backoff`, `resumed_support_is_a_new_epoch`, `shunned_appends_delay_no_campaign` | The old scripts were right, but had stopped catching these bugs. | Stricter. The old scripts stay unchanged, each patch makes the same mistake, and each new script catches it. The first depends on a count, 61 to 66 against 79 or 80. |
+| Patches that followed moved or renamed code | No. | Yes. Each makes the same mistake. |
+| `TestASlowNodeSharesItsLeadersEqually` counts user ranges | No, but the behaviour changed on purpose. | Yes for user ranges. `slow_planner_stays` now pins down the system range. |
+| `TestTheOthersGetEvenWhileANodeWaitsForItsLeaders` requires "even" | No, but the behaviour changed on purpose, and a named slow node was always excused in `bench`. | It asserts as much. A new test bounds the wait. |
+| `TestLeadersAreEvenWithinOneRangeUnlessANodeIsSpared` calls `Unsettle` | No. | Yes. That switches the new allowance off. |
+| `bench`'s limits for `thousand` | They are new. | No other run's limits changed. The 5% cap on excuses is an added condition. Latency is not judged, and the target sets no limit for it. |
+| The key queue's test no longer calls `Reusable` | No. The method was removed. | Yes. It waits for the same state, in a queue that is never abandoned. |
+| The read-ahead pool's invariants, the simulator's checks of chains and pending bytes, shared set-up in `resp`, renames | No. | The same or stricter. |
+
+We built 13 of the simulator's kept bugs, among them all whose script or mistaken line changed, and each was caught by the script that it names.
+
+**One run of chaos with these changes failed**, and was not repeated. It had seed 1, 10 s of faults, and only two cores for its five nodes and all their load. Both comparisons of replicas and both waits for the cluster to heal passed.
+But in the finale's surge, which took 12 s where it should take 5, 34 writes ended as unknown, and two ranges refused a probe as overload for 5.3 s. No answer was wrong. We suspect the two cores, but have not shown that they were the cause.
+
+## Writes in doubt connect first
+`TestWritesInDoubtEndOnceTheDisksHaveStayedFull` failed once under the race detector, with a call that ended as "not applied". The test assumed that all its 200 writes are sent. But if the first dial takes over 250 ms,
+they wait in their range's queue, and some run out of time there. A sleep in the dial gave the same failure three times of three. The test now makes one call before it starts, and passes with that sleep.
+
+An independent check found that the answer had been true, that the test was wrong, and that the new one is as strict. A connection that falls silent under extreme load could still break its assumption.

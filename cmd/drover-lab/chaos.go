@@ -33,6 +33,9 @@ from the seed which of these to do next:
 
   ` + strings.Join(chaos.FaultNames(), "\n  ") + `
 
+Without --faults it ends with a surge, and with taking the majority from some ranges,
+so that every check has something to judge. That adds about 40 seconds.
+
 With --upgrade-from, the cluster begins at an earlier version. Between the faults it
 is upgraded to this one, taken back, upgraded again, and then the upgrade is finished.
 

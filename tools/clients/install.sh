@@ -9,4 +9,4 @@ if ! dpkg -s "${packages[@]}" >/dev/null 2>&1; then
   apt-get install -y -qq --no-install-recommends "${packages[@]}" >/dev/null
 fi
 # This brings a Node of its own, since the current Keyv and connect-redis need version 22.
-npm ci --prefix node --no-audit --no-fund --loglevel error
+npm ci --prefix node --no-audit --no-fund --prefer-offline --fetch-timeout 60000 --loglevel error

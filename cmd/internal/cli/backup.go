@@ -106,7 +106,7 @@ func jobCommand(cmd *cobra.Command, urlFlag string, run func(context.Context, jo
 			return err
 		}
 		began, display := time.Now(), &progressDisplay{spinner: startSpinner("starting"), lines: !asJSON && !isTerminal(os.Stderr)}
-		summary, outcome, err := run(cmd.Context(), job.Config{URL: url, Status: status, Dial: t.dial, Report: display.show})
+		summary, outcome, err := run(cmd.Context(), job.Config{URL: url, Status: status, Dial: t.Dial, Report: display.show})
 		display.spinner.stop()
 		if err != nil {
 			return err

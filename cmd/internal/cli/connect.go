@@ -65,11 +65,11 @@ func (t *Target) Admin() (*api.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return api.NewClient(addrs, t.dial), nil
+	return api.NewClient(addrs, t.Dial), nil
 }
 
-// dial opens a control connection to a node. Addresses must have been called.
-func (t *Target) dial(ctx context.Context, addr string) (net.Conn, error) {
+// Dial opens a control connection to a node. Addresses must have been called.
+func (t *Target) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	return transport.DialControl(ctx, addr, t.TLS)
 }
 
@@ -90,10 +90,17 @@ func adminCommand(cmd *cobra.Command, run func(context.Context, api.Cluster, []s
 // Ask makes a call that changes nothing. It retries for a few seconds while the cluster is
 // starting or is electing a planner.
 func Ask[T any](ctx context.Context, question func(context.Context) (T, error)) (T, error) {
-	for began := time.Now(); ; {
+	return onceStarted(ctx, func() (T, error) {
 		attempt, cancel := context.WithTimeout(ctx, answerWait)
-		answer, err := question(attempt)
-		cancel()
+		defer cancel()
+		return question(attempt)
+	})
+}
+
+// onceStarted repeats a call for a few seconds, while it finds the cluster unavailable.
+func onceStarted[T any](ctx context.Context, call func() (T, error)) (T, error) {
+	for began := time.Now(); ; {
+		answer, err := call()
 		if code := api.CodeOf(err); code != api.Unavailable && code != api.NotBootstrapped {
 			return answer, err
 		}

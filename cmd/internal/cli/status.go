@@ -81,6 +81,9 @@ func printStatus(w io.Writer, s api.Status) {
 		fmt.Fprintf(w, "Restore  unfinished, of backup %s: keep clients away, and if `drover restore` has stopped, run it again\n", s.Restoring)
 	}
 	fmt.Fprintf(w, "Load     %s\n", balance)
+	for _, excuse := range s.Excused {
+		fmt.Fprintf(w, "         apart from the nodes that are %s\n", excuse)
+	}
 	fmt.Fprintf(w, "Moves    %s\n", moveSummary(s.Moves, s.Planner != 0))
 	printDamage(w, s, time.Time{})
 	for _, r := range s.Recoveries {
@@ -260,7 +263,9 @@ func waitCommand() *cobra.Command {
 		Example: "  drover wait --even --timeout 2h    after adding nodes",
 		Args:    ArgCount(0),
 	}, func(ctx context.Context, c api.Cluster, _ []string) error {
-		return awaitStatus(ctx, c, timeout, func(s api.Status) (string, error) {
+		var last api.Status
+		err := awaitStatus(ctx, c, timeout, func(s api.Status) (string, error) {
+			last = s
 			switch {
 			case !s.Settled():
 				return "ranges: " + unsettled(s), nil
@@ -269,6 +274,12 @@ func waitCommand() *cobra.Command {
 			}
 			return "", nil
 		})
+		if err == nil && even {
+			for _, excuse := range last.Excused {
+				fmt.Printf("Even, apart from the nodes that are %s.\n", excuse)
+			}
+		}
+		return err
 	})
 	cmd.Flags().BoolVar(&even, "even", false, "also wait until load is even")
 	cmd.Flags().DurationVar(&timeout, "timeout", 0, "give up after this long (default: never)")

@@ -188,7 +188,7 @@ func TestLargeIndexIsSavedInPages(t *testing.T) {
 	if err := m.Save(t.Context(), dir); err != nil {
 		t.Fatal(err)
 	}
-	present := Sizes{MarkerName: 16}
+	present := Sizes{UnfinishedName: 16}
 	for name, content := range dir {
 		present[name] = int64(len(content))
 		if len(content) > pageBytes || !Owns(name) {
@@ -199,7 +199,7 @@ func TestLargeIndexIsSavedInPages(t *testing.T) {
 	if err != nil || !reflect.DeepEqual(loaded, m) {
 		t.Fatalf("the manifest has changed, or %v", err)
 	}
-	if left := loaded.Leftovers(present); !slices.Equal(left, []string{MarkerName}) {
+	if left := loaded.Leftovers(present); !slices.Equal(left, []string{UnfinishedName}) {
 		t.Fatalf("would delete %q", left)
 	}
 }

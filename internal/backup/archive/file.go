@@ -13,9 +13,9 @@ const (
 	// ManifestName is the file that makes a backup complete.
 	ManifestName = "manifest.json"
 
-	// MarkerName is the file that holds the ID of an unfinished backup. A node that cannot
+	// UnfinishedName is the file that holds the ID of an unfinished backup. A node that cannot
 	// read it is not looking at the same directory as the node that wrote it.
-	MarkerName = "unfinished"
+	UnfinishedName = "unfinished"
 
 	// MaxFileBytes bounds every file, so that each can be held in memory.
 	MaxFileBytes = PartBytes + 4<<20

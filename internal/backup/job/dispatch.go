@@ -38,16 +38,17 @@ type task[T any] struct {
 	failingSince time.Time
 }
 
-// A doer has a node do a batch of tasks, and returns those that remain. If it fails with the
+// A batchFunc has a node do a batch of tasks, and returns those that remain. If it fails with the
 // code api.Unavailable, other nodes are given the batch. Any other error ends the job.
-type doer[T any] func(ctx context.Context, node rpc.Peer, batch []task[T]) (remaining []task[T], err error)
+type batchFunc[T any] func(ctx context.Context, node rpc.Peer, batch []task[T]) (remaining []task[T], err error)
 
 // A dispatcher keeps all nodes busy with tasks. Only the goroutine of dispatch uses it.
 //
 // Invariant: each task that is not done is in exactly one of queues, delayed and a running call.
+// TestEachTaskIsDoneOnceWhereItCanBe checks that none is lost or doubled.
 type dispatcher[T any] struct {
 	job      *job
-	do       doer[T]
+	do       batchFunc[T]
 	maxBatch int
 
 	queues  map[ranges.NodeID][]task[T] // Stacks, so a task that is retried is tried again soon.
@@ -69,7 +70,7 @@ type outcome[T any] struct {
 
 // dispatch returns when all tasks are done, or one cannot be. A batch has at most maxBatch tasks,
 // and about the bytes of one part. No call of do outlasts dispatch.
-func dispatch[T any](ctx context.Context, j *job, tasks []task[T], maxBatch int, do doer[T]) error {
+func dispatch[T any](ctx context.Context, j *job, tasks []task[T], maxBatch int, do batchFunc[T]) error {
 	d := &dispatcher[T]{
 		job: j, do: do, maxBatch: maxBatch, left: len(tasks), outcomes: make(chan outcome[T]),
 		queues: map[ranges.NodeID][]task[T]{}, running: map[ranges.NodeID]int{}, resting: map[ranges.NodeID]time.Time{},

@@ -60,7 +60,7 @@ func (w *Worker) writePart(ctx context.Context, req WriteRequest) (written Writt
 	if !slices.IsSortedFunc(req.Spans, archive.Span.Compare) {
 		return written, api.Errorf(api.Invalid, "the spans of a part must be in order")
 	}
-	if err := w.checkMarker(ctx, req); err != nil {
+	if err := w.checkSameDirectory(ctx, req); err != nil {
 		return written, err
 	}
 	err = w.inSlot(ctx, func(content *bytes.Buffer) error {
@@ -87,13 +87,13 @@ func (w *Worker) writePart(ctx context.Context, req WriteRequest) (written Writt
 	return written, err
 }
 
-// checkMarker makes sure that this node sees the same directory as the one that began the backup.
-func (w *Worker) checkMarker(ctx context.Context, req WriteRequest) error {
-	marker, err := w.readFile(ctx, FileRequest{URL: req.URL, Name: archive.MarkerName})
+// checkSameDirectory makes sure that this node sees the same directory as the one that began the backup.
+func (w *Worker) checkSameDirectory(ctx context.Context, req WriteRequest) error {
+	id, err := w.readFile(ctx, FileRequest{URL: req.URL, Name: archive.UnfinishedName})
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return api.Errorf(api.Refused, "this node does not see the backup that was begun at %s; every node must have the same storage there", req.URL)
-	case err == nil && archive.ID(marker) != req.Backup:
+	case err == nil && archive.ID(id) != req.Backup:
 		return api.Errorf(api.Refused, "another backup is being written to %s; give each its own place", req.URL)
 	}
 	return err

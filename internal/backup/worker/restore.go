@@ -83,8 +83,8 @@ type Vacancy struct {
 	Restore Restore
 }
 
-// survey looks for a key and for an unfinished restore.
-func (w *Worker) survey(ctx context.Context, _ rpc.None) (v Vacancy, err error) {
+// checkVacancy looks for a key and for an unfinished restore.
+func (w *Worker) checkVacancy(ctx context.Context, _ rpc.None) (v Vacancy, err error) {
 	db := w.cfg.Node.NewRouter()
 	defer db.Close()
 	v.Restore, _, err = readRestore(ctx, db)

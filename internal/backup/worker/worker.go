@@ -27,16 +27,16 @@ const Prefix = rpc.Prefix + "v1/backup/"
 
 // The calls. Each is documented at the method of Worker that has its name.
 const (
-	Ping        rpc.Method[rpc.None, rpc.None]      = "backup/ping"
-	ListFiles   rpc.Method[string, archive.Sizes]   = "backup/list-files"
-	ReadFile    rpc.Method[FileRequest, []byte]     = "backup/read-file"
-	WriteFile   rpc.Method[FileRequest, rpc.None]   = "backup/write-file"
-	RemoveFile  rpc.Method[FileRequest, rpc.None]   = "backup/remove-file"
-	WritePart   rpc.Method[WriteRequest, Written]   = "backup/write-part"
-	CheckPart   rpc.Method[PartRequest, rpc.None]   = "backup/check-part"
-	LoadPart    rpc.Method[PartRequest, rpc.None]   = "backup/load-part"
-	Survey      rpc.Method[rpc.None, Vacancy]       = "backup/survey"
-	SwapRestore rpc.Method[RestoreChange, rpc.None] = "backup/swap-restore"
+	Ping         rpc.Method[rpc.None, rpc.None]      = "backup/ping"
+	ListFiles    rpc.Method[string, archive.Sizes]   = "backup/list-files"
+	ReadFile     rpc.Method[FileRequest, []byte]     = "backup/read-file"
+	WriteFile    rpc.Method[FileRequest, rpc.None]   = "backup/write-file"
+	RemoveFile   rpc.Method[FileRequest, rpc.None]   = "backup/remove-file"
+	WritePart    rpc.Method[WriteRequest, Written]   = "backup/write-part"
+	CheckPart    rpc.Method[PartRequest, rpc.None]   = "backup/check-part"
+	LoadPart     rpc.Method[PartRequest, rpc.None]   = "backup/load-part"
+	CheckVacancy rpc.Method[rpc.None, Vacancy]       = "backup/check-vacancy"
+	SwapRestore  rpc.Method[RestoreChange, rpc.None] = "backup/swap-restore"
 )
 
 // Slots is how many parts a node works on at once, for all callers together. Each takes
@@ -88,7 +88,7 @@ func New(cfg Config) *Worker {
 	handle(w, WritePart, w.writePart)
 	handle(w, CheckPart, w.checkPart)
 	handle(w, LoadPart, w.loadPart)
-	handle(w, Survey, w.survey)
+	handle(w, CheckVacancy, w.checkVacancy)
 	handle(w, SwapRestore, w.swapRestore)
 	return w
 }

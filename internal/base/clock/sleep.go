@@ -15,3 +15,12 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 		return true
 	}
 }
+
+var started = time.Now()
+
+// Aligned returns about d: the time until the multiple of d, since the process started, that is nearest to d
+// from now. Periodic tasks that sleep for this long wake together, and waking is most of what an idle node does.
+func Aligned(d time.Duration) time.Duration {
+	now := time.Since(started)
+	return (now + d).Round(d) - now
+}

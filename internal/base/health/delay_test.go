@@ -1,6 +1,7 @@
 package health
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -131,5 +132,137 @@ func TestAnOverloadedObserverAccusesNobody(t *testing.T) {
 	}
 	if got := observeCommitting(85*ms, fakePeer{80 * ms, ms, ms, 100}, fakePeer{80 * ms, 30 * ms, ms, 100}); got[1] != Slow {
 		t.Errorf("commits that are only far away count as overload: %v", got)
+	}
+}
+
+func TestAQuietObserverProbesOftenOnlyThePeersThatHaveBeenLate(t *testing.T) {
+	const window = 28 * ProbeGap
+	// probes returns how many each peer gets in ten windows, and the verdict on the last, whose queue is given.
+	probes := func(commitsPerWindow int, queue time.Duration) (counts [3]int, last Speed) {
+		var own Commits
+		var delays [len(counts)]Delays
+		now := clock.Time(time.Hour)
+		for n := range 12 {
+			began, subjects := now, []Subject(nil)
+			for ; now.Sub(began) < window; now = now.Add(ProbeGap) {
+				for i, trip := range []time.Duration{0, 0, time.Duration(min(n, 1)) * queue} {
+					if !delays[i].SkipProbe(now) {
+						delays[i].Probed(now)
+						delays[i].Answered(now.Add(time.Millisecond+trip), now, time.Millisecond)
+						counts[i] += min(n/2, 1)
+					}
+				}
+			}
+			for i := range delays {
+				subjects = append(subjects, Subject{Delays: &delays[i], Weight: 1, HeardAt: now})
+			}
+			for range commitsPerWindow {
+				own.Note(time.Millisecond)
+			}
+			Compare(began, now, subjects, &own)
+		}
+		return counts, delays[2].Speed()
+	}
+	if got, speed := probes(20, 5*time.Millisecond); got != [3]int{40, 40, 280} || speed != Slow {
+		t.Errorf("a quiet observer sent %v probes, and finds the late peer %v", got, speed)
+	}
+	if got, _ := probes(200, 0); got != [3]int{280, 280, 280} {
+		t.Errorf("a busy observer sent %v probes", got)
+	}
+}
+
+// A bystander observes one peer whose queue changes, beside three that are alike.
+type bystander struct {
+	delays [4]Delays
+	own    Commits
+	now    clock.Time
+}
+
+// window has the changing peer answer after queueMillis and the others after usualMillis, while the
+// observer's own entries commit in commitMillis. It returns the verdict on the changing peer.
+func (b *bystander) window(queueMillis, usualMillis, commitMillis int) Speed {
+	const ms, length = time.Millisecond, 200 * time.Millisecond
+	if b.now == 0 {
+		b.now = clock.Time(time.Hour)
+		b.window(0, 0, 0) // It learns the distances.
+	}
+	var subjects []Subject
+	for i := range b.delays {
+		queue := time.Duration(usualMillis) * ms
+		if i == 0 {
+			queue = time.Duration(queueMillis) * ms
+		}
+		b.delays[i].Probed(b.now)
+		b.delays[i].Answered(b.now.Add(ms+queue), b.now, ms)
+		subjects = append(subjects, Subject{Delays: &b.delays[i], Weight: 1, HeardAt: b.now})
+	}
+	b.own.Note(time.Duration(commitMillis) * ms)
+	Compare(b.now, b.now.Add(length), subjects, &b.own)
+	b.now = b.now.Add(length)
+	return b.delays[0].Speed()
+}
+
+func TestAQueueThatIsFarTooLongIsNoticedSooner(t *testing.T) {
+	for _, tc := range []struct {
+		queuesMs []int
+		want     Speed
+	}{
+		{[]int{30, 45, 60}, Slow},
+		{[]int{4, 5, 6}, Prompt},
+		{[]int{60, 90, 30, 1}, Prompt}, // One pause, and what it leaves behind.
+	} {
+		var b bystander
+		worst := Prompt
+		for _, queue := range tc.queuesMs {
+			worst = max(worst, b.window(queue, 1, 1))
+		}
+		if worst != tc.want {
+			t.Errorf("queues of %d ms make it %v, want %v", tc.queuesMs, worst, tc.want)
+		}
+	}
+}
+
+func TestTheLoadThatASlowPeerShedsDoesNotMakeItSeemCured(t *testing.T) {
+	var b bystander
+	after := func(queueMillis, usualMillis int) (speed Speed) {
+		for range 10 {
+			speed = b.window(queueMillis, usualMillis, 1)
+		}
+		return speed
+	}
+	// Each step takes 2 s. Once reliefTime is over, the usual measure holds again.
+	got := []Speed{after(11, 6), after(6, 1), after(11, 6), after(11, 6), after(11, 6)}
+	if want := []Speed{Prompt, Slow, Slow, Slow, Prompt}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestAnObserversOverloadEndsNoShunning(t *testing.T) {
+	var b bystander
+	b.window(150, 1, 1)
+	b.window(300, 1, 1)
+	b.window(450, 1, 1)
+	if got := b.window(600, 20, 60); got != Backlogged {
+		t.Errorf("the peer is %v", got)
+	}
+}
+
+func TestAnAnswerIsOwedUntilTheLastProbeHasOne(t *testing.T) {
+	var d Delays
+	rng, now, owed := rand.New(rand.NewPCG(1, 2)), clock.Time(time.Hour), false
+	var probes []clock.Time
+	for step := range 1000 {
+		now = now.Add(ProbeGap)
+		if len(probes) == 0 || rng.IntN(2) == 0 {
+			d.Probed(now)
+			probes, owed = append(probes, now), true
+		} else { // Answers may be lost, repeated or out of order.
+			back := min(rng.IntN(3), len(probes)-1)
+			d.Answered(now, probes[len(probes)-1-back], 0)
+			owed = owed && back > 0
+		}
+		if d.Owed() != owed {
+			t.Fatalf("step %d: Owed is %v", step, d.Owed())
+		}
 	}
 }

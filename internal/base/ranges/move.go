@@ -18,6 +18,7 @@ const (
 
 	// Rescue is never the priority of a move. It marks a snapshot that is not paced, because its
 	// range has no majority without it, or is written so fast that a paced one would never catch up.
+	// A voter whose disk is full is sent one too.
 	Rescue
 )
 

@@ -21,7 +21,7 @@ const (
 )
 
 // FirstSystemReplica returns the ID of the first replica of the system range, once r has rebuilt
-// that. Alone among ranges it keeps its own ID, so its replicas must not meet earlier ones'.
+// it. The system range is the only one that keeps its range ID, so its new replica IDs must differ from all earlier ones.
 func (r Recovery) FirstSystemReplica() ReplicaID { return ReplicaID(r) << replicaShift }
 
 // SystemRecovery returns the recovery that last rebuilt the system range before it had this replica.
@@ -46,7 +46,7 @@ type Bar struct {
 	Survivors []NodeID `json:"survivors"`
 	Below     NodeID   `json:"below"` // Stores from this ID on joined after the recovery.
 
-	// Lost are the stores that are known to be shut out, for the record that the recovery leaves.
+	// Lost lists the barred stores that the recovery knew of. It is only for the record: the other fields decide who is barred.
 	Lost []NodeID `json:"lost,omitempty"`
 }
 
@@ -67,11 +67,11 @@ type Fence struct {
 // Empty reports whether f fences nothing.
 func (f Fence) Empty() bool { return !f.System && len(f.Spans) == 0 && len(f.Ranges) == 0 }
 
-// Fences are a store's, the oldest first. They only ever grow, and are immutable once shared.
+// Fences are all the fences that one store has been given, the oldest first. They only ever grow, and are immutable once shared.
 type Fences []Fence
 
-// Void reports whether the range that d describes must never run again.
-func (fences Fences) Void(d *Descriptor) bool {
+// Cover reports whether a fence covers the range that d describes, which must then never run again.
+func (fences Fences) Cover(d *Descriptor) bool {
 	return slices.ContainsFunc(fences, func(f Fence) bool {
 		if d.Generation.Recovery() >= f.Recovery {
 			return false

@@ -56,8 +56,8 @@ func (v *Version) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// Require is the gate. It returns an error for the user unless a cluster of version v may use
-// a feature, which came with version since.
+// Require is the gate for a feature that a user asks for. It returns an error for the user unless a
+// cluster of version v may use the feature, which came with version since. Other code just compares versions.
 func (v Version) Require(since Version, feature string) error {
 	if v >= since {
 		return nil

@@ -180,7 +180,11 @@ func (c *Client) call(ctx context.Context, method, path string, in, out any) (er
 		err = latest
 		// A change that may have reached one node is not sent to a second.
 		harmless := method == http.MethodGet || errors.Is(err, errNotSent)
-		if code := CodeOf(err); code != NotBootstrapped && (code != Unavailable || !harmless) {
+		switch code := CodeOf(err); {
+		case code == Unavailable && !harmless:
+			c.current.Store(int32((at + 1) % len(c.addrs))) // A caller that knows better will try the next.
+			return err
+		case code != Unavailable && code != NotBootstrapped:
 			c.current.Store(int32(at))
 			return err
 		}

@@ -5,22 +5,25 @@ import (
 	"time"
 )
 
-// The wait for new ranges to spread only saves moves. So it lasts for spreadTime at most, and
-// also ends if no move finishes for spreadStall.
+// The wait for new ranges to spread only saves moves. So it lasts for spreadTime at most, or
+// for spreadTimePerNode for each node if that is longer. It also ends if no move finishes for spreadStall.
 const (
-	spreadTime  = time.Minute
-	spreadStall = 4 * time.Second
-	spreadPoll  = 50 * time.Millisecond
+	spreadTime        = time.Minute
+	spreadTimePerNode = 500 * time.Millisecond
+	spreadStall       = 4 * time.Second
+	spreadPoll        = 50 * time.Millisecond
 )
 
 // AwaitSpread waits for the cluster to even out after a split, as long as it is getting there.
 func AwaitSpread(ctx context.Context, c Cluster) {
-	ctx, cancel := context.WithTimeout(ctx, spreadTime)
-	defer cancel()
-	for done, advanced := -1, time.Now(); time.Since(advanced) < spreadStall; {
+	began, limit := time.Now(), spreadTime
+	for done, advanced := -1, began; time.Since(advanced) < spreadStall; {
 		time.Sleep(spreadPoll)
-		s, err := c.Status(ctx)
-		if err != nil || ctx.Err() != nil || s.Even || s.Planner == 0 || s.Moves.Paused {
+		attempt, cancel := context.WithDeadline(ctx, began.Add(limit))
+		s, err := c.Status(attempt)
+		cancel()
+		limit = max(spreadTime, time.Duration(len(s.Nodes))*spreadTimePerNode)
+		if err != nil || ctx.Err() != nil || time.Since(began) > limit || s.Even || s.Planner == 0 || s.Moves.Paused {
 			return
 		}
 		if s.Moves.Done != done {

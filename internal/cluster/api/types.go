@@ -20,6 +20,8 @@ type Status struct {
 	// Even is true only from a complete and current view. Uneven says why not.
 	Even   bool   `json:"even"`
 	Uneven string `json:"uneven,omitempty"`
+	// Excused names the live nodes that Even does not hold to their shares, by reason, as in "slow: n3, n7".
+	Excused []string `json:"excused,omitempty"`
 	// Stale says why the figures may be old or partial; empty when they are not.
 	Stale string `json:"stale,omitempty"`
 

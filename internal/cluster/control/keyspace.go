@@ -55,7 +55,7 @@ type cursorKey struct {
 }
 
 // SaveCursor returns a number by which any node can find key, until this one restarts or needs the room.
-func (a *Agent) SaveCursor(key []byte) uint64 { return uint64(a.keyspace.cursors.Save(a.self(), key)) }
+func (a *Agent) SaveCursor(key []byte) uint64 { return uint64(a.keyspace.cursors.Save(a.Self(), key)) }
 
 func (a *Agent) answerCursor(_ context.Context, c cursors.Cursor) (cursorKey, error) {
 	key, found := a.keyspace.cursors.Use(c)
@@ -72,7 +72,7 @@ func (a *Agent) FindCursor(ctx context.Context, cursor uint64) (key []byte, foun
 		return key, true, nil
 	}
 	for _, m := range a.MemberList().Members {
-		if !c.MayBeOf(m.ID) || m.ID == a.self() || m.Dead {
+		if !c.MayBeOf(m.ID) || m.ID == a.Self() || m.Dead {
 			continue
 		}
 		answer, failure := a.askForCursor(ctx, m.ID, c)

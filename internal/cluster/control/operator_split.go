@@ -162,7 +162,7 @@ func (s *splitter) splitAll(ctx context.Context, keys []string) error {
 		created := s.created
 		s.round(ctx, keys)
 		if s.created == created {
-			s.agent.link.outbox.raise() // The reply to a report brings the planner's latest routes.
+			s.agent.link.outbox.Raise() // The reply to a report brings the planner's latest routes.
 			if !clock.Sleep(ctx, 2*pollInterval) {
 				return ctx.Err()
 			}

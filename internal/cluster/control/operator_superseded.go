@@ -70,7 +70,7 @@ func (o *Operator) dependingOn(ctx context.Context, node ranges.NodeID, proved m
 		replica, listed := k.Desc.On(node)
 		return !listed || replica.Role == ranges.Learner
 	})
-	if node != o.agent.self() {
+	if node != o.agent.Self() {
 		return checks, true
 	}
 	running := make([]bool, len(checks))

@@ -11,7 +11,7 @@ import (
 
 // clusterVersion is what this node knows of its cluster's version.
 //
-// Invariants:
+// Invariants, which TestTheVersionRisesOnlyOnceItIsDurable checks:
 //  1. current only rises, and never above version.Binary.
 //  2. Config.RecordVersion has made current durable.
 type clusterVersion struct {
@@ -50,7 +50,7 @@ func (a *Agent) checkBinary(v version.Version) error {
 	err := v.Admit(version.Binary)
 	if err != nil {
 		a.version.tooOld.Store(&err)
-		a.members.changed.raise()
+		a.members.changed.Raise()
 	}
 	return err
 }

@@ -25,7 +25,7 @@ func (a *Agent) vitals(cpu *cpuMeter) *report.Vitals {
 		},
 	}
 	a.lastVitals.Store(v)
-	a.ownTimeline.AddVitals(a.self(), v)
+	a.ownTimeline.AddVitals(a.Self(), v)
 	return v
 }
 

@@ -16,18 +16,6 @@ const (
 	sliceTime = 100 * time.Microsecond
 )
 
-// A signal wakes one goroutine. Raising it again before then does nothing more.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
 // every calls f once in each interval, until ctx ends.
 func every(ctx context.Context, interval time.Duration, f func()) {
 	ticker := time.NewTicker(interval)

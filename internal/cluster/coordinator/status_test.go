@@ -61,3 +61,20 @@ func TestASampleSumsTheNodesFailures(t *testing.T) {
 		t.Errorf("the samples are %+v", got)
 	}
 }
+
+func TestAnEvenClusterNamesTheNodeThatItExcuses(t *testing.T) {
+	r := newRig(t)
+	if s := r.status(); !s.Even || s.Excused != nil {
+		t.Fatalf("at first: %q, with %q excused", s.Uneven, s.Excused)
+	}
+	for id, report := range r.reports {
+		report.Peers = ranges.PeerView{Peers: 2, Live: 2}
+		if id != 3 {
+			report.Peers.Slow = []ranges.NodeID{3}
+		}
+	}
+	r.pass(time.Second)
+	if s := r.status(); !s.Even || len(s.Excused) != 1 || s.Excused[0] != "slow: n3" {
+		t.Errorf("with a slow node: %q, with %q excused", s.Uneven, s.Excused)
+	}
+}

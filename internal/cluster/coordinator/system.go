@@ -13,7 +13,7 @@ import (
 
 // The keys of the system range.
 const (
-	MemberListKey = "roster"
+	MemberListKey = "roster" // As version 0.1.0 named it.
 	ledgerKey     = "moves"
 	countdownsKey = "countdowns"
 )

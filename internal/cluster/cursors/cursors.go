@@ -4,6 +4,9 @@
 // may send it to any node. So the node that issues a cursor remembers the key, and the
 // cursor says which node that was. A cursor that has been forgotten is reported as such,
 // since to go on from any other key could silently skip some.
+//
+// A Table is bounded, and lives only in memory. Its caller must ask the node that issued
+// a cursor for the key: Cursor.MayBeOf says which nodes that can be.
 package cursors
 
 import (
@@ -38,6 +41,7 @@ func prefixOf(node ranges.NodeID) Cursor { return Cursor(node % (1 << nodeBits))
 // those only to retry. So a fast scan, which uses thousands, does not push out a slow scan's.
 //
 // Invariant: each entry is in exactly one of the two lists, and bytes is the sum of their sizes.
+// The tests' checkInvariant checks it.
 type Table struct {
 	limit int
 

@@ -1,7 +1,9 @@
 package cursors
 
 import (
+	"container/list"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -53,5 +55,32 @@ func TestAbandonedScansAreBoundedAndLeaveRoomToRetry(t *testing.T) {
 	}
 	if _, found := table.Use(retried); !found {
 		t.Error("a cursor was forgotten as soon as it had been used")
+	}
+}
+
+func checkInvariant(t *testing.T, table *Table) {
+	t.Helper()
+	bytes := 0
+	for _, in := range []*list.List{&table.unused, &table.used} {
+		for place := in.Front(); place != nil; place = place.Next() {
+			e := place.Value.(*entry)
+			if e.in != in || table.entries[e.cursor] != place {
+				t.Fatalf("cursor %d is not listed where the table has it", e.cursor)
+			}
+			bytes += e.size()
+		}
+	}
+	if listed := table.unused.Len() + table.used.Len(); listed != len(table.entries) || bytes != table.bytes {
+		t.Fatalf("%d cursors of %d bytes are listed, but the table counts %d and %d", listed, bytes, len(table.entries), table.bytes)
+	}
+}
+
+func TestAnyUseKeepsTheInvariant(t *testing.T) {
+	table, rng := NewTable(30*entryBytes), rand.New(rand.NewPCG(1, 2))
+	var issued []Cursor
+	for range 1000 {
+		issued = append(issued, table.Save(1, make([]byte, rng.IntN(entryBytes))))
+		table.Use(issued[max(len(issued)-1-rng.IntN(40), 0)])
+		checkInvariant(t, table)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
@@ -69,7 +70,8 @@ func (m Member) Gone() bool { return m.Removed && m.Dead }
 //
 // Invariants:
 //  1. Members is ordered by ID, and all IDs are below NextNode. Decode checks it.
-//  2. A store that was once listed and no longer is was Removed, and is never listed again.
+//  2. An ID that was once listed and no longer is was Removed, and is never listed again.
+//     TestAForgottenIDIsNotGivenOutAgain checks it.
 type List struct {
 	Format   int               `json:"format"`
 	Cluster  wire.ClusterID    `json:"cluster"`
@@ -112,11 +114,15 @@ func (r *List) Member(id ranges.NodeID) (Member, bool) {
 
 // Edit returns the member with the given ID in place, or nil.
 func (r *List) Edit(id ranges.NodeID) *Member {
-	i, found := slices.BinarySearchFunc(r.Members, id, func(m Member, id ranges.NodeID) int { return cmp.Compare(m.ID, id) })
+	i, found := r.search(id)
 	if !found {
 		return nil
 	}
 	return &r.Members[i]
+}
+
+func (r *List) search(id ranges.NodeID) (index int, found bool) {
+	return slices.BinarySearchFunc(r.Members, id, func(m Member, id ranges.NodeID) int { return cmp.Compare(m.ID, id) })
 }
 
 // ByToken returns the member that joined with the given token.
@@ -182,6 +188,24 @@ func (r *List) Encode() []byte {
 	return b
 }
 
+// An Encoded keeps the encoding of the last List that it was given, since many nodes ask for the
+// same one. The zero Encoded is ready for use, and safe for concurrent use.
+type Encoded struct {
+	mu    sync.Mutex
+	list  *List
+	bytes []byte
+}
+
+// Of returns r.Encode(), which the caller must not change.
+func (e *Encoded) Of(r *List) []byte {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.list != r {
+		e.list, e.bytes = r, r.Encode()
+	}
+	return e.bytes
+}
+
 // Decode reads and checks what Encode wrote.
 func Decode(b []byte) (*List, error) {
 	r := new(List)
@@ -199,4 +223,29 @@ func Decode(b []byte) (*List, error) {
 		last = m.ID
 	}
 	return r, nil
+}
+
+// relayGroup is how many consecutive IDs make a group, how many groups a larger one, and so on.
+const relayGroup = 16
+
+// Relay returns the member from which node id should read the changes of the range map and of this
+// list, or zero if it should read the planner's. That is the first usable member of the smallest
+// group in which id is not itself the first. The planner stands in for the first of every group
+// that begins at zero, so a small cluster has no relays.
+//
+// A relay has a lower ID than its readers, so there is no cycle even among nodes with different
+// lists. A join changes nobody's relay. No node has more than 15 readers for each size of group.
+func (r *List) Relay(id ranges.NodeID) ranges.NodeID {
+	for size := uint64(relayGroup); uint64(id) >= size; size *= relayGroup {
+		first, _ := r.search(id - ranges.NodeID(uint64(id)%size))
+		for _, m := range r.Members[first:] {
+			if m.ID >= id {
+				break
+			}
+			if !m.Dead && !m.Removed {
+				return m.ID
+			}
+		}
+	}
+	return 0
 }

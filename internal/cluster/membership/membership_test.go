@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"fmt"
 	"reflect"
 	"testing"
 	"time"
@@ -97,4 +98,34 @@ func FuzzDecode(f *testing.F) {
 			r.Next().Register(9, Contact{})
 		}
 	})
+}
+
+func TestNewsReachesAThousandNodesThroughFewRelaysWithFewReaders(t *testing.T) {
+	r := Alone(1, Member{ID: FirstNode, Token: 1})
+	for id := 2; id <= 1000; id++ {
+		r.Register(Token(id), Contact{Addr: fmt.Sprint(id)})
+	}
+	for _, dead := range []ranges.NodeID{0, 16, 256, 257, 272} {
+		r.Retire(dead)
+		readers := map[ranges.NodeID]int{}
+		for _, m := range r.Members {
+			if m.Dead {
+				continue
+			}
+			readers[r.Relay(m.ID)]++
+			for relay, hops := r.Relay(m.ID), 1; relay != 0; relay, hops = r.Relay(relay), hops+1 {
+				if hops > 2 || r.Edit(relay).Dead {
+					t.Fatalf("the news of %v passes %v, as relay number %d", m.ID, relay, hops)
+				}
+			}
+		}
+		for relay, count := range readers {
+			if count > 33 {
+				t.Errorf("%v has %d readers", relay, count)
+			}
+		}
+	}
+	if relay := r.Relay(15); relay != 0 {
+		t.Errorf("one of the first nodes has relay %v", relay)
+	}
 }

@@ -112,8 +112,11 @@ func (n *node) takesForBalance() bool { return n.accepts() && !n.Slow }
 // leads reports whether n is meant to hold leaders.
 func (n *node) leads() bool { return n.member() && n.Health == Live && !n.Slow }
 
-// mustShedLeaders reports whether n's leaders should be taken from it.
-func (n *node) mustShedLeaders() bool { return !n.member() || n.Health != Live || n.longSlow }
+// mustShed reports whether a leadership should be taken from n. A slow node keeps that of the system
+// range, because being the planner may be what makes it slow.
+func (n *node) mustShed(system bool) bool {
+	return !n.member() || n.Health != Live || (n.longSlow && !system)
+}
 
 func (n *node) takesLeaders(now clock.Time) bool { return n.leads() && now >= n.leadsFrom }
 

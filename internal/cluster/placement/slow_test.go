@@ -76,3 +76,39 @@ func TestTheOthersGetEvenWhileANodeWaitsForItsLeaders(t *testing.T) {
 	m.settle(time.Minute)
 	m.wantEven()
 }
+
+// Leaders change hands at random, and nodes turn slow and well again. Seven nodes may then be even with
+// 15 and 12 of 96 leaders on two of them, but only while a node is spared, which the status shows.
+func TestLeadersAreEvenWithinOneRangeUnlessANodeIsSpared(t *testing.T) {
+	const nodes, count = 7, 96
+	m := even(t, nodes, count, 1<<20)
+	var plain, excused int
+	for range 20_000 {
+		switch id, r := ranges.NodeID(1+m.rng.IntN(nodes)), m.ranges[1+m.rng.IntN(count)]; {
+		case m.rng.IntN(1000) == 0:
+			m.set(id, func(n *Node) { n.Slow = true })
+		case m.rng.IntN(5) == 0:
+			m.set(id, func(n *Node) { n.Slow = false })
+		case m.rng.IntN(10) == 0:
+			m.elect(r, r.Desc.Replicas[m.rng.IntN(ranges.Copies)].Node)
+			m.report(r)
+		}
+		m.step()
+		if !m.Even() {
+			continue
+		}
+		totals, _ := m.tally(m.ranges[1:])
+		off := slices.ContainsFunc(totals, func(t Totals) bool { return beyond(float64(t.Leaders)-1.0*count/nodes, 1.0*count/nodes, tolerance) })
+		switch {
+		case !off:
+			plain++
+		case slices.ContainsFunc(m.nodes, func(n Node) bool { return m.Spared(n.ID) }):
+			excused++
+		default:
+			t.Fatalf("even, with no node spared, and %+v", totals)
+		}
+	}
+	if plain == 0 || excused == 0 {
+		t.Errorf("the cluster was even %d times without an excuse, and %d times with one", plain, excused)
+	}
+}

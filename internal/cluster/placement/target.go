@@ -20,7 +20,7 @@ import (
 // Two rarer kinds of move search for both of their nodes at once: see swapWithPartner and detour.
 
 // chooseBalanceTargets returns the nodes that are below their shares of replicas, the one that
-// lacks most first.
+// lacks most first. Just after a join, only those below half their shares count: see joinWindow.
 func (p *Planner) chooseBalanceTargets() []*node {
 	targets := p.where(p.wantsReplica)
 	slices.SortStableFunc(targets, func(a, b *node) int { return cmp.Compare(a.surplus(), b.surplus()) })
@@ -55,13 +55,20 @@ func (p *Planner) chooseReplacementTarget(ri *rangeInfo, from *node, priority ra
 			n.lacksRoom = true
 			continue
 		}
-		// Each objection outweighs all later ones. A drain would rather wait for
-		// a node that is below its share than move a replica twice; a repair
-		// would not.
+		// The objections are the bits of the cost, so each outweighs all later ones. A drain would
+		// rather wait for a busy node that is below its share than move a replica twice. A range
+		// that is missing a replica would not.
 		busy := !ri.fitsWindows(h, priority)
 		objections := [...]bool{
-			slices.Contains(ri.abandoned, n), n.Room.NearlyFull(),
-			!p.allows(&ri.nodes, h), n == ri.failedOn, n.Slow, busy && missing, n.surplus() >= 0, busy,
+			slices.Contains(ri.abandoned, n), // A repair or a drain of this range has come to nothing there.
+			n.Room.NearlyFull(),
+			!p.allows(&ri.nodes, h), // Its zone would hold too many of the range's replicas.
+			n == ri.failedOn,
+			n.Slow,
+			busy && missing,
+			n.surplus() >= 0,
+			busy,
+			// In a large cluster, it would gain a peer. See copyset.go.
 			p.members > meshNodes && ri.find(func(m *node) bool { return m != from && !m.hasPeer(n) }) != nil,
 		}
 		cost := 0.0
@@ -71,7 +78,7 @@ func (p *Planner) chooseReplacementTarget(ri *rangeInfo, from *node, priority ra
 				cost++
 			}
 		}
-		// What is left lies between -1/2 and 1/2, and so only breaks ties.
+		// This last term lies between -1/2 and 1/2, and so only breaks ties.
 		cost += math.Atan(p.fullness(ri, n)) / math.Pi
 		if cost < least {
 			best, least = n, cost

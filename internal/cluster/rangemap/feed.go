@@ -1,6 +1,8 @@
 package rangemap
 
 import (
+	"math"
+
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
@@ -18,6 +20,10 @@ type Cursor struct {
 	resume string // Where that sweep goes on; empty between sweeps.
 }
 
+// SystemOnly returns the cursor of a reader that follows another map, and wants only the system
+// range's route from this one. Version 0.1.0 takes it for the zero Cursor.
+func SystemOnly() Cursor { return Cursor{since: math.MaxUint64} }
+
 // A Delta is one batch of a map's changes, and the cursor from which to ask for the next.
 type Delta struct {
 	Next    Cursor
@@ -32,15 +38,18 @@ func (d Delta) More() bool { return d.Next.resume != "" }
 func (m *Map) Changes(c Cursor, maxBytes int) Delta {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
+	var encoded []byte
+	if m.system.Desc != nil {
+		encoded = m.system.Append(nil)
+	}
+	if c == SystemOnly() {
+		return Delta{Next: c, encoded: encoded}
+	}
 	if c.epoch != m.epoch {
 		c = Cursor{epoch: m.epoch}
 	}
 	if c.resume == "" {
 		c.began = m.latest
-	}
-	var encoded []byte
-	if m.system.Desc != nil {
-		encoded = m.system.Append(nil)
 	}
 	if c.since == m.latest {
 		return Delta{Next: c, encoded: encoded}

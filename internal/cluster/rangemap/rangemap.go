@@ -15,6 +15,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -30,7 +31,8 @@ type Map struct {
 	count  int
 	latest stamp
 
-	dropped int // How many routes have left the map.
+	dropped int         // How many routes have left the map.
+	rebuilt atomic.Bool // It has been shown a range that a recovery made.
 }
 
 // A stamp counts the changes of one range map.
@@ -50,6 +52,9 @@ func (m *Map) Merge(route ranges.Route) (merged ranges.Route, learned bool) {
 		return m.system, learned
 	}
 
+	if route.Desc.Generation.Recovery() > 0 {
+		m.rebuilt.Store(true)
+	}
 	at, exact := m.seek(route.Desc.Span.Start)
 	var old ranges.Route
 	if at.slot >= 0 {
@@ -111,6 +116,9 @@ func (m *Map) Dropped() int {
 
 // Replaced reports whether the map shows that a recovery has replaced the range that d describes.
 func (m *Map) Replaced(d *ranges.Descriptor) bool {
+	if !m.rebuilt.Load() {
+		return false
+	}
 	holder, holds := m.Lookup([]byte(d.Span.Start))
 	return holds && d.ID != ranges.SystemRange && holder.Desc.Replaces(d)
 }

@@ -50,10 +50,10 @@ type method[In, Out any] struct {
 type none bool
 
 var (
-	methodRoll      = method[none, roll]{"roll", shortCall}
+	methodCensus    = method[none, nodeInfo]{"census", shortCall}
 	methodReach     = method[[]string, []coordinator.Hello]{"reach", shortCall}
 	methodEnrol     = method[enrolment, none]{"enrol", shortCall}
-	methodBar       = method[barRequest, roll]{"bar", shortCall}
+	methodBar       = method[barRequest, nodeInfo]{"bar", shortCall}
 	methodProbe     = method[[]ranges.RangeID, probeResult]{"probe", shortCall}
 	methodFence     = method[fenceRequest, none]{"fence", longCall}
 	methodInventory = method[inventoryRequest, inventory]{"inventory", longCall}

@@ -16,16 +16,16 @@ import (
 // A census is the nodes that take part in a recovery.
 type census struct {
 	plan.Census
-	survivors []roll // By ID.
+	survivors []nodeInfo // By ID.
 	lost      []ranges.NodeID
 
 	// joining are the nodes that wait to join, and have kept files of the store that they retired.
-	joining []roll
+	joining []nodeInfo
 }
 
 // takeCensus asks the node at self, and every node that it or any of the others knows of.
 func takeCensus(ctx context.Context, env Env, self string, named []api.NodeName) (*census, error) {
-	first, err := methodRoll.call(ctx, env, self, true)
+	first, err := methodCensus.call(ctx, env, self, true)
 	if err != nil {
 		return nil, err
 	} else if first.Members == nil {
@@ -34,16 +34,16 @@ func takeCensus(ctx context.Context, env Env, self string, named []api.NodeName)
 	c := &census{Census: plan.Census{Members: first.Members}}
 	var silent []string
 	for asked, next := []string{}, []string{self}; len(next) > 0; {
-		rolls := make([]*roll, len(next))
+		infos := make([]*nodeInfo, len(next))
 		err := env.Each(len(next), func(i int) (err error) {
-			rolls[i], err = askRoll(ctx, env, next[i], first.Members.Cluster)
+			infos[i], err = askNode(ctx, env, next[i], first.Members.Cluster)
 			return err
 		})
 		if err != nil {
 			return nil, err
 		}
 		var heard []string
-		for i, r := range rolls {
+		for i, r := range infos {
 			if r == nil {
 				silent = append(silent, next[i])
 				continue
@@ -55,11 +55,11 @@ func takeCensus(ctx context.Context, env Env, self string, named []api.NodeName)
 		slices.Sort(heard)
 		next = slices.DeleteFunc(slices.Compact(heard), func(addr string) bool { return slices.Contains(asked, addr) })
 	}
-	slices.SortFunc(c.survivors, func(a, b roll) int { return cmp.Compare(a.Self.ID, b.Self.ID) })
+	slices.SortFunc(c.survivors, func(a, b nodeInfo) int { return cmp.Compare(a.Self.ID, b.Self.ID) })
 	if err := c.askSilent(ctx, env, silent); err != nil {
 		return nil, err
 	}
-	ids, lost, err := plan.Sort(c.Census, named)
+	ids, lost, err := plan.Classify(c.Census, named)
 	if err != nil {
 		return nil, err
 	}
@@ -80,15 +80,15 @@ func takeCensus(ctx context.Context, env Env, self string, named []api.NodeName)
 	return c, nil
 }
 
-// askRoll returns nil if no node of the cluster answers at addr.
-func askRoll(ctx context.Context, env Env, addr string, cluster wire.ClusterID) (*roll, error) {
+// askNode returns nil if no node of the cluster answers at addr.
+func askNode(ctx context.Context, env Env, addr string, cluster wire.ClusterID) (*nodeInfo, error) {
 	hello, err := env.Hello(ctx, addr)
 	if err != nil || hello.Cluster != cluster && hello.Cluster != 0 {
 		return nil, ctx.Err()
 	} else if hello.Token == 0 {
 		return nil, api.Errorf(api.Unavailable, "%s is still starting: if that lasts, its log says why", addr)
 	}
-	r, err := methodRoll.call(ctx, env, addr, true)
+	r, err := methodCensus.call(ctx, env, addr, true)
 	switch {
 	case api.CodeOf(err) == api.NotFound && hello.Cluster == cluster:
 		return nil, api.Errorf(api.Refused, "%s runs a version older than %v, which cannot take part: restart it with this one, "+
@@ -102,8 +102,8 @@ func askRoll(ctx context.Context, env Env, addr string, cluster wire.ClusterID) 
 }
 
 // add takes in a node's answer, which may have come from another of its addresses before.
-func (c *census) add(r roll) {
-	if slices.ContainsFunc(slices.Concat(c.survivors, c.joining), func(other roll) bool { return other.Self.Token == r.Self.Token }) {
+func (c *census) add(r nodeInfo) {
+	if slices.ContainsFunc(slices.Concat(c.survivors, c.joining), func(other nodeInfo) bool { return other.Self.Token == r.Self.Token }) {
 		return
 	}
 	if r.Members.Version > c.Members.Version {
@@ -155,11 +155,11 @@ func (c *census) nextNode() ranges.NodeID {
 const joinTimeout = time.Minute
 
 // awaitJoined returns when each of the nodes runs a store.
-func awaitJoined(ctx context.Context, env Env, nodes []roll) error {
+func awaitJoined(ctx context.Context, env Env, nodes []nodeInfo) error {
 	return retry(ctx, env, joinTimeout, func() error {
-		rolls, err := callAll(ctx, env, nodes, methodRoll, true)
-		if i := slices.IndexFunc(rolls, func(r roll) bool { return r.Self.ID == 0 }); err == nil && i >= 0 {
-			return api.Errorf(api.Unavailable, "%s has kept files that may be needed, but does not join the cluster: see its log", rolls[i].Self.Addr)
+		infos, err := callAll(ctx, env, nodes, methodCensus, true)
+		if i := slices.IndexFunc(infos, func(r nodeInfo) bool { return r.Self.ID == 0 }); err == nil && i >= 0 {
+			return api.Errorf(api.Unavailable, "%s has kept files that may be needed, but does not join the cluster: see its log", infos[i].Self.Addr)
 		}
 		return err
 	})
@@ -179,7 +179,7 @@ func retry(ctx context.Context, env Env, timeout time.Duration, f func() error) 
 }
 
 // callAll makes the same call on each of the nodes.
-func callAll[In, Out any](ctx context.Context, env Env, nodes []roll, m method[In, Out], in In) ([]Out, error) {
+func callAll[In, Out any](ctx context.Context, env Env, nodes []nodeInfo, m method[In, Out], in In) ([]Out, error) {
 	answers := make([]Out, len(nodes))
 	err := env.Each(len(nodes), func(i int) (err error) {
 		answers[i], err = m.call(ctx, env, nodes[i].Self.Addr, in)

@@ -12,6 +12,10 @@
 //     the result as a new range with one voter. The planner then gives it two more.
 //  6. Record. The member list retires the lost stores, and remembers the recovery.
 //
+// A node also keeps the files of a store that it has retired, and its data from before damage. These
+// "kept files" are searched for copies too. census.go has step 1, and run.go drives the rest. survivor.go
+// has a node's side of steps 1 to 4, and inventory.go and rebuild.go its side of step 5.
+//
 // It promises that:
 //
 //   - A key has one range at a time, provided that the lost stores stay stopped.

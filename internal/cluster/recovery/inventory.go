@@ -174,13 +174,13 @@ func (s *Survivor) inventory(ctx context.Context, req inventoryRequest) (invento
 	}
 	for _, dir := range slices.Sorted(maps.Keys(kept.Unidentified)) {
 		err := fmt.Errorf("its identity is unknown, so none of its keys can be used: %w", kept.Unidentified[dir])
-		if err := inv.excuse(dir, self.Addr, err); err != nil {
+		if err := inv.noteDamage(dir, self.Addr, err); err != nil {
 			return inventory{}, err
 		}
 	}
 	for _, dir := range kept.Data {
 		err := s.archives.withData(dir, func(data *openData) error { return inv.addData(ctx, plan.Place{Node: self.ID, Dir: dir}, data, req) })
-		if err := cmp.Or(ctx.Err(), inv.excuse(dir, self.Addr, err)); err != nil {
+		if err := cmp.Or(ctx.Err(), inv.noteDamage(dir, self.Addr, err)); err != nil {
 			return inventory{}, err
 		}
 	}
@@ -191,16 +191,16 @@ func (s *Survivor) inventory(ctx context.Context, req inventoryRequest) (invento
 			}
 			return nil
 		})
-		if err := inv.excuse(dir, self.Addr, err); err != nil {
+		if err := inv.noteDamage(dir, self.Addr, err); err != nil {
 			return inventory{}, err
 		}
 	}
 	return *inv, ctx.Err()
 }
 
-// excuse turns a failure to read a directory into a note if it is damage, which must not stand in the way
+// noteDamage turns a failure to read a directory into a note if it is damage, which must not stand in the way
 // for ever. Any other failure may pass. It ends the recovery, which would give up for good what only these files hold.
-func (inv *inventory) excuse(dir, addr string, err error) error {
+func (inv *inventory) noteDamage(dir, addr string, err error) error {
 	if errors.Is(err, engine.ErrAllLost) || errors.Is(err, raftlog.ErrDamaged) || errors.Is(err, identity.ErrDamaged) {
 		inv.Notes = append(inv.Notes, fmt.Sprintf("%s at %s cannot be read: %v", dir, addr, err))
 	} else if err != nil {

@@ -99,8 +99,8 @@ func TestAnInventoryLeavesOutOnlyWhatIsDamaged(t *testing.T) {
 }
 
 func TestANodeThatCannotListItsKeptFilesIsNotTakenToHaveNone(t *testing.T) {
-	r, err := NewSurvivor(nil, retiredHost{listErr: errors.New("the directory does not read")}).roll(t.Context(), true)
+	r, err := NewSurvivor(nil, retiredHost{listErr: errors.New("the directory does not read")}).describeNode(t.Context(), true)
 	if err != nil || !r.HasKept {
-		t.Errorf("the roll is %+v, %v", r, err)
+		t.Errorf("the answer is %+v, %v", r, err)
 	}
 }

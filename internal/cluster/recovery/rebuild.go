@@ -28,7 +28,7 @@ type job struct {
 	System    *systemJob
 	Stretches []plan.Stretch // One without a copy is to be empty.
 
-	Logs      []plan.Log // Of all nodes.
+	Logs      []plan.Log // The outlines of all nodes' logs.
 	Survivors []membership.Member
 }
 
@@ -79,7 +79,7 @@ type builder struct {
 
 	db      engine.Engine
 	from    *plan.Copy // Nil if the stretch is to be empty.
-	data    reader     // Of from.
+	data    reader     // Where the copy's keys are read.
 	changes map[string]change
 }
 
@@ -92,7 +92,7 @@ type change struct {
 // open returns the state of the copy, which the caller may change.
 func (b *builder) open(ctx context.Context) (*statemachine.State, error) {
 	var records []engine.Record
-	err := b.during(ctx, b.job.Bar.Recovery, func(st *store.Store) error {
+	err := b.onLoopDuring(ctx, b.job.Bar.Recovery, func(st *store.Store) error {
 		b.db = st.Engine()
 		state, err := b.inStore(st)
 		if state != nil {
@@ -217,7 +217,7 @@ func (b *builder) install(ctx context.Context, old *statemachine.State, span ran
 		return cmp.Or(ctx.Err(), stage.Add(key, value))
 	})
 	if err == nil {
-		err = b.during(ctx, b.job.Bar.Recovery, func(st *store.Store) error { _, err := b.inStore(st); return err })
+		err = b.onLoopDuring(ctx, b.job.Bar.Recovery, func(st *store.Store) error { _, err := b.inStore(st); return err })
 	}
 	if err != nil {
 		stage.Abort()
@@ -255,7 +255,7 @@ func (b *builder) describe(ctx context.Context, span ranges.Span) (*ranges.Descr
 	} else {
 		replica = 1
 		err = retry(ctx, b.env, shortCall, func() error {
-			return b.during(ctx, recovery, func(st *store.Store) (err error) {
+			return b.onLoopDuring(ctx, recovery, func(st *store.Store) (err error) {
 				id, err = st.NewRangeID()
 				return err
 			})

@@ -9,8 +9,8 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/recovery/plan"
 )
 
-// report says what follows from a survey, for people.
-func (r *run) report(s *survey) api.Recovery {
+// report says what follows from a diagnosis, for people.
+func (r *run) report(s *diagnosis) api.Recovery {
 	report := api.Recovery{
 		RecoveryRecord: api.RecoveryRecord{Number: s.dead.Recovery, Time: r.now, Lost: r.lost},
 		Survivors:      r.survivorIDs(), Working: len(s.working), Notes: s.Notes, Earlier: r.Members.Recoveries,
@@ -42,9 +42,10 @@ func (r *run) report(s *survey) api.Recovery {
 	return report
 }
 
-// fencedBefore returns the keys that earlier recoveries found dead. Those of recoveries that have left
-// no record come apart, and only if they work again: the others are in this recovery's own report.
-func (r *run) fencedBefore(s *survey) (recorded, interrupted []api.KeySpan) {
+// fencedBefore returns the keys that earlier recoveries found dead. It lists separately the keys of
+// interrupted recoveries, which have left no record. Of those it lists only the ones that work again,
+// since the rest are still dead, and so are in this recovery's own report.
+func (r *run) fencedBefore(s *diagnosis) (recorded, interrupted []api.KeySpan) {
 	var old, recent []ranges.Span
 	for _, f := range s.fences {
 		if f.Recovery <= r.Members.LastRecovery() {

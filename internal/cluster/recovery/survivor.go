@@ -65,7 +65,7 @@ type Survivor struct {
 // NewSurvivor returns the Survivor of a node, which need not have joined yet.
 func NewSurvivor(env Env, host Host) *Survivor {
 	s := &Survivor{env: env, host: host, handlers: handlers{}, archives: archives{files: host}}
-	methodRoll.handle(s.handlers, s.roll)
+	methodCensus.handle(s.handlers, s.describeNode)
 	methodReach.handle(s.handlers, s.reach)
 	methodEnrol.handle(s.handlers, s.enrol)
 	methodBar.handle(s.handlers, s.bar)
@@ -86,8 +86,8 @@ func (s *Survivor) Serve(ctx context.Context, req Request) ([]byte, error) {
 	return nil, api.Errorf(api.NotFound, "this version has no step of a recovery called %q", req.Method)
 }
 
-// A roll is a node's answer to the census.
-type roll struct {
+// A nodeInfo is a node's answer to the census.
+type nodeInfo struct {
 	Self      membership.Member
 	Retired   ranges.NodeID
 	Members   *membership.List
@@ -97,12 +97,12 @@ type roll struct {
 
 	// These are empty for a node that waits to join.
 	Fences ranges.Fences
-	Named  []ranges.NodeID // In any descriptor that it has.
-	Held   []ranges.RangeID
+	Named  []ranges.NodeID  // The nodes that appear in any descriptor that it has.
+	Held   []ranges.RangeID // The ranges of which it has a log or data.
 }
 
-func (s *Survivor) roll(ctx context.Context, _ none) (roll, error) {
-	r := roll{Self: s.host.Self(), Retired: s.host.Retired(), Members: s.host.Members(), Addresses: s.host.Addresses(), Bar: s.host.Bar()}
+func (s *Survivor) describeNode(ctx context.Context, _ none) (nodeInfo, error) {
+	r := nodeInfo{Self: s.host.Self(), Retired: s.host.Retired(), Members: s.host.Members(), Addresses: s.host.Addresses(), Bar: s.host.Bar()}
 	if r.Members != nil {
 		kept, err := s.host.Kept(r.Members.Cluster)
 		r.HasKept = len(kept.Data)+len(kept.Logs)+len(kept.Unidentified) > 0 || err != nil // The inventory reports the failure.
@@ -172,9 +172,9 @@ type barRequest struct {
 var errSuperseded = api.Errorf(api.Refused, "another recovery has begun since this one: wait for that to end, and run `drover recover` again")
 
 // bar begins a recovery on this node. A number is accepted once, so two recoveries never share one.
-func (s *Survivor) bar(ctx context.Context, req barRequest) (roll, error) {
+func (s *Survivor) bar(ctx context.Context, req barRequest) (nodeInfo, error) {
 	if self := s.host.Self(); !slices.Contains(req.Bar.Survivors, self.ID) || s.host.Members().Cluster != req.Cluster {
-		return roll{}, api.Errorf(api.Unavailable, "another store has taken the place of the one at %s", self.Addr)
+		return nodeInfo{}, api.Errorf(api.Unavailable, "another store has taken the place of the one at %s", self.Addr)
 	}
 	err := s.host.UpdateBar(func(old ranges.Bar) (ranges.Bar, error) {
 		if old.Recovery >= req.Bar.Recovery {
@@ -183,14 +183,14 @@ func (s *Survivor) bar(ctx context.Context, req barRequest) (roll, error) {
 		return req.Bar, nil
 	})
 	if err != nil {
-		return roll{}, err
+		return nodeInfo{}, err
 	}
-	return s.roll(ctx, true)
+	return s.describeNode(ctx, true)
 }
 
-// during runs f on the loop, unless this node is not, or no longer, in the given recovery.
+// onLoopDuring runs f on the loop, unless this node is not, or no longer, in the given recovery.
 // A later one looks at the store only after it has replaced the bar, and so sees all that f did.
-func (s *Survivor) during(ctx context.Context, recovery ranges.Recovery, f func(*store.Store) error) error {
+func (s *Survivor) onLoopDuring(ctx context.Context, recovery ranges.Recovery, f func(*store.Store) error) error {
 	var result error
 	err := s.host.OnLoop(ctx, func(st *store.Store) {
 		result = errSuperseded
@@ -292,7 +292,7 @@ func (s *Survivor) fence(ctx context.Context, req fenceRequest) (none, error) {
 		stopped engine.Seq
 		fences  ranges.Fences
 	)
-	err = s.during(ctx, req.Fence.Recovery, func(st *store.Store) error {
+	err = s.onLoopDuring(ctx, req.Fence.Recovery, func(st *store.Store) error {
 		db, stopped = st.Engine(), st.Fence(req.Fence)
 		fences = st.Fences()
 		return nil

@@ -17,6 +17,7 @@ package reporter
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -43,7 +44,7 @@ const (
 
 	// GossipAfter is how long a node goes without a planner before it asks its peers
 	// for news. It leaves time for an ordinary election.
-	GossipAfter = time.Second
+	GossipAfter = 2 * time.Second
 )
 
 // Config is what a Reporter needs of its node.
@@ -112,13 +113,19 @@ func (rp *Reporter) Draft(memberList uint64) Draft {
 	return d
 }
 
+// Relayed has d ask for no changes of the member list or the range map, because the node reads
+// those from its relay.
+func (d *Draft) Relayed() { d.MemberList, d.RangeMap = math.MaxUint64, rangemap.SystemOnly() }
+
 // Delivered takes in the reply to d, except for its member list. The sender then waits for
 // pause and, if idle, until it is woken. Only the collector starts a report, and it
 // needs the store's loop: so a node whose loop is stuck falls silent, as it should.
 func (rp *Reporter) Delivered(ctx context.Context, d Draft, reply *report.Reply) (pause time.Duration, idle bool) {
 	rp.outbox.done(&d.Report, d.through)
 	rp.lost.Store(0)
-	rp.cursor = reply.RangeMap.Next
+	if d.RangeMap != rangemap.SystemOnly() {
+		rp.cursor = reply.RangeMap.Next
+	}
 	if reply.Survey || reply.Tenure != rp.tenure {
 		rp.tenure = reply.Tenure
 		rp.requestSurvey(rp.tenure)

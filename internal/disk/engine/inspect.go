@@ -174,7 +174,9 @@ func (r *directReader) load(start, end int64) error {
 		return r.err
 	}
 	if cap(r.window) < n {
-		r.window = make([]byte, max(n, windowBytes+pageBytes)) // Go aligns a large allocation to a page.
+		// Go aligns an allocation to a page if it is over 32 KiB. A whole window for each
+		// of many tiny files would keep an idle node's collector busy.
+		r.window = make([]byte, max(n, int(min(max(r.size, 32<<10), windowBytes))+pageBytes))
 	}
 	buf := r.window[:n]
 	r.window, r.windowAt = buf[:0], start

@@ -12,7 +12,7 @@ import (
 
 // loans records which stripes are lending. Only the reclaimer's goroutine uses it.
 //
-// Invariant: the row cache's stripes from len(withheld) on have each lent loanBytes, and the
+// The row cache's stripes from len(withheld) on have each lent loanBytes, and the
 // block cache, which was made large enough for all loans, has the others withheld.
 type loans struct {
 	withheld []func() // Each ends one reservation in the block cache.
@@ -49,5 +49,5 @@ func (db *DB) divideMemory(keyBytes int64) {
 		return
 	}
 	o.OnLoan(int64(rowcache.Stripes-len(l.withheld)) * o.loanBytes())
-	db.reclaimer.due.raise() // Another step may be due.
+	db.reclaimer.due.Raise() // Another step may be due.
 }

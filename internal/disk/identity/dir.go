@@ -98,6 +98,9 @@ func (d *Dir) Update(change func(*Identity)) error {
 	defer d.mu.Unlock()
 	id := d.id
 	change(&id)
+	if err := d.id.mayBecome(id); err != nil {
+		return err
+	}
 	if len(d.id.History) == 0 && len(id.History) > 0 {
 		if err := d.label(id); err != nil {
 			return err

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/drover-kv/drover/internal/base/version"
 )
 
 func must[T any](v T, err error) T {
@@ -100,5 +102,25 @@ func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 		if after := must(os.ReadFile(file)); !bytes.Equal(after, text) {
 			t.Errorf("format %d: the file became %s", format, after)
 		}
+	}
+}
+
+func TestAChangeThatBreaksAnInvariantIsNotWritten(t *testing.T) {
+	d := must(Open(booted(t)))
+	defer d.Close()
+	if err := d.RecordVersion(version.Binary); err != nil {
+		t.Fatal(err)
+	}
+	for name, change := range map[string]func(*Identity){
+		"a history without a node":   func(id *Identity) { id.Node = 0 },
+		"a version without its mark": func(id *Identity) { id.ClusterVersion++ },
+		"a version that falls":       func(id *Identity) { id.ClusterVersion-- },
+	} {
+		if err := d.Update(change); err == nil {
+			t.Errorf("%s was accepted", name)
+		}
+	}
+	if id := must(Read(d.Path())); id.Node != 3 || id.ClusterVersion != version.Binary {
+		t.Errorf("the file holds %+v", id)
 	}
 }

@@ -16,7 +16,7 @@ type Sightings map[ranges.NodeID]Sighting
 //
 // Invariant: a Sighting is only ever replaced on behalf of a History that
 // explains it. So an old disk cannot wear away the evidence against it, however
-// often it boots and however far it writes.
+// often it boots and however far it writes. TestCopiesAreCaught checks it.
 type Witness struct {
 	mu      sync.Mutex
 	seen    Sightings

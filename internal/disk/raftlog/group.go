@@ -11,7 +11,7 @@ import (
 // State is what a node must remember of a range besides its entries.
 type State struct {
 	Replica ranges.ReplicaID
-	Removed bool // A tombstone: it fences Replica and all below, for ever.
+	Removed bool // A tombstone: it bars Replica and all lower IDs, for ever.
 	Term    ranges.Term
 	Vote    ranges.ReplicaID
 	Commit  ranges.Index // As last appended, so it may be below Truncated.
@@ -20,7 +20,7 @@ type State struct {
 // A Group is one range's share of the Log. Every change can be read at once, and is
 // durable when Log.Synced reaches the Position that it returned.
 //
-// Invariants:
+// Invariants, which Log.CheckInvariants checks:
 //  1. slots[i] is entry truncated+1+i, and their positions ascend.
 //  2. cached is a suffix of the same entries.
 //  3. lost ascends, and lies within (truncated, Last].

@@ -75,10 +75,12 @@ const defaultRetentionBytes = 128 << 20
 //  3. A file is reused only once a synced mark says that the log begins after it. A mark
 //     says so only once the records that were relocated out of the file are synced.
 //
-// CheckInvariants checks the second, and those of each Group.
+// TestNoFrameIsSealedUntilTheLastIsSynced checks the first, CheckInvariants the second and those
+// of each Group, and TestRandomWorkSurvivesACrashAtEveryStep the third.
 type Log struct {
 	fs       FS
 	opts     Options
+	scarce   bool // See SetScarce.
 	salt     salt
 	markFile File
 	failure  error // A failed read in Reclaim, for the next Batch to report.
@@ -178,6 +180,18 @@ func (l *Log) DiskBytes() int64 { return l.diskBytes }
 func (l *Log) SetRetention(bytes int64) {
 	l.opts.RetentionBytes = cmp.Or(bytes, defaultRetentionBytes)
 }
+
+// SetScarce says whether the disk needs all the room that the log can spare. The log then gives up
+// its retention, and all spare files but one. It still keeps the entries that replicas need.
+func (l *Log) SetScarce(scarce bool) {
+	l.scarce = scarce
+	if scarce && len(l.spares) > 1 {
+		l.unused, l.spares = append(l.unused, l.spares[1:]...), l.spares[:1]
+	}
+}
+
+// RetainedBytes returns how much of its retention the log holds.
+func (l *Log) RetainedBytes() int64 { return min(l.liveBytes(), l.opts.RetentionBytes) }
 
 // Close releases the files, and drops what is unsynced. No Batch or Maintenance may
 // still be running.

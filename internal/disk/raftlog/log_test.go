@@ -112,6 +112,21 @@ func TestATombstoneOutlivesItsSegment(t *testing.T) {
 	}
 }
 
+func TestNoFrameIsSealedUntilTheLastIsSynced(t *testing.T) {
+	l := open(t, memfs.New(), small)
+	add(l.Group(1), 100)
+	first := l.Seal()
+	add(l.Group(1), 100)
+	if l.Seal() != nil {
+		t.Fatal("two frames may be written at once")
+	}
+	must(t, first.Write())
+	l.Finish(first)
+	if l.Seal() == nil {
+		t.Error("the second frame was not sealed")
+	}
+}
+
 func TestASteadyLogOnlyRecycles(t *testing.T) {
 	fs := memfs.New()
 	l := open(t, fs, small)

@@ -58,6 +58,9 @@ func (l *Log) Maintenance() *Maintenance {
 	// far as that leaves the log within its limit.
 	size := l.spareBytes()
 	room := max(l.opts.RetentionBytes/2, min(l.opts.LimitBytes/4, l.opts.LimitBytes-l.liveBytes())) + 2*size
+	if l.scarce {
+		room = size
+	}
 	for _, f := range l.spares {
 		room -= f.size
 	}

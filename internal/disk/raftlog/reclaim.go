@@ -88,9 +88,13 @@ func (l *Log) pieceBytes() int64 { return l.opts.SegmentBytes / relocatedShare }
 // records do not count towards the retention: a log whose groups alone exceed
 // it would otherwise relocate them again and again.
 func (l *Log) overdue() bool {
+	retention := l.opts.RetentionBytes
+	if l.scarce {
+		retention = min(retention, l.opts.SegmentBytes/smallestShare)
+	}
 	return len(l.segments) > 1 && l.failure == nil &&
 		(l.writing == nil || l.writing.segment != l.segments[0]) &&
-		(l.Healing() || l.freshBytes-l.segments[0].freshBytes >= l.opts.RetentionBytes)
+		(l.Healing() || l.freshBytes-l.segments[0].freshBytes >= retention)
 }
 
 // truncateOldest drops what it may of g's entries in the oldest segment, and reports

@@ -2,7 +2,6 @@ package liveness
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/health"
@@ -15,17 +14,17 @@ import (
 // neither the support nor the echo. The support runs out just as if they were lost, so shunning
 // cannot make a lease unsafe. A replica that finds no leader has the shunning suspended, which is
 // a pardon. See journal/slow-nodes.md.
-
-// probeGap is the time between two probes of a peer, at the least. It divides no period that
-// schedulers commonly have, so probes do not keep missing a pause that recurs.
-const probeGap = clock.Time(7 * time.Millisecond)
+//
+// Shunning costs the peer nothing until its support has run out. So it begins on suspicion, and the
+// support runs out while the node makes sure. The peer is told only then, since it reacts at once.
 
 // Probe sends a probe to each peer if one is due, and returns when to call it next. logged
 // is how far this node's log is durable. Probes follow writes, here or on a peer, so an idle
 // cluster sends none. But they keep their own time, as a peer that has just written is awake.
 func (t *Tracker) Probe(now clock.Time, logged uint64, send func(ranges.NodeID, *wire.Probe)) clock.Time {
 	if t.probeAt == 0 && (logged != t.probedLog || t.reprobe) {
-		t.probeAt = now - now%probeGap + probeGap
+		const gap = clock.Time(health.ProbeGap)
+		t.probeAt = now - now%gap + gap
 	}
 	if t.probeAt == 0 || now < t.probeAt {
 		return cmp.Or(t.probeAt, clock.Never)
@@ -89,7 +88,7 @@ func (p *Peer) Shuns() bool { return p.last.Finds == health.Backlogged }
 
 // Shunned reports whether this node lets its support for p run out.
 func (t *Tracker) Shunned(p *Peer, now clock.Time) bool {
-	if p.delays.Speed() != health.Backlogged {
+	if !p.delays.Behind(now) {
 		return false
 	}
 	t.mu.Lock()
@@ -104,7 +103,7 @@ func (p *Peer) hears() bool { return p.live || p.Accuses() }
 // finding returns what this node's heartbeats tell p of its speed.
 func (t *Tracker) finding(p *Peer, now clock.Time) health.Speed {
 	if t.Shunned(p, now) {
-		return health.Backlogged
+		return p.delays.Speed()
 	}
 	return min(p.delays.Speed(), health.Slow)
 }
@@ -114,7 +113,7 @@ func (t *Tracker) finding(p *Peer, now clock.Time) health.Speed {
 func (t *Tracker) Pardon(p *Peer, now clock.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if p.delays.Speed() == health.Backlogged && !p.pardon.Holds(now) {
+	if p.delays.Behind(now) && !p.pardon.Holds(now) {
 		p.pardon.Begin(now)
 	}
 }

@@ -2,9 +2,26 @@ package replica
 
 import (
 	"math"
+	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
+
+// A sizeWatch is what a leader needs to decide when to scan its range. A write does not read the value that it replaces,
+// so the range's size is an estimate. A scan corrects it, and also finds where to split the range.
+type sizeWatch struct {
+	scanning  bool          // From asking for a scan until its result is applied or dropped. There is one at a time.
+	shrunk    bool          // A sweep has freed much since the last scan began.
+	rest      time.Duration // After the last scan. It holds only while the size is steady.
+	restUntil clock.Time
+}
+
+// measured ends a scan whose result has been applied. before is the size that it corrected.
+func (w *sizeWatch) measured(now clock.Time, before statemachine.Size, found statemachine.Measured) {
+	w.scanning, w.rest = false, before.Rest(found, w.rest)
+	w.restUntil = now.Add(w.rest)
+}
 
 // sizeLimit returns the size above which the range splits.
 func (r *Replica) sizeLimit() int64 {
@@ -21,13 +38,13 @@ func (r *Replica) EstimateKeys() (keys int64, known bool) { return r.state.Size.
 // large: the same scan finds where to split it.
 func (r *Replica) watchSize() {
 	l, size := r.lead, &r.state.Size
-	if l.meter.scanning || l.split != nil {
+	if l.size.scanning || l.split != nil {
 		return
 	}
-	stale := l.meter.shrunk || size.Stale() && (!size.Steady(r.sizeLimit()) || r.due(l.meter.restUntil))
+	stale := l.size.shrunk || size.Stale() && (!size.Steady(r.sizeLimit()) || r.due(l.size.restUntil))
 	// The first comparison only spares most calls the second, which searches KeepWhole.
 	if stale || (size.Bytes() > r.env.Settings.RangeBytes && size.Bytes() > r.sizeLimit() && size.Keys() != 1) {
-		l.meter.scanning = true
+		l.size.scanning = true
 		r.env.WantScan(r)
 	}
 }
@@ -36,10 +53,10 @@ func (r *Replica) watchSize() {
 // do back on the replica's goroutine.
 func (r *Replica) Scan() (work func() error, done func(), wanted bool) {
 	l := r.lead
-	if l == nil || !l.meter.scanning {
+	if l == nil || !l.size.scanning {
 		return nil, nil, false
 	}
-	l.meter.shrunk = false
+	l.size.shrunk = false
 	db, space, span := r.env.Engine, r.state.Home.Space, r.state.Desc.Span
 	found := statemachine.Measured{End: span.End, Mark: r.state.Size.Mark()}
 	finder := splitKeyFinder{limit: r.sizeLimit()}
@@ -53,7 +70,7 @@ func (r *Replica) Scan() (work func() error, done func(), wanted bool) {
 	}
 	done = func() {
 		if r.mayPropose() != nil || r.lead != l {
-			l.meter.scanning = false
+			l.size.scanning = false
 			return
 		}
 		r.propose(found.Encode())
@@ -71,9 +88,7 @@ func (r *Replica) applyMeasured(c statemachine.Measured) {
 		r.shrankAt = r.commit
 	}
 	if r.lead != nil {
-		m := &r.lead.meter
-		m.scanning, m.rest = false, before.Rest(c, m.rest)
-		m.restUntil = r.env.Now().Add(m.rest)
+		r.lead.size.measured(r.env.Now(), before, c)
 		r.reportLoad()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/liveness"
+	"github.com/drover-kv/drover/internal/kv/replica/election"
 )
 
 // This file is the replica's part in dealing with a slow node. Package liveness defines the words
@@ -15,7 +16,7 @@ import (
 
 // pardonAfter is how long replicas that know each other to be leaderless try to elect a
 // leader, before they suspect that their nodes' shunning is what prevents it.
-const pardonAfter = 3 * electionTime
+const pardonAfter = 3 * election.Timeout
 
 // accused reports whether the followers want another leader. Every live voter must accuse this node,
 // apart from those whose own nodes abstain. If one accuser were enough, a leadership could pass round a
@@ -78,6 +79,8 @@ func (r *Replica) HeedAccusers() (shed bool, writesPerS float64) {
 		r.makeWay()
 		r.refuseCalls(wire.NotLeader)
 		return false, 0
+	case r.Range() == ranges.SystemRange:
+		return false, 0 // No client waits for it, and the planner's work would make the next node slow in turn.
 	default:
 		return l.serving && l.transfer.phase == none && r.accused(), l.meter.now.writesPerS
 	}
@@ -109,8 +112,8 @@ func (r *Replica) Shed(given map[ranges.NodeID]int) bool {
 // Its own unanswered campaign is no reason for a pardon. The first follower to shun a leader would then
 // pardon it before the second had noticed that it is slow.
 func (r *Replica) heardLeaderless() {
-	e, now := &r.election, r.env.Now()
-	if !r.unled() || e.pardonAt != 0 || !slices.ContainsFunc(r.state.Desc.Replicas, func(other ranges.Replica) bool {
+	now := r.env.Now()
+	if !r.unled() || r.pardonAt != 0 || !slices.ContainsFunc(r.state.Desc.Replicas, func(other ranges.Replica) bool {
 		if other.ID == r.id {
 			return false
 		}
@@ -119,17 +122,16 @@ func (r *Replica) heardLeaderless() {
 	}) {
 		return
 	}
-	e.pardonAt = now.Add(pardonAfter)
+	r.pardonAt = now.Add(pardonAfter)
 	r.denyLeadingToAll()
 }
 
 // pardonIfDue has this node support the range's other nodes again.
 func (r *Replica) pardonIfDue() {
-	e := &r.election
-	if e.pardonAt == 0 || !r.due(e.pardonAt) {
+	if r.pardonAt == 0 || !r.due(r.pardonAt) {
 		return
 	}
-	e.pardonAt = 0
+	r.pardonAt = 0
 	for _, other := range r.state.Desc.Replicas {
 		if other.ID != r.id {
 			r.env.Peers.Pardon(r.env.Peers.Peer(other.Node), r.env.Now())

@@ -13,8 +13,8 @@ const (
 	// deletes those in one step of its loop.
 	pieceBytes, pieceKeys = 4 << 20, 1024
 
-	// A sweep reads the keys that it keeps for nothing. So the next one waits for
-	// minSweepRest, and for a second more for each sweepBytesPerS of those.
+	// Reading keys that have not expired is wasted work. So the next sweep waits for
+	// minSweepRest, and for a second more for each sweepBytesPerS of such keys that this one read.
 	minSweepRest   = time.Second
 	sweepBytesPerS = 4 << 20
 )
@@ -29,9 +29,9 @@ type sweep struct {
 	span ranges.Span // Of the range. A split voids the sweep.
 	next string      // The first key of the next piece.
 
-	left      statemachine.Expiring
-	keptBytes int64
-	freed     bool // It has proposed deletes.
+	left      statemachine.Expiring // The deadlines that will remain after the sweep.
+	keptBytes int64                 // Of the keys that it has read and left.
+	freed     bool                  // It has proposed deletes.
 
 	// written has the keys that may have changed since the piece that is being read began.
 	// It is nil between pieces.
@@ -167,5 +167,5 @@ func (r *Replica) applySwept(c statemachine.Swept) {
 	rest := minSweepRest + time.Duration(s.keptBytes/(sweepBytesPerS/1000))*time.Millisecond
 	l.sweep, l.nextSweep = nil, r.env.Now().Add(rest)
 	// The estimate of the size takes no account of how much a delete frees.
-	l.meter.shrunk = l.meter.shrunk || s.freed && r.state.Size.FarAbove(s.keptBytes)
+	l.size.shrunk = l.size.shrunk || s.freed && r.state.Size.FarAbove(s.keptBytes)
 }

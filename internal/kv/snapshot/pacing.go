@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/kv/snapshot/flow"
 	"github.com/drover-kv/drover/internal/kv/snapshot/pace"
@@ -79,12 +80,7 @@ func yieldAfterChunk(priority ranges.Priority) {
 
 // updatePace passes the measurements of each pace.Period to the controller, until Close.
 func (m *Manager) updatePace() {
-	for {
-		select {
-		case <-m.ctx.Done():
-			return
-		case <-time.After(pace.Period):
-		}
+	for clock.Sleep(m.ctx, clock.Aligned(pace.Period)) {
 		delays, health, served := m.meter.Take(), m.cfg.Health(), m.cfg.Served()
 		m.withFlow(func() { m.flow.EndWindow(time.Now(), delays, health, served) })
 		m.closeIdle(idleTimeout)

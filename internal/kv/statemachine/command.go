@@ -43,16 +43,16 @@ type Writes struct {
 
 // Timing is what a batch says of the range's clock and its sessions.
 type Timing struct {
-	Elapsed time.Duration // By which the clock advances, in whole milliseconds.
-	Recall  time.Duration // For which idle sessions must be kept, in whole seconds. Zero keeps all.
+	Elapsed   time.Duration // By which the clock advances, in whole milliseconds.
+	Retention time.Duration // For which idle sessions must be kept, in whole seconds. Zero keeps all.
 }
 
 func (t Timing) append(b []byte) []byte {
-	return codec.AppendInt(appendMillis(b, t.Elapsed), t.Recall/time.Second)
+	return codec.AppendInt(appendMillis(b, t.Elapsed), t.Retention/time.Second)
 }
 
 func readTiming(r *codec.Reader) Timing {
-	return Timing{Elapsed: readMillis(r), Recall: time.Duration(r.Int()) * time.Second}
+	return Timing{Elapsed: readMillis(r), Retention: time.Duration(r.Int()) * time.Second}
 }
 
 func appendMillis(b []byte, d time.Duration) []byte { return codec.AppendInt(b, d.Milliseconds()) }

@@ -15,8 +15,8 @@ import (
 // entry that brings the clock to that deadline, although it stays in the engine until it is swept.
 //
 // The engine holds the deadline in a header before the value: the range's Marker, and eight bytes.
-// Any other value is stored as it is. So a key without a time to live costs nothing, and a blind put
-// removes a deadline without knowing of it. See journal/expiry.md.
+// Any other value is stored as it is. So a key without a time to live costs nothing, and a plain put
+// removes a deadline without reading the old value. See journal/expiry.md.
 
 // A Marker begins every header in a range. It is zero until the range's first write with a time to
 // live, for which the leader draws it at random. So no value that is stored by then begins with it,
@@ -102,7 +102,7 @@ func MillisLeft(ttl time.Duration) int64 {
 // Expiring sums up a range's keys that have deadlines, whether or not those have passed.
 type Expiring struct {
 	Due     time.Duration // No deadline is earlier. It is zero only if there are none.
-	AtLeast int64         // There are no fewer such keys than this.
+	AtLeast int64         // A lower bound on their number. At zero, only a sweep can tell if any are left.
 }
 
 // Add accounts for a write that may give its key deadline.
@@ -125,7 +125,7 @@ func (e *Expiring) wrote(deadline time.Duration) {
 
 // expiry is the part of a State that is about times to live.
 //
-// Invariant: Due is zero while marker is.
+// Invariant: Due is zero while marker is. Marker.join checks it, for each deadline that is stored.
 type expiry struct {
 	marker Marker
 	Expiring
@@ -207,7 +207,8 @@ func (s *State) writeExpiring(w *Write, stored Value) (Value, Result) {
 }
 
 // KeepUndecided removes from known the keys that have deadlines, so that AppendWrites decides
-// no write to them. A decided write is applied as a blind put, which would drop the deadline.
+// no write to them. A decided write, whose result the leader has worked out beforehand, is applied
+// as a plain put, which would drop the deadline.
 func (s *State) KeepUndecided(known Values) {
 	if !s.Marked() {
 		return

@@ -12,7 +12,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/engine"
 )
 
-const testRecall = 60 * time.Second
+const testRetention = 60 * time.Second
 
 // A counter is a range to which a test sends increments of the key "n".
 type counter struct {
@@ -25,10 +25,26 @@ func newCounter(t *testing.T) *counter { return &counter{newState(), t, Values{"
 
 // send applies an entry that holds one attempt, of the given age.
 func (c *counter) send(req wire.Request, age time.Duration) (result Result) {
-	entry := AppendWrites(nil, Timing{Recall: testRecall}, []*wire.Request{&req}, func(*wire.Request) time.Duration { return age }, nil)
+	entry := AppendWrites(nil, Timing{Retention: testRetention}, []*wire.Request{&req}, func(*wire.Request) time.Duration { return age }, nil)
 	writes, _ := DecodeWrites(entry)
 	c.Write(writes, c.values, &engine.Batch{}, func(r Result) { result = r })
+	c.checkInvariants()
 	return result
+}
+
+func (c *counter) checkInvariants() {
+	ss, chained, keptBytes := &c.sessions, 0, 0
+	for id, last := range ss.latest {
+		kept, has := ss.kept[id]
+		if has != last.chained {
+			c.t.Fatalf("session %d is chained: %v, but has kept results: %v", id, last.chained, has)
+		} else if has {
+			chained, keptBytes = chained+1, keptBytes+sizeOf(kept)
+		}
+	}
+	if chained != len(ss.kept) || keptBytes != ss.keptBytes || ss.unsaved != 0 {
+		c.t.Fatalf("%d chained sessions keep %d bytes, but the range has %+v", chained, keptBytes, *ss)
+	}
 }
 
 func (c *counter) want(want Result, req wire.Request, age time.Duration) {
@@ -43,6 +59,7 @@ func (c *counter) pass(t Timing) *engine.Batch {
 	var b engine.Batch
 	writes, _ := DecodeWrites(AppendWrites(nil, t, nil, nil, nil))
 	c.Write(writes, nil, &b, nil)
+	c.checkInvariants()
 	return &b
 }
 
@@ -81,8 +98,8 @@ func TestRetryAppliesOnce(t *testing.T) {
 			c.want(sum(1), incr(7, 1), 0)
 			c.want(sum(2), incr(8, 1), 0)
 			between(c)
-			c.pass(Timing{Elapsed: testRecall - time.Millisecond, Recall: testRecall})
-			c.want(sum(1), incr(7, 1), testRecall)
+			c.pass(Timing{Elapsed: testRetention - time.Millisecond, Retention: testRetention})
+			c.want(sum(1), incr(7, 1), testRetention)
 			if got := string(c.values["n"].Bytes); got != "2" {
 				t.Errorf("the retry left %s", got)
 			}
@@ -120,19 +137,19 @@ func TestASplitWritesTheSameHoweverManySessionsThereAre(t *testing.T) {
 func TestMovedIsSaidOnlyOfAWriteThatNeverApplied(t *testing.T) {
 	c := newCounter(t)
 	c.want(sum(1), incr(7, 1), 0)
-	c.pass(Timing{Elapsed: testRecall / 2})
+	c.pass(Timing{Elapsed: testRetention / 2})
 	c.want(sum(2), incr(8, 1), 0)
 	c.splitOff(&engine.Batch{})
-	c.pass(Timing{Elapsed: testRecall / 2, Recall: testRecall})
+	c.pass(Timing{Elapsed: testRetention / 2, Retention: testRetention})
 	for _, attempt := range []struct {
 		req  wire.Request
 		age  time.Duration
 		want Result
 	}{
-		{incr(7, 1), testRecall, Result{Code: wire.Forgotten}},
+		{incr(7, 1), testRetention, Result{Code: wire.Forgotten}},
 		{incr(7, 2), 0, Result{Code: wire.Moved}},
-		{incr(8, 1), testRecall, sum(2)},
-		{incr(8, 2), testRecall, Result{Code: wire.Moved}},
+		{incr(8, 1), testRetention, sum(2)},
+		{incr(8, 2), testRetention, Result{Code: wire.Moved}},
 	} {
 		c.want(attempt.want, attempt.req, attempt.age)
 		if got := c.Outside(&attempt.req, attempt.age); !same(got, attempt.want) {
@@ -144,24 +161,24 @@ func TestMovedIsSaidOnlyOfAWriteThatNeverApplied(t *testing.T) {
 func TestForgettingRefusesOnlyWhatMayHaveBeenForgotten(t *testing.T) {
 	c := newCounter(t)
 	c.want(sum(1), incr(9, 1), time.Hour) // It has forgotten nothing yet.
-	if b := c.pass(Timing{Elapsed: testRecall, Recall: testRecall}); c.SessionBytes() != 0 || len(b.Ops) != 1 {
+	if b := c.pass(Timing{Elapsed: testRetention, Retention: testRetention}); c.SessionBytes() != 0 || len(b.Ops) != 1 {
 		t.Fatalf("an idle range keeps %d bytes, and deleted %d records", c.SessionBytes(), len(b.Ops))
 	}
 	c.reload()
-	c.want(Result{Code: wire.Forgotten}, incr(9, 1), testRecall)
+	c.want(Result{Code: wire.Forgotten}, incr(9, 1), testRetention)
 	c.want(sum(2), incr(9, 2), 0)
-	c.want(Result{Code: wire.Unknown}, incr(9, 1), testRecall)
-	c.want(sum(3), incr(10, 1), testRecall-10*time.Millisecond)
+	c.want(Result{Code: wire.Unknown}, incr(9, 1), testRetention)
+	c.want(sum(3), incr(10, 1), testRetention-10*time.Millisecond)
 }
 
-func TestABusyRangeKeepsSessionsForItsRecall(t *testing.T) {
-	for _, recall := range []time.Duration{testRecall, 5 * time.Second} {
+func TestABusyRangeKeepsSessionsForItsRetention(t *testing.T) {
+	for _, retention := range []time.Duration{testRetention, 5 * time.Second} {
 		c := newCounter(t)
 		for id := range wire.SessionID(1000) {
 			c.send(incr(id+1, 1), 0)
-			c.pass(Timing{Elapsed: recall / 100, Recall: recall})
+			c.pass(Timing{Elapsed: retention / 100, Retention: retention})
 			if n := len(c.sessions.latest); id >= 100 && (n < 99 || n > 125) {
-				t.Fatalf("%d sessions, where 100 begin within a recall of %v", n, recall)
+				t.Fatalf("%d sessions, where 100 begin within a retention of %v", n, retention)
 			}
 		}
 	}
@@ -279,7 +296,7 @@ func TestChainsApplyOnceAndInOrderWhateverHappens(t *testing.T) {
 				elapsed := time.Duration(dice.IntN(1500)) * time.Millisecond
 				p.now += elapsed
 				for _, c := range all { // A range's clock may lag.
-					c.pass(Timing{Elapsed: elapsed * time.Duration(dice.IntN(4)) / 3, Recall: time.Second})
+					c.pass(Timing{Elapsed: elapsed * time.Duration(dice.IntN(4)) / 3, Retention: time.Second})
 				}
 			case roll == 96:
 				p.owner = &counter{p.owner.splitOff(&engine.Batch{}), t, c.values}

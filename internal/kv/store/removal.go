@@ -33,9 +33,9 @@ type garbage struct {
 	after raftlog.Position
 }
 
-// fenced reports whether replica id can never again exist on this node. The log
+// tombstoned reports whether replica id can never again exist on this node. The log
 // keeps each range's latest replica ID for ever, and IDs only grow.
-func (s *Store) fenced(rangeID ranges.RangeID, id ranges.ReplicaID) bool {
+func (s *Store) tombstoned(rangeID ranges.RangeID, id ranges.ReplicaID) bool {
 	g := s.node.Log.Lookup(rangeID)
 	if g == nil {
 		return false
@@ -74,7 +74,7 @@ func (s *Store) remove(rangeID ranges.RangeID, id ranges.ReplicaID) {
 }
 
 func (s *Store) writeTombstone(rangeID ranges.RangeID, id ranges.ReplicaID) {
-	if !s.fenced(rangeID, id) {
+	if !s.tombstoned(rangeID, id) {
 		s.node.Log.Group(rangeID).Reset(raftlog.State{Replica: id, Removed: true}, 0, 0)
 		s.endWait(rangeID)
 		s.endAside(rangeID)

@@ -23,11 +23,11 @@ const askEvery = 500 * time.Millisecond
 // It runs no Raft, so it neither votes, leads, serves nor acknowledges. Its log keeps
 // its ID, term, vote and entries, so it has forgotten no vote or acknowledgement. It asks the other
 // replicas for a snapshot, which any of them may send, and from there it goes on as
-// after a crash. See journal/waiting-replicas.md.
+// after a crash. Only Open creates one, so none has a lease support to carry over.
+// See journal/waiting-replicas.md.
 //
 // Invariant: a range has a waitingReplica exactly when its log belongs to a replica that
-// is neither removed, set aside nor in Store.replicas. Only Open creates them, so none has a
-// lease support to carry over.
+// is neither removed, set aside nor in Store.replicas. Store.CheckInvariants checks it.
 type waitingReplica struct {
 	log     *raftlog.Group
 	sources []ranges.Replica // Whom to ask, the most recently heard of last.

@@ -12,7 +12,12 @@
 // A call without credit waits in the connection's [Gate], unsent, and is refused after
 // [MaxWait]. The wait is what slows callers who retry, so nothing has to recognize them.
 //
-// The node's Pool and each connection's Gate are driven by package transport.
+// Lookups of routes and retries of writes in doubt need credit too, or a node that is late would
+// bring more work on itself. Pings need none, and [Gate.TimeoutFactor] bounds those. Nor do retries at a
+// range that is silent while its node is prompt.
+//
+// The Pool is on the node, and each Gate is at the caller's end of a connection. Package transport
+// drives both. The choice to send a call or queue it is made in package router, by sendWithCredit.
 //
 // The package does no I/O, reads no clock and takes no lock. Callers pass in the time,
 // serialize their calls, and give back each Ticket once. Package transport does so in credit.go.
@@ -22,7 +27,7 @@ package admission
 import "time"
 
 const (
-	// Horizon is the least queueing delay of an overloaded node.
+	// Horizon is the queueing delay that credit aims for in an overload, before the Pool adds to it.
 	// A shorter queue would run dry whenever either end lost its core.
 	Horizon = 50 * time.Millisecond
 
@@ -37,6 +42,9 @@ const (
 	// WriteCost is the cost of a small write, which three nodes log and apply. If writes
 	// counted as reads do, quick reads would earn the credit for a long queue of writes.
 	WriteCost Cost = 8
+
+	// LookupCost is the cost of asking for routes, which may make a node ask its peers.
+	LookupCost = WriteCost
 
 	bytesPerCost = 2 << 10
 )

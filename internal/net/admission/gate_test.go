@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -131,5 +132,72 @@ func TestAPauseStarvesNoCallerOfAShortQueue(t *testing.T) {
 			inFlight = append(inFlight, g.Sent(WriteCost))
 			g.Wait(caller, WriteCost, at(d))
 		}
+	}
+}
+
+func TestACallThatWaitsFirstPassesOthersAndIsNeverRefused(t *testing.T) {
+	g, ticket := shutGate(true)
+	g.Wait("old", WriteCost, at(0))
+	g.WaitFirst("a", WriteCost)
+	g.WaitFirst("b", WriteCost)
+	g.Advance(at(MaxWait))
+	g.Wait("new", WriteCost, at(MaxWait))
+	wantCalls(t, g.Release())
+	wantCalls(t, g.Expire(), "old")
+	g.Answered(ticket, false)
+	wantCalls(t, g.Release(), "a")
+	wantCalls(t, g.Drain(), "b", "new")
+}
+
+func TestEachCallLeavesTheGateOnce(t *testing.T) {
+	g, rng, now := NewGate[int](), rand.New(rand.NewPCG(1, 2)), at(0)
+	mayExpire, expired := map[int]bool{}, 0 // The map has the calls that wait.
+	var inFlight []Ticket
+	leave := func(call int) {
+		if _, waits := mayExpire[call]; !waits {
+			t.Fatalf("call %d left twice", call)
+		}
+		delete(mayExpire, call)
+	}
+	for step := range 20_000 {
+		switch roll := rng.IntN(100); {
+		case roll < 50 && g.Wait(step, WriteCost, now):
+			mayExpire[step] = true
+		case roll < 55:
+			g.WaitFirst(step, WriteCost)
+			mayExpire[step] = false
+		case roll < 75 && len(inFlight) > 0:
+			g.Answered(inFlight[0], rng.IntN(2) == 0)
+			inFlight = inFlight[1:]
+		case roll < 80:
+			g.SetGrant(Grant{Share: Cost(rng.IntN(3)) * WriteCost, Congested: rng.IntN(2) == 0})
+		case roll < 90:
+			now = now.Add(time.Duration(rng.Int64N(int64(MaxWait / 4))))
+			g.Advance(now)
+			for _, call := range g.Expire() {
+				if !mayExpire[call] {
+					t.Fatalf("call %d expired, but it waited first or had left", call)
+				}
+				leave(call)
+				expired++
+			}
+		default:
+			for _, call := range g.Release() {
+				leave(call)
+				inFlight = append(inFlight, g.Sent(WriteCost))
+			}
+		}
+		if g.Waiting() != len(mayExpire) || (len(inFlight) == 0 && g.credit() <= 0) {
+			t.Fatalf("step %d: the gate has %d of %d waiting calls, and a credit of %d with %d in flight", step, g.Waiting(), len(mayExpire), g.credit(), len(inFlight))
+		}
+	}
+	g.WaitFirst(-1, WriteCost)
+	g.Wait(-2, WriteCost, now)
+	mayExpire[-1], mayExpire[-2] = false, true
+	for _, call := range g.Drain() {
+		leave(call)
+	}
+	if len(mayExpire) > 0 || expired == 0 {
+		t.Errorf("%d calls never left, and %d expired", len(mayExpire), expired)
 	}
 }

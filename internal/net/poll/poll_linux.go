@@ -21,6 +21,7 @@ type set struct {
 	outer    *os.File
 	outerFD  int
 	outerRaw syscall.RawConn
+	deadline time.Time // Of outer.
 }
 
 func (s *set) open() (err error) {
@@ -82,7 +83,12 @@ func (s *set) appendReadyParked(ready []int, timeoutMillis int) []int {
 	s.listenFor(unix.EPOLLIN)
 	defer s.listenFor(0)
 	had := len(ready)
-	_ = s.outer.SetReadDeadline(time.Now().Add(time.Duration(timeoutMillis) * time.Millisecond))
+	// Moving the deadline wakes a second thread. Most waits of an idle loop end at the same time, its next heartbeat.
+	timeout := time.Duration(timeoutMillis) * time.Millisecond
+	if left := time.Until(s.deadline); left <= 0 || (left-timeout).Abs() > time.Millisecond {
+		s.deadline = time.Now().Add(timeout)
+		_ = s.outer.SetReadDeadline(s.deadline)
+	}
 	_ = s.outerRaw.Read(func(uintptr) bool { // Only the deadline makes it fail.
 		ready = s.appendReady(ready, 0)
 		return len(ready) > had

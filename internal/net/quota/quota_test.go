@@ -3,7 +3,9 @@ package quota
 import (
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"testing"
@@ -198,4 +200,44 @@ func TestFailedHandshakesGiveBackTheirSlots(t *testing.T) {
 			t.Fatal("a server without a certificate shook hands, or kept its slot")
 		}
 	}
+}
+
+func TestAnyTrafficKeepsThePoolsInvariants(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, rng := NewPool(Limits{Connections: 8, Clients: 5, Bytes: 8 * mib}), rand.New(rand.NewPCG(1, 2))
+		all, pressed := []visitor{visit(t, p, "10.0.0.1")}, 0
+		for step := range 2000 {
+			switch v := all[max(len(all)-1-rng.IntN(8), 0)]; rng.IntN(8) {
+			case 0, 1:
+				all = append(all, visit(t, p, fmt.Sprint("10.0.0.", rng.IntN(3))))
+			case 2, 3, 4:
+				v.Authenticate(fmt.Sprint(rng.IntN(3)))
+			case 5:
+				v.Close()
+			case 6:
+				v.Hold(4 * mib)
+				time.AfterFunc(3*sweepInterval, func() { v.Hold(-4 * mib) })
+			case 7:
+				time.Sleep(sweepInterval)
+			}
+			synctest.Wait()
+			open := map[class]int{}
+			for _, v := range all {
+				open[v.standing()]++
+			}
+			if open[guest]+open[client] > p.limits.Connections || open[client] > p.limits.Clients {
+				t.Fatalf("step %d: there are %d guests and %d clients", step, open[guest], open[client])
+			}
+			if p.nearlySpent() {
+				pressed++
+				if !p.sweeping.Load() {
+					t.Fatalf("step %d: the budget is nearly spent, and no sweep is due", step)
+				}
+			}
+		}
+		if evicted := p.Usage().Evicted; pressed == 0 || evicted.Guests == 0 || evicted.Clients == 0 {
+			t.Errorf("the pool was pressed in %d steps and evicted %+v, which shows little", pressed, evicted)
+		}
+		time.Sleep(5 * sweepInterval)
+	})
 }

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -43,5 +45,79 @@ func TestALateNodeTakesCreditAwayAndGivesItBack(t *testing.T) {
 	isLate.Store(false)
 	for !c.HasCredit() {
 		time.Sleep(admission.Horizon)
+	}
+}
+
+// A slowLocator holds each lookup for as long as it may, and notes how many it has held at a time.
+type slowLocator struct {
+	serveFunc
+	mu         sync.Mutex
+	held, most int
+}
+
+func (l *slowLocator) Locate(ctx context.Context, q wire.Locate) wire.Located {
+	hold := func(n int) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.held += n
+		l.most = max(l.most, l.held)
+	}
+	if ctx.Err() == nil {
+		hold(1)
+		<-ctx.Done()
+		hold(-1)
+	}
+	return l.serveFunc.Locate(ctx, q)
+}
+
+func TestTheLookupsOfAllConnectionsShareOneBound(t *testing.T) {
+	t.Parallel()
+	const connections, each = 40, 20
+	locator := &slowLocator{serveFunc: echo}
+	s, addr := listen(t, nil)
+	s.Activate(Services{Self: self, Clients: locator})
+	var lookups sync.WaitGroup
+	for range connections {
+		c := connect(t, addr, nil)
+		for range each {
+			lookups.Go(func() {
+				// A busy machine can make the node seem silent, but no answer may lack the routes.
+				if found, err := c.Locate(t.Context(), wire.Locate{Limit: 1}); err == nil && len(found.Routes) != 1 {
+					t.Errorf("got %+v", found)
+				}
+			})
+		}
+	}
+	lookups.Wait()
+	s.Close()
+	if locator.most > connections*each/2 {
+		t.Errorf("the node held %d lookups at a time", locator.most)
+	}
+}
+
+func TestANodeWithThousandsOfClientsIsGivenLongerToAnswer(t *testing.T) {
+	t.Parallel()
+	s, addr := listen(t, nil)
+	s.Activate(Services{Self: self, Clients: serveFunc(func(who Principal, c *Call) {
+		time.Sleep(2 * silentTicks * watchTick) // Pings go unanswered meanwhile.
+		echo(who, c)
+	})})
+	for range 4000 {
+		s.grantor.open()
+	}
+	roundTrip(t, connect(t, addr, nil), "the first call")
+}
+
+func TestEveryCallerOfPingIsToldOnce(t *testing.T) {
+	_, c := serve(t, echo)
+	for range 10 {
+		var told sync.WaitGroup
+		for range 100 {
+			told.Add(1)
+			if c.Ping(told.Done) != nil {
+				told.Done() // A busy machine has made the node seem silent.
+			}
+		}
+		told.Wait()
 	}
 }

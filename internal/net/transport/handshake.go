@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/codec"
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/rawio"
@@ -96,12 +97,13 @@ func (d Dialer) connect(ctx context.Context, addr string) (net.Conn, error) {
 
 // DialControl opens a connection for HTTP to a node's --listen address.
 func DialControl(ctx context.Context, addr string, tlsConfig *tls.Config) (net.Conn, error) {
-	return Dialer(nil).DialControl(ctx, addr, tlsConfig)
+	return Dialer(nil).DialControl(ctx, 0, addr, tlsConfig)
 }
 
-// DialControl is the function of that name, through d.
-func (d Dialer) DialControl(ctx context.Context, addr string, tlsConfig *tls.Config) (net.Conn, error) {
-	conn, _, err := d.dial(ctx, addr, tlsConfig, wire.Hello{Lane: wire.LaneControl})
+// DialControl is the function of that name, through d. A node gives its ID in from, if it has one,
+// so that its connection does not count against the other end's limit for clients.
+func (d Dialer) DialControl(ctx context.Context, from ranges.NodeID, addr string, tlsConfig *tls.Config) (net.Conn, error) {
+	conn, _, err := d.dial(ctx, addr, tlsConfig, wire.Hello{Lane: wire.LaneControl, From: from})
 	return conn, err
 }
 

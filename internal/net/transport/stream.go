@@ -34,13 +34,16 @@ var errNoLink = errors.New("the node cannot be reached")
 // carries the requests that a node's Redis port forwards. Its bytes leave and arrive with the
 // loop's rounds, so they cost no system call of their own.
 //
-// Invariant: a stream that has output, flags or half a window of credit to send is listed in
-// Peers.dueStreams, exactly once, or is being flushed.
+// Whoever gives it output, flags or half a window of credit to send must schedule it.
+//
+// Invariant: a stream is in Peers.dueStreams at most once. flushStreams checks it.
 type stream struct {
 	net.Conn // The Raft connection, for its addresses and its certificate only.
 
+	peers     *Peers
 	id        uint64 // Odd if the node that dialed the connection opened the stream.
 	carrier   *peerConn
+	twin      *stream     // The other end, if that is in this node too. There is then no connection.
 	gathering atomic.Bool // A flush is about to follow, so a write need not ask for one.
 
 	mu                 sync.Mutex
@@ -102,9 +105,15 @@ func (c *peerConn) openStream() *stream {
 	return s
 }
 
-func (c *peerConn) newStream(id uint64) *stream {
-	s := &stream{Conn: c.conn, id: id, carrier: c, credit: streamWindow}
+func (p *Peers) newStream() *stream {
+	s := &stream{peers: p, credit: streamWindow}
 	s.readable.L, s.writable.L = &s.mu, &s.mu
+	return s
+}
+
+func (c *peerConn) newStream(id uint64) *stream {
+	s := c.link.peers.newStream()
+	s.Conn, s.id, s.carrier = c.conn, id, c
 	c.streams[id] = s
 	return s
 }
@@ -124,20 +133,23 @@ func (c *peerConn) receiveStream(r *codec.Reader) error {
 	if s == nil {
 		return nil // It was closed at this end.
 	}
-	s.mu.Lock()
-	s.input, s.credit = append(s.input, data...), s.credit+int(credit)
-	unread := len(s.input) - s.read
-	s.mu.Unlock()
-	if unread > streamWindow {
-		return fmt.Errorf("%w: a stream exceeds its window", errBadFrame)
-	}
-	s.readable.Signal()
-	s.writable.Broadcast()
 	if flags&streamCloses != 0 {
 		delete(c.streams, id)
-		s.end()
+	}
+	if unread := s.receive(flags, int(credit), data); unread > streamWindow {
+		return fmt.Errorf("%w: a stream exceeds its window", errBadFrame)
 	}
 	return nil
+}
+
+// receive runs on the loop, and takes what the other end has flushed.
+func (s *stream) receive(flags uint8, credit int, data []byte) (unread int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.input, s.credit, s.closed = append(s.input, data...), s.credit+credit, s.closed || flags&streamCloses != 0
+	s.readable.Broadcast()
+	s.writable.Broadcast()
+	return len(s.input) - s.read
 }
 
 // endStreams ends the connection's streams, without a word to the other end.
@@ -188,6 +200,10 @@ func (p *Peers) flushStreams() {
 
 // flush runs on the loop, and adds a frame to what the round sends.
 func (s *stream) flush() {
+	if s.twin != nil {
+		s.flushToTwin()
+		return
+	}
 	c := s.carrier
 	if c.streams[s.id] != s {
 		return
@@ -208,6 +224,14 @@ func (s *stream) flush() {
 	c.link.list()
 }
 
+// flushToTwin may hold both ends' locks, since nothing else does and only the loop runs it.
+func (s *stream) flushToTwin() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.twin.receive(s.flags, s.consumed, s.output)
+	s.output, s.consumed, s.flags = s.output[:0], 0, 0
+}
+
 // scheduleSend has the loop gather and flush at the end of its current or next round.
 func (s *stream) scheduleSend() {
 	s.mu.Lock()
@@ -221,7 +245,7 @@ func (s *stream) schedule() {
 		return
 	}
 	s.due = true
-	p := s.carrier.link.peers
+	p := s.peers
 	p.mu.Lock()
 	p.dueStreams = append(p.dueStreams, s)
 	first := len(p.dueStreams) == 1

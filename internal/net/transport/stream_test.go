@@ -109,3 +109,38 @@ func TestAStreamEndsWithItsConnection(t *testing.T) {
 		t.Error("a stream was opened to a node that has stopped")
 	}
 }
+
+func dialSelf(t *testing.T, n *testNode) *Conn {
+	t.Helper()
+	conn, err := n.DialSelf(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(conn.Close)
+	return conn
+}
+
+// answerTo is for tests that do not mind if a busy machine makes the node seem silent.
+func answerTo(t *testing.T, conn *Conn, key string) string {
+	t.Helper()
+	answers := ask(t, conn, key)
+	resp := <-answers
+	if resp.Code == wire.Unknown {
+		resp = <-answers
+	}
+	return string(resp.Value)
+}
+
+func TestANodeReachesItselfUntilItsServerCloses(t *testing.T) {
+	one, _ := startSteadyPair(t, nil)
+	large := string(bytes.Repeat([]byte("v"), 3*streamWindow))
+	one.serveStreams(serveFunc(func(_ Principal, c *Call) { c.Answer(wire.Response{Value: []byte(large)}) }))
+	conn := dialSelf(t, one)
+	for range 3 {
+		if answerTo(t, conn, "k") != large {
+			t.Fatal("the answer did not arrive intact")
+		}
+	}
+	one.server.Close()
+	<-conn.Done()
+}

@@ -36,6 +36,8 @@ const maxBytes = 1 << 20
 //     links with consecutive numbers in session, which belongs to the range home.
 //  2. No number of a session is given out twice, since a late attempt could apply under it.
 //  3. The head has no answer, except between Hear and Collect.
+//
+// The simulator checks the second itself, and the others with CheckInvariants.
 type Chain struct {
 	head, tail *Command
 	unsent     *Command // The first that has not been sent since Aim.

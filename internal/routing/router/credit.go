@@ -30,7 +30,7 @@ func (c *call) cost() admission.Cost {
 }
 
 // sendWithCredit sends the call, or leaves it waiting for credit. A write that may have
-// applied needs none, since its caller must learn the outcome.
+// applied waits ahead of the others and is never refused, since its caller must learn the outcome.
 //
 // Calls for a range that is silent while its node serves others promptly would soon hold all the credit
 // that the node's other ranges need. So its retries take none, and its new calls wait in the range's queue,
@@ -54,9 +54,23 @@ func (c *call) sendWithCredit(t target) {
 		c.fail(ErrOverloaded)
 		return
 	}
-	if admitted || c.credit.exempt || t.conn.HasCredit() || c.mayApply() {
+	if admitted || c.credit.exempt || t.conn.HasCredit() {
 		c.home.awaitAnswer(now)
 		c.send(t)
+		return
+	}
+	c.awaitCredit(t, now)
+}
+
+// awaitCredit queues the call at t's connection, or sends it if there is credit after all. Unlocks.
+func (c *call) awaitCredit(t target, now clock.Time) {
+	if c.mayApply() {
+		if t.conn.AwaitFirstCredit(c, c.cost()) {
+			c.credit.since = now // A late answer may end the doubt meanwhile.
+			c.mu.Unlock()
+		} else {
+			c.send(t)
+		}
 		return
 	}
 	queued, err := t.conn.AwaitCredit(c, c.cost(), now)
@@ -82,7 +96,7 @@ func (c *call) Admitted(conn *transport.Conn) {
 		return
 	}
 	now := clock.Now()
-	if c.req.Op.Writes() && c.until.Sub(now) < now.Sub(c.credit.since) {
+	if c.req.Op.Writes() && !c.mayApply() && c.until.Sub(now) < now.Sub(c.credit.since) {
 		c.fail(ErrOverloaded)
 		return
 	}

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"encoding/binary"
 	"slices"
 	"sort"
 	"strings"
@@ -8,13 +9,20 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
-const maxLeafEntries = 128
+const (
+	maxLeafEntries = 128
+
+	// headsPerLine is how many heads fill a line of the processor's cache.
+	headsPerLine = 8
+)
 
 // An index orders ranges by their start.
 //
 // A search is on the way of every request, and its time goes on cache misses. A
 // B-tree of strings takes one for each comparison, so here each level packs its
-// keys into one string, and is rewritten to add one.
+// keys into one string, and is rewritten to add one. A binary search still waits for one
+// miss after another. So a leaf also has a number for each key, its head, and a search first
+// steps through those in order, which lets the processor fetch them together.
 type index struct {
 	leaves level[*level[*rangeState]] // Each under the least key that it may hold.
 }
@@ -24,6 +32,17 @@ type level[V any] struct {
 	packed string
 	ends   []uint32 // Where in packed each key ends.
 	values []V
+
+	shared int      // The length of the prefix that all keys have.
+	heads  []uint64 // Nil if there are more keys than a leaf has.
+}
+
+// headOf returns the first eight bytes of rest, padded with zeros. Of two keys with the
+// same prefix, the one whose rest has the lesser head is the lesser.
+func headOf[K string | []byte](rest K) uint64 {
+	var head [8]byte
+	copy(head[:], rest)
+	return binary.BigEndian.Uint64(head[:])
 }
 
 func (l *level[V]) key(i int) string {
@@ -35,7 +54,29 @@ func (l *level[V]) key(i int) string {
 
 // floor returns the position of the last key that is not after key, or -1.
 func (l *level[V]) floor(key []byte) int {
-	return sort.Search(len(l.ends), func(i int) bool { return l.key(i) > string(key) }) - 1
+	from, to := l.narrow(key)
+	return from + sort.Search(to-from, func(i int) bool { return l.key(from+i) > string(key) }) - 1
+}
+
+// narrow returns positions such that the keys before from are less than key, and those from to on are greater.
+func (l *level[V]) narrow(key []byte) (from, to int) {
+	if l.heads == nil || len(key) < l.shared {
+		return 0, len(l.ends)
+	}
+	head := headOf(key[l.shared:])
+	for from+headsPerLine <= len(l.heads) && l.heads[from+headsPerLine-1] < head {
+		from += headsPerLine
+	}
+	for from < len(l.heads) && l.heads[from] < head {
+		from++
+	}
+	for to = from; to < len(l.heads) && l.heads[to] == head; {
+		to++
+	}
+	if string(key[:l.shared]) != l.packed[:l.shared] { // This comes last so that its miss overlaps the others.
+		return 0, len(l.ends)
+	}
+	return from, to
 }
 
 func (l *level[V]) keys() []string {
@@ -52,6 +93,16 @@ func pack[V any](keys []string, values []V) level[V] {
 	for i, key := range keys {
 		end += len(key)
 		l.ends[i] = uint32(end)
+	}
+	if len(keys) == 0 || len(keys) > maxLeafEntries {
+		return l
+	}
+	for first, last := keys[0], keys[len(keys)-1]; l.shared < len(first) && first[l.shared] == last[l.shared]; {
+		l.shared++
+	}
+	l.heads = make([]uint64, len(keys))
+	for i, key := range keys {
+		l.heads[i] = headOf(key[l.shared:])
 	}
 	return l
 }

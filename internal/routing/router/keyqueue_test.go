@@ -134,7 +134,7 @@ func TestAWriteInDoubtCannotOvertakeALaterCommandOfItsKeyQueue(t *testing.T) {
 
 		want := map[string][]string{"": {}, "r": {"=1"}, "i": {"2"}}[later]
 		wantOutcomes(t, pipeline(r, keyQueue, time.Minute, later)(), want...)
-		for !keyQueue.Reusable() {
+		for keyQueue.current.Load() != nil || keyQueue.InDoubt() {
 			time.Sleep(time.Millisecond)
 		}
 		before := mustDo(t, r, get("k"))

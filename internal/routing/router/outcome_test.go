@@ -133,6 +133,7 @@ func TestWritesInDoubtEndOnceTheDisksHaveStayedFull(t *testing.T) {
 	t.Parallel()
 	const calls = 200
 	c, r := start(t, 3)
+	mustDo(t, r, increment("k")) // After a slow first dial some calls would never be sent, and so never be in doubt.
 	var sessions sync.Map
 	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
 		code := wire.Unknown

@@ -322,3 +322,82 @@ func TestARangeThatWaitsInTheNodesQueueIsNotSilent(t *testing.T) {
 	}
 	t.Error("the calls needed no credit")
 }
+
+// An ignored call's outcome is of no interest.
+type ignored struct{}
+
+func (ignored) Answered(wire.Response) {}
+func (ignored) Unanswered()            {}
+
+// startWithoutCredit starts a cluster in which n2 has no credit until giveCredit, and n1 answers no call.
+func startWithoutCredit(t *testing.T) (c *routertest.Cluster, r *Router, arrived chan ranges.NodeID, giveCredit func()) {
+	c, r = start(t, 3, "m")
+	c.Lead("z", 2)
+	c.Congest(2)
+	for conn := r.nodes.get(2).connected(); conn == nil || !conn.Congested(); conn = r.nodes.get(2).connected() {
+		mustDo(t, r, increment("z"))
+	}
+	arrived, held := make(chan ranges.NodeID, 100), make(chan *transport.Call, 1)
+	c.Intercept(func(node ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		if string(call.Request.Key) == "z" {
+			held <- call
+			return true
+		}
+		arrived <- node
+		return node == 1
+	})
+	costly := &wire.Request{Op: wire.Get, Range: ranges.FirstRange, Key: []byte("z")}
+	if err := r.nodes.get(2).connected().SendCosting(1<<20, costly, clock.Never, ignored{}); err != nil {
+		t.Fatal(err)
+	}
+	holder := <-held
+	return c, r, arrived, func() { holder.Reply(wire.Response{}) }
+}
+
+// If such writes needed no credit, clients that took one late node for dead would bury the next.
+func TestAWriteInDoubtWaitsForCreditAndIsNeverRefused(t *testing.T) {
+	t.Parallel()
+	c, r, arrived, giveCredit := startWithoutCredit(t)
+	_, done := begin(r, increment("a"), 0)
+	<-arrived
+	c.Lead("a", 2)
+	c.Kill(3)
+	c.Kill(1)
+	select {
+	case node := <-arrived:
+		t.Fatalf("the write was sent to %v without credit", node)
+	case err := <-done:
+		t.Fatalf("the write ended with %v", err)
+	case <-time.After(2 * admission.MaxWait):
+	}
+	giveCredit()
+	if err := <-done; err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAWriteWhoseDoubtEndsWhileItWaitsForCreditIsSent(t *testing.T) {
+	t.Parallel()
+	c, r, _, giveCredit := startWithoutCredit(t)
+	c.Intercept(nil)
+	mustDo(t, r, increment("a"))
+	c.Pause(1, true)
+	write, done := begin(r, increment("a"), 0)
+	await := func(reached func() bool) {
+		for ; write.lock(); time.Sleep(time.Millisecond) {
+			over := reached()
+			write.mu.Unlock()
+			if over {
+				return
+			}
+		}
+	}
+	await(func() bool { return write.first.settled }) // n1 has fallen silent, and the write waits at n2.
+	c.Lead("a", 2)
+	c.Pause(1, false)
+	await(func() bool { return !write.mayApply() })
+	giveCredit()
+	if err := <-done; err != nil {
+		t.Fatal(err)
+	}
+}

@@ -37,11 +37,15 @@ const (
 // of them at a time tries again, so a hot range without a leader causes a trickle
 // of retries rather than a storm, and all go on as soon as there is news.
 //
-// Invariant: if the queue is not empty, a tick is due.
+// Invariant: if the queue is not empty, a tick is due. pop checks it.
 type rangeState struct {
 	router *Router
 	id     ranges.RangeID
 	desc   atomic.Pointer[ranges.Descriptor] // Set under mu.
+
+	// gapless is a descriptor whose span reaches the next range in the table. While that is desc, a key
+	// need not be compared with the span's end, which would take two more misses in the processor's cache.
+	gapless atomic.Pointer[ranges.Descriptor]
 
 	// These are moving averages of the rows that reads have brought. They are kept apart because
 	// gets favor popular keys, which say nothing of the rows that a scan meets.

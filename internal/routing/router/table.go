@@ -30,7 +30,14 @@ func (t *table) find(key []byte, system bool) (state *rangeState, ok bool) {
 	if state == nil {
 		return nil, false
 	}
-	end := state.end()
+	desc := state.desc.Load()
+	if desc == state.gapless.Load() {
+		return state, true
+	}
+	end := desc.Span.End
+	if end == "" || t.user.floor([]byte(end)) != state {
+		state.gapless.Store(desc)
+	}
 	return state, end == "" || string(key) < end
 }
 
@@ -60,6 +67,7 @@ func (t *table) stateFor(route ranges.Route) *rangeState {
 	}
 	if route.Desc.Generation.Recovery() > 0 {
 		t.user.remove(route.Desc.Span, func(old *rangeState) bool {
+			old.gapless.Store(nil) // It may stay, and the one after it go.
 			old.replaced.Store(route.Desc.Replaces(old.desc.Load()))
 			return old.replaced.Load()
 		})

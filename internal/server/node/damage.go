@@ -146,7 +146,7 @@ func withLogFindings(d control.Damage, found identity.LogFindings) control.Damag
 
 // watchLogDamage passes on what the log finds.
 func (h *storeHost) watchLogDamage(ctx context.Context) {
-	for interval := time.Duration(0); clock.Sleep(ctx, interval); interval = logDamageInterval {
+	for interval := time.Duration(0); clock.Sleep(ctx, interval); interval = clock.Aligned(logDamageInterval) {
 		answer := make(chan int64, 1)
 		h.Do(func(*store.Store) { answer <- h.raftLog.DamagedFiles() })
 		select {

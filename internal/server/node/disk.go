@@ -10,7 +10,7 @@ import (
 
 const (
 	// diskInterval is the time between two looks at the free space.
-	diskInterval = 250 * time.Millisecond
+	diskInterval = lookInterval
 
 	// nearlyFullInterval is that time on a nearly full disk. It is short enough that a
 	// node at full speed writes only a small part of its reserve in between.
@@ -25,6 +25,12 @@ type diskRoom struct {
 	free, total int64
 	unwritten   int64 // Of free, what storage needs for the writes that it has accepted.
 	full        bool
+
+	// scarce lasts from when half of the reserve is gone until the disk is no longer full. Storage may
+	// then lack the room to free any, so the log gives up its retention. lent is how much that was.
+	// It is room for deletes and compactions only, since the log will want it back.
+	scarce bool
+	lent   int64
 }
 
 // reserve is the room kept for what makes more room: deletes need the log, and
@@ -44,7 +50,8 @@ func (r diskRoom) with(free, total int64) diskRoom {
 	if r.full {
 		need += need / 4
 	}
-	r.full = free-r.unwritten < need
+	r.full = free-r.unwritten-r.lent < need
+	r.scarce = r.lowReserve() || (r.scarce && r.full)
 	return r
 }
 

@@ -41,7 +41,19 @@ func (h *storeHost) Collect(out chan<- prometheus.Metric) {
 	h.collectStore(report)
 	h.collectStorage(report, out)
 	h.collectSnapshots(report, out)
+	h.collectControlTraffic(out)
 	h.collectCluster(report, out)
+}
+
+var controlSent = prometheus.NewDesc("drover_control_sent_bytes_total",
+	"Bytes sent to other nodes in heartbeats, and in each of the control plane's calls, without headers.", []string{"kind"}, nil)
+
+func (h *storeHost) collectControlTraffic(out chan<- prometheus.Metric) {
+	sent := h.control.SentBytes()
+	sent["heartbeat"] = h.peers.HeartbeatBytes()
+	for kind, bytes := range sent {
+		out <- prometheus.MustNewConstMetric(controlSent, prometheus.CounterValue, float64(bytes), kind)
+	}
 }
 
 func (h *storeHost) collectClients(report gauge) {

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/net/poll"
 	"github.com/drover-kv/drover/internal/net/quota"
 	"github.com/drover-kv/drover/internal/net/transport"
@@ -116,6 +117,22 @@ func (in *inbox) swap(items *inboxItems) {
 	defer in.mu.Unlock()
 	*items, in.items = in.items, inboxItems{funcs: items.funcs[:0], submissions: items.submissions[:0]}
 	in.bytes.small, in.bytes.large, in.highest, in.awaited = 0, 0, 0, 0
+}
+
+// countingOverdue adds to a transport.Services.Served. Each time that the loop is found to have left
+// calls in the inbox for too long, those count as served late. A loop that is starved answers nothing
+// for seconds, and its clients must lose their credit before that, since their calls are what starves it.
+func (in *inbox) countingOverdue(served func() (all, late admission.Cost)) func() (all, late admission.Cost) {
+	var overdue admission.Cost
+	return func() (all, late admission.Cost) {
+		in.mu.Lock()
+		if sinceStart()-in.items.since > admission.Late {
+			overdue += admission.Cost(len(in.items.submissions)) * admission.WriteCost
+		}
+		in.mu.Unlock()
+		all, late = served()
+		return all + overdue, late + overdue
+	}
 }
 
 // close has later items dropped or refused.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/admission"
+	"github.com/drover-kv/drover/internal/net/transport"
 )
 
 func TestACallIsLateSoonerWhenAllPeersAreNear(t *testing.T) {
@@ -27,4 +28,20 @@ func TestACallIsLateSoonerWhenAllPeersAreNear(t *testing.T) {
 	want(1, "after a write that was only far away")
 	m.served(wire.Put, wire.OK, 300*time.Millisecond)
 	want(2, "after one that was late even so")
+}
+
+func TestCallsThatTheLoopLeavesWaitingCountAsLate(t *testing.T) {
+	in := &inbox{limit: 1 << 20}
+	served := in.countingOverdue(func() (all, late admission.Cost) { return 5, 1 })
+	for _, step := range []struct {
+		waited    time.Duration
+		all, late admission.Cost
+	}{{-time.Hour, 5, 1}, {2 * admission.Late, 5 + admission.WriteCost, 1 + admission.WriteCost}} {
+		in.submit([]submission{{call: new(transport.Call), arrived: sinceStart() - step.waited}})
+		served()
+		in.swap(new(inboxItems))
+		if all, late := served(); all != step.all || late != step.late {
+			t.Errorf("after a wait of %v, %d of %d is late", step.waited, late, all)
+		}
+	}
 }

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/hugepage"
 	"github.com/drover-kv/drover/internal/cluster/control"
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/identity"
@@ -46,11 +47,13 @@ func Run(ctx context.Context, cfg Config) error {
 	defer dir.Close()
 
 	shortenTimeSlices()
+	memory := newBudget(cfg.Memory)
+	heap := hugepage.ReserveHeap(memory.hugeHeap())
 	var governor sync.WaitGroup
 	defer governor.Wait()
 	governing, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	governor.Go(func() { governHeap(governing, newBudget(cfg.Memory)) })
+	governor.Go(func() { governHeap(governing, memory, heap) })
 
 	if err := runIncarnation(ctx, cfg, dir); err != nil {
 		return recoverFrom(ctx, cfg, dir, err)

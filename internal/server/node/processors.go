@@ -5,11 +5,12 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/cores"
 )
 
 const (
-	// diskWaitInterval is the time between two looks at how many reads are in flight.
+	// diskWaitInterval is the time between two looks at how many reads are in flight, while there are any.
 	diskWaitInterval = 100 * time.Millisecond
 
 	// keepSpareFor is how long spare processors outlast their need, and spareStep is how many
@@ -52,11 +53,15 @@ func (h *storeHost) governProcessors(ctx context.Context) {
 	defer runtime.GOMAXPROCS(usual)
 	var spare spareProcessors
 	before := h.db.FileReadTime()
-	every(ctx, diskWaitInterval, func() {
+	for interval := diskWaitInterval; clock.Sleep(ctx, clock.Aligned(interval)); {
 		now := h.db.FileReadTime()
 		processors := min(usual, cores.Usable()+1)
 		h.shardPool.fit(processors)
-		runtime.GOMAXPROCS(processors + spare.step(now-before, diskWaitInterval)) // This does nothing unless the number changes.
+		runtime.GOMAXPROCS(processors + spare.step(now-before, interval)) // This does nothing unless the number changes.
+		interval = diskWaitInterval
+		if now == before {
+			interval = lookInterval
+		}
 		before = now
-	})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wake"
 )
 
 const (
@@ -18,17 +19,17 @@ const (
 // rangeIDs gives out IDs without waiting for the disk.
 //
 // Invariant: every number given out is below one that is durable, and a boot
-// starts from that.
+// starts from that. TestRangeIDsStayBelowWhatIsDurable checks the first half.
 type rangeIDs struct {
 	node ranges.NodeID
-	low  chan struct{} // Signals that it is time to reserve more.
+	low  wake.Signal // Signals that it is time to reserve more.
 
 	mu             sync.Mutex
 	next, reserved uint64
 }
 
 func newRangeIDs(node ranges.NodeID, next, reserved uint64) *rangeIDs {
-	return &rangeIDs{node: node, next: next, reserved: reserved, low: make(chan struct{}, 1)}
+	return &rangeIDs{node: node, next: next, reserved: reserved, low: wake.NewSignal()}
 }
 
 func (r *rangeIDs) take(n int) (first ranges.RangeID, ok bool) {
@@ -40,10 +41,7 @@ func (r *rangeIDs) take(n int) (first ranges.RangeID, ok bool) {
 		r.next += uint64(n)
 	}
 	if r.reserved-r.next < rangeIDsAhead/2 {
-		select {
-		case r.low <- struct{}{}:
-		default:
-		}
+		r.low.Raise()
 	}
 	return first, ok
 }

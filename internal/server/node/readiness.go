@@ -7,7 +7,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/health"
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/kv/liveness"
 	"github.com/drover-kv/drover/internal/kv/store"
 )
 
@@ -23,7 +22,7 @@ var (
 // watchReadiness keeps incarnation.unfit up to date until ctx ends.
 func (h *storeHost) watchReadiness(ctx context.Context) {
 	connected := time.Now()
-	every(ctx, liveness.Interval, func() {
+	every(ctx, lookInterval, func() {
 		err := h.checkReadiness(ctx)
 		if !errors.Is(err, errCutOff) {
 			connected = time.Now()

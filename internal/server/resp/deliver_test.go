@@ -123,13 +123,17 @@ func (b *creditless) Push(cmd *router.Command, now clock.Time) <-chan struct{} {
 	return sent
 }
 
-func TestEarlierCommandsAreAnsweredWhileOneKeyOfAnMSETWaitsForCredit(t *testing.T) {
-	backend := &creditless{counting: counting{fake: &fake{data: map[string][]byte{}}}, credit: make(chan struct{})}
+// dialCreditless connects to a frontend whose Backend has no credit for "late" until giveCredit.
+func dialCreditless(t *testing.T) (c *client, backend *creditless, giveCredit func()) {
+	backend = &creditless{counting: counting{fake: &fake{data: map[string][]byte{}}}, credit: make(chan struct{})}
 	d := open(t, func(d *frontend) { d.Backend, d.budget = backend, time.Hour })
-	defer d.stop()
-	giveCredit := sync.OnceFunc(func() { close(backend.credit) })
-	defer giveCredit()
-	c := d.dial()
+	giveCredit = sync.OnceFunc(func() { close(backend.credit) })
+	t.Cleanup(giveCredit)
+	return d.dial(), backend, giveCredit
+}
+
+func TestEarlierCommandsAreAnsweredWhileOneKeyOfAnMSETWaitsForCredit(t *testing.T) {
+	c, _, giveCredit := dialCreditless(t)
 	c.send("SET z 1", "MSET y 2 late 3", "GET late")
 	c.expect("OK")
 	giveCredit()
@@ -137,12 +141,7 @@ func TestEarlierCommandsAreAnsweredWhileOneKeyOfAnMSETWaitsForCredit(t *testing.
 }
 
 func TestWhileACommandWaitsForCreditEarlierOnesAreAnsweredAndNoMoreAreRead(t *testing.T) {
-	backend := &creditless{counting: counting{fake: &fake{data: map[string][]byte{}}}, credit: make(chan struct{})}
-	d := open(t, func(d *frontend) { d.Backend, d.budget = backend, time.Hour })
-	defer d.stop()
-	giveCredit := sync.OnceFunc(func() { close(backend.credit) })
-	defer giveCredit()
-	c := d.dial()
+	c, backend, giveCredit := dialCreditless(t)
 	c.send("SET z 1", "SET late 2", "GET z")
 	c.expect("OK")
 	time.Sleep(quietTime)

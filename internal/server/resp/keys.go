@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"hash/maphash"
 	"slices"
-	"sync"
 
 	"github.com/drover-kv/drover/internal/routing/router"
 )
@@ -12,10 +11,15 @@ import (
 // keys is the keys on which a connection has unfinished commands or a doubt. The
 // pipeline's lock guards it.
 //
-// Invariant: a key is in byHash exactly while it has unfinished parts or is in doubtful.
+// It is a hash table of its own, since Go's map cost a command a tenth of its time in the node: commands
+// enter on one core and leave on another, and each of a map's steps was a miss in the processor's cache.
+//
+// Invariant: a key is in buckets exactly while it has unfinished parts or is in doubtful.
+// The tests' checkInvariant checks it.
 type keys struct {
 	seed      maphash.Seed
-	byHash    map[uint64]*keyState
+	buckets   []*keyState // A power of two of them, and no fewer than there are keys.
+	count     int
 	doubtful  []*keyState // Their key queues were in doubt when last seen.
 	stopped   int         // The sum of keyState.stopped over all keys.
 	abandoned bool
@@ -23,23 +27,47 @@ type keys struct {
 
 type keyState struct {
 	keyQueue router.KeyQueue
-	key      []byte
+	key      []byte // That of its latest part, so that it keeps no finished command's arguments alive.
 	hash     uint64
-	collides *keyState // Another key with the same hash.
+	collides *keyState // The next in its bucket.
 
 	unfinished int // Parts.
 	stopped    int // Of those, the failed parts of writes that are still at work on other keys.
 	doubtful   bool
 }
 
-var keyStates = sync.Pool{New: func() any { return new(keyState) }}
+func newKeys() keys { return keys{seed: maphash.MakeSeed(), buckets: make([]*keyState, 1)} }
 
-func newKeys() keys { return keys{seed: maphash.MakeSeed(), byHash: map[uint64]*keyState{}} }
+func (ks *keys) bucket(hash uint64) **keyState { return &ks.buckets[hash&uint64(len(ks.buckets)-1)] }
+
+func (ks *keys) insert(k *keyState) {
+	first := ks.bucket(k.hash)
+	k.collides, *first = *first, k
+}
+
+// all returns every key.
+func (ks *keys) all() (all []*keyState) {
+	for _, k := range ks.buckets {
+		for ; k != nil; k = k.collides {
+			all = append(all, k)
+		}
+	}
+	return all
+}
+
+// grow doubles the buckets.
+func (ks *keys) grow() {
+	all := ks.all()
+	ks.buckets = make([]*keyState, 2*len(ks.buckets))
+	for _, k := range all {
+		ks.insert(k)
+	}
+}
 
 func (ks *keys) find(key []byte) (_ *keyState, hash uint64) {
 	hash = maphash.Bytes(ks.seed, key)
-	k := ks.byHash[hash]
-	for k != nil && !bytes.Equal(k.key, key) {
+	k := *ks.bucket(hash)
+	for k != nil && (k.hash != hash || !bytes.Equal(k.key, key)) {
 		k = k.collides
 	}
 	return k, hash
@@ -66,10 +94,14 @@ func (ks *keys) check(c *command) {
 func (ks *keys) enter(p *part) {
 	k, hash := ks.find(p.Key)
 	if k == nil {
-		k = keyStates.Get().(*keyState)
-		k.key, k.hash, k.collides = append(k.key[:0], p.Key...), hash, ks.byHash[hash]
-		ks.byHash[hash] = k
+		if ks.count == len(ks.buckets) {
+			ks.grow()
+		}
+		k = &keyState{hash: hash}
+		ks.insert(k)
+		ks.count++
 	}
+	k.key = p.Key
 	p.state, p.KeyQueue, p.CaughtUp = k, &k.keyQueue, k.unfinished == 0
 	k.unfinished++
 }
@@ -121,30 +153,19 @@ func (ks *keys) removeIfUnused(k *keyState) {
 	if k.unfinished > 0 || k.doubtful {
 		return
 	}
-	switch before := ks.byHash[k.hash]; {
-	case before != k:
-		for before.collides != k {
-			before = before.collides
-		}
-		before.collides = k.collides
-	case k.collides != nil:
-		ks.byHash[k.hash] = k.collides
-	default:
-		delete(ks.byHash, k.hash)
+	link := ks.bucket(k.hash)
+	for *link != k {
+		link = &(*link).collides
 	}
-	k.collides = nil
-	if !ks.abandoned && k.keyQueue.Reusable() {
-		keyStates.Put(k)
-	}
+	*link, k.collides = k.collides, nil
+	ks.count--
 }
 
 // abandon refuses all later commands, and returns the key queues that the caller must abandon.
 func (ks *keys) abandon() (keyQueues []*router.KeyQueue) {
 	ks.abandoned = true
-	for _, k := range ks.byHash {
-		for ; k != nil; k = k.collides {
-			keyQueues = append(keyQueues, &k.keyQueue)
-		}
+	for _, k := range ks.all() {
+		keyQueues = append(keyQueues, &k.keyQueue)
 	}
 	return keyQueues
 }

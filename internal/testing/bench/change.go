@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/testing/bench/tally"
@@ -37,6 +38,8 @@ type Change struct {
 	NewNodeMBPerS float64 `json:"new_node_mb_per_s,omitempty"`
 
 	Relief Relief `json:"relief,omitzero"`
+
+	Control Control `json:"control,omitzero"` // Only from a watch.
 
 	CPUDuring CPU `json:"cpu_during,omitzero"`
 	CPUAfter  CPU `json:"cpu_after,omitzero"`
@@ -132,7 +135,7 @@ func (w *watcher) followWithHotMove(ctx context.Context, from view, began time.T
 	pending.Store("the hot range has not moved")
 	g.also = func() string { return pending.Load().(string) }
 	go func() {
-		for sleep(ctx, time.Second) == nil {
+		for clock.Sleep(ctx, time.Second) {
 			if err := w.nudgeHot(ctx, from); err != nil {
 				pending.Store("the hot range has not moved: " + err.Error())
 				continue

@@ -77,7 +77,7 @@ func (r *rig) proxyAll(ctx context.Context) (cutOff, slowDisk outage, err error)
 		}
 		r.stage("restarting " + n.String() + " behind a fault proxy")
 		restarting, cancel := context.WithTimeout(ctx, r.spec.EvenTimeout)
-		err = cmp.Or(n.Restart(restarting), sleep(ctx, time.Second))
+		err = cmp.Or(n.Restart(restarting), sleepUntil(ctx, time.Now().Add(time.Second)))
 		cancel()
 		if err != nil {
 			return cutOff, slowDisk, err

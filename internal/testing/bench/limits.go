@@ -66,6 +66,8 @@ func (r *Report) Judge() {
 	case "full":
 		r.judgeChange(&l, 2000)
 		r.judgeGrowth(&l, 240)
+	case "thousand":
+		r.judgeThousand(&l)
 	case "flood":
 		r.judgeChange(&l, 2000)
 		r.judgeLastTenth(&l)
@@ -123,6 +125,19 @@ func (r *Report) judgeGrowth(l *limits, maxSeconds float64) {
 	if least := float64(r.LeastMoves); least > 0 {
 		l.atMost("the number of moves ÷ the least possible", float64(r.Moves)/least, 1.05)
 		l.atMost("the number of moves after even ÷ the least possible", float64(r.FurtherMoves)/least, 0.01)
+	}
+}
+
+// judgeThousand leaves latency alone, since the nodes share their machines.
+func (r *Report) judgeThousand(l *limits) {
+	l.atMost("the time until even (s)", r.SecondsToEven, 1200)
+	l.atMost("a node's control traffic once even ÷ that in the smaller cluster", r.Control.Ratio.After, 2)
+	l.atMost("the number of excuses from being even ÷ the nodes", float64(len(r.Excused))/float64(max(r.Nodes[1], 1)), 0.05)
+	if r.Control.Ratio.After == 0 {
+		l.misses = append(l.misses, "the control traffic was not compared with that of a smaller cluster: see --beside")
+	}
+	if len(r.Faults) == 0 {
+		l.misses = append(l.misses, "the planner was not killed: see --faults")
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/testing/bench/load"
 	"github.com/drover-kv/drover/internal/testing/bench/tally"
@@ -112,8 +113,8 @@ func (m *monitor) pass(ctx context.Context, stage string, d time.Duration) error
 	m.stage(stage)
 	for end := time.Now().Add(d); time.Now().Before(end); {
 		m.progress(int((d - time.Until(end)).Seconds()), int(d.Seconds()))
-		if err := sleep(ctx, min(time.Until(end), time.Second)); err != nil {
-			return err
+		if !clock.Sleep(ctx, min(time.Until(end), time.Second)) {
+			return ctx.Err()
 		}
 	}
 	return nil
@@ -121,13 +122,10 @@ func (m *monitor) pass(ctx context.Context, stage string, d time.Duration) error
 
 func nextSecond() time.Time { return time.Now().Truncate(time.Second).Add(time.Second) }
 
-func sleepUntil(ctx context.Context, t time.Time) error { return sleep(ctx, time.Until(t)) }
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
+// sleepUntil returns ctx's error if that ends first.
+func sleepUntil(ctx context.Context, t time.Time) error {
+	if !clock.Sleep(ctx, time.Until(t)) {
 		return ctx.Err()
-	case <-time.After(d):
-		return nil
 	}
+	return nil
 }

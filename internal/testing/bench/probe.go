@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"fmt"
@@ -14,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
@@ -25,6 +25,7 @@ const (
 	metricElections = "drover_elections_total"
 	metricMessages  = "drover_messages_sent_total"
 	metricSnapshots = "drover_snapshots_sent_total"
+	metricControl   = "drover_control_sent_bytes_total"
 	metricLogBytes  = "drover_log_disk_bytes"
 )
 
@@ -49,19 +50,28 @@ func metric(ctx context.Context, n *localcluster.Node, name string) (sum float64
 	if err != nil {
 		return 0, err
 	}
-	err = fmt.Errorf("%v has no metric %s", n, name)
-	for lines := bufio.NewScanner(bytes.NewReader(page)); lines.Scan(); {
-		line := lines.Text()
+	series := seriesOf(page, name)
+	if len(series) == 0 {
+		return 0, fmt.Errorf("%v has no metric %s", n, name)
+	}
+	for _, value := range series {
+		sum += value
+	}
+	return sum, nil
+}
+
+// seriesOf returns a metric's values by their labels, which are as the page has them, in braces.
+func seriesOf(page []byte, name string) map[string]float64 {
+	series := map[string]float64{}
+	for line := range strings.Lines(string(page)) {
 		if strings.HasPrefix(line, name+" ") || strings.HasPrefix(line, name+"{") {
-			var value float64
-			value, err = strconv.ParseFloat(line[strings.LastIndexByte(line, ' ')+1:], 64)
-			if err != nil {
-				return 0, err
+			space := strings.LastIndexByte(line, ' ')
+			if value, err := strconv.ParseFloat(strings.TrimSpace(line[space:]), 64); err == nil {
+				series[line[len(name):space]] = value
 			}
-			sum += value
 		}
 	}
-	return sum, err
+	return series
 }
 
 // gauge returns a metric of each running node, by its process ID.
@@ -106,7 +116,7 @@ func (r *rig) peak(ctx context.Context, name string) func() (float64, error) {
 			for _, value := range values {
 				most = max(most, value)
 			}
-			if err != nil || sleep(ctx, time.Second) != nil {
+			if err != nil || !clock.Sleep(ctx, time.Second) {
 				done <- err
 				return
 			}
@@ -124,7 +134,7 @@ func (r *rig) profile(ctx context.Context, stage string, after, longest time.Dur
 	length := max(time.Second, min(longest-time.Second, 15*time.Second))
 	save := func(name string, take func() ([]byte, error)) {
 		r.profiles.Go(func() {
-			if sleep(ctx, after) != nil {
+			if !clock.Sleep(ctx, after) {
 				return
 			}
 			path := filepath.Join(r.spec.Dir, name+"-"+stage+".pprof")
@@ -145,8 +155,8 @@ func (r *rig) profile(ctx context.Context, stage string, after, longest time.Dur
 		if err := pprof.StartCPUProfile(&profile); err != nil {
 			return nil, err
 		}
-		err := sleep(ctx, length)
+		clock.Sleep(ctx, length)
 		pprof.StopCPUProfile()
-		return profile.Bytes(), err
+		return profile.Bytes(), ctx.Err()
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/client"
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/testing/bench/load"
 	"github.com/drover-kv/drover/internal/testing/bench/redisload"
@@ -24,6 +25,7 @@ import (
 // to well within a second, since they say which requests were "during".
 type Remote struct {
 	Admin  api.Cluster
+	Dial   api.Dialer // Opens a control connection to any node.
 	Client *client.Client
 	Show   func(Frame)
 }
@@ -178,6 +180,8 @@ func (r Remote) Watch(ctx context.Context, nodes int, timing Timing, path string
 	if len(from.live()) == nodes {
 		return nil, fmt.Errorf("%d nodes are live already; start watching before they join or drain", nodes)
 	}
+	traffic := followTraffic(ctx, r.Admin, r.Dial)
+	defer traffic.stop()
 	w.stage("waiting for a node to join or drain")
 	began, err := w.awaitChange(ctx, &from)
 	if err != nil {
@@ -188,6 +192,7 @@ func (r Remote) Watch(ctx context.Context, nodes int, timing Timing, path string
 	if err != nil {
 		return nil, err
 	}
+	change.Control = traffic.around(change)
 	w.verify(ctx, change)
 	return &Report{Run: "watch", Change: *change, Violations: change.Mismatches}, saveRecord(path, Record{Change: change, Holdings: w.holdings()})
 }
@@ -211,8 +216,8 @@ func (w *watcher) awaitChange(ctx context.Context, from *view) (time.Time, error
 			}
 			last = asked
 		}
-		if err := sleep(ctx, pollEvery); err != nil {
-			return last, err
+		if !clock.Sleep(ctx, pollEvery) {
+			return last, ctx.Err()
 		}
 	}
 }
@@ -234,22 +239,29 @@ func saveRecord(path string, record Record) error {
 	return os.WriteFile(path, text, 0o644)
 }
 
+func readRecord(path string) (record Record, err error) {
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(text, &record)
+	}
+	if err == nil && record.Load == nil && record.Change == nil {
+		err = errors.New("the command that wrote it did not finish")
+	}
+	if err != nil {
+		return record, fmt.Errorf("%s: %w", path, err)
+	}
+	return record, nil
+}
+
 // Merge makes one report from the Records of a run, and writes the merged series
 // into dir, if given. Unless began is zero, it and ended replace the watch's times.
 func Merge(paths []string, began, ended int64, dir string) (*Report, error) {
 	report := new(Report)
 	var results []*load.Result
 	for _, path := range paths {
-		var record Record
-		text, err := os.ReadFile(path)
-		if err == nil {
-			err = json.Unmarshal(text, &record)
-		}
-		if err == nil && record.Load == nil && record.Change == nil {
-			err = errors.New("the command that wrote it did not finish")
-		}
+		record, err := readRecord(path)
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
+			return nil, err
 		}
 		if record.Holdings != nil {
 			report.holdings = record.Holdings

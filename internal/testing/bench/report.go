@@ -252,6 +252,7 @@ func (r *Report) printChange(w io.Writer) {
 		fmt.Fprintf(w, "It was first even after %v s, but did not stay so.\n", r.FirstEven)
 	}
 	r.Relief.print(w)
+	r.Control.print(w)
 	if r.MovesBefore > 0 {
 		fmt.Fprintf(w, "%d moves ran before the change.\n", r.MovesBefore)
 	}
@@ -260,7 +261,7 @@ func (r *Report) printChange(w io.Writer) {
 	}
 	for i, cpu := range []CPU{r.CPUBefore, r.CPUDuring, r.CPUAfter} {
 		if len(cpu.Cores) > 0 {
-			fmt.Fprintf(w, "Cores per node %s: %v", []string{"before", "during", "after"}[i], cpu.Cores)
+			fmt.Fprintf(w, "Cores per node %s: %s", []string{"before", "during", "after"}[i], cpu.list())
 			if cpu.Imbalance > 0 {
 				fmt.Fprintf(w, "; busiest/mean %v without the hot range's", cpu.Imbalance)
 			}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/client"
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/testing/bench/hoststat"
 	"github.com/drover-kv/drover/internal/testing/bench/load"
 	"github.com/drover-kv/drover/internal/testing/bench/redisload"
@@ -160,7 +161,7 @@ func (r *rig) close() {
 func (r *rig) untilCrash(ctx context.Context) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
-		for sleep(ctx, pollEvery) == nil {
+		for clock.Sleep(ctx, pollEvery) {
 			for _, n := range r.cluster.Nodes() {
 				if err := n.Crashed(); err != nil {
 					cancel(fmt.Errorf("%w (see %s)", err, n.LogFile))

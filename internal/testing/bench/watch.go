@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/testing/bench/tally"
@@ -82,8 +83,8 @@ func retry(ctx context.Context, timeout time.Duration, try func(context.Context)
 		if err == nil || time.Since(began) > timeout {
 			return err
 		}
-		if err := sleep(ctx, pollEvery); err != nil {
-			return err
+		if !clock.Sleep(ctx, pollEvery) {
+			return ctx.Err()
 		}
 	}
 }
@@ -112,7 +113,7 @@ func (e *unevenError) Error() string { return fmt.Sprintf("not even after %v: %s
 func (w *watcher) awaitEven(ctx context.Context, g goal) (since view, first time.Time, err error) {
 	var listed time.Time
 	began, doneBefore := time.Now(), -1
-	for reason := ""; sleep(ctx, pollEvery) == nil; {
+	for reason := ""; clock.Sleep(ctx, pollEvery); {
 		holding := !since.at.IsZero()
 		attempt, cancel := context.WithTimeout(ctx, answerIn)
 		now, busy := w.glance(attempt, g)
@@ -208,6 +209,15 @@ type CPU struct {
 	Cores []float64 `json:"cores"` // By node ID.
 	// The busiest node over the mean, both without the hot range's nodes and slow ones.
 	Imbalance float64 `json:"busiest_over_mean"`
+}
+
+// list gives each node's figure, or sums them up if nobody would read so many.
+func (c CPU) list() string {
+	if len(c.Cores) <= 100 {
+		return fmt.Sprint(c.Cores)
+	}
+	sorted := slices.Sorted(slices.Values(c.Cores))
+	return fmt.Sprintf("from %v to %v, with a median of %v", sorted[0], sorted[len(sorted)-1], sorted[len(sorted)/2])
 }
 
 func (m *monitor) cpuBetween(from, to int64, apart []ranges.NodeID) CPU {

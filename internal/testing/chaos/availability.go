@@ -47,8 +47,10 @@ type availability struct {
 	trace  *trace
 	within time.Duration
 
-	longest  time.Duration // Of the silences that had no excuse.
-	hopeless int           // Attempts that had to be refused.
+	longest         time.Duration // Of the silences that had no excuse.
+	withoutMajority int           // Attempts that had to be refused, and for which no other end had an excuse.
+
+	cutOffRefusals int // Those that checkClaims judged.
 }
 
 func (a *availability) checkRefusals(p *probe) (found []Violation) {
@@ -137,10 +139,12 @@ func (a *availability) checkRefusal(p *probe, line []rangeVersion, at attempt) (
 	if len(descs) == 0 || slices.ContainsFunc(descs, s.mayAnswer) {
 		return v, false
 	}
-	a.hopeless++
 	// What is sent to a node that says nothing may be waiting there still.
 	mute := len(s.where(func(c condition) bool { return c.paused || c.stalled })) > 0 ||
 		(p.frontend != noSlot && !s.linkedToAll(p.frontend, s.where(func(c condition) bool { return c.member })))
+	if !mute && end == at.end {
+		a.withoutMajority++
+	}
 	var what string
 	switch {
 	case end-at.call > refuseWithin && !mute:
@@ -155,4 +159,27 @@ func (a *availability) checkRefusal(p *probe, line []rangeVersion, at attempt) (
 		return v, false
 	}
 	return Violation{Refuses, at.call, end, fmt.Sprintf("%v %s by %v, which had no majority (error: %v)", p, what, descs[0], at.err)}, true
+}
+
+// checkClaims finds the replicas that still called themselves leader in a refusal, well after they
+// had lost every way to a majority. Clients need not notice such a leader, since it refuses them too,
+// and its followers may elect another. But it keeps telling clients and the planner that it leads.
+func (a *availability) checkClaims(refusals []refusal) (found []Violation) {
+	for _, r := range refusals {
+		i := a.sceneAt(r.call)
+		s := &a.scenes[i]
+		at := s.slotOf(r.node)
+		if r.call < s.from+leaseGrace || r.end > a.sceneEnd(i) || at == noSlot || !s.nodes[at].sound() {
+			continue
+		}
+		descs := inForce(a.trace.versions[r.id], s.from-reportLag, r.end+reportLag)
+		if len(descs) == 0 || slices.ContainsFunc(descs, func(d *ranges.Descriptor) bool { return s.mayLead(at, d) }) {
+			continue
+		}
+		a.cutOffRefusals++
+		if r.leader == r.node {
+			found = append(found, Violation{StepsDown, r.call, r.end, fmt.Sprintf("%v said that it led %v, whose majority it could not reach", r.node, descs[0])})
+		}
+	}
+	return found
 }

@@ -17,7 +17,7 @@ var tryBugs = flag.Bool("bugs", false, "run TestDeliberateBugs, which takes minu
 // A bug replaces one piece of one file, under internal/.
 type bug struct {
 	name, file, right, wrong string
-	faults                   string
+	faults                   string    // If empty, the run has only its finale.
 	breaks                   []Promise // Any of them.
 }
 
@@ -63,11 +63,16 @@ var bugs = []bug{
 	},
 	{
 		"lead-on-without-a-majority", "kv/replica/leader.go", "if r.ignored() || r.due(l.cutOffAt.Add(quorumGrace)) {", "if false {",
-		"one-way,partition,kill-majority", []Promise{Available, Refuses},
+		"one-way,partition,kill-majority", []Promise{StepsDown},
 	},
 	{
 		"refuse-as-unknown", "kv/replica/election.go", "r.refuseCalls(wire.Unavailable)", "r.refuseCalls(wire.Unknown)",
 		"kill-majority", []Promise{Refuses},
+	},
+	{
+		"call-every-range-healthy", "cluster/coordinator/status.go",
+		"Unavailable: sum.Unavailable + c.countOutages(now), UnderReplicated: sum.UnderReplicated,", "",
+		"", []Promise{Truthful},
 	},
 	{
 		"reuse-a-replica-id", "base/ranges/move.go", "case RemoveSource, Abandon:",
@@ -91,12 +96,14 @@ func TestDeliberateBugs(t *testing.T) {
 	for _, b := range bugs {
 		t.Run(b.name, func(t *testing.T) {
 			t.Parallel()
-			result, err := Run(t.Context(), Options{
-				Seed: 1, For: 2 * time.Minute, Faults: strings.Split(b.faults, ","), Binary: b.build(t), Dir: t.TempDir(),
-			})
+			opts := Options{Seed: 1, Binary: b.build(t), Dir: t.TempDir()}
+			if b.faults != "" {
+				opts.For, opts.Faults = 2*time.Minute, strings.Split(b.faults, ",")
+			}
+			result, err := Run(t.Context(), opts)
 			check(t, err)
 			i := slices.IndexFunc(result.Violations, func(v Violation) bool {
-				return slices.Contains(b.breaks, v.Promise) && !strings.Contains(v.Detail, "UNDECIDED") // That catches nothing.
+				return slices.Contains(b.breaks, v.Promise) && !strings.Contains(v.Detail, "UNDECIDED") && !strings.Contains(v.Detail, "nothing to judge") // Those catch nothing.
 			})
 			if i < 0 {
 				t.Fatalf("survived:\n%v", result)
@@ -106,7 +113,15 @@ func TestDeliberateBugs(t *testing.T) {
 	}
 }
 
-func (b bug) build(t *testing.T) (binary string) {
+// TestKeptBugsAreCurrent is the part of TestDeliberateBugs that needs no compiler.
+func TestKeptBugsAreCurrent(t *testing.T) {
+	for _, b := range bugs {
+		t.Run(b.name, func(t *testing.T) { b.apply(t) })
+	}
+}
+
+// apply returns the path of the bug's file, and what it holds with the bug.
+func (b bug) apply(t *testing.T) (original, patched string) {
 	original, err := filepath.Abs(filepath.Join("../..", b.file))
 	check(t, err)
 	source, err := os.ReadFile(original)
@@ -114,12 +129,17 @@ func (b bug) build(t *testing.T) (binary string) {
 	if n := strings.Count(string(source), b.right); n != 1 {
 		t.Fatalf("%s has %q %d times", b.file, b.right, n)
 	}
+	return original, strings.Replace(string(source), b.right, b.wrong, 1)
+}
+
+func (b bug) build(t *testing.T) (binary string) {
+	original, patched := b.apply(t)
 	dir := t.TempDir()
 	wrong, overlay, binary := filepath.Join(dir, "wrong.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "drover-lab")
 	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{original: wrong}})
 	check(t, err)
 	check(t, os.WriteFile(overlay, replace, 0o600))
-	check(t, os.WriteFile(wrong, []byte(strings.Replace(string(source), b.right, b.wrong, 1)), 0o600))
+	check(t, os.WriteFile(wrong, []byte(patched), 0o600))
 	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, "../../../cmd/drover-lab").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}

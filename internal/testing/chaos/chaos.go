@@ -4,6 +4,9 @@
 //
 // A seed fixes the faults, their order and their length, and the requests. It
 // cannot fix how processes interleave: for an exact replay, use the simulator.
+//
+// A check that had nothing to judge is never reported as passed. In a run with all kinds
+// of fault it is a failure, since such a run ends with faults that give every check some work.
 package chaos
 
 import (
@@ -25,7 +28,7 @@ import (
 type Options struct {
 	Seed   uint64
 	For    time.Duration // How long new faults keep coming.
-	Faults []string      // Which of FaultNames to inject; all if empty.
+	Faults []string      // Which of FaultNames to inject; if empty, all of them and a finale.
 	Flags  []string      // More flags for every node.
 	Binary string        // The drover-lab program; this one if empty.
 	Dir    string        // Where the run's own directory goes; the temporary one if empty.
@@ -41,8 +44,10 @@ type Options struct {
 	AnswerWithin time.Duration
 }
 
-// A journal keeps a run's clock, its story and its violations.
-type journal struct {
+func (o *Options) hasFinale() bool { return len(o.Faults) == 0 }
+
+// A runLog keeps a run's clock, its story and its violations.
+type runLog struct {
 	began time.Time
 	out   io.Writer
 
@@ -51,9 +56,9 @@ type journal struct {
 	violations []Violation
 }
 
-func (j *journal) now() time.Duration { return time.Since(j.began) }
+func (j *runLog) now() time.Duration { return time.Since(j.began) }
 
-func (j *journal) note(format string, args ...any) {
+func (j *runLog) note(format string, args ...any) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	line := fmt.Sprintf("%7.1fs  %s", j.now().Seconds(), fmt.Sprintf(format, args...))
@@ -62,17 +67,17 @@ func (j *journal) note(format string, args ...any) {
 }
 
 // violate records that p was broken between from and now.
-func (j *journal) violate(p Promise, from time.Duration, format string, args ...any) {
+func (j *runLog) violate(p Promise, from time.Duration, format string, args ...any) {
 	j.record(Violation{p, from, j.now(), fmt.Sprintf(format, args...)})
 }
 
-func (j *journal) record(violations ...Violation) {
+func (j *runLog) record(violations ...Violation) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.violations = append(j.violations, violations...)
 }
 
-func (j *journal) failed() bool {
+func (j *runLog) failed() bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	return len(j.violations) > 0
@@ -128,7 +133,7 @@ func Run(ctx context.Context, opts Options) (Result, error) {
 // play bootstraps the cluster, troubles it, and lets it heal.
 func (r *run) play(ctx context.Context, deck []fault, record *lincheck.File) (err error) {
 	r.prepareUpgrade()
-	if err := r.found(ctx); err != nil {
+	if err := r.bootstrap(ctx); err != nil {
 		return err
 	}
 	r.load, err = startLoad(ctx, r.world, record, r.random(streamLoad))
@@ -144,6 +149,11 @@ func (r *run) play(ctx context.Context, deck []fault, record *lincheck.File) (er
 	}
 	if err := r.heal(ctx); err != nil {
 		return err
+	}
+	if r.opts.hasFinale() && !r.failed() {
+		if err := r.finale(ctx); err != nil {
+			return err
+		}
 	}
 	r.load.stop()
 	r.verify(ctx)
@@ -169,14 +179,22 @@ func (r *run) judge(ops []lincheck.Op) []lincheck.Finding {
 	for _, p := range r.load.knocks {
 		r.record(a.checkRefusals(p)...)
 	}
+	r.record(a.checkClaims(r.load.refusals)...)
 	untruths, judged := checkStatus(r.load.probes, r.load.healthy)
 	r.record(untruths...)
 	r.result.LongSilences, r.result.HealthyStatuses = judged, len(r.load.healthy)
-	r.result.LongestSilenceDespiteMajority, r.result.HopelessRequests = a.longest, a.hopeless
-	r.result.DirectReads = len(r.load.served)
+	r.result.LongestSilenceDespiteMajority, r.result.WithoutMajority = a.longest, a.withoutMajority
+	r.result.DirectReads, r.result.CutOffRefusals = len(r.load.served), a.cutOffRefusals
 	r.trace.count(&r.result)
 	if r.result.Elections == 0 || r.result.DirectReads == 0 {
 		r.violate(Fenced, 0, "not checked: no node reported an election, or none answered a direct read")
+	}
+	if r.opts.hasFinale() && !r.failed() {
+		for _, p := range Promises {
+			if !r.result.judged(p) {
+				r.violate(p, 0, "not checked: the run gave this check nothing to judge")
+			}
+		}
 	}
 	return findings
 }
@@ -188,6 +206,7 @@ const (
 	streamDeck
 	streamSplits
 	streamMovers  // And up, one for each.
+	streamFinale  = 998
 	streamUpgrade = 999
 	streamFaults  = 1000 // And up, one for each.
 )

@@ -24,7 +24,7 @@ func expect(t *testing.T, name string, found []Violation, text string) {
 
 // onThree is a trace of one range on nodes 1 to 3.
 func onThree() *trace {
-	t := newTrace(&journal{began: time.Now(), out: io.Discard})
+	t := newTrace(&runLog{began: time.Now(), out: io.Discard})
 	t.observe(0, ranges.InitialDescriptor(ranges.FirstRange, 1, 2, 3), faultinject.Report{Replica: 1, Term: 1, Elected: true})
 	return t
 }
@@ -144,6 +144,34 @@ func TestARangeWithoutAMajorityMustRefuse(t *testing.T) {
 	} {
 		a := availability{scenes: struck(down(0, 1)), trace: onThree(), within: 5 * second}
 		expect(t, name, a.check(&probe{key: "k", frontend: noSlot, attempts: []attempt{c.attempt}}), c.want)
+	}
+}
+
+func TestALeaderWithoutAMajorityMustStepDown(t *testing.T) {
+	deaf := func(s *scene) { s.cut[1][0], s.cut[2][0] = true, true }
+	for name, c := range map[string]struct {
+		fault  func(*scene)
+		leader ranges.NodeID // As node 1 names it.
+		at     time.Duration
+		judged int
+		want   string
+	}{
+		"it has stepped down":     {deaf, 0, 14 * second, 1, ""},
+		"it leads on":             {deaf, 1, 14 * second, 1, "said that it led"},
+		"it has yet to notice":    {deaf, 1, 11 * second, 0, ""},
+		"it still has a majority": {down(1), 1, 14 * second, 0, ""},
+	} {
+		a := availability{scenes: struck(c.fault), trace: onThree()}
+		expect(t, name, a.checkClaims([]refusal{{1, c.leader, ranges.FirstRange, c.at, c.at}}), c.want)
+		if a.cutOffRefusals != c.judged {
+			t.Errorf("%s: %d refusals were judged", name, a.cutOffRefusals)
+		}
+	}
+}
+
+func TestACheckWithNothingToJudgeDoesNotPass(t *testing.T) {
+	if verdicts := (Result{}).Verdicts(Promises...); strings.Count(verdicts, "(not tried)") != len(Promises) {
+		t.Errorf("a run that did nothing has these verdicts:\n%s", verdicts)
 	}
 }
 

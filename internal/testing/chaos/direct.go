@@ -48,6 +48,13 @@ func (l *load) readSome(conn *transport.Conn) error {
 	return nil
 }
 
+// A refusal of a direct read says who the replica thinks is its range's leader.
+type refusal struct {
+	node, leader ranges.NodeID
+	id           ranges.RangeID
+	call, end    time.Duration
+}
+
 type directRead struct {
 	load *load
 	node ranges.NodeID
@@ -59,6 +66,12 @@ func (d *directRead) Unanswered() {}
 
 func (d *directRead) Answered(resp wire.Response) {
 	d.op.Finish(&resp, d.load.world.now())
+	if resp.Route != nil && (resp.Code == wire.NotLeader || resp.Code == wire.Unavailable) {
+		d.load.mu.Lock()
+		defer d.load.mu.Unlock()
+		d.load.refusals = append(d.load.refusals, refusal{d.node, resp.Route.Leader, d.id, d.op.Call, d.op.Return})
+		return
+	}
 	if d.op.Outcome != lincheck.Answered {
 		return
 	}

@@ -75,8 +75,9 @@ type load struct {
 	healthy []period     // When status said so.
 	final   *lincheck.Op // A scan of everything, after all else.
 
-	mu     sync.Mutex
-	served []served
+	mu       sync.Mutex
+	served   []served
+	refusals []refusal
 }
 
 func startLoad(ctx context.Context, w *world, record *lincheck.File, rng *rand.Rand) (*load, error) {

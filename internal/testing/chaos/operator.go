@@ -29,8 +29,8 @@ const (
 // scrub passes over all files every two seconds.
 var settings = [][2]string{{"dead-after", "12s"}, {"log-retention", "1MiB"}, {"scrub-rate", "128MiB"}}
 
-// found starts the first nodes, and returns when every range has three voters.
-func (r *run) found(ctx context.Context) error {
+// bootstrap starts the first nodes, and returns when every range has three voters.
+func (r *run) bootstrap(ctx context.Context) error {
 	first := make([]slot, firstNodes)
 	for i := range first {
 		first[i] = slot(i)

@@ -15,6 +15,7 @@ const (
 	Linearizable Promise = "each key's history is linearizable, and none expires early or comes back"
 	Available    Promise = "a range that can reach its majorities answers in time"
 	Refuses      Promise = "a range that cannot refuses with a retryable error"
+	StepsDown    Promise = "a leader that cannot reach its majorities steps down"
 	Sheds        Promise = "overload alone ends no write as unknown"
 	Fenced       Promise = "no removed replica leads or serves, and no replica ID comes back"
 	Heals        Promise = "when faults stop, load evens out and all replicas are equal"
@@ -25,7 +26,7 @@ const (
 )
 
 // Promises lists those that every run checks.
-var Promises = []Promise{Durable, Linearizable, Expires, Available, Refuses, Sheds, Fenced, Heals, Truthful, Survives}
+var Promises = []Promise{Durable, Linearizable, Expires, Available, Refuses, StepsDown, Sheds, Fenced, Heals, Truthful, Survives}
 
 // A Violation is one breach of a promise, at times counted from the run's start.
 type Violation struct {
@@ -49,7 +50,8 @@ type Result struct {
 	Faults, Ranges, Moves         int
 	Elections, JointElections     int
 	Answered, NotApplied, Unknown int
-	DirectReads, HopelessRequests int
+	DirectReads, WithoutMajority  int
+	CutOffRefusals, SurgeWrites   int
 	ExpiredKeys                   int
 	LongSilences, HealthyStatuses int
 	LongestSilenceDespiteMajority time.Duration
@@ -60,7 +62,8 @@ func (r Result) String() string {
 	fmt.Fprintf(&b, "Seed %d: %d faults, %d ranges, %d moves, %d elections (%d in a joint configuration).\n",
 		r.Seed, r.Faults, r.Ranges, r.Moves, r.Elections, r.JointElections)
 	fmt.Fprintf(&b, "Requests: %d answered, %d not applied, %d unknown; %d read straight from a node, %d judged without a majority.\n",
-		r.Answered, r.NotApplied, r.Unknown, r.DirectReads, r.HopelessRequests)
+		r.Answered, r.NotApplied, r.Unknown, r.DirectReads, r.WithoutMajority)
+	fmt.Fprintf(&b, "Refusals by a replica that was cut off from its majority: %d. Writes in a surge with no other fault: %d.\n", r.CutOffRefusals, r.SurgeWrites)
 	fmt.Fprintf(&b, "Keys that were seen to expire: %d.\n", r.ExpiredKeys)
 	fmt.Fprintf(&b, "Status said healthy %d times, which were held against %d silences of over %v.\n", r.HealthyStatuses, r.LongSilences, noticeWithin)
 	fmt.Fprintf(&b, "The longest that a range with a majority was silent: %.1fs.\n\n", r.LongestSilenceDespiteMajority.Seconds())
@@ -71,7 +74,26 @@ func (r Result) String() string {
 	return b.String()
 }
 
-// Verdicts says of each promise whether it was kept.
+// judged reports whether the check of p had anything to judge.
+func (r Result) judged(p Promise) bool {
+	switch p {
+	case Expires:
+		return r.ExpiredKeys > 0
+	case Refuses:
+		return r.WithoutMajority > 0
+	case StepsDown:
+		return r.CutOffRefusals > 0
+	case Sheds:
+		return r.SurgeWrites > 0
+	case Fenced:
+		return r.Moves > 0 && r.Elections > 0 && r.DirectReads > 0
+	case Truthful:
+		return r.LongSilences > 0 && r.HealthyStatuses > 0
+	}
+	return r.Answered > 0
+}
+
+// Verdicts says of each promise whether it was kept, or that the run did not try it.
 func (r Result) Verdicts(promises ...Promise) string {
 	var b strings.Builder
 	for _, p := range promises {
@@ -81,7 +103,10 @@ func (r Result) Verdicts(promises ...Promise) string {
 				broken = append(broken, v)
 			}
 		}
-		if len(broken) == 0 {
+		if len(broken) == 0 && !r.judged(p) {
+			fmt.Fprintf(&b, "-     %s (not tried)\n", p)
+			continue
+		} else if len(broken) == 0 {
 			fmt.Fprintf(&b, "ok    %s\n", p)
 			continue
 		}

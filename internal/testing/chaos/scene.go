@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"slices"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -123,18 +124,17 @@ func (s *scene) linkedToAll(a slot, others []slot) bool {
 	return true
 }
 
-// mayAnswer reports whether any replica of d could hear from its majorities. A
-// node that the scene does not know is given the benefit of the doubt.
+// mayAnswer reports whether any replica of d could hear from its majorities.
 func (s *scene) mayAnswer(d *ranges.Descriptor) bool {
+	return slices.ContainsFunc(d.Replicas, func(r ranges.Replica) bool { return s.mayLead(s.slotOf(r.Node), d) })
+}
+
+// mayLead reports whether the node in slot a could hear from d's majorities. A
+// node that the scene does not know is given the benefit of the doubt.
+func (s *scene) mayLead(a slot, d *ranges.Descriptor) bool {
 	awake := func(at slot) bool { return at == noSlot || (s.nodes[at].running && !s.nodes[at].paused) }
-	for _, leader := range d.Replicas {
-		a := s.slotOf(leader.Node)
-		if awake(a) && d.Quorum(func(r ranges.Replica) bool {
-			b := s.slotOf(r.Node)
-			return awake(b) && (a == noSlot || b == noSlot || s.linked(a, b))
-		}) {
-			return true
-		}
-	}
-	return false
+	return awake(a) && d.Quorum(func(r ranges.Replica) bool {
+		b := s.slotOf(r.Node)
+		return awake(b) && (a == noSlot || b == noSlot || s.linked(a, b))
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -30,8 +31,10 @@ type surge struct {
 
 func absentKey() string { return register(rand.IntN(registers)) + "?" }
 
-func (r *run) surge(ctx context.Context, rng *rand.Rand) error {
-	d, began, before := spell(rng), r.now(), r.scene()
+func (r *run) surge(ctx context.Context, rng *rand.Rand) error { return r.surgeFor(ctx, spell(rng)) }
+
+func (r *run) surgeFor(ctx context.Context, d time.Duration) error {
+	began, before := r.now(), r.scene()
 	r.note("a surge for %.1fs", d.Seconds())
 	c, err := client.Dial(ctx, r.cluster.Addrs())
 	if err != nil {
@@ -61,7 +64,11 @@ func (r *run) surge(ctx context.Context, rng *rand.Rand) error {
 		r.violate(Linearizable, began, "%d writes found a key that was never written", n)
 	}
 	unsound := before.where(func(c condition) bool { return c.member && (!c.sound() || c.cutOff || c.leaving) })
-	if n := s.unknown.Load(); n > 0 && len(unsound) == 0 && r.scene() == before {
+	if len(unsound) > 0 || r.scene() != before {
+		return err
+	}
+	r.result.SurgeWrites += int(s.answered.Load() + s.refused.Load() + s.unknown.Load())
+	if n := s.unknown.Load(); n > 0 {
 		r.violate(Sheds, began, "%d writes ended as unknown, with no fault but the surge", n)
 	}
 	return err

@@ -41,14 +41,14 @@ type served struct {
 // A trace is the history of every range's membership and leadership, put
 // together from what each replica reports.
 type trace struct {
-	*journal
+	*runLog
 	mu        sync.Mutex
 	versions  map[ranges.RangeID][]rangeVersion // By generation.
 	elections []election
 }
 
-func newTrace(j *journal) *trace {
-	return &trace{journal: j, versions: map[ranges.RangeID][]rangeVersion{}}
+func newTrace(j *runLog) *trace {
+	return &trace{runLog: j, versions: map[ranges.RangeID][]rangeVersion{}}
 }
 
 func (t *trace) add(r faultinject.Report) {

@@ -32,7 +32,7 @@ const (
 // A world is the cluster, and the history of what has been done to it. Only one
 // goroutine starts and stops nodes; any may look at the scene.
 type world struct {
-	*journal
+	*runLog
 	cluster *localcluster.Cluster
 	nodes   []*localcluster.Node
 	proxies []*faultinject.Proxy
@@ -51,8 +51,8 @@ type world struct {
 }
 
 func newWorld(opts Options, dir string) (w *world, err error) {
-	w = &world{journal: &journal{began: time.Now(), out: cmp.Or(opts.Log, io.Discard)}, beganOld: opts.UpgradeFrom != ""}
-	w.trace = newTrace(w.journal)
+	w = &world{runLog: &runLog{began: time.Now(), out: cmp.Or(opts.Log, io.Discard)}, beganOld: opts.UpgradeFrom != ""}
+	w.trace = newTrace(w.runLog)
 	w.current.Store(new(scene))
 	w.cluster, err = localcluster.New(localcluster.Options{
 		Binary: opts.Binary, Dir: dir, Nodes: slots, Flags: append([]string{"--memory", "256MiB"}, opts.Flags...),

@@ -276,7 +276,7 @@ func TestBadBackupIsRefusedBeforeAnythingIsWritten(t *testing.T) {
 
 	c.run("set", "move-rate", "10KB")
 	interrupted := c.inBackground("backup", "--to", url)
-	eventually(t, func() error { _, err := os.Stat(filepath.Join(dir, archive.MarkerName)); return err })
+	eventually(t, func() error { _, err := os.Stat(filepath.Join(dir, archive.UnfinishedName)); return err })
 	interrupted.kill()
 	c.run("set", "move-rate", "auto")
 	refused("incomplete")

@@ -225,3 +225,28 @@ func TestADiskThatFilledAloneGetsItsSpaceBack(t *testing.T) {
 	eventually(t, isFull(0))
 	c.sound()
 }
+
+// Storage writes no file in the last quarter of the reserve, so it needs the room of the log.
+func TestANodeDeepInItsReserveFreesWhatIsDeleted(t *testing.T) {
+	const keys, valueBytes = 600, 256 << 10
+	c := start(t, localcluster.Options{Flags: []string{"--memory", "512MiB"}, Prepare: smallDisks(t, 2)})
+	n, db := c.Nodes()[2], c.dial(c.Nodes()...)
+	c.putRandom(keys, valueBytes)
+	c.sound()
+	c.leaveFree(n, 40)
+	for i := range keys {
+		check(t, db.Delete(testContext(t), fmt.Appendf(nil, "zz%d", i)))
+	}
+	eventually(t, func() error {
+		if data := dataBytes(n); data > keys*valueBytes/4 {
+			return fmt.Errorf("%d MiB of data are left, and %d MiB are free", data>>20, freeBytes(n)>>20)
+		}
+		return nil
+	})
+	if metric(t, n, "drover_disk_full") != 1 {
+		t.Errorf("with %d MiB free, the node takes writes into the room that its log has lent", freeBytes(n)>>20)
+	}
+	check(t, os.Remove(filepath.Join(filepath.Dir(n.Dir), "ballast")))
+	c.putRandom(1, valueBytes)
+	c.sound()
+}

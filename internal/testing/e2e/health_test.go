@@ -145,6 +145,32 @@ func TestARangeThatCommitsNothingIsUnavailable(t *testing.T) {
 	l.finish()
 }
 
+// Every node answers, and so does each leader that the range map names.
+func TestWithNoPlannerARangeThatCommitsNothingIsUnavailable(t *testing.T) {
+	c := startFaulty(t, 3)
+	l := c.load()
+	planner := c.ByID(c.status().Planner)
+	for _, proxy := range c.proxies {
+		proxy.LoseAppends(true)
+	}
+	planner.Kill()
+	check(t, planner.Start())
+	eventually(t, func() error {
+		s := c.status()
+		if s.Planner != 0 || s.Unavailable <= loadRanges || slices.ContainsFunc(s.Nodes, func(n api.Node) bool { return n.State != api.Live }) {
+			return fmt.Errorf("no range takes writes, and the status is %+v", s)
+		}
+		if listed := c.ranges("--unavailable"); len(listed) != loadRanges {
+			return fmt.Errorf("no range takes writes, and %d are listed as unavailable", len(listed))
+		}
+		return nil
+	})
+	for _, proxy := range c.proxies {
+		proxy.LoseAppends(false)
+	}
+	l.finish()
+}
+
 func TestANodeThatCannotServeSaysSo(t *testing.T) {
 	for reason, sicken := range map[string]func(*faultyCluster, *localcluster.Node) func(){
 		"disk has stalled": (*faultyCluster).stopDisk,

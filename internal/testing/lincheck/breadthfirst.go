@@ -94,10 +94,8 @@ func (m *model) advance(ctx context.Context, from []keyState, ops []*Op) (states
 	return states, true
 }
 
-// A frontier gathers the positions that have placed equally many operations.
-//
-// Invariant: the states of each position have one register, and no two positions
-// have both the same register and the same operations open.
+// A frontier gathers the positions that have placed equally many operations. It sorts
+// their states into one position for each register and set of open operations.
 type frontier struct {
 	number    map[*Op]uint64
 	positions []*position

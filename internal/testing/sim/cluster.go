@@ -61,7 +61,7 @@ type moment struct {
 	leader bool // The node leads the range.
 }
 
-// newCluster starts the profile's nodes, with both founding ranges on the first few.
+// newCluster starts the profile's nodes, with both initial ranges on the first few.
 func newCluster(d dice, p profile, trace io.Writer) *cluster {
 	c := &cluster{dice: d, profile: p, trace: trace, counts: Counts{}, nextRange: ranges.FirstRange + 1}
 	c.net.c = c

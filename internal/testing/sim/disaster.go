@@ -60,7 +60,7 @@ func (d *disaster) play() {
 
 	report := d.recoverUntilDone()
 	c.net.intercept = nil
-	c.tracef("RECOVERED %+v", report)
+	c.tracef("RECOVERED without %v: %+v", report.Lost, report.Spans)
 	c.runFor(2 * time.Second)
 	stopOperator()
 	c.resumePlanning(c.profile.deadAfter)

@@ -17,6 +17,7 @@ type pipeline struct {
 	*client
 	key      []byte
 	chain    chain.Chain
+	numbered map[wire.WriteID]*piped
 	commands []*piped // All that were ever pushed, in order.
 	arrivals uint64
 
@@ -73,6 +74,7 @@ func (pl *pipeline) flush() {
 
 // advance sends what it can. If the head needs a node, it chooses one after a wait.
 func (pl *pipeline) advance(wait time.Duration) {
+	must(pl.chain.CheckInvariants())
 	switch {
 	case pl.routing:
 	case pl.chain.NeedsRoute():
@@ -110,6 +112,8 @@ func (pl *pipeline) send(op *piped) {
 	c, req := pl.c, new(wire.Request)
 	attempt := pl.chain.Send(req, clock.Time(c.now), func() wire.WriteID { return wire.WriteID{Session: wire.SessionID(c.Uint64())} })
 	op.attempts++
+	must(pl.chain.CheckInvariants())
+	pl.checkNumber(req.ID, op)
 	if op.req.Op.Writes() && !slices.Contains(op.ids, req.ID) {
 		op.ids, op.req.ID, op.req.Range = append(op.ids, req.ID), req.ID, req.Range
 	}
@@ -139,6 +143,17 @@ func (pl *pipeline) send(op *piped) {
 			pl.hear(attempt, resp)
 		}
 	})
+}
+
+// checkNumber checks that the chain gives no number of a session to two commands.
+func (pl *pipeline) checkNumber(id wire.WriteID, op *piped) {
+	if other := pl.numbered[id]; other != nil && other != op && id != (wire.WriteID{}) {
+		pl.c.violated(Invariant, "a chain gives %+v to two commands", id)
+	}
+	if pl.numbered == nil {
+		pl.numbered = map[wire.WriteID]*piped{}
+	}
+	pl.numbered[id] = op
 }
 
 func (pl *pipeline) hear(attempt chain.Attempt, resp wire.Response) {

@@ -120,7 +120,14 @@ func TestASlowNodeSharesItsLeadersEqually(t *testing.T) {
 	for _, r := range s.ledger.all[1:] {
 		s.run(fmt.Sprintf("lead %v n%d", r.id, 1+r.id%2))
 	}
-	leaders := func(id ranges.NodeID) int { return s.node(id).process.store.Stats().Leaders }
+	// leaders leaves out the system range, which a slow node keeps: see the script slow_planner_stays.
+	leaders := func(id ranges.NodeID) int {
+		store := s.node(id).process.store
+		if _, plans := store.Leads(ranges.SystemRange); plans {
+			return store.Stats().Leaders - 1
+		}
+		return store.Stats().Leaders
+	}
 	had, second, third := leaders(1), leaders(2), leaders(3)
 	s.run("starve n1 percent=50 work=10us\nload k kib=0\nwait 5s")
 	toSecond, toThird := leaders(2)-second, leaders(3)-third

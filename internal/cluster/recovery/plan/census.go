@@ -12,19 +12,19 @@ import (
 
 // A Census is what the nodes that answer know of the cluster's stores.
 type Census struct {
-	Members *membership.List // The newest that any of them has.
-	Named   []ranges.NodeID  // In their descriptors.
+	Members *membership.List // The newest member list that any of them has.
+	Named   []ranges.NodeID  // The stores that appear in their descriptors, whether or not the operator names them as lost.
 	Answer  []ranges.NodeID  // The stores that any of them has reached.
 	Retired []ranges.NodeID  // The stores that their own nodes have given up, perhaps unknown to Members.
-	Bar     ranges.Bar       // The latest that any of them has.
+	Bar     ranges.Bar       // The latest bar that any of them has.
 }
 
-// Sort returns the survivors, and the lost stores that the member list has not yet given up, both in
+// Classify returns the survivors, and the lost stores that the member list has not yet given up, both in
 // order. The operator has named some stores as lost, each by its ID or by an address.
 //
 // Every store that could hold a voter must either answer or be named. One that is merely cut off
 // would otherwise go on serving the keys that are rebuilt.
-func Sort(c Census, named []api.NodeName) (survivors, lost []ranges.NodeID, err error) {
+func Classify(c Census, named []api.NodeName) (survivors, lost []ranges.NodeID, err error) {
 	for _, name := range named {
 		ids, err := c.resolve(name)
 		if err != nil {

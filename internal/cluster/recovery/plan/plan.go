@@ -1,7 +1,7 @@
 // Package plan makes the choices of `drover recover`. Each is a pure function of what the surviving
 // nodes have said:
 //
-//   - Sort tells survivors from lost stores, or says why a recovery must not begin.
+//   - Classify tells survivors from lost stores, or says why a recovery must not begin.
 //   - Choose picks the copy from which each dead key is rebuilt.
 //   - Replay picks the log entries that bring a copy up to date.
 //
@@ -38,8 +38,9 @@ type Copy struct {
 	Unreadable ranges.Spans
 }
 
-// compare puts first the copy that has applied more of the history of a key that both hold. The
-// generation rises along that history, through splits and recoveries. The copies' logs play no part:
+// compare puts first the copy that has applied more of the history of a key that both hold. The descriptor's
+// generation comes first, because it rises along that history through splits and recoveries, which start
+// new logs. The applied index comes next. The copies' logs play no part:
 // the longest log may end in entries that never committed, and Replay draws on all of them anyway.
 func (c *Copy) compare(other *Copy) int {
 	return cmp.Or(

@@ -166,7 +166,7 @@ func TestSort(t *testing.T) {
 		"barred, and back":                     {Census{Answer: ids{1, 2, 7}, Bar: ranges.Bar{Survivors: ids{1, 7}, Below: 8}}, nil, "cannot give up n2"},
 	} {
 		c.Members = list
-		survivors, lost, err := Sort(c.Census, c.named)
+		survivors, lost, err := Classify(c.Census, c.named)
 		got := fmt.Sprint(survivors, lost)
 		if err != nil {
 			got = err.Error()

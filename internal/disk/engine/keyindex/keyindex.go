@@ -3,6 +3,9 @@
 // A cache of rows cannot say what follows a key, nor that a key which it has never been
 // asked for is missing. With this index a short scan, and a Get of a missing key, need not
 // search every level of the store. It takes about as much memory as its keys do.
+//
+// The index only knows what it is told. Its one writer must Note every key that appears or
+// disappears, and Forget any span that changes in another way.
 package keyindex
 
 import (
@@ -87,6 +90,7 @@ func (p *Page) toggled(i int, key []byte, present bool) *Page {
 // An Index is a set of pages. Any goroutine may use it, but only one may call Note and Forget.
 //
 // Invariant: the pages are in order and do not overlap, and together cost at most limit.
+// TestAPageIsNeverWrong checks it.
 type Index struct {
 	limit int64
 

@@ -120,6 +120,26 @@ func TestInASalvageABadSectorFailsOnlyItsOwnBlock(t *testing.T) {
 	}
 }
 
+// checkInvariants must be given all the files of the pool.
+func checkInvariants(t *testing.T, pool *Pool, files []vfs.File) {
+	t.Helper()
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	buffers, bytes := 0, int64(0)
+	for _, f := range files {
+		for _, r := range f.(*file).runs {
+			if listed := r.place != nil && r.place.Value == r; listed != (r.buffer != nil) {
+				t.Errorf("a run is listed: %v, but has a buffer: %v", listed, !listed)
+			} else if listed {
+				buffers, bytes = buffers+1, bytes+int64(cap(*r.buffer))
+			}
+		}
+	}
+	if buffers != pool.buffered.Len() || bytes != pool.bytes || bytes > pool.limit {
+		t.Errorf("%d buffers hold %d bytes; the pool counts %d and %d, and may hold %d", buffers, bytes, pool.buffered.Len(), pool.bytes, pool.limit)
+	}
+}
+
 func TestAnyReadsGetTheRightBytesWithinTheLimit(t *testing.T) {
 	var d disk
 	pool := NewPool(300 << 10)
@@ -133,11 +153,7 @@ func TestAnyReadsGetTheRightBytesWithinTheLimit(t *testing.T) {
 				offset = min(max(offset+rng.IntN(6000)-2000, 0)%len(content), len(content)-length)
 				read(t, files[seed%len(files)], offset, length)
 				offset += rng.IntN(2) * length
-				pool.mu.Lock()
-				if pool.bytes > pool.limit {
-					t.Errorf("the pool holds %d bytes", pool.bytes)
-				}
-				pool.mu.Unlock()
+				checkInvariants(t, pool, files)
 			}
 		})
 	}

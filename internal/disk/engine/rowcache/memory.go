@@ -5,18 +5,12 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/drover-kv/drover/internal/base/hugepage"
 )
 
-// hugePage is the size of the pages that a memory asks for.
-const hugePage = 2 << 20
-
 // A memory is address space outside Go's heap, which gets its pages a little before
-// they are needed.
-//
-// Lookups land all over it, and with small pages each of them also misses the
-// processor's table of pages. But the first touch of a huge page can take milliseconds,
-// which must not pass while a stripe is locked. So a page may be huge only once a
-// goroutine that holds no lock has been told to touch it.
+// they are needed, from a goroutine that holds no stripe's lock. See package hugepage.
 type memory struct {
 	bytes     []byte
 	preparing sync.WaitGroup
@@ -29,17 +23,17 @@ func (m *memory) reserve(size int) (err error) {
 
 // prepare has the kernel back part with pages, in the background.
 func (m *memory) prepare(part []byte) {
-	m.preparing.Go(func() { populate(part) })
+	m.preparing.Go(func() { hugepage.Populate(part) })
 }
 
 // prepareAhead is told that size bytes are about to be written at ring[at], for the first
 // time. If they pass the middle of a huge page, it prepares the next. So a cache with
 // little in it takes little memory.
 func (m *memory) prepareAhead(ring []byte, at, size int) {
-	intoPage := int((uintptr(unsafe.Pointer(&ring[0])) + uintptr(at)) % hugePage)
-	next := at - intoPage + hugePage
-	if intoPage < hugePage/2 && intoPage+size >= hugePage/2 && next < len(ring) {
-		m.prepare(ring[next:min(next+hugePage, len(ring))])
+	intoPage := int((uintptr(unsafe.Pointer(&ring[0])) + uintptr(at)) % hugepage.Bytes)
+	next := at - intoPage + hugepage.Bytes
+	if intoPage < hugepage.Bytes/2 && intoPage+size >= hugepage.Bytes/2 && next < len(ring) {
+		m.prepare(ring[next:min(next+hugepage.Bytes, len(ring))])
 	}
 }
 

@@ -79,7 +79,10 @@ type slot uint64
 // A bucket is the slots of one cache line.
 type bucket [8]slot
 
-// Invariant: a key is in at most one slot whose row has not been overwritten.
+// A stripe is one independent part of a Cache.
+//
+// Invariant: a key is in at most one slot whose row has not been overwritten. The tests'
+// checkInvariant checks it.
 type stripe struct {
 	mu    sync.Mutex
 	index []bucket

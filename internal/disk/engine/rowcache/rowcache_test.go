@@ -51,9 +51,33 @@ func TestAResizedStripeHoldsOnlyItsNewSize(t *testing.T) {
 	}
 }
 
+func checkInvariant(t *testing.T, c *Cache) {
+	t.Helper()
+	seen := map[string]bool{}
+	for i := range c.stripes {
+		s := &c.stripes[i]
+		for _, slots := range s.index {
+			for _, candidate := range slots {
+				if s.age(candidate) > s.lap.Load() {
+					continue
+				}
+				row := s.rowAt(candidate)
+				spaceAndKey := string(row[spaceAt:sinceAt]) + string(row[headerBytes:][:field(row, keyLengthAt)])
+				if seen[spaceAndKey] {
+					t.Fatalf("%q is in two slots", spaceAndKey)
+				}
+				seen[spaceAndKey] = true
+			}
+		}
+	}
+}
+
 func TestAHitIsAlwaysTheLatestValue(t *testing.T) {
 	c, rng, latest, hits := open(t), rand.New(rand.NewPCG(1, 2)), map[int]Row{}, 0
 	for i := range 300_000 {
+		if i%10_000 == 0 {
+			checkInvariant(t, c)
+		}
 		n := rng.IntN(1 + rng.IntN(20_000))
 		key := KeyOf(uint32(n%2), fmt.Append(nil, n/2))
 		switch rng.IntN(8) {

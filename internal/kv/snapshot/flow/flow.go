@@ -83,8 +83,8 @@ func (c *Control) Accept(o wire.Offer, load float64, room ranges.Room, granted f
 	return &Intake{slot: c.receiving.Request(o.Priority, o.Bytes, granted)}, nil
 }
 
-// Counted reports whether o has to wait for Starts. A range that lacks a replica matters
-// more than latency, and an operator who sets a rate expects to get it.
+// Counted reports whether o has to wait for Starts. A repair does not, since a range that lacks a replica
+// matters more than latency. Nor does any offer while an operator has set a rate, and expects to get it.
 func (c *Control) Counted(o wire.Offer) bool {
 	return o.Priority < ranges.Repair && !math.IsInf(c.controller.Pace().Snapshots, 1)
 }

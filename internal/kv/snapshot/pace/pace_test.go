@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -179,6 +180,21 @@ func TestMeterReportsTheMedian(t *testing.T) {
 		m.Observe(Sync, middle) // Too few to say anything.
 		if got := m.Take(); got[Transit] < middle || got[Transit] > middle+middle/16 || got[Sync] != 0 {
 			t.Errorf("%v for %v", got, middle)
+		}
+	}
+}
+
+func TestNoWindowsTakeThePaceOutOfItsBounds(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	anyScale := func() int64 { return rng.Int64N(1 << rng.IntN(32)) }
+	for range 1000 {
+		c := Controller{fixed: Rate(anyScale() * rng.Int64N(2))}
+		least, most := min(Floor, cmp.Or(c.fixed, Floor)), max(idleSpeed*Steady, c.fixed)
+		w := Window{Health: engine.Health{BacklogBytes: anyScale()}, Load: float64(anyScale()) / 1e6}
+		w.Delays[Sync], w.Delays[Transit] = time.Duration(anyScale()), time.Duration(anyScale())
+		for range 2 * memory {
+			c.Step(w)
+			within(t, "the pace", c.Pace().Bytes, least, most)
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/net/transport"
 )
 
@@ -66,11 +67,13 @@ type outcome struct {
 
 type node struct {
 	*Cluster
-	id     ranges.NodeID
-	addr   string
-	server *transport.Server
-	paused bool
-	frozen []ranges.Route // If set, it is cut off, and this is all that it knows.
+	id        ranges.NodeID
+	addr      string
+	server    *transport.Server
+	paused    bool
+	congested bool
+	all, late admission.Cost // What it says that it has served.
+	frozen    []ranges.Route // If set, it is cut off, and this is all that it knows.
 }
 
 // New starts nodes 1 to n, and stops them when the test ends.
@@ -104,7 +107,7 @@ func (c *Cluster) Start(id ranges.NodeID) {
 		c.t.Fatal(err)
 	}
 	n := &node{Cluster: c, id: id, addr: l.Addr().String(), server: transport.NewServer(l, nil, nil, nil)}
-	n.server.Activate(transport.Services{Self: transport.Identity{Cluster: 7, Node: id}, Clients: n})
+	n.server.Activate(transport.Services{Self: transport.Identity{Cluster: 7, Node: id}, Clients: n, Served: n.served})
 	c.locked(func() { c.nodes[id] = n })
 	c.t.Cleanup(func() {
 		c.Pause(id, false)
@@ -123,6 +126,19 @@ func (c *Cluster) Kill(id ranges.NodeID) {
 func (c *Cluster) Pause(id ranges.NodeID, paused bool) {
 	c.locked(func() { c.nodes[id].paused = paused })
 	c.resumed.Broadcast()
+}
+
+// Congest makes a node say that all its calls are late, so that it takes credit away.
+func (c *Cluster) Congest(id ranges.NodeID) { c.locked(func() { c.nodes[id].congested = true }) }
+
+func (n *node) served() (all, late admission.Cost) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.all++
+	if n.congested {
+		n.late++
+	}
+	return n.all, n.late
 }
 
 // CutOff parts a node from the others, but not from clients. It learns nothing more.

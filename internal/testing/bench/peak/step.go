@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/drover-kv/drover/internal/base/clock"
 )
 
 // giveUp is how long requests may go on after their step.
@@ -59,8 +61,8 @@ type sample struct {
 }
 
 func (d *driver) sampleAfter(ctx context.Context, wait time.Duration) (sample, error) {
-	if err := sleep(ctx, wait); err != nil {
-		return sample{}, err
+	if !clock.Sleep(ctx, wait) {
+		return sample{}, ctx.Err()
 	}
 	servers, err := d.CPUSeconds(ctx)
 	var usage syscall.Rusage
@@ -136,13 +138,4 @@ func (c *crowd) latencies() *hdrhistogram.Histogram {
 		sum.Merge(c.shards[i].micros)
 	}
 	return sum
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

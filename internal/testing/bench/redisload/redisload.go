@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/drover-kv/drover/internal/base/wake"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/rawio"
 	"github.com/drover-kv/drover/internal/routing/router"
@@ -88,7 +89,7 @@ func (p *Pool) Add(ctx context.Context, addr string) error {
 			if err != nil {
 				return err
 			}
-			c := &conn{socket: rawio.Wrap(socket), wake: make(chan struct{}, 1), replies: make(chan awaited, p.depth)}
+			c := &conn{socket: rawio.Wrap(socket), wake: wake.NewSignal(), replies: make(chan awaited, p.depth)}
 			go c.writeLoop()
 			go c.readLoop()
 			set.Store(new(append(slices.Clone(*set.Load()), c)))
@@ -134,13 +135,11 @@ type awaited struct {
 	done     func(wire.Response, error)
 }
 
-// A conn is one pipeline.
-//
-// Invariant: replies is in the order of the commands. It and wake are closed when
-// broken is set.
+// A conn is one pipeline. Its replies are awaited in the order of its commands. fail closes
+// replies and wake as it sets broken, so a sender must look at broken first.
 type conn struct {
 	socket  net.Conn
-	wake    chan struct{}
+	wake    wake.Signal
 	replies chan awaited
 
 	gathering atomic.Bool // unsent has commands, and room for more.
@@ -172,10 +171,7 @@ func (c *conn) send(req *wire.Request, a awaited) error {
 	c.unsent = appendCommand(c.unsent, req)
 	c.commands++
 	c.gathering.Store(c.commands < maxGathered)
-	select {
-	case c.wake <- struct{}{}:
-	default:
-	}
+	c.wake.Raise()
 	return nil
 }
 

@@ -20,21 +20,21 @@ import (
 // attempt from an unknown session that dates from before what it has forgotten.
 
 const (
-	// longRecall is how long a range remembers an idle session. It covers a client's
+	// longRetention is how long a range remembers an idle session. It covers a client's
 	// retries, and the margins for drift that each node on their way adds to their age.
-	longRecall = wire.RetryWindow + 8*time.Second
+	longRetention = wire.RetryWindow + 8*time.Second
 
-	// shortRecall replaces it while the node of any replica has too many sessions.
+	// shortRetention replaces it while the node of any replica has too many sessions.
 	// It still covers an election.
-	shortRecall = 5 * time.Second
+	shortRetention = 5 * time.Second
 )
 
-func (r *Replica) recall() time.Duration {
+func (r *Replica) retention() time.Duration {
 	short := func(f follower) bool { return f.peer.Live() && f.peer.OverSessionBudget() }
 	if r.env.OverSessionBudget || slices.ContainsFunc(r.lead.followers, short) {
-		return shortRecall
+		return shortRetention
 	}
-	return longRecall
+	return longRetention
 }
 
 // age returns no less than the real time from req.Since until now.
@@ -68,18 +68,18 @@ func (r *Replica) noteClocked() {
 //
 // It comes after the leader's other duties. While those have an earlier alarm, it sets none.
 func (r *Replica) forgetIfIdle() {
-	if r.sessionBytes > 0 && r.state.Applied == r.lead.last && r.due(r.clockedAt.Add(clock.AtMost(r.recall()))) {
-		r.proposeTick()
+	if r.sessionBytes > 0 && r.state.Applied == r.lead.last && r.due(r.clockedAt.Add(clock.AtMost(r.retention()))) {
+		r.proposeClockEntry()
 	}
 }
 
-// proposeTick proposes an entry that only advances the range's clock.
-func (r *Replica) proposeTick() {
+// proposeClockEntry proposes an entry that only advances the range's clock.
+func (r *Replica) proposeClockEntry() {
 	r.propose(statemachine.AppendWrites(nil, r.timing(r.env.Now()), nil, nil, nil))
 }
 
 func (r *Replica) timing(now clock.Time) statemachine.Timing {
-	return statemachine.Timing{Elapsed: r.takeElapsed(now), Recall: r.recall()}
+	return statemachine.Timing{Elapsed: r.takeElapsed(now), Retention: r.retention()}
 }
 
 // countSessions sets this replica's share of Shared.SessionBytes.

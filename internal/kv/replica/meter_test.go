@@ -1,0 +1,42 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+)
+
+func TestMeter(t *testing.T) {
+	for _, c := range []struct {
+		name       string
+		writesPerS []int64 // In each period. A negative number stands for a split into that many parts.
+		want       float64
+		changed    bool // Since the first period, which is reported.
+	}{
+		{"the first period gives the rate", []int64{90}, 90, false},
+		{"a later period has a third of the weight", []int64{90, 180}, 120, true},
+		{"noise is not reported", []int64{90, 120}, 100, false},
+		{"the parts of a split are guessed to be equally busy", []int64{90, -3}, 30, true},
+		{"the next period replaces that guess", []int64{90, -3, 84}, 84, false},
+		{"a range without requests goes idle", []int64{1, 0, 0, 0, 0, 0, 0}, 0, true},
+	} {
+		var m meter
+		now := clock.Time(1)
+		for i, perS := range c.writesPerS {
+			if perS < 0 {
+				m.divide(now, int(-perS))
+				continue
+			}
+			m.writes = perS * int64(meterPeriod.Seconds())
+			m.wake(now, new(traffic))
+			now = m.periodEnd()
+			m.endPeriod(now, 0)
+			if i == 0 {
+				m.reported = m.now
+			}
+		}
+		if m.now.writesPerS != c.want || m.changed() != c.changed || m.idle() != (c.want == 0) {
+			t.Errorf("%s: the rate is %v, changed is %v and idle is %v", c.name, m.now.writesPerS, m.changed(), m.idle())
+		}
+	}
+}
