@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
@@ -25,6 +26,21 @@ import (
 const hangTimeout = 90 * time.Second
 
 func TestMain(m *testing.M) { localtest.Main(m) }
+
+// long, as a test's first line, leaves it out of a plain `go test`, which has ten minutes for
+// this package, also on two cores. It runs if -run selects it, as .ci/run does.
+func long(t *testing.T) {
+	t.Helper()
+	if flag.Lookup("test.run").Value.String() == "" {
+		t.Skip("runs in .ci/run, or if -run selects it")
+	}
+}
+
+// heavy is long, for a test that needs the machine to itself. .ci/run runs those one at a time.
+func heavy(t *testing.T) {
+	t.Helper()
+	long(t)
+}
 
 // A cluster is a local one whose every failure ends the test.
 type cluster struct {

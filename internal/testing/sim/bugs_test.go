@@ -86,7 +86,8 @@ func TestDeliberateBugs(t *testing.T) {
 		if caught := b.catches(binary, "^"+b.script+"$"); len(caught) > 0 {
 			t.Log(caught[0])
 		} else {
-			t.Errorf("%q does not report %s. These scripts do:\n%s", b.script, b.breaks, strings.Join(b.catches(binary, "."), "\n"))
+			output, err := exec.Command(binary, "-test.run=TestScripts/^"+b.script+"$").CombinedOutput()
+			t.Errorf("%q does not report %s. These scripts do:\n%s\nIt ends with %v:\n%s", b.script, b.breaks, strings.Join(b.catches(binary, "."), "\n"), err, output)
 		}
 	})
 }
@@ -121,6 +122,7 @@ func (b keptBug) apply(t *testing.T) (overlay string) {
 		must(os.WriteFile(copied, source, 0o644))
 		replace[original] = copied
 	}
+	b.checkAnchors(t, root)
 	apply := exec.Command("git", "apply", "-C1", "-")
 	apply.Dir, apply.Stdin = dir, strings.NewReader(b.patch)
 	if out, err := apply.CombinedOutput(); err != nil {
@@ -131,4 +133,32 @@ func (b keptBug) apply(t *testing.T) (overlay string) {
 	overlay = filepath.Join(dir, "overlay.json")
 	must(os.WriteFile(overlay, text, 0o644))
 	return overlay
+}
+
+// checkAnchors fails if a hunk fits in more than one place. Git drops context until a hunk
+// applies, down to one line on each side, and then takes whichever place is nearest.
+func (b keptBug) checkAnchors(t *testing.T, root string) {
+	for _, file := range strings.Split(b.patch, "\n+++ b/")[1:] {
+		file, _, _ = strings.Cut(file, "\n--- a/")
+		hunks := strings.Split(file, "\n@@")
+		source, err := os.ReadFile(filepath.Join(root, strings.TrimSpace(hunks[0])))
+		must(err)
+		for _, hunk := range hunks[1:] {
+			lines := strings.Split(strings.TrimSuffix(hunk, "\n"), "\n")[1:]
+			changed := func(line string) bool { return strings.HasPrefix(line, "+") || strings.HasPrefix(line, "-") }
+			from, to := slices.IndexFunc(lines, changed), len(lines)
+			for !changed(lines[to-1]) {
+				to--
+			}
+			anchor := "\n"
+			for _, line := range lines[max(0, from-1):min(len(lines), to+1)] {
+				if line == "" || line[0] == ' ' || line[0] == '-' {
+					anchor += line[min(1, len(line)):] + "\n"
+				}
+			}
+			if n := strings.Count(string(source), anchor); n > 1 {
+				t.Errorf("these lines are in %s %d times, so the patch may change the wrong ones:%s", hunks[0], n, anchor)
+			}
+		}
+	}
 }

@@ -1,0 +1,65 @@
+// Package knownbug lets the test of a bug that is still open run, and fail, without failing the build.
+package knownbug
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+const (
+	runningVariable = "DROVER_KNOWN_BUG"  // Set in the process that runs the test itself. Set it by hand to see the failure.
+	reportVariable  = "DROVER_KNOWN_BUGS" // A file that gets a line for each outcome.
+)
+
+// Expect says that the test fails because of the bug that journal/bug-NAME.md describes, with
+// output that matches the regular expression symptom. The test must begin with
+//
+//	if knownbug.Expect(t, "NAME", "SYMPTOM") {
+//		return
+//	}
+//
+// Expect runs the test in a process of its own, where it returns false. Any other failure
+// there fails the test. A pass is only reported, since some bugs do not show every time.
+func Expect(t *testing.T, name, symptom string) (done bool) {
+	t.Helper()
+	if os.Getenv(runningVariable) != "" {
+		return false
+	}
+	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
+	test := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run="+pattern, "-test.timeout="+flag.Lookup("test.timeout").Value.String())
+	test.Env = append(os.Environ(), runningVariable+"="+name)
+	output, err := test.CombinedOutput()
+	switch {
+	case err == nil && strings.Contains(string(output), "--- SKIP: "+t.Name()+" "):
+		t.Skipf("%s", output)
+	case err == nil:
+		report(t, "%s: %s PASSED. If the bug is fixed, take it off the list", name, t.Name())
+	case regexp.MustCompile(symptom).Match(output):
+		report(t, "%s: %s fails, as expected", name, t.Name())
+	default:
+		t.Errorf("the known bug %s shows as %q, but the test failed in another way: %v\n%s", name, symptom, err, output)
+	}
+	return true
+}
+
+func report(t *testing.T, format string, args ...any) {
+	t.Helper()
+	t.Logf("known bug "+format, args...)
+	path := os.Getenv(reportVariable)
+	if path == "" {
+		return
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	if _, err := fmt.Fprintf(file, format+"\n", args...); err != nil {
+		t.Fatal(err)
+	}
+}
