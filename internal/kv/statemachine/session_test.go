@@ -28,6 +28,7 @@ func (c *counter) send(req wire.Request, age time.Duration) (result Result) {
 	entry := AppendWrites(nil, Timing{Retention: testRetention}, []*wire.Request{&req}, func(*wire.Request) time.Duration { return age }, nil)
 	writes, _ := DecodeWrites(entry)
 	c.Write(writes, c.values, &engine.Batch{}, func(r Result) { result = r })
+	c.SaveProgress(&engine.Batch{})
 	c.checkInvariants()
 	return result
 }
@@ -42,7 +43,7 @@ func (c *counter) checkInvariants() {
 			chained, keptBytes = chained+1, keptBytes+sizeOf(kept)
 		}
 	}
-	if chained != len(ss.kept) || keptBytes != ss.keptBytes || ss.unsaved != 0 {
+	if chained != len(ss.kept) || keptBytes != ss.keptBytes || len(ss.unsaved) != 0 {
 		c.t.Fatalf("%d chained sessions keep %d bytes, but the range has %+v", chained, keptBytes, *ss)
 	}
 }
