@@ -717,3 +717,7 @@ But in the finale's surge, which took 12 s where it should take 5, 34 writes end
 they wait in their range's queue, and some run out of time there. A sleep in the dial gave the same failure three times of three. The test now makes one call before it starts, and passes with that sleep.
 
 An independent check found that the answer had been true, that the test was wrong, and that the new one is as strict. A connection that falls silent under extreme load could still break its assumption.
+
+## `drain_awaits_current_view` switches detours off
+The script cuts two links to keep two nodes' reports from the planner. That worked only because of [a bug](bug-broken-link-kills-a-sound-node.md). It now says `plan no-detours`, so the same reports are lost as before.
+Its faults, times and expected output are unchanged, and it still catches the kept bug `removed-on-old-news`.

@@ -114,7 +114,7 @@ func (c *Coordinator) noteOutage(now clock.Time, id ranges.RangeID, grace time.D
 // noteElection takes in a route from a range's own leader. If the range had no live leader
 // before, it stays unavailable until the new one has committed.
 func (c *Coordinator) noteElection(now clock.Time, route ranges.Route) {
-	if old, known := c.planner.Report(route.Desc.ID); c.warm && known && route.Term > old.Term && !c.live(old.Leader) {
+	if old, known := c.planner.Report(route.Desc.ID); c.warm && known && route.Term > old.Term && !c.leads(old.Leader) {
 		c.noteOutage(now, route.Desc.ID, 0)
 	}
 }

@@ -22,6 +22,8 @@ type network struct {
 	// puts it back.
 	intercept func(from, to ranges.NodeID, m *wire.Message, deliver func()) (taken bool)
 
+	noDetours bool // No node passes on another's calls, as in version 0.1.0.
+
 	lastTalk time.Duration // When anything but a heartbeat was last sent,
 	lastSaid wire.Message  // and what it was.
 }

@@ -1,0 +1,98 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+const callWho Method[None, ranges.NodeID] = "who"
+
+// A mesh is four nodes whose links can be broken.
+type mesh struct {
+	nodes  [5]*Node // By ID.
+	peers  [5]Peer
+	broken sync.Map // A pair of IDs, to whether a dial hangs or is refused.
+}
+
+func newMesh(t *testing.T) *mesh {
+	m := new(mesh)
+	for id := ranges.NodeID(1); id <= 4; id++ {
+		n := NewNode(func(ctx context.Context, addr string) (net.Conn, error) {
+			for _, to := range m.peers {
+				if hangs, broken := m.broken.Load([2]ranges.NodeID{id, to.Node}); broken && to.Addr == addr {
+					if hangs.(bool) {
+						<-ctx.Done()
+					}
+					return nil, errors.New("the link is broken")
+				}
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		})
+		n.Identify(7, id)
+		Handle(n, callWho, func(context.Context, None) (ranges.NodeID, error) { return id, nil })
+		n.UseDetours(Detours{
+			Probe: string(callWho), Peer: func(id ranges.NodeID) Peer { return m.peers[id] },
+			Via: func() []ranges.NodeID { return []ranges.NodeID{2, 3, 4} },
+		})
+		server := httptest.NewServer(n)
+		t.Cleanup(server.Close)
+		m.nodes[id], m.peers[id] = n, Peer{id, server.Listener.Addr().String()}
+	}
+	return m
+}
+
+// awaitWay calls n4 from n1 until that is answered by the given way.
+func (m *mesh) awaitWay(t *testing.T, via ranges.NodeID) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		m.nodes[1].Close() // Only a dial meets a broken link.
+		who, err := Call(t.Context(), m.nodes[1], m.peers[4], callWho, None{}, 5*time.Second)
+		w, _ := m.nodes[1].ways.Load(ranges.NodeID(4))
+		switch {
+		case err == nil && who != 4:
+			t.Fatalf("%v answered a call to n4", who)
+		case err == nil && w.(*way).via() == via:
+			return
+		case time.Now().After(deadline):
+			t.Fatalf("calls go through %v, and not %v: %v", w.(*way).via(), via, err)
+		}
+	}
+}
+
+func TestACallGoesRoundBrokenLinks(t *testing.T) {
+	for name, hangs := range map[string]bool{"dropped": true, "refused": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newMesh(t)
+			m.broken.Store([2]ranges.NodeID{1, 4}, hangs)
+			m.broken.Store([2]ranges.NodeID{1, 2}, hangs)
+			m.awaitWay(t, 3)
+			m.broken.Delete([2]ranges.NodeID{1, 2})
+			m.broken.Store([2]ranges.NodeID{1, 3}, hangs)
+			m.awaitWay(t, 2)
+			m.broken.Clear()
+			m.awaitWay(t, 0)
+		})
+	}
+}
+
+func TestACallIsPassedOnOnlyToItsAddressee(t *testing.T) {
+	m := newMesh(t)
+	if who, err := m.nodes[1].post(t.Context(), m.peers[4], 2, string(callWho), []byte("{}")); err != nil {
+		t.Fatalf("got %s, %v", who, err)
+	}
+	if who, err := m.nodes[1].post(t.Context(), Peer{4, m.peers[3].Addr}, 2, string(callWho), []byte("{}")); err == nil {
+		t.Errorf("%s answered a call to a wrong address", who)
+	}
+	m.nodes[1].Identify(8, 1)
+	if who, err := m.nodes[1].post(t.Context(), m.peers[4], 2, string(callWho), []byte("{}")); err == nil {
+		t.Errorf("%s answered a call from another cluster", who)
+	}
+}
