@@ -54,7 +54,7 @@ mostly still costs the store. That is what the scrub is for.
 
 ## The scrub
 While the node runs, its index has every range's state, term and vote, so a bad record on the disk has cost nothing yet. The scrub reads the segments in steps of
-256 KiB, after asking the kernel to drop its copy. Any damage, whether the scrub or a read finds it, has one cure: the segment is freed as if it were past the
+256 KiB, [past the page cache](bug-log-scrub-reads-memory.md). Any damage, whether the scrub or a read finds it, has one cure: the segment is freed as if it were past the
 retention, and its file is deleted. Segments form a chain, so all older ones go too. Nothing that a follower lacks is truncated for this; it is moved. A bad mark file is
 written again.
 
@@ -112,7 +112,6 @@ that is open, and until there is one the segment grows.
 
 ## Limits
 - A range whose only replica loses an entry that it has not flushed waits for ever. The store's other ranges go on.
-- A running node cannot tell a bad block from an outage of the whole disk that outlasts its retries. It then treats what it was reading as lost, which may cost snapshots or a restart, but not the store.
 - Retries during a move happen on the loop, and take about 150 ms for each unreadable entry.
 - The simulator lets only one log rot at a time, and no data meanwhile.
 
@@ -122,8 +121,8 @@ three. `Open` told a bad sector from a failing disk by whether another file coul
 outage ended. Our own tests had failed all files at once, or a single sector.
 
 `Open` now reads each suspect page again after the rest of its file, and takes more than 64 of them for an outage, after which the node starts again as itself
-(`TestAnOutageOfAnyLengthDuringOpenIsNotDamage`). The price is that a node with so many truly bad pages in one segment never rejoins by itself: its replicas are replaced after `dead-after`,
-and someone must empty its directory. A segment of under 64 pages that stays unreadable through both passes, while the mark reads, still counts as damaged.
+(`TestAnOutageOfAnyLengthDuringOpenIsNotDamage`). A node with so many truly bad pages in one segment [retires after two minutes](bug-bad-log-sector-restarts-for-ever.md).
+A segment of under 64 pages that stays unreadable through both passes, while the mark reads, still counts as damaged.
 
 ## A finding outlasts a restart
 The log heals by deleting the damaged segment, and the node counted that only in memory. So a restart cleared the `Damage` line of the status and silenced the alert, although the disk was as bad as before.

@@ -23,7 +23,9 @@ func OpenArchive(dir string, opts Options) (*Archive, error) {
 	opts = opts.withDefaults()
 	s := &salvager{dir: dir, opts: opts, fs: opts.FS, faults: map[string][]blockcheck.Fault{}}
 	o, err := s.openOriginal()
-	if err != nil {
+	if outage := s.outage.Load(); outage != nil && err != nil {
+		return nil, *outage
+	} else if err != nil {
 		return nil, err
 	}
 	return &Archive{original: o, inspected: map[string]bool{}}, nil
@@ -48,9 +50,20 @@ func (a *Archive) Load() (records map[Home][]Record, err error) {
 
 // learning runs read, and again for as long as it fails at damage whose extent was not known.
 // Checking every file first would take as long as reading the whole store.
+// What an outage has made it learn is forgotten.
 func (a *Archive) learning(read func() error) error {
+	a.outage.Store(nil)
 	for {
-		err := read()
+		var err error
+		if a.outage.Load() == nil {
+			err = read()
+		}
+		if outage := a.outage.Load(); outage != nil {
+			clear(a.faults)
+			clear(a.inspected)
+			a.scope = badBlocks
+			return *outage
+		}
 		if !IsDamaged(err) || a.scope == wholeStore {
 			return err
 		}

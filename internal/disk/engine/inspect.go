@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/drover-kv/drover/internal/disk/direct"
 	"github.com/drover-kv/drover/internal/disk/engine/blockcheck"
 )
 
@@ -112,6 +113,7 @@ const (
 // allows that. The cache would vouch for a block that has rotted on the disk, and
 // a scrub would fill it with cold data.
 type directReader struct {
+	db   *DB
 	file vfs.File
 	size int64
 	pace func(bytes int) error
@@ -124,7 +126,7 @@ type directReader struct {
 }
 
 func (db *DB) openDirect(path string, pace func(bytes int) error) (*directReader, error) {
-	file, err := retryRead(func() (vfs.File, error) { return db.opts.FS.Open(path) })
+	file, err := insist(db, func() (vfs.File, error) { return db.opts.FS.Open(path) })
 	if err != nil {
 		return nil, err
 	}
@@ -134,9 +136,9 @@ func (db *DB) openDirect(path string, pace func(bytes int) error) (*directReader
 		return nil, err
 	}
 	if fd := file.Fd(); fd != vfs.InvalidFd {
-		bypassPageCache(fd)
+		direct.Bypass(fd)
 	}
-	return &directReader{file: file, size: info.Size(), pace: pace}, nil
+	return &directReader{db: db, file: file, size: info.Size(), pace: pace}, nil
 }
 
 func (r *directReader) ReadAt(p []byte, offset int64) (int, error) {
@@ -180,7 +182,7 @@ func (r *directReader) load(start, end int64) error {
 	}
 	buf := r.window[:n]
 	r.window, r.windowAt = buf[:0], start
-	_, err := retryRead(func() (int, error) {
+	_, err := insist(r.db, func() (int, error) {
 		got, err := r.file.ReadAt(buf, start)
 		if int64(got) >= end-start {
 			return got, nil // The last page of a file is short.

@@ -42,6 +42,16 @@ func retryRead[T any](read func() (T, error)) (T, error) {
 	return result, err
 }
 
+// insist is retryRead for a read whose failure is damage. A salvage believes that only if the read fails
+// again after the disk has been seen to work: an outage may have ended just before that.
+func insist[T any](db *DB, read func() (T, error)) (T, error) {
+	result, err := retryRead(read)
+	if isUnreadable(err) && db.checkDisk != nil && db.checkDisk() == nil {
+		return retryRead(read)
+	}
+	return result, err
+}
+
 // isUnreadable reports whether err says that the disk has lost the bytes. File systems
 // give EBADMSG for a bad checksum of their own, and a device ENODATA for a bad sector.
 func isUnreadable(err error) bool {
@@ -84,7 +94,7 @@ func (fs *carefulFS) Stat(name string) (vfs.FileInfo, error) {
 
 // openForReading is Open without the search for damage that Pebble would overlook.
 func (fs *carefulFS) openForReading(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	file, err := retryRead(func() (vfs.File, error) { return fs.FS.Open(name, opts...) })
+	file, err := insist(fs.db, func() (vfs.File, error) { return fs.FS.Open(name, opts...) })
 	if err != nil {
 		return nil, fs.checkReadable(name, err)
 	}
@@ -125,7 +135,7 @@ type readFile struct {
 }
 
 func (f *readFile) ReadAt(p []byte, offset int64) (int, error) {
-	n, err := retryRead(func() (int, error) { return f.File.ReadAt(p, offset) })
+	n, err := insist(f.fs.db, func() (int, error) { return f.File.ReadAt(p, offset) })
 	if errors.Is(err, io.EOF) && n < len(p) && !f.fs.isStaged(f.name) {
 		// Only tables and blob files are read in this way, and never past their end.
 		return n, f.fs.db.reportDamage(f.name, io.ErrUnexpectedEOF)
@@ -134,7 +144,7 @@ func (f *readFile) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func (f *readFile) Read(p []byte) (int, error) {
-	n, err := retryRead(func() (int, error) {
+	n, err := insist(f.fs.db, func() (int, error) {
 		n, err := f.File.Read(p)
 		if n > 0 {
 			return n, nil // The next call meets the error again, if it lasts.

@@ -74,6 +74,7 @@ func (s *salvager) openOriginal() (*original, error) {
 	}
 	o := &original{salvager: s, db: newDB(s.dir, s.opts), missing: map[string]bool{}}
 	o.db.tolerate = func(report error) { o.lastReport.Store(&report) }
+	o.db.checkDisk = s.checkDisk
 	if err := o.db.openBare(true); IsDamaged(err) || lostFiles(err) || errors.Is(err, pebble.ErrDBNotPristine) {
 		return nil, fmt.Errorf("%w: %w", ErrAllLost, err)
 	} else if err != nil {

@@ -43,8 +43,12 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
-// ErrOutage reports that Open could not read the disk. The log may be sound, so try again.
+// ErrOutage reports that the disk could not be read. The log may be sound, so try again.
 var ErrOutage = errors.New("the disk does not read")
+
+// ErrUnreadableFile comes with ErrOutage if much of one file does not read, although the disk does.
+// Only time tells that from damage.
+var ErrUnreadableFile = errors.New("much of one file does not read")
 
 // ErrDamaged reports that something that was synced is missing or has changed.
 var ErrDamaged = errors.New("raft log is damaged")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/control"
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/identity"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 	"github.com/drover-kv/drover/internal/kv/store"
 )
@@ -37,9 +39,29 @@ const (
 	salvageRetry = 5 * time.Second
 	crampedRetry = 10 * time.Minute
 
+	// A file of the Raft log is damaged once much of it has been unreadable for this long, on a disk that reads.
+	unreadablePatience = 2 * time.Minute
+
 	// logDamageInterval is the time between two looks at what the Raft log has found.
 	logDamageInterval = time.Second
 )
+
+// openLog calls open for as long as one file does not read. Any other outage ends the wait, and so starts it afresh.
+func openLog(ctx context.Context, log *slog.Logger, open func() (*raftlog.Log, error)) (*raftlog.Log, error) {
+	for began := time.Now(); ; {
+		overdue := time.Since(began) > unreadablePatience
+		l, err := open()
+		if !errors.Is(err, raftlog.ErrUnreadableFile) {
+			return l, err
+		} else if overdue {
+			return nil, fmt.Errorf("%w: after %v, %v", raftlog.ErrDamaged, unreadablePatience, err)
+		}
+		log.Error("cannot read the raft log, and will try again", "reason", err)
+		if !clock.Sleep(ctx, time.Second) {
+			return nil, err
+		}
+	}
+}
 
 // noteDamage has the next start salvage the data. A disk that keeps failing, and then reading
 // well, gets longer and longer pauses, so that the node does not restart in a loop.

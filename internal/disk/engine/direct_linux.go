@@ -1,6 +1,0 @@
-package engine
-
-import "golang.org/x/sys/unix"
-
-// bypassPageCache has reads of fd go to the disk. If that is refused, they use the cache.
-func bypassPageCache(fd uintptr) { _, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_DIRECT) }
