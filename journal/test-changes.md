@@ -721,3 +721,10 @@ An independent check found that the answer had been true, that the test was wron
 ## `drain_awaits_current_view` switches detours off
 The script cuts two links to keep two nodes' reports from the planner. That worked only because of [a bug](bug-broken-link-kills-a-sound-node.md). It now says `plan no-detours`, so the same reports are lost as before.
 Its faults, times and expected output are unchanged, and it still catches the kept bug `removed-on-old-news`.
+## Elections that end on evidence
+| Test | What changed | Why it is as strict |
+|---|---|---|
+| `slow_voter_votes_in_time` | It expects one new term in place of two | Stricter: no term is wasted |
+| `refused_snapshots_hurry_no_candidate`, `refused_snapshots_keep_the_backoff` | The full disk has also used half of its reserve | Their snapshots are now rescues, which a merely full disk accepts. They are refused again, and the kept bug `refusal-ends-back-off` is caught as before |
+| The kept bug `candidate-gives-up-early` | It takes out the new rule, and names `late_voter_ends_an_election` | The line that it changed no longer decides when a term ends |
+| The kept bug `deaf-node-is-pardoned` | Retired | A node that hears nothing now asks for no support, so a pardon gives it none. The script stays, and so does the rule, for peers of 0.1.0 |

@@ -226,7 +226,7 @@ func (r *run) starve(ctx context.Context, rng *rand.Rand) error {
 }
 
 func (r *run) slowDisk(ctx context.Context, rng *rand.Rand) error {
-	delay := between(rng, 20*time.Millisecond, 200*time.Millisecond).Round(time.Millisecond)
+	delay := between(rng, 20*time.Millisecond, 450*time.Millisecond).Round(time.Millisecond)
 	return r.diskFor(ctx, rng, fmt.Sprintf("slow by %v", delay), faultinject.Disk{Delay: delay}, r.pick(rng, 1+rng.IntN(2)))
 }
 

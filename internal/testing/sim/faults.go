@@ -29,6 +29,7 @@ var allFaults = []fault{
 	{"fill", fill},
 	{"nearly-full", nearlyFill},
 	{"slow-moves", slowMoves},
+	{"crawling-moves", crawlingMoves},
 	{"shutdown", shutDown},
 	{"isolate", isolate},
 	{"halve", halve},

@@ -60,6 +60,8 @@ func (p *process) spend(b *flow.Budget, priority ranges.Priority, then func()) {
 func (n *node) room() ranges.Room {
 	room := ranges.Room{Free: 8 << 30, Margin: 1 << 30, Reserve: 256 << 20}
 	switch {
+	case n.full && n.lowReserve:
+		room.Free = 100 << 20
 	case n.full:
 		room.Free = 200 << 20
 	case n.nearlyFull:
@@ -78,6 +80,9 @@ func nearlyFill(n *node) func() {
 func slowMoves(n *node) func() {
 	return n.limitMoves(oneOf[int64](n.c.dice, 1, 4, 16) * flow.ChunkBytes)
 }
+
+// crawlingMoves has a node's paced snapshots outlast the other faults, as those of real ranges do.
+func crawlingMoves(n *node) func() { return n.limitMoves(flow.ChunkBytes / 8) }
 
 func (n *node) limitMoves(bytesPerS int64) (lift func()) {
 	set := func(rate int64) {

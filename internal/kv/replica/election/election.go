@@ -8,7 +8,8 @@
 //
 //	SetStranded   says whether the replica could win. If not, the try is only to tell the others.
 //	TakeSlot      waits for a slot, by which the node spreads out its replicas' campaigns.
-//	Campaign      once Next has come again, and just before Raft campaigns.
+//	MayStillWin   once Next has come again, for a candidate. If it may, it only repeats its requests.
+//	Campaign      otherwise, just before Raft campaigns.
 //	BackOff       ends the try, with or without a campaign, and plans the one after it.
 package election
 
@@ -25,6 +26,9 @@ const (
 	// Timeout is what a healthy election is allowed before another starts.
 	Timeout = 200 * time.Millisecond
 
+	// patience is what an election is allowed if it is known to be under way, and only slow.
+	patience = 2 * time.Second
+
 	// The wait after a try doubles this many times at most. Only a change in liveness or
 	// membership can help a stranded replica, and those wake it, so it may wait longer.
 	maxDoublings         = 2
@@ -38,6 +42,7 @@ type View struct {
 	Now   clock.Time
 	Rand  *rand.Rand
 	Self  ranges.ReplicaID
+	Term  ranges.Term
 	Desc  *ranges.Descriptor
 	Peers *liveness.Tracker
 }
@@ -56,8 +61,10 @@ type Schedule struct {
 	tries    uint8      // How many tries have failed since the search began.
 	slotted  bool       // at is a slot that the node has reserved for a campaign.
 	stranded bool       // The last try found that this replica could not campaign, or not win.
-	yielded  bool       // The last try tied with another replica's, which goes first.
 	newborn  bool       // The range has not had a leader yet.
+
+	candidacy candidacy
+	tie       tie
 
 	wasIgnored bool             // This replica's last leadership ended because its followers ignored it.
 	madeWay    ranges.ReplicaID // The leader, perhaps this replica, that stepped down for another. Zero once a leader is heard.
@@ -85,6 +92,9 @@ func (s *Schedule) Next(v View) clock.Time {
 	return s.at
 }
 
+// Tried reports whether the present search has made a try.
+func (s *Schedule) Tried() bool { return s.tries > 0 }
+
 // SetStranded begins a try. A replica is stranded if it cannot campaign, or cannot win.
 func (s *Schedule) SetStranded(stranded bool) { s.stranded = stranded }
 
@@ -95,11 +105,13 @@ func (s *Schedule) HasSlot() bool { return s.slotted }
 func (s *Schedule) TakeSlot(slot clock.Time) { s.at, s.slotted = slot, true }
 
 // Campaign notes that Raft is about to ask for pre-votes.
-func (s *Schedule) Campaign() {
+func (s *Schedule) Campaign(v View) {
 	if !s.slotted {
 		panic("a replica campaigns without a slot")
 	}
-	s.yielded = false
+	if s.tie.term != v.Term || v.Now >= s.tie.until {
+		s.tie.rival = 0
+	}
 }
 
 // BackOff ends a try, and returns when to make the next if this one finds no leader.
@@ -112,14 +124,6 @@ func (s *Schedule) BackOff(v View) clock.Time {
 	return s.at
 }
 
-// AwaitVotes gives the votes of a new candidate as long as its try gave the pre-votes. With
-// only what is left of the try, a voter that is slow to answer would always vote too late.
-func (s *Schedule) AwaitVotes(v View) {
-	if s.tries > 1 && !s.slotted {
-		s.at = max(s.at, v.Now.Add(v.jitter(Timeout<<min(s.tries-1, maxDoublings))))
-	}
-}
-
 // Defer puts off this replica's campaign, to leave time for an election that is under way.
 func (s *Schedule) Defer(v View) {
 	if s.at < v.Now.Add(Timeout) {
@@ -127,28 +131,31 @@ func (s *Schedule) Defer(v View) {
 	}
 }
 
+// RivalStands notes that another replica has won its pre-votes. A leader that was ignored leaves it
+// time: it has the longest log, and would take the term from a rival whose votes are slow to come.
+func (s *Schedule) RivalStands(v View) {
+	if s.wasIgnored && s.madeWay == v.Self {
+		s.at, s.slotted = max(s.at, v.Now.Add(patience)), false
+	}
+}
+
 // Hurry makes the next try due at now.
 func (s *Schedule) Hurry(now clock.Time) { s.at = now }
-
-// Yield gives up the present try in favour of another replica's. Yielded reports
-// that, so that the caller ignores the pre-votes that the try still wins.
-func (s *Schedule) Yield()        { s.yielded = true }
-func (s *Schedule) Yielded() bool { return s.yielded }
 
 // Overtake is called when loser asks for a pre-vote with a shorter log than this replica's.
 // preCandidate says whether this replica is asking for pre-votes too.
 //
 // The loser cannot win, so this replica campaigns at once and does not wait for its place in the order.
 // It does so even after its own pre-votes have failed, perhaps only because the loser still supported
-// a leader then. If this node abstains, the replica keeps its place behind all voters but the loser,
-// and only cuts its backoff short.
+// a leader then. If this node abstains, or the replica is changing places with another, it keeps its place
+// behind all voters but the loser, and only cuts its backoff short.
 func (s *Schedule) Overtake(v View, loser ranges.ReplicaID, preCandidate bool) {
 	waiting := s.tries == 0 || preCandidate
 	if !waiting || s.slotted || s.madeWay == v.Self {
 		return
 	}
-	switch {
-	case !v.Peers.Abstains(v.Now):
+	switch self, _ := v.Desc.Replica(v.Self); {
+	case campaignRank(self.Role, v.Peers.Abstains(v.Now)) == 0:
 		s.at = v.Now
 	case s.tries > 0:
 		s.at = min(s.at, v.Now.Add(s.delayWithout(v, loser)))
@@ -175,7 +182,7 @@ func (s *Schedule) Reconsider() {
 }
 
 // HeardLeader notes that some replica leads.
-func (s *Schedule) HeardLeader() { s.madeWay = 0 }
+func (s *Schedule) HeardLeader() { s.madeWay, s.candidacy = 0, candidacy{} }
 
 // LeaderMadeWay notes that the leader has stepped down for another replica, and so is no rival.
 func (s *Schedule) LeaderMadeWay(leader ranges.ReplicaID) { s.madeWay = leader }
@@ -194,6 +201,6 @@ func (s *Schedule) Ignored() { s.wasIgnored = true }
 func (s *Schedule) Won() (missedLeader bool) {
 	missedLeader = s.tries > 0 && !s.newborn
 	s.Reset()
-	s.madeWay, s.wasIgnored = 0, false
+	s.madeWay, s.wasIgnored, s.candidacy = 0, false, candidacy{}
 	return missedLeader
 }

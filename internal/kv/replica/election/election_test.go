@@ -72,12 +72,12 @@ func TestASlotServesOneCampaign(t *testing.T) {
 	var s Schedule
 	v := alone()
 	s.TakeSlot(v.Now)
-	s.Campaign()
+	s.Campaign(v)
 	s.BackOff(v)
 	defer func() {
 		if recover() == nil {
 			t.Error("a second campaign used the same slot")
 		}
 	}()
-	s.Campaign()
+	s.Campaign(v)
 }

@@ -27,6 +27,9 @@ func (s *Schedule) delay(v View) time.Duration {
 func (s *Schedule) delayWithout(v View, loser ranges.ReplicaID) time.Duration {
 	// Even the first waits a moment, for the other voters' support to run out too.
 	moment := v.jitter(Timeout / 10)
+	if s.madeWay == v.Self && s.wasIgnored {
+		return moment + patience // To elect it again would cost as much, so the others get that long.
+	}
 	if s.madeWay == v.Self {
 		return moment + (ranges.Copies+1)*Timeout
 	}

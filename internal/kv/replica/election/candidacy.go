@@ -1,0 +1,72 @@
+package election
+
+import (
+	"slices"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// A candidacy is a replica's bid for one term. A new term voids the votes that are on their way, and if a
+// timer began it, a slow voter's vote would always be void. So a candidacy ends on evidence that it has lost.
+// Its time limit only stands in for evidence that never comes, and doubles each time that it runs out.
+type candidacy struct {
+	until     clock.Time
+	doublings uint8
+	refusers  []ranges.ReplicaID // Those that will not vote for it.
+}
+
+// Stand notes that the replica has become a candidate. Its votes get as long
+// as its try gave the pre-votes before it asks for them again.
+func (s *Schedule) Stand(v View) {
+	c := &s.candidacy
+	c.until, c.refusers = v.Now.Add(patience<<c.doublings), nil
+	if s.tries > 1 && !s.slotted {
+		s.at = max(s.at, v.Now.Add(v.jitter(Timeout<<min(s.tries-1, maxDoublings))))
+	}
+}
+
+// Refused notes that a voter will not vote for this candidate in its term.
+func (s *Schedule) Refused(voter ranges.ReplicaID) {
+	if c := &s.candidacy; !slices.Contains(c.refusers, voter) {
+		c.refusers = append(c.refusers, voter)
+	}
+}
+
+// MayStillWin reports whether a candidate should keep its term: the voters that are able to
+// vote, and have not refused it, are a quorum.
+func (s *Schedule) MayStillWin(v View) bool {
+	c := &s.candidacy
+	possible := v.Desc.Quorum(func(other ranges.Replica) bool {
+		if other.ID == v.Self {
+			return true
+		}
+		peer := v.Peers.Peer(other.Node)
+		return peer.Live() && !peer.Stalled() && !slices.Contains(c.refusers, other.ID)
+	})
+	if possible && v.Now >= c.until {
+		c.doublings = min(c.doublings+1, maxDoublings)
+	}
+	return possible && v.Now < c.until
+}
+
+// A tie is two replicas with equal logs that ask for pre-votes at once. One of them yields, and ignores the
+// pre-votes that it wins. That lasts for its present try. If the rival is known to hear it, and so is only
+// slow, it lasts until the rival has had time to stand. That happens once in each term.
+type tie struct {
+	rival ranges.ReplicaID // Zero unless this replica yields.
+	term  ranges.Term
+	until clock.Time
+}
+
+// Yield gives up the present try in favour of a rival's.
+func (s *Schedule) Yield(rival ranges.ReplicaID) { s.tie.rival = rival }
+
+// Granted notes a pre-vote for this replica, and reports whether it may count.
+func (s *Schedule) Granted(v View, voter ranges.ReplicaID) bool {
+	t := &s.tie
+	if voter == t.rival && t.term != v.Term {
+		t.term, t.until = v.Term, v.Now.Add(patience)
+	}
+	return t.rival == 0
+}

@@ -1,0 +1,12 @@
+# An election that needs a very late voter takes over 5 s
+
+**Open.** The outage [now ends](bug-slow-voters-elect-nobody.md), but not always within the 5 s that are promised.
+
+**How it shows.** A leader crashes, and the only other voter takes 1.3 s over each message. The range answers after about 6.5 s.
+
+**Cause.** The old lease has to run out, which takes 1.2 s. Four round trips follow: the pre-vote, the vote, the new leader's first entry, and the write. So the range is silent for
+1.2 s + 4 × the round trip, with the syncs, and that passes 5 s at a round trip of 0.95 s. A tie, or a second faulty leader, uses up the margin sooner.
+
+**What was tried.** No term is wasted any more. Sending the write with the first entry would save one trip, and move the limit to 1.27 s. No protocol meets 5 s at every delay.
+
+**Test.** The script `very_late_voter_answers_in_time`, which is expected to fail.
