@@ -220,6 +220,15 @@ func (inv *inventory) addStore(place plan.Place, st *store.Store, req inventoryR
 			inv.addLog(place, log)
 		}
 	}
+	for _, state := range st.Leftovers() {
+		if len(req.wants(state.Desc)) == 0 {
+			continue
+		}
+		inv.Copies = append(inv.Copies, copyOf(place, state))
+		if tail := store.TailIn(st.Log(), state.Desc.ID); tail != nil {
+			inv.addLog(place, tail)
+		}
+	}
 }
 
 // addData reads every dead key in data, to learn which of them can be read.
@@ -263,8 +272,10 @@ func (inv *inventory) addLog(place plan.Place, g *raftlog.Group) {
 		term, _ := g.Term(i)
 		return term
 	}
+	id, tail := store.RangeOfLog(g)
+	place.Tail = tail
 	log := plan.Log{
-		Place: place, Range: g.ID(), Replica: g.State().Replica,
+		Place: place, Range: id, Replica: g.State().Replica,
 		Base: plan.Position{Index: g.Truncated(), Term: term(g.Truncated())}, Unreadable: g.AllLost(),
 	}
 	for i := g.Truncated() + 1; i <= g.Last(); i++ {
@@ -292,7 +303,11 @@ type entry struct {
 // entries returns the first entries of a segment, and at least one.
 func (s *Survivor) entries(ctx context.Context, req entriesRequest) ([]entry, error) {
 	var found []entry
-	read := func(g *raftlog.Group) error {
+	read := func(log *raftlog.Log) error {
+		g := log.Lookup(req.Range)
+		if req.Tail {
+			g = store.TailIn(log, req.Range)
+		}
 		if g == nil || req.First <= g.Truncated() || req.Last > g.Last() {
 			return errChanged(req.Range)
 		}
@@ -307,8 +322,8 @@ func (s *Survivor) entries(ctx context.Context, req entriesRequest) ([]entry, er
 	}
 	var result error
 	if req.Dir != "" {
-		result = s.archives.withLog(req.Dir, func(log *raftlog.Log) error { return read(log.Lookup(req.Range)) })
-	} else if err := s.host.OnLoop(ctx, func(st *store.Store) { _, g := st.Holding(req.Range); result = read(g) }); err != nil {
+		result = s.archives.withLog(req.Dir, read)
+	} else if err := s.host.OnLoop(ctx, func(st *store.Store) { result = read(st.Log()) }); err != nil {
 		return nil, err
 	}
 	return found, result

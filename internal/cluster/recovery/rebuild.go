@@ -8,9 +8,6 @@ import (
 	"maps"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/membership"
@@ -117,16 +114,18 @@ func (b *builder) open(ctx context.Context) (*statemachine.State, error) {
 }
 
 // inStore returns the state of the copy if that is in the node's own store. It fails unless the
-// copy is still just as it was chosen. Only a lagging replica of a working range can change.
+// copy is still just as it was chosen. Only a leftover, or a lagging replica of a working range, can change.
 func (b *builder) inStore(st *store.Store) (*statemachine.State, error) {
 	if b.from == nil || b.from.Dir != "" {
 		return nil, nil
 	}
-	state, _ := st.Holding(b.from.Desc.ID)
-	if state == nil || state.Home.Space != b.from.Space || state.Applied != b.from.Applied.Index {
-		return nil, errChanged(b.from.Desc.ID)
+	held, _ := st.Holding(b.from.Desc.ID)
+	for _, state := range append(st.Leftovers(), held) {
+		if state != nil && state.Home == (engine.Home{Space: b.from.Space, Range: b.from.Desc.ID}) && state.Applied == b.from.Applied.Index {
+			return state, nil
+		}
 	}
-	return state, nil
+	return nil, errChanged(b.from.Desc.ID)
 }
 
 // replay carries state to the end of the surviving logs, and installs its keys within span. After a
@@ -161,16 +160,13 @@ func (j *job) addressOf(id ranges.NodeID) string {
 
 // applyAndFollow applies one entry, and replays each range that it splits off within span.
 func (b *builder) applyAndFollow(ctx context.Context, state *statemachine.State, span ranges.Span, e entry) error {
-	if e.Type == raftpb.EntryConfChangeV2 {
-		var cc raftpb.ConfChangeV2
-		if err := proto.Unmarshal(e.Data, &cc); err != nil {
-			return err
-		}
-		e.Data = cc.Context
+	command, err := statemachine.CommandIn(e.Type, e.Data)
+	if err != nil {
+		return err
 	}
 	var batch engine.Batch
 	// What a write does to a key outside span matters to no key within it.
-	parts, err := state.Replay(e.Data, &batch, func(key, buf []byte) ([]byte, bool, error) {
+	parts, err := state.Replay(command, &batch, func(key, buf []byte) ([]byte, bool, error) {
 		if !span.Contains(key) {
 			return nil, false, nil
 		}

@@ -3,8 +3,21 @@ package statemachine
 import (
 	"fmt"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/drover-kv/drover/internal/disk/engine"
 )
+
+// CommandIn returns the command in the data of one of Raft's entries.
+func CommandIn(kind raftpb.EntryType, data []byte) ([]byte, error) {
+	if kind != raftpb.EntryConfChangeV2 {
+		return data, nil
+	}
+	var cc raftpb.ConfChangeV2
+	err := proto.Unmarshal(data, &cc)
+	return cc.Context, err
+}
 
 // Replay applies one entry's command to a state that no replica runs, as a recovery does. It adds the
 // changes to b, and returns the ranges that split off. get reads a key as the engine would have it by now.
@@ -37,7 +50,9 @@ func (s *State) Replay(data []byte, b *engine.Batch, get func(key, buf []byte) (
 		s.SetMarker(c, b)
 	case Swept:
 		s.Sweep(c, b)
-	case Measured, Checksum:
+	case Measured:
+		s.Measured(c)
+	case Checksum:
 	default:
 		return nil, fmt.Errorf("cannot replay a %T", command)
 	}

@@ -18,6 +18,8 @@
 //
 //   - A node has at most one replica of a range, and a removed replica never returns. The
 //     tombstone is durable before the replica's data is deleted.
+//   - No data is deleted until each of its keys has a later replica here, or its range has gone on
+//     without this node.
 //   - No Raft message creates a replica. A replica always starts from applied state, so it
 //     never votes without data.
 //   - Submit answers each request exactly once.
@@ -35,6 +37,8 @@
 //	readable.go        reads under a lease, off the loop (package replica checks the lease)
 //	create.go          bootstrap, restart, splits and snapshots
 //	removal.go         tombstones, and deletion of data
+//	leftover.go        data from before a split that this node missed
+//	tail.go            the entries that follow such data, and the parts that they give
 //	waiting.go         replicas whose data was damaged
 //	fence.go           replicas that a recovery has set aside, and those that it has rebuilt
 //	disk.go            group commit, log truncation, detection of a stalled disk

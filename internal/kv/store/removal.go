@@ -1,6 +1,8 @@
 package store
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -24,6 +26,9 @@ type cleanup struct {
 	removed  []*replica.Replica // Waiting to be Retirable.
 	garbage  []garbage
 	deleteAt clock.Time
+
+	// proofs has the descriptor that removed each of them, unless it applied its removal itself.
+	proofs map[ranges.RangeID]*ranges.Descriptor
 }
 
 // garbage is data that no replica owns. It may be deleted once the log is synced through after.
@@ -49,17 +54,19 @@ func (s *Store) tombstoned(rangeID ranges.RangeID, id ranges.ReplicaID) bool {
 // learns from the descriptor whom to ask for a snapshot.
 func (s *Store) Learn(desc *ranges.Descriptor) {
 	if g := s.node.Log.Lookup(desc.ID); g != nil && g.State().Replica != 0 && desc.Removed(g.State().Replica) {
-		s.remove(desc.ID, g.State().Replica)
+		s.remove(desc, g.State().Replica)
 	}
 	if w := s.waiting.byRange[desc.ID]; w != nil {
 		s.addSources(w, desc.Replicas...)
 	}
+	s.partExists(desc.ID)
 }
 
 // remove acts on proof that replica id has been removed from its range. That also proves the
 // removal of any earlier replica of the range on this node.
-func (s *Store) remove(rangeID ranges.RangeID, id ranges.ReplicaID) {
+func (s *Store) remove(proof *ranges.Descriptor, id ranges.ReplicaID) {
 	s.assertExclusive()
+	rangeID := proof.ID
 	if s.awaitsSplitReplay(rangeID) {
 		return // The replica will be told again once the split has recreated it.
 	}
@@ -68,7 +75,8 @@ func (s *Store) remove(rangeID ranges.RangeID, id ranges.ReplicaID) {
 	}
 	if r := s.replicas[rangeID]; r == nil {
 		s.writeTombstone(rangeID, id) // Its snapshot or its split may still be on the way.
-	} else if r.ID() <= id {
+	} else if r.ID() <= id && r.Alive() {
+		s.cleanup.proofs[rangeID] = proof
 		r.Remove()
 	}
 }
@@ -82,7 +90,7 @@ func (s *Store) writeTombstone(rangeID ranges.RangeID, id ranges.ReplicaID) {
 }
 
 // retireRemoved closes the removed replicas that have no work in flight, writes their tombstones
-// and discards their data.
+// and gives up their data.
 func (s *Store) retireRemoved() {
 	s.assertExclusive()
 	s.cleanup.removed = slices.DeleteFunc(s.cleanup.removed, func(r *replica.Replica) bool {
@@ -92,9 +100,12 @@ func (s *Store) retireRemoved() {
 		if !r.Retirable() {
 			return false
 		}
+		proof := cmp.Or(s.cleanup.proofs[r.Range()], r.Desc())
+		delete(s.cleanup.proofs, r.Range())
+		s.keepTailOf(r, proof, math.MaxUint64)
 		s.stop(r)
 		s.writeTombstone(r.Range(), r.ID())
-		s.discard(r.Home(), r.Desc().Span)
+		s.supersede(r.State(), proof)
 		s.env.Notify(r.Event(replica.Removed))
 		return true
 	})

@@ -75,7 +75,7 @@ func (s *Store) keepStale(state *statemachine.State) {
 		w.stale, state = state, w.stale
 	}
 	if state != nil {
-		s.discard(state.Home, state.Desc.Span)
+		s.supersede(state, w.stale.Desc)
 	}
 	s.addSources(w, w.stale.Desc.Replicas...)
 }
@@ -83,7 +83,7 @@ func (s *Store) keepStale(state *statemachine.State) {
 // endWait must follow the start of a replica, and the writing of a tombstone.
 func (s *Store) endWait(id ranges.RangeID) {
 	if w := s.waiting.byRange[id]; w != nil && w.stale != nil {
-		s.discard(w.stale.Home, w.stale.Desc.Span)
+		s.supersede(w.stale, nil)
 	}
 	delete(s.waiting.byRange, id)
 	if len(s.waiting.byRange) == 0 {

@@ -13,6 +13,7 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
+	"github.com/drover-kv/drover/internal/kv/store"
 )
 
 // A tally is a workload whose every write can be told apart afterwards, and the judge of which of them a
@@ -186,6 +187,9 @@ func (c *cluster) remains() (remnants []remnant, logs []survivingLog) {
 					remnants = append(remnants, remnant{state: state})
 				}
 			}
+			for _, state := range p.store.Leftovers() {
+				remnants = append(remnants, remnant{state: state})
+			}
 		}
 		for _, data := range n.keptData {
 			all, _ := data.Load()
@@ -208,7 +212,7 @@ func (c *cluster) remains() (remnants []remnant, logs []survivingLog) {
 func (c *cluster) reach(r *rangeLedger, applied ranges.Index, key []byte, logs []*raftlog.Group) position {
 	var sound []*raftlog.Group
 	for _, g := range logs {
-		if g.ID() != r.id || g.State().Removed {
+		if id, _ := store.RangeOfLog(g); id != r.id || g.State().Removed {
 			continue
 		}
 		for i := max(g.Truncated(), applied) + 1; i <= min(g.Last(), r.last); i++ {

@@ -20,6 +20,7 @@ import (
 type Place struct {
 	Node ranges.NodeID
 	Dir  string // Of files that were kept after damage or a retirement. Empty for the node's own store.
+	Tail bool   // The log is not a replica's, but the entries that were kept with a leftover. See package store.
 }
 
 // compare puts first the place that is cheaper and safer to read.

@@ -1,0 +1,272 @@
+package store
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/kv/replica"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
+)
+
+// A leftover's tail is the log entries that its replica had stored and not durably applied. The snapshot
+// or the tombstone resets the range's log, so they are copied to a log of their own. That belongs
+// to no replica, and so version 0.1.0 ignores it.
+//
+// The tail may hold the very split that the node missed, and the node may have helped to commit it. The
+// parts then need its copy, if the other node that stored the split loses its own. Only that entry names the
+// parts' IDs, so any sign that one of them exists proves that the entry has committed, and all before it.
+// The store then applies them to the leftover, and the parts are born as on any node that lags.
+
+const (
+	// tailBit makes the ID of a tail's log from that of its range. No range has it.
+	tailBit ranges.RangeID = 1 << 63
+
+	// maxTailBytes bounds a tail, for which the loop may have to read the disk.
+	maxTailBytes = 16 << 20
+)
+
+// RangeOfLog returns the range whose entries a log holds, and whether it is a tail.
+func RangeOfLog(g *raftlog.Group) (id ranges.RangeID, tail bool) {
+	return g.ID() &^ tailBit, g.ID()&tailBit != 0
+}
+
+// TailIn returns the tail of a range in log, or nil.
+func TailIn(log *raftlog.Log, id ranges.RangeID) *raftlog.Group { return log.Lookup(id | tailBit) }
+
+func (s *Store) tail(id ranges.RangeID) *raftlog.Group { return TailIn(s.node.Log, id) }
+
+// extends reports whether g holds the last entry that state has applied, or begins after it. g may be nil.
+func extends(g *raftlog.Group, state *statemachine.State) bool {
+	if g == nil {
+		return false
+	}
+	term, ok := g.Term(state.Applied)
+	return ok && term == state.AppliedTerm
+}
+
+// keepTail must precede the reset of the log of a state that later supersedes. The state's data is
+// durable through the entry durable, and entries beyond through are of no use to it.
+//
+// A range has one tail, which stays with the leftover that had it first.
+func (s *Store) keepTail(state *statemachine.State, later *ranges.Descriptor, durable, through ranges.Index) {
+	id := state.Desc.ID
+	g := s.node.Log.Lookup(id)
+	if later.Span == state.Desc.Span || !extends(g, state) {
+		return
+	}
+	if durable < state.Applied {
+		s.node.Engine.Flush()
+	}
+	if tail := s.tail(id); tail != nil && tail.Last() > tail.Truncated() {
+		return
+	}
+	from, through := max(durable, g.Truncated()), min(through, g.Last())
+	if g.Lost() > from || g.BytesAfter(from)-g.BytesAfter(through) > maxTailBytes {
+		from = state.Applied
+	}
+	if from >= through {
+		return
+	}
+	entries, err := g.Entries(from+1, through+1, maxTailBytes)
+	if err != nil {
+		return // The log has noted the damage. The leftover is still a copy of all that it has applied.
+	}
+	term, _ := g.Term(from)
+	tail := s.node.Log.Group(id | tailBit)
+	tail.Reset(raftlog.State{}, from, term)
+	tail.Append(raftlog.State{}, entries)
+	tail.Evict(tail.Last())
+}
+
+// keepTailOf is keepTail for a running replica.
+func (s *Store) keepTailOf(r *replica.Replica, later *ranges.Descriptor, through ranges.Index) {
+	durable, _ := r.TruncateThrough(true)
+	s.keepTail(r.State(), later, durable, through)
+}
+
+// dropTail empties a range's tail, unless it extends a leftover.
+func (s *Store) dropTail(id ranges.RangeID) {
+	tail := s.tail(id)
+	if tail == nil || tail.Last() == tail.Truncated() {
+		return
+	}
+	if !slices.ContainsFunc(s.leftovers.all, func(l *leftover) bool { return l.state.Desc.ID == id && extends(tail, l.state) }) {
+		tail.Reset(raftlog.State{}, 0, 0)
+	}
+}
+
+// An unbornPart is a range that an entry of a tail splits off, if that entry has committed.
+type unbornPart struct {
+	desc *ranges.Descriptor
+	at   ranges.Index
+}
+
+// readTail returns the entries that follow l, or none if they cannot be read.
+func (s *Store) readTail(l *leftover) []*raftpb.Entry {
+	tail := s.tail(l.state.Desc.ID)
+	if !extends(tail, l.state) || tail.Last() == l.state.Applied {
+		return nil
+	}
+	entries, _ := tail.Entries(l.state.Applied+1, tail.Last()+1, 2*maxTailBytes)
+	return entries
+}
+
+// findUnborn lists the parts that l's tail would give this node.
+func (s *Store) findUnborn(l *leftover) {
+	d := l.state.Desc
+	for _, e := range s.readTail(l) {
+		data, _ := statemachine.CommandIn(e.GetType(), e.Data)
+		command, _ := statemachine.Decode(data) // Only these two kinds matter.
+		switch c := command.(type) {
+		case statemachine.MoveStep:
+			d = c.Desc
+			if _, member := d.On(s.node.ID); !member {
+				return
+			}
+		case statemachine.Split:
+			descs, err := d.Split(c.Keys, c.FirstID)
+			if err != nil || c.Generation != d.Generation {
+				continue
+			}
+			d = descs[0]
+			for _, part := range descs[1:] {
+				l.unborn = append(l.unborn, unbornPart{part, ranges.Index(e.GetIndex())})
+				s.leftovers.byPart[part.ID] = l
+			}
+		}
+	}
+}
+
+func (s *Store) forgetUnborn(l *leftover) {
+	for _, part := range l.unborn {
+		delete(s.leftovers.byPart, part.desc.ID)
+	}
+	l.unborn = nil
+}
+
+// lacks reports whether this node has use for its replica of a part.
+func (s *Store) lacks(part *ranges.Descriptor) bool {
+	self, _ := part.On(s.node.ID)
+	return s.replicas[part.ID] == nil && !s.receiving[part.ID] && !s.tombstoned(part.ID, self.ID) && !s.fences.Cover(part)
+}
+
+// askAboutUnborn tells the other replicas of each unborn part that this one is absent. One that has
+// data offers a snapshot. One that has lost its data, and knows nobody to ask, then asks here.
+func (s *Store) askAboutUnborn(l *leftover) {
+	for _, part := range l.unborn {
+		d := part.desc
+		if l.splitting || !s.lacks(d) {
+			continue
+		}
+		if s.Waits(d.ID) {
+			s.partExists(d.ID)
+			continue
+		}
+		self, _ := d.On(s.node.ID)
+		for _, other := range d.Replicas {
+			if other != self {
+				s.send(other.Node, wire.Message{Kind: wire.KindAbsent, Range: d.ID, From: self.ID, To: other.ID})
+			}
+		}
+	}
+}
+
+// provesRange reports whether m shows that its range exists. A bare "absent" may come from askAboutUnborn.
+func provesRange(m *wire.Message) bool { return m.Kind != wire.KindAbsent || m.Extra.Term != 0 }
+
+// partExists acts on proof that a range exists. If it is an unborn part, the split that makes it is applied.
+func (s *Store) partExists(id ranges.RangeID) {
+	l := s.leftovers.byPart[id]
+	if l == nil || l.splitting {
+		return
+	}
+	part := l.unborn[slices.IndexFunc(l.unborn, func(part unbornPart) bool { return part.desc.ID == id })]
+	if !s.lacks(part.desc) {
+		return
+	}
+	entries := s.readTail(l)
+	s.forgetUnborn(l)
+	if len(entries) < int(part.at-l.state.Applied) {
+		return // The tail has been damaged since.
+	}
+	entries = entries[:part.at-l.state.Applied]
+	l.splitting = true
+
+	var (
+		home, records, db = l.state.Home, l.state.Records(), s.node.Engine
+		state             *statemachine.State
+		born              []*statemachine.State
+		batch             engine.Batch
+	)
+	s.read(func() (err error) {
+		state, err = statemachine.Load(home, records)
+		if err == nil {
+			born, err = applyTail(state, entries, db, &batch)
+		}
+		return err
+	}, func() {
+		if g := s.node.Log.Lookup(home.Range); g != nil {
+			state.Term = max(state.Term, g.State().Term) // The entries had committed by the snapshot's term.
+		}
+		state.SaveProgress(&batch)
+		l.state, l.born, l.written = state, born, db.Write(&batch)
+		db.Flush()
+	})
+}
+
+// applyTail applies committed entries to state, adds their changes to batch, and returns the ranges that split off.
+func applyTail(state *statemachine.State, entries []*raftpb.Entry, db engine.Engine, batch *engine.Batch) (born []*statemachine.State, err error) {
+	changed := map[string]engine.Op{}
+	get := func(key, buf []byte) ([]byte, bool, error) {
+		if op, ok := changed[string(key)]; ok {
+			return append(buf, op.Value...), op.Kind == engine.PutData, nil
+		}
+		return db.Get(state.Home.Space, key, buf)
+	}
+	for _, e := range entries {
+		data, err := statemachine.CommandIn(e.GetType(), e.Data)
+		if err != nil {
+			return nil, err
+		}
+		state.Applied, state.AppliedTerm = ranges.Index(e.GetIndex()), ranges.Term(e.GetTerm())
+		state.Term = max(state.Term, state.AppliedTerm)
+		before := len(batch.Ops)
+		parts, err := state.Replay(data, batch, get)
+		if err != nil {
+			return nil, err
+		}
+		for _, op := range batch.Ops[before:] {
+			if op.Kind == engine.PutData || op.Kind == engine.DeleteData {
+				changed[string(op.Key)] = op
+			}
+		}
+		born = append(born, parts...)
+	}
+	return born, nil
+}
+
+// startBorn starts the parts that have split from l, once no crash can undo that. No replica would apply it again.
+func (s *Store) startBorn(l *leftover) {
+	if l.born == nil || s.node.Engine.Durable() < l.written {
+		return
+	}
+	born := l.born
+	l.born, l.splitting = nil, false
+	for _, part := range born {
+		s.addSplitPart(part, 0, replica.Unled)
+		if r := s.replicas[part.Desc.ID]; r != nil && r.State() == part {
+			s.env.Notify(r.Event(replica.Installed))
+		}
+	}
+	if l.state.Desc.Span.Contains([]byte(l.rest.Start)) {
+		l.rest.End = l.state.Desc.Span.End
+		s.findUnborn(l)
+		return
+	}
+	l.safe = true
+}
