@@ -27,6 +27,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/disk/identity"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/kv/replica"
 )
 
 // ErrRestart asks for Run to be called again, in a fresh process: after a fatal
@@ -97,5 +98,5 @@ func recoverFrom(ctx context.Context, cfg Config, dir *identity.Dir, cause error
 // untrustworthy reports whether err shows that the store must never run again.
 func untrustworthy(err error) bool {
 	return errors.Is(err, identity.ErrOutdated) || errors.Is(err, identity.ErrDamaged) ||
-		errors.Is(err, raftlog.ErrDamaged) || errors.Is(err, control.ErrRetired)
+		errors.Is(err, raftlog.ErrDamaged) || errors.Is(err, replica.ErrForgotten) || errors.Is(err, control.ErrRetired)
 }

@@ -1,0 +1,28 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// ErrForgotten is wrapped, with ErrUnreadable, by the panic of a replica whose log lacks an entry that it
+// has acknowledged. Its store may have forgotten more, and must never run again.
+var ErrForgotten = errors.New("the disk has forgotten a write that it had synced")
+
+// checkAcknowledged takes a message from the present leader. A Raft heartbeat names as committed only an
+// entry that this replica has acknowledged, and Raft would commit whatever the log has in its place.
+func (r *Replica) checkAcknowledged(m *raftpb.Message, extra wire.Extra) {
+	commit := ranges.Index(m.GetCommit())
+	if m.GetType() != raftpb.MsgHeartbeat || commit <= r.commit {
+		return
+	}
+	// The leader gives no term if it runs 0.1.0, or has truncated the entry.
+	if term, ok := r.log.Term(commit); !ok || (extra.CommitTerm != 0 && extra.CommitTerm != term) {
+		panic(fmt.Errorf("%w: %w: %v lacks entry %d, which it has acknowledged", ErrUnreadable, ErrForgotten, r, commit))
+	}
+}
