@@ -38,11 +38,10 @@ After a power cut, a last frame with sound records and a bad payload may be eith
   replica, or there is only one, all wait for a copy of an entry that nobody has. The range would never come back.
 
 So an entry counts as lost only if there is proof that its sync returned: the mark file, or the header of any later frame. Otherwise the frame is cut off as
-torn, as before. What is new is that the doubt is short. An idle log now syncs an empty frame every second, to [probe its disk](health.md), and that frame is
-proof of the one before. What remains is rot in a batch that was the last before a power cut, and at most about a second older. A kill leaves no doubt,
-since the kernel keeps the mark.
+torn, as before. The mark is now synced before a frame is acknowledged, so a frame without proof is one that nobody relied on. At first it was not, which
+[could lose a write](bug-last-batch-rots.md).
 
-Two ways to decide the remaining case were considered and not built. A CRC can locate a single flipped bit, but a torn payload of 1 MB passes for
+Two ways to decide without that second sync were considered and not built. A CRC can locate a single flipped bit, but a torn payload of 1 MB passes for
 one about once in 500 times. A payload whose sectors all hold sound headers cannot have been torn, unless an earlier torn write at the same place supplied
 them. Each would trade a double fault for a rare outage from a single one.
 

@@ -158,7 +158,7 @@ func TestAnUnreadableTailIsNotTakenForTheEnd(t *testing.T) {
 	}
 }
 
-// After a power cut the mark is old, and only a later frame shows that a sync returned.
+// A later frame shows that a sync returned, whatever the mark says.
 func TestARottenLastEntryIsKeptOnceAFrameFollowsIt(t *testing.T) {
 	for seed := range uint64(100) {
 		fs, l := threeEntries(t, 100)
@@ -171,6 +171,18 @@ func TestARottenLastEntryIsKeptOnceAFrameFollowsIt(t *testing.T) {
 			if g := open(t, fs, small).Group(2); g.Last() != 3 || g.Lost() != 3 {
 				t.Fatalf("seed %d: lost %d of %d", seed, g.Lost(), g.Last())
 			}
+		}
+	}
+}
+
+// The last frame has been acknowledged too, so no power cut may make damage to it look like a torn write.
+func TestARottenLastEntryIsKeptThroughAPowerCut(t *testing.T) {
+	for seed := range uint64(100) {
+		fs, l := threeEntries(t, 100)
+		fs.Flip(middleOf(l, 3, 100))
+		fs.Crash(rand.New(rand.NewPCG(seed, 0)))
+		if g := open(t, fs, small).Group(2); g.Last() != 3 || g.Lost() != 3 {
+			t.Fatalf("seed %d: lost %d of %d", seed, g.Lost(), g.Last())
 		}
 	}
 }

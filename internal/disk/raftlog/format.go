@@ -66,8 +66,8 @@ func parseFileName(name string) (fileNumber, bool) {
 }
 
 // A mark says where the log begins, and how far it is known to reach. It is
-// written after every sync but rarely synced itself, so after a power loss it
-// may be old. It is never ahead.
+// synced after every frame, and before that frame counts as synced. It is never ahead.
+// Version 0.1.0 rarely synced it, so a mark which that left may be old.
 type mark struct {
 	salt      salt
 	firstFile fileNumber

@@ -22,8 +22,7 @@
 //     least to Synced, and makes that prefix durable before it returns.
 //   - A bad payload costs one entry, which keeps its index and term. See Group.Lost.
 //     Open reports any other damage to synced records as ErrDamaged.
-//   - Neither is mistaken for a torn write, with one exception: after a power loss,
-//     damage to the last frame is taken for one. See Touch.
+//   - Neither is mistaken for a torn write, since a Batch syncs the mark after its frame.
 //   - Damage that is found while the Log is open, by a read or a Scrub, is healed:
 //     Reclaim drops the segment once it has relocated what is still needed of it.
 //   - A group's State is never lost to the recycling of segments.

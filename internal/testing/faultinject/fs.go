@@ -13,7 +13,7 @@ import (
 type logFile struct {
 	raftlog.OSFile
 	agent  *agent
-	isMark bool // A batch does not sync the mark, so a write to it waits for no disk.
+	isMark bool // A batch waits for the disk once, at its frame, so that a delay is that of the whole batch.
 }
 
 func (f logFile) ReadAt(b []byte, offset int64) (int, error) {

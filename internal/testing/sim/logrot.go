@@ -43,8 +43,7 @@ func rotLog(n *node) func() {
 	return n.rotEntry(g, g.Last()-ranges.Index(back), false)
 }
 
-// rotEntry flips a byte of entry i, once a later frame proves that the entry was synced.
-// Until then a power cut would make the damage look like a torn write. Healing restarts
+// rotEntry flips a byte of entry i, which may be in the last frame that was synced. Healing restarts
 // the node if it still has the entry, so that no damage is left to be found later.
 func (n *node) rotEntry(g *raftlog.Group, i ranges.Index, inHeader bool) (heal func()) {
 	p := n.process
@@ -52,16 +51,10 @@ func (n *node) rotEntry(g *raftlog.Group, i ranges.Index, inHeader bool) (heal f
 	if !synced || g.BytesAfter(i-1) == g.BytesAfter(i) || g.Lost() != 0 {
 		return func() {}
 	}
-	rot, before := &rottenEntry{of: g.ID(), entry: p.entries(g, i, i+1)[0]}, p.log.Synced()
+	rot := &rottenEntry{of: g.ID(), entry: p.entries(g, i, i+1)[0]}
 	n.rottenEntry = rot
-	var flip func()
-	flip = func() {
-		switch nameNow, offsetNow, _ := g.Locate(i); {
-		case n.rottenEntry != rot || nameNow != name || offsetNow != offset:
-		case p.log.Synced() == before:
-			p.log.Touch()
-			p.post(10*ms, flip)
-		default:
+	flip := func() {
+		if nameNow, offsetNow, _ := g.Locate(i); n.rottenEntry == rot && nameNow == name && offsetNow == offset {
 			n.c.tracef("%v: entry %d of %v rots", n.id, i, g.ID())
 			n.c.count("entry-rots")
 			if inHeader {
