@@ -131,7 +131,7 @@ func TestMultiIsNoticedWhenTheNodeHasNoMemoryLeft(t *testing.T) {
 	defer account.Hold(-2 << 20)
 	c := &conn{access: ReadWrite, pipe: newPipeline(d.server, account)}
 	defer func() { c.pipe.release(c.reserved) }()
-	p := parser{in: bufio.NewReader(strings.NewReader(encode("GET", "a") + encode("MULTI"))), reserve: c.reserve}
+	p := parser{in: bufio.NewReader(strings.NewReader(encode("GET", "a") + encode("MULTI"))), reserve: c.reserve, dropped: c.dropped}
 	if _, err := p.next(); err == nil {
 		t.Fatal("the node had room after all")
 	}

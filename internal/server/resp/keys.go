@@ -84,7 +84,7 @@ func (ks *keys) check(c *command) {
 		c.fail(tryAgain, "the connection broke")
 	case ks.stopped > 0 && c.hasKey(stopped):
 		// The write may yet end as UNKNOWN, and then nothing may have applied in its place.
-		c.fail(tryAgain, "an earlier command on the same key has failed")
+		c.fail(tryAgain, behindRefusal)
 	case c.scan != nil && slices.ContainsFunc(ks.doubtful, func(k *keyState) bool { return k.keyQueue.InDoubt() && c.scan.covers(k.key) }):
 		c.fail(tryAgain, behindUnknown) // A scan is in no key queue, so the write could overtake it.
 	}

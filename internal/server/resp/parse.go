@@ -44,6 +44,7 @@ func (r refusal) Error() string { return string(r) }
 const (
 	errLongValue   = refusal("ERR an argument is longer than 1 MiB")
 	errLongCommand = refusal("ERR a command may have at most 16384 arguments and 16 MiB")
+	errNoMemory    = refusal(tryAgain + " " + noMemory)
 )
 
 // A parser reads commands. It allocates only what reserve has granted, so a
@@ -52,6 +53,19 @@ type parser struct {
 	in      *bufio.Reader
 	reserve func(bytes int) error
 	args    [][]byte
+
+	// dropped is lent the arguments of a command that gets errNoMemory, each cut to the length of a key.
+	dropped func(i int, arg []byte)
+}
+
+// drop passes on the arguments that have been kept, if the command is refused for lack of memory. It returns why.
+func (p *parser) drop(why error) error {
+	if why == errNoMemory {
+		for i, arg := range p.args {
+			p.dropped(i, arg[:min(len(arg), wire.MaxKeyBytes)])
+		}
+	}
+	return why
 }
 
 // next returns a command's arguments, or none for a blank one. The caller may
@@ -125,7 +139,7 @@ func cutLength(b []byte, kind byte) (n int, rest []byte, ok bool) {
 func (p *parser) take(length, size int) ([][]byte, error) {
 	p.in.Discard(length) // They stay intact until the next read.
 	if err := p.reserve(size + argOverhead*len(p.args)); err != nil {
-		return nil, err
+		return nil, p.drop(err)
 	}
 	all := make([]byte, 0, size)
 	for i, arg := range p.args {
@@ -158,7 +172,7 @@ func parseLength(digits []byte) (n int, ok bool) {
 func (p *parser) array(count int) ([][]byte, error) {
 	var refused error
 	total := 0
-	for range count {
+	for i := range count {
 		line, err := p.line()
 		if err != nil {
 			return nil, err
@@ -177,7 +191,14 @@ func (p *parser) array(count int) ([][]byte, error) {
 		case count > maxArgs || total > maxCommandBytes:
 			refused = errLongCommand
 		default:
-			refused = p.reserve(size + argOverhead)
+			refused = p.drop(p.reserve(size + argOverhead))
+		}
+		if refused == errNoMemory {
+			arg, err := p.in.Peek(min(size, wire.MaxKeyBytes))
+			if err != nil {
+				return nil, err
+			}
+			p.dropped(i, arg)
 		}
 		if err := p.bulk(size, refused == nil); err != nil {
 			return nil, err
@@ -229,7 +250,7 @@ func (p *parser) inline(line []byte) ([][]byte, error) {
 		p.args, line = append(p.args, word), rest
 	}
 	if err := p.reserve(size + argOverhead*len(p.args)); err != nil {
-		return nil, err
+		return nil, p.drop(err)
 	}
 	return p.args, nil
 }
