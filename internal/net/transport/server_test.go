@@ -213,3 +213,20 @@ func TestClientsAreTurnedAwayForAWhile(t *testing.T) {
 	}
 	conn.Close()
 }
+
+// The Services take a caller without a role for one on a port without TLS, which may do anything.
+func TestTLSAdmitsNoCallerWithoutARole(t *testing.T) {
+	ca := newAuthority(t)
+	lax := ca.config("n1", roleNode)
+	lax.ClientAuth = tls.VerifyClientCertIfGiven
+	s, addr := listen(t, lax)
+	s.Activate(Services{Self: self, Clients: echo})
+	anonymous := ca.config("alice", "reader")
+	anonymous.Certificates = nil
+	for _, cfg := range []*tls.Config{anonymous, ca.config("alice", "")} {
+		for _, lane := range []wire.Lane{wire.LaneClient, wire.LaneControl} {
+			_, _, err := Dialer(nil).dial(t.Context(), addr, cfg, wire.Hello{Lane: lane})
+			wantRefusal(t, err, "with a role")
+		}
+	}
+}
