@@ -186,7 +186,7 @@ func TestAGuestCannotFillTheBuffersOfTLS(t *testing.T) {
 		v.far.Write(slices.Repeat(record, 3))
 		v.far.Close()
 	}()
-	if err := v.Secure(v.socket, new(tls.Config)).Handshake(); !errors.Is(err, errGuestTalks) {
+	if err := v.Secure(v.socket, new(tls.Config)).Handshake(); !errors.Is(err, errNoRequest) {
 		t.Errorf("got %v", err)
 	}
 }

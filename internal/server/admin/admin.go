@@ -46,6 +46,7 @@ func Handler(cfg Config) http.Handler {
 	route("GET /metrics", certs.ReadOnly, rendered(fewAtOnce, promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{})))
 	route("GET "+api.Prefix, certs.ReadOnly, rendered(manyAtOnce, cfg.API))
 	route("GET "+api.Prefix+"ranges", certs.ReadOnly, rendered(fewAtOnce, cfg.API))
+	route("GET "+api.Prefix+"heat", certs.ReadOnly, rendered(fewAtOnce, cfg.API))
 	route(api.Prefix, certs.Admin, cfg.API)
 	route("/debug/pprof/", certs.Admin, http.HandlerFunc(pprof.Index))
 	route("/debug/pprof/profile", certs.Admin, http.HandlerFunc(pprof.Profile))
@@ -71,7 +72,7 @@ func check(test func() error) http.HandlerFunc {
 // has no write timeout, since a split, a verify or a profile may take minutes.
 func NewServer(handler http.Handler, log *slog.Logger) *http.Server {
 	return &http.Server{
-		Handler:           handler,
+		Handler:           touching(handler),
 		ConnContext:       withConn,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       time.Minute,

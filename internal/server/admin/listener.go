@@ -28,7 +28,7 @@ func (l *boundedListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &boundedConn{Conn: raw, account: l.pool.Admit(raw)}
+	c := &boundedConn{Conn: raw, account: l.pool.AdmitFrom(l.Listener, raw)}
 	if l.tls != nil {
 		return c.account.Secure(c, l.tls), nil
 	}

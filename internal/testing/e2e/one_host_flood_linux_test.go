@@ -1,0 +1,52 @@
+package e2e
+
+import (
+	"context"
+	"flag"
+	"io"
+	"net"
+	"sync"
+	"testing"
+	"time"
+)
+
+var silentFlood = flag.Int("silent-flood", 4000, "how many connections TestASilentFlood keeps open")
+
+// When every place is taken by a young guest, the port stops accepting, for all hosts and for peers. Here one host
+// only opens TCP connections, fewer than the kernel queues.
+func TestASilentFloodFromOneHostKeepsNoOtherOut(t *testing.T) {
+	heavy(t)
+	s := besiege(t, 128, 4096, 16)
+	node := s.leaderOf("row")
+	probes := s.probes(t, node, s.others(node)[0])
+	ctx, stop := context.WithCancel(testContext(t))
+	var running sync.WaitGroup
+	from := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	for range *silentFlood {
+		running.Go(func() {
+			for ctx.Err() == nil {
+				pause := time.After(time.Second)
+				if conn, err := from.DialContext(ctx, "tcp", node.Listen); err == nil {
+					keep := context.AfterFunc(ctx, func() { conn.Close() })
+					_, _ = io.CopyN(io.Discard, conn, 1)
+					keep()
+					conn.Close()
+				}
+				<-pause
+			}
+		})
+	}
+	time.Sleep(2 * time.Second)
+	for _, p := range probes {
+		running.Go(func() { p.repeat(ctx) })
+	}
+	time.Sleep(15 * time.Second)
+	stop()
+	running.Wait()
+	for _, p := range probes {
+		t.Logf("%s: %d served, %d failed, slowest %v", p.name, p.served, p.failed, p.slowest.Round(time.Millisecond))
+		if p.failed > 0 || p.served == 0 {
+			t.Errorf("%s were not all served: %v", p.name, p.firstFailure)
+		}
+	}
+}
