@@ -1,5 +1,7 @@
 package resp
 
+import "bytes"
+
 // A pattern is a glob as Redis reads it: * for any bytes, ? for any one, [a-c] and [^a-c] for one of
 // a class, and \ to take the next byte literally. Go's path.Match will not do, since it
 // stops at slashes and reads UTF-8.
@@ -18,6 +20,12 @@ func (p pattern) span() (start, end []byte) {
 		}
 	}
 	return start, nil
+}
+
+// mostSteps returns about how many bytes of p matches may have to read for a key of that length.
+func (p pattern) mostSteps(keyBytes int) int {
+	_, afterStar, _ := bytes.Cut(p, []byte("*"))
+	return len(p) + len(afterStar)*keyBytes
 }
 
 // matches takes time in proportion to the product of the lengths at worst. After a mismatch it

@@ -14,6 +14,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -89,6 +90,9 @@ type server struct {
 	Config
 	limits
 	lastID atomic.Int64
+
+	// matching holds a token for each costly page of keys that is being matched. Those may have a quarter of the cores.
+	matching chan struct{}
 }
 
 // Serve serves l until ctx ends, and closes it. It then answers the commands
@@ -109,7 +113,7 @@ func newServer(cfg Config) *server {
 	if cfg.Connections == nil {
 		cfg.Connections = new(atomic.Int64)
 	}
-	return &server{Config: cfg, limits: limits{
+	return &server{Config: cfg, matching: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)), limits: limits{
 		budget: 2500 * time.Millisecond, stall: 30 * time.Second, idle: time.Hour,
 	}}
 }
@@ -125,7 +129,7 @@ func (s *server) serve(ctx context.Context, l net.Listener) error {
 		socket, err := l.Accept()
 		switch {
 		case err == nil:
-			account := s.Quota.Admit(socket)
+			account := s.Quota.AdmitFrom(l, socket)
 			s.Connections.Add(1)
 			running.Go(func() {
 				defer s.Connections.Add(-1)
