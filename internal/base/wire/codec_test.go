@@ -125,6 +125,9 @@ func fuzz[T any](f *testing.F, samples []T, encode func(*T, []byte) []byte, read
 		if err != nil {
 			return
 		}
+		if m, ok := any(first).(Message); ok && m.Kind == KindForward && m.Forward.Request.Newer {
+			return // Nothing is known of such a request, so a node refuses it and never encodes it.
+		}
 		b = encode(&first, nil)
 		if second, err := decode(b, read); err != nil || !bytes.Equal(b, encode(&second, nil)) {
 			t.Fatalf("%+v came back as %+v, %v", first, second, err)
@@ -143,6 +146,7 @@ func FuzzWelcome(f *testing.F)  { fuzz(f, welcomes, (*Welcome).Append, ReadWelco
 func FuzzMessage(f *testing.F) {
 	f.Add(new(appendMessage(0)).Append(nil))
 	f.Add(new(appendMessage(2)).Append(nil))
+	f.Add([]byte("\x06000\x15\x00\x00000000000000000000000")) // Forwards a request of a later version.
 	fuzz(f, messages(), (*Message).Append, ReadMessage)
 }
 
