@@ -12,6 +12,7 @@
 package rangemap
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -191,16 +192,21 @@ func (m *Map) Lookup(key []byte) (route ranges.Route, holds bool) {
 // From returns up to limit routes in key order, the first being the one that
 // Lookup returns or, if there is none, the next. It passes over gaps.
 func (m *Map) From(key []byte, limit int) []ranges.Route {
+	return m.FromWithin(key, limit, math.MaxInt)
+}
+
+// FromWithin is From, but ends with the route that takes their encoded size past bytes.
+func (m *Map) FromWithin(key []byte, limit, bytes int) []ranges.Route {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	at, _ := m.seek(string(key))
 	routes := make([]ranges.Route, 0, min(limit, m.count))
 	for at.slot = max(at.slot, 0); at.page < len(m.pages); at = (place{page: at.page + 1}) {
 		for p := m.pages[at.page]; at.slot < len(p.slots); at.slot++ {
-			if len(routes) == limit {
+			if len(routes) == limit || bytes < 0 {
 				return routes
 			}
-			routes = append(routes, p.route(at.slot))
+			routes, bytes = append(routes, p.route(at.slot)), bytes-len(p.encoded(at.slot))
 		}
 	}
 	return routes
