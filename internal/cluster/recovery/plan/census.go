@@ -71,7 +71,8 @@ func (c Census) stores() []ranges.NodeID {
 // givenUp reports whether the member list already says that a store will never vote again.
 func (c Census) givenUp(id ranges.NodeID) bool {
 	m, listed := c.Members.Member(id)
-	return m.Retired || m.Removed || !listed && id < c.Members.NextNode
+	alone := c.Members.Version == 0 && len(c.Members.Members) == 1 // Its node has lost the file, and knows nothing of the others.
+	return m.Retired || m.Removed || !listed && id < c.Members.NextNode && !alone
 }
 
 // resolve returns the stores that name stands for. An address outlives its stores, so it stands for
