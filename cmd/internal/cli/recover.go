@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -16,6 +17,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/net/transport"
 )
 
 func init() { register(recoverCommand()) }
@@ -38,6 +40,8 @@ Every node must answer, or be named in --lost. Stop those for good first: two th
 are only cut off would go on serving. They are barred for ever. Ranges that can
 still commit a write are left alone, and serve throughout.
 
+Put every node that still runs in --addr, and check that the plan lists them all.
+
 Without --yes it only prints its plan. If it is interrupted, run it again.`,
 		Example: "  drover recover --lost n2,n3\n  drover recover --lost n2,n3 --yes",
 		Args:    ArgCount(0),
@@ -46,7 +50,14 @@ Without --yes it only prints its plan. If it is interrupted, run it again.`,
 	cmd.Flags().BoolVar(&req.AllowEmpty, "allow-empty", false, "recreate keys of which no copy can be read, as empty")
 	cmd.Flags().BoolVar(&req.Yes, "yes", false, "carry out the plan")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print only the plan, or with --yes only the outcome, as JSON")
-	return adminCommand(cmd, func(ctx context.Context, c api.Cluster, _ []string) error {
+	t := TargetFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		admin, err := t.Admin()
+		if err != nil {
+			return err
+		}
+		defer admin.Close()
+		ctx, c := cmd.Context(), askingAll{admin, t}
 		for _, text := range lost {
 			var name nodeFlag
 			if err := name.Set(text); err != nil {
@@ -58,7 +69,35 @@ Without --yes it only prints its plan. If it is interrupted, run it again.`,
 			return recoverCluster(ctx, c, req, io.Discard, os.Stdout)
 		}
 		return recoverCluster(ctx, c, req, os.Stdout, io.Discard)
-	})
+	}
+	return cmd
+}
+
+// askingAll is a cluster whose Recover tells the node of every address in --addr, and of who answers there.
+// That node may have been away, and not know the others, or be cut off from them.
+type askingAll struct {
+	api.Cluster
+	target *Target
+}
+
+func (c askingAll) Recover(ctx context.Context, req api.RecoverRequest) (api.Recovery, error) {
+	const greetTimeout = 2 * time.Second
+	greeting, cancel := context.WithTimeout(ctx, greetTimeout)
+	defer cancel()
+	req.Given = make([]api.GivenAddress, len(c.target.addrs))
+	var calls sync.WaitGroup
+	for i, addr := range c.target.addrs {
+		given := &req.Given[i]
+		given.Addr = addr
+		calls.Go(func() {
+			if conn, err := transport.Dial(greeting, addr, c.target.TLS, transport.Identity{}); err == nil {
+				given.Cluster, given.Node = conn.Remote().Cluster, conn.Remote().Node
+				conn.Close()
+			}
+		})
+	}
+	calls.Wait()
+	return c.Cluster.Recover(ctx, req)
 }
 
 // recoverCluster prints the plan, and carries it out if req says so and it would achieve anything.

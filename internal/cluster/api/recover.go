@@ -5,6 +5,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
+	"github.com/drover-kv/drover/internal/base/wire"
 )
 
 // A NodeName names a node by its ID, or else by one of its addresses.
@@ -18,6 +19,16 @@ type RecoverRequest struct {
 	Lost       []NodeName `json:"lost"`        // The stores that are gone for good.
 	AllowEmpty bool       `json:"allow_empty"` // Keys of which no copy can be read are to be recreated as empty.
 	Yes        bool       `json:"yes"`         // Without it nothing changes, and the answer is only a plan.
+
+	// Given are the addresses that the operator has given. The node that is asked may not know them all.
+	Given []GivenAddress `json:"given,omitempty"`
+}
+
+// A GivenAddress is an address, and the store that has just answered the command there, if any.
+type GivenAddress struct {
+	Addr    string         `json:"addr"`
+	Cluster wire.ClusterID `json:"cluster,omitempty"`
+	Node    ranges.NodeID  `json:"node,omitempty"`
 }
 
 // A Recovery is what a recovery would do, or has done.

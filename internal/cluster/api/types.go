@@ -11,6 +11,8 @@ import (
 type InitResult struct {
 	Cluster string `json:"cluster"`
 	Nodes   int    `json:"nodes"`
+
+	Silent []string `json:"silent,omitempty"` // The addresses on the join list at which no node answers.
 }
 
 // Status is the whole cluster at a glance.

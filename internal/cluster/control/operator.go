@@ -27,7 +27,11 @@ func (o *Operator) Init(ctx context.Context) (api.InitResult, error) {
 	if err != nil {
 		return api.InitResult{}, err
 	}
-	return o.awaitInitialNodes(ctx, others)
+	result, err := o.awaitInitialNodes(ctx, others)
+	if err == nil {
+		result.Silent = o.agent.silentAmong(ctx, o.agent.cfg.Join)
+	}
+	return result, err
 }
 
 // awaitInitialNodes waits for the other nodes to join and to take their replicas.

@@ -20,6 +20,7 @@ import (
 // Recover implements api.Cluster.
 func (o *Operator) Recover(ctx context.Context, req api.RecoverRequest) (api.Recovery, error) {
 	a := o.agent
+	a.awaitReminders(ctx)
 	report, err := recovery.Run(ctx, recoveryEnv{a}, a.cfg.Contact.Addr, req, time.Now())
 	if req.Yes && err != nil {
 		a.cfg.Log.Warn("a recovery did not reach its end", "error", err)
@@ -72,6 +73,9 @@ func (h recoveryHost) Members() *membership.List {
 	if list := h.a.MemberList(); list != nil {
 		return list
 	}
+	if list := h.a.joining.memberList(); list != nil {
+		return list
+	}
 	list, _ := membership.Load(h.a.cfg.Dir) // Without one, the node knows nothing of any cluster.
 	return list
 }
@@ -83,10 +87,10 @@ func (h recoveryHost) Addresses() []string {
 	if list := h.Members(); list != nil {
 		for _, m := range list.Members {
 			addrs = append(addrs, m.Addr)
-			if addr, known := h.a.Address(m.ID); known {
-				addrs = append(addrs, addr)
-			}
 		}
+	}
+	for _, addr := range h.a.members.moved.Range {
+		addrs = append(addrs, addr.(string))
 	}
 	return addrs
 }

@@ -23,8 +23,8 @@ type census struct {
 	joining []nodeInfo
 }
 
-// takeCensus asks the node at self, and every node that it or any of the others knows of.
-func takeCensus(ctx context.Context, env Env, self string, named []api.NodeName) (*census, error) {
+// takeCensus asks the node at self, those that the operator has given, and every node that any of them knows of.
+func takeCensus(ctx context.Context, env Env, self string, req api.RecoverRequest) (*census, error) {
 	first, err := methodCensus.call(ctx, env, self, true)
 	if err != nil {
 		return nil, err
@@ -33,7 +33,11 @@ func takeCensus(ctx context.Context, env Env, self string, named []api.NodeName)
 	}
 	c := &census{Census: plan.Census{Members: first.Members}}
 	var silent []string
-	for asked, next := []string{}, []string{self}; len(next) > 0; {
+	next := []string{self}
+	for _, given := range req.Given {
+		next = append(next, given.Addr)
+	}
+	for asked := []string{}; len(next) > 0; {
 		infos := make([]*nodeInfo, len(next))
 		err := env.Each(len(next), func(i int) (err error) {
 			infos[i], err = askNode(ctx, env, next[i], first.Members.Cluster)
@@ -59,7 +63,10 @@ func takeCensus(ctx context.Context, env Env, self string, named []api.NodeName)
 	if err := c.askSilent(ctx, env, silent); err != nil {
 		return nil, err
 	}
-	ids, lost, err := plan.Classify(c.Census, named)
+	if err := c.checkGiven(req.Given, self); err != nil {
+		return nil, err
+	}
+	ids, lost, err := plan.Classify(c.Census, req.Lost)
 	if err != nil {
 		return nil, err
 	}
@@ -131,6 +138,16 @@ func (c *census) askSilent(ctx context.Context, env Env, silent []string) error 
 		}
 	}
 	return err
+}
+
+// checkGiven fails if the command has reached a store of this cluster that the census has not.
+func (c *census) checkGiven(given []api.GivenAddress, self string) error {
+	for _, g := range given {
+		if g.Cluster == c.Members.Cluster && !slices.Contains(c.survivorIDs(), g.Node) && !slices.Contains(c.Retired, g.Node) {
+			return api.Errorf(api.Refused, "%v answers at %s, but %s cannot reach it: mend the network between them, or if it is to be given up, stop it for good", g.Node, g.Addr, self)
+		}
+	}
+	return nil
 }
 
 // interrupted reports whether the latest recovery has left no record.

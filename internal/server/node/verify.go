@@ -58,7 +58,8 @@ func checkSightings(id identity.Identity, history identity.History, join []strin
 		}
 	}
 	if foreign != "" && !native {
-		return fmt.Errorf("the data directory belongs to cluster %v, but %s is in cluster %v; correct --join, or give an empty --dir",
+		return fmt.Errorf("the data directory belongs to cluster %v, but %s is in cluster %v; correct --join, "+
+			"or stop that node if it was bootstrapped by mistake. This directory may have the only copy of some keys",
 			id.Cluster, foreign, heard[foreign].Cluster)
 	}
 	// A binary that is too old must leave the directory as it is, whatever else is wrong with that.

@@ -1,0 +1,62 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/coordinator"
+	"github.com/drover-kv/drover/internal/cluster/membership"
+)
+
+// A loneNode reaches only itself. It fails the test if it is asked to change anything.
+type loneNode struct {
+	Env
+	t    *testing.T
+	info nodeInfo
+}
+
+func (n loneNode) Hello(_ context.Context, addr string) (coordinator.Hello, error) {
+	if addr != n.info.Self.Addr {
+		return coordinator.Hello{}, errors.New("no route")
+	}
+	return coordinator.Hello{Cluster: n.info.Members.Cluster, Node: n.info.Self.ID, Token: n.info.Self.Token}, nil
+}
+
+func (n loneNode) Call(_ context.Context, _ string, req Request, _ time.Duration) ([]byte, error) {
+	switch req.Method {
+	case methodCensus.name:
+		return encode(n.info)
+	case methodReach.name:
+		return encode([]coordinator.Hello{})
+	}
+	n.t.Errorf("the recovery has gone on to %q", req.Method)
+	return nil, errors.New("stop")
+}
+
+func (loneNode) Each(n int, f func(int) error) (err error) {
+	for i := range n {
+		err = errors.Join(err, f(i))
+	}
+	return err
+}
+
+func TestARecoveryIsRefusedIfTheCommandReachesANodeThatItDoesNot(t *testing.T) {
+	self := membership.Member{ID: 1, Token: 1, Contact: membership.Contact{Addr: "a"}}
+	list := membership.Alone(7, self).Next()
+	list.Register(2, membership.Contact{Addr: "b"})
+	env := loneNode{t: t, info: nodeInfo{Self: self, Members: list}}
+	for _, answers := range []ranges.NodeID{2, 4} { // One that is named as lost, and one of which it has never heard.
+		req := api.RecoverRequest{Lost: []api.NodeName{{ID: 2}}, Yes: true, Given: []api.GivenAddress{{Addr: "c", Cluster: 7, Node: answers}}}
+		if _, err := Run(t.Context(), env, "a", req, time.Time{}); api.CodeOf(err) != api.Refused {
+			t.Errorf("%v answers the command, and yet: %v", answers, err)
+		}
+	}
+	other := api.RecoverRequest{Lost: []api.NodeName{{ID: 2}}, Given: []api.GivenAddress{{Addr: "c", Cluster: 9, Node: 4}}}
+	if _, err := takeCensus(t.Context(), env, "a", other); err != nil {
+		t.Errorf("with a node of another cluster: %v", err)
+	}
+}
