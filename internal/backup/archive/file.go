@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"strings"
 )
 
 const (
@@ -41,6 +42,13 @@ var ownName = regexp.MustCompile(`^(manifest\.json|unfinished|(index|part)-[0-9a
 // Owns reports whether a backup may have a file of this name. Drover reads, writes and
 // deletes no other file in a backup's directory.
 func Owns(name string) bool { return ownName.MatchString(name) }
+
+// idOf returns the ID in the name of a part or of a page of the index, and nothing for any other file.
+func idOf(name string) ID {
+	_, rest, _ := strings.Cut(name, "-")
+	id, _, _ := strings.Cut(rest, "-")
+	return ID(id)
+}
 
 // A File identifies one file of a backup, and its exact content.
 type File struct {

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -127,7 +128,15 @@ func (m *Manifest) CheckPresent(present Sizes) error {
 }
 
 // Leftovers returns the files of the directory that are no part of the backup, which must have been saved.
+// It spares those of an earlier try that has written its index. That try's manifest may still be on its way,
+// and on storage that lets it replace this one, it must find its files.
 func (m *Manifest) Leftovers(present Sizes) (names []string) {
+	indexed := map[ID]bool{}
+	for name := range present {
+		if id := idOf(name); strings.HasPrefix(name, "index-") && id != m.ID {
+			indexed[id] = true
+		}
+	}
 	used := map[string]bool{ManifestName: true}
 	for _, page := range m.pages {
 		used[page.Name] = true
@@ -136,7 +145,7 @@ func (m *Manifest) Leftovers(present Sizes) (names []string) {
 		used[p.Name] = true
 	}
 	for name := range present {
-		if !used[name] {
+		if !used[name] && !indexed[idOf(name)] {
 			names = append(names, name)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/rpc"
 	"github.com/drover-kv/drover/internal/kv/snapshot/flow"
 )
 
@@ -60,7 +61,7 @@ func (w *Worker) writePart(ctx context.Context, req WriteRequest) (written Writt
 	if !slices.IsSortedFunc(req.Spans, archive.Span.Compare) {
 		return written, api.Errorf(api.Invalid, "the spans of a part must be in order")
 	}
-	if err := w.checkSameDirectory(ctx, req); err != nil {
+	if _, err := w.checkPlace(ctx, Place{req.URL, req.Backup}); err != nil {
 		return written, err
 	}
 	err = w.inSlot(ctx, func(content *bytes.Buffer) error {
@@ -87,16 +88,22 @@ func (w *Worker) writePart(ctx context.Context, req WriteRequest) (written Writt
 	return written, err
 }
 
-// checkSameDirectory makes sure that this node sees the same directory as the one that began the backup.
-func (w *Worker) checkSameDirectory(ctx context.Context, req WriteRequest) error {
+// A Place is where a backup has been begun.
+type Place struct {
+	URL    string
+	Backup archive.ID
+}
+
+// checkPlace makes sure that this node sees the same directory as the one that began the backup.
+func (w *Worker) checkPlace(ctx context.Context, req Place) (rpc.None, error) {
 	id, err := w.readFile(ctx, FileRequest{URL: req.URL, Name: archive.UnfinishedName})
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return api.Errorf(api.Refused, "this node does not see the backup that was begun at %s; every node must have the same storage there", req.URL)
+		err = api.Errorf(api.Refused, "this node does not see the backup that was begun at %s; every node must have the same storage there", req.URL)
 	case err == nil && archive.ID(id) != req.Backup:
-		return api.Errorf(api.Refused, "another backup is being written to %s; give each its own place", req.URL)
+		err = api.Errorf(api.Refused, "another backup is being written to %s; give each its own place", req.URL)
 	}
-	return err
+	return rpc.None{}, err
 }
 
 func (w *Worker) store(ctx context.Context, url string, file archive.File, content []byte) error {

@@ -32,6 +32,7 @@ const (
 	ReadFile     rpc.Method[FileRequest, []byte]     = "backup/read-file"
 	WriteFile    rpc.Method[FileRequest, rpc.None]   = "backup/write-file"
 	RemoveFile   rpc.Method[FileRequest, rpc.None]   = "backup/remove-file"
+	CheckPlace   rpc.Method[Place, rpc.None]         = "backup/check-place"
 	WritePart    rpc.Method[WriteRequest, Written]   = "backup/write-part"
 	CheckPart    rpc.Method[PartRequest, rpc.None]   = "backup/check-part"
 	LoadPart     rpc.Method[PartRequest, rpc.None]   = "backup/load-part"
@@ -85,6 +86,7 @@ func New(cfg Config) *Worker {
 	handle(w, ReadFile, w.readFile)
 	handle(w, WriteFile, w.writeFile)
 	handle(w, RemoveFile, w.removeFile)
+	handle(w, CheckPlace, w.checkPlace)
 	handle(w, WritePart, w.writePart)
 	handle(w, CheckPart, w.checkPart)
 	handle(w, LoadPart, w.loadPart)

@@ -1,0 +1,31 @@
+package e2e
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/backup/bucket/s3test"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
+)
+
+// backup.md: if the storage fails for a minute, "the command gives up and says why". Here it takes requests,
+// and never answers them.
+func TestABackupGivesUpOnStorageThatDoesNotAnswer(t *testing.T) {
+	long(t)
+	server := s3test.Start(t)
+	c := start(t, usingS3(server, localcluster.Options{Nodes: 1}))
+	c.run("put", "k", "v")
+	server.Intercept(func(r *http.Request, _ string) int {
+		if isPart(r, http.MethodPut) {
+			<-r.Context().Done()
+		}
+		return 0
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	if out, err := c.Run(ctx, "backup", "--to", s3URL); ctx.Err() != nil || err == nil {
+		t.Errorf("after three minutes the command has not given up: %v. It has printed %q", err, out)
+	}
+}
