@@ -222,14 +222,31 @@ func markDraining(ctx context.Context, c api.Cluster, ids []ranges.NodeID, undo 
 	return nil
 }
 
+// successorDrained is drained for a store that has taken the address of an emptied one. The machine
+// cannot be switched off while that one is in use.
+func successorDrained(s api.Status, emptied api.Node) (string, error) {
+	for _, n := range s.Nodes {
+		switch {
+		case n.Addr != emptied.Addr || n.ID <= emptied.ID || n.State == api.Removed:
+		case n.State == api.Live:
+			return "", fmt.Errorf("%v is empty, but %s has joined again as %v, which takes replicas; drain that before you switch it off", emptied.ID, n.Addr, n.ID)
+		default:
+			return fmt.Sprintf("%s has joined again as %v, which holds %d replicas", n.Addr, n.ID, n.Replicas), nil
+		}
+	}
+	return "", nil
+}
+
 func drained(id ranges.NodeID) func(api.Status) (string, error) {
 	return func(s api.Status) (string, error) {
 		i := slices.IndexFunc(s.Nodes, func(n api.Node) bool { return n.ID == id })
 		switch {
 		case s.Stale != "":
 			return s.Stale, nil
-		case i < 0 || s.Nodes[i].State == api.Removed:
+		case i < 0:
 			return "", nil
+		case s.Nodes[i].State == api.Removed:
+			return successorDrained(s, s.Nodes[i])
 		case s.Nodes[i].State == api.Live:
 			return "", fmt.Errorf("someone undid the drain of %v; see `drover events`", id)
 		}

@@ -147,10 +147,20 @@ func Check(name, value string) error {
 	return nil
 }
 
+// maxSettingsBytes leaves room for the members, since the whole list is one value of the system range.
+const maxSettingsBytes = 128 << 10
+
 // Set changes one setting.
 func (r *List) Set(name, value string) error {
 	if err := Check(name, value); err != nil {
 		return err
+	}
+	total := len(value) - len(r.Values[name])
+	for _, v := range r.Values {
+		total += len(v)
+	}
+	if total > maxSettingsBytes && len(value) > len(r.Values[name]) {
+		return api.Errorf(api.Invalid, "%s is too long: all settings together may take %d bytes", name, maxSettingsBytes)
 	}
 	if r.Values == nil {
 		r.Values = map[string]string{}
