@@ -5,6 +5,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -22,7 +23,7 @@ import (
 const callTimeout = 20 * time.Second
 
 func (r *run) dial() *client.Client {
-	db, err := client.Dial(context.Background(), r.addrs())
+	db, err := client.Dial(context.Background(), r.addrs(), client.WithCerts(r.admin.dir))
 	r.must("dial", err)
 	return db
 }
@@ -91,7 +92,29 @@ func (n *node) dialRedis() (*redisConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &redisConn{Conn: conn, in: bufio.NewReader(conn), id: int(redisConns.Add(1)), old: n.old.Load()}, nil
+	c := &redisConn{Conn: conn, in: bufio.NewReader(conn), id: int(redisConns.Add(1)), old: n.old.Load()}
+	if n.r.admin.config != nil {
+		err = c.logIn(&n.r.admin, n.ip)
+	}
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *redisConn) logIn(as *credentials, host string) error {
+	config := as.config.Clone()
+	config.ServerName = host
+	c.Conn = tls.Client(c.Conn, config)
+	c.in = bufio.NewReader(c.Conn)
+	deadline := c.SetDeadline(time.Now().Add(5 * time.Second))
+	_, sent := c.Write(appendCommand(nil, "AUTH", as.password))
+	_, refusal, err := c.readAny()
+	if refusal != "" {
+		return errors.New(refusal)
+	}
+	return errors.Join(deadline, sent, err, c.SetDeadline(time.Time{}))
 }
 
 // pipeline sends ops in one go and fills in their answers. It reports whether the connection is still good.

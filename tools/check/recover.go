@@ -59,23 +59,34 @@ func (r *run) victims() (holders, others []*node) {
 }
 
 func (r *run) strikeDisaster(behind *node, away time.Duration, lost ...*node) *disaster {
+	return r.disasterAfter(behind, lost, func() {
+		r.split("mixed/008") // It will come back with ranges that have split.
+		time.Sleep(away)
+	})
+}
+
+// disasterAfter keeps one node down while meanwhile runs, and starts it again once the others are lost.
+func (r *run) disasterAfter(behind *node, lost []*node, meanwhile func()) *disaster {
 	d := &disaster{r: r, lost: lost, behind: behind, behindSince: r.now()}
 	heal := r.inflict(crash, behind)
-	r.split("mixed/008") // It will come back with ranges that have split.
-	time.Sleep(away)
+	meanwhile()
 	for _, kr := range r.ranges() {
 		if len(kr.Replicas) == 3 && slices.ContainsFunc(r.nodes, func(n *node) bool { return n != behind && !slices.Contains(lost, n) && kr.isOn(n) }) {
 			d.current = append(d.current, listedSpan{Start: kr.Start, End: kr.End})
 		}
 	}
-	for _, n := range lost {
+	d.strike()
+	heal()
+	return d
+}
+
+func (d *disaster) strike() {
+	for _, n := range d.lost {
 		n.ending.Store(true)
 		n.signal(syscall.SIGKILL)
 	}
-	d.hit = r.now()
-	r.inflict(crash, lost...)
-	heal()
-	return d
+	d.hit = d.r.now()
+	d.r.inflict(crash, d.lost...)
 }
 
 func (d *disaster) args(more ...string) []string {

@@ -44,6 +44,15 @@ var scenarios = []scenario{
 	{"recover", 80, recoverWithLateDisk},
 	{"recover-in-upgrade", 60, recoverDuringUpgrade},
 	{"recover-damage", 35, recoverFromDamage},
+	{"recover-through-absent", 80, recoverThroughANodeThatWasAway},
+	{"recover-missed-split", 60, recoverAfterAMissedSplit},
+	{"backup-longest-keys", 30, backupOfTheLongestKeys},
+	{"drain-zones", 60, drainAcrossZones},
+	{"planner-wakes", 100, plannerWakes},
+	{"pipeline-refused", 50, pipelinesAcrossARefusal},
+	{"pipeline-interleaved", 20, interleavedPipelines},
+	{"pipeline-large-values", 20, takeLargeValues},
+	{"overload-large-values", 40, overloadOfLargeValues},
 }
 
 // strikeDuringMoves inflicts each kind of fault twice, on one node at a time, so that every range keeps a majority.
