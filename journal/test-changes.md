@@ -728,3 +728,11 @@ Its faults, times and expected output are unchanged, and it still catches the ke
 | `refused_snapshots_hurry_no_candidate`, `refused_snapshots_keep_the_backoff` | The full disk has also used half of its reserve | Their snapshots are now rescues, which a merely full disk accepts. They are refused again, and the kept bug `refusal-ends-back-off` is caught as before |
 | The kept bug `candidate-gives-up-early` | It takes out the new rule, and names `late_voter_ends_an_election` | The line that it changed no longer decides when a term ends |
 | The kept bug `deaf-node-is-pardoned` | Retired | A node that hears nothing now asks for no support, so a pardon gives it none. The script stays, and so does the rule, for peers of 0.1.0 |
+
+## Two races in the outside check's test of evenness
+Both are in `tools/check`, and neither changes a limit, a fault, a workload or a seed.
+
+| Check | What was wrong | Now |
+|---|---|---|
+| `expectEven` | It asked three separate questions: `wait --even`, `ranges` and `status`. A swap of two leaders is reported in halves, for up to 44 ms. If that fell on the second question alone, a true "even" was judged by a list from an uneven moment | It asks for the list before and after the status, and judges it, as before, once the two agree in every leader and replica. Ranges that never stay put fail at the same deadline. So that a short false "even" cannot hide behind that, every status that says even is now also judged by its own counts of replicas and leaders, with the same 5% or one range |
+| `net-dead-after`, and `net-planner-links` likewise | It healed the links and at once expected every node to have its share. A node that is still dead has none, so "even" was true for the second until it revived. This shows only once repair works | It first waits until every node is `live`, and fails if one never is. That wait comes out of the same 120 s |
