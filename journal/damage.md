@@ -50,7 +50,7 @@ Before any replica opens:
 
 A failed read that the known faults do not explain deletes the draft, and the cure starts over: first with every file checked, then with the whole
 bounds of the bad files cut, and last from an empty draft. A wider cut costs copying but no replica. The manifest and the current
-[journal of records](records.md) cannot be done without, so damage to them leaves an empty store.
+[journal of records](records.md) cannot be done without, so [each has a copy](bug-one-bit-costs-all-data.md). Damage to both leaves an empty store.
 
 **It cannot loop.** Each cure removes a file. A second finding within an hour has every file checked. A file that reads well after all costs nothing
 the first time, and is replaced the second. Bytes that the disk fails to read get a second look two seconds later, and count as lost only
@@ -122,7 +122,5 @@ An idle node with 320 MB of data used 1.6% and 1.7% of a core with the scrub off
 
 ## What is left
 - A replica whose last key is the last before a bad block can be given up with it. No scan of Pebble's can read it to its end.
-- The scrub turns a bad manifest into the loss of the node's data at once, although the running process still knows what the manifest should say.
-  Pebble offers no way to have a new one written.
 - A node without room for its cure stays down until it is given some.
 - In a cluster of one node, the original is never deleted, and comes to hold a whole old copy of the data. [`drover recover`](recover.md) reads it.

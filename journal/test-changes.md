@@ -736,3 +736,10 @@ Both are in `tools/check`, and neither changes a limit, a fault, a workload or a
 |---|---|---|
 | `expectEven` | It asked three separate questions: `wait --even`, `ranges` and `status`. A swap of two leaders is reported in halves, for up to 44 ms. If that fell on the second question alone, a true "even" was judged by a list from an uneven moment | It asks for the list before and after the status, and judges it, as before, once the two agree in every leader and replica. Ranges that never stay put fail at the same deadline. So that a short false "even" cannot hide behind that, every status that says even is now also judged by its own counts of replicas and leaders, with the same 5% or one range |
 | `net-dead-after`, and `net-planner-links` likewise | It healed the links and at once expected every node to have its share. A node that is still dead has none, so "even" was true for the second until it revived. This shows only once repair works | It first waits until every node is `live`, and fails if one never is. That wait comes out of the same 120 s |
+## The manifest and the journal have copies
+These follow [that fix](bug-one-bit-costs-all-data.md). They have yet to be checked by someone else.
+
+- `TestABadManifestOrJournalCostsAllTheData` asserted the bug. It now removes the copies first, asserts the same, and has "WithoutACopy" in its name.
+- The helper `damage` requires that one file holds a text, and now passes over copies. Tests that took the last file named `MANIFEST-*` name the original, and some the copy as well.
+- `AwaitIdle` also waits for the copying of tables. `TestFailedIO` is unchanged, and its rules cover the new reads and writes.
+- The scenario `bad-sector` of `tools/blockfault` runs `drover wait` before `drover verify`, which failed while a node that had joined anew was still taking its old place.

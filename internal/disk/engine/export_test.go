@@ -76,7 +76,7 @@ func (db *DB) AwaitIdle() {
 			time.Sleep(200 * time.Microsecond)
 			m := db.pebble.Metrics()
 			if m.Compact.NumInProgress+m.Flush.NumInProgress+m.Table.PendingStatsCollectionCount > 0 || !m.Table.InitialStatsCollectionComplete ||
-				db.rewriting.Load() || db.loadingTableStats() || db.advancingDurable() {
+				db.rewriting.Load() || db.loadingTableStats() || db.advancingDurable() || db.copying() {
 				idle = -1
 			}
 		}
@@ -90,6 +90,15 @@ func (db *DB) advancingDurable() bool {
 		return true
 	}
 	db.durableMu.Unlock()
+	return false
+}
+
+// copying reports whether the copies of the journal's tables are behind.
+func (db *DB) copying() bool {
+	if len(db.copier.due) > 0 || !db.copier.updating.TryLock() {
+		return true
+	}
+	db.copier.updating.Unlock()
 	return false
 }
 

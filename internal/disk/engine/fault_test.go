@@ -185,13 +185,13 @@ func TestFullDiskIsOutlasted(t *testing.T) {
 	}
 }
 
-// damage flips a bit of text, in the one file of the given kinds that holds it.
+// damage flips a bit of text, in the one file of the given kinds that holds it. It leaves copies alone.
 func damage(t *testing.T, fs vfs.FS, text string, kinds ...string) {
 	names, err := fs.List("db")
 	must(t, err)
 	flipped := 0
 	for _, name := range names {
-		if !slices.ContainsFunc(kinds, func(kind string) bool { return strings.Contains(name, kind) }) {
+		if strings.HasSuffix(name, ".copy") || !slices.ContainsFunc(kinds, func(kind string) bool { return strings.Contains(name, kind) }) {
 			continue
 		}
 		file, err := fs.OpenReadWrite("db/"+name, vfs.WriteCategoryUnspecified)

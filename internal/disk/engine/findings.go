@@ -33,6 +33,8 @@ type Finding struct {
 	Damaged []string `json:"damaged,omitempty"`
 	// FalseAlarm says that every file read well, and that nothing was changed.
 	FalseAlarm bool `json:"false_alarm,omitempty"`
+	// Restored says that each damaged file had a sound copy, so that nothing was lost.
+	Restored bool `json:"restored,omitempty"`
 	// Kept counts the replicas that the salvage left whole.
 	Kept int `json:"kept"`
 }

@@ -75,15 +75,26 @@ func (s *salvager) openOriginal() (*original, error) {
 	o := &original{salvager: s, db: newDB(s.dir, s.opts), missing: map[string]bool{}}
 	o.db.tolerate = func(report error) { o.lastReport.Store(&report) }
 	o.db.checkDisk = s.checkDisk
+	if err := o.restoreManifest(); err != nil {
+		o.db.cache.Unref()
+		return nil, err
+	}
 	if err := o.db.openBare(true); IsDamaged(err) || lostFiles(err) || errors.Is(err, pebble.ErrDBNotPristine) {
 		return nil, fmt.Errorf("%w: %w", ErrAllLost, err)
 	} else if err != nil {
 		return nil, err
 	}
 	o.files, err = o.db.liveFiles()
+	var changed bool
+	if err == nil {
+		changed, err = o.restoreJournal()
+	}
 	if err != nil {
 		o.close()
 		return nil, err
+	} else if changed {
+		o.close()
+		return s.openOriginal()
 	}
 	return o.withoutMissingFiles(names)
 }

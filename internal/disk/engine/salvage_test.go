@@ -110,7 +110,7 @@ func TestReadableReplicasOutlastTheLossOfTheirFile(t *testing.T) {
 	expect(t, "damaged", fmt.Sprint(engine.Findings(siteDir, s.options())[0].Damaged), "["+s.mem.PathBase(path)+"]")
 }
 
-func TestABadManifestOrJournalCostsAllTheData(t *testing.T) {
+func TestABadManifestOrJournalWithoutACopyCostsAllTheData(t *testing.T) {
 	for name, harm := range map[string]func(*site){
 		"manifest":     func(s *site) { s.flip(slices.Max(s.files("/MANIFEST")), 20) },
 		"no manifest":  func(s *site) { s.remove(slices.Max(s.files("/MANIFEST"))) },
@@ -119,6 +119,9 @@ func TestABadManifestOrJournalCostsAllTheData(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, inlineBytes, nil)
+			for _, path := range s.files(".copy") {
+				s.remove(path)
+			}
 			harm(s)
 			expect(t, "lost", len(s.heal(1)), siteRanges)
 			kept, err := engine.KeptDirs(siteDir, s.options())

@@ -19,7 +19,7 @@ const fullSpeed = 1 << 60
 
 // Reads are answered from the caches, which are filled before the harm is done.
 func TestScrubFindsWhatReadsDoNot(t *testing.T) {
-	for _, pattern := range []string{"*.sst", "*.blob", "MANIFEST-*"} {
+	for _, pattern := range []string{"*.sst", "*.blob", "MANIFEST-??????", "MANIFEST-*.copy"} {
 		for name, harm := range map[string]func(path string, content []byte) error{
 			"flipped":   func(path string, b []byte) error { b[len(b)/2] ^= 1; return os.WriteFile(path, b, 0o600) },
 			"truncated": func(path string, b []byte) error { return os.Truncate(path, int64(len(b)/2)) },

@@ -110,6 +110,8 @@ func (h *storeHost) salvage(dataDir string, options engine.Options) error {
 	}
 	if finding != nil && finding.FalseAlarm {
 		h.cfg.Log.Warn("the data reads well after all, and is left as it is", "reported", finding.Reason)
+	} else if finding != nil && finding.Restored {
+		h.cfg.Log.Warn("the damaged files had sound copies, and nothing is lost", "files", finding.Damaged)
 	} else if finding != nil {
 		h.cfg.Log.Warn("took the damaged files out of the data", "files", finding.Damaged, "replicas_kept", finding.Kept, "took", time.Since(began))
 	}

@@ -1,0 +1,103 @@
+package engine_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/drover-kv/drover/internal/disk/engine"
+)
+
+// manifest returns the path of the current one. Its copy has the suffix ".copy".
+func (s *site) manifest() string {
+	return strings.TrimSuffix(slices.Max(s.files("/MANIFEST")), ".copy")
+}
+
+// copied returns each file that has a copy, followed by that copy.
+func (s *site) copied() (paths []string) {
+	for _, path := range s.files(".copy") {
+		original := strings.TrimSuffix(path, ".copy")
+		if !strings.Contains(path, "MANIFEST") {
+			original += ".sst"
+		}
+		paths = append(paths, original, path)
+	}
+	return paths
+}
+
+func TestDamageToTheManifestOrJournalOfAStoppedStoreCostsNothing(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	for _, more := range []func(*site, *engine.DB){nil, compacted, layered} {
+		sound := newSite(t, inlineBytes, more)
+		journal, _ := sound.find("batches")
+		if files := sound.copied(); !slices.Contains(files, sound.manifest()) || !slices.Contains(files, journal) {
+			t.Fatalf("only %v have copies", files)
+		}
+		for _, path := range sound.copied() {
+			if !slices.Contains(sound.files(""), path) {
+				continue // Pebble has deleted it as it closed.
+			}
+			content := sound.read(path)
+			for _, harm := range []func(*site){
+				func(s *site) { s.flip(path, rng.IntN(len(content))) },
+				func(s *site) { s.flip(path, len(content)-1) },
+				func(s *site) { s.replace(path, content[:len(content)/2]) },
+				func(s *site) { s.remove(path) },
+			} {
+				s := sound.fork()
+				harm(s)
+				s.heals()
+			}
+		}
+	}
+}
+
+// After a power cut the extent file may be old, and a bad last record then looks like a torn one.
+func TestTheCopyTellsARottenEndOfTheManifestFromATornOne(t *testing.T) {
+	s := newSite(t, inlineBytes, func(s *site, db *engine.DB) { s.overwrite(db, 1, 1) })
+	s.remove(siteDir + "/SYNCED")
+	s.flip(s.manifest(), len(s.read(s.manifest()))-1)
+	s.heals()
+	found := engine.Findings(siteDir, s.options())
+	expect(t, "finding", fmt.Sprint(len(found), found[0].Restored, found[0].FalseAlarm), "1 true false")
+}
+
+func TestABadSectorInTheManifestOrItsCopyCostsNothing(t *testing.T) {
+	for _, suffix := range []string{"", ".copy"} {
+		s := newSite(t, inlineBytes, nil)
+		bad, file := s.manifest()+suffix, s.manifest()+".copy"
+		// Once the copy has been renamed or removed, the name no longer leads to that sector.
+		s.hook = failReads(bad, func() bool { _, err := s.mem.Stat(file); return err == nil })
+		s.heals()
+	}
+}
+
+func TestAnArchiveIsReadThroughItsCopies(t *testing.T) {
+	s := newSite(t, inlineBytes, nil)
+	s.flip(s.manifest(), 20)
+	s.flip(s.find("progress 0 of 7."))
+	a, err := engine.OpenArchive(siteDir, s.options())
+	must(t, err)
+	defer a.Close()
+	records, err := a.Load()
+	must(t, err)
+	expect(t, "replicas", len(records), siteRanges)
+}
+
+// A store of an older version has no copies, and a crash may leave one out.
+func TestCopiesAreMadeAgainAndDoNotPileUp(t *testing.T) {
+	s := newSite(t, inlineBytes, nil)
+	for _, path := range s.files(".copy") {
+		s.remove(path)
+	}
+	s.replace(siteDir+"/000001.copy", nil)
+	s.replace(siteDir+"/MANIFEST-000000.copy", nil)
+	db, err := s.open()
+	must(t, err)
+	must(t, db.Close())
+	expect(t, "a copy without its table", len(s.files("/000001.copy"))+len(s.files("/MANIFEST-000000")), 0)
+	s.flip(s.find("progress 0 of 7."))
+	s.heals()
+}
