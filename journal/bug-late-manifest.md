@@ -5,8 +5,8 @@
 **Cause.** The manifest was written by a plain replace.
 
 **Fix.** It is never replaced: a directory uses `link`, and S3 `If-None-Match`. Storage that refuses those gets a plain write, and some services ignore the header. Nothing can stop a late write there,
-so the files of a try that has written its index are no longer deleted. Its late manifest then gives a sound backup, though it is the earlier try's.
+so a backup that finds the index of an earlier try also stores its manifest as `replaces-ID`, with that try's ID. A restore that finds that try's manifest goes by this copy.
 
-**Cost.** A try that is interrupted in its last moment leaves its files behind.
+**Cost.** A new kind of file, only after a try that was interrupted in its last moment.
 
 **Test.** `TestALateManifestDoesNotSpoilTheBackupThatFollowed`, `TestALateManifestLeavesASoundBackupWhereNothingStopsIt`, `TestABackupNeedsNoConditionalWrites` and `TestAFileThatIsPutOnceIsNotReplaced`.

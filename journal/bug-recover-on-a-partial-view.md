@@ -16,4 +16,4 @@ A survivor that cannot reach the asked node, or no longer has its address, and t
 **Cost.** `recover` waits until its node has run for 5 s, unless that is the planner, and up to 2 s for addresses that are silent. The request has a new field.
 
 **Test.** `TestRecoverFindsTheSurvivorsThatJoinedWhileItsNodeWasDown`, `TestRecoverThroughANodeThatHasJustComeBackKeepsTheLatestWrites`, `TestRecoverAsksEveryAddressThatItIsGiven`
-and `TestARecoveryIsRefusedIfTheCommandReachesANodeThatItDoesNot`.
+and `TestARecoveryIsRefusedIfTheCommandReachesANodeThatItDoesNot`. In package `control`, `TestARecoveryAsksAnUnlistedNodeThatGossipsWithANewerList` and `TestAStoreThatARecoveryOverlookedIsNotToldToWipeItself`.

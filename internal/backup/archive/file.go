@@ -18,6 +18,9 @@ const (
 	// read it is not looking at the same directory as the node that wrote it.
 	UnfinishedName = "unfinished"
 
+	// replacesPrefix and the ID of an earlier try name a copy of the manifest. See Manifest.Replace.
+	replacesPrefix = "replaces-"
+
 	// MaxFileBytes bounds every file, so that each can be held in memory.
 	MaxFileBytes = PartBytes + 4<<20
 )
@@ -37,17 +40,17 @@ type ID string
 func NewID() ID { return ID(fmt.Sprintf("%016x", rand.Uint64())) }
 
 // ownName also matches the temporary name that a file has while it is being written.
-var ownName = regexp.MustCompile(`^(manifest\.json|unfinished|(index|part)-[0-9a-f]{16}-[0-9a-f]{1,16})(\.tmp[0-9]+)?$`)
+var ownName = regexp.MustCompile(`^(manifest\.json|unfinished|replaces-[0-9a-f]{16}|(index|part)-[0-9a-f]{16}-[0-9a-f]{1,16})(\.tmp[0-9]+)?$`)
 
 // Owns reports whether a backup may have a file of this name. Drover reads, writes and
 // deletes no other file in a backup's directory.
 func Owns(name string) bool { return ownName.MatchString(name) }
 
-// idOf returns the ID in the name of a part or of a page of the index, and nothing for any other file.
-func idOf(name string) ID {
-	_, rest, _ := strings.Cut(name, "-")
-	id, _, _ := strings.Cut(rest, "-")
-	return ID(id)
+// indexOf returns the backup whose index begins with the named file, if there is one.
+func indexOf(name string) (id ID, first bool) {
+	rest, index := strings.CutPrefix(name, "index-")
+	rest, first = strings.CutSuffix(rest, "-0")
+	return ID(rest), index && first
 }
 
 // A File identifies one file of a backup, and its exact content.

@@ -128,15 +128,7 @@ func (m *Manifest) CheckPresent(present Sizes) error {
 }
 
 // Leftovers returns the files of the directory that are no part of the backup, which must have been saved.
-// It spares those of an earlier try that has written its index. That try's manifest may still be on its way,
-// and on storage that lets it replace this one, it must find its files.
 func (m *Manifest) Leftovers(present Sizes) (names []string) {
-	indexed := map[ID]bool{}
-	for name := range present {
-		if id := idOf(name); strings.HasPrefix(name, "index-") && id != m.ID {
-			indexed[id] = true
-		}
-	}
 	used := map[string]bool{ManifestName: true}
 	for _, page := range m.pages {
 		used[page.Name] = true
@@ -145,7 +137,7 @@ func (m *Manifest) Leftovers(present Sizes) (names []string) {
 		used[p.Name] = true
 	}
 	for name := range present {
-		if !used[name] && !indexed[idOf(name)] {
+		if !used[name] && !strings.HasPrefix(name, replacesPrefix) {
 			names = append(names, name)
 		}
 	}
@@ -187,28 +179,58 @@ func (m *Manifest) Save(ctx context.Context, files Files) error {
 		}
 		m.pages = append(m.pages, file)
 	}
+	return m.writeHead(ctx, files, ManifestName)
+}
+
+func (m *Manifest) writeHead(ctx context.Context, files Files, name string) error {
 	encoded, err := json.MarshalIndent(head{Format: format, Summary: m.Summary, Index: m.pages}, "", "  ")
 	if err != nil {
 		return err
 	}
-	return files.Write(ctx, ManifestName, seal(encoded))
+	return files.Write(ctx, name, seal(encoded))
 }
 
-// Load reads and checks the manifest and the index. It does not look at the parts.
-func Load(ctx context.Context, files Files) (*Manifest, error) {
-	content, err := files.Read(ctx, ManifestName)
+// Replace keeps a copy of the saved manifest for each earlier try that has written its index. That try's
+// manifest may still be on its way, and not all storage can refuse it. LoadLatest then goes by the copy.
+func (m *Manifest) Replace(ctx context.Context, files Files, present Sizes) error {
+	for name := range present {
+		if id, first := indexOf(name); first && id != m.ID {
+			if err := m.writeHead(ctx, files, replacesPrefix+string(id)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func readHead(ctx context.Context, files Files, name string) (h head, err error) {
+	content, err := files.Read(ctx, name)
 	if err != nil {
-		return nil, err
+		return h, err
 	}
 	var sealed struct{ Backup json.RawMessage }
 	if json.Unmarshal(content, &sealed) != nil || !bytes.Equal(seal(sealed.Backup), content) {
-		return nil, damaged("%s does not match its checksum", ManifestName)
+		return h, damaged("%s does not match its checksum", name)
 	}
-	var h head
 	if err := json.Unmarshal(sealed.Backup, &h); h.Format != format {
-		return nil, fmt.Errorf("the backup has format %d, and this version reads only format %d; use the version that wrote it", h.Format, format)
+		return h, fmt.Errorf("the backup has format %d, and this version reads only format %d; use the version that wrote it", h.Format, format)
 	} else if err != nil {
-		return nil, damaged("%s: %v", ManifestName, err)
+		return h, damaged("%s: %v", name, err)
+	}
+	return h, nil
+}
+
+// Load reads and checks the manifest and the index. It does not look at the parts.
+func Load(ctx context.Context, files Files) (*Manifest, error) { return LoadLatest(ctx, files, nil) }
+
+// LoadLatest is Load, for the backup that has replaced the manifest's if the files that are present show one.
+func LoadLatest(ctx context.Context, files Files, present Sizes) (*Manifest, error) {
+	h, err := readHead(ctx, files, ManifestName)
+	if later := replacesPrefix + string(h.ID); err == nil && present[later] > 0 {
+		h, err = readHead(ctx, files, later)
+	}
+	if err != nil {
+		return nil, err
 	}
 	var index []byte
 	for _, file := range h.Index {

@@ -28,7 +28,7 @@ func TestABackupNeedsNoConditionalWrites(t *testing.T) {
 	c.prints("is sound", "restore", "--from", s3URL, "--check")
 }
 
-// Others ignore the condition. A late manifest then replaces that of the next backup, and must find its own files.
+// Others ignore the condition. A late manifest then replaces that of the next backup, which must restore all the same.
 func TestALateManifestLeavesASoundBackupWhereNothingStopsIt(t *testing.T) {
 	long(t)
 	server := s3test.Start(t)
@@ -52,8 +52,12 @@ func TestALateManifestLeavesASoundBackupWhereNothingStopsIt(t *testing.T) {
 	interrupted.await(t, held)
 	interrupted.kill()
 
+	c.run("put", "between", "the tries")
 	c.run("backup", "--to", s3URL)
 	close(release)
 	time.Sleep(time.Second) // For the server to carry out the request.
 	c.prints("is sound", "restore", "--from", s3URL, "--check")
+	spare := c.another(usingS3(server, localcluster.Options{Nodes: 1}))
+	spare.run("restore", "--from", s3URL)
+	spare.contents().mustEqual(t, c.contents())
 }
