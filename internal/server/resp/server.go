@@ -93,6 +93,7 @@ type server struct {
 
 	// matching holds a token for each costly page of keys that is being matched. Those may have a quarter of the cores.
 	matching chan struct{}
+	promises quota.Promises
 }
 
 // Serve serves l until ctx ends, and closes it. It then answers the commands

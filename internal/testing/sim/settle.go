@@ -90,6 +90,8 @@ func (c *cluster) untidy() string {
 			return fmt.Sprintf("%v keeps garbage", n.id)
 		case len(p.waiting) > 0:
 			return fmt.Sprintf("%v has not answered %s", n.id, describeRequest(p.waiting[0].req))
+		case p.store.Stats().RewriteBytes != 0:
+			return fmt.Sprintf("%v counts %d bytes of unapplied rewrites", n.id, p.store.Stats().RewriteBytes)
 		case p.store.Stats().PendingBytes != 0:
 			return fmt.Sprintf("%v counts %d bytes of unanswered calls", n.id, p.store.Stats().PendingBytes)
 		}

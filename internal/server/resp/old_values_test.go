@@ -1,0 +1,59 @@
+package resp
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/version"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
+)
+
+// getDelLongValues has a client ask for more long values than its node has room for, and read nothing for a while.
+// It has had some short ones before.
+func getDelLongValues(t *testing.T, short int) {
+	const long = 64
+	value, proceed := strings.Repeat("v", wire.MaxValueBytes), make(chan struct{})
+	var commands []string
+	c := open(t, func(d *frontend) {
+		d.Quota = withBytes(16 << 20)
+		d.fake.before = func(req wire.Request, _ time.Duration) error {
+			if string(req.Key) != "missing" {
+				<-proceed
+			}
+			return nil
+		}
+		for i := range long {
+			d.fake.data[fmt.Sprint("job", i)], commands = []byte(value), append(commands, fmt.Sprint("GETDEL job", i))
+		}
+		d.Cluster = currentCluster{d.fake}
+	}).dial()
+	for range short {
+		c.script("GETDEL missing => nil")
+	}
+	c.send(commands...)
+	time.Sleep(200 * time.Millisecond)
+	close(proceed)
+	time.Sleep(500 * time.Millisecond)
+	for range long {
+		if reply := c.reply(); reply != "-TRYAGAIN" && reply != "'"+value+"'" {
+			t.Fatalf("a value was destroyed, and its client got %.20s", reply)
+		}
+	}
+}
+
+func TestGetDelDestroysNoValueForWhichThereIsNoRoom(t *testing.T) { getDelLongValues(t, 0) }
+
+func TestGetDelDestroysNoLongValueAfterShortOnes(t *testing.T) {
+	if knownbug.Expect(t, "old-value-finds-no-room", "its client got -UNKNOWN") {
+		return
+	}
+	getDelLongValues(t, 200)
+}
+
+// A currentCluster has finished its upgrade.
+type currentCluster struct{ *fake }
+
+func (currentCluster) ClusterVersion() version.Version { return version.Binary }
