@@ -1,0 +1,36 @@
+package coordinator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
+)
+
+func TestKeysThatNoRangeHoldsAreUnavailable(t *testing.T) {
+	r := newRig(t)
+	r.must(r.RecordRecovery(t.Context(), RecoveryEnd{
+		Bar: ranges.Bar{Recovery: 1, Survivors: []ranges.NodeID{1, 2, 3}, Below: 4}, Record: api.RecoveryRecord{Number: 1},
+	}))
+	expect := func(when string, want ...api.KeySpan) {
+		t.Helper()
+		gaps, err := r.Gaps(t.Context(), api.RangeQuery{})
+		r.must(err)
+		if s := r.status(); !slices.Equal(gaps, want) || s.Unavailable != len(want) {
+			t.Errorf("%s: %d unavailable, and the gaps are %+v", when, s.Unavailable, gaps)
+		}
+	}
+	parts, err := ranges.InitialDescriptor(ranges.FirstRange, 1, 2, 3).Split([]string{"f", "m"}, 3)
+	r.must(err)
+	r.reports[2].Routes = []ranges.Route{{Desc: parts[0], Leader: 2, Term: 1}, {Desc: parts[2], Leader: 2, Term: 1}}
+	r.pass(time.Second)
+	expect("just after a split")
+	r.pass(health.Limit + time.Second)
+	expect("once nobody has reported a part", api.KeySpan{Start: "f", End: "m"})
+	r.reports[2].Routes = append(r.reports[2].Routes, ranges.Route{Desc: parts[1], Leader: 2, Term: 1})
+	r.pass(time.Second)
+	expect("once it is reported")
+}
