@@ -81,7 +81,7 @@ so the result shows how often each applied. From its own record of the disks it 
 - Seed 1525 killed the command between its record and its output. The next run then had nothing to do, and nobody was told which spans had lost writes. The plan now lists the spans of earlier recoveries too.
 - Seed 7041 lost a write that the check said had survived. The only copy was from before a split, and the only log that led from it to the split was a working range's, which was truncated between two attempts.
   A fence does not stop that, since a working range must go on truncating. So the check was wrong. It now excuses such a write only if the recovery was repeated and the entries were really gone:
-  see [the independent check](test-changes.md#what-a-repeated-recovery-may-lose).
+  see [the independent check](test-changes.md#what-a-repeated-recovery-may-lose). [The system was fixed later](bug-repeated-recovery-loses-a-write.md), and the excuse removed.
 - A retired store that had kept only its log took no part while it could not join, so the writes that only that log held were lost.
 - Any failure to read kept files, even a wrong permission, was taken for damage, so `--allow-empty` could give up sound keys. Such a failure now ends the recovery.
 - A retired store whose own copy of `identity.json` did not read was left out in silence, also under `--allow-empty`. Damage to that file now gives a note, and any other failure a refusal.

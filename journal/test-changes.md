@@ -743,3 +743,8 @@ These follow [that fix](bug-one-bit-costs-all-data.md). They have yet to be chec
 - The helper `damage` requires that one file holds a text, and now passes over copies. Tests that took the last file named `MANIFEST-*` name the original, and some the copy as well.
 - `AwaitIdle` also waits for the copying of tables. `TestFailedIO` is unchanged, and its rules cover the new reads and writes.
 - The scenario `bad-sector` of `tools/blockfault` runs `drover wait` before `drover verify`, which failed while a node that had joined anew was still taking its old place.
+## A repeated recovery has no excuse
+`TestDisasters` excused a write that a working range's log had dropped between two runs of `recover`. That was [a bug](bug-repeated-recovery-loses-a-write.md), and the excuse, `truncatedAway`, is gone.
+The check also counts leftovers and their tails among what has survived. Both changes make it stricter.
+
+A script without a control plane now shows its nodes the ranges' descriptors while it settles, as the range map would, so that they can delete their [leftovers](bug-missed-split-deletes-the-other-part.md). It still requires that no such data remain.

@@ -221,12 +221,13 @@ func (inv *inventory) addStore(place plan.Place, st *store.Store, req inventoryR
 		}
 	}
 	for _, state := range st.Leftovers() {
-		if len(req.wants(state.Desc)) == 0 {
-			continue
+		if len(req.wants(state.Desc)) > 0 {
+			inv.Copies = append(inv.Copies, copyOf(place, state))
 		}
-		inv.Copies = append(inv.Copies, copyOf(place, state))
-		if tail := store.TailIn(st.Log(), state.Desc.ID); tail != nil {
-			inv.addLog(place, tail)
+	}
+	for g := range st.Log().Groups() {
+		if _, copied := store.RangeOfLog(g); copied {
+			inv.addLog(place, g)
 		}
 	}
 }
@@ -272,8 +273,10 @@ func (inv *inventory) addLog(place plan.Place, g *raftlog.Group) {
 		term, _ := g.Term(i)
 		return term
 	}
-	id, tail := store.RangeOfLog(g)
-	place.Tail = tail
+	id, copied := store.RangeOfLog(g)
+	if copied {
+		place.Copied = g.ID()
+	}
 	log := plan.Log{
 		Place: place, Range: id, Replica: g.State().Replica,
 		Base: plan.Position{Index: g.Truncated(), Term: term(g.Truncated())}, Unreadable: g.AllLost(),
@@ -304,10 +307,7 @@ type entry struct {
 func (s *Survivor) entries(ctx context.Context, req entriesRequest) ([]entry, error) {
 	var found []entry
 	read := func(log *raftlog.Log) error {
-		g := log.Lookup(req.Range)
-		if req.Tail {
-			g = store.TailIn(log, req.Range)
-		}
+		g := log.Lookup(cmp.Or(req.Copied, req.Range))
 		if g == nil || req.First <= g.Truncated() || req.Last > g.Last() {
 			return errChanged(req.Range)
 		}

@@ -182,6 +182,9 @@ func (s *Survivor) bar(ctx context.Context, req barRequest) (nodeInfo, error) {
 		}
 		return req.Bar, nil
 	})
+	if err == nil {
+		err = s.host.OnLoop(context.WithoutCancel(ctx), func(st *store.Store) { st.BeginRecovery(req.Bar.Recovery) })
+	}
 	if err != nil {
 		return nodeInfo{}, err
 	}

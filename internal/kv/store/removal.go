@@ -74,6 +74,7 @@ func (s *Store) remove(proof *ranges.Descriptor, id ranges.ReplicaID) {
 		return // It may be the last copy. Only the system range needs its place for another.
 	}
 	if r := s.replicas[rangeID]; r == nil {
+		s.keepHistory(rangeID, math.MaxUint64)
 		s.writeTombstone(rangeID, id) // Its snapshot or its split may still be on the way.
 	} else if r.ID() <= id && r.Alive() {
 		s.cleanup.proofs[rangeID] = proof
@@ -103,6 +104,7 @@ func (s *Store) retireRemoved() {
 		proof := cmp.Or(s.cleanup.proofs[r.Range()], r.Desc())
 		delete(s.cleanup.proofs, r.Range())
 		s.keepTailOf(r, proof, math.MaxUint64)
+		s.keepHistory(r.Range(), math.MaxUint64)
 		s.stop(r)
 		s.writeTombstone(r.Range(), r.ID())
 		s.supersede(r.State(), proof)

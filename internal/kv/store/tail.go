@@ -23,22 +23,34 @@ import (
 // The store then applies them to the leftover, and the parts are born as on any node that lags.
 
 const (
-	// tailBit makes the ID of a tail's log from that of its range. No range has it.
-	tailBit ranges.RangeID = 1 << 63
+	// These make the ID of a tail's log, and that of keepHistory's, from the ID of the range. No range has them.
+	tailBit    ranges.RangeID = 1 << 63
+	historyBit ranges.RangeID = 1 << 62
 
-	// maxTailBytes bounds a tail, for which the loop may have to read the disk.
+	// maxTailBytes bounds each of those logs, for which the loop may have to read the disk.
 	maxTailBytes = 16 << 20
 )
 
-// RangeOfLog returns the range whose entries a log holds, and whether it is a tail.
-func RangeOfLog(g *raftlog.Group) (id ranges.RangeID, tail bool) {
-	return g.ID() &^ tailBit, g.ID()&tailBit != 0
+// RangeOfLog returns the range whose entries a log holds, and whether it is a copy that belongs to no replica.
+func RangeOfLog(g *raftlog.Group) (id ranges.RangeID, copied bool) {
+	id = g.ID() &^ (tailBit | historyBit)
+	return id, id != g.ID()
 }
 
-// TailIn returns the tail of a range in log, or nil.
-func TailIn(log *raftlog.Log, id ranges.RangeID) *raftlog.Group { return log.Lookup(id | tailBit) }
+func (s *Store) tail(id ranges.RangeID) *raftlog.Group { return s.node.Log.Lookup(id | tailBit) }
 
-func (s *Store) tail(id ranges.RangeID) *raftlog.Group { return TailIn(s.node.Log, id) }
+// hasEntries reports whether g, which may be nil, holds any.
+func hasEntries(g *raftlog.Group) bool { return g != nil && g.Last() > g.Truncated() }
+
+// copyEntries replaces the log with the ID to by some of g's entries.
+func (s *Store) copyEntries(to ranges.RangeID, g *raftlog.Group, entries []*raftpb.Entry) {
+	base := ranges.Index(entries[0].GetIndex()) - 1
+	term, _ := g.Term(base)
+	copied := s.node.Log.Group(to)
+	copied.Reset(raftlog.State{}, base, term)
+	copied.Append(raftlog.State{}, entries)
+	copied.Evict(copied.Last())
+}
 
 // extends reports whether g holds the last entry that state has applied, or begins after it. g may be nil.
 func extends(g *raftlog.Group, state *statemachine.State) bool {
@@ -62,7 +74,7 @@ func (s *Store) keepTail(state *statemachine.State, later *ranges.Descriptor, du
 	if durable < state.Applied {
 		s.node.Engine.Flush()
 	}
-	if tail := s.tail(id); tail != nil && tail.Last() > tail.Truncated() {
+	if hasEntries(s.tail(id)) {
 		return
 	}
 	from, through := max(durable, g.Truncated()), min(through, g.Last())
@@ -76,11 +88,7 @@ func (s *Store) keepTail(state *statemachine.State, later *ranges.Descriptor, du
 	if err != nil {
 		return // The log has noted the damage. The leftover is still a copy of all that it has applied.
 	}
-	term, _ := g.Term(from)
-	tail := s.node.Log.Group(id | tailBit)
-	tail.Reset(raftlog.State{}, from, term)
-	tail.Append(raftlog.State{}, entries)
-	tail.Evict(tail.Last())
+	s.copyEntries(id|tailBit, g, entries)
 }
 
 // keepTailOf is keepTail for a running replica.
@@ -92,7 +100,7 @@ func (s *Store) keepTailOf(r *replica.Replica, later *ranges.Descriptor, through
 // dropTail empties a range's tail, unless it extends a leftover.
 func (s *Store) dropTail(id ranges.RangeID) {
 	tail := s.tail(id)
-	if tail == nil || tail.Last() == tail.Truncated() {
+	if !hasEntries(tail) {
 		return
 	}
 	if !slices.ContainsFunc(s.leftovers.all, func(l *leftover) bool { return l.state.Desc.ID == id && extends(tail, l.state) }) {
@@ -116,13 +124,18 @@ func (s *Store) readTail(l *leftover) []*raftpb.Entry {
 	return entries
 }
 
+// commandOf returns nil for an entry without a command.
+func commandOf(e *raftpb.Entry) statemachine.Command {
+	data, _ := statemachine.CommandIn(e.GetType(), e.Data)
+	command, _ := statemachine.Decode(data)
+	return command
+}
+
 // findUnborn lists the parts that l's tail would give this node.
 func (s *Store) findUnborn(l *leftover) {
 	d := l.state.Desc
 	for _, e := range s.readTail(l) {
-		data, _ := statemachine.CommandIn(e.GetType(), e.Data)
-		command, _ := statemachine.Decode(data) // Only these two kinds matter.
-		switch c := command.(type) {
+		switch c := commandOf(e).(type) {
 		case statemachine.MoveStep:
 			d = c.Desc
 			if _, member := d.On(s.node.ID); !member {

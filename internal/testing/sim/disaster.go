@@ -174,7 +174,6 @@ func (d *disaster) recoverUntilDone() (report api.Recovery) {
 		}
 		c.tracef("RECOVER ends with %v", outcome.err)
 		c.count("recovery-repeated")
-		d.tally.repeated = d.fenced
 		if left == d.interruptions {
 			undisturbed++
 		}

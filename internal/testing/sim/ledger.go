@@ -107,9 +107,6 @@ func (l *ledger) noteReplaced(d *ranges.Descriptor) {
 func (l *ledger) describe(d *ranges.Descriptor) *rangeLedger {
 	r := l.byID[d.ID]
 	if r == nil || d.Generation.Recovery() > r.latest().Generation.Recovery() { // The system range keeps its ID.
-		if recovery := d.Generation.Recovery(); recovery > 0 && d.Generation == recovery.FirstGeneration() {
-			l.c.disaster.tally.noteRebuilt(d)
-		}
 		l.noteReplaced(d)
 		r = &rangeLedger{
 			id: d.ID, entries: map[ranges.Index]*raftpb.Entry{}, leaders: map[ranges.Term]ranges.ReplicaID{},

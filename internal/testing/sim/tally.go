@@ -26,7 +26,6 @@ type tally struct {
 
 	judgedAt time.Duration         // When noteWhatSurvives looked.
 	working  map[*rangeLedger]bool // The ranges that had a majority then.
-	repeated bool                  // A recovery has failed since.
 }
 
 type counter struct {
@@ -34,12 +33,7 @@ type counter struct {
 	ttl    time.Duration
 	writes []*operation // The i-th adds unit(i). With a ttl, the first is a put.
 
-	// Whether each write had survived the disaster, and whether that was so without the log of a working
-	// range from which the key has split. Such a log goes on being truncated.
-	survived, lasts []bool
-
-	// reachable is whether each write could still be reached when the key was first rebuilt. It is nil until then.
-	reachable []bool
+	survived []bool // Whether each write had survived the disaster.
 }
 
 const counterDigits = 12
@@ -67,7 +61,7 @@ func (t *tally) keepWriting(cl *client, n *counter) {
 	if n.ttl > 0 && len(n.writes) == 0 {
 		req = wire.Request{Op: wire.Put, Key: n.key, Value: fmt.Append(nil, unit(0)), Options: wire.Options{TTL: n.ttl}}
 	}
-	n.writes, n.survived, n.lasts = append(n.writes, nil), append(n.survived, false), append(n.lasts, false)
+	n.writes, n.survived = append(n.writes, nil), append(n.survived, false)
 	cl.do(req, time.Second, func(wire.Response) {
 		think := c.around(200 * ms)
 		if !c.noisy {
@@ -105,46 +99,12 @@ func (t *tally) noteWhatSurvives() {
 		t.working[r] = c.hasMajority(r, r.latest().Generation)
 	}
 	for _, n := range t.counters {
-		t.mark(n, n.survived, remnants, groupsOf(logs, nil))
-		t.mark(n, n.lasts, remnants, groupsOf(logs, func(id ranges.RangeID) bool {
-			r := c.ledger.byID[id]
-			return t.working[r] && !holds(r.latest(), n.key)
-		}))
+		t.mark(n, remnants, logs)
 	}
 }
 
-// noteRebuilt looks again at what is left of the keys of a range that a recovery has just rebuilt.
-func (t *tally) noteRebuilt(d *ranges.Descriptor) {
-	remnants, logs := t.c.remains()
-	remnants = slices.DeleteFunc(remnants, func(rem remnant) bool { return rem.state.Desc.Generation.Recovery() > 0 })
-	for _, n := range t.counters {
-		if n.reachable == nil && holds(d, n.key) {
-			n.reachable = make([]bool, counterDigits)
-			t.mark(n, n.reachable, remnants, groupsOf(logs, nil))
-		}
-	}
-}
-
-// truncatedAway reports whether the entries that led to n's i-th write were only in the log of a working
-// range, which dropped them before a repeated recovery rebuilt the key.
-func (t *tally) truncatedAway(n *counter, i int) bool {
-	return t.repeated && !n.lasts[i] && n.reachable != nil && !n.reachable[i]
-}
-
-// groupsOf returns all that logs hold, except the ranges that omit selects in running stores. omit may be nil.
-func groupsOf(logs []survivingLog, omit func(ranges.RangeID) bool) (groups []*raftlog.Group) {
-	for _, log := range logs {
-		for g := range log.Groups() {
-			if log.kept || omit == nil || !omit(g.ID()) {
-				groups = append(groups, g)
-			}
-		}
-	}
-	return groups
-}
-
-// mark sets found for each of n's acknowledged writes that some remnant can reach with logs.
-func (t *tally) mark(n *counter, found []bool, remnants []remnant, logs []*raftlog.Group) {
+// mark notes each of n's acknowledged writes that some remnant can reach with logs.
+func (t *tally) mark(n *counter, remnants []remnant, logs []*raftlog.Group) {
 	c := t.c
 	for _, rem := range remnants {
 		if !holds(rem.state.Desc, n.key) || rem.unreadable.Contains(string(n.key)) {
@@ -153,7 +113,7 @@ func (t *tally) mark(n *counter, found []bool, remnants []remnant, logs []*raftl
 		reached := c.reach(c.ledger.byID[rem.state.Desc.ID], rem.state.Applied, n.key, logs)
 		for i, op := range n.writes {
 			at, committed := c.ledger.committedAt[op.req.ID]
-			found[i] = found[i] || committed && op.firstAnswer() != nil && at.before(reached)
+			n.survived[i] = n.survived[i] || committed && op.firstAnswer() != nil && at.before(reached)
 		}
 	}
 }
@@ -172,16 +132,10 @@ func (p position) before(other position) bool {
 	return p.of.descs[0].Generation < other.of.descs[0].Generation
 }
 
-// A survivingLog is a running store's, or one among kept files.
-type survivingLog struct {
-	*raftlog.Log
-	kept bool
-}
-
-func (c *cluster) remains() (remnants []remnant, logs []survivingLog) {
+func (c *cluster) remains() (remnants []remnant, logs []*raftlog.Group) {
 	for _, n := range c.stayingNodes() {
 		if p := n.process; p != nil {
-			logs = append(logs, survivingLog{Log: p.log})
+			logs = slices.AppendSeq(logs, p.log.Groups())
 			for _, id := range p.store.Held() {
 				if state, _ := p.store.Holding(id); state != nil {
 					remnants = append(remnants, remnant{state: state})
@@ -202,7 +156,7 @@ func (c *cluster) remains() (remnants []remnant, logs []survivingLog) {
 		for dir := range n.keptLogs {
 			log, err := survivor{&process{node: n}}.OpenLog(dir)
 			must(err)
-			logs = append(logs, survivingLog{log, true})
+			logs = slices.AppendSeq(logs, log.Groups())
 		}
 	}
 	return remnants, logs
@@ -280,12 +234,10 @@ func (t *tally) judge(n *counter, value string, readAt time.Duration, warned boo
 		case times == 1 && answer == nil:
 			c.count("unanswered-write-kept")
 		case times == 1 || answer == nil || answer.until > readAt || mayHaveExpired:
-		case n.survived[i] && !t.truncatedAway(n, i) || answer.until > t.judgedAt:
+		case n.survived[i] || answer.until > t.judgedAt:
 			c.violated(Recovers, "%s is lost or has expired early, although it survived; the key holds %q", describeRequest(&op.req), value)
 		case !warned:
 			c.violated(Recovers, "%s is lost, and no span that the recovery lists holds its key", describeRequest(&op.req))
-		case n.survived[i]:
-			c.count("acknowledged-write-truncated-away")
 		default:
 			c.count("acknowledged-write-lost")
 		}

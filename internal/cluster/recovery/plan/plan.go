@@ -20,12 +20,14 @@ import (
 type Place struct {
 	Node ranges.NodeID
 	Dir  string // Of files that were kept after damage or a retirement. Empty for the node's own store.
-	Tail bool   // The log is not a replica's, but the entries that were kept with a leftover. See package store.
+
+	// Copied is the ID of a log that is not the range's own, but a copy of some of its entries. See store.RangeOfLog.
+	Copied ranges.RangeID
 }
 
 // compare puts first the place that is cheaper and safer to read.
 func (p Place) compare(other Place) int {
-	return cmp.Or(cmp.Compare(p.Dir, other.Dir), cmp.Compare(p.Node, other.Node))
+	return cmp.Or(cmp.Compare(p.Dir, other.Dir), cmp.Compare(p.Node, other.Node), cmp.Compare(p.Copied, other.Copied))
 }
 
 // A Copy is the data of one replica, running or not. Like any applied state, it holds only what
