@@ -11,8 +11,9 @@ The entries that the old replica had not durably applied are kept too, up to 16 
 
 Nothing marks a leftover on the disk. It is an older state, or one with a tombstone, as a crash can leave, and each start judges it afresh.
 
-**Cost.** The old data stays whole until the last part has arrived, so a node that missed a split needs room for that range twice meanwhile. Data that a crash kept from being deleted now waits for the range map.
+**Cost.** The old data stays whole until the last part has arrived, so a node that missed a split needs room for that range twice meanwhile. If it has to refuse a part's snapshot
+for lack of room, and that part has committed without it, those keys count as safe too (`Store.NoRoom`). Otherwise the leftover would keep out its own replacement for good. Data that a crash kept from being deleted now waits for the range map.
 `status` counts leftovers with the removed replicas that are not yet deleted. Version 0.1.0 deletes them as it starts, as it always did.
 
-**Test.** `TestRecoverKeepsTheKeysOfAVoterThatMissedASplit` and `TestANodeThatKeepsDataFromBeforeASplitCanGoBack` on real processes, and `TestRecoverFindsWhatAVoterHadBeforeASplit` in the simulator.
+**Test.** `TestRecoverKeepsTheKeysOfAVoterThatMissedASplit` and `TestANodeThatKeepsDataFromBeforeASplitCanGoBack` on real processes, and `TestRecoverFindsWhatAVoterHadBeforeASplit` and the script `leftover_makes_room_for_its_part` in the simulator.
 Every run of the simulator now checks, at each deletion, that no voter gives up its only copy of a range (`checkKeepsItsCopies`).

@@ -37,6 +37,7 @@ type peer struct {
 	admitted  map[ranges.RangeID]bool
 	installed map[ranges.RangeID]engine.Home
 	refusal   error
+	noRoom    int // Calls of NoRoom.
 	mostAdmit int
 	openViews atomic.Int64
 }
@@ -271,6 +272,8 @@ func (p *peer) Release(o wire.Offer) {
 	}
 	delete(p.admitted, o.Desc.ID)
 }
+
+func (p *peer) NoRoom(wire.Offer) { p.noRoom++ }
 
 // holds checks that range id arrived whole.
 func (p *peer) holds(id ranges.RangeID, want pattern) {

@@ -52,13 +52,18 @@ func (m *Manager) Serve(from ranges.NodeID, conn net.Conn) {
 	}
 }
 
-func (m *Manager) receive(from ranges.NodeID, l *link, payload []byte) error {
+func (m *Manager) receive(from ranges.NodeID, l *link, payload []byte) (err error) {
 	o, load, err := readOffer(payload)
 	if err != nil {
 		return err
 	} else if o.From.Node != from {
 		return fmt.Errorf("%v made an offer in the name of %v", from, o.From.Node)
 	}
+	defer func() {
+		if errors.Is(err, flow.ErrNoRoom) {
+			m.cfg.Do(func(s Store) { s.NoRoom(o) })
+		}
+	}()
 	var intake *flow.Intake
 	granted, room := make(chan struct{}), m.cfg.Room()
 	m.withFlow(func() { intake, err = m.flow.Accept(o, load, room, func() { close(granted) }) })

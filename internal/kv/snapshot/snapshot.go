@@ -42,6 +42,7 @@ type Store interface {
 	Admit(o wire.Offer) error
 	Install(o wire.Offer, home engine.Home, records []engine.Record) error
 	Release(o wire.Offer)
+	NoRoom(o wire.Offer)
 }
 
 // Config connects a Manager to the rest of a node.

@@ -91,6 +91,11 @@ func TestADiskTakesNoSnapshotThatItHasNoRoomFor(t *testing.T) {
 		to.room.Store(-1)
 		fails(t, first, "no room")
 		to.holdsNothing()
+		to.do(func() {
+			if to.noRoom != 3 {
+				t.Errorf("the store was told of %d refusals", to.noRoom)
+			}
+		})
 	})
 }
 

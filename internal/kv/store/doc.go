@@ -19,7 +19,7 @@
 //   - A node has at most one replica of a range, and a removed replica never returns. The
 //     tombstone is durable before the replica's data is deleted.
 //   - No data is deleted until each of its keys has a later replica here, or its range has gone on
-//     without this node.
+//     without this node. Only a disk without room settles for later copies on a majority of the other voters.
 //   - No Raft message creates a replica. A replica always starts from applied state, so it
 //     never votes without data.
 //   - Submit answers each request exactly once.

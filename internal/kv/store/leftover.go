@@ -1,10 +1,12 @@
 package store
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
@@ -22,6 +24,9 @@ type leftover struct {
 	safe  bool        // So are all the others.
 
 	unborn []unbornPart
+
+	// refused are the parts whose snapshots this node had no room for. See NoRoom.
+	refused map[ranges.RangeID]*ranges.Descriptor
 
 	// While splitting is set, its tail is being applied. Then born is the parts that this has made,
 	// until the batch written is durable.
@@ -101,7 +106,29 @@ func (s *Store) vouchFor(l *leftover, lookup func(key []byte) (ranges.Route, boo
 			return route.Desc
 		}
 	}
+	for _, id := range slices.Sorted(maps.Keys(l.refused)) {
+		if d := l.refused[id]; d.Span.Contains(key) {
+			return d
+		}
+	}
 	return nil
+}
+
+// NoRoom notes that the disk had no room for the snapshot that o offers. A leftover must not keep out
+// the very snapshot that would replace it. So it makes way if the part has committed an entry without this
+// node, which shows that a majority of its voters have later copies.
+func (s *Store) NoRoom(o wire.Offer) {
+	if o.Applied <= statemachine.BirthIndex || o.Desc.ID == ranges.SystemRange || s.Waits(o.Desc.ID) {
+		return
+	}
+	for _, l := range s.leftovers.all {
+		if _, overlaps := l.rest.Intersect(o.Desc.Span); overlaps && l.yieldsTo(o.Desc) {
+			if l.refused == nil {
+				l.refused = map[ranges.RangeID]*ranges.Descriptor{}
+			}
+			l.refused[o.Desc.ID] = o.Desc
+		}
+	}
 }
 
 func (s *Store) tickLeftovers(now clock.Time) clock.Time {

@@ -11,6 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/kv/replica"
 	shipped "github.com/drover-kv/drover/internal/kv/snapshot"
 	"github.com/drover-kv/drover/internal/kv/snapshot/flow"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 	"github.com/drover-kv/drover/internal/kv/store"
 )
 
@@ -174,6 +175,10 @@ func (t *transfer) decline(err error) {
 	t.finishIntake()
 	if errors.Is(err, flow.ErrNoRoom) {
 		t.c.count("snapshot-without-room")
+		t.receiver.store.NoRoom(t.offer)
+		if t.offer.Applied > statemachine.BirthIndex {
+			t.receiver.hadNoRoom = append(t.receiver.hadNoRoom, t.offer.Desc)
+		}
 	}
 	if errors.Is(err, store.ErrNotNeeded) {
 		err = nil
