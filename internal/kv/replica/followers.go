@@ -30,6 +30,7 @@ type follower struct {
 	since   clock.Time // When it last answered, was asked, or began to owe an answer.
 	probing bool       // The next append matters even if it is empty.
 	warm    bool       // It has cached the range.
+	absent  bool       // Its last answer was that it has no data.
 
 	snapshotAt ranges.Index // The position of the snapshot that is being sent to it, or zero.
 	outrun     bool         // Its last snapshot was too slow for the range's writes.
@@ -84,7 +85,7 @@ func (r *Replica) heardFollower(id ranges.ReplicaID, m *raftpb.Message, extra wi
 		return
 	}
 	f.since = r.env.Now()
-	f.applied, f.hold, f.warm = extra.Applied, extra.Hold, extra.Warm
+	f.applied, f.hold, f.warm, f.absent = extra.Applied, extra.Hold, extra.Warm, false
 	switch index := ranges.Index(m.GetIndex()); {
 	case m.GetType() == raftpb.MsgHeartbeatResp:
 		f.probing = f.match < r.lead.last

@@ -33,11 +33,11 @@ func (s *Schedule) Refused(voter ranges.ReplicaID) {
 	}
 }
 
-// MayStillWin reports whether a candidate should keep its term: the voters that are able to
-// vote, and have not refused it, are a quorum.
+// MayStillWin reports whether a candidate should keep its term. It should unless some voter has refused it,
+// and those that are able to vote are no quorum without that one. A new term would not bring an absent voter back.
 func (s *Schedule) MayStillWin(v View) bool {
 	c := &s.candidacy
-	possible := v.Desc.Quorum(func(other ranges.Replica) bool {
+	possible := len(c.refusers) == 0 || v.Desc.Quorum(func(other ranges.Replica) bool {
 		if other.ID == v.Self {
 			return true
 		}
@@ -48,6 +48,31 @@ func (s *Schedule) MayStillWin(v View) bool {
 		c.doublings = min(c.doublings+1, maxDoublings)
 	}
 	return possible && v.Now < c.until
+}
+
+// A ballot is a replica's vote for another, which may still win with it. If the voter campaigned
+// meanwhile, it would take the term from a candidate that only waits for a slower voter.
+type ballot struct {
+	candidate ranges.ReplicaID
+	until     clock.Time
+}
+
+// Voted notes that this replica has voted for another, which has just asked, or asked again.
+func (s *Schedule) Voted(v View, candidate ranges.ReplicaID) {
+	s.ballot = ballot{candidate, v.Now.Add(patience)}
+}
+
+// Withdrew notes that another replica is not a candidate, if it was one.
+func (s *Schedule) Withdrew(other ranges.ReplicaID) {
+	if s.ballot.candidate == other {
+		s.ballot = ballot{}
+	}
+}
+
+// Backs reports whether this replica should leave its try to the candidate that it has voted for.
+func (s *Schedule) Backs(v View) bool {
+	candidate, isMember := v.Desc.Replica(s.ballot.candidate)
+	return isMember && v.Now < s.ballot.until && v.Peers.Peer(candidate.Node).Prompt(v.Now)
 }
 
 // A tie is two replicas with equal logs that ask for pre-votes at once. One of them yields, and ignores the

@@ -6,6 +6,7 @@
 // The package reads no clock and sends nothing. Its caller keeps a Schedule for each replica, tells it
 // what happens, and makes a try when Next has come, in these steps:
 //
+//	Backs         says whether to leave the try to another replica, and Defer.
 //	SetStranded   says whether the replica could win. If not, the try is only to tell the others.
 //	TakeSlot      waits for a slot, by which the node spreads out its replicas' campaigns.
 //	MayStillWin   once Next has come again, for a candidate. If it may, it only repeats its requests.
@@ -64,6 +65,7 @@ type Schedule struct {
 	newborn  bool       // The range has not had a leader yet.
 
 	candidacy candidacy
+	ballot    ballot
 	tie       tie
 
 	wasIgnored bool             // This replica's last leadership ended because its followers ignored it.
@@ -182,7 +184,7 @@ func (s *Schedule) Reconsider() {
 }
 
 // HeardLeader notes that some replica leads.
-func (s *Schedule) HeardLeader() { s.madeWay, s.candidacy = 0, candidacy{} }
+func (s *Schedule) HeardLeader() { s.madeWay, s.candidacy, s.ballot = 0, candidacy{}, ballot{} }
 
 // LeaderMadeWay notes that the leader has stepped down for another replica, and so is no rival.
 func (s *Schedule) LeaderMadeWay(leader ranges.ReplicaID) { s.madeWay = leader }
@@ -195,6 +197,15 @@ func (s *Schedule) MakeWay(v View) {
 
 // Ignored notes that this replica is about to step down because its followers ignore it.
 func (s *Schedule) Ignored() { s.wasIgnored = true }
+
+// Acknowledged notes that an entry of this replica's has got through after all. If it stepped down for
+// being ignored, its followers were only late, and it need not wait any longer than another leader that made way.
+func (s *Schedule) Acknowledged(v View) {
+	if s.wasIgnored && s.madeWay == v.Self {
+		s.wasIgnored = false
+		s.at = min(s.at, v.Now.Add(s.delay(v)))
+	}
+}
 
 // Won ends the search, since this replica now leads. It reports whether the replica had
 // missed a leader, which it has not after a leadership transfer or a split.
