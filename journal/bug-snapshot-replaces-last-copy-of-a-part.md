@@ -12,4 +12,5 @@ The snapshot's span is no such proof: another leader may have split at the same 
 
 **Cost.** A tail is at most 16 MiB, and the loop may read it from the disk. A range has one tail at a time on a node. Its log has the range's ID with the top bit set, and no replica, so 0.1.0 carries it along unread.
 
-**Test.** The scripts `damaged_part_outlives_its_whole`, `removed_whole_keeps_its_part` and `split_that_never_committed_stays_unborn`.
+**Test.** The scripts `damaged_part_outlives_its_whole`, `removed_whole_keeps_its_part`, `tail_outlives_damage_to_its_whole` and `split_that_never_committed_stays_unborn`,
+and `TestAPartThatIsBornFromALeftoverEqualsTheOthers`.

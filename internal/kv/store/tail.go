@@ -97,10 +97,14 @@ func (s *Store) keepTailOf(r *replica.Replica, later *ranges.Descriptor, through
 	s.keepTail(r.State(), later, durable, through)
 }
 
-// dropTail empties a range's tail, unless it extends a leftover.
+// dropTail empties a range's tail, unless it extends a leftover. If damage has taken the range's later data, that leftover
+// is the stale data of a waiting replica for a while.
 func (s *Store) dropTail(id ranges.RangeID) {
 	tail := s.tail(id)
 	if !hasEntries(tail) {
+		return
+	}
+	if held, _ := s.Holding(id); held != nil && s.replicas[id] == nil && extends(tail, held) {
 		return
 	}
 	if !slices.ContainsFunc(s.leftovers.all, func(l *leftover) bool { return l.state.Desc.ID == id && extends(tail, l.state) }) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -50,5 +51,50 @@ func (s *script) recoverWithout(meanwhile func(), lost ...ranges.NodeID) {
 	meanwhile()
 	if v := s.catch(func() { s.disaster.recoverUntilDone() }); v != nil {
 		s.t.Fatal(v)
+	}
+}
+
+// A voter stores writes of several kinds and a split, and stops before any has committed. The part that
+// it later makes from its leftover must equal those that the others made as they applied the entries.
+func TestAPartThatIsBornFromALeftoverEqualsTheOthers(t *testing.T) {
+	p := plainProfile(3)
+	p.log.LimitBytes = 16 << 10
+	s := newScript(t, p)
+	out := s.run(`put w kept ttl=1h
+		increment x
+		wait 2s
+		drop from=n2 range=r2 type=AppResp
+		hold from=n3 range=r2 type=AppResp
+		increment x quietly &
+		wait 10ms
+		put y short ttl=1h quietly &
+		wait 10ms
+		increment x quietly &
+		expire w ttl=2h quietly &
+		wait 10ms
+		split m
+		wait 1100ms
+		crash n2
+		pass
+		drop range=r3
+		release
+		wait 2s
+		fill k kib=400
+		mark
+		pass
+		wait 10s
+		drop range=r3 from=n2
+		start n2
+		wait 5s
+		replica r3 n2
+		pass
+		wait 2s
+		get x
+		count snapshot-committed`)
+	if want := "n2 has r3 as [n1/1 n2/2 n3/3]\nget x: ok 3\nsnapshot-committed: 1\n"; !strings.HasSuffix(out, want) {
+		t.Errorf("got:\n%swant it to end with:\n%s", out, want)
+	}
+	if v := s.catch(s.checkChecksums); v != nil {
+		t.Error(v)
 	}
 }
