@@ -18,6 +18,7 @@ func TestACensusBelievesTheNodesBeforeTheRangeMap(t *testing.T) {
 		"nobody serves it":      {[]string{`{"serves":[8]}`, `{"serves":[]}`}, 0},
 		"its leader runs 0.1.0": {[]string{`{}`, `{"serves":[]}`}, 1},
 		"it has no majority":    {[]string{`{"serves":[7]}`}, 0},
+		"two disks stalled":     {[]string{`{"serves":[7]}`, `{"stalled":true}`, `{"stalled":true}`}, 0},
 	} {
 		c := census{map[ranges.NodeID]description{}, map[ranges.RangeID]ranges.NodeID{}}
 		for i, answer := range tc.answers {
