@@ -82,7 +82,7 @@ func (p *Planner) transferDirectly(from *node) bool {
 			return true
 		}
 		for _, to := range ri.nodes.all() {
-			if !p.transferHelps(from, to) || to.transfers >= transferWindow || ri.cutOff(to) {
+			if !p.transferHelps(from, to) || to.transfers >= transferWindow || ri.cutOff(to, nil) {
 				continue
 			}
 			gain := p.fair[requests].closer(ri, hop{from, to}, float64(from.planned.leaders-to.planned.leaders), 0)
@@ -115,7 +115,7 @@ func (p *Planner) transferByChain(from *node, deadEnds map[*node]bool) bool {
 				return true
 			}
 			for _, n := range ri.nodes.all() {
-				if _, seen := via[n]; seen || deadEnds[n] || !n.takesLeaders(p.now) || n.transfers >= transferWindow || ri.cutOff(n) {
+				if _, seen := via[n]; seen || deadEnds[n] || !n.takesLeaders(p.now) || n.transfers >= transferWindow || ri.cutOff(n, nil) {
 					continue
 				}
 				via[n], reached = ri, append(reached, n)

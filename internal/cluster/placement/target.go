@@ -63,6 +63,8 @@ func (p *Planner) chooseReplacementTarget(ri *rangeInfo, from *node, priority ra
 			slices.Contains(ri.abandoned, n), // A repair or a drain of this range has come to nothing there.
 			n.Room.NearlyFull(),
 			!p.allows(&ri.nodes, h), // Its zone would hold too many of the range's replicas.
+			ri.cutOff(n, from),
+			apart(ri.leader, n),
 			n == ri.failedOn,
 			n.Slow,
 			busy && missing,
