@@ -55,18 +55,21 @@ func (m *Map) Changes(c Cursor, maxBytes int) Delta {
 		return Delta{Next: c, encoded: encoded}
 	}
 	at, _ := m.seek(c.resume)
+	sent := 0
 	for i, p := range m.pages[at.page:] {
 		if p.latest <= c.since {
 			continue
 		}
-		if i > 0 && len(encoded) >= maxBytes {
-			c.resume = p.first
-			return Delta{Next: c, encoded: encoded}
-		}
 		for j, s := range p.slots {
-			if s.changed > c.since {
-				encoded = append(encoded, p.encoded(j)...)
+			if s.changed <= c.since || (i == 0 && string(p.start(j)) < c.resume) {
+				continue
 			}
+			if sent > 0 && len(encoded) >= maxBytes {
+				c.resume = string(p.start(j))
+				return Delta{Next: c, encoded: encoded}
+			}
+			encoded = append(encoded, p.encoded(j)...)
+			sent++
 		}
 	}
 	return Delta{Next: Cursor{epoch: m.epoch, since: c.began}, encoded: encoded}

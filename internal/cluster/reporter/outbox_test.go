@@ -3,10 +3,13 @@ package reporter
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/report"
 	"github.com/drover-kv/drover/internal/kv/store"
 )
@@ -58,5 +61,42 @@ func TestASurveyThatWasRefusedIsMadeAgain(t *testing.T) {
 	rp.Delivered(t.Context(), next, reply)
 	if rp.news.survey != 7 {
 		t.Error("no new survey follows")
+	}
+}
+
+// The link carries 100 KB in the time that a report has, and routes, loads and events are each more than that.
+func TestReportsShrinkUntilTheyArrive(t *testing.T) {
+	const count, carried = 2000, 100 << 10
+	now, nothing, long := clock.Time(time.Hour), func() {}, strings.Repeat("k", 200)
+	rp := New(Config{
+		Self: func() ranges.NodeID { return 1 }, Now: func() clock.Time { return now }, WakeCollector: nothing, WakeSender: nothing,
+		OnLoop: func(context.Context, int, func(*store.Store, int)) error { return nil },
+	})
+	var survey update
+	for id := range ranges.RangeID(count) {
+		d := ranges.InitialDescriptor(id+ranges.FirstRange, 1)
+		d.Span.End = long
+		survey.routes = append(survey.routes, ranges.Route{Desc: d})
+		survey.loads = append(survey.loads, report.Load{Range: d.ID, Leads: true, Stuck: long})
+		survey.events = append(survey.events, api.Event{Range: d.ID, Reason: long})
+	}
+	ticket, items, lost := rp.outbox.add(survey), 0, 0
+	for !rp.HasDelivered(ticket) {
+		d := rp.Draft(0)
+		size := len(d.Append(nil))
+		now = now.Add(ReportTimeout * time.Duration(min(size, carried)) / carried)
+		if size < carried {
+			items += len(d.Routes) + len(d.Loads) + len(d.Events)
+			rp.Delivered(t.Context(), d, &report.Reply{})
+			continue
+		}
+		rp.Failed(d)
+		lost++
+		if lost > 1 {
+			t.Fatalf("a second report is too large, with %d bytes", size)
+		}
+	}
+	if items != 3*count {
+		t.Errorf("%d items of %d arrived", items, 3*count)
 	}
 }

@@ -122,6 +122,7 @@ func (d *Draft) Relayed() { d.MemberList, d.RangeMap = math.MaxUint64, rangemap.
 // needs the store's loop: so a node whose loop is stuck falls silent, as it should.
 func (rp *Reporter) Delivered(ctx context.Context, d Draft, reply *report.Reply) (pause time.Duration, idle bool) {
 	rp.outbox.done(&d.Report, d.through)
+	rp.outbox.noteTime(rp.Now().Sub(d.Began), true)
 	rp.lost.Store(0)
 	if d.RangeMap != rangemap.SystemOnly() {
 		rp.cursor = reply.RangeMap.Next
@@ -141,6 +142,7 @@ func (rp *Reporter) Delivered(ctx context.Context, d Draft, reply *report.Reply)
 // and unless that names another, waits for pause, which grows with the outage.
 func (rp *Reporter) Failed(d Draft) (pause time.Duration) {
 	rp.outbox.putBack(&d.Report)
+	rp.outbox.noteTime(rp.Now().Sub(d.Began), false)
 	rp.lost.CompareAndSwap(0, int64(d.Began))
 	rp.WakeCollector() // A replica of the system range here knows best.
 	return min(RetryGap+rp.LostFor()/10, report.Interval/2)
