@@ -16,6 +16,7 @@ const (
 	MemberListKey = "roster" // As version 0.1.0 named it.
 	ledgerKey     = "moves"
 	countdownsKey = "countdowns"
+	zoneLimitKey  = "zone-limit"
 )
 
 // SystemTimeout bounds one request to the system range.

@@ -139,7 +139,9 @@ func (m *model) report(r *ranges.Report) {
 
 // replacePlanner starts a planner that knows only what it is told afresh.
 func (m *model) replacePlanner() {
+	kept := m.KeptZoneLimit()
 	m.Planner = New()
+	m.KeepZoneLimit(kept)
 	for _, n := range m.nodes {
 		m.SetNode(m.now, n)
 	}

@@ -38,6 +38,7 @@ type Planner struct {
 	zones     []*zone // Largest first.
 	members   int
 	zoneLimit int // The most replicas of a range that belong in one zone.
+	keptLimit int // See reviewKeptLimit. Zero if there is none.
 
 	// crowded[n] counts the ranges that have at most n replicas in any zone, and n in one.
 	crowded [ranges.Copies + 1]int
@@ -237,6 +238,7 @@ func (p *Planner) Plan(now clock.Time) []Operation {
 	p.reclassify()
 	p.ageRates()
 	p.chooseZoneLimit()
+	p.reviewKeptLimit()
 	p.watchPending()
 	p.divideShares()
 	p.followProgress()

@@ -45,7 +45,7 @@ func (p *Planner) chooseReplacementTarget(ri *rangeInfo, from *node, priority ra
 	least := math.Inf(1)
 	for _, n := range p.nodes {
 		h := hop{from, n}
-		if !n.member() || n.Health != Live || ri.nodes.has(n) || !missing && !p.allows(&ri.nodes, h) {
+		if !n.member() || n.Health != Live || ri.nodes.has(n) || !missing && !p.allowsMeanwhile(&ri.nodes, h) {
 			continue
 		}
 		if n.Slow && priority != ranges.Repair && !from.Draining {
@@ -63,6 +63,7 @@ func (p *Planner) chooseReplacementTarget(ri *rangeInfo, from *node, priority ra
 			slices.Contains(ri.abandoned, n), // A repair or a drain of this range has come to nothing there.
 			n.Room.NearlyFull(),
 			!p.allows(&ri.nodes, h), // Its zone would hold too many of the range's replicas.
+			!p.allowsMeanwhile(&ri.nodes, h),
 			ri.cutOff(n, from),
 			apart(ri.leader, n),
 			n == ri.failedOn,

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -10,7 +11,7 @@ import (
 // Keeping replicas apart conflicts with equal shares when zones are unequal: a zone of
 // one node, perhaps a mistyped name, would have to hold a replica of every range. So the
 // planner spreads ranges further over zones only if the smaller zones can bear it. But it
-// never gives up for the sake of balance a separation that all ranges already have.
+// never gives up for the sake of balance a separation that all ranges have had, while the zones for it last.
 
 // A zone is the members that may fail together.
 type zone struct {
@@ -39,10 +40,10 @@ func (p *Planner) groupZones() {
 	p.chooseZoneLimit()
 }
 
-// chooseZoneLimit sets the lowest limit that the zones can bear, or that is already met.
+// chooseZoneLimit sets the lowest limit that the zones can bear, that is met, or that is to be kept.
 func (p *Planner) chooseZoneLimit() {
 	limit := leastZoneLimit(len(p.zones))
-	for limit < ranges.Copies && !p.bearable(limit) && p.exceeded(limit) {
+	for limit < ranges.Copies && (p.keptLimit == 0 || limit < p.keptLimit) && !p.bearable(limit) && p.exceeded(limit) {
 		limit++
 	}
 	if limit != p.zoneLimit {
@@ -52,6 +53,32 @@ func (p *Planner) chooseZoneLimit() {
 		}
 	}
 }
+
+// reviewKeptLimit notes a zone limit that all ranges meet. Without that memory, one range that a repair
+// or an operator has crowded would raise the limit for all. It is given up only once the nodes that hold
+// replicas, or are meant to, no longer have enough zones for it.
+func (p *Planner) reviewKeptLimit() {
+	if !p.complete() || slices.ContainsFunc(p.nodes, func(n *node) bool { return n.stale > 0 }) {
+		return
+	}
+	// Crowding counts no replica that has yet to leave its node, so it would seem less than it is.
+	if slices.ContainsFunc(p.nodes, func(n *node) bool { return !n.member() && len(n.ranges) > 0 }) {
+		return
+	}
+	if p.keptLimit < leastZoneLimit(len(p.zones)) {
+		p.keptLimit = 0
+	}
+	if p.zoneLimit < cmp.Or(p.keptLimit, ranges.Copies) && !p.exceeded(p.zoneLimit) {
+		p.keptLimit = p.zoneLimit
+	}
+}
+
+// KeptZoneLimit returns the most replicas in one zone that ranges are kept to however unequal the zones
+// are, or zero. The caller must pass it on to the next planner's KeepZoneLimit.
+func (p *Planner) KeptZoneLimit() int { return p.keptLimit }
+
+// KeepZoneLimit takes what an earlier planner's KeptZoneLimit returned.
+func (p *Planner) KeepZoneLimit(limit int) { p.keptLimit = limit }
 
 // leastZoneLimit returns the lowest limit that so many zones make possible.
 func leastZoneLimit(zones int) int {
@@ -112,6 +139,18 @@ func (p *Planner) whyCrowded() string {
 // allows reports whether h is possible for a range on nodes, and keeps zones apart.
 func (p *Planner) allows(nodes *nodeSet, h hop) bool {
 	return !nodes.has(h.to) && neighbours(nodes, h) < p.zoneLimit
+}
+
+// allowsMeanwhile is allows, but also counts the replicas on draining nodes. Those will leave, but
+// until then they vote, and fail with their zones.
+func (p *Planner) allowsMeanwhile(nodes *nodeSet, h hop) bool {
+	count := 0
+	for _, n := range nodes.all() {
+		if n != h.from && n.known && n.Health != Dead && n.Zone == h.to.Zone {
+			count++
+		}
+	}
+	return !nodes.has(h.to) && count < p.zoneLimit
 }
 
 // neighbours counts the members that stay in the zone that h goes to.
