@@ -50,6 +50,11 @@ func (p *Planner) balanceLeaders() {
 				givers[i-1], givers[i] = givers[i], from
 			}
 		default:
+			// The nodes that lack leaders may hold no replica to lead, while this one has one to spare.
+			if p.transfers+p.running == 0 && beyond(from.leaderSurplus(), from.leaderShare, tolerance) && from.surplus() > 1-slack &&
+				!p.overloaded && !slices.ContainsFunc(p.nodes, func(n *node) bool { return n.member() && !n.takesLeaders(p.now) }) {
+				p.sendAlongChain(from, p.where((*node).member))
+			}
 			if p.transfers == 0 || p.running > 0 {
 				from.nextTransferSearch = p.now.Add(searchPause)
 			}
