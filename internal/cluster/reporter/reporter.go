@@ -142,9 +142,9 @@ func (rp *Reporter) Delivered(ctx context.Context, d Draft, reply *report.Reply)
 // and unless that names another, waits for pause, which grows with the outage.
 func (rp *Reporter) Failed(d Draft) (pause time.Duration) {
 	rp.outbox.putBack(&d.Report)
-	rp.outbox.noteTime(rp.Now().Sub(d.Began), false)
 	rp.lost.CompareAndSwap(0, int64(d.Began))
 	rp.WakeCollector() // A replica of the system range here knows best.
+	rp.outbox.noteTime(rp.Now().Sub(d.Began), false)
 	return min(RetryGap+rp.LostFor()/10, report.Interval/2)
 }
 
