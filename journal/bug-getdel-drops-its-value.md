@@ -12,10 +12,11 @@
 - Only a lack of memory drops the answer to a write.
 - Such a write begins only once each port on its way has promised room for what the connection has lately had, or for 1 MiB at first (`quota.Promises`). Until then it waits, or is refused. What was promised is never dropped, and a longer value has a reserve.
 - Every replica keeps the latest long results in memory, for retries (`replica.OldValues`). They are no part of the range's state.
+- A read in the log whose retry finds no value is made again, unless commands have been sent behind it.
 - An entry has at most 16 keys for reads whose values are not known to be short, and a batch 31.
 
 **Cost.** Up to 1/32 of `--memory` for the results. While such writes are in flight, clients may hold up to three quarters more than their budget.
 A node of 256 MiB begins at most 16 at a time for new connections, and one of 4 GiB 256; the limit fades over a connection's first hundred short values.
 If that many wait for a silent range, those of other new connections wait too. [One case is left](bug-old-value-finds-no-room.md).
 
-**Test.** `TestGetDelDestroysNoValueForWhichThereIsNoRoom`, and on real processes all of `e2e/pipeline_drops_values_test.go`.
+**Test.** `TestGetDelDestroysNoValueForWhichThereIsNoRoom`, `TestAReadWhoseValueWasLostIsMadeAgainUnlessThatWouldReorderIt`, and on real processes all of `e2e/pipeline_drops_values_test.go`.

@@ -232,12 +232,18 @@ func (ch *Chain) answer(c *Command, resp *wire.Response) {
 	}
 }
 
-// Collect ends the commands at the head that have been answered.
+// Collect ends the commands at the head that have been answered. A read whose value was lost
+// starts afresh instead, if nothing has been sent behind it. The chain then NeedsRoute.
 func (ch *Chain) Collect() (done Ended) {
 	for c := ch.head; c != nil && c.answered; c = ch.head {
 		if c.stage == linked {
 			ch.count(c, -1)
 			ch.doubt = false // The session has passed the number of every write in doubt.
+		}
+		if c.code == wire.ValueLost && c.stage == linked && !c.Op.Writes() && (c.next == nil || c.next.stage == waiting) {
+			c.stage, c.answered, c.void, c.open, c.moved = waiting, false, c.attempts, 0, false
+			ch.unsent = c
+			break
 		}
 		if ch.unsent == c {
 			ch.unsent = c.next

@@ -123,3 +123,24 @@ func TestAnEndedCommandDoesNotKeepItsValue(t *testing.T) {
 	}
 	runtime.KeepAlive(commands)
 }
+
+func TestAReadWhoseValueWasLostIsMadeAgainUnlessThatWouldReorderIt(t *testing.T) {
+	for _, ops := range [][]wire.Op{{wire.Put, wire.Get}, {wire.Put, wire.Get, wire.Put}} {
+		var ch Chain
+		ch.Aim(2)
+		for _, op := range ops {
+			ch.Push(&Command{Op: op})
+		}
+		_, attempts := sendAll(&ch)
+		ch.Hear(attempts[1], &wire.Response{Code: wire.ValueLost})
+		ch.Hear(attempts[0], &wire.Response{})
+		ended := slices.Collect(ch.Collect().All())
+		again, _ := sendAll(&ch)
+		if err := ch.CheckInvariants(); err != nil {
+			t.Fatal(err)
+		}
+		if len(ended) != len(ops)-1 || slices.Equal(again, []wire.Op{wire.Get}) != (len(ops) == 2) {
+			t.Errorf("of %v, %d have ended, and then it sent %v", ops, len(ended), again)
+		}
+	}
+}

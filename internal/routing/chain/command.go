@@ -72,6 +72,9 @@ func (c *Command) mayApply() bool {
 // Waiting reports whether c has yet to be sent.
 func (c *Command) Waiting() bool { return c.stage == waiting }
 
+// Since returns a time no later than the sending of any attempt at c that may apply.
+func (c *Command) Since() clock.Time { return c.since }
+
 // An Outcome is what may be said of a command that has ended.
 type Outcome uint8
 

@@ -1,0 +1,137 @@
+package transport
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+const (
+	// leastStop is the shortest stop of the clock that counts. Readings differ by less for all sorts of reasons.
+	leastStop = 50 * time.Millisecond
+
+	// maxReadingGap is how far apart two readings may be, and still vouch for the time between
+	// them. Drift can hide a stop of a thirtieth of that.
+	maxReadingGap = time.Minute
+
+	// witnessWait is how long a retry waits for a witness. All of them may be dead.
+	witnessWait = 500 * time.Millisecond
+)
+
+// Witnesses uses the nodes' clocks to notice that a client's has stood still, as that of a paused virtual machine may.
+// A write that was in flight would be retried as younger than it is, and could apply again after its range had
+// forgotten it. So the time that was lost is added to its age. A false alarm only makes a write seem older.
+//
+// The zero Witnesses is ready for use. It is safe for concurrent use.
+type Witnesses struct {
+	lastStop atomic.Int64 // A clock.Time: when one was last noticed.
+
+	mu    sync.Mutex
+	nodes map[ranges.NodeID]*witness
+}
+
+// A witness is what one node's clock has shown.
+type witness struct {
+	from   clock.Time    // Since when it has been read without a gap.
+	latest clock.Reading // Of those that came promptly.
+	stops  []stop        // Within a write's lifetime.
+}
+
+type stop struct {
+	noticed clock.Time
+	length  time.Duration
+}
+
+// note takes a reading of a node's clock. The first of a connection is believed even if it has gone back.
+func (ws *Witnesses) note(node ranges.NodeID, r clock.Reading, first bool) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	w := ws.nodes[node]
+	if w == nil {
+		if ws.nodes == nil {
+			ws.nodes = map[ranges.NodeID]*witness{}
+		}
+		ws.nodes[node] = &witness{from: r.Ours, latest: r}
+		return
+	}
+	ours, theirs := max(r.Ours.Sub(w.latest.Ours), 0), r.Theirs.Sub(w.latest.Theirs)
+	switch lost := theirs - clock.AtMost(ours); {
+	case lost >= leastStop:
+		w.stops = slices.DeleteFunc(w.stops, func(s stop) bool { return r.Ours.Sub(s.noticed) > 2*wire.RetryWindow })
+		w.stops = append(w.stops, stop{r.Ours, lost})
+		ws.lastStop.Store(max(ws.lastStop.Load(), int64(r.Ours)))
+	case theirs < clock.AtLeast(ours)-leastStop && !first:
+		return // It was held up, and would make the next look like a stop.
+	case theirs < 0, ours > maxReadingGap:
+		w.from = r.Ours
+	}
+	w.latest = r
+}
+
+// thaw returns what the clock would have had to read at since, to read what it does now without a stop.
+func (ws *Witnesses) thaw(since clock.Time) clock.Time {
+	if ws == nil || clock.Time(ws.lastStop.Load()) <= since {
+		return since
+	}
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	var most time.Duration
+	for _, w := range ws.nodes {
+		var lost time.Duration
+		for _, s := range w.stops {
+			if s.noticed > since {
+				lost += s.length
+			}
+		}
+		most = max(most, lost)
+	}
+	return since.Add(-most)
+}
+
+// Await reports whether the retry at node of a write that began at since should wait until another node has been heard.
+// It should if that node was first heard later, so that a stop in between would not have shown.
+func (ws *Witnesses) Await(node ranges.NodeID, since clock.Time) bool {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	target := ws.nodes[node]
+	if target == nil || target.from <= since || clock.Now().Sub(target.from) >= witnessWait {
+		return false
+	}
+	for _, w := range ws.nodes {
+		if w.from <= since && w.latest.Ours >= target.from {
+			return false
+		}
+	}
+	return true
+}
+
+// Knew reports whether node had been heard by since, and so can be a witness.
+func (ws *Witnesses) Knew(node ranges.NodeID, since clock.Time) bool {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	w := ws.nodes[node]
+	return w != nil && w.from <= since
+}
+
+// ReportTo has the connection pass its readings to ws, and add to the age of writes what
+// ws has noticed. Call it before the first request.
+func (c *Conn) ReportTo(ws *Witnesses) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.witnesses, c.reported = ws, c.reading.Theirs
+	ws.note(c.remote.Node, c.reading, true)
+}
+
+// takeReading takes the reading at the start of a frame. mu must be held.
+func (c *Conn) takeReading(r clock.Reading) {
+	c.reading = r
+	if c.witnesses != nil && r.Theirs.Sub(c.reported) >= leastStop {
+		c.reported = r.Theirs
+		c.witnesses.note(c.remote.Node, r, false)
+	}
+}

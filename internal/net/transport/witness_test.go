@@ -1,0 +1,58 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
+)
+
+// began is when a write was first sent. It lies so far ahead that no wait for a witness runs out.
+var began = clock.Now().Add(24 * time.Hour)
+
+// readingAt is of a node's clock, at times after began.
+func readingAt(theirs, ours time.Duration) clock.Reading {
+	return clock.Reading{Theirs: clock.Time(1000 * time.Hour).Add(theirs), Ours: began.Add(ours)}
+}
+
+func TestAStopOfTheClockIsAddedToTheAgeOfEarlierWrites(t *testing.T) {
+	const stop = 90 * time.Second
+	var ws Witnesses
+	ws.note(1, readingAt(0, 0), true)
+	ws.note(2, readingAt(0, time.Second), true)
+	if !ws.Await(2, began) || ws.Await(1, began) {
+		t.Error("a retry should wait for a witness only at the node that was first heard after its write")
+	}
+	ws.note(1, readingAt(stop+2*time.Second, 2*time.Second), true)
+	if added := began.Sub(ws.thaw(began)); ws.Await(2, began) || added < stop-time.Second || added > stop {
+		t.Errorf("the witness has added %v to the write's age", added)
+	}
+	if later := began.Add(3 * time.Second); ws.thaw(later) != later {
+		t.Error("a later write is made older too")
+	}
+}
+
+func TestAReadingThatWasHeldUpIsNoStop(t *testing.T) {
+	var ws Witnesses
+	ws.note(1, readingAt(0, 0), true)
+	ws.note(1, readingAt(time.Second, 135*time.Second), false)
+	ws.note(1, readingAt(136*time.Second, 135*time.Second), false)
+	if added := began.Sub(ws.thaw(began)); added != 0 {
+		t.Errorf("%v was added to the write's age", added)
+	}
+}
+
+// The only node that the client had heard is gone when its clock runs again.
+func TestAStopOfTheClockWithoutAWitnessIsNoticed(t *testing.T) {
+	if knownbug.Expect(t, "stopped-clock-without-witness", "is retried as if no time had passed") {
+		return
+	}
+	var ws Witnesses
+	since := clock.Now().Add(-2 * witnessWait)
+	ws.note(1, clock.Reading{Theirs: 1, Ours: since}, true)
+	ws.note(2, clock.Reading{Theirs: 1, Ours: since.Add(witnessWait)}, true)
+	if !ws.Await(2, since) && ws.thaw(since) == since {
+		t.Error("the write is retried as if no time had passed")
+	}
+}
