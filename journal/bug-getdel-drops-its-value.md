@@ -5,7 +5,7 @@
 **Cause.** There were four ways to lose such a value.
 - The native port dropped any long answer once 32 MiB were queued on its connection, which all the Redis clients of a node share.
 - Both ports dropped one for which they had no memory, and neither asked for any before the write began. With only the first mended, nodes of 256 MiB still lost 103 values of 200.
-- A retry could not get a value of over 256 bytes. So a leader that changed, or seemed silent for 300 ms, lost those in flight.
+- A retry could not get a value of over 256 bytes. So a leader that changed, or seemed silent for 300 ms, lost those in flight. On three cores this load made the leader seem slow, and it was replaced, in about one run of five.
 - One fetch brings 32 MiB for reads in the log, and nothing kept an entry or a batch within that.
 
 **Fix.**

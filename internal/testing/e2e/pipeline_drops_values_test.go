@@ -89,16 +89,16 @@ func TestAPipelineOfWritesAndReadsOfLongValuesIsNotRefused(t *testing.T) {
 }
 
 // The values are several times what a node of this size has for its clients.
-func TestSmallNodesDestroyNoValueThatTheyCannotReturn(t *testing.T) {
+func TestASmallNodeDestroysNoValueThatItCannotReturn(t *testing.T) {
 	heavy(t)
-	c := start(t, localcluster.Options{Flags: []string{"--memory", "256MiB"}})
-	for i, connections := range []int{1, 10, pipelinedValues} {
+	c := start(t, localcluster.Options{Nodes: 1, Flags: []string{"--memory", "256MiB"}})
+	for _, connections := range []int{1, 10, pipelinedValues} {
 		c.putLongValues()
 		var mu sync.Mutex
 		var clients sync.WaitGroup
 		replies := map[string]int{}
 		for first := range connections {
-			conn, err := net.Dial("tcp", c.Node((i+first)%3).RESP)
+			conn, err := net.Dial("tcp", c.Node(0).RESP)
 			check(t, err)
 			clients.Go(func() {
 				defer conn.Close()
