@@ -39,6 +39,9 @@ than the identity file, or data older than the log. A clone whose original answe
 store without naming it, or cloning a machine to grow the cluster would empty the original.
 
 ## What cannot be caught
+This was the first design's list. It now holds only for [copies of blocks](bug-copy-of-blocks-votes.md), since [a copy of files shows by itself](bug-copied-directory-votes.md),
+and the last limit is [4,096 boots](bug-old-disk-outboots-its-witness.md).
+
 - No peer that is reachable saw the store after the copy was made. The copy then runs until it dials one that did.
 - The copy is so recent that no beat has reported anything beyond it.
 - The only witness crashed within a second of seeing it: positions are saved once a second, and new boots at once.

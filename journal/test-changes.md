@@ -748,3 +748,11 @@ These follow [that fix](bug-one-bit-costs-all-data.md). They have yet to be chec
 The check also counts leftovers and their tails among what has survived. Both changes make it stricter.
 
 A script without a control plane now shows its nodes the ranges' descriptors while it settles, as the range map would, so that they can delete their [leftovers](bug-missed-split-deletes-the-other-part.md). It still requires that no such data remain.
+
+## Old disks
+These have yet to be checked by someone else.
+
+- `loopDisk.remount`, after a power cut, mounts a copy of the image. With the same file, a mount namespace that any other process had made meanwhile kept the dead file system alive, and every read gave EIO. The blocks are the same.
+- `TestForgetfulVoterFromABlockSnapshot` always runs, as [a known bug](bug-copy-of-blocks-votes.md), and ends once it has seen the stale read. `TestAForkIsKeptAndReported` checks what follows.
+- The simulator damages a log's entry at once, where it used to wait for a later frame. That is stricter.
+- The new `TestCopies` does not require that a mere majority answers, which is [the price of doubt](bug-copied-directory-votes.md). `TestSeeds` still does.

@@ -86,6 +86,11 @@ func printStatus(w io.Writer, s api.Status) {
 	}
 	fmt.Fprintf(w, "Moves    %s\n", moveSummary(s.Moves, s.Planner != 0))
 	printDamage(w, s, time.Time{})
+	for _, n := range s.Nodes {
+		if n.Damage.Warning != "" && n.State != api.Removed {
+			fmt.Fprintf(w, "Warning  %v: %s\n", n.ID, n.Damage.Warning)
+		}
+	}
 	for _, r := range s.Recoveries {
 		fmt.Fprintf(w, "Earlier  %s\n", describeRecovery(r))
 	}

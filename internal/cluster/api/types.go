@@ -156,6 +156,9 @@ type Damage struct {
 	Count int       `json:"count"`
 	At    time.Time `json:"at"` // Of the latest finding, by the node's clock.
 	What  string    `json:"what"`
+
+	// Warning says that the node's directory is a copy, or that writes may have been lost to one, and what to do.
+	Warning string `json:"warning,omitempty"`
 }
 
 // A Range is one range, as its leader last reported it.

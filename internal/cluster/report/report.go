@@ -9,6 +9,7 @@ package report
 
 import (
 	"math"
+	"strings"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/codec"
@@ -260,7 +261,13 @@ func readFailures(in *codec.Reader) (f api.Failures) {
 	return f
 }
 
+// warningFollows parts a finding from a warning, which travels as one more, so that 0.1.0 reads and shows it.
+const warningFollows = "\nWarning  "
+
 func appendDamage(b []byte, d api.Damage) []byte {
+	if d.Warning != "" {
+		d.Count, d.What = d.Count+1, d.What+warningFollows+d.Warning
+	}
 	b = codec.AppendInt(b, d.Count)
 	if d.Count == 0 {
 		return b
@@ -272,6 +279,9 @@ func readDamage(in *codec.Reader) api.Damage {
 	d := api.Damage{Count: int(in.Int())}
 	if d.Count != 0 {
 		d.At, d.What = time.Unix(in.Int(), 0).UTC(), string(in.Bytes())
+	}
+	if what, warning, warns := strings.Cut(d.What, warningFollows); warns && warning != "" && d.Count > 0 {
+		d.Count, d.What, d.Warning = d.Count-1, what, warning
 	}
 	return d
 }

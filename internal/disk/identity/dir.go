@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -33,6 +34,8 @@ type Dir struct {
 
 	mu sync.Mutex
 	id Identity // As on disk.
+
+	fork atomic.Pointer[Fork]
 }
 
 // Read returns the identity in a directory, which may be in use.
@@ -63,6 +66,7 @@ func Open(path string) (*Dir, error) {
 		lock.Close()
 		return nil, err
 	}
+	d.LoadFork()
 	return d, nil
 }
 

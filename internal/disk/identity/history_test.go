@@ -132,3 +132,43 @@ func FuzzDecodeHistory(f *testing.F) {
 		}
 	})
 }
+
+func TestTwoWitnessesFindAFork(t *testing.T) {
+	for name, c := range map[string]struct {
+		forgets, bootsToo, doubts, want bool
+	}{
+		"a crash":                        {},
+		"a copy of blocks":               {forgets: true, want: true},
+		"a copy that knows it":           {forgets: true, doubts: true},
+		"two copies that have booted":    {bootsToo: true, want: true},
+		"two, of which the one knows it": {bootsToo: true, doubts: true},
+	} {
+		a, b := NewWitness(nil), NewWitness(nil)
+		first := History{}.Begin(NewNonce(false))
+		ended, _ := first.EndedAt(100)
+		_ = errors.Join(a.Admit(1, first), b.Admit(1, ended.Begin(NewNonce(c.doubts))))
+		a.Observe(1, 1, 100)
+		if c.forgets {
+			a.Observe(1, 1, 101)
+		}
+		if c.bootsToo {
+			_ = a.Admit(1, ended.Begin(NewNonce(false)))
+		}
+		if one, other := a.All().Forks(b.All()), b.All().Forks(a.All()); (len(one) > 0) != c.want || !slices.Equal(one, other) {
+			t.Errorf("%s: they find %v and %v", name, one, other)
+		}
+	}
+}
+
+func TestACopyJudgesASightingThatItsPeersAreNoLongerSent(t *testing.T) {
+	w, d := NewWitness(nil), new(disk)
+	d.boot(t, w)
+	backup := *d
+	d.write(w, 1)
+	for range 2 * maxBoots {
+		backup.boot(t, NewWitness(nil))
+	}
+	if _, err := DecodeHistory(backup.history.Append(nil)); err != nil || !errors.Is(backup.history.Explain(w.Seen(1)), ErrOutdated) {
+		t.Errorf("the copy has worn the evidence away, or cannot be heard: %v", err)
+	}
+}

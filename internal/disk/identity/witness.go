@@ -11,12 +11,23 @@ import (
 // Sightings is what one store has seen of the others.
 type Sightings map[ranges.NodeID]Sighting
 
+// Forks returns the stores that have run from an old copy before one of two witnesses, after the other saw more of them.
+func (mine Sightings) Forks(theirs Sightings) (nodes []ranges.NodeID) {
+	for node, s := range mine {
+		if s.forgottenIn(theirs[node]) || theirs[node].forgottenIn(s) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
 // A Witness keeps a store's Sightings. It does no I/O, and is safe for
 // concurrent use.
 //
 // Invariant: a Sighting is only ever replaced on behalf of a History that
-// explains it. So an old disk cannot wear away the evidence against it, however
-// often it boots and however far it writes. TestCopiesAreCaught checks it.
+// explains it. So an old disk cannot wear away the evidence against it by booting or writing,
+// which TestCopiesAreCaught checks. But a History that no longer reaches back to a Sighting explains it, so
+// the caller must show the store that Sighting, for it to judge by all that it has kept.
 type Witness struct {
 	mu      sync.Mutex
 	seen    Sightings
@@ -39,22 +50,31 @@ func (w *Witness) Admit(node ranges.NodeID, h History) error {
 	if err := h.Explain(before); err != nil {
 		return err
 	}
-	if latest := h.Latest(); latest.Boot > before.Boot {
-		w.seen[node] = Sighting{Boot: latest.Boot, Nonce: latest.Nonce}
+	if h.Latest().Boot > before.Boot {
+		w.seen[node] = h.sighting()
 		w.version++
 	}
 	return nil
 }
 
-// Observe notes how far an admitted store says that its log is synced.
-func (w *Witness) Observe(node ranges.NodeID, boot wire.Boot, synced uint64) {
+// Observe notes how far an admitted store says that its log is synced, and reports whether it has said more before.
+func (w *Witness) Observe(node ranges.NodeID, boot wire.Boot, synced uint64) (wentBack bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if s, ok := w.seen[node]; ok && s.Boot == boot && synced > s.Synced {
+	s, ok := w.seen[node]
+	if ok && s.Boot == boot && synced > s.Synced {
 		s.Synced = synced
 		w.seen[node] = s
 		w.version++
 	}
+	return s.Boot == boot && synced < s.Synced
+}
+
+// All returns a copy of all Sightings.
+func (w *Witness) All() Sightings {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return maps.Clone(w.seen)
 }
 
 // Seen returns the Sighting of node.

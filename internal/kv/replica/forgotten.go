@@ -14,6 +14,11 @@ import (
 // has acknowledged. Its store may have forgotten more, and must never run again.
 var ErrForgotten = errors.New("the disk has forgotten a write that it had synced")
 
+// unusable marks an error as ErrUnreadable, and leaves its text alone.
+type unusable struct{ error }
+
+func (u unusable) Unwrap() []error { return []error{ErrUnreadable, u.error} }
+
 // checkAcknowledged takes a message from the present leader. A Raft heartbeat names as committed only an
 // entry that this replica has acknowledged, and Raft would commit whatever the log has in its place.
 func (r *Replica) checkAcknowledged(m *raftpb.Message, extra wire.Extra) {
@@ -23,6 +28,6 @@ func (r *Replica) checkAcknowledged(m *raftpb.Message, extra wire.Extra) {
 	}
 	// The leader gives no term if it runs 0.1.0, or has truncated the entry.
 	if term, ok := r.log.Term(commit); !ok || (extra.CommitTerm != 0 && extra.CommitTerm != term) {
-		panic(fmt.Errorf("%w: %w: %v lacks entry %d, which it has acknowledged", ErrUnreadable, ErrForgotten, r, commit))
+		panic(unusable{fmt.Errorf("%w: %v lacks entry %d, which it has acknowledged", ErrForgotten, r, commit)})
 	}
 }

@@ -2,12 +2,15 @@ package store
 
 import (
 	"errors"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine/memengine"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
@@ -19,26 +22,43 @@ import (
 type third struct {
 	*lone
 	store *Store
+	sent  []wire.Message
 }
 
 // newThird has entries 2 and 3 of term 2 in its log, and knows that the first has committed.
-func newThird(t *testing.T) *third {
+func newThird(t *testing.T, cfg Config) *third {
 	l := newLone(t)
 	l.Engine = memengine.New()
 	l.must(Bootstrap(l, ranges.InitialDescriptor(ranges.FirstRange, 1, 2, 3)))
 	log := l.log.Group(ranges.FirstRange)
 	log.Reset(raftlog.State{Replica: 1, Term: 1}, 1, 1)
 	log.Append(raftlog.State{Replica: 1, Term: 2, Commit: 2}, []*raftpb.Entry{entry(2, 2), entry(3, 2)})
-	s, err := l.open()
+	v := &third{lone: l}
+	cfg.Node, cfg.Boot, cfg.Rand = 1, 1, rand.New(rand.NewPCG(1, 1))
+	var err error
+	v.store, err = Open(cfg, v, l.log, l)
 	l.must(err)
-	l.run(s, 2*time.Second)
-	return &third{l, s}
+	l.run(v.store, 2*time.Second)
+	return v
+}
+
+func (v *third) Send(_ ranges.NodeID, m *wire.Message) {
+	if m.Kind == wire.KindRaft {
+		v.sent = append(v.sent, wire.Message{Raft: proto.CloneOf(m.Raft), Extra: m.Extra})
+	}
 }
 
 func entry(index, term uint64) *raftpb.Entry { return &raftpb.Entry{Index: &index, Term: &term} }
 
 // hear returns the error with which m stops the store, if it does.
-func (v *third) hear(m *raftpb.Message, extra wire.Extra) (err error) {
+func (v *third) hear(m *raftpb.Message, extra wire.Extra) error {
+	from := ranges.ReplicaID(m.GetFrom())
+	return v.do(func() {
+		v.store.Receive(ranges.NodeID(from), &wire.Message{Kind: wire.KindRaft, Range: ranges.FirstRange, From: from, To: 1, Raft: m, Extra: extra})
+	})
+}
+
+func (v *third) do(f func()) (err error) {
 	defer func() {
 		if r := recover(); r != nil {
 			err, _ = r.(error)
@@ -47,8 +67,8 @@ func (v *third) hear(m *raftpb.Message, extra wire.Extra) (err error) {
 			}
 		}
 	}()
-	from := ranges.ReplicaID(m.GetFrom())
-	v.store.Receive(ranges.NodeID(from), &wire.Message{Kind: wire.KindRaft, Range: ranges.FirstRange, From: from, To: 1, Raft: m, Extra: extra})
+	v.sent = nil
+	f()
 	v.run(v.store, 10*time.Millisecond)
 	return nil
 }
@@ -72,9 +92,134 @@ func TestALogThatLacksAnAcknowledgedEntryStopsItsStore(t *testing.T) {
 		"an older entry is in place": {3, 3, 3, replica.ErrForgotten},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if err := newThird(t).hear(heartbeat(2, c.term, c.commit), wire.Extra{CommitTerm: c.commitTerm}); !errors.Is(err, c.want) {
+			if err := newThird(t, Config{}).hear(heartbeat(2, c.term, c.commit), wire.Extra{CommitTerm: c.commitTerm}); !errors.Is(err, c.want) {
 				t.Errorf("got %v, want %v", err, c.want)
 			}
 		})
+	}
+}
+
+func message(kind raftpb.MessageType, from ranges.ReplicaID, term ranges.Term, index, logTerm, commit uint64, entries ...*raftpb.Entry) *raftpb.Message {
+	m := raftgroup.NewMessage(kind, from, 1, term)
+	m.Index, m.LogTerm, m.Commit, m.Entries = &index, &logTerm, &commit, entries
+	return m
+}
+
+// grants reports whether the replica gives its pre-vote to a log that ends at index.
+func (v *third) grants(from ranges.ReplicaID, index uint64) bool {
+	v.must(v.hear(message(raftpb.MsgPreVote, from, 3, index, 2, 0), wire.Extra{Term: 2}))
+	return len(v.sent) > 0 && v.sent[0].Raft.GetType() == raftpb.MsgPreVoteResp && !v.sent[0].Raft.GetReject()
+}
+
+// acknowledges returns how much the replica acknowledges of its log, to replica 2 as the leader of term 2.
+func (v *third) acknowledges() (index uint64) {
+	v.must(v.hear(message(raftpb.MsgApp, 2, 2, 3, 2, 2), wire.Extra{}))
+	for _, m := range v.sent {
+		if m.Raft.GetType() == raftpb.MsgAppResp {
+			index = max(index, m.Raft.GetIndex())
+		}
+	}
+	return index
+}
+
+func TestACopyElectsOnlyTheLongestOfAllLogs(t *testing.T) {
+	if !newThird(t, Config{}).grants(3, 3) {
+		t.Fatal("a replica that has only crashed does not vote")
+	}
+	v := newThird(t, Config{Doubted: true})
+	switch {
+	case v.grants(3, 3):
+		t.Error("it votes before it has heard from the third voter")
+	case !v.grants(2, 4):
+		t.Error("it does not vote for the longest log")
+	case v.grants(3, 3):
+		t.Error("it votes for a log that lacks an entry of the third voter's")
+	case v.store.EndDoubt():
+		t.Error("its doubt has ended without a leader")
+	}
+	v.store.Trust()
+	if !v.grants(3, 3) || !v.store.EndDoubt() {
+		t.Error("it does not take the operator's word")
+	}
+}
+
+func TestACopyCountsOnlyForTheLatestLeader(t *testing.T) {
+	for term, want := range map[ranges.Term]uint64{2: 3, 3: 2} {
+		v := newThird(t, Config{Doubted: true})
+		if got := v.acknowledges(); got != 2 || v.store.EndDoubt() {
+			t.Errorf("before it has heard from the third voter, it acknowledges %d or ends its doubt", got)
+		}
+		v.store.Receive(3, &wire.Message{Kind: wire.KindNotLeading, Range: ranges.FirstRange, From: 3, To: 1, Extra: wire.Extra{Term: term, Commit: 2, CommitTerm: 2}})
+		if got, ended := v.acknowledges(), v.store.EndDoubt(); got != want || ended != (term == 2) {
+			t.Errorf("with the third voter in term %d it acknowledges %d, and has ended its doubt: %v", term, got, ended)
+		}
+	}
+}
+
+func TestEntriesThatMayHaveBeenConfirmedAreNotOverwritten(t *testing.T) {
+	cut := func(index uint64) func(*third) error {
+		return func(v *third) error {
+			before, _ := v.log.Group(ranges.FirstRange).Term(ranges.Index(index - 1))
+			return v.hear(message(raftpb.MsgApp, 3, 4, index-1, uint64(before), index, entry(index, 4)), wire.Extra{})
+		}
+	}
+	suspect := func(node ranges.NodeID) func(*third) error {
+		return func(v *third) error { return v.do(func() { v.store.Suspect(node) }) }
+	}
+	remove := func(v *third) error {
+		return v.do(func() { v.store.remove(ranges.InitialDescriptor(ranges.FirstRange, 2, 3), 1) })
+	}
+	for name, c := range map[string]struct {
+		suspects []ranges.NodeID
+		steps    []func(*third) error
+		want     error
+	}{
+		"an ordinary new leader":            {nil, []func(*third) error{cut(3)}, nil},
+		"a committed entry":                 {nil, []func(*third) error{cut(2)}, replica.ErrForked},
+		"a voter ran from a copy":           {[]ranges.NodeID{2}, []func(*third) error{cut(3)}, replica.ErrForked},
+		"that is found while it runs":       {nil, []func(*third) error{suspect(2), cut(3)}, replica.ErrForked},
+		"that is found a moment too late":   {nil, []func(*third) error{cut(3), suspect(2)}, replica.ErrForked},
+		"the copy is of another range":      {[]ranges.NodeID{4}, []func(*third) error{cut(3)}, nil},
+		"the replica has been removed":      {[]ranges.NodeID{2}, []func(*third) error{remove}, replica.ErrForked},
+		"the leader has all of its entries": {[]ranges.NodeID{2}, []func(*third) error{cut(4), remove}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := newThird(t, Config{Suspects: c.suspects})
+			var err error
+			for _, step := range c.steps {
+				v.must(err)
+				err = step(v)
+			}
+			if !errors.Is(err, c.want) {
+				t.Errorf("got %v, want %v", err, c.want)
+			}
+		})
+	}
+}
+
+// Since the copy, replica 4 has taken the place of replica 3, which says nothing any more.
+func TestACopyAsksTheVotersOfTheLatestDescriptor(t *testing.T) {
+	v := newThird(t, Config{Doubted: true})
+	v.store.Configure(Settings{ClusterVersion: version.V0_2})
+	later := *ranges.InitialDescriptor(ranges.FirstRange, 1, 2, 3)
+	later.Generation, later.Replicas = 5, []ranges.Replica{later.Replicas[0], later.Replicas[1], {ID: 4, Node: 4, Role: ranges.Voter}}
+	answer := func(from ranges.ReplicaID, last ranges.Index, desc *ranges.Descriptor) {
+		v.must(v.do(func() {
+			v.store.Receive(ranges.NodeID(from), &wire.Message{
+				Kind: wire.KindLogEnd, Range: ranges.FirstRange, From: from, To: 1, Extra: wire.Extra{Term: 2, Commit: last, CommitTerm: 2}, Desc: desc,
+			})
+		}))
+	}
+	answer(2, 9, &later)
+	if v.grants(2, 9) {
+		t.Error("it votes before it has heard from the new voter")
+	}
+	answer(4, 10, nil)
+	if v.grants(2, 9) {
+		t.Error("it votes for a log that lacks an entry of the new voter's")
+	}
+	answer(4, 9, nil)
+	if !v.grants(2, 9) {
+		t.Error("it waits for a voter that is gone")
 	}
 }

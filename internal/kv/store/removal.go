@@ -77,6 +77,7 @@ func (s *Store) remove(proof *ranges.Descriptor, id ranges.ReplicaID) {
 		s.keepHistory(rangeID, math.MaxUint64)
 		s.writeTombstone(rangeID, id) // Its snapshot or its split may still be on the way.
 	} else if r.ID() <= id && r.Alive() {
+		r.CheckReplaceable(0, 0)
 		s.cleanup.proofs[rangeID] = proof
 		r.Remove()
 	}

@@ -157,7 +157,11 @@ func summarize(findings []engine.Finding) control.Damage {
 }
 
 // Damage implements control.Host.
-func (h *storeHost) Damage() control.Damage { return *h.damage.Load() }
+func (h *storeHost) Damage() control.Damage {
+	d := *h.damage.Load()
+	d.Warning = h.warning()
+	return d
+}
 
 // withLogFindings adds findings in the Raft log to d.
 func withLogFindings(d control.Damage, found identity.LogFindings) control.Damage {
@@ -232,6 +236,9 @@ func (h *storeHost) releaseSetAside(ctx context.Context) (left bool, err error) 
 	stores = slices.DeleteFunc(stores, func(s identity.SetAsideStore) bool {
 		return s.Identity.Node == 0 || s.Identity.Cluster != h.id.Cluster // Nothing can be proved of it.
 	})
+	if _, forked := h.dir.Fork(); forked {
+		return true, err // Sound copies of its ranges do not have its writes.
+	}
 	for _, s := range stores {
 		if h.crampedBy(s.Path) && h.operator.Superseded(ctx, s.Identity.Node, true) {
 			return true, h.discard(s.Path) // Deleting this one may have made enough room.

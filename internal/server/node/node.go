@@ -98,5 +98,6 @@ func recoverFrom(ctx context.Context, cfg Config, dir *identity.Dir, cause error
 // untrustworthy reports whether err shows that the store must never run again.
 func untrustworthy(err error) bool {
 	return errors.Is(err, identity.ErrOutdated) || errors.Is(err, identity.ErrDamaged) ||
-		errors.Is(err, raftlog.ErrDamaged) || errors.Is(err, replica.ErrForgotten) || errors.Is(err, control.ErrRetired)
+		errors.Is(err, raftlog.ErrDamaged) || errors.Is(err, replica.ErrForgotten) || errors.Is(err, replica.ErrForked) ||
+		errors.Is(err, control.ErrRetired)
 }

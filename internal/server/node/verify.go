@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/disk/identity"
 )
@@ -29,7 +29,8 @@ var errTwin = fmt.Errorf("%w: its store is already running", identity.ErrOutdate
 
 // verifyDisk asks the other nodes what they have seen of this store. It fails if any has seen
 // more than history records, because the disk is then an old copy. See journal/old-disks.md.
-func (inc *incarnation) verifyDisk(ctx context.Context, history identity.History) error {
+// It returns the other stores that have run from old copies while this one was away.
+func (inc *incarnation) verifyDisk(ctx context.Context, history identity.History) (suspects []ranges.NodeID, err error) {
 	id := inc.dir.Identity()
 	retryable := map[string]bool{} // Whether each address is worth a second try.
 	for _, addr := range inc.cfg.Join {
@@ -43,7 +44,24 @@ func (inc *incarnation) verifyDisk(ctx context.Context, history identity.History
 			retryable[m.Addr] = retryable[m.Addr] || !(m.Dead || m.Retired || m.Removed)
 		}
 	}
-	return checkSightings(id, history, inc.cfg.Join, inc.collectSightings(ctx, id, retryable))
+	heard, seen := inc.collectSightings(ctx, id, retryable), inc.witness.All()
+	if err := checkSightings(id, history, inc.cfg.Join, heard); err != nil {
+		return nil, err
+	}
+	for _, t := range heard {
+		if t.Cluster == id.Cluster {
+			suspects = append(suspects, seen.Forks(t.All)...)
+		}
+	}
+	slices.Sort(suspects)
+	suspects = slices.DeleteFunc(slices.Compact(suspects), func(node ranges.NodeID) bool { return node == id.Node })
+	for _, node := range suspects {
+		// This store may be about to retire, and the copy must not go on to elect more leaders without it.
+		if m, listed := inc.control.MemberList().Member(node); listed && !m.Retired {
+			_ = inc.sendNotes(ctx, node, seen) // If it is down, it will ask.
+		}
+	}
+	return suspects, nil
 }
 
 // checkSightings compares the report from each address with the store's own identity and history.
@@ -91,10 +109,7 @@ func checkSightings(id identity.Identity, history identity.History, join []strin
 func (inc *incarnation) collectSightings(ctx context.Context, id identity.Identity, retryable map[string]bool) map[string]sightingReport {
 	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
 	defer cancel()
-	client := &http.Client{Transport: &http.Transport{
-		DisableKeepAlives: true,
-		DialContext:       func(ctx context.Context, _, addr string) (net.Conn, error) { return inc.dial(ctx, addr) },
-	}}
+	client := inc.sightingClient()
 	var (
 		mu     sync.Mutex
 		asking sync.WaitGroup
@@ -102,7 +117,7 @@ func (inc *incarnation) collectSightings(ctx context.Context, id identity.Identi
 	)
 	for addr, again := range retryable {
 		asking.Go(func() {
-			url := fmt.Sprintf("http://%s%s?node=%d", addr, sightingPath, id.Node)
+			url := fmt.Sprintf("http://%s%s?node=%d&all", addr, sightingPath, id.Node)
 			t, err := fetchSighting(ctx, client, url)
 			for err != nil && again && clock.Sleep(ctx, verifyRetry) {
 				t, err = fetchSighting(ctx, client, url)
@@ -131,6 +146,6 @@ func fetchSighting(ctx context.Context, client *http.Client, url string) (t sigh
 	if resp.StatusCode != http.StatusOK {
 		return t, fmt.Errorf("%s: %s", url, resp.Status)
 	}
-	err = json.NewDecoder(io.LimitReader(resp.Body, 4<<10)).Decode(&t)
+	err = json.NewDecoder(io.LimitReader(resp.Body, maxNotesBytes)).Decode(&t)
 	return t, err
 }

@@ -40,6 +40,7 @@ type cluster struct {
 	// sideBySide gives each shard's turn a goroutine, for the race detector to watch.
 	// The seed then no longer decides the run.
 	sideBySide bool
+	copies     bool       // See RunWithCopies.
 	inShards   sync.Mutex // Guards what shards reach of the cluster.
 
 	ledger     ledger

@@ -49,6 +49,9 @@ func TestDisasters(t *testing.T) {
 	})
 }
 
+// TestCopies does the same for runs in which nodes restart from copies of their directories.
+func TestCopies(t *testing.T) { runSeeds(t, RunWithCopies, []string{"start-from-copy"}) }
+
 func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, rareStates []string) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // Runs leave much garbage and keep nothing.
 	var (

@@ -1,0 +1,55 @@
+package identity
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+const forkReport = "lost-writes"
+
+// A Fork tells the operator that a store of this directory held writes which its cluster has gone on without.
+// It outlasts the store, until the operator deletes it.
+type Fork struct {
+	Node   ranges.NodeID `json:"node"`
+	Time   time.Time     `json:"time"`
+	Reason string        `json:"reason"`
+	Spans  []string      `json:"spans"`
+}
+
+// ForkPath returns the file that holds the Fork.
+func (d *Dir) ForkPath() string { return filepath.Join(d.path, forkReport+".json") }
+
+// SaveFork durably keeps f, and the spans of any earlier one.
+func (d *Dir) SaveFork(f Fork) error {
+	earlier, _ := d.Fork()
+	f.Spans = append(earlier.Spans, f.Spans...)
+	_, err := d.SaveReport(forkReport, f)
+	if err == nil {
+		d.fork.Store(&f)
+	}
+	return err
+}
+
+// Fork returns what LoadFork last found, or SaveFork kept. It does not wait for the disk.
+func (d *Dir) Fork() (Fork, bool) {
+	if f := d.fork.Load(); f != nil {
+		return *f, true
+	}
+	return Fork{}, false
+}
+
+// LoadFork looks whether the Fork is still there. One that cannot be read is, but says nothing.
+func (d *Dir) LoadFork() {
+	text, err := os.ReadFile(d.ForkPath())
+	if os.IsNotExist(err) {
+		d.fork.Store(nil)
+	} else if err == nil {
+		var f Fork
+		_ = json.Unmarshal(text, &f)
+		d.fork.Store(&f)
+	}
+}

@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// A range's history forks when a voter that has forgotten a write helps to elect a leader that lacks it. Both branches
+// may then hold confirmed writes, so Raft must not overwrite one with the other. A replica knows of a fork if its leader
+// contradicts a committed entry. It cannot know which of its later entries have committed, so it guards all of
+// them once the node has found that another voter ran from an old copy. See journal/bug-forked-log-is-overwritten.md.
+
+// ErrForked is wrapped, with ErrUnreadable, by the panic of a replica that is about to lose entries which
+// may have been confirmed. Its store must be kept as it is, and never run again.
+var ErrForked = errors.New("another disk has forgotten writes, and the cluster has gone on without them")
+
+// cutMemory is how long after a leader has cut the log that may prove to have been a fork.
+const cutMemory = time.Minute
+
+// Suspected reports whether a node of the range has run from an old copy of its disk.
+func (r *Replica) Suspected() bool {
+	return slices.ContainsFunc(r.state.Desc.Replicas, func(other ranges.Replica) bool { return slices.Contains(r.env.Suspects, other.Node) })
+}
+
+// Guard must follow a change to Shared.Suspects. The guard lasts until the replica has caught up with a leader.
+func (r *Replica) Guard() {
+	if _, leads := r.Leads(); leads || !r.Suspected() {
+		return
+	}
+	if r.cutAt != 0 && r.env.Now().Sub(r.cutAt) < cutMemory {
+		r.forked("has just had its log cut")
+	}
+	r.guard = r.log.Last()
+}
+
+func (r *Replica) forked(what string) {
+	panic(unusable{fmt.Errorf("%w: %v %s", ErrForked, r, what)})
+}
+
+// checkAgrees takes a message from the present leader, before Raft does.
+func (r *Replica) checkAgrees(m *raftpb.Message) {
+	if m.GetType() != raftpb.MsgApp {
+		return
+	}
+	index, term := ranges.Index(m.GetIndex()), ranges.Term(m.GetLogTerm())
+	for i := 0; index <= r.log.Last(); i++ {
+		if own, ok := r.log.Term(index); ok && term != 0 && own != term {
+			if index <= max(r.commit, r.guard) {
+				r.forked(fmt.Sprintf("has entry %d of term %d, and its leader one of term %d", index, own, term))
+			}
+			r.cutAt = r.env.Now()
+			return
+		}
+		if i == len(m.Entries) {
+			return
+		}
+		index, term = index+1, ranges.Term(m.Entries[i].GetTerm())
+	}
+}
+
+// CheckReplaceable must come before a snapshot at index and term replaces the replica. For a removal both are zero.
+func (r *Replica) CheckReplaceable(index ranges.Index, term ranges.Term) {
+	if own, ok := r.log.Term(index); r.guard != 0 && (index == 0 || !ok || own != term) {
+		r.forked("is to be replaced, and cannot tell whether the others have its entries")
+	}
+}

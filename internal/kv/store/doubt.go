@@ -1,0 +1,55 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/replica"
+)
+
+// EndDoubt ends Config.Doubted if every replica has all that it has ever acknowledged, and reports whether it has ended.
+func (s *Store) EndDoubt() bool {
+	doubted := len(s.waiting.byRange) > 0
+	s.each(func(r *replica.Replica) { doubted = doubted || r.Doubted() })
+	s.node.Doubted = s.node.Doubted && doubted
+	return !s.node.Doubted
+}
+
+// Trust ends Config.Doubted at once.
+func (s *Store) Trust() {
+	s.node.Doubted = false
+	s.each((*replica.Replica).Trust)
+}
+
+// tellLogEnd answers for a replica that has no data here, and perhaps no log yet. One that has been removed says nothing.
+func (s *Store) tellLogEnd(to ranges.NodeID, ask *wire.Message) {
+	if s.tombstoned(ask.Range, ask.To) {
+		return
+	}
+	m := wire.Message{Kind: wire.KindLogEnd, Range: ask.Range, From: ask.To, To: ask.From}
+	if g := s.node.Log.Lookup(ask.Range); g != nil && g.State().Replica == ask.To {
+		m.Extra = replica.LogEnd(g)
+	}
+	s.send(to, m)
+}
+
+// Suspect adds to Config.Suspects.
+func (s *Store) Suspect(node ranges.NodeID) {
+	if !slices.Contains(s.node.Suspects, node) {
+		s.node.Suspects = append(s.node.Suspects, node)
+		s.each((*replica.Replica).Guard)
+	}
+}
+
+// SuspectSpans returns the keys that may have lost writes, once the store has stopped with replica.ErrForked. If it
+// does not know which node forgot them, those are all of its own.
+func (s *Store) SuspectSpans() ranges.Spans {
+	var spans []ranges.Span
+	for _, r := range s.byStart.Values() {
+		if len(s.node.Suspects) == 0 || r.Suspected() {
+			spans = append(spans, r.Desc().Span)
+		}
+	}
+	return ranges.Union(spans...)
+}

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/health"
+	"github.com/drover-kv/drover/internal/disk/identity"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/kv/replica"
+	"github.com/drover-kv/drover/internal/kv/store"
+)
+
+// doubtInterval is the time between two looks at the replicas of a copied directory.
+const doubtInterval = 200 * time.Millisecond
+
+// sealedFile returns the file that every sync of the log writes.
+func (inc *incarnation) sealedFile() string {
+	return filepath.Join(inc.dir.PartPath(logPart), raftlog.MarkName)
+}
+
+// awaitTrust ends the doubt of a copied directory, once its replicas have caught up or an operator vouches for it.
+func (h *storeHost) awaitTrust(ctx context.Context) {
+	if !h.id.Doubted {
+		return
+	}
+	h.cfg.Log.Warn(h.doubtWarning())
+	h.doubted.Store(true)
+	defer h.doubted.Store(false)
+	for clock.Sleep(ctx, doubtInterval) {
+		if trusted, _ := h.dir.TakeTrust(); trusted { // After an error the file is still there.
+			h.cfg.Log.Warn("an operator has vouched for this copy of the directory")
+			h.Do((*store.Store).Trust)
+		}
+		if ended, _ := ask(h, health.Limit, (*store.Store).EndDoubt); ended {
+			if err := h.dir.Update(func(id *identity.Identity) { id.Doubted = false }); err != nil {
+				h.fail(err)
+			}
+			h.cfg.Log.Info("the copied directory votes as usual again")
+			return
+		}
+	}
+}
+
+func (inc *incarnation) doubtWarning() string {
+	return "its directory is a copy, which may lack writes, so it counts toward a range's majority only once all other nodes of that range have answered. " +
+		"Start them. If one is gone for good, create the file " + inc.dir.TrustPath() + " on this node; writes that were confirmed after the copy was made may then be lost"
+}
+
+// noteFork records for the operator what a store that ended in cause may hold, and the cluster lack.
+// Only the loop's goroutine may call it.
+func (h *storeHost) noteFork(cause error) {
+	if !errors.Is(cause, replica.ErrForked) {
+		return
+	}
+	fork := identity.Fork{Node: h.id.Node, Time: time.Now(), Reason: cause.Error()}
+	for _, span := range h.store.SuspectSpans() {
+		fork.Spans = append(fork.Spans, span.String())
+	}
+	h.cfg.Log.Error("confirmed writes may have been lost", "spans", fork.Spans, "reason", cause)
+	if err := h.dir.SaveFork(fork); err != nil {
+		h.cfg.Log.Error("cannot record that", "reason", err)
+	}
+}
+
+// watchFork notices when the operator deletes the record of a fork.
+func (h *storeHost) watchFork(ctx context.Context) {
+	for _, found := h.dir.Fork(); found && clock.Sleep(ctx, time.Second); _, found = h.dir.Fork() {
+		h.dir.LoadFork()
+	}
+}
+
+// warning returns what the status must say of this node's directory, if anything.
+func (inc *incarnation) warning() string {
+	var texts []string
+	if fork, found := inc.dir.Fork(); found {
+		const mostNamed = 3
+		spans := strings.Join(fork.Spans[:min(len(fork.Spans), mostNamed)], ", ")
+		if len(fork.Spans) > mostNamed {
+			spans += fmt.Sprintf(" and %d more spans", len(fork.Spans)-mostNamed)
+		}
+		texts = append(texts, fmt.Sprintf("CONFIRMED WRITES MAY BE LOST in %.500s, since a node ran from an old copy of its disk. The store of %v, which may hold them, has been set aside. "+
+			"If ranges stay unavailable, `drover recover` goes on from one of their two histories. %s lists the spans; delete it to end this warning", cmp.Or(spans, "the system range"), fork.Node, inc.dir.ForkPath()))
+	}
+	if inc.doubted.Load() {
+		texts = append(texts, inc.doubtWarning())
+	}
+	if inc.witness.failing.Load() {
+		texts = append(texts, "it cannot save sightings.json, so after a restart it may not notice that a peer's disk was restored; see its log")
+	}
+	return strings.Join(texts, "; ")
+}

@@ -1,0 +1,34 @@
+package sim
+
+import (
+	"io"
+	"slices"
+)
+
+// RunWithCopies is Run, but most restarts are from a sound copy of the node's directory. Such a node waits
+// for every voter, so a mere majority is owed no answer. All else must hold, and all must settle in the end.
+func RunWithCopies(seed uint64, trace io.Writer) Result {
+	d := newDice(seed)
+	c := newCluster(d, drawProfile(d), trace)
+	c.copies = true
+	return c.result(seed, c.play)
+}
+
+func (n *node) startsInDoubt() bool {
+	if n.c.copies && n.boot > 1 && n.c.chance(0.7) {
+		n.c.count("start-from-copy")
+		n.doubted = true
+	}
+	return n.doubted
+}
+
+// endDoubt does what a real node does, and what its operator must once some node is gone for good.
+func (p *process) endDoubt() {
+	if !p.doubted {
+		return
+	}
+	if slices.ContainsFunc(p.c.nodes, func(n *node) bool { return n.destroyed }) {
+		p.store.Trust()
+	}
+	p.doubted = !p.store.EndDoubt()
+}
