@@ -718,9 +718,11 @@ they wait in their range's queue, and some run out of time there. A sleep in the
 
 An independent check found that the answer had been true, that the test was wrong, and that the new one is as strict. A connection that falls silent under extreme load could still break its assumption.
 
-## `drain_awaits_current_view` switches detours off
-The script cuts two links to keep two nodes' reports from the planner. That worked only because of [a bug](bug-broken-link-kills-a-sound-node.md). It now says `plan no-detours`, so the same reports are lost as before.
-Its faults, times and expected output are unchanged, and it still catches the kept bug `removed-on-old-news`.
+## Three scripts switch detours off
+`drain_awaits_current_view`, `lost_report_is_repeated` and `sound_nodes_outlive_planners` cut links to keep reports from the planner. That worked only because of [a bug](bug-broken-link-kills-a-sound-node.md). They now say `plan no-detours`, so the same reports are lost as before.
+Their faults, times and expected outputs are unchanged, and each still catches its kept bug.
+
+The kept bug `empty-node-awaited` names a new script, `empty_node_delays_no_verdict`. Repairs [no longer wait](bug-no-repair-while-planners-change.md) for what that bug delays. Its old script stays, unchanged.
 ## Elections that end on evidence
 | Test | What changed | Why it is as strict |
 |---|---|---|

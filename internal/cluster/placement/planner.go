@@ -257,5 +257,25 @@ func (p *Planner) Plan(now clock.Time) []Operation {
 	return p.ops
 }
 
+// PlanRepairs is Plan for while some nodes have yet to be heard. It orders only the repairs for
+// which no node that is still unheard could be a much better target.
+func (p *Planner) PlanRepairs(now clock.Time) []Operation {
+	p.now, p.visits, p.ops = now, 0, nil
+	p.reclassify()
+	p.chooseZoneLimit()
+	p.divideShares()
+	p.serve(repairing, func(ri *rangeInfo) {
+		from, priority, reason := p.neededMove(ri)
+		if ri.unavailable || ri.reportedBy != ri.leader { // Its size must be known.
+			return
+		}
+		to := p.chooseReplacementTarget(ri, from, priority)
+		if h := (hop{from, to}); to != nil && to.takesForBalance() && p.allowsMeanwhile(&ri.nodes, h) && !ri.cutOff(to, from) && ri.fitsWindows(h, priority) {
+			p.scheduleMove(ri, priority, reason, h)
+		}
+	})
+	return p.ops
+}
+
 // outOfBudget reports whether this call of Plan has visited as many ranges as it may.
 func (p *Planner) outOfBudget() bool { return p.visits > visitsPerPlan*(1+len(p.nodes)/128) }
