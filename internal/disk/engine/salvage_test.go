@@ -20,6 +20,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 var salvageSeeds = flag.Int("salvage-seeds", 40, "how many stores TestSalvageOfRandomDamage harms; the test of archives harms half as many")
@@ -128,6 +129,33 @@ func TestABadManifestOrJournalWithoutACopyCostsAllTheData(t *testing.T) {
 			must(t, err)
 			expect(t, "originals", len(kept), 1)
 		})
+	}
+}
+
+func TestABadBlockOfRecordsCostsNoReplica(t *testing.T) {
+	if knownbug.Expect(t, "bad-block-of-records", "replicas whose keys are sound are lost") {
+		return
+	}
+	s := newSite(t, inlineBytes, compacted)
+	s.flip(s.find(strings.Repeat("b", 200)))
+	if lost := s.heal(2); len(lost) > 0 {
+		t.Errorf("%d replicas whose keys are sound are lost", len(lost))
+	}
+}
+
+func TestSoundReplicasServeOnAfterAReadHasMetDamage(t *testing.T) {
+	if knownbug.Expect(t, "damage-restarts-nodes-together", "a sound replica cannot be read") {
+		return
+	}
+	s := newSite(t, inlineBytes, compacted)
+	s.rot(7)
+	db, err := s.open()
+	must(t, err)
+	defer db.Close()
+	visit := func(_, _ []byte) bool { return true }
+	expect(t, "damage", engine.IsDamaged(db.Scan(1, siteSpan(7), visit)), true)
+	if err := db.Scan(1, siteSpan(15), visit); err != nil {
+		t.Errorf("a sound replica cannot be read: %v", err)
 	}
 }
 

@@ -52,6 +52,23 @@ func TestScrubFindsWhatReadsDoNot(t *testing.T) {
 	}
 }
 
+func TestTheScrubHoldsBackAFindingWhileAnotherNodeStarts(t *testing.T) {
+	s := newSite(t, inlineBytes, nil)
+	s.rot(7)
+	var db *engine.DB
+	asked, options := 0, s.options()
+	options.Postpone = func() bool {
+		asked++
+		expect(t, "the DB still runs", db.Err() == nil, true)
+		return asked < 2
+	}
+	db, err := engine.Open(siteDir, options)
+	must(t, err)
+	defer db.Close()
+	expect(t, "damage", engine.IsDamaged(db.ScrubNow()), true)
+	expect(t, "asked", asked, 2)
+}
+
 // Files and manifests come and go under the scrub, and are shortened as they are deleted.
 func TestScrubFindsNothingInABusySoundStore(t *testing.T) {
 	db, err := engine.Open(t.TempDir(), engine.Options{MemoryBytes: 8 << 20})

@@ -27,6 +27,13 @@ func (l *Log) DamagedFiles() int64 { return l.damage.files }
 // Healing reports whether Reclaim has yet to drop a damaged segment.
 func (l *Log) Healing() bool { return l.segments[0].start < l.damage.soundFrom }
 
+// DamageOnDisk reports whether Open would still meet damage that has been found: the mark that
+// leaves it out has yet to be synced.
+func (l *Log) DamageOnDisk() bool {
+	discarded := func(f file) bool { return f.discard }
+	return l.Healing() || slices.ContainsFunc(l.released, discarded) || (l.writing != nil && slices.ContainsFunc(l.writing.released, discarded))
+}
+
 // WithLostEntries returns the groups whose Lost is not zero. The slice is valid until
 // the next read of any group.
 func (l *Log) WithLostEntries() []*Group {

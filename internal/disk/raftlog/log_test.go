@@ -397,7 +397,7 @@ func TestDamageIsNeverTakenForATornTail(t *testing.T) {
 	}
 	for i, name := range append(segments, "MARK") {
 		for what, damage := range map[string]func(*memfs.FS){
-			"first header": func(fs *memfs.FS) { fs.Corrupt(name, flipAt(9)) },
+			"first header": func(fs *memfs.FS) { flipBits(fs, name, 9, 0x0c) }, // One bit would be mended.
 			"last byte":    func(fs *memfs.FS) { fs.Corrupt(name, flipLast) },
 			"short":        func(fs *memfs.FS) { fs.Corrupt(name, func(b []byte) []byte { return b[:min(len(b)/2, 600)] }) },
 			"zeroed":       func(fs *memfs.FS) { fs.Corrupt(name, func(b []byte) []byte { clear(b); return b }) },

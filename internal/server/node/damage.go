@@ -42,6 +42,9 @@ const (
 	// A file of the Raft log is damaged once much of it has been unreadable for this long, on a disk that reads.
 	unreadablePatience = 2 * time.Minute
 
+	// A node that stops waits this long at most for its Raft log to heal.
+	healWait = 10 * time.Second
+
 	// logDamageInterval is the time between two looks at what the Raft log has found.
 	logDamageInterval = time.Second
 )
@@ -163,6 +166,11 @@ func (h *storeHost) Damage() control.Damage {
 	return d
 }
 
+// CheckFiles implements control.Host.
+func (h *storeHost) CheckFiles(ctx context.Context, below uint64, span time.Duration, report bool) (uint64, bool, error) {
+	return h.db.CheckFiles(ctx, below, span, report)
+}
+
 // withLogFindings adds findings in the Raft log to d.
 func withLogFindings(d control.Damage, found identity.LogFindings) control.Damage {
 	d.Count += found.Count
@@ -183,6 +191,18 @@ func (h *storeHost) watchLogDamage(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// awaitSoundLog lets the log drop a segment in which it has found damage. The next start would
+// meet that without the index in memory, and might have to retire the store.
+func (h *storeHost) awaitSoundLog() {
+	for began := time.Now(); time.Since(began) < healWait; {
+		unsafe, ok := ask(h, time.Second, func(*store.Store) bool { return h.raftLog.DamageOnDisk() })
+		if !ok || !unsafe || !clock.Sleep(h.failed, resignPoll) {
+			return
+		}
+	}
+	h.cfg.Log.Warn("stopping before the raft log has healed; the next start may have to retire this store")
 }
 
 // noteLogDamage takes in how many damaged files the log has found since it was opened. The log
