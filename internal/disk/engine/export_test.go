@@ -140,3 +140,21 @@ func (db *DB) CatchUp() error { return db.catchUp() }
 
 // CompactedBytesNow returns what compactions have written, without waiting for the next sample.
 func (db *DB) CompactedBytesNow() int64 { return summarize(db.pebble.Metrics()).CompactedBytes }
+
+// HasCells reports whether the DB has found its disk full, and divided its keys.
+func (db *DB) HasCells() bool { return db.cells.Load() != nil }
+
+// MostBeneathOneTable returns the most bytes of the lowest level that a table above it overlaps.
+func (db *DB) MostBeneathOneTable() (most uint64) {
+	levels, _ := db.pebble.SSTables()
+	for _, upper := range slices.Concat(levels[:len(levels)-1]...) {
+		var beneath uint64
+		for _, t := range levels[len(levels)-1] {
+			if string(t.Smallest.UserKey) <= string(upper.Largest.UserKey) && string(upper.Smallest.UserKey) <= string(t.Largest.UserKey) {
+				beneath += t.Size
+			}
+		}
+		most = max(most, beneath)
+	}
+	return most
+}

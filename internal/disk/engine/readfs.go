@@ -81,6 +81,9 @@ func (fs *carefulFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	if err != nil {
 		return usage, vfs.ErrUnsupported
 	}
+	// Pebble widens a compaction up to half of this.
+	room := fs.db.opts.Room()
+	usage.AvailBytes = min(usage.AvailBytes, uint64(max(room.Free-room.Reserve/4, 0)))
 	return usage, nil
 }
 

@@ -1,10 +1,14 @@
 package engine
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
+	"sort"
 	"sync"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // This file keeps the engine from filling its disk. See journal/full-disk.md.
@@ -61,4 +65,54 @@ func (u *unflushed) bytes() (total int64) {
 		total += run.bytes
 	}
 	return total
+}
+
+// Cells bound the size of a compaction on a full disk, which must fit in a part of the reserve. A small
+// flush of scattered deletes would otherwise make a few tables, each above a large share of the store.
+// So the keys are divided into cells, and no new table reaches from one into the next.
+const (
+	cellsInReserve = 8
+	maxCells       = 256 // Each flush may make a table for each.
+)
+
+// updateCells divides the keys when the disk becomes full. The cells then stay as they are, since
+// tables that overlap in part go into one compaction.
+func (db *DB) updateCells(full bool) {
+	if !full {
+		db.cells.Store(nil)
+	} else if db.cells.Load() == nil {
+		if levels, err := db.pebble.SSTables(); err == nil {
+			db.cells.Store(new(cellBounds(levels, db.opts.Room().Reserve)))
+		}
+	}
+}
+
+// cellBounds returns keys, in order, at which tables of the bottom level begin.
+func cellBounds(levels [][]pebble.SSTableInfo, reserve int64) (bounds [][]byte) {
+	tables := slices.Concat(levels...)
+	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
+	var total, inCell int64
+	for _, t := range tables {
+		total += int64(t.Size)
+	}
+	for _, t := range levels[len(levels)-1] {
+		for ; len(tables) > 0 && bytes.Compare(tables[0].Smallest.UserKey, t.Smallest.UserKey) < 0; tables = tables[1:] {
+			inCell += int64(tables[0].Size)
+		}
+		if inCell > 0 && inCell+int64(t.Size) > max(reserve/cellsInReserve, total/maxCells) {
+			bounds, inCell = append(bounds, bytes.Clone(t.Smallest.UserKey)), 0
+		}
+	}
+	return bounds
+}
+
+// withinCell returns the earlier of end, which is nil if there is none, and the end of first's cell.
+func (db *DB) withinCell(first, end []byte) []byte {
+	if bounds := db.cells.Load(); bounds != nil {
+		i := sort.Search(len(*bounds), func(i int) bool { return bytes.Compare((*bounds)[i], first) > 0 })
+		if i < len(*bounds) && (end == nil || bytes.Compare((*bounds)[i], end) < 0) {
+			return (*bounds)[i]
+		}
+	}
+	return end
 }

@@ -2,6 +2,7 @@ package engine_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -61,4 +62,30 @@ func TestTheLastOfTheDiskIsLeftToTheLog(t *testing.T) {
 
 	free.Store(100 << 20)
 	eventually(t, "the flush", func() bool { return db.Durable() == seq && db.UnwrittenBytes() == 0 })
+}
+
+// Pebble would make four tables of these deletes at most, and a compaction of one would need a quarter of the store.
+func TestOnAFullDiskNoCompactionOutgrowsTheReserve(t *testing.T) {
+	const keys, reserve = 40_000, 64 << 20
+	var free atomic.Int64
+	free.Store(1 << 40)
+	db, err := engine.Open("db", engine.Options{FS: vfs.NewMem(), MemoryBytes: 1 << 30, Room: func() ranges.Room {
+		return ranges.Room{Free: free.Load(), Margin: 2 * reserve, Reserve: reserve}
+	}})
+	must(t, err)
+	defer db.Close()
+	key := func(i int) string { return fmt.Sprintf("%06d%s", i, strings.Repeat(".", 1000)) }
+	for i := range keys {
+		write(db, stockHome, key(i)+"=v")
+	}
+	must(t, errors.Join(db.FlushNow(), db.CompactNow()))
+	free.Store(reserve)
+	eventually(t, "the disk is found full", db.HasCells)
+	for i := 0; i < keys; i += 100 {
+		write(db, stockHome, key(i))
+	}
+	must(t, db.FlushNow())
+	if beneath := db.MostBeneathOneTable(); beneath > reserve/4 {
+		t.Errorf("one table lies above %d MiB", beneath>>20)
+	}
 }

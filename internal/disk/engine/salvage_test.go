@@ -263,6 +263,17 @@ func TestASalvageWithoutRoomChangesNothing(t *testing.T) {
 	s.fork().heals(4, siteRanges)
 }
 
+func TestASalvageOnAFullDiskEnds(t *testing.T) {
+	if knownbug.Expect(t, "salvage-waits-for-room", "cannot be salvaged") {
+		return
+	}
+	s := noted(t)
+	opts := s.options()
+	opts.Room = func() ranges.Room { return ranges.Room{Free: 0, Reserve: 1 << 20} }
+	_, err := engine.Salvage(siteDir, opts, spanOf)
+	must(t, err)
+}
+
 // noted returns a site with damage in two files, of which the note names one.
 func noted(t *testing.T) *site {
 	s := newSite(t, separateBytes, layered)
