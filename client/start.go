@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/wire"
@@ -94,10 +95,25 @@ type callback func(Result, error)
 
 func (done callback) Receive(resp wire.Response, err error) {
 	if err = failure(resp, err); err != nil {
-		done(Result{}, err)
+		done.fail(err)
 		return
 	}
 	done(resultOf(&resp), nil)
+}
+
+// maxFailing is how many callbacks of failed operations may run at once, before further ones get
+// goroutines of their own. One that calls Start, which fails at once, could otherwise overflow its stack.
+const maxFailing = 256
+
+var failing atomic.Int32
+
+func (done callback) fail(err error) {
+	defer failing.Add(-1)
+	if failing.Add(1) > maxFailing {
+		go done(Result{}, err)
+	} else {
+		done(Result{}, err)
+	}
 }
 
 // Do is Start for a caller that waits. Like the other blocking methods, it keeps no slice
