@@ -18,7 +18,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/wake"
 )
 
-// No replica can do without the manifest, or the tables of the journal. So each of those files has a
+// Many replicas depend on the manifest, and on each table of the journal or of records. So each of those files has a
 // copy beside it, which a salvage puts in its place if it is damaged. A copy has its original's
 // number, so one that an older version leaves behind is never taken for another's.
 const (
@@ -31,7 +31,7 @@ func copyName(original string) string { return strings.TrimSuffix(original, ".ss
 
 func tableName(number uint64) string { return fmt.Sprintf("%06d.sst", number) }
 
-// A copier keeps a copy of each of the journal's tables. Only once Pebble has finished a table is it
+// A copier keeps a copy of each of those tables. Only once Pebble has finished a table is it
 // known to be one, so a crash may leave the newest without a copy until the next Open.
 type copier struct {
 	mu     sync.Mutex
@@ -49,7 +49,7 @@ func (c *copier) init() {
 // wrote notes the tables of a flush or a compaction.
 func (c *copier) wrote(tables []pebble.TableInfo, err error) {
 	for _, table := range tables {
-		if err == nil && isJournalKey(string(table.Smallest.UserKey)) {
+		if err == nil && needsCopy(interval{string(table.Smallest.UserKey), string(table.Largest.UserKey) + "\x00"}) {
 			c.want(uint64(table.FileNum), true)
 		}
 	}
@@ -68,11 +68,16 @@ func (c *copier) want(table uint64, wanted bool) {
 	c.due.Raise()
 }
 
-func isJournalKey(key string) bool { return key < string(appendPrefix(nil, 0, metaSection+1)) }
-
-func (f liveFile) holdsJournal() bool {
-	return isTable(f.name) && !f.virtual && isJournalKey(f.users[0].start)
+// needsCopy reports whether a table with these bounds is the journal's, or has nothing but the records of one space.
+func needsCopy(bounds interval) bool {
+	space, s := splitPrefix(padded([]byte(bounds.start)))
+	if s == recordSection {
+		return bounds.end <= string(appendPrefix(nil, space, recordSection+1))+"\x00"
+	}
+	return space == 0 && s == metaSection
 }
+
+func (f liveFile) needsCopy() bool { return isTable(f.name) && !f.virtual && needsCopy(f.users[0]) }
 
 // findCopies takes stock of what earlier runs have left.
 func (db *DB) findCopies() error {
@@ -81,7 +86,7 @@ func (db *DB) findCopies() error {
 		return err
 	}
 	for _, f := range files {
-		if f.holdsJournal() {
+		if f.needsCopy() {
 			db.copier.want(f.number, true)
 		}
 	}
@@ -124,7 +129,7 @@ func (db *DB) updateCopies() {
 		case isMissing(err):
 			c.want(table, false)
 		case !isShortage(err):
-			_ = db.fail(fmt.Errorf("copy a table of the journal: %w", err))
+			_ = db.fail(fmt.Errorf("copy a table: %w", err))
 			return
 		}
 	}
@@ -247,10 +252,10 @@ func (o *original) restoreManifest() error {
 	return nil
 }
 
-// restoreJournal replaces those of the journal's tables that are damaged, and have a sound copy.
-func (o *original) restoreJournal() (changed bool, err error) {
+// restoreTables replaces the tables that are damaged, and have a sound copy.
+func (o *original) restoreTables() (changed bool, err error) {
 	for _, f := range o.files {
-		if !f.holdsJournal() {
+		if !f.needsCopy() {
 			continue
 		}
 		faults, err := o.db.inspect(f, nil)

@@ -35,6 +35,7 @@ type original struct {
 
 // A readableReplica is a replica of the original whose records could be read.
 type readableReplica struct {
+	home          Home
 	data, records interval
 	changes       []Op // The journal's changes to its records.
 }
@@ -87,7 +88,7 @@ func (s *salvager) openOriginal() (*original, error) {
 	o.files, err = o.db.liveFiles()
 	var changed bool
 	if err == nil {
-		changed, err = o.restoreJournal()
+		changed, err = o.restoreTables()
 	}
 	if err != nil {
 		o.close()
@@ -228,7 +229,7 @@ func (o *original) readReplicas() ([]readableReplica, error) {
 		if err != nil {
 			return nil, err
 		}
-		replicas = append(replicas, readableReplica{intervalOf(dataBounds(home.Space, span)), intervalOf(recordBounds(home)), changes[home]})
+		replicas = append(replicas, readableReplica{home, intervalOf(dataBounds(home.Space, span)), intervalOf(recordBounds(home)), changes[home]})
 	}
 	return replicas, nil
 }

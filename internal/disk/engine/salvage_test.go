@@ -133,13 +133,31 @@ func TestABadManifestOrJournalWithoutACopyCostsAllTheData(t *testing.T) {
 }
 
 func TestABadBlockOfRecordsCostsNoReplica(t *testing.T) {
-	if knownbug.Expect(t, "bad-block-of-records", "replicas whose keys are sound are lost") {
-		return
-	}
 	s := newSite(t, inlineBytes, compacted)
 	s.flip(s.find(strings.Repeat("b", 200)))
 	if lost := s.heal(2); len(lost) > 0 {
 		t.Errorf("%d replicas whose keys are sound are lost", len(lost))
+	}
+}
+
+func TestAnArchiveHasAReplicaWhoseRecordsAreDamaged(t *testing.T) {
+	if knownbug.Expect(t, "records-without-a-copy", "the replica is not found") {
+		return
+	}
+	var home engine.Home
+	s := newSite(t, inlineBytes, func(s *site, db *engine.DB) {
+		stage := db.Stage(siteRanges)
+		must(t, stage.Add([]byte("r20/000"), []byte("value")))
+		var err error
+		home, err = stage.Commit([]engine.Record{{Name: []byte("born"), Value: []byte("by a snapshot")}})
+		must(t, err)
+	})
+	s.flip(s.find("by a snapshot"))
+	a, err := engine.OpenArchive(siteDir, s.options())
+	must(t, err)
+	defer a.Close()
+	if records, err := a.Load(); err != nil || records[home] == nil {
+		t.Errorf("the replica is not found: %v", err)
 	}
 }
 

@@ -26,7 +26,7 @@ func rotEarlierJournal(t *testing.T, share float64) {
 	var pages []string // The journal has tables of its own, without the clients' values.
 	paths, _ := filepath.Glob(filepath.Join(n.Dir, "store/data/*.sst"))
 	for _, path := range paths {
-		if content, _ := os.ReadFile(path); !bytes.Contains(content, []byte("<value ")) {
+		if content, _ := os.ReadFile(path); !bytes.Contains(content, []byte("<value ")) && bytes.Contains(content, []byte("journal")) {
 			pages = append(pages, path)
 		}
 	}

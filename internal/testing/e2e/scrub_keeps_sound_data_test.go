@@ -30,7 +30,7 @@ func TestTheScrubDoesNotCostOneNodeAllItsKeys(t *testing.T) {
 		"journal": func(s *stocked) {
 			paths, _ := filepath.Glob(filepath.Join(s.Node(0).Dir, "store/data/*.sst"))
 			for _, path := range paths {
-				if content, _ := os.ReadFile(path); !bytes.Contains(content, []byte("<value ")) {
+				if content, _ := os.ReadFile(path); len(content) >= 64 && !bytes.Contains(content, []byte("<value ")) {
 					s.flip(s.Node(0), filepath.Base(path), content[:64])
 				}
 			}
