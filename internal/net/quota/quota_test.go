@@ -241,3 +241,38 @@ func TestAnyTrafficKeepsThePoolsInvariants(t *testing.T) {
 		time.Sleep(5 * sweepInterval)
 	})
 }
+
+// A ClientHello without the right key share is asked for again, and the dear work follows the second.
+func TestASecondClientHelloIsAnsweredInASlot(t *testing.T) {
+	p := OrDefault(nil)
+	near, far := tcpPair(t)
+	account := p.Admit(near)
+	go tls.Client(far, &tls.Config{ServerName: "node"}).Handshake()
+	slots := -1
+	secure := account.Secure(near, &tls.Config{CurvePreferences: []tls.CurveID{tls.CurveP521}, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		slots = len(p.handshakes)
+		return nil, errors.New("none")
+	}})
+	if secure.Handshake() == nil || slots != 1 || len(p.handshakes) != 0 {
+		t.Errorf("the key exchange had %d slots, and %d are taken after it", slots, len(p.handshakes))
+	}
+}
+
+func tcpPair(t *testing.T) (near, far net.Conn) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	far, err = net.Dial("tcp", l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { far.Close() })
+	near, err = l.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { near.Close() })
+	return near, far
+}
