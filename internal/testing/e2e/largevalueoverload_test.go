@@ -1,0 +1,131 @@
+package e2e
+
+import (
+	"crypto/rand"
+	"errors"
+	"flag"
+	"fmt"
+	mathrand "math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/drover-kv/drover/client"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
+	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
+)
+
+var (
+	largeOverloadMemory  = flag.String("large-overload-memory", "512MiB", "each node's --memory in TestAnOverloadOfLargeValuesCostsOnlyTime")
+	largeOverloadClients = flag.Int("large-overload-clients", 100, "how many clients share its calls")
+	largeOverloadCalls   = flag.Int("large-overload-calls", 800, "how many calls they keep open")
+)
+
+// A hundred clients, each with 8 puts of the largest value open, are a plain bulk load. There is no fault.
+// A cluster that collapses serves a few hundredths of its best rate.
+func TestAnOverloadOfLargeValuesCausesNoCollapse(t *testing.T) {
+	heavy(t)
+	if peak, rate := overloadWithLargeValues(t); rate < peak/10 {
+		t.Error("the cluster collapsed")
+	}
+}
+
+// This compares speeds, so .ci/run leaves it out. Select it by name, on four idle cores.
+func TestAnOverloadOfLargeValuesCostsOnlyTime(t *testing.T) {
+	if flag.Lookup("test.run").Value.String() == "" {
+		t.Skip("runs if -run selects it")
+	}
+	if peak, rate := overloadWithLargeValues(t); rate < peak/2 {
+		t.Error("the overload halved what is served")
+	}
+}
+
+// overloadWithLargeValues returns the puts served in a second, before the overload and in it. None may end as unknown.
+func overloadWithLargeValues(t *testing.T) (peak, rate float64) {
+	const buckets, callTimeout = 24, 20 * time.Second
+	c := cluster{localtest.Start(t, localcluster.Options{Flags: []string{"--memory", *largeOverloadMemory}}), t}
+	c.run("set", "split-by-load", "false")
+	split := []string{"split"}
+	for b := 1; b < buckets; b++ {
+		split = append(split, fmt.Sprintf("%02d/", b))
+	}
+	c.run(split...)
+	c.wait("--even")
+	value := make([]byte, wire.MaxValueBytes)
+	rand.Read(value)
+
+	load := func(clients, depth int, length time.Duration) (perSecond float64, unknown int64) {
+		var dbs []*client.Client
+		for range clients {
+			db, err := client.Dial(testContext(t), c.Addrs())
+			check(t, err)
+			defer db.Close()
+			check(t, db.Warm(testContext(t)))
+			dbs = append(dbs, db)
+		}
+		var served, inDoubt atomic.Int64
+		var callers sync.WaitGroup
+		began := time.Now()
+		for i := range clients * depth {
+			callers.Go(func() {
+				for ended := make(chan error, 1); time.Since(began) < length; {
+					key := fmt.Appendf(nil, "%02d/%d", mathrand.N(buckets), mathrand.N(4))
+					dbs[i%clients].Start(client.Put(key, value), callTimeout, func(_ client.Result, err error) { ended <- err })
+					switch err := <-ended; {
+					case errors.Is(err, client.ErrUnknown):
+						inDoubt.Add(1)
+					case err != nil:
+						time.Sleep(10 * time.Millisecond)
+					case time.Since(began) < length:
+						served.Add(1)
+					}
+				}
+			})
+		}
+		callers.Wait()
+		return float64(served.Load()) / length.Seconds(), inDoubt.Load()
+	}
+	peak, _ = load(1, 4, 3*time.Second)
+	rate, unknown := load(*largeOverloadClients, *largeOverloadCalls / *largeOverloadClients, 12*time.Second)
+	t.Logf("%.0f puts a second with 4 open, and %.0f with %d; %d ended as unknown", peak, rate, *largeOverloadCalls, unknown)
+	if unknown > 0 {
+		t.Error("overload alone ended writes as unknown")
+	}
+	return peak, rate
+}
+
+// The same load through the Redis port, whose commands have only 2.5 s.
+func TestAnOverloadOfLargeRedisValuesEndsNoWriteAsUnknown(t *testing.T) {
+	heavy(t)
+	if knownbug.Expect(t, "overload-ends-redis-writes-unknown", "were neither served nor refused") {
+		return
+	}
+	c := cluster{localtest.Start(t, localcluster.Options{}), t}
+	c.wait("--even")
+	value := make([]byte, wire.MaxValueBytes)
+	rand.Read(value)
+	var inDoubt atomic.Int64
+	var callers sync.WaitGroup
+	began := time.Now()
+	for i := range 200 {
+		callers.Go(func() {
+			db := redis.NewClient(&redis.Options{Addr: c.Node(i % 3).RESP, MaxRetries: -1, ReadTimeout: 10 * time.Second})
+			defer db.Close()
+			for ; time.Since(began) < 5*time.Second; time.Sleep(10 * time.Millisecond) {
+				if err := db.Set(t.Context(), key(i), value, 0).Err(); err != nil && !strings.HasPrefix(err.Error(), "TRYAGAIN") {
+					inDoubt.Add(1)
+				}
+			}
+		})
+	}
+	callers.Wait()
+	if n := inDoubt.Load(); n > 0 {
+		t.Errorf("%d writes were neither served nor refused", n)
+	}
+}
