@@ -759,3 +759,10 @@ These have yet to be checked by someone else.
 - The simulator damages a log's entry at once, where it used to wait for a later frame. That is stricter.
 - The new `TestCopies` does not require that a mere majority answers, which is [the price of doubt](bug-copied-directory-votes.md). `TestSeeds` still does.
 - `TestDamageIsNeverTakenForATornTail` flips two bits of a header where it flipped one, since [one is now mended](bug-one-bit-of-the-log-costs-the-store.md). `TestNoSingleBitOfASegmentCostsTheLog` requires that no entry is then cut off.
+
+## Overload
+These have yet to be checked by someone else.
+
+- `TestAnOverloadOfLargeValuesCostsOnlyTime` is unchanged, and passes on four cores. It compares speeds, so it runs only if selected. `.ci/run` has the same load as `TestAnOverloadOfLargeValuesCausesNoCollapse`, which also allows no unknown write, but asks for a tenth of the best rate and not half.
+- `TestLargeValuesStayWithinMemory` runs at 128 MiB in place of 256. That is stricter: it had passed at 256 before [the fix](bug-large-values-collapse.md).
+- `FuzzMessage` no longer encodes [what a node never does](bug-fuzz-message-fuzzes-nothing.md).
