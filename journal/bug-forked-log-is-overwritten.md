@@ -7,7 +7,7 @@ If A had recorded the commit, the range stayed down instead, and nothing said wh
 
 **Fix.** Both histories may hold confirmed writes, and no program can merge them. So neither is overwritten (`replica/fork.go`).
 
-- A sighting now includes the store's four boots before. Two witnesses compare sightings when either starts or connects, and so find a store that one admitted after it had forgotten what the other saw. That store need not be up.
+- A sighting now includes the store's four boots before. Two witnesses compare sightings when either starts, connects or refuses a store, and so find a store that one admitted after it had forgotten what the other saw. That store need not be up.
   A boot that began [in doubt](bug-copied-directory-votes.md) is marked in its nonce and does not count, since it decides nothing alone.
 - Each replica that shares a range with such a store guards its whole log, until it has caught up with a leader. Committed entries are always guarded.
 - If a leader, a snapshot or a removal would take guarded entries, the node sets its store aside whole, and lists the spans in `lost-writes.json`. `status` shows a `Warning` until the operator deletes that file, and the store is kept as long.

@@ -23,6 +23,7 @@ import (
 const (
 	maxNotesBytes = 4 << 20
 	notesPause    = 100 * time.Millisecond // Between two sendings, so that a peer's connections share one.
+	notesLast     = 2 * time.Second        // A peer that connects again within this, as for each snapshot, is sent none.
 	notesTries    = 3
 )
 
@@ -42,6 +43,29 @@ func (w *witness) owe(to ranges.NodeID, seen identity.Sighting) {
 		w.owed[to] = seen
 	}
 	w.owes.Raise()
+}
+
+// alert has notes sent to all peers, the first time that a store is found to be an old copy. Those that have
+// admitted it then find that too, and answer in kind. The caller holds w.mu.
+func (w *witness) alert(about ranges.NodeID) {
+	if w.alerted[about] {
+		return
+	}
+	w.alerted[about] = true
+	for node := range w.trust {
+		w.owe(node, w.Seen(node))
+	}
+}
+
+// compare returns the stores that have shown this witness and another different pasts.
+func (w *witness) compare(theirs identity.Sightings) []ranges.NodeID {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	suspects := w.All().Forks(theirs)
+	for _, node := range suspects {
+		w.alert(node)
+	}
+	return suspects
 }
 
 // observe notes a peer's heartbeat. One that goes back has been overtaken, or is from a machine
@@ -113,7 +137,7 @@ func (inc *incarnation) serveNotes(_ http.ResponseWriter, r *http.Request) {
 	if h == nil || json.NewDecoder(io.LimitReader(r.Body, maxNotesBytes)).Decode(&n) != nil || n.Cluster != h.id.Cluster {
 		return
 	}
-	suspects := h.witness.All().Forks(n.Seen)
+	suspects := h.witness.compare(n.Seen)
 	h.Do(func(s *store.Store) {
 		history := slices.Clone(h.id.History)
 		history[len(history)-1].End = uint64(h.raftLog.Synced())

@@ -187,3 +187,18 @@ func TestAForkIsKeptAndReported(t *testing.T) {
 		})
 	}
 }
+
+// The copy's witness is lost for good, and the operator turns to `drover recover` before reading the status.
+func TestRecoverBesideACopyEndsInACluster(t *testing.T) {
+	long(t)
+	f := startForgetful(t, localcluster.Options{})
+	f.put("k", "new")
+	lost := f.a.ID()
+	f.Kill()
+	f.copyB()()
+	f.startAndAwait(f.b)
+	f.startAndAwait(f.c)
+	f.run("recover", "--yes", lostFlag(lost))
+	f.servesNew()
+	f.statusEndsItsWarning()
+}
