@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -322,6 +323,49 @@ func TestRestartedPeerIsFoundAndTheLossReported(t *testing.T) {
 		for (<-one.raft).Forward.Token != uint64(n) {
 		}
 		one.stop()
+	}
+}
+
+// farAway returns an address that leads to a node, with a delay in each direction.
+func farAway(t *testing.T, n *testNode, delay time.Duration) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	carry := func(to, from net.Conn) {
+		defer to.Close()
+		for buf := make([]byte, 64<<10); ; {
+			size, err := from.Read(buf)
+			time.Sleep(delay)
+			if _, lost := to.Write(buf[:size]); err != nil || lost != nil {
+				return
+			}
+		}
+	}
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			if far, err := net.Dial("tcp", n.server.listener.Addr().String()); err == nil {
+				go carry(far, near)
+				go carry(near, far)
+			}
+		}
+	}()
+	return listener.Addr().String()
+}
+
+// Each node's hello arrives while the other waits for its welcome. If both gave up their own dial
+// for the other's, both connections would end, and both nodes would dial again at the same moment.
+func TestDistantNodesThatDialEachOtherConnect(t *testing.T) {
+	one, two := startSteadyPair(t, nil)
+	one.peerAddr.Store(farAway(t, two, 200*time.Millisecond))
+	two.peerAddr.Store(farAway(t, one, 200*time.Millisecond))
+	for giveUp := time.Now().Add(20 * time.Second); len(one.raft) == 0 || len(two.raft) == 0; time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(giveUp) {
+			t.Fatal("the nodes never hear each other")
+		}
+		one.send(numbered(1, nil))
+		two.send(numbered(1, nil))
 	}
 }
 
