@@ -184,6 +184,7 @@ func (c cluster) count() map[string]*counter {
 }
 
 func TestBackupUnderLoadAndFaults(t *testing.T) {
+	longOnFewCores(t)
 	server := s3test.Start(t)
 	c := start(t, usingS3(server, localcluster.Options{Nodes: 4}))
 	want := c.fill(2000, 1000)
@@ -438,6 +439,7 @@ func TestRestoreKeepsRemainingTimesToLive(t *testing.T) {
 }
 
 func TestBackupDuringAnUpgrade(t *testing.T) {
+	longOnFewCores(t)
 	u := startUpgrade(t, 3)
 	dir := "file://" + t.TempDir()
 	u.run("put", "k", "v")

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,6 +34,14 @@ func long(t *testing.T) {
 	t.Helper()
 	if flag.Lookup("test.run").Value.String() == "" {
 		t.Skip("runs in .ci/run, or if -run selects it")
+	}
+}
+
+// longOnFewCores is long, on a machine that runs too few tests side by side to have time for this one.
+func longOnFewCores(t *testing.T) {
+	t.Helper()
+	if runtime.GOMAXPROCS(0) < 8 {
+		long(t)
 	}
 }
 

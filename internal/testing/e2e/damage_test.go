@@ -169,6 +169,7 @@ func (s *stocked) heals() {
 }
 
 func TestTwoFlippedBitsAreHealed(t *testing.T) {
+	longOnFewCores(t)
 	for name, c := range map[string]struct {
 		valueBytes int
 		find       func(*stocked)
@@ -292,6 +293,7 @@ func filterOffset(t *testing.T, path string) uint64 {
 }
 
 func TestOneNodeServesWhatIsSound(t *testing.T) {
+	longOnFewCores(t)
 	for name, c := range map[string]struct {
 		harm        func(*stocked)
 		lost        []int
@@ -383,6 +385,7 @@ var crampedDisk = faultinject.Room{Free: 200 << 20, Total: 8 << 30}
 
 // On a disk that is over half full, the files that are kept are in the way of the new copies.
 func TestKeptFilesMakeRoomOnceTheirRangesHaveTwoSoundCopies(t *testing.T) {
+	longOnFewCores(t)
 	for name, c := range map[string]struct{ harm, kept string }{
 		"the original of a salvage": {"store/data/MANIFEST*", "store/data.damaged-1"},
 		"a retired store":           {"store/log/*", "set-aside-1"},

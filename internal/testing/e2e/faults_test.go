@@ -123,6 +123,7 @@ func TestGrowingAndDrainingFailNoRequest(t *testing.T) {
 }
 
 func TestUserRangesOutliveTheSystemRange(t *testing.T) {
+	longOnFewCores(t)
 	c := start(t, localcluster.Options{Nodes: 5})
 	split := []string{"split"}
 	for i := 1; i < 20; i++ {

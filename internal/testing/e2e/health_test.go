@@ -79,6 +79,7 @@ func awaitOutput(t *testing.T, at *localcluster.Node, want string, args ...strin
 
 // The sick node goes on reporting to the planner, and no client writes anything.
 func TestANodeThatReportsButCannotReplicateIsReplaced(t *testing.T) {
+	longOnFewCores(t)
 	for reason, sicken := range map[string]func(*faultyCluster, *localcluster.Node) func(){
 		"disk stalled": (*faultyCluster).stopDisk,
 		"unreachable":  (*faultyCluster).blockPort,

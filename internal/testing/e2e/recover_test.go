@@ -116,6 +116,7 @@ func (c cluster) systemNodes(n int) (nodes []*localcluster.Node, ids []ranges.No
 }
 
 func TestRecoverFromTheLossOfTwoNodesAndTheSystemRange(t *testing.T) {
+	longOnFewCores(t)
 	s := stock(t, 5, smallValues)
 	s.resume()
 	s.wait()
@@ -185,6 +186,7 @@ func TestRecoverFromTheLossOfTwoNodesAndTheSystemRange(t *testing.T) {
 }
 
 func TestRecoverGoesOnAfterAnInterruption(t *testing.T) {
+	longOnFewCores(t)
 	s := stock(t, 3, smallValues)
 	survivor, lost := s.Node(0), s.others(s.Node(0))
 	s.wipeAndStart(lost...)
@@ -238,6 +240,7 @@ func (s *stocked) readsOutside(report api.Recovery) (given int) {
 }
 
 func TestRecoverKeepsWhatCanBeReadOfTheOnlyCopy(t *testing.T) {
+	longOnFewCores(t)
 	for name, valueBytes := range map[string]int{"table": smallValues, "blob": largeValues} {
 		t.Run(name, func(t *testing.T) {
 			s := stock(t, 1, valueBytes)
@@ -296,6 +299,7 @@ func TestRecoverJoinsCopiesThatAreDamagedInDifferentPlaces(t *testing.T) {
 // A store whose log or identity is gone retires, and cannot join again without the system range.
 // Here what is left of it has the only copy of a write.
 func TestRecoverReadsStoresThatAreSetAside(t *testing.T) {
+	longOnFewCores(t)
 	for left, gone := range map[string]string{"data": "log", "log": "data"} {
 		t.Run("only the "+left, func(t *testing.T) {
 			s := stock(t, 3, smallValues)
@@ -370,6 +374,7 @@ func TestRecoverRefusesWhenNothingIsLeft(t *testing.T) {
 }
 
 func TestRecoverFinishesAnUpgrade(t *testing.T) {
+	longOnFewCores(t)
 	u := startUpgrade(t, 3)
 	u.run("put", "key", "value")
 	u.run("verify")
@@ -435,6 +440,7 @@ func TestRecoverReplaysTheLogAndKeepsTimesToLive(t *testing.T) {
 }
 
 func TestRecoverWaitsForADiskThatTurnsUp(t *testing.T) {
+	longOnFewCores(t)
 	c := start(t, localcluster.Options{Nodes: 4, TLS: true})
 	c.run("moves", "pause")
 	c.run("split", "m")

@@ -70,6 +70,7 @@ func (u upgrade) exitsAsTooOld(n *localcluster.Node) {
 }
 
 func TestAnUpgradeUnderLoadCanGoBackUntilItIsFinished(t *testing.T) {
+	longOnFewCores(t)
 	u := startUpgrade(t, 3)
 	l, first := u.load(), u.Node(0)
 	u.prints("already at version 0.1.0", "upgrade", "finish")
@@ -109,6 +110,7 @@ func TestAnUpgradeUnderLoadCanGoBackUntilItIsFinished(t *testing.T) {
 }
 
 func TestANodeThatMissedAnUpgradeMustCatchUpBeforeItReturns(t *testing.T) {
+	longOnFewCores(t)
 	u := startUpgrade(t, 5)
 	away, idle := u.Node(3), u.Node(4)
 	u.run("put", "k", "v")
@@ -144,6 +146,7 @@ func TestANodeThatMissedAnUpgradeMustCatchUpBeforeItReturns(t *testing.T) {
 
 // One node cannot write its mark, and then goes back. The others are marked, but must go on serving with it.
 func TestAFinishThatFailsHalfwayLeavesTheOldVersionInForce(t *testing.T) {
+	longOnFewCores(t)
 	u := startUpgrade(t, 3)
 	unmarked, marked := u.Node(0), u.Node(1)
 	u.install(u.current, u.Nodes()...)
