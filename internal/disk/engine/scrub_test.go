@@ -55,18 +55,21 @@ func TestScrubFindsWhatReadsDoNot(t *testing.T) {
 func TestTheScrubHoldsBackAFindingWhileAnotherNodeStarts(t *testing.T) {
 	s := newSite(t, inlineBytes, nil)
 	s.rot(7)
-	var db *engine.DB
-	asked, options := 0, s.options()
-	options.Postpone = func() bool {
-		asked++
-		expect(t, "the DB still runs", db.Err() == nil, true)
-		return asked < 2
-	}
+	options, answers, fatal := s.options(), make(chan bool), make(chan error, 1)
+	options.Postpone = func() bool { return <-answers }
+	options.OnFatal = func(err error) { fatal <- err }
 	db, err := engine.Open(siteDir, options)
 	must(t, err)
 	defer db.Close()
-	expect(t, "damage", engine.IsDamaged(db.ScrubNow()), true)
-	expect(t, "asked", asked, 2)
+	db.SetScrubRate(fullSpeed)
+	for _, postpone := range []bool{true, true, false} {
+		select {
+		case answers <- postpone:
+		case err := <-fatal:
+			t.Fatalf("the DB stopped out of turn: %v", err)
+		}
+	}
+	expect(t, "damage", engine.IsDamaged(<-fatal), true)
 }
 
 // Files and manifests come and go under the scrub, and are shortened as they are deleted.
