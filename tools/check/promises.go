@@ -29,57 +29,57 @@ const underLoad = "B2 B3 B4 B7 D1 D2 D3 D5 D10 D36 D47"
 
 // aims says which other promises each scenario tries to break.
 var aims = map[string]string{
-	"faults-grow faults-zombie":                                "B13",
-	"faults-grow faults-drain":                                 "B8 B9 D19",
-	"faults-drain":                                             "D22",
-	"faults-truth":                                             "B5 D11 D32 D35",
-	"faults-zombie moves-zombies":                              "B6 B12 D18",
-	"faults-zombie":                                            "D21",
-	"faults-flipped-bit":                                       "D25",
-	"rolling-restart stop-amid-faults":                         "D17",
-	"grow-skewed grow-time-ordered many-ranges":                "B8 D19",
-	"slow-one slow-two slow-all slow-in-turn":                  "D15",
-	"overload-one-client overload-many-clients overload-redis": "D16",
-	"overload-retries overload-grow overload-large-values":     "D16",
-	"expiry clocks":                                            "D7 D29 D30",
-	"upgrade recover-in-upgrade":                               "D40",
-	"backup":                                                   "D37 D38",
-	"backup-other-storage backup-longest-keys":                 "D37",
-	"recover recover-in-upgrade recover-damage":                "D39",
-	"recover-through-absent recover-missed-split":              "B15 D39",
-	"recover-damage recover-missed-split disk-read-outage":     "D26",
-	"drain-zones":                                              "D23",
-	"planner-wakes":                                            "D32 D33",
-	"pipeline-refused":                                         "D5",
-	"pipeline-interleaved clients-hostile clients-strangers":   "D46",
-	"pipeline-large-values clients-large-values":               "D8",
-	"net-one-way net-one-way-of-three net-large-packets":       "D14",
-	"net-half-deaf net-deaf-successor net-one-after-another":   "B13",
-	"net-seven-links net-random-links":                         "D14",
-	"net-one-way net-long-partition disk-stall":                "D32",
-	"net-dead-after net-planner-links":                         "D21 D34",
-	"net-broken-link net-broken-link-of-five net-client-link":  "B13",
-	"net-loss net-forgotten-connections net-needed-is-late":    "B4 D10",
-	"net-far-apart slow-and-dead disk-slow-election":           "B4 D10",
-	"no-majority":                                              "B1 D4",
-	"no-majority disk-stall-two":                               "B5 D11 D12 D34",
-	"disk-stall-two-busy":                                      "D12",
-	"disk-power disk-power-at-birth":                           "B1 B15",
-	"disk-old disk-old-majority disk-old-unseen":               "B14 D24",
-	"disk-old-unseen":                                          "B15 D26",
-	"disk-clone-apart clients-foreign-node":                    "D24",
-	"disk-stall":                                               "D35",
-	"disk-full":                                                "D28",
-	"disk-errors disk-read-outage":                             "D25 D27",
-	"moves-both-ends moves-two-faults":                         "B9 D20",
-	"moves-planner-splits":                                     "D22",
-	"moves-hot-range":                                          "B10 B11 D20 D22",
-	"moves-needs-snapshot moves-needs-snapshots":               "B4 D10",
-	"moves-spare-a-node":                                       "D13 D33",
-	"clients-give-up":                                          "D6 D9",
-	"clients-late-request clients-long-pause":                  "D1",
-	"clients-roles":                                            "D41 D42 D43 D44 D45",
-	"quiet":                                                    "B12 D23 D31",
+	"faults-grow faults-zombie":                                 "B13",
+	"faults-grow faults-drain":                                  "B8 B9 D19",
+	"faults-drain":                                              "D22",
+	"faults-truth":                                              "B5 D11 D32 D35",
+	"faults-zombie moves-zombies":                               "B6 B12 D18",
+	"faults-zombie":                                             "D21",
+	"faults-flipped-bit":                                        "D25",
+	"rolling-restart stop-amid-faults":                          "D17",
+	"grow-skewed grow-time-ordered many-ranges":                 "B8 D19",
+	"slow-one slow-two slow-all slow-in-turn":                   "D15",
+	"overload-one-client overload-many-clients overload-redis":  "D16",
+	"overload-retries overload-grow overload-large-values":      "D16",
+	"expiry clocks":                                             "D7 D29 D30",
+	"upgrade recover-in-upgrade":                                "D40",
+	"backup":                                                    "D37 D38",
+	"backup-other-storage backup-longest-keys":                  "D37",
+	"recover recover-in-upgrade recover-damage":                 "D39",
+	"recover-through-absent recover-missed-split":               "B15 D39",
+	"recover-damage recover-missed-split disk-read-outage":      "D26",
+	"drain-zones":                                               "D23",
+	"planner-wakes":                                             "D32 D33",
+	"pipeline-refused":                                          "D5",
+	"pipeline-interleaved clients-hostile clients-strangers":    "D46",
+	"pipeline-large-values clients-large-values":                "D8",
+	"net-one-way net-one-way-of-three net-large-packets":        "D14",
+	"net-half-deaf net-deaf-successor net-one-after-another":    "B13",
+	"net-seven-links net-random-links":                          "D14",
+	"net-one-way net-long-partition disk-stall":                 "D32",
+	"net-dead-after net-planner-links":                          "D21 D34",
+	"net-broken-link net-broken-link-of-five net-client-link":   "B13",
+	"net-loss net-forgotten-connections net-needed-is-late":     "B4 D10",
+	"net-far-apart slow-and-dead disk-slow-election":            "B4 D10",
+	"no-majority":                                               "B1 D4",
+	"no-majority disk-stall-two":                                "B5 D11 D12 D34",
+	"disk-stall-two-busy":                                       "D12",
+	"disk-power disk-power-at-birth":                            "B1 B15",
+	"disk-old disk-old-majority disk-old-unseen disk-old-image": "B14 D24",
+	"disk-old-unseen disk-old-image":                            "B15 D26",
+	"disk-clone-apart clients-foreign-node":                     "D24",
+	"disk-stall":                                                "D35",
+	"disk-full":                                                 "D28",
+	"disk-errors disk-read-outage":                              "D25 D27",
+	"moves-both-ends moves-two-faults":                          "B9 D20",
+	"moves-planner-splits":                                      "D22",
+	"moves-hot-range":                                           "B10 B11 D20 D22",
+	"moves-needs-snapshot moves-needs-snapshots":                "B4 D10",
+	"moves-spare-a-node":                                        "D13 D33",
+	"clients-give-up":                                           "D6 D9",
+	"clients-late-request clients-long-pause":                   "D1",
+	"clients-roles":                                             "D41 D42 D43 D44 D45",
+	"quiet":                                                     "B12 D23 D31",
 }
 
 // untried is what no scenario checks of a promise.
@@ -101,7 +101,7 @@ var untried = map[string]string{
 }
 
 // signs says which promises a failure breaks, by the first pattern that matches it. "aims" stands for its scenario's, which
-// is also what a failure breaks that matches none.
+// is also what a failure breaks that matches none. "timely" stands for those of them that promise an answer in time.
 var signs = []struct{ pattern, breaks string }{
 	{`missed its aim|^doctored record|^the checks never said|^isolate:|^make a disk:|^the record: .*undecided`, ""},
 	{`^the record: .*(not documented)`, "D2"},
@@ -110,7 +110,7 @@ var signs = []struct{ pattern, breaks string }{
 	{`^the record: `, "B2 B3 D1 D3 aims"},
 	{`^WRONG ANSWER`, "B3 D3 aims"},
 	{`^LOST`, "aims"},
-	{`the longest gap between writes|took no write for`, "B4 D10"},
+	{`the longest gap between writes|took no write for`, "B4 D10 timely"},
 	{`without a majority (were|was) not refused|a write was not refused|a refusal took`, "B5 D11"},
 	{`^FALSE STATUS.*unavailable`, "D34"},
 	{`^FALSE STATUS.*wait return|^wait returned in spite`, "D32 D33"},
@@ -143,7 +143,10 @@ func brokenBy(scenario, failure string) []string {
 			break
 		}
 	}
-	return strings.Fields(strings.Replace(breaks, "aims", strings.Join(aimsOf(scenario), " "), 1))
+	timely := slices.DeleteFunc(aimsOf(scenario), func(id string) bool {
+		return !slices.Contains([]string{"B10", "B12", "D12", "D13", "D14", "D15", "D16", "D17", "D20"}, id)
+	})
+	return strings.Fields(strings.NewReplacer("aims", strings.Join(aimsOf(scenario), " "), "timely", strings.Join(timely, " ")).Replace(breaks))
 }
 
 // A verdict lists the scenarios that broke one promise, and those that checked it and passed.

@@ -38,7 +38,7 @@ func TestEveryPromiseHasAScenarioAndEveryScenarioAnAim(t *testing.T) {
 		checked = append(checked, strings.Fields(sign.breaks)...)
 	}
 	for _, id := range checked {
-		if id != "aims" && !slices.Contains(listed, id) {
+		if id != "aims" && id != "timely" && !slices.Contains(listed, id) {
 			t.Errorf("there is no promise %s", id)
 		}
 	}
