@@ -37,6 +37,17 @@ func (r *Replica) retention() time.Duration {
 	return longRetention
 }
 
+// swellsSessions reports whether req must wait because the node's sessions are far beyond their budget. Only results
+// that are kept in memory can take them there within shortRetention: those of links behind a head, and values.
+// A link is sent again once it is the head, and a value in a session that is in use takes the place of another.
+func (r *Replica) swellsSessions(req *wire.Request) bool {
+	if limit := r.env.MaxSessionBytes; limit == 0 || r.env.SessionBytes.Load() <= limit {
+		return false
+	}
+	keepsValue := req.Op == wire.OrderedGet || req.Options.Has(wire.ReturnOld)
+	return req.Unanswered > 0 || keepsValue && !r.state.KeepsResults(req.ID.Session)
+}
+
 // age returns no less than the real time from req.Since until now.
 func age(req *wire.Request, now clock.Time) time.Duration {
 	return clock.AtMost(max(now.Sub(req.Since), 0))
