@@ -4,6 +4,6 @@
 
 **Cause.** "Even" left out every dead node that holds nothing, even one whose reports were arriving.
 
-**Fix.** The cluster is not even while a dead node reports, unless its disk has stalled, or it has had 3 s free of trouble in which to come back.
+**Fix.** The cluster is not even while a dead node reports, unless its disk has stalled, or it has had 10 s free of trouble in which to come back.
 
 **Test.** `TestTheClusterIsNotEvenWhileADeadNodeIsAboutToReturn`, and that scenario.
