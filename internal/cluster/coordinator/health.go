@@ -179,7 +179,7 @@ func (c *Coordinator) currentCountdowns() map[ranges.NodeID]countdown {
 		}
 		cd := countdown{Missing: round(c.planner.MissingFor(now, m.ID))}
 		n := c.nodes[m.ID]
-		if suspect := now.Sub(n.wellAt); suspect > freshFor || n.trouble != health.OK || n.inherited {
+		if suspect := now.Sub(n.wellAt); suspect > freshFor || n.trouble != health.OK || n.inherited || c.overdue(now, n) {
 			cd.Suspect = round(suspect)
 		}
 		if cd != (countdown{}) && !m.Dead && !m.Removed {
