@@ -757,6 +757,7 @@ These have yet to be checked by someone else.
 - `loopDisk.remount`, after a power cut, mounts a copy of the image. With the same file, a mount namespace that any other process had made meanwhile kept the dead file system alive, and every read gave EIO. The blocks are the same.
 - `TestForgetfulVoterFromABlockSnapshot` always runs, as [a known bug](bug-copy-of-blocks-votes.md), and ends once it has seen the stale read. `TestAForkIsKeptAndReported` checks what follows.
 - The simulator damages a log's entry at once, where it used to wait for a later frame. That is stricter.
+- Chaos's kept bug `trust-an-old-disk` also takes out [a second defence](bug-short-log-panics.md), which had made it harmless. Its faults, seed and promises are the same.
 - The new `TestCopies` does not require that a mere majority answers, which is [the price of doubt](bug-copied-directory-votes.md). `TestSeeds` still does.
 - `TestDamageIsNeverTakenForATornTail` flips two bits of a header where it flipped one, since [one is now mended](bug-one-bit-of-the-log-costs-the-store.md). `TestNoSingleBitOfASegmentCostsTheLog` requires that no entry is then cut off.
 

@@ -21,6 +21,11 @@ type bug struct {
 	breaks                   []Promise // Any of them.
 }
 
+// secondDefences are, by a bug's name, what must be taken out of another file for that bug to do harm.
+var secondDefences = map[string][]bug{
+	"trust-an-old-disk": {{file: "kv/replica/message.go", right: "r.checkAcknowledged(m, extra)"}},
+}
+
 var bugs = []bug{
 	{
 		"acknowledge-before-sync", "kv/replica/ready.go", "m.until = r.disk.needed", "m.until = 0",
@@ -58,7 +63,7 @@ var bugs = []bug{
 		"old-disk", []Promise{Survives, Heals, Durable},
 	},
 	{
-		"blame-a-sound-disk", "disk/identity/history.go", "h[i].End < s.Synced", "h[i].End < s.Synced+1<<20",
+		"blame-a-sound-disk", "disk/identity/history.go", "case h[i].End < s.Synced", "case h[i].End < s.Synced+1<<20",
 		"kill", []Promise{Survives},
 	},
 	{
@@ -116,7 +121,11 @@ func TestDeliberateBugs(t *testing.T) {
 // TestKeptBugsAreCurrent is the part of TestDeliberateBugs that needs no compiler.
 func TestKeptBugsAreCurrent(t *testing.T) {
 	for _, b := range bugs {
-		t.Run(b.name, func(t *testing.T) { b.apply(t) })
+		t.Run(b.name, func(t *testing.T) {
+			for _, part := range append(secondDefences[b.name], b) {
+				part.apply(t)
+			}
+		})
 	}
 }
 
@@ -133,13 +142,16 @@ func (b bug) apply(t *testing.T) (original, patched string) {
 }
 
 func (b bug) build(t *testing.T) (binary string) {
-	original, patched := b.apply(t)
-	dir := t.TempDir()
-	wrong, overlay, binary := filepath.Join(dir, "wrong.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "drover-lab")
-	replace, err := json.Marshal(map[string]any{"Replace": map[string]string{original: wrong}})
+	dir, files := t.TempDir(), map[string]string{}
+	for _, part := range append(secondDefences[b.name], b) {
+		original, patched := part.apply(t)
+		files[original] = filepath.Join(t.TempDir(), "wrong.go")
+		check(t, os.WriteFile(files[original], []byte(patched), 0o600))
+	}
+	overlay, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "drover-lab")
+	replace, err := json.Marshal(map[string]any{"Replace": files})
 	check(t, err)
 	check(t, os.WriteFile(overlay, replace, 0o600))
-	check(t, os.WriteFile(wrong, []byte(patched), 0o600))
 	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, "../../../cmd/drover-lab").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
