@@ -187,3 +187,6 @@ What the harness's README lists as [not checked](../tools/check/README.md#not-ch
 
 The looser rule for even was then [taken out](lapses.md).
 The same harness, unchanged and with the same seed, then passed all 24 scenarios on one machine of 32 cores, with 7.5 million requests recorded. That run had the code of `7b90175`, and was made by the author of the fix.
+
+## The eighth round
+The promises were listed afresh, as [62 that are now frozen](../tools/check/promises.md), and the harness grew to 88 scenarios. [How each promise fared](independent-check-of-promises.md) has its own file, with every run.

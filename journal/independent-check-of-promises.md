@@ -1,0 +1,77 @@
+# Each promise, before and amid the fixes
+
+An independent check ran [tools/check](../tools/check/README.md) against [the frozen list](../tools/check/promises.md), with seed 90517 and each node its own process. Its author wrote none of the fixes.
+It had six cores, so three scenarios shared them, and at moments up to five, where each should have four to itself. Only the overloads ran alone. The data was in memory. The checker's own sleeps ended at most 0.46 s late at `7c65bdf`.
+
+| Program | Scenarios | Operations recorded | Promises |
+|---|---|---|---|
+| `7c65bdf`, before the fixes | 74 of 88 ran, and 24 failed | 24.5 million | 34 held, **27 broken,** 1 not checked |
+| `e571632` and `90476df`, with most fixes, taking each scenario's later run | 29 ran: the new ones, those that had failed, and five more. 5 failed | 8.5 million | 27 held, **11 broken,** 24 not checked |
+
+**The whole check has not been run on the fixed code.**
+
+## What was still broken
+| Scenario | What happened |
+|---|---|
+| `disk-old-image` | A disk that is put back from a copy of its blocks votes, and all 96 confirmed keys read as missing. [No fix is possible](bug-copy-of-blocks-votes.md). When the witness returned, its files were set aside and `status` warned, and the cluster then stayed down. So D26 is listed only as an aim of this scenario: the last good copy was kept |
+| `disk-slow-election` | With two disks whose flushes take 200, 240 and 300 ms, and the third node dead, a range took no write for 7.5, 14.7 and 15.2 s. Nearly all the failed probes were refused as overload, although their client has one call open for each range. In three rounds of five a disk counted as stalled, which misses the scenario's aim; the 7.5 and 14.7 s are of the other two |
+| `overload-large-values` | Beside 100 writers of 1 MiB values, a light client got no write into a range for 13.0 s, and 18 writes ended as unknown |
+| `net-needed-is-late` | With one node dead and another 1 s late, a range took no write for 14.5 s. Up to 0.7 s it now holds |
+| `moves-needs-snapshots` | A majority that needs five large snapshots was down for 10.4 s |
+
+Only the first had a wrong answer.
+
+## The promises
+These are the verdicts that the program prints. "In part" means that it names some part of the promise that no scenario tries. D4 is checked only by `no-majority`, which at `7c65bdf` failed for another reason.
+
+| Promises | At `7c65bdf` | At `e571632` and `90476df` |
+|---|---|---|
+| B2, B3, D1, D3 | **broken:** `disk-clone-apart`, `disk-old-image`, `disk-old-unseen`, `recover-through-absent` | **broken:** `disk-old-image` |
+| B4, D10 | **broken:** `clients-strangers`, `disk-read-outage`, `disk-slow-election`, `drain-zones`, `moves-needs-snapshots`, `net-forgotten-connections`, `net-needed-is-late`, `net-seven-links`, `overload-large-values` | **broken:** `disk-slow-election`, `moves-needs-snapshots`, `net-needed-is-late`, `overload-large-values` |
+| B14 | **broken:** `disk-old-image`, `disk-old-unseen` | **broken:** `disk-old-image` |
+| B15 | **broken:** `disk-old-image`, `disk-old-unseen`, `recover-missed-split`, `recover-through-absent` | **broken:** `disk-old-image` |
+| D16 | **broken:** `overload-large-values` | **broken:** `overload-large-values` |
+| D24 | **broken:** `disk-clone-apart`, `disk-old-image`, `disk-old-unseen` | **broken:** `disk-old-image` |
+| D26 | **broken:** `disk-old-image`, `disk-old-unseen`, `disk-read-outage`, `recover-missed-split` | **broken:** `disk-old-image` |
+| B5, D11 | **broken:** `disk-stall-two`, `no-majority` | held |
+| D5 | **broken:** `pipeline-refused` | held |
+| D8 | **broken:** `pipeline-large-values` | held in part |
+| D14 | **broken:** `net-seven-links` | held |
+| D21, D34 | **broken:** `net-dead-after`, `net-planner-links` | held |
+| D23 | **broken:** `drain-zones` | held |
+| D25, D27 | **broken:** `disk-read-outage` | held |
+| D32, D33 | **broken:** `planner-wakes` | held |
+| D37 | **broken:** `backup-longest-keys`, `backup-other-storage` | held in part |
+| D39 | **broken:** `recover-missed-split`, `recover-through-absent` | held |
+| D46 | **broken:** `clients-strangers`, `pipeline-interleaved` | held in part |
+| D47 | **broken:** `disk-clone-apart` | held |
+| B1, B7, B8, B9, B13, D2, D12, D19, D40 | held | held |
+| B6, B11, B12, D6, D7, D9, D13, D15, D17, D18, D20, D28, D29, D30, D35, D41 | held | not checked |
+| B10, D22, D31, D38, D42, D43, D44, D45 | held in part | not checked |
+| D4 | not checked | held in part |
+| D36 | held in part | held in part |
+
+## Every run
+An empty cell means not run.
+
+| Scenarios | `7c65bdf` | `2dbce43` | `e571632` | `90476df` |
+|---|---|---|---|---|
+| `disk-old-image` | **failed** |  | **failed** |  |
+| `disk-slow-election` | **failed** | **failed** | **failed** | **failed** |
+| `moves-needs-snapshots` | **failed** |  |  | **failed** |
+| `net-needed-is-late`, `overload-large-values` | **failed** |  | **failed** | **failed** |
+| `backup-longest-keys`, `backup-other-storage`, `clients-strangers`, `net-dead-after`, `net-planner-links`, `pipeline-interleaved`, `pipeline-refused` | **failed** | passed |  | passed |
+| `disk-clone-apart`, `disk-old-unseen`, `disk-stall-two`, `drain-zones`, `no-majority`, `pipeline-large-values`, `planner-wakes` | **failed** |  | passed |  |
+| `disk-read-outage`, `recover-missed-split`, `recover-through-absent` | **failed** | passed | passed |  |
+| `net-forgotten-connections`, `net-seven-links` | **failed** |  |  | passed |
+| `disk-old`, `disk-power`, `faults-grow`, `recover`, `upgrade` | passed |  |  | passed |
+| `backup`, `checks-can-fail`, `clients-foreign-node`, `clients-give-up`, `clients-hostile`, `clients-large-values`, `clients-late-request`, `clients-long-pause`, `clients-roles`, `clocks`, `disk-errors`, `disk-full`, `disk-old-majority`, `disk-power-at-birth`, `disk-stall`, `disk-stall-two-busy`, `expiry`, `faults-drain`, `faults-flipped-bit`, `faults-truth`, `faults-zombie`, `moves-both-ends`, `moves-hot-range`, `moves-planner-splits`, `moves-spare-a-node`, `moves-two-faults`, `moves-zombies`, `net-broken-link`, `net-client-link`, `net-deaf-successor`, `net-large-packets`, `net-long-partition`, `net-loss`, `net-one-way`, `overload-many-clients`, `quiet`, `recover-damage`, `recover-in-upgrade`, `rolling-restart`, `slow-all`, `slow-and-dead`, `slow-in-turn`, `slow-one`, `slow-two`, `stop-amid-faults` | passed |  |  |  |
+
+**Never run, for lack of time:** `grow-skewed`, `grow-time-ordered`, `many-ranges`, `moves-needs-snapshot`, `net-broken-link-of-five`, `net-far-apart`, `net-half-deaf`, `net-one-after-another`, `net-one-way-of-three`,
+`net-random-links`, `overload-grow`, `overload-one-client`, `overload-redis` and `overload-retries`. At `7c65bdf` the older scenarios still had [the earlier test of evenness](test-changes.md#two-races-in-the-outside-checks-test-of-evenness).
+
+These runs are not in the table:
+- Each of the 14 new scenarios was seen to fail at `7c65bdf`, but two needed drafts. `planner-wakes` passed twice while all its rounds had load, which hides the bug. `disk-slow-election` passed with flushes of 100 to 200 ms.
+  Its run in the table had 200, 300 and 400 ms. At 400 the disks counted as stalled, so it now has 200, 240 and 300; that form has not been run at `7c65bdf`.
+- A draft of `clients-strangers` crashed before it started a node. The first start of the whole check gave the scenarios that need root a wrong network, and they ended at once.
+- `clients-roles` passed at `90476df`, in a trial of the command.
