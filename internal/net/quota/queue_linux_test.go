@@ -9,16 +9,13 @@ import (
 func TestGuestsMakeWayForAQueueOfAnyLength(t *testing.T) {
 	const backlog = 4096
 	for _, guests := range []int{64, 320, 10_000} {
-		if got := graceFor(guests, 10, backlog); got != guestTime {
+		if got := graceFor(guests, 10); got != guestTime {
 			t.Errorf("with a short queue, %d guests have %v each", guests, got)
 		}
 		for queued := range backlog + 2 {
-			if wait := graceFor(guests, queued, backlog) * time.Duration(queued) / time.Duration(guests); wait > queueTime || wait < 0 {
+			if wait := graceFor(guests, queued) * time.Duration(queued) / time.Duration(guests); wait > queueTime || wait < 0 {
 				t.Fatalf("with %d guests, the last of %d in the queue waits %v", guests, queued, wait)
 			}
-		}
-		if got := graceFor(guests, backlog, backlog); got != 0 {
-			t.Errorf("with a full queue, %d guests have %v each", guests, got)
 		}
 	}
 }

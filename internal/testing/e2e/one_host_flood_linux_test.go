@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 var silentFlood = flag.Int("silent-flood", 4000, "how many connections TestASilentFlood keeps open")
@@ -49,4 +51,14 @@ func TestASilentFloodFromOneHostKeepsNoOtherOut(t *testing.T) {
 			t.Errorf("%s were not all served: %v", p.name, p.firstFailure)
 		}
 	}
+}
+
+// This is the long form of TestNoClientExhaustsANode, for one abuse on the smallest node.
+func TestAFloodOfHandshakesFailsNoClientOfItsHost(t *testing.T) {
+	heavy(t)
+	if knownbug.Expect(t, "flood-from-a-shared-host", "were not all served|were locked out") {
+		return
+	}
+	*abuseFor = 5 * time.Second // It has this process to itself.
+	besiege(t, 128, 4096, 16).suffer(t, abuses[0], *abuseFor)
 }
