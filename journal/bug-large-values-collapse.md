@@ -11,6 +11,7 @@
 - A node holds back its refusal of a call that costs more than the connection's share, for as long as that share would take to pay for it, and at most a second. That works with clients of any version. Refused bytes count as late work, so the pool shrinks.
 - Unanswered calls of over 4 KiB may hold 1/64 of `--memory`, counted apart from small ones. Each later stage may hold 1/16, or its old limit if that is less. A large frame from a peer gets its buffer in one piece.
 - A Redis command with a value of 32 KiB or more is charged for the router's copy, and waits up to half a second while the budget is nearly spent.
+- Below 256 MiB the row cache is smaller, by 16 MiB at most, since the program itself does not shrink. Without that the smallest node reached 157 MiB of 160.
 - A write that has been refused as overload is not tried again in the last quarter of its time, or the last second.
 
 Go's limit on the heap is as it was. Raising it cured the collapse too, but broke the promise on memory.
@@ -19,5 +20,5 @@ Go's limit on the heap is as it was. Raising it cured the collapse too, but brok
 A node of under 1 GiB also refuses small writes sooner when its storage stalls.
 
 **Test.** `TestAnOverloadOfLargeValuesCausesNoCollapse`, and `TestAnOverloadOfLargeValuesCostsOnlyTime`, which wants half of the best rate and got 127 of 214 puts a second.
-`TestLargeValuesStayWithinMemory` runs at the least `--memory`, and peaked at 146 MiB of 160. `TestOnlyACallBeyondItsShareWaitsForItsRefusal` and `TestLargeAndSmallWritesHaveLimitsOfTheirOwn` check the parts.
+`TestLargeValuesStayWithinMemory` runs at the least `--memory`. `TestOnlyACallBeyondItsShareWaitsForItsRefusal` and `TestLargeAndSmallWritesHaveLimitsOfTheirOwn` check the parts.
 [A few Redis writes](bug-overload-ends-redis-writes-unknown.md) can still end as unknown.
