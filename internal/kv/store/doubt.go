@@ -9,8 +9,9 @@ import (
 )
 
 // EndDoubt ends Config.Doubted if every replica has all that it has ever acknowledged, and reports whether it has ended.
+// A waiting replica or a leftover may yet become a replica that has not.
 func (s *Store) EndDoubt() bool {
-	doubted := len(s.waiting.byRange) > 0
+	doubted := len(s.waiting.byRange) > 0 || len(s.leftovers.all) > 0
 	s.each(func(r *replica.Replica) { doubted = doubted || r.Doubted() })
 	s.node.Doubted = s.node.Doubted && doubted
 	return !s.node.Doubted

@@ -72,7 +72,8 @@ func (l *leftover) yieldsTo(d *ranges.Descriptor) bool {
 }
 
 // ReviewLeftovers deletes the leftovers whose keys are all safe: each has a later replica here, or its range
-// has gone on without this node. lookup returns a committed descriptor for a key, as the range map does.
+// has gone on without this node, and no recovery has found it dead.
+// lookup returns a committed descriptor for a key, as the range map does.
 func (s *Store) ReviewLeftovers(lookup func(key []byte) (route ranges.Route, holds bool)) {
 	var gone []*leftover
 	s.leftovers.all = slices.DeleteFunc(s.leftovers.all, func(l *leftover) bool {
@@ -101,7 +102,7 @@ func (s *Store) vouchFor(l *leftover, lookup func(key []byte) (ranges.Route, boo
 	if here, holds := s.locate(key); holds && l.yieldsTo(here.Desc) {
 		return here.Desc
 	}
-	if route, holds := lookup(key); holds && l.yieldsTo(route.Desc) {
+	if route, holds := lookup(key); holds && l.yieldsTo(route.Desc) && !s.fences.Cover(route.Desc) {
 		if _, member := route.Desc.On(s.node.ID); !member {
 			return route.Desc
 		}

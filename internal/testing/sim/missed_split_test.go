@@ -98,3 +98,76 @@ func TestAPartThatIsBornFromALeftoverEqualsTheOthers(t *testing.T) {
 		t.Error(v)
 	}
 }
+
+// A node's directory is copied while it has only a leftover of the right part. It then helps that part to commit a write, and is
+// put back from the copy. All the replicas that the copy runs catch up, before the part is born again from the leftover.
+func TestAPartThatIsBornFromACopiedLeftoverDecidesNothingAlone(t *testing.T) {
+	p := plainProfile(3)
+	p.log.LimitBytes = 16 << 10
+	s := newScript(t, p)
+	s.run(`put x old
+		drop from=n2 range=r2 type=AppResp
+		hold from=n3 range=r2 type=AppResp
+		split m
+		wait 100ms
+		crash n2
+		pass
+		release
+		wait 2s
+		fill k kib=400
+		drop range=r3
+		start n2
+		wait 5s
+		crash n2`)
+	n2 := s.node(2)
+	files, data := n2.files.Clone(), n2.data.Clone()
+	s.run(`pass
+		start n2
+		wait 5s
+		lead r3 n1
+		drop range=r3 to=n3
+		put x new
+		crash n2`)
+	n2.files, n2.data, n2.doubted = files, data, true
+	out := s.run(`drop range=r3
+		crash n1 n3
+		start n1 n3
+		wait 5s
+		start n2
+		put a left
+		wait 5s
+		crash n1
+		pass
+		wait 10s
+		get x retrying=5s
+		start n1
+		wait 5s
+		get x`)
+	if want := "put a: ok\nget x: refused\nget x: ok new\n"; out != want {
+		t.Errorf("got:\n%swant:\n%s", out, want)
+	}
+}
+
+// A node is away while it is removed from a range, which then splits. All the right part's voters are lost, so the node's old
+// data is the last copy. News of that part must not cost it, once a recovery has found the part dead.
+func TestADeadRangeVouchesForNoLeftover(t *testing.T) {
+	s := newScript(t, plainProfile(4))
+	s.run(`put x one
+		wait 2s
+		crash n2
+		move r2 from=n2 to=n4
+		wait 5s
+		split m
+		wait 2s
+		start n2
+		learn r2 n2
+		wait 2s`)
+	p := s.node(2).process
+	p.post(0, func() { p.store.Fence(ranges.Fence{Recovery: 1, Spans: ranges.Spans{{Start: "m"}}}) })
+	s.run("wait 1s")
+	s.showRangeMap()
+	s.run("wait 2s")
+	if len(p.store.Leftovers()) == 0 {
+		t.Error("the node has given up its data")
+	}
+}
