@@ -1,12 +1,19 @@
-# A log that fills during a recovery can lose a write that had survived
+# A log that filled during a recovery lost a write that had survived
 
-**Open.**
+**How it showed.** As in [the repeated recovery](bug-repeated-recovery-loses-a-write.md), but between the two runs the working range took more writes than a survivor's log may hold, or the disks filled, or the range moved away with over 16 MiB of log.
+The second run gave the old value, and listed the span. On five real nodes, the first run's plan had 11,893 entries to replay, and after 900 MiB of writes the second had none.
 
-**How it showed.** As in [the repeated recovery](bug-repeated-recovery-loses-a-write.md), but the working ranges take more writes between the two runs than a survivor's log may hold. The second run gives the old value, and lists the span.
+**Cause.** The survivors kept their whole logs for the recovery. A log frees its space from the oldest segment on, so at its limit it dropped the very entries that lead from a copy from before a split to that split.
 
-**Cause.** A log frees its space from the oldest segment on, so at its limit it drops the entries that lead from a copy from before a split to that split. A full disk does not keep its log for a recovery at all, and a replica that moves away meanwhile leaves only the first 16 MiB of its own.
+**Fix.** Those entries are all in the logs when the recovery begins, so they do not grow with the load. At the bar each survivor reads through its logs, a piece at a time and off the loop, and copies each one's entries up to its last split
+to a *history* (`store/history.go`). That belongs to no replica, and nothing truncates it until a recovery has ended. The log of a replica that has no data, or lags by more than a tail would keep, is copied whole.
+Until a log has had its turn, it is not truncated, and its replica is neither retired nor sent a snapshot; one that is waited for goes first. Afterwards it is truncated as usual, so this replaces the keeping of whole logs.
 
-**What was tried.** Keeping all logs for the recovery helps only up to the limit, which also bounds the log's index in memory. Not yet tried: each survivor finds the splits in its logs that gave away fenced keys,
-and copies the entries up to those to a file of their own.
+A history ends early, so it records the last term of the log that it came from. Otherwise a deposed leader's log could seem the more up to date. A run that finds an entry gone since its inventory reads it from the history.
 
-**Test.** `TestALogThatFillsDuringARecoveryKeepsWhatHadSurvived`, which is expected to fail.
+**Cost.** Each run reads every survivor's log once, usually the 128 MiB of its retention, and writes some of it again. The histories take that room until a run has ended, and large ones hold the log at its limit meanwhile.
+A disk that has used half of its reserve copies nothing: the logs that need copying stay as they are, and their replicas stay on the node, until it has room or a run has ended.
+A snapshot that was already arriving at the bar has its range's log copied on the loop.
+
+**Test.** `TestALogThatFillsDuringARecoveryKeepsWhatHadSurvived`, `TestALongLogThatMovesDuringARecoveryKeepsWhatHadSurvived`, `TestDisksThatFillDuringARecoveryKeepWhatHadSurvived` and `TestACopyOfPartOfALogWeighsAsMuchAsThatLog`.
+Every run of the simulator now requires that no tail or history is left in the end.

@@ -751,6 +751,13 @@ The check also counts leftovers and their tails among what has survived. Both ch
 
 A script without a control plane now shows its nodes the ranges' descriptors while it settles, as the range map would, so that they can delete their [leftovers](bug-missed-split-deletes-the-other-part.md). It still requires that no such data remain.
 
+An independent check found that all three are as described: the first two are stricter, and the third gives a node only what its range map would. It found two more changes, which had not been recorded:
+
+- `checkKeepsItsCopies`, itself new, lets a node delete a leftover once it has had no room for a snapshot of that part. That follows a change of behaviour, and takes nothing from the checks that there were before.
+- The script command `damage` can spare a range's data from before a split. No older script asks for that.
+
+`TestALogThatFillsDuringARecoveryKeepsWhatHadSurvived` is [no longer expected to fail](bug-full-log-loses-a-write-during-recovery.md). It and its neighbours keep their faults and limits, and also require that the histories are dropped.
+
 ## Old disks
 These have yet to be checked by someone else.
 

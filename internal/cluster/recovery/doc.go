@@ -6,7 +6,7 @@
 //
 //  1. Census. Every store that anyone knows of must answer, or be named as lost.
 //  2. Bar. Each survivor durably shuts out all other stores, and takes no more steps of an earlier recovery.
-//     It keeps its logs from then until some recovery is recorded, as far as their limit allows.
+//     It keeps the entries that lead to each split in its logs, until some recovery is recorded.
 //  3. Probe. A range that commits an entry is left alone, unless it was fenced before. All other keys are dead.
 //  4. Fence. Each survivor sets aside its replicas of the dead keys, for ever.
 //  5. Rebuild. The node with the best copy of some keys replays the surviving logs over it, and starts

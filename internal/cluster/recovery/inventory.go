@@ -274,12 +274,12 @@ func (inv *inventory) addLog(place plan.Place, g *raftlog.Group) {
 		return term
 	}
 	id, copied := store.RangeOfLog(g)
-	if copied {
-		place.Copied = g.ID()
-	}
 	log := plan.Log{
 		Place: place, Range: id, Replica: g.State().Replica,
 		Base: plan.Position{Index: g.Truncated(), Term: term(g.Truncated())}, Unreadable: g.AllLost(),
+	}
+	if copied {
+		log.Copied, log.SourceTerm = g.ID(), g.State().Term
 	}
 	for i := g.Truncated() + 1; i <= g.Last(); i++ {
 		if term(i) != term(i+1) {
@@ -297,6 +297,25 @@ type entriesRequest struct {
 	plan.Segment
 }
 
+// findIn returns the log that has the segment's first entry, or nil. A working range may have dropped that
+// since the inventory, but not before it was copied.
+func (req entriesRequest) findIn(log *raftlog.Log) *raftlog.Group {
+	has := func(g *raftlog.Group) bool {
+		id, _ := store.RangeOfLog(g)
+		term, _ := g.Term(req.First)
+		return id == req.Range && term == req.Term && req.First > g.Truncated()
+	}
+	if g := log.Lookup(cmp.Or(req.Copied, req.Range)); g != nil && has(g) {
+		return g
+	}
+	for g := range log.Groups() {
+		if has(g) {
+			return g
+		}
+	}
+	return nil
+}
+
 // An entry is what a replay needs of one of Raft's.
 type entry struct {
 	Type raftpb.EntryType
@@ -307,11 +326,11 @@ type entry struct {
 func (s *Survivor) entries(ctx context.Context, req entriesRequest) ([]entry, error) {
 	var found []entry
 	read := func(log *raftlog.Log) error {
-		g := log.Lookup(cmp.Or(req.Copied, req.Range))
-		if g == nil || req.First <= g.Truncated() || req.Last > g.Last() {
+		g := req.findIn(log)
+		if g == nil {
 			return errChanged(req.Range)
 		}
-		loaded, err := g.Entries(req.First, req.Last+1, fetchBytes)
+		loaded, err := g.Entries(req.First, min(req.Last, g.Last())+1, fetchBytes)
 		for _, e := range loaded {
 			if ranges.Term(e.GetTerm()) != req.Term {
 				return errChanged(req.Range)

@@ -41,6 +41,7 @@
 //	tail.go            the entries that follow such data, and the parts that they give
 //	waiting.go         replicas whose data was damaged
 //	fence.go           replicas that a recovery has set aside, and those that it has rebuilt
+//	history.go         the entries of working ranges that a recovery may need
 //	disk.go            group commit, log truncation, detection of a stalled disk
 //	slow.go            leader shedding, and the probes that find slow nodes
 package store

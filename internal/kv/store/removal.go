@@ -73,8 +73,10 @@ func (s *Store) remove(proof *ranges.Descriptor, id ranges.ReplicaID) {
 	if s.isAside(rangeID) && rangeID != ranges.SystemRange {
 		return // It may be the last copy. Only the system range needs its place for another.
 	}
+	if s.replicas[rangeID] == nil && s.awaitsHistory(rangeID) {
+		return // It too will be told again.
+	}
 	if r := s.replicas[rangeID]; r == nil {
-		s.keepHistory(rangeID, math.MaxUint64)
 		s.writeTombstone(rangeID, id) // Its snapshot or its split may still be on the way.
 	} else if r.ID() <= id && r.Alive() {
 		r.CheckReplaceable(0, 0)
@@ -99,13 +101,12 @@ func (s *Store) retireRemoved() {
 		if s.replicas[r.Range()] != r {
 			return true // A snapshot for a later replica has replaced it.
 		}
-		if !r.Retirable() {
+		if !r.Retirable() || s.awaitsHistory(r.Range()) {
 			return false
 		}
 		proof := cmp.Or(s.cleanup.proofs[r.Range()], r.Desc())
 		delete(s.cleanup.proofs, r.Range())
 		s.keepTailOf(r, proof, math.MaxUint64)
-		s.keepHistory(r.Range(), math.MaxUint64)
 		s.stop(r)
 		s.writeTombstone(r.Range(), r.ID())
 		s.supersede(r.State(), proof)

@@ -23,17 +23,20 @@ import (
 // The store then applies them to the leftover, and the parts are born as on any node that lags.
 
 const (
-	// These make the ID of a tail's log, and that of keepHistory's, from the ID of the range. No range has them.
+	// These make the ID of a tail's log from that of its range, and the ID of a history from its number. No range has them.
 	tailBit    ranges.RangeID = 1 << 63
 	historyBit ranges.RangeID = 1 << 62
 
-	// maxTailBytes bounds each of those logs, for which the loop may have to read the disk.
+	// maxTailBytes bounds a tail, for which the loop may have to read the disk.
 	maxTailBytes = 16 << 20
 )
 
 // RangeOfLog returns the range whose entries a log holds, and whether it is a copy that belongs to no replica.
 func RangeOfLog(g *raftlog.Group) (id ranges.RangeID, copied bool) {
-	id = g.ID() &^ (tailBit | historyBit)
+	if g.ID()&historyBit != 0 {
+		return ranges.RangeID(g.State().Commit), true
+	}
+	id = g.ID() &^ tailBit
 	return id, id != g.ID()
 }
 
@@ -42,14 +45,17 @@ func (s *Store) tail(id ranges.RangeID) *raftlog.Group { return s.node.Log.Looku
 // hasEntries reports whether g, which may be nil, holds any.
 func hasEntries(g *raftlog.Group) bool { return g != nil && g.Last() > g.Truncated() }
 
-// copyEntries replaces the log with the ID to by some of g's entries.
-func (s *Store) copyEntries(to ranges.RangeID, g *raftlog.Group, entries []*raftpb.Entry) {
+// copyEntries replaces the log with the ID to by some of g's entries. Its State names g's range, and
+// the term of g's last entry, by which a recovery weighs it against a log that disagrees.
+func (s *Store) copyEntries(to ranges.RangeID, g *raftlog.Group, entries []*raftpb.Entry) *raftlog.Group {
 	base := ranges.Index(entries[0].GetIndex()) - 1
 	term, _ := g.Term(base)
-	copied := s.node.Log.Group(to)
-	copied.Reset(raftlog.State{}, base, term)
-	copied.Append(raftlog.State{}, entries)
+	lastTerm, _ := g.Term(g.Last())
+	copied, state := s.node.Log.Group(to), raftlog.State{Term: lastTerm, Commit: ranges.Index(g.ID())}
+	copied.Reset(state, base, term)
+	copied.Append(state, entries)
 	copied.Evict(copied.Last())
+	return copied
 }
 
 // extends reports whether g holds the last entry that state has applied, or begins after it. g may be nil.

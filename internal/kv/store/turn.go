@@ -42,7 +42,7 @@ func (s *Store) Turn() clock.Time {
 	s.wakeTouched()
 	next := s.shed(now)
 	s.turnShards()
-	next = min(next, s.tickLeftovers(now))
+	next = min(next, s.tickLeftovers(now), s.tickHistories(now))
 	next = min(next, s.tickEarlyMessages(now), s.tickWaiting(now), s.tickForwards(now), s.tickCleanup(now), s.tickScans(now), s.tickDisk(now))
 	next = min(next, s.tickBacklogs(now))
 	s.watchSessions()

@@ -11,6 +11,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/kv/store"
 )
 
 const (
@@ -88,6 +89,8 @@ func (c *cluster) untidy() string {
 			return fmt.Sprintf("%v waits for snapshots of %v", n.id, p.store.Waiting())
 		case p.store.Stats().Garbage > 0:
 			return fmt.Sprintf("%v keeps garbage", n.id)
+		case p.keepsCopiedEntries():
+			return fmt.Sprintf("%v keeps a tail or a history", n.id)
 		case len(p.waiting) > 0:
 			return fmt.Sprintf("%v has not answered %s", n.id, describeRequest(p.waiting[0].req))
 		case p.store.Stats().RewriteBytes != 0:
@@ -97,6 +100,15 @@ func (c *cluster) untidy() string {
 		}
 	}
 	return ""
+}
+
+func (p *process) keepsCopiedEntries() bool {
+	for g := range p.log.Groups() {
+		if _, copied := store.RangeOfLog(g); copied && g.Last() > g.Truncated() {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *cluster) untidyRange(r *rangeLedger) string {

@@ -129,6 +129,15 @@ func TestReplay(t *testing.T) {
 	}
 }
 
+// The second log's last entry never committed. Of the log that went on to term 3, only a copy of the start is left.
+func TestACopyOfPartOfALogWeighsAsMuchAsThatLog(t *testing.T) {
+	copied, deposed := logOn(1, 1, "111"), logOn(2, 1, "12")
+	copied.SourceTerm = 3
+	if got := Replay(&ranges.Descriptor{ID: 2}, Position{1, 1}, []Log{copied, deposed}); len(got) != 1 || got[0].Node != 1 {
+		t.Errorf("got %+v", got)
+	}
+}
+
 func TestARebuiltSystemRangeTakesNoEntriesOfItsPredecessor(t *testing.T) {
 	old, rebuilt := logOn(1, 1, "1111"), logOn(2, 1, "11")
 	old.Replica, rebuilt.Replica = 3, ranges.Recovery(1).FirstSystemReplica()

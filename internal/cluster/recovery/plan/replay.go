@@ -23,6 +23,9 @@ type Log struct {
 	Base Position
 	Ends []Position
 
+	// SourceTerm is set if this is a copy of part of a log. It is the term of that log's last entry.
+	SourceTerm ranges.Term
+
 	Unreadable []ranges.Index // In order.
 }
 
@@ -46,7 +49,8 @@ func (l *Log) termAt(index ranges.Index) ranges.Term {
 
 // compare puts first the log that is more up to date, as Raft's elections judge that.
 func (l *Log) compare(other *Log) int {
-	return cmp.Or(cmp.Compare(other.last().Term, l.last().Term), cmp.Compare(other.last().Index, l.last().Index), l.Place.compare(other.Place))
+	term := func(l *Log) ranges.Term { return max(l.last().Term, l.SourceTerm) }
+	return cmp.Or(cmp.Compare(term(other), term(l)), cmp.Compare(other.last().Index, l.last().Index), l.Place.compare(other.Place))
 }
 
 // A Segment is consecutive entries of one term, to be read from one log.

@@ -1,0 +1,269 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
+)
+
+// A recovery may need the log of a working range, to carry a copy from before a split into the part that is dead.
+// That range goes on writing and moving, so its log cannot be kept. As a recovery begins, the store therefore reads
+// through each log, and copies the entries up to the last split to a history: a log that belongs to no replica,
+// and that nothing truncates until some recovery has ended. Until its turn has come, a log is neither truncated nor reset.
+//
+// Histories are numbered from 1, and each has consecutive entries of the range that its State.Commit names. The log with
+// the number 0 has no entries. Its State.Term is the last recovery for which all is copied, so a restart copies no more.
+// See journal/bug-full-log-loses-a-write-during-recovery.md.
+type histories struct {
+	recovery ranges.Recovery // The last that has begun.
+
+	pending map[ranges.RangeID]*pendingLog
+	queue   []*pendingLog // All of those, and some that are done.
+	awaited *pendingLog   // It goes first, since something waits for it.
+	reading bool
+	readAt  clock.Time
+
+	all []*raftlog.Group // Those that have entries, in the order of their numbers.
+}
+
+// A pendingLog has yet to be searched or copied.
+type pendingLog struct {
+	*raftlog.Group
+	copying   bool
+	done, end ranges.Index // The search, or else the copying, has come through done, and stops at end.
+	split     ranges.Index // The last that the search has found.
+}
+
+const (
+	// These bound one read, and the copies that wait to be synced.
+	historyPieceEntries = 4096
+	historyPieceBytes   = 1 << 20
+
+	historyRetry = 100 * time.Millisecond
+)
+
+// BeginRecovery has the store keep histories until Settings.Recovered shows that recovery r, or a later one, has ended.
+func (s *Store) BeginRecovery(r ranges.Recovery) {
+	if r > s.histories.recovery {
+		s.histories.recovery = r
+		s.beginHistories(func(id ranges.RangeID) *statemachine.State { state, _ := s.Holding(id); return state })
+	}
+}
+
+// loadHistories must precede the opening of the replicas, whose states are given.
+func (s *Store) loadHistories(states map[ranges.RangeID]*statemachine.State) {
+	h := &s.histories
+	for g := s.node.Log.Lookup(historyBit | 1); hasEntries(g); g = s.node.Log.Lookup(g.ID() + 1) {
+		h.all = append(h.all, g)
+	}
+	if s.copiedFor() >= h.recovery {
+		return
+	}
+	s.beginHistories(func(id ranges.RangeID) *statemachine.State { return states[id] })
+	for _, p := range h.queue {
+		if state := states[p.ID()]; state != nil { // A snapshot may have arrived just before a crash.
+			if self, _ := state.Desc.On(s.node.ID); self.ID != p.State().Replica || !extends(p.Group, state) {
+				s.finishHistory(p.ID())
+			}
+		}
+	}
+}
+
+func (s *Store) copiedFor() ranges.Recovery {
+	if g := s.node.Log.Lookup(historyBit); g != nil {
+		return ranges.Recovery(g.State().Term)
+	}
+	return 0
+}
+
+func (s *Store) noteAllCopied() {
+	h := &s.histories
+	h.pending, h.queue, h.awaited = nil, nil, nil
+	if s.copiedFor() < h.recovery {
+		s.node.Log.Group(historyBit).Reset(raftlog.State{Term: ranges.Term(h.recovery)}, 0, 0)
+	}
+}
+
+// beginHistories makes each log pending. stateOf returns the data that the store has of a range, or nil.
+//
+// A replica that lags may have missed a split. If no tail would keep what it has yet to apply, all its log is copied.
+func (s *Store) beginHistories(stateOf func(ranges.RangeID) *statemachine.State) {
+	h := &s.histories
+	h.pending, h.queue, h.awaited = map[ranges.RangeID]*pendingLog{}, nil, nil
+	for g := range s.node.Log.Groups() {
+		id, copied := RangeOfLog(g)
+		if copied || id == ranges.SystemRange || s.isAside(id) || !hasEntries(g) {
+			continue
+		}
+		p, state := &pendingLog{Group: g, end: g.Last()}, stateOf(id)
+		p.copying = state == nil || !extends(g, state) || hasEntries(s.tail(id)) || g.BytesAfter(state.Applied) > maxTailBytes/2
+		h.pending[id], h.queue = p, append(h.queue, p)
+	}
+}
+
+// endHistories empties them, the last first, so that a crash leaves no gap in their numbers.
+func (s *Store) endHistories() {
+	for _, g := range slices.Backward(s.histories.all) {
+		g.Reset(raftlog.State{}, 0, 0)
+	}
+	s.histories.all = nil
+	s.noteAllCopied()
+}
+
+// awaitsHistory reports whether a range's log must be left as it is for now.
+func (s *Store) awaitsHistory(id ranges.RangeID) bool {
+	h := &s.histories
+	if h.awaited == nil {
+		h.awaited = h.pending[id]
+	}
+	return h.pending[id] != nil
+}
+
+// finishHistory is for a log whose reset cannot wait. It reads the disk on the loop.
+func (s *Store) finishHistory(id ranges.RangeID) {
+	for p := s.histories.pending[id]; p != nil; {
+		lo, hi := s.nextPiece(p)
+		if lo == hi {
+			return
+		}
+		entries, err := p.Entries(lo, hi, historyPieceBytes)
+		if err != nil && !errors.Is(err, raftlog.ErrLostEntry) {
+			p.end = p.done // The disk does not read.
+		}
+		s.takePiece(p, entries)
+	}
+}
+
+// tickHistories reads one piece of a pending log.
+func (s *Store) tickHistories(now clock.Time) clock.Time {
+	h := &s.histories
+	switch {
+	case h.pending == nil || h.reading:
+		return clock.Never
+	case now < h.readAt:
+		return h.readAt
+	}
+	p := s.nextPending()
+	if len(h.pending) == 0 {
+		s.noteAllCopied()
+		return clock.Never
+	}
+	if p == nil {
+		h.readAt = now.Add(historyRetry)
+		return h.readAt
+	}
+	lo, hi := s.nextPiece(p)
+	if lo == hi {
+		return now
+	}
+	if p.copying && !s.mayCopy() {
+		return now // Its search has just ended.
+	}
+	fetch := p.Fetch(lo, hi, historyPieceBytes)
+	if fetch == nil {
+		entries, _ := p.Entries(lo, hi, historyPieceBytes) // They are in memory.
+		s.takePiece(p, entries)
+		return now
+	}
+	h.reading = true
+	s.env.Run(Read, func() error { fetch.Do(); return nil }, func() {
+		h.reading = false
+		if entries, err := p.FinishFetch(fetch); err != nil {
+			h.readAt = s.clock().Add(historyRetry)
+		} else if h.pending[p.ID()] == p {
+			s.takePiece(p, entries)
+		}
+	})
+	return clock.Never
+}
+
+// mayCopy is false while the log is behind, or has no room to spare. The logs that are to be copied then stay as they are.
+func (s *Store) mayCopy() bool {
+	return !s.node.Settings.LowReserve && s.node.Log.Unsynced() < 4*historyPieceBytes
+}
+
+// nextPending returns a log with which the store can go on, or nil.
+func (s *Store) nextPending() *pendingLog {
+	h, mayCopy := &s.histories, s.mayCopy()
+	ready := func(p *pendingLog) bool { return p != nil && h.pending[p.ID()] == p && (mayCopy || !p.copying) }
+	if ready(h.awaited) {
+		return h.awaited
+	}
+	h.awaited = nil
+	for len(h.queue) > 0 && h.pending[h.queue[0].ID()] == nil {
+		h.queue = h.queue[1:]
+	}
+	if i := slices.IndexFunc(h.queue, ready); i >= 0 {
+		return h.queue[i]
+	}
+	return nil
+}
+
+// nextPiece returns the entries [lo, hi) to read next. If there are none, p is no longer pending.
+func (s *Store) nextPiece(p *pendingLog) (lo, hi ranges.Index) {
+	for {
+		p.done, p.end = max(p.done, p.Truncated()), min(p.end, p.Last())
+		if into := s.historyAt(p); into != nil && into.Last() > p.done {
+			p.done = into.Last() // An earlier run has copied these.
+			continue
+		}
+		lo, hi = p.done+1, min(p.end, p.done+historyPieceEntries)+1
+		lost := p.AllLost()
+		i, isLost := slices.BinarySearch(lost, lo)
+		switch {
+		case lo >= hi && p.copying:
+			delete(s.histories.pending, p.ID())
+			return lo, lo
+		case lo >= hi:
+			p.copying, p.done, p.end = true, 0, p.split
+		case isLost:
+			p.done, p.split = lo, lo // It may be one, which another node can read.
+		case i < len(lost):
+			return lo, min(hi, lost[i])
+		default:
+			return lo, hi
+		}
+	}
+}
+
+// takePiece takes some of the entries that nextPiece has named.
+func (s *Store) takePiece(p *pendingLog, entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	h := &s.histories
+	if !p.copying {
+		for _, e := range entries {
+			if _, splits := commandOf(e).(statemachine.Split); splits {
+				p.split = ranges.Index(e.GetIndex())
+			}
+		}
+	} else if into := s.historyAt(p); into != nil {
+		into.Append(into.State(), entries)
+		into.Evict(into.Last())
+	} else {
+		h.all = append(h.all, s.copyEntries(historyBit|ranges.RangeID(len(h.all)+1), p.Group, entries))
+	}
+	p.done += ranges.Index(len(entries))
+}
+
+// historyAt returns the longest history that reaches p.done, and agrees with p from there on. It may be nil.
+func (s *Store) historyAt(p *pendingLog) (longest *raftlog.Group) {
+	for _, g := range s.histories.all {
+		if id, _ := RangeOfLog(g); id != p.ID() || p.done < g.Truncated() || p.done > g.Last() {
+			continue
+		}
+		own, _ := g.Term(g.Last())
+		if term, ok := p.Term(g.Last()); ok && term == own && (longest == nil || g.Last() > longest.Last()) {
+			longest = g
+		}
+	}
+	return longest
+}
