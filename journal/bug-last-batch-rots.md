@@ -19,6 +19,6 @@ in the first and not in the second. Syncing the mark beside the frame, and not a
 | 64 | 15,838 and 16,311 | 11,971 and 12,684 |
 | 4,096 | 65,751 and 74,117 | 67,960 and 55,286 |
 
-A disk also counts as stalled, and a node as slow, at half the time for one sync that it took before. No format changes.
+A node also counts as slow at half the time for one sync that it took before, and [for a moment as stalled](bug-slow-disk-counts-as-stalled.md). An election on slow disks takes twice as long. No format changes.
 
 **Test.** `TestARottenLastEntryIsKeptThroughAPowerCut`, and `TestForgetfulVoterWhoseLastBatchRots` on a real file system. The simulator no longer spares the last frame when it damages a log.

@@ -266,3 +266,37 @@ func TestAnAnswerIsOwedUntilTheLastProbeHasOne(t *testing.T) {
 		}
 	}
 }
+
+// A slow disk is part of what a commit takes without any queue, unless the load may be what makes it slow.
+func TestASlowDiskIsNoQueue(t *testing.T) {
+	const sync = 400 * time.Millisecond
+	for _, c := range []struct {
+		name                    string
+		own, peer, queue, takes time.Duration
+		bytes                   int64
+		counts                  bool
+	}{
+		{"the peer's disk", 0, sync, 0, sync, 1000, true},
+		{"its own disk", sync, 0, 0, sync, 1000, true},
+		{"a disk that commits do without", 0, sync, 0, time.Millisecond, 1000, false},
+		{"large batches", sync, sync, 0, sync, 8 << 20, false},
+		{"a busy loop", sync, sync, 60 * time.Millisecond, sync, 1000, false},
+	} {
+		var peer Delays
+		commits, now := Commits{Sync: c.own, SyncedBytes: c.bytes}, clock.Time(time.Hour)
+		for range 3 {
+			since := now
+			for _, queue := range []time.Duration{0, c.queue} {
+				sent := now + 1
+				peer.Probed(sent)
+				now = sent.Add(time.Millisecond + queue)
+				peer.Answered(now, sent, c.peer)
+			}
+			commits.Note(c.takes)
+			Compare(since, now, []Subject{{Delays: &peer, Weight: 1, HeardAt: now}}, &commits)
+		}
+		if d := commits.Distance(); c.counts != (d >= 2*sync) {
+			t.Errorf("%s: the distance is %v", c.name, d)
+		}
+	}
+}

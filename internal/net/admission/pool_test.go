@@ -39,3 +39,30 @@ func TestLongRoundsShrinkThePool(t *testing.T) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
+
+// A hundred connections each have a call of 1 MiB in flight, which is fifty times their share.
+func TestSmallCallsGetAShareLikeLargeOnes(t *testing.T) {
+	var p Pool
+	members, large := make([]Member, 101), CostOf(true, 1<<20)
+	for range 3 * reviewsPerCensus {
+		p.Review(1, 1)
+		for i := range members {
+			p.Heard(&members[i])
+			if i > 0 {
+				p.Sent(&members[i], large)
+			}
+		}
+	}
+	if share := p.Heard(&members[0]).Share; share < large/3 || share > large/2+p.BareShare() {
+		t.Errorf("beside calls that cost %d, the share is %d", large, share)
+	}
+	for range 2 * reviewsPerCensus {
+		p.Review(1, 1)
+		for i := range members {
+			p.Heard(&members[i])
+		}
+	}
+	if share := p.Grant().Share; share != leastPool/101 {
+		t.Errorf("once they have ended, the share is %d", share)
+	}
+}
