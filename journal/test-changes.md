@@ -731,6 +731,10 @@ The kept bug `empty-node-awaited` names a new script, `empty_node_delays_no_verd
 | The kept bug `candidate-gives-up-early` | It takes out the new rule, and names `late_voter_ends_an_election` | The line that it changed no longer decides when a term ends |
 | The kept bug `deaf-node-is-pardoned` | Retired | A node that hears nothing now asks for no support, so a pardon gives it none. The script stays, and so does the rule, for peers of 0.1.0 |
 
+An independent check found the first three as strict as before. The fourth left that rule without a test, so `TestNoPardonHoldsForANodeThatHearsNothing` now fails without it.
+It found two more changes stricter than what they replace. The simulator gives 10 s to a range that needs a disk slower than 250 ms, and used to excuse every slow disk. `chaos` slows disks by up to 450 ms in place of 200,
+and still allows 5 s, so a long run of it may meet [the bug](bug-late-voter-needs-over-five-seconds.md) for which the simulator has that allowance.
+
 ## Two races in the outside check's test of evenness
 Both are in `tools/check`, and neither changes a limit, a fault, a workload or a seed.
 

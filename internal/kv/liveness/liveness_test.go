@@ -130,3 +130,28 @@ func TestNodesThatShareNothingFallSilent(t *testing.T) {
 		t.Fatalf("%d more heartbeats", after-before)
 	}
 }
+
+// A node of 0.1.0 asks for support even while it hears nothing. It could not tell its followers that it has stepped down.
+func TestNoPardonHoldsForANodeThatHearsNothing(t *testing.T) {
+	const deaf, sound = ranges.NodeID(2), ranges.NodeID(3)
+	now := clock.Time(1)
+	tracker := New(1, now, &end{})
+	tracker.Share(deaf, 1)
+	tracker.Share(sound, 1)
+	p := tracker.Peer(deaf)
+	for step := range uint64(6000) {
+		now = now.Add(time.Millisecond)
+		tracker.Receive(deaf, &wire.Heartbeat{Boot: 1, Sent: now, Healthy: true}, now)
+		tracker.Receive(sound, &wire.Heartbeat{Boot: 1, Sent: now, Healthy: true}, now)
+		tracker.Tick(now, wire.Heartbeat{Healthy: true}, func(ranges.NodeID, *wire.Heartbeat) {})
+		tracker.Probe(now, step, func(to ranges.NodeID, probe *wire.Probe) {
+			if to == sound {
+				tracker.Answered(to, probe, now)
+			}
+		})
+		tracker.Pardon(p, now)
+	}
+	if p.GivenEpoch() != 0 {
+		t.Error("a node that hears nothing is still supported")
+	}
+}

@@ -33,7 +33,7 @@ type follower struct {
 	absent  bool       // Its last answer was that it has no data.
 
 	snapshotAt ranges.Index // The position of the snapshot that is being sent to it, or zero.
-	outrun     bool         // Its last snapshot was too slow for the range's writes.
+	outrun     bool         // Its last snapshot was too slow for the range's writes, or for its majority.
 
 	health voterHealth
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"os/exec"
 	"runtime"
 	"slices"
@@ -42,6 +43,8 @@ func longOnFewCores(t *testing.T) {
 	t.Helper()
 	if runtime.GOMAXPROCS(0) < 8 {
 		long(t)
+	} else if os.Getenv("DROVER_TEST_LEFT_OUT") != "" { // .ci/run cannot tell: nproc does not see a container's quota.
+		t.Skip("a plain `go test` runs it on this machine")
 	}
 }
 
