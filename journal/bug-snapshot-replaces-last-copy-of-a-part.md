@@ -10,7 +10,7 @@ One that has lost its data then asks it for a snapshot. Only that one entry name
 
 The snapshot's span is no such proof: another leader may have split at the same key. Holding back the snapshot was tried, and kept unrelated ranges down for as long as a voter was away.
 
-**Cost.** A tail is at most 16 MiB, and the loop may read it from the disk. A range has one tail at a time on a node. Its log has the range's ID with the top bit set, and no replica, so 0.1.0 carries it along unread.
+**Cost.** A tail is at most 16 MiB, and the loop may read it from the disk. Its log has an ID with the top bit set, and no replica, so 0.1.0 carries it along unread.
 
 **Test.** The scripts `damaged_part_outlives_its_whole`, `removed_whole_keeps_its_part`, `tail_outlives_damage_to_its_whole` and `split_that_never_committed_stays_unborn`,
 and `TestAPartThatIsBornFromALeftoverEqualsTheOthers`.

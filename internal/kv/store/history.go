@@ -103,7 +103,7 @@ func (s *Store) beginHistories(stateOf func(ranges.RangeID) *statemachine.State)
 			continue
 		}
 		p, state := &pendingLog{Group: g, end: g.Last()}, stateOf(id)
-		p.copying = state == nil || !extends(g, state) || hasEntries(s.tail(id)) || g.BytesAfter(state.Applied) > maxTailBytes/2
+		p.copying = state == nil || !extends(g, state) || g.BytesAfter(state.Applied) > maxTailBytes/2
 		h.pending[id], h.queue = p, append(h.queue, p)
 	}
 }

@@ -91,7 +91,7 @@ func (s *Store) ReviewLeftovers(lookup func(key []byte) (route ranges.Route, hol
 	})
 	for _, l := range gone {
 		s.forgetUnborn(l)
-		s.dropTail(l.state.Desc.ID)
+		s.dropTails(l.state.Desc.ID)
 		s.discard(l.state.Home, l.state.Desc.Span)
 	}
 }

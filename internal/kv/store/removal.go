@@ -101,10 +101,10 @@ func (s *Store) retireRemoved() {
 		if s.replicas[r.Range()] != r {
 			return true // A snapshot for a later replica has replaced it.
 		}
-		if !r.Retirable() || s.awaitsHistory(r.Range()) {
+		proof := cmp.Or(s.cleanup.proofs[r.Range()], r.Desc())
+		if !r.Retirable() || s.awaitsFlush(r, proof) || s.awaitsHistory(r.Range()) {
 			return false
 		}
-		proof := cmp.Or(s.cleanup.proofs[r.Range()], r.Desc())
 		delete(s.cleanup.proofs, r.Range())
 		s.keepTailOf(r, proof, math.MaxUint64)
 		s.stop(r)

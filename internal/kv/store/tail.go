@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -23,7 +24,7 @@ import (
 // The store then applies them to the leftover, and the parts are born as on any node that lags.
 
 const (
-	// These make the ID of a tail's log from that of its range, and the ID of a history from its number. No range has them.
+	// These make the IDs of the logs of tails and of histories from their numbers. No range has them.
 	tailBit    ranges.RangeID = 1 << 63
 	historyBit ranges.RangeID = 1 << 62
 
@@ -33,14 +34,57 @@ const (
 
 // RangeOfLog returns the range whose entries a log holds, and whether it is a copy that belongs to no replica.
 func RangeOfLog(g *raftlog.Group) (id ranges.RangeID, copied bool) {
-	if g.ID()&historyBit != 0 {
+	if g.ID()&(tailBit|historyBit) != 0 {
 		return ranges.RangeID(g.State().Commit), true
 	}
-	id = g.ID() &^ tailBit
-	return id, id != g.ID()
+	return g.ID(), false
 }
 
-func (s *Store) tail(id ranges.RangeID) *raftlog.Group { return s.node.Log.Lookup(id | tailBit) }
+// tails are all of a store's. They are numbered from 0, and an empty one is used again.
+type tails struct {
+	byRange map[ranges.RangeID][]*raftlog.Group
+	empty   []ranges.RangeID
+	next    ranges.RangeID
+}
+
+func (s *Store) loadTails() {
+	t := &s.tails
+	t.byRange = map[ranges.RangeID][]*raftlog.Group{}
+	for g := range s.node.Log.Groups() {
+		if g.ID()&tailBit == 0 {
+			continue
+		}
+		t.next = max(t.next, g.ID()&^tailBit+1)
+		if id, _ := RangeOfLog(g); hasEntries(g) {
+			t.byRange[id] = append(t.byRange[id], g)
+		} else {
+			t.empty = append(t.empty, g.ID())
+		}
+	}
+}
+
+// unused returns the ID for a new tail.
+func (t *tails) unused() (id ranges.RangeID) {
+	if len(t.empty) > 0 {
+		id, t.empty = t.empty[0], t.empty[1:]
+		return id
+	}
+	t.next++
+	return (t.next - 1) | tailBit
+}
+
+// tailOf returns the most up-to-date tail that has entries to follow state, or nil.
+func (s *Store) tailOf(state *statemachine.State) (best *raftlog.Group) {
+	for _, tail := range s.tails.byRange[state.Desc.ID] {
+		if !extends(tail, state) || tail.Last() == state.Applied {
+			continue
+		}
+		if best == nil || cmp.Or(cmp.Compare(tail.State().Term, best.State().Term), cmp.Compare(tail.Last(), best.Last())) > 0 {
+			best = tail
+		}
+	}
+	return best
+}
 
 // hasEntries reports whether g, which may be nil, holds any.
 func hasEntries(g *raftlog.Group) bool { return g != nil && g.Last() > g.Truncated() }
@@ -69,8 +113,6 @@ func extends(g *raftlog.Group, state *statemachine.State) bool {
 
 // keepTail must precede the reset of the log of a state that later supersedes. The state's data is
 // durable through the entry durable, and entries beyond through are of no use to it.
-//
-// A range has one tail, which stays with the leftover that had it first.
 func (s *Store) keepTail(state *statemachine.State, later *ranges.Descriptor, durable, through ranges.Index) {
 	id := state.Desc.ID
 	g := s.node.Log.Lookup(id)
@@ -80,8 +122,11 @@ func (s *Store) keepTail(state *statemachine.State, later *ranges.Descriptor, du
 	if durable < state.Applied {
 		s.node.Engine.Flush()
 	}
-	if hasEntries(s.tail(id)) {
-		return
+	if tail := s.tailOf(state); tail != nil && tail.Truncated() <= durable {
+		own, _ := tail.Term(tail.Last())
+		if term, ok := g.Term(tail.Last()); ok && term == own {
+			return // It was kept before the last restart.
+		}
 	}
 	from, through := max(durable, g.Truncated()), min(through, g.Last())
 	if g.Lost() > from || g.BytesAfter(from)-g.BytesAfter(through) > maxTailBytes {
@@ -94,7 +139,18 @@ func (s *Store) keepTail(state *statemachine.State, later *ranges.Descriptor, du
 	if err != nil {
 		return // The log has noted the damage. The leftover is still a copy of all that it has applied.
 	}
-	s.copyEntries(id|tailBit, g, entries)
+	s.tails.byRange[id] = append(s.tails.byRange[id], s.copyEntries(s.tails.unused(), g, entries))
+}
+
+// awaitsFlush reports whether later must not supersede r yet: a crash would undo entries that its tail could not keep.
+func (s *Store) awaitsFlush(r *replica.Replica, later *ranges.Descriptor) bool {
+	g := s.node.Log.Lookup(r.Range())
+	durable, unflushed := r.TruncateThrough(true)
+	if later.Span == r.Desc().Span || !unflushed || (g.Lost() <= durable && g.BytesAfter(durable) <= maxTailBytes/2) {
+		return false
+	}
+	s.node.Engine.Flush()
+	return true
 }
 
 // keepTailOf is keepTail for a running replica.
@@ -103,18 +159,23 @@ func (s *Store) keepTailOf(r *replica.Replica, later *ranges.Descriptor, through
 	s.keepTail(r.State(), later, durable, through)
 }
 
-// dropTail empties a range's tail, unless it extends a leftover. If damage has taken the range's later data, that leftover
+// dropTails empties those of a range's tails that extend no leftover. If damage has taken the range's later data, such a leftover
 // is the stale data of a waiting replica for a while.
-func (s *Store) dropTail(id ranges.RangeID) {
-	tail := s.tail(id)
-	if !hasEntries(tail) {
-		return
-	}
-	if held, _ := s.Holding(id); held != nil && s.replicas[id] == nil && extends(tail, held) {
-		return
-	}
-	if !slices.ContainsFunc(s.leftovers.all, func(l *leftover) bool { return l.state.Desc.ID == id && extends(tail, l.state) }) {
+func (s *Store) dropTails(id ranges.RangeID) {
+	t := &s.tails
+	t.byRange[id] = slices.DeleteFunc(t.byRange[id], func(tail *raftlog.Group) bool {
+		if held, _ := s.Holding(id); held != nil && s.replicas[id] == nil && extends(tail, held) {
+			return false
+		}
+		if slices.ContainsFunc(s.leftovers.all, func(l *leftover) bool { return l.state.Desc.ID == id && extends(tail, l.state) }) {
+			return false
+		}
 		tail.Reset(raftlog.State{}, 0, 0)
+		t.empty = append(t.empty, tail.ID())
+		return true
+	})
+	if len(t.byRange[id]) == 0 {
+		delete(t.byRange, id)
 	}
 }
 
@@ -126,8 +187,8 @@ type unbornPart struct {
 
 // readTail returns the entries that follow l, or none if they cannot be read.
 func (s *Store) readTail(l *leftover) []*raftpb.Entry {
-	tail := s.tail(l.state.Desc.ID)
-	if !extends(tail, l.state) || tail.Last() == l.state.Applied {
+	tail := s.tailOf(l.state)
+	if tail == nil {
 		return nil
 	}
 	entries, _ := tail.Entries(l.state.Applied+1, tail.Last()+1, 2*maxTailBytes)

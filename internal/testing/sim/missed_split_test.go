@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
 )
 
@@ -169,5 +170,31 @@ func TestADeadRangeVouchesForNoLeftover(t *testing.T) {
 	s.run("wait 2s")
 	if len(p.store.Leftovers()) == 0 {
 		t.Error("the node has given up its data")
+	}
+}
+
+// A voter has applied more than a tail may hold, and flushed none of it, when it hears that it has been removed from
+// the left part of a split. Its power fails before the flush has ended, and the right part's other voters are lost.
+func TestALeftoverIsDurableBeforeItsLongLogGoes(t *testing.T) {
+	p := plainProfile(5)
+	p.log.SegmentBytes, p.log.RetentionBytes, p.log.LimitBytes = 1<<20, 32<<20, 64<<20
+	p.flushEvery, p.flush = 0, 500*ms
+	s := newScript(t, p)
+	s.startControlPlane(time.Hour, true)
+	for range 80 {
+		request(wire.Put)(s, parseArgs([]string{"put", "b", strings.Repeat("v", 256<<10), "quietly"}))
+	}
+	s.run(`put z unflushed
+		wait 100ms
+		crash n2
+		split m
+		wait 2s
+		move r2 from=n2 to=n4
+		wait 20s
+		move r2 from=n3 to=n5
+		wait 20s`)
+	s.recoverWithout(func() { s.run("start n2\nlearn r2 n2\nwait 400ms\ncrash n2\nstart n2\nwait 2s") }, 1, 3)
+	if got, want := s.run("get z"), "get z: ok unflushed\n"; got != want {
+		t.Errorf("after the recovery:\n%swant:\n%s", got, want)
 	}
 }
