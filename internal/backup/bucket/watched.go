@@ -10,7 +10,8 @@ import (
 
 const (
 	// stallTime is how long the storage may make no progress. Time spent on the caller's side does not count.
-	stallTime = 20 * time.Second
+	// A gateway or a mount may take in a whole part, and then be silent until it has passed that on.
+	stallTime = time.Minute
 
 	// mostCalls bounds the calls to storage in this process. One that is stuck in a mount keeps a thread.
 	mostCalls = 256
@@ -19,7 +20,8 @@ const (
 )
 
 var (
-	errStalled = fmt.Errorf("%w: it has made no progress for %v", ErrTemporary, stallTime)
+	// ErrStalled is the ErrTemporary of storage that hangs.
+	ErrStalled = fmt.Errorf("%w: it has made no progress for %v", ErrTemporary, stallTime)
 	calls      = make(chan struct{}, mostCalls)
 )
 
@@ -38,7 +40,7 @@ type watchdogKey struct{}
 func newWatchdog(ctx context.Context) *watchdog {
 	w := new(watchdog)
 	w.ctx, w.end = context.WithCancelCause(context.WithValue(ctx, watchdogKey{}, w))
-	w.timer = time.AfterFunc(stallTime, func() { w.end(errStalled) })
+	w.timer = time.AfterFunc(stallTime, func() { w.end(ErrStalled) })
 	return w
 }
 

@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/drover-kv/drover/internal/backup/archive"
+	"github.com/drover-kv/drover/internal/backup/bucket"
 	"github.com/drover-kv/drover/internal/backup/worker"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
@@ -20,7 +22,8 @@ const (
 	restTime = time.Second
 
 	// A job fails when one task has failed at least giveUpFailures times in a row, over
-	// at least giveUpTime. That outlasts an election and a restart.
+	// at least giveUpTime. That outlasts an election and a restart. Storage that hangs takes as long
+	// over each failure, so two of those are enough if no task has advanced between them.
 	giveUpFailures = 4
 	giveUpTime     = time.Minute
 
@@ -51,11 +54,12 @@ type dispatcher[T any] struct {
 	do       batchFunc[T]
 	maxBatch int
 
-	queues  map[ranges.NodeID][]task[T] // Stacks, so a task that is retried is tried again soon.
-	delayed []task[T]                   // These join the queues at the next tick.
-	running map[ranges.NodeID]int       // Calls.
-	resting map[ranges.NodeID]time.Time // Until when a node that has failed is left alone.
-	left    int                         // Tasks that are not done.
+	queues   map[ranges.NodeID][]task[T] // Stacks, so a task that is retried is tried again soon.
+	delayed  []task[T]                   // These join the queues at the next tick.
+	running  map[ranges.NodeID]int       // Calls.
+	resting  map[ranges.NodeID]time.Time // Until when a node that has failed is left alone.
+	left     int                         // Tasks that are not done.
+	advanced time.Time                   // When a call last got anything done.
 
 	calls    sync.WaitGroup
 	outcomes chan outcome[T]
@@ -172,6 +176,9 @@ func (d *dispatcher[T]) conclude(o outcome[T]) error {
 		}
 	}
 	d.left += len(o.remaining) - len(o.batch)
+	if len(o.remaining) < len(o.batch) || slices.ContainsFunc(o.remaining, func(t task[T]) bool { return t.failure == nil }) {
+		d.advanced = time.Now()
+	}
 	var ready []task[T]
 	for _, t := range o.remaining {
 		if t.failure == nil {
@@ -190,10 +197,12 @@ func (d *dispatcher[T]) retry(t task[T]) error {
 		t.failingSince = time.Now()
 	}
 	t.failures++
+	// A node's failure arrives as text.
+	hung := strings.Contains(t.failure.Error(), bucket.ErrStalled.Error()) && !d.advanced.After(t.failingSince)
+	if time.Since(t.failingSince) > giveUpTime && (t.failures >= giveUpFailures || hung) {
+		return fmt.Errorf("gave up after a minute: %w; see `drover status`, and run this again", t.failure)
+	}
 	if t.failures >= giveUpFailures {
-		if time.Since(t.failingSince) > giveUpTime {
-			return fmt.Errorf("gave up after a minute: %w; see `drover status`, and run this again", t.failure)
-		}
 		d.job.update(func(p *Progress) { p.Trouble = t.failure })
 	}
 	t.failure = nil

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/drover-kv/drover/internal/backup/bucket"
 	"github.com/drover-kv/drover/internal/backup/worker"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
@@ -69,6 +70,26 @@ func TestOnlyTemporaryFailuresAreRetriedAndNotForEver(t *testing.T) {
 			_, err := onAnyNode(t.Context(), threeNodes(), func(context.Context, rpc.Peer) (int, error) { return 0, failure })
 			if took := time.Since(began); !errors.Is(err, failure) || took < wait || took > wait*11/10 {
 				t.Errorf("%s ended with %v after %v", code, err, took)
+			}
+		})
+	}
+}
+
+func TestStorageThatHangsIsTriedTwice(t *testing.T) {
+	for _, c := range []struct {
+		failure          error
+		advances, goesOn bool
+	}{{bucket.ErrStalled, false, false}, {bucket.ErrStalled, true, true}, {errors.New("connection refused"), false, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			d := &dispatcher[int]{job: threeNodes(), running: map[ranges.NodeID]int{}, resting: map[ranges.NodeID]time.Time{}, queues: map[ranges.NodeID][]task[int]{}}
+			failure := api.Errorf(api.Unavailable, "n1: %v", c.failure)
+			err := d.conclude(outcome[int]{node: 1, batch: []task[int]{{}}, err: failure})
+			time.Sleep(giveUpTime + retryGap)
+			if c.advances {
+				err = errors.Join(err, d.conclude(outcome[int]{node: 2, batch: []task[int]{{}}}))
+			}
+			if err := errors.Join(err, d.conclude(outcome[int]{node: 1, batch: d.delayed, err: failure})); (err == nil) != c.goesOn {
+				t.Errorf("%+v: %v", c, err)
 			}
 		})
 	}
