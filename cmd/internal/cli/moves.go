@@ -228,6 +228,7 @@ func successorDrained(s api.Status, emptied api.Node) (string, error) {
 	for _, n := range s.Nodes {
 		switch {
 		case n.Addr != emptied.Addr || n.ID <= emptied.ID || n.State == api.Removed:
+		case n.State == api.Dead && n.Replicas == 0: // Nothing but a drain of its own would ever remove it.
 		case n.State == api.Live:
 			return "", fmt.Errorf("%v is empty, but %s has joined again as %v, which takes replicas; drain that before you switch it off", emptied.ID, n.Addr, n.ID)
 		default:

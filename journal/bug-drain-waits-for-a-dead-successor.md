@@ -1,0 +1,9 @@
+# `drain --wait` never ends if a later store at that address is dead
+
+**How it showed.** By reading, and then in a test of the command. A store was emptied, and the one that had taken its address was dead and held nothing. The command went on waiting.
+
+**Cause.** It [waits for a later store to be removed](bug-drained-machine-fills-again.md), and a dead one is removed only if it is drained too.
+
+**Fix.** It does not wait for a dead store that holds nothing.
+
+**Test.** `TestADrainDoesNotVouchForAMachineThatHasJoinedAgain`.
