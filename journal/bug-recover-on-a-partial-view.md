@@ -11,7 +11,7 @@ It exited with 0, having replaced ranges that still worked. Every key had its ol
 - The command greets each address in `--addr` itself. If a store of the cluster answers it there, and does not answer the census, the recovery is refused before anything has changed.
 - A barred store that finds itself missing from the list retires, and keeps its files. It used to ask for an empty directory.
 
-A survivor that cannot reach the asked node, or no longer has its address, and that is not in `--addr` either, cannot be found: no message passes between them. The documents say to give them all.
+A survivor that cannot reach the asked node, or no longer has its address, and that is not in `--addr` either, [cannot be found](bug-recover-cannot-find-an-unknown-survivor.md): no message passes between them. The documents say to give them all.
 
 **Cost.** `recover` waits until its node has run for 5 s, unless that is the planner, and up to 2 s for addresses that are silent. The request has a new field.
 

@@ -5,7 +5,7 @@ Other bits made the node exit at every start, saying that it was too old, or tha
 
 **Cause.** The file was plain JSON, with no checksum.
 
-**Fix.** Its first field is a checksum of the rest. A file that fails it counts as missing, and the node is given another by its peers.
+**Fix.** Its first field is a checksum of the rest. A file that fails it counts as missing. The node reads [its copy](bug-retired-store-without-a-roster.md), or is given another by its peers.
 A node without the file used to make `recover` take every lower ID for forgotten, and so bar stores that were only down and had not been named. They must now answer or be named.
 
 **Cost.** A new field, which 0.1.0 ignores. A file that 0.1.0 has written is taken on trust, once: the node rewrites it as it starts.

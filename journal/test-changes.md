@@ -778,3 +778,12 @@ These have yet to be checked by someone else.
 - `TestAnOverloadOfLargeValuesCostsOnlyTime` is unchanged, and passes on four cores. It compares speeds, so it runs only if selected. `.ci/run` has the same load as `TestAnOverloadOfLargeValuesCausesNoCollapse`, which also allows no unknown write, but asks for a tenth of the best rate and not half.
 - `TestLargeValuesStayWithinMemory` runs at 128 MiB in place of 256. That is stricter: it had passed at 256 before [the fix](bug-large-values-collapse.md).
 - `FuzzMessage` no longer encodes [what a node never does](bug-fuzz-message-fuzzes-nothing.md).
+
+## Backups, the member list and drains
+An independent check found that these fixes loosen no existing test. `TestALateManifestLeavesASoundBackupWhereNothingStopsIt` became stricter: it now also restores, and compares.
+Each of their tests on real processes fails without them, except `TestABackupNeedsNoConditionalWrites`, which guards what worked before.
+
+A test that timed [`split` after the planner's death](bug-split-waits-for-the-planner.md) on real processes was rightly not kept. It allowed 3.5 s, where an election may take 5 s.
+It passed 8 runs of 8, and `TestASplitWaitsForItsNodeButNotForThePlanner` checks the cause without a clock.
+
+With [a second copy of the member list](bug-retired-store-without-a-roster.md), the tests that flip a bit in `roster.json` no longer leave a node without a list. `TestANodeWithoutAnyRosterIsGivenOne` does.

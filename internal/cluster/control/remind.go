@@ -28,11 +28,25 @@ func (a *Agent) remindLoop(ctx context.Context) {
 	every(ctx, remindInterval, func() {
 		var calls sync.WaitGroup
 		for _, addr := range a.mayBeBehind() {
-			calls.Go(func() { a.remind(ctx, addr) })
+			calls.Go(func() { a.remind(ctx, addr, a.MemberList()) })
 		}
 		a.confirmAddresses(ctx)
 		calls.Wait()
 	})
+}
+
+// remindWhileJoining is remindLoop for a node that has retired its store, and finds no planner to admit it.
+// Its kept files may be newer than any running store, so a recovery must hear of it.
+func (a *Agent) remindWhileJoining(ctx context.Context) {
+	for clock.Sleep(ctx, remindInterval) {
+		if r := a.joining.memberList(); r != nil {
+			var calls sync.WaitGroup
+			for _, addr := range a.joinAddresses() {
+				calls.Go(func() { a.remind(ctx, addr, r) })
+			}
+			calls.Wait()
+		}
+	}
 }
 
 // mayBeBehind returns the addresses to try in one round. The planner knows who is silent. While there is
@@ -58,8 +72,7 @@ func (a *Agent) mayBeBehind() (addrs []string) {
 }
 
 // remind calls by address, since the node there may have retired its store, and have no ID.
-func (a *Agent) remind(ctx context.Context, addr string) {
-	r := a.MemberList()
+func (a *Agent) remind(ctx context.Context, addr string, r *membership.List) {
 	if h, err := a.helloAt(ctx, addr); err == nil && h.Cluster == r.Cluster && h.MemberList < r.Version {
 		_, _ = rpc.Call(ctx, a.rpc, rpc.Peer{Addr: addr}, callAnnounce, a.members.encoded.Of(r), joinTimeout) // The next round tries again.
 	}

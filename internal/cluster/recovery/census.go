@@ -28,6 +28,8 @@ func takeCensus(ctx context.Context, env Env, self string, req api.RecoverReques
 	first, err := methodCensus.call(ctx, env, self, true)
 	if err != nil {
 		return nil, err
+	} else if first.Members == nil && first.Retired != 0 {
+		return nil, errNoList(self)
 	} else if first.Members == nil {
 		return nil, api.Errorf(api.NotBootstrapped, "this node belongs to no cluster yet: give --addr the address of one that has survived")
 	}
@@ -100,12 +102,20 @@ func askNode(ctx context.Context, env Env, addr string, cluster wire.ClusterID) 
 	case api.CodeOf(err) == api.NotFound && hello.Cluster == cluster:
 		return nil, api.Errorf(api.Refused, "%s runs a version older than %v, which cannot take part: restart it with this one, "+
 			"or if it is to be given up, stop it for good", addr, membership.RecoveryVersion)
+	case err == nil && r.Members == nil && hello.Cluster == cluster:
+		return nil, errNoList(addr)
 	case api.CodeOf(err) == api.NotFound, err == nil && (r.Members == nil || r.Members.Cluster != cluster):
 		return nil, nil // It has never been in this cluster.
 	case err != nil:
 		return nil, api.Errorf(api.CodeOf(err), "%s: %v", addr, err)
 	}
 	return &r, nil
+}
+
+// errNoList is for a node that has retired its store and lost its member list. A peer may be about to send it one.
+func errNoList(addr string) error {
+	return api.Errorf(api.Unavailable, "%s has kept files that may be needed, but no list of the cluster's nodes: "+
+		"copy roster.json into its directory from another node's, and restart it", addr)
 }
 
 // add takes in a node's answer, which may have come from another of its addresses before.
@@ -148,6 +158,21 @@ func (c *census) checkGiven(given []api.GivenAddress, self string) error {
 		}
 	}
 	return nil
+}
+
+// checkUnknown fails if nobody answers at a given address that the member list lacks. Without a system
+// range the list may be old, and a node that has joined since may be there, with later writes.
+func (c *census) checkUnknown(ctx context.Context, env Env, given []api.GivenAddress) error {
+	return env.Each(len(given), func(i int) error {
+		addr := given[i].Addr
+		if given[i].Node != 0 || slices.ContainsFunc(c.Members.Members, func(m membership.Member) bool { return m.Addr == addr }) {
+			return nil
+		} else if _, err := env.Hello(ctx, addr); err == nil {
+			return nil
+		}
+		return api.Errorf(api.Refused, "there is no answer from %s, and the survivors know of no node there: it may have joined while they were away, "+
+			"and have later writes. Start it with its directory, or if it is gone for good, leave it out of --addr", addr)
+	})
 }
 
 // interrupted reports whether the latest recovery has left no record.

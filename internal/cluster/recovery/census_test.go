@@ -17,18 +17,25 @@ type loneNode struct {
 	Env
 	t    *testing.T
 	info nodeInfo
+
+	listless string // The address of a node that it does reach, and that has retired its store and lost its list.
 }
 
 func (n loneNode) Hello(_ context.Context, addr string) (coordinator.Hello, error) {
-	if addr != n.info.Self.Addr {
+	if addr == n.listless {
+		return coordinator.Hello{Cluster: n.info.Members.Cluster, Token: 9}, nil
+	} else if addr != n.info.Self.Addr {
 		return coordinator.Hello{}, errors.New("no route")
 	}
 	return coordinator.Hello{Cluster: n.info.Members.Cluster, Node: n.info.Self.ID, Token: n.info.Self.Token}, nil
 }
 
-func (n loneNode) Call(_ context.Context, _ string, req Request, _ time.Duration) ([]byte, error) {
+func (n loneNode) Call(_ context.Context, addr string, req Request, _ time.Duration) ([]byte, error) {
 	switch req.Method {
 	case methodCensus.name:
+		if addr == n.listless {
+			return encode(nodeInfo{Self: membership.Member{Token: 9}, Retired: 2})
+		}
 		return encode(n.info)
 	case methodReach.name:
 		return encode([]coordinator.Hello{})
@@ -58,5 +65,16 @@ func TestARecoveryIsRefusedIfTheCommandReachesANodeThatItDoesNot(t *testing.T) {
 	other := api.RecoverRequest{Lost: []api.NodeName{{ID: 2}}, Given: []api.GivenAddress{{Addr: "c", Cluster: 9, Node: 4}}}
 	if _, err := takeCensus(t.Context(), env, "a", other); err != nil {
 		t.Errorf("with a node of another cluster: %v", err)
+	}
+}
+
+func TestARetiredStoreThatHasNoListIsNotPassedOver(t *testing.T) {
+	self := membership.Member{ID: 1, Token: 1, Contact: membership.Contact{Addr: "a"}}
+	list := membership.Alone(7, self).Next()
+	list.Register(2, membership.Contact{Addr: "b"})
+	env := loneNode{t: t, info: nodeInfo{Self: self, Members: list}, listless: "c"}
+	req := api.RecoverRequest{Lost: []api.NodeName{{ID: 2}}, Given: []api.GivenAddress{{Addr: "c"}}}
+	if _, err := takeCensus(t.Context(), env, "a", req); err == nil {
+		t.Error("the census has left out a node whose kept files may be the only copy")
 	}
 }

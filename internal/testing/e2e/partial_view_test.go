@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
@@ -111,4 +112,83 @@ func TestARetiredStoreRejoinsWithoutAJoinList(t *testing.T) {
 		return nil
 	})
 	c.sound()
+}
+
+// retire stops a node, and starts it again without its log.
+func retire(t *testing.T, n *localcluster.Node) {
+	t.Helper()
+	check(t, n.Stop(testContext(t)))
+	check(t, os.RemoveAll(filepath.Join(n.Dir, "store", "log")))
+	startWith(t, n)
+}
+
+// restartAway starts a node with no --join list, and returns once it runs its store.
+func (c cluster) restartAway(n *localcluster.Node) {
+	c.t.Helper()
+	startWith(c.t, n)
+	eventually(c.t, func() error {
+		_, err := c.Run(testContext(c.t), "set", "--addr", n.Listen)
+		return err
+	})
+}
+
+// The newer nodes have only their kept files. They run no store, and so take no part in gossip.
+func TestRecoverFindsNewerNodesThatHaveRetiredTheirStores(t *testing.T) {
+	long(t)
+	c, away, lost, added := grownWhileAway(t)
+	named := lostFlag(lost[0].ID(), lost[1].ID())
+	for _, n := range lost {
+		n.Kill()
+	}
+	for _, n := range added {
+		retire(t, n)
+	}
+	c.restartAway(away)
+	eventually(t, func() error {
+		_, err := away.Run(testContext(t), "recover", named, "--yes")
+		return err
+	})
+	c.prints("new", "get", "k")
+}
+
+// The node that is asked has never heard of the newer ones, which are down. The operator's --addr has them.
+func TestRecoverIsRefusedWhileAGivenAddressIsSilentAndUnknown(t *testing.T) {
+	long(t)
+	c, away, lost, added := grownWhileAway(t)
+	named := lostFlag(lost[0].ID(), lost[1].ID())
+	c.Kill()
+	c.restartAway(away)
+	c.refuses("leave it out of --addr", "recover", named, "--yes")
+
+	c.startNodes(added...)
+	eventually(t, func() error {
+		_, err := c.Run(testContext(t), "recover", named, "--yes")
+		return err
+	})
+	c.prints("new", "get", "k")
+}
+
+// The node that is asked has come back at another address. Neither it nor the command knows of the newer ones.
+func TestRecoverFindsASurvivorOfWhichNobodyTellsIt(t *testing.T) {
+	long(t)
+	if knownbug.Expect(t, "recover-cannot-find-an-unknown-survivor", "a running node had a later value") {
+		return
+	}
+	c, away, lost, _ := grownWhileAway(t)
+	named := lostFlag(lost[0].ID(), lost[1].ID())
+	for _, n := range lost {
+		n.Kill()
+	}
+	moved := &localcluster.Node{Binary: away.Binary, Dir: away.Dir, Listen: away.HTTP}
+	c.restartAway(moved)
+	var out string
+	eventually(t, func() (err error) {
+		if _, err = c.Run(testContext(t), "recover", "--addr", moved.Listen, named, "--yes"); err == nil {
+			out, err = c.Run(testContext(t), "get", "--addr", moved.Listen, "k")
+		}
+		return err
+	})
+	if out != "new\n" {
+		t.Errorf("the key is %q, although a running node had a later value", out)
+	}
 }

@@ -77,3 +77,22 @@ func TestABadBitInOneRosterDoesNotSpread(t *testing.T) {
 		}
 	}
 }
+
+// A node that has lost both copies of its list is given another, also when all nodes start at once.
+func TestANodeWithoutAnyRosterIsGivenOne(t *testing.T) {
+	long(t)
+	c := start(t, localcluster.Options{})
+	c.run("put", "k", "v")
+	c.Kill()
+	n := c.Node(2)
+	for _, name := range []string{"roster.json", "roster-copy.json"} {
+		check(t, os.WriteFile(filepath.Join(n.Dir, name), []byte("{"), 0o600))
+	}
+	c.startNodes(c.Nodes()...)
+	c.wait()
+	eventually(t, func() error {
+		_, err := membership.Load(n.Dir)
+		return err
+	})
+	c.prints("v", "get", "k")
+}

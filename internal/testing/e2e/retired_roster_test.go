@@ -1,0 +1,66 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/drover-kv/drover/internal/testing/knownbug"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
+)
+
+// recoverOnlyNode spoils the files of a cluster's only node, and returns what `drover recover` then says.
+func recoverOnlyNode(t *testing.T, spoil func(*localcluster.Node)) (cluster, error) {
+	c := start(t, localcluster.Options{Nodes: 1})
+	n := c.Node(0)
+	c.run("put", "k", "v")
+	id := n.ID()
+	check(t, n.Stop(testContext(t)))
+	spoil(n)
+	check(t, n.Start())
+	eventually(t, func() error {
+		if _, err := c.Run(testContext(t), "init"); err == nil {
+			t.Fatal("init has made a second cluster")
+		}
+		_, err := os.Stat(filepath.Join(n.Dir, "set-aside-1"))
+		return err
+	})
+	_, err := c.Run(testContext(t), "recover", lostFlag(id), "--yes")
+	return c, err
+}
+
+func TestARetiredStoreIsRecoveredDespiteItsRoster(t *testing.T) {
+	long(t)
+	for name, spoil := range map[string]func(*testing.T, *localcluster.Node){
+		"no log, and a bad bit": func(t *testing.T, n *localcluster.Node) {
+			check(t, os.RemoveAll(filepath.Join(n.Dir, "store", "log")))
+			flipInRoster(t, n, `"version":`, 1)
+		},
+		"no identity, and no roster": func(t *testing.T, n *localcluster.Node) {
+			check(t, os.Remove(filepath.Join(n.Dir, "identity.json")))
+			check(t, os.Remove(filepath.Join(n.Dir, "roster.json")))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, err := recoverOnlyNode(t, func(n *localcluster.Node) { spoil(t, n) })
+			check(t, err)
+			c.prints("v", "get", "k")
+		})
+	}
+}
+
+func TestARetiredStoreIsRecoveredWithoutAnyRoster(t *testing.T) {
+	long(t)
+	if knownbug.Expect(t, "retired-store-without-any-roster", "the kept files cannot be recovered") {
+		return
+	}
+	c, err := recoverOnlyNode(t, func(n *localcluster.Node) {
+		for _, name := range []string{filepath.Join("store", "log"), "roster.json", "roster-copy.json"} {
+			check(t, os.RemoveAll(filepath.Join(n.Dir, name)))
+		}
+	})
+	if err != nil {
+		t.Fatalf("the kept files cannot be recovered: %v", err)
+	}
+	c.prints("v", "get", "k")
+}

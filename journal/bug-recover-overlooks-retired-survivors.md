@@ -1,0 +1,9 @@
+# `recover` overlooks newer nodes that have retired their stores, and brings back old data
+
+**How it showed.** One node was down while two others joined and a key was written again. The rest were lost, and the two new nodes lost their logs, but not their data. `recover`, asked through the node that had been away, exited with 0. The key had its old value.
+
+**Cause.** Only a node that ran a store [sent its member list](bug-returning-node-finds-nobody.md) to those that were behind.
+
+**Fix.** One that waits to join again does so too, once a second.
+
+**Test.** `TestRecoverFindsNewerNodesThatHaveRetiredTheirStores`.
