@@ -26,6 +26,9 @@ func (s *Schedule) Stand(v View) {
 	}
 }
 
+// Asked notes that the candidate's term is durable, and so that its requests have left. Its time counts from here.
+func (s *Schedule) Asked(v View) { s.candidacy.until = v.Now.Add(patience << s.candidacy.doublings) }
+
 // Refused notes that a voter will not vote for this candidate in its term.
 func (s *Schedule) Refused(voter ranges.ReplicaID) {
 	if c := &s.candidacy; !slices.Contains(c.refusers, voter) {
