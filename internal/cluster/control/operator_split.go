@@ -206,7 +206,7 @@ func (s *splitter) round(ctx context.Context, keys []string) {
 
 // send reports whether the leader answered.
 func (s *splitter) send(ctx context.Context, leader ranges.NodeID, splits []rangeSplit) bool {
-	result, err := rpc.Call(ctx, s.agent.rpc, s.agent.peer(leader), callSplit, splits, splitCallTimeout)
+	result, err := rpc.CallOnce(ctx, s.agent.rpc, s.agent.peer(leader), callSplit, splits, splitCallTimeout)
 	for _, route := range result.routes {
 		s.agent.rangeMap.Merge(route)
 	}

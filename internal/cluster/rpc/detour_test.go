@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,11 +17,17 @@ import (
 
 const callWho Method[None, ranges.NodeID] = "who"
 
+const callCount Method[None, int32] = "count"
+
 // A mesh is four nodes whose links can be broken.
 type mesh struct {
-	nodes  [5]*Node // By ID.
-	peers  [5]Peer
-	broken sync.Map // A pair of IDs, to whether a dial hangs or is refused.
+	nodes   [5]*Node // By ID.
+	peers   [5]Peer
+	broken  sync.Map     // A pair of IDs, to whether a dial hangs or is refused.
+	counted atomic.Int32 // How many calls of callCount have been served.
+
+	// intercept, if set, is asked about each call that reaches n4. It returns whether the caller gets no answer.
+	intercept atomic.Pointer[func(*http.Request) (unanswered bool)]
 }
 
 func newMesh(t *testing.T) *mesh {
@@ -37,11 +46,17 @@ func newMesh(t *testing.T) *mesh {
 		})
 		n.Identify(7, id)
 		Handle(n, callWho, func(context.Context, None) (ranges.NodeID, error) { return id, nil })
+		Handle(n, callCount, func(context.Context, None) (int32, error) { return m.counted.Add(1), nil })
 		n.UseDetours(Detours{
 			Probe: string(callWho), Peer: func(id ranges.NodeID) Peer { return m.peers[id] },
 			Via: func() []ranges.NodeID { return []ranges.NodeID{2, 3, 4} },
 		})
-		server := httptest.NewServer(n)
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if intercept := m.intercept.Load(); id == 4 && intercept != nil && (*intercept)(r) {
+				panic(http.ErrAbortHandler)
+			}
+			n.ServeHTTP(w, r)
+		}))
 		t.Cleanup(server.Close)
 		m.nodes[id], m.peers[id] = n, Peer{id, server.Listener.Addr().String()}
 	}
@@ -85,14 +100,70 @@ func TestACallGoesRoundBrokenLinks(t *testing.T) {
 
 func TestACallIsPassedOnOnlyToItsAddressee(t *testing.T) {
 	m := newMesh(t)
-	if who, err := m.nodes[1].post(t.Context(), m.peers[4], 2, string(callWho), []byte("{}")); err != nil {
+	if who, err := m.nodes[1].post(t.Context(), m.peers[4], 2, try{name: string(callWho), body: []byte("{}")}); err != nil {
 		t.Fatalf("got %s, %v", who, err)
 	}
-	if who, err := m.nodes[1].post(t.Context(), Peer{4, m.peers[3].Addr}, 2, string(callWho), []byte("{}")); err == nil {
+	if who, err := m.nodes[1].post(t.Context(), Peer{4, m.peers[3].Addr}, 2, try{name: string(callWho), body: []byte("{}")}); err == nil {
 		t.Errorf("%s answered a call to a wrong address", who)
 	}
 	m.nodes[1].Identify(8, 1)
-	if who, err := m.nodes[1].post(t.Context(), m.peers[4], 2, string(callWho), []byte("{}")); err == nil {
+	if who, err := m.nodes[1].post(t.Context(), m.peers[4], 2, try{name: string(callWho), body: []byte("{}")}); err == nil {
 		t.Errorf("%s answered a call from another cluster", who)
+	}
+}
+
+// breakAtFirstCount breaks the link from n1 to n4 just as a call of callCount has crossed it. The
+// result yields that call, which n4 has served if served is set.
+func (m *mesh) breakAtFirstCount(served bool) <-chan *http.Request {
+	caught := make(chan *http.Request, 1)
+	m.intercept.Store(new(func(r *http.Request) bool {
+		if !strings.HasSuffix(r.URL.Path, string(callCount)) {
+			return false
+		}
+		m.intercept.Store(nil)
+		m.broken.Store([2]ranges.NodeID{1, 4}, false)
+		m.nodes[1].Close()
+		again := httptest.NewRequest(r.Method, r.URL.Path, strings.NewReader("{}"))
+		again.Header = r.Header.Clone()
+		if served {
+			m.nodes[4].ServeHTTP(httptest.NewRecorder(), again)
+		}
+		caught <- again
+		return true
+	}))
+	return caught
+}
+
+// Otherwise a command that has long returned, such as a drain, could undo the operator's next one.
+func TestATryThatWasHeldUpIsRefusedAfterItsRepeat(t *testing.T) {
+	for deadline := time.Now().Add(time.Minute); ; {
+		m := newMesh(t)
+		caught := m.breakAtFirstCount(false)
+		if _, err := Call(t.Context(), m.nodes[1], m.peers[4], callCount, None{}, time.Minute); err != nil {
+			if time.Now().After(deadline) {
+				t.Fatal(err)
+			}
+			continue // No detour was found in time, so the call was not repeated.
+		}
+		m.nodes[4].ServeHTTP(httptest.NewRecorder(), <-caught)
+		if served := m.counted.Load(); served != 1 {
+			t.Errorf("the call was served %d times", served)
+		}
+		return
+	}
+}
+
+func TestCallOnceTakesADetourButIsNeverRepeated(t *testing.T) {
+	m := newMesh(t)
+	m.breakAtFirstCount(true)
+	if count, err := CallOnce(t.Context(), m.nodes[1], m.peers[4], callCount, None{}, time.Minute); err == nil {
+		t.Fatalf("the answer was lost, and yet the call returned %d", count)
+	}
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(50 * time.Millisecond) {
+		if _, err := CallOnce(t.Context(), m.nodes[1], m.peers[4], callWho, None{}, time.Minute); err == nil {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatal(err)
+		}
 	}
 }

@@ -135,6 +135,15 @@ func (s secured) native(t *testing.T) {
 			t.Errorf("an admin's %s got %d", call, got)
 		}
 	}
+	// Nor does a node pass a client's call on as its own, not even one of those that an admin may make.
+	detour := func(r *http.Request) {
+		r.Header.Set("Drover-Pass-To", fmt.Sprintf("%d %s", uint32(s.Node(1).ID()), s.Node(1).Listen))
+	}
+	for _, call := range []string{"POST /control/v1/hello", "POST /control/v1/backup/ping", "POST /control/v1/backup/%2e%2e/hello"} {
+		if got := statusOf(t, control, "http://"+n.Listen, call, detour); got == http.StatusOK {
+			t.Errorf("an admin's %s was passed on", call)
+		}
+	}
 }
 
 func (s secured) commands(t *testing.T) {
