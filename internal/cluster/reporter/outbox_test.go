@@ -100,3 +100,33 @@ func TestReportsShrinkUntilTheyArrive(t *testing.T) {
 		t.Errorf("%d items of %d arrived", items, 3*count)
 	}
 }
+
+// Every answer takes 600 ms, whatever the report's size, and each of 1,000 ranges has a new load every second.
+func TestReportsGrowAgainWhenEveryAnswerIsSlow(t *testing.T) {
+	now, nothing := clock.Time(time.Hour), func() {}
+	rp := New(Config{
+		Self: func() ranges.NodeID { return 1 }, Now: func() clock.Time { return now }, WakeCollector: nothing, WakeSender: nothing,
+		OnLoop: func(context.Context, int, func(*store.Store, int)) error { return nil },
+	})
+	for range 3 { // The planner is paused.
+		d := rp.Draft(0)
+		now = now.Add(ReportTimeout)
+		rp.Failed(d)
+	}
+	var busy update
+	for id := range ranges.RangeID(1000) {
+		busy.loads = append(busy.loads, report.Load{Range: id + ranges.FirstRange, Leads: true})
+	}
+	ticket := rp.outbox.add(busy)
+	for seconds := 0; !rp.HasDelivered(ticket); seconds++ {
+		if seconds > 30 {
+			t.Fatal("the loads of the last ranges never arrive")
+		}
+		rp.outbox.add(busy)
+		for range 2 {
+			d := rp.Draft(0)
+			now = now.Add(600 * time.Millisecond)
+			rp.Delivered(t.Context(), d, &report.Reply{})
+		}
+	}
+}
