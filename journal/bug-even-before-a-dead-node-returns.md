@@ -5,5 +5,6 @@
 **Cause.** "Even" left out every dead node that holds nothing, even one whose reports were arriving.
 
 **Fix.** The cluster is not even while a dead node reports, unless its disk has stalled, or it has had 10 s free of trouble in which to come back.
+A node whose links have been broken for longer than that since it was emptied is left out again, until it asks to come back.
 
-**Test.** `TestTheClusterIsNotEvenWhileADeadNodeIsAboutToReturn`, and that scenario.
+**Test.** `TestTheClusterIsNotEvenWhileADeadNodeIsAboutToReturn`. That scenario no longer shows it, since it [first waits](test-changes.md#two-races-in-the-outside-checks-test-of-evenness) for the node to be live.

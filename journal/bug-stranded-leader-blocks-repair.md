@@ -7,4 +7,4 @@
 **Fix.** A node is *stranded* if it reports, and all that is wrong is that most of its peers cannot reach it. Such a node counts for a range whose leader reaches it. Its leaderships go to voters that it reaches, and repair follows.
 `status` and `ranges` judge by the same rule.
 
-**Test.** The script `dead_node_goes_on_leading`, and `net-dead-after` in `tools/check`.
+**Test.** The script `stranded_leader_is_replaced_in_time`, and `net-dead-after` in `tools/check`. `dead_node_goes_on_leading` sets no time, and passes without this rule too.

@@ -723,6 +723,10 @@ An independent check found that the answer had been true, that the test was wron
 Their faults, times and expected outputs are unchanged, and each still catches its kept bug.
 
 The kept bug `empty-node-awaited` names a new script, `empty_node_delays_no_verdict`. Repairs [no longer wait](bug-no-repair-while-planners-change.md) for what that bug delays. Its old script stays, unchanged.
+
+An independent check found these as strict as before. It ran the three scripts' kept bugs, and `empty-node-awaited`, `election-ends-outage` and `short-countdown-dropped`; the last two only follow
+changed lines, and make the same mistakes. All six are caught. The placement model's new planner now inherits the zone limit, as a real one does, and `TestTheZoneLimitOutlastsAPlanner` fails if that is not saved.
+
 ## Elections that end on evidence
 | Test | What changed | Why it is as strict |
 |---|---|---|
@@ -742,6 +746,11 @@ Both are in `tools/check`, and neither changes a limit, a fault, a workload or a
 |---|---|---|
 | `expectEven` | It asked three separate questions: `wait --even`, `ranges` and `status`. A swap of two leaders is reported in halves, for up to 44 ms. If that fell on the second question alone, a true "even" was judged by a list from an uneven moment | It asks for the list before and after the status, and judges it, as before, once the two agree in every leader and replica. Ranges that never stay put fail at the same deadline. So that a short false "even" cannot hide behind that, every status that says even is now also judged by its own counts of replicas and leaders, with the same 5% or one range |
 | `net-dead-after`, and `net-planner-links` likewise | It healed the links and at once expected every node to have its share. A node that is still dead has none, so "even" was true for the second until it revived. This shows only once repair works | It first waits until every node is `live`, and fails if one never is. That wait comes out of the same 120 s |
+
+An independent check, by reading, found that both old checks were wrong. **`expectEven` had become weaker in one way, which is mended:** a move that went on throughout a status that said even, and took a step
+between the two lists, was passed over. Any replica that is in both lists, and no voter in either, now fails it. `net-dead-after` has the same limit and one more check. No cluster can know of a mended link
+at once, so its wait is right, but the scenario no longer shows [an early "even"](bug-even-before-a-dead-node-returns.md). A test of the coordinator does.
+
 ## The manifest and the journal have copies
 These follow [that fix](bug-one-bit-costs-all-data.md). They have yet to be checked by someone else.
 
