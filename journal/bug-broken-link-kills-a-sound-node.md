@@ -10,7 +10,8 @@ The call is made again by the way that answers, and later calls follow it until 
 A node passes a call on only once, and only to the address that both it and the caller have for that member.
 
 **Cost.** A new header on calls between nodes. A node of 0.1.0 refuses such a call, and takes no detour itself, so the bug lasts until the upgrade. Each node that calls a dead one sends at most eight probes a second for it.
-A call may arrive twice, which the package already allowed. A node that has not yet joined still needs a direct link to the planner, and is told so.
+A call may arrive twice, but [not after its repeat](bug-held-up-call-undoes-a-later-one.md). A node that has not yet joined needed [a fix of its own](bug-join-needs-a-link-to-the-planner.md).
+Only a node's certificate can ask for a detour, which `TestSecurity` checks.
 
 **Test.** `TestANodeThatOnlyThePlannerCannotReachStaysLive`, `TestACallGoesRoundBrokenLinks`, and `net-planner-links` in `tools/check`.
 The scripts `planner_misses_a_sound_node` and `planner_misses_a_node_and_another_dies` run the planner over a stand-in for the detours.

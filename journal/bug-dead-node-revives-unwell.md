@@ -4,8 +4,6 @@
 
 **Cause.** A dead node asks to be taken back every second, and is refused only while its peers accuse it. A new planner has yet to hear them, and a node that holds nothing has none.
 
-**Fix.** A new planner takes back no dead node that holds replicas until it has heard from the nodes. And a dead node does not ask while it has no direct link to most of the others, of which it tries up to 16. Its log says so.
-
-**Cost.** A dead node that returns while most other nodes are down stays dead until they are back, or dead too. Its replicas vote meanwhile.
+**Fix.** A new planner takes back no dead node that holds replicas until it has heard from the nodes. And a dead node does not ask while it has no direct link to most of the others [that are up](bug-dead-node-waits-for-the-down.md), of which it tries up to 16. Its log says so.
 
 **Test.** `TestADeadNodeThatItsPeersCannotReachStaysDeadUnderANewPlanner` and `TestANodeThatReachesOnlyOneOtherStaysDead`.

@@ -9,6 +9,6 @@
 A stuck sender or collector does not fit. The node registered each time that it was declared dead, and it can learn of that only from a reply, or from gossip, which runs only while reports *fail*. So they were sent, and failed. There are three ways:
 - The planner refused them. Such a report is now logged and dropped.
 - They timed out. Reports now [shrink until they arrive](bug-large-report-is-sent-for-ever.md), though one of 13 ranges was never large.
-- The planner's handler panicked before it noted the report. That would still last, but is now logged as an error. No such panic was found.
+- The planner's handler panicked before it noted the report. Such a report is now [logged and dropped](bug-report-that-panics-is-repeated.md) too. No such panic was found.
 
-**Test.** None shows it. `TestASurveyThatWasRefusedIsMadeAgain` and `TestReportsShrinkUntilTheyArrive` cover the first two ways.
+**Test.** None shows it. `TestASurveyThatWasRefusedIsMadeAgain`, `TestReportsShrinkUntilTheyArrive` and `TestAReportOnWhichThePlannerPanicsIsRefusedAsInvalid` cover the three ways.

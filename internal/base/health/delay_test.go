@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // A fakePeer answers every probe alike.
@@ -91,6 +92,17 @@ func TestABusyObserverMindsOnlyLongQueues(t *testing.T) {
 	got := []Speed{observeBusy(0.4, 0, well, weak)[1], observeBusy(0.6, 0, well, weak)[1], observeBusy(0.6, 0, well, starved)[1]}
 	if want := []Speed{Slow, Prompt, Slow}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestAnOverloadedObserverStillFindsAPeerSlow(t *testing.T) {
+	if knownbug.Expect(t, "slow-node-among-busy-ones", "it keeps its leaders") {
+		return
+	}
+	const ms = time.Millisecond
+	well, starved := fakePeer{ms, 2 * ms, ms, 100}, fakePeer{ms, 150 * ms, ms, 100}
+	if got := observeBusy(0.9, 40*ms, well, well, starved)[2]; got != Slow {
+		t.Errorf("its queue is 75 times the others', and it keeps its leaders: %v", got)
 	}
 }
 

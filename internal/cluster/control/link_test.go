@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/coordinator"
 	"github.com/drover-kv/drover/internal/cluster/report"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
 )
@@ -61,5 +63,13 @@ func TestAReportThatThePlannerCannotReadDoesNotSilenceTheNode(t *testing.T) {
 	case <-heard:
 	case <-ctx.Done():
 		t.Error("no report reached the planner")
+	}
+}
+
+func TestAReportOnWhichThePlannerPanicsIsRefusedAsInvalid(t *testing.T) {
+	a := thirdNode(t)
+	a.leadership.coordinator.Store(new(coordinator.Coordinator)) // It lacks all that a report needs.
+	if _, err := rpc.Call(t.Context(), a.rpc, a.peer(a.Self()), callReport, report.Report{Node: 3}, time.Minute); api.CodeOf(err) != api.Invalid {
+		t.Errorf("got %v, so the node would send that report for ever", err)
 	}
 }
