@@ -19,6 +19,9 @@ const (
 	// them. Drift can hide a stop of a thirtieth of that.
 	maxReadingGap = time.Minute
 
+	// maxOvertaking is how far a reading may be behind one that came another way. Beyond it, the node has a new clock.
+	maxOvertaking = time.Second
+
 	// witnessWait is how long a retry waits for a witness. All of them may be dead.
 	witnessWait = 500 * time.Millisecond
 )
@@ -29,6 +32,9 @@ const (
 //
 // The zero Witnesses is ready for use. It is safe for concurrent use.
 type Witnesses struct {
+	// Self is the node that the client is part of, if any. Its clock stops with the client's, so it is no witness.
+	Self ranges.NodeID
+
 	lastStop atomic.Int64 // A clock.Time: when one was last noticed.
 
 	mu    sync.Mutex
@@ -39,6 +45,7 @@ type Witnesses struct {
 type witness struct {
 	from   clock.Time    // Since when it has been read without a gap.
 	latest clock.Reading // Of those that came promptly.
+	boot   wire.Boot     // Of its latest heartbeat.
 	stops  []stop        // Within a write's lifetime.
 }
 
@@ -49,6 +56,9 @@ type stop struct {
 
 // note takes a reading of a node's clock. The first of a connection is believed even if it has gone back.
 func (ws *Witnesses) note(node ranges.NodeID, r clock.Reading, first bool) {
+	if node == ws.Self {
+		return
+	}
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	w := ws.nodes[node]
@@ -67,6 +77,8 @@ func (ws *Witnesses) note(node ranges.NodeID, r clock.Reading, first bool) {
 		ws.lastStop.Store(max(ws.lastStop.Load(), int64(r.Ours)))
 	case theirs < clock.AtLeast(ours)-leastStop && !first:
 		return // It was held up, and would make the next look like a stop.
+	case theirs < 0 && theirs > -maxOvertaking:
+		return
 	case theirs < 0, ours > maxReadingGap:
 		w.from = r.Ours
 	}
@@ -93,21 +105,61 @@ func (ws *Witnesses) thaw(since clock.Time) clock.Time {
 	return since.Add(-most)
 }
 
-// Await reports whether the retry at node of a write that began at since should wait until another node has been heard.
-// It should if that node was first heard later, so that a stop in between would not have shown.
-func (ws *Witnesses) Await(node ranges.NodeID, since clock.Time) bool {
+// Testimony is what the witnesses can say of the age of a write that is to be retried.
+type Testimony uint8
+
+const (
+	Vouched   Testimony = iota // Any stop of the clock since the write began has been noticed.
+	Awaited                    // The retry should wait until another node has been heard.
+	Unvouched                  // None has been. The write may be of any age.
+)
+
+// Testify is for the retry at node of a write that began at since. If that node was first heard
+// later, a stop in between would not have shown, so it takes another that was heard before and after.
+func (ws *Witnesses) Testify(node ranges.NodeID, since clock.Time) Testimony {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	target := ws.nodes[node]
-	if target == nil || target.from <= since || clock.Now().Sub(target.from) >= witnessWait {
-		return false
+	if target == nil || target.from <= since {
+		return Vouched // Self passes a write on only to a node that it hears.
 	}
 	for _, w := range ws.nodes {
 		if w.from <= since && w.latest.Ours >= target.from {
-			return false
+			return Vouched
 		}
 	}
-	return true
+	if clock.Now().Sub(target.from) < witnessWait {
+		return Awaited
+	}
+	return Unvouched
+}
+
+// Fresh returns the nodes that have been heard so lately that they will be witnesses for some time yet.
+func (ws *Witnesses) Fresh(now clock.Time) (nodes []ranges.NodeID) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	for node, w := range ws.nodes {
+		if now.Sub(w.latest.Ours) < maxReadingGap/3 {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// Hear takes a heartbeat that Self has just received. It must be called before Self acts on that.
+func (ws *Witnesses) Hear(from ranges.NodeID, b *wire.Heartbeat) {
+	ws.mu.Lock()
+	w := ws.nodes[from]
+	first := w == nil || w.boot != b.Boot
+	ws.mu.Unlock()
+	ws.note(from, clock.Reading{Theirs: b.Sent, Ours: clock.Now()}, first)
+	if first {
+		ws.mu.Lock()
+		defer ws.mu.Unlock()
+		if w := ws.nodes[from]; w != nil {
+			w.boot = b.Boot
+		}
+	}
 }
 
 // Knew reports whether node had been heard by since, and so can be a witness.

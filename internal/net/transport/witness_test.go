@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
+	"github.com/drover-kv/drover/internal/base/wire"
 )
 
 // began is when a write was first sent. It lies so far ahead that no wait for a witness runs out.
@@ -21,11 +21,11 @@ func TestAStopOfTheClockIsAddedToTheAgeOfEarlierWrites(t *testing.T) {
 	var ws Witnesses
 	ws.note(1, readingAt(0, 0), true)
 	ws.note(2, readingAt(0, time.Second), true)
-	if !ws.Await(2, began) || ws.Await(1, began) {
+	if ws.Testify(2, began) != Awaited || ws.Testify(1, began) != Vouched {
 		t.Error("a retry should wait for a witness only at the node that was first heard after its write")
 	}
 	ws.note(1, readingAt(stop+2*time.Second, 2*time.Second), true)
-	if added := began.Sub(ws.thaw(began)); ws.Await(2, began) || added < stop-time.Second || added > stop {
+	if added := began.Sub(ws.thaw(began)); ws.Testify(2, began) != Vouched || added < stop-time.Second || added > stop {
 		t.Errorf("the witness has added %v to the write's age", added)
 	}
 	if later := began.Add(3 * time.Second); ws.thaw(later) != later {
@@ -45,14 +45,43 @@ func TestAReadingThatWasHeldUpIsNoStop(t *testing.T) {
 
 // The only node that the client had heard is gone when its clock runs again.
 func TestAStopOfTheClockWithoutAWitnessIsNoticed(t *testing.T) {
-	if knownbug.Expect(t, "stopped-clock-without-witness", "is retried as if no time had passed") {
-		return
-	}
 	var ws Witnesses
 	since := clock.Now().Add(-2 * witnessWait)
 	ws.note(1, clock.Reading{Theirs: 1, Ours: since}, true)
 	ws.note(2, clock.Reading{Theirs: 1, Ours: since.Add(witnessWait)}, true)
-	if !ws.Await(2, since) && ws.thaw(since) == since {
+	if ws.Testify(2, since) == Vouched && ws.thaw(since) == since {
 		t.Error("the write is retried as if no time had passed")
+	}
+}
+
+func TestAClientsOwnNodeIsNoWitness(t *testing.T) {
+	ws := Witnesses{Self: 1}
+	ws.note(1, readingAt(0, 0), true)
+	ws.note(2, readingAt(0, time.Second), true)
+	ws.note(1, readingAt(2*time.Second, 2*time.Second), false)
+	if ws.Testify(2, began) == Vouched {
+		t.Error("a clock has vouched for itself")
+	}
+}
+
+func TestAHeartbeatShowsAStopOfTheClock(t *testing.T) {
+	ws := Witnesses{Self: 1}
+	ws.Hear(2, &wire.Heartbeat{Boot: 1, Sent: clock.Time(100 * time.Hour)})
+	ws.Hear(2, &wire.Heartbeat{Boot: 2, Sent: 1}) // Its machine has restarted.
+	since := clock.Now().Add(-1)
+	ws.Hear(2, &wire.Heartbeat{Boot: 2, Sent: clock.Time(time.Hour)})
+	if added := since.Sub(ws.thaw(since)); added < time.Hour/2 {
+		t.Errorf("%v was added to the write's age", added)
+	}
+}
+
+// A client may have several connections to a node.
+func TestAReadingThatWasOvertakenCostsNoWitness(t *testing.T) {
+	var ws Witnesses
+	ws.note(1, readingAt(0, 0), true)
+	ws.note(1, readingAt(time.Second, time.Second), false)
+	ws.note(1, readingAt(time.Second-time.Millisecond, time.Second), false)
+	if !ws.Knew(1, began) {
+		t.Error("the node is no longer a witness")
 	}
 }

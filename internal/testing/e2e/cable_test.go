@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -10,10 +9,11 @@ import (
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
-// A frozenCable passes connections on to a node, and can lose what the node sends.
+// A frozenCable passes connections on to a node, and can lose what the node sends, or is sent.
 type frozenCable struct {
 	net.Listener
 	losesAnswers atomic.Bool
+	losesInput   atomic.Bool
 	conns        sync.Map
 }
 
@@ -39,16 +39,18 @@ func (f *frozenCable) serve(to string) {
 			continue
 		}
 		f.conns.Store(near, far)
-		go func() { _, _ = io.Copy(far, near); far.Close() }()
-		go func() {
-			defer near.Close()
-			buf := make([]byte, 64<<10)
-			for n, err := far.Read(buf); err == nil; n, err = far.Read(buf) {
-				if !f.losesAnswers.Load() {
-					_, _ = near.Write(buf[:n])
-				}
-			}
-		}()
+		go passUnless(&f.losesInput, far, near)
+		go passUnless(&f.losesAnswers, near, far)
+	}
+}
+
+func passUnless(loses *atomic.Bool, to, from net.Conn) {
+	defer to.Close()
+	buf := make([]byte, 64<<10)
+	for n, err := from.Read(buf); err == nil; n, err = from.Read(buf) {
+		if !loses.Load() {
+			_, _ = to.Write(buf[:n])
+		}
 	}
 }
 
@@ -60,4 +62,5 @@ func (f *frozenCable) breakAll() {
 		return true
 	})
 	f.losesAnswers.Store(false)
+	f.losesInput.Store(false)
 }

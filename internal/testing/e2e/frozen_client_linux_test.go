@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/json"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,7 +23,7 @@ func TestAWriteOfAFrozenClientAppliesOnce(t *testing.T) {
 	long(t)
 	cable := newFrozenCable(t)
 	c := start(t, localcluster.Options{Nodes: 1, Prepare: cable.prepare})
-	program := exec.Command(buildFrozenClient(t), cable.Addr().String())
+	program := exec.Command(buildFrozen(t, "./testdata/frozenclient"), cable.Addr().String())
 	stdin, _ := program.StdinPipe()
 	stdout, _ := program.StdoutPipe()
 	program.Stderr = t.Output()
@@ -50,14 +51,72 @@ func TestAWriteOfAFrozenClientAppliesOnce(t *testing.T) {
 	}
 }
 
-func buildFrozenClient(t *testing.T) string {
+// The same for a node's Redis port. Its own node has stood still with it, and so is no witness, and the leader has died.
+func TestAWriteThroughAFrozenNodeAppliesOnce(t *testing.T) {
+	long(t)
+	const counters = 20
+	cable, frozen := newFrozenCable(t), buildFrozen(t, "../../../cmd/drover")
+	c := start(t, localcluster.Options{Nodes: 3, Prepare: func(n *localcluster.Node) error {
+		if n.Index < 2 {
+			return nil
+		}
+		n.Binary = frozen
+		return cable.prepare(n)
+	}})
+	front := c.Node(2)
+	leader := c.leaderOf("counter0")
+	for ; leader == front; leader = c.leaderOf("counter0") {
+		check(t, front.Restart(testContext(t)))
+	}
+	conn, err := net.Dial("tcp", front.RESP)
+	check(t, err)
+	defer conn.Close()
+	replies := bufio.NewReader(conn)
+	eventually(t, func() error {
+		fmt.Fprint(conn, "SET other 0\r\n")
+		if reply, err := replies.ReadString('\n'); reply != "+OK\r\n" {
+			return fmt.Errorf("%q, %v", reply, err)
+		}
+		return nil
+	})
+
+	cable.losesInput.Store(true)
+	for i := range counters {
+		fmt.Fprintf(conn, "INCR counter%d\r\n", i)
+	}
+	time.Sleep(100 * time.Millisecond)
+	front.Pause()
+	cable.breakAll()
+	time.Sleep(wire.RetryWindow + 15*time.Second)
+	leader.Kill()
+	time.Sleep(3 * time.Second)
+	front.Resume()
+
+	db := c.dial(c.others(leader)...)
+	for i := range counters {
+		reply, err := replies.ReadString('\n')
+		check(t, err)
+		var value []byte
+		eventually(t, func() (err error) {
+			value, _, err = db.Get(testContext(t), fmt.Append(nil, "counter", i))
+			return err
+		})
+		t.Logf("INCR got %q, and its counter is %q", reply, value)
+		if len(value) > 0 && string(value) != "1" {
+			t.Error("it has applied twice")
+		}
+	}
+}
+
+// buildFrozen builds a program whose clock stands still while it is stopped.
+func buildFrozen(t *testing.T, program string) string {
 	dir := t.TempDir()
 	original, _ := filepath.Abs("../../base/clock/now.go")
 	frozen, _ := filepath.Abs("testdata/frozenclient/now.go.txt")
 	overlay, _ := json.Marshal(map[string]any{"Replace": map[string]string{original: frozen}})
 	check(t, os.WriteFile(dir+"/overlay.json", overlay, 0o600))
-	if out, err := exec.Command("go", "build", "-overlay", dir+"/overlay.json", "-o", dir+"/client", "./testdata/frozenclient").CombinedOutput(); err != nil {
+	if out, err := exec.Command("go", "build", "-buildvcs=false", "-overlay", dir+"/overlay.json", "-o", dir+"/program", program).CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
 	}
-	return dir + "/client"
+	return dir + "/program"
 }
