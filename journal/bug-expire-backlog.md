@@ -10,6 +10,6 @@ Any other counts for as much as the longest that the range has lately rewritten,
 A plain limit of 256 was tried first. With syncs of 25 ms it refused 24,555 of 40,000 `EXPIRE` on values of one byte.
 
 **Cost.** At most 1,024 such writes to values that are not in memory are in flight for a range, and 128 under a new leader. Other writes of the range wait behind one that has no room.
-The load above is still more than the range can do. In one run 14,655 were served, 419 ended as `UNKNOWN`, and the small write succeeded at once.
+The load above is still more than the range can do. In one run 14,655 were served, 419 ended as `UNKNOWN`, and the small write succeeded at once. [Such outcomes are a known issue](bug-overload-ends-redis-writes-unknown.md).
 
-**Test.** `TestARangeAnswersAfterPipelinesOfExpireOnLongValues`, and against too strict a limit `TestDeepPipelinesOfExpireOnShortValuesAreNotRefused`.
+**Test.** `TestFewRewritesOfLongValuesEnterTheLogAtOnce`, on real processes `TestARangeAnswersAfterPipelinesOfExpireOnLongValues`, and against too strict a limit `TestDeepPipelinesOfExpireOnShortValuesAreNotRefused`.

@@ -5,7 +5,10 @@
 **Cause.** [The room that such a write is promised](bug-getdel-drops-its-value.md) goes by the connection's earlier values, since the length is not known until the write applies. The reserve for longer ones is half the budget.
 A retry after a change of leader also finds no value if later ones have pushed it out of the 1/32 of `--memory` that keeps them.
 
-**What is left to try.** To promise 1 MiB always would hold a node of 256 MiB to 16 such writes at a time, however short, and let one silent range stop them all.
-Instead a request could say how long a value it has room for, and the range could refuse it, changing nothing, if the value is longer. That is a new format of requests and entries, and must end the chain behind the write.
+**What was tried.** The Redis port promised 1 MiB always. The test then passed, but a node of 256 MiB had at most 16 such writes in flight, however short. A few that waited for a silent range had all others refused,
+each after holding up its connection for 1.25 s (`TestGetDelsThatWaitForASilentRangeStopNoOthers`). With no fault, pipelines of `GETSET` fell from 122,000 a second to 28,000, and 600 clients met a `TRYAGAIN`.
+So an ordinary outage of one range would have spread to the others, and that was undone. It did nothing for a change of leader either.
+
+**What is left to try.** A request could say how long a value it has room for, and the range could refuse it, changing nothing, if the value is longer. That is a new format of requests and entries, and must end the chain behind the write.
 
 **Test.** `TestGetDelDestroysNoLongValueAfterShortOnes`, which is expected to fail.

@@ -3,7 +3,7 @@
 **Open,** in part. No write is lost or applied twice.
 
 **How it shows.** 200 Redis connections each keep a `SET` of 1 MiB open, on three nodes that share four cores with them. One write ended as `UNKNOWN` in one run of three, among 800 that were served. It used to be dozens in each run.
-[Thousands of clients on starved nodes](many-clients.md) have done the same.
+[Thousands of clients on starved nodes](many-clients.md) have done the same. So do [deep pipelines of `EXPIRE` on values of 1 MiB](bug-expire-backlog.md): from 19 to 419 writes in a run of 8 s.
 
 **Cause.** A Redis command has 2.5 s. It may wait one of them for credit, and a node that is short of CPU can then take the rest over it.
 

@@ -8,6 +8,6 @@
 
 That is not enough, since the retry often goes to a node that the client has never heard. It then waits until a node that it heard before the write has been heard again, and asks them all. No format changes.
 
-**Cost.** Such a retry waits for half a second if none of them answers, counted from when the new node was first heard. [It then goes ahead](bug-stopped-clock-without-witness.md).
+**Cost.** Such a retry waits for half a second if none of them answers, counted from when the new node was first heard. [It is then taken to be of any age](bug-stopped-clock-without-witness.md).
 
 **Test.** `TestAStopOfTheClockIsAddedToTheAgeOfEarlierWrites`, and on real processes `TestAWriteOfAFrozenClientAppliesOnce`.

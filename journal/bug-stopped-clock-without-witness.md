@@ -1,11 +1,19 @@
-# A write can apply twice if its client's clock stood still, and no node can show that (open)
+# A write applied twice if its client's clock stood still, and no other node showed that
 
-**How it showed.** By reasoning, when [the usual case](bug-stopped-clock-repeats-a-write.md) was fixed. The client is paused with its clock for over a minute (5 s while memory is short), with a write in flight whose answer is lost.
-Afterwards it reaches none of the nodes that it had heard in the minute before, or only one that was paused with it, as a Redis port's own node is.
+**How it showed.** An independent check paused a node with its clock for 78 s, just after its Redis port had sent 20 `INCR`, and lost their answers. The leader died shortly before it woke.
+All 20 answered 2. A Go client could do the same if it reached none of the nodes that it had heard in the minute before.
 
-**Cause.** The client then sees just what it sees when a leader dies with a write that has not arrived: a new node, whose clock says nothing.
+**Cause.** [The first fix](bug-stopped-clock-repeats-a-write.md) let a retry go ahead at its own age once it had waited in vain for a witness. And a Redis port took its own node for one.
 
-**What is left to try.** Such a retry could claim the greatest age. It would then end as unknown unless its range remembers the session. That would also happen at an ordinary loss of a leader, to the writes in new sessions of every client that used only
-that node, so it was not done. To be rid of both, a node would have to tell its clients its readings of its peers' clocks, which is a change of the protocol. Neither helps if a node and its client stop together.
+**Fix.** No format changes.
+- A retry for which no witness vouches claims an age of 20 years. A range that knows its session answers it as usual, and one that may have forgotten it says so.
+- A node is no witness for its own Redis port. The heartbeats that it receives are, and it reads their clocks before it acts on them.
+- So that the loss of a leader leaves a witness, a client in use hears a second node of the range at least every 20 s.
+- A reading that another connection had overtaken no longer disqualifies its node.
 
-**Test.** `TestAStopOfTheClockWithoutAWitnessIsNoticed`, which is expected to fail.
+**Cost.** A client that needs only one node keeps a connection to a second, and pings it every 20 s while it is in use. If both die together, or the first dies before the second has been heard, a write in flight
+that had not applied, and is the first of its session, ends as unknown where it used to be retried.
+
+It is still [assumed](../docs/guarantees.md#what-this-assumes) that a node's clock does not stop while it holds a write that it has yet to propose or forward, and that a client's does not stop together with its witness's.
+
+**Test.** `TestARetryWithoutAWitnessIsOfAnyAge`, `TestAClientKeepsAWitnessBesidesTheLeader`, `transport/witness_test.go`, and on real processes `TestAWriteThroughAFrozenNodeAppliesOnce`.

@@ -796,3 +796,19 @@ A test that timed [`split` after the planner's death](bug-split-waits-for-the-pl
 It passed 8 runs of 8, and `TestASplitWaitsForItsNodeButNotForThePlanner` checks the cause without a clock.
 
 With [a second copy of the member list](bug-retired-store-without-a-roster.md), the tests that flip a bit in `roster.json` no longer leave a node without a list. `TestANodeWithoutAnyRosterIsGivenOne` does.
+## The order of Redis commands, old values and sessions
+An independent check found each of these as strict as before.
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| The fake backend of `resp` | After a failure it refuses a key queue's commands until one is `CaughtUp`. It passes on options, and honours `ReturnOld` | That is what `KeyQueue.admit` and a range do. No expected reply changed |
+| `TestMultiIsNoticedWhenTheNodeHasNoMemoryLeft` | Its parser has the new field `dropped` | As a connection's has. The checks are the same |
+| `counter.send` in `statemachine` | It ends the batch before it checks the invariants | [Sessions are now saved](bug-pipelines-poison-the-log.md) at the end of a batch, and not of an entry. Nothing may be unsaved then |
+| The kept bugs `retry-answered-without-lease`, `writes-wait-for-learner`, `forward-restarts-age` | One line each follows the code | The mistakes, scripts and promises are the same |
+| The two tests in `interleaved_chains_linux_test.go` | `long` in place of `heavy` | The limits are the same, on a busier machine |
+
+That check also found that two new tests passed without their fixes. These changes of its own have yet to be checked by someone else.
+
+- `TestNoWriteOfAPipelinePassesOneThatGotTryAgain` has a fourth node, which is not paused. A node that reached no other refused the whole pipeline at once. Without the fix, over 1,500 writes now pass.
+- `TestARangeAnswersAfterPipelinesOfExpireOnLongValues` is unchanged, and passed without its fix with the data in memory. `TestFewRewritesOfLongValuesEnterTheLogAtOnce` does not.
+- `TestAStopOfTheClockWithoutAWitnessIsNoticed` is no longer expected to fail. It and its neighbour ask `Testify` what they asked `Await`.

@@ -57,3 +57,33 @@ func TestGetDelDestroysNoLongValueAfterShortOnes(t *testing.T) {
 type currentCluster struct{ *fake }
 
 func (currentCluster) ClusterVersion() version.Version { return version.Binary }
+
+// To promise each of them the longest value would let a few that wait for a silent range stop all others.
+func TestGetDelsThatWaitForASilentRangeStopNoOthers(t *testing.T) {
+	const stuck = 64
+	arrived, proceed := make(chan bool, stuck), make(chan bool)
+	d := open(t, func(d *frontend) {
+		d.Quota = withBytes(16 << 20)
+		d.fake.before = func(req wire.Request, _ time.Duration) error {
+			if strings.HasPrefix(string(req.Key), "silent") {
+				arrived <- true
+				<-proceed
+			}
+			return nil
+		}
+		d.Cluster = currentCluster{d.fake}
+	})
+	defer close(proceed)
+	waiting, other := d.dial(), d.dial()
+	for range 200 {
+		waiting.script("GETDEL missing => nil")
+		other.script("GETDEL missing => nil")
+	}
+	for i := range stuck {
+		waiting.send(fmt.Sprint("GETDEL silent", i))
+	}
+	for range stuck / 8 { // As many as there is room for, at 1 MiB each.
+		<-arrived
+	}
+	other.script("GETDEL missing => nil")
+}

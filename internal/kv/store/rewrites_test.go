@@ -1,0 +1,71 @@
+package store
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
+)
+
+// A writer sends writes of one key, each in a new session, and counts their answers.
+type writer struct {
+	*Store
+	session wire.SessionID
+	answers map[wire.Code]int
+}
+
+func (l *lone) openWriter(cfg Config) *writer {
+	cfg.Node, cfg.Boot, cfg.Rand = 1, 1, rand.New(rand.NewPCG(1, 1))
+	s, err := Open(cfg, l, l.log, l)
+	l.must(err)
+	s.node.Settings.ClusterVersion = version.Binary
+	l.run(s, time.Second)
+	return &writer{Store: s, answers: map[wire.Code]int{}}
+}
+
+func (w *writer) write(req wire.Request) {
+	w.session++
+	req.Range, req.Key, req.Deadline, req.ID = ranges.FirstRange, []byte("k"), clock.Never, wire.WriteID{Session: w.session, Seq: 1}
+	w.Submit(&req, func(resp wire.Response) { w.answers[resp.Code]++ })
+}
+
+// An Expire takes a few bytes in the log, and has every replica write its whole value again.
+// Nothing gets past those that have committed.
+func TestFewRewritesOfLongValuesEnterTheLogAtOnce(t *testing.T) {
+	const sent = 1000
+	l := newLone(t)
+	w := l.openWriter(Config{})
+	w.write(wire.Request{Op: wire.Put, Value: make([]byte, wire.MaxValueBytes)})
+	l.run(w.Store, 100*time.Millisecond)
+	for range sent {
+		w.write(wire.Request{Op: wire.Expire})
+	}
+	for range sent { // The disk does nothing meanwhile.
+		w.Turn()
+		l.now = l.now.Add(time.Millisecond)
+	}
+	if entered := sent - w.answers[wire.Overloaded]; entered == 0 || entered > 128 {
+		t.Errorf("%d rewrites of 1 MiB wait in the log", entered)
+	}
+}
+
+// "A new write is never turned away for this."
+func TestNoWriteIsRefusedBecauseSessionsTakeTooMuchMemory(t *testing.T) {
+	if knownbug.Expect(t, "full-sessions-refuse-getset", "were refused") {
+		return
+	}
+	l := newLone(t)
+	w := l.openWriter(Config{SessionBudget: 1 << 10, MaxSessionBytes: 3 << 10})
+	for range 100 {
+		w.write(wire.Request{Op: wire.Put, Value: []byte("v"), Options: wire.Options{Flags: wire.ReturnOld}})
+		l.run(w.Store, 10*time.Millisecond)
+	}
+	if refused := w.answers[wire.Overloaded]; refused > 0 || w.answers[wire.OK] == 0 {
+		t.Errorf("%d writes were refused: %v", refused, w.answers)
+	}
+}
