@@ -31,6 +31,8 @@ budget is 2.5 s. The test had stretched the budget to a minute so as not to time
 Its calls now end at their deadlines only. With ten copies on a core, under the race detector, side by side: 10 of 40 were refused before, and
 none of 40 after. But 10 of those 40, all on one core that ran at half the other's pace, outlasted the test's minute. With five copies, 30 of 30 pass.
 
+[With credits it failed again](bug-starved-node-refuses-a-bulk-load.md), in 4 runs of 5 with five copies on a core, and now in none of 10.
+
 **The first one.** Its status showed 2 moves running, so we first suspected that the planner had moved replicas after
 "even". They were old descriptors, from before the replay. With the machine oversubscribed it failed 8 times in 108, and 0 in
 36 once fixed. With applying put off for 700 ms after a start, it failed 6 times in 6, and 0 in 6 once fixed.

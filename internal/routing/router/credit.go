@@ -104,8 +104,17 @@ func (c *call) Admitted(conn *transport.Conn) {
 	c.attempt()
 }
 
-// Refused implements transport.Applicant.
-func (c *call) Refused() { c.cancel(ErrOverloaded) }
+// Refused implements transport.Applicant. The caller of a key queue would rather be slowed
+// than refused, so its call queues again if another wait would leave it most of its time.
+func (c *call) Refused() {
+	switch {
+	case !c.lock():
+	case c.chained != nil && c.until.Sub(clock.Now()) > 3*admission.MaxWait:
+		c.attempt()
+	default:
+		c.fail(ErrOverloaded)
+	}
+}
 
 // backpressure makes the caller who pushed to an empty KeyQueue wait until that call is sent. The
 // call may first wait for a route, a dial or a ping, and only then for credit. A caller that went

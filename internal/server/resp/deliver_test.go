@@ -15,6 +15,7 @@ import (
 	"github.com/drover-kv/drover/internal/net/transport"
 	"github.com/drover-kv/drover/internal/routing/router"
 	"github.com/drover-kv/drover/internal/routing/router/routertest"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // bracketed answers on one goroutine, within a bracket, as a node's connection does.
@@ -102,6 +103,31 @@ func TestABulkLoadIsSlowedNotRefused(t *testing.T) {
 	for _, c := range clients {
 		c.expect(slices.Repeat([]string{"OK"}, depth)...)
 	}
+}
+
+// The node is so slow that a command has to wait for credit for longer than a client would.
+func TestABulkLoadIsNotRefusedByAStarvedNode(t *testing.T) {
+	if knownbug.Expect(t, "starved-node-refuses-a-bulk-load", "want OK|timeout") {
+		return
+	}
+	cluster := routertest.New(t, 3)
+	r := router.New(router.Config{Seeds: cluster.Addrs(1)})
+	defer r.Close()
+	cluster.Congest(1)
+	cluster.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		time.AfterFunc(1500*time.Millisecond, func() { call.Reply(wire.Response{}) })
+		return true
+	})
+	d := open(t, func(d *frontend) { d.Backend = r })
+	defer d.stop()
+	const depth = 1000
+	var pipeline strings.Builder
+	for i := range depth {
+		pipeline.WriteString(encode("SET", fmt.Sprint(i), "v"))
+	}
+	c := d.dial()
+	c.sendRaw(pipeline.String())
+	c.expect(slices.Repeat([]string{"OK"}, depth)...)
 }
 
 // A creditless Backend has the key "late" wait for credit, and counts the commands that it is given.
