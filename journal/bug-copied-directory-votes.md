@@ -6,7 +6,7 @@ A clone of B across a partition gave two leaders. `tools/check` showed both, as 
 **Cause.** Only a peer that had seen the store since the copy could tell it from a crash. That peer may be down, may have heard no heartbeat in time, or may have restarted before it saved what it heard.
 
 **Fix.** A copy of files leaves traces in the copy. `identity.json` keeps a *seal*: the inode and change time of `LOCK`, the inode and birth time of the log's mark, and whether the mark's two times agree.
-A crash, a power cut and a rename keep it. `cp`, `tar` and `rsync` do not, even in place. A store whose seal is broken is *in doubt*, across restarts, until each replica has caught up with a leader.
+A crash, a power cut and a rename keep it. `cp`, `tar` and `rsync` do not, even in place, unless they leave `LOCK` and [the store's label](bug-restored-store-keeps-its-seal.md) alone and overwrite the mark without setting its time: that is as good as a copy of blocks. A store whose seal is broken is *in doubt*, across restarts, until each replica has caught up with a leader.
 Whatever a replica has forgotten, some other voter took part in, so (`replica/doubt.go`):
 
 - It helps to elect only a log that is no shorter than that of *every* other voter. Their logs are exact and durable, and their sightings are neither.
@@ -17,13 +17,14 @@ takes away, and that a start deletes unread, because a flag would stay in a unit
 
 The replica asks the others where their logs end, with two new kinds of message. The answer carries a descriptor, since the copy's own may list voters that are gone, and a voter without data answers too.
 A first version listened only to pre-votes. In the simulator, whose `TestCopies` puts most restarted nodes in doubt, that left a range without a leader for good in 12 seeds of 301.
-It remains the way until an upgrade from 0.1.0 is finished, so copy one directory at a time until then.
+It remains the way until an upgrade from 0.1.0 is finished, so [copy one directory at a time](bug-copies-wait-during-an-upgrade.md) until then.
 
 **Cost.** Nothing for a write. A sound copy that starts while another voter is down leaves their ranges refusing, until that voter returns or the operator vouches. The same holds after `chown -R`, `chmod -R` or a hard link to
 `LOCK`, and on a file system without stable inode numbers. A directory has no seal until this version has started in it, or on a system other than Linux.
 
-Doubt covers the replicas that the copy has, and those that it gets meanwhile. One that the original gained after the copy, and that is sent again later, is not in doubt. No run has shown that to matter:
-it takes a sender that knows of the replica, lacks a write, and never saw the store since the copy.
+A range also waits if the longest log is that of a voter whose last entry has rotted, since the copy may have helped to commit that entry. Only the operator can decide that, with `trust-copy`.
+
+Doubt also covers [the replicas that the original gained after the copy](bug-copy-votes-with-a-later-replica.md).
 
 **Test.** `TestCopies`, `TestACopyElectsOnlyTheLongestOfAllLogs`, `TestACopyCountsOnlyForTheLatestLeader`, `TestACopyAsksTheVotersOfTheLatestDescriptor` and `TestASealOutlastsARestartButNoCopy`. On real processes, the tests `TestForgetfulVoter...`, `TestACopyDoesNotFollowADeposedLeader` and
 `TestACopyWaitsForTheMissingVoterUnlessItIsTrusted`. The tests `TestForgetfulControl...` show that a kill or a power cut with another node down still serves, and that directories can still be moved.

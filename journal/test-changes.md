@@ -772,7 +772,6 @@ An independent check found that all three are as described: the first two are st
 `TestALogThatFillsDuringARecoveryKeepsWhatHadSurvived` is [no longer expected to fail](bug-full-log-loses-a-write-during-recovery.md). It and its neighbours keep their faults and limits, and also require that the histories are dropped.
 
 ## Old disks
-These have yet to be checked by someone else.
 
 - `loopDisk.remount`, after a power cut, mounts a copy of the image. With the same file, a mount namespace that any other process had made meanwhile kept the dead file system alive, and every read gave EIO. The blocks are the same.
 - `TestForgetfulVoterFromABlockSnapshot` always runs, as [a known bug](bug-copy-of-blocks-votes.md), and ends once it has seen the stale read. `TestAForkIsKeptAndReported` checks what follows.
@@ -780,6 +779,13 @@ These have yet to be checked by someone else.
 - Chaos's kept bug `trust-an-old-disk` also takes out [a second defence](bug-short-log-panics.md), which had made it harmless. Its faults, seed and promises are the same.
 - The new `TestCopies` does not require that a mere majority answers, which is [the price of doubt](bug-copied-directory-votes.md). `TestSeeds` still does.
 - `TestDamageIsNeverTakenForATornTail` flips two bits of a header where it flipped one, since [one is now mended](bug-one-bit-of-the-log-costs-the-store.md). `TestNoSingleBitOfASegmentCostsTheLog` requires that no entry is then cut off.
+
+An independent check found the first five as strict as before; it did not look at the last. The image is copied only after the file system has been shut down, so it gains nothing that was not synced. The block-snapshot test still fails on a stale read, and runs on if there is none.
+The exemption for copies applies only in `TestCopies`; that test runs only sound copies, so it shows that doubt ends, and not that it protects. `blame-a-sound-disk` changes the same line as before, under a longer anchor.
+
+That check made two changes of its own, which nobody else has checked. `TestCopies` failed in 6 seeds of 2,000 because it required what no program can know: that an entry which only one voter has, and which has rotted there,
+was not committed with the help of the copy. Its operator now vouches for a copy once an entry has stayed lost for a minute, as for a node that is gone for good. All else is still required of those runs.
+The dashboard's tests ignore what the browser's own `chrome://` pages say on the console, which without a network is a complaint about fonts; any line from the dashboard still fails them.
 
 ## Overload
 These have yet to be checked by someone else.

@@ -35,7 +35,8 @@ type Dir struct {
 	mu sync.Mutex
 	id Identity // As on disk.
 
-	fork atomic.Pointer[Fork]
+	forkMu sync.Mutex // Held while the file is read or written.
+	fork   atomic.Pointer[Fork]
 }
 
 // Read returns the identity in a directory, which may be in use.

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -18,6 +19,9 @@ type Fork struct {
 	Time   time.Time     `json:"time"`
 	Reason string        `json:"reason"`
 	Spans  []string      `json:"spans"`
+
+	// Unproven says that no leader has contradicted the store, which therefore goes on.
+	Unproven bool `json:"unproven,omitempty"`
 }
 
 // ForkPath returns the file that holds the Fork.
@@ -25,8 +29,19 @@ func (d *Dir) ForkPath() string { return filepath.Join(d.path, forkReport+".json
 
 // SaveFork durably keeps f, and the spans of any earlier one.
 func (d *Dir) SaveFork(f Fork) error {
-	earlier, _ := d.Fork()
-	f.Spans = append(earlier.Spans, f.Spans...)
+	d.forkMu.Lock()
+	defer d.forkMu.Unlock()
+	earlier, found := d.Fork()
+	spans := slices.Clone(earlier.Spans)
+	for _, span := range f.Spans {
+		if !slices.Contains(earlier.Spans, span) {
+			spans = append(spans, span)
+		}
+	}
+	if found && f.Unproven && !earlier.Unproven {
+		f = earlier
+	}
+	f.Spans = spans
 	_, err := d.SaveReport(forkReport, f)
 	if err == nil {
 		d.fork.Store(&f)
@@ -44,6 +59,8 @@ func (d *Dir) Fork() (Fork, bool) {
 
 // LoadFork looks whether the Fork is still there. One that cannot be read is, but says nothing.
 func (d *Dir) LoadFork() {
+	d.forkMu.Lock()
+	defer d.forkMu.Unlock()
 	text, err := os.ReadFile(d.ForkPath())
 	if os.IsNotExist(err) {
 		d.fork.Store(nil)

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // A disk is what one copy of a store holds.
@@ -156,7 +158,27 @@ func TestTwoWitnessesFindAFork(t *testing.T) {
 		}
 		if one, other := a.All().Forks(b.All()), b.All().Forks(a.All()); (len(one) > 0) != c.want || !slices.Equal(one, other) {
 			t.Errorf("%s: they find %v and %v", name, one, other)
+		} else if a.All().Forgotten(b.All(), one) != c.want {
+			t.Errorf("%s: the first does not know whether what it saw has been forgotten", name)
 		}
+	}
+}
+
+func TestTwoWitnessesFindAForkAfterManyBoots(t *testing.T) {
+	if knownbug.Expect(t, "fork-goes-unnoticed", "they find no fork") {
+		return
+	}
+	a, b := NewWitness(nil), NewWitness(nil)
+	h := History{}.Begin(NewNonce(false))
+	_ = a.Admit(1, h)
+	a.Observe(1, 1, 101)
+	for range 5 {
+		h, _ = h.EndedAt(100)
+		h = h.Begin(NewNonce(false))
+		_ = b.Admit(1, h)
+	}
+	if len(a.All().Forks(b.All())) == 0 {
+		t.Error("they find no fork")
 	}
 }
 

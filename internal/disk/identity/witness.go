@@ -2,6 +2,7 @@ package identity
 
 import (
 	"maps"
+	"slices"
 	"sync"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -19,6 +20,11 @@ func (mine Sightings) Forks(theirs Sightings) (nodes []ranges.NodeID) {
 		}
 	}
 	return nodes
+}
+
+// Forgotten reports whether one of those stores has forgotten what this witness saw of it, and not just what the other saw.
+func (mine Sightings) Forgotten(theirs Sightings, nodes []ranges.NodeID) bool {
+	return slices.ContainsFunc(nodes, func(node ranges.NodeID) bool { return mine[node].forgottenIn(theirs[node]) })
 }
 
 // A Witness keeps a store's Sightings. It does no I/O, and is safe for

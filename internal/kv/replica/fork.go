@@ -23,14 +23,22 @@ var ErrForked = errors.New("another disk has forgotten writes, and the cluster h
 // cutMemory is how long after a leader has cut the log that may prove to have been a fork.
 const cutMemory = time.Minute
 
-// Suspected reports whether a node of the range has run from an old copy of its disk.
-func (r *Replica) Suspected() bool {
+// Suspected reports whether a node of the range has run from an old copy of its disk, although it may have left since.
+func (r *Replica) Suspected() bool { return r.suspected || r.listsSuspect() }
+
+func (r *Replica) listsSuspect() bool {
 	return slices.ContainsFunc(r.state.Desc.Replicas, func(other ranges.Replica) bool { return slices.Contains(r.env.Suspects, other.Node) })
 }
 
 // Guard must follow a change to Shared.Suspects. The guard lasts until the replica has caught up with a leader.
 func (r *Replica) Guard() {
-	if _, leads := r.Leads(); leads || !r.Suspected() {
+	// After a crash the applied descriptor may be from before the suspect joined.
+	r.guardAgain = len(r.env.Suspects) > 0 && r.Replaying()
+	if !r.listsSuspect() {
+		return
+	}
+	r.suspected = true
+	if _, leads := r.Leads(); leads {
 		return
 	}
 	if r.cutAt != 0 && r.env.Now().Sub(r.cutAt) < cutMemory {
@@ -50,7 +58,8 @@ func (r *Replica) checkAgrees(m *raftpb.Message) {
 	}
 	index, term := ranges.Index(m.GetIndex()), ranges.Term(m.GetLogTerm())
 	for i := 0; index <= r.log.Last(); i++ {
-		if own, ok := r.log.Term(index); ok && term != 0 && own != term {
+		// Of an entry that has been truncated, the log knows only that its term is no later than the next ones'.
+		if own, ok := r.log.Term(max(index, r.log.Truncated())); ok && term != 0 && own != term && (own < term || index >= r.log.Truncated()) {
 			if index <= max(r.commit, r.guard) {
 				r.forked(fmt.Sprintf("has entry %d of term %d, and its leader one of term %d", index, own, term))
 			}

@@ -9,12 +9,23 @@ import (
 )
 
 // EndDoubt ends Config.Doubted if every replica has all that it has ever acknowledged, and reports whether it has ended.
-// A waiting replica or a leftover may yet become a replica that has not.
-func (s *Store) EndDoubt() bool {
-	doubted := len(s.waiting.byRange) > 0 || len(s.leftovers.all) > 0
+// A waiting replica or a leftover may yet become a replica that has not. So may one that the original gained
+// after the copy was made, and therefore latest must have each range of which this node is a voter.
+func (s *Store) EndDoubt(latest ...*ranges.Descriptor) bool {
+	doubted := len(s.waiting.byRange) > 0 || len(s.leftovers.all) > 0 || slices.ContainsFunc(latest, s.lacksVoter)
 	s.each(func(r *replica.Replica) { doubted = doubted || r.Doubted() })
 	s.node.Doubted = s.node.Doubted && doubted
 	return !s.node.Doubted
+}
+
+// lacksVoter reports whether desc has a voter on this node that has yet to arrive.
+func (s *Store) lacksVoter(desc *ranges.Descriptor) bool {
+	self, listed := desc.On(s.node.ID)
+	if !listed || self.Role == ranges.Learner || s.tombstoned(desc.ID, self.ID) || s.fences.Cover(desc) {
+		return false
+	}
+	r := s.replicas[desc.ID]
+	return r == nil || r.ID() != self.ID
 }
 
 // Trust ends Config.Doubted at once.
@@ -35,12 +46,22 @@ func (s *Store) tellLogEnd(to ranges.NodeID, ask *wire.Message) {
 	s.send(to, m)
 }
 
-// Suspect adds to Config.Suspects.
-func (s *Store) Suspect(node ranges.NodeID) {
-	if !slices.Contains(s.node.Suspects, node) {
-		s.node.Suspects = append(s.node.Suspects, node)
-		s.each((*replica.Replica).Guard)
+// Suspect adds to Config.Suspects, and reports whether that was news.
+func (s *Store) Suspect(node ranges.NodeID) bool {
+	if slices.Contains(s.node.Suspects, node) {
+		return false
 	}
+	s.node.Suspects = append(s.node.Suspects, node)
+	s.each((*replica.Replica).Guard)
+	return true
+}
+
+// Suspected reports whether the store has shared a range with one of Config.Suspects. That is not
+// known while replicas replay their logs.
+func (s *Store) Suspected() (suspected, known bool) {
+	known = true
+	s.each(func(r *replica.Replica) { suspected, known = suspected || r.Suspected(), known && !r.Replaying() })
+	return suspected, known
 }
 
 // SuspectSpans returns the keys that may have lost writes, once the store has stopped with replica.ErrForked. If it

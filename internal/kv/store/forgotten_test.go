@@ -16,6 +16,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/kv/replica"
 	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // A third is the first of a range's three voters. The test speaks for the other two.
@@ -23,6 +24,7 @@ type third struct {
 	*lone
 	store *Store
 	sent  []wire.Message
+	asked map[ranges.NodeID]bool // Where their logs end.
 }
 
 // newThird has entries 2 and 3 of term 2 in its log, and knows that the first has committed.
@@ -33,7 +35,7 @@ func newThird(t *testing.T, cfg Config) *third {
 	log := l.log.Group(ranges.FirstRange)
 	log.Reset(raftlog.State{Replica: 1, Term: 1}, 1, 1)
 	log.Append(raftlog.State{Replica: 1, Term: 2, Commit: 2}, []*raftpb.Entry{entry(2, 2), entry(3, 2)})
-	v := &third{lone: l}
+	v := &third{lone: l, asked: map[ranges.NodeID]bool{}}
 	cfg.Node, cfg.Boot, cfg.Rand = 1, 1, rand.New(rand.NewPCG(1, 1))
 	var err error
 	v.store, err = Open(cfg, v, l.log, l)
@@ -42,7 +44,8 @@ func newThird(t *testing.T, cfg Config) *third {
 	return v
 }
 
-func (v *third) Send(_ ranges.NodeID, m *wire.Message) {
+func (v *third) Send(to ranges.NodeID, m *wire.Message) {
+	v.asked[to] = v.asked[to] || m.Kind == wire.KindAskLog
 	if m.Kind == wire.KindRaft {
 		v.sent = append(v.sent, wire.Message{Raft: proto.CloneOf(m.Raft), Extra: m.Extra})
 	}
@@ -163,6 +166,16 @@ func TestEntriesThatMayHaveBeenConfirmedAreNotOverwritten(t *testing.T) {
 			return v.hear(message(raftpb.MsgApp, 3, 4, index-1, uint64(before), index, entry(index, 4)), wire.Extra{})
 		}
 	}
+	truncate := func(v *third) error {
+		v.must(v.hear(message(raftpb.MsgApp, 2, 2, 3, 2, 3), wire.Extra{}))
+		v.log.Group(ranges.FirstRange).Truncate(3)
+		return nil
+	}
+	appendAfterOne := func(term uint64) func(*third) error {
+		return func(v *third) error {
+			return v.hear(message(raftpb.MsgApp, 3, 4, 1, 1, 1, entry(2, term)), wire.Extra{})
+		}
+	}
 	suspect := func(node ranges.NodeID) func(*third) error {
 		return func(v *third) error { return v.do(func() { v.store.Suspect(node) }) }
 	}
@@ -176,6 +189,8 @@ func TestEntriesThatMayHaveBeenConfirmedAreNotOverwritten(t *testing.T) {
 	}{
 		"an ordinary new leader":            {nil, []func(*third) error{cut(3)}, nil},
 		"a committed entry":                 {nil, []func(*third) error{cut(2)}, replica.ErrForked},
+		"an entry that is truncated":        {nil, []func(*third) error{truncate, appendAfterOne(4)}, replica.ErrForked},
+		"that entry is sent again":          {nil, []func(*third) error{truncate, appendAfterOne(2)}, nil},
 		"a voter ran from a copy":           {[]ranges.NodeID{2}, []func(*third) error{cut(3)}, replica.ErrForked},
 		"that is found while it runs":       {nil, []func(*third) error{suspect(2), cut(3)}, replica.ErrForked},
 		"that is found a moment too late":   {nil, []func(*third) error{cut(3), suspect(2)}, replica.ErrForked},
@@ -221,5 +236,59 @@ func TestACopyAsksTheVotersOfTheLatestDescriptor(t *testing.T) {
 	answer(4, 9, nil)
 	if !v.grants(2, 9) {
 		t.Error("it waits for a voter that is gone")
+	}
+}
+
+// Replica 3 has been removed, and says nothing. Replica 2 has lost its data. So only replica 4, which is new, has the descriptor.
+func TestACopyAsksACandidateThatItDoesNotKnow(t *testing.T) {
+	v := newThird(t, Config{Doubted: true})
+	v.store.Configure(Settings{ClusterVersion: version.V0_2})
+	v.grants(4, 9)
+	v.run(v.store, time.Second)
+	if !v.asked[4] {
+		t.Errorf("it has asked only %v", v.asked)
+	}
+}
+
+func TestACopyStaysInDoubtWhileItLacksAVoter(t *testing.T) {
+	v := newThird(t, Config{Doubted: true})
+	v.store.Receive(3, &wire.Message{Kind: wire.KindNotLeading, Range: ranges.FirstRange, From: 3, To: 1, Extra: wire.Extra{Term: 2, Commit: 2, CommitTerm: 2}})
+	v.acknowledges()
+	gained := ranges.InitialDescriptor(ranges.SystemRange, 1, 2, 3)
+	if v.store.EndDoubt(gained) {
+		t.Error("its doubt has ended")
+	}
+	v.store.writeTombstone(gained.ID, 1)
+	if !v.store.EndDoubt(gained, ranges.InitialDescriptor(ranges.FirstRange, 1, 2, 3)) {
+		t.Error("it waits for a replica that it has, or that has been removed")
+	}
+}
+
+// Replica 2 has run from an old copy, and voted in term 2 a second time. So that term has had two leaders.
+func TestAForkWithinOneTermIsKept(t *testing.T) {
+	if knownbug.Expect(t, "fork-goes-unnoticed", "follows a leader whose entry 3 is another") {
+		return
+	}
+	other := entry(3, 2)
+	other.Data = []byte("written without this replica")
+	v := newThird(t, Config{Suspects: []ranges.NodeID{2}})
+	if err := v.hear(message(raftpb.MsgApp, 3, 2, 2, 2, 3, other), wire.Extra{}); !errors.Is(err, replica.ErrForked) {
+		t.Errorf("the replica follows a leader whose entry 3 is another: %v", err)
+	}
+}
+
+// All three voters are up. Replica 3 waits for a snapshot, so it never campaigns, but it answers if it is asked.
+func TestACopyVotesDuringAnUpgradeOnceAllVotersAreUp(t *testing.T) {
+	if knownbug.Expect(t, "copies-wait-during-an-upgrade", "waits for the operator") {
+		return
+	}
+	v := newThird(t, Config{Doubted: true})
+	v.store.Configure(Settings{ClusterVersion: version.V0_1})
+	v.run(v.store, time.Second)
+	if v.asked[3] {
+		v.store.Receive(3, &wire.Message{Kind: wire.KindLogEnd, Range: ranges.FirstRange, From: 3, To: 1})
+	}
+	if !v.grants(2, 4) {
+		t.Error("it waits for the operator")
 	}
 }

@@ -141,7 +141,7 @@ func render(t *testing.T, url string, seconds int, wants ...string) {
 		t.Fatalf("%v\n%s", err, &log)
 	}
 	for line := range strings.Lines(log.String()) {
-		if strings.Contains(line, ":CONSOLE") {
+		if strings.Contains(line, ":CONSOLE") && !strings.Contains(line, "source: chrome://") { // Its own pages complain of having no network.
 			t.Error(line)
 		}
 	}
@@ -182,6 +182,19 @@ func (leaderless) Timeline(context.Context) ([]api.Sample, error) {
 
 func TestNoPlanner(t *testing.T) {
 	render(t, serve(t, api.Handler(leaderless{herd{troubled: true}})), 3, "No planner (nothing is repaired", "The system range", "at n7 alone")
+}
+
+// forked has gone on without a store, whose node warns of that. Nothing else is wrong.
+type forked struct{ herd }
+
+func (f forked) Status(ctx context.Context) (api.Status, error) {
+	s, err := f.herd.Status(ctx)
+	s.Nodes[4].Damage.Warning = "CONFIRMED WRITES MAY BE LOST in " + markup
+	return s, err
+}
+
+func TestAWarningIsShown(t *testing.T) {
+	render(t, serve(t, api.Handler(forked{})), 3, `id="headline">n5 has a warning`, "CONFIRMED WRITES MAY BE LOST")
 }
 
 func TestOldDataIsCalledOld(t *testing.T) {

@@ -37,6 +37,12 @@ type notes struct {
 	Seen    identity.Sightings `json:"seen"`
 }
 
+// A suspicion is what comes of comparing notes.
+type suspicion struct {
+	nodes     []ranges.NodeID // They have shown two witnesses different pasts.
+	forgotten bool            // One of them has forgotten the past that it showed this witness.
+}
+
 // owe has notes sent to a peer, in which it is as seen. The caller holds w.mu.
 func (w *witness) owe(to ranges.NodeID, seen identity.Sighting) {
 	if _, owed := w.owed[to]; !owed {
@@ -138,6 +144,7 @@ func (inc *incarnation) serveNotes(_ http.ResponseWriter, r *http.Request) {
 		return
 	}
 	suspects := h.witness.compare(n.Seen)
+	forgotten := h.witness.All().Forgotten(n.Seen, suspects)
 	h.Do(func(s *store.Store) {
 		history := slices.Clone(h.id.History)
 		history[len(history)-1].End = uint64(h.raftLog.Synced())
@@ -145,7 +152,9 @@ func (inc *incarnation) serveNotes(_ http.ResponseWriter, r *http.Request) {
 			h.fail(fmt.Errorf("%w, by %s", err, r.RemoteAddr))
 		}
 		for _, node := range suspects {
-			s.Suspect(node)
+			if s.Suspect(node) && forgotten {
+				h.forgotten.Raise()
+			}
 		}
 	})
 }

@@ -30,7 +30,7 @@ var errTwin = fmt.Errorf("%w: its store is already running", identity.ErrOutdate
 // verifyDisk asks the other nodes what they have seen of this store. It fails if any has seen
 // more than history records, because the disk is then an old copy. See journal/old-disks.md.
 // It returns the other stores that have run from old copies while this one was away.
-func (inc *incarnation) verifyDisk(ctx context.Context, history identity.History) (suspects []ranges.NodeID, err error) {
+func (inc *incarnation) verifyDisk(ctx context.Context, history identity.History) (found suspicion, err error) {
 	id := inc.dir.Identity()
 	retryable := map[string]bool{} // Whether each address is worth a second try.
 	for _, addr := range inc.cfg.Join {
@@ -46,22 +46,23 @@ func (inc *incarnation) verifyDisk(ctx context.Context, history identity.History
 	}
 	heard, seen := inc.collectSightings(ctx, id, retryable), inc.witness.All()
 	if err := checkSightings(id, history, inc.cfg.Join, heard); err != nil {
-		return nil, err
+		return found, err
 	}
 	for _, t := range heard {
 		if t.Cluster == id.Cluster {
-			suspects = append(suspects, seen.Forks(t.All)...)
+			forks := seen.Forks(t.All)
+			found.nodes, found.forgotten = append(found.nodes, forks...), found.forgotten || seen.Forgotten(t.All, forks)
 		}
 	}
-	slices.Sort(suspects)
-	suspects = slices.DeleteFunc(slices.Compact(suspects), func(node ranges.NodeID) bool { return node == id.Node })
-	for _, node := range suspects {
+	slices.Sort(found.nodes)
+	found.nodes = slices.DeleteFunc(slices.Compact(found.nodes), func(node ranges.NodeID) bool { return node == id.Node })
+	for _, node := range found.nodes {
 		// This store may be about to retire, and the copy must not go on to elect more leaders without it.
 		if m, listed := inc.control.MemberList().Member(node); listed && !m.Retired {
 			_ = inc.sendNotes(ctx, node, seen) // If it is down, it will ask.
 		}
 	}
-	return suspects, nil
+	return found, nil
 }
 
 // checkSightings compares the report from each address with the store's own identity and history.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/disk/identity"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
@@ -130,6 +131,12 @@ func TestANodeThatCannotSaveItsSightingsSaysSo(t *testing.T) {
 
 // fork has B and C serve without k=new.
 func (f forgetful) fork(afterWrite func()) {
+	f.startOldB(afterWrite)
+	eventually(f.t, func() error { _, err := f.read(f.c); return err })
+}
+
+// startOldB starts C, and B as from a copy of its blocks that lacks k=new.
+func (f forgetful) startOldB(afterWrite func()) {
 	f.c.Kill()
 	restore := f.copyB()
 	time.Sleep(2 * time.Second) // B finishes the sync that the copy may have caught.
@@ -152,7 +159,6 @@ func (f forgetful) fork(afterWrite func()) {
 	f.unseal()
 	check(f.t, f.b.Start())
 	check(f.t, f.c.Start())
-	eventually(f.t, func() error { _, err := f.read(f.c); return err })
 }
 
 func TestAForkIsKeptAndReported(t *testing.T) {
@@ -201,4 +207,71 @@ func TestRecoverBesideACopyEndsInACluster(t *testing.T) {
 	f.run("recover", "--yes", lostFlag(lost))
 	f.servesNew()
 	f.statusEndsItsWarning()
+}
+
+// B was copied before it had any replica, so it has none to doubt. C cannot save what it sees of B, and sends it k=old.
+func TestACopyDoubtsAReplicaThatItGainedLater(t *testing.T) {
+	long(t)
+	f := startForgetful(t, localcluster.Options{Peak: 4})
+	added, err := f.Add(testContext(t), 1)
+	check(t, err)
+	gone := f.b
+	f.b = added[0]
+	f.sound()
+	eventually(t, func() error { return os.Mkdir(filepath.Join(f.c.Dir, "sightings.json.new"), 0o700) })
+	restore := f.copyB()
+	f.run("moves", "resume")
+	f.run("drain", gone.ID().String(), "--wait")
+	f.sound()
+	time.Sleep(2 * time.Second) // C's data has the move.
+	f.c.Kill()
+	f.put("k", "new")
+	f.Kill()
+	restore()
+	f.startAndAwait(f.b)
+	time.Sleep(time.Second)
+	check(t, f.c.Start())
+	f.neverStale("without A")
+}
+
+// Logs can differ without a conflict, if both sides had an election in one term. So A must not wait for one. Here the copy
+// usually stops before it has voted, which A cannot know.
+func TestAForkIsReportedWithoutAConflict(t *testing.T) {
+	long(t)
+	f := startForgetful(t, localcluster.Options{})
+	old := f.b.ID()
+	f.startOldB(func() {})
+	eventually(t, func() error {
+		var saved struct {
+			Body struct{ Seen identity.Sightings }
+		}
+		text, _ := os.ReadFile(filepath.Join(f.c.Dir, "sightings.json"))
+		if json.Unmarshal(text, &saved) != nil || saved.Body.Seen[old].Boot < 2 {
+			return fmt.Errorf("C has not seen the copy: %s", text)
+		}
+		return nil
+	})
+	f.b.Kill()
+	check(t, f.a.Start())
+	f.statusSays(`CONFIRMED WRITES MAY BE LOST in ["", max)`)
+}
+
+// The copy is from when B was the whole cluster, so it has nobody to ask.
+func TestACopyOfAClusterOfOneDoesNotServeOnceThatHasGrown(t *testing.T) {
+	long(t)
+	if knownbug.Expect(t, "copy-of-a-lone-node-serves", "STALE: without the others") {
+		return
+	}
+	c := start(t, localcluster.Options{Nodes: 1, Peak: 3})
+	f := forgetful{cluster: c, b: c.Node(0), c: c.Node(0), db: c.dial(c.Node(0))}
+	f.put("k", "old")
+	restore := f.copyB()
+	_, err := f.Add(testContext(t), 2)
+	check(t, err)
+	f.sound()
+	f.put("k", "new")
+	f.Kill()
+	restore()
+	f.startAndAwait(f.b)
+	f.neverStale("without the others")
 }

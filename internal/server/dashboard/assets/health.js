@@ -5,7 +5,7 @@ const nodeName = id => id ? 'n' + id : '–';
 const isMember = n => n.state !== 'removed' && !(n.state === 'dead' && n.replicas === 0);
 const isDown = n => n.state === 'suspect' || n.state === 'dead';
 const recentlyDamaged = n => n.damage && Date.now() - Date.parse(n.damage.at) < 24 * 3600e3;
-const toneOf = n => isDown(n) ? 'bad' : n.missing || n.abstains || n.slow || n.full || n.waiting || recentlyDamaged(n) ? 'warn' : n.state === 'live' ? '' : 'leaving';
+const toneOf = n => isDown(n) ? 'bad' : n.missing || n.abstains || n.slow || n.full || n.waiting || n.damage?.warning || recentlyDamaged(n) ? 'warn' : n.state === 'live' ? '' : 'leaving';
 
 // troubles lists what is wrong, worst first, as a headline and what to know.
 function troubles(status, blocked) {
@@ -15,6 +15,10 @@ function troubles(status, blocked) {
     const nodes = members.filter(test), names = nodes.slice(0, 8).map(n => nodeName(n.id)).join(', ');
     add(nodes.length, 'warn', `${plural(nodes.length, 'node')} ${what}`, `${names}${nodes.length > 8 ? ' and more' : ''}: ${detail}`);
   };
+  // These come first, since they may be why ranges are unavailable. A store that has been set aside is no member.
+  for (const n of status.nodes.filter(n => n.damage?.warning && n.state !== 'removed')) {
+    add(true, status.unavailable || n.damage.warning.includes('MAY BE LOST') ? 'bad' : 'warn', `${nodeName(n.id)} has a warning`, n.damage.warning);
+  }
   add(status.unavailable, 'bad', `${plural(status.unavailable, 'range')} unavailable`, 'start any missing node with its directory; if the disks are gone for good, see "drover recover --help"');
   add(status.restoring, 'warn', 'A restore is unfinished', 'keep clients away, and if "drover restore" has stopped, run it again');
   add(!status.planner, 'warn', 'No planner', 'nothing is repaired or moved, and sizes are unknown, until most of the system range\'s nodes are back');
