@@ -96,7 +96,10 @@ func (db *DB) findCopies() error {
 		if number, err := strconv.ParseUint(original, 10, 64); isCopy && err == nil {
 			db.copier.made[number] = true
 		} else if isCopy && !slices.Contains(names, original) {
-			_ = db.opts.FS.Remove(db.fs.PathJoin(db.dir, name)) // It only takes room.
+			// The listing may have missed a manifest that Pebble has just begun.
+			if _, err := db.fs.Stat(db.fs.PathJoin(db.dir, original)); isMissing(err) {
+				_ = db.opts.FS.Remove(db.fs.PathJoin(db.dir, name)) // It only takes room.
+			}
 		}
 	}
 	db.copier.due.Raise()
@@ -149,7 +152,12 @@ func (db *DB) copyTable(path string) error {
 		return err
 	}
 	fs := db.opts.FS
-	content, err := readWhole(fs, path)
+	var content []byte
+	table, err := retryRead(func() (vfs.File, error) { return fs.Open(path) })
+	if err == nil {
+		defer table.Close() // After the report, since a failing disk may hold this up.
+		content, err = readWhole(table)
+	}
 	if isUnreadable(err) {
 		return db.reportDamage(path, err)
 	} else if err != nil {
@@ -168,12 +176,7 @@ func (db *DB) copyTable(path string) error {
 }
 
 // readWhole takes a table that has shrunk for one that is being deleted.
-func readWhole(fs vfs.FS, path string) ([]byte, error) {
-	file, err := retryRead(func() (vfs.File, error) { return fs.Open(path) })
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
+func readWhole(file vfs.File) ([]byte, error) {
 	info, err := retryRead(file.Stat)
 	if err != nil {
 		return nil, err

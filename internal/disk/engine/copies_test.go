@@ -5,8 +5,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine"
 )
 
@@ -100,4 +106,89 @@ func TestCopiesAreMadeAgainAndDoNotPileUp(t *testing.T) {
 	expect(t, "a copy without its table", len(s.files("/000001.copy"))+len(s.files("/MANIFEST-000000")), 0)
 	s.flip(s.find("progress 0 of 7."))
 	s.heals()
+}
+
+func TestACrashWhileAFindingInTheManifestIsHeldBackCostsNothing(t *testing.T) {
+	s := newSite(t, inlineBytes, nil)
+	var crashed *site
+	options := s.options()
+	options.Postpone = func() bool { crashed = s.fork(); return false }
+	db, err := engine.Open(siteDir, options)
+	must(t, err)
+	defer db.Close()
+	db.AwaitIdle()
+	s.flip(s.manifest(), 20)
+	s.flip(s.manifest()+".copy", 20)
+	expect(t, "damage", engine.IsDamaged(db.ScrubNow()), true)
+	crashed.heals()
+}
+
+// The copy is behind the manifest for a moment, and the extent file for longer.
+func TestTheCopyOfTheManifestHasAllThatIsDurableAfterAPowerCutAtAnyStep(t *testing.T) {
+	s := newSite(t, inlineBytes, nil)
+	type cut struct {
+		mem     *vfs.MemFS
+		version int64
+	}
+	var (
+		mu      sync.Mutex
+		cuts    []cut
+		durable atomic.Int64
+		luck    = rand.New(rand.NewPCG(1, 1))
+	)
+	options := s.options()
+	options.FS = hooked(linksUnder{s.mem, &mu}, func(op errorfs.Op) error {
+		if isSync(op) {
+			mu.Lock()
+			defer mu.Unlock()
+			version := durable.Load()
+			cuts = append(cuts, cut{s.mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: luck.IntN(2) * 50, RNG: luck}), version})
+		}
+		return nil
+	})
+	for version := 1; version <= 2; version++ {
+		db, err := engine.Open(siteDir, options)
+		must(t, err)
+		s.overwrite(db, version, siteKeys)
+		durable.Store(int64(version))
+		compacted(s, db)
+		must(t, db.Close())
+	}
+	spoilManifest := func() {
+		marker := slices.Max(s.files("/marker.manifest."))
+		s.flip(siteDir+"/"+marker[strings.LastIndex(marker, ".")+1:], 20)
+	}
+	for _, cut := range cuts {
+		s.mem = cut.mem
+		later := s.fork()
+		spoilManifest()
+		got, err := s.run()
+		if engine.IsDamaged(err) {
+			got, err = s.run()
+		}
+		must(t, err)
+		for r := range siteRanges {
+			older := func(version int) bool { return strings.Contains(got[ranges.RangeID(r)], siteValue(r, 0, version)) }
+			if len(got) != siteRanges || slices.ContainsFunc([]int{0, 1}[:cut.version], older) {
+				t.Fatalf("version %d was durable, but r%d of %d replicas has %.400q", cut.version, r, len(got), got[ranges.RangeID(r)])
+			}
+		}
+
+		// Whatever a start has found is durable from then on.
+		*s = *later
+		s.runAndCrash()
+		spoilManifest()
+		s.heals()
+	}
+}
+
+// runAndCrash opens the site, takes what it finds for durable, and leaves it before any edit of its own.
+func (s *site) runAndCrash() {
+	db, err := s.open()
+	must(s.t, err)
+	defer db.Close()
+	s.want, err = dump(db)
+	must(s.t, err)
+	db.AwaitIdle()
+	*s = *s.fork()
 }
