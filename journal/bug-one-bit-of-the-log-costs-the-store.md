@@ -5,10 +5,9 @@ even if the scrub had found the bit, when the node was stopped before the log ha
 
 **Cause.** A record may hold a vote, and the log has one copy of it. A node that stopped did not look at whether its log was healing.
 
-**Fix.** If the mark says that a bad frame was synced, `Open` tries each bit of it outside the payloads. It accepts the one with which the frame and all its entries pass their checksums, writes
+**Fix.** If the mark says that a bad frame was synced, `Open` looks for one flipped bit outside the payloads. It accepts the one with which the frame and all its entries pass their checksums, writes
 that byte back, and has the segment dropped as after any finding. It does so for one frame at each start. A node that is told to stop first waits, for up to 10 s, until its log has healed.
 
-**Cost.** Two flipped bits never pass for one. Wider damage that spares every entry passes by chance, 8 times in 2^32 for each byte of the frame's records and entry headers, and at worst once in 30,000 times.
-Before, it was once in 2^32. [Wider damage](bug-bad-log-record-costs-the-store.md) still costs the store.
+**Cost.** [A second checksum](bug-three-bits-pass-for-one.md) keeps more bits from passing for one. [Wider damage](bug-bad-log-record-costs-the-store.md) still costs the store.
 
 **Test.** `TestNoSingleBitOfASegmentCostsTheLog`, `TestTwoBitsOfARecordAreNeverMendedWrongly`, `TestALogOpensOnceNoDamageIsOnDisk`. No test stops a real node while its log heals.

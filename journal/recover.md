@@ -89,8 +89,8 @@ so the result shows how often each applied. From its own record of the disks it 
 - The other failures of the first runs, 23 in 2,100 seeds, were faults of the new checks and stand-ins.
 
 ## What is left
-- A copy whose records, journal or manifest cannot be read is not used, although most of its keys could be. Nothing says which range they belonged to, or how much of the log they reflect.
-- The log of a retired store is used only if all of it opens. A retired store whose own copy of `identity.json` cannot be read is not used, since it may be another cluster's. The plan names it.
+- A copy whose records, journal or manifest cannot be read, nor [their copies](bug-one-bit-costs-all-data.md), is not used, although most of its keys could be. Nothing says which range they belonged to, or how much of the log they reflect.
+- A retired store whose own copy of `identity.json` cannot be read is not used, since it may be another cluster's. The plan names it.
 - A disk that fails every read of kept data for longer than the engine's retries is taken for damage.
 - What the logs change in one stretch is held in memory until the stretch is installed. A node rebuilds one stretch at a time, unpaced, and the command shows no progress.
 - While a span stays unavailable, the ranges may not tile the keys, and the planner then repairs but does not balance.

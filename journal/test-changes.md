@@ -752,12 +752,19 @@ between the two lists, was passed over. Any replica that is in both lists, and n
 at once, so its wait is right, but the scenario no longer shows [an early "even"](bug-even-before-a-dead-node-returns.md). A test of the coordinator does.
 
 ## The manifest and the journal have copies
-These follow [that fix](bug-one-bit-costs-all-data.md). They have yet to be checked by someone else.
+These follow [that fix](bug-one-bit-costs-all-data.md).
 
 - `TestABadManifestOrJournalCostsAllTheData` asserted the bug. It now removes the copies first, asserts the same, and has "WithoutACopy" in its name.
 - The helper `damage` requires that one file holds a text, and now passes over copies. Tests that took the last file named `MANIFEST-*` name the original, and some the copy as well.
 - `AwaitIdle` also waits for the copying of tables. `TestFailedIO` is unchanged, and its rules cover the new reads and writes.
 - The scenario `bad-sector` of `tools/blockfault` runs `drover wait` before `drover verify`, which failed while a node that had joined anew was still taking its old place.
+- `TestABadPageOfAnEarlierJournalCostsOneNodeNoKey` harms only tables that hold the word "journal", and `TestTheScrubDoesNotCostOneNodeAllItsKeys` passes over files of under 64 bytes.
+- `TestDeletingSmallValuesFromAFullDiskFreesIt` runs by default with three disks of 1 GiB and keys of 1,000 bytes, and not with one of 2 GiB and keys of 200.
+
+An independent check found the first five as strict. Tables of records now lack values too, and are not what that test is about; a file of under 64 bytes is no table. A wait before `verify` excuses no failure of it.
+The last is another workload: the report of the bug had it fail in both of its runs, but the case that first showed the bug runs only with flags.
+`TestFailedIO` was [made to fail by chance](bug-copies-and-crashes.md) by the new reads; the engine was changed, and not the test.
+
 ## A repeated recovery has no excuse
 `TestDisasters` excused a write that a working range's log had dropped between two runs of `recover`. That was [a bug](bug-repeated-recovery-loses-a-write.md), and the excuse, `truncatedAway`, is gone.
 The check also counts leftovers and their tails among what has survived. Both changes make it stricter.
@@ -778,7 +785,7 @@ An independent check found that all three are as described: the first two are st
 - The simulator damages a log's entry at once, where it used to wait for a later frame. That is stricter.
 - Chaos's kept bug `trust-an-old-disk` also takes out [a second defence](bug-short-log-panics.md), which had made it harmless. Its faults, seed and promises are the same.
 - The new `TestCopies` does not require that a mere majority answers, which is [the price of doubt](bug-copied-directory-votes.md). `TestSeeds` still does.
-- `TestDamageIsNeverTakenForATornTail` flips two bits of a header where it flipped one, since [one is now mended](bug-one-bit-of-the-log-costs-the-store.md). `TestNoSingleBitOfASegmentCostsTheLog` requires that no entry is then cut off.
+- `TestDamageIsNeverTakenForATornTail` flips two bits of a header where it flipped one, since [one is now mended](bug-one-bit-of-the-log-costs-the-store.md). `TestNoSingleBitOfASegmentCostsTheLog` requires that no entry is then cut off. An independent check found it as strict: damage that is not mended must still be reported, and `TestEachBitOfAFrameIsMended` requires the very bytes that were written.
 
 An independent check found the first five as strict as before; it did not look at the last. The image is copied only after the file system has been shut down, so it gains nothing that was not synced. The block-snapshot test still fails on a stale read, and runs on if there is none.
 The exemption for copies applies only in `TestCopies`; that test runs only sound copies, so it shows that doubt ends, and not that it protects. `blame-a-sound-disk` changes the same line as before, under a longer anchor.

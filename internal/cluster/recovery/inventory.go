@@ -27,7 +27,7 @@ type KeptFiles interface {
 	Kept(wire.ClusterID) (Kept, error)
 	// These open one of the directories, and change nothing that it holds.
 	OpenData(dir string) (Archive, error)
-	OpenLog(dir string) (*raftlog.Log, error)
+	OpenLog(dir string) (*raftlog.Remains, error)
 }
 
 // Kept names the directories of a node's kept files.
@@ -60,7 +60,7 @@ type archives struct {
 
 	mu   sync.Mutex
 	data map[string]*openData
-	logs map[string]*raftlog.Log
+	logs map[string]*raftlog.Remains
 }
 
 type openData struct {
@@ -86,7 +86,7 @@ func (a *archives) withData(dir string, f func(*openData) error) error {
 	return f(a.data[dir])
 }
 
-func (a *archives) withLog(dir string, f func(*raftlog.Log) error) error {
+func (a *archives) withLog(dir string, f func(*raftlog.Remains) error) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.logs[dir] == nil {
@@ -114,7 +114,7 @@ func (a *archives) close() {
 		data.Close()
 	}
 	for _, log := range a.logs {
-		_ = log.Close() // Nothing was written.
+		log.Close()
 	}
 	a.data, a.logs = nil, nil
 }
@@ -185,9 +185,14 @@ func (s *Survivor) inventory(ctx context.Context, req inventoryRequest) (invento
 		}
 	}
 	for _, dir := range kept.Logs {
-		err := s.archives.withLog(dir, func(log *raftlog.Log) error {
-			for g := range log.Groups() {
-				inv.addLog(plan.Place{Node: self.ID, Dir: dir}, g)
+		err := s.archives.withLog(dir, func(log *raftlog.Remains) error {
+			for i, part := range log.Parts {
+				for g := range part.Groups() {
+					inv.addLog(plan.Place{Node: self.ID, Dir: dir, Part: i}, g)
+				}
+			}
+			if log.Damage != nil {
+				inv.Notes = append(inv.Notes, fmt.Sprintf("%s at %s can be read only in part: %v", dir, self.Addr, log.Damage))
 			}
 			return nil
 		})
@@ -341,7 +346,12 @@ func (s *Survivor) entries(ctx context.Context, req entriesRequest) ([]entry, er
 	}
 	var result error
 	if req.Dir != "" {
-		result = s.archives.withLog(req.Dir, read)
+		result = s.archives.withLog(req.Dir, func(log *raftlog.Remains) error {
+			if req.Part < 0 || req.Part >= len(log.Parts) {
+				return errChanged(req.Range)
+			}
+			return read(log.Parts[req.Part])
+		})
 	} else if err := s.host.OnLoop(ctx, func(st *store.Store) { result = read(st.Log()) }); err != nil {
 		return nil, err
 	}

@@ -46,8 +46,8 @@ func (h retiredHost) Kept(wire.ClusterID) (Kept, error) {
 	return kept, nil
 }
 
-func (h retiredHost) OpenData(string) (Archive, error)     { return h, h.dataErr }
-func (h retiredHost) OpenLog(string) (*raftlog.Log, error) { return nil, h.logErr }
+func (h retiredHost) OpenData(string) (Archive, error)         { return h, h.dataErr }
+func (h retiredHost) OpenLog(string) (*raftlog.Remains, error) { return nil, h.logErr }
 
 func (h retiredHost) Load() (map[engine.Home][]engine.Record, error) {
 	all := map[engine.Home][]engine.Record{}

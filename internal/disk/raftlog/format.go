@@ -25,7 +25,8 @@ import (
 //
 // The frame's checksum covers everything but the entries' payloads, and each entry's
 // covers that entry. So a bad payload leaves no doubt about the records around it,
-// and no payload is summed twice.
+// and no payload is summed twice. The header also has a second checksum of the same bytes, of another
+// kind, which only a mend looks at. Version 0.1.0 ignores it, and writes zero in its place.
 const (
 	formatVersion = 2
 
@@ -111,17 +112,39 @@ func (s salt) seal(f frame, next fileNumber) {
 	le.PutUint64(f.bytes[8:], uint64(f.start))
 	le.PutUint64(f.bytes[16:], uint64(len(f.bytes)-headerBytes))
 	le.PutUint32(f.bytes[24:], uint32(next))
+	le.PutUint32(f.bytes[28:], f.secondSum())
 	le.PutUint32(f.bytes, s.sum(f.start, f.bytes[4:headerBytes]))
 }
 
 // sumAroundPayloads returns the checksum of f's records and entry headers.
 func (s salt) sumAroundPayloads(f frame) uint32 {
-	sum, from := s.sum(f.start, nil), headerBytes
+	return f.addAroundPayloads(s.sum(f.start, nil), castagnoli)
+}
+
+// secondSum covers those too, and the fields of f's header.
+func (f *frame) secondSum() uint32 {
+	return f.addAroundPayloads(crc32.ChecksumIEEE(f.bytes[4:28]), crc32.IEEETable)
+}
+
+func (f *frame) addAroundPayloads(sum uint32, table *crc32.Table) uint32 {
+	from := headerBytes
 	for _, offset := range f.entries {
-		sum = crc32.Update(sum, castagnoli, f.bytes[from:offset+entryHeaderBytes])
+		sum = crc32.Update(sum, table, f.bytes[from:offset+entryHeaderBytes])
 		from = offset + len(readEntry(f.bytes[offset:]))
 	}
-	return crc32.Update(sum, castagnoli, f.bytes[from:])
+	return crc32.Update(sum, table, f.bytes[from:])
+}
+
+// rewind undoes what one byte of zeros does to the register of a Castagnoli checksum.
+func rewind(register uint32) uint32 {
+	for range 8 {
+		if register>>31 == 0 {
+			register <<= 1
+		} else {
+			register = (register^crc32.Castagnoli)<<1 | 1
+		}
+	}
+	return register
 }
 
 // claimedPosition returns where the header at the front of b says that it is.

@@ -5,21 +5,27 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // A node that restarted on such a disk once slept for six seconds on its event loop.
-func TestADiskThatFailsAFifthOfItsReadsSeldomCausesAPause(t *testing.T) {
+// pausesOfReads returns how long 2,500 reads pause on a disk that fails so many fifths of them.
+func pausesOfReads(fifths int) (slept time.Duration) {
 	dice := rand.New(rand.NewPCG(1, 1))
-	var slept time.Duration
 	for range 2500 {
 		_ = retryEIO(func(d time.Duration) { slept += d }, func() error {
-			if dice.IntN(5) == 0 {
+			if dice.IntN(5) < fifths {
 				return syscall.EIO
 			}
 			return nil
 		})
 	}
-	if slept > 500*time.Millisecond {
+	return slept
+}
+
+func TestADiskThatFailsAFifthOfItsReadsSeldomCausesAPause(t *testing.T) {
+	if slept := pausesOfReads(1); slept > 500*time.Millisecond {
 		t.Errorf("2,500 reads paused for %v", slept)
 	}
 }
@@ -36,5 +42,15 @@ func TestAReadOutlastsABriefOutageAndGivesUpOnALongOne(t *testing.T) {
 		if err != want {
 			t.Errorf("in an outage of %v the read ended with %v", outage, err)
 		}
+	}
+}
+
+// The event loop makes that many reads after a restart, and does nothing else meanwhile.
+func TestADiskThatFailsMostReadsDoesNotHoldUpTheLoop(t *testing.T) {
+	if knownbug.Expect(t, "failing-reads-stop-the-loop", "reads paused for") {
+		return
+	}
+	if slept := pausesOfReads(3); slept > 5*time.Second {
+		t.Errorf("2,500 reads paused for %v", slept)
 	}
 }

@@ -1,8 +1,17 @@
 package raftlog
 
-// maxMendedBytes bounds the bytes of a frame, apart from its payloads, among which a flipped bit is looked
-// for. Each is another eight tries, and each try has one chance in 2^32 to pass for the right one.
-const maxMendedBytes = 16 << 10
+import (
+	"math/bits"
+	"slices"
+)
+
+const (
+	// maxRecordBytes bounds the fields of a record.
+	maxRecordBytes = 80
+
+	// A flipped bit that changes how a frame parses shows within so many records.
+	suspectRecords = 3
+)
 
 // A mend is one byte of a segment as it was written.
 type mend struct {
@@ -11,12 +20,13 @@ type mend struct {
 }
 
 // mendBit looks for one flipped bit in the frame at the front of b, which was synced and fails its
-// checks. It puts the bit right in b. The checksum tells one flipped bit from any two.
+// checks. It puts the bit right in b. Finding the bit uses up the first checksum, to which three flipped
+// bits can look like one. So the second, which had no part in that, must vouch for the result.
 func (s salt) mendBit(b []byte, at Position) (_ mend, ok bool) {
 	for _, offset := range s.suspects(b, at) {
 		for bit := range 8 {
 			b[offset] ^= 1 << bit
-			if f, _, ok := s.readFrame(b, at); ok && len(s.badPayloads(f)) == 0 {
+			if f, _, ok := s.readFrame(b, at); ok && len(s.badPayloads(f)) == 0 && f.secondSum() == le.Uint32(b[28:]) {
 				return mend{at + Position(offset), b[offset]}, true
 			}
 			b[offset] ^= 1 << bit
@@ -25,27 +35,59 @@ func (s salt) mendBit(b []byte, at Position) (_ mend, ok bool) {
 	return mend{}, false
 }
 
-// suspects returns the offsets at which that bit may be. The frame parses as it should up to the
-// bit, so the bit is not in what passes for a payload.
+// suspects returns the offsets at which that bit may be, which are few however large the frame is.
 func (s salt) suspects(b []byte, at Position) (offsets []int) {
-	add := func(from, to int) {
-		for ; from < min(to, len(b)) && len(offsets) < maxMendedBytes; from++ {
-			offsets = append(offsets, from)
+	add := func(from, bytes int) []int {
+		for offset := from; offset < min(from+bytes, len(b)); offset++ {
+			offsets = append(offsets, offset)
 		}
-	}
-	if !s.isHeader(b, at) {
-		add(0, headerBytes)
 		return offsets
 	}
-	b = b[:min(claimedBytes(b), uint64(len(b)))]
-	f, from := frame{start: at, bytes: b}, headerBytes
-	f.findEntries()
-	for _, offset := range f.entries {
-		add(from, offset+entryHeaderBytes)
-		from = offset + len(readEntry(b[offset:]))
+	if !s.isHeader(b, at) {
+		return add(0, headerBytes)
 	}
-	add(from, len(b))
-	return offsets
+	b = b[:min(claimedBytes(b), uint64(len(b)))]
+	var records, summed []int
+	// The frame parses as it should up to the bit, and hardly any further if the bit matters to that.
+	around := func(offset int) []int {
+		for _, start := range records[max(len(records)-suspectRecords, 0):] {
+			add(start, maxRecordBytes)
+		}
+		return add(offset, entryHeaderBytes)
+	}
+	pass := func(from, bytes int) {
+		for offset := from; offset < from+bytes; offset++ {
+			summed = append(summed, offset)
+		}
+	}
+	for offset := headerBytes; offset < len(b); {
+		records = append(records, offset)
+		rec, size, ok := readRecord(b[offset:])
+		if !ok {
+			return around(offset)
+		}
+		pass(offset, size)
+		offset += size
+		for range rec.entries {
+			e := readEntry(b[offset:])
+			if e == nil || !e.intact(s, at+Position(offset)) {
+				return around(offset)
+			}
+			pass(offset, entryHeaderBytes)
+			offset += len(e)
+		}
+	}
+	// Otherwise the checksum says where it is.
+	f := frame{start: at, bytes: b}
+	f.findEntries()
+	difference := le.Uint32(b[4:]) ^ s.sumAroundPayloads(f)
+	for _, offset := range slices.Backward(summed) {
+		difference = rewind(difference)
+		if difference <= 0xff && bits.OnesCount32(difference) == 1 {
+			return add(offset, 1)
+		}
+	}
+	return around(len(b))
 }
 
 // mendFrame reports whether it has mended the frame at which replay has stopped. It does so

@@ -111,6 +111,6 @@ func (d recoveryDisk) OpenData(dir string) (recovery.Archive, error) {
 	return engine.OpenArchive(filepath.Join(d.dir.Path(), dir), options)
 }
 
-func (d recoveryDisk) OpenLog(dir string) (*raftlog.Log, error) {
-	return raftlog.Open(raftlog.ReadOnly(raftlog.Dir(filepath.Join(d.dir.Path(), dir))), raftlog.Options{})
+func (d recoveryDisk) OpenLog(dir string) (*raftlog.Remains, error) {
+	return raftlog.OpenRemains(raftlog.Dir(filepath.Join(d.dir.Path(), dir)), raftlog.Options{})
 }

@@ -202,8 +202,8 @@ func (s survivor) Kept(wire.ClusterID) (recovery.Kept, error) {
 	return recovery.Kept{Data: slices.Sorted(maps.Keys(s.keptData)), Logs: slices.Sorted(maps.Keys(s.keptLogs))}, nil
 }
 
-func (s survivor) OpenLog(dir string) (*raftlog.Log, error) {
-	return raftlog.Open(raftlog.ReadOnly(s.keptLogs[dir]), s.c.profile.log)
+func (s survivor) OpenLog(dir string) (*raftlog.Remains, error) {
+	return raftlog.OpenRemains(s.keptLogs[dir], s.c.profile.log)
 }
 
 func (s survivor) OpenData(dir string) (recovery.Archive, error) { return s.keptData[dir], nil }

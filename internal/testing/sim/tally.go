@@ -156,7 +156,8 @@ func (c *cluster) remains() (remnants []remnant, logs []*raftlog.Group) {
 		for dir := range n.keptLogs {
 			log, err := survivor{&process{node: n}}.OpenLog(dir)
 			must(err)
-			logs = slices.AppendSeq(logs, log.Groups())
+			must(log.Damage)
+			logs = slices.AppendSeq(logs, log.Parts[0].Groups())
 		}
 	}
 	return remnants, logs

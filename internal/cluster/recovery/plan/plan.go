@@ -23,11 +23,12 @@ type Place struct {
 
 	// Copied is the ID of a log that is not the range's own, but a copy of some of its entries. See store.RangeOfLog.
 	Copied ranges.RangeID
+	Part   int // Of a damaged log. See raftlog.Remains.
 }
 
 // compare puts first the place that is cheaper and safer to read.
 func (p Place) compare(other Place) int {
-	return cmp.Or(cmp.Compare(p.Dir, other.Dir), cmp.Compare(p.Node, other.Node), cmp.Compare(p.Copied, other.Copied))
+	return cmp.Or(cmp.Compare(p.Dir, other.Dir), cmp.Compare(p.Node, other.Node), cmp.Compare(p.Copied, other.Copied), cmp.Compare(other.Part, p.Part))
 }
 
 // A Copy is the data of one replica, running or not. Like any applied state, it holds only what

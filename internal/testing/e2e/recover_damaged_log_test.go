@@ -1,0 +1,62 @@
+package e2e
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+// The crash leaves a write only in the log, of which another part is then lost. That retires the store.
+func TestRecoverReplaysWhatIsLeftOfADamagedLog(t *testing.T) {
+	long(t)
+	for name, pattern := range map[string]string{"records": "*.seg", "mark": "MARK"} {
+		t.Run(name, func(t *testing.T) {
+			s := stock(t, 1, smallValues)
+			n := s.Node(0)
+			s.resume()
+			db, ctx := s.dial(n), testContext(t)
+			check(t, db.Put(ctx, []byte("r07/late"), []byte("unflushed")))
+			n.Kill()
+
+			paths, _ := filepath.Glob(filepath.Join(n.Dir, "store/log", pattern))
+			for _, path := range paths {
+				content, err := os.ReadFile(path)
+				check(t, err)
+				if at := bytes.Index(content, s.value(3, 0)); name == "mark" {
+					clear(content)
+				} else if at >= 0 {
+					clear(content[at&^511:][:512])
+					clear(content[max(at-32, 0):at])
+				}
+				check(t, os.WriteFile(path, content, 0o600))
+			}
+			check(t, n.Start())
+			eventually(t, func() error {
+				_, err := os.Stat(filepath.Join(n.Dir, "set-aside-1"))
+				return err
+			})
+			report := s.recovery("--yes")
+			if got, _, err := s.dial(n).Get(testContext(t), []byte("r07/late")); err != nil || string(got) != "unflushed" {
+				t.Errorf("the write reads as %q, %v, after %+v", got, err, report)
+			}
+			s.reads()
+		})
+	}
+}
+
+// Nothing can bring that write back, so the range waits for the operator.
+func TestRecoverEndsTheWaitOfALoneReplicaThatHasLostAnEntry(t *testing.T) {
+	long(t)
+	s := stock(t, 1, smallValues)
+	n := s.Node(0)
+	s.resume()
+	check(t, s.dial(n).Put(testContext(t), []byte("r07/late"), []byte("<unflushed>")))
+	n.Kill()
+	s.flip(n, "../log/*.seg", []byte("<unflushed>"))
+	s.startNodes(n)
+	if s.recovery("--yes").Rebuilt == 0 {
+		t.Log("the engine flushed before the crash, so nothing was lost")
+	}
+	s.reads()
+}
