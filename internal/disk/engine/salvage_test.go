@@ -177,6 +177,27 @@ func TestSoundReplicasServeOnAfterAReadHasMetDamage(t *testing.T) {
 	}
 }
 
+// With values of this size, a block of the table begins with the first key of some range.
+func TestABadBlockSparesTheReplicaThatEndsBeforeIt(t *testing.T) {
+	if knownbug.Expect(t, "neighbours-block-costs-a-replica", "was given up, although each of its keys can be read") {
+		return
+	}
+	sound := newSite(t, inlineBytes, compacted)
+	for r := 1; r < siteRanges; r++ {
+		s := sound.fork()
+		s.flip(s.find(siteValue(r, 0, 0)))
+		db, err := s.fork().open()
+		must(t, err)
+		for k := 0; k < siteKeys && err == nil; k++ {
+			_, _, err = db.Get(1, fmt.Appendf(nil, "r%02d/%03d", r-1, k), nil)
+		}
+		db.Close()
+		if err == nil && slices.Contains(s.heal(2), r-1) {
+			t.Fatalf("r%d was given up, although each of its keys can be read", r-1)
+		}
+	}
+}
+
 // badSector fails every read of a file that reaches an offset. Pebble reads whole blocks,
 // so the test must see the length, which errorfs does not show.
 type badSector struct {

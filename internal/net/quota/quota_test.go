@@ -11,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 const mib = 1 << 20
@@ -82,6 +84,18 @@ func TestALoginEvictsTheIdlestClientOfTheLargestParty(t *testing.T) {
 	all[2].Touch()
 	logIn(t, p, "newcomer")
 	wantEvicted(t, all, 3)
+}
+
+func TestAHogEvictsNoClientThatSharesItsCredential(t *testing.T) {
+	if knownbug.Expect(t, "clients-are-not-kept-apart", `connections \[0\] are closed`) {
+		return
+	}
+	p := NewPool(Limits{Connections: 6, Clients: 4})
+	modest := logIn(t, p, "shop")
+	for range 4 {
+		visit(t, p, "10.0.0.2").Authenticate("shop")
+	}
+	wantEvicted(t, []visitor{modest})
 }
 
 func TestClientsThatFillTheBudgetLeaveSomeForOthers(t *testing.T) {

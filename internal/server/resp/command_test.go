@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // everyCommand also runs against a real cluster.
@@ -137,6 +138,25 @@ func TestMultiIsNoticedWhenTheNodeHasNoMemoryLeft(t *testing.T) {
 	}
 	if _, err := p.next(); err != nil {
 		t.Errorf("MULTI was refused unread: %v", err)
+	}
+}
+
+// If this is refused, django-redis falls back on GET and SET, which lose concurrent increments.
+func TestTheIncrementOfDjangoRedisIsServed(t *testing.T) {
+	if knownbug.Expect(t, "redis-libraries-miscount", "its script got -ERR") {
+		return
+	}
+	const script = `
+                local exists = redis.call('EXISTS', KEYS[1])
+                if (exists == 1) then
+                    return redis.call('INCRBY', KEYS[1], ARGV[1])
+                else return false end
+                `
+	c := open(t, nil).dial()
+	c.script("SET hits 1 => OK")
+	c.sendRaw(encode("EVAL", script, "1", "hits", "1"))
+	if reply := c.reply(); reply != "2" {
+		t.Errorf("its script got %s", reply)
 	}
 }
 

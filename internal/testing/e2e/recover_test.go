@@ -20,6 +20,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
@@ -472,4 +473,24 @@ func TestRecoverWaitsForADiskThatTurnsUp(t *testing.T) {
 	c.prints("set-aside-1/data", "recover", "--yes")
 	c.prints("left", "get", "a")
 	c.prints("right", "get", "z")
+}
+
+func TestStoresThatWereNamedAsLostTakeNoWrite(t *testing.T) {
+	long(t)
+	if knownbug.Expect(t, "lost-stores-go-on-serving", "confirmed a write that the recovered cluster lacks") {
+		return
+	}
+	s := stock(t, 3, smallValues)
+	survivor, lost := s.Node(0), s.others(s.Node(0))
+	s.startNodes(survivor)
+	s.run("recover", lostFlag(s.ids[1:]...), "--yes")
+	survivor.Kill()
+	for _, n := range lost {
+		check(t, n.Start())
+	}
+	for began := time.Now(); time.Since(began) < 30*time.Second; time.Sleep(100 * time.Millisecond) {
+		if _, err := lost[0].Run(testContext(t), "put", "k", "v"); err == nil {
+			t.Fatal("the lost stores confirmed a write that the recovered cluster lacks")
+		}
+	}
 }

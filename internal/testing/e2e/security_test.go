@@ -24,6 +24,7 @@ import (
 	"github.com/drover-kv/drover/internal/net/certs"
 	"github.com/drover-kv/drover/internal/net/transport"
 	"github.com/drover-kv/drover/internal/routing/router"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
@@ -55,6 +56,34 @@ func TestSecurity(t *testing.T) {
 	s.run("move", "r2", "--from", s.Node(0).ID().String(), "--to", added[0].ID().String(), "--wait")
 	check(t, s.Node(1).Restart(testContext(t)))
 	s.sound()
+}
+
+func TestAConnectionEndsWithItsCertificate(t *testing.T) {
+	long(t)
+	if knownbug.Expect(t, "certificates-cannot-be-revoked", "is still served") {
+		return
+	}
+	s := secured{cluster: start(t, localcluster.Options{Nodes: 1, TLS: true})}
+	ca, err := certs.OpenAuthority(s.AuthorityDir())
+	check(t, err)
+	for lifetime := 3 * time.Second; ; lifetime *= 2 {
+		_, err := ca.Issue("brief", certs.ReadWrite, nil, lifetime)
+		check(t, err)
+		cfg := s.as(t, "brief")
+		expiry := cfg.Certificates[0].Leaf.NotAfter
+		db := redis.NewClient(&redis.Options{Addr: s.Node(0).RESP, TLSConfig: cfg, ReadTimeout: hangTimeout})
+		defer db.Close()
+		err = db.Set(testContext(t), "k", "early", 0).Err()
+		if err != nil && time.Now().After(expiry) {
+			continue // The machine was too slow.
+		}
+		check(t, err)
+		time.Sleep(time.Until(expiry) + 2*time.Second) // As long as a removed password may last.
+		if db.Set(testContext(t), "k", "late", 0).Err() == nil {
+			t.Error("a certificate that has expired is still served")
+		}
+		return
+	}
 }
 
 func (s secured) dir(holder string) string { return filepath.Join(s.AuthorityDir(), holder) }

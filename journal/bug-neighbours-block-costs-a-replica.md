@@ -1,0 +1,11 @@
+# A sound replica is given up with its neighbour's bad block
+
+**Open.**
+
+**How it shows.** A bad block begins with the first key of a range. The replica before it is given up too, although each of its keys can be read. A larger cluster copies it again; if it was the only copy, it is down until `drover recover` has run.
+
+**Cause.** Pebble reads on into the next block to find where a scan ends, and a replica that cannot be scanned counts as damaged.
+
+**What was tried.** Nothing yet.
+
+**Test.** `TestABadBlockSparesTheReplicaThatEndsBeforeIt`, which is expected to fail.
