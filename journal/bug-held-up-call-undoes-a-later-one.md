@@ -6,8 +6,8 @@ three times of three. That took the end of the connection arriving 20 ms after t
 **Cause.** A call that has no answer is made again [by a detour](bug-broken-link-kills-a-sound-node.md). The first try was given up, but still lay in the network. A call that fails may take effect later, but this one had succeeded.
 And a split that was made twice would count only the ranges that its second try created.
 
-**Fix.** A first try has an ID, and its repeat names that ID. A node remembers at least the last 4,096 repeats, and refuses their first tries. A split finds its way first, and is not repeated (`rpc.CallOnce`).
+**Fix.** The tries of a call share an ID, and are numbered. A node remembers at least the last 4,096 calls that it got as repeats, and refuses their earlier tries. A split finds its way first, and is not repeated (`rpc.CallOnce`).
 
-**Cost.** One more header on calls between nodes. A node of 0.1.0 ignores it, so while such a node is the planner a late try can still apply.
+**Cost.** One more header on calls between nodes. A node of 0.1.0 ignores it, so while such a node is the planner a late try can still apply. So can one that [outlasts two changes of planner](bug-held-up-call-outlasts-a-planner.md).
 
 **Test.** `TestATryThatWasHeldUpIsRefusedAfterItsRepeat` and `TestCallOnceTakesADetourButIsNeverRepeated`.

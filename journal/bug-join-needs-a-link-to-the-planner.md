@@ -6,6 +6,6 @@
 
 **Fix.** If it gets no answer, the planner has up to seven members ask. It believes them if at least two, and most of those that could ask, reached the same process.
 
-**Cost.** A new call between nodes, which 0.1.0 does not serve. An address at which nothing answers takes up to 2 s longer to refuse. A cluster of one or two nodes still needs the link, as it does for everything else.
+**Cost.** A new call between nodes, which 0.1.0 does not serve. An address at which nothing answers takes up to 2 s longer to refuse, and a node that has left a silent address takes that much longer to register its new one. A cluster of one or two nodes still needs the link, as it does for everything else.
 
 **Test.** `TestANodeJoinsWithoutALinkToThePlanner`.

@@ -751,6 +751,8 @@ An independent check, by reading, found that both old checks were wrong. **`expe
 between the two lists, was passed over. Any replica that is in both lists, and no voter in either, now fails it. `net-dead-after` has the same limit and one more check. No cluster can know of a mended link
 at once, so its wait is right, but the scenario no longer shows [an early "even"](bug-even-before-a-dead-node-returns.md). A test of the coordinator does.
 
+A second check, by reading, found that the mend (`expectNoMoveThroughout`) only adds a way to fail, and changes no limit. A move that begins or ends between the two lists is still judged by the next pair.
+
 ## The manifest and the journal have copies
 These follow [that fix](bug-one-bit-costs-all-data.md).
 
@@ -777,6 +779,8 @@ An independent check found that all three are as described: the first two are st
 - The script command `damage` can spare a range's data from before a split. No older script asks for that.
 
 `TestALogThatFillsDuringARecoveryKeepsWhatHadSurvived` is [no longer expected to fail](bug-full-log-loses-a-write-during-recovery.md). It and its neighbours keep their faults and limits, and also require that the histories are dropped.
+
+An independent check found that test stricter: it has the same seed, limits and writes, and only its excuse is gone. The simulator's new demand that no tail or history is left takes nothing from the older checks.
 
 ## Old disks
 

@@ -95,7 +95,7 @@ func dividers(keys []string, groups int) (picked []string) {
 func (o *Operator) holdBalancing(ctx context.Context) (release func()) {
 	const lease = 2 * time.Second
 	hold := func(d time.Duration) {
-		_, _ = callPlanner(ctx, o.agent, o.agent.plannerPeer(), callHold, d, lease/4) // It only saves moves.
+		_, _ = callPlanner(ctx, o.agent, new(rpc.Series), o.agent.plannerPeer(), callHold, d, lease/4) // It only saves moves.
 	}
 	hold(lease)
 	held, cancel := context.WithCancel(ctx)
