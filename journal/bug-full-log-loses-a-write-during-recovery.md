@@ -11,7 +11,7 @@ Until a log has had its turn, it is not truncated, and its replica is neither re
 
 A history ends early, so it records the last term of the log that it came from. Otherwise a deposed leader's log could seem the more up to date. A run that finds an entry gone since its inventory reads it from the history.
 
-**Cost.** Each run reads every survivor's log once, usually the 128 MiB of its retention, and writes some of it again. The histories take that room until a run has ended, and large ones hold the log at its limit meanwhile.
+**Cost.** Each run reads every survivor's log once, usually the 128 MiB of its retention, and writes some of it again. The histories take that room until a run has ended, and large ones hold the log at its limit meanwhile, [even on a full disk](bug-history-keeps-a-full-disks-log.md).
 A disk that has used half of its reserve copies nothing: the logs that need copying stay as they are, and their replicas stay on the node, until it has room or a run has ended.
 A snapshot that was already arriving at the bar has its range's log copied on the loop.
 
