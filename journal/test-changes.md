@@ -799,11 +799,13 @@ was not committed with the help of the copy. Its operator now vouches for a copy
 The dashboard's tests ignore what the browser's own `chrome://` pages say on the console, which without a network is a complaint about fonts; any line from the dashboard still fails them.
 
 ## Overload
-These have yet to be checked by someone else.
-
 - `TestAnOverloadOfLargeValuesCostsOnlyTime` is unchanged, and passes on four cores. It compares speeds, so it runs only if selected. `.ci/run` has the same load as `TestAnOverloadOfLargeValuesCausesNoCollapse`, which also allows no unknown write, but asks for a tenth of the best rate and not half.
 - `TestLargeValuesStayWithinMemory` runs at 128 MiB in place of 256. That is stricter: it had passed at 256 before [the fix](bug-large-values-collapse.md).
 - `FuzzMessage` no longer encodes [what a node never does](bug-fuzz-message-fuzzes-nothing.md).
+
+An independent check found the last two as strict as before, or stricter: the fuzzer still decodes what it no longer encodes. The test that `.ci/run` has for large values is weaker than the one that it
+stands for, which is kept unchanged. It catches the collapse, which served under a twentieth of the best rate, but not a halving. On a busy machine that load was served at 95 of 166 a second.
+The check also found that `TestLateNodesGetNoStormOfResendsAndLookups`, which had been left out, shows [a real bug](bug-late-node-gets-each-write-many-times.md). It is in, unchanged.
 
 ## Backups, the member list and drains
 An independent check found that these fixes loosen no existing test. `TestALateManifestLeavesASoundBackupWhereNothingStopsIt` became stricter: it now also restores, and compares.

@@ -1,10 +1,13 @@
 package quota
 
 import (
+	"crypto/ed25519"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
+	"math/big"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -269,6 +272,32 @@ func TestASecondClientHelloIsAnsweredInASlot(t *testing.T) {
 	}})
 	if secure.Handshake() == nil || slots != 1 || len(p.handshakes) != 0 {
 		t.Errorf("the key exchange had %d slots, and %d are taken after it", slots, len(p.handshakes))
+	}
+}
+
+// Each flight of the client's is followed by dear work, and by the node's next write.
+func TestBothFlightsOfTLS12AreAnsweredInASlot(t *testing.T) {
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	cert, err := x509.CreateCertificate(nil, &x509.Certificate{SerialNumber: big.NewInt(1)}, &x509.Certificate{}, key.Public(), key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := OrDefault(nil)
+	near, far := tcpPair(t)
+	go tls.Client(far, &tls.Config{InsecureSkipVerify: true, MaxVersion: tls.VersionTLS12}).Handshake()
+	slots := -1
+	err = p.Admit(near).Secure(near, &tls.Config{
+		Certificates: []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: key}},
+		VerifyConnection: func(tls.ConnectionState) error {
+			slots = len(p.handshakes)
+			return nil
+		},
+	}).Handshake()
+	if err != nil || slots != 1 || len(p.handshakes) != 0 {
+		t.Errorf("the key exchange had %d slots, and %d are taken after it: %v", slots, len(p.handshakes), err)
 	}
 }
 
