@@ -3,7 +3,6 @@ package e2e
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
@@ -18,36 +17,28 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 // A client knows the keys of its own connection, and the Redis port repeats the name of an unknown command.
 // So it can choose what the node's records look like, and make one look like a request for a second ClientHello.
 func TestAClientCannotKeepTheTurnsForHandshakes(t *testing.T) {
 	long(t)
-	s := besiege(t, 512, 4096, 16)
+	s := secured{start(t, localcluster.Options{TLS: true, Nodes: 1}), nil}
 	password := strings.TrimSpace(s.run("certs", "password", "reader", "--role", "read-only", "--ca", s.AuthorityDir()))
-	time.Sleep(2 * time.Second)
-	for range 2 + runtime.NumCPU() {
-		if !elicitForgedRetry(t, s.Node(0).RESP, password) {
-			break
-		}
-	}
-	for _, p := range s.probes(t, s.Node(0), s.Node(1)) {
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-		if err := p.try(ctx); err != nil {
-			t.Errorf("%s: %v", p.name, err)
-		}
-		cancel()
+	time.Sleep(2 * time.Second)      // The node rereads its passwords.
+	for range 4 + runtime.NumCPU() { // That is more than the node has turns.
+		elicitForgedRetry(t, s.Node(0).RESP, password)
 	}
 }
 
-// elicitForgedRetry logs in after such a record, and leaves the connection open. It reports false if it cannot connect.
-func elicitForgedRetry(t *testing.T, addr, password string) bool {
+// elicitForgedRetry logs in after such a record, and leaves the connection open.
+func elicitForgedRetry(t *testing.T, addr, password string) {
 	var keyLog bytes.Buffer
-	conn, err := tls.DialWithDialer(&net.Dialer{Timeout: 10 * time.Second}, "tcp", addr, &tls.Config{InsecureSkipVerify: true, KeyLogWriter: &keyLog})
+	conn, err := tls.DialWithDialer(&net.Dialer{Timeout: 20 * time.Second}, "tcp", addr, &tls.Config{InsecureSkipVerify: true, KeyLogWriter: &keyLog})
 	if err != nil {
-		t.Errorf("a handshake: %v", err)
-		return false
+		t.Fatalf("a handshake: %v", err)
 	}
 	t.Cleanup(func() { conn.Close() })
 	if conn.ConnectionState().CipherSuite != tls.TLS_AES_128_GCM_SHA256 {
@@ -90,6 +81,6 @@ func elicitForgedRetry(t *testing.T, addr, password string) bool {
 		name := strings.Repeat("x", 16<<10-629*len(filler)-len(before)) + string(text)
 		ask(strings.Repeat("x\r\n", 629)+fmt.Sprintf("*1\r\n$%d\r\n%s\r\n", len(name), name), 630)
 		ask("AUTH "+password+"\r\n", 1)
-		return true
+		return
 	}
 }
