@@ -16,6 +16,9 @@ const (
 	reportVariable  = "DROVER_KNOWN_BUGS" // A file that gets a line for each outcome.
 )
 
+// crash matches a data race or a panic, of the test or of a node, and an invariant that broke in the simulator.
+var crash = regexp.MustCompile(`WARNING: DATA RACE|race detected during|\bpanic: |\bfatal error: |\binvariant broken at `)
+
 // Expect says that the test fails because of the bug that journal/bug-NAME.md describes, with
 // output that matches the regular expression symptom. The test must begin with
 //
@@ -24,7 +27,8 @@ const (
 //	}
 //
 // Expect runs the test in a process of its own, where it returns false. Any other failure
-// there fails the test. A pass is only reported, since some bugs do not show every time.
+// there fails the test, and so does a data race or a panic beside the symptom. A pass is only
+// reported, since some bugs do not show every time.
 func Expect(t *testing.T, name, symptom string) (done bool) {
 	t.Helper()
 	if os.Getenv(runningVariable) != "" {
@@ -39,6 +43,8 @@ func Expect(t *testing.T, name, symptom string) (done bool) {
 		t.Skipf("%s", output)
 	case err == nil:
 		report(t, "%s: %s PASSED. If the bug is fixed, take it off the list", name, t.Name())
+	case crash.Match(output):
+		t.Errorf("the known bug %s does not explain a data race or a panic: %v\n%s", name, err, output)
 	case regexp.MustCompile(symptom).Match(output):
 		report(t, "%s: %s fails, as expected", name, t.Name())
 	default:
