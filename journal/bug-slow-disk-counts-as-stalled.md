@@ -6,6 +6,6 @@
 
 **Fix.** A disk whose recent batches were slow, but ended, gets half as long again as the longest of them, and a second at most. A sound disk that stops is found after 500 ms, as before.
 
-**Cost.** A disk that was slow, and then stops, is found up to half a second later.
+**Cost.** A disk that was slow or has stalled within its last eight batches, and then stops, is found up to half a second later.
 
 **Test.** The script `slow_disk_is_not_stalled`.

@@ -1,0 +1,11 @@
+# In an overload, one answer that was less late than the others deposed leaders
+
+**How it showed.** An independent check overloaded three simulated nodes at 93 settings. In six, ranges held elections that they had not held before [late answers came to excuse only so much](bug-late-answers-excuse-lost-appends.md).
+
+**Cause.** A silence was measured against the last late answer of the follower's node. Answers that were late by 1 s and by 6 s came in turn, and each of the first kind ended the excuse for every range.
+
+**Fix.** The greatest lateness counts, for 5 s.
+
+**Cost.** A leader whose appends are lost, just as its followers' queues shorten, makes way up to 5 s later.
+
+**Test.** The script `less_late_answer_deposes_no_leader`, and `TestALessLateAnswerHidesNoLaterOne`.
