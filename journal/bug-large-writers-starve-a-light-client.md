@@ -6,6 +6,10 @@
 
 **Fix.** The pool counts what its connections overdraw, and adds half of the average to every share. A held-back refusal still goes by the bare share.
 
-**Cost.** Up to half as much again may be in flight during such an overload.
+**Cost.** Up to half as much again may be in flight during such an overload. Clients also wait less long before they take a node for silent, since that goes by the share.
+An independent check could not tell any harm from the noise, with 300 or 800 large writers or with 2,000 small ones beside 300.
+
+**What is left.** With nodes and clients all on three cores, that check saw one range take no write for 6.4 s in `overload-large-values`.
+With 300 large writers, a few to 200 writes ran into their deadline of 10 s and ended as unknown. Some did so without this fix too.
 
 **Test.** `TestSmallCallsGetAShareLikeLargeOnes`, and `overload-large-values` of `tools/check`.

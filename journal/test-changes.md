@@ -739,6 +739,10 @@ An independent check found the first three as strict as before. The fourth left 
 It found two more changes stricter than what they replace. The simulator gives 10 s to a range that needs a disk slower than 250 ms, and used to excuse every slow disk. `chaos` slows disks by up to 450 ms in place of 200,
 and still allows 5 s, so a long run of it may meet [the bug](bug-late-voter-needs-over-five-seconds.md) for which the simulator has that allowance.
 
+The kept bugs `rescue-waits-for-pace` and `overload-deposes-leader` were later moved to lines that had changed, and `.ci/run` came to skip a `longOnFewCores` test that `go test ./...` has run.
+An independent check found that both make the same mistakes and are caught by the same scripts, and that each such test still runs once.
+`.ci/run` also runs one `long` test at a time for every three cores, and one more, in place of eight. No limit changed, but on few cores those tests now disturb each other less.
+
 ## Two races in the outside check's test of evenness
 Both are in `tools/check`, and neither changes a limit, a fault, a workload or a seed.
 
