@@ -2,7 +2,7 @@
 
 **Open.**
 
-**How it shows.** With `--memory 128MiB`, thousands of unfinished handshakes from the valid clients' own host make some of those clients' new connections fail. Small Redis commands have also got `TRYAGAIN` there, beside a flood of unread gets.
+**How it shows.** With `--memory 128MiB`, thousands of unfinished handshakes from the valid clients' own host make some of those clients' new connections fail.
 A flood of more connections than `net.core.somaxconn` can keep out new clients of any host. Memory stays within its limit.
 In one run of `TestNoClientExhaustsANode -abuse 10s -memory 128`, on three busy cores, no node passed 126 MiB, where 160 is the limit. But 6 of the 16 floods failed some valid client:
 unfinished Redis handshakes, idle native and Redis connections, half-sent Redis commands, unfinished HTTP headers, and many unread Redis gets. Two of them also closed a Redis connection that a client meant to keep.

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -61,4 +62,15 @@ func TestAFloodOfHandshakesFailsNoClientOfItsHost(t *testing.T) {
 	}
 	*abuseFor = 5 * time.Second // It has this process to itself.
 	besiege(t, 128, 4096, 16).suffer(t, abuses[0], *abuseFor)
+}
+
+// This is the long form for another abuse.
+func TestUnreadRedisGetsFailNoSmallCommand(t *testing.T) {
+	heavy(t)
+	if knownbug.Expect(t, "unread-gets-take-the-redis-credit", "were not all served|were locked out") {
+		return
+	}
+	*abuseFor = 5 * time.Second // It has this process to itself.
+	unread := slices.IndexFunc(abuses, func(a abuse) bool { return a.name == "many unread Redis gets" })
+	besiege(t, 128, 4096, 16).suffer(t, abuses[unread], *abuseFor)
 }
