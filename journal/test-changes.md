@@ -768,7 +768,7 @@ These follow [that fix](bug-one-bit-costs-all-data.md).
 - `TestDeletingSmallValuesFromAFullDiskFreesIt` runs by default with three disks of 1 GiB and keys of 1,000 bytes, and not with one of 2 GiB and keys of 200.
 
 An independent check found the first five as strict. Tables of records now lack values too, and are not what that test is about; a file of under 64 bytes is no table. A wait before `verify` excuses no failure of it.
-The last is another workload: the report of the bug had it fail in both of its runs, but the case that first showed the bug runs only with flags.
+The last is another workload: the report of the bug had it fail in both of its runs, but the case that first showed the bug runs only with flags. That was run again, once, and passed.
 `TestFailedIO` was [made to fail by chance](bug-copies-and-crashes.md) by the new reads; the engine was changed, and not the test.
 
 ## A repeated recovery has no excuse
