@@ -22,7 +22,195 @@ Many use names that have since changed: see [Old words](#old-words).
 | Clients and the network | [client](client.md), [sending](sending.md), [many-connections](many-connections.md), [paused-links](paused-links.md), [redis-door](redis-door.md), [redis-clients](redis-clients.md), [pipelining](pipelining.md), [metronome](metronome.md), [client-sending](client-sending.md), [overload](overload.md), [admission](admission.md), [many-clients](many-clients.md), [security](security.md), [node-bounds](node-bounds.md) |
 | The hunt for the tail, in order | [baseline](baseline.md), [cpu](cpu.md), [disk-tail](disk-tail.md), [wake-ups](wake-ups.md), [cores](cores.md), [rounds](rounds.md), [after-rounds](after-rounds.md), [thin-path](thin-path.md), [read-and-apply-cost](read-and-apply-cost.md), [group-commit](group-commit.md), [cpu-budget](cpu-budget.md), [tail-trials](tail-trials.md), [redis-and-idle](redis-and-idle.md); also [heap](heap.md), [first-touches](first-touches.md), [huge-pages](huge-pages.md) |
 | Runs | [measuring](measuring.md), [flood](flood.md), [rehearsal](rehearsal.md), [real-machines](real-machines.md), [etcd](etcd.md); [beyond](beyond.md), on 18 TB and 1,000 nodes |
-| Testing | [chaos](chaos.md), [simulating-the-control-plane](simulating-the-control-plane.md), [long-histories](long-histories.md), [independent-check](independent-check.md), [test-changes](test-changes.md), [flaky-tests](flaky-tests.md) |
+| Testing | [chaos](chaos.md), [simulating-the-control-plane](simulating-the-control-plane.md), [long-histories](long-histories.md), [independent-check](independent-check.md), [independent-check-of-promises](independent-check-of-promises.md), [test-changes](test-changes.md), [flaky-tests](flaky-tests.md) |
+
+## Bugs
+Each file says how one bug showed, what caused it, how it was fixed and which test shows it. [bugs](bugs.md) has the earlier ones.
+
+### Open
+- [A small node that is short of CPU can pass its limit on memory](bug-starved-small-node-passes-its-memory.md)
+- [A bad sector among the records of the Raft log costs the store at a start](bug-bad-log-record-costs-the-store.md)
+- [A node whose port is blocked passes `/readyz`](bug-blocked-port-is-ready.md)
+- [A certificate cannot be revoked, and its connections outlive it](bug-certificates-cannot-be-revoked.md)
+- [A hostile client can close the connections of one with its credential, and slow all others](bug-clients-are-not-kept-apart.md)
+- [Copied directories can wait for the operator during an upgrade](bug-copies-wait-during-an-upgrade.md)
+- [A copy from when a node was alone serves old values](bug-copy-of-a-lone-node-serves.md)
+- [A disk restored from a copy of its blocks votes, if no witness can be reached](bug-copy-of-blocks-votes.md)
+- [Damage that a read meets restarts the whole node](bug-damage-restarts-nodes-together.md)
+- [A node that gets no heartbeats is called live again once it holds nothing](bug-empty-node-has-no-witnesses.md)
+- [A disk that fails most reads holds up the node's loop](bug-failing-reads-stop-the-loop.md)
+- [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bug-flood-from-a-shared-host.md)
+- [A range is down if its leader is lost just as a repair commits](bug-followers-miss-the-end-of-a-move.md)
+- [A range forgets all its old sessions in one step (open)](bug-forgetting-sessions-stops-the-loop.md)
+- [A witness can follow the other side of a fork](bug-fork-goes-unnoticed.md)
+- [A node that is full while the others are not can stay full](bug-full-follower-stays-full.md)
+- [`GETSET` can be refused because sessions take too much memory (open)](bug-full-sessions-refuse-getset.md)
+- [A growth on nodes that are short of CPU refuses a range's writes for up to 10 s](bug-growth-refuses-a-range.md)
+- [A held-up command applies again if its planner has gone and come back](bug-held-up-call-outlasts-a-planner.md)
+- [A full disk gets no room from its log until a recovery has ended](bug-history-keeps-a-full-disks-log.md)
+- [A key expires up to ten minutes late after a restart](bug-keys-expire-late-after-a-restart.md)
+- [A Redis command that is long on its way passes a failed write of its key (open)](bug-late-command-passes-a-refusal.md)
+- [An election that needs a very late voter takes over 5 s](bug-late-voter-needs-over-five-seconds.md)
+- [A range with one replica waits for the operator if it loses an unflushed entry](bug-lone-replica-loses-an-entry.md)
+- [Two stores that were named as lost go on serving](bug-lost-stores-go-on-serving.md)
+- [A range whose majority needs a snapshot is down for the whole copy](bug-majority-waits-for-a-snapshot.md)
+- [A move never ends if its target is slower than the range's writes](bug-move-never-catches-up.md)
+- [A node whose appends are lost is made leader again and again](bug-mute-node-is-made-leader-again.md)
+- [A sound replica is given up with its neighbour's bad block](bug-neighbours-block-costs-a-replica.md)
+- [Once, a restarted node's reports never reached a planner again](bug-node-never-heard-again.md)
+- [`GETDEL` can destroy a value that is far longer than its node expected (open)](bug-old-value-finds-no-room.md)
+- [An overload can end a few Redis writes as `UNKNOWN`](bug-overload-ends-redis-writes-unknown.md)
+- [The simulator has found silences that were never traced](bug-rare-silences.md)
+- [`drover recover` cannot read a replica whose records are damaged](bug-records-without-a-copy.md)
+- [`recover` cannot find a survivor of which nobody tells it, and brings back old data](bug-recover-cannot-find-an-unknown-survivor.md)
+- [Some Redis libraries lose an increment, or apply it twice](bug-redis-libraries-miscount.md)
+- [A write that could not apply can end as unknown, and not as refused](bug-refused-write-ends-unknown.md)
+- [A retired store cannot be recovered if no copy of the member list is left anywhere](bug-retired-store-without-any-roster.md)
+- [A damaged node without room for its salvage does not start](bug-salvage-waits-for-room.md)
+- [A very busy range that falls silent holds up its neighbours for a second (open)](bug-silent-range-takes-the-credit.md)
+- [A cluster of busy, small machines does not stay even](bug-slow-machines-never-stay-even.md)
+- [A slow node keeps its leaders while its peers are busy](bug-slow-node-among-busy-ones.md)
+- [A starved node refuses some of a bulk load (open)](bug-starved-node-refuses-a-bulk-load.md)
+- [Nodes that are starved of CPU fail requests, although every range has a majority](bug-starved-nodes-fail-requests.md)
+- [A leader whose clock stands still gives stale reads](bug-stopped-clock-breaks-a-lease.md)
+- [A leader whose appends only trickle through keeps its range](bug-trickling-leader-keeps-its-range.md)
+- [Two histories failed the check of linearizability, and were lost](bug-two-histories-were-not-cleared.md)
+- [Four stalls and refusals were seen, and never explained](bug-unexplained-stalls.md)
+- [A flood of large Redis gets has other clients' small commands refused](bug-unread-gets-take-the-redis-credit.md)
+- [A range refuses everything while a voter that it needs is a lease late](bug-voter-a-lease-late-is-taken-for-dead.md)
+
+### Fixed
+- [A client that used each session once could take a node past its memory](bug-abandoned-sessions-exhaust-memory.md)
+- [A backup does not give up on storage that hangs](bug-backup-waits-for-hung-storage.md)
+- [One bad block of records costs every replica that has records in it](bug-bad-block-of-records.md)
+- [Bad sectors in the Raft log keep a node restarting for ever](bug-bad-log-sector-restarts-for-ever.md)
+- [One bad sector in a small file makes a node exit at every start](bug-bad-sector-in-a-small-file.md)
+- [Brief stalls restarted a voter's snapshot again and again](bug-brief-stalls-restart-a-snapshot.md)
+- [One broken link to the planner had a sound node declared dead](bug-broken-link-kills-a-sound-node.md)
+- [A busy Redis client starved the others](bug-busy-pipelines-starve-others.md)
+- [The Go client kept a connection that was acknowledged but never answered](bug-client-keeps-a-stuck-connection.md)
+- [A restored or cloned directory helps to elect a leader that lacks a write](bug-copied-directory-votes.md)
+- [A part that was born from a restored leftover helped to elect a leader that lacked a write](bug-copied-leftover-votes.md)
+- [A crash can still cost both copies of the manifest, or have a missing copy taken for damage](bug-copies-and-crashes.md)
+- [A sound copy waits for ever for a voter that has been removed](bug-copy-asks-only-voters-that-are-gone.md)
+- [A copied directory votes with a replica that it gained after the copy](bug-copy-votes-with-a-later-replica.md)
+- [`KEYS` with a costly pattern keeps other clients out](bug-costly-patterns.md)
+- [Two nodes that dialed each other at once could stay apart for good](bug-crossed-dials-never-connect.md)
+- [`DBSIZE` said 25,180 for 180 keys](bug-dbsize-overestimates.md)
+- [A dead node came back while its peers still could not reach it](bug-dead-node-revives-unwell.md)
+- [A dead node that came back stayed dead while other nodes were down](bug-dead-node-waits-for-the-down.md)
+- [News of a dead range deleted its last copy during a recovery](bug-dead-range-vouches-for-a-leftover.md)
+- [A leader that was heard, but could not hear, kept its range silent](bug-deaf-leader-holds-its-followers.md)
+- [Deleting small values from a full disk wedges it for good](bug-deletes-wedge-a-full-disk.md)
+- [A drain of several nodes put two voters of a range in one zone](bug-drain-crowds-zones.md)
+- [A drain that leaves two nodes is accepted, and never ends](bug-drain-leaves-two-nodes.md)
+- [`drain --wait` never ends if a later store at that address is dead](bug-drain-waits-for-a-dead-successor.md)
+- [`drain --wait` says "can be switched off" of a machine that fills up again](bug-drained-machine-fills-again.md)
+- [A node that was down and held nothing stayed suspect while planners kept changing](bug-empty-node-stays-suspect.md)
+- [`wait --even` returned just before a dead node came back empty](bug-even-before-a-dead-node-returns.md)
+- [Pipelines of `EXPIRE` on long values left a range unwritable for half a minute](bug-expire-backlog.md)
+- [A leader that was moving away handed its range to the same failed successor again and again](bug-failed-successor-is-chosen-again.md)
+- [A Go client with a round trip of 700 ms never found a route](bug-far-client-finds-no-route.md)
+- [A follower never supported a leader that had just restarted](bug-follower-never-supports-a-restarted-leader.md)
+- [A client with a password keeps all slots for handshakes](bug-forged-retry-keeps-the-handshake-slots.md)
+- [A cluster whose history has forked is called healthy](bug-fork-is-called-healthy.md)
+- [The only log with the lost writes is overwritten, and nobody is told](bug-forked-log-is-overwritten.md)
+- [A forwarded write that died with its connection waited out a second](bug-forward-outlives-its-connection.md)
+- [One full disk and one sick node left a range silent](bug-full-disk-beside-a-sick-node.md)
+- [A leader with a full disk kept its range if its successor was slow](bug-full-leader-keeps-its-range.md)
+- [A log that filled during a recovery lost a write that had survived](bug-full-log-loses-a-write-during-recovery.md)
+- [`FuzzMessage` fuzzed nothing](bug-fuzz-message-fuzzes-nothing.md)
+- [A healthy cluster deleted a value for `GETDEL`, and threw the reply away](bug-getdel-drops-its-value.md)
+- [`/api/heat` keeps other clients out](bug-heat-keeps-clients-out.md)
+- [A command that had returned was carried out again, and undid the next one](bug-held-up-call-undoes-a-later-one.md)
+- [A stranger's hoarded handshakes stop a node](bug-hoarded-handshakes.md)
+- [`init` founds a new cluster over a node's own store](bug-init-over-a-store.md)
+- [A node could not join while its link to the planner was broken](bug-join-needs-a-link-to-the-planner.md)
+- [A range in the middle of a move elected both its faulty voters in turn](bug-joint-range-elects-faulty-voters.md)
+- [A kept bug was caught for the wrong reason](bug-kept-bug-trips-an-invariant.md)
+- [Keys that `recover` left unavailable were shown nowhere](bug-keys-without-a-range-are-not-shown.md)
+- [A report that was too large for its link was sent again for ever](bug-large-report-is-sent-for-ever.md)
+- [A hundred writers of large values get nothing served, and exhaust a small node](bug-large-values-collapse.md)
+- [Writers of large values starved a client with small ones](bug-large-writers-starve-a-light-client.md)
+- [One bad byte after a power cut loses a confirmed write](bug-last-batch-rots.md)
+- [Late answers for other ranges kept a leader whose appends were lost](bug-late-answers-excuse-lost-appends.md)
+- [A leader that restarted without its data held its followers](bug-late-append-outlives-its-boot.md)
+- [A late manifest destroys the next backup in that place](bug-late-manifest.md)
+- [A node that is late gets each write many times](bug-late-node-gets-each-write-many-times.md)
+- [With one node dead and one late, a light client is refused as overload](bug-late-peer-taken-for-overload.md)
+- [A leader that stepped down for a better majority won again at once](bug-leader-of-a-stalled-majority-wins-again.md)
+- [A leader that could reach no spare node tried the same repair for ever](bug-leader-reaches-no-target.md)
+- [In an overload, one answer that was less late than the others deposed leaders](bug-less-late-answer-deposes-leaders.md)
+- [The scrub of the Raft log checks memory, and not the disk](bug-log-scrub-reads-memory.md)
+- [A power cut just after a missed split lost what the leftover had not flushed](bug-long-log-goes-before-its-flush.md)
+- [A member list of over 1 MiB pins the system range](bug-long-member-list.md)
+- [Routes with long keys take a node past its memory](bug-long-routes-exhaust-memory.md)
+- [`backup` exits with 0 although its manifest went to another disk](bug-manifest-on-another-disk.md)
+- [Thousands of clients, or a flood of lookups, collapse a cluster](bug-many-clients-collapse.md)
+- [A voter that missed a split deleted the only copy of the other part](bug-missed-split-deletes-the-other-part.md)
+- [A snapshot that a range needed for its majority stayed paced](bug-needed-snapshot-is-paced.md)
+- [Nothing was repaired while the planner kept changing](bug-no-repair-while-planners-change.md)
+- [An old disk wears away the evidence by restarting](bug-old-disk-outboots-its-witness.md)
+- [One bit of the manifest or the journal costs all of a node's data](bug-one-bit-costs-all-data.md)
+- [One bit in a record of the Raft log costs the store at a restart](bug-one-bit-of-the-log-costs-the-store.md)
+- [After one zone had grown, one crowded range made the planner crowd nearly all](bug-one-crowded-range-crowds-all.md)
+- [A few seconds of failed reads make a salvage give up all of a node's data](bug-outage-gives-up-all-data.md)
+- [A few seconds of failed reads retire sound stores](bug-outage-retires-sound-stores.md)
+- [An overload of all nodes cost every idle range its leader](bug-overload-shuns-every-node.md)
+- [Another client's `MGET` hung a Redis pipeline, which was then closed](bug-pipeline-misses-its-wake-up.md)
+- [Pipelines of small commands ran every replica out of memory, again at each start](bug-pipelines-poison-the-log.md)
+- [The planner stayed uneven for good when one range was unlike the rest](bug-planner-stays-uneven.md)
+- [`drover recover` uses nothing of a log with one bad sector](bug-recover-drops-a-damaged-log.md)
+- [`recover` through a node that has been away bars the live survivors, and brings back old data](bug-recover-on-a-partial-view.md)
+- [`recover` puts new ranges on a removed node](bug-recover-onto-a-removed-node.md)
+- [`recover` overlooks newer nodes that have retired their stores, and brings back old data](bug-recover-overlooks-retired-survivors.md)
+- [`recover` passes over a silent address in `--addr`, and brings back old data](bug-recover-passes-over-a-silent-address.md)
+- [`recover` took 12 minutes while working ranges split](bug-recover-waits-for-splits.md)
+- [One `TRYAGAIN` had a busy Redis connection refuse its `MSET`s for ever](bug-refusals-keep-each-other-alive.md)
+- [A removed password works long after its two seconds](bug-removed-password-lingers.md)
+- [A repeated `recover` lost a write that one run keeps](bug-repeated-recovery-loses-a-write.md)
+- [A report on which the planner panicked would have been sent for ever](bug-report-that-panics-is-repeated.md)
+- [Reports that had shrunk never grew again if every answer was slow](bug-reports-stay-small.md)
+- [A sound backup cannot be restored if its ranges' first keys are long](bug-restore-with-long-bounds.md)
+- [A store that is copied back over its own files is not noticed](bug-restored-store-keeps-its-seal.md)
+- [A retired store rejoins only through `--join`](bug-retired-store-needs-join-list.md)
+- [A retired store whose `roster.json` is damaged cannot be recovered](bug-retired-store-without-a-roster.md)
+- [A command that had been tried again could still undo the next one](bug-retried-command-applies-again.md)
+- [A callback of `Client.Start` that tried again could overflow its stack](bug-retrying-callback-overflows-its-stack.md)
+- [A node that was down while its peers were replaced never comes back](bug-returning-node-finds-nobody.md)
+- [One bad bit in `roster.json` stops a node for good, or spreads to all nodes](bug-roster-bit.md)
+- [A stranger's second ClientHello gets round the bound on handshakes](bug-second-client-hello-needs-no-slot.md)
+- [A second missed split of one range lost the last good copy of its part](bug-second-leftover-has-no-tail.md)
+- [A second `restore` deletes the record of the first](bug-second-restore-deletes-the-record.md)
+- [A node that lacks its last acknowledged entry panics at every start](bug-short-log-panics.md)
+- [A silent flood from one host keeps other hosts out](bug-silent-flood.md)
+- [A drained node was called empty while it led a range](bug-silent-node-is-called-empty.md)
+- [The second sync made slow disks count as stalled](bug-slow-disk-counts-as-stalled.md)
+- [With one node dead and slow disks, a light client was refused as overload](bug-slow-disk-taken-for-overload.md)
+- [Storage that is slow to answer is taken for hung, and no backup to it succeeds](bug-slow-storage-taken-for-hung.md)
+- [A range with slow voters never elected a leader](bug-slow-voters-elect-nobody.md)
+- [A snapshot that arrived just as a log entry was found damaged crashed the node](bug-snapshot-over-a-lost-entry-panics.md)
+- [A replica that was receiving a snapshot was elected, and served nothing](bug-snapshot-receiver-is-elected.md)
+- [A snapshot of the left part replaced the last good copy of the right part](bug-snapshot-replaces-last-copy-of-a-part.md)
+- [A read-only client can make every later backup unrestorable](bug-split-at-a-scan-bound.md)
+- [`split` waits 4 s for a new planner](bug-split-waits-for-the-planner.md)
+- [A witness that has crashed does not guard the log with the lost writes](bug-stale-descriptor-leaves-a-log-unguarded.md)
+- [With two stalled disks, writes ended as unknown in place of being refused](bug-stalled-majority-takes-writes.md)
+- [Without a planner, the status called nodes with stalled disks live, and hid their ranges](bug-status-hides-stalled-disks.md)
+- [An increment applied twice after its client's clock had stood still](bug-stopped-clock-repeats-a-write.md)
+- [A write applied twice if its client's clock stood still, and no other node showed that](bug-stopped-clock-without-witness.md)
+- [A node that reached only one peer kept its ranges from repair](bug-stranded-leader-blocks-repair.md)
+- [A replayed TLS handshake stops a cluster](bug-strangers-certificates.md)
+- [Three flipped bits of the Raft log pass for one, and are served](bug-three-bits-pass-for-one.md)
+- [Two full disks kept a leader whose appends were lost](bug-two-full-disks-keep-a-mute-leader.md)
+- [Unfinished TLS messages take a node past its memory](bug-unfinished-tls-messages.md)
+- [Copies of a directory that never joined wait for ever](bug-unjoined-clones-wait.md)
+- [`drover verify` or the scrub restarts two damaged nodes together, and sound ranges go down](bug-verify-restarts-nodes-together.md)
+- [A voter took the term from the candidate that it had just voted for](bug-voter-takes-the-term.md)
+- [An old disk serves although a peer that saw it is up](bug-witness-is-not-asked.md)
+- [A planner that woke from a pause called a sick cluster healthy](bug-woken-planner-calls-healthy.md)
+- [Writes of a Redis pipeline passed earlier ones of their key that got `TRYAGAIN`](bug-writes-pass-a-refused-one.md)
+- [An address that was heard while there was no planner is kept for ever](bug-wrong-address-is-kept.md)
 
 ## Old words
 Entries keep the words of their day. These tables give the names that the code and the docs use now.

@@ -11,7 +11,7 @@
 - A node holds back its refusal of a call that costs more than the connection's share, for as long as that share would take to pay for it, and at most a second. That works with clients of any version. Refused bytes count as late work, so the pool shrinks.
 - Unanswered calls of over 4 KiB may hold 1/64 of `--memory`, counted apart from small ones. Each later stage may hold 1/16, or its old limit if that is less. A large frame from a peer gets its buffer in one piece.
 - A Redis command with a value of 32 KiB or more is charged for the router's copy, and waits up to half a second while the budget is nearly spent.
-- Below 256 MiB the row cache is smaller, by 40 MiB at most, since the program itself does not shrink. With 16 MiB less, the smallest node passed its 160 MiB in 3 runs of 10 on 32 busy cores.
+- Below 256 MiB the row cache is smaller, by 40 MiB at most, and storage's share by 12, since the program itself does not shrink. With 16 MiB less, the smallest node passed its 160 MiB in 3 runs of 10 on 32 busy cores.
 - Large requests take turns to reserve their room. Before, as many as there are cores could pass the budget together.
 - A write that has been refused as overload is not tried again in the last quarter of its time, or the last second.
 

@@ -48,3 +48,8 @@ The sweep failed in one run of `.ci/run`, and in 3 of 24 processes that repeated
 - On a dead disk, the harness holds up writes until the read that failed first has had its retries. It checked that and failed the write under separate locks, so a write could slip past.
 
 Afterwards 192 of 192 such processes passed, at a load average of over 100.
+
+## Seen once each, under the race detector on a saturated machine
+These are not mended.
+- `TestTheExcessWaitsAndIsRefusedUnsent` had a call end as unknown after its 60 s. Seventy more runs, starved or paused, passed. The cause is not known.
+- `TestRefusedWriteIsNotResentAtTheLastMoment` and `TestLaterRefusalsDoNotClearUnknown` failed with twelve copies of their package on six cores. Both have deadlines of a second or less.
