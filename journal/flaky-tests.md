@@ -49,7 +49,6 @@ The sweep failed in one run of `.ci/run`, and in 3 of 24 processes that repeated
 
 Afterwards 192 of 192 such processes passed, at a load average of over 100.
 
-## Seen once each, under the race detector on a saturated machine
-These are not mended.
-- `TestTheExcessWaitsAndIsRefusedUnsent` had a call end as unknown after its 60 s. Seventy more runs, starved or paused, passed. The cause is not known.
-- `TestRefusedWriteIsNotResentAtTheLastMoment` and `TestLaterRefusalsDoNotClearUnknown` failed with twelve copies of their package on six cores. Both have deadlines of a second or less.
+## Under the race detector on a saturated machine
+- `TestTheExcessWaitsAndIsRefusedUnsent` had a call end as unknown after its 60 s. That was the test's own: it [assumed a quick start](test-changes.md#an-excess-on-a-slow-machine).
+- **Not mended:** `TestRefusedWriteIsNotResentAtTheLastMoment`, `TestLaterRefusalsDoNotClearUnknown` and `TestARangeThatWaitsInTheNodesQueueIsNotSilent` each failed once in 60 runs, with twelve copies of their package on six cores. The first two have deadlines of a second or less.

@@ -835,3 +835,9 @@ That check also found that two new tests passed without their fixes. These chang
 - `TestNoWriteOfAPipelinePassesOneThatGotTryAgain` has a fourth node, which is not paused. A node that reached no other refused the whole pipeline at once. Without the fix, over 1,500 writes now pass.
 - `TestARangeAnswersAfterPipelinesOfExpireOnLongValues` is unchanged, and passed without its fix with the data in memory. `TestFewRewritesOfLongValuesEnterTheLogAtOnce` does not.
 - `TestAStopOfTheClockWithoutAWitnessIsNoticed` is no longer expected to fail. It and its neighbour ask `Testify` what they asked `Await`.
+
+## An excess on a slow machine
+`TestTheExcessWaitsAndIsRefusedUnsent` failed once in a run of CI on a saturated machine, and in 5 of 60 runs under stress. Its node answers nothing until a call has been refused. But overdue calls give their credit back,
+about 3,000 a second, so a test that starts them more slowly has no excess, and nothing is ever refused. A sleep in its loop gave the same failure.
+
+The node now says that it is congested after 2 s, by when a quick machine has had its first refusal. The calls and the checks are as they were.

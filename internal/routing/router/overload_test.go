@@ -81,7 +81,10 @@ func startHolding(t *testing.T) (c *routertest.Cluster, r *Router, open func()) 
 
 func TestTheExcessWaitsAndIsRefusedUnsent(t *testing.T) {
 	t.Parallel()
-	_, r, open := startHolding(t)
+	cluster, r, open := startHolding(t)
+	// Overdue calls give their credit back unless the node is congested. On a machine that
+	// starts calls more slowly than that, there would otherwise never be an excess.
+	defer time.AfterFunc(2*admission.MaxWait, func() { cluster.Congest(1) }).Stop()
 	const calls = 20_000
 	ended := make(chan error, calls)
 	began := time.Now()
