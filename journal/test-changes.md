@@ -841,3 +841,9 @@ That check also found that two new tests passed without their fixes. These chang
 about 3,000 a second, so a test that starts them more slowly has no excess, and nothing is ever refused. A sleep in its loop gave the same failure.
 
 The node now says that it is congested after 2 s, by when a quick machine has had its first refusal. The calls and the checks are as they were.
+
+An independent check found that the old test was wrong: at 2,000 calls a second it fails on sound code, and the new one passes. Both fail if calls are refused after a quarter of `MaxWait`, or never.
+But only the old one failed if calls are refused only by a node that says it is congested. So the node now says nothing if all calls were started within `MaxWait`, and on a quick machine the test is the old one again.
+It then fails in all three cases, and passes at 2,000 calls a second. Nobody else has checked that change.
+
+Neither test notices if the gate alone never refuses, since the router does after 4 s. The gate's own tests do.

@@ -84,7 +84,8 @@ func TestTheExcessWaitsAndIsRefusedUnsent(t *testing.T) {
 	cluster, r, open := startHolding(t)
 	// Overdue calls give their credit back unless the node is congested. On a machine that
 	// starts calls more slowly than that, there would otherwise never be an excess.
-	defer time.AfterFunc(2*admission.MaxWait, func() { cluster.Congest(1) }).Stop()
+	congest := time.AfterFunc(2*admission.MaxWait, func() { cluster.Congest(1) })
+	defer congest.Stop()
 	const calls = 20_000
 	ended := make(chan error, calls)
 	began := time.Now()
@@ -98,6 +99,9 @@ func TestTheExcessWaitsAndIsRefusedUnsent(t *testing.T) {
 				c.mu.Unlock()
 			}
 		}
+	}
+	if time.Since(began) < admission.MaxWait {
+		congest.Stop() // There is an excess, which must be refused without that.
 	}
 	applied, refused := int64(0), 0
 	for range calls {
