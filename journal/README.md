@@ -34,6 +34,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A certificate cannot be revoked, and its connections outlive it](bug-certificates-cannot-be-revoked.md)
 - [A hostile client can close the connections of one with its credential, and slow all others](bug-clients-are-not-kept-apart.md)
 - [Copied directories can wait for the operator during an upgrade](bug-copies-wait-during-an-upgrade.md)
+- [A copied directory waits for the operator if another voter's last entry has rotted](bug-copy-waits-for-a-rotten-entry.md)
 - [A copy from when a node was alone serves old values](bug-copy-of-a-lone-node-serves.md)
 - [A disk restored from a copy of its blocks votes, if no witness can be reached](bug-copy-of-blocks-votes.md)
 - [Damage that a read meets restarts the whole node](bug-damage-restarts-nodes-together.md)

@@ -22,7 +22,7 @@ It remains the way until an upgrade from 0.1.0 is finished, so [copy one directo
 **Cost.** Nothing for a write. A sound copy that starts while another voter is down leaves their ranges refusing, until that voter returns or the operator vouches. The same holds after `chown -R`, `chmod -R` or a hard link to
 `LOCK`, and on a file system without stable inode numbers. A directory has no seal until this version has started in it, or on a system other than Linux.
 
-A range also waits if the longest log is that of a voter whose last entry has rotted, since the copy may have helped to commit that entry. Only the operator can decide that, with `trust-copy`.
+A range [also waits](bug-copy-waits-for-a-rotten-entry.md) if the longest log is that of a voter whose last entry has rotted, since the copy may have helped to commit that entry. Only the operator can decide that, with `trust-copy`.
 
 Doubt also covers [the replicas that the original gained after the copy](bug-copy-votes-with-a-later-replica.md).
 
