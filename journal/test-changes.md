@@ -798,9 +798,16 @@ An independent check found that test stricter: it has the same seed, limits and 
 An independent check found the first five as strict as before; it did not look at the last. The image is copied only after the file system has been shut down, so it gains nothing that was not synced. The block-snapshot test still fails on a stale read, and runs on if there is none.
 The exemption for copies applies only in `TestCopies`; that test runs only sound copies, so it shows that doubt ends, and not that it protects. `blame-a-sound-disk` changes the same line as before, under a longer anchor.
 
-That check made two changes of its own, which nobody else has checked. `TestCopies` failed in 6 seeds of 2,000 because it required what no program can know: that an entry which only one voter has, and which has rotted there,
+That check made two changes of its own. `TestCopies` failed in 6 seeds of 2,000 because it required what no program can know: that an entry which only one voter has, and which has rotted there,
 was not committed with the help of the copy. Its operator now vouches for a copy once an entry has stayed lost for a minute, as for a node that is gone for good. All else is still required of those runs.
 The dashboard's tests ignore what the browser's own `chrome://` pages say on the console, which without a network is a complaint about fonts; any line from the dashboard still fails them.
+
+A second independent check judged both, by reading.
+
+- **`TestCopies` was wrong, but is now looser than it need be.** No copy can know whether it helped to commit the rotten entry, so to wait is right, and `docs/operating.md` tells the operator to vouch then. No check of answers, seed or limit changed.
+  But the operator vouches for all of a node's replicas once any node has had a lost entry, in any range, for a minute. It does not ask whether another voter has that entry. So a doubt that wrongly kept an entry from healing
+  would now end after a minute, and pass. It should vouch only if no voter has a sound copy of the entry. That is not mended. The wait itself is an outage with all nodes up, and no test that is expected to fail shows it.
+- **The dashboard's tests were wrong, and are as strict.** A line is passed over only if it has `source: chrome://`. The dashboard's scripts come over HTTP, and the checks of the page are the same.
 
 ## Overload
 - `TestAnOverloadOfLargeValuesCostsOnlyTime` is unchanged, and passes on four cores. It compares speeds, so it runs only if selected. `.ci/run` has the same load as `TestAnOverloadOfLargeValuesCausesNoCollapse`, which also allows no unknown write, but asks for a tenth of the best rate and not half.
@@ -819,6 +826,8 @@ A test that timed [`split` after the planner's death](bug-split-waits-for-the-pl
 It passed 8 runs of 8, and `TestASplitWaitsForItsNodeButNotForThePlanner` checks the cause without a clock.
 
 With [a second copy of the member list](bug-retired-store-without-a-roster.md), the tests that flip a bit in `roster.json` no longer leave a node without a list. `TestANodeWithoutAnyRosterIsGivenOne` does.
+An independent check, by reading, found that it spoils both files, and requires the node to start, get a list and serve. The older tests keep their faults.
+
 ## The order of Redis commands, old values and sessions
 An independent check found each of these as strict as before.
 
@@ -830,7 +839,7 @@ An independent check found each of these as strict as before.
 | The kept bugs `retry-answered-without-lease`, `writes-wait-for-learner`, `forward-restarts-age` | One line each follows the code | The mistakes, scripts and promises are the same |
 | The two tests in `interleaved_chains_linux_test.go` | `long` in place of `heavy` | The limits are the same, on a busier machine |
 
-That check also found that two new tests passed without their fixes. These changes of its own have yet to be checked by someone else.
+That check also found that two new tests passed without their fixes. It made these changes of its own.
 
 - `TestNoWriteOfAPipelinePassesOneThatGotTryAgain` has a fourth node, which is not paused. A node that reached no other refused the whole pipeline at once. Without the fix, over 1,500 writes now pass.
 - `TestARangeAnswersAfterPipelinesOfExpireOnLongValues` is unchanged, and passed without its fix with the data in memory. `TestFewRewritesOfLongValuesEnterTheLogAtOnce` does not.
@@ -847,3 +856,21 @@ But only the old one failed if calls are refused only by a node that says it is 
 It then fails in all three cases, and passes at 2,000 calls a second. Nobody else has checked that change.
 
 Neither test notices if the gate alone never refuses, since the router does after 4 s. The gate's own tests do.
+A second independent check, by reading, found **none of them weaker.** It did not repeat the runs without the fixes.
+
+- The pipeline's test was wrong, since it could not fail. It still pauses both followers for as long, sends the same 3,000 writes, and requires a refusal and no `OK` behind one.
+- The test of `EXPIRE` lost nothing, but is no evidence for its fix. The new one needs no real clock, and fails if no rewrite enters the log, or over 128 do.
+- The neighbour is stricter: it requires `Vouched`, where a wait that had run out used to pass too. The test without a witness now accepts `Unvouched`, which is only a word.
+  `TestARetryWithoutAWitnessIsOfAnyAge` requires that the router then sends the write as an old one, so the two together ask what the old test did.
+
+## The last changes, up to 033dc00
+An independent check, by reading, of the other changes to existing tests since 3ef7b41. Their authors had not listed them.
+
+| Change | Is it as strict? |
+|---|---|
+| `TestAClientCannotKeepTheTurnsForHandshakes` has one node, no probes, and 20 s for a handshake in place of 10 (4e84682) | **For its bug, yes; otherwise it asks less.** It makes more connections than a node has slots, and the bug kept a slot for as long as a connection was idle, so a handshake would still time out. But it no longer tries the other ports afterwards, and its limit is doubled with no reason given |
+| `stranded_leader_is_replaced_in_time` waits 11 s in place of 12 (57fd515) | Stricter |
+| `knownbug.Expect` excuses no data race or panic (2b9a1fd) | Stricter |
+| The simulator's tally reads what remains of a kept log (f20bb57) | Yes. Damage there still fails the run |
+| The helpers for cables, cut links, pauses of reads, seals and forks (638105e, 5d84969, f20bb57, 9828ed1) | Yes. They were split or extended for new tests, and the old ones have the same faults and limits |
+| The tests of TLS 1.2, late nodes and unread gets (ceeebfe, bab62cc, e214c78) | They only add. The last is expected to fail whenever a valid client is not served, so it would not notice another cause of that |
