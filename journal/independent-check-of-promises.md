@@ -1,5 +1,35 @@
-# Each promise, before and amid the fixes
+# Each promise, before and after the fixes
 
+## The whole check, at `a68d352`
+A second independent check, which wrote none of the code, ran all of [tools/check](../tools/check/README.md) once, with seed 172474 and 0.1.0 as the old program. Nothing was run again.
+It took 13 minutes on 32 cores, four for each scenario, with the data in memory. The checker's own sleeps ended at most 0.34 s late.
+
+**All 88 scenarios ran, and 6 failed. Of the 62 promises 48 held, 14 were broken, and none went unchecked.** It recorded 34.2 million operations. Only `disk-old-image` had a wrong answer or a lost write.
+
+| Failed scenario | What happened | Known issue |
+|---|---|---|
+| `disk-old-image` | All 96 confirmed keys read as missing. When the witness returned, its files were set aside and `status` warned, and the cluster stayed down. D26 counts as broken only as an aim of this scenario: the last good copy was kept | [A disk from a snapshot of its blocks votes](bug-copy-of-blocks-votes.md) |
+| `disk-slow-election` | With flushes of 200, 240 and 300 ms on two nodes and the third killed, a range took no write for 5.5, 5.8 and 8.1 s. With flushes of 240 ms and the third's large packets lost, it was 9.6 s. That round took 3.1 to 4.1 s in three runs amid the fixes; the difference was not traced | [An election that needs slow disks](bug-late-voter-needs-over-five-seconds.md) |
+| `net-needed-is-late` | With one node dead and another 1 s late, a range took no write for 17.1 s. Up to 0.7 s it held | [A needed voter that is a second late](bug-voter-a-lease-late-is-taken-for-dead.md) |
+| `moves-needs-snapshots` | A majority that needs five large snapshots was down for 10.2 s | [A majority waits for a snapshot](bug-majority-waits-for-a-snapshot.md) |
+| `overload-large-values` | 20 recorded writes ended as unknown. No range now went without a write for over 3.5 s | [An overload ends Redis writes as unknown](bug-overload-ends-redis-writes-unknown.md) |
+| `clients-large-values` | `status` said even while two of four nodes were 16% off their share of 6.7 MB, by 1,057,743 and 1,062,910 bytes. That is more than the one range that is allowed. **It had passed at `7c65bdf`** | **Not listed** at `a68d352` |
+
+The last is probably a narrow miss, and older than the fixes. Eight ranges there each hold a key and value of 1,052,672 bytes, so the nodes were about 1% beyond the allowance at most.
+`Planner.Even` takes the largest range's size from the upper bound of a histogram, which may be 5% too high, and did so at `7c65bdf` too. That cause is inferred by reading, since the list of ranges was not kept.
+
+"In part" means that the program names some part of the promise that no scenario tries. "Held" speaks only of these scenarios: the README's known issues break some of those promises in other ways.
+
+| Promises | At `a68d352` |
+|---|---|
+| B2, B3, B14, B15, D1, D3, D24, D26 | **broken:** `disk-old-image` |
+| B4, D10 | **broken:** `disk-slow-election`, `moves-needs-snapshots`, `net-needed-is-late` |
+| B8, D19, D34 | **broken:** `clients-large-values` |
+| D16 | **broken:** `overload-large-values` |
+| B1, B5, B6, B7, B9, B11, B12, B13, D2, D5, D6, D7, D9, D11, D12, D13, D14, D15, D17, D18, D20, D21, D23, D25, D27, D28, D29, D30, D32, D33, D35, D39, D40, D41, D47 | held |
+| B10, D4, D8, D22, D31, D36, D37, D38, D42, D43, D44, D45, D46 | held in part |
+
+## Before and amid the fixes
 An independent check ran [tools/check](../tools/check/README.md) against [the frozen list](../tools/check/promises.md), with seed 90517 and each node its own process. Its author wrote none of the fixes.
 It had six cores, so three scenarios shared them, and at moments up to five, where each should have four to itself. Only the overloads ran alone. The data was in memory. The checker's own sleeps ended at most 0.46 s late at `7c65bdf`.
 
@@ -8,9 +38,7 @@ It had six cores, so three scenarios shared them, and at moments up to five, whe
 | `7c65bdf`, before the fixes | 74 of 88 ran, and 24 failed | 24.5 million | 34 held, **27 broken,** 1 not checked |
 | `e571632` and `90476df`, with most fixes, taking each scenario's later run | 29 ran: the new ones, those that had failed, and five more. 5 failed | 8.5 million | 27 held, **11 broken,** 24 not checked |
 
-**The whole check has not been run on the fixed code.**
-
-## What was still broken
+### What was still broken
 | Scenario | What happened |
 |---|---|
 | `disk-old-image` | A disk that is put back from a copy of its blocks votes, and all 96 confirmed keys read as missing. [No fix is possible](bug-copy-of-blocks-votes.md). When the witness returned, its files were set aside and `status` warned, and the cluster then stayed down. So D26 is listed only as an aim of this scenario: the last good copy was kept |
@@ -21,7 +49,7 @@ It had six cores, so three scenarios shared them, and at moments up to five, whe
 
 Only the first had a wrong answer.
 
-## The promises
+### The promises
 These are the verdicts that the program prints. "In part" means that it names some part of the promise that no scenario tries. D4 is checked only by `no-majority`, which at `7c65bdf` failed for another reason.
 
 | Promises | At `7c65bdf` | At `e571632` and `90476df` |
@@ -51,7 +79,7 @@ These are the verdicts that the program prints. "In part" means that it names so
 | D4 | not checked | held in part |
 | D36 | held in part | held in part |
 
-## Every run
+### Every run
 An empty cell means not run.
 
 | Scenarios | `7c65bdf` | `2dbce43` | `e571632` | `90476df` |
@@ -67,7 +95,7 @@ An empty cell means not run.
 | `disk-old`, `disk-power`, `faults-grow`, `recover`, `upgrade` | passed |  |  | passed |
 | `backup`, `checks-can-fail`, `clients-foreign-node`, `clients-give-up`, `clients-hostile`, `clients-large-values`, `clients-late-request`, `clients-long-pause`, `clients-roles`, `clocks`, `disk-errors`, `disk-full`, `disk-old-majority`, `disk-power-at-birth`, `disk-stall`, `disk-stall-two-busy`, `expiry`, `faults-drain`, `faults-flipped-bit`, `faults-truth`, `faults-zombie`, `moves-both-ends`, `moves-hot-range`, `moves-planner-splits`, `moves-spare-a-node`, `moves-two-faults`, `moves-zombies`, `net-broken-link`, `net-client-link`, `net-deaf-successor`, `net-large-packets`, `net-long-partition`, `net-loss`, `net-one-way`, `overload-many-clients`, `quiet`, `recover-damage`, `recover-in-upgrade`, `rolling-restart`, `slow-all`, `slow-and-dead`, `slow-in-turn`, `slow-one`, `slow-two`, `stop-amid-faults` | passed |  |  |  |
 
-**Never run, for lack of time:** `grow-skewed`, `grow-time-ordered`, `many-ranges`, `moves-needs-snapshot`, `net-broken-link-of-five`, `net-far-apart`, `net-half-deaf`, `net-one-after-another`, `net-one-way-of-three`,
+**Not run then, for lack of time:** `grow-skewed`, `grow-time-ordered`, `many-ranges`, `moves-needs-snapshot`, `net-broken-link-of-five`, `net-far-apart`, `net-half-deaf`, `net-one-after-another`, `net-one-way-of-three`,
 `net-random-links`, `overload-grow`, `overload-one-client`, `overload-redis` and `overload-retries`. At `7c65bdf` the older scenarios still had [the earlier test of evenness](test-changes.md#two-races-in-the-outside-checks-test-of-evenness).
 
 These runs are not in the table:

@@ -806,7 +806,7 @@ A second independent check judged both, by reading.
 
 - **`TestCopies` was wrong, but is now looser than it need be.** No copy can know whether it helped to commit the rotten entry, so to wait is right, and `docs/operating.md` tells the operator to vouch then. No check of answers, seed or limit changed.
   But the operator vouches for all of a node's replicas once any node has had a lost entry, in any range, for a minute. It does not ask whether another voter has that entry. So a doubt that wrongly kept an entry from healing
-  would now end after a minute, and pass. It should vouch only if no voter has a sound copy of the entry. That is not mended. The wait itself is an outage with all nodes up, and no test that is expected to fail shows it.
+  would now end after a minute, and pass. It should vouch only if no voter has a sound copy of the entry. That is not mended. The wait itself is [a known issue](bug-copy-waits-for-a-rotten-entry.md).
 - **The dashboard's tests were wrong, and are as strict.** A line is passed over only if it has `source: chrome://`. The dashboard's scripts come over HTTP, and the checks of the page are the same.
 
 ## Overload
@@ -853,7 +853,8 @@ The node now says that it is congested after 2 s, by when a quick machine has ha
 
 An independent check found that the old test was wrong: at 2,000 calls a second it fails on sound code, and the new one passes. Both fail if calls are refused after a quarter of `MaxWait`, or never.
 But only the old one failed if calls are refused only by a node that says it is congested. So the node now says nothing if all calls were started within `MaxWait`, and on a quick machine the test is the old one again.
-It then fails in all three cases, and passes at 2,000 calls a second. Nobody else has checked that change.
+It then fails in all three cases, and passes at 2,000 calls a second.
+A second check, by reading, found that this only takes the congestion away. The calls, limits and checks are the old ones. A machine that needs over `MaxWait` to start the calls still gets the easier test.
 
 Neither test notices if the gate alone never refuses, since the router does after 4 s. The gate's own tests do.
 A second independent check, by reading, found **none of them weaker.** It did not repeat the runs without the fixes.
