@@ -13,7 +13,7 @@ It took 13 minutes on 32 cores, four for each scenario, with the data in memory.
 | `net-needed-is-late` | With one node dead and another 1 s late, a range took no write for 17.1 s. Up to 0.7 s it held | [A needed voter that is a second late](bug-voter-a-lease-late-is-taken-for-dead.md) |
 | `moves-needs-snapshots` | A majority that needs five large snapshots was down for 10.2 s | [A majority waits for a snapshot](bug-majority-waits-for-a-snapshot.md) |
 | `overload-large-values` | 20 recorded writes ended as unknown. No range now went without a write for over 3.5 s | [An overload ends Redis writes as unknown](bug-overload-ends-redis-writes-unknown.md) |
-| `clients-large-values` | `status` said even while two of four nodes were 16% off their share of 6.7 MB, by 1,057,743 and 1,062,910 bytes. That is more than the one range that is allowed. **It had passed at `7c65bdf`** | **Not listed** at `a68d352` |
+| `clients-large-values` | `status` said even while two of four nodes were 16% off their share of 6.7 MB, by 1,057,743 and 1,062,910 bytes. That is more than the one range that is allowed. **It had passed at `7c65bdf`** | Now [listed](bug-even-allows-more-than-one-range.md). **Not listed** at `a68d352` |
 
 The last is probably a narrow miss, and older than the fixes. Eight ranges there each hold a key and value of 1,052,672 bytes, so the nodes were about 1% beyond the allowance at most.
 `Planner.Even` takes the largest range's size from the upper bound of a histogram, which may be 5% too high, and did so at `7c65bdf` too. That cause is inferred by reading, since the list of ranges was not kept.

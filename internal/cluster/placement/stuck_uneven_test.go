@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // In both clusters each count is within one of its share, so no count is evened out. But one range is unlike
@@ -78,4 +79,22 @@ func TestRequestsEvenOutAlongAChain(t *testing.T) {
 	})
 	m.run(5 * time.Minute)
 	m.settle(time.Hour)
+}
+
+// The two ranges with data leave out n4, which is short of its share by 2% more than the larger one holds.
+func TestEvenAllowsNoMoreThanOneRangeOfBytes(t *testing.T) {
+	if knownbug.Expect(t, "even-allows-more-than-one-range", "is called even") {
+		return
+	}
+	sizes := []int64{1 << 20, 36 << 20 / 100}
+	placements := [][]ranges.NodeID{{1, 2, 3}, {2, 3, 1}, {3, 4, 1}, {4, 1, 3}, {1, 2, 4}, {2, 4, 1}, {3, 4, 2}, {4, 2, 3}}
+	m := laidOut(t, []string{"", "", "", ""}, placements, func(i int, r *ranges.Report) {
+		r.Bytes = 0
+		if i < len(sizes) {
+			r.Bytes = sizes[i]
+		}
+	})
+	if m.Even() {
+		t.Errorf("the cluster is called even, although n4 is off its share by %d bytes, and no range has over %d", 3*(sizes[0]+sizes[1])/4, sizes[0])
+	}
 }
