@@ -52,3 +52,7 @@ Afterwards 192 of 192 such processes passed, at a load average of over 100.
 ## Under the race detector on a saturated machine
 - `TestTheExcessWaitsAndIsRefusedUnsent` had a call end as unknown after its 60 s. That was the test's own: it [assumed a quick start](test-changes.md#an-excess-on-a-slow-machine).
 - **Not mended:** `TestRefusedWriteIsNotResentAtTheLastMoment`, `TestLaterRefusalsDoNotClearUnknown` and `TestARangeThatWaitsInTheNodesQueueIsNotSilent` each failed once in 60 runs, with twelve copies of their package on six cores. The first two have deadlines of a second or less.
+
+## A table that a compaction had taken
+`TestABadPageOfAnEarlierJournalCostsOneNodeNoKey` failed in CI before it had harmed anything: the table that it had chosen was gone. The node's second stop flushes the deletions of the first run's pages, which can
+start a compaction, and that ended before the close in 6 of 300 cases on busy cores. Nothing was wrong with the node. The test now prepares another node in that case, so all twelve bits are still flipped and judged. 300 of 300 cases then passed.

@@ -49,7 +49,11 @@ func (s *stocked) value(r, k int) []byte {
 }
 
 func stock(t *testing.T, nodes, valueBytes int) *stocked {
-	s := &stocked{cluster: start(t, localcluster.Options{Nodes: nodes}), valueBytes: valueBytes}
+	return start(t, localcluster.Options{Nodes: nodes}).stock(valueBytes)
+}
+
+func (c cluster) stock(valueBytes int) *stocked {
+	s, t := &stocked{cluster: c, valueBytes: valueBytes}, c.t
 	s.run("set", "scrub-rate", "off")
 	split := []string{"split"}
 	for r := 1; r < storedRanges; r++ {

@@ -8,6 +8,9 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/drover-kv/drover/internal/testing/localcluster"
+	"github.com/drover-kv/drover/internal/testing/localcluster/localtest"
 )
 
 // The pages of the first run's journal were folded and deleted by the second, so no replica needs them.
@@ -20,23 +23,37 @@ func TestABadPageOfAnEarlierJournalCostsOneNodeNoKey(t *testing.T) {
 	}
 }
 
-func rotEarlierJournal(t *testing.T, share float64) {
-	s := stock(t, 1, smallValues)
-	n := s.Node(0)
-	var pages []string // The journal has tables of its own, without the clients' values.
-	paths, _ := filepath.Glob(filepath.Join(n.Dir, "store/data/*.sst"))
-	for _, path := range paths {
-		if content, _ := os.ReadFile(path); !bytes.Contains(content, []byte("<value ")) && bytes.Contains(content, []byte("journal")) {
-			pages = append(pages, path)
+// withEarlierJournal returns a stopped node that has run twice, and the table of its first run's journal.
+// The flush at its second stop can start a compaction, which now and then ends in time to remove that
+// table. There is then nothing to harm, so another node is prepared.
+func withEarlierJournal(t *testing.T) (_ *stocked, table string) {
+	for range 10 {
+		s := cluster{localtest.Start(t, localcluster.Options{Nodes: 1}), t}.stock(smallValues)
+		paths, _ := filepath.Glob(filepath.Join(s.Node(0).Dir, "store/data/*.sst"))
+		for _, path := range paths { // The journal has tables of its own, without the clients' values.
+			if content, _ := os.ReadFile(path); !bytes.Contains(content, []byte("<value ")) && bytes.Contains(content, []byte("journal")) {
+				table = path
+			}
+		}
+		s.resume()
+		s.run("put", "r03/new", "value")
+		check(t, s.Node(0).Stop(testContext(t)))
+		if _, err := os.Stat(table); err == nil {
+			return s, table
 		}
 	}
-	s.resume()
-	s.run("put", "r03/new", "value")
-	check(t, n.Stop(testContext(t)))
-	content, err := os.ReadFile(pages[len(pages)-1])
+	t.Fatal("no node has kept the table of its first journal")
+	return nil, ""
+}
+
+func rotEarlierJournal(t *testing.T, share float64) {
+	t.Parallel()
+	s, table := withEarlierJournal(t)
+	n := s.Node(0)
+	content, err := os.ReadFile(table)
 	check(t, err)
 	content[int(share*float64(len(content)))] ^= 4
-	check(t, os.WriteFile(pages[len(pages)-1], content, 0o600))
+	check(t, os.WriteFile(table, content, 0o600))
 	check(t, n.Start())
 	_, _ = s.Run(testContext(t), "set", "scrub-rate", "1GiB") // The start may have found it already.
 	s.found(n)
