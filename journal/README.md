@@ -48,7 +48,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A node that is full while the others are not can stay full](bug-full-follower-stays-full.md)
 - [`GETSET` can be refused because sessions take too much memory (open)](bug-full-sessions-refuse-getset.md)
 - [A growth on nodes that are short of CPU refuses a range's writes for up to 10 s](bug-growth-refuses-a-range.md)
-- [A held-up command applies again if its planner has gone and come back](bug-held-up-call-outlasts-a-planner.md)
 - [A full disk gets no room from its log until a recovery has ended](bug-history-keeps-a-full-disks-log.md)
 - [A key expires up to ten minutes late after a restart](bug-keys-expire-late-after-a-restart.md)
 - [A Redis command that is long on its way passes a failed write of its key (open)](bug-late-command-passes-a-refusal.md)
@@ -124,6 +123,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [`FuzzMessage` fuzzed nothing](bug-fuzz-message-fuzzes-nothing.md)
 - [A healthy cluster deleted a value for `GETDEL`, and threw the reply away](bug-getdel-drops-its-value.md)
 - [`/api/heat` keeps other clients out](bug-heat-keeps-clients-out.md)
+- [A held-up command applied again if its planner had gone and come back](bug-held-up-call-outlasts-a-planner.md)
 - [A command that had returned was carried out again, and undid the next one](bug-held-up-call-undoes-a-later-one.md)
 - [A stranger's hoarded handshakes stop a node](bug-hoarded-handshakes.md)
 - [`init` founds a new cluster over a node's own store](bug-init-over-a-store.md)

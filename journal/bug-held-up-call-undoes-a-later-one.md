@@ -8,6 +8,6 @@ And a split that was made twice would count only the ranges that its second try 
 
 **Fix.** The tries of a call share an ID, and are numbered. A node remembers at least the last 4,096 calls that it got as repeats, and refuses their earlier tries. A split finds its way first, and is not repeated (`rpc.CallOnce`).
 
-**Cost.** One more header on calls between nodes. A node of 0.1.0 ignores it, so while such a node is the planner a late try can still apply. So can one that [outlasts two changes of planner](bug-held-up-call-outlasts-a-planner.md).
+**Cost.** One more header on calls between nodes. A node of 0.1.0 ignores it, so while such a node is the planner a late try can still apply. One that outlasts two changes of planner took [another fix](bug-held-up-call-outlasts-a-planner.md).
 
 **Test.** `TestATryThatWasHeldUpIsRefusedAfterItsRepeat` and `TestCallOnceTakesADetourButIsNeverRepeated`.

@@ -875,3 +875,8 @@ An independent check, by reading, of the other changes to existing tests since 3
 | The simulator's tally reads what remains of a kept log (f20bb57) | Yes. Damage there still fails the run |
 | The helpers for cables, cut links, pauses of reads, seals and forks (638105e, 5d84969, f20bb57, 9828ed1) | Yes. They were split or extended for new tests, and the old ones have the same faults and limits |
 | The tests of TLS 1.2, late nodes and unread gets (ceeebfe, bab62cc, e214c78) | They only add. The last is expected to fail whenever a valid client is not served, so it would not notice another cause of that |
+
+## Planners with terms
+| Change | Why |
+|---|---|
+| The stand-in planners of `pauseAndResume`, in `control/heldcall_test.go`, know their term, as real ones do | Without it, nothing could tell a planner that has come back from one that never left. The steps and the check are the same. Where the planner stays, the term now does too, so that the new check does not hide a loss of the older one |
