@@ -28,7 +28,6 @@ Many use names that have since changed: see [Old words](#old-words).
 Each file says how one bug showed, what caused it, how it was fixed and which test shows it. [bugs](bugs.md) has the earlier ones.
 
 ### Open
-- ["Even" allows up to 5% more than one range of bytes](bug-even-allows-more-than-one-range.md)
 - [A small node that is short of CPU can pass its limit on memory](bug-starved-small-node-passes-its-memory.md)
 - [A bad sector among the records of the Raft log costs the store at a start](bug-bad-log-record-costs-the-store.md)
 - [A node whose port is blocked passes `/readyz`](bug-blocked-port-is-ready.md)
@@ -108,6 +107,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [`drain --wait` never ends if a later store at that address is dead](bug-drain-waits-for-a-dead-successor.md)
 - [`drain --wait` says "can be switched off" of a machine that fills up again](bug-drained-machine-fills-again.md)
 - [A node that was down and held nothing stayed suspect while planners kept changing](bug-empty-node-stays-suspect.md)
+- ["Even" allowed up to 5% more than one range of bytes](bug-even-allows-more-than-one-range.md)
 - [`wait --even` returned just before a dead node came back empty](bug-even-before-a-dead-node-returns.md)
 - [Pipelines of `EXPIRE` on long values left a range unwritable for half a minute](bug-expire-backlog.md)
 - [A leader that was moving away handed its range to the same failed successor again and again](bug-failed-successor-is-chosen-again.md)

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // In both clusters each count is within one of its share, so no count is evened out. But one range is unlike
@@ -83,9 +82,6 @@ func TestRequestsEvenOutAlongAChain(t *testing.T) {
 
 // The two ranges with data leave out n4, which is short of its share by 2% more than the larger one holds.
 func TestEvenAllowsNoMoreThanOneRangeOfBytes(t *testing.T) {
-	if knownbug.Expect(t, "even-allows-more-than-one-range", "is called even") {
-		return
-	}
 	sizes := []int64{1 << 20, 36 << 20 / 100}
 	placements := [][]ranges.NodeID{{1, 2, 3}, {2, 3, 1}, {3, 4, 1}, {4, 1, 3}, {1, 2, 4}, {2, 4, 1}, {3, 4, 2}, {4, 2, 3}}
 	m := laidOut(t, []string{"", "", "", ""}, placements, func(i int, r *ranges.Report) {
@@ -96,5 +92,21 @@ func TestEvenAllowsNoMoreThanOneRangeOfBytes(t *testing.T) {
 	})
 	if m.Even() {
 		t.Errorf("the cluster is called even, although n4 is off its share by %d bytes, and no range has over %d", 3*(sizes[0]+sizes[1])/4, sizes[0])
+	}
+	m.settle(time.Hour)
+}
+
+// Now n4 is short by 1% less than the larger range holds, which is more than the histogram's lower bound.
+func TestEvenAllowsAllOfOneRangeOfBytes(t *testing.T) {
+	sizes := []int64{104 << 20 / 100, 33 << 20 / 100}
+	placements := [][]ranges.NodeID{{1, 2, 3}, {2, 3, 1}, {3, 4, 1}, {4, 1, 3}, {1, 2, 4}, {2, 4, 1}, {3, 4, 2}, {4, 2, 3}}
+	m := laidOut(t, []string{"", "", "", ""}, placements, func(i int, r *ranges.Report) {
+		r.Bytes = 0
+		if i < len(sizes) {
+			r.Bytes = sizes[i]
+		}
+	})
+	if !m.Even() {
+		t.Errorf("the cluster is called uneven, because %s", m.WhoIsUneven())
 	}
 }
