@@ -29,6 +29,9 @@ The last is probably a narrow miss, and older than the fixes. Eight ranges there
 | B1, B5, B6, B7, B9, B11, B12, B13, D2, D5, D6, D7, D9, D11, D12, D13, D14, D15, D17, D18, D20, D21, D23, D25, D27, D28, D29, D30, D32, D33, D35, D39, D40, D41, D47 | held |
 | B10, D4, D8, D22, D31, D36, D37, D38, D42, D43, D44, D45, D46 | held in part |
 
+The developers ran some scenarios themselves while they fixed. Of 13 at `297fc8e`, with seed 70105, 11 passed, `moves-needs-snapshot` failed with a silence of 5.2 s, and the end of `grow-skewed` was not seen.
+`disk-slow-election` and `overload-large-values` were run again between attempts at their fixes, and failed.
+
 ## Before and amid the fixes
 An independent check ran [tools/check](../tools/check/README.md) against [the frozen list](../tools/check/promises.md), with seed 90517 and each node its own process. Its author wrote none of the fixes.
 It had six cores, so three scenarios shared them, and at moments up to five, where each should have four to itself. Only the overloads ran alone. The data was in memory. The checker's own sleeps ended at most 0.46 s late at `7c65bdf`.

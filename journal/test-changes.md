@@ -880,3 +880,11 @@ An independent check, by reading, of the other changes to existing tests since 3
 | Change | Why |
 |---|---|
 | The stand-in planners of `pauseAndResume`, in `control/heldcall_test.go`, know their term, as real ones do | Without it, nothing could tell a planner that has come back from one that never left. The steps and the check are the same. Where the planner stays, the term now does too, so that the new check does not hide a loss of the older one |
+
+## Tests that could skip, or had been eased
+| Change | Why |
+|---|---|
+| `TestABadPageOfAnEarlierJournalCostsOneNodeNoKey` prepares another node if its table has been compacted away | [It failed before it had harmed anything](flaky-tests.md#a-table-that-a-compaction-had-taken). The harm and the checks are the same |
+| `TestAScanByALongPrefixDoesNotWaitForAnotherRange` moves its two ranges into place | It skipped if the planner had placed none as it needed |
+| `TestForgetfulVoterWhoseLastBatchRotsDoesNotPanic` restarts B while that leads | It skipped in that case |
+| `TestAClientCannotKeepTheTurnsForHandshakes` has its three nodes, its probes and its 10 s back | 4e84682 had eased it |

@@ -36,7 +36,7 @@ func TestTheKernelTellsTheLengthOfAQueue(t *testing.T) {
 	for until := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
 		queued, most := queueOf(l)
 		if most == 0 {
-			t.Skip("this kernel does not")
+			t.Skip("this kernel does not tell how long a listener's queue is")
 		} else if queued == 3 {
 			return
 		} else if time.Now().After(until) {

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
@@ -17,26 +18,31 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 // A client knows the keys of its own connection, and the Redis port repeats the name of an unknown command.
 // So it can choose what the node's records look like, and make one look like a request for a second ClientHello.
 func TestAClientCannotKeepTheTurnsForHandshakes(t *testing.T) {
 	long(t)
-	s := secured{start(t, localcluster.Options{TLS: true, Nodes: 1}), nil}
+	s := besiege(t, 512, 4096, 16)
 	password := strings.TrimSpace(s.run("certs", "password", "reader", "--role", "read-only", "--ca", s.AuthorityDir()))
 	time.Sleep(2 * time.Second)      // The node rereads its passwords.
 	for range 4 + runtime.NumCPU() { // That is more than the node has turns.
 		elicitForgedRetry(t, s.Node(0).RESP, password)
+	}
+	for _, p := range s.probes(t, s.Node(0), s.Node(1)) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		if err := p.try(ctx); err != nil {
+			t.Errorf("%s: %v", p.name, err)
+		}
+		cancel()
 	}
 }
 
 // elicitForgedRetry logs in after such a record, and leaves the connection open.
 func elicitForgedRetry(t *testing.T, addr, password string) {
 	var keyLog bytes.Buffer
-	conn, err := tls.DialWithDialer(&net.Dialer{Timeout: 20 * time.Second}, "tcp", addr, &tls.Config{InsecureSkipVerify: true, KeyLogWriter: &keyLog})
+	conn, err := tls.DialWithDialer(&net.Dialer{Timeout: 10 * time.Second}, "tcp", addr, &tls.Config{InsecureSkipVerify: true, KeyLogWriter: &keyLog})
 	if err != nil {
 		t.Fatalf("a handshake: %v", err)
 	}

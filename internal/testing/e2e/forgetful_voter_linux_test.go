@@ -424,8 +424,9 @@ func TestForgetfulVoterWhoseLastBatchRotsDoesNotPanic(t *testing.T) {
 	long(t)
 	f := startForgetful(t, localcluster.Options{})
 	disk := f.moveBToLoopDisk()
-	if f.leaderOf("k") == f.b {
-		t.Skip("B has become the leader")
+	for f.leaderOf("k") == f.b { // A node that stops hands its ranges over.
+		check(t, f.b.Stop(testContext(t)))
+		f.startNodes(f.b)
 	}
 	f.c.Pause()
 	f.put("k", "new")
