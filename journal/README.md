@@ -58,7 +58,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A node whose appends are lost is made leader again and again](bug-mute-node-is-made-leader-again.md)
 - [A sound replica is given up with its neighbour's bad block](bug-neighbours-block-costs-a-replica.md)
 - [Once, a restarted node's reports never reached a planner again](bug-node-never-heard-again.md)
-- [`GETDEL` can destroy a value that is far longer than its node expected (open)](bug-old-value-finds-no-room.md)
 - [An overload can end a few Redis writes as `UNKNOWN`](bug-overload-ends-redis-writes-unknown.md)
 - [The simulator has found silences that were never traced](bug-rare-silences.md)
 - [`drover recover` cannot read a replica whose records are damaged](bug-records-without-a-copy.md)
@@ -153,6 +152,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A snapshot that a range needed for its majority stayed paced](bug-needed-snapshot-is-paced.md)
 - [Nothing was repaired while the planner kept changing](bug-no-repair-while-planners-change.md)
 - [An old disk wears away the evidence by restarting](bug-old-disk-outboots-its-witness.md)
+- [`GETDEL` destroyed a value that was far longer than its node expected, or whose leader died](bug-old-value-finds-no-room.md)
 - [One bit of the manifest or the journal costs all of a node's data](bug-one-bit-costs-all-data.md)
 - [One bit in a record of the Raft log costs the store at a restart](bug-one-bit-of-the-log-costs-the-store.md)
 - [After one zone had grown, one crowded range made the planner crowd nearly all](bug-one-crowded-range-crowds-all.md)

@@ -17,6 +17,6 @@
 
 **Cost.** Up to 1/32 of `--memory` for the results. While such writes are in flight, clients may hold up to three quarters more than their budget.
 A node of 256 MiB begins at most 16 at a time for new connections, and one of 4 GiB 256; the limit fades over a connection's first hundred short values.
-If that many wait for a silent range, those of other new connections wait too. [One case is left](bug-old-value-finds-no-room.md).
+If that many wait for a silent range, those of other new connections wait too. [What was left has since been fixed](bug-old-value-finds-no-room.md).
 
 **Test.** `TestGetDelDestroysNoValueForWhichThereIsNoRoom`, `TestAReadWhoseValueWasLostIsMadeAgainUnlessThatWouldReorderIt`, and on real processes all of `e2e/pipeline_drops_values_test.go`.

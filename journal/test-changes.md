@@ -888,3 +888,10 @@ An independent check, by reading, of the other changes to existing tests since 3
 | `TestAScanByALongPrefixDoesNotWaitForAnotherRange` moves its two ranges into place | It skipped if the planner had placed none as it needed |
 | `TestForgetfulVoterWhoseLastBatchRotsDoesNotPanic` restarts B while that leads | It skipped in that case |
 | `TestAClientCannotKeepTheTurnsForHandshakes` has its three nodes, its probes and its 10 s back | 4e84682 had eased it |
+
+## Old values that are too long
+| Change | Why it is as strict |
+|---|---|
+| The fake backend of `resp` honours `Options.Room`, and asks for room as a chain does | It follows the new protocol. The tests' loads and limits are the same |
+| The simulator's pipelines set `Room` on writes that return the old value, and sometimes have no room | Stricter. Such a write may no longer lose its value, and must return the one that it met. `TooLong` counts as no effect only if it changed no data. Other clients send these writes as before |
+| The kept bug `link-applies-across-a-gap` | Its line changed. It plants the same mistake |

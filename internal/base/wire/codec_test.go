@@ -32,6 +32,8 @@ var (
 		{Op: CompareAndDelete, Range: 9, Expected: []byte("e"), ID: testID},
 		{Op: Append, Range: 9, Value: []byte("v"), ID: testID},
 		{Op: Expire, Range: 9, Options: Options{TTL: -1, Flags: IfSooner}, ID: testID},
+		{Op: DeleteIfPresent, Range: 9, Options: Options{Flags: ReturnOld, Room: MaxValueBytes}, ID: testID},
+		{Op: DeleteIfPresent, Range: 9, Options: Options{Flags: ReturnOld, Room: 1, Seen: DigestOf(nil)}, ID: testID},
 	}
 	responses = []Response{
 		{},
@@ -206,6 +208,9 @@ func TestValidate(t *testing.T) {
 		{Range: 9},
 		{Op: opLimit, Range: 9, ID: testID},
 		{Op: Get, Range: 9, Options: Options{TTL: 1}},
+		{Op: Put, Range: 9, Options: Options{Room: 1}, ID: testID},
+		{Op: Put, Range: 9, Options: Options{Flags: ReturnOld, Room: MaxValueBytes + 1}, ID: testID},
+		{Op: Put, Range: 9, Options: Options{Flags: ReturnOld, Room: MaxValueBytes}, ID: WriteID{Session: 1, Seq: 2}, Unanswered: 1},
 		{Op: Increment, Range: 9, Options: Options{Flags: ReturnOld}, ID: testID},
 		{Op: Put, Range: 9, Options: Options{TTL: 1, Flags: KeepTTL}, ID: testID},
 		{Op: Put, Range: 9, Options: Options{TTL: MaxTTL + 1}, ID: testID},

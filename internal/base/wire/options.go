@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"time"
 
@@ -16,10 +17,28 @@ type Options struct {
 	// applies. Zero is none. A negative one has passed already, so the write deletes the key.
 	TTL   time.Duration
 	Flags Flags
+
+	// Room, unless it is zero, has a write with ReturnOld destroy no value that its client could fail to get.
+	// The write applies only if the old value is no longer than this, and then its session keeps that for retries,
+	// or if the client has Seen it. Otherwise the answer is TooLong. Only package chain knows what to do then.
+	Room uint32
+	Seen Digest
 }
 
+// A Digest stands for a value.
+type Digest [16]byte
+
+// DigestOf returns the Digest of value.
+func DigestOf(value []byte) Digest {
+	sum := sha256.Sum256(value)
+	return Digest(sum[:])
+}
+
+// AsSeen is the Number of a response to ReturnOld that has no Value, since that was the one in Options.Seen.
+const AsSeen = 2
+
 // Flags are the options that are either on or off.
-type Flags uint8
+type Flags uint16
 
 const (
 	// KeepTTL has a put leave the key's time to live as it is. Increment and Append always do.
@@ -42,11 +61,17 @@ const (
 	IfLater  // The key would expire later than it does now.
 	IfSooner // The key would expire sooner.
 
+	// withRoom is set only in an encoding, in which Room and Seen then follow.
+	withRoom
+
 	flagLimit
 )
 
 // Has reports whether flag is set.
 func (o Options) Has(flag Flags) bool { return o.Flags&flag != 0 }
+
+// KeepsLong reports whether the write's session may have to keep more than MaxKeptValueBytes for it.
+func (o Options) KeepsLong() bool { return o.Room > MaxKeptValueBytes }
 
 // NeedsExpiry reports whether q is one that only a cluster of version 0.2.0 or later may take.
 // A Scan with options is a node's own, and reaches neither the log nor the network.
@@ -69,7 +94,7 @@ func (o Options) check(op Op) error {
 		allowed, takesTTL = ReturnOld|IfNoTTL|IfTTL|IfLater|IfSooner, true
 	}
 	switch {
-	case o.Flags&^allowed != 0, o.TTL != 0 && !takesTTL:
+	case o.Flags&^allowed != 0, o.TTL != 0 && !takesTTL, o.Room != 0 && !o.Has(ReturnOld), o.Room > MaxValueBytes:
 		return fmt.Errorf("operation %d does not take the options %+v", op, o)
 	case o.TTL > MaxTTL:
 		return fmt.Errorf("time to live of %v is over the limit of 200 years", o.TTL)
@@ -81,9 +106,26 @@ func (o Options) check(op Op) error {
 const OptionsBit Op = 0x20
 
 // Append appends o's encoding to b.
-func (o Options) Append(b []byte) []byte { return codec.AppendInt(codec.AppendUint(b, o.Flags), o.TTL) }
+func (o Options) Append(b []byte) []byte {
+	if o.Room == 0 {
+		return codec.AppendInt(codec.AppendUint(b, o.Flags), o.TTL)
+	}
+	b = codec.AppendUint(codec.AppendInt(codec.AppendUint(b, o.Flags|withRoom), o.TTL), o.Room)
+	if o.Seen == (Digest{}) {
+		return codec.AppendBytes(b, "")
+	}
+	return codec.AppendBytes(b, o.Seen[:])
+}
 
 // ReadOptions reads options.
 func ReadOptions(r *codec.Reader) Options {
-	return Options{Flags: codec.Uint[Flags](r), TTL: time.Duration(r.Int())}
+	o := Options{Flags: codec.Uint[Flags](r), TTL: time.Duration(r.Int())}
+	if o.Has(withRoom) {
+		o.Flags, o.Room = o.Flags&^withRoom, codec.Uint[uint32](r)
+		copy(o.Seen[:], r.Bytes())
+		if o.Room == 0 {
+			r.Fail()
+		}
+	}
+	return o
 }

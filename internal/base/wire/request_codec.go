@@ -73,6 +73,8 @@ func (q *Request) Validate() error {
 		return errors.New("write has no ID")
 	case q.Op.Writes() && uint64(q.Unanswered) >= min(q.ID.Seq, MaxChain):
 		return fmt.Errorf("write %d cannot follow %d unanswered ones", q.ID.Seq, q.Unanswered)
+	case q.Unanswered > 0 && q.Options.KeepsLong():
+		return errors.New("only the head of a chain may have a long value kept")
 	}
 	return q.CheckSizes()
 }

@@ -9,8 +9,8 @@ import (
 )
 
 // OldValues keeps the latest results of writes with wire.ReturnOld that are too long for their sessions.
-// Such a write has usually destroyed its value, so a retry must get it if the first answer was lost, or is
-// slower than the retry's. Every replica keeps what it applies, since any of them may come to lead.
+// A retry should get the value if the first answer was lost, or is slower than the retry's. Every replica
+// keeps what it applies, since any of them may come to lead. A write that must get it sets wire.Options.Room.
 //
 // This is no part of a range's state. The zero OldValues keeps nothing. It is safe for concurrent use.
 type OldValues struct {
@@ -62,7 +62,7 @@ func (o *OldValues) restore(id wire.WriteID, result statemachine.Result) statema
 func (r *Replica) keepOldValues(writes statemachine.Writes, results map[int]statemachine.Result) {
 	place := 0
 	for w := range writes.All() {
-		if result, long := results[place]; long {
+		if result, long := results[place]; long && w.Options.Room == 0 {
 			r.env.OldValues.keep(w.ID, result)
 		}
 		place++

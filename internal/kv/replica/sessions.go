@@ -27,6 +27,9 @@ const (
 	// shortRetention replaces it while the node of any replica has too many sessions.
 	// It still covers an election.
 	shortRetention = 5 * time.Second
+
+	// maxLongKeptBytes is the size of a range's sessions at which they take no more long values. A snapshot holds them all in memory.
+	maxLongKeptBytes = 64 << 20
 )
 
 func (r *Replica) retention() time.Duration {
@@ -40,8 +43,13 @@ func (r *Replica) retention() time.Duration {
 // swellsSessions reports whether req must wait because the node's sessions are far beyond their budget. Only results
 // that are kept in memory can take them there within shortRetention: those of links behind a head, and values.
 // A link is sent again once it is the head, and a value in a session that is in use takes the place of another.
+// Long values must wait sooner, so that they get no short ones refused.
 func (r *Replica) swellsSessions(req *wire.Request) bool {
-	if limit := r.env.MaxSessionBytes; limit == 0 || r.env.SessionBytes.Load() <= limit {
+	limit := r.env.MaxSessionBytes
+	if req.Options.KeepsLong() {
+		return r.sessionBytes > maxLongKeptBytes || limit != 0 && r.env.SessionBytes.Load() > limit/2
+	}
+	if limit == 0 || r.env.SessionBytes.Load() <= limit {
 		return false
 	}
 	keepsValue := req.Op == wire.OrderedGet || req.Options.Has(wire.ReturnOld)

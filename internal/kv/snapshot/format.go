@@ -67,7 +67,7 @@ func (s *snapshotReader) records() ([]engine.Record, error) {
 	var records []engine.Record
 	for total := 0; err == nil && uint64(len(records)) < count; {
 		var name, value []byte
-		name, value, err = s.pair()
+		name, value, err = s.pairOf(statemachine.MaxRecordBytes)
 		records = append(records, engine.Record{Name: bytes.Clone(name), Value: bytes.Clone(value)})
 		total += overheadBytes + len(name) + len(value)
 		if total > maxRecordBytes {
@@ -79,6 +79,10 @@ func (s *snapshotReader) records() ([]engine.Record, error) {
 
 // pair's slices last until the next call.
 func (s *snapshotReader) pair() (key, value []byte, err error) {
+	return s.pairOf(statemachine.MaxStoredBytes)
+}
+
+func (s *snapshotReader) pairOf(maxValueBytes int) (key, value []byte, err error) {
 	keyBytes, err := binary.ReadUvarint(s.r)
 	if err != nil {
 		return nil, nil, err
@@ -87,7 +91,7 @@ func (s *snapshotReader) pair() (key, value []byte, err error) {
 	if err != nil {
 		return nil, nil, cutShort(err)
 	}
-	if keyBytes > wire.MaxKeyBytes || valueBytes > uint64(statemachine.MaxStoredBytes) {
+	if keyBytes > wire.MaxKeyBytes || valueBytes > uint64(maxValueBytes) {
 		return nil, nil, codec.ErrMalformed
 	}
 	n := int(keyBytes + valueBytes)

@@ -120,7 +120,11 @@ func (w *Write) append(b []byte) []byte {
 
 // WriteBytes bounds how much req adds to an entry.
 func WriteBytes(req *wire.Request) int {
-	return len(req.Key) + len(req.Value) + len(req.Expected) + 48
+	bytes := len(req.Key) + len(req.Value) + len(req.Expected) + 48
+	if req.Options.Room != 0 {
+		bytes += len(req.Options.Seen) + 8
+	}
+	return bytes
 }
 
 // AppendWrites appends the command that carries the requests. Their ages must come

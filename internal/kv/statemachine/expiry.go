@@ -186,9 +186,15 @@ func (s *State) deadlineAfter(w *Write, old time.Duration) (next time.Duration, 
 // the result, and what the engine is to hold if that is OK.
 func (s *State) writeExpiring(w *Write, stored Value) (Value, Result) {
 	old, deadline := s.open(stored)
+	tooLong := w.Options.Room != 0 && len(old.Bytes) > int(w.Options.Room)
+	if tooLong && (w.Options.Seen == wire.Digest{} || w.Options.Seen != wire.DigestOf(old.Bytes)) {
+		return stored, Result{Code: wire.TooLong, Value: old.Bytes}
+	}
 	value, result := evaluate(w, old)
 	deadline, allowed := s.deadlineAfter(w, deadline)
-	if w.Options.Has(wire.ReturnOld) && old.Found {
+	if tooLong {
+		result.Number = wire.AsSeen
+	} else if w.Options.Has(wire.ReturnOld) && old.Found {
 		result.Number, result.Value = 1, old.Bytes
 	}
 	if !allowed {

@@ -69,3 +69,21 @@ func TestNoWriteIsRefusedBecauseSessionsTakeTooMuchMemory(t *testing.T) {
 		t.Errorf("%d writes were refused: %v", refused, w.answers)
 	}
 }
+
+func TestSessionsKeepLongValuesOnlyWithinTheirLimit(t *testing.T) {
+	const limit = 12 << 20
+	l := newLone(t)
+	w := l.openWriter(Config{SessionBudget: limit / 3, MaxSessionBytes: limit, LargeCallBytes: limit / 6})
+	value := make([]byte, wire.MaxValueBytes)
+	w.write(wire.Request{Op: wire.Put, Value: value})
+	for range 20 {
+		l.run(w.Store, 50*time.Millisecond)
+		for range 20 {
+			w.write(wire.Request{Op: wire.Expire, Options: wire.Options{Flags: wire.ReturnOld, Room: wire.MaxValueBytes}})
+		}
+	}
+	l.run(w.Store, 50*time.Millisecond)
+	if kept := w.node.SessionBytes.Load(); kept < wire.MaxValueBytes || kept > limit {
+		t.Errorf("the sessions take %d bytes", kept)
+	}
+}

@@ -8,11 +8,13 @@
 // is a link too. Any other read is served under the leader's lease, and travels alone,
 // since nothing would keep a later command from passing it.
 //
+// A write that destroys a value and returns it is made again, with all behind it, if that is too long: see oldvalue.go.
+//
 // The driver's duties are these:
 //   - Push commands, and Send whatever Next offers, all to the one range that Aim named.
 //   - Pass every answer to Hear, and then take the commands that have ended from Collect.
 //   - When NeedsRoute, choose a node and call Aim. While Pinned, the range must stay the same.
-//   - When the head is out of time or cannot succeed, call GiveUp.
+//   - When the head is out of time or cannot succeed, or the chain LacksRoom, call GiveUp.
 //   - While InDoubt, keep the chain for the key's next command. Any command ends the doubt.
 package chain
 
@@ -47,6 +49,10 @@ type Chain struct {
 
 	links, writes, bytes int // Of the links.
 	failures             int // Commands that have failed.
+	limited              int // Links with Options.Room.
+
+	long      bool // The latest of those has met a long value, so the next probably will.
+	lacksRoom bool
 
 	// doubt is set when a write has ended as Unknown, and no link has applied since. Until one
 	// has, that write may still apply, even after a leased read or a write of another session.
@@ -112,7 +118,7 @@ func (ch *Chain) Aim(to ranges.RangeID) (released wire.WriteID) {
 	ch.unsent, ch.failures = ch.head, 0
 	if moving {
 		released, ch.session, ch.home = ch.session, wire.WriteID{}, to
-		ch.links, ch.writes, ch.bytes = 0, 0, 0
+		ch.links, ch.writes, ch.bytes, ch.limited = 0, 0, 0, 0
 	}
 	return released
 }
@@ -127,6 +133,7 @@ func (ch *Chain) Next() *Command {
 	case ch.failures > 0: // Nothing would apply behind the gap.
 	case c.stage != waiting, c == ch.head:
 		return c
+	case ch.long && ch.limited > 0: // It would only have to be sent again.
 	case ch.head.stage == linked && ch.wouldLink(c) && ch.links < wire.MaxChain && ch.bytes+c.size()-ch.head.size() <= maxBytes:
 		return c
 	}
@@ -185,6 +192,9 @@ func (ch *Chain) count(link *Command, sign int) {
 	if link.Op.Writes() {
 		ch.writes += sign
 	}
+	if link.Options.Room != 0 {
+		ch.limited += sign
+	}
 }
 
 // Hear takes the answer to an attempt, and reports whether that has made the head fail.
@@ -199,7 +209,7 @@ func (ch *Chain) Hear(a Attempt, resp *wire.Response) (headFailed bool) {
 	switch code := resp.Code; {
 	case c.stage == linked && code.Rejected():
 		c.open-- // It does not come from the log, so it only refuses the attempt.
-	case code.Final(), code == wire.ValueLost:
+	case code.Final(), code == wire.ValueLost, code == wire.TooLong:
 		ch.answer(c, resp)
 		return false
 	case code == wire.Moved:
@@ -226,6 +236,9 @@ func (ch *Chain) answer(c *Command, resp *wire.Response) {
 	if c != ch.head {
 		c.read = bytes.Clone(c.read) // It has to wait for those before it.
 	}
+	if c.seen != nil && c.number == wire.AsSeen {
+		c.number, c.read = 1, c.seen
+	}
 	if c.failed {
 		c.failed = false
 		ch.failures--
@@ -233,15 +246,21 @@ func (ch *Chain) answer(c *Command, resp *wire.Response) {
 }
 
 // Collect ends the commands at the head that have been answered. A read whose value was lost
-// starts afresh instead, if nothing has been sent behind it. The chain then NeedsRoute.
+// starts afresh instead, if nothing has been sent behind it. So does a write that met too long a value. The chain then NeedsRoute.
 func (ch *Chain) Collect() (done Ended) {
 	for c := ch.head; c != nil && c.answered; c = ch.head {
 		if c.stage == linked {
 			ch.count(c, -1)
 			ch.doubt = false // The session has passed the number of every write in doubt.
 		}
+		if c.code == wire.TooLong {
+			ch.restartAll()
+			break
+		} else if c.Options.Room != 0 {
+			ch.long = c.restarts > 0
+		}
 		if c.code == wire.ValueLost && c.stage == linked && !c.Op.Writes() && (c.next == nil || c.next.stage == waiting) {
-			c.stage, c.answered, c.void, c.open, c.moved = waiting, false, c.attempts, 0, false
+			c.restart()
 			ch.unsent = c
 			break
 		}

@@ -13,8 +13,15 @@ type Receiver interface {
 	Receive(wire.Response, error)
 }
 
+// A Keeper is the Receiver of a command that has Options.Room.
+type Keeper interface {
+	// MakeRoom reports whether the receiver can hold an old value of so many bytes until the command
+	// has ended, in place of any that it has made room for before. It must not block, or use the chain.
+	MakeRoom(bytes int) bool
+}
+
 // A Command is one read or write of a chain's key. Its owner sets the exported fields,
-// pushes it once, and then leaves all but Held alone until it has ended.
+// pushes it once, and then leaves all but Held alone until it has ended. The chain may change Options.Room and Options.Seen.
 type Command struct {
 	Key, Value, Expected []byte // As in wire.Request.
 	Delta                int64
@@ -41,6 +48,9 @@ type Command struct {
 	answered bool
 	doubtful bool // It ended without an answer, and may have applied or may yet.
 
+	restarts uint8  // How often it has met wire.TooLong.
+	seen     []byte // What Options.Seen stands for.
+
 	attempts int        // Made so far, and so the number of the latest.
 	void     int        // Attempts up to this one were made at another range.
 	open     int        // Attempts at a link that have not been refused.
@@ -66,7 +76,14 @@ func (c *Command) size() int { return len(c.Key) + len(c.Value) + len(c.Expected
 
 // mayApply reports whether c is a link of which some attempt has applied, or still could.
 func (c *Command) mayApply() bool {
-	return c.stage == linked && (c.answered || c.open > 0 && !c.moved)
+	return c.stage == linked && !c.tooLong() && (c.answered || c.open > 0 && !c.moved)
+}
+
+func (c *Command) tooLong() bool { return c.answered && c.code == wire.TooLong }
+
+// restart makes c as if it had not been sent. No attempt at it may be able to change anything.
+func (c *Command) restart() {
+	c.stage, c.answered, c.failed, c.void, c.open, c.moved = waiting, false, false, c.attempts, 0, false
 }
 
 // Waiting reports whether c has yet to be sent.
@@ -93,9 +110,9 @@ func (c *Command) Outcome() (wire.Response, Outcome) {
 	value := c.read
 	c.read = nil
 	switch {
-	case c.answered && c.code != wire.ValueLost:
+	case c.answered && c.code != wire.ValueLost && c.code != wire.TooLong:
 		return wire.Response{Code: c.code, Value: value, Number: c.number, Detail: c.detail}, Answered
-	case c.doubtful, c.answered && c.Op.Writes():
+	case c.doubtful, c.answered && c.code == wire.ValueLost && c.Op.Writes():
 		return wire.Response{}, Unknown
 	}
 	return wire.Response{}, NotApplied
@@ -124,7 +141,7 @@ func (e Ended) All() iter.Seq[*Command] {
 // add ends c and the reads that share its request.
 func (e *Ended) add(c *Command) {
 	// An attempt on a silent connection may keep c alive for long.
-	c.stage, c.Value, c.Expected = ended, nil, nil
+	c.stage, c.Value, c.Expected, c.seen = ended, nil, nil, nil
 	c.next = nil
 	last := c
 	for sharer := c.sharers; sharer != nil; { // The latest comes first, so each goes in right behind c.

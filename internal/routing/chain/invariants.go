@@ -31,9 +31,9 @@ func (ch *Chain) CheckInvariants() error {
 	if counted.links > 0 && counted.session.Seq != ch.session.Seq {
 		return fmt.Errorf("the chain's last link is number %d, but its session has reached %d", counted.session.Seq, ch.session.Seq)
 	}
-	counts := func(ch *Chain) [4]int { return [...]int{ch.links, ch.writes, ch.bytes, ch.failures} }
+	counts := func(ch *Chain) [5]int { return [...]int{ch.links, ch.writes, ch.bytes, ch.failures, ch.limited} }
 	if counts(&counted) != counts(ch) {
-		return fmt.Errorf("the chain has %v links, writes, bytes and failures, but counts %v", counts(&counted), counts(ch))
+		return fmt.Errorf("the chain has %v links, writes, bytes, failures and limited links, but counts %v", counts(&counted), counts(ch))
 	}
 	return nil
 }

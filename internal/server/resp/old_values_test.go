@@ -8,7 +8,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // getDelLongValues has a client ask for more long values than its node has room for, and read nothing for a while.
@@ -47,9 +46,6 @@ func getDelLongValues(t *testing.T, short int) {
 func TestGetDelDestroysNoValueForWhichThereIsNoRoom(t *testing.T) { getDelLongValues(t, 0) }
 
 func TestGetDelDestroysNoLongValueAfterShortOnes(t *testing.T) {
-	if knownbug.Expect(t, "old-value-finds-no-room", "its client got -UNKNOWN") {
-		return
-	}
 	getDelLongValues(t, 200)
 }
 

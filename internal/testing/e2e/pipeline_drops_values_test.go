@@ -148,3 +148,43 @@ func TestARetryGetsTheValueThatItsWriteDestroyed(t *testing.T) {
 		t.Errorf("it returned %d bytes of %d, and %v", len(got.Value), len(value), err)
 	}
 }
+
+// Each GETSET gets the value of one other, so none may be missing, however they come between each other's steps.
+func TestGetSetsOfOneLongValueAllSucceed(t *testing.T) {
+	long(t)
+	const clientsPerNode, rounds = 4, 40
+	c := start(t, localcluster.Options{})
+	padding := strings.Repeat(".", 4*wire.MaxKeptValueBytes)
+	c.run("put", "k", "first"+padding)
+	var mu sync.Mutex
+	var clients sync.WaitGroup
+	replies := map[string]int{}
+	for i := range clientsPerNode * len(c.Nodes()) {
+		conn, err := net.Dial("tcp", c.Node(i/clientsPerNode).RESP)
+		check(t, err)
+		check(t, conn.SetDeadline(time.Now().Add(hangTimeout)))
+		clients.Go(func() {
+			defer conn.Close()
+			in := bufio.NewReader(conn)
+			for round := 0; round < rounds; {
+				fmt.Fprintf(conn, "GETSET k %d-%d%s\r\n", i, round, padding)
+				line, _ := in.ReadString('\n')
+				if strings.HasPrefix(line, "-TRYAGAIN") {
+					continue
+				} else if !strings.HasPrefix(line, "$") {
+					t.Errorf("a GETSET got %q", line)
+					return
+				}
+				line, _ = in.ReadString('\n')
+				mu.Lock()
+				replies[strings.TrimSuffix(line, padding+"\r\n")]++
+				mu.Unlock()
+				round++
+			}
+		})
+	}
+	clients.Wait()
+	if want := clientsPerNode * len(c.Nodes()) * rounds; len(replies) != want || replies["first"] != 1 {
+		t.Errorf("%d writes returned %d different values", want, len(replies))
+	}
+}

@@ -171,8 +171,8 @@ func (c *cluster) explainExpiry(key string, writes []expiringWrite, reads []linc
 			c.violated(Expires, "%s still finds %q, with %v to live from %v", describeRequest(w.req), key, l.ttl, l.setUpTo)
 		}
 		next, want := l.after(w.req, &w.op, w.resp.Code == wire.OK)
-		if w.resp.Code != want.Code || w.resp.Number != want.Number || !bytes.Equal(w.resp.Value, want.Value) {
-			c.violated(Linearizable, "%s on %+v gives %+v, not %+v", describeRequest(w.req), l, w.resp, want)
+		if got := w.returned(); got.Code != want.Code || got.Number != want.Number || !bytes.Equal(got.Value, want.Value) {
+			c.violated(Linearizable, "%s on %+v gives %+v, not %+v", describeRequest(w.req), l, got, want)
 		}
 		l, lives = next, append(lives, next)
 		ops = append(ops, plainly(w.op, l))

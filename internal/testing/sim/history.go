@@ -123,7 +123,16 @@ func (op *operation) applied(result *wire.Response, end time.Duration) lincheck.
 type effect struct {
 	id     wire.WriteID
 	resp   wire.Response
-	metKey bool // The key existed, and had not expired.
+	metKey bool   // The key existed, and had not expired.
+	seen   []byte // What it held, if the write's client had seen that, and so resp leaves it out.
+}
+
+// returned is the answer that the write's client must put together.
+func (e *effect) returned() wire.Response {
+	if e.seen != nil {
+		return wire.Response{Code: e.resp.Code, Number: 1, Value: e.seen}
+	}
+	return e.resp
 }
 
 // replay applies the committed logs, and returns the effects, in order for each key.
@@ -185,13 +194,16 @@ func replayWrites(effects []effect, state *statemachine.State, writes statemachi
 		// the record in the batch may be that of an earlier write.
 		w, decoder := all[0], state.Decoder()
 		old := before[string(w.Key)]
-		_, _, live := decoder.Decode(old.Bytes)
+		held, _, live := decoder.Decode(old.Bytes)
 		before[string(w.Key)] = values[string(w.Key)]
 		changes := slices.ContainsFunc(batch.Ops, func(op engine.Op) bool { return op.Kind == engine.PutData || op.Kind == engine.DeleteData })
 		saves := !chains && slices.ContainsFunc(batch.Ops, func(op engine.Op) bool { return op.Kind == engine.PutRecord })
-		if w.Op != wire.OrderedGet && (changes || saves || result.Code.Final() && !judged[w.ID]) {
+		if w.Op != wire.OrderedGet && (changes || saves && result.Code != wire.TooLong || result.Code.Final() && !judged[w.ID]) {
 			resp := wire.Response{Code: result.Code, Number: result.Number, Value: result.Value}
-			effects, judged[w.ID] = append(effects, effect{w.ID, resp, old.Found && live}), true
+			if w.Options.Room == 0 || result.Number != wire.AsSeen {
+				held = nil
+			}
+			effects, judged[w.ID] = append(effects, effect{w.ID, resp, old.Found && live, held}), true
 		}
 		all, batch.Ops = all[1:], nil
 	})

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"slices"
 	"strconv"
 	"time"
@@ -38,10 +39,22 @@ type piped struct {
 	// Scripts lose its first attempt, or the answer to that, or hold it up.
 	losesRequest, losesAnswer bool
 	delay                     time.Duration
+
+	// They also lose the first answer that says it has applied, or decide whether it has room for a long old value.
+	losesResult bool
+	hasRoom     func() bool
 }
 
 // Receive is never called. It lets a chain.Command lead back to its piped.
 func (*piped) Receive(wire.Response, error) {}
+
+// MakeRoom implements chain.Keeper.
+func (op *piped) MakeRoom(int) bool {
+	if op.hasRoom != nil {
+		return op.hasRoom()
+	}
+	return !op.c.noisy || op.c.chance(0.9)
+}
 
 func (c *cluster) newPipeline(key []byte) *pipeline {
 	pl := &pipeline{client: c.newClient(), key: key, to: c.ledger.owner(key).id}
@@ -56,6 +69,9 @@ func (pl *pipeline) push(req wire.Request, timeout time.Duration, then func(wire
 	cmd := &op.command
 	cmd.Op, cmd.Key, cmd.Value, cmd.Expected, cmd.Delta = req.Op, req.Key, req.Value, req.Expected, req.Delta
 	cmd.Options, cmd.Arrival, cmd.To = req.Options, pl.arrivals+1, op
+	if req.Options.Has(wire.ReturnOld) {
+		cmd.Options.Room = wire.MaxKeptValueBytes
+	}
 	c.operations, pl.commands = append(c.operations, op.operation), append(pl.commands, op)
 	pl.chain.Push(cmd)
 	c.after(timeout, func() {
@@ -138,7 +154,9 @@ func (pl *pipeline) send(op *piped) {
 		delay += op.delay
 	}
 	op.deliver(target, req, delay, 0, func(resp wire.Response) {
-		if !first || !op.losesAnswer {
+		if op.losesResult && resp.Code.Final() {
+			op.losesResult = false
+		} else if !first || !op.losesAnswer {
 			heard = true
 			pl.hear(attempt, resp)
 		}
@@ -162,14 +180,18 @@ func (pl *pipeline) hear(attempt chain.Attempt, resp wire.Response) {
 		pl.c.count("link-out-of-order")
 	case wire.ValueLost:
 		pl.c.count("link-value-lost")
+	case wire.TooLong:
+		pl.c.count("link-too-long")
 	}
 	headFailed := pl.chain.Hear(attempt, &resp)
 	if headFailed && resp.Code == wire.Forgotten && pl.chain.Pinned() {
 		pl.giveUp()
 		return
 	}
-	pl.report(pl.chain.Collect())
-	if headFailed {
+	pl.report(pl.chain.Collect(), true)
+	if pl.chain.LacksRoom() {
+		pl.giveUp()
+	} else if headFailed {
 		pl.advance(pl.c.around(20 * ms))
 	} else {
 		pl.advance(0)
@@ -177,18 +199,20 @@ func (pl *pipeline) hear(attempt chain.Attempt, resp wire.Response) {
 }
 
 func (pl *pipeline) giveUp() {
-	pl.report(pl.chain.GiveUp())
+	pl.report(pl.chain.GiveUp(), false)
 	if pl.chain.InDoubt() {
 		pl.c.count("chain-in-doubt")
 	}
 	pl.advance(0)
 }
 
-func (pl *pipeline) report(done chain.Ended) {
+func (pl *pipeline) report(done chain.Ended, answered bool) {
 	for cmd := range done.All() {
 		op := cmd.To.(*piped)
 		resp, outcome := cmd.Outcome()
-		if outcome == chain.Unknown {
+		if answered && outcome == chain.Unknown {
+			pl.c.violated(Durable, "%s has applied, and lost the value that it was to return", describeRequest(&op.req))
+		} else if outcome == chain.Unknown {
 			resp.Code = wire.Unknown
 		} else if outcome == chain.NotApplied {
 			resp.Code = wire.Unavailable
@@ -196,6 +220,9 @@ func (pl *pipeline) report(done chain.Ended) {
 		if !op.req.Op.Writes() {
 			// It may have shared another's request, and so have had no attempt of its own.
 			op.read, op.served = resp.Value, append(op.served, &service{from: op.start, until: pl.c.now, resp: &resp})
+		}
+		if op.req.Options.Has(wire.ReturnOld) {
+			op.read = resp.Value
 		}
 		op.ended = len(pl.commands)
 		op.finish(resp)
@@ -269,6 +296,9 @@ func (pl *pipeline) checkOrder(v versions, effects []effect) {
 			}
 			lastSeen = max(lastSeen, at)
 			continue
+		}
+		if at := v.ofWrite[op.operation]; at > 0 && op.finished && op.outcome.Final() && !bytes.Equal(op.read, effects[at-1].returned().Value) {
+			pl.c.violated(Linearizable, "command %d of client %d, %s, returns another value than it met", i, pl.id, describeRequest(&op.req))
 		}
 		switch at := v.ofWrite[op.operation]; {
 		case at == 0:

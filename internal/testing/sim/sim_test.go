@@ -33,7 +33,7 @@ var rareStates = []string{
 	"replica-damaged", "snapshot-broken", "snapshot-without-room", "split-many",
 	"split-races-snapshot", "two-configs-behind", "voter-takes-snapshot", "write-answered-after-unknown",
 	"zombie-told", "zombie-wakes", "doubt-ended-by-moved", "write-answered-across-split", "retry-forgotten",
-	"chain-in-doubt", "chain-retried-across-split", "link-out-of-order", "link-value-lost", "key-swept",
+	"chain-in-doubt", "chain-retried-across-split", "link-out-of-order", "link-value-lost", "link-too-long", "key-swept",
 }
 
 // TestSeeds runs seeds on all cores:
