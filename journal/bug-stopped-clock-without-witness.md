@@ -14,6 +14,6 @@ All 20 answered 2. A Go client could do the same if it reached none of the nodes
 **Cost.** A client that needs only one node keeps a connection to a second, and pings it every 20 s while it is in use. If both die together, or the first dies before the second has been heard, a write in flight
 that had not applied, and is the first of its session, ends as unknown where it used to be retried.
 
-It is still [assumed](../docs/guarantees.md#what-this-assumes) that a node's clock does not stop while it holds a write that it has yet to propose or forward, and that a client's does not stop together with its witness's.
+A node that holds a write while its clock stops took [another fix](bug-frozen-node-repeats-a-write.md). It is still [assumed](../docs/guarantees.md#what-this-assumes) that a client's clock does not stop together with its witness's.
 
 **Test.** `TestARetryWithoutAWitnessIsOfAnyAge`, `TestAClientKeepsAWitnessBesidesTheLeader`, `transport/witness_test.go`, and on real processes `TestAWriteThroughAFrozenNodeAppliesOnce`.

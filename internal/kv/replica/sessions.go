@@ -56,9 +56,17 @@ func (r *Replica) swellsSessions(req *wire.Request) bool {
 	return req.Unanswered > 0 || keepsValue && !r.state.KeepsResults(req.ID.Session)
 }
 
+// Since returns req.Since, less any time that this node's clock is known to have lost after it.
+func (s *Shared) Since(req *wire.Request) clock.Time {
+	if s.Thaw == nil {
+		return req.Since
+	}
+	return s.Thaw(req.Since)
+}
+
 // age returns no less than the real time from req.Since until now.
-func age(req *wire.Request, now clock.Time) time.Duration {
-	return clock.AtMost(max(now.Sub(req.Since), 0))
+func (r *Replica) age(req *wire.Request, now clock.Time) time.Duration {
+	return clock.AtMost(max(now.Sub(r.env.Since(req)), 0))
 }
 
 // localMillisecond is how far this node's clock must advance for the range's to gain

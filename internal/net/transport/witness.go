@@ -29,6 +29,7 @@ const (
 // Witnesses uses the nodes' clocks to notice that a client's has stood still, as that of a paused virtual machine may.
 // A write that was in flight would be retried as younger than it is, and could apply again after its range had
 // forgotten it. So the time that was lost is added to its age. A false alarm only makes a write seem older.
+// A node does the same for the writes that were on their way to it, or waited in it, while its own clock stood still.
 //
 // The zero Witnesses is ready for use. It is safe for concurrent use.
 type Witnesses struct {
@@ -52,6 +53,7 @@ type witness struct {
 type stop struct {
 	noticed clock.Time
 	length  time.Duration
+	doubted bool // The node has restarted, and may have moved to a machine whose clock is ahead.
 }
 
 // note takes a reading of a node's clock. The first of a connection is believed even if it has gone back.
@@ -73,7 +75,7 @@ func (ws *Witnesses) note(node ranges.NodeID, r clock.Reading, first bool) {
 	switch lost := theirs - clock.AtMost(ours); {
 	case lost >= leastStop:
 		w.stops = slices.DeleteFunc(w.stops, func(s stop) bool { return r.Ours.Sub(s.noticed) > 2*wire.RetryWindow })
-		w.stops = append(w.stops, stop{r.Ours, lost})
+		w.stops = append(w.stops, stop{r.Ours, lost, first})
 		ws.lastStop.Store(max(ws.lastStop.Load(), int64(r.Ours)))
 	case theirs < clock.AtLeast(ours)-leastStop && !first:
 		return // It was held up, and would make the next look like a stop.
@@ -87,7 +89,19 @@ func (ws *Witnesses) note(node ranges.NodeID, r clock.Reading, first bool) {
 
 // thaw returns what the clock would have had to read at since, to read what it does now without a stop.
 func (ws *Witnesses) thaw(since clock.Time) clock.Time {
-	if ws == nil || clock.Time(ws.lastStop.Load()) <= since {
+	return ws.thawBy(since, 0, func(s stop) bool { return s.noticed > since })
+}
+
+// ThawReceived does that for the Since of a write that Self has received. Its sender may have
+// counted on from a reading of Self's clock while that stood still, for as long as it trusts one.
+// A doubted stop does not count, or the restart of any peer could have the writes in doubt of all clients end as unknown.
+func (ws *Witnesses) ThawReceived(since clock.Time) clock.Time {
+	return ws.thawBy(since, staleAfter, func(s stop) bool { return !s.doubted && s.noticed.Add(min(s.length, staleAfter)) > since })
+}
+
+// thawBy goes by the stops that count. None does that was noticed over overshoot before since.
+func (ws *Witnesses) thawBy(since clock.Time, overshoot time.Duration, counts func(stop) bool) clock.Time {
+	if ws == nil || clock.Time(ws.lastStop.Load()).Add(overshoot) <= since {
 		return since
 	}
 	ws.mu.Lock()
@@ -96,7 +110,7 @@ func (ws *Witnesses) thaw(since clock.Time) clock.Time {
 	for _, w := range ws.nodes {
 		var lost time.Duration
 		for _, s := range w.stops {
-			if s.noticed > since {
+			if counts(s) {
 				lost += s.length
 			}
 		}
@@ -146,13 +160,13 @@ func (ws *Witnesses) Fresh(now clock.Time) (nodes []ranges.NodeID) {
 	return nodes
 }
 
-// Hear takes a heartbeat that Self has just received. It must be called before Self acts on that.
-func (ws *Witnesses) Hear(from ranges.NodeID, b *wire.Heartbeat) {
+// Hear takes a heartbeat that Self has received just now. It must be called before Self acts on that.
+func (ws *Witnesses) Hear(from ranges.NodeID, b *wire.Heartbeat, now clock.Time) {
 	ws.mu.Lock()
 	w := ws.nodes[from]
 	first := w == nil || w.boot != b.Boot
 	ws.mu.Unlock()
-	ws.note(from, clock.Reading{Theirs: b.Sent, Ours: clock.Now()}, first)
+	ws.note(from, clock.Reading{Theirs: b.Sent, Ours: now}, first)
 	if first {
 		ws.mu.Lock()
 		defer ws.mu.Unlock()

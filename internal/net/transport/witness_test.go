@@ -66,10 +66,10 @@ func TestAClientsOwnNodeIsNoWitness(t *testing.T) {
 
 func TestAHeartbeatShowsAStopOfTheClock(t *testing.T) {
 	ws := Witnesses{Self: 1}
-	ws.Hear(2, &wire.Heartbeat{Boot: 1, Sent: clock.Time(100 * time.Hour)})
-	ws.Hear(2, &wire.Heartbeat{Boot: 2, Sent: 1}) // Its machine has restarted.
+	ws.Hear(2, &wire.Heartbeat{Boot: 1, Sent: clock.Time(100 * time.Hour)}, clock.Now())
+	ws.Hear(2, &wire.Heartbeat{Boot: 2, Sent: 1}, clock.Now()) // Its machine has restarted.
 	since := clock.Now().Add(-1)
-	ws.Hear(2, &wire.Heartbeat{Boot: 2, Sent: clock.Time(time.Hour)})
+	ws.Hear(2, &wire.Heartbeat{Boot: 2, Sent: clock.Time(time.Hour)}, clock.Now())
 	if added := since.Sub(ws.thaw(since)); added < time.Hour/2 {
 		t.Errorf("%v was added to the write's age", added)
 	}
@@ -83,5 +83,28 @@ func TestAReadingThatWasOvertakenCostsNoWitness(t *testing.T) {
 	ws.note(1, readingAt(time.Second-time.Millisecond, time.Second), false)
 	if !ws.Knew(1, began) {
 		t.Error("the node is no longer a witness")
+	}
+}
+
+// A client counts on from its last reading of the node's clock, so it can date a write after the moment when that stopped.
+func TestANodeAddsAStopToAWriteThatWasSentDuringIt(t *testing.T) {
+	const stop = 90 * time.Second
+	ws := Witnesses{Self: 1}
+	ws.note(2, readingAt(0, 0), true)
+	ws.note(2, readingAt(stop, time.Millisecond), false)
+	if since := began.Add(staleAfter); since.Sub(ws.ThawReceived(since)) < stop-time.Second {
+		t.Error("the write is as young as its client said")
+	}
+	if later := began.Add(2 * staleAfter); ws.ThawReceived(later) != later {
+		t.Error("a later write is made older too")
+	}
+}
+
+func TestAPeerThatRestartsWithALaterClockAgesNoWriteOfOthers(t *testing.T) {
+	ws := Witnesses{Self: 1}
+	ws.Hear(2, &wire.Heartbeat{Boot: 1, Sent: clock.Time(time.Hour)}, began)
+	ws.Hear(2, &wire.Heartbeat{Boot: 2, Sent: clock.Time(100 * time.Hour)}, began.Add(time.Second))
+	if added := began.Sub(ws.ThawReceived(began)); added != 0 {
+		t.Errorf("%v was added to the write's age", added)
 	}
 }

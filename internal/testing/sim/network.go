@@ -123,6 +123,9 @@ func (n *network) deliver(from, to ranges.NodeID, encoded []byte) {
 		if c.tracing() && m.Kind != wire.KindHeartbeat && m.Kind != wire.KindProbe {
 			c.tracef("  %v -> %v %s", from, to, describeMessage(&m))
 		}
+		if m.Kind == wire.KindHeartbeat {
+			p.clocks.Hear(from, m.Heartbeat, p.Now())
+		}
 		p.store.Receive(from, &m)
 		p.turnIn(p.lag())
 	})
