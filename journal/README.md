@@ -48,7 +48,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [`GETSET` can be refused because sessions take too much memory (open)](bug-full-sessions-refuse-getset.md)
 - [A growth on nodes that are short of CPU refuses a range's writes for up to 10 s](bug-growth-refuses-a-range.md)
 - [A full disk gets no room from its log until a recovery has ended](bug-history-keeps-a-full-disks-log.md)
-- [A key expires up to ten minutes late after a restart](bug-keys-expire-late-after-a-restart.md)
+- [A key does not age while its range's nodes are down](bug-keys-do-not-age-while-down.md)
 - [A Redis command that is long on its way passes a failed write of its key (open)](bug-late-command-passes-a-refusal.md)
 - [An election that needs a very late voter takes over 5 s](bug-late-voter-needs-over-five-seconds.md)
 - [A range with one replica waits for the operator if it loses an unflushed entry](bug-lone-replica-loses-an-entry.md)
@@ -130,6 +130,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A node could not join while its link to the planner was broken](bug-join-needs-a-link-to-the-planner.md)
 - [A range in the middle of a move elected both its faulty voters in turn](bug-joint-range-elects-faulty-voters.md)
 - [A kept bug was caught for the wrong reason](bug-kept-bug-trips-an-invariant.md)
+- [A key expired up to ten minutes late after a restart](bug-keys-expire-late-after-a-restart.md)
 - [Keys that `recover` left unavailable were shown nowhere](bug-keys-without-a-range-are-not-shown.md)
 - [A report that was too large for its link was sent again for ever](bug-large-report-is-sent-for-ever.md)
 - [A hundred writers of large values get nothing served, and exhaust a small node](bug-large-values-collapse.md)

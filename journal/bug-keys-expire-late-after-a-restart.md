@@ -1,11 +1,15 @@
-# A key expires up to ten minutes late after a restart
+# A key expired up to ten minutes late after a restart
 
-**Open.**
+**How it showed.** A review found that the promise allowed it, and a script of the simulator showed it. A key had five minutes to live, on a quiet range. All nodes restarted after four, and two minutes later it could still be read.
 
-**How it shows.** A key has five minutes to live, on a quiet range. All nodes restart after four, and two minutes later it can still be read. A key also does not age while its range has no leader. [The promise](../docs/guarantees.md#how-late-a-key-may-expire) allows both, but a lock or a login then outlasts its time.
+**Cause.** No wall clock is trusted, so a range knew only the time that its log records. A quiet range records it every ten minutes.
 
-**Cause.** No wall clock is trusted, so a range knows only the time that its log records. A quiet range records it every ten minutes.
+**Fix.** Every 5 s a node saves, in `store/lulls.json`, how long each of its ranges with expiring keys has been quiet, and since which entry (`replica.Lull`). After a restart, a replica that has applied exactly that entry counts on from there.
+Any later write ends the lull, as it did before. The file has a checksum and holds only time that has really passed, so an old or lost one makes keys late, and never early.
+More entries in the log would have done too, but would have broken the promise that a quiet range commits only one in ten minutes.
 
-**What was tried.** Recording it more often while a deadline is near was not yet tried. Time without a leader cannot be counted without trusting a wall clock.
+**Cost.** A node with such ranges visits them and syncs one file every 5 s, with about 20 bytes for each. Other nodes write nothing.
 
-**Test.** The script `restart_makes_no_key_late`, which is expected to fail.
+A restart still loses up to 6 s, and [time in which no replica runs](bug-keys-do-not-age-while-down.md) is not counted.
+
+**Test.** The scripts `restart_makes_no_key_late`, `lull_makes_no_key_early` and `lull_outlasts_restarts_and_splits`, and on a real process `TestAQuietRangeKeepsItsTimeThroughACrash`.

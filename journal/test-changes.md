@@ -876,7 +876,7 @@ An independent check, by reading, of the other changes to existing tests since 3
 | The helpers for cables, cut links, pauses of reads, seals and forks (638105e, 5d84969, f20bb57, 9828ed1) | Yes. They were split or extended for new tests, and the old ones have the same faults and limits |
 | The tests of TLS 1.2, late nodes and unread gets (ceeebfe, bab62cc, e214c78) | They only add. The last is expected to fail whenever a valid client is not served, so it would not notice another cause of that |
 
-## Planners with terms
+## Terms of planners, and clocks
 | Change | Why |
 |---|---|
 | The stand-in planners of `pauseAndResume`, in `control/heldcall_test.go`, know their term, as real ones do | Without it, nothing could tell a planner that has come back from one that never left. The steps and the check are the same. Where the planner stays, the term now does too, so that the new check does not hide a loss of the older one |
@@ -895,3 +895,5 @@ An independent check, by reading, of the other changes to existing tests since 3
 | The fake backend of `resp` honours `Options.Room`, and asks for room as a chain does | It follows the new protocol. The tests' loads and limits are the same |
 | The simulator's pipelines set `Room` on writes that return the old value, and sometimes have no room | Stricter. Such a write may no longer lose its value, and must return the one that it met. `TooLong` counts as no effect only if it changed no data. Other clients send these writes as before |
 | The kept bug `link-applies-across-a-gap` | Its line changed. It plants the same mistake |
+| The kept bug `expiry-never-ticks` is caught by `expiry_outlasts_lost_lulls`, in place of `expiry_outlasts_restarts` | Nodes now save their ranges' lulls, so the old script, which stays, passes without the ten-minute entry. The new one is the same, but loses that file at each crash |
+| `Witnesses.Hear` takes the time, and its test passes `clock.Now()` | The simulator calls it too. It used to read that clock itself |

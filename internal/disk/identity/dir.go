@@ -22,6 +22,7 @@ const (
 	lockFile      = "LOCK"
 	identityFile  = "identity.json"
 	sightingsFile = "sightings.json"
+	lullsFile     = "lulls.json" // Within storeDir.
 	storeDir      = "store"
 	asidePrefix   = "set-aside-"
 	trashDir      = "trash"
@@ -154,6 +155,18 @@ func (d *Dir) LoadSightings() (Sightings, error) {
 func (d *Dir) SaveSightings(seen Sightings) error {
 	return writeFile(filepath.Join(d.path, sightingsFile), savedSightings{d.Identity().Cluster, seen})
 }
+
+// LoadLulls returns what was last saved, if anything. It is set aside with the store.
+func (d *Dir) LoadLulls() (encoded []byte, err error) {
+	err = readFile(d.PartPath(lullsFile), &encoded)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return encoded, err
+}
+
+// SaveLulls durably keeps how long the store's ranges have been quiet. Calls must not overlap.
+func (d *Dir) SaveLulls(encoded []byte) error { return writeFile(d.PartPath(lullsFile), encoded) }
 
 type savedSightings struct {
 	Cluster wire.ClusterID `json:"cluster"`

@@ -3,6 +3,8 @@ package e2e
 import (
 	"bytes"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -77,6 +79,36 @@ func TestExpiredKeysAreSweptAndOthersKeepTheirTime(t *testing.T) {
 	ttl, _, err := db.TTL(ctx, []byte("z"))
 	if err != nil || !bytes.Equal(value, largest) || ttl <= 0 || ttl > time.Hour {
 		t.Errorf("z has %d bytes and %v left: %v", len(value), ttl, err)
+	}
+}
+
+// A node first saves a lull when it is a second long, and again no sooner than half a period later.
+func TestAQuietRangeKeepsItsTimeThroughACrash(t *testing.T) {
+	long(t)
+	c := start(t, localcluster.Options{Nodes: 1})
+	n, db := c.Node(0), c.dial(c.Nodes()...)
+	sent := time.Now()
+	check(t, db.PutWithTTL(testContext(t), []byte("k"), []byte("v"), time.Hour))
+	var saved []byte
+	for range 2 {
+		eventually(t, func() error {
+			text, err := os.ReadFile(filepath.Join(n.Dir, "store", "lulls.json"))
+			if err != nil || bytes.Equal(text, saved) {
+				return fmt.Errorf("nothing new is saved: %v", err)
+			}
+			saved = text
+			return nil
+		})
+	}
+	n.Kill()
+	c.startNodes(n)
+	var ttl time.Duration
+	eventually(t, func() (err error) {
+		ttl, _, err = db.TTL(testContext(t), []byte("k"))
+		return err
+	})
+	if used, lived := time.Hour-ttl, time.Since(sent); used < 3*time.Second || used > lived {
+		t.Errorf("after %v, the key has used %v of its time", lived, used)
 	}
 }
 
