@@ -62,7 +62,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [The simulator has found silences that were never traced](bug-rare-silences.md)
 - [`drover recover` cannot read a replica whose records are damaged](bug-records-without-a-copy.md)
 - [`recover` cannot find a survivor of which nobody tells it, and brings back old data](bug-recover-cannot-find-an-unknown-survivor.md)
-- [Some Redis libraries lose an increment, or apply it twice](bug-redis-libraries-miscount.md)
 - [A write that could not apply can end as unknown, and not as refused](bug-refused-write-ends-unknown.md)
 - [A retired store cannot be recovered if no copy of the member list is left anywhere](bug-retired-store-without-any-roster.md)
 - [A damaged node without room for its salvage does not start](bug-salvage-waits-for-room.md)
@@ -170,6 +169,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [`recover` overlooks newer nodes that have retired their stores, and brings back old data](bug-recover-overlooks-retired-survivors.md)
 - [`recover` passes over a silent address in `--addr`, and brings back old data](bug-recover-passes-over-a-silent-address.md)
 - [`recover` took 12 minutes while working ranges split](bug-recover-waits-for-splits.md)
+- [The `incr` of django-redis lost concurrent increments](bug-redis-libraries-miscount.md)
 - [One `TRYAGAIN` had a busy Redis connection refuse its `MSET`s for ever](bug-refusals-keep-each-other-alive.md)
 - [A removed password works long after its two seconds](bug-removed-password-lingers.md)
 - [A repeated `recover` lost a write that one run keeps](bug-repeated-recovery-loses-a-write.md)

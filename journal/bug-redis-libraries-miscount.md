@@ -1,11 +1,17 @@
-# Some Redis libraries lose an increment, or apply it twice
+# The `incr` of django-redis lost concurrent increments
 
-**Open.**
+**How it showed.** A trial of real Redis clients found it. Two concurrent calls of django-redis's `incr` could add only one.
 
-**How it shows.** Two concurrent calls of django-redis's `incr` can add only one. And a command that go-redis or ioredis sends again, after a broken connection, can apply twice.
+**Cause.** That `incr` is a Lua script. Drover ran none, and after any error reply the library falls back on `GET` and `SET`.
 
-**Cause.** That `incr` is a Lua script. Drover runs none, so the library falls back on `GET` and `SET`. A library's resend has no ID, so it is a new write, as it is to Redis.
+**Fix.** `EVAL` knows the two forms of that script by their text, apart from white space, and makes each one increment. The usual form leaves a missing key missing, for which there is a new flag, `wire.IfPresent`.
+The library would fall back after `TRYAGAIN` and `UNKNOWN` too. So for `EVAL` those follow the word `LOADING`, which redis-py takes for a failed connection, and the caller gets an exception.
+With django-redis 5.2.0, eight threads then got 22,118 different numbers, through an outage of four seconds. The counter was eight higher, for the eight calls that ended as unknown.
 
-**What was tried.** Recognising that one script was not yet tried. No fix is possible for resends.
+**Cost.** The flag is a new format, gated on 0.2.0. Until an upgrade is finished the usual form is refused, but so is the `TTL` with which the fallback begins.
+A version of the library with another script would not be recognized. As with Redis, it still falls back on a value or a step that is no 64-bit integer.
 
-**Test.** `TestTheIncrementOfDjangoRedisIsServed`, which is expected to fail. A resend cannot be told from a second command, so no test can ask for that.
+**What no server can fix.** A command that go-redis or ioredis sends again, after a broken connection, can apply twice. It has no ID, and the same bytes come from a client that wants a second write.
+So it is a new write, as it is to Redis, and no test can ask for more.
+
+**Test.** `TestTheIncrementOfDjangoRedisIsServed`, `TestAFailedIncrementOfDjangoRedisIsNoOrdinaryError`, and `test_django_cache` in `tools/clients`.

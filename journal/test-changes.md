@@ -889,11 +889,12 @@ An independent check, by reading, of the other changes to existing tests since 3
 | `TestForgetfulVoterWhoseLastBatchRotsDoesNotPanic` restarts B while that leads | It skipped in that case |
 | `TestAClientCannotKeepTheTurnsForHandshakes` has its three nodes, its probes and its 10 s back | 4e84682 had eased it |
 
-## Old values that are too long
+## Old values that are too long, and django-redis
 | Change | Why it is as strict |
 |---|---|
 | The fake backend of `resp` honours `Options.Room`, and asks for room as a chain does | It follows the new protocol. The tests' loads and limits are the same |
 | The simulator's pipelines set `Room` on writes that return the old value, and sometimes have no room | Stricter. Such a write may no longer lose its value, and must return the one that it met. `TooLong` counts as no effect only if it changed no data. Other clients send these writes as before |
 | The kept bug `link-applies-across-a-gap` | Its line changed. It plants the same mistake |
+| `TestTheIncrementOfDjangoRedisIsServed` has a cluster that has finished its upgrade | The fake's was at 0.1.0, which has no increment of only an existing key, and where the library's fallback is refused too. The test asks for the same reply, and more |
 | The kept bug `expiry-never-ticks` is caught by `expiry_outlasts_lost_lulls`, in place of `expiry_outlasts_restarts` | Nodes now save their ranges' lulls, so the old script, which stays, passes without the ten-minute entry. The new one is the same, but loses that file at each crash |
 | `Witnesses.Hear` takes the time, and its test passes `clock.Now()` | The simulator calls it too. It used to read that clock itself |

@@ -1,5 +1,6 @@
 """redis-py, and the caches of Django and Flask."""
 
+import concurrent.futures
 import os
 import time
 import unittest
@@ -39,7 +40,11 @@ class Clients(unittest.TestCase):
         cache.set("report", {"rows": 3})
         self.assertFalse(cache.add("report", None))
         self.assertEqual(cache.get_or_set("hits", 1), 1)
-        self.assertEqual(cache.incr("hits"), 2)  # Its Lua is refused, and it falls back on GET and SET.
+        self.assertEqual(cache.incr("hits"), 2)
+        with concurrent.futures.ThreadPoolExecutor(8) as threads:
+            self.assertEqual(sorted(threads.map(cache.incr, ["hits"] * 200)), list(range(3, 203)))
+        self.assertRaises(ValueError, cache.incr, "none")
+        self.assertEqual(cache.incr("misses", 5, ignore_key_check=True), 5)
         self.assertEqual(cache.get_many(["report", "none"]), {"report": {"rows": 3}})
         self.assertTrue(cache.touch("report", 0.2))
         self.eventually(lambda: cache.get("report") is None)

@@ -64,6 +64,9 @@ const (
 	// withRoom is set only in an encoding, in which Room and Seen then follow.
 	withRoom
 
+	// IfPresent has an Increment of a missing key answer No.
+	IfPresent
+
 	flagLimit
 )
 
@@ -90,6 +93,8 @@ func (o Options) check(op Op) error {
 		allowed, takesTTL = KeepTTL|ReturnOld, !o.Has(KeepTTL)
 	case DeleteIfPresent, CompareAndDelete:
 		allowed = ReturnOld
+	case Increment:
+		allowed = IfPresent
 	case Expire:
 		allowed, takesTTL = ReturnOld|IfNoTTL|IfTTL|IfLater|IfSooner, true
 	}

@@ -197,7 +197,7 @@ func (s *State) writeExpiring(w *Write, stored Value) (Value, Result) {
 	} else if w.Options.Has(wire.ReturnOld) && old.Found {
 		result.Number, result.Value = 1, old.Bytes
 	}
-	if !allowed {
+	if !allowed || w.Options.Has(wire.IfPresent) && !old.Found {
 		result.Code = wire.No
 	}
 	switch {

@@ -74,6 +74,7 @@ func TestWritesAndTimesToLive(t *testing.T) {
 		{req(wire.CompareAndSet, 0, 0), [3]string{"2 0ms", "2 0ms", "missing"}},
 		{req(wire.CompareAndDelete, 0, 0), [3]string{"missing", "missing", "missing"}},
 		{req(wire.Increment, 0, 0), [3]string{"6 10000ms", "6 0ms", "5 0ms"}},
+		{req(wire.Increment, 0, wire.IfPresent), [3]string{"6 10000ms", "6 0ms", "missing"}},
 		{req(wire.Append, 0, 0), [3]string{"12 10000ms", "12 0ms", "2 0ms"}},
 		{req(wire.Expire, s, 0), [3]string{"1 1000ms", "1 1000ms", "missing"}},
 		{req(wire.Expire, 0, 0), [3]string{"1 0ms", "1 0ms", "missing"}},

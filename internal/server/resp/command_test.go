@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
+	"github.com/drover-kv/drover/internal/routing/router"
 )
 
 // everyCommand also runs against a real cluster.
@@ -141,22 +141,51 @@ func TestMultiIsNoticedWhenTheNodeHasNoMemoryLeft(t *testing.T) {
 	}
 }
 
-// If this is refused, django-redis falls back on GET and SET, which lose concurrent increments.
-func TestTheIncrementOfDjangoRedisIsServed(t *testing.T) {
-	if knownbug.Expect(t, "redis-libraries-miscount", "its script got -ERR") {
-		return
-	}
-	const script = `
+const djangoScript = `
                 local exists = redis.call('EXISTS', KEYS[1])
                 if (exists == 1) then
                     return redis.call('INCRBY', KEYS[1], ARGV[1])
                 else return false end
                 `
-	c := open(t, nil).dial()
+
+// If this is refused, django-redis falls back on GET and SET, which lose concurrent increments.
+func TestTheIncrementOfDjangoRedisIsServed(t *testing.T) {
+	const unchecked = "\n  return redis.call('INCRBY', KEYS[1], ARGV[1])\n  "
+	c := open(t, func(d *frontend) { d.Cluster = currentCluster{d.fake} }).dial()
 	c.script("SET hits 1 => OK")
-	c.sendRaw(encode("EVAL", script, "1", "hits", "1"))
+	c.sendRaw(encode("EVAL", djangoScript, "1", "hits", "1"))
 	if reply := c.reply(); reply != "2" {
 		t.Errorf("its script got %s", reply)
+	}
+	c.sendRaw(encode("EVAL", djangoScript, "1", "new", "1") + encode("EVAL", unchecked, "1", "new", "-5") +
+		encode("EVAL", djangoScript, "1", "hits", "0.5") + encode("EVAL", djangoScript, "2", "hits", "1") + encode("EVAL", unchecked+"+1", "1", "hits", "1"))
+	c.expect("nil", "-5", "-ERR", "-ERR", "-ERR")
+	c.script("GET hits => '2'")
+}
+
+// It would fall back after TRYAGAIN and UNKNOWN too.
+func TestAFailedIncrementOfDjangoRedisIsNoOrdinaryError(t *testing.T) {
+	for want, change := range map[string]func(*frontend){
+		"-LOADING TRYAGAIN not applied": func(d *frontend) {
+			d.fake.before = func(wire.Request, time.Duration) error { return router.ErrNotApplied }
+		},
+		"-LOADING UNKNOWN ": func(d *frontend) {
+			d.fake.before = func(wire.Request, time.Duration) error { return router.ErrUnknown }
+		},
+		"-LOADING TRYAGAIN the node holds": func(d *frontend) { d.Quota = withBytes(1) },
+	} {
+		c := open(t, func(d *frontend) {
+			d.Cluster = currentCluster{d.fake}
+			change(d)
+		}).dial()
+		script := djangoScript
+		if strings.HasSuffix(want, "holds") {
+			script += strings.Repeat(" ", 512<<10)
+		}
+		c.sendRaw(encode("EVAL", script, "1", "hits", "1"))
+		if got, _ := c.in.ReadString('\n'); !strings.HasPrefix(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
 	}
 }
 
