@@ -19,8 +19,10 @@ import (
 // systemTimeout bounds one request to the system range.
 const systemTimeout = 5 * time.Second
 
-// A Restore is the record of an unfinished restore, kept under api.RestoreKey. The zero Restore means that there is none.
+// A Restore is the record of the latest restore, kept under api.RestoreKey. It is zero until the first begins, and
+// never has the same value twice. So a change that the network has held up cannot apply once another has.
 type Restore struct {
+	// Backup is empty unless the restore is unfinished.
 	Backup archive.ID `json:"backup"`
 	// Run identifies the command that owns the restore. A command that resumes it takes it over.
 	Run uint64 `json:"run"`
@@ -46,7 +48,7 @@ func (r Restore) With(parts []int) Restore {
 }
 
 func (r Restore) encode() []byte {
-	if r.Backup == "" {
+	if r.Backup == "" && r.Run == 0 {
 		return nil
 	}
 	encoded, _ := json.Marshal(r) // These types cannot fail.

@@ -46,7 +46,7 @@ type Status struct {
 }
 
 // RestoreKey is where the system range keeps the record of an unfinished restore. That is a JSON
-// object whose field "backup" is the backup's ID. The value is empty or missing if there is none.
+// object whose field "backup" is the backup's ID. That is empty, or the value missing, if there is none.
 const RestoreKey = "restore"
 
 // Settled reports whether every range is known to have a leader and three voters that keep up.
