@@ -94,6 +94,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A copied directory votes with a replica that it gained after the copy](bug-copy-votes-with-a-later-replica.md)
 - [`KEYS` with a costly pattern keeps other clients out](bug-costly-patterns.md)
 - [Two nodes that dialed each other at once could stay apart for good](bug-crossed-dials-never-connect.md)
+- [`DBSIZE` guesses while a range has no leader](bug-dbsize-guesses.md)
 - [`DBSIZE` said 25,180 for 180 keys](bug-dbsize-overestimates.md)
 - [A dead node came back while its peers still could not reach it](bug-dead-node-revives-unwell.md)
 - [A dead node that came back stayed dead while other nodes were down](bug-dead-node-waits-for-the-down.md)
@@ -137,6 +138,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [One bad byte after a power cut loses a confirmed write](bug-last-batch-rots.md)
 - [Late answers for other ranges kept a leader whose appends were lost](bug-late-answers-excuse-lost-appends.md)
 - [A leader that restarted without its data held its followers](bug-late-append-outlives-its-boot.md)
+- [A call that is held up revives a restore that has ended](bug-late-claim-revives-a-restore.md)
 - [A late manifest destroys the next backup in that place](bug-late-manifest.md)
 - [A node that is late gets each write many times](bug-late-node-gets-each-write-many-times.md)
 - [With one node dead and one late, a light client is refused as overload](bug-late-peer-taken-for-overload.md)
@@ -213,6 +215,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A voter took the term from the candidate that it had just voted for](bug-voter-takes-the-term.md)
 - [An old disk serves although a peer that saw it is up](bug-witness-is-not-asked.md)
 - [A planner that woke from a pause called a sick cluster healthy](bug-woken-planner-calls-healthy.md)
+- [A pipelined write passes a `DEL` of several keys that gets `TRYAGAIN`](bug-write-passes-a-refused-del.md)
 - [Writes of a Redis pipeline passed earlier ones of their key that got `TRYAGAIN`](bug-writes-pass-a-refused-one.md)
 - [An address that was heard while there was no planner is kept for ever](bug-wrong-address-is-kept.md)
 

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/cursors"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
@@ -32,6 +34,10 @@ const (
 	// keyCountLife. So clients cannot keep the nodes busy going through their replicas.
 	keyCountTimeout = 500 * time.Millisecond
 	keyCountLife    = time.Second
+	keyCountPause   = 100 * time.Millisecond // Before it asks again for a range that was between leaders.
+
+	// Ranges that have not been measured since a split may hold one part in this many of the bytes.
+	unmeasuredShare = 16
 )
 
 // keyspace is the Agent's state for this file.
@@ -42,6 +48,7 @@ type keyspace struct {
 	counting  singleflight.Group // Its one flight guards the fields below.
 	countedAt time.Time
 	keys      int64
+	countErr  error
 }
 
 func (k *keyspace) init() {
@@ -96,10 +103,20 @@ func (a *Agent) askForCursor(ctx context.Context, node ranges.NodeID, c cursors.
 // A keyCount is the estimated keys of some ranges.
 type keyCount struct {
 	Keys   int64 `json:"keys"`
+	Bytes  int64 `json:"bytes"`
 	Ranges int64 `json:"ranges"`
+
+	// Ranges that have not been measured since they last split are not among those. Version 0.1.0 leaves them out.
+	Unmeasured      int64 `json:"unmeasured"`
+	UnmeasuredBytes int64 `json:"unmeasured_bytes"`
 }
 
-// countLedKeys adds up the ranges that this node leads, and has measured since they last split.
+func (c *keyCount) add(more keyCount) {
+	c.Keys, c.Bytes, c.Ranges = c.Keys+more.Keys, c.Bytes+more.Bytes, c.Ranges+more.Ranges
+	c.Unmeasured, c.UnmeasuredBytes = c.Unmeasured+more.Unmeasured, c.UnmeasuredBytes+more.UnmeasuredBytes
+}
+
+// countLedKeys adds up the ranges that this node leads.
 func (a *Agent) countLedKeys(ctx context.Context, _ rpc.None) (keyCount, error) {
 	var ids []ranges.RangeID
 	if err := a.onLoop(ctx, func(s *store.Store) { ids = s.Ranges() }); err != nil {
@@ -107,9 +124,13 @@ func (a *Agent) countLedKeys(ctx context.Context, _ rpc.None) (keyCount, error) 
 	}
 	var count keyCount
 	err := a.eachOnLoop(ctx, len(ids), func(s *store.Store, i int) {
-		if keys, known := s.LedKeys(ids[i]); known && ids[i] != ranges.SystemRange {
-			count.Keys += keys
-			count.Ranges++
+		size, leads := s.LedSize(ids[i])
+		switch keys, known := size.EstimateKeys(); {
+		case !leads || ids[i] == ranges.SystemRange:
+		case known:
+			count.add(keyCount{Keys: keys, Bytes: size.Bytes(), Ranges: 1})
+		default:
+			count.add(keyCount{Unmeasured: 1, UnmeasuredBytes: size.Bytes()})
 		}
 	})
 	if err != nil {
@@ -119,21 +140,37 @@ func (a *Agent) countLedKeys(ctx context.Context, _ rpc.None) (keyCount, error) 
 }
 
 // EstimateKeys returns about how many keys the cluster holds, from what each range's leader found when it
-// last measured its size. A range for which no leader answers is taken to be an average one.
+// last measured its size. It fails if a range has no leader that answers, since that one may hold any share of them.
 func (a *Agent) EstimateKeys(ctx context.Context) (int64, error) {
 	if err := a.ready(); err != nil {
 		return 0, err
 	}
 	k := &a.keyspace
-	keys, _, _ := k.counting.Do("", func() (any, error) {
+	keys, err, _ := k.counting.Do("", func() (any, error) {
 		if time.Since(k.countedAt) > keyCountLife {
-			count := a.askForKeyCounts(context.WithoutCancel(ctx)) // Others may be waiting for it too.
-			k.keys = int64(float64(count.Keys) * float64(a.rangeMap.Len()) / float64(max(count.Ranges, 1)))
+			k.keys, k.countErr = a.countKeys(context.WithoutCancel(ctx)) // Others may be waiting for it too.
 			k.countedAt = time.Now()
 		}
-		return k.keys, nil
+		return k.keys, k.countErr
 	})
-	return keys.(int64), nil
+	return keys.(int64), err
+}
+
+// countKeys asks the nodes until each range is counted once.
+func (a *Agent) countKeys(ctx context.Context) (int64, error) {
+	for until := time.Now().Add(keyCountTimeout); ; clock.Sleep(ctx, keyCountPause) {
+		count := a.askForKeyCounts(ctx)
+		led, known := count.Ranges+count.Unmeasured, int64(a.rangeMap.Len())
+		switch {
+		case led == known && count.UnmeasuredBytes <= count.Bytes/unmeasuredShare:
+			return count.Keys + int64(float64(count.Keys)*float64(count.UnmeasuredBytes)/float64(max(count.Bytes, 1))), nil
+		case time.Now().Before(until):
+		case led == known:
+			return 0, errors.New("ranges have just split, and are being measured")
+		default:
+			return 0, fmt.Errorf("leaders answered for %d ranges, and there are %d", led, known)
+		}
+	}
 }
 
 func (a *Agent) askForKeyCounts(ctx context.Context) (total keyCount) {
@@ -150,10 +187,10 @@ func (a *Agent) askForKeyCounts(ctx context.Context) (total keyCount) {
 			count, err := rpc.Call(ctx, a.rpc, a.peer(m.ID), callCountKeys, rpc.None{}, keyCountTimeout)
 			mu.Lock()
 			defer mu.Unlock()
-			total.Keys, total.Ranges = total.Keys+count.Keys, total.Ranges+count.Ranges
+			total.add(count)
 			return err
 		})
 	}
-	_ = calls.Wait() // The caller makes up for the nodes that did not answer.
+	_ = calls.Wait() // A node that did not answer matters only if it leads a range, which is then missing.
 	return total
 }

@@ -31,8 +31,8 @@ func (r *Replica) sizeLimit() int64 {
 	return math.MaxInt64
 }
 
-// EstimateKeys is statemachine.Size.EstimateKeys, for the replica's range.
-func (r *Replica) EstimateKeys() (keys int64, known bool) { return r.state.Size.EstimateKeys() }
+// Size returns the estimate of the range's size.
+func (r *Replica) Size() statemachine.Size { return r.state.Size }
 
 // watchSize asks for a scan if the size is in doubt, or if the range may be too
 // large: the same scan finds where to split it.
