@@ -33,9 +33,8 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A node whose port is blocked passes `/readyz`](bug-blocked-port-is-ready.md)
 - [A certificate cannot be revoked, and its connections outlive it](bug-certificates-cannot-be-revoked.md)
 - [A hostile client can close the connections of one with its credential, and slow all others](bug-clients-are-not-kept-apart.md)
-- [Copied directories can wait for the operator during an upgrade](bug-copies-wait-during-an-upgrade.md)
 - [A copied directory waits for the operator if another voter's last entry has rotted](bug-copy-waits-for-a-rotten-entry.md)
-- [A copy from when a node was alone serves old values](bug-copy-of-a-lone-node-serves.md)
+- [A copied directory can wait for a voter that runs 0.1.0](bug-copy-waits-for-an-old-voter.md)
 - [A disk restored from a copy of its blocks votes, if no witness can be reached](bug-copy-of-blocks-votes.md)
 - [Damage that a read meets restarts the whole node](bug-damage-restarts-nodes-together.md)
 - [A node that gets no heartbeats is called live again once it holds nothing](bug-empty-node-has-no-witnesses.md)
@@ -43,7 +42,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bug-flood-from-a-shared-host.md)
 - [A range is down if its leader is lost just as a repair commits](bug-followers-miss-the-end-of-a-move.md)
 - [A range forgets all its old sessions in one step (open)](bug-forgetting-sessions-stops-the-loop.md)
-- [A witness can follow the other side of a fork](bug-fork-goes-unnoticed.md)
+- [A fork goes unnoticed if what would show it is gone](bug-fork-beyond-comparison.md)
 - [A node that is full while the others are not can stay full](bug-full-follower-stays-full.md)
 - [`GETSET` can be refused because sessions take too much memory (open)](bug-full-sessions-refuse-getset.md)
 - [A growth on nodes that are short of CPU refuses a range's writes for up to 10 s](bug-growth-refuses-a-range.md)
@@ -90,7 +89,9 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A restored or cloned directory helps to elect a leader that lacks a write](bug-copied-directory-votes.md)
 - [A part that was born from a restored leftover helped to elect a leader that lacked a write](bug-copied-leftover-votes.md)
 - [A crash can still cost both copies of the manifest, or have a missing copy taken for damage](bug-copies-and-crashes.md)
+- [Copied directories can wait for the operator during an upgrade](bug-copies-wait-during-an-upgrade.md)
 - [A sound copy waits for ever for a voter that has been removed](bug-copy-asks-only-voters-that-are-gone.md)
+- [A copy from when a node was alone serves old values](bug-copy-of-a-lone-node-serves.md)
 - [A copied directory votes with a replica that it gained after the copy](bug-copy-votes-with-a-later-replica.md)
 - [`KEYS` with a costly pattern keeps other clients out](bug-costly-patterns.md)
 - [Two nodes that dialed each other at once could stay apart for good](bug-crossed-dials-never-connect.md)
@@ -113,6 +114,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A Go client with a round trip of 700 ms never found a route](bug-far-client-finds-no-route.md)
 - [A follower never supported a leader that had just restarted](bug-follower-never-supports-a-restarted-leader.md)
 - [A client with a password keeps all slots for handshakes](bug-forged-retry-keeps-the-handshake-slots.md)
+- [A witness can follow the other side of a fork](bug-fork-goes-unnoticed.md)
 - [A cluster whose history has forked is called healthy](bug-fork-is-called-healthy.md)
 - [The only log with the lost writes is overwritten, and nobody is told](bug-forked-log-is-overwritten.md)
 - [A forwarded write that died with its connection waited out a second](bug-forward-outlives-its-connection.md)

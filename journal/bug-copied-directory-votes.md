@@ -17,7 +17,7 @@ takes away, and that a start deletes unread, because a flag would stay in a unit
 
 The replica asks the others where their logs end, with two new kinds of message. The answer carries a descriptor, since the copy's own may list voters that are gone, and a voter without data answers too.
 A first version listened only to pre-votes. In the simulator, whose `TestCopies` puts most restarted nodes in doubt, that left a range without a leader for good in 12 seeds of 301.
-It remains the way until an upgrade from 0.1.0 is finished, so [copy one directory at a time](bug-copies-wait-during-an-upgrade.md) until then.
+It remains the way with [a voter that runs 0.1.0](bug-copy-waits-for-an-old-voter.md). A range's only voter [waits for the operator](bug-copy-of-a-lone-node-serves.md).
 
 **Cost.** Nothing for a write. A sound copy that starts while another voter is down leaves their ranges refusing, until that voter returns or the operator vouches. The same holds after `chown -R`, `chmod -R` or a hard link to
 `LOCK`, and on a file system without stable inode numbers. A directory has no seal until this version has started in it, or on a system other than Linux.

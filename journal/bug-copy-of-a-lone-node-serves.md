@@ -1,11 +1,12 @@
 # A copy from when a node was alone serves old values
 
-**Open.**
+**How it showed.** An independent check copied the directory of a cluster of one node. Two nodes joined, and a write was confirmed. All stopped, and the copy was put back. It served the old value.
 
-**How it showed.** The directory of a cluster of one node was copied. Two nodes joined, and a write was confirmed. All stopped, and the copy was put back. It served the old value.
+**Cause.** A replica [in doubt](bug-copied-directory-votes.md) waits for the other voters that it knows of, and this one knew of none. It has the same bytes, and hears the same silence, as a cluster of one whose directory has been moved.
 
-**Cause.** A replica [in doubt](bug-copied-directory-votes.md) waits for the other voters that it knows of, and this one knows of none. It has the same bytes, and hears the same silence, as a cluster of one whose directory has been moved.
+**Fix.** A replica in doubt that knows of no other voter does not campaign, and refuses calls, until a later descriptor tells it of one or the operator creates `trust-copy`. That also covers an old copy of a cluster that never grew, since an only voter
+confirms writes alone. The node fails `/readyz` meanwhile, and its log and `status` name the file. A range that `drover recover` has just rebuilt is not in doubt: the operator has accepted the loss in its span.
 
-**Fix.** Not tried. The only one is to refuse until the operator creates `trust-copy`, which would stop every cluster of one after a move or a `chown -R`.
+**Cost.** A cluster of one node is down after each copy of its directory, move to another file system, `chown -R` or `chmod -R`, until the operator creates that file. So is any other range whose only voter is copied. A restart, a crash and a rename cost nothing.
 
-**Test.** `TestACopyOfAClusterOfOneDoesNotServeOnceThatHasGrown` is expected to fail.
+**Test.** `TestACopyOfAClusterOfOneDoesNotServeOnceThatHasGrown`, `TestAMovedClusterOfOneServesOnceItIsTrusted` and `TestACopyOfTheOnlyVoterWaitsForTheOperator`.

@@ -10,6 +10,6 @@ B and C start with the same bytes in both, and hear the same silence from A. In 
 The argument also covers a clone made from blocks, a machine rolled back with its memory, a file system's own snapshot, old contents that are written into the files that are there (as by `rsync -r --inplace`), and going back to a directory whose copy has run in its place. It covers a witness that
 is up but knows nothing, too: one that no heartbeat reached in time, or that restarted within a second of it.
 
-**What was done.** [Copies of files](bug-copied-directory-votes.md) are caught. `touch LOCK` makes a copy of blocks count as one. Once a witness returns, [its log is kept and the loss is reported](bug-forked-log-is-overwritten.md), with [two gaps](bug-fork-goes-unnoticed.md).
+**What was done.** [Copies of files](bug-copied-directory-votes.md) are caught. `touch LOCK` makes a copy of blocks count as one. Once a witness returns, [its log is kept and the loss is reported](bug-forked-log-is-overwritten.md), with [rare exceptions](bug-fork-beyond-comparison.md).
 
 **Test.** `TestForgetfulVoterFromABlockSnapshot` is expected to fail. `TestForgetfulControlPowerCutWithOneNodeDown` is the first run. Both need root, for a loop device.

@@ -8,6 +8,6 @@ A replica also missed a contradiction of an entry that it had truncated.
 **Fix.** A witness whose sighting has been forgotten writes `lost-writes.json` as soon as it finds that, with the spans that it shares with the copy. Terms never fall along a log, so a leader's entry with a later term than the
 last truncated one counts as a contradiction. The dashboard now shows a node's warning, as `status` does.
 
-**Cost.** The warning also comes if the copy was caught before it had elected anyone. [Two gaps are open](bug-fork-goes-unnoticed.md).
+**Cost.** The warning also comes if the copy was caught before it had elected anyone. [Two gaps were closed later](bug-fork-goes-unnoticed.md).
 
 **Test.** `TestAForkIsReportedWithoutAConflict`, `TestEntriesThatMayHaveBeenConfirmedAreNotOverwritten` and `TestAWarningIsShown`.

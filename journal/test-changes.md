@@ -806,7 +806,7 @@ A second independent check judged both, by reading.
 
 - **`TestCopies` was wrong, but is now looser than it need be.** No copy can know whether it helped to commit the rotten entry, so to wait is right, and `docs/operating.md` tells the operator to vouch then. No check of answers, seed or limit changed.
   But the operator vouches for all of a node's replicas once any node has had a lost entry, in any range, for a minute. It does not ask whether another voter has that entry. So a doubt that wrongly kept an entry from healing
-  would now end after a minute, and pass. It should vouch only if no voter has a sound copy of the entry. That is not mended. The wait itself is [a known issue](bug-copy-waits-for-a-rotten-entry.md).
+  would now end after a minute, and pass. It should vouch only if no voter has a sound copy of the entry. That was [mended later](#a-stricter-testcopies). The wait itself is [a known issue](bug-copy-waits-for-a-rotten-entry.md).
 - **The dashboard's tests were wrong, and are as strict.** A line is passed over only if it has `source: chrome://`. The dashboard's scripts come over HTTP, and the checks of the page are the same.
 
 ## Overload
@@ -898,3 +898,11 @@ An independent check, by reading, of the other changes to existing tests since 3
 | `TestTheIncrementOfDjangoRedisIsServed` has a cluster that has finished its upgrade | The fake's was at 0.1.0, which has no increment of only an existing key, and where the library's fallback is refused too. The test asks for the same reply, and more |
 | The kept bug `expiry-never-ticks` is caught by `expiry_outlasts_lost_lulls`, in place of `expiry_outlasts_restarts` | Nodes now save their ranges' lulls, so the old script, which stays, passes without the ten-minute entry. The new one is the same, but loses that file at each crash |
 | `Witnesses.Hear` takes the time, and its test passes `clock.Now()` | The simulator calls it too. It used to read that clock itself |
+
+## A stricter TestCopies
+
+| Change | Is it as strict? |
+|---|---|
+| `TestCopies` required no answer of any range while faults were in force. It now requires one within 5 s as `TestSeeds` does, unless the range has no majority without its replicas in doubt, and also a voter that is unsound or cut off, or a rotten entry that no other voter has | Stricter |
+| Its operator vouched for every copy once any node was destroyed, or any entry had been lost for a minute. It now does so only for a node with a replica in doubt whose own range has a destroyed voter, or has for a minute had such an entry | Stricter |
+| The operator also vouches for a copy of a range's only voter | That is new, and [the price of a fix](bug-copy-of-a-lone-node-serves.md). Such a range must then answer in time |

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 )
@@ -23,6 +25,7 @@ const (
 	identityFile  = "identity.json"
 	sightingsFile = "sightings.json"
 	lullsFile     = "lulls.json" // Within storeDir.
+	bootsFile     = "peer-boots.json"
 	storeDir      = "store"
 	asidePrefix   = "set-aside-"
 	trashDir      = "trash"
@@ -32,6 +35,8 @@ const (
 type Dir struct {
 	path string
 	lock *os.File
+
+	savedBoots map[ranges.NodeID]wire.Boot // The latest of each store, when SaveSightings last wrote bootsFile.
 
 	mu sync.Mutex
 	id Identity // As on disk.
@@ -143,17 +148,46 @@ func (d *Dir) Part(name string) (string, error) {
 // LoadSightings returns what was last saved. Sightings outlast a retirement,
 // since they are about other stores, but not a change of cluster.
 func (d *Dir) LoadSightings() (Sightings, error) {
+	seen, err := d.loadSightings(sightingsFile)
+	if err != nil {
+		return nil, err
+	}
+	earlier, err := d.loadSightings(bootsFile)
+	for node, s := range seen {
+		seen[node] = s.following(earlier[node].Before)
+	}
+	return seen, err
+}
+
+func (d *Dir) loadSightings(name string) (Sightings, error) {
 	var saved savedSightings
-	err := readFile(filepath.Join(d.path, sightingsFile), &saved)
+	err := readFile(filepath.Join(d.path, name), &saved)
 	if errors.Is(err, fs.ErrNotExist) || (err == nil && saved.Cluster != d.Identity().Cluster) {
 		return nil, nil
 	}
 	return saved.Seen, err
 }
 
-// SaveSightings makes seen durable. Calls must not overlap.
+// SaveSightings makes seen durable. Calls must not overlap. They come every second, so the
+// older boots have a file of their own, which is written only when there is another.
 func (d *Dir) SaveSightings(seen Sightings) error {
-	return writeFile(filepath.Join(d.path, sightingsFile), savedSightings{d.Identity().Cluster, seen})
+	recent, latest := Sightings{}, map[ranges.NodeID]wire.Boot{}
+	for node, s := range seen {
+		recent[node] = s.keeping(recentBoots)
+		if len(s.Before) > recentBoots {
+			latest[node] = s.Boot
+		}
+	}
+	cluster := d.Identity().Cluster
+	err := writeFile(filepath.Join(d.path, sightingsFile), savedSightings{cluster, recent})
+	if err != nil || maps.Equal(latest, d.savedBoots) {
+		return err
+	}
+	if err := writeFile(filepath.Join(d.path, bootsFile), savedSightings{cluster, seen}); err != nil {
+		return err
+	}
+	d.savedBoots = latest
+	return nil
 }
 
 // LoadLulls returns what was last saved, if anything. It is set aside with the store.

@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // A disk is what one copy of a store holds.
@@ -165,9 +163,6 @@ func TestTwoWitnessesFindAFork(t *testing.T) {
 }
 
 func TestTwoWitnessesFindAForkAfterManyBoots(t *testing.T) {
-	if knownbug.Expect(t, "fork-goes-unnoticed", "they find no fork") {
-		return
-	}
 	a, b := NewWitness(nil), NewWitness(nil)
 	h := History{}.Begin(NewNonce(false))
 	_ = a.Admit(1, h)
@@ -192,5 +187,37 @@ func TestACopyJudgesASightingThatItsPeersAreNoLongerSent(t *testing.T) {
 	}
 	if _, err := DecodeHistory(backup.history.Append(nil)); err != nil || !errors.Is(backup.history.Explain(w.Seen(1)), ErrOutdated) {
 		t.Errorf("the copy has worn the evidence away, or cannot be heard: %v", err)
+	}
+}
+
+// The second witness admits the copy at each of its boots, and restarts as often.
+func TestAWitnessKeepsMoreBootsThanAHandshakeTells(t *testing.T) {
+	dir, err := Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer dir.Close()
+	a, b := NewWitness(nil), NewWitness(nil)
+	h := History{}.Begin(NewNonce(false))
+	_ = a.Admit(1, h)
+	sound := a.All()
+	a.Observe(1, 1, 101)
+	for range maxBoots + 2*recentBoots {
+		h, _ = h.EndedAt(100)
+		h = h.Begin(NewNonce(false))
+		told, _ := DecodeHistory(h.Append(nil))
+		admitted := b.Admit(1, told)
+		saved := dir.SaveSightings(b.All())
+		seen, loaded := dir.LoadSightings()
+		if err := errors.Join(admitted, saved, loaded); err != nil {
+			t.Fatal(err)
+		}
+		b = NewWitness(seen)
+	}
+	if found, imagined := a.All().Forks(b.All()), sound.Forks(b.All()); len(found) != 1 || len(imagined) != 0 {
+		t.Errorf("they find %v, and %v if nothing was forgotten", found, imagined)
+	}
+	if often, _ := dir.loadSightings(sightingsFile); len(often[1].Before) > recentBoots {
+		t.Errorf("%d boots are written every second", len(often[1].Before))
 	}
 }

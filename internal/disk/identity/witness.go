@@ -9,6 +9,13 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
+const (
+	// rememberedBoots is how many boots before the latest a Witness keeps of all stores together, which bounds what it sends.
+	rememberedBoots = 4 * keptBoots
+	// recentBoots of each store are kept regardless, and are saved with every Sighting.
+	recentBoots = 4
+)
+
 // Sightings is what one store has seen of the others.
 type Sightings map[ranges.NodeID]Sighting
 
@@ -57,7 +64,11 @@ func (w *Witness) Admit(node ranges.NodeID, h History) error {
 		return err
 	}
 	if h.Latest().Boot > before.Boot {
-		w.seen[node] = h.sighting()
+		w.seen[node] = h.sighting().following(before.Before)
+		share := min(keptBoots, max(recentBoots, rememberedBoots/len(w.seen)))
+		for node, s := range w.seen {
+			w.seen[node] = s.keeping(share)
+		}
 		w.version++
 	}
 	return nil
@@ -83,11 +94,11 @@ func (w *Witness) All() Sightings {
 	return maps.Clone(w.seen)
 }
 
-// Seen returns the Sighting of node.
+// Seen returns the Sighting of node, without the boots before, of which the store itself knows more.
 func (w *Witness) Seen(node ranges.NodeID) Sighting {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.seen[node]
+	return w.seen[node].keeping(0)
 }
 
 // Since returns a copy of all Sightings and their version, or nil if they have

@@ -45,6 +45,7 @@ func (r *Replica) Guard() {
 		r.forked("has just had its log cut")
 	}
 	r.guard = r.log.Last()
+	r.askSum()
 }
 
 func (r *Replica) forked(what string) {
@@ -65,6 +66,9 @@ func (r *Replica) checkAgrees(m *raftpb.Message) {
 			}
 			r.cutAt = r.env.Now()
 			return
+		}
+		if r.suspected && i > 0 {
+			r.checkSame(m.Entries[i-1])
 		}
 		if i == len(m.Entries) {
 			return

@@ -9,9 +9,10 @@ type Status struct {
 	Term            ranges.Term
 	Commit, Applied ranges.Index
 	Hold            ranges.Index // Entries after this are kept for other replicas.
+	InDoubt         bool         // It is a copy that has yet to catch up.
 }
 
 // Status returns the replica's status, and changes nothing.
 func (r *Replica) Status() Status {
-	return Status{ID: r.id, Desc: r.state.Desc, Term: r.term, Commit: r.commit, Applied: r.state.Applied, Hold: r.hold}
+	return Status{ID: r.id, Desc: r.state.Desc, Term: r.term, Commit: r.commit, Applied: r.state.Applied, Hold: r.hold, InDoubt: r.inDoubt()}
 }

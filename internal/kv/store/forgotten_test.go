@@ -25,6 +25,7 @@ type third struct {
 	store *Store
 	sent  []wire.Message
 	asked map[ranges.NodeID]bool // Where their logs end.
+	sum   *wire.Sum              // The last that it has asked for.
 }
 
 // newThird has entries 2 and 3 of term 2 in its log, and knows that the first has committed.
@@ -46,6 +47,9 @@ func newThird(t *testing.T, cfg Config) *third {
 
 func (v *third) Send(to ranges.NodeID, m *wire.Message) {
 	v.asked[to] = v.asked[to] || m.Kind == wire.KindAskLog
+	if m.Kind == wire.KindAskSum {
+		v.sum = new(*m.Sum)
+	}
 	if m.Kind == wire.KindRaft {
 		v.sent = append(v.sent, wire.Message{Raft: proto.CloneOf(m.Raft), Extra: m.Extra})
 	}
@@ -266,9 +270,6 @@ func TestACopyStaysInDoubtWhileItLacksAVoter(t *testing.T) {
 
 // Replica 2 has run from an old copy, and voted in term 2 a second time. So that term has had two leaders.
 func TestAForkWithinOneTermIsKept(t *testing.T) {
-	if knownbug.Expect(t, "fork-goes-unnoticed", "follows a leader whose entry 3 is another") {
-		return
-	}
 	other := entry(3, 2)
 	other.Data = []byte("written without this replica")
 	v := newThird(t, Config{Suspects: []ranges.NodeID{2}})
@@ -279,9 +280,6 @@ func TestAForkWithinOneTermIsKept(t *testing.T) {
 
 // All three voters are up. Replica 3 waits for a snapshot, so it never campaigns, but it answers if it is asked.
 func TestACopyVotesDuringAnUpgradeOnceAllVotersAreUp(t *testing.T) {
-	if knownbug.Expect(t, "copies-wait-during-an-upgrade", "waits for the operator") {
-		return
-	}
 	v := newThird(t, Config{Doubted: true})
 	v.store.Configure(Settings{ClusterVersion: version.V0_1})
 	v.run(v.store, time.Second)
@@ -290,5 +288,39 @@ func TestACopyVotesDuringAnUpgradeOnceAllVotersAreUp(t *testing.T) {
 	}
 	if !v.grants(2, 4) {
 		t.Error("it waits for the operator")
+	}
+}
+
+// The same, but replica 3 runs 0.1.0, and so is not asked.
+func TestACopyVotesBesideASilentVoterOfTheFirstVersion(t *testing.T) {
+	if knownbug.Expect(t, "copy-waits-for-an-old-voter", "waits for the operator") {
+		return
+	}
+	v := newThird(t, Config{Doubted: true})
+	v.store.Configure(Settings{ClusterVersion: version.V0_1})
+	v.run(v.store, time.Second)
+	if !v.grants(2, 4) {
+		t.Error("it waits for the operator")
+	}
+}
+
+// A copy of a range's only voter may lack any number of writes, and of changes to that range's voters.
+func TestACopyOfTheOnlyVoterWaitsForTheOperator(t *testing.T) {
+	l := newLone(t)
+	l.Engine = memengine.New()
+	l.must(Bootstrap(l, ranges.InitialDescriptor(ranges.FirstRange, 1)))
+	s, err := Open(Config{Node: 1, Boot: 1, Rand: rand.New(rand.NewPCG(1, 1)), Doubted: true}, l, l.log, l)
+	l.must(err)
+	l.run(s, 10*time.Second)
+	var got wire.Response
+	s.Submit(&wire.Request{Op: wire.Get, Range: ranges.FirstRange, Key: []byte("k")}, func(resp wire.Response) { got = resp })
+	l.run(s, 10*time.Millisecond)
+	if _, leads := s.Leads(ranges.FirstRange); leads || s.EndDoubt() || got.Code != wire.Unavailable {
+		t.Errorf("it leads: %v, and answers %+v", leads, got)
+	}
+	s.Trust()
+	l.run(s, time.Second)
+	if _, leads := s.Leads(ranges.FirstRange); !leads {
+		t.Error("it does not take the operator's word")
 	}
 }

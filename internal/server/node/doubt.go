@@ -56,7 +56,7 @@ func (h *storeHost) awaitTrust(ctx context.Context) {
 
 func (inc *incarnation) doubtWarning() string {
 	return "its directory is a copy, which may lack writes, so it counts toward a range's majority only once all other nodes of that range have answered. " +
-		"Start them. If one is gone for good, or a range waits although all are up, create the file " + inc.dir.TrustPath() + " on this node; writes that were confirmed after the copy was made may then be lost"
+		"Start them. If there is none, or one is gone for good, or a range waits although all are up, create the file " + inc.dir.TrustPath() + " on this node; writes that were confirmed after the copy was made may then be lost"
 }
 
 // noteFork records for the operator what a store that ended in cause may hold, and the cluster lack.

@@ -17,6 +17,7 @@ var (
 	errLoopStuck   = errors.New("this node cannot serve: its event loop does not answer")
 	errCutOff      = errors.New("this node cannot serve: it is cut off from all other nodes")
 	errNoData      = errors.New("this node cannot serve: it has lost the data of every range, and there is no other node")
+	errLoneCopy    = errors.New("this node cannot serve: its directory is a copy, and there is no other node to vouch for it; see its log")
 )
 
 // watchReadiness keeps incarnation.unfit up to date until ctx ends.
@@ -60,6 +61,8 @@ func (h *storeHost) checkReadiness(ctx context.Context) error {
 		return errDiskStalled
 	case s.Replicas == 0 && s.Waiting > 0 && len(h.control.MemberList().Members) == 1:
 		return errNoData
+	case s.Leaders == 0 && h.doubted.Load() && len(h.control.MemberList().Members) == 1:
+		return errLoneCopy
 	case s.Live > 0 || s.Leaders > 0:
 		return nil
 	case h.control.Isolated(ctx):

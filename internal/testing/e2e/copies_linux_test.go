@@ -12,7 +12,6 @@ import (
 
 	"github.com/drover-kv/drover/internal/disk/identity"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
@@ -259,9 +258,6 @@ func TestAForkIsReportedWithoutAConflict(t *testing.T) {
 // The copy is from when B was the whole cluster, so it has nobody to ask.
 func TestACopyOfAClusterOfOneDoesNotServeOnceThatHasGrown(t *testing.T) {
 	long(t)
-	if knownbug.Expect(t, "copy-of-a-lone-node-serves", "STALE: without the others") {
-		return
-	}
 	c := start(t, localcluster.Options{Nodes: 1, Peak: 3})
 	f := forgetful{cluster: c, b: c.Node(0), c: c.Node(0), db: c.dial(c.Node(0))}
 	f.put("k", "old")
@@ -274,4 +270,26 @@ func TestACopyOfAClusterOfOneDoesNotServeOnceThatHasGrown(t *testing.T) {
 	restore()
 	f.startAndAwait(f.b)
 	f.neverStale("without the others")
+}
+
+func TestAMovedClusterOfOneServesOnceItIsTrusted(t *testing.T) {
+	long(t)
+	c := start(t, localcluster.Options{Nodes: 1})
+	f := forgetful{cluster: c, b: c.Node(0), c: c.Node(0), db: c.dial(c.Node(0))}
+	f.put("k", "new")
+	f.Kill()
+	f.shell("cp", "-a", f.b.Dir, f.b.Dir+"-moved")
+	f.b.Dir += "-moved"
+	f.startAndAwait(f.b)
+	trust := filepath.Join(f.b.Dir, "trust-copy")
+	f.statusSays("its directory is a copy", trust)
+	eventually(t, func() error {
+		if log, _ := os.ReadFile(f.b.LogFile); !strings.Contains(string(log), "no other node to vouch for it") {
+			return fmt.Errorf("%v has not failed /readyz", f.b)
+		}
+		return nil
+	})
+	check(t, os.WriteFile(trust, nil, 0o600))
+	f.servesNew()
+	f.statusEndsItsWarning()
 }

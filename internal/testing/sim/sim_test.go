@@ -23,6 +23,7 @@ var (
 	failures   = flag.Int("failures", 10, "stop after this many have failed")
 	replay     = flag.Uint64("replay", 0, "the seed that TestReplay traces")
 	disastrous = flag.Bool("disaster", false, "the seed is one of TestDisasters")
+	withCopies = flag.Bool("copies", false, "the seed is one of TestCopies")
 )
 
 // rareStates are those that a large run must reach, or it shows little.
@@ -87,7 +88,7 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, rareStates []str
 	workers.Wait()
 	t.Logf("%d seeds, %d failed, %.1f simulated hours\n%s", ran, failed, simulated.Hours(), table(total))
 	if failed > 0 {
-		t.Log("to trace one: go test ./internal/testing/sim -run Replay -v -replay SEED, with -disaster for one of TestDisasters")
+		t.Log("to trace one: go test ./internal/testing/sim -run Replay -v -replay SEED, with -disaster for one of TestDisasters, or -copies for one of TestCopies")
 		return
 	}
 	for _, name := range rareStates {
@@ -126,6 +127,8 @@ func TestReplay(t *testing.T) {
 	run := Run
 	if *disastrous {
 		run = RunDisaster
+	} else if *withCopies {
+		run = RunWithCopies
 	}
 	r := run(*replay, out)
 	must(out.Flush())

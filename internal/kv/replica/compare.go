@@ -1,0 +1,125 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// Raft takes two entries with one index and term for the same. But a voter that has forgotten its vote can give one term two
+// leaders. So a replica that shares its range with a suspect compares contents before it takes any of its own entries for
+// its leader's. See journal/bug-fork-goes-unnoticed.md.
+
+// comparedEntries is how many are summed. One would not do, since every term begins with an empty entry.
+const comparedEntries = 8
+
+// A junction is where a leader's log joins this replica's.
+type junction struct {
+	leader ranges.ReplicaID
+	term   ranges.Term
+	at     ranges.Index // The last entry that was taken for the leader's without having come from it.
+	agreed ranges.Index // Through here the two logs are known to be the same, as far as they can be compared.
+}
+
+// awaitsSum takes a message from the present leader, and reports whether Raft must not see it until the logs have been compared.
+func (r *Replica) awaitsSum(leader ranges.ReplicaID, m *raftpb.Message) bool {
+	if m.GetType() != raftpb.MsgApp {
+		return false
+	}
+	index := ranges.Index(m.GetIndex())
+	if own, ok := r.log.Term(index); index >= r.commit && (!ok || own != ranges.Term(m.GetLogTerm())) {
+		return false // Raft will refuse it.
+	}
+	// The junction is noted even without a suspect, since one may be found a moment later.
+	j, at := &r.junction, max(index, r.commit)
+	if term := ranges.Term(m.GetTerm()); j.leader != leader || j.term != term {
+		*j = junction{leader: leader, term: term, at: at}
+	}
+	if !r.suspected {
+		return false
+	}
+	if j.at <= j.agreed && at > j.agreed {
+		j.at = at
+	}
+	r.askSum()
+	if j.at > j.agreed && r.allAnswer() {
+		return true
+	}
+	j.agreed = max(j.agreed, at, index+ranges.Index(len(m.Entries))) // checkAgrees has seen those that the log has.
+	return false
+}
+
+// askSum asks the leader about the entries that end at the junction, unless they have been compared.
+func (r *Replica) askSum() {
+	if j := r.junction; j.at > j.agreed {
+		r.sendTo(j.leader, wire.Message{Kind: wire.KindAskSum, Sum: &wire.Sum{Term: j.term, After: r.unreadableThrough(), Through: j.at}})
+	}
+}
+
+func (r *Replica) tellSum(to ranges.ReplicaID, s wire.Sum) {
+	if r.lead == nil || s.Term != r.term {
+		return
+	}
+	s.After, s.Lacks = max(s.After, r.unreadableThrough(), s.Through-min(s.Through, comparedEntries)), s.Through > r.log.Last()
+	if !s.Lacks {
+		var err error
+		s.Checksum, err = r.sum(s.After, s.Through)
+		if err != nil {
+			return // It will be asked again.
+		}
+	}
+	r.sendTo(to, wire.Message{Kind: wire.KindSum, Sum: &s})
+	r.reassure(to) // Its answer brings the append again.
+}
+
+func (r *Replica) heardSum(from ranges.ReplicaID, s wire.Sum) {
+	j := &r.junction
+	switch {
+	case from != j.leader || s.Term != j.term || s.Term < r.term || s.Through > r.log.Last():
+		return
+	case s.Lacks:
+		r.forked(fmt.Sprintf("has committed entry %d, and its leader's log ends before that", s.Through))
+	case s.After < min(r.unreadableThrough(), s.Through):
+		return // Some have gone since. The next append asks again.
+	}
+	own, err := r.sum(s.After, s.Through)
+	if err != nil {
+		return
+	}
+	if own != s.Checksum {
+		r.forked(fmt.Sprintf("has other entries than its leader in (%d, %d], although their last has the same term", s.After, s.Through))
+	}
+	j.agreed = max(j.agreed, s.Through)
+}
+
+// checkSame takes a leader's entry for which the log has one of the same term.
+func (r *Replica) checkSame(e *raftpb.Entry) {
+	index := ranges.Index(e.GetIndex())
+	if index <= r.unreadableThrough() {
+		return
+	}
+	if own, err := r.log.Entries(index, index+1, 0); err == nil && !bytes.Equal(own[0].Data, e.Data) {
+		r.forked(fmt.Sprintf("has another entry %d of term %d than its leader", index, e.GetTerm()))
+	}
+}
+
+func (r *Replica) unreadableThrough() ranges.Index { return max(r.log.Truncated(), r.log.Lost()) }
+
+// sum returns a checksum of the entries in (after, through].
+func (r *Replica) sum(after, through ranges.Index) (sum uint32, err error) {
+	for i := after; i < through; i++ {
+		entries, err := r.log.Entries(i+1, i+2, 0)
+		if err != nil {
+			return 0, err
+		}
+		sum = crc32.Update(sum, crc32.IEEETable, binary.LittleEndian.AppendUint64(nil, entries[0].GetTerm()))
+		sum = crc32.Update(sum, crc32.IEEETable, entries[0].Data)
+	}
+	return sum, nil
+}

@@ -1,0 +1,131 @@
+package store
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/version"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/raftlog"
+	"github.com/drover-kv/drover/internal/kv/replica"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
+)
+
+// lateSplit is an entry that has no effect.
+var lateSplit = (&statemachine.Split{Generation: 9, FirstID: 7, Keys: []string{"m"}}).Encode()
+
+// A summer leads term 3, and answers for a third's leader.
+type summer struct {
+	*lone
+	store *Store
+	sum   *wire.Sum
+}
+
+// newSummer has the log of a third, but with data in entry 2.
+func newSummer(t *testing.T, data []byte) *summer {
+	s := &summer{lone: newLone(t)}
+	second, log := entry(2, 2), s.log.Group(ranges.FirstRange)
+	second.Data = data
+	log.Reset(raftlog.State{Replica: 1, Term: 1}, 1, 1)
+	log.Append(raftlog.State{Replica: 1, Term: 2}, []*raftpb.Entry{second, entry(3, 2)})
+	var err error
+	s.store, err = Open(Config{Node: 1, Boot: 1, Rand: rand.New(rand.NewPCG(1, 1))}, s, s.log, s)
+	s.must(err)
+	s.run(s.store, 2*time.Second)
+	return s
+}
+
+func (s *summer) Send(_ ranges.NodeID, m *wire.Message) {
+	if m.Kind == wire.KindSum {
+		s.sum = new(*m.Sum)
+	}
+}
+
+func (s *summer) answer(v *third) error {
+	if v.sum == nil {
+		return errors.New("the replica has not asked")
+	}
+	s.store.Receive(2, &wire.Message{Kind: wire.KindAskSum, Range: ranges.FirstRange, From: 2, To: 1, Sum: v.sum})
+	s.run(s.store, 10*time.Millisecond)
+	if s.sum == nil {
+		return errors.New("the leader has not answered")
+	}
+	return v.hearSum(s.sum)
+}
+
+func (v *third) hearSum(sum *wire.Sum) error {
+	return v.do(func() {
+		v.store.Receive(3, &wire.Message{Kind: wire.KindSum, Range: ranges.FirstRange, From: 3, To: 1, Sum: sum})
+	})
+}
+
+// follows reports whether the replica takes the first entry of term 3 from replica 3.
+func (v *third) follows() bool {
+	v.must(v.hear(message(raftpb.MsgApp, 3, 3, 3, 2, 2, entry(4, 3)), wire.Extra{}))
+	return v.log.Group(ranges.FirstRange).Last() == 4
+}
+
+// The leader sends none of the entries in which the logs differ, since their terms agree.
+func TestLogsAreComparedWhereTheyJoin(t *testing.T) {
+	for name, c := range map[string]struct {
+		data      []byte
+		foundLate bool
+		want      error
+	}{
+		"the same entries":                     {nil, false, nil},
+		"another entry":                        {lateSplit, false, replica.ErrForked},
+		"the same, and the copy is found late": {nil, true, nil},
+		"another, and the copy is found late":  {lateSplit, true, replica.ErrForked},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := newThird(t, Config{})
+			v.store.Configure(Settings{ClusterVersion: version.V0_2})
+			if c.foundLate && (!v.follows() || v.sum != nil) {
+				t.Fatal("without a suspect, the replica does not simply follow")
+			}
+			v.must(v.do(func() { v.store.Suspect(2) }))
+			if !c.foundLate && v.follows() {
+				t.Fatal("the replica follows before it has compared")
+			}
+			if err := newSummer(t, c.data).answer(v); !errors.Is(err, c.want) {
+				t.Fatalf("got %v, want %v", err, c.want)
+			}
+			if c.want == nil && !v.follows() {
+				t.Error("the replica does not follow")
+			}
+		})
+	}
+}
+
+// Raft would acknowledge the committed entry, which the leader has yet to write.
+func TestALeaderWithAShorterLogOfTheSameTermIsNotFollowed(t *testing.T) {
+	v := newThird(t, Config{Suspects: []ranges.NodeID{2}})
+	v.store.Configure(Settings{ClusterVersion: version.V0_2})
+	v.must(v.hear(message(raftpb.MsgApp, 3, 2, 1, 1, 1), wire.Extra{}))
+	if len(v.sent) > 0 || v.sum == nil || v.sum.Through != 2 {
+		t.Fatalf("the replica sends %v, and asks for %+v", v.sent, v.sum)
+	}
+	v.sum.Lacks = true
+	if err := v.hearSum(v.sum); !errors.Is(err, replica.ErrForked) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAForkWithinOneTermIsKeptOnceItsEntriesAreGone(t *testing.T) {
+	if knownbug.Expect(t, "fork-beyond-comparison", "follows a leader whose entry 2 was another") {
+		return
+	}
+	v := newThird(t, Config{Suspects: []ranges.NodeID{2}})
+	v.store.Configure(Settings{ClusterVersion: version.V0_2})
+	v.log.Group(ranges.FirstRange).Truncate(2)
+	v.follows()
+	if err := newSummer(t, lateSplit).answer(v); !errors.Is(err, replica.ErrForked) {
+		t.Errorf("the replica follows a leader whose entry 2 was another: %v", err)
+	}
+}
