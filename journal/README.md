@@ -90,6 +90,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A part that was born from a restored leftover helped to elect a leader that lacked a write](bug-copied-leftover-votes.md)
 - [A crash can still cost both copies of the manifest, or have a missing copy taken for damage](bug-copies-and-crashes.md)
 - [Copied directories can wait for the operator during an upgrade](bug-copies-wait-during-an-upgrade.md)
+- [Copied directories wait for a rotten entry of which there is a sound copy](bug-copies-wait-for-an-entry-that-they-have.md)
 - [A sound copy waits for ever for a voter that has been removed](bug-copy-asks-only-voters-that-are-gone.md)
 - [A copy from when a node was alone serves old values](bug-copy-of-a-lone-node-serves.md)
 - [A copied directory votes with a replica that it gained after the copy](bug-copy-votes-with-a-later-replica.md)
@@ -117,6 +118,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A witness can follow the other side of a fork](bug-fork-goes-unnoticed.md)
 - [A cluster whose history has forked is called healthy](bug-fork-is-called-healthy.md)
 - [The only log with the lost writes is overwritten, and nobody is told](bug-forked-log-is-overwritten.md)
+- [A former leader's slow snapshot holds up the one that the range needs](bug-former-leader-holds-up-a-rescue.md)
 - [A forwarded write that died with its connection waited out a second](bug-forward-outlives-its-connection.md)
 - [A write applied twice if a node's clock stood still while it held an attempt](bug-frozen-node-repeats-a-write.md)
 - [One full disk and one sick node left a range silent](bug-full-disk-beside-a-sick-node.md)

@@ -3,7 +3,7 @@
 **Open.**
 
 **How it showed.** `TestCopies` left a range without a leader in 6 seeds of 2,000, although all its nodes were up. Its operator [now vouches for a copy](test-changes.md) once it has waited a minute for such an entry, so it no longer shows that.
-It takes two things at once: one voter starts from a copy of its directory, and the longest log is that of another, which has lost an entry that no other voter has.
+It takes two things at once: one voter starts from a copy of its directory, and the longest log is that of another, which has lost an entry that no one else has.
 
 **Cause.** A replica [in doubt](bug-copied-directory-votes.md) helps to elect only a log that is no shorter than any other voter's. The voter with that log cannot lead, since it cannot read the entry. It waits for a snapshot, and only a leader sends one.
 

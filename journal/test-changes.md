@@ -903,6 +903,6 @@ An independent check, by reading, of the other changes to existing tests since 3
 
 | Change | Is it as strict? |
 |---|---|
-| `TestCopies` required no answer of any range while faults were in force. It now requires one within 5 s as `TestSeeds` does, unless the range has no majority without its replicas in doubt, and also a voter that is unsound or cut off, or a rotten entry that no other voter has | Stricter |
+| `TestCopies` required no answer of any range while faults were in force. It now requires one within 5 s as `TestSeeds` does, unless the range has no majority without its replicas in doubt, and also a voter that is unsound or cut off, or a rotten entry that no one else has | Stricter |
 | Its operator vouched for every copy once any node was destroyed, or any entry had been lost for a minute. It now does so only for a node with a replica in doubt whose own range has a destroyed voter, or has for a minute had such an entry | Stricter |
 | The operator also vouches for a copy of a range's only voter | That is new, and [the price of a fix](bug-copy-of-a-lone-node-serves.md). Such a range must then answer in time |

@@ -3,6 +3,8 @@ package store
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/kv/replica"
@@ -44,6 +46,46 @@ func (s *Store) tellLogEnd(to ranges.NodeID, ask *wire.Message) {
 		m.Extra = replica.LogEnd(g)
 	}
 	s.send(to, m)
+}
+
+// askLostEntry asks for the last entry that w cannot read. Otherwise it waits for a snapshot from after that, which
+// takes a leader. But a replica in doubt elects none whose log is shorter than w's. See journal/bug-copies-wait-for-an-entry-that-they-have.md.
+func (s *Store) askLostEntry(w *waitingReplica) {
+	if w == nil || !s.mayMend(w) {
+		return
+	}
+	term, _ := w.log.Term(w.log.Lost())
+	for _, source := range w.sources {
+		s.send(source.Node, wire.Message{
+			Kind: wire.KindAskEntry, Range: w.log.ID(), From: w.log.State().Replica, To: source.ID,
+			Extra: wire.Extra{Commit: w.log.Lost(), CommitTerm: term},
+		})
+	}
+}
+
+// mendLostEntry writes that entry again, and with it all that follow, as one atomic change.
+func (s *Store) mendLostEntry(w *waitingReplica, m *wire.Message) {
+	if w == nil || w.log.State().Replica != m.To || !s.mayMend(w) || len(m.Raft.Entries) != 1 {
+		return
+	}
+	g, sound := w.log, m.Raft.Entries[0]
+	if term, _ := g.Term(g.Lost()); ranges.Index(sound.GetIndex()) != g.Lost() || ranges.Term(sound.GetTerm()) != term {
+		return
+	}
+	entries := []*raftpb.Entry{sound}
+	for next := g.Lost() + 1; next <= g.Last(); {
+		more, err := g.Entries(next, g.Last()+1, maxTailBytes)
+		if err != nil {
+			return // If another is lost, that is asked for next.
+		}
+		entries, next = append(entries, more...), next+ranges.Index(len(more))
+	}
+	g.Append(g.State(), entries)
+}
+
+func (s *Store) mayMend(w *waitingReplica) bool {
+	g := w.log
+	return g.Lost() != 0 && g.BytesAfter(g.Lost()) <= maxTailBytes && !s.receiving[g.ID()] && !s.awaitsSplitReplay(g.ID()) && s.histories.pending[g.ID()] == nil
 }
 
 // Suspect adds to Config.Suspects, and reports whether that was news.

@@ -64,7 +64,7 @@ func (c *cluster) votersSince(r *rangeLedger, since ranges.Generation) (voters [
 	return voters
 }
 
-// lacksSoundEntry reports whether an entry of r has rotted, and no voter that runs has a sound copy of it, nor has any replica applied it.
+// lacksSoundEntry reports whether an entry of r has rotted, and no replica that runs has a sound copy of it, or has applied it.
 // A replica in doubt may have helped to commit it. See journal/bug-copy-waits-for-a-rotten-entry.md.
 func (c *cluster) lacksSoundEntry(r *rangeLedger) bool {
 	return slices.ContainsFunc(c.nodes, func(n *node) bool {
@@ -89,8 +89,7 @@ func (n *node) hasSoundEntry(r *rangeLedger, index ranges.Index, term ranges.Ter
 	}
 	g := n.process.log.Lookup(r.id)
 	own, _ := g.Term(index)
-	self, _ := r.latest().Replica(s.ID)
-	return s.Applied >= index || (self.Role != ranges.Learner && own == term && !slices.Contains(g.AllLost(), index))
+	return s.Applied >= index || (own == term && !slices.Contains(g.AllLost(), index))
 }
 
 // endDoubt does what a real node does. It also vouches for the copy, as its operator must, if one of its replicas

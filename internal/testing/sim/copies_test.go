@@ -32,3 +32,15 @@ func TestACopyBesideARottenEntryServesOnceItIsTrusted(t *testing.T) {
 	}
 	s.run("settle")
 }
+
+// The longest log is n1's, in which an entry has rotted that n2 and n3 have too. They have not heard that it has committed, and both are copies.
+func TestARottenEntryThatCopiesWaitForIsMended(t *testing.T) {
+	s := newScript(t, plainProfile(3))
+	s.run("put k old\nwait 2s\ndrop to=n1 range=r2 type=AppResp\nput k new at=n1 quietly\nrot-log n1\nwait 10ms")
+	s.run("drop from=n1 range=r2 entries=1\nput j last at=n1 quietly\nwait 10ms\ncrash n1 n2 n3\nwait 1s")
+	s.node(2).doubted, s.node(3).doubted = true, true
+	if got := s.run("pass\nstart n1 n2 n3\nwait 3s\nget k\nget j"); got != "get k: ok new\nget j: ok last\n" {
+		t.Errorf("all voters are up, and %s", got)
+	}
+	s.run("settle")
+}
