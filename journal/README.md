@@ -31,7 +31,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A small node that is short of CPU can pass its limit on memory](bug-starved-small-node-passes-its-memory.md)
 - [A bad sector among the records of the Raft log costs the store at a start](bug-bad-log-record-costs-the-store.md)
 - [A node whose port is blocked passes `/readyz`](bug-blocked-port-is-ready.md)
-- [A certificate cannot be revoked, and its connections outlive it](bug-certificates-cannot-be-revoked.md)
+- [A certificate cannot be revoked](bug-certificates-cannot-be-revoked.md)
 - [A hostile client can close the connections of one with its credential, and slow all others](bug-clients-are-not-kept-apart.md)
 - [A copied directory waits for the operator if another voter's last entry has rotted](bug-copy-waits-for-a-rotten-entry.md)
 - [A copied directory can wait for a voter that runs 0.1.0](bug-copy-waits-for-an-old-voter.md)
@@ -86,6 +86,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [One broken link to the planner had a sound node declared dead](bug-broken-link-kills-a-sound-node.md)
 - [A busy Redis client starved the others](bug-busy-pipelines-starve-others.md)
 - [The Go client kept a connection that was acknowledged but never answered](bug-client-keeps-a-stuck-connection.md)
+- [A client's connection outlived its certificate](bug-connection-outlives-its-certificate.md)
 - [A restored or cloned directory helps to elect a leader that lacks a write](bug-copied-directory-votes.md)
 - [A part that was born from a restored leftover helped to elect a leader that lacked a write](bug-copied-leftover-votes.md)
 - [A crash can still cost both copies of the manifest, or have a missing copy taken for damage](bug-copies-and-crashes.md)

@@ -1,11 +1,12 @@
-# A certificate cannot be revoked, and its connections outlive it
+# A certificate cannot be revoked
 
 **Open.**
 
-**How it shows.** A stolen certificate works until it expires, and a connection that it opened works on after that. Without `--certs`, anyone who reaches a node is trusted as a node.
+**How it shows.** A review found it. A stolen certificate works until it expires. If it is a node's, the links that it has opened for Raft and heartbeats work on after that. Without `--certs`, anyone who reaches a node is trusted as a node.
 
-**Cause.** There is no list of refused certificates, and one is judged only in the handshake.
+**Cause.** There is no list of refused certificates, and a link between nodes is judged only in its handshake.
 
-**What was tried.** A list of refused serial numbers, checked on open connections as passwords are, was not yet tried.
+**What was tried.** Other connections now [end with their certificate](bug-connection-outlives-its-certificate.md). Links do not, since one missed renewal would then stop every range at the same moment.
+A list of refused serial numbers, checked on open connections as passwords are, was not yet tried.
 
-**Test.** `TestAConnectionEndsWithItsCertificate`, which is expected to fail. There is no command to revoke one, so no test shows that part.
+**Test.** There is no command to revoke one, so no test shows it.

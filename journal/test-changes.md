@@ -880,6 +880,8 @@ An independent check, by reading, of the other changes to existing tests since 3
 | Change | Why |
 |---|---|
 | The stand-in planners of `pauseAndResume`, in `control/heldcall_test.go`, know their term, as real ones do | Without it, nothing could tell a planner that has come back from one that never left. The steps and the check are the same. Where the planner stays, the term now does too, so that the new check does not hide a loss of the older one |
+| The kept bug `expiry-never-ticks` is caught by `expiry_outlasts_lost_lulls`, in place of `expiry_outlasts_restarts` | Nodes now save their ranges' lulls, so the old script, which stays, passes without the ten-minute entry. The new one is the same, but loses that file at each crash |
+| `Witnesses.Hear` takes the time, and its test passes `clock.Now()` | The simulator calls it too. It used to read that clock itself |
 
 ## Tests that could skip, or had been eased
 | Change | Why |
@@ -896,8 +898,6 @@ An independent check, by reading, of the other changes to existing tests since 3
 | The simulator's pipelines set `Room` on writes that return the old value, and sometimes have no room | Stricter. Such a write may no longer lose its value, and must return the one that it met. `TooLong` counts as no effect only if it changed no data. Other clients send these writes as before |
 | The kept bug `link-applies-across-a-gap` | Its line changed. It plants the same mistake |
 | `TestTheIncrementOfDjangoRedisIsServed` has a cluster that has finished its upgrade | The fake's was at 0.1.0, which has no increment of only an existing key, and where the library's fallback is refused too. The test asks for the same reply, and more |
-| The kept bug `expiry-never-ticks` is caught by `expiry_outlasts_lost_lulls`, in place of `expiry_outlasts_restarts` | Nodes now save their ranges' lulls, so the old script, which stays, passes without the ten-minute entry. The new one is the same, but loses that file at each crash |
-| `Witnesses.Hear` takes the time, and its test passes `clock.Now()` | The simulator calls it too. It used to read that clock itself |
 
 ## A stricter TestCopies
 

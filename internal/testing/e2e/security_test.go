@@ -24,7 +24,6 @@ import (
 	"github.com/drover-kv/drover/internal/net/certs"
 	"github.com/drover-kv/drover/internal/net/transport"
 	"github.com/drover-kv/drover/internal/routing/router"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
@@ -60,9 +59,6 @@ func TestSecurity(t *testing.T) {
 
 func TestAConnectionEndsWithItsCertificate(t *testing.T) {
 	long(t)
-	if knownbug.Expect(t, "certificates-cannot-be-revoked", "is still served") {
-		return
-	}
 	s := secured{cluster: start(t, localcluster.Options{Nodes: 1, TLS: true})}
 	ca, err := certs.OpenAuthority(s.AuthorityDir())
 	check(t, err)
