@@ -30,7 +30,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 ### Open
 - [A small node that is short of CPU can pass its limit on memory](bug-starved-small-node-passes-its-memory.md)
 - [A bad sector among the records of the Raft log costs the store at a start](bug-bad-log-record-costs-the-store.md)
-- [A node whose port is blocked passes `/readyz`](bug-blocked-port-is-ready.md)
 - [A certificate cannot be revoked](bug-certificates-cannot-be-revoked.md)
 - [A hostile client can close the connections of one with its credential, and slow all others](bug-clients-are-not-kept-apart.md)
 - [A copied directory waits for the operator if another voter's last entry has rotted](bug-copy-waits-for-a-rotten-entry.md)
@@ -82,6 +81,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [One bad block of records costs every replica that has records in it](bug-bad-block-of-records.md)
 - [Bad sectors in the Raft log keep a node restarting for ever](bug-bad-log-sector-restarts-for-ever.md)
 - [One bad sector in a small file makes a node exit at every start](bug-bad-sector-in-a-small-file.md)
+- [A node whose port was blocked passed `/readyz`](bug-blocked-port-is-ready.md)
 - [Brief stalls restarted a voter's snapshot again and again](bug-brief-stalls-restart-a-snapshot.md)
 - [One broken link to the planner had a sound node declared dead](bug-broken-link-kills-a-sound-node.md)
 - [A busy Redis client starved the others](bug-busy-pipelines-starve-others.md)

@@ -1,11 +1,12 @@
-# A node whose port is blocked passes `/readyz`
+# A node whose port was blocked passed `/readyz`
 
-**Still open.**
+**How it showed.** A review found it, and a test showed it. A node to whose `--listen` port nothing could connect, while its own connections passed, stayed ready. It still routed Redis commands, but native clients could not reach it.
 
-**How it showed.** A node to whose `--listen` port nothing can connect, while its own connections pass, stays ready. It still routes Redis commands, but native clients cannot reach it.
+**Cause.** Readiness asked whether the node reaches others, and not whether it can be reached.
 
-**Cause.** Readiness asks whether the node reaches others, and not whether it can be reached.
+**Fix.** Every 2 s a node has a peer call its port. If that fails it asks several. It fails `/readyz` if twice in a row at least two answer that they could not, none could, and the port has accepted no connection meanwhile.
+So one peer's fault, a pause or a flood does not count. It goes on routing Redis commands.
 
-**What was tried.** Nothing yet. A node could have its peers dial it now and then. That would show only what they reach, and not what clients do. And a node that is not ready refuses Redis commands, which this one can serve.
+**Cost.** Two small calls every 2 s for each node. The check shows what peers reach, and not what clients do. It needs two other nodes that run 0.2.0, and a peer's connection that is still open can hide a rule that blocks only new ones.
 
-**Test.** `TestANodeThatNobodyCanDialIsNotReady`, which is expected to fail.
+**Test.** `TestANodeThatNobodyCanDialIsNotReady`.

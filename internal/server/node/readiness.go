@@ -20,6 +20,42 @@ var (
 	errLoneCopy    = errors.New("this node cannot serve: its directory is a copy, and there is no other node to vouch for it; see its log")
 )
 
+// errUnreachable fails only /readyz. Such a node can still route Redis commands.
+var errUnreachable = errors.New("this node cannot serve native clients: other nodes cannot connect to its --listen port")
+
+// portInterval is how often a node has another one try its port.
+const portInterval = 2 * time.Second
+
+// watchPort keeps incarnation.unreachable up to date until ctx ends. A port that
+// accepts any connection is not blocked, although a flood may keep others out of it.
+func (h *storeHost) watchPort(ctx context.Context) {
+	every(ctx, portInterval, func() {
+		accepted := h.server.Accepted()
+		blocked := h.control.Unreachable(ctx)
+		if blocked && !h.unreachable.Load() {
+			blocked = h.control.Unreachable(ctx) // One pause of this node must not do.
+		}
+		blocked = blocked && h.server.Accepted() == accepted
+		if blocked == h.unreachable.Load() || ctx.Err() != nil {
+			return
+		}
+		h.unreachable.Store(blocked)
+		if blocked {
+			h.cfg.Log.Error("failing /readyz", "reason", errUnreachable)
+		} else {
+			h.cfg.Log.Info("this node's --listen port is no longer known to be blocked")
+		}
+	})
+}
+
+// readyz is ready, for a load balancer that may also send native clients.
+func (inc *incarnation) readyz() error {
+	if err := inc.ready(); err != nil || !inc.unreachable.Load() {
+		return err
+	}
+	return errUnreachable
+}
+
 // watchReadiness keeps incarnation.unfit up to date until ctx ends.
 func (h *storeHost) watchReadiness(ctx context.Context) {
 	connected := time.Now()

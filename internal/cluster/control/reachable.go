@@ -1,0 +1,44 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/rpc"
+)
+
+// Unreachable reports whether other members fail to reach this node's --listen address. It takes two that say so,
+// since one may have a fault of its own, and none that gets through. While the same one does, no other is asked.
+func (a *Agent) Unreachable(ctx context.Context) bool {
+	if a.ready() != nil {
+		return false
+	}
+	if last := ranges.NodeID(a.reachedBy.Swap(0)); last != 0 {
+		if reached, _ := a.reachedFrom(ctx, last); reached {
+			return false
+		}
+	}
+	asked := a.detourCandidates()
+	failed := make([]bool, len(asked))
+	var calls sync.WaitGroup
+	for i, id := range asked {
+		calls.Go(func() {
+			reached, err := a.reachedFrom(ctx, id)
+			failed[i] = err == nil && !reached
+		})
+	}
+	calls.Wait()
+	return a.reachedBy.Load() == 0 && len(slices.DeleteFunc(failed, func(f bool) bool { return !f })) >= 2
+}
+
+// reachedFrom has a member call this node.
+func (a *Agent) reachedFrom(ctx context.Context, id ranges.NodeID) (reached bool, err error) {
+	hello, err := rpc.Call(ctx, a.rpc, a.peer(id), callHelloAt, a.cfg.Contact.Addr, 3*helloTimeout)
+	if err != nil || hello.Run != a.run {
+		return false, err
+	}
+	a.reachedBy.Store(uint32(id))
+	return true, nil
+}
