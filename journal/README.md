@@ -36,7 +36,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A copied directory can wait for a voter that runs 0.1.0](bug-copy-waits-for-an-old-voter.md)
 - [A disk restored from a copy of its blocks votes, if no witness can be reached](bug-copy-of-blocks-votes.md)
 - [Damage that a read meets restarts the whole node](bug-damage-restarts-nodes-together.md)
-- [A node that gets no heartbeats is called live again once it holds nothing](bug-empty-node-has-no-witnesses.md)
 - [A disk that fails most reads holds up the node's loop](bug-failing-reads-stop-the-loop.md)
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bug-flood-from-a-shared-host.md)
 - [A range is down if its leader is lost just as a repair commits](bug-followers-miss-the-end-of-a-move.md)
@@ -108,6 +107,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A drain that leaves two nodes is accepted, and never ends](bug-drain-leaves-two-nodes.md)
 - [`drain --wait` never ends if a later store at that address is dead](bug-drain-waits-for-a-dead-successor.md)
 - [`drain --wait` says "can be switched off" of a machine that fills up again](bug-drained-machine-fills-again.md)
+- [A node that got no heartbeats was called live again once it held nothing](bug-empty-node-has-no-witnesses.md)
 - [A node that was down and held nothing stayed suspect while planners kept changing](bug-empty-node-stays-suspect.md)
 - ["Even" allowed up to 5% more than one range of bytes](bug-even-allows-more-than-one-range.md)
 - [`wait --even` returned just before a dead node came back empty](bug-even-before-a-dead-node-returns.md)

@@ -1,12 +1,11 @@
-# A node that gets no heartbeats is called live again once it holds nothing
+# A node that got no heartbeats was called live again once it held nothing
 
-**Still open.**
+**How it showed.** In the simulator, a node got no Raft message or heartbeat, while the control plane's calls reached it. It was declared dead and emptied, and then came back as live. Moves to it failed, so a range kept its old voters, and nothing was lost.
 
-**How it showed.** In the simulator, a node gets no Raft message or heartbeat, while the control plane's calls reach it. It is declared dead and emptied, and then comes back as live. Moves to it fail, so a range keeps its old voters, and nothing is lost.
+**Cause.** Nodes exchange heartbeats only while they share a range, so an empty one has no witnesses. A dead node [tested its links](bug-dead-node-revives-unwell.md) before it asked to come back, but only with the control plane's calls.
 
-**Cause.** Nodes exchange heartbeats only while they share a range, so an empty one has no witnesses.
+**Fix.** A dead node asks to come back only if a heartbeat has reached it in the last 3 s. Otherwise it sends a few members one that wants an answer (`Store.Hail`), as every version gives, and tries again in a second.
 
-**What was tried.** A dead node now [tests its links](bug-dead-node-revives-unwell.md) before it asks to come back. That cures broken links, but it uses the control plane's calls, and so misses a fault that spares them.
-The rest needs heartbeats with a few nodes that it shares no range with, and has not been tried.
+**Cost.** A dead node that holds nothing comes back about a second later. One that gets heartbeats, and loses only Raft's messages, still comes back.
 
-**Test.** The script `emptied_node_without_heartbeats`, which is expected to fail.
+**Test.** The script `emptied_node_without_heartbeats`.
