@@ -57,7 +57,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Once, a restarted node's reports never reached a planner again](bug-node-never-heard-again.md)
 - [An overload can end a few Redis writes as `UNKNOWN`](bug-overload-ends-redis-writes-unknown.md)
 - [The simulator has found silences that were never traced](bug-rare-silences.md)
-- [`drover recover` cannot read a replica whose records are damaged](bug-records-without-a-copy.md)
 - [`recover` cannot find a survivor of which nobody tells it, and brings back old data](bug-recover-cannot-find-an-unknown-survivor.md)
 - [A write that could not apply can end as unknown, and not as refused](bug-refused-write-ends-unknown.md)
 - [A retired store cannot be recovered if no copy of the member list is left anywhere](bug-retired-store-without-any-roster.md)
@@ -170,6 +169,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Another client's `MGET` hung a Redis pipeline, which was then closed](bug-pipeline-misses-its-wake-up.md)
 - [Pipelines of small commands ran every replica out of memory, again at each start](bug-pipelines-poison-the-log.md)
 - [The planner stayed uneven for good when one range was unlike the rest](bug-planner-stays-uneven.md)
+- [`drover recover` cannot read a replica whose records are damaged](bug-records-without-a-copy.md)
 - [`drover recover` uses nothing of a log with one bad sector](bug-recover-drops-a-damaged-log.md)
 - [`recover` through a node that has been away bars the live survivors, and brings back old data](bug-recover-on-a-partial-view.md)
 - [`recover` puts new ranges on a removed node](bug-recover-onto-a-removed-node.md)

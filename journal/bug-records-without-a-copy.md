@@ -1,12 +1,15 @@
 # `drover recover` cannot read a replica whose records are damaged
 
-This bug is open.
+**How it showed.** A bad block holds the records of a replica that has a space to itself, as after a snapshot or a recovery. The replica was given up, and a larger cluster copied it again. If it was
+the last copy, `drover recover` did not see it, although most of its keys could be read. It was found as what [an earlier fix](bug-bad-block-of-records.md) had left.
 
-**How it showed.** A bad block holds the records of a replica that has a space to itself, as after a snapshot or a recovery. The replica is given up, and a larger cluster copies it again. If it was
-the last copy, `drover recover` does not see it, although most of its keys can be read.
+**Cause.** Only the records say which keys are the replica's, and how new they are. There was one copy of them.
 
-**Cause.** Only the records say which keys are the replica's, and how new they are.
+**Fix.** The engine keeps a *mirror* of all records in the journal's tables (`engine/mirror.go`). A salvage or a recovery reads it if a replica's own are damaged, so only the keys of the bad block are lost.
+Version 0.1.0 does not keep the mirror up, and old records beside new keys would have a replay apply writes twice. So the mirror has a stamp that any change by that version makes wrong. It is then not used until the next start has renewed it.
 
-**What was tried.** [Records that many replicas keep side by side have copies](bug-bad-block-of-records.md). Taking the bounds of the others from their logs or from the range map was not tried.
+**Cost.** A fold writes each record twice, a batch has one more key, and a start reads the records three times. A node that takes a snapshot flushes within 10 s, and until then that replica's records have no copy on disk.
+The new keys need no gate, since 0.1.0 passes over them. Speed was not measured.
 
-**Test.** `TestAnArchiveHasAReplicaWhoseRecordsAreDamaged`, which is expected to fail.
+**Test.** `TestAnArchiveHasAReplicaWhoseRecordsAreDamaged` showed it, but the block that it spoils is now the mirror's. These spoil the replica's own: `TestTheMirrorHasTheRecordsOfASnapshot`,
+`TestTheMirrorFollowsChangesOfRecords` and `TestAMirrorThatAnOlderVersionHasLeftBehindIsNotUsedUntilItIsRenewed`.

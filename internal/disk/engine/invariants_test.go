@@ -16,7 +16,7 @@ func (db *DB) CheckInvariants() error {
 	var err error
 	done := make(chan struct{})
 	db.queue.then(func() {
-		err = errors.Join(db.checkQueue(), db.checkJournal())
+		err = errors.Join(db.checkQueue(), db.checkJournal(), db.checkMirror())
 		close(done)
 	})
 	if stopped := db.await(done); stopped != nil {
@@ -65,4 +65,21 @@ func (db *DB) checkJournal() error {
 		return fmt.Errorf("the journal's %d pages in memory differ from the %d in Pebble", j.pages, stored.pages)
 	}
 	return nil
+}
+
+// checkMirror checks that a mirror which has a stamp is equal to the records. No stage may be committing.
+func (db *DB) checkMirror() error {
+	c := &db.committer
+	stamp, _, err := getCopy(db.pebble, stampKey)
+	if err != nil || !c.mirrored {
+		return err
+	} else if !bytes.Equal(stamp, stampOf(c.batches, c.journal.pages)) {
+		return fmt.Errorf("the mirror has the stamp %x after %d batches, with %d pages", stamp, c.batches, c.journal.pages)
+	}
+	b := db.pebble.NewBatch()
+	defer b.Close()
+	if err := db.mirrorChanges(b); err != nil || b.Empty() {
+		return err
+	}
+	return fmt.Errorf("the mirror differs from the records in %d keys", b.Count())
 }

@@ -42,6 +42,12 @@ func splitPrefix(key []byte) (Space, section) {
 	return Space(binary.BigEndian.Uint32(key)), section(key[prefixBytes-1])
 }
 
+// homeOf returns the home of a record's key.
+func homeOf(key []byte) Home {
+	space, _ := splitPrefix(key)
+	return Home{space, ranges.RangeID(binary.BigEndian.Uint64(key[prefixBytes:]))}
+}
+
 func appendDataKey[K string | []byte](b []byte, space Space, key K) []byte {
 	return append(appendPrefix(b, space, dataSection), key...)
 }

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/engine/blockcheck"
 )
 
@@ -38,6 +36,7 @@ type readableReplica struct {
 	home          Home
 	data, records interval
 	changes       []Op // The journal's changes to its records.
+	mirrored      bool // Its own records do not read, so changes begins with the mirror's.
 }
 
 // openBare opens Pebble for a salvage, with no background work of Pebble's or of the DB's.
@@ -208,6 +207,14 @@ func (o *original) readReplicas() ([]readableReplica, error) {
 	for _, op := range j.latest() {
 		changes[op.Home] = append(changes[op.Home], op)
 	}
+	// Only the mirror knows of a home whose records are all in a bad block.
+	mirror, err := o.readMirror(j.pages)
+	if err != nil {
+		return nil, err
+	}
+	for home := range mirror {
+		changes[home] = slices.Clip(changes[home])
+	}
 	// A failed read ends a walk, so the walk starts afresh at each edge of each hole.
 	for _, part := range partition(o.holes()) {
 		err := o.checked(func() error {
@@ -219,7 +226,12 @@ func (o *original) readReplicas() ([]readableReplica, error) {
 	}
 	var replicas []readableReplica
 	for _, home := range slices.SortedFunc(maps.Keys(changes), Home.Compare) {
-		records, err := o.readRecords(home, changes[home])
+		r := readableReplica{home: home, records: intervalOf(recordBounds(home)), changes: changes[home]}
+		records, err := o.readRecords(r.records, r.changes)
+		if len(mirror[home]) > 0 && o.explains(err) {
+			r.changes, r.mirrored = append(mirror[home], r.changes...), true
+			records, err = o.readRecords(interval{}, r.changes)
+		}
 		if o.explains(err) || (err == nil && len(records) == 0) {
 			continue
 		} else if err != nil {
@@ -229,7 +241,8 @@ func (o *original) readReplicas() ([]readableReplica, error) {
 		if err != nil {
 			return nil, err
 		}
-		replicas = append(replicas, readableReplica{home, intervalOf(dataBounds(home.Space, span)), intervalOf(recordBounds(home)), changes[home]})
+		r.data = intervalOf(dataBounds(home.Space, span))
+		replicas = append(replicas, r)
 	}
 	return replicas, nil
 }
@@ -282,17 +295,17 @@ func (o *original) walkHomes(part interval, visit func(Home)) error {
 		case s > recordSection || len(it.Key()) < homeBytes:
 			it.Next() // It belongs to no replica.
 		default:
-			visit(Home{space, ranges.RangeID(binary.BigEndian.Uint64(it.Key()[prefixBytes:]))})
+			visit(homeOf(it.Key()))
 			it.Next()
 		}
 	}
 	return it.Close()
 }
 
-// readRecords returns a home's records in order, with the journal's changes applied.
-func (o *original) readRecords(home Home, changes []Op) ([]Record, error) {
+// readRecords returns the records under one home's keys in order, with changes applied.
+func (o *original) readRecords(keys interval, changes []Op) ([]Record, error) {
 	values := map[string][]byte{}
-	err := o.scan(intervalOf(recordBounds(home)), nil, func(key, value []byte) error {
+	err := o.scan(keys, nil, func(key, value []byte) error {
 		values[string(key[homeBytes:])] = bytes.Clone(value)
 		return nil
 	})

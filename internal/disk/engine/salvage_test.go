@@ -141,9 +141,6 @@ func TestABadBlockOfRecordsCostsNoReplica(t *testing.T) {
 }
 
 func TestAnArchiveHasAReplicaWhoseRecordsAreDamaged(t *testing.T) {
-	if knownbug.Expect(t, "records-without-a-copy", "the replica is not found") {
-		return
-	}
 	var home engine.Home
 	s := newSite(t, inlineBytes, func(s *site, db *engine.DB) {
 		stage := db.Stage(siteRanges)
