@@ -59,7 +59,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [The simulator has found silences that were never traced](bug-rare-silences.md)
 - [`recover` cannot find a survivor of which nobody tells it, and brings back old data](bug-recover-cannot-find-an-unknown-survivor.md)
 - [A write that could not apply can end as unknown, and not as refused](bug-refused-write-ends-unknown.md)
-- [A retired store cannot be recovered if no copy of the member list is left anywhere](bug-retired-store-without-any-roster.md)
 - [A damaged node without room for its salvage does not start](bug-salvage-waits-for-room.md)
 - [A very busy range that falls silent holds up its neighbours for a second (open)](bug-silent-range-takes-the-credit.md)
 - [A cluster of busy, small machines does not stay even](bug-slow-machines-never-stay-even.md)
@@ -186,6 +185,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A store that is copied back over its own files is not noticed](bug-restored-store-keeps-its-seal.md)
 - [A retired store rejoins only through `--join`](bug-retired-store-needs-join-list.md)
 - [A retired store whose `roster.json` is damaged cannot be recovered](bug-retired-store-without-a-roster.md)
+- [A retired store cannot be recovered if no copy of the member list is left anywhere](bug-retired-store-without-any-roster.md)
 - [A command that had been tried again could still undo the next one](bug-retried-command-applies-again.md)
 - [A callback of `Client.Start` that tried again could overflow its stack](bug-retrying-callback-overflows-its-stack.md)
 - [A node that was down while its peers were replaced never comes back](bug-returning-node-finds-nobody.md)

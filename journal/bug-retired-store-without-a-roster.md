@@ -9,4 +9,4 @@ In a larger cluster the census left such a node out without a word, unless a pee
 
 **Cost.** A new file, which 0.1.0 ignores, and one more sync for each change to the list.
 
-**Test.** `TestARetiredStoreIsRecoveredDespiteItsRoster`, `TestASavedListOutlastsEitherOfItsFiles`, `TestARetiredStoreThatHasNoListIsNotPassedOver` and `TestANodeWithoutAnyRosterIsGivenOne`. [What is left](bug-retired-store-without-any-roster.md).
+**Test.** `TestARetiredStoreIsRecoveredDespiteItsRoster`, `TestASavedListOutlastsEitherOfItsFiles`, `TestARetiredStoreThatHasNoListIsNotPassedOver` and `TestANodeWithoutAnyRosterIsGivenOne`. [What was left](bug-retired-store-without-any-roster.md).

@@ -8,6 +8,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/coordinator"
 	"github.com/drover-kv/drover/internal/cluster/membership"
@@ -67,6 +68,8 @@ func (h recoveryHost) Self() membership.Member {
 	hello := h.a.hello()
 	return membership.Member{ID: hello.Node, Token: hello.Token, Contact: h.a.cfg.Contact}
 }
+
+func (h recoveryHost) Cluster() wire.ClusterID { return h.a.hello().Cluster }
 
 // Members falls back on the list that an earlier store has left in the directory.
 func (h recoveryHost) Members() *membership.List {

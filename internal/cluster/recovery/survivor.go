@@ -23,7 +23,9 @@ type Host interface {
 
 	// Self returns the node's own entry for a member list. Its ID is zero while it waits to join.
 	Self() membership.Member
-	// Members returns the node's member list, which is nil if it never joined.
+	// Cluster returns the cluster to which the node belongs, or did. It is zero if the node never joined.
+	Cluster() wire.ClusterID
+	// Members returns the node's member list, which is nil if it never joined, or has retired its store and lost the list.
 	Members() *membership.List
 	// MemberListKey returns the key of the system range under which the coordinator keeps that list.
 	MemberListKey() string
@@ -60,6 +62,7 @@ type Survivor struct {
 	host     Host
 	handlers handlers
 	archives archives
+	kept     keptList
 }
 
 // NewSurvivor returns the Survivor of a node, which need not have joined yet.
@@ -103,6 +106,16 @@ type nodeInfo struct {
 
 func (s *Survivor) describeNode(ctx context.Context, _ none) (nodeInfo, error) {
 	r := nodeInfo{Self: s.host.Self(), Retired: s.host.Retired(), Members: s.host.Members(), Addresses: s.host.Addresses(), Bar: s.host.Bar()}
+	if r.Members == nil && s.host.Cluster() != 0 {
+		list, err := s.keptMembers(ctx, s.host.Cluster())
+		if err != nil || list == nil {
+			return r, err
+		}
+		r.Members = list
+		for _, m := range list.Members {
+			r.Addresses = append(r.Addresses, m.Addr)
+		}
+	}
 	if r.Members != nil {
 		kept, err := s.host.Kept(r.Members.Cluster)
 		r.HasKept = len(kept.Data)+len(kept.Logs)+len(kept.Unidentified) > 0 || err != nil // The inventory reports the failure.

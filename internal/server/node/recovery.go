@@ -72,6 +72,7 @@ func (d recoveryDisk) SaveReport(report api.Recovery) error {
 // Kept names directories relative to the node's own.
 func (d recoveryDisk) Kept(cluster wire.ClusterID) (recovery.Kept, error) {
 	var logs []string
+	var bar ranges.Bar
 	unidentified := map[string]error{}
 	data, err := engine.KeptDirs(d.dir.PartPath(dataPart), engine.Options{})
 	if err != nil && !os.IsNotExist(err) { // A node that waits to join has no store.
@@ -88,10 +89,13 @@ func (d recoveryDisk) Kept(cluster wire.ClusterID) (recovery.Kept, error) {
 		if s.Identity.Node == 0 || s.Identity.Cluster != cluster {
 			continue
 		}
+		if s.Identity.Bar.Recovery > bar.Recovery {
+			bar = s.Identity.Bar
+		}
 		earlier, _ := engine.KeptDirs(filepath.Join(s.Path, dataPart), engine.Options{}) // Opening the data will fail likewise.
 		data, logs = append(append(data, filepath.Join(s.Path, dataPart)), earlier...), append(logs, filepath.Join(s.Path, logPart))
 	}
-	return recovery.Kept{Data: d.relative(data), Logs: d.relative(logs), Unidentified: unidentified}, nil
+	return recovery.Kept{Data: d.relative(data), Logs: d.relative(logs), Bar: bar, Unidentified: unidentified}, nil
 }
 
 // relative returns those of paths that exist, relative to the node's directory.

@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
@@ -51,9 +50,6 @@ func TestARetiredStoreIsRecoveredDespiteItsRoster(t *testing.T) {
 
 func TestARetiredStoreIsRecoveredWithoutAnyRoster(t *testing.T) {
 	long(t)
-	if knownbug.Expect(t, "retired-store-without-any-roster", "the kept files cannot be recovered") {
-		return
-	}
 	c, err := recoverOnlyNode(t, func(n *localcluster.Node) {
 		for _, name := range []string{filepath.Join("store", "log"), "roster.json", "roster-copy.json"} {
 			check(t, os.RemoveAll(filepath.Join(n.Dir, name)))
@@ -62,5 +58,28 @@ func TestARetiredStoreIsRecoveredWithoutAnyRoster(t *testing.T) {
 	if err != nil {
 		t.Fatalf("the kept files cannot be recovered: %v", err)
 	}
+	c.prints("v", "get", "k")
+}
+
+// Only the kept store says whose the directory was. After the kill its list may be only in its log.
+func TestAStoreIsRecoveredWithoutItsIdentityOrAnyRoster(t *testing.T) {
+	long(t)
+	c := start(t, localcluster.Options{Nodes: 1})
+	n := c.Node(0)
+	c.run("put", "k", "v")
+	id := n.ID()
+	c.Kill()
+	for _, name := range []string{"identity.json", "roster.json", "roster-copy.json"} {
+		check(t, os.Remove(filepath.Join(n.Dir, name)))
+	}
+	check(t, n.Start())
+	eventually(t, func() error {
+		if _, err := c.Run(testContext(t), "init"); err == nil {
+			t.Fatal("init has made a second cluster")
+		}
+		_, err := os.Stat(filepath.Join(n.Dir, "set-aside-1"))
+		return err
+	})
+	c.run("recover", lostFlag(id), "--yes")
 	c.prints("v", "get", "k")
 }

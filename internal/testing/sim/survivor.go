@@ -207,6 +207,7 @@ func (s survivor) OpenLog(dir string) (*raftlog.Remains, error) {
 }
 
 func (s survivor) OpenData(dir string) (recovery.Archive, error) { return s.keptData[dir], nil }
+func (s survivor) Cluster() wire.ClusterID                       { return s.memberList.Cluster }
 func (s survivor) Members() *membership.List                     { return s.memberList }
 func (s survivor) MemberListKey() string                         { return string(systemPrefix) + coordinator.MemberListKey }
 func (s survivor) RangeMap() *rangemap.Map                       { return s.control.RangeMap }
