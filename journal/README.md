@@ -91,6 +91,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Copied directories wait for a rotten entry of which there is a sound copy](bug-copies-wait-for-an-entry-that-they-have.md)
 - [A sound copy waits for ever for a voter that has been removed](bug-copy-asks-only-voters-that-are-gone.md)
 - [A copy from when a node was alone serves old values](bug-copy-of-a-lone-node-serves.md)
+- [A copy of a directory that 0.1.0 last ran votes](bug-copy-from-the-first-version-votes.md)
 - [A copied directory votes with a replica that it gained after the copy](bug-copy-votes-with-a-later-replica.md)
 - [`KEYS` with a costly pattern keeps other clients out](bug-costly-patterns.md)
 - [Two nodes that dialed each other at once could stay apart for good](bug-crossed-dials-never-connect.md)
@@ -213,10 +214,12 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A node that reached only one peer kept its ranges from repair](bug-stranded-leader-blocks-repair.md)
 - [A replayed TLS handshake stops a cluster](bug-strangers-certificates.md)
 - [Three flipped bits of the Raft log pass for one, and are served](bug-three-bits-pass-for-one.md)
+- [Under TLS, a pipelined write passes one that got `TRYAGAIN`](bug-tls-backlog-passes-a-refusal.md)
 - [Two full disks kept a leader whose appends were lost](bug-two-full-disks-keep-a-mute-leader.md)
 - [Unfinished TLS messages take a node past its memory](bug-unfinished-tls-messages.md)
 - [Copies of a directory that never joined wait for ever](bug-unjoined-clones-wait.md)
 - [`drover verify` or the scrub restarts two damaged nodes together, and sound ranges go down](bug-verify-restarts-nodes-together.md)
+- [`verify` never ends if a node restarts while ranges keep splitting](bug-verify-waits-for-splits.md)
 - [A voter took the term from the candidate that it had just voted for](bug-voter-takes-the-term.md)
 - [An old disk serves although a peer that saw it is up](bug-witness-is-not-asked.md)
 - [A planner that woke from a pause called a sick cluster healthy](bug-woken-planner-calls-healthy.md)

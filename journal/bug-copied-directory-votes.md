@@ -20,7 +20,7 @@ A first version listened only to pre-votes. In the simulator, whose `TestCopies`
 It remains the way with [a voter that runs 0.1.0](bug-copy-waits-for-an-old-voter.md). A range's only voter [waits for the operator](bug-copy-of-a-lone-node-serves.md).
 
 **Cost.** Nothing for a write. A sound copy that starts while another voter is down leaves their ranges refusing, until that voter returns or the operator vouches. The same holds after `chown -R`, `chmod -R` or a hard link to
-`LOCK`, and on a file system without stable inode numbers. A directory has no seal until this version has started in it, or on a system other than Linux.
+`LOCK`, and on a file system without stable inode numbers. A directory has no seal on a system other than Linux, nor until this version has started in it, when [fewer traces are found](bug-copy-from-the-first-version-votes.md).
 
 A range [also waits](bug-copy-waits-for-a-rotten-entry.md) if the longest log is that of a voter whose last entry has rotted, since the copy may have helped to commit that entry. Only the operator can decide that, with `trust-copy`.
 

@@ -21,10 +21,21 @@ func (d *Dir) CheckSeal(written string) error {
 	if _, err := d.TakeTrust(); err != nil {
 		return err
 	}
-	if id := d.Identity(); id.Seal == "" || id.Doubted || id.Seal == d.ReadSeal(written) {
+	if d.Identity().Doubted || !d.isCopy(written) {
 		return nil
 	}
 	return d.Update(func(id *Identity) { id.Doubted = true })
+}
+
+func (d *Dir) isCopy(written string) bool {
+	id := d.Identity()
+	if id.Seal != "" || len(id.History) == 0 {
+		return id.Seal != "" && id.Seal != d.ReadSeal(written)
+	}
+	// Version 0.1.0 made no seal. A guess is not held against a store that has never had a peer, since only an operator could end its doubt.
+	surely, probably := looksCopied(written)
+	peers, err := d.LoadSightings()
+	return surely || probably && (len(peers) > 0 || err != nil)
 }
 
 // TrustPath returns the file that TakeTrust looks for.
