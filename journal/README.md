@@ -69,7 +69,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A leader whose appends only trickle through keeps its range](bug-trickling-leader-keeps-its-range.md)
 - [Two histories failed the check of linearizability, and were lost](bug-two-histories-were-not-cleared.md)
 - [Four stalls and refusals were seen, and never explained](bug-unexplained-stalls.md)
-- [A flood of large Redis gets has other clients' small commands refused](bug-unread-gets-take-the-redis-credit.md)
 - [A range refuses everything while a voter that it needs is a lease late](bug-voter-a-lease-late-is-taken-for-dead.md)
 
 ### Fixed
@@ -218,6 +217,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Two full disks kept a leader whose appends were lost](bug-two-full-disks-keep-a-mute-leader.md)
 - [Unfinished TLS messages take a node past its memory](bug-unfinished-tls-messages.md)
 - [Copies of a directory that never joined wait for ever](bug-unjoined-clones-wait.md)
+- [A flood of large Redis gets had other clients' small commands refused](bug-unread-gets-take-the-redis-credit.md)
 - [`drover verify` or the scrub restarts two damaged nodes together, and sound ranges go down](bug-verify-restarts-nodes-together.md)
 - [`verify` never ends if a node restarts while ranges keep splitting](bug-verify-waits-for-splits.md)
 - [A voter took the term from the candidate that it had just voted for](bug-voter-takes-the-term.md)

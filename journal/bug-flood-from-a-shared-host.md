@@ -11,4 +11,4 @@ unfinished Redis handshakes, idle native and Redis connections, half-sent Redis 
 
 **What was tried.** [Hurrying the flood's guests](bug-silent-flood.md) lets other hosts in. Hurrying them enough to keep the queue from filling failed valid clients on the same host, at 512 MiB too.
 
-**Test.** `TestAFloodOfHandshakesFailsNoClientOfItsHost`, which is expected to fail.
+**Test.** `TestAFloodOfHandshakesFailsNoClientOfItsHost`, which is expected to fail, and `TestUnreadRedisGetsFailNoSmallCommand`, which does now and then.

@@ -1,12 +1,14 @@
-# A flood of large Redis gets has other clients' small commands refused
+# A flood of large Redis gets had other clients' small commands refused
 
-**Open.** No fix has been tried.
+**How it showed.** The long form of `TestNoClientExhaustsANode` found it. 1,000 read-only Redis connections asked for values of 1 MiB, and never read. Another client's small commands at that node took 1 to 4 s, and some got `TRYAGAIN`.
 
-**How it shows.** 1,000 read-only Redis connections ask for values of 1 MiB, and never read. Another client's small commands at that node take 1 to 4 s, and some get `TRYAGAIN`.
-That was seen with `--memory` of 128 and 512 MiB, on a busy machine. At 512 MiB, the code from before this release's fixes took under a second in two runs; which change slowed it was not found. Native clients are served, and memory stays within its limit.
+**Cause.** All Redis clients of a node share its router's credit with the leader, and had one queue for it. A small `GET` in a range of large values is expected to be large too, so it waited behind the whole flood.
 
-**Cause.** The refusals are for lack of credit, or of time. All Redis clients of a node share its router's credit with the leader, and one queue for it, which is not fair among credentials.
+**Fix.** Each call names its party, which is its credential, or its host if there is none. While most of a long queue is one party's, the others' calls pass it in a queue of their own, which gets up to half of the credit (`admission/parties.go`).
+In five seconds of that flood, on three cores, a kept connection got through 0 to 3 rounds of six commands before, in three runs. Now it gets through 16 to 30, in ten runs, and no command was refused.
 
-**What would fix it.** To serve that queue by credential in turn, or to let cheap calls pass costly ones.
+**Cost.** In an overload, a party with most of the waiting calls may be left with half of the credit. Nothing changes for the Go client.
+The slowest round still takes up to 2.7 s. Clients that share the flood's credential, and floods that are spread over several, [are not kept apart](bug-clients-are-not-kept-apart.md).
 
-**Test.** `TestUnreadRedisGetsFailNoSmallCommand`, which is expected to fail.
+**Test.** `TestAPartyThatFillsTheQueueGetsHalfOfTheCredit` and `TestCommandsNameTheirParty`. `TestUnreadRedisGetsFailNoSmallCommand` passed in nine of those ten runs. In the other the node closed a new connection,
+as it does in [other floods from the valid clients' host](bug-flood-from-a-shared-host.md), so the test is now marked with that bug.

@@ -906,3 +906,9 @@ An independent check, by reading, of the other changes to existing tests since 3
 | `TestCopies` required no answer of any range while faults were in force. It now requires one within 5 s as `TestSeeds` does, unless the range has no majority without its replicas in doubt, and also a voter that is unsound or cut off, or a rotten entry that no one else has | Stricter |
 | Its operator vouched for every copy once any node was destroyed, or any entry had been lost for a minute. It now does so only for a node with a replica in doubt whose own range has a destroyed voter, or has for a minute had such an entry | Stricter |
 | The operator also vouches for a copy of a range's only voter | That is new, and [the price of a fix](bug-copy-of-a-lone-node-serves.md). Such a range must then answer in time |
+
+## Parties in the queue for credit
+| Change | Why it is as strict |
+|---|---|
+| `TestUnreadRedisGetsFailNoSmallCommand` is marked with `flood-from-a-shared-host` | Its own bug is fixed, but the node still closed a new connection in one run of ten. It excuses the same symptoms as before |
+| `TestEachCallLeavesTheGateOnce` gives its calls parties | It has the same steps and checks, which now cover both queues |

@@ -161,7 +161,7 @@ func TestEachCallLeavesTheGateOnce(t *testing.T) {
 	}
 	for step := range 20_000 {
 		switch roll := rng.IntN(100); {
-		case roll < 50 && g.Wait(step, WriteCost, now):
+		case roll < 50 && g.WaitFor(Party(min(step%8, 2)), step, WriteCost, now):
 			mayExpire[step] = true
 		case roll < 55:
 			g.WaitFirst(step, WriteCost)
@@ -199,5 +199,30 @@ func TestEachCallLeavesTheGateOnce(t *testing.T) {
 	}
 	if len(mayExpire) > 0 || expired == 0 {
 		t.Errorf("%d calls never left, and %d expired", len(mayExpire), expired)
+	}
+}
+
+// The flood never lets up, and the other party always has a call to make.
+func TestAPartyThatFillsTheQueueGetsHalfOfTheCredit(t *testing.T) {
+	const flood, other, cost = 1, 2, 64 * WriteCost
+	g, ticket := shutGate(true)
+	for range 100 {
+		g.WaitFor(flood, "flood", cost, at(0))
+	}
+	g.WaitFor(other, "other", cost/2, at(0))
+	served := map[string]int{}
+	for range 90 {
+		g.Answered(ticket, false)
+		call := g.Release()[0]
+		served[call]++
+		ticket = g.Sent(cost)
+		if call == "flood" {
+			g.WaitFor(flood, call, cost, at(0))
+		} else {
+			g.WaitFor(other, call, cost/2, at(0))
+		}
+	}
+	if served["other"] < 55 || served["flood"] < 25 {
+		t.Errorf("the calls served are %v", served)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 // A creditWait is a call's state in admission control. The call's lock guards it.
 type creditWait struct {
+	party    admission.Party // For which the call is made.
 	since    clock.Time      // When the call joined a connection's queue.
 	admitted *transport.Conn // The connection that has just given the call credit.
 	probing  bool            // The range's backoff has just let the call go.
@@ -73,7 +74,7 @@ func (c *call) awaitCredit(t target, now clock.Time) {
 		}
 		return
 	}
-	queued, err := t.conn.AwaitCredit(c, c.cost(), now)
+	queued, err := t.conn.AwaitCredit(c.credit.party, c, c.cost(), now)
 	if err != nil {
 		c.lastErr = errNoCredit
 		c.fail(ErrOverloaded)

@@ -35,7 +35,7 @@ func TestACommandWaitsForANodeThatIsAboutToServe(t *testing.T) {
 	d := &redisFrontend{ready: func() error { return nil }, unfit: func() error { return nil }}
 	answer := make(chan wire.Code, 1)
 	// The router answers an oversized key by itself, which shows that it got there.
-	d.Start(wire.Request{Op: wire.Get, Key: make([]byte, wire.MaxKeyBytes+1)}, time.Minute, func(r wire.Response, _ error) { answer <- r.Code })
+	d.StartFor(0, wire.Request{Op: wire.Get, Key: make([]byte, wire.MaxKeyBytes+1)}, time.Minute, func(r wire.Response, _ error) { answer <- r.Code })
 	r := router.New(router.Config{Seeds: []string{"127.0.0.1:1"}})
 	defer r.Close()
 	d.route(r)

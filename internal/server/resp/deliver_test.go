@@ -12,6 +12,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/net/transport"
 	"github.com/drover-kv/drover/internal/routing/router"
 	"github.com/drover-kv/drover/internal/routing/router/routertest"
@@ -24,12 +25,12 @@ type bracketed struct {
 	work chan func()
 }
 
-func (b bracketed) Start(req wire.Request, _ time.Duration, done func(wire.Response, error)) {
+func (b bracketed) StartFor(_ admission.Party, req wire.Request, _ time.Duration, done func(wire.Response, error)) {
 	b.work <- func() { done(b.apply(req), nil) }
 }
 
 func (b bracketed) Push(cmd *router.Command, _ clock.Time) <-chan struct{} {
-	b.Start(wire.Request{Op: cmd.Op, Key: cmd.Key}, cmd.Timeout, cmd.To.Receive)
+	b.StartFor(0, wire.Request{Op: cmd.Op, Key: cmd.Key}, cmd.Timeout, cmd.To.Receive)
 	return nil
 }
 

@@ -66,7 +66,7 @@ func (p *pipeline) startScan(c *command) {
 // startPage asks for the next page of a RANGE.
 func (p *pipeline) startPage(c *command, from []byte) {
 	s := c.scan
-	p.server.Backend.Start(s.pageFrom(from), c.timeLeft(), func(r wire.Response, err error) {
+	p.server.Backend.StartFor(p.party(), s.pageFrom(from), c.timeLeft(), func(r wire.Response, err error) {
 		// Until the scan finishes, only its one outstanding request touches these.
 		page := encodePage(r.Pairs)
 		s.pages, s.read, s.items = append(s.pages, page), s.read+len(r.Pairs), s.items+2*len(r.Pairs)

@@ -22,6 +22,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/admission"
 	"github.com/drover-kv/drover/internal/net/quota"
 	"github.com/drover-kv/drover/internal/net/rawio"
 	"github.com/drover-kv/drover/internal/routing/router"
@@ -29,7 +30,7 @@ import (
 
 // A Backend carries out requests. *router.Router is one.
 type Backend interface {
-	Start(req wire.Request, timeout time.Duration, done func(wire.Response, error))
+	StartFor(party admission.Party, req wire.Request, timeout time.Duration, done func(wire.Response, error))
 	Push(cmd *router.Command, now clock.Time) (waiting <-chan struct{})
 }
 

@@ -67,7 +67,7 @@ func TestAFloodOfHandshakesFailsNoClientOfItsHost(t *testing.T) {
 // This is the long form for another abuse.
 func TestUnreadRedisGetsFailNoSmallCommand(t *testing.T) {
 	heavy(t)
-	if knownbug.Expect(t, "unread-gets-take-the-redis-credit", "were not all served|were locked out") {
+	if knownbug.Expect(t, "flood-from-a-shared-host", "were not all served|were locked out") {
 		return
 	}
 	*abuseFor = 5 * time.Second // It has this process to itself.
