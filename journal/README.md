@@ -29,7 +29,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 
 ### Open
 - [A small node that is short of CPU can pass its limit on memory](bug-starved-small-node-passes-its-memory.md)
-- [A bad sector among the records of the Raft log costs the store at a start](bug-bad-log-record-costs-the-store.md)
 - [A certificate cannot be revoked](bug-certificates-cannot-be-revoked.md)
 - [A hostile client can close the connections of one with its credential, and slow all others](bug-clients-are-not-kept-apart.md)
 - [A copied directory waits for the operator if another voter's last entry has rotted](bug-copy-waits-for-a-rotten-entry.md)
@@ -75,6 +74,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A client that used each session once could take a node past its memory](bug-abandoned-sessions-exhaust-memory.md)
 - [A backup does not give up on storage that hangs](bug-backup-waits-for-hung-storage.md)
 - [One bad block of records costs every replica that has records in it](bug-bad-block-of-records.md)
+- [A bad sector among the records of the Raft log costs the store at a start](bug-bad-log-record-costs-the-store.md)
 - [Bad sectors in the Raft log keep a node restarting for ever](bug-bad-log-sector-restarts-for-ever.md)
 - [One bad sector in a small file makes a node exit at every start](bug-bad-sector-in-a-small-file.md)
 - [A node whose port was blocked passed `/readyz`](bug-blocked-port-is-ready.md)

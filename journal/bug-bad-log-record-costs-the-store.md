@@ -1,13 +1,21 @@
 # A bad sector among the records of the Raft log costs the store at a start
 
-This bug is open.
+**How it showed.** A sector of a stopped node's log became unreadable, or more than one bit of its records or any of `MARK` changed. The next start retired the store. A cluster of one node needed
+`drover recover`, and lost writes if the sector held entries that a crash had left unflushed. It was found as what [the mending of one bit](bug-one-bit-of-the-log-costs-the-store.md) had left.
 
-**How it showed.** A sector of a stopped node's log becomes unreadable, or more than one bit of its records or any of `MARK` changes. The next start retires the store. A larger cluster heals. One of a single node needs
-`drover recover`. If the lost bytes held entries that a crash left unflushed, their ranges lack those and the later ones.
+**Cause.** The log had one copy of each record. Nothing says which ranges had records in the lost bytes, so any of them may have lost a vote or an acknowledged entry.
 
-**Cause.** The log has one copy of each record. Nothing says which ranges had records in the lost bytes, so any of them may have lost a vote or an acknowledged entry.
+**Fix.** After the mark, `MARK` holds the exclusive or of all the log's pages of 4 KiB, and a second mark (`raftlog/parity.go`). They go out in the write that the mark needed anyway, so they cover every frame that
+was acknowledged. If replay stops at damage, `Open` rebuilds the page from all the others, and starts over. The frames' own checksums must then hold. The page is written again, and its segment is dropped like any damaged one.
 
-**What was tried.** [One flipped bit is mended](bug-one-bit-of-the-log-costs-the-store.md), the [scrub](bug-log-scrub-reads-memory.md) finds the rest while the node runs, and a node heals its log before it stops. `recover`
-[uses all the rest of such a log](bug-recover-drops-a-damaged-log.md), so it loses only what is no longer on the disk, and what depends on that. Keeping the store needs a second copy of the records, or parity, which is a new format and was not tried.
+Version 0.1.0 reads and writes only the first mark. The second says which frames the parity is of, so it needs no gate.
 
-**Test.** `TestABadSectorInAStoppedLogDoesNotCostTheStore`, which is expected to fail.
+**Cost.** Each sync writes two pages of `MARK` in place of one, and passes over its frame once more. There is no further sync. COST
+
+These still retire the store: damage in two pages; a bad page beside a parity that a power cut has torn, or that 0.1.0 has left behind; an unreadable page at the log's end that holds nothing acknowledged; and a sector that cannot be written again.
+A bad payload alone still costs its entry, since replay does not stop there.
+
+One case has become worse. Version 0.1.0 rarely syncs the mark. If a node goes back to it, loses power before it has filled a page or its mark has reached the disk, and that very page is then unreadable to this version,
+its frames are taken for never written. Only a peer that has seen them then retires the store.
+
+**Test.** `TestABadSectorInAStoppedLogDoesNotCostTheStore`, the tests in `raftlog/parity_test.go`, and `TestABadSectorOfTheLogCostsALoneNodeNothing`. The tests of what damage costs without a parity [now drop it first](test-changes.md).

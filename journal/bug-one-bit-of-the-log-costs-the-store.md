@@ -8,6 +8,6 @@ even if the scrub had found the bit, when the node was stopped before the log ha
 **Fix.** If the mark says that a bad frame was synced, `Open` looks for one flipped bit outside the payloads. It accepts the one with which the frame and all its entries pass their checksums, writes
 that byte back, and has the segment dropped as after any finding. It does so for one frame at each start. A node that is told to stop first waits, for up to 10 s, until its log has healed.
 
-**Cost.** [A second checksum](bug-three-bits-pass-for-one.md) keeps more bits from passing for one. [Wider damage](bug-bad-log-record-costs-the-store.md) still costs the store.
+**Cost.** [A second checksum](bug-three-bits-pass-for-one.md) keeps more bits from passing for one. Wider damage is for [the parity](bug-bad-log-record-costs-the-store.md).
 
 **Test.** `TestNoSingleBitOfASegmentCostsTheLog`, `TestTwoBitsOfARecordAreNeverMendedWrongly`, `TestALogOpensOnceNoDamageIsOnDisk`. No test stops a real node while its log heals.

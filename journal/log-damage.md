@@ -128,5 +128,5 @@ The log heals by deleting the damaged segment, and the node counted that only in
 The node now asks the log once a second, and as it stops, and saves the count and the time in `store/log.findings` before it reports them (`TestAFindingInTheLogOutlastsRestarts`, which failed before).
 The data's own list of findings was not used, since salvages number their kept directories and pace their restarts by it. Version 0.1.0 ignores the new file.
 
-A kill within a second of a finding can still lose it. Damage that a restart meets again, before it has healed, counts twice. And a bad record can still [cost the store](bug-bad-log-record-costs-the-store.md) if the node crashes between the finding and the healing,
+A kill within a second of a finding can still lose it. Damage that a restart meets again, before it has healed, counts twice. And bad records [in more than one page](bug-bad-log-record-costs-the-store.md) can still cost the store if the node crashes between the finding and the healing,
 which takes at most a flush and the relocation of what the segment holds.

@@ -912,3 +912,12 @@ An independent check, by reading, of the other changes to existing tests since 3
 |---|---|
 | `TestUnreadRedisGetsFailNoSmallCommand` is marked with `flood-from-a-shared-host` | Its own bug is fixed, but the node still closed a new connection in one run of ten. It excuses the same symptoms as before |
 | `TestEachCallLeavesTheGateOnce` gives its calls parties | It has the same steps and checks, which now cover both queues |
+
+| The kept bug `expiry-never-ticks` is caught by `expiry_outlasts_lost_lulls`, in place of `expiry_outlasts_restarts` | Nodes now save their ranges' lulls, so the old script, which stays, passes without the ten-minute entry. The new one is the same, but loses that file at each crash |
+| `Witnesses.Hear` takes the time, and its test passes `clock.Now()` | The simulator calls it too. It used to read that clock itself |
+
+## The parity of the log
+| Change | Why |
+|---|---|
+| These cut `MARK` to its first 32 bytes before their damage, and are otherwise as they were: `TestAnUnreadableRecordIsDamage`, `TestEachByteRotsInTurn`, `TestDamageIsNeverTakenForATornTail`, the tests of mended bits and of a log's remains, `TestRecoverReplaysWhatIsLeftOfADamagedLog` and `scrub_heals_a_record` | [The log's parity](bug-bad-log-record-costs-the-store.md) now repairs that damage. Some required that it cost the log, and the others would have passed without what they test. `raftlog/parity_test.go` has the like with a parity |
+| `memfs` keeps no history for a sector that a write leaves as it was | A crash has the same outcomes. The larger `MARK` had slowed the simulator by a sixth |

@@ -136,7 +136,7 @@ func TestAPassingReadErrorIsNotDamage(t *testing.T) {
 func TestAnUnreadableRecordIsDamage(t *testing.T) {
 	fs, _ := threeEntries(t, 100)
 	for _, name := range []string{segmentsOf(t, fs)[0], "MARK"} {
-		spoiled := fs.Clone()
+		spoiled := dropParity(fs.Clone())
 		spoiled.Spoil(name, 0)
 		if _, err := raftlog.Open(spoiled, small); !errors.Is(err, raftlog.ErrDamaged) {
 			t.Errorf("%s: got %v", name, err)

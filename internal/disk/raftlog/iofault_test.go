@@ -196,6 +196,7 @@ func failOperation(m *model, fs *faultyFS) bool {
 func TestEachByteRotsInTurn(t *testing.T) {
 	m := sweptModel(t, 2)
 	must(t, m.live(m.fs, 8))
+	dropParity(m.fs)
 	lostIn := func(l *raftlog.Log) (lost int) {
 		for id := range modelGroups {
 			n, _ := m.compare(l, id)

@@ -21,7 +21,8 @@
 //   - Open finds a prefix of the records that were appended, which reaches at
 //     least to Synced, and makes that prefix durable before it returns.
 //   - A bad payload costs one entry, which keeps its index and term. See Group.Lost.
-//     Open mends one flipped bit elsewhere in a segment, and reports any other damage to synced records as ErrDamaged.
+//     Open mends any other damage within one page of a segment or of the mark, and reports
+//     wider damage to synced records as ErrDamaged.
 //   - Neither is mistaken for a torn write, since a Batch syncs the mark after its frame.
 //   - Damage that is found while the Log is open, by a read or a Scrub, is healed:
 //     Reclaim drops the segment once it has relocated what is still needed of it.
@@ -98,10 +99,12 @@ type Log struct {
 
 	segments   []*segment // Oldest first; the last one takes new records.
 	freshBytes int64      // The sum of the segments' freshBytes.
+	parity     parity     // The sum of the segments' parity.
 	synced     Position
 	pending    frame  // Not yet sealed.
 	writing    *Batch // Sealed, not yet finished.
 	idle       frame  // Holds only the buffers that the next pending frame will reuse.
+	buffers    batchBuffers
 
 	relocation *Group // Indexes the entries copied so far by the relocation that is under way, if any.
 	damage     damage
@@ -133,6 +136,7 @@ type segment struct {
 	start    Position
 	prepared bool // Its blocks were written before, so syncs change no metadata.
 	damaged  bool
+	parity   parity // Of its synced frames.
 
 	// The groups that wrote in this segment and may still need it, as indexes into Log.groups.
 	writers []uint32

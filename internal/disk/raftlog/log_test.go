@@ -403,7 +403,7 @@ func TestDamageIsNeverTakenForATornTail(t *testing.T) {
 			"zeroed":       func(fs *memfs.FS) { fs.Corrupt(name, func(b []byte) []byte { clear(b); return b }) },
 			"missing":      func(fs *memfs.FS) { must(t, fs.Remove(name)) },
 		} {
-			damaged := fs.Clone()
+			damaged := dropParity(fs.Clone())
 			damage(damaged)
 			expect(damaged.Clone(), name+" "+what)
 			// After a power loss the mark is old, and later frames must tell.

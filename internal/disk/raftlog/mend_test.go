@@ -10,7 +10,6 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/disk/raftlog/memfs"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 func flipBits(fs *memfs.FS, name string, offset int, bits byte) {
@@ -20,6 +19,7 @@ func flipBits(fs *memfs.FS, name string, offset int, bits byte) {
 func TestNoSingleBitOfASegmentCostsTheLog(t *testing.T) {
 	m := sweptModel(t, 2)
 	must(t, m.live(m.fs, 8))
+	dropParity(m.fs)
 	for _, name := range segmentsOf(t, m.fs) {
 		for offset := range m.fs.Content(name) {
 			fs := m.fs.Clone()
@@ -45,7 +45,7 @@ func TestTwoBitsOfARecordAreNeverMendedWrongly(t *testing.T) {
 	name, payload := middleOf(l, 2, 0)
 	for offset := payload - 40; offset < payload; offset++ {
 		for _, bits := range []byte{0x03, 0x81, 0x18} {
-			fs := sound.Clone()
+			fs := dropParity(sound.Clone())
 			flipBits(fs, name, offset, bits)
 			if _, err := raftlog.Open(fs, small); !errors.Is(err, raftlog.ErrDamaged) {
 				t.Fatalf("bits %x of byte %d: %v", bits, offset, err)
@@ -55,9 +55,6 @@ func TestTwoBitsOfARecordAreNeverMendedWrongly(t *testing.T) {
 }
 
 func TestABadSectorInAStoppedLogDoesNotCostTheStore(t *testing.T) {
-	if knownbug.Expect(t, "bad-log-record-costs-the-store", "raft log is damaged") {
-		return
-	}
 	fs, _ := threeEntries(t, 100)
 	fs.Spoil(segmentsOf(t, fs)[0], 0)
 	_, err := raftlog.Open(fs, small)
@@ -87,7 +84,7 @@ func votes(t *testing.T, groups int) (fs *memfs.FS, name string, offsets []int) 
 		l.Group(ranges.RangeID(id+1)).Append(raftlog.State{Replica: 1, Term: 2, Vote: 3}, nil)
 	}
 	flush(t, l)
-	name = segmentsOf(t, fs)[0]
+	name = segmentsOf(t, dropParity(fs))[0]
 	for content, end := fs.Content(name), 32; len(offsets) < groups; {
 		end += int(content[end])
 		offsets = append(offsets, end-5)
@@ -151,7 +148,7 @@ func TestOneBitIsMendedAnywhereInALargeFrame(t *testing.T) {
 func TestAMendedEntryReadsFromALogThatIsNotWritten(t *testing.T) {
 	fs, l := threeEntries(t, 100)
 	name, payload := middleOf(l, 2, 0)
-	flipBits(fs, name, payload-5, 1)
+	flipBits(dropParity(fs), name, payload-5, 1)
 	_, err := open(t, raftlog.ReadOnly(fs), small).Group(2).Entries(1, 4, math.MaxUint64)
 	must(t, err)
 }
@@ -164,7 +161,7 @@ func TestEachBitOfAFrameIsMended(t *testing.T) {
 		l.Group(id+1).Append(raftlog.State{Replica: 1, Term: 200, Vote: 3}, nil)
 	}
 	flush(t, l)
-	name := segmentsOf(t, sound)[0]
+	name := segmentsOf(t, dropParity(sound))[0]
 	for bit := range 8 * int(l.Synced()) {
 		fs := sound.Clone()
 		flipBits(fs, name, bit/8, 1<<(bit%8))

@@ -182,6 +182,7 @@ func (l *Log) releaseOldest() {
 	oldest := l.segments[0]
 	oldest.discard = oldest.damaged
 	l.released = append(l.released, oldest.file)
+	l.parity.add(oldest.parity[:], 0)
 	l.freshBytes -= oldest.freshBytes
 	l.segments = slices.Delete(l.segments, 0, 1)
 	l.pending.open()

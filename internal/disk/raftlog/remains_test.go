@@ -33,6 +33,7 @@ func TestTheRemainsOfALogHoldOnlyWhatWasWritten(t *testing.T) {
 	for seed := range uint64(6) {
 		m := sweptModel(t, seed)
 		must(t, m.live(m.fs, 40)) // Files have been recycled by then.
+		dropParity(m.fs)
 		for _, name := range append(segmentsOf(t, m.fs), raftlog.MarkName) {
 			for offset := 0; offset < len(m.fs.Content(name)); offset += 512 {
 				for _, harm := range []func(*memfs.FS){
@@ -69,6 +70,7 @@ func TestTheRemainsOfALogLackOnlyTheFramesThatAreDamaged(t *testing.T) {
 		add(l.Group(2), 300)
 		flush(t, l)
 	}
+	dropParity(sound)
 	lacking := func(fs *memfs.FS) (lacks []ranges.Index) {
 		remains, err := raftlog.OpenRemains(fs, opts)
 		must(t, err)

@@ -2,9 +2,12 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
 // The crash leaves a write only in the log, of which another part is then lost. That retires the store.
@@ -19,6 +22,7 @@ func TestRecoverReplaysWhatIsLeftOfADamagedLog(t *testing.T) {
 			check(t, db.Put(ctx, []byte("r07/late"), []byte("unflushed")))
 			n.Kill()
 
+			check(t, os.Truncate(filepath.Join(n.Dir, "store/log/MARK"), 32)) // With the parity the store would be kept.
 			paths, _ := filepath.Glob(filepath.Join(n.Dir, "store/log", pattern))
 			for _, path := range paths {
 				content, err := os.ReadFile(path)
@@ -59,4 +63,30 @@ func TestRecoverEndsTheWaitOfALoneReplicaThatHasLostAnEntry(t *testing.T) {
 		t.Log("the engine flushed before the crash, so nothing was lost")
 	}
 	s.reads()
+}
+
+func TestABadSectorOfTheLogCostsALoneNodeNothing(t *testing.T) {
+	long(t)
+	c := start(t, localcluster.Options{Nodes: 1})
+	n := c.Node(0)
+	id := n.ID()
+	for _, inMark := range []bool{false, true} {
+		value := fmt.Sprint("only in the log ", inMark)
+		c.run("put", "k", value)
+		n.Kill()
+		path, offset := findInLog(t, n, value)
+		if inMark {
+			path, offset = filepath.Join(n.Dir, "store/log/MARK"), 0
+		}
+		content, err := os.ReadFile(path)
+		check(t, err)
+		// The whole page, so that the entry's header or the next frame's goes too.
+		clear(content[offset&^4095:][:4096])
+		check(t, os.WriteFile(path, content, 0o600))
+		c.startNodes(n)
+		c.prints(value, "get", "k")
+		if n.ID() != id {
+			t.Fatalf("%v is now %v", id, n.ID())
+		}
+	}
 }

@@ -13,10 +13,11 @@ import (
 
 // A rottenEntry is one whose payload has a bad byte on a node's disk, or is about to.
 type rottenEntry struct {
-	of      ranges.RangeID
-	entry   *raftpb.Entry // As it was written.
-	flipped bool
-	ended   bool // The fault ended while the node was down. Its next start finds the damage.
+	of       ranges.RangeID
+	entry    *raftpb.Entry // As it was written.
+	inHeader bool          // The byte is in its header instead, and only a scrub is to save the log.
+	flipped  bool
+	ended    bool // The fault ended while the node was down. Its next start finds the damage.
 }
 
 func (e *rottenEntry) index() ranges.Index { return ranges.Index(e.entry.GetIndex()) }
@@ -51,7 +52,7 @@ func (n *node) rotEntry(g *raftlog.Group, i ranges.Index, inHeader bool) (heal f
 	if !synced || g.BytesAfter(i-1) == g.BytesAfter(i) || g.Lost() != 0 {
 		return func() {}
 	}
-	rot := &rottenEntry{of: g.ID(), entry: p.entries(g, i, i+1)[0]}
+	rot := &rottenEntry{of: g.ID(), entry: p.entries(g, i, i+1)[0], inHeader: inHeader}
 	n.rottenEntry = rot
 	flip := func() {
 		if nameNow, offsetNow, _ := g.Locate(i); n.rottenEntry == rot && nameNow == name && offsetNow == offset {

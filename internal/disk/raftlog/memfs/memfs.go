@@ -3,6 +3,7 @@
 package memfs
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"io/fs"
@@ -43,7 +44,7 @@ type FS struct {
 type inode struct {
 	data        []byte
 	durableSize int
-	// For each sector written since the last sync, all that it has held, from the
+	// For each sector changed since the last sync, all that it has held, from the
 	// durable content on and except for the present one.
 	history map[int][][]byte
 	// The sectors that cannot be read until all of each is written again.
@@ -283,7 +284,11 @@ func (h *handle) WriteAt(b []byte, offset int64) (written int, err error) {
 		n, end := h.inode, int(offset)+len(b)
 		n.data = append(n.data, make([]byte, max(0, end-len(n.data)))...)
 		for sector := int(offset) / sectorBytes; sector*sectorBytes < end; sector++ {
-			n.history[sector] = append(n.history[sector], slices.Clone(n.sector(sector)))
+			// A crash cannot tell whether a sector that keeps its content was written.
+			from, to := max(int(offset), sector*sectorBytes), min(end, (sector+1)*sectorBytes)
+			if !bytes.Equal(n.data[from:to], b[from-int(offset):to-int(offset)]) {
+				n.history[sector] = append(n.history[sector], slices.Clone(n.sector(sector)))
+			}
 		}
 		written = copy(n.data[offset:], b)
 		n.unreadable = slices.DeleteFunc(n.unreadable, func(sector int) bool {
