@@ -47,7 +47,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A key does not age while its range's nodes are down](bug-keys-do-not-age-while-down.md)
 - [A Redis command that is long on its way passes a failed write of its key (open)](bug-late-command-passes-a-refusal.md)
 - [An election that needs a very late voter takes over 5 s](bug-late-voter-needs-over-five-seconds.md)
-- [A range with one replica waits for the operator if it loses an unflushed entry](bug-lone-replica-loses-an-entry.md)
 - [Two stores that were named as lost go on serving](bug-lost-stores-go-on-serving.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bug-majority-waits-for-a-snapshot.md)
 - [A move never ends if its target is slower than the range's writes](bug-move-never-catches-up.md)
@@ -149,6 +148,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A leader that could reach no spare node tried the same repair for ever](bug-leader-reaches-no-target.md)
 - [In an overload, one answer that was less late than the others deposed leaders](bug-less-late-answer-deposes-leaders.md)
 - [The scrub of the Raft log checks memory, and not the disk](bug-log-scrub-reads-memory.md)
+- [A range with one replica waits for the operator if it loses an unflushed entry](bug-lone-replica-loses-an-entry.md)
 - [A power cut just after a missed split lost what the leftover had not flushed](bug-long-log-goes-before-its-flush.md)
 - [A member list of over 1 MiB pins the system range](bug-long-member-list.md)
 - [Routes with long keys take a node past its memory](bug-long-routes-exhaust-memory.md)

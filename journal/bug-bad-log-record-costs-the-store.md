@@ -13,7 +13,6 @@ Version 0.1.0 reads and writes only the first mark. The second says which frames
 **Cost.** Each sync writes two pages of `MARK` in place of one, and passes over its frame once more. There is no further sync. COST
 
 These still retire the store: damage in two pages; a bad page beside a parity that a power cut has torn, or that 0.1.0 has left behind; an unreadable page at the log's end that holds nothing acknowledged; and a sector that cannot be written again.
-A bad payload alone still costs its entry, since replay does not stop there.
 
 One case has become worse. Version 0.1.0 rarely syncs the mark. If a node goes back to it, loses power before it has filled a page or its mark has reached the disk, and that very page is then unreadable to this version,
 its frames are taken for never written. Only a peer that has seen them then retires the store.

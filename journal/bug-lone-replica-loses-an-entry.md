@@ -1,12 +1,12 @@
 # A range with one replica waits for the operator if it loses an unflushed entry
 
-This bug is open.
-
-**How it showed.** A cluster of one node crashes, and the payload of an entry that it had not flushed rots. That range then refuses every call. The others go on.
+**How it showed.** In a script of the simulator, a cluster of one node crashes, and the payload of an entry that it had not flushed rots. That range then refused every call, and `drover recover` brought it back without that write.
 
 **Cause.** The replica waits for a snapshot, and nobody has one. The entry may be a confirmed write, and later ones may depend on it.
 
-**What was tried.** No fix is possible without a second copy of each payload: to go on unaided would lose a confirmed write in silence. `drover recover` ends the wait, and lists the span
-(`TestRecoverEndsTheWaitOfALoneReplicaThatHasLostAnEntry`). The range then lacks that entry, and the later ones.
+**Fix.** A start rebuilds the payload from [the log's parity](bug-bad-log-record-costs-the-store.md), and the entry's checksum vouches for it.
 
-**Test.** The script `lone_replica_loses_an_entry`, which is expected to fail.
+**Cost.** A start that meets a bad payload reads the log three more times. The parity mends one page. If more is damaged, the range waits as before, and `drover recover` ends the wait and lists the span
+(`TestRecoverEndsTheWaitOfALoneReplicaThatHasLostAnEntry`).
+
+**Test.** The script `lone_replica_loses_an_entry`, `TestNoSingleSectorCostsTheLog` and `TestTwoBadPayloadsCostNoMoreThanTheirEntries`.

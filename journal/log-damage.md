@@ -110,7 +110,7 @@ that is open, and until there is one the segment grows.
 - Of 14 deliberate faults in the new code, three passed all its tests at first: pieces kept across an overwrite, a truncation undone by a move, and an unreadable tail taken for the end. Each has a test now.
 
 ## Limits
-- A range whose only replica loses an entry that it has not flushed [waits for `drover recover`](bug-lone-replica-loses-an-entry.md). The store's other ranges go on.
+- A range whose only replica loses an entry that it has not flushed, and that the parity cannot rebuild, [waits for `drover recover`](bug-lone-replica-loses-an-entry.md). The store's other ranges go on.
 - Retries during a move happen on the loop, and take about 150 ms for each unreadable entry.
 - The simulator lets only one log rot at a time, and no data meanwhile.
 

@@ -919,5 +919,5 @@ An independent check, by reading, of the other changes to existing tests since 3
 ## The parity of the log
 | Change | Why |
 |---|---|
-| These cut `MARK` to its first 32 bytes before their damage, and are otherwise as they were: `TestAnUnreadableRecordIsDamage`, `TestEachByteRotsInTurn`, `TestDamageIsNeverTakenForATornTail`, the tests of mended bits and of a log's remains, `TestRecoverReplaysWhatIsLeftOfADamagedLog` and `scrub_heals_a_record` | [The log's parity](bug-bad-log-record-costs-the-store.md) now repairs that damage. Some required that it cost the log, and the others would have passed without what they test. `raftlog/parity_test.go` has the like with a parity |
+| These cut `MARK` to its first 32 bytes before their damage, and are otherwise as they were: `TestAnUnreadableRecordIsDamage`, `TestEachByteRotsInTurn`, `TestDamageIsNeverTakenForATornTail`, the tests of mended bits and of a log's remains, the tests of lost entries in `raftlog/damage_test.go`, `TestRecoverReplaysWhatIsLeftOfADamagedLog`, `TestRecoverEndsTheWaitOfALoneReplicaThatHasLostAnEntry`, `TestARottenEntryCostsNoStore`, `TestTheScrubHealsALogBeforeTheNextStart`, `rotK` of the forgetful voters, and the simulator's rot of a log in any cluster of several nodes | [The log's parity](bug-bad-log-record-costs-the-store.md) now repairs that damage. Some required that it cost the log, and the others would have passed without what they test. `raftlog/parity_test.go` has the like with a parity |
 | `memfs` keeps no history for a sector that a write leaves as it was | A crash has the same outcomes. The larger `MARK` had slowed the simulator by a sixth |

@@ -77,7 +77,7 @@ func TestABadPayloadCostsOneEntry(t *testing.T) {
 			fs, l := threeEntries(t, size)
 			name, offset := middleOf(l, 2, size)
 			damage(fs, name, offset)
-			if reopened := open(t, fs.Clone(), small).Group(2); reopened.Lost() != 2 {
+			if reopened := open(t, dropParity(fs.Clone()), small).Group(2); reopened.Lost() != 2 {
 				t.Errorf("Open finds entry %d lost", reopened.Lost())
 			} else {
 				expectLost(t, reopened, size)
@@ -112,7 +112,7 @@ func TestALossEndsWithItsEntry(t *testing.T) {
 		fs, l := threeEntries(t, 100)
 		fs.Flip(middleOf(l, 1, 100))
 		fs.Flip(middleOf(l, 3, 100))
-		g := open(t, fs, small).Group(2)
+		g := open(t, dropParity(fs), small).Group(2)
 		c.change(g)
 		if g.Lost() != c.want {
 			t.Errorf("%s: lost %d, want %d", how, g.Lost(), c.want)
@@ -168,7 +168,7 @@ func TestARottenLastEntryIsKeptOnceAFrameFollowsIt(t *testing.T) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		for range 2 {
 			fs.Crash(rng)
-			if g := open(t, fs, small).Group(2); g.Last() != 3 || g.Lost() != 3 {
+			if g := open(t, dropParity(fs), small).Group(2); g.Last() != 3 || g.Lost() != 3 {
 				t.Fatalf("seed %d: lost %d of %d", seed, g.Lost(), g.Last())
 			}
 		}
@@ -181,7 +181,7 @@ func TestARottenLastEntryIsKeptThroughAPowerCut(t *testing.T) {
 		fs, l := threeEntries(t, 100)
 		fs.Flip(middleOf(l, 3, 100))
 		fs.Crash(rand.New(rand.NewPCG(seed, 0)))
-		if g := open(t, fs, small).Group(2); g.Last() != 3 || g.Lost() != 3 {
+		if g := open(t, dropParity(fs), small).Group(2); g.Last() != 3 || g.Lost() != 3 {
 			t.Fatalf("seed %d: lost %d of %d", seed, g.Lost(), g.Last())
 		}
 	}

@@ -20,9 +20,9 @@
 // It promises that:
 //   - Open finds a prefix of the records that were appended, which reaches at
 //     least to Synced, and makes that prefix durable before it returns.
-//   - A bad payload costs one entry, which keeps its index and term. See Group.Lost.
-//     Open mends any other damage within one page of a segment or of the mark, and reports
-//     wider damage to synced records as ErrDamaged.
+//   - Open mends damage within one page of a segment or of the mark. Otherwise a bad payload costs
+//     one entry, which keeps its index and term: see Group.Lost. Open reports any other damage
+//     to synced records as ErrDamaged.
 //   - Neither is mistaken for a torn write, since a Batch syncs the mark after its frame.
 //   - Damage that is found while the Log is open, by a read or a Scrub, is healed:
 //     Reclaim drops the segment once it has relocated what is still needed of it.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -54,7 +55,7 @@ func TestNoSingleSectorCostsTheLog(t *testing.T) {
 						l, err := raftlog.Open(fs, m.opts)
 						if err != nil {
 							t.Fatalf("seed %d, byte %d of %s %s: %v", seed, offset, name, how, err)
-						} else if lost := m.lostIn(l); lost > 1 {
+						} else if lost := m.lostIn(l); lost > 0 {
 							t.Fatalf("seed %d, byte %d of %s %s: %d entries are lost", seed, offset, name, how, lost)
 						}
 						fs.Crash(rand.New(rand.NewPCG(seed, 0)))
@@ -129,4 +130,20 @@ func TestARebuiltPageThatCannotBeWrittenIsDamage(t *testing.T) {
 	must(t, err)
 	_, err = remains.Parts[0].Group(2).Entries(1, 4, math.MaxUint64)
 	must(t, err)
+}
+
+// The second bad byte is in the parity's way wherever it lies in its page.
+func TestTwoBadPayloadsCostNoMoreThanTheirEntries(t *testing.T) {
+	const size = 5000
+	sound, l := threeEntries(t, size)
+	name, second, _ := l.Group(2).Locate(2)
+	_, third, _ := l.Group(2).Locate(3)
+	for offset := third; offset < third+size; offset += 7 {
+		fs := sound.Clone()
+		fs.Flip(name, second)
+		fs.Flip(name, offset)
+		if g := open(t, fs, small).Group(2); g.Last() != 3 || slices.Contains(g.AllLost(), 1) {
+			t.Fatalf("with byte %d, entries %v of %d are lost", offset, g.AllLost(), g.Last())
+		}
+	}
 }

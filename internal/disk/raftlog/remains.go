@@ -30,9 +30,7 @@ func OpenRemains(fs FS, opts Options) (*Remains, error) {
 	r := recovery{Log: newLog(fs, opts)}
 	parts, err := r.readParts()
 	if err != nil {
-		if r.markFile != nil {
-			_ = r.Close() // The first error is the one to report.
-		}
+		r.abandon()
 		return nil, err
 	}
 	return &Remains{Parts: parts, Damage: damage, files: r.Log}, nil

@@ -399,6 +399,7 @@ func (d loopDisk) remount(from string) {
 func (f forgetful) rotK() {
 	path, offset := findInLog(f.t, f.b, "k\x03new")
 	invertByte(f.t, path, offset+2)
+	dropParity(f.t, f.b)
 }
 
 // No copy is involved: B loses power just after its acknowledgement, and one byte of the entry goes bad.

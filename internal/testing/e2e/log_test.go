@@ -42,6 +42,12 @@ func invertByte(t *testing.T, path string, offset int) {
 	check(t, err)
 }
 
+// dropParity keeps the next start of a stopped node from mending its log.
+func dropParity(t *testing.T, n *localcluster.Node) {
+	t.Helper()
+	check(t, os.Truncate(n.Dir+"/store/log/MARK", 32))
+}
+
 // After a kill the replica cannot do without the entry, and must be copied afresh.
 func TestARottenEntryCostsNoStore(t *testing.T) {
 	for name, how := range map[string]func(*testing.T, *localcluster.Node){
@@ -57,6 +63,7 @@ func TestARottenEntryCostsNoStore(t *testing.T) {
 			how(t, n)
 			path, offset := findInLog(t, n, "a value that rots")
 			invertByte(t, path, offset)
+			dropParity(t, n)
 			c.startNodes(n)
 			c.sound()
 			c.others(n)[0].Kill()
@@ -106,7 +113,7 @@ func awaitDeletion(t *testing.T, segment string) {
 	})
 }
 
-// A start would retire the store for this byte.
+// Without the parity, a start would retire the store for this byte.
 func TestTheScrubHealsALogBeforeTheNextStart(t *testing.T) {
 	c := start(t, localcluster.Options{})
 	n := c.Node(0)
@@ -116,6 +123,7 @@ func TestTheScrubHealsALogBeforeTheNextStart(t *testing.T) {
 	invertByte(t, path, 8) // In the first frame's header.
 	awaitDeletion(t, path)
 	n.Kill()
+	dropParity(t, n)
 	c.startNodes(n)
 	c.prints("a value that stays", "get", "k")
 	if n.ID() != id {

@@ -22,7 +22,7 @@ func TestRecoverReplaysWhatIsLeftOfADamagedLog(t *testing.T) {
 			check(t, db.Put(ctx, []byte("r07/late"), []byte("unflushed")))
 			n.Kill()
 
-			check(t, os.Truncate(filepath.Join(n.Dir, "store/log/MARK"), 32)) // With the parity the store would be kept.
+			dropParity(t, n)
 			paths, _ := filepath.Glob(filepath.Join(n.Dir, "store/log", pattern))
 			for _, path := range paths {
 				content, err := os.ReadFile(path)
@@ -49,7 +49,7 @@ func TestRecoverReplaysWhatIsLeftOfADamagedLog(t *testing.T) {
 	}
 }
 
-// Nothing can bring that write back, so the range waits for the operator.
+// Without the parity nothing can bring that write back, so the range waits for the operator.
 func TestRecoverEndsTheWaitOfALoneReplicaThatHasLostAnEntry(t *testing.T) {
 	long(t)
 	s := stock(t, 1, smallValues)
@@ -58,6 +58,7 @@ func TestRecoverEndsTheWaitOfALoneReplicaThatHasLostAnEntry(t *testing.T) {
 	check(t, s.dial(n).Put(testContext(t), []byte("r07/late"), []byte("<unflushed>")))
 	n.Kill()
 	s.flip(n, "../log/*.seg", []byte("<unflushed>"))
+	dropParity(t, n)
 	s.startNodes(n)
 	if s.recovery("--yes").Rebuilt == 0 {
 		t.Log("the engine flushed before the crash, so nothing was lost")
@@ -80,7 +81,6 @@ func TestABadSectorOfTheLogCostsALoneNodeNothing(t *testing.T) {
 		}
 		content, err := os.ReadFile(path)
 		check(t, err)
-		// The whole page, so that the entry's header or the next frame's goes too.
 		clear(content[offset&^4095:][:4096])
 		check(t, os.WriteFile(path, content, 0o600))
 		c.startNodes(n)

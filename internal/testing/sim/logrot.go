@@ -52,7 +52,7 @@ func (n *node) rotEntry(g *raftlog.Group, i ranges.Index, inHeader bool) (heal f
 	if !synced || g.BytesAfter(i-1) == g.BytesAfter(i) || g.Lost() != 0 {
 		return func() {}
 	}
-	rot := &rottenEntry{of: g.ID(), entry: p.entries(g, i, i+1)[0], inHeader: inHeader}
+	rot := &rottenEntry{of: g.ID(), entry: p.entries(g, i, i+1)[0]}
 	n.rottenEntry = rot
 	flip := func() {
 		if nameNow, offsetNow, _ := g.Locate(i); n.rottenEntry == rot && nameNow == name && offsetNow == offset {
