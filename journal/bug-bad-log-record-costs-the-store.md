@@ -10,7 +10,8 @@ was acknowledged. If replay stops at damage, `Open` rebuilds the page from all t
 
 Version 0.1.0 reads and writes only the first mark. The second says which frames the parity is of, so it needs no gate.
 
-**Cost.** Each sync writes two pages of `MARK` in place of one, and passes over its frame once more. There is no further sync. COST
+**Cost.** Each sync writes two pages of `MARK` in place of one, and passes over its frame once more. There is no further sync. In three interleaved runs of `BenchmarkSteady` on a very busy VM,
+the median sync took 495 to 612 µs, against 477 to 503 before. A cluster's throughput was not measured.
 
 These still retire the store: damage in two pages; a bad page beside a parity that a power cut has torn, or that 0.1.0 has left behind; an unreadable page at the log's end that holds nothing acknowledged; and a sector that cannot be written again.
 

@@ -6,6 +6,7 @@
 
 **Cause.** Pebble reads on into the next block to find where a scan ends, and a replica that cannot be scanned counts as damaged.
 
-**What was tried.** Nothing yet.
+**What was tried.** No change yet. It would not be enough to stop the scan in time. A table's index has only some key between two blocks, and if that lies within the earlier range, nothing
+shows that the bad block held none of its keys. To keep the replica then could lose one in silence. Blocks would have to end where ranges do, or the index would have to name each block's first key.
 
 **Test.** `TestABadBlockSparesTheReplicaThatEndsBeforeIt`, which is expected to fail.
