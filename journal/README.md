@@ -170,6 +170,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [The planner stayed uneven for good when one range was unlike the rest](bug-planner-stays-uneven.md)
 - [`drover recover` cannot read a replica whose records are damaged](bug-records-without-a-copy.md)
 - [`drover recover` uses nothing of a log with one bad sector](bug-recover-drops-a-damaged-log.md)
+- [`recover` takes working ranges for dead if nodes join while it runs](bug-recover-empties-a-range-that-has-moved.md)
 - [`recover` through a node that has been away bars the live survivors, and brings back old data](bug-recover-on-a-partial-view.md)
 - [`recover` puts new ranges on a removed node](bug-recover-onto-a-removed-node.md)
 - [`recover` overlooks newer nodes that have retired their stores, and brings back old data](bug-recover-overlooks-retired-survivors.md)

@@ -78,3 +78,40 @@ func TestARetiredStoreThatHasNoListIsNotPassedOver(t *testing.T) {
 		t.Error("the census has left out a node whose kept files may be the only copy")
 	}
 }
+
+// A growingNode is a loneNode that hears of a new member once the probes have begun. None of its ranges commits one.
+type growingNode struct {
+	loneNode
+	grown *membership.List
+}
+
+func (n *growingNode) Call(ctx context.Context, addr string, req Request, timeout time.Duration) ([]byte, error) {
+	switch req.Method {
+	case methodBar.name:
+		return encode(n.info)
+	case methodProbe.name:
+		n.info.Members = n.grown
+		return encode(probeResult{Tried: 1})
+	case methodClose.name:
+		return encode(none(true))
+	}
+	return n.loneNode.Call(ctx, addr, req, timeout)
+}
+
+func (*growingNode) Sleep(context.Context, time.Duration) error { return nil }
+
+// The ranges may have moved to that node, which no probe reaches.
+func TestNothingIsTakenForDeadIfANodeHasJoinedSinceTheCensus(t *testing.T) {
+	self := membership.Member{ID: 1, Token: 1, Contact: membership.Contact{Addr: "a"}}
+	list := membership.Alone(7, self).Next()
+	list.Register(2, membership.Contact{Addr: "b"})
+	grown := list.Next()
+	grown.Register(3, membership.Contact{Addr: "c"})
+	for _, yes := range []bool{false, true} {
+		env := &growingNode{loneNode{t: t, info: nodeInfo{Self: self, Members: list}}, grown}
+		req := api.RecoverRequest{Lost: []api.NodeName{{ID: 2}}, Yes: yes, AllowEmpty: true}
+		if _, err := Run(t.Context(), env, "a", req, time.Time{}); api.CodeOf(err) != api.Unavailable {
+			t.Errorf("the recovery ended with %v, and should be run again", err)
+		}
+	}
+}
