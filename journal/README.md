@@ -64,7 +64,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A starved node refuses some of a bulk load (open)](bug-starved-node-refuses-a-bulk-load.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bug-starved-nodes-fail-requests.md)
 - [A leader whose clock stands still gives stale reads](bug-stopped-clock-breaks-a-lease.md)
-- [A leader whose appends only trickle through keeps its range](bug-trickling-leader-keeps-its-range.md)
 - [Two histories failed the check of linearizability, and were lost](bug-two-histories-were-not-cleared.md)
 - [Four stalls and refusals were seen, and never explained](bug-unexplained-stalls.md)
 - [A range refuses everything while a voter that it needs is a lease late](bug-voter-a-lease-late-is-taken-for-dead.md)
@@ -215,6 +214,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A replayed TLS handshake stops a cluster](bug-strangers-certificates.md)
 - [Three flipped bits of the Raft log pass for one, and are served](bug-three-bits-pass-for-one.md)
 - [Under TLS, a pipelined write passes one that got `TRYAGAIN`](bug-tls-backlog-passes-a-refusal.md)
+- [A leader whose appends only trickle through keeps its range](bug-trickling-leader-keeps-its-range.md)
 - [Two full disks kept a leader whose appends were lost](bug-two-full-disks-keep-a-mute-leader.md)
 - [Unfinished TLS messages take a node past its memory](bug-unfinished-tls-messages.md)
 - [Copies of a directory that never joined wait for ever](bug-unjoined-clones-wait.md)

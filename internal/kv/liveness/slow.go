@@ -2,6 +2,7 @@ package liveness
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/health"
@@ -42,7 +43,24 @@ func (t *Tracker) Probe(now clock.Time, logged uint64, send func(ranges.NodeID, 
 
 // Answered takes the answer to a probe.
 func (t *Tracker) Answered(from ranges.NodeID, answer *wire.Probe, now clock.Time) {
-	t.Peer(from).delays.Answered(now, answer.Sent, answer.Sync)
+	p := t.Peer(from)
+	p.delays.Answered(now, answer.Sent, answer.Sync)
+	if now.Sub(answer.Sent)+answer.Sync < promptWithin {
+		p.promptProbe = max(p.promptProbe, answer.Sent)
+	} else {
+		p.lateProbeAt = now
+	}
+}
+
+// promptWithin is how soon a probe is answered, with a sync, by a node that has no queue to speak of.
+const promptWithin = 200 * time.Millisecond
+
+// PromptFor returns for how long after since p is known to have had no queue, in the network or for its disk.
+func (p *Peer) PromptFor(since clock.Time) time.Duration {
+	if p.lateProbeAt >= since {
+		return 0
+	}
+	return max(p.promptProbe.Sub(since), 0)
 }
 
 func (p *Peer) heardLately(now clock.Time) bool {

@@ -73,6 +73,10 @@ func (r *Replica) worthSending(m *raftpb.Message) bool {
 	if r.spare(f) {
 		return false
 	}
+	if n := len(m.Entries); n > 0 {
+		f.health.sent = max(f.health.sent, ranges.Index(m.Entries[n-1].GetIndex()))
+		f.health.inFlight.Observe(r.env.Now(), uint64(f.match), uint64(f.health.sent), health.Limit)
+	}
 	probing := f.probing
 	f.probing = false
 	return len(m.Entries) > 0 || probing || (f.applied < l.urgent && l.urgent <= ranges.Index(m.GetCommit()))
