@@ -66,7 +66,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A leader whose clock stands still gives stale reads](bug-stopped-clock-breaks-a-lease.md)
 - [Two histories failed the check of linearizability, and were lost](bug-two-histories-were-not-cleared.md)
 - [Four stalls and refusals were seen, and never explained](bug-unexplained-stalls.md)
-- [A range refuses everything while a voter that it needs is a lease late](bug-voter-a-lease-late-is-taken-for-dead.md)
 
 ### Fixed
 - [A client that used each session once could take a node past its memory](bug-abandoned-sessions-exhaust-memory.md)
@@ -221,6 +220,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A flood of large Redis gets had other clients' small commands refused](bug-unread-gets-take-the-redis-credit.md)
 - [`drover verify` or the scrub restarts two damaged nodes together, and sound ranges go down](bug-verify-restarts-nodes-together.md)
 - [`verify` never ends if a node restarts while ranges keep splitting](bug-verify-waits-for-splits.md)
+- [A range refuses everything while a voter that it needs is a lease late](bug-voter-a-lease-late-is-taken-for-dead.md)
 - [A voter took the term from the candidate that it had just voted for](bug-voter-takes-the-term.md)
 - [An old disk serves although a peer that saw it is up](bug-witness-is-not-asked.md)
 - [A planner that woke from a pause called a sick cluster healthy](bug-woken-planner-calls-healthy.md)

@@ -116,7 +116,7 @@ func (t *Tracker) Shunned(p *Peer, now clock.Time) bool {
 
 // hears reports whether p's heartbeats show that this node's reach it. Otherwise no pardon holds for p: it
 // could not be part of this node's majority, and could not answer a follower that asks whether it still leads.
-func (p *Peer) hears() bool { return p.live || p.Accuses() }
+func (p *Peer) hears() bool { return p.Answers() || p.Accuses() }
 
 // finding returns what this node's heartbeats tell p of its speed.
 func (t *Tracker) finding(p *Peer, now clock.Time) health.Speed {

@@ -121,7 +121,7 @@ func (r *Replica) driveFollowers() {
 		f := &l.followers[i]
 		timeout := noticeAfter
 		switch {
-		case !f.peer.Live() || (r.offering(f.id) && f.match < r.log.Truncated()):
+		case !f.peer.Answers() || (r.offering(f.id) && f.match < r.log.Truncated()):
 			continue
 		case f.epoch != f.peer.Epoch():
 			timeout = lostAfter

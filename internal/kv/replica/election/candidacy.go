@@ -45,7 +45,7 @@ func (s *Schedule) MayStillWin(v View) bool {
 			return true
 		}
 		peer := v.Peers.Peer(other.Node)
-		return peer.Live() && !peer.Stalled() && !slices.Contains(c.refusers, other.ID)
+		return peer.Answers() && !peer.Stalled() && !slices.Contains(c.refusers, other.ID)
 	})
 	if possible && v.Now >= c.until {
 		c.doublings = min(c.doublings+1, maxDoublings)
@@ -75,7 +75,11 @@ func (s *Schedule) Withdrew(other ranges.ReplicaID) {
 // Backs reports whether this replica should leave its try to the candidate that it has voted for.
 func (s *Schedule) Backs(v View) bool {
 	candidate, isMember := v.Desc.Replica(s.ballot.candidate)
-	return isMember && v.Now < s.ballot.until && v.Peers.Peer(candidate.Node).Prompt(v.Now)
+	if !isMember || v.Now >= s.ballot.until {
+		return false
+	}
+	peer := v.Peers.Peer(candidate.Node)
+	return peer.Prompt(v.Now) || peer.Late()
 }
 
 // A tie is two replicas with equal logs that ask for pre-votes at once. One of them yields, and ignores the

@@ -41,7 +41,7 @@ func (s *Schedule) delayWithout(v View, loser ranges.ReplicaID) time.Duration {
 			continue
 		}
 		peer := v.Peers.Peer(other.Node)
-		if other.Role != ranges.Learner && other.ID != s.madeWay && other.ID != loser && peer.GivenEpoch() != 0 && peer.Live() {
+		if other.Role != ranges.Learner && other.ID != s.madeWay && other.ID != loser && peer.GivenEpoch() != 0 && peer.Answers() {
 			order.addRival(campaignRank(other.Role, peer.Abstains()))
 		}
 	}
