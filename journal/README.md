@@ -37,7 +37,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Damage that a read meets restarts the whole node](bug-damage-restarts-nodes-together.md)
 - [A disk that fails most reads holds up the node's loop](bug-failing-reads-stop-the-loop.md)
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bug-flood-from-a-shared-host.md)
-- [A range is down if its leader is lost just as a repair commits](bug-followers-miss-the-end-of-a-move.md)
+- [A range is down if its leader and a replaced replica are lost just as a move commits](bug-followers-miss-the-end-of-a-move.md)
 - [A range forgets all its old sessions in one step (open)](bug-forgetting-sessions-stops-the-loop.md)
 - [A fork goes unnoticed if what would show it is gone](bug-fork-beyond-comparison.md)
 - [A node that is full while the others are not can stay full](bug-full-follower-stays-full.md)

@@ -242,7 +242,7 @@ func (l *ledger) commit(p *process, r *rangeLedger, before, now replica.Status) 
 		}
 	}
 	if index, term := hi-1, ranges.Term(entries[len(entries)-1].GetTerm()); index > r.last {
-		l.checkDurable(p, r, before.Desc.Generation, index, term)
+		l.checkDurable(p, r, before.Desc.Generation, index, term, r.leaders[term] != now.ID)
 		if term > r.term {
 			p.afterTurn = append(p.afterTurn, func() { l.c.checkOnlyServer(p, now.Desc) })
 		}
@@ -263,11 +263,15 @@ func (l *ledger) noteWrites(r *rangeLedger, e *raftpb.Entry) {
 
 // checkDurable requires that a newly committed entry be on the disks of a
 // majority of every voter set. One turn can commit entries and then apply a
-// change that was among them, so the sets from either end of the turn will do.
-func (l *ledger) checkDurable(p *process, r *rangeLedger, since ranges.Generation, index ranges.Index, term ranges.Term) {
+// change that was among them, so the sets from either end of the turn will do. Only in a joint
+// configuration may a commit be inferred by another replica than the leader.
+func (l *ledger) checkDurable(p *process, r *rangeLedger, since ranges.Generation, index ranges.Index, term ranges.Term, inferred bool) {
 	has := func(rep ranges.Replica) bool { return r.disk(rep.ID).through[term] >= index }
 	for _, d := range r.descs {
-		if d.Generation >= since && majorities(d, has) {
+		if d.Generation >= since && (d.Joint() || !inferred) && majorities(d, has) {
+			if inferred {
+				l.c.count("commit-inferred")
+			}
 			if d.Joint() {
 				l.c.count("commit-while-joint")
 			}
