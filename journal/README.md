@@ -50,7 +50,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Two stores that were named as lost go on serving](bug-lost-stores-go-on-serving.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bug-majority-waits-for-a-snapshot.md)
 - [A move never ends if its target is slower than the range's writes](bug-move-never-catches-up.md)
-- [A node whose appends are lost is made leader again and again](bug-mute-node-is-made-leader-again.md)
 - [A sound replica is given up with its neighbour's bad block](bug-neighbours-block-costs-a-replica.md)
 - [Once, a restarted node's reports never reached a planner again](bug-node-never-heard-again.md)
 - [An overload can end a few Redis writes as `UNKNOWN`](bug-overload-ends-redis-writes-unknown.md)
@@ -153,6 +152,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [`backup` exits with 0 although its manifest went to another disk](bug-manifest-on-another-disk.md)
 - [Thousands of clients, or a flood of lookups, collapse a cluster](bug-many-clients-collapse.md)
 - [A voter that missed a split deleted the only copy of the other part](bug-missed-split-deletes-the-other-part.md)
+- [A node whose appends are lost is made leader again and again](bug-mute-node-is-made-leader-again.md)
 - [A snapshot that a range needed for its majority stayed paced](bug-needed-snapshot-is-paced.md)
 - [Nothing was repaired while the planner kept changing](bug-no-repair-while-planners-change.md)
 - [An old disk wears away the evidence by restarting](bug-old-disk-outboots-its-witness.md)

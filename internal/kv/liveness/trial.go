@@ -1,0 +1,56 @@
+package liveness
+
+import (
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// A node that abstains because its followers ignored it must not find out by leading whether they still would.
+// So when its time is up it sends its peers a trial, which meets the same fate as an append, and it goes on
+// abstaining until half of the live ones have answered. See journal/bug-mute-node-is-made-leader-again.md.
+
+const (
+	// trialWithin is how soon an answer must come, as a follower's must.
+	trialWithin = 2 * time.Second
+
+	// trialGap is the time between trials. It is long, as one that is lost may hold up its connection.
+	trialGap = 10 * time.Second
+)
+
+// Try sends a trial to each peer if one is due. If the peers may not know trials, time alone ends an abstention.
+// Callers must call it with each Tick.
+func (t *Tracker) Try(now clock.Time, known bool, send func(to ranges.NodeID, sent clock.Time)) {
+	if !t.untried || t.abstention.Holds(now) {
+		return
+	}
+	live, passed := 0, 0
+	for _, p := range t.order {
+		if p.shared > 0 && p.Answers() {
+			live++
+			if t.triedAt != 0 && p.passedTrial == t.triedAt {
+				passed++
+			}
+		}
+	}
+	switch {
+	case !known || (passed > 0 && 2*passed >= live):
+		t.untried = false
+		t.Hasten(now)
+	case live > 0 && (t.triedAt == 0 || now.Sub(t.triedAt) >= trialGap):
+		t.triedAt = now
+		for _, p := range t.order {
+			if p.shared > 0 {
+				send(p.Node, now)
+			}
+		}
+	}
+}
+
+// Passed takes the answer to the trial that left at sent.
+func (t *Tracker) Passed(from ranges.NodeID, sent, now clock.Time) {
+	if sent == t.triedAt && now.Sub(sent) < trialWithin {
+		t.Peer(from).passedTrial = sent
+	}
+}
