@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/version"
+	"github.com/drover-kv/drover/internal/disk/engine"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
@@ -86,6 +88,11 @@ func (r *Replica) applyMeasured(c statemachine.Measured) {
 	r.state.Measured(c)
 	if r.state.Size.ShrankFrom(before) {
 		r.shrankAt = r.commit
+		if r.env.Settings.ClusterVersion >= version.V0_2 {
+			var batch engine.Batch
+			r.state.SaveShrink(r.shrankAt, &batch)
+			r.store(&batch)
+		}
 	}
 	if r.lead != nil {
 		r.lead.size.measured(r.env.Now(), before, c)
