@@ -921,3 +921,10 @@ An independent check, by reading, of the other changes to existing tests since 3
 |---|---|
 | These cut `MARK` to its first 32 bytes before their damage, and are otherwise as they were: `TestAnUnreadableRecordIsDamage`, `TestEachByteRotsInTurn`, `TestDamageIsNeverTakenForATornTail`, the tests of mended bits and of a log's remains, the tests of lost entries in `raftlog/damage_test.go`, `TestRecoverReplaysWhatIsLeftOfADamagedLog`, `TestRecoverEndsTheWaitOfALoneReplicaThatHasLostAnEntry`, `TestARottenEntryCostsNoStore`, `TestTheScrubHealsALogBeforeTheNextStart`, `rotK` of the forgetful voters, and the simulator's rot of a log in any cluster of several nodes | [The log's parity](bug-bad-log-record-costs-the-store.md) now repairs that damage. Some required that it cost the log, and the others would have passed without what they test. `raftlog/parity_test.go` has the like with a parity |
 | `memfs` keeps no history for a sector that a write leaves as it was | A crash has the same outcomes. The larger `MARK` had slowed the simulator by a sixth |
+
+## Five seconds on slow disks too
+| Change | Why it is as strict |
+|---|---|
+| The simulator gave 10 s to a range that needs a disk slower than 250 ms. It gives 5 s again, and counts a miss as [the open bug](bug-late-voter-needs-over-five-seconds.md) only if that range held an election and answers a second request within 5 s | Stricter: a miss without an election now fails, and the others are counted by name |
+| A commit that another replica than the leader is the first to find must be on a majority of both sets of a joint configuration | Stricter. The sets from the end of the turn used to do as well |
+| The kept bugs `ignored-leader-stays` and `overload-deposes-leader` follow changed lines | They make the same mistakes, and the same scripts catch them |

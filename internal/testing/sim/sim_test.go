@@ -70,6 +70,9 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, rareStates []str
 		for name, n := range r.Counts {
 			total[name] += n
 		}
+		if r.Counts[slowElection] > 0 {
+			t.Logf("seed %d: %s", seed, slowElection)
+		}
 		if r.Violation != nil {
 			failed++
 			t.Errorf("seed %d: %v", seed, r.Violation)
