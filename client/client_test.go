@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/drover-kv/drover/client"
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -146,5 +147,47 @@ func TestScanYieldsItsFailure(t *testing.T) {
 	}
 	if len(errs) != 1 || !errors.Is(errs[0], context.Canceled) || !errors.Is(errs[0], client.ErrNotApplied) {
 		t.Fatalf("got %v", errs)
+	}
+}
+
+// A call that runs out of time may notice that before its context does.
+func TestMultiPutWrapsWhatEndedIt(t *testing.T) {
+	c, db := dial(t)
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		if string(call.Request.Key) != "down" {
+			return false
+		}
+		call.Answer(wire.Response{Code: wire.Unavailable})
+		return true
+	})
+	err := db.MultiPut(slowTimer{t.Context(), time.Now().Add(3 * time.Second)}, pair("a", "1"), pair("down", "2"))
+	if !errors.Is(err, client.ErrUnknown) || errors.Is(err, client.ErrNotApplied) || !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+// A slowTimer is a context that does not notice its deadline.
+type slowTimer struct {
+	context.Context
+	deadline time.Time
+}
+
+func (s slowTimer) Deadline() (time.Time, bool) { return s.deadline, true }
+
+// Its puts would otherwise wait for each other's credit until some were refused.
+func TestMultiPutKeepsFewLargeValuesInFlight(t *testing.T) {
+	c, db := dial(t)
+	busyUntil := time.Now().Add(1500 * time.Millisecond)
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, serve func() wire.Response) bool {
+		resp := serve()
+		time.AfterFunc(time.Until(busyUntil), func() { call.Reply(resp) })
+		return true
+	})
+	var pairs []client.Pair
+	for i := range 48 {
+		pairs = append(pairs, client.Pair{Key: []byte{byte(i)}, Value: make([]byte, wire.MaxValueBytes)})
+	}
+	if err := db.MultiPut(t.Context(), pairs...); err != nil {
+		t.Error(err)
 	}
 }

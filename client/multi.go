@@ -9,11 +9,17 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
-// fanOut is how many keys of one multi-key operation are in flight at once.
-const fanOut = 48
+const (
+	// fanOut is how many keys of one multi-key operation are in flight at once.
+	fanOut = 48
+	// fanOutBytes bounds the values of a MultiPut likewise. More would only wait for credit, and might be refused.
+	fanOutBytes = 4 * wire.MaxValueBytes
+)
 
 // MultiGet returns the values of keys, in the same order. A missing key's value
 // is nil; an empty value is empty but not nil.
@@ -50,7 +56,13 @@ func (c *Client) MultiPut(ctx context.Context, pairs ...Pair) error {
 			distinct = append(distinct, p)
 		}
 	}
-	applied, errs := each(len(distinct), func(i int) error { return c.Put(ctx, distinct[i].Key, distinct[i].Value) })
+	inFlight := semaphore.NewWeighted(fanOutBytes)
+	applied, errs := each(len(distinct), func(i int) error {
+		size := int64(len(distinct[i].Value))
+		_ = inFlight.Acquire(context.WithoutCancel(ctx), size) // The puts that it waits for end with ctx.
+		defer inFlight.Release(size)
+		return c.Put(ctx, distinct[i].Key, distinct[i].Value)
+	})
 	for _, err := range errs {
 		if errors.Is(err, ErrUnknown) {
 			return err
@@ -64,8 +76,10 @@ func (c *Client) MultiPut(ctx context.Context, pairs ...Pair) error {
 	}
 	// The cause is not wrapped, because ErrNotApplied is true of its key but not of the whole call.
 	partial := fmt.Errorf("%w: %d of %d keys were set; one that was not: %v", ErrUnknown, applied, len(distinct), errs[0])
-	if err := ctx.Err(); err != nil {
-		return fmt.Errorf("%w: %w", partial, err)
+	for _, cause := range []error{context.DeadlineExceeded, context.Canceled, ErrClosed} {
+		if errors.Is(errs[0], cause) || errors.Is(ctx.Err(), cause) {
+			return fmt.Errorf("%w: %w", partial, cause)
+		}
 	}
 	return partial
 }
