@@ -153,6 +153,8 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Thousands of clients, or a flood of lookups, collapse a cluster](bug-many-clients-collapse.md)
 - [A voter that missed a split deleted the only copy of the other part](bug-missed-split-deletes-the-other-part.md)
 - [A node whose appends are lost is made leader again and again](bug-mute-node-is-made-leader-again.md)
+- [`MultiPut` does not always wrap its context's error](bug-multiput-hides-its-deadline.md)
+- [One `MultiPut` of large values gets itself refused](bug-multiput-overloads-by-itself.md)
 - [A snapshot that a range needed for its majority stayed paced](bug-needed-snapshot-is-paced.md)
 - [Nothing was repaired while the planner kept changing](bug-no-repair-while-planners-change.md)
 - [An old disk wears away the evidence by restarting](bug-old-disk-outboots-its-witness.md)
@@ -189,6 +191,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A callback of `Client.Start` that tried again could overflow its stack](bug-retrying-callback-overflows-its-stack.md)
 - [A node that was down while its peers were replaced never comes back](bug-returning-node-finds-nobody.md)
 - [One bad bit in `roster.json` stops a node for good, or spreads to all nodes](bug-roster-bit.md)
+- [A pipelined scan passes a write that got `TRYAGAIN`](bug-scan-passes-a-refusal.md)
 - [A stranger's second ClientHello gets round the bound on handshakes](bug-second-client-hello-needs-no-slot.md)
 - [A second missed split of one range lost the last good copy of its part](bug-second-leftover-has-no-tail.md)
 - [A second `restore` deletes the record of the first](bug-second-restore-deletes-the-record.md)
