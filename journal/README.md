@@ -91,6 +91,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [`KEYS` with a costly pattern keeps other clients out](bug-costly-patterns.md)
 - [Two nodes that dialed each other at once could stay apart for good](bug-crossed-dials-never-connect.md)
 - [`DBSIZE` guesses while a range has no leader](bug-dbsize-guesses.md)
+- [`DBSIZE` stays too high after deletions](bug-dbsize-ignores-deletions.md)
 - [`DBSIZE` said 25,180 for 180 keys](bug-dbsize-overestimates.md)
 - [A dead node came back while its peers still could not reach it](bug-dead-node-revives-unwell.md)
 - [A dead node that came back stayed dead while other nodes were down](bug-dead-node-waits-for-the-down.md)
