@@ -13,11 +13,10 @@ import (
 
 // A rottenEntry is one whose payload has a bad byte on a node's disk, or is about to.
 type rottenEntry struct {
-	of       ranges.RangeID
-	entry    *raftpb.Entry // As it was written.
-	inHeader bool          // The byte is in its header instead, and only a scrub is to save the log.
-	flipped  bool
-	ended    bool // The fault ended while the node was down. Its next start finds the damage.
+	of      ranges.RangeID
+	entry   *raftpb.Entry // As it was written.
+	flipped bool
+	ended   bool // The fault ended while the node was down. Its next start finds the damage.
 }
 
 func (e *rottenEntry) index() ranges.Index { return ranges.Index(e.entry.GetIndex()) }
