@@ -9,16 +9,14 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
 const (
 	// fanOut is how many keys of one multi-key operation are in flight at once.
 	fanOut = 48
-	// fanOutBytes bounds the values of a MultiPut likewise. More would only wait for credit, and might be refused.
-	fanOutBytes = 4 * wire.MaxValueBytes
+	// Of those, largeFanOut may put a value of over largeValue. More would only wait for credit, and might be refused.
+	largeFanOut, largeValue = 4, 64 << 10
 )
 
 // MultiGet returns the values of keys, in the same order. A missing key's value
@@ -56,11 +54,12 @@ func (c *Client) MultiPut(ctx context.Context, pairs ...Pair) error {
 			distinct = append(distinct, p)
 		}
 	}
-	inFlight := semaphore.NewWeighted(fanOutBytes)
+	large := make(chan struct{}, largeFanOut)
 	applied, errs := each(len(distinct), func(i int) error {
-		size := int64(len(distinct[i].Value))
-		_ = inFlight.Acquire(context.WithoutCancel(ctx), size) // The puts that it waits for end with ctx.
-		defer inFlight.Release(size)
+		if len(distinct[i].Value) > largeValue {
+			large <- struct{}{} // The puts that it waits for end with ctx.
+			defer func() { <-large }()
+		}
 		return c.Put(ctx, distinct[i].Key, distinct[i].Value)
 	})
 	for _, err := range errs {

@@ -4,7 +4,7 @@
 
 **Cause.** It kept 48 puts open whatever their size. That is more than a client's credit, and a put that waits a second for credit is refused.
 
-**Fix.** It keeps at most 4 MiB of values in flight.
+**Fix.** It keeps at most four values of over 64 KiB in flight.
 
 **Cost.** On a long link such a call may be slower. That was not measured.
 
