@@ -146,6 +146,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A leader that could reach no spare node tried the same repair for ever](bug-leader-reaches-no-target.md)
 - [In an overload, one answer that was less late than the others deposed leaders](bug-less-late-answer-deposes-leaders.md)
 - [The scrub of the Raft log checks memory, and not the disk](bug-log-scrub-reads-memory.md)
+- [A copy from when a node was alone votes for a replica that it has never heard of](bug-lone-copy-votes-for-a-stranger.md)
 - [A range with one replica waits for the operator if it loses an unflushed entry](bug-lone-replica-loses-an-entry.md)
 - [A power cut just after a missed split lost what the leftover had not flushed](bug-long-log-goes-before-its-flush.md)
 - [A member list of over 1 MiB pins the system range](bug-long-member-list.md)
@@ -169,6 +170,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Another client's `MGET` hung a Redis pipeline, which was then closed](bug-pipeline-misses-its-wake-up.md)
 - [Pipelines of small commands ran every replica out of memory, again at each start](bug-pipelines-poison-the-log.md)
 - [The planner stayed uneven for good when one range was unlike the rest](bug-planner-stays-uneven.md)
+- [On a copied directory, a range that splits from a rebuilt one never serves](bug-rebuilt-range-splits-on-a-copy.md)
 - [`drover recover` cannot read a replica whose records are damaged](bug-records-without-a-copy.md)
 - [`drover recover` uses nothing of a log with one bad sector](bug-recover-drops-a-damaged-log.md)
 - [`recover` takes working ranges for dead if nodes join while it runs](bug-recover-empties-a-range-that-has-moved.md)

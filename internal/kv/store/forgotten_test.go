@@ -16,6 +16,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/kv/replica"
 	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
@@ -322,5 +323,71 @@ func TestACopyOfTheOnlyVoterWaitsForTheOperator(t *testing.T) {
 	l.run(s, time.Second)
 	if _, leads := s.Leads(ranges.FirstRange); !leads {
 		t.Error("it does not take the operator's word")
+	}
+}
+
+// newLoneCopy is a third whose files are a copy from when it was the only voter, with an empty log.
+func newLoneCopy(t *testing.T) *third {
+	v := &third{lone: newLone(t), asked: map[ranges.NodeID]bool{}}
+	var err error
+	v.store, err = Open(Config{Node: 1, Boot: 1, Rand: rand.New(rand.NewPCG(1, 1)), Doubted: true}, v, v.log, v.lone)
+	v.must(err)
+	v.store.Configure(Settings{ClusterVersion: version.V0_2})
+	v.run(v.store, 2*time.Second)
+	return v
+}
+
+// Replicas 2 and 3 have joined since the copy was made. Only the first is up, and it may lack writes.
+func TestACopyOfTheOnlyVoterDecidesNothingWithOneStranger(t *testing.T) {
+	later := ranges.InitialDescriptor(ranges.FirstRange, 1, 2, 3)
+	later.Generation = 9
+	tell := func(v *third, from ranges.ReplicaID) {
+		v.store.Receive(ranges.NodeID(from), &wire.Message{
+			Kind: wire.KindLogEnd, Range: ranges.FirstRange, From: from, To: 1, Desc: later, Extra: wire.Extra{Term: 2, Commit: 9, CommitTerm: 2},
+		})
+	}
+	t.Run("a vote", func(t *testing.T) {
+		v := newLoneCopy(t)
+		if v.grants(2, 9) {
+			t.Error("it votes before it knows of any voter")
+		}
+		tell(v, 2)
+		tell(v, 3)
+		if !v.grants(2, 9) {
+			t.Error("it does not vote once all have answered")
+		}
+	})
+	t.Run("a lease", func(t *testing.T) {
+		v := newLoneCopy(t)
+		v.store.Receive(2, &wire.Message{Kind: wire.KindHeartbeat, Heartbeat: &wire.Heartbeat{Boot: 1, Sent: v.now, Healthy: true}})
+		v.must(v.hear(heartbeat(2, 2, 0), wire.Extra{}))
+		if len(v.sent) == 0 || v.sent[0].Extra.Epoch != 0 {
+			t.Errorf("it answers a leader that may have been deposed with %+v", v.sent)
+		}
+	})
+	t.Run("its own election", func(t *testing.T) {
+		v := newLoneCopy(t)
+		tell(v, 2)
+		v.run(v.store, 10*time.Second)
+		if _, leads := v.store.Leads(ranges.FirstRange); leads {
+			t.Error("it leads, by its own vote under its old descriptor")
+		}
+	})
+}
+
+// The store is in doubt until all its ranges work, and the first that a recovery rebuilds may split long before.
+func TestThePartsOfARangeThatIsRebuiltOnACopyServe(t *testing.T) {
+	v := newLoneCopy(t)
+	v.store.Fence(ranges.Fence{Recovery: 1, Spans: ranges.Union(ranges.Span{}), Ranges: []ranges.RangeID{ranges.FirstRange}})
+	desc := ranges.InitialDescriptor(ranges.FirstRange+9, 1)
+	desc.Generation = ranges.Recovery(1).FirstGeneration()
+	records := statemachine.New(0, desc).Records()
+	home, err := v.Engine.Stage(desc.ID).Commit(records)
+	v.must(errors.Join(err, v.store.InstallRebuilt(home, records)))
+	v.run(v.store, 5*time.Second)
+	v.store.Split(desc.ID, []string{"m"}, func([]*ranges.Descriptor, error) {})
+	v.run(v.store, 10*time.Second)
+	if _, leads := v.store.Leads(ranges.FirstRange + 1); !leads {
+		t.Errorf("of ranges %v, the new part has no leader", v.store.Ranges())
 	}
 }
