@@ -890,6 +890,8 @@ An independent check, by reading, of the other changes to existing tests since 3
 | `TestAScanByALongPrefixDoesNotWaitForAnotherRange` moves its two ranges into place | It skipped if the planner had placed none as it needed |
 | `TestForgetfulVoterWhoseLastBatchRotsDoesNotPanic` restarts B while that leads | It skipped in that case |
 | `TestAClientCannotKeepTheTurnsForHandshakes` has its three nodes, its probes and its 10 s back | 4e84682 had eased it |
+| `TestOneBitOfAStoppedNodesManifestOrJournalCostsNoKey` looks for "again" in the manifest, and not for "batches" | It flips a bit of the first key of the journal's table, which is now that of the mirror |
+| The tests of forks give the restored directory a new seal, in place of removing it | They stand for a copy of blocks, which keeps its seal. A copy without one is [now noticed](bug-copy-from-the-first-version-votes.md), so no fork arose |
 
 ## Old values that are too long, and django-redis
 | Change | Why it is as strict |

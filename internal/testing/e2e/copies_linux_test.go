@@ -83,7 +83,9 @@ func TestACopyDoesNotFollowADeposedLeader(t *testing.T) {
 func (f forgetful) unseal() {
 	dir, err := identity.Open(f.b.Dir)
 	check(f.t, err)
-	check(f.t, dir.Update(func(id *identity.Identity) { id.Seal = "" }))
+	check(f.t, dir.Update(func(id *identity.Identity) {
+		id.Seal = dir.ReadSeal(filepath.Join(f.b.Dir, "store", "log", raftlog.MarkName))
+	}))
 	check(f.t, dir.Close())
 }
 

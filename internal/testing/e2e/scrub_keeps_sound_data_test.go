@@ -64,7 +64,7 @@ func TestTheScrubDoesNotCostOneNodeAllItsKeys(t *testing.T) {
 func TestOneBitOfAStoppedNodesManifestOrJournalCostsNoKey(t *testing.T) {
 	long(t)
 	for name, harm := range map[string]func(*stocked){
-		"manifest": func(s *stocked) { s.flip(s.Node(0), "MANIFEST-??????", []byte("batches")) },
+		"manifest": func(s *stocked) { s.flip(s.Node(0), "MANIFEST-??????", []byte("again")) }, // The first key of the journal's table.
 		"journal":  func(s *stocked) { s.flip(s.Node(0), "*.sst", []byte("journal")) },
 	} {
 		t.Run(name, func(t *testing.T) {
