@@ -1,5 +1,17 @@
 # Each promise, before and after the fixes
 
+## Three testers, at `f6d15ec`
+Each had the code, the promises and the known bugs, and about an hour on three or four cores. They ran unchanged programs as separate processes, with loads and checkers of their own. Each find has its file among [the bugs](README.md#bugs).
+
+| Part | Runs | Finds |
+|---|---|---|
+| The core | 27 scenarios of `tools/check` with seed 90417, 8.9 million operations: `disk-old-image` and `moves-needs-snapshots` failed. Its own load, seeds 3, 4, 5, 9, 11, 13, 15, 19 and 23: 1.2 million, passed. Seed 1 (643,000) had no wrong answer, and a false alarm of the harness; seed 7 did not start. Seed 17, twice, had no wrong answer, but gaps of 10.3 and 5.6 s, in which a light client was refused as overload beside large writers on nodes of 128 MiB; that was not isolated. The checker missed one planted error (seed 21), and caught many (seed 25) | Thousands of tiny ranges that need snapshots refuse for over 10 s |
+| The clients | A model of both frontends, seeds 1 to 8, 8.7 million operations with kills, pauses, cut links, growth and TLS: no wrong answer, once a rule on `MSET` that asked too much was mended. 40,000 commands beside Redis: small differences in `GETEX`, patterns and `DBSIZE` | Three ways for a command to pass a refusal, two wrong answers of `DBSIZE`, and two faults of `MultiPut` |
+| The operator's tools | Upgrades, drains, backups, restores and recoveries under faults, about 3.2 million operations: no wrong answer. The harness spoiled 17 runs of `recover` | Lost data through `recover`, `restore` and a copy from 0.1.0; `verify` and other commands that hang; a second `init`; a restore that `status` omits |
+
+The tester of the core also judged each promise by its own runs. 52 held, some in part, and 10 were broken: B2, B3, B14, B15, D1, D3, D24 and D26 by `disk-old-image`, and B4 and D10 by `moves-needs-snapshots` and by its find.
+The other two testers' finds broke B2, B3, B5, B13, B14, B15, D2, D5, D16, D24, D36, D38, D39 and D47.
+
 ## The whole check, at `a68d352`
 A second independent check, which wrote none of the code, ran all of [tools/check](../tools/check/README.md) once, with seed 172474 and 0.1.0 as the old program. Nothing was run again.
 It took 13 minutes on 32 cores, four for each scenario, with the data in memory. The checker's own sleeps ended at most 0.34 s late.
