@@ -35,7 +35,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A copied directory can wait for a voter that runs 0.1.0](bug-copy-waits-for-an-old-voter.md)
 - [A disk restored from a copy of its blocks votes, if no witness can be reached](bug-copy-of-blocks-votes.md)
 - [Damage that a read meets restarts the whole node](bug-damage-restarts-nodes-together.md)
-- [A disk that fails most reads holds up the node's loop](bug-failing-reads-stop-the-loop.md)
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bug-flood-from-a-shared-host.md)
 - [A range is down if its leader and a replaced replica are lost just as a move commits](bug-followers-miss-the-end-of-a-move.md)
 - [A range forgets all its old sessions in one step (open)](bug-forgetting-sessions-stops-the-loop.md)
@@ -108,6 +107,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [`wait --even` returned just before a dead node came back empty](bug-even-before-a-dead-node-returns.md)
 - [Pipelines of `EXPIRE` on long values left a range unwritable for half a minute](bug-expire-backlog.md)
 - [A leader that was moving away handed its range to the same failed successor again and again](bug-failed-successor-is-chosen-again.md)
+- [A disk that fails most reads holds up the node's loop](bug-failing-reads-stop-the-loop.md)
 - [A Go client with a round trip of 700 ms never found a route](bug-far-client-finds-no-route.md)
 - [A follower never supported a leader that had just restarted](bug-follower-never-supports-a-restarted-leader.md)
 - [A client with a password keeps all slots for handshakes](bug-forged-retry-keeps-the-handshake-slots.md)

@@ -1,11 +1,11 @@
 # A disk that fails most reads holds up the node's loop
 
-This bug is open.
+**How it showed.** To a review. After a restart the loop reads back the entries that storage has yet to apply. If three reads in five failed, 2,500 of them paused for 10 s in all, and the node served nothing meanwhile.
 
-**How it showed.** After a restart the loop reads back the entries that storage has yet to apply. If three reads in five fail, 2,500 of them pause for 10 s in all, and the node serves nothing meanwhile.
+**Cause.** Those reads are made on the loop. After [three failures in a row](failed-io.md#a-restart-on-a-disk-that-fails-some-reads) each paused for 10 ms between its tries, so as to outlast a brief outage.
 
-**Cause.** Those reads are made on the loop, and pause between their tries so as to outlast a brief outage.
+**Fix.** A read is tried again up to 64 times, or for 5 ms, before it pauses. One that is slow to fail, as at a bad sector, is tried no more often than before.
 
-**What was tried.** [The first tries follow at once](failed-io.md#a-restart-on-a-disk-that-fails-some-reads), which is enough for a fifth. Making them beside the loop, as a leader's reads for a follower are, was not tried.
+**Cost.** Up to 5 ms more for a read that never succeeds. The reads are still made on the loop, so a disk that takes long over them, or fails nearly all, still makes a start slow.
 
-**Test.** `TestADiskThatFailsMostReadsDoesNotHoldUpTheLoop`, which is expected to fail. It adds up the pauses, and runs no node.
+**Test.** `TestADiskThatFailsMostReadsDoesNotHoldUpTheLoop`, which adds up the pauses and runs no node, and `TestAReadThatIsSlowToFailIsTriedOnlyAFewTimes`.

@@ -102,4 +102,4 @@ Run against the code from before the smaller faults were fixed, it ends in the t
 ## A restart on a disk that fails some reads
 `drover chaos --seed 3001 --for 10m` found a node that started while its disk failed 19% of all reads, when another node was paused. Its ranges were silent for up to 7.1 s, and the node logged that its event
 loop did not answer. We found the cause by reading. After a restart the loop reads back the entries that storage has yet to apply, and it paused for 10 ms after each failed read. It now pauses only after three
-failures in a row (`TestADiskThatFailsAFifthOfItsReadsSeldomCausesAPause`). The reads are still made on the loop, so a disk that fails most of them still stops it.
+failures in a row (`TestADiskThatFailsAFifthOfItsReadsSeldomCausesAPause`). A disk that fails most of them [needed more tries](bug-failing-reads-stop-the-loop.md).

@@ -5,8 +5,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // A node that restarted on such a disk once slept for six seconds on its event loop.
@@ -47,10 +45,19 @@ func TestAReadOutlastsABriefOutageAndGivesUpOnALongOne(t *testing.T) {
 
 // The event loop makes that many reads after a restart, and does nothing else meanwhile.
 func TestADiskThatFailsMostReadsDoesNotHoldUpTheLoop(t *testing.T) {
-	if knownbug.Expect(t, "failing-reads-stop-the-loop", "reads paused for") {
-		return
-	}
 	if slept := pausesOfReads(3); slept > 5*time.Second {
 		t.Errorf("2,500 reads paused for %v", slept)
+	}
+}
+
+func TestAReadThatIsSlowToFailIsTriedOnlyAFewTimes(t *testing.T) {
+	reads := 0
+	_ = retryEIO(func(time.Duration) {}, func() error {
+		reads++
+		time.Sleep(quickTriesFor)
+		return syscall.EIO
+	})
+	if want := 1 + promptTries + pausedTries; reads != want {
+		t.Errorf("it was tried %d times, want %d", reads, want)
 	}
 }
