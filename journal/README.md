@@ -37,7 +37,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Damage that a read meets restarts the whole node](bug-damage-restarts-nodes-together.md)
 - [A large flood fails new clients on its own host, or if it overflows the kernel's queue](bug-flood-from-a-shared-host.md)
 - [A range is down if its leader and a replaced replica are lost just as a move commits](bug-followers-miss-the-end-of-a-move.md)
-- [A range forgets all its old sessions in one step (open)](bug-forgetting-sessions-stops-the-loop.md)
 - [A fork goes unnoticed if what would show it is gone](bug-fork-beyond-comparison.md)
 - [A node that is full while the others are not can stay full](bug-full-follower-stays-full.md)
 - [`GETSET` can be refused because sessions take too much memory (open)](bug-full-sessions-refuse-getset.md)
@@ -111,6 +110,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A Go client with a round trip of 700 ms never found a route](bug-far-client-finds-no-route.md)
 - [A follower never supported a leader that had just restarted](bug-follower-never-supports-a-restarted-leader.md)
 - [A client with a password keeps all slots for handshakes](bug-forged-retry-keeps-the-handshake-slots.md)
+- [A range forgets all its old sessions in one step](bug-forgetting-sessions-stops-the-loop.md)
 - [A witness can follow the other side of a fork](bug-fork-goes-unnoticed.md)
 - [A cluster whose history has forked is called healthy](bug-fork-is-called-healthy.md)
 - [The only log with the lost writes is overwritten, and nobody is told](bug-forked-log-is-overwritten.md)

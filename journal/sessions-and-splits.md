@@ -79,7 +79,7 @@ they are not. Encoding and applying an entry of one put (`BenchmarkApplyAPut`, t
 varint brought that to 387 ns against 347, and saves about as many bytes as the entry's two numbers take. We did not try to find
 the remaining 40 ns in a cluster's throughput.
 
-**Left open.** A range forgets on the loop, at 0.6 to 0.9 µs a session: 25 ms for 40,000, and 0.9 s for a million. A million in one
+**Left open, and [since fixed](bug-forgetting-sessions-stops-the-loop.md).** A range forgets on the loop, at 0.6 to 0.9 µs a session: 25 ms for 40,000, and 0.9 s for a million. A million in one
 range takes over thirty clients, each at its limit of writes in flight. The old sweep ran on the loop too.
 
 ## How it is checked

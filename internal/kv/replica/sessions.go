@@ -100,6 +100,18 @@ func (r *Replica) forgetIfIdle() {
 	}
 }
 
+// deleteForgotten deletes some records of forgotten sessions, and comes back for more in a later round.
+func (r *Replica) deleteForgotten() {
+	if !r.state.HasUndeleted() || r.life != alive {
+		return
+	}
+	if !r.env.Receiving(r.Range()) && r.env.Engine.Backlog() <= r.env.Limit(maxBacklogBytes) {
+		r.state.DeleteForgotten(&r.env.batch)
+		r.store(&r.env.batch)
+	}
+	r.due(r.env.Now().Add(5 * time.Millisecond))
+}
+
 // proposeClockEntry proposes an entry that only advances the range's clock.
 func (r *Replica) proposeClockEntry() {
 	r.propose(statemachine.AppendWrites(nil, r.timing(r.env.Now()), nil, nil, nil))

@@ -28,6 +28,7 @@ func (s *State) Replay(data []byte, b *engine.Batch, get func(key, buf []byte) (
 	if len(data) == 0 {
 		return nil, nil
 	}
+	s.DeletesAtOnce = true // No replica would delete the rest.
 	if writes, ok := DecodeWrites(data); ok {
 		var needs Needs
 		needs.Add(data)

@@ -36,6 +36,9 @@ func (c *counter) send(req wire.Request, age time.Duration) (result Result) {
 func (c *counter) checkInvariants() {
 	ss, chained, keptBytes := &c.sessions, 0, 0
 	for id, last := range ss.latest {
+		if ss.forgotten != 0 && last.usedAt <= ss.forgotten {
+			c.t.Fatalf("session %d was used at %v, and the range has forgotten through %v", id, last.usedAt, ss.forgotten)
+		}
 		kept, has := ss.kept[id]
 		if has != last.chained {
 			c.t.Fatalf("session %d is chained: %v, but has kept results: %v", id, last.chained, has)
