@@ -84,7 +84,8 @@ const defaultRetentionBytes = 128 << 20
 type Log struct {
 	fs       FS
 	opts     Options
-	scarce   bool // See SetScarce.
+	scarce   bool  // See SetScarce.
+	copyRoom int64 // See SetCopyRoom.
 	salt     salt
 	markFile File
 	failure  error // A failed read in Reclaim, for the next Batch to report.
@@ -196,6 +197,10 @@ func (l *Log) SetScarce(scarce bool) {
 		l.unused, l.spares = append(l.unused, l.spares[1:]...), l.spares[:1]
 	}
 }
+
+// SetCopyRoom says how much a scarce log may relocate in order to free a segment. The entries are on the
+// disk twice until then. At first it is zero.
+func (l *Log) SetCopyRoom(bytes int64) { l.copyRoom = bytes }
 
 // RetainedBytes returns how much of its retention the log holds.
 func (l *Log) RetainedBytes() int64 { return min(l.liveBytes(), l.opts.RetentionBytes) }

@@ -20,6 +20,8 @@ const (
 	// To free a segment, Reclaim relocates at most its size divided by relocatedShare, unless there
 	// is no other way. A larger relocation is written in pieces of that size.
 	relocatedShare = 8
+	// A scarce log relocates more, if it holds scarceGain times as much that was not relocated.
+	scarceGain = 4
 	// maxPieceEntries bounds the reads for one piece of a relocation, since a group's entries are scattered.
 	maxPieceEntries = 1024
 )
@@ -44,7 +46,7 @@ type Reclaimed struct {
 // It truncates each group that has entries there, no further than it needs to, and sets force
 // once the Log is past its limit. If entries remain, it relocates a small group to the head, and
 // waits until a large one can be truncated. A large group is relocated only as a last resort, when the
-// segment must go and no flush would help, and then a piece at a time.
+// segment must go or the disk needs its room, and no flush would help, and then a piece at a time.
 func (l *Log) Reclaim(allow Truncator) Reclaimed {
 	if l.head().damaged {
 		l.pending.open() // Only a frame can end a segment.
@@ -119,7 +121,8 @@ func (l *Log) beginRelocation(g *Group, flushHelps bool) bool {
 	bytes := g.BytesAfter(g.truncated) + int64(len(g.slots))*entryHeaderBytes
 	// A lost entry is better truncated than relocated.
 	cheap := bytes == 0 || (oldest.relocatedBytes+bytes <= l.maxSegmentBytes()/relocatedShare && !(flushHelps && g.Lost() != 0))
-	lastResort := !flushHelps && (l.Healing() || l.liveBytes() > l.limitBytes())
+	makesRoom := l.scarce && oldest.relocatedBytes+bytes <= min(l.copyRoom, l.freshBytes/scarceGain)
+	lastResort := !flushHelps && (l.Healing() || makesRoom || l.liveBytes() > l.limitBytes())
 	if !cheap && !lastResort {
 		return false
 	}
