@@ -6,6 +6,9 @@ This bug is open.
 
 **Cause.** The damaged files are kept until the salvage is done, since they may hold a range's last copy.
 
-**What was tried.** Nothing. The node could give up all its data if other nodes have sound copies of its ranges, but it cannot ask that before its store is open.
+**What was tried.** Nothing was built. Three ways were weighed:
+- Start with an empty store, and keep the files. That gives up every sound replica unasked. Disks tend to fill together, so two such nodes would leave ranges with one running copy, and three with none.
+- Let the salvage use the quarter of the reserve that is kept for the log. The damaged files stay until the node has run, so it could be left without the room to run.
+- Give up all the data only if other nodes have sound copies of its ranges. That is safe, but the node cannot yet ask before its store is open.
 
-**Test.** `TestASalvageOnAFullDiskEnds`, which is expected to fail.
+**Test.** `TestASalvageOnAFullDiskEnds`, which is expected to fail. `TestASalvageWithoutRoomChangesNothing` demands the opposite of the same call, so a fix must tell the salvage that other copies exist.
