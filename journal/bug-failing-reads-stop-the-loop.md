@@ -1,6 +1,6 @@
 # A disk that fails most reads holds up the node's loop
 
-**How it showed.** To a review. After a restart the loop reads back the entries that storage has yet to apply. If three reads in five failed, 2,500 of them paused for 10 s in all, and the node served nothing meanwhile.
+**How it showed.** It was left over from a fault that chaos found. After a restart the loop reads back the entries that storage has yet to apply. If three reads in five failed, 2,500 of them paused for 10 s in all, and the node served nothing meanwhile.
 
 **Cause.** Those reads are made on the loop. After [three failures in a row](failed-io.md#a-restart-on-a-disk-that-fails-some-reads) each paused for 10 ms between its tries, so as to outlast a brief outage.
 
