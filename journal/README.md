@@ -85,6 +85,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A sound copy waits for ever for a voter that has been removed](bug-copy-asks-only-voters-that-are-gone.md)
 - [A copy from when a node was alone serves old values](bug-copy-of-a-lone-node-serves.md)
 - [A copy of a directory that 0.1.0 last ran votes](bug-copy-from-the-first-version-votes.md)
+- [A copy that 0.1.0 left votes if it is written over the directory](bug-copy-over-an-unsealed-directory-votes.md)
 - [A copied directory votes with a replica that it gained after the copy](bug-copy-votes-with-a-later-replica.md)
 - [`KEYS` with a costly pattern keeps other clients out](bug-costly-patterns.md)
 - [Two nodes that dialed each other at once could stay apart for good](bug-crossed-dials-never-connect.md)

@@ -10,3 +10,5 @@ That was still how it worked until an upgrade from 0.1.0 was finished, even if e
 **Cost.** None. [A voter that still runs 0.1.0](bug-copy-waits-for-an-old-voter.md) cannot answer.
 
 **Test.** `TestACopyVotesDuringAnUpgradeOnceAllVotersAreUp` and `TestAPeerIsSentNoMessageThatItCannotRead`.
+
+A tester restarted one to three nodes at once from sound copies, 62 times under load, each with either version. All ranges served again within 8 s, and no write was lost.

@@ -10,3 +10,5 @@ The entry itself was sound in a learner's log, or in those of voters that lacked
 **Cost.** Two new kinds of message, which a node that runs 0.1.0 is not sent. The rest of that log is read on the loop, so the entry is not mended if over 16 MiB follow it. The range then waits, as for [an entry that no one else has](bug-copy-waits-for-a-rotten-entry.md).
 
 **Test.** `TestARottenEntryThatCopiesWaitForIsMended`.
+
+A tester read the fix for lost entries and panics, ran 4,000 seeds of `TestCopies`, and found none. Its test fails without it.

@@ -14,3 +14,5 @@ one without times that is of such a node or on a file system that keeps no time 
 **Cost.** A directory that is moved to another disk during its upgrade waits as any copy does.
 
 **Test.** `TestACopyIsFoundWithoutASeal`.
+
+A tester put such a copy back in six ways. `cp -a`, `cp -r` and `tar` were noticed, but not [`cp -r` over the old files](bug-copy-over-an-unsealed-directory-votes.md).

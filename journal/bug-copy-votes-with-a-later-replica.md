@@ -11,3 +11,5 @@ what it saw of B, sent B a snapshot, and the two served the old value.
 A promotion that no node has yet reported to the planner is still missed, which no run has shown.
 
 **Test.** `TestACopyDoubtsAReplicaThatItGainedLater` on real processes, and `TestACopyStaysInDoubtWhileItLacksAVoter`.
+
+A tester restarted nodes from copies under load, and found no doubt that kept a range down while all voters were up. The test fails without the fix.

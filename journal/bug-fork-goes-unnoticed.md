@@ -20,3 +20,5 @@ With an election forced on both sides, on real processes, no store was set aside
 What witnesses send each other when they connect grows by about 60 bytes for each boot of a peer, to about 1 MB. [Some forks still cannot be found](bug-fork-beyond-comparison.md).
 
 **Test.** `TestAForkWithinOneTermIsKept`, `TestLogsAreComparedWhereTheyJoin`, `TestALeaderWithAShorterLogOfTheSameTermIsNotFollowed`, `TestTwoWitnessesFindAForkAfterManyBoots` and `TestAWitnessKeepsMoreBootsThanAHandshakeTells`.
+
+A tester read the fix for false forks, replicas that wait for ever and notes that outgrow their limit, and found none. Its tests fail without it.

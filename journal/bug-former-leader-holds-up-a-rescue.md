@@ -10,3 +10,5 @@ A sender gives up a paced snapshot if the range is stuck, but a follower took it
 **Cost.** A follower that hears of no commit for that long gives up its paced snapshot, and the leader's begins from the start. A sender that gets the leader's heartbeats and none of its appends still cannot tell.
 
 **Test.** `former_leader_holds_up_a_rescue`.
+
+A tester read the fix for snapshots that are given up without need, and found none. Its test fails without it.

@@ -10,3 +10,5 @@ chain of files: a header gives its position, and its checksum the salt. Such a l
 **Cost.** A damaged log is read up to four times.
 
 **Test.** `TestRecoverReplaysWhatIsLeftOfADamagedLog`, `TestTheRemainsOfALogLackOnlyTheFramesThatAreDamaged`, `TestTheRemainsOfALogHoldOnlyWhatWasWritten`.
+
+A tester read the fix for entries that were never written, and for writes to the kept log, and found none. Its tests fail without it.

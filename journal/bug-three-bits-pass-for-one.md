@@ -11,3 +11,5 @@ says that it is. That is about 2,000 candidates at most, so a wrong mend is some
 **Cost.** Records and entry headers are summed twice, but no payload is. Version 0.1.0 ignores the field, and the frames that it wrote are not mended.
 
 **Test.** `TestThreeFlippedBitsDoNotPassForAnother`, `TestOneBitIsMendedAnywhereInALargeFrame`, `TestAMendedEntryReadsFromALogThatIsNotWritten`, `TestEachBitOfAFrameIsMended`.
+
+A tester read the fix for wrong mends, and found none. Its tests fail without it.

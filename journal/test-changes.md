@@ -930,3 +930,13 @@ An independent check, by reading, of the other changes to existing tests since 3
 | The simulator gave 10 s to a range that needs a disk slower than 250 ms. It gives 5 s again, and counts a miss as [the open bug](bug-late-voter-needs-over-five-seconds.md) only if that range held an election and answers a second request within 5 s | Stricter: a miss without an election now fails, and the others are counted by name |
 | A commit that another replica than the leader is the first to find must be on a majority of both sets of a joint configuration | Stricter. The sets from the end of the turn used to do as well |
 | The kept bugs `ignored-leader-stays` and `overload-deposes-leader` follow changed lines | They make the same mistakes, and the same scripts catch them |
+
+## Verdicts on the tests of copies
+An independent check, by reading, of [the stricter `TestCopies`](#a-stricter-testcopies) and of what changed with it.
+
+| Change | Verdict |
+|---|---|
+| `TestCopies` requires answers during faults, and vouches more rarely | Stricter. To vouch for a copy of an only voter is the one thing that it newly excuses, and the documents ask that of the operator. It still runs only sound copies, so it could not have found [an old one that votes](bug-lone-copy-votes-for-a-stranger.md) |
+| `checkAvailable` asks `waitsOnCopy` | As strict: that is false outside `TestCopies` |
+| Four tests lost their mark of a known bug | As strict: nothing else in them changed |
+| The simulator's `remains` opens a kept log with `OpenRemains` | As strict: it still fails on any damage |

@@ -33,7 +33,7 @@ func (d *Dir) isCopy(written string) bool {
 		return id.Seal != "" && id.Seal != d.ReadSeal(written)
 	}
 	// Version 0.1.0 made no seal. A guess is not held against a store that has never had a peer, since only an operator could end its doubt.
-	surely, probably := looksCopied(written)
+	surely, probably := d.looksCopied(written)
 	peers, err := d.LoadSightings()
 	return surely || probably && (len(peers) > 0 || err != nil)
 }

@@ -70,6 +70,8 @@ func TestACopyIsFoundWithoutASeal(t *testing.T) {
 		"a copy with times":             {"mv dir away && cp -a away dir", true, true},
 		"a copy without times":          {"mv dir away && cp -r away dir", true, tellsBirth},
 		"a lone node's copy with times": {"mv dir away && cp -a away dir", false, true},
+		"a copy over its own files":     {"cp -r dir away && cp -r away/. dir", true, tellsBirth},
+		"a touch of the lock":           {"touch dir/LOCK", true, tellsBirth},
 	} {
 		t.Run(name, func(t *testing.T) {
 			above := t.TempDir()
