@@ -8,14 +8,13 @@
 **Fix.** After the mark, `MARK` holds the exclusive or of all the log's pages of 4 KiB, and a second mark (`raftlog/parity.go`). They go out in the write that the mark needed anyway, so they cover every frame that
 was acknowledged. If replay stops at damage, `Open` rebuilds the page from all the others, and starts over. The frames' own checksums must then hold. The page is written again, and its segment is dropped like any damaged one.
 
-Version 0.1.0 reads and writes only the first mark. The second says which frames the parity is of, so it needs no gate.
+Version 0.1.0 reads and writes only the first mark. The second says which frames the parity is of, and the first [whether that version has run since](bug-parity-drops-writes-of-the-first-version.md), so it needs no gate.
 
 **Cost.** Each sync writes two pages of `MARK` in place of one, and passes over its frame once more. There is no further sync. In three interleaved runs of `BenchmarkSteady` on a very busy VM,
 the median sync took 495 to 612 µs, against 477 to 503 before. A cluster's throughput was not measured.
 
-These still retire the store: damage in two pages; a bad page beside a parity that a power cut has torn, or that 0.1.0 has left behind; an unreadable page at the log's end that holds nothing acknowledged; and a sector that cannot be written again.
+These still retire the store: damage in two pages; a bad page beside a parity that a power cut has torn, or that 0.1.0 has left behind; an unreadable page at the log's end that holds nothing acknowledged; and a sector with records that cannot be written again.
 
-One case has become worse. Version 0.1.0 rarely syncs the mark. If a node goes back to it, loses power before it has filled a page or its mark has reached the disk, and that very page is then unreadable to this version,
-its frames are taken for never written. Only a peer that has seen them then retires the store.
+**Test.** `TestABadSectorInAStoppedLogDoesNotCostTheStore`, the tests in `raftlog/parity_test.go`, `TestABadSectorOfTheLogCostsALoneNodeNothing`, and the simulator's `TestBadPages`. The tests of what damage costs without a parity [now drop it first](test-changes.md).
 
-**Test.** `TestABadSectorInAStoppedLogDoesNotCostTheStore`, the tests in `raftlog/parity_test.go`, and `TestABadSectorOfTheLogCostsALoneNodeNothing`. The tests of what damage costs without a parity [now drop it first](test-changes.md).
+A tester cut the power under load on real file systems, with either version at each boot and bad sectors in between, and lost no write so. A case aimed at going back [did lose one](bug-parity-drops-writes-of-the-first-version.md), which is mended.

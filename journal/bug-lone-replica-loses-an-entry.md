@@ -10,3 +10,5 @@
 (`TestRecoverEndsTheWaitOfALoneReplicaThatHasLostAnEntry`).
 
 **Test.** The script `lone_replica_loses_an_entry`, `TestNoSingleSectorCostsTheLog` and `TestTwoBadPayloadsCostNoMoreThanTheirEntries`.
+
+A tester damaged pages at random after power cuts, and no entry was rebuilt wrongly. But a payload's sector that could not be written [cost the whole store](bug-unwritable-payload-costs-the-store.md), which is mended.

@@ -67,7 +67,7 @@ func parseFileName(name string) (fileNumber, bool) {
 }
 
 // A mark says where the log begins, and how far it is known to reach. It is
-// synced after every frame, and before that frame counts as synced. It is never ahead.
+// synced after every frame, and before that frame counts as synced. It is never a frame ahead.
 // Version 0.1.0 rarely synced it, so a mark which that left may be old.
 type mark struct {
 	salt      salt

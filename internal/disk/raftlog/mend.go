@@ -93,7 +93,7 @@ func (s salt) suspects(b []byte, at Position) (offsets []int) {
 // mendFrame reports whether it has mended the frame at which replay has stopped. It does so
 // once: a log with more damage than that is not to be trusted.
 func (r *recovery) mendFrame() bool {
-	if r.mended != nil || r.pending.start >= r.mark.synced {
+	if r.mended != nil || r.pending.start+headerBytes > r.mark.synced {
 		return false
 	}
 	m, ok := r.salt.mendBit(r.rest(), r.pending.start)

@@ -2,7 +2,10 @@ package raftlog_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -144,6 +147,198 @@ func TestTwoBadPayloadsCostNoMoreThanTheirEntries(t *testing.T) {
 		fs.Flip(name, offset)
 		if g := open(t, fs, small).Group(2); g.Last() != 3 || slices.Contains(g.AllLost(), 1) {
 			t.Fatalf("with byte %d, entries %v of %d are lost", offset, g.AllLost(), g.Last())
+		}
+	}
+}
+
+// The first version syncs the mark as it opens the log, and then hardly ever. So after a power cut,
+// frames that it has acknowledged may lie beyond both marks, in the page in which the parity ends.
+func TestAParityIsNotUsedOnceTheFirstVersionHasOpenedTheLog(t *testing.T) {
+	for how, harm := range sectorHarms {
+		fs, l := threeEntries(t, 30)
+		left := fs.Content(raftlog.MarkName)
+		binary.LittleEndian.PutUint64(left[24:], uint64(l.Synced()))
+		binary.LittleEndian.PutUint32(left, crc32.Checksum(left[4:32], crc32.MakeTable(crc32.Castagnoli)))
+		add(l.Group(2), 30)
+		flush(t, l)
+		fs.Corrupt(raftlog.MarkName, func([]byte) []byte { return left })
+		if last := open(t, fs.Clone(), small).Group(2).Last(); last != 4 {
+			t.Fatalf("the sound log has %d entries", last)
+		}
+		harm(fs, segmentsOf(t, fs)[0], 0)
+		if l, err := raftlog.Open(fs, small); err == nil && l.Group(2).Last() != 4 {
+			t.Errorf("%s: the last entry is taken for never written", how)
+		} else if err != nil && !errors.Is(err, raftlog.ErrDamaged) {
+			t.Errorf("%s: %v", how, err)
+		}
+	}
+}
+
+func TestARebuiltPayloadThatCannotBeWrittenCostsOnlyItsEntry(t *testing.T) {
+	const size = 10_000
+	for how, harm := range sectorHarms {
+		fs, l := threeEntries(t, size)
+		name, offset := middleOf(l, 2, size)
+		harm(fs, name, offset)
+		failed := false
+		fs.SetHook(func(op memfs.Op, file string) error {
+			if op != memfs.Write || file != name || failed {
+				return nil
+			}
+			failed = true
+			return syscall.EIO
+		})
+		l, err := raftlog.Open(fs, small)
+		if err != nil {
+			t.Fatalf("%s: %v", how, err)
+		}
+		expectLost(t, l.Group(2), size)
+	}
+}
+
+// garble changes some or all of the page around offset.
+func garble(rng *rand.Rand, fs *memfs.FS, name string, offset int) {
+	fs.Corrupt(name, func(b []byte) []byte {
+		size := []int{1, 32, 512, 4096}[rng.IntN(4)]
+		from := offset / size * size
+		bad := b[from:min(from+size, len(b))]
+		for i, mask := 0, byte(rng.IntN(2)*0xff); i < len(bad); i++ {
+			bad[i] = byte(rng.Uint32()) & mask
+		}
+		return b
+	})
+}
+
+// The work goes on in the log that was rebuilt, so each parity also depends on how the last page was mended.
+func TestRandomWorkSurvivesABadPageAfterEachPowerCut(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m := sweptModel(t, seed)
+			m.opts.SegmentBytes, m.opts.RetentionBytes, m.opts.LimitBytes = 4096<<(seed%3), 2000<<(seed%4), 60_000
+			m.log = open(t, m.fs, m.opts)
+			rebuilt := 0
+			for range 60 {
+				for range m.rng.IntN(80) {
+					switch n := m.rng.IntN(100); {
+					case n < 45:
+						m.change()
+					case n < 78:
+						m.advanceBatch()
+					case n < 90:
+						m.advanceMaintenance()
+					default:
+						m.log.Reclaim(m.truncateThrough)
+					}
+				}
+				m.restartWithABadPage()
+				rebuilt += int(m.log.DamagedFiles())
+			}
+			if rebuilt < 10 {
+				t.Errorf("only %d pages were rebuilt", rebuilt)
+			}
+		})
+	}
+}
+
+// restartWithABadPage cuts the power, perhaps as a frame or the mark is being synced, and damages one page.
+func (m *model) restartWithABadPage() {
+	tornMark := false
+	if m.batch != nil && !m.written {
+		tornMark = m.rng.IntN(2) == 0
+		m.fs.SetHook(func(op memfs.Op, name string) error {
+			if op == memfs.SyncFile && tornMark == (name == raftlog.MarkName) {
+				return errCrashed
+			}
+			return nil
+		})
+		_ = m.batch.Write()
+		m.fs.SetHook(nil)
+	}
+	m.fs.Crash(m.rng)
+	names := append(segmentsOf(m.t, m.fs), raftlog.MarkName)
+	name := names[m.rng.IntN(len(names))]
+	offset := m.rng.IntN(len(m.fs.Content(name)))
+	acknowledged := name == raftlog.MarkName
+	if g := m.log.Group(ranges.RangeID(m.rng.IntN(3))); g.Last() > g.Truncated() && m.rng.IntN(4) > 0 {
+		i := m.between(g.Truncated()+1, g.Last())
+		if file, at, synced := g.Locate(i); synced && at < len(m.fs.Content(file)) {
+			name, offset, acknowledged = file, at, true
+		}
+	}
+	fs := m.fs.Clone()
+	if acknowledged && m.rng.IntN(3) == 0 { // Elsewhere it may stay unreadable, and meet the next bad page.
+		fs.Spoil(name, offset)
+	} else {
+		garble(m.rng, fs, name, offset)
+	}
+	if l, err := raftlog.Open(fs.Clone(), m.opts); tornMark && errors.Is(err, raftlog.ErrDamaged) {
+		fs = m.fs
+	} else if err != nil {
+		m.t.Fatalf("byte %d of %s: %v", offset, name, err)
+	} else if len(l.WithLostEntries()) > 0 && (tornMark || l.Synced() > m.synced) {
+		fs = m.fs // The parity is torn, or does not cover the last frame.
+	}
+	sound := m.fs.Content(name)
+	m.fs = fs
+	m.fs.SetHook(func(memfs.Op, string) error { m.checkCrash(); return nil }) // Also while the page is written again.
+	m.log, m.batch, m.maintenance = open(m.t, fs, m.opts), nil, nil
+	m.fs.SetHook(nil)
+	m.check(m.log)
+	if name != raftlog.MarkName {
+		fs.Corrupt(name, func(b []byte) []byte { // Nothing mends the zeros between frames, which would be a second bad page.
+			for i := range sound {
+				if sound[i] == 0 {
+					b[i] = 0
+				}
+			}
+			return b
+		})
+	}
+	m.synced = m.log.Synced()
+	for id := range m.versions {
+		m.versions[id] = slices.DeleteFunc(m.versions[id], func(v version) bool { return v.at > m.synced })
+	}
+}
+
+// The parity makes a page out of any damage, and only the checksums refuse it.
+func TestWideDamageIsNeverRebuiltWrongly(t *testing.T) {
+	for seed := range uint64(4) {
+		m := sweptModel(t, seed)
+		must(t, m.live(m.fs, 40))
+		for _, name := range append(segmentsOf(t, m.fs), raftlog.MarkName) {
+			for _, harm := range []func(*memfs.FS){
+				func(fs *memfs.FS) { must(t, fs.Remove(name)) },
+				func(fs *memfs.FS) { fs.Corrupt(name, func(b []byte) []byte { clear(b); return b }) },
+				func(fs *memfs.FS) { fs.Corrupt(name, func(b []byte) []byte { return b[:min(len(b)/2, 600)] }) },
+			} {
+				fs := m.fs.Clone()
+				harm(fs)
+				if l, err := raftlog.Open(fs, m.opts); !errors.Is(err, raftlog.ErrDamaged) {
+					must(t, err)
+					m.lostIn(l)
+				}
+			}
+		}
+	}
+}
+
+// The second mark may be very old after the first version has run, and name files that have been reused since.
+func TestAnOldSecondMarkNeverOpensAnOldLog(t *testing.T) {
+	for seed := range uint64(6) {
+		m := sweptModel(t, seed)
+		var marks [][]byte
+		for range 40 {
+			must(t, m.live(m.fs, 1+m.rng.IntN(8)))
+			marks = append(marks, m.fs.Content(raftlog.MarkName))
+			for _, old := range marks {
+				fs := m.fs.Clone()
+				fs.Corrupt(raftlog.MarkName, func([]byte) []byte { return append(make([]byte, 32), old[32:]...) })
+				if l, err := raftlog.Open(fs, m.opts); !errors.Is(err, raftlog.ErrDamaged) {
+					must(t, err)
+					m.check(l)
+				}
+			}
 		}
 	}
 }
