@@ -11,5 +11,7 @@ Version 0.1.0 does not keep the mirror up, and old records beside new keys would
 **Cost.** A fold writes each record twice, a batch has one more key, and a start reads the records three times. A node that takes a snapshot flushes within 10 s, and until then that replica's records have no copy on disk.
 The new keys need no gate, since 0.1.0 passes over them. Speed was not measured.
 
-**Test.** `TestAnArchiveHasAReplicaWhoseRecordsAreDamaged` showed it, but the block that it spoils is now the mirror's. These spoil the replica's own: `TestTheMirrorHasTheRecordsOfASnapshot`,
+**Test.** `TestAnArchiveHasAReplicaWhoseRecordsAreDamaged` spoils each table with the record in turn. Others are `TestTheMirrorHasTheRecordsOfASnapshot`,
 `TestTheMirrorFollowsChangesOfRecords` and `TestAMirrorThatAnOlderVersionHasLeftBehindIsNotUsedUntilItIsRenewed`.
+
+A tester read the fix for ways to a stale mirror, and found none. The first of those tests had come to pass without the fix, and [is strict again](test-changes.md#an-independent-check-of-the-parity-and-the-mirror).

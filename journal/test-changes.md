@@ -940,3 +940,10 @@ An independent check, by reading, of [the stricter `TestCopies`](#a-stricter-tes
 | `checkAvailable` asks `waitsOnCopy` | As strict: that is false outside `TestCopies` |
 | Four tests lost their mark of a known bug | As strict: nothing else in them changed |
 | The simulator's `remains` opens a kept log with `OpenRemains` | As strict: it still fails on any damage |
+
+## An independent check of the parity and the mirror
+| Change | Verdict |
+|---|---|
+| Tests and the simulator drop the parity before their damage | Right, and each is as strict as it was: a log has no usable parity after 0.1.0 or a torn write of `MARK`, and must then do what they require. But no random run rebuilt a page any more, and nothing damaged a whole file beside a parity. `TestRandomWorkSurvivesABadPageAfterEachPowerCut`, `TestWideDamageIsNeverRebuiltWrongly` and the simulator's `TestBadPages` now do. The other seeds are as they were |
+| `memfs` keeps no history for a sector that a write leaves as it was | As strict. A crash can leave the same contents |
+| `TestAnArchiveHasAReplicaWhoseRecordsAreDamaged` only lost its mark | It proved nothing: it spoiled the mirror's block, and passed with the mirror unused. The checker has changed it to spoil each table that has the record, and to compare the record too. It fails again with the mirror unused |

@@ -142,19 +142,32 @@ func TestABadBlockOfRecordsCostsNoReplica(t *testing.T) {
 
 func TestAnArchiveHasAReplicaWhoseRecordsAreDamaged(t *testing.T) {
 	var home engine.Home
-	s := newSite(t, inlineBytes, func(s *site, db *engine.DB) {
+	sound := newSite(t, inlineBytes, func(s *site, db *engine.DB) {
 		stage := db.Stage(siteRanges)
 		must(t, stage.Add([]byte("r20/000"), []byte("value")))
 		var err error
 		home, err = stage.Commit([]engine.Record{{Name: []byte("born"), Value: []byte("by a snapshot")}})
 		must(t, err)
 	})
-	s.flip(s.find("by a snapshot"))
-	a, err := engine.OpenArchive(siteDir, s.options())
-	must(t, err)
-	defer a.Close()
-	if records, err := a.Load(); err != nil || records[home] == nil {
-		t.Errorf("the replica is not found: %v", err)
+	// The replica's own block is among them, whichever others hold the record too.
+	harmed := 0
+	for _, path := range sound.files(".sst") {
+		offset := bytes.Index(sound.read(path), []byte("by a snapshot"))
+		if offset < 0 {
+			continue
+		}
+		harmed++
+		s := sound.fork()
+		s.flip(path, offset)
+		a, err := engine.OpenArchive(siteDir, s.options())
+		must(t, err)
+		if records, err := a.Load(); err != nil || fmt.Sprintf("%s", records[home]) != "[{born by a snapshot}]" {
+			t.Errorf("with %s damaged, the replica is not found: %s, %v", path, records[home], err)
+		}
+		a.Close()
+	}
+	if harmed == 0 {
+		t.Error("no table holds the record")
 	}
 }
 

@@ -41,6 +41,7 @@ type cluster struct {
 	// The seed then no longer decides the run.
 	sideBySide bool
 	copies     bool       // See RunWithCopies.
+	badPages   bool       // See RunWithBadPages.
 	inShards   sync.Mutex // Guards what shards reach of the cluster.
 
 	ledger     ledger

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"io"
 	"math"
 	"slices"
 
@@ -76,6 +77,42 @@ func (n *node) rotEntry(g *raftlog.Group, i ranges.Index, inHeader bool) (heal f
 			rot.ended = true
 		}
 	}
+}
+
+// RunWithBadPages is Run, but most restarts find a bad page in a log that has its parity. That must cost nothing.
+func RunWithBadPages(seed uint64, trace io.Writer) Result {
+	d := newDice(seed)
+	c := newCluster(d, drawProfile(d), trace)
+	c.badPages = true
+	return c.result(seed, c.play)
+}
+
+// reopenWithBadPage zeroes the page of some entry, or of either mark, in a sound log that has just been opened.
+func (n *node) reopenWithBadPage(l *raftlog.Log) *raftlog.Log {
+	c, groups := n.c, slices.Collect(l.Groups())
+	if len(groups) == 0 || l.DamagedFiles() > 0 || len(l.WithLostEntries()) > 0 || !c.chance(0.7) {
+		return l
+	}
+	const pageBytes = 4096
+	name, offset := raftlog.MarkName, c.IntN(2*pageBytes)
+	if g := pick(c.dice, groups); g.Last() > g.Truncated() {
+		name, offset, _ = g.Locate(g.Last() - ranges.Index(c.Uint64N(uint64(g.Last()-g.Truncated()))))
+	}
+	must(l.Close())
+	c.tracef("%v: the page at byte %d of %s is zeroed", n.id, offset, name)
+	n.files.Corrupt(name, func(b []byte) []byte {
+		from := offset &^ (pageBytes - 1)
+		clear(b[from:min(from+pageBytes, len(b))])
+		return b
+	})
+	l, err := raftlog.Open(n.files, c.profile.log)
+	if err != nil || len(l.WithLostEntries()) > 0 {
+		c.violated(Durable, "one bad page has cost %v an entry, or its log: %v", n.id, err)
+	}
+	if l.Healing() {
+		c.count("page-rebuilt")
+	}
+	return l
 }
 
 func (c *cluster) logIsRotten() bool {

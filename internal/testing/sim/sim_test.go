@@ -24,6 +24,7 @@ var (
 	replay     = flag.Uint64("replay", 0, "the seed that TestReplay traces")
 	disastrous = flag.Bool("disaster", false, "the seed is one of TestDisasters")
 	withCopies = flag.Bool("copies", false, "the seed is one of TestCopies")
+	badPages   = flag.Bool("bad-pages", false, "the seed is one of TestBadPages")
 )
 
 // rareStates are those that a large run must reach, or it shows little.
@@ -52,6 +53,9 @@ func TestDisasters(t *testing.T) {
 
 // TestCopies does the same for runs in which nodes restart from copies of their directories.
 func TestCopies(t *testing.T) { runSeeds(t, RunWithCopies, []string{"start-from-copy"}) }
+
+// TestBadPages does the same for runs in which restarts rebuild a page of the log.
+func TestBadPages(t *testing.T) { runSeeds(t, RunWithBadPages, []string{"page-rebuilt"}) }
 
 func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, rareStates []string) {
 	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // Runs leave much garbage and keep nothing.
@@ -91,7 +95,7 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) Result, rareStates []str
 	workers.Wait()
 	t.Logf("%d seeds, %d failed, %.1f simulated hours\n%s", ran, failed, simulated.Hours(), table(total))
 	if failed > 0 {
-		t.Log("to trace one: go test ./internal/testing/sim -run Replay -v -replay SEED, with -disaster for one of TestDisasters, or -copies for one of TestCopies")
+		t.Log("to trace one: go test ./internal/testing/sim -run Replay -v -replay SEED, with -disaster for one of TestDisasters, -copies for one of TestCopies, or -bad-pages for one of TestBadPages")
 		return
 	}
 	for _, name := range rareStates {
@@ -132,6 +136,8 @@ func TestReplay(t *testing.T) {
 		run = RunDisaster
 	} else if *withCopies {
 		run = RunWithCopies
+	} else if *badPages {
+		run = RunWithBadPages
 	}
 	r := run(*replay, out)
 	must(out.Flush())
