@@ -134,6 +134,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A range in the middle of a move elected both its faulty voters in turn](bug-joint-range-elects-faulty-voters.md)
 - [A kept bug was caught for the wrong reason](bug-kept-bug-trips-an-invariant.md)
 - [A key expired up to ten minutes late after a restart](bug-keys-expire-late-after-a-restart.md)
+- [A clean stop lost a range's quiet time, if it came just after an election or a verify](bug-lull-is-lost-at-a-stop.md)
 - [Keys that `recover` left unavailable were shown nowhere](bug-keys-without-a-range-are-not-shown.md)
 - [A report that was too large for its link was sent again for ever](bug-large-report-is-sent-for-ever.md)
 - [A hundred writers of large values get nothing served, and exhaust a small node](bug-large-values-collapse.md)

@@ -7,6 +7,8 @@ import (
 	"github.com/drover-kv/drover/internal/kv/store"
 )
 
+const lullsNotSaved = "cannot save how long ranges have been quiet, so after a restart their keys may expire late"
+
 // loadLulls returns what keepLulls last saved. Without that, keys only expire later.
 func (h *storeHost) loadLulls() []byte {
 	lulls, err := h.dir.LoadLulls()
@@ -30,9 +32,22 @@ func (h *storeHost) keepLulls(ctx context.Context) {
 			}
 			err := h.dir.SaveLulls(lulls)
 			if err != nil && !failing {
-				h.cfg.Log.Warn("cannot save how long ranges have been quiet, so after a restart their keys may expire late", "reason", err)
+				h.cfg.Log.Warn(lullsNotSaved, "reason", err)
 			}
 			failing = err != nil
+		}
+	}
+}
+
+// saveLastLulls follows a clean stop of the store. An entry that carries no time, such as a new leader's first, may
+// have been applied since the last save. The stop flushes it, and the lull from before it would then be of no use.
+func (h *storeHost) saveLastLulls() {
+	if h.failed.Err() != nil {
+		return
+	}
+	if lulls := h.store.Lulls(); lulls != nil {
+		if err := h.dir.SaveLulls(lulls); err != nil {
+			h.cfg.Log.Warn(lullsNotSaved, "reason", err)
 		}
 	}
 }

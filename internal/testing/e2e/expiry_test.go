@@ -112,6 +112,29 @@ func TestAQuietRangeKeepsItsTimeThroughACrash(t *testing.T) {
 	}
 }
 
+// The entries of a verify and of an election carry no time, but a lull that was saved before them no longer fits.
+func TestAQuietRangeKeepsItsTimeThroughQuickRestarts(t *testing.T) {
+	long(t)
+	c := start(t, localcluster.Options{Nodes: 1})
+	n, db := c.Node(0), c.dial(c.Nodes()...)
+	sent := time.Now()
+	check(t, db.PutWithTTL(testContext(t), []byte("k"), []byte("v"), time.Hour))
+	time.Sleep(6 * time.Second)
+	for range 2 {
+		c.run("verify")
+		check(t, n.Stop(testContext(t)))
+		c.startNodes(n)
+		var ttl time.Duration
+		eventually(t, func() (err error) {
+			ttl, _, err = db.TTL(testContext(t), []byte("k"))
+			return err
+		})
+		if used, lived := time.Hour-ttl, time.Since(sent); used < 5*time.Second || used > lived {
+			t.Fatalf("after %v, the key has used %v of its time", lived, used)
+		}
+	}
+}
+
 func TestExpiryIsRefusedUntilTheUpgradeIsFinished(t *testing.T) {
 	u := startUpgrade(t, 3)
 	u.run("put", "old", "from 0.1.0")
