@@ -74,6 +74,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Bad sectors in the Raft log keep a node restarting for ever](bug-bad-log-sector-restarts-for-ever.md)
 - [One bad sector in a small file makes a node exit at every start](bug-bad-sector-in-a-small-file.md)
 - [A node whose port was blocked passed `/readyz`](bug-blocked-port-is-ready.md)
+- [A node passed `/readyz` behind a firewall that spares open connections](bug-firewalled-port-is-ready.md)
 - [Brief stalls restarted a voter's snapshot again and again](bug-brief-stalls-restart-a-snapshot.md)
 - [One broken link to the planner had a sound node declared dead](bug-broken-link-kills-a-sound-node.md)
 - [A busy Redis client starved the others](bug-busy-pipelines-starve-others.md)

@@ -7,6 +7,8 @@
 **Fix.** Every 2 s a node has a peer call its port. If that fails it asks several. It fails `/readyz` if twice in a row at least two answer that they could not, none could, and the port has accepted no connection meanwhile.
 So one peer's fault, a pause or a flood does not count. It goes on routing Redis commands.
 
-**Cost.** Two small calls every 2 s for each node. The check shows what peers reach, and not what clients do. It needs two other nodes that run 0.2.0, and a peer's connection that is still open can hide a rule that blocks only new ones.
+**Cost.** Two small calls every 2 s for each node. The check shows what peers reach, and not what clients do. It needs two other nodes that run 0.2.0.
 
 **Test.** `TestANodeThatNobodyCanDialIsNotReady`.
+
+A tester of the fix dropped and rejected packets, healed that, and paused the node. It was right each time, except behind [a rule that blocks only new connections](bug-firewalled-port-is-ready.md).

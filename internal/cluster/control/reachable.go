@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/cluster/coordinator"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
 )
 
@@ -35,10 +36,24 @@ func (a *Agent) Unreachable(ctx context.Context) bool {
 
 // reachedFrom has a member call this node.
 func (a *Agent) reachedFrom(ctx context.Context, id ranges.NodeID) (reached bool, err error) {
-	hello, err := rpc.Call(ctx, a.rpc, a.peer(id), callHelloAt, a.cfg.Contact.Addr, 3*helloTimeout)
+	hello, err := rpc.Call(ctx, a.rpc, a.peer(id), callDialAt, a.cfg.Contact.Addr, 3*helloTimeout)
 	if err != nil || hello.Run != a.run {
 		return false, err
 	}
 	a.reachedBy.Store(uint32(id))
 	return true, nil
+}
+
+// dialAt returns who answers at addr, or the zero Hello. It first opens a new connection, as a
+// client would have to, since most firewalls spare those that are open.
+func (a *Agent) dialAt(ctx context.Context, addr string) (coordinator.Hello, error) {
+	dialing, cancel := context.WithTimeout(ctx, helloTimeout)
+	defer cancel()
+	conn, err := a.cfg.Dial(dialing, addr)
+	if err != nil {
+		return coordinator.Hello{}, nil
+	}
+	conn.Close()
+	hello, _ := a.helloAt(ctx, addr)
+	return hello, nil
 }
