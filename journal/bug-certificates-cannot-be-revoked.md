@@ -9,4 +9,4 @@
 **What was tried.** Other connections now [end with their certificate](bug-connection-outlives-its-certificate.md). Links do not, since one missed renewal would then stop every range at the same moment.
 A list of refused serial numbers, checked on open connections as passwords are, was not yet tried.
 
-**Test.** There is no command to revoke one, so no test shows it.
+**Test.** `TestALinkEndsWithItsCertificate` and `TestARevokedCertificateIsRefused`, which are expected to fail. No command revokes one, so the second puts a standard list beside `ca.crt`.

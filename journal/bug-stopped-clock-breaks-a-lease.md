@@ -15,4 +15,4 @@ Writes are mended for a frozen [client](bug-stopped-clock-repeats-a-write.md), [
 No comparison of clocks can close those. A write would have to carry a reading of its range's own clock from before its first attempt, in place of an age. That needs new formats for requests, answers and entries,
 a round trip before a client's first write to each range, and rebuilt clients. It has not been tried.
 
-**Test.** The script `stopped_clock_gives_no_stale_read`, which is expected to fail. No test shows what is left of the writes.
+**Test.** The scripts `stopped_clock_gives_no_stale_read` and, for a write whose witnesses have restarted, `frozen_node_outlives_its_witnesses`. Both are expected to fail.

@@ -1,10 +1,15 @@
 package certs
 
 import (
+	"crypto"
+	"crypto/rand"
 	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"io"
 	"io/fs"
+	"math/big"
 	"net"
 	"os"
 	"path/filepath"
@@ -12,6 +17,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 func must[T any](v T, err error) T {
@@ -169,6 +176,30 @@ func FuzzAccounts(f *testing.F) {
 			if a.role.Includes(Node) {
 				t.Errorf("%v", a)
 			}
+		}
+	})
+}
+
+// No command revokes a certificate, so this does what another tool would: it puts the authority's list beside ca.crt.
+func TestARevokedCertificateIsRefused(t *testing.T) {
+	if knownbug.Expect(t, "certificates-cannot-be-revoked", "is still admitted") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		ca := must(NewAuthority(t.TempDir()))
+		node, stolen := ca.keyring("n", Node), ca.keyring("a", Admin)
+		issuer := *ca.signer.Leaf
+		issuer.KeyUsage |= x509.KeyUsageCRLSign
+		list := must(x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
+			Number: big.NewInt(1), ThisUpdate: time.Now(), NextUpdate: time.Now().Add(Lifetime),
+			RevokedCertificateEntries: []x509.RevocationListEntry{{SerialNumber: stolen.Certificate().SerialNumber, RevocationTime: time.Now()}},
+		}, &issuer, ca.signer.PrivateKey.(crypto.Signer)))
+		if err := os.WriteFile(filepath.Join(node.dir, "ca.crl"), pem.EncodeToMemory(&pem.Block{Type: "X509 CRL", Bytes: list}), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(recheckAfter)
+		if shake(stolen.Dialing(), node.Serving()) == nil {
+			t.Error("a certificate that its authority has revoked is still admitted")
 		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/poll"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // A testNode is Peers with a plain event loop. It and its one peer are nodes 1 and 2.
@@ -390,5 +391,21 @@ func TestANodeThatNoDialReachesIsStillHeard(t *testing.T) {
 		case <-giveUp:
 			t.Fatal("the node keeps sending on a connection that leads nowhere")
 		}
+	}
+}
+
+func TestALinkEndsWithItsCertificate(t *testing.T) {
+	if knownbug.Expect(t, "certificates-cannot-be-revoked", "is still open") {
+		return
+	}
+	ca := newAuthority(t)
+	ca.lifetime = 5 * time.Second
+	config := ca.config("n", roleNode)
+	one, two := startSteadyPair(t, config)
+	time.AfterFunc(ca.lifetime, func() { two.raft <- *numbered(1, nil) }) // On a machine that is too slow to connect in time.
+	one.sendUntilHeard(two, 1)
+	time.Sleep(time.Until(config.Certificates[0].Leaf.NotAfter) + 2*time.Second)
+	if two.connections() > 0 {
+		t.Error("a node's certificate has expired, and its link is still open")
 	}
 }

@@ -150,10 +150,12 @@ type authority struct {
 	t    *testing.T
 	root tls.Certificate
 	pool *x509.CertPool
+
+	lifetime time.Duration // Of what it issues next.
 }
 
 func newAuthority(t *testing.T) *authority {
-	a := &authority{t: t, pool: x509.NewCertPool()}
+	a := &authority{t: t, pool: x509.NewCertPool(), lifetime: time.Hour}
 	a.root = a.issue(&x509.Certificate{Subject: pkix.Name{CommonName: "ca"}, IsCA: true, BasicConstraintsValid: true})
 	a.pool.AddCert(a.root.Leaf)
 	return a
@@ -161,7 +163,7 @@ func newAuthority(t *testing.T) *authority {
 
 func (a *authority) issue(template *x509.Certificate) tls.Certificate {
 	public, private, _ := ed25519.GenerateKey(rand.Reader)
-	template.NotAfter = time.Now().Add(time.Hour)
+	template.NotAfter = time.Now().Add(a.lifetime)
 	parent, signer := a.root.Leaf, a.root.PrivateKey
 	if parent == nil {
 		parent, signer = template, private
