@@ -10,3 +10,5 @@
 The links that carry Raft and heartbeats are [left alone](bug-certificates-cannot-be-revoked.md).
 
 **Test.** `TestAConnectionEndsWithItsCertificate`.
+
+A tester of the fix let all nodes' certificates expire under writes. No write failed, with or without a renewal in time. But the control plane's connections end too, so without one the planner called the others dead until they were renewed.

@@ -9,3 +9,5 @@
 **Cost.** A dead node that holds nothing comes back about a second later. One that gets heartbeats, and loses only Raft's messages, still comes back.
 
 **Test.** The script `emptied_node_without_heartbeats`.
+
+A tester of the fix restarted a dead and emptied node, also among nodes of 0.1.0. It was live again within 1.3 s each time.

@@ -9,3 +9,5 @@
 **Cost.** While a node is in that narrow band, and also over 5% off its share, each status looks at all ranges.
 
 **Test.** `TestEvenAllowsNoMoreThanOneRangeOfBytes`, and for the other side `TestEvenAllowsAllOfOneRangeOfBytes`.
+
+A tester of the fix tried 4,000 more random layouts in the planner's model, with zones, and with tiny and empty ranges. All became even, and stayed so.

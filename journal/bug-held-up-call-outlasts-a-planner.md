@@ -10,3 +10,5 @@ A repeat goes to another node only in a later term, and a planner that restarts 
 **Cost.** One more number in a header between nodes. A node that has not yet heard of its planner's re-election tries again until it has. Version 0.1.0 neither sends nor checks the term, so the fix holds once both nodes run 0.2.0.
 
 **Test.** `TestAHeldUpCommandIsRefusedByAPlannerThatHasComeBack` and `TestEachCommandIsRefusedIfItWasMeantForAnEarlierTerm`.
+
+A tester of the fix gave commands to every node through rolling restarts, and after a recovery had rebuilt the system range. None failed.

@@ -883,6 +883,9 @@ An independent check, by reading, of the other changes to existing tests since 3
 | The kept bug `expiry-never-ticks` is caught by `expiry_outlasts_lost_lulls`, in place of `expiry_outlasts_restarts` | Nodes now save their ranges' lulls, so the old script, which stays, passes without the ten-minute entry. The new one is the same, but loses that file at each crash |
 | `Witnesses.Hear` takes the time, and its test passes `clock.Now()` | The simulator calls it too. It used to read that clock itself |
 
+An independent check found all three **as strict.** The first test of held-up commands fails if repeats are not remembered, and the second if terms are not checked. `expiry_outlasts_lost_lulls` has the old script's times and answers,
+and fails without the ten-minute entry. The test of `Hear` has the same readings and checks.
+
 ## Tests that could skip, or had been eased
 | Change | Why |
 |---|---|
@@ -892,6 +895,13 @@ An independent check, by reading, of the other changes to existing tests since 3
 | `TestAClientCannotKeepTheTurnsForHandshakes` has its three nodes, its probes and its 10 s back | 4e84682 had eased it |
 | `TestOneBitOfAStoppedNodesManifestOrJournalCostsNoKey` looks for "again" in the manifest, and not for "batches" | It flips a bit of the first key of the journal's table, which is now that of the mirror |
 | The tests of forks give the restored directory a new seal, in place of removing it | They stand for a copy of blocks, which keeps its seal. A copy without one is [now noticed](bug-copy-from-the-first-version-votes.md), so no fork arose |
+
+An independent check found **none of them weaker.** It did not repeat them without their fixes.
+
+- The journal's test was wrong, since it could fail before its fault. It prepares again only before the harm, and fails if ten nodes lack the table, so no bad outcome is tried again.
+- The next two are stricter, since they no longer skip. Their faults, limits and checks are the same. The scan's sound range now always loses a replica, which was left to chance.
+- The test of handshakes is as it was before 4e84682, with two more connections.
+- The last two had lost their faults to changes of format. The flipped bit is again in the first key of the journal's table, and the restored directory again passes for the original. Their checks are the same.
 
 ## Old values that are too long, and django-redis
 | Change | Why it is as strict |
@@ -914,9 +924,6 @@ An independent check, by reading, of the other changes to existing tests since 3
 |---|---|
 | `TestUnreadRedisGetsFailNoSmallCommand` is marked with `flood-from-a-shared-host` | Its own bug is fixed, but the node still closed a new connection in one run of ten. It excuses the same symptoms as before |
 | `TestEachCallLeavesTheGateOnce` gives its calls parties | It has the same steps and checks, which now cover both queues |
-
-| The kept bug `expiry-never-ticks` is caught by `expiry_outlasts_lost_lulls`, in place of `expiry_outlasts_restarts` | Nodes now save their ranges' lulls, so the old script, which stays, passes without the ten-minute entry. The new one is the same, but loses that file at each crash |
-| `Witnesses.Hear` takes the time, and its test passes `clock.Now()` | The simulator calls it too. It used to read that clock itself |
 
 ## The parity of the log
 | Change | Why |
