@@ -7,6 +7,7 @@ That is `moves-needs-snapshots` in `tools/check`.
 
 **Cause.** A replica acknowledges entries only once it has the data that precedes them. Five times 230 MiB is 9.6 Gbit, so the link alone needs 9.6 s, in whatever order the ranges are sent.
 In 5 s it carries 596 MiB, and less after an election. A faster link only moves that limit.
+The number of snapshots counts too: on four cores, under 1,000 tiny ones arrived in a second. Ranges that have missed little [need none](bug-busy-range-costs-quiet-ones-their-log.md).
 
 **What is left.** No change to the copy can meet the promise. The range would have to commit without it: a replica that waits for a snapshot would keep and acknowledge the log that follows it, and vote, but not lead.
 That changes the protocol, and what `drover recover` may assume of a survivor, and a node of 0.1.0 could not take part. It has not been tried.

@@ -65,7 +65,7 @@ type Position uint64
 type Options struct {
 	SegmentBytes   int64 // The size that segment files grow to: 16 MiB.
 	RetentionBytes int64 // This much is kept even if nobody needs it: 128 MiB.
-	LimitBytes     int64 // Beyond this and twice the retention, entries are not kept for lagging replicas: 4 GiB.
+	LimitBytes     int64 // Beyond this and twice the retention, only the smallest groups keep entries for lagging replicas: 4 GiB.
 	CacheBytes     int64 // Bounds the entries kept in memory: 64 MiB.
 }
 

@@ -217,6 +217,46 @@ func TestASmallPinnedLogIsRelocatedRatherThanWaitedFor(t *testing.T) {
 	}
 }
 
+// keptUnlessForced is the Truncator of a node whose peer is away.
+func keptUnlessForced(g *raftlog.Group, force bool) (ranges.Index, bool) {
+	if force {
+		return g.Last(), false
+	}
+	return 0, false
+}
+
+func TestABusyRangeDoesNotCostQuietOnesTheirEntries(t *testing.T) {
+	const quiet = 100 // Together they are more than is cheap to relocate out of one segment.
+	l := open(t, memfs.New(), small)
+	for id := range ranges.RangeID(quiet) {
+		add(l.Group(2+id), 100)
+	}
+	churn(t, l, 2000, keptUnlessForced)
+	for id := range ranges.RangeID(quiet) {
+		g := l.Group(2 + id)
+		if g.Truncated() != 0 {
+			t.Fatalf("range %d has lost its entry", g.ID())
+		}
+		if got, err := g.Entries(1, 2, math.MaxUint64); err != nil || !sameEntry(got[0], entry(1, 1, 100)) {
+			t.Fatalf("range %d has a wrong entry: %v", g.ID(), err)
+		}
+	}
+	if l.Group(1).Truncated() == 0 || l.DiskBytes() > 2*small.LimitBytes || l.Appended() > 2000*1300 {
+		t.Errorf("truncated through %d, with %d bytes on disk and %d written", l.Group(1).Truncated(), l.DiskBytes(), l.Appended())
+	}
+}
+
+func TestManySmallRangesDoNotTakeALogPastItsLimit(t *testing.T) {
+	l := open(t, memfs.New(), small)
+	for id := range ranges.RangeID(600) {
+		add(l.Group(2+id), 1000)
+		churn(t, l, 1, keptUnlessForced)
+	}
+	if l.DiskBytes() > 2*small.LimitBytes || l.Appended() > 1200*1400 {
+		t.Errorf("%d bytes on disk and %d written", l.DiskBytes(), l.Appended())
+	}
+}
+
 func TestReclaimRestsWhenStatesAloneExceedTheRetention(t *testing.T) {
 	l := open(t, memfs.New(), raftlog.Options{SegmentBytes: 1024, RetentionBytes: 1024, LimitBytes: 2048})
 	for id := range ranges.RangeID(1000) {

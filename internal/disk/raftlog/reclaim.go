@@ -44,7 +44,7 @@ type Reclaimed struct {
 // beyond the retention or the log is Healing. The records that it adds go out with the next Seal.
 //
 // It truncates each group that has entries there, no further than it needs to, and sets force
-// once the Log is past its limit. If entries remain, it relocates a small group to the head, and
+// once the Log is past its limit, except for the smallest groups. If entries remain, it relocates a small group to the head, and
 // waits until a large one can be truncated. A large group is relocated only as a last resort, when the
 // segment must go or the disk needs its room, and no flush would help, and then a piece at a time.
 func (l *Log) Reclaim(allow Truncator) Reclaimed {
@@ -105,8 +105,12 @@ func (l *Log) truncateOldest(g *Group, allow Truncator) (held, flushHelps bool) 
 	end := l.segments[1].start
 	if n := sort.Search(len(g.slots), func(i int) bool { return g.slots[i].at >= end }); n > 0 {
 		needed := g.truncated + ranges.Index(n)
-		allowed, flushHelps := allow(g, l.liveBytes() > l.limitBytes())
+		allowed, flushHelps := allow(g, false)
 		g.Truncate(min(needed, allowed))
+		if allowed < needed && l.liveBytes() > l.limitBytes() && !l.spared(g) {
+			allowed, flushHelps = allow(g, true)
+			g.Truncate(min(needed, allowed))
+		}
 		if allowed < needed {
 			return true, flushHelps
 		}
@@ -114,11 +118,25 @@ func (l *Log) truncateOldest(g *Group, allow Truncator) (held, flushHelps bool) 
 	return g.latest < end, false
 }
 
+// spared reports whether g keeps its entries for other replicas although the log is past its limit. Dropping so
+// few would free next to nothing, and cost a snapshot. Each group has an equal allowance, so that all
+// that are spared take at most the limit divided by relocatedShare. A lost entry is better truncated,
+// and a full disk has no room for the copies.
+func (l *Log) spared(g *Group) bool {
+	allowance := min(l.maxSegmentBytes(), l.limitBytes()/int64(len(l.groups))) / relocatedShare
+	return g.relocationBytes() <= allowance && g.Lost() == 0 && !l.scarce
+}
+
+// relocationBytes returns how much a relocation of g's entries would write.
+func (g *Group) relocationBytes() int64 {
+	return g.BytesAfter(g.truncated) + int64(len(g.slots))*entryHeaderBytes
+}
+
 // beginRelocation reports whether g is to be relocated rather than waited for. If so, it charges
 // the oldest segment for that.
 func (l *Log) beginRelocation(g *Group, flushHelps bool) bool {
 	oldest := l.segments[0]
-	bytes := g.BytesAfter(g.truncated) + int64(len(g.slots))*entryHeaderBytes
+	bytes := g.relocationBytes()
 	// A lost entry is better truncated than relocated.
 	cheap := bytes == 0 || (oldest.relocatedBytes+bytes <= l.maxSegmentBytes()/relocatedShare && !(flushHelps && g.Lost() != 0))
 	makesRoom := l.scarce && oldest.relocatedBytes+bytes <= min(l.copyRoom, l.freshBytes/scarceGain)
