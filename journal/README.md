@@ -196,6 +196,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A retired store rejoins only through `--join`](bug-retired-store-needs-join-list.md)
 - [A retired store whose `roster.json` is damaged cannot be recovered](bug-retired-store-without-a-roster.md)
 - [A retired store cannot be recovered if no copy of the member list is left anywhere](bug-retired-store-without-any-roster.md)
+- [`recover` from an old kept member list bars sound nodes that it has seen](bug-kept-list-hides-newer-nodes.md)
 - [A command that had been tried again could still undo the next one](bug-retried-command-applies-again.md)
 - [A callback of `Client.Start` that tried again could overflow its stack](bug-retrying-callback-overflows-its-stack.md)
 - [A node that was down while its peers were replaced never comes back](bug-returning-node-finds-nobody.md)

@@ -12,3 +12,5 @@ A node that has set aside a store bootstraps no cluster, and takes its cluster's
 A node that never held the system range still needs a list from a peer. To use a directory for another cluster, empty it; deleting the three files is no longer enough.
 
 **Test.** `TestARetiredStoreIsRecoveredWithoutAnyRoster`, `TestAStoreIsRecoveredWithoutItsIdentityOrAnyRoster` and `TestAKeptListNamesTheOtherNodesAndTheLastRecovery`.
+
+A tester took the log and both files from one node of three. With an old kept list, [`recover` barred the two others](bug-kept-list-hides-newer-nodes.md), which is mended.

@@ -34,7 +34,8 @@ type KeptFiles interface {
 type Kept struct {
 	Data, Logs []string // Of the cluster that was asked about.
 
-	Bar ranges.Bar // The latest that one of that cluster's retired stores had.
+	Bar  ranges.Bar      // The latest that one of that cluster's retired stores had.
+	Seen []ranges.NodeID // That cluster's stores of which the node has sightings.
 
 	// Unidentified are the retired stores whose identity does not read, each with the failure.
 	// They may be another cluster's, so they are never used.

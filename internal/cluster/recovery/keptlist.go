@@ -19,29 +19,31 @@ import (
 type keptList struct {
 	mu   sync.Mutex
 	list *membership.List
+	seen []ranges.NodeID
 }
 
-// keptMembers returns nil if the kept files have no copy of the system range that can be read.
-func (s *Survivor) keptMembers(ctx context.Context, cluster wire.ClusterID) (*membership.List, error) {
+// keptMembers returns nil if the kept files have no copy of the system range that can be read. Without
+// its log that copy may be old, so seen has the stores that the node has met, which the list may lack.
+func (s *Survivor) keptMembers(ctx context.Context, cluster wire.ClusterID) (_ *membership.List, seen []ranges.NodeID, _ error) {
 	s.kept.mu.Lock()
 	defer s.kept.mu.Unlock()
 	if s.kept.list != nil {
-		return s.kept.list, nil
+		return s.kept.list, s.kept.seen, nil
 	}
 	defer s.archives.close()
 	list, err := s.readKeptMembers(context.WithoutCancel(ctx), cluster)
 	if err != nil || list == nil {
-		return nil, err
+		return nil, nil, err
 	}
 	kept, err := s.host.Kept(cluster)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if kept.Bar.Recovery > list.Bar.Recovery { // The list is from before that recovery, whose number must not be used again.
 		list.Impose(kept.Bar)
 	}
-	s.kept.list = list
-	return list, nil
+	s.kept.list, s.kept.seen = list, kept.Seen
+	return list, kept.Seen, nil
 }
 
 // readKeptMembers replays the kept logs over the best copy, as a rebuild would. The copy alone may lack the latest nodes.

@@ -23,7 +23,7 @@ func (h listlessHost) MemberListKey() string            { return "list" }
 func (h listlessHost) OpenData(string) (Archive, error) { return h, nil }
 
 func (h listlessHost) Kept(wire.ClusterID) (Kept, error) {
-	return Kept{Data: []string{"data"}, Bar: ranges.Bar{Recovery: 3, Survivors: []ranges.NodeID{1, 2}, Below: 50}}, nil
+	return Kept{Data: []string{"data"}, Bar: ranges.Bar{Recovery: 3, Survivors: []ranges.NodeID{1, 2}, Below: 50}, Seen: []ranges.NodeID{2, 50}}, nil
 }
 
 func (h listlessHost) Load() (map[engine.Home][]engine.Record, error) {
@@ -41,5 +41,15 @@ func TestAKeptListNamesTheOtherNodesAndTheLastRecovery(t *testing.T) {
 	r, err := NewSurvivor(nil, listlessHost{list: list}).describeNode(t.Context(), true)
 	if err != nil || !r.HasKept || !slices.Contains(r.Addresses, "b") || r.Members.Bar.Recovery != 3 || r.Members.NextNode != 50 {
 		t.Errorf("the answer is %+v, with the list %+v: %v", r, r.Members, err)
+	}
+}
+
+func TestAKeptListComesWithTheStoresThatWereSeen(t *testing.T) {
+	list := membership.Alone(7, membership.Member{ID: 1, Token: 1, Contact: membership.Contact{Addr: "a"}}).Next()
+	s := NewSurvivor(nil, listlessHost{list: list})
+	for range 2 {
+		if r, err := s.describeNode(t.Context(), true); err != nil || !slices.Contains(r.Named, 50) {
+			t.Errorf("the answer names %v: %v", r.Named, err)
+		}
 	}
 }

@@ -98,7 +98,7 @@ type nodeInfo struct {
 	Bar       ranges.Bar
 	HasKept   bool // It may keep files of an earlier store, or from before damage.
 
-	// These are empty for a node that waits to join.
+	// These are empty for a node that waits to join, except that a kept list comes with the stores that it may lack.
 	Fences ranges.Fences
 	Named  []ranges.NodeID  // The nodes that appear in any descriptor that it has.
 	Held   []ranges.RangeID // The ranges of which it has a log or data.
@@ -107,11 +107,11 @@ type nodeInfo struct {
 func (s *Survivor) describeNode(ctx context.Context, _ none) (nodeInfo, error) {
 	r := nodeInfo{Self: s.host.Self(), Retired: s.host.Retired(), Members: s.host.Members(), Addresses: s.host.Addresses(), Bar: s.host.Bar()}
 	if r.Members == nil && s.host.Cluster() != 0 {
-		list, err := s.keptMembers(ctx, s.host.Cluster())
+		list, seen, err := s.keptMembers(ctx, s.host.Cluster())
 		if err != nil || list == nil {
 			return r, err
 		}
-		r.Members = list
+		r.Members, r.Named = list, slices.Clone(seen)
 		for _, m := range list.Members {
 			r.Addresses = append(r.Addresses, m.Addr)
 		}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -148,21 +149,31 @@ func (d *Dir) Part(name string) (string, error) {
 // LoadSightings returns what was last saved. Sightings outlast a retirement,
 // since they are about other stores, but not a change of cluster.
 func (d *Dir) LoadSightings() (Sightings, error) {
-	seen, err := d.loadSightings(sightingsFile)
+	cluster := d.Identity().Cluster
+	seen, err := d.loadSightings(sightingsFile, cluster)
 	if err != nil {
 		return nil, err
 	}
-	earlier, err := d.loadSightings(bootsFile)
+	earlier, err := d.loadSightings(bootsFile, cluster)
 	for node, s := range seen {
 		seen[node] = s.following(earlier[node].Before)
 	}
 	return seen, err
 }
 
-func (d *Dir) loadSightings(name string) (Sightings, error) {
+// Sighted returns the stores of a cluster that this directory has seen, even if it has since lost its identity.
+func (d *Dir) Sighted(cluster wire.ClusterID) ([]ranges.NodeID, error) {
+	seen, err := d.loadSightings(sightingsFile, cluster)
+	if errors.Is(err, ErrDamaged) {
+		return nil, nil
+	}
+	return slices.Sorted(maps.Keys(seen)), err
+}
+
+func (d *Dir) loadSightings(name string, cluster wire.ClusterID) (Sightings, error) {
 	var saved savedSightings
 	err := readFile(filepath.Join(d.path, name), &saved)
-	if errors.Is(err, fs.ErrNotExist) || (err == nil && saved.Cluster != d.Identity().Cluster) {
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && saved.Cluster != cluster) {
 		return nil, nil
 	}
 	return saved.Seen, err

@@ -217,7 +217,7 @@ func TestAWitnessKeepsMoreBootsThanAHandshakeTells(t *testing.T) {
 	if found, imagined := a.All().Forks(b.All()), sound.Forks(b.All()); len(found) != 1 || len(imagined) != 0 {
 		t.Errorf("they find %v, and %v if nothing was forgotten", found, imagined)
 	}
-	if often, _ := dir.loadSightings(sightingsFile); len(often[1].Before) > recentBoots {
+	if often, _ := dir.loadSightings(sightingsFile, dir.Identity().Cluster); len(often[1].Before) > recentBoots {
 		t.Errorf("%d boots are written every second", len(often[1].Before))
 	}
 }

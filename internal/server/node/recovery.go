@@ -95,7 +95,8 @@ func (d recoveryDisk) Kept(cluster wire.ClusterID) (recovery.Kept, error) {
 		earlier, _ := engine.KeptDirs(filepath.Join(s.Path, dataPart), engine.Options{}) // Opening the data will fail likewise.
 		data, logs = append(append(data, filepath.Join(s.Path, dataPart)), earlier...), append(logs, filepath.Join(s.Path, logPart))
 	}
-	return recovery.Kept{Data: d.relative(data), Logs: d.relative(logs), Bar: bar, Unidentified: unidentified}, nil
+	seen, err := d.dir.Sighted(cluster)
+	return recovery.Kept{Data: d.relative(data), Logs: d.relative(logs), Bar: bar, Seen: seen, Unidentified: unidentified}, err
 }
 
 // relative returns those of paths that exist, relative to the node's directory.

@@ -1,10 +1,15 @@
 package e2e
 
 import (
+	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/disk/identity"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
@@ -82,4 +87,41 @@ func TestAStoreIsRecoveredWithoutItsIdentityOrAnyRoster(t *testing.T) {
 	})
 	c.run("recover", lostFlag(id), "--yes")
 	c.prints("v", "get", "k")
+}
+
+// The kept list is from before the others joined. Only the node's sightings still tell of them.
+func TestAnOldKeptListDoesNotHideTheNodesThatWereSeen(t *testing.T) {
+	long(t)
+	c := start(t, localcluster.Options{Nodes: 1, Peak: 3})
+	n, ctx := c.Node(0), testContext(t)
+	c.run("put", "k", "v")
+	check(t, n.Stop(ctx)) // That flushes.
+	c.startNodes(n)
+	others, err := c.Add(ctx, 2)
+	check(t, err)
+	ids := []ranges.NodeID{n.ID(), others[0].ID(), others[1].ID()}
+	eventually(t, func() error {
+		var saved struct {
+			Body struct{ Seen identity.Sightings }
+		}
+		text, _ := os.ReadFile(filepath.Join(n.Dir, "sightings.json"))
+		if json.Unmarshal(text, &saved) != nil || len(saved.Body.Seen) < 2 {
+			return fmt.Errorf("the node has not saved its sightings: %s", text)
+		}
+		return nil
+	})
+	c.Kill()
+	for _, name := range []string{filepath.Join("store", "log"), "roster.json", "roster-copy.json"} {
+		check(t, os.RemoveAll(filepath.Join(n.Dir, name)))
+	}
+	check(t, n.Start())
+	eventually(t, func() error {
+		_, err := n.Run(ctx, "recover", lostFlag(ids[0]), "--yes")
+		if err == nil {
+			t.Fatal("two sound stores were barred, which nobody had named as lost")
+		} else if !strings.Contains(err.Error(), "there is no answer from") {
+			return err
+		}
+		return nil
+	})
 }
