@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -189,5 +190,27 @@ func TestMultiPutKeepsFewLargeValuesInFlight(t *testing.T) {
 	}
 	if err := db.MultiPut(t.Context(), pairs...); err != nil {
 		t.Error(err)
+	}
+}
+
+// Each few would take their own four seconds to be refused by a range without a majority.
+func TestMultiPutSendsNoWaitingValueAfterAFailure(t *testing.T) {
+	c, db := dial(t)
+	var keys sync.Map
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		keys.Store(string(call.Request.Key), true)
+		call.Answer(wire.Response{Code: wire.DiskFull})
+		return true
+	})
+	var pairs []client.Pair
+	for i := range 48 {
+		pairs = append(pairs, client.Pair{Key: []byte{byte(i)}, Value: make([]byte, wire.MaxValueBytes)})
+	}
+	err, sent := db.MultiPut(t.Context(), pairs...), 0
+	for range keys.Range {
+		sent++
+	}
+	if !errors.Is(err, client.ErrNotApplied) || sent > 4 {
+		t.Errorf("it sent %d values, and ended with %v", sent, err)
 	}
 }

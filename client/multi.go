@@ -55,12 +55,20 @@ func (c *Client) MultiPut(ctx context.Context, pairs ...Pair) error {
 		}
 	}
 	large := make(chan struct{}, largeFanOut)
+	var failure atomic.Pointer[error]
 	applied, errs := each(len(distinct), func(i int) error {
 		if len(distinct[i].Value) > largeValue {
 			large <- struct{}{} // The puts that it waits for end with ctx.
 			defer func() { <-large }()
 		}
-		return c.Put(ctx, distinct[i].Key, distinct[i].Value)
+		if err := failure.Load(); err != nil {
+			return *err // Otherwise each few of those that have waited would take their own time to fail.
+		}
+		err := c.Put(ctx, distinct[i].Key, distinct[i].Value)
+		if err != nil {
+			failure.Store(&err)
+		}
+		return err
 	})
 	for _, err := range errs {
 		if errors.Is(err, ErrUnknown) {

@@ -163,6 +163,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A node whose appends are lost is made leader again and again](bug-mute-node-is-made-leader-again.md)
 - [`MultiPut` does not always wrap its context's error](bug-multiput-hides-its-deadline.md)
 - [One `MultiPut` of large values gets itself refused](bug-multiput-overloads-by-itself.md)
+- [A `MultiPut` of large values took 48 s to be refused](bug-multiput-fails-slowly.md)
 - [A snapshot that a range needed for its majority stayed paced](bug-needed-snapshot-is-paced.md)
 - [Nothing was repaired while the planner kept changing](bug-no-repair-while-planners-change.md)
 - [An old disk wears away the evidence by restarting](bug-old-disk-outboots-its-witness.md)

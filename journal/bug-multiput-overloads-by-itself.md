@@ -9,3 +9,5 @@
 **Cost.** On a long link such a call may be slower. That was not measured.
 
 **Test.** `TestMultiPutKeepsFewLargeValuesInFlight`.
+
+A tester of the fix took away the majority, and found that [the refusal came late](bug-multiput-fails-slowly.md).
