@@ -127,6 +127,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A log that filled during a recovery lost a write that had survived](bug-full-log-loses-a-write-during-recovery.md)
 - [`FuzzMessage` fuzzed nothing](bug-fuzz-message-fuzzes-nothing.md)
 - [A healthy cluster deleted a value for `GETDEL`, and threw the reply away](bug-getdel-drops-its-value.md)
+- [Many `GETDEL`s of long values at once still lost some](bug-getdel-tries-crowd-each-other.md)
 - [`/api/heat` keeps other clients out](bug-heat-keeps-clients-out.md)
 - [A held-up command applied again if its planner had gone and come back](bug-held-up-call-outlasts-a-planner.md)
 - [A command that had returned was carried out again, and undid the next one](bug-held-up-call-undoes-a-later-one.md)

@@ -18,7 +18,7 @@ The chain then sends them all again under new numbers (`chain/oldvalue.go`):
 | Third, if another write came between | Is at most twice as long as the new one | The session keeps it, on every replica's disk |
 
 The port makes room before the second or third try. If it has none, the command gets `TRYAGAIN`, and the value is still there.
-The native port promises such a write only its `Room`, so that a retry is not refused for the values of others.
+The native port [holds back new tries before it refuses a retry](bug-getdel-tries-crowd-each-other.md).
 The second way alone would starve the writers of a busy key. The third alone would leave a long value in every idle session, and soon fill their budget.
 
 **Cost.** A new format of requests, entries and sessions' records, gated on 0.2.0 as these commands are. A value of over 256 bytes takes two or three commits, and a SHA-256 on each replica's loop.
@@ -38,3 +38,5 @@ As any write, one whose range is silent or overloaded until its time is up still
 
 **Test.** `TestGetDelDestroysNoLongValueAfterShortOnes`; the scripts `old_value_finds_no_room`, `old_value_keeps_its_place`, `old_value_outlives_its_leader` and `old_value_of_a_busy_key`, and the seeds' pipelines;
 `TestGetSetsOfOneLongValueAllSucceed`, `TestSessionsKeepLongValuesOnlyWithinTheirLimit` and `TestARecordMayBeLongerThanAnyValue`.
+
+A tester of the fix checked a million commands, many of them such writes, against a model through kills, pauses, resets and splits, and found no wrong answer. But [many long ones at once still lost values](bug-getdel-tries-crowd-each-other.md).

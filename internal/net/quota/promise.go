@@ -11,10 +11,17 @@ import "sync/atomic"
 type Promises struct{ bytes atomic.Int64 }
 
 // Make reports whether it has promised so many bytes to a. If so, End must follow.
-func (p *Promises) Make(a *Account, bytes int) bool {
+func (p *Promises) Make(a *Account, bytes int) bool { return p.makeWithin(a, bytes, 1) }
+
+// MakeInReserve is Make for a write that has been begun. It goes beyond the reserve of FitsPromised,
+// which the values of such writes may have filled.
+func (p *Promises) MakeInReserve(a *Account, bytes int) bool { return p.makeWithin(a, bytes, 3) }
+
+// makeWithin promises until so many quarters more than the budget are held.
+func (p *Promises) makeWithin(a *Account, bytes int, quarters int64) bool {
 	budget, promised := a.pool.limits.Bytes, p.bytes.Add(int64(bytes))
 	alone := promised == int64(bytes) // Or a value that is longer than half the budget could never be had.
-	if bytes < AllowanceBytes/8 || alone && a.Fits(bytes) || promised <= budget/2 && a.pool.held.Load()+promised <= budget+budget/4 {
+	if bytes < AllowanceBytes/8 || alone && a.Fits(bytes) || promised <= budget/2 && a.pool.held.Load()+promised <= budget+quarters*budget/4 {
 		return true
 	}
 	p.End(bytes)
