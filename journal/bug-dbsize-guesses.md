@@ -10,3 +10,5 @@ Without an estimate, a small database is still counted, and a large one gets `TR
 **Cost.** `DBSIZE` of a large database is refused while a range is unavailable, and for a moment after an election or a split. On a cluster of very many ranges that are moving it may be refused often; that was not measured.
 
 **Test.** `TestDBSizeKeepsItsBoundWhileRangesLackLeaders`.
+
+A tester of the fix asked ten times a second, with 1,000 ranges, through joins, a kill, a pause and a restart of all nodes. Each answer was right or `TRYAGAIN`, for at most 2.1 s. It also works beside 0.1.0.

@@ -9,3 +9,5 @@
 **Cost.** A range that has only grown is estimated less exactly, though still within the quarter.
 
 **Test.** `TestAnEstimateOfKeysIsWithinAQuarterUntilAScanIsDue`.
+
+A tester of the fix checked its bounds by reading, and saw the test fail without it. That found nothing.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestMultiPutWrapsWhatEndedIt`.
+
+A tester of the fix read it, and saw the test fail without it. That found nothing.

@@ -40,3 +40,5 @@ As any write, one whose range is silent or overloaded until its time is up still
 `TestGetSetsOfOneLongValueAllSucceed`, `TestSessionsKeepLongValuesOnlyWithinTheirLimit` and `TestARecordMayBeLongerThanAnyValue`.
 
 A tester of the fix checked a million commands, many of them such writes, against a model through kills, pauses, resets and splits, and found no wrong answer. But [many long ones at once still lost values](bug-getdel-tries-crowd-each-other.md).
+
+No test noticed if the Redis port set no `Room`. `TestEachWriteThatDestroysAValueLimitsItsLength` now does.

@@ -15,3 +15,5 @@ A version of the library with another script would not be recognized. As with Re
 So it is a new write, as it is to Redis, and no test can ask for more.
 
 **Test.** `TestTheIncrementOfDjangoRedisIsServed`, `TestAFailedIncrementOfDjangoRedisIsNoOrdinaryError`, and `test_django_cache` in `tools/clients`.
+
+A tester of the fix sent both scripts beside 0.1.0, after going back and after the upgrade, and found nothing wrong. A library that is set to resend after a lost connection may do so after `LOADING` too; that was not tried.

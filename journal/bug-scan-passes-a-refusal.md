@@ -10,3 +10,5 @@ only the refused command again had a scan without its own earlier write.
 **Cost.** None.
 
 **Test.** `TestAScanDoesNotPassAWriteThatWasRefused`.
+
+A tester of the fix ran the first case again, and saw the test fail without the fix. That found nothing.

@@ -10,3 +10,5 @@ although all had arrived before any reply. Sending the refused ones again, in or
 **Cost.** On a TLS connection that is so busy that the node never finds it empty twice running, a key can stay refused for up to 30 s.
 
 **Test.** `TestAWriteInABacklogOfShortTLSRecordsDoesNotPassOneThatWasRefused`.
+
+A tester of the fix ran the first case again, and saw the test fail without the fix. That found nothing.

@@ -12,3 +12,5 @@ The slowest round still takes up to 2.7 s. Clients that share the flood's creden
 
 **Test.** `TestAPartyThatFillsTheQueueGetsHalfOfTheCredit` and `TestCommandsNameTheirParty`. `TestUnreadRedisGetsFailNoSmallCommand` passed in nine of those ten runs. In the other the node closed a new connection,
 as it does in [other floods from the valid clients' host](bug-flood-from-a-shared-host.md), so the test is now marked with that bug.
+
+A tester of the fix read it, and saw the first of those tests fail without it. That tester found nothing, but ran no flood of its own.

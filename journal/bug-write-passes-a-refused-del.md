@@ -10,3 +10,5 @@ documents advise, removed the confirmed value.
 **Cost.** It is `UNKNOWN` also if the commands behind it are on other keys.
 
 **Test.** `TestADeleteIsNotCalledRefusedOnceACommandHasPassedIt`.
+
+A tester of the fix ran the first case again, and saw the test fail without the fix. That found nothing.

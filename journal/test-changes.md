@@ -911,6 +911,8 @@ An independent check found **none of them weaker.** It did not repeat them witho
 | The kept bug `link-applies-across-a-gap` | Its line changed. It plants the same mistake |
 | `TestTheIncrementOfDjangoRedisIsServed` has a cluster that has finished its upgrade | The fake's was at 0.1.0, which has no increment of only an existing key, and where the library's fallback is refused too. The test asks for the same reply, and more |
 
+An independent check found these as strict. But `TestGetDelDestroysNoLongValueAfterShortOnes` passed with a port that set no `Room`, since that then holds any value. `TestEachWriteThatDestroysAValueLimitsItsLength` closes that gap.
+
 ## A stricter TestCopies
 
 | Change | Is it as strict? |
@@ -924,6 +926,8 @@ An independent check found **none of them weaker.** It did not repeat them witho
 |---|---|
 | `TestUnreadRedisGetsFailNoSmallCommand` is marked with `flood-from-a-shared-host` | Its own bug is fixed, but the node still closed a new connection in one run of ten. It excuses the same symptoms as before |
 | `TestEachCallLeavesTheGateOnce` gives its calls parties | It has the same steps and checks, which now cover both queues |
+
+An independent check found both as strict as before. But the first still excuses the symptom of the bug that was fixed, so only unit tests would notice that coming back.
 
 ## The parity of the log
 | Change | Why |

@@ -83,3 +83,24 @@ func TestGetDelsThatWaitForASilentRangeStopNoOthers(t *testing.T) {
 	}
 	other.script("GETDEL missing => nil")
 }
+
+// Without that the range would destroy a value of any length, whether or not the node can hold it.
+func TestEachWriteThatDestroysAValueLimitsItsLength(t *testing.T) {
+	rooms := make(chan uint32, 1)
+	c := open(t, func(d *frontend) {
+		d.fake.before = func(req wire.Request, _ time.Duration) error {
+			rooms <- req.Options.Room
+			return nil
+		}
+		d.Cluster = currentCluster{d.fake}
+	}).dial()
+	for _, command := range []string{"GETDEL k", "GETSET k v", "SET k v GET", "GETEX k EXAT 1"} {
+		c.send(command)
+		if reply := c.reply(); strings.HasPrefix(reply, "-") {
+			t.Fatalf("%s got %s", command, reply)
+		}
+		if room := <-rooms; room != wire.MaxKeptValueBytes {
+			t.Errorf("%s has room for %d bytes", command, room)
+		}
+	}
+}
