@@ -79,6 +79,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [One broken link to the planner had a sound node declared dead](bug-broken-link-kills-a-sound-node.md)
 - [A busy Redis client starved the others](bug-busy-pipelines-starve-others.md)
 - [One busy range made thousands of quiet ones need snapshots](bug-busy-range-costs-quiet-ones-their-log.md)
+- [A leader was deposed again and again while the voter that it needed caught up](bug-catching-up-deposes-the-leader.md)
 - [The Go client kept a connection that was acknowledged but never answered](bug-client-keeps-a-stuck-connection.md)
 - [A client's connection outlived its certificate](bug-connection-outlives-its-certificate.md)
 - [A restored or cloned directory helps to elect a leader that lacks a write](bug-copied-directory-votes.md)

@@ -12,3 +12,5 @@ Probes wait in the same queues as appends, so an overload makes them late too, a
 **Cost.** One more meter for each follower. A leader whose appends trickle while its followers' probes are late too is left to the detection of slow nodes.
 
 **Test.** The script `trickling_leader_makes_way`. `overload_causes_no_election` and `less_late_answer_deposes_no_leader` guard the other side.
+
+A tester of the fix found that it [deposed a leader whose follower was catching up](bug-catching-up-deposes-the-leader.md), which is mended.

@@ -100,6 +100,9 @@ func (r *Replica) heardFollower(id ranges.ReplicaID, m *raftpb.Message, extra wi
 	default:
 		f.probing = true
 	}
+	if m.GetReject() {
+		f.health.forgetSent() // That append has been answered, and its entries may be the last that f gets.
+	}
 	if extra.Epoch > f.epoch {
 		f.epoch = extra.Epoch
 		r.publishLease()
