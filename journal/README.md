@@ -229,6 +229,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A replayed TLS handshake stops a cluster](bug-strangers-certificates.md)
 - [Three flipped bits of the Raft log pass for one, and are served](bug-three-bits-pass-for-one.md)
 - [Under TLS, a pipelined write passes one that got `TRYAGAIN`](bug-tls-backlog-passes-a-refusal.md)
+- [A trial append cut a node off from the leader that needed it](bug-trial-silences-a-needed-follower.md)
 - [A leader whose appends only trickle through keeps its range](bug-trickling-leader-keeps-its-range.md)
 - [Two full disks kept a leader whose appends were lost](bug-two-full-disks-keep-a-mute-leader.md)
 - [Unfinished TLS messages take a node past its memory](bug-unfinished-tls-messages.md)

@@ -10,6 +10,8 @@ Until the cluster has version 0.2, time alone ends an abstention.
 
 **Why it is safe.** A trial reaches no replica, and so no log, term or lease. Abstaining only orders campaigns and refuses transfers: a node that abstains still leads a range that has no other leader.
 
-**Cost.** A node leads again up to 10 s after its fault has ended. Where large packets are lost, each trial holds up that node's connections as an append would, so it is a worse follower for a moment. A fault that hits only one range's appends passes the trial.
+**Cost.** A node leads again up to 10 s after its fault has ended. A fault that hits only one range's appends passes the trial.
 
 **Test.** The scripts `mute_node_is_given_no_leader` and `mute_node_leads_once_heard`.
+
+A tester of the fix dropped large packets on real nodes, and found that [a trial cut off a follower that was needed](bug-trial-silences-a-needed-follower.md), which is mended.

@@ -45,7 +45,7 @@ const (
 	LaneHeartbeat                 // Heartbeats.
 	LaneSnapshot                  // An Offer, and the data that follows it.
 	LaneControl                   // HTTP.
-	LaneAnswer                    // Answers to forwarded reads, which must not delay replication.
+	LaneAnswer                    // Answers to forwarded reads, and trial appends, which must not delay replication.
 )
 
 // BetweenNodes reports whether only members of the cluster may use l.

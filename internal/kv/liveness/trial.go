@@ -15,7 +15,7 @@ const (
 	// trialWithin is how soon an answer must come, as a follower's must.
 	trialWithin = 2 * time.Second
 
-	// trialGap is the time between trials. It is long, as one that is lost may hold up its connection.
+	// trialGap is the time between trials. It is long, as one that is lost may hold up the answers to forwarded reads.
 	trialGap = 10 * time.Second
 )
 

@@ -1,8 +1,6 @@
 package store
 
 import (
-	"math"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/drover-kv/drover/internal/base/clock"
@@ -11,12 +9,9 @@ import (
 	"github.com/drover-kv/drover/internal/kv/replica/raftgroup"
 )
 
-// A trial is an append to a range that does not exist, by which a node learns whether its appends
-// get through: see liveness.Tracker.Try. Its commit index is when it left. No replica ever sees one.
-const (
-	trialRange = ranges.RangeID(math.MaxUint64)
-	trialBytes = 16 << 10 // More than fits a packet, since it may be the large ones that are lost.
-)
+// A trial is an append to wire.TrialRange, by which a node learns whether its appends get through: see
+// liveness.Tracker.Try. Its commit index is when it left. No replica ever sees one.
+const trialBytes = 16 << 10 // More than fits a packet, since it may be the large ones that are lost.
 
 func (s *Store) sendTrial(to ranges.NodeID, sent clock.Time) {
 	entry := &raftpb.Entry{Term: new(uint64(1)), Index: new(uint64(1)), Data: make([]byte, trialBytes)}
@@ -35,5 +30,5 @@ func (s *Store) receiveTrial(from ranges.NodeID, m *raftpb.Message) {
 func (s *Store) sendForTrial(to ranges.NodeID, kind raftpb.MessageType, sent uint64, entries ...*raftpb.Entry) {
 	m := raftgroup.NewMessage(kind, 1, 1, 1)
 	m.Commit, m.Entries = &sent, entries
-	s.send(to, wire.Message{Kind: wire.KindRaft, Range: trialRange, From: 1, To: 1, Raft: m})
+	s.send(to, wire.Message{Kind: wire.KindRaft, Range: wire.TrialRange, From: 1, To: 1, Raft: m})
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
@@ -209,6 +211,19 @@ func TestAnswersToForwardedReadsDoNotHoldUpTheRaftLane(t *testing.T) {
 	one.unread.Store(0)
 	for ; answers < pages; answers++ {
 		<-one.raft
+	}
+}
+
+// A trial is large, and is sent where large packets may be lost. The acknowledgements of its node must still pass.
+func TestATrialAppendIsKeptOffTheRaftLane(t *testing.T) {
+	entries := []*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(1)), Data: make([]byte, 16<<10)}}
+	trial := &wire.Message{Kind: wire.KindRaft, Range: 2, From: 1, To: 1, Raft: &raftpb.Message{Type: raftpb.MsgApp.Enum(), Entries: entries}}
+	if lane := laneOf(trial); lane != wire.LaneRaft {
+		t.Fatalf("an append takes lane %d", lane)
+	}
+	trial.Range = wire.TrialRange
+	if lane := laneOf(trial); lane == wire.LaneRaft || lane == wire.LaneHeartbeat {
+		t.Fatalf("a trial takes lane %d", lane)
 	}
 }
 
