@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/health"
@@ -50,10 +51,16 @@ func (h *storeHost) watchPort(ctx context.Context) {
 
 // readyz is ready, for a load balancer that may also send native clients.
 func (inc *incarnation) readyz() error {
-	if err := inc.ready(); err != nil || !inc.unreachable.Load() {
+	if err := inc.ready(); err != nil {
 		return err
 	}
-	return errUnreachable
+	if err := inc.cfg.Keys.Lapsed(); err != nil {
+		return fmt.Errorf("nobody can connect to this node until its certificate is renewed: %w", err)
+	}
+	if inc.unreachable.Load() {
+		return errUnreachable
+	}
+	return nil
 }
 
 // watchReadiness keeps incarnation.unfit up to date until ctx ends.

@@ -82,6 +82,41 @@ func TestAConnectionEndsWithItsCertificate(t *testing.T) {
 	}
 }
 
+func TestANodeWhoseCertificateHasExpiredIsNotReady(t *testing.T) {
+	long(t)
+	s := secured{cluster: start(t, localcluster.Options{Nodes: 1, TLS: true})}
+	ca, err := certs.OpenAuthority(s.AuthorityDir())
+	check(t, err)
+	// Like that of Kubernetes, this probe does not judge the certificate.
+	probe := http.Client{Timeout: hangTimeout, Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}}
+	ask := func() (ready bool, expiry time.Time) {
+		resp, err := probe.Get("https://" + s.Node(0).HTTP + "/readyz")
+		check(t, err)
+		resp.Body.Close()
+		return resp.StatusCode == http.StatusOK, resp.TLS.PeerCertificates[0].NotAfter
+	}
+	_, first := ask()
+	expiry := first
+	for lifetime := 3 * time.Second; expiry.Equal(first); lifetime *= 2 { // A slow node may miss a brief one.
+		_, err := ca.Issue("node", certs.Node, nil, lifetime)
+		check(t, err)
+		time.Sleep(lifetime / 2)
+		_, expiry = ask()
+	}
+	time.Sleep(time.Until(expiry) + time.Second)
+	if ready, _ := ask(); ready {
+		t.Error("nobody can connect to it, and it is still ready")
+	}
+	_, err = ca.Issue("node", certs.Node, nil, certs.Lifetime)
+	check(t, err)
+	eventually(t, func() error {
+		if ready, _ := ask(); !ready {
+			return errors.New("it is not ready after a renewal")
+		}
+		return nil
+	})
+}
+
 func (s secured) dir(holder string) string { return filepath.Join(s.AuthorityDir(), holder) }
 
 // as is what a stock client would use. It has no certificate if holder is empty.
