@@ -14,6 +14,9 @@ type Room struct {
 // NearlyFull reports whether the node should be given no replica that can wait.
 func (r Room) NearlyFull() bool { return r.Free < r.Margin }
 
+// OnlyForLog reports whether the disk is down to a quarter of its reserve, where storage creates no file.
+func (r Room) OnlyForLog() bool { return r.Free < r.Reserve/4 }
+
 // ForMove returns how large a replica a move may bring to the node. A repair may use
 // half of the space between nearly full and full. If it could use all of it, losing
 // one node of a nearly full cluster would fill the others, and stop every write.

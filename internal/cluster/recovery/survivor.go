@@ -226,6 +226,9 @@ const (
 	// probeTimeout is how long one probe may take to commit. A leader without a majority steps down sooner.
 	probeTimeout = 3 * time.Second
 
+	// roomTimeout is how long a fence waits for room, which the log may yet give back.
+	roomTimeout = 3 * time.Second
+
 	// probesAtOnce bounds how long one visit holds up the store's loop.
 	probesAtOnce = 256
 )
@@ -313,7 +316,10 @@ func (s *Survivor) fence(ctx context.Context, req fenceRequest) (none, error) {
 		fences = st.Fences()
 		return nil
 	})
-	for err == nil && db.Durable() < stopped {
+	for waited := time.Duration(0); err == nil && db.Durable() < stopped; waited += pollInterval {
+		if waited >= roomTimeout && s.host.Room().OnlyForLog() {
+			return false, api.Errorf(api.Refused, "the disk of %v has no room to store its data: make room, and run `drover recover` again", s.host.Self().ID)
+		}
 		err = s.env.Sleep(ctx, pollInterval)
 	}
 	if err != nil {

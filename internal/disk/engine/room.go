@@ -21,7 +21,7 @@ func (db *DB) UnwrittenBytes() int64 { return db.Backlog() + db.committer.unflus
 // reserve. That much is left to the Raft log: a node whose log cannot be written must
 // stop, and can then take none of the deletes that would make room.
 func (db *DB) checkRoom() error {
-	if room := db.opts.Room(); room.Free < room.Reserve/4 {
+	if room := db.opts.Room(); room.OnlyForLog() {
 		return fmt.Errorf("the last %d bytes are kept for the log: %w", room.Free, syscall.ENOSPC)
 	}
 	return nil

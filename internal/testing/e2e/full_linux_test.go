@@ -250,3 +250,16 @@ func TestANodeDeepInItsReserveFreesWhatIsDeleted(t *testing.T) {
 	c.putRandom(1, valueBytes)
 	c.sound()
 }
+
+// Storage writes no file there, so the stop of the dead replicas cannot become durable.
+func TestRecoverSaysThatASurvivorIsDeepInItsReserve(t *testing.T) {
+	long(t)
+	c := start(t, localcluster.Options{Prepare: smallDisks(t, 0)})
+	n, lost := c.Node(0), lostFlag(c.Node(1).ID(), c.Node(2).ID())
+	c.sound()
+	c.run("put", "k", "v")
+	c.Node(1).Kill()
+	c.Node(2).Kill()
+	c.leaveFree(n, 20)
+	c.refuses("no room", "recover", lost, "--yes")
+}
