@@ -155,6 +155,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A leader that stepped down for a better majority won again at once](bug-leader-of-a-stalled-majority-wins-again.md)
 - [A leader that could reach no spare node tried the same repair for ever](bug-leader-reaches-no-target.md)
 - [In an overload, one answer that was less late than the others deposed leaders](bug-less-late-answer-deposes-leaders.md)
+- [A log that relocates to make room fills the disk](bug-log-copies-fill-the-disk.md)
 - [The scrub of the Raft log checks memory, and not the disk](bug-log-scrub-reads-memory.md)
 - [A copy from when a node was alone votes for a replica that it has never heard of](bug-lone-copy-votes-for-a-stranger.md)
 - [A range with one replica waits for the operator if it loses an unflushed entry](bug-lone-replica-loses-an-entry.md)

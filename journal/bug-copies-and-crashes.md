@@ -11,3 +11,5 @@
 **Fix.** The scrub renews the copy first, and checks only a copy that this run has made. The copier reports first.
 
 **Test.** `TestACrashWhileAFindingInTheManifestIsHeldBackCostsNothing`, `TestTheCopyOfTheManifestHasAllThatIsDurableAfterAPowerCutAtAnyStep`. The third fault was explained by reading, and did not show again with or without the fix.
+
+A tester of the fix read it for variants, and saw its test fail with the fix undone. That found nothing.

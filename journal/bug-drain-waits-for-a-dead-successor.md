@@ -7,3 +7,5 @@
 **Fix.** It does not wait for a dead store that holds nothing.
 
 **Test.** `TestADrainDoesNotVouchForAMachineThatHasJoinedAgain`.
+
+A tester of the fix read it for variants, and saw its test fail with the fix undone. That found nothing.

@@ -9,3 +9,5 @@
 **Cost.** Up to 5 ms more for a read that never succeeds. The reads are still made on the loop, so a disk that takes long over them, or fails nearly all, still makes a start slow.
 
 **Test.** `TestADiskThatFailsMostReadsDoesNotHoldUpTheLoop`, which adds up the pauses and runs no node, and `TestAReadThatIsSlowToFailIsTriedOnlyAFewTimes`.
+
+A tester of the fix read it for variants, and saw its test fail with the fix undone. That found nothing.

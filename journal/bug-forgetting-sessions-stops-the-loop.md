@@ -11,3 +11,5 @@ A record that is left is known by its time: every live session was used after th
 Beside deleting all at once, and without the engine's share, forgetting a million took 26 to 45 ms in place of about 400, and 0.3 s in place of 1.1 s beside another million that stayed.
 
 **Test.** `TestOneEntryForgetsABoundedNumberOfSessions`, `TestRecordsThatWaitToBeDeletedChangeNoState` and `TestAnIdleRangeDeletesTheRecordsOfAllItsForgottenSessions`.
+
+A tester of the fix had three real nodes forget 200,000 sessions six times, stopped or killed them just then, split the range, and sent old writes again, also under IDs that had been forgotten. None applied twice, and `verify` agreed each time.

@@ -15,3 +15,5 @@ That eighth is 32 MiB or more on a disk of 1 GiB or more, and half of what stora
 **What is left.** A larger history still holds the log. A second copy of it could use up the log's last room, and a node whose log cannot be written must stop. Histories in files of their own would not hold the log. That has not been tried.
 
 **Test.** `TestALogGivesUpItsRetentionAlthoughARecoveryHasNotEnded`. `TestALogGivesUpItsRetentionWithoutRoomToCopyAHistory` is expected to fail.
+
+A tester of the fix filled a disk beside many ranges that lag, and found that [the copies could take its last room](bug-log-copies-fill-the-disk.md).

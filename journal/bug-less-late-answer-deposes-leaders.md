@@ -9,3 +9,5 @@
 **Cost.** A leader whose appends are lost, just as its followers' queues shorten, makes way up to 5 s later.
 
 **Test.** The script `less_late_answer_deposes_no_leader`, and `TestALessLateAnswerHidesNoLaterOne`.
+
+A tester of the fix read it for variants, and saw its test fail with the fix undone. That found nothing.

@@ -8,3 +8,5 @@ So each key whose doubt had ended got a new one from the next write that it shar
 **Fix.** Such a write gives its keys the time that is left to the latest doubt that it met. All end a second after the last write that failed for a reason of its own. The load above is refused nothing after its first second.
 
 **Test.** `TestRefusalsOfSeveralKeysDoNotKeepEachOtherAlive`.
+
+A tester of the fix read it for variants, and saw its test fail with the fix undone. That found nothing.

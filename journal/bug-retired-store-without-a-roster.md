@@ -10,3 +10,5 @@ In a larger cluster the census left such a node out without a word, unless a pee
 **Cost.** A new file, which 0.1.0 ignores, and one more sync for each change to the list.
 
 **Test.** `TestARetiredStoreIsRecoveredDespiteItsRoster`, `TestASavedListOutlastsEitherOfItsFiles`, `TestARetiredStoreThatHasNoListIsNotPassedOver` and `TestANodeWithoutAnyRosterIsGivenOne`. [What was left](bug-retired-store-without-any-roster.md).
+
+A tester of the fix read it for variants, undid a part of it to see a test fail, and ran its test on real processes twice on a busy machine. That found nothing.

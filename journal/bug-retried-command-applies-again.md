@@ -8,3 +8,5 @@ a resume both succeeded. Then the first try arrived, and moves were paused.
 **Fix.** All tries of one command are numbered in one `rpc.Series`, and a node refuses any that a later one has overtaken. No clock is involved, and IDs are random, so a restart refuses no sound call.
 
 **Test.** `TestAHeldUpCommandIsRefusedOnceItHasBeenTriedAgain`.
+
+A tester of the fix read it for variants, and saw its test fail with the fix undone. That found nothing.

@@ -9,3 +9,5 @@
 **Cost.** A command gives up on hung storage after two minutes, and not 80 s. One request that hangs costs a minute before it is tried again.
 
 **Test.** `TestABackupWaitsForStorageThatIsSlowToAnswer` and `TestStorageThatHangsIsTriedTwice`.
+
+A tester of the fix read it for variants, undid a part of it to see a test fail, and ran its test on real processes twice on a busy machine. That found nothing.

@@ -17,3 +17,5 @@ that had not applied, and is the first of its session, ends as unknown where it 
 A node that holds a write while its clock stops took [another fix](bug-frozen-node-repeats-a-write.md). It is still [assumed](../docs/guarantees.md#what-this-assumes) that a client's clock does not stop together with its witness's.
 
 **Test.** `TestARetryWithoutAWitnessIsOfAnyAge`, `TestAClientKeepsAWitnessBesidesTheLeader`, `transport/witness_test.go`, and on real processes `TestAWriteThroughAFrozenNodeAppliesOnce`.
+
+A tester of the fix read it for variants, undid a part of it to see a test fail, and ran its test on real processes twice on a busy machine. That found nothing.

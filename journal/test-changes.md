@@ -896,6 +896,9 @@ and fails without the ten-minute entry. The test of `Hear` has the same readings
 | `TestOneBitOfAStoppedNodesManifestOrJournalCostsNoKey` looks for "again" in the manifest, and not for "batches" | It flips a bit of the first key of the journal's table, which is now that of the mirror |
 | The tests of forks give the restored directory a new seal, in place of removing it | They stand for a copy of blocks, which keeps its seal. A copy without one is [now noticed](bug-copy-from-the-first-version-votes.md), so no fork arose |
 
+An independent check of the last two rows (6424f26d) found both as strict. The flip still fails its test unless the text is there and the node reports the damage. The new seal is what a copy of blocks would have, and the tests
+still demand the same outcomes. The first test passed four runs of four, as did one of the second kind, and two more of that kind passed two of two.
+
 An independent check found **none of them weaker.** It did not repeat them without their fixes.
 
 - The journal's test was wrong, since it could fail before its fault. It prepares again only before the harm, and fails if ten nodes lack the table, so no bad outcome is tried again.

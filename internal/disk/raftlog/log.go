@@ -86,6 +86,7 @@ type Log struct {
 	opts     Options
 	scarce   bool  // See SetScarce.
 	copyRoom int64 // See SetCopyRoom.
+	copied   int64 // What has been relocated within copyRoom, less what has been freed since.
 	salt     salt
 	markFile File
 	failure  error // A failed read in Reclaim, for the next Batch to report.
@@ -198,8 +199,8 @@ func (l *Log) SetScarce(scarce bool) {
 	}
 }
 
-// SetCopyRoom says how much a scarce log may relocate in order to free a segment. The entries are on the
-// disk twice until then. At first it is zero.
+// SetCopyRoom says by how much a scarce log may grow as it relocates in order to free segments. An entry is on
+// the disk twice until its old segment has gone. At first it is zero.
 func (l *Log) SetCopyRoom(bytes int64) { l.copyRoom = bytes }
 
 // RetainedBytes returns how much of its retention the log holds.

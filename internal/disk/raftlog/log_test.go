@@ -476,3 +476,29 @@ func TestATornFrameNeverComesBack(t *testing.T) {
 		}
 	}
 }
+
+// The groups begin in different segments, so each copy frees less than it takes.
+func TestAScarceLogGrowsByNoMoreThanItsCopyRoom(t *testing.T) {
+	const copyRoom = 32 << 10
+	l := open(t, memfs.New(), raftlog.Options{SegmentBytes: 16 << 10, RetentionBytes: 64 << 10, LimitBytes: 4 << 20})
+	for _, entries := range []int{19, 9} {
+		for id := range ranges.RangeID(30) {
+			for range entries {
+				add(l.Group(1+id), 1000)
+				flush(t, l)
+				doMaintenance(t, l)
+			}
+		}
+	}
+	before := l.DiskBytes()
+	l.SetScarce(true)
+	l.SetCopyRoom(copyRoom)
+	for more := true; more; {
+		more = l.Reclaim(func(*raftlog.Group, bool) (ranges.Index, bool) { return 0, false }).More
+		flush(t, l)
+		doMaintenance(t, l)
+		if grown := l.DiskBytes() - before; grown > copyRoom+small.SegmentBytes { // The head's spare comes on top.
+			t.Fatalf("it has grown by %d bytes", grown)
+		}
+	}
+}

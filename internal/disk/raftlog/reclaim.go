@@ -139,12 +139,15 @@ func (l *Log) beginRelocation(g *Group, flushHelps bool) bool {
 	bytes := g.relocationBytes()
 	// A lost entry is better truncated than relocated.
 	cheap := bytes == 0 || (oldest.relocatedBytes+bytes <= l.maxSegmentBytes()/relocatedShare && !(flushHelps && g.Lost() != 0))
-	makesRoom := l.scarce && oldest.relocatedBytes+bytes <= min(l.copyRoom, l.freshBytes/scarceGain)
+	makesRoom := l.scarce && l.copied+bytes <= l.copyRoom && oldest.relocatedBytes+bytes <= l.freshBytes/scarceGain
 	lastResort := !flushHelps && (l.Healing() || makesRoom || l.liveBytes() > l.limitBytes())
 	if !cheap && !lastResort {
 		return false
 	}
 	oldest.relocatedBytes += bytes
+	if makesRoom {
+		l.copied += bytes
+	}
 	return true
 }
 
@@ -205,6 +208,7 @@ func (l *Log) releaseOldest() {
 	l.released = append(l.released, oldest.file)
 	l.parity.add(oldest.parity[:], 0)
 	l.freshBytes -= oldest.freshBytes
+	l.copied = max(l.copied-int64(l.segments[1].start-oldest.start), 0)
 	l.segments = slices.Delete(l.segments, 0, 1)
 	l.pending.open()
 }

@@ -67,6 +67,9 @@ func (r diskRoom) nextLook() time.Duration {
 // lowReserve reports whether half of the reserve is gone as well.
 func (r diskRoom) lowReserve() bool { return r.free-r.unwritten < r.reserve()/2 }
 
+// copyRoom is what the log may take in order to free more: at most half of what storage leaves to it.
+func (r diskRoom) copyRoom() int64 { return min(r.reserve()/8, r.free/4) }
+
 // exhausted reports whether dir's disk has too little room even to open a store. Storage
 // leaves four times as much, so only something else can fill a disk so far.
 func (p Platform) exhausted(dir string) bool {
