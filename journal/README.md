@@ -73,6 +73,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A node whose certificate had expired was ready](bug-expired-node-is-ready.md)
 - [The log's parity drops writes that version 0.1.0 has confirmed](bug-parity-drops-writes-of-the-first-version.md)
 - [`drover recover` waited for ever on a full disk](bug-recover-hangs-on-a-full-disk.md)
+- [The number of an interrupted recovery is used again, and its keys then stay unavailable](bug-recovery-number-is-used-again.md)
 - [A bad sector in one payload costs the store if it cannot be written again](bug-unwritable-payload-costs-the-store.md)
 - [Bad sectors in the Raft log keep a node restarting for ever](bug-bad-log-sector-restarts-for-ever.md)
 - [One bad sector in a small file makes a node exit at every start](bug-bad-sector-in-a-small-file.md)

@@ -8,7 +8,7 @@ import (
 	"github.com/drover-kv/drover/internal/cluster/membership"
 )
 
-// A RecoveryEnd is what a recovery leaves in the member list.
+// A RecoveryEnd is what a recovery leaves in the member list. It sends one without a Record before it rebuilds anything.
 type RecoveryEnd struct {
 	Bar    ranges.Bar
 	Record api.RecoveryRecord

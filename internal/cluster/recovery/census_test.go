@@ -1,7 +1,10 @@
 package recovery
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"encoding/gob"
 	"errors"
 	"testing"
 	"time"
@@ -112,6 +115,54 @@ func TestNothingIsTakenForDeadIfANodeHasJoinedSinceTheCensus(t *testing.T) {
 		req := api.RecoverRequest{Lost: []api.NodeName{{ID: 2}}, Yes: yes, AllowEmpty: true}
 		if _, err := Run(t.Context(), env, "a", req, time.Time{}); api.CodeOf(err) != api.Unavailable {
 			t.Errorf("the recovery ended with %v, and should be run again", err)
+		}
+	}
+}
+
+// An interruptedNode is a loneNode that leads a working system range, and is lost as it rebuilds the other keys.
+type interruptedNode struct {
+	growingNode
+	stored *membership.List // In the system range.
+	number ranges.Recovery  // Under which it was asked to rebuild.
+}
+
+func (n *interruptedNode) Call(ctx context.Context, addr string, req Request, timeout time.Duration) ([]byte, error) {
+	switch req.Method {
+	case methodProbe.name:
+		return encode(probeResult{Working: []*ranges.Descriptor{{ID: ranges.SystemRange}}})
+	case methodFence.name:
+		return encode(none(true))
+	case methodInventory.name:
+		return encode(inventory{})
+	case methodRebuild.name:
+		var j job
+		err := gob.NewDecoder(bytes.NewReader(req.Body)).Decode(&j)
+		n.number = j.Bar.Recovery
+		return nil, cmp.Or(err, errors.New("interrupted"))
+	}
+	return n.growingNode.Call(ctx, addr, req, timeout)
+}
+
+func (n *interruptedNode) Record(_ context.Context, end coordinator.RecoveryEnd) error {
+	n.stored = n.stored.Next()
+	n.stored.Impose(end.Bar)
+	n.stored.Record(end.Record)
+	return nil
+}
+
+// The survivors of the first run may all be replaced before the second, which then has only the member list to go by.
+func TestTheNumberOfAnInterruptedRecoveryIsNotUsedAgain(t *testing.T) {
+	self := membership.Member{ID: 1, Token: 1, Contact: membership.Contact{Addr: "a"}}
+	list := membership.Alone(7, self).Next()
+	list.Register(2, membership.Contact{Addr: "b"})
+	for want := ranges.Recovery(1); want <= 2; want++ {
+		env := &interruptedNode{stored: list}
+		env.loneNode = loneNode{t: t, info: nodeInfo{Self: self, Members: list}}
+		req := api.RecoverRequest{Lost: []api.NodeName{{ID: 2}}, Yes: true, AllowEmpty: true}
+		_, err := Run(t.Context(), env, "a", req, time.Time{})
+		list = env.stored
+		if env.number != want || !list.Bar.Bars(2) || list.LastRecovery() != 0 {
+			t.Errorf("run %d rebuilt under the number %d (%v), and left the bar %+v and the records %v", want, env.number, err, list.Bar, list.Recoveries)
 		}
 	}
 }

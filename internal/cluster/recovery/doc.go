@@ -9,9 +9,9 @@
 //     It keeps the entries that lead to each split in its logs, until some recovery is recorded.
 //  3. Probe. A range that commits an entry is left alone, unless it was fenced before. All other keys are dead.
 //  4. Fence. Each survivor sets aside its replicas of the dead keys, for ever.
-//  5. Rebuild. The node with the best copy of some keys replays the surviving logs over it, and starts
-//     the result as a new range with one voter. The planner then gives it two more.
-//  6. Record. The member list retires the lost stores, and remembers the recovery.
+//  5. Rebuild. The member list takes the bar, and retires the lost stores. The node with the best copy of some keys replays
+//     the surviving logs over it, and starts the result as a new range with one voter. The planner then gives it two more.
+//  6. Record. The member list remembers the recovery.
 //
 // A node also keeps the files of a store that it has retired, and its data from before damage. These
 // "kept files" are searched for copies too. census.go has step 1, and run.go drives the rest. survivor.go
