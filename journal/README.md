@@ -71,6 +71,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [One bad block of records costs every replica that has records in it](bug-bad-block-of-records.md)
 - [A bad sector among the records of the Raft log costs the store at a start](bug-bad-log-record-costs-the-store.md)
 - [A node whose certificate had expired was ready](bug-expired-node-is-ready.md)
+- [A command waits for as long as a node is paused](bug-command-waits-for-a-paused-node.md)
 - [The log's parity drops writes that version 0.1.0 has confirmed](bug-parity-drops-writes-of-the-first-version.md)
 - [`drover recover` waited for ever on a full disk](bug-recover-hangs-on-a-full-disk.md)
 - [The number of an interrupted recovery is used again, and its keys then stay unavailable](bug-recovery-number-is-used-again.md)

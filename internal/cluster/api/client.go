@@ -173,7 +173,7 @@ func (c *Client) call(ctx context.Context, method, path string, in, out any) (er
 	first := int(c.current.Load())
 	for i := range c.addrs {
 		at := (first + i) % len(c.addrs)
-		latest := c.callAt(ctx, method, "http://"+c.addrs[at]+Prefix+path, body, out)
+		latest := c.callWhileAlive(ctx, method, c.addrs[at], path, body, out)
 		if i > 0 && errors.Is(latest, errNotSent) && !errors.Is(err, errNotSent) {
 			continue // What an earlier node said tells more than that this one is down.
 		}
@@ -190,6 +190,17 @@ func (c *Client) call(ctx context.Context, method, path string, in, out any) (er
 		}
 	}
 	return err
+}
+
+// callWhileAlive gives up on a node that has stopped. A change can take any time, so it has no deadline.
+func (c *Client) callWhileAlive(ctx context.Context, method, addr, path string, body []byte, out any) error {
+	base := "http://" + addr + Prefix
+	ping := func(ctx context.Context) bool {
+		// No version has this path, so each says so at once. Any answer will do.
+		_, answered := errors.AsType[*Error](c.callAt(ctx, http.MethodGet, base+"ping", nil, nil))
+		return answered
+	}
+	return WhileAlive(ctx, addr, ping, func(ctx context.Context) error { return c.callAt(ctx, method, base+path, body, out) })
 }
 
 func (c *Client) callAt(ctx context.Context, method, target string, body []byte, out any) error {

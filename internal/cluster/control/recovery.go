@@ -36,8 +36,16 @@ func (e recoveryEnv) Hello(ctx context.Context, addr string) (coordinator.Hello,
 	return e.a.helloAt(ctx, addr)
 }
 
-func (e recoveryEnv) Call(ctx context.Context, addr string, req recovery.Request, timeout time.Duration) ([]byte, error) {
-	return rpc.Call(ctx, e.a.rpc, rpc.Peer{Addr: addr}, callRecover, req, timeout)
+func (e recoveryEnv) Call(ctx context.Context, addr string, req recovery.Request, timeout time.Duration) (answer []byte, err error) {
+	ping := func(ctx context.Context) bool {
+		_, err := e.Hello(ctx, addr)
+		return err == nil
+	}
+	err = api.WhileAlive(ctx, addr, ping, func(ctx context.Context) (err error) {
+		answer, err = rpc.Call(ctx, e.a.rpc, rpc.Peer{Addr: addr}, callRecover, req, timeout)
+		return err
+	})
+	return answer, err
 }
 
 func (e recoveryEnv) Record(ctx context.Context, end coordinator.RecoveryEnd) error {
