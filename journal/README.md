@@ -61,6 +61,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A slow node keeps its leaders while its peers are busy](bug-slow-node-among-busy-ones.md)
 - [A starved node refuses some of a bulk load (open)](bug-starved-node-refuses-a-bulk-load.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bug-starved-nodes-fail-requests.md)
+- [Without the system range, `status` can omit an unfinished restore](bug-status-omits-a-restore.md)
 - [A leader whose clock stands still gives stale reads](bug-stopped-clock-breaks-a-lease.md)
 - [Two histories failed the check of linearizability, and were lost](bug-two-histories-were-not-cleared.md)
 - [Four stalls and refusals were seen, and never explained](bug-unexplained-stalls.md)

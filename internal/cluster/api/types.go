@@ -41,7 +41,7 @@ type Status struct {
 
 	Recoveries []RecoveryRecord `json:"recoveries,omitempty"` // All that the cluster has had.
 	// Restoring is the ID of the backup whose restore is running or was interrupted. It is empty
-	// if there is none, and also while the system range does not answer.
+	// if there is none, and also while no replica of the system range answers.
 	Restoring string `json:"restoring,omitempty"`
 }
 

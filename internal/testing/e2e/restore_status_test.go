@@ -1,0 +1,76 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/drover-kv/drover/internal/backup/bucket/s3test"
+	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
+	"github.com/drover-kv/drover/internal/testing/localcluster"
+)
+
+// statusOfRestoreWithout interrupts a restore, kills some of the system range's nodes, and asks a node that is not one of them.
+func statusOfRestoreWithout(t *testing.T, down int) {
+	server := s3test.Start(t)
+	source := start(t, usingS3(server, localcluster.Options{Nodes: 1}))
+	source.run("put", "k", "v")
+	source.run("backup", "--to", s3URL)
+	source.Kill()
+
+	var reads atomic.Int32 // The only part is read by the check, and then by the load.
+	held := make(chan string, 1)
+	server.Intercept(func(r *http.Request, node string) int {
+		if isPart(r, http.MethodGet) && reads.Add(1) > 1 {
+			select {
+			case held <- node:
+			default:
+			}
+			<-r.Context().Done()
+		}
+		return 0
+	})
+	c := source.another(usingS3(server, localcluster.Options{Nodes: 4}))
+	c.wait("--even")
+	c.run("moves", "pause")
+	restore := c.inBackground("restore", "--from", s3URL)
+	restore.await(t, held)
+	restore.kill()
+	c.sound() // Every replica has applied the record.
+	want := c.status().Restoring
+	system, _ := c.systemNodes(3)
+	for _, n := range system[:down] {
+		n.Kill()
+	}
+	asked := c.others(system...)[0]
+	eventually(t, func() error {
+		var s api.Status
+		out, err := asked.Run(testContext(t), "status", "--json")
+		if err == nil {
+			err = json.Unmarshal([]byte(out), &s)
+		}
+		if err != nil || s.Planner != 0 {
+			return fmt.Errorf("the planner is %v (%v)", s.Planner, err)
+		}
+		if s.Restoring != want || want == "" {
+			t.Errorf("the status shows a restore of %q, and not of %q", s.Restoring, want)
+		}
+		return nil
+	})
+}
+
+func TestStatusShowsAnUnfinishedRestoreWithoutAPlanner(t *testing.T) {
+	long(t)
+	statusOfRestoreWithout(t, 2)
+}
+
+func TestStatusShowsAnUnfinishedRestoreWithoutTheSystemRangesNodes(t *testing.T) {
+	long(t)
+	if knownbug.Expect(t, "status-omits-a-restore", `the status shows a restore of "", and not of "\w`) {
+		return
+	}
+	statusOfRestoreWithout(t, 3)
+}
