@@ -11,3 +11,5 @@ A run also took the record before it had looked again whether the cluster was em
 **Cost.** One small key stays in the system range. Version 0.1.0 has no restores.
 
 **Test.** `TestALateClaimDoesNotReviveARestore`.
+
+A tester of the fix held up the first call again, alone and with a call to load a part. The client's value stayed, and a second restore was refused.

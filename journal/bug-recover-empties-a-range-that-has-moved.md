@@ -11,3 +11,5 @@ A node gets its ID from the planner's list, and can hold nothing before that.
 **Cost.** Each such join costs another census and its probes, about 8 s. The command gives up after five tries, and has then changed no range.
 
 **Test.** `TestNothingIsTakenForDeadIfANodeHasJoinedSinceTheCensus`.
+
+A tester of the fix started up to nine nodes during six recoveries, four of them beside an old `set-aside-N`, and no working range was touched. [An older bug](bug-recovery-number-is-used-again.md) showed.

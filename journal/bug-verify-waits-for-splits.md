@@ -9,3 +9,5 @@
 **Cost.** None. Such a run still takes 30 s longer than it needs to.
 
 **Test.** `TestVerifyEndsWhileRangesSplitAndANodeRestarts`.
+
+A tester of the fix restarted a node during seven runs under splits. Each ended within 35 s.
