@@ -85,20 +85,31 @@ func (s *Schedule) Backs(v View) bool {
 // A tie is two replicas with equal logs that ask for pre-votes at once. One of them yields, and ignores the
 // pre-votes that it wins. That lasts for its present try. If the rival is known to hear it, and so is only
 // slow, it lasts until the rival has had time to stand. That happens once in each term.
+//
+// The rival's pre-vote is what shows that it hears. A slow one's comes some tries later, so the rival is remembered until then.
 type tie struct {
-	rival ranges.ReplicaID // Zero unless this replica yields.
-	term  ranges.Term
+	yields bool
+
+	rival     ranges.ReplicaID // The last to which this replica has yielded.
+	yieldedIn ranges.Term
+	yieldedAt clock.Time
+
+	term  ranges.Term // The last in which the rival was known to hear.
 	until clock.Time
 }
 
 // Yield gives up the present try in favour of a rival's.
-func (s *Schedule) Yield(rival ranges.ReplicaID) { s.tie.rival = rival }
+func (s *Schedule) Yield(v View, rival ranges.ReplicaID) {
+	t := &s.tie
+	t.yields, t.rival, t.yieldedIn, t.yieldedAt = true, rival, v.Term, v.Now
+}
 
 // Granted notes a pre-vote for this replica, and reports whether it may count.
 func (s *Schedule) Granted(v View, voter ranges.ReplicaID) bool {
 	t := &s.tie
-	if voter == t.rival && t.term != v.Term {
-		t.term, t.until = v.Term, v.Now.Add(patience)
+	tied := t.yields || (t.yieldedIn == v.Term && v.Now < t.yieldedAt.Add(patience))
+	if tied && voter == t.rival && t.term != v.Term {
+		t.yields, t.term, t.until = true, v.Term, v.Now.Add(patience)
 	}
-	return t.rival == 0
+	return !t.yields
 }

@@ -112,7 +112,7 @@ func (s *Schedule) Campaign(v View) {
 		panic("a replica campaigns without a slot")
 	}
 	if s.tie.term != v.Term || v.Now >= s.tie.until {
-		s.tie.rival = 0
+		s.tie.yields = false
 	}
 }
 

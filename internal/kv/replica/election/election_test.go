@@ -81,3 +81,40 @@ func TestASlotServesOneCampaign(t *testing.T) {
 	}()
 	s.Campaign(v)
 }
+
+func TestAYieldOutlastsTheTriesThatASlowRivalsAnswerTakes(t *testing.T) {
+	const rival, other = 2, 3
+	for _, c := range []struct {
+		name   string
+		voter  ranges.ReplicaID
+		after  time.Duration
+		terms  ranges.Term
+		counts bool
+	}{
+		{"the rival answers late", rival, 700 * time.Millisecond, 0, false},
+		{"another voter answers", other, 700 * time.Millisecond, 0, true},
+		{"the rival has long ceased to ask", rival, patience, 0, true},
+		{"the tie was in an earlier term", rival, 700 * time.Millisecond, 1, true},
+	} {
+		var s Schedule
+		v := alone()
+		v.Term = 5
+		try := func() {
+			s.TakeSlot(v.Now)
+			s.Campaign(v)
+			s.BackOff(v)
+		}
+		try()
+		s.Yield(v, rival)
+		v.Now, v.Term = v.Now.Add(c.after), v.Term+c.terms
+		try()
+		if got := s.Granted(v, c.voter); got != c.counts {
+			t.Errorf("%s: the pre-vote counts: %v", c.name, got)
+		}
+		v.Now = v.Now.Add(patience)
+		try()
+		if !s.Granted(v, c.voter) {
+			t.Errorf("%s: the replica yields for ever", c.name)
+		}
+	}
+}
