@@ -234,6 +234,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A write applied twice if its client's clock stood still, and no other node showed that](bug-stopped-clock-without-witness.md)
 - [A node that reached only one peer kept its ranges from repair](bug-stranded-leader-blocks-repair.md)
 - [A replayed TLS handshake stops a cluster](bug-strangers-certificates.md)
+- [A node that led nothing lost its pool of credit to stray calls](bug-stray-calls-empty-the-pool.md)
 - [Three flipped bits of the Raft log pass for one, and are served](bug-three-bits-pass-for-one.md)
 - [Under TLS, a pipelined write passes one that got `TRYAGAIN`](bug-tls-backlog-passes-a-refusal.md)
 - [A trial append cut a node off from the leader that needed it](bug-trial-silences-a-needed-follower.md)
@@ -251,6 +252,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A pipelined write passes a `DEL` of several keys that gets `TRYAGAIN`](bug-write-passes-a-refused-del.md)
 - [Writes of a Redis pipeline passed earlier ones of their key that got `TRYAGAIN`](bug-writes-pass-a-refused-one.md)
 - [An address that was heard while there was no planner is kept for ever](bug-wrong-address-is-kept.md)
+- [With a late voter, a tie still split the vote](bug-yield-ends-before-the-answer.md)
 
 ## Old words
 Entries keep the words of their day. These tables give the names that the code and the docs use now.

@@ -8,8 +8,7 @@
 1.2 s + 4 × the round trip, with the syncs, and that passes 5 s at a round trip of 0.95 s. A tie, or a second faulty leader, uses up the margin sooner.
 A disk adds up to two syncs to each trip, so one that is nearly slow enough to count as stalled does the same. The simulator gives every range 5 s. It counts a miss under this bug's name, and prints the seed, only if the range needs a disk slower than 250 ms, elects a leader meanwhile, and answers within 5 s more. Any other miss fails the run.
 On real file systems, with one node killed and flushes of 200, 240 and 300 ms on the other two, `disk-slow-election` of `tools/check` saw 5.3, 6.0 and 7.8 s.
-With a delay of 0.7 s, `net-needed-is-late` usually sees about 4.2 s, but saw 5.2 to 9.1 s in 6 of 20 elections. In the one that was looked at, the ranges served again after 3.5 s, and one client's writes then ended
-about 13 to a round trip, as if they waited for credit. That was not traced.
+With a delay of 0.7 s, `net-needed-is-late` sees about 4.2 s. It used to see up to 9.1 s at times, because of [a split vote](bug-yield-ends-before-the-answer.md) and [a lack of credit](bug-stray-calls-empty-the-pool.md).
 
 **What was tried.** No term is wasted any more. Sending the write with the first entry would save one trip, and move the limit to 1.27 s. No protocol meets 5 s at every delay.
 
