@@ -1,13 +1,14 @@
 # A fork goes unnoticed if what would show it is gone
 
-**Open.** It begins with [a copy of blocks that has voted](bug-copy-of-blocks-votes.md), and is what [a fix](bug-fork-goes-unnoticed.md) left.
+**Open. No fix is possible.** It begins with [a copy of blocks that has voted](bug-copy-of-blocks-votes.md), and is what [two](bug-fork-goes-unnoticed.md) [fixes](bug-fork-outlasts-its-evidence.md) left.
 
-**How it showed.** The author of that fix found it by reading. No run has shown it.
-1. Both histories had an election in the same term, and the logs cannot be compared: one side has dropped the entries where they join, as after more than `log-retention` of writes, or the leader runs 0.1.0. The status warns, but no store is set aside, and replicas may differ.
-2. The copy started 32 times or more before any peer admitted it, and is down when the witness returns. Nobody is then warned unless committed entries conflict.
+**How it showed.** The authors of those fixes found it by reading. No run has shown it. Both histories had an election in the same term, the copy is down when the witness returns, and one of these holds:
+1. The fork began before the upgrade from 0.1.0 was finished. That version notes only a peer's latest boot, compares no logs, and cannot read a record of how terms began.
+2. Nobody has the boot that the witness saw any more. The copy has started 4,096 times since (16,384 divided by the number of nodes, if that is less), or went down before its notes had followed its handshake.
 
-**Cause.** A checksum needs the entries. A handshake tells 32 boots.
+Replicas may then differ, and nobody is warned unless committed entries conflict.
 
-**Fix.** To take what cannot be compared for a fork would set sound stores aside, since an idle range's log is usually empty. A running checksum in each range's state would do for the first, and a longer handshake for the second. Both are new formats, and were not tried.
+**Cause.** Take two runs. In one, B restarts while A is down, and votes for C. In the other, an old copy of B does. If C has kept only the number and nonce of B's new boot, it tells A the same in both.
+Logs whose entries are gone show nothing either. So A could keep its log in the second run only by setting it aside in the first, in which the cluster is sound. Any limit on what is remembered of boots leaves such a pair, and 0.1.0 refuses a longer handshake.
 
-**Test.** `TestAForkWithinOneTermIsKeptOnceItsEntriesAreGone` is expected to fail.
+**Test.** `TestAForkIsFoundBesideAWitnessOfTheFirstVersion` is expected to fail.

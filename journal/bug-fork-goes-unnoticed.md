@@ -17,7 +17,7 @@ Both cases begin with [a copy of blocks that has voted](bug-copy-of-blocks-votes
 With an election forced on both sides, on real processes, no store was set aside in 4 runs before the fix, and one was in each of 4 runs after it. With every replica made to compare, 1,000 seeds each of `TestSeeds` and `TestDisasters` found no false fork and no silence.
 
 **Cost.** Two new kinds of message, and a new file that 0.1.0 ignores. A replica with a suspect follows each new leader two round trips later, and reads up to eight entries on the loop, as does its leader. Until an upgrade is finished it asks, but does not wait.
-What witnesses send each other when they connect grows by about 60 bytes for each boot of a peer, to about 1 MB. [Some forks still cannot be found](bug-fork-beyond-comparison.md).
+What witnesses send each other when they connect grows by about 60 bytes for each boot of a peer, to about 1 MB. [A later fix](bug-fork-outlasts-its-evidence.md) changed that, and found more forks.
 
 **Test.** `TestAForkWithinOneTermIsKept`, `TestLogsAreComparedWhereTheyJoin`, `TestALeaderWithAShorterLogOfTheSameTermIsNotFollowed`, `TestTwoWitnessesFindAForkAfterManyBoots` and `TestAWitnessKeepsMoreBootsThanAHandshakeTells`.
 

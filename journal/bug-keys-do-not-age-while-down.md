@@ -1,15 +1,15 @@
-# A key does not age while its range's nodes are down
+# A key does not age while its range's machines are down
 
-**Open.**
+**Open. No fix is possible.**
 
-**How it shows.** A review found it. A key has five minutes to live. All nodes are down for ten, and then it can still be read. [The promise](../docs/guarantees.md#how-late-a-key-may-expire) allows that, but a lock or a login then outlasts its time.
+**How it shows.** A review found it. A key has five minutes to live. All machines are off for ten, and then it can still be read. [The promise](../docs/guarantees.md#how-late-a-key-may-expire) allows that, but a lock or a login then outlasts its time.
 
-**Cause.** A range counts only time that one of its nodes has measured while it ran.
+**Cause.** After a power cut of a second and one of a year, the nodes have the same bytes on their disks, and clocks that have just begun. Only a wall clock differs, and one that is set forward would expire keys early.
+In the first case the key must live, so it lives in the second too.
 
-**What was tried.** Nodes now [keep the time that they had measured](bug-keys-expire-late-after-a-restart.md) across a restart. No fix is possible for a power cut: only a wall clock can say how long it lasted, and one that is set forward would expire keys early.
-A process that restarts on a machine that stays up could go by `CLOCK_BOOTTIME`, if it can prove that the kernel's boot is the same. That was not tried, since a clone of a virtual machine has the same boot ID and another clock.
-A new leader that had lagged, or been cut off, also loses the time since the range's last entry. Its followers could tell it theirs, which needs a new message and was not tried.
-A tester of the fix found that a node loses that time too if it flushes an entry that carries none, such as a new leader's first, and crashes before its next save, within 5 s. An unchanged clock does not prove that no write came between,
-since a write can carry no time either. So the replica's records would have to name the last entry that ended a lull, which is a new format and was not tried.
+The same holds for a process whose `/dev/shm` has not outlasted it, as in a new container, or on a system other than Linux. Its disk may have come from a clone of the machine, with the same boot ID and a clock that is behind.
+And a range cannot wait for the one replica that knows more, if that is down.
 
-**Test.** The scripts `outage_makes_no_key_late` and `crash_after_an_election_makes_no_key_late`, which are expected to fail.
+**What was done.** Nodes [keep the time that they had measured](bug-keys-expire-late-after-a-restart.md) across a restart, [count the time for which only their process was down, and tell it to the next leader](bug-keys-lose-time-that-was-measured.md).
+
+**Test.** The script `outage_makes_no_key_late`, which is expected to fail.

@@ -6,6 +6,6 @@
 
 **Fix.** A node saves its lulls once more when its store has stopped cleanly.
 
-**Cost.** One more sync at a stop. A crash in those 5 s [can still lose the time](bug-keys-do-not-age-while-down.md).
+**Cost.** One more sync at a stop. A crash in those 5 s [was mended later](bug-keys-lose-time-that-was-measured.md).
 
 **Test.** `TestAQuietRangeKeepsItsTimeThroughQuickRestarts`.

@@ -954,6 +954,8 @@ An independent check, by reading, of [the stricter `TestCopies`](#a-stricter-tes
 | `checkAvailable` asks `waitsOnCopy` | As strict: that is false outside `TestCopies` |
 | Four tests lost their mark of a known bug | As strict: nothing else in them changed |
 | The simulator's `remains` opens a kept log with `OpenRemains` | As strict: it still fails on any damage |
+| In `TestEntriesThatMayHaveBeenConfirmedAreNotOverwritten`, the leader that has all entries answers the replica's question first | As strict: it asks the same outcome. The case had a guarded log follow a leader that it had not compared, which is [a bug](bug-fork-outlasts-its-evidence.md) |
+| The kept bug `expiry-transfer-loses-time` is caught by a copy of its script in which no `KindLull` arrives | As strict: the first script still runs. A voter's lull now [makes up for that bug](bug-keys-lose-time-that-was-measured.md) |
 
 ## An independent check of the parity and the mirror
 | Change | Verdict |

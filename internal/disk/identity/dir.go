@@ -37,7 +37,7 @@ type Dir struct {
 	path string
 	lock *os.File
 
-	savedBoots map[ranges.NodeID]wire.Boot // The latest of each store, when SaveSightings last wrote bootsFile.
+	savedBoots map[ranges.NodeID]knownBoots // The latest of each store, when SaveSightings last wrote bootsFile.
 
 	mu sync.Mutex
 	id Identity // As on disk.
@@ -182,11 +182,11 @@ func (d *Dir) loadSightings(name string, cluster wire.ClusterID) (Sightings, err
 // SaveSightings makes seen durable. Calls must not overlap. They come every second, so the
 // older boots have a file of their own, which is written only when there is another.
 func (d *Dir) SaveSightings(seen Sightings) error {
-	recent, latest := Sightings{}, map[ranges.NodeID]wire.Boot{}
+	recent, latest := Sightings{}, map[ranges.NodeID]knownBoots{}
 	for node, s := range seen {
 		recent[node] = s.keeping(recentBoots)
 		if len(s.Before) > recentBoots {
-			latest[node] = s.Boot
+			latest[node] = knownBoots{s.Boot, len(s.Before)}
 		}
 	}
 	cluster := d.Identity().Cluster
@@ -212,6 +212,12 @@ func (d *Dir) LoadLulls() (encoded []byte, err error) {
 
 // SaveLulls durably keeps how long the store's ranges have been quiet. Calls must not overlap.
 func (d *Dir) SaveLulls(encoded []byte) error { return writeFile(d.PartPath(lullsFile), encoded) }
+
+// knownBoots changes whenever a Sighting's boots do.
+type knownBoots struct {
+	latest wire.Boot
+	before int
+}
 
 type savedSightings struct {
 	Cluster wire.ClusterID `json:"cluster"`

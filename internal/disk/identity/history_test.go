@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // A disk is what one copy of a store holds.
@@ -219,5 +221,56 @@ func TestAWitnessKeepsMoreBootsThanAHandshakeTells(t *testing.T) {
 	}
 	if often, _ := dir.loadSightings(sightingsFile, dir.Identity().Cluster); len(often[1].Before) > recentBoots {
 		t.Errorf("%d boots are written every second", len(often[1].Before))
+	}
+}
+
+// No peer admits the copy until it has booted more often than a handshake tells.
+func TestTwoWitnessesFindAForkAfterManyUnseenBoots(t *testing.T) {
+	for _, wholeComesFirst := range []bool{false, true} {
+		dir, err := Open(t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer dir.Close()
+		a, b := NewWitness(nil), NewWitness(nil)
+		h := History{}.Begin(NewNonce(false))
+		_ = a.Admit(1, h)
+		sound := a.All()
+		a.Observe(1, 1, 101)
+		for range 2 * maxBoots {
+			h, _ = h.EndedAt(100)
+			h = h.Begin(NewNonce(false))
+		}
+		first, _ := DecodeHistory(h.Append(nil))
+		second, _ := DecodeWholeHistory(h.Whole())
+		if wholeComesFirst {
+			first, second = second, first
+		}
+		err = errors.Join(b.Admit(1, first), dir.SaveSightings(b.All()))
+		b.Observe(1, h.Latest().Boot, 7)
+		err = errors.Join(err, b.Admit(1, second), dir.SaveSightings(b.All()))
+		seen, loaded := dir.LoadSightings()
+		if err := errors.Join(err, loaded); err != nil {
+			t.Fatal(err)
+		}
+		if found, imagined := a.All().Forks(seen), sound.Forks(seen); len(found) != 1 || len(imagined) != 0 || seen[1].Synced != 7 {
+			t.Errorf("they find %v, and %v if nothing was forgotten; the second has seen it at %d", found, imagined, seen[1].Synced)
+		}
+	}
+}
+
+// The only other witness runs 0.1.0, which keeps a store's latest boot and none before.
+func TestAForkIsFoundBesideAWitnessOfTheFirstVersion(t *testing.T) {
+	if knownbug.Expect(t, "fork-beyond-comparison", "they find no fork") {
+		return
+	}
+	a, b := NewWitness(nil), NewWitness(nil)
+	h := History{}.Begin(NewNonce(false))
+	_ = a.Admit(1, h)
+	a.Observe(1, 1, 101)
+	h, _ = h.EndedAt(100)
+	_ = b.Admit(1, h.Begin(NewNonce(false)))
+	if len(a.All().Forks(Sightings{1: b.Seen(1)})) == 0 {
+		t.Error("they find no fork")
 	}
 }

@@ -54,7 +54,7 @@ func NewWitness(seen Sightings) *Witness {
 	return w
 }
 
-// Admit checks a running store that wants to talk, and notes its boot. Nothing
+// Admit checks a running store that wants to talk, and notes its boots. Nothing
 // that it says may be believed unless this succeeds.
 func (w *Witness) Admit(node ranges.NodeID, h History) error {
 	w.mu.Lock()
@@ -63,8 +63,12 @@ func (w *Witness) Admit(node ranges.NodeID, h History) error {
 	if err := h.Explain(before); err != nil {
 		return err
 	}
-	if h.Latest().Boot > before.Boot {
-		w.seen[node] = h.sighting().following(before.Before)
+	if later := h.Latest().Boot > before.Boot; later || len(h) > maxBoots {
+		s := h.sighting().following(before.Before)
+		if !later {
+			s.Synced = before.Synced
+		}
+		w.seen[node] = s
 		share := min(keptBoots, max(recentBoots, rememberedBoots/len(w.seen)))
 		for node, s := range w.seen {
 			w.seen[node] = s.keeping(share)

@@ -8,8 +8,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 // Raft takes two entries with one index and term for the same. But a voter that has forgotten its vote can give one term two
@@ -48,7 +50,8 @@ func (r *Replica) awaitsSum(leader ranges.ReplicaID, m *raftpb.Message) bool {
 		j.at = at
 	}
 	r.askSum()
-	if j.at > j.agreed && r.allAnswer() {
+	// A leader that runs 0.1.0 never answers. A log that may hold lost writes waits for it all the same.
+	if j.at > j.agreed && (r.allAnswer() || r.guard != 0) {
 		return true
 	}
 	j.agreed = max(j.agreed, at, index+ranges.Index(len(m.Entries))) // checkAgrees has seen those that the log has.
@@ -73,6 +76,11 @@ func (r *Replica) tellSum(to ranges.ReplicaID, s wire.Sum) {
 		if err != nil {
 			return // It will be asked again.
 		}
+		openings, err := r.openings(s.Through)
+		if err != nil {
+			return
+		}
+		s.Openings = string(openings.Append(nil))
 	}
 	r.sendTo(to, wire.Message{Kind: wire.KindSum, Sum: &s})
 	r.reassure(to) // Its answer brings the append again.
@@ -95,7 +103,44 @@ func (r *Replica) heardSum(from ranges.ReplicaID, s wire.Sum) {
 	if own != s.Checksum {
 		r.forked(fmt.Sprintf("has other entries than its leader in (%d, %d], although their last has the same term", s.After, s.Through))
 	}
-	j.agreed = max(j.agreed, s.Through)
+	if r.checkOpenings(s) {
+		j.agreed = max(j.agreed, s.Through)
+	}
+}
+
+// checkOpenings compares what is left of entries that either log has dropped. It reports whether it could read that.
+func (r *Replica) checkOpenings(s wire.Sum) bool {
+	encoded := codec.NewReader([]byte(s.Openings))
+	theirs := statemachine.ReadOpenings(encoded)
+	own, err := r.openings(s.Through)
+	if err != nil || encoded.Close() != nil {
+		return false
+	}
+	if term, found := own.Conflict(theirs, s.Through); found {
+		r.forked(fmt.Sprintf("has other entries than its leader at the start of term %d", term))
+	}
+	dropped := s.After > statemachine.BirthIndex && s.After+comparedEntries > s.Through
+	if r.guard != 0 && dropped && len(theirs) == statemachine.KeptOpenings && theirs[0].First > s.Through {
+		r.forked("cannot tell whether its leader has its entries, after so many elections")
+	}
+	return true
+}
+
+// openings returns those of the applied entries, and of the log's as far as through.
+func (r *Replica) openings(through ranges.Index) (statemachine.Openings, error) {
+	all, before := r.state.Openings(), r.state.AppliedTerm
+	for i := r.state.Applied + 1; i <= through; i++ {
+		term, _ := r.log.Term(i)
+		if all.Wants(i, term, before) {
+			entries, err := r.log.Entries(i, i+1, 0)
+			if err != nil {
+				return nil, err
+			}
+			all = all.Add(i, term, before, entries[0].Data)
+		}
+		before = term
+	}
+	return all, nil
 }
 
 // checkSame takes a leader's entry for which the log has one of the same term.

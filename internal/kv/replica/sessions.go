@@ -88,6 +88,7 @@ func (r *Replica) noteClocked() {
 	if r.lead == nil || !r.lead.serving {
 		r.clockedAt = r.env.Now()
 	}
+	r.clockedBy = r.state.Applied
 }
 
 // forgetIfIdle has a range that takes no writes drop all its sessions, by one empty batch

@@ -8,13 +8,13 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/kv/replica"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // lateSplit is an entry that has no effect.
@@ -118,14 +118,66 @@ func TestALeaderWithAShorterLogOfTheSameTermIsNotFollowed(t *testing.T) {
 }
 
 func TestAForkWithinOneTermIsKeptOnceItsEntriesAreGone(t *testing.T) {
-	if knownbug.Expect(t, "fork-beyond-comparison", "follows a leader whose entry 2 was another") {
-		return
-	}
 	v := newThird(t, Config{Suspects: []ranges.NodeID{2}})
 	v.store.Configure(Settings{ClusterVersion: version.V0_2})
 	v.log.Group(ranges.FirstRange).Truncate(2)
 	v.follows()
 	if err := newSummer(t, lateSplit).answer(v); !errors.Is(err, replica.ErrForked) {
 		t.Errorf("the replica follows a leader whose entry 2 was another: %v", err)
+	}
+}
+
+// Both logs have dropped their entries, as an idle range's do, and the leader has restarted since.
+func TestLogsAreComparedByWhatIsLeftOfTheirEntries(t *testing.T) {
+	for name, c := range map[string]struct {
+		data      []byte
+		elections int
+		want      error
+	}{
+		"the same entries":            {nil, 1, nil},
+		"another entry":               {lateSplit, 1, replica.ErrForked},
+		"the same, many terms ago":    {nil, statemachine.KeptOpenings - 2, nil},
+		"another, many terms ago":     {lateSplit, statemachine.KeptOpenings - 2, replica.ErrForked},
+		"another, too many terms ago": {lateSplit, statemachine.KeptOpenings + 1, replica.ErrForked},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSummer(t, c.data)
+			for range c.elections {
+				s.store.Configure(Settings{ClusterVersion: version.V0_2})
+				s.store.Submit(&wire.Request{Op: wire.Put, Range: ranges.FirstRange, Key: []byte("k"), ID: wire.WriteID{Session: 1, Seq: 1}, Since: s.now, Deadline: clock.Never}, func(wire.Response) {})
+				s.run(s.store, 2*time.Second)
+				s.log.Group(ranges.FirstRange).Truncate(3)
+				var err error
+				s.store, err = Open(Config{Node: 1, Boot: 1, Rand: rand.New(rand.NewPCG(1, 1))}, s, s.log, s)
+				s.must(err)
+				s.run(s.store, 2*time.Second)
+			}
+			term, _ := s.store.Leads(ranges.FirstRange)
+			v := newThird(t, Config{Suspects: []ranges.NodeID{2}})
+			v.store.Configure(Settings{ClusterVersion: version.V0_2})
+			v.log.Group(ranges.FirstRange).Truncate(2)
+			v.must(v.hear(message(raftpb.MsgApp, 3, term, 3, 2, 2), wire.Extra{}))
+			if err := s.answer(v); !errors.Is(err, c.want) {
+				t.Fatalf("got %v, want %v", err, c.want)
+			}
+			if c.want == nil {
+				v.must(v.hear(message(raftpb.MsgApp, 3, term, 3, 2, 2, entry(4, 3)), wire.Extra{}))
+				if v.log.Group(ranges.FirstRange).Last() != 4 {
+					t.Error("the replica does not follow")
+				}
+			}
+		})
+	}
+}
+
+// A leader that runs 0.1.0 is never asked. Once it has been upgraded, it answers.
+func TestAGuardedLogDoesNotFollowALeaderThatCannotCompare(t *testing.T) {
+	v := newThird(t, Config{Suspects: []ranges.NodeID{2}})
+	v.store.Configure(Settings{ClusterVersion: version.V0_1})
+	if v.follows() {
+		t.Fatal("the replica follows before it has compared")
+	}
+	if err := newSummer(t, nil).answer(v); err != nil || !v.follows() {
+		t.Errorf("the replica does not follow: %v", err)
 	}
 }

@@ -184,6 +184,9 @@ func TestEntriesThatMayHaveBeenConfirmedAreNotOverwritten(t *testing.T) {
 	suspect := func(node ranges.NodeID) func(*third) error {
 		return func(v *third) error { return v.do(func() { v.store.Suspect(node) }) }
 	}
+	agree := func(v *third) error {
+		return v.hearSum(&wire.Sum{Term: v.sum.Term, After: v.sum.Through, Through: v.sum.Through})
+	}
 	remove := func(v *third) error {
 		return v.do(func() { v.store.remove(ranges.InitialDescriptor(ranges.FirstRange, 2, 3), 1) })
 	}
@@ -201,7 +204,7 @@ func TestEntriesThatMayHaveBeenConfirmedAreNotOverwritten(t *testing.T) {
 		"that is found a moment too late":   {nil, []func(*third) error{cut(3), suspect(2)}, replica.ErrForked},
 		"the copy is of another range":      {[]ranges.NodeID{4}, []func(*third) error{cut(3)}, nil},
 		"the replica has been removed":      {[]ranges.NodeID{2}, []func(*third) error{remove}, replica.ErrForked},
-		"the leader has all of its entries": {[]ranges.NodeID{2}, []func(*third) error{cut(4), remove}, nil},
+		"the leader has all of its entries": {[]ranges.NodeID{2}, []func(*third) error{cut(4), agree, cut(4), remove}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			v := newThird(t, Config{Suspects: c.suspects})

@@ -35,6 +35,10 @@ const (
 type notes struct {
 	Cluster wire.ClusterID     `json:"cluster"`
 	Seen    identity.Sightings `json:"seen"`
+
+	// History is the sender's own, if it is longer than a handshake tells. The boots that show a fork may be the oldest.
+	From    ranges.NodeID `json:"from,omitempty"`
+	History []byte        `json:"history,omitempty"`
 }
 
 // A suspicion is what comes of comparing notes.
@@ -72,6 +76,17 @@ func (w *witness) compare(theirs identity.Sightings) []ranges.NodeID {
 		w.alert(node)
 	}
 	return suspects
+}
+
+// learn takes a peer's whole history, which may come before its handshake or after.
+func (w *witness) learn(from ranges.NodeID, encoded []byte) {
+	history, err := identity.DecodeWholeHistory(encoded)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	// An old copy is left to its handshake, and the notes that answer that.
+	if err == nil && !w.barred(from) && w.Admit(from, history) == nil {
+		w.booted.Raise()
+	}
 }
 
 // observe notes a peer's heartbeat. One that goes back has been overtaken, or is from a machine
@@ -115,7 +130,11 @@ func (inc *incarnation) sendNotes(ctx context.Context, to ranges.NodeID, seen id
 	if !known {
 		return fmt.Errorf("the address of %v is not known", to)
 	}
-	body, _ := json.Marshal(notes{inc.dir.Identity().Cluster, seen}) // It has only numbers.
+	n := notes{Cluster: inc.dir.Identity().Cluster, Seen: seen}
+	if h := inc.host.Load(); h != nil { // Until then its boot is not recorded.
+		n.From, n.History = h.id.Node, h.id.History.Whole()
+	}
+	body, _ := json.Marshal(n) // It has only numbers and bytes.
 	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+addr+sightingPath, bytes.NewReader(body))
@@ -143,6 +162,7 @@ func (inc *incarnation) serveNotes(_ http.ResponseWriter, r *http.Request) {
 	if h == nil || json.NewDecoder(io.LimitReader(r.Body, maxNotesBytes)).Decode(&n) != nil || n.Cluster != h.id.Cluster {
 		return
 	}
+	h.witness.learn(n.From, n.History)
 	suspects := h.witness.compare(n.Seen)
 	forgotten := h.witness.All().Forgotten(n.Seen, suspects)
 	h.Do(func(s *store.Store) {

@@ -44,3 +44,28 @@ func TestWhoIsOwedNotes(t *testing.T) {
 	connect(2, old)
 	owes("when it tries again", 2)
 }
+
+func TestAWitnessLearnsTheBootsThatAHandshakeLeavesOut(t *testing.T) {
+	dir, err := identity.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer dir.Close()
+	w, err := newWitness(dir, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	h := identity.History{}.Begin(identity.NewNonce(false))
+	away := identity.Sightings{2: {Boot: 1, Nonce: h[0].Nonce, Synced: 101}}
+	for range 100 {
+		h, _ = h.EndedAt(100)
+		h = h.Begin(identity.NewNonce(false))
+	}
+	if _, err := w.vouch(2, string(h.Append(nil))); err != nil {
+		t.Fatal(err)
+	}
+	w.learn(2, h.Whole())
+	if len(w.compare(away)) != 1 {
+		t.Error("it finds no fork")
+	}
+}
