@@ -19,3 +19,6 @@ A node that holds a write while its clock stops took [another fix](bug-frozen-no
 **Test.** `TestARetryWithoutAWitnessIsOfAnyAge`, `TestAClientKeepsAWitnessBesidesTheLeader`, `transport/witness_test.go`, and on real processes `TestAWriteThroughAFrozenNodeAppliesOnce`.
 
 A tester of the fix read it for variants, undid a part of it to see a test fail, and ran its test on real processes twice on a busy machine. That found nothing.
+
+A tester of the fix made the first writes of new clients, and of clients that had been idle for 75 s, as their leader died. None applied twice or was lost. The cost above was seen: one write of a new client that was given
+only the leader's address ended as unknown after a second, and so did all 32 of idle clients whose followers were down as the write was sent. A witness counts only if it was heard before the write began, so `Warm` helps a new client.
