@@ -16,3 +16,5 @@ if each range lost under about a quarter of its keys, or if it lacks more puts t
 **What is left.** The other two cases. Scanning more often would not do, since a shrink is judged from one scan to the next. The node could delete such a replica's data while the others have sound copies, and wait for a snapshot. That was not tried.
 
 **Test.** The script `full_follower_after_leader_restarts`. `full_follower_of_a_range_that_shrank_a_little` shows what is left, and is expected to fail.
+
+A tester of the fix read how the record passes through splits, snapshots, `verify` and a return to 0.1.0, and found nothing. It was not tried on real full disks.

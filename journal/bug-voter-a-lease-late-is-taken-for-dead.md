@@ -14,3 +14,5 @@ Past 2.4 s a peer counts as down, since a write is given up after 3 s.
 with 1 s of delay the scenario's longest gap fell from 12.9 s, with 3,968 calls refused in the run, to 6.8 s with 177.
 
 **Test.** The scripts `needed_voter_is_a_lease_late`, `late_voter_confirms_reads` and `late_nodes_keep_a_leader`. `late_leader_makes_way` guards what worked before.
+
+A tester of the fix delayed every link of real nodes by 0.3 to 0.9 s each way, also beside 0.1.0, and then cut off, paused and muted nodes. No read was stale and no write was lost. An overload caused no election.

@@ -963,3 +963,11 @@ An independent check, by reading, of [the stricter `TestCopies`](#a-stricter-tes
 | Tests and the simulator drop the parity before their damage | Right, and each is as strict as it was: a log has no usable parity after 0.1.0 or a torn write of `MARK`, and must then do what they require. But no random run rebuilt a page any more, and nothing damaged a whole file beside a parity. `TestRandomWorkSurvivesABadPageAfterEachPowerCut`, `TestWideDamageIsNeverRebuiltWrongly` and the simulator's `TestBadPages` now do. The other seeds are as they were |
 | `memfs` keeps no history for a sector that a write leaves as it was | As strict. A crash can leave the same contents |
 | `TestAnArchiveHasAReplicaWhoseRecordsAreDamaged` only lost its mark | It proved nothing: it spoiled the mirror's block, and passed with the mirror unused. The checker has changed it to spoil each table that has the record, and to compare the record too. It fails again with the mirror unused |
+
+## An independent check of the changes to elections
+| Change | Verdict |
+|---|---|
+| A range on slow disks has 5 s, and then a second request has 5 s | Stricter. The whole is still at most 10 s, for the same ranges as before, and a miss without an election now fails |
+| The ledger allows an inferred commit only by a joint configuration's sets | Stricter, and needed: the sets from the end of the turn would have let the new voters alone commit. No script showed that, though: all passed with the follower's test of both majorities taken out. `new_voter_alone_ends_no_move` and the kept bug `new-voters-alone-end-a-move` now do |
+| The simulated network loses a message to a machine that is still joining, where it used to panic | Right, since a real network would, and no check changed. But it also lost a message to any higher ID, which only a bug could send. The checker has narrowed it to the one machine that can be joining |
+| Five scripts lost their mark of a known bug | As strict: nothing else in them changed. Each fails with its fix undone |

@@ -73,7 +73,7 @@ func (p *process) Unsent(ranges.NodeID) int { return 0 }
 
 func (n *network) send(from, to ranges.NodeID, m *wire.Message) {
 	c, encoded := n.c, m.Append(nil)
-	if int(to) > len(c.nodes) {
+	if int(to) == len(c.nodes)+1 {
 		return // It is on the member list, but has not heard that yet, and so does not run.
 	}
 	deliver := func() { n.deliver(from, to, encoded) }
