@@ -43,7 +43,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [`GETSET` can be refused because sessions take too much memory (open)](bug-full-sessions-refuse-getset.md)
 - [A growth on nodes that are short of CPU refuses a range's writes for up to 10 s](bug-growth-refuses-a-range.md)
 - [A full disk gets no room from its log until a recovery has ended](bug-history-keeps-a-full-disks-log.md)
-- [A key does not age while its range's machines are down](bug-keys-do-not-age-while-down.md)
+- [A key does not age while its range's nodes are down](bug-keys-do-not-age-while-down.md)
 - [A Redis command that is long on its way passes a failed write of its key (open)](bug-late-command-passes-a-refusal.md)
 - [An election that needs a very late voter takes over 5 s](bug-late-voter-needs-over-five-seconds.md)
 - [Two stores that were named as lost go on serving](bug-lost-stores-go-on-serving.md)
@@ -146,7 +146,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A kept bug was caught for the wrong reason](bug-kept-bug-trips-an-invariant.md)
 - [A key expired up to ten minutes late after a restart](bug-keys-expire-late-after-a-restart.md)
 - [A clean stop lost a range's quiet time, if it came just after an election or a verify](bug-lull-is-lost-at-a-stop.md)
-- [A key did not age while its process was down, or its next leader lagged](bug-keys-lose-time-that-was-measured.md)
+- [A key lost time if its next leader had lagged, or had crashed just after an election](bug-keys-lose-time-that-was-measured.md)
 - [Keys that `recover` left unavailable were shown nowhere](bug-keys-without-a-range-are-not-shown.md)
 - [A report that was too large for its link was sent again for ever](bug-large-report-is-sent-for-ever.md)
 - [A hundred writers of large values get nothing served, and exhaust a small node](bug-large-values-collapse.md)

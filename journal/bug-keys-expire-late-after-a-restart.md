@@ -10,7 +10,7 @@ More entries in the log would have done too, but would have broken the promise t
 
 **Cost.** A node with such ranges visits them and syncs one file every 5 s, with about 20 bytes for each. Other nodes write nothing.
 
-A restart of the machine still loses up to 6 s, and [time in which it is off](bug-keys-do-not-age-while-down.md) is not counted.
+A restart still loses up to 6 s, and [time in which no replica runs](bug-keys-do-not-age-while-down.md) is not counted.
 
 **Test.** The scripts `restart_makes_no_key_late`, `lull_makes_no_key_early` and `lull_outlasts_restarts_and_splits`, and on a real process `TestAQuietRangeKeepsItsTimeThroughACrash`.
 

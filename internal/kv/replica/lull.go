@@ -22,12 +22,12 @@ const LeastLull = time.Second
 type Lull struct {
 	Index ranges.Index
 	Term  ranges.Term
-	Clock time.Duration // The range's, after that entry. Zero if that is not known, nor whether the entry commits.
+	Clock time.Duration // The range's, after that entry.
 	Since clock.Time
 }
 
-// maxLulls is how many a replica keeps until it has applied their entries: its node's two, and one from each voter.
-const maxLulls = 2 + 2*ranges.Copies
+// maxLulls is how many a replica keeps until it has applied their entries: its node's, and one from each voter.
+const maxLulls = 1 + 2*ranges.Copies
 
 // Lull returns the range's current lull, if it has expiring keys.
 func (r *Replica) Lull() (_ Lull, expiring bool) {
@@ -59,7 +59,7 @@ func (r *Replica) passLull() {
 	}
 	own := r.ownLull()
 	for _, l := range r.lulls {
-		if l.Index == own.Index && l.Term == own.Term && (l.Clock == own.Clock || l.Clock == 0) {
+		if l.Index == own.Index && l.Term == own.Term && l.Clock == own.Clock {
 			r.countFrom(l.Since)
 		}
 	}

@@ -17,7 +17,7 @@ type lulls struct {
 	marked []*replica.Replica // Every live replica whose range has ever had an expiring key, and some that have gone.
 
 	// saved has those from before this start whose replicas have not been opened. The log may yet replay their splits.
-	saved map[ranges.RangeID][]replica.Lull
+	saved map[ranges.RangeID]replica.Lull
 }
 
 // Lulls returns what Config.Lulls should be after a restart, or nil if there is nothing worth saving.
@@ -33,46 +33,27 @@ func (s *Store) Lulls() (encoded []byte) {
 	return encoded
 }
 
-// HasExpiry reports whether any replica may have expiring keys.
-func (s *Store) HasExpiry() bool { return len(s.lulls.marked) > 0 }
-
-// loadLulls has each go on from age ago. That is zero if no clock can be trusted to say how long the node was down.
-func (s *Store) loadLulls(encoded []byte, age time.Duration) {
-	then := s.env.Now().Add(-age)
-	s.lulls.saved = map[ranges.RangeID][]replica.Lull{}
+// loadLulls has each go on from now. No clock can be trusted to say how long the node was down.
+func (s *Store) loadLulls(encoded []byte) {
+	now, saved := s.env.Now(), map[ranges.RangeID]replica.Lull{}
 	for r := codec.NewReader(encoded); r.More(); {
 		id := codec.Uint[ranges.RangeID](r)
 		l := replica.Lull{Index: codec.Uint[ranges.Index](r), Term: codec.Uint[ranges.Term](r), Clock: time.Duration(r.Int()) * time.Millisecond}
-		l.Since = then.Add(-time.Duration(r.Int()) * time.Millisecond)
+		l.Since = now.Add(-time.Duration(r.Int()) * time.Millisecond)
 		if r.Err() != nil {
 			return
 		}
-		s.lulls.saved[id] = []replica.Lull{l}
+		saved[id] = l
 	}
-}
-
-// ageLogs gives each log a lull of that age after its last entry, for the ranges that were busy to the end.
-func (s *Store) ageLogs(age time.Duration) {
-	if age == 0 {
-		return
-	}
-	then := s.env.Now().Add(-age)
-	for g := range s.node.Log.Groups() {
-		if term, ok := g.Term(g.Last()); ok && !g.State().Removed {
-			s.lulls.saved[g.ID()] = append(s.lulls.saved[g.ID()], replica.Lull{Index: g.Last(), Term: term, Since: then})
-		}
-	}
+	s.lulls.saved = saved
 }
 
 // resumeLull follows the opening of r.
 func (s *Store) resumeLull(r *replica.Replica, marked bool) {
-	for _, l := range s.lulls.saved[r.Range()] {
-		// A rebuilt range has a new ID, except for the system range. That starts its log afresh, so an index and a term may recur.
-		if r.Range() != ranges.SystemRange || l.Clock != 0 {
-			r.ResumeLull(l)
-		}
+	if l, ok := s.lulls.saved[r.Range()]; ok {
+		r.ResumeLull(l)
+		delete(s.lulls.saved, r.Range())
 	}
-	delete(s.lulls.saved, r.Range())
 	if marked {
 		s.lulls.marked = append(s.lulls.marked, r)
 	}

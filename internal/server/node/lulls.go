@@ -2,9 +2,6 @@ package node
 
 import (
 	"context"
-	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/kv/store"
@@ -12,25 +9,12 @@ import (
 
 const lullsNotSaved = "cannot save how long ranges have been quiet, so after a restart their keys may expire late"
 
-// loadLulls returns what keepLulls last saved, and how old that and the log are known to be. Without those, keys only expire later.
-func (h *storeHost) loadLulls() (_ []byte, lullsAge, logAge time.Duration) {
+// loadLulls returns what keepLulls last saved. Without that, keys only expire later.
+func (h *storeHost) loadLulls() []byte {
 	lulls, err := h.dir.LoadLulls()
 	if err != nil {
 		h.cfg.Log.Warn("cannot read how long ranges had been quiet, so their keys may expire late", "reason", err)
 	}
-	h.stamp = loadStamp(stampPath(h.id), clockID())
-	h.closers = append(h.closers, h.stamp.close)
-	lullsAge, logAge = h.stamp.ages(clock.Now(), lulls, h.id.History[:len(h.id.History)-1].Latest())
-	return lulls, lullsAge, logAge
-}
-
-// stampLulls returns the lulls to save. Only the loop may call it, unless that has ended.
-func (h *storeHost) stampLulls() []byte {
-	lulls := h.store.Lulls()
-	if lulls != nil {
-		h.stamp.Lulls, h.stamp.LullsAt = xxhash.Sum64(lulls), clock.Now()
-	}
-	h.saveStamp()
 	return lulls
 }
 
@@ -38,7 +22,7 @@ func (h *storeHost) stampLulls() []byte {
 func (h *storeHost) keepLulls(ctx context.Context) {
 	answer := make(chan []byte, 1)
 	for failing := false; clock.Sleep(ctx, clock.Aligned(store.LullPeriod)); {
-		h.Do(func(*store.Store) { answer <- h.stampLulls() })
+		h.Do(func(s *store.Store) { answer <- s.Lulls() })
 		select {
 		case <-ctx.Done():
 			return
@@ -61,7 +45,7 @@ func (h *storeHost) saveLastLulls() {
 	if h.failed.Err() != nil {
 		return
 	}
-	if lulls := h.stampLulls(); lulls != nil {
+	if lulls := h.store.Lulls(); lulls != nil {
 		if err := h.dir.SaveLulls(lulls); err != nil {
 			h.cfg.Log.Warn(lullsNotSaved, "reason", err)
 		}

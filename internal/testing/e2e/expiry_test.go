@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -133,31 +132,6 @@ func TestAQuietRangeKeepsItsTimeThroughQuickRestarts(t *testing.T) {
 		if used, lived := time.Hour-ttl, time.Since(sent); used < 5*time.Second || used > lived {
 			t.Fatalf("after %v, the key has used %v of its time", lived, used)
 		}
-	}
-}
-
-// The key is written just before the process ends, so no lull has been saved for it.
-func TestAKeyAgesWhileOnlyItsProcessIsDown(t *testing.T) {
-	long(t)
-	if runtime.GOOS != "linux" {
-		t.Skip("only Linux says that its clock is the same")
-	}
-	const down = 2 * time.Second
-	c := start(t, localcluster.Options{Nodes: 1})
-	n, db := c.Node(0), c.dial(c.Nodes()...)
-	check(t, db.PutWithTTL(testContext(t), []byte("first"), []byte("v"), time.Hour))
-	sent := time.Now()
-	check(t, db.PutWithTTL(testContext(t), []byte("k"), []byte("v"), time.Hour))
-	n.Kill()
-	time.Sleep(down)
-	c.startNodes(n)
-	var ttl time.Duration
-	eventually(t, func() (err error) {
-		ttl, _, err = db.TTL(testContext(t), []byte("k"))
-		return err
-	})
-	if used, lived := time.Hour-ttl, time.Since(sent); used < down*97/100 || used > lived {
-		t.Errorf("after %v, the key has used %v of its time", lived, used)
 	}
 }
 
