@@ -971,3 +971,7 @@ An independent check, by reading, of [the stricter `TestCopies`](#a-stricter-tes
 | The ledger allows an inferred commit only by a joint configuration's sets | Stricter, and needed: the sets from the end of the turn would have let the new voters alone commit. No script showed that, though: all passed with the follower's test of both majorities taken out. `new_voter_alone_ends_no_move` and the kept bug `new-voters-alone-end-a-move` now do |
 | The simulated network loses a message to a machine that is still joining, where it used to panic | Right, since a real network would, and no check changed. But it also lost a message to any higher ID, which only a bug could send. The checker has narrowed it to the one machine that can be joining |
 | Five scripts lost their mark of a known bug | As strict: nothing else in them changed. Each fails with its fix undone |
+
+## A range that comes back during a probe's last attempt
+`chaos` said that `status` was healthy while a range was silent, with seeds 14954 and 187990, just after `all-appends-lost` had ended. In the second, other clients' writes to those ranges were confirmed from 23.5 s, the status came at 24.1 s,
+and each probe's one open attempt failed only then. The check took a range for silent until that attempt ended, so it was wrong. A status is now excused only if the range confirmed a write that was sent after that attempt began, and before the status returned.

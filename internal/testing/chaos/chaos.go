@@ -180,7 +180,7 @@ func (r *run) judge(ops []lincheck.Op) []lincheck.Finding {
 		r.record(a.checkRefusals(p)...)
 	}
 	r.record(a.checkClaims(r.load.refusals)...)
-	untruths, judged := checkStatus(r.load.probes, r.load.healthy)
+	untruths, judged := checkStatus(r.load.probes, r.load.healthy, func(key string, during period) bool { return r.trace.wrote(ops, key, during) })
 	r.record(untruths...)
 	r.result.LongSilences, r.result.HealthyStatuses = judged, len(r.load.healthy)
 	r.result.LongestSilenceDespiteMajority, r.result.WithoutMajority = a.longest, a.withoutMajority

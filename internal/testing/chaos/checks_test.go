@@ -64,6 +64,9 @@ func TestStatusIsHeldAgainstLongSilences(t *testing.T) {
 		{1 * s, 5 * s, lincheck.NotApplied, nil}, {5 * s, 13 * s, lincheck.Unknown, nil},
 		{13 * s, 14 * s, lincheck.Answered, nil},
 	}
+	writeAt := func(at time.Duration) func(string, period) bool {
+		return func(_ string, during period) bool { return during.from <= at && at <= during.to }
+	}
 	for name, c := range map[string]struct {
 		frontend   slot
 		said       period
@@ -74,8 +77,14 @@ func TestStatusIsHeldAgainstLongSilences(t *testing.T) {
 		"answered after it may have ended": {noSlot, period{12 * s, 14 * s}, 0},
 		"only a Redis port was silent":     {0, period{11 * s, 12 * s}, 0},
 	} {
-		if found, _ := checkStatus([]*probe{{frontend: c.frontend, attempts: silent}}, []period{c.said}); len(found) != c.violations {
+		if found, _ := checkStatus([]*probe{{frontend: c.frontend, attempts: silent}}, []period{c.said}, writeAt(0)); len(found) != c.violations {
 			t.Errorf("%s: found %v", name, found)
+		}
+	}
+	// Another client's write shows that the range is back, but only between the last attempt's call and the status.
+	for at, violations := range map[time.Duration]int{4 * s: 1, 11 * s: 0, 13 * s: 1} {
+		if found, _ := checkStatus([]*probe{{frontend: noSlot, attempts: silent}}, []period{{11 * s, 12 * s}}, writeAt(at)); len(found) != violations {
+			t.Errorf("with a write at %v: found %v", at, found)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
@@ -29,16 +30,21 @@ func (l *load) watchStatus(ctx context.Context) {
 	}
 }
 
-// silences returns the periods in which the probe kept asking and got no answer. The last
-// attempt that failed ends one, since the range may have come back just after it.
-func (p *probe) silences() (found []period) {
+// A silence is a period in which a probe kept asking and got no answer. The last
+// attempt that failed ends it, since the range may have come back just after that.
+type silence struct {
+	period
+	lastCall time.Duration // When that attempt began.
+}
+
+func (p *probe) silences() (found []silence) {
 	for i, at := range p.attempts {
 		switch {
 		case at.outcome == lincheck.Answered:
 		case i > 0 && p.attempts[i-1].outcome != lincheck.Answered:
-			found[len(found)-1].to = at.end
+			found[len(found)-1].to, found[len(found)-1].lastCall = at.end, at.call
 		default:
-			found = append(found, period{at.call, at.end})
+			found = append(found, silence{period{at.call, at.end}, at.call})
 		}
 	}
 	return found
@@ -47,7 +53,8 @@ func (p *probe) silences() (found []period) {
 // checkStatus finds the times when status said healthy although a range had been silent
 // for noticeWithin. It also counts the silences that were long enough to judge by. Only
 // the Go client's probes count, as one through a Redis port also depends on that node.
-func checkStatus(probes []*probe, healthy []period) (found []Violation, judged int) {
+// A range may come back while the last attempt waits to be sent again, which wrote tells.
+func checkStatus(probes []*probe, healthy []period, wrote func(key string, during period) bool) (found []Violation, judged int) {
 	for _, p := range probes {
 		for _, silence := range p.silences() {
 			if p.frontend != noSlot || silence.to-silence.from <= noticeWithin {
@@ -55,7 +62,7 @@ func checkStatus(probes []*probe, healthy []period) (found []Violation, judged i
 			}
 			judged++
 			for _, said := range healthy {
-				if said.from >= silence.from+noticeWithin && said.to <= silence.to {
+				if said.from >= silence.from+noticeWithin && said.to <= silence.to && !wrote(p.key, period{silence.lastCall, said.to}) {
 					found = append(found, Violation{Truthful, silence.from, said.to, fmt.Sprintf("%v got no answer, and status said healthy", p)})
 					break
 				}
@@ -63,4 +70,12 @@ func checkStatus(probes []*probe, healthy []period) (found []Violation, judged i
 		}
 	}
 	return found, judged
+}
+
+// wrote reports whether the range of key took a write and confirmed it within a period.
+func (t *trace) wrote(ops []lincheck.Op, key string, during period) bool {
+	descs := inForce(t.lineage(key), during.to, during.to)
+	return len(descs) > 0 && slices.ContainsFunc(ops, func(op lincheck.Op) bool {
+		return op.Outcome == lincheck.Answered && op.Kind.Writes() && op.Call >= during.from && op.Return <= during.to && descs[0].Span.Contains([]byte(op.Key))
+	})
 }
