@@ -122,6 +122,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A Go client with a round trip of 700 ms never found a route](bug-far-client-finds-no-route.md)
 - [A follower never supported a leader that had just restarted](bug-follower-never-supports-a-restarted-leader.md)
 - [A client with a password keeps all slots for handshakes](bug-forged-retry-keeps-the-handshake-slots.md)
+- [Two floods took a small node past its memory](bug-floods-take-uncounted-memory.md)
 - [A range forgets all its old sessions in one step](bug-forgetting-sessions-stops-the-loop.md)
 - [A witness can follow the other side of a fork](bug-fork-goes-unnoticed.md)
 - [A cluster whose history has forked is called healthy](bug-fork-is-called-healthy.md)

@@ -19,13 +19,13 @@ So about 4% less CPU in steady load. During the moves no difference stands out f
 
 ## A journal of records (`b30797b`)
 Each write also puts a session's record and the range's progress, which only the next start reads. Now a layer's changes
-of records, drops included, are one value (a page) in the layer's Pebble batch, so they are as atomic with the data as
-before. When the pages reach a sixteenth of a memtable, one batch writes the last change of each record and deletes them.
+of records, drops included, are one value (a page), or [a few if they are large](bug-floods-take-uncounted-memory.md), in the layer's Pebble batch, so they are as atomic with the data as
+before. When the pages reach a sixteenth of a memtable, the last change of each record is written, and then one batch deletes them.
 
 - There is no map of dirty records, only the pages' bytes. So Open just reads them back, and writes nothing; Load folds.
 - A space may be named only in a page, so Open counts those too. A page that is missing before a later one, or malformed,
   is damage.
-- `TestCrashKeepsAPrefix` fails if a fold ignores drops, if Open ignores the pages, or if a flush can divide a fold.
+- `TestCrashKeepsAPrefix` fails if a fold ignores drops, if Open ignores the pages, or if a flush can hold the deletion of the pages without their records.
 - **Cost:** pages that are flushed before they are folded. `BenchmarkNodeLoad` (2,000 ranges, one run each, started
   together) flushed 27.9 MB/s against 26.5; its committer took 7.6 s of CPU against 10.9.
 - An older build does not know of pages, and must not open a directory that has them.
