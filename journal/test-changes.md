@@ -972,6 +972,8 @@ An independent check, by reading, of [the stricter `TestCopies`](#a-stricter-tes
 | The simulated network loses a message to a machine that is still joining, where it used to panic | Right, since a real network would, and no check changed. But it also lost a message to any higher ID, which only a bug could send. The checker has narrowed it to the one machine that can be joining |
 | Five scripts lost their mark of a known bug | As strict: nothing else in them changed. Each fails with its fix undone |
 
-## A range that comes back during a probe's last attempt
+## A range that comes back unseen by a probe
 `chaos` said that `status` was healthy while a range was silent, with seeds 14954 and 187990, just after `all-appends-lost` had ended. In the second, other clients' writes to those ranges were confirmed from 23.5 s, the status came at 24.1 s,
-and each probe's one open attempt failed only then. The check took a range for silent until that attempt ended, so it was wrong. A status is now excused only if the range confirmed a write that was sent after that attempt began, and before the status returned.
+and each probe's one open attempt failed only then. The check took a range for silent until that attempt ended, so it was wrong.
+A first mend looked only at that attempt, and the same seed failed again: the ranges served from 23.1 s, and the next fault began at 23.4 s, before some probes had asked again.
+A status is now excused only if the range confirmed a write that was sent at most 10 s before it. Such a range has not been silent for 10 s. A probe that goes unanswered while others are served is still for the check of availability.

@@ -81,8 +81,8 @@ func TestStatusIsHeldAgainstLongSilences(t *testing.T) {
 			t.Errorf("%s: found %v", name, found)
 		}
 	}
-	// Another client's write shows that the range is back, but only between the last attempt's call and the status.
-	for at, violations := range map[time.Duration]int{4 * s: 1, 11 * s: 0, 13 * s: 1} {
+	// Another client's write shows that the range is back, but only in the ten seconds before the status.
+	for at, violations := range map[time.Duration]int{s / 2: 1, 11 * s: 0, 13 * s: 1} {
 		if found, _ := checkStatus([]*probe{{frontend: noSlot, attempts: silent}}, []period{{11 * s, 12 * s}}, writeAt(at)); len(found) != violations {
 			t.Errorf("with a write at %v: found %v", at, found)
 		}

@@ -30,21 +30,16 @@ func (l *load) watchStatus(ctx context.Context) {
 	}
 }
 
-// A silence is a period in which a probe kept asking and got no answer. The last
-// attempt that failed ends it, since the range may have come back just after that.
-type silence struct {
-	period
-	lastCall time.Duration // When that attempt began.
-}
-
-func (p *probe) silences() (found []silence) {
+// silences returns the periods in which the probe kept asking and got no answer. The last
+// attempt that failed ends one, since the range may have come back just after it.
+func (p *probe) silences() (found []period) {
 	for i, at := range p.attempts {
 		switch {
 		case at.outcome == lincheck.Answered:
 		case i > 0 && p.attempts[i-1].outcome != lincheck.Answered:
-			found[len(found)-1].to, found[len(found)-1].lastCall = at.end, at.call
+			found[len(found)-1].to = at.end
 		default:
-			found = append(found, silence{period{at.call, at.end}, at.call})
+			found = append(found, period{at.call, at.end})
 		}
 	}
 	return found
@@ -53,7 +48,7 @@ func (p *probe) silences() (found []silence) {
 // checkStatus finds the times when status said healthy although a range had been silent
 // for noticeWithin. It also counts the silences that were long enough to judge by. Only
 // the Go client's probes count, as one through a Redis port also depends on that node.
-// A range may come back while the last attempt waits to be sent again, which wrote tells.
+// A probe can miss that its range is back, while it waits to ask again; wrote tells of other clients.
 func checkStatus(probes []*probe, healthy []period, wrote func(key string, during period) bool) (found []Violation, judged int) {
 	for _, p := range probes {
 		for _, silence := range p.silences() {
@@ -62,7 +57,7 @@ func checkStatus(probes []*probe, healthy []period, wrote func(key string, durin
 			}
 			judged++
 			for _, said := range healthy {
-				if said.from >= silence.from+noticeWithin && said.to <= silence.to && !wrote(p.key, period{silence.lastCall, said.to}) {
+				if said.from >= silence.from+noticeWithin && said.to <= silence.to && !wrote(p.key, period{said.from - noticeWithin, said.to}) {
 					found = append(found, Violation{Truthful, silence.from, said.to, fmt.Sprintf("%v got no answer, and status said healthy", p)})
 					break
 				}
