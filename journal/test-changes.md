@@ -977,3 +977,7 @@ An independent check, by reading, of [the stricter `TestCopies`](#a-stricter-tes
 and each probe's one open attempt failed only then. The check took a range for silent until that attempt ended, so it was wrong.
 A first mend looked only at that attempt, and the same seed failed again: the ranges served from 23.1 s, and the next fault began at 23.4 s, before some probes had asked again.
 A status is now excused only if the range confirmed a write that was sent at most 10 s before it. Such a range has not been silent for 10 s. A probe that goes unanswered while others are served is still for the check of availability.
+
+## Filling a cluster on a busy machine
+`TestNoClientExhaustsANode` failed under the race detector, at a load average of over 150, before its siege had begun: one of the 256 callers that store its rows was refused as overload, as the promise allows.
+`besiege` now sends such a call again. Any other error still fails it, and the sieges and their checks are unchanged.

@@ -86,11 +86,15 @@ func besiege(t *testing.T, memoryMiB, descriptors, rows int) besieged {
 		group.Go(func() error {
 			value := make([]byte, size)
 			rand.Read(value)
-			if err := s.db.Put(ctx, []byte(key), value); err != nil {
-				return err
+			for {
+				err := s.db.Put(ctx, []byte(key), value)
+				if err == nil {
+					_, _, err = s.db.Get(ctx, []byte(key)) // The caches fill, as on a node in use.
+				}
+				if !errors.Is(err, client.ErrOverloaded) || ctx.Err() != nil { // On a busy machine 256 callers are an overload.
+					return err
+				}
 			}
-			_, _, err := s.db.Get(ctx, []byte(key)) // The caches fill, as on a node in use.
-			return err
 		})
 	}
 	check(t, group.Wait())
