@@ -43,6 +43,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [`GETSET` can be refused because sessions take too much memory (open)](bug-full-sessions-refuse-getset.md)
 - [A growth on nodes that are short of CPU refuses a range's writes for up to 10 s](bug-growth-refuses-a-range.md)
 - [A full disk gets no room from its log until a recovery has ended](bug-history-keeps-a-full-disks-log.md)
+- [A `GETDEL` that ends as `UNKNOWN` may have removed a value that nobody got](bug-getdel-in-doubt-loses-its-value.md)
 - [A key does not age while its range's nodes are down](bug-keys-do-not-age-while-down.md)
 - [A Redis command that is long on its way passes a failed write of its key (open)](bug-late-command-passes-a-refusal.md)
 - [An election that needs a very late voter takes over 5 s](bug-late-voter-needs-over-five-seconds.md)
@@ -199,6 +200,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [`recover` passes over a silent address in `--addr`, and brings back old data](bug-recover-passes-over-a-silent-address.md)
 - [`recover` took 12 minutes while working ranges split](bug-recover-waits-for-splits.md)
 - [The `incr` of django-redis lost concurrent increments](bug-redis-libraries-miscount.md)
+- [A script whose outcome was unknown was sent again, and counted twice](bug-script-in-doubt-counts-twice.md)
 - [One `TRYAGAIN` had a busy Redis connection refuse its `MSET`s for ever](bug-refusals-keep-each-other-alive.md)
 - [A removed password works long after its two seconds](bug-removed-password-lingers.md)
 - [A repeated `recover` lost a write that one run keeps](bug-repeated-recovery-loses-a-write.md)

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestMultiPutSendsNoWaitingValueAfterAFailure`.
+
+A tester of the fix took the majority away again, and was refused in 4.0 s. The test fails with the fix undone.

@@ -5,7 +5,7 @@
 **How it shows.** 200 Redis connections each keep a `SET` of 1 MiB open, on three nodes that share four cores with them. One write ended as `UNKNOWN` in one run of three, among 800 that were served. It used to be dozens in each run.
 [Thousands of clients on starved nodes](many-clients.md) have done the same. So do [deep pipelines of `EXPIRE` on values of 1 MiB](bug-expire-backlog.md): from 19 to 419 writes in a run of 8 s.
 In `overload-large-values` of `tools/check`, where 100 Go clients write such values, 2 to 24 small Redis writes of other clients did so in every run on a busy machine.
-A `GETDEL` that ends so may have removed its value: [2 of 2,000 did](bug-getdel-tries-crowd-each-other.md), when 100 connections asked for values of 1 MiB and the leader was paused.
+A `GETDEL` that ends so [may have removed its value](bug-getdel-in-doubt-loses-its-value.md): [2 of 2,000 did](bug-getdel-tries-crowd-each-other.md), when 100 connections asked for values of 1 MiB and the leader was paused.
 
 **Cause.** A Redis command has 2.5 s. It may wait one of them for credit, and a node that is short of CPU can then take the rest over it.
 In that scenario one node's rounds take 200 to 500 ms, and up to 27 MiB queue on a Raft connection, which also carries what the Redis port forwards. A round reads only 512 KiB of each.

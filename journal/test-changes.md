@@ -981,3 +981,17 @@ A status is now excused only if the range confirmed a write that was sent at mos
 ## Filling a cluster on a busy machine
 `TestNoClientExhaustsANode` failed under the race detector, at a load average of over 150, before its siege had begun: one of the 256 callers that store its rows was refused as overload, as the promise allows.
 `besiege` now sends such a call again. Any other error still fails it, and the sieges and their checks are unchanged.
+
+and each probe's one open attempt failed only then. The check took a range for silent until that attempt ended, so it was wrong. A status is now excused only if the range confirmed a write that was sent after that attempt began, and before the status returned.
+
+## Scripts in doubt
+| Change | Why it is as strict |
+|---|---|
+| `TestAFailedIncrementOfDjangoRedisIsNoOrdinaryError` wants `UNKNOWN` without a type, in place of `-LOADING UNKNOWN` | It asked for [the reply that made libraries resend](bug-script-in-doubt-counts-twice.md). It still requires one exact beginning, which is no ordinary error |
+
+An independent check, by reading, of the earlier changes near it:
+
+| Change | Verdict |
+|---|---|
+| `TestTheIncrementOfDjangoRedisIsServed` has a cluster that has finished its upgrade | As strict: it asks for the same reply, and more |
+| `TestUnreadRedisGetsFailNoSmallCommand` is marked with `flood-from-a-shared-host` | As strict as it was. But its mark still excuses the symptom of the bug that was fixed, so only the two unit tests guard that fix |

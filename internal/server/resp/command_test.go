@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/routing/router"
 )
@@ -169,7 +171,7 @@ func TestAFailedIncrementOfDjangoRedisIsNoOrdinaryError(t *testing.T) {
 		"-LOADING TRYAGAIN not applied": func(d *frontend) {
 			d.fake.before = func(wire.Request, time.Duration) error { return router.ErrNotApplied }
 		},
-		"-LOADING UNKNOWN ": func(d *frontend) {
+		"UNKNOWN the command may": func(d *frontend) {
 			d.fake.before = func(wire.Request, time.Duration) error { return router.ErrUnknown }
 		},
 		"-LOADING TRYAGAIN the node holds": func(d *frontend) { d.Quota = withBytes(1) },
@@ -185,6 +187,53 @@ func TestAFailedIncrementOfDjangoRedisIsNoOrdinaryError(t *testing.T) {
 		c.sendRaw(encode("EVAL", script, "1", "hits", "1"))
 		if got, _ := c.in.ReadString('\n'); !strings.HasPrefix(got, want) {
 			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
+// go-redis sends a command again after LOADING, so an increment could count twice.
+func TestAScriptInDoubtIsNotSentAgain(t *testing.T) {
+	for _, anonymous := range []bool{false, true} {
+		var sent atomic.Int32
+		d := open(t, func(d *frontend) {
+			d.Cluster = currentCluster{d.fake}
+			d.fake.before = func(req wire.Request, _ time.Duration) error {
+				if req.Op == wire.Increment {
+					sent.Add(1)
+					return router.ErrUnknown
+				}
+				return nil
+			}
+		})
+		db := redis.NewClient(&redis.Options{Addr: d.addr, DisableIdentity: anonymous, ReadTimeout: time.Minute})
+		defer db.Close()
+		if err := db.Eval(t.Context(), djangoScript, []string{"hits"}, 1).Err(); err == nil || sent.Load() != 1 {
+			t.Errorf("it was sent %d times, and ended with %v", sent.Load(), err)
+		}
+	}
+}
+
+func TestOnlyDjangoRedisGetsUnusualErrors(t *testing.T) {
+	for _, test := range []struct {
+		library, script string
+		err             error
+		want            string
+	}{
+		{"go-redis(,go1.26)", djangoScript, router.ErrUnknown, "-UNKNOWN "},
+		{"ioredis", djangoScript, router.ErrNotApplied, "-TRYAGAIN "},
+		{"redis-py", strings.TrimSpace(djangoScript), router.ErrUnknown, "-UNKNOWN "},
+		{"redis-py", strings.TrimSpace(djangoScript), router.ErrNotApplied, "-TRYAGAIN "},
+		{"redis-py", djangoScript, router.ErrUnknown, "UNKNOWN "},
+		{"valkey-py", djangoScript, router.ErrNotApplied, "-LOADING TRYAGAIN "},
+	} {
+		c := open(t, func(d *frontend) {
+			d.Cluster = currentCluster{d.fake}
+			d.fake.before = func(wire.Request, time.Duration) error { return test.err }
+		}).dial()
+		c.script("CLIENT SETINFO LIB-NAME " + test.library + " => OK")
+		c.sendRaw(encode("EVAL", test.script, "1", "hits", "1"))
+		if got, _ := c.in.ReadString('\n'); !strings.HasPrefix(got, test.want) {
+			t.Errorf("%s got %q, want %q", test.library, got, test.want)
 		}
 	}
 }

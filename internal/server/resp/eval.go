@@ -17,23 +17,30 @@ var incrementScripts = map[string]wire.Flags{
 
 const maxScriptBytes = 1 << 10
 
-// noFallback goes before TRYAGAIN or UNKNOWN in the reply to a script. After either of those alone the library would
-// fall back too, perhaps on top of an increment that has applied. It takes this word for a lost connection, and raises an error.
-const noFallback = "LOADING "
-
 func buildEval(c *conn, args [][]byte) *command {
 	if len(args) == 4 && len(args[0]) <= maxScriptBytes && is(args[1], "1") {
 		if flags, known := incrementScripts[string(bytes.Join(bytes.Fields(args[0]), nil))]; known {
-			return adding(+1)(c, args[2:]).withOptions(wire.Options{Flags: flags})
+			cmd := adding(+1)(c, args[2:]).withOptions(wire.Options{Flags: flags})
+			cmd.notDjango = args[0][0] != '\n' // Its scripts begin on a new line.
+			return cmd
 		}
 	}
 	return refusing(unknownCommand("eval"))
 }
 
-// errorPrefix returns what goes before the first word of c's error.
-func (c *command) errorPrefix() string {
-	if c.verb != nil && c.verb.name == "eval" && (c.inDoubt() || c.failed == tryAgain) {
-		return noFallback
+// isOtherLibrary reports whether a client of this name is not one that django-redis, or a fork of it, uses.
+func isOtherLibrary(name []byte) bool { return !bytes.Contains(name, []byte("-py")) }
+
+// appendFailure appends c's error. After an ordinary one django-redis would fall back, perhaps on top of an increment that has applied.
+func (c *command) appendFailure(b []byte, word, why string) []byte {
+	text := word + " " + why
+	if c.verb != nil && c.verb.name == "eval" && !c.notDjango {
+		switch word {
+		case tryAgain: // redis-py takes this for a lost connection. It may send the script again, which is safe.
+			return appendError(b, "LOADING "+text)
+		case unknown: // A line without a type is the only reply after which it neither falls back nor resends.
+			return append(b, appendError(nil, text)[1:]...)
+		}
 	}
-	return ""
+	return appendError(b, text)
 }

@@ -4,7 +4,7 @@
 // Commands of one connection run concurrently. Those on one key go through a router.KeyQueue,
 // and so take effect in the order sent. Replies go out in order. An error that
 // starts with UNKNOWN means that the command may have been applied, in whole or
-// in part; any other means that none of it was, or will be. EVAL alone puts a word before these: see eval.go.
+// in part; any other means that none of it was, or will be. Only django-redis is told otherwise: see eval.go.
 //
 // The caller supplies a Backend, which is a router.Router or stands in front of one, and a Cluster.
 package resp
