@@ -10,3 +10,5 @@ The two others, a sound majority, then retired their stores. A tester of [the fi
 **Cost.** The operator may have to name a store that joined and was removed after the last flush. If the sightings are lost too, or were not yet saved, [nothing tells of the newer nodes](bug-recover-cannot-find-an-unknown-survivor.md) but `--addr`.
 
 **Test.** `TestAnOldKeptListDoesNotHideTheNodesThatWereSeen` and `TestAKeptListComesWithTheStoresThatWereSeen`.
+
+A tester put a recovery between the growth and the loss, and [the nodes were barred again](bug-kept-list-forgets-survivors.md). That is mended.

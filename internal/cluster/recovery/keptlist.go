@@ -41,6 +41,7 @@ func (s *Survivor) keptMembers(ctx context.Context, cluster wire.ClusterID) (_ *
 	}
 	if kept.Bar.Recovery > list.Bar.Recovery { // The list is from before that recovery, whose number must not be used again.
 		list.Impose(kept.Bar)
+		kept.Seen = slices.Concat(kept.Seen, kept.Bar.Survivors)
 	}
 	s.kept.list, s.kept.seen = list, kept.Seen
 	return list, kept.Seen, nil

@@ -53,3 +53,10 @@ func TestAKeptListComesWithTheStoresThatWereSeen(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeptListComesWithTheSurvivorsOfALaterRecovery(t *testing.T) {
+	list := membership.Alone(7, membership.Member{ID: 2, Token: 1, Contact: membership.Contact{Addr: "a"}}).Next()
+	if r, err := NewSurvivor(nil, listlessHost{list: list}).describeNode(t.Context(), true); err != nil || !slices.Contains(r.Named, 1) {
+		t.Errorf("the answer names %v: %v", r.Named, err)
+	}
+}

@@ -72,7 +72,9 @@ func (c Census) stores() []ranges.NodeID {
 func (c Census) givenUp(id ranges.NodeID) bool {
 	m, listed := c.Members.Member(id)
 	alone := c.Members.Version == 0 && len(c.Members.Members) == 1 // Its node has lost the file, and knows nothing of the others.
-	return m.Retired || m.Removed || !listed && id < c.Members.NextNode && !alone
+	// A list that has a recovery's bar without its record may be from before that recovery's survivors joined.
+	unheardOf := c.Members.Bar.Recovery > c.Members.LastRecovery() && slices.Contains(c.Members.Bar.Survivors, id)
+	return m.Retired || m.Removed || !listed && id < c.Members.NextNode && !alone && !unheardOf
 }
 
 // resolve returns the stores that name stands for. An address outlives its stores, so it stands for
