@@ -77,6 +77,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [The log's parity drops writes that version 0.1.0 has confirmed](bug-parity-drops-writes-of-the-first-version.md)
 - [`drover recover` waited for ever on a full disk](bug-recover-hangs-on-a-full-disk.md)
 - [The number of an interrupted recovery is used again, and its keys then stay unavailable](bug-recovery-number-is-used-again.md)
+- [Rot between the log's frames is never found, and spoils the rebuilding of a page](bug-rot-between-frames-spoils-the-parity.md)
 - [A bad sector in one payload costs the store if it cannot be written again](bug-unwritable-payload-costs-the-store.md)
 - [Bad sectors in the Raft log keep a node restarting for ever](bug-bad-log-sector-restarts-for-ever.md)
 - [One bad sector in a small file makes a node exit at every start](bug-bad-sector-in-a-small-file.md)
@@ -212,6 +213,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A retired store whose `roster.json` is damaged cannot be recovered](bug-retired-store-without-a-roster.md)
 - [A retired store cannot be recovered if no copy of the member list is left anywhere](bug-retired-store-without-any-roster.md)
 - [`recover` from an old kept member list bars sound nodes that it has seen](bug-kept-list-hides-newer-nodes.md)
+- [`recover` from a kept member list bars the survivors of a later recovery](bug-kept-list-forgets-survivors.md)
 - [A command that had been tried again could still undo the next one](bug-retried-command-applies-again.md)
 - [A callback of `Client.Start` that tried again could overflow its stack](bug-retrying-callback-overflows-its-stack.md)
 - [A node that was down while its peers were replaced never comes back](bug-returning-node-finds-nobody.md)

@@ -342,3 +342,19 @@ func TestAnOldSecondMarkNeverOpensAnOldLog(t *testing.T) {
 		}
 	}
 }
+
+// Such rot harms no frame, but a page that was rebuilt beside it would be wrong.
+func TestTheScrubFindsRotBetweenFrames(t *testing.T) {
+	for _, size := range []int{110, 20_000} { // Less than one step of the scrub, and more.
+		_, l := threeEntries(t, size)
+		name, to, _ := l.Group(2).Locate(3)
+		for offset := to - 100; offset < to; offset++ {
+			fs, l := threeEntries(t, size)
+			fs.Flip(name, offset)
+			scrub(l)
+			if l.DamagedFiles() == 0 {
+				t.Fatalf("with entries of %d bytes, the scrub passes over byte %d", size, offset)
+			}
+		}
+	}
+}
