@@ -18,3 +18,6 @@ These still retire the store: damage in two pages; a bad page beside a parity th
 **Test.** `TestABadSectorInAStoppedLogDoesNotCostTheStore`, the tests in `raftlog/parity_test.go`, `TestABadSectorOfTheLogCostsALoneNodeNothing`, and the simulator's `TestBadPages`. The tests of what damage costs without a parity [now drop it first](test-changes.md).
 
 A tester cut the power under load on real file systems, with either version at each boot and bad sectors in between, and lost no write so. A case aimed at going back [did lose one](bug-parity-drops-writes-of-the-first-version.md), which is mended.
+
+Such a run once failed on btrfs, with an unreadable blob file. Another tester repeated that, and found the fault in `tools/blockfault`: it took btrfs's own addresses for the device's, and spoiled sectors of other files.
+With that corrected the runs pass. That tester also found [rot that the scrub passed over](bug-rot-between-frames-spoils-the-parity.md).

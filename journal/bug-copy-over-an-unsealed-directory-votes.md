@@ -9,3 +9,5 @@
 **Cost.** A directory whose `LOCK` was ever touched is in doubt once after each upgrade from 0.1.0, until it has heard from its peers.
 
 **Test.** `TestACopyIsFoundWithoutASeal`.
+
+A tester upgraded one node and three under load, singly and all at once, and none was taken for a copy. With every `LOCK` touched, three nodes still served after each step.

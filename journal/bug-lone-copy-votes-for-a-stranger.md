@@ -10,3 +10,5 @@ confirmed a write. Then it was put back from the copy, while only the fourth was
 **Cost.** None.
 
 **Test.** `TestACopyOfTheOnlyVoterDecidesNothingWithOneStranger`. The run above kept its write in 3 runs of 3.
+
+A tester recovered three nodes to one, then restarted, split and regrew that under load, with no copy involved. Nothing was lost or silent.

@@ -9,3 +9,5 @@
 **Cost.** One more sync at a stop. A crash in those 5 s [was mended later](bug-keys-lose-time-that-was-measured.md).
 
 **Test.** `TestAQuietRangeKeepsItsTimeThroughQuickRestarts`.
+
+A tester stopped nodes under load before and after an upgrade was finished. No stop failed, and a key kept its time to live through a recovery.

@@ -11,3 +11,5 @@ and uses the parity only beside such a pair (`twin` in `raftlog/parity.go`).
 **Cost.** The first start after 0.1.0 can rebuild no page, and retires the store as it did before there was a parity. The tester's case now ends so.
 
 **Test.** `TestAParityIsNotUsedOnceTheFirstVersionHasOpenedTheLog`.
+
+A tester took clusters of one and of three nodes to this version and back under load, with stops and kills, and lost nothing.

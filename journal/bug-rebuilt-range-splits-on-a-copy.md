@@ -9,3 +9,5 @@
 **Cost.** None. A node that restarts while `status` still calls it a copy cannot tell its rebuilt ranges from copied ones, and needs `trust-copy` [as any only voter does](bug-copy-of-a-lone-node-serves.md).
 
 **Test.** `TestThePartsOfARangeThatIsRebuiltOnACopyServe`.
+
+A tester recovered three nodes to one, then restarted, split and regrew that under load, with no copy involved. Nothing was lost or silent.

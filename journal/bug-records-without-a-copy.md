@@ -15,3 +15,6 @@ The new keys need no gate, since 0.1.0 passes over them. Speed was not measured.
 `TestTheMirrorFollowsChangesOfRecords` and `TestAMirrorThatAnOlderVersionHasLeftBehindIsNotUsedUntilItIsRenewed`.
 
 A tester read the fix for ways to a stale mirror, and found none. The first of those tests had come to pass without the fix, and [is strict again](test-changes.md#an-independent-check-of-the-parity-and-the-mirror).
+
+Another tester counted keys up on three nodes, took one between 0.1.0 and this version, spoiled the block of a replica's records, and recovered from that node alone. Where this version had run last, after a stop or a kill, only the
+keys of the bad block were lost (four runs). Where 0.1.0 had, the stale mirror was not used, and the replica was lost as before (three runs). No count was wrong.

@@ -9,3 +9,5 @@
 **Cost.** Such a start reads the log once more.
 
 **Test.** `TestARebuiltPayloadThatCannotBeWrittenCostsOnlyItsEntry`.
+
+A tester read the fix, and saw its test fail without it.

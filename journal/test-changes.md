@@ -995,3 +995,9 @@ An independent check, by reading, of the earlier changes near it:
 |---|---|
 | `TestTheIncrementOfDjangoRedisIsServed` has a cluster that has finished its upgrade | As strict: it asks for the same reply, and more |
 | `TestUnreadRedisGetsFailNoSmallCommand` is marked with `flood-from-a-shared-host` | As strict as it was. But its mark still excuses the symptom of the bug that was fixed, so only the two unit tests guard that fix |
+
+## A second check of the mirror's test
+| Change | Verdict |
+|---|---|
+| `TestAnArchiveHasAReplicaWhoseRecordsAreDamaged` spoils each table that has the record, and compares the record | An independent check finds it stricter: the table that it used to spoil is among those. It failed 3 runs of 3 with the mirror unused, and passed 40 of 40 with it. It lists the files of a closed store and harms a fork each time, so no compaction can change them |
+| That checker has `tools/blockfault` look up btrfs's addresses in the chunk tree. Other file systems are as they were | Not yet checked by another. Before, 15 of 19 sectors were not those of the file. Now 16 of 16 held the file's bytes |
