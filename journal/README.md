@@ -49,6 +49,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [An election that needs a very late voter takes over 5 s](bug-late-voter-needs-over-five-seconds.md)
 - [Two stores that were named as lost go on serving](bug-lost-stores-go-on-serving.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bug-majority-waits-for-a-snapshot.md)
+- [A node that loses large packets is elected while another is down, and its ranges stay down](bug-mute-node-keeps-the-longer-log.md)
 - [A move never ends if its target is slower than the range's writes](bug-move-never-catches-up.md)
 - [A sound replica is given up with its neighbour's bad block](bug-neighbours-block-costs-a-replica.md)
 - [Once, a restarted node's reports never reached a planner again](bug-node-never-heard-again.md)

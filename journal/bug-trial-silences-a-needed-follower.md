@@ -11,3 +11,5 @@ The faulty node was elected, took a write, and from then on had the longer log, 
 **Cost.** A fault that strikes only the connection for Raft's messages passes the trial. If the other connection has long been down, the first trial is dropped and the node abstains for 10 s more.
 
 **Test.** `TestATrialAppendIsKeptOffTheRaftLane`. On real nodes the range no longer had a gap.
+
+A tester of the fix found on real nodes that such a node leads again within 8 s of the fault's end. With many ranges and another node down, it can [still be elected](bug-mute-node-keeps-the-longer-log.md), as in 0.1.0.
