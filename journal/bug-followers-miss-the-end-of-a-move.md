@@ -22,3 +22,4 @@ It would take a further commit in the joint configuration first, and a Raft whos
 **Test.** The scripts `leader_leaves_as_move_commits` and `unsynced_leader_ends_no_move`, with the kept bug `leader-vouches-before-sync`. `leader_and_source_leave_as_move_commits` shows what is left, and is expected to fail.
 
 A tester of the fix made 450 moves on real nodes while pairs of them were killed, paused and cut off, half of those beside 0.1.0, and found no wrong answer. No script guarded the test of both majorities; `new_voter_alone_ends_no_move` now does.
+Nor did one guard the rule that the follower has applied all, and the simulator would have judged by the same old sets. Now `unapplied_move_infers_no_commit` does, with the kept bug `earlier-move-ends-a-later`.

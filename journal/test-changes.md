@@ -1001,3 +1001,9 @@ An independent check, by reading, of the earlier changes near it:
 |---|---|
 | `TestAnArchiveHasAReplicaWhoseRecordsAreDamaged` spoils each table that has the record, and compares the record | An independent check finds it stricter: the table that it used to spoil is among those. It failed 3 runs of 3 with the mirror unused, and passed 40 of 40 with it. It lists the files of a closed store and harms a fork each time, so no compaction can change them |
 | That checker has `tools/blockfault` look up btrfs's addresses in the chunk tree. Other file systems are as they were | Not yet checked by another. Before, 15 of 19 sectors were not those of the file. Now 16 of 16 held the file's bytes |
+
+## An independent check of the excuse for a joining machine
+| Change | Verdict |
+|---|---|
+| The simulated network loses a message only to the next ID, and not to any higher one | Stricter, and right. One machine joins at a time, and the simulator already requires that it get that ID. A message to any other panics again. CI's seeds of `TestSeeds` and `TestDisasters` pass |
+| The ledger allows an inferred commit by any joint configuration since the replica's own | Too loose: a follower that was a move behind could commit by the old sets, and nothing failed with its test of `Applied` taken out. The checker has narrowed it to the latest joint configuration, which only takes an excuse away. The kept bug `earlier-move-ends-a-later` is caught with that, and was not before |

@@ -264,9 +264,15 @@ func (l *ledger) noteWrites(r *rangeLedger, e *raftpb.Entry) {
 // checkDurable requires that a newly committed entry be on the disks of a
 // majority of every voter set. One turn can commit entries and then apply a
 // change that was among them, so the sets from either end of the turn will do. Only in a joint
-// configuration may a commit be inferred by another replica than the leader.
+// configuration may a commit be inferred by another replica than the leader, and only by the latest
+// one's sets, however far behind that replica is.
 func (l *ledger) checkDurable(p *process, r *rangeLedger, since ranges.Generation, index ranges.Index, term ranges.Term, inferred bool) {
 	has := func(rep ranges.Replica) bool { return r.disk(rep.ID).through[term] >= index }
+	for _, d := range r.descs {
+		if inferred && d.Joint() {
+			since = max(since, d.Generation)
+		}
+	}
 	for _, d := range r.descs {
 		if d.Generation >= since && (d.Joint() || !inferred) && majorities(d, has) {
 			if inferred {
