@@ -11,3 +11,5 @@ and after 2 s, with its probes answered at once, took itself for faulty.
 **Cost.** A leader whose followers keep rejecting its appends is judged by their silence alone, as before that fix.
 
 **Test.** The script `catching_up_deposes_no_leader`. On real nodes the range was back after 11 s again, with no further election.
+
+A tester of the fix read it, saw the script fail without it, and found nothing. The long catch-up was not run again on real nodes.

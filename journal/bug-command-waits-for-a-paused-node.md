@@ -10,3 +10,5 @@ A tester of the fixes to `recover` then paused another survivor while it rebuilt
 **Cost.** A command gives up on a node that cannot answer for about 16 s, even if it would have gone on later.
 
 **Test.** `TestAChangeWaitsOnlyWhileItsNodeAnswers`. The paused survivor was tried only by hand: `recover` ended after 22 s, named it, and succeeded once it had woken.
+
+A tester of the fix ran moves of 40 s with TLS, on 0.1.0, and with the planner paused, and backups of a minute. None was cut short.

@@ -10,3 +10,5 @@ but `/readyz` went on answering 200 to a probe that does not judge certificates,
 **Cost.** A check of a signature for each probe. A load balancer now also keeps away the Redis clients that do not judge the node's certificate, which it could still serve.
 
 **Test.** `TestANodeWhoseCertificateHasExpiredIsNotReady`.
+
+A tester of the fix read how it meets a change of authority and a node without certificates, saw the test fail without it, and found nothing.

@@ -14,3 +14,5 @@ A majority would do as well, but then one node could not begin alone.
 in a new cluster whose other nodes are not up yet. No rule can refuse the one and allow the other, so `init` goes on, and names the silent addresses. Nodes whose lists begin differently can also each found a cluster while they cannot reach one another.
 
 **Test.** `TestInitIsRefusedWhileTheFirstListedNodeIsDown`. `TestInitIsRefusedOnAWipedFirstNodeWhileItsClusterIsDown` shows what is left, and is expected to fail.
+
+A tester of the fix ran `init` with host names, an advertised address, no list, and lists that leave out the node itself, and ran `drover up`. All still work.

@@ -10,3 +10,5 @@ With 120 MiB it said that there was no room. No data was lost.
 **Cost.** A run no longer goes on by itself once there is room.
 
 **Test.** `TestRecoverSaysThatASurvivorIsDeepInItsReserve`.
+
+A tester of the fix left 10 to 90 MiB free, before a run and at several moments of it. Each run ended, and after a refusal the next one, with room, gave back every key, also after a kill.

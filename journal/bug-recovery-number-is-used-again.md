@@ -10,3 +10,5 @@ After a second loss, `recover` exited with 0, but every read and write of those 
 **Cost.** One more write to the system range. If that range stops working just then, the run fails before it has rebuilt anything, and the next one rebuilds that too.
 
 **Test.** `TestTheNumberOfAnInterruptedRecoveryIsNotUsedAgain`.
+
+A tester of the fix interrupted a run just after that write, and ran it again 25 s later: by ID, by address with new nodes there, and with the lost disks back. Each time all the data came back.

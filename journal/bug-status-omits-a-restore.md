@@ -13,3 +13,5 @@ Followers hear of a commit a moment late, so a restore waits half a second befor
 Keeping the record in the member list too would mend that, and has not been tried.
 
 **Test.** `TestStatusShowsAnUnfinishedRestoreWithoutAPlanner`. `TestStatusShowsAnUnfinishedRestoreWithoutTheSystemRangesNodes` shows what is left, and is expected to fail.
+
+A tester of the fix saw the test fail without it, and that a finished restore does not show. Nothing was found.
