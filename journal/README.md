@@ -233,6 +233,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A snapshot that arrived just as a log entry was found damaged crashed the node](bug-snapshot-over-a-lost-entry-panics.md)
 - [A replica that was receiving a snapshot was elected, and served nothing](bug-snapshot-receiver-is-elected.md)
 - [A snapshot of the left part replaced the last good copy of the right part](bug-snapshot-replaces-last-copy-of-a-part.md)
+- [A log that spares quiet ranges grows far past its limit](bug-spared-log-passes-its-limit.md)
 - [A read-only client can make every later backup unrestorable](bug-split-at-a-scan-bound.md)
 - [`split` waits 4 s for a new planner](bug-split-waits-for-the-planner.md)
 - [A witness that has crashed does not guard the log with the lost writes](bug-stale-descriptor-leaves-a-log-unguarded.md)

@@ -12,3 +12,5 @@ with 10,000 ranges, about 6 KiB under a limit of 512 MiB, and 52 KiB under one o
 Thousands of ranges that each miss more than their allowance [still wait for their snapshots](bug-majority-waits-for-a-snapshot.md).
 
 **Test.** `TestABusyRangeDoesNotCostQuietOnesTheirEntries`. `TestManySmallRangesDoNotTakeALogPastItsLimit` checks that the limit still holds.
+
+A tester of the fix found that [writes could outrun the relocation](bug-spared-log-passes-its-limit.md). With that mended, 20 kills of nodes whose logs were at about their limit lost none of 80,000 spared writes, and the absent node needed one snapshot.

@@ -257,6 +257,28 @@ func TestManySmallRangesDoNotTakeALogPastItsLimit(t *testing.T) {
 	}
 }
 
+// A store calls Reclaim once in a turn, and one call relocates only one of these ranges.
+func TestABusyRangeDoesNotOutrunTheRelocationOfQuietOnes(t *testing.T) {
+	opts := raftlog.Options{SegmentBytes: 64 << 10, RetentionBytes: 256 << 10, LimitBytes: 4 << 20}
+	l := open(t, memfs.New(), opts)
+	for range 64 {
+		for id := range ranges.RangeID(150) {
+			add(l.Group(2+id), 1)
+		}
+		flush(t, l)
+		doMaintenance(t, l)
+	}
+	for range 400 {
+		add(l.Group(1), 32<<10)
+		l.Reclaim(keptUnlessForced)
+		flush(t, l)
+		doMaintenance(t, l)
+		if l.DiskBytes() > opts.LimitBytes*3/2 {
+			t.Fatalf("%d bytes on disk under a limit of %d", l.DiskBytes(), opts.LimitBytes)
+		}
+	}
+}
+
 func TestReclaimRestsWhenStatesAloneExceedTheRetention(t *testing.T) {
 	l := open(t, memfs.New(), raftlog.Options{SegmentBytes: 1024, RetentionBytes: 1024, LimitBytes: 2048})
 	for id := range ranges.RangeID(1000) {

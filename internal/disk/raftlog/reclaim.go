@@ -121,10 +121,12 @@ func (l *Log) truncateOldest(g *Group, allow Truncator) (held, flushHelps bool) 
 // spared reports whether g keeps its entries for other replicas although the log is past its limit. Dropping so
 // few would free next to nothing, and cost a snapshot. Each group has an equal allowance, so that all
 // that are spared take at most the limit divided by relocatedShare. A lost entry is better truncated,
-// and a full disk has no room for the copies.
+// and a full disk has no room for the copies. Writes can outrun the relocation of many small entries, so
+// nothing is spared once the log has passed its limit by that share twice: once for the copies, and once for writes.
 func (l *Log) spared(g *Group) bool {
 	allowance := min(l.maxSegmentBytes(), l.limitBytes()/int64(len(l.groups))) / relocatedShare
-	return g.relocationBytes() <= allowance && g.Lost() == 0 && !l.scarce
+	outrun := l.liveBytes() > l.limitBytes()+2*l.limitBytes()/relocatedShare
+	return g.relocationBytes() <= allowance && g.Lost() == 0 && !l.scarce && !outrun
 }
 
 // relocationBytes returns how much a relocation of g's entries would write.
