@@ -10,3 +10,5 @@ Then another file left 100 MiB of a second node's disk. Its log took all of that
 **Cost.** A log whose copies have freed less than they took stops relocating sooner. It can still have lost up to an eighth of the reserve for nothing, until the replica that lags is back.
 
 **Test.** `TestAScarceLogGrowsByNoMoreThanItsCopyRoom`.
+
+A tester of the fix repeated that case with five kills of the node, which make it forget what it has copied. 98 MiB stayed free. Its test fails with the fix undone.

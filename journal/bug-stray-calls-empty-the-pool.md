@@ -10,3 +10,5 @@ A trace of other runs found a node that had all but the least pool when it was e
 **Cost.** A node that was paused for 2 s amid an overload starts again from a full pool.
 
 **Test.** `TestStrayLateCallsDoNotEmptyThePool`.
+
+A tester of the fix saw `overload-many-clients` pass twice, and `overload-large-values` [end as many writes as unknown](bug-overload-ends-redis-writes-unknown.md) with the fix as without it. Its test fails with the fix undone.

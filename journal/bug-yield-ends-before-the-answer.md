@@ -10,3 +10,5 @@ That pre-vote took 0.7 s, and the next try began after 0.2 to 0.6 s, which forgo
 **Cost.** If that rival then fails to stand, the replica waits up to 2 s for it, once in a term. That was already so when the pre-vote came within the try.
 
 **Test.** `TestATieWithALateVoterWastesNoTerm` and `TestAYieldOutlastsTheTriesThatASlowRivalsAnswerTakes`.
+
+A tester of the fix read it for variants, saw both tests fail with the fix undone, and measured 4.2 s in one run with a voter 0.7 s late. That found nothing.
