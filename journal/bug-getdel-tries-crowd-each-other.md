@@ -19,3 +19,5 @@ Such a retry goes on even without a promise, unless it may destroy a long value 
 **Cost.** A node of 256 MiB works on about 16 such values at a time. A request does not say that it is a retry, so one that is over half a second old is taken for one.
 
 **Test.** `TestALackOfMemoryRefusesNewWritesOfOldValuesFirst`.
+
+A tester of the fix ran three more such loads, on a busy machine. With no fault 42 of 400 ended as `UNKNOWN`, and none was lost. With the leader paused none of 500 was lost, and with it killed [1 of 800](bug-getdel-in-doubt-loses-its-value.md). The test fails with the fix undone.

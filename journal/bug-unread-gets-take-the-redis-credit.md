@@ -14,3 +14,6 @@ The slowest round still takes up to 2.7 s. Clients that share the flood's creden
 as it does in [other floods from the valid clients' host](bug-flood-from-a-shared-host.md), so the test is now marked with that bug.
 
 A tester of the fix read it, and saw the first of those tests fail without it. That tester found nothing, but ran no flood of its own.
+
+A tester of the fix had 800 connections of another host read a value of 1 MiB, five times with the fix and five without. Small writes got no wrong answer, and nearly three times as many were served, with no `TRYAGAIN`.
+But in three runs of five, with the fix as without, eight [ended as `UNKNOWN`](bug-overload-ends-redis-writes-unknown.md).
