@@ -982,8 +982,6 @@ A status is now excused only if the range confirmed a write that was sent at mos
 `TestNoClientExhaustsANode` failed under the race detector, at a load average of over 150, before its siege had begun: one of the 256 callers that store its rows was refused as overload, as the promise allows.
 `besiege` now sends such a call again. Any other error still fails it, and the sieges and their checks are unchanged.
 
-and each probe's one open attempt failed only then. The check took a range for silent until that attempt ended, so it was wrong. A status is now excused only if the range confirmed a write that was sent after that attempt began, and before the status returned.
-
 ## Scripts in doubt
 | Change | Why it is as strict |
 |---|---|
