@@ -998,10 +998,36 @@ An independent check, by reading, of the earlier changes near it:
 | Change | Verdict |
 |---|---|
 | `TestAnArchiveHasAReplicaWhoseRecordsAreDamaged` spoils each table that has the record, and compares the record | An independent check finds it stricter: the table that it used to spoil is among those. It failed 3 runs of 3 with the mirror unused, and passed 40 of 40 with it. It lists the files of a closed store and harms a fork each time, so no compaction can change them |
-| That checker has `tools/blockfault` look up btrfs's addresses in the chunk tree. Other file systems are as they were | Not yet checked by another. Before, 15 of 19 sectors were not those of the file. Now 16 of 16 held the file's bytes |
+| That checker has `tools/blockfault` look up btrfs's addresses in the chunk tree. Other file systems are as they were | Checked [below](#an-independent-check-of-the-rest-from-f6d15ec-to-330e1e9). Before, 15 of 19 sectors were not those of the file. Now 16 of 16 held the file's bytes |
 
 ## An independent check of the excuse for a joining machine
 | Change | Verdict |
 |---|---|
 | The simulated network loses a message only to the next ID, and not to any higher one | Stricter, and right. One machine joins at a time, and the simulator already requires that it get that ID. A message to any other panics again. CI's seeds of `TestSeeds` and `TestDisasters` pass |
 | The ledger allows an inferred commit by any joint configuration since the replica's own | Too loose: a follower that was a move behind could commit by the old sets, and nothing failed with its test of `Applied` taken out. The checker has narrowed it to the latest joint configuration, which only takes an excuse away. The kept bug `earlier-move-ends-a-later` is caught with that, and was not before |
+
+## An independent check of the rest, from f6d15ec to 330e1e9
+It read the changed and removed lines of tests and promises that had no verdict above. There is no new skip, and `tools/check` and `.ci` are unchanged.
+
+| Change | Verdict |
+|---|---|
+| `chaos` excuses a healthy status if the range confirmed a write in the 10 s before it (a74450d, 2f7cb1d) | **Looser, and rightly.** The promise counts from when a range ceases to commit, and the old check took one probe's silence for that. The window is the promise's own, and the write must have been sent and confirmed within it. What goes is a range that serves others but not the probe, or only once in 10 s: the check of availability has that, where there is a majority. The kept bug `call-every-range-healthy` is still caught, in one run of one. The two failing seeds were not repeated, and `trace.wrote` has no unit test |
+| `besiege` sends a call again that was refused as overload (35c20b2) | **The old test was wrong, but the new one was looser than it need be.** A refusal of 256 callers is allowed, and the sieges are the same. But `ErrOverloaded` can come with `ErrUnknown`, by `call.attemptAt`, and such a write was sent again too. The checker has narrowed it to `ErrNotApplied` |
+| `TestAFailedIncrementOfDjangoRedisIsNoOrdinaryError` wants a bare `UNKNOWN` (330e1e9) | As strict. The old reply made go-redis resend, which `TestAScriptInDoubtIsNotSentAgain` now forbids |
+| `TestAKeyAgesWhileOnlyItsProcessIsDown`, `dead_process_makes_no_key_late` and the stamp's unit test were deleted (62f1e84) | They were added after f6d15ec, and went with their fix, so nothing is weaker than it was then. They were not wrong. [The bug](bug-keys-do-not-age-while-down.md) has an expected failure for a power cut, but none for a process that dies alone, which is the half that can be fixed |
+| A simulated node that is dead registers only once a heartbeat reaches it (28e9b18) | As strict: `Agent.register` has the same condition, and both ask `Store.Hail`. The script guards only the simulator's copy of it |
+| Tests and scripts that only lost their mark of a known bug | Stricter |
+| `forward-restarts-age` follows a changed line; `StartFor` replaces `Start`; a test's authority has a lifetime; a skip has a longer text | As strict |
+| `tools/blockfault` looks up btrfs's addresses in the chunk tree (6f6fb99, just after) | As strict, by reading: other file systems get the same sector, and an address that no chunk holds is a panic |
+| The engine's invariants cover the mirror, `link-too-long` must be reached, and django-redis increments from eight threads | Stricter |
+
+The frozen list of promises is unchanged. Four rewordings of `docs/guarantees.md` **fall short of it,** and the first three promise less than they did. A rewording is no fix:
+
+| Promise | Verdict |
+|---|---|
+| Only a command that the node reads as part of one pipeline cannot pass a failed write | Weaker than D5 for `UNKNOWN`. It was a known issue before, and [is still open](bug-late-command-passes-a-refusal.md), with its expected failure |
+| A copied directory counts toward a majority only once the other voters have answered or the operator has vouched, and can wait for a voter of 0.1.0 | Weaker than D10. For an only voter it is new, and [the recorded cost](bug-copy-of-a-lone-node-serves.md) of a fix for stale reads. The waits with all nodes up are known issues, with expected failures |
+| A frozen clock is noticed "unless those fail it too" | Weaker in words, while more is noticed than before. It is [a known issue](bug-stopped-clock-breaks-a-lease.md), with expected failures |
+| A node whose heartbeats take over about 2 s counts as down | The exception is narrower than it was, but still short of D10. The README's known issues do not name what remains, and the mark of its test went with the part that was fixed |
+
+The other rewordings promise more, or remove exceptions whose tests lost their marks.

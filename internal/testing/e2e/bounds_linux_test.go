@@ -91,7 +91,8 @@ func besiege(t *testing.T, memoryMiB, descriptors, rows int) besieged {
 				if err == nil {
 					_, _, err = s.db.Get(ctx, []byte(key)) // The caches fill, as on a node in use.
 				}
-				if !errors.Is(err, client.ErrOverloaded) || ctx.Err() != nil { // On a busy machine 256 callers are an overload.
+				// On a busy machine 256 callers are an overload.
+				if !errors.Is(err, client.ErrOverloaded) || !errors.Is(err, client.ErrNotApplied) || ctx.Err() != nil {
 					return err
 				}
 			}
