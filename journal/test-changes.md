@@ -1031,3 +1031,10 @@ The frozen list of promises is unchanged. Four rewordings of `docs/guarantees.md
 | A node whose heartbeats take over about 2 s counts as down | The exception is narrower than it was, but still short of D10. The README's known issues do not name what remains, and the mark of its test went with the part that was fixed |
 
 The other rewordings promise more, or remove exceptions whose tests lost their marks.
+
+## An independent check of the last three changes
+| Change | Verdict |
+|---|---|
+| `tools/blockfault` looks up btrfs's addresses in the chunk tree | Stricter: the fault now falls on the file, and no check or other file system has changed. This was judged by reading, and the request and each offset agree with the kernel's headers. It takes the first stripe, which is right for the one device that the tool formats. An address in no chunk, as for a small file that btrfs keeps inline, now stops the tool, where it used to harm some other sector |
+| `TestAFailedIncrementOfDjangoRedisIsNoOrdinaryError` wants `UNKNOWN the command may` | As strict. It still wants one exact beginning, which neither an ordinary error nor the old reply has, and its other two cases are unchanged. It fails with either of those put back |
+| The ledger judges an inferred commit by the latest joint configuration | Stricter. `since` can only rise, and only for an inferred commit, so whatever passes now passed before. A leader's commits are judged as they were |
