@@ -181,3 +181,20 @@ func TestAGuardedLogDoesNotFollowALeaderThatCannotCompare(t *testing.T) {
 		t.Errorf("the replica does not follow: %v", err)
 	}
 }
+
+// Version 0.1.0 cannot read the record, and a node may go back to it until the upgrade is finished.
+func TestOpeningsAreSavedOnlyOnceTheUpgradeIsFinished(t *testing.T) {
+	for cluster, want := range map[version.Version]bool{version.V0_1: false, version.V0_2: true} {
+		l := newLone(t)
+		s, err := l.open()
+		l.must(err)
+		s.Configure(Settings{ClusterVersion: cluster})
+		l.run(s, 2*time.Second)
+		state := s.replicas[ranges.FirstRange].State()
+		loaded, err := statemachine.Load(state.Home, state.Records())
+		l.must(err)
+		if saved := len(loaded.Openings()) > 0; saved != want || len(state.Openings()) == 0 {
+			t.Errorf("at %v, it has saved %v of %v", cluster, loaded.Openings(), state.Openings())
+		}
+	}
+}
