@@ -1038,3 +1038,15 @@ The other rewordings promise more, or remove exceptions whose tests lost their m
 | `tools/blockfault` looks up btrfs's addresses in the chunk tree | Stricter: the fault now falls on the file, and no check or other file system has changed. This was judged by reading, and the request and each offset agree with the kernel's headers. It takes the first stripe, which is right for the one device that the tool formats. An address in no chunk, as for a small file that btrfs keeps inline, now stops the tool, where it used to harm some other sector |
 | `TestAFailedIncrementOfDjangoRedisIsNoOrdinaryError` wants `UNKNOWN the command may` | As strict. It still wants one exact beginning, which neither an ordinary error nor the old reply has, and its other two cases are unchanged. It fails with either of those put back |
 | The ledger judges an inferred commit by the latest joint configuration | Stricter. `since` can only rise, and only for an inferred commit, so whatever passes now passed before. A leader's commits are judged as they were |
+
+## An independent check of the openings and the told lulls
+| Change | Verdict |
+|---|---|
+| In `TestEntriesThatMayHaveBeenConfirmedAreNotOverwritten`, the leader that has all entries answers first | As strict: the removal still stops the store unless the guard has ended. `TestAGuardedLogDoesNotFollowALeaderThatCannotCompare` has the case with no answer, and fails with that fix undone |
+| The kept bug `expiry-transfer-loses-time` has a script without `KindLull` | As strict: the script differs only in that. It and the twelve other kept bugs of expiry are still caught |
+| Two tests lost their mark of a known bug | As strict: nothing else in them changed. Each fails with its fix undone |
+
+The checker made two changes of its own.
+- The tests of [the stamp](bug-keys-do-not-age-while-down.md) went with it. `outage_makes_no_key_late` shows what is open.
+- The proxies of `tools/check` look for one connection's dialer at a time, and for none that has closed its socket. On three cores, `expiry` with seed 71 stalled three times after all nodes had restarted: 10,000 searches of `/proc` held up
+  every new connection for minutes, while the nodes were nearly idle. With the change, the same program and seed passed. No limit, workload or check has changed.
