@@ -79,6 +79,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [`drover recover` waited for ever on a full disk](bug-recover-hangs-on-a-full-disk.md)
 - [The number of an interrupted recovery is used again, and its keys then stay unavailable](bug-recovery-number-is-used-again.md)
 - [Rot between the log's frames is never found, and spoils the rebuilding of a page](bug-rot-between-frames-spoils-the-parity.md)
+- [A power cut could leave padding that the scrub took for rot](bug-torn-padding-passes-for-rot.md)
 - [A bad sector in one payload costs the store if it cannot be written again](bug-unwritable-payload-costs-the-store.md)
 - [Bad sectors in the Raft log keep a node restarting for ever](bug-bad-log-sector-restarts-for-ever.md)
 - [One bad sector in a small file makes a node exit at every start](bug-bad-sector-in-a-small-file.md)

@@ -11,3 +11,5 @@ Without the first recovery the command was refused.
 **Cost.** The operator may have to name a survivor of that recovery that has since been removed.
 
 **Test.** `TestAListFromBeforeARecoveryGivesUpNoneOfItsSurvivorsUnasked` and `TestAKeptListComesWithTheSurvivorsOfALaterRecovery`. The run above is now refused, and keeps its write.
+
+A tester read the fix and found nothing wrong, but did not run it on real processes. With the fix undone, its tests fail.

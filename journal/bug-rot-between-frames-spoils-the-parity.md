@@ -10,3 +10,5 @@ A tester of [the parity](bug-bad-log-record-costs-the-store.md) showed it on a c
 **Cost.** None. Rot that the scrub has not yet reached still spoils a rebuild, as any second damage does.
 
 **Test.** `TestTheScrubFindsRotBetweenFrames`. The run above now keeps its store.
+
+A tester of the fix scrubbed a log that 0.1.0 had written, and under load through five kills, and no damage was reported. Nor was any after the power cuts of the random test, but [one rare tear](bug-torn-padding-passes-for-rot.md) passed for rot. That is mended.

@@ -11,3 +11,5 @@ The allowance bounded the bytes to copy, and not the time.
 **Cost.** Quiet ranges with many small entries can need snapshots again, if the writes outrun their relocation.
 
 **Test.** `TestABusyRangeDoesNotOutrunTheRelocationOfQuietOnes`.
+
+A tester read the fix and found nothing wrong, but did not run it on real processes. With the fix undone, its test fails.

@@ -358,3 +358,23 @@ func TestTheScrubFindsRotBetweenFrames(t *testing.T) {
 		}
 	}
 }
+
+// A torn write can leave a frame whole but not its padding, if the sector that was lost already began with the frame's last bytes.
+func TestATornFrameThatIsWholeLeavesNothingForTheScrub(t *testing.T) {
+	const size = 110
+	fs, l := threeEntries(t, size)
+	mark := fs.Content("MARK")
+	add(l.Group(2), size)
+	flush(t, l)
+	name, offset, _ := l.Group(2).Locate(4)
+	fs.Corrupt("MARK", func([]byte) []byte { return mark })
+	fs.Flip(name, offset+size)
+
+	l = open(t, fs, raftlog.Options{SegmentBytes: 1 << 20})
+	add(l.Group(2), size)
+	flush(t, l)
+	scrub(l)
+	if last := l.Group(2).Last(); last != 5 || l.DamagedFiles() != 0 {
+		t.Errorf("%d entries, and %d damaged files", last, l.DamagedFiles())
+	}
+}
