@@ -16,3 +16,6 @@ An outbox begins a new buffer after 1 MiB, and encrypts, sends and frees them on
 
 **Test.** `TestRecordsReachPebbleInPieces`, `TestABacklogIsNotCopiedAsItGrows` and `TestAnEvictedConnectionDoesNotWaitForItsCommands` fail without it. `TestACrashWithinAFoldLosesNoRecord` guards the fold.
 [Many writers of large values](bug-starved-small-node-passes-its-memory.md) take as much as before.
+
+A tester of the fix found nothing. Of 1,510 simulated power cuts amid puts, deletes and drops of records, 503 fell within a fold, and a start, an archive and the mirror (where its stamp was right) always gave the right records.
+A real node was killed 22 times, under floods of sessions and in turn with 0.1.0, and no count was wrong. Nor was one after 9,000 evictions of Redis pipelines.
