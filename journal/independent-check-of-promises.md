@@ -1,5 +1,31 @@
 # Each promise, before and after the fixes
 
+## The whole check, at `330e1e9`
+An independent check, which wrote none of the code, ran all of [tools/check](../tools/check/README.md) once, with seed 7046 and 0.1.0 as the old program. Nothing was run again.
+It took 13 minutes on 32 cores, four for each scenario, with the data in memory. **The machine was shared** with builds and other tests, at a load average of 30 to 100.
+The checker's own sleeps ended at most 0.92 s late, and at most 0.18 s in the scenarios that failed. No bare sync took over 0.19 s. Later commits, which change the log and `recover`, were not in this run.
+
+**All 88 scenarios ran, and 5 failed. Of the 62 promises 51 held, 11 were broken, and none went unchecked.** It recorded 28.8 million operations. Only `disk-old-image` had a wrong answer or a lost write.
+
+| Failed scenario | What happened | Known issue |
+|---|---|---|
+| `disk-old-image` | Confirmed keys read as missing. With all three nodes back, the cluster stayed down, and none of the 96 could be read | [A disk from a snapshot of its blocks votes](bug-copy-of-blocks-votes.md) |
+| `disk-slow-election` | With flushes of 200, 240 and 300 ms on two nodes and the third killed, a range took no write for 6.1, 6.5 and 11.9 s. At `a68d352` it was 5.5, 5.8 and 8.1 s; the difference was not traced. Both rounds with lost large packets held | [An election that needs slow disks](bug-late-voter-needs-over-five-seconds.md) |
+| `net-needed-is-late` | With one node dead and another 1 s late, a range took no write for 6.4 s, down from 17.1 s. Up to 0.7 s it held | [An election that needs a late voter](bug-late-voter-needs-over-five-seconds.md) |
+| `moves-needs-snapshots` | A majority that needs five large snapshots was down for 10.0 s | [A majority waits for a snapshot](bug-majority-waits-for-a-snapshot.md) |
+| `overload-large-values` | 27 recorded writes ended as unknown | [An overload ends Redis writes as unknown](bug-overload-ends-redis-writes-unknown.md) |
+| The same | A range with a majority took no write of the probe for 6.5 s. **That had held at `a68d352`,** with 3.5 s. One run cannot tell the shared machine from a change in the program | **None** in the README at `330e1e9`. The journal has [a like gap of 6.4 s](bug-large-writers-starve-a-light-client.md) on three cores |
+
+`clients-large-values`, which failed at `a68d352`, passed. "In part" and "held" mean what they do [there](#the-whole-check-at-a68d352).
+
+| Promises | At `330e1e9` |
+|---|---|
+| B2, B3, B14, B15, D1, D3, D24, D26 | **broken:** `disk-old-image` |
+| B4, D10 | **broken:** `disk-slow-election`, `moves-needs-snapshots`, `net-needed-is-late`, `overload-large-values` |
+| D16 | **broken:** `overload-large-values` |
+| B1, B5, B6, B7, B8, B9, B11, B12, B13, D2, D5, D6, D7, D9, D11, D12, D13, D14, D15, D17, D18, D19, D20, D21, D23, D25, D27, D28, D29, D30, D32, D33, D34, D35, D39, D40, D41, D47 | held |
+| B10, D4, D8, D22, D31, D36, D37, D38, D42, D43, D44, D45, D46 | held in part |
+
 ## Three testers, at `f6d15ec`
 Each had the code, the promises and the known bugs, and about an hour on three or four cores. They ran unchanged programs as separate processes, with loads and checkers of their own. Each find has its file among [the bugs](README.md#bugs).
 

@@ -1050,3 +1050,6 @@ The checker made two changes of its own.
 - The tests of [the stamp](bug-keys-do-not-age-while-down.md) went with it. `outage_makes_no_key_late` shows what is open.
 - The proxies of `tools/check` look for one connection's dialer at a time, and for none that has closed its socket. On three cores, `expiry` with seed 71 stalled three times after all nodes had restarted: 10,000 searches of `/proc` held up
   every new connection for minutes, while the nodes were nearly idle. With the change, the same program and seed passed. No limit, workload or check has changed.
+
+Another independent check read that change to the proxies (5747f97), and found it as strict. A connection with no inode matched no node before either, so the same links are cut. New connections do now wait for each other's searches.
+The whole check at `330e1e9` ran without it, and `expiry` passed.
