@@ -12,4 +12,6 @@ With a delay of 0.7 s, `net-needed-is-late` sees about 4.2 s. It used to see up 
 
 **What was tried.** No term is wasted any more. Sending the write with the first entry would save one trip, and move the limit to 1.27 s. No protocol meets 5 s at every delay.
 
-**Test.** The script `very_late_voter_answers_in_time`, which is expected to fail.
+A voter whose round trip takes over 2.4 s [counts as down](bug-voter-a-lease-late-is-taken-for-dead.md), so a range that needs it refuses for as long as that lasts.
+
+**Test.** The scripts `very_late_voter_answers_in_time` and `needed_voter_is_seconds_late`, which are expected to fail.

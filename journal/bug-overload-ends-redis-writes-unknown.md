@@ -16,4 +16,6 @@ These did not end it: [more patience with a late node](bug-late-node-gets-each-w
 No bound on the queue can rule it out,
 since the node may slow down after the write has left. A longer time for the command would, but common clients give up after 3 s.
 
+[An independent check](independent-check-of-promises.md) on a shared machine also saw a light client go 6.5 s without a write in `overload-large-values`. That was not traced, and only that scenario shows it.
+
 **Test.** `TestAnOverloadOfLargeRedisValuesEndsNoWriteAsUnknown`, which is expected to fail, and often passes.

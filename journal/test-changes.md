@@ -1053,3 +1053,5 @@ The checker made two changes of its own.
 
 Another independent check read that change to the proxies (5747f97), and found it as strict. A connection with no inode matched no node before either, so the same links are cut. New connections do now wait for each other's searches.
 The whole check at `330e1e9` ran without it, and `expiry` passed.
+
+The condition by which `besiege` sends a call again was narrowed to `ErrNotApplied` in 0e14403. Someone else read that line, and found it stricter.
