@@ -51,7 +51,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A range whose majority needs a snapshot is down for the whole copy](bug-majority-waits-for-a-snapshot.md)
 - [A node that loses large packets is elected while another is down, and its ranges stay down](bug-mute-node-keeps-the-longer-log.md)
 - [A move never ends if its target is slower than the range's writes](bug-move-never-catches-up.md)
-- [A sound replica is given up with its neighbour's bad block](bug-neighbours-block-costs-a-replica.md)
 - [Once, a restarted node's reports never reached a planner again](bug-node-never-heard-again.md)
 - [An overload can end a few Redis writes as `UNKNOWN`](bug-overload-ends-redis-writes-unknown.md)
 - [The simulator has found silences that were never traced](bug-rare-silences.md)
@@ -72,6 +71,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A client that used each session once could take a node past its memory](bug-abandoned-sessions-exhaust-memory.md)
 - [A backup does not give up on storage that hangs](bug-backup-waits-for-hung-storage.md)
 - [One bad block of records costs every replica that has records in it](bug-bad-block-of-records.md)
+- [A sound replica is given up with its neighbour's bad block](bug-neighbours-block-costs-a-replica.md)
 - [A bad sector among the records of the Raft log costs the store at a start](bug-bad-log-record-costs-the-store.md)
 - [A node whose certificate had expired was ready](bug-expired-node-is-ready.md)
 - [A command waits for as long as a node is paused](bug-command-waits-for-a-paused-node.md)

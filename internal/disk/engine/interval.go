@@ -21,8 +21,12 @@ func (i interval) within(other interval) interval {
 	return interval{max(i.start, other.start), min(i.end, other.end)}
 }
 
+// iterOptions are for an iterator that reads no block which is known to lie outside i.
 func (i interval) iterOptions() *pebble.IterOptions {
-	return &pebble.IterOptions{LowerBound: []byte(i.start), UpperBound: []byte(i.end)}
+	return &pebble.IterOptions{
+		LowerBound: []byte(i.start), UpperBound: []byte(i.end),
+		PointKeyFilters: []pebble.BlockPropertyFilter{boundsFilter(i)},
+	}
 }
 
 // union returns the same keys as intervals that are in order and do not touch.

@@ -189,9 +189,6 @@ func TestSoundReplicasServeOnAfterAReadHasMetDamage(t *testing.T) {
 
 // With values of this size, a block of the table begins with the first key of some range.
 func TestABadBlockSparesTheReplicaThatEndsBeforeIt(t *testing.T) {
-	if knownbug.Expect(t, "neighbours-block-costs-a-replica", "was given up, although each of its keys can be read") {
-		return
-	}
 	sound := newSite(t, inlineBytes, compacted)
 	for r := 1; r < siteRanges; r++ {
 		s := sound.fork()
@@ -206,6 +203,26 @@ func TestABadBlockSparesTheReplicaThatEndsBeforeIt(t *testing.T) {
 			t.Fatalf("r%d was given up, although each of its keys can be read", r-1)
 		}
 	}
+}
+
+// The index has "r08" between the keys "r07/099" and "r08/000", so a seek for that lands in the earlier block.
+func TestABadBlockSparesTheKeysThatBeginAfterIt(t *testing.T) {
+	sound := newSite(t, inlineBytes, compacted)
+	spared := 0
+	for r := 1; r < siteRanges; r++ {
+		s := sound.fork()
+		s.flip(s.find(siteValue(r-1, siteKeys-1, 0)))
+		a, err := engine.OpenArchive(siteDir, s.options())
+		must(t, err)
+		if _, _, err := a.Get(1, fmt.Appendf(nil, "r%02d/000", r), nil); err == nil {
+			spared++
+			bad, err := a.Unreadable(1, ranges.Span{Start: fmt.Sprintf("r%02d", r)})
+			must(t, err)
+			expect(t, "unreadable spans", len(bad), 0)
+		}
+		a.Close()
+	}
+	expect(t, "a block ends with a range", spared > 0, true)
 }
 
 // badSector fails every read of a file that reaches an offset. Pebble reads whole blocks,

@@ -1,0 +1,79 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// A table's index has only some key between each two blocks, so Pebble reads a block to learn that a scan
+// has no key in it. If the block is bad, that costs a replica which merely lies beside it. So each entry of
+// the index also has its block's first and last key, as a property that older versions ignore:
+//
+//	[length of first][bytes that last shares with first][first][rest of last]
+//
+// An empty property says nothing. TestBlockBoundsHideNoKey checks that the filter skips no block that it must not.
+const blockBoundsName = "drover.block-bounds"
+
+// maxBoundBytes cuts the two keys short, or long keys would make the index as large as the data.
+const maxBoundBytes = 128
+
+func asBound[K string | []byte](key K) K { return key[:min(len(key), maxBoundBytes)] }
+
+// A boundsCollector is a pebble.BlockPropertyCollector that writes the property.
+type boundsCollector struct{ first, last []byte }
+
+func newBoundsCollector() pebble.BlockPropertyCollector { return &boundsCollector{} }
+
+func (c *boundsCollector) AddPointKey(key pebble.InternalKey, _ []byte) error {
+	c.last = append(c.last[:0], asBound(key.UserKey)...)
+	if len(c.first) == 0 {
+		c.first = append(c.first, c.last...)
+	}
+	return nil
+}
+
+func (c *boundsCollector) FinishDataBlock(buf []byte) ([]byte, error) {
+	if len(c.first) == 0 {
+		return buf, nil
+	}
+	shared := 0
+	for shared < min(len(c.first), len(c.last)) && c.first[shared] == c.last[shared] {
+		shared++
+	}
+	buf = append(append(append(buf, byte(len(c.first)), byte(shared)), c.first...), c.last[shared:]...)
+	c.first = c.first[:0]
+	return buf, nil
+}
+
+func (*boundsCollector) Name() string                                { return blockBoundsName }
+func (*boundsCollector) AddRangeKeys(sstable.Span) error             { return nil }
+func (*boundsCollector) AddPrevDataBlockToIndexBlock()               {}
+func (*boundsCollector) FinishIndexBlock(buf []byte) ([]byte, error) { return buf, nil }
+func (*boundsCollector) FinishTable(buf []byte) ([]byte, error)      { return buf, nil }
+func (*boundsCollector) SupportsSuffixReplacement() bool             { return false }
+
+func (*boundsCollector) AddCollectedWithSuffixReplacement(_, _, _ []byte) error {
+	return errors.ErrUnsupported
+}
+
+// A boundsFilter is a pebble.BlockPropertyFilter that skips the blocks that have no key in an interval.
+type boundsFilter interval
+
+func (boundsFilter) Name() string { return blockBoundsName }
+
+func (f boundsFilter) Intersects(property []byte) (bool, error) {
+	if len(property) == 0 {
+		return true, nil
+	}
+	if len(property) < 2 || len(property)-2 < int(property[0]) || property[0] < property[1] {
+		return false, fmt.Errorf("%w: %q are no bounds of a block", pebble.ErrCorruption, property)
+	}
+	keys := string(property[2:])
+	first, last := keys[:property[0]], keys[:property[1]]+keys[property[0]:]
+	return first < f.end && last >= asBound(f.start), nil
+}
+
+func (boundsFilter) SyntheticSuffixIntersects(_, _ []byte) (bool, error) { return true, nil }
