@@ -130,6 +130,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A range forgets all its old sessions in one step](bug-forgetting-sessions-stops-the-loop.md)
 - [A witness can follow the other side of a fork](bug-fork-goes-unnoticed.md)
 - [A cluster whose history has forked is called healthy](bug-fork-is-called-healthy.md)
+- [A fork went unnoticed if the boots that show it were told, or saved, too late](bug-boots-are-told-too-late.md)
 - [A fork went unnoticed once its entries, or its boots, were too old](bug-fork-outlasts-its-evidence.md)
 - [The only log with the lost writes is overwritten, and nobody is told](bug-forked-log-is-overwritten.md)
 - [A former leader's slow snapshot holds up the one that the range needs](bug-former-leader-holds-up-a-rescue.md)

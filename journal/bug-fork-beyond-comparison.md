@@ -1,15 +1,20 @@
 # A fork goes unnoticed if what would show it is gone
 
-**Open.** It begins with [a copy of blocks that has voted](bug-copy-of-blocks-votes.md), and is what [two](bug-fork-goes-unnoticed.md) [fixes](bug-fork-outlasts-its-evidence.md) left.
+**Open.** It begins with [a copy of blocks that has voted](bug-copy-of-blocks-votes.md), and is what [three](bug-fork-goes-unnoticed.md) [earlier](bug-fork-outlasts-its-evidence.md) [fixes](bug-boots-are-told-too-late.md) left.
 
-**How it showed.** The authors of those fixes found it by reading. No run has shown it. Both histories had an election in the same term, the copy is down when the witness returns, and one of these holds:
-1. The fork began before the upgrade from 0.1.0 was finished. That version notes only a peer's latest boot, compares no logs, and cannot read a record of how terms began.
-2. Nobody has the boot that the witness saw any more. The copy has started 4,096 times since (16,384 divided by the number of nodes, if that is less), or went down before its notes had followed its handshake.
+**How it showed.** The authors of those fixes found it by reading. No run has shown it. The copy is down when the witness returns, and one of these holds:
+1. Nobody has the boot that the witness saw any more, and the logs show nothing either.
+   - The boot is gone if the copy has started 4,096 times since (16,384 divided by the number of nodes ever seen, if that is less). It is also gone if its peers ran 0.1.0, which notes only the latest, or if it did itself, and started 32 times.
+   - The logs show nothing if the entries have been dropped, and with them the record of how their term began, which lasts for 16 terms and is not saved before an upgrade is finished. Nor do they if the witness did not know that the lost entries had committed.
+2. The upgrade from 0.1.0 is not finished, and the leader, or every other witness, still runs that version. It tells no sightings of third nodes, and compares no logs.
+3. Every peer that admitted the copy failed to save its boot, or took over 500 ms, and restarted before it had.
 
-Replicas may then differ, and nobody is warned unless committed entries conflict.
+The witness then follows the others. Nobody is warned unless committed entries conflict. If both histories had an election in the same term, replicas may differ.
 
-**Cause.** Take two runs. In one, B restarts while A is down, and votes for C. In the other, an old copy of B does. If C has kept only the number and nonce of B's new boot, it tells A the same in both.
-Logs whose entries are gone show nothing either. So A could keep its log in the second run only by setting it aside in the first, in which the cluster is sound. Any limit on what is remembered of boots leaves such a pair, so no fix is possible for the first case, nor for all of the second.
-The moment between a handshake and its notes could be closed by a longer handshake, once an upgrade is finished. That was not tried.
+**Cause.** Take two runs. In one, B restarts while A is down, and votes for C. In the other, an old copy of B does. If C has kept only B's later boots, it tells A the same in both.
+If the logs show nothing either, A could keep its log in the second run only by setting it aside in the first, in which the cluster is sound. Any limit on what is remembered leaves such a pair, so no fix is possible for the first case.
+
+That argument does not cover the other two. Nothing can change what 0.1.0 tells, but a replica could compare with every leader that can answer, with or without a reason. That would also find most forks of the third case.
+It would add two round trips to every election, and [those already miss their 5 s beside a late voter](bug-late-voter-needs-over-five-seconds.md). Or a node could refuse a boot that it cannot save, but one whose disk is full or has stalled could then reach no peer that has restarted. Neither was tried.
 
 **Test.** `TestAForkIsFoundBesideAWitnessOfTheFirstVersion` is expected to fail.

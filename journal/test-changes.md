@@ -1055,3 +1055,9 @@ Another independent check read that change to the proxies (5747f97), and found i
 The whole check at `330e1e9` ran without it, and `expiry` passed.
 
 The condition by which `besiege` sends a call again was narrowed to `ErrNotApplied` in 0e14403. Someone else read that line, and found it stricter.
+
+## A longer handshake
+For [this fix](bug-boots-are-told-too-late.md).
+
+- The check in `wire` that no prefix of an encoding is accepted now allows a prefix that is itself a sample. `Hello` and `Welcome` have gained fields at their end, and must still be read without them. Each has a second sample for that, so exactly one prefix of each is allowed, and its round trip is checked. No other type has such a prefix.
+- `TestAWitnessLearnsTheBootsThatAHandshakeLeavesOut` gives the whole history to `vouch`, since notes no longer carry it. It asks the same outcome.

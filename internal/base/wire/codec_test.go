@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"reflect"
+	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -46,14 +47,21 @@ var (
 	offers   = []Offer{{Desc: testDesc, From: testDesc.Replicas[0], To: testDesc.Replicas[2], Applied: 8, AppliedTerm: 3, Bytes: 99, Priority: ranges.Repair}}
 	locates  = []Locate{{System: true, Key: []byte("k"), Limit: 5, Fresh: true}}
 	locateds = []Located{{}, {Routes: []ranges.Route{testRoute}, Nodes: []Address{{Node: 4, Addr: "h:1"}}}}
-	hellos   = []Hello{filled[Hello]()}
-	welcomes = []Welcome{filled[Welcome]()}
+	hellos   = []Hello{filled[Hello](), edited(func(h *Hello) { h.Awaits, h.Offers = 0, 0 })}
+	welcomes = []Welcome{filled[Welcome](), edited(func(w *Welcome) { w.Asks = false })}
 )
 
 // filled sets every scalar field, so that one which is added to a type but not to
 // its encoding fails the round trip.
 func filled[T any]() (v T) {
 	fill(reflect.ValueOf(&v).Elem())
+	return v
+}
+
+// edited is filled, and then changed.
+func edited[T any](change func(*T)) T {
+	v := filled[T]()
+	change(&v)
 	return v
 }
 
@@ -115,7 +123,7 @@ func decode[T any](b []byte, read func(*codec.Reader) T) (T, error) {
 }
 
 // fuzz checks that the samples survive a round trip and that no prefix of one is
-// accepted, and then that whatever is accepted encodes to something stable.
+// accepted, unless it is another, as 0.1.0's handshake is of a later one. Then it checks that whatever is accepted encodes to something stable.
 func fuzz[T any](f *testing.F, samples []T, encode func(*T, []byte) []byte, read func(*codec.Reader) T) {
 	for _, want := range samples {
 		b := encode(&want, nil)
@@ -123,7 +131,8 @@ func fuzz[T any](f *testing.F, samples []T, encode func(*T, []byte) []byte, read
 			f.Fatalf("got %+v, %v; want %+v", got, err, want)
 		}
 		for n := range b {
-			if _, err := decode(b[:n], read); err == nil {
+			sample := slices.ContainsFunc(samples, func(s T) bool { return bytes.Equal(encode(&s, nil), b[:n]) })
+			if _, err := decode(b[:n], read); err == nil && !sample {
 				f.Fatalf("%d of the %d bytes of %+v were accepted", n, len(b), want)
 			}
 		}

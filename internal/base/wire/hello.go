@@ -23,11 +23,9 @@ func (v Versions) append(b []byte) []byte {
 	return codec.AppendUint(codec.AppendUint(b, v.Binary), v.Cluster)
 }
 
-// readVersions reads the end of a Hello or a Welcome, and skips whatever a later version has added.
+// readVersions reads the last field that 0.1.0 knows of a Hello or a Welcome. Every version skips what later ones have added.
 func readVersions(r *codec.Reader) Versions {
-	v := Versions{Binary: codec.Uint[version.Version](r), Cluster: codec.Uint[version.Version](r)}
-	r.Rest()
-	return v
+	return Versions{Binary: codec.Uint[version.Version](r), Cluster: codec.Uint[version.Version](r)}
 }
 
 // A ClusterID is drawn at random when a cluster is bootstrapped. Zero means none.
@@ -63,6 +61,12 @@ type Hello struct {
 	History string
 
 	Versions Versions
+
+	// Awaits is the boot after the last of the other's that the dialer has admitted. From that boot on the
+	// Welcome is to bring a whole history. It is zero if the dialer cannot read one.
+	Awaits Boot
+	// Offers is the dialer's boot, if History is only the end of its history. It needs Awaits.
+	Offers Boot
 }
 
 // Append appends h's encoding to b.
@@ -70,7 +74,11 @@ func (h Hello) Append(b []byte) []byte {
 	b = codec.AppendUint(b, h.Lane)
 	b = codec.AppendUint(b, h.Cluster)
 	b = codec.AppendUint(codec.AppendUint(b, h.From), h.To)
-	return h.Versions.append(codec.AppendBytes(b, h.History))
+	b = h.Versions.append(codec.AppendBytes(b, h.History))
+	if h.Awaits != 0 {
+		b = codec.AppendUint(codec.AppendUint(b, h.Awaits), h.Offers)
+	}
+	return b
 }
 
 // ReadHello reads a hello.
@@ -84,6 +92,13 @@ func ReadHello(r *codec.Reader) Hello {
 
 		Versions: readVersions(r),
 	}
+	if r.More() {
+		h.Awaits, h.Offers = codec.Uint[Boot](r), codec.Uint[Boot](r)
+	}
+	if h.Awaits == 0 {
+		h.Offers = 0
+	}
+	r.Rest()
 	if h.Lane < LaneClient || h.Lane > LaneAnswer {
 		r.Fail()
 	}
@@ -106,6 +121,10 @@ type Welcome struct {
 
 	// Versions come with a refusal too, so that a node learns that it is too old.
 	Versions Versions
+
+	// Asks takes up Hello.Offers, and says nothing else. The dialer sends its Hello again, with its
+	// whole history, and another Welcome answers that.
+	Asks bool
 }
 
 // Append appends w's encoding to b.
@@ -113,12 +132,16 @@ func (w Welcome) Append(b []byte) []byte {
 	b = codec.AppendBytes(b, w.Refusal)
 	b = codec.AppendUint(b, w.Cluster)
 	b = codec.AppendInt(codec.AppendUint(b, w.Node), w.Clock)
-	return w.Versions.append(codec.AppendBytes(codec.AppendBool(b, w.Disowned), w.History))
+	b = w.Versions.append(codec.AppendBytes(codec.AppendBool(b, w.Disowned), w.History))
+	if w.Asks {
+		b = codec.AppendBool(b, true)
+	}
+	return b
 }
 
 // ReadWelcome reads a welcome.
 func ReadWelcome(r *codec.Reader) Welcome {
-	return Welcome{
+	w := Welcome{
 		Refusal: string(r.Bytes()),
 		Cluster: codec.Uint[ClusterID](r),
 		Node:    codec.Uint[ranges.NodeID](r),
@@ -128,4 +151,7 @@ func ReadWelcome(r *codec.Reader) Welcome {
 		History:  string(r.Bytes()),
 		Versions: readVersions(r),
 	}
+	w.Asks = r.More() && r.Bool()
+	r.Rest()
+	return w
 }

@@ -186,7 +186,7 @@ func (d *Dir) SaveSightings(seen Sightings) error {
 	for node, s := range seen {
 		recent[node] = s.keeping(recentBoots)
 		if len(s.Before) > recentBoots {
-			latest[node] = knownBoots{s.Boot, len(s.Before)}
+			latest[node] = knownBoots{s.Before[0].Boot, s.Boot, len(s.Before)}
 		}
 	}
 	cluster := d.Identity().Cluster
@@ -213,10 +213,10 @@ func (d *Dir) LoadLulls() (encoded []byte, err error) {
 // SaveLulls durably keeps how long the store's ranges have been quiet. Calls must not overlap.
 func (d *Dir) SaveLulls(encoded []byte) error { return writeFile(d.PartPath(lullsFile), encoded) }
 
-// knownBoots changes whenever a Sighting's boots do.
+// knownBoots changes whenever a Sighting's boots do. At their limit, boots that fill a gap push out the first.
 type knownBoots struct {
-	latest wire.Boot
-	before int
+	first, latest wire.Boot
+	before        int
 }
 
 type savedSightings struct {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
@@ -129,7 +130,7 @@ func FuzzDecodeHistory(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if again, err := DecodeHistory(h.Append(nil)); err != nil || !slices.Equal(h, again) {
+		if again, err := DecodeHistory(h.appendAll(nil)); err != nil || !slices.Equal(h, again) {
 			t.Fatalf("%v came back as %v, %v", h, again, err)
 		}
 	})
@@ -242,7 +243,7 @@ func TestTwoWitnessesFindAForkAfterManyUnseenBoots(t *testing.T) {
 			h = h.Begin(NewNonce(false))
 		}
 		first, _ := DecodeHistory(h.Append(nil))
-		second, _ := DecodeWholeHistory(h.Whole())
+		second, _ := DecodeHistory(h.Whole())
 		if wholeComesFirst {
 			first, second = second, first
 		}
@@ -255,6 +256,49 @@ func TestTwoWitnessesFindAForkAfterManyUnseenBoots(t *testing.T) {
 		}
 		if found, imagined := a.All().Forks(seen), sound.Forks(seen); len(found) != 1 || len(imagined) != 0 || seen[1].Synced != 7 {
 			t.Errorf("they find %v, and %v if nothing was forgotten; the second has seen it at %d", found, imagined, seen[1].Synced)
+		}
+	}
+}
+
+// The witness has as many boots as it may keep, so that filling a gap does not change their number.
+func TestBootsThatFillAGapAreSavedAtTheLimit(t *testing.T) {
+	dir, err := Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer dir.Close()
+	h := make(History, keptBoots)
+	for i := range h {
+		h[i] = BootRecord{Boot: wire.Boot(i + 1), Nonce: NewNonce(false), End: 100}
+	}
+	b := NewWitness(Sightings{2: {}, 3: {}, 4: {}, 5: {}})
+	forgotten := h[len(h)-2*maxBoots]
+	for _, told := range []History{h[:len(h)-3*maxBoots], h[len(h)-maxBoots:], h} {
+		if err := errors.Join(b.Admit(1, told), dir.SaveSightings(b.All())); err != nil {
+			t.Fatal(err)
+		}
+	}
+	seen, err := dir.LoadSightings()
+	if away := (Sightings{1: {Boot: forgotten.Boot, Nonce: forgotten.Nonce, Synced: 101}}); err != nil || len(away.Forks(seen)) != 1 {
+		t.Errorf("they find no fork: %v", err)
+	}
+}
+
+func TestWitnessesKnowWhenTheyCannotJudge(t *testing.T) {
+	away := Sightings{1: {Boot: 2}}
+	for name, c := range map[string]struct {
+		seen Sighting
+		want int
+	}{
+		"never seen":              {},
+		"the same boot":           {seen: Sighting{Boot: 2}},
+		"that boot is remembered": {seen: Sighting{Boot: 4, Before: []BootRecord{{Boot: 2}, {Boot: 3}}}},
+		"it is not":               {seen: Sighting{Boot: 4, Before: []BootRecord{{Boot: 3}}}, want: 1},
+		"noted by 0.1.0":          {seen: Sighting{Boot: 3}, want: 1},
+	} {
+		other := Sightings{1: c.seen}
+		if one, two := away.Unjudged(other), other.Unjudged(away); len(one) != c.want || len(two) != c.want {
+			t.Errorf("%s: they cannot judge %v and %v", name, one, two)
 		}
 	}
 }

@@ -29,6 +29,16 @@ func (mine Sightings) Forks(theirs Sightings) (nodes []ranges.NodeID) {
 	return nodes
 }
 
+// Unjudged returns the stores in which Forks could find nothing, since one of two witnesses does not know of the boot that the other saw last.
+func (mine Sightings) Unjudged(theirs Sightings) (nodes []ranges.NodeID) {
+	for node, s := range mine {
+		if s.outrunBy(theirs[node]) || theirs[node].outrunBy(s) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
 // Forgotten reports whether one of those stores has forgotten what this witness saw of it, and not just what the other saw.
 func (mine Sightings) Forgotten(theirs Sightings, nodes []ranges.NodeID) bool {
 	return slices.ContainsFunc(nodes, func(node ranges.NodeID) bool { return mine[node].forgottenIn(theirs[node]) })

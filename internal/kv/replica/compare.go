@@ -16,7 +16,7 @@ import (
 
 // Raft takes two entries with one index and term for the same. But a voter that has forgotten its vote can give one term two
 // leaders. So a replica that shares its range with a suspect compares contents before it takes any of its own entries for
-// its leader's. See journal/bug-fork-goes-unnoticed.md.
+// its leader's. See journal/bug-fork-goes-unnoticed.md. So does one that shares it with a node of which that cannot be told.
 
 // comparedEntries is how many are summed. One would not do, since every term begins with an empty entry.
 const comparedEntries = 8
@@ -27,6 +27,18 @@ type junction struct {
 	term   ranges.Term
 	at     ranges.Index // The last entry that was taken for the leader's without having come from it.
 	agreed ranges.Index // Through here the two logs are known to be the same, as far as they can be compared.
+}
+
+// compares reports whether a node of the range has, or may have, run from an old copy. During a replay its nodes are not known.
+func (r *Replica) compares() bool {
+	return r.suspected || len(r.env.Unjudged) > 0 && (r.Replaying() || r.listsAny(r.env.Unjudged))
+}
+
+// Compare must follow a change to Shared.Unjudged, since the replica may have begun to follow a leader.
+func (r *Replica) Compare() {
+	if _, leads := r.Leads(); !leads && r.compares() {
+		r.askSum()
+	}
 }
 
 // awaitsSum takes a message from the present leader, and reports whether Raft must not see it until the logs have been compared.
@@ -43,7 +55,7 @@ func (r *Replica) awaitsSum(leader ranges.ReplicaID, m *raftpb.Message) bool {
 	if term := ranges.Term(m.GetTerm()); j.leader != leader || j.term != term {
 		*j = junction{leader: leader, term: term, at: at}
 	}
-	if !r.suspected {
+	if !r.compares() {
 		return false
 	}
 	if j.at <= j.agreed && at > j.agreed {

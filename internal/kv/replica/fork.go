@@ -26,8 +26,10 @@ const cutMemory = time.Minute
 // Suspected reports whether a node of the range has run from an old copy of its disk, although it may have left since.
 func (r *Replica) Suspected() bool { return r.suspected || r.listsSuspect() }
 
-func (r *Replica) listsSuspect() bool {
-	return slices.ContainsFunc(r.state.Desc.Replicas, func(other ranges.Replica) bool { return slices.Contains(r.env.Suspects, other.Node) })
+func (r *Replica) listsSuspect() bool { return r.listsAny(r.env.Suspects) }
+
+func (r *Replica) listsAny(nodes []ranges.NodeID) bool {
+	return slices.ContainsFunc(r.state.Desc.Replicas, func(other ranges.Replica) bool { return slices.Contains(nodes, other.Node) })
 }
 
 // Guard must follow a change to Shared.Suspects. The guard lasts until the replica has caught up with a leader.
@@ -67,7 +69,7 @@ func (r *Replica) checkAgrees(m *raftpb.Message) {
 			r.cutAt = r.env.Now()
 			return
 		}
-		if r.suspected && i > 0 {
+		if i > 0 && r.compares() {
 			r.checkSame(m.Entries[i-1])
 		}
 		if i == len(m.Entries) {

@@ -103,6 +103,29 @@ func TestLogsAreComparedWhereTheyJoin(t *testing.T) {
 	}
 }
 
+// No witness remembers enough of node 2's boots to tell whether it has run from an old copy.
+func TestLogsAreComparedBesideANodeThatCannotBeJudged(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		for want, data := range map[error][]byte{nil: nil, replica.ErrForked: lateSplit} {
+			v := newThird(t, Config{Unjudged: []ranges.NodeID{9}})
+			v.store.Configure(Settings{ClusterVersion: version.V0_2})
+			if late && (!v.follows() || v.sum != nil) {
+				t.Fatal("the replica does not simply follow, although its range has no such node")
+			}
+			v.must(v.do(func() { v.store.CannotJudge(2) }))
+			if !late && v.follows() || v.sum == nil {
+				t.Fatal("the replica follows without comparing")
+			}
+			if err := newSummer(t, data).answer(v); !errors.Is(err, want) {
+				t.Fatalf("got %v, want %v", err, want)
+			}
+			if want == nil && !v.follows() {
+				t.Error("the replica does not follow")
+			}
+		}
+	}
+}
+
 // Raft would acknowledge the committed entry, which the leader has yet to write.
 func TestALeaderWithAShorterLogOfTheSameTermIsNotFollowed(t *testing.T) {
 	v := newThird(t, Config{Suspects: []ranges.NodeID{2}})

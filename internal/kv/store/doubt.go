@@ -98,6 +98,14 @@ func (s *Store) Suspect(node ranges.NodeID) bool {
 	return true
 }
 
+// CannotJudge adds to Config.Unjudged.
+func (s *Store) CannotJudge(node ranges.NodeID) {
+	if !slices.Contains(s.node.Unjudged, node) {
+		s.node.Unjudged = append(s.node.Unjudged, node)
+		s.each((*replica.Replica).Compare)
+	}
+}
+
 // Suspected reports whether the store has shared a range with one of Config.Suspects. That is not
 // known while replicas replay their logs.
 func (s *Store) Suspected() (suspected, known bool) {

@@ -23,6 +23,7 @@ const (
 
 	// The limits leave room for that, and the largest item of each direction.
 	maxHelloFrame    = 1 << 10
+	maxHistoryFrame  = 256 << 10 // A Hello or a Welcome with a whole history, which only a node of the cluster is asked for.
 	maxRequestFrame  = 4 << 20
 	maxResponseFrame = 16 << 20
 	maxPeerFrame     = 64 << 20

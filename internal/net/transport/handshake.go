@@ -59,7 +59,7 @@ func writeOpening(w io.Writer, appendBody func([]byte) []byte) error {
 	return f.writeTo(w)
 }
 
-func readOpening[T any](from io.Reader, read func(*codec.Reader) T) (opening T, err error) {
+func readOpening[T any](from io.Reader, limit int, read func(*codec.Reader) T) (opening T, err error) {
 	var preamble [len(magic) + 1]byte
 	if _, err := io.ReadFull(from, preamble[:]); err != nil {
 		return opening, err
@@ -70,7 +70,7 @@ func readOpening[T any](from io.Reader, read func(*codec.Reader) T) (opening T, 
 	if theirs := preamble[len(magic)]; theirs != wire.Version {
 		return opening, fmt.Errorf("%w: protocol version %d cannot talk to version %d", errRefused, theirs, wire.Version)
 	}
-	body, err := (&frameReader{from: from, limit: maxHelloFrame}).read()
+	body, err := (&frameReader{from: from, limit: limit}).read()
 	if err != nil {
 		return opening, err
 	}
@@ -103,12 +103,12 @@ func DialControl(ctx context.Context, addr string, tlsConfig *tls.Config) (net.C
 // DialControl is the function of that name, through d. A node gives its ID in from, if it has one,
 // so that its connection does not count against the other end's limit for clients.
 func (d Dialer) DialControl(ctx context.Context, from ranges.NodeID, addr string, tlsConfig *tls.Config) (net.Conn, error) {
-	conn, _, err := d.dial(ctx, addr, tlsConfig, wire.Hello{Lane: wire.LaneControl, From: from})
+	conn, _, err := d.dial(ctx, addr, tlsConfig, wire.Hello{Lane: wire.LaneControl, From: from}, "")
 	return conn, err
 }
 
-// dial also returns the welcome that brought a refusal.
-func (d Dialer) dial(ctx context.Context, addr string, tlsConfig *tls.Config, hello wire.Hello) (net.Conn, wire.Welcome, error) {
+// dial also returns the welcome that brought a refusal. whole is the history that hello offers, if any.
+func (d Dialer) dial(ctx context.Context, addr string, tlsConfig *tls.Config, hello wire.Hello, whole string) (net.Conn, wire.Welcome, error) {
 	raw, err := d.connect(ctx, addr)
 	if err != nil {
 		return nil, wire.Welcome{}, err
@@ -127,7 +127,7 @@ func (d Dialer) dial(ctx context.Context, addr string, tlsConfig *tls.Config, he
 		}
 		conn = tls.Client(&diverter{Conn: raw}, tlsConfig)
 	}
-	welcome, err := greetInTime(ctx, conn, hello)
+	welcome, err := greetInTime(ctx, conn, hello, whole)
 	if err != nil {
 		return nil, welcome, fmt.Errorf("%s: %w", addr, err)
 	}
@@ -135,11 +135,15 @@ func (d Dialer) dial(ctx context.Context, addr string, tlsConfig *tls.Config, he
 }
 
 // greetInTime closes conn if the handshake fails.
-func greetInTime(ctx context.Context, conn net.Conn, hello wire.Hello) (wire.Welcome, error) {
+func greetInTime(ctx context.Context, conn net.Conn, hello wire.Hello, whole string) (wire.Welcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()
 	keep := context.AfterFunc(ctx, func() { socket(conn).Close() })
 	welcome, err := greet(conn, hello)
+	if err == nil && welcome.Asks {
+		hello.History = whole
+		welcome, err = greet(conn, hello)
+	}
 	if !keep() {
 		err = fmt.Errorf("no answer to the hello: %w", ctx.Err())
 	}
@@ -157,7 +161,11 @@ func greet(conn net.Conn, hello wire.Hello) (wire.Welcome, error) {
 		}
 		return wire.Welcome{}, err
 	}
-	welcome, err := readOpening(conn, wire.ReadWelcome)
+	limit := maxHelloFrame
+	if hello.Awaits != 0 {
+		limit = maxHistoryFrame
+	}
+	welcome, err := readOpening(conn, limit, wire.ReadWelcome)
 	if err == nil && welcome.Disowned {
 		err = disowned{fmt.Errorf("%w: %s", errRefused, welcome.Refusal)}
 	} else if err == nil && welcome.Refusal != "" {

@@ -57,7 +57,7 @@ func TestStrangersAreRefusedWithAReason(t *testing.T) {
 		{wire.Hello{Lane: wire.LaneSnapshot, Cluster: 7, To: 1}, "not a peer"},
 		{wire.Hello{Lane: 99}, "malformed"},
 	} {
-		_, _, err := Dialer(nil).dial(t.Context(), addr, nil, test.hello)
+		_, _, err := Dialer(nil).dial(t.Context(), addr, nil, test.hello, "")
 		wantRefusal(t, err, test.want)
 	}
 }
@@ -125,9 +125,9 @@ func TestTLS(t *testing.T) {
 	roundTrip(t, connect(t, addr, ca.config("alice", "reader")), "alice reader")
 
 	snapshot := wire.Hello{Lane: wire.LaneSnapshot, Cluster: 7, From: 2, To: 1}
-	_, _, err := Dialer(nil).dial(t.Context(), addr, ca.config("alice", "admin"), snapshot)
+	_, _, err := Dialer(nil).dial(t.Context(), addr, ca.config("alice", "admin"), snapshot, "")
 	wantRefusal(t, err, "node's certificate")
-	if conn, _, err := Dialer(nil).dial(t.Context(), addr, ca.config("n2", roleNode), snapshot); err != nil {
+	if conn, _, err := Dialer(nil).dial(t.Context(), addr, ca.config("n2", roleNode), snapshot, ""); err != nil {
 		t.Error(err)
 	} else {
 		conn.Close()
@@ -188,7 +188,7 @@ func FuzzOpening(f *testing.F) {
 	var good bytes.Buffer
 	writeOpening(&good, wire.Hello{Lane: wire.LaneRaft, Cluster: 7, From: 2, To: 1}.Append)
 	f.Add(good.Bytes())
-	f.Fuzz(func(t *testing.T, b []byte) { readOpening(bytes.NewReader(b), wire.ReadHello) })
+	f.Fuzz(func(t *testing.T, b []byte) { readOpening(bytes.NewReader(b), maxHelloFrame, wire.ReadHello) })
 }
 
 func TestClientsAreTurnedAwayForAWhile(t *testing.T) {
@@ -227,7 +227,7 @@ func TestTLSAdmitsNoCallerWithoutARole(t *testing.T) {
 	anonymous.Certificates = nil
 	for _, cfg := range []*tls.Config{anonymous, ca.config("alice", "")} {
 		for _, lane := range []wire.Lane{wire.LaneClient, wire.LaneControl} {
-			_, _, err := Dialer(nil).dial(t.Context(), addr, cfg, wire.Hello{Lane: lane})
+			_, _, err := Dialer(nil).dial(t.Context(), addr, cfg, wire.Hello{Lane: lane}, "")
 			wantRefusal(t, err, "with a role")
 		}
 	}

@@ -80,8 +80,8 @@ func TestANewBootCutsOffTheOneBefore(t *testing.T) {
 	first := identity.History{}.Begin(1)
 	before, _ := w.vouch(3, string(first.Append(nil)))
 	after, _ := w.vouch(3, string(first.Begin(2).Append(nil)))
-	if before.Err() == nil || after.Err() != nil {
-		t.Errorf("the first boot's trust: %v; the second's: %v", before.Err(), after.Err())
+	if before.ctx.Err() == nil || after.ctx.Err() != nil {
+		t.Errorf("the first boot's trust: %v; the second's: %v", before.ctx.Err(), after.ctx.Err())
 	}
 	stopped, stop := context.WithCancel(t.Context())
 	stop()

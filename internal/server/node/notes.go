@@ -29,22 +29,19 @@ const (
 
 // notes are all that a witness has seen. It sends them to each peer that it connects with, which learns
 // two things that a handshake cannot tell it:
-//   - whether it is an old copy itself, although it has never heard of this witness, or has booted more often than a
-//     handshake says. It is the judge of that, so needless notes do no harm.
+//   - whether it is an old copy itself, although it has never heard of this witness, or has not told it all
+//     its boots. It is the judge of that, so needless notes do no harm.
 //   - whether a third store has shown the two of them different pasts.
 type notes struct {
 	Cluster wire.ClusterID     `json:"cluster"`
 	Seen    identity.Sightings `json:"seen"`
-
-	// History is the sender's own, if it is longer than a handshake tells. The boots that show a fork may be the oldest.
-	From    ranges.NodeID `json:"from,omitempty"`
-	History []byte        `json:"history,omitempty"`
 }
 
 // A suspicion is what comes of comparing notes.
 type suspicion struct {
 	nodes     []ranges.NodeID // They have shown two witnesses different pasts.
 	forgotten bool            // One of them has forgotten the past that it showed this witness.
+	unjudged  []ranges.NodeID // The witnesses do not remember enough of these to tell.
 }
 
 // owe has notes sent to a peer, in which it is as seen. The caller holds w.mu.
@@ -76,17 +73,6 @@ func (w *witness) compare(theirs identity.Sightings) []ranges.NodeID {
 		w.alert(node)
 	}
 	return suspects
-}
-
-// learn takes a peer's whole history, which may come before its handshake or after.
-func (w *witness) learn(from ranges.NodeID, encoded []byte) {
-	history, err := identity.DecodeWholeHistory(encoded)
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	// An old copy is left to its handshake, and the notes that answer that.
-	if err == nil && !w.barred(from) && w.Admit(from, history) == nil {
-		w.booted.Raise()
-	}
 }
 
 // observe notes a peer's heartbeat. One that goes back has been overtaken, or is from a machine
@@ -130,11 +116,7 @@ func (inc *incarnation) sendNotes(ctx context.Context, to ranges.NodeID, seen id
 	if !known {
 		return fmt.Errorf("the address of %v is not known", to)
 	}
-	n := notes{Cluster: inc.dir.Identity().Cluster, Seen: seen}
-	if h := inc.host.Load(); h != nil { // Until then its boot is not recorded.
-		n.From, n.History = h.id.Node, h.id.History.Whole()
-	}
-	body, _ := json.Marshal(n) // It has only numbers and bytes.
+	body, _ := json.Marshal(notes{Cluster: inc.dir.Identity().Cluster, Seen: seen}) // It has only numbers.
 	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+addr+sightingPath, bytes.NewReader(body))
@@ -162,9 +144,9 @@ func (inc *incarnation) serveNotes(_ http.ResponseWriter, r *http.Request) {
 	if h == nil || json.NewDecoder(io.LimitReader(r.Body, maxNotesBytes)).Decode(&n) != nil || n.Cluster != h.id.Cluster {
 		return
 	}
-	h.witness.learn(n.From, n.History)
 	suspects := h.witness.compare(n.Seen)
-	forgotten := h.witness.All().Forgotten(n.Seen, suspects)
+	seen := h.witness.All()
+	forgotten, unjudged := seen.Forgotten(n.Seen, suspects), seen.Unjudged(n.Seen)
 	h.Do(func(s *store.Store) {
 		history := slices.Clone(h.id.History)
 		history[len(history)-1].End = uint64(h.raftLog.Synced())
@@ -175,6 +157,9 @@ func (inc *incarnation) serveNotes(_ http.ResponseWriter, r *http.Request) {
 			if s.Suspect(node) && forgotten {
 				h.forgotten.Raise()
 			}
+		}
+		for _, node := range unjudged {
+			s.CannotJudge(node)
 		}
 	})
 }

@@ -1,10 +1,14 @@
 package node
 
 import (
+	"context"
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
@@ -64,8 +68,45 @@ func TestAWitnessLearnsTheBootsThatAHandshakeLeavesOut(t *testing.T) {
 	if _, err := w.vouch(2, string(h.Append(nil))); err != nil {
 		t.Fatal(err)
 	}
-	w.learn(2, h.Whole())
+	if _, err := w.vouch(2, string(h.Whole())); err != nil {
+		t.Fatal(err)
+	}
 	if len(w.compare(away)) != 1 {
 		t.Error("it finds no fork")
 	}
+}
+
+// The witness could vote with the peer, and crash, as soon as it has admitted it.
+func TestANewBootIsSavedBeforeItIsAdmitted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // So no time passes while the disk works.
+		dir, err := identity.Open(t.TempDir())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer dir.Close()
+		w, err := newWitness(dir, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		admit := func(h identity.History, want time.Duration) {
+			t.Helper()
+			began := time.Now()
+			if _, err := w.vouchOnceSaved(2, string(h.Append(nil))); err != nil || time.Since(began) != want || w.admitted(2) != h.Latest().Boot {
+				t.Errorf("boot %d is admitted after %v: %v", w.admitted(2), time.Since(began), err)
+			}
+		}
+		first := identity.History{}.Begin(identity.NewNonce(false))
+		admit(first, saveWait) // Nothing is saved, as when the disk has stalled.
+		admit(first, 0)
+
+		ctx, stop := context.WithCancel(t.Context())
+		var keeping sync.WaitGroup
+		defer keeping.Wait()
+		defer stop()
+		keeping.Go(func() { w.keep(ctx) })
+		admit(first.Begin(identity.NewNonce(false)), 0)
+		if seen, err := dir.LoadSightings(); err != nil || seen[2].Boot != 2 {
+			t.Errorf("boot %d has been saved: %v", seen[2].Boot, err)
+		}
+	})
 }

@@ -52,8 +52,10 @@ func (inc *incarnation) verifyDisk(ctx context.Context, history identity.History
 		if t.Cluster == id.Cluster {
 			forks := seen.Forks(t.All)
 			found.nodes, found.forgotten = append(found.nodes, forks...), found.forgotten || seen.Forgotten(t.All, forks)
+			found.unjudged = append(found.unjudged, seen.Unjudged(t.All)...)
 		}
 	}
+	found.unjudged = slices.Compact(slices.Sorted(slices.Values(found.unjudged)))
 	slices.Sort(found.nodes)
 	found.nodes = slices.DeleteFunc(slices.Compact(found.nodes), func(node ranges.NodeID) bool { return node == id.Node })
 	for _, node := range found.nodes {

@@ -1,0 +1,48 @@
+package transport
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// A node could go down as soon as its first message has been acted on, so nothing may be left to tell later.
+func TestAWholeHistoryIsToldBeforeALinkIsUsed(t *testing.T) {
+	const boot, end = 4096, "its end"
+	whole := strings.Repeat("x", 30*boot) // Three numbers for each, of the greatest length.
+	for name, c := range map[string]struct {
+		old      ranges.NodeID
+		admitted wire.Boot
+		want     string
+	}{
+		"a first meeting": {want: whole},
+		"a new boot":      {admitted: boot - 1, want: whole},
+		"a known boot":    {admitted: boot, want: end},
+		"an old dialer":   {old: 1, want: end},
+		"an old listener": {old: 2, want: end},
+	} {
+		var vouched [3]atomic.Bool
+		one, two := startPair(t, nil, func(cfg *PeerConfig) {
+			cfg.suspectAfter, cfg.History = time.Hour, end
+			if cfg.Self.Node != c.old {
+				cfg.WholeHistory, cfg.Boot, cfg.Admitted = whole, boot, func(ranges.NodeID) wire.Boot { return c.admitted }
+			}
+			cfg.Vouch = func(from ranges.NodeID, history string) (context.Context, error) {
+				if history != c.want {
+					t.Errorf("%s: %v is admitted on %d bytes of history, and not %d", name, from, len(history), len(c.want))
+				}
+				vouched[from].Store(true)
+				return t.Context(), nil
+			}
+		})
+		one.sendUntilHeard(two, 1)
+		if !vouched[1].Load() || !vouched[2].Load() {
+			t.Errorf("%s: the link is used before both ends are admitted", name)
+		}
+	}
+}
