@@ -146,6 +146,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A held-up command applied again if its planner had gone and come back](bug-held-up-call-outlasts-a-planner.md)
 - [A command that had returned was carried out again, and undid the next one](bug-held-up-call-undoes-a-later-one.md)
 - [A stranger's hoarded handshakes stop a node](bug-hoarded-handshakes.md)
+- [An `init` that the first node never heard of allowed a second](bug-init-is-unknown-to-the-first-node.md)
 - [`init` founds a new cluster over a node's own store](bug-init-over-a-store.md)
 - [A node could not join while its link to the planner was broken](bug-join-needs-a-link-to-the-planner.md)
 - [A range in the middle of a move elected both its faulty voters in turn](bug-joint-range-elects-faulty-voters.md)

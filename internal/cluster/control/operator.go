@@ -23,7 +23,7 @@ func NewOperator(agent *Agent) *Operator { return &Operator{agent} }
 
 // Init implements api.Cluster.
 func (o *Operator) Init(ctx context.Context) (api.InitResult, error) {
-	others, err := o.agent.tryBootstrap(ctx)
+	others, err := o.agent.initCluster(ctx)
 	if err != nil {
 		return api.InitResult{}, err
 	}

@@ -1,10 +1,14 @@
 package e2e
 
 import (
+	"context"
 	"os"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/testing/knownbug"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
@@ -61,4 +65,58 @@ func TestInitIsRefusedOnAWipedFirstNodeWhileItsClusterIsDown(t *testing.T) {
 	if out, err := c.Run(testContext(t), "init"); err == nil {
 		t.Errorf("init has made a second cluster: %s", out)
 	}
+}
+
+// The old node could not join the new cluster, and so would never know of it.
+func TestInitIsRefusedBesideAnOlderNode(t *testing.T) {
+	long(t)
+	u := startUpgrade(t, 3)
+	u.Kill()
+	old, n := u.Node(0), u.Node(1)
+	n.Binary, u.Node(2).Binary = u.current, u.current
+	u.startEmpty(u.Nodes()...)
+	if out, err := n.Run(testContext(t), "init"); err == nil || !strings.Contains(err.Error(), old.Listen+" runs version 0.1.0") {
+		t.Errorf("init printed %q, and ended with %v", out, err)
+	}
+	if n.ID() != 0 || !old.Running() {
+		t.Fatalf("init has made a cluster, and the old node ended with %v", old.Crashed())
+	}
+
+	check(t, old.Stop(testContext(t)))
+	old.Binary = u.current
+	check(t, old.Start())
+	_, err := n.Run(testContext(t), "init")
+	check(t, err)
+	if s := u.status(); len(s.Nodes) != 3 {
+		t.Errorf("the cluster has %d nodes", len(s.Nodes))
+	}
+}
+
+// The first node goes down as soon as there is a cluster, and is the only one that is up when init is run again.
+func TestInitOnAnotherNodeIsKnownToTheFirst(t *testing.T) {
+	long(t)
+	c := start(t, localcluster.Options{})
+	c.Kill()
+	first, second := c.Node(0), c.Node(1)
+	c.startEmpty(first, second)
+	ctx, stop := context.WithCancel(testContext(t))
+	var running sync.WaitGroup
+	running.Go(func() { _, _ = second.Run(ctx, "init") }) // It may or may not end before its node does.
+	for first.ID() == 0 && second.ID() == 0 && clock.Sleep(ctx, time.Millisecond) {
+	}
+	first.Kill()
+	second.Kill()
+	stop()
+	running.Wait()
+
+	check(t, first.Start())
+	eventually(t, func() error {
+		out, err := first.Run(testContext(t), "init")
+		if err == nil {
+			t.Fatalf("init has made a second cluster: %s", out)
+		} else if !strings.Contains(err.Error(), "already") {
+			return err
+		}
+		return nil
+	})
 }

@@ -1,0 +1,12 @@
+# An `init` that the first node never heard of allowed a second
+
+**How it showed.** An independent check reported that `init` hangs if the first node on the `--join` list runs 0.1.0. On real processes it waited a minute and failed, the old node exited as too old, and a cluster ran without it.
+With only new nodes, the first was killed just after `init` had founded a cluster on the second. It was restarted alone, and `init` on it founded another.
+
+**Cause.** [The guard against a second cluster](bug-init-founds-a-second-cluster.md) needs the first node to know of the first cluster. That node had only to answer, and learned of the cluster later, by joining it, if it could.
+
+**Fix.** The node that receives `init` checks its list, and then asks the first node on it to found the cluster. That node's disk therefore knows before any other. `init` is refused, and changes nothing, if a listed node that answers runs an older version.
+
+**Cost.** A new call between nodes. The first listed node becomes `n1`, wherever `init` is run. To begin a cluster with mixed versions, run `init` on an old node, as before.
+
+**Test.** `TestInitIsRefusedBesideAnOlderNode` and `TestInitOnAnotherNodeIsKnownToTheFirst`.
