@@ -78,6 +78,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [The log's parity drops writes that version 0.1.0 has confirmed](bug-parity-drops-writes-of-the-first-version.md)
 - [`drover recover` waited for ever on a full disk](bug-recover-hangs-on-a-full-disk.md)
 - [The number of an interrupted recovery is used again, and its keys then stay unavailable](bug-recovery-number-is-used-again.md)
+- [A recovery from a copy that had moved away passed for lost writes](bug-recovery-from-an-old-copy-passes-for-a-loss.md)
 - [Rot between the log's frames is never found, and spoils the rebuilding of a page](bug-rot-between-frames-spoils-the-parity.md)
 - [A power cut could leave padding that the scrub took for rot](bug-torn-padding-passes-for-rot.md)
 - [A bad sector in one payload costs the store if it cannot be written again](bug-unwritable-payload-costs-the-store.md)

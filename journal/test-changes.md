@@ -1061,3 +1061,8 @@ For [this fix](bug-boots-are-told-too-late.md).
 
 - The check in `wire` that no prefix of an encoding is accepted now allows a prefix that is itself a sample. `Hello` and `Welcome` have gained fields at their end, and must still be read without them. Each has a second sample for that, so exactly one prefix of each is allowed, and its round trip is checked. No other type has such a prefix.
 - `TestAWitnessLearnsTheBootsThatAHandshakeLeavesOut` gives the whole history to `vouch`, since notes no longer carry it. It asks the same outcome.
+
+## A recovery from an old copy
+| Change | Why |
+|---|---|
+| In `tools/check`, a rebuilt span of which no running survivor had a replica is judged by who had one, whichever node its copy came from. If the node that was behind had one, it keeps what that node had. If all were lost, any write before the loss is excused, but no value may appear that was never written | The old rule [demanded writes that no survivor had](bug-recovery-from-an-old-copy-passes-for-a-loss.md), which D39 does not promise. It passed when the same span was emptied. A span with any replica on a running survivor, even one that is moving, and a span that is rebuilt from the node that was behind, are judged as before. No limit, workload or seed has changed |

@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,6 +40,7 @@ type disaster struct {
 	behindSince, hit time.Duration
 	listed           []listedSpan
 	current          []listedSpan // Keys of which a survivor that was not behind had a replica.
+	outOfDate        []keyRange   // Ranges of which no such survivor had a replica, not even one that was moving.
 }
 
 // victims returns the three nodes that hold some range, so that it will have no copy, and the others.
@@ -71,7 +73,9 @@ func (r *run) disasterAfter(behind *node, lost []*node, meanwhile func()) *disas
 	heal := r.inflict(crash, behind)
 	meanwhile()
 	for _, kr := range r.ranges() {
-		if len(kr.Replicas) == 3 && slices.ContainsFunc(r.nodes, func(n *node) bool { return n != behind && !slices.Contains(lost, n) && kr.isOn(n) }) {
+		if !slices.ContainsFunc(r.nodes, func(n *node) bool { return n != behind && !slices.Contains(lost, n) && kr.isOn(n) }) {
+			d.outOfDate = append(d.outOfDate, kr)
+		} else if len(kr.Replicas) == 3 {
 			d.current = append(d.current, listedSpan{Start: kr.Start, End: kr.End})
 		}
 	}
@@ -143,10 +147,8 @@ func (d *disaster) excuse(over time.Duration) {
 			ops = slices.DeleteFunc(ops, func(op history.Op) bool {
 				return op.Return < d.hit+mayLag && !op.InDoubt() || op.Kind == history.Get && op.Call < d.hit
 			})
-		case d.listed[i].Node == d.behind.id && !slices.ContainsFunc(d.current, func(s listedSpan) bool { return s.holds(key) }):
-			ops = history.Recovered(ops, history.Span{From: d.behindSince - mayLag, To: over}, d.hit)
 		default:
-			ops = history.Recovered(ops, history.Span{From: d.hit - mayLag, To: over}, d.hit)
+			ops = history.Recovered(ops, history.Span{From: d.keptUntil(key, d.listed[i].Node), To: over}, d.hit)
 		}
 		record = append(record, ops...)
 	}
@@ -159,6 +161,21 @@ func (d *disaster) excuse(over time.Duration) {
 		return op.Command != nil || !slices.ContainsFunc(d.listed, func(s listedSpan) bool { return s.Remedy != "emptied" && s.holds(op.Key) })
 	})
 	r.note("without those excuses, %d rebuilt keys are seen to have lost writes before the last scan", len(history.Check(rebuilt)))
+}
+
+// keptUntil returns the time before which some survivor had all writes to a key that was rebuilt from a copy on the node source.
+func (d *disaster) keptUntil(key string, source int) time.Duration {
+	i := slices.IndexFunc(d.outOfDate, func(kr keyRange) bool { return listedSpan{Start: kr.Start, End: kr.End}.holds(key) })
+	switch {
+	case source == d.behind.id && !slices.ContainsFunc(d.current, func(s listedSpan) bool { return s.holds(key) }):
+		return d.behindSince - mayLag
+	case i < 0:
+		return d.hit - mayLag
+	case d.outOfDate[i].isOn(d.behind):
+		return d.behindSince - mayLag
+	}
+	// All its replicas are lost. The copy is what a crash has brought back of one that had moved away, as of the node's last flush.
+	return 0
 }
 
 // recoverWithLateDisk loses three of six nodes amid moves and splits. The first recovery is interrupted,
@@ -223,6 +240,38 @@ func recoverDuringUpgrade(r *run) {
 	r.expectOldRefuses(survivors[2])
 	heal()
 	r.do("wait", "--timeout", "60s")
+}
+
+// recoverFromAnOldCopy splits a range, and moves one part from a survivor to a node that is then lost with the part's other two.
+// The survivor is killed before it has flushed, so its start makes the split again, and finds the part as it was born.
+func recoverFromAnOldCopy(r *run) {
+	r.foundOld(6)
+	r.do("moves", "pause")
+	r.preload()
+	r.grace.Store(int64(faultGrace))
+	r.startLoad()
+	key := keyIn(buckets/2, "mixed/008")
+	whole := r.rangeOf(key)
+	holders := slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return !whole.isOn(n) })
+	others := slices.DeleteFunc(slices.Clone(r.nodes), whole.isOn)
+	source, target := holders[0], others[0]
+	d := r.disasterAfter(others[1], []*node{holders[1], holders[2], target}, func() {
+		r.do("split", key)
+		r.within(5*time.Second, "the part is listed", func() bool { return r.rangeOf(key).Start == key })
+		r.do("move", fmt.Sprint("r", r.rangeOf(key).ID), "--from", source.String(), "--to", target.String(), "--wait")
+		time.Sleep(2 * mayLag)
+	})
+	survivors := []*node{source, others[1], others[2]}
+	for _, n := range survivors {
+		n.program = r.binary
+	}
+	r.inflict(crash, survivors...)() // All at once, so that none remembers where the part went.
+	time.Sleep(2 * time.Second)
+	l := d.recover(d.args("--allow-empty")...)
+	r.expect(slices.ContainsFunc(l.Spans, func(s listedSpan) bool { return s.Start == key && s.Node == source.id }),
+		"the scenario missed its aim: %v had no old copy of the part", source)
+	r.do("moves", "resume")
+	d.settle()
 }
 
 // expectExit starts a node that must give up by itself. Redis clients reach it meanwhile.

@@ -43,6 +43,7 @@ var scenarios = []scenario{
 	{"backup", 60, backupUnderFaults},
 	{"recover", 80, recoverWithLateDisk},
 	{"recover-in-upgrade", 60, recoverDuringUpgrade},
+	{"recover-old-copy", 45, recoverFromAnOldCopy},
 	{"recover-damage", 35, recoverFromDamage},
 	{"recover-through-absent", 80, recoverThroughANodeThatWasAway},
 	{"recover-missed-split", 60, recoverAfterAMissedSplit},
