@@ -15,6 +15,7 @@ import (
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/kv/replica"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // lateSplit is an entry that has no effect.
@@ -219,5 +220,18 @@ func TestOpeningsAreSavedOnlyOnceTheUpgradeIsFinished(t *testing.T) {
 		if saved := len(loaded.Openings()) > 0; saved != want || len(state.Openings()) == 0 {
 			t.Errorf("at %v, it has saved %v of %v", cluster, loaded.Openings(), state.Openings())
 		}
+	}
+}
+
+// The leader runs 0.1.0, and has all of the replica's entries. The replica waits for a checksum until it is replaced.
+func TestASoundLogOutlastsALeaderThatCannotCompare(t *testing.T) {
+	if knownbug.Expect(t, "sound-store-behind-an-old-leader", "cannot tell whether the others have its entries") {
+		return
+	}
+	v := newThird(t, Config{Suspects: []ranges.NodeID{2}})
+	v.store.Configure(Settings{ClusterVersion: version.V0_1})
+	v.follows()
+	if err := v.do(func() { v.store.remove(ranges.InitialDescriptor(ranges.FirstRange, 2, 3), 1) }); err != nil {
+		t.Error(err)
 	}
 }
