@@ -82,6 +82,8 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A recovery from a copy that had moved away passed for lost writes](bug-recovery-from-an-old-copy-passes-for-a-loss.md)
 - [Rot between the log's frames is never found, and spoils the rebuilding of a page](bug-rot-between-frames-spoils-the-parity.md)
 - [A power cut could leave padding that the scrub took for rot](bug-torn-padding-passes-for-rot.md)
+- [The scrub took padding for rot that 0.1.0 had left torn](bug-first-version-leaves-torn-padding.md)
+- [A power cut tears the log's parity, and a bad page then costs the store](bug-torn-parity-mends-nothing.md)
 - [A bad sector in one payload costs the store if it cannot be written again](bug-unwritable-payload-costs-the-store.md)
 - [Bad sectors in the Raft log keep a node restarting for ever](bug-bad-log-sector-restarts-for-ever.md)
 - [One bad sector in a small file makes a node exit at every start](bug-bad-sector-in-a-small-file.md)

@@ -13,7 +13,7 @@ Version 0.1.0 reads and writes only the first mark. The second says which frames
 **Cost.** Each sync writes two pages of `MARK` in place of one, and passes over its frame once more. There is no further sync. In three interleaved runs of `BenchmarkSteady` on a very busy VM,
 the median sync took 495 to 612 µs, against 477 to 503 before. A cluster's throughput was not measured.
 
-These still retire the store: damage in two pages; a bad page beside a parity that a power cut has torn, or that 0.1.0 has left behind; an unreadable page at the log's end that holds nothing acknowledged; and a sector with records that cannot be written again.
+These still retire the store: damage in two pages; a bad page in the last frame, if [a power cut has torn its parity](bug-torn-parity-mends-nothing.md); one beside a parity that 0.1.0 has left behind; an unreadable page at the log's end that holds nothing acknowledged; and a sector with records that cannot be written again.
 
 **Test.** `TestABadSectorInAStoppedLogDoesNotCostTheStore`, the tests in `raftlog/parity_test.go`, `TestABadSectorOfTheLogCostsALoneNodeNothing`, and the simulator's `TestBadPages`. The tests of what damage costs without a parity [now drop it first](test-changes.md).
 

@@ -6,6 +6,6 @@
 
 **Fix.** It writes the padding too.
 
-**Cost.** None. If 0.1.0 made that start, the old bytes stay. The scrub then still reports them once, and drops the segment, as it must for the parity to be right.
+**Cost.** None. If 0.1.0 made that start, [a later one clears the old bytes](bug-first-version-leaves-torn-padding.md).
 
 **Test.** `TestATornFrameThatIsWholeLeavesNothingForTheScrub`.

@@ -157,8 +157,7 @@ func TestAParityIsNotUsedOnceTheFirstVersionHasOpenedTheLog(t *testing.T) {
 	for how, harm := range sectorHarms {
 		fs, l := threeEntries(t, 30)
 		left := fs.Content(raftlog.MarkName)
-		binary.LittleEndian.PutUint64(left[24:], uint64(l.Synced()))
-		binary.LittleEndian.PutUint32(left, crc32.Checksum(left[4:32], crc32.MakeTable(crc32.Castagnoli)))
+		markAsTheFirstVersion(left, l.Synced())
 		add(l.Group(2), 30)
 		flush(t, l)
 		fs.Corrupt(raftlog.MarkName, func([]byte) []byte { return left })
@@ -376,5 +375,90 @@ func TestATornFrameThatIsWholeLeavesNothingForTheScrub(t *testing.T) {
 	scrub(l)
 	if last := l.Group(2).Last(); last != 5 || l.DamagedFiles() != 0 {
 		t.Errorf("%d entries, and %d damaged files", last, l.DamagedFiles())
+	}
+}
+
+// The first version leaves that padding as it is, and the frame is confirmed by the time that this one starts.
+func TestPaddingThatTheFirstVersionHasLeftTornIsNoDamage(t *testing.T) {
+	const size = 110
+	fs, l := threeEntries(t, size)
+	left := fs.Content(raftlog.MarkName)
+	for range 2 {
+		add(l.Group(2), size)
+		flush(t, l)
+	}
+	name, offset, _ := l.Group(2).Locate(4)
+	fs.Flip(name, offset+size)
+	markAsTheFirstVersion(left, l.Synced())
+	fs.Corrupt(raftlog.MarkName, func([]byte) []byte { return left })
+
+	l = open(t, fs, raftlog.Options{SegmentBytes: 1 << 20})
+	fs.Crash(rand.New(rand.NewPCG(1, 1)))
+	l = open(t, fs, raftlog.Options{SegmentBytes: 1 << 20})
+	scrub(l)
+	if l.DamagedFiles() != 0 {
+		t.Error("the scrub finds damage")
+	}
+}
+
+func markAsTheFirstVersion(file []byte, synced raftlog.Position) {
+	binary.LittleEndian.PutUint64(file[24:], uint64(synced))
+	binary.LittleEndian.PutUint32(file, crc32.Checksum(file[4:32], crc32.MakeTable(crc32.Castagnoli)))
+}
+
+// A power cut leaves any of the sectors that were being written to the mark's file. Some of those writes also free a segment.
+func TestABadPageIsRebuiltAfterAPowerCutHasTornTheParity(t *testing.T) {
+	const size = 5000
+	opts := raftlog.Options{SegmentBytes: 32 << 10, RetentionBytes: 64 << 10}
+	fs, rng := memfs.New(), rand.New(rand.NewPCG(1, 1))
+	l, freed := open(t, fs, opts), false
+	for n := ranges.Index(1); n <= 60; n++ {
+		if n%7 == 0 { // So that a start comes before the writes of both parities.
+			l = open(t, fs, opts)
+		}
+		before := fs.Content(raftlog.MarkName)
+		l.Reclaim(func(*raftlog.Group, bool) (ranges.Index, bool) { return n - min(n, 5), false })
+		add(l.Group(2), size)
+		flush(t, l)
+		after := fs.Content(raftlog.MarkName)
+		freed = freed || !bytes.Equal(before[16:24], after[16:24])
+		for range 20 * min(n/4, 1) {
+			torn := fs.Clone()
+			torn.Corrupt(raftlog.MarkName, func(b []byte) []byte {
+				for at := 0; at < len(b); at += 512 {
+					if rng.IntN(2) == 0 {
+						copy(b[at:at+512], before[at:])
+					}
+				}
+				return b
+			})
+			name, offset, _ := l.Group(2).Locate(n - 2)
+			sectorHarms[[]string{"unreadable", "zeroed"}[rng.IntN(2)]](torn, name, offset&^511)
+			if g := open(t, torn, opts).Group(2); g.Last() != n || g.Lost() != 0 {
+				t.Fatalf("of %d entries %d are left, and entry %d is lost", n, g.Last(), g.Lost())
+			}
+		}
+		doMaintenance(t, l)
+	}
+	if !freed {
+		t.Error("no segment was freed")
+	}
+}
+
+// The earlier parity must not mend a page in which the first version may have acknowledged frames beyond its mark.
+func TestAnEarlierParityIsNotUsedOnceTheFirstVersionHasWritten(t *testing.T) {
+	const size = 30
+	fs, l := threeEntries(t, size)
+	left := fs.Content(raftlog.MarkName)
+	add(l.Group(2), size)
+	flush(t, l)
+	markAsTheFirstVersion(left, l.Synced())
+	fifth := l.Synced()
+	add(l.Group(2), size)
+	flush(t, l)
+	fs.Corrupt(raftlog.MarkName, func([]byte) []byte { return left })
+	fs.Corrupt(segmentsOf(t, fs)[0], func(b []byte) []byte { clear(b[:64]); clear(b[fifth:]); return b })
+	if _, err := raftlog.Open(fs, small); !errors.Is(err, raftlog.ErrDamaged) {
+		t.Errorf("got %v", err)
 	}
 }
