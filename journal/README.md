@@ -49,7 +49,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [An election that needs a very late voter takes over 5 s](bug-late-voter-needs-over-five-seconds.md)
 - [Two stores that were named as lost go on serving](bug-lost-stores-go-on-serving.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bug-majority-waits-for-a-snapshot.md)
-- [A node that loses large packets is elected while another is down, and its ranges stay down](bug-mute-node-keeps-the-longer-log.md)
 - [A move never ends if its target is slower than the range's writes](bug-move-never-catches-up.md)
 - [Once, a restarted node's reports never reached a planner again](bug-node-never-heard-again.md)
 - [An overload can end a few Redis writes as `UNKNOWN`](bug-overload-ends-redis-writes-unknown.md)
@@ -76,6 +75,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A bad sector among the records of the Raft log costs the store at a start](bug-bad-log-record-costs-the-store.md)
 - [A node whose certificate had expired was ready](bug-expired-node-is-ready.md)
 - [A command waits for as long as a node is paused](bug-command-waits-for-a-paused-node.md)
+- [A node that loses large packets is elected while another is down, and its ranges stay down](bug-mute-node-keeps-the-longer-log.md)
 - [The log's parity drops writes that version 0.1.0 has confirmed](bug-parity-drops-writes-of-the-first-version.md)
 - [`drover recover` waited for ever on a full disk](bug-recover-hangs-on-a-full-disk.md)
 - [The number of an interrupted recovery is used again, and its keys then stay unavailable](bug-recovery-number-is-used-again.md)

@@ -12,4 +12,4 @@ The faulty node was elected, took a write, and from then on had the longer log, 
 
 **Test.** `TestATrialAppendIsKeptOffTheRaftLane`. On real nodes the range no longer had a gap.
 
-A tester of the fix found on real nodes that such a node leads again within 8 s of the fault's end. With many ranges and another node down, it can [still be elected](bug-mute-node-keeps-the-longer-log.md), as in 0.1.0.
+A tester of the fix found on real nodes that such a node leads again within 8 s of the fault's end. With many ranges and another node down, it could [still be elected](bug-mute-node-keeps-the-longer-log.md), as in 0.1.0, which is mended too.

@@ -1066,3 +1066,8 @@ For [this fix](bug-boots-are-told-too-late.md).
 | Change | Why |
 |---|---|
 | In `tools/check`, a rebuilt span of which no running survivor had a replica is judged by who had one, whichever node its copy came from. If the node that was behind had one, it keeps what that node had. If all were lost, any write before the loss is excused, but no value may appear that was never written | The old rule [demanded writes that no survivor had](bug-recovery-from-an-old-copy-passes-for-a-loss.md), which D39 does not promise. It passed when the same span was emptied. A span with any replica on a running survivor, even one that is moving, and a span that is rebuilt from the node that was behind, are judged as before. No limit, workload or seed has changed |
+
+## Lost large packets
+The script `mute_node_with_the_longer_log` dropped all of a node's appends, as a stand-in for a network that loses large packets. No such network drops an append that comes in small ones, so the script could not show
+[that fix](bug-mute-node-keeps-the-longer-log.md). It now drops them unless the node has turned to small packets, and drops those of every range and its trials, where it dropped one range's. Its steps, its limit and its answer are the same, and it fails with the fix undone.
+`net-large-needed` of `tools/check` has the real fault.

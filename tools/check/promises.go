@@ -56,6 +56,8 @@ var aims = map[string]string{
 	"pipeline-large-values clients-large-values":                "D8",
 	"net-one-way net-one-way-of-three net-large-packets":        "D14",
 	"net-half-deaf net-deaf-successor net-one-after-another":    "B13",
+	"net-large-needed net-large-needed-tls":                     "B4 D10",
+	"net-large-needed-many":                                     "B4 D10",
 	"net-seven-links net-random-links":                          "D14",
 	"net-one-way net-long-partition disk-stall":                 "D32",
 	"net-dead-after net-planner-links":                          "D21 D34",

@@ -170,3 +170,18 @@ func TestALessLateAnswerHidesNoLaterOne(t *testing.T) {
 		t.Errorf("long after, the lateness is %v", waited)
 	}
 }
+
+func TestASlowNodeWhoseConnectionTimesOutIsHeldToATrial(t *testing.T) {
+	for _, test := range []struct{ slow, cutOff, held bool }{{slow: true, held: true}, {}, {slow: true, cutOff: true}} {
+		p := newPair()
+		p.run(time.Second)
+		p.ends[0].deaf = test.cutOff
+		p.run(2 * time.Second)
+		p.ends[0].slow = test.slow
+		p.ends[0].TimedOut(2, p.now(0))
+		p.run(time.Minute)
+		if held := p.ends[0].Untried() && p.ends[0].Abstains(p.now(0)); held != test.held {
+			t.Errorf("%+v: held is %v", test, held)
+		}
+	}
+}

@@ -33,7 +33,7 @@ func (t *Tracker) Probe(now clock.Time, logged uint64, send func(ranges.NodeID, 
 	t.probedLog, t.reprobe, t.probeAt = logged, false, 0
 	probe := &wire.Probe{Sent: now}
 	for _, p := range t.order {
-		if p.shared > 0 && p.heardLately(now) && !p.delays.SkipProbe(now) {
+		if p.shared > 0 && p.HeardLately(now) && !p.delays.SkipProbe(now) {
 			p.delays.Probed(now)
 			send(p.Node, probe)
 		}
@@ -63,7 +63,8 @@ func (p *Peer) PromptFor(since clock.Time) time.Duration {
 	return max(p.promptProbe.Sub(since), 0)
 }
 
-func (p *Peer) heardLately(now clock.Time) bool {
+// HeardLately reports whether p's heartbeats arrive, whatever they say.
+func (p *Peer) HeardLately(now clock.Time) bool {
 	return p.lastAt != 0 && now.Sub(p.lastAt) < SupportDuration
 }
 
@@ -75,7 +76,7 @@ func (t *Tracker) compare(now clock.Time) {
 	}
 	subjects, sharing, witnesses, accusers := t.subjects[:0], 0, 0, 0
 	for _, p := range t.order {
-		if p.shared == 0 || !p.heardLately(now) {
+		if p.shared == 0 || !p.HeardLately(now) {
 			p.delays, p.last.Finds = health.Delays{}, health.Prompt
 			continue
 		}

@@ -48,6 +48,17 @@ func (t *Tracker) Try(now clock.Time, known bool, send func(to ranges.NodeID, se
 	}
 }
 
+// TimedOut takes the news that Raft's messages did not reach a peer. If its heartbeats arrive, and most peers find this node slow,
+// the fault is its own. It may have lost its leaderships before any follower could ignore it, so it is held to a trial all the same.
+func (t *Tracker) TimedOut(peer ranges.NodeID, now clock.Time) {
+	if t.slow && !t.untried && t.Peer(peer).HeardLately(now) {
+		t.Abstain(now)
+	}
+}
+
+// Untried reports whether no trial has passed since the last Abstain.
+func (t *Tracker) Untried() bool { return t.untried }
+
 // Passed takes the answer to the trial that left at sent.
 func (t *Tracker) Passed(from ranges.NodeID, sent, now clock.Time) {
 	if sent == t.triedAt && now.Sub(sent) < trialWithin {

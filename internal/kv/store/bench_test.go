@@ -196,6 +196,8 @@ func (m *member) Send(to ranges.NodeID, msg *wire.Message) {
 	*inbox = msg.Append(*inbox)
 }
 
+func (*member) Narrow(bool) {}
+
 func (*member) Spread(tasks, _ int, do func(int)) {
 	for task := range tasks {
 		do(task)

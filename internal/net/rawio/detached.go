@@ -11,6 +11,14 @@ import (
 // keptBytes is the largest output buffer that a Socket keeps once it is empty.
 const keptBytes = 256 << 10
 
+const (
+	// pieceBytes and TCP's headers fit the smallest packet that a path for IPv6 must carry.
+	pieceBytes = 1024
+
+	// maxPieces bounds the system calls of one FlushInPieces to a millisecond or two.
+	maxPieces = 256
+)
+
 // ErrWouldBlock is what a read of a Socket returns when it has no input. It is a temporary
 // net.Error, so a tls.Conn on top of the Socket keeps its place and can be read again.
 var ErrWouldBlock error = syscall.EAGAIN
@@ -78,11 +86,25 @@ func (s *Socket) Write(b []byte) (int, error) {
 func (s *Socket) Unsent() int { return len(s.output) - s.sent }
 
 // Flush sends as much as the kernel takes in one call.
-func (s *Socket) Flush() error {
-	if s.Unsent() == 0 {
+func (s *Socket) Flush() error { return s.send(write, s.Unsent()) }
+
+// FlushInPieces is Flush for a path that loses large packets. It costs a system call for each small one.
+func (s *Socket) FlushInPieces() error {
+	for range maxPieces {
+		unsent := s.Unsent()
+		if err := s.send(writePiece, min(unsent, pieceBytes)); err != nil || s.Unsent() == unsent {
+			return err
+		}
+	}
+	return nil
+}
+
+// send offers the kernel the next size bytes.
+func (s *Socket) send(write func(fd uintptr, b []byte) (int, error), size int) error {
+	if size == 0 {
 		return nil
 	}
-	n, err := write(uintptr(s.fd), s.output[s.sent:])
+	n, err := write(uintptr(s.fd), s.output[s.sent:s.sent+size])
 	if err == syscall.EAGAIN || err == syscall.EINTR {
 		return nil
 	} else if err != nil {

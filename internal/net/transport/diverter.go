@@ -5,11 +5,17 @@ import (
 	"net"
 	"slices"
 	"sync"
+
+	"github.com/drover-kv/drover/internal/net/rawio"
 )
 
 // maxUnpromptedBytes bounds what TLS may write by itself between two sends. It does so
 // to answer the other end's change of keys, in a few dozen bytes.
 const maxUnpromptedBytes = 4 << 10
+
+// handshakeBytes covers one end's part of a TLS handshake. That goes in small packets, or a node
+// whose large ones are lost could never replace a connection. See Peers.Narrow.
+const handshakeBytes = 8 << 10
 
 var errUnprompted = errors.New("the other end changes its TLS keys too often")
 
@@ -23,6 +29,7 @@ type diverter struct {
 	on         bool
 	encrypting bool
 	output     []byte
+	passed     int // The bytes written before it was on, until they reach handshakeBytes.
 }
 
 // NetConn returns the connection beneath, as tls.Conn's does.
@@ -48,6 +55,11 @@ func divert(conn net.Conn) *diverter {
 // Write implements net.Conn.
 func (d *diverter) Write(b []byte) (int, error) {
 	d.mu.Lock()
+	if raw, ok := d.Conn.(*rawio.Conn); ok && !d.on && d.passed < handshakeBytes {
+		d.passed += len(b)
+		d.mu.Unlock()
+		return raw.WriteInPieces(b)
+	}
 	if !d.on {
 		d.mu.Unlock()
 		return d.Conn.Write(b)

@@ -71,6 +71,9 @@ func (p *process) Send(to ranges.NodeID, m *wire.Message) {
 // Unsent implements store.Env. The simulated network takes everything at once.
 func (p *process) Unsent(ranges.NodeID) int { return 0 }
 
+// Narrow implements store.Env.
+func (p *process) Narrow(narrow bool) { p.narrow = narrow }
+
 func (n *network) send(from, to ranges.NodeID, m *wire.Message) {
 	c, encoded := n.c, m.Append(nil)
 	if int(to) == len(c.nodes)+1 {

@@ -1,0 +1,64 @@
+package transport
+
+import (
+	"crypto/tls"
+	"net"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+// loseLargePackets has the connections that l accepts drop each packet of over 1,400 bytes that arrives.
+func loseLargePackets(t *testing.T, l net.Listener) {
+	filter := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN},
+		{Code: unix.BPF_JMP | unix.BPF_JGT | unix.BPF_K, K: 1400, Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K},
+		{Code: unix.BPF_RET | unix.BPF_K, K: 1 << 16},
+	}
+	raw, err := l.(*net.TCPListener).SyscallConn()
+	if err != nil {
+		t.Fatal(err)
+	}
+	var refused error
+	if err := raw.Control(func(fd uintptr) {
+		refused = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]})
+	}); err != nil || refused != nil {
+		t.Skipf("cannot filter a socket here: %v, %v", err, refused)
+	}
+}
+
+func TestANarrowLinkPassesWhereLargePacketsAreLost(t *testing.T) {
+	t.Parallel()
+	for name, config := range map[string]*tls.Config{"plain": nil, "TLS": newAuthority(t).config("n", roleNode)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			first, _ := listen(t, config)
+			second, _ := listen(t, config)
+			loseLargePackets(t, first.listener)
+			timedOut := make(chan ranges.NodeID, 100)
+			adjust := func(cfg *PeerConfig) {
+				cfg.TLS, cfg.suspectAfter, cfg.TimedOut = config, time.Hour, func(n ranges.NodeID) { timedOut <- n }
+			}
+			one, two := startNode(t, 1, first, adjust), startNode(t, 2, second, adjust)
+			two.find(one) // Only two dials, so every connection has the filter.
+
+			large, deadline := numbered(1, make([]byte, 400<<10)), time.After(time.Minute)
+			for two.send(large); ; {
+				select {
+				case <-timedOut:
+					two.post(func() { two.Narrow(true) })
+				case <-two.unreachable:
+					two.send(large)
+				case <-one.raft:
+					return
+				case <-deadline:
+					t.Fatal("the message never arrived")
+				}
+			}
+		})
+	}
+}
