@@ -73,6 +73,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [One bad block of records costs every replica that has records in it](bug-bad-block-of-records.md)
 - [A sound replica is given up with its neighbour's bad block](bug-neighbours-block-costs-a-replica.md)
 - [A bad sector among the records of the Raft log costs the store at a start](bug-bad-log-record-costs-the-store.md)
+- [With one node down, a brief stall of a follower's disk deposed every leader](bug-brief-stall-deposes-a-needed-leader.md)
 - [A node whose certificate had expired was ready](bug-expired-node-is-ready.md)
 - [A command waits for as long as a node is paused](bug-command-waits-for-a-paused-node.md)
 - [A node that loses large packets is elected while another is down, and its ranges stay down](bug-mute-node-keeps-the-longer-log.md)
