@@ -62,7 +62,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A slow node keeps its leaders while its peers are busy](bug-slow-node-among-busy-ones.md)
 - [A starved node refuses some of a bulk load (open)](bug-starved-node-refuses-a-bulk-load.md)
 - [Nodes that are starved of CPU fail requests, although every range has a majority](bug-starved-nodes-fail-requests.md)
-- [Without the system range, `status` can omit an unfinished restore](bug-status-omits-a-restore.md)
 - [A leader whose clock stands still gives stale reads](bug-stopped-clock-breaks-a-lease.md)
 - [Two histories failed the check of linearizability, and were lost](bug-two-histories-were-not-cleared.md)
 - [Four stalls and refusals were seen, and never explained](bug-unexplained-stalls.md)
@@ -247,6 +246,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A witness that has crashed does not guard the log with the lost writes](bug-stale-descriptor-leaves-a-log-unguarded.md)
 - [With two stalled disks, writes ended as unknown in place of being refused](bug-stalled-majority-takes-writes.md)
 - [Without a planner, the status called nodes with stalled disks live, and hid their ranges](bug-status-hides-stalled-disks.md)
+- [Without the system range, `status` can omit an unfinished restore](bug-status-omits-a-restore.md)
 - [An increment applied twice after its client's clock had stood still](bug-stopped-clock-repeats-a-write.md)
 - [A write applied twice if its client's clock stood still, and no other node showed that](bug-stopped-clock-without-witness.md)
 - [A node that reached only one peer kept its ranges from repair](bug-stranded-leader-blocks-repair.md)

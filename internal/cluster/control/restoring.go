@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"time"
@@ -9,6 +8,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/coordinator"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/kv/store"
 )
 
@@ -26,29 +27,25 @@ func (a *Agent) restoring(ctx context.Context) string {
 	return unfinishedBackup(resp.Value)
 }
 
-// A restoreCopy is what one replica of the system range has applied of the record of a restore. It is zero for a node that has none.
-type restoreCopy struct {
-	Backup     string            `json:"backup"`
-	Generation ranges.Generation `json:"generation"`
-	Applied    ranges.Index      `json:"applied"`
-}
-
-func (c restoreCopy) newerThan(other restoreCopy) bool {
-	return cmp.Or(cmp.Compare(c.Generation, other.Generation), cmp.Compare(c.Applied, other.Applied)) > 0
+// shareRestore copies the record of a restore to the member list if it has begun or ended, so that it outlasts the system range's nodes.
+func (a *Agent) shareRestore(ctx context.Context, co *coordinator.Coordinator) {
+	if held := a.heldRestore(ctx); held.Applied != 0 && held.Backup != a.MemberList().Restore.Backup {
+		_ = co.NoteRestore(ctx, held) // The next round tries again.
+	}
 }
 
 // heldRestore reads this node's replica of the system range, which need not work.
-func (a *Agent) heldRestore(ctx context.Context) restoreCopy {
+func (a *Agent) heldRestore(ctx context.Context) membership.RestoreCopy {
 	ctx, cancel := context.WithTimeout(ctx, restoringTimeout)
 	defer cancel()
-	found := make(chan restoreCopy, 1)
+	found := make(chan membership.RestoreCopy, 1)
 	a.host.Do(func(s *store.Store) {
 		state, _ := s.Holding(ranges.SystemRange)
 		if state == nil {
-			found <- restoreCopy{}
+			found <- membership.RestoreCopy{}
 			return
 		}
-		db, space, held := s.Engine(), state.Home.Space, restoreCopy{Generation: state.Desc.Generation, Applied: state.Applied}
+		db, space, held := s.Engine(), state.Home.Space, membership.RestoreCopy{Generation: state.Desc.Generation, Applied: state.Applied}
 		go func() { // The disk may have stalled.
 			if value, _, err := db.Get(space, []byte(api.RestoreKey), nil); err == nil {
 				held.Backup = unfinishedBackup(value)
@@ -60,7 +57,7 @@ func (a *Agent) heldRestore(ctx context.Context) restoreCopy {
 	case held := <-found:
 		return held
 	case <-ctx.Done():
-		return restoreCopy{}
+		return membership.RestoreCopy{}
 	}
 }
 

@@ -89,6 +89,9 @@ type List struct {
 	// Bar is that of the latest recovery, which also bars all that earlier ones did.
 	Bar        ranges.Bar           `json:"bar,omitzero"`
 	Recoveries []api.RecoveryRecord `json:"recoveries,omitempty"`
+
+	// Restore is for a status without the system range. If 0.1.0 drops it, the next planner that knows it puts it back.
+	Restore RestoreCopy `json:"restore,omitzero"`
 }
 
 // Alone returns the member list of a node that knows of no other.

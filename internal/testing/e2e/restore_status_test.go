@@ -4,12 +4,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/drover-kv/drover/internal/backup/bucket/s3test"
 	"github.com/drover-kv/drover/internal/cluster/api"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/testing/localcluster"
 )
 
@@ -69,8 +70,32 @@ func TestStatusShowsAnUnfinishedRestoreWithoutAPlanner(t *testing.T) {
 
 func TestStatusShowsAnUnfinishedRestoreWithoutTheSystemRangesNodes(t *testing.T) {
 	long(t)
-	if knownbug.Expect(t, "status-omits-a-restore", `the status shows a restore of "", and not of "\w`) {
-		return
-	}
 	statusOfRestoreWithout(t, 3)
+}
+
+func TestStatusShowsNoFinishedRestoreWithoutTheSystemRangesNodes(t *testing.T) {
+	long(t)
+	server := s3test.Start(t)
+	source := start(t, usingS3(server, localcluster.Options{Nodes: 1}))
+	source.run("put", "k", "v")
+	source.run("backup", "--to", s3URL)
+	source.Kill()
+	c := source.another(usingS3(server, localcluster.Options{Nodes: 4}))
+	c.run("restore", "--from", s3URL)
+	c.wait("--even")
+	c.run("moves", "pause")
+	system, _ := c.systemNodes(3)
+	asked := c.others(system...)[0]
+	eventually(t, func() error {
+		if list, err := membership.Load(asked.Dir); err != nil || list.Restore.Applied == 0 || list.Restore.Backup != "" {
+			return fmt.Errorf("the member list does not say that the restore has ended: %+v, %v", list, err)
+		}
+		return nil
+	})
+	for _, n := range system {
+		n.Kill()
+	}
+	if out, err := asked.Run(testContext(t), "status", "--json"); err != nil || strings.Contains(out, "restoring") {
+		t.Errorf("the status is %s, %v", out, err)
+	}
 }
