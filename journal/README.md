@@ -76,6 +76,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A node whose certificate had expired was ready](bug-expired-node-is-ready.md)
 - [A command waits for as long as a node is paused](bug-command-waits-for-a-paused-node.md)
 - [A node that loses large packets is elected while another is down, and its ranges stay down](bug-mute-node-keeps-the-longer-log.md)
+- [A heartbeat of an earlier boot made writes seem old](bug-old-heartbeat-ages-writes.md)
 - [The log's parity drops writes that version 0.1.0 has confirmed](bug-parity-drops-writes-of-the-first-version.md)
 - [`drover recover` waited for ever on a full disk](bug-recover-hangs-on-a-full-disk.md)
 - [The number of an interrupted recovery is used again, and its keys then stay unavailable](bug-recovery-number-is-used-again.md)

@@ -164,8 +164,11 @@ func (ws *Witnesses) Fresh(now clock.Time) (nodes []ranges.NodeID) {
 func (ws *Witnesses) Hear(from ranges.NodeID, b *wire.Heartbeat, now clock.Time) {
 	ws.mu.Lock()
 	w := ws.nodes[from]
-	first := w == nil || w.boot != b.Boot
+	first, overtaken := w == nil || w.boot != b.Boot, w != nil && b.Boot < w.boot
 	ws.mu.Unlock()
+	if overtaken {
+		return // It would set the reading back, and make the next look like a stop.
+	}
 	ws.note(from, clock.Reading{Theirs: b.Sent, Ours: now}, first)
 	if first {
 		ws.mu.Lock()

@@ -108,3 +108,15 @@ func TestAPeerThatRestartsWithALaterClockAgesNoWriteOfOthers(t *testing.T) {
 		t.Errorf("%v was added to the write's age", added)
 	}
 }
+
+// A node that wakes from a pause finds heartbeats of both of a peer's boots.
+func TestAHeartbeatOfAnEarlierBootShowsNoStop(t *testing.T) {
+	ws, woke := Witnesses{Self: 1}, began.Add(9*time.Second)
+	ws.Hear(2, &wire.Heartbeat{Boot: 1, Sent: began}, began)
+	ws.Hear(2, &wire.Heartbeat{Boot: 2, Sent: woke}, woke)
+	ws.Hear(2, &wire.Heartbeat{Boot: 1, Sent: began.Add(time.Second)}, woke)
+	ws.Hear(2, &wire.Heartbeat{Boot: 1, Sent: began.Add(7 * time.Second)}, woke)
+	if added := woke.Sub(ws.ThawReceived(woke)); added != 0 {
+		t.Errorf("%v was added to the write's age", added)
+	}
+}
