@@ -10,8 +10,8 @@ A sender counts on from its last reading of the node's clock for up to a second,
 
 The simulator runs the same code, and refused the first version in 10 seeds of 3,003: a peer that restarted with a clock far ahead passed for a stop, and writes in doubt ended as unknown. So only a peer that has kept running counts.
 
-**Cost.** For a second after a long stop, the node may turn away the first write of a session, which its client then sends again. [Two cases are left](bug-stopped-clock-breaks-a-lease.md).
+**Cost.** For a second after a long stop, the node may turn away the first write of a session, which its client then sends again. Two cases were left, of which [one is fixed](bug-frozen-node-outlives-its-witnesses.md) and [one is not](bug-stopped-clock-breaks-a-lease.md).
 
 **Test.** The scripts `frozen_node_forwards_a_write` and `frozen_node_proposes_a_write`, `TestANodeAddsAStopToAWriteThatWasSentDuringIt` and `TestAPeerThatRestartsWithALaterClockAgesNoWriteOfOthers`.
 
-A tester of the fix tried it in the simulator only. An attempt that the node forwarded before it had heard anyone was refused. One applied twice after both peers had restarted, which is one of the cases that are left.
+A tester of the fix tried it in the simulator only. An attempt that the node forwarded before it had heard anyone was refused. One applied twice after both peers had restarted, which is one of the cases that were left.

@@ -18,6 +18,7 @@ import (
 // the real time since the first attempt that may have applied. So the clock less the age
 // is no later than the clock was when that attempt applied, and the range refuses every
 // attempt from an unknown session that dates from before what it has forgotten.
+// Where a node's clock has stood still, Since and dates.go make up for it.
 
 const (
 	// longRetention is how long a range remembers an idle session. It covers a client's

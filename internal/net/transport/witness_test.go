@@ -6,6 +6,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // began is when a write was first sent. It lies so far ahead that no wait for a witness runs out.
@@ -118,5 +119,19 @@ func TestAHeartbeatOfAnEarlierBootShowsNoStop(t *testing.T) {
 	ws.Hear(2, &wire.Heartbeat{Boot: 1, Sent: began.Add(7 * time.Second)}, woke)
 	if added := woke.Sub(ws.ThawReceived(woke)); added != 0 {
 		t.Errorf("%v was added to the write's age", added)
+	}
+}
+
+// The client and node 1 stand still for 90 s. It hears just what it would have if they had not.
+func TestAWitnessThatWasFrozenWithItsClientDoesNotVouch(t *testing.T) {
+	if knownbug.Expect(t, "stopped-clock-breaks-a-lease", "as if no time had passed") {
+		return
+	}
+	var ws Witnesses
+	ws.note(1, readingAt(0, 0), true)
+	ws.note(2, readingAt(91*time.Second, time.Second), true)
+	ws.note(1, readingAt(2*time.Second, 2*time.Second), false)
+	if ws.Testify(2, began) == Vouched && ws.thaw(began) == began {
+		t.Error("the write is retried as if no time had passed")
 	}
 }
