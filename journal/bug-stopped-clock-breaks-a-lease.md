@@ -11,14 +11,17 @@
 Writes are mended for a frozen [client](bug-stopped-clock-repeats-a-write.md), [Redis port](bug-stopped-clock-without-witness.md) and [node](bug-frozen-node-repeats-a-write.md), which each notice the stop from other machines' clocks,
 and for a node [whose witnesses have restarted](bug-frozen-node-outlives-its-witnesses.md) or cannot be heard. A write can still apply twice in these cases:
 1. A client is frozen together with a node, and then retries at a node that it had not heard before. The frozen one vouches for it.
+   A client in use now keeps hearing all the nodes of its ranges, where it used to hear two, so this takes a node that is new to the range, or that the client has not reached yet.
+   It looks at one range a second. That costs a connection to each such node, and a ping every 20 s.
 2. A frozen node comes to lead while an attempt from before is still on its way there, no other clock has shown the stop, and either a node that was frozen with it vouches, or it was new to the range, or it had heard none of the range's others since it started.
 
 Each was closed for a trial, and writes then ended as unknown where no clock had stopped:
 1. The client hears the same with a stop as without, so it can only take every retry at such a node for one of any age. On three nodes whose leader was paused five times, 94 of 300 clients' first writes then ended as unknown, against none.
-   If clients also kept hearing all of a range's nodes, none did. But a write in doubt would still end so whenever the next leader is a new replica, or is first heard after a new client's write has left.
+   With clients that hear all of a range's nodes, none did. But a write in doubt would still end so whenever the next leader is a new replica, or is first heard after a new client's write has left.
 2. A node that starts or joins has no witness either, and must catch up. Without the exception for one that starts, the simulator ended writes to ranges with a majority as unknown, in 2 seeds of 3,200.
 
 **What is left to try.** A write could carry a reading of its range's own clock from before its first attempt, in place of an age. That needs new formats for requests, answers and entries,
 a round trip before a client's first write to each range, and rebuilt clients.
 
 **Test.** The script `stopped_clock_gives_no_stale_read` and, for the first case, `TestAWitnessThatWasFrozenWithItsClientDoesNotVouch`. Both are expected to fail.
+`TestAClientHearsEveryNodeThatMayGetItsRetry` checks what narrows that case.

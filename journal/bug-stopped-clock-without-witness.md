@@ -8,7 +8,7 @@ All 20 answered 2. A Go client could do the same if it reached none of the nodes
 **Fix.** No format changes.
 - A retry for which no witness vouches claims an age of 20 years. A range that knows its session answers it as usual, and one that may have forgotten it says so.
 - A node is no witness for its own Redis port. The heartbeats that it receives are, and it reads their clocks before it acts on them.
-- So that the loss of a leader leaves a witness, a client in use hears a second node of the range at least every 20 s.
+- So that the loss of a leader leaves a witness, a client in use hears a second node of the range at least every 20 s. ([It now hears them all.](bug-stopped-clock-breaks-a-lease.md))
 - A reading that another connection had overtaken no longer disqualifies its node.
 
 **Cost.** A client that needs only one node keeps a connection to a second, and pings it every 20 s while it is in use. If both die together, or the first dies before the second has been heard, a write in flight

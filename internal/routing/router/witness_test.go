@@ -76,3 +76,16 @@ func TestAClientKeepsAWitnessBesidesTheLeader(t *testing.T) {
 		}
 	}
 }
+
+// A witness may be frozen together with the client. Only the node that gets a retry is sure to show that stop.
+func TestAClientHearsEveryNodeThatMayGetItsRetry(t *testing.T) {
+	c := routertest.New(t, 3)
+	r := New(Config{Seeds: c.Addrs(1)})
+	defer r.Close()
+	for deadline := time.Now().Add(30 * time.Second); len(r.nodes.witnesses.Fresh(clock.Now())) < 3; time.Sleep(time.Millisecond) {
+		mustDo(t, r, wire.Request{Op: wire.Get, Key: []byte("k")})
+		if time.Now().After(deadline) {
+			t.Fatalf("the client has heard only %v", r.nodes.witnesses.Fresh(clock.Now()))
+		}
+	}
+}
