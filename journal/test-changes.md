@@ -1071,3 +1071,7 @@ For [this fix](bug-boots-are-told-too-late.md).
 The script `mute_node_with_the_longer_log` dropped all of a node's appends, as a stand-in for a network that loses large packets. No such network drops an append that comes in small ones, so the script could not show
 [that fix](bug-mute-node-keeps-the-longer-log.md). It now drops them unless the node has turned to small packets, and drops those of every range and its trials, where it dropped one range's. Its steps, its limit and its answer are the same, and it fails with the fix undone.
 `net-large-needed` of `tools/check` has the real fault.
+
+## A salvage on a full disk
+`TestASalvageOnAFullDiskEnds` demanded the opposite of `TestASalvageWithoutRoomChangesNothing` from the same call. It now tells the salvage that other nodes have the data, as its bug's entry foresaw.
+It also checks that this changes nothing while there is room, that the store opens, and that the original is kept whole. The other test is unchanged.
