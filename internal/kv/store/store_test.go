@@ -310,6 +310,40 @@ func TestARangeSplitsOnceAnotherIsKeptWholeInItsPlace(t *testing.T) {
 	}
 }
 
+func TestASplitDoesNotForgetWritesToARangeThatWasEmpty(t *testing.T) {
+	for _, wait := range []time.Duration{time.Millisecond, 10 * time.Millisecond} { // The writes are under way, or applied.
+		const keys = 200
+		l := newLone(t)
+		s, err := l.open()
+		l.must(err)
+		l.run(s, time.Second)
+		var session wire.SessionID
+		submit := func(op wire.Op, value []byte) {
+			for key := range byte(keys) {
+				session++
+				id := wire.WriteID{Session: session, Seq: 1}
+				s.Submit(&wire.Request{Op: op, Range: ranges.FirstRange, Key: []byte{key}, Value: value, ID: id, Deadline: clock.Never}, func(wire.Response) {})
+			}
+		}
+		submit(wire.Put, []byte("v"))
+		submit(wire.Delete, nil)
+		l.run(s, time.Second)
+		s.scans.next = l.now.Add(time.Second) // As if other ranges' scans came first.
+		submit(wire.Put, []byte("v"))
+		l.run(s, wait)
+		s.Split(ranges.FirstRange, []string{"m"}, func(_ []*ranges.Descriptor, err error) { l.must(err) })
+		l.run(s, 10*time.Second)
+		var counted int64
+		for _, id := range s.Ranges() {
+			size, _ := s.LedSize(id)
+			counted += size.Keys()
+		}
+		if counted != keys {
+			t.Errorf("%d ranges count %d keys of %d", len(s.Ranges()), counted, keys)
+		}
+	}
+}
+
 // A crash undid two splits. The part's log holds the second, and is the only way back for
 // what that made. The part's shard may run its deferred calls before the whole's, be the same, or come after.
 func TestARemovalDoesNotOvertakeABirthOfTheSameTurn(t *testing.T) {
