@@ -70,6 +70,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A backup does not give up on storage that hangs](bug-backup-waits-for-hung-storage.md)
 - [One bad block of records costs every replica that has records in it](bug-bad-block-of-records.md)
 - [A damaged node without room for its salvage does not start](bug-salvage-waits-for-room.md)
+- [`drover move` said "Moved" for another command's move](bug-move-takes-another-for-its-own.md)
 - [A sound replica is given up with its neighbour's bad block](bug-neighbours-block-costs-a-replica.md)
 - [A bad sector among the records of the Raft log costs the store at a start](bug-bad-log-record-costs-the-store.md)
 - [With one node down, a brief stall of a follower's disk deposed every leader](bug-brief-stall-deposes-a-needed-leader.md)

@@ -6,6 +6,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -116,6 +117,25 @@ func TestWhatHasJustReturnedIsListed(t *testing.T) {
 	}
 	if _, err := c.admin.Init(c.ctx); api.CodeOf(err) != api.Refused {
 		t.Errorf("a second init: %v", err)
+	}
+}
+
+func TestOfTwoMovesToOneNodeOnlyOneSucceeds(t *testing.T) {
+	c := start(t, 4, 12)
+	c.must(c.admin.PauseMoves(c.ctx, true))
+	for _, before := range c.ranges(api.RangeQuery{}) {
+		var errs [2]error
+		var moves sync.WaitGroup
+		to := c.elsewhere(before).ID()
+		for i := range errs {
+			moves.Go(func() {
+				errs[i] = c.admin.Move(c.ctx, api.MoveRequest{Range: before.ID, From: before.Replicas[i].Node, To: to, Wait: true})
+			})
+		}
+		moves.Wait()
+		if errs[0] == nil && errs[1] == nil {
+			t.Errorf("%v is said to have moved to %v from two nodes", before.ID, to)
+		}
 	}
 }
 

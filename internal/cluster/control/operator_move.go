@@ -87,21 +87,22 @@ func (o *Operator) Move(ctx context.Context, m api.MoveRequest) error {
 	if err := o.checkNodes(ctx, m); err != nil {
 		return err
 	}
-	var target ranges.ReplicaID // The ID that the last operation would give the new replica.
+	var move ranges.Move // What the last operation would begin.
 	route, err = o.sendUntilApplied(ctx, route, func(d *ranges.Descriptor) (*placement.Operation, error) {
-		if r, _ := d.Replica(target); target != 0 && (r.Node == m.To || d.Removed(target)) {
+		if move.Active() && (hasBegun(d, move, m.To) || d.Removed(move.Target)) {
 			return nil, nil
 		}
-		if _, err := d.BeginMove(m.From, m.To, ranges.Manual); err != nil {
+		next, err := d.BeginMove(m.From, m.To, ranges.Manual)
+		if err != nil {
 			return nil, api.Errorf(api.Refused, "%v: see `drover ranges` and `drover moves`", err)
 		}
-		target = d.NextReplica
+		move = next.Move
 		return &placement.Operation{Kind: placement.Move, Range: d.ID, Generation: d.Generation, From: m.From, To: m.To, Priority: ranges.Manual}, nil
 	})
 	if err != nil {
 		return err
 	}
-	for m.Wait && route.Desc.Move.Target == target {
+	for m.Wait && route.Desc.Move.Target == move.Target {
 		if !clock.Sleep(ctx, 2*pollInterval) {
 			return ctx.Err()
 		}
@@ -110,10 +111,21 @@ func (o *Operator) Move(ctx context.Context, m api.MoveRequest) error {
 	if err := o.agent.publish(ctx, []ranges.Route{route}); err != nil {
 		return err
 	}
-	if route.Desc.Removed(target) {
+	if route.Desc.Removed(move.Target) {
 		return api.Errorf(api.Refused, "the move of %v was abandoned: %s", m.Range, o.whyAbandoned(ctx, m.Range))
 	}
 	return nil
+}
+
+// hasBegun reports whether d shows that move is under way or done. Another move to the same node would give its replica the same ID.
+func hasBegun(d *ranges.Descriptor, move ranges.Move, to ranges.NodeID) bool {
+	if r, _ := d.Replica(move.Target); r.Node != to {
+		return false
+	}
+	if d.Move.Target == move.Target {
+		return d.Move.Source == move.Source
+	}
+	return move.Source == 0 || d.Removed(move.Source)
 }
 
 func (o *Operator) checkNodes(ctx context.Context, m api.MoveRequest) error {
