@@ -83,6 +83,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [The number of an interrupted recovery is used again, and its keys then stay unavailable](bug-recovery-number-is-used-again.md)
 - [A recovery from a copy that had moved away passed for lost writes](bug-recovery-from-an-old-copy-passes-for-a-loss.md)
 - [Rot between the log's frames is never found, and spoils the rebuilding of a page](bug-rot-between-frames-spoils-the-parity.md)
+- [A slow backup gave up although no range was down](bug-slow-backup-gives-up.md)
 - [A split forgot what had been written to an empty range](bug-split-forgets-size.md)
 - [A power cut could leave padding that the scrub took for rot](bug-torn-padding-passes-for-rot.md)
 - [The scrub took padding for rot that 0.1.0 had left torn](bug-first-version-leaves-torn-padding.md)

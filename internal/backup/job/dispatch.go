@@ -26,6 +26,9 @@ const (
 	// over each failure, so two of those are enough if no task has advanced between them.
 	giveUpFailures = 4
 	giveUpTime     = time.Minute
+	// A task of a slow job waits long for its turn, and two failures that far apart say nothing of the
+	// time between them. So while other tasks advance, at most mostBetween of that counts.
+	mostBetween = 5 * time.Second
 
 	anyNode ranges.NodeID = 0
 )
@@ -39,6 +42,8 @@ type task[T any] struct {
 	failure      error // Set by whoever returns the task after a failed attempt.
 	failures     int
 	failingSince time.Time
+	failedAt     time.Time     // The latest failure.
+	failedFor    time.Duration // What counts of the time between those two.
 }
 
 // A batchFunc has a node do a batch of tasks, and returns those that remain. If it fails with the
@@ -193,13 +198,18 @@ func (d *dispatcher[T]) conclude(o outcome[T]) error {
 
 // retry delays a task that has failed, or gives up on it.
 func (d *dispatcher[T]) retry(t task[T]) error {
+	now := time.Now()
 	if t.failures == 0 {
-		t.failingSince = time.Now()
+		t.failingSince, t.failedAt, t.failedFor = now, now, 0
 	}
-	t.failures++
-	// A node's failure arrives as text.
-	hung := strings.Contains(t.failure.Error(), bucket.ErrStalled.Error()) && !d.advanced.After(t.failingSince)
-	if time.Since(t.failingSince) > giveUpTime && (t.failures >= giveUpFailures || hung) {
+	stalled := strings.Contains(t.failure.Error(), bucket.ErrStalled.Error()) // A node's failure arrives as text.
+	between := now.Sub(t.failedAt)
+	if d.advanced.After(t.failedAt) && !stalled {
+		between = min(between, mostBetween)
+	}
+	t.failures, t.failedAt, t.failedFor = t.failures+1, now, t.failedFor+between
+	hung := stalled && !d.advanced.After(t.failingSince)
+	if t.failedFor > giveUpTime && (t.failures >= giveUpFailures || hung) {
 		return fmt.Errorf("gave up after a minute: %w; see `drover status`, and run this again", t.failure)
 	}
 	if t.failures >= giveUpFailures {

@@ -94,3 +94,25 @@ func TestStorageThatHangsIsTriedTwice(t *testing.T) {
 		})
 	}
 }
+
+func TestATaskThatWaitsForItsTurnIsNotFailingMeanwhile(t *testing.T) {
+	for _, c := range []struct {
+		gap      time.Duration
+		failures int
+		goesOn   bool
+	}{{20 * time.Second, 8, true}, {20 * time.Second, 14, false}, {time.Second, 62, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			d := &dispatcher[int]{job: threeNodes(), running: map[ranges.NodeID]int{}, delayed: []task[int]{{}}}
+			var err error
+			for range c.failures {
+				time.Sleep(c.gap)
+				refused := d.delayed[len(d.delayed)-1]
+				refused.failure = errors.New("not the leader")
+				err = d.conclude(outcome[int]{node: 1, batch: []task[int]{refused, {}}, remaining: []task[int]{refused}})
+			}
+			if (err == nil) != c.goesOn {
+				t.Errorf("%+v: %v", c, err)
+			}
+		})
+	}
+}
