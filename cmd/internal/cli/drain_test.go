@@ -20,3 +20,16 @@ func TestADrainDoesNotVouchForAMachineThatHasJoinedAgain(t *testing.T) {
 		}
 	}
 }
+
+// The machine once started without its disk, and joined as n4.
+func TestADrainDoesNotVouchForAMachineWhoseOldDiskIsBack(t *testing.T) {
+	for _, state := range []api.NodeState{api.Live, api.Dead} {
+		s := api.Status{Nodes: []api.Node{{ID: 3, Addr: "a", State: state, Replicas: 5}, {ID: 4, Addr: "a", State: api.Removed}}}
+		if id, err := (&nodeFlag{addr: "a"}).among(s.Nodes); id != 3 {
+			t.Errorf("the address of n3, which is %v, names %v: %v", state, id, err)
+		}
+		if waiting, err := drained(4)(s); waiting == "" && err == nil {
+			t.Errorf("the drain of n4 ends while n3 is %v", state)
+		}
+	}
+}

@@ -61,9 +61,10 @@ func (f *nodeFlag) Set(text string) error {
 }
 
 // among returns the node that f names. Several stores may have had the same address, as when
-// a disk was replaced. The address then names the one that is neither dead nor removed, or else the newest.
+// a disk was replaced. The address then names the one that is neither dead nor removed, or else the newest
+// that is dead, or else the newest.
 func (f *nodeFlag) among(nodes []api.Node) (ranges.NodeID, error) {
-	var found ranges.NodeID
+	var found, dead ranges.NodeID
 	for _, n := range nodes {
 		if n.ID != f.id && (f.addr == "" || !slices.Contains([]string{n.Addr, n.RESP, n.HTTP}, f.addr)) {
 			continue
@@ -71,9 +72,14 @@ func (f *nodeFlag) among(nodes []api.Node) (ranges.NodeID, error) {
 		if n.State != api.Dead && n.State != api.Removed {
 			return n.ID, nil
 		}
+		if n.State == api.Dead {
+			dead = max(dead, n.ID)
+		}
 		found = max(found, n.ID)
 	}
 	switch {
+	case dead != 0:
+		return dead, nil
 	case found != 0:
 		return found, nil
 	case f.addr != "":

@@ -223,16 +223,16 @@ func markDraining(ctx context.Context, c api.Cluster, ids []ranges.NodeID, undo 
 }
 
 // successorDrained is drained for a store that has taken the address of an emptied one. The machine
-// cannot be switched off while that one is in use.
+// cannot be switched off while that one is in use. It may be the older, if its disk has come back.
 func successorDrained(s api.Status, emptied api.Node) (string, error) {
 	for _, n := range s.Nodes {
 		switch {
-		case n.Addr != emptied.Addr || n.ID <= emptied.ID || n.State == api.Removed:
+		case n.Addr != emptied.Addr || n.State == api.Removed:
 		case n.State == api.Dead && n.Replicas == 0: // Nothing but a drain of its own would ever remove it.
 		case n.State == api.Live:
 			return "", fmt.Errorf("%v is empty, but %s has joined again as %v, which takes replicas; drain that before you switch it off", emptied.ID, n.Addr, n.ID)
 		default:
-			return fmt.Sprintf("%s has joined again as %v, which holds %d replicas", n.Addr, n.ID, n.Replicas), nil
+			return fmt.Sprintf("%s is also the address of %v, which holds %d replicas", n.Addr, n.ID, n.Replicas), nil
 		}
 	}
 	return "", nil
