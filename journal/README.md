@@ -21,7 +21,7 @@ Many use names that have since changed: see [Old words](#old-words).
 | Moves | [planner](planner.md), [even-requests](even-requests.md), [relief-first](relief-first.md), [load-splits](load-splits.md), [placement](placement.md), [control-plane](control-plane.md), [relays](relays.md), [incidents](incidents.md), [moving-data](moving-data.md), [learned-pace](learned-pace.md), [snapshot-senders](snapshot-senders.md), [cost-of-moves](cost-of-moves.md), [dead-streams](dead-streams.md), [repair](repair.md) |
 | Clients and the network | [client](client.md), [sending](sending.md), [many-connections](many-connections.md), [paused-links](paused-links.md), [redis-door](redis-door.md), [redis-clients](redis-clients.md), [pipelining](pipelining.md), [metronome](metronome.md), [client-sending](client-sending.md), [overload](overload.md), [admission](admission.md), [many-clients](many-clients.md), [security](security.md), [node-bounds](node-bounds.md) |
 | The hunt for the tail, in order | [baseline](baseline.md), [cpu](cpu.md), [disk-tail](disk-tail.md), [wake-ups](wake-ups.md), [cores](cores.md), [rounds](rounds.md), [after-rounds](after-rounds.md), [thin-path](thin-path.md), [read-and-apply-cost](read-and-apply-cost.md), [group-commit](group-commit.md), [cpu-budget](cpu-budget.md), [tail-trials](tail-trials.md), [redis-and-idle](redis-and-idle.md); also [heap](heap.md), [first-touches](first-touches.md), [huge-pages](huge-pages.md) |
-| Runs | [measuring](measuring.md), [flood](flood.md), [rehearsal](rehearsal.md), [real-machines](real-machines.md), [etcd](etcd.md); [beyond](beyond.md), on 18 TB and 1,000 nodes |
+| Runs | [measuring](measuring.md), [cost-of-the-fixes](cost-of-the-fixes.md), [flood](flood.md), [rehearsal](rehearsal.md), [real-machines](real-machines.md), [etcd](etcd.md); [beyond](beyond.md), on 18 TB and 1,000 nodes |
 | Testing | [chaos](chaos.md), [simulating-the-control-plane](simulating-the-control-plane.md), [long-histories](long-histories.md), [independent-check](independent-check.md), [independent-check-of-promises](independent-check-of-promises.md), [test-changes](test-changes.md), [flaky-tests](flaky-tests.md) |
 
 ## Bugs

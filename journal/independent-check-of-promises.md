@@ -1,5 +1,19 @@
 # Each promise, before and after the fixes
 
+## The whole check, at `8c3a1d7`
+All of [tools/check](../tools/check/README.md) ran once, with seed 1021718, and recorded 35.9 million operations. **6 of 88 scenarios failed. 49 promises held, and 13 were broken:** B2, B3, B4, B14, B15, D1, D3, D10, D16, D24, D26, D39 and D40.
+
+| Failed scenario | What happened |
+|---|---|
+| `disk-old-image` | As at `330e1e9`, below |
+| `disk-slow-election` | Gaps of 5.8, 7.5 and 6.5 s |
+| `net-needed-is-late` | A gap of 6.5 s |
+| `moves-needs-snapshots` | A gap of 10.2 s |
+| `overload-large-values` | 23 writes ended as unknown |
+| `recover-in-upgrade` | 27 keys lacked confirmed writes, in a span that `recover` had listed. This is what broke D39 and D40. It was [traced later](bug-recovery-from-an-old-copy-passes-for-a-loss.md) |
+
+In search of its cause, that scenario was run 16 more times with the same seed, and 16 times at `f6d15ec`. None failed. `expiry` also passed once, with seed 4242.
+
 ## The whole check, at `330e1e9`
 An independent check, which wrote none of the code, ran all of [tools/check](../tools/check/README.md) once, with seed 7046 and 0.1.0 as the old program. Nothing was run again.
 It took 13 minutes on 32 cores, four for each scenario, with the data in memory. **The machine was shared** with builds and other tests, at a load average of 30 to 100.
