@@ -67,9 +67,11 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 
 ### Fixed
 - [A client that used each session once could take a node past its memory](bug-abandoned-sessions-exhaust-memory.md)
+- [A slow leader made way each second, just before it would have turned to its full follower](bug-accused-leader-spares-a-needed-follower.md)
 - [A backup does not give up on storage that hangs](bug-backup-waits-for-hung-storage.md)
 - [One bad block of records costs every replica that has records in it](bug-bad-block-of-records.md)
 - [`drain ADDRESS --wait` said "can be switched off" of a machine that held replicas](bug-drain-picks-a-removed-store.md)
+- [A full leader waited for ever for a successor that was gone](bug-full-leader-awaits-a-lost-successor.md)
 - [A damaged node without room for its salvage does not start](bug-salvage-waits-for-room.md)
 - [`drover move` said "Moved" for another command's move](bug-move-takes-another-for-its-own.md)
 - [A sound replica is given up with its neighbour's bad block](bug-neighbours-block-costs-a-replica.md)

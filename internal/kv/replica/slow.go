@@ -54,7 +54,15 @@ func (r *Replica) hopeless() bool {
 // dispensable reports whether the other voters are a quorum without this leader. If they are not, an
 // election would wait for this slow node at each step, and so would the next leader's entries.
 func (r *Replica) dispensable() bool {
-	return r.quorumOfFollowers(func(p *liveness.Peer) bool { return p.Live() || p.Accuses() })
+	return r.quorumOfFollowers(func(p *liveness.Peer) bool { return p.Live() || p.Accuses() }) && !r.neededForRoom()
+}
+
+// neededForRoom reports whether this leader has room, and the followers that have are no quorum without it.
+func (r *Replica) neededForRoom() bool {
+	return !r.full(nil) && !r.state.Desc.Quorum(func(other ranges.Replica) bool {
+		f := r.lead.follower(other.ID)
+		return f != nil && !r.full(f)
+	})
 }
 
 // quorumOfFollowers reports whether the followers that pass the test are a quorum. One whose
