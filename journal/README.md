@@ -142,6 +142,8 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A witness can follow the other side of a fork](bug-fork-goes-unnoticed.md)
 - [A cluster whose history has forked is called healthy](bug-fork-is-called-healthy.md)
 - [A fork went unnoticed if the boots that show it were told, or saved, too late](bug-boots-are-told-too-late.md)
+- [With TLS, two nodes that had each started thousands of times could not connect](bug-long-history-is-refused-with-tls.md)
+- [A node that had started a hundred times, and lost its large packets, could not reach a restarted peer](bug-long-history-needs-large-packets.md)
 - [A fork went unnoticed once its entries, or its boots, were too old](bug-fork-outlasts-its-evidence.md)
 - [The only log with the lost writes is overwritten, and nobody is told](bug-forked-log-is-overwritten.md)
 - [A former leader's slow snapshot holds up the one that the range needs](bug-former-leader-holds-up-a-rescue.md)

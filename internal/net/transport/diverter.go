@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"io"
 	"net"
 	"slices"
 	"sync"
@@ -29,7 +30,7 @@ type diverter struct {
 	on         bool
 	encrypting bool
 	output     []byte
-	passed     int // The bytes written before it was on, until they reach handshakeBytes.
+	passed     int // The bytes written before it was on, until they reach handshakeBytes. See also inPieces.
 }
 
 // NetConn returns the connection beneath, as tls.Conn's does.
@@ -37,12 +38,32 @@ func (d *diverter) NetConn() net.Conn { return d.Conn }
 
 // divert turns on and returns the diverter beneath conn, or nil if there is none.
 func divert(conn net.Conn) *diverter {
+	d := diverterOf(conn)
+	if d != nil {
+		d.mu.Lock()
+		d.on = true
+		d.mu.Unlock()
+	}
+	return d
+}
+
+// inPieces returns a writer that sends the next size bytes of a handshake to w in small packets, with or without TLS.
+func inPieces(w io.Writer, size int) io.Writer {
+	if raw, ok := w.(*rawio.Conn); ok {
+		w = &diverter{Conn: raw}
+	}
+	if d := diverterOf(w); d != nil {
+		d.mu.Lock()
+		d.passed = -size
+		d.mu.Unlock()
+	}
+	return w
+}
+
+func diverterOf(conn io.Writer) *diverter {
 	for {
 		switch layer := conn.(type) {
 		case *diverter:
-			layer.mu.Lock()
-			layer.on = true
-			layer.mu.Unlock()
 			return layer
 		case interface{ NetConn() net.Conn }:
 			conn = layer.NetConn()

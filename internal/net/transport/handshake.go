@@ -56,6 +56,9 @@ func writeOpening(w io.Writer, appendBody func([]byte) []byte) error {
 	f.buf = append(append(f.buf, magic...), wire.Version)
 	f.next()
 	f.buf = appendBody(f.buf)
+	if len(f.buf) > maxHelloFrame { // It has a whole history, without which not even heartbeats pass.
+		w = inPieces(w, len(f.buf))
+	}
 	return f.writeTo(w)
 }
 

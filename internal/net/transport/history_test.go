@@ -2,6 +2,8 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
+	"net"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -44,5 +46,40 @@ func TestAWholeHistoryIsToldBeforeALinkIsUsed(t *testing.T) {
 		if !vouched[1].Load() || !vouched[2].Load() {
 			t.Errorf("%s: the link is used before both ends are admitted", name)
 		}
+	}
+}
+
+// A caller that has yet to be admitted may send only so much through TLS.
+func TestAWholeHistoryPassesThroughTLS(t *testing.T) {
+	exchangeWholeHistories(t, newAuthority(t).config("n", roleNode), func(any) {})
+}
+
+// exchangeWholeHistories makes one handshake between two nodes with the longest histories. It shows prepare the listener and the dialer's connection.
+func exchangeWholeHistories(t *testing.T, config *tls.Config, prepare func(socket any)) {
+	const boot = 4096
+	whole := strings.Repeat("x", 30*boot)
+	first, _ := listen(t, config)
+	second, _ := listen(t, config)
+	prepare(first.listener)
+	adjust := func(cfg *PeerConfig) {
+		cfg.TLS, cfg.suspectAfter = config, time.Hour
+		cfg.WholeHistory, cfg.Boot, cfg.Admitted = whole, boot, func(ranges.NodeID) wire.Boot { return 0 }
+		cfg.Dialer = func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := dialTCP(ctx, addr)
+			if err == nil {
+				prepare(conn)
+			}
+			return conn, err
+		}
+	}
+	one, two := startNode(t, 1, first, adjust), startNode(t, 2, second, adjust)
+	two.find(one)
+	conn, welcome, err := two.dial(t.Context(), linkID{to: 1, lane: wire.LaneHeartbeat})
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn.Close()
+	if welcome.History != whole {
+		t.Errorf("the welcome has %d bytes of history", len(welcome.History))
 	}
 }

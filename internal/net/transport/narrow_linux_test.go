@@ -2,7 +2,7 @@ package transport
 
 import (
 	"crypto/tls"
-	"net"
+	"syscall"
 	"testing"
 	"time"
 
@@ -11,15 +11,15 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
-// loseLargePackets has the connections that l accepts drop each packet of over 1,400 bytes that arrives.
-func loseLargePackets(t *testing.T, l net.Listener) {
+// loseLargePackets has a connection, or those that a listener accepts, drop each packet of over 1,400 bytes that arrives.
+func loseLargePackets(t *testing.T, socket any) {
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN},
 		{Code: unix.BPF_JMP | unix.BPF_JGT | unix.BPF_K, K: 1400, Jf: 1},
 		{Code: unix.BPF_RET | unix.BPF_K},
 		{Code: unix.BPF_RET | unix.BPF_K, K: 1 << 16},
 	}
-	raw, err := l.(*net.TCPListener).SyscallConn()
+	raw, err := socket.(syscall.Conn).SyscallConn()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -59,6 +59,17 @@ func TestANarrowLinkPassesWhereLargePacketsAreLost(t *testing.T) {
 					t.Fatal("the message never arrived")
 				}
 			}
+		})
+	}
+}
+
+// No link is used before a whole history has passed, so even heartbeats depend on it.
+func TestAWholeHistoryPassesWhereLargePacketsAreLost(t *testing.T) {
+	t.Parallel()
+	for name, config := range map[string]*tls.Config{"plain": nil, "TLS": newAuthority(t).config("n", roleNode)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			exchangeWholeHistories(t, config, func(socket any) { loseLargePackets(t, socket) })
 		})
 	}
 }
