@@ -84,6 +84,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [The log's parity drops writes that version 0.1.0 has confirmed](bug-parity-drops-writes-of-the-first-version.md)
 - [`drover recover` waited for ever on a full disk](bug-recover-hangs-on-a-full-disk.md)
 - [The number of an interrupted recovery is used again, and its keys then stay unavailable](bug-recovery-number-is-used-again.md)
+- [A recovery brought back a restore that had ended, which then overwrote clients' writes](bug-recovery-revives-a-restore.md)
 - [A recovery from a copy that had moved away passed for lost writes](bug-recovery-from-an-old-copy-passes-for-a-loss.md)
 - [Rot between the log's frames is never found, and spoils the rebuilding of a page](bug-rot-between-frames-spoils-the-parity.md)
 - [A slow backup gave up although no range was down](bug-slow-backup-gives-up.md)
@@ -226,6 +227,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A report on which the planner panicked would have been sent for ever](bug-report-that-panics-is-repeated.md)
 - [Reports that had shrunk never grew again if every answer was slow](bug-reports-stay-small.md)
 - [A sound backup cannot be restored if its ranges' first keys are long](bug-restore-with-long-bounds.md)
+- [A restore succeeded without keys that a recovery had lost](bug-restore-trusts-lost-parts.md)
 - [A store that is copied back over its own files is not noticed](bug-restored-store-keeps-its-seal.md)
 - [A retired store rejoins only through `--join`](bug-retired-store-needs-join-list.md)
 - [A retired store whose `roster.json` is damaged cannot be recovered](bug-retired-store-without-a-roster.md)

@@ -95,7 +95,7 @@ func (l *loader) renewPermit(ctx context.Context) error {
 		return err
 	}
 	if restore.Backup == "" || restore.Run != l.run || restore.Complete {
-		return errTakenOver
+		return restore.whyChanged()
 	}
 	l.permit = asked.Add(PermitTime)
 	return nil

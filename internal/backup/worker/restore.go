@@ -2,6 +2,7 @@ package worker
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/cluster/api"
+	"github.com/drover-kv/drover/internal/cluster/coordinator"
+	"github.com/drover-kv/drover/internal/cluster/membership"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
 	"github.com/drover-kv/drover/internal/routing/router"
 )
@@ -30,6 +33,10 @@ type Restore struct {
 	Loaded []byte `json:"loaded"`
 	// Complete says that all parts are loaded, so that nothing more may be written.
 	Complete bool `json:"complete"`
+	// Recovery is the cluster's latest when the run began. A later one may have lost keys that were loaded, so the run ends there.
+	Recovery ranges.Recovery `json:"recovery,omitempty"`
+	// InDoubt is set by a recovery that rebuilds the system range. The restore may have ended, so the cluster's keys may be clients'.
+	InDoubt bool `json:"in_doubt,omitempty"`
 }
 
 // Has reports whether a part has been loaded.
@@ -55,19 +62,35 @@ func (r Restore) encode() []byte {
 	return encoded
 }
 
-// readRestore also reports whether the system range has the key at all.
-func readRestore(ctx context.Context, db *router.Router) (r Restore, stored bool, err error) {
-	resp, err := onSystemRange(ctx, db, wire.Request{Op: wire.Get})
+// readRestore also returns the record as it is stored, which is nil if the system range lacks the key.
+func readRestore(ctx context.Context, db *router.Router) (r Restore, stored []byte, err error) {
+	resp, err := onSystemRange(ctx, db, api.RestoreKey, wire.Request{Op: wire.Get})
 	if err == nil && len(resp.Value) > 0 {
 		err = json.Unmarshal(resp.Value, &r)
 	}
-	return r, resp.Code == wire.OK, err
+	if resp.Code == wire.OK {
+		stored = append([]byte{}, resp.Value...)
+	}
+	return r, stored, err
 }
 
-func onSystemRange(ctx context.Context, db *router.Router, req wire.Request) (wire.Response, error) {
+// readRecovery returns the cluster's latest recovery. The system range has its number before any range that it rebuilds can serve.
+func readRecovery(ctx context.Context, db *router.Router) (ranges.Recovery, error) {
+	resp, err := onSystemRange(ctx, db, coordinator.MemberListKey, wire.Request{Op: wire.Get})
+	if err != nil || resp.Code == wire.No {
+		return 0, err
+	}
+	list, err := membership.Decode(resp.Value)
+	if err != nil {
+		return 0, err
+	}
+	return list.Bar.Recovery, nil
+}
+
+func onSystemRange(ctx context.Context, db *router.Router, key string, req wire.Request) (wire.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, systemTimeout)
 	defer cancel()
-	req.Range, req.Key = ranges.SystemRange, []byte(api.RestoreKey)
+	req.Range, req.Key = ranges.SystemRange, []byte(key)
 	return settled(db.Do(ctx, req))
 }
 
@@ -81,8 +104,9 @@ func settled(resp wire.Response, err error) (wire.Response, error) {
 
 // A Vacancy says whether a cluster can take a restore.
 type Vacancy struct {
-	Key     *api.Key // One that the cluster holds; nil if it is empty.
-	Restore Restore
+	Key      *api.Key // One that the cluster holds; nil if it is empty.
+	Restore  Restore
+	Recovery ranges.Recovery // The latest.
 }
 
 // checkVacancy looks for a key and for an unfinished restore.
@@ -90,6 +114,9 @@ func (w *Worker) checkVacancy(ctx context.Context, _ rpc.None) (v Vacancy, err e
 	db := w.cfg.Node.NewRouter()
 	defer db.Close()
 	v.Restore, _, err = readRestore(ctx, db)
+	if err == nil {
+		v.Recovery, err = readRecovery(ctx, db)
+	}
 	for req := (wire.Request{Op: wire.Scan, Limit: 1}); err == nil; {
 		var page wire.Response
 		page, err = settled(db.Do(ctx, req))
@@ -109,22 +136,39 @@ type RestoreChange struct{ Old, New Restore }
 
 var errTakenOver = api.Errorf(api.Refused, "another `drover restore` has taken over, or is under way; run only one at a time")
 
-// swapRestore makes the change if the record is still the old one. It succeeds if the record already is the new one.
+var errRecovered = api.Errorf(api.Refused, "`drover recover` has run meanwhile, and may have lost keys that were loaded")
+
+// ErrInDoubt refuses to go on with a restore that is InDoubt.
+var ErrInDoubt = api.Errorf(api.Refused, "`drover recover` has rebuilt the system range, and could not tell whether the restore had ended, "+
+	"so going on might overwrite what clients have written; unless it had succeeded, restore into a new cluster")
+
+// whyChanged explains to a run why r is not the record that it has left.
+func (r Restore) whyChanged() error {
+	if r.InDoubt {
+		return ErrInDoubt
+	}
+	return errTakenOver
+}
+
+// swapRestore makes the change if the record is still the old one, and no recovery has followed the new one's. It succeeds if the record already is the new one.
 func (w *Worker) swapRestore(ctx context.Context, change RestoreChange) (rpc.None, error) {
 	db := w.cfg.Node.NewRouter()
 	defer db.Close()
 	for {
 		current, stored, err := readRestore(ctx, db)
-		req := wire.Request{Op: wire.CompareAndSet, Expected: change.Old.encode(), Value: change.New.encode()}
+		req := wire.Request{Op: wire.CompareAndSet, Expected: stored, Value: change.New.encode()}
 		switch {
 		case err != nil || bytes.Equal(current.encode(), req.Value):
 			return rpc.None{}, err
-		case !bytes.Equal(current.encode(), req.Expected):
-			return rpc.None{}, errTakenOver
-		case !stored:
-			req.Op, req.Expected = wire.PutIfAbsent, nil
+		case !bytes.Equal(current.encode(), change.Old.encode()):
+			return rpc.None{}, current.whyChanged()
+		case stored == nil:
+			req.Op = wire.PutIfAbsent
 		}
-		if resp, err := onSystemRange(ctx, db, req); err != nil || resp.Code == wire.OK {
+		if latest, err := readRecovery(ctx, db); err != nil || latest != change.New.Recovery {
+			return rpc.None{}, cmp.Or[error](err, errRecovered)
+		}
+		if resp, err := onSystemRange(ctx, db, api.RestoreKey, req); err != nil || resp.Code == wire.OK {
 			return rpc.None{}, err
 		}
 		if !clock.Sleep(ctx, retryPause) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"encoding/json"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -43,11 +44,27 @@ type Status struct {
 	// Restoring is the ID of the backup whose restore is running or was interrupted. It is empty
 	// if there is none, and also while no replica of the system range answers.
 	Restoring string `json:"restoring,omitempty"`
+	// RestoreInDoubt says that a recovery could not tell whether that restore had ended, so that it cannot be resumed.
+	RestoreInDoubt bool `json:"restore_in_doubt,omitempty"`
 }
 
-// RestoreKey is where the system range keeps the record of an unfinished restore. That is a JSON
-// object whose field "backup" is the backup's ID. That is empty, or the value missing, if there is none.
+// RestoreKey is where the system range keeps the record of the latest restore, as JSON. It is missing before the first.
 const RestoreKey = "restore"
+
+// A RestoreRecord is the part of that record which others than the restore know of. Package worker has the rest.
+type RestoreRecord struct {
+	Backup  string `json:"backup"` // Empty unless the restore is unfinished.
+	Run     uint64 `json:"run"`
+	InDoubt bool   `json:"in_doubt,omitempty"`
+}
+
+// DecodeRestore returns the zero record for a value that is missing.
+func DecodeRestore(value []byte) (r RestoreRecord) {
+	if json.Unmarshal(value, &r) != nil {
+		return RestoreRecord{}
+	}
+	return r
+}
 
 // Settled reports whether every range is known to have a leader and three voters that keep up.
 func (s Status) Settled() bool {

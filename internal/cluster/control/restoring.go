@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"encoding/json"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -16,20 +15,23 @@ import (
 // restoringTimeout is short, because the status is needed most when the system range is in trouble.
 const restoringTimeout = 250 * time.Millisecond
 
-// restoring returns api.Status.Restoring, from this node's replica of the system range, which should lead.
-func (a *Agent) restoring(ctx context.Context) string {
+// restoring returns api.Status.Restoring and RestoreInDoubt, from this node's replica of the system range, which should lead.
+func (a *Agent) restoring(ctx context.Context) (backup string, inDoubt bool) {
 	ctx, cancel := context.WithTimeout(ctx, restoringTimeout)
 	defer cancel()
 	resp, err := coordinatorEnv{a}.Submit(ctx, &wire.Request{Op: wire.Get, Range: ranges.SystemRange, Key: []byte(api.RestoreKey)})
 	if err != nil {
-		return a.heldRestore(context.WithoutCancel(ctx)).Backup
+		held := a.heldRestore(context.WithoutCancel(ctx))
+		return held.Backup, held.InDoubt
 	}
-	return unfinishedBackup(resp.Value)
+	record := api.DecodeRestore(resp.Value)
+	return record.Backup, record.InDoubt
 }
 
 // shareRestore copies the record of a restore to the member list if it has begun or ended, so that it outlasts the system range's nodes.
 func (a *Agent) shareRestore(ctx context.Context, co *coordinator.Coordinator) {
-	if held := a.heldRestore(ctx); held.Applied != 0 && held.Backup != a.MemberList().Restore.Backup {
+	held, listed := a.heldRestore(ctx), a.MemberList().Restore
+	if held.Applied != 0 && (held.Backup != listed.Backup || held.InDoubt != listed.InDoubt) {
 		_ = co.NoteRestore(ctx, held) // The next round tries again.
 	}
 }
@@ -48,7 +50,8 @@ func (a *Agent) heldRestore(ctx context.Context) membership.RestoreCopy {
 		db, space, held := s.Engine(), state.Home.Space, membership.RestoreCopy{Generation: state.Desc.Generation, Applied: state.Applied}
 		go func() { // The disk may have stalled.
 			if value, _, err := db.Get(space, []byte(api.RestoreKey), nil); err == nil {
-				held.Backup = unfinishedBackup(value)
+				record := api.DecodeRestore(value)
+				held.Backup, held.InDoubt = record.Backup, record.InDoubt
 				found <- held
 			}
 		}()
@@ -59,14 +62,4 @@ func (a *Agent) heldRestore(ctx context.Context) membership.RestoreCopy {
 	case <-ctx.Done():
 		return membership.RestoreCopy{}
 	}
-}
-
-func unfinishedBackup(value []byte) string {
-	var record struct {
-		Backup string `json:"backup"`
-	}
-	if json.Unmarshal(value, &record) != nil {
-		return ""
-	}
-	return record.Backup
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -78,12 +79,14 @@ type builder struct {
 	from    *plan.Copy // Nil if the stretch is to be empty.
 	data    reader     // Where the copy's keys are read.
 	changes map[string]change
+	index   ranges.Index // Of the entry that is being replayed.
 }
 
 // A change is what a key holds after the replay.
 type change struct {
 	value   []byte
 	deleted bool
+	index   ranges.Index // Of the entry that made it.
 }
 
 // open returns the state of the copy, which the caller may change.
@@ -138,8 +141,9 @@ func (b *builder) replay(ctx context.Context, state *statemachine.State, span ra
 			if err != nil {
 				return err
 			}
-			segment.First += ranges.Index(len(entries))
 			for _, e := range entries {
+				b.index = segment.First
+				segment.First++
 				if err := b.applyAndFollow(ctx, state, span, e); err != nil {
 					return err
 				}
@@ -177,7 +181,7 @@ func (b *builder) applyAndFollow(ctx context.Context, state *statemachine.State,
 	}
 	for _, op := range batch.Ops {
 		if (op.Kind == engine.PutData || op.Kind == engine.DeleteData) && span.Contains(op.Key) {
-			b.changes[string(op.Key)] = change{value: bytes.Clone(op.Value), deleted: op.Kind == engine.DeleteData}
+			b.changes[string(op.Key)] = change{value: bytes.Clone(op.Value), deleted: op.Kind == engine.DeleteData, index: b.index}
 		}
 	}
 	for _, part := range parts {
@@ -247,7 +251,7 @@ func (b *builder) describe(ctx context.Context, span ranges.Span) (*ranges.Descr
 	id, replica := ranges.SystemRange, recovery.FirstSystemReplica()
 	var err error
 	if b.system != nil {
-		err = b.restartMembers()
+		err = cmp.Or(b.restartMembers(), b.restartRestore())
 	} else {
 		replica = 1
 		err = retry(ctx, b.env, shortCall, func() error {
@@ -285,6 +289,25 @@ func (b *builder) restartMembers() error {
 	}
 	b.changes[key] = change{value: members.Restart(b.job.Bar, b.job.Survivors).Encode()}
 	return nil
+}
+
+// restartRestore replaces the record of a restore, which may be older than what the lost stores had. It takes the
+// backup from the member list if that is newer. Even then an unfinished restore may have ended unheard of, and clients
+// may have written since, so it is left in doubt. No command owns the new record, and none has seen it.
+func (b *builder) restartRestore() error {
+	stored, _, err := b.get([]byte(api.RestoreKey), nil)
+	if err != nil {
+		return err
+	}
+	backup, listed := api.DecodeRestore(stored).Backup, b.system.Members.Restore
+	if b.from == nil || cmp.Or(
+		cmp.Compare(listed.Generation.Recovery(), b.from.Desc.Generation.Recovery()),
+		cmp.Compare(listed.Applied, max(b.from.Applied.Index, b.changes[api.RestoreKey].index))) > 0 {
+		backup = listed.Backup
+	}
+	value, err := json.Marshal(api.RestoreRecord{Backup: backup, Run: uint64(b.job.Bar.Recovery.FirstGeneration()), InDoubt: backup != ""})
+	b.changes[api.RestoreKey] = change{value: value}
+	return err
 }
 
 // merge visits the copy's pairs in span, in order, with the changes applied.
