@@ -1075,3 +1075,7 @@ The script `mute_node_with_the_longer_log` dropped all of a node's appends, as a
 ## A salvage on a full disk
 `TestASalvageOnAFullDiskEnds` demanded the opposite of `TestASalvageWithoutRoomChangesNothing` from the same call. It now tells the salvage that other nodes have the data, as its bug's entry foresaw.
 It also checks that this changes nothing while there is room, that the store opens, and that the original is kept whole. The other test is unchanged.
+
+## A late answer after a disaster
+The tally of `TestDisasters` [took a late answer for a late write](bug-late-answer-passes-for-a-late-write.md). It now judges a write that a working range had committed before its key split off as it judges one that was answered at once.
+No seed, limit or workload has changed. `TestALateAnswerIsNoLateWrite` shows that it still fails if a copy had the write, if the span is not listed, or if a later write is lost.

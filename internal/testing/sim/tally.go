@@ -34,6 +34,9 @@ type counter struct {
 	writes []*operation // The i-th adds unit(i). With a ttl, the first is a put.
 
 	survived []bool // Whether each write had survived the disaster.
+
+	// The writes that a working range had committed before the key split off from it, and that range.
+	splitOff map[*operation]*rangeLedger
 }
 
 const counterDigits = 12
@@ -100,10 +103,23 @@ func (t *tally) noteWhatSurvives() {
 	}
 	for _, n := range t.counters {
 		t.mark(n, remnants, logs)
+		n.splitOff = map[*operation]*rangeLedger{}
+		for _, op := range n.writes {
+			if r := c.ledger.committedAt[op.req.ID].of; t.working[r] && !holds(r.latest(), n.key) {
+				n.splitOff[op] = r
+			}
+		}
 	}
 }
 
-// mark notes each of n's acknowledged writes that some remnant can reach with logs.
+// answersForThePast reports whether op is of before the recovery, however late its answer. A range remembers the
+// writes to keys that have split off, and answers their retries, whatever has become of those keys.
+func (n *counter) answersForThePast(op *operation) bool {
+	r := n.splitOff[op]
+	return r != nil && r.id == op.req.Range
+}
+
+// mark notes each of n's committed writes that some remnant can reach with logs.
 func (t *tally) mark(n *counter, remnants []remnant, logs []*raftlog.Group) {
 	c := t.c
 	for _, rem := range remnants {
@@ -113,7 +129,7 @@ func (t *tally) mark(n *counter, remnants []remnant, logs []*raftlog.Group) {
 		reached := c.reach(c.ledger.byID[rem.state.Desc.ID], rem.state.Applied, n.key, logs)
 		for i, op := range n.writes {
 			at, committed := c.ledger.committedAt[op.req.ID]
-			n.survived[i] = n.survived[i] || committed && op.firstAnswer() != nil && at.before(reached)
+			n.survived[i] = n.survived[i] || committed && at.before(reached)
 		}
 	}
 }
@@ -235,7 +251,7 @@ func (t *tally) judge(n *counter, value string, readAt time.Duration, warned boo
 		case times == 1 && answer == nil:
 			c.count("unanswered-write-kept")
 		case times == 1 || answer == nil || answer.until > readAt || mayHaveExpired:
-		case n.survived[i] || answer.until > t.judgedAt:
+		case n.survived[i] || answer.until > t.judgedAt && !n.answersForThePast(op):
 			c.violated(Recovers, "%s is lost or has expired early, although it survived; the key holds %q", describeRequest(&op.req), value)
 		case !warned:
 			c.violated(Recovers, "%s is lost, and no span that the recovery lists holds its key", describeRequest(&op.req))
