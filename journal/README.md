@@ -72,6 +72,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [One bad block of records costs every replica that has records in it](bug-bad-block-of-records.md)
 - [`drain ADDRESS --wait` said "can be switched off" of a machine that held replicas](bug-drain-picks-a-removed-store.md)
 - [A full leader waited for ever for a successor that was gone](bug-full-leader-awaits-a-lost-successor.md)
+- [One missing, empty file made a node exit at every start](bug-lost-format-marker-stops-a-node.md)
 - [A damaged node without room for its salvage does not start](bug-salvage-waits-for-room.md)
 - [`drover move` said "Moved" for another command's move](bug-move-takes-another-for-its-own.md)
 - [A sound replica is given up with its neighbour's bad block](bug-neighbours-block-costs-a-replica.md)

@@ -298,6 +298,26 @@ func TestLostOrTornFileIsDamage(t *testing.T) {
 	}
 }
 
+func TestALostMarkerOfTheFormatCostsNothing(t *testing.T) {
+	fs, value := vfs.NewMem(), strings.Repeat(".", 1000)
+	db := open(t, fs)
+	write(db, engine.Home{Space: 1}, "k="+value)
+	must(t, db.Close())
+	names, err := fs.List("db")
+	must(t, err)
+	for _, name := range names {
+		if strings.HasPrefix(name, "marker.format-version.") {
+			must(t, fs.Remove("db/"+name))
+		}
+	}
+	db, err = engine.Open("db", engine.Options{FS: fs, MustExist: true})
+	must(t, err)
+	defer db.Close()
+	got, _, err := db.Get(1, []byte("k"), nil)
+	must(t, err)
+	expect(t, "the value", string(got), value)
+}
+
 func TestDamagedManifestIsNotTakenForATornOne(t *testing.T) {
 	fs := vfs.NewMem()
 	db := open(t, fs)

@@ -55,7 +55,7 @@ func (db *DB) openBare(readOnly bool) (err error) {
 	o.EventListener.BackgroundError = func(err error) { _ = db.fail(db.noteDamage(err)) }
 
 	db.readerOptions = o.MakeReaderOptions()
-	db.pebble, err = pebble.Open(db.dir, o)
+	db.pebble, err = db.openPebble(o)
 	return err
 }
 
@@ -79,7 +79,7 @@ func (s *salvager) openOriginal() (*original, error) {
 		o.db.cache.Unref()
 		return nil, err
 	}
-	if err := o.db.openBare(true); IsDamaged(err) || lostFiles(err) || errors.Is(err, pebble.ErrDBNotPristine) {
+	if err := o.db.openBare(true); IsDamaged(err) || lostFiles(err) {
 		return nil, fmt.Errorf("%w: %w", ErrAllLost, err)
 	} else if err != nil {
 		return nil, err
