@@ -89,6 +89,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A recovery from a copy that had moved away passed for lost writes](bug-recovery-from-an-old-copy-passes-for-a-loss.md)
 - [The simulator took a late answer for a late write](bug-late-answer-passes-for-a-late-write.md)
 - [Rot between the log's frames is never found, and spoils the rebuilding of a page](bug-rot-between-frames-spoils-the-parity.md)
+- [A lack of file descriptors or inodes ended the process](bug-shortage-ends-the-process.md)
 - [A slow backup gave up although no range was down](bug-slow-backup-gives-up.md)
 - [A split forgot what had been written to an empty range](bug-split-forgets-size.md)
 - [A power cut could leave padding that the scrub took for rot](bug-torn-padding-passes-for-rot.md)

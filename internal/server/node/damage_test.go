@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/drover-kv/drover/internal/disk/identity"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 )
 
@@ -34,4 +36,20 @@ func TestASegmentThatStaysUnreadableRetiresTheStore(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALackOfDescriptorsDoesNotEndTheProcess(t *testing.T) {
+	cfg := Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}
+	dir, err := identity.Open(cfg.Dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer dir.Close()
+	synctest.Test(t, func(t *testing.T) {
+		for _, lack := range []error{syscall.EMFILE, syscall.ENFILE} {
+			if err := recoverFrom(t.Context(), cfg, dir, fmt.Errorf("open a table: %w", lack)); err != ErrRestart {
+				t.Errorf("the node ends with: %v", err)
+			}
+		}
+	})
 }

@@ -74,8 +74,12 @@ func (r diskRoom) copyRoom() int64 { return min(r.reserve()/8, r.free/4) }
 // leaves four times as much, so only something else can fill a disk so far.
 func (p Platform) exhausted(dir string) bool {
 	room := diskRoom{}.measured(p, dir)
-	return room.free < min(room.reserve()/16, 16<<20)
+	var fs unix.Statfs_t
+	return room.free < min(room.reserve()/16, 16<<20) || unix.Statfs(dir, &fs) == nil && lacksInodes(&fs)
 }
+
+// lacksInodes reports whether a file system has a limit on its files, and leaves too few to open a store.
+func lacksInodes(fs *unix.Statfs_t) bool { return fs.Files > 0 && fs.Ffree < 16 }
 
 // measured returns r after looking at dir, or unchanged if that fails.
 func (r diskRoom) measured(p Platform, dir string) diskRoom {

@@ -14,6 +14,12 @@ func TestBlocksReservedForRootDoNotMakeADiskNearlyFull(t *testing.T) {
 	}
 }
 
+func TestADiskWithoutInodesHasNoRoom(t *testing.T) {
+	if !lacksInodes(&unix.Statfs_t{Files: 1000, Ffree: 1}) || lacksInodes(&unix.Statfs_t{Files: 1000, Ffree: 500}) || lacksInodes(&unix.Statfs_t{}) {
+		t.Error("only the first lacks inodes")
+	}
+}
+
 func TestAFastWriterIsNoticedEarlyInTheReserve(t *testing.T) {
 	const bytesPerS = 1 << 30
 	for _, total := range []int64{384 << 20, 2 << 30, 100 << 30, 4 << 40} {

@@ -86,6 +86,9 @@ func recoverFrom(ctx context.Context, cfg Config, dir *identity.Dir, cause error
 	case errors.Is(cause, syscall.ENOSPC) || cfg.Platform.exhausted(cfg.Dir):
 		cfg.Log.Error("stopped for lack of room on the disk, and will start again", "reason", cause)
 		clock.Sleep(ctx, time.Second)
+	case errors.Is(cause, syscall.EMFILE) || errors.Is(cause, syscall.ENFILE):
+		cfg.Log.Error("stopped for lack of file descriptors, and will start again", "reason", cause)
+		clock.Sleep(ctx, time.Second)
 	default:
 		return cause
 	}

@@ -1,0 +1,11 @@
+# A lack of file descriptors or inodes ended the process
+
+**How it showed.** An independent tester of the core lowered a running node's limit on descriptors, and read a key whose file was not open. The node exited. So did one that started on a file system without free inodes. No data was lost.
+
+**Cause.** A node starts again by itself after a lack of room, which it judged by free blocks and by the error. A lack of descriptors was neither, and Pebble hides the error of a manifest that it cannot create.
+
+**Fix.** A lack of descriptors restarts the node after a second. A file system with fewer than 16 free inodes counts as full, so the node waits for room.
+
+**Cost.** A node whose limit is too low for good logs that at each start, and does not exit.
+
+**Test.** `TestALackOfDescriptorsDoesNotEndTheProcess` and `TestADiskWithoutInodesHasNoRoom`. Both cases were run again on real processes, and the node served again once the lack had ended.
