@@ -392,7 +392,7 @@ func TestPaddingThatTheFirstVersionHasLeftTornIsNoDamage(t *testing.T) {
 	markAsTheFirstVersion(left, l.Synced())
 	fs.Corrupt(raftlog.MarkName, func([]byte) []byte { return left })
 
-	l = open(t, fs, raftlog.Options{SegmentBytes: 1 << 20})
+	open(t, fs, raftlog.Options{SegmentBytes: 1 << 20})
 	fs.Crash(rand.New(rand.NewPCG(1, 1)))
 	l = open(t, fs, raftlog.Options{SegmentBytes: 1 << 20})
 	scrub(l)
