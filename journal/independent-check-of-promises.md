@@ -1,5 +1,17 @@
 # Each promise, before and after the fixes
 
+## Three testers, at `8c3a1d7`
+Each was new to the code, had the promises and the known bugs, and worked for 25 to 45 minutes on four or six cores of a very busy machine. They ran unchanged programs as separate processes. Each find has its file among [the bugs](README.md#bugs).
+
+| Part | Runs | Finds |
+|---|---|---|
+| The core | 60 scenarios of `tools/check` with seed 30301, on two cores each in place of four, 19.0 million operations: 8 failed. Five were known: `disk-old-image`, `disk-slow-election`, `moves-needs-snapshots`, `net-needed-is-late` and `overload-large-values`. In `pipeline-large-values` 162 `GETDEL`s ended as unknown, in `faults-truth` `status` got no answer through the check's proxy, and `overload-redis` did not start. Those three were run once more, on four cores, and passed. Its own checker, in 21 runs with 3.65 million confirmed writes, saw no wrong answer, and caught planted ones | A node exits if an empty file is missing, or it lacks descriptors |
+| The clients | 4.1 million operations with kills, pauses, cut links, splits and renewed certificates: no wrong answer. The checker caught planted errors | phpredis takes one key's value for another's; go-redis repeats a pipeline; `DBSIZE` after a split; a client that knows only its seed |
+| The operator's tools | Ten runs with changes of version, damage, drains, backups, restores and recoveries, 5.5 million operations: no wrong answer. The harness spoiled an eleventh | `recover` leaves a restore's record untrue, which loses writes; a slow backup gives up; `drain` and `move` claim what is not so |
+
+By the core's runs 44 promises held, some in part, and 14 were broken: B2, B3, B4, B14, B15, D1, D3, D8, D10, D16, D24, D25, D26 and D47. B5, D11, D32 and D35 failed with `faults-truth` on two cores, and held on four.
+The operator's finds broke D22, D37, D38 and D39.
+
 ## The whole check, at `8c3a1d7`
 All of [tools/check](../tools/check/README.md) ran once, with seed 1021718, and recorded 35.9 million operations. **6 of 88 scenarios failed. 49 promises held, and 13 were broken:** B2, B3, B4, B14, B15, D1, D3, D10, D16, D24, D26, D39 and D40.
 
