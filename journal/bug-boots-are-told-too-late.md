@@ -20,3 +20,8 @@ All cases begin with [a copy of blocks that has voted](bug-copy-of-blocks-votes.
 The first connection with a peer's new boot waits for two to four syncs. Beside a node that cannot be judged, a replica follows each new leader two round trips later, until its own node restarts. [What is left](bug-fork-beyond-comparison.md).
 
 **Test.** `TestAWholeHistoryIsToldBeforeALinkIsUsed`, `TestANodeTellsAllItsUnseenBootsToThoseThatCanReadThem`, `TestANewBootIsSavedBeforeItIsAdmitted`, `TestBootsThatFillAGapAreSavedAtTheLimit`, `TestWitnessesKnowWhenTheyCannotJudge` and `TestLogsAreComparedBesideANodeThatCannotBeJudged`.
+
+**Independent test.** A tester found two bugs that the longer handshake had caused, both now fixed: [with TLS](bug-long-history-is-refused-with-tls.md), and [where large packets are lost](bug-long-history-needs-large-packets.md). Each of the four parts, undone alone, failed its test.
+On real nodes, one disk took 250 ms for a sync, stalled, or was full, while a peer started 43 times, in one run beside 0.1.0. Writes resumed within 2.1 s, and `verify` passed. Two nodes with 2,800 boots each met as quickly as before on a link of 2 Mbit/s.
+A copy of blocks started 40 or 150 times unseen, voted, and was killed with its peer after the first write. The fork was found, as it also was by the earlier build, and the same run without the copy set nothing aside.
+With every replica made to compare, 400 seeds each of `TestSeeds` and `TestDisasters` found no false fork. Six scripts then failed, among them some that time an election beside a late voter. A delayed or lossy link was not tried.

@@ -13,3 +13,7 @@ Nodes hear of a commit a moment late, so a restore waits half a second before it
 **Test.** `TestStatusShowsAnUnfinishedRestoreWithoutAPlanner`, `TestStatusShowsAnUnfinishedRestoreWithoutTheSystemRangesNodes` and `TestStatusShowsNoFinishedRestoreWithoutTheSystemRangesNodes`.
 
 A tester of the first fix saw the test fail without it, and that a finished restore does not show. Nothing was found.
+
+**Independent test.** A tester of the second fix saw both its tests fail without it. Three nodes of five, and `restore`, were killed as soon as the first key could be read. The others showed the restore, also after a restart, and no longer a second after it had been resumed to its end.
+If the three are killed in the moment after `restore` returns, the others have not heard of its end, and show it as unfinished until there is a planner again (two runs of two). That is the cost above.
+A wait before it returns would shorten that moment, but a command that is killed during the wait could not be run again, so none was added.

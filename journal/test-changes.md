@@ -1079,3 +1079,17 @@ It also checks that this changes nothing while there is room, that the store ope
 ## A late answer after a disaster
 The tally of `TestDisasters` [took a late answer for a late write](bug-late-answer-passes-for-a-late-write.md). It now judges a write that a working range had committed before its key split off as it judges one that was answered at once.
 No seed, limit or workload has changed. `TestALateAnswerIsNoLateWrite` shows that it still fails if a copy had the write, if the span is not listed, or if a later write is lost.
+
+## The longer handshake, `init` and the record of a restore, judged
+An independent check read these, and had written none of them.
+
+| Change | Verdict |
+|---|---|
+| The check in `wire` allows a prefix that is itself a sample | As strict as the format allows: 0.1.0's hello and welcome must be read, and every other prefix is still refused |
+| `TestAWitnessLearnsTheBootsThatAHandshakeLeavesOut` and `TestANewBootCutsOffTheOneBefore` call the new `vouch` | As strict: they ask the same outcomes |
+| `FuzzDecodeHistory` encodes all of a history again | As strict: the decoder now takes longer ones, and all must come back |
+| `TestStatusShowsAnUnfinishedRestoreWithoutTheSystemRangesNodes` lost its mark of a known bug | Stricter. It fails with the fix undone |
+| The README's bullet on forks that go unnoticed | It no longer needs an election in the same term, and adds peers that could not save a start. That owns up to cases which were there before, and no guarantee was weakened |
+| The guide says that `init` needs no older node to be up | Such a node could not join before either, and `init` then failed after a minute |
+
+The checker made one change of its own. `TestInitIsRefusedBesideAnOlderNode` passed without the check of versions, since the old node's answer to an unknown call has the same words. It now asks for more of the message, and fails without that check.
