@@ -14,3 +14,7 @@ No survivor had more, so the recovery used that. Without the kill, the span woul
 **Cost.** None. The plan does not tell such a copy from a replica: both are listed as spans that may lack writes.
 
 **Test.** The scenario `recover-old-copy` makes that move and that kill. With the old rule it failed in the same way, down to a copy of half the parent's size with no entries. Also `TestOnlyWritesThatNoSurvivorHadAreExcused`.
+
+**Independent test.** The cause holds: with a graceful stop in place of the kill, the same span is emptied. The node had given up its replica while three others had the range, so no survivor had those writes.
+But the new rule also excused every write to a span that is rebuilt from a lost disk that turns up. With a program that ignores that disk's log, `recover` lost a third of the bytes of seven spans, and the check excused all writes to four of them.
+It now excuses an old copy only on a survivor, and `recover-old-copy` demands all that was written before its split. [The verdict](test-changes.md#a-recovery-from-an-old-copy).

@@ -985,7 +985,7 @@ A status is now excused only if the range confirmed a write that was sent at mos
 ## Scripts in doubt
 | Change | Why it is as strict |
 |---|---|
-| `TestAFailedIncrementOfDjangoRedisIsNoOrdinaryError` wants `UNKNOWN` without a type, in place of `-LOADING UNKNOWN` | It asked for [the reply that made libraries resend](bug-script-in-doubt-counts-twice.md). It still requires one exact beginning, which is no ordinary error |
+| `TestAFailedIncrementOfDjangoRedisIsNoOrdinaryError` wants `UNKNOWN` without a type, in place of `-LOADING UNKNOWN` | It asked for [the reply that made libraries resend](bug-script-in-doubt-counts-twice.md). It still requires one exact beginning, which is no ordinary error. An independent check agrees |
 
 An independent check, by reading, of the earlier changes near it:
 
@@ -1066,6 +1066,13 @@ For [this fix](bug-boots-are-told-too-late.md).
 | Change | Why |
 |---|---|
 | In `tools/check`, a rebuilt span of which no running survivor had a replica is judged by who had one, whichever node its copy came from. If the node that was behind had one, it keeps what that node had. If all were lost, any write before the loss is excused, but no value may appear that was never written | The old rule [demanded writes that no survivor had](bug-recovery-from-an-old-copy-passes-for-a-loss.md), which D39 does not promise. It passed when the same span was emptied. A span with any replica on a running survivor, even one that is moving, and a span that is rebuilt from the node that was behind, are judged as before. No limit, workload or seed has changed |
+
+An independent check found the old rule wrong, since D39 covers only writes that a survivor has. But the new one was **not as strict**, in two ways, and has been replaced:
+
+| Too loose | Now |
+|---|---|
+| All replicas of a span that `recover` fills from a lost disk were lost too, so any write to it was excused. The old rule excused one second | Only a copy on a node that survived may be old. Any other is judged by the old rule. A program that ignores the late disk's log fails, and the real one passes |
+| `recover-old-copy` would have passed with a copy that held nothing | The part must have all that was confirmed before its split |
 
 ## Lost large packets
 The script `mute_node_with_the_longer_log` dropped all of a node's appends, as a stand-in for a network that loses large packets. No such network drops an append that comes in small ones, so the script could not show

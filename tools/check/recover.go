@@ -41,6 +41,9 @@ type disaster struct {
 	listed           []listedSpan
 	current          []listedSpan // Keys of which a survivor that was not behind had a replica.
 	outOfDate        []keyRange   // Ranges of which no such survivor had a replica, not even one that was moving.
+	survivors        []int        // Their IDs. A lost disk that turns up has a new one.
+
+	splitAt map[string]time.Duration // For a part's first key, if any copy of it must have what was written before then.
 }
 
 // victims returns the three nodes that hold some range, so that it will have no copy, and the others.
@@ -77,6 +80,11 @@ func (r *run) disasterAfter(behind *node, lost []*node, meanwhile func()) *disas
 			d.outOfDate = append(d.outOfDate, kr)
 		} else if len(kr.Replicas) == 3 {
 			d.current = append(d.current, listedSpan{Start: kr.Start, End: kr.End})
+		}
+	}
+	for _, n := range r.nodes {
+		if !slices.Contains(lost, n) {
+			d.survivors = append(d.survivors, n.id)
 		}
 	}
 	d.strike()
@@ -169,13 +177,13 @@ func (d *disaster) keptUntil(key string, source int) time.Duration {
 	switch {
 	case source == d.behind.id && !slices.ContainsFunc(d.current, func(s listedSpan) bool { return s.holds(key) }):
 		return d.behindSince - mayLag
-	case i < 0:
+	case i < 0, !slices.Contains(d.survivors, source):
 		return d.hit - mayLag
 	case d.outOfDate[i].isOn(d.behind):
 		return d.behindSince - mayLag
 	}
 	// All its replicas are lost. The copy is what a crash has brought back of one that had moved away, as of the node's last flush.
-	return 0
+	return d.splitAt[d.outOfDate[i].Start]
 }
 
 // recoverWithLateDisk loses three of six nodes amid moves and splits. The first recovery is interrupted,
@@ -255,12 +263,15 @@ func recoverFromAnOldCopy(r *run) {
 	holders := slices.DeleteFunc(slices.Clone(r.nodes), func(n *node) bool { return !whole.isOn(n) })
 	others := slices.DeleteFunc(slices.Clone(r.nodes), whole.isOn)
 	source, target := holders[0], others[0]
+	splitAt := map[string]time.Duration{}
 	d := r.disasterAfter(others[1], []*node{holders[1], holders[2], target}, func() {
+		splitAt[key] = r.now()
 		r.do("split", key)
 		r.within(5*time.Second, "the part is listed", func() bool { return r.rangeOf(key).Start == key })
 		r.do("move", fmt.Sprint("r", r.rangeOf(key).ID), "--from", source.String(), "--to", target.String(), "--wait")
 		time.Sleep(2 * mayLag)
 	})
+	d.splitAt = splitAt
 	survivors := []*node{source, others[1], others[2]}
 	for _, n := range survivors {
 		n.program = r.binary
