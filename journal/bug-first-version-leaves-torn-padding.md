@@ -10,3 +10,5 @@ and had the segment dropped. No write was lost. It is rare: 8,884 starts after r
 **Cost.** One sync for each such padding. Rot in the padding of what 0.1.0 wrote is mended without being counted.
 
 **Test.** `TestPaddingThatTheFirstVersionHasLeftTornIsNoDamage`.
+
+**Independent test.** A byte was set in the padding of a frame that a real node of 0.1.0 had written. The scrub counted damage before the fix, and none after it. The same byte beside a frame of this version is still counted. The test fails without the fix.

@@ -24,3 +24,5 @@ After an old copy has run, a range that needs the witness is down while its lead
 
 A tester of the fix had every replica of real nodes compare, amid kills, pauses and over 32 boots, also beside 0.1.0 and back to it. In 1,300 comparisons no store was set aside, and `verify` always agreed. No test guarded the record's gate, its place in snapshots or its absence from the hash, so three were added.
 By reading, a guarded log that waits for a leader of 0.1.0 falls behind, and its store is set aside if a snapshot or a removal then comes, [although it may be sound](bug-sound-store-behind-an-old-leader.md).
+
+**Independent test.** Each of those three tests fails when the gate, the record in snapshots, or its absence from the hash is taken out. Real nodes went [back to 0.1.0 after power cuts](bug-torn-parity-mends-nothing.md), and each started.

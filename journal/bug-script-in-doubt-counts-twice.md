@@ -13,3 +13,5 @@ So it gets the line `UNKNOWN ...` without a type. That raises `InvalidResponse`,
 django-redis's `IGNORE_EXCEPTIONS` does not hide `InvalidResponse`. Only redis-py 4.3.4, without hiredis, and go-redis were tried.
 
 **Test.** `TestAScriptInDoubtIsNotSentAgain` and `TestOnlyDjangoRedisGetsUnusualErrors`.
+
+**Independent test.** Eighteen callers of django-redis, half of them set to retry, counted on three nodes while two were paused 14 times. Of 18,189 increments that returned, none skipped or repeated a number that the 102 in doubt did not explain. Each of those raised `InvalidResponse`. Both tests fail without the fix. This too was redis-py 4.3.4 without hiredis.

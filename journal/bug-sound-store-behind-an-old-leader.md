@@ -13,3 +13,7 @@ One of those is led by 0.1.0, and can commit without this node. The replica does
 - The replica could reject appends that fit, so that the leader sends the earlier entries again. Raft never sends what it has seen acknowledged, and sends a snapshot if it has dropped the entries, which brings the very end that was to be avoided.
 
 **Test.** `TestASoundLogOutlastsALeaderThatCannotCompare` is expected to fail.
+
+**Independent test.** By reading and by a unit test only. The three reasons hold. But the leader's version is not the only way there: the test's removal sets the store aside in the same way when the upgrade is finished and no leader has been heard.
+Any guarded replica ends so if a snapshot or its removal comes before it has caught up, which is [the rule for a guarded log](bug-forked-log-is-overwritten.md). A leader of 0.1.0 only keeps it from catching up. A newer one could be asked how its terms began before its snapshot is taken. That was not tried.
+The whole store goes, and the copy retires too, so a range that had both as voters then needs `drover recover`.

@@ -9,3 +9,5 @@
 **Cost.** None. If 0.1.0 made that start, [a later one clears the old bytes](bug-first-version-leaves-torn-padding.md).
 
 **Test.** `TestATornFrameThatIsWholeLeavesNothingForTheScrub`.
+
+**Independent test.** The test fails without the fix. No start of a real node reported damage on a sound disk in [hundreds of power cuts](bug-torn-parity-mends-nothing.md), but those were not aimed at the padding, and few nodes ran long enough for a scrub.

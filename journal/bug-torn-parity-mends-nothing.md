@@ -14,3 +14,7 @@ The same test now loses the store 67 times in 4,594, and an entry 6 times, in lo
 That frame cannot be dropped: the disk looks the same if it was confirmed, and its parity has rotted too.
 
 **Test.** `TestABadPageIsRebuiltAfterAPowerCutHasTornTheParity`, and `TestAnEarlierParityIsNotUsedOnceTheFirstVersionHasWritten` for what must not be rebuilt.
+
+**Independent test.** Real nodes on ext4 and XFS restarted 948 times under load, mostly after power cuts, and 597 times with a sector of the log or of `MARK` unreadable, zeroed or garbled. They went back to 0.1.0 84 times, and came from the build with one parity 65 times.
+No key read wrong, of 2.5 million confirmed writes. With cuts aimed at the sync of `MARK`, a torn parity and a bad page before the last frame cost nothing in 46 cases of 46. With one parity, 17 bad pages of 19 left keys unavailable.
+A bad page of the last frame cost an entry or the store 15 times in 16, as said above. Without the fix the first test fails, and without the check of the twin the second.
