@@ -34,6 +34,10 @@ func isOtherLibrary(name []byte) bool { return !bytes.Contains(name, []byte("-py
 // appendFailure appends c's error. After an ordinary one django-redis would fall back, perhaps on top of an increment that has applied.
 func (c *command) appendFailure(b []byte, word, why string) []byte {
 	text := word + " " + why
+	if word == tryAgain && c.writesBehind {
+		// If a pipeline's first reply begins with this word and a space, go-redis sends all of the pipeline again.
+		return appendError(b, word+"\t"+why)
+	}
 	if c.verb != nil && c.verb.name == "eval" && !c.notDjango {
 		switch word {
 		case tryAgain: // redis-py takes this for a lost connection. It may send the script again, which is safe.

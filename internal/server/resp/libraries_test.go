@@ -1,0 +1,72 @@
+package resp
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/routing/router"
+)
+
+// withKeyDown opens a frontend that refuses the key "down", after a wait.
+func withKeyDown(t *testing.T, wait time.Duration) *frontend {
+	return open(t, func(d *frontend) {
+		d.fake.before = func(req wire.Request, _ time.Duration) error {
+			if string(req.Key) != "down" {
+				return nil
+			}
+			time.Sleep(wait)
+			return router.ErrNotApplied
+		}
+	})
+}
+
+func TestGoRedisDoesNotRepeatTheWritesBehindARefusal(t *testing.T) {
+	for _, reads := range []int{0, 3 * maxPipelineRequests} {
+		for _, wait := range []time.Duration{0, 50 * time.Millisecond} {
+			d := withKeyDown(t, wait)
+			ctx, db := t.Context(), redis.NewClient(&redis.Options{Addr: d.addr, ReadTimeout: time.Minute})
+			defer db.Close()
+			_, err := db.Pipelined(ctx, func(p redis.Pipeliner) error {
+				p.Get(ctx, "down")
+				for range reads {
+					p.Exists(ctx, "other")
+				}
+				return p.Incr(ctx, "count").Err()
+			})
+			if err == nil || strings.Fields(err.Error())[0] != tryAgain {
+				t.Errorf("the pipeline ended with %v", err)
+			}
+			d.dial().script("GET count => '1'")
+		}
+	}
+}
+
+func TestOnlyARefusalThatGoRedisMustNotRetryIsUnusual(t *testing.T) {
+	for _, test := range []struct{ library, behind, want string }{
+		{"go-redis(,go1.26)", "INCR a\r\n", "-TRYAGAIN\t"},
+		{"go-redis(,go1.26)", "GET a\r\n", "-TRYAGAIN "},
+		{"go-redis(,go1.26)", "", "-TRYAGAIN "},
+		{"ioredis", "INCR a\r\n", "-TRYAGAIN "},
+	} {
+		sent := make(chan struct{})
+		c := open(t, func(d *frontend) {
+			d.fake.before = func(req wire.Request, _ time.Duration) error {
+				if string(req.Key) == "a" {
+					close(sent)
+				} else if test.behind != "" {
+					<-sent
+				}
+				return router.ErrNotApplied
+			}
+		}).dial()
+		c.script("CLIENT SETINFO LIB-NAME " + test.library + " => OK")
+		c.sendRaw("INCR down\r\n" + test.behind)
+		if got, _ := c.in.ReadString('\n'); !strings.HasPrefix(got, test.want) {
+			t.Errorf("%s, with %q behind, got %q", test.library, test.behind, got)
+		}
+	}
+}

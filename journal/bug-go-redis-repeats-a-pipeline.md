@@ -1,0 +1,14 @@
+# go-redis repeated a whole pipeline whose first command was refused
+
+**How it showed.** An independent tester killed two of five nodes, and sent a `GET` of a range that was down and an `INCR` of one that was well, as one pipeline of go-redis 9.24.1 with its default options.
+The counter rose by 4. Under load, 30 increments counted twice in pipelines that returned no error.
+
+**Cause.** If a pipeline's first reply begins with `TRYAGAIN` and a space, go-redis sends all of it again, up to three times. Drover refuses each command by itself, so the others may have applied.
+
+**Fix.** On a connection that has named go-redis in `CLIENT SETINFO`, a tab follows the word in place of the space, if a write has been read behind the refused command or more is waiting to be read.
+The word and its meaning are the same, and go-redis hands the error to its caller. Single commands, pipelines of reads that have been read whole, and all other libraries get what they got before.
+
+**Cost.** go-redis no longer retries such a pipeline by itself, even if all of it was refused, and `redis.IsTryAgainError` is false for these errors.
+With `DisableIdentity` the node cannot know the library. Nor can it know of a pipeline if its first command arrives alone, and is refused before any more comes.
+
+**Test.** `TestGoRedisDoesNotRepeatTheWritesBehindARefusal` and `TestOnlyARefusalThatGoRedisMustNotRetryIsUnusual`.
