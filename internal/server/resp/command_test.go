@@ -388,3 +388,18 @@ func TestTLS(t *testing.T) {
 		SET a 1 => -NOPERM`)
 	d.dial().script("GET a => -ERR\nGET a => closed")
 }
+
+func TestATransactionIsRefusedWholeAlthoughItsPasswordLapses(t *testing.T) {
+	auth := new(withdrawable)
+	c := open(t, func(d *frontend) { d.Auth = auth }).dial()
+	withdrawn := func(is bool, script string) {
+		auth.withdrawn.Store(is)
+		time.Sleep(recheckInterval)
+		c.script(script)
+	}
+	c.script("AUTH ann write => OK")
+	withdrawn(true, "MULTI => -NOAUTH")
+	withdrawn(false, "SET a 1 => -ERR")
+	withdrawn(true, "EXEC => -NOAUTH")
+	withdrawn(false, "GET a => nil")
+}
