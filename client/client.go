@@ -125,8 +125,9 @@ func WithTLS(config *tls.Config) Option { return func(o *options) { o.tls = conf
 type Client struct{ router *router.Router }
 
 // Dial connects to a cluster, given the --listen address of one or more of its
-// nodes; it finds the others by itself. It waits a few seconds for nodes that
-// are still starting. ctx bounds only that wait.
+// nodes; it finds others by itself, at once and then every 3 seconds, even while
+// it is idle. It waits a few seconds for nodes that are still starting. ctx bounds
+// only that wait.
 func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) {
 	var o options
 	for _, opt := range opts {
@@ -140,6 +141,7 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 		r.Close()
 		return nil, err
 	}
+	r.Follow(ctx)
 	return &Client{router: r}, nil
 }
 
