@@ -73,9 +73,14 @@ func OpenAuthority(dir string) (*Authority, error) {
 
 // Issue makes or renews a holder's directory, and returns its path. Hosts are the
 // names and addresses by which Redis clients and browsers will reach a node.
+// Nodes and clients share their names, so it refuses to turn one into the other.
 func (a *Authority) Issue(name string, role Role, hosts []string, lifetime time.Duration) (string, error) {
 	if err := checkName(name); err != nil {
 		return "", err
+	}
+	dir := filepath.Join(a.dir, name)
+	if old, err := tls.LoadX509KeyPair(filepath.Join(dir, certFile), filepath.Join(dir, keyFile)); err == nil && (RoleOf(old.Leaf) == Node) != (role == Node) {
+		return "", fmt.Errorf("%q already has a certificate with the role %s; choose another name, or remove %s first", name, RoleOf(old.Leaf), dir)
 	}
 	template := &x509.Certificate{
 		Subject:  pkix.Name{CommonName: name, OrganizationalUnit: []string{string(role)}},
@@ -106,7 +111,6 @@ func (a *Authority) Issue(name string, role Role, hosts []string, lifetime time.
 			return "", err
 		}
 	}
-	dir := filepath.Join(a.dir, name)
 	return dir, writeFiles(dir, files)
 }
 
