@@ -109,6 +109,18 @@ func TestReloadTakesGoodFilesAndSurvivesBadOnes(t *testing.T) {
 	})
 }
 
+func TestAClientTakesARenewalWithALowerRole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ca := must(NewAuthority(t.TempDir()))
+		client := ca.keyring("c", Admin)
+		must(ca.Issue("c", ReadOnly, nil, Lifetime))
+		time.Sleep(recheckAfter)
+		if role := RoleOf(client.Certificate()); role != ReadOnly {
+			t.Errorf("it still shows a certificate for %s", role)
+		}
+	})
+}
+
 func TestPasswords(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ca := must(NewAuthority(t.TempDir()))

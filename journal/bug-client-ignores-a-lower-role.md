@@ -1,0 +1,11 @@
+# A Go client ignored a renewed certificate with a lower role
+
+**How it showed.** An independent tester found it by reading, and a test then showed it. A client made with `WithCerts` went on showing its old certificate, so it kept its old role, and was shut out when that expired.
+
+**Cause.** The rule that keeps a node from taking a client's certificate, copied by mistake, refused any lower role, for clients too.
+
+**Fix.** Only a node's role must stay.
+
+**Cost.** None.
+
+**Test.** `TestAClientTakesARenewalWithALowerRole`.
