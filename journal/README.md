@@ -224,6 +224,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [`recover` took 12 minutes while working ranges split](bug-recover-waits-for-splits.md)
 - [The `incr` of django-redis lost concurrent increments](bug-redis-libraries-miscount.md)
 - [A script whose outcome was unknown was sent again, and counted twice](bug-script-in-doubt-counts-twice.md)
+- [A connection outlived an expired intermediate certificate](bug-connection-outlives-an-intermediate.md)
 - [A Go client ignored a renewed certificate with a lower role](bug-client-ignores-a-lower-role.md)
 - [`drover certs` replaced a node's certificate with a client's, and the reverse](bug-certs-replace-a-namesake.md)
 - [An idle Go client lost the cluster with the nodes that it knew](bug-client-knows-only-its-seed.md)
