@@ -153,6 +153,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [The only log with the lost writes is overwritten, and nobody is told](bug-forked-log-is-overwritten.md)
 - [A former leader's slow snapshot holds up the one that the range needs](bug-former-leader-holds-up-a-rescue.md)
 - [A forwarded write that died with its connection waited out a second](bug-forward-outlives-its-connection.md)
+- [A write applied twice if a frozen node's peers had been replaced](bug-frozen-node-outlives-its-peers.md)
 - [A write applied twice if a frozen node's witnesses had restarted](bug-frozen-node-outlives-its-witnesses.md)
 - [A write applied twice if a node's clock stood still while it held an attempt](bug-frozen-node-repeats-a-write.md)
 - [One full disk and one sick node left a range silent](bug-full-disk-beside-a-sick-node.md)

@@ -9,7 +9,7 @@ Both other nodes restarted. The follower woke, and forwarded the attempt. One in
 - The range's clock goes on while a node's stands still, and survives restarts. A write cannot have applied in an entry that the replica had before the write was first sent. So each replica notes when it learned of its entries,
   and a leader gives a write at least the age that the range's clock has gained since (`replica/dates.go`). So does a replica that would answer `Moved`.
 - A replica that has merely lagged sees the same leap. Without more, the simulator's third seed ended a write as unknown. So the bound is waived once another of the range's nodes, which has been heard since before the write, has answered a heartbeat that left after the leap.
-  Two more seeds did so at a node that had just restarted and taken a snapshot. So it is also waived if the node had heard none of the range's others by then, or has only just joined the range.
+  Two more seeds did so at a node that had just restarted and taken a snapshot. So it is also waived if the node had [heard no other](bug-frozen-node-outlives-its-peers.md) by then, or has only just joined the range.
 - A node that had not heard its leader's process before the write forwards it as of any age. If the range says `Forgotten`, the client is referred to the leader instead.
 
 **Cost.** These touch only the first write of a session, in a range that has forgotten some:
@@ -22,3 +22,4 @@ For a second after such a leap, a leader may also turn away any write until one 
 
 **Test.** The scripts `frozen_node_outlives_its_witnesses`, `frozen_node_leads_without_witnesses` and `frozen_node_takes_a_snapshot`, and `replica/dates_test.go`.
 `lagging_node_takes_a_retry`, `new_node_takes_a_retry` and `restarted_node_takes_a_retry` check that a write in doubt still applies where no clock has stopped.
+`TestAWriteThatWasSentDuringAStopAppliesOnce` is for a sender that counted on during the stop, and `TestAFrozenNodeDoesNotSayMovedOfAForgottenWrite` for a key that has left the range.

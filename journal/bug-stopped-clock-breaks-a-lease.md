@@ -13,7 +13,7 @@ and for a node [whose witnesses have restarted](bug-frozen-node-outlives-its-wit
 1. A client is frozen together with a node, and then retries at a node that it had not heard before. The frozen one vouches for it.
    A client in use now keeps hearing all the nodes of its ranges, where it used to hear two, so this takes a node that is new to the range, or that the client has not reached yet.
    It looks at one range a second. That costs a connection to each such node, and a ping every 20 s.
-2. A frozen node comes to lead while an attempt from before is still on its way there, no other clock has shown the stop, and either a node that was frozen with it vouches, or it was new to the range, or it had heard none of the range's others since it started.
+2. A frozen node comes to lead while an attempt from before is still on its way there, no other clock has shown the stop, and either a node that was frozen with it vouches, or it was new to the range, or it had heard no other node since it started.
 
 Each was closed for a trial, and writes then ended as unknown where no clock had stopped:
 1. The client hears the same with a stop as without, so it can only take every retry at such a node for one of any age. On three nodes whose leader was paused five times, 94 of 300 clients' first writes then ended as unknown, against none.
@@ -23,5 +23,5 @@ Each was closed for a trial, and writes then ended as unknown where no clock had
 **What is left to try.** A write could carry a reading of its range's own clock from before its first attempt, in place of an age. That needs new formats for requests, answers and entries,
 a round trip before a client's first write to each range, and rebuilt clients.
 
-**Test.** The script `stopped_clock_gives_no_stale_read` and, for the first case, `TestAWitnessThatWasFrozenWithItsClientDoesNotVouch`. Both are expected to fail.
+**Test.** The script `stopped_clock_gives_no_stale_read`, for the first case `TestAWitnessThatWasFrozenWithItsClientDoesNotVouch`, and for the second the script `frozen_node_has_just_started`. All are expected to fail.
 `TestAClientHearsEveryNodeThatMayGetItsRetry` checks what narrows that case.

@@ -1100,3 +1100,7 @@ An independent check read these, and had written none of them.
 | The guide says that `init` needs no older node to be up | Such a node could not join before either, and `init` then failed after a minute |
 
 The checker made one change of its own. `TestInitIsRefusedBesideAnOlderNode` passed without the check of versions, since the old node's answer to an unknown call has the same words. It now asks for more of the message, and fails without that check.
+
+## A frozen node whose witnesses have restarted
+An independent tester judged the changes for [that fix](bug-frozen-node-outlives-its-witnesses.md). None is less strict. `frozen_node_outlives_its_witnesses` lost only its mark as a known bug, and `forward-restarts-age.patch` changed only in its context.
+The promise about stopped clocks in `docs/guarantees.md` excepts less than it did. The README's list of what is left [missed a case](bug-frozen-node-outlives-its-peers.md), which is now fixed.

@@ -87,17 +87,19 @@ func (d *dates) age(since clock.Time, rangeClock time.Duration) time.Duration {
 
 // datedAge returns the age of req that the range's clock shows, or zero if that is needless. If awaited, one is about to.
 func (r *Replica) datedAge(req *wire.Request, rangeClock time.Duration) (age time.Duration, awaited bool) {
-	since, knewAny := req.Earliest(), false
+	since := req.Earliest()
 	age = r.dates.age(since, rangeClock)
 	if age < shortRetention {
 		return 0, false // No range forgets so soon.
+	}
+	if !r.env.Peers.HeardAnyBefore(since) {
+		return 0, false // A node that has just started must catch up, and can have no witness.
 	}
 	for _, other := range r.state.Desc.Replicas {
 		if other.ID == r.id {
 			continue
 		}
 		p := r.env.Peers.Peer(other.Node)
-		knewAny = knewAny || p.KnownBefore(since)
 		switch {
 		case !p.HeardBefore(since):
 		case p.Confirms(p.Epoch(), r.dates.leapAt):
@@ -106,9 +108,6 @@ func (r *Replica) datedAge(req *wire.Request, rangeClock time.Duration) (age tim
 			r.env.Peers.Ask(p, r.env.Peers.Mark())
 			awaited = true
 		}
-	}
-	if !knewAny {
-		return 0, false // A node that has just started must catch up, and can have no witness.
 	}
 	return age, awaited
 }
