@@ -56,6 +56,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [The simulator has found silences that were never traced](bug-rare-silences.md)
 - [`recover` cannot find a survivor of which nobody tells it, and brings back old data](bug-recover-cannot-find-an-unknown-survivor.md)
 - [A write that could not apply can end as unknown, and not as refused](bug-refused-write-ends-unknown.md)
+- [A damaged node without room for its salvage does not start](bug-salvage-waits-for-room.md)
 - [A very busy range that falls silent holds up its neighbours for a second (open)](bug-silent-range-takes-the-credit.md)
 - [A cluster of busy, small machines does not stay even](bug-slow-machines-never-stay-even.md)
 - [A sound store can be set aside behind a leader that runs 0.1.0](bug-sound-store-behind-an-old-leader.md)
@@ -74,7 +75,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [`drain ADDRESS --wait` said "can be switched off" of a machine that held replicas](bug-drain-picks-a-removed-store.md)
 - [A full leader waited for ever for a successor that was gone](bug-full-leader-awaits-a-lost-successor.md)
 - [One missing, empty file made a node exit at every start](bug-lost-format-marker-stops-a-node.md)
-- [A damaged node without room for its salvage does not start](bug-salvage-waits-for-room.md)
 - [`drover move` said "Moved" for another command's move](bug-move-takes-another-for-its-own.md)
 - [A sound replica is given up with its neighbour's bad block](bug-neighbours-block-costs-a-replica.md)
 - [A bad sector among the records of the Raft log costs the store at a start](bug-bad-log-record-costs-the-store.md)

@@ -1,24 +1,29 @@
 # A damaged node without room for its salvage does not start
 
-**How it showed.** A salvage writes again what it cuts out, and compacts the rest of the damaged file. If the disk lacked the room, the node waited for more, and served nothing meanwhile.
-In a cluster of three, nothing could replace it.
+This bug is open.
 
-**Cause.** The damaged files are kept until the salvage is done, since they may hold a range's last copy. The node had no way to learn that they did not.
+**How it showed.** A salvage writes again what it cuts out, and compacts the rest of the damaged file. If the disk lacks the room, the node waits for more, and serves nothing meanwhile.
 
-**Fix.** A salvage that lacks room asks another node whether its data is dispensable (`control/dispensable.go`). It is if the node has been declared dead, and each of its ranges has another leader,
-and two other voters on nodes where no replica waits for a copy. The salvage then puts an empty store in place, which takes no room, and the node starts with its log and fetches its replicas again.
+**Cause.** The damaged files are kept until the salvage is done, since they may hold a range's last copy.
 
-**Why it is safe.** The salvage deletes nothing. The original is kept like any other, where `drover recover` can read it, until two replicas of each range have been read in full and agree.
-Two nodes that share a range cannot both be told yes, since one that is starting or waits for a copy does not count.
+**What was tried.** One fix was built, in `fab122c8`, and undone. A node that had been declared dead asked another whether each of its ranges ran on two other nodes. If so, and if three quarters of its data would fit again,
+it started with an empty store. Its files were kept until two other replicas of each range had been read in full, and were then deleted to make room for the copies.
 
-**Where it still waits, on purpose.**
-- While a range has fewer than two other copies running, as in a cluster of one node. To make room would mean deleting what may be needed.
-- If over a quarter of the data would not fit again, because something else has filled the disk. The node would lose its copy and gain little.
+**Independent test.** An independent tester ran that fix, and the program from before it, on three nodes with 54,000 keys of 16 KB in 32 ranges. One had a bad block, on a real file system with 60 MiB free.
 
-**What was rejected.** To start empty unasked: disks tend to fill together, so two such nodes would leave ranges with one running copy. To use the quarter of the reserve that is kept for the log: the node could be left without the room to run.
+| Then | Before the fix | With it |
+|---|---|---|
+| Nothing more | The node waits for room | It gives up 31 sound replicas. Eight or nine then wait for room, with no copy left on that node |
+| The other two disks are lost, the node is given room, and `recover` runs | One key is lost | **A quarter of the keys are lost:** 13,500 and 13,501 in two runs |
+| The other two each have a bad block in one other range, as yet unfound | Once the node has room, its sound copy heals both | Room does not help. That range is down until `recover` runs, which lost nothing |
 
-**Cost.** A new call between nodes, which 0.1.0 refuses; the node then asks another, or waits. The node asks at each try, so it is down for `dead-after` and up to ten minutes more. It then copies all its data again,
-and its ranges have two copies meanwhile. Replicas for which the disk has no room go on waiting, and their stale copies are gone.
-On a disk of 2 GiB with 1,000 MiB of data and 50 MiB free, 43 of 48 replicas were back within 12 s, and five waited for room.
+So one bad block cost every replica, and a cluster with a sound copy no longer healed. Both break a promise, the first can lose data, and the operator still had to make room. The wait loses nothing, and so is the lesser harm.
 
-**Test.** `TestASalvageOnAFullDiskEnds` and `TestANodeWithoutRoomForItsSalvageStartsIfOthersHaveItsData`. `TestASalvageWithoutRoomChangesNothing` shows the wait.
+To demand that all the data fit again would leave out every full disk, which is what this bug is about. It would also still delete sound copies before their successors have come. And to read the other replicas first would
+only narrow the third row. No way is known to make room without giving up sound copies.
+
+Two other ways were weighed, and not built:
+- Start with an empty store unasked. Disks tend to fill together, so two such nodes would leave ranges with one running copy, and three with none.
+- Let the salvage use the quarter of the reserve that is kept for the log. The damaged files stay until the node has run, so it could be left without the room to run.
+
+**Test.** `TestASalvageOnAFullDiskEnds`, which is expected to fail. `TestASalvageWithoutRoomChangesNothing` demands the opposite of the same call, so a fix must tell the salvage that other copies exist.

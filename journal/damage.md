@@ -122,5 +122,5 @@ An idle node with 320 MB of data used 1.6% and 1.7% of a core with the scrub off
 
 ## What is left
 - A replica whose last key was the last before a bad block could be given up with it. [That is mended](bug-neighbours-block-costs-a-replica.md).
-- A node without room for its cure stays down until it is given some, unless [other nodes have all its data](bug-salvage-waits-for-room.md).
+- A node without room for its cure stays down until it is given some.
 - In a cluster of one node, the original is never deleted, and comes to hold a whole old copy of the data. [`drover recover`](recover.md) reads it.

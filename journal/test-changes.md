@@ -1083,6 +1083,9 @@ The script `mute_node_with_the_longer_log` dropped all of a node's appends, as a
 `TestASalvageOnAFullDiskEnds` demanded the opposite of `TestASalvageWithoutRoomChangesNothing` from the same call. It now tells the salvage that other nodes have the data, as its bug's entry foresaw.
 It also checks that this changes nothing while there is room, that the store opens, and that the original is kept whole. The other test is unchanged.
 
+**Verdict of an independent tester.** The new test was as strict, and failed without the fix. But [the fix was undone](bug-salvage-waits-for-room.md), so the test is again as it was, and expected to fail.
+`TestANodeWithoutRoomForItsSalvageStartsIfOthersHaveItsData` went with the code that it tested.
+
 ## A late answer after a disaster
 The tally of `TestDisasters` [took a late answer for a late write](bug-late-answer-passes-for-a-late-write.md). It now judges a write that a working range had committed before its key split off as it judges one that was answered at once.
 No seed, limit or workload has changed. `TestALateAnswerIsNoLateWrite` shows that it still fails if a copy had the write, if the span is not listed, or if a later write is lost.

@@ -98,14 +98,9 @@ func awaitBetterDisk(ctx context.Context, cfg Config, cause error) {
 
 // salvage deals with damage that an earlier run has noted. The replicas that it gives up keep
 // their logs, and so wait for a copy once the store is open.
-func (h *storeHost) salvage(ctx context.Context, dataDir string, options engine.Options) error {
+func (h *storeHost) salvage(dataDir string, options engine.Options) error {
 	began := time.Now()
 	options.Room = func() ranges.Room { return diskRoom{}.measured(h.cfg.Platform, h.dir.Path()).levels() } // Nothing watches the disk yet.
-	options.Dispensable = func() bool {
-		// Where something else has filled the disk, little of the data could come back. A stale copy is better than none.
-		shortfall := -options.Room().ForVoter(ranges.Repair)
-		return shortfall <= identity.TreeBytes(dataDir)/4 && h.control.Dispensable(ctx)
-	}
 	finding, err := engine.Salvage(dataDir, options, func(home engine.Home, records []engine.Record) (ranges.Span, error) {
 		state, err := statemachine.Load(home, records)
 		if err != nil {
