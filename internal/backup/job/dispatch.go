@@ -62,7 +62,7 @@ type dispatcher[T any] struct {
 	queues   map[ranges.NodeID][]task[T] // Stacks, so a task that is retried is tried again soon.
 	delayed  []task[T]                   // These join the queues at the next tick.
 	running  map[ranges.NodeID]int       // Calls.
-	resting  map[ranges.NodeID]time.Time // Until when a node that has failed is left alone.
+	resting  map[ranges.NodeID]time.Time // Until when a node is left alone. It has those whose latest call failed.
 	left     int                         // Tasks that are not done.
 	advanced time.Time                   // When a call last got anything done.
 
@@ -170,9 +170,12 @@ func (d *dispatcher[T]) run(ctx context.Context, node rpc.Peer, batch []task[T])
 // conclude takes the outcome of a call, and returns an error if the job must end.
 func (d *dispatcher[T]) conclude(o outcome[T]) error {
 	d.running[o.node]--
-	if o.err != nil && api.CodeOf(o.err) != api.Unavailable {
+	excused := o.err != nil && d.failsAlone(o.node)
+	if o.err == nil {
+		delete(d.resting, o.node)
+	} else if api.CodeOf(o.err) != api.Unavailable {
 		return o.err
-	} else if o.err != nil {
+	} else {
 		d.resting[o.node] = time.Now().Add(restTime)
 		d.release(o.node)
 		o.remaining = o.batch
@@ -188,12 +191,29 @@ func (d *dispatcher[T]) conclude(o outcome[T]) error {
 	for _, t := range o.remaining {
 		if t.failure == nil {
 			ready = append(ready, t)
+		} else if excused {
+			t.failure, t.failedAt = nil, time.Now()
+			d.delayed = append(d.delayed, t)
 		} else if err := d.retry(t); err != nil {
 			return err
 		}
 	}
 	d.enqueue(ready)
 	return nil
+}
+
+// failsAlone reports whether node's latest call failed, while a node whose latest did not is at work. Its next
+// failure then says nothing of the tasks: they went to it only because the sound nodes had no free slot.
+func (d *dispatcher[T]) failsAlone(node ranges.NodeID) bool {
+	if _, failed := d.resting[node]; !failed {
+		return false
+	}
+	for other, calls := range d.running {
+		if _, failed := d.resting[other]; calls > 0 && !failed {
+			return true
+		}
+	}
+	return false
 }
 
 // retry delays a task that has failed, or gives up on it.

@@ -116,3 +116,34 @@ func TestATaskThatWaitsForItsTurnIsNotFailingMeanwhile(t *testing.T) {
 		})
 	}
 }
+
+// The node that is down is the only one with free slots, so it fails the same task again and again.
+func TestATaskOutlastsADeadNodeWhileTheOthersAreAtWork(t *testing.T) {
+	for _, othersFail := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			d := &dispatcher[int]{job: threeNodes(), running: map[ranges.NodeID]int{2: worker.Slots}, resting: map[ranges.NodeID]time.Time{}, queues: map[ranges.NodeID][]task[int]{}}
+			fail := func(node ranges.NodeID, batch []task[int]) error {
+				d.running[node]++
+				d.delayed = nil
+				return d.conclude(outcome[int]{node: node, batch: batch, err: errors.New("connection refused")})
+			}
+			failFor := func(span time.Duration) (err error) {
+				for end := time.Now().Add(span); err == nil && time.Now().Before(end); time.Sleep(restTime) {
+					err = fail(1, d.delayed)
+				}
+				return err
+			}
+			if err := errors.Join(fail(1, []task[int]{{}}), failFor(3*giveUpTime)); err != nil {
+				t.Fatal(err)
+			}
+			if !othersFail {
+				d.running[2] = 0
+			} else if err := fail(2, d.delayed); err != nil {
+				t.Fatal(err)
+			}
+			if early, late := failFor(giveUpTime*9/10), failFor(giveUpTime/5); early != nil || late == nil {
+				t.Errorf("with no sound node at work, it ends before a minute with %v, and after it with %v", early, late)
+			}
+		})
+	}
+}
