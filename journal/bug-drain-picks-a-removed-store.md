@@ -9,3 +9,5 @@
 **Cost.** The drain of a machine also waits until the replicas of its earlier stores have been replaced.
 
 **Test.** `TestADrainDoesNotVouchForAMachineWhoseOldDiskIsBack`. The tester's drain is now refused, as it is without the second store.
+
+**Independent test.** The test fails with the fix undone, and the first tester's drain is refused. A machine of four was also drained just after it had been wiped, wiped twice, given its old disk back, and wiped and killed, and once by its new ID. Each wait ended, and no store at that address then held a replica.

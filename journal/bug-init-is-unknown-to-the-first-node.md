@@ -14,3 +14,5 @@ With only new nodes, the first was killed just after `init` had founded a cluste
 **Independent test.** A tester ran `init` on the second, third and an unlisted node, with host names, with the first node 2 s late or the third absent, on a node of 0.1.0, and from that version's command. Each founded one cluster, and a second `init`, tried on all five nodes of three clusters, was refused.
 On the unlisted node the earlier build had failed after a minute, and then allowed a second. Of twelve races of two or three commands, ten had one winner, and two had none, after which another `init` succeeded. No document promises which node becomes `n1`.
 One thing no longer works: if the lists differ, the founder's own first node must be up too. `init` names it, and changes nothing. That guards against a second cluster, and the guide gives all nodes one list, so it was left.
+
+**A second independent test.** One to three nodes were killed during `init` and restarted, with up to five more `init`s before, during and after, at any node. The program from before the fix was left with a node outside the cluster in 4 tries of 30. With the fix, all 80 tries ended in one cluster of three.

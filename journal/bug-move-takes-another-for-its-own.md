@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestOfTwoMovesToOneNodeOnlyOneSucceeds`. The tester's case now gives 0 of 20.
+
+**Independent test.** The test failed 5 runs of 5 with the fix undone. On real processes, no command claimed another's move in 20 ranges with two commands at once, in 20 with three, or in 189 moves that raced the planner to a new node.

@@ -9,3 +9,5 @@
 **Cost.** A job that is so slow that a task is tried less than every 5 s takes longer than a minute to give up on a range that is really down.
 
 **Test.** `TestATaskThatWaitsForItsTurnIsNotFailingMeanwhile`. The tester's rolling restart now ends with a whole backup, after 175 s.
+
+**Independent test.** The test fails with the fix undone. A backup with one node of three killed ended whole after 209 s. But a slow `restore --check` with a node down [still gave up](bug-dead-node-ends-a-slow-restore.md).

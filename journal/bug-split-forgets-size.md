@@ -9,3 +9,5 @@
 **Cost.** One more entry before such a split. Up to 16 keys, which make no scan due, can still go uncounted; `DBSIZE` allows that many for each range.
 
 **Test.** `TestASplitDoesNotForgetWritesToARangeThatWasEmpty`. The tester's case now counts 100,000 at once.
+
+**Independent test.** The test fails with the fix undone. 24 ranges were churned or emptied, then loaded and split at once, or split while being loaded. In four runs, two of them with a node killed, `DBSIZE` was within 0.4% of 48,000 and `verify` agreed; the program from before counted 32,000. Beside 0.1.0 `verify` agrees too, but a split that the old node leads still forgets, since the fix is the leader's.

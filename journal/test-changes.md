@@ -1107,3 +1107,28 @@ The checker made one change of its own. `TestInitIsRefusedBesideAnOlderNode` pas
 ## A frozen node whose witnesses have restarted
 An independent tester judged the changes for [that fix](bug-frozen-node-outlives-its-witnesses.md). None is less strict. `frozen_node_outlives_its_witnesses` lost only its mark as a known bug, and `forward-restarts-age.patch` changed only in its context.
 The promise about stopped clocks in `docs/guarantees.md` excepts less than it did. The README's list of what is left [missed a case](bug-frozen-node-outlives-its-peers.md), which is now fixed.
+
+## Verdicts by commit
+An independent check, by reading each commit's changes to existing checks. Most had a verdict above, under a name and not a commit; it is given here too.
+
+| Commit | Verdict | Earlier |
+|---|---|---|
+| 85e360f | Stricter: the excuse `truncatedAway` is gone | [Same](#a-repeated-recovery-has-no-excuse) |
+| c2b84bc | Stricter: a new check, and leftovers count as having survived. Scripts get a range map, and must still end tidy. Two patches make the same mistakes | [Same](#a-repeated-recovery-has-no-excuse) |
+| ec5f6df | As strict: `damage` has a new word, which no older script uses | [Same](#a-repeated-recovery-has-no-excuse) |
+| 73079dd | As strict: `!c.copies` excused only its own new test, and has [since been narrowed](#a-stricter-testcopies) | [Same](#old-disks) |
+| d4e9923 | Stricter: the last synced frame may rot too | [Same](#old-disks) |
+| 9097bd4 | As strict: the same faults, seed and promises, with a second defence taken out | [Same](#old-disks) |
+| 12b6b0a | Stricter in its checks. It retired a kept bug, whose rule has since been given a unit test | [Same](#elections-that-end-on-evidence) |
+| 6841226 | **Looser than 12b6b0a,** with 10 s for very slow disks, though stricter than before that. It is [5 s again](#five-seconds-on-slow-disks-too), with an open bug's mark | [In part](#elections-that-end-on-evidence) |
+| b25c4c4 | As strict: each `longOnFewCores` test still runs once, and the patch makes the same mistake | [Same](#elections-that-end-on-evidence) |
+| 297fc8e | No test's limit, load or seed changed, but fewer `long` tests run at once. That eases a contention which no test specifies. The commit gives no reason | [Same](#elections-that-end-on-evidence) |
+| edadedb | **Looser in one place, and restored:** `bench` passed over a metric's value that it could not parse, where that had been an error. The rest is as strict | [For the rest](#from-127170b-to-da89014) |
+| 9ac8419 | As strict: the same deadlines. Only the new fault of failing reads lets a node exit. What `expectEven` had lost has been mended | [For evenness](#two-races-in-the-outside-checks-test-of-evenness) |
+| 089bd4e | As strict: it adds scenarios and their set-up | None |
+| c0fab6b | As strict: only downloads are tried again, and no test or analysis | None |
+| 23eb8b5, 4a2076a, dfae246, 8deebc4 | They only add tests, each of which fails with its fix undone | None |
+
+It also read every change to `docs/guarantees.md` from 127170b to 77254d2. Each promise that became weaker is a known issue in the README, but for these, which are costs of fixes:
+a copied directory [waits for the other voters](bug-copied-directory-votes.md), and the clients of a crowded node [notice its silence later](bug-many-clients-collapse.md).
+That a disk which reads nothing at all does not count as damaged is itself [a fix](bug-outage-gives-up-all-data.md).

@@ -126,7 +126,11 @@ func (l *trafficLog) read(ctx context.Context, client *http.Client, addr string)
 	}
 	defer resp.Body.Close()
 	page, err := io.ReadAll(resp.Body)
-	if sent := seriesOf(page, metricControl); err == nil && len(sent) > 0 {
+	if err != nil {
+		return err
+	}
+	sent, err := seriesOf(page, metricControl)
+	if len(sent) > 0 {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.readings[addr] = append(l.readings[addr], reading{time.Now(), sent})

@@ -10,7 +10,11 @@ import (
 func TestControlTrafficIsSharedOutByWindowAndNode(t *testing.T) {
 	at := func(unix int64, heartbeats, news float64) reading {
 		page := fmt.Appendf(nil, "# HELP\n%[1]s{kind=\"heartbeat\"} %[2]v\n%[1]s{kind=\"news\"} %[3]v\n%[1]s{kind=\"status\"} %[4]v\n", metricControl, heartbeats, news, 1e6*float64(unix))
-		return reading{time.Unix(unix, 0), seriesOf(page, metricControl)}
+		series, err := seriesOf(page, metricControl)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return reading{time.Unix(unix, 0), series}
 	}
 	l := trafficLog{readings: map[string][]reading{
 		"steady":    {at(0, 0, 0), at(10, 100, 0), at(20, 200, 600), at(30, 300, 600)},

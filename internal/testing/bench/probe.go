@@ -50,8 +50,10 @@ func metric(ctx context.Context, n *localcluster.Node, name string) (sum float64
 	if err != nil {
 		return 0, err
 	}
-	series := seriesOf(page, name)
-	if len(series) == 0 {
+	series, err := seriesOf(page, name)
+	if err != nil {
+		return 0, err
+	} else if len(series) == 0 {
 		return 0, fmt.Errorf("%v has no metric %s", n, name)
 	}
 	for _, value := range series {
@@ -61,17 +63,19 @@ func metric(ctx context.Context, n *localcluster.Node, name string) (sum float64
 }
 
 // seriesOf returns a metric's values by their labels, which are as the page has them, in braces.
-func seriesOf(page []byte, name string) map[string]float64 {
+func seriesOf(page []byte, name string) (map[string]float64, error) {
 	series := map[string]float64{}
 	for line := range strings.Lines(string(page)) {
 		if strings.HasPrefix(line, name+" ") || strings.HasPrefix(line, name+"{") {
 			space := strings.LastIndexByte(line, ' ')
-			if value, err := strconv.ParseFloat(strings.TrimSpace(line[space:]), 64); err == nil {
-				series[line[len(name):space]] = value
+			value, err := strconv.ParseFloat(strings.TrimSpace(line[space+1:]), 64)
+			if err != nil {
+				return nil, err
 			}
+			series[line[len(name):space]] = value
 		}
 	}
-	return series
+	return series, nil
 }
 
 // gauge returns a metric of each running node, by its process ID.
