@@ -89,6 +89,8 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A recovery brought back a restore that had ended, which then overwrote clients' writes](bug-recovery-revives-a-restore.md)
 - [A recovery from a copy that had moved away passed for lost writes](bug-recovery-from-an-old-copy-passes-for-a-loss.md)
 - [The simulator took a late answer for a late write](bug-late-answer-passes-for-a-late-write.md)
+- [A range whose leader had a full disk was called healthy](bug-full-leader-is-called-healthy.md)
+- [One link lost its large packets, and the ranges that needed it stayed down](bug-one-link-loses-large-packets.md)
 - [Rot between the log's frames is never found, and spoils the rebuilding of a page](bug-rot-between-frames-spoils-the-parity.md)
 - [A lack of file descriptors or inodes ended the process](bug-shortage-ends-the-process.md)
 - [A slow backup gave up although no range was down](bug-slow-backup-gives-up.md)

@@ -9,3 +9,5 @@
 **Cost.** Beside a full follower, a slow leader that cannot transfer its leadership stays until it is shunned.
 
 **Test.** The script `accused_leader_spares_a_needed_follower`, which shows the needless election. The seed had been redrawn by the time of the fix.
+
+**Independent test.** The script fails with the fix undone. Real nodes with full and frozen disks, starved, paused and killed amid moves gave no wrong answer. The case itself was not staged on them.

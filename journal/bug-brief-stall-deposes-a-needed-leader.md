@@ -9,3 +9,6 @@
 **Cost.** A write that was in the log when the disk stopped waits up to 3 s for it, where the election made it unknown at once. The ranges that the dead node led [still take as long](bug-late-voter-needs-over-five-seconds.md).
 
 **Test.** The script `needed_voter_stalls_for_a_moment`.
+
+**Independent test.** The script fails with the fix undone. With one real node of three dead, another's file system was frozen for 0.8 to 8 s, under increments and reads through both survivors. No count was wrong and no read stale.
+Every range served within 0.3 s of the thaw, and no more writes ended as unknown than before the fix.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** The script `full_leader_awaits_no_lost_successor`.
+
+**Independent test.** The script fails with the fix undone. Real nodes with full and frozen disks, starved, paused and killed amid moves gave no wrong answer. The case itself was not staged on them.

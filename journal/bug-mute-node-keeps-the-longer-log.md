@@ -23,3 +23,6 @@ Snapshots and answers to clients still go in large packets, and so does everythi
 **Test.** `TestANarrowLinkPassesWhereLargePacketsAreLost`, `TestASlowNodeWhoseConnectionTimesOutIsHeldToATrial`, and the script `mute_node_with_the_longer_log`.
 On real nodes, `net-large-needed` of `tools/check` had gaps as long as the fault, 16 s. They are now 1.7 to 4.2 s, also with TLS and with 1,100 ranges.
 The simulator's random runs lose a node's appends whatever their size, and do not count it toward a majority.
+
+**Independent test.** Each test fails with its part of the fix undone. With one node of three losing large packets inward or both ways, and another killed, the longest gap was 3.2 s, and `net-large-needed-tls` passed.
+Such faults amid kills, pauses, frozen and full disks, moves and splits gave no wrong answer. If only [one link](bug-one-link-loses-large-packets.md) lost them, ranges stayed down, which is mended.

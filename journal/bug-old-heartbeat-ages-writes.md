@@ -10,3 +10,5 @@ A real node closes the connections of a boot once it has met the next, so this w
 **Cost.** None.
 
 **Test.** `TestAHeartbeatOfAnEarlierBootShowsNoStop`.
+
+**Independent test.** The test fails with the fix undone. Real nodes that were paused and restarted under load applied no write twice. Their clocks were not stopped.

@@ -8,9 +8,7 @@
 
 **What was tried.** Those six seeds pass now. That proves little, since every change redraws them, and there are likely more.
 
-**A later search.** About 125,000 new seeds of all four kinds had seven failures. Three are mended: [82023609](bug-old-heartbeat-ages-writes.md), [83091630](bug-full-leader-awaits-a-lost-successor.md) and [83030127](bug-accused-leader-spares-a-needed-follower.md). These are not:
+**A later search.** About 125,000 new seeds of all four kinds had seven failures. Six are mended: [82022825 and 83082606](bug-full-leader-is-called-healthy.md), [83090215](bug-late-answer-passes-for-a-late-write.md), which was a mistake of the check, [82023609](bug-old-heartbeat-ages-writes.md), [83091630](bug-full-leader-awaits-a-lost-successor.md) and [83030127](bug-accused-leader-spares-a-needed-follower.md). One is not:
 - 83111846: a node that was deaf to some messages won an election 2.4 s after the votes were cast, led for the 2 s that it takes to be ignored, and then held a forwarded read for 0.5 s. The read missed its limit by a moment, although the range served again.
-- 82022825 and 83082606: the status said healthy 0.1 to 0.2 s after a range that had long taken no write had committed a step of a move, and before it had taken one. Each had a leader with a full disk.
-- 83090215, of `TestDisasters`, was [a mistake of the check](bug-late-answer-passes-for-a-late-write.md), which is mended.
 
 **Test.** None. A seed shows it only at its own commit, and no script does.

@@ -1079,6 +1079,10 @@ The script `mute_node_with_the_longer_log` dropped all of a node's appends, as a
 [that fix](bug-mute-node-keeps-the-longer-log.md). It now drops them unless the node has turned to small packets, and drops those of every range and its trials, where it dropped one range's. Its steps, its limit and its answer are the same, and it fails with the fix undone.
 `net-large-needed` of `tools/check` has the real fault.
 
+An independent tester finds the change sound. The script no longer asks for a write through a leader none of whose appends can pass, which nothing could give, and still fails if the node never turns to small packets.
+It takes that turn on the store's word, so the sockets rest on `TestANarrowLinkPassesWhereLargePacketsAreLost`, which fails without them. The kept patch `probes-overload-a-peer` only follows a new name.
+The line that left docs/guarantees.md was still true of [a single link](bug-one-link-loses-large-packets.md), which is mended.
+
 ## A salvage on a full disk
 `TestASalvageOnAFullDiskEnds` demanded the opposite of `TestASalvageWithoutRoomChangesNothing` from the same call. It now tells the salvage that other nodes have the data, as its bug's entry foresaw.
 It also checks that this changes nothing while there is room, that the store opens, and that the original is kept whole. The other test is unchanged.

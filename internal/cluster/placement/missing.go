@@ -141,7 +141,7 @@ func (p *Planner) watchAbsences(n *node) {
 	}
 }
 
-// verdictOn returns what the leader of ri says of its voter on n.
+// verdictOn returns what the leader of ri says of its voter on n, or what its followers say of the leader's own disk.
 func (p *Planner) verdictOn(ri *rangeInfo, n *node) health.Verdict {
 	if ri.leader == nil {
 		return health.Unproven
@@ -151,6 +151,11 @@ func (p *Planner) verdictOn(ri *rangeInfo, n *node) health.Verdict {
 		return v
 	}
 	if n == ri.leader {
+		// A node reports the full disks of its peers, and not its own.
+		findsFull := func(other *node) bool { return other.Health == Live && other.verdicts.On(n.ID) == health.DiskFull }
+		if ri != p.system && slices.ContainsFunc(ri.nodes.all(), findsFull) {
+			return health.DiskFull
+		}
 		return health.OK
 	}
 	if ri.reportedBy != ri.leader {

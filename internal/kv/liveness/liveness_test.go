@@ -180,8 +180,43 @@ func TestASlowNodeWhoseConnectionTimesOutIsHeldToATrial(t *testing.T) {
 		p.ends[0].slow = test.slow
 		p.ends[0].TimedOut(2, p.now(0))
 		p.run(time.Minute)
-		if held := p.ends[0].Untried() && p.ends[0].Abstains(p.now(0)); held != test.held {
+		if held := p.ends[0].untried && p.ends[0].Abstains(p.now(0)); held != test.held {
 			t.Errorf("%+v: held is %v", test, held)
+		}
+	}
+}
+
+func TestAJammedLinkIsNarrowedWhileAnotherPeerIsGone(t *testing.T) {
+	for name, test := range map[string]struct {
+		unheard bool
+		before  time.Duration // The timeout comes so long before the third node is needed.
+		narrow  bool
+	}{
+		"lately":           {before: time.Second, narrow: true},
+		"long ago":         {before: time.Minute},
+		"to a silent peer": {unheard: true},
+	} {
+		p := newPair()
+		one := &p.ends[0]
+		p.run(time.Second)
+		one.deaf = test.unheard
+		p.run(2 * time.Second)
+		one.TimedOut(2, p.now(0))
+		one.deaf = false
+		p.run(test.before)
+		if one.Narrow(p.now(0)) {
+			t.Errorf("%s: narrow although no range needs the link", name)
+		}
+		one.Share(3, 1) // It is never heard.
+		for range 60 {
+			if narrow := one.Narrow(p.now(0)); narrow != test.narrow {
+				t.Fatalf("%s: narrow is %v after %v", name, narrow, p.elapsed)
+			}
+			p.run(time.Second)
+		}
+		one.Share(3, -1)
+		if one.Narrow(p.now(0)) {
+			t.Errorf("%s: still narrow once the third node has been replaced", name)
 		}
 	}
 }

@@ -1,9 +1,11 @@
 package liveness
 
 import (
+	"slices"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/health"
 	"github.com/drover-kv/drover/internal/base/ranges"
 )
 
@@ -17,6 +19,9 @@ const (
 
 	// trialGap is the time between trials. It is long, as one that is lost may hold up the answers to forwarded reads.
 	trialGap = 10 * time.Second
+
+	// jamLasts is how long a connection's timeout is taken as news. A link that is still jammed times out again sooner.
+	jamLasts = 10 * time.Second
 )
 
 // Try sends a trial to each peer if one is due. If the peers may not know trials, time alone ends an abstention.
@@ -51,13 +56,23 @@ func (t *Tracker) Try(now clock.Time, known bool, send func(to ranges.NodeID, se
 // TimedOut takes the news that Raft's messages did not reach a peer. If its heartbeats arrive, and most peers find this node slow,
 // the fault is its own. It may have lost its leaderships before any follower could ignore it, so it is held to a trial all the same.
 func (t *Tracker) TimedOut(peer ranges.NodeID, now clock.Time) {
-	if t.slow && !t.untried && t.Peer(peer).HeardLately(now) {
+	if !t.Peer(peer).HeardLately(now) {
+		return
+	}
+	t.jammedUntil = now.Add(jamLasts)
+	if t.slow && !t.untried {
 		t.Abstain(now)
 	}
 }
 
-// Untried reports whether no trial has passed since the last Abstain.
-func (t *Tracker) Untried() bool { return t.untried }
+// Narrow reports whether Raft's messages should go in small packets where large ones seem to be lost. They should while this
+// node awaits a trial, since a range may need its longer log. They also should if a link has jammed, for as long as some
+// peer is in trouble: a range may need that link, and no leader is ignored where not even votes pass. Call it with each Tick.
+func (t *Tracker) Narrow(now clock.Time) bool {
+	t.needsJammed = (t.needsJammed || now < t.jammedUntil) &&
+		slices.ContainsFunc(t.order, func(p *Peer) bool { return p.shared > 0 && p.Trouble() != health.OK })
+	return t.untried || t.needsJammed
+}
 
 // Passed takes the answer to the trial that left at sent.
 func (t *Tracker) Passed(from ranges.NodeID, sent, now clock.Time) {
