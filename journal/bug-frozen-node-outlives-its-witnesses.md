@@ -23,3 +23,9 @@ For a second after such a leap, a leader may also turn away any write until one 
 **Test.** The scripts `frozen_node_outlives_its_witnesses`, `frozen_node_leads_without_witnesses` and `frozen_node_takes_a_snapshot`, and `replica/dates_test.go`.
 `lagging_node_takes_a_retry`, `new_node_takes_a_retry` and `restarted_node_takes_a_retry` check that a write in doubt still applies where no clock has stopped.
 `TestAWriteThatWasSentDuringAStopAppliesOnce` is for a sender that counted on during the stop, and `TestAFrozenNodeDoesNotSayMovedOfAForgottenWrite` for a key that has left the range.
+
+**Independent test.** On real nodes that were built with a clock that stops, a held increment added 2 before this round and adds 1 now. It still added 2 [if the peers had been replaced](bug-frozen-node-outlives-its-peers.md).
+Each part of the fix fails a test when it is undone, but for two that only spare a write in doubt: the leader's wait for a witness, and the exception for a snapshot at a node that is new to the range.
+
+New Go clients, old ones and Redis made 420,000 increments in ranges that had forgotten sessions: on three nodes that grew to five, on one that grew to three, and beside 0.1.0. Nodes were stopped, killed, paused and cut off from the clients, amid splits and moves.
+None applied twice or was lost. The one clear change is the second cost above. When clients could reach only one node, and that was killed and started, three times, 5 of 15,915 writes of new clients waited out their 10 s and ended as unknown. Before this round none of 13,269 did, and the slowest took 1.7 s.
