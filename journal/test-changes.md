@@ -1136,3 +1136,7 @@ An independent check, by reading each commit's changes to existing checks. Most 
 It also read every change to `docs/guarantees.md` from 127170b to 77254d2. Each promise that became weaker is a known issue in the README, but for these, which are costs of fixes:
 a copied directory [waits for the other voters](bug-copied-directory-votes.md), and the clients of a crowded node [notice its silence later](bug-many-clients-collapse.md).
 That a disk which reads nothing at all does not count as damaged is itself [a fix](bug-outage-gives-up-all-data.md).
+
+## More tries to prepare an earlier journal
+`TestABadPageOfAnEarlierJournalCostsOneNodeNoKey` needs a node whose last compaction has not ended before it stops. On a machine with a load of 70 about one in ten is, also at `8c3a1d7`, and ten tries failed 13 cases of 24 before they had harmed anything.
+It now prepares up to 100. The fault and what is asserted are unchanged, and a case still harms only one node, once.

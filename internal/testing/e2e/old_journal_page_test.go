@@ -24,10 +24,10 @@ func TestABadPageOfAnEarlierJournalCostsOneNodeNoKey(t *testing.T) {
 }
 
 // withEarlierJournal returns a stopped node that has run twice, and the table of its first run's journal.
-// The flush at its second stop can start a compaction, which now and then ends in time to remove that
-// table. There is then nothing to harm, so another node is prepared.
+// The flush at its second stop can start a compaction, which may end in time to remove that table:
+// seldom on an idle machine, but nine times in ten on a very busy one. There is then nothing to harm, so another node is prepared.
 func withEarlierJournal(t *testing.T) (_ *stocked, table string) {
-	for range 10 {
+	for range 100 {
 		s := cluster{localtest.Start(t, localcluster.Options{Nodes: 1}), t}.stock(smallValues)
 		paths, _ := filepath.Glob(filepath.Join(s.Node(0).Dir, "store/data/*.sst"))
 		for _, path := range paths { // The journal has tables of its own, without the clients' values.
