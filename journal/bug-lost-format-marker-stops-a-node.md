@@ -9,3 +9,6 @@
 **Cost.** None. A later change of Pebble's format must choose the old one here.
 
 **Test.** `TestALostMarkerOfTheFormatCostsNothing`. The tester's node now starts with its data.
+
+**Independent test.** The test fails with the fix undone. On real processes, all keys read after the marker was deleted: after a kill, beside a damaged or missing manifest, without `OPTIONS`, and in a directory of 0.1.0, which could also go back to it.
+A tool that drops empty files drops the manifest's marker too, and [that cost all the data](bug-lost-manifest-marker-costs-all-data.md).

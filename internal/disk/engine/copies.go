@@ -224,6 +224,9 @@ func (s *salvager) restore(name string) error {
 // restoreManifest replaces a damaged manifest, if its copy has all that is known to have been synced.
 func (o *original) restoreManifest() error {
 	path, err := o.db.currentManifest()
+	if err == nil && path == "" {
+		path, err = o.restoreMarker()
+	}
 	if err != nil || path == "" {
 		return err
 	}
@@ -253,6 +256,29 @@ func (o *original) restoreManifest() error {
 		return o.fs.Remove(copyName(path))
 	}
 	return nil
+}
+
+// restoreMarker puts back the empty file that names the manifest, and returns the manifest's path. That must be the newest,
+// and the extent file must show that it was synced. Otherwise the path is empty, since an older one would lack durable writes.
+func (o *original) restoreMarker() (string, error) {
+	names, err := o.db.fs.List(o.dir)
+	names = slices.DeleteFunc(names, func(name string) bool { return !isManifest(o.fs, name) })
+	if err != nil || len(names) == 0 {
+		return "", err
+	}
+	for i, name := range names {
+		names[i] = strings.TrimSuffix(name, copySuffix)
+	}
+	newest := slices.MaxFunc(names, func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) })
+	path := o.fs.PathJoin(o.dir, newest)
+	if synced, err := (&carefulFS{o.fs, o.db}).syncedBytes(path); err != nil || synced == 0 {
+		return "", err
+	}
+	if err := putMarker(o.fs, o.dir, "manifest", newest); err != nil {
+		return "", err
+	}
+	o.restored = append(o.restored, "marker.manifest")
+	return path, nil
 }
 
 // restoreTables replaces the tables that are damaged, and have a sound copy.

@@ -33,6 +33,41 @@ func (s *site) copied() (paths []string) {
 	return paths
 }
 
+func TestLostMarkersCostNothing(t *testing.T) {
+	for _, more := range []func(*site, *engine.DB){nil, compacted, layered} {
+		sound := newSite(t, inlineBytes, more)
+		for _, kind := range []string{"/marker.manifest.", "/marker."} {
+			s := sound.fork()
+			for _, path := range s.files(kind) {
+				s.remove(path)
+			}
+			s.heals()
+		}
+	}
+}
+
+// Version 0.1.0 may have gone on in a newer manifest, and a power cut may have left the extent file behind.
+func TestALostMarkerDoesNotBringBackAnOlderManifest(t *testing.T) {
+	s := newSite(t, inlineBytes, nil)
+	old, extent := s.manifest(), s.files("/SYNCED")[0]
+	content, vouching := s.read(old), s.read(extent)
+	db, err := s.open()
+	must(t, err)
+	s.overwrite(db, 1, siteKeys)
+	must(t, db.Close())
+	s.replace(old, content)
+	s.replace(extent, vouching)
+	for _, path := range s.files("/marker.manifest.") {
+		s.remove(path)
+	}
+	got, err := s.run()
+	if engine.IsDamaged(err) {
+		got, err = s.run()
+	}
+	must(t, err)
+	expect(t, "replicas", len(got), 0)
+}
+
 func TestDamageToTheManifestOrJournalOfAStoppedStoreCostsNothing(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	for _, more := range []func(*site, *engine.DB){nil, compacted, layered} {
