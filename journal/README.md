@@ -72,6 +72,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A slow leader made way each second, just before it would have turned to its full follower](bug-accused-leader-spares-a-needed-follower.md)
 - [A backup does not give up on storage that hangs](bug-backup-waits-for-hung-storage.md)
 - [One bad block of records costs every replica that has records in it](bug-bad-block-of-records.md)
+- [A sound cluster warned of an unfinished restore for ever](bug-doubt-about-a-restore-never-ends.md)
 - [`drain ADDRESS --wait` said "can be switched off" of a machine that held replicas](bug-drain-picks-a-removed-store.md)
 - [A full leader waited for ever for a successor that was gone](bug-full-leader-awaits-a-lost-successor.md)
 - [One missing, empty file made a node exit at every start](bug-lost-format-marker-stops-a-node.md)

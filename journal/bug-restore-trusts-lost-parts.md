@@ -11,3 +11,5 @@ If it has risen, the run fails. The next run trusts no part that was loaded unde
 **Cost.** After any recovery, a restore must be run again, and loads all its parts. Each change of the record reads the member list, at most twice a second.
 
 **Test.** `TestARestoreLoadsAgainWhatARecoveryHasLost`.
+
+**Independent test.** The test fails with the fix undone. No key was missing in the first tester's case, nor after `--allow-empty` under a running restore, nor after four interrupted runs of `recover`. In the last two, the running restore failed, and the next loaded all parts.

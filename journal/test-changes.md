@@ -1140,3 +1140,9 @@ That a disk which reads nothing at all does not count as damaged is itself [a fi
 ## More tries to prepare an earlier journal
 `TestABadPageOfAnEarlierJournalCostsOneNodeNoKey` needs a node whose last compaction has not ended before it stops. On a machine with a load of 70 about one in ten is, also at `8c3a1d7`, and ten tries failed 13 cases of 24 before they had harmed anything.
 It now prepares up to 100. The fault and what is asserted are unchanged, and a case still harms only one node, once.
+## A restore in doubt: an independent verdict
+The fixes for [a revived restore](bug-recovery-revives-a-restore.md), [its lost parts](bug-restore-trusts-lost-parts.md), [the format's marker](bug-lost-format-marker-stops-a-node.md) and [a lack of descriptors](bug-shortage-ends-the-process.md) change no existing test or checker.
+
+They do narrow one clause of D38, "a restore resumes": it does not once the system range has been rebuilt. That is needed. A survivor's files are the same whether the restore was cut short, or ended with only the lost nodes as witnesses and clients then wrote.
+To resume in the second case breaks D38's other clause, and loses confirmed writes. A comparison with the backup would not tell the two apart, since a client's delete looks like a key not yet loaded.
+The price is a new cluster, and no more loading than any other recovery costs. That the warning could never end was not needed, and [is mended](bug-doubt-about-a-restore-never-ends.md).

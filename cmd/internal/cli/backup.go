@@ -23,7 +23,7 @@ same shared directory on every node, and for s3://BUCKET/PREFIX each node needs
 credentials in its own environment, such as AWS_ACCESS_KEY_ID.`
 
 func backupCommand() *cobra.Command {
-	return jobCommand(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "backup --to URL",
 		Short: "Copy all keys to a shared directory or to S3, while the cluster serves",
 		Long: `Copy all keys to a shared directory or to S3, while the cluster serves.
@@ -33,7 +33,8 @@ is not one instant across keys. It is paced like moves: see move-rate in "drover
 
 ` + backupPlaces,
 		Example: "  drover backup --to file:///mnt/backups/$(date +%F)\n  drover backup --to s3://my-bucket/drover/$(date +%F)",
-	}, "to", func(ctx context.Context, cfg job.Config) (archive.Summary, string, error) {
+	}
+	return jobCommand(cmd, TargetFlags(cmd), "to", func(ctx context.Context, cfg job.Config) (archive.Summary, string, error) {
 		m, err := job.Backup(ctx, cfg)
 		if err != nil {
 			return archive.Summary{}, "", err
@@ -43,8 +44,8 @@ is not one instant across keys. It is paced like moves: see move-rate in "drover
 }
 
 func restoreCommand() *cobra.Command {
-	var checkOnly bool
-	cmd := jobCommand(&cobra.Command{
+	var checkOnly, dismiss bool
+	cmd := &cobra.Command{
 		Use:   "restore --from URL",
 		Short: "Load a backup into an empty cluster",
 		Long: `Load a backup into an empty cluster, of any size.
@@ -54,7 +55,9 @@ is interrupted, the same command resumes it. Keep clients away until it has fini
 
 ` + backupPlaces,
 		Example: "  drover restore --from s3://my-bucket/drover/2027-01-05\n  drover restore --from file:///mnt/backups/2027-01-05 --check",
-	}, "from", func(ctx context.Context, cfg job.Config) (archive.Summary, string, error) {
+	}
+	t := TargetFlags(cmd)
+	jobCommand(cmd, t, "from", func(ctx context.Context, cfg job.Config) (archive.Summary, string, error) {
 		if checkOnly {
 			m, err := job.Check(ctx, cfg)
 			if err != nil {
@@ -73,7 +76,35 @@ is interrupted, the same command resumes it. Keep clients away until it has fini
 		return r.Summary, outcome, nil
 	})
 	cmd.Flags().BoolVar(&checkOnly, "check", false, "only read and check the backup; any cluster can do that")
+	cmd.Flags().BoolVar(&dismiss, "dismiss", false, "load nothing, and have the status forget a restore that a recovery has left in doubt")
+	cmd.MarkFlagsMutuallyExclusive("dismiss", "from")
+	cmd.MarkFlagsMutuallyExclusive("dismiss", "check")
+	cmd.MarkFlagsMutuallyExclusive("dismiss", "json")
+	load := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if dismiss {
+			return dismissRestore(cmd.Context(), t)
+		}
+		return load(cmd, args)
+	}
 	return cmd
+}
+
+func dismissRestore(ctx context.Context, t *Target) error {
+	admin, err := t.Admin()
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
+	status, err := Ask(ctx, admin.Status)
+	if err != nil {
+		return err
+	}
+	if err := job.Dismiss(ctx, job.Config{Status: status, Dial: t.Dial, Report: func(job.Progress) {}}); err != nil {
+		return err
+	}
+	fmt.Println("No restore is in doubt now. The keys are as they were.")
+	return nil
 }
 
 func contents(m *archive.Manifest) string {
@@ -82,10 +113,9 @@ func contents(m *archive.Manifest) string {
 
 // jobCommand completes cmd as one that works on the backup that urlFlag names. run returns
 // the backup's summary, and the start of a sentence that says what was done.
-func jobCommand(cmd *cobra.Command, urlFlag string, run func(context.Context, job.Config) (archive.Summary, string, error)) *cobra.Command {
+func jobCommand(cmd *cobra.Command, t *Target, urlFlag string, run func(context.Context, job.Config) (archive.Summary, string, error)) *cobra.Command {
 	var url string
 	var asJSON bool
-	t := TargetFlags(cmd)
 	cmd.Flags().StringVar(&url, urlFlag, "", "the backup's `URL`: file:///DIR or s3://BUCKET/PREFIX")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print only the backup's summary, as JSON")
 	cmd.Args = ArgCount(0)

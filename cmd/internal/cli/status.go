@@ -78,7 +78,7 @@ func printStatus(w io.Writer, s api.Status) {
 		fmt.Fprintln(w, "         Start any missing node with its directory. If the disks are gone for good, see `drover recover --help`")
 	}
 	if s.RestoreInDoubt {
-		fmt.Fprintf(w, "Restore  perhaps unfinished, of backup %s, which a recovery could not tell: unless `drover restore` has succeeded, restore into a new cluster\n", s.Restoring)
+		fmt.Fprintf(w, "Restore  perhaps unfinished, of backup %s, which a recovery could not tell: if `drover restore` had succeeded, run `drover restore --dismiss`, and otherwise restore into a new cluster\n", s.Restoring)
 	} else if s.Restoring != "" {
 		fmt.Fprintf(w, "Restore  unfinished, of backup %s: keep clients away, and if `drover restore` has stopped, run it again\n", s.Restoring)
 	}

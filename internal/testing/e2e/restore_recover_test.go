@@ -158,6 +158,30 @@ func TestARestoreDoesNotGoOnOnceTheSystemRangeIsRebuilt(t *testing.T) {
 	}
 }
 
+// Only the lost nodes have seen the restore end, so only the operator can tell.
+func TestADoubtAboutARestoreCanBeDismissed(t *testing.T) {
+	long(t)
+	h := holdRestore(t)
+	h.refuses("beyond doubt", "restore", "--dismiss")
+	want := dataset{"a": "from a client"}
+	h.store(want)
+	h.system[0].Kill()
+	h.recoverFrom(h.system)
+	h.prints("restore --dismiss", "status")
+	for range 2 {
+		h.run("restore", "--dismiss")
+	}
+	if s := h.status(); s.Restoring != "" || s.RestoreInDoubt {
+		t.Errorf("the status still shows a restore of %s", s.Restoring)
+	}
+
+	h.release[0]()
+	h.release[1]()
+	h.failsWith("taken over")
+	h.refuses("not empty", "restore", "--from", s3URL)
+	h.contents().mustEqual(t, want)
+}
+
 // The recovery rolls back a part that the record has as loaded, and leaves the system range alone.
 func TestARestoreLoadsAgainWhatARecoveryHasLost(t *testing.T) {
 	long(t)

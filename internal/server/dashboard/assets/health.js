@@ -20,7 +20,7 @@ function troubles(status, blocked) {
     add(true, status.unavailable || n.damage.warning.includes('MAY BE LOST') ? 'bad' : 'warn', `${nodeName(n.id)} has a warning`, n.damage.warning);
   }
   add(status.unavailable, 'bad', `${plural(status.unavailable, 'range')} unavailable`, 'start any missing node with its directory; if the disks are gone for good, see "drover recover --help"');
-  add(status.restore_in_doubt, 'warn', 'A restore may be unfinished', 'a recovery could not tell; unless "drover restore" has succeeded, restore into a new cluster');
+  add(status.restore_in_doubt, 'warn', 'A restore may be unfinished', 'a recovery could not tell; if "drover restore" had succeeded, run "drover restore --dismiss", and otherwise restore into a new cluster');
   add(status.restoring && !status.restore_in_doubt, 'warn', 'A restore is unfinished', 'keep clients away, and if "drover restore" has stopped, run it again');
   add(!status.planner, 'warn', 'No planner', 'nothing is repaired or moved, and sizes are unknown, until most of the system range\'s nodes are back');
   add(status.planner && status.stale, 'warn', 'These figures may be old or partial', status.stale);
