@@ -77,7 +77,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A full leader waited for ever for a successor that was gone](bug-full-leader-awaits-a-lost-successor.md)
 - [One missing, empty file made a node exit at every start](bug-lost-format-marker-stops-a-node.md)
 - [One missing, empty file cost a node all of its data](bug-lost-manifest-marker-costs-all-data.md)
-- [A damaged node without room for its salvage does not start](bug-salvage-waits-for-room.md)
 - [`drover move` said "Moved" for another command's move](bug-move-takes-another-for-its-own.md)
 - [A sound replica is given up with its neighbour's bad block](bug-neighbours-block-costs-a-replica.md)
 - [A bad sector among the records of the Raft log costs the store at a start](bug-bad-log-record-costs-the-store.md)

@@ -1140,6 +1140,7 @@ That a disk which reads nothing at all does not count as damaged is itself [a fi
 ## More tries to prepare an earlier journal
 `TestABadPageOfAnEarlierJournalCostsOneNodeNoKey` needs a node whose last compaction has not ended before it stops. On a machine with a load of 70 about one in ten is, also at `8c3a1d7`, and ten tries failed 13 cases of 24 before they had harmed anything.
 It now prepares up to 100. The fault and what is asserted are unchanged, and a case still harms only one node, once.
+
 ## A restore in doubt: an independent verdict
 The fixes for [a revived restore](bug-recovery-revives-a-restore.md), [its lost parts](bug-restore-trusts-lost-parts.md), [the format's marker](bug-lost-format-marker-stops-a-node.md) and [a lack of descriptors](bug-shortage-ends-the-process.md) change no existing test or checker.
 
