@@ -1,6 +1,6 @@
 # A node that is full while the others are not can stay full
 
-**Mended for a leader that restarts and for ranges that shrink only a little, and otherwise open.**
+**Mended for a leader that restarts, and otherwise open.**
 
 **How it showed.** A full follower is sent nothing until its leader has seen the range shrink, and then only while half of its reserve is left. So it never got the deletes if the leader had restarted since,
 if each range lost under about a quarter of its keys, or if it lacks more puts than that half can hold. Our own tests of full disks found it.
@@ -13,13 +13,15 @@ if each range lost under about a quarter of its keys, or if it lacks more puts t
 
 **Cost.** A new kind of record, of a few bytes for each range that has shrunk.
 
-**A range that shrinks a little.** To scan more often would not do, since a shrink is judged from one scan to the next, and to heed any delete would let a mixed workload use up the reserve.
-So each replica now guesses, in memory, by how much its latest deletes outweigh the puts among them. If that passes 1/64 of the range while a follower is sent nothing, the leader scans, and any loss that it finds counts as a shrink.
-That costs such a range a scan every 5 s at most. A restart forgets the guess, if it comes before the scan. On a real full disk, deleting an eighth of 300 MiB gave 34 MiB back within 15 s.
+**What is left.** The other two cases. Scanning more often would not do, since a shrink is judged from one scan to the next. The node could delete such a replica's data while the others have sound copies, and wait for a snapshot. That was not tried.
 
-**What is left.** A follower that has used half of its reserve, as on more puts than that can hold. To send it a snapshot in place of the log would not do: that needs room beside the old copy, and a range of the default size is
-twice half of the least reserve. The node could delete such a replica's data once two other copies have been read in full, and wait for a snapshot. That was not tried.
+**A fix that was undone.** In `aa615eed`, each replica guessed by how much its latest deletes outweighed the puts among them. If that passed 1/64 of the range, the leader scanned, and any loss counted as a shrink.
 
-**Test.** The scripts `full_follower_after_leader_restarts` and `full_follower_of_a_range_that_shrank_a_little`. `full_follower_without_reserve` shows what is left, and is expected to fail.
+**Independent test.** An independent tester ran that fix, and the program from before it, on three nodes with 300 MiB, of which one had a real full disk. It did what it was for: deleting an eighth gave 30 MiB back, where before it gave none.
+But then the others took 250 MiB more, and 4% of the keys were deleted. That counted as a shrink, although the ranges were far larger than the follower's copies. It caught up on the puts, and went from 231 MiB free to 89, which is under half of its reserve.
+When nearly all keys were then deleted, it got nothing, and stayed full, in three runs of three. Without the fix those deletes freed it, in all three runs. No key was lost either way.
+So a few everyday deletes took away the remedy that works, and the fix was undone. A sound one must weigh the deletes against all the puts that the follower lacks, also under a new leader.
+
+**Test.** The script `full_follower_after_leader_restarts`. `full_follower_of_a_range_that_shrank_a_little` and `full_follower_without_reserve` show what is left, and are expected to fail.
 
 A tester of the first fix read how the record passes through splits, snapshots, `verify` and a return to 0.1.0, and found nothing. It was not tried on real full disks.

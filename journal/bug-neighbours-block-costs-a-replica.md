@@ -15,3 +15,7 @@ It takes that much more of the block cache. The data grew by 2.3% with values of
 So a range whose bound agrees that far with a key of the bad block still counts as touched by it.
 
 **Test.** `TestABadBlockSparesTheReplicaThatEndsBeforeIt` and `TestABadBlockSparesTheKeysThatBeginAfterIt`. `TestBlockBoundsHideNoKey` checks that the filter skips nothing else.
+
+**Independent test.** An independent tester gave a cluster of one node 150,000 random puts and deletes, in about 50 ranges, with keys and bounds on both sides of 123 bytes. Some runs went from 0.1.0 to this version and back.
+Bits were then flipped in tables, twice over, and all keys were compared with a model after each salvage and each `recover`. In seven runs, no key was missing, old or back from a deletion, outside the spans that `recover` listed as emptied or damaged.
+0.1.0 read, verified and salvaged stores that this version had written to. Both tests of a bad block fail without the property.

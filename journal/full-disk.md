@@ -59,8 +59,8 @@ Only the last was built. The follower is then sent entries up to that scan, or a
 heartbeat says so, and it is sent nothing until that is back.
 
 ## What is left
-- A full follower that lacks more puts than half of its reserve can hold, before it reaches the deletes, stays full. It is then missing like any other voter, and is replaced if there is another node.
-  That its ranges lost only a few keys, or that its leader has restarted, [no longer matters](bug-full-follower-stays-full.md).
+- A full follower that lacks more puts than half of its reserve can hold, before it reaches the deletes, stays full. So does one whose ranges each lost too few keys to be scanned
+  again (a quarter). A restart of its leader [no longer matters](bug-full-follower-stays-full.md). It is then missing like any other voter, and is replaced if there is another node.
 - With values too small to be kept apart from their keys, one compaction can need more than the reserve. It is then given up and tried again. The run with
   200-byte values came down to the limit of a quarter of the reserve and recovered, but nothing bounded the size of a compaction. [That is mended](bug-deletes-wedge-a-full-disk.md).
 - A store that something else has filled past three quarters of its reserve cannot flush, and so frees nothing by itself, unless [its log has room to lend](#a-node-deep-in-its-reserve).

@@ -1090,6 +1090,9 @@ It also checks that this changes nothing while there is room, that the store ope
 **Verdict of an independent tester.** The new test was as strict, and failed without the fix. But [the fix was undone](bug-salvage-waits-for-room.md), so the test is again as it was, and expected to fail.
 `TestANodeWithoutRoomForItsSalvageStartsIfOthersHaveItsData` went with the code that it tested.
 
+The same tester judged two more. `TestABadBlockSparesTheReplicaThatEndsBeforeIt` only lost its mark of a known bug, and the guarantees now own up to a narrower case than before.
+`full_follower_of_a_range_that_shrank_a_little` lost its mark and gained a step, and so was stricter. [That fix was undone too](bug-full-follower-stays-full.md), and the script is again as it was.
+
 ## A late answer after a disaster
 The tally of `TestDisasters` [took a late answer for a late write](bug-late-answer-passes-for-a-late-write.md). It now judges a write that a working range had committed before its key split off as it judges one that was answered at once.
 No seed, limit or workload has changed. `TestALateAnswerIsNoLateWrite` shows that it still fails if a copy had the write, if the span is not listed, or if a later write is lost.

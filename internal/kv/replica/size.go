@@ -17,16 +17,12 @@ type sizeWatch struct {
 	shrunk    bool          // A sweep has freed much since the last scan began.
 	rest      time.Duration // After the last scan. It holds only while the size is steady.
 	restUntil clock.Time
-	scannedAt clock.Time
 }
-
-// shrinkRest is the least time between a scan and one that is made only for a full follower's sake.
-const shrinkRest = 5 * time.Second
 
 // measured ends a scan whose result has been applied. before is the size that it corrected.
 func (w *sizeWatch) measured(now clock.Time, before statemachine.Size, found statemachine.Measured) {
 	w.scanning, w.rest = false, before.Rest(found, w.rest)
-	w.restUntil, w.scannedAt = now.Add(w.rest), now
+	w.restUntil = now.Add(w.rest)
 }
 
 // sizeLimit returns the size above which the range splits.
@@ -48,7 +44,6 @@ func (r *Replica) watchSize() {
 		return
 	}
 	stale := l.size.shrunk || size.Stale() && (!size.Steady(r.sizeLimit()) || r.due(l.size.restUntil))
-	stale = stale || size.Shrinking() && r.sparesAny() && r.due(l.size.scannedAt.Add(shrinkRest))
 	// The first comparison only spares most calls the second, which searches KeepWhole.
 	if stale || (size.Bytes() > r.env.Settings.RangeBytes && size.Bytes() > r.sizeLimit() && size.Keys() != 1) {
 		l.size.scanning = true
