@@ -10,3 +10,6 @@ The range's other two replicas moved to new nodes, and the old ones restarted. T
 **Cost.** The costs of the earlier fix now also fall on a leader that had heard other nodes before a write, but none of its range's.
 
 **Test.** The script `frozen_node_outlives_its_peers`. On real nodes, the increment now adds 1.
+
+**Independent test.** The script fails without the fix. On real nodes with ordinary clocks, Go and Redis clients made 84,000 increments in ranges that had forgotten sessions, while one node grew to four and three to six, and all the first nodes were drained.
+Nodes were killed and paused throughout, and connections reset. None applied twice or was lost, and no Go client's ended as unknown. Of the Redis writes, 8 did, against 12 before both fixes, and waits were much the same.

@@ -69,3 +69,14 @@ func TestAFrozenNodeDoesNotSayMovedOfAForgottenWrite(t *testing.T) {
 	s.expectRefusal(2, held, wire.Moved) // A new write is still sent on.
 	s.run("settle")
 }
+
+// The client was frozen with n2, which then restarted. Its retry is sent afresh, and counts none of the stop.
+// To n2 it looks just like that of the script restarted_follower_forwards_a_retry.
+func TestARestartedFollowerDoesNotVouchForAnEarlierWrite(t *testing.T) {
+	s, retry := heldAttempt(t, 0, "")
+	s.run("lead r2 n1\ncrash n2\nstart n2\nwait 2s")
+	now := s.node(2).process.Now()
+	retry.Forward, retry.Since, retry.Deadline = true, now.Add(-3*time.Second), now.Add(time.Second)
+	s.expectRefusal(2, retry, wire.NotLeader)
+	s.run("settle")
+}
