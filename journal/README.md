@@ -222,6 +222,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Pipelines of small commands ran every replica out of memory, again at each start](bug-pipelines-poison-the-log.md)
 - [The planner stayed uneven for good when one range was unlike the rest](bug-planner-stays-uneven.md)
 - [On a copied directory, a range that splits from a rebuilt one never serves](bug-rebuilt-range-splits-on-a-copy.md)
+- [The plan of `recover` showed a leftover like a replica](bug-plan-hides-a-leftover.md)
 - [`drover recover` cannot read a replica whose records are damaged](bug-records-without-a-copy.md)
 - [`drover recover` uses nothing of a log with one bad sector](bug-recover-drops-a-damaged-log.md)
 - [`recover` takes working ranges for dead if nodes join while it runs](bug-recover-empties-a-range-that-has-moved.md)

@@ -11,7 +11,7 @@ No survivor had more, so the recovery used that. Without the kill, the span woul
 
 **Fix.** The check goes by where the replicas were at the loss. If none was on a survivor, such a copy may be of any age. [Every other span is judged as before](test-changes.md#a-recovery-from-an-old-copy).
 
-**Cost.** None. The plan does not tell such a copy from a replica: both are listed as spans that may lack writes.
+**Cost.** None. The plan listed such a copy like a replica, and [now marks it](bug-plan-hides-a-leftover.md).
 
 **Test.** The scenario `recover-old-copy` makes that move and that kill. With the old rule it failed in the same way, down to a copy of half the parent's size with no entries. Also `TestOnlyWritesThatNoSurvivorHadAreExcused`.
 

@@ -1074,6 +1074,9 @@ An independent check found the old rule wrong, since D39 covers only writes that
 | All replicas of a span that `recover` fills from a lost disk were lost too, so any write to it was excused. The old rule excused one second | Only a copy on a node that survived may be old. Any other is judged by the old rule. A program that ignores the late disk's log fails, and the real one passes |
 | `recover-old-copy` would have passed with a copy that held nothing | The part must have all that was confirmed before its split |
 
+A second independent check, which wrote neither rule, finds the replacement **stricter, and sound**. For no key does it excuse more than the rule before. It demands nothing beyond D39: a lost disk had a replica of each span whose replicas were all lost,
+and the time of the split is taken before that is asked for, so the part is born with all that was confirmed by then. `TestOnlyWritesThatNoSurvivorHadAreExcused` fails with either half undone, and `recover-old-copy` passed in one run.
+
 ## Lost large packets
 The script `mute_node_with_the_longer_log` dropped all of a node's appends, as a stand-in for a network that loses large packets. No such network drops an append that comes in small ones, so the script could not show
 [that fix](bug-mute-node-keeps-the-longer-log.md). It now drops them unless the node has turned to small packets, and drops those of every range and its trials, where it dropped one range's. Its steps, its limit and its answer are the same, and it fails with the fix undone.

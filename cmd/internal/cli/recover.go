@@ -176,6 +176,9 @@ func printPlan(w io.Writer, r api.Recovery) {
 		api.Emptied: "No copy of these spans can be read. They will be recreated as EMPTY:",
 		api.Missing: "No copy of these spans can be read. They stay unavailable, unless --allow-empty recreates them as empty:",
 	})
+	if slices.ContainsFunc(r.Spans, func(s api.DeadSpan) bool { return s.Leftover }) {
+		fmt.Fprintln(w, "\nA leftover is a copy that its node had given up. Look for the lost disks first: one that turns up later cannot change rebuilt keys.")
+	}
 }
 
 func printOutcome(w io.Writer, r api.Recovery) {
@@ -228,7 +231,11 @@ func describeFate(s api.DeadSpan) string {
 
 func describeCopy(s api.DeadSpan) string {
 	place := slices.DeleteFunc([]string{nodeName(s.Node), s.Dir}, func(part string) bool { return part == "-" || part == "" })
-	return fmt.Sprintf("%v in %s (%s, and %s to replay)", s.Range, strings.Join(place, ":"), size(s.Bytes), count(s.Entries, "log entry"))
+	text := fmt.Sprintf("%v in %s (%s, and %s to replay)", s.Range, strings.Join(place, ":"), size(s.Bytes), count(s.Entries, "log entry"))
+	if s.Leftover {
+		text += "; a LEFTOVER, which may be of any age"
+	}
+	return text
 }
 
 // describeRecovery sums up a recovery in one line.

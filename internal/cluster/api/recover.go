@@ -100,4 +100,7 @@ type DeadSpan struct {
 	Range   ranges.RangeID `json:"range,omitempty"`
 	Bytes   int64          `json:"bytes,omitempty"`   // Of the whole copy; an estimate.
 	Entries int            `json:"entries,omitempty"` // Of that range's logs, which the copy has not applied.
+
+	// Leftover says that the copy is no replica. Its node had given it up, so it may be of any age.
+	Leftover bool `json:"leftover,omitempty"`
 }

@@ -230,7 +230,9 @@ func (inv *inventory) addStore(place plan.Place, st *store.Store, req inventoryR
 	}
 	for _, state := range st.Leftovers() {
 		if len(req.wants(state.Desc)) > 0 {
-			inv.Copies = append(inv.Copies, copyOf(place, state))
+			c := copyOf(place, state)
+			c.Leftover = true
+			inv.Copies = append(inv.Copies, c)
 		}
 	}
 	for g := range st.Log().Groups() {

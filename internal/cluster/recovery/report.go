@@ -70,6 +70,7 @@ func describeStretch(stretch plan.Stretch, logs map[ranges.RangeID][]plan.Log, a
 	span := api.DeadSpan{KeySpan: api.KeySpanOf(stretch.Span), Remedy: api.Missing, Damaged: stretch.Damaged}
 	if c := stretch.From; c != nil {
 		span.Remedy, span.Node, span.Dir, span.Range, span.Bytes = api.Rebuilt, c.Node, c.Dir, c.Desc.ID, c.Bytes
+		span.Leftover = c.Leftover
 		for _, segment := range plan.Replay(c.Desc, c.Applied, logs[c.Desc.ID]) {
 			span.Entries += int(segment.Last-segment.First) + 1
 		}

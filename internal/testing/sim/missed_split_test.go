@@ -40,8 +40,27 @@ func TestRecoverFindsWhatAVoterHadBeforeASplit(t *testing.T) {
 	}
 }
 
+// The right part's only surviving copy is what a node has kept of a replica that missed the split, and was removed.
+func TestRecoverSaysWhichCopiesAreLeftovers(t *testing.T) {
+	s := newScript(t, plainProfile(5))
+	s.startControlPlane(time.Hour, true)
+	s.run(`put x old
+		wait 2s
+		crash n2
+		split m
+		wait 2s
+		move r2 from=n2 to=n4
+		wait 5s
+		put x new
+		wait 2s`)
+	report := s.recoverWithout(func() { s.run("start n2\nlearn r2 n2\nwait 2s") }, 1, 3)
+	if spans := report.Spans; len(spans) != 2 || spans[0].Leftover || spans[1].Node != 2 || !spans[1].Leftover {
+		t.Errorf("the spans are %+v", spans)
+	}
+}
+
 // recoverWithout destroys some nodes, calls meanwhile, and then recovers.
-func (s *script) recoverWithout(meanwhile func(), lost ...ranges.NodeID) {
+func (s *script) recoverWithout(meanwhile func(), lost ...ranges.NodeID) (report api.Recovery) {
 	s.t.Helper()
 	s.disaster = &disaster{c: s.cluster, tally: &tally{c: s.cluster}}
 	for _, id := range lost {
@@ -50,9 +69,10 @@ func (s *script) recoverWithout(meanwhile func(), lost ...ranges.NodeID) {
 		s.disaster.lost = append(s.disaster.lost, api.NodeName{ID: id})
 	}
 	meanwhile()
-	if v := s.catch(func() { s.disaster.recoverUntilDone() }); v != nil {
+	if v := s.catch(func() { report = s.disaster.recoverUntilDone() }); v != nil {
 		s.t.Fatal(v)
 	}
+	return report
 }
 
 // A voter stores writes of several kinds and a split, and stops before any has committed. The part that

@@ -40,6 +40,7 @@ type Copy struct {
 	Applied    Position
 	Bytes      int64
 	Unreadable ranges.Spans
+	Leftover   bool // Its node had given it up, so it may be of any age.
 }
 
 // compare puts first the copy that has applied more of the history of a key that both hold. The descriptor's
