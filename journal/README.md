@@ -223,6 +223,8 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [The planner stayed uneven for good when one range was unlike the rest](bug-planner-stays-uneven.md)
 - [On a copied directory, a range that splits from a rebuilt one never serves](bug-rebuilt-range-splits-on-a-copy.md)
 - [The plan of `recover` showed a leftover like a replica](bug-plan-hides-a-leftover.md)
+- [Logs were compared only beside a suspect](bug-fork-needs-a-suspect.md)
+- [A sound store was set aside if a snapshot or its removal came first](bug-sound-store-is-replaced.md)
 - [`drover recover` cannot read a replica whose records are damaged](bug-records-without-a-copy.md)
 - [`drover recover` uses nothing of a log with one bad sector](bug-recover-drops-a-damaged-log.md)
 - [`recover` takes working ranges for dead if nodes join while it runs](bug-recover-empties-a-range-that-has-moved.md)

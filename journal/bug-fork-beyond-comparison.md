@@ -14,7 +14,8 @@ The witness then follows the others. Nobody is warned unless committed entries c
 **Cause.** Take two runs. In one, B restarts while A is down, and votes for C. In the other, an old copy of B does. If C has kept only B's later boots, it tells A the same in both.
 If the logs show nothing either, A could keep its log in the second run only by setting it aside in the first, in which the cluster is sound. Any limit on what is remembered leaves such a pair, so no fix is possible for the first case.
 
-That argument does not cover the other two. Nothing can change what 0.1.0 tells, but a replica could compare with every leader that can answer, with or without a reason. That would also find most forks of the third case.
-It would add two round trips to every election, and [those already miss their 5 s beside a late voter](bug-late-voter-needs-over-five-seconds.md). Or a node could refuse a boot that it cannot save, but one whose disk is full or has stalled could then reach no peer that has restarted. Neither was tried.
+In the other two, replicas now [compare with every leader that can answer](bug-fork-needs-a-suspect.md), which finds one term with two leaders. What is left of them needs a leader that runs 0.1.0, which cannot be changed, or logs that show nothing, as in the first case.
+A witness that gets a snapshot or its removal before any append compares nothing either, unless it has a suspect. To refuse a boot that cannot be saved would close the third case, and was not built: a node whose disk is full or has stalled
+could then reach no peer that has restarted, so one such disk and one restart would take a range's majority.
 
 **Test.** `TestAForkIsFoundBesideAWitnessOfTheFirstVersion` is expected to fail.

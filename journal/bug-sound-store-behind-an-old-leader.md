@@ -15,5 +15,5 @@ One of those is led by 0.1.0, and can commit without this node. The replica does
 **Test.** `TestASoundLogOutlastsALeaderThatCannotCompare` is expected to fail.
 
 **Independent test.** By reading and by a unit test only. The three reasons hold. But the leader's version is not the only way there: the test's removal sets the store aside in the same way when the upgrade is finished and no leader has been heard.
-Any guarded replica ends so if a snapshot or its removal comes before it has caught up, which is [the rule for a guarded log](bug-forked-log-is-overwritten.md). A leader of 0.1.0 only keeps it from catching up. A newer one could be asked how its terms began before its snapshot is taken. That was not tried.
+Any guarded replica ends so if a snapshot or its removal comes before it has caught up, which is [the rule for a guarded log](bug-forked-log-is-overwritten.md). A leader of 0.1.0 only keeps it from catching up. [That is now fixed](bug-sound-store-is-replaced.md) where the record of how terms began shows that the log agrees. It cannot before the upgrade is finished, for a term that began before that on a node which has restarted since, or after 16 more terms.
 The whole store goes, and the copy retires too, so a range that had both as voters then needs `drover recover`.

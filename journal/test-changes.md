@@ -1086,6 +1086,10 @@ An independent tester finds the change sound. The script no longer asks for a wr
 It takes that turn on the store's word, so the sockets rest on `TestANarrowLinkPassesWhereLargePacketsAreLost`, which fails without them. The kept patch `probes-overload-a-peer` only follows a new name.
 The line that left docs/guarantees.md was still true of [a single link](bug-one-link-loses-large-packets.md), which is mended.
 
+## Comparing without a suspect
+`TestLogsAreComparedWhereTheyJoin` and `TestLogsAreComparedBesideANodeThatCannotBeJudged` demanded that a replica without a suspect asks its leader nothing, which was [the bug](bug-fork-needs-a-suspect.md).
+They still demand that it follows at once. They now forget that first question, so they still demand a new one when the suspect is found.
+
 ## A salvage on a full disk
 `TestASalvageOnAFullDiskEnds` demanded the opposite of `TestASalvageWithoutRoomChangesNothing` from the same call. It now tells the salvage that other nodes have the data, as its bug's entry foresaw.
 It also checks that this changes nothing while there is room, that the store opens, and that the original is kept whole. The other test is unchanged.

@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
@@ -17,9 +19,16 @@ import (
 // Raft takes two entries with one index and term for the same. But a voter that has forgotten its vote can give one term two
 // leaders. So a replica that shares its range with a suspect compares contents before it takes any of its own entries for
 // its leader's. See journal/bug-fork-goes-unnoticed.md. So does one that shares it with a node of which that cannot be told.
+// Any other follows at once, and compares meanwhile, since every sighting of an old copy may have been lost.
 
 // comparedEntries is how many are summed. One would not do, since every term begins with an empty entry.
 const comparedEntries = 8
+
+// noEntries, as a Sum's After, asks only how the terms began.
+const noEntries = ^ranges.Index(0)
+
+// glanceEvery is how often a replica that does not wait for the answer asks again.
+const glanceEvery = time.Second
 
 // A junction is where a leader's log joins this replica's.
 type junction struct {
@@ -27,6 +36,10 @@ type junction struct {
 	term   ranges.Term
 	at     ranges.Index // The last entry that was taken for the leader's without having come from it.
 	agreed ranges.Index // Through here the two logs are known to be the same, as far as they can be compared.
+
+	had      ranges.Index // The log's last entry before this leader's first append.
+	glanced  ranges.Index // Through here the terms are known to begin alike.
+	glanceAt clock.Time   // When that may next be asked.
 }
 
 // compares reports whether a node of the range has, or may have, run from an old copy. During a replay its nodes are not known.
@@ -53,9 +66,10 @@ func (r *Replica) awaitsSum(leader ranges.ReplicaID, m *raftpb.Message) bool {
 	// The junction is noted even without a suspect, since one may be found a moment later.
 	j, at := &r.junction, max(index, r.commit)
 	if term := ranges.Term(m.GetTerm()); j.leader != leader || j.term != term {
-		*j = junction{leader: leader, term: term, at: at}
+		*j = junction{leader: leader, term: term, at: at, had: r.log.Last()}
 	}
 	if !r.compares() {
+		r.glance(m)
 		return false
 	}
 	if j.at <= j.agreed && at > j.agreed {
@@ -68,6 +82,28 @@ func (r *Replica) awaitsSum(leader ranges.ReplicaID, m *raftpb.Message) bool {
 	}
 	j.agreed = max(j.agreed, at, index+ranges.Index(len(m.Entries))) // checkAgrees has seen those that the log has.
 	return false
+}
+
+// glance compares without holding up the append m. How the terms began is in memory, so an ordinary election reads
+// no old entries. But that is not saved until the upgrade is finished, and until then the entries are summed too.
+func (r *Replica) glance(m *raftpb.Message) {
+	j := &r.junction
+	for _, e := range m.Entries {
+		index := ranges.Index(e.GetIndex())
+		if own, _ := r.log.Term(index); index > j.had || own != ranges.Term(e.GetTerm()) {
+			break
+		}
+		j.at = max(j.at, index)
+	}
+	if j.at <= max(j.glanced, statemachine.BirthIndex) || r.env.Now() < j.glanceAt {
+		return
+	}
+	j.glanceAt = r.env.Now().Add(glanceEvery)
+	after := noEntries
+	if !r.allAnswer() {
+		after = r.unreadableThrough()
+	}
+	r.sendTo(j.leader, wire.Message{Kind: wire.KindAskSum, Sum: &wire.Sum{Term: j.term, After: after, Through: j.at}})
 }
 
 // askSum asks the leader about the entries that end at the junction, unless they have been compared.
@@ -101,6 +137,9 @@ func (r *Replica) tellSum(to ranges.ReplicaID, s wire.Sum) {
 func (r *Replica) heardSum(from ranges.ReplicaID, s wire.Sum) {
 	j := &r.junction
 	switch {
+	case s.Term == 0:
+		r.heardOpenings(s)
+		return
 	case from != j.leader || s.Term != j.term || s.Term < r.term || s.Through > r.log.Last():
 		return
 	case s.Lacks:
@@ -115,7 +154,11 @@ func (r *Replica) heardSum(from ranges.ReplicaID, s wire.Sum) {
 	if own != s.Checksum {
 		r.forked(fmt.Sprintf("has other entries than its leader in (%d, %d], although their last has the same term", s.After, s.Through))
 	}
-	if r.checkOpenings(s) {
+	if !r.checkOpenings(s) {
+		return
+	}
+	j.glanced = max(j.glanced, s.Through)
+	if s.After != noEntries {
 		j.agreed = max(j.agreed, s.Through)
 	}
 }
@@ -131,7 +174,7 @@ func (r *Replica) checkOpenings(s wire.Sum) bool {
 	if term, found := own.Conflict(theirs, s.Through); found {
 		r.forked(fmt.Sprintf("has other entries than its leader at the start of term %d", term))
 	}
-	dropped := s.After > statemachine.BirthIndex && s.After+comparedEntries > s.Through
+	dropped := s.After != noEntries && s.After > statemachine.BirthIndex && s.After+comparedEntries > s.Through
 	if r.guard != 0 && dropped && len(theirs) == statemachine.KeptOpenings && theirs[0].First > s.Through {
 		r.forked("cannot tell whether its leader has its entries, after so many elections")
 	}

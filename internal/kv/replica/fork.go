@@ -8,7 +8,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/drover-kv/drover/internal/base/codec"
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/kv/statemachine"
 )
 
 // A range's history forks when a voter that has forgotten a write helps to elect a leader that lacks it. Both branches
@@ -79,9 +82,63 @@ func (r *Replica) checkAgrees(m *raftpb.Message) {
 	}
 }
 
-// CheckReplaceable must come before a snapshot at index and term replaces the replica. For a removal both are zero.
-func (r *Replica) CheckReplaceable(index ranges.Index, term ranges.Term) {
-	if own, ok := r.log.Term(index); r.guard != 0 && (index == 0 || !ok || own != term) {
-		r.forked("is to be replaced, and cannot tell whether the others have its entries")
+const cannotTell = "is to be replaced, and cannot tell whether the others have its entries"
+
+// CheckReplaceable must come before a snapshot replaces the replica.
+func (r *Replica) CheckReplaceable(snapshot *statemachine.State) {
+	if own, ok := r.log.Term(snapshot.Applied); r.guard == 0 || ok && own == snapshot.AppliedTerm {
+		return // In the second case the log keeps the entries that follow.
 	}
+	if !r.sameLog(snapshot.Desc) || !r.coveredBy(snapshot.Openings(), snapshot.Applied) {
+		r.forked(cannotTell)
+	}
+}
+
+// AwaitsRemoval takes proof of the replica's removal, and reports whether that must wait. A guarded log
+// first asks the range's members how their terms began. Each that answers repeats the proof.
+func (r *Replica) AwaitsRemoval(proof *ranges.Descriptor) bool {
+	if r.guard == 0 {
+		return false
+	}
+	if !r.allAnswer() || !r.sameLog(proof) {
+		r.forked(cannotTell)
+	}
+	if now := r.env.Now(); now >= r.askRemoversAt {
+		r.askRemoversAt = now.Add(glanceEvery)
+		for _, member := range proof.Replicas {
+			r.env.Send(member.Node, wire.Message{Kind: wire.KindAskSum, Range: r.Range(), From: r.id, To: member.ID, Sum: &wire.Sum{}})
+		}
+	}
+	return true
+}
+
+// tellOpenings answers AwaitsRemoval.
+func (r *Replica) tellOpenings(gone ranges.Replica) {
+	sum := &wire.Sum{Through: r.state.Applied, Openings: string(r.state.Openings().Append(nil))}
+	r.env.Send(gone.Node, wire.Message{Kind: wire.KindSum, Range: r.Range(), From: r.id, To: gone.ID, Sum: sum})
+}
+
+func (r *Replica) heardOpenings(s wire.Sum) {
+	encoded := codec.NewReader([]byte(s.Openings))
+	theirs := statemachine.ReadOpenings(encoded)
+	if r.guard == 0 || encoded.Close() != nil {
+		return
+	}
+	if !r.coveredBy(theirs, s.Through) {
+		r.forked(cannotTell)
+	}
+	r.guard = 0
+}
+
+// sameLog reports whether no recovery has started the range's log afresh between the replica's descriptor and d.
+func (r *Replica) sameLog(d *ranges.Descriptor) bool {
+	return d.Generation.Recovery() == r.state.Desc.Generation.Recovery()
+}
+
+// coveredBy reports whether another replica, which has applied so far, is shown to have all the guarded entries.
+func (r *Replica) coveredBy(theirs statemachine.Openings, applied ranges.Index) bool {
+	last := max(r.guard, r.state.Applied)
+	term, _ := r.log.Term(last)
+	own, err := r.openings(last)
+	return err == nil && theirs.Cover(applied, own, last, term)
 }

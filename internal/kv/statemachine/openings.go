@@ -26,7 +26,7 @@ type Opening struct {
 	sums  [OpeningEntries]uint32
 }
 
-// Openings are those of a log's latest terms, in order. Any may be missing or cut short, but each is true.
+// Openings are those of a log's latest terms, in order. The earliest may be missing or cut short, but each is true.
 type Openings []Opening
 
 // Wants reports whether Add needs the entry at index and term. The one before it is of term before.
@@ -66,6 +66,30 @@ func (all Openings) Conflict(others Openings, through ranges.Index) (_ ranges.Te
 	return 0, false
 }
 
+// Cover reports whether these, of a state that has applied so far, show that it has all of another log. That ends at last in term.
+func (all Openings) Cover(applied ranges.Index, others Openings, last ranges.Index, term ranges.Term) bool {
+	if _, found := all.Conflict(others, last); found {
+		return false
+	}
+	i := slices.IndexFunc(all, func(o Opening) bool { return o.Term == term })
+	if i < 0 || last > applied || i+1 < len(all) && all[i+1].First <= last {
+		return false
+	}
+	// Two leaders of one term may both have written only empty entries. Then the term before must tell.
+	for j := len(others) - 1; i >= 0 && j >= 0; i, j = i-1, j-1 {
+		a, b := all[i], others[j]
+		n := min(OpeningEntries, last+1-b.First)
+		if a.Term != b.Term || a.First != b.First || ranges.Index(min(a.count, b.count)) < n {
+			return false
+		}
+		if b.First == BirthIndex+1 || slices.Max(b.sums[:n]) != 0 {
+			return true
+		}
+		last = b.First - 1
+	}
+	return false
+}
+
 // Append appends their encoding to b.
 func (all Openings) Append(b []byte) []byte {
 	for _, o := range all {
@@ -102,6 +126,9 @@ type openings struct {
 
 // Openings returns a copy of those of the applied entries.
 func (s *State) Openings() Openings { return slices.Clone(s.openings.all) }
+
+// SavesOpenings reports whether they have a record. That must then be kept up, or Cover could miss a term.
+func (s *State) SavesOpenings() bool { return s.openings.recorded }
 
 // NoteOpening must see each entry before Applied and AppliedTerm are moved to it.
 func (s *State) NoteOpening(index ranges.Index, term ranges.Term, data []byte) {

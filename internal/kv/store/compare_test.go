@@ -12,6 +12,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/version"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/engine"
+	"github.com/drover-kv/drover/internal/disk/engine/memengine"
 	"github.com/drover-kv/drover/internal/disk/raftlog"
 	"github.com/drover-kv/drover/internal/kv/replica"
 	"github.com/drover-kv/drover/internal/kv/statemachine"
@@ -87,9 +89,10 @@ func TestLogsAreComparedWhereTheyJoin(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			v := newThird(t, Config{})
 			v.store.Configure(Settings{ClusterVersion: version.V0_2})
-			if c.foundLate && (!v.follows() || v.sum != nil) {
+			if c.foundLate && !v.follows() {
 				t.Fatal("without a suspect, the replica does not simply follow")
 			}
+			v.sum = nil
 			v.must(v.do(func() { v.store.Suspect(2) }))
 			if !c.foundLate && v.follows() {
 				t.Fatal("the replica follows before it has compared")
@@ -110,9 +113,10 @@ func TestLogsAreComparedBesideANodeThatCannotBeJudged(t *testing.T) {
 		for want, data := range map[error][]byte{nil: nil, replica.ErrForked: lateSplit} {
 			v := newThird(t, Config{Unjudged: []ranges.NodeID{9}})
 			v.store.Configure(Settings{ClusterVersion: version.V0_2})
-			if late && (!v.follows() || v.sum != nil) {
+			if late && !v.follows() {
 				t.Fatal("the replica does not simply follow, although its range has no such node")
 			}
+			v.sum = nil
 			v.must(v.do(func() { v.store.CannotJudge(2) }))
 			if !late && v.follows() || v.sum == nil {
 				t.Fatal("the replica follows without comparing")
@@ -124,6 +128,53 @@ func TestLogsAreComparedBesideANodeThatCannotBeJudged(t *testing.T) {
 				t.Error("the replica does not follow")
 			}
 		}
+	}
+}
+
+// No witness knows of the old copy's boot: the others run 0.1.0, or could not save it.
+func TestAForkIsFoundWithoutASuspect(t *testing.T) {
+	for _, cluster := range []version.Version{version.V0_1, version.V0_2} {
+		for want, data := range map[error][]byte{nil: nil, replica.ErrForked: lateSplit} {
+			v := newThird(t, Config{})
+			v.store.Configure(Settings{ClusterVersion: cluster})
+			if !v.follows() {
+				t.Fatal("the replica waits for the comparison")
+			}
+			asks := func() bool {
+				v.sum = nil
+				v.must(v.hear(message(raftpb.MsgApp, 3, 3, 4, 3, 2), wire.Extra{}))
+				return v.sum != nil
+			}
+			if asks() {
+				t.Fatal("it asks with every append")
+			}
+			v.run(v.store, time.Second) // The question was lost.
+			asks()
+			if err := newSummer(t, data).answer(v); !errors.Is(err, want) {
+				t.Fatalf("at %v, got %v, want %v", cluster, err, want)
+			}
+			if want == nil {
+				v.run(v.store, time.Second)
+				if asks() {
+					t.Error("it asks again after the answer")
+				}
+			}
+		}
+	}
+}
+
+// The answer to a question from before the suspect was found has no checksum of entries.
+func TestAGlanceDoesNotSatisfyAGuardedLog(t *testing.T) {
+	v := newThird(t, Config{})
+	v.store.Configure(Settings{ClusterVersion: version.V0_2})
+	v.follows()
+	glance := v.sum
+	v.must(v.do(func() { v.store.Suspect(2) }))
+	v.sum = glance
+	v.must(newSummer(t, nil).answer(v))
+	v.must(v.hear(message(raftpb.MsgApp, 3, 3, 4, 3, 2, entry(5, 3)), wire.Extra{}))
+	if v.log.Group(ranges.FirstRange).Last() != 4 {
+		t.Error("the replica follows")
 	}
 }
 
@@ -219,6 +270,88 @@ func TestOpeningsAreSavedOnlyOnceTheUpgradeIsFinished(t *testing.T) {
 		l.must(err)
 		if saved := len(loaded.Openings()) > 0; saved != want || len(state.Openings()) == 0 {
 			t.Errorf("at %v, it has saved %v of %v", cluster, loaded.Openings(), state.Openings())
+		}
+	}
+}
+
+// A snapshot comes before any append. Each history is a list of terms, from entry 2 on, and the replica's is 2, 2.
+func TestAGuardedLogTakesASnapshotThatHasItsEntries(t *testing.T) {
+	for name, c := range map[string]struct {
+		terms []ranges.Term
+		data  []byte // Of entry 3.
+		saved bool
+		want  error
+	}{
+		"the term has gone on":        {[]ranges.Term{2, 2, 2}, nil, true, nil},
+		"another has followed":        {[]ranges.Term{2, 2, 5}, nil, true, nil},
+		"another has taken an entry":  {[]ranges.Term{2, 3, 3}, nil, true, replica.ErrForked},
+		"another has taken them all":  {[]ranges.Term{3, 3, 3}, nil, true, replica.ErrForked},
+		"the term had two leaders":    {[]ranges.Term{2, 2, 2}, lateSplit, true, replica.ErrForked},
+		"the term began later":        {[]ranges.Term{1, 2, 2}, nil, true, replica.ErrForked},
+		"the upgrade is not finished": {[]ranges.Term{2, 2, 2}, nil, false, replica.ErrForked},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := newThird(t, Config{Suspects: []ranges.NodeID{2}})
+			desc := ranges.InitialDescriptor(ranges.FirstRange, 1, 2, 3)
+			state := statemachine.New(0, desc)
+			for i, term := range c.terms {
+				state.NoteOpening(state.Applied+1, term, map[int][]byte{1: c.data}[i])
+				state.Applied, state.AppliedTerm, state.Term = state.Applied+1, term, term
+			}
+			if c.saved {
+				state.SaveOpenings(&engine.Batch{})
+			}
+			offer := wire.Offer{Desc: desc, From: desc.Replicas[2], To: desc.Replicas[0], Applied: state.Applied, AppliedTerm: state.AppliedTerm}
+			v.must(v.store.Admit(offer))
+			home, err := v.Stage(desc.ID).Commit(state.Records())
+			v.must(err)
+			if err := v.do(func() { v.must(v.store.Install(offer, home, state.Records())) }); !errors.Is(err, c.want) {
+				t.Fatalf("got %v, want %v", err, c.want)
+			}
+			if c.want == nil && v.store.replicas[desc.ID].Applied() != state.Applied {
+				t.Error("the snapshot was not installed")
+			}
+		})
+	}
+}
+
+// A member that has applied the replica's removal, and with it the replica's entries or others.
+func TestAGuardedLogIsRemovedIfTheOthersHaveItsEntries(t *testing.T) {
+	for want, data := range map[error][]byte{nil: nil, replica.ErrForked: lateSplit} {
+		v := newThird(t, Config{Suspects: []ranges.NodeID{2}})
+		v.store.Configure(Settings{ClusterVersion: version.V0_2})
+		proof := ranges.InitialDescriptor(ranges.FirstRange, 2, 1)
+		proof.Replicas = proof.Replicas[1:]
+		v.must(v.do(func() { v.store.Learn(proof) }))
+		if !v.store.replicas[proof.ID].Alive() || v.sum == nil {
+			t.Fatal("the replica does not wait for an answer")
+		}
+
+		s, state := &summer{lone: newLone(t)}, statemachine.New(0, proof)
+		for _, data := range [][]byte{data, nil} {
+			state.NoteOpening(state.Applied+1, 2, data)
+			state.Applied, state.AppliedTerm, state.Term = state.Applied+1, 2, 2
+		}
+		state.SaveOpenings(&engine.Batch{})
+		s.Engine = memengine.New()
+		_, err := s.Stage(proof.ID).Commit(state.Records())
+		s.must(err)
+		s.store, err = Open(Config{Node: 1, Boot: 1, Rand: rand.New(rand.NewPCG(1, 1))}, s, s.log, s)
+		s.must(err)
+		s.store.Receive(2, &wire.Message{Kind: wire.KindAskSum, Range: proof.ID, From: 1, To: 2, Sum: v.sum})
+		s.run(s.store, 10*time.Millisecond)
+		if s.sum == nil {
+			t.Fatal("the member has not answered")
+		}
+
+		if err := v.hearSum(s.sum); !errors.Is(err, want) {
+			t.Fatalf("got %v, want %v", err, want)
+		}
+		if want == nil {
+			v.must(v.do(func() { v.store.Learn(proof) }))
+			if r := v.store.replicas[proof.ID]; r != nil && r.Alive() {
+				t.Error("the replica is not removed")
+			}
 		}
 	}
 }

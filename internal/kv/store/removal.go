@@ -79,7 +79,10 @@ func (s *Store) remove(proof *ranges.Descriptor, id ranges.ReplicaID) {
 	if r := s.replicas[rangeID]; r == nil {
 		s.writeTombstone(rangeID, id) // Its snapshot or its split may still be on the way.
 	} else if r.ID() <= id && r.Alive() {
-		r.CheckReplaceable(0, 0)
+		awaits := r.AwaitsRemoval(proof)
+		if awaits {
+			return
+		}
 		s.cleanup.proofs[rangeID] = proof
 		r.Remove()
 	}

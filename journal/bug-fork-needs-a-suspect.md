@@ -1,0 +1,16 @@
+# Logs were compared only beside a suspect
+
+It begins with [a copy of blocks that has voted](bug-copy-of-blocks-votes.md), and is part of [what earlier fixes left](bug-fork-beyond-comparison.md).
+
+**How it showed.** By reading, and then in a unit test. Both histories had an election in the same term, and the copy was down when the witness returned. No peer could tell of the copy's boot, since it ran 0.1.0, or had failed to save that and restarted.
+The witness followed the others, nobody was warned, and replicas differed.
+
+**Cause.** A replica compared its log with its leader's only if a witness gave it a reason.
+
+**Fix.** Every follower compares with every new leader (`glance` in `replica/compare.go`). Without such a reason it follows at once and asks meanwhile, and again each second in which appends come, until it is answered.
+It asks only how the terms began, which is in memory. That is not saved before an upgrade is finished, so until then it also asks for the checksum of eight entries. A difference sets the store aside, as any fork does.
+
+**Cost.** No election waits for it, and no disk has to write. For each follower and election there are a question, an answer of up to 800 bytes, and one more heartbeat. During an upgrade both sides also read up to eight entries on the loop.
+A witness may apply a round trip's worth of the other history before it stops. No format has changed.
+
+**Test.** `TestAForkIsFoundWithoutASuspect` and `TestAGlanceDoesNotSatisfyAGuardedLog`. 3,200 seeds of `TestSeeds`, 1,600 of `TestDisasters`, and 400 each of `TestCopies` and `TestBadPages` found no false fork. The scripts that time elections pass unchanged.
