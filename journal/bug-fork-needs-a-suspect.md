@@ -14,3 +14,6 @@ It asks only how the terms began, which is in memory. That is not saved before a
 A witness may apply a round trip's worth of the other history before it stops. No format has changed.
 
 **Test.** `TestAForkIsFoundWithoutASuspect` and `TestAGlanceDoesNotSatisfyAGuardedLog`. 3,200 seeds of `TestSeeds`, 1,600 of `TestDisasters`, and 400 each of `TestCopies` and `TestBadPages` found no false fork. The scripts that time elections pass unchanged.
+
+On real nodes, both sides held an election in term 3, and the peer that admitted the copy could not save its boot. All were killed, and the copy stayed down. Without the fix no fork was found in two runs, and with it in both of two.
+The scenarios `upgrade`, `disk-full` and `disk-stall` of `tools/check` passed. Failovers of thousands of ranges were not timed.
