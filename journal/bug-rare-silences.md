@@ -11,4 +11,7 @@
 **A later search.** About 125,000 new seeds of all four kinds had seven failures. Six are mended: [82022825 and 83082606](bug-full-leader-is-called-healthy.md), [83090215](bug-late-answer-passes-for-a-late-write.md), which was a mistake of the check, [82023609](bug-old-heartbeat-ages-writes.md), [83091630](bug-full-leader-awaits-a-lost-successor.md) and [83030127](bug-accused-leader-spares-a-needed-follower.md). One is not:
 - 83111846: a node that was deaf to some messages won an election 2.4 s after the votes were cast, led for the 2 s that it takes to be ignored, and then held a forwarded read for 0.5 s. The read missed its limit by a moment, although the range served again.
 
+At `c240fc64`, 3,000 new disasters passed, and one of 20,000 new seeds failed, again by silence:
+- 71016306: a leader was clogged as a move demoted it. After 3 s a node whose appends were lost won the election, and led for 2 s. A write missed its limit just as the next leader was elected.
+
 **Test.** None. A seed shows it only at its own commit, and no script does.
