@@ -1,6 +1,8 @@
 package node
 
 import (
+	"errors"
+	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -75,11 +77,21 @@ func (r diskRoom) copyRoom() int64 { return min(r.reserve()/8, r.free/4) }
 func (p Platform) exhausted(dir string) bool {
 	room := diskRoom{}.measured(p, dir)
 	var fs unix.Statfs_t
-	return room.free < min(room.reserve()/16, 16<<20) || unix.Statfs(dir, &fs) == nil && lacksInodes(&fs)
+	return room.free < min(room.reserve()/16, 16<<20) || unix.Statfs(dir, &fs) == nil && lacksInodes(dir, &fs)
 }
 
-// lacksInodes reports whether a file system has a limit on its files, and leaves too few to open a store.
-func lacksInodes(fs *unix.Statfs_t) bool { return fs.Files > 0 && fs.Ffree < 16 }
+// lacksInodes reports whether dir's file system has a limit on its files, and leaves too few to open a store.
+func lacksInodes(dir string, fs *unix.Statfs_t) bool {
+	if fs.Files == 0 || fs.Ffree > 0 {
+		return fs.Files > 0 && fs.Ffree < 16
+	}
+	// Some that have no limit always say that none is free.
+	f, err := os.CreateTemp(dir, "probe")
+	if err == nil {
+		_, _ = f.Close(), os.Remove(f.Name())
+	}
+	return errors.Is(err, unix.ENOSPC)
+}
 
 // measured returns r after looking at dir, or unchanged if that fails.
 func (r diskRoom) measured(p Platform, dir string) diskRoom {

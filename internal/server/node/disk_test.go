@@ -15,8 +15,11 @@ func TestBlocksReservedForRootDoNotMakeADiskNearlyFull(t *testing.T) {
 }
 
 func TestADiskWithoutInodesHasNoRoom(t *testing.T) {
-	if !lacksInodes(&unix.Statfs_t{Files: 1000, Ffree: 1}) || lacksInodes(&unix.Statfs_t{Files: 1000, Ffree: 500}) || lacksInodes(&unix.Statfs_t{}) {
-		t.Error("only the first lacks inodes")
+	// The last says that none is free, and yet takes a file.
+	for i, fs := range []unix.Statfs_t{{Files: 1000, Ffree: 1}, {Files: 1000, Ffree: 500}, {}, {Files: 1000}} {
+		if lacks := lacksInodes(t.TempDir(), &fs); lacks != (i == 0) {
+			t.Errorf("with %d of %d free, it lacks inodes: %v", fs.Ffree, fs.Files, lacks)
+		}
 	}
 }
 
