@@ -298,6 +298,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A voter took the term from the candidate that it had just voted for](bug-voter-takes-the-term.md)
 - [An old disk serves although a peer that saw it is up](bug-witness-is-not-asked.md)
 - [A planner that woke from a pause called a sick cluster healthy](bug-woken-planner-calls-healthy.md)
+- [A write in doubt could end as unknown before its 5 s were over](bug-short-retention-lacks-a-margin.md)
 - [A pipelined write passes a `DEL` of several keys that gets `TRYAGAIN`](bug-write-passes-a-refused-del.md)
 - [Writes of a Redis pipeline passed earlier ones of their key that got `TRYAGAIN`](bug-writes-pass-a-refused-one.md)
 - [An address that was heard while there was no planner is kept for ever](bug-wrong-address-is-kept.md)

@@ -4,12 +4,12 @@
 
 **How it shows.** A write to a range without a majority ends as unknown if its node, or its client, is too busy to give or read the refusal in time. A write that is in doubt also ends so:
 - if its range's disks fill, or its range splits and the old one is down;
-- after 5 s, when memory for sessions is short. That time has no margin for the drift that is added to a retry's age, and one seed saw it end at 4.7 s.
+- after 5 s, when memory for sessions is short.
 
 Over 65,536 callers that retry at once, at one node, can keep their own client that busy.
 
 **Cause.** Without an answer, a client cannot know that its write was not applied. So the error is true, but the caller cannot simply retry.
 
-**What was tried.** No fix is possible for a node that does not answer. A margin on the 5 s was not yet tried.
+**What was tried.** No fix is possible for a node that does not answer. The 5 s [now have a margin for drift](bug-short-retention-lacks-a-margin.md).
 
-**Test.** The script `busy_node_refuses_in_time`, which is expected to fail. No test shows the missing margin.
+**Test.** The script `busy_node_refuses_in_time`, which is expected to fail.

@@ -46,7 +46,7 @@ gains on real time, and the age is never too low. So the clock less the age is n
 have applied, and comparing it with that number is safe whenever the range chooses to forget. A new write is too young to be
 refused. If it was held up on its way, its one attempt is refused and the router sends another.
 
-So how long to remember is only a policy. The leader writes it into each batch: 68 s, or 5 s while any replica's node says in
+So how long to remember is only a policy. The leader writes it into each batch: 68 s, or 6 s while any replica's node says in
 its heartbeats that its sessions take over 1/32 of `--memory`. A replica never evicts on its own, since it would then differ from
 the others. An idle range commits one empty batch, which forgets everything, and sleeps.
 

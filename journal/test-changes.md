@@ -1157,3 +1157,7 @@ The fixes for [a revived restore](bug-recovery-revives-a-restore.md), [its lost 
 They do narrow one clause of D38, "a restore resumes": it does not once the system range has been rebuilt. That is needed. A survivor's files are the same whether the restore was cut short, or ended with only the lost nodes as witnesses and clients then wrote.
 To resume in the second case breaks D38's other clause, and loses confirmed writes. A comparison with the backup would not tell the two apart, since a client's delete looks like a key not yet loaded.
 The price is a new cluster, and no more loading than any other recovery costs. That the warning could never end was not needed, and [is mended](bug-doubt-about-a-restore-never-ends.md).
+
+## `follower_over_session_budget` waits a second longer
+A range that is short of memory [now keeps its sessions for 6 s](bug-short-retention-lacks-a-margin.md), where it kept them for 5. Both of the script's looks move by that second:
+the sessions must still be there after 5 s (it was 4), and gone from every replica 3 s later, as before.

@@ -89,8 +89,8 @@ func (d *dates) age(since clock.Time, rangeClock time.Duration) time.Duration {
 func (r *Replica) datedAge(req *wire.Request, rangeClock time.Duration) (age time.Duration, awaited bool) {
 	since := req.Earliest()
 	age = r.dates.age(since, rangeClock)
-	if age < shortRetention {
-		return 0, false // No range forgets so soon.
+	if age < shortRetryWindow {
+		return 0, false // No range forgets so soon, even under a leader of an older version.
 	}
 	if !r.env.Peers.HeardAnyBefore(since) {
 		return 0, false // A node that has just started must catch up, and can have no witness.

@@ -25,9 +25,10 @@ const (
 	// retries, and the margins for drift that each node on their way adds to their age.
 	longRetention = wire.RetryWindow + 8*time.Second
 
-	// shortRetention replaces it while the node of any replica has too many sessions.
-	// It still covers an election.
-	shortRetention = 5 * time.Second
+	// shortRetention replaces it while the node of any replica has too many sessions. It covers
+	// retries for shortRetryWindow, which is enough for an election, and those margins. The log has room only for whole seconds.
+	shortRetention   = shortRetryWindow + time.Second
+	shortRetryWindow = 5 * time.Second
 
 	// maxLongKeptBytes is the size of a range's sessions at which they take no more long values. A snapshot holds them all in memory.
 	maxLongKeptBytes = 64 << 20
