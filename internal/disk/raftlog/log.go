@@ -106,6 +106,7 @@ type Log struct {
 	pending    frame  // Not yet sealed.
 	writing    *Batch // Sealed, not yet finished.
 	idle       frame  // Holds only the buffers that the next pending frame will reuse.
+	burstLeft  int    // For how many more frames those may be large.
 	buffers    batchBuffers
 
 	relocation *Group // Indexes the entries copied so far by the relocation that is under way, if any.

@@ -79,6 +79,7 @@ type trio struct {
 	rand     *rand.Rand
 	leaders  []*member // By range, from ranges.FirstRange.
 	messages int
+	unsent   [4]int // What waits to be sent to each node.
 
 	idle    []*benchWrite
 	pending int
@@ -197,6 +198,8 @@ func (m *member) Send(to ranges.NodeID, msg *wire.Message) {
 }
 
 func (*member) Narrow(bool) {}
+
+func (m *member) Unsent(to ranges.NodeID) int { return m.trio.unsent[to] }
 
 func (*member) Spread(tasks, _ int, do func(int)) {
 	for task := range tasks {
