@@ -91,6 +91,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [The number of an interrupted recovery is used again, and its keys then stay unavailable](bug-recovery-number-is-used-again.md)
 - [A recovery brought back a restore that had ended, which then overwrote clients' writes](bug-recovery-revives-a-restore.md)
 - [A recovery from a copy that had moved away passed for lost writes](bug-recovery-from-an-old-copy-passes-for-a-loss.md)
+- [A burst of `GETDEL`s of long values ended as `UNKNOWN` with no fault](bug-getdels-take-no-credit-for-their-values.md)
 - [Large writes outran a follower, and small ones ended as `UNKNOWN` behind them](bug-large-writes-outrun-a-follower.md)
 - [The simulator took a late answer for a late write](bug-late-answer-passes-for-a-late-write.md)
 - [A range whose leader had a full disk was called healthy](bug-full-leader-is-called-healthy.md)

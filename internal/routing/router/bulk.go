@@ -1,6 +1,8 @@
 package router
 
 import (
+	"sync/atomic"
+
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/transport"
 )
@@ -46,6 +48,27 @@ func (s *rangeState) weigh(resp *wire.Response) {
 	if row > 0 {
 		old := average.Load()
 		average.Store(old + (int64(row)-old)/16)
+	}
+}
+
+// oldValues guesses how long a value a write with Options.Room will return. It expects the longest until
+// answers show otherwise: unlike a read, such a write ends as unknown if it is let into too long a queue.
+type oldValues struct {
+	spared atomic.Int64 // How much less than wire.MaxValueBytes is expected.
+}
+
+// expected returns the guess for req, or zero if that is no such write.
+func (o *oldValues) expected(req *wire.Request) int {
+	if req.Options.Room == 0 {
+		return 0
+	}
+	return wire.MaxValueBytes - int(o.spared.Load())
+}
+
+// weigh learns from the answer to such a write. It too may lose an update to a race.
+func (o *oldValues) weigh(resp *wire.Response) {
+	if resp.Code.Final() || resp.Code == wire.TooLong {
+		o.spared.Store(wire.MaxValueBytes - max(int64(len(resp.Value)), (wire.MaxValueBytes-o.spared.Load())*3/4))
 	}
 }
 

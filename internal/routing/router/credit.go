@@ -23,7 +23,7 @@ func (c *call) cost() admission.Cost {
 	if c.credit.exempt {
 		return 0
 	}
-	answer := c.home.answerBytes(&c.req)
+	answer := c.home.answerBytes(&c.req) + c.router.oldValues.expected(&c.req)
 	if c.req.Op == wire.Get && c.chained != nil {
 		answer = max(answer, int(c.chained.answerBytes))
 	}
