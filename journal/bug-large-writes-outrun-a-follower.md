@@ -17,7 +17,7 @@ These are runs with one seed, on four cores of a busy machine:
 | Before | 15, 19 | 568, 601 | 3.3, 3.6 |
 | Only the buffer | 10 | 646 | 4.1 |
 | Only refusing large writes | 6 | 758 | 4.2 |
-| **Both** | 0, 0 | 878, 724 | 2.9, 2.4 |
+| **Both** | None in five runs | 724 to 938 | 2.1 to 4.3 |
 | Neither, but a round reads 4 MiB of each peer | 21 | 509 | 8.1 |
 | Both, and sockets keep their large buffers | 2 | 853 | 4.2 |
 
