@@ -100,6 +100,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A lack of file descriptors or inodes ended the process](bug-shortage-ends-the-process.md)
 - [A slow backup gave up although no range was down](bug-slow-backup-gives-up.md)
 - [One dead node ended a slow restore](bug-dead-node-ends-a-slow-restore.md)
+- [One dead node still ended a slow restore, once the others had restarted](bug-dead-node-ends-a-restore-after-restarts.md)
 - [A split forgot what had been written to an empty range](bug-split-forgets-size.md)
 - [A power cut could leave padding that the scrub took for rot](bug-torn-padding-passes-for-rot.md)
 - [The scrub took padding for rot that 0.1.0 had left torn](bug-first-version-leaves-torn-padding.md)

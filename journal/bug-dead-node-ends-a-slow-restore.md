@@ -9,3 +9,6 @@
 **Cost.** A job may take longer than a minute to give up on a part that no node can read, since the minute counts in full only once the other nodes have failed too, or are idle.
 
 **Test.** `TestATaskOutlastsADeadNodeWhileTheOthersAreAtWork`. The tester's check now goes on; it was given a higher rate after 130 s, and ended well. With all nodes killed, it gave up 60 s later.
+
+**Independent test.** The test fails with the fix undone. On real nodes a check with one node dead went on, at 400 and at 200 KB a second. A backup that lost two nodes of five, killed or paused, still gave up, after 69 and 70 s.
+The fix [did not hold once the other nodes had restarted](bug-dead-node-ends-a-restore-after-restarts.md).

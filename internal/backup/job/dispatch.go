@@ -63,6 +63,7 @@ type dispatcher[T any] struct {
 	delayed  []task[T]                   // These join the queues at the next tick.
 	running  map[ranges.NodeID]int       // Calls.
 	resting  map[ranges.NodeID]time.Time // Until when a node is left alone. It has those whose latest call failed.
+	retrying map[ranges.NodeID]time.Time // When each of those was first called again.
 	left     int                         // Tasks that are not done.
 	advanced time.Time                   // When a call last got anything done.
 
@@ -72,6 +73,7 @@ type dispatcher[T any] struct {
 
 type outcome[T any] struct {
 	node      ranges.NodeID
+	began     time.Time
 	batch     []task[T]
 	remaining []task[T]
 	err       error
@@ -83,6 +85,7 @@ func dispatch[T any](ctx context.Context, j *job, tasks []task[T], maxBatch int,
 	d := &dispatcher[T]{
 		job: j, do: do, maxBatch: maxBatch, left: len(tasks), outcomes: make(chan outcome[T]),
 		queues: map[ranges.NodeID][]task[T]{}, running: map[ranges.NodeID]int{}, resting: map[ranges.NodeID]time.Time{},
+		retrying: map[ranges.NodeID]time.Time{},
 	}
 	defer d.calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -136,6 +139,9 @@ func (d *dispatcher[T]) assign(ctx context.Context) {
 			}
 			if batch := d.take(node); len(batch) > 0 {
 				d.running[node]++
+				if _, failed := d.resting[node]; failed && d.retrying[node].IsZero() {
+					d.retrying[node] = time.Now()
+				}
 				d.calls.Go(func() { d.run(ctx, rpc.Peer{Node: node, Addr: addr}, batch) })
 			}
 		}
@@ -158,11 +164,12 @@ func (d *dispatcher[T]) take(node ranges.NodeID) (batch []task[T]) {
 }
 
 func (d *dispatcher[T]) run(ctx context.Context, node rpc.Peer, batch []task[T]) {
+	began := time.Now()
 	alive, stop := d.job.whileAlive(ctx, node)
 	defer stop()
 	remaining, err := d.do(alive, node, batch)
 	select {
-	case d.outcomes <- outcome[T]{node.Node, batch, remaining, err}:
+	case d.outcomes <- outcome[T]{node.Node, began, batch, remaining, err}:
 	case <-ctx.Done():
 	}
 }
@@ -170,7 +177,8 @@ func (d *dispatcher[T]) run(ctx context.Context, node rpc.Peer, batch []task[T])
 // conclude takes the outcome of a call, and returns an error if the job must end.
 func (d *dispatcher[T]) conclude(o outcome[T]) error {
 	d.running[o.node]--
-	excused := o.err != nil && d.failsAlone(o.node)
+	excused := o.err != nil && d.failsAlone(o.node, o.began)
+	delete(d.retrying, o.node)
 	if o.err == nil {
 		delete(d.resting, o.node)
 	} else if api.CodeOf(o.err) != api.Unavailable {
@@ -204,12 +212,17 @@ func (d *dispatcher[T]) conclude(o outcome[T]) error {
 
 // failsAlone reports whether node's latest call failed, while a node whose latest did not is at work. Its next
 // failure then says nothing of the tasks: they went to it only because the sound nodes had no free slot.
-func (d *dispatcher[T]) failsAlone(node ranges.NodeID) bool {
+//
+// A node that has failed is at work again too, if its calls had outlasted a ping when node's began. Nodes
+// whose storage hangs do not excuse each other so, since the longest of their calls always counts.
+func (d *dispatcher[T]) failsAlone(node ranges.NodeID, began time.Time) bool {
 	if _, failed := d.resting[node]; !failed {
 		return false
 	}
 	for other, calls := range d.running {
-		if _, failed := d.resting[other]; calls > 0 && !failed {
+		_, failed := d.resting[other]
+		since, called := d.retrying[other]
+		if back := called && other != node && began.Sub(since) > pingGap+pingTimeout; calls > 0 && (!failed || back) {
 			return true
 		}
 	}

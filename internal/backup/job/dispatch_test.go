@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"net"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -143,6 +144,33 @@ func TestATaskOutlastsADeadNodeWhileTheOthersAreAtWork(t *testing.T) {
 			}
 			if early, late := failFor(giveUpTime*9/10), failFor(giveUpTime/5); early != nil || late == nil {
 				t.Errorf("with no sound node at work, it ends before a minute with %v, and after it with %v", early, late)
+			}
+		})
+	}
+}
+
+// Node 1 is down. The others restart in turn, and then take long over each call.
+func TestATaskOutlastsADeadNodeAfterTheOthersHaveRestarted(t *testing.T) {
+	for _, failure := range []error{nil, api.Errorf(api.Unavailable, "%v", bucket.ErrStalled)} {
+		synctest.Test(t, func(t *testing.T) {
+			refused, j, began := errors.New("connection refused"), threeNodes(), time.Now()
+			j.rpc = rpc.NewNode(func(context.Context, string) (net.Conn, error) { return nil, refused }) // The calls heed no ping.
+			defer j.rpc.Close()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			defer cancel()
+			err := dispatch(ctx, j, make([]task[int], 3*worker.Slots), 1, func(_ context.Context, node rpc.Peer, _ []task[int]) ([]task[int], error) {
+				restart := began.Add(time.Duration(node.Node-1) * 20 * time.Second)
+				if node.Node == 1 {
+					return nil, refused
+				} else if time.Now().Before(restart) {
+					time.Sleep(time.Until(restart))
+					return nil, refused
+				}
+				time.Sleep(2 * giveUpTime)
+				return nil, failure
+			})
+			if took := time.Since(began); (err == nil) != (failure == nil) || took > 6*giveUpTime {
+				t.Errorf("with calls that end with %v, it ends with %v after %v", failure, err, took)
 			}
 		})
 	}
