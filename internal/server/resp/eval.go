@@ -36,7 +36,8 @@ func (c *command) appendFailure(b []byte, word, why string) []byte {
 	text := word + " " + why
 	if word == tryAgain && c.writesBehind {
 		// If a pipeline's first reply begins with this word and a space, go-redis sends all of the pipeline again.
-		return appendError(b, word+"\t"+why)
+		// With anything else behind it, programs that cut an error at its first space would not find the word.
+		return appendError(b, word)
 	}
 	if c.verb != nil && c.verb.name == "eval" && !c.notDjango {
 		switch word {

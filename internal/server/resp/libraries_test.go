@@ -26,9 +26,12 @@ func withKeyDown(t *testing.T, wait time.Duration) *frontend {
 
 func TestGoRedisDoesNotRepeatTheWritesBehindARefusal(t *testing.T) {
 	for _, reads := range []int{0, 3 * maxPipelineRequests} {
-		for _, wait := range []time.Duration{0, 50 * time.Millisecond} {
-			d := withKeyDown(t, wait)
-			ctx, db := t.Context(), redis.NewClient(&redis.Options{Addr: d.addr, ReadTimeout: time.Minute})
+		for _, test := range []struct {
+			wait     time.Duration
+			nameless bool
+		}{{0, false}, {50 * time.Millisecond, false}, {50 * time.Millisecond, true}} {
+			d := withKeyDown(t, test.wait)
+			ctx, db := t.Context(), redis.NewClient(&redis.Options{Addr: d.addr, ReadTimeout: time.Minute, DisableIdentity: test.nameless})
 			defer db.Close()
 			_, err := db.Pipelined(ctx, func(p redis.Pipeliner) error {
 				p.Get(ctx, "down")
@@ -37,7 +40,7 @@ func TestGoRedisDoesNotRepeatTheWritesBehindARefusal(t *testing.T) {
 				}
 				return p.Incr(ctx, "count").Err()
 			})
-			if err == nil || strings.Fields(err.Error())[0] != tryAgain {
+			if err == nil || strings.Fields(err.Error())[0] != tryAgain || strings.Split(err.Error(), " ")[0] != tryAgain {
 				t.Errorf("the pipeline ended with %v", err)
 			}
 			d.dial().script("GET count => '1'")
@@ -47,7 +50,7 @@ func TestGoRedisDoesNotRepeatTheWritesBehindARefusal(t *testing.T) {
 
 func TestOnlyARefusalThatGoRedisMustNotRetryIsUnusual(t *testing.T) {
 	for _, test := range []struct{ library, behind, want string }{
-		{"go-redis(,go1.26)", "INCR a\r\n", "-TRYAGAIN\t"},
+		{"go-redis(,go1.26)", "INCR a\r\n", "-TRYAGAIN\r\n"},
 		{"go-redis(,go1.26)", "GET a\r\n", "-TRYAGAIN "},
 		{"go-redis(,go1.26)", "", "-TRYAGAIN "},
 		{"ioredis", "INCR a\r\n", "-TRYAGAIN "},
@@ -63,6 +66,8 @@ func TestOnlyARefusalThatGoRedisMustNotRetryIsUnusual(t *testing.T) {
 				return router.ErrNotApplied
 			}
 		}).dial()
+		c.sendRaw("hello 2\r\n") // A name counts for more than this.
+		c.reply()
 		c.script("CLIENT SETINFO LIB-NAME " + test.library + " => OK")
 		c.sendRaw("INCR down\r\n" + test.behind)
 		if got, _ := c.in.ReadString('\n'); !strings.HasPrefix(got, test.want) {
