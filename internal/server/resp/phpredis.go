@@ -3,11 +3,11 @@ package resp
 // phpredis 5 reads only the first byte of an error of SCAN, and from then on takes each reply for that of the next
 // command. Only a new connection puts it right. See journal/bug-phpredis-scan-shifts-replies.md.
 
-// isScanOfPhpredis reports whether cmd, which was built from args, is a SCAN as phpredis sends it. That
+// isScanOfPhpredis reports whether args are a SCAN as phpredis sends it. That
 // library gives no name, never pipelines a SCAN, and is unusual in putting COUNT before MATCH.
-func (c *conn) isScanOfPhpredis(cmd *command, args [][]byte) bool {
-	return cmd.shape == keyPage && !cmd.ahead && !c.named && !c.resp3 &&
-		len(args) >= 6 && string(args[2]) == "COUNT" && string(args[4]) == "MATCH"
+func (c *conn) isScanOfPhpredis(args [][]byte) bool {
+	return !c.named && !c.resp3 && len(args) >= 6 &&
+		string(args[0]) == "SCAN" && string(args[2]) == "COUNT" && string(args[4]) == "MATCH"
 }
 
 // quitIfFailed waits for cmd, which is the last that was submitted. If it fails, its error is the connection's last reply.

@@ -42,6 +42,7 @@ func TestOtherClientsKeepTheirConnectionsAfterAFailedScan(t *testing.T) {
 	for _, steps := range [][]string{
 		{"SCAN 0 COUNT 10 MATCH * => ['0' []]"},
 		{"SCAN 7 MATCH * COUNT 10 => -ERR"},
+		{"scan 7 COUNT 10 MATCH * => -ERR"},
 		{"SCAN 7 count 10 match * => -ERR"},
 		{"SCAN 7 COUNT 10 MATCH * => -ERR\nPING => PONG"},
 		{"CLIENT SETINFO LIB-NAME jedis => OK", "SCAN 7 COUNT 10 MATCH * => -ERR"},
