@@ -76,6 +76,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A sound cluster warned of an unfinished restore for ever](bug-doubt-about-a-restore-never-ends.md)
 - [`drain ADDRESS --wait` said "can be switched off" of a machine that held replicas](bug-drain-picks-a-removed-store.md)
 - [A full leader waited for ever for a successor that was gone](bug-full-leader-awaits-a-lost-successor.md)
+- [Idle Go clients beyond the nodes' limits evicted other connections without end](bug-idle-clients-evict-each-other.md)
 - [One missing, empty file made a node exit at every start](bug-lost-format-marker-stops-a-node.md)
 - [One missing, empty file cost a node all of its data](bug-lost-manifest-marker-costs-all-data.md)
 - [`drover move` said "Moved" for another command's move](bug-move-takes-another-for-its-own.md)

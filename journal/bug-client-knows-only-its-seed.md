@@ -11,3 +11,6 @@ So did a client that was idle while three nodes joined, and the first three were
 A client still cannot follow if every node that it knows goes before it has heard of another, as when it is suspended or cut off throughout.
 
 **Test.** `TestTheOnlySeedMayDieBeforeTheFirstCall` and `TestAnIdleClientFollowsTheClusterToNewNodes`.
+
+**Independent test.** The client outlasted a seed that was killed, paused, or drained and left running, and the replacement of all nodes. Kill and replacement passed on nodes of 0.1.0 too. It wrote nothing to a new cluster at its former addresses, and went back to its own.
+Both tests fail with the fix undone. But the fix made [idle clients evict each other](bug-idle-clients-evict-each-other.md).
