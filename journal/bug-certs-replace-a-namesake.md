@@ -10,3 +10,5 @@
 **Cost.** To reuse a name in that way, remove its directory first.
 
 **Test.** `TestANameIsNotTakenFromANodeForAClientOrTheReverse`.
+
+**Independent test.** The command refused both mistakes, and renewed a node and a client, with which a cluster then started. The test fails with the fix undone.

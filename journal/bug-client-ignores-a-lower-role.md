@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestAClientTakesARenewalWithALowerRole`.
+
+**Independent test.** A client of a real cluster had a read-write certificate for 6 s, which was renewed as read-only. After the first had expired, it could read and could not write. The test fails with the fix undone.

@@ -9,3 +9,5 @@
 **Cost.** Up to five more checks in a connection's life. The expiry of a certificate that is only in the node's `ca.crt` still closes no connection.
 
 **Test.** `TestAConnectionEndsWithAnIntermediateThatItNeeds`.
+
+**Independent test.** A connection to a real node's Redis port outlasted a spare intermediate, and was closed when the one that it needed expired. The test fails with the fix undone.

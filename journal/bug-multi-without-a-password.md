@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestATransactionIsRefusedWholeAlthoughItsPasswordLapses`.
+
+**Independent test.** On a real node whose file of passwords was moved away for a `MULTI` and then put back, the `SET` behind it was refused, and a `GET` after `EXEC` was served and found nothing. The test fails with the fix undone.

@@ -1122,6 +1122,10 @@ The checker made one change of its own. `TestInitIsRefusedBesideAnOlderNode` pas
 An independent tester judged the changes for [that fix](bug-frozen-node-outlives-its-witnesses.md). None is less strict. `frozen_node_outlives_its_witnesses` lost only its mark as a known bug, and `forward-restarts-age.patch` changed only in its context.
 The promise about stopped clocks in `docs/guarantees.md` excepts less than it did. The README's list of what is left [missed a case](bug-frozen-node-outlives-its-peers.md), which is now fixed.
 
+## Clients' libraries and certificates
+An independent tester judged face1b6e, c3479de5, 7a8d543f, ccd894ed, 9f45d7f9, 25e93e3d and 19e1efed. They only add tests, each of which but the one for an open bug fails with its fix undone, or guards clients that the fix must spare. None changes `docs/guarantees.md`.
+That tester then changed one expectation: `TestOnlyARefusalThatGoRedisMustNotRetryIsUnusual` wants a bare `TRYAGAIN` where it wanted a tab, since [the reply changed](bug-go-redis-repeats-a-pipeline.md). Its sibling gained a case and a check.
+
 ## Verdicts by commit
 An independent check, by reading each commit's changes to existing checks. Most had a verdict above, under a name and not a commit; it is given here too.
 
