@@ -10,3 +10,6 @@ No write succeeded, however small, until the network was mended 20 s later, in t
 **Cost.** A system call for each KiB of such a handshake.
 
 **Test.** `TestAWholeHistoryPassesWhereLargePacketsAreLost`. On real nodes, two runs of that case now had no gap.
+
+**Independent test.** The test fails with the fix undone. Two real nodes that had both started 1,740 times, and then over 2,800, met anew with the third dead, with and without TLS. Packets of over 1,400 or 1,200 bytes were lost in both directions, or 5% of all, or both.
+Each of the 20 runs took a write within 3.7 s of the start, much as without a fault. With the fix undone, none was taken in 20 s while large packets were lost. Long delays were not tried.

@@ -1,5 +1,22 @@
 # Each promise, before and after the fixes
 
+## The fixes together, at `f5fdbdd`
+An independent tester ran unchanged programs as separate processes. Several runs shared four cores of a machine whose load average was 60 to 300. No scenario was run again.
+
+| Runs | Result |
+|---|---|
+| 15 scenarios of `tools/check`, seed 60931, 4.7 million operations | **`recover` and `expiry` failed:** see below. These passed: `backup`, `clients-late-request`, `clocks`, `disk-full`, `disk-old-unseen`, `disk-power`, `disk-power-at-birth`, `disk-stall`, `faults-flipped-bit`, `net-large-needed-tls`, `pipeline-refused`, `recover-old-copy`, `upgrade` |
+| The earlier tester's load for the core, seeds 901 to 906, 3.3 million operations, with kills, pauses, power cuts, cut links, damage, full disks and drains. Seed 906 ran at `c80268b`, with a fix to `backup` | No wrong answer and no lost write. Planted ones were caught. In 906 a paused node ended by SIGHUP, in the second in which the shell that had started the run ended |
+| That for the operator's tools, seeds 911 to 914, 0.7 million writes, with changes of version, restores and recoveries | No wrong answer and no lost write |
+
+The program counts B2, B3, D1, D3 and D39 as broken by `recover`, and B8 and D19 by `expiry`. Both may be faults of the check, but neither is proved so, and the check was left as it is.
+
+- **`recover`:** a span that was listed as rebuilt lacked the writes of the last 2.0 s before the loss, where the check allows a running survivor 1 s. Its copy had no entries, and was on the node that had just joined.
+  With that scenario's `move-rate`, a move spends up to 8 s or more in copying, at `8c3a1d7` too. So the copy is probably a learner's snapshot that landed just as the voters died, and then no survivor had those writes.
+  That is inferred: 24 tries to time a loss so, on both programs, gave either all writes or an emptied span.
+- **`expiry`:** for over a minute no new connection through the check's proxies got an answer, so `drover wait` gave up. No answer was wrong, and no gap in writes passed 2.3 s.
+  The proxies search `/proc` for each dialer, one at a time. They took 1.9 s even to close a connection to a dead node, where the command allows 2 s for a hello.
+
 ## Three testers, at `8c3a1d7`
 Each was new to the code, had the promises and the known bugs, and worked for 25 to 45 minutes on four or six cores of a very busy machine. They ran unchanged programs as separate processes. Each find has its file among [the bugs](README.md#bugs).
 

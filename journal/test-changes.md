@@ -1165,3 +1165,11 @@ The price is a new cluster, and no more loading than any other recovery costs. T
 ## `follower_over_session_budget` waits a second longer
 A range that is short of memory [now keeps its sessions for 6 s](bug-short-retention-lacks-a-margin.md), where it kept them for 5. Both of the script's looks move by that second:
 the sessions must still be there after 5 s (it was 4), and gone from every replica 3 s later, as before.
+
+## A longer message from init, and a metric that cannot be parsed
+An independent tester, who wrote neither change, judged these.
+
+| Change | Verdict |
+|---|---|
+| 90ab861: `TestInitIsRefusedBesideAnOlderNode` asks for "and could not join" too | Stricter: the new text contains the old. With the check of versions taken out it fails, on an answer that the old text would have matched |
+| f5fdbdd: `TestControlTrafficIsSharedOutByWindowAndNode` takes the error that `seriesOf` now returns | As strict or more: the same pages and expectations, and an error now fails it. No test gives `seriesOf` a bad value |
