@@ -95,6 +95,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A burst of `GETDEL`s of long values ended as `UNKNOWN` with no fault](bug-getdels-take-no-credit-for-their-values.md)
 - [Large writes outran a follower, and small ones ended as `UNKNOWN` behind them](bug-large-writes-outrun-a-follower.md)
 - [The simulator took a late answer for a late write](bug-late-answer-passes-for-a-late-write.md)
+- [A Redis write behind an unknown one ended as unknown too, long after the majority was lost](bug-write-behind-a-doubt-is-unknown.md)
 - [A range whose leader had a full disk was called healthy](bug-full-leader-is-called-healthy.md)
 - [One link lost its large packets, and the ranges that needed it stayed down](bug-one-link-loses-large-packets.md)
 - [Rot between the log's frames is never found, and spoils the rebuilding of a page](bug-rot-between-frames-spoils-the-parity.md)

@@ -134,6 +134,7 @@ func (ch *Chain) Next() *Command {
 	case c.stage != waiting, c == ch.head:
 		return c
 	case ch.long && ch.limited > 0: // It would only have to be sent again.
+	case ch.doubt && ch.writes == 0 && c.Op.Writes(): // Only reads find out whether the range is back. Unsent, it can still be refused.
 	case ch.head.stage == linked && ch.wouldLink(c) && ch.links < wire.MaxChain && ch.bytes+c.size()-ch.head.size() <= maxBytes:
 		return c
 	}

@@ -1,12 +1,15 @@
 package router
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/transport"
 )
 
 // An attempt that is in flight at the deadline turns a refusal into "unknown".
@@ -38,5 +41,45 @@ func TestWriteIsNotSentAfterItsDeadline(t *testing.T) {
 	}
 	if err := submit(clock.Now().Add(time.Minute)); err != nil {
 		t.Fatal(err)
+	}
+}
+
+// A range without a majority holds each attempt before it refuses it, so one is in flight at the deadline.
+func TestAWriteBehindADoubtIsRefusedWhileTheRangeIsSilent(t *testing.T) {
+	t.Parallel()
+	for _, script := range [][]string{{"i", "refused"}, {"ri", "refused", "refused"}} {
+		c, r := start(t, 3)
+		mustDo(t, r, increment("k"))
+		back := make(chan struct{})
+		c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+			go func() {
+				<-back
+				call.Reply(wire.Response{Code: wire.Unavailable})
+			}()
+			return true
+		})
+		keyQueue := new(KeyQueue)
+		giveUpOnceSent := func() {
+			for sent := false; !sent; time.Sleep(time.Millisecond) {
+				call := keyQueue.lock()
+				sent = call.mayApply()
+				if sent {
+					call.fail(context.DeadlineExceeded) // As its alarm would.
+				} else {
+					call.mu.Unlock()
+				}
+			}
+		}
+		wait := pipeline(r, keyQueue, time.Minute, "i")
+		giveUpOnceSent()
+		wantOutcomes(t, wait(), "unknown")
+
+		wait = pipeline(r, keyQueue, time.Minute, script[0])
+		giveUpOnceSent()
+		wantOutcomes(t, wait(), script[1:]...)
+
+		c.Intercept(nil)
+		close(back)
+		wantOutcomes(t, pipeline(r, keyQueue, time.Minute, "ir")(), "2", "=2")
 	}
 }
