@@ -49,6 +49,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [After an error of `SCAN`, phpredis returns the values of other keys (open)](bug-phpredis-scan-shifts-replies.md)
 - [A first write in doubt waits at a follower that has restarted](bug-retry-waits-at-a-restarted-follower.md)
 - [An election that needs a very late voter takes over 5 s](bug-late-voter-needs-over-five-seconds.md)
+- [A needed link that begins to lose large packets both ways silences its ranges for 5 to 6 s](bug-jammed-link-times-out-twice.md)
 - [Two stores that were named as lost go on serving](bug-lost-stores-go-on-serving.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bug-majority-waits-for-a-snapshot.md)
 - [A move never ends if its target is slower than the range's writes](bug-move-never-catches-up.md)

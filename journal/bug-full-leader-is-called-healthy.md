@@ -10,3 +10,6 @@
 **Cost.** Such a voter is replaced after `dead-after`, as a full follower is.
 
 **Test.** The script `status_sees_a_full_leader`. Both seeds pass with this change at the commits where they failed, and on real nodes `status` named the node and `wait` blocked.
+
+**Independent test.** The script fails with the fix undone. On real nodes, 3 disks of 3, 4 of 4, 3 of 4 and 3 of 5 were filled for far longer than `dead-after`. `status` counted every voter on them as missing, and no range as unavailable.
+Replicas moved only to nodes with room, and no move was begun when there was none. Every read and delete was right, within 0.3 s. `wait` returned within 3 s of room being made, and no key was lost.

@@ -12,3 +12,5 @@ Any other write that is answered late must be kept, as before.
 **Cost.** None. No node has changed.
 
 **Test.** `TestALateAnswerIsNoLateWrite`. It also feigns three mistakes of a recovery, which the check must still catch. The seed passes at its own commit with the new check.
+
+**Independent test.** The seed fails at `1cca9ead`, and passes there with only the new check. [The verdict](test-changes.md#a-late-answer-after-a-disaster) is that the check was wrong.

@@ -1104,6 +1104,10 @@ The same tester judged two more. `TestABadBlockSparesTheReplicaThatEndsBeforeIt`
 The tally of `TestDisasters` [took a late answer for a late write](bug-late-answer-passes-for-a-late-write.md). It now judges a write that a working range had committed before its key split off as it judges one that was answered at once.
 No seed, limit or workload has changed. `TestALateAnswerIsNoLateWrite` shows that it still fails if a copy had the write, if the span is not listed, or if a later write is lost.
 
+An independent tester finds that the check was wrong, and not the product. The write committed before the disaster and within its call, so its client sees what it would if a prompt answer had been slow on its way, and the old check excused that.
+The excuse needs the write to have been committed, and its key to have left the answering range, when the survivors were examined. Such a write still meets both tests of any other: no copy can reach it, and its span is listed.
+The new test fails if the excuse is always given, if it is never given, or if unanswered writes are again left out of what has survived.
+
 ## The longer handshake, `init` and the record of a restore, judged
 An independent check read these, and had written none of them.
 
@@ -1154,6 +1158,9 @@ That a disk which reads nothing at all does not count as damaged is itself [a fi
 ## More tries to prepare an earlier journal
 `TestABadPageOfAnEarlierJournalCostsOneNodeNoKey` needs a node whose last compaction has not ended before it stops. On a machine with a load of 70 about one in ten is, also at `8c3a1d7`, and ten tries failed 13 cases of 24 before they had harmed anything.
 It now prepares up to 100. The fault and what is asserted are unchanged, and a case still harms only one node, once.
+
+An independent tester finds it as strict. Only the preparation is repeated, before any harm is done; any error in it still fails at once, and so does running out of tries. A try cannot return an earlier try's table, which is gone.
+It is still a matter of chance: at one in ten, about one run in 3,000 runs out of tries.
 
 ## A restore in doubt: an independent verdict
 The fixes for [a revived restore](bug-recovery-revives-a-restore.md), [its lost parts](bug-restore-trusts-lost-parts.md), [the format's marker](bug-lost-format-marker-stops-a-node.md) and [a lack of descriptors](bug-shortage-ends-the-process.md) change no existing test or checker.

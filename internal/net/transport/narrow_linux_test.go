@@ -2,6 +2,7 @@ package transport
 
 import (
 	"crypto/tls"
+	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // loseLargePackets has a connection, or those that a listener accepts, drop each packet of over 1,400 bytes that arrives.
@@ -71,5 +74,58 @@ func TestAWholeHistoryPassesWhereLargePacketsAreLost(t *testing.T) {
 			t.Parallel()
 			exchangeWholeHistories(t, config, func(socket any) { loseLargePackets(t, socket) })
 		})
+	}
+}
+
+// A range has no time for two timeouts in a row.
+func TestOneTimeoutNarrowsALinkBothWays(t *testing.T) {
+	t.Parallel()
+	if knownbug.Expect(t, "jammed-link-times-out-twice", "needs a timeout of its own") {
+		return
+	}
+	first, _ := listen(t, nil)
+	second, _ := listen(t, nil)
+	loseLargePackets(t, first.listener)
+	timedOut := make(chan ranges.NodeID, 100)
+	adjust := func(cfg *PeerConfig) {
+		cfg.suspectAfter, cfg.TimedOut = time.Hour, func(n ranges.NodeID) { timedOut <- n }
+	}
+	one, two := startNode(t, 1, first, adjust), startNode(t, 2, second, adjust)
+	two.find(one)
+	one.post(func() { one.Narrow(true) })
+	two.post(func() { two.Narrow(true) })
+
+	large, deadline := numbered(1, make([]byte, 400<<10)), time.After(time.Minute)
+	two.send(large)
+	for arrived := false; !arrived; {
+		select {
+		case <-two.unreachable:
+			two.send(large)
+		case <-one.raft:
+			arrived = true
+		case <-deadline:
+			t.Fatal("the message never arrived")
+		}
+	}
+
+	dialed := make(chan int, 1)
+	two.post(func() {
+		fd, _ := unix.Dup(two.links[linkID{1, wire.LaneRaft}].sender().socket.FD())
+		dialed <- fd
+	})
+	socket := os.NewFile(uintptr(<-dialed), "dialed")
+	defer socket.Close()
+	loseLargePackets(t, socket)
+	for one.send(large); ; {
+		select {
+		case peer := <-timedOut:
+			if peer == 2 {
+				t.Fatal("the other end needs a timeout of its own")
+			}
+		case <-two.raft:
+			return
+		case <-deadline:
+			t.Fatal("the answer never arrived")
+		}
 	}
 }
