@@ -11,3 +11,6 @@ The same happened with five nodes that had gone back to 0.1.0 for a while, since
 **Cost.** A new flag.
 
 **Test.** `TestADoubtAboutARestoreCanBeDismissed`. In the tester's cluster the warning ended, a restore was then refused as not empty, and a second recovery did not bring the warning back.
+
+**Independent test.** The test fails with the fix undone. On real processes, 192 dismissals beside a running restore did not disturb it. A restore that was paused across the recovery and the dismissal failed, and overwrote no key of a client's.
+One that was checking its backup in an emptied cluster failed as taken over, and worked when run again. The lesser roles were refused, and so was a cluster with a node of 0.1.0. Of six dismissals at once, two failed as taken over.

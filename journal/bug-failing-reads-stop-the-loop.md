@@ -11,3 +11,5 @@
 **Test.** `TestADiskThatFailsMostReadsDoesNotHoldUpTheLoop`, which adds up the pauses and runs no node, and `TestAReadThatIsSlowToFailIsTriedOnlyAFewTimes`.
 
 A tester of the fix read it for variants, and saw its test fail with the fix undone. That found nothing.
+
+**Independent test.** A real node was killed after 2,500 writes, and started on a file system that failed three reads of its log in five. In three runs it was ready within 1.1 s, set nothing aside, and had every key.

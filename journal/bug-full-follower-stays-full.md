@@ -25,3 +25,5 @@ So a few everyday deletes took away the remedy that works, and the fix was undon
 **Test.** The script `full_follower_after_leader_restarts`. `full_follower_of_a_range_that_shrank_a_little` and `full_follower_without_reserve` show what is left, and are expected to fail.
 
 A tester of the first fix read how the record passes through splits, snapshots, `verify` and a return to 0.1.0, and found nothing. It was not tried on real full disks.
+
+A later tester did so once. Three quarters of the keys were deleted while a follower had no reserve, and both others were killed and started. Given 220 MiB of room, the follower got the deletes and had 359 MiB within 8 s. `verify` passed, and every key read as it should.

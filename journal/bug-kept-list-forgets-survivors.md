@@ -13,3 +13,5 @@ Without the first recovery the command was refused.
 **Test.** `TestAListFromBeforeARecoveryGivesUpNoneOfItsSurvivorsUnasked` and `TestAKeptListComesWithTheSurvivorsOfALaterRecovery`. The run above is now refused, and keeps its write.
 
 A tester read the fix and found nothing wrong, but did not run it on real processes. With the fix undone, its tests fail.
+
+**Independent test.** On real processes `recover` was refused, and the write kept, in that case, also without `sightings.json`, and also after two newer nodes had replaced the other survivors.

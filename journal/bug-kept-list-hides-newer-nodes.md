@@ -12,3 +12,5 @@ The two others, a sound majority, then retired their stores. A tester of [the fi
 **Test.** `TestAnOldKeptListDoesNotHideTheNodesThatWereSeen` and `TestAKeptListComesWithTheStoresThatWereSeen`.
 
 A tester put a recovery between the growth and the loss, and [the nodes were barred again](bug-kept-list-forgets-survivors.md). That is mended.
+
+**Independent test.** On real processes `recover` was refused, and the write kept, in that case, and also after the node had lost `identity.json` as well and had started twice.

@@ -10,3 +10,7 @@ That includes `store/data/marker.manifest.*`. The node gave up all its replicas,
 **Cost.** None. A node whose `LOCK` has gone with the other empty files [counts as a copy](../docs/operating.md#copies-of-a-directory), as before.
 
 **Test.** `TestLostMarkersCostNothing` and `TestALostMarkerDoesNotBringBackAnOlderManifest`. On real processes all 3,000 keys read again, also in a directory that 0.1.0 had written, and 0.1.0 could go back to it.
+
+**Independent test.** The first test fails with the fix undone, and the second without the look at `SYNCED`. A real node, of this version and 0.1.0 by turns, was killed as it changed its manifest, and then lost its marker, 128 times.
+In some runs the newest manifest was also cut short or deleted, or `SYNCED` was zeroed or put back to an earlier state, as a stand-in for a power cut. It served the latest values 61 times, nothing 67 times, and never an old one.
+It served nothing where the newest manifest was not yet synced, or damaged without a copy, or `SYNCED` did not vouch for it. Three nodes that had all lost their empty files kept every key.

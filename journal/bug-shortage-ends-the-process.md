@@ -12,3 +12,6 @@
 
 **Independent test.** The test for descriptors fails with the fix undone. The one for inodes covers only the threshold. A node under writes had its soft limit cut to between 30 and 4 descriptors, then its hard limit to between 30 and 12, and ran and restarted with 0 to 20 free inodes.
 It never exited, set nothing aside, and lost no confirmed write. With a hard limit of 8 it cannot open `identity.json` as it starts again, and exits with that reason.
+
+A second tester made a file system say that it has no free inodes. The node started if it took files all the same, and waited if they failed with `ENOSPC`.
+But asking for a file had [missed a quota](bug-inode-quota-ends-the-process.md).

@@ -13,3 +13,5 @@ The allowance bounded the bytes to copy, and not the time.
 **Test.** `TestABusyRangeDoesNotOutrunTheRelocationOfQuietOnes`.
 
 A tester read the fix and found nothing wrong, but did not run it on real processes. With the fix undone, its test fails.
+
+**Independent test.** On real processes, with one node of three down, 2,000 ranges of 60 tiny writes, and eight clients that wrote values of 1 MB for 30 s, the log peaked at 1,284 MiB under a limit of 1,024. The node caught up, `verify` passed, and every key read.

@@ -1180,3 +1180,6 @@ An independent tester, who wrote neither change, judged these.
 |---|---|
 | 90ab861: `TestInitIsRefusedBesideAnOlderNode` asks for "and could not join" too | Stricter: the new text contains the old. With the check of versions taken out it fails, on an answer that the old text would have matched |
 | f5fdbdd: `TestControlTrafficIsSharedOutByWindowAndNode` takes the error that `seriesOf` now returns | As strict or more: the same pages and expectations, and an error now fails it. No test gives `seriesOf` a bad value |
+
+## The manifest's marker, `restore --dismiss` and inodes: an independent verdict
+f266fd2 and 58a9e7b only add tests, and weaken no promise. e0f4047 keeps the three cases of `TestADiskWithoutInodesHasNoRoom` and adds a fourth, so it is as strict. Each new test fails with its fix undone.

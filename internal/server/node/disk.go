@@ -77,20 +77,20 @@ func (r diskRoom) copyRoom() int64 { return min(r.reserve()/8, r.free/4) }
 func (p Platform) exhausted(dir string) bool {
 	room := diskRoom{}.measured(p, dir)
 	var fs unix.Statfs_t
-	return room.free < min(room.reserve()/16, 16<<20) || unix.Statfs(dir, &fs) == nil && lacksInodes(dir, &fs)
+	return room.free < min(room.reserve()/16, 16<<20) || unix.Statfs(dir, &fs) == nil && lacksInodes(dir, &fs, os.CreateTemp)
 }
 
 // lacksInodes reports whether dir's file system has a limit on its files, and leaves too few to open a store.
-func lacksInodes(dir string, fs *unix.Statfs_t) bool {
+func lacksInodes(dir string, fs *unix.Statfs_t, create func(dir, pattern string) (*os.File, error)) bool {
 	if fs.Files == 0 || fs.Ffree > 0 {
 		return fs.Files > 0 && fs.Ffree < 16
 	}
 	// Some that have no limit always say that none is free.
-	f, err := os.CreateTemp(dir, "probe")
+	f, err := create(dir, "probe")
 	if err == nil {
 		_, _ = f.Close(), os.Remove(f.Name())
 	}
-	return errors.Is(err, unix.ENOSPC)
+	return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT)
 }
 
 // measured returns r after looking at dir, or unchanged if that fails.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"os"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -17,7 +18,7 @@ func TestBlocksReservedForRootDoNotMakeADiskNearlyFull(t *testing.T) {
 func TestADiskWithoutInodesHasNoRoom(t *testing.T) {
 	// The last says that none is free, and yet takes a file.
 	for i, fs := range []unix.Statfs_t{{Files: 1000, Ffree: 1}, {Files: 1000, Ffree: 500}, {}, {Files: 1000}} {
-		if lacks := lacksInodes(t.TempDir(), &fs); lacks != (i == 0) {
+		if lacks := lacksInodes(t.TempDir(), &fs, os.CreateTemp); lacks != (i == 0) {
 			t.Errorf("with %d of %d free, it lacks inodes: %v", fs.Ffree, fs.Files, lacks)
 		}
 	}
@@ -34,6 +35,15 @@ func TestAFastWriterIsNoticedEarlyInTheReserve(t *testing.T) {
 			if room.lowReserve() {
 				t.Fatalf("a disk of %d MiB is found full with %d MiB of its reserve of %d left", total>>20, room.free>>20, room.reserve()>>20)
 			}
+		}
+	}
+}
+
+func TestADiskThatRefusesAFileLacksInodes(t *testing.T) {
+	for errno, want := range map[unix.Errno]bool{unix.ENOSPC: true, unix.EDQUOT: true, unix.EMFILE: false} {
+		refuse := func(string, string) (*os.File, error) { return nil, &os.PathError{Op: "open", Err: errno} }
+		if lacks := lacksInodes("", &unix.Statfs_t{Files: 1000}, refuse); lacks != want {
+			t.Errorf("after %q, it lacks inodes: %v", errno, lacks)
 		}
 	}
 }
