@@ -4,7 +4,7 @@
 
 **Cause.** A node starts again by itself after a lack of room, which it judged by free blocks and by the error. A lack of descriptors was neither, and Pebble hides the error of a manifest that it cannot create.
 
-**Fix.** A lack of descriptors restarts the node after a second. A file system with fewer than 16 free inodes counts as full, so the node waits for room. One that says it has none is asked for a file, since some without a limit always say so.
+**Fix.** A lack of descriptors, or a quota that is used up, restarts the node after a second. A file system with fewer than 16 free inodes counts as full, so the node waits for room. One that says it has none is asked for a file, since some without a limit always say so.
 
 **Cost.** A node whose limit is too low for good logs that at each start, and does not exit.
 

@@ -46,7 +46,7 @@ func TestALackOfDescriptorsDoesNotEndTheProcess(t *testing.T) {
 	}
 	defer dir.Close()
 	synctest.Test(t, func(t *testing.T) {
-		for _, lack := range []error{syscall.EMFILE, syscall.ENFILE} {
+		for _, lack := range []error{syscall.EMFILE, syscall.ENFILE, syscall.EDQUOT} {
 			if err := recoverFrom(t.Context(), cfg, dir, fmt.Errorf("open a table: %w", lack)); err != ErrRestart {
 				t.Errorf("the node ends with: %v", err)
 			}

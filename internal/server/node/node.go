@@ -83,7 +83,7 @@ func recoverFrom(ctx context.Context, cfg Config, dir *identity.Dir, cause error
 		clock.Sleep(ctx, time.Second)
 	case errors.Is(cause, engine.ErrSalvageMustWait):
 		awaitBetterDisk(ctx, cfg, cause)
-	case errors.Is(cause, syscall.ENOSPC) || cfg.Platform.exhausted(cfg.Dir):
+	case errors.Is(cause, syscall.ENOSPC) || errors.Is(cause, syscall.EDQUOT) || cfg.Platform.exhausted(cfg.Dir):
 		cfg.Log.Error("stopped for lack of room on the disk, and will start again", "reason", cause)
 		clock.Sleep(ctx, time.Second)
 	case errors.Is(cause, syscall.EMFILE) || errors.Is(cause, syscall.ENFILE):
