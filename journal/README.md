@@ -28,6 +28,7 @@ Many use names that have since changed: see [Old words](#old-words).
 Each file says how one bug showed, what caused it, how it was fixed and which test shows it. [bugs](bugs.md) has the earlier ones.
 
 ### Open
+- [Once, a rebuilt span lacked more writes than the check allows](bug-rebuilt-span-lacked-two-seconds.md)
 - [A repeated `init` can found a second cluster](bug-init-founds-a-second-cluster.md)
 - [A small node that is short of CPU can pass its limit on memory](bug-starved-small-node-passes-its-memory.md)
 - [A certificate cannot be revoked](bug-certificates-cannot-be-revoked.md)

@@ -1183,3 +1183,6 @@ An independent tester, who wrote neither change, judged these.
 
 ## The manifest's marker, `restore --dismiss` and inodes: an independent verdict
 f266fd2 and 58a9e7b only add tests, and weaken no promise. e0f4047 keeps the three cases of `TestADiskWithoutInodesHasNoRoom` and adds a fourth, so it is as strict. Each new test fails with its fix undone.
+
+## An argument in the test of inodes
+`37f02f8` passes one more argument in `TestADiskWithoutInodesHasNoRoom`. **Verdict** of one who did not write that change, by reading: its cases and assertions are the same.
