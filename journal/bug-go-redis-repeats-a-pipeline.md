@@ -16,3 +16,5 @@ A nameless client of another library that sends `hello` in lower case gets them 
 **Independent test.** The first fix put a tab behind the word. With two of five nodes killed, a program that cut the error at its first space saw `TRYAGAIN\tcontext`, and with `DisableIdentity` a counter still rose by 4.
 Both are mended as above, and the tests fail with the tab. Four kinds of pipeline, under four sets of options, then counted once, as did 8,944 pipelines under the first tester's faults.
 No reply can satisfy a test for the word and a space, since that is the very test by which go-redis resends.
+
+A second independent tester ran go-redis with `DisableIdentity` while two of five nodes were killed, four times over. Of 12,323 pipelines, 64 had an error, and no increment counted twice. A test fails with either the bare word or the greeting undone.

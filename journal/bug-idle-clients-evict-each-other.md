@@ -9,5 +9,10 @@ and a Redis client that sent a command every 5 s lost its connection every time.
 In the same case, evictions came to 29 a second over the first minute, and the Redis client lost its connection once, with 13 commands answered.
 
 **Cost.** An idle client whose connections keep being closed hears of new nodes later. Calls do not wait for this. Idle clients beyond the limit still cause some evictions.
+A node's crash lengthens the wait as an eviction does. If all the nodes that the client knows are replaced within that wait, it never finds the cluster, and must be dialed again, as [before it followed at all](bug-client-knows-only-its-seed.md).
+To lengthen the wait only when the client comes back to a boot that it has met before might spare crashes. That was not tried.
 
 **Test.** `TestAnIdleRouterThatKeepsLosingItsConnectionComesBackMoreSlowly`.
+
+**Independent test.** An independent tester repeated the case with 1,800 clients: about 29 evictions a second, one lost Redis connection, and no failed write. The test fails without the longer wait, and passed 20 times with it.
+All three nodes of an idle client then crashed four times in 25 s, and 25 s later were replaced within 7 s. The client was lost, in two runs of two. It was not with the wait kept at 3 s, after only one crash, or if the drained nodes ran for 50 s more.

@@ -24,3 +24,5 @@ If phpredis's next call is a pipeline of several commands, it can wait for its w
 **Independent test.** With a pattern and a count, the first tester's restarts and pauses gave no wrong value, and with `pconnect` the connection also recovered. The test fails with the fix undone.
 redis-py 4.3.4, node-redis, and ioredis with its default options kept their connections. Two clients that were given `COUNT` before `MATCH` lost theirs: redis-cli, and ioredis in RESP2 without its name.
 The second is now spared, since it sends `scan` in lower case. No harmless fix for the other forms was found.
+
+A second independent tester repeated the restarts and the pause with phpredis after that change, and no `GET` returned a wrong value. The new case of the test fails without it.

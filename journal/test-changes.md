@@ -1186,3 +1186,20 @@ f266fd2 and 58a9e7b only add tests, and weaken no promise. e0f4047 keeps the thr
 
 ## An argument in the test of inodes
 `37f02f8` passes one more argument in `TestADiskWithoutInodesHasNoRoom`. **Verdict** of one who did not write that change, by reading: its cases and assertions are the same.
+
+## The bare `TRYAGAIN`, two undos, and the rest since 8c3a1d7
+An independent tester, who wrote none of these, read all changes to existing tests, to `tools/check`, to `internal/testing` and to the guarantees, from 8c3a1d7 to 8f94ea6. These had no verdict:
+
+| Change | Verdict |
+|---|---|
+| f71e647: `TestOnlyARefusalThatGoRedisMustNotRetryIsUnusual` wants a bare word, and greets first | As strict: it wants the whole line, where it wanted a beginning. The greeting is the one that go-redis sends, and the other libraries must now be spared in spite of it |
+| f71e647: `TestGoRedisDoesNotRepeatTheWritesBehindARefusal` | Stricter: its old cases and checks are kept. It fails with either half of the fix undone |
+| 20bf92f and 9428bb1, which undo two fixes | Exact: in code, tests, `docs/` and the changelog, each takes back just the lines of its fix. Both marked tests are as at 8c3a1d7. The README and the journal add what was tried, and one more script is expected to fail |
+| f2b638f: `markAsTheFirstVersion`; 8aa5d25: an unused value | As strict: two lines moved into a function, and the same call is made |
+| 2f7f1d5: `TestTwoWitnessesFindAForkAfterManyUnseenBoots`, `FuzzOpening` and the calls of `dial` | As strict: they follow merged decoders and new arguments, and ask the same outcomes |
+| 8310cb6: `recoverWithout` returns its report; 7b6efe6: a field in place of its accessor | As strict: no check changed |
+| 8f94ea6: `TestALackOfDescriptorsDoesNotEndTheProcess` | Stricter: one more error |
+| 1f0d342 and 8a86fe7: `loseLargePackets` skips where a socket cannot be filtered | The only new skip. It is in new tests, as in `TestBlackHoledLinkIsReplaced`, and they ran and passed |
+
+`tools/check/promises.md` is unchanged. The guarantees have two new exceptions, [a retry at a restarted follower](bug-retry-waits-at-a-restarted-follower.md) and [a jammed link](bug-jammed-link-times-out-twice.md).
+Each is a known issue in the README, with a test that is expected to fail, and so are the reworded cases of a stopped clock. What is left of [a neighbour's bad block](bug-neighbours-block-costs-a-replica.md) is narrower than before, but has neither.
