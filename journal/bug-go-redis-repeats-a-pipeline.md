@@ -8,7 +8,7 @@ The counter rose by 4. Under load, 30 increments counted twice in pipelines that
 **Fix.** On a connection that has named go-redis in `CLIENT SETINFO`, or has named nothing and sent `hello` in lower case, the error is the bare word, if a write has been read behind the refused command or more is waiting to be read.
 The word and its meaning are the same, and go-redis hands the error to its caller. Single commands, pipelines of reads that have been read whole, and all other libraries get what they got before.
 
-**Cost.** go-redis no longer retries such a pipeline by itself, even if all of it was refused, and `redis.IsTryAgainError` is false for these errors, which give no reason.
+**Cost.** go-redis no longer retries such a pipeline by itself, even if all of it was refused, and `redis.IsTryAgainError` is false for these errors, which give no reason. A program that tests for the word and a space takes them for other errors, as the project's own `chaos` did.
 A nameless client of another library that sends `hello` in lower case gets them too. The node cannot know a go-redis from before version 9. Nor can it know of a pipeline if its first command arrives alone, and is refused before any more comes.
 
 **Test.** `TestGoRedisDoesNotRepeatTheWritesBehindARefusal` and `TestOnlyARefusalThatGoRedisMustNotRetryIsUnusual`.

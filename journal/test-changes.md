@@ -1203,3 +1203,7 @@ An independent tester, who wrote none of these, read all changes to existing tes
 
 `tools/check/promises.md` is unchanged. The guarantees have two new exceptions, [a retry at a restarted follower](bug-retry-waits-at-a-restarted-follower.md) and [a jammed link](bug-jammed-link-times-out-twice.md).
 Each is a known issue in the README, with a test that is expected to fail, and so are the reworded cases of a stopped clock. What is left of [a neighbour's bad block](bug-neighbours-block-costs-a-replica.md) is narrower than before, but has neither.
+
+## Chaos reads a refusal by its first word
+`chaos` sends pipelines through go-redis, and took only `TRYAGAIN` with a space behind it for a refusal. Such pipelines now get [the bare word](bug-go-redis-repeats-a-pipeline.md), so `TestAShortRunKeepsEveryPromise` failed on 135 replies.
+The space is what makes go-redis apply writes twice. So the check now compares the first word, as `tools/check` and `bench` do. Such a write must still not have applied, and any other word still fails.
