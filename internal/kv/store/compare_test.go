@@ -172,6 +172,8 @@ func TestAGlanceDoesNotSatisfyAGuardedLog(t *testing.T) {
 	v.must(v.do(func() { v.store.Suspect(2) }))
 	v.sum = glance
 	v.must(newSummer(t, nil).answer(v))
+	// An append that begins further on raises a new question, so the first must begin at the junction.
+	v.must(v.hear(message(raftpb.MsgApp, 3, 3, 3, 2, 2, entry(4, 3), entry(5, 3)), wire.Extra{}))
 	v.must(v.hear(message(raftpb.MsgApp, 3, 3, 4, 3, 2, entry(5, 3)), wire.Extra{}))
 	if v.log.Group(ranges.FirstRange).Last() != 4 {
 		t.Error("the replica follows")
