@@ -17,3 +17,8 @@ A witness may apply a round trip's worth of the other history before it stops. N
 
 On real nodes, both sides held an election in term 3, and the peer that admitted the copy could not save its boot. All were killed, and the copy stayed down. Without the fix no fork was found in two runs, and with it in both of two.
 The scenarios `upgrade`, `disk-full` and `disk-stall` of `tools/check` passed. Failovers of thousands of ranges were not timed.
+
+**Independent test.** No false fork and no wrong answer on real nodes, in four runs with 2.3 million confirmed calls. They had kills, power cuts, broken links, splits, moves, short logs, damage, eight recoveries, and nodes that went back and forth to 0.1.0 before the upgrade was finished.
+With 4,000 ranges on three nodes, all took writes again 1.31 s after a kill, and 1.29 s with an earlier build (medians of nine). With the upgrade unfinished it was 1.32 s and 1.25 s. `many-ranges` passed. `net-needed-is-late` fails alike with and without the fix, at 5.2 to 5.4 s.
+With the upgrade unfinished and values of 1 MiB, a failover of 20 ranges made the two survivors read 200 to 245 MiB, where they had read under 4. It took no longer, but the files were in memory. A slow disk was not tried.
+`TestAForkIsFoundWithoutASuspect` fails without the fix. [The other test was too weak](test-changes.md#comparing-without-a-suspect).

@@ -11,3 +11,5 @@ A disk that turns up later still changes no rebuilt key. Clients have read and w
 **Cost.** A field in two JSON answers. A replica that was down or far behind, and has not been given up, is not marked: nothing that survives need show its age. Nor is a leftover among kept files, whose directory the plan names.
 
 **Test.** `TestRecoverSaysWhichCopiesAreLeftovers`. On real nodes, `recover-old-copy` of `tools/check` now gets the mark.
+
+**Independent test.** The test fails without the mark. The choice of copies is unchanged, and `recover-old-copy` passed on real nodes.

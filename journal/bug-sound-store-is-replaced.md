@@ -13,3 +13,5 @@ A replica that has the record now keeps it up even before it hears that the upgr
 **Cost.** A guarded replica outlasts its removal by a round trip, or while no member answers, and takes no snapshot for a later replica meanwhile. `Sum` with term zero is that question, and is sent only once the upgrade is finished. [What is left](bug-sound-store-behind-an-old-leader.md).
 
 **Test.** `TestAGuardedLogTakesASnapshotThatHasItsEntries`, `TestAGuardedLogIsRemovedIfTheOthersHaveItsEntries` and `TestOpeningsShowWhetherAStateHasAnotherLog`.
+
+**Independent test.** By reading and by undoing: the tests of the snapshot and of the removal each fail with their half undone. No way was found to give up a guarded entry that the others lack. Neither path was shown on real nodes.

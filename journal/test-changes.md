@@ -1090,6 +1090,9 @@ The line that left docs/guarantees.md was still true of [a single link](bug-one-
 `TestLogsAreComparedWhereTheyJoin` and `TestLogsAreComparedBesideANodeThatCannotBeJudged` demanded that a replica without a suspect asks its leader nothing, which was [the bug](bug-fork-needs-a-suspect.md).
 They still demand that it follows at once. They now forget that first question, so they still demand a new one when the suspect is found.
 
+An independent tester finds both **as strict as before**, but for the silence that was the bug. Each fails if the new question is not asked. The README's two known issues claim no more than the code does.
+`TestAGlanceDoesNotSatisfyAGuardedLog` passed even if a glance did satisfy the log, since its append began past the junction and so raised a new question. It now sends one at the junction first, and fails then.
+
 ## A salvage on a full disk
 `TestASalvageOnAFullDiskEnds` demanded the opposite of `TestASalvageWithoutRoomChangesNothing` from the same call. It now tells the salvage that other nodes have the data, as its bug's entry foresaw.
 It also checks that this changes nothing while there is room, that the store opens, and that the original is kept whole. The other test is unchanged.
