@@ -14,3 +14,6 @@ The first of them also opens the connection for large calls.
 **What is left.** A burst of long values that follows short ones is still sent at once, since nothing has shown their length. That is part of [the open bug](bug-overload-ends-redis-writes-unknown.md).
 
 **Test.** `TestWritesThatReturnOldValuesPayForThem`.
+
+**Independent test.** Twenty pipelines of 2,000 `GETDEL`s or `GETSET`s of short values took 0.5 to 0.7 s, and 0.4 to 0.6 s before: on a new node, and just after long values. So did pipelines in which one value in 400 had 1 MiB.
+On two cores, 100 `GETDEL`s of 1 MiB that followed short ones all returned their values, but so they did before. No answer was wrong or refused. The test fails if the credit is left out.

@@ -24,3 +24,9 @@ These are runs with one seed, on four cores of a busy machine:
 **Cost.** A follower that stays behind, as on a slow link, cuts the large writes in flight to its ranges to 1/512 of each leader's `--memory`, or to one. In a burst the log's two buffers can hold 1/16 of `--memory`.
 
 **Test.** `TestFewLargeWritesAreTakenWhileAFollowerIsBehind` and `TestALargeBufferIsKeptOnlyDuringABurst`. [A node that is starved enough](bug-overload-ends-redis-writes-unknown.md) can still end a write as unknown.
+
+**Independent test.** Three nodes of 128 MiB took values of 64 or 256 KiB from 24 to 100 Redis clients, while one node was paused, cut off, stopped for 93% of the time, killed, or on a link of 10 to 100 Mbit/s.
+No confirmed write was lost, `verify` agreed, no small write failed, and no node passed 117 MiB. Each test fails with its half of the fix undone.
+The slow link has a further cost. With 24 writers, 3 to 5 of 560 to 1,600 large writes got `TRYAGAIN` after 2 s in four of five trials, and none did while that node was dead.
+The build before refused none in such trials, but ended 1 and 7 as `UNKNOWN` in two of five. With 100 writers this build ended 2 of 5,271 so, and the one before none. With `--memory` of 1 or 4 GiB none failed.
+Links with a long round trip were not tried.

@@ -10,3 +10,6 @@ A write that had never arrived then seemed older than another session that the r
 **Cost.** A node that is over its budget for sessions holds up to 20% more of them. The limit beyond which it refuses to keep more results is as it was.
 
 **Test.** The script `retry_just_before_forgetting`.
+
+**Independent test.** One node of 0.1.0 ran beside two of this build, and two beside one, over their budget for sessions, while each in turn was paused for 4 s.
+Short-lived clients made a million increments in each run. None failed, the sums were exact, and `verify` agreed after each pause and at the end. The script fails with 5 s.

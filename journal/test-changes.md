@@ -1176,6 +1176,9 @@ The price is a new cluster, and no more loading than any other recovery costs. T
 A range that is short of memory [now keeps its sessions for 6 s](bug-short-retention-lacks-a-margin.md), where it kept them for 5. Both of the script's looks move by that second:
 the sessions must still be there after 5 s (it was 4), and gone from every replica 3 s later, as before.
 
+An independent verdict: it is as strict. Each look is as far from the time of keeping as it was, and the expected output is the same. The old script fails only because the followers forget a second later.
+The new one also passes with 5 s, so it is `retry_just_before_forgetting` that holds the 6 s. No promise became weaker.
+
 ## A longer message from init, and a metric that cannot be parsed
 An independent tester, who wrote neither change, judged these.
 
