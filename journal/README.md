@@ -31,6 +31,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Once, a rebuilt span lacked more writes than the check allows](bug-rebuilt-span-lacked-two-seconds.md)
 - [A repeated `init` can found a second cluster](bug-init-founds-a-second-cluster.md)
 - [A small node that is short of CPU can pass its limit on memory](bug-starved-small-node-passes-its-memory.md)
+- [A bad block still costs its neighbour in an old table, or at a long bound](bug-bad-block-without-bounds.md)
 - [A certificate cannot be revoked](bug-certificates-cannot-be-revoked.md)
 - [A hostile client can close the connections of one with its credential, and slow all others](bug-clients-are-not-kept-apart.md)
 - [A copied directory waits for the operator if another voter's last entry has rotted](bug-copy-waits-for-a-rotten-entry.md)
@@ -45,6 +46,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A growth on nodes that are short of CPU refuses a range's writes for up to 10 s](bug-growth-refuses-a-range.md)
 - [A full disk gets no room from its log until a recovery has ended](bug-history-keeps-a-full-disks-log.md)
 - [A `GETDEL` that ends as `UNKNOWN` may have removed a value that nobody got](bug-getdel-in-doubt-loses-its-value.md)
+- [After crashes of nodes, an idle Go client can miss the replacement of all nodes](bug-idle-client-misses-new-nodes.md)
 - [A key does not age while its range's nodes are down](bug-keys-do-not-age-while-down.md)
 - [A Redis command that is long on its way passes a failed write of its key (open)](bug-late-command-passes-a-refusal.md)
 - [After an error of `SCAN`, phpredis returns the values of other keys (open)](bug-phpredis-scan-shifts-replies.md)
@@ -55,6 +57,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A range whose majority needs a snapshot is down for the whole copy](bug-majority-waits-for-a-snapshot.md)
 - [A move never ends if its target is slower than the range's writes](bug-move-never-catches-up.md)
 - [Once, a restarted node's reports never reached a planner again](bug-node-never-heard-again.md)
+- [A split that 0.1.0 leads forgets what was written to an empty range](bug-old-leaders-split-forgets-size.md)
 - [An overload can end a few Redis writes as `UNKNOWN`](bug-overload-ends-redis-writes-unknown.md)
 - [The simulator has found silences that were never traced](bug-rare-silences.md)
 - [`recover` cannot find a survivor of which nobody tells it, and brings back old data](bug-recover-cannot-find-an-unknown-survivor.md)

@@ -10,4 +10,4 @@
 
 **Test.** `TestASplitDoesNotForgetWritesToARangeThatWasEmpty`. The tester's case now counts 100,000 at once.
 
-**Independent test.** The test fails with the fix undone. 24 ranges were churned or emptied, then loaded and split at once, or split while being loaded. In four runs, two of them with a node killed, `DBSIZE` was within 0.4% of 48,000 and `verify` agreed; the program from before counted 32,000. Beside 0.1.0 `verify` agrees too, but a split that the old node leads still forgets, since the fix is the leader's.
+**Independent test.** The test fails with the fix undone. 24 ranges were churned or emptied, then loaded and split at once, or split while being loaded. In four runs, two of them with a node killed, `DBSIZE` was within 0.4% of 48,000 and `verify` agreed; the program from before counted 32,000. Beside 0.1.0 `verify` agrees too, but a split that the old node leads still forgets, since the fix is the leader's. That is [still open](bug-old-leaders-split-forgets-size.md).

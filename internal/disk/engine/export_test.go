@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -157,4 +158,25 @@ func (db *DB) MostBeneathOneTable() (most uint64) {
 		most = max(most, beneath)
 	}
 	return most
+}
+
+// AddTable writes pairs to a closed DB, as one table. Those of version 0.1.0 have no bounds of blocks.
+func AddTable(dir string, opts Options, space Space, pairs map[string]string, withBounds bool) error {
+	db := newDB(dir, opts.withDefaults())
+	defer db.cache.Unref()
+	options := db.pebbleOptions()
+	options.FS, options.EventListener, options.Experimental.SpanPolicyFunc = opts.FS, nil, nil
+	options.DisableAutomaticCompactions = true
+	if !withBounds {
+		options.BlockPropertyCollectors = nil
+	}
+	p, err := pebble.Open(dir, options)
+	if err != nil {
+		return err
+	}
+	b := p.NewBatch() // Single writes could be spread over several memtables.
+	for key, value := range pairs {
+		err = errors.Join(err, b.Set(appendDataKey(nil, space, key), []byte(value), nil))
+	}
+	return errors.Join(err, b.Commit(pebble.NoSync), p.Flush(), p.Close())
 }

@@ -225,6 +225,52 @@ func TestABadBlockSparesTheKeysThatBeginAfterIt(t *testing.T) {
 	expect(t, "a block ends with a range", spared > 0, true)
 }
 
+func TestABadBlockSparesItsNeighbourInAnOldTable(t *testing.T) {
+	if knownbug.Expect(t, "bad-block-without-bounds", "although each of its keys can be read") {
+		return
+	}
+	sparesNeighbours(t, "s", false)
+}
+
+func TestABadBlockSparesANeighbourWithALongBound(t *testing.T) {
+	if knownbug.Expect(t, "bad-block-without-bounds", "although each of its keys can be read") {
+		return
+	}
+	sparesNeighbours(t, strings.Repeat("s", 123), true)
+}
+
+// sparesNeighbours damages the first key of each range of a new table in turn, and looks at the range before.
+func sparesNeighbours(t *testing.T, prefix string, withBounds bool) {
+	key := func(r, k int) string { return fmt.Sprintf("%s%02d/%03d", prefix, r, k) }
+	pairs := map[string]string{}
+	for i := range siteRanges * siteKeys {
+		r, k := i/siteKeys, i%siteKeys
+		pairs[key(r, k)] = fmt.Sprintf("%-*s", inlineBytes, siteValue(r, k, 1))
+	}
+	sound := newSite(t, inlineBytes, compacted)
+	must(t, engine.AddTable(siteDir, sound.options(), 1, pairs, withBounds))
+	neighbours := 0
+	for r := 1; r < siteRanges; r++ {
+		s := sound.fork()
+		s.flip(s.find(siteValue(r, 0, 1)))
+		a, err := engine.OpenArchive(siteDir, s.options())
+		must(t, err)
+		for k := 0; k < siteKeys && err == nil; k++ {
+			_, _, err = a.Get(1, []byte(key(r-1, k)), nil)
+		}
+		if err == nil {
+			neighbours++
+			bad, err := a.Unreadable(1, ranges.Span{Start: key(r-1, 0), End: key(r, 0)})
+			must(t, err)
+			if len(bad) > 0 {
+				t.Errorf("r%d counts as damaged, although each of its keys can be read", r-1)
+			}
+		}
+		a.Close()
+	}
+	expect(t, "a block begins with a range", neighbours > 0, true)
+}
+
 // badSector fails every read of a file that reaches an offset. Pebble reads whole blocks,
 // so the test must see the length, which errorfs does not show.
 type badSector struct {
