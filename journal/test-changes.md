@@ -1220,3 +1220,5 @@ Limits, timing, workload and seeds are the same. A bare refusal is now held to "
 - The failure was no false alarm. The specified form is `-TRYAGAIN ...`, and the bare word departs from its letter. That is a change of protocol, which the bug's file records as a cost.
 - About the reply's form, `chaos` alone is not quite as strict: it accepts the bare word for single commands and reads too, which must still get the space.
   `TestOnlyARefusalThatGoRedisMustNotRetryIsUnusual` asks for the space there, but not under load.
+
+For that second reservation the change was then narrowed: the old rule is back, and the bare word passes only for a command that has another behind it in its pipeline.

@@ -132,7 +132,7 @@ func (d redisFrontend) do(ctx context.Context, op *lincheck.Op) (err error) {
 
 func (redisFrontend) outcome(err error) (lincheck.Outcome, bool) {
 	if reply, ok := errors.AsType[redis.Error](err); ok {
-		if word, _, _ := strings.Cut(reply.Error(), " "); word == "TRYAGAIN" {
+		if strings.HasPrefix(reply.Error(), "TRYAGAIN ") {
 			return lincheck.NotApplied, true
 		}
 		return lincheck.Unknown, strings.HasPrefix(reply.Error(), "UNKNOWN ")
