@@ -1222,3 +1222,7 @@ Limits, timing, workload and seeds are the same. A bare refusal is now held to "
   `TestOnlyARefusalThatGoRedisMustNotRetryIsUnusual` asks for the space there, but not under load.
 
 For that second reservation the change was then narrowed: the old rule is back, and the bare word passes only for a command that has another behind it in its pipeline.
+
+**Verdicts** of an independent tester, who wrote neither change:
+- 2e23b019, by reading, is as strict as the intended behaviour allows. Against 8c3a1d76 it accepts one more reply, the exact bare word, and holds it to "never applied". Every batch ends in a write, so "not last" means "has a write behind it". It cannot demand the bare word, since a first command may arrive alone.
+- 4c38f587 is stricter: it adds one append and keeps the assertion. With `heardSum` altered to take a glance for agreement, `TestAGlanceDoesNotSatisfyAGuardedLog` fails, where its old form passed. It passes on the real code.
