@@ -124,6 +124,16 @@ type Ended struct{ first, last *Command }
 // Any reports whether there are some.
 func (e Ended) Any() bool { return e.first != nil }
 
+// Awaited reports whether any of them has a receiver.
+func (e Ended) Awaited() bool {
+	for c := e.first; c != nil; c = c.next {
+		if c.To != nil {
+			return true
+		}
+	}
+	return false
+}
+
 // All yields the commands in the order in which they were pushed.
 func (e Ended) All() iter.Seq[*Command] {
 	return func(yield func(*Command) bool) {

@@ -83,3 +83,46 @@ func TestAWriteBehindADoubtIsRefusedWhileTheRangeIsSilent(t *testing.T) {
 		wantOutcomes(t, pipeline(r, keyQueue, time.Minute, "ir")(), "2", "=2")
 	}
 }
+
+func TestTheReadThatEndsADoubtGivesAWriteNoMoreTime(t *testing.T) {
+	t.Parallel()
+	c, r := start(t, 3)
+	mustDo(t, r, increment("k"))
+	writes, reads := make(chan struct{}), make(chan struct{})
+	c.Intercept(func(_ ranges.NodeID, call *transport.Call, serve func() wire.Response) bool {
+		held := writes
+		if call.Request.Op != wire.Increment {
+			held = reads
+		}
+		go func() {
+			<-held
+			call.Reply(serve())
+		}()
+		return true
+	})
+	keyQueue := new(KeyQueue)
+	lockOnceSent := func() *chainCall {
+		for ; ; time.Sleep(time.Millisecond) {
+			call := keyQueue.lock()
+			if head := call.chain.Head(); head.Op.Writes() && call.chain.Pinned() {
+				return call
+			}
+			call.mu.Unlock()
+		}
+	}
+	wait := pipeline(r, keyQueue, time.Minute, "i")
+	lockOnceSent().fail(context.DeadlineExceeded)
+	wantOutcomes(t, wait(), "unknown")
+
+	wait = pipeline(r, keyQueue, time.Minute, "i")
+	due := clock.Now().Add(time.Minute)
+	time.Sleep(10 * time.Millisecond)
+	close(reads)
+	call := lockOnceSent()
+	if late := call.chain.Head().Deadline.Sub(due); late > 0 {
+		t.Errorf("the write got %v more", late)
+	}
+	call.mu.Unlock()
+	close(writes)
+	wait()
+}
