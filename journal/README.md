@@ -28,6 +28,7 @@ Many use names that have since changed: see [Old words](#old-words).
 Each file says how one bug showed, what caused it, how it was fixed and which test shows it. [bugs](bugs.md) has the earlier ones.
 
 ### Open
+- [A slow backup takes over a minute to give up on a range that is down](bug-slow-backup-is-slow-to-give-up.md)
 - [Once, a rebuilt span lacked more writes than the check allows](bug-rebuilt-span-lacked-two-seconds.md)
 - [A repeated `init` can found a second cluster](bug-init-founds-a-second-cluster.md)
 - [A small node that is short of CPU can pass its limit on memory](bug-starved-small-node-passes-its-memory.md)
@@ -100,6 +101,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A burst of `GETDEL`s of long values ended as `UNKNOWN` with no fault](bug-getdels-take-no-credit-for-their-values.md)
 - [Large writes outran a follower, and small ones ended as `UNKNOWN` behind them](bug-large-writes-outrun-a-follower.md)
 - [The simulator took a late answer for a late write](bug-late-answer-passes-for-a-late-write.md)
+- [A Redis write behind a doubt could take 5 s](bug-write-behind-a-doubt-gets-more-time.md)
 - [A Redis write behind an unknown one ended as unknown too, long after the majority was lost](bug-write-behind-a-doubt-is-unknown.md)
 - [A range whose leader had a full disk was called healthy](bug-full-leader-is-called-healthy.md)
 - [One link lost its large packets, and the ranges that needed it stayed down](bug-one-link-loses-large-packets.md)

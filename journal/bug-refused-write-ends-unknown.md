@@ -8,6 +8,8 @@
 
 Over 65,536 callers that retry at once, at one node, can keep their own client that busy.
 
+Once, on a very busy machine, `disk-stall-two` of `tools/check` (seed 1515) saw one Redis write of 25 end so, 12 s after two disks had frozen. That was not traced.
+
 **Cause.** Without an answer, a client cannot know that its write was not applied. So the error is true, but the caller cannot simply retry.
 
 **What was tried.** No fix is possible for a node that does not answer. The 5 s [now have a margin for drift](bug-short-retention-lacks-a-margin.md).

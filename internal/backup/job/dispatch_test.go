@@ -15,6 +15,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // threeNodes returns a job whose calls must take less than pingGap, since it has no network.
@@ -174,4 +175,22 @@ func TestATaskOutlastsADeadNodeAfterTheOthersHaveRestarted(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestASlowJobGivesUpOnARangeWithoutALeader(t *testing.T) {
+	if knownbug.Expect(t, "slow-backup-is-slow-to-give-up", "the job goes on") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		d := &dispatcher[int]{job: threeNodes(), running: map[ranges.NodeID]int{}, delayed: []task[int]{{}}}
+		for range 6 {
+			time.Sleep(giveUpTime / 3)
+			refused := d.delayed[len(d.delayed)-1]
+			refused.node, refused.failure = anyNode, errors.New("no leader serves r2")
+			if d.conclude(outcome[int]{node: 1, batch: []task[int]{refused, {}}, remaining: []task[int]{refused}}) != nil {
+				return
+			}
+		}
+		t.Error("the job goes on after two minutes")
+	})
 }
