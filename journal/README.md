@@ -28,6 +28,7 @@ Many use names that have since changed: see [Old words](#old-words).
 Each file says how one bug showed, what caused it, how it was fixed and which test shows it. [bugs](bugs.md) has the earlier ones.
 
 ### Open
+- [A quota that runs out at Pebble's manifest ends the process](bug-quota-at-a-manifest-ends-the-process.md)
 - [A slow backup takes over a minute to give up on a range that is down](bug-slow-backup-is-slow-to-give-up.md)
 - [Once, a rebuilt span lacked more writes than the check allows](bug-rebuilt-span-lacked-two-seconds.md)
 - [A repeated `init` can found a second cluster](bug-init-founds-a-second-cluster.md)

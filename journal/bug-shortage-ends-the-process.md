@@ -15,3 +15,6 @@ It never exited, set nothing aside, and lost no confirmed write. With a hard lim
 
 A second tester made a file system say that it has no free inodes. The node started if it took files all the same, and waited if they failed with `ENOSPC`.
 But asking for a file had [missed a quota](bug-inode-quota-ends-the-process.md).
+
+A third tested the restart at a used-up quota by reading, and by [the whole check](independent-check-of-promises.md) at `8958266`, which has full disks but no quota. It sets nothing aside, and pauses for a second each time.
+One real node also had `EDQUOT` injected. It started again if Pebble's file of options was refused, but [exited if the manifest was](bug-quota-at-a-manifest-ends-the-process.md).
