@@ -1,5 +1,28 @@
 # Each promise, before and after the fixes
 
+## The whole check, at `8958266`
+An independent tester, who wrote none of the code, ran all of [tools/check](../tools/check/README.md) once, after the session's last fixes, with seed 1061023 and 0.1.0 as the old program. Nothing was run again.
+It took under 14 minutes on 32 cores, with the data in memory. **The machine was shared** with other tests, at a load average of 30 to 70. The checker's own sleeps ended at most 0.24 s late.
+
+**All 92 scenarios ran, and 4 failed. Of the 62 promises 52 held, 10 were broken, and none went unchecked.** It recorded 36.5 million operations. Only `disk-old-image` had a wrong answer or a lost write.
+
+| Failed scenario | What happened | Known issue |
+|---|---|---|
+| `disk-old-image` | Reads of confirmed keys were not linearizable. With all three nodes back, the cluster stayed down, and none of the 96 could be read | [A disk from a snapshot of its blocks votes](bug-copy-of-blocks-votes.md) |
+| `disk-slow-election` | With flushes of 200, 240 and 300 ms on two nodes and the third killed, a range took no write for 5.3, 5.8 and 7.8 s. With 200 ms and the third's large packets lost it was 6.0 s. **That round had held at `330e1e9`;** the difference was not traced | [An election that needs slow disks](bug-late-voter-needs-over-five-seconds.md) |
+| `net-needed-is-late` | With one node dead and another 1 s late, a range took no write for 5.3 s. Up to 0.7 s it held | [An election that needs a late voter](bug-late-voter-needs-over-five-seconds.md) |
+| `moves-needs-snapshots` | A majority that needs five large snapshots was down for 10.2 s | [A majority waits for a snapshot](bug-majority-waits-for-a-snapshot.md) |
+
+`overload-large-values` and `recover-in-upgrade`, which failed at `8c3a1d7`, passed. So did `recover` and `expiry`, which failed at `f5fdbdd`. One pass closes none of their issues.
+Outside the check, the tester found that [a quota can still end the process](bug-quota-at-a-manifest-ends-the-process.md). "In part" and "held" mean what they do [below](#the-whole-check-at-a68d352).
+
+| Promises | At `8958266` |
+|---|---|
+| B2, B3, B14, B15, D1, D3, D24, D26 | **broken:** `disk-old-image` |
+| B4, D10 | **broken:** `disk-slow-election`, `moves-needs-snapshots`, `net-needed-is-late` |
+| B1, B5, B6, B7, B8, B9, B11, B12, B13, D2, D5, D6, D7, D9, D11, D12, D13, D14, D15, D16, D17, D18, D19, D20, D21, D23, D25, D27, D28, D29, D30, D32, D33, D34, D35, D39, D40, D41, D47 | held |
+| B10, D4, D8, D22, D31, D36, D37, D38, D42, D43, D44, D45, D46 | held in part |
+
 ## The fixes together, at `f5fdbdd`
 An independent tester ran unchanged programs as separate processes. Several runs shared four cores of a machine whose load average was 60 to 300. No scenario was run again.
 
