@@ -28,7 +28,6 @@ Many use names that have since changed: see [Old words](#old-words).
 Each file says how one bug showed, what caused it, how it was fixed and which test shows it. [bugs](bugs.md) has the earlier ones.
 
 ### Open
-- [A quota that runs out at Pebble's manifest ends the process](bug-quota-at-a-manifest-ends-the-process.md)
 - [A slow backup takes over a minute to give up on a range that is down](bug-slow-backup-is-slow-to-give-up.md)
 - [Once, a rebuilt span lacked more writes than the check allows](bug-rebuilt-span-lacked-two-seconds.md)
 - [A repeated `init` can found a second cluster](bug-init-founds-a-second-cluster.md)
@@ -95,6 +94,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A node that loses large packets is elected while another is down, and its ranges stay down](bug-mute-node-keeps-the-longer-log.md)
 - [A heartbeat of an earlier boot made writes seem old](bug-old-heartbeat-ages-writes.md)
 - [The log's parity drops writes that version 0.1.0 has confirmed](bug-parity-drops-writes-of-the-first-version.md)
+- [A quota that ran out at Pebble's manifest ended the process](bug-quota-at-a-manifest-ends-the-process.md)
 - [`drover recover` waited for ever on a full disk](bug-recover-hangs-on-a-full-disk.md)
 - [The number of an interrupted recovery is used again, and its keys then stay unavailable](bug-recovery-number-is-used-again.md)
 - [A recovery brought back a restore that had ended, which then overwrote clients' writes](bug-recovery-revives-a-restore.md)

@@ -24,7 +24,7 @@ For a second after such a leap, a leader may also turn away any write until one 
 `lagging_node_takes_a_retry`, `new_node_takes_a_retry` and `restarted_node_takes_a_retry` check that a write in doubt still applies where no clock has stopped.
 `TestAWriteThatWasSentDuringAStopAppliesOnce` is for a sender that counted on during the stop, and `TestAFrozenNodeDoesNotSayMovedOfAForgottenWrite` for a key that has left the range.
 
-**Independent test.** On real nodes that were built with a clock that stops, a held increment added 2 before this round and adds 1 now. It still added 2 [if the peers had been replaced](bug-frozen-node-outlives-its-peers.md).
+**Independent test.** On real nodes that were built with a clock that stops, a held increment added 2 at `8c3a1d7` and adds 1 now. It still added 2 [if the peers had been replaced](bug-frozen-node-outlives-its-peers.md).
 Each part of the fix fails a test when it is undone, but for two that only spare a write in doubt: the leader's wait for a witness, and the exception for a snapshot at a node that is new to the range.
 Those now have the scripts `lagging_leader_awaits_a_witness` and `new_replica_takes_a_retry`, which each fail when their part is undone.
 

@@ -28,4 +28,4 @@ a round trip before a client's first write to each range, and rebuilt clients.
 
 **Independent test.** That last test fails if a client hears only two nodes, as before. With clients that hear all, `net-client-link`, `rolling-restart`, `clients-late-request` and `clients-long-pause` of `tools/check` passed.
 `faults-grow` failed while other work shared its cores, with hellos unanswered for a minute, and passed without that work. The cause is the checker's proxy, which looks for each connection's process, one at a time: beside ten busy loops, connections waited over 4 s for that,
-and the build from before this round failed in the same way. The scenario was not changed.
+and the build at `8c3a1d7` failed in the same way. The scenario was not changed.

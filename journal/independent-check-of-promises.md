@@ -1,8 +1,8 @@
 # Each promise, before and after the fixes
 
 ## The whole check, at `8958266`
-An independent tester, who wrote none of the code, ran all of [tools/check](../tools/check/README.md) once, after the session's last fixes, with seed 1061023 and 0.1.0 as the old program. Nothing was run again.
-It took under 14 minutes on 32 cores, with the data in memory. **The machine was shared** with other tests, at a load average of 30 to 70. The checker's own sleeps ended at most 0.24 s late.
+An independent tester, who wrote none of the code, ran all of [tools/check](../tools/check/README.md) once, with seed 1061023 and 0.1.0 as the old program. Nothing was run again.
+It took under 14 minutes on 32 cores, with the data in memory. **The machine was shared** with other tests, among them the simulator and a run of `chaos`, at a load average of 30 to 70. The checker's own sleeps ended at most 0.24 s late.
 
 **All 92 scenarios ran, and 4 failed. Of the 62 promises 52 held, 10 were broken, and none went unchecked.** It recorded 36.5 million operations. Only `disk-old-image` had a wrong answer or a lost write.
 

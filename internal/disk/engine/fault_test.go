@@ -434,3 +434,17 @@ func TestCallsAfterCloseFail(t *testing.T) {
 		expect(t, "error", err, engine.ErrClosed)
 	}
 }
+
+func TestAQuotaAtTheManifestIsToldAsSuch(t *testing.T) {
+	fs := vfs.NewMem()
+	must(t, open(t, fs).Close())
+	_, err := engine.Open("db", engine.Options{MustExist: true, FS: hooked(fs, func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasPrefix(fs.PathBase(op.Path), "MANIFEST") {
+			return syscall.EDQUOT
+		}
+		return nil
+	})})
+	if !errors.Is(err, syscall.EDQUOT) {
+		t.Errorf("got %v", err)
+	}
+}
