@@ -15,7 +15,8 @@ The witness then follows the others. Nobody is warned unless committed entries c
 If the logs show nothing either, A could keep its log in the second run only by setting it aside in the first, in which the cluster is sound. Any limit on what is remembered leaves such a pair, so no fix is possible for the first case.
 
 In the other two, replicas now [compare with every leader that can answer](bug-fork-needs-a-suspect.md), which finds one term with two leaders. What is left of them needs a leader that runs 0.1.0, which cannot be changed, or logs that show nothing, as in the first case.
-A witness that gets a snapshot or its removal before any append compares nothing either, unless it has a suspect. To refuse a boot that cannot be saved would close the third case, and was not built: a node whose disk is full or has stalled
+A witness that gets a snapshot or its removal before any append [now compares too](bug-fork-is-replaced-unseen.md). It cannot if its own data is damaged, if it crashes just as the snapshot lands, or if no member answers in time.
+To refuse a boot that cannot be saved would close the third case, and was not built: a node whose disk is full or has stalled
 could then reach no peer that has restarted, so one such disk and one restart would take a range's majority.
 
 **Test.** `TestAForkIsFoundBesideAWitnessOfTheFirstVersion` is expected to fail.

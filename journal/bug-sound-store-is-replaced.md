@@ -10,7 +10,7 @@ It begins with [a copy of blocks that has voted](bug-copy-of-blocks-votes.md). N
 A snapshot already carries that record. A replica that is told of its removal asks the range's members for theirs, and stays until one answers. If the record does not show it, the store is set aside as before.
 A replica that has the record now keeps it up even before it hears that the upgrade is finished, so that no term is missing between two others.
 
-**Cost.** A guarded replica outlasts its removal by a round trip, or while no member answers, and takes no snapshot for a later replica meanwhile. `Sum` with term zero is that question, and is sent only once the upgrade is finished. [What is left](bug-sound-store-behind-an-old-leader.md).
+**Cost.** A guarded replica outlasts its removal by a round trip, or while no member answers, and takes no snapshot for a later replica meanwhile. `Sum` with term zero is that question, and a guarded replica sends it only once the upgrade is finished. [What is left](bug-sound-store-behind-an-old-leader.md).
 
 **Test.** `TestAGuardedLogTakesASnapshotThatHasItsEntries`, `TestAGuardedLogIsRemovedIfTheOthersHaveItsEntries` and `TestOpeningsShowWhetherAStateHasAnotherLog`.
 

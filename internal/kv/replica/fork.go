@@ -84,8 +84,19 @@ func (r *Replica) checkAgrees(m *raftpb.Message) {
 
 const cannotTell = "is to be replaced, and cannot tell whether the others have its entries"
 
+// ExpectSnapshot takes an offer that has been admitted. Until an upgrade is finished
+// a snapshot does not say how its terms began, so its sender is asked.
+func (r *Replica) ExpectSnapshot(o wire.Offer) {
+	if !r.allAnswer() && r.sameLog(o.Desc) {
+		r.askOpenings(ofAnyMember, o.From)
+	}
+}
+
 // CheckReplaceable must come before a snapshot replaces the replica.
 func (r *Replica) CheckReplaceable(snapshot *statemachine.State) {
+	if r.sameLog(snapshot.Desc) {
+		r.checkOneHistory(snapshot.Openings(), snapshot.Applied)
+	}
 	if own, ok := r.log.Term(snapshot.Applied); r.guard == 0 || ok && own == snapshot.AppliedTerm {
 		return // In the second case the log keeps the entries that follow.
 	}
@@ -96,8 +107,13 @@ func (r *Replica) CheckReplaceable(snapshot *statemachine.State) {
 
 // AwaitsRemoval takes proof of the replica's removal, and reports whether that must wait. A guarded log
 // first asks the range's members how their terms began. Each that answers repeats the proof.
+// Any other asks too, and is removed at once, but is not retired for a moment: see AwaitsOpenings.
 func (r *Replica) AwaitsRemoval(proof *ranges.Descriptor) bool {
 	if r.guard == 0 {
+		if r.sameLog(proof) {
+			r.retireAt = r.env.Now().Add(glanceEvery)
+			r.askOpenings(ofRemovers, proof.Replicas...)
+		}
 		return false
 	}
 	if !r.allAnswer() || !r.sameLog(proof) {
@@ -105,29 +121,67 @@ func (r *Replica) AwaitsRemoval(proof *ranges.Descriptor) bool {
 	}
 	if now := r.env.Now(); now >= r.askRemoversAt {
 		r.askRemoversAt = now.Add(glanceEvery)
-		for _, member := range proof.Replicas {
-			r.env.Send(member.Node, wire.Message{Kind: wire.KindAskSum, Range: r.Range(), From: r.id, To: member.ID, Sum: &wire.Sum{}})
-		}
+		r.askOpenings(ofRemovers, proof.Replicas...)
 	}
 	return true
 }
 
-// tellOpenings answers AwaitsRemoval.
-func (r *Replica) tellOpenings(gone ranges.Replica) {
-	sum := &wire.Sum{Through: r.state.Applied, Openings: string(r.state.Openings().Append(nil))}
-	r.env.Send(gone.Node, wire.Message{Kind: wire.KindSum, Range: r.Range(), From: r.id, To: gone.ID, Sum: sum})
+// AwaitsOpenings reports whether a removed replica must keep its log, since an answer may yet show a fork.
+func (r *Replica) AwaitsOpenings() bool { return r.env.Now() < r.retireAt }
+
+// A Sum of term zero asks how the terms began. Its After says who is to answer, and comes back in the answer.
+const (
+	ofRemovers  ranges.Index = 0 // Only a member that has applied the asker's removal, and so all that committed before.
+	ofAnyMember              = noEntries
+)
+
+func (r *Replica) askOpenings(of ranges.Index, members ...ranges.Replica) {
+	for _, member := range members {
+		r.env.Send(member.Node, wire.Message{Kind: wire.KindAskSum, Range: r.Range(), From: r.id, To: member.ID, Sum: &wire.Sum{After: of}})
+	}
+}
+
+func (r *Replica) tellOpenings(to ranges.Replica, asked wire.Sum) {
+	if asked.After == ofRemovers && !r.state.Desc.Removed(to.ID) {
+		return
+	}
+	sum := &wire.Sum{After: asked.After, Through: r.state.Applied, Openings: string(r.state.Openings().Append(nil))}
+	r.env.Send(to.Node, wire.Message{Kind: wire.KindSum, Range: r.Range(), From: r.id, To: to.ID, Sum: sum})
 }
 
 func (r *Replica) heardOpenings(s wire.Sum) {
 	encoded := codec.NewReader([]byte(s.Openings))
 	theirs := statemachine.ReadOpenings(encoded)
-	if r.guard == 0 || encoded.Close() != nil {
+	if encoded.Close() != nil {
+		return
+	}
+	r.checkOneHistory(theirs, s.Through)
+	if s.After != ofRemovers {
+		return
+	}
+	r.retireAt = 0
+	if r.guard == 0 || r.life != alive {
 		return
 	}
 	if !r.coveredBy(theirs, s.Through) {
 		r.forked(cannotTell)
 	}
 	r.guard = 0
+}
+
+// checkOneHistory takes how the terms began for another replica, which has applied so far. It acts only on proof of
+// a fork, and so needs no suspect: a term that has had two leaders, or another entry in the place of a committed one.
+func (r *Replica) checkOneHistory(theirs statemachine.Openings, applied ranges.Index) {
+	if term, ok := r.log.Term(r.commit); ok && theirs.Deny(applied, r.commit, term) {
+		r.forked(fmt.Sprintf("has committed entry %d of term %d, and the others one of another term", r.commit, term))
+	}
+	own, err := r.openings(r.log.Last())
+	if err != nil {
+		own = r.state.Openings()
+	}
+	if term, found := own.Conflict(theirs, r.log.Last()); found {
+		r.forked(fmt.Sprintf("has other entries than the others at the start of term %d", term))
+	}
 }
 
 // sameLog reports whether no recovery has started the range's log afresh between the replica's descriptor and d.

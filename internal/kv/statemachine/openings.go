@@ -66,6 +66,19 @@ func (all Openings) Conflict(others Openings, through ranges.Index) (_ ranges.Te
 	return 0, false
 }
 
+// Deny reports whether these, of a state that has applied so far, show that its entry at index is not of that term.
+func (all Openings) Deny(applied, index ranges.Index, term ranges.Term) bool {
+	var at ranges.Term // Of the last entry that it has through index, or zero if that is forgotten.
+	for _, o := range all {
+		if o.First <= index {
+			at = o.Term
+		} else if o.Term <= term {
+			return true
+		}
+	}
+	return at > term || at != 0 && at < term && index <= applied
+}
+
 // Cover reports whether these, of a state that has applied so far, show that it has all of another log. That ends at last in term.
 func (all Openings) Cover(applied ranges.Index, others Openings, last ranges.Index, term ranges.Term) bool {
 	if _, found := all.Conflict(others, last); found {

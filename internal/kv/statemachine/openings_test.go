@@ -83,3 +83,25 @@ func TestOpeningsShowWhetherAStateHasAnotherLog(t *testing.T) {
 		}
 	}
 }
+
+func TestOpeningsDenyOnlyAnEntryThatTheirLogCannotHave(t *testing.T) {
+	const applied = 29
+	all := Openings{{Term: 3, First: 10}, {Term: 6, First: 20}}
+	for _, c := range []struct {
+		index ranges.Index
+		term  ranges.Term
+		want  bool
+	}{
+		{9, 2, false}, {9, 3, true}, {9, 4, true},
+		{10, 2, true}, {10, 3, false}, {19, 3, false}, {19, 4, true}, {19, 6, true},
+		{20, 3, true}, {20, 6, false}, {applied, 7, true},
+		{applied + 1, 5, true}, {applied + 1, 6, false}, {applied + 1, 7, false},
+	} {
+		if got := all.Deny(applied, c.index, c.term); got != c.want {
+			t.Errorf("entry %d of term %d: got %v", c.index, c.term, got)
+		}
+	}
+	if Openings(nil).Deny(applied, 10, 3) {
+		t.Error("a state that remembers nothing denies an entry")
+	}
+}

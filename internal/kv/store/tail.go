@@ -297,6 +297,9 @@ func (s *Store) partExists(id ranges.RangeID) {
 		if g := s.node.Log.Lookup(home.Range); g != nil {
 			state.Term = max(state.Term, g.State().Term) // The entries had committed by the snapshot's term.
 		}
+		if state.SavesOpenings() {
+			state.SaveOpenings(&batch)
+		}
 		state.SaveProgress(&batch)
 		l.state, l.born, l.written = state, born, db.Write(&batch)
 		db.Flush()
@@ -317,6 +320,7 @@ func applyTail(state *statemachine.State, entries []*raftpb.Entry, db engine.Eng
 		if err != nil {
 			return nil, err
 		}
+		state.NoteOpening(ranges.Index(e.GetIndex()), ranges.Term(e.GetTerm()), e.Data)
 		state.Applied, state.AppliedTerm = ranges.Index(e.GetIndex()), ranges.Term(e.GetTerm())
 		state.Term = max(state.Term, state.AppliedTerm)
 		before := len(batch.Ops)
