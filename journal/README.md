@@ -96,6 +96,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A heartbeat of an earlier boot made writes seem old](bug-old-heartbeat-ages-writes.md)
 - [The log's parity drops writes that version 0.1.0 has confirmed](bug-parity-drops-writes-of-the-first-version.md)
 - [A quota that ran out at Pebble's manifest ended the process](bug-quota-at-a-manifest-ends-the-process.md)
+- [A lack of descriptors or a quota still ended the process, at the files beside a manifest](bug-shortage-beside-a-manifest-ends-the-process.md)
 - [`drover recover` waited for ever on a full disk](bug-recover-hangs-on-a-full-disk.md)
 - [The number of an interrupted recovery is used again, and its keys then stay unavailable](bug-recovery-number-is-used-again.md)
 - [A recovery brought back a restore that had ended, which then overwrote clients' writes](bug-recovery-revives-a-restore.md)

@@ -9,4 +9,6 @@ Both times it exited with "MANIFEST create failed: ... disk quota exceeded". No 
 
 **Cost.** None.
 
-**Test.** `TestAQuotaAtTheManifestIsToldAsSuch`. In the tester's case the node now keeps starting again, and has its key afterwards. Nobody else has yet tried to break this fix.
+**Test.** `TestAQuotaAtTheManifestIsToldAsSuch`. In the tester's case the node now keeps starting again, and has its key afterwards.
+
+**Independent test.** The test fails with the fix undone, and a real node kept starting again if its manifest could not be created. But it [still exited at the manifest's copy, and at a write](bug-shortage-beside-a-manifest-ends-the-process.md).

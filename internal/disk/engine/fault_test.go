@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -432,6 +433,32 @@ func TestCallsAfterCloseFail(t *testing.T) {
 	_, commitErr := stage.Commit(nil)
 	for _, err := range []error{getErr, commitErr, view.Scan(nil), db.Scan(1, everything, nil), db.Load(nil)} {
 		expect(t, "error", err, engine.ErrClosed)
+	}
+}
+
+// Pebble's manifest comes with a copy, an extent file and a marker, and a quota of blocks shows only at a write.
+func TestAShortageAtAnyStepOfAManifestIsToldAsSuch(t *testing.T) {
+	for _, step := range []struct {
+		kind    errorfs.OpKind
+		pattern string
+		lack    error
+	}{
+		{errorfs.OpCreate, "MANIFEST-*.copy", syscall.EMFILE},
+		{errorfs.OpFileWrite, "MANIFEST-??????", syscall.EDQUOT},
+		{errorfs.OpFileWrite, "MANIFEST-*.copy", syscall.EDQUOT},
+		{errorfs.OpFileWriteAt, "SYNCED", syscall.EDQUOT},
+	} {
+		fs := vfs.NewMem()
+		must(t, open(t, fs).Close())
+		_, err := engine.Open("db", engine.Options{MustExist: true, FS: hooked(fs, func(op errorfs.Op) error {
+			if matches, _ := path.Match(step.pattern, fs.PathBase(op.Path)); matches && op.Kind == step.kind {
+				return step.lack
+			}
+			return nil
+		})})
+		if !errors.Is(err, step.lack) || engine.IsDamaged(err) {
+			t.Errorf("at %s, got %v", step.pattern, err)
+		}
 	}
 }
 
