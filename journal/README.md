@@ -258,6 +258,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A `MULTI` that got `NOAUTH` let the commands behind it through](bug-multi-without-a-password.md)
 - [go-redis repeated a whole pipeline whose first command was refused](bug-go-redis-repeats-a-pipeline.md)
 - [One `TRYAGAIN` had a busy Redis connection refuse its `MSET`s for ever](bug-refusals-keep-each-other-alive.md)
+- [A Redis write passed a refused `MSET` whose reply had not left](bug-write-passes-an-untold-mset.md)
 - [A removed password works long after its two seconds](bug-removed-password-lingers.md)
 - [A repeated `recover` lost a write that one run keeps](bug-repeated-recovery-loses-a-write.md)
 - [A report on which the planner panicked would have been sent for ever](bug-report-that-panics-is-repeated.md)

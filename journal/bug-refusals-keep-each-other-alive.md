@@ -10,3 +10,5 @@ So each key whose doubt had ended got a new one from the next write that it shar
 **Test.** `TestRefusalsOfSeveralKeysDoNotKeepEachOtherAlive`.
 
 A tester of the fix read it for variants, and saw its test fail with the fix undone. That found nothing.
+
+Another tried it on real nodes. Refusals ended within 1.1 s of a pause, but [a write could pass an `MSET` whose reply had not left](bug-write-passes-an-untold-mset.md).
