@@ -13,3 +13,6 @@
 **Test.** `TestACrashWhileAFindingInTheManifestIsHeldBackCostsNothing`, `TestTheCopyOfTheManifestHasAllThatIsDurableAfterAPowerCutAtAnyStep`. The third fault was explained by reading, and did not show again with or without the fix.
 
 A tester of the fix read it for variants, and saw its test fail with the fix undone. That found nothing.
+
+Another killed a real node during 40 starts, and nothing was taken for damage. Then the manifest and its copy were both spoiled, and the node killed just after the scrub had found that. Six times it kept its key.
+The seventh time it gave up all its data, as the promise allows when both are bad. Its files show that Pebble had begun no manifest since a salvage, and until its first edit there is nothing in memory from which to renew the copy.

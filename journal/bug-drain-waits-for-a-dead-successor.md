@@ -9,3 +9,5 @@
 **Test.** `TestADrainDoesNotVouchForAMachineThatHasJoinedAgain`.
 
 A tester of the fix read it for variants, and saw its test fail with the fix undone. That found nothing.
+
+Another wiped a real node, and killed its successor. The command failed while that still counted as live, and returned once it was dead and empty.

@@ -10,3 +10,5 @@ The node exited with "disk quota exceeded". Before it had begun to ask such a fi
 **Cost.** None.
 
 **Test.** `TestADiskThatRefusesAFileLacksInodes`.
+
+**Independent test.** The test fails with the fix undone. An independent tester read the fix and found nothing wrong, but did not run it on a file system that says it has no free inodes.

@@ -11,3 +11,5 @@
 **Test.** The script `less_late_answer_deposes_no_leader`, and `TestALessLateAnswerHidesNoLaterOne`.
 
 A tester of the fix read it for variants, and saw its test fail with the fix undone. That found nothing.
+
+Another paused both followers of a real leader for 0 to 10 s, and then dropped that node's large packets. In six rounds a large write succeeded within 2.6 s. No overload was tried.

@@ -7,3 +7,5 @@
 **Fix.** One that waits to join again does so too, once a second.
 
 **Test.** `TestRecoverFindsNewerNodesThatHaveRetiredTheirStores`.
+
+**Independent test.** On real processes the newer nodes were found and their write kept, also if they had lost `roster.json`, or that and `identity.json`. Without either copy of the list `recover` was refused, and so it was if they were paused and in `--addr`.

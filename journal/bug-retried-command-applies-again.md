@@ -10,3 +10,5 @@ a resume both succeeded. Then the first try arrived, and moves were paused.
 **Test.** `TestAHeldUpCommandIsRefusedOnceItHasBeenTriedAgain`.
 
 A tester of the fix read it for variants, and saw its test fail with the fix undone. That found nothing.
+
+Another dropped a real node's packets to the planner, and in half the rounds for 2 s to its detour too, while it passed on a pause. A resume followed, and then the link healed. In six rounds moves were never left paused.

@@ -11,3 +11,5 @@
 **Test.** `TestABackupWaitsForStorageThatIsSlowToAnswer` and `TestStorageThatHangsIsTriedTwice`.
 
 A tester of the fix read it for variants, undid a part of it to see a test fail, and ran its test on real processes twice on a busy machine. That found nothing.
+
+Another backed up real nodes to an S3 server that answered after 45 s, and to one that hung once. Both backups succeeded. With one that always hung, the command gave up after 121 s.

@@ -22,3 +22,5 @@ A tester of the fix read it for variants, undid a part of it to see a test fail,
 
 A tester of the fix made the first writes of new clients, and of clients that had been idle for 75 s, as their leader died. None applied twice or was lost. The cost above was seen: one write of a new client that was given
 only the leader's address ended as unknown after a second, and so did all 32 of idle clients whose followers were down as the write was sent. A witness counts only if it was heard before the write began, so `Warm` helps a new client.
+
+Another independent tester saw two of the tests fail with their parts of the fix undone, and killed and paused real nodes under Redis appends. None applied twice. No clock was stopped.

@@ -1226,3 +1226,7 @@ For that second reservation the change was then narrowed: the old rule is back, 
 **Verdicts** of an independent tester, who wrote neither change:
 - 2e23b019, by reading, is as strict as the intended behaviour allows. Against 8c3a1d76 it accepts one more reply, the exact bare word, and holds it to "never applied". Every batch ends in a write, so "not last" means "has a write behind it". It cannot demand the bare word, since a first command may arrive alone.
 - 4c38f587 is stricter: it adds one append and keeps the assertion. With `heardSum` altered to take a glance for agreement, `TestAGlanceDoesNotSatisfyAGuardedLog` fails, where its old form passed. It passes on the real code.
+
+## A dead successor, a node without a list, and witnesses: an independent verdict
+3bc1b05 adds a case to `TestADrainDoesNotVouchForAMachineThatHasJoinedAgain`, and 153cc3a adds an address to the fake of the census's tests, which the old tests leave empty. Both are as strict.
+In `witness_test.go`, 638105e asks for `Awaited` and `Vouched` where it asked for true and false, which is as strict or more. Its test that was expected to fail now accepts `Unvouched`, and `TestARetryWithoutAWitnessIsOfAnyAge` fails if the router ignores that.
