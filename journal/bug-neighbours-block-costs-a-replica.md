@@ -12,7 +12,7 @@ A replica is still kept only if a scan of it has succeeded.
 It takes that much more of the block cache. The data grew by 2.3% with values of 100 bytes, and by 0.06% with values of 1,000.
 
 **Limits.** A table that 0.1.0 wrote lacks the property until it is compacted. Only the first 123 bytes of the two keys are kept, or long keys would make an index as large as its data.
-So a range whose bound agrees that far with a key of the bad block still counts as touched by it. Both are [still open](bug-bad-block-without-bounds.md).
+So a range whose bound agrees that far with a key of the bad block still counts as touched by it. Both have since been [mended for the most part](bug-bad-block-without-bounds.md).
 
 **Test.** `TestABadBlockSparesTheReplicaThatEndsBeforeIt` and `TestABadBlockSparesTheKeysThatBeginAfterIt`. `TestBlockBoundsHideNoKey` checks that the filter skips nothing else.
 

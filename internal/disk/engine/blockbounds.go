@@ -17,7 +17,7 @@ import (
 // An empty property says nothing. TestBlockBoundsHideNoKey checks that the filter skips no block that it must not.
 const blockBoundsName = "drover.block-bounds"
 
-// maxBoundBytes cuts the two keys short, or long keys would make the index as large as the data.
+// maxBoundBytes cuts the two keys short, or long keys would make the index as large as the data. See longBoundsName.
 const maxBoundBytes = 128
 
 func asBound[K string | []byte](key K) K { return key[:min(len(key), maxBoundBytes)] }
@@ -39,13 +39,22 @@ func (c *boundsCollector) FinishDataBlock(buf []byte) ([]byte, error) {
 	if len(c.first) == 0 {
 		return buf, nil
 	}
-	shared := 0
-	for shared < min(len(c.first), len(c.last)) && c.first[shared] == c.last[shared] {
-		shared++
-	}
-	buf = append(append(append(buf, byte(len(c.first)), byte(shared)), c.first...), c.last[shared:]...)
+	buf = appendBounds(buf, c.first, c.last)
 	c.first = c.first[:0]
 	return buf, nil
+}
+
+func appendBounds(buf, first, last []byte) []byte {
+	first, last = asBound(first), asBound(last)
+	shared := sharedBytes(first, last)
+	return append(append(append(buf, byte(len(first)), byte(shared)), first...), last[shared:]...)
+}
+
+func sharedBytes(a, b []byte) (n int) {
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return n
 }
 
 func (*boundsCollector) Name() string                                { return blockBoundsName }
@@ -68,12 +77,20 @@ func (f boundsFilter) Intersects(property []byte) (bool, error) {
 	if len(property) == 0 {
 		return true, nil
 	}
-	if len(property) < 2 || len(property)-2 < int(property[0]) || property[0] < property[1] {
-		return false, fmt.Errorf("%w: %q are no bounds of a block", pebble.ErrCorruption, property)
+	first, last, err := parseBounds(property)
+	return first < f.end && last >= asBound(f.start), err
+}
+
+func parseBounds(b []byte) (first, last string, err error) {
+	if len(b) < 2 || len(b)-2 < int(b[0]) || b[0] < b[1] {
+		return "", "", badBounds(b)
 	}
-	keys := string(property[2:])
-	first, last := keys[:property[0]], keys[:property[1]]+keys[property[0]:]
-	return first < f.end && last >= asBound(f.start), nil
+	keys := string(b[2:])
+	return keys[:b[0]], keys[:b[1]] + keys[b[0]:], nil
+}
+
+func badBounds(b []byte) error {
+	return fmt.Errorf("%w: %q are no bounds of a block", pebble.ErrCorruption, b)
 }
 
 func (boundsFilter) SyntheticSuffixIntersects(_, _ []byte) (bool, error) { return true, nil }

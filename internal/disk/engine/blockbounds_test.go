@@ -13,16 +13,25 @@ import (
 // The tables overlap and have indexes of two levels, so a block that was wrongly skipped would
 // lose a key, or bring back an old value or a deleted one. Some keys differ only beyond maxBoundBytes.
 func TestBlockBoundsHideNoKey(t *testing.T) {
+	boundsHideNoKey(t, 1, 1000)
+	boundsHideNoKey(t, 4, 400)
+}
+
+// Keys of several parts differ at several places, which may be far apart.
+func boundsHideNoKey(t *testing.T, parts, scans int) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	randomKey := func() []byte {
-		key := appendDataKey(nil, 1, strings.Repeat("b", rng.IntN(3)*(maxBoundBytes/2-5)))
-		for range rng.IntN(9) {
-			key = append(key, "\x00bc\xff"[rng.IntN(4)])
+		key := appendDataKey(nil, 1, "")
+		for range parts {
+			key = append(key, strings.Repeat("b", rng.IntN(3)*(maxBoundBytes/2-5))...)
+			for range rng.IntN(8/parts + 1) {
+				key = append(key, "\x00bc\xff"[rng.IntN(4)])
+			}
 		}
 		return key
 	}
 	o := &pebble.Options{FS: vfs.NewMem(), FormatMajorVersion: pebble.FormatValueSeparation, DisableAutomaticCompactions: true}
-	o.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{newBoundsCollector}
+	o.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{newBoundsCollector, newLongBoundsCollector}
 	o.Levels[0].BlockSize, o.Levels[0].IndexBlockSize = 256, 2<<10
 	p, err := pebble.Open("", o)
 	if err != nil {
@@ -54,7 +63,7 @@ func TestBlockBoundsHideNoKey(t *testing.T) {
 		}
 		return found
 	}
-	for range 1000 {
+	for range scans {
 		a, b := string(randomKey()), string(randomKey())
 		keys := interval{min(a, b), max(a, b) + "\x00"[:rng.IntN(2)]}
 		want := pairs(&pebble.IterOptions{LowerBound: []byte(keys.start), UpperBound: []byte(keys.end)})

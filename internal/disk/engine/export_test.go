@@ -160,8 +160,36 @@ func (db *DB) MostBeneathOneTable() (most uint64) {
 	return most
 }
 
+// OldTables returns how many tables of several blocks lack their bounds.
+func (db *DB) OldTables() (n int) {
+	levels, _ := db.pebble.SSTables(pebble.WithProperties())
+	for _, table := range slices.Concat(levels...) {
+		if _, has := table.Properties.UserProperties[blockBoundsName]; !has && table.Properties.NumDataBlocks > 1 {
+			n++
+		}
+	}
+	return n
+}
+
 // AddTable writes pairs to a closed DB, as one table. Those of version 0.1.0 have no bounds of blocks.
 func AddTable(dir string, opts Options, space Space, pairs map[string]string, withBounds bool) error {
+	return editClosed(dir, opts, withBounds, func(p *pebble.DB) (err error) {
+		b := p.NewBatch() // Single writes could be spread over several memtables.
+		for key, value := range pairs {
+			err = errors.Join(err, b.Set(appendDataKey(nil, space, key), []byte(value), nil))
+		}
+		return errors.Join(err, b.Commit(pebble.NoSync), p.Flush())
+	})
+}
+
+// CompactWithoutBounds moves everything in a closed DB to the lowest level, as version 0.1.0 would.
+func CompactWithoutBounds(dir string, opts Options) error {
+	return editClosed(dir, opts, false, func(p *pebble.DB) error {
+		return p.Compact(context.Background(), appendPrefix(nil, 1, metaSection), []byte{0xff}, false)
+	})
+}
+
+func editClosed(dir string, opts Options, withBounds bool, edit func(*pebble.DB) error) error {
 	db := newDB(dir, opts.withDefaults())
 	defer db.cache.Unref()
 	options := db.pebbleOptions()
@@ -174,9 +202,5 @@ func AddTable(dir string, opts Options, space Space, pairs map[string]string, wi
 	if err != nil {
 		return err
 	}
-	b := p.NewBatch() // Single writes could be spread over several memtables.
-	for key, value := range pairs {
-		err = errors.Join(err, b.Set(appendDataKey(nil, space, key), []byte(value), nil))
-	}
-	return errors.Join(err, b.Commit(pebble.NoSync), p.Flush(), p.Close())
+	return errors.Join(edit(p), p.Close())
 }

@@ -25,7 +25,7 @@ func (i interval) within(other interval) interval {
 func (i interval) iterOptions() *pebble.IterOptions {
 	return &pebble.IterOptions{
 		LowerBound: []byte(i.start), UpperBound: []byte(i.end),
-		PointKeyFilters: []pebble.BlockPropertyFilter{boundsFilter(i)},
+		PointKeyFilters: []pebble.BlockPropertyFilter{boundsFilter(i), longBoundsFilter(i)},
 	}
 }
 

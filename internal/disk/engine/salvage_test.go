@@ -229,26 +229,61 @@ func TestABadBlockSparesItsNeighbourInAnOldTable(t *testing.T) {
 	if knownbug.Expect(t, "bad-block-without-bounds", "although each of its keys can be read") {
 		return
 	}
-	sparesNeighbours(t, "s", false)
+	sparesNeighbours(t, layout{key: between("s", ""), old: true})
+}
+
+func TestABadBlockSparesItsNeighbourOnceAnOldTableHasBeenScrubbed(t *testing.T) {
+	sparesNeighbours(t, layout{key: between("s", ""), old: true, scrubbed: true})
 }
 
 func TestABadBlockSparesANeighbourWithALongBound(t *testing.T) {
+	for _, n := range []int{123, 1000} {
+		long := strings.Repeat("s", n)
+		sparesNeighbours(t, layout{key: between(long, "")})
+		sparesNeighbours(t, layout{key: between("s", long)})
+		sparesNeighbours(t, layout{key: between(long, long), start: func(r int) string { return fmt.Sprintf("%s%02d/", long, r) }})
+	}
+}
+
+// The bound is no key of the table, and shares far more with the block's first key than the key before does.
+func TestABadBlockSparesANeighbourWithABoundCloseToItsKey(t *testing.T) {
 	if knownbug.Expect(t, "bad-block-without-bounds", "although each of its keys can be read") {
 		return
 	}
-	sparesNeighbours(t, strings.Repeat("s", 123), true)
+	key := between("s", strings.Repeat("s", 200))
+	sparesNeighbours(t, layout{key: key, start: func(r int) string { return strings.TrimSuffix(key(r, 0), "s") }})
+}
+
+// A layout is the keys of a table, and its past.
+type layout struct {
+	key           func(r, k int) string
+	start         func(r int) string // A range's first key, unless set.
+	old, scrubbed bool
+}
+
+func between(prefix, suffix string) func(r, k int) string {
+	return func(r, k int) string { return fmt.Sprintf("%s%02d/%03d%s", prefix, r, k, suffix) }
 }
 
 // sparesNeighbours damages the first key of each range of a new table in turn, and looks at the range before.
-func sparesNeighbours(t *testing.T, prefix string, withBounds bool) {
-	key := func(r, k int) string { return fmt.Sprintf("%s%02d/%03d", prefix, r, k) }
+func sparesNeighbours(t *testing.T, l layout) {
+	key, start := l.key, l.start
+	if start == nil {
+		start = func(r int) string { return key(r, 0) }
+	}
 	pairs := map[string]string{}
 	for i := range siteRanges * siteKeys {
 		r, k := i/siteKeys, i%siteKeys
 		pairs[key(r, k)] = fmt.Sprintf("%-*s", inlineBytes, siteValue(r, k, 1))
 	}
 	sound := newSite(t, inlineBytes, compacted)
-	must(t, engine.AddTable(siteDir, sound.options(), 1, pairs, withBounds))
+	must(t, engine.AddTable(siteDir, sound.options(), 1, pairs, !l.old))
+	if l.scrubbed {
+		db, err := sound.open()
+		must(t, err)
+		awaitWholeScrub(t, db)
+		must(t, db.Close())
+	}
 	neighbours := 0
 	for r := 1; r < siteRanges; r++ {
 		s := sound.fork()
@@ -260,7 +295,7 @@ func sparesNeighbours(t *testing.T, prefix string, withBounds bool) {
 		}
 		if err == nil {
 			neighbours++
-			bad, err := a.Unreadable(1, ranges.Span{Start: key(r-1, 0), End: key(r, 0)})
+			bad, err := a.Unreadable(1, ranges.Span{Start: start(r - 1), End: start(r)})
 			must(t, err)
 			if len(bad) > 0 {
 				t.Errorf("r%d counts as damaged, although each of its keys can be read", r-1)

@@ -57,6 +57,16 @@ func Table(r io.ReaderAt, size int64, opts sstable.ReaderOptions) []Fault {
 	return faults
 }
 
+// Properties returns what a table says of itself.
+func Properties(r io.ReaderAt, size int64, opts sstable.ReaderOptions) (sstable.Properties, error) {
+	reader, err := sstable.NewReader(context.Background(), &file{r: r, size: size}, opts)
+	if err != nil {
+		return sstable.Properties{}, err
+	}
+	defer reader.Close()
+	return reader.ReadPropertiesBlock(context.Background(), nil)
+}
+
 // checkData takes the bounds of a bad block from the index, whose separator for each
 // block is no lower than that block's keys and no higher than the next one's. The bounds take
 // in the block before, since Pebble loads the next block to learn that a scan has ended.

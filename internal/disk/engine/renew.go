@@ -1,0 +1,63 @@
+package engine
+
+import (
+	"context"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/disk/engine/blockcheck"
+)
+
+// renewalRest is how many times its length the scrub rests after it has had a table written again.
+const renewalRest = 3
+
+// renewIfOld has a sound table written again if it lacks the bounds of its blocks, as those of version 0.1.0 do.
+// Once a block is bad it is too late, and a table that no write reaches is never compacted.
+func (db *DB) renewIfOld(f liveFile) error {
+	r, err := db.openDirect(db.fs.PathJoin(db.dir, f.name), nil)
+	if isMissing(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	table, err := blockcheck.Properties(r, r.size, db.readerOptions)
+	_ = r.file.Close() // Nothing was written.
+
+	// The manifest has the bounds of a table with one block.
+	if _, has := table.UserProperties[longBoundsName]; has || (err == nil && table.NumDataBlocks < 2) || !db.isLive(f) {
+		return nil
+	}
+	if c := db.conditions(); err != nil || c.Full || c.RoomBytes < f.size+int64(table.RawKeySize+table.RawValueSize) {
+		return err // A later pass may find room.
+	}
+	began := time.Now()
+	err = db.compactAfter(f.users[0].start)
+	db.sleep(renewalRest * time.Since(began))
+	return err
+}
+
+// compactAfter rewrites the table that begins with first. Pebble compacts no table of the lowest level, and
+// merely moves any other, unless one overlaps it. So this adds one that deletes a key which is too long to exist.
+func (db *DB) compactAfter(first string) error {
+	end := append([]byte(first), make([]byte, 2*wire.MaxKeyBytes)...)
+	key := end[:len(end)-1]
+
+	// Unlike a write, an ingestion needs no flush. No other stage has space 0.
+	s := &stage{db: db}
+	defer s.Abort()
+	if err := s.startTable(); err != nil {
+		return err
+	}
+	s.err = s.table.Delete(key)
+	s.finishTable()
+	if s.err != nil {
+		return s.err
+	}
+	if err := db.ingest(s.paths); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() { _ = db.await(ctx.Done()); cancel() }()
+	return db.pebble.Compact(ctx, key, end, false)
+}
