@@ -110,6 +110,8 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [One link lost its large packets, and the ranges that needed it stayed down](bug-one-link-loses-large-packets.md)
 - [Rot between the log's frames is never found, and spoils the rebuilding of a page](bug-rot-between-frames-spoils-the-parity.md)
 - [A lack of file descriptors or inodes ended the process](bug-shortage-ends-the-process.md)
+- [A shortage ended the process while it opened its directory](bug-shortage-at-the-directory-ends-the-process.md)
+- [One failed read at a start ended the warning of lost writes](bug-unread-fork-is-forgotten.md)
 - [A node exited once its quota of inodes was used up](bug-inode-quota-ends-the-process.md)
 - [A slow backup gave up although no range was down](bug-slow-backup-gives-up.md)
 - [One dead node ended a slow restore](bug-dead-node-ends-a-slow-restore.md)

@@ -11,7 +11,7 @@
 **Test.** `TestALackOfDescriptorsDoesNotEndTheProcess` and `TestADiskWithoutInodesHasNoRoom`. Both cases were run again on real processes, and the node served again once the lack had ended.
 
 **Independent test.** The test for descriptors fails with the fix undone. The one for inodes covers only the threshold. A node under writes had its soft limit cut to between 30 and 4 descriptors, then its hard limit to between 30 and 12, and ran and restarted with 0 to 20 free inodes.
-It never exited, set nothing aside, and lost no confirmed write. With a hard limit of 8 it cannot open `identity.json` as it starts again, and exits with that reason.
+It never exited, set nothing aside, and lost no confirmed write. With a hard limit of 8 it cannot open `identity.json` as it starts again, and exited with that reason, [which is mended](bug-shortage-at-the-directory-ends-the-process.md).
 
 A second tester made a file system say that it has no free inodes. The node started if it took files all the same, and waited if they failed with `ENOSPC`.
 But asking for a file had [missed a quota](bug-inode-quota-ends-the-process.md).

@@ -61,10 +61,9 @@ func (d *Dir) Fork() (Fork, bool) {
 func (d *Dir) LoadFork() {
 	d.forkMu.Lock()
 	defer d.forkMu.Unlock()
-	text, err := os.ReadFile(d.ForkPath())
-	if os.IsNotExist(err) {
+	if _, err := os.Lstat(d.ForkPath()); os.IsNotExist(err) { // Unlike a read, this needs no descriptor.
 		d.fork.Store(nil)
-	} else if err == nil {
+	} else if text, err := os.ReadFile(d.ForkPath()); err == nil || d.fork.Load() == nil {
 		var f Fork
 		_ = json.Unmarshal(text, &f)
 		d.fork.Store(&f)

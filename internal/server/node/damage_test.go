@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -36,6 +37,24 @@ func TestASegmentThatStaysUnreadableRetiresTheStore(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALackOfDescriptorsAtTheDirectoryDoesNotEndTheProcess(t *testing.T) {
+	cfg := Config{Dir: t.TempDir(), Memory: minMemory, Log: slog.New(slog.DiscardHandler)}
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit) }()
+	synctest.Test(t, func(t *testing.T) {
+		if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: limit.Max}); err != nil {
+			t.Fatal(err)
+		}
+		if err := Run(t.Context(), cfg); err != ErrRestart {
+			t.Errorf("the node ends with: %v", err)
+		}
+	})
 }
 
 func TestALackOfDescriptorsDoesNotEndTheProcess(t *testing.T) {

@@ -43,7 +43,7 @@ func Run(ctx context.Context, cfg Config) error {
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1) // The loop keeps its processor while it waits for the disk.
 	dir, err := identity.Open(cfg.Dir)
 	if err != nil {
-		return err
+		return outlastShortage(ctx, cfg, err, false) // A full disk must not hide that another node has the directory.
 	}
 	defer dir.Close()
 
@@ -83,15 +83,27 @@ func recoverFrom(ctx context.Context, cfg Config, dir *identity.Dir, cause error
 		clock.Sleep(ctx, time.Second)
 	case errors.Is(cause, engine.ErrSalvageMustWait):
 		awaitBetterDisk(ctx, cfg, cause)
-	case errors.Is(cause, syscall.ENOSPC) || errors.Is(cause, syscall.EDQUOT) || cfg.Platform.exhausted(cfg.Dir):
+	default:
+		return outlastShortage(ctx, cfg, cause, cfg.Platform.exhausted(cfg.Dir))
+	}
+	return restartAfter(ctx, cause)
+}
+
+// outlastShortage returns ErrRestart if cause is a lack that may pass, or if the disk is exhausted.
+func outlastShortage(ctx context.Context, cfg Config, cause error, exhausted bool) error {
+	switch {
+	case errors.Is(cause, syscall.ENOSPC) || errors.Is(cause, syscall.EDQUOT) || exhausted:
 		cfg.Log.Error("stopped for lack of room on the disk, and will start again", "reason", cause)
-		clock.Sleep(ctx, time.Second)
 	case errors.Is(cause, syscall.EMFILE) || errors.Is(cause, syscall.ENFILE):
 		cfg.Log.Error("stopped for lack of file descriptors, and will start again", "reason", cause)
-		clock.Sleep(ctx, time.Second)
 	default:
 		return cause
 	}
+	clock.Sleep(ctx, time.Second)
+	return restartAfter(ctx, cause)
+}
+
+func restartAfter(ctx context.Context, cause error) error {
 	if ctx.Err() != nil {
 		return cause
 	}
