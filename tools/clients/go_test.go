@@ -77,6 +77,9 @@ func TestRueidis(t *testing.T) {
 	if value, err := db.DoCache(ctx, db.B().Get().Key("rueidis:n").Cache(), time.Hour).ToString(); err == nil {
 		t.Errorf("a cached read gave %q", value)
 	}
+	if value, err := db.DoCache(ctx, db.B().Get().Key("rueidis:n").Cache().ToStaticTTL(), time.Hour).ToString(); err == nil {
+		t.Errorf("a cached read without MULTI gave %q", value)
+	}
 	if done, err := db.Do(ctx, db.B().Pexpire().Key("rueidis:n").Milliseconds(100).Build()).AsBool(); !done {
 		t.Fatal(err)
 	}

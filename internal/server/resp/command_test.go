@@ -125,6 +125,39 @@ func TestCommandsSentOneAtATimeAfterMultiAreRefused(t *testing.T) {
 	}
 }
 
+// rueidis keeps the reply to such a read, whatever CLIENT CACHING has answered.
+func TestAReadThatIsToBeCachedIsRefused(t *testing.T) {
+	open(t, nil).dial().script(`
+		CLIENT TRACKING ON OPTIN => OK
+		CLIENT CACHING YES => -ERR
+		GET a => -ERR
+		GET a => nil
+		CLIENT CACHING YES => -ERR
+		SET a 1 => OK
+		CLIENT CACHING YES => -ERR
+		MULTI => -ERR
+		SET a 2 => -ERR
+		EXEC => -ERR
+		GET a => '1'`)
+}
+
+// afterNoMemory returns the first word of the error of a GET that follows a command for which there was no memory.
+func afterNoMemory(t *testing.T, args ...string) string {
+	c := &conn{server: open(t, nil).server, access: ReadWrite, pipe: &pipeline{}}
+	p := parser{in: bufio.NewReader(strings.NewReader(encode(args...))), reserve: func(int) error { return errNoMemory }, dropped: c.dropped}
+	if _, err := p.next(); err != errNoMemory {
+		t.Fatal(err)
+	}
+	c.pipe.places++
+	return c.build([][]byte{[]byte("GET"), []byte("a")}).failed
+}
+
+func TestCachingIsNoticedWhenTheNodeHasNoMemoryLeft(t *testing.T) {
+	if got := afterNoMemory(t, "CLIENT", "CACHING", "YES"); got != "ERR" {
+		t.Errorf("the read ends with %q", got)
+	}
+}
+
 func TestMultiIsNoticedWhenTheNodeHasNoMemoryLeft(t *testing.T) {
 	d := open(t, func(d *frontend) { d.Quota = withBytes(1 << 20) })
 	socket, _ := net.Pipe()
