@@ -158,6 +158,31 @@ func TestCachingIsNoticedWhenTheNodeHasNoMemoryLeft(t *testing.T) {
 	}
 }
 
+// ioredis, phpredis and redis-cli go on although SELECT has failed.
+func TestCommandsForAnotherDatabaseAreRefused(t *testing.T) {
+	open(t, nil).dial().script(`
+		SET a 0 => OK
+		SELECT 1 => -ERR
+		PING => PONG
+		GET a => -ERR
+		SET a 1 => -ERR
+		SCAN 0 => -ERR
+		DBSIZE => -ERR
+		MULTI => -ERR
+		SELECT 0 => -ERR
+		EXEC => -ERR
+		DEL a => -ERR
+		SELECT 0 => OK
+		SELECT none => -ERR
+		MULTI => -ERR
+		SELECT 1 => -ERR
+		EXEC => -ERR
+		GET a => '0'`)
+	if got := afterNoMemory(t, "SELECT", "1"); got != "ERR" {
+		t.Errorf("after a SELECT that found no memory, a read ends with %q", got)
+	}
+}
+
 func TestMultiIsNoticedWhenTheNodeHasNoMemoryLeft(t *testing.T) {
 	d := open(t, func(d *frontend) { d.Quota = withBytes(1 << 20) })
 	socket, _ := net.Pipe()
