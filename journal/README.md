@@ -29,7 +29,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 
 ### Open
 - [A slow backup takes over a minute to give up on a range that is down](bug-slow-backup-is-slow-to-give-up.md)
-- [Once, a rebuilt span lacked more writes than the check allows](bug-rebuilt-span-lacked-two-seconds.md)
 - [A repeated `init` can found a second cluster](bug-init-founds-a-second-cluster.md)
 - [A small node that is short of CPU can pass its limit on memory](bug-starved-small-node-passes-its-memory.md)
 - [A bad block still costs its neighbour in an old table, or at a long bound](bug-bad-block-without-bounds.md)
@@ -239,6 +238,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Another client's `MGET` hung a Redis pipeline, which was then closed](bug-pipeline-misses-its-wake-up.md)
 - [Pipelines of small commands ran every replica out of memory, again at each start](bug-pipelines-poison-the-log.md)
 - [The planner stayed uneven for good when one range was unlike the rest](bug-planner-stays-uneven.md)
+- [Once, a rebuilt span lacked more writes than the check allows](bug-rebuilt-span-lacked-two-seconds.md)
 - [On a copied directory, a range that splits from a rebuilt one never serves](bug-rebuilt-range-splits-on-a-copy.md)
 - [The plan of `recover` showed a leftover like a replica](bug-plan-hides-a-leftover.md)
 - [Logs were compared only beside a suspect](bug-fork-needs-a-suspect.md)

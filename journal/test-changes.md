@@ -1230,3 +1230,9 @@ For that second reservation the change was then narrowed: the old rule is back, 
 ## A dead successor, a node without a list, and witnesses: an independent verdict
 3bc1b05 adds a case to `TestADrainDoesNotVouchForAMachineThatHasJoinedAgain`, and 153cc3a adds an address to the fake of the census's tests, which the old tests leave empty. Both are as strict.
 In `witness_test.go`, 638105e asks for `Awaited` and `Vouched` where it asked for true and false, which is as strict or more. Its test that was expected to fail now accepts `Unvouched`, and `TestARetryWithoutAWitnessIsOfAnyAge` fails if the router ignores that.
+## What a learner had
+`tools/check` required a rebuilt span to have all but the last second if its copy was on a node that had been running. [That is wrong for the target of a move](bug-rebuilt-span-lacked-two-seconds.md), which may never have been sent those writes.
+If no running survivor had another replica, such a span must now have all that was confirmed before the last probe on the target's disk, and all that the survivor which was behind had. If no probe is found there, the old rule holds.
+So that probes can be found, their value in `recover` and `recover-in-upgrade` is `once:KEY;` where it was `once`. The search runs beside the scenario. Limits, timing and seeds are the same.
+
+No independent tester has judged this yet.

@@ -46,7 +46,7 @@ var aims = map[string]string{
 	"backup":                                                    "D37 D38",
 	"backup-other-storage backup-longest-keys":                  "D37",
 	"recover recover-in-upgrade recover-damage":                 "D39",
-	"recover-old-copy":                                          "D39",
+	"recover-old-copy recover-learner":                          "D39",
 	"recover-through-absent recover-missed-split":               "B15 D39",
 	"recover-damage recover-missed-split disk-read-outage":      "D26",
 	"drain-zones":                                               "D23",

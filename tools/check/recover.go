@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -42,6 +43,8 @@ type disaster struct {
 	current          []listedSpan // Keys of which a survivor that was not behind had a replica.
 	outOfDate        []keyRange   // Ranges of which no such survivor had a replica, not even one that was moving.
 	survivors        []int        // Their IDs. A lost disk that turns up has a new one.
+	learners         []*learnerCopy
+	searched         sync.WaitGroup // Their disks.
 
 	splitAt map[string]time.Duration // For a part's first key, if any copy of it must have what was written before then.
 }
@@ -76,6 +79,7 @@ func (r *run) disasterAfter(behind *node, lost []*node, meanwhile func()) *disas
 	heal := r.inflict(crash, behind)
 	meanwhile()
 	for _, kr := range r.ranges() {
+		d.noteLearner(kr)
 		if !slices.ContainsFunc(r.nodes, func(n *node) bool { return n != behind && !slices.Contains(lost, n) && kr.isOn(n) }) {
 			d.outOfDate = append(d.outOfDate, kr)
 		} else if len(kr.Replicas) == 3 {
@@ -88,6 +92,7 @@ func (r *run) disasterAfter(behind *node, lost []*node, meanwhile func()) *disas
 		}
 	}
 	d.strike()
+	d.searched.Go(d.searchLearners)
 	heal()
 	return d
 }
@@ -147,6 +152,7 @@ func (d *disaster) settle() {
 // excuse allows in the record for what the listed spans may have lost, and for nothing else.
 func (d *disaster) excuse(over time.Duration) {
 	r := d.r
+	d.searched.Wait()
 	var record []history.Op
 	for key, ops := range history.ByKey(r.ops) {
 		switch i := slices.IndexFunc(d.listed, func(s listedSpan) bool { return s.holds(key) }); {
@@ -174,6 +180,9 @@ func (d *disaster) excuse(over time.Duration) {
 // keptUntil returns the time before which some survivor had all writes to a key that was rebuilt from a copy on the node source.
 func (d *disaster) keptUntil(key string, source int) time.Duration {
 	i := slices.IndexFunc(d.outOfDate, func(kr keyRange) bool { return listedSpan{Start: kr.Start, End: kr.End}.holds(key) })
+	if had, known := d.learnerHad(key, source); known {
+		return had
+	}
 	switch {
 	case source == d.behind.id && !slices.ContainsFunc(d.current, func(s listedSpan) bool { return s.holds(key) }):
 		return d.behindSince - mayLag
@@ -189,6 +198,7 @@ func (d *disaster) keptUntil(key string, source int) time.Duration {
 // recoverWithLateDisk loses three of six nodes amid moves and splits. The first recovery is interrupted,
 // the second leaves spans missing, and the third rebuilds those from a disk that turns up.
 func recoverWithLateDisk(r *run) {
+	r.signsProbes = true
 	r.found(5)
 	r.preload()
 	r.do("set", "move-rate", "1MB")
@@ -222,6 +232,7 @@ func recoverWithLateDisk(r *run) {
 
 // recoverDuringUpgrade loses three of six nodes while only some run the new program, and gives up what has no copy.
 func recoverDuringUpgrade(r *run) {
+	r.signsProbes = true
 	r.foundOld(6)
 	r.preload()
 	r.grace.Store(int64(faultGrace))

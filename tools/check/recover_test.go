@@ -38,3 +38,38 @@ func TestOnlyWritesThatNoSurvivorHadAreExcused(t *testing.T) {
 		}
 	}
 }
+
+func TestALearnerIsExcusedOnlyWhatItsDiskLacks(t *testing.T) {
+	const lost, behind, learner, other, late = 1, 4, 5, 6, 7
+	r := &run{}
+	for id := 1; id <= other; id++ {
+		r.nodes = append(r.nodes, &node{id: id})
+	}
+	d := &disaster{
+		r: r, lost: r.nodes[:3], behind: r.nodes[behind-1], behindSince: 10 * time.Second, hit: 20 * time.Second,
+		survivors: []int{behind, learner, other},
+	}
+	for start, nodes := range map[string][2]int{"a": {lost, learner}, "b": {other, learner}, "c": {behind, learner}, "d": {behind, lost}} {
+		d.noteLearner(keyRange{Start: start, End: start + "z", Replicas: []rangeReplica{{Node: 2}, {Node: 3}, {Node: nodes[0]}, {Node: nodes[1], Role: "learner"}}})
+	}
+	for _, c := range []struct {
+		what, key string
+		source    int
+		had, want time.Duration
+	}{
+		{"it has only a snapshot", "a", learner, 5 * time.Second, 5 * time.Second},
+		{"it has caught up", "a", learner, d.hit - time.Millisecond, d.hit - time.Millisecond},
+		{"nothing is found on its disk", "a", learner, 0, d.hit - mayLag},
+		{"another copy is chosen", "a", other, 5 * time.Second, d.hit - mayLag},
+		{"a voter survives", "b", learner, 5 * time.Second, d.hit - mayLag},
+		{"the node that is behind had more", "c", learner, 5 * time.Second, d.behindSince - mayLag},
+		{"its disk turns up", "d", late, 15 * time.Second, 15 * time.Second},
+	} {
+		for _, l := range d.learners {
+			l.had = c.had
+		}
+		if got := d.keptUntil(c.key, c.source); got != c.want {
+			t.Errorf("%s: writes are excused from %v, want %v", c.what, got, c.want)
+		}
+	}
+}
