@@ -74,6 +74,8 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Four stalls and refusals were seen, and never explained](bug-unexplained-stalls.md)
 
 ### Fixed
+- [During an upgrade, a failover made the event loop read from every log at once](bug-failover-reads-every-log-at-once.md)
+- [Of two `restore --dismiss` at once, one blamed another restore](bug-two-dismissals-blame-a-restore.md)
 - [Without a suspect, a snapshot or a removal took a forked log unseen](bug-fork-is-replaced-unseen.md)
 - [A client that used each session once could take a node past its memory](bug-abandoned-sessions-exhaust-memory.md)
 - [A slow leader made way each second, just before it would have turned to its full follower](bug-accused-leader-spares-a-needed-follower.md)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -30,6 +31,28 @@ const noEntries = ^ranges.Index(0)
 // glanceEvery is how often a replica that does not wait for the answer asks again.
 const glanceEvery = time.Second
 
+// Both sides read the entries of a checksum on their loops, and after a failover every range wants one at once. So a node
+// asks for those that can wait at a pace. A read costs readBytes besides its entry.
+const (
+	sumBytesPerS = 32 << 20
+	readBytes    = 64 << 10
+	sumBurst     = 100 * time.Millisecond
+)
+
+type sumPace struct {
+	mu   sync.Mutex
+	next clock.Time
+}
+
+// reserve returns when a checksum of that cost may be asked for.
+func (p *sumPace) reserve(now clock.Time, bytes int64) clock.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	at := max(p.next, now.Add(-sumBurst))
+	p.next = at.Add(time.Duration(bytes) * time.Second / sumBytesPerS)
+	return at
+}
+
 // A junction is where a leader's log joins this replica's.
 type junction struct {
 	leader ranges.ReplicaID
@@ -40,6 +63,7 @@ type junction struct {
 	had      ranges.Index // The log's last entry before this leader's first append.
 	glanced  ranges.Index // Through here the terms are known to begin alike.
 	glanceAt clock.Time   // When that may next be asked.
+	glancing bool         // It will be asked then.
 }
 
 // compares reports whether a node of the range has, or may have, run from an old copy. During a replay its nodes are not known.
@@ -95,10 +119,23 @@ func (r *Replica) glance(m *raftpb.Message) {
 		}
 		j.at = max(j.at, index)
 	}
-	if j.at <= max(j.glanced, statemachine.BirthIndex) || r.env.Now() < j.glanceAt {
+	if j.at <= max(j.glanced, statemachine.BirthIndex) || j.glancing || r.env.Now() < j.glanceAt {
 		return
 	}
-	j.glanceAt = r.env.Now().Add(glanceEvery)
+	j.glancing = true
+	if !r.allAnswer() {
+		after := min(j.at, max(r.unreadableThrough(), j.at-min(j.at, comparedEntries)))
+		j.glanceAt = r.env.sums.reserve(r.env.Now(), r.log.BytesAfter(after)-r.log.BytesAfter(j.at)+int64(j.at-after)*readBytes)
+	}
+	r.glanceIfDue()
+}
+
+func (r *Replica) glanceIfDue() {
+	j := &r.junction
+	if !j.glancing || !r.due(j.glanceAt) {
+		return
+	}
+	j.glancing, j.glanceAt = false, r.env.Now().Add(glanceEvery)
 	after := noEntries
 	if !r.allAnswer() {
 		after = r.unreadableThrough()

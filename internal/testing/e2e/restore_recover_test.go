@@ -168,6 +168,15 @@ func TestADoubtAboutARestoreCanBeDismissed(t *testing.T) {
 	h.system[0].Kill()
 	h.recoverFrom(h.system)
 	h.prints("restore --dismiss", "status")
+	var atOnce sync.WaitGroup
+	for range 16 {
+		atOnce.Go(func() {
+			if out, err := h.Run(testContext(t), "restore", "--dismiss"); err != nil {
+				t.Errorf("one of several dismissals: %v\n%s", err, out)
+			}
+		})
+	}
+	atOnce.Wait()
 	for range 2 {
 		h.run("restore", "--dismiss")
 	}
