@@ -26,6 +26,12 @@ var ErrForked = errors.New("another disk has forgotten writes, and the cluster h
 // cutMemory is how long after a leader has cut the log that may prove to have been a fork.
 const cutMemory = time.Minute
 
+// A removed replica that is not guarded keeps its log for openingsWait, unless a member has answered.
+const (
+	openingsWait     = 1500 * time.Millisecond
+	askOpeningsEvery = 200 * time.Millisecond
+)
+
 // Suspected reports whether a node of the range has run from an old copy of its disk, although it may have left since.
 func (r *Replica) Suspected() bool { return r.suspected || r.listsSuspect() }
 
@@ -111,23 +117,35 @@ func (r *Replica) CheckReplaceable(snapshot *statemachine.State) {
 func (r *Replica) AwaitsRemoval(proof *ranges.Descriptor) bool {
 	if r.guard == 0 {
 		if r.sameLog(proof) {
-			r.retireAt = r.env.Now().Add(glanceEvery)
-			r.askOpenings(ofRemovers, proof.Replicas...)
+			r.retireAt = r.env.Now().Add(openingsWait)
+			r.askRemoversAt = 0 // It may have asked while it was guarded.
+			r.askRemovers(proof, askOpeningsEvery)
 		}
 		return false
 	}
 	if !r.allAnswer() || !r.sameLog(proof) {
 		r.forked(cannotTell)
 	}
-	if now := r.env.Now(); now >= r.askRemoversAt {
-		r.askRemoversAt = now.Add(glanceEvery)
-		r.askOpenings(ofRemovers, proof.Replicas...)
-	}
+	r.askRemovers(proof, glanceEvery)
 	return true
 }
 
 // AwaitsOpenings reports whether a removed replica must keep its log, since an answer may yet show a fork.
-func (r *Replica) AwaitsOpenings() bool { return r.env.Now() < r.retireAt }
+// It asks again meanwhile: a node that has just started may hear of a removal before it can reach the members.
+func (r *Replica) AwaitsOpenings(proof *ranges.Descriptor) bool {
+	if r.env.Now() >= r.retireAt {
+		return false
+	}
+	r.askRemovers(proof, askOpeningsEvery)
+	return true
+}
+
+func (r *Replica) askRemovers(proof *ranges.Descriptor, every time.Duration) {
+	if now := r.env.Now(); now >= r.askRemoversAt {
+		r.askRemoversAt = now.Add(every)
+		r.askOpenings(ofRemovers, proof.Replicas...)
+	}
+}
 
 // A Sum of term zero asks how the terms began. Its After says who is to answer, and comes back in the answer.
 const (

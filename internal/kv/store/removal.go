@@ -105,7 +105,8 @@ func (s *Store) retireRemoved() {
 			return true // A snapshot for a later replica has replaced it.
 		}
 		proof := cmp.Or(s.cleanup.proofs[r.Range()], r.Desc())
-		if r.AwaitsOpenings() || !r.Retirable() || s.awaitsFlush(r, proof) || s.awaitsHistory(r.Range()) {
+		awaits := r.AwaitsOpenings(proof)
+		if awaits || !r.Retirable() || s.awaitsFlush(r, proof) || s.awaitsHistory(r.Range()) {
 			return false
 		}
 		delete(s.cleanup.proofs, r.Range())

@@ -103,6 +103,7 @@ func TestARemovalShowsAForkWithoutASuspect(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			v, proof := newThird(t, Config{}), withoutFirstReplica()
 			v.must(v.do(func() { v.store.Learn(proof) }))
+			v.sum = nil // The first question is lost.
 			v.run(v.store, 2*deleteEvery)
 			if r := v.store.replicas[proof.ID]; r == nil || r.Alive() {
 				t.Fatal("the replica must stop at once, and keep its log")
@@ -124,7 +125,7 @@ func TestARemovalShowsAForkWithoutASuspect(t *testing.T) {
 func TestARemovalDoesNotWaitLongForAnAnswer(t *testing.T) {
 	v := newThird(t, Config{})
 	v.must(v.do(func() { v.store.Learn(withoutFirstReplica()) }))
-	v.run(v.store, time.Second+deleteEvery)
+	v.run(v.store, 2*time.Second)
 	if !v.store.tombstoned(ranges.FirstRange, 1) {
 		t.Error("the replica is still there")
 	}
