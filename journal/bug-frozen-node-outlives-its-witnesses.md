@@ -17,6 +17,7 @@ Both other nodes restarted. The follower woke, and forwarded the attempt. One in
 - One whose client cannot reach the leader is not served through a follower if either of those has restarted since it was first sent. A new one waits for up to a second after such a restart.
 
 For a second after such a leap, a leader may also turn away any write until one heartbeat has been answered. In 3,200 seeds, 1,200 retries were refused as forgotten, against 1,241 before.
+The first cost can break the simulator's promise of an answer. With another change on trial, one seed of 1,500 ended a write of 1.3 s as unknown: all three voters had just restarted, and the leader had come by a snapshot.
 
 [Some cases are left](bug-stopped-clock-breaks-a-lease.md).
 

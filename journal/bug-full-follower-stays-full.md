@@ -22,6 +22,13 @@ But then the others took 250 MiB more, and 4% of the keys were deleted. That cou
 When nearly all keys were then deleted, it got nothing, and stayed full, in three runs of three. Without the fix those deletes freed it, in all three runs. No key was lost either way.
 So a few everyday deletes took away the remedy that works, and the fix was undone. A sound one must weigh the deletes against all the puts that the follower lacks, also under a new leader.
 
+**A second attempt, which was not kept.** It weighed them so. The leader scanned if the writes since its last scan seemed to have freed over twice the bytes of all entries that a full follower lacked, and let it catch up if the scan bore that out.
+The script for a small loss passed. On three real nodes, one with a full disk, 4% of deletes behind 250 MiB of puts no longer took any reserve. But deleting an eighth of 290 MiB gave back only 13 or 14 MiB, in three runs, which left the node full.
+Why it was not 36 was not found. It also does nothing for a follower that lacks many puts, as it does while the others take writes. With it, one seed of 1,500 met [a cost of an unrelated fix](bug-frozen-node-outlives-its-witnesses.md).
+
+Those runs also showed that deleting nearly all keys does not always free a follower that is far behind. Without either attempt it did so in one run of two. In the other the node's data grew from 290 to 508 MiB,
+and it stayed full with half of its reserve gone. Probably it had caught up while the deletes were still under way.
+
 **Test.** The script `full_follower_after_leader_restarts`. `full_follower_of_a_range_that_shrank_a_little` and `full_follower_without_reserve` show what is left, and are expected to fail.
 
 A tester of the first fix read how the record passes through splits, snapshots, `verify` and a return to 0.1.0, and found nothing. It was not tried on real full disks.
