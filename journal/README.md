@@ -49,7 +49,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [After crashes of nodes, an idle Go client can miss the replacement of all nodes](bug-idle-client-misses-new-nodes.md)
 - [A key does not age while its range's nodes are down](bug-keys-do-not-age-while-down.md)
 - [A Redis command that is long on its way passes a failed write of its key (open)](bug-late-command-passes-a-refusal.md)
-- [After an error of `SCAN`, phpredis returns the values of other keys (open)](bug-phpredis-scan-shifts-replies.md)
 - [A first write in doubt waits at a follower that has restarted](bug-retry-waits-at-a-restarted-follower.md)
 - [An election that needs a very late voter takes over 5 s](bug-late-voter-needs-over-five-seconds.md)
 - [A needed link that begins to lose large packets both ways silences its ranges for 5 to 6 s](bug-jammed-link-times-out-twice.md)
@@ -96,6 +95,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A node that loses large packets is elected while another is down, and its ranges stay down](bug-mute-node-keeps-the-longer-log.md)
 - [A heartbeat of an earlier boot made writes seem old](bug-old-heartbeat-ages-writes.md)
 - [The log's parity drops writes that version 0.1.0 has confirmed](bug-parity-drops-writes-of-the-first-version.md)
+- [After an error of `SCAN`, phpredis returned the values of other keys](bug-phpredis-scan-shifts-replies.md)
 - [A quota that ran out at Pebble's manifest ended the process](bug-quota-at-a-manifest-ends-the-process.md)
 - [A lack of descriptors or a quota still ended the process, at the files beside a manifest](bug-shortage-beside-a-manifest-ends-the-process.md)
 - [`drover recover` waited for ever on a full disk](bug-recover-hangs-on-a-full-disk.md)

@@ -1236,3 +1236,5 @@ If no running survivor had another replica, such a span must now have all that w
 So that probes can be found, their value in `recover` and `recover-in-upgrade` is `once:KEY;` where it was `once`. The search runs beside the scenario. Limits, timing and seeds are the same.
 
 No independent tester has judged this yet.
+## Other clients' scans are sent as arrays
+`TestOtherClientsKeepTheirConnectionsAfterAFailedScan` sent plain lines. Those are now [never taken for phpredis](bug-phpredis-scan-shifts-replies.md), so it would have passed for that reason alone. It sends the same commands as arrays, wants the same replies, and has one more case.

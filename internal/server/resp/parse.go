@@ -53,6 +53,7 @@ type parser struct {
 	in      *bufio.Reader
 	reserve func(bytes int) error
 	args    [][]byte
+	inlined bool // The latest command was a plain line, as no library sends.
 
 	// dropped is lent the arguments of a command that gets errNoMemory, each cut to the length of a key.
 	dropped func(i int, arg []byte)
@@ -72,7 +73,7 @@ func (p *parser) drop(why error) error {
 // keep the arguments, but not the list. After a refusal, parsing can go on.
 func (p *parser) next() ([][]byte, error) {
 	clear(p.args)
-	p.args = p.args[:0]
+	p.args, p.inlined = p.args[:0], false
 	if cap(p.args) > keptArgs {
 		p.args = nil
 	}
@@ -88,6 +89,7 @@ func (p *parser) next() ([][]byte, error) {
 		return nil, err
 	}
 	if len(line) == 0 || line[0] != '*' {
+		p.inlined = true
 		return p.inline(line)
 	}
 	if string(line) == "*-1" {

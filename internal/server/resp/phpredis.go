@@ -1,31 +1,60 @@
 package resp
 
+import (
+	"crypto/tls"
+
+	"github.com/drover-kv/drover/internal/net/rawio"
+)
+
 // phpredis 5 reads only the first byte of an error of SCAN, and from then on takes each reply for that of the next
 // command. Only a new connection puts it right. See journal/bug-phpredis-scan-shifts-replies.md.
 
-// isScanOfPhpredis reports whether args are a SCAN as phpredis sends it. That
-// library gives no name, never pipelines a SCAN, and is unusual in putting COUNT before MATCH.
-func (c *conn) isScanOfPhpredis(args [][]byte) bool {
-	return !c.named && !c.resp3 && len(args) >= 6 &&
-		string(args[0]) == "SCAN" && string(args[2]) == "COUNT" && string(args[4]) == "MATCH"
+// mayBePhpredis reports whether nothing in the client's greeting tells it from phpredis. One that has yet to log in
+// is spared, as by Redis. So is one within MULTI or another database, since a new connection would carry out what this one refuses.
+func (c *conn) mayBePhpredis() bool {
+	return !c.named && !c.resp3 && !c.goRedis && !c.inMulti && !c.otherDB && (c.access != NoAccess || c.password != nil)
 }
 
-// quitIfFailed waits for cmd, which is the last that was submitted. If it fails, its error is the connection's last reply.
-func (c *conn) quitIfFailed(cmd *command) {
-	c.pipe.lookAway()
-	if c.pipe.awaitFailure(cmd) {
-		// phpredis sees the end only once it has used up the error, and gets no further while its writes fail.
-		c.quitting, c.linger = true, c.server.idle
+// isScanOfPhpredis reports whether args are a SCAN that phpredis could have
+// sent. It writes in capitals, and is unusual in putting COUNT before MATCH.
+func isScanOfPhpredis(args [][]byte) bool {
+	if len(args) < 2 || string(args[0]) != "SCAN" {
+		return false
 	}
-	c.pipe.resume(false, true)
+	options := args[2:]
+	for _, name := range [...]string{"COUNT", "MATCH", "TYPE"} {
+		if len(options) >= 2 && string(options[0]) == name {
+			options = options[2:]
+		}
+	}
+	return len(options) == 0
 }
 
-// awaitFailure waits until every command has been answered, and reports whether c has failed.
-func (p *pipeline) awaitFailure(c *command) bool {
+// isMisread reports whether the reply to c, which has finished, must be its connection's last.
+// phpredis never pipelines a SCAN.
+func (c *command) isMisread() bool { return c.phpredis && c.failed != "" && !c.ahead && c.next == nil }
+
+// cork keeps the last reply until hangUp, so that it arrives together with the end of the connection. Otherwise a
+// pool that looks whether a connection is still open, as that of redis-py does, could send it one more command.
+func (c *conn) cork() {
+	if raw, ok := c.raw.(*rawio.Conn); ok {
+		raw.Cork()
+	}
+}
+
+// hangUp ends the replies. If that fails, the reader finds the connection broken.
+func (c *conn) hangUp() {
+	if secure, ok := c.socket.(*tls.Conn); ok {
+		secure.CloseWrite()
+	}
+	if half, ok := c.raw.(interface{ CloseWrite() error }); ok {
+		half.CloseWrite()
+	}
+}
+
+// hasHungUp reports whether the connection's last reply has been made.
+func (p *pipeline) hasHungUp() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for p.open() && p.first != nil {
-		p.room.Wait()
-	}
-	return c.failed != ""
+	return p.hungUp
 }

@@ -1,11 +1,18 @@
 package resp
 
 import (
+	"crypto/tls"
+	"errors"
 	"fmt"
+	"net"
+	"net/http/httptest"
+	"runtime"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
-	"github.com/drover-kv/drover/internal/testing/knownbug"
+	"github.com/drover-kv/drover/internal/base/wire"
 )
 
 // wantNoShiftedReply reads as phpredis 5 does, which takes only the first byte of an error of SCAN.
@@ -31,10 +38,10 @@ func TestPhpredisGetsNoShiftedReplyAfterAFailedScan(t *testing.T) {
 }
 
 func TestPhpredisGetsNoShiftedReplyAfterAScanThatOthersSendToo(t *testing.T) {
-	if knownbug.Expect(t, "phpredis-scan-shifts-replies", "the reply to another command") {
-		return
-	}
 	wantNoShiftedReply(t, "MATCH", "*")
+	wantNoShiftedReply(t, "COUNT", "10")
+	wantNoShiftedReply(t, "MATCH", "*", "TYPE", "string")
+	wantNoShiftedReply(t)
 }
 
 func TestOtherClientsKeepTheirConnectionsAfterAFailedScan(t *testing.T) {
@@ -45,11 +52,100 @@ func TestOtherClientsKeepTheirConnectionsAfterAFailedScan(t *testing.T) {
 		{"scan 7 COUNT 10 MATCH * => -ERR"},
 		{"SCAN 7 count 10 match * => -ERR"},
 		{"SCAN 7 COUNT 10 MATCH * => -ERR\nPING => PONG"},
+		{"MULTI => -ERR", "SCAN 0 => -ERR", "DISCARD => -ERR"},
 		{"CLIENT SETINFO LIB-NAME jedis => OK", "SCAN 7 COUNT 10 MATCH * => -ERR"},
 	} {
 		c := d.dial()
 		for _, step := range append(steps, "PING => PONG") {
-			c.script(step)
+			var request string
+			var replies []string
+			for line := range strings.SplitSeq(step, "\n") {
+				command, reply, _ := strings.Cut(line, " => ")
+				request, replies = request+encode(strings.Fields(command)...), append(replies, reply)
+			}
+			c.sendRaw(request)
+			c.expect(replies...)
 		}
+	}
+}
+
+func TestAClientThatSendsMoreWhileItsScanRunsKeepsItsConnection(t *testing.T) {
+	began, written := make(chan struct{}), make(chan struct{})
+	c := open(t, func(d *frontend) {
+		d.fake.before = func(req wire.Request, _ time.Duration) error {
+			if req.Op != wire.Scan {
+				close(written)
+				return nil
+			}
+			close(began)
+			<-written
+			return errors.New("no leader")
+		}
+	}).dial()
+	c.sendRaw(encode("SCAN", "0", "MATCH", "a*"))
+	<-began
+	c.sendRaw(encode("SET", "b", "1"))
+	c.expect("-TRYAGAIN", "OK")
+	c.script("PING => PONG")
+}
+
+func TestNothingAppliesBehindTheLastReply(t *testing.T) {
+	lender := httptest.NewTLSServer(nil) // Of a certificate.
+	defer lender.Close()
+	for _, secure := range []bool{false, true} {
+		d := open(t, func(d *frontend) {
+			if secure {
+				d.TLS = &tls.Config{Certificates: lender.TLS.Certificates}
+			}
+		})
+		c := d.dial()
+		if secure {
+			c = newClient(t, tls.Client(c.Conn, &tls.Config{InsecureSkipVerify: true}))
+		}
+		c.sendRaw(encode("SCAN", "7"))
+		c.expect("-ERR", "closed")
+		c.sendRaw(encode("SET", "a", "1"))
+		c.Close()
+		for d.Quota.Usage().Clients > 0 {
+			time.Sleep(time.Millisecond)
+		}
+		d.stop()
+		if len(d.fake.data) > 0 {
+			t.Errorf("it has written %q", d.fake.data)
+		}
+	}
+}
+
+func TestAScanThatFindsNoMemoryEndsTheConnectionToo(t *testing.T) {
+	c := open(t, func(d *frontend) { d.Quota = withBytes(1) }).dial()
+	c.sendRaw(encode("SCAN", "0", "MATCH", strings.Repeat("a", 1<<19), "TYPE", "string"))
+		c.expect("-TRYAGAIN", "closed")
+}
+
+// The pool of redis-py looks at a connection before it uses it again, and replaces one that has ended.
+func TestTheEndOfTheConnectionComesWithTheErrorOfAScan(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux can send them together")
+	}
+	d, late := open(t, nil), 0
+	for range 300 {
+		c := d.dial()
+		socket, _ := c.Conn.(*net.TCPConn).SyscallConn()
+		began := time.Now()
+		c.sendRaw(encode("SCAN", "7"))
+		socket.Read(func(fd uintptr) bool {
+			var b [512]byte
+			for n := -1; n < 0 && time.Since(began) < time.Minute; {
+				n, _ = syscall.Read(int(fd), b[:])
+			}
+			if n, _ := syscall.Read(int(fd), b[:]); n != 0 && time.Since(began) < 100*time.Millisecond { // Later, TCP may have stopped waiting.
+				late++
+			}
+			return true
+		})
+		c.Close()
+	}
+	if late > 0 {
+		t.Errorf("%d connections were still open", late)
 	}
 }
