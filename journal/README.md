@@ -49,6 +49,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [After crashes of nodes, an idle Go client can miss the replacement of all nodes](bug-idle-client-misses-new-nodes.md)
 - [A key does not age while its range's nodes are down](bug-keys-do-not-age-while-down.md)
 - [A Redis command that is long on its way passes a failed write of its key (open)](bug-late-command-passes-a-refusal.md)
+- [A Redis library's own resend can apply a write twice](bug-library-resends-a-write.md)
 - [A first write in doubt waits at a follower that has restarted](bug-retry-waits-at-a-restarted-follower.md)
 - [An election that needs a very late voter takes over 5 s](bug-late-voter-needs-over-five-seconds.md)
 - [A needed link that begins to lose large packets both ways silences its ranges for 5 to 6 s](bug-jammed-link-times-out-twice.md)

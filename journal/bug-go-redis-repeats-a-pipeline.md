@@ -9,7 +9,8 @@ The counter rose by 4. Under load, 30 increments counted twice in pipelines that
 The word and its meaning are the same, and go-redis hands the error to its caller. Single commands, pipelines of reads that have been read whole, and all other libraries get what they got before.
 
 **Cost.** go-redis no longer retries such a pipeline by itself, even if all of it was refused, and `redis.IsTryAgainError` is false for these errors, which give no reason. A program that tests for the word and a space takes them for other errors, as the project's own `chaos` did.
-A nameless client of another library that sends `hello` in lower case gets them too. The node cannot know a go-redis from before version 9. Nor can it know of a pipeline if its first command arrives alone, and is refused before any more comes.
+A nameless client of another library that sends `hello` in lower case gets them too. The node cannot know of a pipeline if its first command arrives alone, and is refused before any more comes: [that is a resend like others](bug-library-resends-a-write.md).
+It cannot know a go-redis from before version 9 either, but need not: against a server that refused a pipeline's first command, 6.15.9, 7.4.1 and 8.11.5, with retries on, each sent it once.
 
 **Test.** `TestGoRedisDoesNotRepeatTheWritesBehindARefusal` and `TestOnlyARefusalThatGoRedisMustNotRetryIsUnusual`.
 

@@ -11,8 +11,7 @@ With django-redis 5.2.0, eight threads then got 22,118 different numbers, throug
 **Cost.** The flag is a new format, gated on 0.2.0. Until an upgrade is finished the usual form is refused, but so is the `TTL` with which the fallback begins.
 A version of the library with another script would not be recognized. As with Redis, it still falls back on a value or a step that is no 64-bit integer.
 
-**What no server can fix.** A command that go-redis or ioredis sends again, after a broken connection, can apply twice. It has no ID, and the same bytes come from a client that wants a second write.
-So it is a new write, as it is to Redis, and no test can ask for more.
+A library's own resend can also count twice. That is [another bug](bug-library-resends-a-write.md), and open.
 
 **Test.** `TestTheIncrementOfDjangoRedisIsServed`, `TestAFailedIncrementOfDjangoRedisIsNoOrdinaryError`, and `test_django_cache` in `tools/clients`.
 

@@ -1,6 +1,9 @@
 package resp
 
 import (
+	"context"
+	"io"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +12,7 @@ import (
 
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/routing/router"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // withKeyDown opens a frontend that refuses the key "down", after a wait.
@@ -74,4 +78,30 @@ func TestOnlyARefusalThatGoRedisMustNotRetryIsUnusual(t *testing.T) {
 			t.Errorf("%s, with %q behind, got %q", test.library, test.behind, got)
 		}
 	}
+}
+
+// A breakingConn breaks in place of a reply that is the number 1.
+type breakingConn struct{ net.Conn }
+
+func (c breakingConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if string(b[:n]) == ":1\r\n" {
+		c.Close()
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+func TestAWriteThatGoRedisSendsAgainAppliesOnce(t *testing.T) {
+	if knownbug.Expect(t, "library-resends-a-write", "GET count => '2'") {
+		return
+	}
+	d := open(t, nil)
+	db := redis.NewClient(&redis.Options{Addr: d.addr, ReadTimeout: time.Minute, Dialer: func(_ context.Context, network, addr string) (net.Conn, error) {
+		socket, err := net.Dial(network, addr)
+		return breakingConn{socket}, err
+	}})
+	defer db.Close()
+	db.Incr(t.Context(), "count")
+	d.dial().script("GET count => '1'")
 }
