@@ -11,7 +11,8 @@
 **Test.** `TestTheReadThatEndsADoubtGivesAWriteNoMoreTime`. Eight more rounds of the tester's cases had six replies of up to 4.2 s without the fix, all in one round. They had none with it, nor at `8c3a1d7`.
 
 **Independent test.** By reading, and by [the whole check](independent-check-of-promises.md) at `8958266`; no load was aimed at this change. The new refusal meets only a head that is unsent, and ends all behind it, so it can neither refuse a write that may have applied nor let one pass. No hang was found, and no refusal before nine tenths of the time.
-One way to more time seems left, and was not run. If the key's value is over 256 bytes and that read is sent again after it has applied, it gets `ValueLost` and starts afresh. No command has then ended, and `conclude` renews the time of all that wait.
+That tester saw one more way, which a test then confirmed. If the key's value is over 256 bytes and that read is sent again after it has applied, it gets `ValueLost` and starts afresh. No command had then ended, and `conclude` renewed the time of all that waited.
+Now a head that starts afresh renews it only if a client sent that head. `TestTheReadThatEndsADoubtGivesNoMoreTimeIfItsValueIsLost` fails without that. It was not tried on real nodes.
 
 **Independent test.** The test fails if that read renews the time, but passes without the refusal of a write that has under a tenth left.
 On five real nodes, 48 connections appended for 100 s while majorities were paused, and let run for 2 to 100 ms at a time. Of 56,000 replies 488 were `UNKNOWN`. No lone command took over 2.7 s, and no write was lost, repeated or out of order.

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -50,8 +51,10 @@ func TestAWriteBehindADoubtIsRefusedWhileTheRangeIsSilent(t *testing.T) {
 	for _, script := range [][]string{{"i", "refused"}, {"ri", "refused", "refused"}} {
 		c, r := start(t, 3)
 		mustDo(t, r, increment("k"))
-		back := make(chan struct{})
+		back, arrived := make(chan struct{}), make(chan struct{})
+		arrive := sync.OnceFunc(func() { close(arrived) })
 		c.Intercept(func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+			arrive()
 			go func() {
 				<-back
 				call.Reply(wire.Response{Code: wire.Unavailable})
@@ -71,6 +74,7 @@ func TestAWriteBehindADoubtIsRefusedWhileTheRangeIsSilent(t *testing.T) {
 			}
 		}
 		wait := pipeline(r, keyQueue, time.Minute, "i")
+		<-arrived // Or it could reach the range once that is back, and apply.
 		giveUpOnceSent()
 		wantOutcomes(t, wait(), "unknown")
 
@@ -86,6 +90,16 @@ func TestAWriteBehindADoubtIsRefusedWhileTheRangeIsSilent(t *testing.T) {
 
 func TestTheReadThatEndsADoubtGivesAWriteNoMoreTime(t *testing.T) {
 	t.Parallel()
+	wantNoMoreTimeBehindADoubt(t, false)
+}
+
+// A read of a long value that is sent again after it has applied is told that the value is lost, and starts afresh.
+func TestTheReadThatEndsADoubtGivesNoMoreTimeIfItsValueIsLost(t *testing.T) {
+	t.Parallel()
+	wantNoMoreTimeBehindADoubt(t, true)
+}
+
+func wantNoMoreTimeBehindADoubt(t *testing.T, valueLost bool) {
 	c, r := start(t, 3)
 	mustDo(t, r, increment("k"))
 	writes, reads := make(chan struct{}), make(chan struct{})
@@ -96,7 +110,11 @@ func TestTheReadThatEndsADoubtGivesAWriteNoMoreTime(t *testing.T) {
 		}
 		go func() {
 			<-held
-			call.Reply(serve())
+			resp := serve()
+			if valueLost && call.Request.Op == wire.OrderedGet {
+				resp = wire.Response{Code: wire.ValueLost}
+			}
+			call.Reply(resp)
 		}()
 		return true
 	})

@@ -119,7 +119,7 @@ func TestNothingAppliesBehindTheLastReply(t *testing.T) {
 func TestAScanThatFindsNoMemoryEndsTheConnectionToo(t *testing.T) {
 	c := open(t, func(d *frontend) { d.Quota = withBytes(1) }).dial()
 	c.sendRaw(encode("SCAN", "0", "MATCH", strings.Repeat("a", 1<<19), "TYPE", "string"))
-		c.expect("-TRYAGAIN", "closed")
+	c.expect("-TRYAGAIN", "closed")
 }
 
 // The pool of redis-py looks at a connection before it uses it again, and replaces one that has ended.
