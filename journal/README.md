@@ -74,6 +74,9 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Four stalls and refusals were seen, and never explained](bug-unexplained-stalls.md)
 
 ### Fixed
+- [A node deleted the last good copy of a range, on an old view of its voters](bug-kept-files-go-on-an-old-view.md)
+- [A node that held a needed voter was called removed, and forgotten](bug-needed-node-is-forgotten.md)
+- [The plan of `recover` did not warn that kept files may be old](bug-plan-hides-the-age-of-kept-files.md)
 - [During an upgrade, a failover made the event loop read from every log at once](bug-failover-reads-every-log-at-once.md)
 - [Of two `restore --dismiss` at once, one blamed another restore](bug-two-dismissals-blame-a-restore.md)
 - [Without a suspect, a snapshot or a removal took a forked log unseen](bug-fork-is-replaced-unseen.md)

@@ -8,7 +8,7 @@ All its replicas were lost. Without that copy the plan would have said that none
 **Fix.** The plan and the outcome mark such a span, as `leftover` in JSON, and the plan says to look for the lost disks first. The copy is still used: it may be complete, and `recover` keeps every write that a survivor has.
 A disk that turns up later still changes no rebuilt key. Clients have read and written those keys since, and its values would undo confirmed writes and deletes.
 
-**Cost.** A field in two JSON answers. A replica that was down or far behind, and has not been given up, is not marked: nothing that survives need show its age. Nor is a leftover among kept files, whose directory the plan names.
+**Cost.** A field in two JSON answers. A replica that was down or far behind, and has not been given up, is not marked: nothing that survives need show its age. Kept files [were marked later](bug-plan-hides-the-age-of-kept-files.md).
 
 **Test.** `TestRecoverSaysWhichCopiesAreLeftovers`. On real nodes, `recover-old-copy` of `tools/check` now gets the mark.
 

@@ -11,8 +11,8 @@ import (
 // Superseded reports whether the cluster has no more need of files that were kept from a
 // node's store, which is either this one or a retired one. That is so if, for each range:
 //
-//   - the node is not a voter of it, so that any replica it had has been replaced by a
-//     copy, which both its sender and its receiver read in full; or
+//   - it serves, and the node is not a voter of it, so that any replica it had has been replaced
+//     by a copy, which both its sender and its receiver read in full; or
 //   - the node is this one, and runs a replica of it, which is either untouched or such a
 //     copy; or
 //   - two replicas have just read all of it, and agree. This takes a committed entry, so
@@ -66,9 +66,11 @@ func (o *Operator) dependingOn(ctx context.Context, node ranges.NodeID, proved m
 	if err != nil || !whole {
 		return nil, false
 	}
+	// A range that does not serve may be known only from a replica that is behind, and have moved to node since.
+	census := o.agent.takeCensus(ctx)
 	checks = slices.DeleteFunc(checks, func(k *check) bool {
 		replica, listed := k.Desc.On(node)
-		return !listed || replica.Role == ranges.Learner
+		return (!listed || replica.Role == ranges.Learner) && k.Leader != 0 && census.leader(k.Route) != 0
 	})
 	if node != o.agent.Self() {
 		return checks, true

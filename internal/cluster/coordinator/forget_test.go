@@ -76,6 +76,44 @@ func TestAForgottenStoreCannotReturn(t *testing.T) {
 	}
 }
 
+// withOldDescriptor gives the rig a new planner, whose only news of a range is from a voter that is behind.
+// The range may have moved to any node since.
+func (r *rig) withOldDescriptor() {
+	r.reports[2].Routes[0].Leader = 0
+	r.succeed()
+}
+
+func (r *rig) withLeaderAgain() {
+	r.reports[2].Routes[0].Leader, r.reports[2].Routes[0].Term = 2, 2
+	r.reports[2].Loads = []report.Load{{Range: ranges.FirstRange, Leads: true}}
+}
+
+func TestADisplacedNodeIsNotCalledEmptyWhileARangeIsDown(t *testing.T) {
+	r := newRig(t)
+	r.join(4, "addr4")
+	r.withOldDescriptor()
+	r.join(5, "addr4")
+	r.reports[5] = &report.Report{Node: 5, Run: 1}
+	r.pass(2 * time.Hour)
+	r.expectState(4, api.Dead)
+
+	r.withLeaderAgain()
+	r.pass(5 * time.Second)
+	r.expectState(4, api.Removed)
+}
+
+func TestARemovedNodeIsNotForgottenWhileARangeIsDown(t *testing.T) {
+	r := withRemovedNode(t)
+	delete(r.reports, 4)
+	r.withOldDescriptor()
+	r.pass(5 * time.Minute)
+	r.expectState(4, api.Removed)
+
+	r.withLeaderAgain()
+	r.pass(5 * time.Second)
+	r.expectState(4, unlisted)
+}
+
 // A node that was displaced counts as empty without its own word, so it may hold a replica after all.
 func TestAReplicaOnAForgottenNodeIsReplaced(t *testing.T) {
 	r := withRemovedNode(t)

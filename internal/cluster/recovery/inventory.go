@@ -251,6 +251,7 @@ func (inv *inventory) addData(ctx context.Context, place plan.Place, data *openD
 			continue
 		}
 		wanted, c := req.wants(state.Desc), copyOf(place, state)
+		c.Leftover = true // Kept files can stay for years, and nothing that survives need show their age.
 		for _, span := range wanted {
 			unreadable, err := data.Unreadable(home.Space, span)
 			if err != nil {
