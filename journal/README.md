@@ -46,7 +46,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A growth on nodes that are short of CPU refuses a range's writes for up to 10 s](bug-growth-refuses-a-range.md)
 - [A full disk gets no room from its log until a recovery has ended](bug-history-keeps-a-full-disks-log.md)
 - [A `GETDEL` that ends as `UNKNOWN` may have removed a value that nobody got](bug-getdel-in-doubt-loses-its-value.md)
-- [After crashes of nodes, an idle Go client can miss the replacement of all nodes](bug-idle-client-misses-new-nodes.md)
 - [A key does not age while its range's nodes are down](bug-keys-do-not-age-while-down.md)
 - [A Redis command that is long on its way passes a failed write of its key (open)](bug-late-command-passes-a-refusal.md)
 - [A Redis library's own resend can apply a write twice](bug-library-resends-a-write.md)
@@ -78,6 +77,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A node that held a needed voter was called removed, and forgotten](bug-needed-node-is-forgotten.md)
 - [The plan of `recover` did not warn that kept files may be old](bug-plan-hides-the-age-of-kept-files.md)
 - [During an upgrade, a failover made the event loop read from every log at once](bug-failover-reads-every-log-at-once.md)
+- [After crashes of nodes, an idle Go client could miss the replacement of all nodes](bug-idle-client-misses-new-nodes.md)
 - [Of two `restore --dismiss` at once, one blamed another restore](bug-two-dismissals-blame-a-restore.md)
 - [Without a suspect, a snapshot or a removal took a forked log unseen](bug-fork-is-replaced-unseen.md)
 - [A client that used each session once could take a node past its memory](bug-abandoned-sessions-exhaust-memory.md)

@@ -1,10 +1,14 @@
-# After crashes of nodes, an idle Go client can miss the replacement of all nodes (open)
+# After crashes of nodes, an idle Go client could miss the replacement of all nodes
 
-**How it showed.** It is a cost of [the fix for idle clients that evicted each other](bug-idle-clients-evict-each-other.md). A client that has lost its connection several times in a row asks for new nodes only rarely.
-If all the nodes that it knows are replaced within one such wait, its calls fail with `ErrNotApplied`, and it must be dialed again. No data is lost.
+**How it showed.** It was a cost of [the fix for idle clients that evicted each other](bug-idle-clients-evict-each-other.md), and an independent tester of that found it. A client that had lost its connection several times in a row asked for new nodes only rarely.
+If all the nodes that it knew were replaced within one such wait, its calls failed with `ErrNotApplied`, and it had to be dialed again.
 
-**Cause.** The wait between lookups doubles, from 3 s up to 10 minutes, each time that a lookup needed a new connection. A crash or restart of the node counts as an eviction does, since the client sees only a closed connection.
+**Cause.** The wait between lookups doubled, from 3 s up to 10 minutes, each time that a lookup needed a new connection. A crash or restart of the node counted as an eviction does, since the client saw only a closed connection.
 
-**Fix.** None has been tried. The client would have to tell an eviction from a crash.
+**Fix.** A node's `Welcome` tells a client whether it has room for more. To come back to such a node evicts nobody, so the wait is then 3 s again. It doubles only at a node that does not say so.
 
-**Test.** `TestAnIdleRouterFollowsTheClusterAfterCrashes` is expected to fail. It closes the connections five times in place of the crashes, and passes if the wait does not double.
+With three nodes that crashed four times and were then replaced within seconds, the client was lost before, and is not now. With 1,800 idle clients beyond the nodes' limits, one node evicted 1,861 in 40 s, against 1,889 before.
+
+**Cost.** Two bytes in the `Welcome`, which a client of 0.1.0 is not sent. The wait still grows at a node that is full or runs 0.1.0.
+
+**Test.** `TestAnIdleRouterFollowsTheClusterAfterCrashes`.

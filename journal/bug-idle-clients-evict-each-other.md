@@ -8,9 +8,8 @@ and a Redis client that sent a command every 5 s lost its connection every time.
 **Fix.** The wait between lookups doubles, up to 10 minutes, each time that a lookup needed a new connection and got one. It is 3 s again once a connection has lasted through a wait.
 In the same case, evictions came to 29 a second over the first minute, and the Redis client lost its connection once, with 13 commands answered.
 
-**Cost.** An idle client whose connections keep being closed hears of new nodes later. Crashes count too, so it [can miss the replacement of all nodes](bug-idle-client-misses-new-nodes.md). Calls do not wait for this. Idle clients beyond the limit still cause some evictions.
-A node's crash lengthens the wait as an eviction does. If all the nodes that the client knows are replaced within that wait, it never finds the cluster, and must be dialed again, as [before it followed at all](bug-client-knows-only-its-seed.md).
-To lengthen the wait only when the client comes back to a boot that it has met before might spare crashes. That was not tried.
+**Cost.** An idle client whose connections keep being closed hears of new nodes later. Crashes counted too, until [the wait was made to grow only at a full node](bug-idle-client-misses-new-nodes.md). Calls do not wait for this. Idle clients beyond the limit still cause some evictions.
+If all the nodes that the client knows are replaced within that wait, it never finds the cluster, and must be dialed again, as [before it followed at all](bug-client-knows-only-its-seed.md).
 
 **Test.** `TestAnIdleRouterThatKeepsLosingItsConnectionComesBackMoreSlowly`.
 

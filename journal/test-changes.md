@@ -1242,3 +1242,7 @@ No independent tester has judged this yet.
 ## The write in doubt must have reached the silent range
 `TestAWriteBehindADoubtIsRefusedWhileTheRangeIsSilent` failed now and then under the race detector, with a counter of 3 for 2. Its first write, which ends as unknown, could still be on its way when the range came back, and then rightly applied.
 The test now waits until the silent range holds that write. Its assertions are the same.
+
+## An idle router is evicted by full nodes
+`TestAnIdleRouterThatKeepsLosingItsConnectionComesBackMoreSlowly` and `TestAnIdleRouterFollowsTheClusterAfterCrashes` closed connections in the same way, and wanted opposite things, so no system could pass both.
+Only a full node evicts, so the first now [fills its nodes](bug-idle-client-misses-new-nodes.md). Its limits and its assertion are the same.

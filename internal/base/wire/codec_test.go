@@ -48,7 +48,7 @@ var (
 	locates  = []Locate{{System: true, Key: []byte("k"), Limit: 5, Fresh: true}}
 	locateds = []Located{{}, {Routes: []ranges.Route{testRoute}, Nodes: []Address{{Node: 4, Addr: "h:1"}}}}
 	hellos   = []Hello{filled[Hello](), edited(func(h *Hello) { h.Awaits, h.Offers = 0, 0 })}
-	welcomes = []Welcome{filled[Welcome](), edited(func(w *Welcome) { w.Asks = false })}
+	welcomes = []Welcome{filled[Welcome](), edited(func(w *Welcome) { w.Asks = false }), edited(func(w *Welcome) { w.HasRoom = false }), edited(func(w *Welcome) { w.Asks, w.HasRoom = false, false })}
 )
 
 // filled sets every scalar field, so that one which is added to a type but not to

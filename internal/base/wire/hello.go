@@ -125,6 +125,9 @@ type Welcome struct {
 	// Asks takes up Hello.Offers, and says nothing else. The dialer sends its Hello again, with its
 	// whole history, and another Welcome answers that.
 	Asks bool
+
+	// HasRoom tells a client that the node could take one more without closing another. 0.1.0 neither says nor is told so.
+	HasRoom bool
 }
 
 // Append appends w's encoding to b.
@@ -133,7 +136,10 @@ func (w Welcome) Append(b []byte) []byte {
 	b = codec.AppendUint(b, w.Cluster)
 	b = codec.AppendInt(codec.AppendUint(b, w.Node), w.Clock)
 	b = w.Versions.append(codec.AppendBytes(codec.AppendBool(b, w.Disowned), w.History))
-	if w.Asks {
+	if w.Asks || w.HasRoom {
+		b = codec.AppendBool(b, w.Asks)
+	}
+	if w.HasRoom {
 		b = codec.AppendBool(b, true)
 	}
 	return b
@@ -151,7 +157,10 @@ func ReadWelcome(r *codec.Reader) Welcome {
 		History:  string(r.Bytes()),
 		Versions: readVersions(r),
 	}
-	w.Asks = r.More() && r.Bool()
+	if r.More() {
+		w.Asks = r.Bool()
+		w.HasRoom = (!w.Asks || r.More()) && r.Bool()
+	}
 	r.Rest()
 	return w
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/ranges"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 func TestAnIdleRouterThatKeepsLosingItsConnectionComesBackMoreSlowly(t *testing.T) {
@@ -14,6 +13,9 @@ func TestAnIdleRouterThatKeepsLosingItsConnectionComesBackMoreSlowly(t *testing.
 	c, r := start(t, 3)
 	go r.follow(interval)
 	for giveUp := time.Now().Add(20 * time.Second); time.Now().Before(giveUp); time.Sleep(interval / 2) {
+		for id := range ranges.NodeID(3) {
+			c.Fill(id + 1)
+		}
 		for _, n := range r.nodes.all() {
 			if conn := n.conn.Load(); conn != nil {
 				conn.Close()
@@ -33,11 +35,8 @@ func TestAnIdleRouterThatKeepsLosingItsConnectionComesBackMoreSlowly(t *testing.
 	t.Error("it always came straight back")
 }
 
-// To a router, a node that has crashed and is back looks like one that has closed its connection.
+// To a router, a node that has crashed and is back looks like one that has closed its connection, but has room.
 func TestAnIdleRouterFollowsTheClusterAfterCrashes(t *testing.T) {
-	if knownbug.Expect(t, "idle-client-misses-new-nodes", "it has lost the cluster") {
-		return
-	}
 	const interval = 50 * time.Millisecond
 	c, r := start(t, 3)
 	go r.follow(interval)

@@ -18,6 +18,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
 	"github.com/drover-kv/drover/internal/net/admission"
+	"github.com/drover-kv/drover/internal/net/quota"
 	"github.com/drover-kv/drover/internal/net/transport"
 )
 
@@ -69,6 +70,7 @@ type node struct {
 	*Cluster
 	id        ranges.NodeID
 	addr      string
+	pool      *quota.Pool
 	server    *transport.Server
 	paused    bool
 	congested bool
@@ -106,13 +108,26 @@ func (c *Cluster) Start(id ranges.NodeID) {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	n := &node{Cluster: c, id: id, addr: l.Addr().String(), server: transport.NewServer(l, nil, nil, nil)}
+	pool := quota.OrDefault(nil)
+	n := &node{Cluster: c, id: id, addr: l.Addr().String(), pool: pool, server: transport.NewServer(l, nil, pool, nil)}
 	n.server.Activate(transport.Services{Self: transport.Identity{Cluster: 7, Node: id}, Clients: n, Served: n.served})
 	c.locked(func() { c.nodes[id] = n })
 	c.t.Cleanup(func() {
 		c.Pause(id, false)
 		n.server.Close()
 	})
+}
+
+// Fill gives a node as many clients as it takes.
+func (c *Cluster) Fill(id ranges.NodeID) {
+	var pool *quota.Pool
+	c.locked(func() { pool = c.nodes[id].pool })
+	for usage := pool.Usage(); usage.Clients < usage.Limits.Clients; usage = pool.Usage() {
+		socket, _ := net.Pipe()
+		account := pool.Admit(socket)
+		account.Authenticate("filler")
+		c.t.Cleanup(account.Close)
+	}
 }
 
 // Kill closes a node's port and connections. It still leads what it led.
