@@ -28,7 +28,6 @@ Many use names that have since changed: see [Old words](#old-words).
 Each file says how one bug showed, what caused it, how it was fixed and which test shows it. [bugs](bugs.md) has the earlier ones.
 
 ### Open
-- [A slow backup takes over a minute to give up on a range that is down](bug-slow-backup-is-slow-to-give-up.md)
 - [A repeated `init` can found a second cluster](bug-init-founds-a-second-cluster.md)
 - [A small node that is short of CPU can pass its limit on memory](bug-starved-small-node-passes-its-memory.md)
 - [A bad block still costs its neighbour in an old table, or at a long bound](bug-bad-block-without-bounds.md)
@@ -78,6 +77,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [The plan of `recover` did not warn that kept files may be old](bug-plan-hides-the-age-of-kept-files.md)
 - [During an upgrade, a failover made the event loop read from every log at once](bug-failover-reads-every-log-at-once.md)
 - [After crashes of nodes, an idle Go client could miss the replacement of all nodes](bug-idle-client-misses-new-nodes.md)
+- [A slow backup took far over a minute to give up on a range that was down](bug-slow-backup-is-slow-to-give-up.md)
 - [Of two `restore --dismiss` at once, one blamed another restore](bug-two-dismissals-blame-a-restore.md)
 - [Without a suspect, a snapshot or a removal took a forked log unseen](bug-fork-is-replaced-unseen.md)
 - [A client that used each session once could take a node past its memory](bug-abandoned-sessions-exhaust-memory.md)

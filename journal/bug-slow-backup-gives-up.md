@@ -6,7 +6,7 @@
 
 **Fix.** While other tasks advance, at most 5 s count between two failures of a task. Storage that hangs counts in full, as before. A restore has the same dispatcher.
 
-**Cost.** A job that is so slow that a task is tried less than every 5 s takes longer than a minute to give up on a range that is really down.
+**Cost.** A job that is so slow that a task is tried less than every 5 s took longer than a minute to give up on a range that is really down. [That is mended](bug-slow-backup-is-slow-to-give-up.md).
 
 **Test.** `TestATaskThatWaitsForItsTurnIsNotFailingMeanwhile`. The tester's rolling restart now ends with a whole backup, after 175 s.
 

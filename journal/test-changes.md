@@ -1246,3 +1246,7 @@ The test now waits until the silent range holds that write. Its assertions are t
 ## An idle router is evicted by full nodes
 `TestAnIdleRouterThatKeepsLosingItsConnectionComesBackMoreSlowly` and `TestAnIdleRouterFollowsTheClusterAfterCrashes` closed connections in the same way, and wanted opposite things, so no system could pass both.
 Only a full node evicts, so the first now [fills its nodes](bug-idle-client-misses-new-nodes.md). Its limits and its assertion are the same.
+
+## A slow job learns from the status that a range is down
+`TestASlowJobGivesUpOnARangeWithoutALeader` gave the job only refusals, 20 s apart. A redirect to a new leader has the same words, and `TestATaskThatWaitsForItsTurnIsNotFailingMeanwhile` forbids giving up on those.
+It now also gives the job [the cluster's list of ranges that are down](bug-slow-backup-is-slow-to-give-up.md). The gaps and the limit of two minutes are the same. It also forbids giving up early, on a range that came back, or on one that is not needed.

@@ -39,6 +39,8 @@ type task[T any] struct {
 	node  ranges.NodeID // Who should do it, or anyNode.
 	bytes int64         // An estimate.
 
+	needs []archive.Span // Keys without whose ranges it cannot be done.
+
 	failure      error // Set by whoever returns the task after a failed attempt.
 	failures     int
 	failingSince time.Time
@@ -199,6 +201,8 @@ func (d *dispatcher[T]) conclude(o outcome[T]) error {
 	for _, t := range o.remaining {
 		if t.failure == nil {
 			ready = append(ready, t)
+		} else if err := d.job.checkServed(t.needs); err != nil {
+			return gaveUp(fmt.Errorf("%w: %w", err, t.failure))
 		} else if excused {
 			t.failure, t.failedAt = nil, time.Now()
 			d.delayed = append(d.delayed, t)
@@ -243,7 +247,7 @@ func (d *dispatcher[T]) retry(t task[T]) error {
 	t.failures, t.failedAt, t.failedFor = t.failures+1, now, t.failedFor+between
 	hung := stalled && !d.advanced.After(t.failingSince)
 	if t.failedFor > giveUpTime && (t.failures >= giveUpFailures || hung) {
-		return fmt.Errorf("gave up after a minute: %w; see `drover status`, and run this again", t.failure)
+		return gaveUp(t.failure)
 	}
 	if t.failures >= giveUpFailures {
 		d.job.update(func(p *Progress) { p.Trouble = t.failure })
@@ -251,4 +255,8 @@ func (d *dispatcher[T]) retry(t task[T]) error {
 	t.failure = nil
 	d.delayed = append(d.delayed, t)
 	return nil
+}
+
+func gaveUp(failure error) error {
+	return fmt.Errorf("gave up after a minute: %w; see `drover status`, and run this again", failure)
 }

@@ -10,12 +10,12 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/drover-kv/drover/internal/backup/archive"
 	"github.com/drover-kv/drover/internal/backup/bucket"
 	"github.com/drover-kv/drover/internal/backup/worker"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/cluster/api"
 	"github.com/drover-kv/drover/internal/cluster/rpc"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // threeNodes returns a job whose calls must take less than pingGap, since it has no network.
@@ -177,20 +177,32 @@ func TestATaskOutlastsADeadNodeAfterTheOthersHaveRestarted(t *testing.T) {
 	}
 }
 
+// A node's refusal reads the same whether a range is down or has a new leader, so the job must go by the cluster's status.
 func TestASlowJobGivesUpOnARangeWithoutALeader(t *testing.T) {
-	if knownbug.Expect(t, "slow-backup-is-slow-to-give-up", "the job goes on") {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		d := &dispatcher[int]{job: threeNodes(), running: map[ranges.NodeID]int{}, delayed: []task[int]{{}}}
-		for range 6 {
-			time.Sleep(giveUpTime / 3)
-			refused := d.delayed[len(d.delayed)-1]
-			refused.node, refused.failure = anyNode, errors.New("no leader serves r2")
-			if d.conclude(outcome[int]{node: 1, batch: []task[int]{refused, {}}, remaining: []task[int]{refused}}) != nil {
-				return
+	for _, c := range []struct {
+		down    api.Range
+		returns bool // For a moment, between any two failures.
+		goesOn  bool
+	}{{api.Range{Start: "b", End: "d"}, false, false}, {api.Range{Start: "b", End: "d"}, true, true}, {api.Range{Start: "a", End: "c"}, false, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			d := &dispatcher[archive.Span]{job: threeNodes(), running: map[ranges.NodeID]int{}, delayed: []task[archive.Span]{{item: archive.Span{Start: "c", End: "d"}}}}
+			var err error
+			began := time.Now()
+			for err == nil && time.Since(began) < 2*giveUpTime {
+				if c.returns {
+					d.job.noteDown(nil)
+				}
+				for range giveUpTime / 3 / statusGap {
+					time.Sleep(statusGap)
+					d.job.noteDown([]api.Range{c.down})
+				}
+				batch := []task[archive.Span]{d.delayed[len(d.delayed)-1], {}}
+				refused := unwritten(batch, worker.Written{Rest: []worker.Rest{{Start: "c", Refusal: "no leader serves r2"}}})
+				err = d.conclude(outcome[archive.Span]{node: 1, batch: batch, remaining: refused})
 			}
-		}
-		t.Error("the job goes on after two minutes")
-	})
+			if took := time.Since(began); (err == nil) != c.goesOn || took <= giveUpTime {
+				t.Errorf("%+v: %v after %v", c, err, took)
+			}
+		})
+	}
 }
