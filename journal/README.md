@@ -72,6 +72,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Four stalls and refusals were seen, and never explained](bug-unexplained-stalls.md)
 
 ### Fixed
+- [`recover` could never finish if the dead ranges had many long bounds](bug-recovery-job-is-too-large.md)
 - [A node deleted the last good copy of a range, on an old view of its voters](bug-kept-files-go-on-an-old-view.md)
 - [A node that held a needed voter was called removed, and forgotten](bug-needed-node-is-forgotten.md)
 - [The plan of `recover` did not warn that kept files may be old](bug-plan-hides-the-age-of-kept-files.md)
