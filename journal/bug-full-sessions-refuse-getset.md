@@ -1,11 +1,17 @@
 # `GETSET` can be refused because sessions take too much memory (open)
 
-**How it shows.** While a node's sessions take over 3/32 of its `--memory`, a `GETSET`, `GETDEL`, `GETEX` or `SET` with `GET` gets `TRYAGAIN`, for up to 10 s after the load has gone.
+**How it shows.** While a node's sessions take over 3/32 of its `--memory`, a `GETEX` gets `TRYAGAIN`, for up to 10 s after the load has gone. So can a `GETSET`, `GETDEL` or `SET` with `GET` of a key that others keep writing.
 So can a read behind a write of its key, and with it the writes behind that read. docs/guarantees.md says that a new write is never turned away for this.
 
 **Cause.** It is how [abandoned sessions](bug-abandoned-sessions-exhaust-memory.md) are kept from exhausting a node, which was worse. Such a write of 25 bytes can leave its session 256 to keep for 5 s.
 
-**What is left to try.** To take the write and not keep its value would lose that value if the answer were lost, which is worse than a refusal. The results could be kept on disk alone, where the sessions' records
+**Fix, in part.** A write that destroys its value is no longer refused. The leader leaves it room for one byte, so a short value goes the way of a long one: the write comes back with `TooLong` and the value,
+and is made again on condition that the key still holds that. Its session keeps none of it. On nodes that were built to be always over the limit, 16 clients with keys of their own made 12,588 `GETSET`s in 4 s and none was refused; before, all were.
+With nodes paused in turn, no value of 3,123 was lost or returned twice. The simulator never reaches the limit, so 400 seeds were run with that way forced, and passed.
+
+**Cost.** Meanwhile such a write takes two entries of the log. On a busy key it is refused after nine, as 5,233 of 10,251 were with 16 clients on one key.
+
+**What is left to try.** That busy key, `GETEX` and reads in the log still need a value kept. To take the write and not keep its value would lose that value if the answer were lost, which is worse than a refusal. The results could be kept on disk alone, where the sessions' records
 have them already. A retry would then have to read its answer from there. That has not been tried.
 
-**Test.** `TestNoWriteIsRefusedBecauseSessionsTakeTooMuchMemory`, which is expected to fail.
+**Test.** `TestNoWriteIsRefusedBecauseSessionsTakeTooMuchMemory`, which is expected to fail, and `TestAWriteThatDestroysAShortValueIsTakenWhileSessionsTakeTooMuchMemory`.

@@ -32,6 +32,9 @@ const (
 
 	// maxLongKeptBytes is the size of a range's sessions at which they take no more long values. A snapshot holds them all in memory.
 	maxLongKeptBytes = 64 << 20
+
+	// leastRoom is the wire.Options.Room with which a session keeps least. Zero would mean no limit.
+	leastRoom = 1
 )
 
 func (r *Replica) retention() time.Duration {
@@ -54,8 +57,19 @@ func (r *Replica) swellsSessions(req *wire.Request) bool {
 	if limit == 0 || r.env.SessionBytes.Load() <= limit {
 		return false
 	}
-	keepsValue := req.Op == wire.OrderedGet || req.Options.Has(wire.ReturnOld)
+	keepsValue := req.Op == wire.OrderedGet || req.Options.Has(wire.ReturnOld) && req.Options.Room != leastRoom
 	return req.Unanswered > 0 || keepsValue && !r.state.KeepsResults(req.ID.Session)
+}
+
+// keepingLess returns req, or a copy that need not wait if only a short old value would make it. Its client is told that
+// the value is too long, and writes again on condition that the key still holds that. The session then keeps none of it.
+func (r *Replica) keepingLess(req *wire.Request) *wire.Request {
+	if req.Options.Room == 0 || req.Options.KeepsLong() || req.Unanswered > 0 || r.lead == nil || !r.swellsSessions(req) {
+		return req
+	}
+	less := *req
+	less.Options.Room = leastRoom
+	return &less
 }
 
 // Since returns req.Since, less any time that this node's clock is known to have lost after it.

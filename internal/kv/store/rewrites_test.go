@@ -70,6 +70,27 @@ func TestNoWriteIsRefusedBecauseSessionsTakeTooMuchMemory(t *testing.T) {
 	}
 }
 
+func TestAWriteThatDestroysAShortValueIsTakenWhileSessionsTakeTooMuchMemory(t *testing.T) {
+	const writes = 100
+	l := newLone(t)
+	w := l.openWriter(Config{SessionBudget: 1 << 10, MaxSessionBytes: 3 << 10})
+	value := make([]byte, wire.MaxKeptValueBytes)
+	for range writes {
+		w.write(wire.Request{Op: wire.Put, Value: value})
+	}
+	l.run(w.Store, 100*time.Millisecond)
+	clear(w.answers)
+	for _, seen := range []wire.Digest{{}, wire.DigestOf(value)} { // As a chain does.
+		for range writes {
+			w.write(wire.Request{Op: wire.Put, Value: value, Options: wire.Options{Flags: wire.ReturnOld, Room: wire.MaxKeptValueBytes, Seen: seen}})
+		}
+		l.run(w.Store, 100*time.Millisecond)
+	}
+	if kept := w.node.SessionBytes.Load(); w.answers[wire.TooLong] != writes || w.answers[wire.OK] != writes || kept > 3*writes*100 {
+		t.Errorf("the answers are %v, and the sessions take %d bytes", w.answers, kept)
+	}
+}
+
 func TestSessionsKeepLongValuesOnlyWithinTheirLimit(t *testing.T) {
 	const limit = 12 << 20
 	l := newLone(t)
