@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -104,4 +105,55 @@ func TestAWriteThatGoRedisSendsAgainAppliesOnce(t *testing.T) {
 	defer db.Close()
 	db.Incr(t.Context(), "count")
 	d.dial().script("GET count => '1'")
+}
+
+// A piecemeal socket gives the node one write of its client at a time, as TLS does with records.
+type piecemeal struct {
+	net.Conn
+	pieces []string
+}
+
+func (s *piecemeal) Read(b []byte) (int, error) {
+	if len(s.pieces) == 0 {
+		return s.Conn.Read(b)
+	}
+	n := copy(b, s.pieces[0])
+	s.pieces = s.pieces[1:]
+	return n, nil
+}
+
+// dialWith returns a client of which the pieces are all waiting for the node.
+func (d *frontend) dialWith(pieces ...string) *client {
+	near, far := net.Pipe()
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		socket := &piecemeal{far, pieces}
+		d.serveConn(d.Context(), socket, d.Quota.Admit(socket))
+	}()
+	d.Cleanup(func() { <-ended })
+	return newClient(d.TB, near)
+}
+
+func TestAWriteIsSeenBehindARefusalAtTheEndOfARead(t *testing.T) {
+	for _, wait := range []time.Duration{0, 50 * time.Millisecond} {
+		for _, refused := range []string{
+			encode(append([]string{"MGET"}, slices.Repeat([]string{"down"}, 200)...)...), // It fills the pipeline.
+			encode(append([]string{"MGET"}, slices.Repeat([]string{"down"}, maxPipelineRequests)...)...),
+			encode("SET", "down", strings.Repeat("x", 2000)),
+		} {
+			for behind, want := range map[string]string{"INCR a\r\n": "-TRYAGAIN\r\n", "": "-TRYAGAIN "} {
+				d := withKeyDown(t, wait)
+				pieces := []string{"hello 2\r\n", refused}
+				if behind != "" {
+					pieces, d.look = append(pieces, behind), time.Second // A busy machine may keep the reader from them.
+				}
+				c := d.dialWith(pieces...)
+				c.reply()
+				if got, _ := c.in.ReadString('\n'); !strings.HasPrefix(got, want) {
+					t.Errorf("%.20q, refused after %v with %q behind, got %q", refused, wait, behind, got)
+				}
+			}
+		}
+	}
 }

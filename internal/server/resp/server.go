@@ -84,6 +84,7 @@ type Config struct {
 type limits struct {
 	budget time.Duration // For carrying out a command. Common clients give up at 3 s.
 	stall  time.Duration // For a client to log in, finish a command, or take a reply.
+	look   time.Duration // For more of a pipeline of go-redis.
 	idle   time.Duration // Between commands.
 }
 
@@ -116,7 +117,7 @@ func newServer(cfg Config) *server {
 		cfg.Connections = new(atomic.Int64)
 	}
 	return &server{Config: cfg, matching: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4)), limits: limits{
-		budget: 2500 * time.Millisecond, stall: 30 * time.Second, idle: time.Hour,
+		budget: 2500 * time.Millisecond, stall: 30 * time.Second, look: quietTime, idle: time.Hour,
 	}}
 }
 

@@ -1,0 +1,63 @@
+package resp
+
+import (
+	"bufio"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+)
+
+// go-redis sends a whole pipeline again if its first reply is an ordinary TRYAGAIN. So before it gets one,
+// the node must know that no write follows. See journal/bug-go-redis-repeats-a-pipeline.md.
+
+// mayBeCut reports whether the latest read may have ended within a pipeline of go-redis, as at the end of a buffer or a TLS record.
+func (c *conn) mayBeCut() bool { return c.goRedis && c.backlog }
+
+// lookAhead waits for more input, if the node needs to know of that while it has no room for another command.
+func (c *conn) lookAhead(in *bufio.Reader) {
+	if in.Buffered() == 0 && c.mayBeCut() {
+		c.midCommand, c.readBy = false, time.Time{}
+		in.Peek(1) // The parser will meet any error again.
+	}
+}
+
+// listen is called by the reader before it looks behind a command that is cut. It must then call listened.
+func (p *pipeline) listen() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.listening = clock.Now()
+}
+
+func (p *pipeline) listened(more bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.listening = 0
+	if p.last != nil {
+		p.last.ahead, p.last.cut = more, false
+	}
+}
+
+// mayWriteBehind reports whether a write has been read behind c, or may be among what is still to be read.
+func (p *pipeline) mayWriteBehind(c *command) bool {
+	return p.lastWrite > c.place || p.last.ahead || p.last != c && (p.full() || p.last.cut && p.listening == 0)
+}
+
+// holdsBack reports whether the reply to c, which is first and has finished, must wait for the reader. It sees to it that collect runs again.
+func (p *pipeline) holdsBack(c *command) bool {
+	if p.inputEnded || c.failed != tryAgain || !p.last.cut || p.mayWriteBehind(c) {
+		return false
+	}
+	if p.listening != 0 && clock.Now().Sub(p.listening) >= p.server.look {
+		return false
+	}
+	if !p.timing {
+		p.timing = true
+		time.AfterFunc(p.server.look, func() {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.timing = false
+			p.collect()
+		})
+	}
+	return true
+}
