@@ -7,8 +7,8 @@ import (
 	"github.com/drover-kv/drover/internal/base/clock"
 )
 
-// go-redis sends a whole pipeline again if its first reply is an ordinary TRYAGAIN. So before it gets one,
-// the node must know that no write follows. See journal/bug-go-redis-repeats-a-pipeline.md.
+// go-redis acts on the first reply of a pipeline alone. If that is an ordinary TRYAGAIN it sends all of the pipeline again,
+// so the node must first know that no write follows. See journal/bug-go-redis-repeats-a-pipeline.md.
 
 // mayBeCut reports whether the latest read may have ended within a pipeline of go-redis, as at the end of a buffer or a TLS record.
 func (c *conn) mayBeCut() bool { return c.goRedis && c.backlog }
@@ -42,9 +42,20 @@ func (p *pipeline) mayWriteBehind(c *command) bool {
 	return p.lastWrite > c.place || p.last.ahead || p.last != c && (p.full() || p.last.cut && p.listening == 0)
 }
 
-// holdsBack reports whether the reply to c, which is first and has finished, must wait for the reader. It sees to it that collect runs again.
+// holdsBack reports whether the reply to c, which is first and has finished, must wait for the reader.
 func (p *pipeline) holdsBack(c *command) bool {
-	if p.inputEnded || c.failed != tryAgain || !p.last.cut || p.mayWriteBehind(c) {
+	return !p.inputEnded && (c.awaitsTransaction() || p.awaitsLook(c))
+}
+
+// awaitsTransaction reports whether c is a MULTI whose error is to leave together with the next. Older versions of go-redis
+// read no further, and would lend the connection out again with replies still to come, unless they see one waiting.
+func (c *command) awaitsTransaction() bool {
+	return c.ahead && c.next == nil && c.verb != nil && c.verb.name == "multi"
+}
+
+// awaitsLook reports whether c is refused, and it is too soon to say that nothing follows. If so, collect will run again.
+func (p *pipeline) awaitsLook(c *command) bool {
+	if c.failed != tryAgain || !p.last.cut || p.mayWriteBehind(c) {
 		return false
 	}
 	if p.listening != 0 && clock.Now().Sub(p.listening) >= p.server.look {

@@ -157,3 +157,21 @@ func TestAWriteIsSeenBehindARefusalAtTheEndOfARead(t *testing.T) {
 		}
 	}
 }
+
+// go-redis 9.17 reads only the error of MULTI, and keeps the connection unless more has come with that.
+func TestTheErrorOfMultiComesWithTheNextReply(t *testing.T) {
+	set := encode("SET", "a", "1")
+	c := open(t, nil).dialWith(encode("MULTI") + set[:10])
+	defer time.AfterFunc(50*time.Millisecond, func() { io.WriteString(c.Conn, set[10:]) }).Stop()
+	if c.expect("-ERR"); c.in.Buffered() == 0 {
+		t.Error("the connection seems to owe no reply")
+	}
+	c.expect("-ERR")
+}
+
+func TestMultiIsAnsweredAlthoughTheNextCommandNeverEnds(t *testing.T) {
+	c := open(t, nil).dial()
+	c.sendRaw(encode("MULTI") + "*3\r\n")
+	c.Conn.(*net.TCPConn).CloseWrite()
+	c.expect("-ERR", "closed")
+}
