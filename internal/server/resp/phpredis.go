@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bytes"
 	"crypto/tls"
 
 	"github.com/drover-kv/drover/internal/net/rawio"
@@ -15,13 +16,20 @@ func (c *conn) mayBePhpredis() bool {
 	return !c.named && !c.resp3 && !c.goRedis && !c.inMulti && !c.otherDB && (c.access != NoAccess || c.password != nil)
 }
 
-// isScanOfPhpredis reports whether args are a SCAN that phpredis could have
+// scanOptionsAt has the commands whose errors phpredis misreads, and where their options begin. Drover has only the first.
+var scanOptionsAt = map[string]int{"SCAN": 2, "HSCAN": 3, "SSCAN": 3, "ZSCAN": 3}
+
+// isScanOfPhpredis reports whether args are a scan that phpredis could have
 // sent. It writes in capitals, and is unusual in putting COUNT before MATCH.
 func isScanOfPhpredis(args [][]byte) bool {
-	if len(args) < 2 || string(args[0]) != "SCAN" {
+	if !bytes.HasSuffix(args[0], []byte("SCAN")) { // Spares other commands the map.
 		return false
 	}
-	options := args[2:]
+	at := scanOptionsAt[string(args[0])]
+	if at == 0 || len(args) < at {
+		return false
+	}
+	options := args[at:]
 	for _, name := range [...]string{"COUNT", "MATCH", "TYPE"} {
 		if len(options) >= 2 && string(options[0]) == name {
 			options = options[2:]

@@ -149,3 +149,25 @@ func TestTheEndOfTheConnectionComesWithTheErrorOfAScan(t *testing.T) {
 		t.Errorf("%d connections were still open", late)
 	}
 }
+
+func TestPhpredisGetsNoShiftedReplyAfterAScanOfAnotherType(t *testing.T) {
+	d, full := open(t, nil), open(t, func(d *frontend) { d.Quota = withBytes(1) })
+	for _, name := range []string{"HSCAN", "SSCAN", "ZSCAN"} {
+		for _, options := range [][]string{nil, {"MATCH", "a*"}, {"COUNT", "10", "MATCH", "a*"}} {
+			c := d.dial()
+			c.sendRaw(encode(append([]string{name, "key", "0"}, options...)...))
+			c.expect("-ERR")
+			c.sendRaw(encode("PING"))
+			c.expect("closed")
+		}
+		c := d.dial()
+		for _, args := range [][]string{{strings.ToLower(name), "key", "0"}, {name, "key", "0", "MATCH", "a*", "COUNT", "10"}, {name, "key"}} {
+			c.sendRaw(encode(args...))
+			c.expect("-ERR")
+		}
+		c.script("PING => PONG")
+	}
+	c := full.dial()
+	c.sendRaw(encode("HSCAN", strings.Repeat("a", 1<<19), "0"))
+	c.expect("-TRYAGAIN", "closed")
+}
