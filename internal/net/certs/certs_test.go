@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"log/slog"
 	"math/big"
 	"net"
 	"os"
@@ -177,6 +178,27 @@ func TestAFailedReloadKeepsNoRemovedPassword(t *testing.T) {
 				t.Errorf("with %s, the other password grants %q, not %q", name, role, c.kept)
 			}
 		})
+	}
+}
+
+func TestABadLineOfPasswordsIsSkippedAtTheStartToo(t *testing.T) {
+	ca := must(NewAuthority(t.TempDir()))
+	password := must(ca.SetPassword("shop", ReadWrite))
+	dir := must(ca.Issue("n", Node, nil, Lifetime))
+	path := filepath.Join(dir, passwordsFile)
+	if err := os.WriteFile(path, append([]byte("# managed by a tool\n"), must(os.ReadFile(path))...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	var logged strings.Builder
+	node, err := Open(dir, slog.New(slog.NewTextHandler(&logged, nil)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !strings.Contains(logged.String(), "line 1") {
+		t.Errorf("it logged %q", logged.String())
+	}
+	if role := node.Login("shop", password); role != ReadWrite {
+		t.Errorf("the sound line grants %q", role)
 	}
 }
 
