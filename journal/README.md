@@ -265,6 +265,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [`drover certs` replaced a node's certificate with a client's, and the reverse](bug-certs-replace-a-namesake.md)
 - [An idle Go client lost the cluster with the nodes that it knew](bug-client-knows-only-its-seed.md)
 - [A `MULTI` that got `NOAUTH` let the commands behind it through](bug-multi-without-a-password.md)
+- [Two `drover certs password` at once undid each other](bug-password-changes-undo-each-other.md)
 - [A bad line in `passwords` kept a node from starting again](bug-bad-password-line-stops-a-start.md)
 - [After a refused `SELECT 1`, commands for that database went to database 0](bug-refused-select-uses-database-0.md)
 - [rueidis and valkey-go served stale reads from their caches](bug-rueidis-caches-a-read.md)

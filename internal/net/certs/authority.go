@@ -17,6 +17,8 @@ import (
 	"regexp"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -71,6 +73,28 @@ func OpenAuthority(dir string) (*Authority, error) {
 	return &Authority{dir: dir, signer: signer}, nil
 }
 
+// lock keeps other processes from changing the directory until the file is closed.
+// Each change copies the list of passwords, and would otherwise undo another's.
+func (a *Authority) lock() (*os.File, error) {
+	// The key is never replaced, and only its owner can open it. NFS locks only a file that is open for writing.
+	path := filepath.Join(a.dir, caKeyFile)
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		file, err = os.Open(path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+		err = unix.Flock(int(file.Fd()), unix.LOCK_EX)
+	}
+	if err != nil {
+		file.Close()
+		return nil, fmt.Errorf("cannot lock %s: %w", path, err)
+	}
+	return file, nil
+}
+
 // Issue makes or renews a holder's directory, and returns its path. Hosts are the
 // names and addresses by which Redis clients and browsers will reach a node.
 // Nodes and clients share their names, so it refuses to turn one into the other.
@@ -78,6 +102,11 @@ func (a *Authority) Issue(name string, role Role, hosts []string, lifetime time.
 	if err := checkName(name); err != nil {
 		return "", err
 	}
+	lock, err := a.lock()
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
 	dir := filepath.Join(a.dir, name)
 	if old, err := tls.LoadX509KeyPair(filepath.Join(dir, certFile), filepath.Join(dir, keyFile)); err == nil && (RoleOf(old.Leaf) == Node) != (role == Node) {
 		return "", fmt.Errorf("%q already has a certificate with the role %s; choose another name, or remove %s first", name, RoleOf(old.Leaf), dir)
@@ -120,6 +149,11 @@ func (a *Authority) SetPassword(name string, role Role) (password string, err er
 	if err := checkName(name); err != nil {
 		return "", err
 	}
+	lock, err := a.lock()
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
 	old, err := a.readOptional(passwordsFile)
 	if err != nil {
 		return "", err

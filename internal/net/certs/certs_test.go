@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -199,6 +200,28 @@ func TestABadLineOfPasswordsIsSkippedAtTheStartToo(t *testing.T) {
 	}
 	if role := node.Login("shop", password); role != ReadWrite {
 		t.Errorf("the sound line grants %q", role)
+	}
+}
+
+func TestChangesAtTheSameTimeDoNotUndoEachOther(t *testing.T) {
+	ca := must(NewAuthority(t.TempDir()))
+	dir := must(ca.Issue("n", Node, nil, Lifetime))
+	another := func() *Authority { return must(OpenAuthority(ca.dir)) }
+	for range 50 {
+		removed, added := must(ca.SetPassword("old", ReadWrite)), ""
+		var errs [3]error
+		var changes sync.WaitGroup
+		changes.Go(func() { _, errs[0] = another().SetPassword("old", "") })
+		changes.Go(func() { added, errs[1] = another().SetPassword("new", ReadWrite) })
+		changes.Go(func() { _, errs[2] = another().Issue("n", Node, nil, Lifetime) })
+		changes.Wait()
+		if err := errors.Join(errs[:]...); err != nil {
+			t.Fatal(err)
+		}
+		node := must(Open(dir, nil))
+		if gone, kept := node.Login("old", removed), node.Login("new", added); gone != "" || kept != ReadWrite {
+			t.Fatalf("the removed password grants %q, and the new one %q", gone, kept)
+		}
 	}
 }
 
