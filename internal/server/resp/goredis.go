@@ -72,3 +72,10 @@ func (p *pipeline) awaitsLook(c *command) bool {
 	}
 	return true
 }
+
+// followTxPipeline marks the end of a transaction that go-redis has sent in one piece, with multi in lower case.
+// Its pool drops such a connection, but an older version's Conn would take the errors for the replies to later commands.
+func (c *conn) followTxPipeline(cmd *command, multi bool) {
+	cmd.unread = c.txPipeline && !c.inMulti
+	c.txPipeline = c.inMulti && (c.txPipeline || multi && c.goRedis && cmd.ahead)
+}

@@ -175,3 +175,41 @@ func TestMultiIsAnsweredAlthoughTheNextCommandNeverEnds(t *testing.T) {
 	c.Conn.(*net.TCPConn).CloseWrite()
 	c.expect("-ERR", "closed")
 }
+
+// wantNoReplyBehindATransaction sends one in two pieces, and then goes on as a Conn of go-redis 9.17 does.
+func wantNoReplyBehindATransaction(t *testing.T, early, late string) {
+	c := open(t, nil).dial()
+	c.script("CLIENT SETINFO LIB-NAME go-redis => OK")
+	c.sendRaw(early)
+	c.expect("-ERR")
+	c.sendRaw(late + encode("get", "a"))
+	c.expect("-ERR", "-ERR")
+	if got := c.reply(); got != "closed" {
+		t.Errorf("a later command would get the reply to another: %s", got)
+	}
+}
+
+func TestGoRedisGetsNoShiftedReplyAfterATransaction(t *testing.T) {
+	wantNoReplyBehindATransaction(t, encode("multi")+encode("set", "a", "1")+encode("exec"), "")
+}
+
+func TestGoRedisGetsNoShiftedReplyAfterALongTransaction(t *testing.T) {
+	if knownbug.Expect(t, "old-go-redis-shifts-replies", "the reply to another") {
+		return
+	}
+	wantNoReplyBehindATransaction(t, encode("multi")+encode("set", "a", "1"), encode("exec"))
+}
+
+func TestOtherTransactionsKeepTheirConnections(t *testing.T) {
+	d := open(t, nil)
+	for library, scripts := range map[string][]string{
+		"ioredis":  {"multi => -ERR\nset a 1 => -ERR\nexec => -ERR"},
+		"go-redis": {"MULTI => -ERR\nSET a 1 => -ERR\nEXEC => -ERR", "multi => -ERR\nexec => -ERR\nget a => nil", "multi => -ERR", "exec => -ERR"},
+	} {
+		c := d.dial()
+		c.script("CLIENT SETINFO LIB-NAME " + library + " => OK")
+		for _, script := range append(scripts, "PING => PONG") {
+			c.script(script)
+		}
+	}
+}

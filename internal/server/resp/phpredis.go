@@ -39,8 +39,10 @@ func isScanOfPhpredis(args [][]byte) bool {
 }
 
 // isMisread reports whether the reply to c, which has finished, must be its connection's last.
-// phpredis never pipelines a SCAN.
-func (c *command) isMisread() bool { return c.phpredis && c.failed != "" && !c.ahead && c.next == nil }
+// phpredis never pipelines a SCAN, and go-redis sends nothing along with a transaction.
+func (c *command) isMisread() bool {
+	return (c.phpredis || c.unread) && c.failed != "" && !c.ahead && c.next == nil
+}
 
 // cork keeps the last reply until hangUp, so that it arrives together with the end of the connection. Otherwise a
 // pool that looks whether a connection is still open, as that of redis-py does, could send it one more command.
