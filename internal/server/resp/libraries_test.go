@@ -163,7 +163,8 @@ func TestTheErrorOfMultiComesWithTheNextReply(t *testing.T) {
 	set := encode("SET", "a", "1")
 	c := open(t, nil).dialWith(encode("MULTI") + set[:10])
 	defer time.AfterFunc(50*time.Millisecond, func() { io.WriteString(c.Conn, set[10:]) }).Stop()
-	if c.expect("-ERR"); c.in.Buffered() == 0 {
+	c.expect("-ERR")
+	if c.in.Buffered() == 0 {
 		t.Error("the connection seems to owe no reply")
 	}
 	c.expect("-ERR")
