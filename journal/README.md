@@ -272,6 +272,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [rueidis and valkey-go served stale reads from their caches](bug-rueidis-caches-a-read.md)
 - [go-redis repeated a whole pipeline whose first command was refused](bug-go-redis-repeats-a-pipeline.md)
 - [go-redis still repeated a pipeline whose refused command ended with a read](bug-go-redis-repeats-a-cut-pipeline.md)
+- [`DBSIZE` of a small database gave a partial count when a node died](bug-dbsize-counts-in-part.md)
 - [After `hScan`, `sScan` or `zScan`, phpredis returned the values of other keys](bug-phpredis-hscan-shifts-replies.md)
 - [One `TRYAGAIN` had a busy Redis connection refuse its `MSET`s for ever](bug-refusals-keep-each-other-alive.md)
 - [A Redis write passed a refused `MSET` whose reply had not left](bug-write-passes-an-untold-mset.md)

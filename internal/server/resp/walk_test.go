@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -97,6 +98,26 @@ func TestASlowScanReturnsWhatItHasAndACursor(t *testing.T) {
 func TestDBSizeCountsASmallDatabaseAndEstimatesALargeOne(t *testing.T) {
 	for estimate, want := range map[int64]string{0: "3", 50: "3", 5 * maxCountedKeys: "50000"} {
 		open(t, func(d *frontend) { d.fake.estimate = estimate }).dial().script("MSET a 1 b 2 c 3 => OK\nDBSIZE => " + want)
+	}
+}
+
+func TestDBSizeGivesNoPartialCountAfterAnElection(t *testing.T) {
+	for _, tenths := range []time.Duration{6, 10} { // Of its time.
+		var election sync.Once
+		c := open(t, func(d *frontend) {
+			d.budget = time.Second
+			d.fake.before = func(req wire.Request, _ time.Duration) error {
+				if req.Op == wire.Scan {
+					election.Do(func() { time.Sleep(d.budget * tenths / 10) })
+				}
+				return nil
+			}
+		}).dial()
+		c.script("MSET a 1 b 2 c 3 d 4 e 5 => OK")
+		c.send("DBSIZE")
+		if got := c.reply(); got != "5" && got != "-TRYAGAIN" {
+			t.Errorf("DBSIZE of 5 keys is %s", got)
+		}
 	}
 }
 
