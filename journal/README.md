@@ -73,6 +73,8 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [Four stalls and refusals were seen, and never explained](bug-unexplained-stalls.md)
 
 ### Fixed
+- [A removed witness took an answer that showed nothing, and deleted its forked log](bug-removal-takes-an-empty-answer.md)
+- [A drain called a node empty whose damaged files held the last copy of a range](bug-damaged-node-is-called-empty.md)
 - [`recover` could never finish if the dead ranges had many long bounds](bug-recovery-job-is-too-large.md)
 - [A node deleted the last good copy of a range, on an old view of its voters](bug-kept-files-go-on-an-old-view.md)
 - [A node that held a needed voter was called removed, and forgotten](bug-needed-node-is-forgotten.md)

@@ -11,3 +11,5 @@ One comparison still reads its eight entries at once. A replica with a suspect i
 **Cost.** Until an upgrade is finished a node compares at most 64 ranges a second, or four with the largest values. A witness follows the other history for so much longer, and entries that are dropped meanwhile are not compared.
 
 **Test.** `TestAFailoverDuringAnUpgradeReadsLogsAtAPace`.
+
+An independent tester ran some 80 kills and pauses during an upgrade, with up to 50 ranges and some values of 200 KB, and found no fault. The test fails without the fix. The pace itself was not measured again.

@@ -10,3 +10,5 @@ Six seconds after the start, while the range was down, that node deleted the sto
 **Cost.** While any range is down, kept files stay, even if they never held its keys. A node that needs their room gets its copies only after that range is back, or has been recovered. Each attempt to release files asks every node what it serves.
 
 **Test.** `TestKeptFilesStayWhileARangeThatMayBeInThemIsDown`, which read the old value before. The tester's script now reads the new one.
+
+An independent tester tried it with a split while the voter was away, and with all other nodes on 0.1.0. The files stayed, and `recover` gave the new value. The test fails without the fix.

@@ -10,3 +10,6 @@ The cluster listed that node as `removed`, and then forgot it. Its sound disk wa
 **Cost.** While a range is down, such a node is listed as `dead`, and removed nodes stay listed. A planner that runs 0.1.0 keeps the old rule.
 
 **Test.** `TestADisplacedNodeIsNotCalledEmptyWhileARangeIsDown` and `TestARemovedNodeIsNotForgottenWhileARangeIsDown`. In the tester's script the disk now rejoins, and the key has its new value with no recovery.
+
+An independent tester also drained the displaced node, which stayed listed and rejoined. Both tests fail without the fix.
+A node that runs, and has the last copy among damaged files, [was still called empty](bug-damaged-node-is-called-empty.md).

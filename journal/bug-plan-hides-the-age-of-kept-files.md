@@ -10,3 +10,5 @@ Overwritten and deleted keys were back, and a disk that turned up afterwards cou
 **Cost.** Files that were set aside a moment ago are marked too, since nothing that survives need show their age.
 
 **Test.** `TestKeptFilesStayWhileARangeThatMayBeInThemIsDown` checks the mark. The tester's script now gets it.
+
+An independent tester got the mark in each recovery from a store that was set aside, also during an upgrade.

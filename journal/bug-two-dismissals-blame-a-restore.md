@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `TestADoubtAboutARestoreCanBeDismissed` now begins with 16 dismissals at once. Without the fix, eight failed.
+
+An independent tester read the change and found no fault. Without the fix the test failed in two runs of four, on four busy cores.

@@ -1235,7 +1235,13 @@ In `witness_test.go`, 638105e asks for `Awaited` and `Vouched` where it asked fo
 If no running survivor had another replica, such a span must now have all that was confirmed before the last probe on the target's disk, and all that the survivor which was behind had. If no probe is found there, the old rule holds.
 So that probes can be found, their value in `recover` and `recover-in-upgrade` is `once:KEY;` where it was `once`. The search runs beside the scenario. Limits, timing and seeds are the same.
 
-No independent tester has judged this yet.
+An independent tester judged it right, and as strict wherever the old rule was true. In `recover-learner` the target lacked the last 3.0 s, which the old rule would have called lost. The new one applies only without another running survivor's replica, and each write that
+was confirmed before a probe was sent precedes it in the log. The search is by bytes, so it does not rely on what `recover` says. Two reservations: the bound comes from the node's own disk, so a target that failed to store what it was sent is no longer caught here.
+And if a range's probes have moved on to another range by a split, the last that is found is old, and excuses more. No faulty program was run against the new rule.
+
+## How long a removal waits
+03a09f3 made that wait 1.5 s where it was 1 s, and let `TestARemovalDoesNotWaitLongForAnAnswer` run 2 s where it ran 1.25 s. That left twice the slack. An independent tester has made it the wait and one tick again, and it passes.
+The same commit makes `TestARemovalShowsAForkWithoutASuspect` lose the first question, which is stricter.
 ## Other clients' scans are sent as arrays
 `TestOtherClientsKeepTheirConnectionsAfterAFailedScan` sent plain lines. Those are now [never taken for phpredis](bug-phpredis-scan-shifts-replies.md), so it would have passed for that reason alone. It sends the same commands as arrays, wants the same replies, and has one more case.
 

@@ -102,6 +102,28 @@ func TestADisplacedNodeIsNotCalledEmptyWhileARangeIsDown(t *testing.T) {
 	r.expectState(4, api.Removed)
 }
 
+func TestADamagedNodeIsNotCalledEmptyWhileARangeIsDown(t *testing.T) {
+	for name, damaged := range map[string]report.Report{
+		"a replica waits for a copy": {Node: 4, Run: 1, Counts: report.Counts{Waiting: 1}},
+		"it has kept files":          {Node: 4, Run: 1, Vitals: &report.Vitals{Damage: api.Damage{Count: 1}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.join(4, "addr4")
+			r.reports[4] = &damaged
+			r.withOldDescriptor()
+			r.pass(5 * time.Second)
+			r.must(r.Drain(t.Context(), api.DrainRequest{Node: 4}))
+			r.pass(time.Minute)
+			r.expectState(4, api.Draining)
+
+			r.withLeaderAgain()
+			r.pass(5 * time.Second)
+			r.expectState(4, api.Removed)
+		})
+	}
+}
+
 func TestARemovedNodeIsNotForgottenWhileARangeIsDown(t *testing.T) {
 	r := withRemovedNode(t)
 	delete(r.reports, 4)

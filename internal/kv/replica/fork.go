@@ -26,7 +26,7 @@ var ErrForked = errors.New("another disk has forgotten writes, and the cluster h
 // cutMemory is how long after a leader has cut the log that may prove to have been a fork.
 const cutMemory = time.Minute
 
-// A removed replica that is not guarded keeps its log for openingsWait, unless a member has answered.
+// A removed replica that is not guarded keeps its log for openingsWait, unless a member that can tell has answered.
 const (
 	openingsWait     = 1500 * time.Millisecond
 	askOpeningsEvery = 200 * time.Millisecond
@@ -177,7 +177,9 @@ func (r *Replica) heardOpenings(s wire.Sum) {
 	if s.After != ofRemovers {
 		return
 	}
-	r.retireAt = 0
+	if theirs.Reach(r.commit) { // A member that came by a snapshot, or has restarted, may remember less than the others.
+		r.retireAt = 0
+	}
 	if r.guard == 0 || r.life != alive {
 		return
 	}

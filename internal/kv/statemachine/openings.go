@@ -66,6 +66,11 @@ func (all Openings) Conflict(others Openings, through ranges.Index) (_ ranges.Te
 	return 0, false
 }
 
+// Reach reports whether these go back to the entry at index, or as far as any do.
+func (all Openings) Reach(index ranges.Index) bool {
+	return len(all) == KeptOpenings || len(all) > 0 && all[0].First <= max(index, BirthIndex+1)
+}
+
 // Deny reports whether these, of a state that has applied so far, show that its entry at index is not of that term.
 func (all Openings) Deny(applied, index ranges.Index, term ranges.Term) bool {
 	var at ranges.Term // Of the last entry that it has through index, or zero if that is forgotten.

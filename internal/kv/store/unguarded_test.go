@@ -121,11 +121,23 @@ func TestARemovalShowsAForkWithoutASuspect(t *testing.T) {
 	}
 }
 
+// Until an upgrade is finished, the member that took the replica's place does not know how the terms began.
+func TestARemovalWaitsForAMemberThatRemembers(t *testing.T) {
+	v, proof := newThird(t, Config{}), withoutFirstReplica()
+	v.must(v.do(func() { v.store.Learn(proof) }))
+	v.must(v.hearSum(otherHistory{}.answer(t, proof, 1, v.sum)))
+	v.run(v.store, 2*deleteEvery)
+	forked := otherHistories["another has taken a committed entry"]
+	if err := v.hearSum(forked.answer(t, proof, 1, v.sum)); !errors.Is(err, replica.ErrForked) {
+		t.Errorf("the second answer gives %v", err)
+	}
+}
+
 // The members are down, or run 0.1.0.
 func TestARemovalDoesNotWaitLongForAnAnswer(t *testing.T) {
 	v := newThird(t, Config{})
 	v.must(v.do(func() { v.store.Learn(withoutFirstReplica()) }))
-	v.run(v.store, 2*time.Second)
+	v.run(v.store, 1500*time.Millisecond+deleteEvery)
 	if !v.store.tombstoned(ranges.FirstRange, 1) {
 		t.Error("the replica is still there")
 	}
