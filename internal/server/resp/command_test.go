@@ -379,6 +379,17 @@ func TestGarbageAndHTTPEndTheConnection(t *testing.T) {
 	d.dial().script("GET a => nil")
 }
 
+// A page chooses a part of each: the session ticket of a TLS hello, and the user name of a STUN request.
+func TestABrowsersOtherProtocolsEndTheConnection(t *testing.T) {
+	d := open(t, nil)
+	for _, start := range []string{"\x16\x03\x01\x02\x00\x01\x00", "\x16\x03\x01\x02\n\x01\x01", "\x16\x03\x01\x02 \x01\x00", "\x00\x03", "\x01 \x00\x01", "\x01\n\x00\x01"} {
+		c := d.dial()
+		c.send(start, "SET a 1")
+		c.expect("-ERR", "closed")
+	}
+	d.dial().script("GET a => nil\nSET\ta\t\x00\x16 => OK")
+}
+
 // passwords grants what the password names. TLS alone lets a client read.
 type passwords struct{}
 

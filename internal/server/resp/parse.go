@@ -36,6 +36,9 @@ func (e protocolError) Error() string { return "ERR Protocol error: " + string(e
 // A web page can make a browser send HTTP to any port, with commands in the body.
 const errHTTP = protocolError("this port speaks the Redis protocol, not HTTP")
 
+// It can also have the browser send a TLS hello or a STUN request, with commands in the session ticket or the user name.
+const errBinary = protocolError("this port speaks the Redis protocol, without TLS")
+
 // A refusal is the error reply to a command that is not carried out.
 type refusal string
 
@@ -238,6 +241,9 @@ func (p *parser) bulk(size int, keep bool) (err error) {
 func (p *parser) inline(line []byte) ([][]byte, error) {
 	if isHTTP(line) {
 		return nil, errHTTP
+	}
+	if len(line) > 0 && line[0] < ' ' && line[0] != '\t' && line[0] != '\r' {
+		return nil, errBinary
 	}
 	size := len(line)
 	for {
