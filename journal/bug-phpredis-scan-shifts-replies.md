@@ -23,7 +23,7 @@ and for redis-cli with commands on its input. A pool can still lose the race beh
 If phpredis's next call is a pipeline of several commands, it can wait for its whole read timeout (60 s by default) before it throws.
 
 **What stays with the library.** It reports any error of `SCAN` only by returning `false`, and if the first call fails the iterator is 0. A scan is whole only if a call has returned an array and left the iterator 0.
-Two errors keep the connection: `NOAUTH` before any login, as in Redis, and the refusal of all commands after `MULTI` or a `SELECT` of another database, since a new connection would carry them out.
+Two errors keep the connection: `NOAUTH` before any login, as in Redis, and the refusal of all commands after `MULTI` or a `SELECT` of another database, since a new connection would carry them out. That one [ends when the refusals do](bug-phpredis-shifts-after-select.md).
 
 **Test.** `TestPhpredisGetsNoShiftedReplyAfterAScanThatOthersSendToo`, `TestTheEndOfTheConnectionComesWithTheErrorOfAScan`, and the others in `phpredis_test.go`.
 

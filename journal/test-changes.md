@@ -1256,3 +1256,7 @@ Only a full node evicts, so the first now [fills its nodes](bug-idle-client-miss
 ## A slow job learns from the status that a range is down
 `TestASlowJobGivesUpOnARangeWithoutALeader` gave the job only refusals, 20 s apart. A redirect to a new leader has the same words, and `TestATaskThatWaitsForItsTurnIsNotFailingMeanwhile` forbids giving up on those.
 It now also gives the job [the cluster's list of ranges that are down](bug-slow-backup-is-slow-to-give-up.md). The gaps and the limit of two minutes are the same. It also forbids giving up early, on a range that came back, or on one that is not needed.
+
+## A scan of phpredis within `MULTI` ends its connection at `DISCARD`
+One case of `TestOtherClientsKeepTheirConnectionsAfterAFailedScan` wanted the connection kept after `MULTI`, `SCAN 0` and `DISCARD`, sent one at a time. phpredis sends just that, and [then returned other keys' values](bug-phpredis-shifts-after-select.md).
+Four cases of clients that can be told from it take its place. `TestPhpredisGetsNoShiftedReplyOnceItsCommandsAreServedAgain` wants the connection kept, and its writes refused, up to the `DISCARD`. No independent tester has judged this yet.

@@ -10,10 +10,26 @@ import (
 // phpredis 5 reads only the first byte of an error of SCAN, and from then on takes each reply for that of the next
 // command. Only a new connection puts it right. See journal/bug-phpredis-scan-shifts-replies.md.
 
+const errShifted = tryAgain + " this connection ends, since its client may have misread the error of a scan"
+
 // mayBePhpredis reports whether nothing in the client's greeting tells it from phpredis. One that has yet to log in
-// is spared, as by Redis. So is one within MULTI or another database, since a new connection would carry out what this one refuses.
+// is spared, as by Redis.
 func (c *conn) mayBePhpredis() bool {
-	return !c.named && !c.resp3 && !c.goRedis && !c.inMulti && !c.otherDB && (c.access != NoAccess || c.password != nil)
+	return !c.named && !c.resp3 && !c.goRedis && (c.access != NoAccess || c.password != nil)
+}
+
+// putOffEnd spares a connection within MULTI or another database, since a new one would carry out what this one refuses.
+// It ends with the command that leaves them. putOffEnd returns cmd, or what is to take its place.
+func (c *conn) putOffEnd(cmd *command) *command {
+	switch {
+	case c.inMulti || c.otherDB:
+		c.shifted, cmd.phpredis = c.shifted || cmd.phpredis && !cmd.ahead && c.mayBePhpredis(), false
+	case c.shifted:
+		last := refusing(errShifted)
+		last.verb, last.unread, c.quitting = cmd.verb, true, true
+		return last
+	}
+	return cmd
 }
 
 // scanOptionsAt has the commands whose errors phpredis misreads, and where their options begin. Drover has only the first.

@@ -52,7 +52,10 @@ func TestOtherClientsKeepTheirConnectionsAfterAFailedScan(t *testing.T) {
 		{"scan 7 COUNT 10 MATCH * => -ERR"},
 		{"SCAN 7 count 10 match * => -ERR"},
 		{"SCAN 7 COUNT 10 MATCH * => -ERR\nPING => PONG"},
-		{"MULTI => -ERR", "SCAN 0 => -ERR", "DISCARD => -ERR"},
+		{"MULTI => -ERR\nSCAN 0 => -ERR\nEXEC => -ERR"},
+		{"MULTI => -ERR", "scan 0 => -ERR", "DISCARD => -ERR"},
+		{"SELECT 1 => -ERR", "GET a => -ERR", "SELECT 0 => OK"},
+		{"CLIENT SETINFO LIB-NAME jedis => OK", "SELECT 1 => -ERR", "SCAN 0 => -ERR", "SELECT 0 => OK"},
 		{"CLIENT SETINFO LIB-NAME jedis => OK", "SCAN 7 COUNT 10 MATCH * => -ERR"},
 	} {
 		c := d.dial()
@@ -170,4 +173,21 @@ func TestPhpredisGetsNoShiftedReplyAfterAScanOfAnotherType(t *testing.T) {
 	c := full.dial()
 	c.sendRaw(encode("HSCAN", strings.Repeat("a", 1<<19), "0"))
 	c.expect("-TRYAGAIN", "closed")
+}
+
+// The connection must last while it refuses commands that a new one would carry out, and no longer.
+func TestPhpredisGetsNoShiftedReplyOnceItsCommandsAreServedAgain(t *testing.T) {
+	d := open(t, nil)
+	for begin, end := range map[string][]string{"SELECT 1": {"SELECT", "0"}, "MULTI": {"DISCARD"}} {
+		for _, behind := range []string{"", encode("SET", "a", "1")} {
+			c := d.dial()
+			c.script(begin + " => -ERR")
+			c.sendRaw(encode("SCAN", "0"))
+			c.expect("-ERR")
+			c.script("SET a 1 => -ERR")
+			c.sendRaw(encode(end...) + behind)
+			c.expect("-TRYAGAIN", "closed")
+		}
+	}
+	d.dial().script("GET a => nil")
 }
