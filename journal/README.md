@@ -8,7 +8,7 @@ Many use names that have since changed: see [Old words](#old-words).
 1. [main-job](main-job.md): what Drover is for, and how that is measured.
 2. [liveness](liveness.md): how 70,000 Raft groups do without heartbeats, and what a lease rests on.
 3. [exactly-once](exactly-once.md): why a client may retry freely. [sessions-and-splits](sessions-and-splits.md) supersedes its
-   sessions that follow a split, and its way of forgetting safely.
+   sessions that follow a split, and its way of forgetting safely. [stamps](stamps.md) takes the clocks out of that.
 4. [pacing](pacing.md): how moves keep out of the way of traffic.
 5. [simulator](simulator.md), and then [bugs](bugs.md): how it is tested, and what that found.
 6. [full-size](full-size.md): what happened on real machines.
@@ -49,7 +49,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A Redis command that is long on its way passes a failed write of its key (open)](bug-late-command-passes-a-refusal.md)
 - [After a refused `TxPipeline`, older go-redis returns the values of other keys (open)](bug-old-go-redis-shifts-replies.md)
 - [A Redis library's own resend can apply a write twice](bug-library-resends-a-write.md)
-- [A first write in doubt waits at a follower that has restarted](bug-retry-waits-at-a-restarted-follower.md)
+- [An old client's first write in doubt waits at a follower that has restarted](bug-retry-waits-at-a-restarted-follower.md)
 - [An election that needs a very late voter takes over 5 s](bug-late-voter-needs-over-five-seconds.md)
 - [A needed link that begins to lose large packets both ways silences its ranges for 5 to 6 s](bug-jammed-link-times-out-twice.md)
 - [Two stores that were named as lost go on serving](bug-lost-stores-go-on-serving.md)

@@ -1260,3 +1260,8 @@ It now also gives the job [the cluster's list of ranges that are down](bug-slow-
 ## A scan of phpredis within `MULTI` ends its connection at `DISCARD`
 One case of `TestOtherClientsKeepTheirConnectionsAfterAFailedScan` wanted the connection kept after `MULTI`, `SCAN 0` and `DISCARD`, sent one at a time. phpredis sends just that, and [then returned other keys' values](bug-phpredis-shifts-after-select.md).
 Four cases of clients that can be told from it take its place. `TestPhpredisGetsNoShiftedReplyOnceItsCommandsAreServedAgain` wants the connection kept, and its writes refused, up to the `DISCARD`. No independent tester has judged this yet.
+## With stamps
+These came with [stamps](stamps.md), and await an independent check.
+- `TestAPusherWaitsUntilItsCommandIsSent` also accepts that the command has asked for its range's clock. The wait is for credit, which that question takes and hands on. To wait for its answer would let a range without a leader hold up a whole pipeline.
+- The simulator's checks that a deposed or removed replica serves nothing leave out that question, which is new, and reads no key. Three kept bugs have new context, and make the same mistakes.
+- Most of the seeds' clients now stamp their writes. `TestScripts` runs as before, without stamps.

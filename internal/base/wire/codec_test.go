@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -35,12 +36,16 @@ var (
 		{Op: Expire, Range: 9, Options: Options{TTL: -1, Flags: IfSooner}, ID: testID},
 		{Op: DeleteIfPresent, Range: 9, Options: Options{Flags: ReturnOld, Room: MaxValueBytes}, ID: testID},
 		{Op: DeleteIfPresent, Range: 9, Options: Options{Flags: ReturnOld, Room: 1, Seen: DigestOf(nil)}, ID: testID},
+		{Op: Put, Range: 9, Value: []byte("v"), ID: testID, Stamp: time.Millisecond},
+		{Op: Expire, Range: 9, Options: Options{TTL: -1}, ID: testID, Stamp: maxStamp},
+		AskClock(9, []byte("k")),
 	}
 	responses = []Response{
 		{},
 		{Value: []byte("v"), Number: -1},
 		{Pairs: []Pair{{Key: []byte("a"), Value: []byte("1")}, {Key: []byte("b")}}},
 		{Resume: []byte("m")},
+		{Number: 1, Clock: time.Hour},
 		{Code: codeLimit - 1},
 		{Code: Unknown, Detail: "why", Route: &testRoute},
 	}

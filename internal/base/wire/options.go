@@ -67,6 +67,9 @@ const (
 	// IfPresent has an Increment of a missing key answer No.
 	IfPresent
 
+	// ReturnClock has a Get read no key, and answer with Response.Clock. See AskClock.
+	ReturnClock
+
 	flagLimit
 )
 
@@ -87,7 +90,9 @@ func (o Options) check(op Op) error {
 	var allowed Flags
 	takesTTL := false
 	switch op {
-	case Get, OrderedGet:
+	case Get:
+		allowed = ReturnTTL | ReturnClock
+	case OrderedGet:
 		allowed = ReturnTTL
 	case Put, PutIfAbsent, PutIfPresent, CompareAndSet:
 		allowed, takesTTL = KeepTTL|ReturnOld, !o.Has(KeepTTL)

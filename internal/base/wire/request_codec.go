@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/codec"
@@ -83,13 +84,30 @@ func (op Op) hasValue() bool {
 	return op == Put || op == PutIfAbsent || op == PutIfPresent || op == CompareAndSet || op == Append
 }
 
+// stampBit is set in the encoded op of a write that has a Stamp.
+const stampBit Op = 0x40
+
+// readClock reads a time on a range's clock, which is never zero.
+func readClock(r *codec.Reader) time.Duration {
+	millis := codec.Uint[uint64](r)
+	if millis == 0 || millis > uint64(maxStamp/time.Millisecond) {
+		r.Fail()
+		return 0
+	}
+	return time.Duration(millis) * time.Millisecond
+}
+
 // Append appends q's encoding to b, leaving out the fields that its op ignores.
 func (q *Request) Append(b []byte) []byte {
 	b, start := codec.BeginSection(b)
+	op := q.Op
+	if q.Stamp != 0 && op.Writes() {
+		op |= stampBit
+	}
 	if q.Options == (Options{}) {
-		b = codec.AppendUint(b, q.Op)
+		b = codec.AppendUint(b, op)
 	} else {
-		b = q.Options.Append(codec.AppendUint(b, q.Op|OptionsBit))
+		b = q.Options.Append(codec.AppendUint(b, op|OptionsBit))
 	}
 	b = codec.AppendBool(b, q.Forward)
 	b = codec.AppendUint(b, q.Range)
@@ -100,6 +118,9 @@ func (q *Request) Append(b []byte) []byte {
 		b = codec.AppendUint(b, q.ID.Seq)
 		b = codec.AppendUint(b, q.Unanswered)
 		b = codec.AppendInt(b, q.Deadline-q.Since)
+	}
+	if op != q.Op {
+		b = codec.AppendUint(b, uint64(q.Stamp.Milliseconds()))
 	}
 	if q.Op.hasValue() {
 		b = codec.AppendBytes(b, q.Value)
@@ -123,7 +144,9 @@ func ReadRequest(outer *codec.Reader) Request {
 	if q.Op&OptionsBit != 0 {
 		q.Op, q.Options = q.Op&^OptionsBit, ReadOptions(r)
 	}
-	if q.Op >= opLimit || q.Options.Flags >= flagLimit {
+	stamped := q.Op&stampBit != 0
+	q.Op &^= stampBit
+	if q.Op >= opLimit || q.Options.Flags >= flagLimit || stamped && !q.Op.Writes() {
 		return Request{Newer: true}
 	}
 	q.Forward, q.Range, q.Key = r.Bool(), codec.Uint[ranges.RangeID](r), readBytes(r)
@@ -132,6 +155,9 @@ func ReadRequest(outer *codec.Reader) Request {
 		q.ID = WriteID{Session: SessionID(r.Fixed()), Seq: codec.Uint[uint64](r)}
 		q.Unanswered = codec.Uint[uint16](r)
 		q.Since = q.Deadline - clock.Time(r.Int())
+	}
+	if stamped {
+		q.Stamp = readClock(r)
 	}
 	if q.Op.hasValue() {
 		q.Value = readBytes(r)
@@ -167,6 +193,7 @@ const (
 	withPage
 	withDetail
 	withRoute
+	withClock
 	withUnknownField
 )
 
@@ -197,6 +224,10 @@ func (p *Response) Append(b []byte) []byte {
 	if p.Route != nil {
 		b[fields] |= withRoute
 		b = p.Route.Append(b)
+	}
+	if p.Clock != 0 {
+		b[fields] |= withClock
+		b = codec.AppendUint(b, uint64(p.Clock.Milliseconds()))
 	}
 	return b
 }
@@ -230,6 +261,9 @@ func ReadResponse(r *codec.Reader) Response {
 	if fields&withRoute != 0 {
 		route := ranges.ReadRoute(r)
 		p.Route = &route
+	}
+	if fields&withClock != 0 {
+		p.Clock = readClock(r)
 	}
 	if p.Code >= codeLimit {
 		return Response{Code: Unknown, Detail: fmt.Sprintf("the answer has code %d, which version %v does not know", p.Code, version.Binary)}

@@ -9,7 +9,7 @@ import (
 	"github.com/drover-kv/drover/internal/base/wire"
 )
 
-// This file bounds the age of a write by the range's clock, which goes on while this node's stands still.
+// This file bounds the age of a write by the range's clock, which goes on while this node's stands still. A write with a stamp needs none of it.
 //
 // An attempt's Earliest is a time that this node's clock had reached before the write was first sent. So if the
 // write has applied, this replica learned of it no sooner than that, and the range's clock then stood no lower than
@@ -87,6 +87,9 @@ func (d *dates) age(since clock.Time, rangeClock time.Duration) time.Duration {
 
 // datedAge returns the age of req that the range's clock shows, or zero if that is needless. If awaited, one is about to.
 func (r *Replica) datedAge(req *wire.Request, rangeClock time.Duration) (age time.Duration, awaited bool) {
+	if req.Stamp != 0 {
+		return 0, false
+	}
 	since := req.Earliest()
 	age = r.dates.age(since, rangeClock)
 	if age < shortRetryWindow {

@@ -13,7 +13,8 @@ import (
 // says how old each write is, and chooses how long sessions are remembered. Replicas
 // forget only as the log tells them to, so that they stay equal.
 //
-// A forgotten write cannot apply again, for this reason. Between any two entries the
+// A forgotten write cannot apply again if it has a stamp: see wire.Request. One of an old client, or in a
+// cluster whose upgrade is not finished, has only an age, and is safe for this reason. Between any two entries the
 // range's clock gains no more than real time does, and an attempt's age is no less than
 // the real time since the first attempt that may have applied. So the clock less the age
 // is no later than the clock was when that attempt applied, and the range refuses every
@@ -72,6 +73,25 @@ func (r *Replica) keepingLess(req *wire.Request) *wire.Request {
 	return &less
 }
 
+// tellClock answers wire.AskClock. Only a session that is used from now on can get that stamp refused, and no sooner
+// than retention later. The leader's estimate would do too, but could be hours ahead of the next leader's clock.
+func (r *Replica) tellClock() wire.Response {
+	now := r.env.Now()
+	if l := r.lease.Load(); l == nil || !l.confirmedAfter(now.Add(-shortRetryWindow)) {
+		return r.refusal(wire.Unavailable) // After a pause it may have been deposed long ago, and the stamp be too old for a retry.
+	}
+	return wire.Response{Clock: min(r.state.LastUse(), r.lead.origin.estimate(now)) + time.Millisecond}
+}
+
+// stampedTooLate reports whether req would have its session kept for too long.
+func (r *Replica) stampedTooLate(req *wire.Request) bool {
+	if req.Stamp == 0 {
+		return false
+	}
+	lead, limit := req.Stamp-r.lead.origin.estimate(r.env.Now()), r.env.MaxSessionBytes
+	return lead > wire.MaxStampLead || lead > shortRetention && limit != 0 && r.env.SessionBytes.Load() > limit
+}
+
 // Since returns req.Since, less any time that this node's clock is known to have lost after it.
 func (s *Shared) Since(req *wire.Request) clock.Time {
 	if s.Thaw == nil {
@@ -108,11 +128,15 @@ func (r *Replica) noteClocked() {
 }
 
 // forgetIfIdle has a range that takes no writes drop all its sessions, by one empty batch
-// once the newest is due. A range that takes writes forgets as it applies them.
+// once the newest is due. One whose stamp is far ahead takes another. A range that takes writes forgets as it applies them.
 //
 // It comes after the leader's other duties. While those have an earlier alarm, it sets none.
 func (r *Replica) forgetIfIdle() {
-	if r.sessionBytes > 0 && r.state.Applied == r.lead.last && r.due(r.clockedAt.Add(clock.AtMost(r.retention()))) {
+	if r.sessionBytes == 0 || r.state.Applied != r.lead.last {
+		return
+	}
+	retention := r.retention()
+	if ahead := min(r.state.LastUse()-r.state.Clock(), retention/4); r.due(r.clockedAt.Add(clock.AtMost(retention + ahead))) {
 		r.proposeClockEntry()
 	}
 }

@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"time"
@@ -25,7 +26,7 @@ const (
 	kindDecidedWrites // Conditional writes, of which some or all are decided.
 )
 
-// The commands that need version 0.2.0. So does a write for which wire.Request.NeedsExpiry holds.
+// The commands that need version 0.2.0. So does a write for which wire.Request.NeedsExpiry holds, or that has a stamp.
 const (
 	kindMarker uint8 = iota + 16
 	kindSwept
@@ -72,6 +73,7 @@ type Write struct {
 	Unanswered uint16 // See wire.Request.
 	ID         wire.WriteID
 	Age        time.Duration // From the request's Since until its entry was proposed.
+	Stamp      time.Duration // See wire.Request. A write that has one has no Age, and it is encoded as a negative one.
 
 	Key, Value, Expected []byte
 	Delta                int64
@@ -80,6 +82,14 @@ type Write struct {
 	// A conditional write is decided if its leader has tested the key already. Value
 	// is then what the key is to hold, if the result is OK.
 	result Result
+}
+
+// began returns what is held against the latest use of a forgotten session, when the range's clock reads now.
+func (w *Write) began(now time.Duration) time.Duration {
+	if w.Stamp != 0 {
+		return w.Stamp
+	}
+	return now - w.Age
 }
 
 // tests reports whether applying w takes its key's value.
@@ -109,7 +119,7 @@ func (w *Write) append(b []byte) []byte {
 	}
 	b = codec.AppendFixed(b, w.ID.Session)
 	b = codec.AppendUint(b, w.ID.Seq)
-	b = appendMillis(codec.AppendUint(b, w.Unanswered), w.Age)
+	b = appendMillis(codec.AppendUint(b, w.Unanswered), cmp.Or(-w.Stamp, w.Age))
 	b = codec.AppendBytes(b, w.Key)
 	b = codec.AppendBytes(b, w.Value)
 	if w.decided {
@@ -137,7 +147,10 @@ func AppendWrites(b []byte, t Timing, requests []*wire.Request, age func(*wire.R
 	b = t.append(append(b, kindWrites))
 	for _, req := range requests {
 		w := Write{Op: req.Op, ID: req.ID, Key: req.Key, Value: req.Value, Expected: req.Expected, Delta: req.Delta}
-		w.Options, w.Unanswered, w.Age = req.Options, req.Unanswered, roundAge(age(req))
+		w.Options, w.Unanswered, w.Stamp = req.Options, req.Unanswered, req.Stamp
+		if w.Stamp == 0 {
+			w.Age = roundAge(age(req))
+		}
 		known.decide(&w)
 		b = w.append(b)
 		if w.decided {
@@ -160,6 +173,9 @@ func (c Writes) All() iter.Seq[Write] {
 			}
 			w.ID.Session, w.ID.Seq = wire.SessionID(r.Fixed()), codec.Uint[uint64](r)
 			w.Unanswered, w.Age = codec.Uint[uint16](r), readMillis(r)
+			if w.Age < 0 {
+				w.Age, w.Stamp = 0, -w.Age
+			}
 			w.Key, w.Value = r.Bytes(), r.Bytes()
 			w.decided = w.Op&decidedBit != 0
 			if w.decided {

@@ -14,12 +14,14 @@
 //   - Push commands, and Send whatever Next offers, all to the one range that Aim named.
 //   - Pass every answer to Hear, and then take the commands that have ended from Collect.
 //   - When NeedsRoute, choose a node and call Aim. While Pinned, the range must stay the same.
+//   - Give the chain a stamp of that range before each Send. If it NeedsStamp, that must not be one that is due.
 //   - When the head is out of time or cannot succeed, or the chain LacksRoom, call GiveUp.
 //   - While InDoubt, keep the chain for the key's next command. Any command ends the doubt.
 package chain
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
@@ -47,6 +49,10 @@ type Chain struct {
 	home    ranges.RangeID
 	session wire.WriteID // With the last number given out. Zero until there is a link.
 
+	// stamp is for the next link. It does not fall while an earlier link may be open. Otherwise a late attempt at
+	// that could outlast the session, and apply after the later one, or bring the session back without it.
+	stamp time.Duration
+
 	links, writes, bytes int // Of the links.
 	failures             int // Commands that have failed.
 	limited              int // Links with Options.Room.
@@ -68,6 +74,15 @@ func (ch *Chain) InDoubt() bool { return ch.doubt }
 // Pinned reports whether the head may have applied, which only its own range can tell.
 // If it never does, then neither does any link behind it.
 func (ch *Chain) Pinned() bool { return ch.head != nil && ch.head.mayApply() }
+
+// NeedsStamp reports whether the head would take a new stamp if it were sent to a range.
+func (ch *Chain) NeedsStamp(to ranges.RangeID) bool {
+	head := ch.head
+	return ch.wouldLink(head) && !head.Held.Load() && (head.open == 0 || to != ch.home)
+}
+
+// SetStamp gives the stamp for links that are first sent from now on.
+func (ch *Chain) SetStamp(stamp time.Duration) { ch.stamp = max(ch.stamp, stamp) }
 
 // NeedsRoute reports whether the head may be sent, and nothing is in flight that would answer it.
 func (ch *Chain) NeedsRoute() bool {
@@ -117,7 +132,7 @@ func (ch *Chain) Aim(to ranges.RangeID) (released wire.WriteID) {
 	}
 	ch.unsent, ch.failures = ch.head, 0
 	if moving {
-		released, ch.session, ch.home = ch.session, wire.WriteID{}, to
+		released, ch.session, ch.home, ch.stamp = ch.session, wire.WriteID{}, to, 0
 		ch.links, ch.writes, ch.bytes, ch.limited = 0, 0, 0, 0
 	}
 	return released
@@ -165,11 +180,11 @@ func (ch *Chain) Send(req *wire.Request, now clock.Time, open func() wire.WriteI
 	*req = wire.Request{Op: c.Op, Range: ch.home, Key: c.Key, Value: c.Value, Expected: c.Expected, Delta: c.Delta, Options: c.Options}
 	if c.stage == linked {
 		if c.open == 0 {
-			c.since = now
+			c.since, c.stamp = now, ch.stamp
 		}
 		c.open++
 		req.ID = wire.WriteID{Session: ch.session.Session, Seq: c.seq}
-		req.Unanswered, req.Since = uint16(c.seq-ch.head.seq), c.since
+		req.Unanswered, req.Since, req.Stamp = uint16(c.seq-ch.head.seq), c.since, c.stamp
 		if c.Op == wire.Get {
 			req.Op = wire.OrderedGet
 		}
@@ -280,7 +295,7 @@ func (ch *Chain) Collect() (done Ended) {
 // GiveUp ends every command. Were only the head to end, the next would be sent as the new
 // head, and could apply without it.
 func (ch *Chain) GiveUp() (done Ended) {
-	mayApply := true
+	mayApply, pinned := true, ch.Pinned()
 	for c := ch.head; c != nil; c = ch.head {
 		mayApply = mayApply && c.mayApply()
 		c.doubtful = mayApply && c.Op.Writes() && !c.answered
@@ -288,7 +303,10 @@ func (ch *Chain) GiveUp() (done Ended) {
 		ch.head = c.next
 		done.add(c)
 	}
-	*ch = Chain{home: ch.home, session: ch.session, doubt: ch.doubt}
+	if pinned && !ch.doubt {
+		ch.session = wire.WriteID{} // A read is still open, and the session's next user could have a lower stamp.
+	}
+	*ch = Chain{home: ch.home, session: ch.session, stamp: ch.stamp, doubt: ch.doubt}
 	return done
 }
 
@@ -298,6 +316,6 @@ func (ch *Chain) Release() (session wire.WriteID) {
 	if ch.head != nil || ch.doubt {
 		panic("chain: its session is still in use")
 	}
-	session, ch.session = ch.session, wire.WriteID{}
+	session, ch.session, ch.stamp = ch.session, wire.WriteID{}, 0
 	return session
 }

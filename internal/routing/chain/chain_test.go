@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"time"
 	"weak"
 
 	"github.com/drover-kv/drover/internal/base/wire"
@@ -142,5 +143,37 @@ func TestAReadWhoseValueWasLostIsMadeAgainUnlessThatWouldReorderIt(t *testing.T)
 		if len(ended) != len(ops)-1 || slices.Equal(again, []wire.Op{wire.Get}) != (len(ops) == 2) {
 			t.Errorf("of %v, %d have ended, and then it sent %v", ops, len(ended), again)
 		}
+	}
+}
+
+// Otherwise a late attempt at the first could apply once the session has been forgotten.
+func TestALinkThatPassesAnOpenOneHasNoLowerStamp(t *testing.T) {
+	var ch Chain
+	ch.Aim(2)
+	ch.SetStamp(time.Minute)
+	ch.Push(&Command{Op: wire.Put})
+	sendAll(&ch)
+	ch.GiveUp()
+
+	read := &Command{Op: wire.Get}
+	ch.Push(read)
+	ch.SetStamp(time.Second)
+	sendAll(&ch)
+	if read.Stamp() != time.Minute {
+		t.Errorf("the read that ends the doubt has the stamp %v", read.Stamp())
+	}
+}
+
+func TestASessionWithAnOpenReadIsNotHandedOn(t *testing.T) {
+	var ch Chain
+	ch.Aim(2)
+	ch.Push(&Command{Op: wire.Put})
+	ch.Push(&Command{Op: wire.Get})
+	_, attempts := sendAll(&ch)
+	ch.Hear(attempts[0], &wire.Response{})
+	ch.Collect()
+	ch.GiveUp()
+	if session := ch.Release(); session != (wire.WriteID{}) {
+		t.Errorf("another write may follow it in %+v", session)
 	}
 }

@@ -3,6 +3,7 @@ package chain
 import (
 	"iter"
 	"sync/atomic"
+	"time"
 
 	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/wire"
@@ -51,10 +52,11 @@ type Command struct {
 	restarts uint8  // How often it has met wire.TooLong.
 	seen     []byte // What Options.Seen stands for.
 
-	attempts int        // Made so far, and so the number of the latest.
-	void     int        // Attempts up to this one were made at another range.
-	open     int        // Attempts at a link that have not been refused.
-	since    clock.Time // No later than the sending of any of those.
+	attempts int           // Made so far, and so the number of the latest.
+	void     int           // Attempts up to this one were made at another range.
+	open     int           // Attempts at a link that have not been refused.
+	since    clock.Time    // No later than the sending of any of those.
+	stamp    time.Duration // Of all of those.
 	seq      uint64
 
 	code   wire.Code
@@ -91,6 +93,9 @@ func (c *Command) Waiting() bool { return c.stage == waiting }
 
 // Since returns a time no later than the sending of any attempt at c that may apply.
 func (c *Command) Since() clock.Time { return c.since }
+
+// Stamp returns the wire.Request.Stamp of those attempts.
+func (c *Command) Stamp() time.Duration { return c.stamp }
 
 // An Outcome is what may be said of a command that has ended.
 type Outcome uint8

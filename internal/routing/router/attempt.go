@@ -12,6 +12,7 @@ type attempt struct {
 	call    *call
 	home    *rangeState
 	target  target
+	since   clock.Time
 	moves   int  // The value of call.moves when the attempt was sent.
 	settled bool // The call has moved on, so only a final answer still matters.
 }
@@ -32,6 +33,7 @@ func (a *attempt) Unanswered() {
 
 // Answered implements transport.Waiter.
 func (a *attempt) Answered(resp wire.Response) {
+	a.home.hearClock(&resp, a.since)
 	freed, news := a.home.hear(a.target, &resp)
 	if a.call.lock() {
 		a.conclude(resp, news)

@@ -242,7 +242,7 @@ func TestAPusherWaitsUntilItsCommandIsSent(t *testing.T) {
 		<-waiting
 		call := cmd.KeyQueue.lock()
 		defer call.mu.Unlock()
-		return call.mayApply()
+		return call.mayApply() || call.asked // Either has taken its credit.
 	}
 	// On a busy machine, a command can be sent before Push returns, or a dial be given up.
 	for range 100 {

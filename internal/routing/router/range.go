@@ -64,6 +64,7 @@ type rangeState struct {
 
 	calls    int
 	sessions []wire.WriteID // Idle ones, each with its last write. A stack, so that the range sees few.
+	stamper  wire.Stamper
 
 	queue    []*call
 	ticking  bool

@@ -117,7 +117,21 @@ func (pl *pipeline) route() {
 	if node == 0 || c.noisy && c.chance(0.3) {
 		node, forward = pick(c.dice, r.latest().Replicas).Node, c.chance(0.5)
 	}
-	pl.target, pl.forward, pl.routing = c.node(node), forward, false
+	if pl.chain.Head() == nil || !pl.chain.NeedsStamp(pl.to) || !pl.mustAskClock(pl.to) {
+		pl.aim(c.node(node), forward)
+		return
+	}
+	pl.askClock(pl.to, pl.key, c.node(node), forward, func(resp wire.Response) {
+		if resp.Code.Final() {
+			pl.aim(c.node(node), forward)
+		} else {
+			c.after(c.around(20*ms), pl.route)
+		}
+	})
+}
+
+func (pl *pipeline) aim(target *node, forward bool) {
+	pl.target, pl.forward, pl.routing = target, forward, false
 	pl.chain.Aim(pl.to)
 	for cmd := pl.chain.Next(); cmd != nil; cmd = pl.chain.Next() {
 		pl.send(cmd.To.(*piped))
@@ -126,6 +140,7 @@ func (pl *pipeline) route() {
 
 func (pl *pipeline) send(op *piped) {
 	c, req := pl.c, new(wire.Request)
+	pl.chain.SetStamp(pl.stamper(pl.to).Stamp(clock.Time(c.now)))
 	attempt := pl.chain.Send(req, clock.Time(c.now), func() wire.WriteID { return wire.WriteID{Session: wire.SessionID(c.Uint64())} })
 	op.attempts++
 	must(pl.chain.CheckInvariants())
@@ -144,7 +159,7 @@ func (pl *pipeline) send(op *piped) {
 		return
 	}
 	req.Forward = pl.forward
-	req.Since = p.Now().Add(-clock.AtMost(c.now - time.Duration(req.Since)))
+	req.Since = p.Now().Add(-c.age(req, time.Duration(req.Since)))
 	req.Deadline = p.Now().Add(clock.AtLeast(wire.RetryWindow - (c.now - op.start)))
 	pl.arrives = max(pl.arrives+1, c.now+c.around(c.profile.latency))
 	delay := pl.arrives - c.now

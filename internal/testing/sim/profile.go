@@ -24,6 +24,9 @@ type profile struct {
 
 	sessionBudget int64 // Of most nodes. Zero for no limit.
 
+	// With stamps, writes have them. With oldClients too, those of every other client have not.
+	stamps, oldClients bool
+
 	latency    time.Duration // One way.
 	sync       time.Duration
 	flush      time.Duration // From a request to flush the data until it is durable.
@@ -132,6 +135,7 @@ func drawProfile(d dice) profile {
 		p.sessionBudget = sometimes[int64](d, 0.4, 1, 1, 1000)
 		p.expiringKeys = sometimes(d, 0.5, 1, 2, p.keys) // So is expiry.
 	}
+	p.stamps, p.oldClients = true, p.clients%2 == 0
 	return p
 }
 

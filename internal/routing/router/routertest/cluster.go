@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,7 +41,8 @@ type Interceptor func(node ranges.NodeID, call *transport.Call, serve func() wir
 
 // A Cluster starts with both ranges on nodes 1 to 3, led by node 1.
 type Cluster struct {
-	t testing.TB
+	t      testing.TB
+	stamps atomic.Bool
 
 	mu        sync.Mutex
 	resumed   *sync.Cond
@@ -161,6 +163,12 @@ func (c *Cluster) CutOff(id ranges.NodeID) {
 	c.locked(func() { c.nodes[id].frozen, c.parted = slices.Clone(c.routes), true })
 }
 
+// TakeStamps has the ranges tell their clock. Until then they are as in an upgrade that is not finished, and being asked is no attempt.
+func (c *Cluster) TakeStamps() { c.stamps.Store(true) }
+
+// RangeClock is what every range's clock reads.
+const RangeClock = time.Hour
+
 // Addrs returns where some nodes listen.
 func (c *Cluster) Addrs(ids ...ranges.NodeID) (addrs []string) {
 	c.locked(func() {
@@ -275,6 +283,10 @@ func (n *node) locate(q wire.Locate) (found wire.Located, slow bool) {
 func (n *node) Serve(_ transport.Principal, calls []transport.Call) {
 	for i := range calls {
 		call := &calls[i]
+		if call.Request.Options.Has(wire.ReturnClock) && !n.stamps.Load() {
+			call.Answer(wire.TooNew())
+			continue
+		}
 		var intercept Interceptor
 		n.locked(func() {
 			n.attempts = append(n.attempts, Attempt{Request: call.Request, Node: n.id})
@@ -312,6 +324,8 @@ func (n *node) serve(q *wire.Request) wire.Response {
 		return wire.Response{Code: wire.Unavailable, Route: &route}
 	case route.Leader != n.id && !q.Forward:
 		return wire.Response{Code: wire.NotLeader, Route: &route}
+	case q.Options.Has(wire.ReturnClock):
+		return wire.Response{Clock: RangeClock}
 	case q.Op == wire.Scan:
 		return scan(data, q, route.Desc.Span)
 	case !q.Op.Writes():
@@ -331,6 +345,9 @@ func (n *node) serve(q *wire.Request) wire.Response {
 		n.sessions[id] = known
 	}
 	if resp, kept := known.results[q.ID.Seq]; kept {
+		if q.Stamp != 0 && !repeated {
+			resp.Clock = RangeClock
+		}
 		return resp
 	}
 	return wire.Response{Code: wire.Unknown}

@@ -1,0 +1,66 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+)
+
+const (
+	// stampsLast is for how long a client counts on from a reading of a range's clock.
+	stampsLast = time.Minute
+
+	// MaxStampLead is how far a stamp may be ahead of its range's clock. That clock may have stood still since it
+	// was read, and a write may join a chain for as long as the head is retried.
+	MaxStampLead = stampsLast + RetryWindow + 5*time.Second
+
+	// maxStamp keeps a stamp from overflowing.
+	maxStamp = MaxTTL
+)
+
+// AskClock returns the request that precedes a write to key while its Stamper is Due.
+func AskClock(id ranges.RangeID, key []byte) Request {
+	return Request{Op: Get, Range: id, Key: key, Options: Options{Flags: ReturnClock}}
+}
+
+// A Stamper is what a client knows of one range's clock, and gives writes their Request.Stamp.
+//
+// No write applies twice, however wrong it is. A stamp that is too low only has its write refused as Forgotten, and one
+// that is too high has its session kept for longer. The first could end a write in doubt as unknown, so stamps err high.
+type Stamper struct {
+	reading time.Duration // Zero if there is none.
+	asked   clock.Time    // No later than the sending of the request that brought it.
+	until   clock.Time
+}
+
+// Due reports whether a write that is not in doubt must be preceded by AskClock.
+func (s *Stamper) Due(now clock.Time) bool { return now >= s.until }
+
+// Stamp returns the stamp of a write that is first sent at now, or zero if the cluster takes none.
+func (s *Stamper) Stamp(now clock.Time) time.Duration {
+	if s.reading == 0 {
+		return 0
+	}
+	return s.reading + clock.AtMost(max(now.Sub(s.asked), 0)).Truncate(time.Millisecond)
+}
+
+// Told takes the final answer to an AskClock. Its reading serves only the write that has waited for it, since
+// the clock of a quiet range leaps with its next entry. A cluster that takes no stamps is not asked for a while.
+func (s *Stamper) Told(resp *Response, asked clock.Time) {
+	if resp.Clock == 0 {
+		*s = Stamper{until: asked.Add(stampsLast)}
+	} else if s.Due(asked) {
+		*s = Stamper{reading: resp.Clock, asked: asked}
+	}
+}
+
+// Hear takes any answer to a write. One that comes from the log has the clock of an entry that was
+// proposed after sent. The range's clock never gains on real time from there, so that reading lasts.
+func (s *Stamper) Hear(resp *Response, sent clock.Time) {
+	if resp.Code == Forgotten {
+		s.until = 0
+	} else if until := sent.Add(stampsLast); resp.Clock != 0 && until >= s.until {
+		*s = Stamper{reading: resp.Clock, asked: sent, until: until}
+	}
+}

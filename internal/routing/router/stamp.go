@@ -1,0 +1,103 @@
+package router
+
+import (
+	"context"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/wire"
+)
+
+// A clockAsk is the sending of wire.AskClock ahead of a write. It can apply nothing. It takes the
+// credit that the write was given, and hands that on, so that the write waits for credit only once.
+type clockAsk struct {
+	call    *call
+	home    *rangeState
+	target  target
+	sent    clock.Time
+	settled bool
+}
+
+// needsStamp reports whether the call's next attempt gets a new stamp.
+func (c *call) needsStamp() bool {
+	if c.chained != nil {
+		return c.chained.chain.NeedsStamp(c.home.id)
+	}
+	return c.open == 0 && c.req.Op.Writes()
+}
+
+// stamped reports whether the write that may have applied has a stamp. It then needs no witness.
+func (c *call) stamped() bool {
+	if c.chained != nil {
+		return c.chained.chain.Head().Stamp() != 0
+	}
+	return c.req.Stamp != 0
+}
+
+// askClock leaves the call waiting for a reading of its range's clock. Unlocks.
+func (c *call) askClock(t target) {
+	ask := &clockAsk{call: c, home: c.home, target: t, sent: clock.Now()}
+	req := wire.AskClock(c.home.id, c.req.Key)
+	req.Forward, req.Since = t.forward, ask.sent
+	if err := t.conn.SendCosting(c.cost(), &req, c.until, ask); err != nil {
+		c.retryUnsent(t.conn, err)
+		return
+	}
+	c.asked = true
+	c.releaseCaller()
+	c.mu.Unlock()
+}
+
+// Unanswered implements transport.Waiter.
+func (a *clockAsk) Unanswered() { a.conclude(&wire.Response{Code: wire.Unknown}, false) }
+
+// Answered implements transport.Waiter. A reading does not show that the range takes writes, so it ends no backoff.
+func (a *clockAsk) Answered(resp wire.Response) {
+	if resp.Code.Final() {
+		a.conclude(&resp, false)
+		return
+	}
+	freed, news := a.home.hear(a.target, &resp)
+	a.conclude(&resp, news)
+	resumeAll(freed)
+}
+
+func (a *clockAsk) conclude(resp *wire.Response, news bool) {
+	c := a.call
+	if !c.lock() {
+		return
+	}
+	if a.settled {
+		c.mu.Unlock()
+		return
+	}
+	a.settled = true
+	if !resp.Code.Final() {
+		c.refused(a.target.node, resp, news)
+		return
+	}
+	a.home.mu.Lock()
+	a.home.stamper.Told(resp, a.sent)
+	a.home.mu.Unlock()
+	if now := clock.Now(); c.until.Sub(now) < min(now.Sub(a.sent), c.spare) {
+		c.fail(context.DeadlineExceeded) // A write sent with no time for its answer would end as unknown.
+		return
+	}
+	c.sendAttempt(a.target)
+}
+
+// stamp returns the stamp of a write that is first sent at now, and whether the range's clock should be read before.
+func (s *rangeState) stamp(now clock.Time) (_ time.Duration, due bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.stamper.Stamp(now), s.stamper.Due(now)
+}
+
+// hearClock takes the answer to a write that was sent no sooner than sent.
+func (s *rangeState) hearClock(resp *wire.Response, sent clock.Time) {
+	if resp.Clock != 0 || resp.Code == wire.Forgotten {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.stamper.Hear(resp, sent)
+	}
+}

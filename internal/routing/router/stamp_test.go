@@ -1,0 +1,100 @@
+package router
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/drover-kv/drover/internal/base/clock"
+	"github.com/drover-kv/drover/internal/base/ranges"
+	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/net/transport"
+	"github.com/drover-kv/drover/internal/routing/router/routertest"
+)
+
+// eachWay runs f with a call, and with a key queue, as the way to make an increment.
+func eachWay(t *testing.T, f func(t *testing.T, c *routertest.Cluster, write func() error)) {
+	for _, way := range []string{"call", "key queue"} {
+		t.Run(way, func(t *testing.T) {
+			c, r := start(t, 3)
+			c.TakeStamps()
+			f(t, c, func() error {
+				ended := make(chan error, 1)
+				if done := func(_ wire.Response, err error) { ended <- err }; way == "call" {
+					r.Start(increment("k"), time.Minute, done)
+				} else {
+					r.Push(command(new(KeyQueue), increment("k"), time.Minute, done), clock.Now())
+				}
+				return <-ended
+			})
+		})
+	}
+}
+
+// answerOnce has the first write that arrives answered with code.
+func answerOnce(code wire.Code) routertest.Interceptor {
+	var done atomic.Bool
+	return func(_ ranges.NodeID, call *transport.Call, _ func() wire.Response) bool {
+		if !call.Request.Op.Writes() || done.Swap(true) {
+			return false
+		}
+		call.Answer(wire.Response{Code: code})
+		return true
+	}
+}
+
+func TestTheClockIsReadOnlyWhenNoAnswerHasBroughtIt(t *testing.T) {
+	eachWay(t, func(t *testing.T, c *routertest.Cluster, write func() error) {
+		for i, want := range []string{"ask write", "write", "write ask write"} {
+			if i == 2 {
+				c.Intercept(answerOnce(wire.Forgotten))
+			}
+			if err := write(); err != nil {
+				t.Fatal(err)
+			}
+			var got []string
+			attempts, _ := c.Seen()
+			for _, a := range attempts {
+				got = append(got, map[bool]string{true: "write", false: "ask"}[a.Op.Writes()])
+				if a.Op.Writes() && a.Stamp < routertest.RangeClock {
+					t.Errorf("a write has the stamp %v", a.Stamp)
+				}
+			}
+			if strings.Join(got, " ") != want {
+				t.Errorf("write %d takes %q, want %q", i, got, want)
+			}
+		}
+	})
+}
+
+func TestAWriteInDoubtKeepsItsStamp(t *testing.T) {
+	eachWay(t, func(t *testing.T, c *routertest.Cluster, write func() error) {
+		lose := answerOnce(wire.Unknown)
+		c.Intercept(func(node ranges.NodeID, call *transport.Call, serve func() wire.Response) bool {
+			time.Sleep(5 * time.Millisecond) // So that a new stamp would differ.
+			return lose(node, call, serve)
+		})
+		if err := write(); err != nil {
+			t.Fatal(err)
+		}
+		var stamps []time.Duration
+		attempts, _ := c.Seen()
+		for _, a := range attempts {
+			if a.Op.Writes() {
+				stamps = append(stamps, a.Stamp)
+			}
+		}
+		if len(stamps) < 2 || stamps[0] == 0 || stamps[0] != stamps[len(stamps)-1] {
+			t.Errorf("its attempts have the stamps %v", stamps)
+		}
+	})
+}
+
+func TestAWriteThatGetsNoReadingIsNotApplied(t *testing.T) {
+	c, r := start(t, 3)
+	c.TakeStamps()
+	c.Intercept(refuseAll(wire.Unknown))
+	_, done := begin(r, increment("k"), 200*time.Millisecond)
+	wantOutcome(t, <-done, ErrNotApplied)
+}
