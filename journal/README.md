@@ -28,6 +28,7 @@ Many use names that have since changed: see [Old words](#old-words).
 Each file says how one bug showed, what caused it, how it was fixed and which test shows it. [bugs](bugs.md) has the earlier ones.
 
 ### Open
+- [`DBSIZE` of a small database is only an estimate if it is slow to count](bug-dbsize-estimates-a-slow-count.md)
 - [A repeated `init` can found a second cluster](bug-init-founds-a-second-cluster.md)
 - [A small node that is short of CPU can pass its limit on memory](bug-starved-small-node-passes-its-memory.md)
 - [A bad block still costs its neighbour in an old table, or at a long bound](bug-bad-block-without-bounds.md)

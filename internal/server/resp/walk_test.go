@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/drover-kv/drover/internal/base/wire"
+	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // scan sends a SCAN whose keys have no spaces, and returns its reply.
@@ -118,6 +119,23 @@ func TestDBSizeGivesNoPartialCountAfterAnElection(t *testing.T) {
 		if got := c.reply(); got != "5" && got != "-TRYAGAIN" {
 			t.Errorf("DBSIZE of 5 keys is %s", got)
 		}
+	}
+}
+
+func TestDBSizeCountsASmallDatabaseInVeryManyRanges(t *testing.T) {
+	if knownbug.Expect(t, "dbsize-estimates-a-slow-count", "DBSIZE of 100 keys is") {
+		return
+	}
+	c := open(t, func(d *frontend) {
+		d.budget, d.fake.data = time.Second, map[string][]byte{}
+		for i := range 100 {
+			d.fake.data[strconv.Itoa(i)] = nil
+		}
+		d.fake.before = func(wire.Request, time.Duration) error { time.Sleep(d.budget / 40); return nil } // A page stands for a hundred ranges.
+	}).dial()
+	c.send("DBSIZE")
+	if got := c.reply(); got != "100" {
+		t.Errorf("DBSIZE of 100 keys is %s", got)
 	}
 }
 
