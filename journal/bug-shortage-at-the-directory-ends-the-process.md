@@ -10,3 +10,5 @@ Neither was taken for damage or for a copy, and no data was lost.
 **Cost.** A node that can never open its directory for such a reason logs that each second, and does not exit.
 
 **Test.** `TestALackOfDescriptorsAtTheDirectoryDoesNotEndTheProcess`. Both cases were run again on real processes. Neither node exited, and the new one served once there were inodes.
+
+**Independent test.** The test fails with the fix undone. A real node kept running under each limit on descriptors from 8 to 26, and a second node on its directory still exited. With 7 or fewer the Go runtime itself ends the process.

@@ -10,3 +10,5 @@ So it did if `strace` made `EDQUOT` the result of creating the manifest's copy, 
 **Cost.** None.
 
 **Test.** `TestAShortageAtAnyStepOfAManifestIsToldAsSuch`. In all the tester's cases the node now keeps starting again, and has its key afterwards. That tester wrote the fix.
+
+**Independent test.** The test fails with the fix undone. Another tester started a real node under each limit on descriptors from 8 to 26, and with `EDQUOT` from its syncs, `pwrite64`, `renameat`, `mkdirat` or `fallocate`. It never exited, and kept its key.

@@ -10,3 +10,5 @@
 **Cost.** Until it can be read, the warning names neither the right store nor its spans.
 
 **Test.** `TestAForkThatCannotBeReadAtAStartIsStillThere`.
+
+**Independent test.** The test fails with the fix undone, and a real node that could not open the file warned. It also warns falsely if there is no such file, for as long as looking for it fails with `EIO`.

@@ -1265,3 +1265,8 @@ These came with [stamps](stamps.md), and await an independent check.
 - `TestAPusherWaitsUntilItsCommandIsSent` also accepts that the command has asked for its range's clock. The wait is for credit, which that question takes and hands on. To wait for its answer would let a range without a leader hold up a whole pipeline.
 - The simulator's checks that a deposed or removed replica serves nothing leave out that question, which is new, and reads no key. Three kept bugs have new context, and make the same mistakes.
 - Most of the seeds' clients now stamp their writes. `TestScripts` runs as before, without stamps.
+
+## Long bounds are mended, and the bounds' test has a second filter
+`TestABadBlockSparesANeighbourWithALongBound` [is no longer expected to fail](bug-bad-block-without-bounds.md), and `TestBlockBoundsHideNoKey` writes both properties.
+An independent tester judged both as strict as before. The first keeps its case and adds five. The second draws the same keys and scans as before, and then others. It failed with each of three mistakes that were put into the filters.
+The test of an old table is unchanged in effect, and still expected to fail.
