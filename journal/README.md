@@ -52,7 +52,6 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A Redis library's own resend can apply a write twice](bug-library-resends-a-write.md)
 - [An old client's first write in doubt waits at a follower that has restarted](bug-retry-waits-at-a-restarted-follower.md)
 - [An election that needs a very late voter takes over 5 s](bug-late-voter-needs-over-five-seconds.md)
-- [A needed link that begins to lose large packets both ways silences its ranges for 5 to 6 s](bug-jammed-link-times-out-twice.md)
 - [Two stores that were named as lost go on serving](bug-lost-stores-go-on-serving.md)
 - [A range whose majority needs a snapshot is down for the whole copy](bug-majority-waits-for-a-snapshot.md)
 - [A move never ends if its target is slower than the range's writes](bug-move-never-catches-up.md)
@@ -78,6 +77,7 @@ Each file says how one bug showed, what caused it, how it was fixed and which te
 - [A drain called a node empty whose damaged files held the last copy of a range](bug-damaged-node-is-called-empty.md)
 - [After a `scan` in another database, phpredis returned the values of other keys](bug-phpredis-shifts-after-select.md)
 - [A web page could write through the plain Redis port, with a TLS hello](bug-browser-writes-by-a-tls-hello.md)
+- [A needed link that begins to lose large packets both ways silenced its ranges for 5 to 6 s](bug-jammed-link-times-out-twice.md)
 - [`recover` could never finish if the dead ranges had many long bounds](bug-recovery-job-is-too-large.md)
 - [A node deleted the last good copy of a range, on an old view of its voters](bug-kept-files-go-on-an-old-view.md)
 - [A node that held a needed voter was called removed, and forgotten](bug-needed-node-is-forgotten.md)

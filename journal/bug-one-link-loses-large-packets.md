@@ -16,4 +16,4 @@ A link that is needed for another reason, such as a third voter that lags, is no
 **Independent test.** The test fails with the fix undone. With one real node of three dead, 64 pipelining writers of 128 KiB got as much done as before the fix, also over a link of 100 Mbit/s. No light client waited over 1.7 s, and no count or read was wrong.
 On the slow link 4 or 5 of about 2,450 large writes [ended as unknown](bug-overload-ends-redis-writes-unknown.md) in two runs of four, and none in four runs of an earlier build. That was not traced: in six runs with the narrowing only logged, it was never called for, and no write was unknown.
 After the link had jammed and been mended, the same overload got about half as much done (4,500 to 6,400 writes in 15 s, against 9,800 to 13,100), since the third node was still down.
-If that node is dead before the link jams, the ranges [wait 5 to 6 s](bug-jammed-link-times-out-twice.md).
+If that node is dead before the link jams, the ranges [waited 5 to 6 s](bug-jammed-link-times-out-twice.md), which is mended.

@@ -1270,3 +1270,6 @@ These came with [stamps](stamps.md), and await an independent check.
 `TestABadBlockSparesANeighbourWithALongBound` [is no longer expected to fail](bug-bad-block-without-bounds.md), and `TestBlockBoundsHideNoKey` writes both properties.
 An independent tester judged both as strict as before. The first keeps its case and adds five. The second draws the same keys and scans as before, and then others. It failed with each of three mistakes that were put into the filters.
 The test of an old table is unchanged in effect, and still expected to fail.
+## A jammed link's peer is heard
+`TestOneTimeoutNarrowsALinkBothWays` has nodes that send no heartbeats, and a node [tells of a timeout](bug-jammed-link-times-out-twice.md) only if those arrive. One new line notes their arrival. Its faults and assertions are the same, and it still fails without the fix.
+The samples of `FuzzHello` and `FuzzWelcome` have one more each, with the new field set. No independent tester has judged this yet.

@@ -52,8 +52,13 @@ var (
 	offers   = []Offer{{Desc: testDesc, From: testDesc.Replicas[0], To: testDesc.Replicas[2], Applied: 8, AppliedTerm: 3, Bytes: 99, Priority: ranges.Repair}}
 	locates  = []Locate{{System: true, Key: []byte("k"), Limit: 5, Fresh: true}}
 	locateds = []Located{{}, {Routes: []ranges.Route{testRoute}, Nodes: []Address{{Node: 4, Addr: "h:1"}}}}
-	hellos   = []Hello{filled[Hello](), edited(func(h *Hello) { h.Awaits, h.Offers = 0, 0 })}
-	welcomes = []Welcome{filled[Welcome](), edited(func(w *Welcome) { w.Asks = false }), edited(func(w *Welcome) { w.HasRoom = false }), edited(func(w *Welcome) { w.Asks, w.HasRoom = false, false })}
+	hellos   = []Hello{
+		filled[Hello](), edited(func(h *Hello) { h.Jammed = false }), edited(func(h *Hello) { h.Awaits, h.Offers, h.Jammed = 0, 0, false }),
+	}
+	welcomes = []Welcome{
+		filled[Welcome](), edited(func(w *Welcome) { w.Jammed = false }), edited(func(w *Welcome) { w.Asks, w.Jammed = false, false }),
+		edited(func(w *Welcome) { w.HasRoom, w.Jammed = false, false }), edited(func(w *Welcome) { w.Asks, w.HasRoom, w.Jammed = false, false, false }),
+	}
 )
 
 // filled sets every scalar field, so that one which is added to a type but not to

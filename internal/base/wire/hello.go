@@ -67,6 +67,9 @@ type Hello struct {
 	Awaits Boot
 	// Offers is the dialer's boot, if History is only the end of its history. It needs Awaits.
 	Offers Boot
+
+	// Jammed says that the dialer's last connection on the Raft lane has just timed out, although it heard the other node.
+	Jammed bool
 }
 
 // Append appends h's encoding to b.
@@ -75,8 +78,11 @@ func (h Hello) Append(b []byte) []byte {
 	b = codec.AppendUint(b, h.Cluster)
 	b = codec.AppendUint(codec.AppendUint(b, h.From), h.To)
 	b = h.Versions.append(codec.AppendBytes(b, h.History))
-	if h.Awaits != 0 {
+	if h.Awaits != 0 || h.Jammed {
 		b = codec.AppendUint(codec.AppendUint(b, h.Awaits), h.Offers)
+	}
+	if h.Jammed {
+		b = codec.AppendBool(b, true)
 	}
 	return b
 }
@@ -94,6 +100,7 @@ func ReadHello(r *codec.Reader) Hello {
 	}
 	if r.More() {
 		h.Awaits, h.Offers = codec.Uint[Boot](r), codec.Uint[Boot](r)
+		h.Jammed = r.More() && r.Bool()
 	}
 	if h.Awaits == 0 {
 		h.Offers = 0
@@ -128,6 +135,9 @@ type Welcome struct {
 
 	// HasRoom tells a client that the node could take one more without closing another. 0.1.0 neither says nor is told so.
 	HasRoom bool
+
+	// Jammed is as in Hello, since either node may be the one to dial again.
+	Jammed bool
 }
 
 // Append appends w's encoding to b.
@@ -136,10 +146,13 @@ func (w Welcome) Append(b []byte) []byte {
 	b = codec.AppendUint(b, w.Cluster)
 	b = codec.AppendInt(codec.AppendUint(b, w.Node), w.Clock)
 	b = w.Versions.append(codec.AppendBytes(codec.AppendBool(b, w.Disowned), w.History))
-	if w.Asks || w.HasRoom {
+	if w.Asks || w.HasRoom || w.Jammed {
 		b = codec.AppendBool(b, w.Asks)
 	}
-	if w.HasRoom {
+	if w.HasRoom || w.Jammed {
+		b = codec.AppendBool(b, w.HasRoom)
+	}
+	if w.Jammed {
 		b = codec.AppendBool(b, true)
 	}
 	return b
@@ -160,6 +173,7 @@ func ReadWelcome(r *codec.Reader) Welcome {
 	if r.More() {
 		w.Asks = r.Bool()
 		w.HasRoom = (!w.Asks || r.More()) && r.Bool()
+		w.Jammed = r.More() && r.Bool()
 	}
 	r.Rest()
 	return w

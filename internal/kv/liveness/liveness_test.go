@@ -220,3 +220,19 @@ func TestAJammedLinkIsNarrowedWhileAnotherPeerIsGone(t *testing.T) {
 		}
 	}
 }
+
+// A slow node makes its peers' connections time out, by not reading.
+func TestAPeersTimeoutNarrowsALinkAndCallsForNoTrial(t *testing.T) {
+	p := newPair()
+	one := &p.ends[0]
+	p.run(time.Second)
+	one.slow = true
+	one.Jammed(2, p.now(0))
+	if one.Narrow(p.now(0)) {
+		t.Error("narrow although no range needs the link")
+	}
+	one.Share(3, 1) // It is never heard.
+	if !one.Narrow(p.now(0)) {
+		t.Error("not narrow although the third node is gone")
+	}
+}

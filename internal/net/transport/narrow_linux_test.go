@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/drover-kv/drover/internal/base/clock"
 	"github.com/drover-kv/drover/internal/base/ranges"
 	"github.com/drover-kv/drover/internal/base/wire"
-	"github.com/drover-kv/drover/internal/testing/knownbug"
 )
 
 // loseLargePackets has a connection, or those that a listener accepts, drop each packet of over 1,400 bytes that arrives.
@@ -80,9 +80,6 @@ func TestAWholeHistoryPassesWhereLargePacketsAreLost(t *testing.T) {
 // A range has no time for two timeouts in a row.
 func TestOneTimeoutNarrowsALinkBothWays(t *testing.T) {
 	t.Parallel()
-	if knownbug.Expect(t, "jammed-link-times-out-twice", "needs a timeout of its own") {
-		return
-	}
 	first, _ := listen(t, nil)
 	second, _ := listen(t, nil)
 	loseLargePackets(t, first.listener)
@@ -94,6 +91,7 @@ func TestOneTimeoutNarrowsALinkBothWays(t *testing.T) {
 	two.find(one)
 	one.post(func() { one.Narrow(true) })
 	two.post(func() { two.Narrow(true) })
+	two.post(func() { two.link(linkID{1, wire.LaneRaft}).reachedAt = clock.Now() }) // As a heartbeat would.
 
 	large, deadline := numbered(1, make([]byte, 400<<10)), time.After(time.Minute)
 	two.send(large)
@@ -127,5 +125,30 @@ func TestOneTimeoutNarrowsALinkBothWays(t *testing.T) {
 		case <-deadline:
 			t.Fatal("the answer never arrived")
 		}
+	}
+}
+
+func TestAJamIsAlsoToldToANodeThatDials(t *testing.T) {
+	t.Parallel()
+	for name, age := range map[string]time.Duration{"news": -time.Hour, "old": shortAckTimeout} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			first, _ := listen(t, nil)
+			second, _ := listen(t, nil)
+			told := make(chan ranges.NodeID, 100)
+			adjust := func(cfg *PeerConfig) {
+				cfg.suspectAfter, cfg.Jammed = time.Hour, func(n ranges.NodeID) { told <- n }
+			}
+			one, two := startNode(t, 1, first, adjust), startNode(t, 2, second, adjust)
+			one.mu.Lock()
+			one.jammedAt[2] = clock.Now().Add(-age)
+			one.mu.Unlock()
+			two.find(one)
+			two.send(numbered(1, nil))
+			<-one.raft
+			if got := len(told) > 0; got != (age < 0) {
+				t.Errorf("the dialer was told: %v", got)
+			}
+		})
 	}
 }
