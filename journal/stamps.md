@@ -36,7 +36,8 @@ Records and snapshots are unchanged. In an entry a stamp is a negative age. A no
 - A session is kept for longer by its stamp's lead: the time that the client's last write took, and 4% of the time since. After a restart that can be a minute.
 - A leader that has yet to hear that the upgrade is finished refuses stamped writes until it does.
 
-The effect on throughput has not been measured.
+Pipelined `SET`s to a new cluster of three nodes, on four cores of a busy machine, ran at a median of 129,000 a second over ten runs (108,000 to 147,000), against 138,000 (93,000 to 163,000).
+That is within the noise, and may hide a cost of some percent. Writes over many ranges, which ask more often, were not measured.
 
 The witnesses and `replica/dates.go` are not consulted for a stamped write. They stay for old clients and unfinished upgrades, and a client still keeps its witnesses.
 
